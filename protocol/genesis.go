@@ -1,0 +1,196 @@
+package protocol
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+)
+
+// The sizes that a network may have. Between them, n must be 4f+1.
+const (
+	MinOperators = 5
+	MaxOperators = 125
+)
+
+// Operator is one member of a network.
+type Operator struct {
+	Name        string    `json:"name"`
+	Key         PublicKey `json:"key"`
+	PeerAddress string    `json:"peer_address"`
+	ClientURL   string    `json:"client_url"`
+}
+
+// Genesis defines a network. Get one from NewGenesis or ParseGenesis. Only the
+// operators' addresses may be changed afterwards: they are not part of the
+// network ID, so that an operator can move. It is safe for concurrent use.
+type Genesis struct {
+	Name      string     `json:"name"`
+	Epoch     uint64     `json:"epoch"`
+	Operators []Operator `json:"operators"`
+	// Leaders lists every operator once, in order of succession.
+	Leaders []int  `json:"leaders"`
+	Params  Params `json:"params"`
+
+	network Hash
+	keys    []*ed25519.ExpandedPublicKey
+}
+
+// genesisFields is Genesis without its methods.
+type genesisFields Genesis
+
+type genesisFile struct {
+	Version int `json:"version"`
+	genesisFields
+}
+
+// NewGenesis validates a copy of draft, after giving Leaders and each zero
+// parameter their defaults.
+func NewGenesis(draft Genesis) (*Genesis, error) {
+	g := &Genesis{
+		Name:      draft.Name,
+		Epoch:     draft.Epoch,
+		Operators: slices.Clone(draft.Operators),
+		Leaders:   slices.Clone(draft.Leaders),
+		Params:    draft.Params.withDefaults(),
+	}
+	if len(g.Leaders) == 0 {
+		for operator := range g.Operators {
+			g.Leaders = append(g.Leaders, operator)
+		}
+	}
+	if err := errors.Join(g.expandKeys(), g.checkLeaders(), g.Params.validate()); err != nil {
+		return nil, fmt.Errorf("genesis: %w", err)
+	}
+	g.network = g.hash()
+	return g, nil
+}
+
+// ParseGenesis reads and validates a genesis file.
+func ParseGenesis(data []byte) (*Genesis, error) {
+	var file genesisFile
+	if err := decodeStrictly(data, &file); err != nil {
+		return nil, fmt.Errorf("genesis: %w", err)
+	}
+	if file.Version != Version {
+		return nil, fmt.Errorf("genesis: version is %d, and this program reads version %d", file.Version, Version)
+	}
+	return NewGenesis(Genesis(file.genesisFields))
+}
+
+// decodeStrictly refuses unknown fields, so that a misspelt one cannot fall back
+// to its default unnoticed.
+func decodeStrictly(data []byte, into any) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(into); err != nil {
+		return err
+	}
+	if len(bytes.TrimSpace(data[decoder.InputOffset():])) > 0 {
+		return errors.New("text follows the JSON value")
+	}
+	return nil
+}
+
+// MarshalJSON writes the file that ParseGenesis reads.
+func (g *Genesis) MarshalJSON() ([]byte, error) {
+	return json.Marshal(genesisFile{Version, genesisFields(*g)})
+}
+
+// UnmarshalJSON is ParseGenesis.
+func (g *Genesis) UnmarshalJSON(data []byte) error {
+	parsed, err := ParseGenesis(data)
+	if err == nil {
+		*g = *parsed
+	}
+	return err
+}
+
+func (g *Genesis) expandKeys() error {
+	if n := g.N(); n < MinOperators || n > MaxOperators || n%4 != 1 {
+		return fmt.Errorf("%d operators: a network has 4f+1 of them (5, 9, 13, ... %d)", n, MaxOperators)
+	}
+	for i, operator := range g.Operators {
+		key, err := ed25519.NewExpandedPublicKey(operator.Key[:])
+		if err != nil || !soundKey(operator.Key) {
+			return fmt.Errorf("operator %d: %s is not a usable Ed25519 key", i, operator.Key)
+		}
+		if first, _ := g.Index(operator.Key); first != i {
+			return fmt.Errorf("operators %d and %d have the same key", first, i)
+		}
+		g.keys = append(g.keys, key)
+	}
+	return nil
+}
+
+// soundKey reports whether key could have come from a seed.
+func soundKey(key PublicKey) bool {
+	encoded := curve.CompressedEdwardsY(key)
+	point, err := curve.NewEdwardsPoint().SetCompressedY(&encoded)
+	return err == nil && encoded.IsCanonicalVartime() && !point.IsSmallOrder() && point.IsTorsionFree()
+}
+
+func (g *Genesis) checkLeaders() error {
+	valid := len(g.Leaders) == g.N()
+	for i, leader := range slices.Sorted(slices.Values(g.Leaders)) {
+		valid = valid && leader == i
+	}
+	if !valid {
+		return fmt.Errorf("leaders must list each operator from 0 to %d once", g.N()-1)
+	}
+	return nil
+}
+
+func (g *Genesis) hash() Hash {
+	appendText := func(b []byte, text string) []byte {
+		return append(binary.BigEndian.AppendUint32(b, uint32(len(text))), text...)
+	}
+	b := appendText(slices.Clone(tagNetwork[:]), g.Name)
+	b = binary.BigEndian.AppendUint64(b, g.Epoch)
+	b = append(b, byte(g.N()))
+	for _, operator := range g.Operators {
+		b = append(appendText(b, operator.Name), operator.Key[:]...)
+	}
+	for _, leader := range g.Leaders {
+		b = append(b, byte(leader))
+	}
+	for _, value := range g.Params.file().values() {
+		b = binary.BigEndian.AppendUint32(b, value)
+	}
+	return sha256.Sum256(b)
+}
+
+// Network returns the network ID, which every signature covers.
+func (g *Genesis) Network() Hash { return g.network }
+
+// N returns the number of operators.
+func (g *Genesis) N() int { return len(g.Operators) }
+
+// F returns how many operators may be faulty without harming fairness.
+func (g *Genesis) F() int { return (g.N() - 1) / 4 }
+
+// Quorum returns how many votes make a certificate.
+func (g *Genesis) Quorum() int { return 2*g.N()/3 + 1 }
+
+// Index returns the number of the operator that has key.
+func (g *Genesis) Index(key PublicKey) (int, bool) {
+	i := slices.IndexFunc(g.Operators, func(operator Operator) bool { return operator.Key == key })
+	return i, i >= 0
+}
+
+// ValidateTx checks all of tx but its signature and its expiry. Its errors are *Error.
+func (g *Genesis) ValidateTx(tx Tx) error {
+	if err := tx.Validate(g.network); err != nil {
+		return err
+	}
+	if len(tx)-TxOverhead > g.Params.MaxPayload {
+		return errTxSize
+	}
+	return nil
+}

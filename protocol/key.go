@@ -1,0 +1,68 @@
+package protocol
+
+import (
+	standard "crypto/ed25519"
+	"crypto/rand"
+	"encoding/hex"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+)
+
+// signatureRule is the one definition of a valid signature: RFC 8032's equation
+// with the cofactor, canonical encodings only, and no key of small order. With
+// the cofactor, a check alone and a check in a batch always agree.
+var signatureRule = &ed25519.Options{Verify: &ed25519.VerifyOptions{AllowSmallOrderR: true}}
+
+// PublicKey is an Ed25519 public key. It names an account or an operator.
+type PublicKey [32]byte
+
+// Signature is an Ed25519 signature.
+type Signature [64]byte
+
+// PrivateKey is an Ed25519 private key. It is safe for concurrent use.
+type PrivateKey struct{ key ed25519.PrivateKey }
+
+// GenerateKey returns a new random key.
+func GenerateKey() *PrivateKey {
+	var seed [32]byte
+	_, _ = rand.Read(seed[:]) // never fails
+	return KeyFromSeed(seed)
+}
+
+// KeyFromSeed returns the key that RFC 8032 derives from seed.
+func KeyFromSeed(seed [32]byte) *PrivateKey {
+	return &PrivateKey{key: ed25519.NewKeyFromSeed(seed[:])}
+}
+
+// Seed returns the secret from which KeyFromSeed makes k.
+func (k *PrivateKey) Seed() [32]byte { return [32]byte(k.key[:32]) }
+
+// Public returns the public half of k.
+func (k *PrivateKey) Public() PublicKey { return PublicKey(k.key[32:]) }
+
+// Std returns k as the standard library's type.
+func (k *PrivateKey) Std() standard.PrivateKey {
+	return append(standard.PrivateKey(nil), k.key...)
+}
+
+// String shows only the public half, so that logging a key leaks nothing.
+func (k *PrivateKey) String() string { return "private key of " + k.Public().String() }
+
+func (k *PrivateKey) sign(message []byte) Signature {
+	return Signature(ed25519.Sign(k.key, message))
+}
+
+func (k PublicKey) String() string { return hex.EncodeToString(k[:]) }
+func (s Signature) String() string { return hex.EncodeToString(s[:]) }
+
+// MarshalText writes lowercase hex.
+func (k PublicKey) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, k[:]), nil }
+
+// MarshalText writes lowercase hex.
+func (s Signature) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, s[:]), nil }
+
+// UnmarshalText reads hex.
+func (k *PublicKey) UnmarshalText(text []byte) error { return decodeHex("public key", k[:], text) }
+
+// UnmarshalText reads hex.
+func (s *Signature) UnmarshalText(text []byte) error { return decodeHex("signature", s[:], text) }
