@@ -1,0 +1,27 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+
+	"golang.org/x/sys/unix"
+)
+
+// Sync uses fdatasync, which skips the journal when only times have changed.
+// Other systems keep os.File's Sync, which on macOS is F_FULLFSYNC.
+func (f osFile) Sync() error {
+	raw, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var failure error
+	err = raw.Control(func(descriptor uintptr) {
+		for failure = unix.EINTR; errors.Is(failure, unix.EINTR); {
+			failure = unix.Fdatasync(int(descriptor))
+		}
+	})
+	if failure != nil {
+		return &fs.PathError{Op: "fdatasync", Path: f.Name(), Err: failure}
+	}
+	return err
+}
