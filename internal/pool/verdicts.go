@@ -1,0 +1,72 @@
+package pool
+
+import (
+	"math/bits"
+	"sync/atomic"
+)
+
+// Verdict says whether a transaction is well formed and correctly signed.
+// It is a function of the reference alone, so it never changes once known.
+type Verdict uint32
+
+// The verdicts.
+const (
+	Unknown Verdict = iota
+	Valid
+	Invalid
+)
+
+const (
+	verdictMask = 3
+	doubtedFlag = 4
+)
+
+// Operators is a set of operator numbers below 128.
+type Operators [2]uint64
+
+// Add puts an operator in the set.
+func (s *Operators) Add(operator int) { s[operator>>6&1] |= 1 << (operator & 63) }
+
+// Has reports whether an operator is in the set.
+func (s Operators) Has(operator int) bool { return s[operator>>6&1]>>(operator&63)&1 != 0 }
+
+// Len counts the set.
+func (s Operators) Len() int { return bits.OnesCount64(s[0]) + bits.OnesCount64(s[1]) }
+
+// And returns the operators that are in both sets.
+func (s Operators) And(t Operators) Operators { return Operators{s[0] & t[0], s[1] & t[1]} }
+
+// Verdicts is what this node knows of one transaction's validity. The zero
+// value knows nothing. All methods but Words are safe from any goroutine.
+type Verdicts struct {
+	state atomic.Uint32
+	words [2]Operators
+}
+
+// Verdict returns the settled verdict, or Unknown.
+func (v *Verdicts) Verdict() Verdict { return Verdict(v.state.Load() & verdictMask) }
+
+// Settle records a verdict, and reports whether it was the first.
+func (v *Verdicts) Settle(verdict Verdict) bool {
+	for {
+		state := v.state.Load()
+		if state&verdictMask != 0 {
+			return false
+		}
+		if v.state.CompareAndSwap(state, state|uint32(verdict)) {
+			return true
+		}
+	}
+}
+
+// Doubt marks a transaction that no established client connection answers for,
+// such as one fetched from a peer. Doubted transactions are checked in batches
+// of their own, because one bad signature triples the cost of its batch.
+func (v *Verdicts) Doubt() { v.state.Or(doubtedFlag) }
+
+// Doubted reports whether Doubt was called.
+func (v *Verdicts) Doubted() bool { return v.state.Load()&doubtedFlag != 0 }
+
+// Words returns the set of operators that vouched for a verdict, Valid or
+// Invalid. Only the goroutine that tallies vouches may use it.
+func (v *Verdicts) Words(verdict Verdict) *Operators { return &v.words[(verdict-Valid)&1] }
