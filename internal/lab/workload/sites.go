@@ -1,0 +1,132 @@
+package workload
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// Site is a place on the map and how many operators stand there. A site with none holds only clients.
+type Site struct {
+	Name      string
+	Operators int
+}
+
+// Sites keeps the order of the file, because that order numbers both the sites and the operators.
+type Sites []Site
+
+// UnmarshalJSON reads an object from names to counts.
+func (s *Sites) UnmarshalJSON(data []byte) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	if token, err := decoder.Token(); err != nil || token != json.Delim('{') {
+		return errors.New("sites must be an object from names to numbers of operators")
+	}
+	*s = nil
+	for decoder.More() {
+		token, err := decoder.Token()
+		if err != nil {
+			return fmt.Errorf("sites: %w", err)
+		}
+		site := Site{Name: fmt.Sprint(token)}
+		if err := decoder.Decode(&site.Operators); err != nil {
+			return fmt.Errorf("sites.%s: %w", site.Name, err)
+		}
+		if s.Index(site.Name) >= 0 {
+			return fmt.Errorf("sites lists %s twice", site.Name)
+		}
+		*s = append(*s, site)
+	}
+	return nil
+}
+
+// MarshalJSON writes the object in order.
+func (s Sites) MarshalJSON() ([]byte, error) {
+	out := []byte{'{'}
+	for i, site := range s {
+		name, err := json.Marshal(site.Name)
+		if err != nil {
+			return nil, err
+		}
+		if i > 0 {
+			out = append(out, ',')
+		}
+		out = fmt.Appendf(out, "%s:%d", name, site.Operators)
+	}
+	return append(out, '}'), nil
+}
+
+// Index is the number of the named site, or -1.
+func (s Sites) Index(name string) int {
+	return slices.IndexFunc(s, func(site Site) bool { return site.Name == name })
+}
+
+// Names lists the sites' names in order.
+func (s Sites) Names() []string {
+	names := make([]string, len(s))
+	for i, site := range s {
+		names[i] = site.Name
+	}
+	return names
+}
+
+// Weights turns weights by name into weights by site number.
+func (s Sites) Weights(byName map[string]float64) []float64 {
+	weights := make([]float64, len(s))
+	for i, site := range s {
+		weights[i] = byName[site.Name]
+	}
+	return weights
+}
+
+// SiteOf is the number of the site where an operator stands.
+func (w *Workload) SiteOf(operator int) int {
+	for i, site := range w.Sites {
+		if operator < site.Operators {
+			return i
+		}
+		operator -= site.Operators
+	}
+	panic("workload: no such operator")
+}
+
+// RoundTrip is the map's round trip between two sites, without jitter or events.
+func (w *Workload) RoundTrip(a, b int) time.Duration {
+	rtt, _ := w.roundTrip(a, b)
+	return rtt.Duration()
+}
+
+func (w *Workload) roundTrip(a, b int) (Millis, bool) {
+	if rtt, ok := w.RTT[w.Sites[a].Name+"-"+w.Sites[b].Name]; ok {
+		return rtt, true
+	}
+	rtt, ok := w.RTT[w.Sites[b].Name+"-"+w.Sites[a].Name]
+	return rtt, ok
+}
+
+// Nearest lists all operators by their round trip from a site, nearest first.
+func (w *Workload) Nearest(site int) []int {
+	return w.operatorsBy(func(operator int) time.Duration { return w.RoundTrip(site, w.SiteOf(operator)) })
+}
+
+// Central lists all operators by their mean round trip to the others, most central first.
+func (w *Workload) Central() []int {
+	return w.operatorsBy(func(operator int) (sum time.Duration) {
+		for i, site := range w.Sites {
+			sum += w.RoundTrip(w.SiteOf(operator), i) * time.Duration(site.Operators)
+		}
+		return sum
+	})
+}
+
+func (w *Workload) operatorsBy(cost func(operator int) time.Duration) []int {
+	operators, costs := make([]int, w.Operators), make([]time.Duration, w.Operators)
+	for i := range operators {
+		operators[i], costs[i] = i, cost(i)
+	}
+	slices.SortStableFunc(operators, func(a, b int) int { return cmp.Compare(costs[a], costs[b]) })
+	return operators
+}
