@@ -15,8 +15,8 @@ type Result struct {
 	Batches uint64 `json:"batches"`
 	// Time is the block's agreed time.
 	Time Stamp `json:"time"`
-	// Floor bounds the future: no transaction that expires before it takes a
-	// position at or after Size.
+	// Floor is the least lead that the ordering rule heeded in this block. It is
+	// zero unless the rule's valve was on.
 	Floor Stamp `json:"floor"`
 	// Checkpoint is zero unless the block takes one.
 	Checkpoint Hash `json:"checkpoint"`

@@ -1,0 +1,46 @@
+package protocol
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+)
+
+// Entry is one position of the feed, and one leaf of its Merkle tree.
+type Entry struct {
+	Position uint64 `json:"position"`
+	Batch    uint64 `json:"batch"`
+	Time     Stamp  `json:"time"`
+	ID       ID     `json:"id"`
+	Ref      Ref    `json:"ref"`
+}
+
+// EntrySize is the size of an Entry's binary form.
+const EntrySize = 3*8 + len(ID{}) + len(Ref{})
+
+// Append appends e's binary form to b.
+func (e Entry) Append(b []byte) []byte {
+	b = binary.BigEndian.AppendUint64(b, e.Position)
+	b = binary.BigEndian.AppendUint64(b, e.Batch)
+	b = binary.BigEndian.AppendUint64(b, uint64(e.Time))
+	return append(append(b, e.ID[:]...), e.Ref[:]...)
+}
+
+// Entry reads what Entry.Append wrote.
+func (r *Reader) Entry() Entry {
+	return Entry{Position: r.Uint64(), Batch: r.Uint64(), Time: Stamp(r.Uint64()), ID: ID(r.Hash()), Ref: Ref(r.Hash())}
+}
+
+// Leaf returns the RFC 6962 leaf hash of e's binary form.
+func (e Entry) Leaf() Hash {
+	var input [1 + EntrySize]byte
+	return sha256.Sum256(e.Append(input[:1]))
+}
+
+// Leaves returns the leaf hash of each entry.
+func Leaves(entries []Entry) []Hash {
+	leaves := make([]Hash, len(entries))
+	for i := range entries {
+		leaves[i] = entries[i].Leaf()
+	}
+	return leaves
+}

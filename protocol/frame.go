@@ -1,0 +1,163 @@
+package protocol
+
+import "encoding/binary"
+
+// StreamPath is where a node serves the client stream, as a WebSocket. Each
+// binary message on it is one frame.
+const StreamPath = "/v1/stream"
+
+// Limits of the stream.
+const (
+	// MaxClientFrame is the size of the largest frame that a node reads.
+	MaxClientFrame = 1 << 20
+	// MaxServerFrame is the size of the largest frame that a node sends.
+	MaxServerFrame = MaxProvenBytes + 64<<10
+	// MaxFrameItems is the most transactions, IDs or refusals in one frame.
+	MaxFrameItems = 4096
+	// SubmitOverhead is the size of a Submit frame without its transactions.
+	SubmitOverhead = 1 + 1 + 4
+)
+
+// FrameKind is a frame's first byte.
+type FrameKind uint8
+
+// Kinds below 128 go to a node, and the others come from one.
+const (
+	KindSubmit      FrameKind = 1
+	KindWatch       FrameKind = 2
+	KindFollow      FrameKind = 3
+	KindHello       FrameKind = 128
+	KindCertificate FrameKind = 129
+	KindReceipts    FrameKind = 130
+	KindPage        FrameKind = 131
+	KindRefusals    FrameKind = 132
+	KindHead        FrameKind = 133
+	KindError       FrameKind = 134
+)
+
+// Frame is one of *Submit, *Watch and *Follow from a client, or *Hello,
+// *Certificate, *Receipts, *Page, *Refusals, *Head and *Error from a node.
+type Frame interface {
+	// AppendFrame appends the whole frame, kind included, to b.
+	AppendFrame(b []byte) []byte
+}
+
+// Submit carries transactions. Send every operator the same frame: operators
+// report a frame that they all have by one short digest.
+type Submit struct {
+	// Receipts asks for the transactions' receipts on this stream.
+	Receipts bool
+	// Forward asks the node to pass the transactions on to the operators.
+	Forward bool
+	Txs     []Tx
+}
+
+// Watch asks for the receipts of IDs, whether they are final already or not.
+type Watch struct{ IDs []ID }
+
+// Follow asks for the feed from a position on. It replaces an earlier Follow.
+type Follow struct{ From uint64 }
+
+// Hello is a node's first frame.
+type Hello struct {
+	Version uint8
+	Network Hash
+}
+
+// Receipts holds entries that the client asked for, without transactions. Its
+// certificate is the last one sent on the stream.
+type Receipts struct{ Proven }
+
+// Page holds the next positions of the feed, with their transactions. Its
+// certificate is the last one sent on the stream.
+type Page struct{ Proven }
+
+// Refusal is one node's word that it did not admit a transaction, or that it has
+// stopped watching for one.
+type Refusal struct {
+	ID   ID
+	Code Code
+}
+
+// Refusals carries refusals.
+type Refusals struct{ Items []Refusal }
+
+// Head is a node's heartbeat: its unsigned account of the feed.
+type Head struct {
+	Height, Size uint64
+	// Time is the agreed time of the node's last final block.
+	Time Stamp
+	// Clock is the node's own clock, by which it judges expiries.
+	Clock Stamp
+	// Ready is false while the node is not in step with the network.
+	Ready bool
+}
+
+const (
+	flagReceipts = 1 << iota
+	flagForward
+)
+
+func flag(set bool, bit byte) byte {
+	if set {
+		return bit
+	}
+	return 0
+}
+
+// AppendFrame implements Frame.
+func (s *Submit) AppendFrame(b []byte) []byte {
+	return appendTxs(append(b, byte(KindSubmit), flag(s.Receipts, flagReceipts)|flag(s.Forward, flagForward)), s.Txs)
+}
+
+// AppendFrame implements Frame.
+func (w *Watch) AppendFrame(b []byte) []byte {
+	b = binary.BigEndian.AppendUint32(append(b, byte(KindWatch)), uint32(len(w.IDs)))
+	for i := range w.IDs {
+		b = append(b, w.IDs[i][:]...)
+	}
+	return b
+}
+
+// AppendFrame implements Frame.
+func (f *Follow) AppendFrame(b []byte) []byte {
+	return binary.BigEndian.AppendUint64(append(b, byte(KindFollow)), f.From)
+}
+
+// AppendFrame implements Frame.
+func (h *Hello) AppendFrame(b []byte) []byte {
+	return append(append(b, byte(KindHello), h.Version), h.Network[:]...)
+}
+
+// AppendFrame implements Frame.
+func (c *Certificate) AppendFrame(b []byte) []byte { return c.Append(append(b, byte(KindCertificate))) }
+
+// AppendFrame implements Frame. It leaves the certificate out.
+func (r *Receipts) AppendFrame(b []byte) []byte { return r.appendBody(append(b, byte(KindReceipts))) }
+
+// AppendFrame implements Frame. It leaves the certificate out.
+func (p *Page) AppendFrame(b []byte) []byte { return p.appendBody(append(b, byte(KindPage))) }
+
+// AppendFrame implements Frame.
+func (r *Refusals) AppendFrame(b []byte) []byte {
+	b = binary.BigEndian.AppendUint32(append(b, byte(KindRefusals)), uint32(len(r.Items)))
+	for i := range r.Items {
+		b = append(append(b, r.Items[i].ID[:]...), byte(r.Items[i].Code))
+	}
+	return b
+}
+
+// AppendFrame implements Frame.
+func (h *Head) AppendFrame(b []byte) []byte {
+	b = append(b, byte(KindHead))
+	for _, field := range [...]uint64{h.Height, h.Size, uint64(h.Time), uint64(h.Clock)} {
+		b = binary.BigEndian.AppendUint64(b, field)
+	}
+	return append(b, flag(h.Ready, 1))
+}
+
+// AppendFrame implements Frame. An Error frame tells of a failure that belongs
+// to no one transaction.
+func (e *Error) AppendFrame(b []byte) []byte {
+	return append(append(b, byte(KindError), byte(e.Code)), e.Message...)
+}

@@ -1,0 +1,91 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+)
+
+// DecodeClientFrame reads a frame that a client sent, and keeps b. Its errors
+// are *Error.
+func DecodeClientFrame(b []byte) (Frame, error) { return decode(b, "frame", (*Reader).clientFrame) }
+
+func (r *Reader) clientFrame() Frame {
+	switch kind := FrameKind(r.Uint8()); kind {
+	case KindSubmit:
+		flags := r.flags(flagReceipts | flagForward)
+		return &Submit{Receipts: flags&flagReceipts != 0, Forward: flags&flagForward != 0, Txs: r.txs(MaxFrameItems)}
+	case KindWatch:
+		ids := make([]ID, r.Count(len(ID{}), MaxFrameItems))
+		for i := range ids {
+			ids[i] = ID(r.Hash())
+		}
+		return &Watch{IDs: ids}
+	case KindFollow:
+		return &Follow{From: r.Uint64()}
+	default:
+		r.Fail(fmt.Errorf("a client cannot send kind %d", kind))
+		return nil
+	}
+}
+
+func (r *Reader) flags(known byte) byte {
+	flags := r.Uint8()
+	if flags&^known != 0 {
+		r.Fail(fmt.Errorf("unknown flags %#x", flags&^known))
+	}
+	return flags
+}
+
+// StreamDecoder reads the frames that a node sends on one stream, and gives each
+// Receipts and Page the *Certificate that came last. It verifies nothing. The
+// zero value is ready for use.
+type StreamDecoder struct{ certificate *Certificate }
+
+// Decode reads one frame and keeps b. Its errors are *Error; a frame that is an
+// *Error comes back as the Frame.
+func (d *StreamDecoder) Decode(b []byte) (Frame, error) {
+	frame, err := decode(b, "frame", d.read)
+	if certificate, ok := frame.(*Certificate); ok {
+		d.certificate = certificate
+	}
+	return frame, err
+}
+
+func (d *StreamDecoder) read(r *Reader) Frame {
+	switch kind := FrameKind(r.Uint8()); kind {
+	case KindHello:
+		return &Hello{Version: r.Uint8(), Network: r.Hash()}
+	case KindCertificate:
+		return r.Certificate()
+	case KindReceipts:
+		return &Receipts{d.proven(r)}
+	case KindPage:
+		page := &Page{d.proven(r)}
+		if !page.Contiguous() || len(page.Txs) != len(page.Entries) {
+			r.Fail(errors.New("a page has a gap or lacks a transaction"))
+		}
+		return page
+	case KindRefusals:
+		items := make([]Refusal, r.Count(len(ID{})+1, MaxFrameItems))
+		for i := range items {
+			items[i] = Refusal{ID: ID(r.Hash()), Code: Code(r.Uint8())}
+		}
+		return &Refusals{Items: items}
+	case KindHead:
+		return &Head{Height: r.Uint64(), Size: r.Uint64(), Time: Stamp(r.Uint64()), Clock: Stamp(r.Uint64()), Ready: r.flags(1) != 0}
+	case KindError:
+		return &Error{Code: Code(r.Uint8()), Message: string(r.Bytes(r.Len()))}
+	default:
+		r.Fail(fmt.Errorf("a node cannot send kind %d", kind))
+		return nil
+	}
+}
+
+func (d *StreamDecoder) proven(r *Reader) Proven {
+	if d.certificate == nil {
+		r.Fail(errors.New("entries came before any certificate"))
+	}
+	p := r.provenBody()
+	p.Certificate = d.certificate
+	return p
+}

@@ -1,0 +1,134 @@
+package protocol
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// Receipt proves one transaction's final position to anyone who has the genesis.
+type Receipt struct {
+	Entry Entry `json:"entry"`
+	// Path is the entry's RFC 6962 audit path, from the leaf up.
+	Path        []Hash       `json:"path"`
+	Certificate *Certificate `json:"certificate"`
+}
+
+// Verify checks the path and the certificate.
+func (r *Receipt) Verify(g *Genesis) error {
+	if err := r.VerifyProof(); err != nil {
+		return err
+	}
+	return r.Certificate.Verify(g)
+}
+
+// VerifyProof checks only that the path leads to the certificate's root.
+func (r *Receipt) VerifyProof() error {
+	p, err := r.Proven()
+	if err != nil {
+		return err
+	}
+	return p.fold(nil)
+}
+
+// Proven returns r in the shape that streams carry.
+func (r *Receipt) Proven() (*Proven, error) {
+	if r.Certificate == nil {
+		return nil, errors.New("the receipt has no certificate")
+	}
+	position, size := r.Entry.Position, r.Certificate.Result.Size
+	if position >= size {
+		return nil, fmt.Errorf("position %d is outside the certified %d", position, size)
+	}
+	// Going down from the root meets the proof's hashes from both ends inward.
+	proof, path := make([]Hash, len(r.Path)), r.Path
+	gap := proof
+	for low, high := uint64(0), size; high-low > 1; path = path[:len(path)-1] {
+		if len(path) == 0 {
+			return nil, errProof
+		}
+		if middle := split(low, high); position < middle {
+			gap[len(gap)-1], gap, high = path[len(path)-1], gap[:len(gap)-1], middle
+		} else {
+			gap[0], gap, low = path[len(path)-1], gap[1:], middle
+		}
+	}
+	if len(path) > 0 {
+		return nil, errProof
+	}
+	return &Proven{Certificate: r.Certificate, Entries: []Entry{r.Entry}, Proof: proof}, nil
+}
+
+// Receipt returns the receipt of p.Entries[i]. It hashes all of p, so use
+// Receipts to get many.
+func (p *Proven) Receipt(i int) (*Receipt, error) {
+	receipts, err := p.receipts(i, i+1)
+	if err != nil {
+		return nil, err
+	}
+	return &receipts[0], nil
+}
+
+// Receipts returns the receipt of each entry.
+func (p *Proven) Receipts() ([]Receipt, error) { return p.receipts(0, len(p.Entries)) }
+
+func (p *Proven) receipts(first, end int) ([]Receipt, error) {
+	receipts := make([]Receipt, end-first)
+	for i := range receipts {
+		receipts[i] = Receipt{Entry: p.Entries[first+i], Path: []Hash{}, Certificate: p.Certificate}
+	}
+	extend := func(from, to int, sibling Hash) {
+		for i := max(from, first); i < min(to, end); i++ {
+			receipts[i-first].Path = append(receipts[i-first].Path, sibling)
+		}
+	}
+	err := p.fold(func(from, middle, to int, left, right Hash) {
+		extend(from, middle, right)
+		extend(middle, to, left)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return receipts, nil
+}
+
+// Path returns the RFC 6962 audit path of a position in [Start, End).
+func (s *Span) Path(position uint64) []Hash {
+	path := []Hash{}
+	for low, high := uint64(0), s.size; high-low > 1; {
+		if middle := split(low, high); position < middle {
+			path, high = append(path, s.subtree(middle, high)), middle
+		} else {
+			path, low = append(path, s.subtree(low, middle)), middle
+		}
+	}
+	slices.Reverse(path)
+	return path
+}
+
+// receiptFields is Receipt without its methods.
+type receiptFields Receipt
+
+type receiptFile struct {
+	Version int `json:"version"`
+	receiptFields
+}
+
+// MarshalJSON adds the format's version.
+func (r Receipt) MarshalJSON() ([]byte, error) {
+	return json.Marshal(receiptFile{Version, receiptFields(r)})
+}
+
+// UnmarshalJSON refuses a version that it does not know. It verifies nothing.
+func (r *Receipt) UnmarshalJSON(data []byte) error {
+	var file receiptFile
+	if err := json.Unmarshal(data, &file); err != nil {
+		return err
+	}
+	if file.Version != Version {
+		return Errorf(CodeUnsupportedVersion, "the receipt has version %d, and this program reads version %d", file.Version, Version)
+	}
+	*r = Receipt(file.receiptFields)
+	return nil
+}
