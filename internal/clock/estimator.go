@@ -1,0 +1,108 @@
+package clock
+
+import (
+	"slices"
+
+	"tidewater/protocol"
+)
+
+const (
+	// window is how many probes are kept for each peer.
+	window = 32
+	// maxAge is how long a peer counts after its last answer.
+	maxAge = 3 * protocol.Second
+	// maxRoundTrip keeps the error of any one probe within half of Tolerance.
+	maxRoundTrip = Tolerance
+
+	// pullDivisor is the share of the way from the peers' median to UTC that
+	// the target lies. Without it, liars turn the noise of every estimate into
+	// a steady drift; with all of it, they keep honest clocks as far apart as
+	// their wall clocks are.
+	pullDivisor = 8
+	// maxFromUTC bounds the target whatever the noise.
+	maxFromUTC = 250 * protocol.Millisecond
+)
+
+// estimator turns answered probes into a time to steer for. It is pure. All
+// its results are offsets from the local monotonic clock.
+type estimator struct {
+	needed int
+	peers  []history
+}
+
+// history measures a peer's monotonic clock against ours, because neither is
+// ever steered or stepped and so old probes stay true.
+type history struct {
+	bounds      []bounds // newest last
+	heard       protocol.Stamp
+	clock, wall protocol.Stamp // as offsets from its monotonic clock, at the last answer
+}
+
+// bounds hold the offset of a peer's monotonic clock whatever the path's delays.
+type bounds struct{ low, high protocol.Stamp }
+
+type estimate struct {
+	peers  int
+	median protocol.Stamp // of the peers' clocks
+	target protocol.Stamp // the median, pulled towards UTC
+	doubt  protocol.Stamp // how wrong lopsided paths could make the median
+}
+
+func newEstimator(operators int) *estimator {
+	return &estimator{needed: 2*((operators-1)/4) + 1, peers: make([]history, operators)}
+}
+
+func (e *estimator) observe(peer int, p probe, now protocol.Stamp) {
+	if p.sent > now || now-p.sent > maxRoundTrip {
+		return
+	}
+	h := &e.peers[peer]
+	if len(h.bounds) == window {
+		h.bounds = slices.Delete(h.bounds, 0, 1)
+	}
+	h.bounds = append(h.bounds, bounds{p.monotonic - now, p.monotonic - p.sent})
+	h.heard, h.clock, h.wall = now, p.clock-p.monotonic, p.wall-p.monotonic
+}
+
+// tightest intersects the probes, which keeps the least delay seen in each
+// direction. It stops at one that contradicts newer ones: that is from before
+// a restart or a suspension.
+func (h *history) tightest() bounds {
+	best := h.bounds[len(h.bounds)-1]
+	for _, b := range slices.Backward(h.bounds) {
+		if b.low > best.high || b.high < best.low {
+			break
+		}
+		best = bounds{max(best.low, b.low), min(best.high, b.high)}
+	}
+	return best
+}
+
+// estimate needs 2f+1 peers, so that each median lies between honest values.
+// The operator's own clock has no vote: it may be the one that is wrong.
+func (e *estimator) estimate(now protocol.Stamp) (estimate, bool) {
+	var clocks, walls, doubts []protocol.Stamp
+	for i := range e.peers {
+		h := &e.peers[i]
+		if len(h.bounds) == 0 || now-h.heard > maxAge {
+			continue
+		}
+		b := h.tightest()
+		doubt := (b.high - b.low) / 2
+		clocks = append(clocks, b.low+doubt+h.clock)
+		walls = append(walls, b.low+doubt+h.wall)
+		doubts = append(doubts, doubt)
+	}
+	if len(clocks) < e.needed {
+		return estimate{peers: len(clocks)}, false
+	}
+	clock, utc := median(clocks), median(walls)
+	target := clamp(clock+(utc-clock)/pullDivisor, utc-maxFromUTC, utc+maxFromUTC)
+	return estimate{peers: len(clocks), median: clock, target: target, doubt: median(doubts)}, true
+}
+
+func median(values []protocol.Stamp) protocol.Stamp {
+	slices.Sort(values)
+	low, high := values[(len(values)-1)/2], values[len(values)/2]
+	return low + (high-low)/2
+}
