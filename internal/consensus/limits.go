@@ -1,0 +1,22 @@
+package consensus
+
+import "time"
+
+const (
+	// maxUncertified is how many blocks a leader may propose past the highest
+	// certificate, and maxUnfinal how many past the last final block.
+	maxUncertified = 128
+	maxUnfinal     = 512
+	// maxVotes is how many of each operator's latest votes of each kind are counted.
+	maxVotes = 512
+	// maxAwaited is how many certificates of each kind may wait for their blocks.
+	maxAwaited = 256
+	// maxFetchBlocks bounds one answer to a Fetch, as does MaxMessage.
+	maxFetchBlocks = 256
+	// maxWanted is how many fetches may be outstanding.
+	maxWanted = 64
+
+	// Final blocks are kept for peers for keepTime, and at least minKept of them.
+	keepTime = 10 * time.Second
+	minKept  = 2 * maxUnfinal
+)
