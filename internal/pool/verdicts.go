@@ -21,26 +21,26 @@ const (
 	doubtedFlag = 4
 )
 
-// Operators is a set of operator numbers below 128.
-type Operators [2]uint64
+// Set is a set of numbers below 128, such as operators.
+type Set [2]uint64
 
-// Add puts an operator in the set.
-func (s *Operators) Add(operator int) { s[operator>>6&1] |= 1 << (operator & 63) }
+// Add puts a number in the set.
+func (s *Set) Add(i int) { s[i>>6&1] |= 1 << (i & 63) }
 
-// Has reports whether an operator is in the set.
-func (s Operators) Has(operator int) bool { return s[operator>>6&1]>>(operator&63)&1 != 0 }
+// Has reports whether a number is in the set.
+func (s Set) Has(i int) bool { return s[i>>6&1]>>(i&63)&1 != 0 }
 
 // Len counts the set.
-func (s Operators) Len() int { return bits.OnesCount64(s[0]) + bits.OnesCount64(s[1]) }
+func (s Set) Len() int { return bits.OnesCount64(s[0]) + bits.OnesCount64(s[1]) }
 
-// And returns the operators that are in both sets.
-func (s Operators) And(t Operators) Operators { return Operators{s[0] & t[0], s[1] & t[1]} }
+// And returns the numbers that are in both sets.
+func (s Set) And(t Set) Set { return Set{s[0] & t[0], s[1] & t[1]} }
 
 // Verdicts is what this node knows of one transaction's validity. The zero
 // value knows nothing. All methods but Words are safe from any goroutine.
 type Verdicts struct {
 	state atomic.Uint32
-	words [2]Operators
+	words [2]Set
 }
 
 // Verdict returns the settled verdict, or Unknown.
@@ -69,4 +69,4 @@ func (v *Verdicts) Doubted() bool { return v.state.Load()&doubtedFlag != 0 }
 
 // Words returns the set of operators that vouched for a verdict, Valid or
 // Invalid. Only the goroutine that tallies vouches may use it.
-func (v *Verdicts) Words(verdict Verdict) *Operators { return &v.words[(verdict-Valid)&1] }
+func (v *Verdicts) Words(verdict Verdict) *Set { return &v.words[(verdict-Valid)&1] }

@@ -1,0 +1,164 @@
+package lane
+
+import (
+	"slices"
+
+	"tidewater/internal/consensus"
+	"tidewater/protocol"
+)
+
+// A cut stops taking a lane's segments once it has this much of them. The caps
+// keep the first block after an outage as quick as any other.
+const (
+	maxCutTxs      = 2 * MaxSegmentTxs
+	maxCutSegments = 256
+)
+
+// stretch is what one cut takes of one lane.
+type stretch struct {
+	tip           consensus.Tip
+	acks          []uint64 // of the tip; nil if it is too old to be held
+	segments, txs int
+}
+
+func (l *Lanes) stretchAt(lane int, tip consensus.Tip) stretch {
+	if s := l.chains[lane].find(tip.Height, tip.Hash); s != nil {
+		return stretch{tip: tip, acks: s.Acks}
+	}
+	return stretch{tip: tip}
+}
+
+func (t *stretch) take(s *Segment) {
+	t.tip, t.acks, t.segments, t.txs = s.after(t.tip), s.Acks, t.segments+1, t.txs+s.Txs
+}
+
+func (t *stretch) full() bool { return t.txs >= maxCutTxs || t.segments >= maxCutSegments }
+
+// owed returns the height of lane that 2f+1 tips of a cut acknowledge, if the
+// cut should reach it and does not. Those tips include f+1 honest ones, so the
+// segments can be had, and a leader has no excuse to leave them out. Acks are
+// bare heights, which say nothing of a lane that has forked.
+func (l *Lanes) owed(cut []stretch, lane int) (height uint64, owed bool) {
+	height = highest(2*l.g.F()+1, len(cut), func(i int) uint64 {
+		if cut[i].acks == nil {
+			return 0
+		}
+		return cut[i].acks[lane]
+	})
+	return height, height > cut[lane].tip.Height && !cut[lane].full() && l.chains[lane].fork == nil
+}
+
+// Propose returns the freshest valid cut after parent. It fails while it lacks
+// a segment that the cut would owe.
+func (l *Lanes) Propose(parent []consensus.Tip) ([]consensus.Tip, bool) {
+	// Through a backlog, all lanes go up to the same time: a lane that trailed
+	// would be a witness for the wrong order.
+	cut := l.extend(parent, protocol.MaxStamp)
+	if slices.ContainsFunc(cut, func(t stretch) bool { return t.full() }) {
+		cut = l.extend(parent, highest(l.g.N()-l.g.F(), len(cut), func(lane int) protocol.Stamp {
+			if cut[lane].full() {
+				return cut[lane].tip.Frontier
+			}
+			return protocol.MaxStamp
+		}))
+	}
+	for grown := true; grown; {
+		grown = false
+		for lane := range cut {
+			height, owed := l.owed(cut, lane)
+			for ; owed && cut[lane].tip.Height < height && !cut[lane].full(); grown = true {
+				s := l.chains[lane].next(cut[lane].tip)
+				if s == nil {
+					l.need(lane, cut[lane].tip.Height, height, protocol.Hash{}, l.self)
+					return nil, false
+				}
+				cut[lane].take(s)
+			}
+		}
+	}
+	tips := make([]consensus.Tip, len(cut))
+	for lane := range cut {
+		tips[lane] = cut[lane].tip
+	}
+	return tips, true
+}
+
+func (l *Lanes) extend(parent []consensus.Tip, horizon protocol.Stamp) []stretch {
+	cut := make([]stretch, len(parent))
+	for lane := range cut {
+		cut[lane] = l.stretchAt(lane, parent[lane])
+		t, limit := &cut[lane], l.offered(lane)
+		for !t.full() && t.tip.Frontier < horizon {
+			s := l.chains[lane].next(t.tip)
+			if s == nil || s.Height > limit {
+				break
+			}
+			t.take(s)
+		}
+	}
+	return cut
+}
+
+// Check judges a proposed cut. On Wait, Requests asks for what is missing.
+func (l *Lanes) Check(parent, proposed []consensus.Tip, leader int) consensus.Verdict {
+	segments, verdict := l.Between(parent, proposed, leader)
+	if verdict != consensus.Valid {
+		return verdict
+	}
+	cut := make([]stretch, len(parent))
+	for lane := range cut {
+		cut[lane] = l.stretchAt(lane, parent[lane])
+		for _, s := range segments[lane] {
+			if cut[lane].full() {
+				return consensus.Invalid
+			}
+			cut[lane].take(s)
+		}
+		if cut[lane].tip != proposed[lane] {
+			return consensus.Invalid
+		}
+	}
+	for lane := range cut {
+		if _, owed := l.owed(cut, lane); owed {
+			// Not Invalid: the leader's evidence of a fork may be on its way.
+			return consensus.Wait
+		}
+	}
+	return consensus.Valid
+}
+
+// Between returns each lane's segments that cut adds to parent. On Wait,
+// Requests asks for what is missing, from holder among others.
+func (l *Lanes) Between(parent, cut []consensus.Tip, holder int) ([][]*Segment, consensus.Verdict) {
+	segments, verdict := make([][]*Segment, len(cut)), consensus.Valid
+	for lane := range cut {
+		var v consensus.Verdict
+		switch segments[lane], v = l.path(lane, parent[lane], cut[lane], holder); v {
+		case consensus.Invalid:
+			return nil, v
+		case consensus.Wait:
+			verdict = v
+		}
+	}
+	return segments, verdict
+}
+
+func (l *Lanes) path(lane int, start, end consensus.Tip, holder int) ([]*Segment, consensus.Verdict) {
+	var path []*Segment
+	for height, hash := end.Height, end.Hash; height != start.Height || hash != start.Hash; {
+		if height <= start.Height || len(path) == maxCutSegments {
+			return nil, consensus.Invalid
+		}
+		s := l.chains[lane].find(height, hash)
+		if s == nil {
+			l.need(lane, start.Height, height, hash, holder)
+			return nil, consensus.Wait
+		}
+		if path = append(path, s); s.Restarts() {
+			break
+		}
+		height, hash = height-1, s.Parent
+	}
+	slices.Reverse(path)
+	return path, consensus.Valid
+}

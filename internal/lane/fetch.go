@@ -1,0 +1,134 @@
+package lane
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidewater/protocol"
+)
+
+const (
+	// patience is how long a segment that others hold may take to arrive by itself.
+	patience = 40 * time.Millisecond
+	// A request is repeated, to other holders, after firstRetry and then ever
+	// more slowly.
+	firstRetry = 100 * time.Millisecond
+	lastRetry  = 800 * time.Millisecond
+	// needLasts is how long a need stands unless it is stated again.
+	needLasts = time.Second
+)
+
+// Request asks a peer for the segments of a lane with heights in [From, To].
+type Request struct {
+	Peer, Lane int
+	From, To   uint64
+	// Blocking says that the asker cannot judge or order a block without them.
+	Blocking bool
+}
+
+// fetch is the search for one lane's missing segments.
+type fetch struct {
+	// A block needs the heights in (base, needed], and the highest that is not
+	// held has the hash missing.
+	base, needed uint64
+	missing      protocol.Hash
+	holder       int
+	neededAt     time.Duration
+
+	from  uint64        // the first height that was missing at the last look
+	due   time.Duration // when to ask for it
+	tries int
+}
+
+func (l *Lanes) need(lane int, base, height uint64, hash protocol.Hash, holder int) {
+	f := &l.chains[lane].fetch
+	if l.blocked(lane) && f.needed < height && l.now.Since-f.neededAt < firstRetry {
+		return // an earlier block's need comes first
+	}
+	f.base, f.needed, f.missing, f.holder, f.neededAt = base, height, hash, holder, l.now.Since
+}
+
+func (l *Lanes) blocked(lane int) bool {
+	c := &l.chains[lane]
+	if c.fetch.needed == 0 || l.now.Since-c.fetch.neededAt > needLasts {
+		return false
+	}
+	if c.fetch.missing == (protocol.Hash{}) {
+		return c.have.Height < c.fetch.needed
+	}
+	return c.find(c.fetch.needed, c.fetch.missing) == nil
+}
+
+// Requests returns what to ask for now. Call it every few milliseconds. Gaps
+// that no block needs yet are chased only if eager is set.
+func (l *Lanes) Requests(eager bool) (requests []Request) {
+	for lane := range l.chains {
+		c := &l.chains[lane]
+		want := Request{Lane: lane, From: c.have.Height + 1, Blocking: l.blocked(lane)}
+		switch {
+		case want.Blocking:
+			want.To = c.fetch.needed
+			if want.From > want.To || want.From <= c.fetch.base || c.fork != nil {
+				want.From = c.fetch.base + 1
+			}
+		case eager && lane != l.self && c.next(c.have) == nil && c.fork == nil:
+			want.To = l.ackedBy(lane, 1)
+			if c.latest != nil {
+				want.To = max(want.To, c.latest.Height)
+			}
+		}
+		if l.due(&c.fetch, want) {
+			for _, peer := range l.holders(want, &c.fetch) {
+				want.Peer = peer
+				requests = append(requests, want)
+			}
+		}
+	}
+	return requests
+}
+
+func (l *Lanes) due(f *fetch, want Request) bool {
+	if want.From > want.To {
+		f.from, f.tries = 0, 0
+		return false
+	}
+	if want.From != f.from {
+		// After a fetch that helped, the rest is unlikely to come by itself.
+		if f.due = l.now.Since; f.tries == 0 {
+			f.due += patience
+		}
+		f.from, f.tries = want.From, 0
+	}
+	if l.now.Since < f.due {
+		return false
+	}
+	f.due = l.now.Since + min(firstRetry<<min(f.tries/2, 8), lastRetry)
+	f.tries++
+	return true
+}
+
+// holders picks whom to ask: at first the two nearest peers that say they have
+// the segments, then the others in turn.
+func (l *Lanes) holders(want Request, f *fetch) []int {
+	var peers []int
+	for peer := range l.chains {
+		if peer != l.self && (peer == want.Lane || l.ackOf(peer, want.Lane) >= want.From) {
+			peers = append(peers, peer)
+		}
+	}
+	// A near peer's lane is the freshest here.
+	slices.SortStableFunc(peers, func(a, b int) int { return cmp.Compare(l.Frontier(b), l.Frontier(a)) })
+	var picked []int
+	for i := range min(2, len(peers)) {
+		picked = append(picked, peers[(2*(f.tries-1)+i)%len(peers)])
+	}
+	if want.Blocking {
+		// A block's voters all hold it, whatever their acks say.
+		holder := (f.holder + f.tries - 1) % len(l.chains)
+		if holder != l.self && !slices.Contains(picked, holder) {
+			picked = append(picked, holder)
+		}
+	}
+	return picked
+}

@@ -1,0 +1,117 @@
+package lane
+
+import (
+	"errors"
+	"math/bits"
+	"time"
+
+	"tidewater/protocol"
+)
+
+// How long a leader holds a lane back: wholly after a fork, and to what a
+// quorum acknowledges after its tips made voters fetch.
+const (
+	forkPenalty  = 5 * time.Second
+	doubtPenalty = 5 * time.Second
+)
+
+// Fork proves that an operator signed two histories of its lane.
+type Fork struct{ Low, High Header }
+
+func conflict(low, high *Header) bool {
+	switch high.Height {
+	case low.Height:
+		return low.Sum() != high.Sum()
+	case low.Height + 1:
+		return !high.Restarts() && high.Parent != low.Sum()
+	}
+	return false
+}
+
+// Verify checks the evidence against the genesis alone.
+func (f *Fork) Verify(g *protocol.Genesis) error {
+	if f.Low.Lane != f.High.Lane || !conflict(&f.Low, &f.High) || !f.Low.Verify(g) || !f.High.Verify(g) {
+		return errors.New("two headers do not prove a fork")
+	}
+	return nil
+}
+
+// Append appends f's binary form to b.
+func (f *Fork) Append(b []byte) []byte { return f.High.Append(f.Low.Append(b)) }
+
+// ReadFork reads what Append wrote. It does not verify it.
+func ReadFork(r *protocol.Reader, g *protocol.Genesis) *Fork {
+	return &Fork{Low: ReadHeader(r, g), High: ReadHeader(r, g)}
+}
+
+// Conflict returns the fork that a signed header makes with one held, or nil.
+func (l *Lanes) Conflict(h *Header, hash protocol.Hash) *Fork {
+	for _, s := range from(l.chains[h.Lane].segments, h.Height-1) {
+		switch {
+		case s.Height > h.Height+1:
+			return nil
+		case s.Height == h.Height && s.Hash != hash, s.Height < h.Height && !h.Restarts() && h.Parent != s.Hash:
+			return &Fork{Low: s.Header, High: *h}
+		case s.Height > h.Height && !s.Restarts() && s.Parent != hash:
+			return &Fork{Low: *h, High: s.Header}
+		}
+	}
+	return nil
+}
+
+// Accuse takes in verified evidence. It reports whether that is news, which it
+// is at most once in a penalty for each lane.
+func (l *Lanes) Accuse(f *Fork) bool {
+	c := &l.chains[f.Low.Lane]
+	if c.fork != nil && (f.Low.Height <= c.fork.High.Height || l.frozen(c)) {
+		return false
+	}
+	c.fork = f
+	c.doubt.frozenUntil = l.now.Since + forkPenalty
+	c.doubt.until = c.doubt.frozenUntil + doubtPenalty
+	return true
+}
+
+// Forks returns the latest evidence against each lane that has forked.
+func (l *Lanes) Forks() (forks []*Fork) {
+	for lane := range l.chains {
+		if f := l.chains[lane].fork; f != nil {
+			forks = append(forks, f)
+		}
+	}
+	return forks
+}
+
+// doubt is a leader's policy towards one lane. It never affects validity.
+type doubt struct {
+	frozenUntil, until time.Duration
+
+	askers [2]uint64 // the voters that had to fetch the lane
+	since  time.Duration
+}
+
+func (l *Lanes) frozen(c *chain) bool { return l.now.Since < c.doubt.frozenUntil }
+
+// Stalled notes that a voter had to fetch a lane's segments to judge a block.
+func (l *Lanes) Stalled(lane, voter int) {
+	d := &l.chains[lane].doubt
+	if l.now.Since-d.since > time.Second {
+		d.askers, d.since = [2]uint64{}, l.now.Since
+	}
+	d.askers[voter/64] |= 1 << (voter % 64)
+	if bits.OnesCount64(d.askers[0])+bits.OnesCount64(d.askers[1]) > l.g.F() && lane != l.self {
+		d.until = max(d.until, l.now.Since+doubtPenalty)
+	}
+}
+
+// offered returns how far this node, as leader, takes a lane of its own accord.
+func (l *Lanes) offered(lane int) uint64 {
+	switch c := &l.chains[lane]; {
+	case l.frozen(c):
+		return 0
+	case l.now.Since < c.doubt.until:
+		return min(c.acked.Height, l.ackedBy(lane, l.g.Quorum()))
+	default:
+		return c.acked.Height
+	}
+}

@@ -1,0 +1,251 @@
+package lane
+
+import (
+	"iter"
+	"math"
+	"slices"
+	"time"
+
+	"tidewater/internal/consensus"
+	"tidewater/internal/pool"
+	"tidewater/protocol"
+)
+
+// Limits on one lane. An honest author stops at half of the first two.
+const (
+	maxBacklogSegments = 1 << 16 // held above the final tip
+	maxBacklogTxs      = 1 << 22
+	maxVersions        = 2       // of one height, beyond any that a block needs
+	maxJunk            = 1 << 15 // pending references with no body, past which it gets no ack
+	maxBudget          = 1 << 20 // transactions acknowledged in a burst
+	idleBudget         = 100_000 // and a second, beyond three times what the own lane lists
+
+	// maxAhead is how far a frontier may lead this node's clock and get an ack.
+	maxAhead = protocol.Second
+	// staleAfter is how far a segment may trail the final watermark and be of
+	// use. Its author has restarted the lane by then.
+	staleAfter = 4 * protocol.Second
+)
+
+// Time is a moment on both of a node's clocks.
+type Time struct {
+	Since time.Duration  // monotonic, for timers
+	Clock protocol.Stamp // steered, for stamps
+}
+
+// Lanes is this node's copy of every lane.
+type Lanes struct {
+	g      *protocol.Genesis
+	self   int
+	pool   *pool.Pool
+	chains []chain
+
+	now       Time
+	watermark protocol.Stamp // of the last final block
+}
+
+// New returns empty lanes. They hold the runs that they list in p.
+func New(g *protocol.Genesis, self int, p *pool.Pool) *Lanes {
+	l := &Lanes{g: g, self: self, pool: p, chains: make([]chain, g.N())}
+	for i := range l.chains {
+		l.chains[i].budget = maxBudget
+	}
+	return l
+}
+
+// SetTime tells the time to the calls that follow.
+func (l *Lanes) SetTime(now Time) {
+	l.earn(int(min(now.Since-l.now.Since, time.Minute) * idleBudget / time.Second))
+	l.now = now
+}
+
+// earn refills each lane's budget. Honest lanes all list the same traffic, so
+// one that lists far more than this node's own is only making work.
+func (l *Lanes) earn(txs int) {
+	for i := range l.chains {
+		l.chains[i].budget = min(l.chains[i].budget+txs, maxBudget)
+	}
+}
+
+// Tick retries what time alone held back.
+func (l *Lanes) Tick() {
+	for lane := range l.chains {
+		l.advance(lane)
+	}
+}
+
+func (l *Lanes) advance(lane int) {
+	if lane == l.self {
+		l.chains[lane].advance(l.now.Since, protocol.MaxStamp, false)
+		return
+	}
+	l.chains[lane].advance(l.now.Since, l.now.Clock+maxAhead, true)
+}
+
+// Wanted reports whether the segment with header h is new, and within limits.
+func (l *Lanes) Wanted(h *Header, hash protocol.Hash) bool {
+	c := &l.chains[h.Lane]
+	switch {
+	case c.find(h.Height, hash) != nil:
+		return false
+	case hash == c.fetch.missing:
+		return true
+	case h.Height <= c.floor, len(c.at(h.Height)) >= maxVersions:
+		return false
+	case c.backlog > maxBacklogTxs, len(from(c.segments, c.final.Height+1)) > maxBacklogSegments:
+		return false
+	}
+	return h.Frontier >= l.watermark-staleAfter || h.Height <= max(c.fetch.needed, l.ackedBy(h.Lane, l.g.F()+1))
+}
+
+// Add takes in a segment that is in the log.
+func (l *Lanes) Add(s *Segment) {
+	c := &l.chains[s.Lane]
+	if c.find(s.Height, s.Hash) != nil {
+		return
+	}
+	for _, e := range s.Entries {
+		l.pool.Hold(e.Run)
+	}
+	if s.Lane == l.self {
+		l.earn(3 * s.Txs)
+	}
+	s.arrived = l.now.Clock
+	c.insert(s)
+	l.advance(s.Lane)
+}
+
+// Finalize records a final block's cut.
+func (l *Lanes) Finalize(b *consensus.Block) {
+	l.watermark = max(l.watermark, b.Watermark())
+	for lane, tip := range b.Cut {
+		l.chains[lane].finalize(tip)
+		l.advance(lane)
+	}
+}
+
+// Prune forgets the segments in and below b's cut, and those of other operators
+// that had waited in vain for a cut since long before it.
+func (l *Lanes) Prune(b *consensus.Block) {
+	for lane, tip := range b.Cut {
+		l.chains[lane].floor = max(l.chains[lane].floor, tip.Height)
+	}
+	l.PruneOlder(b.Watermark() - 2*staleAfter)
+}
+
+// PruneOlder forgets pruned heights, and the segments that arrived before limit
+// and that no final cut has reached. It keeps the own lane's current chain.
+func (l *Lanes) PruneOlder(limit protocol.Stamp) {
+	for lane := range l.chains {
+		c := &l.chains[lane]
+		c.drop(func(s *Segment) bool {
+			return s.Height <= c.floor || s.arrived < limit && s.Height > c.final.Height && lane != l.self
+		}, l.release)
+		l.advance(lane)
+	}
+}
+
+// Abandon forgets the own segments that no final cut has reached, before a restart.
+func (l *Lanes) Abandon() {
+	c := &l.chains[l.self]
+	c.drop(func(s *Segment) bool { return s.Height > c.final.Height }, l.release)
+}
+
+func (l *Lanes) release(s *Segment) {
+	for _, e := range s.Entries {
+		l.pool.Release(e.Run)
+	}
+}
+
+// All yields every segment held.
+func (l *Lanes) All() iter.Seq[*Segment] {
+	return func(yield func(*Segment) bool) {
+		for lane := range l.chains {
+			for _, s := range l.chains[lane].segments {
+				if !yield(s) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// From returns a lane's segments from a height up, valid until the next call.
+func (l *Lanes) From(lane int, height uint64) []*Segment {
+	return from(l.chains[lane].segments, height)
+}
+
+// Open returns the own segments that no final cut has reached, valid until the
+// next call, and how many transactions they list.
+func (l *Lanes) Open() ([]*Segment, int) {
+	c := &l.chains[l.self]
+	return from(c.segments, c.final.Height+1), c.backlog
+}
+
+// Full reports whether the own lane must wait for a block before it grows.
+func (l *Lanes) Full() bool {
+	open, txs := l.Open()
+	return len(open) > maxBacklogSegments/2 || txs > maxBacklogTxs/2
+}
+
+// Acks returns the height to which this node vouches that it holds each lane.
+func (l *Lanes) Acks() []uint64 {
+	acks := make([]uint64, len(l.chains))
+	for lane := range acks {
+		acks[lane] = l.chains[lane].acked.Height
+	}
+	return acks
+}
+
+// ackedBy returns the height of lane that count lanes have acknowledged.
+func (l *Lanes) ackedBy(lane, count int) uint64 {
+	return highest(count, len(l.chains), func(i int) uint64 { return l.ackOf(i, lane) })
+}
+
+func (l *Lanes) ackOf(operator, lane int) uint64 {
+	if acks := l.chains[operator].acks; acks != nil {
+		return acks[lane]
+	}
+	return 0
+}
+
+// highest returns the rank-th highest of n values.
+func highest[T uint64 | protocol.Stamp](rank, n int, value func(int) T) T {
+	var room [protocol.MaxOperators]T
+	values := room[:n]
+	for i := range values {
+		values[i] = value(i)
+	}
+	slices.Sort(values)
+	return values[n-rank]
+}
+
+// Supported returns the watermark that a leader with these copies could reach.
+func (l *Lanes) Supported() protocol.Stamp {
+	return highest(l.g.N()-l.g.F(), l.g.N(), func(lane int) protocol.Stamp {
+		if c := &l.chains[lane]; l.frozen(c) {
+			return c.final.Frontier
+		}
+		return l.chains[lane].acked.Frontier
+	})
+}
+
+// Frontier returns how far this node holds a lane, in time.
+func (l *Lanes) Frontier(lane int) protocol.Stamp { return l.chains[lane].have.Frontier }
+
+// Silent returns how long ago a lane last grew here.
+func (l *Lanes) Silent(lane int) time.Duration {
+	if l.chains[lane].acks == nil {
+		return math.MaxInt64
+	}
+	return l.now.Since - l.chains[lane].advanced
+}
+
+// Latest returns the highest header that this node has held of a lane, or nil.
+func (l *Lanes) Latest(lane int) *Header { return l.chains[lane].latest }
+
+// Remember offers Latest a header from the log.
+func (l *Lanes) Remember(h *Header) { l.chains[h.Lane].remember(h) }
+
+// SetJunk says how many of a lane's pending references still have no body.
+func (l *Lanes) SetJunk(lane, count int) { l.chains[lane].junk = count }

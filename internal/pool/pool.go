@@ -1,0 +1,183 @@
+package pool
+
+import (
+	"time"
+
+	"tidewater/protocol"
+)
+
+// linger is how long a new run stays findable when nothing holds it: long
+// enough for the farthest lane's report of it to arrive.
+const linger = 2 * time.Second
+
+// Pool finds transactions and runs by name, for as long as they are held.
+type Pool struct {
+	txs  table[*Tx]
+	runs table[*Run] // of two transactions or more
+
+	now     time.Duration
+	fresh   []aging // oldest first
+	changes uint64
+}
+
+type aging struct {
+	run   *Run
+	since time.Duration
+}
+
+// New returns an empty pool.
+func New() *Pool { return &Pool{txs: newTable[*Tx](), runs: newTable[*Run]()} }
+
+// Len returns the number of transactions held.
+func (p *Pool) Len() int { return p.txs.len() }
+
+// Changes counts the times that the pool has learnt a run or a body.
+func (p *Pool) Changes() uint64 { return p.changes }
+
+// Tick moves the pool's time on, and lets go of runs that have lingered.
+func (p *Pool) Tick(now time.Duration) {
+	p.now = now
+	for len(p.fresh) > 0 && now-p.fresh[0].since > linger {
+		p.Release(p.fresh[0].run)
+		p.fresh[0] = aging{}
+		p.fresh = p.fresh[1:]
+	}
+}
+
+// Find returns the run that m names, or nil if the pool has none or, for a
+// short name, several.
+func (p *Pool) Find(m Mention) *Run {
+	var tx *Tx
+	switch single := m.Key.Count() == 1; {
+	case !single && m.Long == nil:
+		return p.runs.guess(m.Key)
+	case !single:
+		return p.runs.find(m.Key, &m.Long.Digest)
+	case m.Long == nil:
+		tx = p.txs.guess(m.Key)
+	default:
+		tx = p.txs.find(m.Key, &m.Long.Digest)
+	}
+	if tx == nil {
+		return nil
+	}
+	return tx.Single()
+}
+
+// Resolve is Find, but first takes in any references and bodies that m carries.
+func (p *Pool) Resolve(m Mention) *Run {
+	run := p.Find(m)
+	if m.Long == nil || m.Long.Items == nil {
+		return run
+	}
+	if run == nil {
+		run = p.adopt(m)
+	}
+	for i, item := range m.Long.Items {
+		if tx := run.Txs[i]; tx.Body == nil && item.Body != nil {
+			tx.ID, tx.Body = item.ID, item.Body
+			p.changes++
+		}
+	}
+	return run
+}
+
+func (p *Pool) adopt(m Mention) *Run {
+	items := m.Long.Items
+	run := &Run{Digest: m.Long.Digest, Txs: make([]*Tx, len(items)), holds: 1}
+	var spare []Tx // one allocation a run
+	for i := range items {
+		name := (*protocol.Hash)(&items[i].Ref)
+		key := keyOf(1, name)
+		tx := p.txs.find(key, name)
+		if tx == nil {
+			if len(spare) == 0 {
+				spare = make([]Tx, len(items)-i)
+			}
+			tx, spare = &spare[0], spare[1:]
+			tx.Ref = items[i].Ref
+			p.txs.add(key, tx)
+		}
+		tx.holds++
+		run.Txs[i] = tx
+	}
+	if len(items) == 1 {
+		run.Txs[0].single = run
+	} else {
+		p.runs.add(m.Key, run)
+	}
+	p.fresh = append(p.fresh, aging{run, p.now})
+	p.changes++
+	return run
+}
+
+// Tx returns the transaction with ref, which it makes if there is none.
+func (p *Pool) Tx(ref protocol.Ref) *Tx {
+	if tx := p.txs.find(keyOf(1, (*protocol.Hash)(&ref)), (*protocol.Hash)(&ref)); tx != nil {
+		return tx
+	}
+	return p.adopt(MentionOf([]Item{{Ref: ref}})).Txs[0]
+}
+
+// Single returns the run that has only t.
+func (t *Tx) Single() *Run {
+	if t.single == nil {
+		t.single = &Run{Digest: protocol.Hash(t.Ref), Txs: []*Tx{t}}
+	}
+	return t.single
+}
+
+// Clashes reports whether this pool knows another run with r's short name.
+func (p *Pool) Clashes(r *Run) bool {
+	return p.txs.clashes[r.Key()]+p.runs.clashes[r.Key()] > 0
+}
+
+// Hold keeps r and its transactions findable until the matching Release.
+func (p *Pool) Hold(r *Run) {
+	if r.holds++; r.holds > 1 {
+		return
+	}
+	if len(r.Txs) > 1 && p.runs.find(r.Key(), &r.Digest) == nil {
+		p.runs.add(r.Key(), r)
+	}
+	p.Pin(r.Txs)
+}
+
+// Release undoes one Hold.
+func (p *Pool) Release(r *Run) {
+	if r.holds--; r.holds > 0 {
+		return
+	}
+	if len(r.Txs) > 1 {
+		p.runs.remove(r.Key(), r)
+	}
+	p.Unpin(r.Txs)
+}
+
+// Pin keeps txs findable until the matching Unpin.
+func (p *Pool) Pin(txs []*Tx) {
+	for _, tx := range txs {
+		if tx.holds++; tx.holds == 1 && p.txs.find(keyOf(1, tx.name()), tx.name()) == nil {
+			p.txs.add(keyOf(1, tx.name()), tx)
+		}
+	}
+}
+
+// Unpin undoes one Pin.
+func (p *Pool) Unpin(txs []*Tx) {
+	for _, tx := range txs {
+		if tx.holds--; tx.holds == 0 {
+			p.txs.remove(keyOf(1, tx.name()), tx)
+		}
+	}
+}
+
+// Fill reports whether tx has its body, after taking it from a namesake if need be.
+func (p *Pool) Fill(tx *Tx) bool {
+	if tx.Body == nil {
+		if twin := p.txs.find(keyOf(1, tx.name()), tx.name()); twin != nil && twin.Body != nil {
+			tx.ID, tx.Body = twin.ID, twin.Body
+		}
+	}
+	return tx.Body != nil
+}
