@@ -1,7 +1,7 @@
 // Package clock gives an operator the time that it stamps arrivals with.
 //
 // The time runs on the monotonic clock and is steered, by at most 1%, towards
-// the median of the peers' clocks. That median is tied to UTC, taken to be the
+// the middle of the peers' clocks. That middle is tied to UTC, taken to be the
 // median of the peers' wall clocks, so f liars cannot walk it away. The
 // operator's own wall clock only sets the starting value: stepping it later
 // changes nothing here.
@@ -164,9 +164,10 @@ func (c *Clock) steer() {
 	c.courseMu.Lock()
 	now := c.monotonic()
 	offset := c.course.offset(now)
-	// A step forward is always safe, and is how a suspended machine, whose
-	// monotonic clock stood still, comes back.
-	if e.median-offset > Tolerance || !c.started && distance(e.median, offset) > startSlack+e.doubt {
+	// A suspended machine's monotonic clock stood still. It comes back by a step
+	// forward, which cannot be undone, so its own wall clock must agree.
+	suspended := e.median-offset > Tolerance && distance(e.median, c.wall()-now) <= Tolerance
+	if suspended || !c.started && distance(e.median, offset) > startSlack+e.doubt {
 		offset = e.median
 	}
 	c.course = course{now, offset, offset + (e.target-offset)/gainDivisor}

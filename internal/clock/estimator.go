@@ -14,19 +14,22 @@ const (
 	// maxRoundTrip keeps the error of any one probe within half of Tolerance.
 	maxRoundTrip = Tolerance
 
-	// pullDivisor is the share of the way from the peers' median to UTC that
+	// pullDivisor is the share of the way from the peers' clocks to UTC that
 	// the target lies. Without it, liars turn the noise of every estimate into
 	// a steady drift; with all of it, they keep honest clocks as far apart as
 	// their wall clocks are.
 	pullDivisor = 8
 	// maxFromUTC bounds the target whatever the noise.
 	maxFromUTC = 250 * protocol.Millisecond
+	// maxFromMedian takes away the weight of a clock that is still starting up,
+	// which may be far out on top of the f that lie.
+	maxFromMedian = 100 * protocol.Millisecond
 )
 
 // estimator turns answered probes into a time to steer for. It is pure. All
 // its results are offsets from the local monotonic clock.
 type estimator struct {
-	needed int
+	faulty int
 	peers  []history
 }
 
@@ -44,12 +47,12 @@ type bounds struct{ low, high protocol.Stamp }
 type estimate struct {
 	peers  int
 	median protocol.Stamp // of the peers' clocks
-	target protocol.Stamp // the median, pulled towards UTC
+	target protocol.Stamp // the middle of the peers' clocks, pulled towards UTC
 	doubt  protocol.Stamp // how wrong lopsided paths could make the median
 }
 
 func newEstimator(operators int) *estimator {
-	return &estimator{needed: 2*((operators-1)/4) + 1, peers: make([]history, operators)}
+	return &estimator{faulty: (operators - 1) / 4, peers: make([]history, operators)}
 }
 
 func (e *estimator) observe(peer int, p probe, now protocol.Stamp) {
@@ -93,11 +96,12 @@ func (e *estimator) estimate(now protocol.Stamp) (estimate, bool) {
 		walls = append(walls, b.low+doubt+h.wall)
 		doubts = append(doubts, doubt)
 	}
-	if len(clocks) < e.needed {
+	if len(clocks) <= 2*e.faulty {
 		return estimate{peers: len(clocks)}, false
 	}
 	clock, utc := median(clocks), median(walls)
-	target := clamp(clock+(utc-clock)/pullDivisor, utc-maxFromUTC, utc+maxFromUTC)
+	centre := trimmedMean(clocks, e.faulty, clock)
+	target := clamp(centre+(utc-centre)/pullDivisor, utc-maxFromUTC, utc+maxFromUTC)
 	return estimate{peers: len(clocks), median: clock, target: target, doubt: median(doubts)}, true
 }
 
@@ -105,4 +109,18 @@ func median(values []protocol.Stamp) protocol.Stamp {
 	slices.Sort(values)
 	low, high := values[(len(values)-1)/2], values[len(values)/2]
 	return low + (high-low)/2
+}
+
+// trimmedMean averages sorted values without the f lowest and the f highest.
+// Steering for the median alone does not converge: liars who tell half of the
+// operators "early" and half "late" hold two camps apart for ever.
+func trimmedMean(sorted []protocol.Stamp, f int, median protocol.Stamp) protocol.Stamp {
+	kept := sorted[f : len(sorted)-f]
+	var sum protocol.Stamp
+	for _, v := range kept {
+		if distance(v, median) <= maxFromMedian {
+			sum += v - median
+		}
+	}
+	return median + sum/protocol.Stamp(len(kept))
 }
