@@ -1,0 +1,108 @@
+package sigcheck
+
+import (
+	"math"
+	"slices"
+
+	"tidewater/internal/pool"
+	"tidewater/protocol"
+)
+
+const (
+	// leastBatch is the size below which single checks are cheaper than a batch.
+	leastBatch = 4
+	// streamMemory is roughly how many recent checks size the next batch.
+	streamMemory = 4096
+)
+
+// verifier checks signatures on one goroutine.
+type verifier struct {
+	checker          *Checker
+	batch            *protocol.TxVerifier
+	trusted, doubted stream
+}
+
+// stream is the recent record of one kind of transaction.
+type stream struct {
+	waiting []*pool.Tx
+	// A burst is an unbroken row of bad signatures, which spoils about one batch.
+	checked, bad, bursts float64
+	lastBad              bool
+}
+
+func (c *Checker) newVerifier() *verifier {
+	return &verifier{checker: c, batch: protocol.NewTxVerifier(c.config.Genesis.Network())}
+}
+
+// check settles those of txs that have no verdict yet, and returns how many
+// signatures it checked.
+func (v *verifier) check(txs []*pool.Tx) (checked uint64) {
+	for _, tx := range txs {
+		switch {
+		case tx.Check.Verdict() != pool.Unknown:
+		case v.checker.config.Genesis.ValidateTx(tx.Body) != nil:
+			v.checker.settle(tx, pool.Invalid)
+		case tx.Check.Doubted():
+			v.doubted.waiting = append(v.doubted.waiting, tx)
+		default:
+			v.trusted.waiting = append(v.trusted.waiting, tx)
+		}
+	}
+	for _, s := range []*stream{&v.trusted, &v.doubted} {
+		if len(s.waiting) > 0 {
+			size := s.batchSize()
+			batches := (len(s.waiting) + size - 1) / size
+			for batch := range slices.Chunk(s.waiting, (len(s.waiting)+batches-1)/batches) {
+				v.checkBatch(s, batch)
+			}
+		}
+		checked += uint64(len(s.waiting))
+		clear(s.waiting)
+		s.waiting = s.waiting[:0]
+	}
+	return checked
+}
+
+func (v *verifier) checkBatch(s *stream, txs []*pool.Tx) {
+	if len(txs) < leastBatch {
+		for _, tx := range txs {
+			v.record(s, tx, tx.Body.Verify(v.checker.config.Genesis.Network(), tx.ID))
+		}
+		return
+	}
+	for _, tx := range txs {
+		v.batch.Add(tx.Body, tx.ID)
+	}
+	for i, valid := range v.batch.Verify() {
+		v.record(s, txs[i], valid)
+	}
+}
+
+func (v *verifier) record(s *stream, tx *pool.Tx, valid bool) {
+	verdict := pool.Valid
+	if !valid {
+		verdict = pool.Invalid
+		s.bad++
+		if !s.lastBad {
+			s.bursts++
+		}
+	}
+	s.lastBad = !valid
+	if s.checked++; s.checked >= 2*streamMemory {
+		s.checked, s.bad, s.bursts = s.checked/2, s.bad/2, s.bursts/2
+	}
+	v.checker.settle(tx, verdict)
+}
+
+// batchSize balances a batch's fixed cost, about four single checks, against the
+// risk that a bad signature has all of it checked again singly. With bursts at a
+// rate p the best size is 2/√p, and past 3% no size beats single checks.
+func (s *stream) batchSize() int {
+	switch {
+	case s.bursts > 0.03*s.checked || s.bad > s.checked/2:
+		return 1
+	case s.bursts*chunkSize*chunkSize <= 4*s.checked:
+		return chunkSize
+	}
+	return int(2 * math.Sqrt(s.checked/s.bursts))
+}
