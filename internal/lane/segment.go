@@ -66,13 +66,10 @@ func (h *Header) appendSigned(b []byte) []byte {
 	b = binary.BigEndian.AppendUint64(b, uint64(h.Frontier))
 	for _, ack := range h.Acks {
 		// Lanes start at heights taken from the clock, so the differences are small.
-		b = binary.AppendUvarint(b, zigzag(int64(ack-h.Height)))
+		b = binary.AppendVarint(b, int64(ack-h.Height))
 	}
 	return append(b, h.Entries[:]...)
 }
-
-func zigzag(v int64) uint64   { return uint64(v<<1) ^ uint64(v>>63) }
-func unzigzag(v uint64) int64 { return int64(v>>1) ^ -int64(v&1) }
 
 // Append appends h's binary form to b.
 func (h *Header) Append(b []byte) []byte { return append(h.appendSigned(b), h.Signature[:]...) }
@@ -85,7 +82,7 @@ func ReadHeader(r *protocol.Reader, g *protocol.Genesis) Header {
 	h := Header{Lane: int(r.Uint8()), Height: r.Uint64(), Parent: r.Hash(), Frontier: protocol.Stamp(r.Uint64())}
 	h.Acks = make([]uint64, g.N())
 	for i := range h.Acks {
-		h.Acks[i] = min(h.Height+uint64(unzigzag(pool.Uvarint(r))), maxHeight)
+		h.Acks[i] = min(h.Height+uint64(pool.Varint(r)), maxHeight)
 	}
 	h.Entries, h.Signature = r.Hash(), r.Signature()
 	if h.Lane >= g.N() || h.Height == 0 || h.Height >= maxHeight || h.Frontier < 0 || h.Frontier >= protocol.MaxStamp {

@@ -154,3 +154,9 @@ func Uvarint(r *protocol.Reader) (value uint64) {
 	r.Fail(errors.New("a number is longer than 64 bits"))
 	return 0
 }
+
+// Varint reads what binary.AppendVarint wrote.
+func Varint(r *protocol.Reader) int64 {
+	v := Uvarint(r)
+	return int64(v>>1) ^ -int64(v&1)
+}

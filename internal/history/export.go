@@ -1,0 +1,157 @@
+package history
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"tidewater/internal/consensus"
+	"tidewater/internal/lane"
+	"tidewater/internal/pool"
+	"tidewater/internal/wal"
+	"tidewater/protocol"
+)
+
+// An export is the magic, the version, and frames of a kind, a four-byte length
+// and that many bytes. The frames before a block's own belong to it.
+const (
+	magic         = "tidewater reports"
+	maxFrameBytes = wal.MaxRecordBytes
+
+	frameSegment    = 1
+	frameBlock      = 2
+	frameCheckpoint = 3
+	frameFork       = 4
+	frameForget     = 5 // no later segment names a run that came before
+	frameEnd        = 6
+
+	// forgetAfter bounds the transactions in the runs that both ends remember.
+	forgetAfter = 1 << 20
+)
+
+var errDone = errors.New("the export is complete")
+
+type exporter struct {
+	w        *bufio.Writer
+	from, to uint64
+
+	last       *consensus.Block // the last one passed
+	segments   map[protocol.Hash]*lane.Segment
+	forks      []*lane.Fork
+	checkpoint *Checkpoint // the last one read
+	started    bool        // a checkpoint has been sent since the last hole
+	sent       map[*pool.Run]bool
+	sentTxs    int
+	buffer     []byte
+}
+
+// Export writes the final blocks with heights in [from, to] that the log has.
+// start is the address of a checkpoint below from, or 0 to read the whole log.
+// Of the checkpoints in the range it includes the first, and the first after
+// each hole.
+func Export(w io.Writer, log *wal.Log, g *protocol.Genesis, start wal.Loc, from, to uint64) error {
+	e := &exporter{w: bufio.NewWriterSize(w, 1<<16), from: from, to: to, last: consensus.GenesisBlock(g.N()),
+		segments: map[protocol.Hash]*lane.Segment{}, sent: map[*pool.Run]bool{}}
+	if start != 0 {
+		record, err := log.Read(start)
+		if err != nil {
+			return err
+		}
+		r := open(record)
+		c := readCheckpoint(r, g)
+		if r.Err() != nil {
+			return r.Err()
+		}
+		start, e.last = c.Mark, c.Block
+	}
+	_, _ = e.w.Write(append([]byte(magic), Version)) // a bufio.Writer's error is sticky
+	scanner := Scanner{Genesis: g, Resolve: detach, Final: e.final, Checkpoint: e.pass,
+		Segment: func(s *lane.Segment) { e.segments[s.Hash] = s },
+		Fork:    func(f *lane.Fork) { e.forks = append(e.forks, f) }}
+	if err := scanner.Scan(log, start); err != nil && !errors.Is(err, errDone) {
+		return err
+	}
+	return errors.Join(e.frame(frameEnd, nil), e.w.Flush())
+}
+
+// detach makes a run of bare references that belongs to no pool.
+func detach(m pool.Mention) *pool.Run {
+	txs := make([]pool.Tx, len(m.Long.Items))
+	run := &pool.Run{Digest: m.Long.Digest, Txs: make([]*pool.Tx, len(txs))}
+	for i := range txs {
+		txs[i].Ref, run.Txs[i] = m.Long.Items[i].Ref, &txs[i]
+	}
+	return run
+}
+
+func (e *exporter) frame(kind byte, data []byte) error {
+	_, _ = e.w.Write(binary.BigEndian.AppendUint32([]byte{kind}, uint32(len(data))))
+	_, err := e.w.Write(data)
+	return err
+}
+
+func (e *exporter) pass(c *Checkpoint) {
+	e.checkpoint = c
+	maps.DeleteFunc(e.segments, func(_ protocol.Hash, s *lane.Segment) bool { return s.Oldest < c.Mark })
+}
+
+func (e *exporter) final(b *consensus.Block, c *protocol.Certificate) error {
+	switch parent := e.last; {
+	case b.Height > e.to:
+		return errDone
+	case b.Height <= parent.Height: // logged again after a restart
+		return nil
+	case b.Height > parent.Height+1: // the operator joined here
+		e.last, e.started = b, false
+		return nil
+	default:
+		if e.last = b; b.Height < e.from {
+			return nil
+		}
+		return e.block(parent, b, c)
+	}
+}
+
+func (e *exporter) block(parent, b *consensus.Block, c *protocol.Certificate) error {
+	if e.sentTxs > forgetAfter {
+		clear(e.sent)
+		e.sentTxs = 0
+		_ = e.frame(frameForget, nil)
+	}
+	for l, tip := range b.Cut {
+		var path []*lane.Segment
+		for hash := tip.Hash; hash != parent.Cut[l].Hash && hash != (protocol.Hash{}); hash = path[len(path)-1].Parent {
+			if e.segments[hash] == nil {
+				return fmt.Errorf("the log lacks a segment of lane %d in block %d", l, b.Height)
+			}
+			path = append(path, e.segments[hash])
+			delete(e.segments, hash)
+		}
+		for _, s := range slices.Backward(path) {
+			e.buffer = s.Pack(e.buffer[:0], func(i int) pool.Form { return e.form(s.Entries[i].Run) })
+			_ = e.frame(frameSegment, e.buffer)
+		}
+	}
+	if e.checkpoint != nil && e.checkpoint.Block.Height == b.Height && !e.started {
+		_ = e.frame(frameCheckpoint, e.checkpoint.Ledger)
+		e.forks, e.started = append(e.forks, e.checkpoint.Forks...), true
+	}
+	for _, f := range e.forks {
+		_ = e.frame(frameFork, f.Append(nil))
+	}
+	e.forks = nil
+	return e.frame(frameBlock, appendFinal(e.buffer[:0], b, c))
+}
+
+func (e *exporter) form(run *pool.Run) pool.Form {
+	if e.sent[run] {
+		return pool.Named
+	}
+	e.sent[run] = true
+	e.sentTxs += len(run.Txs)
+	return pool.Refs
+}

@@ -1,0 +1,181 @@
+// Package history is the record of how the sequence came about: the bodies,
+// segments, blocks and checkpoints in an operator's log.
+//
+// Recorder writes them, Scan reads them back after a restart, and Export and
+// Read carry them to an auditor. A body is written once. A segment names each
+// run by the address of the run's record, so all n lanes share it.
+package history
+
+import (
+	"encoding/binary"
+
+	"tidewater/internal/consensus"
+	"tidewater/internal/lane"
+	"tidewater/internal/pool"
+	"tidewater/internal/wal"
+	"tidewater/protocol"
+)
+
+// Version starts every record and every export.
+const Version = 1
+
+// What follows the tag of one transaction in a run's record.
+const (
+	tagRef  = 0
+	tagBody = 1
+)
+
+// Recorder appends an operator's history to its log. It belongs to the pool's
+// goroutine, but for Final, Checkpoint and Fork.
+type Recorder struct {
+	log     *wal.Log
+	floor   wal.Loc // a restart may read nothing below
+	buffer  []byte
+	offsets []int
+}
+
+// NewRecorder returns a Recorder of log.
+func NewRecorder(log *wal.Log) *Recorder {
+	return &Recorder{log: log, floor: max(log.Mark(wal.OwnerReplica), 1)}
+}
+
+// Raise notes that a restart may read nothing below floor, so that whatever is
+// needed again from there is written again.
+func (r *Recorder) Raise(floor wal.Loc) { r.floor = max(r.floor, floor) }
+
+// Segment logs s after any of its runs that are not logged, and sets s.Oldest.
+// With bodies set, every body held is logged too, even if it came after its run.
+func (r *Recorder) Segment(s *lane.Segment, bodies bool) {
+	s.Oldest = r.log.End()
+	for _, e := range s.Entries {
+		if e.Run.Oldest < r.floor {
+			e.Run.Loc, e.Run.Oldest = r.run(e.Run.Txs)
+		} else if bodies {
+			s.Oldest = min(s.Oldest, r.Bodies(e.Run.Txs))
+		}
+		s.Oldest = min(s.Oldest, e.Run.Oldest)
+	}
+	b := s.Header.Append(append(r.buffer[:0], Version))
+	b = binary.AppendUvarint(b, uint64(len(s.Entries)))
+	var stamp protocol.Stamp
+	var loc wal.Loc
+	for _, e := range s.Entries {
+		b = binary.AppendVarint(binary.AppendUvarint(b, uint64(e.Stamp-stamp)), int64(e.Run.Loc-loc))
+		stamp, loc = e.Stamp, e.Run.Loc
+	}
+	r.log.Append(wal.KindSegment, b)
+	r.buffer = b
+}
+
+// Bodies logs those of the bodies held that are not logged, and returns where a
+// scan must start to find them all.
+func (r *Recorder) Bodies(txs []*pool.Tx) wal.Loc {
+	oldest := ^wal.Loc(0)
+	var unlogged []*pool.Tx
+	for _, tx := range txs {
+		switch {
+		case tx.Loc >= r.floor:
+			oldest = min(oldest, tx.Loc)
+		case tx.Body != nil:
+			unlogged = append(unlogged, tx)
+		}
+	}
+	for len(unlogged) > 0 {
+		count := min(len(unlogged), pool.MaxRun)
+		loc, _ := r.run(unlogged[:count])
+		oldest, unlogged = min(oldest, loc), unlogged[count:]
+	}
+	return oldest
+}
+
+// run logs a list of transactions: by body where that is held and not yet
+// logged, and otherwise by reference.
+func (r *Recorder) run(txs []*pool.Tx) (loc, oldest wal.Loc) {
+	b, offsets := append(r.buffer[:0], Version), r.offsets[:0]
+	for _, tx := range txs {
+		if tx.Body == nil || tx.Loc >= r.floor {
+			b, offsets = append(append(b, tagRef), tx.Ref[:]...), append(offsets, 0)
+			continue
+		}
+		offsets = append(offsets, len(b)+1)
+		b = append(append(b, tagBody), tx.Body...)
+	}
+	loc = r.log.Append(wal.KindRun, b)
+	oldest = loc
+	for i, tx := range txs {
+		if offsets[i] != 0 {
+			tx.Loc = loc + wal.Loc(offsets[i])
+		} else if tx.Body != nil {
+			oldest = min(oldest, tx.Loc)
+		}
+	}
+	r.buffer, r.offsets = b, offsets
+	return loc, oldest
+}
+
+// Consensus logs a record of the agreement machine.
+func (r *Recorder) Consensus(record []byte) { r.log.Append(wal.KindConsensus, record) }
+
+// Fork logs evidence.
+func (r *Recorder) Fork(f *lane.Fork) { r.log.Append(wal.KindFork, f.Append([]byte{Version})) }
+
+// Final logs a final block, with its own certificate if it has one.
+func (r *Recorder) Final(b *consensus.Block, c *protocol.Certificate) {
+	r.log.Append(wal.KindFinal, appendFinal([]byte{Version}, b, c))
+}
+
+func appendFinal(out []byte, b *consensus.Block, c *protocol.Certificate) []byte {
+	if c == nil {
+		return append(b.Append(out), 0)
+	}
+	return c.Append(append(b.Append(out), 1))
+}
+
+func readFinal(r *protocol.Reader) (b *consensus.Block, c *protocol.Certificate) {
+	if b = consensus.ReadBlock(r); r.Uint8() == 1 {
+		c = r.Certificate()
+	}
+	return b, c
+}
+
+// Checkpoint is all that an operator needs, besides the log from Mark on, to
+// start again after Block.
+type Checkpoint struct {
+	Block       *consensus.Block
+	Certificate *protocol.Certificate // of Block itself, or nil
+	Mark        wal.Loc
+	Latest      []*lane.Header // the highest seen of each lane
+	Forks       []*lane.Fork
+	Ledger      []byte
+}
+
+// Checkpoint logs c and moves the start of recovery to its mark.
+func (r *Recorder) Checkpoint(c *Checkpoint) wal.Loc {
+	b := appendFinal([]byte{Version}, c.Block, c.Certificate)
+	b = append(binary.BigEndian.AppendUint64(b, uint64(c.Mark)), byte(len(c.Latest)))
+	for _, h := range c.Latest {
+		b = h.Append(b)
+	}
+	b = append(b, byte(len(c.Forks)))
+	for _, f := range c.Forks {
+		b = f.Append(b)
+	}
+	loc := r.log.Append(wal.KindCheckpoint, b, c.Ledger)
+	r.log.SetMark(wal.OwnerReplica, c.Mark)
+	return loc
+}
+
+func readCheckpoint(r *protocol.Reader, g *protocol.Genesis) *Checkpoint {
+	c := &Checkpoint{}
+	c.Block, c.Certificate = readFinal(r)
+	c.Mark = wal.Loc(r.Uint64())
+	for range r.Uint8() {
+		h := lane.ReadHeader(r, g)
+		c.Latest = append(c.Latest, &h)
+	}
+	for range r.Uint8() {
+		c.Forks = append(c.Forks, lane.ReadFork(r, g))
+	}
+	c.Ledger = r.Bytes(r.Len())
+	return c
+}
