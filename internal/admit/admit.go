@@ -1,0 +1,126 @@
+// Package admit decides which transactions an operator refuses under load.
+//
+// Whatever one operator admits, all must order, so refusing helps only if all
+// operators refuse the same transactions. Each transaction therefore gets a
+// score that is nearly the same everywhere: its account's recent rate times a
+// fraction read from its ID. It is admitted if the score is below the level.
+// That holds every account to about "level" transactions a second, so the
+// heaviest lose first, and operators whose levels differ admit nested sets.
+//
+// The level is AccountLimit until the feed falls behind. It then follows from
+// the feed's rate and lag, which all operators see alike.
+//
+// The package has no clock or goroutine. A Controller is safe for concurrent use.
+package admit
+
+import (
+	"encoding/binary"
+	"math"
+	"sync"
+	"time"
+
+	"tidewater/protocol"
+)
+
+// AccountLimit is how many transactions a second one account may send, averaged
+// over about a second.
+const AccountLimit = 20_000
+
+// hardLimit stops an account that picks its IDs for their low scores.
+const hardLimit = AccountLimit * 5 / 4
+
+// Request is one transaction that asks to be admitted.
+type Request struct {
+	Account protocol.PublicKey
+	ID      protocol.ID
+	// Refusal is set by Decide: zero, CodeBusy or CodeRateLimited.
+	Refusal protocol.Code
+}
+
+// Controller holds the accounts' rates and the level.
+type Controller struct {
+	mu       sync.Mutex
+	meter    *meter
+	scores   histogram
+	governor governor
+	level    float32
+}
+
+// New returns a Controller that refuses only accounts over their limit.
+func New() *Controller { return &Controller{meter: newMeter(), level: AccountLimit} }
+
+// Decide sets each request's Refusal. now is the time on a monotonic clock.
+func (c *Controller) Decide(now time.Duration, requests []Request) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.meter.advance(now)
+	for i := range requests {
+		request := &requests[i]
+		account := c.meter.account(&request.Account)
+		// A repeat is not counted, or anyone who saw a transaction could use up its
+		// account's allowance by replaying it.
+		fresh := c.meter.firstSight(&request.ID)
+		if fresh {
+			account.offer()
+		}
+		score := account.offered() * fraction(&request.ID)
+		switch {
+		case score >= AccountLimit || account.admitted() > hardLimit:
+			request.Refusal = protocol.CodeRateLimited
+			continue
+		case score >= c.level:
+			request.Refusal = protocol.CodeBusy
+		default:
+			request.Refusal = 0
+			if fresh {
+				account.admit()
+			}
+		}
+		if fresh {
+			c.scores.add(score)
+		}
+	}
+}
+
+// fraction reads a number in [0, 1) from the hash in id.
+func fraction(id *protocol.ID) float32 {
+	return float32(binary.BigEndian.Uint32(id[len(id)-4:])>>8) / (1 << 24)
+}
+
+// Load is one look at the feed.
+type Load struct {
+	// Size is the number of final positions.
+	Size uint64
+	// Lag is how far the final watermark trails the clock.
+	Lag time.Duration
+}
+
+// Interval is how often Observe must be called.
+const Interval = 50 * time.Millisecond
+
+// Observe sets the level from the feed's state.
+func (c *Controller) Observe(now time.Duration, load Load) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	offered := c.scores.roll(now)
+	switch rate := c.governor.step(now, load, offered); {
+	case rate == 0:
+		c.level = 0
+	case rate >= offered:
+		c.level = AccountLimit
+	default:
+		c.level = min(c.scores.quantile(rate/offered), AccountLimit)
+	}
+}
+
+// Level returns how many transactions a second each account may send now.
+func (c *Controller) Level() float64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return float64(c.level)
+}
+
+// decay returns what is left, after elapsed, of an average over the given period.
+func decay(elapsed, period time.Duration) float64 {
+	return math.Exp(-elapsed.Seconds() / period.Seconds())
+}

@@ -1,0 +1,231 @@
+package admit
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"tidewater/protocol"
+)
+
+const step = 10 * time.Millisecond
+
+// network is a queue of fixed capacity behind several operators. It orders
+// whatever any of them admits.
+type network struct {
+	random    *rand.Rand
+	accounts  *rand.Zipf
+	operators []*Controller
+	capacity  float64       // transactions a second
+	delay     time.Duration // the lag of an empty queue
+	now       time.Duration
+	queue     []slice
+	history   []progress
+}
+
+type slice struct {
+	at   time.Duration
+	left float64
+}
+
+type progress struct {
+	size      float64
+	watermark time.Duration
+}
+
+type tally struct {
+	offered, admitted, disputed, lightRefused, light int
+	ordered                                          float64
+	worstLag                                         time.Duration
+}
+
+func newNetwork(capacity float64) *network {
+	random := rand.New(rand.NewPCG(3, 4))
+	return &network{
+		random: random, accounts: rand.NewZipf(random, 1.1, 8, 2_000_000),
+		operators: []*Controller{New(), New(), New()},
+		capacity:  capacity, delay: 450 * time.Millisecond, history: []progress{{}},
+	}
+}
+
+func request(random *rand.Rand, account uint64) (r Request) {
+	binary.BigEndian.PutUint64(r.Account[:], account)
+	binary.BigEndian.PutUint64(r.ID[24:], random.Uint64())
+	return r
+}
+
+func (n *network) run(length time.Duration, rate float64) (t tally) {
+	for end := n.now + length; n.now < end; n.now += step {
+		n.queue = append(n.queue, slice{n.now, float64(n.offer(int(rate*step.Seconds()), &t))})
+		t.ordered += n.order()
+		for i, operator := range n.operators {
+			if (n.now+time.Duration(i)*step)%Interval != 0 {
+				continue
+			}
+			// Each operator hears of the feed a little later than the one before.
+			seen := n.history[max(0, len(n.history)-1-int(n.delay/step)-3*i)]
+			operator.Observe(n.now, Load{Size: uint64(seen.size), Lag: n.now - seen.watermark})
+			t.worstLag = max(t.worstLag, n.now-seen.watermark)
+		}
+	}
+	return t
+}
+
+func (n *network) offer(count int, t *tally) (admitted int) {
+	requests, votes := make([]Request, count), make([]int, count)
+	for i := range requests {
+		requests[i] = request(n.random, n.accounts.Uint64())
+	}
+	for _, operator := range n.operators {
+		operator.Decide(n.now, requests)
+		for i := range requests {
+			if requests[i].Refusal == 0 {
+				votes[i]++
+			}
+		}
+	}
+	for i, yes := range votes {
+		admitted += min(yes, 1)
+		if yes > 0 && yes < len(n.operators) {
+			t.disputed++
+		}
+		if binary.BigEndian.Uint64(requests[i].Account[:]) > 50_000 {
+			t.light++
+			t.lightRefused += 1 - min(yes, 1)
+		}
+	}
+	t.offered += count
+	t.admitted += admitted
+	return admitted
+}
+
+func (n *network) order() (ordered float64) {
+	state := n.history[len(n.history)-1]
+	for budget := n.capacity * step.Seconds(); len(n.queue) > 0 && budget > 0; {
+		taken := min(budget, n.queue[0].left)
+		budget, ordered = budget-taken, ordered+taken
+		if n.queue[0].left -= taken; n.queue[0].left == 0 {
+			state.watermark, n.queue = n.queue[0].at, n.queue[1:]
+		}
+	}
+	state.size += ordered
+	n.history = append(n.history, state)
+	return ordered
+}
+
+func TestField08OverloadIsShedAlikeHeaviestFirstAndRecovers(t *testing.T) {
+	const capacity = 30_000
+	for _, factor := range []float64{1.2, 2, 3} {
+		n := newNetwork(capacity)
+		if calm := n.run(3*time.Second, 0.9*capacity); calm.admitted != calm.offered {
+			t.Fatalf("refused below capacity: %+v", calm)
+		}
+		onset := n.run(8*time.Second, factor*capacity)
+		held := n.run(10*time.Second, factor*capacity)
+		t.Logf("%.1f times capacity: onset %+v, held %+v", factor, onset, held)
+		if onset.ordered < 0.95*8*capacity || held.ordered < 0.95*10*capacity {
+			t.Error("shedding left capacity unused")
+		}
+		if held.worstLag > MaxLag*3/4 || held.lightRefused > 0 || held.disputed > held.admitted/10 {
+			t.Error("shedding was late, unfair or unlike")
+		}
+		n.run(4*time.Second, 0.5*capacity)
+		if after := n.run(time.Second, 0.9*capacity); after.admitted != after.offered || after.worstLag > 600*time.Millisecond {
+			t.Errorf("no recovery: %+v", after)
+		}
+	}
+}
+
+func TestAChangeOfLeaderRefusesNothing(t *testing.T) {
+	n := newNetwork(40_000)
+	n.run(3*time.Second, 20_000)
+	n.capacity = 0
+	paused := n.run(1400*time.Millisecond, 20_000)
+	n.capacity = 40_000
+	if after := n.run(5*time.Second, 20_000); paused.admitted+after.admitted != paused.offered+after.offered {
+		t.Fatalf("paused %+v, after %+v", paused, after)
+	}
+}
+
+func TestAnOutageStopsAdmissionUntilItEnds(t *testing.T) {
+	n := newNetwork(40_000)
+	n.run(3*time.Second, 10_000)
+	n.capacity = 0
+	n.run(MaxLag+2*Interval, 10_000)
+	if during := n.run(20*time.Second, 10_000); during.admitted > 0 {
+		t.Fatalf("admitted during the outage: %+v", during)
+	}
+	n.capacity = 40_000
+	n.run(1500*time.Millisecond, 10_000)
+	if after := n.run(3*time.Second, 10_000); after.admitted != after.offered {
+		t.Fatalf("refused after the outage: %+v", after)
+	}
+}
+
+func TestASlowNetworkIsNotTakenForOverloadForLong(t *testing.T) {
+	n := newNetwork(100_000)
+	n.run(3*time.Second, 10_000)
+	for n.delay < 1400*time.Millisecond {
+		n.delay += 50 * time.Millisecond
+		n.run(100*time.Millisecond, 10_000)
+	}
+	t.Logf("meanwhile %+v", n.run(8*time.Second, 10_000))
+	if later := n.run(10*time.Second, 10_000); later.admitted != later.offered {
+		t.Fatalf("still shedding: %+v", later)
+	}
+}
+
+// admittedRate sends from one account for 25 s and measures the last 20.
+func admittedRate(rate int, next func() Request) (admitted float64) {
+	controller := New()
+	requests := make([]Request, rate/int(time.Second/step))
+	for now := time.Duration(0); now < 25*time.Second; now += step {
+		for i := range requests {
+			requests[i] = next()
+		}
+		controller.Decide(now, requests)
+		for i := range requests {
+			if now >= 5*time.Second && requests[i].Refusal != protocol.CodeRateLimited {
+				admitted++
+			}
+		}
+	}
+	return admitted / 20
+}
+
+func TestAccountLimit(t *testing.T) {
+	random := rand.New(rand.NewPCG(5, 6))
+	honest := func() Request { return request(random, 1) }
+	if got := admittedRate(19_000, honest); got != 19_000 {
+		t.Errorf("a busy maker got %v of 19,000 a second", got)
+	}
+	if got := admittedRate(50_000, honest); got < 0.97*AccountLimit || got > 1.03*AccountLimit {
+		t.Errorf("a flood got %v a second", got)
+	}
+	lowScores := func() Request {
+		r := honest()
+		r.ID[28] = 0
+		return r
+	}
+	if got := admittedRate(50_000, lowScores); got > 1.03*hardLimit {
+		t.Errorf("a flood of chosen IDs got %v a second", got)
+	}
+	replayed := honest()
+	if got := admittedRate(50_000, func() Request { return replayed }); got != 50_000 {
+		t.Errorf("replays used up the account's allowance: %v", got)
+	}
+}
+
+func BenchmarkDecide(b *testing.B) {
+	n := newNetwork(0)
+	requests := make([]Request, 1<<20)
+	for i := range requests {
+		requests[i] = request(n.random, n.accounts.Uint64())
+	}
+	const frame = 64
+	for i := 0; b.Loop(); i += frame {
+		n.operators[0].Decide(time.Duration(i)*2*time.Microsecond, requests[i%len(requests):][:frame])
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*frame), "ns/tx")
+}
