@@ -1,0 +1,146 @@
+package order
+
+import (
+	"math/bits"
+	"slices"
+
+	"tidewater/protocol"
+)
+
+// These only trade time and memory. None can affect the output.
+const (
+	// rebuildTiles is the tile comparisons for each live entry after which a rebuild, which costs
+	// about a fifth of that, is worth trying: it packs thinned leaves and tightens their minima.
+	rebuildTiles = 120
+
+	// spareColumns bounds the dead columns kept between rebuilds, beyond one for each live entry.
+	spareColumns = 1 << 18
+
+	// unheardDelay is a guess at how long after its frontier a lane will list what it has not yet.
+	unheardDelay = 30 * protocol.Millisecond
+)
+
+// refreshIndex takes in the entries that reached f+1 listings in this block.
+func (o *Order) refreshIndex() {
+	x := &o.index
+	if x.live == 0 || x.used > 2*x.live+min(6*x.live+4096, spareColumns) {
+		o.rebuild()
+		return
+	}
+	o.insertFresh()
+}
+
+// tendIndex rebuilds the index between two roots, if that looks cheaper than searching it as it is.
+func (o *Order) tendIndex() {
+	x := &o.index
+	distance := o.roots.heap[0].key - x.base
+	if max(distance, -distance) > exactRange/2 || o.searchers[0].tiles-x.tilesAtBuild > rebuildTiles*uint64(x.live+256) {
+		o.rebuild()
+	}
+}
+
+func (o *Order) rebuild() {
+	x := &o.index
+	o.stats.Rebuilds++
+	o.fresh = x.empty(o.fresh)
+	x.base, x.tilesAtBuild = o.watermark, o.searchers[0].tiles
+	if len(o.roots.heap) > 0 {
+		x.base = o.roots.heap[0].key
+	}
+	o.insertFresh()
+}
+
+func (o *Order) insertFresh() {
+	x, c := &o.index, &o.index.cluster
+	c.lanes = o.n
+	c.codes = slices.Grow(c.codes[:0], len(o.fresh)*o.n)[:len(o.fresh)*o.n]
+	c.items, c.guesses = c.items[:0], c.guesses[:0]
+	for item, id := range o.fresh {
+		x.encode(c.codesOf(int64(item)), o.stamps(id), 0)
+		c.items = append(c.items, int64(item))
+	}
+	for _, frontier := range o.frontiers {
+		c.guesses = append(c.guesses, x.code(min(frontier+unheardDelay, Missing)))
+	}
+	start := x.used
+	c.arrange(c.items, start)
+	for _, item := range c.items {
+		id := o.fresh[uint32(item)]
+		e := &o.entries[id]
+		e.column = x.add(id, c.codesOf(item), e.owed)
+	}
+	x.seal(start)
+	o.fresh = o.fresh[:0]
+}
+
+// cluster arranges entries so that those with like stamps share tiles, as a k-d tree would.
+type cluster struct {
+	lanes   int
+	codes   []int32 // lanes for each item
+	guesses []int32 // by lane, for a missing code
+	items   []int64 // the code being split on, above the item's number
+}
+
+func (c *cluster) codesOf(item int64) []int32 {
+	return c.codes[int(uint32(item))*c.lanes:][:c.lanes]
+}
+
+// arrange orders items, which will take the columns from start on.
+func (c *cluster) arrange(items []int64, start int) {
+	if start%fan+len(items) <= fan {
+		return
+	}
+	lane := c.widestLane(items)
+	guess := c.guesses[lane]
+	for i, item := range items {
+		number := uint32(item)
+		items[i] = int64(min(c.codes[int(number)*c.lanes+lane], guess))<<32 | int64(number)
+	}
+	// Cut at the roundest column in the range, so that no tile straddles a cut higher up.
+	last := start + len(items) - 1
+	roundness := bits.Len(uint(start^last)) - 1
+	cut := last>>roundness<<roundness - start
+	partition(items, cut)
+	c.arrange(items[:cut], start)
+	c.arrange(items[cut:], start+cut)
+}
+
+// widestLane estimates from a few pairs the lane in which items differ most.
+func (c *cluster) widestLane(items []int64) int {
+	var spread [MaxLanes]int64
+	pairs := min(bits.Len(uint(len(items)))-3, 8)
+	half := len(items) / 2
+	for pair := range pairs {
+		at := pair * half / pairs
+		a, b := c.codesOf(items[at]), c.codesOf(items[len(items)-1-at])
+		for lane, guess := range c.guesses {
+			gap := int64(min(a[lane], guess)) - int64(min(b[lane], guess))
+			spread[lane] += max(gap, -gap)
+		}
+	}
+	return slices.Index(spread[:c.lanes], slices.Max(spread[:c.lanes]))
+}
+
+// partition moves the k lowest of some distinct values to the front. After enough bad pivots it
+// gives up, which costs only a looser tree.
+func partition(values []int64, k int) {
+	for tries := 2 * bits.Len(uint(len(values))); k > 0 && k < len(values) && tries > 0; tries-- {
+		a, b, c := values[0], values[len(values)/2], values[len(values)-1]
+		pivot := max(min(a, b), min(max(a, b), c))
+		if len(values) == 2 {
+			pivot = max(a, b)
+		}
+		below := 0
+		for i, v := range values {
+			values[i], values[below] = values[below], v
+			if v < pivot {
+				below++
+			}
+		}
+		if k <= below {
+			values = values[:below]
+		} else {
+			values, k = values[below:], k-below
+		}
+	}
+}

@@ -1,0 +1,197 @@
+package order
+
+// openRun is an entry whose first members a lane has just reported, back to back. The listing is
+// recorded once for all of them, when the run ends.
+type openRun struct {
+	entry entryID
+	lane  int
+	first Stamp
+	count int  // zero when no run is open
+	next  Slot // the report that would continue the run, or noSlot
+}
+
+// Report records that a lane lists a pending transaction. Only the first stamp in each lane counts.
+// Stamps must rise within a lane, from above its last frontier to below Missing; others are ignored.
+//
+// Transactions that every lane reports one after another with consecutive stamps, as those of one
+// client frame are, cost little more than a single one.
+func (o *Order) Report(lane int, s Slot, at Stamp) {
+	run := &o.open
+	if s == run.next && lane == run.lane && at == run.first+Stamp(run.count) && at < Missing {
+		run.count++
+		run.next = o.slots[s].next
+		o.frontiers[lane] = at
+		return
+	}
+	o.startRun(lane, s, at)
+}
+
+// Lonely counts the pending transactions in a lane that f or fewer lanes list.
+func (o *Order) Lonely(lane int) int {
+	lonely := o.lonely[lane]
+	if run := &o.open; run.count > 0 {
+		e := &o.entries[run.entry]
+		if int(e.listings) < o.f && lane == run.lane {
+			lonely += run.count
+		} else if int(e.listings) == o.f && o.stamp(e, lane) != Missing {
+			lonely -= run.count
+		}
+	}
+	return lonely
+}
+
+func (o *Order) startRun(lane int, s Slot, at Stamp) {
+	o.endRun()
+	if at <= o.frontiers[lane] || at >= Missing {
+		return
+	}
+	o.frontiers[lane] = at
+	member := o.slots[s]
+	id := member.entry
+	if id < 0 {
+		if id == noEntry {
+			o.listFirst(lane, s, at)
+		}
+		return
+	}
+	e := &o.entries[id]
+	if o.stamp(e, lane) != Missing {
+		return
+	}
+	if e.head != s {
+		id = o.split(id, o.offset(s))
+	}
+	if member.next == noSlot {
+		o.list(id, lane, at)
+		return
+	}
+	o.open = openRun{entry: id, lane: lane, first: at, count: 1, next: member.next}
+}
+
+func (o *Order) endRun() {
+	if o.open.count > 0 {
+		o.listOpenRun()
+	}
+}
+
+func (o *Order) listOpenRun() {
+	run := &o.open
+	if run.next != noSlot {
+		o.split(run.entry, run.count)
+	}
+	o.list(run.entry, run.lane, run.first)
+	run.count, run.next = 0, noSlot
+}
+
+// listFirst gives a transaction its first listing, in the entry before it if it continues that.
+func (o *Order) listFirst(lane int, s Slot, at Stamp) {
+	o.lonely[lane]++
+	last := o.newest
+	o.newest = s
+	if last != noSlot {
+		id := o.slots[last].entry
+		e := &o.entries[id]
+		if e.listings == 1 && int(e.lane) == lane && at == e.key+Stamp(e.length) && e.length < maxRun {
+			o.slots[last].next, o.slots[s].entry = s, id
+			e.length++
+			return
+		}
+	}
+	o.slots[s].entry = o.newEntry(entry{key: at, row: nowhere, head: s, length: 1, listings: 1, lane: uint8(lane)})
+}
+
+// list adds a further lane's stamp to a whole entry.
+func (o *Order) list(id entryID, lane int, at Stamp) {
+	e := &o.entries[id]
+	if e.row == nowhere {
+		e.row = o.newRow(o.blank)
+		o.row(e.row)[e.lane], e.key = e.key, Missing
+	}
+	e.listings++
+	switch listings := int(e.listings); {
+	case listings <= o.f:
+		o.lonely[lane] += int(e.length)
+	case listings == o.f+1:
+		// With fewer listings it could block nothing that has a key.
+		for other, stamp := range o.row(e.row) {
+			o.lonely[other] -= int(e.length) * int(1-stamp>>62)
+		}
+		o.fresh = append(o.fresh, id)
+	case listings > 2*o.f && !e.dirty && at < e.key:
+		e.dirty = true
+		o.dirty = append(o.dirty, id)
+	}
+	o.rows[int(e.row)*o.stride+lane] = at
+	if e.column != nowhere {
+		o.index.lower(0, int(e.column), lane, o.index.code(at))
+	}
+}
+
+// split leaves an entry with its first keep members, and returns a new entry with the rest.
+func (o *Order) split(id entryID, keep int) entryID {
+	front := o.entries[id]
+	last := front.head
+	for range keep - 1 {
+		last = o.slots[last].next
+	}
+	back := entry{
+		key: front.key + Stamp(keep), row: nowhere, head: o.slots[last].next, length: front.length - uint8(keep),
+		listings: front.listings, lane: front.lane, owed: front.owed, dirty: int(front.listings) > 2*o.f,
+	}
+	if front.row != nowhere {
+		back.key, back.row = Missing, o.newRow(o.row(front.row))
+		shift(o.row(back.row), Stamp(keep))
+	}
+	o.slots[last].next, o.entries[id].length = noSlot, uint8(keep)
+	rest := o.newEntry(back)
+	for s := back.head; s != noSlot; s = o.slots[s].next {
+		o.slots[s].entry = rest
+	}
+	if back.owed {
+		o.owed++
+	}
+	if int(back.listings) > o.f {
+		o.fresh = append(o.fresh, rest)
+	}
+	if back.dirty {
+		o.dirty = append(o.dirty, rest)
+	}
+	return rest
+}
+
+// Listers counts the lanes that list a pending transaction.
+func (o *Order) Listers(s Slot) int {
+	o.endRun()
+	if id := o.slots[s].entry; id >= 0 {
+		return int(o.entries[id].listings)
+	}
+	return 0
+}
+
+// Drop forgets a pending transaction that f or fewer lanes list, and frees its slot. Such a one
+// blocks nothing and is never owed. Drop does nothing, and returns false, for any other.
+func (o *Order) Drop(s Slot) bool {
+	if o.Listers(s) > o.f || o.slots[s].entry == finished {
+		return false
+	}
+	if id := o.slots[s].entry; id != noEntry {
+		if o.entries[id].head != s {
+			id = o.split(id, o.offset(s))
+		}
+		if o.entries[id].length > 1 {
+			o.split(id, 1)
+		}
+		e := &o.entries[id]
+		for lane := range o.lonely {
+			if o.stamp(e, lane) != Missing {
+				o.lonely[lane]--
+			}
+		}
+		if e.row != nowhere {
+			o.freeRows = append(o.freeRows, e.row)
+		}
+		e.length, o.freeEntries = 0, append(o.freeEntries, id)
+	}
+	o.slots[s].entry, o.freeSlots, o.newest = finished, append(o.freeSlots, s), noSlot
+	return true
+}

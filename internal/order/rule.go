@@ -1,0 +1,222 @@
+package order
+
+// Cycle describes one forced output to Order.Trace.
+type Cycle struct {
+	// Members are each blocked by the next, and the last by the first. If Overdue, they are
+	// instead the path from the root, and the last is blocked by something that was not waited for.
+	Members []Member
+	Forced  int // the member that was output
+	Overdue bool
+}
+
+// Member is a transaction on a cycle, with the strongest edge into it.
+type Member struct {
+	Slot     Slot
+	Blocker  Slot
+	Strength Strength
+}
+
+// A step is an entry on the path, with the edge that was followed from it.
+type step struct {
+	id entryID
+	edge
+}
+
+// walk is the state of the rule within one block.
+type walk struct {
+	path    []step
+	visits  []visit
+	out     []Output
+	allOwed bool // every indexed entry is owed already
+}
+
+// run takes ready transactions in key order until there is none, or one has to wait.
+func (o *Order) run(out []Output) []Output {
+	o.out, o.visits, o.allOwed = out, o.visits[:0], false
+	for _, s := range o.searchers {
+		s.suspects = s.suspects[:0]
+	}
+	for len(o.roots.heap) > 0 {
+		o.tendIndex()
+		if !o.release(o.roots.heap[0].id) {
+			break
+		}
+	}
+	out, o.out = o.out, nil
+	return out
+}
+
+// release outputs the head of root, after its blockers. It returns false if that has to wait.
+func (o *Order) release(root entryID) bool {
+	weighed := false // following the strongest edges, not the longest leads
+	for {
+		if len(o.path) == 0 {
+			weighed = weighed || o.valve.floor > 0
+			o.push(root)
+		}
+		top := len(o.path) - 1
+		id := o.path[top].id
+		next := o.blocker(id, weighed)
+		if next.from == noEntry {
+			o.cutPath(top)
+			o.emit(id)
+			if top == 0 {
+				return true
+			}
+			continue
+		}
+		o.path[top].edge = next
+
+		cycle := o.placeOnPath(next.from)
+		if cycle == nowhere && o.entries[next.from].key <= o.watermark {
+			o.push(next.from)
+			continue
+		}
+		settled := cycle != nowhere && o.settled(o.path[cycle:])
+		if !settled && o.watermark-o.entries[root].key < o.params.Deadline {
+			o.abandon(0)
+			return false
+		}
+		if !weighed {
+			weighed = true
+			o.abandon(0)
+			continue
+		}
+		if !settled {
+			cycle = 0
+		}
+		if o.force(cycle, !settled) == 0 {
+			return true
+		}
+	}
+}
+
+// settled reports whether no member of a cycle is still worth waiting for.
+func (o *Order) settled(cycle []step) bool {
+	stale := o.watermark - o.params.Hold
+	for _, member := range cycle {
+		if o.entries[member.id].key <= stale {
+			continue
+		}
+		for lane, at := range o.stamps(member.id) {
+			if at == Missing && o.frontiers[lane] > stale {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// force outputs the member of path[from:] with the weakest edge into it, and returns its place.
+func (o *Order) force(from int, overdue bool) int {
+	weakest := from
+	for place := from + 1; place < len(o.path); place++ {
+		order := o.path[place].strength.compare(o.path[weakest].strength)
+		if order < 0 || order == 0 && o.lowerRef(o.path[place].id, o.path[weakest].id) {
+			weakest = place
+		}
+	}
+	o.stats.Forced++
+	if overdue {
+		o.stats.Overdue++
+	}
+	if o.Trace != nil {
+		cycle := Cycle{Forced: weakest - from, Overdue: overdue}
+		for _, s := range o.path[from:] {
+			cycle.Members = append(cycle.Members, Member{o.entries[s.id].head, o.entries[s.from].head, s.strength})
+		}
+		o.Trace(cycle)
+	}
+	id, floor := o.path[weakest].id, o.valve.floor
+	if floor == 0 {
+		o.searchers[0].eachUnowedBlocker(id, o.owe)
+	}
+	o.emit(id)
+	o.abandon(weakest)
+	if o.valve.floor != floor {
+		o.abandon(0) // its edges may be below the new floor
+	}
+	return weakest
+}
+
+// emit gives the head of an entry the next position.
+func (o *Order) emit(id entryID) {
+	o.stats.Output++
+	if o.valve.floor > 0 {
+		// Its weak blockers are unknown, so the batch waits for all that could be one.
+		o.stats.Floored++
+		if !o.allOwed {
+			o.allOwed = true
+			o.searchers[0].eachUnowed(o.owe)
+		}
+	}
+	e := &o.entries[id]
+	head := e.head
+	e.head, o.slots[head].entry = o.slots[head].next, finished
+	o.freeSlots = append(o.freeSlots, head)
+	if e.length--; e.length > 0 {
+		e.key++
+		shift(o.row(e.row), 1)
+		o.requeue(id)
+	} else {
+		o.retire(id)
+	}
+	o.out = append(o.out, Output{Slot: head, Closes: o.owed == 0})
+}
+
+// requeue files an entry under the key of its new head.
+func (o *Order) requeue(id entryID) {
+	e := &o.entries[id]
+	if e.key <= o.watermark {
+		o.roots.set(id, e.key)
+		return
+	}
+	o.roots.remove(id)
+	if !e.unready {
+		e.unready = true
+		o.unready = append(o.unready, id)
+	}
+}
+
+func (o *Order) retire(id entryID) {
+	e := &o.entries[id]
+	if e.owed {
+		o.owed--
+	}
+	e.unready = false
+	o.roots.remove(id)
+	o.index.remove(int(e.column))
+	o.freeRows, o.freeEntries = append(o.freeRows, e.row), append(o.freeEntries, id)
+}
+
+func (o *Order) owe(id entryID) {
+	e := &o.entries[id]
+	e.owed = true
+	o.owed++
+	o.index.clear(unowed, int(e.column))
+}
+
+func (o *Order) push(id entryID) {
+	o.visitOf(id).place = int32(len(o.path))
+	o.path = append(o.path, step{id: id})
+}
+
+func (o *Order) placeOnPath(id entryID) int {
+	if v := o.visited(id); v != nil {
+		return int(v.place)
+	}
+	return nowhere
+}
+
+func (o *Order) cutPath(length int) {
+	for _, s := range o.path[length:] {
+		o.visits[o.entries[s.id].visit].place = nowhere
+	}
+	o.path = o.path[:length]
+}
+
+// abandon cuts the path, and charges the valve for the steps given up.
+func (o *Order) abandon(length int) {
+	o.valve.charge(len(o.path) - length)
+	o.cutPath(length)
+}

@@ -1,0 +1,91 @@
+package order
+
+import (
+	"math"
+	"math/bits"
+
+	"tidewater/internal/order/simd"
+)
+
+// A searcher walks the index. Several may do so at once while nothing changes it.
+type searcher struct {
+	o *Order
+
+	// The search under way. found may call aim with a longer lead, or set stopped.
+	query   []int32
+	aims    int
+	most    int
+	among   maskKind
+	stopped bool
+
+	target, leads []Stamp
+	suspects      []entryID // backs the lists in visits
+
+	searches, tiles uint64
+	_               [64]byte // keeps two searchers' counters out of one cache line
+}
+
+func newSearcher(o *Order) *searcher {
+	s := &searcher{o: o, query: make([]int32, o.n, 2*simd.Padded(o.n))}
+	s.target, s.leads = make([]Stamp, o.n, o.stride), make([]Stamp, o.n, o.stride)
+	for lane := range o.stride {
+		s.target[:o.stride][lane] = math.MaxInt64
+	}
+	return s
+}
+
+// nth is the k-th lowest, from 0, of one stamp for each lane.
+func (s *searcher) nth(stamps []Stamp, k int) Stamp {
+	copy(s.leads[:s.o.stride], s.o.blank)
+	copy(s.leads, stamps)
+	return s.o.kernel.Nth(s.leads, k)
+}
+
+// aim makes a lane a witness against an entry unless the entry leads the target there by more than lead.
+func (s *searcher) aim(target []Stamp, lead Stamp) {
+	s.aims++
+	s.o.index.encode(s.query, target, lead+1)
+}
+
+// search calls found for every entry with at most most witnesses against it, and perhaps for others.
+func (s *searcher) search(among maskKind, most int, found func(entryID)) {
+	if s.o.index.used == 0 {
+		return
+	}
+	s.searches++
+	s.among, s.most, s.stopped = among, most, false
+	s.descend(s.o.index.top(), 0, 1, found)
+}
+
+// descend searches the tiles first+i of a level, for each bit i of which.
+func (s *searcher) descend(depth, first int, which uint16, found func(entryID)) {
+	x := &s.o.index
+	level := &x.levels[depth]
+	var hits [fan]uint16
+	aims := s.aims
+	s.tiles += uint64(bits.OnesCount16(which))
+	for which = s.o.kernel.Scan(&hits, level.codes[first*x.lanes*fan:], which, s.query, s.most); which != 0; which &= which - 1 {
+		tile := first + bits.TrailingZeros16(which)
+		columns, seen := hits[tile-first]&level.masks[tile][s.among], aims
+		for columns != 0 && !s.stopped {
+			if seen != s.aims {
+				seen = s.aims
+				columns &= s.rescan(level, tile)
+			} else if depth > 0 {
+				s.descend(depth-1, tile*fan, columns, found)
+				break
+			} else {
+				found(x.entries[tile*fan+bits.TrailingZeros16(columns)])
+				columns &= columns - 1
+			}
+		}
+	}
+}
+
+// rescan compares one tile again, after the query has changed.
+func (s *searcher) rescan(level *level, tile int) uint16 {
+	var hits [fan]uint16
+	s.tiles++
+	s.o.kernel.Scan(&hits, level.codes[tile*s.o.n*fan:], 1, s.query, s.most)
+	return hits[0]
+}

@@ -1,0 +1,75 @@
+package simd
+
+import (
+	"math/bits"
+
+	"golang.org/x/sys/cpu"
+
+	"tidewater/protocol"
+)
+
+// Scan compares a query of 4f+1 codes with tile i, for each bit i of which. It sets in hits[i] the
+// columns that exceed the query in at most most lanes, and returns the tiles that have any.
+func (k Kernel) Scan(hits *[Columns]uint16, tiles []int32, which uint16, query []int32, most int) uint16 {
+	_ = tiles[bits.Len16(which)*len(query)*Columns-1]
+	switch k {
+	case AVX512:
+		return scanAVX512(hits, &tiles[0], which, &query[0], len(query), most)
+	case AVX2:
+		return scanAVX2(hits, &tiles[0], which, &query[0], len(query), most)
+	}
+	return scanPortable(hits, tiles, which, query, most)
+}
+
+// Nth returns the n-th lowest value of a row of 4f+1, counting from 0.
+func (k Kernel) Nth(row []protocol.Stamp, n int) protocol.Stamp {
+	padded := row[:Padded(len(row))]
+	switch k {
+	case AVX512:
+		return nthAVX512(&padded[0], len(row), n)
+	case AVX2:
+		return nthAVX2(&padded[0], len(row), n)
+	}
+	return nthPortable(row, n)
+}
+
+// Leads sets leads to target less row, lane by lane, and counts the results that are at most bar.
+// The padding of target less that of row must be above bar.
+func (k Kernel) Leads(leads, target, row []protocol.Stamp, bar protocol.Stamp) int {
+	length := Padded(len(row))
+	switch k {
+	case AVX512:
+		return leadsAVX512(&leads[:length][0], &target[:length][0], &row[:length][0], length, bar)
+	case AVX2:
+		return leadsAVX2(&leads[:length][0], &target[:length][0], &row[:length][0], length, bar)
+	}
+	return leadsPortable(leads, target, row, bar)
+}
+
+var best = func() Kernel {
+	switch {
+	case !cpu.X86.HasAVX2 || !cpu.X86.HasPOPCNT:
+		return Portable
+	case !cpu.X86.HasAVX512F:
+		return AVX2
+	}
+	return AVX512
+}()
+
+//go:noescape
+func scanAVX512(hits *[Columns]uint16, tiles *int32, which uint16, query *int32, lanes, most int) uint16
+
+//go:noescape
+func scanAVX2(hits *[Columns]uint16, tiles *int32, which uint16, query *int32, lanes, most int) uint16
+
+//go:noescape
+func nthAVX512(row *protocol.Stamp, lanes, n int) protocol.Stamp
+
+//go:noescape
+func nthAVX2(row *protocol.Stamp, lanes, n int) protocol.Stamp
+
+//go:noescape
+func leadsAVX512(leads, target, row *protocol.Stamp, length int, bar protocol.Stamp) int
+
+//go:noescape
+func leadsAVX2(leads, target, row *protocol.Stamp, length int, bar protocol.Stamp) int

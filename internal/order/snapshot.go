@@ -1,0 +1,254 @@
+package order
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater/protocol"
+)
+
+// A snapshot is
+//
+//	version, lanes          1 byte each
+//	valve debt              varint
+//	frontiers               a varint for each lane
+//	transactions            varint
+//
+// and then each transaction: flags (1 byte), reference (32), and unless it follows the one before,
+// a bitmap of the lanes that list it and a varint for each, its stamp less that lane's stamp last
+// written. Transactions are sorted by the lowest lane that lists them and then by their stamp there.
+// Those that no lane lists come last, by reference.
+const snapshotVersion = 1
+
+const (
+	flagOwed    = 1 << iota
+	flagFollows // the same lanes list it as the one before, each one tick later
+)
+
+// AppendSnapshot appends the state after the last Advance to b. The same blocks give the same
+// bytes, whatever the slots, and whether or not the Order was itself restored.
+func (o *Order) AppendSnapshot(b []byte) []byte {
+	o.endRun()
+	b = slices.Grow(b, o.Pending()*(1+len(protocol.Ref{})))
+	b = append(b, snapshotVersion, byte(o.n))
+	b = binary.AppendVarint(b, int64(o.valve.debt))
+	for _, frontier := range o.frontiers {
+		b = binary.AppendVarint(b, int64(frontier))
+	}
+	b = binary.AppendVarint(b, int64(o.Pending()))
+
+	written := make([]Stamp, o.n)
+	var row, follower []Stamp
+	for _, lane := range o.entriesByLowestLane() {
+		for _, first := range lane {
+			e := &o.entries[first.id]
+			row = o.appendStamps(row[:0], first.id)
+			var flags byte
+			if e.owed {
+				flags = flagOwed
+			}
+			if slices.Equal(row, follower) {
+				flags |= flagFollows
+			}
+			for s := e.head; s != noSlot; s = o.slots[s].next {
+				b = append(append(b, flags), o.refs[s][:]...)
+				if flags&flagFollows == 0 {
+					b = appendRow(b, row, written)
+				}
+				flags |= flagFollows
+			}
+			follower = append(follower[:0], row...)
+			shift(follower, Stamp(e.length))
+		}
+	}
+	for _, ref := range o.unlisted() {
+		b = appendRow(append(append(b, 0), ref[:]...), o.blank[:o.n], written)
+	}
+	return b
+}
+
+func (o *Order) entriesByLowestLane() [][]root {
+	lanes := make([][]root, o.n)
+	for id := range o.entries {
+		e := &o.entries[id]
+		if e.length == 0 {
+			continue
+		}
+		lane := int(e.lane)
+		if e.row != nowhere {
+			lane = slices.IndexFunc(o.row(e.row), func(at Stamp) bool { return at != Missing })
+		}
+		lanes[lane] = append(lanes[lane], root{o.stamp(e, lane), entryID(id)})
+	}
+	for _, lane := range lanes {
+		slices.SortFunc(lane, func(a, b root) int { return cmp.Compare(a.key, b.key) })
+	}
+	return lanes
+}
+
+func (o *Order) unlisted() []protocol.Ref {
+	var refs []protocol.Ref
+	for s, member := range o.slots {
+		if member.entry == noEntry {
+			refs = append(refs, o.refs[s])
+		}
+	}
+	slices.SortFunc(refs, func(a, b protocol.Ref) int { return bytes.Compare(a[:], b[:]) })
+	return refs
+}
+
+func appendRow(b []byte, row, written []Stamp) []byte {
+	bitmap := len(b)
+	b = append(b, make([]byte, (len(row)+7)/8)...)
+	for lane, at := range row {
+		if at != Missing {
+			b[bitmap+lane/8] |= 1 << (lane % 8)
+			b = binary.AppendVarint(b, int64(at-written[lane]))
+			written[lane] = at
+		}
+	}
+	return b
+}
+
+// Restore rebuilds an Order from a snapshot, and calls visit with the new slot of each pending
+// transaction. It refuses malformed bytes, but cannot tell a forged state from a true one:
+// the caller must check them against a certified hash.
+func Restore(p Params, b []byte, visit func(protocol.Ref, Slot)) (*Order, error) {
+	if err := p.validate(); err != nil {
+		return nil, err
+	}
+	o := New(p)
+	if err := o.restore(&reader{rest: b}); err != nil {
+		return nil, fmt.Errorf("order: bad snapshot: %w", err)
+	}
+	if visit != nil {
+		for s, ref := range o.refs {
+			visit(ref, Slot(s))
+		}
+	}
+	return o, nil
+}
+
+func (o *Order) restore(r *reader) error {
+	if header := r.bytes(2); r.err == nil && (header[0] != snapshotVersion || int(header[1]) != o.n) {
+		return fmt.Errorf("version %d with %d lanes, want version %d with %d", header[0], header[1], snapshotVersion, o.n)
+	}
+	o.valve.set(r.number("valve debt", 0, maxDebt))
+	for lane := range o.frontiers {
+		o.frontiers[lane] = r.number("frontier", -1, Missing-1)
+	}
+	o.watermark = max(0, o.searchers[0].nth(o.frontiers, o.f))
+	count := r.number("transaction count", 0, Stamp(len(r.rest)/(1+len(protocol.Ref{}))))
+
+	row, written := slices.Clone(o.blank[:o.n]), make([]Stamp, o.n)
+	for range count {
+		record := r.bytes(1 + len(protocol.Ref{}))
+		flags := record[0]
+		if flags&flagFollows != 0 {
+			shift(row, 1)
+		} else {
+			r.row(row, written)
+		}
+		if r.err != nil {
+			return r.err
+		}
+		if err := o.restoreTransaction(protocol.Ref(record[1:]), flags, row); err != nil {
+			return err
+		}
+	}
+	if r.err == nil && len(r.rest) > 0 {
+		return fmt.Errorf("%d bytes left over", len(r.rest))
+	}
+	return r.err
+}
+
+func (o *Order) restoreTransaction(ref protocol.Ref, flags byte, row []Stamp) error {
+	listings := 0
+	for lane, at := range row {
+		if at != Missing {
+			if listings++; at > o.frontiers[lane] {
+				return fmt.Errorf("a stamp in lane %d is past its frontier", lane)
+			}
+		}
+	}
+	owed := flags&flagOwed != 0
+	if flags > flagOwed|flagFollows || owed && listings <= o.f {
+		return fmt.Errorf("flags %#x on a transaction with %d listings", flags, listings)
+	}
+	s := o.Add(ref)
+	if flags&flagFollows != 0 && listings > 0 {
+		id := o.slots[s-1].entry
+		if e := &o.entries[id]; e.owed == owed && e.length < maxRun && int(e.listings) == listings {
+			o.slots[s-1].next, o.slots[s].entry = s, id
+			e.length++
+			for lane, at := range row {
+				if at != Missing && listings <= o.f {
+					o.lonely[lane]++
+				}
+			}
+			return nil
+		}
+	}
+	for lane, at := range row {
+		switch {
+		case at == Missing:
+		case o.slots[s].entry == noEntry:
+			o.listFirst(lane, s, at)
+			o.newest = noSlot
+		default:
+			o.list(o.slots[s].entry, lane, at)
+		}
+	}
+	if owed {
+		o.entries[o.slots[s].entry].owed = true
+		o.owed++
+	}
+	return nil
+}
+
+// reader keeps its first error, and returns harmless values after it.
+type reader struct {
+	rest []byte
+	err  error
+}
+
+var errTruncated = errors.New("truncated")
+
+func (r *reader) bytes(length int) []byte {
+	if len(r.rest) < length {
+		r.err = cmp.Or(r.err, errTruncated)
+		return make([]byte, length)
+	}
+	b := r.rest[:length]
+	r.rest = r.rest[length:]
+	return b
+}
+
+func (r *reader) number(name string, least, most Stamp) Stamp {
+	value, length := binary.Varint(r.rest)
+	if length <= 0 {
+		r.err = cmp.Or(r.err, errTruncated)
+		return 0
+	}
+	r.rest = r.rest[length:]
+	if Stamp(value) < least || Stamp(value) > most {
+		r.err = cmp.Or(r.err, fmt.Errorf("%s %d is out of range", name, value))
+		return 0
+	}
+	return Stamp(value)
+}
+
+func (r *reader) row(row, written []Stamp) {
+	bitmap := r.bytes((len(row) + 7) / 8)
+	for lane := range row {
+		row[lane] = Missing
+		if bitmap[lane/8]>>(lane%8)&1 != 0 {
+			written[lane] += r.number("stamp difference", -written[lane], Missing-1-written[lane])
+			row[lane] = written[lane]
+		}
+	}
+}

@@ -1,0 +1,166 @@
+package order
+
+import (
+	"bytes"
+
+	"tidewater/internal/order/simd"
+	"tidewater/protocol"
+)
+
+// maxRun bounds the transactions in an entry, and so the cost of splitting one.
+const maxRun = 128
+
+const (
+	noSlot   Slot    = -1
+	noEntry  entryID = -1
+	finished entryID = -2 // the slot has been output
+	nowhere          = -1 // no row, column or place
+)
+
+type entryID int32
+
+// An entry is a run of pending transactions that the same lanes list back to back, each one tick
+// after the last: usually one client frame. No other stamp can lie between two members, so all
+// have the same blockers and block the same transactions, and the head has a greater lead than the
+// rest over anything. The rule can therefore only ever pick the head, and the entry stores and
+// indexes the head's stamps alone. How transactions are grouped never affects the output.
+type entry struct {
+	key      Stamp // the head's key or Missing; while there is no row, its only stamp
+	row      int32 // of the head's stamps, from the second listing on
+	column   int32 // in the index
+	visit    int32 // in walk.visits, if that visit names this entry
+	head     Slot
+	length   uint8 // zero once all are output
+	listings uint8
+	lane     uint8 // that listed it first
+	owed     bool
+	dirty    bool // in Order.dirty
+	unready  bool // in Order.unready
+}
+
+type slot struct {
+	entry entryID
+	next  Slot // in its entry
+}
+
+// store keeps slots, entries and rows of stamps in flat slices that hold no pointers.
+type store struct {
+	lanes, stride int
+
+	slots   []slot
+	refs    []protocol.Ref
+	entries []entry
+	rows    []Stamp
+	blank   []Stamp // a row with every lane missing
+
+	freeSlots   []Slot
+	freeEntries []entryID
+	freeRows    []int32
+
+	lonely []int
+	newest Slot // the last to get its first listing in this block
+	open   openRun
+}
+
+func (s *store) init(lanes int) {
+	s.lanes, s.stride = lanes, simd.Padded(lanes)
+	s.blank = make([]Stamp, s.stride)
+	for i := range s.blank {
+		s.blank[i] = Missing
+	}
+	s.lonely = make([]int, lanes)
+	s.newest, s.open.next = noSlot, noSlot
+}
+
+// Add makes a transaction pending. The caller must not add a reference that is pending already.
+func (o *Order) Add(ref protocol.Ref) Slot {
+	s, ok := pop(&o.freeSlots)
+	if !ok {
+		s = Slot(len(o.slots))
+		o.slots, o.refs = append(o.slots, slot{}), append(o.refs, ref)
+	}
+	o.slots[s], o.refs[s] = slot{entry: noEntry, next: noSlot}, ref
+	return s
+}
+
+func (s *store) newEntry(e entry) entryID {
+	e.column = nowhere
+	id, ok := pop(&s.freeEntries)
+	if !ok {
+		s.entries = append(s.entries, e)
+		return entryID(len(s.entries) - 1)
+	}
+	s.entries[id] = e
+	return id
+}
+
+// newRow returns a new row that starts as a copy of from.
+func (s *store) newRow(from []Stamp) int32 {
+	row, ok := pop(&s.freeRows)
+	if !ok {
+		s.rows = append(s.rows, from[:s.stride]...)
+		return int32(len(s.rows)/s.stride - 1)
+	}
+	copy(s.row(row)[:s.stride], from[:s.stride])
+	return row
+}
+
+// row has one stamp for each lane. Its capacity is padded with Missing for the kernels.
+func (s *store) row(row int32) []Stamp {
+	start := int(row) * s.stride
+	return s.rows[start : start+s.lanes : start+s.stride]
+}
+
+// stamps is the row of an entry that at least two lanes list.
+func (s *store) stamps(id entryID) []Stamp { return s.row(s.entries[id].row) }
+
+// stamp is the head's stamp in one lane.
+func (s *store) stamp(e *entry, lane int) Stamp {
+	switch {
+	case e.row != nowhere:
+		return s.rows[int(e.row)*s.stride+lane]
+	case int(e.lane) == lane:
+		return e.key
+	}
+	return Missing
+}
+
+func (s *store) appendStamps(into []Stamp, id entryID) []Stamp {
+	e := &s.entries[id]
+	if e.row != nowhere {
+		return append(into, s.row(e.row)...)
+	}
+	into = append(into, s.blank[:s.lanes]...)
+	into[len(into)-s.lanes+int(e.lane)] = e.key
+	return into
+}
+
+// offset is the number of transactions ahead of member in its entry.
+func (s *store) offset(member Slot) int {
+	ahead := 0
+	for at := s.entries[s.slots[member].entry].head; at != member; at = s.slots[at].next {
+		ahead++
+	}
+	return ahead
+}
+
+// lowerRef breaks every tie in the rule.
+func (s *store) lowerRef(a, b entryID) bool {
+	return bytes.Compare(s.refs[s.entries[a].head][:], s.refs[s.entries[b].head][:]) < 0
+}
+
+// shift moves every real stamp in a row later.
+func shift(row []Stamp, by Stamp) {
+	for lane, at := range row {
+		row[lane] = min(at+by, Missing)
+	}
+}
+
+func pop[T any](stack *[]T) (top T, ok bool) {
+	last := len(*stack) - 1
+	if last < 0 {
+		return top, false
+	}
+	top, *stack = (*stack)[last], (*stack)[:last]
+	return top, true
+}

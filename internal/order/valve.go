@@ -1,0 +1,39 @@
+package order
+
+import "tidewater/protocol"
+
+// The valve's constants are part of the rule: operators that differ in them compute different orders.
+const (
+	stepCost   = protocol.Millisecond / 20  // of watermark time, for each wasted step
+	valveBurst = 400 * protocol.Millisecond // of debt, before the valve opens
+	valveNotch = 10 * protocol.Millisecond  // of further debt, for each notch
+	leastFloor = protocol.Millisecond / 50  // at the first notch; four notches double it
+	lastNotch  = 4 * 54                     // where the floor is above any real lead
+)
+
+// valve bounds the steps of the rule that lead to no output. Each adds to a debt, which drains as
+// the watermark advances, and the floor grows exponentially with the debt. A higher floor leaves
+// fewer edges and so fewer cycles; above every lead it leaves none, and nothing is wasted.
+// So the floor settles at the least value at which the waste fits the budget.
+type valve struct {
+	debt  Stamp
+	floor Stamp
+}
+
+func (v *valve) drain(elapsed Stamp) { v.set(v.debt - min(v.debt, elapsed)) }
+
+func (v *valve) charge(steps int) { v.set(v.debt + Stamp(steps)*stepCost) }
+
+const maxDebt = valveBurst + lastNotch*valveNotch
+
+func (v *valve) set(debt Stamp) {
+	v.debt, v.floor = min(debt, maxDebt), 0
+	if v.debt < valveBurst {
+		return
+	}
+	notch := (v.debt - valveBurst) / valveNotch
+	v.floor = leastFloor / 4 * (4 + notch%4) << (notch / 4)
+	if notch == lastNotch {
+		v.floor = Missing
+	}
+}
