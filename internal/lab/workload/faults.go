@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 )
 
 // The kinds of operator fault.
@@ -117,6 +118,11 @@ func (f Fault) Lying() bool {
 
 // Hits tells whether the fault lists the operator.
 func (f Fault) Hits(operator int) bool { return slices.Contains(f.Operators, operator) }
+
+// FaultyAt tells whether a fault that counts as one is in force for the operator.
+func (w *Workload) FaultyAt(operator int, t time.Duration) bool {
+	return slices.ContainsFunc(w.Faults, func(f Fault) bool { return f.Covers(t) && f.Faulty() && f.Hits(operator) })
+}
 
 // ClientFault is something that clients do. Each kind uses only the fields that clientFaultKeys gives it.
 type ClientFault struct {

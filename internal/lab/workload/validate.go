@@ -205,22 +205,18 @@ func (p *problems) checkFault(name string, f Fault) {
 	}
 	if f.Faulty() && f.For > 0 {
 		// A millisecond in, so that the rounding of scaled times cannot make back-to-back faults overlap.
-		faulty, excused := w.faultyAt(f.Start() + time.Millisecond)
+		faulty, excused := w.countFaulty(f.Start() + time.Millisecond)
 		p.need(faulty <= w.F() || excused, "%s makes %d operators faulty at once, more than f = %d, without beyond_f", name, faulty, w.F())
 	}
 }
 
-func (w *Workload) faultyAt(t time.Duration) (count int, beyondF bool) {
-	faulty := map[int]bool{}
-	for _, f := range w.Faults {
-		if f.Faulty() && f.Covers(t) {
-			beyondF = beyondF || f.BeyondF
-			for _, operator := range f.Operators {
-				faulty[operator] = true
-			}
+func (w *Workload) countFaulty(t time.Duration) (count int, beyondF bool) {
+	for operator := range w.Operators {
+		if w.FaultyAt(operator, t) {
+			count++
 		}
 	}
-	return len(faulty), beyondF
+	return count, slices.ContainsFunc(w.Faults, func(f Fault) bool { return f.BeyondF && f.Covers(t) })
 }
 
 func (p *problems) checkClientFault(name string, f ClientFault) {

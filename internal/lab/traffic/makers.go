@@ -1,0 +1,108 @@
+package traffic
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tidewater/internal/lab/agenda"
+	"tidewater/internal/lab/record"
+	"tidewater/internal/lab/scene"
+)
+
+// makers fills the makers' share of the arrivals. An arrival cancels and replaces a quote whose time is up, or else
+// opens a new one. A replacement takes the place of the next arrival, which keeps the rate and the pulses exact.
+type makers struct {
+	plan     *Plan
+	random   *rand.Rand
+	busiest  picker
+	senders  []sender
+	quoted   []int // by maker, for taking its accounts in turn
+	nonces   map[scene.Account]uint64
+	open     agenda.Agenda[quote]
+	borrowed bool
+}
+
+type quote struct {
+	maker   int
+	account scene.Account
+}
+
+func (p *Plan) addMakers() {
+	if p.w.Makers.Count == 0 {
+		return
+	}
+	weights := zipfWeights(p.w.Makers.Count, p.w.Makers.ZipfS)
+	m := &makers{
+		plan: p, random: p.scene.Random("makers"), busiest: newPicker(weights),
+		quoted: make([]int, len(weights)), nonces: map[scene.Account]uint64{},
+	}
+	m.place(weights)
+	rate := byPhase(p.w, func(phase int) float64 {
+		_, makers := p.rates(phase)
+		return makers
+	})
+	p.addFlow(arrivals(pulsed(p.w.Pulses, rate), m.random.ExpFloat64), m.arrive)
+}
+
+// place puts each maker, busiest first, at the site that is furthest below its share of the flow, and in the
+// generator that has least so far.
+func (m *makers) place(weights []float64) {
+	w, part := m.plan.w, m.plan.options.Part
+	owed, load := w.Sites.Weights(w.Makers.Sites), make([]float64, part.Count)
+	seated := map[[2]int]int{}
+	for maker, weight := range weights {
+		site := slices.Index(owed, slices.Max(owed))
+		owed[site] -= weight / m.busiest.total()
+		generator := slices.Index(load, slices.Min(load))
+		if part.Holds(site) {
+			load[generator] += weight
+		}
+		seat := seated[[2]int{site, generator}]
+		seated[[2]int{site, generator}]++
+		m.senders = append(m.senders, sender{site: site, lot: seat*part.Count + generator, maker: maker, fault: NoFault})
+	}
+}
+
+func (m *makers) arrive(at time.Duration) {
+	if m.borrowed {
+		m.borrowed = false
+		return
+	}
+	w := m.plan.w
+	if w.Phases[w.PhaseAt(at)].CancelOnly {
+		q, ok := m.open.Take(record.Never)
+		if !ok {
+			q = m.nextAccount(m.busiest.pick(m.random.Float64()))
+		}
+		m.send(at, record.Cancel, scene.Cancel, q)
+		return
+	}
+	old, replacing := m.open.Take(at)
+	maker := old.maker
+	if replacing {
+		m.send(at, record.Cancel, scene.Cancel, old)
+		m.borrowed = true
+	} else {
+		maker = m.busiest.pick(m.random.Float64())
+	}
+	q := m.nextAccount(maker)
+	m.send(at, record.Quote, scene.Quote, q)
+	if m.random.Float64() < w.Makers.CancelFraction {
+		m.open.Add(at+LogUniform(w.Makers.ReplaceAfter, m.random).Duration(), q)
+	}
+}
+
+func (m *makers) nextAccount(maker int) quote {
+	m.quoted[maker]++
+	return quote{maker, m.plan.scene.MakerAccount(maker, m.quoted[maker]%m.plan.w.Makers.AccountsEach)}
+}
+
+func (m *makers) send(at time.Duration, kind record.Kind, trade scene.Trade, q quote) {
+	from := m.senders[q.maker]
+	from.relayed = m.random.Float64() < m.plan.w.Submit.OneGateway
+	m.nonces[q.account]++
+	c := content{account: q.account, nonce: m.nonces[q.account], made: at, trade: trade, noise: m.random.Uint64()}
+	m.plan.add(at, kind, from, c)
+	m.plan.forge(c)
+}
