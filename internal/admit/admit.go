@@ -29,6 +29,10 @@ const AccountLimit = 20_000
 // hardLimit stops an account that picks its IDs for their low scores.
 const hardLimit = AccountLimit * 5 / 4
 
+// lightRate is the rate below which accounts count as equal. Lower rates are
+// mostly the meter's noise, which differs from one operator to the next.
+const lightRate = 8
+
 // Request is one transaction that asks to be admitted.
 type Request struct {
 	Account protocol.PublicKey
@@ -44,6 +48,7 @@ type Controller struct {
 	scores   histogram
 	governor governor
 	level    float32
+	admitted uint64
 }
 
 // New returns a Controller that refuses only accounts over their limit.
@@ -63,7 +68,7 @@ func (c *Controller) Decide(now time.Duration, requests []Request) {
 		if fresh {
 			account.offer()
 		}
-		score := account.offered() * fraction(&request.ID)
+		score := max(account.offered(), lightRate) * fraction(&request.ID)
 		switch {
 		case score >= AccountLimit || account.admitted() > hardLimit:
 			request.Refusal = protocol.CodeRateLimited
@@ -74,6 +79,7 @@ func (c *Controller) Decide(now time.Duration, requests []Request) {
 			request.Refusal = 0
 			if fresh {
 				account.admit()
+				c.admitted++
 			}
 		}
 		if fresh {
@@ -103,7 +109,7 @@ func (c *Controller) Observe(now time.Duration, load Load) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	offered := c.scores.roll(now)
-	switch rate := c.governor.step(now, load, offered); {
+	switch rate := c.governor.step(sample{now, c.admitted, load}, offered); {
 	case rate == 0:
 		c.level = 0
 	case rate >= offered:

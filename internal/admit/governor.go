@@ -3,6 +3,7 @@ package admit
 import (
 	"math"
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -15,52 +16,57 @@ const (
 
 	// window is the time over which the feed's rate is measured.
 	window = time.Second
-	// response is the time in which an error in the lag is worked off. A change in
-	// admission shows only one lag later, so a quicker response would oscillate.
-	response = 2500 * time.Millisecond
+	// response is the time in which an excess of backlog is worked off.
+	response = 1500 * time.Millisecond
+	// memory is the time over which a measured capacity fades.
+	memory = 10 * time.Second
 	// stall is a silence that means lost agreement, not too much work.
 	stall = 600 * time.Millisecond
-	// patience is how long deep shedding may fail to shorten the lag before the lag
+	// patience is how long shedding may fail to shorten the lag before the lag
 	// is put down to the network, and margin is the room then left above it.
 	patience = 2 * time.Second
 	margin   = 300 * time.Millisecond
 	// minRate is a load that any operator can carry.
 	minRate = 1000
-	// maxSamples bounds the history if Observe is called too often.
-	maxSamples = 256
+	// maxSamples reaches back further than any lag at which there is admission.
+	maxSamples = int(2 * MaxLag / Interval)
 )
 
 var unlimited = math.Inf(1)
 
 type sample struct {
-	at time.Duration
+	at       time.Duration
+	admitted uint64 // by this operator, ever
 	Load
 }
 
 // governor turns the feed's rate and lag into a rate to admit. While the feed
 // lags, its rate is the network's capacity; admitting that, corrected for the
-// lag, holds the lag steady. It keeps no running sum of errors, which would let
-// operators drift apart.
+// backlog, holds the lag steady. The backlog is what was admitted since the
+// watermark. Unlike the lag, it responds to a change at once, so the loop does
+// not oscillate. There is no running sum of errors to let operators drift apart.
 type governor struct {
-	samples  []sample      // the last window, since the last stall
+	samples  []sample      // the last maxSamples
+	resumed  time.Duration // when the last stall ended
 	moved    time.Duration // when the watermark last rose
 	shedding bool
 	rate     float64
 	peak     float64       // the feed's best rate while shedding
 	excused  time.Duration // what the network adds to TargetLag
-	deep     sample        // since when the rate has been well under peak with the lag no shorter
+	capacity float64
+	doubt    sample // since when the feed has carried less than peak with the lag no shorter
 }
 
 // step returns the rate to admit.
-func (g *governor) step(now time.Duration, load Load, offered float64) float64 {
-	latest := sample{now, load}
+func (g *governor) step(latest sample, offered float64) float64 {
 	g.record(latest)
-	if oldest := g.samples[0]; now-oldest.at >= window/2 && now-g.moved < stall/2 {
-		carried := float64(load.Size-oldest.Size) / (now - oldest.at).Seconds()
-		g.adjust(latest, carried, offered, load.Lag > oldest.Lag)
+	earlier := g.since(max(latest.at-window, g.resumed))
+	if elapsed := latest.at - earlier.at; elapsed >= window/2 && latest.at-g.moved < stall/2 {
+		carried := float64(latest.Size-earlier.Size) / elapsed.Seconds()
+		g.adjust(latest, carried, offered, latest.Lag > earlier.Lag)
 	}
 	switch {
-	case load.Lag > MaxLag:
+	case latest.Lag > MaxLag:
 		return 0
 	case g.shedding:
 		return g.rate
@@ -71,35 +77,44 @@ func (g *governor) step(now time.Duration, load Load, offered float64) float64 {
 func (g *governor) record(latest sample) {
 	if n := len(g.samples); n > 0 {
 		last := g.samples[n-1]
+		if latest.at-g.moved > stall || latest.Size < last.Size {
+			g.resumed = latest.at
+		}
 		if latest.Size > last.Size || latest.Lag-last.Lag < (latest.at-last.at)/2 {
 			g.moved = latest.at
 		}
-		if latest.at-g.moved > stall || latest.Size < last.Size {
-			g.samples = g.samples[:0]
-		}
 	}
-	g.samples = append(g.samples, latest)
-	for len(g.samples) > maxSamples || len(g.samples) > 1 && latest.at-g.samples[1].at >= window {
+	if len(g.samples) == maxSamples {
 		g.samples = slices.Delete(g.samples, 0, 1)
 	}
+	g.samples = append(g.samples, latest)
+}
+
+// since returns the first sample taken at or after a time, or else the last.
+func (g *governor) since(at time.Duration) sample {
+	return g.samples[sort.Search(len(g.samples)-1, func(i int) bool { return g.samples[i].at >= at })]
 }
 
 func (g *governor) adjust(latest sample, carried, offered float64, rising bool) {
 	g.excused = max(0, min(g.excused, latest.Lag+2*margin-TargetLag))
-	excess := latest.Lag - TargetLag - g.excused
-	if !g.shedding && (excess <= 0 || !rising) {
+	target := TargetLag + g.excused
+	late := latest.Lag > target
+	if !g.shedding && (!late || !rising) {
 		return
 	}
 	if !g.shedding {
-		g.peak, g.deep = 0, latest
+		g.capacity, g.peak, g.doubt = 0, 0, latest
 	}
+	// The feed's rate dips whenever the backlog runs out, so capacity falls slowly.
+	g.capacity = max(carried, g.capacity*decay(Interval, memory))
 	g.peak = max(g.peak, carried)
-	g.rate = max(carried*(1-excess.Seconds()/response.Seconds()), minRate)
-	g.shedding = excess > 0 || g.rate < offered
+	backlog := float64(latest.admitted - g.since(latest.at-latest.Lag).admitted)
+	g.rate = max(g.capacity+(g.capacity*target.Seconds()-backlog)/response.Seconds(), minRate)
+	g.shedding = late || g.rate < offered
 
-	if g.rate > g.peak*3/4 || latest.Lag < g.deep.Lag-margin/2 {
-		g.deep = latest
-	} else if excess > 0 && latest.at-g.deep.at > patience {
-		g.excused, g.shedding = latest.Lag+margin-TargetLag, false
+	if latest.Lag < target+margin/2 || carried > g.peak*0.9 || latest.Lag < g.doubt.Lag-margin/2 {
+		g.doubt = latest
+	} else if latest.at-g.doubt.at > patience {
+		g.excused, g.shedding = min(latest.Lag+margin, MaxLag-margin)-TargetLag, false
 	}
 }
