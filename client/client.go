@@ -1,0 +1,231 @@
+// Package client submits transactions to a Tidewater network and reads its feed.
+//
+// It trusts the genesis and nobody else: every receipt and page that it returns
+// has a checked Merkle proof under a checked certificate. It keeps one
+// connection to each operator, sends every transaction to all of them, takes
+// receipts from one that is near and healthy, and moves on when that one fails,
+// lags or withholds. Sending the same bytes again is always safe, because an ID
+// takes at most one position.
+//
+// A Client is safe for concurrent use.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	"tidewater/protocol"
+)
+
+// Config describes a Client. Only Genesis is required.
+type Config struct {
+	Genesis *protocol.Genesis
+	// Relays are URLs, of followers or of a few operators, to use in place of
+	// the operators in the genesis. They imply Forward. Operator numbers in
+	// this package then count relays.
+	Relays []string
+	// Forward sends each transaction to one node, which passes it on. That saves
+	// bandwidth, but the node sees the transaction first and can delay it.
+	Forward bool
+	// Lifetime is how far ahead Sign sets the expiry. The default is 10 s, or
+	// half of the network's cap if that is less.
+	Lifetime time.Duration
+	// Patience is how long after its expiry a transaction's receipt is still
+	// awaited. The default is 10 s.
+	Patience time.Duration
+	// MaxPending bounds the transactions that await an outcome. The default is
+	// one million.
+	MaxPending int
+	// Certificates lets clients of one network share certificate checks.
+	Certificates *CertificateCache
+	// TLS is used for https URLs. The default trusts the system's roots.
+	TLS *tls.Config
+	// Dial opens every connection to an operator. The default is plain TCP.
+	Dial func(ctx context.Context, operator int, address string) (net.Conn, error)
+}
+
+// Client is a session with a network. Close releases it.
+type Client struct {
+	config   Config
+	genesis  *protocol.Genesis
+	links    []*link
+	gathered chan submission
+	woken    chan struct{} // tells the sweeper that flights are open
+
+	ctx     context.Context
+	cancel  context.CancelFunc
+	running sync.WaitGroup
+
+	mu      sync.Mutex // guards what follows, each link's health and every flight
+	closed  bool
+	source  *link                 // where receipts are asked for; nil with no link up
+	pending map[protocol.ID]*item // the newest open item of each ID
+	open    int                   // items without an outcome
+	flights []*flight             // oldest first
+}
+
+// New returns a Client that connects, and reconnects, in the background.
+// Transactions sent before it has connected reach the operators late or
+// unevenly, so most programs want Dial.
+func New(config Config) (*Client, error) {
+	g := config.Genesis
+	if g == nil {
+		return nil, errors.New("client: Config.Genesis is missing")
+	}
+	config.Lifetime = cmp.Or(config.Lifetime, min(10*time.Second, g.Params.MaxExpiry.Duration()/2))
+	config.Patience = cmp.Or(config.Patience, 10*time.Second)
+	config.MaxPending = cmp.Or(config.MaxPending, 1_000_000)
+	config.Forward = config.Forward || len(config.Relays) > 0
+	if config.Certificates == nil {
+		config.Certificates = NewCertificateCache(g)
+	}
+	switch {
+	case config.Certificates.genesis.Network() != g.Network():
+		return nil, errors.New("client: Config.Certificates belongs to another network")
+	case config.Lifetime < 0 || config.Lifetime > g.Params.MaxExpiry.Duration():
+		return nil, fmt.Errorf("client: a lifetime of %v is outside the network's range of 0 to %v", config.Lifetime, g.Params.MaxExpiry.Duration())
+	case len(config.Relays) > protocol.MaxOperators:
+		return nil, fmt.Errorf("client: more than %d relays", protocol.MaxOperators)
+	}
+
+	c := &Client{
+		config:   config,
+		genesis:  g,
+		gathered: make(chan submission, protocol.MaxFrameItems),
+		woken:    make(chan struct{}, 1),
+		pending:  make(map[protocol.ID]*item),
+	}
+	urls := config.Relays
+	if len(urls) == 0 {
+		for _, operator := range g.Operators {
+			urls = append(urls, operator.ClientURL)
+		}
+	}
+	for number, url := range urls {
+		l, err := newLink(c, number, url)
+		if err != nil {
+			return nil, err
+		}
+		c.links = append(c.links, l)
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	for _, l := range c.links {
+		c.running.Go(l.run)
+	}
+	c.running.Go(c.sweep)
+	c.running.Go(c.gather)
+	return c, nil
+}
+
+// Dial is New followed by Wait.
+func Dial(ctx context.Context, config Config) (*Client, error) {
+	c, err := New(config)
+	if err != nil {
+		return nil, err
+	}
+	if err := c.Wait(ctx); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// Wait returns once every node has been tried, or a second after the first
+// answered. It fails if none can be reached.
+func (c *Client) Wait(ctx context.Context) error {
+	poll := time.NewTicker(2 * time.Millisecond)
+	defer poll.Stop()
+	for {
+		var failure error
+		up, untried, overdue := 0, 0, false
+		c.mu.Lock()
+		for _, l := range c.links {
+			switch {
+			case l.up && l.heard.IsZero(), !l.up && l.failure == nil:
+				untried++
+			case l.up:
+				up++
+				overdue = overdue || time.Since(l.intact) > time.Second
+			case failure == nil:
+				failure = fmt.Errorf("%s: %w", l.url, l.failure)
+			}
+		}
+		c.mu.Unlock()
+		switch {
+		case up > 0 && (untried == 0 || overdue):
+			return nil
+		case untried == 0:
+			return fmt.Errorf("none of %d nodes can be reached: %w", len(c.links), failure)
+		}
+		select {
+		case <-poll.C:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-c.ctx.Done():
+			return ErrClosed
+		}
+	}
+}
+
+// Close drops every connection and ends each pending transaction with
+// ErrClosed. It must not be called from a Batch's callbacks.
+func (c *Client) Close() {
+	c.mu.Lock()
+	c.closed = true
+	c.mu.Unlock()
+	c.cancel()
+	c.running.Wait()
+
+	var ended reports
+	c.mu.Lock()
+	for _, f := range c.flights {
+		for i := range f.items {
+			c.fail(&f.items[i], ErrClosed, &ended)
+		}
+	}
+	c.flights = nil
+	c.mu.Unlock()
+	ended.deliver()
+	for _, l := range c.links {
+		l.http.CloseIdleConnections()
+	}
+}
+
+// Sign makes a transaction for this network that expires after
+// Config.Lifetime. The nonce only tells otherwise equal transactions apart.
+func (c *Client) Sign(key *protocol.PrivateKey, nonce uint64, payload []byte) (protocol.Tx, error) {
+	return protocol.SignTx(c.genesis.Network(), key, nonce, protocol.StampOf(time.Now().Add(c.config.Lifetime)), payload)
+}
+
+// Pending returns how many transactions await an outcome.
+func (c *Client) Pending() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.open
+}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// signal wakes whoever waits on a channel of capacity one.
+func signal(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,57 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+
+	"tidewater/protocol"
+)
+
+var (
+	// ErrClosed ends whatever is under way when a Client closes. A transaction
+	// that was already sent may still be ordered.
+	ErrClosed = errors.New("client is closed")
+	// ErrFull is Send's answer when Config.MaxPending would be passed. Nothing
+	// was sent.
+	ErrFull = errors.New("too many transactions await an outcome")
+	// ErrNoReceipt ends a transaction that has no receipt Config.Patience after
+	// its expiry. If an operator reported it in time it is still ordered once
+	// the network recovers, so look it up before signing a replacement.
+	ErrNoReceipt error = protocol.Errorf(protocol.CodeTimeout, "no receipt came before the expiry; the transaction may still be ordered")
+
+	errConnecting = errors.New("no answer yet")
+)
+
+// RefusedError says that too many operators refused a transaction to expect a
+// receipt. It wraps the *protocol.Error that most of them gave.
+type RefusedError struct {
+	Code protocol.Code
+	// Count is how many nodes refused.
+	Count int
+}
+
+func (e *RefusedError) Error() string {
+	return fmt.Sprintf("refused by %d of the nodes: %v (not final: it is ordered if any operator admitted it)", e.Count, e.Code.Err())
+}
+
+// Unwrap makes protocol.CodeOf and errors.Is see the code.
+func (e *RefusedError) Unwrap() error { return e.Code.Err() }
+
+// Final reports whether err, from Submit, Send or an Outcome, proves that those
+// bytes will never be ordered. That is so only for faults that the client has
+// checked for itself. After any other error the outcome is unknown.
+func Final(err error) bool { return protocol.CodeOf(err).Final() }
+
+// commonest returns the code that occurs most often, ignoring zero.
+func commonest(codes []protocol.Code) protocol.Code {
+	var counts [256]int
+	var best protocol.Code
+	for _, code := range codes {
+		if code != 0 {
+			if counts[code]++; counts[code] > counts[best] {
+				best = code
+			}
+		}
+	}
+	return best
+}

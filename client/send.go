@@ -1,0 +1,170 @@
+package client
+
+import (
+	"fmt"
+	"time"
+
+	"tidewater/protocol"
+)
+
+// Batch is transactions that travel together, as one frame.
+type Batch struct {
+	// Txs holds at most protocol.MaxFrameItems transactions, which must fit in
+	// protocol.MaxClientFrame bytes. Send copies them.
+	Txs []protocol.Tx
+	// Done gets each transaction's outcome exactly once, several at a time. It
+	// runs on the client's goroutines, maybe on two at once, and holds up later
+	// receipts until it returns. It may call Send. It may be nil.
+	Done func([]Outcome)
+	// To, if not empty, names the only operators that are sent the frame.
+	To []int
+	// Forward is Config.Forward for this batch.
+	Forward bool
+	// Written, if not nil, is called each time that the frame, or a retry of
+	// part of it, has been written to an operator's connection. It must be
+	// quick and safe for concurrent use.
+	Written func(operator int)
+}
+
+// Outcome is what became of one transaction.
+type Outcome struct {
+	// Index is the transaction's place in Batch.Txs.
+	Index int
+	ID    protocol.ID
+	// Err is nil if the transaction has a position. See Final for what an error proves.
+	Err error
+	// Entry is the verified position, and Certificate the one that proved it.
+	Entry       protocol.Entry
+	Certificate *protocol.Certificate
+
+	proof      *proof
+	proofIndex int
+}
+
+// Receipt returns the proof of the outcome in the form that others can check,
+// or the outcome's error. Building it costs more than all the rest of a send.
+func (o *Outcome) Receipt() (*protocol.Receipt, error) {
+	if o.Err != nil {
+		return nil, o.Err
+	}
+	return o.proof.receipt(o.proofIndex)
+}
+
+// Send sends a batch at once and returns without waiting. If it fails, nothing
+// was sent and Done is never called.
+//
+// Send does not check signatures. Operators drop a connection that carries a
+// bad one, which delays everything else on it, so check transactions that come
+// from strangers with protocol.TxVerifier first.
+func (c *Client) Send(batch Batch) error {
+	if len(batch.Txs) == 0 {
+		return nil
+	}
+	f, frame, err := c.newFlight(batch)
+	if err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.closed:
+		return ErrClosed
+	case c.open+len(f.items) > c.config.MaxPending:
+		return ErrFull
+	}
+	f.created = time.Now()
+	c.launch(f, frame, c.source, f.created)
+	for i := range f.items {
+		it := &f.items[i]
+		it.twin = c.pending[it.id]
+		c.pending[it.id] = it
+	}
+	c.open += len(f.items)
+	c.flights = append(c.flights, f)
+	signal(c.woken)
+	return nil
+}
+
+// submitFrame is one Submit frame in its two forms, which differ in one flag.
+type submitFrame struct{ plain, asking []byte }
+
+func encodeSubmit(txs []protocol.Tx, forward bool) submitFrame {
+	size := protocol.SubmitOverhead
+	for _, tx := range txs {
+		size += len(tx)
+	}
+	return submitFrame{
+		plain:  (&protocol.Submit{Forward: forward, Txs: txs}).AppendFrame(make([]byte, 0, size)),
+		asking: (&protocol.Submit{Forward: forward, Receipts: true, Txs: txs}).AppendFrame(make([]byte, 0, size)),
+	}
+}
+
+func (c *Client) newFlight(batch Batch) (*flight, submitFrame, error) {
+	size := protocol.SubmitOverhead
+	for i, tx := range batch.Txs {
+		if err := c.genesis.ValidateTx(tx); err != nil {
+			return nil, submitFrame{}, fmt.Errorf("transaction %d of the batch: %w", i, err)
+		}
+		size += len(tx)
+	}
+	if len(batch.Txs) > protocol.MaxFrameItems || size > protocol.MaxClientFrame {
+		return nil, submitFrame{}, fmt.Errorf("a batch of %d transactions in %d bytes is over the limit of %d in %d",
+			len(batch.Txs), size, protocol.MaxFrameItems, protocol.MaxClientFrame)
+	}
+	f := &flight{
+		done:    batch.Done,
+		written: batch.Written,
+		forward: batch.Forward || c.config.Forward,
+		targets: c.links,
+		items:   make([]item, len(batch.Txs)),
+		open:    len(batch.Txs),
+	}
+	f.roaming = f.forward && len(batch.To) == 0
+	if len(batch.To) > 0 {
+		var seen set
+		f.targets = nil
+		for _, number := range batch.To {
+			if number < 0 || number >= len(c.links) {
+				return nil, submitFrame{}, fmt.Errorf("there is no operator %d: they are numbered from 0 to %d", number, len(c.links)-1)
+			}
+			if !seen.has(number) {
+				seen.add(number)
+				f.targets = append(f.targets, c.links[number])
+			}
+		}
+	}
+	frame := encodeSubmit(batch.Txs, f.forward)
+	rest := frame.plain[protocol.SubmitOverhead:]
+	f.firstExpiry = protocol.MaxStamp
+	for i, tx := range batch.Txs {
+		id, _ := tx.Names(c.genesis.Network())
+		f.items[i] = item{flight: f, index: int32(i), id: id, tx: rest[:len(tx)]}
+		f.firstExpiry = min(f.firstExpiry, id.Expiry())
+		rest = rest[len(tx):]
+	}
+	return f, frame, nil
+}
+
+// launch queues frame for f's targets and asks source, which may be nil, for the
+// receipts. A roaming flight goes to source alone. It needs c.mu.
+func (c *Client) launch(f *flight, frame submitFrame, source *link, now time.Time) {
+	f.sent = now
+	if !f.roaming {
+		f.refusals = nil
+	}
+	asked := false
+	for _, l := range f.targets {
+		switch {
+		case l == source:
+			l.enqueue(outgoing{frame.asking, now, f.written})
+			f.watchAt(l, now)
+			f.carrier, asked = l, true
+			f.tried.add(l.number)
+		case !f.roaming:
+			l.enqueue(outgoing{frame.plain, now, f.written})
+		}
+	}
+	if source != nil && !asked {
+		f.ask(source, now)
+	}
+}

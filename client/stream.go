@@ -1,0 +1,194 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/coder/websocket"
+
+	"tidewater/protocol"
+)
+
+const (
+	connectTimeout = 5 * time.Second
+	// corkBytes is how much a corked connection gathers for one system call.
+	corkBytes = 128 << 10
+)
+
+// stream is one WebSocket to a node that has said hello. One goroutine may read
+// while another writes.
+type stream struct {
+	socket       *websocket.Conn
+	conn         *corkedConn
+	network      protocol.Hash
+	certificates *CertificateCache
+	release      func() bool
+
+	decoder  protocol.StreamDecoder
+	verified *protocol.Certificate
+}
+
+// connect opens a stream that lasts until it is closed or ctx ends.
+func (l *link) connect(ctx context.Context) (*stream, error) {
+	s := &stream{network: l.client.genesis.Network(), certificates: l.client.config.Certificates}
+	transport := l.transport(func(conn net.Conn) net.Conn {
+		s.conn = &corkedConn{Conn: conn}
+		return s.conn
+	})
+	defer transport.CloseIdleConnections()
+	opening, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	//nolint:bodyclose // The library closes the body.
+	socket, _, err := websocket.Dial(opening, l.url+protocol.StreamPath, &websocket.DialOptions{HTTPClient: httpClient(transport)})
+	if err != nil {
+		if network, ok := errors.AsType[*net.OpError](err); ok {
+			return nil, network
+		}
+		return nil, err
+	}
+	socket.SetReadLimit(protocol.MaxServerFrame)
+	s.socket = socket
+	s.release = context.AfterFunc(ctx, func() { _ = s.conn.Close() })
+	if err := s.greet(opening); err != nil {
+		s.close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *stream) greet(ctx context.Context) error {
+	frame, err := s.read(ctx)
+	if err != nil {
+		return err
+	}
+	switch hello := frame.(type) {
+	case *protocol.Error:
+		return hello
+	case *protocol.Hello:
+		if hello.Version != protocol.Version {
+			return fmt.Errorf("the node speaks version %d, and this client version %d", hello.Version, protocol.Version)
+		}
+		if hello.Network != s.network {
+			return fmt.Errorf("the node is on network %s, and the genesis is of network %s", hello.Network, s.network)
+		}
+		return nil
+	}
+	return errors.New("the node did not say hello")
+}
+
+// read returns the next frame. Receipts and pages are verified.
+func (s *stream) read(ctx context.Context) (protocol.Frame, error) {
+	_, reader, err := s.socket.Reader(ctx)
+	if err != nil {
+		return nil, err
+	}
+	buffer := bytes.NewBuffer(make([]byte, 0, 2048)) // the frame keeps it
+	if _, err := buffer.ReadFrom(reader); err != nil {
+		return nil, err
+	}
+	frame, err := s.decoder.Decode(buffer.Bytes())
+	switch frame := frame.(type) {
+	case *protocol.Receipts:
+		err = s.verify(&frame.Proven)
+	case *protocol.Page:
+		err = s.verify(&frame.Proven)
+	}
+	if err != nil {
+		return nil, forgeryError{err}
+	}
+	return frame, nil
+}
+
+func (s *stream) verify(proven *protocol.Proven) error {
+	if err := proven.VerifyProof(s.network); err != nil {
+		return err
+	}
+	if proven.Certificate != s.verified {
+		if err := s.certificates.Verify(proven.Certificate); err != nil {
+			return err
+		}
+		s.verified = proven.Certificate
+	}
+	return nil
+}
+
+// write sends frames in as few system calls as it can.
+func (s *stream) write(frames ...[]byte) error {
+	s.conn.cork()
+	for _, frame := range frames {
+		if err := s.socket.Write(context.Background(), websocket.MessageBinary, frame); err != nil {
+			return err
+		}
+	}
+	return s.conn.uncork()
+}
+
+func (s *stream) close() {
+	s.release()
+	_ = s.conn.Close() // first, so that nothing below waits on a stalled peer
+	_ = s.socket.CloseNow()
+}
+
+// forgeryError is an answer that no honest node gives. It hides the cause's
+// code, which is about the answer and not about the caller's request.
+type forgeryError struct{ cause error }
+
+func (e forgeryError) Error() string { return "the node sent an invalid answer: " + e.cause.Error() }
+
+// corkedConn gathers writes between cork and uncork. The WebSocket library
+// would otherwise make a system call for every frame and every 4 KiB.
+type corkedConn struct {
+	net.Conn
+
+	mu     sync.Mutex
+	corked bool
+	buffer []byte
+}
+
+func (c *corkedConn) Write(b []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.corked {
+		return c.Conn.Write(b)
+	}
+	if c.buffer = append(c.buffer, b...); len(c.buffer) < corkBytes {
+		return len(b), nil
+	}
+	return len(b), c.flush()
+}
+
+func (c *corkedConn) cork() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.corked = true
+}
+
+func (c *corkedConn) uncork() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.corked = false
+	return c.flush()
+}
+
+func (c *corkedConn) flush() error {
+	if len(c.buffer) == 0 {
+		return nil
+	}
+	_, err := c.Conn.Write(c.buffer)
+	c.buffer = c.buffer[:0]
+	return err
+}
+
+// httpClient follows no redirect: a node must not choose whom its clients call.
+func httpClient(transport *http.Transport) *http.Client {
+	return &http.Client{
+		Transport:     transport,
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+}
