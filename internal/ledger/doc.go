@@ -1,0 +1,58 @@
+// Package ledger turns agreed blocks into numbered positions and a result that
+// operators sign.
+//
+// It has two stages, which may run on two goroutines. The Orderer decides which
+// reports count and runs the ordering rule over references. The Sealer drops
+// what is badly signed or repeats an ID, numbers the rest and extends the tree.
+// Neither reads a clock, a disk or the network, and their output is a function
+// of the blocks alone: it is the same whether a node ran straight through,
+// rewound, restarted or joined.
+//
+// A block whose watermark crosses a multiple of CheckpointInterval takes a
+// Checkpoint. Restore needs one and the feed's entries of its window; Rewind
+// needs only the checkpoint. The stages forget nothing until Forget names a
+// checkpoint that is final.
+//
+// An ID never takes two positions. Every reference to it has its expiry; a
+// reference becomes pending only before the watermark passes that expiry; and an
+// ID is forgotten only once the watermark has passed its expiry and no pending
+// reference expires as early.
+package ledger
+
+import (
+	"tidewater/internal/order"
+	"tidewater/protocol"
+)
+
+// These limits are part of the protocol: every operator must use the same.
+const (
+	// CheckpointInterval is the agreed time between checkpoints.
+	CheckpointInterval = 2 * protocol.Second
+
+	// MaxLonely bounds a lane's pending references that f or fewer lanes list,
+	// which may have no body. At the bound, the lane's new references are skipped.
+	MaxLonely = 1 << 18
+
+	// patience is the least number of references that are ordered between the
+	// expiry of a lonely reference and its being abandoned. It counts references
+	// and not time, so that no outage uses it up, and so that it bounds the
+	// memory that a liar can pin with a reference that has no body.
+	patience = 3 << 20
+
+	// turn is how many of one lane's entries are read before another lane is.
+	turn = 4096
+)
+
+// Config is what both stages are built from.
+type Config struct {
+	Genesis *protocol.Genesis
+	// Workers is how many goroutines the ordering rule may use. It never affects
+	// the result.
+	Workers int
+	// Trace, if set, is told of each cycle that the rule breaks. It may only read.
+	Trace func(*order.Order, order.Cycle)
+
+	// Tests shrink MaxLonely and patience through these.
+	maxLonely int
+	patience  uint64
+}

@@ -1,0 +1,164 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+
+	"tidewater/internal/order"
+	"tidewater/internal/pool"
+	"tidewater/protocol"
+)
+
+// windowPage is how many entries Restore asks for at a time.
+const windowPage = 1 << 16
+
+// Window returns the feed's entries from a position on: at least one, and none
+// at or past to. The ledger trusts them, so they must be verified.
+type Window func(from, to uint64) ([]protocol.Entry, error)
+
+// Resolver returns the transaction, with or without its body, that stands for a
+// pending reference.
+type Resolver func(protocol.Ref) *pool.Tx
+
+// Restore returns both stages as they were after a checkpoint's block. It calls
+// window only if the checkpoint's is not empty, and resolve once for each pending
+// reference, so the genesis checkpoint needs neither.
+func Restore(config Config, c *Checkpoint, window Window, resolve Resolver) (*Orderer, *Sealer, error) {
+	o := &Orderer{config: config, ordered: newTable(), chain: checkpointChain{c.Block.Hash()}}
+	s := &Sealer{ids: newTable(), chain: checkpointChain{c.Block.Hash()}}
+	// Rewind removes references by their count, and must keep all of these.
+	remember := func(ref *protocol.Ref) {
+		if ref.Expiry() >= c.Time {
+			o.ordered.add((*[32]byte)(ref), c.outputs-1)
+		}
+	}
+	for next := c.Window; next < c.Size; {
+		entries, err := window(next, min(next+windowPage, c.Size))
+		if err != nil {
+			return nil, nil, fmt.Errorf("read the checkpoint's window at position %d: %w", next, err)
+		}
+		if len(entries) == 0 {
+			return nil, nil, fmt.Errorf("the checkpoint's window lacks position %d", next)
+		}
+		for i := range entries[:min(uint64(len(entries)), c.Size-next)] {
+			entry := &entries[i]
+			if entry.Position != next {
+				return nil, nil, fmt.Errorf("the checkpoint's window has position %d in place of %d", entry.Position, next)
+			}
+			if entry.ID.Expiry() >= c.horizon/bucketSpan*bucketSpan {
+				s.ids.add((*[32]byte)(&entry.ID), next)
+			}
+			remember(&entry.Ref)
+			next++
+		}
+	}
+	for i := range c.unplaced {
+		remember(&c.unplaced[i])
+	}
+	if err := o.load(c, resolve); err != nil {
+		return nil, nil, err
+	}
+	s.load(c)
+	return o, s, nil
+}
+
+// Rewind undoes every block after a checkpoint, which must be one that this
+// Orderer took or was restored from, and no older than the last given to Forget.
+func (o *Orderer) Rewind(c *Checkpoint, resolve Resolver) error {
+	chain, err := o.chain.upTo(c)
+	if err == nil {
+		err = o.load(c, resolve)
+	}
+	if err != nil {
+		return err
+	}
+	o.chain = chain
+	o.ordered.truncate(c.outputs)
+	return nil
+}
+
+// Rewind undoes every block after a checkpoint, as Orderer.Rewind does.
+func (s *Sealer) Rewind(c *Checkpoint) error {
+	chain, err := s.chain.upTo(c)
+	if err != nil {
+		return err
+	}
+	s.chain = chain
+	s.load(c)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.ids.truncate(c.Size)
+	return nil
+}
+
+// Forget frees what only a Rewind to before a final checkpoint could need. It
+// ignores a checkpoint that this Orderer has not taken.
+func (o *Orderer) Forget(final *Checkpoint) {
+	if o.chain.dropBefore(final) {
+		o.ordered.forget(final.Time)
+	}
+}
+
+// Forget frees memory, as Orderer.Forget does.
+func (s *Sealer) Forget(final *Checkpoint) {
+	if s.chain.dropBefore(final) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.ids.forget(final.horizon)
+	}
+}
+
+func (o *Orderer) load(c *Checkpoint, resolve Resolver) error {
+	if len(c.frontiers) != o.config.Genesis.N() {
+		return fmt.Errorf("the checkpoint has %d lanes and the network has %d", len(c.frontiers), o.config.Genesis.N())
+	}
+	type held struct {
+		ref  protocol.Ref
+		slot order.Slot
+	}
+	var pending []held
+	rule, err := order.Restore(o.config.ruleParams(), c.snapshot, func(ref protocol.Ref, slot order.Slot) {
+		pending = append(pending, held{ref, slot})
+	})
+	if err != nil {
+		return fmt.Errorf("restore the order: %w", err)
+	}
+	if trace := o.config.Trace; trace != nil {
+		rule.Trace = func(cycle order.Cycle) { trace(rule, cycle) }
+	}
+	o.rule, o.head, o.orderState = rule, c.Block.Hash(), c.orderState
+	o.frontiers = slices.Clone(c.frontiers)
+	o.era = uint64(eras.Add(1)) << 32
+	o.pending, o.txs = make(map[protocol.Ref]order.Slot, len(pending)), nil
+	for _, p := range pending {
+		o.hold(p.slot, resolve(p.ref))
+	}
+	return nil
+}
+
+func (s *Sealer) load(c *Checkpoint) {
+	s.sealState = c.sealState
+	s.unplaced = slices.Clone(c.unplaced)
+}
+
+func (c Config) ruleParams() order.Params {
+	params := c.Genesis.Params
+	return order.Params{Lanes: c.Genesis.N(), Hold: params.Hold, Deadline: params.Deadline, Workers: c.Workers}
+}
+
+// checkpointChain names the blocks that a stage can rewind to, oldest first.
+type checkpointChain []protocol.Hash
+
+func (chain checkpointChain) upTo(c *Checkpoint) (checkpointChain, error) {
+	i := slices.Index(chain, c.Block.Hash())
+	if i < 0 {
+		return nil, fmt.Errorf("cannot rewind to block %d: it is forgotten or on another chain", c.Block.Height)
+	}
+	return chain[:i+1], nil
+}
+
+func (chain *checkpointChain) dropBefore(c *Checkpoint) bool {
+	i := slices.Index(*chain, c.Block.Hash())
+	*chain = (*chain)[max(i, 0):]
+	return i >= 0
+}

@@ -1,0 +1,140 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"tidewater/internal/consensus"
+	"tidewater/internal/pool"
+	"tidewater/protocol"
+)
+
+// lockSpan is how many IDs are added before waiting readers get a turn.
+const lockSpan = 1024
+
+// Sealed is one block's part of the feed.
+type Sealed struct {
+	Block  *consensus.Block
+	Result protocol.Result
+	// Entries and Txs hold the transactions that took a position, in step.
+	Entries []protocol.Entry
+	Txs     []*pool.Tx
+	// Before is the tree's edge before Entries, and Span proves them.
+	Before protocol.Edge
+	Span   *protocol.Span
+	// Checkpoint is nil unless the block takes one.
+	Checkpoint *Checkpoint
+}
+
+// Sealer is the second stage. Position, Positions and Remembered are safe from
+// any goroutine; its other methods belong to one.
+type Sealer struct {
+	chain checkpointChain
+	sealState
+
+	mutex sync.RWMutex
+	ids   *table // by position
+}
+
+// sealState is the Sealer's own part of a checkpoint.
+type sealState struct {
+	edge    protocol.Edge
+	batches uint64 // batches begun
+	open    bool   // whether the next position joins the last batch
+	// unplaced lists the references that were output and took no position. The
+	// feed does not show them, and a restored Orderer must know that they are out.
+	unplaced []protocol.Ref
+}
+
+// Seal numbers a block's output. Blocks must come in the Orderer's sequence, and
+// each transaction must have a verdict and, if it is valid, its ID.
+func (s *Sealer) Seal(in *Ordered) *Sealed {
+	out := &Sealed{
+		Block: in.Block, Before: s.edge,
+		Entries: make([]protocol.Entry, 0, len(in.Txs)), Txs: make([]*pool.Tx, 0, len(in.Txs)),
+	}
+	for from := 0; from < len(in.Txs); from += lockSpan {
+		s.number(in, from, min(from+lockSpan, len(in.Txs)), out)
+	}
+	out.Span = s.edge.Extend(protocol.Leaves(out.Entries))
+	out.Result = protocol.Result{
+		Height: in.Block.Height, Size: s.edge.Size(), Root: out.Span.Root(),
+		Batches: s.batches, Time: in.Watermark, Floor: in.floor,
+	}
+	if in.checkpoint != nil {
+		out.Checkpoint = s.finishCheckpoint(*in.checkpoint)
+		out.Result.Checkpoint = out.Checkpoint.Hash()
+	}
+	return out
+}
+
+func (s *Sealer) number(in *Ordered, from, to int, out *Sealed) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for i := from; i < to; i++ {
+		tx, position := in.Txs[i], s.edge.Size()+uint64(len(out.Entries))
+		verdict := tx.Check.Verdict()
+		if verdict == pool.Unknown || verdict == pool.Valid && tx.ID == (protocol.ID{}) {
+			panic(fmt.Sprintf("ledger: reference %s is sealed without its verdict or its ID", tx.Ref))
+		}
+		if verdict == pool.Valid && s.ids.add((*[32]byte)(&tx.ID), position) {
+			if !s.open {
+				s.batches, s.open = s.batches+1, true
+			}
+			out.Txs = append(out.Txs, tx)
+			out.Entries = append(out.Entries, protocol.Entry{
+				Position: position, Batch: s.batches - 1, Time: in.Watermark, ID: tx.ID, Ref: tx.Ref,
+			})
+		} else {
+			s.unplaced = append(s.unplaced, tx.Ref)
+		}
+		if in.closes[i] {
+			s.open = false
+		}
+	}
+}
+
+func (s *Sealer) finishCheckpoint(c Checkpoint) *Checkpoint {
+	s.unplaced = slices.DeleteFunc(s.unplaced, func(ref protocol.Ref) bool { return ref.Expiry() < c.Time })
+	c.sealState = s.sealState
+	c.unplaced = slices.Clone(s.unplaced)
+	c.Size = s.edge.Size()
+	c.Window = s.ids.least(c.horizon, c.Size)
+	c.encode()
+	s.chain = append(s.chain, c.Block.Hash())
+	return &c
+}
+
+// NoPosition is what Positions gives for an ID that has none.
+const NoPosition = ^uint64(0)
+
+// Position returns an ID's position, if it has one and is still remembered, as
+// it is at least until the final watermark passes its expiry. The position is
+// final only if it is below the final size as it was before the call.
+func (s *Sealer) Position(id protocol.ID) (uint64, bool) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.ids.get((*[32]byte)(&id))
+}
+
+// Positions appends each ID's Position, or NoPosition, to positions.
+func (s *Sealer) Positions(positions []uint64, ids []protocol.ID) []uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	for i := range ids {
+		position, found := s.ids.get((*[32]byte)(&ids[i]))
+		if !found {
+			position = NoPosition
+		}
+		positions = append(positions, position)
+	}
+	return positions
+}
+
+// Remembered counts the IDs that Position knows.
+func (s *Sealer) Remembered() int {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.ids.len()
+}
