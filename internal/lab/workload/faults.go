@@ -3,6 +3,7 @@ package workload
 import (
 	"encoding/json"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"strings"
@@ -118,6 +119,19 @@ func (f Fault) Lying() bool {
 
 // Hits tells whether the fault lists the operator.
 func (f Fault) Hits(operator int) bool { return slices.Contains(f.Operators, operator) }
+
+// Freezes yields the start and the end of each time for which a Pause holds its operators.
+func (f Fault) Freezes() iter.Seq2[time.Duration, time.Duration] {
+	on, off := f.On.Duration(), f.Off.Duration()
+	if on == 0 {
+		on = f.End() - f.Start()
+	}
+	return func(yield func(from, to time.Duration) bool) {
+		for from := f.Start(); from < f.End() && yield(from, min(from+on, f.End())); {
+			from += on + off
+		}
+	}
+}
 
 // FaultyAt tells whether a fault that counts as one is in force for the operator.
 func (w *Workload) FaultyAt(operator int, t time.Duration) bool {

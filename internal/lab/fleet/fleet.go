@@ -1,0 +1,161 @@
+// Package fleet runs a workload's operators as processes on this machine, and plays the faults that strike a process
+// from outside: kill, pause, wipe_disk and old_disk.
+//
+// An operator is told the start of the run on its standard input and exits when that closes, so none outlives its
+// parent, however the parent ends.
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os/exec"
+	"strconv"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/lab/scene"
+)
+
+// Config says how to start the operators.
+type Config struct {
+	Scene *scene.Scene
+	// Command makes an operator's command. The start is zero until Play is called.
+	Command func(operator int, start time.Time) *exec.Cmd
+	// DataDir and LogFile name an operator's data folder, and the file that takes its output.
+	DataDir, LogFile func(operator int) string
+}
+
+// Fleet is a set of running operators. Call AwaitReady, Play and Stop in turn, and Stop in any case.
+type Fleet struct {
+	config    Config
+	processes []*process
+	start     time.Time
+
+	mu       sync.Mutex
+	failures []string
+}
+
+// Start launches every operator.
+func Start(config Config) (*Fleet, error) {
+	f := &Fleet{config: config}
+	for operator := range config.Scene.Workload.Operators {
+		p := &process{fleet: f, operator: operator}
+		if err := p.launch(); err != nil {
+			f.Stop()
+			return nil, err
+		}
+		f.processes = append(f.processes, p)
+	}
+	return f, nil
+}
+
+// AwaitReady returns when every operator says that it is ready, or as soon as one has failed.
+func (f *Fleet) AwaitReady(ctx context.Context) error {
+	for operator, address := range f.config.Scene.Addresses {
+		for !ready(ctx, address) {
+			if failures := f.Failures(); len(failures) > 0 {
+				return errors.New(failures[0])
+			}
+			select {
+			case <-ctx.Done():
+				return fmt.Errorf("operator %d did not get ready (see %s): %w", operator, f.config.LogFile(operator), ctx.Err())
+			case <-time.After(50 * time.Millisecond):
+			}
+		}
+	}
+	return nil
+}
+
+func ready(ctx context.Context, address scene.Address) bool {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address.Client()+"/health/ready", nil)
+	if err != nil {
+		return false
+	}
+	request.Close = true
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return false
+	}
+	response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}
+
+// Play tells the operators the start, which the scene's clock must know already, and plays the faults.
+// It returns after the last, with every operator running.
+func (f *Fleet) Play(ctx context.Context, start time.Time) error {
+	f.start = start
+	group, ctx := errgroup.WithContext(ctx)
+	for _, p := range f.processes {
+		group.Go(func() error {
+			p.tellStart()
+			for _, step := range p.script() {
+				if !f.config.Scene.Clock.SleepUntil(ctx, step.at) {
+					return ctx.Err()
+				}
+				if err := step.do(); err != nil {
+					return fmt.Errorf("operator %d at %v: %w", p.operator, step.at, err)
+				}
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// Stop ends every operator and waits for it.
+func (f *Fleet) Stop() {
+	var stopping sync.WaitGroup
+	for _, p := range f.processes {
+		stopping.Go(func() { p.stop(true) })
+	}
+	stopping.Wait()
+}
+
+// Failures lists the operators that ended unasked or would not end when asked.
+func (f *Fleet) Failures() []string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return append([]string(nil), f.failures...)
+}
+
+func (f *Fleet) fail(format string, args ...any) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.failures = append(f.failures, fmt.Sprintf(format, args...))
+}
+
+// LocalAddresses finds free ports on the loopback interface. They lie below the range from which the system draws
+// for outgoing connections, so they stay free while an operator is down.
+func LocalAddresses(operators int) ([]scene.Address, error) {
+	const host, lowest, highest, attempts = "127.0.0.1", 10_000, 30_000, 50
+	var err error
+	for range attempts {
+		first := lowest + rand.IntN(highest-lowest)
+		if err = tryPorts(host, first, operators*scene.Ports); err != nil {
+			continue
+		}
+		addresses := make([]scene.Address, operators)
+		for i := range addresses {
+			addresses[i] = scene.Address{Host: host, Port: first + i*scene.Ports}
+		}
+		return addresses, nil
+	}
+	return nil, fmt.Errorf("found no %d free ports in a row: %w", operators*scene.Ports, err)
+}
+
+func tryPorts(host string, first, count int) error {
+	for port := first; port < first+count; port++ {
+		listener, err := net.Listen("tcp", net.JoinHostPort(host, strconv.Itoa(port)))
+		if err != nil {
+			return err
+		}
+		listener.Close()
+	}
+	return nil
+}
