@@ -195,3 +195,10 @@ func (o *Order) Drop(s Slot) bool {
 	o.slots[s].entry, o.freeSlots, o.newest = finished, append(o.freeSlots, s), noSlot
 	return true
 }
+
+// Reported tells whether a lane lists a pending transaction.
+func (o *Order) Reported(lane int, s Slot) bool {
+	o.endRun()
+	id := o.slots[s].entry
+	return id >= 0 && o.stamp(&o.entries[id], lane) != Missing
+}
