@@ -3,6 +3,8 @@ package protocol
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/hex"
+	"fmt"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
@@ -160,3 +162,14 @@ func (tx Tx) Payload() []byte {
 
 // Signature returns the account's signature.
 func (tx Tx) Signature() Signature { return Signature(tx.signatureBytes()) }
+
+// MarshalText writes lowercase hex.
+func (tx Tx) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, tx), nil }
+
+// UnmarshalText reads hex. It does not validate the transaction.
+func (tx *Tx) UnmarshalText(text []byte) (err error) {
+	if *tx, err = hex.AppendDecode(nil, text); err != nil {
+		return fmt.Errorf("transaction is not hex: %w", err)
+	}
+	return nil
+}
