@@ -238,3 +238,6 @@ func (l *Log) extent(loc Loc) (base, limit Loc, err error) {
 	}
 	return l.files[next-1], l.files[next], nil
 }
+
+// Pruned reports whether the log has lost its oldest file.
+func (l *Log) Pruned() bool { return l.First() > firstBase }

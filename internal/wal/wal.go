@@ -40,9 +40,12 @@ const (
 	KindFork       Kind = 8
 
 	// The archive's records.
-	KindPage     Kind = 16
-	KindImported Kind = 17
-	KindNote     Kind = 18
+	KindImported  Kind = 16
+	KindPiece     Kind = 17
+	KindNote      Kind = 18
+	KindDirectory Kind = 19
+	KindIndex     Kind = 20
+	KindCatalog   Kind = 21
 )
 
 // Owner names one of the log's marks.

@@ -1,0 +1,88 @@
+package archive
+
+import (
+	"slices"
+	"sort"
+)
+
+// extent is a run of held positions, and the table that locates them.
+type extent struct {
+	Range
+	table *table
+}
+
+// extents are sorted and do not overlap.
+type extents []extent
+
+// after returns the index of the first extent that ends above position.
+func (s extents) after(position uint64) int {
+	return sort.Search(len(s), func(i int) bool { return s[i].To > position })
+}
+
+func (s extents) find(position uint64) (extent, bool) {
+	if i := s.after(position); i < len(s) && s[i].From <= position {
+		return s[i], true
+	}
+	return extent{}, false
+}
+
+// set gives r to a table, or makes it a hole if the table is nil.
+func (s *extents) set(r Range, t *table) {
+	if r.From >= r.To {
+		return
+	}
+	// Neighbours that only touch r are taken in too, so that they can merge.
+	old := *s
+	low := sort.Search(len(old), func(i int) bool { return old[i].To >= r.From })
+	high := sort.Search(len(old), func(i int) bool { return old[i].From > r.To })
+	parts := make([]extent, 0, 3)
+	add := func(e extent) {
+		if e.From >= e.To || e.table == nil {
+			return
+		}
+		if last := len(parts) - 1; last >= 0 && parts[last].To == e.From && parts[last].table == e.table {
+			parts[last].To = e.To
+		} else {
+			parts = append(parts, e)
+		}
+	}
+	if low < high {
+		add(extent{Range{old[low].From, r.From}, old[low].table})
+	}
+	add(extent{r, t})
+	if low < high {
+		add(extent{Range{r.To, old[high-1].To}, old[high-1].table})
+	}
+	*s = slices.Replace(old, low, high, parts...)
+}
+
+// forget makes holes of the parts of r that belong to a table.
+func (s *extents) forget(r Range, t *table) {
+	for r.From < r.To {
+		i := s.after(r.From)
+		if i == len(*s) {
+			return
+		}
+		e := (*s)[i]
+		if e.table == t {
+			s.set(Range{max(e.From, r.From), min(e.To, r.To)}, nil)
+		}
+		r.From = e.To
+	}
+}
+
+func (s extents) holes(r Range) (holes []Range) {
+	for _, e := range s[s.after(r.From):] {
+		if e.From >= r.To {
+			break
+		}
+		if e.From > r.From {
+			holes = append(holes, Range{r.From, e.From})
+		}
+		r.From = e.To
+	}
+	if r.From < r.To {
+		holes = append(holes, r)
+	}
+	return holes
+}
