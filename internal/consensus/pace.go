@@ -1,0 +1,217 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/protocol"
+)
+
+// Nothing in this file bears on safety. It decides when to wish for another
+// leader, and which.
+const (
+	// A leader may be silent for baseSilence, and its certified watermark may trail
+	// by baseAllowance. Both grow by patienceTicks ticks, slack and backoff.
+	baseSilence   = 250 * time.Millisecond
+	baseAllowance = 450 * time.Millisecond
+	patienceTicks = 5
+
+	// Slack is extra patience while all lanes arrive unevenly, or this node's own
+	// ticks do. That is not the leader's doing, and f liars cannot cause it.
+	maxSlack   = 2 * time.Second
+	slackDecay = 4 * time.Second
+	// A longer silence from the quorum is an outage, which says nothing of load.
+	outage = 2 * time.Second
+	// bootGrace keeps the first leader in its seat when operators start unevenly.
+	bootGrace = 1500 * time.Millisecond
+
+	// Patience doubles after each f+1 failed leaders, so liars alone cannot raise
+	// it. It is reset by calmTime within the base limits, and otherwise one failure
+	// is forgiven every forgiveTime.
+	maxDoublings = 6
+	calmTime     = 10 * time.Second
+	forgiveTime  = time.Minute
+
+	// A deposed leader is passed over for barTime, doubled for each earlier time.
+	barTime      = time.Minute
+	wishInterval = 100 * time.Millisecond
+	// stuckFinality is how many allowances a commit may wait with nobody out of the view.
+	stuckFinality = 8
+)
+
+// pace is this node's opinion of the leader.
+type pace struct {
+	tickedAt time.Duration
+	// due is the watermark that the leader owes, and lag how far it trails that.
+	due protocol.Stamp
+	lag time.Duration
+	// Nothing that happened before excusedUntil is held against the leader.
+	excusedUntil time.Duration
+	heardQuorum  bool
+	blaming      bool
+
+	slack      time.Duration
+	failures   int
+	troubledAt time.Duration
+	forgivenAt time.Duration
+}
+
+func (m *Machine) patience(base time.Duration) time.Duration {
+	doublings := min(m.pace.failures/(m.genesis.F()+1), maxDoublings)
+	return (base+patienceTicks*m.tick)<<doublings + m.pace.slack
+}
+
+func (m *Machine) silenceLimit() time.Duration { return m.patience(baseSilence) }
+func (m *Machine) allowance() time.Duration    { return m.patience(baseAllowance) }
+
+func (m *Machine) silence(operator int) time.Duration {
+	if operator == m.self {
+		return 0
+	}
+	return m.host.Silent(operator)
+}
+
+// quorumSilence returns how long it is since a whole quorum was heard.
+func (m *Machine) quorumSilence() time.Duration {
+	var buffer [protocol.MaxOperators]time.Duration
+	silences := buffer[:m.genesis.N()]
+	for operator := range silences {
+		silences[operator] = m.silence(operator)
+	}
+	slices.Sort(silences)
+	return silences[m.genesis.Quorum()-1]
+}
+
+// judge wishes for a new leader or for a renewal, if either is called for.
+func (m *Machine) judge() {
+	p := &m.pace
+	elapsed := m.now - p.tickedAt
+	p.tickedAt = m.now
+	m.excuse(elapsed)
+	m.measureLag(elapsed)
+	m.relax()
+
+	p.blaming = m.now > p.excusedUntil && m.leaderFails()
+	var next uint64
+	switch {
+	case m.promises.timedOut > m.view.number:
+		return
+	case p.blaming:
+		next = m.successor()
+	case m.now < m.view.renewUntil:
+		next = m.renewal()
+	default:
+		return
+	}
+	if own := &m.peers[m.self]; next != own.wish || m.now-own.wishedAt >= wishInterval {
+		m.host.Broadcast(&Wish{next})
+		m.onWish(m.self, next)
+	}
+}
+
+// excuse notes trouble that no other leader would cure.
+func (m *Machine) excuse(elapsed time.Duration) {
+	p := &m.pace
+	uneven := max(m.quorumSilence(), elapsed)
+	cutOff := uneven > baseSilence+patienceTicks*m.tick
+	p.slack -= p.slack / 1024 * (1024 * min(elapsed, slackDecay) / slackDecay)
+	if uneven > outage+patienceTicks*m.tick {
+		p.slack = baseSilence
+	} else {
+		p.slack = min(max(p.slack, 2*(uneven-2*m.tick)), maxSlack)
+	}
+
+	switch {
+	case !p.heardQuorum:
+		// Until a lane is heard, its silence counts from the start.
+		p.heardQuorum = m.startup == nil && !cutOff && m.host.Supported() > 0
+		p.excusedUntil, p.slack = m.now+bootGrace, 0
+	case cutOff || m.catchingUp():
+		p.excusedUntil = max(p.excusedUntil, m.now)
+	}
+}
+
+// catchingUp reports whether this node is well behind the certified chain.
+func (m *Machine) catchingUp() bool {
+	backlog := m.chain.tip().Height - min(m.chain.executed, m.chain.tip().Height)
+	return m.repair.behind || backlog > uint64(baseSilence/m.tick)+patienceTicks
+}
+
+// measureLag moves the due watermark towards the supported one, at no more than
+// one and a half times the speed of the clock. So a leader that works off a backlog
+// at that speed is not late, however long the backlog is.
+func (m *Machine) measureLag(elapsed time.Duration) {
+	p := &m.pace
+	certified := m.chain.tip().Watermark()
+	p.due = max(p.due, certified)
+	switch {
+	case m.now <= p.excusedUntil:
+		p.due = certified
+	case m.now-m.view.enteredAt > m.allowance()/2:
+		p.due += protocol.SpanOf(elapsed * 3 / 2)
+	}
+	p.due = min(p.due, m.host.Supported())
+	p.lag = max(p.due-certified, 0).Duration()
+}
+
+func (m *Machine) leaderFails() bool {
+	silent := min(m.silence(m.leader()), m.now-m.pace.excusedUntil)
+	if silent > m.silenceLimit() || m.pace.lag > m.allowance() {
+		return true
+	}
+	i := slices.IndexFunc(m.chain.ordered, func(e *entry) bool { return e.committed && e.View == m.view.number })
+	if i < 0 {
+		return false
+	}
+	// A leader that starves a few honest nodes leaves finality to the liars. Those
+	// nodes wish to leave. If nobody does, commits are late because others are
+	// still executing, and a new leader would not help.
+	waited := m.now - max(m.chain.ordered[i].committedAt, m.pace.excusedUntil)
+	if m.othersWantOut() {
+		return m.pace.lag+waited > m.allowance()+baseSilence
+	}
+	return waited > stuckFinality*m.allowance()
+}
+
+// relax undoes the backoff.
+func (m *Machine) relax() {
+	p := &m.pace
+	if p.lag > baseAllowance+patienceTicks*m.tick {
+		p.troubledAt = m.now
+	}
+	switch {
+	case m.now-p.troubledAt > calmTime:
+		p.failures = 0
+	case m.now-p.forgivenAt > forgiveTime:
+		p.failures, p.forgivenAt = max(p.failures-1, 0), m.now
+	}
+}
+
+// depose is called as a view is left for one with another leader.
+func (m *Machine) depose() {
+	p, leader := &m.pace, &m.peers[m.leader()]
+	leader.barredUntil = m.now + barTime<<min(leader.depositions, maxDoublings)
+	leader.depositions++
+	if m.promises.timedOut > m.view.number {
+		p.failures = min(p.failures+1, (maxDoublings+1)*(m.genesis.F()+1))
+		p.troubledAt, p.forgivenAt = m.now, m.now
+	}
+	p.due = 0
+}
+
+// successor returns the next view of the earliest entry in Leaders that is heard
+// and not barred, or else of the one whose bar ends first. Honest nodes seldom
+// differ on it, and when they do the (f+1)-th highest wish decides.
+func (m *Machine) successor() uint64 {
+	n := uint64(m.genesis.N())
+	best, bestFree := m.view.number+1, time.Duration(-1)
+	for place, operator := range m.genesis.Leaders {
+		if operator == m.leader() || m.silence(operator) > m.silenceLimit()/2 {
+			continue
+		}
+		if free := max(m.peers[operator].barredUntil-m.now, 0); bestFree < 0 || free < bestFree {
+			best, bestFree = m.view.number+(uint64(place)+n-m.view.number%n)%n, free
+		}
+	}
+	return best
+}

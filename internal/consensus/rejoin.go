@@ -1,0 +1,145 @@
+package consensus
+
+import (
+	"time"
+
+	"tidewater/protocol"
+)
+
+const (
+	askInterval = 200 * time.Millisecond
+	// An operator is granted two renewals at once, and then one each renewalCost.
+	renewalCost = time.Minute
+)
+
+// startup is the exchange that opens every start, because an old copy of a disk
+// looks just like a restart.
+type startup struct {
+	nonce    uint64
+	answered []bool
+	answers  int
+	askNext  time.Duration
+	// high is the rank of the highest certificate that was on the disk.
+	high Rank
+	// timedOut is the latest view that an answering peer claims to have timed out to.
+	timedOut uint64
+}
+
+// MarkStale says that records may be missing, as when the log is damaged. Call it
+// after the last Restore and before Start.
+func (m *Machine) MarkStale() {
+	if !m.promises.stale {
+		m.promises.stale = true
+		m.storePromises()
+	}
+}
+
+func (m *Machine) ask() {
+	s := m.startup
+	if s == nil || m.now < s.askNext {
+		return
+	}
+	s.askNext = m.now + askInterval
+	for peer, answered := range s.answered {
+		if peer != m.self && !answered {
+			m.host.Send(peer, &Ask{s.nonce})
+		}
+	}
+}
+
+// onAsk answers whatever state this node is in, so that all can start at once.
+func (m *Machine) onAsk(from int, ask *Ask) {
+	if !m.serves(from) {
+		return
+	}
+	peer := &m.peers[from]
+	answer := &Answer{
+		Nonce: ask.Nonce, TimedOut: m.promises.timedOut, High: m.high,
+		Prepare: peer.prepare, Commit: peer.commit, Pledge: peer.pledge, Lane: m.host.Latest(from),
+	}
+	if m.view.number > m.high.View {
+		answer.Opening = m.opening
+	}
+	m.host.Send(from, answer)
+}
+
+func (m *Machine) onAnswer(from int, answer *Answer) {
+	s := m.startup
+	if s == nil || answer.Nonce != s.nonce || s.answered[from] {
+		return
+	}
+	s.answered[from] = true
+	s.answers++
+	s.timedOut = max(s.timedOut, answer.TimedOut)
+	if forgotLane := len(answer.Lane) > 0 && m.host.Forgot(answer.Lane); forgotLane || m.forgotVote(answer) {
+		m.MarkStale()
+	}
+	m.adoptHigh(answer.High)
+	if answer.Opening != nil {
+		m.onOpening(from, answer.Opening)
+	}
+
+	stale := m.promises.stale
+	if s.answers < m.genesis.Quorum()-1 || stale && s.answers < m.genesis.Quorum() {
+		return
+	}
+	if stale {
+		// To enter a view, the forgotten self needed a quorum's timeouts. An honest
+		// one of that quorum has now answered, with its timeout and with proof of a
+		// view at most one round below it. From the last view that the forgotten self
+		// can have entered, its own timeouts reached at most one round further.
+		entered := max(m.view.number, min(s.timedOut, m.renewal()))
+		m.promises.amnesia = max(m.promises.amnesia, entered+uint64(m.genesis.N()))
+		m.promises.stale = false
+		m.storePromises()
+	}
+	m.startup, m.changed = nil, true
+	m.host.Rejoined(stale)
+}
+
+// forgotVote reports whether an answer holds a signature of this operator that the
+// disk does not account for.
+func (m *Machine) forgotVote(answer *Answer) bool {
+	known := &m.promises
+	if p := answer.Prepare; p != nil && p.View >= known.amnesia && p.Name != known.prepared &&
+		!known.prepared.Above(p.Rank) && p.verify(m.genesis, m.self) == nil {
+		return true
+	}
+	if c := answer.Commit; c != nil && c.View >= known.amnesia && c.rank().Above(m.startup.high) &&
+		c.verify(m.genesis, m.self) == nil {
+		return true
+	}
+	p := answer.Pledge
+	return p != nil && p.Next > max(known.timedOut, known.amnesia) && p.verify(m.genesis, m.self) == nil
+}
+
+// requestRenewal asks for a later view when this node may not vote in a view that
+// nobody else means to leave.
+func (m *Machine) requestRenewal() {
+	r := &m.repair
+	if m.startup != nil || m.mayVote() || m.catchingUp() || m.now-max(m.view.quietSince, r.rejoinAt) < m.resendInterval() ||
+		len(m.wanted()) > m.genesis.F() {
+		return
+	}
+	r.rejoinAt = m.now
+	request := &Rejoin{View: m.view.number}
+	request.Signature = m.genesis.Sign(m.key, protocol.PurposeRejoin, request.Message())
+	m.host.Broadcast(request)
+}
+
+// onRejoin makes this node wish for a renewal while the requests keep coming. The
+// leader stays, so a liar gains no seat by asking.
+func (m *Machine) onRejoin(from int, request *Rejoin) {
+	peer := &m.peers[from]
+	if request.View != m.view.number || m.pace.blaming {
+		return
+	}
+	if peer.renewing != m.view.number+1 {
+		if !peer.renewals.allows(m.now, renewalCost) {
+			return
+		}
+		peer.renewals.spend(m.now, renewalCost)
+		peer.renewing = m.view.number + 1
+	}
+	m.view.renewUntil = m.now + 2*m.resendInterval()
+}
