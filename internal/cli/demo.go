@@ -1,0 +1,197 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/client"
+	"tidewater/internal/localnet"
+	"tidewater/protocol"
+)
+
+const (
+	demoTimeout = 25 * time.Second
+	demoTraffic = 3 * time.Second
+	demoGap     = 20 * time.Millisecond
+	// demoRatePerCore leaves most of a shared machine to the operators' own talk.
+	demoRatePerCore = 100
+	demoAccounts    = 200
+)
+
+type demoCommand struct {
+	Operators int `short:"n" default:"21" help:"How many operators: 5, 9, 13 and so on."`
+}
+
+func (*demoCommand) Help() string { return examples("tidewater demo", "tidewater demo --operators 5") }
+
+func (c *demoCommand) Run(ctx context.Context, out *console) (err error) {
+	ctx, cancel := context.WithTimeout(ctx, demoTimeout)
+	defer cancel()
+	binary, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	dir, err := os.MkdirTemp("", "tidewater-demo-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	began := time.Now()
+	network, err := localnet.Create(binary, dir, localnet.Options{Operators: c.Operators})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, network.StopAll()) }()
+	g := network.Genesis
+	fmt.Fprintf(out.out, "Starting %d operators, each a process with its own key, ports and log (tick %v).\n", g.N(), g.Params.Tick.Duration())
+	if err := network.StartAll(ctx); err != nil {
+		return err
+	}
+	session, err := client.Dial(ctx, client.Config{Genesis: g})
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	fmt.Fprintf(out.out, "Ready after %v.\n", time.Since(began).Round(100*time.Millisecond))
+
+	d := demo{genesis: g, session: session, out: out, positions: make(map[protocol.ID]uint64)}
+	if err := d.showReceipt(ctx); err != nil {
+		return err
+	}
+	if err := d.sendTraffic(ctx); err != nil {
+		return err
+	}
+	return d.checkFeed(ctx)
+}
+
+type demo struct {
+	genesis *protocol.Genesis
+	session *client.Client
+	out     *console
+
+	mu        sync.Mutex
+	positions map[protocol.ID]uint64
+	waits     []time.Duration
+	failure   error
+}
+
+func (d *demo) showReceipt(ctx context.Context) error {
+	const order = "buy 10 at 99"
+	tx, err := d.session.Sign(protocol.GenerateKey(), 0, []byte(order))
+	if err != nil {
+		return err
+	}
+	began := time.Now()
+	receipt, err := d.session.Submit(ctx, tx)
+	if err != nil {
+		return err
+	}
+	wait := time.Since(began)
+	if err := receipt.Verify(d.genesis); err != nil {
+		return err
+	}
+	entry := receipt.Entry
+	d.positions[entry.ID] = entry.Position
+	fmt.Fprintf(d.out.out, `
+Sent %q. Its receipt came after %v:
+  ID         %s
+  position   %d, in batch %d
+  time       %s
+  root       %s
+  verified   signed by %d of %d operators, checked against the genesis alone
+`, order, wait.Round(time.Millisecond), entry.ID, entry.Position, entry.Batch, entry.Time.Time().Format(milliseconds),
+		receipt.Certificate.Result.Root, len(receipt.Certificate.Votes), d.genesis.N())
+	return nil
+}
+
+// sendTraffic sends on a fixed schedule and times each receipt from it.
+func (d *demo) sendTraffic(ctx context.Context) error {
+	rate := demoRatePerCore * min(runtime.GOMAXPROCS(0), 20)
+	fmt.Fprintf(d.out.out, "\nSending %d transactions a second from %d accounts for %v.\n", rate, demoAccounts, demoTraffic)
+	accounts := make([]*protocol.PrivateKey, demoAccounts)
+	for i := range accounts {
+		accounts[i] = protocol.GenerateKey()
+	}
+	sent := 0
+	began := time.Now()
+	for offset := time.Duration(0); offset < demoTraffic && ctx.Err() == nil; offset += demoGap {
+		due := began.Add(offset)
+		batch := client.Batch{Done: func(outcomes []client.Outcome) { d.record(outcomes, time.Since(due)) }}
+		for range rate / int(time.Second/demoGap) {
+			tx, err := d.session.Sign(accounts[sent%demoAccounts], uint64(sent), fmt.Appendf(nil, "order %d", sent))
+			if err != nil {
+				return err
+			}
+			batch.Txs = append(batch.Txs, tx)
+			sent++
+		}
+		time.Sleep(time.Until(due))
+		if err := d.session.Send(batch); err != nil {
+			return err
+		}
+	}
+	for answered := 0; answered < sent; time.Sleep(10 * time.Millisecond) {
+		d.mu.Lock()
+		failure := d.failure
+		answered = len(d.waits)
+		d.mu.Unlock()
+		if err := errors.Join(failure, ctx.Err()); err != nil {
+			return fmt.Errorf("%d of %d transactions have a receipt: %w", answered, sent, err)
+		}
+	}
+	slices.Sort(d.waits)
+	fmt.Fprintf(d.out.out, "  receipts   %d of %d verified\n  wait       p50 %v, p99 %v\n", len(d.waits), sent,
+		d.waits[sent/2].Round(time.Millisecond), d.waits[sent*99/100].Round(time.Millisecond))
+	return nil
+}
+
+func (d *demo) record(outcomes []client.Outcome, wait time.Duration) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, outcome := range outcomes {
+		if outcome.Err != nil {
+			d.failure = outcome.Err
+			continue
+		}
+		d.positions[outcome.ID] = outcome.Entry.Position
+		d.waits = append(d.waits, wait)
+	}
+}
+
+// checkFeed reads the feed as a rollup would, and holds it to the receipts.
+func (d *demo) checkFeed(ctx context.Context) error {
+	batchSizes := make(map[uint64]int)
+	err := d.session.Follow(ctx, 0, func(page *protocol.Proven) error {
+		for _, entry := range page.Entries {
+			if position, ok := d.positions[entry.ID]; !ok || position != entry.Position {
+				return fmt.Errorf("position %d of the feed matches no receipt", entry.Position)
+			}
+			batchSizes[entry.Batch]++
+		}
+		if page.End() == uint64(len(d.positions)) {
+			return errEnough
+		}
+		return nil
+	})
+	if !errors.Is(err, errEnough) {
+		return err
+	}
+	alone := 0
+	for _, size := range batchSizes {
+		if size == 1 {
+			alone++
+		}
+	}
+	fmt.Fprintf(d.out.out, `  feed       %d positions verified, with no gap, each as its receipt says
+  fairness   %.1f%% are a batch by themselves
+
+For a network that stays up, run: tidewater localnet
+`, len(d.positions), 100*float64(alone)/float64(len(d.positions)))
+	return nil
+}

@@ -1,0 +1,29 @@
+package cli
+
+import (
+	"fmt"
+	"runtime"
+	"runtime/debug"
+
+	"tidewater/internal/config"
+	"tidewater/protocol"
+)
+
+type versionCommand struct{}
+
+func (*versionCommand) Run(out *console) error {
+	commit, changed := "unknown", ""
+	if info, ok := debug.ReadBuildInfo(); ok {
+		for _, setting := range info.Settings {
+			switch {
+			case setting.Key == "vcs.revision":
+				commit = setting.Value
+			case setting.Key == "vcs.modified" && setting.Value == "true":
+				changed = " with uncommitted changes"
+			}
+		}
+	}
+	fmt.Fprintf(out.out, "commit   %s%s\nbuilt    %s %s/%s\n", commit, changed, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	fmt.Fprintf(out.out, "formats  protocol %d, card %d\n", protocol.Version, config.CardVersion)
+	return nil
+}

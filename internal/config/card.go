@@ -1,0 +1,177 @@
+package config
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net"
+	"net/url"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"tidewater/protocol"
+)
+
+// CardVersion is the version of the card format.
+const CardVersion = 1
+
+var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+
+// Card is an operator's public application to join one network. Its signature
+// proves that whoever holds the key chose the name and the addresses. It does
+// not prove who that is.
+type Card struct {
+	Version int `json:"version"`
+	// Network is the name of the network, whose ID does not exist yet.
+	Network string `json:"network"`
+	protocol.Operator
+	Signature protocol.Signature `json:"signature"`
+}
+
+// NewCard signs a card for operator, whose Key it fills in.
+func NewCard(network string, operator protocol.Operator, key *protocol.PrivateKey) (Card, error) {
+	operator.Key = key.Public()
+	card := Card{Version: CardVersion, Network: network, Operator: operator}
+	card.Signature = protocol.Signature(ed25519.Sign(key.Std(), card.message()))
+	return card, card.check()
+}
+
+// ReadCard reads and verifies a card.
+func ReadCard(path string) (Card, error) {
+	text, err := ReadText(path)
+	if err != nil {
+		return Card{}, err
+	}
+	card, err := parseCard(text)
+	if err != nil {
+		return Card{}, fmt.Errorf("card %s: %w", path, err)
+	}
+	return card, nil
+}
+
+func parseCard(text []byte) (Card, error) {
+	var card Card
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&card); err != nil {
+		return Card{}, err
+	}
+	if decoder.More() {
+		return Card{}, errors.New("text follows the card; keep each card in a file of its own")
+	}
+	return card, card.check()
+}
+
+func (c Card) message() []byte {
+	b := append([]byte("tidewater/1/operator-card"), c.Key[:]...)
+	for _, text := range []string{c.Network, c.Name, c.PeerAddress, c.ClientURL} {
+		b = append(binary.BigEndian.AppendUint32(b, uint32(len(text))), text...)
+	}
+	return b
+}
+
+func (c Card) check() error {
+	if c.Version != CardVersion {
+		return fmt.Errorf("version is %d, and this program reads version %d", c.Version, CardVersion)
+	}
+	for _, name := range []string{c.Network, c.Name} {
+		if !validName.MatchString(name) {
+			return fmt.Errorf("the name %q is not 1 to 64 letters, digits, dots, dashes and underscores", name)
+		}
+	}
+	host, port, err := splitAddress(c.PeerAddress)
+	if ip := net.ParseIP(host); err != nil || host == "" || port == 0 || ip.IsUnspecified() {
+		return fmt.Errorf("peer address %q is not a HOST:PORT that others can dial", c.PeerAddress)
+	}
+	if _, err := urlAddress(c.ClientURL); err != nil {
+		return err
+	}
+	if !ed25519.Verify(c.Key[:], c.message(), c.Signature[:]) {
+		return errors.New("the signature does not match; the card was changed after its operator made it")
+	}
+	return nil
+}
+
+func splitAddress(address string) (host string, port uint64, err error) {
+	host, portText, err := net.SplitHostPort(address)
+	if err == nil {
+		port, err = strconv.ParseUint(portText, 10, 16)
+	}
+	return host, port, err
+}
+
+// urlAddress returns the HOST:PORT of a client URL.
+func urlAddress(clientURL string) (string, error) {
+	if parsed, err := url.Parse(clientURL); err == nil && parsed.Hostname() != "" && parsed.User == nil && parsed.RawQuery+parsed.Fragment == "" {
+		if usual, ok := map[string]string{"http": "80", "https": "443"}[parsed.Scheme]; ok {
+			address := net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), usual))
+			if _, port, err := splitAddress(address); err == nil && port != 0 {
+				return address, nil
+			}
+		}
+	}
+	return "", fmt.Errorf("client URL %q is not like https://HOST:PORT or http://HOST:PORT", clientURL)
+}
+
+// Assemble makes a genesis of cards. The result does not depend on their order:
+// operators are numbered by name. leaders names the first to lead, in order of
+// succession, and the others follow by number.
+func Assemble(cards []Card, leaders []string, params protocol.Params) (*protocol.Genesis, error) {
+	if len(cards) == 0 {
+		return nil, errors.New("a genesis needs cards")
+	}
+	cards = slices.SortedFunc(slices.Values(cards), func(a, b Card) int { return cmp.Compare(a.Name, b.Name) })
+	draft := protocol.Genesis{Name: cards[0].Network, Params: params}
+	owners := make(map[string]string)
+	for _, card := range cards {
+		if card.Network != draft.Name {
+			return nil, fmt.Errorf("the card of %s is for network %q, and that of %s for %q", card.Name, card.Network, cards[0].Name, draft.Name)
+		}
+		for _, claim := range []string{"name " + card.Name, "key " + card.Key.String(), "peer address " + card.PeerAddress, "client URL " + card.ClientURL} {
+			if owner, taken := owners[claim]; taken {
+				return nil, fmt.Errorf("the cards of %s and %s have the same %s", owner, card.Name, claim)
+			}
+			owners[claim] = card.Name
+		}
+		draft.Operators = append(draft.Operators, card.Operator)
+	}
+	for _, name := range leaders {
+		number := slices.IndexFunc(cards, func(card Card) bool { return card.Name == name })
+		if number < 0 || slices.Contains(draft.Leaders, number) {
+			return nil, fmt.Errorf("leader %q has no card, or is named twice", name)
+		}
+		draft.Leaders = append(draft.Leaders, number)
+	}
+	for number := range cards {
+		if !slices.Contains(draft.Leaders, number) {
+			draft.Leaders = append(draft.Leaders, number)
+		}
+	}
+	return protocol.NewGenesis(draft)
+}
+
+// GenesisHash covers the network ID and the addresses, which the ID leaves out.
+// Operators compare it to know that they hold the same genesis.
+func GenesisHash(g *protocol.Genesis) protocol.Hash {
+	network := g.Network()
+	b := append([]byte("tidewater/1/genesis-file"), network[:]...)
+	for _, operator := range g.Operators {
+		b = fmt.Appendf(b, "%d:%s%d:%s", len(operator.PeerAddress), operator.PeerAddress, len(operator.ClientURL), operator.ClientURL)
+	}
+	return sha256.Sum256(b)
+}
+
+// WriteJSON saves a public file, such as a card or a genesis, as WriteNew does.
+func WriteJSON(path string, value any) error {
+	text, err := json.MarshalIndent(value, "", "  ")
+	if err != nil {
+		return err
+	}
+	return WriteNew(path, append(text, '\n'), 0o644)
+}

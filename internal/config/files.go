@@ -1,0 +1,121 @@
+package config
+
+import (
+	"crypto/ed25519"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"tidewater/protocol"
+)
+
+// maxText bounds every file that this package reads.
+const maxText = 1 << 20
+
+// ReadText returns a small text file as UTF-8, without any byte order mark. The
+// path "-" is standard input.
+func ReadText(path string) ([]byte, error) {
+	file := os.Stdin
+	if path != "-" {
+		var err error
+		if file, err = os.Open(path); err != nil {
+			return nil, err
+		}
+		defer file.Close()
+	}
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxText+1))
+	if len(text) > maxText {
+		return nil, fmt.Errorf("%s is larger than %d bytes", path, maxText)
+	}
+	return text, err
+}
+
+// WriteNew writes a file durably. It never replaces one.
+func WriteNew(path string, data []byte, mode os.FileMode) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, mode)
+	if errors.Is(err, os.ErrExist) {
+		return fmt.Errorf("%s already exists; move it away or choose another name", path)
+	}
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, os.Remove(path))
+	}
+	folder, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
+
+// ReadGenesis reads and validates a genesis file.
+func ReadGenesis(path string) (*protocol.Genesis, error) {
+	text, err := ReadText(path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, fmt.Errorf("there is no genesis file at %s; name one with --genesis or TIDEWATER_GENESIS", path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	g, err := protocol.ParseGenesis(text)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return g, nil
+}
+
+// WriteKey saves key as PKCS #8 PEM that only its owner can read.
+func WriteKey(path string, key *protocol.PrivateKey) error {
+	der, err := x509.MarshalPKCS8PrivateKey(key.Std())
+	if err != nil {
+		return err
+	}
+	return WriteNew(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600)
+}
+
+// ReadKey reads what WriteKey wrote. It refuses a file that others can reach,
+// and its errors never quote the file's content.
+func ReadKey(path string) (*protocol.PrivateKey, error) {
+	text, err := readSecret(path)
+	if err != nil {
+		return nil, err
+	}
+	key := parseKey(text)
+	if key == nil {
+		return nil, fmt.Errorf("%s is not an Ed25519 private key in PKCS #8 PEM, as tidewater keygen writes it", path)
+	}
+	return key, nil
+}
+
+func parseKey(text []byte) *protocol.PrivateKey {
+	block, _ := pem.Decode(text)
+	if block == nil {
+		return nil
+	}
+	parsed, _ := x509.ParsePKCS8PrivateKey(block.Bytes)
+	key, ok := parsed.(ed25519.PrivateKey)
+	if !ok {
+		return nil
+	}
+	return protocol.KeyFromSeed([32]byte(key.Seed()))
+}
+
+func readSecret(path string) ([]byte, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	if mode := info.Mode().Perm(); mode&0o077 != 0 {
+		return nil, fmt.Errorf("the private key %s is open to other users (mode %04o); run: chmod 600 %s", path, mode, path)
+	}
+	return ReadText(path)
+}

@@ -1,0 +1,157 @@
+// Package localnet runs a whole network on one machine, for trying and testing.
+// Each operator is a real `tidewater start` process with its own key, folder and
+// loopback ports. The processes stop when the one that started them ends,
+// however it ends.
+package localnet
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"time"
+
+	"tidewater/internal/config"
+	"tidewater/protocol"
+)
+
+// Options describe a new network.
+type Options struct {
+	Operators int
+	// Port is the first of three ports for each operator: those for clients
+	// come first, then peers, then admin. Zero picks free ones.
+	Port int
+	// Tick is the genesis tick. Zero picks one that this machine can carry.
+	Tick time.Duration
+}
+
+// Network is the folder of a local network, and its running processes. It is
+// safe for concurrent use.
+type Network struct {
+	Genesis *protocol.Genesis
+	dir     string
+	binary  string
+
+	mu        sync.Mutex
+	processes map[int]*process
+	failures  chan error
+}
+
+// Create writes a new network into dir. It starts nothing. binary is the path of
+// the tidewater program.
+func Create(binary, dir string, options Options) (*Network, error) {
+	n := options.Operators
+	if n < protocol.MinOperators || n > protocol.MaxOperators || n%4 != 1 {
+		return nil, fmt.Errorf("%d operators: a network has 4f+1 of them (5, 9, 13, ... %d)", n, protocol.MaxOperators)
+	}
+	port, err := freePorts(options.Port, 3*n)
+	if err != nil {
+		return nil, err
+	}
+	keys := make([]*protocol.PrivateKey, n)
+	draft := protocol.Genesis{Name: "localnet", Params: params(n, runtime.GOMAXPROCS(0), options.Tick)}
+	for i := range keys {
+		keys[i] = protocol.GenerateKey()
+		draft.Operators = append(draft.Operators, protocol.Operator{
+			Name:        fmt.Sprintf("operator-%02d", i),
+			Key:         keys[i].Public(),
+			ClientURL:   "http://" + loopback(port+i),
+			PeerAddress: loopback(port + n + i),
+		})
+	}
+	g, err := protocol.NewGenesis(draft)
+	if err != nil {
+		return nil, err
+	}
+	network := newNetwork(binary, dir, g)
+	for i, key := range keys {
+		settings, err := config.Settings{Genesis: "../genesis.json", AdminListen: loopback(port + 2*n + i)}.TOML()
+		if err = errors.Join(err, os.MkdirAll(network.Dir(i), 0o755)); err != nil {
+			return nil, err
+		}
+		if err := errors.Join(config.WriteKey(filepath.Join(network.Dir(i), "operator.key"), key), config.WriteNew(network.ConfigPath(i), settings, 0o644)); err != nil {
+			return nil, err
+		}
+	}
+	return network, config.WriteJSON(GenesisPath(dir), g)
+}
+
+// Open returns the network that Create wrote into dir.
+func Open(binary, dir string) (*Network, error) {
+	g, err := config.ReadGenesis(GenesisPath(dir))
+	if err != nil {
+		return nil, err
+	}
+	return newNetwork(binary, dir, g), nil
+}
+
+func newNetwork(binary, dir string, g *protocol.Genesis) *Network {
+	return &Network{Genesis: g, dir: dir, binary: binary, processes: make(map[int]*process), failures: make(chan error, g.N())}
+}
+
+// GenesisPath returns where the network in dir keeps its genesis.
+func GenesisPath(dir string) string { return filepath.Join(dir, "genesis.json") }
+
+// Dir returns an operator's folder.
+func (n *Network) Dir(operator int) string {
+	return filepath.Join(n.dir, n.Genesis.Operators[operator].Name)
+}
+
+// ConfigPath returns an operator's config file.
+func (n *Network) ConfigPath(operator int) string {
+	return filepath.Join(n.Dir(operator), "tidewater.toml")
+}
+
+// LogPath returns the file that takes an operator's logs.
+func (n *Network) LogPath(operator int) string { return filepath.Join(n.Dir(operator), "log") }
+
+// pairCost is the processor time that one operator spends on another in a tick:
+// three signed messages to receive and check.
+const pairCost = 250 * time.Microsecond
+
+// params lengthens the tick until the operators' talk takes half of the
+// machine, and the ordering waits with it.
+func params(operators, cores int, tick time.Duration) protocol.Params {
+	p := protocol.DefaultParams()
+	if tick == 0 {
+		needed := 2 * pairCost * time.Duration(operators*operators) / time.Duration(cores)
+		tick = min(max(needed.Round(10*time.Millisecond), p.Tick.Duration()), time.Second)
+	}
+	p.Tick = protocol.SpanOf(tick)
+	p.Hold, p.Deadline = max(p.Hold, 4*p.Tick), max(p.Deadline, 6*p.Tick)
+	return p
+}
+
+func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
+
+// freePorts returns the first of count free ports in a row. Its own choices lie
+// below the range of outgoing connections, which could otherwise take the port
+// of an operator while it restarts.
+func freePorts(first, count int) (int, error) {
+	if first != 0 {
+		return first, probe(first, count)
+	}
+	var err error
+	for range 50 {
+		first = 10000 + rand.N(20000)
+		if err = probe(first, count); err == nil {
+			break
+		}
+	}
+	return first, err
+}
+
+func probe(first, count int) error {
+	for port := first; port < first+count; port++ {
+		listener, err := net.Listen("tcp", loopback(port))
+		if err != nil {
+			return fmt.Errorf("ports %d to %d are needed (choose others with --port): %w", first, first+count-1, err)
+		}
+		listener.Close()
+	}
+	return nil
+}
