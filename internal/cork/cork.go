@@ -1,0 +1,68 @@
+// Package cork gathers small writes to a connection into one system call. The
+// WebSocket library would otherwise make one for every frame and every 4 KiB.
+package cork
+
+import (
+	"net"
+	"sync"
+)
+
+// limit is the most that is ever gathered.
+const limit = 128 << 10
+
+// Buffers are lent only while something is gathered, so idle connections hold none.
+var buffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Conn gathers writes between Cork and Uncork. It is safe for concurrent use.
+type Conn struct {
+	net.Conn
+
+	mu     sync.Mutex
+	buffer *[]byte // nil unless corked
+}
+
+// Cork starts gathering.
+func (c *Conn) Cork() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.buffer == nil {
+		c.buffer = buffers.Get().(*[]byte)
+	}
+}
+
+// Uncork writes what was gathered and stops gathering.
+func (c *Conn) Uncork() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.buffer == nil {
+		return nil
+	}
+	err := c.flush()
+	buffers.Put(c.buffer)
+	c.buffer = nil
+	return err
+}
+
+func (c *Conn) Write(b []byte) (int, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.buffer != nil && len(*c.buffer)+len(b) > limit {
+		if err := c.flush(); err != nil {
+			return 0, err
+		}
+	}
+	if c.buffer == nil || len(b) > limit {
+		return c.Conn.Write(b)
+	}
+	*c.buffer = append(*c.buffer, b...)
+	return len(b), nil
+}
+
+func (c *Conn) flush() error {
+	if len(*c.buffer) == 0 {
+		return nil
+	}
+	_, err := c.Conn.Write(*c.buffer)
+	*c.buffer = (*c.buffer)[:0]
+	return err
+}

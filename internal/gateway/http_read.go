@@ -1,0 +1,130 @@
+package gateway
+
+import (
+	"net/http"
+
+	"tidewater/protocol"
+)
+
+// Status is the answer to GET /v1/status. Nothing in it is signed.
+type Status struct {
+	Version int           `json:"version"`
+	Network protocol.Hash `json:"network"`
+	Ready   bool          `json:"ready"`
+	// Reason says why the node is not ready.
+	Reason string         `json:"reason,omitempty"`
+	Clock  protocol.Stamp `json:"clock"`
+	// Height, Size and Time are those of the last final block.
+	Height uint64         `json:"height"`
+	Size   uint64         `json:"size"`
+	Time   protocol.Stamp `json:"time"`
+	// First is the lowest position that retention has not deleted.
+	First           uint64 `json:"first"`
+	LagMilliseconds int64  `json:"lag_ms"`
+	Streams         int64  `json:"streams"`
+	// AccountAllowance is how many transactions a second one account may send now.
+	AccountAllowance float64 `json:"account_allowance"`
+	// Node is what Config.Status gives.
+	Node any `json:"node,omitempty"`
+}
+
+func (s *Server) getStatus(*http.Request) (any, error) {
+	head, state := s.head(), s.backend.State()
+	status := Status{
+		Version: protocol.Version, Network: s.network,
+		Ready: unready(state) == "", Reason: unready(state), Clock: state.Clock,
+		Height: head.Height, Size: head.Size, Time: head.Time, First: s.archive.First(),
+		LagMilliseconds: state.Lag.Milliseconds(), Streams: s.streams.Load(), AccountAllowance: s.admission.Level(),
+	}
+	if s.nodeStatus != nil {
+		status.Node = s.nodeStatus()
+	}
+	return status, nil
+}
+
+func (s *Server) getReady(*http.Request) (any, error) {
+	if reason := unready(s.backend.State()); reason != "" {
+		return nil, &protocol.Error{Code: protocol.CodeBehind, Message: reason}
+	}
+	return map[string]bool{"ready": true}, nil
+}
+
+// findInPath looks up the ID in r's path.
+func (s *Server) findInPath(r *http.Request) (*protocol.Proven, error) {
+	var id protocol.ID
+	if err := id.UnmarshalText([]byte(r.PathValue("id"))); err != nil {
+		return nil, protocol.Errorf(protocol.CodeMalformed, "%v", err)
+	}
+	found, err := s.find(id, NoPosition)
+	if err != nil {
+		return nil, s.readFailure(err)
+	}
+	return found, nil
+}
+
+func (s *Server) getReceipt(r *http.Request) (any, error) {
+	found, err := s.findInPath(r)
+	if err != nil {
+		return nil, err
+	}
+	return found.Receipt(0)
+}
+
+func (s *Server) getTransaction(r *http.Request) (any, error) {
+	found, err := s.findInPath(r)
+	if err != nil {
+		return nil, err
+	}
+	return withReceipt(found)
+}
+
+func (s *Server) getPosition(r *http.Request) (any, error) {
+	position, err := number("position", r.PathValue("position"), 0)
+	if err != nil {
+		return nil, err
+	}
+	found, err := s.feed(position, 1)
+	if err != nil {
+		return nil, s.readFailure(err)
+	}
+	return withReceipt(found)
+}
+
+// withReceipt describes the one transaction in found.
+func withReceipt(found *protocol.Proven) (any, error) {
+	receipt, err := found.Receipt(0)
+	return struct {
+		Transaction protocol.Tx       `json:"transaction"`
+		Receipt     *protocol.Receipt `json:"receipt"`
+	}{found.Txs[0], receipt}, err
+}
+
+// serveFeed counts a call until its answer is sent, as that is what takes memory.
+func (s *Server) serveFeed(w http.ResponseWriter, r *http.Request) {
+	defer s.feedCalls.Add(-1)
+	if s.feedCalls.Add(1) > maxFeedCalls {
+		writeError(w, protocol.Errorf(protocol.CodeLimit, "this node sends at most %d pages at once over HTTP; use the stream", maxFeedCalls))
+		return
+	}
+	call(s.getFeed).ServeHTTP(w, r)
+}
+
+func (s *Server) getFeed(r *http.Request) (any, error) {
+	query := r.URL.Query()
+	from, err := number("from", query.Get("from"), 0)
+	if err != nil {
+		return nil, err
+	}
+	limit, err := number("limit", query.Get("limit"), maxFeedLimit)
+	if err != nil {
+		return nil, err
+	}
+	if limit == 0 {
+		return nil, protocol.Errorf(protocol.CodeMalformed, "limit must be at least 1")
+	}
+	page, err := s.feed(from, min(limit, maxFeedLimit))
+	if err != nil {
+		return nil, s.readFailure(err)
+	}
+	return page, nil
+}

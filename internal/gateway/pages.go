@@ -1,0 +1,63 @@
+package gateway
+
+import (
+	"sync"
+
+	"tidewater/protocol"
+)
+
+// encodedPage is a Page frame that every reader at one position shares.
+type encodedPage struct {
+	once        sync.Once
+	from, end   uint64
+	certificate *protocol.Certificate
+	frame       []byte
+	err         error
+}
+
+// pageCache reads and encodes each page once, however many readers want it. It
+// keeps the newest pageCacheBytes.
+type pageCache struct {
+	mu     sync.Mutex
+	byFrom map[uint64]*encodedPage
+	oldest []*encodedPage
+	bytes  int
+}
+
+// pageOverhead stands for a page's certificate and its place in the cache.
+const pageOverhead = 2048
+
+func (c *pageCache) get(from uint64, read func(from, count uint64) (*protocol.Proven, error)) *encodedPage {
+	c.mu.Lock()
+	page := c.byFrom[from]
+	if page == nil {
+		page = &encodedPage{from: from}
+		c.byFrom[from] = page
+	}
+	c.mu.Unlock()
+	page.once.Do(func() {
+		var proven *protocol.Proven
+		if proven, page.err = read(from, uint64(protocol.MaxProvenEntries)); page.err == nil {
+			page.certificate, page.end = proven.Certificate, proven.End()
+			page.frame = (&protocol.Page{Proven: *proven}).AppendFrame(nil)
+		}
+		c.keep(page)
+	})
+	return page
+}
+
+func (c *pageCache) keep(page *encodedPage) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if page.err != nil {
+		delete(c.byFrom, page.from)
+		return
+	}
+	c.oldest, c.bytes = append(c.oldest, page), c.bytes+len(page.frame)+pageOverhead
+	for c.bytes > pageCacheBytes {
+		gone := c.oldest[0]
+		c.oldest[0], c.oldest = nil, c.oldest[1:]
+		c.bytes -= len(gone.frame) + pageOverhead
+		delete(c.byFrom, gone.from)
+	}
+}

@@ -1,0 +1,165 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tidewater/internal/admit"
+	"tidewater/internal/archive"
+	"tidewater/protocol"
+)
+
+// Config is what a Server needs. Only the first three fields are required.
+type Config struct {
+	Genesis *protocol.Genesis
+	Backend Backend
+	Archive *archive.Archive
+
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+	// Status gives what GET /v1/status shows under "node".
+	Status func() any
+	// Routes are extra handlers, by http.ServeMux pattern. They set their own
+	// write deadlines and limits.
+	Routes map[string]http.Handler
+	// VerifyAll checks every signature at the door, as a node must that passes
+	// transactions on in its own name.
+	VerifyAll bool
+	// MaxStreams replaces DefaultMaxStreams unless it is zero.
+	MaxStreams int
+}
+
+// Server serves clients on behalf of one node.
+type Server struct {
+	genesis    *protocol.Genesis
+	network    protocol.Hash
+	backend    Backend
+	archive    *archive.Archive
+	logger     *slog.Logger
+	nodeStatus func() any
+	verifyAll  bool
+	maxStreams int
+	handler    http.Handler
+	started    time.Time
+
+	admission  *admit.Controller
+	watches    *watchTable
+	pages      pageCache
+	metrics    *metrics
+	verifiers  sync.Pool
+	httpSource Source
+
+	readers                                 chan struct{} // a token for each lookup under way
+	streams, sockets, feedCalls, unfinished atomic.Int64
+	// Every call holds calls for reading, so that Serve can wait for them all.
+	calls sync.RWMutex
+}
+
+// New returns a Server, which does nothing until Serve.
+func New(config Config) *Server {
+	s := &Server{
+		genesis:    config.Genesis,
+		network:    config.Genesis.Network(),
+		backend:    config.Backend,
+		archive:    config.Archive,
+		logger:     cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
+		nodeStatus: config.Status,
+		verifyAll:  config.VerifyAll,
+		maxStreams: cmp.Or(config.MaxStreams, DefaultMaxStreams),
+		started:    time.Now(),
+		admission:  admit.New(),
+		watches:    newWatchTable(config.Archive.Size()),
+		pages:      pageCache{byFrom: map[uint64]*encodedPage{}},
+		readers:    make(chan struct{}, archiveReaders),
+	}
+	s.verifiers.New = func() any { return protocol.NewTxVerifier(s.network) }
+	s.metrics = newMetrics(config.Metrics, s)
+	s.handler = s.routes(config.Routes)
+	return s
+}
+
+// Serve serves listener until ctx ends, and then returns nil. By the time that
+// it returns it has closed the listener and every connection, and makes no more
+// calls to the backend or the archive. Call it once.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	serving, stop := context.WithCancel(ctx)
+	defer stop()
+	server := &http.Server{
+		Handler:        s.handler,
+		BaseContext:    func(net.Listener) context.Context { return serving },
+		ConnState:      s.countSocket,
+		ReadTimeout:    frameTimeout,
+		IdleTimeout:    time.Minute,
+		MaxHeaderBytes: 16 << 10,
+		ErrorLog:       slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
+	}
+	var workers sync.WaitGroup
+	workers.Go(func() { s.dispatch(serving) })
+	workers.Go(func() { every(serving, admit.Interval, s.observeLoad) })
+	workers.Go(func() { every(serving, time.Second, s.sweepWatches) })
+	workers.Go(func() {
+		<-serving.Done()
+		_ = server.Close()
+	})
+	err := server.Serve(listener)
+	stop()
+	workers.Wait()
+	s.calls.Lock() // never released: no call may start from now on
+	if ctx.Err() != nil {
+		return nil //nolint:nilerr // The error only says that the server was closed.
+	}
+	return fmt.Errorf("serve clients: %w", err)
+}
+
+func (s *Server) countSocket(conn net.Conn, state http.ConnState) {
+	switch state {
+	case http.StateNew:
+		if s.sockets.Add(1) > maxSockets {
+			_ = conn.SetDeadline(time.Now()) // so that closing TLS cannot block
+			_ = conn.Close()
+		}
+	case http.StateHijacked, http.StateClosed:
+		s.sockets.Add(-1)
+	}
+}
+
+func every(ctx context.Context, interval time.Duration, do func()) {
+	ticker := time.NewTicker(interval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+			do()
+		}
+	}
+}
+
+func (s *Server) observeLoad() {
+	s.admission.Observe(time.Since(s.started), admit.Load{Size: s.archive.Size(), Lag: s.backend.State().Lag})
+}
+
+func (s *Server) sweepWatches() { s.watches.sweep(s.backend.State().Clock, s.head().Time) }
+
+// unready says why a node should not be relied on, or nothing if it may be.
+func unready(state State) string {
+	if state.Behind == "" && state.Lag > admit.MaxLag {
+		return fmt.Sprintf("the feed trails the clock by %s", state.Lag.Round(100*time.Millisecond))
+	}
+	return state.Behind
+}
+
+func (s *Server) heartbeat() *protocol.Head {
+	head, state := s.head(), s.backend.State()
+	return &protocol.Head{Height: head.Height, Size: head.Size, Time: head.Time, Clock: state.Clock, Ready: unready(state) == ""}
+}
