@@ -1,0 +1,83 @@
+package ledger
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"testing"
+	"time"
+
+	"tidewater/internal/consensus"
+	"tidewater/internal/lane"
+	"tidewater/internal/pool"
+	"tidewater/protocol"
+)
+
+// BenchmarkLedger runs 400,000 transactions a second through both stages and the
+// ordering rule. Lanes list each frame from 0 to 100 ms after it was sent. The
+// tables are full after 3,000 blocks, so use -benchtime 4000x.
+func BenchmarkLedger(b *testing.B) {
+	for _, shape := range []struct {
+		frame     int
+		scattered bool
+	}{{40, false}, {40, true}, {1, false}} {
+		b.Run(fmt.Sprintf("frame=%d/scattered-expiry=%v", shape.frame, shape.scattered), func(b *testing.B) {
+			benchmarkLedger(b, shape.frame, shape.scattered)
+		})
+	}
+}
+
+func benchmarkLedger(b *testing.B, frame int, scattered bool) {
+	const perBlock, lanes, tick = 4000, 21, 10 * ms
+	config := testConfig(b, lanes, 30*second)
+	orderer, sealer, err := Restore(config, GenesisCheckpoint(config.Genesis), nil, nil)
+	if err != nil {
+		b.Fatal(err)
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	var recent [lanes/2 + 1][]*pool.Run
+	var ordering, sealing time.Duration
+	parent, now := consensus.GenesisBlock(lanes), start
+	for b.Loop() {
+		copy(recent[1:], recent[:])
+		recent[0] = nil
+		for range perBlock / frame {
+			run, txs := &pool.Run{}, make([]pool.Tx, frame)
+			for i := range txs {
+				expiry := now + 30*second
+				if scattered {
+					expiry -= protocol.Stamp(random.Int64N(int64(29 * second)))
+				}
+				txs[i].Ref, txs[i].ID = randomName(random, expiry), randomName(random, expiry)
+				txs[i].Check.Settle(pool.Valid)
+				run.Txs = append(run.Txs, &txs[i])
+			}
+			recent[0] = append(recent[0], run)
+		}
+		in := Input{Block: &consensus.Block{Height: parent.Height + 1, Parent: parent.Hash(), Cut: parent.Cut}}
+		for i := range lanes {
+			segment := &lane.Segment{Header: lane.Header{Frontier: now + tick}}
+			for j, run := range recent[i/2] {
+				segment.Entries = append(segment.Entries, lane.Entry{Stamp: now + 1 + protocol.Stamp(j*frame)*tick/perBlock, Run: run})
+			}
+			in.Segments = append(in.Segments, []*lane.Segment{segment})
+		}
+		parent, now = in.Block, now+tick
+
+		began := time.Now()
+		ordered := orderer.Order(in)
+		between := time.Now()
+		if c := sealer.Seal(ordered).Checkpoint; c != nil {
+			orderer.Forget(c)
+			sealer.Forget(c)
+		}
+		ordering, sealing = ordering+between.Sub(began), sealing+time.Since(between)
+	}
+	runtime.GC()
+	var memory runtime.MemStats
+	runtime.ReadMemStats(&memory)
+	_, refs := orderer.Counts()
+	b.ReportMetric(float64(ordering)/float64(b.N*perBlock), "order-ns/tx")
+	b.ReportMetric(float64(sealing)/float64(b.N*perBlock), "seal-ns/tx")
+	b.ReportMetric(float64(memory.HeapAlloc)/float64(refs+sealer.Remembered()+1), "B/name")
+}

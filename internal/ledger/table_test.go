@@ -1,0 +1,66 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"tidewater/protocol"
+)
+
+func TestTableMatchesAMap(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	table, model := newTable(), map[[32]byte]uint64{}
+	var names [][32]byte
+	var next uint64
+	for round := range protocol.Stamp(40) {
+		horizon := start + round*bucketSpan/4
+		for range random.IntN(3 * chunkSize) {
+			name := randomName(random, horizon+protocol.Stamp(random.Int64N(int64(2*bucketSpan))))
+			if !table.add(&name, next) || table.add(&name, next+1) {
+				t.Fatal("a name was not added exactly once")
+			}
+			model[name], names = next, append(names, name)
+			next++
+		}
+		next -= random.Uint64N(min(next, 2*chunkSize))
+		table.truncate(next)
+		least := table.least(horizon, next)
+		table.forget(horizon)
+		wantLeast := next
+		names = slices.DeleteFunc(names, func(name [32]byte) bool {
+			gone := model[name] >= next || protocol.ID(name).Expiry()/bucketSpan < horizon/bucketSpan
+			if got, found := table.get(&name); found == gone || found && got != model[name] {
+				t.Fatalf("round %d: got %d, %v; want %d, %v", round, got, found, model[name], !gone)
+			}
+			if !gone {
+				wantLeast = min(wantLeast, model[name])
+			}
+			return gone
+		})
+		if table.len() != len(names) || least != wantLeast {
+			t.Fatalf("round %d: %d names from %d, want %d from %d", round, table.len(), least, len(names), wantLeast)
+		}
+	}
+}
+
+// A client can fix some bytes of its names, and a liar all of them.
+func TestGroundNamesDoNotCrowdTheIndex(t *testing.T) {
+	for offset := 6; offset+2 <= bucketBytes+len(key{}); offset++ {
+		table := newTable()
+		for i := range uint64(1 << 15) {
+			var name [32]byte
+			binary.BigEndian.PutUint16(name[offset:], uint16(i))
+			table.add(&name, i)
+		}
+		row := 0
+		for _, cell := range table.buckets[0].cells {
+			if row++; cell == 0 {
+				row = 0
+			} else if row > 300 {
+				t.Fatalf("names that differ at byte %d fill a row of cells", offset)
+			}
+		}
+	}
+}
