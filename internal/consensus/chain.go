@@ -51,10 +51,12 @@ type chain struct {
 	// The last keep final blocks are kept, and all from the host's checkpoint on.
 	keep       int
 	checkpoint uint64
+	// reach is how far above the tip a block may be.
+	reach uint64
 }
 
 func newChain(keep int) chain {
-	return chain{keep: keep, settled: map[protocol.Hash]*entry{}, open: map[protocol.Hash]*entry{}}
+	return chain{keep: keep, reach: uint64(keep), settled: map[protocol.Hash]*entry{}, open: map[protocol.Hash]*entry{}}
 }
 
 func (c *chain) final() *entry { return c.finals[len(c.finals)-1] }
@@ -75,7 +77,7 @@ func (c *chain) tip() *entry {
 }
 
 // reaches reports whether a height is near enough to be worth holding or fetching.
-func (c *chain) reaches(height uint64) bool { return height <= c.tip().Height+uint64(c.keep) }
+func (c *chain) reaches(height uint64) bool { return height <= c.tip().Height+c.reach }
 
 func (c *chain) find(hash protocol.Hash) *entry {
 	if e := c.open[hash]; e != nil {

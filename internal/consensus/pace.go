@@ -13,7 +13,7 @@ const (
 	// A leader may be silent for baseSilence, and its certified watermark may trail
 	// by baseAllowance. Both grow by patienceTicks ticks, slack and backoff.
 	baseSilence   = 250 * time.Millisecond
-	baseAllowance = 450 * time.Millisecond
+	baseAllowance = 400 * time.Millisecond
 	patienceTicks = 5
 
 	// Slack is extra patience while all lanes arrive unevenly, or this node's own

@@ -1,0 +1,130 @@
+package consensus
+
+import (
+	"bytes"
+	"hash/fnv"
+	"slices"
+
+	"tidewater/protocol"
+)
+
+// judge sees every message that leaves a node, and shares no rule with the machine.
+type judge struct {
+	*network
+	liars map[int]bool
+	// swapped marks an operator that has started on another disk and not yet rejoined.
+	swapped map[int]bool
+	signed  map[int]*signed
+	blocks  map[protocol.Hash]*Block
+	// committers has the honest voters of each commit.
+	committers map[protocol.Commit][]int
+	chain      []protocol.Hash // the final blocks, by height
+	counts     map[kind]int
+	history    uint64
+}
+
+// signed is what one operator has signed, on all its disks.
+type signed struct {
+	prepares  map[Rank]protocol.Hash
+	committed Rank
+	timedOut  uint64
+}
+
+func newJudge(w *network) *judge {
+	return &judge{
+		network: w, liars: map[int]bool{}, swapped: map[int]bool{}, signed: map[int]*signed{}, counts: map[kind]int{},
+		blocks: map[protocol.Hash]*Block{}, committers: map[protocol.Commit][]int{},
+		chain: []protocol.Hash{GenesisBlock(w.genesis.N()).Hash()},
+	}
+}
+
+// rejoined excuses an operator whose old disk no answering peer could expose: it
+// is then one of the faulty, and only the safety of the whole is demanded.
+func (j *judge) rejoined(operator int, stale bool) {
+	if j.swapped[operator] && !stale {
+		delete(j.signed, operator)
+	}
+	delete(j.swapped, operator)
+}
+
+func (j *judge) sent(from int, m Message) {
+	j.counts[m.kind()]++
+	// Checking every steady vote would take most of the time.
+	if !j.unchecked && j.counts[m.kind()]%32 == 1 {
+		j.checkWire(from, m)
+	}
+	if proposal, ok := m.(*Proposal); ok {
+		name := proposal.Block.Name()
+		j.blocks[name.Block] = proposal.Block
+		m = &Prepare{Name: name}
+	}
+	if j.liars[from] {
+		return
+	}
+	if j.signed[from] == nil {
+		j.signed[from] = &signed{prepares: map[Rank]protocol.Hash{}}
+	}
+	past := j.signed[from]
+	switch m := m.(type) {
+	case *Prepare:
+		earlier, repeated := past.prepares[m.Rank]
+		if repeated && earlier != m.Block || !repeated && m.View < past.timedOut {
+			j.t.Fatalf("operator %d prepares %v, against an earlier prepare or its timeout to view %d", from, m.Rank, past.timedOut)
+		}
+		past.prepares[m.Rank] = m.Block
+	case *Commit:
+		j.commit(from, past, m)
+	case *Timeout:
+		if past.committed.Above(m.High) {
+			j.t.Fatalf("operator %d times out at %v after committing %v", from, m.High, past.committed)
+		}
+		past.timedOut = max(past.timedOut, m.Next)
+	}
+}
+
+func (j *judge) checkWire(from int, m Message) {
+	data := Encode(nil, m)
+	decoded, err := Decode(data)
+	if err == nil {
+		err = Verify(j.genesis, from, decoded)
+	}
+	if err != nil || !bytes.Equal(Encode(nil, decoded), data) {
+		j.t.Fatalf("a %T does not survive the wire: %v", m, err)
+	}
+	digest := fnv.New64()
+	digest.Write(data)
+	j.history = j.history*31 + digest.Sum64() + uint64(j.now)
+}
+
+func (j *judge) commit(from int, past *signed, m *Commit) {
+	voters := j.committers[m.Commit]
+	if slices.Contains(voters, from) {
+		return
+	}
+	if m.View < past.timedOut {
+		j.t.Fatalf("operator %d commits in view %d after timing out to view %d", from, m.View, past.timedOut)
+	}
+	rank := Rank{m.View, m.Result.Height}
+	if rank.Above(past.committed) {
+		past.committed = rank
+	}
+	j.committers[m.Commit] = append(voters, from)
+	// The liars could now make a receipt, whether or not any node ever sees it.
+	if len(voters)+1+len(j.liars) == j.genesis.Quorum() && !j.unchecked {
+		j.final(Name{rank, m.Block})
+	}
+}
+
+// final demands that a block is on one chain with all that were final before.
+func (j *judge) final(name Name) {
+	var added []protocol.Hash
+	hash, height := name.Block, name.Height
+	for ; height >= uint64(len(j.chain)); height-- {
+		added, hash = append(added, hash), j.blocks[hash].Parent
+	}
+	if j.chain[height] != hash {
+		j.t.Fatalf("final block %v conflicts with the final block at height %d", name.Rank, height)
+	}
+	slices.Reverse(added)
+	j.chain = append(j.chain, added...)
+}
