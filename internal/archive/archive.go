@@ -155,6 +155,13 @@ func (a *Archive) Holes(r Range) []Range {
 	return a.held.holes(r)
 }
 
+// Backlog returns the bytes of the log that wait for a sync. A caller of
+// Import should hold back while it is large.
+func (a *Archive) Backlog() int64 {
+	synced := a.log.Synced()
+	return int64(a.log.End() - synced)
+}
+
 // Changed returns a channel that is closed when the archive next gains
 // positions, held or only certified. Take it before reading.
 func (a *Archive) Changed() <-chan struct{} {

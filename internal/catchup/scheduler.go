@@ -1,0 +1,242 @@
+package catchup
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"tidewater/protocol"
+)
+
+const (
+	// A peer has from one to maxWindow requests open, more as it proves itself.
+	firstWindow, maxWindow = 2, 4
+	// A request is late after three times the median wait, within these bounds.
+	// Another peer is then asked too, and the first answer counts.
+	minLate, firstLate, maxLate = 250 * time.Millisecond, time.Second, 5 * time.Second
+	// lostAfter is how long an unanswered request fills its peer's window.
+	lostAfter = 15 * time.Second
+
+	busyPause = 100 * time.Millisecond
+	// A peer that was outrun or sent a scrap rests for firstPause, doubling each time.
+	firstPause, maxPause = 500 * time.Millisecond, 16 * time.Second
+	banFor               = time.Minute
+	scrapBytes           = 64 << 10
+
+	// What a peer said it lacks is believed for a while, and at most maxLacks spans of it.
+	lacksFor, prunedFor = 2 * time.Second, time.Minute
+	maxLacks            = 32
+)
+
+// job is something to fetch, in numbered units: chunks or positions.
+type job interface {
+	// wanted returns the units still lacking, sorted. The highest go first.
+	wanted() []span
+	// offeredBy reports whether a peer may be asked.
+	offeredBy(peer int) bool
+	// request asks for a last part of a span, or returns nil to wait.
+	request(now time.Duration, id uint64, free span) (message, span)
+	// check verifies an answer, and returns the end of the units in it. It runs
+	// outside the Service's lock.
+	check(asked span, answer message) (end uint64, err error)
+	// accept takes an answer that check passed.
+	accept(now time.Duration, answer message)
+}
+
+type request struct {
+	id  uint64
+	job job
+	span
+	sent   time.Duration
+	outrun bool // Another peer answered first.
+}
+
+type lack struct {
+	job job
+	span
+	until time.Duration
+}
+
+// source is what is known of a peer.
+type source struct {
+	open        []*request
+	window      int
+	speed       float64 // Bytes a second, lately. It is infinite until tried.
+	pause       time.Duration
+	pausedUntil time.Duration
+	bannedUntil time.Duration
+	lacks       []lack
+}
+
+// scheduler spreads jobs over peers. No peer can hold up a unit for longer than
+// it takes to be late, and the fastest are asked first, so slow and silent ones
+// cost little.
+type scheduler struct {
+	send    func(to int, message []byte)
+	sources []source
+	order   []int // The peers.
+	lastID  uint64
+	waits   []time.Duration // Of the latest answers.
+}
+
+func newScheduler(config Config) *scheduler {
+	n := config.Genesis.N()
+	s := &scheduler{send: config.Send, sources: make([]source, n)}
+	// Each node starts with a different peer, so that those who return together spread out.
+	for i := 1; i < n; i++ {
+		peer := (config.Self + i) % n
+		s.sources[peer], s.order = source{window: firstWindow, speed: math.Inf(1)}, append(s.order, peer)
+	}
+	return s
+}
+
+func (s *scheduler) late() time.Duration {
+	if len(s.waits) == 0 {
+		return firstLate
+	}
+	return min(max(3*slices.Sorted(slices.Values(s.waits))[len(s.waits)/2], minLate), maxLate)
+}
+
+// run sends what requests it can, for the earlier jobs first.
+func (s *scheduler) run(now time.Duration, jobs ...job) {
+	for _, peer := range s.order {
+		p := &s.sources[peer]
+		p.lacks = slices.DeleteFunc(p.lacks, func(l lack) bool { return l.until <= now })
+		p.open = slices.DeleteFunc(p.open, func(r *request) bool {
+			lost := now-r.sent >= lostAfter
+			if lost {
+				p.measure(0)
+				p.window = 1
+			}
+			return lost
+		})
+	}
+	for _, j := range jobs {
+		if free := j.wanted(); len(free) > 0 {
+			s.assign(now, j, free)
+		}
+	}
+}
+
+func (s *scheduler) assign(now time.Duration, j job, free []span) {
+	late := s.late()
+	var able []int
+	for _, peer := range s.order {
+		p, stuck := &s.sources[peer], false
+		for _, r := range p.open {
+			if now-r.sent >= late {
+				stuck = true
+			} else if r.job == j {
+				free = subtract(free, r.span)
+			}
+		}
+		if !stuck && now >= max(p.pausedUntil, p.bannedUntil) && j.offeredBy(peer) {
+			able = append(able, peer)
+		}
+	}
+	slices.SortStableFunc(able, func(a, b int) int { return cmp.Compare(s.sources[b].speed, s.sources[a].speed) })
+
+	// Every peer gets one request before any gets two.
+	for depth := 1; depth <= maxWindow && len(free) > 0; depth++ {
+		for _, peer := range able {
+			p := &s.sources[peer]
+			if len(p.open) >= min(depth, p.window) {
+				continue
+			}
+			held := free
+			for _, l := range p.lacks {
+				if l.job == j {
+					held = subtract(held, l.span)
+				}
+			}
+			if len(held) == 0 {
+				continue
+			}
+			m, asked := j.request(now, s.lastID+1, held[len(held)-1])
+			if m == nil {
+				return
+			}
+			s.lastID++
+			p.open, free = append(p.open, &request{id: s.lastID, job: j, span: asked, sent: now}), subtract(free, asked)
+			s.send(peer, encode(m))
+		}
+	}
+}
+
+func (s *scheduler) find(peer int, id uint64) *request {
+	for _, r := range s.sources[peer].open {
+		if r.id == id {
+			return r
+		}
+	}
+	return nil
+}
+
+func (s *scheduler) answered(now time.Duration, peer int, r *request, end uint64, size int) {
+	p, wait := &s.sources[peer], max(now-r.sent, time.Millisecond)
+	p.close(r)
+	p.measure(float64(size) / wait.Seconds())
+	if r.outrun || end < r.To && size < scrapBytes {
+		p.pause = min(max(2*p.pause, firstPause), maxPause)
+		p.window, p.pausedUntil = 1, now+p.pause
+	} else {
+		p.window, p.pause = min(p.window+1, maxWindow), p.pause/2
+		s.waits = append(s.waits[max(0, len(s.waits)-14):], wait)
+	}
+	for i := range s.sources {
+		for _, other := range s.sources[i].open {
+			other.outrun = other.outrun || other.job == r.job && other.sent < r.sent && other.From < end && r.From < other.To
+		}
+	}
+}
+
+func (s *scheduler) refused(now time.Duration, peer int, m *refusal) {
+	p, r := &s.sources[peer], s.find(peer, m.id)
+	if r == nil {
+		return
+	}
+	p.close(r)
+	p.measure(0)
+	p.pausedUntil = max(p.pausedUntil, now+busyPause)
+	if m.code == protocol.CodeBusy {
+		p.window = max(1, p.window-1)
+		return
+	}
+	l := lack{r.job, m.lacks, now + lacksFor}
+	if l.From > r.From || l.To <= r.From {
+		l.span = r.span
+	} else if m.code == protocol.CodePruned {
+		l.until = now + prunedFor
+	}
+	p.lacks = append(p.lacks[max(0, len(p.lacks)+1-maxLacks):], l)
+}
+
+// ban stops asking a peer that sent something false.
+func (s *scheduler) ban(now time.Duration, peer int) {
+	p := &s.sources[peer]
+	p.open, p.window, p.speed, p.bannedUntil = nil, 1, 0, now+banFor
+}
+
+func (s *scheduler) banned(now time.Duration, peer int) bool {
+	return now < s.sources[peer].bannedUntil
+}
+
+func (s *scheduler) reconnect(peer int) {
+	if p := &s.sources[peer]; len(p.open) > 0 {
+		p.open = nil
+		p.measure(0)
+	}
+}
+
+func (p *source) close(r *request) {
+	p.open = slices.DeleteFunc(p.open, func(other *request) bool { return other == r })
+}
+
+func (p *source) measure(speed float64) {
+	if math.IsInf(p.speed, 1) {
+		p.speed = speed
+	} else {
+		p.speed = (p.speed + speed) / 2
+	}
+}
