@@ -15,7 +15,7 @@ import (
 
 // BenchmarkLedger runs 400,000 transactions a second through both stages and the
 // ordering rule. Lanes list each frame from 0 to 100 ms after it was sent. The
-// tables are full after 3,000 blocks, so use -benchtime 4000x.
+// tables are full after 1,000 blocks, so use -benchtime 1500x.
 func BenchmarkLedger(b *testing.B) {
 	for _, shape := range []struct {
 		frame     int
@@ -44,9 +44,9 @@ func benchmarkLedger(b *testing.B, frame int, scattered bool) {
 		for range perBlock / frame {
 			run, txs := &pool.Run{}, make([]pool.Tx, frame)
 			for i := range txs {
-				expiry := now + 30*second
+				expiry := now + 10*second
 				if scattered {
-					expiry -= protocol.Stamp(random.Int64N(int64(29 * second)))
+					expiry -= protocol.Stamp(random.Int64N(int64(9 * second)))
 				}
 				txs[i].Ref, txs[i].ID = randomName(random, expiry), randomName(random, expiry)
 				txs[i].Check.Settle(pool.Valid)

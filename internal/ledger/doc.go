@@ -39,8 +39,8 @@ const (
 	// memory that a liar can pin with a reference that has no body.
 	patience = 3 << 20
 
-	// turn is how many of one lane's entries are read before another lane is.
-	turn = 4096
+	// turn is the most of one lane's entries that are read in a row.
+	turn = 256
 )
 
 // Config is what both stages are built from.

@@ -67,10 +67,12 @@ type Orderer struct {
 	chain  checkpointChain
 	orderState
 
-	pending map[protocol.Ref]order.Slot
-	txs     []*pool.Tx // by slot; nil where a slot is free
-	ordered *table     // unexpired references that were output, by their count
+	pending *pendingSet
+	ordered *table // unexpired references that were output, by their count
+
+	reports []report
 	output  []order.Output
+	warmer  warmer
 }
 
 // orderState is the Orderer's own part of a checkpoint.
@@ -94,12 +96,9 @@ func (o *Orderer) Order(in Input) *Ordered {
 
 	o.output = o.rule.Advance(o.frontiers, o.output[:0])
 	out.Watermark, out.floor = o.rule.Watermark(), o.rule.Floor()
-	out.Txs, out.closes = make([]*pool.Tx, len(o.output)), make([]bool, len(o.output))
-	for i, output := range o.output {
-		tx := o.release(output.Slot)
-		o.ordered.add((*[32]byte)(&tx.Ref), o.outputs)
-		o.outputs++
-		out.Txs[i], out.closes[i] = tx, output.Closes
+	out.Txs, out.closes = make([]*pool.Tx, 0, len(o.output)), make([]bool, 0, len(o.output))
+	for outputs := range slices.Chunk(o.output, warmSpan) {
+		o.emit(outputs, out)
 	}
 	if out.Watermark/CheckpointInterval > before/CheckpointInterval {
 		o.abandon(out)
@@ -108,8 +107,23 @@ func (o *Orderer) Order(in Input) *Ordered {
 	return out
 }
 
-// report applies the rules of admission to one entry of a lane.
-func (o *Orderer) report(lane int, tx *pool.Tx, at protocol.Stamp, out *Ordered) {
+// emit moves references from pending to ordered.
+func (o *Orderer) emit(outputs []order.Output, out *Ordered) {
+	for _, output := range outputs {
+		o.warmer.pending(o.pending, o.pending.hashes[output.Slot])
+		o.warmer.name(o.ordered, (*[32]byte)(&o.pending.txs[output.Slot].Ref))
+	}
+	o.warmer.load()
+	for _, output := range outputs {
+		tx := o.release(output.Slot)
+		o.ordered.add((*[32]byte)(&tx.Ref), o.outputs)
+		o.outputs++
+		out.Txs, out.closes = append(out.Txs, tx), append(out.closes, output.Closes)
+	}
+}
+
+// admit applies the rules of admission to one entry of a lane.
+func (o *Orderer) admit(lane int, tx *pool.Tx, at protocol.Stamp, out *Ordered) {
 	if tx.Ledger == o.era|done {
 		return
 	}
@@ -120,7 +134,7 @@ func (o *Orderer) report(lane int, tx *pool.Tx, at protocol.Stamp, out *Ordered)
 	}
 	slot, pending := order.Slot(tx.Ledger&done), tx.Ledger&^done == o.era
 	if !pending {
-		slot, pending = o.pending[tx.Ref]
+		slot, pending = o.pending.find(&tx.Ref)
 	}
 	switch {
 	case pending:
@@ -146,17 +160,13 @@ func (o *Orderer) wasOrdered(tx *pool.Tx) bool {
 // hold notes a pending reference. Only this one pointer caches the slot, since
 // release could not clear it from any other.
 func (o *Orderer) hold(slot order.Slot, tx *pool.Tx) {
-	if missing := int(slot) + 1 - len(o.txs); missing > 0 {
-		o.txs = append(o.txs, make([]*pool.Tx, missing)...)
-	}
-	o.txs[slot], o.pending[tx.Ref] = tx, slot
+	o.pending.add(slot, tx)
 	tx.Ledger = o.era | uint64(slot)
 }
 
 func (o *Orderer) release(slot order.Slot) *pool.Tx {
-	tx := o.txs[slot]
-	o.txs[slot], tx.Ledger = nil, o.era|done
-	delete(o.pending, tx.Ref)
+	tx := o.pending.remove(slot)
+	tx.Ledger = o.era | done
 	return tx
 }
 
@@ -166,7 +176,7 @@ func (o *Orderer) abandon(out *Ordered) {
 	if o.outputs-o.markOutputs < cmp.Or(o.config.patience, patience) {
 		return
 	}
-	for i, tx := range o.txs {
+	for i, tx := range o.pending.txs {
 		if slot := order.Slot(i); tx != nil && tx.Ref.Expiry() < o.markTime && o.rule.Drop(slot) {
 			out.Ignored = append(out.Ignored, o.release(slot))
 		}
@@ -180,7 +190,7 @@ func (o *Orderer) beginCheckpoint(out *Ordered) *Checkpoint {
 		orderState: o.orderState, snapshot: o.rule.AppendSnapshot(nil),
 	}
 	c.frontiers = slices.Clone(o.frontiers)
-	for _, tx := range o.txs {
+	for _, tx := range o.pending.txs {
 		if tx != nil {
 			c.horizon = min(c.horizon, tx.Ref.Expiry())
 		}
@@ -192,13 +202,8 @@ func (o *Orderer) beginCheckpoint(out *Ordered) *Checkpoint {
 // Pending lists the pending transactions, and whether a lane has reported each.
 func (o *Orderer) Pending(lane int) iter.Seq2[*pool.Tx, bool] {
 	return func(yield func(*pool.Tx, bool) bool) {
-		var stamps []protocol.Stamp
-		for slot, tx := range o.txs {
-			if tx == nil {
-				continue
-			}
-			stamps = o.rule.Stamps(order.Slot(slot), stamps[:0])
-			if !yield(tx, stamps[lane] != order.Missing) {
+		for slot, tx := range o.pending.txs {
+			if tx != nil && !yield(tx, o.rule.Reported(lane, order.Slot(slot))) {
 				return
 			}
 		}
@@ -213,4 +218,4 @@ func (o *Orderer) Watermark() protocol.Stamp { return o.rule.Watermark() }
 
 // Counts returns how many references are pending, and how many ordered ones are
 // remembered.
-func (o *Orderer) Counts() (pending, remembered int) { return len(o.pending), o.ordered.len() }
+func (o *Orderer) Counts() (pending, remembered int) { return o.pending.count, o.ordered.len() }

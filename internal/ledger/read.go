@@ -2,8 +2,15 @@ package ledger
 
 import (
 	"tidewater/internal/lane"
+	"tidewater/internal/pool"
 	"tidewater/protocol"
 )
+
+// report is one entry of a lane.
+type report struct {
+	tx *pool.Tx
+	at protocol.Stamp
+}
 
 // cursor is a place in one lane's new segments.
 type cursor struct {
@@ -39,16 +46,41 @@ func (c *cursor) stamp() protocol.Stamp {
 	return c.segments[0].Entries[c.entry].Stamp + protocol.Stamp(c.tx)
 }
 
+// takeTurn reads on in one lane. It stops at the end of a segment, so that the
+// lane's frontier is the same for the whole turn.
 func (o *Orderer) takeTurn(lane int, c *cursor, out *Ordered) {
-	for left := turn; left > 0 && len(c.segments) > 0; o.advance(lane, c) {
-		txs, at := c.segments[0].Entries[c.entry].Run.Txs[c.tx:], c.stamp()
-		txs = txs[:min(len(txs), left)]
-		for i, tx := range txs {
-			o.report(lane, tx, at+protocol.Stamp(i), out)
+	o.reports = o.reports[:0]
+	for entries := c.segments[0].Entries; c.entry < len(entries) && len(o.reports) < turn; {
+		txs, at := entries[c.entry].Run.Txs, entries[c.entry].Stamp
+		for ; c.tx < len(txs) && len(o.reports) < turn; c.tx++ {
+			o.reports = append(o.reports, report{txs[c.tx], at + protocol.Stamp(c.tx)})
 		}
-		c.tx += len(txs)
-		left -= len(txs)
+		if c.tx == len(txs) {
+			c.entry, c.tx = c.entry+1, 0
+		}
 	}
+	o.warmReports()
+	for _, r := range o.reports {
+		o.admit(lane, r.tx, r.at, out)
+	}
+	o.advance(lane, c)
+}
+
+func (o *Orderer) warmReports() {
+	var unknown uint64
+	for _, r := range o.reports {
+		unknown |= r.tx.Ledger ^ o.era
+	}
+	if unknown&^done == 0 {
+		return
+	}
+	for _, r := range o.reports {
+		if r.tx.Ledger&^done != o.era {
+			o.warmer.pending(o.pending, o.pending.hash(&r.tx.Ref))
+			o.warmer.name(o.ordered, (*[32]byte)(&r.tx.Ref))
+		}
+	}
+	o.warmer.load()
 }
 
 // advance moves a cursor to an unread entry, raising the lane's frontier past

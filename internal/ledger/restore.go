@@ -129,7 +129,7 @@ func (o *Orderer) load(c *Checkpoint, resolve Resolver) error {
 	o.rule, o.head, o.orderState = rule, c.Block.Hash(), c.orderState
 	o.frontiers = slices.Clone(c.frontiers)
 	o.era = uint64(eras.Add(1)) << 32
-	o.pending, o.txs = make(map[protocol.Ref]order.Slot, len(pending)), nil
+	o.pending = newPendingSet()
 	for _, p := range pending {
 		o.hold(p.slot, resolve(p.ref))
 	}

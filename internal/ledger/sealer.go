@@ -10,9 +10,6 @@ import (
 	"tidewater/protocol"
 )
 
-// lockSpan is how many IDs are added before waiting readers get a turn.
-const lockSpan = 1024
-
 // Sealed is one block's part of the feed.
 type Sealed struct {
 	Block  *consensus.Block
@@ -33,8 +30,9 @@ type Sealer struct {
 	chain checkpointChain
 	sealState
 
-	mutex sync.RWMutex
-	ids   *table // by position
+	warmer warmer
+	mutex  sync.RWMutex // taken by this goroutine only to change ids
+	ids    *table       // by position
 }
 
 // sealState is the Sealer's own part of a checkpoint.
@@ -54,8 +52,8 @@ func (s *Sealer) Seal(in *Ordered) *Sealed {
 		Block: in.Block, Before: s.edge,
 		Entries: make([]protocol.Entry, 0, len(in.Txs)), Txs: make([]*pool.Tx, 0, len(in.Txs)),
 	}
-	for from := 0; from < len(in.Txs); from += lockSpan {
-		s.number(in, from, min(from+lockSpan, len(in.Txs)), out)
+	for from := 0; from < len(in.Txs); from += warmSpan {
+		s.number(in, from, min(from+warmSpan, len(in.Txs)), out)
 	}
 	out.Span = s.edge.Extend(protocol.Leaves(out.Entries))
 	out.Result = protocol.Result{
@@ -70,6 +68,13 @@ func (s *Sealer) Seal(in *Ordered) *Sealed {
 }
 
 func (s *Sealer) number(in *Ordered, from, to int, out *Sealed) {
+	for _, tx := range in.Txs[from:to] {
+		s.warmer.sum += uint64(tx.Check.Verdict()) + uint64(tx.ID[0])
+	}
+	for _, tx := range in.Txs[from:to] {
+		s.warmer.name(s.ids, (*[32]byte)(&tx.ID))
+	}
+	s.warmer.load()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for i := from; i < to; i++ {

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"hash/maphash"
+	"math/bits"
 
 	"tidewater/protocol"
 )
@@ -32,7 +33,7 @@ type table struct {
 	seed    maphash.Seed // secret, so that no client can grind names into one cell
 	buckets map[uint64]*bucket
 	// recent saves the map lookup, because neighbours mostly expire together.
-	// Only the writer uses it.
+	// Only the writer changes it.
 	recent [256]*bucket
 }
 
@@ -61,12 +62,9 @@ func (t *table) hash(k *key) uint64 { return maphash.Bytes(t.seed, k[:]) }
 
 // get returns the number of a name. Several goroutines may call it at once.
 func (t *table) get(name *[32]byte) (uint64, bool) {
-	id := bucketOf(name)
-	b := t.recent[uint8(id)]
-	if b == nil || b.id != id {
-		if b = t.buckets[id]; b == nil {
-			return 0, false
-		}
+	b := t.bucket(bucketOf(name))
+	if b == nil {
+		return 0, false
 	}
 	k := keyOf(name)
 	if _, found := b.find(k, t.hash(k)); found != nil {
@@ -98,13 +96,22 @@ func (t *table) add(name *[32]byte, number uint64) bool {
 	return true
 }
 
-func (t *table) open(id, number uint64) *bucket {
+func (t *table) bucket(id uint64) *bucket {
 	if b := t.recent[uint8(id)]; b != nil && b.id == id {
 		return b
 	}
-	b := t.buckets[id]
+	return t.buckets[id]
+}
+
+func (t *table) open(id, number uint64) *bucket {
+	b := t.bucket(id)
 	if b == nil {
-		b = &bucket{id: id, first: number, cells: make([]uint32, firstCells)}
+		// A span is likely to be as busy as the one before.
+		cells := firstCells
+		if before := t.buckets[id-1]; before != nil {
+			cells = max(cells, 1<<bits.Len32(before.count+before.count/2))
+		}
+		b = &bucket{id: id, first: number, cells: make([]uint32, cells)}
 		t.buckets[id] = b
 	}
 	t.recent[uint8(id)] = b

@@ -1,0 +1,84 @@
+package ledger
+
+import (
+	"hash/maphash"
+
+	"tidewater/internal/order"
+	"tidewater/internal/pool"
+	"tidewater/protocol"
+)
+
+// pendingSet finds pending transactions by slot and by reference. Its index is a
+// quarter the size of a map's, and so mostly stays in the cache.
+type pendingSet struct {
+	seed   maphash.Seed
+	txs    []*pool.Tx // by slot; nil where a slot is free
+	hashes []uint32   // by slot
+	cells  []pendingCell
+	count  int
+}
+
+type pendingCell struct {
+	hash  uint32
+	place uint32 // the slot plus one; zero in an empty cell
+}
+
+func newPendingSet() *pendingSet {
+	return &pendingSet{seed: maphash.MakeSeed(), cells: make([]pendingCell, firstCells)}
+}
+
+func (p *pendingSet) hash(ref *protocol.Ref) uint32 { return uint32(maphash.Bytes(p.seed, ref[:])) }
+func (p *pendingSet) mask() uint32                  { return uint32(len(p.cells) - 1) }
+
+func (p *pendingSet) find(ref *protocol.Ref) (order.Slot, bool) {
+	hash, mask := p.hash(ref), p.mask()
+	for i := hash & mask; p.cells[i].place != 0; i = (i + 1) & mask {
+		if cell := p.cells[i]; cell.hash == hash && p.txs[cell.place-1].Ref == *ref {
+			return order.Slot(cell.place - 1), true
+		}
+	}
+	return 0, false
+}
+
+func (p *pendingSet) add(slot order.Slot, tx *pool.Tx) {
+	for int(slot) >= len(p.txs) {
+		p.txs, p.hashes = append(p.txs, nil), append(p.hashes, 0)
+	}
+	if p.count++; p.count > len(p.cells)/2 {
+		old := p.cells
+		p.cells = make([]pendingCell, 2*len(old))
+		for _, cell := range old {
+			if cell.place != 0 {
+				p.insert(cell)
+			}
+		}
+	}
+	p.txs[slot], p.hashes[slot] = tx, p.hash(&tx.Ref)
+	p.insert(pendingCell{p.hashes[slot], uint32(slot) + 1})
+}
+
+func (p *pendingSet) insert(cell pendingCell) {
+	i := cell.hash & p.mask()
+	for p.cells[i].place != 0 {
+		i = (i + 1) & p.mask()
+	}
+	p.cells[i] = cell
+}
+
+func (p *pendingSet) remove(slot order.Slot) *pool.Tx {
+	mask := p.mask()
+	hole := p.hashes[slot] & mask
+	for p.cells[hole].place != uint32(slot)+1 {
+		hole = (hole + 1) & mask
+	}
+	// Later cells whose search passes over the hole move back into it.
+	for i := (hole + 1) & mask; p.cells[i].place != 0; i = (i + 1) & mask {
+		if (i-p.cells[i].hash)&mask >= (i-hole)&mask {
+			p.cells[hole], hole = p.cells[i], i
+		}
+	}
+	tx := p.txs[slot]
+	p.cells[hole], p.txs[slot] = pendingCell{}, nil
+	p.count--
+	return tx
+}
