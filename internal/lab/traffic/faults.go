@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"sort"
@@ -55,6 +56,20 @@ func (p *Plan) addFault(index int) {
 		poisson(h.TxPerS, func(at time.Duration) {
 			p.add(at, record.Flood, p.clientAt(site, h.random, index), fresh(scene.FaultAccount(index, 0), at, scene.Take, h.random))
 		})
+	}
+}
+
+// Clients spreads count acts of a client fault evenly over a period and by weight over the sites, and yields the time
+// and the site of those that are this part's. It may be called from any goroutine.
+func (p *Plan) Clients(fault int, period workload.Period, count int) iter.Seq2[time.Duration, int] {
+	return func(yield func(time.Duration, int) bool) {
+		random := p.scene.Random("clients", uint64(fault))
+		for i := 0; i < count && period.For >= 0; i++ {
+			at := period.At + period.For*workload.Seconds(i)/workload.Seconds(count)
+			if from := p.anyone(random, fault); p.options.Part.Owns(from.site, from.lot) && !yield(at.Duration(), from.site) {
+				return
+			}
+		}
 	}
 }
 

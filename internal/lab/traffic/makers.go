@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -50,6 +51,11 @@ func (p *Plan) addMakers() {
 func (m *makers) place(weights []float64) {
 	w, part := m.plan.w, m.plan.options.Part
 	owed, load := w.Sites.Weights(w.Makers.Sites), make([]float64, part.Count)
+	for site, share := range owed {
+		if share == 0 {
+			owed[site] = math.Inf(-1)
+		}
+	}
 	seated := map[[2]int]int{}
 	for maker, weight := range weights {
 		site := slices.Index(owed, slices.Max(owed))

@@ -69,11 +69,11 @@ func (p *Plan) Sign(txs []*Tx) error {
 		payload = appendNoise(payload[:0], size, &noise)
 		payload[0] = byte(c.trade)
 		body, err := protocol.SignTx(network, p.scene.Key(c.account), c.nonce, expiry, payload)
-		if err == nil && v.form == resigned {
-			body, err = p.Resign(body, c.account, v.salt)
-		}
 		if err != nil {
 			return fmt.Errorf("signing a transaction: %w", err)
+		}
+		if v.form == resigned {
+			body = p.Resign(body, c.account, v.salt)
 		}
 		tx.Body = v.spoil(body, &noise)
 		if v.form != truncated && v.form != garbage {
@@ -110,7 +110,7 @@ func (v variant) spoil(body protocol.Tx, noise *rand.PCG) protocol.Tx {
 }
 
 // Resign returns a copy of an account's transaction with another valid signature, which depends on salt.
-func (p *Plan) Resign(body protocol.Tx, account scene.Account, salt uint64) (protocol.Tx, error) {
+func (p *Plan) Resign(body protocol.Tx, account scene.Account, salt uint64) protocol.Tx {
 	network := p.scene.Genesis.Network()
 	id, _ := body.Names(network)
 	var message [16 + len(network) + len(id)]byte
@@ -119,7 +119,7 @@ func (p *Plan) Resign(body protocol.Tx, account scene.Account, salt uint64) (pro
 	key := ed25519.PrivateKey(p.scene.Key(account).Std())
 	signature, err := key.Sign(p.scene.Noise("resign", salt), message[:], &ed25519.Options{AddedRandomness: true})
 	if err != nil {
-		return nil, err
+		panic(err) // the key is whole and the noise never runs out
 	}
-	return slices.Concat(body[:len(body)-len(signature)], signature), nil
+	return slices.Concat(body[:len(body)-len(signature)], signature)
 }

@@ -93,6 +93,13 @@ func (w *Workload) SiteOf(operator int) int {
 	panic("workload: no such operator")
 }
 
+// HasClients tells whether any well-behaved client may sit at a site.
+func (w *Workload) HasClients(site int) bool {
+	name := w.Sites[site].Name
+	return w.ClientSites[name] > 0 || w.Makers.Count > 0 && w.Makers.Sites[name] > 0 ||
+		slices.Contains(w.Probes.FirstSites, name) || slices.Contains(w.Probes.SecondSites, name)
+}
+
 // RoundTrip is the map's round trip between two sites, without jitter or events.
 func (w *Workload) RoundTrip(a, b int) time.Duration {
 	rtt, _ := w.roundTrip(a, b)
