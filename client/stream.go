@@ -7,25 +7,21 @@ import (
 	"fmt"
 	"net"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/coder/websocket"
 
+	"tidewater/internal/cork"
 	"tidewater/protocol"
 )
 
-const (
-	connectTimeout = 5 * time.Second
-	// corkBytes is how much a corked connection gathers for one system call.
-	corkBytes = 128 << 10
-)
+const connectTimeout = 5 * time.Second
 
 // stream is one WebSocket to a node that has said hello. One goroutine may read
 // while another writes.
 type stream struct {
 	socket       *websocket.Conn
-	conn         *corkedConn
+	conn         *cork.Conn
 	network      protocol.Hash
 	certificates *CertificateCache
 	release      func() bool
@@ -38,7 +34,7 @@ type stream struct {
 func (l *link) connect(ctx context.Context) (*stream, error) {
 	s := &stream{network: l.client.genesis.Network(), certificates: l.client.config.Certificates}
 	transport := l.transport(func(conn net.Conn) net.Conn {
-		s.conn = &corkedConn{Conn: conn}
+		s.conn = &cork.Conn{Conn: conn}
 		return s.conn
 	})
 	defer transport.CloseIdleConnections()
@@ -120,13 +116,13 @@ func (s *stream) verify(proven *protocol.Proven) error {
 
 // write sends frames in as few system calls as it can.
 func (s *stream) write(frames ...[]byte) error {
-	s.conn.cork()
+	s.conn.Cork()
 	for _, frame := range frames {
 		if err := s.socket.Write(context.Background(), websocket.MessageBinary, frame); err != nil {
 			return err
 		}
 	}
-	return s.conn.uncork()
+	return s.conn.Uncork()
 }
 
 func (s *stream) close() {
@@ -140,50 +136,6 @@ func (s *stream) close() {
 type forgeryError struct{ cause error }
 
 func (e forgeryError) Error() string { return "the node sent an invalid answer: " + e.cause.Error() }
-
-// corkedConn gathers writes between cork and uncork. The WebSocket library
-// would otherwise make a system call for every frame and every 4 KiB.
-type corkedConn struct {
-	net.Conn
-
-	mu     sync.Mutex
-	corked bool
-	buffer []byte
-}
-
-func (c *corkedConn) Write(b []byte) (int, error) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if !c.corked {
-		return c.Conn.Write(b)
-	}
-	if c.buffer = append(c.buffer, b...); len(c.buffer) < corkBytes {
-		return len(b), nil
-	}
-	return len(b), c.flush()
-}
-
-func (c *corkedConn) cork() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.corked = true
-}
-
-func (c *corkedConn) uncork() error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.corked = false
-	return c.flush()
-}
-
-func (c *corkedConn) flush() error {
-	if len(c.buffer) == 0 {
-		return nil
-	}
-	_, err := c.Conn.Write(c.buffer)
-	c.buffer = c.buffer[:0]
-	return err
-}
 
 // httpClient follows no redirect: a node must not choose whom its clients call.
 func httpClient(transport *http.Transport) *http.Client {

@@ -91,4 +91,3 @@ const milliseconds = "2006-01-02T15:04:05.000Z07:00"
 func bareHex(text string) string {
 	return strings.TrimPrefix(strings.Join(strings.Fields(text), ""), "0x")
 }
-

@@ -5,7 +5,11 @@ import (
 	"runtime"
 	"runtime/debug"
 
+	"tidewater/internal/archive"
 	"tidewater/internal/config"
+	"tidewater/internal/history"
+	"tidewater/internal/peer"
+	"tidewater/internal/wal"
 	"tidewater/protocol"
 )
 
@@ -24,6 +28,7 @@ func (*versionCommand) Run(out *console) error {
 		}
 	}
 	fmt.Fprintf(out.out, "commit   %s%s\nbuilt    %s %s/%s\n", commit, changed, runtime.Version(), runtime.GOOS, runtime.GOARCH)
-	fmt.Fprintf(out.out, "formats  protocol %d, card %d\n", protocol.Version, config.CardVersion)
+	fmt.Fprintf(out.out, "formats  protocol %d, peer %d, log %d, archive %d, reports %d, card %d\n",
+		protocol.Version, peer.Version, wal.FormatVersion, archive.FormatVersion, history.Version, config.CardVersion)
 	return nil
 }

@@ -69,7 +69,7 @@ func parseCard(text []byte) (Card, error) {
 }
 
 func (c Card) message() []byte {
-	b := append([]byte("tidewater/1/operator-card"), c.Key[:]...)
+	b := append([]byte("tidewater1:card\x00"), c.Key[:]...)
 	for _, text := range []string{c.Network, c.Name, c.PeerAddress, c.ClientURL} {
 		b = append(binary.BigEndian.AppendUint32(b, uint32(len(text))), text...)
 	}
@@ -160,7 +160,7 @@ func Assemble(cards []Card, leaders []string, params protocol.Params) (*protocol
 // Operators compare it to know that they hold the same genesis.
 func GenesisHash(g *protocol.Genesis) protocol.Hash {
 	network := g.Network()
-	b := append([]byte("tidewater/1/genesis-file"), network[:]...)
+	b := append([]byte("tidewater1:file\x00"), network[:]...)
 	for _, operator := range g.Operators {
 		b = fmt.Appendf(b, "%d:%s%d:%s", len(operator.PeerAddress), operator.PeerAddress, len(operator.ClientURL), operator.ClientURL)
 	}

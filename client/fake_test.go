@@ -1,0 +1,358 @@
+package client_test
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"go.uber.org/goleak"
+
+	"tidewater/client"
+	"tidewater/protocol"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// conduct is how a fake operator misbehaves. The zero value is honest.
+type conduct struct {
+	refuse    protocol.Code // answers every transaction so
+	swallow   bool          // ignores transactions
+	withhold  bool          // sends heartbeats, and no receipts or pages
+	deaf      bool          // stops reading
+	down      bool          // closes connections
+	pruned    bool
+	drip      bool                   // sends a page every 100 ms
+	tamper    func(*protocol.Proven) // changes receipts, pages and lookups
+	pageShift int                    // serves another page than the one that is due
+}
+
+// fakeNetwork is operators that share one ledger, which orders whatever any of
+// them admits.
+type fakeNetwork struct {
+	genesis *protocol.Genesis
+	keys    []*protocol.PrivateKey
+	account *protocol.PrivateKey
+	nonce   uint64
+
+	mu        sync.Mutex
+	conduct   []conduct
+	frames    [][]*protocol.Submit // by operator
+	waiting   []protocol.Tx
+	edge      protocol.Edge
+	pages     []fakePage
+	positions map[protocol.ID]uint64
+	// firstFeed, if set, becomes the conduct of the first operator to be followed.
+	firstFeed *conduct
+}
+
+type fakePage struct {
+	protocol.Proven
+	span *protocol.Span
+}
+
+func newFakeNetwork(t testing.TB, n int) *fakeNetwork {
+	f := &fakeNetwork{
+		account:   protocol.KeyFromSeed([32]byte{0xff}),
+		conduct:   make([]conduct, n),
+		frames:    make([][]*protocol.Submit, n),
+		positions: make(map[protocol.ID]uint64),
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	draft := protocol.Genesis{Name: "fake"}
+	for i := range n {
+		routes := http.NewServeMux()
+		routes.HandleFunc(protocol.StreamPath, func(w http.ResponseWriter, r *http.Request) { f.stream(ctx, i, w, r) })
+		routes.HandleFunc("/v1/receipts/{id}", func(w http.ResponseWriter, r *http.Request) { f.receipt(i, w, r) })
+		server := httptest.NewServer(routes)
+		t.Cleanup(server.Close)
+		f.keys = append(f.keys, protocol.KeyFromSeed([32]byte{byte(i)}))
+		draft.Operators = append(draft.Operators, protocol.Operator{Name: fmt.Sprint(i), Key: f.keys[i].Public(), ClientURL: server.URL})
+	}
+	var err error
+	if f.genesis, err = protocol.NewGenesis(draft); err != nil {
+		t.Fatal(err)
+	}
+	go func() {
+		for ctx.Err() == nil {
+			time.Sleep(5 * time.Millisecond)
+			f.seal()
+		}
+	}()
+	t.Cleanup(cancel)
+	return f
+}
+
+func (f *fakeNetwork) dial(t testing.TB, config client.Config) *client.Client {
+	config.Genesis = f.genesis
+	c, err := client.Dial(t.Context(), config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(c.Close)
+	return c
+}
+
+func (f *fakeNetwork) sign(t testing.TB, count, size int, lifetime time.Duration) []protocol.Tx {
+	txs := make([]protocol.Tx, count)
+	for i := range txs {
+		var err error
+		f.nonce++
+		if txs[i], err = protocol.SignTx(f.genesis.Network(), f.account, f.nonce, protocol.StampOf(time.Now().Add(lifetime)), make([]byte, size)); err != nil {
+			t.Fatal(err)
+		}
+	}
+	return txs
+}
+
+func (f *fakeNetwork) tx(t testing.TB) protocol.Tx { return f.sign(t, 1, 8, 20*time.Second)[0] }
+
+// set changes the conduct of the given operators, or of all.
+func (f *fakeNetwork) set(c conduct, operators ...int) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for i := range f.conduct {
+		if len(operators) == 0 || slices.Contains(operators, i) {
+			f.conduct[i] = c
+		}
+	}
+}
+
+func (f *fakeNetwork) conductOf(operator int) conduct {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.conduct[operator]
+}
+
+func (f *fakeNetwork) received(operator int) []*protocol.Submit {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Clone(f.frames[operator])
+}
+
+// order appends txs as one page.
+func (f *fakeNetwork) order(txs []protocol.Tx) {
+	f.mu.Lock()
+	f.waiting = append(f.waiting, txs...)
+	f.mu.Unlock()
+	f.seal()
+}
+
+func (f *fakeNetwork) seal() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var page fakePage
+	now := protocol.StampOf(time.Now())
+	for _, tx := range f.waiting {
+		id, ref := tx.Names(f.genesis.Network())
+		if _, repeat := f.positions[id]; !repeat {
+			position := uint64(len(f.positions))
+			f.positions[id] = position
+			page.Entries = append(page.Entries, protocol.Entry{Position: position, Batch: position, Time: now, ID: id, Ref: ref})
+			page.Txs = append(page.Txs, tx)
+		}
+	}
+	if f.waiting = nil; len(page.Entries) == 0 {
+		return
+	}
+	page.span = f.edge.Extend(protocol.Leaves(page.Entries))
+	page.Proof = page.span.ProveRange(page.Start(), page.End())
+	page.Certificate = &protocol.Certificate{Commit: protocol.Commit{Result: protocol.Result{Size: f.edge.Size(), Root: f.edge.Root(), Time: now}}}
+	for i, key := range f.keys[:f.genesis.Quorum()] {
+		page.Certificate.Votes = append(page.Certificate.Votes,
+			protocol.Vote{Operator: i, Signature: f.genesis.Sign(key, protocol.PurposeCommit, page.Certificate.Message())})
+	}
+	f.pages = append(f.pages, page)
+}
+
+// prove needs f.mu. The positions must be in one page.
+func (f *fakeNetwork) prove(operator int, positions []uint64, bodies bool) *protocol.Proven {
+	page := f.pageOf(positions[0])
+	certificate := *page.Certificate
+	certificate.Votes = slices.Clone(certificate.Votes)
+	proven := &protocol.Proven{Certificate: &certificate, Proof: page.span.Prove(positions)}
+	for _, position := range positions {
+		proven.Entries = append(proven.Entries, page.Entries[position-page.Start()])
+		if bodies {
+			proven.Txs = append(proven.Txs, slices.Clone(page.Txs[position-page.Start()]))
+		}
+	}
+	if tamper := f.conduct[operator].tamper; tamper != nil {
+		tamper(proven)
+	}
+	return proven
+}
+
+func (f *fakeNetwork) pageOf(position uint64) *fakePage {
+	i, _ := slices.BinarySearchFunc(f.pages, position, func(page fakePage, position uint64) int {
+		if page.End() <= position {
+			return -1
+		}
+		return 1
+	})
+	return &f.pages[i]
+}
+
+func (f *fakeNetwork) receipt(operator int, w http.ResponseWriter, r *http.Request) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var id protocol.ID
+	_ = id.UnmarshalText([]byte(r.PathValue("id")))
+	position, ok := f.positions[id]
+	if !ok || f.conduct[operator].withhold {
+		w.WriteHeader(http.StatusNotFound)
+		_ = json.NewEncoder(w).Encode(map[string]any{"error": protocol.CodeNotFound.Err()})
+		return
+	}
+	proven := f.prove(operator, []uint64{position}, false)
+	_ = json.NewEncoder(w).Encode(protocol.Receipt{Entry: proven.Entries[0], Certificate: proven.Certificate, Path: f.pageOf(position).span.Path(position)})
+}
+
+// fakeSession is one connection. The network's lock guards it.
+type fakeSession struct {
+	*fakeNetwork
+	operator  int
+	watched   []protocol.ID
+	following bool
+	next      uint64
+	lastPage  time.Time
+	out       []protocol.Frame
+}
+
+func (f *fakeNetwork) stream(ctx context.Context, operator int, w http.ResponseWriter, r *http.Request) {
+	if f.conductOf(operator).down {
+		return
+	}
+	socket, err := websocket.Accept(w, r, nil)
+	if err != nil {
+		return
+	}
+	defer socket.CloseNow()
+	socket.SetReadLimit(protocol.MaxClientFrame)
+	s := &fakeSession{fakeNetwork: f, operator: operator, out: []protocol.Frame{&protocol.Hello{Version: protocol.Version, Network: f.genesis.Network()}}}
+	go func() {
+		for !f.conductOf(operator).deaf {
+			_, message, err := socket.Read(ctx)
+			if err != nil {
+				return
+			}
+			if frame, err := protocol.DecodeClientFrame(message); err == nil {
+				s.handle(frame)
+			}
+		}
+	}()
+	for turn := 0; !f.conductOf(operator).down; turn++ {
+		for _, frame := range s.due(turn%20 == 0) {
+			if socket.Write(ctx, websocket.MessageBinary, frame.AppendFrame(nil)) != nil {
+				return
+			}
+		}
+		time.Sleep(2 * time.Millisecond)
+	}
+}
+
+func (s *fakeSession) handle(frame protocol.Frame) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	conduct := s.conduct[s.operator]
+	switch frame := frame.(type) {
+	case *protocol.Submit:
+		s.frames[s.operator] = append(s.frames[s.operator], frame)
+		var refusals protocol.Refusals
+		for _, tx := range frame.Txs {
+			id, _ := tx.Names(s.genesis.Network())
+			if frame.Receipts {
+				s.watched = append(s.watched, id)
+			}
+			if conduct.refuse != 0 {
+				refusals.Items = append(refusals.Items, protocol.Refusal{ID: id, Code: conduct.refuse})
+			}
+		}
+		if conduct.refuse != 0 {
+			s.out = append(s.out, &refusals)
+		} else if !conduct.swallow && !conduct.down {
+			s.waiting = append(s.waiting, frame.Txs...)
+		}
+	case *protocol.Watch:
+		s.watched = append(s.watched, frame.IDs...)
+	case *protocol.Follow:
+		if s.firstFeed != nil {
+			s.conduct[s.operator], s.firstFeed = *s.firstFeed, nil
+		}
+		if s.following, s.next = !s.conduct[s.operator].pruned, frame.From; !s.following {
+			s.out = append(s.out, protocol.CodePruned.Err())
+		}
+	}
+}
+
+func (s *fakeSession) due(heartbeat bool) []protocol.Frame {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	out, conduct := s.out, s.conduct[s.operator]
+	s.out = nil
+	if heartbeat {
+		now := protocol.StampOf(time.Now())
+		out = append(out, &protocol.Head{Size: s.edge.Size(), Time: now, Clock: now, Ready: true})
+	}
+	if conduct.withhold {
+		return out
+	}
+	byPage := make(map[*fakePage][]uint64)
+	s.watched = slices.DeleteFunc(s.watched, func(id protocol.ID) bool {
+		position, ok := s.positions[id]
+		if ok {
+			byPage[s.pageOf(position)] = append(byPage[s.pageOf(position)], position)
+		}
+		return ok
+	})
+	for _, positions := range byPage {
+		slices.Sort(positions)
+		proven := s.prove(s.operator, slices.Compact(positions), false)
+		out = append(out, proven.Certificate, &protocol.Receipts{Proven: *proven})
+	}
+	if s.following && s.next < s.edge.Size() && (!conduct.drip || time.Since(s.lastPage) > 100*time.Millisecond) {
+		from := uint64(min(max(int(s.next)+conduct.pageShift, 0), int(s.edge.Size())-1))
+		positions := []uint64{from}
+		for next := from + 1; next < s.pageOf(from).End() && !conduct.drip; next++ {
+			positions = append(positions, next)
+		}
+		s.next, s.lastPage = positions[len(positions)-1]+1, time.Now()
+		proven := s.prove(s.operator, positions, true)
+		out = append(out, proven.Certificate, &protocol.Page{Proven: *proven})
+	}
+	return out
+}
+
+// forgeries are answers that a client must not believe.
+var forgeries = map[string]func(*protocol.Proven){
+	"moved":        func(p *protocol.Proven) { p.Entries[0].Batch++ },
+	"short quorum": func(p *protocol.Proven) { p.Certificate.Votes = p.Certificate.Votes[1:] },
+	"false vote":   func(p *protocol.Proven) { p.Certificate.Votes[0].Signature[0] ^= 1 },
+	"double vote":  func(p *protocol.Proven) { p.Certificate.Votes[0] = p.Certificate.Votes[1] },
+}
+
+func source(c *client.Client) int {
+	return slices.IndexFunc(c.Status(), func(node client.NodeStatus) bool { return node.Source })
+}
+
+// within returns a context that only a hang outlasts.
+func within(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func eventually(t testing.TB, what string, done func() bool) {
+	t.Helper()
+	for ctx := within(t); !done(); time.Sleep(2 * time.Millisecond) {
+		if ctx.Err() != nil {
+			t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}

@@ -1,0 +1,118 @@
+package client_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/client"
+	"tidewater/protocol"
+)
+
+var errDone = errors.New("done")
+
+func TestField12FeedResumesWithNoGapOrRepeat(t *testing.T) {
+	faults := map[string]conduct{
+		"honest":     {},
+		"withholds":  {withhold: true},
+		"drips":      {drip: true},
+		"pruned":     {pruned: true},
+		"skips":      {pageShift: 1},
+		"repeats":    {pageShift: -1},
+		"dies":       {down: true},
+		"no bodies":  {tamper: func(p *protocol.Proven) { p.Txs = nil }},
+		"other body": {tamper: func(p *protocol.Proven) { p.Txs[0].Payload()[0] ^= 1 }},
+	}
+	for name, tamper := range forgeries {
+		faults[name] = conduct{tamper: tamper}
+	}
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFakeNetwork(t, 5)
+			f.firstFeed = &fault
+			txs := f.sign(t, 400, 8, time.Minute)
+			for page := range slices.Chunk(txs, 50) {
+				f.order(page)
+			}
+			next := uint64(7)
+			err := f.dial(t, client.Config{}).Follow(within(t), next, func(page *protocol.Proven) error {
+				if err := page.Verify(f.genesis); err != nil {
+					return err
+				}
+				for i, entry := range page.Entries {
+					if entry.Position != next || !slices.Equal(page.Txs[i], txs[next]) {
+						t.Fatalf("got position %d, want %d", entry.Position, next)
+					}
+					next++
+				}
+				if next == uint64(len(txs)) {
+					return errDone
+				}
+				return nil
+			})
+			if !errors.Is(err, errDone) {
+				t.Fatalf("stopped at %d: %v", next, err)
+			}
+		})
+	}
+}
+
+func TestFollowOutlastsAnOutage(t *testing.T) {
+	f := newFakeNetwork(t, 5)
+	c := f.dial(t, client.Config{})
+	f.order([]protocol.Tx{f.tx(t)})
+	err := c.Follow(within(t), 0, func(page *protocol.Proven) error {
+		if page.Start() == 1 {
+			return errDone
+		}
+		f.set(conduct{down: true})
+		eventually(t, "every link is down", func() bool { return source(c) < 0 })
+		f.order([]protocol.Tx{f.tx(t)})
+		time.AfterFunc(200*time.Millisecond, func() { f.set(conduct{}) })
+		return nil
+	})
+	if !errors.Is(err, errDone) {
+		t.Fatal(err)
+	}
+}
+
+func TestFollowSaysWhenAllHavePruned(t *testing.T) {
+	f := newFakeNetwork(t, 5)
+	f.set(conduct{pruned: true})
+	if err := f.dial(t, client.Config{}).Follow(within(t), 0, nil); protocol.CodeOf(err) != protocol.CodePruned {
+		t.Fatal(err)
+	}
+}
+
+func TestCloseEndsFollow(t *testing.T) {
+	c := newFakeNetwork(t, 5).dial(t, client.Config{})
+	time.AfterFunc(50*time.Millisecond, c.Close)
+	if err := c.Follow(within(t), 0, nil); !errors.Is(err, client.ErrClosed) {
+		t.Fatal(err)
+	}
+}
+
+func TestLookupBelievesOnlyProof(t *testing.T) {
+	f := newFakeNetwork(t, 5)
+	c := f.dial(t, client.Config{})
+	want := f.mustSubmit(t, c, f.tx(t)).Entry
+	if _, err := c.Receipt(within(t), protocol.ID{1}); protocol.CodeOf(err) != protocol.CodeNotFound || client.Final(err) {
+		t.Errorf("an unknown ID got %v", err)
+	}
+	for name, tamper := range forgeries {
+		f.set(conduct{tamper: tamper})
+		if _, err := c.Receipt(within(t), want.ID); err == nil {
+			t.Errorf("%s: the forgery was believed", name)
+		}
+		for honest := range 5 {
+			f.set(conduct{tamper: tamper})
+			f.set(conduct{withhold: true}, (honest+1)%5)
+			f.set(conduct{}, honest)
+			if receipt, err := c.Receipt(within(t), want.ID); err != nil || receipt.Entry != want {
+				t.Errorf("%s: got %+v, %v", name, receipt, err)
+			}
+		}
+	}
+}
