@@ -1,0 +1,210 @@
+package order
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"math/big"
+	"slices"
+
+	"tidewater/protocol"
+)
+
+// reference is the rule as docs/order.md states it, with no index, no runs and no cache.
+// It shares only the valve's table of floors with the real thing.
+type reference struct {
+	Params
+	f         int
+	pending   []*referenceTx
+	frontiers []Stamp
+	watermark Stamp
+	valve     valve
+	out       []placed
+}
+
+type referenceTx struct {
+	ref    protocol.Ref
+	stamps []Stamp
+	owed   bool
+}
+
+type placed struct {
+	ref    protocol.Ref
+	closes bool
+}
+
+type referenceEdge struct {
+	from, to *referenceTx
+	strength *big.Rat // nil is infinite
+}
+
+func nthLowest(stamps []Stamp, n int) Stamp { return slices.Sorted(slices.Values(stamps))[n-1] }
+
+func byRef(a, b *referenceTx) int { return bytes.Compare(a.ref[:], b.ref[:]) }
+
+func (r *reference) key(x *referenceTx) Stamp { return nthLowest(x.stamps, 2*r.f+1) }
+
+func (r *reference) byKey(a, b *referenceTx) int {
+	return cmp.Or(cmp.Compare(r.key(a), r.key(b)), byRef(a, b))
+}
+
+func (r *reference) blocks(a, b *referenceTx) bool {
+	witnesses := 0
+	for lane := range r.Lanes {
+		if b.stamps[lane] != Missing && a.stamps[lane] > b.stamps[lane] {
+			witnesses++
+		}
+	}
+	return a != b && witnesses <= r.f
+}
+
+// leads holds the lead of a over b with d dissenters at index d.
+func (r *reference) leads(a, b *referenceTx) (leads []Stamp) {
+	for lane := range r.Lanes {
+		switch {
+		case b.stamps[lane] == Missing:
+		case a.stamps[lane] == Missing:
+			leads = append(leads, math.MinInt64)
+		default:
+			leads = append(leads, b.stamps[lane]-a.stamps[lane])
+		}
+	}
+	slices.Sort(leads)
+	return leads
+}
+
+func (r *reference) strength(a, b *referenceTx) *big.Rat {
+	had := slices.Clone(a.stamps)
+	for lane := range had {
+		if had[lane] == Missing {
+			had[lane] = r.frontiers[lane]
+		}
+	}
+	if nthLowest(had, r.Lanes-r.f) < nthLowest(b.stamps, r.f+1) {
+		return nil
+	}
+	leads, best := r.leads(a, b), new(big.Rat)
+	for d := 1; d <= r.f; d++ {
+		if s := big.NewRat(int64(leads[d]), int64(d)); s.Cmp(best) > 0 {
+			best = s
+		}
+	}
+	return best
+}
+
+func byStrength(a, b referenceEdge) int {
+	switch {
+	case a.strength == nil && b.strength == nil:
+		return 0
+	case a.strength == nil:
+		return 1
+	case b.strength == nil:
+		return -1
+	}
+	return a.strength.Cmp(b.strength)
+}
+
+// follow picks the edge to follow from b.
+func (r *reference) follow(b *referenceTx, weighed bool) (referenceEdge, bool) {
+	var edges []referenceEdge
+	for _, a := range r.pending {
+		if !r.blocks(a, b) {
+			continue
+		}
+		e := referenceEdge{a, b, big.NewRat(int64(r.leads(a, b)[r.f]), 1)}
+		if weighed {
+			e.strength = r.strength(a, b)
+		}
+		if e.strength == nil || e.strength.Cmp(big.NewRat(int64(r.valve.floor), 1)) > 0 {
+			edges = append(edges, e)
+		}
+	}
+	if len(edges) == 0 {
+		return referenceEdge{}, false
+	}
+	return slices.MaxFunc(edges, func(x, y referenceEdge) int {
+		if x.strength == nil && y.strength == nil {
+			return r.byKey(y.from, x.from)
+		}
+		return cmp.Or(byStrength(x, y), byRef(y.from, x.from))
+	}), true
+}
+
+func (r *reference) awaitsReport(e referenceEdge) bool {
+	for lane, at := range e.to.stamps {
+		if at == Missing && r.watermark-r.frontiers[lane] < r.Hold && r.watermark-r.key(e.to) < r.Hold {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *reference) advance(frontiers []Stamp) []placed {
+	r.frontiers, r.out = frontiers, nil
+	watermark := nthLowest(frontiers, r.f+1)
+	r.valve.drain(watermark - r.watermark)
+	r.watermark = watermark
+	for len(r.pending) > 0 {
+		root := slices.MinFunc(r.pending, r.byKey)
+		if r.key(root) > r.watermark || !r.release(root) {
+			break
+		}
+	}
+	return r.out
+}
+
+func (r *reference) release(root *referenceTx) bool {
+	var path []referenceEdge
+	weighed := r.valve.floor > 0
+	for slices.Contains(r.pending, root) {
+		top := root
+		if len(path) > 0 {
+			top = path[len(path)-1].from
+		}
+		e, blocked := r.follow(top, weighed)
+		if !blocked {
+			r.output(top)
+			path = path[:max(0, len(path)-1)]
+			continue
+		}
+		path = append(path, e)
+		cycle := slices.IndexFunc(path, func(earlier referenceEdge) bool { return earlier.to == e.from })
+		if cycle < 0 && r.key(e.from) <= r.watermark {
+			continue
+		}
+		waits := cycle < 0 || slices.ContainsFunc(path[cycle:], r.awaitsReport)
+		if waits && r.watermark-r.key(root) < r.Deadline {
+			r.valve.charge(len(path))
+			return false
+		}
+		if !weighed {
+			r.valve.charge(len(path))
+			weighed, path = true, nil
+			continue
+		}
+		if waits {
+			cycle = 0
+		}
+		weakest := slices.MinFunc(path[cycle:], func(x, y referenceEdge) int { return cmp.Or(byStrength(x, y), byRef(x.to, y.to)) })
+		r.output(weakest.to)
+		place, floor := slices.Index(path, weakest), r.valve.floor
+		r.valve.charge(len(path) - place)
+		if path = path[:max(0, place-1)]; r.valve.floor != floor {
+			r.valve.charge(place)
+			path = nil
+		}
+	}
+	return true
+}
+
+func (r *reference) output(x *referenceTx) {
+	r.pending = slices.DeleteFunc(r.pending, func(a *referenceTx) bool { return a == x })
+	closes := true
+	for _, a := range r.pending {
+		if r.blocks(a, x) || r.valve.floor > 0 && nthLowest(a.stamps, r.f+1) != Missing {
+			a.owed = true
+		}
+		closes = closes && !a.owed
+	}
+	r.out = append(r.out, placed{x.ref, closes})
+}
