@@ -23,7 +23,6 @@ type chain struct {
 
 	backlog  int           // transactions in segments above final
 	budget   int           // transactions that acked may still pass
-	junk     int           // pending references whose bodies nobody supplies
 	advanced time.Duration // when have last moved
 
 	fork  *Fork
@@ -86,7 +85,7 @@ func (c *chain) advance(now time.Duration, ceiling protocol.Stamp, metered bool)
 	for s := c.next(c.have); s != nil && s.Frontier <= ceiling; s = c.next(c.have) {
 		c.have, c.acks, c.advanced = s.after(c.have), s.Acks, now
 	}
-	for c.acked.Height < c.have.Height && (!metered || c.budget > 0 && c.junk <= maxJunk) {
+	for c.acked.Height < c.have.Height && (!metered || c.budget > 0) {
 		s := c.next(c.acked)
 		if s == nil || s.Height > c.have.Height {
 			// A late segment has opened another path than the one to have.

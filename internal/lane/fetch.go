@@ -60,19 +60,19 @@ func (l *Lanes) blocked(lane int) bool {
 	return c.find(c.fetch.needed, c.fetch.missing) == nil
 }
 
-// Requests returns what to ask for now. Call it every few milliseconds. Gaps
-// that no block needs yet are chased only if eager is set.
-func (l *Lanes) Requests(eager bool) (requests []Request) {
+// Requests returns what to ask for now. Call it every few milliseconds.
+func (l *Lanes) Requests() (requests []Request) {
 	for lane := range l.chains {
 		c := &l.chains[lane]
 		want := Request{Lane: lane, From: c.have.Height + 1, Blocking: l.blocked(lane)}
 		switch {
 		case want.Blocking:
-			want.To = c.fetch.needed
-			if want.From > want.To || want.From <= c.fetch.base || c.fork != nil {
+			// Later blocks are likely to need what follows.
+			want.To = c.fetch.needed + maxCutSegments
+			if want.From > c.fetch.needed || want.From <= c.fetch.base || c.fork != nil {
 				want.From = c.fetch.base + 1
 			}
-		case eager && lane != l.self && c.next(c.have) == nil && c.fork == nil:
+		case lane != l.self && c.next(c.have) == nil && c.fork == nil:
 			want.To = l.ackedBy(lane, 1)
 			if c.latest != nil {
 				want.To = max(want.To, c.latest.Height)
@@ -111,14 +111,9 @@ func (l *Lanes) due(f *fetch, want Request) bool {
 // holders picks whom to ask: at first the two nearest peers that say they have
 // the segments, then the others in turn.
 func (l *Lanes) holders(want Request, f *fetch) []int {
-	var peers []int
-	for peer := range l.chains {
-		if peer != l.self && (peer == want.Lane || l.ackOf(peer, want.Lane) >= want.From) {
-			peers = append(peers, peer)
-		}
-	}
-	// A near peer's lane is the freshest here.
-	slices.SortStableFunc(peers, func(a, b int) int { return cmp.Compare(l.Frontier(b), l.Frontier(a)) })
+	peers := slices.DeleteFunc(l.Nearest(), func(peer int) bool {
+		return peer != want.Lane && l.ackOf(peer, want.Lane) < want.From
+	})
 	var picked []int
 	for i := range min(2, len(peers)) {
 		picked = append(picked, peers[(2*(f.tries-1)+i)%len(peers)])
@@ -131,4 +126,15 @@ func (l *Lanes) holders(want Request, f *fetch) []int {
 		}
 	}
 	return picked
+}
+
+// Nearest returns the other operators, those whose lanes are freshest here first.
+func (l *Lanes) Nearest() (peers []int) {
+	for peer := range l.chains {
+		if peer != l.self {
+			peers = append(peers, peer)
+		}
+	}
+	slices.SortStableFunc(peers, func(a, b int) int { return cmp.Compare(l.Frontier(b), l.Frontier(a)) })
+	return peers
 }

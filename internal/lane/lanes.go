@@ -2,7 +2,6 @@ package lane
 
 import (
 	"iter"
-	"math"
 	"slices"
 	"time"
 
@@ -16,7 +15,6 @@ const (
 	maxBacklogSegments = 1 << 16 // held above the final tip
 	maxBacklogTxs      = 1 << 22
 	maxVersions        = 2       // of one height, beyond any that a block needs
-	maxJunk            = 1 << 15 // pending references with no body, past which it gets no ack
 	maxBudget          = 1 << 20 // transactions acknowledged in a burst
 	idleBudget         = 100_000 // and a second, beyond three times what the own lane lists
 
@@ -90,12 +88,14 @@ func (l *Lanes) Wanted(h *Header, hash protocol.Hash) bool {
 		return false
 	case hash == c.fetch.missing:
 		return true
+	case h.Lane == l.self && h.Height > c.fetch.needed:
+		return false // only a block can make a node take back what it forgot
 	case h.Height <= c.floor, len(c.at(h.Height)) >= maxVersions:
 		return false
 	case c.backlog > maxBacklogTxs, len(from(c.segments, c.final.Height+1)) > maxBacklogSegments:
 		return false
 	}
-	return h.Frontier >= l.watermark-staleAfter || h.Height <= max(c.fetch.needed, l.ackedBy(h.Lane, l.g.F()+1))
+	return h.Frontier >= l.watermark-staleAfter || h.Height <= max(c.fetch.needed+maxCutSegments, l.ackedBy(h.Lane, l.g.F()+1))
 }
 
 // Add takes in a segment that is in the log.
@@ -110,7 +110,9 @@ func (l *Lanes) Add(s *Segment) {
 	if s.Lane == l.self {
 		l.earn(3 * s.Txs)
 	}
-	s.arrived = l.now.Clock
+	if s.arrived = l.now.Clock; s.arrived == 0 {
+		s.arrived = s.Frontier // read from the log, before the node knows the time
+	}
 	c.insert(s)
 	l.advance(s.Lane)
 }
@@ -127,21 +129,23 @@ func (l *Lanes) Finalize(b *consensus.Block) {
 // Prune forgets the segments in and below b's cut, and those of other operators
 // that had waited in vain for a cut since long before it.
 func (l *Lanes) Prune(b *consensus.Block) {
+	limit := b.Watermark() - 2*staleAfter
 	for lane, tip := range b.Cut {
-		l.chains[lane].floor = max(l.chains[lane].floor, tip.Height)
-	}
-	l.PruneOlder(b.Watermark() - 2*staleAfter)
-}
-
-// PruneOlder forgets pruned heights, and the segments that arrived before limit
-// and that no final cut has reached. It keeps the own lane's current chain.
-func (l *Lanes) PruneOlder(limit protocol.Stamp) {
-	for lane := range l.chains {
 		c := &l.chains[lane]
+		c.floor = max(c.floor, tip.Height)
 		c.drop(func(s *Segment) bool {
 			return s.Height <= c.floor || s.arrived < limit && s.Height > c.final.Height && lane != l.self
 		}, l.release)
 		l.advance(lane)
+	}
+}
+
+// PruneArrivals forgets the other operators' segments that arrived before limit.
+func (l *Lanes) PruneArrivals(limit protocol.Stamp) {
+	for lane := range l.chains {
+		if lane != l.self {
+			l.chains[lane].drop(func(s *Segment) bool { return s.arrived < limit }, l.release)
+		}
 	}
 }
 
@@ -171,7 +175,11 @@ func (l *Lanes) All() iter.Seq[*Segment] {
 }
 
 // From returns a lane's segments from a height up, valid until the next call.
+// It returns none if that height is pruned.
 func (l *Lanes) From(lane int, height uint64) []*Segment {
+	if height <= l.chains[lane].floor {
+		return nil
+	}
 	return from(l.chains[lane].segments, height)
 }
 
@@ -235,9 +243,6 @@ func (l *Lanes) Frontier(lane int) protocol.Stamp { return l.chains[lane].have.F
 
 // Silent returns how long ago a lane last grew here.
 func (l *Lanes) Silent(lane int) time.Duration {
-	if l.chains[lane].acks == nil {
-		return math.MaxInt64
-	}
 	return l.now.Since - l.chains[lane].advanced
 }
 
@@ -246,6 +251,3 @@ func (l *Lanes) Latest(lane int) *Header { return l.chains[lane].latest }
 
 // Remember offers Latest a header from the log.
 func (l *Lanes) Remember(h *Header) { l.chains[h.Lane].remember(h) }
-
-// SetJunk says how many of a lane's pending references still have no body.
-func (l *Lanes) SetJunk(lane, count int) { l.chains[lane].junk = count }

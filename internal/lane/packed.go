@@ -74,8 +74,18 @@ func (p *Packed) Lookup(find func(pool.Mention) *pool.Run) bool {
 	return p.found == len(p.entries)
 }
 
-// FirstMissing returns the first mention that Lookup could not find.
-func (p *Packed) FirstMissing() pool.Mention { return p.Mentions[p.found] }
+// Retry is Lookup, but gives up at the first run that is still missing.
+func (p *Packed) Retry(find func(pool.Mention) *pool.Run) bool {
+	for ; p.found < len(p.entries); p.found++ {
+		e := &p.entries[p.found]
+		if e.Run == nil {
+			if e.Run = find(p.Mentions[p.found]); e.Run == nil {
+				return false
+			}
+		}
+	}
+	return true
+}
 
 // Unpack returns the segment, once Lookup has found every run. It fails if a
 // short name led to the wrong one.

@@ -172,12 +172,11 @@ func (p *Pool) Unpin(txs []*Tx) {
 	}
 }
 
-// Fill reports whether tx has its body, after taking it from a namesake if need be.
-func (p *Pool) Fill(tx *Tx) bool {
-	if tx.Body == nil {
-		if twin := p.txs.find(keyOf(1, tx.name()), tx.name()); twin != nil && twin.Body != nil {
-			tx.ID, tx.Body = twin.ID, twin.Body
-		}
+// Best returns tx if it has its body, and otherwise the namesake that the pool
+// would give the body to.
+func (p *Pool) Best(tx *Tx) *Tx {
+	if tx.Body != nil {
+		return tx
 	}
-	return tx.Body != nil
+	return p.Tx(tx.Ref)
 }

@@ -11,6 +11,7 @@ package pool
 
 import (
 	"crypto/sha256"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/wal"
@@ -31,8 +32,9 @@ type Tx struct {
 	Body protocol.Tx // nil until held, and never changed after
 	Loc  wal.Loc     // of Body in the log; zero until logged
 
-	Source *Source // the connection that brought it, if a client did
-	Listed bool    // this operator's lane has it
+	Source atomic.Pointer[Source] // the connection that brought it, if a client did
+	Listed bool                   // this operator's lane has it
+	Done   bool                   // the ledger has output it, or never will
 
 	holds  int32
 	single *Run
@@ -46,9 +48,11 @@ type Run struct {
 	Loc    wal.Loc // of its record in the log; zero until logged
 	Oldest wal.Loc // where a scan must start to rebuild it with its bodies
 
-	Listed  bool  // this operator's lane has all of it
-	Listers uint8 // how many other lanes list it
-	Askers  uint8 // how many peers had to ask this operator for it
+	Listers Set  // the other lanes that list it
+	Askers  Set  // the peers that had to ask this operator for it
+	Listed  bool // nothing in it is left for this operator's lane to list
+	Queued  bool // it waits to be relayed
+	Form    Form // how this operator's lane mentions it
 
 	holds int32
 }

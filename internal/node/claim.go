@@ -1,0 +1,29 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+
+	"tidewater/internal/disk"
+	"tidewater/protocol"
+)
+
+// claim ties a data directory to one operator of one network, so that a mix-up
+// of directories cannot make a node take another's promises for its own.
+func claim(fsys disk.FS, dir string, g *protocol.Genesis, self int) error {
+	name, want := filepath.Join(dir, "owner"), fmt.Sprintf("version 1\nnetwork %s\noperator %d\n", g.Network(), self)
+	got, err := disk.ReadFile(fsys, name, 1024)
+	if errors.Is(err, fs.ErrNotExist) {
+		return disk.Replace(fsys, name, func(w io.Writer) error {
+			_, err := io.WriteString(w, want)
+			return err
+		})
+	}
+	if err == nil && string(got) != want {
+		return fmt.Errorf("%s belongs to another operator or network: it says %q, and this node is %q", dir, got, want)
+	}
+	return err
+}

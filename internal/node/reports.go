@@ -1,0 +1,62 @@
+package node
+
+import (
+	"cmp"
+	"math"
+	"net/http"
+	"time"
+
+	"tidewater/internal/gateway"
+	"tidewater/internal/history"
+	"tidewater/internal/wal"
+	"tidewater/protocol"
+)
+
+const (
+	// maxExports bounds the exports under way. Each takes up to a core.
+	maxExports = 2
+	// An export ends if one write to its reader takes exportStall.
+	exportStall = 30 * time.Second
+)
+
+// serveReports exports the signed reports of a range of blocks, for audits.
+func (n *node) serveReports(w http.ResponseWriter, r *http.Request) {
+	from, fromErr := gateway.Number(r, "from", 1)
+	to, toErr := gateway.Number(r, "to", math.MaxUint64)
+	start, startErr := n.exportStart(from)
+	if err := cmp.Or(fromErr, toErr, startErr); err != nil {
+		gateway.Refuse(w, err)
+		return
+	}
+	select {
+	case n.exports <- struct{}{}:
+		defer func() { <-n.exports }()
+	default:
+		gateway.Refuse(w, protocol.Errorf(protocol.CodeBusy, "this operator is already sending %d exports", maxExports))
+		return
+	}
+	w.Header().Set("Content-Type", "application/octet-stream")
+	if err := history.Export(patient{w}, n.log, n.Genesis, start, from, to); err != nil {
+		// The reader can tell, since the export lacks its last frame.
+		n.Logger.Info("an export of reports was cut short", "error", err)
+	}
+}
+
+// exportStart finds the last checkpoint below a height.
+func (n *node) exportStart(from uint64) (wal.Loc, error) {
+	_, start, err := n.archive.Checkpoint(max(from, 1) - 1)
+	if protocol.CodeOf(err) == protocol.CodeNotFound {
+		return 0, nil
+	}
+	return start, err
+}
+
+// patient gives each write its own deadline.
+type patient struct{ http.ResponseWriter }
+
+func (p patient) Write(b []byte) (int, error) {
+	if err := http.NewResponseController(p.ResponseWriter).SetWriteDeadline(time.Now().Add(exportStall)); err != nil {
+		return 0, err
+	}
+	return p.ResponseWriter.Write(b)
+}

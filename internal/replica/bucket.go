@@ -1,0 +1,24 @@
+package replica
+
+import "time"
+
+// allowance is a rate, and the burst that may be saved up.
+type allowance struct{ perSecond, burst int }
+
+// bucket meters use of an allowance. The zero value is full.
+type bucket struct {
+	used int
+	at   time.Duration
+}
+
+// take spends cost if anything is left, so no single cost is too large.
+func (b *bucket) take(a allowance, now time.Duration, cost int) bool {
+	if earned := int(min(now-b.at, time.Minute).Seconds() * float64(a.perSecond)); earned > 0 {
+		b.used, b.at = max(b.used-earned, 0), now
+	}
+	if b.used >= a.burst {
+		return false
+	}
+	b.used += cost
+	return true
+}

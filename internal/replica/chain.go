@@ -1,0 +1,229 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater/internal/consensus"
+	"tidewater/internal/ledger"
+	"tidewater/internal/pool"
+	"tidewater/protocol"
+)
+
+const (
+	// Bodies that an output lacks are asked for every bodyRetry.
+	bodyRetry = 100 * time.Millisecond
+	// maxInFlight bounds the blocks handed to a stage and not yet back.
+	maxInFlight = 8
+)
+
+// chain is the blocks since the last final checkpoint, on their way through the
+// ledger. Each cursor counts the steps that have reached its point.
+type chain struct {
+	orderer *ledger.Orderer // used on its stage only, like the sealer
+	base    *ledger.Checkpoint
+	steps   []*step
+	// epoch changes when the steps are started over, and voids work in flight.
+	epoch int
+
+	ordering, ordered, sealing, sealed, published int
+
+	result   protocol.Result // of the last block published
+	moved    time.Duration   // when a step last got further
+	retained []retained
+}
+
+type step struct {
+	block *consensus.Block
+	hash  protocol.Hash
+
+	certifiedAt, executedAt protocol.Stamp
+
+	final       bool
+	finalAt     time.Duration
+	certificate *protocol.Certificate // nil if it is final through a descendant
+
+	work
+}
+
+// work is what the ledger has made of a step so far.
+type work struct {
+	ordered *ledger.Ordered
+	sealed  *ledger.Sealed
+	// At a checkpoint: what is pending, and of that what the own lane lacks.
+	pending, unreported []*pool.Tx
+
+	whole int // how many of the output's transactions are known to have a body
+	asks  int
+	askAt time.Duration
+}
+
+// detached stands for a pending reference away from the pool's goroutine.
+// pool.Best later trades it for the one with the body.
+func detached(ref protocol.Ref) *pool.Tx { return &pool.Tx{Ref: ref} }
+
+func (r *Replica) certified(b *consensus.Block) {
+	c := &r.chain
+	if keep := int(b.Height - c.base.Block.Height - 1); keep < len(c.steps) {
+		if c.steps = slices.Delete(c.steps, keep, len(c.steps)); keep < c.ordering {
+			r.rewind()
+		}
+	}
+	c.steps = append(c.steps, &step{block: b, hash: b.Hash(), certifiedAt: r.now.Clock})
+}
+
+// rewind orders the steps again from the checkpoint, after one of them lost.
+func (r *Replica) rewind() {
+	c := &r.chain
+	orderer, sealer, base := c.orderer, r.sealer.Load(), c.base
+	r.Env.Go(Order, func() Event { return r.failOn(orderer.Rewind(base, detached)) })
+	r.Env.Go(Seal, func() Event { return r.failOn(sealer.Rewind(base)) })
+	c.epoch++
+	c.ordering, c.ordered, c.sealing, c.sealed = 0, 0, 0, 0
+	for _, s := range c.steps {
+		s.work = work{}
+	}
+	r.counts.Rewinds++
+}
+
+func (r *Replica) failOn(err error) Event {
+	if err != nil {
+		r.Env.Fail(err)
+	}
+	return nil
+}
+
+func (r *Replica) finalized(blocks []*consensus.Block, certificate *protocol.Certificate) {
+	c := &r.chain
+	for i, b := range blocks {
+		s := c.steps[b.Height-c.base.Block.Height-1]
+		if s.final, s.finalAt = true, r.now.Since; i == len(blocks)-1 {
+			s.certificate = certificate
+		}
+		r.lanes.Finalize(b)
+	}
+}
+
+// execute moves every step as far as it can go.
+func (r *Replica) execute() {
+	if r.joining.active() {
+		return
+	}
+	c := &r.chain
+	for c.ordering < len(c.steps) && c.ordering-c.ordered < maxInFlight && r.order(c.steps[c.ordering]) {
+		c.ordering++
+	}
+	for c.sealing < c.ordered && c.sealing-c.sealed < maxInFlight && r.seal(c.steps[c.sealing]) {
+		c.sealing++
+	}
+	for i := c.published; i < c.sealed && c.steps[i].final; i++ {
+		if s := c.steps[i]; s.certificate != nil {
+			if s.certificate.Result != s.sealed.Result {
+				r.Env.Fail(fmt.Errorf("this operator's result for block %d differs from the quorum's", s.block.Height))
+				return
+			}
+			r.publish(c.steps[c.published : i+1])
+			i = c.published - 1 // a checkpoint has renumbered the steps
+		}
+	}
+}
+
+// inEpoch returns an Event that does f unless the steps were started over.
+func (r *Replica) inEpoch(epoch int, f func()) Event {
+	return func() {
+		if r.chain.epoch == epoch {
+			r.chain.moved = r.now.Since
+			f()
+		}
+	}
+}
+
+func (r *Replica) order(s *step) bool {
+	c := &r.chain
+	parent := c.base.Block
+	if c.ordering > 0 {
+		parent = c.steps[c.ordering-1].block
+	}
+	segments, verdict := r.lanes.Between(parent.Cut, s.block.Cut, consensus.Leader(r.Genesis, s.block.View))
+	if verdict != consensus.Valid {
+		return false
+	}
+	orderer, epoch := c.orderer, c.epoch
+	r.Env.Go(Order, func() Event {
+		done := work{ordered: orderer.Order(ledger.Input{Block: s.block, Segments: segments})}
+		if done.ordered.TakesCheckpoint() {
+			done.pending, done.unreported = pendingOf(orderer, r.Self)
+		}
+		return r.inEpoch(epoch, func() {
+			s.work = done
+			c.ordered++
+			r.noteOrdered(done.ordered)
+		})
+	})
+	return true
+}
+
+func pendingOf(orderer *ledger.Orderer, self int) (pending, unreported []*pool.Tx) {
+	for tx, reported := range orderer.Pending(self) {
+		if pending = append(pending, tx); !reported {
+			unreported = append(unreported, tx)
+		}
+	}
+	return pending, unreported
+}
+
+func (r *Replica) noteOrdered(o *ledger.Ordered) {
+	for _, skip := range o.Skipped {
+		if skip.Lane == r.Self {
+			skip.Tx.Listed = false
+		}
+	}
+}
+
+// seal passes a step on once the bodies of its output are in the log.
+func (r *Replica) seal(s *step) bool {
+	txs := s.ordered.Txs
+	for ; s.whole < len(txs); s.whole++ {
+		if txs[s.whole] = r.pool.Best(txs[s.whole]); txs[s.whole].Body == nil {
+			r.chaseBodies(s)
+			return false
+		}
+	}
+	r.recorder.Bodies(txs)
+	sealer, epoch, ordered := r.sealer.Load(), r.chain.epoch, s.ordered
+	r.Env.Go(Seal, func() Event {
+		r.checker.Settle(txs)
+		sealed := sealer.Seal(ordered)
+		return r.inEpoch(epoch, func() {
+			s.sealed, s.executedAt = sealed, r.now.Clock
+			r.chain.sealed++
+			r.machine.Executed(r.now.Since, s.hash, sealed.Result)
+		})
+	})
+	return true
+}
+
+// chaseBodies asks for what the outputs from s on still lack. At least f+1
+// honest operators hold each.
+func (r *Replica) chaseBodies(s *step) {
+	if r.now.Since < s.askAt {
+		return
+	}
+	c := &r.chain
+	var missing []pool.Mention
+	for _, later := range c.steps[c.sealing:c.ordered] {
+		if r.now.Since < later.askAt || len(missing) > 4*maxMentions {
+			break
+		}
+		later.askAt = r.now.Since + bodyRetry*time.Duration(min(2+s.asks, 5))
+		for _, tx := range later.ordered.Txs[later.whole:] {
+			if tx = r.pool.Best(tx); tx.Body == nil {
+				missing = append(missing, tx.Single().Name())
+			}
+		}
+	}
+	peers := r.lanes.Nearest()
+	r.want(peers[s.asks%len(peers)], missing, true)
+	s.asks++
+}

@@ -1,0 +1,193 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/lane"
+	"tidewater/internal/peer"
+	"tidewater/internal/pool"
+)
+
+const (
+	// A run that a segment names usually comes from its client within grace.
+	// After that one peer is asked for its bodies, and after secondGrace every
+	// peer that named it is asked for its references, which is all that a segment
+	// needs, so that no lane depends on another's author.
+	grace       = 15 * time.Millisecond
+	secondGrace = 75 * time.Millisecond
+	// A segment that still lacks a run after giveUp is dropped, and fetched again.
+	giveUp = 2 * time.Second
+
+	// What may wait for runs, from each peer.
+	maxWaiting      = 1024
+	maxWaitingBytes = 16 << 20
+)
+
+// inbox holds the segments that name a run which has not arrived.
+type inbox struct {
+	waiting [][]*waiting // by the peer that sent them
+	bytes   []int
+	changes uint64 // of the pool, at the last retry
+
+	asked   map[pool.Key]int // whom the bodies were asked of, since askedAt
+	askedAt time.Duration
+}
+
+type waiting struct {
+	*lane.Packed
+	size  int
+	since time.Duration
+	asks  int
+}
+
+func (r *Replica) receive(from int, p *lane.Packed, size int) {
+	if fork := r.lanes.Conflict(&p.Header, p.Hash); fork != nil {
+		r.accuse(fork)
+	}
+	if !r.lanes.Wanted(&p.Header, p.Hash) {
+		return
+	}
+	if p.Lookup(r.fromPeer) {
+		r.accept(from, p)
+		return
+	}
+	if in := &r.inbox; len(in.waiting[from]) < maxWaiting && in.bytes[from] < maxWaitingBytes {
+		w := &waiting{Packed: p, size: size, since: r.now.Since}
+		if from != p.Lane {
+			w.since -= secondGrace // it was fetched, so it is late already
+		}
+		in.waiting[from], in.bytes[from] = append(in.waiting[from], w), in.bytes[from]+size
+		r.counts.Missed++
+	}
+}
+
+// fromPeer resolves a peer's mention. No client connection answers for a body
+// that comes this way.
+func (r *Replica) fromPeer(m pool.Mention) *pool.Run {
+	run := r.pool.Resolve(m)
+	if m.Long != nil && m.Long.Items != nil && m.Long.Items[0].Body != nil {
+		for _, tx := range run.Txs {
+			if tx.Source.Load() == nil {
+				tx.Check.Doubt()
+			}
+		}
+	}
+	return run
+}
+
+func (r *Replica) accept(from int, p *lane.Packed) {
+	if !r.lanes.Wanted(&p.Header, p.Hash) {
+		return
+	}
+	s, err := p.Unpack()
+	if err != nil {
+		r.counts.Misled++
+		r.Env.Send(from, peer.Lane, []byte{tagUnclear})
+		return
+	}
+	if fork := r.lanes.Conflict(&s.Header, s.Hash); fork != nil {
+		r.accuse(fork)
+	}
+	r.recorder.Segment(s, false)
+	r.lanes.Add(s)
+	if r.grown = true; s.Txs > 0 {
+		r.lastWork = r.now.Since
+	}
+	if s.Lane != r.Self {
+		r.checker.Peer(s)
+		r.noteListed(s)
+	}
+}
+
+func (r *Replica) accuse(f *lane.Fork) {
+	if !r.lanes.Accuse(f) {
+		return
+	}
+	r.Logger.Warn("an operator signed two versions of its lane", "operator", f.Low.Lane, "height", f.Low.Height)
+	r.recorder.Fork(f)
+	r.Env.Send(Everyone, peer.Lane, f.Append([]byte{tagFork}))
+	r.grown = true
+}
+
+// sift drops the waiting segments for which done holds.
+func (in *inbox) sift(done func(from int, w *waiting) bool) {
+	for from := range in.waiting {
+		in.waiting[from] = slices.DeleteFunc(in.waiting[from], func(w *waiting) bool {
+			if !done(from, w) {
+				return false
+			}
+			in.bytes[from] -= w.size
+			return true
+		})
+	}
+}
+
+func (r *Replica) retryWaiting() {
+	if r.inbox.changes == r.pool.Changes() {
+		return
+	}
+	r.inbox.changes = r.pool.Changes()
+	r.inbox.sift(func(from int, w *waiting) bool {
+		if !w.Retry(r.pool.Find) {
+			return false
+		}
+		r.accept(from, w.Packed)
+		return true
+	})
+}
+
+func (r *Replica) chaseWaiting() {
+	in := &r.inbox
+	if r.now.Since-in.askedAt > time.Second {
+		in.asked, in.askedAt = map[pool.Key]int{}, r.now.Since
+	}
+	in.sift(func(from int, w *waiting) bool {
+		age := r.now.Since - w.since
+		if age > giveUp || w.asks == 0 && age >= grace && !r.lanes.Wanted(&w.Header, w.Hash) {
+			return true
+		}
+		if w.asks == 0 && age >= grace || w.asks == 1 && age >= secondGrace {
+			r.askFor(from, w)
+		}
+		return false
+	})
+}
+
+func (r *Replica) askFor(from int, w *waiting) {
+	var runs []pool.Mention
+	bodies := w.asks == 0
+	w.asks++
+	w.Lookup(func(m pool.Mention) *pool.Run {
+		run := r.pool.Find(m)
+		if run != nil {
+			return run
+		}
+		switch of, asked := r.inbox.asked[m.Key]; {
+		case bodies && !asked:
+			r.inbox.asked[m.Key] = from
+			runs = append(runs, m)
+		case !bodies && (!asked || of != from):
+			runs = append(runs, m)
+		}
+		return nil
+	})
+	r.want(from, runs, bodies)
+}
+
+func (r *Replica) want(from int, runs []pool.Mention, bodies bool) {
+	r.counts.Wanted += uint64(len(runs))
+	for part := range slices.Chunk(runs, maxMentions) {
+		r.Env.Send(from, peer.Lane, encodeWant(part, bodies))
+	}
+}
+
+func (r *Replica) chaseSegments() {
+	if r.joining.active() {
+		return
+	}
+	for _, request := range r.lanes.Requests() {
+		r.counts.Requested++
+		r.Env.Send(request.Peer, peer.Lane, encodeRequest(request))
+	}
+}

@@ -1,0 +1,115 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"tidewater/internal/consensus"
+	"tidewater/internal/lane"
+	"tidewater/internal/pool"
+	"tidewater/protocol"
+)
+
+// The first byte of a message between operators. docs/lanes.md has the layouts.
+const (
+	TagClock     = 1 // the node's own; Decode refuses it
+	TagConsensus = 2
+	TagSegment   = 3
+	tagRequest   = 4 // for segments
+	tagWant      = 5 // for runs
+	TagSupply    = 6 // of runs
+	tagUnclear   = 7 // a short name led to the wrong run
+	tagFork      = 8
+	TagVouch     = 9
+	tagCatchup   = 10
+)
+
+// maxMentions bounds the runs in one want or supply.
+const maxMentions = 8192
+
+// Decode checks a peer's message and returns the Event of its arrival, or nil if
+// nothing is left to do. It does the hashing and the signature checks, and is
+// safe from any goroutine. No honest operator's message gives an error.
+func (r *Replica) Decode(from int, message []byte) (Event, error) {
+	in := protocol.NewReader(message)
+	var event Event
+	switch tag := in.Uint8(); tag {
+	case TagConsensus:
+		return r.decodeConsensus(from, message[1:])
+	case TagVouch:
+		return nil, r.checker.Vouch(from, message[1:])
+	case tagCatchup:
+		return nil, r.decodeCatchup(from, message[1:])
+	case TagSegment:
+		packed := lane.ReadPacked(in, r.Genesis)
+		if in.Err() == nil && !packed.Verify(r.Genesis) {
+			return nil, errors.New("a segment is badly signed")
+		}
+		event = func() { r.receive(from, packed, len(message)) }
+	case tagRequest:
+		request := lane.Request{Peer: from, Lane: int(in.Uint8()), From: in.Uint64(), To: in.Uint64(), Blocking: in.Uint8() == 1}
+		if request.Lane >= r.Genesis.N() {
+			return nil, errors.New("a request names no lane")
+		}
+		event = func() { r.serveSegments(request) }
+	case tagWant:
+		bodies, wanted := in.Uint8() == 1, r.readMentions(in)
+		event = func() { r.serveRuns(from, wanted, bodies) }
+	case TagSupply:
+		runs := r.readMentions(in)
+		event = func() { r.supplied(from, runs) }
+	case tagUnclear:
+		event = func() { r.own.namedUntil[from] = r.now.Since + suspicion }
+	case tagFork:
+		fork := lane.ReadFork(in, r.Genesis)
+		if in.Err() == nil {
+			in.Fail(fork.Verify(r.Genesis))
+		}
+		event = func() { r.accuse(fork) }
+	default:
+		return nil, fmt.Errorf("unknown message %d", tag)
+	}
+	if err := in.Finish(); err != nil {
+		return nil, err
+	}
+	return event, nil
+}
+
+func (r *Replica) decodeConsensus(from int, data []byte) (Event, error) {
+	m, err := consensus.Decode(data)
+	if err != nil || !r.machine.Needs(m) {
+		return nil, err
+	}
+	if err := consensus.Verify(r.Genesis, from, m); err != nil {
+		return nil, err
+	}
+	return func() { r.machine.Step(r.now.Since, from, m) }, nil
+}
+
+func (r *Replica) readMentions(in *protocol.Reader) (mentions []pool.Mention) {
+	for in.Len() > 0 && len(mentions) < maxMentions {
+		mentions = append(mentions, pool.ReadMention(in, r.Genesis))
+	}
+	return mentions
+}
+
+func appendFlag(b []byte, flag bool) []byte {
+	if flag {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
+
+func encodeRequest(q lane.Request) []byte {
+	b := binary.BigEndian.AppendUint64([]byte{tagRequest, byte(q.Lane)}, q.From)
+	return appendFlag(binary.BigEndian.AppendUint64(b, q.To), q.Blocking)
+}
+
+func encodeWant(runs []pool.Mention, bodies bool) []byte {
+	b := appendFlag([]byte{tagWant}, bodies)
+	for _, m := range runs {
+		b = m.AppendName(b)
+	}
+	return b
+}

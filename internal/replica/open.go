@@ -1,0 +1,145 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"tidewater/internal/consensus"
+	"tidewater/internal/history"
+	"tidewater/internal/lane"
+	"tidewater/internal/ledger"
+	"tidewater/internal/peer"
+	"tidewater/internal/pool"
+	"tidewater/internal/sigcheck"
+	"tidewater/internal/wal"
+	"tidewater/protocol"
+)
+
+// Open rebuilds a replica from its log. Give Start to its first Turn.
+func Open(config Config) (*Replica, error) {
+	n := config.Genesis.N()
+	r := &Replica{Config: config, pool: pool.New(), recorder: history.NewRecorder(config.Log), served: make([]bucket, n)}
+	r.lanes = lane.New(r.Genesis, r.Self, r.pool)
+	r.own = ownLane{writer: lane.NewWriter(r.Genesis, r.Self, r.Key), namedUntil: make([]time.Duration, n)}
+	r.inbox = inbox{waiting: make([][]*waiting, n), bytes: make([]int, n), asked: map[pool.Key]int{}}
+	r.relay = relay{queued: make([]int, n), allowed: make([]bucket, n)}
+	r.machine = consensus.New(consensus.Config{Genesis: r.Genesis, Self: r.Self, Key: r.Key, Nonce: r.Nonce}, host{r})
+	r.openJoining()
+	last, err := r.replay()
+	if err == nil {
+		err = r.restore(last)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r.checker = sigcheck.New(sigcheck.Config{Genesis: r.Genesis, Self: r.Self, Workers: r.Workers, Bad: dropSource,
+		Send: func(vouch []byte) { r.Env.Send(Everyone, peer.Lane, append([]byte{TagVouch}, vouch...)) }})
+	return r, nil
+}
+
+// Start is the Event with which a replica begins.
+func (r *Replica) Start() {
+	r.chain.moved = r.now.Since
+	r.machine.Start(r.now.Since, r.chain.base.Block)
+}
+
+// replay reads the log from its mark, and returns the last checkpoint, if any.
+func (r *Replica) replay() (last *history.Checkpoint, err error) {
+	scanner := history.Scanner{Genesis: r.Genesis, Resolve: r.pool.Resolve, Consensus: r.machine.Restore,
+		Segment:    r.replaySegment,
+		Fork:       func(f *lane.Fork) { r.lanes.Accuse(f) },
+		Checkpoint: func(c *history.Checkpoint) { last = c; r.offer(c.Ledger, c.Certificate) }}
+	for from, damaged := r.Log.Mark(wal.OwnerReplica), false; ; damaged = true {
+		var damage *wal.DamageError
+		if err = scanner.Scan(r.Log, from); errors.As(err, &damage) {
+			r.Logger.Error("the log is damaged; what it lacks will be fetched from peers", "error", err)
+			from = damage.Resume
+			continue
+		}
+		if damaged {
+			r.machine.MarkStale()
+		}
+		return last, err
+	}
+}
+
+func (r *Replica) replaySegment(s *lane.Segment) {
+	r.lanes.Add(s)
+	if s.Lane != r.Self {
+		return
+	}
+	r.own.writer.Resume(&s.Header)
+	for _, e := range s.Entries {
+		e.Run.Listed = true
+		for _, tx := range e.Run.Txs {
+			tx.Listed = true
+		}
+	}
+}
+
+// restore brings the ledger back to the last checkpoint. The blocks above it are
+// then ordered again.
+func (r *Replica) restore(last *history.Checkpoint) error {
+	checkpoint := ledger.GenesisCheckpoint(r.Genesis)
+	if last != nil {
+		var err error
+		if checkpoint, err = ledger.DecodeCheckpoint(last.Ledger); err != nil {
+			return fmt.Errorf("cannot read the last checkpoint: %w", err)
+		}
+		for _, h := range last.Latest {
+			if r.lanes.Remember(h); h.Lane == r.Self {
+				r.own.writer.Resume(h)
+			}
+		}
+		for _, f := range last.Forks {
+			r.lanes.Accuse(f)
+		}
+	}
+	state, err := r.rebuild(checkpoint, r.Archive.Entries)
+	if protocol.CodeOf(err) != 0 {
+		// The node had joined, and stopped before it had the feed's recent past.
+		// Starting from nothing, it finds itself behind and joins again.
+		state, err = r.rebuild(ledger.GenesisCheckpoint(r.Genesis), nil)
+	}
+	if err != nil {
+		return fmt.Errorf("cannot restore the last checkpoint: %w", err)
+	}
+	r.install(state)
+	r.retain(state.checkpoint, state.pending)
+	// Nothing that was read may be forgotten before a newer checkpoint is final.
+	r.chain.retained[0].logEnd = max(r.Log.Mark(wal.OwnerReplica), r.Log.First())
+	return nil
+}
+
+// ledgerState is both stages of the ledger at a checkpoint.
+type ledgerState struct {
+	checkpoint          *ledger.Checkpoint
+	orderer             *ledger.Orderer
+	sealer              *ledger.Sealer
+	pending, unreported []*pool.Tx
+}
+
+// rebuild touches nothing in r, so it may run on any goroutine.
+func (r *Replica) rebuild(checkpoint *ledger.Checkpoint, window ledger.Window) (state ledgerState, err error) {
+	state.checkpoint = checkpoint
+	state.orderer, state.sealer, err = ledger.Restore(ledger.Config{Genesis: r.Genesis, Workers: r.Workers}, checkpoint, window, detached)
+	if err == nil {
+		state.pending, state.unreported = pendingOf(state.orderer, r.Self)
+	}
+	return state, err
+}
+
+func (r *Replica) install(state ledgerState) {
+	r.chain = chain{orderer: state.orderer, base: state.checkpoint, epoch: r.chain.epoch + 1,
+		result: state.checkpoint.Result(), moved: r.now.Since, retained: r.chain.retained}
+	r.sealer.Store(state.sealer)
+	r.lanes.Finalize(state.checkpoint.Block)
+}
+
+// dropSource closes the connection that sent a badly signed transaction.
+func dropSource(tx *pool.Tx) {
+	if source := tx.Source.Load(); source != nil && source.Drop != nil {
+		source.Drop()
+	}
+}

@@ -1,0 +1,236 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/lane"
+	"tidewater/internal/ledger"
+	"tidewater/internal/peer"
+	"tidewater/internal/pool"
+	"tidewater/protocol"
+)
+
+// Arrival is a client frame, or a part of a long one.
+type Arrival struct {
+	Stamp  protocol.Stamp
+	Source *pool.Source
+	// Forward says that the client did not send it to the other operators.
+	Forward bool
+	Run     pool.Mention // with its bodies
+	// Refused marks transactions that are only held, in case a peer lists them.
+	// Verified marks those whose signature was checked at the door. Either may be nil.
+	Refused, Verified []bool
+}
+
+// A run goes by its short name if the other operators surely have it too.
+// Otherwise its references or its bodies go with the segment, so that nobody's
+// ack or vote waits for a fetch.
+const (
+	// A connection is taken on trust after this many transactions; after many
+	// more for a while once a trusted one has let the others down.
+	probation     = 64
+	waryProbation = 16384
+	suspicion     = 5 * time.Second
+)
+
+// What the longer forms may cost, in bytes to each peer.
+var (
+	refsAllowance    = allowance{perSecond: 1 << 19, burst: 1 << 19}
+	pushAllowance    = allowance{perSecond: 1 << 20, burst: 1 << 20}
+	forwardAllowance = allowance{perSecond: 8 << 20, burst: 4 << 20}
+)
+
+// strandedAfter is how far the final watermark may pass an own segment that no
+// cut has taken before the lane restarts without it.
+const strandedAfter = 3 * protocol.Second
+
+// ownLane is the state of this operator's reports.
+type ownLane struct {
+	writer   *lane.Writer
+	rejoined bool          // the peers have confirmed that it is safe to sign
+	sealed   time.Duration // when the last segment was due
+
+	refs, push, forward bucket
+	waryUntil           time.Duration
+	namedUntil          []time.Duration // by peer: short names have misled it
+}
+
+// reporting says whether the lane may grow.
+func (r *Replica) reporting() bool {
+	return r.own.rejoined && r.now.InStep && !r.joining.active() && !r.lanes.Full()
+}
+
+func (r *Replica) admit(a *Arrival) {
+	run := r.pool.Resolve(a.Run)
+	for i, tx := range run.Txs {
+		if tx.Source.Load() == nil {
+			tx.Source.Store(a.Source)
+		}
+		if a.Verified != nil && a.Verified[i] {
+			tx.Check.Settle(pool.Valid)
+		}
+	}
+	if run.Listed || !r.reporting() {
+		return
+	}
+	// What another lane lists must be ordered anyway, so refusing it saves nothing.
+	refused := a.Refused
+	if run.Listers.Len() > r.Genesis.F() && r.current() {
+		refused = nil
+	}
+	a.Source.Sent += r.list(run, a.Stamp, r.formFor(a, run), func(i int) bool { return refused != nil && refused[i] })
+}
+
+func (r *Replica) formFor(a *Arrival, run *pool.Run) pool.Form {
+	own, now, trusted := &r.own, r.now.Since, probation
+	if now < own.waryUntil {
+		trusted = waryProbation
+	}
+	partial := now < a.Source.PartialUntil
+	switch {
+	case a.Forward && own.forward.take(forwardAllowance, now, bodyBytes(run)),
+		partial && own.push.take(pushAllowance, now, bodyBytes(run)):
+		return pool.Bodies
+	case a.Forward, partial, a.Source.Sent < trusted:
+		return r.refsIfAffordable(run)
+	}
+	return pool.Short
+}
+
+func (r *Replica) refsIfAffordable(run *pool.Run) pool.Form {
+	if r.own.refs.take(refsAllowance, r.now.Since, len(run.Txs)*len(protocol.Ref{})) {
+		return pool.Refs
+	}
+	return pool.Short
+}
+
+func bodyBytes(run *pool.Run) (size int) {
+	for _, tx := range run.Txs {
+		size += len(tx.Body)
+	}
+	return size
+}
+
+// asked notes that a peer lacked a run. If more than f do, the connection that
+// brought it is not sending to everyone.
+func (r *Replica) asked(run *pool.Run, by int) {
+	source := run.Txs[0].Source.Load()
+	if run.Askers.Add(by); source == nil || run.Askers.Len() != r.Genesis.F()+1 {
+		return
+	}
+	source.Sent, source.PartialUntil = 0, r.now.Since+suspicion
+	if run.Form == pool.Short {
+		r.own.waryUntil = r.now.Since + suspicion
+	}
+}
+
+// list stamps what is new in a whole run, but for what skip picks, and returns
+// how many that is. A part of a run is listed one transaction at a time.
+func (r *Replica) list(run *pool.Run, stamp protocol.Stamp, form pool.Form, skip func(int) bool) int {
+	fresh, skipped := 0, 0
+	for i, tx := range run.Txs {
+		switch {
+		case tx.Listed || tx.Done:
+		case skip(i):
+			skipped++
+		default:
+			fresh++
+		}
+	}
+	whole := fresh == len(run.Txs)
+	if whole {
+		r.enter(run, stamp, form)
+	}
+	for i, tx := range run.Txs {
+		if !whole && (tx.Listed || tx.Done || skip(i)) {
+			continue
+		}
+		if tx.Listed = true; !whole {
+			r.enter(tx.Single(), stamp, form)
+		}
+	}
+	run.Listed = skipped == 0
+	r.counts.Listed += uint64(fresh)
+	return fresh
+}
+
+func (r *Replica) enter(run *pool.Run, stamp protocol.Stamp, form pool.Form) {
+	if form == pool.Short && r.pool.Clashes(run) {
+		form = pool.Named
+	}
+	run.Listed, run.Form, r.lastWork = true, form, r.now.Since
+	r.own.writer.List(run, stamp)
+}
+
+func (r *Replica) sealLane() {
+	interval := r.Genesis.Params.Tick.Duration()
+	if r.idle() {
+		interval = max(interval, idleTick)
+	}
+	// Ticks come twice as often as segments, and each a little early or late.
+	slack := TickInterval(r.Genesis) / 2
+	if r.now.Since+slack < r.own.sealed+interval || !r.own.rejoined || !r.now.InStep || r.joining.active() {
+		return
+	}
+	r.own.sealed = max(r.own.sealed+interval, r.now.Since-slack)
+	if open, _ := r.lanes.Open(); len(open) > 0 && open[0].Frontier < r.chain.result.Time-strandedAfter {
+		r.restartLane()
+	}
+	for more := !r.lanes.Full(); more; more = r.own.writer.Unsealed() > 0 && !r.lanes.Full() {
+		r.publishSegment(r.own.writer.Seal(r.now.Clock, r.lanes.Acks()))
+	}
+}
+
+func (r *Replica) publishSegment(s *lane.Segment) {
+	r.recorder.Segment(s, true)
+	r.lanes.Add(s)
+	r.grown = true
+	pack := func(least pool.Form) []byte {
+		b := append(make([]byte, 0, 320+10*len(s.Entries)), TagSegment)
+		return s.Pack(b, func(i int) pool.Form { return max(s.Entries[i].Run.Form, least) })
+	}
+	short := pack(pool.Short)
+	misled := func(until time.Duration) bool { return r.now.Since < until }
+	if !slices.ContainsFunc(r.own.namedUntil, misled) {
+		r.sendSynced(Everyone, peer.Lane, short)
+	} else {
+		named := pack(pool.Named)
+		for to, until := range r.own.namedUntil {
+			if misled(until) {
+				r.sendSynced(to, peer.Lane, named)
+			} else if to != r.Self {
+				r.sendSynced(to, peer.Lane, short)
+			}
+		}
+	}
+	r.checker.Own(s)
+}
+
+// restartLane begins a new chain. What the old one listed and the ledger still
+// lacks is listed again first, in the same order, so the lane's testimony on
+// every pending pair stands.
+func (r *Replica) restartLane() {
+	open, _ := r.lanes.Open()
+	var entries []lane.Entry
+	for _, s := range open {
+		entries = append(entries, s.Entries...)
+	}
+	entries = append(entries, r.own.writer.Restart()...)
+	var ids []protocol.ID
+	var positions []uint64
+	for _, e := range entries {
+		ids = ids[:0]
+		for _, tx := range e.Run.Txs {
+			tx.Listed, ids = false, append(ids, tx.ID)
+		}
+		positions = r.Positions(positions[:0], ids)
+		r.list(e.Run, r.now.Clock, pool.Named, func(i int) bool {
+			tx := e.Run.Txs[i]
+			return tx.Body == nil || positions[i] != ledger.NoPosition || tx.Ref.Expiry() < r.chain.result.Time
+		})
+	}
+	r.lanes.Abandon()
+	r.counts.LaneRestarts++
+	r.Logger.Info("restarting the lane", "relisted", r.own.writer.Unsealed())
+}

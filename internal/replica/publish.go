@@ -1,0 +1,122 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/archive"
+	"tidewater/internal/history"
+	"tidewater/internal/ledger"
+	"tidewater/internal/pool"
+	"tidewater/internal/wal"
+	"tidewater/protocol"
+)
+
+// retainFor is how long after a checkpoint is final that the segments and bodies
+// beyond it stay in memory, for peers that are a little behind.
+const retainFor = 3 * time.Second
+
+// retained is a final checkpoint that slower peers may still be working from.
+type retained struct {
+	checkpoint *ledger.Checkpoint
+	pending    []*pool.Tx // pinned in the pool
+	since      time.Duration
+	logEnd     wal.Loc // when it became final
+}
+
+// publish puts final steps, of which the last has a certificate, in the archive.
+func (r *Replica) publish(steps []*step) {
+	c, last := &r.chain, steps[len(steps)-1]
+	page := archive.Page{Certificate: last.certificate, Before: steps[0].sealed.Before}
+	if len(steps) == 1 {
+		page.Entries, page.Span = last.sealed.Entries, last.sealed.Span
+	}
+	for _, s := range steps {
+		if len(steps) > 1 {
+			page.Entries = append(page.Entries, s.sealed.Entries...)
+		}
+		page.Txs, page.Locs = slices.Grow(page.Txs, len(s.sealed.Txs)), slices.Grow(page.Locs, len(s.sealed.Txs))
+		for _, tx := range s.sealed.Txs {
+			page.Txs, page.Locs = append(page.Txs, tx.Body), append(page.Locs, tx.Loc)
+		}
+		markDone(s.ordered.Txs)
+		markDone(s.ordered.Ignored)
+		r.trace(s)
+	}
+	// The page goes first, so that no checkpoint in the log lacks its window.
+	r.store(func() { r.failOn(r.Archive.Append(page)) })
+	c.published += len(steps)
+	c.result = last.sealed.Result
+	for _, s := range slices.Clone(steps) {
+		if s.sealed.Checkpoint != nil {
+			r.rebase(s.sealed.Checkpoint, s.certificate, s.pending)
+			r.sweep(s.unreported)
+		}
+		block, certificate := s.block, s.certificate
+		r.store(func() { r.recorder.Final(block, certificate) })
+		s.work = work{}
+	}
+}
+
+func markDone(txs []*pool.Tx) {
+	for _, tx := range txs {
+		tx.Done = true
+	}
+}
+
+// store runs f on the Store stage once the log is durable as it now stands. A
+// certificate may hold this operator's vote, which must not get out before that.
+func (r *Replica) store(f func()) {
+	r.Env.Synced(func() { r.Env.Go(Store, func() Event { f(); return nil }) })
+}
+
+// rebase makes a final checkpoint the point to which a rewind or a restart goes
+// back, and lets go of what is older than any peer can need.
+func (r *Replica) rebase(checkpoint *ledger.Checkpoint, certificate *protocol.Certificate, pending []*pool.Tx) {
+	c := &r.chain
+	passed := min(int(checkpoint.Block.Height-c.base.Block.Height), len(c.steps))
+	c.steps, c.base = slices.Delete(c.steps, 0, passed), checkpoint
+	for _, cursor := range []*int{&c.ordering, &c.ordered, &c.sealing, &c.sealed, &c.published} {
+		*cursor -= passed
+	}
+	orderer, sealer := c.orderer, r.sealer.Load()
+	r.Env.Go(Order, func() Event { orderer.Forget(checkpoint); return nil })
+	r.Env.Go(Seal, func() Event { sealer.Forget(checkpoint); return nil })
+
+	r.retain(checkpoint, pending)
+	oldest := c.retained[0]
+	record := &history.Checkpoint{Block: checkpoint.Block, Certificate: certificate, Mark: oldest.logEnd,
+		Forks: r.lanes.Forks(), Ledger: checkpoint.Bytes()}
+	for s := range r.lanes.All() {
+		record.Mark = min(record.Mark, s.Oldest)
+	}
+	for l := range r.Genesis.N() {
+		if h := r.lanes.Latest(l); h != nil {
+			record.Latest = append(record.Latest, h)
+		}
+	}
+	r.recorder.Raise(record.Mark)
+	r.recorder.Bodies(pending)
+	for _, data := range r.machine.Records(oldest.checkpoint.Block.Height) {
+		r.recorder.Consensus(data)
+	}
+	r.store(func() {
+		r.Archive.NoteCheckpoint(checkpoint.Block.Height, r.recorder.Checkpoint(record))
+		r.Archive.SetFloor(record.Mark, checkpoint.Window)
+		r.offer(record.Ledger, certificate)
+	})
+}
+
+func (r *Replica) retain(checkpoint *ledger.Checkpoint, pending []*pool.Tx) {
+	c := &r.chain
+	for i, tx := range pending {
+		pending[i] = r.pool.Best(tx)
+	}
+	r.pool.Pin(pending)
+	c.retained = append(c.retained, retained{checkpoint, pending, r.now.Since, r.Log.End()})
+	for len(c.retained) > 1 && r.now.Since-c.retained[1].since > retainFor {
+		r.pool.Unpin(c.retained[0].pending)
+		c.retained = slices.Delete(c.retained, 0, 1)
+		r.lanes.Prune(c.retained[0].checkpoint.Block)
+	}
+}

@@ -1,0 +1,188 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/lane"
+	"tidewater/internal/pool"
+)
+
+const (
+	// A run that cannot be relayed yet is tried again every relayRetry, with a
+	// different peer each time, until relayTries have failed or another lane lists it.
+	relayRetry = 150 * time.Millisecond
+	relayTries = 12
+	// maxRelays bounds the runs that wait on account of one lane.
+	maxRelays = 1 << 16
+	// maxSwept bounds the bodies asked for at one checkpoint.
+	maxSwept = 8192
+)
+
+// relayAllowance bounds the transactions that one lane's word alone can bring
+// into this one, past every limit at the door.
+var relayAllowance = allowance{perSecond: 30_000, burst: 60_000}
+
+// relay gets into the own lane whatever another lane lists: one honest receiver
+// is then enough for a transaction to be ordered.
+type relay struct {
+	first, again []relayed // each in order of due time
+	queued       []int     // by lane
+	allowed      []bucket  // by lane
+	sweeps       int
+}
+
+type relayed struct {
+	run         *pool.Run
+	lane, tries int
+	due         time.Duration
+}
+
+// forget empties the queues.
+func (q *relay) forget() {
+	for _, waiting := range slices.Concat(q.first, q.again) {
+		waiting.run.Queued = false
+	}
+	q.first, q.again = nil, nil
+	clear(q.queued)
+}
+
+func (r *Replica) noteListed(s *lane.Segment) {
+	for _, e := range s.Entries {
+		run := e.Run
+		if run.Listed {
+			continue
+		}
+		run.Listers.Add(s.Lane)
+		if !r.tryRelay(run) && !run.Queued && r.relay.queued[s.Lane] < maxRelays && !r.joining.active() {
+			run.Queued = true
+			r.relay.queued[s.Lane]++
+			r.relay.first = append(r.relay.first, relayed{run: run, lane: s.Lane, due: r.now.Since + grace})
+		}
+	}
+}
+
+// tryRelay lists a run if it can, and reports whether nothing is left to do.
+// A node that is behind waits, since most of what it lacks is ordered already.
+func (r *Replica) tryRelay(run *pool.Run) bool {
+	if run.Listed {
+		return true
+	}
+	if !r.current() || !r.reporting() {
+		return false
+	}
+	open := 0
+	for _, tx := range run.Txs {
+		if tx.Listed || tx.Done {
+			continue
+		}
+		if open++; tx.Body == nil {
+			return false
+		}
+	}
+	if open == 0 {
+		run.Listed = true
+		return true
+	}
+	form := pool.Short
+	if run.Listers.Len() <= r.Genesis.F() {
+		if !r.charge(run.Listers, open) {
+			return false
+		}
+		form = r.refsIfAffordable(run)
+	}
+	// An entry counts only once its expiry is within reach of its stamp.
+	latest := r.now.Clock + r.Genesis.Params.MaxExpiry
+	r.counts.Relayed += uint64(r.list(run, r.now.Clock, form, func(i int) bool { return run.Txs[i].Ref.Expiry() > latest }))
+	return run.Listed
+}
+
+func (r *Replica) charge(listers pool.Set, txs int) bool {
+	for l := range r.relay.allowed {
+		if listers.Has(l) && r.relay.allowed[l].take(relayAllowance, r.now.Since, txs) {
+			return true
+		}
+	}
+	return false
+}
+
+// supplied takes in a peer's answer to a want.
+func (r *Replica) supplied(from int, runs []pool.Mention) {
+	for _, m := range runs {
+		// Only what was asked for: a peer may not fill the pool at will.
+		if _, asked := r.inbox.asked[m.Key]; !asked && len(r.inbox.waiting[from]) == 0 && r.pool.Find(m) == nil {
+			continue
+		}
+		if run := r.fromPeer(m); run != nil && run.Listers.Len() > 0 {
+			r.tryRelay(run)
+		}
+	}
+}
+
+func (r *Replica) chaseRelays() {
+	if !r.current() || !r.reporting() {
+		return
+	}
+	wants := map[int][]pool.Mention{}
+	for _, queue := range []*[]relayed{&r.relay.first, &r.relay.again} {
+		for len(*queue) > 0 && (*queue)[0].due <= r.now.Since {
+			next := (*queue)[0]
+			(*queue)[0], *queue = relayed{}, (*queue)[1:]
+			if r.tryRelay(next.run) || next.tries == relayTries {
+				next.run.Queued = false
+				r.relay.queued[next.lane]--
+				continue
+			}
+			if !next.run.Whole() {
+				holder := r.nthLister(next.run.Listers, next.lane, next.tries)
+				wants[holder] = append(wants[holder], next.run.Name())
+			}
+			next.tries, next.due = next.tries+1, r.now.Since+relayRetry
+			r.relay.again = append(r.relay.again, next)
+		}
+	}
+	for holder := range r.Genesis.N() {
+		r.want(holder, wants[holder], true)
+	}
+}
+
+// nthLister counts round the listers from first.
+func (r *Replica) nthLister(listers pool.Set, first, nth int) int {
+	nth %= listers.Len()
+	for l := first; ; l = (l + 1) % r.Genesis.N() {
+		if listers.Has(l) {
+			if nth--; nth < 0 {
+				return l
+			}
+		}
+	}
+}
+
+// sweep lists the pending transactions that the own lane still lacks at a
+// checkpoint. It catches what a restart, a limit or a silent peer let slip.
+func (r *Replica) sweep(unreported []*pool.Tx) {
+	if !r.current() || !r.reporting() {
+		return
+	}
+	var missing []pool.Mention
+	r.relay.sweeps++
+	for i := range unreported {
+		tx := r.pool.Best(unreported[(i+r.relay.sweeps*maxSwept)%len(unreported)])
+		switch {
+		case tx.Listed || tx.Done || tx.Ref.Expiry() > r.now.Clock+r.Genesis.Params.MaxExpiry:
+		case tx.Body != nil:
+			r.counts.Relayed += uint64(r.list(tx.Single(), r.now.Clock, pool.Refs, func(int) bool { return false }))
+		case len(missing) < maxSwept:
+			missing = append(missing, tx.Single().Name())
+		}
+	}
+	// A pending transaction's lister is not known here, so ask several.
+	for i := range r.Genesis.F() + 1 {
+		r.want(r.nthPeer(r.relay.sweeps*(r.Genesis.F()+1)+i), missing, true)
+	}
+}
+
+// nthPeer counts round the other operators.
+func (r *Replica) nthPeer(nth int) int {
+	return (r.Self + 1 + nth%(r.Genesis.N()-1)) % r.Genesis.N()
+}

@@ -1,0 +1,193 @@
+// Package replica is one operator's logic, with no goroutine, clock or socket of
+// its own. It joins the pool, the lanes, agreement, the ledger and the log:
+//
+//	client frames -> own lane --+
+//	peers' segments -> lanes ---+-> block -> order -> bodies -> seal -> vote -> archive
+//
+// Everything comes in through Turn, on one goroutine, and goes out through an
+// Env. A node supplies goroutines and sockets as that Env; a simulator supplies
+// a seeded schedule.
+package replica
+
+import (
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/archive"
+	"tidewater/internal/consensus"
+	"tidewater/internal/history"
+	"tidewater/internal/lane"
+	"tidewater/internal/ledger"
+	"tidewater/internal/peer"
+	"tidewater/internal/pool"
+	"tidewater/internal/sigcheck"
+	"tidewater/internal/wal"
+	"tidewater/protocol"
+)
+
+// Everyone addresses a message to all the other operators.
+const Everyone = -1
+
+// Stage names a queue of work that runs in order, apart from the replica's own
+// goroutine.
+type Stage int
+
+// The stages.
+const (
+	Order Stage = iota
+	Seal
+	Store
+
+	Stages = 3 // how many there are
+)
+
+// Event is something for the replica to do on its own goroutine: see Turn.
+type Event func()
+
+// Env is the world around a replica. Its methods never block or call back, and
+// are safe from any goroutine.
+type Env interface {
+	// Send may lose the message, but then Connected follows.
+	Send(to int, class peer.Class, message []byte)
+	// Synced calls f, on any goroutine, once all that is now in the log is
+	// durable. Calls are made in the order in which they were asked for.
+	Synced(f func())
+	// Go runs work after all earlier work of its stage, and gives the Event that
+	// it returns, unless that is nil, to Turn.
+	Go(stage Stage, work func() Event)
+	// Fail stops the node: going on could give a wrong answer.
+	Fail(err error)
+}
+
+// Config is what a Replica is made from.
+type Config struct {
+	Genesis *protocol.Genesis
+	Key     *protocol.PrivateKey
+	Self    int
+	Log     *wal.Log
+	Archive *archive.Archive
+	Env     Env
+	Logger  *slog.Logger
+	// Workers is how many goroutines may check signatures, and how many may
+	// search for the order. With zero the replica starts none.
+	Workers int
+	// Nonce must differ at every start. Zero draws a random one.
+	Nonce uint64
+	// Observe, if set, is told of each block as it is published. It must be quick.
+	Observe func(Trace)
+}
+
+// Moment is when a turn happens.
+type Moment struct {
+	// Since counts from the start of the process. No client frame that arrived at
+	// or before Clock comes in a later turn.
+	lane.Time
+	// InStep says that Clock agrees with the peers', and will never fall again.
+	InStep bool
+}
+
+// Replica is one operator's state.
+type Replica struct {
+	Config
+	now      Moment
+	pool     *pool.Pool
+	lanes    *lane.Lanes
+	machine  *consensus.Machine
+	recorder *history.Recorder
+	checker  *sigcheck.Checker
+
+	own     ownLane
+	inbox   inbox
+	relay   relay
+	chain   chain
+	joining joining
+	served  []bucket // by peer
+
+	sealer   atomic.Pointer[ledger.Sealer]
+	counts   Counts
+	grown    bool          // the lanes have changed since agreement last looked
+	lastWork time.Duration // when any lane last listed something
+	proposed time.Duration
+}
+
+// Turn takes in what has happened since the last one: the client frames in order
+// of arrival, then the other events.
+func (r *Replica) Turn(now Moment, arrivals []Arrival, events []Event) {
+	r.now = now
+	r.lanes.SetTime(now.Time)
+	for i := range arrivals {
+		r.admit(&arrivals[i])
+	}
+	for _, event := range events {
+		event()
+	}
+	r.retryWaiting()
+	if r.grown {
+		r.grown = false
+		r.machine.Retry(now.Since)
+	}
+	r.execute()
+}
+
+// TickInterval is how often a network's replicas need Tick.
+func TickInterval(g *protocol.Genesis) time.Duration { return g.Params.Tick.Duration() / 2 }
+
+// Tick is the Event of time passing.
+func (r *Replica) Tick() {
+	r.pool.Tick(r.now.Since)
+	r.lanes.Tick()
+	r.chaseWaiting()
+	r.chaseRelays()
+	r.sealLane()
+	r.chaseSegments()
+	r.machine.Tick(r.now.Since)
+	r.tickJoining()
+	if err := r.machine.Status().Err; err != nil {
+		r.Env.Fail(err)
+	}
+}
+
+// Connected returns the Event of a link to a peer coming up.
+func (r *Replica) Connected(operator int, class peer.Class) Event {
+	return func() {
+		switch class {
+		case peer.Urgent:
+			r.machine.Connected(operator)
+		case peer.Bulk:
+			r.joining.service.Connected(operator)
+		case peer.Lane:
+			for _, f := range r.lanes.Forks() {
+				r.Env.Send(operator, peer.Lane, f.Append([]byte{tagFork}))
+			}
+		}
+	}
+}
+
+// Positions is ledger.Sealer.Positions, and like it safe from any goroutine.
+func (r *Replica) Positions(positions []uint64, ids []protocol.ID) []uint64 {
+	return r.sealer.Load().Positions(positions, ids)
+}
+
+// Close stops the goroutines that check signatures.
+func (r *Replica) Close() { r.checker.Close() }
+
+// sendSynced sends something signed, which must not be forgotten once it is out.
+func (r *Replica) sendSynced(to int, class peer.Class, message []byte) {
+	r.Env.Synced(func() { r.Env.Send(to, class, message) })
+}
+
+// maxLag is how far the final watermark may trail the clock before the node
+// stops listing what it does not have to.
+const maxLag = 2 * protocol.Second
+
+// current reports whether the node has ordered nearly all that it has seen.
+func (r *Replica) current() bool { return r.now.Clock-r.chain.result.Time <= maxLag }
+
+// An idle network reports and proposes at idleTick, to spare disks and processors.
+const (
+	idleTick  = 100 * time.Millisecond
+	idleAfter = 2 * time.Second
+)
+
+func (r *Replica) idle() bool { return r.now.Since-r.lastWork > idleAfter }

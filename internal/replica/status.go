@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"time"
+
+	"tidewater/internal/consensus"
+	"tidewater/internal/sigcheck"
+	"tidewater/protocol"
+)
+
+// Counts are running totals since the replica started.
+type Counts struct {
+	Listed  uint64 // transactions entered in the own lane
+	Relayed uint64 // those of them that another lane listed first
+
+	Missed    uint64 // segments that had to wait for a run
+	Misled    uint64 // segments in which a short name led to the wrong run
+	Wanted    uint64 // runs asked for
+	Requested uint64 // requests for segments
+
+	Rewinds, Joins, LaneRestarts uint64
+}
+
+// Status is a snapshot for monitoring and for the door.
+type Status struct {
+	// Behind says why the node is not in step with the network, or is empty.
+	Behind string
+	// Result is that of the last block published.
+	Result     protocol.Result
+	Consensus  consensus.Status
+	Signatures sigcheck.Stats
+	Counts     Counts
+	// Held is the number of transactions in memory.
+	Held int
+	// Frontiers says how far each lane is held, and Forked which have forked.
+	Frontiers []protocol.Stamp
+	Forked    []int
+}
+
+// Status returns a snapshot. Call it between turns.
+func (r *Replica) Status() Status {
+	s := Status{Behind: r.behind(), Result: r.chain.result, Consensus: r.machine.Status(), Signatures: r.checker.Stats(),
+		Counts: r.counts, Held: r.pool.Len(), Frontiers: make([]protocol.Stamp, r.Genesis.N())}
+	for l := range s.Frontiers {
+		s.Frontiers[l] = r.lanes.Frontier(l)
+	}
+	for _, f := range r.lanes.Forks() {
+		s.Forked = append(s.Forked, f.Low.Lane)
+	}
+	return s
+}
+
+func (r *Replica) behind() string {
+	switch {
+	case !r.own.rejoined:
+		return "waiting to hear from a quorum of operators"
+	case !r.now.InStep:
+		return "setting its clock by the other operators'"
+	case r.joining.active():
+		return "fetching a checkpoint"
+	case r.lanes.Full():
+		return "waiting for a block to take its reports"
+	case r.waitingToExecute() > maxLag.Duration():
+		return "ordering blocks that are final already"
+	}
+	return ""
+}
+
+// waitingToExecute is how long the oldest unpublished block has been final.
+func (r *Replica) waitingToExecute() time.Duration {
+	if c := &r.chain; c.published < len(c.steps) && c.steps[c.published].final {
+		return r.now.Since - c.steps[c.published].finalAt
+	}
+	return 0
+}
+
+// Trace is the life of one block here. Each length runs from the block's
+// watermark, on the node's clock.
+type Trace struct {
+	Certified, Executed, Published time.Duration
+	Entries                        []protocol.Entry
+}
+
+func (r *Replica) trace(s *step) {
+	if r.Observe == nil || !r.current() {
+		return
+	}
+	since := func(at protocol.Stamp) time.Duration { return (at - s.sealed.Result.Time).Duration() }
+	r.Observe(Trace{Certified: since(s.certifiedAt), Executed: since(s.executedAt), Published: since(r.now.Clock), Entries: s.sealed.Entries})
+}
