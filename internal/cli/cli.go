@@ -30,6 +30,7 @@ type commands struct {
 	Keygen  keygenCommand  `cmd:"" group:"Run a node" help:"Make a private key for an operator or an account."`
 	Card    cardCommand    `cmd:"" group:"Run a node" help:"Make an operator's public, self-signed card."`
 	Genesis genesisCommand `cmd:"" group:"Run a node" help:"Assemble cards into a genesis file, or inspect one."`
+	Start   startCommand   `cmd:"" group:"Run a node" help:"Run an operator."`
 
 	Version versionCommand `cmd:"" help:"Print the commit and the format versions."`
 }

@@ -2,36 +2,50 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
 	"text/tabwriter"
 	"time"
 
-	"tidewater/client"
+	"tidewater/internal/gateway"
+	"tidewater/internal/node"
 	"tidewater/protocol"
 )
 
 type statusCommand struct {
 	genesisFlag
-	JSON bool `name:"json" help:"Print JSON."`
+	JSON    bool          `name:"json" help:"Print JSON."`
+	Timeout time.Duration `default:"3s" help:"How long to wait for each operator."`
 }
 
 func (*statusCommand) Help() string {
 	return "The figures are each operator's own word. It fails if too few are ready to order transactions.\n\n" +
-		examples("tidewater status", "tidewater status --json | jq '.[] | select(.state != \"ready\")'")
+		examples("tidewater status", `tidewater status --json | jq '.[] | select(.state != "ready")'`)
 }
 
-type statusRow struct {
-	Name      string `json:"name"`
-	URL       string `json:"url"`
-	State     string `json:"state"`
-	Error     string `json:"error,omitempty"`
-	Height    uint64 `json:"height"`
-	Positions uint64 `json:"positions"`
-	// Lag is how far the last final block trails the operator's clock, and Clock
-	// how far that clock is ahead of this machine's.
-	Lag       int64 `json:"lag_ms"`
-	Clock     int64 `json:"clock_ms"`
-	RoundTrip int64 `json:"round_trip_ms"`
+// operatorStatus is an operator's answer, and what asking for it showed.
+type operatorStatus struct {
+	Name  string `json:"name"`
+	URL   string `json:"url"`
+	State string `json:"state"`
+	Error string `json:"error,omitempty"`
+	// ClockAhead is how far its clock is ahead of this machine's.
+	ClockAhead int64           `json:"clock_ahead_ms"`
+	RoundTrip  int64           `json:"round_trip_ms"`
+	Status     *operatorAnswer `json:"status,omitempty"`
+}
+
+type operatorAnswer struct {
+	gateway.Status
+	Node node.Summary `json:"node"`
 }
 
 func (c *statusCommand) Run(ctx context.Context, out *console) error {
@@ -39,27 +53,30 @@ func (c *statusCommand) Run(ctx context.Context, out *console) error {
 	if err != nil {
 		return err
 	}
-	session, err := client.New(client.Config{Genesis: g})
-	if err != nil {
-		return err
+	web := &http.Client{
+		Transport:     &http.Transport{},
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 	}
-	defer session.Close()
-	if err := session.Wait(ctx); err != nil && ctx.Err() != nil {
-		return err // any other failure shows in the rows
+	defer web.CloseIdleConnections()
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	rows := make([]operatorStatus, g.N())
+	var asking sync.WaitGroup
+	for i := range rows {
+		asking.Go(func() { rows[i] = askStatus(ctx, web, g, g.Operators[i]) })
 	}
-	var rows []statusRow
+	asking.Wait()
+
 	ready := 0
-	for i, node := range session.Status() {
-		row := newStatusRow(g.Operators[i].Name, node)
+	for _, row := range rows {
 		if row.State == "ready" {
 			ready++
 		}
-		rows = append(rows, row)
 	}
 	if c.JSON {
 		err = out.printJSON(rows)
 	} else {
-		err = printStatus(out, g, rows, ready)
+		err = printStatus(out.out, g, rows, ready)
 	}
 	if needed := g.N() - g.F(); err == nil && ready < needed {
 		return fmt.Errorf("%d operators are ready as seen from here, and ordering needs %d", ready, needed)
@@ -67,37 +84,88 @@ func (c *statusCommand) Run(ctx context.Context, out *console) error {
 	return err
 }
 
-func newStatusRow(name string, node client.NodeStatus) statusRow {
-	row := statusRow{Name: name, URL: node.URL, State: "ready"}
-	switch {
-	case node.Err != nil:
-		row.State, row.Error = "down", node.Err.Error()
-		return row
-	case node.Heard.IsZero():
-		row.State, row.Error = "down", "connected, but silent"
-		return row
-	case !node.Healthy:
-		row.State = "behind"
+func askStatus(ctx context.Context, web *http.Client, g *protocol.Genesis, operator protocol.Operator) operatorStatus {
+	row := operatorStatus{Name: operator.Name, URL: operator.ClientURL, State: "down"}
+	var answer operatorAnswer
+	var began time.Time
+	for range 2 { // the first call pays for the handshakes
+		began = time.Now()
+		if err := getJSON(ctx, web, strings.TrimSuffix(operator.ClientURL, "/")+"/v1/status", &answer); err != nil {
+			row.Error = err.Error()
+			return row
+		}
 	}
-	row.Height, row.Positions, row.RoundTrip = node.Head.Height, node.Head.Size, node.RoundTrip.Milliseconds()
-	if node.Head.Time > 0 {
-		row.Lag = (node.Head.Clock - node.Head.Time).Duration().Milliseconds()
+	if answer.Network != g.Network() {
+		row.Error = "it is on another network, " + answer.Network.String()
+		return row
 	}
-	row.Clock = node.Head.Clock.Time().Sub(node.Heard.Add(-node.RoundTrip / 2)).Round(time.Millisecond).Milliseconds()
+	roundTrip := time.Since(began)
+	row.State, row.Status, row.RoundTrip = "behind", &answer, roundTrip.Milliseconds()
+	row.ClockAhead = answer.Clock.Time().Sub(began.Add(roundTrip / 2)).Milliseconds()
+	if answer.Ready {
+		row.State = "ready"
+	}
 	return row
 }
 
-func printStatus(out *console, g *protocol.Genesis, rows []statusRow, ready int) error {
-	table := tabwriter.NewWriter(out.out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "#\tNAME\tSTATE\tHEIGHT\tPOSITIONS\tLAG\tCLOCK\tROUND TRIP\tURL")
+func getJSON(ctx context.Context, web *http.Client, address string, into any) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	if err != nil {
+		return err
+	}
+	response, err := web.Do(request)
+	if wrapped, ok := errors.AsType[*url.Error](err); ok {
+		return wrapped.Err
+	}
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("it answered with status %d", response.StatusCode)
+	}
+	body, err := io.ReadAll(io.LimitReader(response.Body, 1<<20))
+	if err != nil {
+		return err
+	}
+	return json.Unmarshal(body, into)
+}
+
+func printStatus(to io.Writer, g *protocol.Genesis, rows []operatorStatus, ready int) error {
+	table := tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "#\tNAME\tSTATE\tVIEW\tHEIGHT\tPOSITIONS\tLAG\tPEERS\tCLOCK\tPING\tNOTES")
 	for i, row := range rows {
-		if row.Error != "" {
-			fmt.Fprintf(table, "%d\t%s\t%s\t\t\t\t\t\t%s (%s)\n", i, row.Name, row.State, row.URL, row.Error)
+		s := row.Status
+		if s == nil {
+			fmt.Fprintf(table, "%d\t%s\t%s\t\t\t\t\t\t\t\t%s\n", i, row.Name, row.State, printable(row.Error))
 			continue
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%d ms\t%+d ms\t%d ms\t%s\n",
-			i, row.Name, row.State, row.Height, row.Positions, row.Lag, row.Clock, row.RoundTrip, row.URL)
+		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%d\t%d ms\t%d/%d\t%+d ms\t%d ms\t%s\n", i, row.Name, row.State, s.Node.View,
+			s.Height, s.Size, s.LagMilliseconds, s.Node.Peers, g.N()-1, row.ClockAhead, row.RoundTrip, s.notes(i))
 	}
 	fmt.Fprintf(table, "\n%s: %d of %d operators are ready; ordering needs %d.\n", g.Name, ready, g.N(), g.N()-g.F())
 	return table.Flush()
+}
+
+func (a *operatorAnswer) notes(operator int) string {
+	when := func(condition bool, note string) string {
+		if condition {
+			return note
+		}
+		return ""
+	}
+	return strings.Join(slices.DeleteFunc([]string{
+		when(a.Node.Leader == operator, "leader"),
+		printable(a.Reason),
+		when(!a.Node.Voting, "not voting"),
+		when(a.Node.Missing > 0, fmt.Sprintf("fetching %d old positions", a.Node.Missing)),
+		when(a.First > 0, fmt.Sprintf("pruned below %d", a.First)),
+		when(len(a.Node.Forked) > 0, fmt.Sprintf("saw forks by %v", a.Node.Forked)),
+	}, func(note string) bool { return note == "" }), "; ")
+}
+
+// printable keeps a node's words from steering the terminal or flooding it.
+func printable(text string) string {
+	quoted := strconv.Quote(text[:min(len(text), 200)])
+	return quoted[1 : len(quoted)-1]
 }
