@@ -58,6 +58,16 @@ type Submission struct {
 	// Forward is set when the client did not send them to the other operators.
 	Forward bool
 	Txs     []Item
+
+	box *inbox
+}
+
+// Refuse tells the client, later on, of admitted transactions that could not be
+// passed on. It does not block, and any goroutine may call it.
+func (s Submission) Refuse(refusals []protocol.Refusal) {
+	if s.box != nil {
+		s.box.post(mail{refusals: refusals})
+	}
 }
 
 // Item is one transaction with its names.

@@ -42,7 +42,7 @@ func (in *intake) submit(ticket Ticket, frame *protocol.Submit) (wellSigned bool
 		items, wellSigned = in.checkSignatures(items)
 	}
 	in.admit(items, ticket.Stamp())
-	ticket.Done(Submission{Source: in.source, Forward: frame.Forward, Txs: items})
+	ticket.Done(Submission{Source: in.source, Forward: frame.Forward, Txs: items, box: in.box})
 
 	in.server.metrics.received.Add(float64(len(frame.Txs)))
 	in.finish(len(frame.Txs))
