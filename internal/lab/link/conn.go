@@ -42,7 +42,7 @@ type piece struct {
 type Conn struct {
 	net.Conn
 	network        *Network
-	self           End
+	self           end
 	raw            syscall.RawConn
 	awaitsGreeting bool // belongs to the reader
 	closed         atomic.Bool
@@ -68,26 +68,19 @@ type Conn struct {
 	sendErr  error
 }
 
-func (n *Network) wrap(socket net.Conn, self End) (*Conn, error) {
-	system, ok := socket.(syscall.Conn)
-	if !ok {
-		return nil, errors.Join(fmt.Errorf("a %T is not a socket", socket), socket.Close())
-	}
-	raw, err := system.SyscallConn()
-	if err != nil {
-		return nil, errors.Join(err, socket.Close())
-	}
-	return &Conn{Conn: socket, network: n, self: self, raw: raw, changed: make(chan struct{}, 1)}, nil
+func (n *Network) wrap(socket net.Conn, self end) *Conn {
+	return &Conn{Conn: socket, network: n, self: self, changed: make(chan struct{}, 1)}
 }
 
-func (c *Conn) shape(to End) {
+func (c *Conn) shape(to end) {
 	n := c.network
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.raw, c.failure = c.SyscallConn()
 	c.route = newRoute(n.scene.Workload, c.self, to)
-	c.random = n.scene.Random("link", uint64(c.self.Operator), uint64(to.Operator), n.made.Add(1))
+	c.random = n.scene.Random("link", uint64(c.self.operator), uint64(to.operator), n.made.Add(1))
 	// One pacer serves all of a process's connections to an operator, so that they keep their order.
-	c.pacer = n.pacers[max(to.Operator, 0)%len(n.pacers)]
+	c.pacer = n.pacers[max(to.operator, 0)%len(n.pacers)]
 	c.send = func(fd uintptr) bool {
 		c.sent, c.sendErr = syscall.Write(int(fd), c.outgoing)
 		return true
@@ -99,7 +92,13 @@ func (c *Conn) shape(to End) {
 func (c *Conn) NetConn() net.Conn { return c.Conn }
 
 // SyscallConn gives access to the socket's options.
-func (c *Conn) SyscallConn() (syscall.RawConn, error) { return c.raw, nil }
+func (c *Conn) SyscallConn() (syscall.RawConn, error) {
+	system, ok := c.Conn.(syscall.Conn)
+	if !ok {
+		return nil, fmt.Errorf("a %T is not a socket", c.Conn)
+	}
+	return system.SyscallConn()
+}
 
 func (c *Conn) Read(p []byte) (int, error) {
 	if c.closed.Load() {
@@ -128,15 +127,13 @@ func (c *Conn) readGreeting(p []byte) (int, error) {
 	if p[0] != greetingMark {
 		return 1, nil
 	}
-	var rest [greetingSize - 1]byte
-	if _, err := io.ReadFull(c.Conn, rest[:]); err != nil {
+	if _, err := io.ReadFull(c.Conn, p[:1]); err != nil {
 		return 0, err
 	}
-	from, w := End{Site: int(rest[0]), Operator: int(rest[1]) - 1}, c.network.scene.Workload
-	if from.Site >= len(w.Sites) || from.Operator >= w.Operators {
-		return 0, errors.New("the dialler is not on this workload's map")
+	if int(p[0]) >= len(c.network.scene.Workload.Sites) {
+		return 0, errors.New("the client's site is not on this workload's map")
 	}
-	c.shape(from)
+	c.shape(end{int(p[0]), client})
 	return 0, nil
 }
 

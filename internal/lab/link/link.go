@@ -2,7 +2,7 @@
 //
 // Each end delays what it writes, in order, by the link's delay, jitter, loss and partitions, so reading costs nothing
 // extra. A connection buffers a bounded amount and then blocks its writer. Conditions are a function of the workload
-// and the run's clock, so processes need not talk to agree on them. A dialler names itself in a short greeting;
+// and the run's clock, so processes need not talk to agree on them. A client names its site in a short greeting;
 // a connection without one, such as the checker's, is not delayed. In a scene that is not shaped, connections only
 // count their bytes and note when they were written.
 package link
@@ -18,20 +18,14 @@ import (
 	"tidewater/internal/lab/scene"
 )
 
-// Client stands in End.Operator for everything that is not an operator.
-const Client = -1
+// end is one end of a link.
+type end struct{ site, operator int }
 
-// End is one end of a link.
-type End struct {
-	Site     int
-	Operator int
-}
+// client stands in end.operator for everything that is not an operator.
+const client = -1
 
-// A greeting is a byte that starts neither TLS nor HTTP, the site, and the operator plus one.
-const (
-	greetingMark = 0xfe
-	greetingSize = 3
-)
+// A client's greeting is this byte, which starts neither TLS nor HTTP, and then its site.
+const greetingMark = 0xfe
 
 // Network makes one process's connections.
 type Network struct {
@@ -62,14 +56,11 @@ func (n *Network) Close() {
 // BytesIn is the number of bytes read from all connections.
 func (n *Network) BytesIn() uint64 { return n.bytesIn.Load() }
 
-// Operator is the End of an operator.
-func (n *Network) Operator(operator int) End {
-	return End{Site: n.scene.Workload.SiteOf(operator), Operator: operator}
-}
+func (n *Network) endOf(operator int) end { return end{n.scene.Workload.SiteOf(operator), operator} }
 
-// Dial connects to an address of an operator. On a shaped link that takes a round trip, and waits out a partition.
-func (n *Network) Dial(ctx context.Context, from End, operator int, address string) (*Conn, error) {
-	to := n.Operator(operator)
+// Dial connects a client at a site to an operator. On a shaped link that takes a round trip.
+func (n *Network) Dial(ctx context.Context, site, operator int) (*Conn, error) {
+	from, to, address := end{site, client}, n.endOf(operator), n.scene.Addresses[operator].Client()
 	if n.scene.Shaped {
 		there, back := newRoute(n.scene.Workload, from, to), newRoute(n.scene.Workload, to, from)
 		random := n.scene.Random("dial", n.made.Add(1))
@@ -86,27 +77,35 @@ func (n *Network) Dial(ctx context.Context, from End, operator int, address stri
 	if err != nil {
 		return nil, err
 	}
-	c, err := n.wrap(socket, from)
-	if err != nil || !n.scene.Shaped {
-		return c, err
+	c := n.wrap(socket, from)
+	if n.scene.Shaped {
+		if _, err := socket.Write([]byte{greetingMark, byte(site)}); err != nil {
+			socket.Close()
+			return nil, err
+		}
+		c.shape(to)
 	}
-	if _, err := socket.Write([]byte{greetingMark, byte(from.Site), byte(from.Operator + 1)}); err != nil {
-		socket.Close()
-		return nil, err
-	}
-	c.shape(to)
 	return c, nil
 }
 
-// Listener makes an operator's TCP listener accept shaped connections.
+// Peer wraps an operator's end of a TCP connection to another operator.
+func (n *Network) Peer(socket net.Conn, self, peer int) *Conn {
+	c := n.wrap(socket, n.endOf(self))
+	if n.scene.Shaped {
+		c.shape(n.endOf(peer))
+	}
+	return c
+}
+
+// Listener makes an operator's TCP listener for clients accept shaped connections.
 func (n *Network) Listener(inner net.Listener, operator int) net.Listener {
-	return &listener{Listener: inner, network: n, self: n.Operator(operator)}
+	return &listener{Listener: inner, network: n, self: n.endOf(operator)}
 }
 
 type listener struct {
 	net.Listener
 	network *Network
-	self    End
+	self    end
 }
 
 func (l *listener) Accept() (net.Conn, error) {
@@ -114,10 +113,7 @@ func (l *listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c, err := l.network.wrap(socket, l.self)
-	if err != nil {
-		return nil, err
-	}
+	c := l.network.wrap(socket, l.self)
 	c.awaitsGreeting = l.network.scene.Shaped
 	return c, nil
 }

@@ -24,22 +24,22 @@ type route struct {
 	cuts      []workload.Period
 }
 
-func newRoute(w *workload.Workload, from, to End) route {
-	r := route{roundTrip: w.RoundTrip(from.Site, to.Site)}
-	if from.Site != to.Site {
+func newRoute(w *workload.Workload, from, to end) route {
+	r := route{roundTrip: w.RoundTrip(from.site, to.site)}
+	if from.site != to.site {
 		r.jitter, r.loss = w.Jitter.Duration()/2, w.LossPercent/100
 		for _, event := range w.NetworkEvents {
-			if slices.Contains(event.Sites, w.Sites[from.Site].Name) || slices.Contains(event.Sites, w.Sites[to.Site].Name) {
+			if slices.Contains(event.Sites, w.Sites[from.site].Name) || slices.Contains(event.Sites, w.Sites[to.site].Name) {
 				r.events = append(r.events, event)
 			}
 		}
 	}
-	if from.Operator == Client || to.Operator == Client {
+	if from.operator == client || to.operator == client {
 		return r
 	}
 	for _, fault := range w.Faults {
 		if fault.Kind == workload.Partition &&
-			(cuts(fault, from.Operator, to.Operator) || !fault.OneWay && cuts(fault, to.Operator, from.Operator)) {
+			(cuts(fault, from.operator, to.operator) || !fault.OneWay && cuts(fault, to.operator, from.operator)) {
 			r.cuts = append(r.cuts, fault.Period)
 		}
 	}

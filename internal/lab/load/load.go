@@ -38,7 +38,7 @@ type Options struct {
 type Config struct {
 	Options
 	Scene  *scene.Scene
-	Part   traffic.Part
+	Part   workload.Part
 	Folder string // for the record
 	// Progress takes a line every few seconds.
 	Progress io.Writer
@@ -175,7 +175,7 @@ func (g *Generator) Play(ctx context.Context) (*Summary, error) {
 	if err != nil {
 		return nil, err
 	}
-	description := record.Generator{Start: g.clock.Wall(0), Ended: ended, NotRun: g.plan.NotRun, Notes: g.plan.Notes}
+	description := record.Generator{Scene: g.Scene.Fingerprint(), Part: g.Part, Start: g.clock.Wall(0), Ended: ended, NotRun: g.plan.NotRun, Notes: g.plan.Notes}
 	for _, r := range g.readers {
 		description.Readers = append(description.Readers, r.Reader)
 		if err := r.pages.Flush(); err != nil {

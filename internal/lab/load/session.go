@@ -28,7 +28,7 @@ func (g *Generator) openSession(site int) (*session, error) {
 	s.client, err = client.New(client.Config{
 		Genesis: g.Scene.Genesis, Certificates: g.certificates, MaxPending: 8 << 20,
 		Dial: func(ctx context.Context, operator int, _ string) (net.Conn, error) {
-			conn, err := g.dial(ctx, site, operator)
+			conn, err := g.network.Dial(ctx, site, operator)
 			if err != nil {
 				return nil, err
 			}
@@ -43,10 +43,6 @@ func (g *Generator) openSession(site int) (*session, error) {
 	defer g.mu.Unlock()
 	g.open[s] = true
 	return s, nil
-}
-
-func (g *Generator) dial(ctx context.Context, site, operator int) (*link.Conn, error) {
-	return g.network.Dial(ctx, link.End{Site: site, Operator: link.Client}, operator, g.Scene.Addresses[operator].Client())
 }
 
 func (g *Generator) sessions() []*session {

@@ -27,7 +27,7 @@ type socket struct {
 func (g *Generator) openSocket(ctx context.Context, site, operator int) (*socket, error) {
 	dialled := make(chan *link.Conn, 1)
 	transport := &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-		conn, err := g.dial(ctx, site, operator)
+		conn, err := g.network.Dial(ctx, site, operator)
 		if err != nil {
 			return nil, err
 		}

@@ -57,7 +57,7 @@ func (d *dispatcher) vandalAt(key vandalKey) *vandal {
 		if operator < 0 {
 			return nil, fmt.Errorf("%s is not an operator", address)
 		}
-		return d.dial(ctx, key.site, operator)
+		return d.network.Dial(ctx, key.site, operator)
 	}}
 	context.AfterFunc(d.sidelines, transport.CloseIdleConnections)
 	v := &vandal{http: &http.Client{Transport: transport, Timeout: socketTimeout}}

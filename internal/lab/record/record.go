@@ -49,14 +49,16 @@ type Window struct {
 
 // Generator describes one generator's folder. It is written last, so a folder without it is unfinished.
 type Generator struct {
-	Start    time.Time `json:"start"`
-	Ended    Time      `json:"ended"` // when it stopped waiting for answers
-	Txs      uint64    `json:"txs"`
-	Frames   uint64    `json:"frames"`
-	Readers  []Reader  `json:"readers"`
-	NotRun   []string  `json:"not_run"`
-	Notes    []string  `json:"notes"`
-	Failures []string  `json:"failures"`
+	Scene    string        `json:"scene"` // a digest of what was played
+	Part     workload.Part `json:"part"`
+	Start    time.Time     `json:"start"`
+	Ended    Time          `json:"ended"` // when it stopped waiting for answers
+	Txs      uint64        `json:"txs"`
+	Frames   uint64        `json:"frames"`
+	Readers  []Reader      `json:"readers"`
+	NotRun   []string      `json:"not_run"`
+	Notes    []string      `json:"notes"`
+	Failures []string      `json:"failures"`
 }
 
 // Reader is a feed reader, whose pages are in the stream Feed(Number).

@@ -7,6 +7,7 @@ package scene
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -54,6 +55,13 @@ func New(w *workload.Workload, addresses []Address, shaped bool) (*Scene, error)
 		return nil, fmt.Errorf("the workload makes no valid genesis: %w", err)
 	}
 	return s, nil
+}
+
+// Fingerprint is the same for two scenes if they play the same workload, scaled and shaped alike.
+func (s *Scene) Fingerprint() string {
+	digest := sha256.New()
+	_ = json.NewEncoder(digest).Encode([]any{s.Workload, s.Shaped}) // a workload came from JSON, so it goes back
+	return fmt.Sprintf("%.8x", digest.Sum(nil))
 }
 
 // OperatorKey is an operator's private key.

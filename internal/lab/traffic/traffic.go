@@ -1,7 +1,7 @@
 // Package traffic turns a workload into a schedule of signed transactions. It does no I/O and reads no clock.
 //
 // The schedule is a function of the workload alone. Every generator works out all of it, which is cheap, and keeps
-// its own Part, so the parts add up to the same traffic however a run is split.
+// its own part, so the parts add up to the same traffic however a run is split.
 package traffic
 
 import (
@@ -16,22 +16,6 @@ import (
 	"tidewater/internal/lab/workload"
 	"tidewater/protocol"
 )
-
-// Part is one generator's share of the traffic: slice Index of Count, of the clients at Sites.
-// Generators that share a site must be given the same Sites and Count.
-type Part struct {
-	Sites        []int // empty: all
-	Index, Count int
-}
-
-// Whole is the Part of a lone generator.
-var Whole = Part{Count: 1}
-
-// Holds tells whether the part includes any clients at a site.
-func (p Part) Holds(site int) bool { return len(p.Sites) == 0 || slices.Contains(p.Sites, site) }
-
-// Owns tells whether the part includes the client at a site that drew the given lot.
-func (p Part) Owns(site, lot int) bool { return lot%p.Count == p.Index && p.Holds(site) }
 
 // NoFault is Tx.Fault for the phases' own traffic and the probes.
 const NoFault = -1
@@ -68,7 +52,7 @@ type content struct {
 
 // Options are the choices that a workload leaves to the clients.
 type Options struct {
-	Part Part
+	Part workload.Part
 	// Lifetime is how long after its scheduled time a transaction expires.
 	Lifetime time.Duration
 }
