@@ -1,0 +1,122 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewater/internal/lab/check"
+	"tidewater/internal/lab/operator"
+	"tidewater/internal/lab/record"
+	"tidewater/internal/lab/scene"
+	"tidewater/internal/lab/workload"
+)
+
+type checkCommand struct {
+	Scene   sceneFlags      `embed:""`
+	Records []record.Source `required:"" placeholder:"DIR|URL" help:"Every generator's record: its folder, or http:// and its --serve address."`
+	Out     string          `required:"" placeholder:"DIR" help:"The folder for the report."`
+	Wait    time.Duration   `default:"0s" help:"How long to wait for generators that have not finished."`
+}
+
+func (c *checkCommand) Run(ctx context.Context) error {
+	s, err := c.Scene.scene()
+	if err != nil {
+		return err
+	}
+	run, err := describe(ctx, s, c.Records, time.Now().Add(c.Wait))
+	if err != nil {
+		return err
+	}
+	for _, address := range s.Addresses {
+		run.Operators = append(run.Operators, record.Source("http://"+address.Record()))
+	}
+	if kinds := playedOutside(s); len(kinds) > 0 {
+		run.Notes = append(run.Notes, "taken to be played by other means, at the times in the file: "+strings.Join(kinds, ", "))
+	}
+	return judge(ctx, run, c.Out)
+}
+
+// playedOutside lists what no part of tidelab plays when the parts run separately.
+func playedOutside(s *scene.Scene) (kinds []string) {
+	for _, fault := range s.Workload.Faults {
+		if slices.Contains([]string{workload.Kill, workload.Pause, workload.WipeDisk, workload.OldDisk}, fault.Kind) ||
+			fault.Kind == workload.Partition && !s.Shaped {
+			kinds = append(kinds, fault.Kind)
+		}
+	}
+	if len(s.Workload.NetworkEvents) > 0 && !s.Shaped {
+		kinds = append(kinds, "network_events")
+	}
+	return distinct(kinds)
+}
+
+// describe gathers what the checker must know of a run, but for the operators' records.
+func describe(ctx context.Context, s *scene.Scene, generators []record.Source, deadline time.Time) (*record.Run, error) {
+	genesis, err := json.Marshal(s.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	run := &record.Run{
+		Workload: s.Workload, Genesis: genesis, Generators: generators, Shaped: s.Shaped,
+		Faults: record.Declared(s.Workload), NotRun: operator.NotRun(s.Workload),
+	}
+	run.Faults = slices.DeleteFunc(run.Faults, func(w record.Window) bool { return slices.Contains(run.NotRun, w.Kind) })
+	var parts []workload.Part
+	for i, source := range generators {
+		generator, err := source.Generator(ctx)
+		for errors.Is(err, fs.ErrNotExist) && time.Now().Before(deadline) && ctx.Err() == nil {
+			time.Sleep(time.Second)
+			generator, err = source.Generator(ctx)
+		}
+		switch {
+		case errors.Is(err, fs.ErrNotExist):
+			return nil, fmt.Errorf("%s holds no finished record", source)
+		case err != nil:
+			return nil, err
+		case generator.Scene != s.Fingerprint():
+			return nil, fmt.Errorf("%s was played with another workload, other scales or other shaping", source)
+		case i > 0 && generator.Start.Sub(run.Start).Abs() > time.Millisecond:
+			return nil, fmt.Errorf("%s started at %v, and %s at %v", source, generator.Start, generators[0], run.Start)
+		}
+		run.Start = generator.Start
+		run.NotRun = append(run.NotRun, generator.NotRun...)
+		run.Notes = append(run.Notes, generator.Notes...)
+		run.Failures = append(run.Failures, generator.Failures...)
+		parts = append(parts, generator.Part)
+	}
+	run.NotRun = append(run.NotRun, s.Workload.Uncovered(parts)...)
+	run.NotRun, run.Notes, run.Failures = distinct(run.NotRun), distinct(run.Notes), distinct(run.Failures)
+	return run, nil
+}
+
+func distinct(list []string) []string {
+	slices.Sort(list)
+	return slices.Compact(list)
+}
+
+// judge checks a run while its operators are still up, and writes the report.
+func judge(ctx context.Context, run *record.Run, folder string) error {
+	if err := os.MkdirAll(folder, 0o755); err != nil {
+		return err
+	}
+	report, err := check.Run(ctx, run)
+	if err != nil {
+		return fmt.Errorf("checking: %w", err)
+	}
+	if err := report.Save(folder); err != nil {
+		return err
+	}
+	report.Print(os.Stdout)
+	if !report.Passed() {
+		return fmt.Errorf("the run did not pass; see %s", filepath.Join(folder, "report.json"))
+	}
+	return nil
+}

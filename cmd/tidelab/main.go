@@ -1,0 +1,33 @@
+// Command tidelab plays a workload file against a Tidewater network and checks every promise.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+const description = `Play a workload against a Tidewater network, and check every promise.
+
+On one machine:
+
+    tidelab run workloads/smoke.json --out /tmp/smoke
+
+On many, give each of operator, load and check the same file, scales, --operators and --start.`
+
+type commands struct {
+	Run      runCommand      `cmd:"" help:"Start the operators on this machine, play a workload, check it and write a report."`
+	Operator operatorCommand `cmd:"" help:"Run one operator of a workload."`
+	Load     loadCommand     `cmd:"" help:"Play all or part of a workload's traffic against running operators."`
+	Check    checkCommand    `cmd:"" help:"Check the generators' records against the running operators, and write a report."`
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second signal ends the process at once
+	parsed := kong.Parse(new(commands), kong.Name("tidelab"), kong.Description(description), kong.BindTo(ctx, (*context.Context)(nil)))
+	parsed.FatalIfErrorf(parsed.Run())
+}
