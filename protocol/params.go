@@ -22,7 +22,7 @@ type Params struct {
 // DefaultParams returns the settings of a network that names none.
 func DefaultParams() Params {
 	return Params{
-		Tick:       10 * Millisecond,
+		Tick:       20 * Millisecond,
 		Hold:       200 * Millisecond,
 		Deadline:   300 * Millisecond,
 		MaxExpiry:  30 * Second,

@@ -74,8 +74,8 @@ func (r *Recorder) Bodies(txs []*pool.Tx) wal.Loc {
 	var unlogged []*pool.Tx
 	for _, tx := range txs {
 		switch {
-		case tx.Loc >= r.floor:
-			oldest = min(oldest, tx.Loc)
+		case tx.Record >= r.floor:
+			oldest = min(oldest, tx.Record)
 		case tx.Body != nil:
 			unlogged = append(unlogged, tx)
 		}
@@ -93,7 +93,7 @@ func (r *Recorder) Bodies(txs []*pool.Tx) wal.Loc {
 func (r *Recorder) run(txs []*pool.Tx) (loc, oldest wal.Loc) {
 	b, offsets := append(r.buffer[:0], Version), r.offsets[:0]
 	for _, tx := range txs {
-		if tx.Body == nil || tx.Loc >= r.floor {
+		if tx.Body == nil || tx.Record >= r.floor {
 			b, offsets = append(append(b, tagRef), tx.Ref[:]...), append(offsets, 0)
 			continue
 		}
@@ -104,9 +104,9 @@ func (r *Recorder) run(txs []*pool.Tx) (loc, oldest wal.Loc) {
 	oldest = loc
 	for i, tx := range txs {
 		if offsets[i] != 0 {
-			tx.Loc = loc + wal.Loc(offsets[i])
+			tx.Loc, tx.Record = loc+wal.Loc(offsets[i]), loc
 		} else if tx.Body != nil {
-			oldest = min(oldest, tx.Loc)
+			oldest = min(oldest, tx.Record)
 		}
 	}
 	r.buffer, r.offsets = b, offsets

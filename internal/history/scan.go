@@ -93,9 +93,9 @@ func (s *Scanner) run(r *protocol.Reader, record wal.Record) {
 	run.Loc, run.Oldest = record.Loc, record.Loc
 	for i, tx := range run.Txs {
 		if items[i].Body != nil {
-			tx.Loc = locs[i]
+			tx.Loc, tx.Record = locs[i], record.Loc
 		} else if tx.Loc != 0 {
-			run.Oldest = min(run.Oldest, tx.Loc)
+			run.Oldest = min(run.Oldest, tx.Record)
 		}
 	}
 	s.runs[record.Loc] = run

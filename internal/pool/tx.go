@@ -30,7 +30,9 @@ type Tx struct {
 
 	ID   protocol.ID // zero until Body is held
 	Body protocol.Tx // nil until held, and never changed after
-	Loc  wal.Loc     // of Body in the log; zero until logged
+	// Loc is the address of Body in the log, and Record that of the record that
+	// holds it, where a scan can start. Both are zero until it is logged.
+	Loc, Record wal.Loc
 
 	Source atomic.Pointer[Source] // the connection that brought it, if a client did
 	Listed bool                   // this operator's lane has it

@@ -76,7 +76,7 @@ func (r *Replica) tickJoining() {
 		r.startJoining("ordering cannot keep up")
 	case waited > stuckAfter && r.now.Since-r.chain.moved > stuckAfter:
 		r.startJoining("the peers no longer supply what a block needs")
-	case j.searching && !j.fetching && r.chain.result.Height > j.height:
+	case j.searching && !j.fetching && r.chain.result.Height > j.height && !r.machine.Status().Behind:
 		j.searching = false
 		j.service.Cancel()
 	}

@@ -56,7 +56,7 @@ func (r *Replica) behind() string {
 		return "waiting to hear from a quorum of operators"
 	case !r.now.InStep:
 		return "setting its clock by the other operators'"
-	case r.joining.active():
+	case r.joining.active() || r.machine.Status().Behind:
 		return "fetching a checkpoint"
 	case r.lanes.Full():
 		return "waiting for a block to take its reports"
