@@ -26,11 +26,13 @@ type commands struct {
 	Verify  verifyCommand  `cmd:"" group:"Use a network" help:"Check a receipt offline, against the genesis alone."`
 	Feed    feedCommand    `cmd:"" group:"Use a network" help:"Print the verified feed, one JSON line for each position."`
 	Status  statusCommand  `cmd:"" group:"Use a network" help:"Show every operator at a glance."`
+	Audit   auditCommand   `cmd:"" group:"Use a network" help:"Recompute the order from the signed reports, or explain why A came before B."`
 
 	Keygen  keygenCommand  `cmd:"" group:"Run a node" help:"Make a private key for an operator or an account."`
 	Card    cardCommand    `cmd:"" group:"Run a node" help:"Make an operator's public, self-signed card."`
 	Genesis genesisCommand `cmd:"" group:"Run a node" help:"Assemble cards into a genesis file, or inspect one."`
 	Start   startCommand   `cmd:"" group:"Run a node" help:"Run an operator."`
+	Follow  followCommand  `cmd:"" group:"Run a node" help:"Run a keyless node that archives the feed and serves clients."`
 
 	Version versionCommand `cmd:"" help:"Print the commit and the format versions."`
 }

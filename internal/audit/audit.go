@@ -1,0 +1,241 @@
+// Package audit recomputes a range of the sequence from the operators' signed
+// reports, and checks it against the certificates.
+//
+// It trusts only the genesis. The reports may come from anyone: each block must
+// chain to a certified one, and each segment to its block. The feed supplies the
+// transactions behind the references. A reference that the feed leaves out is
+// taken to be badly signed or a repeat, as the quorum certified; that is the one
+// thing that an audit cannot check, so it counts them.
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"tidewater/internal/consensus"
+	"tidewater/internal/history"
+	"tidewater/internal/ledger"
+	"tidewater/internal/order"
+	"tidewater/internal/pool"
+	"tidewater/internal/sigcheck"
+	"tidewater/protocol"
+)
+
+// maxUncertified bounds the blocks that wait for a descendant's certificate.
+const maxUncertified = 1 << 16
+
+// ErrViolation marks a failure that the network is to blame for: a quorum signed
+// a result that its own reports do not give. Any other error says only that the
+// audit could not be done from that source.
+var ErrViolation = errors.New("the certified sequence breaks the rules")
+
+// Feed calls handle with verified pages, transactions included, from a position
+// on, until handle fails. Client.Follow is one.
+type Feed func(ctx context.Context, from uint64, handle func(*protocol.Proven) error) error
+
+// Options describe one audit.
+type Options struct {
+	Genesis *protocol.Genesis
+	// Reports is what /v1/reports returns. The audit starts at block 1, or else
+	// after the first checkpoint, and ends at the last certificate.
+	Reports io.Reader
+	Feed    Feed
+	// Workers is the number of goroutines that help to check signatures and order.
+	Workers int
+	// SkipSignatures leaves out the transactions' signatures, most of the cost.
+	SkipSignatures bool
+	// Explain, if set, names two ordered transactions to compare.
+	Explain *[2]protocol.Ref
+	// Progress, if set, is called often.
+	Progress func(Progress)
+}
+
+// Progress says how far an audit is.
+type Progress struct {
+	// Height is the block last checked, and Position the next of the feed. While
+	// Position is below Start, the audit is still loading a checkpoint's window.
+	Height, Position, Start uint64
+}
+
+type auditor struct {
+	Options
+	ctx     context.Context
+	report  Report
+	waiting []history.Block
+
+	last      *consensus.Block // the block last read
+	feed      *cursor
+	orderer   *ledger.Orderer
+	sealer    *ledger.Sealer
+	checker   *sigcheck.Checker
+	conduct   *conduct
+	explainer *explainer
+}
+
+// Run audits the reports.
+func Run(ctx context.Context, options Options) (*Report, error) {
+	g := options.Genesis
+	a := &auditor{Options: options, ctx: ctx, conduct: newConduct(g), explainer: newExplainer(g, options.Explain)}
+	a.checker = sigcheck.New(sigcheck.Config{Genesis: g, Workers: options.Workers})
+	defer a.checker.Close()
+	defer func() { a.feed.close() }()
+	if err := history.Read(options.Reports, g, a.take); err != nil {
+		return nil, err
+	}
+	if a.report.Blocks == 0 {
+		return nil, errors.New("the reports have no certified block after a checkpoint; ask for a longer range")
+	}
+	a.report.Operators = a.conduct.finish(a.orderer)
+	var err error
+	if a.report.Explanation, err = a.explainer.finish(); err != nil {
+		return nil, err
+	}
+	return &a.report, nil
+}
+
+// take holds blocks back until a certificate vouches for them, so that nothing
+// uncertified is counted, and the feed is never awaited beyond its end.
+func (a *auditor) take(b history.Block) error {
+	if err := a.ctx.Err(); err != nil {
+		return err
+	}
+	if a.last == nil {
+		if b.Block.Height != 1 {
+			return a.startAt(b)
+		}
+		if err := a.start(ledger.GenesisCheckpoint(a.Genesis)); err != nil {
+			return err
+		}
+	}
+	if err := checkChain(a.Genesis, a.last, b); err != nil {
+		return err
+	}
+	a.last = b.Block
+	if a.waiting = append(a.waiting, b); len(a.waiting) > maxUncertified {
+		return fmt.Errorf("%d blocks in a row have no certificate", maxUncertified)
+	}
+	if b.Certificate == nil {
+		return nil
+	}
+	for _, next := range a.waiting {
+		if err := a.replay(next, b.Certificate.Result.Size); err != nil {
+			return fmt.Errorf("block %d: %w", next.Block.Height, err)
+		}
+	}
+	a.waiting = nil
+	return nil
+}
+
+// startAt starts after b if it carries a checkpoint.
+func (a *auditor) startAt(b history.Block) error {
+	if b.Checkpoint == nil {
+		return nil
+	}
+	c, err := ledger.DecodeCheckpoint(b.Checkpoint)
+	if err != nil {
+		return err
+	}
+	if err := checkCertificate(a.Genesis, b); err != nil {
+		return err
+	}
+	if c.Block.Hash() != b.Block.Hash() || b.Certificate != nil && c.Result() != b.Certificate.Result {
+		return fmt.Errorf("the checkpoint in the reports is not that of block %d", b.Block.Height)
+	}
+	a.report.StartUncertified = b.Certificate == nil
+	if err := a.start(c); err != nil {
+		return err
+	}
+	return a.conduct.noteForks(b.Forks)
+}
+
+func (a *auditor) start(c *ledger.Checkpoint) (err error) {
+	a.last = c.Block
+	a.report.FirstHeight, a.report.FirstPosition = c.Block.Height+1, c.Size
+	a.feed = newCursor(a.ctx, a.Feed, c.Window)
+	config := ledger.Config{Genesis: a.Genesis, Workers: a.Workers, Trace: a.trace}
+	window := func(from, to uint64) ([]protocol.Entry, error) {
+		a.progress(c.Block.Height, from)
+		return a.feed.entries(to)
+	}
+	a.orderer, a.sealer, err = ledger.Restore(config, c, window, func(ref protocol.Ref) *pool.Tx {
+		a.conduct.markPartial(ref)
+		return &pool.Tx{Ref: ref}
+	})
+	return err
+}
+
+func (a *auditor) trace(rule *order.Order, cycle order.Cycle) {
+	a.report.Forced++
+	a.explainer.trace(rule, cycle)
+}
+
+func (a *auditor) progress(height, position uint64) {
+	if a.Progress != nil {
+		a.Progress(Progress{Height: height, Position: position, Start: a.report.FirstPosition})
+	}
+}
+
+// replay recomputes one block. The feed is known to reach size.
+func (a *auditor) replay(b history.Block, size uint64) error {
+	ordered := a.orderer.Order(ledger.Input{Block: b.Block, Segments: b.Segments})
+	if err := a.judge(ordered.Txs, size); err != nil {
+		return err
+	}
+	sealed := a.sealer.Seal(ordered)
+	if b.Certificate != nil && sealed.Result != b.Certificate.Result {
+		return a.mismatch(sealed.Result, b.Certificate.Result)
+	}
+	if err := a.conduct.noteForks(b.Forks); err != nil {
+		return err
+	}
+	a.conduct.noteReports(b.Segments, ordered.Skipped)
+	a.explainer.note(a.conduct, sealed)
+	a.conduct.noteOutput(sealed)
+	if c := sealed.Checkpoint; c != nil {
+		a.orderer.Forget(c)
+		a.sealer.Forget(c)
+		a.conduct.sweep(a.orderer)
+	}
+	a.report.count(b, ordered, sealed)
+	a.progress(b.Block.Height, sealed.Result.Size)
+	return nil
+}
+
+// judge gives each transaction a verdict: its own, if the feed has it next.
+func (a *auditor) judge(txs []*pool.Tx, size uint64) error {
+	placed := make([]*pool.Tx, 0, len(txs))
+	for _, tx := range txs {
+		entry, body, err := a.feed.peek(size)
+		if err != nil {
+			return err
+		}
+		if entry == nil || entry.Ref != tx.Ref {
+			tx.Check.Settle(pool.Invalid)
+			continue
+		}
+		tx.ID, tx.Body, placed = entry.ID, body, append(placed, tx)
+		if a.feed.next++; a.SkipSignatures {
+			tx.Check.Settle(pool.Valid)
+		}
+	}
+	a.checker.Settle(placed)
+	for _, tx := range placed {
+		if tx.Check.Verdict() != pool.Valid {
+			return fmt.Errorf("%w: transaction %s has a position and is not validly signed", ErrViolation, tx.ID)
+		}
+	}
+	return nil
+}
+
+func (a *auditor) mismatch(got, certified protocol.Result) error {
+	detail := fmt.Sprintf("the reports give %+v and the certificate says %+v", got, certified)
+	if entry, _, err := a.feed.peek(certified.Size); err == nil && entry != nil {
+		detail = fmt.Sprintf("the reports do not put transaction %s at position %d", entry.ID, entry.Position)
+	}
+	if a.report.StartUncertified {
+		return fmt.Errorf("%s; the starting checkpoint has no certificate and may be false, so start earlier", detail)
+	}
+	return fmt.Errorf("%w: %s", ErrViolation, detail)
+}

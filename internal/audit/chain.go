@@ -1,0 +1,62 @@
+package audit
+
+import (
+	"errors"
+	"fmt"
+
+	"tidewater/internal/consensus"
+	"tidewater/internal/history"
+	"tidewater/internal/lane"
+	"tidewater/protocol"
+)
+
+// checkChain checks that b follows parent, with exactly the segments between
+// their cuts.
+func checkChain(g *protocol.Genesis, parent *consensus.Block, b history.Block) error {
+	height := b.Block.Height
+	if height > parent.Height+1 {
+		return fmt.Errorf("the reports lack blocks %d to %d; take them from another operator", parent.Height+1, height-1)
+	}
+	if height != parent.Height+1 || b.Block.Parent != parent.Hash() {
+		return fmt.Errorf("block %d in the reports does not follow block %d", height, parent.Height)
+	}
+	for i, segments := range b.Segments {
+		if err := checkLane(g, parent.Cut[i], b.Block.Cut[i], segments); err != nil {
+			return fmt.Errorf("block %d in the reports, lane %d: %w", height, i, err)
+		}
+	}
+	return checkCertificate(g, b)
+}
+
+// checkLane follows a lane from one tip to the next. The hashes then bind every
+// segment to the new tip, so a restart must come first: nothing would bind the
+// segments before it.
+func checkLane(g *protocol.Genesis, from, to consensus.Tip, segments []*lane.Segment) error {
+	for i, s := range segments {
+		if s.Height <= from.Height || s.Parent != from.Hash && (i > 0 || !s.Restarts()) {
+			return fmt.Errorf("segment %d does not follow segment %d", s.Height, from.Height)
+		}
+		if !s.Verify(g) {
+			return fmt.Errorf("segment %d is not signed by its operator", s.Height)
+		}
+		from = consensus.Tip{Height: s.Height, Hash: s.Hash}
+	}
+	if from.Hash != to.Hash {
+		return errors.New("the segments do not end at the block's tip")
+	}
+	return nil
+}
+
+// checkCertificate checks b's certificate, if it has one.
+func checkCertificate(g *protocol.Genesis, b history.Block) error {
+	if b.Certificate == nil {
+		return nil
+	}
+	if b.Certificate.Block != b.Block.Hash() {
+		return fmt.Errorf("block %d in the reports has the certificate of another block", b.Block.Height)
+	}
+	if err := b.Certificate.Verify(g); err != nil {
+		return fmt.Errorf("the certificate of block %d in the reports: %w", b.Block.Height, err)
+	}
+	return nil
+}

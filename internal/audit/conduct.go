@@ -1,0 +1,219 @@
+package audit
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"tidewater/internal/lane"
+	"tidewater/internal/ledger"
+	"tidewater/internal/order"
+	"tidewater/protocol"
+)
+
+// grace is how long after a transaction is ordered its reports are still awaited.
+const grace = 2 * protocol.Second
+
+// Conduct is how one operator's reports compare with the sequence.
+type Conduct struct {
+	Operator int    `json:"operator"`
+	Name     string `json:"name"`
+	// Listed counts the ordered transactions that it reported. Omitted counts those
+	// that it did not although its lane went on, and Absent those that it did not
+	// while its lane stood still.
+	Listed  uint64 `json:"listed"`
+	Omitted uint64 `json:"omitted"`
+	Absent  uint64 `json:"absent"`
+	// Pairs counts the neighbours in the sequence of which it reported both, and
+	// Dissents those that it reported the other way round. Minority counts the
+	// dissents that at most f operators shared, as those of liars are.
+	Pairs    uint64 `json:"pairs"`
+	Dissents uint64 `json:"dissents"`
+	Minority uint64 `json:"minority"`
+	// MeanDissent and MaxDissent are the gaps between its two stamps in dissents.
+	MeanDissent Milliseconds `json:"mean_dissent_ms"`
+	MaxDissent  Milliseconds `json:"max_dissent_ms"`
+	// Earliest and Latest are the extremes of its stamps less the median stamp.
+	Earliest Milliseconds `json:"earliest_ms"`
+	Latest   Milliseconds `json:"latest_ms"`
+	// Lonely counts its references that, at the end, at most f operators list.
+	Lonely int `json:"lonely"`
+	// Forks holds the heights at which it provably signed two histories.
+	Forks []uint64 `json:"forks,omitempty"`
+}
+
+// Milliseconds is a length of time.
+type Milliseconds float64
+
+func milliseconds(s protocol.Stamp) Milliseconds {
+	return Milliseconds(s) / Milliseconds(protocol.Millisecond)
+}
+
+// sighting is every lane's first stamp for one reference.
+type sighting struct {
+	ref     protocol.Ref
+	stamps  []protocol.Stamp // order.Missing where a lane has none
+	partial bool             // it was pending at the start, so some stamps are unknown
+	placed  bool
+	time    protocol.Stamp // the watermark when it was placed
+}
+
+// conduct gathers the operators' stamps, and judges them once a grace has passed.
+type conduct struct {
+	genesis   *protocol.Genesis
+	operators []Conduct
+	frontiers []protocol.Stamp
+	sightings map[protocol.Ref]*sighting
+	placed    []*sighting // in order of position, not yet judged
+	previous  *sighting
+	sorted    []protocol.Stamp
+}
+
+func newConduct(g *protocol.Genesis) *conduct {
+	c := &conduct{genesis: g, frontiers: make([]protocol.Stamp, g.N()), sightings: map[protocol.Ref]*sighting{}}
+	for i, operator := range g.Operators {
+		c.operators = append(c.operators, Conduct{Operator: i, Name: operator.Name})
+	}
+	return c
+}
+
+func (c *conduct) sighting(ref protocol.Ref) *sighting {
+	s := c.sightings[ref]
+	if s == nil {
+		s = &sighting{ref: ref, stamps: slices.Repeat([]protocol.Stamp{order.Missing}, len(c.operators))}
+		c.sightings[ref] = s
+	}
+	return s
+}
+
+func (c *conduct) markPartial(ref protocol.Ref) { c.sighting(ref).partial = true }
+
+func (c *conduct) noteForks(forks []*lane.Fork) error {
+	for _, fork := range forks {
+		if err := fork.Verify(c.genesis); err != nil {
+			return fmt.Errorf("false evidence in the reports: %w", err)
+		}
+		if o := &c.operators[fork.Low.Lane]; !slices.Contains(o.Forks, fork.Low.Height) {
+			o.Forks = append(o.Forks, fork.Low.Height)
+		}
+	}
+	return nil
+}
+
+// noteReports records a block's stamps, but for those that the ledger skipped.
+func (c *conduct) noteReports(lanes [][]*lane.Segment, skipped []ledger.Skip) {
+	skips := map[ledger.Skip]int{}
+	for _, skip := range skipped {
+		skips[skip]++
+	}
+	for i, segments := range lanes {
+		for _, segment := range segments {
+			c.frontiers[i] = max(c.frontiers[i], segment.Frontier)
+			for _, entry := range segment.Entries {
+				for j, tx := range entry.Run.Txs {
+					if skip := (ledger.Skip{Lane: i, Tx: tx}); len(skipped) > 0 && skips[skip] > 0 {
+						skips[skip]--
+					} else if s := c.sighting(tx.Ref); s.stamps[i] == order.Missing {
+						s.stamps[i] = entry.Stamp + protocol.Stamp(j)
+					}
+				}
+			}
+		}
+	}
+}
+
+func (c *conduct) noteOutput(sealed *ledger.Sealed) {
+	for _, entry := range sealed.Entries {
+		s := c.sighting(entry.Ref)
+		s.placed, s.time = true, entry.Time
+		c.placed = append(c.placed, s)
+	}
+	for len(c.placed) > 0 && c.placed[0].time+grace < sealed.Result.Time {
+		c.judge(c.placed[0], true)
+		delete(c.sightings, c.placed[0].ref)
+		c.placed = c.placed[1:]
+	}
+}
+
+// sweep forgets the references that will never take a position.
+func (c *conduct) sweep(orderer *ledger.Orderer) {
+	pending := map[protocol.Ref]bool{}
+	for tx := range orderer.Pending(0) {
+		pending[tx.Ref] = true
+	}
+	maps.DeleteFunc(c.sightings, func(ref protocol.Ref, s *sighting) bool { return !s.placed && !pending[ref] })
+}
+
+// judge counts one transaction. Unless its grace is over, a missing report
+// proves nothing.
+func (c *conduct) judge(s *sighting, graceOver bool) {
+	if s.partial {
+		c.previous = nil
+		return
+	}
+	c.sorted = append(c.sorted[:0], s.stamps...)
+	median := key(c.sorted)
+	for i, at := range s.stamps {
+		switch o := &c.operators[i]; {
+		case at != order.Missing:
+			o.Listed++
+			offset := milliseconds(at - median)
+			o.Earliest, o.Latest = min(o.Earliest, offset), max(o.Latest, offset)
+		case !graceOver:
+		case c.frontiers[i] > s.time+grace/2:
+			o.Omitted++
+		default:
+			o.Absent++
+		}
+	}
+	if c.previous != nil {
+		c.judgePair(c.previous.stamps, s.stamps)
+	}
+	c.previous = s
+}
+
+// key sorts stamps and returns the (2f+1)-th lowest, which is their median.
+func key(stamps []protocol.Stamp) protocol.Stamp {
+	slices.Sort(stamps)
+	return stamps[len(stamps)/2]
+}
+
+func (c *conduct) judgePair(first, second []protocol.Stamp) {
+	minority := witnesses(second, first) <= c.genesis.F()
+	for i := range c.operators {
+		if first[i] == order.Missing || second[i] == order.Missing {
+			continue
+		}
+		o := &c.operators[i]
+		if o.Pairs++; first[i] < second[i] {
+			continue
+		}
+		gap := milliseconds(first[i] - second[i])
+		o.Dissents++
+		o.MeanDissent += (gap - o.MeanDissent) / Milliseconds(o.Dissents)
+		o.MaxDissent = max(o.MaxDissent, gap)
+		if minority {
+			o.Minority++
+		}
+	}
+}
+
+// witnesses counts the lanes that list a, and list b later or not at all.
+func witnesses(a, b []protocol.Stamp) (count int) {
+	for i := range a {
+		if a[i] < b[i] {
+			count++
+		}
+	}
+	return count
+}
+
+func (c *conduct) finish(orderer *ledger.Orderer) []Conduct {
+	for _, s := range c.placed {
+		c.judge(s, false)
+	}
+	for i := range c.operators {
+		c.operators[i].Lonely = orderer.Lonely(i)
+	}
+	return c.operators
+}

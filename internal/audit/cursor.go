@@ -1,0 +1,66 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+
+	"tidewater/protocol"
+)
+
+var errFeedEnds = errors.New("the feed ends")
+
+// cursor reads the feed on demand.
+type cursor struct {
+	next uint64 // the position to be read
+	page *protocol.Proven
+	pull func() (*protocol.Proven, bool)
+	stop func()
+	err  error
+}
+
+func newCursor(ctx context.Context, feed Feed, from uint64) *cursor {
+	c := &cursor{next: from}
+	c.pull, c.stop = iter.Pull(func(yield func(*protocol.Proven) bool) {
+		c.err = feed(ctx, from, func(page *protocol.Proven) error {
+			if !yield(page) {
+				return errFeedEnds
+			}
+			return nil
+		})
+	})
+	return c
+}
+
+func (c *cursor) close() {
+	if c != nil {
+		c.stop()
+	}
+}
+
+// peek returns the next entry with its transaction, or nil if that is at limit.
+func (c *cursor) peek(limit uint64) (*protocol.Entry, protocol.Tx, error) {
+	if c.next >= limit {
+		return nil, nil, nil
+	}
+	if c.page == nil || c.next == c.page.End() {
+		var ok bool
+		if c.page, ok = c.pull(); !ok {
+			return nil, nil, fmt.Errorf("read the feed at position %d: %w", c.next, cmp.Or(c.err, errFeedEnds))
+		}
+	}
+	i := c.next - c.page.Start()
+	return &c.page.Entries[i], c.page.Txs[i], nil
+}
+
+// entries reads the rest of a page, up to limit.
+func (c *cursor) entries(limit uint64) ([]protocol.Entry, error) {
+	if entry, _, err := c.peek(limit); entry == nil {
+		return nil, err
+	}
+	from := c.next
+	c.next = min(limit, c.page.End())
+	return c.page.Entries[from-c.page.Start() : c.next-c.page.Start()], nil
+}

@@ -1,0 +1,179 @@
+package audit
+
+import (
+	"errors"
+	"slices"
+
+	"tidewater/internal/ledger"
+	"tidewater/internal/order"
+	"tidewater/protocol"
+)
+
+// maxCycles bounds the cycles in an explanation, besides the one that forced First.
+const maxCycles = 8
+
+// ErrOutOfRange means that a transaction to be explained was reported before the
+// audit's start, or took no position by its end.
+var ErrOutOfRange = errors.New("the audited blocks do not hold the whole story of both transactions")
+
+// Reason names the step of the ordering rule that put one transaction first.
+type Reason string
+
+// The reasons.
+const (
+	// Blocked: at most f operators had the second ahead, so it had to wait.
+	Blocked Reason = "blocked"
+	// EarlierKey: more than f had each ahead, and the first had the earlier median.
+	EarlierKey Reason = "earlier_key"
+	// NoEdge: more than f had each ahead, and the first was needed sooner by a
+	// third transaction, or the second was still waiting for one.
+	NoEdge Reason = "no_edge"
+	// Forced: the second blocked the first, which was forced out of a cycle.
+	Forced Reason = "forced"
+	// Valve: the second blocked the first, by a lead that the valve ignored.
+	Valve Reason = "valve"
+)
+
+// Explanation says why one transaction has a lower position than another.
+type Explanation struct {
+	First  protocol.Entry `json:"first"`
+	Second protocol.Entry `json:"second"`
+	Reason Reason         `json:"reason"`
+	// Height is the block that placed First. ForFirst and ForSecond count the
+	// operators that by then had reported the one ahead of the other, and Floor is
+	// the valve's setting there.
+	Height    uint64       `json:"height"`
+	ForFirst  int          `json:"for_first"`
+	ForSecond int          `json:"for_second"`
+	Floor     Milliseconds `json:"floor_ms"`
+	Views     []View       `json:"views"`
+	// Cycles holds the broken cycles that either was on.
+	Cycles []Cycle `json:"cycles,omitempty"`
+}
+
+// View is when one operator says that it received the two. A stamp is zero if
+// it reported none.
+type View struct {
+	Name   string         `json:"name"`
+	First  protocol.Stamp `json:"first,omitempty"`
+	Second protocol.Stamp `json:"second,omitempty"`
+	// Late means that a stamp came after First was placed, and so did not count.
+	Late bool `json:"late,omitempty"`
+}
+
+// Cycle is transactions that each had to wait for the next, and the last for the
+// first. If Overdue, it is instead a chain that had waited past the deadline.
+type Cycle struct {
+	Links   []Link `json:"links"`
+	Forced  int    `json:"forced"` // the link that was let go first
+	Overdue bool   `json:"overdue,omitempty"`
+}
+
+// Link is a transaction on a cycle. All operators but Dissenters had its blocker
+// ahead of it by Lead. No dissenters means an edge that is never broken.
+type Link struct {
+	Ref        protocol.Ref `json:"ref"`
+	Blocker    protocol.Ref `json:"blocker"`
+	Lead       Milliseconds `json:"lead_ms"`
+	Dissenters int          `json:"dissenters"`
+}
+
+// explainer follows two references through an audit. A nil one does nothing.
+type explainer struct {
+	Explanation
+	genesis *protocol.Genesis
+	refs    [2]protocol.Ref // First's comes first, once it is placed
+	placed  int
+	forced  map[protocol.Ref]bool
+	// sightings go on filling in; counted is their stamps when First was placed.
+	sightings [2]*sighting
+	counted   [2][]protocol.Stamp
+}
+
+func newExplainer(g *protocol.Genesis, refs *[2]protocol.Ref) *explainer {
+	if refs == nil {
+		return nil
+	}
+	return &explainer{genesis: g, refs: *refs, forced: map[protocol.Ref]bool{}}
+}
+
+func (e *explainer) trace(rule *order.Order, cycle order.Cycle) {
+	if e == nil {
+		return
+	}
+	ours := func(m order.Member) bool { return slices.Contains(e.refs[:], rule.Ref(m.Slot)) }
+	if forced := cycle.Members[cycle.Forced]; ours(forced) {
+		e.forced[rule.Ref(forced.Slot)] = true
+	} else if len(e.Cycles) >= maxCycles || !slices.ContainsFunc(cycle.Members, ours) {
+		return
+	}
+	c := Cycle{Forced: cycle.Forced, Overdue: cycle.Overdue}
+	for _, m := range cycle.Members {
+		link := Link{Ref: rule.Ref(m.Slot), Blocker: rule.Ref(m.Blocker), Dissenters: m.Strength.Dissenters}
+		if !m.Strength.Infinite() {
+			link.Lead = milliseconds(m.Strength.Lead)
+		}
+		c.Links = append(c.Links, link)
+	}
+	e.Cycles = append(e.Cycles, c)
+}
+
+// note looks for the two in a block, whose reports c has recorded.
+func (e *explainer) note(c *conduct, sealed *ledger.Sealed) {
+	if e == nil {
+		return
+	}
+	for _, entry := range sealed.Entries {
+		switch i := slices.Index(e.refs[:], entry.Ref); {
+		case i < 0:
+			continue
+		case e.placed == 0:
+			e.refs[0], e.refs[1] = e.refs[i], e.refs[1-i]
+			e.First, e.Height, e.Floor = entry, sealed.Result.Height, milliseconds(sealed.Result.Floor)
+			for j, ref := range e.refs {
+				e.counted[j] = slices.Clone(c.sighting(ref).stamps)
+			}
+		default:
+			e.Second = entry
+		}
+		e.sightings[e.placed] = c.sighting(entry.Ref)
+		e.placed++
+	}
+}
+
+func (e *explainer) finish() (*Explanation, error) {
+	if e == nil {
+		return nil, nil
+	}
+	if e.placed < 2 || e.sightings[0].partial || e.sightings[1].partial {
+		return nil, ErrOutOfRange
+	}
+	for i, operator := range e.genesis.Operators {
+		first, second := e.sightings[0].stamps[i], e.sightings[1].stamps[i]
+		e.Views = append(e.Views, View{
+			Name: operator.Name, First: orZero(first), Second: orZero(second),
+			Late: first != e.counted[0][i] || second != e.counted[1][i],
+		})
+	}
+	e.ForFirst, e.ForSecond = witnesses(e.counted[0], e.counted[1]), witnesses(e.counted[1], e.counted[0])
+	switch f := e.genesis.F(); {
+	case e.ForSecond <= f:
+		e.Reason = Blocked
+	case e.ForFirst > f && key(e.counted[0]) < key(e.counted[1]):
+		e.Reason = EarlierKey
+	case e.ForFirst > f:
+		e.Reason = NoEdge
+	case e.forced[e.First.Ref]:
+		e.Reason = Forced
+	default:
+		e.Reason = Valve
+	}
+	return &e.Explanation, nil
+}
+
+func orZero(at protocol.Stamp) protocol.Stamp {
+	if at == order.Missing {
+		return 0
+	}
+	return at
+}

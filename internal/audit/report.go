@@ -1,0 +1,139 @@
+package audit
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+
+	"tidewater/internal/history"
+	"tidewater/internal/ledger"
+	"tidewater/protocol"
+)
+
+// Report is the outcome of an audit in which every certificate matched.
+type Report struct {
+	FirstHeight   uint64 `json:"first_height"`
+	Blocks        uint64 `json:"blocks"`
+	Certificates  uint64 `json:"certificates"`
+	FirstPosition uint64 `json:"first_position"`
+	Positions     uint64 `json:"positions"`
+	// Filtered counts the references that were ordered and took no position.
+	Filtered uint64 `json:"filtered"`
+	// Forced counts the references forced out of a cycle, and ValveBlocks the
+	// blocks in which the valve was open.
+	Forced      uint64 `json:"forced"`
+	ValveBlocks uint64 `json:"valve_blocks"`
+	// StartUncertified means that the starting checkpoint's block became final
+	// through a descendant, so what was pending there rests on the source's word.
+	StartUncertified bool `json:"start_uncertified,omitempty"`
+
+	Operators   []Conduct    `json:"operators"`
+	Explanation *Explanation `json:"explanation,omitempty"`
+}
+
+func (r *Report) count(b history.Block, ordered *ledger.Ordered, sealed *ledger.Sealed) {
+	r.Blocks++
+	r.Positions += uint64(len(sealed.Entries))
+	r.Filtered += uint64(len(ordered.Txs) - len(sealed.Entries))
+	if b.Certificate != nil {
+		r.Certificates++
+	}
+	if sealed.Result.Floor > 0 {
+		r.ValveBlocks++
+	}
+}
+
+// Print writes the report for people: the explanation if it has one, and else
+// the operators' conduct.
+func (r *Report) Print(w io.Writer) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintf(table, "Blocks %d to %d match their %d certificates: %d positions recomputed, from position %d.\n",
+		r.FirstHeight, r.FirstHeight+r.Blocks-1, r.Certificates, r.Positions, r.FirstPosition)
+	if r.StartUncertified {
+		fmt.Fprintln(table, "The starting checkpoint has no certificate of its own; start earlier to check what was pending there.")
+	}
+	if r.Explanation != nil {
+		r.Explanation.print(table)
+		return table.Flush()
+	}
+	fmt.Fprintf(table, "%d references took no position, %d were forced out of cycles, and the valve was open in %d blocks.\n\n",
+		r.Filtered, r.Forced, r.ValveBlocks)
+	fmt.Fprintln(table, "OPERATOR\tLISTED\tOMITTED\tABSENT\tDISSENT\tIN MINORITY\tMEAN/MAX GAP (ms)\tFROM MEDIAN (ms)\tLONELY\tFORKS")
+	for _, o := range r.Operators {
+		forks := "-"
+		if len(o.Forks) > 0 {
+			forks = "at " + strings.Trim(fmt.Sprint(o.Forks), "[]")
+		}
+		pairs := float64(max(o.Pairs, 1))
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%.2f%%\t%.2f%%\t%.1f / %.1f\t%+.1f to %+.1f\t%d\t%s\n",
+			o.Name, o.Listed, o.Omitted, o.Absent, 100*float64(o.Dissents)/pairs, 100*float64(o.Minority)/pairs,
+			o.MeanDissent, o.MaxDissent, o.Earliest, o.Latest, o.Lonely, forks)
+	}
+	return table.Flush()
+}
+
+var reasons = map[Reason]string{
+	Blocked:    "Too few had B ahead to include one who is surely honest, so B had to wait for A.",
+	EarlierKey: "Honest operators may have seen either order, so neither had to wait. A has the earlier median stamp.",
+	NoEdge: "Honest operators may have seen either order, so neither had to wait for the other. A's median stamp is not\n" +
+		"the earlier, but a third transaction needed A to go sooner, or held B back.",
+	Forced: "By the reports A should have waited for B, but A was forced out of a cycle (below). They share a batch.",
+	Valve:  "By the reports A should have waited for B, but the valve was open and ignored so small a lead. They share a batch.",
+}
+
+func (e *Explanation) print(w io.Writer) {
+	fmt.Fprintf(w, "\nA came first: %s, position %d, batch %d\n", e.First.ID, e.First.Position, e.First.Batch)
+	fmt.Fprintf(w, "B came later: %s, position %d, batch %d\n\n", e.Second.ID, e.Second.Position, e.Second.Batch)
+	fmt.Fprintf(w, "When block %d placed A, %d of %d operators had reported A ahead of B, and %d had B ahead of A.\n%s\n",
+		e.Height, e.ForFirst, len(e.Views), e.ForSecond, reasons[e.Reason])
+	if e.Floor > 0 {
+		fmt.Fprintf(w, "The valve's floor was %.3f ms of lead for each dissenter.\n", e.Floor)
+	}
+	fmt.Fprintln(w, "\nOPERATOR\tSAW A (UTC)\tSAW B (UTC)\tA'S LEAD (ms)")
+	for _, v := range e.Views {
+		lead := "-"
+		if v.First != 0 && v.Second != 0 {
+			lead = fmt.Sprintf("%+.4f", milliseconds(v.Second-v.First))
+		}
+		if v.Late {
+			lead += " (a report came after A was placed)"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", v.Name, clockTime(v.First), clockTime(v.Second), lead)
+	}
+	for _, c := range e.Cycles {
+		e.printCycle(w, c)
+	}
+}
+
+func (e *Explanation) printCycle(w io.Writer, c Cycle) {
+	name := func(ref protocol.Ref) string {
+		switch ref {
+		case e.First.Ref:
+			return "A"
+		case e.Second.Ref:
+			return "B"
+		}
+		return fmt.Sprintf("%x", ref[6:12]) // the start of its hash
+	}
+	kind := "cycle"
+	if c.Overdue {
+		kind = "chain, past its deadline,"
+	}
+	fmt.Fprintf(w, "\nA %s of %d was broken at %s, whose blocker had the least lead for each dissenter:\n",
+		kind, len(c.Links), name(c.Links[c.Forced].Ref))
+	for _, link := range c.Links {
+		strength := "which had reached most operators before it reached f+1"
+		if link.Dissenters > 0 {
+			strength = fmt.Sprintf("ahead by %.4f ms at all but %d", link.Lead, link.Dissenters)
+		}
+		fmt.Fprintf(w, "  %s\twaited for %s,\t%s\n", name(link.Ref), name(link.Blocker), strength)
+	}
+}
+
+func clockTime(at protocol.Stamp) string {
+	if at == 0 {
+		return "never"
+	}
+	return at.Time().Format("15:04:05.0000000")
+}

@@ -1,0 +1,266 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewater/client"
+	"tidewater/internal/audit"
+	"tidewater/internal/ledger"
+	"tidewater/protocol"
+)
+
+// reportsPatience is how long a source of reports may send nothing.
+const reportsPatience = time.Minute
+
+type auditCommand struct {
+	networkFlags
+	IDs            []string      `arg:"" optional:"" name:"id" help:"With --explain, the IDs of two ordered transactions."`
+	Explain        bool          `xor:"start,end" help:"Say why one of two transactions came before the other."`
+	From           uint64        `xor:"start" placeholder:"HEIGHT" help:"Audit from this block or a little before (default: the first)."`
+	Last           time.Duration `xor:"start" placeholder:"TIME" help:"Audit at least this much of the latest history, such as 30s."`
+	To             uint64        `xor:"end" placeholder:"HEIGHT" help:"Audit up to this block (default: the latest)."`
+	Reports        string        `placeholder:"URL|FILE" help:"Take the signed reports from this operator, or from a saved answer of /v1/reports (default: the nearest operators in turn)."`
+	SkipSignatures bool          `help:"Do not check the transactions' own signatures, which is most of the work."`
+	JSON           bool          `help:"Print the report as JSON."`
+}
+
+func (*auditCommand) Help() string {
+	return examples("tidewater audit --last 30s", "tidewater audit --from 1000 --to 2000 --json",
+		`tidewater audit --explain "$(jq -r .entry.id a.json)" "$(jq -r .entry.id b.json)"`)
+}
+
+// Validate is called by the parser.
+func (c *auditCommand) Validate() error {
+	switch {
+	case c.Explain && len(c.IDs) != 2, !c.Explain && len(c.IDs) > 0:
+		return errors.New("--explain and two transaction IDs go together")
+	case c.To != 0 && c.To < c.From, c.Last < 0:
+		return errors.New("the range ends before it starts")
+	case c.saved() && (c.From != 0 || c.To != 0 || c.Last != 0):
+		return errors.New("a saved file of reports is audited whole, so it takes no range")
+	}
+	return nil
+}
+
+func (c *auditCommand) saved() bool { return c.Reports != "" && !strings.Contains(c.Reports, "://") }
+
+// auditRun is one use of the command.
+type auditRun struct {
+	*auditCommand
+	session *client.Client
+	console *console
+	options audit.Options
+	shown   time.Time // when progress was last printed
+}
+
+func (c *auditCommand) Run(ctx context.Context, out *console) error {
+	g, err := c.load()
+	if err != nil {
+		return err
+	}
+	session, err := c.dial(ctx, g)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	r := &auditRun{auditCommand: c, session: session, console: out, shown: time.Now(), options: audit.Options{
+		Genesis: g, Feed: session.Follow, Workers: runtime.GOMAXPROCS(0), SkipSignatures: c.SkipSignatures,
+	}}
+	var report *audit.Report
+	if c.Explain {
+		report, err = r.explain(ctx)
+	} else {
+		report, err = r.auditRange(ctx)
+	}
+	switch {
+	case err != nil:
+		return err
+	case c.JSON:
+		return out.printJSON(report)
+	}
+	return report.Print(out.out)
+}
+
+// blocks returns the most blocks that a length of time can hold.
+func (r *auditRun) blocks(span protocol.Stamp) uint64 {
+	return uint64(span/r.options.Genesis.Params.Tick) + 1
+}
+
+// before returns a height far enough below another for a checkpoint, at which an
+// audit can start, to lie between them.
+func (r *auditRun) before(height, margin uint64) uint64 {
+	return height - min(height, margin+r.blocks(ledger.CheckpointInterval*5/4))
+}
+
+func (r *auditRun) auditRange(ctx context.Context) (*audit.Report, error) {
+	from := r.From
+	if r.Last > 0 {
+		from = r.head() - min(r.head(), r.blocks(protocol.SpanOf(r.Last)))
+	}
+	to := r.To
+	if to == 0 {
+		to = r.head()
+	}
+	report, err := r.audit(ctx, r.before(from, 0), to)
+	if err == nil && !r.saved() {
+		first, last := report.FirstHeight, report.FirstHeight+report.Blocks-1
+		if first > max(from, 1) || last+r.blocks(protocol.Second) < to {
+			fmt.Fprintf(r.console.err, "warning: asked for blocks %d to %d, and the source gave only %d to %d\n", max(from, 1), to, first, last)
+		}
+	}
+	return report, err
+}
+
+// head returns the median of the heights that the nodes claim.
+func (r *auditRun) head() uint64 {
+	var heights []uint64
+	for _, node := range r.session.Status() {
+		if node.Err == nil {
+			heights = append(heights, node.Head.Height)
+		}
+	}
+	if len(heights) == 0 {
+		return 0
+	}
+	slices.Sort(heights)
+	return heights[len(heights)/2]
+}
+
+func (r *auditRun) explain(ctx context.Context) (*audit.Report, error) {
+	var refs [2]protocol.Ref
+	var heights [2]uint64
+	for i, text := range r.IDs {
+		var id protocol.ID
+		if err := id.UnmarshalText([]byte(bareHex(text))); err != nil {
+			return nil, err
+		}
+		receipt, err := r.session.Receipt(ctx, id)
+		if err != nil {
+			return nil, fmt.Errorf("transaction %s: %w", id, err)
+		}
+		refs[i], heights[i] = receipt.Entry.Ref, receipt.Certificate.Result.Height
+	}
+	if refs[0] == refs[1] {
+		return nil, errors.New("--explain needs two different transactions")
+	}
+	r.options.Explain = &refs
+	// A transaction is mostly reported within a second of its block. If one waited
+	// longer, start earlier.
+	second := r.blocks(protocol.Second)
+	for margin := second; ; margin *= 4 {
+		from := r.before(min(heights[0], heights[1]), margin)
+		report, err := r.audit(ctx, from, max(heights[0], heights[1])+second)
+		if !errors.Is(err, audit.ErrOutOfRange) || from <= 1 || r.saved() {
+			return report, err
+		}
+	}
+}
+
+// audit tries sources until one gives a verdict. Of f+1 operators one is honest.
+func (r *auditRun) audit(ctx context.Context, from, to uint64) (*audit.Report, error) {
+	options := r.options
+	options.Progress = func(p audit.Progress) { r.progress(p, to) }
+	var failure error
+	for _, source := range r.sources() {
+		if failure != nil {
+			fmt.Fprintf(r.console.err, "%v; trying %s\n", failure, source)
+		}
+		reports, err := r.open(ctx, source, max(from, 1), to)
+		var report *audit.Report
+		if err == nil {
+			options.Reports = reports
+			report, err = audit.Run(ctx, options)
+			reports.Close()
+		}
+		if err == nil || errors.Is(err, audit.ErrViolation) || errors.Is(err, audit.ErrOutOfRange) || ctx.Err() != nil {
+			return report, err
+		}
+		failure = fmt.Errorf("%s: %w", source, err)
+	}
+	return nil, failure
+}
+
+func (r *auditRun) sources() (urls []string) {
+	if r.Reports != "" {
+		return []string{r.Reports}
+	}
+	distance := func(node client.NodeStatus) time.Duration {
+		if node.Err != nil {
+			return time.Hour
+		}
+		return node.RoundTrip
+	}
+	nodes := r.session.Status()
+	slices.SortStableFunc(nodes, func(a, b client.NodeStatus) int { return int(distance(a) - distance(b)) })
+	for _, node := range nodes[:min(len(nodes), r.options.Genesis.F()+1)] {
+		urls = append(urls, node.URL)
+	}
+	return urls
+}
+
+func (r *auditRun) open(ctx context.Context, source string, from, to uint64) (io.ReadCloser, error) {
+	if r.saved() {
+		return os.Open(source)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	download := &download{cancel: cancel, timer: time.AfterFunc(reportsPatience, func() {
+		cancel(fmt.Errorf("no reports came for %v", reportsPatience))
+	})}
+	url := fmt.Sprintf("%s/v1/reports?from=%d&to=%d", strings.TrimSuffix(source, "/"), from, to)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, errors.Join(err, download.Close())
+	}
+	response, err := http.DefaultClient.Do(request) //nolint:bodyclose // download.Close ends the request.
+	if err != nil {
+		return nil, errors.Join(err, download.Close())
+	}
+	if download.body = response.Body; response.StatusCode != http.StatusOK {
+		text, _ := io.ReadAll(io.LimitReader(download, 256))
+		return nil, errors.Join(fmt.Errorf("%s: %q", response.Status, text), download.Close())
+	}
+	return download, nil
+}
+
+// download is an answer that fails if its sender stalls, however slowly it is read.
+type download struct {
+	body   io.Reader
+	timer  *time.Timer
+	cancel context.CancelCauseFunc
+}
+
+func (d *download) Read(p []byte) (int, error) {
+	d.timer.Reset(reportsPatience)
+	defer d.timer.Stop()
+	return d.body.Read(p)
+}
+
+func (d *download) Close() error {
+	d.timer.Stop()
+	d.cancel(nil)
+	return nil
+}
+
+func (r *auditRun) progress(p audit.Progress, to uint64) {
+	if time.Since(r.shown) < 2*time.Second {
+		return
+	}
+	r.shown = time.Now()
+	switch {
+	case p.Position < p.Start:
+		fmt.Fprintf(r.console.err, "loading the state at block %d: %d positions to go\n", p.Height, p.Start-p.Position)
+	case r.saved():
+		fmt.Fprintf(r.console.err, "block %d: %d positions checked\n", p.Height, p.Position-p.Start)
+	default:
+		fmt.Fprintf(r.console.err, "block %d of %d: %d positions checked\n", p.Height, to, p.Position-p.Start)
+	}
+}
