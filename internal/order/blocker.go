@@ -1,6 +1,10 @@
 package order
 
-import "math"
+import (
+	"math"
+
+	"tidewater/internal/order/simd"
+)
 
 // maxSuspects is the most possible blockers that a visit remembers.
 const maxSuspects = 24
@@ -67,6 +71,7 @@ func (s *searcher) findSuspects(v *visit) {
 			v.complete, s.stopped = false, true
 		} else if from != v.id {
 			s.suspects = append(s.suspects, from)
+			simd.Prefetch(s.o.stamps(from))
 		}
 	})
 	v.suspects = s.suspects[start:]
@@ -87,7 +92,7 @@ func (s *searcher) best(v *visit, fewest int) edge {
 	}
 	target := o.stamps(v.id)
 	s.setTarget(target)
-	for dissenters := o.f; dissenters >= fewest; dissenters-- {
+	for dissenters := fewest; dissenters <= o.f; dissenters++ {
 		// Only a lead above this can win or tie.
 		bar := Strength{o.valve.floor, 1}.leadFor(dissenters)
 		if best.from != noEntry {

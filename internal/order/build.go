@@ -53,9 +53,10 @@ func (o *Order) rebuild() {
 func (o *Order) insertFresh() {
 	x, c := &o.index, &o.index.cluster
 	c.lanes = o.n
-	c.codes = slices.Grow(c.codes[:0], len(o.fresh)*o.n)[:len(o.fresh)*o.n]
+	c.codes = extend(c.codes[:0], len(o.fresh)*o.n)
 	c.items, c.guesses = c.items[:0], c.guesses[:0]
 	for item, id := range o.fresh {
+		o.prefetch(o.fresh, item+lookahead)
 		x.encode(c.codesOf(int64(item)), o.stamps(id), 0)
 		c.items = append(c.items, int64(item))
 	}

@@ -90,6 +90,18 @@ func (x *index) lower(depth, column, lane int, code int32) {
 	}
 }
 
+// write records new stamps of entries that have a column.
+func (x *index) write(writes []write) {
+	leaves, lanes := x.levels[0].codes, x.lanes
+	for _, w := range writes {
+		if column := int(w.column); column >= 0 {
+			code := x.code(w.at)
+			leaves[(column>>4*lanes+w.lane)*fan+column&(fan-1)] = code
+			x.lower(1, column>>4, w.lane, code)
+		}
+	}
+}
+
 // add gives an entry the next column. It leaves the minima above to seal.
 func (x *index) add(id entryID, codes []int32, owed bool) int32 {
 	column := x.used
@@ -115,7 +127,7 @@ func (x *index) addLeaf() {
 	for depth, tile := 0, x.used/fan; depth < maxDepth && tile == len(x.levels[depth].masks); depth, tile = depth+1, tile/fan {
 		level := &x.levels[depth]
 		start := len(level.codes)
-		level.codes = slices.Grow(level.codes, x.lanes*fan)[:start+x.lanes*fan]
+		level.codes = extend(level.codes, x.lanes*fan)
 		for cell := start; cell < len(level.codes); cell += fan {
 			*(*[fan]int32)(level.codes[cell:]) = missingCells
 		}

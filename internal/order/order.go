@@ -117,7 +117,7 @@ func New(p Params) *Order {
 // Advance ends a block. It takes each lane's frontier, appends to out the transactions that take
 // the next positions, and returns it. A frontier never falls, nor trails a stamp of its lane.
 func (o *Order) Advance(frontiers []Stamp, out []Output) []Output {
-	o.endRun()
+	o.catchUp()
 	o.newest = noSlot
 	for lane := range o.frontiers {
 		o.frontiers[lane] = max(o.frontiers[lane], min(frontiers[lane], Missing-1), 0)
@@ -145,7 +145,7 @@ func (o *Order) Ref(s Slot) protocol.Ref { return o.refs[s] }
 
 // Stamps appends to into one stamp for each lane, or Missing, for a pending transaction.
 func (o *Order) Stamps(s Slot, into []Stamp) []Stamp {
-	o.endRun()
+	o.catchUp()
 	id := o.slots[s].entry
 	if id == noEntry {
 		for range o.n {

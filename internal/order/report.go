@@ -33,7 +33,7 @@ func (o *Order) Lonely(lane int) int {
 		e := &o.entries[run.entry]
 		if int(e.listings) < o.f && lane == run.lane {
 			lonely += run.count
-		} else if int(e.listings) == o.f && o.stamp(e, lane) != Missing {
+		} else if int(e.listings) == o.f && e.lanes.has(lane) {
 			lonely -= run.count
 		}
 	}
@@ -55,7 +55,7 @@ func (o *Order) startRun(lane int, s Slot, at Stamp) {
 		return
 	}
 	e := &o.entries[id]
-	if o.stamp(e, lane) != Missing {
+	if e.lanes.has(lane) {
 		return
 	}
 	if e.head != s {
@@ -91,13 +91,15 @@ func (o *Order) listFirst(lane int, s Slot, at Stamp) {
 	if last != noSlot {
 		id := o.slots[last].entry
 		e := &o.entries[id]
-		if e.listings == 1 && int(e.lane) == lane && at == e.key+Stamp(e.length) && e.length < maxRun {
+		if e.listings == 1 && e.lanes.has(lane) && at == e.key+Stamp(e.length) && e.length < maxRun {
 			o.slots[last].next, o.slots[s].entry = s, id
 			e.length++
 			return
 		}
 	}
-	o.slots[s].entry = o.newEntry(entry{key: at, row: nowhere, head: s, length: 1, listings: 1, lane: uint8(lane)})
+	id := o.newEntry(entry{key: at, row: nowhere, head: s, length: 1, listings: 1})
+	o.slots[s].entry = id
+	o.entries[id].lanes.add(lane)
 }
 
 // list adds a further lane's stamp to a whole entry.
@@ -105,7 +107,7 @@ func (o *Order) list(id entryID, lane int, at Stamp) {
 	e := &o.entries[id]
 	if e.row == nowhere {
 		e.row = o.newRow(o.blank)
-		o.row(e.row)[e.lane], e.key = e.key, Missing
+		o.row(e.row)[e.lanes.lowest()], e.key = e.key, Missing
 	}
 	e.listings++
 	switch listings := int(e.listings); {
@@ -113,22 +115,46 @@ func (o *Order) list(id entryID, lane int, at Stamp) {
 		o.lonely[lane] += int(e.length)
 	case listings == o.f+1:
 		// With fewer listings it could block nothing that has a key.
-		for other, stamp := range o.row(e.row) {
-			o.lonely[other] -= int(e.length) * int(1-stamp>>62)
-		}
+		e.lanes.count(o.lonely, -int(e.length))
 		o.fresh = append(o.fresh, id)
 	case listings > 2*o.f && !e.dirty && at < e.key:
 		e.dirty = true
 		o.dirty = append(o.dirty, id)
 	}
-	o.rows[int(e.row)*o.stride+lane] = at
-	if e.column != nowhere {
-		o.index.lower(0, int(e.column), lane, o.index.code(at))
+	e.lanes.add(lane)
+	if o.writes = append(o.writes, write{at, e.row, e.column, lane}); len(o.writes) == maxWrites {
+		o.flush()
 	}
+}
+
+// A write is a stamp on its way to a row and a column. Nearly every one misses the cache, and in
+// a tight loop of their own the misses overlap.
+type write struct {
+	at          Stamp
+	row, column int32
+	lane        int
+}
+
+const maxWrites = 256
+
+func (o *Order) flush() {
+	rows, stride := o.rows, o.stride
+	for _, w := range o.writes {
+		rows[int(w.row)*stride+w.lane] = w.at
+	}
+	o.index.write(o.writes)
+	o.writes = o.writes[:0]
+}
+
+// catchUp brings the rows up to date with every report so far.
+func (o *Order) catchUp() {
+	o.endRun()
+	o.flush()
 }
 
 // split leaves an entry with its first keep members, and returns a new entry with the rest.
 func (o *Order) split(id entryID, keep int) entryID {
+	o.flush()
 	front := o.entries[id]
 	last := front.head
 	for range keep - 1 {
@@ -136,7 +162,7 @@ func (o *Order) split(id entryID, keep int) entryID {
 	}
 	back := entry{
 		key: front.key + Stamp(keep), row: nowhere, head: o.slots[last].next, length: front.length - uint8(keep),
-		listings: front.listings, lane: front.lane, owed: front.owed, dirty: int(front.listings) > 2*o.f,
+		listings: front.listings, lanes: front.lanes, owed: front.owed, dirty: int(front.listings) > 2*o.f,
 	}
 	if front.row != nowhere {
 		back.key, back.row = Missing, o.newRow(o.row(front.row))
@@ -174,6 +200,7 @@ func (o *Order) Drop(s Slot) bool {
 	if o.Listers(s) > o.f || o.slots[s].entry == finished {
 		return false
 	}
+	o.flush()
 	if id := o.slots[s].entry; id != noEntry {
 		if o.entries[id].head != s {
 			id = o.split(id, o.offset(s))
@@ -182,11 +209,7 @@ func (o *Order) Drop(s Slot) bool {
 			o.split(id, 1)
 		}
 		e := &o.entries[id]
-		for lane := range o.lonely {
-			if o.stamp(e, lane) != Missing {
-				o.lonely[lane]--
-			}
-		}
+		e.lanes.count(o.lonely, -1)
 		if e.row != nowhere {
 			o.freeRows = append(o.freeRows, e.row)
 		}
@@ -200,5 +223,5 @@ func (o *Order) Drop(s Slot) bool {
 func (o *Order) Reported(lane int, s Slot) bool {
 	o.endRun()
 	id := o.slots[s].entry
-	return id >= 0 && o.stamp(&o.entries[id], lane) != Missing
+	return id >= 0 && o.entries[id].lanes.has(lane)
 }

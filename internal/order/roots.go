@@ -3,7 +3,8 @@ package order
 // refreshKeys recomputes the keys that new reports may have lowered, and queues what is now ready.
 func (o *Order) refreshKeys(watermarkMoved bool) {
 	o.roots.grow(len(o.entries))
-	for _, id := range o.dirty {
+	for i, id := range o.dirty {
+		o.prefetch(o.dirty, i+lookahead)
 		e := &o.entries[id]
 		e.key, e.dirty = o.kernel.Nth(o.row(e.row), 2*o.f), false
 		if e.key <= o.watermark {

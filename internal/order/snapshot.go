@@ -32,7 +32,7 @@ const (
 // AppendSnapshot appends the state after the last Advance to b. The same blocks give the same
 // bytes, whatever the slots, and whether or not the Order was itself restored.
 func (o *Order) AppendSnapshot(b []byte) []byte {
-	o.endRun()
+	o.catchUp()
 	b = slices.Grow(b, o.Pending()*(1+len(protocol.Ref{})))
 	b = append(b, snapshotVersion, byte(o.n))
 	b = binary.AppendVarint(b, int64(o.valve.debt))
@@ -78,10 +78,7 @@ func (o *Order) entriesByLowestLane() [][]root {
 		if e.length == 0 {
 			continue
 		}
-		lane := int(e.lane)
-		if e.row != nowhere {
-			lane = slices.IndexFunc(o.row(e.row), func(at Stamp) bool { return at != Missing })
-		}
+		lane := e.lanes.lowest()
 		lanes[lane] = append(lanes[lane], root{o.stamp(e, lane), entryID(id)})
 	}
 	for _, lane := range lanes {
@@ -185,10 +182,8 @@ func (o *Order) restoreTransaction(ref protocol.Ref, flags byte, row []Stamp) er
 		if e := &o.entries[id]; e.owed == owed && e.length < maxRun && int(e.listings) == listings {
 			o.slots[s-1].next, o.slots[s].entry = s, id
 			e.length++
-			for lane, at := range row {
-				if at != Missing && listings <= o.f {
-					o.lonely[lane]++
-				}
+			if listings <= o.f {
+				e.lanes.count(o.lonely, 1)
 			}
 			return nil
 		}

@@ -2,6 +2,7 @@ package order
 
 import (
 	"bytes"
+	"math/bits"
 
 	"tidewater/internal/order/simd"
 	"tidewater/protocol"
@@ -25,17 +26,38 @@ type entryID int32
 // rest over anything. The rule can therefore only ever pick the head, and the entry stores and
 // indexes the head's stamps alone. How transactions are grouped never affects the output.
 type entry struct {
-	key      Stamp // the head's key or Missing; while there is no row, its only stamp
-	row      int32 // of the head's stamps, from the second listing on
-	column   int32 // in the index
-	visit    int32 // in walk.visits, if that visit names this entry
+	key      Stamp   // the head's key or Missing; while there is no row, its only stamp
+	lanes    laneSet // that list it
+	row      int32   // of the head's stamps, from the second listing on
+	column   int32   // in the index
+	visit    int32   // in walk.visits, if that visit names this entry
 	head     Slot
 	length   uint8 // zero once all are output
 	listings uint8
-	lane     uint8 // that listed it first
 	owed     bool
 	dirty    bool // in Order.dirty
 	unready  bool // in Order.unready
+}
+
+type laneSet [2]uint64
+
+func (l *laneSet) add(lane int)      { l[lane>>6&1] |= 1 << (lane & 63) }
+func (l *laneSet) has(lane int) bool { return l[lane>>6&1]>>(lane&63)&1 != 0 }
+
+func (l *laneSet) lowest() int {
+	if l[0] != 0 {
+		return bits.TrailingZeros64(l[0])
+	}
+	return 64 + bits.TrailingZeros64(l[1])
+}
+
+// count adds by to counts[lane] for each lane in the set.
+func (l *laneSet) count(counts []int, by int) {
+	for half, lanes := range l {
+		for ; lanes != 0; lanes &= lanes - 1 {
+			counts[64*half+bits.TrailingZeros64(lanes)] += by
+		}
+	}
 }
 
 type slot struct {
@@ -60,6 +82,7 @@ type store struct {
 	lonely []int
 	newest Slot // the last to get its first listing in this block
 	open   openRun
+	writes []write // stamps that have yet to reach their rows and the index
 }
 
 func (s *store) init(lanes int) {
@@ -77,7 +100,7 @@ func (o *Order) Add(ref protocol.Ref) Slot {
 	s, ok := pop(&o.freeSlots)
 	if !ok {
 		s = Slot(len(o.slots))
-		o.slots, o.refs = append(o.slots, slot{}), append(o.refs, ref)
+		o.slots, o.refs = extend(o.slots, 1), extend(o.refs, 1)
 	}
 	o.slots[s], o.refs[s] = slot{entry: noEntry, next: noSlot}, ref
 	return s
@@ -87,8 +110,7 @@ func (s *store) newEntry(e entry) entryID {
 	e.column = nowhere
 	id, ok := pop(&s.freeEntries)
 	if !ok {
-		s.entries = append(s.entries, e)
-		return entryID(len(s.entries) - 1)
+		id, s.entries = entryID(len(s.entries)), extend(s.entries, 1)
 	}
 	s.entries[id] = e
 	return id
@@ -98,8 +120,7 @@ func (s *store) newEntry(e entry) entryID {
 func (s *store) newRow(from []Stamp) int32 {
 	row, ok := pop(&s.freeRows)
 	if !ok {
-		s.rows = append(s.rows, from[:s.stride]...)
-		return int32(len(s.rows)/s.stride - 1)
+		row, s.rows = int32(len(s.rows)/s.stride), extend(s.rows, s.stride)
 	}
 	copy(s.row(row)[:s.stride], from[:s.stride])
 	return row
@@ -114,12 +135,22 @@ func (s *store) row(row int32) []Stamp {
 // stamps is the row of an entry that at least two lanes list.
 func (s *store) stamps(id entryID) []Stamp { return s.row(s.entries[id].row) }
 
+// lookahead is how many rows a loop asks for before it needs them.
+const lookahead = 8
+
+// prefetch starts loading the row of ids[i], if there is such an entry.
+func (s *store) prefetch(ids []entryID, i int) {
+	if i < len(ids) {
+		simd.Prefetch(s.stamps(ids[i]))
+	}
+}
+
 // stamp is the head's stamp in one lane.
 func (s *store) stamp(e *entry, lane int) Stamp {
 	switch {
 	case e.row != nowhere:
 		return s.rows[int(e.row)*s.stride+lane]
-	case int(e.lane) == lane:
+	case e.lanes.has(lane):
 		return e.key
 	}
 	return Missing
@@ -131,7 +162,7 @@ func (s *store) appendStamps(into []Stamp, id entryID) []Stamp {
 		return append(into, s.row(e.row)...)
 	}
 	into = append(into, s.blank[:s.lanes]...)
-	into[len(into)-s.lanes+int(e.lane)] = e.key
+	into[len(into)-s.lanes+e.lanes.lowest()] = e.key
 	return into
 }
 

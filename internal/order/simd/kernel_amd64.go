@@ -46,6 +46,12 @@ func (k Kernel) Leads(leads, target, row []protocol.Stamp, bar protocol.Stamp) i
 	return leadsPortable(leads, target, row, bar)
 }
 
+// Prefetch starts loading a row into the cache.
+func Prefetch(row []protocol.Stamp) { prefetch(&row[0], len(row)) }
+
+//go:noescape
+func prefetch(row *protocol.Stamp, lanes int)
+
 var best = func() Kernel {
 	switch {
 	case !cpu.X86.HasAVX2 || !cpu.X86.HasPOPCNT:

@@ -274,3 +274,15 @@ group:
 	VZEROUPPER
 	MOVQ DX, ret+40(FP)
 	RET
+
+// func prefetch(row *protocol.Stamp, lanes int)
+TEXT ·prefetch(SB), NOSPLIT, $0-16
+	MOVQ row+0(FP), AX
+	MOVQ lanes+8(FP), CX
+
+line:
+	PREFETCHT0 (AX)
+	ADDQ       $64, AX
+	SUBQ       $8, CX
+	JG         line
+	RET

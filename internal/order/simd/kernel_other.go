@@ -16,3 +16,5 @@ func (Kernel) Nth(row []protocol.Stamp, n int) protocol.Stamp { return nthPortab
 func (Kernel) Leads(leads, target, row []protocol.Stamp, bar protocol.Stamp) int {
 	return leadsPortable(leads, target, row, bar)
 }
+
+func Prefetch([]protocol.Stamp) {}

@@ -1,0 +1,118 @@
+package simd
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"tidewater/protocol"
+)
+
+func randomCodes(r *rand.Rand, count int) []int32 {
+	codes := make([]int32, count)
+	for i := range codes {
+		codes[i] = [...]int32{math.MinInt32, math.MaxInt32, r.Int32N(3) - 1, int32(r.Uint32())}[r.IntN(4)]
+	}
+	return codes
+}
+
+func randomRow(r *rand.Rand, lanes int, padding protocol.Stamp) []protocol.Stamp {
+	row := slices.Repeat([]protocol.Stamp{padding}, Padded(lanes))[:lanes]
+	for i := range row {
+		row[i] = protocol.Stamp([...]int64{0, 1 << 62, 1<<62 - 1, r.Int64N(3), r.Int64N(1 << 62)}[r.IntN(5)])
+	}
+	return row
+}
+
+func eachKernel(t *testing.T, check func(t *testing.T, k Kernel, r *rand.Rand, lanes int)) {
+	for k := range Best() + 1 {
+		t.Run(k.String(), func(t *testing.T) {
+			r := rand.New(rand.NewPCG(1, 2))
+			for trial := range 31 * 20 {
+				check(t, k, r, 5+trial%31*4)
+			}
+		})
+	}
+}
+
+func TestScan(t *testing.T) {
+	eachKernel(t, func(t *testing.T, k Kernel, r *rand.Rand, lanes int) {
+		tiles, query := randomCodes(r, Columns*Columns*lanes), randomCodes(r, lanes)
+		which, most := uint16(1+r.IntN(1<<Columns-1)), r.IntN(lanes/2+1)
+		var hits, wantHits [Columns]uint16
+		var want uint16
+		for tile := range Columns {
+			for column := range Columns {
+				above := 0
+				for lane, code := range query {
+					if tiles[(tile*lanes+lane)*Columns+column] > code {
+						above++
+					}
+				}
+				if which>>tile&1 != 0 && above <= most {
+					wantHits[tile] |= 1 << column
+					want |= 1 << tile
+				}
+			}
+		}
+		if got := k.Scan(&hits, tiles, which, query, most); got != want || hits != wantHits {
+			t.Fatalf("%d lanes: got %x %x, want %x %x", lanes, got, hits, want, wantHits)
+		}
+	})
+}
+
+func TestLeadsAndNth(t *testing.T) {
+	eachKernel(t, func(t *testing.T, k Kernel, r *rand.Rand, lanes int) {
+		target, row, leads := randomRow(r, lanes, math.MaxInt64), randomRow(r, lanes, 1<<62), randomRow(r, lanes, 0)
+		bar, want := min(row[0], 1<<62-2), 0
+		got := k.Leads(leads, target, row, bar)
+		for lane, lead := range leads {
+			if lead != target[lane]-row[lane] {
+				t.Fatalf("lane %d of %d: lead %d from %d and %d", lane, lanes, lead, target[lane], row[lane])
+			}
+			if lead <= bar {
+				want++
+			}
+		}
+		if got != want {
+			t.Fatalf("%d lanes: counted %d, want %d", lanes, got, want)
+		}
+		for _, values := range [][]protocol.Stamp{row, leads} {
+			for n, want := range slices.Sorted(slices.Values(values)) {
+				if got := k.Nth(values, n); got != want {
+					t.Fatalf("Nth(%v, %d) = %d, want %d", values, n, got, want)
+				}
+			}
+		}
+	})
+}
+
+// BenchmarkScan times 16 tiles of 21 lanes, drawn from a set of the given size.
+func BenchmarkScan(b *testing.B) {
+	for k := range Best() + 1 {
+		for _, groups := range []int{1, 16, 256} {
+			const group = Columns * Columns * 21
+			b.Run(fmt.Sprintf("%v/%dKB", k, groups*group*4/1024), func(b *testing.B) {
+				r := rand.New(rand.NewPCG(1, 2))
+				tiles, query := randomCodes(r, groups*group), randomCodes(r, 21)
+				var hits [Columns]uint16
+				for i := 0; b.Loop(); i++ {
+					k.Scan(&hits, tiles[i*7%groups*group:], 0xffff, query, 5)
+				}
+			})
+		}
+	}
+}
+
+func BenchmarkNth(b *testing.B) {
+	for k := range Best() + 1 {
+		b.Run(k.String(), func(b *testing.B) {
+			row := randomRow(rand.New(rand.NewPCG(1, 2)), 21, 1<<62)
+			for b.Loop() {
+				k.Nth(row, 10)
+			}
+		})
+	}
+}
