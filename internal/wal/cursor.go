@@ -70,7 +70,7 @@ func (c *cursor) header(at Loc) (header, error) {
 	if !ok {
 		return header{}, malformed{errChecksum}
 	}
-	if at+headerBytes+Loc(h.length) > c.limit {
+	if at+h.size() > c.limit {
 		return header{}, malformed{io.ErrUnexpectedEOF}
 	}
 	return h, nil
@@ -82,14 +82,15 @@ func (c *cursor) record(at Loc) (Record, header, error) {
 	if err != nil {
 		return Record{}, h, err
 	}
-	record := Record{Kind: h.kind, Loc: at + headerBytes, Data: make([]byte, h.length)}
+	record := Record{Kind: h.kind, Loc: at + headerBytes, Data: make([]byte, h.size()-headerBytes)}
 	buffered := copy(record.Data, c.buffer[record.Loc-c.bufferAt:])
 	if rest := record.Data[buffered:]; len(rest) > 0 {
 		if err := c.read(rest, record.Loc+Loc(buffered)); err != nil {
 			return Record{}, h, err
 		}
 	}
-	if checksum(record.Data) != h.sum {
+	padding := record.Data[h.length:]
+	if record.Data = record.Data[:h.length]; checksum(record.Data) != h.sum || len(padding) > 0 && padding[0] != 0 {
 		return Record{}, h, malformed{errChecksum}
 	}
 	return record, h, nil
@@ -115,7 +116,7 @@ func (c *cursor) search(from Loc) Loc {
 		if err != nil {
 			return c.limit
 		}
-		if h, ok := decodeHeader(b, at, c.salt); ok && at+headerBytes+Loc(h.length) <= c.limit {
+		if h, ok := decodeHeader(b, at, c.salt); ok && at+h.size() <= c.limit {
 			return at
 		}
 	}

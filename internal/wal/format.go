@@ -78,6 +78,10 @@ type header struct {
 	sum uint32 // Of the payload.
 }
 
+// size returns the bytes that the record takes. An empty payload is padded to
+// one byte, so that no record's Loc is also the end of the log.
+func (h header) size() Loc { return headerBytes + Loc(max(h.length, 1)) }
+
 // headerSum binds a header to its address and file.
 func headerSum(b []byte, at Loc, salt uint32) uint32 {
 	return crc32.Update(salt^uint32(at)^uint32(at>>32), castagnoli, b[:12])

@@ -92,6 +92,9 @@ func (l *Log) put(h header, parts ...[]byte) Loc {
 	for _, part := range parts {
 		l.buffer(part)
 	}
+	if h.length == 0 {
+		l.buffer([]byte{0})
+	}
 	return loc
 }
 

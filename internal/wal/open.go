@@ -51,7 +51,11 @@ func (l *Log) recover() error {
 		}
 	}
 	if len(l.files) == 0 && witnessed > firstBase {
-		l.files = []Loc{firstBase} // The files are gone, and Scan must say so.
+		// The files are gone. An empty one in their place makes Scan say so.
+		if err := disk.Replace(l.fsys, l.path(firstBase), func(io.Writer) error { return nil }); err != nil {
+			return err
+		}
+		l.files = []Loc{firstBase}
 	}
 	l.end = max(witnessed, firstBase)
 	usable := false
@@ -151,6 +155,11 @@ func (l *Log) survey(base Loc) (survey, error) {
 		return err
 	}, base, s.size, scanBufferBytes)
 	if isDamage(err) {
+		// A header that was never written is short or zero. Any other was changed.
+		var b [fileHeaderBytes]byte
+		if n, _ := file.ReadAt(b[:], 0); n == len(b) && b != [fileHeaderBytes]byte{} {
+			s.proven = s.size
+		}
 		return s, nil
 	} else if err != nil {
 		return s, err
@@ -171,7 +180,7 @@ func (l *Log) survey(base Loc) (survey, error) {
 		if h.kind == kindMarks {
 			latest = decodeMarks(record.Data)
 		}
-		next := record.Loc + Loc(h.length)
+		next := at + h.size()
 		if at == s.intact {
 			s.intact, s.marks, s.hasMarks = next, latest, s.hasMarks || h.kind == kindMarks
 		}

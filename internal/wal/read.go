@@ -99,6 +99,9 @@ func (l *Log) ScanKinds(from Loc, lowest, highest Kind, visit func(Record) error
 	lowest = max(lowest, kindMarks+1)
 	if from == 0 {
 		from = l.First()
+	} else if first := l.First(); from < first && (from == l.Mark(OwnerReplica) || from == l.Mark(OwnerArchive)) {
+		// Prune spares the marks, so something else took the file.
+		return &DamageError{File: l.dir, At: from, Resume: first, Cause: fs.ErrNotExist}
 	}
 	for end := l.End(); from < end; {
 		base, limit, err := l.extent(from)
@@ -125,7 +128,7 @@ func (l *Log) scanFile(base, from, limit Loc, lowest, highest Kind, visit func(R
 		h, err := c.header(at)
 		wanted := h.kind >= lowest && h.kind <= highest
 		var record Record
-		if err == nil && wanted {
+		if err == nil && (wanted || h.kind == kindMarks) {
 			record, _, err = c.record(at)
 		}
 		if isDamage(err) {
@@ -139,7 +142,7 @@ func (l *Log) scanFile(base, from, limit Loc, lowest, highest Kind, visit func(R
 		if err != nil {
 			return err
 		}
-		at += headerBytes + Loc(h.length)
+		at += h.size()
 	}
 	return nil
 }
