@@ -11,7 +11,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -35,11 +34,12 @@ type Network struct {
 	bytesIn atomic.Uint64
 }
 
-// NewNetwork starts a Network, which must be closed.
-func NewNetwork(s *scene.Scene) *Network {
+// NewNetwork starts a Network, which must be closed. Each pacer is a goroutine that can make about 100,000 delayed
+// writes a second.
+func NewNetwork(s *scene.Scene, pacers int) *Network {
 	n := &Network{scene: s}
 	if s.Shaped {
-		for range min(max(runtime.GOMAXPROCS(0)/4, 1), 4) {
+		for range max(pacers, 1) {
 			n.pacers = append(n.pacers, startPacer())
 		}
 	}

@@ -94,7 +94,7 @@ func connect(t *testing.T) (n *Network, dialled *Conn, accepted net.Conn) {
 		t.Fatal(err)
 	}
 	s.Clock.SetStart(time.Now())
-	n = NewNetwork(s)
+	n = NewNetwork(s, 1)
 	t.Cleanup(n.Close)
 	if dialled, err = n.Dial(t.Context(), 1, 0); err != nil {
 		t.Fatal(err)

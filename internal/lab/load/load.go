@@ -86,7 +86,8 @@ func New(config Config) (*Generator, error) {
 		return nil, err
 	}
 	return &Generator{
-		Config: config, w: s.Workload, clock: &s.Clock, network: link.NewNetwork(s), book: b,
+		Config: config, w: s.Workload, clock: &s.Clock, book: b,
+		network:      link.NewNetwork(s, min(runtime.GOMAXPROCS(0)/2, 8)),
 		plan:         traffic.NewPlan(s, traffic.Options{Part: config.Part, Lifetime: config.Lifetime}),
 		certificates: client.NewCertificateCache(s.Genesis),
 		sites:        make([]*site, len(s.Workload.Sites)),

@@ -43,7 +43,7 @@ type Config struct {
 // Run runs the operator until ctx ends or it fails.
 func Run(ctx context.Context, config Config) error {
 	s := config.Scene
-	network := link.NewNetwork(s)
+	network := link.NewNetwork(s, 1)
 	defer network.Close()
 	settings := node.Config{
 		Genesis: s.Genesis, Key: s.OperatorKey(config.Self), DataDir: config.DataDir,
