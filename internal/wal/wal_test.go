@@ -6,8 +6,10 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"tidewater/internal/disk"
 )
@@ -273,19 +275,33 @@ func FuzzOpen(f *testing.F) {
 	})
 }
 
-// BenchmarkSync reports the wait for a sync of one group, on the real disk.
+// BenchmarkSync reports the wait for a sync when logs share the real disk, and
+// each syncs a group of one size 300 times a second.
 func BenchmarkSync(b *testing.B) {
-	for _, size := range []int{4 << 10, 64 << 10, 512 << 10} {
-		b.Run(fmt.Sprint(size>>10, "KiB"), func(b *testing.B) {
-			l, err := Open(disk.OS{}, b.TempDir(), Options{})
-			check(b, err)
-			defer l.Close()
-			data := make([]byte, size)
-			b.SetBytes(int64(size))
-			for b.Loop() {
-				l.Append(KindRun, data)
-				mustSync(b, l)
+	for _, c := range []struct{ logs, kib int }{{1, 4}, {1, 32}, {1, 400}, {21, 4}, {21, 24}} {
+		b.Run(fmt.Sprintf("%dx%dKiB", c.logs, c.kib), func(b *testing.B) {
+			waits, data := make([]time.Duration, c.logs*b.N), make([]byte, c.kib<<10)
+			var writers sync.WaitGroup
+			for mine := range slices.Chunk(waits, b.N) {
+				l, err := Open(disk.OS{}, b.TempDir(), Options{})
+				check(b, err)
+				writers.Go(func() {
+					for i := range mine {
+						start := time.Now()
+						l.Append(KindRun, data)
+						_, _ = l.Sync() // Close reports a failure.
+						mine[i] = time.Since(start)
+						time.Sleep(time.Second/300 - mine[i])
+					}
+					if err := l.Close(); err != nil {
+						b.Error(err)
+					}
+				})
 			}
+			writers.Wait()
+			slices.Sort(waits)
+			b.ReportMetric(waits[len(waits)/2].Seconds()*1000, "p50-ms")
+			b.ReportMetric(waits[len(waits)*99/100].Seconds()*1000, "p99-ms")
 		})
 	}
 }
