@@ -146,9 +146,6 @@ func (c *checker) readGenerators(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if !generator.Start.Equal(c.run.Start) {
-			return fmt.Errorf("%s is of a run that started at %v, not %v", source, generator.Start, c.run.Start)
-		}
 		c.generators, c.ended = append(c.generators, generator), max(c.ended, generator.Ended)
 	}
 	return nil

@@ -29,12 +29,13 @@ func (c *checker) readTxs(ctx context.Context) error {
 			switch number := c.judgeTx(tx); {
 			case !tx.Kind.Valid():
 			case number == noRow:
-				rest[g] = append(rest[g], unplaced{withClient(row{id: tx.ID, ref: tx.Ref}, tx), tx.Frame})
+				r := row{id: tx.ID, ref: tx.Ref}
+				r.hear(tx)
+				rest[g] = append(rest[g], unplaced{r, tx.Frame})
 			case c.rows[number].recorded:
 				return fmt.Errorf("transaction %x is recorded twice", tx.ID)
 			default:
-				r := &c.rows[number]
-				r.hear(tx)
+				c.rows[number].hear(tx)
 				c.chain(g, tx.Frame, number)
 			}
 			c.notePair(tx)
@@ -54,11 +55,6 @@ func (c *checker) readTxs(ctx context.Context) error {
 	// A repeated reference is a repeated ID, and was counted with those.
 	c.byRef = newIndex(len(c.rows), func(i rowNumber) *[32]byte { return &c.rows[i].ref }, func(_, _ rowNumber) {})
 	return err
-}
-
-func withClient(r row, tx *record.Tx) row {
-	r.hear(tx)
-	return r
 }
 
 func (r *row) hear(tx *record.Tx) {

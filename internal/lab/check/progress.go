@@ -115,8 +115,13 @@ func (c *checker) judgeOutages() {
 		if !c.leavesNoQuorum(w) {
 			continue
 		}
+		from := w.From + outageMargin
+		if !c.run.Shaped {
+			// On real links another tool plays the fault, and may be seconds late.
+			from = max(from, w.From+(w.To-w.From)/2)
+		}
 		for i := range c.rows {
-			if r := &c.rows[i]; r.outcome == record.Receipted && r.sent > w.From+outageMargin && r.answered < w.To-outageMargin {
+			if r := &c.rows[i]; r.outcome == record.Receipted && r.sent > from && r.answered < w.To-outageMargin {
 				c.violate(promiseQuorum, 1, "%x was sent at %v and receipted at %v, with no quorum in between", r.id, brief(r.sent), brief(r.answered))
 			}
 		}
