@@ -24,6 +24,8 @@ type flight struct {
 	firstExpiry protocol.Stamp
 	created     time.Time
 	sent        time.Time // the latest attempt
+	reached     set       // the targets that were connected then
+	lapsed      bool      // whether every open item has expired
 	checked     bool      // whether the signatures have been verified here
 	// refusals has a row for each item and a column for each link. It is nil
 	// until the first refusal.
@@ -48,7 +50,10 @@ type item struct {
 	id      protocol.ID
 	index   int32
 	refused uint8 // valid while flight.refusals is not nil
-	ended   bool
+	// taken means that an earlier attempt was probably admitted, so that the
+	// refusal of a later one says nothing.
+	taken bool
+	ended bool
 }
 
 func (f *flight) watchAt(l *link, now time.Time) {
@@ -194,7 +199,7 @@ func (c *Client) refusalsOf(it *item) []protocol.Code {
 
 func (c *Client) noteRefusal(it *item, from *link, code protocol.Code) {
 	f := it.flight
-	if code == 0 || (len(f.targets) < len(c.links) && !slices.Contains(f.targets, from)) {
+	if code == 0 || (it.taken && !code.Final()) || (len(f.targets) < len(c.links) && !slices.Contains(f.targets, from)) {
 		return
 	}
 	if f.refusals == nil {
@@ -212,6 +217,16 @@ func (c *Client) noteRefusal(it *item, from *link, code protocol.Code) {
 
 // enough is how many of f's targets include an honest one, if any number does.
 func (c *Client) enough(f *flight) int { return min(c.genesis.F()+1, len(f.targets)) }
+
+// probablyAdmitted reports whether enough nodes were sent it and did not refuse.
+func (c *Client) probablyAdmitted(it *item) bool {
+	f := it.flight
+	silent := f.reached.count()
+	if f.refusals != nil {
+		silent -= int(it.refused)
+	}
+	return !f.roaming && silent >= c.enough(f)
+}
 
 // refusedByAll reports whether nobody is left who may yet admit it.
 func (c *Client) refusedByAll(it *item) bool {

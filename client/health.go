@@ -2,6 +2,7 @@ package client
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"time"
 
@@ -185,8 +186,9 @@ func (c *Client) Status() []NodeStatus {
 	return nodes
 }
 
-// set is a set of link numbers.
-type set [(protocol.MaxOperators + 63) / 64]uint64
+// set is a set of link numbers, of which there are at most protocol.MaxOperators.
+type set [2]uint64
 
 func (s *set) add(number int)     { s[number/64] |= 1 << (number % 64) }
+func (s set) count() int          { return bits.OnesCount64(s[0]) + bits.OnesCount64(s[1]) }
 func (s set) has(number int) bool { return s[number/64]&(1<<(number%64)) != 0 }

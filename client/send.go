@@ -148,12 +148,15 @@ func (c *Client) newFlight(batch Batch) (*flight, submitFrame, error) {
 // launch queues frame for f's targets and asks source, which may be nil, for the
 // receipts. A roaming flight goes to source alone. It needs c.mu.
 func (c *Client) launch(f *flight, frame submitFrame, source *link, now time.Time) {
-	f.sent = now
+	f.sent, f.reached = now, set{}
 	if !f.roaming {
 		f.refusals = nil
 	}
 	asked := false
 	for _, l := range f.targets {
+		if l.up {
+			f.reached.add(l.number)
+		}
 		switch {
 		case l == source:
 			l.enqueue(outgoing{frame.asking, now, f.written})

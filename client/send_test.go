@@ -221,6 +221,27 @@ func TestRefusalIsClearAndNotFinal(t *testing.T) {
 	}
 }
 
+func TestRefusedRetryDoesNotEndAnAdmittedTransaction(t *testing.T) {
+	f := newFakeNetwork(t, 5)
+	c := f.dial(t, client.Config{})
+	f.set(conduct{swallow: true}) // admitted, just as an outage begins
+	tx := f.tx(t)
+	wait := send(t, c, client.Batch{Txs: []protocol.Tx{tx}})
+	arrivals := func(count int) func() bool {
+		return func() bool {
+			return !slices.ContainsFunc([]int{0, 1, 2, 3, 4}, func(operator int) bool { return len(f.received(operator)) < count })
+		}
+	}
+	eventually(t, "the frame arrives", arrivals(1))
+	f.set(conduct{refuse: protocol.CodeBehind})
+	eventually(t, "the retry arrives", arrivals(2))
+	time.Sleep(100 * time.Millisecond)
+	f.order([]protocol.Tx{tx})
+	if err := wait()[0].Err; err != nil {
+		t.Fatal(err)
+	}
+}
+
 func TestOnlyWhatTheClientCanConfirmIsFinal(t *testing.T) {
 	f := newFakeNetwork(t, 5)
 	c := f.dial(t, client.Config{})

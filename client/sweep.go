@@ -95,7 +95,7 @@ func (c *Client) giveUp(f *flight, now time.Time, ended *reports) {
 
 func (c *Client) retryDue(f *flight, now time.Time) bool {
 	waited := now.Sub(f.sent)
-	if waited < quickRetry || c.source == nil {
+	if waited < quickRetry || f.lapsed || c.source == nil {
 		return false
 	}
 	if f.roaming {
@@ -132,10 +132,11 @@ func (c *Client) retry(f *flight, ranked []*link, now time.Time) {
 	var txs []protocol.Tx
 	for i := range f.items {
 		if it := &f.items[i]; !it.ended && it.id.Expiry() > protocol.StampOf(now) {
+			it.taken = it.taken || c.probablyAdmitted(it)
 			txs = append(txs, it.tx)
 		}
 	}
-	if len(txs) == 0 {
+	if f.lapsed = len(txs) == 0; f.lapsed {
 		return
 	}
 	source := c.source

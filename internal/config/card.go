@@ -21,7 +21,12 @@ import (
 // CardVersion is the version of the card format.
 const CardVersion = 1
 
-var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+// Names and addresses are plain ASCII, so that what people compare on a screen
+// is what the file says.
+var (
+	validName    = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]{0,63}$`)
+	validAddress = regexp.MustCompile(`^[!-~]{1,300}$`)
+)
 
 // Card is an operator's public application to join one network. Its signature
 // proves that whoever holds the key chose the name and the addresses. It does
@@ -86,7 +91,7 @@ func (c Card) check() error {
 		}
 	}
 	host, port, err := splitAddress(c.PeerAddress)
-	if ip := net.ParseIP(host); err != nil || host == "" || port == 0 || ip.IsUnspecified() {
+	if ip := net.ParseIP(host); err != nil || host == "" || port == 0 || ip.IsUnspecified() || !validAddress.MatchString(c.PeerAddress) {
 		return fmt.Errorf("peer address %q is not a HOST:PORT that others can dial", c.PeerAddress)
 	}
 	if _, err := urlAddress(c.ClientURL); err != nil {
@@ -108,7 +113,8 @@ func splitAddress(address string) (host string, port uint64, err error) {
 
 // urlAddress returns the HOST:PORT of a client URL.
 func urlAddress(clientURL string) (string, error) {
-	if parsed, err := url.Parse(clientURL); err == nil && parsed.Hostname() != "" && parsed.User == nil && parsed.RawQuery+parsed.Fragment == "" {
+	if parsed, err := url.Parse(clientURL); err == nil && validAddress.MatchString(clientURL) &&
+		parsed.Hostname() != "" && parsed.User == nil && parsed.RawQuery+parsed.Fragment == "" {
 		if usual, ok := map[string]string{"http": "80", "https": "443"}[parsed.Scheme]; ok {
 			address := net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), usual))
 			if _, port, err := splitAddress(address); err == nil && port != 0 {

@@ -48,7 +48,13 @@ func Create(binary, dir string, options Options) (*Network, error) {
 	if n < protocol.MinOperators || n > protocol.MaxOperators || n%4 != 1 {
 		return nil, fmt.Errorf("%d operators: a network has 4f+1 of them (5, 9, 13, ... %d)", n, protocol.MaxOperators)
 	}
-	port, err := freePorts(options.Port, 3*n)
+	var err error
+	port := options.Port
+	if port == 0 {
+		port, err = FreePorts(3 * n)
+	} else {
+		err = probe(port, 3*n)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -128,14 +134,10 @@ func params(operators, cores int, tick time.Duration) protocol.Params {
 
 func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
 
-// freePorts returns the first of count free ports in a row. Its own choices lie
+// FreePorts returns the first of count free loopback ports in a row. They lie
 // below the range of outgoing connections, which could otherwise take the port
 // of an operator while it restarts.
-func freePorts(first, count int) (int, error) {
-	if first != 0 {
-		return first, probe(first, count)
-	}
-	var err error
+func FreePorts(count int) (first int, err error) {
 	for range 50 {
 		first = 10000 + rand.N(20000)
 		if err = probe(first, count); err == nil {

@@ -1,0 +1,108 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tidewater/protocol"
+)
+
+// maxResting bounds each side of the book.
+const maxResting = 10_000
+
+// order is a resting limit order. Its account and nonce name it.
+type order struct {
+	Account  protocol.PublicKey `json:"account"`
+	Nonce    uint64             `json:"nonce"`
+	Quantity uint64             `json:"quantity"`
+	Price    uint64             `json:"price"`
+}
+
+func (o order) String() string { return fmt.Sprintf("%x/%d", o.Account[:4], o.Nonce) }
+
+// book matches by price, then by position. It depends on nothing but the feed,
+// so every copy of it agrees.
+type book struct {
+	// Each side is sorted best first.
+	Bids []order `json:"bids"`
+	Asks []order `json:"asks"`
+}
+
+// apply executes one transaction, and writes a line to events for each effect.
+// The network orders any bytes, so a payload that makes no sense is an event,
+// never an error.
+func (b *book) apply(position uint64, tx protocol.Tx, events io.Writer) {
+	say := func(format string, arguments ...any) {
+		fmt.Fprintf(events, "%d %s\n", position, fmt.Sprintf(format, arguments...))
+	}
+	o := order{Account: tx.Account(), Nonce: tx.Nonce()}
+	switch words := strings.Fields(string(tx.Payload())); {
+	case len(words) == 2 && words[0] == "cancel" && parse(words[1], &o.Nonce):
+		if side, i := b.find(o); i >= 0 {
+			*side = slices.Delete(*side, i, i+1)
+			say("cancelled %v", o)
+		} else {
+			say("nothing to cancel at %v", o)
+		}
+	case len(words) == 4 && (words[0] == "buy" || words[0] == "sell") && words[2] == "at" &&
+		parse(words[1], &o.Quantity) && parse(words[3], &o.Price) && o.Quantity > 0:
+		b.place(o, words[0], say)
+	default:
+		say("ignored %v: not an order", o)
+	}
+}
+
+func parse(word string, into *uint64) bool {
+	value, err := strconv.ParseUint(word, 10, 64)
+	if err == nil {
+		*into = value
+	}
+	return err == nil
+}
+
+func (b *book) find(o order) (*[]order, int) {
+	same := func(other order) bool { return other.Account == o.Account && other.Nonce == o.Nonce }
+	if i := slices.IndexFunc(b.Bids, same); i >= 0 {
+		return &b.Bids, i
+	}
+	return &b.Asks, slices.IndexFunc(b.Asks, same)
+}
+
+func (b *book) place(o order, verb string, say func(string, ...any)) {
+	// The network lets two payloads share a nonce. Here the first one stands.
+	if _, i := b.find(o); i >= 0 {
+		say("ignored %v: that nonce is in use", o)
+		return
+	}
+	own, other, beats := &b.Bids, &b.Asks, func(price uint64) bool { return o.Price > price }
+	if verb == "sell" {
+		own, other, beats = other, own, func(price uint64) bool { return o.Price < price }
+	}
+	for o.Quantity > 0 && len(*other) > 0 {
+		maker := &(*other)[0]
+		if maker.Price != o.Price && !beats(maker.Price) {
+			break
+		}
+		quantity := min(o.Quantity, maker.Quantity)
+		say("trade %d at %d: %v takes from %v", quantity, maker.Price, o, *maker)
+		o.Quantity -= quantity
+		if maker.Quantity -= quantity; maker.Quantity == 0 {
+			*other = (*other)[1:]
+		}
+	}
+	switch {
+	case o.Quantity == 0:
+	case len(*own) >= maxResting:
+		say("dropped %v: the book is full", o)
+	default:
+		at := slices.IndexFunc(*own, func(resting order) bool { return beats(resting.Price) })
+		if at < 0 {
+			at = len(*own)
+		}
+		*own = slices.Insert(*own, at, o)
+		say("resting %v: %s %d at %d", o, verb, o.Quantity, o.Price)
+	}
+}

@@ -1,0 +1,70 @@
+// Command orderbook is a small exchange on a Tidewater feed. It shows what a
+// rollup needs to do: follow the verified feed, execute it by position, and save
+// its cursor together with its state.
+//
+// Payloads are text: "buy 10 at 99", "sell 10 at 101" or "cancel NONCE".
+package main
+
+import (
+	"bytes"
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"tidewater/client"
+	"tidewater/protocol"
+)
+
+func main() {
+	genesis := flag.String("genesis", "genesis.json", "the network's genesis `file`")
+	dir := flag.String("dir", "orderbook-data", "the `folder` for the book, its cursor and its event log")
+	via := flag.String("via", "", "comma-separated `URLs` of followers to use in place of the operators")
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := run(ctx, *genesis, *dir, strings.FieldsFunc(*via, func(r rune) bool { return r == ',' }))
+	interrupted := ctx.Err() != nil
+	stop()
+	if !interrupted {
+		fmt.Fprintln(os.Stderr, "orderbook:", err)
+		os.Exit(1)
+	}
+}
+
+func run(ctx context.Context, genesisPath, dir string, relays []string) error {
+	text, err := os.ReadFile(genesisPath)
+	if err != nil {
+		return err
+	}
+	genesis, err := protocol.ParseGenesis(text)
+	if err != nil {
+		return err
+	}
+	store, err := openStore(dir, genesis.Network())
+	if err != nil {
+		return err
+	}
+	defer store.close()
+	network, err := client.Dial(ctx, client.Config{Genesis: genesis, Relays: relays})
+	if err != nil {
+		return err
+	}
+	defer network.Close()
+
+	fmt.Fprintf(os.Stderr, "Following from position %d.\n", store.Next)
+	return network.Follow(ctx, store.Next, func(page *protocol.Proven) error {
+		var events bytes.Buffer
+		for i, entry := range page.Entries {
+			store.Book.apply(entry.Position, page.Txs[i], &events)
+		}
+		store.Next = page.End()
+		if err := store.commit(events.Bytes()); err != nil {
+			return err
+		}
+		_, err := events.WriteTo(os.Stdout)
+		return err
+	})
+}

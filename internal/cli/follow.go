@@ -1,0 +1,35 @@
+package cli
+
+import (
+	"context"
+	"errors"
+
+	"tidewater/internal/config"
+	"tidewater/internal/follower"
+)
+
+type followCommand struct {
+	genesisFlag
+	DataDir   string `default:"follower-data" env:"TIDEWATER_DATA_DIR" placeholder:"DIR" help:"Where the archive is kept (default ${default})."`
+	Listen    string `default:"127.0.0.1:7103" env:"TIDEWATER_LISTEN" placeholder:"HOST:PORT" help:"Where clients connect (default ${default})."`
+	TLSCert   string `env:"TIDEWATER_TLS_CERT" placeholder:"FILE" help:"PEM certificate chain for clients."`
+	TLSKey    string `env:"TIDEWATER_TLS_KEY" placeholder:"FILE" help:"PEM private key of that certificate."`
+	Retain    string `default:"all" env:"TIDEWATER_RETAIN" placeholder:"SIZE" help:"Delete the oldest history beyond this size, such as 2TB (default all: delete nothing)."`
+	LogLevel  string `default:"info" env:"TIDEWATER_LOG_LEVEL" help:"debug, info, warn or error."`
+	LogFormat string `default:"json" env:"TIDEWATER_LOG_FORMAT" help:"json or text."`
+}
+
+func (*followCommand) Help() string {
+	return examples("tidewater follow --data-dir /srv/archive --listen :7103", "tidewater feed --via http://127.0.0.1:7103")
+}
+
+func (c *followCommand) Run(ctx context.Context, out *console) error {
+	g, genesisErr := c.load()
+	tls, tlsErr := config.ServerTLS(c.TLSCert, c.TLSKey)
+	retain, retainErr := config.ParseRetain(c.Retain)
+	logger, logErr := config.NewLogger(out.err, c.LogLevel, c.LogFormat)
+	if err := errors.Join(genesisErr, tlsErr, retainErr, logErr); err != nil {
+		return err
+	}
+	return follower.Run(ctx, follower.Config{Genesis: g, DataDir: c.DataDir, Listen: c.Listen, TLS: tls, RetainBytes: retain, Logger: logger})
+}
