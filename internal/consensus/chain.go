@@ -230,6 +230,7 @@ func (m *Machine) finalize(certificate *protocol.Certificate) {
 }
 
 func (c *chain) settle(e *entry) {
+	e.ordered = true
 	delete(c.open, e.hash)
 	c.settled[e.hash] = e
 	c.finals = append(c.finals, e)

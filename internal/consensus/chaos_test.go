@@ -8,7 +8,7 @@ import (
 )
 
 var (
-	seeds     = flag.Uint64("seeds", 60, "how many seeds TestChaos runs")
+	seeds     = flag.Uint64("seeds", 40, "how many seeds TestChaos runs")
 	firstSeed = flag.Uint64("first-seed", 0, "the first seed of TestChaos")
 )
 

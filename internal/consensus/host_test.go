@@ -249,7 +249,7 @@ func (n *node) Certified(b *Block) {
 	if depth < len(n.given) {
 		n.rollbacks++
 	}
-	n.given = append(n.given[:depth], b)
+	n.given, n.judge.blocks[b.Hash()] = append(n.given[:depth], b), b
 	n.certified = append(n.certified, finalAt{n.now, b.Watermark().Duration()})
 	n.busyUntil = max(n.busyUntil, n.now) + n.executeTime
 	n.after(n.busyUntil-n.now, func() { n.machine.Executed(n.now, b.Hash(), resultOf(b)) })

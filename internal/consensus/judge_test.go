@@ -21,6 +21,8 @@ type judge struct {
 	chain      []protocol.Hash // the final blocks, by height
 	counts     map[kind]int
 	history    uint64
+	// watch, if set, is shown every message.
+	watch func(from int, m Message)
 }
 
 // signed is what one operator has signed, on all its disks.
@@ -48,15 +50,15 @@ func (j *judge) rejoined(operator int, stale bool) {
 }
 
 func (j *judge) sent(from int, m Message) {
-	j.counts[m.kind()]++
+	if j.counts[m.kind()]++; j.watch != nil {
+		j.watch(from, m)
+	}
 	// Checking every steady vote would take most of the time.
 	if !j.unchecked && j.counts[m.kind()]%32 == 1 {
 		j.checkWire(from, m)
 	}
 	if proposal, ok := m.(*Proposal); ok {
-		name := proposal.Block.Name()
-		j.blocks[name.Block] = proposal.Block
-		m = &Prepare{Name: name}
+		m = &Prepare{Name: proposal.Block.Name()}
 	}
 	if j.liars[from] {
 		return

@@ -192,7 +192,8 @@ func (w *network) settle(limit time.Duration) {
 	for end := w.now + limit; !w.current(time.Second + 5*w.tick); w.run(10 * ms) {
 		if w.now > end {
 			for _, node := range w.live() {
-				w.t.Logf("operator %d: age %v, %+v, %+v", node.operator, node.age(), node.machine.Status(), node.machine.promises)
+				w.t.Logf("operator %d: age %v, %+v, timed out to %d, amnesia %d",
+					node.operator, node.age(), node.machine.Status(), node.machine.promises.timedOut, node.machine.promises.amnesia)
 			}
 			w.t.Fatalf("not current after %v, at %v", limit, w.now)
 		}

@@ -28,7 +28,7 @@ const (
 	// Patience doubles after each f+1 failed leaders, so liars alone cannot raise
 	// it. It is reset by calmTime within the base limits, and otherwise one failure
 	// is forgiven every forgiveTime.
-	maxDoublings = 6
+	maxDoublings = 5
 	calmTime     = 10 * time.Second
 	forgiveTime  = time.Minute
 
@@ -48,7 +48,8 @@ type pace struct {
 	// Nothing that happened before excusedUntil is held against the leader.
 	excusedUntil time.Duration
 	heardQuorum  bool
-	blaming      bool
+	// blaming is this tick's verdict on the leader, and blamed that of any tick.
+	blaming, blamed bool
 
 	slack      time.Duration
 	failures   int
@@ -92,6 +93,7 @@ func (m *Machine) judge() {
 	m.relax()
 
 	p.blaming = m.now > p.excusedUntil && m.leaderFails()
+	p.blamed = p.blamed || p.blaming
 	var next uint64
 	switch {
 	case m.promises.timedOut > m.view.number:
@@ -192,11 +194,11 @@ func (m *Machine) depose() {
 	p, leader := &m.pace, &m.peers[m.leader()]
 	leader.barredUntil = m.now + barTime<<min(leader.depositions, maxDoublings)
 	leader.depositions++
-	if m.promises.timedOut > m.view.number {
+	if p.blamed {
 		p.failures = min(p.failures+1, (maxDoublings+1)*(m.genesis.F()+1))
 		p.troubledAt, p.forgivenAt = m.now, m.now
 	}
-	p.due = 0
+	p.due, p.blaming, p.blamed = 0, false, false
 }
 
 // successor returns the next view of the earliest entry in Leaders that is heard

@@ -134,7 +134,7 @@ func (m *Machine) onRejoin(from int, request *Rejoin) {
 	if request.View != m.view.number || m.pace.blaming {
 		return
 	}
-	if peer.renewing != m.view.number+1 {
+	if peer.renewing != m.view.number+1 && m.quorumCanVote() {
 		if !peer.renewals.allows(m.now, renewalCost) {
 			return
 		}
@@ -142,4 +142,17 @@ func (m *Machine) onRejoin(from int, request *Rejoin) {
 		peer.renewing = m.view.number + 1
 	}
 	m.view.renewUntil = m.now + 2*m.resendInterval()
+}
+
+// quorumCanVote reports whether a quorum is heard and has not left this view. If
+// not, a renewal interrupts nothing and is not rationed.
+func (m *Machine) quorumCanVote() bool {
+	able := 0
+	for operator := range m.peers {
+		pledge := m.peers[operator].pledge
+		if (pledge == nil || pledge.Next <= m.view.number) && m.silence(operator) <= m.resendInterval() {
+			able++
+		}
+	}
+	return able >= m.genesis.Quorum()
 }

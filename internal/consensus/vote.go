@@ -71,7 +71,8 @@ func (m *Machine) prepare() {
 	if last := m.chain.open[m.promises.prepared.Block]; last != nil && m.peers[m.self].prepare == nil {
 		m.signPrepare(last)
 	}
-	for {
+	// Two blocks a tick, after a burst, is all the work that a leader can cause.
+	for m.view.voting.allows(m.now, maxUncertified*m.tick/2) {
 		root, ok := m.root()
 		if !ok {
 			return
@@ -96,6 +97,7 @@ func (m *Machine) prepare() {
 		if !m.signPrepare(e) {
 			return
 		}
+		m.view.voting.spend(m.now, m.tick/2)
 	}
 }
 
