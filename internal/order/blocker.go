@@ -1,127 +1,138 @@
 package order
 
-import (
-	"math"
+import "math"
 
-	"tidewater/internal/order/simd"
-)
-
-// maxSuspects is the most possible blockers that a visit remembers.
-const maxSuspects = 24
-
-// An edge comes from a blocker. The zero strength goes with noEntry.
+// An edge comes from a blocker, or from noEntry. Only the weighed walk fills in its strength.
 type edge struct {
 	from     entryID
 	strength Strength
 }
 
-// A visit is what this block has learned about an entry. No report arrives within a block, so
-// blockers only ever leave, and one search serves every return to the entry and all its members.
-type visit struct {
-	id       entryID
-	place    int32 // on the path
-	searched bool
-	complete bool      // every blocker that the floor lets count, bar infinite ones, is a suspect
-	suspects []entryID // may also hold entries that are no blockers
-}
-
-func (o *Order) visited(id entryID) *visit {
-	if at := int(o.entries[id].visit); at < len(o.visits) && o.visits[at].id == id {
-		return &o.visits[at]
-	}
-	return nil
-}
-
-func (o *Order) visitOf(id entryID) *visit {
-	if v := o.visited(id); v != nil {
-		return v
-	}
-	o.entries[id].visit = int32(len(o.visits))
-	o.visits = append(o.visits, visit{id: id, place: nowhere})
-	return &o.visits[len(o.visits)-1]
-}
-
-// blocker finds the edge to follow from a ready entry on the path: the one with the longest lead,
-// or if weighed, the strongest.
+// blocker finds the edge to follow from a ready entry on the path.
 func (o *Order) blocker(id entryID, weighed bool) edge {
-	s := o.searchers[0]
-	if weighed && id != o.path[0].id {
-		if from := s.infiniteBlocker(id, o.path[0].id); from != noEntry {
+	s, root := o.searchers[0], o.path[0].id
+	if weighed {
+		if from := s.infiniteBlocker(id, root); from != noEntry {
 			return edge{from, infinite}
 		}
+		return s.strongest(id)
 	}
-	v := o.visitOf(id)
-	if !v.searched {
+	from := o.lowestBlocker(id)
+	if from == noEntry && o.valve.floor > 0 {
+		from = s.infiniteBlocker(id, root)
+	}
+	return edge{from: from}
+}
+
+// lowestBlocker finds the blocker above the floor that has the lowest key. If that one is not
+// ready, it may return any that is not.
+func (o *Order) lowestBlocker(id entryID) entryID {
+	s, v := o.searchers[0], o.visitOf(id)
+	if v.limit == 0 {
 		s.findSuspects(v)
 	}
-	if weighed {
-		return s.best(v, 1)
+	best := s.lowestSuspect(v)
+	for best.key >= v.horizon && v.horizon != Missing {
+		s.findSuspects(v)
+		best = s.lowestSuspect(v)
 	}
-	return s.best(v, o.f)
+	if best.id == noEntry {
+		if v.unready {
+			s.setTarget(o.stamps(id))
+			s.searchAboveFloor(id, 0, func(from entryID) {
+				if s.aboveFloor(from, 0) {
+					best.id, s.stopped = from, true
+				}
+			})
+		}
+	} else if len(v.suspects) >= o.tuning.leastBatch && o.sharing() && !o.searched(best.id) {
+		o.searchAhead(v.suspects[:min(len(v.suspects), searchBatch)])
+	}
+	return best.id
 }
 
-// findSuspects makes an entry's first search.
-func (s *searcher) findSuspects(v *visit) {
-	// The last member of a run trails its blockers by up to maxRun more than the head does.
-	s.aim(s.o.stamps(v.id), max(0, s.o.valve.floor-maxRun))
-	start := len(s.suspects)
-	v.searched, v.complete = true, true
-	s.search(pending, s.o.f, func(from entryID) {
-		if len(s.suspects)-start == maxSuspects {
-			v.complete, s.stopped = false, true
-		} else if from != v.id {
-			s.suspects = append(s.suspects, from)
-			simd.Prefetch(s.o.stamps(from))
-		}
-	})
-	v.suspects = s.suspects[start:]
-}
-
-// best finds the greatest lead per dissenter above the floor, with from fewest to f dissenters.
-func (s *searcher) best(v *visit, fewest int) edge {
-	o := s.o
-	best := edge{from: noEntry}
-	live := v.suspects[:0]
-	for _, from := range v.suspects {
-		if o.entries[from].length > 0 {
-			live = append(live, from)
-		}
-	}
-	if v.suspects = live; len(live) == 0 && v.complete {
+// lowestSuspect picks the true blocker with the lowest key from a visit's suspects.
+func (s *searcher) lowestSuspect(v *visit) keyed {
+	o, best := s.o, keyed{Missing, noEntry}
+	if len(v.suspects) == 0 {
 		return best
 	}
-	target := o.stamps(v.id)
+	s.setTarget(o.stamps(v.id))
+	slack := Stamp(o.entries[v.id].length - 1)
+	spent := 0 // the suspects before this can never block any member again
+	for i, suspect := range v.suspects {
+		if suspect.key > best.key {
+			break
+		}
+		e := &o.entries[suspect.id]
+		if e.length > 0 && s.aboveFloor(suspect.id, 0) {
+			if e.key < best.key || e.key == best.key && o.lowerRef(suspect.id, best.id) {
+				best = keyed{e.key, suspect.id}
+			}
+		} else if e.length == 0 || !s.aboveFloor(suspect.id, slack) {
+			copy(v.suspects[spent+1:i+1], v.suspects[spent:i])
+			spent++
+		}
+	}
+	v.suspects = v.suspects[spent:]
+	return best
+}
+
+// rungs yields the numbers of dissenters that the first walk tries, each with the lead that it
+// must exceed, less slack. With the valve shut, one rung gives every blocker.
+func (s *searcher) rungs(slack Stamp, yield func(dissenters int, lead Stamp) bool) {
+	floor := Strength{s.o.valve.floor, 1}
+	for dissenters := s.o.f; dissenters > 0; dissenters /= 2 {
+		if !yield(dissenters, max(0, floor.leadFor(dissenters)-slack)) || floor.Lead == 0 {
+			return
+		}
+	}
+}
+
+// searchAboveFloor calls found, perhaps twice, for every entry that aboveFloor would accept.
+func (s *searcher) searchAboveFloor(id entryID, slack Stamp, found func(entryID)) {
+	s.rungs(slack, func(dissenters int, lead Stamp) bool {
+		s.aim(s.o.stamps(id), lead)
+		s.search(pending, dissenters, found)
+		return !s.stopped
+	})
+}
+
+// aboveFloor reports whether from blocks the target on some rung.
+func (s *searcher) aboveFloor(from entryID, slack Stamp) (above bool) {
+	s.rungs(slack, func(dissenters int, lead Stamp) bool {
+		above = s.dissent(from, lead) <= dissenters
+		return !above
+	})
+	return above
+}
+
+// strongest finds the edge with the greatest lead per dissenter above the floor.
+func (s *searcher) strongest(id entryID) edge {
+	o, best := s.o, edge{from: noEntry}
+	target := o.stamps(id)
 	s.setTarget(target)
-	for dissenters := fewest; dissenters <= o.f; dissenters++ {
+	// Few dissenters go first: they usually win, and then the other searches end at once.
+	for dissenters := 1; dissenters <= o.f; dissenters++ {
 		// Only a lead above this can win or tie.
 		bar := Strength{o.valve.floor, 1}.leadFor(dissenters)
 		if best.from != noEntry {
 			bar = max(bar, best.strength.leadFor(dissenters)-1)
 		}
-		consider := func(from entryID) (raised bool) {
+		s.aim(target, bar)
+		s.search(pending, dissenters, func(from entryID) {
 			if s.dissent(from, bar) > dissenters {
-				return false
+				return
 			}
-			found := Strength{o.kernel.Nth(s.leads, dissenters), dissenters}
+			found := edge{from, Strength{o.kernel.Nth(s.leads, dissenters), dissenters}}
 			if best.from == noEntry {
-				best = edge{from, found}
-			} else if order := found.compare(best.strength); order > 0 || order == 0 && o.lowerRef(from, best.from) {
-				best = edge{from, found}
+				best = found
+			} else if order := found.strength.compare(best.strength); order > 0 || order == 0 && o.lowerRef(from, best.from) {
+				best = found
 			}
-			raised, bar = found.Lead-1 > bar, found.Lead-1
-			return raised
-		}
-		for _, from := range live {
-			consider(from)
-		}
-		if !v.complete {
+			bar = found.strength.Lead - 1
 			s.aim(target, bar)
-			s.search(pending, dissenters, func(from entryID) {
-				if consider(from) {
-					s.aim(target, bar)
-				}
-			})
-		}
+		})
 	}
 	return best
 }
@@ -129,6 +140,9 @@ func (s *searcher) best(v *visit, fewest int) edge {
 // infiniteBlocker finds the blocker with the lowest key among those that n-f lanes had, or may
 // have had, before f+1 lanes had the entry.
 func (s *searcher) infiniteBlocker(id, root entryID) entryID {
+	if id == root {
+		return noEntry
+	}
 	o := s.o
 	target := o.stamps(id)
 	early := o.kernel.Nth(target, o.f)

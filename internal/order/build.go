@@ -34,16 +34,23 @@ func (o *Order) refreshIndex() {
 func (o *Order) tendIndex() {
 	x := &o.index
 	distance := o.roots.heap[0].key - x.base
-	if max(distance, -distance) > exactRange/2 || o.searchers[0].tiles-x.tilesAtBuild > rebuildTiles*uint64(x.live+256) {
+	if max(distance, -distance) > exactRange/2 || o.tiles()-x.tilesAtBuild > rebuildTiles*uint64(x.live+256) {
 		o.rebuild()
 	}
+}
+
+func (o *Order) tiles() (tiles uint64) {
+	for _, s := range o.searchers {
+		tiles += s.tiles
+	}
+	return tiles
 }
 
 func (o *Order) rebuild() {
 	x := &o.index
 	o.stats.Rebuilds++
 	o.fresh = x.empty(o.fresh)
-	x.base, x.tilesAtBuild = o.watermark, o.searchers[0].tiles
+	x.base, x.tilesAtBuild = o.watermark, o.tiles()
 	if len(o.roots.heap) > 0 {
 		x.base = o.roots.heap[0].key
 	}

@@ -77,6 +77,7 @@ type Order struct {
 	params Params
 	n, f   int
 	kernel simd.Kernel
+	tuning tuning
 
 	frontiers []Stamp
 	watermark Stamp
@@ -100,7 +101,7 @@ func New(p Params) *Order {
 	if err := p.validate(); err != nil {
 		panic(err)
 	}
-	o := &Order{params: p, n: p.Lanes, f: p.Lanes / 4, kernel: simd.Best()}
+	o := &Order{params: p, n: p.Lanes, f: p.Lanes / 4, kernel: simd.Best(), tuning: defaultTuning}
 	o.frontiers = make([]Stamp, o.n)
 	for lane := range o.frontiers {
 		o.frontiers[lane] = -1
@@ -138,7 +139,7 @@ func (o *Order) Watermark() Stamp { return o.watermark }
 func (o *Order) Floor() Stamp { return o.valve.floor }
 
 // Pending is the number of transactions added and not yet output.
-func (o *Order) Pending() int { return len(o.slots) - len(o.freeSlots) }
+func (o *Order) Pending() int { return len(o.slots) - o.freeSlots.count }
 
 // Ref is the reference in a slot. It stays readable after output, until the next Add.
 func (o *Order) Ref(s Slot) protocol.Ref { return o.refs[s] }
@@ -161,9 +162,9 @@ func (o *Order) Stamps(s Slot, into []Stamp) []Stamp {
 // Stats returns the work done so far.
 func (o *Order) Stats() Stats {
 	stats := o.stats
+	stats.Tiles = o.tiles()
 	for _, s := range o.searchers {
 		stats.Searches += s.searches
-		stats.Tiles += s.tiles
 	}
 	return stats
 }

@@ -73,6 +73,9 @@ func matchReference(w *world) error {
 		p := w.Params
 		p.Workers = variant % 3 * 2
 		x := newIndexed(p)
+		if variant%2 == 1 {
+			x.tuning = strained
+		}
 		x.kernel, x.breakRuns = simd.Kernel(variant/4), variant%4 == 1
 		block := 0
 		var err error
@@ -163,6 +166,7 @@ func TestRandomWorldsReachEveryPartOfTheRule(t *testing.T) {
 	for seed := range uint64(1500) {
 		w := randomWorld(seed)
 		x := newIndexed(w.Params)
+		x.tuning = strained
 		x.Trace = func(c Cycle) {
 			reached[fmt.Sprintf("forced, overdue %t, valve %t", c.Overdue, x.Floor() > 0)]++
 			for _, m := range c.Members {
@@ -173,7 +177,7 @@ func TestRandomWorldsReachEveryPartOfTheRule(t *testing.T) {
 			if x.entries[x.slots[c.Members[c.Forced].Slot].entry].length > 1 {
 				reached["forced out of a run"]++
 			}
-			if slices.ContainsFunc(x.visits, func(v visit) bool { return v.searched && !v.complete }) {
+			if slices.ContainsFunc(x.visits, func(v visit) bool { return v.limit > strained.firstSuspects }) {
 				reached["too many suspects"]++
 			}
 		}

@@ -104,30 +104,43 @@ func byStrength(a, b referenceEdge) int {
 	return a.strength.Cmp(b.strength)
 }
 
+// aboveFloor is whether the first walk heeds the finite edge from a to b.
+func (r *reference) aboveFloor(a, b *referenceTx) bool {
+	for d := r.f; d > 0; d /= 2 {
+		if big.NewRat(int64(r.leads(a, b)[d]), int64(d)).Cmp(big.NewRat(int64(r.valve.floor), 1)) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
 // follow picks the edge to follow from b.
 func (r *reference) follow(b *referenceTx, weighed bool) (referenceEdge, bool) {
-	var edges []referenceEdge
+	var heeded, infinite, strong []referenceEdge
 	for _, a := range r.pending {
 		if !r.blocks(a, b) {
 			continue
 		}
-		e := referenceEdge{a, b, big.NewRat(int64(r.leads(a, b)[r.f]), 1)}
-		if weighed {
-			e.strength = r.strength(a, b)
+		e := referenceEdge{a, b, r.strength(a, b)}
+		if r.aboveFloor(a, b) {
+			heeded = append(heeded, e)
 		}
-		if e.strength == nil || e.strength.Cmp(big.NewRat(int64(r.valve.floor), 1)) > 0 {
-			edges = append(edges, e)
+		if e.strength == nil {
+			infinite = append(infinite, e)
+		} else if e.strength.Cmp(big.NewRat(int64(r.valve.floor), 1)) > 0 {
+			strong = append(strong, e)
 		}
 	}
-	if len(edges) == 0 {
-		return referenceEdge{}, false
+	lowestKey := func(x, y referenceEdge) int { return r.byKey(x.from, y.from) }
+	switch {
+	case !weighed && len(heeded) > 0:
+		return slices.MinFunc(heeded, lowestKey), true
+	case len(infinite) > 0:
+		return slices.MinFunc(infinite, lowestKey), true
+	case weighed && len(strong) > 0:
+		return slices.MinFunc(strong, func(x, y referenceEdge) int { return cmp.Or(byStrength(y, x), byRef(x.from, y.from)) }), true
 	}
-	return slices.MaxFunc(edges, func(x, y referenceEdge) int {
-		if x.strength == nil && y.strength == nil {
-			return r.byKey(y.from, x.from)
-		}
-		return cmp.Or(byStrength(x, y), byRef(y.from, x.from))
-	}), true
+	return referenceEdge{}, false
 }
 
 func (r *reference) awaitsReport(e referenceEdge) bool {
@@ -155,8 +168,14 @@ func (r *reference) advance(frontiers []Stamp) []placed {
 
 func (r *reference) release(root *referenceTx) bool {
 	var path []referenceEdge
-	weighed := r.valve.floor > 0
+	weighed, floor := false, r.valve.floor
 	for slices.Contains(r.pending, root) {
+		if weighed {
+			r.valve.charge(1)
+		}
+		if r.valve.floor != floor {
+			weighed, floor, path = false, r.valve.floor, nil
+		}
 		top := root
 		if len(path) > 0 {
 			top = path[len(path)-1].from
@@ -187,12 +206,7 @@ func (r *reference) release(root *referenceTx) bool {
 		}
 		weakest := slices.MinFunc(path[cycle:], func(x, y referenceEdge) int { return cmp.Or(byStrength(x, y), byRef(x.to, y.to)) })
 		r.output(weakest.to)
-		place, floor := slices.Index(path, weakest), r.valve.floor
-		r.valve.charge(len(path) - place)
-		if path = path[:max(0, place-1)]; r.valve.floor != floor {
-			r.valve.charge(place)
-			path = nil
-		}
+		path = path[:max(0, slices.Index(path, weakest)-1)]
 	}
 	return true
 }

@@ -1,5 +1,7 @@
 package order
 
+import "slices"
+
 // refreshKeys recomputes the keys that new reports may have lowered, and queues what is now ready.
 func (o *Order) refreshKeys(watermarkMoved bool) {
 	o.roots.grow(len(o.entries))
@@ -37,7 +39,7 @@ func (o *Order) sweepUnready() {
 	o.unready = kept
 }
 
-type root struct {
+type keyed struct {
 	key Stamp
 	id  entryID
 }
@@ -45,7 +47,7 @@ type root struct {
 // rootQueue is a binary heap of entries by key, and then by reference.
 type rootQueue struct {
 	store  *store
-	heap   []root
+	heap   []keyed
 	places []int32 // by entry
 }
 
@@ -59,11 +61,11 @@ func (q *rootQueue) grow(entries int) {
 func (q *rootQueue) set(id entryID, key Stamp) {
 	place := int(q.places[id])
 	if place == nowhere {
-		q.heap = append(q.heap, root{})
-		q.rise(len(q.heap)-1, root{key, id})
+		q.heap = append(q.heap, keyed{})
+		q.rise(len(q.heap)-1, keyed{key, id})
 		return
 	}
-	r := root{key, id}
+	r := keyed{key, id}
 	if left := 2*place + 1; left+1 < len(q.heap) && key < q.heap[left].key && key < q.heap[left+1].key {
 		q.rise(place, r) // the usual case for the next member of a run
 		return
@@ -79,9 +81,22 @@ func (q *rootQueue) remove(id entryID) {
 	}
 }
 
+// lowest appends to into the first count entries, and leaves them queued.
+func (q *rootQueue) lowest(into []keyed, count int) []keyed {
+	start := len(into)
+	for ; count > 0 && len(q.heap) > 0; count-- {
+		into = append(into, q.heap[0])
+		q.remove(q.heap[0].id)
+	}
+	for _, r := range slices.Backward(into[start:]) {
+		q.set(r.id, r.key)
+	}
+	return into
+}
+
 // refill moves the hole at place down to a leaf and lets r rise from there, which needs no branch
 // that depends on the keys on the way down.
-func (q *rootQueue) refill(place int, r root) {
+func (q *rootQueue) refill(place int, r keyed) {
 	heap := q.heap
 	for child := 2*place + 1; child < len(heap); child = 2*place + 1 {
 		if child+1 < len(heap) {
@@ -97,7 +112,7 @@ func (q *rootQueue) refill(place int, r root) {
 	q.rise(place, r)
 }
 
-func (q *rootQueue) rise(place int, r root) {
+func (q *rootQueue) rise(place int, r keyed) {
 	for place > 0 {
 		parent := q.heap[(place-1)/2]
 		if parent.key < r.key || parent.key == r.key && q.store.lowerRef(parent.id, r.id) {
@@ -109,6 +124,6 @@ func (q *rootQueue) rise(place int, r root) {
 	q.put(place, r)
 }
 
-func (q *rootQueue) put(place int, r root) {
+func (q *rootQueue) put(place int, r keyed) {
 	q.heap[place], q.places[r.id] = r, int32(place)
 }

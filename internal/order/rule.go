@@ -28,17 +28,23 @@ type walk struct {
 	visits  []visit
 	out     []Output
 	allOwed bool // every indexed entry is owed already
+
+	upcoming []keyed
+	batch    []int32 // visits whose searches the workers are sharing
 }
 
 // run takes ready transactions in key order until there is none, or one has to wait.
 func (o *Order) run(out []Output) []Output {
-	o.out, o.visits, o.allOwed = out, o.visits[:0], false
-	for _, s := range o.searchers {
-		s.suspects = s.suspects[:0]
-	}
+	o.out, o.allOwed = out, false
+	o.forgetVisits()
 	for len(o.roots.heap) > 0 {
 		o.tendIndex()
-		if !o.release(o.roots.heap[0].id) {
+		root := o.roots.heap[0].id
+		if o.sharing() && len(o.roots.heap) >= o.tuning.leastBatch && !o.searched(root) {
+			o.upcoming = o.roots.lowest(o.upcoming[:0], searchBatch)
+			o.searchAhead(o.upcoming)
+		}
+		if !o.release(root) {
 			break
 		}
 	}
@@ -48,10 +54,16 @@ func (o *Order) run(out []Output) []Output {
 
 // release outputs the head of root, after its blockers. It returns false if that has to wait.
 func (o *Order) release(root entryID) bool {
-	weighed := false // following the strongest edges, not the longest leads
-	for {
+	weighed := false // following the strongest edges, not the lowest keys
+	for floor := o.valve.floor; ; {
+		if weighed {
+			o.valve.charge(1)
+		}
+		if o.valve.floor != floor {
+			floor, weighed = o.valve.floor, false
+			o.cutPath(0)
+		}
 		if len(o.path) == 0 {
-			weighed = weighed || o.valve.floor > 0
 			o.push(root)
 		}
 		top := len(o.path) - 1
@@ -74,12 +86,14 @@ func (o *Order) release(root entryID) bool {
 		}
 		settled := cycle != nowhere && o.settled(o.path[cycle:])
 		if !settled && o.watermark-o.entries[root].key < o.params.Deadline {
-			o.abandon(0)
+			o.valve.charge(len(o.path))
+			o.cutPath(0)
 			return false
 		}
 		if !weighed {
 			weighed = true
-			o.abandon(0)
+			o.valve.charge(len(o.path))
+			o.cutPath(0)
 			continue
 		}
 		if !settled {
@@ -127,15 +141,12 @@ func (o *Order) force(from int, overdue bool) int {
 		}
 		o.Trace(cycle)
 	}
-	id, floor := o.path[weakest].id, o.valve.floor
-	if floor == 0 {
+	id := o.path[weakest].id
+	if o.valve.floor == 0 {
 		o.searchers[0].eachUnowedBlocker(id, o.owe)
 	}
+	o.cutPath(weakest)
 	o.emit(id)
-	o.abandon(weakest)
-	if o.valve.floor != floor {
-		o.abandon(0) // its edges may be below the new floor
-	}
 	return weakest
 }
 
@@ -213,10 +224,4 @@ func (o *Order) cutPath(length int) {
 		o.visits[o.entries[s.id].visit].place = nowhere
 	}
 	o.path = o.path[:length]
-}
-
-// abandon cuts the path, and charges the valve for the steps given up.
-func (o *Order) abandon(length int) {
-	o.valve.charge(len(o.path) - length)
-	o.cutPath(length)
 }

@@ -19,7 +19,8 @@ type searcher struct {
 	stopped bool
 
 	target, leads []Stamp
-	suspects      []entryID // backs the lists in visits
+	suspects      []keyed // backs the lists in visits
+	cost          int     // tiles in the last costScale first searches, roughly
 
 	searches, tiles uint64
 	_               [64]byte // keeps two searchers' counters out of one cache line
@@ -49,9 +50,6 @@ func (s *searcher) aim(target []Stamp, lead Stamp) {
 
 // search calls found for every entry with at most most witnesses against it, and perhaps for others.
 func (s *searcher) search(among maskKind, most int, found func(entryID)) {
-	if s.o.index.used == 0 {
-		return
-	}
 	s.searches++
 	s.among, s.most, s.stopped = among, most, false
 	s.descend(s.o.index.top(), 0, 1, found)

@@ -71,18 +71,18 @@ func (o *Order) AppendSnapshot(b []byte) []byte {
 	return b
 }
 
-func (o *Order) entriesByLowestLane() [][]root {
-	lanes := make([][]root, o.n)
+func (o *Order) entriesByLowestLane() [][]keyed {
+	lanes := make([][]keyed, o.n)
 	for id := range o.entries {
 		e := &o.entries[id]
 		if e.length == 0 {
 			continue
 		}
 		lane := e.lanes.lowest()
-		lanes[lane] = append(lanes[lane], root{o.stamp(e, lane), entryID(id)})
+		lanes[lane] = append(lanes[lane], keyed{o.stamp(e, lane), entryID(id)})
 	}
 	for _, lane := range lanes {
-		slices.SortFunc(lane, func(a, b root) int { return cmp.Compare(a.key, b.key) })
+		slices.SortFunc(lane, func(a, b keyed) int { return cmp.Compare(a.key, b.key) })
 	}
 	return lanes
 }

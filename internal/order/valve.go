@@ -4,17 +4,17 @@ import "tidewater/protocol"
 
 // The valve's constants are part of the rule: operators that differ in them compute different orders.
 const (
-	stepCost   = protocol.Millisecond / 20  // of watermark time, for each wasted step
+	stepCost   = protocol.Millisecond / 10  // of watermark time, for each costly step
 	valveBurst = 400 * protocol.Millisecond // of debt, before the valve opens
 	valveNotch = 10 * protocol.Millisecond  // of further debt, for each notch
 	leastFloor = protocol.Millisecond / 50  // at the first notch; four notches double it
 	lastNotch  = 4 * 54                     // where the floor is above any real lead
 )
 
-// valve bounds the steps of the rule that lead to no output. Each adds to a debt, which drains as
-// the watermark advances, and the floor grows exponentially with the debt. A higher floor leaves
-// fewer edges and so fewer cycles; above every lead it leaves none, and nothing is wasted.
-// So the floor settles at the least value at which the waste fits the budget.
+// valve bounds the costly steps of the rule: those that weigh edges, and those of a path that is
+// given up. Each adds to a debt, which drains as the watermark advances, and the floor grows exponentially with the debt. A higher floor leaves
+// fewer edges and so fewer cycles; above every lead it leaves none, and no step is costly.
+// So the floor settles at the least value at which the steps fit the budget.
 type valve struct {
 	debt  Stamp
 	floor Stamp

@@ -147,6 +147,9 @@ func randomWorld(seed uint64) *world {
 	return w.finish()
 }
 
+// strained makes small worlds use the workers, and run out of suspects.
+var strained = tuning{firstSuspects: 1, leastBatch: 1}
+
 // A subject is an ordering that a world can be played into.
 type subject interface {
 	report(lane int, ref protocol.Ref, at Stamp)
@@ -230,7 +233,7 @@ func (x *indexed) reload() error {
 	clear(x.slotOf)
 	o, err := Restore(x.params, x.AppendSnapshot(nil), func(ref protocol.Ref, s Slot) { x.slotOf[ref] = s })
 	if err == nil {
-		o.kernel, x.Order = x.kernel, o
+		o.kernel, o.tuning, x.Order = x.kernel, x.tuning, o
 	}
 	return err
 }
