@@ -13,19 +13,7 @@ type tail struct {
 	file   disk.File
 	base   Loc
 	listed bool // Its name is durable.
-	size   Loc  // The address after its last byte, zeros included.
 }
-
-// A sync that grows a file must also commit the file system's journal, which
-// every log on the disk waits for. So a small group that grows the file leaves
-// zeros after it, for the next groups to overwrite. Large groups do not, as
-// zeros would double their bytes.
-const (
-	smallGroupBytes = 64 << 10
-	zeroBytes       = 512 << 10
-)
-
-var zeros [zeroBytes]byte
 
 // Sync makes everything appended so far durable, and returns the durable end.
 // With nothing new it touches no disk. Append goes on meanwhile.
@@ -44,7 +32,7 @@ func (l *Log) sync() (Loc, error) {
 		return synced, err
 	}
 
-	err = l.write(group, synced, end)
+	err = l.write(group, synced)
 	if err == nil {
 		// The witness is not synced: a stale one only claims too little.
 		_, err = l.witness.WriteAt(encodeWitness(end), 0)
@@ -68,7 +56,7 @@ func (l *Log) sync() (Loc, error) {
 	return end, nil
 }
 
-func (l *Log) write(group []chunk, from, end Loc) error {
+func (l *Log) write(group []chunk, from Loc) error {
 	dirty := false
 	for _, c := range group {
 		at := max(c.at, from)
@@ -91,13 +79,6 @@ func (l *Log) write(group []chunk, from, end Loc) error {
 			return err
 		}
 		dirty = true
-	}
-	if end > l.tail.size && end-from <= smallGroupBytes {
-		n, err := l.tail.file.WriteAt(zeros[:min(zeroBytes, l.fileBytes/8)], int64(end-l.tail.base))
-		if err != nil {
-			return err
-		}
-		l.tail.size = end + Loc(n)
 	}
 	return l.syncTail()
 }
