@@ -70,14 +70,13 @@ func (o *Order) insertFresh() {
 	for _, frontier := range o.frontiers {
 		c.guesses = append(c.guesses, x.code(min(frontier+unheardDelay, Missing)))
 	}
-	start := x.used
-	c.arrange(c.items, start)
+	c.arrange(c.items, x.used)
 	for _, item := range c.items {
 		id := o.fresh[uint32(item)]
 		e := &o.entries[id]
-		e.column = x.add(id, c.codesOf(item), e.owed)
+		e.column = x.add(id, c.codesOf(item), e.lanes, e.owed)
 	}
-	x.seal(start)
+	x.seal()
 	o.fresh = o.fresh[:0]
 }
 

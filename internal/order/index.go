@@ -12,7 +12,9 @@ const (
 	fan         = simd.Columns
 	maxDepth    = 8 // fan^maxDepth is more columns than an int32 can number
 	missingCode = math.MaxInt32
-	exactRange  = 1 << 30 // stamps this close to the base have codes of their own: 107 s
+	missingCell = math.MaxInt16
+	noOrigin    = missingCode>>simd.LeafShift - missingCell // no code has it, and it leaves missingCode missing
+	exactRange  = 1 << 30                                   // stamps this close to the base have codes of their own: 107 s
 )
 
 type maskKind int
@@ -22,29 +24,38 @@ const (
 	unowed
 )
 
-// A level is a row of tiles. A tile holds fan columns of codes, lane by lane.
+// A level is a row of tiles, each of fan columns.
 type level struct {
-	codes []int32
+	codes []int32     // by tile, lane and column; not used for leaves
 	masks [][2]uint16 // by tile and maskKind: the columns with such an entry at or below them
 }
 
-// index is a tree over the entries that f+1 lanes list. A leaf column holds an entry's stamps as
-// 32-bit codes, and an inner column holds lane-wise minima of the tile below it, so a column with
-// too many witnesses against it has no blocker below it.
+// index is a tree over the entries that f+1 lanes list. An inner column holds, as 32-bit codes,
+// the lane-wise minima of the stamps below it, so a column with too many witnesses against it has
+// no blocker below it. A leaf column holds one entry's stamps in 16 bits each, since searches spend
+// most of their time loading leaves. They count from origins that fan leaves share.
 //
 // It is only a filter. Every code is a lower bound, and whatever a search finds is checked against
 // the exact stamps. That lets removal be the clearing of a bit, and lets the shape of the tree
 // differ between operators. Columns are handed out in order and reclaimed by rebuilding.
 type index struct {
-	lanes   int
-	base    Stamp
-	levels  [maxDepth]level
-	entries []entryID // by column
-	used    int       // columns handed out
-	live    int
+	lanes, stride, leafCells int
+	base                     Stamp
+	levels                   [maxDepth]level
+	leaves                   []int16   // see simd.LeafCell
+	origins                  []int32   // by group of fan leaves, and then by padded lane
+	entries                  []entryID // by column
+	minima                   []int32   // by lane, for seal
+	used                     int       // columns handed out
+	live                     int
 
 	tilesAtBuild uint64
 	cluster      cluster
+}
+
+func (x *index) init(lanes int) {
+	x.lanes, x.stride, x.leafCells = lanes, simd.Padded(lanes), simd.LeafCell(lanes+1, 0)
+	x.minima = slices.Repeat([]int32{missingCode}, lanes)
 }
 
 // code maps stamps to 32 bits without ever reversing two: exactly near the base, and with 24 bits
@@ -90,20 +101,28 @@ func (x *index) lower(depth, column, lane int, code int32) {
 	}
 }
 
+// setLeaf records a stamp in a leaf. The first in each lane of a group becomes the origin.
+func (x *index) setLeaf(column, lane int, code int32) {
+	origin := &x.origins[column>>8*x.stride+lane]
+	if *origin == noOrigin {
+		*origin = code >> simd.LeafShift
+	}
+	x.leaves[column>>4*x.leafCells+simd.LeafCell(lane, column&(fan-1))] = min(simd.Narrow(code, *origin), missingCell-1)
+}
+
 // write records new stamps of entries that have a column.
 func (x *index) write(writes []write) {
-	leaves, lanes := x.levels[0].codes, x.lanes
 	for _, w := range writes {
 		if column := int(w.column); column >= 0 {
 			code := x.code(w.at)
-			leaves[(column>>4*lanes+w.lane)*fan+column&(fan-1)] = code
+			x.setLeaf(column, w.lane, code)
 			x.lower(1, column>>4, w.lane, code)
 		}
 	}
 }
 
-// add gives an entry the next column. It leaves the minima above to seal.
-func (x *index) add(id entryID, codes []int32, owed bool) int32 {
+// add gives an entry the next column.
+func (x *index) add(id entryID, codes []int32, lanes laneSet, owed bool) int32 {
 	column := x.used
 	if column%fan == 0 {
 		x.addLeaf()
@@ -111,9 +130,15 @@ func (x *index) add(id entryID, codes []int32, owed bool) int32 {
 	x.used++
 	x.live++
 	x.entries = append(x.entries, id)
-	cells := x.levels[0].codes[column/fan*x.lanes*fan+column%fan:]
-	for lane, code := range codes {
-		cells[lane*fan] = code
+	for half, word := range lanes {
+		for ; word != 0; word &= word - 1 {
+			lane := 64*half + bits.TrailingZeros64(word)
+			x.setLeaf(column, lane, codes[lane])
+			x.minima[lane] = min(x.minima[lane], codes[lane])
+		}
+	}
+	if x.used%fan == 0 {
+		x.seal()
 	}
 	x.mark(pending, column)
 	if !owed {
@@ -122,27 +147,27 @@ func (x *index) add(id entryID, codes []int32, owed bool) int32 {
 	return int32(column)
 }
 
-// addLeaf appends an empty leaf tile, and any tiles that are needed above it.
-func (x *index) addLeaf() {
-	for depth, tile := 0, x.used/fan; depth < maxDepth && tile == len(x.levels[depth].masks); depth, tile = depth+1, tile/fan {
-		level := &x.levels[depth]
-		start := len(level.codes)
-		level.codes = extend(level.codes, x.lanes*fan)
-		for cell := start; cell < len(level.codes); cell += fan {
-			*(*[fan]int32)(level.codes[cell:]) = missingCells
+// seal carries the minima of the entries added since its last call up the tree.
+func (x *index) seal() {
+	for lane, code := range x.minima {
+		if code != missingCode {
+			x.lower(1, (x.used-1)/fan, lane, code)
+			x.minima[lane] = missingCode
 		}
-		level.masks = append(level.masks, [2]uint16{})
 	}
 }
 
-var missingCells = [fan]int32(slices.Repeat([]int32{missingCode}, fan))
-
-// seal carries the minima of the leaves from a column onwards up the tree.
-func (x *index) seal(from int) {
-	for tile := from / fan; tile*fan < x.used; tile++ {
-		for lane := range x.lanes {
-			c := (*[fan]int32)(x.levels[0].codes[(tile*x.lanes+lane)*fan:])
-			x.lower(1, tile, lane, min(c[0], c[1], c[2], c[3], c[4], c[5], c[6], c[7], c[8], c[9], c[10], c[11], c[12], c[13], c[14], c[15]))
+// addLeaf appends an empty leaf tile, and any tiles that are needed above it.
+func (x *index) addLeaf() {
+	x.leaves = extendWith(x.leaves, x.leafCells, missingCell)
+	if x.used%(fan*fan) == 0 {
+		x.origins = extendWith(x.origins, x.stride, noOrigin)
+	}
+	for depth, tile := 0, x.used/fan; depth < maxDepth && tile == len(x.levels[depth].masks); depth, tile = depth+1, tile/fan {
+		level := &x.levels[depth]
+		level.masks = append(level.masks, [2]uint16{})
+		if depth > 0 {
+			level.codes = extendWith(level.codes, x.lanes*fan, missingCode)
 		}
 	}
 }
@@ -185,6 +210,6 @@ func (x *index) empty(ids []entryID) []entryID {
 		level := &x.levels[depth]
 		level.codes, level.masks = level.codes[:0], level.masks[:0]
 	}
-	x.entries, x.used, x.live = x.entries[:0], 0, 0
+	x.leaves, x.origins, x.entries, x.used, x.live = x.leaves[:0], x.origins[:0], x.entries[:0], 0, 0
 	return ids
 }

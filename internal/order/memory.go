@@ -1,6 +1,9 @@
 package order
 
-import "unsafe"
+import (
+	"math/bits"
+	"unsafe"
+)
 
 const hugePage = 2 << 20
 
@@ -17,4 +20,48 @@ func extend[T any](table []T, count int) []T {
 	}
 	copy(grown, table)
 	return grown
+}
+
+// extendWith also sets the new elements.
+func extendWith[T any](table []T, count int, value T) []T {
+	table = extend(table, count)
+	added := table[len(table)-count:]
+	added[0] = value
+	for set := 1; set < count; set *= 2 {
+		copy(added[set:], added[:set])
+	}
+	return table
+}
+
+// freeSet hands out the numbers of a table's elements in rising order, round and round.
+// What arrives together is reported and output together, so it should also lie together.
+type freeSet struct {
+	words  []uint64
+	count  int
+	cursor int // in words
+}
+
+// take returns a free number. If that is length, the table's present length, the table must grow.
+func (f *freeSet) take(length int) int {
+	for {
+		for ; f.cursor < len(f.words); f.cursor++ {
+			if word := f.words[f.cursor]; word != 0 {
+				f.words[f.cursor] &= word - 1
+				f.count--
+				return 64*f.cursor + bits.TrailingZeros64(word)
+			}
+		}
+		if f.count <= length/8 {
+			return length
+		}
+		f.cursor = 0
+	}
+}
+
+func (f *freeSet) give(number int) {
+	for len(f.words) <= number>>6 {
+		f.words = append(f.words, 0)
+	}
+	f.words[number>>6] |= 1 << (number & 63)
+	f.count++
 }

@@ -107,7 +107,7 @@ func New(p Params) *Order {
 		o.frontiers[lane] = -1
 	}
 	o.store.init(o.n)
-	o.index.lanes = o.n
+	o.index.init(o.n)
 	o.roots.store = &o.store
 	for range max(1, p.Workers) {
 		o.searchers = append(o.searchers, newSearcher(o))

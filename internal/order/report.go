@@ -208,14 +208,11 @@ func (o *Order) Drop(s Slot) bool {
 		if o.entries[id].length > 1 {
 			o.split(id, 1)
 		}
-		e := &o.entries[id]
-		e.lanes.count(o.lonely, -1)
-		if e.row != nowhere {
-			o.freeRows = append(o.freeRows, e.row)
-		}
-		e.length, o.freeEntries = 0, append(o.freeEntries, id)
+		o.entries[id].lanes.count(o.lonely, -1)
+		o.freeEntry(id)
 	}
-	o.slots[s].entry, o.freeSlots, o.newest = finished, append(o.freeSlots, s), noSlot
+	o.freeSlot(s)
+	o.newest = noSlot
 	return true
 }
 

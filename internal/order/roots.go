@@ -76,7 +76,8 @@ func (q *rootQueue) set(id entryID, key Stamp) {
 func (q *rootQueue) remove(id entryID) {
 	place := int(q.places[id])
 	q.places[id] = nowhere
-	if last, _ := pop(&q.heap); last.id != id {
+	last := q.heap[len(q.heap)-1]
+	if q.heap = q.heap[:len(q.heap)-1]; last.id != id {
 		q.refill(place, last)
 	}
 }

@@ -163,8 +163,8 @@ func (o *Order) emit(id entryID) {
 	}
 	e := &o.entries[id]
 	head := e.head
-	e.head, o.slots[head].entry = o.slots[head].next, finished
-	o.freeSlots = append(o.freeSlots, head)
+	e.head = o.slots[head].next
+	o.freeSlot(head)
 	if e.length--; e.length > 0 {
 		e.key++
 		shift(o.row(e.row), 1)
@@ -194,10 +194,9 @@ func (o *Order) retire(id entryID) {
 	if e.owed {
 		o.owed--
 	}
-	e.unready = false
 	o.roots.remove(id)
 	o.index.remove(int(e.column))
-	o.freeRows, o.freeEntries = append(o.freeRows, e.row), append(o.freeEntries, id)
+	o.freeEntry(id)
 }
 
 func (o *Order) owe(id entryID) {

@@ -3,8 +3,7 @@ package order
 import (
 	"math"
 	"math/bits"
-
-	"tidewater/internal/order/simd"
+	"slices"
 )
 
 // A searcher walks the index. Several may do so at once while nothing changes it.
@@ -27,7 +26,7 @@ type searcher struct {
 }
 
 func newSearcher(o *Order) *searcher {
-	s := &searcher{o: o, query: make([]int32, o.n, 2*simd.Padded(o.n))}
+	s := &searcher{o: o, query: slices.Repeat([]int32{missingCode}, o.stride)[:o.n]}
 	s.target, s.leads = make([]Stamp, o.n, o.stride), make([]Stamp, o.n, o.stride)
 	for lane := range o.stride {
 		s.target[:o.stride][lane] = math.MaxInt64
@@ -58,32 +57,30 @@ func (s *searcher) search(among maskKind, most int, found func(entryID)) {
 // descend searches the tiles first+i of a level, for each bit i of which.
 func (s *searcher) descend(depth, first int, which uint16, found func(entryID)) {
 	x := &s.o.index
-	level := &x.levels[depth]
+	masks := x.levels[depth].masks
 	var hits [fan]uint16
 	aims := s.aims
-	s.tiles += uint64(bits.OnesCount16(which))
-	for which = s.o.kernel.Scan(&hits, level.codes[first*x.lanes*fan:], which, s.query, s.most); which != 0; which &= which - 1 {
-		tile := first + bits.TrailingZeros16(which)
-		columns, seen := hits[tile-first]&level.masks[tile][s.among], aims
-		for columns != 0 && !s.stopped {
-			if seen != s.aims {
-				seen = s.aims
-				columns &= s.rescan(level, tile)
-			} else if depth > 0 {
-				s.descend(depth-1, tile*fan, columns, found)
-				break
-			} else {
-				found(x.entries[tile*fan+bits.TrailingZeros16(columns)])
-				columns &= columns - 1
-			}
+	for which = s.scan(&hits, depth, first, which); which != 0 && !s.stopped; which &= which - 1 {
+		i := bits.TrailingZeros16(which)
+		if s.aims != aims {
+			s.scan(&hits, depth, first, 1<<i)
+		}
+		columns := hits[i] & masks[first+i][s.among]
+		if depth > 0 && columns != 0 {
+			s.descend(depth-1, (first+i)*fan, columns, found)
+			continue
+		}
+		for ; columns != 0 && !s.stopped; columns &= columns - 1 {
+			found(x.entries[(first+i)*fan+bits.TrailingZeros16(columns)])
 		}
 	}
 }
 
-// rescan compares one tile again, after the query has changed.
-func (s *searcher) rescan(level *level, tile int) uint16 {
-	var hits [fan]uint16
-	s.tiles++
-	s.o.kernel.Scan(&hits, level.codes[tile*s.o.n*fan:], 1, s.query, s.most)
-	return hits[0]
+func (s *searcher) scan(hits *[fan]uint16, depth, first int, which uint16) uint16 {
+	x := &s.o.index
+	s.tiles += uint64(bits.OnesCount16(which))
+	if depth == 0 {
+		return s.o.kernel.ScanLeaves(hits, x.leaves[first*x.leafCells:], which, s.query, x.origins[first/fan*x.stride:], s.most)
+	}
+	return s.o.kernel.Scan(hits, x.levels[depth].codes[first*x.lanes*fan:], which, s.query, s.most)
 }

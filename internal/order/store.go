@@ -69,15 +69,14 @@ type slot struct {
 type store struct {
 	lanes, stride int
 
-	slots   []slot
-	refs    []protocol.Ref
-	entries []entry
-	rows    []Stamp
-	blank   []Stamp // a row with every lane missing
+	slots    []slot
+	refs     []protocol.Ref
+	entries  []entry
+	rows     []Stamp
+	rowCount int
+	blank    []Stamp // a row with every lane missing
 
-	freeSlots   []Slot
-	freeEntries []entryID
-	freeRows    []int32
+	freeSlots, freeEntries, freeRows freeSet
 
 	lonely []int
 	newest Slot // the last to get its first listing in this block
@@ -97,9 +96,8 @@ func (s *store) init(lanes int) {
 
 // Add makes a transaction pending. The caller must not add a reference that is pending already.
 func (o *Order) Add(ref protocol.Ref) Slot {
-	s, ok := pop(&o.freeSlots)
-	if !ok {
-		s = Slot(len(o.slots))
+	s := Slot(o.freeSlots.take(len(o.slots)))
+	if int(s) == len(o.slots) {
 		o.slots, o.refs = extend(o.slots, 1), extend(o.refs, 1)
 	}
 	o.slots[s], o.refs[s] = slot{entry: noEntry, next: noSlot}, ref
@@ -108,9 +106,9 @@ func (o *Order) Add(ref protocol.Ref) Slot {
 
 func (s *store) newEntry(e entry) entryID {
 	e.column = nowhere
-	id, ok := pop(&s.freeEntries)
-	if !ok {
-		id, s.entries = entryID(len(s.entries)), extend(s.entries, 1)
+	id := entryID(s.freeEntries.take(len(s.entries)))
+	if int(id) == len(s.entries) {
+		s.entries = extend(s.entries, 1)
 	}
 	s.entries[id] = e
 	return id
@@ -118,9 +116,9 @@ func (s *store) newEntry(e entry) entryID {
 
 // newRow returns a new row that starts as a copy of from.
 func (s *store) newRow(from []Stamp) int32 {
-	row, ok := pop(&s.freeRows)
-	if !ok {
-		row, s.rows = int32(len(s.rows)/s.stride), extend(s.rows, s.stride)
+	row := int32(s.freeRows.take(s.rowCount))
+	if int(row) == s.rowCount {
+		s.rows, s.rowCount = extend(s.rows, s.stride), s.rowCount+1
 	}
 	copy(s.row(row)[:s.stride], from[:s.stride])
 	return row
@@ -187,11 +185,17 @@ func shift(row []Stamp, by Stamp) {
 	}
 }
 
-func pop[T any](stack *[]T) (top T, ok bool) {
-	last := len(*stack) - 1
-	if last < 0 {
-		return top, false
+// freeEntry takes back an entry that has no members left.
+func (s *store) freeEntry(id entryID) {
+	e := &s.entries[id]
+	e.length, e.unready = 0, false
+	if e.row != nowhere {
+		s.freeRows.give(int(e.row))
 	}
-	top, *stack = (*stack)[last], (*stack)[:last]
-	return top, true
+	s.freeEntries.give(int(id))
+}
+
+func (s *store) freeSlot(member Slot) {
+	s.slots[member].entry = finished
+	s.freeSlots.give(int(member))
 }

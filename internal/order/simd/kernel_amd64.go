@@ -21,6 +21,20 @@ func (k Kernel) Scan(hits *[Columns]uint16, tiles []int32, which uint16, query [
 	return scanPortable(hits, tiles, which, query, most)
 }
 
+// ScanLeaves is Scan for leaf tiles, with the query narrowed by each lane's origin. The query and
+// the origins are padded like rows, and the query's padding must narrow to the highest value.
+func (k Kernel) ScanLeaves(hits *[Columns]uint16, leaves []int16, which uint16, query, origins []int32, most int) uint16 {
+	length := Padded(len(query))
+	_, _, _ = leaves[bits.Len16(which)*(len(query)+1)*Columns-1], query[:length], origins[length-1]
+	switch {
+	case k == Portable || length > 128:
+		return scanLeavesPortable(hits, leaves, which, query, origins, most)
+	case k == AVX2:
+		return scanLeavesAVX2(hits, &leaves[0], which, &query[0], len(query), most, &origins[0])
+	}
+	return scanLeavesAVX512(hits, &leaves[0], which, &query[0], len(query), most, &origins[0])
+}
+
 // Nth returns the n-th lowest value of a row of 4f+1, counting from 0.
 func (k Kernel) Nth(row []protocol.Stamp, n int) protocol.Stamp {
 	padded := row[:Padded(len(row))]
@@ -56,7 +70,7 @@ var best = func() Kernel {
 	switch {
 	case !cpu.X86.HasAVX2 || !cpu.X86.HasPOPCNT:
 		return Portable
-	case !cpu.X86.HasAVX512F:
+	case !cpu.X86.HasAVX512F || !cpu.X86.HasAVX512BW:
 		return AVX2
 	}
 	return AVX512
@@ -67,6 +81,12 @@ func scanAVX512(hits *[Columns]uint16, tiles *int32, which uint16, query *int32,
 
 //go:noescape
 func scanAVX2(hits *[Columns]uint16, tiles *int32, which uint16, query *int32, lanes, most int) uint16
+
+//go:noescape
+func scanLeavesAVX512(hits *[Columns]uint16, tiles *int16, which uint16, query *int32, lanes, most int, origins *int32) uint16
+
+//go:noescape
+func scanLeavesAVX2(hits *[Columns]uint16, tiles *int16, which uint16, query *int32, lanes, most int, origins *int32) uint16
 
 //go:noescape
 func nthAVX512(row *protocol.Stamp, lanes, n int) protocol.Stamp

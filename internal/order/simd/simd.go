@@ -6,6 +6,7 @@
 package simd
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 
@@ -33,26 +34,62 @@ func Best() Kernel { return best }
 // Padded is the capacity that a row of so many lanes needs.
 func Padded(lanes int) int { return (lanes + 7) &^ 7 }
 
+// LeafShift is the number of low bits that a code loses in a leaf.
+const LeafShift = 7
+
+// LeafCell is where a lane's column is in a leaf tile. Lanes are interleaved in pairs, so a leaf of
+// 4f+1 lanes has LeafCell(4f+2, 0) cells.
+func LeafCell(lane, column int) int { return lane&^1*Columns + 2*column + lane&1 }
+
+// Narrow maps a code to a leaf's 16 bits, and never reverses two. An origin has LeafShift bits less.
+func Narrow(code, origin int32) int16 {
+	return int16(max(math.MinInt16, min(math.MaxInt16, code>>LeafShift-origin)))
+}
+
+func scanLeavesPortable(hits *[Columns]uint16, leaves []int16, which uint16, query, origins []int32, most int) (found uint16) {
+	var buffer [128]int32
+	narrow := buffer[:len(query)+1]
+	for lane, code := range query[:len(narrow)] {
+		narrow[lane] = int32(Narrow(code, origins[lane]))
+	}
+	for ; which != 0; which &= which - 1 {
+		i := bits.TrailingZeros16(which)
+		leaf := leaves[i*len(narrow)*Columns:]
+		var counts [Columns]int32 // each counts down
+		for lane := 0; lane+1 < len(narrow); lane += 2 {
+			cells, even, odd := (*[2 * Columns]int16)(leaf[lane*Columns:]), narrow[lane], narrow[lane+1]
+			for column := range Columns {
+				counts[column] += (even-int32(cells[2*column]))>>31 + (odd-int32(cells[2*column+1]))>>31
+			}
+		}
+		if hits[i] = within(&counts, most); hits[i] != 0 {
+			found |= 1 << i
+		}
+	}
+	return found
+}
+
+func within(counts *[Columns]int32, most int) (columns uint16) {
+	for column, count := range counts {
+		if -int(count) <= most {
+			columns |= 1 << column
+		}
+	}
+	return columns
+}
+
 func scanPortable(hits *[Columns]uint16, tiles []int32, which uint16, query []int32, most int) (found uint16) {
 	for ; which != 0; which &= which - 1 {
 		i := bits.TrailingZeros16(which)
 		tile := tiles[i*len(query)*Columns:]
-		hits[i] = 0
-		for column := 0; column < Columns; column += 4 {
-			var a, b, c, d int64 // each counts down
-			for lane, code := range query {
-				cells, q := (*[4]int32)(tile[lane*Columns+column:]), int64(code)
-				a += (q - int64(cells[0])) >> 63
-				b += (q - int64(cells[1])) >> 63
-				c += (q - int64(cells[2])) >> 63
-				d += (q - int64(cells[3])) >> 63
+		var counts [Columns]int32
+		for lane, code := range query {
+			for column, cell := range (*[Columns]int32)(tile[lane*Columns:]) {
+				counts[column] += int32((int64(code) - int64(cell)) >> 63)
 			}
-			for j, count := range [4]int64{a, b, c, d} {
-				if -count <= int64(most) {
-					hits[i] |= 1 << (column + j)
-					found |= 1 << i
-				}
-			}
+		}
+		if hits[i] = within(&counts, most); hits[i] != 0 {
+			found |= 1 << i
 		}
 	}
 	return found
@@ -65,12 +102,12 @@ func nthPortable(row []protocol.Stamp, k int) protocol.Stamp {
 	return sorted[k]
 }
 
-func leadsPortable(leads, target, row []protocol.Stamp, bar protocol.Stamp) (within int) {
+func leadsPortable(leads, target, row []protocol.Stamp, bar protocol.Stamp) (count int) {
 	for lane, at := range row {
 		leads[lane] = target[lane] - at
 		if leads[lane] <= bar {
-			within++
+			count++
 		}
 	}
-	return within
+	return count
 }

@@ -63,6 +63,29 @@ func TestScan(t *testing.T) {
 	})
 }
 
+func TestScanLeavesAgreesWithScan(t *testing.T) {
+	eachKernel(t, func(t *testing.T, k Kernel, r *rand.Rand, lanes int) {
+		query, origins := slices.Repeat([]int32{math.MaxInt32}, Padded(lanes))[:lanes], make([]int32, Padded(lanes))
+		narrowed := make([]int32, lanes)
+		for lane, code := range randomCodes(r, lanes) {
+			query[lane], origins[lane] = code, code>>LeafShift+r.Int32N(100_000)-50_000
+			narrowed[lane] = int32(Narrow(code, origins[lane]))
+		}
+		leaves, tiles := slices.Repeat([]int16{math.MaxInt16}, Columns*LeafCell(lanes+1, 0)), randomCodes(r, Columns*Columns*lanes)
+		for i := range tiles {
+			tile, lane, column := i/Columns/lanes, i/Columns%lanes, i%Columns
+			tiles[i] = int32(int16([...]int32{tiles[i], tiles[i] >> 16, narrowed[lane], narrowed[lane] + 1}[r.IntN(4)]))
+			leaves[tile*LeafCell(lanes+1, 0)+LeafCell(lane, column)] = int16(tiles[i])
+		}
+		which, most := uint16(1+r.IntN(1<<Columns-1)), r.IntN(lanes/2+1)
+		var hits, wantHits [Columns]uint16
+		want := Portable.Scan(&wantHits, tiles, which, narrowed, most)
+		if got := k.ScanLeaves(&hits, leaves, which, query, origins, most); got != want || hits != wantHits {
+			t.Fatalf("%d lanes: got %x %x, want %x %x", lanes, got, hits, want, wantHits)
+		}
+	})
+}
+
 func TestLeadsAndNth(t *testing.T) {
 	eachKernel(t, func(t *testing.T, k Kernel, r *rand.Rand, lanes int) {
 		target, row, leads := randomRow(r, lanes, math.MaxInt64), randomRow(r, lanes, 1<<62), randomRow(r, lanes, 0)
