@@ -98,7 +98,7 @@ const (
 	flagForward
 )
 
-func flag(set bool, bit byte) byte {
+func bitIf(set bool, bit byte) byte {
 	if set {
 		return bit
 	}
@@ -107,7 +107,7 @@ func flag(set bool, bit byte) byte {
 
 // AppendFrame implements Frame.
 func (s *Submit) AppendFrame(b []byte) []byte {
-	return appendTxs(append(b, byte(KindSubmit), flag(s.Receipts, flagReceipts)|flag(s.Forward, flagForward)), s.Txs)
+	return appendTxs(append(b, byte(KindSubmit), bitIf(s.Receipts, flagReceipts)|bitIf(s.Forward, flagForward)), s.Txs)
 }
 
 // AppendFrame implements Frame.
@@ -153,7 +153,7 @@ func (h *Head) AppendFrame(b []byte) []byte {
 	for _, field := range [...]uint64{h.Height, h.Size, uint64(h.Time), uint64(h.Clock)} {
 		b = binary.BigEndian.AppendUint64(b, field)
 	}
-	return append(b, flag(h.Ready, 1))
+	return append(b, bitIf(h.Ready, 1))
 }
 
 // AppendFrame implements Frame. An Error frame tells of a failure that belongs

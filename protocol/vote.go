@@ -18,7 +18,6 @@ const (
 	PurposeCommit  Purpose = 3
 	PurposeTimeout Purpose = 4
 	PurposeRejoin  Purpose = 5
-	PurposeCard    Purpose = 6
 )
 
 // Vote is one operator's signature.

@@ -16,6 +16,7 @@ package admit
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -59,33 +60,36 @@ func (c *Controller) Decide(now time.Duration, requests []Request) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.meter.advance(now)
-	for i := range requests {
-		request := &requests[i]
-		account := c.meter.account(&request.Account)
-		// A repeat is not counted, or anyone who saw a transaction could use up its
-		// account's allowance by replaying it.
-		fresh := c.meter.firstSight(&request.ID)
-		if fresh {
-			account.offer()
-		}
-		score := max(account.offered(), lightRate) * fraction(&request.ID)
-		switch {
-		case score >= AccountLimit || account.admitted() > hardLimit:
-			request.Refusal = protocol.CodeRateLimited
-			continue
-		case score >= c.level:
-			request.Refusal = protocol.CodeBusy
-		default:
-			request.Refusal = 0
-			if fresh {
-				account.admit()
-				c.admitted++
-			}
-		}
-		if fresh {
-			c.scores.add(score)
+	var usages [lookAhead]usage
+	for chunk := range slices.Chunk(requests, lookAhead) {
+		c.meter.look(chunk, &usages)
+		for i := range chunk {
+			chunk[i].Refusal = c.decide(&chunk[i].ID, usages[i])
 		}
 	}
+}
+
+// decide does not count a repeat, or anyone who saw a transaction could use up
+// its account's allowance by replaying it.
+func (c *Controller) decide(id *protocol.ID, account usage) protocol.Code {
+	if account.fresh {
+		account.offer()
+	}
+	score := max(account.offered(), lightRate) * fraction(id)
+	if score >= AccountLimit || account.admitted() > hardLimit {
+		return protocol.CodeRateLimited
+	}
+	if account.fresh {
+		c.scores.add(score)
+	}
+	if score >= c.level {
+		return protocol.CodeBusy
+	}
+	if account.fresh {
+		account.admit()
+		c.admitted++
+	}
+	return 0
 }
 
 // fraction reads a number in [0, 1) from the hash in id.

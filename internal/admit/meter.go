@@ -3,13 +3,12 @@ package admit
 import (
 	"hash/maphash"
 	"time"
-
-	"tidewater/protocol"
 )
 
 const (
 	meterCells = 1 << 16 // in each of two rows: 1 MiB in all
 	seenCells  = 1 << 19 // 2 MiB, about a second of the heaviest load
+	lookAhead  = 16
 	// rescaleAfter keeps the growing weight well inside a float32.
 	rescaleAfter = 16 * time.Second
 )
@@ -47,24 +46,27 @@ func (m *meter) advance(now time.Duration) {
 	m.weight = 1 / m.scale
 }
 
-// firstSight reports whether id is new, as far as a table of recent IDs can tell.
-func (m *meter) firstSight(id *protocol.ID) bool {
-	hash := maphash.Bytes(m.seed, id[:])
-	slot, mark := &m.seen[hash%seenCells], uint32(hash>>32)
-	fresh := *slot != mark
-	*slot = mark
-	return fresh
-}
-
-// usage is one account's two cells.
+// usage is one request's view of its account's two cells.
 type usage struct {
 	meter         *meter
 	first, second *cell
+	// fresh is false if a table of recent IDs has the request's.
+	fresh bool
 }
 
-func (m *meter) account(key *protocol.PublicKey) usage {
-	hash := maphash.Bytes(m.seed, key[:])
-	return usage{m, &m.rows[0][hash%meterCells], &m.rows[1][hash>>32%meterCells]}
+// look fills in each request's usage. The table of IDs is read in a loop of its
+// own, so that the cache misses overlap.
+func (m *meter) look(requests []Request, usages *[lookAhead]usage) {
+	var ids [lookAhead]uint64
+	for i := range requests {
+		hash := maphash.Bytes(m.seed, requests[i].Account[:])
+		usages[i] = usage{meter: m, first: &m.rows[0][hash%meterCells], second: &m.rows[1][hash>>32%meterCells]}
+		ids[i] = maphash.Bytes(m.seed, requests[i].ID[:])
+	}
+	for i, hash := range ids[:len(requests)] {
+		slot, mark := &m.seen[hash%seenCells], uint32(hash>>32)
+		usages[i].fresh, *slot = *slot != mark, mark
+	}
 }
 
 func (u usage) offer() {

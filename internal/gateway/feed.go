@@ -43,8 +43,13 @@ func (s *Server) await(position uint64) <-chan struct{} {
 
 // feed returns a page with its transactions.
 func (s *Server) feed(from, count uint64) (*protocol.Proven, error) {
-	if from >= s.archive.Size() {
+	size := s.archive.Size()
+	if from >= size {
 		return nil, protocol.Errorf(protocol.CodeNotFound, "the feed has not reached position %d", from)
+	}
+	if size-from > replayDistance {
+		s.replays <- struct{}{}
+		defer func() { <-s.replays }()
 	}
 	return s.archive.Read(archive.Range{From: from, To: from + count}, pageBytes, true)
 }

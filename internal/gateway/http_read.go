@@ -110,12 +110,11 @@ func (s *Server) serveFeed(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Server) getFeed(r *http.Request) (any, error) {
-	query := r.URL.Query()
-	from, err := number("from", query.Get("from"), 0)
+	from, err := Number(r, "from", 0)
 	if err != nil {
 		return nil, err
 	}
-	limit, err := number("limit", query.Get("limit"), maxFeedLimit)
+	limit, err := Number(r, "limit", maxFeedLimit)
 	if err != nil {
 		return nil, err
 	}
@@ -125,6 +124,11 @@ func (s *Server) getFeed(r *http.Request) (any, error) {
 	page, err := s.feed(from, min(limit, maxFeedLimit))
 	if err != nil {
 		return nil, s.readFailure(err)
+	}
+	if page.Proof == nil { // the page is the whole tree
+		whole := *page
+		whole.Proof = []protocol.Hash{}
+		return &whole, nil
 	}
 	return page, nil
 }

@@ -26,7 +26,7 @@ func (s *Server) readSubmission(r *http.Request) (sub submission, err error) {
 	if sub.forward, err = boolean(r, "forward"); err != nil {
 		return sub, err
 	}
-	timeout, err := number("timeout_ms", r.URL.Query().Get("timeout_ms"), uint64(defaultWait.Milliseconds()))
+	timeout, err := Number(r, "timeout_ms", uint64(defaultWait.Milliseconds()))
 	if err != nil {
 		return sub, err
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"sync"
 	"time"
 
 	"tidewater/internal/admit"
@@ -14,8 +15,11 @@ type intake struct {
 	source *Source
 	box    *inbox
 	door   door
+	*frameWork
+}
 
-	// These last for one frame, and are kept only for their memory.
+// frameWork is lent to an intake for one frame, so idle connections hold no memory.
+type frameWork struct {
 	receipts  bool
 	reply     mail
 	wants     []want
@@ -25,12 +29,12 @@ type intake struct {
 	requests  []admit.Request
 }
 
-// keptScratch bounds the memory that one large frame leaves with its connection.
-const keptScratch = 1024
+var frameWorks = sync.Pool{New: func() any { return new(frameWork) }}
 
 // submit judges a frame's transactions, finishes the ticket and posts the
 // answers. It returns false if one was badly signed.
 func (in *intake) submit(ticket Ticket, frame *protocol.Submit) (wellSigned bool) {
+	in.frameWork = frameWorks.Get().(*frameWork)
 	in.receipts, wellSigned = frame.Receipts, true
 	items := in.validate(frame.Txs)
 	// Checking repeats too costs more, but gives a bad copy its proper answer.
@@ -45,12 +49,13 @@ func (in *intake) submit(ticket Ticket, frame *protocol.Submit) (wellSigned bool
 	ticket.Done(Submission{Source: in.source, Forward: frame.Forward, Txs: items, box: in.box})
 
 	in.server.metrics.received.Add(float64(len(frame.Txs)))
-	in.finish(len(frame.Txs))
+	in.finish()
 	return wellSigned
 }
 
 // watch answers a Watch frame.
 func (in *intake) watch(ids []protocol.ID) {
+	in.frameWork = frameWorks.Get().(*frameWork)
 	final := in.server.head().Time
 	horizon := in.server.backend.State().Clock + in.server.genesis.Params.MaxExpiry + watchGrace
 	for _, id := range ids {
@@ -64,7 +69,7 @@ func (in *intake) watch(ids []protocol.ID) {
 		}
 	}
 	in.startWatches(final)
-	in.finish(len(ids))
+	in.finish()
 }
 
 func (in *intake) refuse(id protocol.ID, code protocol.Code) {
@@ -194,14 +199,13 @@ func (in *intake) startWatches(final protocol.Stamp) {
 	in.wants = in.wants[:0]
 }
 
-func (in *intake) finish(count int) {
+func (in *intake) finish() {
 	in.startWatches(0)
 	in.server.metrics.countRefusals(in.reply.refusals)
 	if in.reply.bytes() > 0 {
 		in.box.post(in.reply)
 	}
 	in.reply = mail{lookups: in.reply.lookups[:0], refusals: in.reply.refusals[:0]}
-	if count > keptScratch {
-		*in = intake{server: in.server, source: in.source, box: in.box, door: in.door}
-	}
+	frameWorks.Put(in.frameWork)
+	in.frameWork = nil
 }

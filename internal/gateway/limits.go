@@ -52,6 +52,10 @@ const (
 	// archiveReaders is how many lookups of old receipts run at once, so that they
 	// cannot take all the processors from ordering.
 	archiveReaders = 4
+	// archiveReplays does the same for pages more than replayDistance positions
+	// behind the head, so that readers of the past never hold up those of the present.
+	archiveReplays = 2
+	replayDistance = 1 << 17
 )
 
 // Times.

@@ -58,7 +58,7 @@ type Server struct {
 	verifiers  sync.Pool
 	httpSource Source
 
-	readers                                 chan struct{} // a token for each lookup under way
+	readers, replays                        chan struct{} // a token for each read under way
 	streams, sockets, feedCalls, unfinished atomic.Int64
 	// Every call holds calls for reading, so that Serve can wait for them all.
 	calls sync.RWMutex
@@ -79,6 +79,7 @@ func New(config Config) *Server {
 		admission:  admit.New(),
 		watches:    newWatchTable(config.Archive.Size()),
 		pages:      pageCache{byFrom: map[uint64]*encodedPage{}},
+		replays:    make(chan struct{}, archiveReplays),
 		readers:    make(chan struct{}, archiveReaders),
 	}
 	s.verifiers.New = func() any { return protocol.NewTxVerifier(s.network) }

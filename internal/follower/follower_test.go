@@ -1,0 +1,222 @@
+package follower
+
+import (
+	"context"
+	"errors"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/coder/websocket"
+	"go.uber.org/goleak"
+
+	"tidewater/client"
+	"tidewater/internal/disk"
+	"tidewater/internal/gateway"
+	"tidewater/internal/gateway/gatewaytest"
+	"tidewater/protocol"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// running is a follower, and a client that uses only it.
+type running struct {
+	url    string
+	client *client.Client
+	stop   func() error
+}
+
+func start(t testing.TB, config Config) *running {
+	config.Listener, config.DataDir = gatewaytest.Listen(t), "data"
+	if config.FS == nil {
+		config.FS = disk.NewMemory(1)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	ended := make(chan error, 1)
+	go func() { ended <- Run(ctx, config) }()
+	r := &running{url: "http://" + config.Listener.Addr().String()}
+	var err error
+	if r.client, err = client.New(client.Config{Genesis: config.Genesis, Relays: []string{r.url}}); err != nil {
+		t.Fatal(err)
+	}
+	r.stop = sync.OnceValue(func() error {
+		r.client.Close()
+		cancel()
+		return <-ended
+	})
+	t.Cleanup(func() { _ = r.stop() })
+	return r
+}
+
+func (r *running) awaitReady(t testing.TB) {
+	gatewaytest.Eventually(t, "the follower is ready", func() bool { return r.client.Status()[0].Head.Ready })
+}
+
+var errEnough = errors.New("enough")
+
+// expectFeed checks that the follower serves txs from a position on.
+func (r *running) expectFeed(t *testing.T, from uint64, txs []protocol.Tx) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	var got []protocol.Tx
+	err := r.client.Follow(ctx, from, func(page *protocol.Proven) error {
+		if got = append(got, page.Txs...); len(got) >= len(txs) {
+			return errEnough
+		}
+		return nil
+	})
+	if !errors.Is(err, errEnough) || !slices.EqualFunc(got, txs, slices.Equal) {
+		t.Fatalf("read %d of %d transactions: %v", len(got), len(txs), err)
+	}
+}
+
+func seal(network *gatewaytest.Sequencer, count int) (txs []protocol.Tx) {
+	for i := range uint64(count) {
+		txs = append(txs, network.Sign(network.Archive.Size()+i, 1000))
+	}
+	network.Seal(txs...)
+	return txs
+}
+
+func TestAChainOfFollowersServesFeedReceiptsAndForwarding(t *testing.T) {
+	network := gatewaytest.Start(t, nil)
+	txs := seal(network, 1000)
+	network.KeepSealing()
+	first := start(t, Config{Genesis: network.Genesis})
+	second := start(t, Config{Genesis: network.Genesis, Upstreams: []string{first.url}})
+	second.awaitReady(t)
+	second.expectFeed(t, 0, txs)
+	if receipt, err := second.client.Receipt(t.Context(), network.ID(txs[700])); err != nil || receipt.Entry.Position != 700 {
+		t.Fatalf("receipt %v: %v", receipt, err)
+	}
+	tx := network.Sign(5000, 8)
+	for range 2 {
+		if receipt, err := second.client.Submit(t.Context(), tx); err != nil || receipt.Entry.Position != 1000 {
+			t.Fatalf("receipt %v: %v", receipt, err)
+		}
+	}
+	if err := errors.Join(second.stop(), first.stop()); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestTheOperatorsRefusalsArePassedBack(t *testing.T) {
+	network := gatewaytest.Start(t, nil)
+	f := start(t, Config{Genesis: network.Genesis})
+	f.awaitReady(t)
+	tx := network.Sign(1, 8)
+	network.SetState(gateway.State{Clock: 25 * protocol.Second})
+	if _, err := f.client.Submit(t.Context(), tx); protocol.CodeOf(err) != protocol.CodeExpired {
+		t.Fatalf("got %v", err)
+	}
+}
+
+func TestItResumesAfterLosingPower(t *testing.T) {
+	network := gatewaytest.Start(t, nil)
+	memory := disk.NewMemory(7)
+	var txs []protocol.Tx
+	for round := range 4 {
+		txs = append(txs, seal(network, 600)...)
+		f := start(t, Config{Genesis: network.Genesis, FS: memory})
+		f.expectFeed(t, 0, txs)
+		time.Sleep(time.Duration(round) * syncInterval / 2)
+		memory.Crash()
+		_ = f.stop()
+	}
+}
+
+func TestItCanStartLateAndFillTheHoleLater(t *testing.T) {
+	network := gatewaytest.Start(t, nil)
+	txs := seal(network, 100)
+	memory := disk.NewMemory(1)
+	f := start(t, Config{Genesis: network.Genesis, FS: memory, From: 60})
+	f.expectFeed(t, 60, txs[60:])
+	if _, err := f.client.Receipt(t.Context(), network.ID(txs[0])); protocol.CodeOf(err) != protocol.CodeNotHeld {
+		t.Fatalf("got %v", err)
+	}
+	if err := f.stop(); err != nil {
+		t.Fatal(err)
+	}
+	start(t, Config{Genesis: network.Genesis, FS: memory}).expectFeed(t, 0, txs)
+}
+
+func TestItRefusesTheDataOfAnotherNetwork(t *testing.T) {
+	network, memory := gatewaytest.Start(t, nil), disk.NewMemory(1)
+	f := start(t, Config{Genesis: network.Genesis, FS: memory})
+	f.expectFeed(t, 0, seal(network, 10))
+	if err := f.stop(); err != nil {
+		t.Fatal(err)
+	}
+	draft := *network.Genesis
+	draft.Name = "another"
+	other, err := protocol.NewGenesis(draft)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	err = Run(ctx, Config{Genesis: other, FS: memory, DataDir: "data", Listener: gatewaytest.Listen(t)})
+	if err == nil || !strings.Contains(err.Error(), "another network") {
+		t.Fatalf("got %v", err)
+	}
+}
+
+// BenchmarkCrowd serves 200 readers at 10,000 transactions a second. An operation
+// is one 10 ms block. It reports how long the last reader waited for a block.
+func BenchmarkCrowd(b *testing.B) {
+	const readers, perBlock = 200, 100
+	network := gatewaytest.Start(b, nil)
+	f := start(b, Config{Genesis: network.Genesis})
+	f.awaitReady(b)
+	txs := make([]protocol.Tx, b.N*perBlock)
+	for i := range txs {
+		txs[i] = network.SignUntil(uint64(i), 100, network.State().Clock+25*protocol.Second)
+	}
+	var crowd sync.WaitGroup
+	arrivals := make([][]time.Time, readers)
+	for reader := range readers {
+		socket, _, err := websocket.Dial(b.Context(), f.url+protocol.StreamPath, nil) //nolint:bodyclose // The library closes it.
+		if err != nil || socket.Write(b.Context(), websocket.MessageBinary, (&protocol.Follow{}).AppendFrame(nil)) != nil {
+			b.Fatal("cannot follow", err)
+		}
+		crowd.Go(func() { arrivals[reader] = timePages(b, socket, b.N) })
+	}
+	b.ResetTimer()
+	var sealed []time.Time
+	ticks := time.Tick(10 * time.Millisecond)
+	for block := range slices.Chunk(txs, perBlock) {
+		<-ticks
+		sealed = append(sealed, time.Now())
+		network.Seal(block...)
+	}
+	crowd.Wait()
+	waits := make([]time.Duration, b.N)
+	for _, times := range arrivals {
+		for block, at := range times {
+			waits[block] = max(waits[block], at.Sub(sealed[block]))
+		}
+	}
+	slices.Sort(waits)
+	b.ReportMetric(waits[b.N/2].Seconds()*1000, "p50-ms")
+	b.ReportMetric(waits[b.N*99/100].Seconds()*1000, "p99-ms")
+}
+
+func timePages(b *testing.B, socket *websocket.Conn, count int) (times []time.Time) {
+	defer func() { _ = socket.CloseNow() }()
+	socket.SetReadLimit(protocol.MaxServerFrame)
+	for buffer := make([]byte, 64<<10); len(times) < count; {
+		_, message, err := socket.Reader(context.Background())
+		if err != nil {
+			b.Error(err)
+			return times
+		}
+		if n, _ := io.ReadFull(message, buffer); n > 0 && protocol.FrameKind(buffer[0]) == protocol.KindPage {
+			times = append(times, time.Now())
+		}
+	}
+	return times
+}

@@ -1,0 +1,12 @@
+package gateway
+
+const MaxStreamWatches = maxStreamWatches
+
+// NewIntake returns what handles one connection's frames, and then discards the answers.
+func NewIntake(s *Server) func(frame []byte) {
+	in := &intake{server: s, source: &Source{}, box: newInbox()}
+	return func(frame []byte) {
+		in.handle(frame)
+		in.box.take()
+	}
+}

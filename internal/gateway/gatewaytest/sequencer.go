@@ -1,0 +1,241 @@
+// Package gatewaytest stands in for the operators in tests of what serves or
+// reads the feed. Its pages have real certificates and proofs, but one process
+// holds all the keys and orders transactions as they arrive.
+package gatewaytest
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"tidewater/internal/archive"
+	"tidewater/internal/disk"
+	"tidewater/internal/gateway"
+	"tidewater/internal/wal"
+	"tidewater/protocol"
+)
+
+// Sequencer is a gateway.Backend with an archive, behind one gateway for each
+// of five operators.
+type Sequencer struct {
+	Genesis *protocol.Genesis
+	Archive *archive.Archive
+
+	t    testing.TB
+	keys []*protocol.PrivateKey
+	log  *wal.Log
+
+	mu        sync.Mutex
+	state     gateway.State // Clock is an offset from the real time
+	pending   []gateway.Item
+	sources   []*gateway.Source
+	positions map[protocol.ID]uint64
+	edge      protocol.Edge
+	height    uint64
+}
+
+// Start serves until the test ends. configure, if not nil, may change each
+// gateway's settings.
+func Start(t testing.TB, configure func(*gateway.Config)) *Sequencer {
+	s := &Sequencer{t: t, positions: map[protocol.ID]uint64{}}
+	draft := protocol.Genesis{Name: t.Name()}
+	var listeners []net.Listener
+	for i := range protocol.MinOperators {
+		listener, key := Listen(t), protocol.KeyFromSeed([32]byte{0: byte(i), 1: 'o'})
+		listeners, s.keys = append(listeners, listener), append(s.keys, key)
+		draft.Operators = append(draft.Operators, protocol.Operator{
+			Name: fmt.Sprint("operator-", i), Key: key.Public(), ClientURL: "http://" + listener.Addr().String(),
+		})
+	}
+	var err error
+	s.Genesis, err = protocol.NewGenesis(draft)
+	check(t, err)
+	s.log, err = wal.Open(disk.NewMemory(1), "data", wal.Options{})
+	check(t, err)
+	s.Archive, err = archive.Open(s.log, s.Genesis, archive.Options{})
+	check(t, err)
+
+	var servers sync.WaitGroup
+	t.Cleanup(servers.Wait)
+	for _, listener := range listeners {
+		config := gateway.Config{Genesis: s.Genesis, Backend: s, Archive: s.Archive}
+		if configure != nil {
+			configure(&config)
+		}
+		server := gateway.New(config)
+		servers.Go(func() {
+			if err := server.Serve(t.Context(), listener); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	return s
+}
+
+// Listen returns a listener on a free loopback port.
+func Listen(t testing.TB) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	return listener
+}
+
+func check(t testing.TB, err error) {
+	if err != nil {
+		t.Helper()
+		t.Fatal(err)
+	}
+}
+
+// URL returns the first operator's.
+func (s *Sequencer) URL() string { return s.Genesis.Operators[0].ClientURL }
+
+// Sign returns a transaction that expires in 20 s, from one of 251 accounts.
+func (s *Sequencer) Sign(nonce uint64, payloadSize int) protocol.Tx {
+	return s.SignUntil(nonce, payloadSize, s.State().Clock+20*protocol.Second)
+}
+
+// SignUntil is Sign with another expiry.
+func (s *Sequencer) SignUntil(nonce uint64, payloadSize int, expiry protocol.Stamp) protocol.Tx {
+	tx, err := protocol.SignTx(s.Genesis.Network(), accounts()[nonce%251], nonce, expiry, make([]byte, payloadSize))
+	check(s.t, err)
+	return tx
+}
+
+var accounts = sync.OnceValue(func() (keys [251]*protocol.PrivateKey) {
+	for i := range keys {
+		keys[i] = protocol.KeyFromSeed([32]byte{byte(i)})
+	}
+	return keys
+})
+
+// ID returns tx's.
+func (s *Sequencer) ID(tx protocol.Tx) protocol.ID {
+	id, _ := tx.Names(s.Genesis.Network())
+	return id
+}
+
+// SetState sets what State reports. Its Clock is an offset from the real time.
+func (s *Sequencer) SetState(state gateway.State) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.state = state
+}
+
+// State implements gateway.Backend.
+func (s *Sequencer) State() gateway.State {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	state := s.state
+	state.Clock += protocol.StampOf(time.Now())
+	return state
+}
+
+// Positions implements gateway.Backend. Like an operator, it forgets expired IDs.
+func (s *Sequencer) Positions(ids []protocol.ID, positions []uint64) {
+	now := s.State().Clock
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, id := range ids {
+		if position, known := s.positions[id]; known && id.Expiry() >= now {
+			positions[i] = position
+		} else {
+			positions[i] = gateway.NoPosition
+		}
+	}
+}
+
+// Receive implements gateway.Backend.
+func (s *Sequencer) Receive() gateway.Ticket { return ticket{s, s.State().Clock} }
+
+type ticket struct {
+	*Sequencer
+	stamp protocol.Stamp
+}
+
+func (t ticket) Stamp() protocol.Stamp { return t.stamp }
+
+func (t ticket) Done(submission gateway.Submission) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, item := range submission.Txs {
+		if item.Admit {
+			t.pending, t.sources = append(t.pending, item), append(t.sources, submission.Source)
+		}
+	}
+}
+
+// Pending returns the source of each admitted transaction that awaits Seal.
+func (s *Sequencer) Pending() []*gateway.Source {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.sources
+}
+
+// Seal makes a final block of the admitted transactions and then of txs. Only one
+// goroutine may call it at a time.
+func (s *Sequencer) Seal(txs ...protocol.Tx) {
+	page := s.order(txs, s.State().Clock)
+	for _, tx := range page.Txs {
+		page.Locs = append(page.Locs, s.log.Append(wal.KindBody, tx))
+	}
+	for operator, key := range s.keys[:s.Genesis.Quorum()] {
+		signature := s.Genesis.Sign(key, protocol.PurposeCommit, page.Certificate.Message())
+		page.Certificate.Votes = append(page.Certificate.Votes, protocol.Vote{Operator: operator, Signature: signature})
+	}
+	if _, err := s.log.Sync(); err != nil {
+		s.t.Error(err)
+	}
+	if err := s.Archive.Append(page); err != nil {
+		s.t.Error(err)
+	}
+}
+
+func (s *Sequencer) order(txs []protocol.Tx, now protocol.Stamp) (page archive.Page) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, tx := range txs {
+		id, ref := tx.Names(s.Genesis.Network())
+		s.pending = append(s.pending, gateway.Item{Body: tx, ID: id, Ref: ref})
+	}
+	for _, item := range s.pending {
+		if _, repeat := s.positions[item.ID]; !repeat {
+			position := uint64(len(s.positions))
+			s.positions[item.ID] = position
+			page.Entries = append(page.Entries, protocol.Entry{Position: position, Batch: position, Time: now, ID: item.ID, Ref: item.Ref})
+			page.Txs = append(page.Txs, item.Body)
+		}
+	}
+	s.pending, s.sources = nil, nil
+	s.height++
+	page.Span = s.edge.Extend(protocol.Leaves(page.Entries))
+	page.Certificate = &protocol.Certificate{Commit: protocol.Commit{Result: protocol.Result{
+		Height: s.height, Size: s.edge.Size(), Root: s.edge.Root(), Batches: s.edge.Size(), Time: now,
+	}}}
+	return page
+}
+
+// KeepSealing calls Seal every 10 ms until the test ends.
+func (s *Sequencer) KeepSealing() {
+	var sealer sync.WaitGroup
+	s.t.Cleanup(sealer.Wait)
+	sealer.Go(func() {
+		for ctx := s.t.Context(); ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			s.Seal()
+		}
+	})
+}
+
+// Eventually fails the test unless done is true within 20 s.
+func Eventually(t testing.TB, what string, done func() bool) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	for ; !done(); time.Sleep(2 * time.Millisecond) {
+		if ctx.Err() != nil {
+			t.Fatalf("never happened: %s", what)
+		}
+	}
+}

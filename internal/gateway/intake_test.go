@@ -1,0 +1,75 @@
+package gateway_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"testing"
+
+	"tidewater/internal/gateway"
+	"tidewater/internal/gateway/gatewaytest"
+	"tidewater/protocol"
+)
+
+// sink is a backend that only counts its open tickets.
+type sink struct {
+	now  protocol.Stamp
+	open int
+}
+
+func (s *sink) State() gateway.State    { return gateway.State{Clock: s.now} }
+func (s *sink) Stamp() protocol.Stamp   { return s.now }
+func (s *sink) Done(gateway.Submission) { s.open-- }
+
+func (s *sink) Receive() gateway.Ticket {
+	s.open++
+	return s
+}
+
+func (s *sink) Positions(_ []protocol.ID, positions []uint64) {
+	for i := range positions {
+		positions[i] = gateway.NoPosition
+	}
+}
+
+func newSink(network *sequencer) (*sink, *gateway.Server) {
+	backend := &sink{now: network.State().Clock}
+	return backend, gateway.New(gateway.Config{Genesis: network.Genesis, Backend: backend, Archive: network.Archive})
+}
+
+// A ticket that is never finished would stop the operator's lane.
+func FuzzEveryTicketIsFinished(f *testing.F) {
+	network := gatewaytest.Start(f, nil)
+	backend, server := newSink(network)
+	for _, input := range badInputs(network) {
+		f.Add((&protocol.Submit{Receipts: true, Txs: []protocol.Tx{network.Sign(1, 8), input.tx}}).AppendFrame(nil))
+	}
+	f.Add([]byte{byte(protocol.KindSubmit)})
+	f.Add(binary.BigEndian.AppendUint64([]byte{byte(protocol.KindFollow)}, 1<<63))
+	f.Add((&protocol.Watch{IDs: []protocol.ID{{}, {255}}}).AppendFrame(nil))
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		if gateway.NewIntake(server)(frame); backend.open != 0 {
+			t.Fatalf("%d tickets are open", backend.open)
+		}
+	})
+}
+
+// BenchmarkIntake measures all that a frame costs between the socket and the node.
+func BenchmarkIntake(b *testing.B) {
+	network := gatewaytest.Start(b, nil)
+	txs := signMany(network, 0, 1<<16, 100)
+	for _, size := range []int{1, 16, 256, 4096} {
+		var frames [][]byte
+		for i := 0; i < len(txs); i += size {
+			frames = append(frames, (&protocol.Submit{Txs: txs[i : i+size]}).AppendFrame(nil))
+		}
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			_, server := newSink(network)
+			handle := gateway.NewIntake(server)
+			b.ReportAllocs()
+			for i := 0; b.Loop(); i++ {
+				handle(frames[i%len(frames)])
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*size), "ns/tx")
+		})
+	}
+}
