@@ -1,0 +1,297 @@
+openapi: 3.1.0
+info:
+  title: Tidewater
+  version: "1"
+  description: |
+    The HTTP calls of an operator or a follower. Any web page may call them.
+    Verify receipts and pages against the genesis file, as wire-format.md says; no other answer is signed.
+    errors.md describes the error codes and the limits.
+  license: {name: Apache-2.0, identifier: Apache-2.0}
+servers:
+  - url: "{node}"
+    variables:
+      node: {default: "http://127.0.0.1:8000", description: "An operator's client_url, or a follower's address."}
+security: []
+paths:
+  /v1/transactions:
+    post:
+      operationId: submit
+      summary: Submit a transaction and wait for its receipt
+      description: Submitting again is safe, and gives the same position.
+      parameters:
+        - name: wait
+          in: query
+          description: If false, answer 202 once the transaction is admitted or known to be final.
+          schema: {type: boolean, default: true}
+        - name: timeout_ms
+          in: query
+          description: How long to wait for the receipt. More than 120000 counts as that, and 0 as wait=false.
+          schema: {type: integer, minimum: 0, default: 30000}
+        - name: forward
+          in: query
+          description: Set it to false only if you send the transaction to every operator yourself.
+          schema: {type: boolean, default: true}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [transaction]
+              properties:
+                transaction: {$ref: "#/components/schemas/Transaction"}
+      responses:
+        "200": {$ref: "#/components/responses/Receipt"}
+        "202":
+          description: Admitted. This is no promise; only a receipt is.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id]
+                properties:
+                  id: {$ref: "#/components/schemas/Bytes32"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/receipts/{id}:
+    get:
+      operationId: getReceipt
+      summary: Get a final transaction's receipt
+      parameters: [{$ref: "#/components/parameters/ID"}]
+      responses:
+        "200": {$ref: "#/components/responses/Receipt"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/transactions/{id}:
+    get:
+      operationId: getTransaction
+      summary: Get a final transaction by its ID
+      parameters: [{$ref: "#/components/parameters/ID"}]
+      responses:
+        "200": {$ref: "#/components/responses/Found"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/positions/{position}:
+    get:
+      operationId: getPosition
+      summary: Get the transaction at a position
+      parameters:
+        - {name: position, in: path, required: true, schema: {$ref: "#/components/schemas/Count"}}
+      responses:
+        "200": {$ref: "#/components/responses/Found"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/feed:
+    get:
+      operationId: getFeed
+      summary: Get a page of the feed
+      description: |
+        A page has at least one entry, and may have fewer than the limit even when more exist.
+        Ask next for the position after its last. At the end of the feed the answer is not_found.
+      parameters:
+        - {name: from, in: query, schema: {type: integer, minimum: 0, default: 0}}
+        - name: limit
+          in: query
+          description: More than 1000 counts as that.
+          schema: {type: integer, minimum: 1, default: 1000}
+      responses:
+        "200":
+          description: Consecutive entries, their transactions and one proof for them all.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Page"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/stream:
+    get:
+      operationId: openStream
+      summary: Open the binary WebSocket stream
+      description: wire-format.md describes its frames.
+      responses:
+        "101": {description: The stream is open.}
+        "503": {$ref: "#/components/responses/Error"}
+  /v1/reports:
+    get:
+      operationId: getReports
+      summary: Get final blocks with the operators' signed reports
+      description: Only operators serve this. It is what `tidewater audit` reads.
+      parameters:
+        - {name: from, in: query, description: The first height., schema: {$ref: "#/components/schemas/Count"}}
+        - {name: to, in: query, description: The last height., schema: {$ref: "#/components/schemas/Count"}}
+      responses:
+        "200":
+          description: A binary stream of blocks.
+          content:
+            application/octet-stream: {}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/genesis:
+    get:
+      operationId: getGenesis
+      summary: Get this node's genesis
+      description: Compare its network ID with one that you trust before you verify anything against it.
+      responses:
+        "200":
+          description: The genesis file.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Genesis"}
+  /v1/status:
+    get:
+      operationId: getStatus
+      summary: Get this node's account of itself
+      responses:
+        "200":
+          description: The status.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Status"}
+  /health/live:
+    get:
+      operationId: getLive
+      summary: Check that the process serves
+      responses:
+        "200":
+          description: It does.
+          content:
+            application/json:
+              schema: {type: object, required: [live], properties: {live: {const: true}}}
+  /health/ready:
+    get:
+      operationId: getReady
+      summary: Check that the node is in step and its feed at most 2 s late
+      responses:
+        "200":
+          description: It is.
+          content:
+            application/json:
+              schema: {type: object, required: [ready], properties: {ready: {const: true}}}
+        "503": {$ref: "#/components/responses/Error"}
+components:
+  parameters:
+    ID: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Bytes32"}}
+  responses:
+    Receipt:
+      description: The proof of a final position.
+      content:
+        application/json:
+          schema: {$ref: "#/components/schemas/Receipt"}
+    Found:
+      description: The transaction and its receipt.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [transaction, receipt]
+            properties:
+              transaction: {$ref: "#/components/schemas/Transaction"}
+              receipt: {$ref: "#/components/schemas/Receipt"}
+    Error:
+      description: A failure. Statuses 429 and 503 come with Retry-After.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error]
+            properties:
+              error: {$ref: "#/components/schemas/Error"}
+  schemas:
+    Bytes32: {type: string, pattern: "^[0-9a-f]{64}$"}
+    Count: {type: integer, format: int64, minimum: 0}
+    Stamp: {type: string, pattern: "^[0-9]+$", description: Units of 100 ns; since 1970 if it is a time.}
+    Transaction: {type: string, pattern: "^([0-9a-f]{2})+$", description: The signed bytes in hex.}
+    Hashes: {type: array, items: {$ref: "#/components/schemas/Bytes32"}}
+    Entry:
+      type: object
+      required: [position, batch, time, id, ref]
+      properties:
+        position: {$ref: "#/components/schemas/Count"}
+        batch: {$ref: "#/components/schemas/Count"}
+        time: {$ref: "#/components/schemas/Stamp"}
+        id: {$ref: "#/components/schemas/Bytes32"}
+        ref: {$ref: "#/components/schemas/Bytes32"}
+    Certificate:
+      type: object
+      required: [view, block, result, votes]
+      properties:
+        view: {$ref: "#/components/schemas/Count"}
+        block: {$ref: "#/components/schemas/Bytes32"}
+        result:
+          type: object
+          required: [height, size, root, batches, time, floor, checkpoint]
+          properties:
+            height: {$ref: "#/components/schemas/Count"}
+            size: {$ref: "#/components/schemas/Count"}
+            root: {$ref: "#/components/schemas/Bytes32"}
+            batches: {$ref: "#/components/schemas/Count"}
+            time: {$ref: "#/components/schemas/Stamp"}
+            floor: {$ref: "#/components/schemas/Stamp"}
+            checkpoint: {$ref: "#/components/schemas/Bytes32"}
+        votes:
+          type: array
+          items:
+            type: object
+            required: [operator, signature]
+            properties:
+              operator: {$ref: "#/components/schemas/Count"}
+              signature: {type: string, pattern: "^[0-9a-f]{128}$"}
+    Receipt:
+      type: object
+      required: [version, entry, path, certificate]
+      properties:
+        version: {const: 1}
+        entry: {$ref: "#/components/schemas/Entry"}
+        path: {$ref: "#/components/schemas/Hashes"}
+        certificate: {$ref: "#/components/schemas/Certificate"}
+    Page:
+      type: object
+      required: [certificate, entries, transactions, proof]
+      properties:
+        certificate: {$ref: "#/components/schemas/Certificate"}
+        entries: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Entry"}}
+        transactions: {type: array, items: {$ref: "#/components/schemas/Transaction"}}
+        proof: {$ref: "#/components/schemas/Hashes"}
+    Genesis:
+      type: object
+      required: [version, name, epoch, operators, leaders, params]
+      properties:
+        version: {const: 1}
+        name: {type: string}
+        epoch: {$ref: "#/components/schemas/Count"}
+        operators:
+          type: array
+          items:
+            type: object
+            required: [name, key, peer_address, client_url]
+            properties:
+              name: {type: string}
+              key: {$ref: "#/components/schemas/Bytes32"}
+              peer_address: {type: string}
+              client_url: {type: string}
+        leaders: {type: array, items: {$ref: "#/components/schemas/Count"}}
+        params:
+          type: object
+          required: [tick_ms, hold_ms, deadline_ms, max_expiry_ms, max_payload]
+          additionalProperties: {$ref: "#/components/schemas/Count"}
+    Status:
+      type: object
+      required: [version, network, ready, clock, height, size, time, first, lag_ms, streams, account_allowance]
+      properties:
+        version: {const: 1}
+        network: {$ref: "#/components/schemas/Bytes32"}
+        ready: {type: boolean}
+        reason: {type: string, description: Why the node is not ready.}
+        clock: {$ref: "#/components/schemas/Stamp"}
+        height: {$ref: "#/components/schemas/Count"}
+        size: {$ref: "#/components/schemas/Count"}
+        time: {$ref: "#/components/schemas/Stamp"}
+        first: {type: integer, description: The lowest position that retention has not deleted.}
+        lag_ms: {type: integer, description: How far the final time trails the clock. A follower reports 0.}
+        streams: {type: integer}
+        account_allowance: {type: number, description: Transactions a second that one account may send now.}
+        node: {type: object, description: Details for people and tools. Its fields may change.}
+    Error:
+      type: object
+      required: [code, message, retry, final]
+      properties:
+        code:
+          type: string
+          enum: [malformed, unsupported_version, too_large, wrong_network, bad_signature, expired, expiry_too_far, busy,
+            rate_limited, behind, not_found, pruned, not_held, limit, timeout, internal]
+        message: {type: string}
+        retry: {type: boolean, description: The same request to the same node may succeed later.}
+        final: {type: boolean, description: Every honest node gives this answer to the same bytes.}
