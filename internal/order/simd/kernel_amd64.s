@@ -13,7 +13,7 @@
 	XORL    R11, R11
 
 #define SCAN_TILE \
-	BSFL  DX, CX  \
+	TZCNTL DX, CX \
 	MOVQ  CX, AX  \
 	IMULQ R10, AX \
 	ADDQ  SI, AX  \

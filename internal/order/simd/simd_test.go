@@ -1,7 +1,6 @@
 package simd
 
 import (
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -112,20 +111,24 @@ func TestLeadsAndNth(t *testing.T) {
 	})
 }
 
-// BenchmarkScan times 16 tiles of 21 lanes, drawn from a set of the given size.
+// BenchmarkScan times 16 tiles of 21 lanes, drawn from a set that fits the second-level cache.
 func BenchmarkScan(b *testing.B) {
+	const groups, lanes = 16, 21
+	r := rand.New(rand.NewPCG(1, 2))
+	tiles, leaves := randomCodes(r, groups*Columns*Columns*lanes), make([]int16, groups*Columns*LeafCell(lanes+1, 0))
+	query := randomCodes(r, Padded(lanes))
+	var hits [Columns]uint16
 	for k := range Best() + 1 {
-		for _, groups := range []int{1, 16, 256} {
-			const group = Columns * Columns * 21
-			b.Run(fmt.Sprintf("%v/%dKB", k, groups*group*4/1024), func(b *testing.B) {
-				r := rand.New(rand.NewPCG(1, 2))
-				tiles, query := randomCodes(r, groups*group), randomCodes(r, 21)
-				var hits [Columns]uint16
-				for i := 0; b.Loop(); i++ {
-					k.Scan(&hits, tiles[i*7%groups*group:], 0xffff, query, 5)
-				}
-			})
-		}
+		b.Run(k.String()+"/inner", func(b *testing.B) {
+			for i := 0; b.Loop(); i++ {
+				k.Scan(&hits, tiles[i%groups*len(tiles)/groups:], 0xffff, query[:lanes], 5)
+			}
+		})
+		b.Run(k.String()+"/leaves", func(b *testing.B) {
+			for i := 0; b.Loop(); i++ {
+				k.ScanLeaves(&hits, leaves[i%groups*len(leaves)/groups:], 0xffff, query[:lanes], query, 5)
+			}
+		})
 	}
 }
 
