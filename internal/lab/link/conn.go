@@ -291,7 +291,7 @@ func (c *Conn) Close() error {
 	if c.pieces.len() == 0 {
 		return c.Conn.Close()
 	}
-	return c.Conn.SetReadDeadline(time.Unix(1, 0))
+	return c.SetReadDeadline(time.Unix(1, 0))
 }
 
 // SetDeadline sets both deadlines.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"sync"
 	"testing"
 	"time"
 )
@@ -131,4 +132,35 @@ func FuzzItems(f *testing.F) {
 		fuzzStream(t, Races, item)
 		fuzzStream(t, Samples, item)
 	})
+}
+
+func TestWritersSideBySideLoseNothing(t *testing.T) {
+	const writers, each = 4, 20_000
+	folder := t.TempDir()
+	w, err := Txs.Append(folder)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var writing sync.WaitGroup
+	for site := range writers {
+		writing.Go(func() {
+			for i := range each {
+				w.Write(Tx{Site: site, Index: i})
+			}
+		})
+	}
+	writing.Wait()
+	var next [writers]int
+	err = errors.Join(w.Close(), Txs.Read(t.Context(), Source(folder), func(tx *Tx) error {
+		if tx.Index == next[tx.Site] {
+			next[tx.Site]++
+		}
+		return nil
+	}))
+	if err != nil || next != [writers]int{each, each, each, each} || w.Count() != writers*each {
+		t.Fatalf("read %v in order, of %d: %v", next, w.Count(), err)
+	}
+	if w.Write(Tx{}); w.Flush() == nil {
+		t.Fatal("a failed write went unreported")
+	}
 }

@@ -8,9 +8,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
-	"path/filepath"
-	"sync"
 )
 
 // A file is this header, whose last byte is the version, and then items, each behind its length as a uvarint.
@@ -90,63 +87,3 @@ func (s Stream[T]) decode(file io.Reader, visit func(*T) error) error {
 		}
 	}
 }
-
-// Writer appends to one stream. It is safe for concurrent use. Flush and Close report the first failed write.
-type Writer[T any] struct {
-	mu    sync.Mutex
-	walk  func(*codec, *T)
-	file  *os.File
-	out   *bufio.Writer
-	codec codec
-	count uint64
-}
-
-// Append opens the stream in a folder, after any items that it already holds. It makes the folder if need be.
-func (s Stream[T]) Append(folder string) (*Writer[T], error) {
-	if err := os.MkdirAll(folder, 0o755); err != nil {
-		return nil, err
-	}
-	file, err := os.OpenFile(filepath.Join(folder, s.name), os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o644)
-	if err != nil {
-		return nil, err
-	}
-	info, err := file.Stat()
-	if err == nil && info.Size() == 0 {
-		_, err = file.WriteString(header)
-	}
-	if err != nil {
-		return nil, errors.Join(err, file.Close())
-	}
-	return &Writer[T]{walk: s.walk, file: file, out: bufio.NewWriterSize(file, bufferBytes)}, nil
-}
-
-// Write buffers the items.
-func (w *Writer[T]) Write(items ...T) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	for i := range items {
-		w.codec.buf = w.codec.buf[:0]
-		w.walk(&w.codec, &items[i])
-		// A bufio.Writer keeps its first error for Flush.
-		_, _ = w.out.Write(binary.AppendUvarint(w.out.AvailableBuffer(), uint64(len(w.codec.buf))))
-		_, _ = w.out.Write(w.codec.buf)
-	}
-	w.count += uint64(len(items))
-}
-
-// Count is the number of items written through w.
-func (w *Writer[T]) Count() uint64 {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.count
-}
-
-// Flush hands the buffered items to the system, where they survive the death of this process.
-func (w *Writer[T]) Flush() error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.out.Flush()
-}
-
-// Close flushes and closes the file.
-func (w *Writer[T]) Close() error { return errors.Join(w.Flush(), w.file.Close()) }
