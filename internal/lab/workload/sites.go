@@ -119,14 +119,46 @@ func (w *Workload) Nearest(site int) []int {
 	return w.operatorsBy(func(operator int) time.Duration { return w.RoundTrip(site, w.SiteOf(operator)) })
 }
 
-// Central lists all operators by their mean round trip to the others, most central first.
+// Central lists all operators by how soon, on this map, a block that they lead is final: the best leader first.
+// That is not the order of mean round trips, because quorums ignore the farthest operators.
 func (w *Workload) Central() []int {
-	return w.operatorsBy(func(operator int) (sum time.Duration) {
-		for i, site := range w.Sites {
-			sum += w.RoundTrip(w.SiteOf(operator), i) * time.Duration(site.Operators)
+	costs := make([]time.Duration, len(w.Sites))
+	for leader, site := range w.Sites {
+		if site.Operators > 0 {
+			costs[leader] = w.finality(leader)
 		}
-		return sum
-	})
+	}
+	return w.operatorsBy(func(operator int) time.Duration { return costs[w.SiteOf(operator)] })
+}
+
+// finality sums, over the operators, the time from the reports to a block's commit votes: n-f reports reach the
+// leader's site, its block goes out, and two rounds of votes follow.
+func (w *Workload) finality(leader int) (sum time.Duration) {
+	// hears is when a site has heard from count operators, who each send at their site's time.
+	hears := func(site, count int, sent []time.Duration) time.Duration {
+		var arrivals []time.Duration
+		for from, other := range w.Sites {
+			arrivals = append(arrivals, slices.Repeat([]time.Duration{sent[from] + w.RoundTrip(from, site)/2}, other.Operators)...)
+		}
+		slices.Sort(arrivals)
+		return arrivals[count-1]
+	}
+	sent := make([]time.Duration, len(w.Sites))
+	proposed := hears(leader, w.Operators-w.F(), sent)
+	for site := range sent {
+		sent[site] = proposed + w.RoundTrip(leader, site)/2
+	}
+	for range 2 {
+		heard := make([]time.Duration, len(sent))
+		for site := range heard {
+			heard[site] = max(hears(site, 2*w.Operators/3+1, sent), sent[site])
+		}
+		sent = heard
+	}
+	for i, site := range w.Sites {
+		sum += sent[i] * time.Duration(site.Operators)
+	}
+	return sum
 }
 
 func (w *Workload) operatorsBy(cost func(operator int) time.Duration) []int {
