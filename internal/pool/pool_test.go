@@ -1,0 +1,107 @@
+package pool
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"tidewater/protocol"
+)
+
+func testGenesis(t testing.TB) *protocol.Genesis {
+	draft := protocol.Genesis{Name: "test"}
+	for i := range 5 {
+		draft.Operators = append(draft.Operators, protocol.Operator{Name: string(rune('a' + i)),
+			Key: protocol.KeyFromSeed([32]byte{byte(i)}).Public(), PeerAddress: "127.0.0.1:" + string(rune('1'+i)), ClientURL: "http://127.0.0.1:" + string(rune('1'+i))})
+	}
+	g, err := protocol.NewGenesis(draft)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return g
+}
+
+func frame(t testing.TB, g *protocol.Genesis, nonces ...uint64) Mention {
+	var items []Item
+	for _, nonce := range nonces {
+		body, err := protocol.SignTx(g.Network(), protocol.KeyFromSeed([32]byte{9}), nonce, 1000*protocol.Second, []byte("quote"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		id, ref := body.Names(g.Network())
+		items = append(items, Item{Body: body, ID: id, Ref: ref})
+	}
+	return MentionOf(items)
+}
+
+func TestEveryFormNamesTheSameRun(t *testing.T) {
+	g := testGenesis(t)
+	for _, nonces := range [][]uint64{{1}, {1, 2, 3}} {
+		p := New()
+		run := p.Resolve(frame(t, g, nonces...))
+		for form := range Bodies + 1 {
+			r := protocol.NewReader(run.Append(nil, form))
+			m := ReadMention(r, g)
+			if r.Finish() != nil || p.Find(m) != run {
+				t.Fatalf("form %d of %v: %v", form, nonces, r.Finish())
+			}
+			stranger := New().Resolve(m)
+			if (stranger != nil) != (form >= Refs) || stranger != nil && stranger.Whole() != (form == Bodies) {
+				t.Fatalf("form %d of %v tells a stranger too much or too little", form, nonces)
+			}
+		}
+	}
+}
+
+func TestABodyFindsTheReferenceThatCameFirst(t *testing.T) {
+	g, p := testGenesis(t), New()
+	m := frame(t, g, 1, 2)
+	early := p.Tx(m.Long.Items[1].Ref)
+	if run := p.Resolve(m); run.Txs[1] != early || !bytes.Equal(early.Body, m.Long.Items[1].Body) {
+		t.Fatal("the pool made a second transaction for one reference")
+	}
+}
+
+func TestAGroundClashIsAMissAndHidesNeither(t *testing.T) {
+	p := New()
+	a, b := protocol.Ref{10: 1, 31: 7}, protocol.Ref{10: 2, 31: 7}
+	first, second := p.Tx(a), p.Tx(b)
+	if p.Find(Mention{Key: first.Single().Key()}) != nil || !p.Clashes(second.Single()) {
+		t.Fatal("an ambiguous short name was guessed")
+	}
+	p.Pin([]*Tx{second})
+	p.Tick(time.Minute)
+	if p.Find(first.Single().Name()) != nil || p.Tx(b) != second {
+		t.Fatal("the wrong one of two clashing references was kept")
+	}
+}
+
+func TestOnlyHeldRunsOutlastTheirLinger(t *testing.T) {
+	g, p := testGenesis(t), New()
+	held, loose := p.Resolve(frame(t, g, 1, 2)), p.Resolve(frame(t, g, 2, 3))
+	p.Hold(held)
+	p.Tick(time.Minute)
+	if p.Find(held.Name()) != held || p.Find(loose.Name()) != nil || p.Len() != 2 {
+		t.Fatalf("%d transactions are left", p.Len())
+	}
+	if p.Release(held); p.Len() != 0 {
+		t.Fatalf("%d transactions leaked", p.Len())
+	}
+}
+
+func FuzzReadMention(f *testing.F) {
+	g := testGenesis(f)
+	for form := range Bodies + 1 {
+		f.Add(New().Resolve(frame(f, g, 1, 2)).Append(nil, form))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		r := protocol.NewReader(data)
+		m := ReadMention(r, g)
+		if r.Err() != nil {
+			return
+		}
+		if run := New().Resolve(m); run != nil && run.Key() != m.Key {
+			t.Fatal("a mention resolved to another run")
+		}
+	})
+}
