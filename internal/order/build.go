@@ -10,11 +10,14 @@ import (
 // These only trade time and memory. None can affect the output.
 const (
 	// rebuildTiles is the tile comparisons for each live entry after which a rebuild, which costs
-	// about a fifth of that, is worth trying: it packs thinned leaves and tightens their minima.
-	rebuildTiles = 120
+	// about a seventh of that, is worth trying: it packs thinned leaves and tightens their minima.
+	rebuildTiles = 250
 
-	// spareColumns bounds the dead columns kept between rebuilds, beyond one for each live entry.
+	// spareColumns bounds the dead columns kept between rebuilds, beyond two for each live entry.
 	spareColumns = 1 << 18
+
+	// siteGap is a break in one lane's stamps that suggests senders in different places.
+	siteGap = 10 * protocol.Millisecond
 
 	// unheardDelay is a guess at how long after its frontier a lane will list what it has not yet.
 	unheardDelay = 30 * protocol.Millisecond
@@ -23,7 +26,7 @@ const (
 // refreshIndex takes in the entries that reached f+1 listings in this block.
 func (o *Order) refreshIndex() {
 	x := &o.index
-	if x.live == 0 || x.used > 2*x.live+min(6*x.live+4096, spareColumns) {
+	if x.live == 0 || x.used > 3*x.live+min(8*x.live+4096, spareColumns) {
 		o.rebuild()
 		return
 	}
@@ -70,52 +73,100 @@ func (o *Order) insertFresh() {
 	for _, frontier := range o.frontiers {
 		c.guesses = append(c.guesses, x.code(min(frontier+unheardDelay, Missing)))
 	}
-	c.arrange(c.items, x.used)
-	for _, item := range c.items {
-		id := o.fresh[uint32(item)]
-		e := &o.entries[id]
-		e.column = x.add(id, c.codesOf(item), e.lanes, e.owed)
-	}
-	x.seal()
+	o.insert(c.items)
+	x.endLeaf()
 	o.fresh = o.fresh[:0]
 }
 
-// cluster arranges entries so that those with like stamps share tiles, as a k-d tree would.
+// insert gives columns to some fresh entries so that like ones share tiles, as a k-d tree would.
+func (o *Order) insert(items []int64) {
+	x, c := &o.index, &o.index.cluster
+	if x.used%fan+len(items) <= fan {
+		for _, item := range items {
+			id := o.fresh[uint32(item)]
+			e := &o.entries[id]
+			e.column = x.add(id, c.codesOf(item), e.lanes, e.owed)
+		}
+		return
+	}
+	c.label(items, c.widestLane(items))
+	if pivot, ok := gapIn(items); ok {
+		// A leaf that mixed two clients' sites would be early in every lane, and match every search.
+		cut := splitBelow(items, pivot)
+		o.insert(items[:cut])
+		x.endLeaf()
+		o.insert(items[cut:])
+		return
+	}
+	// Cut at the roundest column in the range, so that no tile straddles a cut higher up.
+	last := x.used + len(items) - 1
+	roundness := bits.Len(uint(x.used^last)) - 1
+	cut := last>>roundness<<roundness - x.used
+	partition(items, cut)
+	o.insert(items[:cut])
+	o.insert(items[cut:])
+}
+
+// cluster is the scratch space of insert.
 type cluster struct {
 	lanes   int
 	codes   []int32 // lanes for each item
 	guesses []int32 // by lane, for a missing code
-	items   []int64 // the code being split on, above the item's number
+	items   []int64 // the code being split on, above the item's place in Order.fresh
 }
 
 func (c *cluster) codesOf(item int64) []int32 {
 	return c.codes[int(uint32(item))*c.lanes:][:c.lanes]
 }
 
-// arrange orders items, which will take the columns from start on.
-func (c *cluster) arrange(items []int64, start int) {
-	if start%fan+len(items) <= fan {
-		return
-	}
-	lane := c.widestLane(items)
+func (c *cluster) label(items []int64, lane int) {
 	guess := c.guesses[lane]
 	for i, item := range items {
 		number := uint32(item)
 		items[i] = int64(min(c.codes[int(number)*c.lanes+lane], guess))<<32 | int64(number)
 	}
-	// Cut at the roundest column in the range, so that no tile straddles a cut higher up.
-	last := start + len(items) - 1
-	roundness := bits.Len(uint(start^last)) - 1
-	cut := last>>roundness<<roundness - start
-	partition(items, cut)
-	c.arrange(items[:cut], start)
-	c.arrange(items[cut:], start+cut)
+}
+
+// gapIn looks for a long stretch of time with no item in it, and returns a value inside.
+func gapIn(items []int64) (pivot int64, ok bool) {
+	if len(items) <= 2*fan {
+		return 0, false
+	}
+	low, high := items[0], items[0]
+	for _, item := range items {
+		low, high = min(low, item), max(high, item)
+	}
+	binBits := max(0, bits.Len64(uint64(high-low))-6)
+	var bins uint64
+	for _, item := range items {
+		bins |= 1 << (uint64(item-low) >> (binBits & 63) & 63)
+	}
+	longest, last := 0, 0
+	for ; bins != 0; bins &= bins - 1 {
+		bin := bits.TrailingZeros64(bins)
+		if bin-last-1 > longest {
+			longest, pivot = bin-last-1, low+int64(bin)<<binBits
+		}
+		last = bin
+	}
+	return pivot, uint64(longest)<<binBits>>32 > uint64(siteGap)
+}
+
+// splitBelow moves the values below pivot to the front, and counts them.
+func splitBelow(values []int64, pivot int64) (below int) {
+	for i, v := range values {
+		values[i], values[below] = values[below], v
+		if v < pivot {
+			below++
+		}
+	}
+	return below
 }
 
 // widestLane estimates from a few pairs the lane in which items differ most.
 func (c *cluster) widestLane(items []int64) int {
 	var spread [MaxLanes]int64
-	pairs := min(bits.Len(uint(len(items)))-3, 8)
+	pairs := min(max(1, bits.Len(uint(len(items)))-3), 8)
 	half := len(items) / 2
 	for pair := range pairs {
 		at := pair * half / pairs
@@ -137,13 +188,7 @@ func partition(values []int64, k int) {
 		if len(values) == 2 {
 			pivot = max(a, b)
 		}
-		below := 0
-		for i, v := range values {
-			values[i], values[below] = values[below], v
-			if v < pivot {
-				below++
-			}
-		}
+		below := splitBelow(values, pivot)
 		if k <= below {
 			values = values[:below]
 		} else {

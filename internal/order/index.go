@@ -45,7 +45,7 @@ type index struct {
 	leaves                   []int16   // see simd.LeafCell
 	origins                  []int32   // by group of fan leaves, and then by padded lane
 	entries                  []entryID // by column
-	minima                   []int32   // by lane, for seal
+	minima                   []int32   // by lane, of the last leaf, until it ends
 	used                     int       // columns handed out
 	live                     int
 
@@ -129,7 +129,7 @@ func (x *index) add(id entryID, codes []int32, lanes laneSet, owed bool) int32 {
 	}
 	x.used++
 	x.live++
-	x.entries = append(x.entries, id)
+	x.entries[column] = id
 	for half, word := range lanes {
 		for ; word != 0; word &= word - 1 {
 			lane := 64*half + bits.TrailingZeros64(word)
@@ -138,7 +138,7 @@ func (x *index) add(id entryID, codes []int32, lanes laneSet, owed bool) int32 {
 		}
 	}
 	if x.used%fan == 0 {
-		x.seal()
+		x.endLeaf()
 	}
 	x.mark(pending, column)
 	if !owed {
@@ -147,8 +147,9 @@ func (x *index) add(id entryID, codes []int32, lanes laneSet, owed bool) int32 {
 	return int32(column)
 }
 
-// seal carries the minima of the entries added since its last call up the tree.
-func (x *index) seal() {
+// endLeaf skips what is left of the last leaf, and carries its minima up the tree.
+func (x *index) endLeaf() {
+	x.used = len(x.entries)
 	for lane, code := range x.minima {
 		if code != missingCode {
 			x.lower(1, (x.used-1)/fan, lane, code)
@@ -159,6 +160,7 @@ func (x *index) seal() {
 
 // addLeaf appends an empty leaf tile, and any tiles that are needed above it.
 func (x *index) addLeaf() {
+	x.entries = extend(x.entries, fan)
 	x.leaves = extendWith(x.leaves, x.leafCells, missingCell)
 	if x.used%(fan*fan) == 0 {
 		x.origins = extendWith(x.origins, x.stride, noOrigin)
