@@ -81,9 +81,9 @@ func (s *searcher) lowestSuspect(v *visit) keyed {
 // rungs yields the numbers of dissenters that the first walk tries, each with the lead that it
 // must exceed, less slack. With the valve shut, one rung gives every blocker.
 func (s *searcher) rungs(slack Stamp, yield func(dissenters int, lead Stamp) bool) {
-	floor := Strength{s.o.valve.floor, 1}
+	v := &s.o.valve
 	for dissenters := s.o.f; dissenters > 0; dissenters /= 2 {
-		if !yield(dissenters, max(0, floor.leadFor(dissenters)-slack)) || floor.Lead == 0 {
+		if !yield(dissenters, max(0, v.bar(dissenters)-slack)) || v.floor == 0 || v.kind == LeadFloor {
 			return
 		}
 	}
@@ -115,7 +115,7 @@ func (s *searcher) strongest(id entryID) edge {
 	// Few dissenters go first: they usually win, and then the other searches end at once.
 	for dissenters := 1; dissenters <= o.f; dissenters++ {
 		// Only a lead above this can win or tie.
-		bar := Strength{o.valve.floor, 1}.leadFor(dissenters)
+		bar := o.valve.bar(dissenters)
 		if best.from != noEntry {
 			bar = max(bar, best.strength.leadFor(dissenters)-1)
 		}

@@ -16,6 +16,7 @@ import (
 
 var (
 	workers = flag.Int("workers", 3, "the order's workers")
+	valve   = flag.Int("valve", 0, "0 strength floor, 1 lead floor, 2 key order")
 	seconds = flag.Float64("seconds", 2, "length of each benchmark's traffic")
 )
 
@@ -45,6 +46,7 @@ func BenchmarkScenario(b *testing.B) {
 			before := cpuTime(b)
 			for b.Loop() {
 				o = order.New(params(*workers))
+				o.UseValve(order.ValveKind(*valve))
 				judge = traffic.Run(o)
 			}
 			cpu := cpuTime(b) - before
