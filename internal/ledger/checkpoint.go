@@ -93,8 +93,8 @@ func (c *Checkpoint) encode() {
 	for i := range c.unplaced {
 		b = append(b, c.unplaced[i][:]...)
 	}
-	c.bytes = append(b, c.snapshot...)
-	c.snapshot = c.bytes[len(b):]
+	b = append(b, c.snapshot...)
+	c.bytes, c.snapshot = b, b[len(b)-len(c.snapshot):]
 }
 
 // DecodeCheckpoint reads what Bytes returned, and keeps data. It is cheap: the

@@ -169,7 +169,7 @@ func FuzzCheckpoint(f *testing.F) {
 			f.Add(sealed.Checkpoint.Bytes())
 		}
 	}
-	window := func(from, _ uint64) ([]protocol.Entry, error) { return n.feed[min(from, uint64(len(n.feed))):], nil }
+	window := Window(func(from, _ uint64) ([]protocol.Entry, error) { return n.feed[min(from, uint64(len(n.feed))):], nil })
 	f.Fuzz(func(t *testing.T, data []byte) {
 		c, err := DecodeCheckpoint(data)
 		if err != nil {

@@ -237,7 +237,7 @@ func TestWorkersSettleEverythingAndReportEachBadOnce(t *testing.T) {
 func TestField08BadSignaturesShrinkOnlyTheirOwnBatches(t *testing.T) {
 	g := testGenesis(t, 5)
 	c := New(Config{Genesis: g})
-	flood := txsOf(samples(t, g, 300, 0.5))
+	flood := txsOf(samples(t, g, 300, 0.7))
 	for _, tx := range flood {
 		tx.Check.Doubt()
 	}
@@ -260,4 +260,20 @@ func FuzzDecodeVouch(f *testing.F) {
 			t.Fatal("a vouch does not encode to its own bytes")
 		}
 	})
+}
+
+// BenchmarkBatch gives the cost of one signature by the size of its batch.
+func BenchmarkBatch(b *testing.B) {
+	g := testGenesis(b, 5)
+	all := samples(b, g, 1<<15, 0)
+	for _, size := range []int{1, 4, 8, 16, 32, 64, 128, 256, chunkSize, 2048} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			v, next := New(Config{Genesis: g}).settler, 0
+			for b.Loop() {
+				v.checkBatch(&v.trusted, txsOf(all[next:next+size]))
+				next = (next + size) % (len(all) - size)
+			}
+			b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*size), "us/signature")
+		})
+	}
 }

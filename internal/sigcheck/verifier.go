@@ -8,12 +8,17 @@ import (
 	"tidewater/protocol"
 )
 
-const (
-	// leastBatch is the size below which single checks are cheaper than a batch.
-	leastBatch = 4
-	// streamMemory is roughly how many recent checks size the next batch.
-	streamMemory = 4096
-)
+// streamMemory is roughly how many recent checks size the next batch.
+const streamMemory = 4096
+
+// What a signature costs alone and in clean batches, in microseconds as
+// BenchmarkBatch measures them. Only the ratios matter.
+const singleCost = 39.7
+
+var batchCosts = []struct {
+	size int
+	cost float64
+}{{4, 26.5}, {8, 22.6}, {16, 20.7}, {32, 19.9}, {128, 17.1}, {256, 15.9}, {chunkSize, 14.6}}
 
 // verifier checks signatures on one goroutine.
 type verifier struct {
@@ -64,10 +69,8 @@ func (v *verifier) check(txs []*pool.Tx) (checked uint64) {
 }
 
 func (v *verifier) checkBatch(s *stream, txs []*pool.Tx) {
-	if len(txs) < leastBatch {
-		for _, tx := range txs {
-			v.record(s, tx, tx.Body.Verify(v.checker.config.Genesis.Network(), tx.ID))
-		}
+	if tx := txs[0]; len(txs) == 1 {
+		v.record(s, tx, tx.Body.Verify(v.checker.config.Genesis.Network(), tx.ID))
 		return
 	}
 	for _, tx := range txs {
@@ -94,15 +97,18 @@ func (v *verifier) record(s *stream, tx *pool.Tx, valid bool) {
 	v.checker.settle(tx, verdict)
 }
 
-// batchSize balances a batch's fixed cost, about four single checks, against the
-// risk that a bad signature has all of it checked again singly. With bursts at a
-// rate p the best size is 2/√p, and past 3% no size beats single checks.
+// batchSize returns the size that is cheapest, counting the risk that a bad
+// signature has its whole batch checked again singly.
 func (s *stream) batchSize() int {
-	switch {
-	case s.bursts > 0.03*s.checked || s.bad > s.checked/2:
-		return 1
-	case s.bursts*chunkSize*chunkSize <= 4*s.checked:
+	if s.bad == 0 {
 		return chunkSize
 	}
-	return int(2 * math.Sqrt(s.checked/s.bursts))
+	best, least := 1, singleCost
+	for _, batch := range batchCosts {
+		clean := (1 - s.bad/s.checked) * math.Pow(1-s.bursts/s.checked, float64(batch.size-1))
+		if cost := batch.cost + (1-clean)*singleCost; cost < least {
+			best, least = batch.size, cost
+		}
+	}
+	return best
 }

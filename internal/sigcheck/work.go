@@ -33,14 +33,14 @@ func (c *Checker) checkShare(segment *lane.Segment) {
 		}
 		c.config.Send(v.encode(len(c.inboxes)))
 	}
-	if c.urgent == nil || len(share) == 0 {
-		for _, chunk := range c.split(share) {
+	chunks := c.split(share, leastShare)
+	if c.urgent == nil || len(chunks) == 0 {
+		for _, chunk := range chunks {
 			c.checked.Add(c.settler.check(chunk))
 		}
 		send()
 		return
 	}
-	chunks := c.split(share)
 	if len(chunks) > cap(c.urgent)-len(c.urgent) {
 		c.shed.Add(1)
 		return
@@ -71,11 +71,11 @@ func (c *Checker) eachCovered(segment *lane.Segment, classes pool.Set, visit fun
 }
 
 // split cuts txs into even batches: one for each worker if they are large enough.
-func (c *Checker) split(txs []*pool.Tx) [][]*pool.Tx {
+func (c *Checker) split(txs []*pool.Tx, least int) [][]*pool.Tx {
 	if len(txs) == 0 {
 		return nil
 	}
-	count := max((len(txs)+chunkSize-1)/chunkSize, min(c.config.Workers, len(txs)/leastChunk))
+	count := max((len(txs)+chunkSize-1)/chunkSize, min(c.config.Workers, len(txs)/least))
 	return slices.Collect(slices.Chunk(txs, (len(txs)+count-1)/count))
 }
 
@@ -93,7 +93,7 @@ func (c *Checker) Settle(txs []*pool.Tx) {
 		}
 	}
 	if len(open) > 0 {
-		c.checkLeftover(c.split(open))
+		c.checkLeftover(c.split(open, leastLeftover))
 	}
 	sample := make([]*pool.Tx, min(len(txs), sampleSize))
 	for i := range sample {
