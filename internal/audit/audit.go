@@ -23,13 +23,20 @@ import (
 	"tidewater/protocol"
 )
 
-// maxUncertified bounds the blocks that wait for a descendant's certificate.
-const maxUncertified = 1 << 16
+const (
+	// maxUncertified bounds the blocks that wait for a descendant's certificate.
+	maxUncertified = 1 << 16
+	// signatureBatch is how many signatures are gathered before they are checked.
+	signatureBatch = 1 << 14
+)
 
 // ErrViolation marks a failure that the network is to blame for: a quorum signed
 // a result that its own reports do not give. Any other error says only that the
 // audit could not be done from that source.
 var ErrViolation = errors.New("the certified sequence breaks the rules")
+
+// ErrOutOfRange means that the reports start too late or end too soon.
+var ErrOutOfRange = errors.New("the reports do not cover enough")
 
 // Feed calls handle with verified pages, transactions included, from a position
 // on, until handle fails. Client.Follow is one.
@@ -42,6 +49,10 @@ type Options struct {
 	// after the first checkpoint, and ends at the last certificate.
 	Reports io.Reader
 	Feed    Feed
+	// FromHeight and FromTime, if set, must be covered. An audit that would start
+	// later fails at once, with ErrOutOfRange.
+	FromHeight uint64
+	FromTime   protocol.Stamp
 	// Workers is the number of goroutines that help to check signatures and order.
 	Workers int
 	// SkipSignatures leaves out the transactions' signatures, most of the cost.
@@ -61,9 +72,10 @@ type Progress struct {
 
 type auditor struct {
 	Options
-	ctx     context.Context
-	report  Report
-	waiting []history.Block
+	ctx       context.Context
+	report    Report
+	waiting   []history.Block
+	unchecked []*pool.Tx // copies of placed transactions, without a verdict
 
 	last      *consensus.Block // the block last read
 	feed      *cursor
@@ -85,7 +97,10 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		return nil, err
 	}
 	if a.report.Blocks == 0 {
-		return nil, errors.New("the reports have no certified block after a checkpoint; ask for a longer range")
+		return nil, fmt.Errorf("%w: they have no certified block after a checkpoint", ErrOutOfRange)
+	}
+	if err := a.checkSignatures(); err != nil {
+		return nil, err
 	}
 	a.report.Operators = a.conduct.finish(a.orderer)
 	var err error
@@ -142,6 +157,9 @@ func (a *auditor) startAt(b history.Block) error {
 	}
 	if c.Block.Hash() != b.Block.Hash() || b.Certificate != nil && c.Result() != b.Certificate.Result {
 		return fmt.Errorf("the checkpoint in the reports is not that of block %d", b.Block.Height)
+	}
+	if a.FromHeight > 0 && c.Block.Height >= a.FromHeight || a.FromTime > 0 && c.Time > a.FromTime {
+		return fmt.Errorf("%w: their first checkpoint is at block %d", ErrOutOfRange, c.Block.Height)
 	}
 	a.report.StartUncertified = b.Certificate == nil
 	if err := a.start(c); err != nil {
@@ -203,9 +221,9 @@ func (a *auditor) replay(b history.Block, size uint64) error {
 	return nil
 }
 
-// judge gives each transaction a verdict: its own, if the feed has it next.
+// judge takes a transaction to be valid if the feed has it next, and queues its
+// signature for a check.
 func (a *auditor) judge(txs []*pool.Tx, size uint64) error {
-	placed := make([]*pool.Tx, 0, len(txs))
 	for _, tx := range txs {
 		entry, body, err := a.feed.peek(size)
 		if err != nil {
@@ -215,17 +233,26 @@ func (a *auditor) judge(txs []*pool.Tx, size uint64) error {
 			tx.Check.Settle(pool.Invalid)
 			continue
 		}
-		tx.ID, tx.Body, placed = entry.ID, body, append(placed, tx)
-		if a.feed.next++; a.SkipSignatures {
-			tx.Check.Settle(pool.Valid)
+		a.feed.next++
+		tx.ID = entry.ID
+		if tx.Check.Settle(pool.Valid); !a.SkipSignatures {
+			a.unchecked = append(a.unchecked, &pool.Tx{Ref: tx.Ref, ID: tx.ID, Body: body})
 		}
 	}
-	a.checker.Settle(placed)
-	for _, tx := range placed {
+	if len(a.unchecked) < signatureBatch {
+		return nil
+	}
+	return a.checkSignatures()
+}
+
+func (a *auditor) checkSignatures() error {
+	a.checker.Settle(a.unchecked)
+	for _, tx := range a.unchecked {
 		if tx.Check.Verdict() != pool.Valid {
 			return fmt.Errorf("%w: transaction %s has a position and is not validly signed", ErrViolation, tx.ID)
 		}
 	}
+	a.unchecked = nil
 	return nil
 }
 

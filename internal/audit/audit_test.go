@@ -60,8 +60,15 @@ func TestHonestHistoryPassesFromEveryStart(t *testing.T) {
 	if uncertifiedStarts == 0 || uncertifiedStarts == 32 {
 		t.Errorf("%d of 32 starts were uncertified", uncertifiedStarts)
 	}
-	if _, err := w.audit(w.export(w.last.Height)); err == nil {
-		t.Error("an audit of nothing passed")
+	for _, options := range []Options{
+		{Reports: bytes.NewReader(w.export(w.last.Height))},
+		{Reports: bytes.NewReader(w.export(9)), FromHeight: 16},
+		{Reports: bytes.NewReader(w.export(9)), FromTime: start + 15*step},
+	} {
+		options.Genesis, options.Feed = w.g, w.feed
+		if _, err := Run(t.Context(), options); !errors.Is(err, ErrOutOfRange) {
+			t.Errorf("reports that start too late: %v", err)
+		}
 	}
 }
 

@@ -1,7 +1,7 @@
 package audit
 
 import (
-	"errors"
+	"fmt"
 	"slices"
 
 	"tidewater/internal/ledger"
@@ -11,10 +11,6 @@ import (
 
 // maxCycles bounds the cycles in an explanation, besides the one that forced First.
 const maxCycles = 8
-
-// ErrOutOfRange means that a transaction to be explained was reported before the
-// audit's start, or took no position by its end.
-var ErrOutOfRange = errors.New("the audited blocks do not hold the whole story of both transactions")
 
 // Reason names the step of the ordering rule that put one transaction first.
 type Reason string
@@ -146,7 +142,7 @@ func (e *explainer) finish() (*Explanation, error) {
 		return nil, nil
 	}
 	if e.placed < 2 || e.sightings[0].partial || e.sightings[1].partial {
-		return nil, ErrOutOfRange
+		return nil, fmt.Errorf("%w: they lack part of the story of the two transactions", ErrOutOfRange)
 	}
 	for i, operator := range e.genesis.Operators {
 		first, second := e.sightings[0].stamps[i], e.sightings[1].stamps[i]

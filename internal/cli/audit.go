@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,8 +19,12 @@ import (
 	"tidewater/protocol"
 )
 
-// reportsPatience is how long a source of reports may send nothing.
-const reportsPatience = time.Minute
+const (
+	// reportsPatience is how long a source of reports may send nothing.
+	reportsPatience = time.Minute
+	// maxLookBack bounds how far before its range an audit looks for a start.
+	maxLookBack = 600 * protocol.Second
+)
 
 type auditCommand struct {
 	networkFlags
@@ -90,49 +95,44 @@ func (c *auditCommand) Run(ctx context.Context, out *console) error {
 	return report.Print(out.out)
 }
 
-// blocks returns the most blocks that a length of time can hold.
+// blocks estimates how many blocks a length of time holds.
 func (r *auditRun) blocks(span protocol.Stamp) uint64 {
 	return uint64(span/r.options.Genesis.Params.Tick) + 1
 }
 
-// before returns a height far enough below another for a checkpoint, at which an
-// audit can start, to lie between them.
-func (r *auditRun) before(height, margin uint64) uint64 {
-	return height - min(height, margin+r.blocks(ledger.CheckpointInterval*5/4))
-}
-
 func (r *auditRun) auditRange(ctx context.Context) (*audit.Report, error) {
-	from := r.From
-	if r.Last > 0 {
-		from = r.head() - min(r.head(), r.blocks(protocol.SpanOf(r.Last)))
+	head := r.head()
+	from, to := r.From, cmp.Or(r.To, head.Height)
+	if from > head.Height {
+		return nil, fmt.Errorf("there is no block %d yet; the latest is %d", from, head.Height)
 	}
-	to := r.To
-	if to == 0 {
-		to = r.head()
+	if r.options.FromHeight = from; r.Last > 0 {
+		span := protocol.SpanOf(r.Last)
+		from, r.options.FromTime = head.Height-min(head.Height, r.blocks(span)), max(head.Time-span, 1)
 	}
-	report, err := r.audit(ctx, r.before(from, 0), to)
+	report, err := r.auditFrom(ctx, from, to)
 	if err == nil && !r.saved() {
 		first, last := report.FirstHeight, report.FirstHeight+report.Blocks-1
-		if first > max(from, 1) || last+r.blocks(protocol.Second) < to {
-			fmt.Fprintf(r.console.err, "warning: asked for blocks %d to %d, and the source gave only %d to %d\n", max(from, 1), to, first, last)
+		if from == 0 && first > 1 || last+r.blocks(protocol.Second) < to {
+			fmt.Fprintf(r.console.err, "warning: the source gave only blocks %d to %d\n", first, last)
 		}
 	}
 	return report, err
 }
 
-// head returns the median of the heights that the nodes claim.
-func (r *auditRun) head() uint64 {
-	var heights []uint64
+// head returns the median of the heads that the nodes claim.
+func (r *auditRun) head() protocol.Head {
+	var heads []protocol.Head
 	for _, node := range r.session.Status() {
-		if node.Err == nil {
-			heights = append(heights, node.Head.Height)
+		if node.Err == nil && !node.Heard.IsZero() {
+			heads = append(heads, node.Head)
 		}
 	}
-	if len(heights) == 0 {
-		return 0
+	if len(heads) == 0 {
+		return protocol.Head{}
 	}
-	slices.Sort(heights)
-	return heights[len(heights)/2]
+	slices.SortFunc(heads, func(a, b protocol.Head) int { return cmp.Compare(a.Height, b.Height) })
+	return heads[len(heads)/2]
 }
 
 func (r *auditRun) explain(ctx context.Context) (*audit.Report, error) {
@@ -153,40 +153,44 @@ func (r *auditRun) explain(ctx context.Context) (*audit.Report, error) {
 		return nil, errors.New("--explain needs two different transactions")
 	}
 	r.options.Explain = &refs
-	// A transaction is mostly reported within a second of its block. If one waited
-	// longer, start earlier.
-	second := r.blocks(protocol.Second)
-	for margin := second; ; margin *= 4 {
-		from := r.before(min(heights[0], heights[1]), margin)
-		report, err := r.audit(ctx, from, max(heights[0], heights[1])+second)
-		if !errors.Is(err, audit.ErrOutOfRange) || from <= 1 || r.saved() {
-			return report, err
-		}
-	}
+	// Most reports of a transaction come within a second of its block.
+	first, second := min(heights[0], heights[1]), r.blocks(protocol.Second)
+	return r.auditFrom(ctx, first-min(first, second), max(heights[0], heights[1])+second)
 }
 
-// audit tries sources until one gives a verdict. Of f+1 operators one is honest.
-func (r *auditRun) audit(ctx context.Context, from, to uint64) (*audit.Report, error) {
-	options := r.options
-	options.Progress = func(p audit.Progress) { r.progress(p, to) }
+// auditFrom tries sources until one gives a verdict. Of f+1 operators one is honest.
+func (r *auditRun) auditFrom(ctx context.Context, from, to uint64) (*audit.Report, error) {
+	r.options.Progress = func(p audit.Progress) { r.progress(p, to) }
 	var failure error
 	for _, source := range r.sources() {
 		if failure != nil {
 			fmt.Fprintf(r.console.err, "%v; trying %s\n", failure, source)
 		}
-		reports, err := r.open(ctx, source, max(from, 1), to)
-		var report *audit.Report
-		if err == nil {
-			options.Reports = reports
-			report, err = audit.Run(ctx, options)
-			reports.Close()
-		}
-		if err == nil || errors.Is(err, audit.ErrViolation) || errors.Is(err, audit.ErrOutOfRange) || ctx.Err() != nil {
+		report, err := r.auditSource(ctx, source, from, to)
+		if err == nil || errors.Is(err, audit.ErrViolation) || ctx.Err() != nil {
 			return report, err
 		}
 		failure = fmt.Errorf("%s: %w", source, err)
 	}
 	return nil, failure
+}
+
+// auditSource asks for ever earlier reports until they start at a checkpoint that
+// is early enough.
+func (r *auditRun) auditSource(ctx context.Context, source string, from, to uint64) (*audit.Report, error) {
+	for margin := r.blocks(ledger.CheckpointInterval * 5 / 4); ; margin *= 2 {
+		start := max(from-min(from, margin), 1)
+		reports, err := r.open(ctx, source, start, to)
+		if err != nil {
+			return nil, err
+		}
+		r.options.Reports = reports
+		report, err := audit.Run(ctx, r.options)
+		reports.Close()
+		if !errors.Is(err, audit.ErrOutOfRange) || start == 1 || r.saved() || margin > r.blocks(maxLookBack) {
+			return report, err
+		}
+	}
 }
 
 func (r *auditRun) sources() (urls []string) {
@@ -200,7 +204,7 @@ func (r *auditRun) sources() (urls []string) {
 		return node.RoundTrip
 	}
 	nodes := r.session.Status()
-	slices.SortStableFunc(nodes, func(a, b client.NodeStatus) int { return int(distance(a) - distance(b)) })
+	slices.SortStableFunc(nodes, func(a, b client.NodeStatus) int { return cmp.Compare(distance(a), distance(b)) })
 	for _, node := range nodes[:min(len(nodes), r.options.Genesis.F()+1)] {
 		urls = append(urls, node.URL)
 	}
