@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 var (
 	seeds     = flag.Uint64("seeds", 40, "how many seeds TestChaos runs")
+	operators = flag.Int("operators", 0, "the size of TestChaos's network, instead of 5 and 9")
 	firstSeed = flag.Uint64("first-seed", 0, "the first seed of TestChaos")
 )
 
@@ -32,7 +34,7 @@ func TestOneSeedGivesOneHistory(t *testing.T) {
 }
 
 func runChaos(t *testing.T, seed uint64) uint64 {
-	w := newNetwork(t, seed, []int{5, 5, 5, 9}[seed%4], 50*ms)
+	w := newNetwork(t, seed, cmp.Or(*operators, []int{5, 5, 5, 9}[seed%4]), 50*ms)
 	n := w.genesis.N()
 	// Each of f operators either has a twin or has its disk swapped. Early leaders
 	// are the likeliest, since they can do the most harm.

@@ -38,8 +38,8 @@ type node struct {
 	maxStep time.Duration
 	// keep, if set, is how many final blocks the machine keeps for its peers.
 	keep int
-	// cheat, if set, changes or refuses each cut that this node proposes.
-	cheat func(parent *Block, cut []Tip) bool
+	// cheat, if set, changes each cut that this node proposes.
+	cheat func(parent *Block, cut []Tip)
 
 	unsynced  [][]byte
 	outbox    []func()
@@ -179,7 +179,10 @@ func (n *node) Propose(parent *Block) ([]Tip, bool) {
 	}
 	// Twins must differ even when their lanes do not.
 	cut[n.operator].Height = uint64(slices.Index(n.nodes, n))
-	return cut, n.cheat == nil || n.cheat(parent, cut)
+	if n.cheat != nil {
+		n.cheat(parent, cut)
+	}
+	return cut, true
 }
 
 func (n *node) Check(parent, b *Block) Verdict {

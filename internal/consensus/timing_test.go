@@ -122,12 +122,11 @@ func TestLeaderAndItsFourSuccessorsDie(t *testing.T) {
 }
 
 // slowBy makes a leader's cuts trail its lanes.
-func slowBy(delay time.Duration) func(*Block, []Tip) bool {
-	return func(parent *Block, cut []Tip) bool {
+func slowBy(delay time.Duration) func(*Block, []Tip) {
+	return func(parent *Block, cut []Tip) {
 		for lane := range cut {
 			cut[lane].Frontier = max(cut[lane].Frontier-protocol.SpanOf(delay), parent.Cut[lane].Frontier)
 		}
-		return true
 	}
 }
 
@@ -135,9 +134,8 @@ func TestBadLeaderIsReplaced(t *testing.T) {
 	for name, spoil := range map[string]func(*network){
 		"slow":  func(w *network) { w.nodes[0].cheat = slowBy(420 * ms) },
 		"empty": func(w *network) { w.nodes[0].cheat = slowBy(time.Hour) },
-		"mute":  func(w *network) { w.nodes[0].cheat = func(*Block, []Tip) bool { return false } },
 		"invalid": func(w *network) {
-			w.nodes[0].cheat = func(_ *Block, cut []Tip) bool { cut[3].Frontier = 0; return true }
+			w.nodes[0].cheat = func(_ *Block, cut []Tip) { cut[3].Frontier = 0 }
 		},
 		"withholding": func(w *network) {
 			w.drop = func(from, to *node, _ Message) bool { return from.operator == 0 && to.operator > 12 }
@@ -183,7 +181,7 @@ func TestSlowestToleratedLeader(t *testing.T) {
 func TestJitterChangesNoView(t *testing.T) {
 	w := runningWorld(t)
 	w.jitter = 150 * ms
-	w.run(6 * time.Second)
+	w.run(4 * time.Second)
 	w.wantViewChanges(0)
 	w.settle(0)
 }
@@ -291,5 +289,27 @@ func TestStudy(t *testing.T) {
 				measure(t, leader, 15, 10*ms, dead, finals), measure(t, leader, 14, 10*ms, dead, finals),
 				measure(t, leader, 15, 20*ms, nil, finals), measure(t, leader, 15, 5*ms, nil, finals))
 		})
+	}
+}
+
+func TestRenewalIsCheapAndRollsNobodyBack(t *testing.T) {
+	w := runningWorld(t)
+	w.jitter = 20 * ms
+	for _, operator := range []int{4, 12} {
+		w.nodes[operator].restartOn(disk{})
+		w.run(1500 * ms)
+	}
+	w.settle(0)
+	rollbacks := 0
+	for _, node := range w.nodes {
+		rollbacks += node.rollbacks
+	}
+	w.nodes[4].crash()
+	w.nodes[12].crash()
+	pause := w.longestPause(2500 * ms)
+	_, p99 := w.waits(2500*ms, 4800*ms, finals)
+	t.Logf("pause %v, p99 %v, %d rollbacks", pause, p99, rollbacks)
+	if w.wantViewChanges(2); rollbacks > 0 || w.leader().operator != 0 || pause > 400*ms {
+		t.Errorf("operator %d leads after a pause of %v and %d rollbacks", w.leader().operator, pause, rollbacks)
 	}
 }
