@@ -71,6 +71,7 @@ type scenario struct {
 	perTick  int     // transactions sent in each tick
 	badShare float64 // of them, badly signed
 	doubt    bool    // the bad ones come from peers, not from established clients
+	stall    int     // operators take turns to hold their vouches back this long
 	checkAll bool    // nothing is shared: each operator checks what it lists
 }
 
@@ -248,6 +249,9 @@ func (n *network) sendVouch(from int, message []byte) {
 		n.tb.Fatal(err)
 	}
 	lag := n.region.vouchLag
+	if n.stall > 0 && n.now/n.stall*8%len(n.checkers) == from {
+		lag += n.stall - n.now%n.stall
+	}
 	switch n.faultOf(from) {
 	case mute:
 		return
@@ -306,6 +310,12 @@ func TestSharingAdaptsWithinASecond(t *testing.T) {
 
 func TestWordsComeInTimeInOneRegion(t *testing.T) {
 	if c := (scenario{region: oneRegion, perTick: 12}).run(t); c.checks > 0.36 || c.leftover > 0 {
+		t.Errorf("%.3f checks a transaction, %.3f of them left over", c.checks, c.leftover)
+	}
+}
+
+func TestOneStalledCheckerLeavesLittleOver(t *testing.T) {
+	if c := (scenario{region: world, perTick: 12, stall: 250}).run(t); c.checks > 0.4 || c.leftover > 0.01 {
 		t.Errorf("%.3f checks a transaction, %.3f of them left over", c.checks, c.leftover)
 	}
 }
