@@ -3,6 +3,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"os"
 	"os/signal"
 	"syscall"
@@ -29,5 +30,9 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 	parsed := kong.Parse(new(commands), kong.Name("tidelab"), kong.Description(description), kong.BindTo(ctx, (*context.Context)(nil)))
-	parsed.FatalIfErrorf(parsed.Run())
+	err := parsed.Run()
+	if ctx.Err() != nil && errors.Is(err, context.Canceled) {
+		parsed.Fatalf("interrupted")
+	}
+	parsed.FatalIfErrorf(err)
 }
