@@ -88,7 +88,7 @@ type Archive struct {
 	// mu guards the fields below, briefly. Changing open or shelves takes both locks.
 	mu        sync.Mutex
 	head      *protocol.Certificate
-	held      extents
+	held      holdings
 	open      *table
 	shelves   []*shelf // Replaced, never changed.
 	pruned    bounds   // Of all that retention deleted.

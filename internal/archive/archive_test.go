@@ -306,6 +306,26 @@ func TestHolesFillInAnyOrder(t *testing.T) {
 	r.expectFeed(0, r.total())
 }
 
+func TestBackfillDoesNotWidenLookups(t *testing.T) {
+	r := newRig(t, disk.NewMemory(1), Options{TableEntries: 20})
+	r.feed.Step = 60 * protocol.Second
+	for range 100 {
+		r.next(10)
+	}
+	for i := range 50 {
+		r.add(r.blocks[50+i])
+		check(t, r.Import(r.blocks[49-i].Proven()))
+	}
+	r.restart()
+	r.expectFeed(0, r.total())
+	for _, entry := range r.entries {
+		candidates := slices.DeleteFunc(slices.Clone(r.shelves[0].tables), func(t *table) bool { return !t.expiries.contain(entry.ID.Expiry()) })
+		if len(candidates) > 1 {
+			t.Fatalf("a lookup of position %d reads %d tables", entry.Position, len(candidates))
+		}
+	}
+}
+
 func TestField11ReadersKeepUpWithTheWriterAndPruning(t *testing.T) {
 	r := newRig(t, disk.NewMemory(1), Options{TableEntries: 300, RecentBytes: 100 << 10, RetainBytes: 400 << 10})
 	for range 200 {
@@ -319,12 +339,13 @@ func TestField11ReadersKeepUpWithTheWriterAndPruning(t *testing.T) {
 				if err == nil {
 					_, err = r.Lookup(r.entries[at].ID)
 				}
-				if protocol.CodeOf(err) == protocol.CodePruned {
+				switch {
+				case protocol.CodeOf(err) == protocol.CodePruned:
 					at = max(at, r.First())
-				} else if err != nil || !slices.Equal(p.Entries, r.entries[at:p.End()]) {
+				case err != nil || !slices.Equal(p.Entries, r.entries[at:p.End()]):
 					t.Errorf("position %d: %v", at, err)
 					return
-				} else {
+				default:
 					at = p.End()
 				}
 			}

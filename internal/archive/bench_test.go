@@ -74,18 +74,30 @@ func BenchmarkLongLog(b *testing.B) {
 	})
 }
 
-// BenchmarkMissAmongBillions times the choice of tables in a catalog of ten
-// billion positions. The tables are only summaries, and none may hold the ID.
-func BenchmarkMissAmongBillions(b *testing.B) {
-	r := newRig(b, disk.NewMemory(1), Options{})
-	for i := range protocol.Stamp(10_000_000_000 / maxTableEntries) {
-		shelves, last := r.shelvesWithRoom()
-		t := &table{bounds: bounds{uint64(i+1) * maxTableEntries, feedtest.Start + i*protocol.Second, feedtest.Start + (i+30)*protocol.Second}}
-		last.include(t.bounds)
-		r.shelves, last.tables = shelves, append(last.tables, t)
+// BenchmarkTenBillion times what grows with the feed: loading the catalog, and
+// choosing tables for an ID. The tables are summaries only, with no entries.
+func BenchmarkTenBillion(b *testing.B) {
+	r := &rig{TB: b, feed: feedtest.New(21, 1), fsys: disk.OS{}, dir: b.TempDir()}
+	check(b, r.start(Options{}))
+	defer func() { check(b, r.log.Close()) }()
+	for i := range uint64(10_000_000_000 / maxTableEntries) {
+		t, first := r.open, feedtest.Start+protocol.Stamp(i)*protocol.Second
+		t.ranges, t.expiries = []Range{{i * maxTableEntries, (i + 1) * maxTableEntries}}, periods{{first, first + protocol.Millisecond}}
+		t.bounds, t.directory.pieces = bounds{t.ranges[0].To, first, first + protocol.Millisecond}, make([]pieceRef, 1)
+		r.seal(0)
 	}
-	for b.Loop() {
-		_, err := r.Lookup(protocol.ID{})
-		expectCode(b, err, protocol.CodeNotFound)
-	}
+	b.Run("Start", func(b *testing.B) {
+		for b.Loop() {
+			r.restart()
+		}
+	})
+	b.Run("Miss", func(b *testing.B) {
+		tx, err := protocol.SignTx(r.genesis.Network(), protocol.GenerateKey(), 0, feedtest.Start+20_000_500*protocol.Millisecond, nil)
+		check(b, err)
+		id, _ := tx.Names(r.genesis.Network())
+		for b.Loop() {
+			_, err := r.Lookup(id)
+			expectCode(b, err, protocol.CodeNotFound)
+		}
+	})
 }

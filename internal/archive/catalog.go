@@ -33,7 +33,7 @@ type catalog struct {
 	head    *protocol.Certificate
 }
 
-func (b bounds) append(to []byte) []byte {
+func appendBounds(to []byte, b bounds) []byte {
 	return appendUint64s(to, b.top, uint64(b.minExpiry), uint64(b.maxExpiry))
 }
 
@@ -43,10 +43,14 @@ func readBounds(r *protocol.Reader) bounds {
 
 func (c *catalog) append(b []byte) []byte {
 	b = appendUint64s(append(b, FormatVersion), c.shelf.number, uint64(c.shelf.previous), uint64(c.resume), c.nextHeight)
-	b = c.earlier.append(c.pruned.append(b))
+	b = appendBounds(appendBounds(b, c.pruned), c.earlier)
 	b = binary.BigEndian.AppendUint32(b, uint32(len(c.shelf.tables)))
 	for _, t := range c.shelf.tables {
-		b = appendUint64s(t.bounds.append(b), uint64(t.latest), uint64(t.oldest), t.firstHeight, t.seed, uint64(t.directoryLoc), uint64(t.indexLoc))
+		b = appendUint64s(appendBounds(b, t.bounds), uint64(t.latest), uint64(t.oldest), t.firstHeight, t.seed, uint64(t.directoryLoc), uint64(t.indexLoc))
+		b = binary.BigEndian.AppendUint32(b, uint32(len(t.expiries)))
+		for _, p := range t.expiries {
+			b = appendUint64s(b, uint64(p.first), uint64(p.last))
+		}
 		b = binary.BigEndian.AppendUint32(b, uint32(len(t.ranges)))
 		for _, r := range t.ranges {
 			b = appendUint64s(b, r.From, r.To)
@@ -62,7 +66,7 @@ func decodeCatalog(b []byte) (*catalog, error) {
 	r := newRecordReader(b)
 	s := &shelf{number: r.Uint64(), previous: wal.Loc(r.Uint64())}
 	c := &catalog{shelf: s, resume: wal.Loc(r.Uint64()), nextHeight: r.Uint64(), pruned: readBounds(r), earlier: readBounds(r)}
-	s.tables = make([]*table, r.Count(76, shelfTables))
+	s.tables = make([]*table, r.Count(80, shelfTables))
 	for i := range s.tables {
 		s.tables[i] = readTable(r)
 		s.include(s.tables[i].bounds)
@@ -77,6 +81,10 @@ func readTable(r *protocol.Reader) *table {
 	t := &table{
 		bounds: readBounds(r), latest: protocol.Stamp(r.Uint64()), oldest: wal.Loc(r.Uint64()), firstHeight: r.Uint64(),
 		seed: r.Uint64(), directoryLoc: wal.Loc(r.Uint64()), indexLoc: wal.Loc(r.Uint64()),
+	}
+	t.expiries = make(periods, r.Count(16, maxPeriods))
+	for i := range t.expiries {
+		t.expiries[i] = period{protocol.Stamp(r.Uint64()), protocol.Stamp(r.Uint64())}
 	}
 	t.ranges = make([]Range, r.Count(16, maxTableItems))
 	for i := range t.ranges {

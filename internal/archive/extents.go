@@ -56,21 +56,6 @@ func (s *extents) set(r Range, t *table) {
 	*s = slices.Replace(old, low, high, parts...)
 }
 
-// forget makes holes of the parts of r that belong to a table.
-func (s *extents) forget(r Range, t *table) {
-	for r.From < r.To {
-		i := s.after(r.From)
-		if i == len(*s) {
-			return
-		}
-		e := (*s)[i]
-		if e.table == t {
-			s.set(Range{max(e.From, r.From), min(e.To, r.To)}, nil)
-		}
-		r.From = e.To
-	}
-}
-
 func (s extents) holes(r Range) (holes []Range) {
 	for _, e := range s[s.after(r.From):] {
 		if e.From >= r.To {
@@ -85,4 +70,40 @@ func (s extents) holes(r Range) (holes []Range) {
 		holes = append(holes, r)
 	}
 	return holes
+}
+
+// holdings says which positions are held, and in which table.
+type holdings struct {
+	tables extents
+	// merged gives all that is held to anyTable, so that listing the holes takes
+	// no longer in a long feed.
+	merged extents
+}
+
+var anyTable = &table{}
+
+func (h *holdings) find(position uint64) (extent, bool) { return h.tables.find(position) }
+
+func (h *holdings) holes(r Range) []Range { return h.merged.holes(r) }
+
+func (h *holdings) add(r Range, t *table) {
+	h.tables.set(r, t)
+	h.merged.set(r, anyTable)
+}
+
+// forget makes holes of the parts of r that belong to a table.
+func (h *holdings) forget(r Range, t *table) {
+	for r.From < r.To {
+		i := h.tables.after(r.From)
+		if i == len(h.tables) {
+			return
+		}
+		e := h.tables[i]
+		if e.table == t {
+			lost := Range{max(e.From, r.From), min(e.To, r.To)}
+			h.tables.set(lost, nil)
+			h.merged.set(lost, nil)
+		}
+		r.From = e.To
+	}
 }

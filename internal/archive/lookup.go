@@ -26,7 +26,7 @@ func (a *Archive) Lookup(id protocol.ID) (*protocol.Proven, error) {
 			if found != nil {
 				return found, nil
 			}
-			if !t.mayHold(expiry) || t.gone.Load() {
+			if !t.expiries.contain(expiry) || t.gone.Load() {
 				continue
 			}
 			ordinals, err := searchIndex(a.log.ReadAt, t.indexLoc, t.entries, keyOf(&id, t.seed))

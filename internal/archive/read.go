@@ -143,10 +143,8 @@ func (a *Archive) plan(r Range, b budget) (parts []part, end uint64, err error) 
 	// Bodies are read even if they are not returned, and take memory.
 	reading := budget{bytes: protocol.MaxProvenBytes, bodies: true}
 	for end = r.From; end < r.To && len(parts) < maxReadPieces; {
-		next, err := a.locate(end)
-		if err != nil && len(parts) == 0 {
-			return nil, 0, err
-		}
+		var next part
+		next, err = a.locate(end)
 		if err != nil || len(parts) > 0 && next.piece.From != parts[len(parts)-1].To {
 			break
 		}
@@ -164,7 +162,10 @@ func (a *Archive) plan(r Range, b budget) (parts []part, end uint64, err error) 
 			parts = append(parts, part{Range{first.From, last.To}, next.piece, next.table})
 		}
 	}
-	return parts, end, nil
+	if len(parts) > 0 {
+		err = nil // The next read meets it.
+	}
+	return parts, end, err
 }
 
 // locate returns the piece that holds position, and the range that it still serves.

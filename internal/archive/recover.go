@@ -72,7 +72,7 @@ func (a *Archive) restore(catalogs []*catalog) {
 		a.shelves = append(a.shelves, c.shelf)
 		for _, t := range c.shelf.tables {
 			for _, r := range t.ranges {
-				a.held.set(r, t)
+				a.held.add(r, t)
 			}
 		}
 	}

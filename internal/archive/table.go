@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -35,6 +36,41 @@ func (b bounds) mayHold(expiry protocol.Stamp) bool {
 	return b.top != 0 && b.minExpiry <= expiry && expiry <= b.maxExpiry
 }
 
+// period is the expiries from first to last, both included.
+type period struct{ first, last protocol.Stamp }
+
+// periods cover a table's expiries, in order. One would not do: during backfill
+// a table holds new entries and far older ones, and every lookup of an ID from
+// between the two would have to read it.
+type periods []period
+
+const maxPeriods = 4
+
+// add covers p too, closing the narrowest gap if there would be too many.
+func (s periods) add(p period) periods {
+	at, _ := slices.BinarySearchFunc(s, p, func(a, b period) int { return cmp.Compare(a.first, b.first) })
+	s = slices.Insert(s, at, p)
+	for len(s) > 1 {
+		gap := func(i int) protocol.Stamp { return s[i+1].first - s[i].last }
+		narrowest := 0
+		for i := range len(s) - 1 {
+			if gap(i) < gap(narrowest) {
+				narrowest = i
+			}
+		}
+		if gap(narrowest) > 0 && len(s) <= maxPeriods {
+			break
+		}
+		s[narrowest].last = max(s[narrowest].last, s[narrowest+1].last)
+		s = slices.Delete(s, narrowest+1, narrowest+2)
+	}
+	return s
+}
+
+func (s periods) contain(expiry protocol.Stamp) bool {
+	return slices.ContainsFunc(s, func(p period) bool { return p.first <= expiry && expiry <= p.last })
+}
+
 // table indexes the pieces and notes of one stretch of the log. The open table
 // is in memory and guarded by Archive.mu. A sealed one keeps only this summary
 // there, and changes no more.
@@ -45,7 +81,8 @@ type table struct {
 	firstHeight uint64         // Of its notes; noHeight if it has none.
 	seed        uint64
 	entries     uint32
-	ranges      []Range
+	expiries    periods
+	ranges      []Range // In the order of the ordinals.
 
 	directoryLoc, indexLoc wal.Loc
 	gone                   atomic.Bool // Pruned or damaged.
@@ -90,6 +127,7 @@ func (t *table) addPiece(loc wal.Loc, entries []protocol.Entry, oldest wal.Loc) 
 		t.keys.add(keyOf(id, t.seed))
 	}
 	t.include(b)
+	t.expiries = t.expiries.add(period{b.minExpiry, b.maxExpiry})
 	t.latest, t.oldest = max(t.latest, last.Time), min(t.oldest, oldest, loc)
 	t.entries += uint32(len(entries))
 	t.directory.pieces = append(t.directory.pieces, pieceRef{r, loc})

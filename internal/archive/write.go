@@ -152,7 +152,7 @@ func (a *Archive) index(loc wal.Loc, entries []protocol.Entry, txs []protocol.Tx
 	mean := uint64(bodyBytes(txs) / len(txs))
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.held.set(a.open.addPiece(loc, entries, oldest), a.open)
+	a.held.add(a.open.addPiece(loc, entries, oldest), a.open)
 	a.meanBytes = (7*a.meanBytes + mean) / 8
 	if entries[0].Position < a.size() {
 		a.announce()

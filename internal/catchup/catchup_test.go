@@ -24,10 +24,10 @@ func TestField14JoinsUnderLoadAndBackfillOutrunsIt(t *testing.T) {
 		for _, away := range []time.Duration{20 * time.Second, 3 * time.Second} {
 			w.pass(away)
 			before := w.nodes[0].Status().FetchedBytes
-			took, age := w.join(0, 10*time.Second)
+			took, age := w.join(10 * time.Second)
 			fetched := w.nodes[0].Status().FetchedBytes - before
 			// The hole must fill in half the time that the load took to make it.
-			filled := w.backfill(0, time.Duration(w.nodes[0].Status().Missing)/time.Duration(s.perStep)*step/2)
+			filled := w.backfill(time.Duration(w.nodes[0].Status().Missing) / time.Duration(s.perStep) * step / 2)
 			t.Logf("n=%d, away %v: joined in %v with %d KiB, %v behind; filled in %v", n, away, took, fetched>>10, age, filled)
 			if age > 3*time.Second {
 				t.Fatalf("joined %v behind", age)
@@ -39,8 +39,8 @@ func TestField14JoinsUnderLoadAndBackfillOutrunsIt(t *testing.T) {
 func TestJoinFetchesNothingThatTheArchiveHolds(t *testing.T) {
 	w := newNetwork(t, small, 1, archive.Options{})
 	w.pass(12 * time.Second)
-	w.join(0, 10*time.Second)
-	w.backfill(0, 10*time.Second)
+	w.join(10 * time.Second)
+	w.backfill(10 * time.Second)
 	held, asked := w.nodes[0].archive.Size(), 0
 	w.nodes[0].tamper = func(_ int, m message) (message, time.Duration) {
 		if get, ok := m.(*getEntries); ok {
@@ -51,7 +51,7 @@ func TestJoinFetchesNothingThatTheArchiveHolds(t *testing.T) {
 		return m, 0
 	}
 	w.pass(3 * time.Second)
-	if w.join(0, 10*time.Second); asked == 0 {
+	if w.join(10 * time.Second); asked == 0 {
 		t.Fatal("asked for no entries")
 	}
 }
@@ -142,8 +142,8 @@ func TestField15LyingSources(t *testing.T) {
 			w := newNetwork(t, small, 1, archive.Options{})
 			corrupt(w, l)
 			w.pass(15 * time.Second)
-			took, age := w.join(0, 15*time.Second)
-			t.Logf("joined in %v, %v behind; filled in %v", took, age, w.backfill(0, 15*time.Second))
+			took, age := w.join(15 * time.Second)
+			t.Logf("joined in %v, %v behind; filled in %v", took, age, w.backfill(15*time.Second))
 		})
 	}
 }
@@ -160,8 +160,8 @@ func TestOneHonestPeerIsEnough(t *testing.T) {
 				n.tamper = func(int, message) (message, time.Duration) { return nil, 0 }
 			}
 			w.pass(7 * time.Second)
-			took, age := w.join(0, time.Minute)
-			t.Logf("joined in %v, %v behind; filled in %v", took, age, w.backfill(0, time.Minute))
+			took, age := w.join(time.Minute)
+			t.Logf("joined in %v, %v behind; filled in %v", took, age, w.backfill(time.Minute))
 		})
 	}
 }
@@ -208,7 +208,7 @@ func TestField06JoinsAfterPeersPruned(t *testing.T) {
 	s.windowSteps = 40
 	w := newNetwork(t, s, 1, archive.Options{RetainBytes: 10 << 20, RecentBytes: 1 << 20})
 	w.pass(30 * time.Second)
-	w.join(0, 10*time.Second)
+	w.join(10 * time.Second)
 	w.pass(5 * time.Second)
 	holes := w.nodes[0].archive.Missing()
 	if len(holes) == 0 || holes[0].From != 0 || holes[len(holes)-1].To > w.current.archive.First() {
@@ -254,8 +254,8 @@ func TestOneSeedGivesOneHistory(t *testing.T) {
 			return m, 0
 		}
 		w.pass(5 * time.Second)
-		w.join(0, 15*time.Second)
-		w.backfill(0, 15*time.Second)
+		w.join(15 * time.Second)
+		w.backfill(15 * time.Second)
 		return protocol.Hash(digest.Sum(nil))
 	}
 	if first, second := history(), history(); first != second {
@@ -272,7 +272,7 @@ func FuzzHandle(f *testing.F) {
 		}
 	}
 	w.pass(2 * time.Second)
-	w.join(0, 5*time.Second)
+	w.join(5 * time.Second)
 	w.pass(time.Second)
 	f.Add(encode(&refusal{1, protocol.CodePruned, span{To: 5}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
@@ -306,7 +306,7 @@ func BenchmarkReturn(b *testing.B) {
 					corrupt(w, l)
 				}
 				w.pass(31 * time.Second)
-				took, age := w.join(0, time.Minute)
+				took, age := w.join(time.Minute)
 				before := w.nodes[0].Status().Missing
 				w.pass(5 * time.Second)
 				b.ReportMetric(took.Seconds(), "join-s")

@@ -181,16 +181,16 @@ func (w *network) pass(d time.Duration) {
 	w.run(d, func() bool { return w.now >= until })
 }
 
-// join joins a node, checks the result, and returns the time taken and the checkpoint's age.
-func (w *network) join(i int, limit time.Duration) (took, age time.Duration) {
+// join joins node 0, checks the result, and returns the time taken and the checkpoint's age.
+func (w *network) join(limit time.Duration) (took, age time.Duration) {
 	w.Helper()
 	var joined *Joined
-	w.nodes[i].Join(w.now, 1)
+	w.nodes[0].Join(w.now, 1)
 	took = w.run(limit, func() bool {
-		joined = w.nodes[i].Joined()
+		joined = w.nodes[0].Joined()
 		return joined != nil
 	})
-	w.adopt(i, joined)
+	w.adopt(0, joined)
 	return took, w.now - w.times[joined.Certificate.Result.Height-1]
 }
 
@@ -213,15 +213,15 @@ func (w *network) adopt(i int, joined *Joined) {
 	check(w, w.nodes[i].archive.Append(archive.Page{Certificate: joined.Certificate}))
 }
 
-// backfill runs until a node has no hole, and checks what it then holds.
-func (w *network) backfill(i int, limit time.Duration) time.Duration {
+// backfill runs until node 0 has no hole, and checks what it then holds.
+func (w *network) backfill(limit time.Duration) time.Duration {
 	w.Helper()
-	a := w.nodes[i].archive
+	a := w.nodes[0].archive
 	took := w.run(limit, func() bool { return len(a.Missing()) == 0 })
 	got, err := a.Entries(0, a.Size())
 	check(w, err)
 	if want, err := w.current.archive.Entries(0, a.Size()); err != nil || !slices.Equal(got, want) {
-		w.Fatalf("node %d holds another feed: %v", i, err)
+		w.Fatalf("node 0 holds another feed: %v", err)
 	}
 	return took
 }

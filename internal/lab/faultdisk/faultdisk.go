@@ -8,6 +8,7 @@
 package faultdisk
 
 import (
+	"errors"
 	"io"
 	"path/filepath"
 	"slices"
@@ -158,7 +159,7 @@ func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 	f.mu.RLock()
 	defer f.mu.RUnlock()
 	n, err := f.File.ReadAt(p, offset)
-	if err != nil && err != io.EOF {
+	if err != nil && !errors.Is(err, io.EOF) {
 		return n, err
 	}
 	clear(p[n:])
