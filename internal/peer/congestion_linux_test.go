@@ -14,7 +14,7 @@ func TestCongestionControllerIsSetAtBothEnds(t *testing.T) {
 	a, b := n.start(0, reno), n.start(1, reno)
 	joined(t, a, b)
 	for _, l := range []*link{a.links[1][Lane], b.links[0][Lane]} {
-		raw, err := l.session.Load().wire.Conn.(*net.TCPConn).SyscallConn()
+		raw, err := l.session.Load().wire.Conn.Conn.(*net.TCPConn).SyscallConn()
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -152,7 +152,7 @@ func TestEveryPairAndClassDeliversInOrder(t *testing.T) {
 		members = append(members, n.start(i))
 	}
 	joined(t, members...)
-	sizes := []int{0, 1, recordSize - headerSize, recordSize - 2, recordSize, corkLimit + 1, 1 << 20, 7}
+	sizes := []int{0, 1, recordSize - headerSize, recordSize - 2, recordSize, 256<<10 + 1, 1 << 20, 7}
 	content := func(from int, class Class, i int) []byte {
 		return bytes.Repeat([]byte{byte(from<<5 | int(class)<<3 | i)}, sizes[i])
 	}
@@ -327,17 +327,26 @@ func TestSlowHandlerIsNotADeadLink(t *testing.T) {
 	}
 }
 
-func TestCorkedRecordsShareOneWrite(t *testing.T) {
-	var cut atomic.Bool
+func TestOneWriteCarriesAMessageOfManyRecords(t *testing.T) {
+	n := newNetwork(t)
 	var writes atomic.Int64
-	cut.Store(true)
-	w := newWire(faultyConn{cut: &cut, writes: &writes}, new(link))
-	w.cork()
-	for range 10 {
-		_, _ = w.Write(make([]byte, recordSize))
+	noHeartbeats := func(c *Config) { c.DeadAfter = time.Hour }
+	a := n.start(0, noHeartbeats, func(c *Config) {
+		c.Wrap = func(conn net.Conn, peer int) net.Conn {
+			if peer != 1 {
+				return conn
+			}
+			return faultyConn{conn, new(atomic.Bool), &writes}
+		}
+	})
+	b := n.start(1, noHeartbeats)
+	for class := range Class(Classes) {
+		eventually(t, "the first heartbeats are over", func() bool { return a.Stats(1, class).RTT > 0 && b.Stats(0, class).RTT > 0 })
 	}
-	if err := w.uncork(); err != nil || writes.Load() != 1 || w.link.bytesOut.Load() != 10*recordSize {
-		t.Errorf("ten records took %d writes, error %v", writes.Load(), err)
+	before := writes.Load()
+	a.Send(1, Lane, make([]byte, 6*recordSize))
+	if b.receive(t); writes.Load() != before+1 {
+		t.Errorf("it took %d writes", writes.Load()-before)
 	}
 }
 

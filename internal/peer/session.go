@@ -140,7 +140,7 @@ func (s *session) write() error {
 		batch, s.queue = s.queue, batch[:0]
 		s.mu.Unlock()
 
-		s.wire.cork()
+		s.wire.Cork()
 		for _, f := range batch {
 			// The writer keeps its first error, and Flush returns it.
 			_, _ = plain.Write(binary.BigEndian.AppendUint32(append(plain.AvailableBuffer(), f.kind), uint32(len(f.body))))
@@ -154,7 +154,7 @@ func (s *session) write() error {
 		if err := plain.Flush(); err != nil {
 			return err
 		}
-		if err := s.wire.uncork(); err != nil {
+		if err := s.wire.Uncork(); err != nil {
 			return err
 		}
 	}

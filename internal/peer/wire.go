@@ -3,21 +3,18 @@ package peer
 import (
 	"bufio"
 	"net"
-	"sync"
 	"sync/atomic"
+
+	"tidewater/internal/cork"
 )
 
-const (
-	readBufferSize = 64 << 10
-	// corkLimit bounds the ciphertext gathered for one system call.
-	corkLimit = 256 << 10
-)
+const readBufferSize = 64 << 10
 
 // wire sits between TLS and the socket. Left alone, crypto/tls makes a system
 // call for every record; wire gathers them in both directions. It also counts
 // bytes and notes silence.
 type wire struct {
-	net.Conn
+	cork.Conn
 	link *link
 
 	// beforeRead runs once, ahead of the first read.
@@ -27,14 +24,10 @@ type wire struct {
 	// slow handler is not the peer's silence.
 	reading     atomic.Bool
 	silentBeats atomic.Int32
-
-	mu     sync.Mutex // TLS also writes from the reading goroutine
-	corked bool
-	output []byte
 }
 
 func newWire(conn net.Conn, l *link) *wire {
-	return &wire{Conn: conn, link: l, input: bufio.NewReaderSize(conn, readBufferSize)}
+	return &wire{Conn: cork.Conn{Conn: conn}, link: l, input: bufio.NewReaderSize(conn, readBufferSize)}
 }
 
 func (w *wire) Read(p []byte) (int, error) {
@@ -53,37 +46,7 @@ func (w *wire) Read(p []byte) (int, error) {
 }
 
 func (w *wire) Write(p []byte) (int, error) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.output = append(w.output, p...)
-	if w.corked && len(w.output) < corkLimit {
-		return len(p), nil
-	}
-	if err := w.flush(); err != nil {
-		return 0, err
-	}
-	return len(p), nil
-}
-
-func (w *wire) cork() {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.corked = true
-}
-
-func (w *wire) uncork() error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.corked = false
-	return w.flush()
-}
-
-func (w *wire) flush() error {
-	if len(w.output) == 0 {
-		return nil
-	}
-	n, err := w.Conn.Write(w.output)
+	n, err := w.Conn.Write(p)
 	w.link.bytesOut.Add(uint64(n))
-	w.output = w.output[:0]
-	return err
+	return n, err
 }

@@ -253,3 +253,14 @@ func TestCrashedOperatorIsFaultyUntilItCatchesUp(t *testing.T) {
 		t.Errorf("caught up after %v, with %d unlisted", got, r.PerOperator[4].Unlisted)
 	}
 }
+
+func TestRaceIsAlsoScoredByMedianStamp(t *testing.T) {
+	s := newStory(t, smallPlot)
+	position := plantPair(s, []time.Duration{99, 20, 30, 40, 50}, []time.Duration{1, 26, 36, 46, 56})
+	s.order[position], s.order[position+1] = 500, 501
+	s.run.Faults = []record.Window{{Kind: workload.LieFrontrun, Operators: []int{0}, To: time.Minute, Faulty: true, Lying: true}}
+	s.races = []record.Race{{Victim: s.txs[500].ID, VictimRef: s.txs[500].Ref, Thief: s.txs[501].ID, ThiefRef: s.txs[501].Ref}}
+	if r := s.publish().judge(); !slices.Equal(r.Races, []report.Race{{Lead: 5, Tried: 1, WonByMedian: 1}}) {
+		t.Errorf("races %+v", r.Races)
+	}
+}

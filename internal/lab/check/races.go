@@ -72,6 +72,9 @@ func (c *checker) scoreRace(victimRef, otherRef *[32]byte, scores func(*report.F
 		if race.Tried++; other < victim {
 			race.Won++
 		}
+		if c.rows[other].key < c.rows[victim].key {
+			race.WonByMedian++
+		}
 	}
 	return true
 }

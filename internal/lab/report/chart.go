@@ -18,7 +18,7 @@ const (
 	plotBottom  = 216.0
 	axisHeight  = 28.0
 	spanHeight  = 17.0
-	letterWidth = 6.4 // a generous mean, to keep labels from colliding
+	letterWidth = 6.8 // a generous mean, to keep labels from colliding
 )
 
 // scale maps values onto 0..1.
@@ -130,6 +130,7 @@ type chart struct {
 type box struct {
 	X, Y, Width, Height float64
 	Label               string
+	LabelX              float64
 }
 
 type line struct {
@@ -213,12 +214,14 @@ func (c *chart) shade(from, to float64) {
 // span names a stretch underneath the axis, in the first row with room for it.
 func (c *chart) span(from, to float64, name string) {
 	b := c.stretch(from, to)
-	row := slices.IndexFunc(c.spanEnd, func(end float64) bool { return end <= b.X })
+	width := letterWidth * float64(len(name)+1)
+	b.LabelX = math.Round(max(min(b.X, c.Width-width), 0))
+	row := slices.IndexFunc(c.spanEnd, func(end float64) bool { return end <= b.LabelX })
 	if row < 0 {
 		row, c.spanEnd = len(c.spanEnd), append(c.spanEnd, 0)
 		c.Height += spanHeight
 	}
-	c.spanEnd[row] = b.X + max(b.Width, letterWidth*float64(len(name)+1))
+	c.spanEnd[row] = max(b.X+b.Width, b.LabelX+width)
 	b.Y, b.Height, b.Label = plotBottom+axisHeight+spanHeight*float64(row), spanHeight-2, name
 	c.Spans = append(c.Spans, b)
 }

@@ -55,7 +55,9 @@ func (r *Report) overTime(title string, y scale) *chart {
 		c.divide(phase.From, phase.To, phase.Label)
 	}
 	for _, fault := range r.Faults {
-		c.shade(fault.From, fault.To)
+		if len(fault.Operators) > 0 {
+			c.shade(fault.From, fault.To)
+		}
 	}
 	return c
 }
@@ -133,19 +135,22 @@ func (r *Report) raceChart() *chart {
 	for i, lead := range Leads {
 		labels[i] = fmt.Sprintf("%g ms", float64(lead))
 	}
-	curve := func(races []Race) (points []point) {
+	curve := func(races []Race, won func(Race) uint64) (points []point) {
 		for _, race := range races {
 			for i, lead := range Leads {
 				if lead == race.Lead && race.Tried > 0 {
-					points = append(points, point{x: float64(i) + 0.5, y: 100 * float64(race.Won) / float64(race.Tried)})
+					points = append(points, point{x: float64(i) + 0.5, y: 100 * float64(won(race)) / float64(race.Tried)})
 				}
 			}
 		}
 		return points
 	}
-	liars, probes := curve(r.Races), curve(r.Probes)
-	c := newChart("Races that the later transaction won, by the victim's least lead", narrowChart,
-		categories(labels), linear(max(highest(liars, probes), 1), "%g%%"))
+	won := func(race Race) uint64 { return race.Won }
+	liars, probes := curve(r.Races, won), curve(r.Probes, won)
+	byMedian := curve(r.Races, func(race Race) uint64 { return race.WonByMedian })
+	c := newChart("Races that the later transaction won, by the least lead of the earlier", narrowChart,
+		categories(labels), linear(highest(liars, probes, byMedian), "%g%%"))
+	c.line("liars, under a median rule", "grey", byMedian)
 	c.line("honest probes", "blue", probes)
 	c.line("liars", "red", liars)
 	return c

@@ -145,6 +145,8 @@ type Race struct {
 	Lead  Millis `json:"lead_ms"`
 	Tried uint64 `json:"tried"`
 	Won   uint64 `json:"won"`
+	// WonByMedian is what Won would be if the same lanes were ordered by median stamp.
+	WonByMedian uint64 `json:"won_by_median"`
 }
 
 // Leads are the steps by which races are grouped.
