@@ -21,10 +21,12 @@ const (
 // Host is everything outside agreement. Its methods must not block, and must
 // not call the Machine back before they return.
 type Host interface {
-	// Propose is asked for a cut once a tick while this operator leads. The cut
-	// must be one that Check would find Valid, and the machine keeps it.
+	// Propose is asked for a cut while this operator leads, until it has given one
+	// for this tick. The cut must be one that Check would find Valid, and the
+	// machine keeps it.
 	Propose(parent *Block) (cut []Tip, ok bool)
 	// Check judges a block of the right shape. Its parent is Valid or certified.
+	// Blocks are checked in order, so a Wait should fetch beyond this one.
 	Check(parent, b *Block) Verdict
 	// Supported returns the watermark of this node's own copies of the lanes.
 	Supported() protocol.Stamp

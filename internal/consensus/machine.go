@@ -9,7 +9,7 @@ import (
 )
 
 // Machine is one operator's part in agreement. Call Restore for each stored
-// record, then Start, then Tick once a tick. Every now is read from one
+// record, then Start, then Tick at least once a tick. Every now is read from one
 // monotonic clock.
 type Machine struct {
 	genesis *protocol.Genesis

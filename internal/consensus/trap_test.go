@@ -375,3 +375,15 @@ func TestLeaderCannotFloodTheVoters(t *testing.T) {
 		t.Errorf("%d blocks were prepared with none final", height())
 	}
 }
+
+func TestLeaderProposesOnceATickHoweverOftenItIsTicked(t *testing.T) {
+	s := newScript(t)
+	s.step(0, s.opening(4, origin))
+	for range 500 {
+		s.node.machine.Tick(s.now)
+		s.run(ms)
+	}
+	if got := s.node.machine.promises.prepared.Height; got < 50 || got > 52 {
+		t.Errorf("%d blocks in 50 ticks", got)
+	}
+}

@@ -17,8 +17,8 @@ type viewState struct {
 	// missing is an ancestor that the next proposal lacks.
 	missing    gap
 	mayPropose bool
-	// voting rations prepares.
-	voting budget
+	// voting rations prepares, and proposing the leader's blocks.
+	voting, proposing budget
 	// timeout is the last that this operator signed in this view.
 	timeout *Timeout
 	// quietSince is when the view began or this operator last timed out.

@@ -152,7 +152,7 @@ func (m *Machine) valid(e *entry) bool {
 }
 
 func (m *Machine) propose() {
-	if !m.view.mayPropose || m.leader() != m.self || !m.mayVote() {
+	if !m.view.mayPropose || m.leader() != m.self || !m.mayVote() || !m.view.proposing.allows(m.now, m.tick/2) {
 		return
 	}
 	root, _ := m.root()
@@ -171,6 +171,7 @@ func (m *Machine) propose() {
 		e := m.chain.insert(b, b.Hash())
 		e.verdict = Valid
 		m.signPrepare(e)
+		m.view.proposing.spend(m.now, m.tick)
 	}
 }
 
