@@ -190,6 +190,7 @@ func TestField10EveryIDIsFoundAcrossShelvesAndRestarts(t *testing.T) {
 }
 
 func TestField12TheLargestPageComesInBoundedPieces(t *testing.T) {
+	t.Parallel()
 	r := newRig(t, disk.NewMemory(1), Options{})
 	r.files = wal.Options{}
 	r.restart()
@@ -266,6 +267,7 @@ func TestFalsePagesAreRefused(t *testing.T) {
 }
 
 func TestHolesFillInAnyOrder(t *testing.T) {
+	t.Parallel()
 	source := newRig(t, disk.NewMemory(1), Options{})
 	source.feed.Step = 20 * protocol.Second
 	source.grow(500, 1, 1000, 70, 300)

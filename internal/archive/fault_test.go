@@ -11,6 +11,7 @@ import (
 )
 
 func TestField05PowerCutAtEveryStep(t *testing.T) {
+	t.Parallel()
 	options := Options{TableEntries: 16, RetainBytes: 16 << 10, RecentBytes: 1}
 	truth := newRig(t, disk.NewMemory(0), options)
 	for i := range 30 {
@@ -69,6 +70,7 @@ func (r *rig) heal() {
 }
 
 func TestField01DamageIsNeverServedAndIsRefetched(t *testing.T) {
+	t.Parallel()
 	original := disk.NewMemory(1)
 	truth := newRig(t, original, Options{TableEntries: 8, RecentBytes: 1})
 	truth.files.FileBytes = 2 << 10

@@ -50,6 +50,9 @@ type Status struct {
 	Joining bool
 	// Height is that of the checkpoint being fetched, or 0 if none is chosen.
 	Height uint64
+	// Vouched says that f+1 peers offer it. Otherwise it is certified, but only
+	// liars may hold it.
+	Vouched bool
 	// Wanted counts the entries that the join still lacks, and Missing those
 	// that backfill does.
 	Wanted, Missing uint64
@@ -139,7 +142,7 @@ func (s *Service) Status() Status {
 	if j := s.join; j != nil {
 		status.Joining, status.Wanted = true, count(j.window.wanted())
 		if j.checkpoint != nil {
-			status.Height = j.checkpoint.height()
+			status.Height, status.Vouched = j.checkpoint.height(), j.checkpoint.makers() > s.config.Genesis.F()
 		}
 	}
 	return status

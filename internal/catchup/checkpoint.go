@@ -22,6 +22,15 @@ func newCheckpoint(o *offer, peers int, now time.Duration) *checkpoint {
 	}
 }
 
+func (c *checkpoint) makers() (count int) {
+	for _, made := range c.peers {
+		if made {
+			count++
+		}
+	}
+	return count
+}
+
 func (c *checkpoint) wanted() []span { return c.lacking }
 
 func (c *checkpoint) offeredBy(peer int) bool { return c.peers[peer] }

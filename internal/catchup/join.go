@@ -237,13 +237,13 @@ func (j *join) review(now time.Duration, s *scheduler, best *offer, trusted bool
 // reviewChunks gives up a checkpoint whose chunks do not come. One that only
 // liars may be offering also gets a deadline, as they could trickle it for ever.
 func (j *join) reviewChunks(now time.Duration, best *offer, trusted bool) {
-	c, makers, failures := j.checkpoint, 0, 0
+	c, failures := j.checkpoint, 0
 	for peer, made := range c.peers {
 		if made {
-			makers, failures = makers+1, max(failures, j.peers[peer].failures)
+			failures = max(failures, j.peers[peer].failures)
 		}
 	}
-	doubtful := makers <= j.config.Genesis.F()
+	doubtful := c.makers() <= j.config.Genesis.F()
 	rival := best != nil && best.claim != c.claim
 	if now-c.progress >= stallAfter || doubtful && (rival && trusted || now-j.started >= patience<<min(failures, 6)) {
 		for peer, made := range c.peers {
