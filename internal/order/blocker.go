@@ -83,7 +83,7 @@ func (s *searcher) lowestSuspect(v *visit) keyed {
 func (s *searcher) rungs(slack Stamp, yield func(dissenters int, lead Stamp) bool) {
 	v := &s.o.valve
 	for dissenters := s.o.f; dissenters > 0; dissenters /= 2 {
-		if !yield(dissenters, max(0, v.bar(dissenters)-slack)) || v.floor == 0 || v.kind == LeadFloor {
+		if !yield(dissenters, max(0, v.bar(dissenters)-slack)) || v.floor == 0 {
 			return
 		}
 	}

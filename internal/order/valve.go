@@ -16,7 +16,6 @@ const (
 // fewer edges and so fewer cycles; above every lead it leaves none, and no step is costly.
 // So the floor settles at the least value at which the steps fit the budget.
 type valve struct {
-	kind  ValveKind
 	debt  Stamp
 	floor Stamp
 }
@@ -34,28 +33,12 @@ func (v *valve) set(debt Stamp) {
 	}
 	notch := (v.debt - valveBurst) / valveNotch
 	v.floor = leastFloor / 4 * (4 + notch%4) << (notch / 4)
-	if notch == lastNotch || v.kind == KeyOrder {
+	if notch == lastNotch {
 		v.floor = Missing
 	}
 }
 
-// ValveKind selects one of the valves being compared.
-type ValveKind int
-
-// The valves.
-const (
-	StrengthFloor ValveKind = iota // the floor is on lead per dissenter
-	LeadFloor                      // the floor is on the lead, however many dissent
-	KeyOrder                       // every finite edge is ignored at once
-)
-
-// UseValve must come before the first Advance.
-func (o *Order) UseValve(kind ValveKind) { o.valve.kind = kind }
-
 // bar is the lead that an edge with so many dissenters must exceed.
 func (v *valve) bar(dissenters int) Stamp {
-	if v.kind == LeadFloor {
-		return v.floor
-	}
 	return Strength{v.floor, 1}.leadFor(dissenters)
 }

@@ -16,13 +16,8 @@ import (
 
 var (
 	workers = flag.Int("workers", 3, "the order's workers")
-	valve   = flag.Int("valve", 0, "0 strength floor, 1 lead floor, 2 key order")
 	seconds = flag.Float64("seconds", 2, "length of each benchmark's traffic")
 )
-
-func params(workers int) order.Params {
-	return order.Params{Lanes: Lanes, Hold: 200 * protocol.Millisecond, Deadline: 300 * protocol.Millisecond, Workers: workers}
-}
 
 func cpuTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
@@ -45,8 +40,7 @@ func BenchmarkScenario(b *testing.B) {
 			var judge func() Outcome
 			before := cpuTime(b)
 			for b.Loop() {
-				o = order.New(params(*workers))
-				o.UseValve(order.ValveKind(*valve))
+				o = order.New(Params(*workers))
 				judge = traffic.Run(o)
 			}
 			cpu := cpuTime(b) - before

@@ -12,6 +12,11 @@ import (
 // Tick is the time between two blocks.
 const Tick = 10 * protocol.Millisecond
 
+// Params are the default hold and deadline, for Lanes lanes.
+func Params(workers int) order.Params {
+	return order.Params{Lanes: Lanes, Hold: 200 * protocol.Millisecond, Deadline: 300 * protocol.Millisecond, Workers: workers}
+}
+
 // Outcome is what an Order made of some traffic.
 type Outcome struct {
 	Positions    []int            // by transaction
