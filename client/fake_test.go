@@ -233,7 +233,7 @@ func (f *fakeNetwork) stream(ctx context.Context, operator int, w http.ResponseW
 	if err != nil {
 		return
 	}
-	defer socket.CloseNow()
+	defer func() { _ = socket.CloseNow() }()
 	socket.SetReadLimit(protocol.MaxClientFrame)
 	s := &fakeSession{fakeNetwork: f, operator: operator, out: []protocol.Frame{&protocol.Hello{Version: protocol.Version, Network: f.genesis.Network()}}}
 	go func() {

@@ -199,7 +199,12 @@ func (c *Client) refusalsOf(it *item) []protocol.Code {
 
 func (c *Client) noteRefusal(it *item, from *link, code protocol.Code) {
 	f := it.flight
-	if code == 0 || (it.taken && !code.Final()) || (len(f.targets) < len(c.links) && !slices.Contains(f.targets, from)) {
+	switch {
+	case code == 0, code == protocol.CodeLimit: // a limit refuses the watch, not the transaction
+		return
+	case it.taken && !code.Final():
+		return
+	case len(f.targets) < len(c.links) && !slices.Contains(f.targets, from):
 		return
 	}
 	if f.refusals == nil {

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -24,6 +25,8 @@ import (
 const hang = time.Minute
 
 var binDir, binary string
+
+var networkSize = flag.Int("operators", 5, "the size of the networks under test")
 
 func TestMain(m *testing.M) {
 	if err := build(); err != nil {
@@ -77,7 +80,7 @@ type network struct {
 
 func startNetwork(t testing.TB) *network {
 	t.Helper()
-	return startNetworkOf(t, 5)
+	return startNetworkOf(t, *networkSize)
 }
 
 func startNetworkOf(t testing.TB, operators int) *network {

@@ -76,7 +76,7 @@ func TestField03SecondProcessOnOneFolderIsRefused(t *testing.T) {
 	n := startNetwork(t)
 	l := startLoad(t, n)
 	const free = "127.0.0.1:0"
-	failWith(t, "in use", n.Dir(0), "start", "--peer-listen", free, "--client-listen", free, "--admin-listen", free)
+	failWith(t, "another process is using", n.Dir(0), "start", "--peer-listen", free, "--client-listen", free, "--admin-listen", free)
 	l.awaitProgress(t)
 	l.finish(t, n)
 }

@@ -137,7 +137,7 @@ func streamRefusal(t *testing.T, url string, tx protocol.Tx) protocol.Code {
 	ctx := within(t)
 	socket, _, err := websocket.Dial(ctx, url+protocol.StreamPath, nil) //nolint:bodyclose // The library closes it.
 	must(t, err)
-	defer socket.CloseNow()
+	defer func() { _ = socket.CloseNow() }()
 	must(t, socket.Write(ctx, websocket.MessageBinary, (&protocol.Submit{Txs: []protocol.Tx{tx}}).AppendFrame(nil)))
 	var decoder protocol.StreamDecoder
 	for {

@@ -3,20 +3,29 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"tidewater/internal/config"
 	"tidewater/internal/follower"
 )
 
 type followCommand struct {
-	genesisFlag
-	DataDir   string `default:"follower-data" env:"TIDEWATER_DATA_DIR" placeholder:"DIR" help:"Where the archive is kept (default ${default})."`
-	Listen    string `default:"127.0.0.1:7103" env:"TIDEWATER_LISTEN" placeholder:"HOST:PORT" help:"Where clients connect (default ${default})."`
-	TLSCert   string `env:"TIDEWATER_TLS_CERT" placeholder:"FILE" help:"PEM certificate chain for clients."`
-	TLSKey    string `env:"TIDEWATER_TLS_KEY" placeholder:"FILE" help:"PEM private key of that certificate."`
-	Retain    string `default:"all" env:"TIDEWATER_RETAIN" placeholder:"SIZE" help:"Delete the oldest history beyond this size, such as 2TB (default all: delete nothing)."`
-	LogLevel  string `default:"info" env:"TIDEWATER_LOG_LEVEL" help:"debug, info, warn or error."`
-	LogFormat string `default:"json" env:"TIDEWATER_LOG_FORMAT" help:"json or text."`
+	networkFlags
+	From        uint64 `help:"The first position to keep, if the archive is new."`
+	AdminListen string `env:"TIDEWATER_ADMIN_LISTEN" placeholder:"HOST:PORT" help:"Serve /metrics here, without authentication (default: nowhere)."`
+	DataDir     string `default:"follower-data" env:"TIDEWATER_DATA_DIR" placeholder:"DIR" help:"Where the archive is kept (default ${default})."`
+	Listen      string `default:"127.0.0.1:7103" env:"TIDEWATER_LISTEN" placeholder:"HOST:PORT" help:"Where clients connect (default ${default})."`
+	TLSCert     string `env:"TIDEWATER_TLS_CERT" placeholder:"FILE" help:"PEM certificate chain for clients."`
+	TLSKey      string `env:"TIDEWATER_TLS_KEY" placeholder:"FILE" help:"PEM private key of that certificate."`
+	Retain      string `default:"all" env:"TIDEWATER_RETAIN" placeholder:"SIZE" help:"Delete the oldest history beyond this size, such as 2TB (default all: delete nothing)."`
+	LogLevel    string `default:"info" env:"TIDEWATER_LOG_LEVEL" help:"debug, info, warn or error."`
+	LogFormat   string `default:"json" env:"TIDEWATER_LOG_FORMAT" help:"json or text."`
 }
 
 func (*followCommand) Help() string {
@@ -31,5 +40,20 @@ func (c *followCommand) Run(ctx context.Context, out *console) error {
 	if err := errors.Join(genesisErr, tlsErr, retainErr, logErr); err != nil {
 		return err
 	}
-	return follower.Run(ctx, follower.Config{Genesis: g, DataDir: c.DataDir, Listen: c.Listen, TLS: tls, RetainBytes: retain, Logger: logger})
+	registry := prometheus.NewRegistry()
+	if c.AdminListen != "" {
+		listener, err := net.Listen("tcp", c.AdminListen)
+		if err != nil {
+			return fmt.Errorf("--admin-listen: %w", err)
+		}
+		routes := http.NewServeMux()
+		routes.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+		admin := &http.Server{Handler: routes, ReadHeaderTimeout: 10 * time.Second}
+		defer admin.Close()
+		go func() { _ = admin.Serve(listener) }() // monitoring notices its own loss
+	}
+	return follower.Run(ctx, follower.Config{
+		Genesis: g, DataDir: c.DataDir, Listen: c.Listen, TLS: tls, Upstreams: c.Via, From: c.From,
+		RetainBytes: retain, Logger: logger, Metrics: registry,
+	})
 }

@@ -53,8 +53,7 @@ Ctrl-C stops the network.
 	for {
 		select {
 		case failure := <-network.Failures():
-			fmt.Fprintf(out.err, "%v\nThe others carry on. To bring it back: tidewater start --config %s\n",
-				failure, filepath.Join(c.Dir, "operator-NN", "tidewater.toml"))
+			fmt.Fprintf(out.err, "%v\nThe others carry on. To bring it back, run tidewater start in its folder under %s.\n", failure, c.Dir)
 		case <-ctx.Done():
 			fmt.Fprintln(out.err, "Stopping.")
 			return nil

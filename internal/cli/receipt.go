@@ -57,7 +57,7 @@ func (c *verifyCommand) Run(out *console) error {
 	}
 	var receipt protocol.Receipt
 	if err := json.Unmarshal(text, &receipt); err != nil {
-		return fmt.Errorf("%s is not a receipt: %w", c.File, err)
+		return fmt.Errorf("%s is not a receipt: %w", c.File, config.ExplainJSON(text, err))
 	}
 	if err := receipt.Verify(g); err != nil {
 		return fmt.Errorf("%s is NOT a valid receipt of network %s: %w", c.File, g.Name, err)

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -106,7 +105,7 @@ func (c *submitCommand) input(in io.Reader) ([]byte, error) {
 	}
 	decoded, err := hex.DecodeString(bareHex(string(input)))
 	if err != nil {
-		return nil, errors.Join(errors.New("the argument is not hex"), err)
+		return nil, fmt.Errorf("the argument is not hex: %w", err)
 	}
 	return decoded, nil
 }

@@ -16,7 +16,7 @@ import (
 type versionCommand struct{}
 
 func (*versionCommand) Run(out *console) error {
-	commit, changed := "unknown", ""
+	commit, changed := "unknown (build in a git checkout, with -buildvcs=true)", ""
 	if info, ok := debug.ReadBuildInfo(); ok {
 		for _, setting := range info.Settings {
 			switch {

@@ -55,7 +55,7 @@ func ReadCard(path string) (Card, error) {
 	}
 	card, err := parseCard(text)
 	if err != nil {
-		return Card{}, fmt.Errorf("card %s: %w", path, err)
+		return Card{}, fmt.Errorf("card %s: %w", path, ExplainJSON(text, err))
 	}
 	return card, nil
 }

@@ -141,6 +141,13 @@ func TestChangedCardIsRefused(t *testing.T) {
 	}
 }
 
+func TestJSONErrorNamesItsLine(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "genesis.json")
+	must(t, os.WriteFile(path, []byte("{\n  \"version\": 1,\n}\n"), 0o644))
+	_, err := ReadGenesis(path)
+	wantError(t, err, "line 3")
+}
+
 func TestAssembly(t *testing.T) {
 	cards := testCards(t, "https")
 	g, err := Assemble(cards, []string{"d", "b"}, protocol.Params{})

@@ -1,8 +1,10 @@
 package config
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/x509"
+	"encoding/json"
 	"encoding/pem"
 	"errors"
 	"fmt"
@@ -68,9 +70,21 @@ func ReadGenesis(path string) (*protocol.Genesis, error) {
 	}
 	g, err := protocol.ParseGenesis(text)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", path, ExplainJSON(text, err))
 	}
 	return g, nil
+}
+
+// ExplainJSON adds what a person needs to find a JSON decoder's error in text.
+func ExplainJSON(text []byte, err error) error {
+	if len(bytes.TrimSpace(text)) == 0 {
+		return errors.New("the file is empty")
+	}
+	if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
+		line := 1 + bytes.Count(text[:min(int(syntax.Offset), len(text))], []byte("\n"))
+		return fmt.Errorf("line %d is not valid JSON: %w", line, err)
+	}
+	return err
 }
 
 // WriteKey saves key as PKCS #8 PEM that only its owner can read.

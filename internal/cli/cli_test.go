@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"tidewater/internal/localnet"
+)
+
+func runCommand(t *testing.T, arguments ...string) (status int, output string) {
+	var text strings.Builder
+	status = Run(t.Context(), arguments, strings.NewReader(""), &text, &text)
+	return status, text.String()
+}
+
+func TestHelpHasExamples(t *testing.T) {
+	for command := range strings.SplitSeq(",demo,localnet,submit,receipt,verify,feed,status,keygen,card,genesis assemble,genesis show,start,follow", ",") {
+		status, output := runCommand(t, strings.Fields(command+" --help")...)
+		if _, shown, _ := strings.Cut(output, "Examples:"); status != 0 || !strings.Contains(shown, "tidewater "+command) {
+			t.Errorf("%s --help gave status %d and:\n%s", command, status, output)
+		}
+	}
+}
+
+func TestFlagBeatsEnvironmentBeatsFile(t *testing.T) {
+	network, err := localnet.Create("", t.TempDir(), localnet.Options{Operators: 5})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Chdir(network.Dir(0))
+	file := "genesis = '../genesis.json'\nretain = '1TB'\nlog_level = 'warn'\nlog_format = 'text'\n"
+	if err := os.WriteFile(defaultConfig, []byte(file), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	t.Setenv("TIDEWATER_RETAIN", "2TB")
+	t.Setenv("TIDEWATER_LOG_LEVEL", "error")
+	status, output := runCommand(t, "start", "--check", "--retain", "3TB")
+	for _, want := range []string{"retain = '3TB'", "log_level = 'error'", "log_format = 'text'", "admin_listen = '127.0.0.1:7102'"} {
+		if status != 0 || !strings.Contains(output, want) {
+			t.Errorf("want %s, got status %d and:\n%s", want, status, output)
+		}
+	}
+}
+
+func TestMistakesAreNamed(t *testing.T) {
+	dir := t.TempDir()
+	if _, err := localnet.Create("", dir, localnet.Options{Operators: 5}); err != nil {
+		t.Fatal(err)
+	}
+	t.Chdir(dir)
+	for line, cause := range map[string]string{
+		"frobnicate":                       "frobnicate",
+		"start --datadir x":                "--datadir",
+		"start --config missing.toml":      "missing.toml",
+		"submit -g missing.json x":         "no genesis file at missing.json",
+		"submit --expiry 1h x":             "cap of 30s",
+		"submit --hex xyz":                 "not hex",
+		"submit --signed 00":               "malformed",
+		"submit --via nowhere x":           "URL",
+		"submit --key genesis.json x":      "private key",
+		"receipt 1234":                     "64",
+		"verify genesis.json":              "genesis.json is",
+		"keygen genesis.json":              "already exists",
+		"genesis assemble --tick 0s card":  "--tick",
+		"genesis assemble genesis.json":    "card genesis.json",
+		"localnet --operators 6 --dir new": "4f+1",
+		"follow --retain 5":                "retain",
+	} {
+		if status, output := runCommand(t, strings.Fields(line)...); status == 0 || !strings.Contains(output, cause) {
+			t.Errorf("%s: want a failure that says %q, got status %d and: %s", line, cause, status, output)
+		}
+	}
+}
