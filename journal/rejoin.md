@@ -1,0 +1,33 @@
+# Rejoining from an old or empty disk
+
+**Problem.** An operator that forgot what it signed can vote twice, or time out with an old certificate and
+so let a receipt be lost. It must find out, keep quiet for long enough, and then vote again without a
+person's help.
+
+**The starting rule** was to adopt the peers' highest certificate, of view c, and vote from view c+2. That
+holds when a timeout leaves only the current view. Timeouts here may name a later view, to skip dead
+leaders, and that breaks it twice. The forgotten self may have entered a distant view while every peer is
+still in c. And its forgotten timeouts may reach further still.
+
+| Option | Verdict |
+|---|---|
+| Bound the view by the peers' certificates alone | spin finds two conflicting blocks (`IGNORE_PEERS_TIMEOUTS`). |
+| Believe the peers' timeouts without limit | One liar would silence the operator for good. Not run. |
+| Let the stale operator time out with the adopted certificate | spin finds a lost block (`TIMEOUT_WITH_AMNESIA`): it may have committed under a certificate that no peer holds yet. |
+| **Timeouts reach n views at most; believe the peers' up to that; sign nothing for n views more** | Safe in the model with a liar and three wipes. |
+
+The counterexamples take a liar and two wiped disks among five, which is more than f. The rule is kept
+anyway, so that a stale operator that is noticed takes nothing from the margin that the quorum has.
+
+**Getting back in.** n views on is the same leader again, so a rejoin is one renewal that keeps the central
+seat, and a liar gains no seat by asking. A lying answer can make it two, so two are granted at once. In
+the simulation on the steady map, a renewal pauses output for 263 ms, or 309 with 20 ms of jitter, and the
+p99 wait around it rises from 392 to 584 ms. That is why each operator then gets only one a minute.
+
+**The price.** A stale operator signs no timeout, so its renewal needs q others. If more than n-q disks are
+replaced at once, the network stops until enough of the real ones return. That is beyond f faults, and
+stopping is the safe failure.
+
+**What is not caught.** Evidence that only the peers who did not answer hold. The lane header is signed
+every tick and kept on peers' disks, so this needs the operator to have been cut off from every answering
+peer since its disk was copied. It is then one faulty operator.
