@@ -20,9 +20,13 @@ type network struct {
 	makerShare float64
 	capacity   float64       // transactions a second
 	delay      time.Duration // the lag of an empty queue
-	now        time.Duration
-	queue      []slice
-	history    []progress
+	// lumpy makes the feed show nothing of a backlog until all of it is done.
+	lumpy   bool
+	lumpEnd time.Duration
+	done    progress
+	now     time.Duration
+	queue   []slice
+	history []progress
 }
 
 type slice struct {
@@ -109,7 +113,7 @@ func (n *network) offer(count int, t *tally) (admitted int) {
 }
 
 func (n *network) order() (ordered float64) {
-	state := n.history[len(n.history)-1]
+	state := &n.done
 	for budget := n.capacity * step.Seconds(); len(n.queue) > 0 && budget > 0; {
 		taken := min(budget, n.queue[0].left)
 		budget, ordered = budget-taken, ordered+taken
@@ -118,7 +122,11 @@ func (n *network) order() (ordered float64) {
 		}
 	}
 	state.size += ordered
-	n.history = append(n.history, state)
+	if n.lumpy && state.watermark < n.lumpEnd {
+		n.history = append(n.history, n.history[len(n.history)-1])
+	} else {
+		n.history, n.lumpEnd = append(n.history, *state), n.now
+	}
 	return ordered
 }
 
@@ -146,6 +154,23 @@ func TestField08OverloadIsShedAlikeHeaviestFirstAndRecovers(t *testing.T) {
 		n.run(4*time.Second, 0.5*capacity)
 		if after := n.run(time.Second, 0.9*capacity); after.admitted != after.offered || after.worstLag > 600*time.Millisecond {
 			t.Errorf("no recovery: %+v", after)
+		}
+	}
+}
+
+// A saturated disk syncs all that has gathered at once, so the feed moves in
+// lumps whose silences look like outages.
+func TestOverloadIsShedWhenTheFeedMovesInLumps(t *testing.T) {
+	const capacity = 30_000
+	for _, factor := range []float64{1.5, 2, 3} {
+		n := newNetwork(capacity)
+		n.lumpy, n.makerShare = true, 0.8
+		n.run(3*time.Second, 0.3*capacity)
+		onset := n.run(10*time.Second, factor*capacity)
+		held := n.run(10*time.Second, factor*capacity)
+		t.Logf("%.1f times capacity: onset %+v, held %+v", factor, onset, held)
+		if held.ordered < 0.9*10*capacity || held.worstLag > MaxLag || held.lightRefused > 0 {
+			t.Error("shedding left capacity unused, or was late or unfair")
 		}
 	}
 }
