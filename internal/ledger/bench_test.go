@@ -81,3 +81,20 @@ func benchmarkLedger(b *testing.B, frame int, scattered bool) {
 	b.ReportMetric(float64(sealing)/float64(b.N*perBlock), "seal-ns/tx")
 	b.ReportMetric(float64(memory.HeapAlloc)/float64(refs+sealer.Remembered()+1), "B/name")
 }
+
+// BenchmarkTable fills a table with one expiry, the worst case for its longest
+// pause. Use -benchtime 12000000x.
+func BenchmarkTable(b *testing.B) {
+	random, table := rand.New(rand.NewPCG(1, 2)), newTable()
+	var number uint64
+	var longest time.Duration
+	last := time.Now()
+	for b.Loop() {
+		name := randomName(random, start)
+		table.add(&name, number)
+		if number++; number%warmSpan == 0 {
+			longest, last = max(longest, time.Since(last)), time.Now()
+		}
+	}
+	b.ReportMetric(float64(longest.Milliseconds()), "longest-ms")
+}

@@ -29,10 +29,6 @@ const (
 	// CheckpointInterval is the agreed time between checkpoints.
 	CheckpointInterval = 2 * protocol.Second
 
-	// MaxLonely bounds a lane's pending references that f or fewer lanes list,
-	// which may have no body. At the bound, the lane's new references are skipped.
-	MaxLonely = 1 << 18
-
 	// patience is the least number of references that are ordered between the
 	// expiry of a lonely reference and its being abandoned. It counts references
 	// and not time, so that no outage uses it up, and so that it bounds the
@@ -42,6 +38,11 @@ const (
 	// turn is the most of one lane's entries that are read in a row.
 	turn = 256
 )
+
+// MaxLonely bounds a lane's pending references that f or fewer lanes list, which
+// may have no body. At the bound, the lane's new references are skipped. It falls
+// on large networks, so that what f liars can add to a checkpoint does not grow.
+func MaxLonely(g *protocol.Genesis) int { return 5 << 18 / max(g.F(), 5) }
 
 // Config is what both stages are built from.
 type Config struct {

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -142,7 +141,7 @@ func (o *Orderer) admit(lane int, tx *pool.Tx, at protocol.Stamp, out *Ordered) 
 		tx.Ledger = o.era | done
 		out.Ignored = append(out.Ignored, tx)
 		return
-	case o.rule.Lonely(lane) >= cmp.Or(o.config.maxLonely, MaxLonely):
+	case o.rule.Lonely(lane) >= o.config.maxLonely:
 		out.Skipped = append(out.Skipped, Skip{lane, tx})
 		return
 	default:
@@ -173,7 +172,7 @@ func (o *Orderer) release(slot order.Slot) *pool.Tx {
 // abandon drops the lonely references that expired long ago. They block nothing
 // and may never get a body, yet each keeps every ID of later expiry remembered.
 func (o *Orderer) abandon(out *Ordered) {
-	if o.outputs-o.markOutputs < cmp.Or(o.config.patience, patience) {
+	if o.outputs-o.markOutputs < o.config.patience {
 		return
 	}
 	for i, tx := range o.pending.txs {

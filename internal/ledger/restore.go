@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -24,6 +25,8 @@ type Resolver func(protocol.Ref) *pool.Tx
 // window only if the checkpoint's is not empty, and resolve once for each pending
 // reference, so the genesis checkpoint needs neither.
 func Restore(config Config, c *Checkpoint, window Window, resolve Resolver) (*Orderer, *Sealer, error) {
+	config.maxLonely = cmp.Or(config.maxLonely, MaxLonely(config.Genesis))
+	config.patience = cmp.Or(config.patience, patience)
 	o := &Orderer{config: config, ordered: newTable(), chain: checkpointChain{c.Block.Hash()}}
 	s := &Sealer{ids: newTable(), chain: checkpointChain{c.Block.Hash()}}
 	// Rewind removes references by their count, and must keep all of these.
