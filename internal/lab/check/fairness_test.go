@@ -121,13 +121,15 @@ func BenchmarkJudge(b *testing.B) {
 		name   string
 		jitter time.Duration
 		liars  []int
+		fair   bool
 	}{
-		{"healthy", 2 * ms, nil},
-		{"liars", 2 * ms, []int{2, 5, 8, 14, 17}},
-		{"liars and jitter", 75 * ms, []int{2, 5, 8, 14, 17}},
+		{"healthy", 2 * ms, nil, true},
+		{"liars resisted", 2 * ms, []int{2, 5, 8, 14, 17}, true},
+		{"liars and jitter", 75 * ms, []int{2, 5, 8, 14, 17}, true},
+		{"liars prevail", 2 * ms, []int{2, 5, 8, 14, 17}, false},
 	} {
 		b.Run(test.name, func(b *testing.B) {
-			s := newStory(b, plot{operators: 21, seconds: *benchmarkTxs / 150000, txs: *benchmarkTxs, frame: 10, jitter: test.jitter, liars: test.liars})
+			s := newStory(b, plot{operators: 21, seconds: *benchmarkTxs / 150000, txs: *benchmarkTxs, frame: 10, jitter: test.jitter, liars: test.liars, fair: test.fair})
 			s.batch = func(int) uint64 { return 0 }
 			s.publish().save()
 			s.feeds, s.handed = [2][]record.Page{}, nil

@@ -35,6 +35,7 @@ type plot struct {
 	frame                   int // transactions in each
 	jitter                  time.Duration
 	liars                   []int // they stamp up to 200 ms early or late
+	fair                    bool  // order by the honest operators' median, so that liars invert nothing
 	seed                    uint64
 }
 
@@ -149,7 +150,14 @@ func (s *story) bodyOf(number int) protocol.Tx {
 }
 
 func (s *story) key(frame int) record.Time {
-	return slices.Sorted(slices.Values(s.arrivals[frame]))[2*s.genesis.F()]
+	arrivals := slices.Clone(s.arrivals[frame])
+	if s.fair {
+		for _, liar := range slices.Backward(s.liars) {
+			arrivals = slices.Delete(arrivals, liar, liar+1)
+		}
+	}
+	slices.Sort(arrivals)
+	return arrivals[len(arrivals)/2]
 }
 
 // sort makes every lane's stamps rise strictly, and orders by key.
