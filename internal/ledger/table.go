@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"hash/maphash"
+	"maps"
 	"math/bits"
 
 	"tidewater/protocol"
@@ -16,6 +17,9 @@ const (
 	chunkBits  = 12
 	chunkSize  = 1 << chunkBits
 	firstCells = 16
+	// An index this large is never rebuilt, because that would pause the ledger
+	// for as long as clients who pick one expiry like. A new bucket takes over.
+	largeCells = 1 << 19
 )
 
 // key is the last byte of a name's expiry and 152 bits of its hash. Every node
@@ -46,6 +50,7 @@ type bucket struct {
 	// cells is an open-addressed index. A cell is zero, or a record's place in
 	// the log plus one, with the bits above len(cells) taken from its hash.
 	cells []uint32
+	older *bucket // the full bucket of the same span that this one took over from
 }
 
 func newTable() *table {
@@ -62,25 +67,28 @@ func (t *table) hash(k *key) uint64 { return maphash.Bytes(t.seed, k[:]) }
 
 // get returns the number of a name. Several goroutines may call it at once.
 func (t *table) get(name *[32]byte) (uint64, bool) {
-	b := t.bucket(bucketOf(name))
-	if b == nil {
-		return 0, false
-	}
-	k := keyOf(name)
-	if _, found := b.find(k, t.hash(k)); found != nil {
-		return b.first + uint64(found.offset), true
+	return t.bucket(bucketOf(name)).get(keyOf(name), t.hash(keyOf(name)))
+}
+
+// get searches b, which may be nil, and the buckets that it took over from.
+func (b *bucket) get(k *key, hash uint64) (uint64, bool) {
+	for ; b != nil; b = b.older {
+		if _, found := b.find(k, hash); found != nil {
+			return b.first + uint64(found.offset), true
+		}
 	}
 	return 0, false
 }
 
 // add gives a name a number, unless it has one, and reports whether it did.
 func (t *table) add(name *[32]byte, number uint64) bool {
-	b := t.open(bucketOf(name), number)
-	k := keyOf(name)
-	hash := t.hash(k)
-	cell, found := b.find(k, hash)
-	if found != nil {
+	id, k := bucketOf(name), keyOf(name)
+	b, hash := t.bucket(id), t.hash(k)
+	if _, found := b.get(k, hash); found {
 		return false
+	}
+	if b == nil || int(b.count) >= len(b.cells)/4*3 {
+		b = t.makeRoom(b, id, number)
 	}
 	if b.count%chunkSize == 0 {
 		// The first chunk grows by appending, so that a quiet span stays small.
@@ -89,10 +97,8 @@ func (t *table) add(name *[32]byte, number uint64) bool {
 	last := &b.chunks[len(b.chunks)-1]
 	*last = append(*last, record{*k, uint32(number - b.first)})
 	b.count++
-	b.cells[cell] = b.tag(hash) | b.count
-	if int(b.count) > len(b.cells)/4*3 {
-		t.grow(b)
-	}
+	b.index(hash, b.count)
+	t.recent[uint8(id)] = b
 	return true
 }
 
@@ -103,18 +109,20 @@ func (t *table) bucket(id uint64) *bucket {
 	return t.buckets[id]
 }
 
-func (t *table) open(id, number uint64) *bucket {
-	b := t.bucket(id)
-	if b == nil {
-		// A span is likely to be as busy as the one before.
-		cells := firstCells
-		if before := t.buckets[id-1]; before != nil {
-			cells = max(cells, 1<<bits.Len32(before.count+before.count/2))
-		}
-		b = &bucket{id: id, first: number, cells: make([]uint32, cells)}
-		t.buckets[id] = b
+// makeRoom returns a bucket with room for a span whose bucket is nil or full.
+func (t *table) makeRoom(full *bucket, id, number uint64) *bucket {
+	cells := firstCells
+	switch before := t.buckets[id-1]; {
+	case full != nil && len(full.cells) < largeCells:
+		t.grow(full)
+		return full
+	case full != nil:
+		cells = 4 * len(full.cells)
+	case before != nil: // a span is likely to be as busy as the one before
+		cells = min(max(cells, 1<<bits.Len32(before.count+before.count/2)), largeCells)
 	}
-	t.recent[uint8(id)] = b
+	b := &bucket{id: id, first: number, cells: make([]uint32, cells), older: full}
+	t.buckets[id] = b
 	return b
 }
 
@@ -122,7 +130,7 @@ func (b *bucket) mask() uint32           { return uint32(len(b.cells) - 1) }
 func (b *bucket) tag(hash uint64) uint32 { return uint32(hash>>32) &^ b.mask() }
 func (b *bucket) at(i uint32) *record    { return &b.chunks[i>>chunkBits][i%chunkSize] }
 
-// find returns the cell and record of k, or else the empty cell where it belongs.
+// find returns the cell and record of k, or a nil record.
 func (b *bucket) find(k *key, hash uint64) (uint32, *record) {
 	mask, tag := b.mask(), b.tag(hash)
 	for cell := uint32(hash) & mask; ; cell = (cell + 1) & mask {
@@ -142,25 +150,32 @@ func (b *bucket) find(k *key, hash uint64) (uint32, *record) {
 // relies on.
 func (t *table) grow(b *bucket) {
 	b.cells = make([]uint32, 2*len(b.cells))
-	mask := b.mask()
 	for i := range b.count {
-		hash := t.hash(&b.at(i).key)
-		cell := uint32(hash) & mask
-		for b.cells[cell] != 0 {
-			cell = (cell + 1) & mask
-		}
-		b.cells[cell] = b.tag(hash) | (i + 1)
+		b.index(t.hash(&b.at(i).key), i+1)
 	}
+}
+
+func (b *bucket) index(hash uint64, place uint32) {
+	cell := uint32(hash) & b.mask()
+	for b.cells[cell] != 0 {
+		cell = (cell + 1) & b.mask()
+	}
+	b.cells[cell] = b.tag(hash) | place
 }
 
 // truncate removes the names whose number is at least from. Newest first, a
 // cell can simply be emptied: no older record's search passed over it.
 func (t *table) truncate(from uint64) {
-	for _, b := range t.buckets {
-		if b.first >= from {
-			t.remove(b)
+	clear(t.recent[:])
+	for id, b := range t.buckets {
+		for b != nil && b.first >= from {
+			b = b.older
+		}
+		if b == nil {
+			delete(t.buckets, id)
 			continue
 		}
+		t.buckets[id] = b
 		for r := b.at(b.count - 1); b.first+uint64(r.offset) >= from; r = b.at(b.count - 1) {
 			cell, _ := b.find(&r.key, t.hash(&r.key))
 			b.cells[cell] = 0
@@ -175,33 +190,25 @@ func (t *table) truncate(from uint64) {
 
 // forget removes the buckets whose names all expire before horizon.
 func (t *table) forget(horizon protocol.Stamp) {
-	for id, b := range t.buckets {
-		if id < uint64(horizon/bucketSpan) {
-			t.remove(b)
-		}
-	}
+	clear(t.recent[:])
+	maps.DeleteFunc(t.buckets, func(id uint64, _ *bucket) bool { return id < uint64(horizon/bucketSpan) })
 }
 
 // least returns the lowest number that forget(horizon) would keep, or limit.
 func (t *table) least(horizon protocol.Stamp, limit uint64) uint64 {
 	for id, b := range t.buckets {
-		if id >= uint64(horizon/bucketSpan) {
+		for ; b != nil && id >= uint64(horizon/bucketSpan); b = b.older {
 			limit = min(limit, b.first)
 		}
 	}
 	return limit
 }
 
-func (t *table) remove(b *bucket) {
-	delete(t.buckets, b.id)
-	if t.recent[uint8(b.id)] == b {
-		t.recent[uint8(b.id)] = nil
-	}
-}
-
 func (t *table) len() (names int) {
 	for _, b := range t.buckets {
-		names += int(b.count)
+		for ; b != nil; b = b.older {
+			names += int(b.count)
+		}
 	}
 	return names
 }

@@ -45,6 +45,32 @@ func TestTableMatchesAMap(t *testing.T) {
 	}
 }
 
+func TestOneExpiryForEverything(t *testing.T) {
+	const count = largeCells
+	table := newTable()
+	name := func(i uint64) *[32]byte {
+		var name [32]byte
+		binary.BigEndian.PutUint64(name[8:], i)
+		return &name
+	}
+	for _, keep := range []uint64{count - 5, largeCells / 4 * 3, 5} {
+		for i := uint64(table.len()); i < count; i++ {
+			if !table.add(name(i), i) || table.add(name(i/2), i) {
+				t.Fatalf("name %d was not added exactly once", i)
+			}
+		}
+		if table.buckets[0].older == nil || table.least(0, count) != 0 {
+			t.Fatal("no second bucket took over, or it hides the first")
+		}
+		table.truncate(keep)
+		for i := range uint64(count) {
+			if got, found := table.get(name(i)); found != (i < keep) || found && got != i {
+				t.Fatalf("keeping %d: name %d gives %d, %v", keep, i, got, found)
+			}
+		}
+	}
+}
+
 // A client can fix some bytes of its names, and a liar all of them.
 func TestGroundNamesDoNotCrowdTheIndex(t *testing.T) {
 	for offset := 6; offset+2 <= bucketBytes+len(key{}); offset++ {
