@@ -3,8 +3,8 @@
 //
 // It judges every transaction. It shares formats with the product, but no
 // ordering code and no tree building: it never recomputes the order, it looks
-// for pairs that the order should have kept apart. docs/lab-report.md says what
-// counts as a violation of each promise.
+// for pairs that the order should have put the other way round.
+// docs/lab-report.md says what counts as a violation of each promise.
 //
 // Everything is held in memory, at about 140 bytes a transaction and 8 more for
 // each operator, in a few arrays that have no pointers.

@@ -11,6 +11,7 @@ import (
 
 	"tidewater/internal/lab/record"
 	"tidewater/internal/lab/report"
+	"tidewater/internal/lab/rivals"
 	"tidewater/internal/lab/workload"
 	"tidewater/protocol"
 )
@@ -254,7 +255,10 @@ func TestCrashedOperatorIsFaultyUntilItCatchesUp(t *testing.T) {
 	}
 }
 
-func TestRaceIsAlsoScoredByMedianStamp(t *testing.T) {
+func TestRaceIsAlsoScoredByRivalRules(t *testing.T) {
+	if rivals.Median([][]protocol.Stamp{{1, 1, missing, missing, missing}})[0] != -1 {
+		t.Fatal("package rivals writes a missing stamp another way")
+	}
 	s := newStory(t, smallPlot)
 	position := plantPair(s, []time.Duration{99, 20, 30, 40, 50}, []time.Duration{1, 26, 36, 46, 56})
 	s.order[position], s.order[position+1] = 500, 501

@@ -2,7 +2,6 @@ package check
 
 import (
 	"slices"
-	"sort"
 
 	"tidewater/internal/lab/report"
 	"tidewater/protocol"
@@ -13,8 +12,6 @@ const (
 	stretchSize = 1 << 15
 	// groupSize is how many positions share one entry of the table of lowest stamps.
 	groupSize = 1 << 10
-	// scanLimit is the most rivals that are compared one by one, without a tree.
-	scanLimit = 128
 	// maxLeaders bounds the search for a position that has already broken a
 	// promise, so that a badly broken order is still judged quickly.
 	maxLeaders = 256
@@ -55,20 +52,20 @@ func (c *checker) judgeOrder() {
 	})
 }
 
-// rival is a position with two ranks of its honest stamps. A leader's are no
+// candidate is a position with two ranks of its honest stamps. A leader's are no
 // higher than those of the transaction that it leads.
-type rival struct {
+type candidate struct {
 	position int
 	low, key protocol.Stamp
 }
 
-// rivals lists a stretch's positions, and then all later ones that could lead one of them.
-func (c *checker) rivals(s stretch, lows []protocol.Stamp) []rival {
-	rivals := make([]rival, 0, 2*(s.to-s.from))
-	var top rival
+// candidates lists a stretch's positions, and then all later ones that could lead one of them.
+func (c *checker) candidates(s stretch, lows []protocol.Stamp) []candidate {
+	candidates := make([]candidate, 0, 2*(s.to-s.from))
+	var top candidate
 	for i := s.from; i < s.to; i++ {
 		low, key := ranks(c.vector(i), s.honest, c.f)
-		if rivals = append(rivals, rival{i, low, key}); c.rows[i].key != missing {
+		if candidates = append(candidates, candidate{i, low, key}); c.rows[i].key != missing {
 			top.low, top.key = max(top.low, low), max(top.key, key)
 		}
 	}
@@ -82,38 +79,29 @@ func (c *checker) rivals(s stretch, lows []protocol.Stamp) []rival {
 				continue
 			}
 			if low, key := ranks(c.vector(i), s.honest, c.f); low <= top.low && key <= top.key {
-				rivals = append(rivals, rival{i, low, key})
+				candidates = append(candidates, candidate{i, low, key})
 			}
 		}
 	}
-	return rivals
+	return candidates
 }
 
 func (c *checker) judgeStretch(s stretch, lows []protocol.Stamp) {
-	rivals := c.rivals(s, lows)
-	floors := make([]protocol.Stamp, len(rivals)+1) // the lowest key from each rival on
-	floors[len(rivals)] = missing
-	for i, r := range slices.Backward(rivals) {
+	candidates := c.candidates(s, lows)
+	floors := make([]protocol.Stamp, len(candidates)+1) // the lowest key from each candidate on
+	floors[len(candidates)] = missing
+	for i, r := range slices.Backward(candidates) {
 		floors[i] = min(floors[i+1], r.key)
 	}
-	var tree *rivalTree
-	for i, b := range rivals[:s.to-s.from] {
+	for i, b := range candidates[:s.to-s.from] {
 		if floors[i+1] > b.key || c.rows[b.position].key == missing {
 			continue
 		}
 		v := verdict{checker: c, honest: s.honest, position: b.position}
-		later := rivals[i+1:]
-		if reach := sort.Search(len(later), func(j int) bool { return floors[i+1+j] > b.key }); reach <= scanLimit {
-			for _, a := range later[:reach] {
-				if a.key <= b.key && a.low <= b.low {
-					v.consider(a.position)
-				}
+		for j := i + 1; j < len(candidates) && floors[j] <= b.key; j++ {
+			if a := &candidates[j]; a.key <= b.key && a.low <= b.low && !v.consider(a.position) {
+				break
 			}
-		} else {
-			if tree == nil {
-				tree = newRivalTree(&c.table, rivals, s.honest)
-			}
-			tree.search(b, v.consider)
 		}
 		v.record()
 	}

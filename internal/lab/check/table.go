@@ -12,8 +12,8 @@ import (
 )
 
 // missing is the stamp in a lane that does not list a transaction. It is later
-// than any other.
-const missing protocol.Stamp = math.MaxInt64
+// than any other, and package rivals writes it the same way.
+const missing = protocol.MaxStamp
 
 // rowNumber names a row. A row below table.placed is that position of the feed.
 type rowNumber = int32

@@ -148,10 +148,12 @@ func (r *Report) raceChart() *chart {
 	won := func(race Race) uint64 { return race.Won }
 	liars, probes := curve(r.Races, won), curve(r.Probes, won)
 	byMedian := curve(r.Races, func(race Race) uint64 { return race.WonByMedian })
+	byMajority := curve(r.Races, func(race Race) uint64 { return race.WonByMajority })
 	c := newChart("Races that the later transaction won, by the least lead of the earlier", narrowChart,
-		categories(labels), linear(highest(liars, probes, byMedian), "%g%%"))
-	c.line("liars, under a median rule", "grey", byMedian)
+		categories(labels), linear(highest(liars, probes, byMedian, byMajority), "%g%%"))
 	c.line("honest probes", "blue", probes)
 	c.line("liars", "red", liars)
+	c.line("liars, if by median", "grey", byMedian)
+	c.line("liars, if by majority", "orange", byMajority)
 	return c
 }

@@ -145,8 +145,9 @@ type Race struct {
 	Lead  Millis `json:"lead_ms"`
 	Tried uint64 `json:"tried"`
 	Won   uint64 `json:"won"`
-	// WonByMedian is what Won would be if the same lanes were ordered by median stamp.
-	WonByMedian uint64 `json:"won_by_median"`
+	// What Won would be if the same lanes were ordered by two other rules.
+	WonByMedian   uint64 `json:"won_by_median"`
+	WonByMajority uint64 `json:"won_by_majority"`
 }
 
 // Leads are the steps by which races are grouped.
