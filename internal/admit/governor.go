@@ -83,7 +83,8 @@ func (g *governor) step(latest sample, offered float64) float64 {
 	target := TargetLag + g.excused
 	late := latest.Lag > target
 	g.measure(latest, late)
-	if !g.shedding && late && (offered > surge*g.capacity || g.slipping(latest)) {
+	slipping := g.steady(latest) && latest.Lag > g.samples.asOf(latest.at-window).Lag
+	if !g.shedding && late && (slipping || offered > surge*g.capacity) {
 		g.shedding, g.peak, g.doubt = true, 0, latest
 	}
 	rate := unlimited
@@ -133,16 +134,15 @@ func (g *governor) measure(latest sample, late bool) {
 	g.capacity = max(g.capacity, g.carried)
 }
 
-// slipping reports whether the feed has kept moving, and still fallen further behind.
-func (g *governor) slipping(latest sample) bool {
-	steady := latest.at-g.moves[len(g.moves)-1].at < stall/2 && latest.at-g.resumed > window
-	return steady && latest.Lag > g.samples.asOf(latest.at-window).Lag
+// steady reports whether the feed has kept moving for a window.
+func (g *governor) steady(latest sample) bool {
+	return latest.at-g.moves[len(g.moves)-1].at < stall/2 && latest.at-g.resumed > window
 }
 
 // review ends shedding that lowers the feed's rate but not its lag.
 func (g *governor) review(latest sample, target time.Duration) {
 	g.peak = max(g.peak, g.carried)
-	if latest.Lag < target+margin/2 || latest.Lag > MaxLag || g.carried > g.peak*0.9 || latest.Lag < g.doubt.Lag-margin/2 {
+	if !g.steady(latest) || latest.Lag < target+margin/2 || g.carried > g.peak*0.9 || latest.Lag < g.doubt.Lag-margin/2 {
 		g.doubt = latest
 	} else if latest.at-g.doubt.at > patience {
 		g.excused, g.shedding = min(latest.Lag+margin, MaxLag-margin)-TargetLag, false
