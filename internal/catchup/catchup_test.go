@@ -61,13 +61,14 @@ type lie func(w *network, m message) (message, time.Duration)
 // falseChunks offers the true certificates with other chunks, and serves those.
 func falseChunks(delay time.Duration) lie {
 	return func(_ *network, m message) (message, time.Duration) {
+		data := make([]byte, 16)
 		switch m := m.(type) {
 		case *offers:
 			for _, o := range m.list {
-				o.length, o.chunks = 100*chunkBytes, slices.Repeat([]protocol.Hash{sha256.Sum256([]byte("false"))}, 100)
+				o.chunks = slices.Repeat([]protocol.Hash{sha256.Sum256(data)}, len(o.chunks))
 			}
 		case *chunk:
-			return &chunk{m.id, m.index, []byte("false")}, delay
+			return &chunk{m.id, m.index, data}, delay
 		}
 		return m, 0
 	}
@@ -109,12 +110,15 @@ var lies = map[string]lie{
 		}
 		return m, 0
 	},
-	"bad data": func(_ *network, m message) (message, time.Duration) {
-		switch m := m.(type) {
-		case *entries:
-			m.proven.Entries[0].ID[9]++
-		case *chunk:
-			m.data[0]++
+	"bad entries": func(_ *network, m message) (message, time.Duration) {
+		if e, ok := m.(*entries); ok {
+			e.proven.Entries[len(e.proven.Entries)-1].ID[9]++
+		}
+		return m, 0
+	},
+	"bad chunks": func(_ *network, m message) (message, time.Duration) {
+		if c, ok := m.(*chunk); ok {
+			c.data[0]++
 		}
 		return m, 0
 	},
@@ -125,7 +129,7 @@ var lies = map[string]lie{
 		return m, 0
 	},
 	"false chunks":          falseChunks(0),
-	"trickled false chunks": falseChunks(900 * time.Millisecond),
+	"trickled false chunks": falseChunks(4 * time.Second),
 }
 
 // corrupt makes the five peers that node 0 asks first lie.
