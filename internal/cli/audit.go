@@ -103,8 +103,8 @@ func (r *auditRun) blocks(span protocol.Stamp) uint64 {
 func (r *auditRun) auditRange(ctx context.Context) (*audit.Report, error) {
 	head := r.head()
 	from, to := r.From, cmp.Or(r.To, head.Height)
-	if from > head.Height {
-		return nil, fmt.Errorf("there is no block %d yet; the latest is %d", from, head.Height)
+	if max(from, 1) > head.Height && !r.saved() {
+		return nil, fmt.Errorf("there is no block %d yet; the latest is %d", max(from, 1), head.Height)
 	}
 	if r.options.FromHeight = from; r.Last > 0 {
 		span := protocol.SpanOf(r.Last)

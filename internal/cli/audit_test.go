@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"tidewater/internal/config"
+	"tidewater/internal/localnet"
+	"tidewater/protocol"
+)
+
+// startOperators runs five operators in this process, and moves to their folder.
+func startOperators(t *testing.T) *protocol.Genesis {
+	dir := t.TempDir()
+	network, err := localnet.Create("", dir, localnet.Options{Operators: 5})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Chdir(dir)
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	t.Cleanup(func() { stop(); running.Wait() })
+	for i := range 5 {
+		running.Go(func() {
+			Run(ctx, []string{"start", "--config", filepath.Join(network.Dir(i), defaultConfig)}, nil, io.Discard, io.Discard)
+		})
+	}
+	g, err := config.ReadGenesis("genesis.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return g
+}
+
+// submitWhenUp returns the ID of a new ordered transaction.
+func submitWhenUp(t *testing.T) string {
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		var out, errs strings.Builder
+		var receipt protocol.Receipt
+		if Run(t.Context(), []string{"submit", "hello"}, nil, &out, &errs) == 0 && json.Unmarshal([]byte(out.String()), &receipt) == nil {
+			return receipt.Entry.ID.String()
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("no receipt: %s", errs.String())
+		}
+	}
+}
+
+func TestAuditOfARunningNetwork(t *testing.T) {
+	g := startOperators(t)
+	a, b := submitWhenUp(t), submitWhenUp(t)
+	// A receipt may come from an operator that is ahead of this one.
+	var reports []byte
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
+		response, err := http.Get(g.Operators[0].ClientURL + "/v1/reports")
+		if err == nil {
+			reports, _ = io.ReadAll(response.Body)
+			response.Body.Close()
+			err = os.WriteFile("reports.bin", reports, 0o600)
+		}
+		status, output := runCommand(t, "audit", "--reports", "reports.bin", "--explain", a, b)
+		if status == 0 {
+			break
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("%v: %s", err, output)
+		}
+	}
+	truncated := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_, _ = w.Write(reports[:len(reports)/2])
+	}))
+	defer truncated.Close()
+
+	for _, c := range []struct {
+		line   string
+		status int
+		says   string
+	}{
+		{"--help", 0, "tidewater audit --last 30s"},
+		{"", 0, "positions recomputed, from position 0"},
+		{"--last 1s --skip-signatures", 0, "OMITTED"},
+		{"--from 2 --json", 0, `"operators"`},
+		{"--explain " + b + " " + a, 0, "A came first: " + a},
+		{"--reports reports.bin", 0, "Blocks 1 to"},
+		{"--reports " + truncated.URL, 1, "cut short"},
+		{"--from 999999999", 1, "no block 999999999 yet"},
+		{"--explain " + a + " " + a, 1, "two different"},
+		{"--explain " + a, 2, "two transaction IDs"},
+		{"--from 9 --to 3", 2, "ends before it starts"},
+		{"--reports reports.bin --last 1s", 2, "audited whole"},
+	} {
+		if status, output := runCommand(t, strings.Fields("audit "+c.line)...); status != c.status || !strings.Contains(output, c.says) {
+			t.Errorf("audit %s: want status %d and %q, got %d and:\n%s", c.line, c.status, c.says, status, output)
+		}
+	}
+}
