@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -38,6 +39,9 @@ type Lanes struct {
 	pool   *pool.Pool
 	chains []chain
 
+	dropped []*Segment // whose runs the pool still holds
+	sorted  bool
+
 	now       Time
 	watermark protocol.Stamp // of the last final block
 }
@@ -67,6 +71,7 @@ func (l *Lanes) earn(txs int) {
 
 // Tick retries what time alone held back.
 func (l *Lanes) Tick() {
+	l.releaseSome()
 	for lane := range l.chains {
 		l.advance(lane)
 	}
@@ -155,10 +160,24 @@ func (l *Lanes) Abandon() {
 	c.drop(func(s *Segment) bool { return s.Height > c.final.Height }, l.release)
 }
 
-func (l *Lanes) release(s *Segment) {
-	for _, e := range s.Entries {
-		l.pool.Release(e.Run)
+func (l *Lanes) release(s *Segment) { l.dropped, l.sorted = append(l.dropped, s), false }
+
+// releaseSome lets the pool forget a part of what was dropped. Seconds of
+// traffic are dropped at once, and releasing them at once would stall votes.
+func (l *Lanes) releaseSome() {
+	if !l.sorted {
+		// The work comes with a run's last holder, so take all lanes in step.
+		slices.SortStableFunc(l.dropped, func(a, b *Segment) int { return cmp.Compare(a.arrived, b.arrived) })
+		l.sorted = true
 	}
+	count := min(len(l.dropped), 2*len(l.chains)+len(l.dropped)/256)
+	for _, s := range l.dropped[:count] {
+		for _, e := range s.Entries {
+			l.pool.Release(e.Run)
+		}
+	}
+	clear(l.dropped[:count])
+	l.dropped = l.dropped[count:]
 }
 
 // All yields every segment held.

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"slices"
 	"time"
 
 	"tidewater/protocol"
@@ -85,6 +86,9 @@ func (p *Pool) Resolve(m Mention) *Run {
 func (p *Pool) adopt(m Mention) *Run {
 	items := m.Long.Items
 	run := &Run{Digest: m.Long.Digest, Txs: make([]*Tx, len(items)), holds: 1}
+	for i := range items {
+		p.txs.first.warm(keyOf(1, (*protocol.Hash)(&items[i].Ref)))
+	}
 	var spare []Tx // one allocation a run
 	for i := range items {
 		name := (*protocol.Hash)(&items[i].Ref)
@@ -165,9 +169,16 @@ func (p *Pool) Pin(txs []*Tx) {
 
 // Unpin undoes one Pin.
 func (p *Pool) Unpin(txs []*Tx) {
-	for _, tx := range txs {
-		if tx.holds--; tx.holds == 0 {
-			p.txs.remove(keyOf(1, tx.name()), tx)
+	for part := range slices.Chunk(txs, 64) {
+		for _, tx := range part {
+			if tx.holds == 1 {
+				p.txs.first.warm(keyOf(1, tx.name()))
+			}
+		}
+		for _, tx := range part {
+			if tx.holds--; tx.holds == 0 {
+				p.txs.remove(keyOf(1, tx.name()), tx)
+			}
 		}
 	}
 }

@@ -2,6 +2,7 @@ package pool
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -104,4 +105,34 @@ func FuzzReadMention(f *testing.F) {
 			t.Fatal("a mention resolved to another run")
 		}
 	})
+}
+
+func TestSlotsAgreeWithAMap(t *testing.T) {
+	random, got, want := rand.New(rand.NewPCG(1, 2)), newSlots[int](), map[Key]int{}
+	for step := 1; step < 400_000; step++ {
+		key, filling := Key(1+random.IntN(20_000)), step/100_000%2 == 0
+		if got.get(key) != want[key] || got.count != len(want) {
+			t.Fatalf("step %d: key %d has %d, not %d", step, key, got.get(key), want[key])
+		}
+		if _, taken := want[key]; filling && got.add(key, step) {
+			want[key] = step
+		} else if taken && (!filling || step%4 == 0) {
+			got.remove(key)
+			delete(want, key)
+		}
+	}
+}
+
+// BenchmarkPool takes in frames of 32 and lets them go, with two million held.
+func BenchmarkPool(b *testing.B) {
+	random, p := rand.NewChaCha8([32]byte{}), New()
+	items := make([]Item, 32)
+	for i := 0; b.Loop(); i++ {
+		for j := range items {
+			_, _ = random.Read(items[j].Ref[24:])
+		}
+		p.Resolve(Mention{Key: keyOf(32, (*protocol.Hash)(&items[0].Ref)), Long: &Long{Digest: protocol.Hash(items[0].Ref), Items: items}})
+		p.Tick(time.Duration(i) * 32 * time.Microsecond)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(32*b.N), "ns/tx")
 }

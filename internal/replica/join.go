@@ -86,7 +86,7 @@ func (r *Replica) tickJoining() {
 	if joined := j.service.Joined(); joined != nil {
 		j.searching, j.fetching = false, false
 		r.restoreJoined(joined)
-	} else if j.fetching = j.service.Status().Height != 0; j.fetching {
+	} else if j.fetching = j.service.Status().Vouched; j.fetching {
 		r.lanes.PruneArrivals(r.now.Clock - joinBuffer)
 	}
 }

@@ -109,7 +109,9 @@ func (r *Replica) restore(last *history.Checkpoint) error {
 	r.retain(state.checkpoint, state.pending)
 	// Nothing that was read may be forgotten before a newer checkpoint is final.
 	r.chain.retained[0].logEnd = max(r.Log.Mark(wal.OwnerReplica), r.Log.First())
-	return nil
+	// Retention may have to free a full disk before anything can be written.
+	r.Archive.SetFloor(r.chain.retained[0].logEnd, checkpoint.Window)
+	return r.Archive.Maintain()
 }
 
 // ledgerState is both stages of the ledger at a checkpoint.

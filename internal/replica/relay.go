@@ -20,8 +20,11 @@ const (
 )
 
 // relayAllowance bounds the transactions that one lane's word alone can bring
-// into this one, past every limit at the door.
-var relayAllowance = allowance{perSecond: 30_000, burst: 60_000}
+// into this one, past every limit at the door. Any f lanes share 100,000 a second.
+func (r *Replica) relayAllowance() allowance {
+	perSecond := 100_000 / max(r.Genesis.F(), 3)
+	return allowance{perSecond: perSecond, burst: 2 * perSecond}
+}
 
 // relay gets into the own lane whatever another lane lists: one honest receiver
 // is then enough for a transaction to be ordered.
@@ -99,7 +102,7 @@ func (r *Replica) tryRelay(run *pool.Run) bool {
 
 func (r *Replica) charge(listers pool.Set, txs int) bool {
 	for l := range r.relay.allowed {
-		if listers.Has(l) && r.relay.allowed[l].take(relayAllowance, r.now.Since, txs) {
+		if listers.Has(l) && r.relay.allowed[l].take(r.relayAllowance(), r.now.Since, txs) {
 			return true
 		}
 	}

@@ -1,0 +1,107 @@
+package pool
+
+import "math/rand/v2"
+
+const (
+	// Shards grow one at a time, so that no growth stalls the pool.
+	shardBits    = 8
+	minimumSlots = 8
+)
+
+// slots maps keys to values by open addressing. Unlike the built-in map it lets
+// a caller start the cache misses of many keys at once, and they are most of
+// the cost of a table of millions.
+type slots[T any] struct {
+	shards [1 << shardBits]shard[T]
+	salt   uint64 // keeps clients from aiming keys at one place; no result depends on it
+	count  int
+	warmed Key // only so that warm's loads are not optimised away
+}
+
+type shard[T any] struct {
+	slots []slot[T]
+	count int
+}
+
+// A slot is empty if its key is zero, as no run's is.
+type slot[T any] struct {
+	key   Key
+	value T
+}
+
+func newSlots[T any]() *slots[T] {
+	s := &slots[T]{salt: rand.Uint64() | 1}
+	for i := range s.shards {
+		s.shards[i].slots = make([]slot[T], minimumSlots)
+	}
+	return s
+}
+
+// home returns a key's shard, and the first slot there that may hold it.
+func (s *slots[T]) home(key Key) (*shard[T], int) {
+	hash := uint64(key) * s.salt
+	in := &s.shards[hash>>(64-shardBits)]
+	return in, int(uint64(uint32(hash>>(32-shardBits))) * uint64(len(in.slots)) >> 32)
+}
+
+// seek returns the slot that holds key, or else the empty one that would.
+func (s *slots[T]) seek(key Key) (*shard[T], int) {
+	in, i := s.home(key)
+	for in.slots[i].key != key && in.slots[i].key != 0 {
+		i = (i + 1) & (len(in.slots) - 1)
+	}
+	return in, i
+}
+
+// warm brings key's slot into the cache without waiting for it.
+func (s *slots[T]) warm(key Key) {
+	in, i := s.home(key)
+	s.warmed += in.slots[i].key
+}
+
+func (s *slots[T]) get(key Key) T {
+	in, i := s.seek(key)
+	return in.slots[i].value
+}
+
+// add stores value unless key is taken, and reports whether it did.
+func (s *slots[T]) add(key Key, value T) bool {
+	in, i := s.seek(key)
+	if in.slots[i].key != 0 {
+		return false
+	}
+	in.slots[i] = slot[T]{key, value}
+	s.count++
+	if in.count++; 2*in.count > len(in.slots) {
+		s.resize(in, 2*len(in.slots))
+	}
+	return true
+}
+
+// remove empties the slot of a key that is present, and moves back those that
+// had to pass it.
+func (s *slots[T]) remove(key Key) {
+	in, hole := s.seek(key)
+	mask := len(in.slots) - 1
+	for i := (hole + 1) & mask; in.slots[i].key != 0; i = (i + 1) & mask {
+		if _, home := s.home(in.slots[i].key); (i-home)&mask >= (i-hole)&mask {
+			in.slots[hole], hole = in.slots[i], i
+		}
+	}
+	in.slots[hole] = slot[T]{}
+	s.count--
+	if in.count--; 16*in.count < len(in.slots) && len(in.slots) > minimumSlots {
+		s.resize(in, len(in.slots)/2)
+	}
+}
+
+func (s *slots[T]) resize(in *shard[T], size int) {
+	old := in.slots
+	in.slots = make([]slot[T], size)
+	for _, entry := range old {
+		if entry.key != 0 {
+			_, i := s.seek(entry.key)
+			in.slots[i] = entry
+		}
+	}
+}
