@@ -151,9 +151,9 @@ func (r *Report) raceChart() *chart {
 	byMajority := curve(r.Races, func(race Race) uint64 { return race.WonByMajority })
 	c := newChart("Races that the later transaction won, by the least lead of the earlier", narrowChart,
 		categories(labels), linear(highest(liars, probes, byMedian, byMajority), "%g%%"))
-	c.line("honest probes", "blue", probes)
-	c.line("liars", "red", liars)
 	c.line("liars, if by median", "grey", byMedian)
 	c.line("liars, if by majority", "orange", byMajority)
+	c.line("honest probes", "blue", probes)
+	c.line("liars", "red", liars)
 	return c
 }
