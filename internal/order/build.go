@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"tidewater/internal/order/simd"
 	"tidewater/protocol"
 )
 
@@ -26,7 +27,7 @@ const (
 // refreshIndex takes in the entries that reached f+1 listings in this block.
 func (o *Order) refreshIndex() {
 	x := &o.index
-	if x.live == 0 || x.used > 3*x.live+min(8*x.live+4096, spareColumns) {
+	if x.live == 0 || o.watermark-x.watermarkAtBuild > nearRange/2 || x.used > 3*x.live+min(8*x.live+4096, spareColumns) {
 		o.rebuild()
 		return
 	}
@@ -37,7 +38,7 @@ func (o *Order) refreshIndex() {
 func (o *Order) tendIndex() {
 	x := &o.index
 	distance := o.roots.heap[0].key - x.base
-	if max(distance, -distance) > exactRange/2 || o.tiles()-x.tilesAtBuild > rebuildTiles*uint64(x.live+256) {
+	if max(distance, -distance) > nearRange/2 || o.tiles()-x.tilesAtBuild > rebuildTiles*uint64(x.live+256) {
 		o.rebuild()
 	}
 }
@@ -53,16 +54,22 @@ func (o *Order) rebuild() {
 	x := &o.index
 	o.stats.Rebuilds++
 	o.fresh = x.empty(o.fresh)
-	x.base, x.tilesAtBuild = o.watermark, o.tiles()
+	x.watermarkAtBuild, x.tilesAtBuild = o.watermark, o.tiles()
+	base := o.watermark
 	if len(o.roots.heap) > 0 {
-		x.base = o.roots.heap[0].key
+		base = o.roots.heap[0].key
+	}
+	x.reset(base, o.frontiers)
+	for i, id := range o.fresh {
+		o.prefetch(o.fresh, i+lookahead)
+		x.fit(o.stamps(id))
 	}
 	o.insertFresh()
 }
 
 func (o *Order) insertFresh() {
 	x, c := &o.index, &o.index.cluster
-	c.lanes = o.n
+	c.lanes, c.kernel = o.n, o.kernel
 	c.codes = extend(c.codes[:0], len(o.fresh)*o.n)
 	c.items, c.guesses = c.items[:0], c.guesses[:0]
 	for item, id := range o.fresh {
@@ -70,8 +77,8 @@ func (o *Order) insertFresh() {
 		x.encode(c.codesOf(int64(item)), o.stamps(id), 0)
 		c.items = append(c.items, int64(item))
 	}
-	for _, frontier := range o.frontiers {
-		c.guesses = append(c.guesses, x.code(min(frontier+unheardDelay, Missing)))
+	for lane, frontier := range o.frontiers {
+		c.guesses = append(c.guesses, x.code(lane, min(frontier+unheardDelay, Missing)))
 	}
 	o.insert(c.items)
 	x.endLeaf()
@@ -89,8 +96,8 @@ func (o *Order) insert(items []int64) {
 		}
 		return
 	}
-	c.label(items, c.widestLane(items))
-	if pivot, ok := gapIn(items); ok {
+	widest, trusted := c.wideLanes(items)
+	if pivot, ok := c.gap(items, widest); ok {
 		// A leaf that mixed two clients' sites would be early in every lane, and match every search.
 		cut := splitBelow(items, pivot)
 		o.insert(items[:cut])
@@ -102,6 +109,7 @@ func (o *Order) insert(items []int64) {
 	last := x.used + len(items) - 1
 	roundness := bits.Len(uint(x.used^last)) - 1
 	cut := last>>roundness<<roundness - x.used
+	c.label(items, trusted)
 	partition(items, cut)
 	o.insert(items[:cut])
 	o.insert(items[cut:])
@@ -109,6 +117,7 @@ func (o *Order) insert(items []int64) {
 
 // cluster is the scratch space of insert.
 type cluster struct {
+	kernel  simd.Kernel
 	lanes   int
 	codes   []int32 // lanes for each item
 	guesses []int32 // by lane, for a missing code
@@ -127,11 +136,12 @@ func (c *cluster) label(items []int64, lane int) {
 	}
 }
 
-// gapIn looks for a long stretch of time with no item in it, and returns a value inside.
-func gapIn(items []int64) (pivot int64, ok bool) {
+// gap looks for a long stretch of a lane with no item in it, and returns a label inside.
+func (c *cluster) gap(items []int64, lane int) (pivot int64, ok bool) {
 	if len(items) <= 2*fan {
 		return 0, false
 	}
+	c.label(items, lane)
 	low, high := items[0], items[0]
 	for _, item := range items {
 		low, high = min(low, item), max(high, item)
@@ -163,20 +173,22 @@ func splitBelow(values []int64, pivot int64) (below int) {
 	return below
 }
 
-// widestLane estimates from a few pairs the lane in which items differ most.
-func (c *cluster) widestLane(items []int64) int {
-	var spread [MaxLanes]int64
+// wideLanes estimates from a few pairs the lane in which items differ most, and the (f+1)-th such.
+// Liars can always make theirs the widest, and splitting on those would leave all others loose.
+func (c *cluster) wideLanes(items []int64) (widest, trusted int) {
+	var padded [MaxLanes + 3]Stamp
+	spread := padded[:c.lanes]
 	pairs := min(max(1, bits.Len(uint(len(items)))-3), 8)
 	half := len(items) / 2
 	for pair := range pairs {
 		at := pair * half / pairs
 		a, b := c.codesOf(items[at]), c.codesOf(items[len(items)-1-at])
 		for lane, guess := range c.guesses {
-			gap := int64(min(a[lane], guess)) - int64(min(b[lane], guess))
+			gap := Stamp(min(a[lane], guess)) - Stamp(min(b[lane], guess))
 			spread[lane] += max(gap, -gap)
 		}
 	}
-	return slices.Index(spread[:c.lanes], slices.Max(spread[:c.lanes]))
+	return slices.Index(spread, slices.Max(spread)), slices.Index(spread, c.kernel.Nth(spread, c.lanes-1-c.lanes/4))
 }
 
 // partition moves the k lowest of some distinct values to the front. After enough bad pivots it

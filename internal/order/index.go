@@ -14,7 +14,6 @@ const (
 	missingCode = math.MaxInt32
 	missingCell = math.MaxInt16
 	noOrigin    = missingCode>>simd.LeafShift - missingCell // no code has it, and it leaves missingCode missing
-	exactRange  = 1 << 30                                   // stamps this close to the base have codes of their own: 107 s
 )
 
 type maskKind int
@@ -40,51 +39,23 @@ type level struct {
 // differ between operators. Columns are handed out in order and reclaimed by rebuilding.
 type index struct {
 	lanes, stride, leafCells int
-	base                     Stamp
-	levels                   [maxDepth]level
-	leaves                   []int16   // see simd.LeafCell
-	origins                  []int32   // by group of fan leaves, and then by padded lane
-	entries                  []entryID // by column
-	minima                   []int32   // by lane, of the last leaf, until it ends
-	used                     int       // columns handed out
-	live                     int
+	scale
+	levels  [maxDepth]level
+	leaves  []int16   // see simd.LeafCell
+	origins []int32   // by group of fan leaves, and then by padded lane
+	entries []entryID // by column
+	minima  []int32   // by lane, of the last leaf, until it ends
+	used    int       // columns handed out
+	live    int
 
-	tilesAtBuild uint64
-	cluster      cluster
+	watermarkAtBuild Stamp
+	tilesAtBuild     uint64
+	cluster          cluster
 }
 
 func (x *index) init(lanes int) {
 	x.lanes, x.stride, x.leafCells = lanes, simd.Padded(lanes), simd.LeafCell(lanes+1, 0)
 	x.minima = slices.Repeat([]int32{missingCode}, lanes)
-}
-
-// code maps stamps to 32 bits without ever reversing two: exactly near the base, and with 24 bits
-// of precision further off, where only liars and the far side of an outage are.
-func (x *index) code(at Stamp) int32 {
-	if offset := at - x.base; uint64(offset+exactRange) < 2*exactRange {
-		return int32(offset)
-	}
-	return farCode(at - x.base)
-}
-
-func farCode(offset Stamp) int32 {
-	distance := uint64(max(offset, -offset))
-	octave := bits.Len64(distance) - 31
-	code := exactRange + int32(octave)<<24 + int32(distance>>(octave+6)&(1<<24-1))
-	if offset < 0 {
-		return -code
-	}
-	return code
-}
-
-// encode fills codes from a row of stamps, each made earlier by back.
-func (x *index) encode(codes []int32, stamps []Stamp, back Stamp) {
-	for lane, at := range stamps {
-		codes[lane] = missingCode
-		if at != Missing {
-			codes[lane] = x.code(max(at-back, -1))
-		}
-	}
 }
 
 // top is the lowest level that has a single tile.
@@ -114,7 +85,7 @@ func (x *index) setLeaf(column, lane int, code int32) {
 func (x *index) write(writes []write) {
 	for _, w := range writes {
 		if column := int(w.column); column >= 0 {
-			code := x.code(w.at)
+			code := x.code(w.lane, w.at)
 			x.setLeaf(column, w.lane, code)
 			x.lower(1, column>>4, w.lane, code)
 		}

@@ -117,7 +117,7 @@ func checkPromises(w *world, out []placed) error {
 	position, batch := w.positions(out)
 	for b, rowB := range w.stamps {
 		if position[b] < 0 {
-			if key := nthLowest(rowB, w.Lanes/2+1); key != Missing && Missing-1-key >= w.Deadline {
+			if key := nthLowest(rowB, w.Lanes/2+1); nthLowest(w.cuts[len(w.cuts)-1], w.Lanes/4+1)-key >= w.Deadline {
 				return fmt.Errorf("promise 4: %d was never output", b)
 			}
 			continue

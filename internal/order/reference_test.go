@@ -122,7 +122,7 @@ func (r *reference) follow(b *referenceTx, weighed bool) (referenceEdge, bool) {
 			continue
 		}
 		e := referenceEdge{a, b, r.strength(a, b)}
-		if r.aboveFloor(a, b) {
+		if e.strength == nil || r.aboveFloor(a, b) {
 			heeded = append(heeded, e)
 		}
 		if e.strength == nil {
@@ -135,7 +135,7 @@ func (r *reference) follow(b *referenceTx, weighed bool) (referenceEdge, bool) {
 	switch {
 	case !weighed && len(heeded) > 0:
 		return slices.MinFunc(heeded, lowestKey), true
-	case len(infinite) > 0:
+	case weighed && len(infinite) > 0:
 		return slices.MinFunc(infinite, lowestKey), true
 	case weighed && len(strong) > 0:
 		return slices.MinFunc(strong, func(x, y referenceEdge) int { return cmp.Or(byStrength(y, x), byRef(x.from, y.from)) }), true
@@ -193,7 +193,7 @@ func (r *reference) release(root *referenceTx) bool {
 		}
 		waits := cycle < 0 || slices.ContainsFunc(path[cycle:], r.awaitsReport)
 		if waits && r.watermark-r.key(root) < r.Deadline {
-			r.valve.charge(len(path))
+			r.valve.charge(max(0, len(path)-freeWait))
 			return false
 		}
 		if !weighed {

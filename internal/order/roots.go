@@ -116,7 +116,7 @@ func (q *rootQueue) refill(place int, r keyed) {
 func (q *rootQueue) rise(place int, r keyed) {
 	for place > 0 {
 		parent := q.heap[(place-1)/2]
-		if parent.key < r.key || parent.key == r.key && q.store.lowerRef(parent.id, r.id) {
+		if q.store.before(parent, r) {
 			break
 		}
 		q.put(place, parent)

@@ -86,7 +86,7 @@ func (o *Order) release(root entryID) bool {
 		}
 		settled := cycle != nowhere && o.settled(o.path[cycle:])
 		if !settled && o.watermark-o.entries[root].key < o.params.Deadline {
-			o.valve.charge(len(o.path))
+			o.valve.charge(max(0, len(o.path)-freeWait))
 			o.cutPath(0)
 			return false
 		}

@@ -12,21 +12,28 @@ type searcher struct {
 
 	// The search under way. found may call aim with a longer lead, or set stopped.
 	query   []int32
+	second  []int32 // if not nil, another query that an entry must pass
 	aims    int
 	most    int
 	among   maskKind
 	stopped bool
 
+	row           []Stamp // the target's
+	early         Stamp   // for earlyStamp, or negative
+	hasTarget     bool    // target has been made from row
 	target, leads []Stamp
-	suspects      []keyed // backs the lists in visits
-	cost          int     // tiles in the last costScale first searches, roughly
+	secondQuery   []int32
+
+	suspects []keyed // backs the lists in visits
+	cost     int     // tiles in the last costScale first searches, roughly
 
 	searches, tiles uint64
 	_               [64]byte // keeps two searchers' counters out of one cache line
 }
 
 func newSearcher(o *Order) *searcher {
-	s := &searcher{o: o, query: slices.Repeat([]int32{missingCode}, o.stride)[:o.n]}
+	newQuery := func() []int32 { return slices.Repeat([]int32{missingCode}, o.stride)[:o.n] }
+	s := &searcher{o: o, query: newQuery(), secondQuery: newQuery()}
 	s.target, s.leads = make([]Stamp, o.n, o.stride), make([]Stamp, o.n, o.stride)
 	for lane := range o.stride {
 		s.target[:o.stride][lane] = math.MaxInt64
@@ -39,12 +46,6 @@ func (s *searcher) nth(stamps []Stamp, k int) Stamp {
 	copy(s.leads[:s.o.stride], s.o.blank)
 	copy(s.leads, stamps)
 	return s.o.kernel.Nth(s.leads, k)
-}
-
-// aim makes a lane a witness against an entry unless the entry leads the target there by more than lead.
-func (s *searcher) aim(target []Stamp, lead Stamp) {
-	s.aims++
-	s.o.index.encode(s.query, target, lead+1)
 }
 
 // search calls found for every entry with at most most witnesses against it, and perhaps for others.
@@ -77,10 +78,25 @@ func (s *searcher) descend(depth, first int, which uint16, found func(entryID)) 
 }
 
 func (s *searcher) scan(hits *[fan]uint16, depth, first int, which uint16) uint16 {
+	if s.second == nil {
+		return s.scanWith(s.query, hits, depth, first, which)
+	}
+	var passed [fan]uint16
+	if which = s.scanWith(s.second, &passed, depth, first, which); which != 0 {
+		which = s.scanWith(s.query, hits, depth, first, which)
+	}
+	for left := which; left != 0; left &= left - 1 {
+		i := bits.TrailingZeros16(left)
+		hits[i] &= passed[i]
+	}
+	return which
+}
+
+func (s *searcher) scanWith(query []int32, hits *[fan]uint16, depth, first int, which uint16) uint16 {
 	x := &s.o.index
 	s.tiles += uint64(bits.OnesCount16(which))
 	if depth == 0 {
-		return s.o.kernel.ScanLeaves(hits, x.leaves[first*x.leafCells:], which, s.query, x.origins[first/fan*x.stride:], s.most)
+		return s.o.kernel.ScanLeaves(hits, x.leaves[first*x.leafCells:], which, query, x.origins[first/fan*x.stride:], s.most)
 	}
-	return s.o.kernel.Scan(hits, x.levels[depth].codes[first*x.lanes*fan:], which, s.query, s.most)
+	return s.o.kernel.Scan(hits, x.levels[depth].codes[first*x.lanes*fan:], which, query, s.most)
 }

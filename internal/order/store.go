@@ -178,6 +178,11 @@ func (s *store) lowerRef(a, b entryID) bool {
 	return bytes.Compare(s.refs[s.entries[a].head][:], s.refs[s.entries[b].head][:]) < 0
 }
 
+// before orders entries by key. One that has none comes before nothing.
+func (s *store) before(a, b keyed) bool {
+	return a.key < b.key || a.key == b.key && a.key != Missing && s.lowerRef(a.id, b.id)
+}
+
 // shift moves every real stamp in a row later.
 func shift(row []Stamp, by Stamp) {
 	for lane, at := range row {

@@ -9,6 +9,10 @@ const (
 	valveNotch = 10 * protocol.Millisecond  // of further debt, for each notch
 	leastFloor = protocol.Millisecond / 50  // at the first notch; four notches double it
 	lastNotch  = 4 * 54                     // where the floor is above any real lead
+
+	// freeWait is the steps of a waiting path that cost nothing. Without it, blocks that leave the
+	// watermark where it is would run up a debt by walking the same short path again and again.
+	freeWait = 64
 )
 
 // valve bounds the costly steps of the rule: those that weigh edges, and those of a path that is

@@ -74,7 +74,8 @@ func (s *searcher) findSuspects(v *visit) {
 		s.suspects = s.suspects[:start+len(found)]
 	}
 	// The last member of a run trails its blockers by more than the head does.
-	s.searchAboveFloor(v.id, Stamp(o.entries[v.id].length-1), func(from entryID) {
+	s.setTarget(v.id)
+	s.searchAboveFloor(Stamp(o.entries[v.id].length-1), func(from entryID) {
 		switch key := o.entries[from].key; {
 		case key > o.watermark:
 			v.unready = true
