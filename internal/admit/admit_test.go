@@ -201,6 +201,21 @@ func TestAnOutageStopsAdmissionUntilItEnds(t *testing.T) {
 	}
 }
 
+func TestALowEstimateOfCapacityIsSoonDropped(t *testing.T) {
+	for _, known := range []float64{0, 2000} {
+		n := newNetwork(100_000)
+		n.run(3*time.Second, known)
+		n.capacity = 0
+		n.run(3*time.Second, known)
+		n.run(time.Second, 60_000)
+		n.capacity = 100_000
+		n.run(3*time.Second, 60_000)
+		if after := n.run(time.Second, 60_000); after.admitted != after.offered {
+			t.Errorf("having carried %v a second: %+v", known, after)
+		}
+	}
+}
+
 func TestASlowNetworkIsNotTakenForOverloadForLong(t *testing.T) {
 	n := newNetwork(100_000)
 	n.run(3*time.Second, 10_000)

@@ -73,6 +73,7 @@ type governor struct {
 
 	shedding bool
 	needed   time.Duration // when shedding was last needed
+	shortest time.Duration // the least lag since it began
 	doubt    sample        // since when the feed has carried less than peak with the lag no shorter
 	excused  time.Duration // what the network adds to TargetLag
 }
@@ -84,14 +85,18 @@ func (g *governor) step(latest sample, offered float64) float64 {
 	late := latest.Lag > target
 	g.measure(latest, late)
 	slipping := g.steady(latest) && latest.Lag > g.samples.asOf(latest.at-window).Lag
-	if !g.shedding && late && (slipping || offered > surge*g.capacity) {
-		g.shedding, g.peak, g.doubt = true, 0, latest
+	surging := g.capacity >= minRate && offered > surge*g.capacity
+	if !g.shedding && late && (slipping || surging) {
+		g.shedding, g.peak, g.doubt, g.shortest = true, 0, latest, latest.Lag
 	}
 	rate := unlimited
 	if g.shedding {
 		backlog := float64(latest.admitted - g.samples.asOf(latest.at-latest.Lag).admitted)
 		rate = max(g.capacity+(g.capacity*target.Seconds()-backlog)/response.Seconds(), minRate)
-		if late || rate < offered {
+		// A lag that stays short shows that no queue forms at this rate, and so that
+		// the capacity was underestimated.
+		g.shortest = min(g.shortest, latest.Lag)
+		if late || rate < offered && latest.Lag > min(target, g.shortest+margin)-margin/2 {
 			g.needed = latest.at
 		}
 		g.shedding = latest.at-g.needed < patience
