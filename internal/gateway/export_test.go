@@ -2,6 +2,8 @@ package gateway
 
 const MaxStreamWatches = maxStreamWatches
 
+var ConnectionLimit = connectionLimit
+
 // NewIntake returns what handles one connection's frames, and then discards the answers.
 func NewIntake(s *Server) func(frame []byte) {
 	in := &intake{server: s, source: &Source{}, box: newInbox()}

@@ -3,7 +3,11 @@ package gateway_test
 import (
 	"encoding/binary"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"testing"
+
+	"github.com/coder/websocket"
 
 	"tidewater/internal/gateway"
 	"tidewater/internal/gateway/gatewaytest"
@@ -72,4 +76,42 @@ func BenchmarkIntake(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*size), "ns/tx")
 		})
 	}
+}
+
+// BenchmarkManyStreams has each stream send one transaction at a time and
+// wait for its receipt. The clients share this process and its limit on files.
+func BenchmarkManyStreams(b *testing.B) {
+	streams := min(10_000, int(gateway.ConnectionLimit()/2))
+	network := gatewaytest.Start(b, nil)
+	network.KeepSealing()
+	sessions := make([]*session, streams)
+	for i := range sessions {
+		sessions[i] = connect(b, network)
+	}
+	var next atomic.Int64
+	var clients sync.WaitGroup
+	b.ResetTimer()
+	for _, s := range sessions {
+		clients.Go(func() {
+			for nonce := next.Add(1); nonce <= int64(b.N); nonce = next.Add(1) {
+				if err := s.roundTrip(network.Sign(uint64(nonce), 100)); err != nil {
+					b.Error(err)
+					return
+				}
+			}
+		})
+	}
+	clients.Wait()
+	b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "tx/s")
+}
+
+// roundTrip does not verify, which would cost far more than the node's work.
+func (s *session) roundTrip(tx protocol.Tx) error {
+	err := s.socket.Write(s.Context(), websocket.MessageBinary, (&protocol.Submit{Receipts: true, Txs: []protocol.Tx{tx}}).AppendFrame(nil))
+	for frame := []byte{0}; err == nil && protocol.FrameKind(frame[0]) != protocol.KindReceipts; {
+		if _, frame, err = s.socket.Read(s.Context()); err == nil && protocol.FrameKind(frame[0]) == protocol.KindRefusals {
+			err = protocol.Code(frame[len(frame)-1]).Err()
+		}
+	}
+	return err
 }

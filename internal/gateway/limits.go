@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"syscall"
 	"time"
 
 	"tidewater/protocol"
@@ -24,6 +25,15 @@ const (
 	// maxFeedLimit is the most entries in one of them.
 	maxFeedLimit = 1000
 )
+
+// connectionLimit bounds streams and other connections together. It leaves a
+// quarter of the process's files for the log and the peers, since a node that
+// cannot open its next log file stops.
+func connectionLimit() int64 {
+	files := syscall.Rlimit{Cur: 1024}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // on failure, assume the traditional limit
+	return int64(min(files.Cur, 1<<30)) * 3 / 4
+}
 
 // Limits on one stream.
 const (

@@ -40,16 +40,17 @@ type Config struct {
 
 // Server serves clients on behalf of one node.
 type Server struct {
-	genesis    *protocol.Genesis
-	network    protocol.Hash
-	backend    Backend
-	archive    *archive.Archive
-	logger     *slog.Logger
-	nodeStatus func() any
-	verifyAll  bool
-	maxStreams int
-	handler    http.Handler
-	started    time.Time
+	genesis        *protocol.Genesis
+	network        protocol.Hash
+	backend        Backend
+	archive        *archive.Archive
+	logger         *slog.Logger
+	nodeStatus     func() any
+	verifyAll      bool
+	maxStreams     int
+	maxConnections int64
+	handler        http.Handler
+	started        time.Time
 
 	admission  *admit.Controller
 	watches    *watchTable
@@ -74,13 +75,15 @@ func New(config Config) *Server {
 		logger:     cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		nodeStatus: config.Status,
 		verifyAll:  config.VerifyAll,
-		maxStreams: cmp.Or(config.MaxStreams, DefaultMaxStreams),
-		started:    time.Now(),
-		admission:  admit.New(),
-		watches:    newWatchTable(config.Archive.Size()),
-		pages:      pageCache{byFrom: map[uint64]*encodedPage{}},
-		replays:    make(chan struct{}, archiveReplays),
-		readers:    make(chan struct{}, archiveReaders),
+		// Streams leave room for HTTP, so that a full node can still say so.
+		maxStreams:     min(cmp.Or(config.MaxStreams, DefaultMaxStreams), int(connectionLimit()*7/8)),
+		maxConnections: connectionLimit(),
+		started:        time.Now(),
+		admission:      admit.New(),
+		watches:        newWatchTable(config.Archive.Size()),
+		pages:          pageCache{byFrom: map[uint64]*encodedPage{}},
+		replays:        make(chan struct{}, archiveReplays),
+		readers:        make(chan struct{}, archiveReaders),
 	}
 	s.verifiers.New = func() any { return protocol.NewTxVerifier(s.network) }
 	s.metrics = newMetrics(config.Metrics, s)
@@ -124,7 +127,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 func (s *Server) countSocket(conn net.Conn, state http.ConnState) {
 	switch state {
 	case http.StateNew:
-		if s.sockets.Add(1) > maxSockets {
+		if sockets := s.sockets.Add(1); sockets > maxSockets || sockets+s.streams.Load() > s.maxConnections {
 			_ = conn.SetDeadline(time.Now()) // so that closing TLS cannot block
 			_ = conn.Close()
 		}
