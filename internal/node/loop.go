@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"tidewater/internal/clock"
@@ -65,15 +66,18 @@ func (n *node) report(status replica.Status) {
 
 // handle runs on a link's own goroutine, which so does that peer's hashing and
 // signature checks.
-func (n *node) handle(ctx context.Context, from int, message []byte) {
+func (n *node) handle(ctx context.Context, from int, class peer.Class, message []byte) {
 	var event replica.Event
 	var err error
-	if len(message) > 0 && message[0] == replica.TagClock {
+	switch {
+	case len(message) == 0 || replica.ClassOf(message[0]) != class:
+		err = fmt.Errorf("a message does not belong on the %v link", class)
+	case message[0] == replica.TagClock:
 		var reply []byte
 		if reply, err = n.clock.Handle(from, message[1:]); reply != nil {
 			n.probe(from, reply)
 		}
-	} else {
+	default:
 		event, err = n.replica.Decode(from, message)
 	}
 	if err != nil {

@@ -154,7 +154,7 @@ func (n *node) serve(ctx context.Context) error {
 	}
 	n.mesh, err = peer.New(peer.Config{Genesis: n.Genesis, Key: n.Key, Listener: peers, Dial: n.Dial, Wrap: n.Wrap,
 		Congestion: n.Congestion, Logger: n.Logger,
-		Handle:    func(from int, _ peer.Class, message []byte) { n.handle(ctx, from, message) },
+		Handle:    func(from int, class peer.Class, message []byte) { n.handle(ctx, from, class, message) },
 		Connected: func(operator int, class peer.Class) { n.connected(ctx, operator, class) }})
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/consensus"
 	"tidewater/internal/lane"
+	"tidewater/internal/peer"
 	"tidewater/internal/pool"
 	"tidewater/protocol"
 )
@@ -24,6 +25,17 @@ const (
 	TagVouch     = 9
 	tagCatchup   = 10
 )
+
+// ClassOf returns the link on which a kind of message travels, and whose limits it obeys.
+func ClassOf(tag byte) peer.Class {
+	switch tag {
+	case TagClock, TagConsensus:
+		return peer.Urgent
+	case tagCatchup:
+		return peer.Bulk
+	}
+	return peer.Lane
+}
 
 // maxMentions bounds the runs in one want or supply.
 const maxMentions = 8192
