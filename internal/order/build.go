@@ -27,7 +27,7 @@ const (
 // refreshIndex takes in the entries that reached f+1 listings in this block.
 func (o *Order) refreshIndex() {
 	x := &o.index
-	if x.live == 0 || o.watermark-x.watermarkAtBuild > nearRange/2 || x.used > 3*x.live+min(8*x.live+4096, spareColumns) {
+	if x.live == 0 || x.used > 3*x.live+min(8*x.live+4096, spareColumns) {
 		o.rebuild()
 		return
 	}
@@ -38,7 +38,7 @@ func (o *Order) refreshIndex() {
 func (o *Order) tendIndex() {
 	x := &o.index
 	distance := o.roots.heap[0].key - x.base
-	if max(distance, -distance) > nearRange/2 || o.tiles()-x.tilesAtBuild > rebuildTiles*uint64(x.live+256) {
+	if max(distance, -distance) > exactRange/2 || o.tiles()-x.tilesAtBuild > rebuildTiles*uint64(x.live+256) {
 		o.rebuild()
 	}
 }
@@ -54,15 +54,9 @@ func (o *Order) rebuild() {
 	x := &o.index
 	o.stats.Rebuilds++
 	o.fresh = x.empty(o.fresh)
-	x.watermarkAtBuild, x.tilesAtBuild = o.watermark, o.tiles()
-	base := o.watermark
+	x.base, x.tilesAtBuild = o.watermark, o.tiles()
 	if len(o.roots.heap) > 0 {
-		base = o.roots.heap[0].key
-	}
-	x.reset(base, o.frontiers)
-	for i, id := range o.fresh {
-		o.prefetch(o.fresh, i+lookahead)
-		x.fit(o.stamps(id))
+		x.base = o.roots.heap[0].key
 	}
 	o.insertFresh()
 }
@@ -77,8 +71,8 @@ func (o *Order) insertFresh() {
 		x.encode(c.codesOf(int64(item)), o.stamps(id), 0)
 		c.items = append(c.items, int64(item))
 	}
-	for lane, frontier := range o.frontiers {
-		c.guesses = append(c.guesses, x.code(lane, min(frontier+unheardDelay, Missing)))
+	for _, frontier := range o.frontiers {
+		c.guesses = append(c.guesses, x.code(min(frontier+unheardDelay, Missing)))
 	}
 	o.insert(c.items)
 	x.endLeaf()

@@ -95,7 +95,7 @@ func (s *searcher) searchInfinite(slack Stamp, found func(entryID)) {
 	s.aim(0)
 	s.second = s.secondQuery
 	for lane, frontier := range o.frontiers {
-		s.second[lane] = o.index.code(lane, early-1)
+		s.second[lane] = o.index.code(early - 1)
 		if frontier < early {
 			s.second[lane] = missingCode
 		}

@@ -48,9 +48,8 @@ type index struct {
 	used    int       // columns handed out
 	live    int
 
-	watermarkAtBuild Stamp
-	tilesAtBuild     uint64
-	cluster          cluster
+	tilesAtBuild uint64
+	cluster      cluster
 }
 
 func (x *index) init(lanes int) {
@@ -85,7 +84,7 @@ func (x *index) setLeaf(column, lane int, code int32) {
 func (x *index) write(writes []write) {
 	for _, w := range writes {
 		if column := int(w.column); column >= 0 {
-			code := x.code(w.lane, w.at)
+			code := x.code(w.at)
 			x.setLeaf(column, w.lane, code)
 			x.lower(1, column>>4, w.lane, code)
 		}

@@ -136,7 +136,7 @@ func climb(setting attack, seed uint64, steps int) *attack {
 
 func (a *attack) formula() Stamp { return a.spread * Stamp(a.liars) / Stamp(a.Lanes-a.liars) }
 
-func TestClimbFindsThePublishedTiltAndNoMore(t *testing.T) {
+func TestClimbEndsNearThePublishedTilt(t *testing.T) {
 	for _, c := range [][2]int{{5, 1}, {9, 1}, {9, 2}} {
 		setting := attack{Params: defaults(c[0]), liars: c[1], spread: 150 * ms}
 		var worst Stamp
