@@ -35,7 +35,7 @@ Those runs (`tidelab`, n = 5, 14,000 tx/s offered for 25 s, a shared machine, on
 | Version | Ordered, tx/s |
 |---|---|
 | Before fa72c4a | 6,122 |
-| Kept | 6,657; 6,712; 6,587 |
+| Kept | 6,657; 6,712; 6,587; 6,621 |
 | Kept, but admitting at most 1.1 times the capacity after being late | 6,521 |
 | Kept, but measuring over three lags | 6,319 |
 
