@@ -177,6 +177,38 @@ func TestTrapFloorTurningOff(t *testing.T) {
 	}
 }
 
+// The walk goes from the root, by way of a helper, to the thief. The thief trails the victim by only
+// a few ticks, but it does so at every honest lane, which no floor may ignore.
+func TestOpenValveKeepsPromise7(t *testing.T) {
+	const root, helper, thief, victim = 0, 1, 2, 3
+	w := newWorld(defaults(5), [][]Stamp{
+		root:   {20 * ms, 20 * ms, 20 * ms, 300 * ms, 300 * ms},
+		helper: {10 * ms, 10 * ms, 200 * ms, 200 * ms, 200 * ms},
+		thief:  {1 * ms, 100 * ms, 100 * ms, 100 * ms, 100 * ms},
+		victim: {Missing, 100*ms - 9, 100*ms - 9, 100*ms - 9, 100*ms - 9},
+	})
+	w.liar[0] = true
+	w.cutAt(300 * ms)
+	w.debts = map[int]Stamp{0: valveBurst + 300*ms}
+	if position, _ := run(t, w); !slices.Equal(position, []int{root: 3, helper: 2, thief: 1, victim: 0}) {
+		t.Errorf("positions %v", position)
+	}
+}
+
+// The blocker's lead is under the floor for the first members of a frame, and over it for the rest.
+func TestFloorCanFallInsideAFrame(t *testing.T) {
+	stamps := [][]Stamp{{5000, 1005 - leastFloor, 2005 - leastFloor, 3005 - leastFloor, 4005 - leastFloor}}
+	for member := range Stamp(10) {
+		stamps = append(stamps, []Stamp{member, 1000 + member, 2000 + member, 3000 + member, 4000 + member})
+	}
+	w := newWorld(defaults(5), stamps)
+	w.cutAt(5000)
+	w.debts = map[int]Stamp{0: valveBurst + 5000}
+	if position, _ := run(t, w); position[0] != 6 {
+		t.Errorf("positions %v", position)
+	}
+}
+
 func TestStalledWatermarkDoesNotOpenTheValve(t *testing.T) {
 	w := newWorld(defaults(5), [][]Stamp{{1, 21, Missing, Missing, Missing}, {2, 22, 3, Missing, Missing}})
 	for range 20_000 {

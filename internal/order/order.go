@@ -106,7 +106,7 @@ func New(p Params) *Order {
 	for lane := range o.frontiers {
 		o.frontiers[lane] = -1
 	}
-	o.store.init(o.n)
+	o.initStore(o.n)
 	o.index.init(o.n)
 	o.roots.store = &o.store
 	for range max(1, p.Workers) {

@@ -84,7 +84,7 @@ type store struct {
 	writes []write // stamps that have yet to reach their rows and the index
 }
 
-func (s *store) init(lanes int) {
+func (s *store) initStore(lanes int) {
 	s.lanes, s.stride = lanes, simd.Padded(lanes)
 	s.blank = make([]Stamp, s.stride)
 	for i := range s.blank {

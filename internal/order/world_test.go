@@ -3,6 +3,7 @@ package order
 import (
 	"cmp"
 	"encoding/binary"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 
@@ -18,7 +19,7 @@ type world struct {
 	stamps [][]Stamp // by transaction and lane
 	liar   []bool
 	cuts   [][]Stamp
-	debts  map[int]Stamp // by block: the valve's debt is set to this before it
+	debts  map[int]Stamp // by block: the valve's debt is set to this before it drains
 }
 
 func newWorld(p Params, stamps [][]Stamp) *world {
@@ -77,7 +78,7 @@ func randomWorld(seed uint64) *world {
 	if seed%100 == 0 {
 		n, frames = 4*(1+r.IntN(31))+1, 12
 	}
-	unit := pick(r, 1, 1, 10, 1000, ms, ms, 1<<28, 1<<45)
+	unit := pick(r, 1, 1, 10, 100, 1000, ms, ms, 1<<28, 1<<45)
 	spread, length := unit*pick[Stamp](r, 3, 20, 100), unit*pick[Stamp](r, 1, 10, 100, 500)
 	start := pick(r, 0, 17e15, Missing-4000*unit-1<<41)
 	outage, resumed := start+below(r, length+spread), pick[Stamp](r, 0, 0, 0, 1<<31, 1<<40)
@@ -129,7 +130,7 @@ func randomWorld(seed uint64) *world {
 
 	blocks, cut := 1+r.IntN(25), make([]Stamp, n)
 	w.debts = map[int]Stamp{}
-	tripping := r.IntN(3) == 0
+	tripping, watermark := r.IntN(2) == 0, Stamp(0)
 	for block := range blocks {
 		now := start + (length+3*spread)*Stamp(block+1)/Stamp(blocks)
 		for lane := range cut {
@@ -140,8 +141,12 @@ func randomWorld(seed uint64) *world {
 			}
 		}
 		w.cuts = append(w.cuts, slices.Clone(cut))
-		if tripping && r.IntN(2) == 0 {
-			w.debts[block] = pick(r, 0, valveBurst-below(r, 20*stepCost), valveBurst+below(r, 50)*valveNotch-below(r, 20*stepCost), below(r, maxDebt), maxDebt)
+		elapsed := nthLowest(cut, n/4+1) - watermark
+		if watermark += elapsed; tripping && r.IntN(3) > 0 {
+			// Mostly a floor on the scale of the leads, a few steps short of the next notch.
+			notch := max(0, 4*Stamp(bits.Len64(uint64(spread/leastFloor)))-below(r, 32))
+			near := valveBurst + notch*valveNotch - below(r, 20*stepCost)
+			w.debts[block] = elapsed + pick(r, 0, near, near, near, near+valveNotch, maxDebt)
 		}
 	}
 	return w.finish()
@@ -186,7 +191,7 @@ func (w *world) play(s subject, after func(out []placed)) (all []placed) {
 	return all
 }
 
-func (r *reference) setDebt(debt Stamp) { r.valve.set(debt) }
+func (r *reference) setDebt(debt Stamp) { r.valve.debt = debt }
 
 func (r *reference) report(lane int, ref protocol.Ref, at Stamp) {
 	i := slices.IndexFunc(r.pending, func(x *referenceTx) bool { return x.ref == ref })
@@ -206,7 +211,7 @@ type indexed struct {
 
 func newIndexed(p Params) *indexed { return &indexed{Order: New(p), slotOf: map[protocol.Ref]Slot{}} }
 
-func (x *indexed) setDebt(debt Stamp) { x.valve.set(debt) }
+func (x *indexed) setDebt(debt Stamp) { x.valve.debt = debt }
 
 func (x *indexed) report(lane int, ref protocol.Ref, at Stamp) {
 	s, ok := x.slotOf[ref]

@@ -56,7 +56,7 @@ func mergeSort(txs, scratch []int, beats func(a, b int) bool) {
 	half := len(txs) / 2
 	mergeSort(txs[:half], scratch, beats)
 	mergeSort(txs[half:], scratch, beats)
-	left, right := append(scratch[:0], txs[:half]...), txs[half:]
+	left, right := scratch[:copy(scratch, txs[:half])], txs[half:]
 	for i := 0; len(left) > 0; i++ {
 		if len(right) > 0 && beats(right[0], left[0]) {
 			txs[i], right = right[0], right[1:]
