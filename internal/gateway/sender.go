@@ -22,6 +22,7 @@ type sender struct {
 	next        uint64        // the next position of the feed
 	stuck       time.Duration // how long it has been certified but not held
 	scratch     *scratch
+	outbox      Outbox // nil outside tests
 }
 
 // scratch is lent to a sender for one turn.
@@ -34,6 +35,9 @@ type scratch struct {
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 func (s *sender) run(ctx context.Context) error {
+	if s.server.newOutbox != nil {
+		s.outbox = s.server.newOutbox()
+	}
 	s.turn(func() {
 		s.send(&protocol.Hello{Version: protocol.Version, Network: s.server.network})
 		s.send(s.server.heartbeat())
@@ -79,6 +83,14 @@ func (s *sender) turn(write func()) {
 }
 
 func (s *sender) write(frame []byte) {
+	if s.outbox != nil {
+		s.outbox.Write(frame, s.writeSocket)
+	} else {
+		s.writeSocket(frame)
+	}
+}
+
+func (s *sender) writeSocket(frame []byte) {
 	if s.err == nil {
 		s.err = s.socket.Write(context.Background(), websocket.MessageBinary, frame)
 	}
@@ -106,6 +118,9 @@ func (s *sender) deliver(m mail) {
 	}
 	s.sendReceipts(m.positions)
 	for _, l := range m.lookups {
+		if s.outbox != nil && !s.outbox.Delivers(l.id) {
+			continue
+		}
 		if found, code := s.server.resolve(s.box, l); found != nil {
 			s.certify(found.Certificate)
 			s.send(&protocol.Receipts{Proven: protocol.Proven{Entries: found.Entries, Proof: found.Proof}})
@@ -135,14 +150,18 @@ func (s *sender) sendReceipts(positions []uint64) {
 		}
 		count, _ := slices.BinarySearch(positions, page.Span.End())
 		count = min(count, receiptsPerFrame)
-		entries := s.scratch.entries[:0]
+		entries, proved := s.scratch.entries[:0], positions[:0]
 		for _, position := range positions[:count] {
-			entries = append(entries, page.Entries[position-page.Span.Start()])
+			if entry := &page.Entries[position-page.Span.Start()]; s.outbox == nil || s.outbox.Delivers(entry.ID) {
+				entries, proved = append(entries, *entry), append(proved, position)
+			}
 		}
-		s.scratch.entries, s.scratch.proof = entries, page.Span.AppendProof(s.scratch.proof[:0], positions[:count])
+		if positions = positions[count:]; len(proved) == 0 {
+			continue
+		}
+		s.scratch.entries, s.scratch.proof = entries, page.Span.AppendProof(s.scratch.proof[:0], proved)
 		s.certify(page.Certificate)
 		s.send(&protocol.Receipts{Proven: protocol.Proven{Entries: entries, Proof: s.scratch.proof}})
-		positions = positions[count:]
 	}
 }
 

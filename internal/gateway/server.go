@@ -36,6 +36,16 @@ type Config struct {
 	VerifyAll bool
 	// MaxStreams replaces DefaultMaxStreams unless it is zero.
 	MaxStreams int
+	// Outbox, if set, is called for each stream. It is for tests of clients.
+	Outbox func() Outbox
+}
+
+// Outbox stands between a stream and its client. It belongs to one goroutine.
+type Outbox interface {
+	// Delivers reports whether to send the receipt of id.
+	Delivers(id protocol.ID) bool
+	// Write passes on a frame, which it must not change or keep.
+	Write(frame []byte, write func([]byte))
 }
 
 // Server serves clients on behalf of one node.
@@ -46,6 +56,7 @@ type Server struct {
 	archive        *archive.Archive
 	logger         *slog.Logger
 	nodeStatus     func() any
+	newOutbox      func() Outbox
 	verifyAll      bool
 	maxStreams     int
 	maxConnections int64
@@ -74,6 +85,7 @@ func New(config Config) *Server {
 		archive:    config.Archive,
 		logger:     cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		nodeStatus: config.Status,
+		newOutbox:  config.Outbox,
 		verifyAll:  config.VerifyAll,
 		// Streams leave room for HTTP, so that a full node can still say so.
 		maxStreams:     min(cmp.Or(config.MaxStreams, DefaultMaxStreams), int(connectionLimit()*7/8)),

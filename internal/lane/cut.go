@@ -51,16 +51,22 @@ func (l *Lanes) owed(cut []stretch, lane int) (height uint64, owed bool) {
 // Propose returns the freshest valid cut after parent. It fails while it lacks
 // a segment that the cut would owe.
 func (l *Lanes) Propose(parent []consensus.Tip) ([]consensus.Tip, bool) {
+	return l.ProposeUpTo(parent, func(int) protocol.Stamp { return protocol.MaxStamp })
+}
+
+// ProposeUpTo is Propose, but takes a lane past its horizon only as far as the cut owes it.
+func (l *Lanes) ProposeUpTo(parent []consensus.Tip, horizon func(lane int) protocol.Stamp) ([]consensus.Tip, bool) {
 	// Through a backlog, all lanes go up to the same time: a lane that trailed
 	// would be a witness for the wrong order.
-	cut := l.extend(parent, protocol.MaxStamp)
+	cut := l.extend(parent, horizon)
 	if slices.ContainsFunc(cut, func(t stretch) bool { return t.full() }) {
-		cut = l.extend(parent, highest(l.g.N()-l.g.F(), len(cut), func(lane int) protocol.Stamp {
+		common := highest(l.g.N()-l.g.F(), len(cut), func(lane int) protocol.Stamp {
 			if cut[lane].full() {
 				return cut[lane].tip.Frontier
 			}
 			return protocol.MaxStamp
-		}))
+		})
+		cut = l.extend(parent, func(lane int) protocol.Stamp { return min(common, horizon(lane)) })
 	}
 	for grown := true; grown; {
 		grown = false
@@ -83,12 +89,12 @@ func (l *Lanes) Propose(parent []consensus.Tip) ([]consensus.Tip, bool) {
 	return tips, true
 }
 
-func (l *Lanes) extend(parent []consensus.Tip, horizon protocol.Stamp) []stretch {
+func (l *Lanes) extend(parent []consensus.Tip, horizon func(lane int) protocol.Stamp) []stretch {
 	cut := make([]stretch, len(parent))
 	for lane := range cut {
 		cut[lane] = l.stretchAt(lane, parent[lane])
 		t, limit := &cut[lane], l.offered(lane)
-		for !t.full() && t.tip.Frontier < horizon {
+		for !t.full() && t.tip.Frontier < horizon(lane) {
 			s := l.chains[lane].next(t.tip)
 			if s == nil || s.Height > limit {
 				break

@@ -49,6 +49,10 @@ type Config struct {
 	// Wrap may replace a connection to a peer, and WrapListener the clients' listener.
 	Wrap         func(conn net.Conn, peer int) net.Conn
 	WrapListener func(net.Listener) net.Listener
+	// Author, WrapEnv and Outbox stand between the node and what it says to peers and clients.
+	Author  replica.Author
+	WrapEnv func(replica.Env) replica.Env
+	Outbox  func() gateway.Outbox
 }
 
 type node struct {
@@ -126,8 +130,12 @@ func (n *node) open() (err error) {
 	if err != nil {
 		return err
 	}
+	var world replica.Env = env{n}
+	if n.WrapEnv != nil {
+		world = n.WrapEnv(world)
+	}
 	n.replica, err = replica.Open(replica.Config{Genesis: n.Genesis, Key: n.Key, Self: n.self, Log: n.log, Archive: n.archive,
-		Env: env{n}, Logger: n.Logger, Workers: max(runtime.GOMAXPROCS(0)/2, 1), Observe: n.metrics.observe})
+		Env: world, Author: n.Author, Logger: n.Logger, Workers: max(runtime.GOMAXPROCS(0)/2, 1), Observe: n.metrics.observe})
 	if err != nil {
 		return err
 	}
@@ -160,7 +168,7 @@ func (n *node) serve(ctx context.Context) error {
 		return err
 	}
 	door := gateway.New(gateway.Config{Genesis: n.Genesis, Backend: backend{n}, Archive: n.archive, Logger: n.Logger,
-		Metrics: n.metrics.registry, Status: func() any { return n.summary() },
+		Outbox: n.Outbox, Metrics: n.metrics.registry, Status: func() any { return n.summary() },
 		Routes: map[string]http.Handler{"GET /v1/reports": http.HandlerFunc(n.serveReports)}})
 
 	var group sync.WaitGroup

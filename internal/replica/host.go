@@ -18,7 +18,7 @@ func (h host) Propose(parent *consensus.Block) ([]consensus.Tip, bool) {
 	if h.joining.active() || h.idle() && !backlog && h.now.Since-h.proposed < idleTick {
 		return nil, false
 	}
-	cut, ok := h.lanes.Propose(parent.Cut)
+	cut, ok := h.Author.Propose(h.lanes, parent.Cut)
 	if ok {
 		h.proposed = h.now.Since
 	}

@@ -19,6 +19,9 @@ import (
 // Open rebuilds a replica from its log. Give Start to its first Turn.
 func Open(config Config) (*Replica, error) {
 	n := config.Genesis.N()
+	if config.Author == nil {
+		config.Author = faithful{}
+	}
 	r := &Replica{Config: config, pool: pool.New(), recorder: history.NewRecorder(config.Log), served: make([]bucket, n)}
 	r.lanes = lane.New(r.Genesis, r.Self, r.pool)
 	r.own = ownLane{writer: lane.NewWriter(r.Genesis, r.Self, r.Key), namedUntil: make([]time.Duration, n)}

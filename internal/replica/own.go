@@ -160,7 +160,7 @@ func (r *Replica) enter(run *pool.Run, stamp protocol.Stamp, form pool.Form) {
 		form = pool.Named
 	}
 	run.Listed, run.Form, r.lastWork = true, form, r.now.Since
-	r.own.writer.List(run, stamp)
+	r.Author.List(r.own.writer, run, stamp)
 }
 
 func (r *Replica) sealLane() {
@@ -178,7 +178,7 @@ func (r *Replica) sealLane() {
 		r.restartLane()
 	}
 	for more := !r.lanes.Full(); more; more = r.own.writer.Unsealed() > 0 && !r.lanes.Full() {
-		r.publishSegment(r.own.writer.Seal(r.now.Clock, r.lanes.Acks()))
+		r.publishSegment(r.Author.Seal(r.own.writer, r.now.Clock, r.lanes.Acks()))
 	}
 }
 

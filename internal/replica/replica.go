@@ -76,6 +76,8 @@ type Config struct {
 	Nonce uint64
 	// Observe, if set, is told of each block as it is published. It must be quick.
 	Observe func(Trace)
+	// Author is nil outside tests.
+	Author Author
 }
 
 // Moment is when a turn happens.
@@ -143,9 +145,9 @@ func (r *Replica) Tick() {
 	r.chaseSegments()
 	r.machine.Tick(r.now.Since)
 	r.tickJoining()
-	if err := r.machine.Status().Err; err != nil {
-		r.Env.Fail(err)
-	}
+	status := r.machine.Status()
+	r.Author.Observe(status)
+	r.failOn(status.Err)
 }
 
 // Connected returns the Event of a link to a peer coming up.

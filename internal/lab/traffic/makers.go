@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/lab/agenda"
 	"tidewater/internal/lab/record"
 	"tidewater/internal/lab/scene"
+	"tidewater/internal/lab/workload"
 )
 
 // makers fills the makers' share of the arrivals. An arrival cancels and replaces a quote whose time is up, or else
@@ -46,20 +47,29 @@ func (p *Plan) addMakers() {
 	p.addFlow(arrivals(pulsed(p.w.Pulses, rate), m.random.ExpFloat64), m.arrive)
 }
 
-// place puts each maker, busiest first, at the site that is furthest below its share of the flow, and in the
-// generator that has least so far.
-func (m *makers) place(weights []float64) {
-	w, part := m.plan.w, m.plan.options.Part
-	owed, load := w.Sites.Weights(w.Makers.Sites), make([]float64, part.Count)
+// MakerSites puts each maker, busiest first, at the site that is furthest below its share of the flow.
+func MakerSites(w *workload.Workload) (sites []int) {
+	weights, owed := zipfWeights(w.Makers.Count, w.Makers.ZipfS), w.Sites.Weights(w.Makers.Sites)
 	for site, share := range owed {
 		if share == 0 {
 			owed[site] = math.Inf(-1)
 		}
 	}
-	seated := map[[2]int]int{}
-	for maker, weight := range weights {
+	total := newPicker(weights).total()
+	for _, weight := range weights {
 		site := slices.Index(owed, slices.Max(owed))
-		owed[site] -= weight / m.busiest.total()
+		owed[site] -= weight / total
+		sites = append(sites, site)
+	}
+	return sites
+}
+
+// place puts each maker at its site, in the generator that has least so far.
+func (m *makers) place(weights []float64) {
+	part := m.plan.options.Part
+	load, seated := make([]float64, part.Count), map[[2]int]int{}
+	for maker, site := range MakerSites(m.plan.w) {
+		weight := weights[maker]
 		generator := slices.Index(load, slices.Min(load))
 		if part.Holds(site) {
 			load[generator] += weight
