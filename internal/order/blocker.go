@@ -41,7 +41,7 @@ func (o *Order) lowestBlocker(id entryID) entryID {
 			})
 		}
 	} else if len(v.suspects) >= o.tuning.leastBatch && o.sharing() && !o.searched(best.id) {
-		o.searchAhead(v.suspects)
+		o.searchAhead(v.suspects[:min(len(v.suspects), searchBatch)])
 	}
 	return best.id
 }

@@ -7,10 +7,8 @@ import (
 	"sync/atomic"
 )
 
-const (
-	searchBatch  = 256 // first searches that the workers share at a time
-	searchRounds = 6
-)
+// searchBatch is the most first searches that the workers share at a time.
+const searchBatch = 192
 
 // tuning only trades time and memory, and cannot affect the output. Tests change it, so that small
 // inputs take the paths of large ones.
@@ -20,7 +18,7 @@ type tuning struct {
 	leastCost     int   // a searcher's cost at which they are
 }
 
-var defaultTuning = tuning{firstSuspects: 64, leastBatch: 12, leastCost: 100 * costScale}
+var defaultTuning = tuning{firstSuspects: 64, leastBatch: 24, leastCost: 150 * costScale}
 
 // A visit is what this block has learned about an entry. No report arrives within a block, so
 // blockers only ever leave, and one search serves every return to the entry and all its members.
@@ -33,7 +31,6 @@ type visit struct {
 	suspects []keyed
 	horizon  Stamp
 	limit    int32 // on the suspects kept; zero before the first search
-	enlisted bool  // in walk.batch
 	unready  bool  // a blocker may be not ready
 }
 
@@ -98,48 +95,26 @@ func (s *searcher) findSuspects(v *visit) {
 // costScale is the number of searches that searcher.cost averages over.
 const costScale = 64
 
-// searchAhead lets the workers share the first searches of some entries that the rule will reach
-// soon, and then those of their suspects, for a few rounds.
-func (o *Order) searchAhead(soon []keyed) {
+// searchAhead lets the workers share the first searches of some entries that the rule will reach soon.
+func (o *Order) searchAhead(ids []keyed) {
 	o.batch = o.batch[:0]
-	o.enlist(soon, searchBatch)
-	for start, round := 0, 0; round < searchRounds && len(o.batch)-start >= o.tuning.leastBatch; round++ {
-		batch := o.batch[start:]
-		o.share(batch)
-		start = len(o.batch)
-		for _, at := range batch {
-			o.enlist(o.visits[at].suspects, start+2*searchBatch)
+	for _, next := range ids {
+		if o.entries[next.id].length > 0 && o.visitOf(next.id).limit == 0 {
+			o.batch = append(o.batch, o.entries[next.id].visit)
 		}
 	}
-	for _, at := range o.batch {
-		o.visits[at].enlisted = false
+	if len(o.batch) < o.tuning.leastBatch {
+		return
 	}
-}
-
-// enlist adds the entries that have had no search to the batch, until it reaches a length.
-func (o *Order) enlist(entries []keyed, length int) {
-	for _, next := range entries {
-		if len(o.batch) >= length {
-			return
-		}
-		if e := &o.entries[next.id]; e.length > 0 && e.key <= o.watermark {
-			if v := o.visitOf(next.id); v.limit == 0 && !v.enlisted {
-				v.enlisted, o.batch = true, append(o.batch, e.visit)
-			}
-		}
-	}
-}
-
-func (o *Order) share(batch []int32) {
-	const portion = 2
+	const share = 4
 	var taken atomic.Int32
 	work := func(s *searcher) {
 		for {
-			start := int(taken.Add(portion)) - portion
-			if start >= len(batch) {
+			start := int(taken.Add(share)) - share
+			if start >= len(o.batch) {
 				return
 			}
-			for _, at := range batch[start:min(start+portion, len(batch))] {
+			for _, at := range o.batch[start:min(start+share, len(o.batch))] {
 				s.findSuspects(&o.visits[at])
 			}
 		}
