@@ -39,6 +39,9 @@ func (o *Order) run(out []Output) []Output {
 	o.forgetVisits()
 	for len(o.roots.heap) > 0 {
 		o.tendIndex()
+		if len(o.visits) > o.tuning.mostVisits {
+			o.forgetVisits()
+		}
 		root := o.roots.heap[0].id
 		if o.sharing() && len(o.roots.heap) >= o.tuning.leastBatch && !o.searched(root) {
 			o.upcoming = o.roots.lowest(o.upcoming[:0], searchBatch)

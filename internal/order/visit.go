@@ -14,11 +14,12 @@ const searchBatch = 192
 // inputs take the paths of large ones.
 type tuning struct {
 	firstSuspects int32 // kept from a first search; four times more from each further one
+	mostVisits    int   // kept from one root to the next
 	leastBatch    int   // of searches that is worth sharing
 	leastCost     int   // a searcher's cost at which they are
 }
 
-var defaultTuning = tuning{firstSuspects: 64, leastBatch: 24, leastCost: 150 * costScale}
+var defaultTuning = tuning{firstSuspects: 64, mostVisits: 1 << 16, leastBatch: 24, leastCost: 150 * costScale}
 
 // A visit is what this block has learned about an entry. No report arrives within a block, so
 // blockers only ever leave, and one search serves every return to the entry and all its members.

@@ -153,7 +153,7 @@ func randomWorld(seed uint64) *world {
 }
 
 // strained makes small worlds use the workers, and run out of suspects.
-var strained = tuning{firstSuspects: 1, leastBatch: 1}
+var strained = tuning{firstSuspects: 1, mostVisits: 10, leastBatch: 1}
 
 // A subject is an ordering that a world can be played into.
 type subject interface {
