@@ -42,7 +42,7 @@ I expected Virginia to be the best seat. Oregon is, because it is the only site 
 
 ## Does the checking catch anything?
 
-10,000 seeds of `TestChaos` pass. Rules were then removed one at a time, in a scratch copy:
+13,000 seeds of `TestChaos` passed at n = 5 and 9 (the last 3,000 on the code as it stands), and 200 at n = 21. Rules were then removed one at a time, in a scratch copy:
 
 | Rule removed | Seeds that fail, of 100 |
 |---|---|

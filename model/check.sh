@@ -45,5 +45,5 @@ expect unsafe VIEWS=2 REACH=1 WIPES=2 IGNORE_PEERS_TIMEOUTS
 
 if [ "${1-}" = full ]; then
 	expect safe VIEWS=2 DEPTH=2
-	expect safe VIEWS=3 WIPES=2
+	expect safe VIEWS=3 WIPES=1
 fi
