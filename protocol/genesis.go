@@ -40,6 +40,7 @@ type Genesis struct {
 
 	network Hash
 	keys    []*ed25519.ExpandedPublicKey
+	made    *made // nil but after Remembering
 }
 
 // genesisFields is Genesis without its methods.

@@ -35,13 +35,20 @@ func (g *Genesis) statement(purpose Purpose, message []byte) []byte {
 
 // Sign signs message for one purpose, network and epoch.
 func (g *Genesis) Sign(key *PrivateKey, purpose Purpose, message []byte) Signature {
-	return key.sign(g.statement(purpose, message))
+	statement := g.statement(purpose, message)
+	signature := key.sign(statement)
+	g.made.note(key, statement, signature)
+	return signature
 }
 
 // Verify reports whether operator, which may be any number, made signature with Sign.
 func (g *Genesis) Verify(operator int, purpose Purpose, message []byte, signature Signature) bool {
-	return operator >= 0 && operator < len(g.keys) &&
-		ed25519.VerifyExpandedWithOptions(g.keys[operator], g.statement(purpose, message), signature[:], signatureRule)
+	if operator < 0 || operator >= len(g.keys) {
+		return false
+	}
+	statement := g.statement(purpose, message)
+	return g.made.has(g.Operators[operator].Key, statement, signature) ||
+		ed25519.VerifyExpandedWithOptions(g.keys[operator], statement, signature[:], signatureRule)
 }
 
 // VerifyQuorum checks that votes come from at least a quorum of distinct
@@ -52,7 +59,7 @@ func (g *Genesis) VerifyQuorum(purpose Purpose, message []byte, votes []Vote) er
 	}
 	var seen [MaxOperators]bool
 	statement := g.statement(purpose, message)
-	batch := ed25519.NewBatchVerifierWithCapacity(min(len(votes), g.N()))
+	var batch *ed25519.BatchVerifier
 	for i := range votes {
 		vote := &votes[i]
 		if vote.Operator < 0 || vote.Operator >= len(g.keys) {
@@ -62,9 +69,15 @@ func (g *Genesis) VerifyQuorum(purpose Purpose, message []byte, votes []Vote) er
 			return fmt.Errorf("operator %d votes twice", vote.Operator)
 		}
 		seen[vote.Operator] = true
+		if g.made.has(g.Operators[vote.Operator].Key, statement, vote.Signature) {
+			continue
+		}
+		if batch == nil {
+			batch = ed25519.NewBatchVerifierWithCapacity(min(len(votes), g.N()))
+		}
 		batch.AddExpandedWithOptions(g.keys[vote.Operator], statement, vote.Signature[:], signatureRule)
 	}
-	if !batch.VerifyBatchOnly(nil) {
+	if batch != nil && !batch.VerifyBatchOnly(nil) {
 		return errors.New("a vote's signature does not match")
 	}
 	return nil

@@ -24,6 +24,7 @@ type commands struct {
 	Operator operatorCommand `cmd:"" help:"Run one operator of a workload."`
 	Load     loadCommand     `cmd:"" help:"Play all or part of a workload's traffic against running operators."`
 	Check    checkCommand    `cmd:"" help:"Check the generators' records against the running operators, and write a report."`
+	Sim      simCommand      `cmd:"" help:"Run whole networks from seeds, on simulated time, disks and links, and check every promise."`
 }
 
 func main() {

@@ -1,0 +1,128 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"tidewater/internal/pool"
+	"tidewater/protocol"
+)
+
+const (
+	// After the storm, receipts must resume within resumeWithin, and every honest
+	// operator be back within settleWithin. Renewals are rationed to one a minute.
+	resumeWithin = 30 * time.Second
+	settleWithin = 150 * time.Second
+	// From then on a transaction is ordered everywhere within orderWithin.
+	orderWithin = 5 * time.Second
+	// drainWithin covers the time for which an operator keeps things for its peers.
+	drainWithin = 30 * time.Second
+	lookEvery   = 200 * time.Millisecond
+)
+
+func (w *world) honest() (machines []*machine) {
+	for _, m := range w.machines {
+		if !m.twin {
+			machines = append(machines, m)
+		}
+	}
+	return machines
+}
+
+// await runs until no honest machine has a complaint, and returns how long that took.
+func (w *world) await(rule string, limit time.Duration, complaint func(*machine) string) time.Duration {
+	for began := w.now; ; w.runUntil(w.now + lookEvery) {
+		var all string
+		for _, m := range w.honest() {
+			if text := complaint(m); text != "" {
+				all += fmt.Sprintf("\n  %v %s", m, text)
+			}
+		}
+		if all == "" {
+			return w.now - began
+		}
+		if w.now-began >= limit {
+			w.violate(rule, "after %v:%s", limit, all)
+		}
+	}
+}
+
+// trouble says why an operator is not fully back, or is empty.
+func (m *machine) trouble() string {
+	p := m.process
+	if p == nil || p.paused {
+		return "is not running"
+	}
+	status := p.replica.Status()
+	switch now := p.clock.Now(); {
+	case status.Behind != "":
+		return "is " + status.Behind
+	case now-status.Result.Time > protocol.Second*3/2:
+		return fmt.Sprintf("trails by %v: %+v", (now - status.Result.Time).Duration(), status.Consensus)
+	case !status.Consensus.Voting:
+		return fmt.Sprintf("does not vote: %+v", status.Consensus)
+	case now-m.judge.finalFrontier(m.operator) > protocol.Second*3/2:
+		return "has a lane that blocks do not take"
+	case len(p.archive.Missing()) > 0:
+		return fmt.Sprintf("lacks the positions %v", p.archive.Missing())
+	}
+	return ""
+}
+
+// calm ends the faults and demands progress. Twins carry on, unless one dies for good.
+func (w *world) calm() {
+	w.say("the storm is over")
+	for _, m := range w.machines {
+		m.disk.FailAt(0)
+		if p := m.process; p != nil && p.log.Err() != nil {
+			p.Fail(p.log.Err())
+		}
+		m.failing, m.full = false, false
+		if m.twin && w.oneIn(3) {
+			m.downUntil = 1 << 62
+			m.end(Kill, 0)
+		}
+	}
+	healed := w.trueTime()
+	w.outcome.Resumed = w.await(RuleProgress, resumeWithin, func(m *machine) string {
+		if w.judge.finalTime() < healed {
+			return "sees nothing new become final, and " + m.trouble()
+		}
+		return ""
+	})
+	w.outcome.Settled = w.outcome.Resumed + w.await(RuleRecovery, settleWithin, (*machine).trouble)
+	w.clients.stopped = true
+	w.probeOrdering()
+}
+
+// probeOrdering sends one transaction to all, and another to one honest operator.
+func (w *world) probeOrdering() {
+	honest := w.honest()
+	all, one := w.fresh(w.MaxExpiry*3/4), w.fresh(w.MaxExpiry*3/4)
+	w.submit([]pool.Item{all}, w.random.Perm(len(w.machines)), 0, false)
+	w.submit([]pool.Item{one}, []int{honest[w.random.IntN(len(honest))].index}, 0, false)
+	w.await(RuleBounded, orderWithin, func(m *machine) string {
+		for i, item := range []pool.Item{all, one} {
+			if _, err := m.process.archive.Lookup(item.ID); err != nil {
+				return fmt.Sprintf("has no receipt for probe %d: %v", i, err)
+			}
+		}
+		return ""
+	})
+}
+
+// quiet demands that, with no traffic, every operator lets go of what it held
+// and serves the whole feed.
+func (w *world) quiet() {
+	w.await(RuleMemory, drainWithin, func(m *machine) string {
+		if held, excused := m.process.replica.Status().Held, w.judge.unfinished(); held > excused {
+			return fmt.Sprintf("holds %d transactions, where %d may be pending", held, excused)
+		}
+		return ""
+	})
+	w.await(RuleReadBack, settleWithin, w.judge.readBack)
+	for _, m := range w.honest() {
+		w.judge.census(m)
+		m.process.tally()
+	}
+}

@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"reflect"
+	"time"
+
+	"tidewater/internal/lane"
+	"tidewater/internal/pool"
+	"tidewater/internal/replica"
+	"tidewater/protocol"
+)
+
+// segmentLife is more than an operator has any reason to keep a final segment.
+const segmentLife = 20 * time.Second
+
+// census counts what a value keeps alive. It follows every pointer, so it needs
+// no list of the places where something could pile up.
+type census struct {
+	visited map[uintptr]bool
+	// objects counts what pointers reach, and items what slices and maps hold.
+	objects, items map[reflect.Type]int
+}
+
+// outside is what a replica points to and does not own.
+var outside = map[reflect.Type]bool{reflect.TypeFor[*protocol.Genesis](): true, reflect.TypeFor[*process](): true,
+	reflect.TypeFor[*pool.Source](): true, reflect.TypeOf(replica.Config{}.Logger): true}
+
+func takeCensus(r *replica.Replica) *census {
+	c := &census{visited: map[uintptr]bool{}, objects: map[reflect.Type]int{}, items: map[reflect.Type]int{}}
+	c.walk(reflect.ValueOf(r))
+	return c
+}
+
+func (c *census) walk(v reflect.Value) {
+	switch v.Kind() {
+	case reflect.Pointer:
+		if !v.IsNil() && !outside[v.Type()] && !c.visited[v.Pointer()] {
+			c.visited[v.Pointer()] = true
+			c.objects[v.Type()]++
+			c.walk(v.Elem())
+		}
+	case reflect.Interface:
+		c.walk(v.Elem())
+	case reflect.Struct:
+		for i := range v.NumField() {
+			c.walk(v.Field(i))
+		}
+	case reflect.Map:
+		c.items[v.Type()] += v.Len()
+		for entries := v.MapRange(); !plain(v.Type().Elem()) && entries.Next(); {
+			c.walk(entries.Value())
+		}
+	case reflect.Slice, reflect.Array:
+		if v.Kind() == reflect.Slice {
+			c.items[v.Type()] += v.Len()
+		}
+		for i := 0; i < v.Len() && (i > 0 || !plain(v.Type().Elem())); i++ {
+			c.walk(v.Index(i))
+		}
+	}
+}
+
+// plain reports whether a type plainly points to nothing.
+func plain(t reflect.Type) bool {
+	return t.Kind() <= reflect.Complex128 || t.Kind() == reflect.Array && plain(t.Elem())
+}
+
+// census demands that a quiet operator holds only recent segments.
+func (j *judge) census(m *machine) {
+	held := takeCensus(m.process.replica).objects[reflect.TypeFor[*lane.Segment]()]
+	if limit := len(j.machines) * int(segmentLife/j.Tick); held > limit {
+		j.violate(RuleMemory, "%v holds %d segments, over %d", m, held, limit)
+	}
+}

@@ -1,0 +1,146 @@
+package sim
+
+import (
+	"crypto"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"tidewater/internal/pool"
+	"tidewater/internal/replica"
+	"tidewater/protocol"
+)
+
+const (
+	connections = 3
+	// txTag starts what an account signs.
+	txTag = "tidewater1:tx\x00\x00\x00"
+	// The door refuses all once the final watermark trails its clock by doorLag.
+	doorLag = 2 * protocol.Second
+)
+
+// clients is the traders, honest and not.
+type clients struct {
+	key     *protocol.PrivateKey
+	nonce   uint64
+	sent    []pool.Item
+	stopped bool
+}
+
+func (w *world) openClients() {
+	w.clients.key = protocol.KeyFromSeed([32]byte{2})
+	w.after(w.upTo(w.Gap), w.trade)
+}
+
+func (w *world) trade() {
+	if w.clients.stopped {
+		return
+	}
+	// Frames that race are the ones whose order is in doubt.
+	if w.oneIn(2) {
+		w.after(w.upTo(w.Delay/4), w.trade)
+	} else {
+		w.after(w.upTo(4*w.Gap), w.trade)
+	}
+	frame := make([]pool.Item, 0, 3)
+	for range 1 + w.random.IntN(3)*w.random.IntN(2) {
+		if item := w.nextItem(); !slices.ContainsFunc(frame, func(other pool.Item) bool { return other.Ref == item.Ref }) {
+			frame = append(frame, item)
+		}
+	}
+	to, spread, forward := w.random.Perm(len(w.machines)), w.Delay, false
+	switch w.random.IntN(8) {
+	case 0:
+		to = to[:1+w.random.IntN(len(to))]
+	case 1:
+		to, forward = to[:1], w.oneIn(2)
+	case 2:
+		spread = w.upTo(time.Second)
+	}
+	w.submit(frame, to, spread, forward)
+}
+
+// nextItem is a fresh transaction, or else a replay, a second signature or a forgery.
+func (w *world) nextItem() pool.Item {
+	sent := w.clients.sent
+	if len(sent) == 0 || !w.oneIn(4) {
+		return w.fresh(100*time.Millisecond + w.upTo(w.MaxExpiry))
+	}
+	old := sent[len(sent)-1-min(w.random.IntN(len(sent)), w.random.IntN(20))]
+	body := slices.Clone(old.Body)
+	signature := body[len(body)-ed25519.SignatureSize:]
+	switch w.random.IntN(3) {
+	case 0:
+		return old
+	case 1:
+		if copy(signature, w.signAgain(old.ID)); !body.Verify(w.genesis.Network(), old.ID) {
+			panic("sim: a second signature is not valid")
+		}
+	default:
+		signature[w.random.IntN(len(signature))] ^= 1
+	}
+	return w.newItem(body)
+}
+
+func (w *world) fresh(life time.Duration) pool.Item {
+	w.clients.nonce++
+	expiry := (w.trueTime() + protocol.SpanOf(life)) / protocol.Millisecond * protocol.Millisecond
+	body, err := protocol.SignTx(w.genesis.Network(), w.clients.key, w.clients.nonce, expiry, make([]byte, 1+w.random.IntN(200)))
+	if err != nil {
+		panic(err)
+	}
+	return w.newItem(body)
+}
+
+// signAgain makes another valid signature of an ID, as docs/wire-format.md lays out the message.
+func (w *world) signAgain(id protocol.ID) []byte {
+	network := w.genesis.Network()
+	message := slices.Concat([]byte(txTag), network[:], id[:])
+	entropy := rand.NewChaCha8([32]byte{byte(w.random.Uint32())})
+	signature, err := ed25519.PrivateKey(w.clients.key.Std()).Sign(entropy, message, &ed25519.Options{Hash: crypto.Hash(0), AddedRandomness: true})
+	if err != nil {
+		panic(err)
+	}
+	return signature
+}
+
+func (w *world) newItem(body protocol.Tx) pool.Item {
+	item := pool.Item{Body: body}
+	item.ID, item.Ref = body.Names(w.genesis.Network())
+	w.clients.sent = append(w.clients.sent, item)
+	w.judge.made(item)
+	return item
+}
+
+// submit sends one frame to some machines, to arrive within spread.
+func (w *world) submit(frame []pool.Item, to []int, spread time.Duration, forward bool) {
+	connection := w.random.IntN(connections)
+	for _, index := range to {
+		if p := w.machines[index].process; p != nil {
+			p.after(w.upTo(spread), func() { p.door(frame, connection, forward) })
+		}
+	}
+}
+
+// door does what the gateway does, but lets every forgery through.
+func (p *process) door(frame []pool.Item, connection int, forward bool) {
+	now, status := p.clock.Now(), p.replica.Status()
+	items := slices.DeleteFunc(slices.Clone(frame), func(item pool.Item) bool {
+		expiry := item.ID.Expiry()
+		return expiry < now || expiry > now+p.genesis.Params.MaxExpiry || p.replica.Positions(nil, []protocol.ID{item.ID})[0] < p.archive.Size()
+	})
+	if len(items) == 0 {
+		return
+	}
+	a := replica.Arrival{Stamp: now, Source: &p.sources[connection], Forward: forward, Run: pool.MentionOf(items)}
+	closed := status.Behind != "" || now-status.Result.Time > doorLag
+	if shedding := p.now < p.Storm && p.oneIn(16); closed || shedding {
+		for range items {
+			a.Refused = append(a.Refused, closed || p.oneIn(2))
+		}
+	}
+	p.judge.framed(a.Run)
+	p.arrivals = append(p.arrivals, a)
+}

@@ -1,0 +1,208 @@
+package sim
+
+import (
+	"time"
+
+	"tidewater/internal/archive"
+	"tidewater/internal/clock"
+	"tidewater/internal/lane"
+	"tidewater/internal/peer"
+	"tidewater/internal/pool"
+	"tidewater/internal/replica"
+	"tidewater/internal/wal"
+)
+
+// process is one life of an operator's program. It is its replica's Env.
+type process struct {
+	*machine
+	born    time.Duration
+	clock   *clock.Clock
+	log     *wal.Log
+	archive *archive.Archive
+	replica *replica.Replica
+	sources [connections]pool.Source
+
+	dead, paused bool
+	frozen       []func() // what fell due during a pause
+
+	events   []replica.Event
+	arrivals []replica.Arrival
+	turnDue  bool
+
+	unsynced []durable
+	syncing  bool
+	stageDue [replica.Stages]time.Duration
+
+	judged uint64 // the judge has read the feed up to here
+	// rejoining holds until a process on a swapped disk is through its start-up exchange.
+	rejoining bool
+}
+
+type durable struct {
+	end  wal.Loc
+	call func()
+}
+
+// since is the monotonic clock.
+func (p *process) since() time.Duration {
+	age := p.now - p.born
+	return age + age*time.Duration(p.drift)/1e6
+}
+
+func (p *process) after(delay time.Duration, do func()) { p.agenda.Add(p.now+delay, task{p, do}) }
+
+func (p *process) every(interval time.Duration, do func()) {
+	var again func()
+	again = func() {
+		do()
+		p.after(interval+p.upTo(interval/50), again)
+	}
+	p.after(interval, again)
+}
+
+func (p *process) start() {
+	p.rejoining = p.stale
+	p.post(p.replica.Start)
+	p.every(replica.TickInterval(p.genesis), func() { p.post(p.replica.Tick) })
+	p.every(clock.Interval, func() {
+		p.probe(replica.Everyone, p.clock.Tick())
+		p.Synced(func() {})
+	})
+	p.every(time.Second, func() {
+		if err := p.archive.Maintain(); err != nil {
+			p.Fail(err)
+		}
+	})
+}
+
+func (p *process) post(event replica.Event) {
+	if event == nil {
+		return
+	}
+	if p.events = append(p.events, event); !p.turnDue {
+		p.turnDue = true
+		p.after(p.upTo(p.Tick/10), p.turn)
+	}
+}
+
+func (p *process) turn() {
+	events, arrivals, horizon := p.events, p.arrivals, p.clock.Now()
+	p.events, p.arrivals, p.turnDue = nil, nil, false
+	for i := range arrivals {
+		arrivals[i].Stamp = min(arrivals[i].Stamp, horizon)
+	}
+	p.replica.Turn(replica.Moment{Time: lane.Time{Since: p.since(), Clock: horizon - 1}, InStep: p.clock.InStep()}, arrivals, events)
+	if p.rejoining && !p.dead {
+		if status := p.replica.Status().Consensus; !status.Starting {
+			p.rejoining = false
+			p.judge.rejoined(p.machine, status.Stale || p.replica.Status().Counts.LaneRestarts > 0)
+		}
+	}
+}
+
+func (p *process) receive(from *process, class peer.Class, message []byte) {
+	var event replica.Event
+	var err error
+	if message[0] == replica.TagClock {
+		var reply []byte
+		if reply, err = p.clock.Handle(from.operator, message[1:]); reply != nil {
+			p.probe(from.operator, reply)
+		}
+	} else {
+		event, err = p.replica.Decode(from.operator, message)
+	}
+	if err != nil && !from.twin && p.log.Err() == nil {
+		p.violate(RuleMessage, "%v refuses a %v message of %v: %v", p.machine, class, from.machine, err)
+	}
+	p.post(event)
+}
+
+func (p *process) connected(operator int, class peer.Class) {
+	if class == peer.Urgent {
+		p.probe(operator, p.clock.Ping())
+	}
+	p.post(p.replica.Connected(operator, class))
+}
+
+func (p *process) probe(to int, message []byte) {
+	p.Send(to, peer.Urgent, append([]byte{replica.TagClock}, message...))
+}
+
+// Send implements replica.Env.
+func (p *process) Send(to int, class peer.Class, message []byte) {
+	if p.dead {
+		return
+	}
+	sent := false
+	for operator := range p.Operators {
+		if operator != p.operator && (to == operator || to == replica.Everyone) {
+			sent = p.transmit(p, operator, class, message) || sent
+		}
+	}
+	if sent {
+		p.judge.sent(p.machine, message)
+	}
+}
+
+// Synced implements replica.Env.
+func (p *process) Synced(f func()) {
+	if p.unsynced = append(p.unsynced, durable{p.log.End(), f}); !p.syncing {
+		p.syncing = true
+		p.after(p.upTo(4*time.Millisecond)+p.extra(p.slowDisk), p.sync)
+	}
+}
+
+func (p *process) sync() {
+	waiting := p.unsynced
+	p.unsynced, p.syncing = nil, false
+	for _, d := range waiting {
+		if p.log.Synced() < d.end {
+			if _, err := p.log.Sync(); err != nil {
+				p.Fail(err)
+				return
+			}
+		}
+		d.call()
+	}
+}
+
+// Go implements replica.Env.
+func (p *process) Go(stage replica.Stage, work func() replica.Event) {
+	p.stageDue[stage] = max(p.stageDue[stage], p.now+p.upTo(time.Millisecond)+p.extra(p.slowStage[stage]))
+	p.after(p.stageDue[stage]-p.now, func() {
+		if p.post(work()); stage == replica.Store && !p.dead {
+			p.judge.published(p)
+		}
+	})
+}
+
+// Fail implements replica.Env. Only a failed disk excuses it.
+func (p *process) Fail(err error) {
+	switch {
+	case p.dead:
+	case !diskFailed(err) || !p.failing && !p.full:
+		p.violate(RuleHalt, "%v stops: %v", p.machine, err)
+	case p.failing:
+		p.see("power cuts in a write")
+		p.end(PowerCut, p.failingFor)
+	default:
+		p.see("stops on a full disk")
+		p.end(Stop, 200*time.Millisecond+p.upTo(time.Second))
+	}
+}
+
+func (p *process) pause(length time.Duration) {
+	if p.paused {
+		return
+	}
+	p.paused = true
+	p.world.after(length, func() {
+		p.paused = false
+		for _, do := range p.frozen {
+			if !p.dead {
+				do()
+			}
+		}
+		p.frozen = nil
+	})
+}
