@@ -52,7 +52,8 @@ type exporter struct {
 // Export writes the final blocks with heights in [from, to] that the log has.
 // start is the address of a checkpoint below from, or 0 to read the whole log.
 // Of the checkpoints in the range it includes the first, and the first after
-// each hole.
+// each hole. If retention has deleted their start, it fails with CodePruned and
+// writes nothing.
 func Export(w io.Writer, log *wal.Log, g *protocol.Genesis, start wal.Loc, from, to uint64) error {
 	e := &exporter{w: bufio.NewWriterSize(w, 1<<16), from: from, to: to, last: consensus.GenesisBlock(g.N()),
 		segments: map[protocol.Hash]*lane.Segment{}, sent: map[*pool.Run]bool{}}
@@ -67,6 +68,9 @@ func Export(w io.Writer, log *wal.Log, g *protocol.Genesis, start wal.Loc, from,
 			return r.Err()
 		}
 		start, e.last = c.Mark, c.Block
+	}
+	if log.Pruned() && start < log.First() {
+		return protocol.Errorf(protocol.CodePruned, "this operator has deleted the reports of block %d", from)
 	}
 	_, _ = e.w.Write(append([]byte(magic), Version)) // a bufio.Writer's error is sticky
 	scanner := Scanner{Genesis: g, Resolve: detach, Final: e.final, Checkpoint: e.pass,

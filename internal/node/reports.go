@@ -36,7 +36,9 @@ func (n *node) serveReports(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
-	if err := history.Export(patient{w}, n.log, n.Genesis, start, from, to); err != nil {
+	if err := history.Export(patient{w}, n.log, n.Genesis, start, from, to); protocol.CodeOf(err) == protocol.CodePruned {
+		gateway.Refuse(w, err)
+	} else if err != nil {
 		// The reader can tell, since the export lacks its last frame.
 		n.Logger.Info("an export of reports was cut short", "error", err)
 	}
