@@ -129,7 +129,7 @@ func (s *Server) readFailure(err error) *protocol.Error {
 	case protocol.CodeInternal:
 		s.logger.Warn("cannot read the archive for a client", "cause", err)
 	case protocol.CodeNotFound:
-		if reason := unready(s.backend.State()); reason != "" {
+		if reason := s.unready(s.backend.State()); reason != "" {
 			return protocol.Errorf(protocol.CodeBehind, "not found, but this node is behind: %s", reason)
 		}
 	}

@@ -32,7 +32,7 @@ func (s *Server) getStatus(*http.Request) (any, error) {
 	head, state := s.head(), s.backend.State()
 	status := Status{
 		Version: protocol.Version, Network: s.network,
-		Ready: unready(state) == "", Reason: unready(state), Clock: state.Clock,
+		Ready: s.unready(state) == "", Reason: s.unready(state), Clock: state.Clock,
 		Height: head.Height, Size: head.Size, Time: head.Time, First: s.archive.First(),
 		LagMilliseconds: state.Lag.Milliseconds(), Streams: s.streams.Load(), AccountAllowance: s.admission.Level(),
 	}
@@ -43,7 +43,7 @@ func (s *Server) getStatus(*http.Request) (any, error) {
 }
 
 func (s *Server) getReady(*http.Request) (any, error) {
-	if reason := unready(s.backend.State()); reason != "" {
+	if reason := s.unready(s.backend.State()); reason != "" {
 		return nil, &protocol.Error{Code: protocol.CodeBehind, Message: reason}
 	}
 	return map[string]bool{"ready": true}, nil

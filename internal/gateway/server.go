@@ -168,14 +168,18 @@ func (s *Server) observeLoad() {
 func (s *Server) sweepWatches() { s.watches.sweep(s.backend.State().Clock, s.head().Time) }
 
 // unready says why a node should not be relied on, or nothing if it may be.
-func unready(state State) string {
+func (s *Server) unready(state State) string {
 	if state.Behind == "" && state.Lag > admit.MaxLag {
 		return fmt.Sprintf("the feed trails the clock by %s", state.Lag.Round(100*time.Millisecond))
+	}
+	// Admission sees the lag up to admit.Interval late.
+	if state.Behind == "" && s.admission.Level() == 0 {
+		return "it is not admitting transactions"
 	}
 	return state.Behind
 }
 
 func (s *Server) heartbeat() *protocol.Head {
 	head, state := s.head(), s.backend.State()
-	return &protocol.Head{Height: head.Height, Size: head.Size, Time: head.Time, Clock: state.Clock, Ready: unready(state) == ""}
+	return &protocol.Head{Height: head.Height, Size: head.Size, Time: head.Time, Clock: state.Clock, Ready: s.unready(state) == ""}
 }

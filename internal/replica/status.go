@@ -58,6 +58,8 @@ func (r *Replica) behind() string {
 		return "setting its clock by the other operators'"
 	case r.joining.active() || r.machine.Status().Behind:
 		return "fetching a checkpoint"
+	case r.machine.Status().Stale:
+		return "waiting for a view in which it may vote again"
 	case r.lanes.Full():
 		return "waiting for a block to take its reports"
 	case r.waitingToExecute() > maxLag.Duration():
