@@ -68,7 +68,6 @@ func describe(ctx context.Context, s *scene.Scene, generators []record.Source, d
 		Workload: s.Workload, Genesis: genesis, Generators: generators, Shaped: s.Shaped,
 		Faults: record.Declared(s.Workload), NotRun: operator.NotRun(s.Workload),
 	}
-	run.Faults = slices.DeleteFunc(run.Faults, func(w record.Window) bool { return slices.Contains(run.NotRun, w.Kind) })
 	var parts []workload.Part
 	for i, source := range generators {
 		generator, err := source.Generator(ctx)

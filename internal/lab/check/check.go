@@ -105,11 +105,11 @@ func judge(ctx context.Context, run *record.Run, genesis *protocol.Genesis, oper
 func (c *checker) judgeAll(ctx context.Context) error {
 	var group errgroup.Group
 	for _, step := range []func(){
-		c.judgeCertificates, c.judgeOrder, c.judgeWaits, c.judgeOutages, c.measureLatency, c.measureSilence, c.measureBatches,
+		c.judgeCertificates, c.judgeOrder, c.judgeWaits, c.judgeOutages, c.measureLatency, c.measureSilence, c.measureBatches, c.measureSpreads,
 	} {
 		group.Go(func() error { step(); return nil })
 	}
-	for _, step := range []func(context.Context) error{c.measureRaces, c.measureStamps, c.measureUsage} {
+	for _, step := range []func(context.Context) error{c.measureRaces, c.measureStamps, c.measureUsage, c.measureCensored} {
 		group.Go(func() error { return step(ctx) })
 	}
 	return group.Wait()

@@ -3,21 +3,16 @@ package operator
 import (
 	"slices"
 
+	"tidewater/internal/lab/liar"
 	"tidewater/internal/lab/workload"
 )
 
-// NotRun lists what a workload asks of operators that Run does not play: every way of lying.
-// A lie is played by changing the node.Config in Run, and is then left out here.
+// NotRun lists what a workload asks of operators that Run does not play.
 func NotRun(w *workload.Workload) []string {
 	var missing []string
 	for _, fault := range w.Faults {
-		if fault.Lying() {
-			missing = append(missing, fault.Kind)
-		}
-	}
-	for _, fault := range w.ClientFaults {
-		if len(fault.AlliedWith) > 0 {
-			missing = append(missing, fault.Kind+": allied_with")
+		for _, what := range liar.Unknown(fault) {
+			missing = append(missing, fault.Kind+": "+what)
 		}
 	}
 	slices.Sort(missing)

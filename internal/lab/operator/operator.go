@@ -1,6 +1,6 @@
 // Package operator runs the product's node as one operator of a workload, with the lab's links, disk and wall clock
-// in place of the real ones. It plays the faults that act from inside a process: partition, slow_disk and clock_skew,
-// and the loss of unsynced writes when the process is killed. It also samples what the process uses.
+// in place of the real ones. It plays the faults that act from inside a process: partition, slow_disk, clock_skew,
+// every lie, and the loss of unsynced writes when the process is killed. It also samples what the process uses.
 package operator
 
 import (
@@ -15,6 +15,7 @@ import (
 
 	"tidewater/internal/disk"
 	"tidewater/internal/lab/faultdisk"
+	"tidewater/internal/lab/liar"
 	"tidewater/internal/lab/link"
 	"tidewater/internal/lab/scene"
 	"tidewater/internal/lab/workload"
@@ -57,6 +58,10 @@ func Run(ctx context.Context, config Config) error {
 		settings.Wall = skewed(&s.Clock, skews)
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	if lying := liar.New(liar.Config{Scene: s, Network: network, Self: config.Self, Folder: config.Folder}); lying != nil {
+		lying.Install(&settings)
+		group.Go(func() error { return lying.Run(ctx) })
+	}
 	slowdowns := config.faults(workload.SlowDisk)
 	losesPower := slices.ContainsFunc(config.faults(workload.Kill), func(f workload.Fault) bool { return f.Mode == workload.PowerLoss })
 	if losesPower || len(slowdowns) > 0 {

@@ -198,5 +198,10 @@ func Declared(w *workload.Workload) []Window {
 			Faulty: f.Faulty(), Lying: f.Lying(), BeyondF: f.BeyondF,
 		}
 	}
+	for _, f := range w.ClientFaults {
+		if len(f.AlliedWith) > 0 {
+			windows = append(windows, Window{Kind: "allied_with", Operators: f.AlliedWith, From: f.Start(), To: f.End(), Faulty: true, Lying: true})
+		}
+	}
 	return windows
 }

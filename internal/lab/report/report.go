@@ -76,6 +76,7 @@ type Report struct {
 
 	Phases      []Phase    `json:"phases"`
 	Sites       []Site     `json:"sites"`
+	Censored    []Censored `json:"censored,omitempty"`
 	Limits      []Limit    `json:"latency_limits"`
 	Faults      []Fault    `json:"faults"`
 	PerOperator []Operator `json:"per_operator"`
@@ -99,6 +100,10 @@ type Figures struct {
 	Inversions Inversions `json:"inversions"`
 	Races      []Race     `json:"races"`
 	Probes     []Race     `json:"probes"`
+	// Spread runs from a transaction's first honest stamp to its last. HostileSpread
+	// is that of the liars' own transactions and of the client faults'.
+	Spread        Spread `json:"spread_ms"`
+	HostileSpread Spread `json:"hostile_spread_ms"`
 
 	OperatorCPU     float64 `json:"operator_cpu_us_per_tx"`
 	OperatorBytesIn float64 `json:"operator_bytes_in_per_tx"`
@@ -110,6 +115,15 @@ type Spread struct {
 	P50 Millis `json:"p50"`
 	P99 Millis `json:"p99"`
 	Max Millis `json:"max"`
+}
+
+// Censored is the waits at one site during a censor fault.
+type Censored struct {
+	From    float64 `json:"from_s"`
+	Site    string  `json:"site"`
+	Sent    uint64  `json:"sent"` // by victims
+	Latency Spread  `json:"latency_ms"`
+	Others  Spread  `json:"others_latency_ms"`
 }
 
 // Stages split the wait of receipted transactions.

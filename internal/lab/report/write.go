@@ -62,6 +62,9 @@ func (r *Report) Print(w io.Writer) {
 	if len(r.Probes) > 0 {
 		say("overtaken", "%s", races(r.Probes))
 	}
+	for _, site := range r.Censored {
+		say("censored", "%s at %s: p99 %v against others' %v", count(site.Sent), site.Site, site.Latency.P99, site.Others.P99)
+	}
 	say("checked", "%s positions, %s stamps and %s certificates in %.1f s",
 		count(r.Checked.Positions), count(r.Checked.Stamps), count(r.Checked.Certificates), r.Checked.Seconds)
 	for _, limit := range r.Limits {

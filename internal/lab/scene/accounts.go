@@ -1,8 +1,10 @@
 package scene
 
 import (
+	"encoding/binary"
 	"sync/atomic"
 
+	"tidewater/internal/lab/workload"
 	"tidewater/protocol"
 )
 
@@ -69,6 +71,15 @@ func (s *Scene) MakerKeys(makers []int) map[protocol.PublicKey]int {
 		}
 	}
 	return keys
+}
+
+// Censored returns a test of whether a censor fault picks on an account.
+func (s *Scene) Censored(fault workload.Fault) func(protocol.PublicKey) bool {
+	makers := s.MakerKeys(fault.VictimMakers)
+	return func(key protocol.PublicKey) bool {
+		_, victim := makers[key]
+		return victim || float64(binary.BigEndian.Uint32(key[:])) < fault.VictimAccountShare*(1<<32)
+	}
 }
 
 // Trade is the first byte of every payload. The rest is noise.

@@ -12,8 +12,8 @@ import (
 	"tidewater/internal/lab/workload"
 )
 
-// faultAccounts is how many accounts a client fault spreads its transactions over.
-const faultAccounts = 1000
+// FaultAccounts is how many accounts a client fault spreads its transactions over.
+const FaultAccounts = 1000
 
 // hostile makes the transactions of one entry of client_faults.
 type hostile struct {
@@ -76,7 +76,7 @@ func (p *Plan) Clients(fault int, period workload.Period, count int) iter.Seq2[t
 func (h *hostile) client() sender { return h.anyone(h.random, h.index) }
 
 func (h *hostile) content(at time.Duration) content {
-	return fresh(scene.FaultAccount(h.index, h.random.IntN(faultAccounts)), at, scene.Take, h.random)
+	return fresh(scene.FaultAccount(h.index, h.random.IntN(FaultAccounts)), at, scene.Take, h.random)
 }
 
 func (h *hostile) subset(at time.Duration) {

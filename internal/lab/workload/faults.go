@@ -25,6 +25,7 @@ const (
 	Censor          = "censor"
 	Equivocate      = "equivocate"
 	Withhold        = "withhold"
+	Flood           = "flood"
 )
 
 // The modes of a Kill.
@@ -82,6 +83,7 @@ type Fault struct {
 	Groups                 [][]int       `json:"groups,omitempty"`
 	ServeOnly              []int         `json:"serve_only,omitempty"`
 	DelayFractionOfTimeout float64       `json:"delay_fraction_of_timeout,omitempty"`
+	TxPerS                 float64       `json:"tx_per_s,omitempty"`
 }
 
 var faultKeys = map[string]string{
@@ -98,6 +100,7 @@ var faultKeys = map[string]string{
 	Censor:          "victim_makers victim_account_share fake_ack",
 	Equivocate:      "what groups",
 	Withhold:        "what serve_only delay_fraction_of_timeout",
+	Flood:           "what tx_per_s",
 }
 
 // UnmarshalJSON refuses keys that belong to no kind or to another kind.
@@ -114,7 +117,7 @@ func (f Fault) Faulty() bool { return f.CountsAsFaulty == nil || *f.CountsAsFaul
 
 // Lying tells whether the fault needs an operator that breaks the protocol.
 func (f Fault) Lying() bool {
-	return slices.Contains([]string{LieReverse, LieFrontrun, LieDelayCancels, Censor, Equivocate, Withhold}, f.Kind)
+	return slices.Contains([]string{LieReverse, LieFrontrun, LieDelayCancels, Censor, Equivocate, Withhold, Flood}, f.Kind)
 }
 
 // Hits tells whether the fault lists the operator.

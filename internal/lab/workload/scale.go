@@ -35,6 +35,7 @@ func (w *Workload) Scale(rate, time float64) (*Workload, error) {
 	for i := range scaled.Faults {
 		f := &scaled.Faults[i]
 		f.RacesPerS *= rate
+		f.TxPerS *= rate
 		stretch(&f.At, &f.For, &f.SnapshotAt)
 	}
 	for i := range scaled.ClientFaults {

@@ -184,7 +184,7 @@ func (p *problems) checkFault(name string, f Fault) {
 	p.indexes(name+".serve_only", f.ServeOnly, w.Operators)
 	p.indexes(name+".victim_makers", f.VictimMakers, w.Makers.Count)
 	p.within(name+".victim_account_share", f.VictimAccountShare, 0, 1)
-	p.need(min(f.On, f.Off, f.Window, f.Delay) >= 0 && min(f.IOPS, f.MiBPerS, f.RacesPerS, f.DelayFractionOfTimeout) >= 0 && f.GrindTries >= 0,
+	p.need(min(f.On, f.Off, f.Window, f.Delay) >= 0 && min(f.IOPS, f.MiBPerS, f.RacesPerS, f.TxPerS, f.DelayFractionOfTimeout) >= 0 && f.GrindTries >= 0,
 		"%s has a negative value", name)
 	switch f.Kind {
 	case Kill:
