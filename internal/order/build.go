@@ -39,9 +39,6 @@ func (o *Order) tendIndex() {
 	x := &o.index
 	distance := o.roots.heap[0].key - x.base
 	allowance := rebuildTiles * uint64(x.live+256)
-	if o.sharing() {
-		allowance *= 2 // searches are shared, and a rebuild is not
-	}
 	if max(distance, -distance) > exactRange/2 || o.tiles()-x.tilesAtBuild > allowance {
 		o.rebuild()
 	}

@@ -3,7 +3,6 @@ package order
 import (
 	"cmp"
 	"slices"
-	"sync"
 	"sync/atomic"
 )
 
@@ -19,7 +18,7 @@ type tuning struct {
 	leastCost     int   // a searcher's cost at which they are
 }
 
-var defaultTuning = tuning{firstSuspects: 64, mostVisits: 1 << 16, leastBatch: 24, leastCost: 150 * costScale}
+var defaultTuning = tuning{firstSuspects: 64, mostVisits: 1 << 16, leastBatch: 24, leastCost: 300 * costScale}
 
 // A visit is what this block has learned about an entry. No report arrives within a block, so
 // blockers only ever leave, and one search serves every return to the entry and all its members.
@@ -107,26 +106,35 @@ func (o *Order) searchAhead(ids []keyed) {
 	if len(o.batch) < o.tuning.leastBatch {
 		return
 	}
-	const share = 4
-	var taken atomic.Int32
+	o.share(o.batch)
+}
+
+// share has the workers make the first searches of some visits.
+func (o *Order) share(batch []int32) {
+	// The caller waits for searches, not for workers: on a busy machine some never start in time,
+	// and one that starts late finds nothing left to take, and touches nothing.
+	var taken, done atomic.Int32
+	finished := make(chan struct{})
 	work := func(s *searcher) {
-		for {
-			start := int(taken.Add(share)) - share
-			if start >= len(o.batch) {
-				return
-			}
-			for _, at := range o.batch[start:min(start+share, len(o.batch))] {
-				s.findSuspects(&o.visits[at])
+		for next := int(taken.Add(1)); next <= len(batch); next = int(taken.Add(1)) {
+			s.findSuspects(&o.visits[batch[next-1]])
+			if int(done.Add(1)) == len(batch) {
+				close(finished)
 			}
 		}
 	}
-	var workers sync.WaitGroup
 	for _, s := range o.searchers[1:] {
-		workers.Go(func() { work(s) })
+		go work(s)
 	}
 	work(o.searchers[0])
-	workers.Wait()
+	// The last searches end within microseconds. Sleeping would move the caller to a cold core.
+	for spins := 0; spins < maxSpins && int(done.Load()) < len(batch); {
+		spins++
+	}
+	<-finished
 }
+
+const maxSpins = 100_000
 
 // sharing reports whether first searches are worth sharing just now.
 func (o *Order) sharing() bool {
