@@ -16,19 +16,23 @@ const (
 
 // stretch is what one cut takes of one lane.
 type stretch struct {
-	tip           consensus.Tip
+	start, tip    consensus.Tip
 	acks          []uint64 // of the tip; nil if it is too old to be held
 	segments, txs int
 }
 
 func (l *Lanes) stretchAt(lane int, tip consensus.Tip) stretch {
 	if s := l.chains[lane].find(tip.Height, tip.Hash); s != nil {
-		return stretch{tip: tip, acks: s.Acks}
+		return stretch{start: tip, tip: tip, acks: s.Acks}
 	}
-	return stretch{tip: tip}
+	return stretch{start: tip, tip: tip}
 }
 
 func (t *stretch) take(s *Segment) {
+	if s.Restarts() {
+		// Voters trace a tip back to its restart and no further, so nothing before it counts.
+		*t = stretch{start: t.start, tip: t.start}
+	}
 	t.tip, t.acks, t.segments, t.txs = s.after(t.tip), s.Acks, t.segments+1, t.txs+s.Txs
 }
 

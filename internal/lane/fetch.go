@@ -2,6 +2,7 @@ package lane
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -25,6 +26,8 @@ type Request struct {
 	From, To   uint64
 	// Blocking says that the asker cannot judge or order a block without them.
 	Blocking bool
+	// Tip, unless zero, is the hash of the one at To. Only it and its ancestors are wanted.
+	Tip protocol.Hash
 }
 
 // fetch is the search for one lane's missing segments.
@@ -47,6 +50,32 @@ func (l *Lanes) need(lane int, base, height uint64, hash protocol.Hash, holder i
 		return // an earlier block's need comes first
 	}
 	f.base, f.needed, f.missing, f.holder, f.neededAt = base, height, hash, holder, l.now.Since
+}
+
+// found moves the search down to the parent of the segment that it was for.
+func (f *fetch) found(s *Segment) {
+	if s.Hash == f.missing && !s.Restarts() && s.Height > f.base+1 {
+		f.needed, f.missing = s.Height-1, s.Parent
+	}
+}
+
+// Answer yields the segments held of those that a peer asks for: rising, or
+// from its Tip down.
+func (l *Lanes) Answer(q Request) iter.Seq[*Segment] {
+	return func(yield func(*Segment) bool) {
+		if q.Tip == (protocol.Hash{}) {
+			for _, s := range l.From(q.Lane, q.From) {
+				if s.Height > q.To || !yield(s) {
+					return
+				}
+			}
+			return
+		}
+		c := &l.chains[q.Lane]
+		for s := c.find(q.To, q.Tip); s != nil && s.Height >= q.From && yield(s); {
+			s = c.find(s.Height-1, s.Parent)
+		}
+	}
 }
 
 func (l *Lanes) blocked(lane int) bool {
@@ -79,7 +108,12 @@ func (l *Lanes) Requests() (requests []Request) {
 			}
 		}
 		if l.due(&c.fetch, want) {
-			for _, peer := range l.holders(want, &c.fetch) {
+			peers := l.holders(want, &c.fetch)
+			// Heights do not tell branches apart, and those of other branches can fill an answer.
+			if f := &c.fetch; want.Blocking && f.missing != (protocol.Hash{}) && (c.fork != nil || f.tries%2 == 0) {
+				want.From, want.To, want.Tip = f.base+1, f.needed, f.missing
+			}
+			for _, peer := range peers {
 				want.Peer = peer
 				requests = append(requests, want)
 			}

@@ -119,6 +119,7 @@ func (l *Lanes) Add(s *Segment) {
 		s.arrived = s.Frontier // read from the log, before the node knows the time
 	}
 	c.insert(s)
+	c.fetch.found(s)
 	l.advance(s.Lane)
 }
 

@@ -60,7 +60,7 @@ func (r *Replica) Decode(from int, message []byte) (Event, error) {
 		}
 		event = func() { r.receive(from, packed, len(message)) }
 	case tagRequest:
-		request := lane.Request{Peer: from, Lane: int(in.Uint8()), From: in.Uint64(), To: in.Uint64(), Blocking: in.Uint8() == 1}
+		request := lane.Request{Peer: from, Lane: int(in.Uint8()), From: in.Uint64(), To: in.Uint64(), Blocking: in.Uint8() == 1, Tip: in.Hash()}
 		if request.Lane >= r.Genesis.N() {
 			return nil, errors.New("a request names no lane")
 		}
@@ -115,7 +115,7 @@ func appendFlag(b []byte, flag bool) []byte {
 
 func encodeRequest(q lane.Request) []byte {
 	b := binary.BigEndian.AppendUint64([]byte{tagRequest, byte(q.Lane)}, q.From)
-	return appendFlag(binary.BigEndian.AppendUint64(b, q.To), q.Blocking)
+	return append(appendFlag(binary.BigEndian.AppendUint64(b, q.To), q.Blocking), q.Tip[:]...)
 }
 
 func encodeWant(runs []pool.Mention, bodies bool) []byte {

@@ -25,9 +25,9 @@ func (r *Replica) serveSegments(q lane.Request) {
 	if q.Blocking {
 		r.lanes.Stalled(q.Lane, q.Peer)
 	}
-	txs := 0
-	for i, s := range r.lanes.From(q.Lane, q.From) {
-		if s.Height > q.To || i == maxServedSegments || txs > maxServedTxs {
+	segments, txs := 0, 0
+	for s := range r.lanes.Answer(q) {
+		if segments++; segments > maxServedSegments || txs > maxServedTxs {
 			return
 		}
 		form, cost := pool.Named, len(s.Entries)
