@@ -122,6 +122,20 @@ func withoutTime(_ []string, a slog.Attr) slog.Attr {
 	return a
 }
 
+// report puts an operator's state in the trace.
+func (p *process) report() {
+	if p.trace == nil {
+		return
+	}
+	s, lanes := p.replica.Status(), ""
+	for _, frontier := range s.Frontiers {
+		lanes += fmt.Sprintf(" %.1f", max(frontier.Time().Sub(epoch), 0).Seconds())
+	}
+	c := s.Consensus
+	p.say("%v: view %d of %d, voting %t, certified %v, executed %d, final %d, published %d, holds %d, lanes%s %s",
+		p.machine, c.View, c.Leader, c.Voting, c.Certified, c.Executed, c.Final, s.Result.Height, s.Held, lanes, s.Behind)
+}
+
 // failSoon cuts the power at one of the disk's next steps.
 func (m *machine) failSoon(steps int, downFor time.Duration) {
 	m.failing, m.failingFor = true, downFor

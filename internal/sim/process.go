@@ -69,6 +69,7 @@ func (p *process) start() {
 		p.Synced(func() {})
 	})
 	p.every(time.Second, func() {
+		p.report()
 		if err := p.archive.Maintain(); err != nil {
 			p.Fail(err)
 		}
