@@ -1,0 +1,39 @@
+# The order's valve
+
+**Problem.** With five lanes silent and lossy links, or with planted cycles, most transactions are on a cycle. The
+study's rule then took 20 to 250 us a transaction, where 150,000 tx/s allows 6.7. The relief must be the same at every
+operator, so it cannot look at a clock or at the index.
+
+**When it opens.** It counts costly steps of the rule against the advance of the watermark, in a leaky bucket, and the
+floor grows exponentially with the debt. So the floor finds its own level, and there is one number of state.
+A first version charged for every step of a path that had to wait. Reading it again showed that blocks which leave the
+watermark in place would then run the floor up to its limit, so the first 64 steps are free
+(`TestStalledWatermarkDoesNotOpenTheValve`).
+
+**What it ignores.** Three valves were built, on the same bucket. Commit `c28cc95` has them all (`-valve 0|1|2`).
+Each ran once on 5 s of simulated lanes at 150,000 single transactions a second, with about 125 races a lead, on one core of a
+machine with a load average of 25 to 28. "Tilt" is the longest lead, of 1, 2, 5, 10, 20, 30, 50 and 100 ms, at which liars won a race.
+
+| Case | Floor on lead per dissenter: us, tilt | Floor on lead: us, tilt | Key order at once: us, tilt |
+|---|---|---|---|
+| One liar, planted cycles | 4.9, **5 ms** | 3.7, 20 ms | 3.3, 20 ms |
+| One liar, planted cycles, 1% loss | 7.4, **5 ms** | 5.8, 30 ms | 4.2, 50 ms |
+| One liar, planted cycles, 450 ms spread | 28.1, 20 ms (1%) | 19.9, 30 ms | 3.7, 20 ms (13%) |
+| Five liars, planted cycles | 6.5, 30 ms | 4.9, 30 ms | 4.1, 50 ms |
+| Five scrambling, 1% loss | 23.5, **5 ms** | 16.8, 5 ms | 5.9, 100 ms |
+| Five scrambling, five honest lanes withheld | 9.4, 20 ms (12%) | 6.4, 20 ms (87%) | 4.2, 50 ms |
+| Skew, five silent | 23.2 | 17.1 | 6.4 |
+
+**Choice: the floor on lead per dissenter.** It settles at about the strength of the cycles that are being broken, so it
+gives liars little that those cycles had not given them. The flat floor must rise to the five-liar level whoever trips
+it, and then one liar has the tilt of five. Key order is the only one that always fits 6.7 us, and it gives liars all that median
+stamps do. Fairness was put first: where the chosen valve is too slow, admission control refuses load instead.
+
+The 28 us in the third row was a search for infinite edges, repeated on each step back. Folding it into the one
+search that each transaction has brought that to 10 us.
+
+To save searches, the first walk tries only f, f/2, ... 1 dissenters. So at n = 21, three or four liars gain as much from an
+open valve as five.
+
+**Not solved.** The valve bounds steps, not the cost of a step. With independent skew for every transaction and lane, one
+search costs about 500 tiles with no cycle in sight, and the valve must stay shut there to keep batches small.
