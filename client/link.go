@@ -68,6 +68,7 @@ func (l *link) transport(wrap func(net.Conn) net.Conn) *http.Transport {
 	}
 	return &http.Transport{
 		TLSClientConfig:     l.client.config.TLS.Clone(),
+		TLSHandshakeTimeout: connectTimeout, // a handshake outlives the request that began it
 		MaxIdleConnsPerHost: 16,
 		IdleConnTimeout:     30 * time.Second,
 		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {

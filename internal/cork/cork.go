@@ -3,6 +3,8 @@
 package cork
 
 import (
+	"errors"
+	"io"
 	"net"
 	"sync"
 )
@@ -41,6 +43,18 @@ func (c *Conn) Uncork() error {
 	buffers.Put(c.buffer)
 	c.buffer = nil
 	return err
+}
+
+var errHungUp = errors.New("the other end closed the connection")
+
+// Read never returns io.EOF, which the WebSocket library would pass on as the
+// end of a message even if the rest of that message never came.
+func (c *Conn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if errors.Is(err, io.EOF) {
+		err = errHungUp
+	}
+	return n, err
 }
 
 func (c *Conn) Write(b []byte) (int, error) {

@@ -114,6 +114,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 		BaseContext:    func(net.Listener) context.Context { return serving },
 		ConnState:      s.countSocket,
 		ReadTimeout:    frameTimeout,
+		WriteTimeout:   maxWait + writeTimeout, // for answers that set no deadline of their own
 		IdleTimeout:    time.Minute,
 		MaxHeaderBytes: 16 << 10,
 		ErrorLog:       slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
