@@ -224,7 +224,7 @@ func (r *auditRun) open(ctx context.Context, source string, from, to uint64) (io
 	if err != nil {
 		return nil, errors.Join(err, download.Close())
 	}
-	response, err := http.DefaultClient.Do(request) //nolint:bodyclose // download.Close ends the request.
+	response, err := (&http.Client{CheckRedirect: refuseRedirect}).Do(request) //nolint:bodyclose // download.Close ends the request.
 	if err != nil {
 		return nil, errors.Join(err, download.Close())
 	}

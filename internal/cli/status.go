@@ -53,10 +53,7 @@ func (c *statusCommand) Run(ctx context.Context, out *console) error {
 	if err != nil {
 		return err
 	}
-	web := &http.Client{
-		Transport:     &http.Transport{},
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}
+	web := &http.Client{Transport: &http.Transport{}, CheckRedirect: refuseRedirect}
 	defer web.CloseIdleConnections()
 	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 	defer cancel()
@@ -169,3 +166,6 @@ func printable(text string) string {
 	quoted := strconv.Quote(text[:min(len(text), 200)])
 	return quoted[1 : len(quoted)-1]
 }
+
+// refuseRedirect keeps a node from choosing whom this program calls.
+func refuseRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
