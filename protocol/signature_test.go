@@ -121,6 +121,39 @@ func TestTheSignatureRuleIsTheSameAloneAndInBatches(t *testing.T) {
 	}
 }
 
+// Libraries disagree most on points with a small-order part. A batch multiplies
+// them by random numbers, so each case is tried many times.
+func TestTheSignatureRuleHoldsForPointsOfMixedOrder(t *testing.T) {
+	network := Hash{1}
+	secret, nonce := scalar.NewFromUint64(7), scalar.NewFromUint64(11)
+	encode := func(multiple *scalar.Scalar, torsion int) []byte {
+		point := curve.NewEdwardsPoint().MulBasepoint(curve.ED25519_BASEPOINT_TABLE, multiple)
+		return must(point.Add(point, curve.EIGHT_TORSION[torsion]).MarshalBinary())
+	}
+	sign := func(key, r []byte, nonce *scalar.Scalar) Tx {
+		tx := must(SignTx(network, KeyFromSeed([32]byte{}), 0, Second, nil))
+		copy(tx.accountBytes(), key)
+		id, _ := tx.Names(network)
+		message := txMessage(network, id)
+		challenge := sha512.Sum512(slices.Concat(r, key, message[:]))
+		s := scalar.New().Mul(must(scalar.NewFromBytesModOrderWide(challenge[:])), secret)
+		copy(tx.signatureBytes(), slices.Concat(r, must(s.Add(s, nonce).MarshalBinary())))
+		return tx
+	}
+	for i := range 64 {
+		if !verdict(t, network, sign(encode(secret, i/8), encode(nonce, i%8), nonce)) {
+			t.Errorf("refused with torsion point %d in the key and %d in R", i/8, i%8)
+		}
+	}
+	for _, torsion := range []int{0, 4} { // the points whose x is zero
+		r := encode(scalar.New(), torsion)
+		r[31] |= 0x80
+		if verdict(t, network, sign(encode(secret, 0), r, scalar.New())) {
+			t.Errorf("accepted R = %x, whose x is minus zero", r)
+		}
+	}
+}
+
 func TestASecondSignatureChangesOnlyTheRef(t *testing.T) {
 	cases := signatureCases(Hash{1})
 	id, ref := cases[0].Transaction.Names(Hash{1})
