@@ -37,10 +37,15 @@ func (OS) Rename(from, to string) error { return os.Rename(from, to) }
 // MkdirAll implements FS.
 func (o OS) MkdirAll(dir string) error {
 	dir = filepath.Clean(dir)
-	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
+	parent := filepath.Dir(dir)
+	if _, err := os.Stat(dir); err == nil {
+		// Whoever made it may not have synced its name. The parent need not be
+		// ours to read, and a mount point's may be read-only.
+		_ = o.SyncDir(parent)
+		return nil
+	} else if !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	parent := filepath.Dir(dir)
 	if parent != dir {
 		if err := o.MkdirAll(parent); err != nil {
 			return err
