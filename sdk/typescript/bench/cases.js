@@ -1,0 +1,34 @@
+// Runs in Node and in a page alike. Each result is microseconds of wall time for one item.
+import { Client, Genesis, Key, Transaction, verifyReceipt } from "../dist/index.js";
+
+export async function measure(file) {
+  const results = {}, genesis = Genesis.parse(file), client = await Client.connect(genesis);
+  const time = async (name, count, work) => {
+    const began = performance.now(), value = await work();
+    results[name] = Math.round((10_000 * (performance.now() - began)) / count) / 10;
+    return value;
+  };
+  const oneByOne = async (items, work) => {
+    for (const item of items) await work(item);
+  };
+  const many = (count, work) => Promise.all(Array.from({ length: count }, (_, index) => work(index)));
+  const key = Key.generate(), receipts = [];
+  await many(500, () => client.sign(key, "warm"));
+  await time("sign 100 B, one at a time", 500, () => oneByOne(Array(500), () => client.sign(key, new Uint8Array(100))));
+  await time("submit one, to its receipt", 50, () => oneByOne(Array(50), async () => receipts.push(await client.submit(await client.sign(key, "one")))));
+  const stranger = Genesis.parse(file);
+  await time("verify a receipt alone", 50, () => oneByOne(receipts, (receipt) => verifyReceipt(stranger, receipt)));
+
+  for (const [size, count] of [[100, 15_000], [4096, 2000]]) {
+    const account = Key.generate();
+    const signed = await time(`sign ${size} B, ${count} at once`, count, () => many(count, () => client.sign(account, new Uint8Array(size), { lifetimeMs: 29_000 })));
+    await time(`check a stranger's ${size} B`, 1000, () => many(1000, (index) => Transaction.parse(genesis, signed[index].bytes).verify()));
+    const done = await time(`submit ${size} B, ${count} at once`, count, () => many(count, (index) => client.submit(signed[index])));
+    const from = done.reduce((least, { entry }) => Math.min(least, entry.position), Infinity);
+    await time(`follow ${size} B`, count, async () => {
+      for await (const page of client.follow(from)) if (page.next >= from + count) break;
+    });
+  }
+  client.close();
+  return results;
+}

@@ -1,0 +1,149 @@
+import { fromHex, utf8 } from "./bytes.js";
+import { TidewaterError } from "./errors.js";
+import { follow } from "./follow.js";
+import type { Genesis } from "./genesis.js";
+import * as json from "./json.js";
+import type { Signer } from "./keys.js";
+import { lookUp } from "./lookup.js";
+import { Nodes } from "./nodes.js";
+import { checkBody, type Page, type Receipt, verifyReceipt } from "./proof.js";
+import { Sender } from "./sender.js";
+import { Transaction } from "./transaction.js";
+import { sleep } from "./wait.js";
+
+const LIFETIME_MS = 10_000;
+/** How long `connect` waits for the slowest nodes once it has enough. */
+const STRAGGLERS_MS = 1000;
+
+export interface CallOptions {
+  /** Ends the wait. It cannot take back a transaction that has been sent. */
+  signal?: AbortSignal;
+}
+
+export interface ClientOptions extends CallOptions {
+  /**
+   * Talk only to these nodes, such as followers, and have one forward each transaction.
+   * Answers are still verified, but that node sees the transaction first and can delay it.
+   */
+  relays?: readonly string[];
+  /** How long `connect` may take. The default is 10 s. */
+  connectTimeoutMs?: number;
+  /** How long past a transaction's expiry its receipt is awaited. The default is 10 s. */
+  patienceMs?: number;
+  /** How many transactions may await receipts at once. The default is 100,000. */
+  maxPending?: number;
+}
+
+export interface SignOptions {
+  /** The default is random, so that equal payloads make different transactions. */
+  nonce?: bigint | number;
+  /** The default is 10 s, or half of the longest that the network allows if that is less. */
+  lifetimeMs?: number;
+}
+
+/** A node as the client sees it. None of this is signed. */
+export interface NodeStatus {
+  url: string;
+  connected: boolean;
+  ready: boolean;
+  /** The positions that it says are final. */
+  size: number;
+  /** It failed lately, and is asked for proofs last. */
+  avoided: boolean;
+  /** Why its last connection ended. */
+  problem: string | undefined;
+}
+
+/** A connection to a network. It trusts no node: all that it returns is checked against the genesis. */
+export class Client {
+  readonly #nodes: Nodes;
+  readonly #sender: Sender;
+
+  private constructor(readonly genesis: Genesis, options: ClientOptions) {
+    this.#nodes = new Nodes(genesis, options.relays);
+    this.#sender = new Sender(this.#nodes, {
+      maxPending: json.whole(options.maxPending ?? 100_000, "maxPending", 1),
+      patienceMs: json.whole(options.patienceMs ?? 10_000, "patienceMs"),
+    });
+    this.#nodes.start(this.#sender);
+  }
+
+  /** Connects to every operator, and resolves once more than f have answered. The client reconnects until `close`. */
+  static async connect(genesis: Genesis, options: ClientOptions = {}): Promise<Client> {
+    const timeoutMs = json.whole(options.connectTimeoutMs ?? 10_000, "connectTimeoutMs");
+    const client = new Client(genesis, options), { links, faulty } = client.#nodes;
+    const began = performance.now();
+    for (;;) {
+      const waited = performance.now() - began, connected = links.filter(({ stream }) => stream).length;
+      const settled = links.every(({ stream, problem }) => stream ?? problem) || waited > Math.min(STRAGGLERS_MS, timeoutMs);
+      if (connected > faulty && settled && !options.signal?.aborted) return client;
+      if (waited > timeoutMs || options.signal?.aborted) {
+        const silent = links.find(({ stream }) => !stream);
+        client.close();
+        options.signal?.throwIfAborted();
+        throw new TidewaterError("unreachable", `${connected} of ${links.length} nodes answered; ${silent?.url ?? ""}: ${silent?.problem ?? "no answer"}`);
+      }
+      await sleep(5);
+    }
+  }
+
+  /** Signs a payload, which may be text. The expiry goes by the operators' clocks, so this machine's may be wrong. */
+  async sign(signer: Signer, payload: Uint8Array | string, options: SignOptions = {}): Promise<Transaction> {
+    const { maxExpiryMs } = this.genesis;
+    const lifetimeMs = json.whole(options.lifetimeMs ?? Math.min(LIFETIME_MS, maxExpiryMs >> 1), "lifetimeMs", 1, maxExpiryMs);
+    return Transaction.sign(this.genesis, signer, {
+      payload: typeof payload === "string" ? utf8(payload) : payload,
+      nonce: options.nonce ?? crypto.getRandomValues(new BigUint64Array(1))[0] ?? 0,
+      expiry: this.#nodes.now() + lifetimeMs,
+    });
+  }
+
+  /**
+   * Sends a transaction to every operator, and resolves with its verified receipt. Calls made together share a frame.
+   * Submitting the same transaction again is always safe. After an error that is not `final` it may still be ordered.
+   */
+  async submit(transaction: Transaction | Uint8Array, options: CallOptions = {}): Promise<Receipt> {
+    if (transaction instanceof Uint8Array) transaction = Transaction.parse(this.genesis, transaction);
+    if (!(transaction instanceof Transaction)) json.refuse("what is submitted", "a Transaction or its bytes");
+    if (transaction.genesis.network !== this.genesis.network) throw new TidewaterError("wrong_network", "the transaction was signed for another network");
+    // Operators close a connection that carries a bad signature, which would delay everything else on it.
+    await transaction.verify();
+    return this.#sender.submit(transaction, options.signal);
+  }
+
+  /** Looks up a receipt. Undefined means that there is none yet, not that there never will be. */
+  async receipt(id: string, options: CallOptions = {}): Promise<Receipt | undefined> {
+    const path = `/v1/receipts/${json.hex(id, "the ID", 32)}`;
+    return lookUp(this.#nodes, path, (answer) => verifyReceipt(this.genesis, answer, id), options.signal);
+  }
+
+  /** Looks up a final transaction with its receipt. */
+  async transaction(id: string, options: CallOptions = {}): Promise<{ transaction: Transaction; receipt: Receipt } | undefined> {
+    return lookUp(this.#nodes, `/v1/transactions/${json.hex(id, "the ID", 32)}`, async (answer) => {
+      const fields = json.object(answer, "the answer");
+      const receipt = await verifyReceipt(this.genesis, fields.receipt, id);
+      const transaction = Transaction.parse(this.genesis, fromHex(json.hex(fields.transaction, "transaction")));
+      return { transaction: checkBody(receipt.entry, transaction), receipt };
+    }, options.signal);
+  }
+
+  /**
+   * Yields the verified feed from a position on, with no gap or repeat, through failures and outages.
+   * It throws only `pruned`, `closed` or the signal's reason.
+   */
+  follow(from = 0, options: CallOptions = {}): AsyncGenerator<Page, never, undefined> {
+    return follow(this.#nodes, json.whole(from, "the position"), options.signal);
+  }
+
+  status(): NodeStatus[] {
+    return this.#nodes.links.map(({ url, head, avoidedUntil, problem }) => ({
+      url, connected: head !== undefined, ready: head?.ready ?? false, size: head?.size ?? 0, avoided: avoidedUntil > performance.now(), problem,
+    }));
+  }
+
+  /** Ends every connection. Calls in progress reject with `closed`. */
+  close(): void {
+    this.#nodes.close();
+    this.#sender.close();
+  }
+}

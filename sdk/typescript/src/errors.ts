@@ -1,0 +1,47 @@
+/** The codes that nodes send, in order of number from 1. */
+const NODE_CODES = [
+  "malformed", "unsupported_version", "too_large", "wrong_network", "bad_signature", "expired", "expiry_too_far", "busy",
+  "rate_limited", "behind", "not_found", "pruned", "not_held", "limit", "timeout", "internal",
+] as const;
+
+export type ErrorCode =
+  | (typeof NODE_CODES)[number]
+  /** A node sent a code that this version does not know. */
+  | "unknown"
+  /** A receipt, page or certificate does not verify. */
+  | "bad_proof"
+  /** No receipt came in time. The transaction may still be ordered. */
+  | "no_receipt"
+  /** Too few nodes answered. */
+  | "unreachable"
+  /** Too many transactions are pending. This one was not sent. */
+  | "full"
+  | "closed";
+
+const FINAL: readonly ErrorCode[] = ["malformed", "unsupported_version", "too_large", "wrong_network", "bad_signature"];
+const NO_RETRY: readonly ErrorCode[] = [...FINAL, "expired", "pruned", "unknown", "bad_proof", "closed"];
+
+/** Every failure of this package, except that an aborted call rejects with its signal's reason. */
+export class TidewaterError extends Error {
+  override readonly name = "TidewaterError";
+  /** The same call may succeed later. */
+  readonly retry: boolean;
+  /** These bytes will never be accepted. Only the client's own checks set it, never a node's word. */
+  readonly final: boolean;
+
+  constructor(readonly code: ErrorCode, message: string, options: { hearsay?: boolean } = {}) {
+    super(`${code}: ${message}`);
+    this.retry = !NO_RETRY.includes(code);
+    this.final = FINAL.includes(code) && !options.hearsay;
+  }
+}
+
+/** @internal Reads a node's code, by number or by name. */
+export function nodeCode(code: unknown): ErrorCode {
+  return NODE_CODES.find((name, index) => code === name || code === index + 1) ?? "unknown";
+}
+
+/** @internal */
+export function messageOf(error: unknown): string {
+  return error instanceof Error ? error.message : String(error);
+}

@@ -1,0 +1,91 @@
+import { fromHex, Reader, toHex, unsigned } from "./bytes.js";
+import { type Certificate, readCertificate } from "./certificate.js";
+import { type ErrorCode, nodeCode, TidewaterError } from "./errors.js";
+import type { Genesis } from "./genesis.js";
+import { type Proven, readProven } from "./proof.js";
+
+export const MAX_FRAME_ITEMS = 4096;
+/** The room for transactions in a Submit frame. */
+export const MAX_FRAME_BYTES = (1 << 20) - 6;
+
+const SUBMIT = 1, WATCH = 2, FOLLOW = 3;
+const HELLO = 128, CERTIFICATE = 129, RECEIPTS = 130, PAGE = 131, REFUSALS = 132, HEAD = 133, ERROR = 134;
+
+export type ClientFrame = Uint8Array<ArrayBuffer>;
+
+/** A node's heartbeat. Nothing in it is signed. */
+export interface Head {
+  kind: "head";
+  height: number;
+  size: number;
+  time: bigint;
+  clock: bigint;
+  ready: boolean;
+}
+
+export type NodeFrame =
+  | Head
+  | { kind: "hello"; version: number; network: string }
+  | { kind: "certificate"; certificate: Certificate }
+  | { kind: "receipts" | "page"; proven: Proven }
+  | { kind: "refusals"; refusals: { id: string; code: ErrorCode }[] }
+  | { kind: "error"; code: ErrorCode; message: string };
+
+function listFrame(start: number[], items: readonly Uint8Array[]): ClientFrame {
+  let offset = start.length + 4;
+  const frame = new Uint8Array(items.reduce((size, item) => size + item.length, offset));
+  frame.set([...start, ...unsigned(items.length, 4)]);
+  for (const item of items) {
+    frame.set(item, offset);
+    offset += item.length;
+  }
+  return frame;
+}
+
+export function submitFrame(transactions: readonly Uint8Array[], flags: { receipts: boolean; forward: boolean }): ClientFrame {
+  return listFrame([SUBMIT, (flags.receipts ? 1 : 0) + (flags.forward ? 2 : 0)], transactions);
+}
+
+export function watchFrame(ids: readonly string[]): ClientFrame {
+  return listFrame([WATCH], ids.map((id) => fromHex(id)));
+}
+
+export function followFrame(from: number): ClientFrame {
+  return Uint8Array.of(FOLLOW, ...unsigned(from, 8));
+}
+
+/** Decodes the frames of one stream, in order. It verifies nothing. */
+export class Decoder {
+  #certificate: Certificate | undefined;
+
+  constructor(private readonly genesis: Genesis) {}
+
+  decode(bytes: Uint8Array): NodeFrame {
+    const reader = new Reader(bytes);
+    const frame = this.#read(reader);
+    reader.finish();
+    return frame;
+  }
+
+  #read(reader: Reader): NodeFrame {
+    const kind = reader.number(1);
+    switch (kind) {
+      case HELLO:
+        return { kind: "hello", version: reader.number(1), network: toHex(reader.bytes(32)) };
+      case CERTIFICATE:
+        return { kind: "certificate", certificate: (this.#certificate = readCertificate(reader)) };
+      case RECEIPTS:
+      case PAGE:
+        if (!this.#certificate) throw new TidewaterError("malformed", "entries came before any certificate");
+        return { kind: kind === PAGE ? "page" : "receipts", proven: readProven(this.genesis, this.#certificate, reader) };
+      case REFUSALS:
+        return { kind: "refusals", refusals: reader.list(() => ({ id: toHex(reader.bytes(32)), code: nodeCode(reader.number(1)) })) };
+      case HEAD:
+        return { kind: "head", height: reader.number(8), size: reader.number(8), time: reader.stamp(), clock: reader.stamp(), ready: reader.number(1) === 1 };
+      case ERROR:
+        return { kind: "error", code: nodeCode(reader.number(1)), message: new TextDecoder().decode(reader.bytes(reader.remaining)) };
+      default:
+        throw new TidewaterError("malformed", `the frame kind ${kind} is unknown`);
+    }
+  }
+}

@@ -1,0 +1,51 @@
+// Checks of JSON that came from outside. Each names the field that is wrong.
+import { messageOf, TidewaterError } from "./errors.js";
+
+export function refuse(name: string, wanted: string): never {
+  throw new TidewaterError("malformed", `${name} must be ${wanted}`);
+}
+
+/** Takes an object or its JSON text. If `known` is given, other fields are refused. */
+export function document(value: unknown, name: string, known?: readonly string[]): Record<string, unknown> {
+  try {
+    if (typeof value === "string") value = JSON.parse(value);
+  } catch (error) {
+    refuse(name, `JSON (${messageOf(error)})`);
+  }
+  const fields = object(value, name);
+  if (fields.version !== 1) {
+    throw new TidewaterError("unsupported_version", `${name} has version ${JSON.stringify(fields.version)}, and this package reads version 1`);
+  }
+  return object(fields, name, known);
+}
+
+export function object(value: unknown, name: string, known?: readonly string[]): Record<string, unknown> {
+  if (typeof value !== "object" || value === null || Array.isArray(value)) refuse(name, "an object");
+  const stranger = known && Object.keys(value).find((key) => !known.includes(key));
+  if (stranger !== undefined) throw new TidewaterError("malformed", `${name} has the unknown field "${stranger}"`);
+  return value as Record<string, unknown>;
+}
+
+export function array(value: unknown, name: string, most: number): unknown[] {
+  return Array.isArray(value) && value.length <= most ? value : refuse(name, `a list of at most ${most}`);
+}
+
+export function text(value: unknown, name: string): string {
+  return typeof value === "string" ? value : refuse(name, "a string");
+}
+
+export function whole(value: unknown, name: string, low = 0, high = Number.MAX_SAFE_INTEGER): number {
+  if (typeof value === "number" && Number.isInteger(value) && value >= low && value <= high) return value;
+  return refuse(name, `a whole number from ${low} to ${high}`);
+}
+
+export function hex(value: unknown, name: string, size?: number): string {
+  const digits = text(value, name);
+  const fits = size === undefined ? digits.length % 2 === 0 : digits.length === 2 * size;
+  return fits && /^[0-9a-f]*$/i.test(digits) ? digits.toLowerCase() : refuse(name, `${size ?? "whole"} bytes in hex`);
+}
+
+export function stamp(value: unknown, name: string): string {
+  const digits = text(value, name);
+  return /^\d{1,19}$/.test(digits) ? BigInt(digits).toString() : refuse(name, "a string of up to 19 digits");
+}

@@ -1,0 +1,16 @@
+/** The part of a WebSocket that the client uses. */
+export interface Socket {
+  readonly bufferedAmount: number;
+  send(frame: Uint8Array<ArrayBuffer>): void;
+  /** Ends the connection without waiting for the other side. */
+  close(): void;
+}
+
+export interface SocketEvents {
+  /** A text message comes as an empty one, which no decoder accepts. */
+  message(frame: Uint8Array): void;
+  closed(cause: string): void;
+}
+
+/** The size of the largest frame that a node may send. */
+export const MAX_NODE_FRAME = (4 << 20) + (64 << 10);

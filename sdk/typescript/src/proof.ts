@@ -1,0 +1,134 @@
+import { bigintAt, concat, fromHex, numberAt, type Reader, toHex, unsigned } from "./bytes.js";
+import { type Certificate, parseCertificate, verifyCertificate } from "./certificate.js";
+import { TidewaterError } from "./errors.js";
+import type { Genesis } from "./genesis.js";
+import * as json from "./json.js";
+import { Transaction } from "./transaction.js";
+import { foldPath, foldProof, type Leaf, leafHash } from "./tree.js";
+
+/** One position of the feed. */
+export interface Entry {
+  readonly position: number;
+  readonly batch: number;
+  /** The block's agreed time: a decimal count of 100 ns since 1970. */
+  readonly time: string;
+  readonly id: string;
+  readonly ref: string;
+}
+
+/** Proof of a final position. `JSON.stringify` gives the file that `tidewater verify` reads. */
+export interface Receipt {
+  readonly version: 1;
+  readonly entry: Entry;
+  readonly path: readonly string[];
+  readonly certificate: Certificate;
+}
+
+export interface FeedEntry extends Entry {
+  readonly transaction: Transaction;
+}
+
+/** Verified entries at consecutive positions. */
+export interface Page {
+  readonly entries: readonly FeedEntry[];
+  /** The position after the last: where to resume. */
+  readonly next: number;
+  readonly certificate: Certificate;
+}
+
+/** @internal Entries as a stream carries them, not verified yet. */
+export interface Proven {
+  readonly certificate: Certificate;
+  readonly entries: Uint8Array[];
+  readonly proof: Uint8Array[];
+  readonly transactions: Transaction[];
+}
+
+// Where an entry's fields start.
+const BATCH = 8, TIME = 16, ID = 24, REF = 56, ENTRY_SIZE = 88;
+const MAX_PATH = 64;
+
+/** @internal */
+export function readProven(genesis: Genesis, certificate: Certificate, reader: Reader): Proven {
+  return {
+    certificate,
+    entries: reader.list(() => reader.bytes(ENTRY_SIZE)),
+    proof: reader.list(() => reader.bytes(32)),
+    transactions: reader.list(() => Transaction.read(genesis, reader)),
+  };
+}
+
+function decodeEntry(bytes: Uint8Array): Entry {
+  return {
+    position: numberAt(bytes, 0, 8),
+    batch: numberAt(bytes, BATCH, 8),
+    time: bigintAt(bytes, TIME).toString(),
+    id: toHex(bytes.subarray(ID, REF)),
+    ref: toHex(bytes.subarray(REF)),
+  };
+}
+
+function leafOf(entry: Uint8Array): Leaf {
+  return { position: numberAt(entry, 0, 8), hash: leafHash(entry) };
+}
+
+async function verifyRoot(genesis: Genesis, certificate: Certificate, root: Uint8Array): Promise<void> {
+  if (toHex(root) !== certificate.result.root) throw new TidewaterError("bad_proof", "the proof does not lead to the certified root");
+  await verifyCertificate(genesis, certificate);
+}
+
+/** @internal */
+export function checkBody(entry: Entry, transaction: Transaction | undefined): Transaction {
+  if (transaction?.id === entry.id && transaction.ref === entry.ref) return transaction;
+  throw new TidewaterError("bad_proof", `the transaction given for position ${entry.position} is not the one ordered`);
+}
+
+/**
+ * Checks a receipt, given as text or as parsed JSON, without the network, and returns the fields that it checked.
+ * Pass the ID that you expect: without it, any transaction's receipt will do.
+ */
+export async function verifyReceipt(genesis: Genesis, receipt: unknown, id?: string): Promise<Receipt> {
+  const fields = json.document(receipt, "the receipt");
+  const given = json.object(fields.entry, "entry");
+  const entry: Entry = {
+    position: json.whole(given.position, "position"),
+    batch: json.whole(given.batch, "batch"),
+    time: json.stamp(given.time, "time"),
+    id: json.hex(given.id, "id", 32),
+    ref: json.hex(given.ref, "ref", 32),
+  };
+  const path = json.array(fields.path, "path", MAX_PATH).map((hash) => json.hex(hash, "a hash of the path", 32));
+  const certificate = parseCertificate(fields.certificate);
+  if (id !== undefined && json.hex(id, "the ID", 32) !== entry.id) throw new TidewaterError("bad_proof", "the receipt is for another transaction");
+  const leaf = leafOf(concat(
+    unsigned(entry.position, 8), unsigned(entry.batch, 8), unsigned(BigInt(entry.time), 8), fromHex(entry.id), fromHex(entry.ref),
+  ));
+  await verifyRoot(genesis, certificate, foldPath(leaf, certificate.result.size, path.map((hash) => fromHex(hash))));
+  return { version: 1, entry, path, certificate };
+}
+
+/** @internal Returns the verified receipts of the IDs wanted. If there are none, it checks nothing. */
+export async function openReceipts(genesis: Genesis, proven: Proven, wanted: (id: string) => boolean): Promise<Receipt[]> {
+  const { certificate } = proven;
+  const paths = proven.entries.map((bytes): string[] | undefined => (wanted(toHex(bytes.subarray(ID, REF))) ? [] : undefined));
+  if (!paths.some(Boolean)) return [];
+  const leaves = proven.entries.map((bytes, index) => ({ ...leafOf(bytes), path: paths[index] }));
+  await verifyRoot(genesis, certificate, foldProof(leaves, certificate.result.size, proven.proof));
+  return proven.entries.flatMap((bytes, index) => {
+    const path = paths[index];
+    return path ? { version: 1 as const, entry: decodeEntry(bytes), path, certificate } : [];
+  });
+}
+
+/** @internal Verifies a page that must start at `from`. */
+export async function openPage(genesis: Genesis, proven: Proven, from: number): Promise<Page> {
+  const { certificate } = proven;
+  const entries = proven.entries.map((bytes, index) => {
+    const entry = decodeEntry(bytes);
+    if (entry.position !== from + index) throw new TidewaterError("bad_proof", `position ${entry.position} came in place of ${from + index}`);
+    return { ...entry, transaction: checkBody(entry, proven.transactions[index]) };
+  });
+  if (proven.transactions.length > entries.length) throw new TidewaterError("bad_proof", "the page has more transactions than entries");
+  await verifyRoot(genesis, certificate, foldProof(proven.entries.map(leafOf), certificate.result.size, proven.proof));
+  return { entries, next: from + entries.length, certificate };
+}

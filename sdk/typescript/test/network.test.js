@@ -1,0 +1,281 @@
+// The client against real operators. These tests assert what happens, never how fast.
+import assert from "node:assert/strict";
+import { readFile, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, before, test as nodeTest } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { Client, Genesis, Key, Transaction, verifyReceipt } from "../dist/index.js";
+import { eventually, HANG_MS, Localnet } from "./support/network.js";
+
+const SUBMIT = 1, WATCH = 2, FOLLOW = 3, HELLO = 128, CERTIFICATE = 129, RECEIPTS = 130, PAGE = 131, REFUSALS = 132, HEAD = 133, ERROR = 134;
+const BAD_SIGNATURE = 5, BUSY = 8, PRUNED = 12;
+
+const test = (name, body) => nodeTest(name, { timeout: HANG_MS }, body);
+const key = Key.fromSeed(new Uint8Array(32).fill(7));
+let network;
+before(async () => (network = await Localnet.start()));
+after(() => network.remove());
+
+async function connect(t, file = network.file, options = {}) {
+  const client = await Client.connect(Genesis.parse(file), options);
+  t.after(() => client.close());
+  return client;
+}
+
+async function connectByProxy(t, options) {
+  const { proxies, file } = await network.proxied(t);
+  return { proxies, client: await connect(t, file, options) };
+}
+
+const sign = (client, count, payload = "buy") => Promise.all(Array.from({ length: count }, () => client.sign(key, payload, { lifetimeMs: 25_000 })));
+const submitAll = (client, transactions) => Promise.all(transactions.map((transaction) => client.submit(transaction)));
+const submitOne = async (client) => (await submitAll(client, await sign(client, 1)))[0];
+const flipped = (frame, at) => Uint8Array.from(frame).with(at, frame.at(at) ^ 1);
+const refusal = (id, code) => Buffer.concat([Buffer.of(REFUSALS, 0, 0, 0, 1), Buffer.from(id, "hex"), Buffer.of(code)]);
+const sentOf = (proxy, kind) => proxy.received.filter((frame) => frame[0] === kind);
+
+/** Reads the feed's entries from `from` to `to`, and demands that they are consecutive. */
+async function readFeed(client, from, to, onPage) {
+  const entries = [];
+  for await (const page of client.follow(from)) {
+    for (const entry of page.entries) assert.equal(entry.position, from + entries.push(entry) - 1);
+    if (page.next >= to) break;
+    await onPage?.(page);
+  }
+  return entries.slice(0, to - from);
+}
+
+/** Makes the first `count` proxies to carry a frame of `kind` to the client change each such frame. */
+function corrupt(proxies, count, kind, change) {
+  const liars = new Set();
+  for (const proxy of proxies) {
+    proxy.toClient = (frame, connection) => {
+      if (frame[0] === kind && liars.size < count) liars.add(proxy);
+      return frame[0] === kind && liars.has(proxy) ? change(frame, connection) : [frame];
+    };
+  }
+  return liars;
+}
+
+test("a receipt verifies in Go, and Go's keys, transactions and receipts work here", async (t) => {
+  const client = await connect(t);
+  await network.command("keygen", "account.key");
+  const shared = Key.fromPem(await readFile(join(network.dir, "account.key"), "utf8"));
+  const transaction = await client.sign(shared, "buy 10 at 99");
+  await writeFile(join(network.dir, "receipt.json"), JSON.stringify(await client.submit(transaction)));
+  await network.command("verify", "receipt.json", "--transaction", Buffer.from(transaction.bytes).toString("hex"));
+
+  const hex = (await network.command("submit", "--key", "account.key", "--sign-only", "sell")).trim();
+  const fromGo = await verifyReceipt(client.genesis, await network.command("submit", "--signed", hex));
+  assert.deepEqual((await client.submit(Buffer.from(hex, "hex"))).entry, fromGo.entry);
+  assert.deepEqual(Transaction.parse(client.genesis, Buffer.from(hex, "hex")).account, shared.publicKey);
+});
+
+test("every operator gets the same frames, split at both limits", async (t) => {
+  const { client, proxies } = await connectByProxy(t);
+  const transactions = [...await sign(client, 4100), ...await sign(client, 300, new Uint8Array(4096))];
+  const receipts = await submitAll(client, transactions);
+  assert.deepEqual(receipts.map(({ entry }) => entry.id), transactions.map(({ id }) => id));
+  for (const index of [0, 2000, 4099, 4399]) await verifyReceipt(client.genesis, receipts[index]);
+
+  await eventually("all have the frames", () => proxies.every((proxy) => sentOf(proxy, SUBMIT).length >= 3));
+  const frames = proxies.map((proxy) => sentOf(proxy, SUBMIT).slice(0, 3));
+  for (const own of frames) assert.ok(own.every((frame, index) => frame.subarray(2).equals(frames[0][index].subarray(2))));
+  assert.equal(frames[0][0].readUint32BE(2), 4096);
+  assert.equal(frames[0].reduce((sum, frame) => sum + frame.readUint32BE(2), 0), 4400);
+  assert.equal(frames.filter(([first]) => first[1] === 1).length, 2);
+});
+
+test("a repeat gets the same position: while pending, once final and once expired", async (t) => {
+  const client = await connect(t), transaction = await client.sign(key, "once", { lifetimeMs: 3000 });
+  const receipts = await submitAll(client, [transaction, transaction.bytes]);
+  receipts.push(await client.submit(transaction));
+  await sleep(transaction.expiry - Date.now() + 200);
+  receipts.push(await client.submit(transaction), await client.receipt(transaction.id));
+  for (const { entry } of receipts) assert.deepEqual(entry, receipts[0].entry);
+  assert.equal((await submitOne(client)).entry.position, receipts[0].entry.position + 1);
+});
+
+test("bad input is refused here, and the operators' refusals are not final", async (t) => {
+  const { client, proxies } = await connectByProxy(t, { maxPending: 1 });
+  const [good, extra] = await sign(client, 2), fields = { payload: new Uint8Array(), nonce: 0 };
+  await assert.rejects(client.submit(flipped(good.bytes, -40)), { code: "bad_signature", final: true });
+  await assert.rejects(client.submit("text"), { code: "malformed" });
+  const foreign = await Transaction.sign(Genesis.parse({ ...network.file, name: "other" }), key, { ...fields, expiry: 1 });
+  await assert.rejects(client.submit(foreign), { code: "wrong_network", final: true });
+  assert.deepEqual(proxies.flatMap(({ received }) => received), []);
+
+  for (const [ahead, code] of [[-60_000, "expired"], [600_000, "expiry_too_far"]]) {
+    await assert.rejects(client.submit(await Transaction.sign(client.genesis, key, { ...fields, expiry: Date.now() + ahead })), { code, final: false });
+  }
+  await Promise.all([client.submit(good), assert.rejects(client.submit(extra), { code: "full", retry: true })]);
+});
+
+test("a wrong clock on this machine does not matter", async (t) => {
+  const now = Date.now;
+  Date.now = () => now() - 3_600_000;
+  t.after(() => (Date.now = now));
+  assert.ok(await submitOne(await connect(t)));
+});
+
+test("connecting to another network, or to nothing, says why", async (t) => {
+  await assert.rejects(connect(t, { ...network.file, name: "other" }, { connectTimeoutMs: 2000 }), { code: "unreachable", message: /wrong_network/ });
+  const { proxies, file } = await network.proxied(t);
+  for (const proxy of proxies.slice(1)) proxy.down = true;
+  await assert.rejects(connect(t, file, { connectTimeoutMs: 500 }), /of 5 nodes answered/);
+  await assert.rejects(connect(t, file, { relays: ["localhost:1"] }), /http or https URL/);
+});
+
+for (const [fault, change] of Object.entries({
+  "withhold": () => [],
+  "forge": (frame) => [flipped(frame, 20)],
+  "garble": (frame) => [frame.subarray(0, 30)],
+})) {
+  test(`receipts come although the two operators asked ${fault} them`, async (t) => {
+    const { client, proxies } = await connectByProxy(t);
+    const liars = corrupt(proxies, 2, RECEIPTS, change);
+    await verifyReceipt(client.genesis, await submitOne(client));
+    assert.equal(liars.size, 2);
+    for (const liar of liars) assert.ok(client.status().find(({ url }) => url === liar.url).avoided);
+  });
+}
+
+test("a liar's refusal is ignored, and everyone's is reported", async (t) => {
+  const { client, proxies } = await connectByProxy(t), [first, second] = await sign(client, 2);
+  const refuse = (id, code) => (frame, { reply }) => (reply(refusal(id, code)), []);
+  proxies[0].toNode = refuse(first.id, BAD_SIGNATURE);
+  await client.submit(first);
+  for (const proxy of proxies) proxy.toNode = refuse(second.id, proxy === proxies[0] ? BAD_SIGNATURE : BUSY);
+  await assert.rejects(client.submit(second), { code: "busy", retry: true, final: false });
+});
+
+test("a lost frame is sent again, and refusals of a later copy do not end the wait", async (t) => {
+  const { client, proxies } = await connectByProxy(t), [transaction] = await sign(client, 1);
+  for (const proxy of proxies) {
+    proxy.toNode = (frame, { reply }) => {
+      const attempt = sentOf(proxy, SUBMIT).length;
+      if (frame[0] === SUBMIT && attempt === 2) reply(refusal(transaction.id, BUSY));
+      return frame[0] === WATCH || attempt > 2 ? [frame] : [];
+    };
+  }
+  assert.equal((await client.submit(transaction)).entry.id, transaction.id);
+  for (const frame of sentOf(proxies[0], SUBMIT)) assert.ok(frame.subarray(6).equals(transaction.bytes));
+});
+
+test("no receipt by the expiry is an error that is not final", async (t) => {
+  const { client, proxies } = await connectByProxy(t, { patienceMs: 200 });
+  for (const proxy of proxies) proxy.toNode = () => [];
+  await assert.rejects(client.submit(await client.sign(key, "lost", { lifetimeMs: 300 })), { code: "no_receipt", final: false });
+});
+
+test("a relay forwards, and a silent one is passed over", async (t) => {
+  const { proxies } = await network.proxied(t), relays = proxies.slice(0, 2);
+  const client = await connect(t, network.file, { relays: relays.map(({ url }) => `${url}/`) });
+  let silent;
+  for (const relay of relays) relay.toNode = (frame) => ((silent ??= relay) === relay ? [] : [frame]);
+  const { entry } = await submitOne(client);
+  assert.deepEqual(relays.map((relay) => sentOf(relay, SUBMIT)[0][1]), [3, 3]);
+  assert.equal((await readFeed(client, entry.position, entry.position + 1))[0].id, entry.id);
+});
+
+test("lookups pass over false answers", async (t) => {
+  const { client, proxies } = await connectByProxy(t), [wanted, other, unsent] = await sign(client, 3);
+  const [receipt, decoy] = await submitAll(client, [wanted, other]);
+  await eventually("all have it", () => client.status().every(({ size }) => size > decoy.entry.position));
+  const body = Buffer.from(other.bytes).toString("hex");
+  proxies[0].answer = (status, answer) => [200, answer.receipt ? { ...answer, transaction: body } : decoy];
+  proxies[1].answer = () => [404, { error: { code: "not_found", message: "" } }];
+  proxies[2].answer = () => [200, "x".repeat(2 << 20)];
+  proxies[3].answer = () => new Promise(() => {});
+  assert.deepEqual((await client.receipt(wanted.id)).entry, receipt.entry);
+  assert.deepEqual((await client.transaction(wanted.id)).transaction.bytes, wanted.bytes);
+  assert.equal(await client.receipt(unsent.id), undefined);
+  proxies[4].down = true;
+  await assert.rejects(client.transaction(wanted.id), { code: "unreachable" });
+  await assert.rejects(client.receipt("../status"), { code: "malformed" });
+});
+
+for (const [fault, change] of Object.entries({
+  "skips a page": (frame, connection) => ((connection.pages = (connection.pages ?? 0) + 1) === 2 ? [] : [frame]),
+  "repeats a page": (frame) => [frame, frame],
+  "changes a transaction": (frame) => [flipped(frame, -70)],
+  "withholds pages": () => [],
+  "says that it has pruned": () => [Buffer.of(ERROR, PRUNED)],
+})) {
+  test(`the feed has no gap or repeat when a node ${fault}`, async (t) => {
+    const { client, proxies } = await connectByProxy(t);
+    const receipts = [await submitOne(client), await submitOne(client), await submitOne(client)];
+    const liars = corrupt(proxies, 1, PAGE, change), end = receipts[2].entry.position + 1;
+    const entries = await readFeed(client, 0, end);
+    for (const { entry } of receipts) assert.deepEqual({ ...entries[entry.position], transaction: null }, { ...entry, transaction: null });
+    assert.ok(proxies.some((proxy) => !liars.has(proxy) && sentOf(proxy, FOLLOW).length > 0));
+  });
+}
+
+test("the feed leaves a node that trickles true pages", async (t) => {
+  const { client, proxies } = await connectByProxy(t), receipts = [];
+  while (receipts.length < 20) receipts.push(await submitOne(client));
+  let trickler;
+  for (const proxy of proxies) {
+    proxy.toClient = (frame, connection) => {
+      if ((frame[0] !== PAGE && frame[0] !== CERTIFICATE) || (trickler ??= proxy) !== proxy) return [frame];
+      setTimeout(connection.reply, (connection.delay = (connection.delay ?? 0) + 500), frame).unref();
+      return [];
+    };
+  }
+  await readFeed(client, receipts[0].entry.position, receipts.at(-1).entry.position + 1);
+  assert.ok(client.status().find(({ url }) => url === trickler.url).avoided);
+});
+
+test("a feed that every node has pruned is an error", async (t) => {
+  const { client, proxies } = await connectByProxy(t);
+  for (const proxy of proxies) proxy.toNode = (frame, { reply }) => (reply(Buffer.of(ERROR, PRUNED)), []);
+  await assert.rejects(client.follow(0).next(), { code: "pruned" });
+});
+
+test("a node that falls silent is dropped and dialled again", async (t) => {
+  const { client, proxies } = await connectByProxy(t);
+  proxies[0].toClient = (frame, connection) => ((connection.fresh ||= frame[0] === HELLO) || frame[0] !== HEAD ? [frame] : []);
+  await eventually("it is back", () => /silent/.test(client.status()[0].problem) && client.status()[0].connected);
+});
+
+test("a slow reader's backlog is bounded, and it loses nothing", async (t) => {
+  const direct = await connect(t), from = (await submitOne(direct)).entry.position;
+  for (let i = 0; i < 10; i++) await submitAll(direct, await sign(direct, 500, new Uint8Array(4096)));
+  const { client, proxies } = await connectByProxy(t);
+  const streams = () => proxies.reduce((sum, proxy) => sum + proxy.sockets.clients.size, 0);
+  let paused;
+  const entries = await readFeed(client, from, from + 5001, () => (paused ??= eventually("the feed's stream is closed", () => streams() === 5)));
+  assert.equal(entries.length, 5001);
+  assert.ok(proxies.flatMap((proxy) => sentOf(proxy, FOLLOW)).length > 1);
+});
+
+test("receipts and the feed carry on through cut connections and a restart of every operator", async (t) => {
+  const { client, proxies } = await connectByProxy(t), from = (await submitOne(client)).entry.position + 1;
+  const feed = readFeed(client, from, from + 60), receipts = [];
+  for (const proxy of proxies) {
+    const pending = submitAll(client, await sign(client, 10));
+    await sleep(5);
+    proxy.cut();
+    receipts.push(...await pending);
+  }
+  await network.stop();
+  await network.resume();
+  for (const transaction of await sign(client, 10)) {
+    // Operators that are still starting refuse, and sending the same bytes again is what a caller should do.
+    await eventually("it is ordered", () => client.submit(transaction).then((receipt) => receipts.push(receipt), (error) => assert.ok(error.retry, error)));
+  }
+  const byPosition = receipts.map(({ entry }) => entry).sort((a, b) => a.position - b.position);
+  assert.deepEqual((await feed).map(({ id }) => id), byPosition.map(({ id }) => id));
+});
+
+test("aborting and closing end every call", async (t) => {
+  const { client, proxies } = await connectByProxy(t), [transaction] = await sign(client, 1);
+  for (const proxy of proxies) [proxy.toNode, proxy.answer] = [() => [], () => new Promise(() => {})];
+  const calls = (options) => [client.submit(transaction, options), client.follow(0, options).next(), client.receipt(transaction.id, options)];
+  const outlasting = calls().map((call) => assert.rejects(call, { code: "closed" }));
+  await Promise.all(calls({ signal: AbortSignal.timeout(50) }).map((call) => assert.rejects(call, { name: "TimeoutError" })));
+  client.close();
+  await Promise.all([...outlasting, ...calls().map((call) => assert.rejects(call, { code: "closed" }))]);
+  await eventually("every stream is closed", () => proxies.every((proxy) => proxy.sockets.clients.size === 0));
+});

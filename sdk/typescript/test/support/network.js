@@ -1,0 +1,129 @@
+// Runs the real tidewater program, and puts a proxy that can misbehave in front of each operator.
+import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
+import { mkdtemp, readFile, rm } from "node:fs/promises";
+import { createServer } from "node:http";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+import WebSocket, { WebSocketServer } from "ws";
+
+export const run = promisify(execFile);
+export const packageDir = fileURLToPath(new URL("../..", import.meta.url));
+
+/** A wait that only a broken system outlasts. */
+export const HANG_MS = 120_000;
+
+export async function eventually(what, done) {
+  for (const began = Date.now(); !(await done()); await sleep(20)) {
+    if (Date.now() - began > HANG_MS) throw new Error(`gave up waiting until ${what}`);
+  }
+}
+
+/** A `tidewater localnet` in a folder of its own. $TIDEWATER names the program; without it, it is built. */
+export class Localnet {
+  #process;
+
+  static async start(operators = 5) {
+    const network = new Localnet();
+    network.operators = operators;
+    network.dir = await mkdtemp(join(tmpdir(), "tidewater-sdk-"));
+    network.binary = process.env.TIDEWATER ?? join(network.dir, "tidewater");
+    if (!process.env.TIDEWATER) await run("go", ["build", "-o", network.binary, "./cmd/tidewater"], { cwd: join(packageDir, "../..") });
+    await network.resume();
+    network.genesisPath = join(network.dir, "net", "genesis.json");
+    network.file = JSON.parse(await readFile(network.genesisPath, "utf8"));
+    return network;
+  }
+
+  async resume() {
+    const child = spawn(this.binary, ["localnet", "-n", String(this.operators), "--dir", join(this.dir, "net"), "--port", "0"]);
+    const stop = () => child.kill();
+    process.once("exit", stop);
+    child.once("exit", () => process.off("exit", stop));
+    this.#process = child;
+    let output = "";
+    for (const pipe of [child.stdout, child.stderr]) pipe.on("data", (data) => (output += data));
+    await eventually("the network is ready", () => {
+      if (child.exitCode !== null) throw new Error(`tidewater localnet ended: ${output}`);
+      return output.includes("Ready:");
+    });
+  }
+
+  async stop() {
+    if (this.#process.kill("SIGINT")) await once(this.#process, "exit");
+  }
+
+  async remove() {
+    await this.stop();
+    await rm(this.dir, { recursive: true });
+  }
+
+  /** Runs a command of the program, and returns its output. */
+  async command(...args) {
+    return (await run(this.binary, args, { cwd: this.dir, env: { ...process.env, TIDEWATER_GENESIS: this.genesisPath } })).stdout;
+  }
+
+  /** Returns a proxy for each operator, and the genesis file that leads to them. */
+  async proxied(t) {
+    const proxies = await Promise.all(this.file.operators.map(({ client_url }) => Proxy.start(client_url)));
+    t.after(() => proxies.forEach((proxy) => proxy.stop()));
+    const operators = this.file.operators.map((operator, index) => ({ ...operator, client_url: proxies[index].url }));
+    return { proxies, file: { ...this.file, operators } };
+  }
+}
+
+class Proxy {
+  /** Every frame that clients sent. */
+  received = [];
+  /** Each turns a frame into those to pass on. `connection` is scratch space, with `reply` to answer the client. */
+  toNode = (frame) => [frame];
+  toClient = (frame) => [frame];
+  /** Turns the status and body of an HTTP answer into those to pass on. */
+  answer = (status, body) => [status, body];
+  down = false;
+
+  static async start(target) {
+    const proxy = new Proxy();
+    proxy.server = createServer(async (request, response) => {
+      try {
+        if (proxy.down) throw new Error("down");
+        const upstream = await fetch(target + request.url);
+        const [status, body] = await proxy.answer(upstream.status, await upstream.json());
+        response.writeHead(status).end(JSON.stringify(body));
+      } catch {
+        response.destroy();
+      }
+    });
+    proxy.sockets = new WebSocketServer({ server: proxy.server, verifyClient: () => !proxy.down });
+    proxy.sockets.on("connection", (client) => proxy.#join(client, new WebSocket(`${target.replace("http", "ws")}/v1/stream`)));
+    await once(proxy.server.listen(0, "127.0.0.1"), "listening");
+    proxy.url = `http://127.0.0.1:${proxy.server.address().port}`;
+    return proxy;
+  }
+
+  #join(client, node) {
+    const connection = { reply: (frame) => client.send(frame) };
+    client.on("message", (frame) => {
+      this.received.push(frame);
+      for (const passed of this.toNode(frame, connection)) node.send(passed);
+    });
+    node.on("message", (frame) => this.toClient(frame, connection).forEach(connection.reply));
+    for (const event of ["close", "error"]) {
+      client.on(event, () => node.terminate());
+      node.on(event, () => client.terminate());
+    }
+  }
+
+  cut() {
+    for (const client of this.sockets.clients) client.terminate();
+  }
+
+  stop() {
+    this.cut();
+    this.server.close();
+    this.server.closeAllConnections();
+  }
+}
