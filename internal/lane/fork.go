@@ -13,6 +13,13 @@ import (
 const (
 	forkPenalty  = 5 * time.Second
 	doubtPenalty = 5 * time.Second
+
+	// Every return of a lane that goes on forking stalls the voters who hold its
+	// other branch. So it then stays on the bench, twice as long after each fork,
+	// and is taken only while the watermark would trail by benchSlack without it.
+	benchPenalty = time.Minute
+	maxDoublings = 10
+	benchSlack   = 250 * protocol.Millisecond
 )
 
 // Fork proves that an operator signed two histories of its lane.
@@ -63,12 +70,14 @@ func (l *Lanes) Conflict(h *Header, hash protocol.Hash) *Fork {
 // is at most once in a penalty for each lane.
 func (l *Lanes) Accuse(f *Fork) bool {
 	c := &l.chains[f.Low.Lane]
-	if c.fork != nil && (f.Low.Height <= c.fork.High.Height || l.frozen(c)) {
+	if c.fork != nil && (f.Low.Height <= c.fork.High.Height || l.now.Since < c.doubt.frozenUntil) {
 		return false
 	}
 	c.fork = f
 	c.doubt.frozenUntil = l.now.Since + forkPenalty
 	c.doubt.until = c.doubt.frozenUntil + doubtPenalty
+	c.doubt.benchedUntil = l.now.Since + benchPenalty<<min(c.doubt.forks, maxDoublings)
+	c.doubt.forks++
 	return true
 }
 
@@ -84,13 +93,31 @@ func (l *Lanes) Forks() (forks []*Fork) {
 
 // doubt is a leader's policy towards one lane. It never affects validity.
 type doubt struct {
-	frozenUntil, until time.Duration
+	frozenUntil, benchedUntil, until time.Duration
+	forks                            int
 
 	askers [2]uint64 // the voters that had to fetch the lane
 	since  time.Duration
 }
 
-func (l *Lanes) frozen(c *chain) bool { return l.now.Since < c.doubt.frozenUntil }
+func (l *Lanes) frozen(c *chain) bool {
+	return l.now.Since < c.doubt.frozenUntil || l.benched(c) && !l.shorthanded
+}
+
+func (l *Lanes) benched(c *chain) bool { return l.now.Since < c.doubt.benchedUntil }
+
+// needsBench reports whether the watermark needs the lanes that have forked.
+func (l *Lanes) needsBench() bool {
+	reach := func(withBench bool) protocol.Stamp {
+		return highest(l.g.N()-l.g.F(), l.g.N(), func(lane int) protocol.Stamp {
+			if c := &l.chains[lane]; withBench || !l.benched(c) {
+				return c.acked.Frontier
+			}
+			return 0
+		})
+	}
+	return reach(false) < reach(true)-benchSlack
+}
 
 // Stalled notes that a voter had to fetch a lane's segments to judge a block.
 func (l *Lanes) Stalled(lane, voter int) {

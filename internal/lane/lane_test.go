@@ -212,6 +212,29 @@ func TestTrapAForkedLaneDoesNotHaltTheChain(t *testing.T) {
 	}
 }
 
+func TestAForkedLaneReturnsOnlyWhenItIsNeeded(t *testing.T) {
+	w := newWorld(t)
+	twin := *w.writers[4]
+	last := w.round(nothing, all...)
+	other := twin.Seal(w.now.Clock+1, nothing)
+	w.lanes.Accuse(w.lanes.Conflict(&other.Header, other.Hash))
+	taken := func(rounds int, alive ...int) bool {
+		parent := tips(last)
+		for range rounds {
+			last = w.round(nothing, alive...)
+		}
+		cut, ok := w.lanes.Propose(parent)
+		return ok && cut[4] != parent[4]
+	}
+	w.pass(forkPenalty + doubtPenalty)
+	if taken(2, all...) {
+		t.Fatal("a forked lane was taken though the other four were enough")
+	}
+	if !taken(30, 0, 1, 2, 4) || w.lanes.Supported() != w.now.Clock {
+		t.Fatal("the watermark stopped for want of a forked lane")
+	}
+}
+
 func TestTrapResumingAfterALostDiskDoesNotForkTheLane(t *testing.T) {
 	w := newWorld(t)
 	agreed := w.round(nothing, all...)

@@ -42,8 +42,9 @@ type Lanes struct {
 	dropped []*Segment // whose runs the pool still holds
 	sorted  bool
 
-	now       Time
-	watermark protocol.Stamp // of the last final block
+	now         Time
+	watermark   protocol.Stamp // of the last final block
+	shorthanded bool           // see needsBench
 }
 
 // New returns empty lanes. They hold the runs that they list in p.
@@ -75,6 +76,7 @@ func (l *Lanes) Tick() {
 	for lane := range l.chains {
 		l.advance(lane)
 	}
+	l.shorthanded = l.needsBench()
 }
 
 func (l *Lanes) advance(lane int) {
@@ -208,6 +210,12 @@ func (l *Lanes) From(lane int, height uint64) []*Segment {
 func (l *Lanes) Open() ([]*Segment, int) {
 	c := &l.chains[l.self]
 	return from(c.segments, c.final.Height+1), c.backlog
+}
+
+// Stranded reports whether the own lane has waited for a cut since before limit.
+func (l *Lanes) Stranded(limit protocol.Stamp) bool {
+	open, _ := l.Open()
+	return len(open) > 0 && open[0].arrived < limit
 }
 
 // Full reports whether the own lane must wait for a block before it grows.
