@@ -25,9 +25,11 @@ type conduct struct {
 	refuse    protocol.Code // answers every transaction so
 	swallow   bool          // ignores transactions
 	withhold  bool          // sends heartbeats, and no receipts or pages
+	hide      protocol.ID   // sends every receipt but this one
 	deaf      bool          // stops reading
 	down      bool          // closes connections
 	pruned    bool
+	headLag   protocol.Stamp         // by which its heartbeats trail
 	drip      bool                   // sends a page every 100 ms
 	tamper    func(*protocol.Proven) // changes receipts, pages and lookups
 	pageShift int                    // serves another page than the one that is due
@@ -298,7 +300,7 @@ func (s *fakeSession) due(heartbeat bool) []protocol.Frame {
 	s.out = nil
 	if heartbeat {
 		now := protocol.StampOf(time.Now())
-		out = append(out, &protocol.Head{Size: s.edge.Size(), Time: now, Clock: now, Ready: true})
+		out = append(out, &protocol.Head{Size: s.edge.Size(), Time: now - conduct.headLag, Clock: now, Ready: true})
 	}
 	if conduct.withhold {
 		return out
@@ -306,7 +308,7 @@ func (s *fakeSession) due(heartbeat bool) []protocol.Frame {
 	byPage := make(map[*fakePage][]uint64)
 	s.watched = slices.DeleteFunc(s.watched, func(id protocol.ID) bool {
 		position, ok := s.positions[id]
-		if ok {
+		if ok && id != conduct.hide {
 			byPage[s.pageOf(position)] = append(byPage[s.pageOf(position)], position)
 		}
 		return ok

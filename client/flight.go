@@ -40,6 +40,7 @@ type flight struct {
 	doubts  int
 	suspect *link
 	doubted protocol.Stamp
+	skipped bool // the suspect had answered for a later flight
 }
 
 // item is one transaction of a flight.
@@ -158,10 +159,17 @@ func (c *Client) onReceipts(from *link, proven *protocol.Proven) {
 			continue
 		}
 		delete(c.pending, entry.ID)
+		// A repeat may be answered from long ago, and then says nothing of the frames before it.
+		if f := it.flight; entry.Time >= from.agreed && it.twin == nil && f.created.After(from.answered) {
+			from.answered, from.agreed = f.created, entry.Time
+		}
 		// The suspect is to blame only if the position was already final when
 		// the doubt arose. Otherwise it merely lost a race.
 		if f := it.flight; f.suspect != nil && f.suspect != from && entry.Time <= f.doubted {
 			now := time.Now()
+			if f.skipped {
+				f.suspect.shunAsCensor(now)
+			}
 			f.suspect.shun(now)
 			f.suspect = nil
 			c.chooseSource(now)

@@ -20,6 +20,8 @@ const (
 	// each further time.
 	minShun      = 5 * time.Second
 	maxDoublings = 6
+	// One that picks on some transactions, and so was not merely slow, starts at this many.
+	censorDoublings = 3
 	// maxBias spreads clients over operators that are about equally near.
 	maxBias = 2 * time.Millisecond
 )
@@ -36,6 +38,11 @@ type health struct {
 
 	head  protocol.Head
 	heard time.Time // when head came; zero if none has on this connection
+
+	// answered is when the latest flight that it gave a receipt for was made, and
+	// agreed the latest time in its receipts.
+	answered time.Time
+	agreed   protocol.Stamp
 
 	strikes int
 	shunned time.Time // until when
@@ -57,6 +64,11 @@ func (h *health) shun(now time.Time) {
 		h.shunned = now.Add(minShun << min(h.strikes, maxDoublings))
 		h.strikes++
 	}
+}
+
+func (h *health) shunAsCensor(now time.Time) {
+	h.strikes = max(h.strikes, censorDoublings)
+	h.shun(now)
 }
 
 // view is the state of the network according to the heartbeats. Some honest

@@ -144,6 +144,32 @@ func TestReceiptComesPastFWithholders(t *testing.T) {
 	}
 }
 
+func TestALaterReceiptExposesAWithheldOne(t *testing.T) {
+	f := newFakeNetwork(t, 5)
+	// Heartbeats so old that they never show a receipt to be due.
+	f.set(conduct{headLag: 100 * protocol.Second})
+	c := f.dial(t, client.Config{})
+	victim, censor := f.tx(t), source(c)
+	id, _ := victim.Names(f.genesis.Network())
+	f.set(conduct{headLag: 100 * protocol.Second, hide: id}, censor)
+	wait := send(t, c, client.Batch{Txs: []protocol.Tx{victim}, To: []int{censor}})
+	f.mustSubmit(t, c, f.tx(t))
+	if outcome := wait()[0]; outcome.Err != nil || c.Status()[censor].Healthy {
+		t.Errorf("the victim got %v, and the censor is %+v", outcome.Err, c.Status()[censor])
+	}
+}
+
+func TestAnOperatorThatSwallowsAForwardedFrameIsAvoided(t *testing.T) {
+	f := newFakeNetwork(t, 5)
+	c := f.dial(t, client.Config{Forward: true})
+	censor := source(c)
+	f.set(conduct{swallow: true}, censor)
+	f.mustSubmit(t, c, f.tx(t))
+	if c.Status()[censor].Healthy {
+		t.Error("it would be given the next frame too")
+	}
+}
+
 func TestDeafOperatorHoldsUpNobody(t *testing.T) {
 	f := newFakeNetwork(t, 5)
 	c := f.dial(t, client.Config{})

@@ -24,6 +24,8 @@ const (
 	orderingSlack = 30 * protocol.Millisecond
 	blindWait     = 2 * time.Second
 	doubtBackoff  = 50 * time.Millisecond
+	// A node that forwards gets forwardingSlack more, before it is taken to have dropped the frame.
+	forwardingSlack = 250 * protocol.Millisecond
 )
 
 // sweep looks after open flights: it asks other nodes for missing receipts,
@@ -54,6 +56,11 @@ func (c *Client) sweepOnce() bool {
 			return true
 		}
 		switch {
+		case c.swallowed(f, v, now):
+			f.carrier.shunAsCensor(now)
+			c.chooseSource(now)
+			ranked = c.ranked(now, v)
+			c.retry(f, ranked, now)
 		case !c.retryDue(f, now):
 		case !f.checked && slices.ContainsFunc(f.targets, func(l *link) bool { return l.accused.After(f.created) }):
 			unchecked = append(unchecked, f)
@@ -91,6 +98,14 @@ func (c *Client) giveUp(f *flight, now time.Time, ended *reports) {
 			c.fail(it, ErrNoReceipt, ended)
 		}
 	}
+}
+
+// swallowed reports whether the network has gone well past a frame that an
+// operator took to forward, did not refuse, and has given no receipt for.
+func (c *Client) swallowed(f *flight, v view, now time.Time) bool {
+	return f.roaming && len(c.config.Relays) == 0 && !f.lapsed && f.refusals == nil && f.doubts > 0 && c.source != nil &&
+		f.carrier != nil && f.carrier.carried(f.sent) && now.Sub(f.sent) > quickRetry &&
+		v.time > protocol.StampOf(f.sent)+v.reach+forwardingSlack
 }
 
 func (c *Client) retryDue(f *flight, now time.Time) bool {
@@ -179,7 +194,9 @@ func (c *Client) chase(f *flight, ranked []*link, v view, now time.Time) {
 		f.ask(c.source, now)
 		return
 	}
-	overdue := v.time > protocol.StampOf(f.sent)+v.reach+orderingSlack
+	// Frames are ordered as they were sent, so a receipt for a later one tells sooner than the heartbeats.
+	skipped := !f.roaming && f.doubts == 0 && f.sent.Before(f.watcher.answered)
+	overdue := skipped || v.time > protocol.StampOf(f.sent)+v.reach+orderingSlack
 	waited := now.Sub(f.asked)
 	if f.doubts > c.genesis.F() || waited < f.watcher.roundTrip+doubtBackoff<<min(f.doubts, maxDoublings) || (!overdue && waited < blindWait) {
 		return
@@ -187,7 +204,7 @@ func (c *Client) chase(f *flight, ranked []*link, v view, now time.Time) {
 	if other := best(ranked, f.watchers); other != nil {
 		f.doubts++
 		if f.suspect == nil || f.watcher == c.source {
-			f.suspect, f.doubted = f.watcher, v.time
+			f.suspect, f.doubted, f.skipped = f.watcher, max(v.time, f.watcher.agreed), skipped
 		}
 		f.ask(other, now)
 	}
