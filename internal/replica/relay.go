@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// A run that cannot be relayed yet is tried again every relayRetry, with a
-	// different peer each time, until relayTries have failed or another lane lists it.
+	// A run that cannot be relayed yet is tried again every relayRetry, with
+	// other peers each time, until relayTries have failed or another lane lists it.
 	relayRetry = 150 * time.Millisecond
 	relayTries = 12
 	// maxRelays bounds the runs that wait on account of one lane.
@@ -39,6 +39,7 @@ type relayed struct {
 	run         *pool.Run
 	lane, tries int
 	due         time.Duration
+	asked       pool.Set
 }
 
 // forget empties the queues.
@@ -137,8 +138,9 @@ func (r *Replica) chaseRelays() {
 				continue
 			}
 			if !next.run.Whole() {
-				holder := r.nthLister(next.run.Listers, next.lane, next.tries)
-				wants[holder] = append(wants[holder], next.run.Name())
+				for _, holder := range r.holders(&next) {
+					wants[holder] = append(wants[holder], next.run.Name())
+				}
 			}
 			next.tries, next.due = next.tries+1, r.now.Since+relayRetry
 			r.relay.again = append(r.relay.again, next)
@@ -147,6 +149,23 @@ func (r *Replica) chaseRelays() {
 	for holder := range r.Genesis.N() {
 		r.want(holder, wants[holder], true)
 	}
+}
+
+// holders picks whom to ask for a run's bodies. Liars could each list it and keep
+// silent, and tilt grows with the wait. So after the first lister come all the
+// others at once, up to the f+1 that must include an honest one.
+func (r *Replica) holders(next *relayed) (holders []int) {
+	listers := next.run.Listers
+	for nth := 0; nth < listers.Len() && next.asked.Len() <= r.Genesis.F() && (nth == 0 || next.tries > 0); nth++ {
+		if holder := r.nthLister(listers, next.lane, nth); !next.asked.Has(holder) {
+			next.asked.Add(holder)
+			holders = append(holders, holder)
+		}
+	}
+	if holders == nil {
+		holders = append(holders, r.nthLister(listers, next.lane, next.tries))
+	}
+	return holders
 }
 
 // nthLister counts round the listers from first.
