@@ -2,6 +2,7 @@ package liar
 
 import (
 	"context"
+	"os"
 	"slices"
 	"time"
 
@@ -54,11 +55,23 @@ func (l *Liar) plant(ctx context.Context, fault workload.ClientFault) error {
 	defer c.Close()
 	regions, gap := l.regions(fault.CycleLen, fault.AlliedWith), fault.Gap.Duration()
 	step := max(min(gap, 40*time.Millisecond)/setsPerGap, time.Millisecond)
+	site := []int{l.Self}
+	slices.SortFunc(regions, func(a, b []int) int { return int(l.span(site, b) - l.span(site, a)) })
+	stair, random := os.Getenv("LIAR_STAIR") != "", l.Scene.Random("plant", uint64(l.Self))
 	var legs agenda.Agenda[client.Batch]
 	for at := fault.Start(); at < fault.End() && l.Scene.Clock.SleepUntil(ctx, at); at += time.Millisecond {
 		if (at-fault.Start())%step < time.Millisecond {
 			for member := range regions {
 				txs := []protocol.Tx{l.trade(planter, 1).Body}
+				if stair {
+					if member < len(regions)-1 {
+						legs.Add(at, client.Batch{Txs: txs, To: slices.Concat(regions[:member+1]...)})
+						legs.Add(at+time.Duration(float64(gap)*(0.5+random.Float64()*2.5)), client.Batch{Txs: txs, To: slices.Concat(regions[member+1:]...)})
+					} else {
+						legs.Add(at, client.Batch{Txs: txs})
+					}
+					continue
+				}
 				for leg := range regions {
 					legs.Add(at+time.Duration(leg)*gap, client.Batch{Txs: txs, To: regions[(member+leg)%len(regions)]})
 				}
