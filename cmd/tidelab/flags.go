@@ -21,6 +21,7 @@ type workloadFlags struct {
 	File      string  `arg:"" help:"The workload file."`
 	RateScale float64 `default:"1" help:"Multiply every rate."`
 	TimeScale float64 `default:"1" help:"Multiply every time given in seconds."`
+	LiarsLead bool    `help:"Put the lying operators first in the order of leaders."`
 }
 
 func (f workloadFlags) load() (*workload.Workload, error) {
@@ -28,7 +29,11 @@ func (f workloadFlags) load() (*workload.Workload, error) {
 	if err != nil {
 		return nil, err
 	}
-	return w.Scale(f.RateScale, f.TimeScale)
+	if w, err = w.Scale(f.RateScale, f.TimeScale); err != nil {
+		return nil, err
+	}
+	w.LiarsLead = f.LiarsLead
+	return w, nil
 }
 
 // sceneFlags must be the same for every part of a run.

@@ -1,8 +1,8 @@
 package liar
 
 import (
+	"cmp"
 	"context"
-	"os"
 	"slices"
 	"time"
 
@@ -15,8 +15,8 @@ import (
 	"tidewater/protocol"
 )
 
-// setsPerGap is how densely allies plant: a chain of cycles gains most from many small steps back in time.
-const setsPerGap = 4
+// plantEvery is how densely allies plant: a chain of cycles gains most from many small steps back in time.
+const plantEvery = 10 * time.Millisecond
 
 // ally helps a crafted_order client. No order of a set supports all of its edges, but silence does, so the
 // allies report the sets too late to count. If they also race, they plant sets of their own beside each victim.
@@ -38,44 +38,31 @@ func ally(l *Liar, index int) *lie {
 		return race.Kind == workload.LieFrontrun && race.Start() < fault.End() && fault.Start() < race.End() &&
 			slices.ContainsFunc(race.VictimMakers, func(maker int) bool { return l.nearest(sites[maker], fault.AlliedWith) == l.Self })
 	})
-	if racing && fault.Gap > 0 {
+	if racing {
 		told.act = func(ctx context.Context) error { return l.plant(ctx, fault) }
 	}
 	return told
 }
 
-// plant sends a stream of transactions that each reach one region first, and the others a gap apart in turn.
-// Groups that mixed regions would be undone at once by their neighbours' relays. With a gap longer than a relay takes,
-// this is sending to few operators, and stretches the spread as far as a client can.
+// plant sends two streams, and leaves it to the order to find the longest chain through them. A rotation reaches
+// each region a gap after the one before. A staircase goes only to the farthest regions, and so stretches the spread
+// to the time that relays take. Groups that mixed regions would be undone at once by their neighbours' relays.
 func (l *Liar) plant(ctx context.Context, fault workload.ClientFault) error {
 	c, err := l.connect(ctx, fault.Start())
 	if c == nil {
 		return err
 	}
 	defer c.Close()
-	regions, gap := l.regions(fault.CycleLen, fault.AlliedWith), fault.Gap.Duration()
-	step := max(min(gap, 40*time.Millisecond)/setsPerGap, time.Millisecond)
-	site := []int{l.Self}
-	slices.SortFunc(regions, func(a, b []int) int { return int(l.span(site, b) - l.span(site, a)) })
-	stair, random := os.Getenv("LIAR_STAIR") != "", l.Scene.Random("plant", uint64(l.Self))
+	regions, here := l.regions(fault.CycleLen, fault.AlliedWith), []int{l.Self}
+	slices.SortStableFunc(regions, func(a, b []int) int { return cmp.Compare(l.span(here, b), l.span(here, a)) })
 	var legs agenda.Agenda[client.Batch]
 	for at := fault.Start(); at < fault.End() && l.Scene.Clock.SleepUntil(ctx, at); at += time.Millisecond {
-		if (at-fault.Start())%step < time.Millisecond {
-			for member := range regions {
-				txs := []protocol.Tx{l.trade(planter, 1).Body}
-				if stair {
-					if member < len(regions)-1 {
-						legs.Add(at, client.Batch{Txs: txs, To: slices.Concat(regions[:member+1]...)})
-						legs.Add(at+time.Duration(float64(gap)*(0.5+random.Float64()*2.5)), client.Batch{Txs: txs, To: slices.Concat(regions[member+1:]...)})
-					} else {
-						legs.Add(at, client.Batch{Txs: txs})
-					}
-					continue
-				}
-				for leg := range regions {
-					legs.Add(at+time.Duration(leg)*gap, client.Batch{Txs: txs, To: regions[(member+leg)%len(regions)]})
-				}
+		for first := 0; first < len(regions) && (at-fault.Start())%plantEvery == 0; first++ {
+			rotated := []protocol.Tx{l.trade(planter, 1).Body}
+			for leg := range regions {
+				legs.Add(at+time.Duration(leg)*fault.Gap.Duration(), client.Batch{Txs: rotated, To: regions[(first+leg)%len(regions)]})
 			}
+			legs.Add(at, client.Batch{Txs: []protocol.Tx{l.trade(planter, 1).Body}, To: slices.Concat(regions[:first+1]...)})
 		}
 		for batch, due := legs.Take(at); due; batch, due = legs.Take(at) {
 			if err := c.Send(batch); err != nil {
@@ -86,8 +73,8 @@ func (l *Liar) plant(ctx context.Context, fault workload.ClientFault) error {
 	return nil
 }
 
-// regions splits the honest operators into at most count groups of neighbours, by merging the nearest two sites or
-// groups that together could still be outvoted, and failing that the nearest two.
+// regions splits the honest operators into at most count groups of neighbours, by merging the nearest two groups
+// that together have at most f, since more would veto an edge, and failing that the smallest two.
 func (l *Liar) regions(count int, allies []int) (groups [][]int) {
 	for operator := range l.g.N() {
 		if !slices.Contains(allies, operator) {

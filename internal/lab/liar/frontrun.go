@@ -3,7 +3,6 @@ package liar
 import (
 	"context"
 	"errors"
-	"os"
 	"sync"
 	"time"
 
@@ -36,9 +35,8 @@ func frontrun(l *Liar, fault workload.Fault) *lie {
 			switch {
 			case tx.Body.Account() == thiefKey:
 				return earliest
-			case !victim && os.Getenv("LIAR_SILENT") == "":
-				return stamp
 			case !victim:
+				return stamp
 			case own[maker] && share > 0:
 				r.sight(tx)
 			}
@@ -46,7 +44,7 @@ func frontrun(l *Liar, fault workload.Fault) *lie {
 		},
 		frontier: func(now protocol.Stamp) protocol.Stamp {
 			// An allied leader needs fresh frontiers, to reach a watermark without the lanes that it starves.
-			if l.leads(fault.Operators...) && os.Getenv("LIAR_BACKDATE") == "" {
+			if l.leads(fault.Operators...) {
 				return now
 			}
 			// Any further back, and the order would stop waiting for this lane.

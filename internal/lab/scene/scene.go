@@ -50,7 +50,7 @@ func New(w *workload.Workload, addresses []Address, shaped bool) (*Scene, error)
 		}
 	}
 	var err error
-	s.Genesis, err = protocol.NewGenesis(protocol.Genesis{Name: "tidelab", Operators: operators, Leaders: w.Central(), Params: params})
+	s.Genesis, err = protocol.NewGenesis(protocol.Genesis{Name: "tidelab", Operators: operators, Leaders: w.Succession(), Params: params})
 	if err != nil {
 		return nil, fmt.Errorf("the workload makes no valid genesis: %w", err)
 	}
@@ -60,7 +60,7 @@ func New(w *workload.Workload, addresses []Address, shaped bool) (*Scene, error)
 // Fingerprint is the same for two scenes if they play the same workload, scaled and shaped alike.
 func (s *Scene) Fingerprint() string {
 	digest := sha256.New()
-	_ = json.NewEncoder(digest).Encode([]any{s.Workload, s.Shaped}) // a workload came from JSON, so it goes back
+	_ = json.NewEncoder(digest).Encode([]any{s.Workload, s.Shaped, s.Workload.LiarsLead}) // a workload came from JSON, so it goes back
 	return fmt.Sprintf("%.8x", digest.Sum(nil))
 }
 

@@ -131,6 +131,19 @@ func (w *Workload) Central() []int {
 	return w.operatorsBy(func(operator int) time.Duration { return costs[w.SiteOf(operator)] })
 }
 
+// Succession lists all operators in the order in which they lead.
+func (w *Workload) Succession() []int {
+	operators := w.Central()
+	if !w.LiarsLead {
+		return operators
+	}
+	honest := func(operator int) bool {
+		return !slices.ContainsFunc(w.Faults, func(f Fault) bool { return f.Lying() && f.Hits(operator) })
+	}
+	liars := slices.DeleteFunc(slices.Clone(operators), honest)
+	return append(liars, slices.DeleteFunc(operators, func(operator int) bool { return !honest(operator) })...)
+}
+
 // finality sums, over the operators, the time from the reports to a block's commit votes: n-f reports reach the
 // leader's site, its block goes out, and two rounds of votes follow.
 func (w *Workload) finality(leader int) (sum time.Duration) {

@@ -52,6 +52,9 @@ type Workload struct {
 	ClientFaults      []ClientFault      `json:"client_faults,omitempty"`
 	NetworkEvents     []NetworkEvent     `json:"network_events,omitempty"`
 	LatencyExceptions []LatencyException `json:"latency_exceptions,omitempty"`
+
+	// LiarsLead puts the operators that ever lie first in the succession. It comes from a flag, not from the file.
+	LiarsLead bool `json:"-"`
 }
 
 // Makers are the market makers, who quote, cancel and replace.
