@@ -26,7 +26,8 @@ it up. Liars can break up every frame, and then the cost is that of single trans
 **Wrong guesses.**
 - That the compare would be the cost. A loop that only loads the tiles is as slow as any of seven ways of comparing them, once they
   leave the first-level cache (16 ns from the second, 23 from beyond). AVX2 is as fast as AVX-512 on this processor.
-- That single transactions could be ordered in 1.5 us. They take 2.6, against the study's 3.1 on the same machine. About a third is
+- That single transactions could be ordered in 1.5 us. They take 2.6 to 3.7, and the study 3.1 to 3.6 on the same machine. About a third is
   searching, and the rest is spread thin over cache misses in 21 reports, the key, the heap and insertion.
 - That workers would divide the wall time. Only about half of the searches are known ahead, and those made early meet more
-  blockers and colder caches. On this busy machine three workers were never faster than one.
+  blockers and colder caches. Run side by side on this busy machine, three workers were never faster than one
+  (skew: 15.8 us against 13.1). They are kept for searches of over 300 tiles, and need measuring on a quiet machine.

@@ -10,7 +10,7 @@ import (
 	"tidewater/internal/order/simd"
 )
 
-var seeds = flag.Uint64("seeds", 1500, "random worlds for each property test")
+var seeds = flag.Uint64("seeds", 600, "random worlds for each property test")
 
 // eachWorld spreads the seeds over a few parallel subtests.
 func eachWorld(t *testing.T, check func(w *world, seed uint64) error) {

@@ -15,7 +15,7 @@ import (
 )
 
 var (
-	workers = flag.Int("workers", 3, "the order's workers")
+	workers = flag.Int("workers", 1, "the order's workers")
 	seconds = flag.Float64("seconds", 2, "length of each benchmark's traffic")
 )
 
