@@ -1,20 +1,47 @@
+import { sha256 } from "#platform";
 import { TidewaterError } from "./errors.js";
 
 export { toHex } from "#platform";
-export { concatBytes as concat, hexToBytes as fromHex } from "@noble/hashes/utils.js";
+export { hexToBytes as fromHex } from "@noble/hashes/utils.js";
 
 export const utf8 = (text: string): Uint8Array => new TextEncoder().encode(text);
+
+const sizeOf = (parts: Uint8Array[]) => parts.reduce((size, part) => size + part.length, 0);
+
+function fill<Whole extends Uint8Array>(whole: Whole, parts: Uint8Array[]): Whole {
+  let offset = 0;
+  for (const part of parts) {
+    whole.set(part, offset);
+    offset += part.length;
+  }
+  return whole;
+}
+
+/** Joins the parts in new memory. */
+export function concat(...parts: Uint8Array[]): Uint8Array<ArrayBuffer> {
+  return fill(new Uint8Array(sizeOf(parts)), parts);
+}
+
+// Making a buffer costs more than hashing a short input, so one is kept.
+const hashInput = new ArrayBuffer(8192);
+
+/** The SHA-256 of the parts, joined. */
+export function hash(...parts: Uint8Array[]): Uint8Array {
+  const size = sizeOf(parts);
+  return sha256(fill(size <= hashInput.byteLength ? new Uint8Array(hashInput, 0, size) : new Uint8Array(size), parts));
+}
 
 /** The 16 bytes that keep one kind of hash or signature apart from the others. */
 export function tag(name: string): Uint8Array {
   return utf8(`tidewater1:${name}`.padEnd(16, "\0"));
 }
 
+const scratchBytes = new Uint8Array(8), scratch = new DataView(scratchBytes.buffer);
+
 /** A whole number, big-endian, in `size` bytes. */
 export function unsigned(value: number | bigint, size: number): Uint8Array {
-  const bytes = new Uint8Array(8);
-  new DataView(bytes.buffer).setBigUint64(0, BigInt(value));
-  return bytes.subarray(8 - size);
+  scratch.setBigUint64(0, BigInt(value));
+  return scratchBytes.slice(8 - size);
 }
 
 /** Reads a big-endian number, and refuses one that a JavaScript number cannot hold. */

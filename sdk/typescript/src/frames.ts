@@ -1,4 +1,4 @@
-import { fromHex, Reader, toHex, unsigned } from "./bytes.js";
+import { concat, fromHex, Reader, toHex, unsigned } from "./bytes.js";
 import { type Certificate, readCertificate } from "./certificate.js";
 import { type ErrorCode, nodeCode, TidewaterError } from "./errors.js";
 import type { Genesis } from "./genesis.js";
@@ -32,14 +32,7 @@ export type NodeFrame =
   | { kind: "error"; code: ErrorCode; message: string };
 
 function listFrame(start: number[], items: readonly Uint8Array[]): ClientFrame {
-  let offset = start.length + 4;
-  const frame = new Uint8Array(items.reduce((size, item) => size + item.length, offset));
-  frame.set([...start, ...unsigned(items.length, 4)]);
-  for (const item of items) {
-    frame.set(item, offset);
-    offset += item.length;
-  }
-  return frame;
+  return concat(Uint8Array.from(start), unsigned(items.length, 4), ...items);
 }
 
 export function submitFrame(transactions: readonly Uint8Array[], flags: { receipts: boolean; forward: boolean }): ClientFrame {

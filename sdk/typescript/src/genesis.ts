@@ -1,5 +1,4 @@
-import { sha256 } from "#platform";
-import { concat, fromHex, tag, toHex, unsigned, utf8 } from "./bytes.js";
+import { concat, fromHex, hash, tag, toHex, unsigned, utf8 } from "./bytes.js";
 import * as json from "./json.js";
 import { soundKey } from "./keys.js";
 
@@ -43,12 +42,12 @@ export class Genesis {
     const params = readParams(file.params ?? {});
     this.maxExpiryMs = params.maxExpiry;
     this.maxPayload = params.maxPayload;
-    this.networkBytes = sha256(concat(
+    this.networkBytes = hash(
       tag("net"), counted(this.name), unsigned(this.epoch, 8), unsigned(count, 1),
       ...this.operators.flatMap(({ name, key }) => [counted(name), fromHex(key)]),
       Uint8Array.from(readLeaders(file.leaders ?? [], count)),
       ...[params.tick, params.hold, params.deadline, params.maxExpiry, params.maxPayload].map((value) => unsigned(value, 4)),
-    ));
+    );
     this.network = toHex(this.networkBytes);
   }
 }

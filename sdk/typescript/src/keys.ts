@@ -1,5 +1,24 @@
-import { ed25519 } from "@noble/curves/ed25519.js";
+// Ed25519. The runtime's Web Crypto does the work where it can, being many times faster, and @noble/curves is the judge where it cannot.
+import { ed25519, ED25519_TORSION_SUBGROUP } from "@noble/curves/ed25519.js";
+import { bytesToNumberLE } from "@noble/curves/utils.js";
+import { concat, fromHex, holds, toHex } from "./bytes.js";
 import { TidewaterError } from "./errors.js";
+
+/** What stands before the seed in a PKCS #8 Ed25519 key. */
+const PKCS8 = fromHex("302e020100300506032b657004220420");
+const ALGORITHM = { name: "Ed25519" };
+
+/** Web Crypto copies its inputs, and refuses only views of shared memory. */
+const source = (bytes: Uint8Array) => bytes as Uint8Array<ArrayBuffer>;
+
+/** Gives undefined in a runtime without Ed25519, and in a page that is not a secure context. */
+async function importKey(format: "raw" | "pkcs8", key: Uint8Array, use: "sign" | "verify"): Promise<CryptoKey | undefined> {
+  try {
+    return await crypto.subtle.importKey(format, source(key), ALGORITHM, false, [use]);
+  } catch {
+    return undefined;
+  }
+}
 
 /** Anything that makes RFC 8032 Ed25519 signatures: a Key, a wallet, a hardware module. */
 export interface Signer {
@@ -11,6 +30,7 @@ export interface Signer {
 export class Key implements Signer {
   readonly publicKey: Uint8Array;
   readonly #seed: Uint8Array;
+  #native: Promise<CryptoKey | undefined> | undefined;
 
   private constructor(seed: Uint8Array) {
     this.#seed = seed;
@@ -25,10 +45,10 @@ export class Key implements Signer {
 
   /** Takes the text of a file from `tidewater keygen`. */
   static fromPem(pem: string): Key {
-    // In base64, the 16 bytes of PKCS #8 that say "Ed25519" and the 32 of the seed.
-    const body = /-----BEGIN PRIVATE KEY-----\s+(MC4CAQAwBQYDK2VwBCIEI[A-P][A-Za-z0-9+/]{42})\s+-----END/.exec(pem)?.[1];
-    if (body === undefined) throw new TidewaterError("malformed", "the text is not an Ed25519 key in PKCS #8 PEM");
-    return new Key(Uint8Array.from(atob(body).slice(16), (character) => character.charCodeAt(0)));
+    const body = /-----BEGIN PRIVATE KEY-----\s+([A-Za-z0-9+/]{64})\s+-----END/.exec(pem)?.[1] ?? "";
+    const bytes = Uint8Array.from(atob(body), (character) => character.charCodeAt(0));
+    if (!holds(bytes, 0, PKCS8)) throw new TidewaterError("malformed", "the text is not an Ed25519 key in PKCS #8 PEM");
+    return new Key(bytes.slice(PKCS8.length));
   }
 
   /** Makes a key that lasts as long as the object. To keep one, store 32 random bytes and use fromSeed. */
@@ -36,18 +56,34 @@ export class Key implements Signer {
     return new Key(ed25519.utils.randomSecretKey());
   }
 
-  sign(message: Uint8Array): Promise<Uint8Array> {
-    return Promise.resolve(ed25519.sign(message, this.#seed));
+  async sign(message: Uint8Array): Promise<Uint8Array> {
+    const native = await (this.#native ??= importKey("pkcs8", concat(PKCS8, this.#seed), "sign"));
+    return native ? new Uint8Array(await crypto.subtle.sign(ALGORITHM, native, source(message))) : ed25519.sign(message, this.#seed);
   }
 }
 
 /** @internal Checks signatures under one key, by the network's rule. */
 export class Verifier {
-  constructor(private readonly key: Uint8Array) {}
+  readonly #native: Promise<CryptoKey | undefined> | undefined;
 
-  verify(signature: Uint8Array, message: Uint8Array): Promise<boolean> {
-    return Promise.resolve(ed25519.verify(signature, message, this.key, { zip215: false }));
+  constructor(private readonly key: Uint8Array) {
+    this.#native = ordinary(key) ? importKey("raw", key, "verify") : undefined;
   }
+
+  async verify(signature: Uint8Array, message: Uint8Array): Promise<boolean> {
+    // Runtimes differ on odd encodings and on the cofactor. So they see no odd encoding, and only their yes counts.
+    const plain = ordinary(signature.subarray(0, 32)) && bytesToNumberLE(signature.subarray(32)) < ed25519.Point.Fn.ORDER;
+    const native = plain ? await this.#native : undefined;
+    if (native && (await crypto.subtle.verify(ALGORITHM, native, source(signature), source(message)))) return true;
+    return ed25519.verify(signature, message, this.key, { zip215: false });
+  }
+}
+
+/** Reports whether a point, if it is on the curve at all, is canonically encoded and not of small order. */
+function ordinary(point: Uint8Array): boolean {
+  const y = BigInt.asUintN(255, bytesToNumberLE(point));
+  // At 1 and at -1, x is zero and the sign bit makes a second encoding.
+  return y > 1n && y < ed25519.Point.Fp.ORDER - 1n && !ED25519_TORSION_SUBGROUP.includes(toHex(point));
 }
 
 /** @internal Reports whether a key could have come from a seed. */

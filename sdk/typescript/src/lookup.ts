@@ -1,4 +1,3 @@
-import { concat } from "./bytes.js";
 import { messageOf, nodeCode, TidewaterError } from "./errors.js";
 import * as json from "./json.js";
 import type { Link, Nodes } from "./nodes.js";
@@ -40,11 +39,11 @@ export async function lookUp<T>(nodes: Nodes, path: string, verify: (answer: unk
 async function get(url: string, signal: AbortSignal): Promise<unknown> {
   // A signal for each call, as Node warns of a leak when many calls listen to one.
   const response = await fetch(url, { signal: AbortSignal.any([signal]), redirect: "error" });
-  const reader = response.body?.getReader(), chunks: Uint8Array[] = [];
+  const reader = response.body?.getReader(), chunks: Uint8Array<ArrayBuffer>[] = [];
   for (let size = 0, chunk; (chunk = (await reader?.read())?.value); chunks.push(chunk)) {
     if ((size += chunk.length) > MAX_ANSWER_BYTES) throw new TidewaterError("too_large", "the node's answer is over the limit", { hearsay: true });
   }
-  const answer: unknown = JSON.parse(new TextDecoder().decode(concat(...chunks)));
+  const answer: unknown = JSON.parse(await new Blob(chunks).text());
   if (response.ok) return answer;
   const { code, message } = json.object(json.object(answer, "the answer").error, "error");
   throw new TidewaterError(nodeCode(code), json.text(message, "message"), { hearsay: true });

@@ -68,8 +68,8 @@ function decodeEntry(bytes: Uint8Array): Entry {
   };
 }
 
-function leafOf(entry: Uint8Array): Leaf {
-  return { position: numberAt(entry, 0, 8), hash: leafHash(entry) };
+function leafOf(entry: Uint8Array, path?: string[]): Leaf {
+  return { position: numberAt(entry, 0, 8), hash: leafHash(entry), path };
 }
 
 async function verifyRoot(genesis: Genesis, certificate: Certificate, root: Uint8Array): Promise<void> {
@@ -112,7 +112,7 @@ export async function openReceipts(genesis: Genesis, proven: Proven, wanted: (id
   const { certificate } = proven;
   const paths = proven.entries.map((bytes): string[] | undefined => (wanted(toHex(bytes.subarray(ID, REF))) ? [] : undefined));
   if (!paths.some(Boolean)) return [];
-  const leaves = proven.entries.map((bytes, index) => ({ ...leafOf(bytes), path: paths[index] }));
+  const leaves = proven.entries.map((bytes, index) => leafOf(bytes, paths[index]));
   await verifyRoot(genesis, certificate, foldProof(leaves, certificate.result.size, proven.proof));
   return proven.entries.flatMap((bytes, index) => {
     const path = paths[index];
@@ -126,9 +126,9 @@ export async function openPage(genesis: Genesis, proven: Proven, from: number): 
   const entries = proven.entries.map((bytes, index) => {
     const entry = decodeEntry(bytes);
     if (entry.position !== from + index) throw new TidewaterError("bad_proof", `position ${entry.position} came in place of ${from + index}`);
-    return { ...entry, transaction: checkBody(entry, proven.transactions[index]) };
+    return Object.assign(entry, { transaction: checkBody(entry, proven.transactions[index]) });
   });
   if (proven.transactions.length > entries.length) throw new TidewaterError("bad_proof", "the page has more transactions than entries");
-  await verifyRoot(genesis, certificate, foldProof(proven.entries.map(leafOf), certificate.result.size, proven.proof));
+  await verifyRoot(genesis, certificate, foldProof(proven.entries.map((bytes) => leafOf(bytes)), certificate.result.size, proven.proof));
   return { entries, next: from + entries.length, certificate };
 }

@@ -1,5 +1,4 @@
-import { sha256 } from "#platform";
-import { bigintAt, concat, holds, numberAt, Reader, tag, toHex, unsigned } from "./bytes.js";
+import { bigintAt, concat, hash, holds, numberAt, Reader, tag, toHex, unsigned } from "./bytes.js";
 import { TidewaterError } from "./errors.js";
 import type { Genesis } from "./genesis.js";
 import * as json from "./json.js";
@@ -26,7 +25,7 @@ export class Transaction {
   #signatureHolds = false;
 
   private constructor(readonly genesis: Genesis, readonly bytes: Uint8Array) {
-    this.#id = this.#name(concat(TAG_ID, genesis.networkBytes, bytes.subarray(0, -SIGNATURE_SIZE)));
+    this.#id = this.#name(hash(TAG_ID, genesis.networkBytes, bytes.subarray(0, -SIGNATURE_SIZE)));
     this.id = toHex(this.#id);
   }
 
@@ -77,7 +76,7 @@ export class Transaction {
 
   /** In hex. It ties a position to this very signature. */
   get ref(): string {
-    return toHex(this.#name(concat(TAG_REF, this.#id, this.signature)));
+    return toHex(this.#name(hash(TAG_REF, this.#id, this.signature)));
   }
 
   get account(): Uint8Array {
@@ -105,8 +104,10 @@ export class Transaction {
     return concat(TAG_TX, this.genesis.networkBytes, this.#id);
   }
 
-  #name(input: Uint8Array): Uint8Array {
-    return concat(this.bytes.subarray(EXPIRY, LENGTH), sha256(input).subarray(0, -EXPIRY_SIZE));
+  /** Turns a digest into an ID or a ref, by putting the expiry before its start. */
+  #name(digest: Uint8Array): Uint8Array {
+    digest.copyWithin(EXPIRY_SIZE, 0).set(this.bytes.subarray(EXPIRY, LENGTH));
+    return digest;
   }
 }
 

@@ -1,6 +1,5 @@
 // The RFC 6962 tree over the feed's entries. Positions pass 2^32, so nothing here uses bit operations.
-import { sha256 } from "#platform";
-import { concat, toHex } from "./bytes.js";
+import { hash, toHex } from "./bytes.js";
 import { TidewaterError } from "./errors.js";
 
 const LEAF = Uint8Array.of(0), INNER = Uint8Array.of(1);
@@ -13,11 +12,11 @@ export interface Leaf {
 }
 
 export function leafHash(entry: Uint8Array): Uint8Array {
-  return sha256(concat(LEAF, entry));
+  return hash(LEAF, entry);
 }
 
 function innerHash(left: Uint8Array, right: Uint8Array): Uint8Array {
-  return sha256(concat(INNER, left, right));
+  return hash(INNER, left, right);
 }
 
 function split(low: number, high: number): number {

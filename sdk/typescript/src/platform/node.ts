@@ -1,9 +1,18 @@
 // What differs between runtimes, for Node. See web.ts.
+import { hash } from "node:crypto";
 import WebSocket from "ws";
 import { MAX_NODE_FRAME, type Socket, type SocketEvents } from "./socket.js";
 
-export { sha256 } from "@noble/hashes/sha2.js";
-export { bytesToHex as toHex } from "@noble/hashes/utils.js";
+export function sha256(bytes: Uint8Array): Uint8Array {
+  // Asking for a Buffer costs several times the hash of a short input. A string and a small array stay on the heap.
+  const text = hash("sha256", bytes, "binary"), digest = new Uint8Array(32);
+  for (let i = 0; i < digest.length; i++) digest[i] = text.charCodeAt(i);
+  return digest;
+}
+
+export function toHex(bytes: Uint8Array): string {
+  return Buffer.from(bytes).toString("hex");
+}
 
 export function openSocket(url: string, events: SocketEvents): Socket {
   const socket = new WebSocket(url, { maxPayload: MAX_NODE_FRAME, perMessageDeflate: false });
