@@ -1,0 +1,238 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+const stopLimit = 10 * time.Second
+
+// cluster is a network of real operators on this machine. Each has a genesis
+// file of its own, in which its peers' addresses are those of relays.
+type cluster struct {
+	program, folder string
+	g               *network
+	verdict         *verdict
+	processes       []*process
+	paths           [][]*path // by sender, then receiver
+}
+
+type process struct {
+	command  *exec.Cmd
+	expected atomic.Bool
+	ended    chan struct{}
+	err      error
+}
+
+// reserve listens on a port below the range that outgoing connections take,
+// so that it is still free when its operator restarts.
+func reserve() (listener net.Listener, err error) {
+	for range 100 {
+		if listener, err = net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", 12000+rand.IntN(20000))); err == nil {
+			break
+		}
+	}
+	return listener, err
+}
+
+func (c *cluster) file(operator int, name string) string {
+	return filepath.Join(c.folder, fmt.Sprintf("operator-%02d", operator), name)
+}
+
+func (c *cluster) run(ctx context.Context, arguments ...string) ([]byte, error) {
+	command := exec.CommandContext(ctx, c.program, arguments...)
+	command.Dir = c.folder
+	out, err := command.Output()
+	if exit := new(exec.ExitError); errors.As(err, &exit) {
+		err = fmt.Errorf("tidewater %s: %w: %s", arguments[0], err, exit.Stderr[max(0, len(exit.Stderr)-600):])
+	}
+	return out, err
+}
+
+// newCluster holds the documented key ceremony, and starts the relays.
+func newCluster(ctx context.Context, program, folder string, n int, d *rand.Rand, v *verdict) (*cluster, error) {
+	c := &cluster{program: program, folder: folder, verdict: v, processes: make([]*process, n), paths: make([][]*path, n)}
+	// Many operators on one machine cannot keep the default tick.
+	assemble := []string{"genesis", "assemble", "--tick", fmt.Sprintf("%dms", max(10, n*n/8))}
+	for i := range n {
+		var addresses [2]string
+		for j := range addresses {
+			listener, err := reserve()
+			if err != nil {
+				return nil, err
+			}
+			defer listener.Close()
+			addresses[j] = listener.Addr().String()
+		}
+		key := c.file(i, "operator.key")
+		if err := os.MkdirAll(filepath.Dir(key), 0o700); err != nil {
+			return nil, err
+		}
+		_, keyErr := c.run(ctx, "keygen", key)
+		card, err := c.run(ctx, "card", "--key", key, "--network", "witness", "--name", fmt.Sprintf("operator-%03d", i),
+			"--peer-address", addresses[0], "--client-url", "http://"+addresses[1])
+		if err := errors.Join(keyErr, err, os.WriteFile(c.file(i, "card.json"), card, 0o600)); err != nil {
+			return nil, err
+		}
+		assemble = append(assemble, c.file(i, "card.json"))
+		for range n {
+			c.paths[i] = append(c.paths[i], &path{delay: time.Duration(d.IntN(25)) * time.Millisecond})
+		}
+	}
+	if _, err := c.run(ctx, assemble...); err != nil {
+		return nil, err
+	}
+	text, err := os.ReadFile(filepath.Join(folder, "genesis.json"))
+	if err != nil {
+		return nil, err
+	}
+	if c.g, err = parseNetwork(text); err != nil {
+		return nil, err
+	}
+	for i := range n {
+		own := *c.g
+		own.Operators = slices.Clone(own.Operators)
+		for j := range n {
+			if j == i {
+				continue
+			}
+			listener, err := net.Listen("tcp", "127.0.0.1:0")
+			if err != nil {
+				return nil, err
+			}
+			go relay(ctx, listener, c.g.Operators[j].PeerAddress, c.paths[i][j], c.paths[j][i])
+			own.Operators[j].PeerAddress = listener.Addr().String()
+		}
+		text, err := json.Marshal(own)
+		if err := errors.Join(err, os.WriteFile(c.file(i, "genesis.json"), text, 0o600)); err != nil {
+			return nil, err
+		}
+	}
+	return c, nil
+}
+
+// must reports a failure of the witness's own machinery, which must not pass unseen.
+func (c *cluster) must(err error) {
+	if err != nil {
+		c.verdict.breach(checkRecovery, "the witness could not play a fault: %v", err)
+	}
+}
+
+func (c *cluster) start(operators ...int) {
+	for _, i := range operators {
+		log, err := os.OpenFile(c.file(i, "log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+		c.must(err)
+		p := &process{command: exec.Command(c.program, "start", "--admin-listen", "127.0.0.1:0"), ended: make(chan struct{})}
+		p.command.Dir, p.command.Stderr = c.file(i, ""), log
+		p.command.Env = append(os.Environ(), "GOMAXPROCS=2")
+		err = p.command.Start()
+		_ = log.Close()
+		if c.must(err); err != nil {
+			continue
+		}
+		c.processes[i] = p
+		go func() {
+			defer close(p.ended)
+			p.err = p.command.Wait()
+			c.verdict.require(checkRecovery, p.expected.Load(), "operator %d ended by itself (%v); see %s", i, p.err, c.file(i, "log"))
+		}()
+	}
+}
+
+func (c *cluster) signal(signal syscall.Signal, operators ...int) {
+	for _, i := range operators {
+		if p := c.processes[i]; p != nil {
+			if signal == syscall.SIGKILL || signal == syscall.SIGTERM {
+				p.expected.Store(true)
+			}
+			_ = p.command.Process.Signal(signal)
+		}
+	}
+}
+
+// end signals the operators together, and waits until they are gone.
+func (c *cluster) end(signal syscall.Signal, operators ...int) {
+	c.signal(signal, operators...)
+	for _, i := range operators {
+		p := c.processes[i]
+		if p == nil {
+			continue
+		}
+		late := time.AfterFunc(stopLimit, func() { _ = p.command.Process.Kill() })
+		<-p.ended
+		late.Stop()
+		if c.processes[i] = nil; signal == syscall.SIGTERM {
+			c.verdict.require(checkRecovery, p.err == nil, "operator %d did not stop cleanly within %v of SIGTERM: %v", i, stopLimit, p.err)
+		}
+	}
+}
+
+// snapshot copies an operator's data as a crash would leave it.
+func (c *cluster) snapshot(i int) {
+	c.must(os.RemoveAll(c.file(i, "old")))
+	c.signal(syscall.SIGSTOP, i)
+	time.Sleep(20 * time.Millisecond)
+	c.must(os.CopyFS(c.file(i, "old"), os.DirFS(c.file(i, "data"))))
+	c.signal(syscall.SIGCONT, i)
+}
+
+func (c *cluster) wipe(i int) { c.must(os.RemoveAll(c.file(i, "data"))) }
+
+func (c *cluster) restore(i int) {
+	c.wipe(i)
+	c.must(os.CopyFS(c.file(i, "data"), os.DirFS(c.file(i, "old"))))
+}
+
+// damage changes 64 bytes at some share of the way through the newest log file.
+func (c *cluster) damage(i int, share float64) {
+	names, _ := filepath.Glob(c.file(i, "data/*.log"))
+	if len(names) == 0 {
+		c.must(errors.New("no log file to damage"))
+		return
+	}
+	name := names[len(names)-1]
+	data, err := os.ReadFile(name)
+	from := int(share * float64(len(data)))
+	for at := from; at < min(from+64, len(data)); at++ {
+		data[at] ^= 0x5a
+	}
+	c.must(errors.Join(err, os.WriteFile(name, data, 0o600)))
+}
+
+// eachPath visits the paths out of a group and into it.
+func (c *cluster) eachPath(group []int, visit func(out, in *path)) {
+	for _, i := range group {
+		for j := range c.g.n {
+			if !slices.Contains(group, j) {
+				visit(c.paths[i][j], c.paths[j][i])
+			}
+		}
+	}
+}
+
+// complaints counts the warnings and errors in the operators' logs.
+func (c *cluster) complaints() map[string]int {
+	counts := map[string]int{}
+	for i := range c.g.n {
+		text, _ := os.ReadFile(c.file(i, "log"))
+		for line := range strings.Lines(string(text)) {
+			var event struct{ Level, Msg string }
+			if json.Unmarshal([]byte(line), &event) == nil && event.Level != "INFO" {
+				counts[event.Level+" "+event.Msg]++
+			}
+		}
+	}
+	return counts
+}

@@ -1,0 +1,236 @@
+package main
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// sent is one transaction that the witness made, and what became of it.
+type sent struct {
+	kind    string
+	body    []byte
+	id, ref hash
+	valid   bool
+	frame   *frame // the first that carried it, if a stream did
+
+	at        time.Time      // just before it first left
+	finalSize uint64         // the largest size certified by then
+	refusals  map[int]string // the first code from each operator, other than a final one
+	receipted time.Time
+	entry     entry
+}
+
+// frame is one Submit frame. A barrier follows it on each stream: a transaction
+// for another network, whose refusal proves that the operator has read the frame.
+type frame struct {
+	txs  []*sent
+	read []time.Time // by operator
+}
+
+// pair is two transactions: second left only after first's barrier was answered.
+type pair struct {
+	first, second *sent
+	lead          time.Duration
+}
+
+type interval struct{ from, to time.Time }
+
+type head struct {
+	height, size uint64
+	ready        bool
+	heard        time.Time
+}
+
+type sizeAt struct {
+	at   time.Time
+	size uint64
+}
+
+// record is all that the witness's clients sent and got back.
+type record struct {
+	g       *network
+	verdict *verdict
+	liars   []int
+	start   time.Time
+
+	mutex     sync.Mutex
+	sent      []*sent
+	byID      map[hash][]*sent
+	receipted []*sent // oldest first
+	barriers  map[hash]*frame
+	pairs     []pair
+	claims    map[uint64]entry // every position that was proved to a client
+	commits   map[commit]bool
+	sizes     []sizeAt // each time that the largest certified size rose
+	view      uint64
+	heads     []head
+	drops     [][]time.Time // when each operator's streams ended
+	outages   []interval    // more than f operators were out
+	blackouts []interval    // no quorum could talk
+	load      interval
+}
+
+func newRecord(g *network, liars []int, v *verdict) *record {
+	return &record{g: g, verdict: v, liars: liars, start: time.Now(), byID: map[hash][]*sent{}, barriers: map[hash]*frame{},
+		claims: map[uint64]entry{}, commits: map[commit]bool{}, heads: make([]head, g.n), drops: make([][]time.Time, g.n), sizes: []sizeAt{{}}}
+}
+
+func (r *record) with(action func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	action()
+}
+
+func (r *record) honest(operator int) bool { return !slices.Contains(r.liars, operator) }
+
+// clock gives a moment as the time since the start.
+func (r *record) clock(t time.Time) time.Duration { return t.Sub(r.start).Round(time.Millisecond) }
+
+// require judges what one operator said. A liar may say anything.
+func (r *record) require(c check, operator int, held bool, format string, details ...any) bool {
+	if r.honest(operator) {
+		r.verdict.require(c, held, "operator %d at %v: "+format, append([]any{operator, r.clock(time.Now())}, details...)...)
+	}
+	return held
+}
+
+// leaving notes transactions that are about to be sent for the first time.
+func (r *record) leaving(txs []*sent, f *frame) {
+	r.with(func() {
+		for _, tx := range txs {
+			tx.at, tx.finalSize, tx.frame = time.Now(), r.sizes[len(r.sizes)-1].size, f
+			r.sent = append(r.sent, tx)
+			r.byID[tx.id] = append(r.byID[tx.id], tx)
+		}
+	})
+}
+
+func (r *record) sizeAt(t time.Time) uint64 {
+	later, _ := slices.BinarySearchFunc(r.sizes, t, func(s sizeAt, t time.Time) int { return s.at.Compare(t) })
+	return r.sizes[max(later-1, 0)].size
+}
+
+func (r *record) certified(operator int, c *certificate) bool {
+	err := r.g.verifyCertificate(c)
+	if !r.require(checkProofs, operator, err == nil, "%v", err) {
+		return false
+	}
+	r.with(func() {
+		r.commits[c.commit], r.view = true, max(r.view, c.View)
+		if c.Result.Size > r.sizes[len(r.sizes)-1].size {
+			r.sizes = append(r.sizes, sizeAt{time.Now(), c.Result.Size})
+		}
+	})
+	return true
+}
+
+// proved verifies entries whose certificate has been verified already.
+func (r *record) proved(operator int, p *proven) bool {
+	err := p.verify(r.g)
+	return r.require(checkProofs, operator, err == nil, "%v", err)
+}
+
+// claim keeps verified entries, to be held against the feed afterwards. They
+// count as receipts if they answer a submission or a watch.
+func (r *record) claim(entries []entry, receipts bool) {
+	r.with(func() {
+		for _, e := range entries {
+			if earlier, known := r.claims[e.Position]; !known {
+				r.claims[e.Position] = e
+			} else if r.verdict.count(checkSame, 1); earlier != e {
+				r.verdict.breach(checkSame, "position %d was certified as %v and as %v", e.Position, earlier, e)
+			}
+			for _, tx := range r.byID[e.ID] {
+				if !tx.receipted.IsZero() && tx.entry != e {
+					r.verdict.breach(checkSaved, "a receipt moved from %v to %v", tx.entry, e)
+				} else if receipts && tx.receipted.IsZero() {
+					tx.receipted, tx.entry = time.Now(), e
+					r.receipted = append(r.receipted, tx)
+				}
+			}
+		}
+	})
+}
+
+var codeNames = []string{1: "malformed", "unsupported_version", "too_large", "wrong_network", "bad_signature", "expired", "expiry_too_far",
+	"busy", "rate_limited", "behind", "not_found", "pruned", "not_held", "limit", "timeout", "internal"}
+
+func codeName(code byte) string {
+	if int(code) < len(codeNames) {
+		return codeNames[code]
+	}
+	return "unknown"
+}
+
+func isFinal(code string) bool { return slices.Contains(codeNames[1:6], code) }
+
+func (r *record) refused(operator int, id hash, code string) {
+	r.with(func() {
+		if f := r.barriers[id]; f != nil {
+			f.read[operator] = time.Now()
+			return
+		}
+		txs := r.byID[id]
+		if isFinal(code) {
+			r.require(checkRefusals, operator, slices.ContainsFunc(txs, func(tx *sent) bool { return !tx.valid }),
+				"the final refusal %s of %v, which is valid", code, id)
+			return
+		}
+		for _, tx := range txs {
+			if tx.refusals == nil {
+				tx.refusals = map[int]string{}
+			}
+			// An answer that comes after the barrier's is to a repeat or a watch.
+			if tx.refusals[operator] == "" && (tx.frame == nil || tx.frame.read[operator].IsZero() || time.Since(tx.frame.read[operator]) < refusalLag) {
+				tx.refusals[operator] = code
+			}
+		}
+	})
+}
+
+const (
+	// refusalLag is how long after a barrier's answer a refusal may still be of its frame.
+	refusalLag = 500 * time.Millisecond
+	// durableAfter is how long an operator must outlive a frame to answer for it.
+	durableAfter = 2 * time.Second
+	// staleAfter is how old a receipt must be for an operator that is "in step"
+	// to know it. The docs allow such an operator's feed to be 2 s late.
+	staleAfter = 3 * time.Second
+)
+
+// receivers counts the honest operators that had admitted tx by a moment, and lived on.
+func (r *record) receivers(tx *sent, by time.Time) (count int) {
+	if tx.frame == nil {
+		return 0
+	}
+	for operator, read := range tx.frame.read {
+		died := slices.ContainsFunc(r.drops[operator], func(t time.Time) bool { return t.After(tx.at) && t.Sub(read) < durableAfter })
+		if r.honest(operator) && !read.IsZero() && !read.After(by) && tx.refusals[operator] == "" && !died {
+			count++
+		}
+	}
+	return count
+}
+
+func (r *record) heard(operator int, h head, clock time.Time) {
+	r.with(func() {
+		r.heads[operator] = h
+		// A head may have waited in a socket, so its age goes by the clock that it carries.
+		if known := r.sizeAt(clock.Add(-staleAfter)); h.ready {
+			r.require(checkCurrent, operator, h.size >= known, "it is ready with %d positions, though %d were certified %v before", h.size, known, staleAfter)
+		}
+	})
+}
+
+// countHeads counts the operators that were heard after a moment.
+func (r *record) countHeads(since time.Time, ready bool) (count int) {
+	r.with(func() {
+		for _, h := range r.heads {
+			if h.heard.After(since) && (h.ready || !ready) {
+				count++
+			}
+		}
+	})
+	return count
+}
