@@ -34,6 +34,8 @@ type Ordered struct {
 	// Skipped holds the reports that did not count although their reference may
 	// yet be ordered. The lane may list it again.
 	Skipped []Skip
+	// Survey is for monitoring only.
+	Survey order.Survey
 
 	closes     []bool // whether the batch closes after Txs[i]
 	floor      protocol.Stamp
@@ -94,7 +96,7 @@ func (o *Orderer) Order(in Input) *Ordered {
 	o.read(in.Segments, out)
 
 	o.output = o.rule.Advance(o.frontiers, o.output[:0])
-	out.Watermark, out.floor = o.rule.Watermark(), o.rule.Floor()
+	out.Watermark, out.floor, out.Survey = o.rule.Watermark(), o.rule.Floor(), o.rule.Survey()
 	out.Txs, out.closes = make([]*pool.Tx, 0, len(o.output)), make([]bool, 0, len(o.output))
 	for outputs := range slices.Chunk(o.output, warmSpan) {
 		o.emit(outputs, out)

@@ -1,14 +1,18 @@
 package node
 
 import (
+	"cmp"
 	"strconv"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"tidewater/internal/order"
 	"tidewater/internal/peer"
 	"tidewater/internal/replica"
+	"tidewater/protocol"
 )
 
 type metrics struct {
@@ -19,9 +23,14 @@ type metrics struct {
 	certified, executed, published prometheus.Observer
 	batchSize                      prometheus.Observer
 	badMessages                    prometheus.Counter
+	pending                        prometheus.Gauge
+	lanes                          []laneMetrics
+	oldestPending                  atomic.Int64 // a stamp, or 0 if nothing is pending
 
 	batch, batchLength uint64 // the batch of the last entry seen, and its length so far
 }
+
+type laneMetrics struct{ pairs, dissents, minority prometheus.Counter }
 
 func newMetrics(n *node) *metrics {
 	m := &metrics{registry: prometheus.NewRegistry()}
@@ -41,6 +50,18 @@ func newMetrics(n *node) *metrics {
 		Help: "Sizes of the closed batches that have more than one transaction.", Buckets: prometheus.ExponentialBuckets(2, 4, 10)})
 	m.badMessages = with.NewCounter(prometheus.CounterOpts{Name: "tidewater_bad_peer_messages_total",
 		Help: "Messages from peers that were malformed or badly signed."})
+	m.pending = with.NewGauge(prometheus.GaugeOpts{Name: "tidewater_pending_transactions",
+		Help: "Transactions that final blocks have reported and not yet ordered."})
+	for operator := range n.Genesis.N() {
+		counter := func(name, help string) prometheus.Counter {
+			return with.NewCounter(prometheus.CounterOpts{Name: name, Help: help, ConstLabels: prometheus.Labels{"operator": strconv.Itoa(operator)}})
+		}
+		m.lanes = append(m.lanes, laneMetrics{
+			counter("tidewater_lane_pairs_total", "Sampled neighbours in the order of which an operator reported one or both."),
+			counter("tidewater_lane_dissents_total", "Sampled neighbours that an operator reported the other way round."),
+			counter("tidewater_lane_minority_dissents_total", "An operator's dissents that at most f operators shared."),
+		})
+	}
 	return m
 }
 
@@ -48,6 +69,7 @@ func (m *metrics) observe(t replica.Trace) {
 	m.certified.Observe(t.Certified.Seconds())
 	m.executed.Observe(t.Executed.Seconds())
 	m.published.Observe(t.Published.Seconds())
+	m.observeSurvey(t.Survey)
 	for i := range t.Entries {
 		if t.Entries[i].Batch != m.batch {
 			if m.batchLength > 1 {
@@ -56,6 +78,20 @@ func (m *metrics) observe(t replica.Trace) {
 			m.batch, m.batchLength = t.Entries[i].Batch, 0
 		}
 		m.batchLength++
+	}
+}
+
+func (m *metrics) observeSurvey(s order.Survey) {
+	m.pending.Set(float64(s.Pending))
+	if s.Oldest == order.Missing {
+		s.Oldest = 0
+	}
+	m.oldestPending.Store(int64(s.Oldest))
+	for operator, agreement := range s.Lanes {
+		lane := m.lanes[operator]
+		lane.pairs.Add(float64(agreement.Pairs))
+		lane.dissents.Add(float64(agreement.Dissents))
+		lane.minority.Add(float64(agreement.Minority))
 	}
 }
 
@@ -85,6 +121,8 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge("leading", "1 if the node leads the current view.", one(s.Consensus.Leader == g.self))
 	gauge("final_height", "Height of the last final block.", float64(s.Result.Height))
 	gauge("final_lag_seconds", "How far the final watermark trails the clock.", (now - s.Result.Time).Duration().Seconds())
+	oldest := cmp.Or(protocol.Stamp(g.metrics.oldestPending.Load()), now)
+	gauge("oldest_pending_age_seconds", "Time since most operators received the oldest pending transaction.", max(now-oldest, 0).Duration().Seconds())
 	gauge("valve_floor_seconds", "Leads below this are ignored by the order; 0 when the valve is shut.", s.Result.Floor.Duration().Seconds())
 	gauge("held_transactions", "Transactions in memory.", float64(s.Held))
 	gauge("missing_positions", "Final positions that are still being fetched.", float64(summary.Missing))
@@ -107,6 +145,8 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		counter("signatures", "Transactions' signatures, by how they were settled.", value, "how", how)
 	}
 	gauge("forked_operators", "Operators known to have signed two versions of their lane.", float64(len(s.Forked)))
+	gauge("double_voting_operators", "Operators known to have cast two conflicting votes.", float64(len(s.Consensus.Conflicts)))
+	gauge("operators", "Operators in the genesis.", float64(g.Genesis.N()))
 	gauge("peers_connected", "Operators connected.", float64(summary.Peers))
 	for operator, frontier := range s.Frontiers {
 		name := strconv.Itoa(operator)

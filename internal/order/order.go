@@ -94,6 +94,7 @@ type Order struct {
 	walk
 	searchers []*searcher // the first belongs to the caller's goroutine
 	stats     Stats
+	surveyor  surveyor
 }
 
 // New returns an empty Order. It panics on impossible Params, which a valid genesis never gives.
@@ -128,6 +129,7 @@ func (o *Order) Advance(frontiers []Stamp, out []Output) []Output {
 	o.valve.drain(o.watermark - before)
 	o.refreshKeys(o.watermark > before)
 	o.refreshIndex()
+	o.surveyor.beginBlock(o.stats.Output, o.Pending())
 	return o.run(out)
 }
 

@@ -155,7 +155,9 @@ func (o *Order) force(from int, overdue bool) int {
 
 // emit gives the head of an entry the next position.
 func (o *Order) emit(id entryID) {
-	o.stats.Output++
+	if o.stats.Output++; o.stats.Output >= o.surveyor.next {
+		o.sample(id)
+	}
 	if o.valve.floor > 0 {
 		// Its weak blockers are unknown, so the batch waits for all that could be one.
 		o.stats.Floored++

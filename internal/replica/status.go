@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewater/internal/consensus"
+	"tidewater/internal/order"
 	"tidewater/internal/sigcheck"
 	"tidewater/protocol"
 )
@@ -81,6 +82,7 @@ func (r *Replica) waitingToExecute() time.Duration {
 type Trace struct {
 	Certified, Executed, Published time.Duration
 	Entries                        []protocol.Entry
+	Survey                         order.Survey
 }
 
 func (r *Replica) trace(s *step) {
@@ -88,5 +90,6 @@ func (r *Replica) trace(s *step) {
 		return
 	}
 	since := func(at protocol.Stamp) time.Duration { return (at - s.sealed.Result.Time).Duration() }
-	r.Observe(Trace{Certified: since(s.certifiedAt), Executed: since(s.executedAt), Published: since(r.now.Clock), Entries: s.sealed.Entries})
+	r.Observe(Trace{Certified: since(s.certifiedAt), Executed: since(s.executedAt), Published: since(r.now.Clock),
+		Entries: s.sealed.Entries, Survey: s.ordered.Survey})
 }
