@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/tune"
 	"tidewater/protocol"
 )
 
@@ -76,6 +77,7 @@ func (l *link) transport(wrap func(net.Conn) net.Conn) *http.Transport {
 			if err != nil {
 				return nil, err
 			}
+			_ = tune.Socket(conn, tune.Congestion) // only speed depends on it
 			return wrap(conn), nil
 		},
 	}

@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/config"
 	"tidewater/internal/node"
+	"tidewater/internal/tune"
 )
 
 const defaultConfig = "tidewater.toml"
@@ -54,6 +55,7 @@ func (c *startCommand) Run(ctx context.Context, out *console) error {
 	}
 	o.Logger.Info("configured", "name", o.Genesis.Operators[o.Number].Name, "genesis_hash", config.GenesisHash(o.Genesis), "data_dir", o.DataDir,
 		"peer_listen", o.PeerListen, "client_listen", o.ClientListen, "admin_listen", o.AdminListen, "tls", o.TLS != nil, "retain", settings.Retain)
+	tune.Heap()
 	err = node.Run(ctx, node.Config{
 		Genesis: o.Genesis, Key: o.Key, DataDir: o.DataDir, TLS: o.TLS, RetainBytes: o.RetainBytes, Logger: o.Logger,
 		PeerListen: o.PeerListen, ClientListen: o.ClientListen, AdminListen: o.AdminListen,

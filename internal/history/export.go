@@ -126,21 +126,19 @@ func (e *exporter) block(parent, b *consensus.Block, c *protocol.Certificate) er
 		e.sentTxs = 0
 		_ = e.frame(frameForget, nil)
 	}
-	for l, tip := range b.Cut {
-		var path []*lane.Segment
-		for hash := tip.Hash; hash != parent.Cut[l].Hash && hash != (protocol.Hash{}); hash = path[len(path)-1].Parent {
-			if e.segments[hash] == nil {
-				return fmt.Errorf("the log lacks a segment of lane %d in block %d", l, b.Height)
-			}
-			path = append(path, e.segments[hash])
-			delete(e.segments, hash)
-		}
-		for _, s := range slices.Backward(path) {
-			e.buffer = s.Pack(e.buffer[:0], func(i int) pool.Form { return e.form(s.Entries[i].Run) })
-			_ = e.frame(frameSegment, e.buffer)
-		}
+	segments, err := e.take(parent, b)
+	checkpointed := e.checkpoint != nil && e.checkpoint.Block.Height == b.Height
+	if err != nil && checkpointed { // the operator joined here, and so missed only this block
+		e.started = false
+		return nil
+	} else if err != nil {
+		return err
 	}
-	if e.checkpoint != nil && e.checkpoint.Block.Height == b.Height && !e.started {
+	for _, s := range segments {
+		e.buffer = s.Pack(e.buffer[:0], func(i int) pool.Form { return e.form(s.Entries[i].Run) })
+		_ = e.frame(frameSegment, e.buffer)
+	}
+	if checkpointed && !e.started {
 		_ = e.frame(frameCheckpoint, e.checkpoint.Ledger)
 		e.forks, e.started = append(e.forks, e.checkpoint.Forks...), true
 	}
@@ -149,6 +147,22 @@ func (e *exporter) block(parent, b *consensus.Block, c *protocol.Certificate) er
 	}
 	e.forks = nil
 	return e.frame(frameBlock, appendFinal(e.buffer[:0], b, c))
+}
+
+// take removes and returns the segments that a block adds, each lane's oldest first.
+func (e *exporter) take(parent, b *consensus.Block) (segments []*lane.Segment, err error) {
+	for l, tip := range b.Cut {
+		first := len(segments)
+		for hash := tip.Hash; hash != parent.Cut[l].Hash && hash != (protocol.Hash{}); hash = segments[len(segments)-1].Parent {
+			if e.segments[hash] == nil {
+				return nil, fmt.Errorf("the log lacks a segment of lane %d in block %d", l, b.Height)
+			}
+			segments = append(segments, e.segments[hash])
+			delete(e.segments, hash)
+		}
+		slices.Reverse(segments[first:])
+	}
+	return segments, nil
 }
 
 func (e *exporter) form(run *pool.Run) pool.Form {

@@ -23,6 +23,9 @@ const Version = 1
 const (
 	tagRef  = 0
 	tagBody = 1
+	// tagLogged is followed by where the body is: its record, as a difference from
+	// the last one named, and its place there.
+	tagLogged = 2
 )
 
 // Recorder appends an operator's history to its log. It belongs to the pool's
@@ -88,23 +91,30 @@ func (r *Recorder) Bodies(txs []*pool.Tx) wal.Loc {
 	return oldest
 }
 
-// run logs a list of transactions: by body where that is held and not yet
-// logged, and otherwise by reference.
+// run logs a list of transactions: each by its body the first time, by
+// that body's place after that, and by its reference while no body is held.
 func (r *Recorder) run(txs []*pool.Tx) (loc, oldest wal.Loc) {
 	b, offsets := append(r.buffer[:0], Version), r.offsets[:0]
+	var record wal.Loc
 	for _, tx := range txs {
-		if tx.Body == nil || tx.Record >= r.floor {
-			b, offsets = append(append(b, tagRef), tx.Ref[:]...), append(offsets, 0)
-			continue
+		offset := 0
+		switch {
+		case tx.Body == nil:
+			b = append(append(b, tagRef), tx.Ref[:]...)
+		case tx.Record >= r.floor:
+			b = binary.AppendUvarint(binary.AppendVarint(append(b, tagLogged), int64(tx.Record-record)), uint64(tx.Place))
+			record = tx.Record
+		default:
+			offset = len(b) + 1
+			b = append(append(b, tagBody), tx.Body...)
 		}
-		offsets = append(offsets, len(b)+1)
-		b = append(append(b, tagBody), tx.Body...)
+		offsets = append(offsets, offset)
 	}
 	loc = r.log.Append(wal.KindRun, b)
 	oldest = loc
 	for i, tx := range txs {
 		if offsets[i] != 0 {
-			tx.Loc, tx.Record = loc+wal.Loc(offsets[i]), loc
+			tx.Loc, tx.Record, tx.Place = loc+wal.Loc(offsets[i]), loc, uint16(i)
 		} else if tx.Body != nil {
 			oldest = min(oldest, tx.Record)
 		}

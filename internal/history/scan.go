@@ -80,22 +80,33 @@ func (s *Scanner) visit(record wal.Record) error {
 func (s *Scanner) run(r *protocol.Reader, record wal.Record) {
 	var items []pool.Item
 	var locs []wal.Loc
+	var earlier wal.Loc
+	oldest := record.Loc
 	for r.Len() > 0 && r.Err() == nil && len(items) < pool.MaxRun {
-		body := r.Uint8() == tagBody
+		tag := r.Uint8()
 		locs = append(locs, record.Loc+wal.Loc(len(record.Data)-r.Len()))
-		items = append(items, pool.ReadItem(r, s.Genesis, body))
+		if tag != tagLogged {
+			items = append(items, pool.ReadItem(r, s.Genesis, tag == tagBody))
+			continue
+		}
+		earlier += wal.Loc(pool.Varint(r))
+		run, place := s.runs[earlier], pool.Uvarint(r)
+		if run == nil || place >= uint64(len(run.Txs)) {
+			// Its record lies before the scan. The bodies here may still be needed.
+			items, oldest = append(items, pool.Item{}), 0
+			continue
+		}
+		items, oldest = append(items, pool.Item{Ref: run.Txs[place].Ref}), min(oldest, earlier)
 	}
 	if r.Finish() != nil || len(items) == 0 {
 		r.Fail(errors.New("a run is empty or too long"))
 		return
 	}
 	run := s.Resolve(pool.MentionOf(items))
-	run.Loc, run.Oldest = record.Loc, record.Loc
+	run.Loc, run.Oldest = record.Loc, oldest
 	for i, tx := range run.Txs {
 		if items[i].Body != nil {
-			tx.Loc, tx.Record = locs[i], record.Loc
-		} else if tx.Loc != 0 {
-			run.Oldest = min(run.Oldest, tx.Record)
+			tx.Loc, tx.Record, tx.Place = locs[i], record.Loc, uint16(i)
 		}
 	}
 	s.runs[record.Loc] = run
@@ -109,7 +120,7 @@ func (s *Scanner) segment(r *protocol.Reader, at wal.Loc) {
 	for i := range entries {
 		stamp += protocol.Stamp(pool.Uvarint(r))
 		loc += wal.Loc(pool.Varint(r))
-		if entries[i] = (lane.Entry{Stamp: stamp, Run: s.runs[loc]}); entries[i].Run == nil {
+		if entries[i] = (lane.Entry{Stamp: stamp, Run: s.runs[loc]}); entries[i].Run == nil || entries[i].Run.Oldest == 0 {
 			return
 		}
 		at = min(at, entries[i].Run.Oldest)

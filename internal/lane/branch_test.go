@@ -51,3 +51,27 @@ func TestABlockGetsItsBranchAmongManyOthers(t *testing.T) {
 		}
 	}
 }
+
+// A leader could once have old segments certified just before every voter dropped them.
+func TestAValidCutKeepsItsOldSegments(t *testing.T) {
+	w := newWorld(t)
+	old := w.round(nothing, all...)
+	w.pass(time.Minute)
+	final, proposed := tips(w.round(nothing, all...)), tips(w.round(nothing, all...))
+	final[1], proposed[1] = consensus.Tip{}, tips(old)[1]
+	w.lanes.Finalize(&consensus.Block{Cut: final})
+	if w.lanes.Check(final, proposed, 1) != consensus.Valid {
+		t.Fatal("the cut was meant to be valid")
+	}
+	w.lanes.Prune(&consensus.Block{Cut: final})
+	if _, verdict := w.lanes.Between(final, proposed, 1); verdict != consensus.Valid {
+		t.Error("a voter dropped a segment of a block that it had prepared")
+	}
+}
+
+func TestASegmentFromTheFarFutureIsNotKept(t *testing.T) {
+	w := newWorld(t)
+	if s := w.writers[1].Seal(start+3600*protocol.Second, nothing); w.lanes.Wanted(&s.Header, s.Hash) {
+		t.Error("a segment that no cut can take for an hour is wanted")
+	}
+}

@@ -134,7 +134,19 @@ func (l *Lanes) Check(parent, proposed []consensus.Tip, leader int) consensus.Ve
 			return consensus.Wait
 		}
 	}
+	Keep(segments, proposed)
 	return consensus.Valid
+}
+
+// Keep makes the segments of a valid cut as young as its watermark. Until a final
+// watermark passes that, the block may still have to be ordered.
+func Keep(segments [][]*Segment, cut []consensus.Tip) {
+	watermark := (&consensus.Block{Cut: cut}).Watermark()
+	for _, path := range segments {
+		for _, s := range path {
+			s.arrived = max(s.arrived, watermark)
+		}
+	}
 }
 
 // Between returns each lane's segments that cut adds to parent. On Wait,

@@ -322,7 +322,7 @@ func FuzzReadPacked(f *testing.F) {
 			if e.Stamp < next || e.Stamp > p.Frontier {
 				t.Fatalf("stamp %d passed, after %d and with frontier %d", e.Stamp, next, p.Frontier)
 			}
-			next = e.Stamp + protocol.Stamp(p.Mentions[i].Key.Count())
+			next = e.Stamp + protocol.Stamp(p.Mentions[i].Len())
 		}
 	})
 }

@@ -102,7 +102,9 @@ func (l *Lanes) Wanted(h *Header, hash protocol.Hash) bool {
 	case c.backlog > maxBacklogTxs, len(from(c.segments, c.final.Height+1)) > maxBacklogSegments:
 		return false
 	}
-	return h.Frontier >= l.watermark-staleAfter || h.Height <= max(c.fetch.needed+maxCutSegments, l.ackedBy(h.Lane, l.g.F()+1))
+	// Operators would hand one from the far future round for ever, as no cut takes it.
+	timely := h.Frontier >= l.watermark-staleAfter && h.Frontier <= l.now.Clock+staleAfter
+	return timely || h.Height <= max(c.fetch.needed+maxCutSegments, l.ackedBy(h.Lane, l.g.F()+1))
 }
 
 // Add takes in a segment that is in the log.

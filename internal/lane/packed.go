@@ -49,7 +49,7 @@ func ReadPacked(r *protocol.Reader, g *protocol.Genesis) *Packed {
 		} else {
 			p.Mentions[i] = pool.ReadMention(r, g)
 		}
-		length := uint64(p.Mentions[i].Key.Count())
+		length := uint64(p.Mentions[i].Len())
 		p.entries[i].Stamp = protocol.Stamp(next + gap>>1)
 		next, txs = next+gap>>1+length, txs+length
 		if next > uint64(p.Frontier)+1 || txs > MaxSegmentTxs {

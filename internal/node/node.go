@@ -23,6 +23,7 @@ import (
 	"tidewater/internal/gateway"
 	"tidewater/internal/peer"
 	"tidewater/internal/replica"
+	"tidewater/internal/tune"
 	"tidewater/internal/wal"
 	"tidewater/protocol"
 )
@@ -153,7 +154,7 @@ func (n *node) serve(ctx context.Context) error {
 		return err
 	}
 	defer closeAll(listeners)
-	peers, clients, admin := listeners[0], listeners[1], listeners[2]
+	peers, clients, admin := listeners[0], tune.Listener(listeners[1]), listeners[2]
 	if n.WrapListener != nil {
 		clients = n.WrapListener(clients)
 	}

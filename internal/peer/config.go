@@ -16,6 +16,7 @@ import (
 	"net"
 	"time"
 
+	"tidewater/internal/tune"
 	"tidewater/protocol"
 )
 
@@ -100,7 +101,7 @@ func (c Config) withDefaults() Config {
 		c.Wrap = func(conn net.Conn, _ int) net.Conn { return conn }
 	}
 	if c.Congestion == "" {
-		c.Congestion = "cubic"
+		c.Congestion = tune.Congestion
 	}
 	if c.DeadAfter <= 0 {
 		c.DeadAfter = 3 * time.Second

@@ -13,6 +13,7 @@ import (
 	"net"
 	"time"
 
+	"tidewater/internal/tune"
 	"tidewater/protocol"
 )
 
@@ -166,12 +167,7 @@ func selfSigned(key *protocol.PrivateKey) (tls.Certificate, error) {
 }
 
 func (m *Mesh) tune(conn net.Conn) {
-	socket, ok := conn.(*net.TCPConn)
-	if !ok {
-		return
-	}
-	_ = socket.SetNoDelay(true) // fails only on a dead socket, which the handshake reports
-	if err := setCongestion(socket, m.config.Congestion); err != nil {
+	if err := tune.Socket(conn, m.config.Congestion); err != nil {
 		m.congestionWarning.Do(func() {
 			m.config.Logger.Warn("TCP congestion controller refused; using the system's (see net.ipv4.tcp_allowed_congestion_control)",
 				"controller", m.config.Congestion, "cause", err)

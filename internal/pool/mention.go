@@ -17,6 +17,10 @@ const (
 	Named              // the digest
 	Refs               // every reference
 	Bodies             // every body
+
+	// masked is how the Short form of a part travels: as its frame's, and a mask.
+	masked
+	formBits = 3
 )
 
 // ShortSize is the length of a short name. Anyone can grind a clash, so a
@@ -40,6 +44,15 @@ func (r *Run) Key() Key { return keyOf(len(r.Txs), &r.Digest) }
 type Mention struct {
 	Key  Key
 	Long *Long // nil in the Short form
+	Mask Mask  // unless empty, it means this part of the run that Key names
+}
+
+// Len returns the number of transactions mentioned.
+func (m Mention) Len() int {
+	if m.Mask != "" {
+		return m.Mask.count()
+	}
+	return m.Key.Count()
 }
 
 // Long is the part of a mention beyond its key.
@@ -67,6 +80,9 @@ func (m Mention) AppendName(b []byte) []byte {
 
 // Append appends a mention of r. The Bodies form needs a whole run.
 func (r *Run) Append(b []byte, form Form) []byte {
+	if form == Short && r.whole != nil {
+		return append(r.whole.Key().AppendShort(appendTag(b, len(r.whole.Txs), masked)), r.mask...)
+	}
 	b = appendTag(b, len(r.Txs), form)
 	switch form {
 	case Short:
@@ -86,7 +102,7 @@ func (r *Run) Append(b []byte, form Form) []byte {
 }
 
 func appendTag(b []byte, count int, form Form) []byte {
-	return binary.AppendUvarint(b, uint64(count)<<2|uint64(form))
+	return binary.AppendUvarint(b, uint64(count)<<formBits|uint64(form))
 }
 
 // AppendShort appends the short name alone.
@@ -99,18 +115,26 @@ func ReadShort(r *protocol.Reader, count int) Mention {
 	return Mention{Key: Key(count)<<(8*ShortSize) | Key(r.Uint8())<<32 | Key(r.Uint32())}
 }
 
-var errRunLength = errors.New("a run must have 1 to 1024 transactions")
+var errMention = errors.New("a mention must have a known form and 1 to 1024 transactions")
 
 // ReadMention reads a mention in any form. Bodies are checked in all but their
 // signatures and hashed here, so call it away from the pool's goroutine.
 func ReadMention(r *protocol.Reader, g *protocol.Genesis) Mention {
 	tag := Uvarint(r)
-	if tag>>2 == 0 || tag>>2 > MaxRun {
-		r.Fail(errRunLength)
+	count, form := int(tag>>formBits), Form(tag&(1<<formBits-1))
+	if count == 0 || count > MaxRun || form > masked {
+		r.Fail(errMention)
 		return Mention{}
 	}
-	count, form := int(tag>>2), Form(tag&3)
 	switch form {
+	case masked:
+		m := ReadShort(r, count)
+		m.Mask = Mask(r.Bytes((count + 7) / 8))
+		if m.Mask.count() == 0 || count%8 != 0 && m.Mask[count/8]>>(count%8) != 0 {
+			r.Fail(errMention)
+			return Mention{}
+		}
+		return m
 	case Short:
 		return ReadShort(r, count)
 	case Named:

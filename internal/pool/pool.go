@@ -48,6 +48,12 @@ func (p *Pool) Tick(now time.Duration) {
 // Find returns the run that m names, or nil if the pool has none or, for a
 // short name, several.
 func (p *Pool) Find(m Mention) *Run {
+	if m.Mask != "" {
+		if whole := p.Find(Mention{Key: m.Key}); whole != nil {
+			return whole.part(m.Mask)
+		}
+		return nil
+	}
 	var tx *Tx
 	switch single := m.Key.Count() == 1; {
 	case !single && m.Long == nil:
@@ -133,7 +139,8 @@ func (t *Tx) Single() *Run {
 
 // Clashes reports whether this pool knows another run with r's short name.
 func (p *Pool) Clashes(r *Run) bool {
-	return p.txs.clashes[r.Key()]+p.runs.clashes[r.Key()] > 0
+	key := r.frame().Key()
+	return p.txs.clashes[key]+p.runs.clashes[key] > 0
 }
 
 // Hold keeps r and its transactions findable until the matching Release.

@@ -3,6 +3,7 @@ package pool
 import (
 	"bytes"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -101,7 +102,7 @@ func FuzzReadMention(f *testing.F) {
 		if r.Err() != nil {
 			return
 		}
-		if run := New().Resolve(m); run != nil && run.Key() != m.Key {
+		if run := New().Resolve(m); run != nil && len(run.Txs) != m.Len() {
 			t.Fatal("a mention resolved to another run")
 		}
 	})
@@ -135,4 +136,28 @@ func BenchmarkPool(b *testing.B) {
 		p.Tick(time.Duration(i) * 32 * time.Microsecond)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(32*b.N), "ns/tx")
+}
+
+func TestAPartTravelsAsItsFrameAndAMask(t *testing.T) {
+	g, sender, receiver := testGenesis(t), New(), New()
+	nonces := []uint64{0, 1, 2, 3, 4, 5, 6, 7, 8, 9}
+	whole := sender.Resolve(frame(t, g, nonces...))
+	part := whole.Pick(func(i int) bool { return i%3 == 0 }).Pick(func(i int) bool { return i != 1 })
+	if !slices.Equal(part.Txs, []*Tx{whole.Txs[0], whole.Txs[6], whole.Txs[9]}) {
+		t.Fatal("a part of a part has the wrong transactions")
+	}
+	wire := part.Append(nil, Short)
+	m := ReadMention(protocol.NewReader(wire), g)
+	if len(wire) != 8 || m.Len() != 3 || receiver.Find(m) != nil {
+		t.Fatalf("%d bytes mention %d transactions", len(wire), m.Len())
+	}
+	receiver.Resolve(frame(t, g, nonces...))
+	if got := receiver.Find(m); got == nil || got.Digest != part.Digest || got != receiver.Find(m) {
+		t.Fatal("the receiver did not find the part, or made it twice")
+	}
+	wire[len(wire)-1] |= 0x80
+	r := protocol.NewReader(wire)
+	if ReadMention(r, g); r.Err() == nil {
+		t.Fatal("a mask reached past its frame")
+	}
 }

@@ -38,6 +38,7 @@ type Tx struct {
 	Listed bool                   // this operator's lane has it
 	Done   bool                   // the ledger has output it, or never will
 
+	Place  uint16 // of Body among the transactions of its record
 	holds  int32
 	single *Run
 }
@@ -57,6 +58,9 @@ type Run struct {
 	Form    Form // how this operator's lane mentions it
 
 	holds int32
+	whole *Run // the run that this is a part of, if any
+	mask  Mask // which part
+	parts []*Run
 }
 
 // Whole reports whether every body is held.

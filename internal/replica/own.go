@@ -126,7 +126,7 @@ func (r *Replica) asked(run *pool.Run, by int) {
 }
 
 // list stamps what is new in a whole run, but for what skip picks, and returns
-// how many that is. A part of a run is listed one transaction at a time.
+// how many that is.
 func (r *Replica) list(run *pool.Run, stamp protocol.Stamp, form pool.Form, skip func(int) bool) int {
 	fresh, skipped := 0, 0
 	for i, tx := range run.Txs {
@@ -138,17 +138,15 @@ func (r *Replica) list(run *pool.Run, stamp protocol.Stamp, form pool.Form, skip
 			fresh++
 		}
 	}
-	whole := fresh == len(run.Txs)
-	if whole {
-		r.enter(run, stamp, form)
+	part := run
+	if fresh > 0 && fresh < len(run.Txs) {
+		part = run.Pick(func(i int) bool { return !run.Txs[i].Listed && !run.Txs[i].Done && !skip(i) })
 	}
-	for i, tx := range run.Txs {
-		if !whole && (tx.Listed || tx.Done || skip(i)) {
-			continue
+	if fresh > 0 {
+		for _, tx := range part.Txs {
+			tx.Listed = true
 		}
-		if tx.Listed = true; !whole {
-			r.enter(tx.Single(), stamp, form)
-		}
+		r.enter(part, stamp, form)
 	}
 	run.Listed = skipped == 0
 	r.counts.Listed += uint64(fresh)
@@ -174,7 +172,7 @@ func (r *Replica) sealLane() {
 		return
 	}
 	r.own.sealed = max(r.own.sealed+interval, r.now.Since-slack)
-	if open, _ := r.lanes.Open(); len(open) > 0 && open[0].Frontier < r.chain.result.Time-strandedAfter {
+	if r.lanes.Stranded(r.chain.result.Time - strandedAfter) {
 		r.restartLane()
 	}
 	for more := !r.lanes.Full(); more; more = r.own.writer.Unsealed() > 0 && !r.lanes.Full() {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"tidewater/internal/lab/scene"
+	"tidewater/internal/tune"
 )
 
 // end is one end of a link.
@@ -77,6 +78,7 @@ func (n *Network) Dial(ctx context.Context, site, operator int) (*Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	_ = tune.Socket(socket, tune.Congestion) // as the client would, could it see the socket
 	c := n.wrap(socket, from)
 	if n.scene.Shaped {
 		if _, err := socket.Write([]byte{greetingMark, byte(site)}); err != nil {

@@ -1,0 +1,68 @@
+package pool
+
+import "math/bits"
+
+// maxParts bounds the parts that a run remembers. Others are made anew each time.
+const maxParts = 32
+
+// Mask picks transactions of a run, one bit each, lowest bit first.
+type Mask string
+
+func (m Mask) has(i int) bool { return m[i/8]>>(i%8)&1 == 1 }
+
+func (m Mask) count() (count int) {
+	for i := range len(m) {
+		count += bits.OnesCount8(m[i])
+	}
+	return count
+}
+
+// Pick returns the run of those transactions of r for which keep holds, which
+// must be at least one. An operator under load admits only a part of most frames,
+// and can still mention that part by the frame's short name and a mask.
+func (r *Run) Pick(keep func(i int) bool) *Run {
+	frame := r.frame()
+	mask, i := make([]byte, (len(frame.Txs)+7)/8), 0
+	for place := range frame.Txs {
+		if r == frame || r.mask.has(place) {
+			if keep(i) {
+				mask[place/8] |= 1 << (place % 8)
+			}
+			i++
+		}
+	}
+	return frame.part(Mask(mask))
+}
+
+// frame returns the run that r is a part of, or r itself.
+func (r *Run) frame() *Run {
+	if r.whole != nil {
+		return r.whole
+	}
+	return r
+}
+
+func (r *Run) part(mask Mask) *Run {
+	for _, part := range r.parts {
+		if part.mask == mask {
+			return part
+		}
+	}
+	txs := make([]*Tx, 0, mask.count())
+	for i, tx := range r.Txs {
+		if mask.has(i) {
+			txs = append(txs, tx)
+		}
+	}
+	switch len(txs) {
+	case 1:
+		return txs[0].Single()
+	case len(r.Txs):
+		return r
+	}
+	part := NewRun(txs)
+	if part.whole, part.mask = r, mask; len(r.parts) < maxParts {
+		r.parts = append(r.parts, part)
+	}
+	return part
+}
