@@ -16,6 +16,9 @@ const (
 	maxFeedWindow = 16 * minFeedWindow
 )
 
+// pagesAhead is how many pages are verified side by side, ahead of the handler.
+const pagesAhead = 4
+
 var errFeedLags = errors.New("the feed lags behind the network")
 
 // Follow calls handle with every position from the given one on, in order and
@@ -83,7 +86,7 @@ func (f *feed) read(ctx context.Context, l *link) error {
 	if err != nil {
 		return err
 	}
-	pages := make(chan *protocol.Proven, 1)
+	pages := make(chan pendingPage, pagesAhead)
 	var failure error
 	go func(next uint64) {
 		defer close(pages)
@@ -91,7 +94,8 @@ func (f *feed) read(ctx context.Context, l *link) error {
 	}(f.next)
 	defer func() {
 		s.close()
-		for range pages { //nolint:revive // Draining lets the reader end.
+		for pending := range pages { // draining lets the reader end
+			<-pending.verdict
 		}
 	}()
 
@@ -104,11 +108,15 @@ func (f *feed) read(ctx context.Context, l *link) error {
 			began := time.Now()
 			timer.Reset(left)
 			select {
-			case page, ok := <-pages:
+			case pending, ok := <-pages:
 				if !ok {
 					return failure
 				}
 				left -= time.Since(began)
+				if err := <-pending.verdict; err != nil {
+					return err
+				}
+				page := pending.page
 				f.handle(page)
 				f.next, f.time = page.End(), page.Entries[len(page.Entries)-1].Time
 			case <-timer.C:
@@ -134,8 +142,14 @@ func (f *feed) target(l *link) (uint64, time.Duration) {
 	return f.client.view(time.Now()).size, l.roundTrip
 }
 
+// pendingPage is a page that may be used once its verdict has come, and is nil.
+type pendingPage struct {
+	page    *protocol.Proven
+	verdict chan error
+}
+
 // readPages asks for the feed and passes on pages that continue it exactly.
-func readPages(s *stream, next uint64, pages chan<- *protocol.Proven) error {
+func readPages(s *stream, next uint64, pages chan<- pendingPage) error {
 	if err := s.write((&protocol.Follow{From: next}).AppendFrame(nil)); err != nil {
 		return err
 	}
@@ -143,7 +157,7 @@ func readPages(s *stream, next uint64, pages chan<- *protocol.Proven) error {
 		if err := s.conn.SetReadDeadline(time.Now().Add(2 * maxFeedWindow)); err != nil {
 			return err
 		}
-		frame, err := s.read(context.Background())
+		frame, err := s.readUnverified(context.Background())
 		if err != nil {
 			return err
 		}
@@ -156,7 +170,9 @@ func readPages(s *stream, next uint64, pages chan<- *protocol.Proven) error {
 				return forgeryError{fmt.Errorf("a page does not continue the feed at %d", next)}
 			}
 			next = page.End()
-			pages <- page
+			verdict := make(chan error, 1)
+			go func() { verdict <- s.verify(page) }()
+			pages <- pendingPage{page, verdict}
 		}
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -27,7 +29,7 @@ type stream struct {
 	release      func() bool
 
 	decoder  protocol.StreamDecoder
-	verified *protocol.Certificate
+	verified atomic.Pointer[protocol.Certificate]
 }
 
 // connect opens a stream that lasts until it is closed or ctx ends.
@@ -78,38 +80,48 @@ func (s *stream) greet(ctx context.Context) error {
 	return errors.New("the node did not say hello")
 }
 
-// read returns the next frame. Receipts and pages are verified.
-func (s *stream) read(ctx context.Context) (protocol.Frame, error) {
+var messageBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+// readUnverified returns the next frame as the node sent it.
+func (s *stream) readUnverified(ctx context.Context) (protocol.Frame, error) {
 	_, reader, err := s.socket.Reader(ctx)
 	if err != nil {
 		return nil, err
 	}
-	buffer := bytes.NewBuffer(make([]byte, 0, 2048)) // the frame keeps it
+	buffer := messageBuffers.Get().(*bytes.Buffer)
+	defer messageBuffers.Put(buffer)
+	buffer.Reset()
 	if _, err := buffer.ReadFrom(reader); err != nil {
 		return nil, err
 	}
-	frame, err := s.decoder.Decode(buffer.Bytes())
-	switch frame := frame.(type) {
-	case *protocol.Receipts:
-		err = s.verify(&frame.Proven)
-	case *protocol.Page:
-		err = s.verify(&frame.Proven)
-	}
+	frame, err := s.decoder.Decode(bytes.Clone(buffer.Bytes())) // the frame keeps it
 	if err != nil {
 		return nil, forgeryError{err}
 	}
 	return frame, nil
 }
 
+// read returns the next frame, verified if it holds receipts.
+func (s *stream) read(ctx context.Context) (protocol.Frame, error) {
+	frame, err := s.readUnverified(ctx)
+	if receipts, ok := frame.(*protocol.Receipts); ok {
+		if err := s.verify(&receipts.Proven); err != nil {
+			return nil, err
+		}
+	}
+	return frame, err
+}
+
+// verify is safe for concurrent use.
 func (s *stream) verify(proven *protocol.Proven) error {
 	if err := proven.VerifyProof(s.network); err != nil {
-		return err
+		return forgeryError{err}
 	}
-	if proven.Certificate != s.verified {
+	if proven.Certificate != s.verified.Load() {
 		if err := s.certificates.Verify(proven.Certificate); err != nil {
-			return err
+			return forgeryError{err}
 		}
-		s.verified = proven.Certificate
+		s.verified.Store(proven.Certificate)
 	}
 	return nil
 }

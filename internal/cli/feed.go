@@ -1,11 +1,13 @@
 package cli
 
 import (
-	"bufio"
+	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
+	"strconv"
 
 	"tidewater/protocol"
 )
@@ -21,16 +23,6 @@ func (*feedCommand) Help() string {
 	return examples("tidewater feed --text", "tidewater feed --from 5000 --count 100 | jq -r .payload")
 }
 
-type feedLine struct {
-	Position uint64             `json:"position"`
-	Batch    uint64             `json:"batch"`
-	Time     string             `json:"time"`
-	ID       protocol.ID        `json:"id"`
-	Account  protocol.PublicKey `json:"account"`
-	Nonce    uint64             `json:"nonce,string"`
-	Payload  string             `json:"payload"`
-}
-
 var errEnough = errors.New("enough positions are printed")
 
 func (c *feedCommand) Run(ctx context.Context, out *console) error {
@@ -39,35 +31,50 @@ func (c *feedCommand) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	defer session.Close()
-	buffer := bufio.NewWriterSize(out.out, 1<<16)
-	encoder := json.NewEncoder(buffer)
-	encoder.SetEscapeHTML(false)
+	lines := feedLines{text: c.Text}
 	err = session.Follow(ctx, c.From, func(page *protocol.Proven) error {
-		for i, entry := range page.Entries {
-			if err := encoder.Encode(c.line(entry, page.Txs[i])); err != nil {
-				return err
-			}
-			if entry.Position-c.From+1 == c.Count {
-				return errEnough
+		var end error
+		for i := 0; i < len(page.Entries) && end == nil; i++ {
+			if lines.add(&page.Entries[i], page.Txs[i]); page.Entries[i].Position-c.From+1 == c.Count {
+				end = errEnough
 			}
 		}
-		return buffer.Flush()
+		_, err := lines.buffer.WriteTo(out.out)
+		return cmp.Or(err, end)
 	})
 	if errors.Is(err, errEnough) || (ctx.Err() != nil && c.Count == 0) {
-		return buffer.Flush()
+		return nil
 	}
 	return err
 }
 
-func (c *feedCommand) line(entry protocol.Entry, tx protocol.Tx) feedLine {
-	line := feedLine{
-		Position: entry.Position, Batch: entry.Batch, Time: entry.Time.Time().Format(milliseconds),
-		ID: entry.ID, Account: tx.Account(), Nonce: tx.Nonce(),
+// feedLines writes JSON by hand, since encoding/json cannot keep up with a burst.
+type feedLines struct {
+	text     bool
+	buffer   bytes.Buffer
+	time     protocol.Stamp
+	timeText string
+}
+
+func (l *feedLines) add(entry *protocol.Entry, tx protocol.Tx) {
+	if l.timeText == "" || entry.Time != l.time {
+		l.time, l.timeText = entry.Time, entry.Time.Time().Format(milliseconds)
 	}
-	if c.Text {
-		line.Payload = string(tx.Payload())
+	account := tx.Account()
+	b := strconv.AppendUint(append(l.buffer.AvailableBuffer(), `{"position":`...), entry.Position, 10)
+	b = strconv.AppendUint(append(b, `,"batch":`...), entry.Batch, 10)
+	b = append(append(b, `,"time":"`...), l.timeText...)
+	b = hex.AppendEncode(append(b, `","id":"`...), entry.ID[:])
+	b = hex.AppendEncode(append(b, `","account":"`...), account[:])
+	b = strconv.AppendUint(append(b, `","nonce":"`...), tx.Nonce(), 10)
+	l.buffer.Write(append(b, `","payload":`...))
+	if l.text {
+		encoder := json.NewEncoder(&l.buffer)
+		encoder.SetEscapeHTML(false)
+		_ = encoder.Encode(string(tx.Payload())) // a string into memory cannot fail
+		l.buffer.Truncate(l.buffer.Len() - len("\n"))
 	} else {
-		line.Payload = hex.EncodeToString(tx.Payload())
+		l.buffer.Write(append(hex.AppendEncode(append(l.buffer.AvailableBuffer(), '"'), tx.Payload()), '"'))
 	}
-	return line
+	l.buffer.WriteString("}\n")
 }

@@ -1,6 +1,9 @@
 package gateway
 
-const MaxStreamWatches = maxStreamWatches
+const (
+	MaxStreamWatches = maxStreamWatches
+	ReplayDistance   = replayDistance
+)
 
 var ConnectionLimit = connectionLimit
 

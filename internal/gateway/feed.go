@@ -43,11 +43,10 @@ func (s *Server) await(position uint64) <-chan struct{} {
 
 // feed returns a page with its transactions.
 func (s *Server) feed(from, count uint64) (*protocol.Proven, error) {
-	size := s.archive.Size()
-	if from >= size {
+	if from >= s.archive.Size() {
 		return nil, protocol.Errorf(protocol.CodeNotFound, "the feed has not reached position %d", from)
 	}
-	if size-from > replayDistance {
+	if s.isReplay(from) {
 		s.replays <- struct{}{}
 		defer func() { <-s.replays }()
 	}

@@ -66,6 +66,9 @@ const (
 	// behind the head, so that readers of the past never hold up those of the present.
 	archiveReplays = 2
 	replayDistance = 1 << 17
+	// A replay's pages end at multiples of replayStride, so the next ones are known
+	// before this one is read. That many usual transactions fit in pageBytes.
+	replayStride = 768
 )
 
 // Times.

@@ -24,10 +24,44 @@ type pageCache struct {
 	bytes  int
 }
 
+// page returns a stream's page from a position on. Rebuilding old pages takes a
+// core longer than a burst takes to make them, so a replay reads ahead on others.
+func (s *Server) page(from uint64) *encodedPage {
+	if from%replayStride == 0 && s.isReplay(from) {
+		for ahead := range uint64(archiveReplays) {
+			if next := from + (1+ahead)*replayStride; !s.pages.has(next) {
+				s.readsAhead.TryGo(func() error {
+					s.pages.get(next, s.readPage) // a failure is not kept, so the reader meets it anew
+					return nil
+				})
+			}
+		}
+	}
+	return s.pages.get(from, s.readPage)
+}
+
+func (s *Server) readPage(from uint64) (*protocol.Proven, error) {
+	if s.isReplay(from) {
+		return s.feed(from, replayStride-from%replayStride)
+	}
+	return s.feed(from, uint64(protocol.MaxProvenEntries))
+}
+
+func (s *Server) isReplay(from uint64) bool {
+	size := s.archive.Size()
+	return from < size && size-from > replayDistance
+}
+
+func (c *pageCache) has(from uint64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.byFrom[from] != nil
+}
+
 // pageOverhead stands for a page's certificate and its place in the cache.
 const pageOverhead = 2048
 
-func (c *pageCache) get(from uint64, read func(from, count uint64) (*protocol.Proven, error)) *encodedPage {
+func (c *pageCache) get(from uint64, read func(from uint64) (*protocol.Proven, error)) *encodedPage {
 	c.mu.Lock()
 	page := c.byFrom[from]
 	if page == nil {
@@ -37,7 +71,7 @@ func (c *pageCache) get(from uint64, read func(from, count uint64) (*protocol.Pr
 	c.mu.Unlock()
 	page.once.Do(func() {
 		var proven *protocol.Proven
-		if proven, page.err = read(from, uint64(protocol.MaxProvenEntries)); page.err == nil {
+		if proven, page.err = read(from); page.err == nil {
 			page.certificate, page.end = proven.Certificate, proven.End()
 			page.frame = (&protocol.Page{Proven: *proven}).AppendFrame(nil)
 		}

@@ -177,7 +177,7 @@ func (s *sender) sendHeartbeat() {
 
 func (s *sender) sendPage() {
 	s.stuck = 0
-	page := s.server.pages.get(s.next, s.server.feed)
+	page := s.server.page(s.next)
 	if page.err != nil {
 		s.following = false
 		s.send(s.server.readFailure(page.err))

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/admit"
 	"tidewater/internal/archive"
@@ -66,6 +67,7 @@ type Server struct {
 	admission  *admit.Controller
 	watches    *watchTable
 	pages      pageCache
+	readsAhead errgroup.Group
 	metrics    *metrics
 	verifiers  sync.Pool
 	httpSource Source
@@ -97,6 +99,7 @@ func New(config Config) *Server {
 		replays:        make(chan struct{}, archiveReplays),
 		readers:        make(chan struct{}, archiveReaders),
 	}
+	s.readsAhead.SetLimit(archiveReplays)
 	s.verifiers.New = func() any { return protocol.NewTxVerifier(s.network) }
 	s.metrics = newMetrics(config.Metrics, s)
 	s.handler = s.routes(config.Routes)
@@ -131,6 +134,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	stop()
 	workers.Wait()
 	s.calls.Lock() // never released: no call may start from now on
+	_ = s.readsAhead.Wait()
 	if ctx.Err() != nil {
 		return nil //nolint:nilerr // The error only says that the server was closed.
 	}
