@@ -104,7 +104,7 @@ func (e *evidence) judgeSent(v *verdict, placed map[hash]entry) {
 			v.require(checkRefusals, !ordered || at.Ref != tx.ref, "a transaction that is %s has position %d", tx.kind, at.Position)
 		}
 		if ordered && tx == e.byID[tx.id][0] {
-			v.require(checkValid, slices.ContainsFunc(e.byID[tx.id], func(copy *sent) bool { return copy.valid && copy.ref == at.Ref }),
+			v.require(checkValid, slices.ContainsFunc(e.byID[tx.id], func(version *sent) bool { return version.valid && version.ref == at.Ref }),
 				"position %d has a signature that its account did not make", at.Position)
 			v.require(checkCausal, at.Position >= tx.finalSize, "position %d was sent after %d positions were final", at.Position, tx.finalSize)
 		}
@@ -158,17 +158,23 @@ func (e *evidence) judgeTime(v *verdict, placed map[hash]entry) {
 		if len(tx.refusals) > e.g.f && tx.kind == "plain" && tx.receipted.IsZero() {
 			refused++
 		}
-		if !tx.valid || e.receivers(tx, tx.at.Add(e.bound)) <= e.g.f {
+		admitted := e.receivers(tx, time.Now())
+		if !tx.valid || admitted <= e.g.f {
 			continue
+		}
+		// The wait runs from the sending, unless the frame lay unread, as it does at a paused operator.
+		began := tx.at
+		if e.receivers(tx, began.Add(e.bound)) <= e.g.f {
+			began = slices.MaxFunc(tx.frame.read, time.Time.Compare)
 		}
 		received++
 		at, ordered := placed[tx.id]
 		if tx.receipted.IsZero() {
 			v.breach(checkBounded, "%s %v, sent at %v and admitted by %d, got no receipt (ordered: %v, at %d; refusals: %v)",
-				tx.kind, tx.id, e.clock(tx.at), e.receivers(tx, tx.at.Add(e.bound)), ordered, at.Position, tx.refusals)
+				tx.kind, tx.id, e.clock(tx.at), admitted, ordered, at.Position, tx.refusals)
 			continue
 		}
-		if waits = append(waits, tx.receipted.Sub(tx.at)); tx.receipted.After(e.due(tx.at)) {
+		if waits = append(waits, tx.receipted.Sub(tx.at)); tx.receipted.After(e.due(began)) {
 			v.breach(checkBounded, "%s at position %d was sent at %v and receipted at %v", tx.kind, at.Position, e.clock(tx.at), e.clock(tx.receipted))
 		}
 	}

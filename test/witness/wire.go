@@ -27,7 +27,7 @@ const (
 type hash [32]byte
 
 func (h hash) String() string               { return hex.EncodeToString(h[:]) }
-func (h hash) MarshalText() ([]byte, error) { return []byte(h.String()), nil }
+func (h hash) MarshalText() ([]byte, error) { return []byte(h.String()), nil } //nolint:unparam // an interface
 func (h *hash) UnmarshalText(text []byte) error {
 	if len(text) != 2*len(h) {
 		return errors.New("not 32 bytes of hex")

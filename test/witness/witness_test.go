@@ -1,0 +1,191 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"encoding/json"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+// gather records a short run of five real operators with no fault.
+func gather(t *testing.T) (*evidence, *verdict) {
+	t.Helper()
+	folder := t.TempDir()
+	program, err := build(t.Context(), folder)
+	if err != nil {
+		t.Fatal(err)
+	}
+	calm := episode{"calm", func(_ *player, ctx context.Context) { sleep(ctx, 2*time.Second) }}
+	g := game{limits: limits{time.Minute, time.Minute}, program: program, folder: folder, n: 5, rate: 100, seed: 1, episodes: []episode{calm}}
+	v := newVerdict()
+	e, err := g.play(t.Context(), v, io.Discard)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return e, v
+}
+
+// spoilable copies what the spoilers edit in place.
+func spoilable(e *evidence) *evidence {
+	r := newRecord(e.g, nil, newVerdict())
+	r.sent, r.byID, r.barriers, r.pairs, r.drops, r.load = e.sent, e.byID, e.barriers, e.pairs, e.drops, e.load
+	r.claims, r.commits = maps.Clone(e.claims), maps.Clone(e.commits)
+	return &evidence{r, e.limits, &feed{e.feed.before, slices.Clone(e.feed.entries)}, &stamps{slices.Clone(e.stamps.entries), slices.Clone(e.stamps.rows)}}
+}
+
+func first(t *testing.T, e *evidence, wanted func(*sent) bool) *sent {
+	t.Helper()
+	i := slices.IndexFunc(e.sent, wanted)
+	if i < 0 {
+		t.Fatal("the run has no such transaction")
+	}
+	return e.sent[i]
+}
+
+func swap(entries []entry, a, b uint64) {
+	entries[a].ID, entries[b].ID = entries[b].ID, entries[a].ID
+	entries[a].Ref, entries[b].Ref = entries[b].Ref, entries[a].Ref
+}
+
+func TestEveryCheckNoticesASpoiledRecord(t *testing.T) {
+	clean, v := gather(t)
+	var text strings.Builder
+	if clean.judge(v); !v.print(&text, watchChecks) {
+		t.Fatalf("the unspoiled record fails:\n%s", text.String())
+	}
+	plain := first(t, clean, func(tx *sent) bool { return tx.kind == "plain" && !tx.receipted.IsZero() })
+	invalid := first(t, clean, func(tx *sent) bool { return !tx.valid })
+	last := uint64(len(clean.feed.entries) - 1)
+	for _, test := range []struct {
+		name   string
+		broken check
+		spoil  func(e *evidence)
+	}{
+		{"a receipted transaction is lost", checkSaved, func(e *evidence) { e.feed.entries[plain.entry.Position].ID = hash{1} }},
+		{"a receipted transaction moves", checkSaved, func(e *evidence) { swap(e.feed.entries, plain.entry.Position, last) }},
+		{"a gap", checkSame, func(e *evidence) { e.feed.entries = slices.Delete(e.feed.entries, 5, 6) }},
+		{"a batch is skipped", checkSame, func(e *evidence) { e.feed.entries[last].Batch += 2 }},
+		{"two entries for one position", checkSame, func(e *evidence) { e.claim([]entry{{Position: plain.entry.Position}}, false) }},
+		{"a duplicate", checkOnce, func(e *evidence) { e.feed.entries[last].ID = e.feed.entries[0].ID }},
+		{"a certificate of another feed", checkRoots, func(e *evidence) { e.feed.entries[0].Time-- }},
+		{"two results at one height", checkRoots, func(e *evidence) {
+			for c := range clean.commits {
+				c.Result.Floor++
+				e.commits[c] = true
+			}
+		}},
+		{"a forged signature takes the position", checkValid, func(e *evidence) { e.feed.entries[plain.entry.Position].Ref = hash{1} }},
+		{"an invalid transaction is ordered", checkRefusals, func(e *evidence) { e.feed.entries[last].ID, e.feed.entries[last].Ref = invalid.id, invalid.ref }},
+		{"a valid transaction is refused for good", checkRefusals, func(e *evidence) { e.refused(0, plain.id, "bad_signature") }},
+		{"a late transaction takes an old position", checkCausal, func(e *evidence) { swap(e.feed.entries, 0, last) }},
+		{"pairs are reversed", checkPairs, func(e *evidence) {
+			for _, p := range e.pairs {
+				swap(e.feed.entries, p.first.entry.Position, p.second.entry.Position)
+			}
+		}},
+		{"the order ignores unanimous reports", checkDispute, func(e *evidence) { slices.Reverse(e.stamps.rows) }},
+		{"a receipt is late", checkBounded, func(e *evidence) { e.bound = time.Microsecond }},
+		{"nothing gets through", checkProgress, func(e *evidence) { e.sent, e.bound = nil, time.Second }},
+		{"receipts without a quorum", checkQuorum, func(e *evidence) { e.blackouts = []interval{e.load} }},
+		{"a ready operator is far behind", checkCurrent, func(e *evidence) {
+			e.sizes = append(e.sizes, sizeAt{e.start, 9})
+			e.heard(0, head{size: 8, ready: true}, e.start.Add(time.Minute))
+		}},
+	} {
+		e := spoilable(clean)
+		test.spoil(e)
+		if e.judge(e.verdict); e.verdict.breaches[test.broken] == 0 {
+			t.Errorf("%s: %s did not notice", test.name, test.broken)
+		}
+	}
+}
+
+func TestFairnessChecksTellThePromisesApart(t *testing.T) {
+	b := []int64{20, 20, 20, 20, 20}
+	for _, test := range []struct {
+		name      string
+		a         []int64 // which has the later position
+		sameBatch bool
+		broken    []check
+	}{
+		{"b came first", []int64{30, 30, 30, 30, 30}, false, nil},
+		{"f+1 witnesses for b", []int64{10, 10, 10, 30, missing}, false, nil},
+		{"only a liar had b first", []int64{10, 10, 10, 10, 30}, false, []check{checkBatches, checkAhead}},
+		{"the same within a batch", []int64{10, 10, 10, 10, 30}, true, []check{checkAhead}},
+		{"nobody had b first", []int64{10, 10, 10, 10, 10}, true, []check{checkDispute, checkAhead}},
+	} {
+		s := &stamps{[]entry{{}, {Position: 1, Batch: 1}}, [][]int64{b, test.a}}
+		if test.sameBatch {
+			s.entries[1].Batch = 0
+		}
+		v := newVerdict()
+		s.judge(v, &network{n: 5, f: 1})
+		for _, c := range []check{checkBatches, checkDispute, checkAhead} {
+			if broken := v.breaches[c] > 0; broken != slices.Contains(test.broken, c) {
+				t.Errorf("%s: %s broken: %v", test.name, c, broken)
+			}
+		}
+	}
+}
+
+func TestForgedProofsAreRefused(t *testing.T) {
+	g, keys := testNetwork(t)
+	var whole tree
+	page := func() *proven {
+		p := &proven{Certificate: new(certificate)}
+		whole = tree{}
+		for i := range uint64(3) {
+			tx := g.unsigned(bytes.Repeat([]byte{7}, 32), i, time.Unix(1, 0), []byte("payload"))
+			e := entry{Position: i}
+			e.ID, e.Ref = g.names(tx)
+			whole.add(e.leaf())
+			p.Entries, p.Transactions = append(p.Entries, e), append(p.Transactions, tx)
+		}
+		p.Certificate.Result = result{Size: 3, Root: whole.root()}
+		for i, key := range keys[:g.quorum] {
+			p.Certificate.Votes = append(p.Certificate.Votes, vote{i, ed25519.Sign(key, g.voteText(p.Certificate.commit))})
+		}
+		return p
+	}
+	valid := func(p *proven) bool { return p.verify(g) == nil && g.verifyCertificate(p.Certificate) == nil }
+	if !valid(page()) {
+		t.Fatal("a true page is refused")
+	}
+	for name, forge := range map[string]func(*proven){
+		"another body":     func(p *proven) { p.Transactions[1][txHeaderBytes]++ },
+		"another batch":    func(p *proven) { p.Entries[1].Batch++ },
+		"a spare hash":     func(p *proven) { p.Proof = []hash{{}} },
+		"an entry dropped": func(p *proven) { p.Entries, p.Transactions = p.Entries[1:], nil },
+		"too few votes":    func(p *proven) { p.Certificate.Votes = p.Certificate.Votes[1:] },
+		"a vote twice":     func(p *proven) { p.Certificate.Votes[0] = p.Certificate.Votes[1] },
+		"another view":     func(p *proven) { p.Certificate.View++ },
+	} {
+		p := page()
+		if forge(p); valid(p) {
+			t.Errorf("%s is accepted", name)
+		}
+	}
+}
+
+func testNetwork(t *testing.T) (*network, []ed25519.PrivateKey) {
+	t.Helper()
+	var draft network
+	var keys []ed25519.PrivateKey
+	for i := range byte(5) {
+		keys = append(keys, ed25519.NewKeyFromSeed(bytes.Repeat([]byte{i}, ed25519.SeedSize)))
+		draft.Operators = append(draft.Operators, operator{Key: hash(keys[i].Public().(ed25519.PublicKey))})
+	}
+	draft.Params = map[string]uint32{}
+	text, _ := json.Marshal(draft)
+	g, err := parseNetwork(text)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return g, keys
+}
