@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/consensus"
+	"tidewater/internal/lane"
 	"tidewater/internal/ledger"
 	"tidewater/internal/pool"
 	"tidewater/protocol"
@@ -30,7 +31,7 @@ type chain struct {
 	ordering, ordered, sealing, sealed, published int
 
 	result   protocol.Result // of the last block published
-	moved    time.Duration   // when a step last got further
+	moved    time.Duration   // when a step was last sealed
 	retained []retained
 }
 
@@ -52,7 +53,8 @@ type work struct {
 	ordered *ledger.Ordered
 	sealed  *ledger.Sealed
 	// At a checkpoint: what is pending, and of that what the own lane lacks.
-	pending, unreported []*pool.Tx
+	// Those that f or fewer lanes list are in lonely, and the others in unreported.
+	pending, unreported, lonely []*pool.Tx
 
 	whole int // how many of the output's transactions are known to have a body
 	asks  int
@@ -133,7 +135,6 @@ func (r *Replica) execute() {
 func (r *Replica) inEpoch(epoch int, f func()) Event {
 	return func() {
 		if r.chain.epoch == epoch {
-			r.chain.moved = r.now.Since
 			f()
 		}
 	}
@@ -149,11 +150,12 @@ func (r *Replica) order(s *step) bool {
 	if verdict != consensus.Valid {
 		return false
 	}
+	lane.Keep(segments, s.block.Cut)
 	orderer, epoch := c.orderer, c.epoch
 	r.Env.Go(Order, func() Event {
 		done := work{ordered: orderer.Order(ledger.Input{Block: s.block, Segments: segments})}
 		if done.ordered.TakesCheckpoint() {
-			done.pending, done.unreported = pendingOf(orderer, r.Self)
+			done.pending, done.unreported, done.lonely = pendingOf(orderer, r.Self)
 		}
 		return r.inEpoch(epoch, func() {
 			s.work = done
@@ -164,13 +166,17 @@ func (r *Replica) order(s *step) bool {
 	return true
 }
 
-func pendingOf(orderer *ledger.Orderer, self int) (pending, unreported []*pool.Tx) {
+func pendingOf(orderer *ledger.Orderer, self int) (pending, unreported, lonely []*pool.Tx) {
 	for tx, reported := range orderer.Pending(self) {
-		if pending = append(pending, tx); !reported {
+		switch pending = append(pending, tx); {
+		case reported:
+		case orderer.IsLonely(tx):
+			lonely = append(lonely, tx)
+		default:
 			unreported = append(unreported, tx)
 		}
 	}
-	return pending, unreported
+	return pending, unreported, lonely
 }
 
 func (r *Replica) noteOrdered(o *ledger.Ordered) {
@@ -197,7 +203,7 @@ func (r *Replica) seal(s *step) bool {
 		sealed := sealer.Seal(ordered)
 		return r.inEpoch(epoch, func() {
 			s.sealed, s.executedAt = sealed, r.now.Clock
-			r.chain.sealed++
+			r.chain.sealed, r.chain.moved = r.chain.sealed+1, r.now.Since
 			r.machine.Executed(r.now.Since, s.hash, sealed.Result)
 		})
 	})
