@@ -10,6 +10,8 @@ const (
 	askInterval = 200 * time.Millisecond
 	// An operator is granted two renewals at once, and then one each renewalCost.
 	renewalCost = time.Minute
+	// leavingPatience is how many resend intervals a change of view may take.
+	leavingPatience = 6
 )
 
 // startup is the exchange that opens every start, because an old copy of a disk
@@ -117,8 +119,11 @@ func (m *Machine) forgotVote(answer *Answer) bool {
 // nobody else means to leave.
 func (m *Machine) requestRenewal() {
 	r := &m.repair
-	if m.startup != nil || m.mayVote() || m.catchingUp() || m.now-max(m.view.quietSince, r.rejoinAt) < m.resendInterval() ||
-		len(m.wanted()) > m.genesis.F() {
+	if m.startup != nil || m.mayVote() || m.catchingUp() || m.now-max(m.view.quietSince, r.rejoinAt) < m.resendInterval() {
+		return
+	}
+	// With f+1 leaving, the view is about to end, unless liars have told only this node so.
+	if len(m.wanted()) > m.genesis.F() && m.now-m.view.quietSince < leavingPatience*m.resendInterval() {
 		return
 	}
 	r.rejoinAt = m.now

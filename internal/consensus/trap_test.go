@@ -387,3 +387,13 @@ func TestLeaderProposesOnceATickHoweverOftenItIsTicked(t *testing.T) {
 		t.Errorf("%d blocks in 50 ticks", got)
 	}
 }
+
+func TestANodeThatOnlyALiarLeftWithAsksToVoteAgain(t *testing.T) {
+	s := newScript(t)
+	s.wish(1)
+	s.step(0, &Timeout{s.pledge(0, 1, origin), s.certify(origin)})
+	s.run(10 * time.Second)
+	if !slices.ContainsFunc(s.sent, func(m Message) bool { return m.kind() == kindRejoin }) {
+		t.Error("the node waits for ever for a change of view that the others know nothing of")
+	}
+}
