@@ -123,7 +123,8 @@ func (s *Scanner) segment(r *protocol.Reader, at wal.Loc) {
 		if entries[i] = (lane.Entry{Stamp: stamp, Run: s.runs[loc]}); entries[i].Run == nil || entries[i].Run.Oldest == 0 {
 			return
 		}
-		at = min(at, entries[i].Run.Oldest)
+		// The run may have been logged again since, with its bodies, but the entry names this record.
+		at = min(at, loc, entries[i].Run.Oldest)
 	}
 	segment, err := lane.Assemble(h, entries)
 	if r.Fail(err); r.Err() == nil {
