@@ -22,7 +22,7 @@ const (
 
 func (w *world) honest() (machines []*machine) {
 	for _, m := range w.machines {
-		if !m.twin {
+		if !m.twin && !m.lost {
 			machines = append(machines, m)
 		}
 	}
@@ -35,7 +35,9 @@ func (w *world) await(rule string, limit time.Duration, complaint func(*machine)
 		var all string
 		for _, m := range w.honest() {
 			if text := complaint(m); text != "" {
-				all += fmt.Sprintf("\n  %v %s", m, text)
+				if all += fmt.Sprintf("\n  %v %s", m, text); w.now-began < limit {
+					break
+				}
 			}
 		}
 		if all == "" {
@@ -54,7 +56,9 @@ func (m *machine) trouble() string {
 		return "is not running"
 	}
 	status := p.replica.Status()
-	switch now := p.clock.Now(); {
+	switch now := m.trueTime(); {
+	case !p.clock.InStep() || max(p.clock.Now()-now, now-p.clock.Now()) > protocol.Second+protocol.Second/4:
+		return fmt.Sprintf("has a clock that is %v ahead", (p.clock.Now() - now).Duration())
 	case status.Behind != "":
 		return "is " + status.Behind
 	case now-status.Result.Time > protocol.Second*3/2:
@@ -69,6 +73,12 @@ func (m *machine) trouble() string {
 	return ""
 }
 
+func (m *machine) lose() {
+	m.say("%v is lost", m)
+	m.lost, m.downUntil = true, 1<<62
+	m.end(Kill, 0)
+}
+
 // calm ends the faults and demands progress. Twins carry on, unless one dies for good.
 func (w *world) calm() {
 	w.say("the storm is over")
@@ -79,8 +89,13 @@ func (w *world) calm() {
 		}
 		m.failing, m.full = false, false
 		if m.twin && w.oneIn(3) {
-			m.downUntil = 1 << 62
-			m.end(Kill, 0)
+			m.lose()
+		}
+	}
+	for _, operator := range w.random.Perm(w.Operators)[:w.Lost] {
+		if m := w.machines[operator]; w.mayBeFaulty(m) {
+			w.see("lost for good")
+			m.lose()
 		}
 	}
 	healed := w.trueTime()
@@ -114,15 +129,16 @@ func (w *world) probeOrdering() {
 // quiet demands that, with no traffic, every operator lets go of what it held
 // and serves the whole feed.
 func (w *world) quiet() {
-	w.await(RuleMemory, drainWithin, func(m *machine) string {
-		if held, excused := m.process.replica.Status().Held, w.judge.unfinished(); held > excused {
-			return fmt.Sprintf("holds %d transactions, where %d may be pending", held, excused)
+	for _, m := range w.machines {
+		if m.liar != nil {
+			m.lose() // it could list old transactions for ever
 		}
-		return ""
-	})
+	}
+	w.runUntil(w.now + time.Second) // the last frames arrive
+	w.await(RuleBounded, orderWithin, func(*machine) string { return w.judge.unordered() })
+	w.await(RuleMemory, drainWithin, w.judge.hoard)
 	w.await(RuleReadBack, settleWithin, w.judge.readBack)
 	for _, m := range w.honest() {
-		w.judge.census(m)
 		m.process.tally()
 	}
 }

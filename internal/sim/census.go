@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"reflect"
 	"time"
 
@@ -65,10 +66,14 @@ func plain(t reflect.Type) bool {
 	return t.Kind() <= reflect.Complex128 || t.Kind() == reflect.Array && plain(t.Elem())
 }
 
-// census demands that a quiet operator holds only recent segments.
-func (j *judge) census(m *machine) {
+// hoard says what a quiet operator holds and should not.
+func (j *judge) hoard(m *machine) string {
+	if held, excused := m.process.replica.Status().Held, j.unfinished(); held > excused {
+		return fmt.Sprintf("holds %d transactions, where %d may be pending", held, excused)
+	}
 	held := takeCensus(m.process.replica).objects[reflect.TypeFor[*lane.Segment]()]
 	if limit := len(j.machines) * int(segmentLife/j.Tick); held > limit {
-		j.violate(RuleMemory, "%v holds %d segments, over %d", m, held, limit)
+		return fmt.Sprintf("holds %d segments, over %d", held, limit)
 	}
+	return ""
 }

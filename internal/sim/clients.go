@@ -46,9 +46,7 @@ func (w *world) trade() {
 	}
 	frame := make([]pool.Item, 0, 3)
 	for range 1 + w.random.IntN(3)*w.random.IntN(2) {
-		if item := w.nextItem(); !slices.ContainsFunc(frame, func(other pool.Item) bool { return other.Ref == item.Ref }) {
-			frame = append(frame, item)
-		}
+		frame = append(frame, w.nextItem())
 	}
 	to, spread, forward := w.random.Perm(len(w.machines)), w.Delay, false
 	switch w.random.IntN(8) {
@@ -117,6 +115,7 @@ func (w *world) newItem(body protocol.Tx) pool.Item {
 // submit sends one frame to some machines, to arrive within spread.
 func (w *world) submit(frame []pool.Item, to []int, spread time.Duration, forward bool) {
 	connection := w.random.IntN(connections)
+	w.judge.framed(frame)
 	for _, index := range to {
 		if p := w.machines[index].process; p != nil {
 			p.after(w.upTo(spread), func() { p.door(frame, connection, forward) })
@@ -141,6 +140,5 @@ func (p *process) door(frame []pool.Item, connection int, forward bool) {
 			a.Refused = append(a.Refused, closed || p.oneIn(2))
 		}
 	}
-	p.judge.framed(a.Run)
 	p.arrivals = append(p.arrivals, a)
 }

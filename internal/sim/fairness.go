@@ -39,10 +39,10 @@ func (j *judge) honestReports() (reports []stamps) {
 	return reports
 }
 
-// checkOrdered demands a position for whatever f+1 honest operators received in time.
-func (j *judge) checkOrdered() {
+// unordered names something without a position that f+1 honest operators received in time.
+func (j *judge) unordered() string {
 	if uint64(len(j.sequence)) < j.head.Result.Size {
-		return // retention ran ahead of the judge
+		return "" // retention ran ahead of the judge
 	}
 	for _, item := range j.clients.sent {
 		received := 0
@@ -52,16 +52,18 @@ func (j *judge) checkOrdered() {
 			}
 		}
 		if _, placed := j.positions[item.ID]; !placed && j.txs[item.Ref].valid && received > j.genesis.F() {
-			j.violate(RuleBounded, "%d honest operators received %v, which has no position", received, j.describe(item.Ref, j.reports))
+			return "has no position for " + j.describe(item.Ref, j.reports)
 		}
 	}
+	return ""
 }
 
-// eachPair visits the entries two at a time, the lower position first.
+// eachPair visits the entries that are near each other two at a time, the lower position first.
 func (j *judge) eachPair(visit func(low, high protocol.Entry)) {
+	const reach = 200
 	var entries []protocol.Entry
 	for _, position := range slices.Sorted(maps.Keys(j.sequence)) {
-		for _, low := range entries {
+		for _, low := range entries[max(len(entries)-reach, 0):] {
 			visit(low, j.sequence[position])
 		}
 		entries = append(entries, j.sequence[position])

@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/disk"
 	"tidewater/internal/peer"
 	"tidewater/internal/replica"
+	"tidewater/protocol"
 )
 
 func diskFailed(err error) bool {
@@ -29,7 +30,7 @@ func (w *world) schedule(f Fault) {
 			w.after(max(f.At-f.Amount, 0), func() { *old = backup{m.disk.Copy(), w.now} })
 		}
 		w.after(f.At, func() {
-			if slices.Contains([]Kind{WrongClock, OldDisk, EmptyDisk, Damage}, f.Kind) && !w.mayBeFaulty(m) {
+			if slices.Contains([]Kind{Suspend, WrongClock, OldDisk, EmptyDisk, Damage}, f.Kind) && !w.mayBeFaulty(m) {
 				return
 			}
 			w.say("%v: %s for %v", m, f.Kind, f.For)
@@ -61,10 +62,15 @@ func (m *machine) suffer(f Fault, old *backup) {
 		m.cutPower(f.For)
 	case Kill, Stop:
 		m.end(f.Kind, f.For)
-	case Pause:
-		if m.process != nil {
-			m.process.pause(f.For)
+	case Pause, Suspend:
+		if p := m.process; p != nil && !p.paused {
+			if p.pause(f.For); f.Kind == Suspend {
+				p.born, m.wrongClock = p.born+f.For, true
+			}
 		}
+	case Relapse:
+		m.relapses = 1 + m.random.IntN(3)
+		m.end(Kill, f.For)
 	case Partition, Deaf, Mute:
 		m.cutOff(f)
 	case Sever:
@@ -106,6 +112,19 @@ func (m *machine) cutPower(downFor time.Duration) {
 		_, _ = p.log.Sync() // the write that the cut tears
 	}
 	m.end(PowerCut, downFor)
+}
+
+// relapse cuts the power soon after a process first publishes something recent.
+func (p *process) relapse() {
+	if head := p.archive.Head(); p.relapses == 0 || p.relapsing || head == nil || head.Result.Time < p.trueTime()-3*protocol.Second {
+		return
+	}
+	p.relapses, p.relapsing = p.relapses-1, true
+	p.after(p.upTo(pick(dice{p.random}, 10*time.Millisecond, 300*time.Millisecond)), func() {
+		if p.now < p.Storm {
+			p.cutPower(p.upTo(time.Second))
+		}
+	})
 }
 
 func (m *machine) cutOff(f Fault) {

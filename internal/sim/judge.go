@@ -33,8 +33,9 @@ const (
 // judge sees what clients make, what leaves each machine and what each publishes.
 type judge struct {
 	*world
-	txs  map[protocol.Ref]*transaction
-	runs map[pool.Key][]pool.Item // by short name
+	txs      map[protocol.Ref]*transaction
+	runs     *pool.Pool // every frame and every part of one, for good
+	phantoms int
 
 	signers []signer // by operator
 	// reports has each operator's first stamp of each reference, from the wire.
@@ -56,7 +57,7 @@ type transaction struct {
 }
 
 func (w *world) openJudge() {
-	w.judge = judge{world: w, txs: map[protocol.Ref]*transaction{}, runs: map[pool.Key][]pool.Item{},
+	w.judge = judge{world: w, txs: map[protocol.Ref]*transaction{}, runs: pool.New(),
 		segments: map[protocol.Hash]bool{}, blocks: map[protocol.Hash]*consensus.Block{}, commits: map[protocol.Commit]*pool.Set{},
 		chain: []protocol.Hash{consensus.GenesisBlock(w.Operators).Hash()}, results: map[uint64]protocol.Result{},
 		sequence: map[uint64]protocol.Entry{}, positions: map[protocol.ID]uint64{}}
@@ -68,10 +69,20 @@ func (w *world) openJudge() {
 
 func (j *judge) made(item pool.Item) {
 	j.txs[item.Ref] = &transaction{item, item.Body.Verify(j.genesis.Network(), item.ID)}
-	j.framed(pool.MentionOf([]pool.Item{item}))
 }
 
-func (j *judge) framed(run pool.Mention) { j.runs[run.Key] = run.Long.Items }
+// framed learns the names of all that an operator may list of a frame.
+func (j *judge) framed(frame []pool.Item) {
+	for mask := 1; mask < 1<<len(frame); mask++ {
+		var part []pool.Item
+		for i, item := range frame {
+			if mask>>i&1 == 1 {
+				part = append(part, item)
+			}
+		}
+		j.runs.Resolve(pool.MentionOf(part))
+	}
+}
 
 // published reads what a client of p could now be given.
 func (j *judge) published(p *process) {
@@ -186,7 +197,7 @@ func (j *judge) finalFrontier(lane int) protocol.Stamp {
 // operators ever listed them and the body may have gone with them.
 func (j *judge) unfinished() (count int) {
 	for ref := range j.txs {
-		faulty, honest := false, false
+		faulty, honest := j.Lying, false
 		for operator, reports := range j.reports {
 			if _, listed := reports[ref]; listed {
 				faulty, honest = faulty || j.everFaulty(operator), honest || !j.everFaulty(operator)
@@ -196,7 +207,7 @@ func (j *judge) unfinished() (count int) {
 			count++
 		}
 	}
-	return count
+	return count + j.phantoms
 }
 
 func (j *judge) everFaulty(operator int) bool {
@@ -209,7 +220,6 @@ func (j *judge) conclude() {
 	if j.RetainBytes == 0 && uint64(len(j.sequence)) != j.head.Result.Size {
 		j.violate(RuleSequence, "%d entries were served of %d", len(j.sequence), j.head.Result.Size)
 	}
-	j.checkOrdered()
 	j.checkBatches()
 	if reports, whole := j.readReports(); whole {
 		j.see("histories read whole")

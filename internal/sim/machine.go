@@ -18,7 +18,9 @@ const dataDirectory = "data"
 type machine struct {
 	*world
 	index, operator int
-	twin            bool
+	twin, lost      bool
+	liar            *liar // or nil
+	relapses        int
 	disk            *disk.Memory
 	process         *process // nil while it is down
 	downUntil       time.Duration
@@ -62,7 +64,7 @@ func (m *machine) String() string {
 }
 
 // faulty reports whether the operator counts towards f now.
-func (m *machine) faulty() bool { return m.twin || m.stale || m.damaged || m.wrongClock }
+func (m *machine) faulty() bool { return m.twin || m.lost || m.stale || m.damaged || m.wrongClock }
 
 func (m *machine) bootAfter(delay time.Duration) {
 	m.downUntil = max(m.downUntil, min(m.now+delay, max(m.Storm, m.now)))
@@ -102,8 +104,12 @@ func (p *process) open() (err error) {
 	if p.trace != nil {
 		logger = slog.New(slog.NewTextHandler(voice{p.machine}, &slog.HandlerOptions{ReplaceAttr: withoutTime}))
 	}
-	p.replica, err = replica.Open(replica.Config{Genesis: p.genesis, Key: p.keys[p.operator], Self: p.operator, Log: p.log,
-		Archive: p.archive, Env: p, Logger: logger, Nonce: p.random.Uint64() | 1})
+	config := replica.Config{Genesis: p.genesis, Key: p.keys[p.operator], Self: p.operator, Log: p.log,
+		Archive: p.archive, Env: p, Logger: logger, Nonce: p.random.Uint64() | 1}
+	if p.liar != nil {
+		config.Author = p.liar
+	}
+	p.replica, err = replica.Open(config)
 	return err
 }
 

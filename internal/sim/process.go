@@ -36,6 +36,7 @@ type process struct {
 	judged uint64 // the judge has read the feed up to here
 	// rejoining holds until a process on a swapped disk is through its start-up exchange.
 	rejoining bool
+	relapsing bool
 }
 
 type durable struct {
@@ -112,7 +113,7 @@ func (p *process) receive(from *process, class peer.Class, message []byte) {
 	} else {
 		event, err = p.replica.Decode(from.operator, message)
 	}
-	if err != nil && !from.twin && p.log.Err() == nil {
+	if err != nil && !from.twin && !p.twin && p.log.Err() == nil {
 		p.violate(RuleMessage, "%v refuses a %v message of %v: %v", p.machine, class, from.machine, err)
 	}
 	p.post(event)
@@ -136,8 +137,13 @@ func (p *process) Send(to int, class peer.Class, message []byte) {
 	}
 	sent := false
 	for operator := range p.Operators {
-		if operator != p.operator && (to == operator || to == replica.Everyone) {
+		if operator == p.operator || to != operator && to != replica.Everyone {
+			continue
+		}
+		if p.liar == nil {
 			sent = p.transmit(p, operator, class, message) || sent
+		} else if tampered := p.liar.tamper(message); tampered != nil {
+			sent = p.transmit(p, operator, class, tampered) || sent
 		}
 	}
 	if sent {
@@ -173,6 +179,7 @@ func (p *process) Go(stage replica.Stage, work func() replica.Event) {
 	p.after(p.stageDue[stage]-p.now, func() {
 		if p.post(work()); stage == replica.Store && !p.dead {
 			p.judge.published(p)
+			p.relapse()
 		}
 	})
 }
@@ -181,6 +188,8 @@ func (p *process) Go(stage replica.Stage, work func() replica.Event) {
 func (p *process) Fail(err error) {
 	switch {
 	case p.dead:
+	case p.liar != nil:
+		p.end(Kill, p.upTo(time.Second)+time.Second)
 	case !diskFailed(err) || !p.failing && !p.full:
 		p.violate(RuleHalt, "%v stops: %v", p.machine, err)
 	case p.failing:
@@ -193,9 +202,6 @@ func (p *process) Fail(err error) {
 }
 
 func (p *process) pause(length time.Duration) {
-	if p.paused {
-		return
-	}
 	p.paused = true
 	p.world.after(length, func() {
 		p.paused = false

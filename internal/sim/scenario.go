@@ -23,6 +23,10 @@ type Scenario struct {
 	RetainBytes int64
 	// Twins are the operators whose key runs on two machines.
 	Twins []int
+	// Lying makes the twins sign nonsense too.
+	Lying bool
+	// Lost is how many more operators die for good as the storm ends, if f allows.
+	Lost int
 	// Storm is when every fault ends.
 	Storm  time.Duration
 	Faults []Fault
@@ -38,6 +42,7 @@ const (
 	Kill      Kind = "kill"      // the process dies and the page cache does not
 	Stop      Kind = "stop"      // an orderly shutdown
 	Pause     Kind = "pause"
+	Relapse   Kind = "relapse"   // a kill, and power cuts as soon as it has caught up
 	Partition Kind = "partition" // from all others
 	Deaf      Kind = "deaf"      // hears none of the others
 	Mute      Kind = "mute"      // is heard by none of the others
@@ -51,6 +56,7 @@ const (
 	FullDisk  Kind = "full disk"
 
 	WrongClock Kind = "wrong clock" // restarts with its wall clock off by Amount, for good
+	Suspend    Kind = "suspend"     // a pause in which the monotonic clock stands still
 	OldDisk    Kind = "old disk"    // restarts from a backup that is Amount old
 	EmptyDisk  Kind = "empty disk"
 	Damage     Kind = "damage" // bits of synced data flip
@@ -75,8 +81,8 @@ func (f Fault) String() string {
 
 func (s Scenario) String() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "seed %d: %d operators, twins %v, tick %v, expiry %v, delay %v, a frame every %v, retain %d, storm of %v",
-		s.Seed, s.Operators, s.Twins, s.Tick, s.MaxExpiry, s.Delay, s.Gap, s.RetainBytes, s.Storm)
+	fmt.Fprintf(&b, "seed %d: %d operators, twins %v (lying %t), %d lost, tick %v, expiry %v, delay %v, a frame every %v, retain %d, storm of %v",
+		s.Seed, s.Operators, s.Twins, s.Lying, s.Lost, s.Tick, s.MaxExpiry, s.Delay, s.Gap, s.RetainBytes, s.Storm)
 	for _, f := range s.Faults {
 		fmt.Fprintf(&b, "\n  %v", f)
 	}
@@ -84,7 +90,7 @@ func (s Scenario) String() string {
 }
 
 // kinds repeats those that have the most ways to go wrong.
-var kinds = []Kind{PowerCut, PowerCut, PowerCut, Kill, Stop, Pause, Partition, Partition, Deaf, Mute, Sever, Tangle, Coup, Flaky, SlowLinks,
+var kinds = []Kind{PowerCut, PowerCut, PowerCut, Kill, Stop, Pause, Suspend, Relapse, Partition, Partition, Deaf, Mute, Sever, Tangle, Coup, Flaky, SlowLinks,
 	SlowDisk, SlowStage, FullDisk, WrongClock, OldDisk, OldDisk, EmptyDisk, Damage}
 
 // dice draws a scenario.
@@ -111,8 +117,12 @@ func Draw(seed uint64) Scenario {
 	if d.IntN(6) == 0 {
 		s.RetainBytes = 200 << 10
 	}
-	if f := (s.Operators - 1) / 4; d.IntN(5) == 0 {
-		s.Twins = d.Perm(s.Operators)[:1+d.IntN(f)]
+	if f := (s.Operators - 1) / 4; d.IntN(4) == 0 {
+		s.Twins, s.Lying = d.Perm(s.Operators)[:1+d.IntN(f)], d.IntN(2) == 0
+	}
+	s.Lost = pick(d, 0, 0, 2)
+	if d.IntN(16) == 0 {
+		s.Gap /= 10
 	}
 	var some []Kind
 	for range 1 + d.IntN(6) {

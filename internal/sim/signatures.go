@@ -84,16 +84,15 @@ func (j *judge) sent(m *machine, message []byte) {
 
 func (j *judge) segment(p *lane.Packed) {
 	reports := j.reports[p.Lane]
-	p.Lookup(func(m pool.Mention) *pool.Run {
-		var txs []*pool.Tx
-		for _, item := range j.runs[m.Key] {
-			txs = append(txs, &pool.Tx{Ref: item.Ref})
-		}
-		return pool.NewRun(txs)
-	})
+	if j.machines[p.Lane].liar != nil {
+		return
+	}
+	if !p.Lookup(j.runs.Find) {
+		j.violate(RuleContent, "lane %d lists what no client sent", p.Lane)
+	}
 	segment, err := p.Unpack()
 	if err != nil {
-		j.violate(RuleContent, "lane %d lists what no client sent", p.Lane)
+		j.violate(RuleContent, "lane %d: %v", p.Lane, err)
 	}
 	for _, e := range segment.Entries {
 		for i, tx := range e.Run.Txs {

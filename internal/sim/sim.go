@@ -122,7 +122,11 @@ func (w *world) begin() {
 		w.addMachine(operator)
 	}
 	for _, operator := range w.Twins {
-		w.addMachine(operator).twin, w.machines[operator].twin = true, true
+		for _, m := range []*machine{w.machines[operator], w.addMachine(operator)} {
+			if m.twin = true; w.Lying {
+				m.liar = m.newLiar()
+			}
+		}
 	}
 	w.openNetwork()
 	w.openJudge()
