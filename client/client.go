@@ -97,7 +97,7 @@ func New(config Config) (*Client, error) {
 	c := &Client{
 		config:   config,
 		genesis:  g,
-		gathered: make(chan submission, protocol.MaxFrameItems),
+		gathered: make(chan submission, gatherQueue),
 		woken:    make(chan struct{}, 1),
 		pending:  make(map[protocol.ID]*item),
 	}

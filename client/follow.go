@@ -95,7 +95,7 @@ func (f *feed) read(ctx context.Context, l *link) error {
 	defer func() {
 		s.close()
 		for pending := range pages { // draining lets the reader end
-			<-pending.verdict
+			<-pending.verdict //nolint:errcheck // The page is dropped; this only waits for its goroutine.
 		}
 	}()
 

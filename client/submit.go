@@ -12,6 +12,10 @@ import (
 // operators handle and report far more cheaply than single transactions.
 const gatherGap = 500 * time.Microsecond
 
+// gatherQueue is how many calls queue without blocking. Those that block still join
+// the same frame, and a longer queue would be most of an idle client's memory.
+const gatherQueue = 256
+
 type submission struct {
 	tx      protocol.Tx
 	outcome chan Outcome

@@ -22,6 +22,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	"tidewater/internal/wal"
 	"tidewater/protocol"
@@ -87,7 +88,7 @@ type Archive struct {
 
 	// mu guards the fields below, briefly. Changing open or shelves takes both locks.
 	mu        sync.Mutex
-	head      *protocol.Certificate
+	head      atomic.Pointer[protocol.Certificate] // Written under mu. Every stream reads it, so they take no lock.
 	held      holdings
 	open      *table
 	shelves   []*shelf // Replaced, never changed.
@@ -122,23 +123,15 @@ func Open(log *wal.Log, genesis *protocol.Genesis, options Options) (*Archive, e
 // Head returns the newest certificate, or nil if there is none. After a
 // restart it may lack the last empty pages.
 func (a *Archive) Head() *protocol.Certificate {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.head
+	return a.head.Load()
 }
 
 // Size returns the number of positions that Head certifies, held or not.
 func (a *Archive) Size() uint64 {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.size()
-}
-
-func (a *Archive) size() uint64 {
-	if a.head == nil {
-		return 0
+	if head := a.Head(); head != nil {
+		return head.Result.Size
 	}
-	return a.head.Result.Size
+	return 0
 }
 
 // First returns the lowest position that retention has not deleted.
@@ -198,8 +191,8 @@ func (a *Archive) Wait(ctx context.Context, position uint64) error {
 // absent says why a position is not held. The caller holds mu.
 func (a *Archive) absent(position uint64) error {
 	switch {
-	case position >= a.size():
-		return protocol.Errorf(protocol.CodeNotFound, "position %d is not final here yet: the feed has %d", position, a.size())
+	case position >= a.Size():
+		return protocol.Errorf(protocol.CodeNotFound, "position %d is not final here yet: the feed has %d", position, a.Size())
 	case position < a.pruned.top:
 		return protocol.Errorf(protocol.CodePruned, "position %d was pruned: this node keeps the feed from %d", position, a.pruned.top)
 	}

@@ -130,7 +130,7 @@ func (a *Archive) seal(resume wal.Loc) {
 		resume = a.log.End()
 	}
 	a.mu.Lock()
-	c := catalog{shelf: last, resume: resume, nextHeight: a.nextHeight, pruned: a.pruned, head: a.head}
+	c := catalog{shelf: last, resume: resume, nextHeight: a.nextHeight, pruned: a.pruned, head: a.Head()}
 	a.mu.Unlock()
 	for _, s := range shelves[:len(shelves)-1] {
 		c.earlier.include(s.bounds)

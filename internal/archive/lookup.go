@@ -87,9 +87,9 @@ func (a *Archive) unknown(id protocol.ID) error {
 		if e, ok := a.held.find(position); ok {
 			return earliest <= e.table.latest
 		}
-		return earliest <= a.head.Result.Time
+		return earliest <= a.Head().Result.Time
 	}
-	if holes := a.held.holes(Range{a.pruned.top, a.size()}); len(holes) > 0 && mayLieBelow(holes[len(holes)-1].To) {
+	if holes := a.held.holes(Range{a.pruned.top, a.Size()}); len(holes) > 0 && mayLieBelow(holes[len(holes)-1].To) {
 		return protocol.Errorf(protocol.CodeNotHeld, "transaction %v may be in a part of the feed that this node has not fetched yet", id)
 	}
 	if a.pruned.top > 0 && id.Expiry() <= a.pruned.maxExpiry {

@@ -64,7 +64,8 @@ func (a *Archive) restore(catalogs []*catalog) {
 		return
 	}
 	newest := catalogs[len(catalogs)-1]
-	a.resume, a.nextHeight, a.pruned, a.head = max(a.resume, newest.resume), newest.nextHeight, newest.pruned, newest.head
+	a.resume, a.nextHeight, a.pruned = max(a.resume, newest.resume), newest.nextHeight, newest.pruned
+	a.head.Store(newest.head)
 	if oldest := catalogs[0]; oldest.shelf.previous < a.log.First() {
 		a.pruned.include(oldest.earlier)
 	}

@@ -115,7 +115,7 @@ func (a *Archive) Missing() []Range {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	r := Range{a.pruned.top, a.size()}
+	r := Range{a.pruned.top, a.Size()}
 	if a.options.RetainBytes > 0 {
 		// Half of the log is left to reports and checkpoints.
 		room := uint64(a.options.RetainBytes) / 2 / max(a.meanBytes, 1)

@@ -68,7 +68,7 @@ func (a *Archive) Import(p *protocol.Proven) error {
 	defer a.writing.Unlock()
 	a.store(&page)
 	a.mu.Lock()
-	if p.End() >= a.size() {
+	if p.End() >= a.Size() {
 		a.recent.add(&page, a.options.RecentBytes)
 	}
 	a.advance(p.Certificate)
@@ -154,20 +154,20 @@ func (a *Archive) index(loc wal.Loc, entries []protocol.Entry, txs []protocol.Tx
 	defer a.mu.Unlock()
 	a.held.add(a.open.addPiece(loc, entries, oldest), a.open)
 	a.meanBytes = (7*a.meanBytes + mean) / 8
-	if entries[0].Position < a.size() {
+	if entries[0].Position < a.Size() {
 		a.announce()
 	}
 }
 
 // advance moves the head forward. The caller holds mu.
 func (a *Archive) advance(c *protocol.Certificate) {
-	if c == nil || a.head != nil && c.Result.Height <= a.head.Result.Height {
+	if head := a.Head(); c == nil || head != nil && c.Result.Height <= head.Result.Height {
 		return
 	}
-	if c.Result.Size > a.size() {
+	grows := c.Result.Size > a.Size()
+	if a.head.Store(c); grows {
 		a.announce()
 	}
-	a.head = c
 }
 
 func bodyBytes(txs []protocol.Tx) (total int) {

@@ -7,6 +7,7 @@
 package gateway
 
 import (
+	"sync"
 	"time"
 
 	"tidewater/protocol"
@@ -85,10 +86,16 @@ type Item struct {
 // Source is one client connection. All HTTP calls share one Source, whose
 // transactions are always verified.
 type Source struct {
-	// Attachment is for the backend's own state. The gateway never touches it.
-	Attachment any
+	drop       func(*protocol.Error)
+	attach     sync.Once
+	attachment any
+}
 
-	drop func(*protocol.Error)
+// Attachment returns the backend's own state for s, which the first call makes.
+// It is safe for concurrent use.
+func (s *Source) Attachment(create func() any) any {
+	s.attach.Do(func() { s.attachment = create() })
+	return s.attachment
 }
 
 // Drop tells the client that it sent a badly signed transaction and closes the

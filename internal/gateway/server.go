@@ -35,6 +35,8 @@ type Config struct {
 	// VerifyAll checks every signature at the door, as a node must that passes
 	// transactions on in its own name.
 	VerifyAll bool
+	// Agree is passed to admit.New.
+	Agree func(wish float32) float32
 	// MaxStreams replaces DefaultMaxStreams unless it is zero.
 	MaxStreams int
 	// Outbox, if set, is called for each stream. It is for tests of clients.
@@ -74,6 +76,9 @@ type Server struct {
 
 	readers, replays                        chan struct{} // a token for each read under way
 	streams, sockets, feedCalls, unfinished atomic.Int64
+	// shut says that nothing is admitted. Every heartbeat asks, and a crowd of them
+	// would hold up transactions at the controller's lock.
+	shut atomic.Bool
 	// Every call holds calls for reading, so that Serve can wait for them all.
 	calls sync.RWMutex
 }
@@ -93,7 +98,7 @@ func New(config Config) *Server {
 		maxStreams:     min(cmp.Or(config.MaxStreams, DefaultMaxStreams), int(connectionLimit()*7/8)),
 		maxConnections: connectionLimit(),
 		started:        time.Now(),
-		admission:      admit.New(),
+		admission:      admit.New(config.Agree),
 		watches:        newWatchTable(config.Archive.Size()),
 		pages:          pageCache{byFrom: map[uint64]*encodedPage{}},
 		replays:        make(chan struct{}, archiveReplays),
@@ -168,6 +173,7 @@ func every(ctx context.Context, interval time.Duration, do func()) {
 
 func (s *Server) observeLoad() {
 	s.admission.Observe(time.Since(s.started), admit.Load{Size: s.archive.Size(), Lag: s.backend.State().Lag})
+	s.shut.Store(s.admission.Level() == 0)
 }
 
 func (s *Server) sweepWatches() { s.watches.sweep(s.backend.State().Clock, s.head().Time) }
@@ -178,7 +184,7 @@ func (s *Server) unready(state State) string {
 		return fmt.Sprintf("the feed trails the clock by %s", state.Lag.Round(100*time.Millisecond))
 	}
 	// Admission sees the lag up to admit.Interval late.
-	if state.Behind == "" && s.admission.Level() == 0 {
+	if state.Behind == "" && s.shut.Load() {
 		return "it is not admitting transactions"
 	}
 	return state.Behind

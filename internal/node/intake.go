@@ -24,8 +24,6 @@ type intake struct {
 	mutex   sync.Mutex
 	tickets []*ticket
 	waiting atomic.Int64 // transactions in them
-
-	sources sync.Mutex // guards each gateway.Source's Attachment
 }
 
 type ticket struct {
@@ -56,7 +54,7 @@ func (t *ticket) Done(s gateway.Submission) {
 	in.waiting.Add(int64(len(s.Txs)))
 	t.arrivals = t.room[:0]
 	for part := range slices.Chunk(s.Txs, pool.MaxRun) {
-		a := replica.Arrival{Stamp: t.stamp, Source: in.sourceOf(s.Source), Forward: s.Forward}
+		a := replica.Arrival{Stamp: t.stamp, Source: sourceOf(s.Source), Forward: s.Forward}
 		items := make([]pool.Item, len(part))
 		for i, tx := range part {
 			items[i] = pool.Item{Body: tx.Body, ID: tx.ID, Ref: tx.Ref}
@@ -79,13 +77,10 @@ func mark(flags *[]bool, i, count int, set bool) {
 	(*flags)[i] = true
 }
 
-func (in *intake) sourceOf(s *gateway.Source) *pool.Source {
-	in.sources.Lock()
-	defer in.sources.Unlock()
-	if s.Attachment == nil {
-		s.Attachment = &pool.Source{Drop: func() { s.Drop("a transaction is badly signed") }}
-	}
-	return s.Attachment.(*pool.Source)
+func sourceOf(s *gateway.Source) *pool.Source {
+	return s.Attachment(func() any {
+		return &pool.Source{Drop: func() { s.Drop("a transaction is badly signed") }}
+	}).(*pool.Source)
 }
 
 // take appends the frames that are ready, in order, and returns the time up to
