@@ -8,7 +8,7 @@
 // heaviest lose first, and operators whose levels differ admit nested sets.
 //
 // The level is AccountLimit until the feed falls behind. It then follows from
-// the feed's rate and lag, which all operators see alike.
+// the feed's rate and lag, and a Poll makes it the same at all operators.
 //
 // The package has no clock or goroutine. A Controller is safe for concurrent use.
 package admit
@@ -44,6 +44,8 @@ type Request struct {
 
 // Controller holds the accounts' rates and the level.
 type Controller struct {
+	agree func(wish float32) float32
+
 	mu       sync.Mutex
 	meter    *meter
 	scores   histogram
@@ -52,8 +54,12 @@ type Controller struct {
 	admitted uint64
 }
 
-// New returns a Controller that refuses only accounts over their limit.
-func New() *Controller { return &Controller{meter: newMeter(), level: AccountLimit} }
+// New returns a Controller that refuses only accounts over their limit. agree,
+// unless nil, turns the level that this node wishes for into the one to apply:
+// see Poll.
+func New(agree func(wish float32) float32) *Controller {
+	return &Controller{agree: agree, meter: newMeter(), level: AccountLimit}
+}
 
 // Decide sets each request's Refusal. now is the time on a monotonic clock.
 func (c *Controller) Decide(now time.Duration, requests []Request) {
@@ -120,6 +126,9 @@ func (c *Controller) Observe(now time.Duration, load Load) {
 		c.level = AccountLimit
 	default:
 		c.level = min(c.scores.quantile(rate/offered), AccountLimit)
+	}
+	if c.agree != nil {
+		c.level = c.agree(c.level)
 	}
 }
 

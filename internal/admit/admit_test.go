@@ -49,7 +49,7 @@ func newNetwork(capacity float64) *network {
 	random := rand.New(rand.NewPCG(3, 4))
 	return &network{
 		random: random, accounts: rand.NewZipf(random, 1.1, 8, 2_000_000),
-		operators: []*Controller{New(), New(), New()},
+		operators: []*Controller{New(nil), New(nil), New(nil)},
 		capacity:  capacity, delay: 450 * time.Millisecond, history: []progress{{}},
 	}
 }
@@ -231,7 +231,7 @@ func TestASlowNetworkIsNotTakenForOverloadForLong(t *testing.T) {
 
 // admittedRate sends from one account for 25 s and measures the last 20.
 func admittedRate(rate int, next func() Request) (admitted float64) {
-	controller := New()
+	controller := New(nil)
 	requests := make([]Request, rate/int(time.Second/step))
 	for now := time.Duration(0); now < 25*time.Second; now += step {
 		for i := range requests {

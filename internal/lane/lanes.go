@@ -104,7 +104,7 @@ func (l *Lanes) Wanted(h *Header, hash protocol.Hash) bool {
 	}
 	// Operators would hand one from the far future round for ever, as no cut takes it.
 	timely := h.Frontier >= l.watermark-staleAfter && h.Frontier <= l.now.Clock+staleAfter
-	return timely || h.Height <= max(c.fetch.needed+maxCutSegments, l.ackedBy(h.Lane, l.g.F()+1))
+	return timely && !l.Muted(h.Lane) || h.Height <= max(c.fetch.needed+maxCutSegments, l.ackedBy(h.Lane, l.g.F()+1))
 }
 
 // Add takes in a segment that is in the log.
@@ -267,6 +267,9 @@ func (l *Lanes) Supported() protocol.Stamp {
 		return l.chains[lane].acked.Frontier
 	})
 }
+
+// Watermark returns that of the last final block.
+func (l *Lanes) Watermark() protocol.Stamp { return l.watermark }
 
 // Frontier returns how far this node holds a lane, in time.
 func (l *Lanes) Frontier(lane int) protocol.Stamp { return l.chains[lane].have.Frontier }

@@ -77,6 +77,8 @@ func (n *node) handle(ctx context.Context, from int, class peer.Class, message [
 		if reply, err = n.clock.Handle(from, message[1:]); reply != nil {
 			n.probe(from, reply)
 		}
+	case message[0] == replica.TagLevel:
+		err = n.poll.Hear(time.Since(n.began), from, message[1:])
 	default:
 		event, err = n.replica.Decode(from, message)
 	}
@@ -96,6 +98,19 @@ func (n *node) connected(ctx context.Context, operator int, class peer.Class) {
 
 func (n *node) probe(to int, message []byte) {
 	env{n}.Send(to, peer.Urgent, append([]byte{replica.TagClock}, message...))
+}
+
+// agree shares the level of admission that this node wishes for, and returns the
+// one that all apply. A node that is cut off hears no wishes, and shuts by itself.
+func (n *node) agree(wish float32) float32 {
+	now := time.Since(n.began)
+	if message := n.poll.Wish(now, n.self, wish); message != nil {
+		n.mesh.Broadcast(peer.Urgent, append([]byte{replica.TagLevel}, message...))
+	}
+	if !n.status.Load().Following {
+		return 0
+	}
+	return n.poll.Level(now)
 }
 
 func (n *node) runClock(ctx context.Context) {

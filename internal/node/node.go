@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"tidewater/internal/admit"
 	"tidewater/internal/archive"
 	"tidewater/internal/clock"
 	"tidewater/internal/disk"
@@ -56,6 +57,10 @@ type Config struct {
 	Outbox  func() gateway.Outbox
 }
 
+// recentBytes is how much of the feed is served from memory: two seconds of a
+// burst. The pool holds the same bodies for longer, so it costs little.
+const recentBytes = 256 << 20
+
 type node struct {
 	Config
 	self    int
@@ -66,6 +71,8 @@ type node struct {
 	mesh    *peer.Mesh
 	replica *replica.Replica
 	metrics *metrics
+	poll    *admit.Poll
+	began   time.Time
 
 	intake intake
 	events chan replica.Event
@@ -94,7 +101,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer stop(nil)
 	n := &node{Config: config, self: self, stop: stop, events: make(chan replica.Event, maxEvents), syncs: newQueue[durable](),
 		clock: clock.New(clock.Config{Operators: config.Genesis.N(), Wall: config.Wall}), exports: make(chan struct{}, maxExports),
-		complaints: rate.Sometimes{Interval: time.Second}}
+		complaints: rate.Sometimes{Interval: time.Second}, poll: admit.NewPoll(config.Genesis.N()), began: time.Now()}
 	n.intake.clock, n.metrics = n.clock, newMetrics(n)
 	for stage := range n.stages {
 		n.stages[stage] = newQueue[func() replica.Event]()
@@ -125,7 +132,7 @@ func (n *node) open() (err error) {
 	if err := claim(n.FS, n.DataDir, n.Genesis, n.self); err != nil {
 		return err
 	}
-	n.archive, err = archive.Open(n.log, n.Genesis, archive.Options{RetainBytes: n.RetainBytes, OnDamage: func(err error) {
+	n.archive, err = archive.Open(n.log, n.Genesis, archive.Options{RetainBytes: n.RetainBytes, RecentBytes: recentBytes, OnDamage: func(err error) {
 		n.Logger.Error("stored data is damaged, and will be fetched from peers", "error", err)
 	}})
 	if err != nil {
@@ -169,7 +176,7 @@ func (n *node) serve(ctx context.Context) error {
 		return err
 	}
 	door := gateway.New(gateway.Config{Genesis: n.Genesis, Backend: backend{n}, Archive: n.archive, Logger: n.Logger,
-		Outbox: n.Outbox, Metrics: n.metrics.registry, Status: func() any { return n.summary() },
+		Outbox: n.Outbox, Metrics: n.metrics.registry, Agree: n.agree, Status: func() any { return n.summary() },
 		Routes: map[string]http.Handler{"GET /v1/reports": http.HandlerFunc(n.serveReports)}})
 
 	var group sync.WaitGroup

@@ -24,12 +24,13 @@ const (
 	tagFork      = 8
 	TagVouch     = 9
 	tagCatchup   = 10
+	TagLevel     = 11 // of admission; the node's own too
 )
 
 // ClassOf returns the link on which a kind of message travels, and whose limits it obeys.
 func ClassOf(tag byte) peer.Class {
 	switch tag {
-	case TagClock, TagConsensus:
+	case TagClock, TagConsensus, TagLevel:
 		return peer.Urgent
 	case tagCatchup:
 		return peer.Bulk

@@ -76,7 +76,7 @@ func (r *Replica) admit(a *Arrival) {
 	}
 	// What another lane lists must be ordered anyway, so refusing it saves nothing.
 	refused := a.Refused
-	if run.Listers.Len() > r.Genesis.F() && r.current() {
+	if run.Listers.Len() > r.Genesis.F() && r.following() {
 		refused = nil
 	}
 	a.Source.Sent += r.list(run, a.Stamp, r.formFor(a, run), func(i int) bool { return refused != nil && refused[i] })

@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/lane"
 	"tidewater/internal/pool"
+	"tidewater/protocol"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	maxRelays = 1 << 16
 	// maxSwept bounds the bodies asked for at one checkpoint.
 	maxSwept = 8192
+	// maxSweptLonely bounds how many of the references that f or fewer lanes list it looks at.
+	maxSweptLonely = 1 << 16
 )
 
 // relayAllowance bounds the transactions that one lane's word alone can bring
@@ -32,12 +35,14 @@ type relay struct {
 	first, again []relayed // each in order of due time
 	queued       []int     // by lane
 	allowed      []bucket  // by lane
+	swept        bucket
 	sweeps       int
 }
 
 type relayed struct {
 	run         *pool.Run
 	lane, tries int
+	stamp       protocol.Stamp // in that lane
 	due         time.Duration
 	asked       pool.Set
 }
@@ -57,22 +62,24 @@ func (r *Replica) noteListed(s *lane.Segment) {
 		if run.Listed {
 			continue
 		}
-		run.Listers.Add(s.Lane)
-		if !r.tryRelay(run) && !run.Queued && r.relay.queued[s.Lane] < maxRelays && !r.joining.active() {
+		if run.Listers.Add(s.Lane); run.Listers.Len() == 1 && run.Whole() {
+			r.inspect(run, s.Lane)
+		}
+		if !r.tryRelay(run, e.Stamp) && !run.Queued && r.relay.queued[s.Lane] < maxRelays && !r.joining.active() {
 			run.Queued = true
 			r.relay.queued[s.Lane]++
-			r.relay.first = append(r.relay.first, relayed{run: run, lane: s.Lane, due: r.now.Since + grace})
+			r.relay.first = append(r.relay.first, relayed{run: run, lane: s.Lane, stamp: e.Stamp, due: r.now.Since + grace})
 		}
 	}
 }
 
 // tryRelay lists a run if it can, and reports whether nothing is left to do.
-// A node that is behind waits, since most of what it lacks is ordered already.
-func (r *Replica) tryRelay(run *pool.Run) bool {
+// An old run waits until the node is current, since it is most likely ordered.
+func (r *Replica) tryRelay(run *pool.Run, stamp protocol.Stamp) bool {
 	if run.Listed {
 		return true
 	}
-	if !r.current() || !r.reporting() {
+	if !r.current() && r.now.Clock-stamp > maxLag || !r.following() || !r.reporting() {
 		return false
 	}
 	open := 0
@@ -103,7 +110,7 @@ func (r *Replica) tryRelay(run *pool.Run) bool {
 
 func (r *Replica) charge(listers pool.Set, txs int) bool {
 	for l := range r.relay.allowed {
-		if listers.Has(l) && r.relay.allowed[l].take(r.relayAllowance(), r.now.Since, txs) {
+		if listers.Has(l) && !r.lanes.Muted(l) && r.relay.allowed[l].take(r.relayAllowance(), r.now.Since, txs) {
 			return true
 		}
 	}
@@ -117,8 +124,13 @@ func (r *Replica) supplied(from int, runs []pool.Mention) {
 		if _, asked := r.inbox.asked[m.Key]; !asked && len(r.inbox.waiting[from]) == 0 && r.pool.Find(m) == nil {
 			continue
 		}
+		known := r.pool.Find(m)
+		fresh := known == nil || !known.Whole()
 		if run := r.fromPeer(m); run != nil && run.Listers.Len() > 0 {
-			r.tryRelay(run)
+			if fresh && run.Listers.Len() <= r.Genesis.F() && run.Whole() {
+				r.inspect(run, from)
+			}
+			r.tryRelay(run, r.now.Clock)
 		}
 	}
 }
@@ -132,12 +144,15 @@ func (r *Replica) chaseRelays() {
 		for len(*queue) > 0 && (*queue)[0].due <= r.now.Since {
 			next := (*queue)[0]
 			(*queue)[0], *queue = relayed{}, (*queue)[1:]
-			if r.tryRelay(next.run) || next.tries == relayTries {
+			if r.tryRelay(next.run, next.stamp) || next.tries == relayTries {
 				next.run.Queued = false
 				r.relay.queued[next.lane]--
 				continue
 			}
 			if !next.run.Whole() {
+				if next.tries == withheldAfter && next.run.Listers.Len() <= r.Genesis.F() {
+					r.blameListers(next.run)
+				}
 				for _, holder := range r.holders(&next) {
 					wants[holder] = append(wants[holder], next.run.Name())
 				}
@@ -182,16 +197,18 @@ func (r *Replica) nthLister(listers pool.Set, first, nth int) int {
 
 // sweep lists the pending transactions that the own lane still lacks at a
 // checkpoint. It catches what a restart, a limit or a silent peer let slip.
-func (r *Replica) sweep(unreported []*pool.Tx) {
+func (r *Replica) sweep(unreported, lonely []*pool.Tx) {
 	if !r.current() || !r.reporting() {
 		return
 	}
 	var missing []pool.Mention
 	r.relay.sweeps++
-	for i := range unreported {
-		tx := r.pool.Best(unreported[(i+r.relay.sweeps*maxSwept)%len(unreported)])
+	owed := len(unreported)
+	for i, tx := range slices.Concat(r.inTurn(unreported, owed), r.inTurn(lonely, maxSweptLonely)) {
+		tx = r.pool.Best(tx)
 		switch {
 		case tx.Listed || tx.Done || tx.Ref.Expiry() > r.now.Clock+r.Genesis.Params.MaxExpiry:
+		case i >= owed && tx.Body != nil && !r.maySweep(tx):
 		case tx.Body != nil:
 			r.counts.Relayed += uint64(r.list(tx.Single(), r.now.Clock, pool.Refs, func(int) bool { return false }))
 		case len(missing) < maxSwept:
@@ -202,6 +219,15 @@ func (r *Replica) sweep(unreported []*pool.Tx) {
 	for i := range r.Genesis.F() + 1 {
 		r.want(r.nthPeer(r.relay.sweeps*(r.Genesis.F()+1)+i), missing, true)
 	}
+}
+
+// inTurn returns up to count of txs, from a place that moves on with every sweep.
+func (r *Replica) inTurn(txs []*pool.Tx, count int) []*pool.Tx {
+	part := make([]*pool.Tx, min(count, len(txs)))
+	for i := range part {
+		part[i] = txs[(i+r.relay.sweeps*maxSwept)%len(txs)]
+	}
+	return part
 }
 
 // nthPeer counts round the other operators.

@@ -102,6 +102,7 @@ type Replica struct {
 	own     ownLane
 	inbox   inbox
 	relay   relay
+	junk    junk
 	chain   chain
 	joining joining
 	served  []bucket // by peer
@@ -185,6 +186,10 @@ const maxLag = 2 * protocol.Second
 
 // current reports whether the node has ordered nearly all that it has seen.
 func (r *Replica) current() bool { return r.now.Clock-r.chain.result.Time <= maxLag }
+
+// following reports whether the network is making blocks final and this node
+// hears of them, though its own ordering may trail.
+func (r *Replica) following() bool { return r.now.Clock-r.lanes.Watermark() <= maxLag }
 
 // An idle network reports and proposes at idleTick, to spare disks and processors.
 const (

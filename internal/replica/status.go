@@ -27,7 +27,9 @@ type Status struct {
 	// Behind says why the node is not in step with the network, or is empty.
 	Behind string
 	// Result is that of the last block published.
-	Result     protocol.Result
+	Result protocol.Result
+	// Following says that blocks are becoming final, whether or not ordering keeps up.
+	Following  bool
 	Consensus  consensus.Status
 	Signatures sigcheck.Stats
 	Counts     Counts
@@ -40,7 +42,7 @@ type Status struct {
 
 // Status returns a snapshot. Call it between turns.
 func (r *Replica) Status() Status {
-	s := Status{Behind: r.behind(), Result: r.chain.result, Consensus: r.machine.Status(), Signatures: r.checker.Stats(),
+	s := Status{Behind: r.behind(), Result: r.chain.result, Following: r.following(), Consensus: r.machine.Status(), Signatures: r.checker.Stats(),
 		Counts: r.counts, Held: r.pool.Len(), Frontiers: make([]protocol.Stamp, r.Genesis.N())}
 	for l := range s.Frontiers {
 		s.Frontiers[l] = r.lanes.Frontier(l)
