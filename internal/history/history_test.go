@@ -83,7 +83,7 @@ func (s *story) block(held, checkpoint bool) (segment *lane.Segment, at wal.Loc)
 	b := &consensus.Block{Height: s.last.Height + 1, Parent: s.last.Hash(), Cut: make([]consensus.Tip, 5)}
 	b.Cut[0], s.last = consensus.Tip{Height: segment.Height, Hash: segment.Hash, Frontier: segment.Frontier}, b
 	if checkpoint {
-		at = s.Checkpoint(&Checkpoint{Block: b, Mark: s.log.End(), Latest: []*lane.Header{&segment.Header}, Ledger: []byte("ledger")})
+		at = s.Checkpoint(&Checkpoint{Block: b, Mark: max(segment.Oldest, 1), Latest: []*lane.Header{&segment.Header}, Ledger: []byte("ledger")})
 	}
 	s.Final(b, nil)
 	s.sync()
