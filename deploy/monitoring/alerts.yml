@@ -1,0 +1,120 @@
+# Prometheus alert rules for one operator. "page" needs someone now, and "warn" can wait for the morning.
+groups:
+  - name: tidewater
+    rules:
+      - alert: TidewaterDown
+        expr: up{job="tidewater"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The node does not answer."
+          description: "Read the end of its log. It stops itself when its disk is full or fails."
+
+      - alert: TidewaterNotInStep
+        expr: tidewater_in_step == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The node is not in step with the network."
+          description: "/health/ready on the client port says why. Do not restart a node that is catching up."
+
+      - alert: TidewaterFeedLate
+        expr: tidewater_final_lag_seconds > 2
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "The feed is more than 2 s late here, so new transactions are refused."
+          description: "Run tidewater status to see whether it is this node or the network."
+
+      - alert: TidewaterTooFewPeers
+        expr: tidewater_operators - 1 - tidewater_peers_connected > (tidewater_operators - 1) / 4
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "More than f operators are out of reach."
+          description: "Check this machine's network and firewall, then call the other operators."
+
+      - alert: TidewaterEquivocation
+        expr: tidewater_forked_operators + tidewater_double_voting_operators > 0
+        labels: {severity: page}
+        annotations:
+          summary: "An operator has signed conflicting reports or votes."
+          description: "Make sure that only one process has your key. tidewater audit names an operator whose reports fork."
+
+      - alert: TidewaterTransactionStuck
+        expr: tidewater_oldest_pending_age_seconds > 2 and tidewater_final_lag_seconds < 1
+        for: 1m
+        labels: {severity: warn}
+        annotations:
+          summary: "Blocks are final on time, but a transaction has been pending for over 2 s."
+          description: "Look at the valve and at each operator's dissent, then run tidewater audit."
+
+      - alert: TidewaterValveOpen
+        expr: max_over_time(tidewater_valve_floor_seconds[30s]) > 0
+        for: 1m
+        labels: {severity: warn}
+        annotations:
+          summary: "The order is ignoring small leads to keep up."
+          description: "Someone may be planting cycles. Run tidewater audit."
+
+      - alert: TidewaterShedding
+        expr: rate(tidewater_gateway_refusals_total{code="busy"}[1m]) / ignoring (code) rate(tidewater_gateway_transactions_total[1m]) > 0.01
+        for: 2m
+        labels: {severity: warn}
+        annotations:
+          summary: "Over 1% of transactions are refused as busy."
+          description: "The network is over its capacity. Look at the work by stage to see whether this node is the slow one."
+
+      - alert: TidewaterLeadersChurn
+        expr: increase(tidewater_view_changes_total[10m]) > 10
+        labels: {severity: warn}
+        annotations:
+          summary: "The view changed more than 10 times in 10 minutes."
+          description: "Look for an overloaded machine or a bad link among the leaders."
+
+      - alert: TidewaterPeerLagging
+        expr: tidewater_lane_lag_seconds > 2 and ignoring (operator) tidewater_final_lag_seconds < 2
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: "The reports of operator {{ $labels.operator }} are late or have stopped."
+          description: "It counts as one of the f faulty. Tell that operator."
+
+      - alert: TidewaterPeerDissents
+        expr: rate(tidewater_lane_minority_dissents_total[5m]) / (rate(tidewater_lane_pairs_total[5m]) > 5) > 0.4
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: "Operator {{ $labels.operator }} reports over 40% of neighbours in an order that at most f share."
+          description: "Distance can do that too. Compare it with the others at its site, and run tidewater audit."
+
+      - alert: TidewaterSlowDisk
+        expr: rate(tidewater_work_seconds_sum{stage="sync"}[1m]) / rate(tidewater_work_seconds_count{stage="sync"}[1m]) > 0.05
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: "A sync of the log takes over 50 ms on average."
+          description: "Every report and vote waits for one. Give the node a local SSD of its own."
+
+      - alert: TidewaterClockOff
+        expr: abs(tidewater_wall_clock_ahead_seconds) > 0.25
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: "This machine's clock is over 250 ms from the other operators'."
+          description: "The node steers by theirs meanwhile. Mend the time service."
+
+      - alert: TidewaterBadPeerMessages
+        expr: increase(tidewater_bad_peer_messages_total[5m]) > 0
+        labels: {severity: warn}
+        annotations:
+          summary: "A peer sent a malformed or badly signed message."
+          description: "The log names it. Compare the format versions in tidewater version."
+
+      - alert: TidewaterHistoryMissing
+        expr: tidewater_missing_positions > 0 and deriv(tidewater_missing_positions[5m]) >= 0
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: "Part of the feed is missing here, and is not being fetched."
+          description: "The peers may have deleted it. Readers of those positions must use another node."
