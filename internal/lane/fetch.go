@@ -101,6 +101,8 @@ func (l *Lanes) Requests() (requests []Request) {
 			if want.From > c.fetch.needed || want.From <= c.fetch.base || c.fork != nil {
 				want.From = c.fetch.base + 1
 			}
+		case l.Muted(lane):
+			want.To = l.ackedBy(lane, l.g.F()+1)
 		case lane != l.self && c.next(c.have) == nil && c.fork == nil:
 			want.To = l.ackedBy(lane, 1)
 			if c.latest != nil {

@@ -76,9 +76,29 @@ func (l *Lanes) Accuse(f *Fork) bool {
 	c.fork = f
 	c.doubt.frozenUntil = l.now.Since + forkPenalty
 	c.doubt.until = c.doubt.frozenUntil + doubtPenalty
-	c.doubt.benchedUntil = l.now.Since + benchPenalty<<min(c.doubt.forks, maxDoublings)
-	c.doubt.forks++
+	c.doubt.benchedUntil = l.sentence(c)
 	return true
+}
+
+// Mute stops this node from storing a lane that lists junk, but for what a block
+// needs or f+1 others acknowledge. It reports whether that is news.
+func (l *Lanes) Mute(lane int) bool {
+	c := &l.chains[lane]
+	if l.now.Since < c.doubt.mutedUntil {
+		return false
+	}
+	c.doubt.mutedUntil = l.sentence(c)
+	return true
+}
+
+// Muted reports whether a lane is muted, and the others are enough without it.
+func (l *Lanes) Muted(lane int) bool {
+	return l.now.Since < l.chains[lane].doubt.mutedUntil && !l.shorthanded
+}
+
+func (l *Lanes) sentence(c *chain) (until time.Duration) {
+	c.doubt.offences++
+	return l.now.Since + benchPenalty<<min(c.doubt.offences-1, maxDoublings)
 }
 
 // Forks returns the latest evidence against each lane that has forked.
@@ -94,7 +114,8 @@ func (l *Lanes) Forks() (forks []*Fork) {
 // doubt is a leader's policy towards one lane. It never affects validity.
 type doubt struct {
 	frozenUntil, benchedUntil, until time.Duration
-	forks                            int
+	mutedUntil                       time.Duration
+	offences                         int
 
 	askers [2]uint64 // the voters that had to fetch the lane
 	since  time.Duration
@@ -106,17 +127,18 @@ func (l *Lanes) frozen(c *chain) bool {
 
 func (l *Lanes) benched(c *chain) bool { return l.now.Since < c.doubt.benchedUntil }
 
-// needsBench reports whether the watermark needs the lanes that have forked.
+// needsBench reports whether the watermark needs the lanes that have forked or are muted.
 func (l *Lanes) needsBench() bool {
 	reach := func(withBench bool) protocol.Stamp {
 		return highest(l.g.N()-l.g.F(), l.g.N(), func(lane int) protocol.Stamp {
-			if c := &l.chains[lane]; withBench || !l.benched(c) {
+			if c := &l.chains[lane]; withBench || !l.benched(c) && l.now.Since >= c.doubt.mutedUntil {
 				return c.acked.Frontier
 			}
 			return 0
 		})
 	}
-	return reach(false) < reach(true)-benchSlack
+	// How far a muted lane has come is not known here, so the clock stands in for it.
+	return reach(false) < max(reach(true), l.now.Clock-protocol.Second)-benchSlack
 }
 
 // Stalled notes that a voter had to fetch a lane's segments to judge a block.

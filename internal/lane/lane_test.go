@@ -235,6 +235,26 @@ func TestAForkedLaneReturnsOnlyWhenItIsNeeded(t *testing.T) {
 	}
 }
 
+func TestAMutedLaneIsHeardOnlyWhenItIsNeeded(t *testing.T) {
+	w := newWorld(t)
+	w.round(nothing, all...)
+	w.lanes.Mute(4)
+	wanted := func(s *Segment) bool { return w.lanes.Wanted(&s.Header, s.Hash) }
+	last := w.round(nothing, 0, 1, 2, 3)
+	if wanted(last[4]) {
+		t.Fatal("a muted lane is stored")
+	}
+	if w.round(heights(last), 0, 1, 2, 3); !wanted(last[4]) {
+		t.Fatal("what the others acknowledge, and a cut will owe, is not")
+	}
+	for range 100 {
+		last = w.round(nothing, 0, 1, 2)
+	}
+	if !wanted(last[4]) {
+		t.Fatal("it stays muted though the watermark has stopped")
+	}
+}
+
 func TestTrapResumingAfterALostDiskDoesNotForkTheLane(t *testing.T) {
 	w := newWorld(t)
 	agreed := w.round(nothing, all...)

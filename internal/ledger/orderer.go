@@ -71,9 +71,9 @@ type Orderer struct {
 	pending *pendingSet
 	ordered *table // unexpired references that were output, by their count
 
-	reports []report
-	output  []order.Output
-	warmer  warmer
+	pieces []piece
+	output []order.Output
+	warmer warmer
 }
 
 // orderState is the Orderer's own part of a checkpoint.
@@ -209,6 +209,11 @@ func (o *Orderer) Pending(lane int) iter.Seq2[*pool.Tx, bool] {
 			}
 		}
 	}
+}
+
+// IsLonely reports whether f or fewer lanes list a transaction that Pending gave.
+func (o *Orderer) IsLonely(tx *pool.Tx) bool {
+	return o.rule.Listers(order.Slot(tx.Ledger&done)) <= o.config.Genesis.F()
 }
 
 // Lonely counts a lane's pending references that f or fewer lanes list.

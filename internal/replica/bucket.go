@@ -22,3 +22,9 @@ func (b *bucket) take(a allowance, now time.Duration, cost int) bool {
 	b.used += cost
 	return true
 }
+
+// fine spends cost even if nothing is left, up to a debt of one burst.
+func (b *bucket) fine(a allowance, now time.Duration, cost int) {
+	b.take(a, now, 0)
+	b.used = min(b.used+cost, 2*a.burst)
+}

@@ -27,6 +27,7 @@ func Open(config Config) (*Replica, error) {
 	r.own = ownLane{writer: lane.NewWriter(r.Genesis, r.Self, r.Key), namedUntil: make([]time.Duration, n)}
 	r.inbox = inbox{waiting: make([][]*waiting, n), bytes: make([]int, n), asked: map[pool.Key]int{}}
 	r.relay = relay{queued: make([]int, n), allowed: make([]bucket, n)}
+	r.junk = newJunk(n, r.Nonce)
 	r.machine = consensus.New(consensus.Config{Genesis: r.Genesis, Self: r.Self, Key: r.Key, Nonce: r.Nonce}, host{r})
 	r.openJoining()
 	last, err := r.replay()
@@ -119,10 +120,10 @@ func (r *Replica) restore(last *history.Checkpoint) error {
 
 // ledgerState is both stages of the ledger at a checkpoint.
 type ledgerState struct {
-	checkpoint          *ledger.Checkpoint
-	orderer             *ledger.Orderer
-	sealer              *ledger.Sealer
-	pending, unreported []*pool.Tx
+	checkpoint *ledger.Checkpoint
+	orderer    *ledger.Orderer
+	sealer     *ledger.Sealer
+	pending    []*pool.Tx
 }
 
 // rebuild touches nothing in r, so it may run on any goroutine.
@@ -130,7 +131,7 @@ func (r *Replica) rebuild(checkpoint *ledger.Checkpoint, window ledger.Window) (
 	state.checkpoint = checkpoint
 	state.orderer, state.sealer, err = ledger.Restore(ledger.Config{Genesis: r.Genesis}, checkpoint, window, detached)
 	if err == nil {
-		state.pending, state.unreported = pendingOf(state.orderer, r.Self)
+		state.pending, _, _ = pendingOf(state.orderer, r.Self)
 	}
 	return state, err
 }

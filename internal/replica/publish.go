@@ -50,7 +50,7 @@ func (r *Replica) publish(steps []*step) {
 	for _, s := range slices.Clone(steps) {
 		if s.sealed.Checkpoint != nil {
 			r.rebase(s.sealed.Checkpoint, s.certificate, s.pending)
-			r.sweep(s.unreported)
+			r.sweep(s.unreported, s.lonely)
 		}
 		block, certificate := s.block, s.certificate
 		r.store(func() { r.recorder.Final(block, certificate) })

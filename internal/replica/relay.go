@@ -35,7 +35,6 @@ type relay struct {
 	first, again []relayed // each in order of due time
 	queued       []int     // by lane
 	allowed      []bucket  // by lane
-	swept        bucket
 	sweeps       int
 }
 
@@ -203,12 +202,13 @@ func (r *Replica) sweep(unreported, lonely []*pool.Tx) {
 	}
 	var missing []pool.Mention
 	r.relay.sweeps++
-	owed := len(unreported)
+	owed, forged := len(unreported), false
 	for i, tx := range slices.Concat(r.inTurn(unreported, owed), r.inTurn(lonely, maxSweptLonely)) {
 		tx = r.pool.Best(tx)
 		switch {
 		case tx.Listed || tx.Done || tx.Ref.Expiry() > r.now.Clock+r.Genesis.Params.MaxExpiry:
-		case i >= owed && tx.Body != nil && !r.maySweep(tx):
+		case i >= owed && tx.Body != nil && (forged || r.forgeries([]*pool.Tx{tx}) > 0):
+			forged = true // the rest are likely to be no better
 		case tx.Body != nil:
 			r.counts.Relayed += uint64(r.list(tx.Single(), r.now.Clock, pool.Refs, func(int) bool { return false }))
 		case len(missing) < maxSwept:

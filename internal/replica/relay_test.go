@@ -2,9 +2,11 @@ package replica
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
 	"testing"
 
+	"tidewater/internal/lane"
 	"tidewater/internal/pool"
 	"tidewater/protocol"
 )
@@ -18,7 +20,8 @@ func nineOperators(t *testing.T) *Replica {
 	if err != nil {
 		t.Fatal(err)
 	}
-	return &Replica{Config: Config{Genesis: g}}
+	return &Replica{Config: Config{Genesis: g, Logger: slog.New(slog.DiscardHandler)}, lanes: lane.New(g, 0, pool.New()),
+		relay: relay{allowed: make([]bucket, 9)}, junk: newJunk(9, 1)}
 }
 
 func TestLiarsThatListAndWithholdCostOneRetryInAll(t *testing.T) {
@@ -31,5 +34,47 @@ func TestLiarsThatListAndWithholdCostOneRetryInAll(t *testing.T) {
 			t.Errorf("try %d asks %v, want %v", next.tries, got, want)
 		}
 		next.tries++
+	}
+}
+
+// listing returns a run that one lane lists, with bodies that are all forged or all good.
+func listing(t *testing.T, r *Replica, lister int, forged bool) *pool.Run {
+	body, err := protocol.SignTx(r.Genesis.Network(), protocol.KeyFromSeed([32]byte{99}), 1, protocol.Second, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if forged {
+		body[len(body)-32]++
+	}
+	id, ref := body.Names(r.Genesis.Network())
+	run := pool.NewRun(slices.Repeat([]*pool.Tx{{Ref: ref, ID: id, Body: body}}, pool.MaxRun))
+	run.Listers.Add(lister)
+	return run
+}
+
+func TestForgeriesUseUpALanesRelaysLongBeforeGoodTransactionsWould(t *testing.T) {
+	r := nineOperators(t)
+	relayed := func(lister int, forged bool) (txs int) {
+		for run := listing(t, r, lister, forged); ; txs += len(run.Txs) {
+			if r.inspect(run, lister); !r.charge(run.Listers, len(run.Txs)) {
+				return txs
+			}
+		}
+	}
+	if good, forged := relayed(1, false), relayed(2, true); good < r.relayAllowance().burst || forged > good/8 {
+		t.Errorf("%d good transactions were relayed, and %d forgeries", good, forged)
+	}
+}
+
+func TestALaneThatFloodsIsMuted(t *testing.T) {
+	r := nineOperators(t)
+	good, forged, bodiless := listing(t, r, 1, false), listing(t, r, 2, true), listing(t, r, 3, false)
+	for range 64 {
+		r.inspect(good, 1)
+		r.inspect(forged, 2)
+		r.blameListers(bodiless)
+	}
+	if r.lanes.Muted(1) || !r.lanes.Muted(2) || !r.lanes.Muted(3) {
+		t.Errorf("muted: honest %v, forger %v, withholder %v", r.lanes.Muted(1), r.lanes.Muted(2), r.lanes.Muted(3))
 	}
 }
