@@ -53,7 +53,10 @@ type Config struct {
 	// Trace, if set, is told of each cycle that the rule breaks. It may only read.
 	Trace func(*order.Order, order.Cycle)
 
-	// Tests shrink MaxLonely and patience through these.
+	// Tests shrink MaxLonely, patience and turn through these, and with plain
+	// take none of the shortcuts in reading.
+	plain     bool
+	turn      int
 	maxLonely int
 	patience  uint64
 }

@@ -1,16 +1,11 @@
 package ledger
 
 import (
+	"math"
+
 	"tidewater/internal/lane"
-	"tidewater/internal/pool"
 	"tidewater/protocol"
 )
-
-// report is one entry of a lane.
-type report struct {
-	tx *pool.Tx
-	at protocol.Stamp
-}
 
 // cursor is a place in one lane's new segments.
 type cursor struct {
@@ -22,8 +17,14 @@ type cursor struct {
 // turn: were whole lanes read one after another, all of the first one's
 // references would be lonely, and a large block would reach MaxLonely.
 func (o *Orderer) read(segments [][]*lane.Segment, out *Ordered) {
+	// A turn that ends inside a run makes the order split it. If no lane can reach
+	// the cap, the length of turns changes nothing else.
+	length := math.MaxInt
 	cursors := make([]cursor, len(segments))
 	for i := range cursors {
+		if o.config.plain || o.rule.Lonely(i)+countReports(segments[i]) > o.config.maxLonely {
+			length = o.config.turn
+		}
 		cursors[i].segments = segments[i]
 		o.advance(i, &cursors[i])
 	}
@@ -38,49 +39,45 @@ func (o *Orderer) read(segments [][]*lane.Segment, out *Ordered) {
 		if next < 0 {
 			return
 		}
-		o.takeTurn(next, &cursors[next], out)
+		o.takeTurn(next, &cursors[next], length, out)
 	}
+}
+
+func countReports(segments []*lane.Segment) (count int) {
+	for _, segment := range segments {
+		for _, entry := range segment.Entries {
+			count += len(entry.Run.Txs)
+		}
+	}
+	return count
 }
 
 func (c *cursor) stamp() protocol.Stamp {
 	return c.segments[0].Entries[c.entry].Stamp + protocol.Stamp(c.tx)
 }
 
-// takeTurn reads on in one lane. It stops at the end of a segment, so that the
-// lane's frontier is the same for the whole turn.
-func (o *Orderer) takeTurn(lane int, c *cursor, out *Ordered) {
-	o.reports = o.reports[:0]
-	for entries := c.segments[0].Entries; c.entry < len(entries) && len(o.reports) < turn; {
-		txs, at := entries[c.entry].Run.Txs, entries[c.entry].Stamp
-		for ; c.tx < len(txs) && len(o.reports) < turn; c.tx++ {
-			o.reports = append(o.reports, report{txs[c.tx], at + protocol.Stamp(c.tx)})
+// takeTurn reads up to length reports of one lane. It stops at the end of a
+// segment, so that the lane's frontier is the same for the whole turn.
+func (o *Orderer) takeTurn(lane int, c *cursor, length int, out *Ordered) {
+	for entries := c.segments[0].Entries; c.entry < len(entries) && length > 0; {
+		o.pieces = o.pieces[:0]
+		for work := 0; c.entry < len(entries) && length > 0 && work < warmSpan; work++ {
+			entry := entries[c.entry]
+			count := min(len(entry.Run.Txs)-c.tx, length)
+			o.pieces = append(o.pieces, piece{entry, c.tx, c.tx + count})
+			if !o.knows(entry.Run) {
+				work += count
+			}
+			if length, c.tx = length-count, c.tx+count; c.tx == len(entry.Run.Txs) {
+				c.entry, c.tx = c.entry+1, 0
+			}
 		}
-		if c.tx == len(txs) {
-			c.entry, c.tx = c.entry+1, 0
+		o.warmPieces()
+		for _, p := range o.pieces {
+			o.admitPiece(lane, p, out)
 		}
-	}
-	o.warmReports()
-	for _, r := range o.reports {
-		o.admit(lane, r.tx, r.at, out)
 	}
 	o.advance(lane, c)
-}
-
-func (o *Orderer) warmReports() {
-	var unknown uint64
-	for _, r := range o.reports {
-		unknown |= r.tx.Ledger ^ o.era
-	}
-	if unknown&^done == 0 {
-		return
-	}
-	for _, r := range o.reports {
-		if r.tx.Ledger&^done != o.era {
-			o.warmer.pending(o.pending, o.pending.hash(&r.tx.Ref))
-			o.warmer.name(o.ordered, (*[32]byte)(&r.tx.Ref))
-		}
-	}
-	o.warmer.load()
 }
 
 // advance moves a cursor to an unread entry, raising the lane's frontier past

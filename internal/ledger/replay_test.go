@@ -72,9 +72,14 @@ func TestField19PruningChangesNothing(t *testing.T) {
 	for seed := range uint64(40) {
 		config := testConfig(t, 5+4*int(seed%2), 3*second)
 		config.maxLonely, config.patience = 4+int(seed), 20+5*seed
+		if config.turn = 1 + int(seed%7); seed%3 == 0 {
+			config.maxLonely *= 10
+		}
 		s := newScript(config, seed)
 		s.riot(start, 300)
-		straight := newNode(t, config, s)
+		plain := config
+		plain.plain = true
+		straight := newNode(t, plain, s)
 		var want []*Sealed
 		for _, step := range s.steps {
 			_, sealed := straight.run(step)
@@ -124,6 +129,46 @@ func runErratically(t *testing.T, n *node, s *script, want []*Sealed, seed uint6
 			n.rewind(back)
 		}
 		next = back.Block.Height
+	}
+}
+
+// skips counts the skipped reports, less those of transactions found dead: whether one
+// of those is named depends on which lane came to it first.
+func skips(o *Ordered) (count int) {
+	for _, skip := range o.Skipped {
+		if !slices.Contains(o.Ignored, skip.Tx) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestNotesOnRunsChangeNothing(t *testing.T) {
+	for seed := range uint64(20) {
+		config := testConfig(t, 5+4*int(seed%3), 3*second)
+		config.maxLonely, config.patience, config.turn = 10<<(seed%5), 100, 1+int(seed%7)
+		s := newScript(config, seed)
+		s.riot(start, 200)
+		noting := newNode(t, config, s)
+		config.plain = true
+		plain := newNode(t, config, s)
+		for i, step := range s.steps {
+			got, _ := noting.run(step)
+			want, _ := plain.run(step)
+			if skips(got) != skips(want) || len(got.Ignored) != len(want.Ignored) ||
+				!bytes.Equal(noting.orderer.rule.AppendSnapshot(nil), plain.orderer.rule.AppendSnapshot(nil)) {
+				t.Fatalf("seed %d, block %d: the states differ", seed, i+1)
+			}
+		}
+		noted := map[bool]int{} // by whether the note says done
+		for _, run := range noting.runs {
+			if len(run.Txs) > 1 && noting.orderer.knows(run) {
+				noted[run.Ledger.Word&done == done]++
+			}
+		}
+		if !slices.Equal(noting.feed, plain.feed) || noted[false] < 20 || noted[true] < 20 {
+			t.Fatalf("seed %d: feeds of %d and %d, with notes %v", seed, len(noting.feed), len(plain.feed), noted)
+		}
 	}
 }
 

@@ -27,6 +27,7 @@ type Resolver func(protocol.Ref) *pool.Tx
 func Restore(config Config, c *Checkpoint, window Window, resolve Resolver) (*Orderer, *Sealer, error) {
 	config.maxLonely = cmp.Or(config.maxLonely, MaxLonely(config.Genesis))
 	config.patience = cmp.Or(config.patience, patience)
+	config.turn = cmp.Or(config.turn, turn)
 	o := &Orderer{config: config, ordered: newTable(), chain: checkpointChain{c.Block.Hash()}}
 	s := &Sealer{ids: newTable(), chain: checkpointChain{c.Block.Hash()}}
 	// Rewind removes references by their count, and must keep all of these.

@@ -47,6 +47,7 @@ func randomName(random *rand.Rand, expiry protocol.Stamp) (name [32]byte) {
 type fact struct {
 	id      protocol.ID
 	verdict pool.Verdict
+	leads   bool // it starts a run even if it follows another at once
 }
 
 type listing struct {
@@ -80,7 +81,7 @@ func newScript(config Config, seed uint64) *script {
 
 func (s *script) newRef(id protocol.ID, verdict pool.Verdict) protocol.Ref {
 	ref := protocol.Ref(randomName(s.random, id.Expiry()))
-	s.facts[ref], s.refs = fact{id, verdict}, append(s.refs, ref)
+	s.facts[ref], s.refs = fact{id, verdict, s.random.IntN(12) == 0}, append(s.refs, ref)
 	return ref
 }
 
@@ -126,29 +127,59 @@ func (s *script) rival(after *consensus.Block) *script {
 	return &script{random: s.random, facts: s.facts, refs: slices.Clone(s.refs), coming: make([][]listing, len(s.coming)), last: after}
 }
 
-// riot adds blocks of unruly traffic: replays, second and bad signatures, lonely
+// newFrame returns references that are mostly new. Their expiries are near each
+// other, and sometimes on both sides of the limit.
+func (s *script) newFrame(now protocol.Stamp) (frame []protocol.Ref) {
+	random, length := s.random, 1+s.random.IntN(1+5*s.random.IntN(2))
+	if random.IntN(200) == 0 {
+		length = 150
+	}
+	expiry := now + protocol.Stamp(random.Int64N(int64(4*second))) - 200*ms
+	for range length {
+		ref := s.newTx(expiry + protocol.Stamp(random.IntN(50))*ms)
+		switch old := s.refs[len(s.refs)-1-random.IntN(min(len(s.refs), 200))]; random.IntN(15) {
+		case 0:
+			ref = old
+		case 1:
+			ref = s.resign(old, pool.Valid)
+		case 2:
+			ref = s.resign(old, pool.Invalid)
+		}
+		frame = append(frame, ref)
+	}
+	return frame
+}
+
+// listFrame has a lane list a frame, or now and then a part of it. Coarse stamps
+// make frames meet.
+func (s *script) listFrame(frame []protocol.Ref, at protocol.Stamp, lane int) {
+	whole := s.random.IntN(10) > 0
+	at -= at % (20 * ms)
+	for _, ref := range frame {
+		if whole || s.random.IntN(3) > 0 {
+			s.list(ref, at, lane)
+		}
+	}
+}
+
+// riot adds blocks of unruly frames: parts, replays, second and bad signatures, lonely
 // and late reports, wild expiries, lanes that lag or restart, and outages.
 func (s *script) riot(now protocol.Stamp, blocks int) {
 	random, n := s.random, len(s.coming)
 	upTo := func(limit protocol.Stamp) protocol.Stamp { return protocol.Stamp(random.Int64N(int64(limit))) }
 	for range blocks {
-		for range random.IntN(12) {
-			ref := s.newTx(now + upTo(4*second) - 200*ms)
-			switch old := s.refs[len(s.refs)-1-random.IntN(min(len(s.refs), 200))]; random.IntN(10) {
-			case 0:
-				ref = old
-			case 1:
-				ref = s.resign(old, pool.Valid)
-			case 2:
-				ref = s.resign(old, pool.Invalid)
+		var frame []protocol.Ref
+		for range random.IntN(8) {
+			if random.IntN(8) > 0 { // otherwise the same frame again
+				frame = s.newFrame(now)
 			}
 			lanes, lateness := random.Perm(n), 150*ms
 			if random.IntN(8) == 0 {
-				s.list(ref, now+upTo(lateness), lanes[0])
+				s.listFrame(frame, now+upTo(lateness), lanes[0])
 				lanes, lateness = lanes[1:][:random.IntN(n)], 15*second
 			}
 			for _, lane := range lanes {
-				s.list(ref, now+upTo(lateness), lane)
+				s.listFrame(frame, now+upTo(lateness), lane)
 			}
 		}
 		if now += upTo(200 * ms); random.IntN(100) == 0 {
@@ -168,14 +199,15 @@ type node struct {
 	config  Config
 	facts   map[protocol.Ref]fact
 	txs     map[protocol.Ref]*pool.Tx
-	aliases *rand.Rand // if set, references often get a new pointer
+	runs    map[string]*pool.Run // by their references
+	aliases *rand.Rand           // if set, references often get a new pointer
 	orderer *Orderer
 	sealer  *Sealer
 	feed    []protocol.Entry
 }
 
 func newNode(tb testing.TB, config Config, s *script) *node {
-	n := &node{tb: tb, config: config, facts: s.facts, txs: map[protocol.Ref]*pool.Tx{}}
+	n := &node{tb: tb, config: config, facts: s.facts, txs: map[protocol.Ref]*pool.Tx{}, runs: map[string]*pool.Run{}}
 	n.restore(GenesisCheckpoint(config.Genesis))
 	return n
 }
@@ -212,16 +244,31 @@ func (n *node) forget(c *Checkpoint) {
 	n.sealer.Forget(c)
 }
 
+func (n *node) runOf(listings []listing) *pool.Run {
+	var name []byte
+	for _, l := range listings {
+		name = append(name, l.ref[:]...)
+	}
+	run := n.runs[string(name)]
+	if run == nil || n.aliases != nil && n.aliases.IntN(8) == 0 {
+		run = &pool.Run{}
+		for _, l := range listings {
+			run.Txs = append(run.Txs, n.resolve(l.ref))
+		}
+		n.runs[string(name)] = run
+	}
+	return run
+}
+
 func (n *node) input(s step) Input {
 	in := Input{Block: s.block}
 	for i, listings := range s.listings {
 		segment := &lane.Segment{Header: lane.Header{Lane: i, Frontier: s.block.Cut[i].Frontier}}
-		for j, l := range listings {
-			if j == 0 || l.at != listings[j-1].at+1 {
-				segment.Entries = append(segment.Entries, lane.Entry{Stamp: l.at, Run: &pool.Run{}})
+		for from, j := 0, 1; j <= len(listings); j++ {
+			if j == len(listings) || listings[j].at != listings[j-1].at+1 || n.facts[listings[j].ref].leads {
+				segment.Entries = append(segment.Entries, lane.Entry{Stamp: listings[from].at, Run: n.runOf(listings[from:j])})
+				from = j
 			}
-			run := segment.Entries[len(segment.Entries)-1].Run
-			run.Txs = append(run.Txs, n.resolve(l.ref))
 		}
 		in.Segments = append(in.Segments, []*lane.Segment{segment})
 	}

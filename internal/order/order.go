@@ -51,6 +51,9 @@ func (p Params) validate() error {
 // Once Advance has output a slot, a later Add may hand it out again.
 type Slot int32
 
+// NoSlot names no transaction.
+const NoSlot Slot = -1
+
 // Output is one transaction taking the next position.
 type Output struct {
 	Slot   Slot
@@ -120,7 +123,7 @@ func New(p Params) *Order {
 // the next positions, and returns it. A frontier never falls, nor trails a stamp of its lane.
 func (o *Order) Advance(frontiers []Stamp, out []Output) []Output {
 	o.catchUp()
-	o.newest = noSlot
+	o.newest = NoSlot
 	for lane := range o.frontiers {
 		o.frontiers[lane] = max(o.frontiers[lane], min(frontiers[lane], Missing-1), 0)
 	}

@@ -7,7 +7,7 @@ type openRun struct {
 	lane  int
 	first Stamp
 	count int  // zero when no run is open
-	next  Slot // the report that would continue the run, or noSlot
+	next  Slot // the report that would continue the run, or NoSlot
 }
 
 // Report records that a lane lists a pending transaction. Only the first stamp in each lane counts.
@@ -24,6 +24,49 @@ func (o *Order) Report(lane int, s Slot, at Stamp) {
 		return
 	}
 	o.startRun(lane, s, at)
+}
+
+// ReportChain is Report for s and the transactions chained after it, at consecutive stamps. It
+// reports from one to most of them and returns how many. A whole chain costs as much as one.
+func (o *Order) ReportChain(lane int, s Slot, at Stamp, most int) int {
+	if most > 1 {
+		o.endRun()
+		if id := o.slots[s].entry; id >= 0 && at > o.frontiers[lane] && at < Missing-maxRun {
+			if e := &o.entries[id]; !e.lanes.has(lane) {
+				if e.head != s {
+					id = o.split(id, o.offset(s))
+				}
+				count := int(o.entries[id].length)
+				if count > most {
+					count = most
+					o.split(id, count)
+				}
+				o.list(id, lane, at)
+				o.frontiers[lane] = at + Stamp(count-1)
+				return count
+			}
+		}
+	}
+	o.Report(lane, s, at)
+	return 1
+}
+
+// ChainsOnly reports whether, for as long as s is pending, nothing but what is now in next can be
+// chained straight after it. If next is NoSlot, nothing at all may be.
+func (o *Order) ChainsOnly(s, next Slot) bool {
+	// A link is made only from the newest, and once cut it is never made again.
+	member := o.slots[s]
+	if member.next == NoSlot {
+		return member.entry >= 0 && s != o.newest
+	}
+	return member.next == next
+}
+
+// Warm starts to load what a report of s will need. It has no other effect.
+func (o *Order) Warm(s Slot) {
+	if id := o.slots[s].entry; id >= 0 {
+		o.warmed += o.entries[id].listings
+	}
 }
 
 // Lonely counts the pending transactions in a lane that f or fewer lanes list.
@@ -61,7 +104,7 @@ func (o *Order) startRun(lane int, s Slot, at Stamp) {
 	if e.head != s {
 		id = o.split(id, o.offset(s))
 	}
-	if member.next == noSlot {
+	if member.next == NoSlot {
 		o.list(id, lane, at)
 		return
 	}
@@ -76,11 +119,11 @@ func (o *Order) endRun() {
 
 func (o *Order) listOpenRun() {
 	run := &o.open
-	if run.next != noSlot {
+	if run.next != NoSlot {
 		o.split(run.entry, run.count)
 	}
 	o.list(run.entry, run.lane, run.first)
-	run.count, run.next = 0, noSlot
+	run.count, run.next = 0, NoSlot
 }
 
 // listFirst gives a transaction its first listing, in the entry before it if it continues that.
@@ -88,7 +131,7 @@ func (o *Order) listFirst(lane int, s Slot, at Stamp) {
 	o.lonely[lane]++
 	last := o.newest
 	o.newest = s
-	if last != noSlot {
+	if last != NoSlot {
 		id := o.slots[last].entry
 		e := &o.entries[id]
 		if e.listings == 1 && e.lanes.has(lane) && at == e.key+Stamp(e.length) && e.length < maxRun {
@@ -168,9 +211,9 @@ func (o *Order) split(id entryID, keep int) entryID {
 		back.key, back.row = Missing, o.newRow(o.row(front.row))
 		shift(o.row(back.row), Stamp(keep))
 	}
-	o.slots[last].next, o.entries[id].length = noSlot, uint8(keep)
+	o.slots[last].next, o.entries[id].length = NoSlot, uint8(keep)
 	rest := o.newEntry(back)
-	for s := back.head; s != noSlot; s = o.slots[s].next {
+	for s := back.head; s != NoSlot; s = o.slots[s].next {
 		o.slots[s].entry = rest
 	}
 	if back.owed {
@@ -212,7 +255,7 @@ func (o *Order) Drop(s Slot) bool {
 		o.freeEntry(id)
 	}
 	o.freeSlot(s)
-	o.newest = noSlot
+	o.newest = NoSlot
 	return true
 }
 

@@ -54,7 +54,7 @@ func (o *Order) AppendSnapshot(b []byte) []byte {
 			if slices.Equal(row, follower) {
 				flags |= flagFollows
 			}
-			for s := e.head; s != noSlot; s = o.slots[s].next {
+			for s := e.head; s != NoSlot; s = o.slots[s].next {
 				b = append(append(b, flags), o.refs[s][:]...)
 				if flags&flagFollows == 0 {
 					b = appendRow(b, row, written)
@@ -193,7 +193,7 @@ func (o *Order) restoreTransaction(ref protocol.Ref, flags byte, row []Stamp) er
 		case at == Missing:
 		case o.slots[s].entry == noEntry:
 			o.listFirst(lane, s, at)
-			o.newest = noSlot
+			o.newest = NoSlot
 		default:
 			o.list(o.slots[s].entry, lane, at)
 		}

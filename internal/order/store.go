@@ -12,7 +12,6 @@ import (
 const maxRun = 128
 
 const (
-	noSlot   Slot    = -1
 	noEntry  entryID = -1
 	finished entryID = -2 // the slot has been output
 	nowhere          = -1 // no row, column or place
@@ -78,6 +77,7 @@ type store struct {
 
 	freeSlots, freeEntries, freeRows freeSet
 
+	warmed uint8 // keeps the compiler from dropping Warm's loads
 	lonely []int
 	newest Slot // the last to get its first listing in this block
 	open   openRun
@@ -91,7 +91,7 @@ func (s *store) initStore(lanes int) {
 		s.blank[i] = Missing
 	}
 	s.lonely = make([]int, lanes)
-	s.newest, s.open.next = noSlot, noSlot
+	s.newest, s.open.next = NoSlot, NoSlot
 }
 
 // Add makes a transaction pending. The caller must not add a reference that is pending already.
@@ -100,7 +100,7 @@ func (o *Order) Add(ref protocol.Ref) Slot {
 	if int(s) == len(o.slots) {
 		o.slots, o.refs = extend(o.slots, 1), extend(o.refs, 1)
 	}
-	o.slots[s], o.refs[s] = slot{entry: noEntry, next: noSlot}, ref
+	o.slots[s], o.refs[s] = slot{entry: noEntry, next: NoSlot}, ref
 	return s
 }
 

@@ -47,6 +47,7 @@ type Tx struct {
 type Run struct {
 	Digest protocol.Hash
 	Txs    []*Tx
+	Ledger RunNote // scratch space of the ledger's ordering goroutine
 
 	Loc    wal.Loc // of its record in the log; zero until logged
 	Oldest wal.Loc // where a scan must start to rebuild it with its bodies
@@ -61,6 +62,14 @@ type Run struct {
 	whole *Run // the run that this is a part of, if any
 	mask  Mask // which part
 	parts []*Run
+}
+
+// RunNote is what the ledger remembers of a run, so that it need not look at
+// each transaction for each lane. The zero value remembers nothing.
+type RunNote struct {
+	Word     uint64
+	First    *Tx
+	Earliest protocol.Stamp
 }
 
 // Whole reports whether every body is held.
