@@ -8,7 +8,8 @@ const maxParts = 32
 // Mask picks transactions of a run, one bit each, lowest bit first.
 type Mask string
 
-func (m Mask) has(i int) bool { return m[i/8]>>(i%8)&1 == 1 }
+// Has reports whether the mask picks a place.
+func (m Mask) Has(i int) bool { return m[i/8]>>(i%8)&1 == 1 }
 
 func (m Mask) count() (count int) {
 	for i := range len(m) {
@@ -24,7 +25,7 @@ func (r *Run) Pick(keep func(i int) bool) *Run {
 	frame := r.frame()
 	mask, i := make([]byte, (len(frame.Txs)+7)/8), 0
 	for place := range frame.Txs {
-		if r == frame || r.mask.has(place) {
+		if r == frame || r.mask.Has(place) {
 			if keep(i) {
 				mask[place/8] |= 1 << (place % 8)
 			}
@@ -33,6 +34,10 @@ func (r *Run) Pick(keep func(i int) bool) *Run {
 	}
 	return frame.part(Mask(mask))
 }
+
+// Origin returns the run that r is a part of and which part, or else r and an
+// empty mask. Neither ever changes, so any goroutine may ask.
+func (r *Run) Origin() (*Run, Mask) { return r.frame(), r.mask }
 
 // frame returns the run that r is a part of, or r itself.
 func (r *Run) frame() *Run {
@@ -50,7 +55,7 @@ func (r *Run) part(mask Mask) *Run {
 	}
 	txs := make([]*Tx, 0, mask.count())
 	for i, tx := range r.Txs {
-		if mask.has(i) {
+		if mask.Has(i) {
 			txs = append(txs, tx)
 		}
 	}

@@ -48,6 +48,10 @@ type Run struct {
 	Digest protocol.Hash
 	Txs    []*Tx
 	Ledger RunNote // scratch space of the ledger's ordering goroutine
+	Tally  Tally
+
+	whole *Run // the run that this is a part of, if any
+	mask  Mask // which part
 
 	Loc    wal.Loc // of its record in the log; zero until logged
 	Oldest wal.Loc // where a scan must start to rebuild it with its bodies
@@ -59,8 +63,6 @@ type Run struct {
 	Form    Form // how this operator's lane mentions it
 
 	holds int32
-	whole *Run // the run that this is a part of, if any
-	mask  Mask // which part
 	parts []*Run
 }
 

@@ -37,10 +37,12 @@ func (s Set) Len() int { return bits.OnesCount64(s[0]) + bits.OnesCount64(s[1]) 
 func (s Set) And(t Set) Set { return Set{s[0] & t[0], s[1] & t[1]} }
 
 // Verdicts is what this node knows of one transaction's validity. The zero
-// value knows nothing. All methods but Words are safe from any goroutine.
+// value knows nothing. Its methods are safe from any goroutine.
 type Verdicts struct {
+	// Words is nil until a run that has the transaction is tallied. Only the
+	// goroutine that tallies vouches may use it.
+	Words *Words
 	state atomic.Uint32
-	words [2]Set
 }
 
 // Verdict returns the settled verdict, or Unknown.
@@ -67,6 +69,23 @@ func (v *Verdicts) Doubt() { v.state.Or(doubtedFlag) }
 // Doubted reports whether Doubt was called.
 func (v *Verdicts) Doubted() bool { return v.state.Load()&doubtedFlag != 0 }
 
-// Words returns the set of operators that vouched for a verdict, Valid or
-// Invalid. Only the goroutine that tallies vouches may use it.
-func (v *Verdicts) Words(verdict Verdict) *Set { return &v.words[(verdict-Valid)&1] }
+// Words are the operators that vouched for and against one transaction.
+type Words struct{ For, Against Set }
+
+// Of returns those that vouched for a verdict, Valid or Invalid.
+func (w *Words) Of(verdict Verdict) *Set {
+	if verdict == Invalid {
+		return &w.Against
+	}
+	return &w.For
+}
+
+// Tally lets vouches for a run be counted without a visit to each transaction.
+// Only the goroutine that tallies vouches may use it.
+type Tally struct {
+	// Classes has the class of each transaction. It is nil until the first count.
+	Classes []uint8
+	// Words holds what each transaction's Check.Words points at. It is nil if some
+	// were first counted in another run.
+	Words []Words
+}

@@ -74,9 +74,13 @@ type Stats struct {
 type Checker struct {
 	config   Config
 	inboxes  []inbox
-	plan     *plan     // owned by the tallying goroutine
 	settler  *verifier // owned by whoever holds settling
 	settling sync.Mutex
+
+	// These belong to the tallying goroutine.
+	plan   *plan
+	spots  []spot
+	warmed uint64 // only so that warm's loads are not optimised away
 
 	events chan func()
 	// Workers prefer urgent work, for which peers wait, to helping Settle. So an

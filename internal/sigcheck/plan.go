@@ -101,7 +101,10 @@ func (p *plan) heard(peer int, distrusted pool.Set) {
 // measure updates each peer's coverage from transactions that were just settled.
 func (p *plan) measure(sample []*pool.Tx) {
 	for _, tx := range sample {
-		right := *tx.Check.Words(tx.Check.Verdict())
+		var right pool.Set
+		if tx.Check.Words != nil {
+			right = *tx.Check.Words.Of(tx.Check.Verdict())
+		}
 		for _, operator := range p.classes[p.classOf(tx)].duty {
 			p.peers[operator].due++
 			if right.Has(operator) {

@@ -1,6 +1,7 @@
 package sigcheck
 
 import (
+	"slices"
 	"sync"
 
 	"tidewater/internal/lane"
@@ -45,16 +46,83 @@ func (c *Checker) pair(peer int, height uint64, segment *lane.Segment, v *vouch)
 func (c *Checker) tally(peer int, segment *lane.Segment, v *vouch) {
 	c.plan.heard(peer, v.distrusted)
 	var settled uint64
-	c.eachCovered(segment, v.classes, func(place int, tx *pool.Tx) {
-		verdict := pool.Valid
-		if v.accuses(place) {
-			verdict = pool.Invalid
-		}
-		words := tx.Check.Words(verdict)
-		words.Add(peer)
-		if words.Len() > c.plan.faulty && c.settle(tx, verdict) {
-			settled++
+	c.eachCovered(segment, v.classes, func(first int, frame *pool.Run, covered []spot) {
+		for _, at := range covered {
+			verdict := pool.Valid
+			if v.accuses(first + int(at.inEntry)) {
+				verdict = pool.Invalid
+			}
+			words := wordsOf(frame, at.inFrame).Of(verdict)
+			words.Add(peer)
+			if words.Len() == c.plan.faulty+1 && c.settle(frame.Txs[at.inFrame], verdict) {
+				settled++
+			}
 		}
 	})
 	c.vouched.Add(settled)
+}
+
+func wordsOf(frame *pool.Run, i uint16) *pool.Words {
+	if frame.Tally.Words != nil {
+		return &frame.Tally.Words[i]
+	}
+	return frame.Txs[i].Check.Words
+}
+
+// spot is where a transaction stands in an entry, and in the frame of which the
+// entry may list only a part.
+type spot struct{ inEntry, inFrame uint16 }
+
+// eachCovered visits each entry of a segment with the place of its first
+// transaction, its frame, and those of its transactions that fall in classes.
+func (c *Checker) eachCovered(segment *lane.Segment, classes pool.Set, visit func(first int, frame *pool.Run, covered []spot)) {
+	c.warm(segment.Entries)
+	first := 0
+	for _, entry := range segment.Entries {
+		frame, mask := entry.Run.Origin()
+		if frame.Tally.Classes == nil {
+			c.prepare(frame)
+		}
+		spots := slices.Grow(c.spots[:0], len(frame.Txs))[:len(frame.Txs)]
+		listed, covered := 0, 0
+		for i, class := range frame.Tally.Classes {
+			if mask == "" || mask.Has(i) {
+				// Classes are random, so a branch on one would often be mispredicted.
+				spots[covered] = spot{uint16(listed), uint16(i)}
+				covered += int(classes[class>>6&1] >> (class & 63) & 1)
+				listed++
+			}
+		}
+		visit(first, frame, spots[:covered])
+		c.spots, first = spots, first+listed
+	}
+}
+
+// warm starts the cache misses of all entries at once.
+func (c *Checker) warm(entries []lane.Entry) {
+	for _, entry := range entries {
+		if tally := &entry.Run.Tally; len(tally.Words) > 0 {
+			c.warmed += uint64(tally.Classes[0]) + tally.Words[0].For[0]
+		}
+	}
+}
+
+// prepare visits a frame's transactions once, for all the lanes that list it.
+func (c *Checker) prepare(frame *pool.Run) {
+	classes, fresh := make([]uint8, len(frame.Txs)), 0
+	for i, tx := range frame.Txs {
+		if classes[i] = uint8(c.plan.classOf(tx)); tx.Check.Words == nil {
+			fresh++
+		}
+	}
+	words, used := make([]pool.Words, fresh), 0
+	for _, tx := range frame.Txs {
+		if tx.Check.Words == nil {
+			tx.Check.Words = &words[used]
+			used++
+		}
+	}
+	if frame.Tally.Classes = classes; used == len(frame.Txs) {
+		frame.Tally.Words = words
+	}
 }

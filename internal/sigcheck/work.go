@@ -20,9 +20,9 @@ func (c *Checker) checkShare(segment *lane.Segment) {
 
 	var share []*pool.Tx
 	var places []int
-	c.eachCovered(segment, v.classes, func(place int, tx *pool.Tx) {
-		if tx.Check.Verdict() != pool.Valid {
-			share, places = append(share, tx), append(places, place)
+	c.eachCovered(segment, v.classes, func(first int, frame *pool.Run, covered []spot) {
+		for _, at := range covered {
+			share, places = append(share, frame.Txs[at.inFrame]), append(places, first+int(at.inEntry))
 		}
 	})
 	send := func() {
@@ -52,20 +52,6 @@ func (c *Checker) checkShare(segment *lane.Segment) {
 			if int(done.Add(1)) == len(chunks) {
 				send()
 			}
-		}
-	}
-}
-
-// eachCovered visits the transactions of a segment that fall in the given
-// classes, with their places in the segment.
-func (c *Checker) eachCovered(segment *lane.Segment, classes pool.Set, visit func(place int, tx *pool.Tx)) {
-	place := 0
-	for _, entry := range segment.Entries {
-		for _, tx := range entry.Run.Txs {
-			if classes.Has(c.plan.classOf(tx)) {
-				visit(place, tx)
-			}
-			place++
 		}
 	}
 }
