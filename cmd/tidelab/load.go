@@ -13,6 +13,7 @@ import (
 	"tidewater/internal/lab/load"
 	"tidewater/internal/lab/scene"
 	"tidewater/internal/lab/workload"
+	"tidewater/internal/tune"
 )
 
 var errNoStart = errors.New("--start is required")
@@ -37,6 +38,7 @@ func (c *loadCommand) Run(ctx context.Context) error {
 	if c.Scene.Start.time.IsZero() {
 		return errNoStart
 	}
+	tune.Heap()
 	s, err := c.Scene.scene()
 	if err != nil {
 		return err

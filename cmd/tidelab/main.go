@@ -9,8 +9,6 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
-
-	"tidewater/internal/tune"
 )
 
 const description = `Play a workload against a Tidewater network, and check every promise.
@@ -30,7 +28,6 @@ type commands struct {
 }
 
 func main() {
-	tune.Heap()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 	parsed := kong.Parse(new(commands), kong.Name("tidelab"), kong.Description(description), kong.BindTo(ctx, (*context.Context)(nil)))

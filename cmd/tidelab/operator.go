@@ -12,6 +12,7 @@ import (
 
 	"tidewater/internal/lab/operator"
 	"tidewater/internal/lab/scene"
+	"tidewater/internal/tune"
 )
 
 type operatorCommand struct {
@@ -32,6 +33,7 @@ func (c *operatorCommand) Run(ctx context.Context) error {
 	if c.Scene.Start.time.IsZero() && !c.Supervised {
 		return errNoStart
 	}
+	tune.Heap()
 	s, err := c.Scene.scene()
 	if err != nil {
 		return err

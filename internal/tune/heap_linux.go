@@ -1,26 +1,74 @@
 package tune
 
 import (
+	"os"
 	"runtime/debug"
+	"runtime/metrics"
+	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// hugeHeap is how much of the heap gets huge pages, on a machine with twice that.
-const hugeHeap = 6 << 30
+const (
+	// hugeHeap is how much of the heap gets huge pages, on a machine with twice that.
+	hugeHeap = 6 << 30
+	// A heap with over busyHeap in use is given room for a burst, up to roomyHeap
+	// or an eighth of the machine.
+	busyHeap  = 200 << 20
+	roomyHeap = 3400 << 20
+	// faultStep is how much memory is made ready at a time.
+	faultStep = 16 << 20
+)
 
-// Heap lets the heap use huge pages where the kernel gives them only on request.
+// Heap makes the heap fit for bursts. Call it once, at the start of the process.
+//
 // An operator reads gigabytes at random, and in a virtual machine each small page
-// costs a long table walk. Call it once, at the start of the process.
+// costs a long table walk, so the heap gets huge pages. Touching new memory there
+// costs more still, and a burst would pay for it just when it has no time to
+// spare. So a busy process takes that memory early, in the background. Setting
+// GOGC turns this second part off.
 func Heap() {
 	var machine unix.Sysinfo_t
 	if unix.Sysinfo(&machine) != nil {
 		return
 	}
+	memory := uint64(machine.Totalram) * uint64(machine.Unit) //nolint:unconvert // 32 bits on some processors
 	// The runtime has no call for this. It keeps address space that it has once
-	// had and reuses it first, and the advice stays with the addresses. Nothing is
-	// touched, so no memory is taken.
-	span := make([]byte, min(hugeHeap, uint64(machine.Totalram)*uint64(machine.Unit)/2)) //nolint:unconvert // 32 bits on some processors
-	_ = unix.Madvise(span, unix.MADV_HUGEPAGE)                                           // refused if the kernel has none
+	// had and reuses the lowest first, and the advice stays with the addresses.
+	// Nothing is touched, so no memory is taken.
+	span := make([]byte, min(hugeHeap, memory/2))
+	_ = unix.Madvise(span, unix.MADV_HUGEPAGE) // refused if the kernel has none
+	start := uintptr(unsafe.Pointer(&span[0]))
 	debug.FreeOSMemory()
+	if os.Getenv("GOGC") == "" {
+		go keepRoom(start, min(roomyHeap, memory/8))
+	}
+}
+
+// goalFor returns how large a heap may grow before it is collected.
+func goalFor(live, room uint64) uint64 {
+	return max(min(2*live+4*(max(live, busyHeap)-busyHeap), max(room, 2*busyHeap)), live*3/2)
+}
+
+func keepRoom(start uintptr, room uint64) {
+	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	var last, ready uint64
+	for range time.Tick(50 * time.Millisecond) {
+		metrics.Read(sample)
+		live := sample[0].Value.Uint64()
+		if live < busyHeap && last < busyHeap {
+			continue
+		}
+		goal := goalFor(live, room)
+		if live != last {
+			debug.SetGCPercent(int(100 * (goal - live) / live))
+			last, ready = live, min(ready, goal/faultStep*faultStep)
+		}
+		if ready < min(goal, room) {
+			// This changes no byte, so it is safe on memory that is in use.
+			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start+uintptr(ready), faultStep, unix.MADV_POPULATE_WRITE)
+			ready += faultStep
+		}
+	}
 }
