@@ -81,11 +81,11 @@ groups:
           description: "It counts as one of the f faulty. Tell that operator."
 
       - alert: TidewaterPeerDissents
-        expr: rate(tidewater_lane_minority_dissents_total[5m]) / (rate(tidewater_lane_pairs_total[5m]) > 5) > 0.4
+        expr: rate(tidewater_lane_minority_dissents_total[5m]) / (rate(tidewater_lane_pairs_total[5m]) > 5) > 0.2
         for: 5m
         labels: {severity: warn}
         annotations:
-          summary: "Operator {{ $labels.operator }} reports over 40% of neighbours in an order that at most f share."
+          summary: "Operator {{ $labels.operator }} reports over 20% of neighbours in an order that at most f share."
           description: "Distance can do that too. Compare it with the others at its site, and run tidewater audit."
 
       - alert: TidewaterSlowDisk

@@ -116,7 +116,7 @@ tests:
   - name: PeerDissents
     interval: 30s
     input_series:
-      - {series: 'tidewater_lane_minority_dissents_total{instance="ill",operator="3"}', values: '0+500x20'}
+      - {series: 'tidewater_lane_minority_dissents_total{instance="ill",operator="3"}', values: '0+270x20'}
       - {series: 'tidewater_lane_pairs_total{instance="ill",operator="3"}', values: '0+1000x20'}
       - {series: 'tidewater_lane_minority_dissents_total{instance="well",operator="3"}', values: '0+50x20'}
       - {series: 'tidewater_lane_pairs_total{instance="well",operator="3"}', values: '0+60x20'}
