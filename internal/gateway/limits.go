@@ -75,6 +75,8 @@ const (
 const (
 	// heartbeat is how often a stream gets a Head.
 	heartbeat = 250 * time.Millisecond
+	// heartbeatLife is how long one Head serves every stream.
+	heartbeatLife = 2 * time.Millisecond
 	// watchGrace is how far the final time may pass an expiry before its watch ends.
 	watchGrace = 10 * protocol.Second
 	// refusedWatch is how long the receipt of a refused transaction is still

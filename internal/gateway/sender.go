@@ -166,7 +166,7 @@ func (s *sender) sendReceipts(positions []uint64) {
 }
 
 func (s *sender) sendHeartbeat() {
-	head := s.server.heartbeat()
+	head := s.server.recentHeartbeat()
 	s.send(head)
 	if !s.following || s.next >= head.Size {
 		s.stuck = 0

@@ -79,6 +79,7 @@ type Server struct {
 	// shut says that nothing is admitted. Every heartbeat asks, and a crowd of them
 	// would hold up transactions at the controller's lock.
 	shut atomic.Bool
+	beat atomic.Pointer[sharedBeat]
 	// Every call holds calls for reading, so that Serve can wait for them all.
 	calls sync.RWMutex
 }
@@ -193,4 +194,22 @@ func (s *Server) unready(state State) string {
 func (s *Server) heartbeat() *protocol.Head {
 	head, state := s.head(), s.backend.State()
 	return &protocol.Head{Height: head.Height, Size: head.Size, Time: head.Time, Clock: state.Clock, Ready: s.unready(state) == ""}
+}
+
+// sharedBeat is a heartbeat and when it was made.
+type sharedBeat struct {
+	head *protocol.Head
+	made time.Duration
+}
+
+// recentHeartbeat lets streams share a heartbeat. Making one reads the node's
+// clock, under the lock that stamps transactions.
+func (s *Server) recentHeartbeat() *protocol.Head {
+	now, beat := time.Since(s.started), s.beat.Load()
+	if beat != nil && now-beat.made < heartbeatLife {
+		return beat.head
+	}
+	head := s.heartbeat()
+	s.beat.Store(&sharedBeat{head, now})
+	return head
 }
