@@ -27,7 +27,8 @@ func verdict(t *testing.T, network Hash, tx Tx) bool {
 	good := must(SignTx(network, KeyFromSeed([32]byte{9}), 0, Second, nil))
 	goodID, _ := good.Names(network)
 	verifier := NewTxVerifier(network)
-	for _, others := range []int{0, 1, 100} {
+	// A large batch meets the key cold, then seen once; later ones find it cached.
+	for _, others := range []int{largeBatch, largeBatch, 0, 1} {
 		verifier.Add(tx, id)
 		for range others {
 			verifier.Add(good, goodID)
@@ -182,7 +183,7 @@ func TestNamesDoesNotAllocate(t *testing.T) {
 func TestTheKeyCacheIsBounded(t *testing.T) {
 	verifier := NewTxVerifier(Hash{})
 	for i := range 3 * keyGeneration {
-		verifier.expand(PublicKey{byte(i), byte(i >> 8)})
+		verifier.remember(PublicKey{byte(i), byte(i >> 8)}, nil)
 	}
 	if held := len(verifier.recent) + len(verifier.older); held > 2*keyGeneration {
 		t.Fatalf("it holds %d keys", held)

@@ -39,9 +39,10 @@ func (s Set) And(t Set) Set { return Set{s[0] & t[0], s[1] & t[1]} }
 // Verdicts is what this node knows of one transaction's validity. The zero
 // value knows nothing. Its methods are safe from any goroutine.
 type Verdicts struct {
-	// Words is nil until a run that has the transaction is tallied. Only the
-	// goroutine that tallies vouches may use it.
+	// Words is nil until a run that has the transaction is tallied, and Since says
+	// when that was. Only the goroutine that tallies vouches may use them.
 	Words *Words
+	Since uint32
 	state atomic.Uint32
 }
 

@@ -29,9 +29,9 @@ const (
 	maxEvents = 4096
 	maxChunks = 1024
 	// chunkSize is the largest batch. Larger ones are hardly cheaper per signature.
-	chunkSize = 768
-	// These are the smallest batches worth another worker. A share is checked
-	// ahead of need and can favour CPU; a block waits for its leftovers.
+	chunkSize = 1536
+	// These are the smallest batches worth another worker when time is short. A
+	// share is checked ahead of need and can favour CPU; a block waits for its leftovers.
 	leastShare, leastLeftover = 192, 32
 	// sampleSize is how many of a block's transactions measure the peers.
 	sampleSize = 128

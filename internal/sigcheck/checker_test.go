@@ -160,12 +160,14 @@ func TestEveryClassKeepsEnoughCheckers(t *testing.T) {
 	random := rand.New(rand.NewPCG(5, 6))
 	for _, n := range []int{5, 9, 21, 49, 101, 125} {
 		g := testGenesis(t, n)
-		for _, down := range []int{0, g.F()} {
+		for _, state := range [][2]int{{0, 0}, {0, 1}, {g.F(), 0}, {g.F(), 1}} {
+			down, spare := state[0], state[1]
 			gone := random.Perm(n)
 			checkers := map[int]int{}
 			var p *plan
 			for _, self := range gone[down:] {
 				p = newPlan(g, self)
+				p.spare = spare
 				for _, peer := range gone[:down] {
 					p.peers[peer].coverage = 0
 				}
@@ -266,7 +268,7 @@ func FuzzDecodeVouch(f *testing.F) {
 func BenchmarkBatch(b *testing.B) {
 	g := testGenesis(b, 5)
 	all := samples(b, g, 1<<15, 0)
-	for _, size := range []int{1, 4, 8, 16, 32, 64, 128, 256, chunkSize, 2048} {
+	for _, size := range []int{1, 4, 8, 16, 32, 64, 128, 256, 768, chunkSize} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {
 			v, next := New(Config{Genesis: g}).settler, 0
 			for b.Loop() {

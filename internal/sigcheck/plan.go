@@ -10,22 +10,28 @@ import (
 
 const (
 	maxClasses = 128
-	// spare is how many checkers a class has beyond f+1, so that one late
-	// operator sends nobody to Settle.
-	spare = 1
+	// A class has one checker beyond f+1 while that saves more than it costs. It
+	// costs 1/n checks a transaction, and a check that is left to Settle counts
+	// lateWeight times, as a block waits for it. The need is averaged over about
+	// 1/needRate blocks.
+	lateWeight, needRate = 3, 1.0 / 64
 	// A peer's coverage is the running share of its words that were right and in
 	// time. It falls over about 8 blocks and recovers four times more slowly, so
 	// a peer gains little by failing now and then.
 	fallRate, riseRate = 1.0 / 8, 1.0 / 32
-	leastCoverage      = 0.75
-	// silence is how long a busy network may go without a peer's vouch.
+	// leastCoverage is a share of the coverage that an ordinary peer has.
+	leastCoverage = 0.75
+	// silence is how much longer than an ordinary peer one may go without a vouch.
 	silence = 150 * protocol.Millisecond
+	// patience is how long transactions must wait for their block before a share
+	// is checked in large batches, which are cheaper but take up to 30 ms.
+	patience = 120 * protocol.Millisecond
 )
 
 // class is a part of the references, with its own ranking of the operators.
 type class struct {
-	// duty is the head of the ranking: those who always check the class.
-	duty []int
+	// ranking is the first 2f+1 operators. The first f+1 always check the class.
+	ranking []int
 	// ahead is everyone ranked above this operator.
 	ahead pool.Set
 }
@@ -45,14 +51,24 @@ type plan struct {
 	classes      []class
 	peers        []peerRecord
 	segments     int // own segments that were not empty
-	silentAfter  int
+
+	silentAfter, patientAfter int // in own segments
+
+	distrusted pool.Set
+	// need is the running share of transactions that lacked exactly one word from
+	// their first f+1 trusted checkers. It does not depend on spare.
+	need  float64
+	spare int // 0 or 1
+	// wait is the running number of own segments between a transaction's first
+	// tally and its block.
+	wait float64
 }
 
 func newPlan(g *protocol.Genesis, self int) *plan {
 	n := g.N()
 	p := &plan{
 		self: self, faulty: g.F(), peers: make([]peerRecord, n),
-		silentAfter: max(int(silence/g.Params.Tick), 3),
+		silentAfter: max(int(silence/g.Params.Tick), 3), patientAfter: int(patience / g.Params.Tick),
 	}
 	for i := range p.peers {
 		p.peers[i].coverage = 1
@@ -67,8 +83,8 @@ func newPlan(g *protocol.Genesis, self int) *plan {
 		}
 		for start := range n {
 			var c class
-			for rank := range p.faulty + 1 + spare {
-				c.duty = append(c.duty, (start+rank*stride)%n)
+			for rank := range 2*p.faulty + 1 {
+				c.ranking = append(c.ranking, (start+rank*stride)%n)
 			}
 			for operator := start; operator != self; operator = (operator + stride) % n {
 				c.ahead.Add(operator)
@@ -98,20 +114,61 @@ func (p *plan) heard(peer int, distrusted pool.Set) {
 	p.peers[peer].heard, p.peers[peer].distrusted = p.segments, distrusted
 }
 
-// measure updates each peer's coverage from transactions that were just settled.
+// measure learns from transactions that were just settled.
 func (p *plan) measure(sample []*pool.Tx) {
+	needy, waited := 0, 0
 	for _, tx := range sample {
 		var right pool.Set
 		if tx.Check.Words != nil {
 			right = *tx.Check.Words.Of(tx.Check.Verdict())
+			waited += int(uint32(p.segments) - tx.Check.Since)
 		}
-		for _, operator := range p.classes[p.classOf(tx)].duty {
+		ranking := p.classes[p.classOf(tx)].ranking
+		for _, operator := range ranking[:p.faulty+1] {
 			p.peers[operator].due++
 			if right.Has(operator) {
 				p.peers[operator].given++
 			}
 		}
+		if p.lacking(ranking, right) == 1 {
+			needy++
+		}
 	}
+	p.updateCoverage()
+	p.wait += float64((float64(waited)/float64(len(sample)) - p.wait) * fallRate)
+	p.need += float64((float64(needy)/float64(len(sample)) - p.need) * needRate)
+	switch worth := p.need * float64(lateWeight*len(p.peers)); {
+	case worth > 1:
+		p.spare = 1
+	case worth < 0.5:
+		p.spare = 0
+	}
+}
+
+// lacking counts the words missing from the first f+1 trusted operators of a
+// ranking. It is zero if this operator is one of them, and so needs no words.
+func (p *plan) lacking(ranking []int, right pool.Set) (count int) {
+	trusted := 0
+	for _, operator := range ranking {
+		switch {
+		case trusted > p.faulty:
+			return count
+		case operator == p.self:
+			return 0
+		case p.distrusted.Has(operator):
+			continue
+		case !right.Has(operator):
+			count++
+		}
+		trusted++
+	}
+	return count
+}
+
+// patient reports whether there is time for large batches.
+func (p *plan) patient() bool { return p.wait > float64(p.patientAfter) }
+
+func (p *plan) updateCoverage() {
 	for i := range p.peers {
 		peer := &p.peers[i]
 		if peer.due == 0 {
@@ -132,17 +189,17 @@ func (p *plan) measure(sample []*pool.Tx) {
 //
 // It also covers for each peer's distrust, because liars can starve some
 // operators of words while serving the rest. No view distrusts more than f, so
-// an operator ranked below 2f+1+spare never checks a class, whatever liars claim.
+// an operator ranked below 2f+2 never checks a class, whatever liars claim.
 func (p *plan) assign() (classes, distrusted pool.Set) {
 	p.segments++
-	distrusted = p.distrust()
-	p.cover(&classes, distrusted, p.faulty+1+spare)
+	p.distrusted = p.distrust()
+	p.cover(&classes, p.distrusted, p.faulty+1+p.spare)
 	for i, peer := range p.peers {
-		if peer.distrusted.Len() > spare && !p.silent(i) {
+		if peer.distrusted.Len() > p.spare && p.quiet(i) <= p.silentAfter {
 			p.cover(&classes, peer.distrusted, p.faulty+1)
 		}
 	}
-	return classes, distrusted
+	return classes, p.distrusted
 }
 
 // cover adds the classes in which fewer than want trusted operators rank above
@@ -155,26 +212,33 @@ func (p *plan) cover(classes *pool.Set, distrusted pool.Set, want int) {
 	}
 }
 
-func (p *plan) silent(peer int) bool { return p.segments-p.peers[peer].heard > p.silentAfter }
+// quiet counts the own segments since a peer's last vouch.
+func (p *plan) quiet(peer int) int { return p.segments - p.peers[peer].heard }
 
-// distrust returns the worst peers, at most f. When more seem late the cause is
-// more likely overload, which checking more would only deepen.
+// distrust returns the peers, at most f, that do much worse than an ordinary
+// one: the worst but f, which liars cannot make worse than an honest peer. When
+// all are late the cause is overload, which checking more would only deepen.
 func (p *plan) distrust() (set pool.Set) {
-	score := func(peer int) float64 {
-		if p.silent(peer) {
-			return -float64(p.segments - p.peers[peer].heard)
-		}
-		return p.peers[peer].coverage
-	}
-	var poor []int
+	peers := make([]int, 0, len(p.peers))
 	for peer := range p.peers {
-		if peer != p.self && score(peer) < leastCoverage {
-			poor = append(poor, peer)
+		if peer != p.self {
+			peers = append(peers, peer)
 		}
 	}
-	slices.SortStableFunc(poor, func(a, b int) int { return cmp.Compare(score(a), score(b)) })
-	for _, peer := range poor[:min(len(poor), p.faulty)] {
-		set.Add(peer)
+	// pick adds those among the f worst whose score is below what least makes of
+	// the ordinary one.
+	pick := func(score func(peer int) float64, least func(ordinary float64) float64) {
+		slices.SortStableFunc(peers, func(a, b int) int { return cmp.Compare(score(a), score(b)) })
+		limit := least(score(peers[p.faulty]))
+		for _, peer := range peers[:p.faulty] {
+			if score(peer) < limit && set.Len() < p.faulty {
+				set.Add(peer)
+			}
+		}
 	}
+	pick(func(peer int) float64 { return -float64(p.quiet(peer)) },
+		func(ordinary float64) float64 { return ordinary - float64(p.silentAfter) })
+	pick(func(peer int) float64 { return p.peers[peer].coverage },
+		func(ordinary float64) float64 { return ordinary * leastCoverage })
 	return set
 }

@@ -118,7 +118,7 @@ func (c *Checker) prepare(frame *pool.Run) {
 	words, used := make([]pool.Words, fresh), 0
 	for _, tx := range frame.Txs {
 		if tx.Check.Words == nil {
-			tx.Check.Words = &words[used]
+			tx.Check.Words, tx.Check.Since = &words[used], uint32(c.plan.segments)
 			used++
 		}
 	}

@@ -33,7 +33,11 @@ func (c *Checker) checkShare(segment *lane.Segment) {
 		}
 		c.config.Send(v.encode(len(c.inboxes)))
 	}
-	chunks := c.split(share, leastShare)
+	least := leastShare
+	if c.plan.patient() {
+		least = chunkSize
+	}
+	chunks := c.split(share, least)
 	if c.urgent == nil || len(chunks) == 0 {
 		for _, chunk := range chunks {
 			c.checked.Add(c.settler.check(chunk))
