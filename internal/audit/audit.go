@@ -53,7 +53,7 @@ type Options struct {
 	// later fails at once, with ErrOutOfRange.
 	FromHeight uint64
 	FromTime   protocol.Stamp
-	// Workers is the number of goroutines that help to check signatures and order.
+	// Workers is the number of goroutines that help to check signatures.
 	Workers int
 	// SkipSignatures leaves out the transactions' signatures, most of the cost.
 	SkipSignatures bool
@@ -172,7 +172,7 @@ func (a *auditor) start(c *ledger.Checkpoint) (err error) {
 	a.last = c.Block
 	a.report.FirstHeight, a.report.FirstPosition = c.Block.Height+1, c.Size
 	a.feed = newCursor(a.ctx, a.Feed, c.Window)
-	config := ledger.Config{Genesis: a.Genesis, Workers: a.Workers, Trace: a.trace}
+	config := ledger.Config{Genesis: a.Genesis, Trace: a.trace}
 	window := func(from, to uint64) ([]protocol.Entry, error) {
 		a.progress(c.Block.Height, from)
 		return a.feed.entries(to)

@@ -47,9 +47,6 @@ func MaxLonely(g *protocol.Genesis) int { return 5 << 18 / max(g.F(), 5) }
 // Config is what both stages are built from.
 type Config struct {
 	Genesis *protocol.Genesis
-	// Workers is how many goroutines the ordering rule may use. It never affects
-	// the result.
-	Workers int
 	// Trace, if set, is told of each cycle that the rule breaks. It may only read.
 	Trace func(*order.Order, order.Cycle)
 

@@ -85,7 +85,6 @@ func TestField19PruningChangesNothing(t *testing.T) {
 			_, sealed := straight.run(step)
 			want = append(want, sealed)
 		}
-		config.Workers = 3
 		runErratically(t, newNode(t, config, s), s, want, seed)
 	}
 }

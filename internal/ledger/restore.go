@@ -147,7 +147,7 @@ func (s *Sealer) load(c *Checkpoint) {
 
 func (c Config) ruleParams() order.Params {
 	params := c.Genesis.Params
-	return order.Params{Lanes: c.Genesis.N(), Hold: params.Hold, Deadline: params.Deadline, Workers: c.Workers}
+	return order.Params{Lanes: c.Genesis.N(), Hold: params.Hold, Deadline: params.Deadline}
 }
 
 // checkpointChain names the blocks that a stage can rewind to, oldest first.

@@ -11,7 +11,7 @@ func (o *Order) blocker(id entryID, weighed bool) edge {
 	if !weighed {
 		return edge{from: o.lowestBlocker(id)}
 	}
-	s := o.searchers[0]
+	s := o.searcher
 	s.setTarget(id)
 	if from := s.lowestInfinite(); from != noEntry {
 		return edge{from, infinite}
@@ -22,7 +22,7 @@ func (o *Order) blocker(id entryID, weighed bool) edge {
 // lowestBlocker finds the blocker above the floor that has the lowest key. If that one is not
 // ready, it may return any that is not.
 func (o *Order) lowestBlocker(id entryID) entryID {
-	s, v := o.searchers[0], o.visitOf(id)
+	s, v := o.searcher, o.visitOf(id)
 	if v.limit == 0 {
 		s.findSuspects(v)
 	}
@@ -31,17 +31,13 @@ func (o *Order) lowestBlocker(id entryID) entryID {
 		s.findSuspects(v)
 		best = s.lowestSuspect(v)
 	}
-	if best.id == noEntry {
-		if v.unready {
-			s.setTarget(id)
-			s.searchAboveFloor(0, func(from entryID) {
-				if s.aboveFloor(from, 0) {
-					best.id, s.stopped = from, true
-				}
-			})
-		}
-	} else if len(v.suspects) >= o.tuning.leastBatch && o.sharing() && !o.searched(best.id) {
-		o.searchAhead(v.suspects[:min(len(v.suspects), searchBatch)])
+	if best.id == noEntry && v.unready {
+		s.setTarget(id)
+		s.searchAboveFloor(0, func(from entryID) {
+			if s.aboveFloor(from, 0) {
+				best.id, s.stopped = from, true
+			}
+		})
 	}
 	return best.id
 }

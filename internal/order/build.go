@@ -39,23 +39,16 @@ func (o *Order) tendIndex() {
 	x := &o.index
 	distance := o.roots.heap[0].key - x.base
 	allowance := rebuildTiles * uint64(x.live+256)
-	if max(distance, -distance) > exactRange/2 || o.tiles()-x.tilesAtBuild > allowance {
+	if max(distance, -distance) > exactRange/2 || o.searcher.tiles-x.tilesAtBuild > allowance {
 		o.rebuild()
 	}
-}
-
-func (o *Order) tiles() (tiles uint64) {
-	for _, s := range o.searchers {
-		tiles += s.tiles
-	}
-	return tiles
 }
 
 func (o *Order) rebuild() {
 	x := &o.index
 	o.stats.Rebuilds++
 	o.fresh = x.empty(o.fresh)
-	x.base, x.tilesAtBuild = o.watermark, o.tiles()
+	x.base, x.tilesAtBuild = o.watermark, o.searcher.tiles
 	if len(o.roots.heap) > 0 {
 		x.base = o.roots.heap[0].key
 	}

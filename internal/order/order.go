@@ -1,7 +1,7 @@
 // Package order turns the agreed lanes into positions and batches.
 //
 // It is a pure state machine: the output is a function of the references, stamps and frontiers
-// that it is given, and never of slot numbers, the processor, or the number of workers.
+// that it is given, and never of slot numbers or the processor.
 // docs/order.md states the rule and why it keeps the promises. In short, A blocks B when at most
 // f lanes list B without A ahead of it; blockers go first; a cycle is broken at the edge with the
 // least lead per dissenter; and a batch stays open until every blocker that was passed is out.
@@ -29,12 +29,11 @@ const (
 	Missing Stamp = 1 << 62
 )
 
-// Params are the settings of an Order. All but Workers must be the same at every operator.
+// Params are the settings of an Order. They must be the same at every operator.
 type Params struct {
 	Lanes    int   // n = 4f+1, from 5 to MaxLanes
 	Hold     Stamp // how long a cycle waits for the report of a live lane
 	Deadline Stamp // how far the watermark may pass a key before nothing is waited for
-	Workers  int   // goroutines that may share costly searches; never affects the result
 }
 
 func (p Params) validate() error {
@@ -95,9 +94,9 @@ type Order struct {
 	unready []entryID // has a key, which was above the watermark when last seen
 
 	walk
-	searchers []*searcher // the first belongs to the caller's goroutine
-	stats     Stats
-	surveyor  surveyor
+	searcher *searcher
+	stats    Stats
+	surveyor surveyor
 }
 
 // New returns an empty Order. It panics on impossible Params, which a valid genesis never gives.
@@ -113,9 +112,7 @@ func New(p Params) *Order {
 	o.initStore(o.n)
 	o.index.init(o.n)
 	o.roots.store = &o.store
-	for range max(1, p.Workers) {
-		o.searchers = append(o.searchers, newSearcher(o))
-	}
+	o.searcher = newSearcher(o)
 	return o
 }
 
@@ -128,7 +125,7 @@ func (o *Order) Advance(frontiers []Stamp, out []Output) []Output {
 		o.frontiers[lane] = max(o.frontiers[lane], min(frontiers[lane], Missing-1), 0)
 	}
 	before := o.watermark
-	o.watermark = o.searchers[0].nth(o.frontiers, o.f)
+	o.watermark = o.searcher.nth(o.frontiers, o.f)
 	o.valve.drain(o.watermark - before)
 	o.refreshKeys(o.watermark > before)
 	o.refreshIndex()
@@ -167,9 +164,6 @@ func (o *Order) Stamps(s Slot, into []Stamp) []Stamp {
 // Stats returns the work done so far.
 func (o *Order) Stats() Stats {
 	stats := o.stats
-	stats.Tiles = o.tiles()
-	for _, s := range o.searchers {
-		stats.Searches += s.searches
-	}
+	stats.Tiles, stats.Searches = o.searcher.tiles, o.searcher.searches
 	return stats
 }

@@ -65,14 +65,12 @@ func referenceResults(w *world) (results []blockResult) {
 	return results
 }
 
-// matchReference plays a world on every kernel, with and without workers, runs and restores.
+// matchReference plays a world on every kernel, with and without runs and restores.
 func matchReference(w *world) error {
 	want := referenceResults(w)
 	var snapshots [][]byte
 	for variant := range 4 * (int(simd.Best()) + 1) {
-		p := w.Params
-		p.Workers = variant % 3 * 2
-		x := newIndexed(p)
+		x := newIndexed(w.Params)
 		if variant%2 == 1 {
 			x.tuning = strained
 		}

@@ -1,7 +1,5 @@
 package order
 
-import "slices"
-
 // refreshKeys recomputes the keys that new reports may have lowered, and queues what is now ready.
 func (o *Order) refreshKeys(watermarkMoved bool) {
 	o.roots.grow(len(o.entries))
@@ -80,19 +78,6 @@ func (q *rootQueue) remove(id entryID) {
 	if q.heap = q.heap[:len(q.heap)-1]; last.id != id {
 		q.refill(place, last)
 	}
-}
-
-// lowest appends to into the first count entries, and leaves them queued.
-func (q *rootQueue) lowest(into []keyed, count int) []keyed {
-	start := len(into)
-	for ; count > 0 && len(q.heap) > 0; count-- {
-		into = append(into, q.heap[0])
-		q.remove(q.heap[0].id)
-	}
-	for _, r := range slices.Backward(into[start:]) {
-		q.set(r.id, r.key)
-	}
-	return into
 }
 
 // refill moves the hole at place down to a leaf and lets r rise from there, which needs no branch

@@ -28,9 +28,6 @@ type walk struct {
 	visits  []visit
 	out     []Output
 	allOwed bool // every indexed entry is owed already
-
-	upcoming []keyed
-	batch    []int32 // visits whose searches the workers are sharing
 }
 
 // run takes ready transactions in key order until there is none, or one has to wait.
@@ -42,12 +39,7 @@ func (o *Order) run(out []Output) []Output {
 		if len(o.visits) > o.tuning.mostVisits {
 			o.forgetVisits()
 		}
-		root := o.roots.heap[0].id
-		if o.sharing() && len(o.roots.heap) >= o.tuning.leastBatch && !o.searched(root) {
-			o.upcoming = o.roots.lowest(o.upcoming[:0], searchBatch)
-			o.searchAhead(o.upcoming)
-		}
-		if !o.release(root) {
+		if !o.release(o.roots.heap[0].id) {
 			break
 		}
 	}
@@ -146,7 +138,7 @@ func (o *Order) force(from int, overdue bool) int {
 	}
 	id := o.path[weakest].id
 	if o.valve.floor == 0 {
-		o.searchers[0].eachUnowedBlocker(id, o.owe)
+		o.searcher.eachUnowedBlocker(id, o.owe)
 	}
 	o.cutPath(weakest)
 	o.emit(id)
@@ -163,7 +155,7 @@ func (o *Order) emit(id entryID) {
 		o.stats.Floored++
 		if !o.allOwed {
 			o.allOwed = true
-			o.searchers[0].eachUnowed(o.owe)
+			o.searcher.eachUnowed(o.owe)
 		}
 	}
 	e := &o.entries[id]

@@ -6,7 +6,7 @@ import (
 	"slices"
 )
 
-// A searcher walks the index. Several may do so at once while nothing changes it.
+// A searcher walks the index.
 type searcher struct {
 	o *Order
 
@@ -25,10 +25,8 @@ type searcher struct {
 	secondQuery   []int32
 
 	suspects []keyed // backs the lists in visits
-	cost     int     // tiles in the last costScale first searches, roughly
 
 	searches, tiles uint64
-	_               [64]byte // keeps two searchers' counters out of one cache line
 }
 
 func newSearcher(o *Order) *searcher {

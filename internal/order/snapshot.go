@@ -138,7 +138,7 @@ func (o *Order) restore(r *reader) error {
 	for lane := range o.frontiers {
 		o.frontiers[lane] = r.number("frontier", -1, Missing-1)
 	}
-	o.watermark = max(0, o.searchers[0].nth(o.frontiers, o.f))
+	o.watermark = max(0, o.searcher.nth(o.frontiers, o.f))
 	count := r.number("transaction count", 0, Stamp(len(r.rest)/(1+len(protocol.Ref{}))))
 
 	row, written := slices.Clone(o.blank[:o.n]), make([]Stamp, o.n)

@@ -3,22 +3,16 @@ package order
 import (
 	"cmp"
 	"slices"
-	"sync/atomic"
 )
-
-// searchBatch is the most first searches that the workers share at a time.
-const searchBatch = 192
 
 // tuning only trades time and memory, and cannot affect the output. Tests change it, so that small
 // inputs take the paths of large ones.
 type tuning struct {
 	firstSuspects int32 // kept from a first search; four times more from each further one
 	mostVisits    int   // kept from one root to the next
-	leastBatch    int   // of searches that is worth sharing
-	leastCost     int   // a searcher's cost at which they are
 }
 
-var defaultTuning = tuning{firstSuspects: 64, mostVisits: 1 << 16, leastBatch: 24, leastCost: 300 * costScale}
+var defaultTuning = tuning{firstSuspects: 64, mostVisits: 1 << 16}
 
 // A visit is what this block has learned about an entry. No report arrives within a block, so
 // blockers only ever leave, and one search serves every return to the entry and all its members.
@@ -54,16 +48,14 @@ func (o *Order) visitOf(id entryID) *visit {
 // forgetVisits may be called whenever the path is empty.
 func (o *Order) forgetVisits() {
 	o.visits = o.visits[:0]
-	for _, s := range o.searchers {
-		s.suspects = s.suspects[:0]
-	}
+	o.searcher.suspects = o.searcher.suspects[:0]
 }
 
-// findSuspects searches for the blockers of a visit's entry. It writes only to s and v.
+// findSuspects searches for the blockers of a visit's entry.
 func (s *searcher) findSuspects(v *visit) {
 	o := s.o
 	v.limit, v.horizon, v.unready = max(o.tuning.firstSuspects, 4*v.limit), Missing, false
-	start, before := len(s.suspects), s.tiles
+	start := len(s.suspects)
 	trim := func() {
 		found := s.suspects[start:]
 		slices.SortFunc(found, func(a, b keyed) int { return cmp.Or(cmp.Compare(a.key, b.key), cmp.Compare(a.id, b.id)) })
@@ -89,59 +81,4 @@ func (s *searcher) findSuspects(v *visit) {
 		trim()
 	}
 	v.suspects = s.suspects[start:]
-	s.cost += (int(s.tiles-before)*costScale - s.cost) / costScale
-}
-
-// costScale is the number of searches that searcher.cost averages over.
-const costScale = 64
-
-// searchAhead lets the workers share the first searches of some entries that the rule will reach soon.
-func (o *Order) searchAhead(ids []keyed) {
-	o.batch = o.batch[:0]
-	for _, next := range ids {
-		if o.entries[next.id].length > 0 && o.visitOf(next.id).limit == 0 {
-			o.batch = append(o.batch, o.entries[next.id].visit)
-		}
-	}
-	if len(o.batch) < o.tuning.leastBatch {
-		return
-	}
-	o.share(o.batch)
-}
-
-// share has the workers make the first searches of some visits.
-func (o *Order) share(batch []int32) {
-	// The caller waits for searches, not for workers: on a busy machine some never start in time,
-	// and one that starts late finds nothing left to take, and touches nothing.
-	var taken, done atomic.Int32
-	finished := make(chan struct{})
-	work := func(s *searcher) {
-		for next := int(taken.Add(1)); next <= len(batch); next = int(taken.Add(1)) {
-			s.findSuspects(&o.visits[batch[next-1]])
-			if int(done.Add(1)) == len(batch) {
-				close(finished)
-			}
-		}
-	}
-	for _, s := range o.searchers[1:] {
-		go work(s)
-	}
-	work(o.searchers[0])
-	// The last searches end within microseconds. Sleeping would move the caller to a cold core.
-	for spins := 0; spins < maxSpins && int(done.Load()) < len(batch); {
-		spins++
-	}
-	<-finished
-}
-
-const maxSpins = 100_000
-
-// sharing reports whether first searches are worth sharing just now.
-func (o *Order) sharing() bool {
-	return len(o.searchers) > 1 && o.searchers[0].cost >= o.tuning.leastCost
-}
-
-func (o *Order) searched(id entryID) bool {
-	v := o.visited(id)
-	return v != nil && v.limit > 0
 }

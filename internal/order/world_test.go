@@ -152,8 +152,8 @@ func randomWorld(seed uint64) *world {
 	return w.finish()
 }
 
-// strained makes small worlds use the workers, and run out of suspects.
-var strained = tuning{firstSuspects: 1, mostVisits: 10, leastBatch: 1}
+// strained makes small worlds forget their visits, and run out of suspects.
+var strained = tuning{firstSuspects: 1, mostVisits: 10}
 
 // A subject is an ordering that a world can be played into.
 type subject interface {

@@ -56,7 +56,7 @@ var ruleNames = []string{"tidewater", "median", "majority"}
 // race runs the three rules on the same lanes, and adds to their scores.
 func race(s lanesim.Scenario, scores []lanesim.Score) {
 	traffic := lanesim.Generate(s)
-	scores[0].Add(traffic, traffic.Run(order.New(lanesim.Params(1)))().Positions)
+	scores[0].Add(traffic, traffic.Run(order.New(lanesim.Params()))().Positions)
 	scores[1].Add(traffic, Median(traffic.Stamps))
 	scores[2].Add(traffic, Majority(traffic.Stamps))
 }

@@ -14,10 +14,7 @@ import (
 	"tidewater/protocol"
 )
 
-var (
-	workers = flag.Int("workers", 1, "the order's workers")
-	seconds = flag.Float64("seconds", 2, "length of each benchmark's traffic")
-)
+var seconds = flag.Float64("seconds", 2, "length of each benchmark's traffic")
 
 func cpuTime(b *testing.B) time.Duration {
 	var usage syscall.Rusage
@@ -40,7 +37,7 @@ func BenchmarkScenario(b *testing.B) {
 			var judge func() Outcome
 			before := cpuTime(b)
 			for b.Loop() {
-				o = order.New(Params(*workers))
+				o = order.New(Params())
 				judge = traffic.Run(o)
 			}
 			cpu := cpuTime(b) - before

@@ -1,6 +1,9 @@
 package lanesim
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -19,7 +22,7 @@ func TestValveStaysShutWithoutCycles(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			traffic := Generate(scenario(name, 0.5))
-			outcome := traffic.Run(order.New(Params(1)))()
+			outcome := traffic.Run(order.New(Params()))()
 			if outcome.HighestFloor > 0 || outcome.Alone < len(traffic.Sent)*99/100 {
 				t.Errorf("floor %d, %d of %d alone", outcome.HighestFloor, outcome.Alone, len(traffic.Sent))
 			}
@@ -33,17 +36,20 @@ func TestValveStaysShutWithoutCycles(t *testing.T) {
 }
 
 // These are large enough for a deep index, rebuilds, long lists of suspects and an open valve.
-func TestWorkersDoNotChangeTheOutput(t *testing.T) {
-	for _, name := range []string{"skew-silent5", "scramble5-loss1", "liars1-ring1"} {
+// A change of digest is a change of the rule, or of the traffic.
+func TestLargeScenariosKeepTheirOutput(t *testing.T) {
+	for name, want := range map[string]string{
+		"skew-silent5":                  "e146144c7d070b09",
+		"scramble5-loss1":               "732fac2d9ed749d1",
+		"liars1-ring1":                  "899b619ae02710ee",
+		"silent5-loss0.1-frames10-400k": "b1afa9e4e861e12c",
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			traffic := Generate(scenario(name, 0.3))
-			one, three := traffic.Run(order.New(Params(1)))(), traffic.Run(order.New(Params(3)))()
-			if one.HighestFloor == 0 {
-				t.Error("the valve never opened")
-			}
-			if !slices.Equal(one.Positions, three.Positions) || one.Alone != three.Alone {
-				t.Error("the outputs differ")
+			outcome := Generate(scenario(name, 0.3)).Run(order.New(Params()))()
+			sum := sha256.Sum256(fmt.Append(nil, outcome.Positions, outcome.Alone))
+			if got := hex.EncodeToString(sum[:8]); got != want {
+				t.Errorf("the output's digest is %s, want %s", got, want)
 			}
 		})
 	}

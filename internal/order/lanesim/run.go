@@ -13,8 +13,8 @@ import (
 const Tick = 10 * protocol.Millisecond
 
 // Params are the default hold and deadline, for Lanes lanes.
-func Params(workers int) order.Params {
-	return order.Params{Lanes: Lanes, Hold: 200 * protocol.Millisecond, Deadline: 300 * protocol.Millisecond, Workers: workers}
+func Params() order.Params {
+	return order.Params{Lanes: Lanes, Hold: 200 * protocol.Millisecond, Deadline: 300 * protocol.Millisecond}
 }
 
 // Outcome is what an Order made of some traffic.
