@@ -97,7 +97,7 @@ type Source struct {
 	// Drop closes the connection. It may be nil, and is called from any goroutine.
 	Drop func()
 
-	Sent         int           // transactions admitted since it last let the others down
+	Credit       int           // grows with what it sends, and shrinks when others lack that
 	PartialUntil time.Duration // until then, others are assumed to lack what it sends
 }
 

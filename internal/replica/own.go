@@ -32,6 +32,10 @@ const (
 	probation     = 64
 	waryProbation = 16384
 	suspicion     = 5 * time.Second
+	// Each transaction earns one credit, and costs letDown if peers lack it. So a
+	// steady sender is forgiven a stall, when more bytes would only make it worse.
+	letDown   = 16
+	maxCredit = 1 << 20
 )
 
 // What the longer forms may cost, in bytes to each peer.
@@ -79,7 +83,8 @@ func (r *Replica) admit(a *Arrival) {
 	if run.Listers.Len() > r.Genesis.F() && r.following() {
 		refused = nil
 	}
-	a.Source.Sent += r.list(run, a.Stamp, r.formFor(a, run), func(i int) bool { return refused != nil && refused[i] })
+	listed := r.list(run, a.Stamp, r.formFor(a, run), func(i int) bool { return refused != nil && refused[i] })
+	a.Source.Credit = min(a.Source.Credit+listed, maxCredit)
 }
 
 func (r *Replica) formFor(a *Arrival, run *pool.Run) pool.Form {
@@ -92,7 +97,7 @@ func (r *Replica) formFor(a *Arrival, run *pool.Run) pool.Form {
 	case a.Forward && own.forward.take(forwardAllowance, now, bodyBytes(run)),
 		partial && own.push.take(pushAllowance, now, bodyBytes(run)):
 		return pool.Bodies
-	case a.Forward, partial, a.Source.Sent < trusted:
+	case a.Forward, partial, a.Source.Credit < trusted:
 		return r.refsIfAffordable(run)
 	}
 	return pool.Short
@@ -112,14 +117,17 @@ func bodyBytes(run *pool.Run) (size int) {
 	return size
 }
 
-// asked notes that a peer lacked a run. If more than f do, the connection that
-// brought it is not sending to everyone.
+// asked notes that a peer lacked a run. If more than f do, and too often, the
+// connection that brought it is not sending to everyone.
 func (r *Replica) asked(run *pool.Run, by int) {
 	source := run.Txs[0].Source.Load()
 	if run.Askers.Add(by); source == nil || run.Askers.Len() != r.Genesis.F()+1 {
 		return
 	}
-	source.Sent, source.PartialUntil = 0, r.now.Since+suspicion
+	if source.Credit -= letDown * len(run.Txs); source.Credit >= 0 {
+		return
+	}
+	source.Credit, source.PartialUntil = 0, r.now.Since+suspicion
 	if run.Form == pool.Short {
 		r.own.waryUntil = r.now.Since + suspicion
 	}
