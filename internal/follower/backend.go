@@ -47,7 +47,7 @@ func (t ticket) Done(submission gateway.Submission) {
 	if len(txs) == 0 {
 		return
 	}
-	submission.Txs = nil // the client has its own copy
+	submission.Txs = nil // only lent
 	err := t.client.Send(client.Batch{Txs: txs, Done: func(outcomes []client.Outcome) {
 		var refusals []protocol.Refusal
 		for i := range outcomes {

@@ -34,8 +34,8 @@ type Backend interface {
 type Ticket interface {
 	// Stamp returns the time of arrival, by which expiries are judged.
 	Stamp() protocol.Stamp
-	// Done hands over what the frame held, which may be nothing. The backend owns
-	// the Submission's slices afterwards, and must not change the bodies.
+	// Done hands over what the frame held, which may be nothing. Its Txs are only
+	// lent for the call. The backend may keep the bodies, and must not change them.
 	Done(Submission)
 }
 

@@ -22,6 +22,7 @@ type intake struct {
 type frameWork struct {
 	receipts  bool
 	reply     mail
+	items     []Item
 	wants     []want
 	picked    []int
 	ids       []protocol.ID
@@ -47,6 +48,7 @@ func (in *intake) submit(ticket Ticket, frame *protocol.Submit) (wellSigned bool
 	}
 	in.admit(items, ticket.Stamp())
 	ticket.Done(Submission{Source: in.source, Forward: frame.Forward, Txs: items, box: in.box})
+	clear(in.items)
 
 	in.server.metrics.received.Add(float64(len(frame.Txs)))
 	in.finish()
@@ -77,7 +79,8 @@ func (in *intake) refuse(id protocol.ID, code protocol.Code) {
 }
 
 func (in *intake) validate(txs []protocol.Tx) []Item {
-	items := make([]Item, 0, len(txs))
+	in.items = slices.Grow(in.items[:0], len(txs))[:len(txs)]
+	items := in.items[:0]
 	for _, tx := range txs {
 		id, ref := tx.Names(in.server.network)
 		if err := in.server.genesis.ValidateTx(tx); err != nil {

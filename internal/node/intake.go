@@ -55,13 +55,13 @@ func (t *ticket) Done(s gateway.Submission) {
 	t.arrivals = t.room[:0]
 	for part := range slices.Chunk(s.Txs, pool.MaxRun) {
 		a := replica.Arrival{Stamp: t.stamp, Source: sourceOf(s.Source), Forward: s.Forward}
-		items := make([]pool.Item, len(part))
-		for i, tx := range part {
-			items[i] = pool.Item{Body: tx.Body, ID: tx.ID, Ref: tx.Ref}
-			mark(&a.Refused, i, len(part), !tx.Admit)
-			mark(&a.Verified, i, len(part), tx.Verified)
+		a.Run = pool.Draft(len(part), func(i int) pool.Item {
+			return pool.Item{Body: part[i].Body, ID: part[i].ID, Ref: part[i].Ref}
+		})
+		for i := range part {
+			mark(&a.Refused, i, len(part), !part[i].Admit)
+			mark(&a.Verified, i, len(part), part[i].Verified)
 		}
-		a.Run = pool.MentionOf(items)
 		t.arrivals = append(t.arrivals, a)
 	}
 }

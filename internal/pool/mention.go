@@ -59,6 +59,36 @@ func (m Mention) Len() int {
 type Long struct {
 	Digest protocol.Hash
 	Items  []Item // nil in the Named form; without bodies and IDs in the Refs form
+
+	draft *Run // stands in for Items in what Draft returns
+}
+
+// Draft returns a mention of 1 to MaxRun items that only one call of Resolve may
+// use. It builds the run that the pool would, and so spares the pool's goroutine
+// that work and the caller a copy of the items.
+func Draft(count int, item func(i int) Item) Mention {
+	run := draftOf(count, item)
+	run.Digest = digestOf(count, func(i int) *protocol.Ref { return &run.Txs[i].Ref })
+	return Mention{Key: run.Key(), Long: &Long{Digest: run.Digest, draft: run}}
+}
+
+// draftOf returns a run of new transactions, without its digest.
+func draftOf(count int, item func(i int) Item) *Run {
+	run, txs := &Run{Txs: make([]*Tx, count)}, make([]Tx, count)
+	for i := range txs {
+		tx, from := &txs[i], item(i)
+		tx.Ref, tx.ID, tx.Body, run.Txs[i] = from.Ref, from.ID, from.Body, tx
+	}
+	return run
+}
+
+// item returns one of the items of a mention that has them.
+func (l *Long) item(i int) Item {
+	if l.draft == nil {
+		return l.Items[i]
+	}
+	tx := l.draft.Txs[i]
+	return Item{Body: tx.Body, ID: tx.ID, Ref: tx.Ref}
 }
 
 // MentionOf returns the mention of 1 to MaxRun items.

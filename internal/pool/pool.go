@@ -74,44 +74,46 @@ func (p *Pool) Find(m Mention) *Run {
 // Resolve is Find, but first takes in any references and bodies that m carries.
 func (p *Pool) Resolve(m Mention) *Run {
 	run := p.Find(m)
-	if m.Long == nil || m.Long.Items == nil {
+	if m.Long == nil || m.Long.Items == nil && m.Long.draft == nil {
 		return run
 	}
 	if run == nil {
-		run = p.adopt(m)
+		return p.adopt(m)
 	}
-	for i, item := range m.Long.Items {
-		if tx := run.Txs[i]; tx.Body == nil && item.Body != nil {
-			tx.ID, tx.Body = item.ID, item.Body
-			p.changes++
-		}
+	for i, tx := range run.Txs {
+		p.fill(tx, m.Long.item(i))
 	}
 	return run
 }
 
+// fill gives tx its body, if it lacks one and item has it.
+func (p *Pool) fill(tx *Tx, item Item) {
+	if tx.Body == nil && item.Body != nil {
+		tx.ID, tx.Body = item.ID, item.Body
+		p.changes++
+	}
+}
+
 func (p *Pool) adopt(m Mention) *Run {
-	items := m.Long.Items
-	run := &Run{Digest: m.Long.Digest, Txs: make([]*Tx, len(items)), holds: 1}
-	for i := range items {
-		p.txs.first.warm(keyOf(1, (*protocol.Hash)(&items[i].Ref)))
+	run := m.Long.draft
+	if run == nil {
+		run = draftOf(len(m.Long.Items), m.Long.item)
 	}
-	var spare []Tx // one allocation a run
-	for i := range items {
-		name := (*protocol.Hash)(&items[i].Ref)
-		key := keyOf(1, name)
-		tx := p.txs.find(key, name)
-		if tx == nil {
-			if len(spare) == 0 {
-				spare = make([]Tx, len(items)-i)
-			}
-			tx, spare = &spare[0], spare[1:]
-			tx.Ref = items[i].Ref
+	run.Digest, run.holds = m.Long.Digest, 1
+	for _, tx := range run.Txs {
+		p.txs.first.warm(keyOf(1, tx.name()))
+	}
+	for i, tx := range run.Txs {
+		key := keyOf(1, tx.name())
+		if known := p.txs.find(key, tx.name()); known == nil {
 			p.txs.add(key, tx)
+		} else {
+			p.fill(known, m.Long.item(i))
+			tx.Body, run.Txs[i] = nil, known
 		}
-		tx.holds++
-		run.Txs[i] = tx
+		run.Txs[i].holds++
 	}
-	if len(items) == 1 {
+	if len(run.Txs) == 1 {
 		run.Txs[0].single = run
 	} else {
 		p.runs.add(m.Key, run)

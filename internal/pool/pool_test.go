@@ -3,6 +3,7 @@ package pool
 import (
 	"bytes"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -61,6 +62,24 @@ func TestABodyFindsTheReferenceThatCameFirst(t *testing.T) {
 	early := p.Tx(m.Long.Items[1].Ref)
 	if run := p.Resolve(m); run.Txs[1] != early || !bytes.Equal(early.Body, m.Long.Items[1].Body) {
 		t.Fatal("the pool made a second transaction for one reference")
+	}
+}
+
+func TestADraftJoinsWhatThePoolHolds(t *testing.T) {
+	g, p := testGenesis(t), New()
+	m := frame(t, g, 1, 2, 3, 1)
+	draft := func() Mention { return Draft(4, func(i int) Item { return m.Long.Items[i] }) }
+	early := p.Tx(m.Long.Items[1].Ref)
+	run := p.Resolve(draft())
+	if p.Find(m) != run || p.Resolve(draft()) != run || run.Txs[1] != early || run.Txs[3] != run.Txs[0] || !run.Whole() || p.Len() != 3 {
+		t.Fatal("a draft made a second run or transaction, or lost a body")
+	}
+	if p.Tick(time.Minute); p.Len() != 0 {
+		t.Fatalf("%d transactions leaked", p.Len())
+	}
+	bare := p.Resolve(ReadMention(protocol.NewReader(run.Append(nil, Refs)), g))
+	if p.Resolve(draft()) != bare || !bare.Whole() || bare.Txs[2].ID != m.Long.Items[2].ID {
+		t.Fatal("a draft did not fill the run that a peer named first")
 	}
 }
 
@@ -160,4 +179,25 @@ func TestAPartTravelsAsItsFrameAndAMask(t *testing.T) {
 	if ReadMention(r, g); r.Err() == nil {
 		t.Fatal("a mask reached past its frame")
 	}
+}
+
+// BenchmarkMarking gives what a held transaction adds to a garbage collection.
+func BenchmarkMarking(b *testing.B) {
+	const held, size = 2_000_000, 20
+	random, p, source := rand.NewChaCha8([32]byte{}), New(), &Source{}
+	items := make([]Item, size)
+	for range held / size {
+		bodies := make([]byte, 200*size)
+		for j := range items {
+			_, _ = random.Read(items[j].Ref[:])
+			items[j].Body = bodies[200*j:][:200]
+		}
+		for _, tx := range p.Resolve(MentionOf(items)).Txs {
+			tx.Source.Store(source)
+		}
+	}
+	for b.Loop() {
+		runtime.GC()
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(p.Len()*b.N), "ns/tx")
 }
