@@ -36,7 +36,7 @@ func benchmarkLedger(b *testing.B, frame int, scattered bool) {
 	}
 	random := rand.New(rand.NewPCG(1, 2))
 	var recent [lanes/2 + 1][]*pool.Run
-	var ordering, sealing time.Duration
+	var ordering, sealing, orderPause, sealPause time.Duration
 	parent, now := consensus.GenesisBlock(lanes), start
 	for b.Loop() {
 		copy(recent[1:], recent[:])
@@ -68,6 +68,7 @@ func benchmarkLedger(b *testing.B, frame int, scattered bool) {
 		ordered := orderer.Order(in)
 		between := time.Now()
 		if c := sealer.Seal(ordered).Checkpoint; c != nil {
+			orderPause, sealPause = between.Sub(began), time.Since(between)
 			orderer.Forget(c)
 			sealer.Forget(c)
 		}
@@ -79,6 +80,8 @@ func benchmarkLedger(b *testing.B, frame int, scattered bool) {
 	_, refs := orderer.Counts()
 	b.ReportMetric(float64(ordering)/float64(b.N*perBlock), "order-ns/tx")
 	b.ReportMetric(float64(sealing)/float64(b.N*perBlock), "seal-ns/tx")
+	b.ReportMetric(orderPause.Seconds()*1e3, "checkpoint-order-ms")
+	b.ReportMetric(sealPause.Seconds()*1e3, "checkpoint-seal-ms")
 	b.ReportMetric(float64(memory.HeapAlloc)/float64(refs+sealer.Remembered()+1), "B/name")
 }
 
@@ -91,7 +94,7 @@ func BenchmarkTable(b *testing.B) {
 	last := time.Now()
 	for b.Loop() {
 		name := randomName(random, start)
-		table.add(&name, number)
+		table.add(hashOf(&name), number)
 		if number++; number%warmSpan == 0 {
 			longest, last = max(longest, time.Since(last)), time.Now()
 		}

@@ -39,6 +39,10 @@ const (
 	turn = 256
 )
 
+// warmSpan is how many transactions are fetched into the cache, and then worked
+// on, at a time. Misses that would stall the work one by one then overlap.
+const warmSpan = 128
+
 // MaxLonely bounds a lane's pending references that f or fewer lanes list, which
 // may have no body. At the bound, the lane's new references are skipped. It falls
 // on large networks, so that what f liars can add to a checkpoint does not grow.

@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/consensus"
 	"tidewater/internal/lane"
 	"tidewater/internal/order"
+	"tidewater/internal/order/simd"
 	"tidewater/internal/pool"
 	"tidewater/protocol"
 )
@@ -73,7 +74,6 @@ type Orderer struct {
 
 	pieces []piece
 	output []order.Output
-	warmer warmer
 }
 
 // orderState is the Orderer's own part of a checkpoint.
@@ -110,14 +110,19 @@ func (o *Orderer) Order(in Input) *Ordered {
 
 // emit moves references from pending to ordered.
 func (o *Orderer) emit(outputs []order.Output, out *Ordered) {
-	for _, output := range outputs {
-		o.warmer.pending(o.pending, o.pending.hashes[output.Slot])
-		o.warmer.name(o.ordered, (*[32]byte)(&o.pending.txs[output.Slot].Ref))
+	var hashes [warmSpan]uint64
+	for i, output := range outputs {
+		ref := o.rule.Ref(output.Slot)
+		name := hashOf((*[32]byte)(&ref))
+		hashes[i] = name.hash
+		o.ordered.warm(name)
+		o.pending.warm(o.pending.hashes[output.Slot])
+		simd.Touch(&o.pending.txs[output.Slot].Ledger)
 	}
-	o.warmer.load()
-	for _, output := range outputs {
+	for i, output := range outputs {
+		ref := o.rule.Ref(output.Slot)
+		o.ordered.add(hashed{(*[32]byte)(&ref), hashes[i]}, o.outputs)
 		tx := o.release(output.Slot)
-		o.ordered.add((*[32]byte)(&tx.Ref), o.outputs)
 		o.outputs++
 		out.Txs, out.closes = append(out.Txs, tx), append(out.closes, output.Closes)
 	}
@@ -133,10 +138,12 @@ func (o *Orderer) admit(lane int, tx *pool.Tx, at protocol.Stamp, out *Ordered) 
 		out.Skipped = append(out.Skipped, Skip{lane, tx})
 		return
 	}
-	slot, pending := order.Slot(tx.Ledger&done), tx.Ledger&^done == o.era
-	if !pending {
-		slot, pending = o.pending.find(&tx.Ref)
+	if tx.Ledger&^done == o.era {
+		o.rule.Report(lane, order.Slot(tx.Ledger&done), at)
+		return
 	}
+	hash := hashRef(&tx.Ref)
+	slot, pending := o.pending.find(&tx.Ref, hash)
 	switch {
 	case pending:
 	case expiry < o.rule.Watermark() || o.wasOrdered(tx):
@@ -148,20 +155,20 @@ func (o *Orderer) admit(lane int, tx *pool.Tx, at protocol.Stamp, out *Ordered) 
 		return
 	default:
 		slot = o.rule.Add(tx.Ref)
-		o.hold(slot, tx)
+		o.hold(slot, tx, hash)
 	}
 	o.rule.Report(lane, slot, at)
 }
 
 func (o *Orderer) wasOrdered(tx *pool.Tx) bool {
-	_, found := o.ordered.get((*[32]byte)(&tx.Ref))
+	_, found := o.ordered.get(hashOf((*[32]byte)(&tx.Ref)))
 	return found
 }
 
 // hold notes a pending reference. Only this one pointer caches the slot, since
 // release could not clear it from any other.
-func (o *Orderer) hold(slot order.Slot, tx *pool.Tx) {
-	o.pending.add(slot, tx)
+func (o *Orderer) hold(slot order.Slot, tx *pool.Tx, hash uint32) {
+	o.pending.add(slot, tx, hash)
 	tx.Ledger = o.era | uint64(slot)
 }
 
@@ -191,9 +198,9 @@ func (o *Orderer) beginCheckpoint(out *Ordered) *Checkpoint {
 		orderState: o.orderState, snapshot: o.rule.AppendSnapshot(nil),
 	}
 	c.frontiers = slices.Clone(o.frontiers)
-	for _, tx := range o.pending.txs {
-		if tx != nil {
-			c.horizon = min(c.horizon, tx.Ref.Expiry())
+	for slot, tx := range o.pending.txs {
+		if tx != nil { // the rule's copies lie together, and the transactions do not
+			c.horizon = min(c.horizon, o.rule.Ref(order.Slot(slot)).Expiry())
 		}
 	}
 	o.chain = append(o.chain, o.head)

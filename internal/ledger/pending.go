@@ -4,6 +4,7 @@ import (
 	"hash/maphash"
 
 	"tidewater/internal/order"
+	"tidewater/internal/order/simd"
 	"tidewater/internal/pool"
 	"tidewater/protocol"
 )
@@ -11,7 +12,6 @@ import (
 // pendingSet finds pending transactions by slot and by reference. Its index is a
 // quarter the size of a map's, and so mostly stays in the cache.
 type pendingSet struct {
-	seed   maphash.Seed
 	txs    []*pool.Tx // by slot; nil where a slot is free
 	hashes []uint32   // by slot
 	cells  []pendingCell
@@ -24,14 +24,19 @@ type pendingCell struct {
 }
 
 func newPendingSet() *pendingSet {
-	return &pendingSet{seed: maphash.MakeSeed(), cells: make([]pendingCell, firstCells)}
+	return &pendingSet{cells: make([]pendingCell, firstCells)}
 }
 
-func (p *pendingSet) hash(ref *protocol.Ref) uint32 { return uint32(maphash.Bytes(p.seed, ref[:])) }
-func (p *pendingSet) mask() uint32                  { return uint32(len(p.cells) - 1) }
+func (p *pendingSet) mask() uint32 { return uint32(len(p.cells) - 1) }
 
-func (p *pendingSet) find(ref *protocol.Ref) (order.Slot, bool) {
-	hash, mask := p.hash(ref), p.mask()
+// hashRef covers the whole reference, unlike a table's hash: a liar can list any
+// number of references that share a key.
+func hashRef(ref *protocol.Ref) uint32 { return uint32(maphash.Bytes(seed, ref[:])) }
+
+func (p *pendingSet) warm(hash uint32) { simd.Touch(&p.cells[hash&p.mask()]) }
+
+func (p *pendingSet) find(ref *protocol.Ref, hash uint32) (order.Slot, bool) {
+	mask := p.mask()
 	for i := hash & mask; p.cells[i].place != 0; i = (i + 1) & mask {
 		if cell := p.cells[i]; cell.hash == hash && p.txs[cell.place-1].Ref == *ref {
 			return order.Slot(cell.place - 1), true
@@ -40,7 +45,7 @@ func (p *pendingSet) find(ref *protocol.Ref) (order.Slot, bool) {
 	return 0, false
 }
 
-func (p *pendingSet) add(slot order.Slot, tx *pool.Tx) {
+func (p *pendingSet) add(slot order.Slot, tx *pool.Tx, hash uint32) {
 	for int(slot) >= len(p.txs) {
 		p.txs, p.hashes = append(p.txs, nil), append(p.hashes, 0)
 	}
@@ -53,8 +58,8 @@ func (p *pendingSet) add(slot order.Slot, tx *pool.Tx) {
 			}
 		}
 	}
-	p.txs[slot], p.hashes[slot] = tx, p.hash(&tx.Ref)
-	p.insert(pendingCell{p.hashes[slot], uint32(slot) + 1})
+	p.txs[slot], p.hashes[slot] = tx, hash
+	p.insert(pendingCell{hash, uint32(slot) + 1})
 }
 
 func (p *pendingSet) insert(cell pendingCell) {

@@ -64,7 +64,7 @@ func (o *Orderer) takeTurn(lane int, c *cursor, length int, out *Ordered) {
 		for work := 0; c.entry < len(entries) && length > 0 && work < warmSpan; work++ {
 			entry := entries[c.entry]
 			count := min(len(entry.Run.Txs)-c.tx, length)
-			o.pieces = append(o.pieces, piece{entry, c.tx, c.tx + count})
+			o.pieces = append(o.pieces, piece{c.entry, c.tx, c.tx + count})
 			if !o.knows(entry.Run) {
 				work += count
 			}
@@ -72,9 +72,9 @@ func (o *Orderer) takeTurn(lane int, c *cursor, length int, out *Ordered) {
 				c.entry, c.tx = c.entry+1, 0
 			}
 		}
-		o.warmPieces()
+		o.warmPieces(entries)
 		for _, p := range o.pieces {
-			o.admitPiece(lane, p, out)
+			o.admitPiece(lane, entries[p.entry], p, out)
 		}
 	}
 	o.advance(lane, c)

@@ -33,7 +33,7 @@ func Restore(config Config, c *Checkpoint, window Window, resolve Resolver) (*Or
 	// Rewind removes references by their count, and must keep all of these.
 	remember := func(ref *protocol.Ref) {
 		if ref.Expiry() >= c.Time {
-			o.ordered.add((*[32]byte)(ref), c.outputs-1)
+			o.ordered.add(hashOf((*[32]byte)(ref)), c.outputs-1)
 		}
 	}
 	for next := c.Window; next < c.Size; {
@@ -50,7 +50,7 @@ func Restore(config Config, c *Checkpoint, window Window, resolve Resolver) (*Or
 				return nil, nil, fmt.Errorf("the checkpoint's window has position %d in place of %d", entry.Position, next)
 			}
 			if entry.ID.Expiry() >= c.horizon/bucketSpan*bucketSpan {
-				s.ids.add((*[32]byte)(&entry.ID), next)
+				s.ids.add(hashOf((*[32]byte)(&entry.ID)), next)
 			}
 			remember(&entry.Ref)
 			next++
@@ -135,7 +135,7 @@ func (o *Orderer) load(c *Checkpoint, resolve Resolver) error {
 	o.era = uint64(eras.Add(1)) << 32
 	o.pending = newPendingSet()
 	for _, p := range pending {
-		o.hold(p.slot, resolve(p.ref))
+		o.hold(p.slot, resolve(p.ref), hashRef(&p.ref))
 	}
 	return nil
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"tidewater/internal/lane"
 	"tidewater/internal/order"
+	"tidewater/internal/order/simd"
 	"tidewater/internal/pool"
 	"tidewater/protocol"
 )
@@ -18,23 +19,21 @@ import (
 //
 // Each of these stays true until the era ends. Notes never affect a result.
 
-// piece is the transactions of an entry from one place up to another.
-type piece struct {
-	lane.Entry
-	from, to int
-}
+// piece is the transactions of one of a segment's entries, from one place up to
+// another. It holds no pointer, to spare the collector's write barrier.
+type piece struct{ entry, from, to int }
 
 func (o *Orderer) knows(run *pool.Run) bool { return run.Ledger.Word&^done == o.era }
 
 // admitPiece has the effect of admit on each transaction of a piece.
-func (o *Orderer) admitPiece(lane int, p piece, out *Ordered) {
-	run, note := p.Run, &p.Run.Ledger
+func (o *Orderer) admitPiece(lane int, entry lane.Entry, p piece, out *Ordered) {
+	run, note := entry.Run, &entry.Run.Ledger
 	if note.Word == o.era|done {
 		return
 	}
-	if !o.knows(run) || p.Stamp <= o.frontiers[lane] || p.Stamp < note.Earliest {
+	if !o.knows(run) || entry.Stamp <= o.frontiers[lane] || entry.Stamp < note.Earliest {
 		for i := p.from; i < p.to; i++ {
-			o.admit(lane, run.Txs[i], p.Stamp+protocol.Stamp(i), out)
+			o.admit(lane, run.Txs[i], entry.Stamp+protocol.Stamp(i), out)
 		}
 		if p.to == len(run.Txs) && !o.config.plain {
 			o.takeNote(run)
@@ -43,14 +42,14 @@ func (o *Orderer) admitPiece(lane int, p piece, out *Ordered) {
 	}
 	i := p.from
 	if slot := order.Slot(note.Word & done); i == 0 && o.pending.txs[slot] == note.First {
-		i = o.rule.ReportChain(lane, slot, p.Stamp, p.to)
+		i = o.rule.ReportChain(lane, slot, entry.Stamp, p.to)
 	}
 	finished := 0
 	for i < p.to {
 		if word := run.Txs[i].Ledger & done; word == done {
 			i, finished = i+1, finished+1
 		} else {
-			i += o.rule.ReportChain(lane, order.Slot(word), p.Stamp+protocol.Stamp(i), p.to-i)
+			i += o.rule.ReportChain(lane, order.Slot(word), entry.Stamp+protocol.Stamp(i), p.to-i)
 		}
 	}
 	if finished == len(run.Txs) {
@@ -80,34 +79,37 @@ func (o *Orderer) takeNote(run *pool.Run) {
 	run.Ledger = note
 }
 
-// warmPieces loads, in loops whose misses overlap, what admitPiece will need.
-func (o *Orderer) warmPieces() {
-	var unknown uint64
+// warmPieces starts to load what admitPiece will need. Each loop follows the
+// pointers that the one before has fetched.
+func (o *Orderer) warmPieces(entries []lane.Entry) {
+	unknown := false
 	for _, p := range o.pieces {
-		switch word := p.Run.Ledger.Word; {
-		case word&^done != o.era:
-			for _, tx := range p.Run.Txs[p.from:p.to] {
-				unknown |= tx.Ledger ^ o.era
+		switch run := entries[p.entry].Run; {
+		case !o.knows(run):
+			unknown = true
+			for _, tx := range run.Txs[p.from:p.to] {
+				simd.Touch(&tx.Ref)
+				simd.Touch(&tx.Ledger)
 			}
-		case word&done != done:
-			if slot := order.Slot(word & done); o.pending.txs[slot] != nil {
-				o.rule.Warm(slot)
-			}
+		case run.Ledger.Word&done != done:
+			slot := order.Slot(run.Ledger.Word & done)
+			simd.Touch(&o.pending.txs[slot])
+			o.rule.Warm(slot)
 		}
 	}
-	if unknown&^done == 0 {
+	if !unknown {
 		return
 	}
 	for _, p := range o.pieces {
-		if o.knows(p.Run) {
+		run := entries[p.entry].Run
+		if o.knows(run) {
 			continue
 		}
-		for _, tx := range p.Run.Txs[p.from:p.to] {
+		for _, tx := range run.Txs[p.from:p.to] {
 			if tx.Ledger&^done != o.era {
-				o.warmer.pending(o.pending, o.pending.hash(&tx.Ref))
-				o.warmer.name(o.ordered, (*[32]byte)(&tx.Ref))
+				o.pending.warm(hashRef(&tx.Ref))
+				o.ordered.warm(hashOf((*[32]byte)(&tx.Ref)))
 			}
 		}
 	}
-	o.warmer.load()
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"tidewater/internal/consensus"
+	"tidewater/internal/order/simd"
 	"tidewater/internal/pool"
 	"tidewater/protocol"
 )
@@ -14,7 +15,8 @@ import (
 type Sealed struct {
 	Block  *consensus.Block
 	Result protocol.Result
-	// Entries and Txs hold the transactions that took a position, in step.
+	// Entries and Txs hold the transactions that took a position, in step. If
+	// all did, Txs is the same slice as the Ordered's.
 	Entries []protocol.Entry
 	Txs     []*pool.Tx
 	// Before is the tree's edge before Entries, and Span proves them.
@@ -30,9 +32,9 @@ type Sealer struct {
 	chain checkpointChain
 	sealState
 
-	warmer warmer
-	mutex  sync.RWMutex // taken by this goroutine only to change ids
-	ids    *table       // by position
+	leaves []protocol.Hash // scratch
+	mutex  sync.RWMutex    // taken by this goroutine only to change ids
+	ids    *table          // by position
 }
 
 // sealState is the Sealer's own part of a checkpoint.
@@ -48,14 +50,23 @@ type sealState struct {
 // Seal numbers a block's output. Blocks must come in the Orderer's sequence, and
 // each transaction must have a verdict and, if it is valid, its ID.
 func (s *Sealer) Seal(in *Ordered) *Sealed {
-	out := &Sealed{
-		Block: in.Block, Before: s.edge,
-		Entries: make([]protocol.Entry, 0, len(in.Txs)), Txs: make([]*pool.Tx, 0, len(in.Txs)),
-	}
+	out := &Sealed{Block: in.Block, Before: s.edge, Entries: make([]protocol.Entry, 0, len(in.Txs)), Txs: in.Txs}
+	s.leaves = slices.Grow(s.leaves[:0], len(in.Txs))
 	for from := 0; from < len(in.Txs); from += warmSpan {
-		s.number(in, from, min(from+warmSpan, len(in.Txs)), out)
+		to := min(from+warmSpan, len(in.Txs))
+		// The next span's transactions arrive while this one's leaves are hashed.
+		s.number(in, from, to, out)
+		for i := len(s.leaves); i < len(out.Entries); i, to = i+1, to+1 {
+			if to < len(in.Txs) {
+				warmTx(in.Txs[to])
+			}
+			s.leaves = append(s.leaves, out.Entries[i].Leaf())
+		}
 	}
-	out.Span = s.edge.Extend(protocol.Leaves(out.Entries))
+	if len(out.Entries) < len(in.Txs) {
+		out.Txs = placed(in.Txs, out.Entries)
+	}
+	out.Span = s.edge.Extend(s.leaves)
 	out.Result = protocol.Result{
 		Height: in.Block.Height, Size: s.edge.Size(), Root: out.Span.Root(),
 		Batches: s.batches, Time: in.Watermark, Floor: in.floor,
@@ -67,14 +78,30 @@ func (s *Sealer) Seal(in *Ordered) *Sealed {
 	return out
 }
 
+func warmTx(tx *pool.Tx) {
+	simd.Touch(&tx.Ref)
+	simd.Touch(&tx.Check)
+	simd.Touch(&tx.ID[len(tx.ID)-1])
+}
+
+// placed picks the transactions that have entries. No reference is output twice.
+func placed(txs []*pool.Tx, entries []protocol.Entry) []*pool.Tx {
+	picked := make([]*pool.Tx, 0, len(entries))
+	for _, tx := range txs {
+		if len(picked) < len(entries) && tx.Ref == entries[len(picked)].Ref {
+			picked = append(picked, tx)
+		}
+	}
+	return picked
+}
+
 func (s *Sealer) number(in *Ordered, from, to int, out *Sealed) {
-	for _, tx := range in.Txs[from:to] {
-		s.warmer.sum += uint64(tx.Check.Verdict()) + uint64(tx.ID[0])
+	var hashes [warmSpan]uint64
+	for i, tx := range in.Txs[from:to] {
+		id := hashOf((*[32]byte)(&tx.ID))
+		s.ids.warm(id)
+		hashes[i] = id.hash
 	}
-	for _, tx := range in.Txs[from:to] {
-		s.warmer.name(s.ids, (*[32]byte)(&tx.ID))
-	}
-	s.warmer.load()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for i := from; i < to; i++ {
@@ -83,11 +110,10 @@ func (s *Sealer) number(in *Ordered, from, to int, out *Sealed) {
 		if verdict == pool.Unknown || verdict == pool.Valid && tx.ID == (protocol.ID{}) {
 			panic(fmt.Sprintf("ledger: reference %s is sealed without its verdict or its ID", tx.Ref))
 		}
-		if verdict == pool.Valid && s.ids.add((*[32]byte)(&tx.ID), position) {
+		if verdict == pool.Valid && s.ids.add(hashed{(*[32]byte)(&tx.ID), hashes[i-from]}, position) {
 			if !s.open {
 				s.batches, s.open = s.batches+1, true
 			}
-			out.Txs = append(out.Txs, tx)
 			out.Entries = append(out.Entries, protocol.Entry{
 				Position: position, Batch: s.batches - 1, Time: in.Watermark, ID: tx.ID, Ref: tx.Ref,
 			})
@@ -120,19 +146,27 @@ const NoPosition = ^uint64(0)
 func (s *Sealer) Position(id protocol.ID) (uint64, bool) {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	return s.ids.get((*[32]byte)(&id))
+	return s.ids.get(hashOf((*[32]byte)(&id)))
 }
 
 // Positions appends each ID's Position, or NoPosition, to positions.
 func (s *Sealer) Positions(positions []uint64, ids []protocol.ID) []uint64 {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
-	for i := range ids {
-		position, found := s.ids.get((*[32]byte)(&ids[i]))
-		if !found {
-			position = NoPosition
+	var hashes [warmSpan]uint64
+	for part := range slices.Chunk(ids, warmSpan) {
+		for i := range part {
+			id := hashOf((*[32]byte)(&part[i]))
+			s.ids.warm(id)
+			hashes[i] = id.hash
 		}
-		positions = append(positions, position)
+		for i := range part {
+			position, found := s.ids.get(hashed{(*[32]byte)(&part[i]), hashes[i]})
+			if !found {
+				position = NoPosition
+			}
+			positions = append(positions, position)
+		}
 	}
 	return positions
 }

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math/bits"
 
+	"tidewater/internal/order/simd"
 	"tidewater/protocol"
 )
 
@@ -34,7 +35,6 @@ type record struct {
 // table maps names to numbers, which must never fall from one add to the next.
 // It costs about 30 bytes a name, none of them pointers.
 type table struct {
-	seed    maphash.Seed // secret, so that no client can grind names into one cell
 	buckets map[uint64]*bucket
 	// recent saves the map lookup, because neighbours mostly expire together.
 	// Only the writer changes it.
@@ -54,7 +54,7 @@ type bucket struct {
 }
 
 func newTable() *table {
-	return &table{seed: maphash.MakeSeed(), buckets: map[uint64]*bucket{}}
+	return &table{buckets: map[uint64]*bucket{}}
 }
 
 func bucketOf(name *[32]byte) uint64 {
@@ -63,11 +63,29 @@ func bucketOf(name *[32]byte) uint64 {
 
 func keyOf(name *[32]byte) *key { return (*key)(name[bucketBytes:]) }
 
-func (t *table) hash(k *key) uint64 { return maphash.Bytes(t.seed, k[:]) }
+// seed is secret, so that no client can grind names into one cell.
+var seed = maphash.MakeSeed()
+
+func (k *key) hash() uint64 { return maphash.Bytes(seed, k[:]) }
+
+// hashed is a name with its hash, so that a warm and what follows it can share one.
+type hashed struct {
+	name *[32]byte
+	hash uint64
+}
+
+func hashOf(name *[32]byte) hashed { return hashed{name, keyOf(name).hash()} }
+
+// warm starts to load the cell where the search for a name begins.
+func (t *table) warm(h hashed) {
+	if b := t.bucket(bucketOf(h.name)); b != nil {
+		simd.Touch(&b.cells[uint32(h.hash)&b.mask()])
+	}
+}
 
 // get returns the number of a name. Several goroutines may call it at once.
-func (t *table) get(name *[32]byte) (uint64, bool) {
-	return t.bucket(bucketOf(name)).get(keyOf(name), t.hash(keyOf(name)))
+func (t *table) get(h hashed) (uint64, bool) {
+	return t.bucket(bucketOf(h.name)).get(keyOf(h.name), h.hash)
 }
 
 // get searches b, which may be nil, and the buckets that it took over from.
@@ -81,9 +99,9 @@ func (b *bucket) get(k *key, hash uint64) (uint64, bool) {
 }
 
 // add gives a name a number, unless it has one, and reports whether it did.
-func (t *table) add(name *[32]byte, number uint64) bool {
-	id, k := bucketOf(name), keyOf(name)
-	b, hash := t.bucket(id), t.hash(k)
+func (t *table) add(h hashed, number uint64) bool {
+	id, k, hash := bucketOf(h.name), keyOf(h.name), h.hash
+	b := t.bucket(id)
 	if _, found := b.get(k, hash); found {
 		return false
 	}
@@ -91,8 +109,8 @@ func (t *table) add(name *[32]byte, number uint64) bool {
 		b = t.makeRoom(b, id, number)
 	}
 	if b.count%chunkSize == 0 {
-		// The first chunk grows by appending, so that a quiet span stays small.
-		b.chunks = append(b.chunks, make([]record, 0, min(b.count, chunkSize)))
+		// A quiet span has a small index, and its first chunk grows by appending.
+		b.chunks = append(b.chunks, make([]record, 0, min(len(b.cells)/2, chunkSize)))
 	}
 	last := &b.chunks[len(b.chunks)-1]
 	*last = append(*last, record{*k, uint32(number - b.first)})
@@ -114,7 +132,7 @@ func (t *table) makeRoom(full *bucket, id, number uint64) *bucket {
 	cells := firstCells
 	switch before := t.buckets[id-1]; {
 	case full != nil && len(full.cells) < largeCells:
-		t.grow(full)
+		full.grow()
 		return full
 	case full != nil:
 		cells = 4 * len(full.cells)
@@ -148,10 +166,10 @@ func (b *bucket) find(k *key, hash uint64) (uint32, *record) {
 
 // grow doubles the index. It adds records in the log's order, which truncate
 // relies on.
-func (t *table) grow(b *bucket) {
+func (b *bucket) grow() {
 	b.cells = make([]uint32, 2*len(b.cells))
 	for i := range b.count {
-		b.index(t.hash(&b.at(i).key), i+1)
+		b.index(b.at(i).key.hash(), i+1)
 	}
 }
 
@@ -177,7 +195,7 @@ func (t *table) truncate(from uint64) {
 		}
 		t.buckets[id] = b
 		for r := b.at(b.count - 1); b.first+uint64(r.offset) >= from; r = b.at(b.count - 1) {
-			cell, _ := b.find(&r.key, t.hash(&r.key))
+			cell, _ := b.find(&r.key, r.key.hash())
 			b.cells[cell] = 0
 			b.count--
 			last := len(b.chunks) - 1

@@ -18,7 +18,7 @@ func TestTableMatchesAMap(t *testing.T) {
 		horizon := start + round*bucketSpan/4
 		for range random.IntN(3 * chunkSize) {
 			name := randomName(random, horizon+protocol.Stamp(random.Int64N(int64(2*bucketSpan))))
-			if !table.add(&name, next) || table.add(&name, next+1) {
+			if !table.add(hashOf(&name), next) || table.add(hashOf(&name), next+1) {
 				t.Fatal("a name was not added exactly once")
 			}
 			model[name], names = next, append(names, name)
@@ -31,7 +31,7 @@ func TestTableMatchesAMap(t *testing.T) {
 		wantLeast := next
 		names = slices.DeleteFunc(names, func(name [32]byte) bool {
 			gone := model[name] >= next || protocol.ID(name).Expiry()/bucketSpan < horizon/bucketSpan
-			if got, found := table.get(&name); found == gone || found && got != model[name] {
+			if got, found := table.get(hashOf(&name)); found == gone || found && got != model[name] {
 				t.Fatalf("round %d: got %d, %v; want %d, %v", round, got, found, model[name], !gone)
 			}
 			if !gone {
@@ -55,7 +55,7 @@ func TestOneExpiryForEverything(t *testing.T) {
 	}
 	for _, keep := range []uint64{count - 5, largeCells / 4 * 3, 5} {
 		for i := uint64(table.len()); i < count; i++ {
-			if !table.add(name(i), i) || table.add(name(i/2), i) {
+			if !table.add(hashOf(name(i)), i) || table.add(hashOf(name(i/2)), i) {
 				t.Fatalf("name %d was not added exactly once", i)
 			}
 		}
@@ -64,7 +64,7 @@ func TestOneExpiryForEverything(t *testing.T) {
 		}
 		table.truncate(keep)
 		for i := range uint64(count) {
-			if got, found := table.get(name(i)); found != (i < keep) || found && got != i {
+			if got, found := table.get(hashOf(name(i))); found != (i < keep) || found && got != i {
 				t.Fatalf("keeping %d: name %d gives %d, %v", keep, i, got, found)
 			}
 		}
@@ -78,7 +78,7 @@ func TestGroundNamesDoNotCrowdTheIndex(t *testing.T) {
 		for i := range uint64(1 << 15) {
 			var name [32]byte
 			binary.BigEndian.PutUint16(name[offset:], uint16(i))
-			table.add(&name, i)
+			table.add(hashOf(&name), i)
 		}
 		row := 0
 		for _, cell := range table.buckets[0].cells {
@@ -87,6 +87,20 @@ func TestGroundNamesDoNotCrowdTheIndex(t *testing.T) {
 			} else if row > 300 {
 				t.Fatalf("names that differ at byte %d fill a row of cells", offset)
 			}
+		}
+	}
+}
+
+func TestEveryByteOfAPendingReferenceIsHashed(t *testing.T) {
+	for place := range len(protocol.Ref{}) {
+		hashes := map[uint32]bool{}
+		for value := range 256 {
+			var ref protocol.Ref
+			ref[place] = byte(value)
+			hashes[hashRef(&ref)] = true
+		}
+		if len(hashes) < 250 {
+			t.Errorf("references that differ at byte %d have only %d hashes", place, len(hashes))
 		}
 	}
 }

@@ -1,5 +1,7 @@
 package order
 
+import "tidewater/internal/order/simd"
+
 // openRun is an entry whose first members a lane has just reported, back to back. The listing is
 // recorded once for all of them, when the run ends.
 type openRun struct {
@@ -65,7 +67,7 @@ func (o *Order) ChainsOnly(s, next Slot) bool {
 // Warm starts to load what a report of s will need. It has no other effect.
 func (o *Order) Warm(s Slot) {
 	if id := o.slots[s].entry; id >= 0 {
-		o.warmed += o.entries[id].listings
+		simd.Touch(&o.entries[id])
 	}
 }
 

@@ -66,10 +66,11 @@ func (o *Order) release(root entryID) bool {
 		next := o.blocker(id, weighed)
 		if next.from == noEntry {
 			o.cutPath(top)
-			o.emit(id)
 			if top == 0 {
+				o.emit(id, o.unopposed(id))
 				return true
 			}
+			o.emit(id, 1)
 			continue
 		}
 		o.path[top].edge = next
@@ -141,35 +142,55 @@ func (o *Order) force(from int, overdue bool) int {
 		o.searcher.eachUnowedBlocker(id, o.owe)
 	}
 	o.cutPath(weakest)
-	o.emit(id)
+	o.emit(id, 1)
 	return weakest
 }
 
-// emit gives the head of an entry the next position.
-func (o *Order) emit(id entryID) {
+// unopposed counts the first members of the root, whose head has no blocker, that would each be
+// the next root and have none either.
+func (o *Order) unopposed(root entryID) int {
+	e, v := &o.entries[root], o.visited(root)
+	if e.length == 1 || v.limit == 0 || len(v.suspects) > 0 || v.horizon != Missing || v.unready {
+		return 1
+	}
+	end := min(e.key+Stamp(e.length), o.watermark+1)
+	for _, rival := range o.roots.heap[1:min(3, len(o.roots.heap))] {
+		end = min(end, rival.key)
+	}
+	return int(max(1, end-e.key))
+}
+
+// emit gives the next positions to the first members of an entry: at least one, and at most count.
+func (o *Order) emit(id entryID, count int) {
 	if o.stats.Output++; o.stats.Output >= o.surveyor.next {
 		o.sample(id)
 	}
+	// A member that is to be sampled must be the head.
+	count = int(min(uint64(count), max(o.surveyor.next, o.stats.Output+1)-o.stats.Output))
+	o.stats.Output += uint64(count - 1)
 	if o.valve.floor > 0 {
 		// Its weak blockers are unknown, so the batch waits for all that could be one.
-		o.stats.Floored++
+		o.stats.Floored += uint64(count)
 		if !o.allOwed {
 			o.allOwed = true
 			o.searcher.eachUnowed(o.owe)
 		}
 	}
 	e := &o.entries[id]
-	head := e.head
-	e.head = o.slots[head].next
-	o.freeSlot(head)
-	if e.length--; e.length > 0 {
-		e.key++
-		shift(o.row(e.row), 1)
-		o.requeue(id)
-	} else {
-		o.retire(id)
+	for range count {
+		head := e.head
+		e.head = o.slots[head].next
+		o.freeSlot(head)
+		o.out = append(o.out, Output{Slot: head, Closes: o.owed == 0})
 	}
-	o.out = append(o.out, Output{Slot: head, Closes: o.owed == 0})
+	if e.length -= uint8(count); e.length > 0 {
+		e.key += Stamp(count)
+		shift(o.row(e.row), Stamp(count))
+		o.requeue(id)
+		return
+	}
+	o.retire(id)
+	o.out[len(o.out)-1].Closes = o.owed == 0
 }
 
 // requeue files an entry under the key of its new head.

@@ -33,7 +33,8 @@ const (
 // bytes, whatever the slots, and whether or not the Order was itself restored.
 func (o *Order) AppendSnapshot(b []byte) []byte {
 	o.catchUp()
-	b = slices.Grow(b, o.Pending()*(1+len(protocol.Ref{})))
+	// A stamp takes about three bytes.
+	b = slices.Grow(b, o.Pending()*(1+len(protocol.Ref{}))+(o.rowCount-o.freeRows.count)*o.n*3+4096)
 	b = append(b, snapshotVersion, byte(o.n))
 	b = binary.AppendVarint(b, int64(o.valve.debt))
 	for _, frontier := range o.frontiers {

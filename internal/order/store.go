@@ -77,7 +77,6 @@ type store struct {
 
 	freeSlots, freeEntries, freeRows freeSet
 
-	warmed uint8 // keeps the compiler from dropping Warm's loads
 	lonely []int
 	newest Slot // the last to get its first listing in this block
 	open   openRun

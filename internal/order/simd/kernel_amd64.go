@@ -1,6 +1,8 @@
 package simd
 
 import (
+	"unsafe"
+
 	"math/bits"
 
 	"golang.org/x/sys/cpu"
@@ -62,6 +64,9 @@ func (k Kernel) Leads(leads, target, row []protocol.Stamp, bar protocol.Stamp) i
 
 // Prefetch starts loading a row into the cache.
 func Prefetch(row []protocol.Stamp) { prefetch(&row[0], len(row)) }
+
+// Touch starts loading the cache line at p.
+func Touch[T any](p *T) { prefetch((*protocol.Stamp)(unsafe.Pointer(p)), 1) }
 
 //go:noescape
 func prefetch(row *protocol.Stamp, lanes int)

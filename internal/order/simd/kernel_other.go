@@ -19,6 +19,8 @@ func (Kernel) Leads(leads, target, row []protocol.Stamp, bar protocol.Stamp) int
 
 func Prefetch([]protocol.Stamp) {}
 
+func Touch[T any](*T) {}
+
 func (Kernel) ScanLeaves(hits *[Columns]uint16, leaves []int16, which uint16, query, origins []int32, most int) uint16 {
 	return scanLeavesPortable(hits, leaves, which, query, origins, most)
 }
