@@ -9,10 +9,13 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+
+	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/consensus"
 	"tidewater/internal/history"
@@ -75,7 +78,8 @@ type auditor struct {
 	ctx       context.Context
 	report    Report
 	waiting   []history.Block
-	unchecked []*pool.Tx // copies of placed transactions, without a verdict
+	unchecked []*pool.Tx     // copies of placed transactions, without a verdict
+	checking  errgroup.Group // the batch before those
 
 	last      *consensus.Block // the block last read
 	feed      *cursor
@@ -92,14 +96,17 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	a := &auditor{Options: options, ctx: ctx, conduct: newConduct(g), explainer: newExplainer(g, options.Explain)}
 	a.checker = sigcheck.New(sigcheck.Config{Genesis: g, Workers: options.Workers})
 	defer a.checker.Close()
-	defer func() { a.feed.close() }()
+	defer func() {
+		a.feed.close()
+		_ = a.checking.Wait()
+	}()
 	if err := history.Read(options.Reports, g, a.take); err != nil {
-		return nil, err
+		return nil, cmp.Or(a.checking.Wait(), err) // a violation outranks a source that failed later
 	}
 	if a.report.Blocks == 0 {
 		return nil, fmt.Errorf("%w: they have no certified block after a checkpoint", ErrOutOfRange)
 	}
-	if err := a.checkSignatures(); err != nil {
+	if err := cmp.Or(a.checkSignatures(), a.checking.Wait()); err != nil {
 		return nil, err
 	}
 	a.report.Operators = a.conduct.finish(a.orderer)
@@ -245,14 +252,23 @@ func (a *auditor) judge(txs []*pool.Tx, size uint64) error {
 	return a.checkSignatures()
 }
 
+// checkSignatures finishes the last batch and starts the next, which is checked
+// while further blocks are recomputed.
 func (a *auditor) checkSignatures() error {
-	a.checker.Settle(a.unchecked)
-	for _, tx := range a.unchecked {
-		if tx.Check.Verdict() != pool.Valid {
-			return fmt.Errorf("%w: transaction %s has a position and is not validly signed", ErrViolation, tx.ID)
-		}
+	if err := a.checking.Wait(); err != nil {
+		return err
 	}
+	batch := a.unchecked
 	a.unchecked = nil
+	a.checking.Go(func() error {
+		a.checker.Settle(batch)
+		for _, tx := range batch {
+			if tx.Check.Verdict() != pool.Valid {
+				return fmt.Errorf("%w: transaction %s has a position and is not validly signed", ErrViolation, tx.ID)
+			}
+		}
+		return nil
+	})
 	return nil
 }
 
