@@ -1,0 +1,44 @@
+# Our code against what it relies on
+
+The code was read beside the sources of Go 1.26.8's `net/http`, coder/websocket v1.8.15 and curve25519-voi
+(2023-09-04). The rules for `crypto/tls`, fsync, rename and RFC 6962 were applied from memory, and nothing was run on
+macOS. Each of the first five findings has a test that failed before its fix.
+
+## Mismatches
+
+| Relies on | What it really does | Effect | Fix and test |
+|---|---|---|---|
+| websocket: a message's reader returns `io.EOF` at the message's end | It also does when the *connection* ends between fragments or between two reads, since it tests with `errors.Is`. | A node acted on the start of a message as if it were whole. | `cork.Conn` never returns `io.EOF`. `TestAMessageThatIsCutOffIsNotActedOn` |
+| The same, in the client | | A node that died in mid-message was taken for a forger and shunned. | The same. `TestAConnectionCutInAMessageIsNoForgery` |
+| `http.Transport`: cancelling a request ends its dial | The dial is detached from the request, and a TLS handshake has no default timeout. | Each lookup that reached a paused HTTPS node left a socket and goroutines behind. | `TLSHandshakeTimeout`. `TestALookupLeavesNoHandshakeHanging` |
+| `http.Server`: handlers set their own write deadlines | Redirects by the mux, refused upgrades and our `OPTIONS` answer did not. | A client that never read could hold a connection for ever. | `WriteTimeout`. `TestEveryAnswerHasADeadline` |
+| `http.DefaultClient` in `tidewater audit` | It follows redirects. | An operator could choose whom the auditor calls. | None is followed. `TestAnAuditFollowsNoRedirect` |
+| `disk.OS.MkdirAll` is durable | It synced the parent only if it made the directory itself. | A data directory made by hand, or by a run killed just then, had no synced name. | The parent is synced, if it can be. No test: it would take a real power cut. |
+| websocket: a stalled reader has our 20 s | The library closes the connection if it cannot write a pong in 5 s, which cannot be changed. | A client that pings while it does not read is cut sooner. Ours does not ping on a feed. | Stated in `docs/errors.md`. |
+
+The gateway had a comment saying that a cut connection comes as a *wrapped* EOF. It does, but only when the cut falls
+inside one read.
+
+## What held
+
+- **Syncs.** Linux uses `fdatasync`, which covers the size; macOS gets `F_FULLFSYNC` through `os.File.Sync`. A new log
+  file is synced and then its directory. `Replace` syncs, renames, then syncs the directory. A failed sync is never
+  retried, and start-up writes the doubtful bytes again before trusting them.
+- **Peer TLS.** `InsecureSkipVerify` is paired with `VerifyConnection`, which pins the key and the negotiated protocol at
+  both ends. Resumption is off.
+- **WebSocket rules.** Each connection has one reader, which reads every message to its end, and it keeps reading
+  during a close. The default 32 KiB limit is replaced at both ends. Compression is off.
+- **`ReadTimeout`.** My guess was that its 10 s would cancel a submit that waits 30 s, or cut a stream. Both were wrong:
+  `net/http` clears the deadline when it starts its background read, and at a hijack.
+- **Signatures.** Single checks, both of voi's batch methods and its fall-back all decode with the same options and end
+  with the cofactor. A nil expanded key counts as a bad signature. The tests lacked keys of mixed order and the
+  "minus zero" encodings, where libraries most often differ; `TestTheSignatureRuleHoldsForPointsOfMixedOrder` adds all 64
+  pairs of torsion points, and passed at once.
+- **RFC 6962.** The prefixes 0 and 1, the split at the largest power of two below the size, the empty root and the
+  order of an audit path are as specified. A path with a hash too many or too few is refused.
+
+## Left as it is
+
+- A node reads its client certificate once, so a renewal needs a restart.
+- The admin ports have no idle or write timeout. They are on loopback by default.
+- In a client, `cork.Conn` lies under TLS. A node that ends TLS cleanly in mid-message is still taken for a forger.
