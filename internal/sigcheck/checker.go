@@ -80,7 +80,8 @@ type Checker struct {
 	// These belong to the tallying goroutine.
 	plan   *plan
 	spots  []spot
-	warmed uint64 // only so that warm's loads are not optimised away
+	ripe   []finding
+	warmed uint64 // only so that loads which warm the cache are not optimised away
 
 	events chan func()
 	// Workers prefer urgent work, for which peers wait, to helping Settle. So an

@@ -279,3 +279,40 @@ func BenchmarkBatch(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkTally gives what 20 peers' vouches cost for each transaction, when all
+// list the same frames and each vouch comes 10 segments after the last peer's.
+func BenchmarkTally(b *testing.B) {
+	const segments, perSegment, apart = 250, 4000, 10
+	g, random := testGenesis(b, 21), rand.NewChaCha8([32]byte{})
+	for _, size := range []int{1, 20, 100} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				c, all := New(Config{Genesis: g, Self: 20}), make([]lane.Segment, segments)
+				for i := range segments * perSegment / size {
+					run, txs := &pool.Run{}, make([]pool.Tx, size)
+					for j := range txs {
+						_, _ = random.Read(txs[j].Ref[24:])
+						run.Txs = append(run.Txs, &txs[j])
+					}
+					segment := &all[i*size/perSegment]
+					segment.Entries = append(segment.Entries, lane.Entry{Run: run})
+				}
+				vouches := make([]vouch, 20)
+				for peer := range vouches {
+					vouches[peer].classes, _ = newPlan(g, peer).assign()
+				}
+				b.StartTimer()
+				for step := range segments + apart*len(vouches) {
+					for peer := range vouches {
+						if i := step - apart*peer; i >= 0 && i < segments {
+							c.tally(peer, &all[i], &vouches[peer])
+						}
+					}
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*segments*perSegment), "ns/tx")
+		})
+	}
+}

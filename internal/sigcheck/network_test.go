@@ -207,7 +207,10 @@ func (n *network) sendTransactions(random *rand.Rand) {
 		}
 	}
 	n.after(n.region.sealAfter, func() {
-		for operator := faultyOperators; operator < len(n.checkers); operator++ {
+		for operator := range n.checkers {
+			if n.faultOf(operator) == dead {
+				continue
+			}
 			txs := n.txs(operator, block)
 			n.timed(operator, func(c *Checker) { c.Settle(txs) })
 			for i, tx := range txs {

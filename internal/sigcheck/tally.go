@@ -45,21 +45,36 @@ func (c *Checker) pair(peer int, height uint64, segment *lane.Segment, v *vouch)
 // are sets of operators, so saying a thing twice gains a liar nothing.
 func (c *Checker) tally(peer int, segment *lane.Segment, v *vouch) {
 	c.plan.heard(peer, v.distrusted)
-	var settled uint64
+	ripe := c.ripe[:0]
 	c.eachCovered(segment, v.classes, func(first int, frame *pool.Run, covered []spot) {
 		for _, at := range covered {
-			verdict := pool.Valid
-			if v.accuses(first + int(at.inEntry)) {
-				verdict = pool.Invalid
-			}
-			words := wordsOf(frame, at.inFrame).Of(verdict)
-			words.Add(peer)
-			if words.Len() == c.plan.faulty+1 && c.settle(frame.Txs[at.inFrame], verdict) {
-				settled++
+			wordsOf(frame, at.inFrame).Of(v.verdict(first + int(at.inEntry))).Add(peer)
+		}
+		// A second pass, so that no cache miss of the first waits for a branch.
+		for _, at := range covered {
+			if verdict := v.verdict(first + int(at.inEntry)); wordsOf(frame, at.inFrame).Of(verdict).Len() == c.plan.faulty+1 {
+				ripe = append(ripe, finding{frame.Txs[at.inFrame], verdict})
 			}
 		}
 	})
+	for _, found := range ripe {
+		c.warmed += uint64(found.tx.Check.Verdict())
+	}
+	var settled uint64
+	for _, found := range ripe {
+		if c.settle(found.tx, found.verdict) {
+			settled++
+		}
+	}
 	c.vouched.Add(settled)
+	clear(ripe)
+	c.ripe = ripe
+}
+
+// finding is a verdict that has f+1 words.
+type finding struct {
+	tx      *pool.Tx
+	verdict pool.Verdict
 }
 
 func wordsOf(frame *pool.Run, i uint16) *pool.Words {

@@ -41,8 +41,12 @@ func (v *vouch) accuse(place int) {
 	v.bad[place/8] |= 1 << (place % 8)
 }
 
-func (v *vouch) accuses(place int) bool {
-	return place>>3 < len(v.bad) && v.bad[place>>3]>>(place&7)&1 != 0
+// verdict returns the vouch's word on the entry at a place that it covers.
+func (v *vouch) verdict(place int) pool.Verdict {
+	if place>>3 < len(v.bad) && v.bad[place>>3]>>(place&7)&1 != 0 {
+		return pool.Invalid
+	}
+	return pool.Valid
 }
 
 func (v *vouch) encode(operators int) []byte {
