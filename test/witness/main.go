@@ -141,12 +141,17 @@ func (o options) trials() (trials []trial, err error) {
 		return trials, err
 	}
 	var chosen []episode
+	known := append(slices.Clone(deck), replaceEveryDisk)
 	for name := range strings.FieldsFuncSeq(o.faults, func(r rune) bool { return r == ',' }) {
-		i := slices.IndexFunc(deck, func(e episode) bool { return e.name == name })
+		i := slices.IndexFunc(known, func(e episode) bool { return e.name == name })
 		if i < 0 {
 			return nil, fmt.Errorf("-faults: there is no %q", name)
 		}
-		chosen = append(chosen, deck[i])
+		chosen = append(chosen, known[i])
+	}
+	if chosen == nil {
+		base.episodes = []episode{replaceEveryDisk}
+		trials = append(trials, trial{game: base, name: replaceEveryDisk.name})
 	}
 	for _, n := range o.sizes {
 		if base.n, base.episodes = n, chosen; chosen == nil {
@@ -204,9 +209,9 @@ func (t trial) run(ctx context.Context) error {
 	e, err := t.play(ctx, v, log)
 	var text strings.Builder
 	checks := slices.Concat(watchChecks, playChecks)
-	if e != nil && len(e.blackouts) == 0 {
-		checks = slices.DeleteFunc(checks, func(c check) bool { return c == checkQuorum })
-	}
+	checks = slices.DeleteFunc(checks, func(c check) bool {
+		return c == checkQuorum && e != nil && len(e.blackouts) == 0 || t.losesReports() && slices.Contains(reportChecks, c)
+	})
 	err = conclude(io.MultiWriter(log, &text), v, e, err, checks)
 	fmt.Printf("\n== %s\n%s", t.name, text.String())
 	if t.caughtBy != "" {

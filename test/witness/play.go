@@ -60,6 +60,13 @@ var deck = []episode{
 	{"damaged-disk", func(p *player, ctx context.Context) {
 		p.restart(ctx, syscall.SIGKILL, p.victims(), 0, func(i int) { p.damage(i, pick(p.dice, p.dice.Float64(), 1-p.dice.Float64()/50)) })
 	}},
+	{"relapse", func(p *player, ctx context.Context) {
+		order := p.dice.Perm(p.g.n)
+		p.restart(ctx, syscall.SIGKILL, order[:p.g.f], 0, func(i int) { p.damage(i, 0.995) })
+		if p.awaitReady(ctx, "a damaged disk") {
+			p.killAll(ctx, order[p.g.f:2*p.g.f])
+		}
+	}},
 	{"killed-while-joining", func(p *player, ctx context.Context) {
 		victims := p.victims()
 		p.restart(ctx, syscall.SIGKILL, victims, 0, p.wipe)

@@ -29,11 +29,11 @@ type traffic struct {
 func dice(seed, purpose uint64) *rand.Rand { return rand.New(rand.NewPCG(seed, purpose)) }
 
 func noise(d *rand.Rand, size int) []byte {
-	b := make([]byte, size)
-	for i := range b {
-		b[i] = byte(d.Uint32())
+	b := make([]byte, 0, size+8)
+	for len(b) < size {
+		b = big.AppendUint64(b, d.Uint64())
 	}
-	return b
+	return b[:size]
 }
 
 func pick[T any](d *rand.Rand, items ...T) T { return items[d.IntN(len(items))] }

@@ -38,6 +38,8 @@ var (
 	watchChecks = []check{checkProofs, checkSaved, checkLookups, checkSame, checkRoots, checkOnce, checkValid, checkRefusals, checkCurrent,
 		checkBatches, checkDispute, checkAhead, checkPairs, checkCausal, checkBounded, checkProgress, checkReports}
 	playChecks = []check{checkQuorum, checkRecovery, checkAudit}
+	// reportChecks need the operators' reports.
+	reportChecks = []check{checkBatches, checkDispute, checkAhead, checkReports, checkAudit}
 )
 
 const maxExamples = 5
