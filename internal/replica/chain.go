@@ -157,8 +157,9 @@ func (r *Replica) order(s *step) bool {
 		if done.ordered.TakesCheckpoint() {
 			done.pending, done.unreported, done.lonely = pendingOf(orderer, r.Self)
 		}
+		lonely := orderer.Lonely(r.Self)
 		return r.inEpoch(epoch, func() {
-			s.work = done
+			s.work, r.own.lonely = done, lonely
 			c.ordered++
 			r.noteOrdered(done.ordered)
 		})

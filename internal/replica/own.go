@@ -53,6 +53,7 @@ const strandedAfter = 3 * protocol.Second
 type ownLane struct {
 	writer   *lane.Writer
 	rejoined bool          // the peers have confirmed that it is safe to sign
+	lonely   int           // its pending references that f or fewer lanes list, as of the last block
 	sealed   time.Duration // when the last segment was due
 
 	refs, push, forward bucket
@@ -75,7 +76,7 @@ func (r *Replica) admit(a *Arrival) {
 			tx.Check.Settle(pool.Valid)
 		}
 	}
-	if run.Listed || !r.reporting() {
+	if run.Listed || !r.reporting() || r.crowded() && r.exclusive(a, run) {
 		return
 	}
 	// What another lane lists must be ordered anyway, so refusing it saves nothing.
@@ -85,6 +86,15 @@ func (r *Replica) admit(a *Arrival) {
 	}
 	listed := r.list(run, a.Stamp, r.formFor(a, run), func(i int) bool { return refused != nil && refused[i] })
 	a.Source.Credit = min(a.Source.Credit+listed, maxCredit)
+}
+
+// crowded reports whether the lane is halfway to its cap of lonely references.
+// At the cap its reports would be skipped, and would then dispute what it saw.
+func (r *Replica) crowded() bool { return r.own.lonely > ledger.MaxLonely(r.Genesis)/2 }
+
+// exclusive reports whether the other operators may well lack a frame.
+func (r *Replica) exclusive(a *Arrival, run *pool.Run) bool {
+	return run.Listers.Len() <= r.Genesis.F() && (a.Forward || a.Source.Credit < probation || r.now.Since < a.Source.PartialUntil)
 }
 
 func (r *Replica) formFor(a *Arrival, run *pool.Run) pool.Form {

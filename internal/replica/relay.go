@@ -96,7 +96,7 @@ func (r *Replica) tryRelay(run *pool.Run, stamp protocol.Stamp) bool {
 	}
 	form := pool.Short
 	if run.Listers.Len() <= r.Genesis.F() {
-		if !r.charge(run.Listers, open) {
+		if r.crowded() || !r.charge(run.Listers, open) {
 			return false
 		}
 		form = r.refsIfAffordable(run)

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"tidewater/internal/lane"
+	"tidewater/internal/ledger"
 	"tidewater/internal/pool"
 	"tidewater/protocol"
 )
@@ -76,5 +77,25 @@ func TestALaneThatFloodsIsMuted(t *testing.T) {
 	}
 	if r.lanes.Muted(1) || !r.lanes.Muted(2) || !r.lanes.Muted(3) {
 		t.Errorf("muted: honest %v, forger %v, withholder %v", r.lanes.Muted(1), r.lanes.Muted(2), r.lanes.Muted(3))
+	}
+}
+
+func TestAClientCannotDriveAnHonestLaneToItsLonelyCap(t *testing.T) {
+	r := nineOperators(t)
+	r.pool, r.Author, r.now.InStep = pool.New(), faithful{}, true
+	r.own = ownLane{writer: lane.NewWriter(r.Genesis, 0, nil), rejoined: true, lonely: ledger.MaxLonely(r.Genesis) * 3 / 4}
+	for i, test := range []struct {
+		arrival Arrival
+		listed  int
+	}{
+		{Arrival{Source: &pool.Source{}}, 0},
+		{Arrival{Source: &pool.Source{Credit: probation}, Forward: true}, 0},
+		{Arrival{Source: &pool.Source{Credit: probation, PartialUntil: suspicion}}, 0},
+		{Arrival{Source: &pool.Source{Credit: probation}}, 1},
+	} {
+		test.arrival.Run = pool.MentionOf([]pool.Item{{Ref: protocol.Ref{31: byte(i)}}})
+		if r.admit(&test.arrival); r.own.writer.Unsealed() != test.listed {
+			t.Errorf("after frame %d the lane lists %d", i, r.own.writer.Unsealed())
+		}
 	}
 }
