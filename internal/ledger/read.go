@@ -4,8 +4,12 @@ import (
 	"math"
 
 	"tidewater/internal/lane"
+	"tidewater/internal/order/simd"
 	"tidewater/protocol"
 )
+
+// runsAhead is how many runs are asked for before they are needed.
+const runsAhead = 16
 
 // cursor is a place in one lane's new segments.
 type cursor struct {
@@ -62,6 +66,10 @@ func (o *Orderer) takeTurn(lane int, c *cursor, length int, out *Ordered) {
 	for entries := c.segments[0].Entries; c.entry < len(entries) && length > 0; {
 		o.pieces = o.pieces[:0]
 		for work := 0; c.entry < len(entries) && length > 0 && work < warmSpan; work++ {
+			if ahead := c.entry + runsAhead; ahead < len(entries) {
+				simd.Touch(&entries[ahead].Run.Ledger)
+				simd.Touch(&entries[ahead].Run.Txs)
+			}
 			entry := entries[c.entry]
 			count := min(len(entry.Run.Txs)-c.tx, length)
 			o.pieces = append(o.pieces, piece{c.entry, c.tx, c.tx + count})

@@ -45,9 +45,9 @@ type Tx struct {
 
 // Run is a list of transactions that arrived together.
 type Run struct {
-	Digest protocol.Hash
+	Ledger RunNote // scratch space of the ledger's ordering goroutine, next to Txs for the cache's sake
 	Txs    []*Tx
-	Ledger RunNote // scratch space of the ledger's ordering goroutine
+	Digest protocol.Hash
 	Tally  Tally
 
 	whole *Run // the run that this is a part of, if any
