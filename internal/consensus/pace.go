@@ -158,7 +158,8 @@ func (m *Machine) measureLag(elapsed time.Duration) {
 
 func (m *Machine) leaderFails() bool {
 	silent := min(m.silence(m.leader()), m.now-m.pace.excusedUntil)
-	if silent > m.silenceLimit() || m.pace.lag > m.allowance() {
+	// Of f+1 dissenters one is honest, so the leader has proposed two blocks for one height.
+	if silent > m.silenceLimit() || m.pace.lag > m.allowance() || len(m.view.dissenters) > m.genesis.F() {
 		return true
 	}
 	i := slices.IndexFunc(m.chain.ordered, func(e *entry) bool { return e.committed && e.View == m.view.number })

@@ -14,6 +14,8 @@ type viewState struct {
 	// proposed has the blocks admitted without a certificate, up to height top.
 	proposed map[uint64]*entry
 	top      uint64
+	// dissenters prepared another block than the one that the leader proposed here.
+	dissenters map[int]bool
 	// missing is an ancestor that the next proposal lacks.
 	missing    gap
 	mayPropose bool
@@ -28,7 +30,8 @@ type viewState struct {
 }
 
 func newViewState(number uint64, now time.Duration) viewState {
-	return viewState{number: number, enteredAt: now, quietSince: now, proposed: map[uint64]*entry{}, mayPropose: true}
+	return viewState{number: number, enteredAt: now, quietSince: now, proposed: map[uint64]*entry{}, dissenters: map[int]bool{},
+		mayPropose: true}
 }
 
 // renewal returns the next view that has the same leader as this one.

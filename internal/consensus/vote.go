@@ -40,6 +40,9 @@ func (m *Machine) onPrepare(from int, vote *Prepare) {
 			m.conflicts = append(m.conflicts, Conflict{from, *last, *vote})
 		}
 	}
+	if held := m.view.proposed[vote.Height]; held != nil && held.Rank() == vote.Rank && held.hash != vote.Block {
+		m.view.dissenters[from] = true
+	}
 	if !m.Needs(vote) {
 		return
 	}
