@@ -105,7 +105,8 @@ func judge(ctx context.Context, run *record.Run, genesis *protocol.Genesis, oper
 func (c *checker) judgeAll(ctx context.Context) error {
 	var group errgroup.Group
 	for _, step := range []func(){
-		c.judgeCertificates, c.judgeOrder, c.judgeWaits, c.judgeOutages, c.measureLatency, c.measureSilence, c.measureBatches, c.measureSpreads,
+		c.judgeCertificates, c.judgeOrder, c.judgeWaits, c.judgeOutages, c.measureLatency, c.measureSilence, c.measureBatches,
+		c.measureSpreads, c.measureSubsets,
 	} {
 		group.Go(func() error { step(); return nil })
 	}

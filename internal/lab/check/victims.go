@@ -80,3 +80,14 @@ func (c *checker) measureSpreads() {
 		figures.Spread, figures.HostileSpread = found.plain.spread(), found.hostile.spread()
 	}
 }
+
+// measureSubsets finds the waits of the transactions that were sent to few operators.
+func (c *checker) measureSubsets() {
+	var waits histogram
+	for i := range c.rows {
+		if r := &c.rows[i]; r.recorded && r.kind == record.Subset {
+			waits.addWait(r)
+		}
+	}
+	c.report.SubsetLatency = waits.spread()
+}

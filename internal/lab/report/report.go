@@ -72,6 +72,7 @@ type Report struct {
 	WorstSiteP99     Millis  `json:"worst_site_p99_ms"`
 	LongestSilence   Millis  `json:"longest_silence_ms"`
 	LongestSilenceAt float64 `json:"longest_silence_at_s"`
+	SubsetLatency    Spread  `json:"subset_latency_ms"`
 	OperatorPeakRSS  float64 `json:"operator_peak_rss_mb"`
 
 	Phases      []Phase    `json:"phases"`
