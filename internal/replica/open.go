@@ -58,7 +58,7 @@ func (r *Replica) replay() (last *history.Checkpoint, err error) {
 		var damage *wal.DamageError
 		if err = scanner.Scan(r.Log, from); errors.As(err, &damage) {
 			r.Logger.Error("the log is damaged; what it lacks will be fetched from peers", "error", err)
-			from = damage.Resume
+			from, r.pastDamage = damage.Resume, damage.Resume
 			continue
 		}
 		if damaged {
@@ -110,7 +110,7 @@ func (r *Replica) restore(last *history.Checkpoint) error {
 		return fmt.Errorf("cannot restore the last checkpoint: %w", err)
 	}
 	r.install(state)
-	r.retain(state.checkpoint, state.pending)
+	r.retain(state.checkpoint, false, state.pending)
 	// Nothing that was read may be forgotten before a newer checkpoint is final.
 	r.chain.retained[0].logEnd = max(r.Log.Mark(wal.OwnerReplica), r.Log.First())
 	// Retention may have to free a full disk before anything can be written.

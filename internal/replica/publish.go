@@ -16,10 +16,15 @@ import (
 // beyond it stay in memory, for peers that are a little behind.
 const retainFor = 3 * time.Second
 
+// A checkpoint that became final through a descendant has no certificate, so no
+// peer can join from it. All since the last that has one stays, up to maxRetained.
+const maxRetained = 8
+
 // retained is a final checkpoint that slower peers may still be working from.
 type retained struct {
 	checkpoint *ledger.Checkpoint
 	pending    []*pool.Tx // pinned in the pool
+	certified  bool
 	since      time.Duration
 	logEnd     wal.Loc // when it became final
 }
@@ -83,7 +88,7 @@ func (r *Replica) rebase(checkpoint *ledger.Checkpoint, certificate *protocol.Ce
 	r.Env.Go(Order, func() Event { orderer.Forget(checkpoint); return nil })
 	r.Env.Go(Seal, func() Event { sealer.Forget(checkpoint); return nil })
 
-	r.retain(checkpoint, pending)
+	r.retain(checkpoint, certificate != nil, pending)
 	oldest := c.retained[0]
 	record := &history.Checkpoint{Block: checkpoint.Block, Certificate: certificate, Mark: oldest.logEnd,
 		Forks: r.lanes.Forks(), Ledger: checkpoint.Bytes()}
@@ -107,14 +112,15 @@ func (r *Replica) rebase(checkpoint *ledger.Checkpoint, certificate *protocol.Ce
 	})
 }
 
-func (r *Replica) retain(checkpoint *ledger.Checkpoint, pending []*pool.Tx) {
+func (r *Replica) retain(checkpoint *ledger.Checkpoint, certified bool, pending []*pool.Tx) {
 	c := &r.chain
 	for i, tx := range pending {
 		pending[i] = r.pool.Best(tx)
 	}
 	r.pool.Pin(pending)
-	c.retained = append(c.retained, retained{checkpoint, pending, r.now.Since, r.Log.End()})
-	for len(c.retained) > 1 && r.now.Since-c.retained[1].since > retainFor {
+	c.retained = append(c.retained, retained{checkpoint, pending, certified, r.now.Since, r.Log.End()})
+	suffices := func(later retained) bool { return later.certified && r.now.Since-later.since > retainFor }
+	for slices.ContainsFunc(c.retained[1:], suffices) || len(c.retained) > maxRetained && r.now.Since-c.retained[1].since > retainFor {
 		r.pool.Unpin(c.retained[0].pending)
 		c.retained = slices.Delete(c.retained, 0, 1)
 		r.lanes.Prune(c.retained[0].checkpoint.Block)
