@@ -75,3 +75,19 @@ func TestASegmentFromTheFarFutureIsNotKept(t *testing.T) {
 		t.Error("a segment that no cut can take for an hour is wanted")
 	}
 }
+
+// Such a segment once held the start of recovery back for as long as it liked.
+func TestAReplayedSegmentFromTheFarFutureIsDropped(t *testing.T) {
+	w := newWorld(t)
+	w.lanes = New(w.g, 0, w.pool)
+	w.lanes.Add(w.writers[1].Seal(start+3600*protocol.Second, nothing))
+	for range 2 {
+		w.pass(time.Minute)
+		cut := tips(w.round(nothing))
+		cut[1] = consensus.Tip{}
+		w.lanes.Prune(&consensus.Block{Cut: cut})
+	}
+	if held := slices.Collect(w.lanes.All()); len(held) > 0 {
+		t.Error("the segment is still held")
+	}
+}

@@ -143,6 +143,11 @@ func (l *Lanes) Prune(b *consensus.Block) {
 	for lane, tip := range b.Cut {
 		c := &l.chains[lane]
 		c.floor = max(c.floor, tip.Height)
+		for _, s := range c.segments {
+			if s.arrived > l.now.Clock+staleAfter && l.now.Clock > l.watermark {
+				s.arrived = l.now.Clock // it was dated by a liar's frontier, or by a clock that has been set since
+			}
+		}
 		c.drop(func(s *Segment) bool {
 			return s.Height <= c.floor || s.arrived < limit && s.Height > c.final.Height && lane != l.self
 		}, l.release)
