@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"time"
 
+	"tidewater/internal/disk"
 	"tidewater/internal/lane"
 	"tidewater/internal/pool"
 	"tidewater/internal/replica"
@@ -24,7 +25,7 @@ type census struct {
 
 // outside is what a replica points to and does not own.
 var outside = map[reflect.Type]bool{reflect.TypeFor[*protocol.Genesis](): true, reflect.TypeFor[*process](): true,
-	reflect.TypeFor[*pool.Source](): true, reflect.TypeOf(replica.Config{}.Logger): true}
+	reflect.TypeFor[*pool.Source](): true, reflect.TypeFor[*disk.Memory](): true, reflect.TypeFor[disk.File](): true, reflect.TypeOf(replica.Config{}.Logger): true}
 
 func takeCensus(r *replica.Replica) *census {
 	c := &census{visited: map[uintptr]bool{}, objects: map[reflect.Type]int{}, items: map[reflect.Type]int{}}
@@ -41,7 +42,9 @@ func (c *census) walk(v reflect.Value) {
 			c.walk(v.Elem())
 		}
 	case reflect.Interface:
-		c.walk(v.Elem())
+		if !outside[v.Type()] {
+			c.walk(v.Elem())
+		}
 	case reflect.Struct:
 		for i := range v.NumField() {
 			c.walk(v.Field(i))

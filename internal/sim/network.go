@@ -11,6 +11,8 @@ import (
 // and whatever it loses is followed by Connected at both ends.
 type network struct {
 	pairs [][]*pair // by both operators, in either order
+	// loses, if set, sees every message and picks those that never arrive.
+	loses func(from, to int, message []byte) bool
 }
 
 // pair is all between two operators. Its ends are the lower and the higher.
@@ -122,7 +124,7 @@ func (w *world) transmit(from *process, to int, class peer.Class, message []byte
 		return false
 	}
 	w.outcome.History = w.outcome.History*1099511628211 + uint64(crc32.ChecksumIEEE(message)) + uint64(w.now)
-	if w.now < p.blockedUntil[end] {
+	if w.now < p.blockedUntil[end] || w.network.loses != nil && w.network.loses(from.operator, to, message) {
 		return true
 	}
 	target, connection := l.ends[1-end], l.connection

@@ -111,6 +111,10 @@ func (w *world) guard(play func()) (outcome Outcome) {
 
 func (w *world) play() {
 	w.begin()
+	w.finish()
+}
+
+func (w *world) finish() {
 	w.runUntil(w.Storm)
 	w.calm()
 	w.quiet()
