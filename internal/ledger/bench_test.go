@@ -1,9 +1,9 @@
 package ledger
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"testing"
 	"time"
 
@@ -17,17 +17,26 @@ import (
 // ordering rule. Lanes list each frame from 0 to 100 ms after it was sent. The
 // tables are full after 1,000 blocks, so use -benchtime 1500x.
 func BenchmarkLedger(b *testing.B) {
-	for _, shape := range []struct {
-		frame     int
-		scattered bool
-	}{{40, false}, {40, true}, {1, false}} {
-		b.Run(fmt.Sprintf("frame=%d/scattered-expiry=%v", shape.frame, shape.scattered), func(b *testing.B) {
-			benchmarkLedger(b, shape.frame, shape.scattered)
-		})
+	for _, shape := range []benchShape{
+		{name: "frames", frame: 40},
+		{name: "scattered-expiry", frame: 40, scattered: true},
+		{name: "broken-frames", frame: 40, broken: true},
+		{name: "broken-long-frames", frame: 160, broken: true},
+		{name: "singles", frame: 1},
+	} {
+		b.Run(shape.name, func(b *testing.B) { benchmarkLedger(b, shape) })
 	}
 }
 
-func benchmarkLedger(b *testing.B, frame int, scattered bool) {
+type benchShape struct {
+	name      string
+	frame     int
+	scattered bool // expiries
+	broken    bool // one lane lists each frame backwards
+}
+
+func benchmarkLedger(b *testing.B, shape benchShape) {
+	frame := shape.frame
 	const perBlock, lanes, tick = 4000, 21, 10 * ms
 	config := testConfig(b, lanes, 30*second)
 	orderer, sealer, err := Restore(config, GenesisCheckpoint(config.Genesis), nil, nil)
@@ -45,7 +54,7 @@ func benchmarkLedger(b *testing.B, frame int, scattered bool) {
 			run, txs := &pool.Run{}, make([]pool.Tx, frame)
 			for i := range txs {
 				expiry := now + 10*second
-				if scattered {
+				if shape.scattered {
 					expiry -= protocol.Stamp(random.Int64N(int64(9 * second)))
 				}
 				txs[i].Ref, txs[i].ID = randomName(random, expiry), randomName(random, expiry)
@@ -58,6 +67,10 @@ func benchmarkLedger(b *testing.B, frame int, scattered bool) {
 		for i := range lanes {
 			segment := &lane.Segment{Header: lane.Header{Frontier: now + tick}}
 			for j, run := range recent[i/2] {
+				if shape.broken && i == 2 {
+					run = &pool.Run{Txs: slices.Clone(run.Txs)}
+					slices.Reverse(run.Txs)
+				}
 				segment.Entries = append(segment.Entries, lane.Entry{Stamp: now + 1 + protocol.Stamp(j*frame)*tick/perBlock, Run: run})
 			}
 			in.Segments = append(in.Segments, []*lane.Segment{segment})

@@ -23,6 +23,9 @@ import (
 // another. It holds no pointer, to spare the collector's write barrier.
 type piece struct{ entry, from, to int }
 
+// After a chain shorter than this, the rest of the run is likely to be broken up too.
+const shortChain = 4
+
 func (o *Orderer) knows(run *pool.Run) bool { return run.Ledger.Word&^done == o.era }
 
 // admitPiece has the effect of admit on each transaction of a piece.
@@ -45,11 +48,15 @@ func (o *Orderer) admitPiece(lane int, entry lane.Entry, p piece, out *Ordered) 
 		i = o.rule.ReportChain(lane, slot, entry.Stamp, p.to)
 	}
 	finished := 0
-	for i < p.to {
+	for warmed, last := i, i; i < p.to; i += last {
+		if last < shortChain && i >= warmed {
+			warmed = min(i+warmSpan, p.to)
+			o.warmChains(run.Txs[i:warmed])
+		}
 		if word := run.Txs[i].Ledger & done; word == done {
-			i, finished = i+1, finished+1
+			last, finished = 1, finished+1
 		} else {
-			i += o.rule.ReportChain(lane, order.Slot(word), entry.Stamp+protocol.Stamp(i), p.to-i)
+			last = o.rule.ReportChain(lane, order.Slot(word), entry.Stamp+protocol.Stamp(i), p.to-i)
 		}
 	}
 	if finished == len(run.Txs) {
@@ -77,6 +84,18 @@ func (o *Orderer) takeNote(run *pool.Run) {
 		note.Word, note.First, next = tx.Ledger, run.Txs[0], slot
 	}
 	run.Ledger = note
+}
+
+// warmChains starts to load what reports of a known run's transactions will need.
+func (o *Orderer) warmChains(txs []*pool.Tx) {
+	for _, tx := range txs {
+		simd.Touch(&tx.Ledger)
+	}
+	for _, tx := range txs {
+		if word := tx.Ledger & done; word != done {
+			o.rule.Warm(order.Slot(word))
+		}
+	}
 }
 
 // warmPieces starts to load what admitPiece will need. Each loop follows the

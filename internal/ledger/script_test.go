@@ -131,8 +131,8 @@ func (s *script) rival(after *consensus.Block) *script {
 // other, and sometimes on both sides of the limit.
 func (s *script) newFrame(now protocol.Stamp) (frame []protocol.Ref) {
 	random, length := s.random, 1+s.random.IntN(1+5*s.random.IntN(2))
-	if random.IntN(200) == 0 {
-		length = 150
+	if random.IntN(400) == 0 {
+		length = 300
 	}
 	expiry := now + protocol.Stamp(random.Int64N(int64(4*second))) - 200*ms
 	for range length {

@@ -60,7 +60,7 @@ func (s *searcher) lowestSuspect(v *visit) keyed {
 			if next := (keyed{e.key, suspect.id}); o.before(next, best) {
 				best = next
 			}
-		} else if e.length == 0 || !s.aboveFloor(suspect.id, slack) {
+		} else if e.length == 0 || slack == 0 || !s.aboveFloor(suspect.id, slack) {
 			copy(v.suspects[spent+1:i+1], v.suspects[spent:i])
 			spent++
 		}

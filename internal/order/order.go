@@ -6,7 +6,7 @@
 // f lanes list B without A ahead of it; blockers go first; a cycle is broken at the edge with the
 // least lead per dissenter; and a batch stays open until every blocker that was passed is out.
 //
-// For each block, call Add and Report for its entries, lane by lane, and then Advance.
+// For each block, call Add and Report (or ReportChain) for its entries, lane by lane, and then Advance.
 // An Order is not safe for concurrent use.
 package order
 

@@ -65,7 +65,7 @@ func referenceResults(w *world) (results []blockResult) {
 	return results
 }
 
-// matchReference plays a world on every kernel, with and without runs and restores.
+// matchReference plays a world on every kernel, with and without runs, chains and restores.
 func matchReference(w *world) error {
 	want := referenceResults(w)
 	var snapshots [][]byte
@@ -75,6 +75,7 @@ func matchReference(w *world) error {
 			x.tuning = strained
 		}
 		x.kernel, x.breakRuns = simd.Kernel(variant/4), variant%4 == 1
+		x.chains = variant%3 == 2
 		block := 0
 		var err error
 		w.play(x, func(out []placed) {

@@ -9,7 +9,7 @@ import (
 )
 
 // maxRun bounds the transactions in an entry, and so the cost of splitting one.
-const maxRun = 128
+const maxRun = 255
 
 const (
 	noEntry  entryID = -1

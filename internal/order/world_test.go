@@ -207,6 +207,26 @@ type indexed struct {
 	*Order
 	slotOf    map[protocol.Ref]Slot
 	breakRuns bool
+	chains    bool // hold a block's reports back, and give them to ReportChain
+	held      []heldReport
+}
+
+type heldReport struct {
+	lane int
+	slot Slot
+	at   Stamp
+}
+
+func (x *indexed) reportHeld() {
+	for held := x.held; len(held) > 0; {
+		first, most := held[0], 1
+		for most < len(held) && held[most].lane == first.lane && held[most].at == first.at+Stamp(most) &&
+			x.ChainsOnly(held[most-1].slot, held[most].slot) {
+			most++
+		}
+		held = held[x.ReportChain(first.lane, first.slot, first.at, most):]
+	}
+	x.held = nil
 }
 
 func newIndexed(p Params) *indexed { return &indexed{Order: New(p), slotOf: map[protocol.Ref]Slot{}} }
@@ -219,6 +239,10 @@ func (x *indexed) report(lane int, ref protocol.Ref, at Stamp) {
 		s = x.Add(ref)
 		x.slotOf[ref] = s
 	}
+	if x.chains {
+		x.held = append(x.held, heldReport{lane, s, at})
+		return
+	}
 	x.Report(lane, s, at)
 	if x.breakRuns {
 		x.endRun()
@@ -226,6 +250,7 @@ func (x *indexed) report(lane int, ref protocol.Ref, at Stamp) {
 }
 
 func (x *indexed) advance(frontiers []Stamp) (out []placed) {
+	x.reportHeld()
 	for _, o := range x.Advance(frontiers, nil) {
 		out = append(out, placed{x.Ref(o.Slot), o.Closes})
 		delete(x.slotOf, x.Ref(o.Slot))
