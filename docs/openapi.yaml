@@ -150,10 +150,21 @@ paths:
           content:
             application/json:
               schema: {type: object, required: [live], properties: {live: {const: true}}}
+  /health/serving:
+    get:
+      operationId: getServing
+      summary: Check that the node is in step and its feed at most 2 s late
+      responses:
+        "200":
+          description: It is.
+          content:
+            application/json:
+              schema: {type: object, required: [serving], properties: {serving: {const: true}}}
+        "503": {$ref: "#/components/responses/Error"}
   /health/ready:
     get:
       operationId: getReady
-      summary: Check that the node is in step and its feed at most 2 s late
+      summary: Check that the node is serving and, if it is an operator, holds all the history that it ought to
       responses:
         "200":
           description: It is.
@@ -269,11 +280,12 @@ components:
           additionalProperties: {$ref: "#/components/schemas/Count"}
     Status:
       type: object
-      required: [version, network, ready, clock, height, size, time, first, lag_ms, streams, account_allowance]
+      required: [version, network, serving, ready, clock, height, size, time, first, lag_ms, streams, account_allowance]
       properties:
         version: {const: 1}
         network: {$ref: "#/components/schemas/Bytes32"}
-        ready: {type: boolean}
+        serving: {type: boolean, description: As /health/serving.}
+        ready: {type: boolean, description: As /health/ready.}
         reason: {type: string, description: Why the node is not ready.}
         clock: {$ref: "#/components/schemas/Stamp"}
         height: {$ref: "#/components/schemas/Count"}

@@ -117,4 +117,12 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "Part of the feed is missing here, and is not being fetched."
-          description: "The peers may have deleted it. Readers of those positions must use another node."
+          description: "Too few peers answer. Replace no disk until this operator is ready."
+
+      - alert: TidewaterHistoryLost
+        expr: tidewater_lost_positions > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "Part of the feed is missing here, and no peer offers it."
+          description: "The log names the positions. Keep every disk and copy, and bring back any operator that is down."

@@ -157,6 +157,16 @@ tests:
         eval_time: 10m
         exp_samples: [{labels: '{instance="ill"}', value: 1}]
 
+  - name: HistoryLost
+    interval: 30s
+    input_series:
+      - {series: 'tidewater_lost_positions{instance="ill"}', values: '900x30'}
+      - {series: 'tidewater_lost_positions{instance="well"}', values: '0x30'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidewaterHistoryLost",alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{instance="ill"}', value: 1}]
+
   - name: HistoryMissing
     interval: 30s
     input_series:

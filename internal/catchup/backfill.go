@@ -17,6 +17,7 @@ type backfill struct {
 	rate       int
 	budget     bucket
 	entryBytes int // Of an entry with its body, lately.
+	verdicts
 }
 
 func newBackfill(config Config) *backfill {
@@ -45,8 +46,10 @@ func (b *backfill) check(asked span, answer message) (uint64, error) {
 	return p.End(), b.archive.Import(p)
 }
 
-func (b *backfill) accept(_ time.Duration, answer message) {
-	txs, total := answer.(*entries).proven.Txs, 0
+func (b *backfill) accept(now time.Duration, answer message) {
+	proven := answer.(*entries).proven
+	b.served(now, span{From: proven.Start(), To: proven.End()})
+	txs, total := proven.Txs, 0
 	for _, tx := range txs {
 		total += protocol.EntrySize + len(tx)
 	}

@@ -79,7 +79,9 @@ func New(config Config) *Service {
 	if config.decode == nil {
 		config.decode = ledger.DecodeCheckpoint
 	}
-	return &Service{config: config, server: newServer(config), scheduler: newScheduler(config), backfill: newBackfill(config)}
+	s := &Service{config: config, scheduler: newScheduler(config), backfill: newBackfill(config)}
+	s.server = newServer(config, s.sought)
+	return s
 }
 
 // Offer makes a checkpoint available to peers. The certificate must be of the
@@ -124,6 +126,7 @@ func (s *Service) Tick(now time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.advance(now)
+	s.judge(now)
 }
 
 // Connected says that a peer's connection is new, so earlier requests are lost.

@@ -27,6 +27,8 @@ const (
 	// What a peer said it lacks is believed for a while, and at most maxLacks spans of it.
 	lacksFor, prunedFor = 2 * time.Second, time.Minute
 	maxLacks            = 32
+	// It is remembered for longer, so that a verdict stands while the peer is asked again.
+	rememberFor = 10 * time.Second
 )
 
 // job is something to fetch, in numbered units: chunks or positions.
@@ -55,7 +57,8 @@ type request struct {
 type lack struct {
 	job job
 	span
-	until time.Duration
+	until  time.Duration
+	pruned bool
 }
 
 // source is what is known of a peer.
@@ -102,7 +105,7 @@ func (s *scheduler) late() time.Duration {
 func (s *scheduler) run(now time.Duration, jobs ...job) {
 	for _, peer := range s.order {
 		p := &s.sources[peer]
-		p.lacks = slices.DeleteFunc(p.lacks, func(l lack) bool { return l.until <= now })
+		p.lacks = slices.DeleteFunc(p.lacks, func(l lack) bool { return l.until+rememberFor <= now })
 		p.open = slices.DeleteFunc(p.open, func(r *request) bool {
 			lost := now-r.sent >= lostAfter
 			if lost {
@@ -146,7 +149,7 @@ func (s *scheduler) assign(now time.Duration, j job, free []span) {
 			}
 			held := free
 			for _, l := range p.lacks {
-				if l.job == j {
+				if l.job == j && now < l.until {
 					held = subtract(held, l.span)
 				}
 			}
@@ -203,12 +206,13 @@ func (s *scheduler) refused(now time.Duration, peer int, m *refusal) {
 		p.window = max(1, p.window-1)
 		return
 	}
-	l := lack{r.job, m.lacks, now + lacksFor}
+	l := lack{job: r.job, span: m.lacks, until: now + lacksFor}
 	if l.From > r.From || l.To <= r.From {
 		l.span = r.span
 	} else if m.code == protocol.CodePruned {
-		l.until = now + prunedFor
+		l.until, l.pruned = now+prunedFor, true
 	}
+	p.lacks = slices.DeleteFunc(p.lacks, func(old lack) bool { return old.job == l.job && l.From <= old.From && old.To <= l.To })
 	p.lacks = append(p.lacks[max(0, len(p.lacks)+1-maxLacks):], l)
 }
 

@@ -1,5 +1,10 @@
 package catchup
 
+import (
+	"maps"
+	"slices"
+)
+
 // subtract returns sorted, disjoint spans less one more span. It does not
 // change its argument.
 func subtract(spans []span, cut span) []span {
@@ -16,6 +21,35 @@ func subtract(spans []span, cut span) []span {
 		}
 	}
 	return rest
+}
+
+func without(spans, cuts []span) []span {
+	for _, cut := range cuts {
+		spans = subtract(spans, cut)
+	}
+	return spans
+}
+
+func intersect(a, b []span) []span { return common([][]span{a, b}, 2) }
+
+// common returns the units that are in at least so many lists of disjoint spans.
+func common(lists [][]span, least int) (spans []span) {
+	steps := map[uint64]int{}
+	for _, s := range slices.Concat(lists...) {
+		steps[s.From]++
+		steps[s.To]--
+	}
+	depth := 0
+	for _, at := range slices.Sorted(maps.Keys(steps)) {
+		was := depth >= least
+		switch depth += steps[at]; {
+		case !was && depth >= least:
+			spans = append(spans, span{From: at})
+		case was && depth < least:
+			spans[len(spans)-1].To = at
+		}
+	}
+	return spans
 }
 
 func count(spans []span) (total uint64) {

@@ -27,7 +27,7 @@ type statusCommand struct {
 }
 
 func (*statusCommand) Help() string {
-	return "The figures are each operator's own word. It fails if too few are ready to order transactions.\n\n" +
+	return "The figures are each operator's own word. It fails if more than f are not ready, or if one says that positions are lost.\n\n" +
 		examples("tidewater status", `tidewater status --json | jq '.[] | select(.state != "ready")'`)
 }
 
@@ -64,21 +64,27 @@ func (c *statusCommand) Run(ctx context.Context, out *console) error {
 	}
 	asking.Wait()
 
-	ready := 0
+	states := map[string]int{}
 	for _, row := range rows {
-		if row.State == "ready" {
-			ready++
-		}
+		states[row.State]++
 	}
+	ready := states["ready"]
 	if c.JSON {
 		err = out.printJSON(rows)
 	} else {
 		err = printStatus(out.out, g, rows, ready)
 	}
-	if needed := g.N() - g.F(); err == nil && ready < needed {
+	switch needed := g.N() - g.F(); {
+	case err != nil:
+		return err
+	case ready+states["fetching"]+states["lost"] < needed:
 		return fmt.Errorf("%d operators are ready as seen from here, and ordering needs %d", ready, needed)
+	case states["lost"] > 0:
+		return fmt.Errorf("%d operators lack positions that no peer offers; keep every disk and copy that may hold them", states["lost"])
+	case ready < needed:
+		return fmt.Errorf("ordering goes on, but only %d operators hold the whole history; replace no disk until all are ready", ready)
 	}
-	return err
+	return nil
 }
 
 func askStatus(ctx context.Context, web *http.Client, g *protocol.Genesis, operator protocol.Operator) operatorStatus {
@@ -99,8 +105,13 @@ func askStatus(ctx context.Context, web *http.Client, g *protocol.Genesis, opera
 	roundTrip := time.Since(began)
 	row.State, row.Status, row.RoundTrip = "behind", &answer, roundTrip.Milliseconds()
 	row.ClockAhead = answer.Clock.Time().Sub(began.Add(roundTrip / 2)).Milliseconds()
-	if answer.Ready {
+	switch {
+	case answer.Ready:
 		row.State = "ready"
+	case answer.Serving && answer.Node.Lost > 0:
+		row.State = "lost"
+	case answer.Serving:
+		row.State = "fetching"
 	}
 	return row
 }
@@ -155,7 +166,8 @@ func (a *operatorAnswer) notes(operator int) string {
 		when(a.Node.Leader == operator, "leader"),
 		printable(a.Reason),
 		when(!a.Node.Voting, "not voting"),
-		when(a.Node.Missing > 0, fmt.Sprintf("fetching %d old positions", a.Node.Missing)),
+		when(!a.Serving && a.Node.Missing+a.Node.Lost > 0, fmt.Sprintf("lacks %d old positions", a.Node.Missing+a.Node.Lost)),
+		when(a.Node.PrunedByPeers > 0, fmt.Sprintf("lacks %d positions that its peers pruned", a.Node.PrunedByPeers)),
 		when(a.First > 0, fmt.Sprintf("pruned below %d", a.First)),
 		when(len(a.Node.Forked) > 0, fmt.Sprintf("saw forks by %v", a.Node.Forked)),
 	}, func(note string) bool { return note == "" }), "; ")

@@ -41,6 +41,7 @@ func (s *Server) routes(extra map[string]http.Handler) http.Handler {
 	mux.Handle("GET /v1/status", call(s.getStatus))
 	mux.Handle("GET /health/live", call(func(*http.Request) (any, error) { return map[string]bool{"live": true}, nil }))
 	mux.Handle("GET /health/ready", call(s.getReady))
+	mux.Handle("GET /health/serving", call(s.getServing))
 	mux.Handle("/", call(func(r *http.Request) (any, error) {
 		failure := protocol.Errorf(protocol.CodeMalformed, "there is no call %s %.100q; start with GET /v1/status", r.Method, r.URL.Path)
 		return withStatus{http.StatusNotFound, errorBody(failure)}, nil

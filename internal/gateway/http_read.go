@@ -10,7 +10,10 @@ import (
 type Status struct {
 	Version int           `json:"version"`
 	Network protocol.Hash `json:"network"`
-	Ready   bool          `json:"ready"`
+	// Serving says that the node is in step and admits transactions, and Ready
+	// that it also holds all the history that it ought to.
+	Serving bool `json:"serving"`
+	Ready   bool `json:"ready"`
 	// Reason says why the node is not ready.
 	Reason string         `json:"reason,omitempty"`
 	Clock  protocol.Stamp `json:"clock"`
@@ -30,9 +33,10 @@ type Status struct {
 
 func (s *Server) getStatus(*http.Request) (any, error) {
 	head, state := s.head(), s.backend.State()
+	serving, reason := s.readiness(state)
 	status := Status{
 		Version: protocol.Version, Network: s.network,
-		Ready: s.unready(state) == "", Reason: s.unready(state), Clock: state.Clock,
+		Serving: serving, Ready: reason == "", Reason: reason, Clock: state.Clock,
 		Height: head.Height, Size: head.Size, Time: head.Time, First: s.archive.First(),
 		LagMilliseconds: state.Lag.Milliseconds(), Streams: s.streams.Load(), AccountAllowance: s.admission.Level(),
 	}
@@ -42,8 +46,22 @@ func (s *Server) getStatus(*http.Request) (any, error) {
 	return status, nil
 }
 
-func (s *Server) getReady(*http.Request) (any, error) {
+func (s *Server) readiness(state State) (serving bool, reason string) {
+	if reason = s.unready(state); reason != "" || s.incomplete == nil {
+		return reason == "", reason
+	}
+	return true, s.incomplete()
+}
+
+func (s *Server) getServing(*http.Request) (any, error) {
 	if reason := s.unready(s.backend.State()); reason != "" {
+		return nil, &protocol.Error{Code: protocol.CodeBehind, Message: reason}
+	}
+	return map[string]bool{"serving": true}, nil
+}
+
+func (s *Server) getReady(*http.Request) (any, error) {
+	if _, reason := s.readiness(s.backend.State()); reason != "" {
 		return nil, &protocol.Error{Code: protocol.CodeBehind, Message: reason}
 	}
 	return map[string]bool{"ready": true}, nil

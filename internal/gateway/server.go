@@ -29,6 +29,9 @@ type Config struct {
 	Metrics prometheus.Registerer
 	// Status gives what GET /v1/status shows under "node".
 	Status func() any
+	// Incomplete says what history the node lacks and ought to hold, or nothing.
+	// Such a node is not ready, though it serves clients and its Heads say so.
+	Incomplete func() string
 	// Routes are extra handlers, by http.ServeMux pattern. They set their own
 	// write deadlines and limits.
 	Routes map[string]http.Handler
@@ -59,6 +62,7 @@ type Server struct {
 	archive        *archive.Archive
 	logger         *slog.Logger
 	nodeStatus     func() any
+	incomplete     func() string
 	newOutbox      func() Outbox
 	verifyAll      bool
 	maxStreams     int
@@ -93,6 +97,7 @@ func New(config Config) *Server {
 		archive:    config.Archive,
 		logger:     cmp.Or(config.Logger, slog.New(slog.DiscardHandler)),
 		nodeStatus: config.Status,
+		incomplete: config.Incomplete,
 		newOutbox:  config.Outbox,
 		verifyAll:  config.VerifyAll,
 		// Streams leave room for HTTP, so that a full node can still say so.

@@ -108,8 +108,8 @@ func (n *Network) StartAll(ctx context.Context) error {
 	return nil
 }
 
-// WaitReady waits until an operator says that it is in step with the network. It
-// fails if any operator ends unasked meanwhile.
+// WaitReady waits until an operator is in step with the network and holds its history.
+// It fails if any operator ends unasked meanwhile.
 func (n *Network) WaitReady(ctx context.Context, operator int) error {
 	client := http.Client{Timeout: time.Second, Transport: &http.Transport{}}
 	defer client.CloseIdleConnections()

@@ -26,8 +26,11 @@ type Summary struct {
 	LaneLagMs []int64 `json:"lane_lag_ms"`
 	// Forked lists the operators that signed two versions of their lane.
 	Forked []int `json:"forked,omitempty"`
-	// Missing counts the final positions that are still being fetched.
-	Missing uint64 `json:"missing"`
+	// Missing counts the final positions that are still being fetched, and Lost those
+	// that no peer offers. PrunedByPeers are not offered either, but by design.
+	Missing       uint64 `json:"missing"`
+	Lost          uint64 `json:"lost"`
+	PrunedByPeers uint64 `json:"pruned_by_peers"`
 }
 
 func (n *node) summary() Summary {
@@ -40,9 +43,8 @@ func (n *node) summary() Summary {
 			s.Peers++
 		}
 	}
-	for _, hole := range n.archive.Missing() {
-		s.Missing += hole.To - hole.From
-	}
+	holes := n.holes()
+	s.Missing, s.Lost, s.PrunedByPeers = holes.Fetching, holes.Lost, holes.Pruned
 	return s
 }
 

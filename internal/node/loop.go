@@ -52,6 +52,9 @@ func (n *node) runReplica(ctx context.Context) {
 }
 
 func (n *node) report(status replica.Status) {
+	if status.Counts.Joins != n.status.Load().Counts.Joins {
+		n.joinedSize.Store(status.Result.Size)
+	}
 	old := n.status.Swap(&status)
 	switch {
 	case status.Behind != old.Behind && status.Behind == "":

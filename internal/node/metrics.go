@@ -126,6 +126,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge("valve_floor_seconds", "Leads below this are ignored by the order; 0 when the valve is shut.", s.Result.Floor.Duration().Seconds())
 	gauge("held_transactions", "Transactions in memory.", float64(s.Held))
 	gauge("missing_positions", "Final positions that are still being fetched.", float64(summary.Missing))
+	gauge("lost_positions", "Final positions that no peer offers, and that were not pruned.", float64(summary.Lost))
 	gauge("wall_clock_ahead_seconds", "How far this machine's clock is ahead of the operators'.", g.clock.Status().WallAhead.Seconds())
 	gauge("signature_share", "Share of signatures that this operator checks.", s.Signatures.Share)
 	counter("positions", "Final positions.", s.Result.Size)

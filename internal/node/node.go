@@ -80,6 +80,7 @@ type node struct {
 	stages [replica.Stages]*queue[func() replica.Event]
 
 	status     atomic.Pointer[replica.Status]
+	joinedSize atomic.Uint64 // of the feed, at the last join from a checkpoint
 	exports    chan struct{}
 	complaints rate.Sometimes
 }
@@ -176,11 +177,12 @@ func (n *node) serve(ctx context.Context) error {
 		return err
 	}
 	door := gateway.New(gateway.Config{Genesis: n.Genesis, Backend: backend{n}, Archive: n.archive, Logger: n.Logger,
-		Outbox: n.Outbox, Metrics: n.metrics.registry, Agree: n.agree, Status: func() any { return n.summary() },
+		Outbox: n.Outbox, Metrics: n.metrics.registry, Agree: n.agree, Incomplete: n.incomplete,
+		Status: func() any { return n.summary() },
 		Routes: map[string]http.Handler{"GET /v1/reports": http.HandlerFunc(n.serveReports)}})
 
 	var group sync.WaitGroup
-	for _, run := range []func(context.Context){n.runReplica, n.runSyncs, n.runClock, n.runRetention, n.mesh.Run} {
+	for _, run := range []func(context.Context){n.runReplica, n.runSyncs, n.runClock, n.runRetention, n.watchHoles, n.mesh.Run} {
 		group.Go(func() { run(ctx) })
 	}
 	for stage := range n.stages {

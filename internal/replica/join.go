@@ -43,6 +43,9 @@ func (r *Replica) openJoining() {
 		Send: func(to int, message []byte) { r.Env.Send(to, peer.Bulk, append([]byte{tagCatchup}, message...)) }})
 }
 
+// Holes says what the archive lacks. Any goroutine may call it.
+func (r *Replica) Holes() catchup.Holes { return r.joining.service.Holes() }
+
 func (r *Replica) decodeCatchup(from int, message []byte) error {
 	return r.joining.service.Handle(time.Duration(r.joining.now.Load()), from, message)
 }

@@ -1,0 +1,58 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"tidewater/internal/catchup"
+)
+
+// holeReminder is how often a hole that remains is logged again.
+const holeReminder = time.Minute
+
+func (n *node) holes() catchup.Holes {
+	// The archive hears of a join a moment after the replica is in step.
+	joined, size := n.joinedSize.Load(), n.archive.Size()
+	holes := n.replica.Holes()
+	holes.Fetching += joined - min(joined, size)
+	return holes
+}
+
+// incomplete says why this disk is not yet a copy of the history. Until it is,
+// taking another operator's disk away may lose receipted data.
+func (n *node) incomplete() string {
+	switch h := n.holes(); {
+	case h.Lost > 0:
+		return fmt.Sprintf("no peer offers %d positions between %d and %d", h.Lost, h.LostWithin.From, h.LostWithin.To-1)
+	case h.Fetching > 0:
+		size := max(n.archive.Size(), h.Fetching)
+		return fmt.Sprintf("fetching %d old positions, %d%% done", h.Fetching, 100*(size-h.Fetching)/size)
+	}
+	return ""
+}
+
+// watchHoles logs what the archive lacks when that changes in kind, and now and then.
+func (n *node) watchHoles(ctx context.Context) {
+	var old catchup.Holes
+	var logged time.Time
+	every(ctx, time.Second, func() {
+		h := n.holes()
+		if h.Pruned > 0 && old.Pruned == 0 {
+			n.Logger.Warn("this operator would keep positions that its peers have pruned", "positions", h.Pruned)
+		}
+		due := time.Since(logged) >= holeReminder
+		switch {
+		case h.Lost > 0 && (old.Lost == 0 || due):
+			n.Logger.Error("final positions are lost: no peer offers them; keep every disk and copy that may hold them",
+				"positions", h.Lost, "first", h.LostWithin.From, "last", h.LostWithin.To-1)
+			logged = time.Now()
+		case h.Fetching > 0 && (old.Fetching == 0 || due):
+			n.Logger.Info("not ready", "reason", n.incomplete())
+			logged = time.Now()
+		case h.Fetching+h.Lost == 0 && old.Fetching+old.Lost > 0:
+			n.Logger.Info("no position is left to fetch")
+		}
+		old = h
+	})
+}
