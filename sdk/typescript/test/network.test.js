@@ -45,6 +45,19 @@ async function readFeed(client, from, to, onPage) {
   return entries.slice(0, to - from);
 }
 
+/** Orders enough to fill a dozen pages, and returns the entries by position. */
+async function fillPages(client) {
+  const receipts = await submitAll(client, await sign(client, 750, new Uint8Array(4096)));
+  const entries = receipts.map(({ entry }) => entry).sort((a, b) => a.position - b.position);
+  await eventually("all have them", () => client.status().every(({ size }) => size > entries.at(-1).position));
+  return entries;
+}
+
+async function readAgain(client, entries) {
+  const feed = await readFeed(client, entries[0].position, entries.at(-1).position + 1);
+  assert.deepEqual(feed.map(({ position, batch, time, id, ref }) => ({ position, batch, time, id, ref })), entries);
+}
+
 /** Makes the first `count` proxies to carry a frame of `kind` to the client change each such frame. */
 function corrupt(proxies, count, kind, change) {
   const liars = new Set();
@@ -203,18 +216,15 @@ for (const [fault, change] of Object.entries({
   "says that it has pruned": () => [Buffer.of(ERROR, PRUNED)],
 })) {
   test(`the feed has no gap or repeat when a node ${fault}`, async (t) => {
-    const { client, proxies } = await connectByProxy(t);
-    const receipts = [await submitOne(client), await submitOne(client), await submitOne(client)];
-    const liars = corrupt(proxies, 1, PAGE, change), end = receipts[2].entry.position + 1;
-    const entries = await readFeed(client, 0, end);
-    for (const { entry } of receipts) assert.deepEqual({ ...entries[entry.position], transaction: null }, { ...entry, transaction: null });
+    const { client, proxies } = await connectByProxy(t), entries = await fillPages(client);
+    const liars = corrupt(proxies, 1, PAGE, change);
+    await readAgain(client, entries);
     assert.ok(proxies.some((proxy) => !liars.has(proxy) && sentOf(proxy, FOLLOW).length > 0));
   });
 }
 
 test("the feed leaves a node that trickles true pages", async (t) => {
-  const { client, proxies } = await connectByProxy(t), receipts = [];
-  while (receipts.length < 20) receipts.push(await submitOne(client));
+  const { client, proxies } = await connectByProxy(t), entries = await fillPages(client);
   let trickler;
   for (const proxy of proxies) {
     proxy.toClient = (frame, connection) => {
@@ -223,7 +233,7 @@ test("the feed leaves a node that trickles true pages", async (t) => {
       return [];
     };
   }
-  await readFeed(client, receipts[0].entry.position, receipts.at(-1).entry.position + 1);
+  await readAgain(client, entries);
   assert.ok(client.status().find(({ url }) => url === trickler.url).avoided);
 });
 
