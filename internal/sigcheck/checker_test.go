@@ -167,7 +167,7 @@ func TestEveryClassKeepsEnoughCheckers(t *testing.T) {
 			var p *plan
 			for _, self := range gone[down:] {
 				p = newPlan(g, self)
-				p.spare = spare
+				p.spares.count = spare
 				for _, peer := range gone[:down] {
 					p.peers[peer].coverage = 0
 				}

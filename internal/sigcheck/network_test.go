@@ -72,6 +72,7 @@ type scenario struct {
 	badShare float64 // of them, badly signed
 	doubt    bool    // the bad ones come from peers, not from established clients
 	stall    int     // operators take turns to hold their vouches back this long
+	refused  float64 // the share that each lane leaves out, each by its own chance
 	checkAll bool    // nothing is shared: each operator checks what it lists
 }
 
@@ -232,6 +233,8 @@ func (n *network) sealSegment(from int) {
 		listed = slices.DeleteFunc(listed, func(number int) bool { return number%10 != 0 })
 	default:
 	}
+	random := rand.New(rand.NewPCG(uint64(from), height))
+	listed = slices.DeleteFunc(listed, func(int) bool { return random.Float64() < n.refused })
 	own := segmentOf(from, height, n.txs(from, listed))
 	if n.checkAll {
 		n.timed(from, func(c *Checker) { c.Settle(own.Entries[0].Run.Txs) })
@@ -319,6 +322,13 @@ func TestWordsComeInTimeInOneRegion(t *testing.T) {
 
 func TestOneStalledCheckerLeavesLittleOver(t *testing.T) {
 	if c := (scenario{region: world, perTick: 12, stall: 250}).run(t); c.checks > 0.4 || c.leftover > 0.01 {
+		t.Errorf("%.3f checks a transaction, %.3f of them left over", c.checks, c.leftover)
+	}
+}
+
+// With no spare, 88% would be short of words, and each operator would check 0.9.
+func TestSparesMakeUpForLanesThatRefuseDifferently(t *testing.T) {
+	if c := (scenario{region: world, perTick: 12, refused: 0.3}).run(t); c.checks > 0.55 {
 		t.Errorf("%.3f checks a transaction, %.3f of them left over", c.checks, c.leftover)
 	}
 }

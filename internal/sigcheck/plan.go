@@ -10,11 +10,6 @@ import (
 
 const (
 	maxClasses = 128
-	// A class has one checker beyond f+1 while that saves more than it costs. It
-	// costs 1/n checks a transaction, and a check that is left to Settle counts
-	// lateWeight times, as a block waits for it. The need is averaged over about
-	// 1/needRate blocks.
-	lateWeight, needRate = 3, 1.0 / 64
 	// A peer's coverage is the running share of its words that were right and in
 	// time. It falls over about 8 blocks and recovers four times more slowly, so
 	// a peer gains little by failing now and then.
@@ -55,10 +50,8 @@ type plan struct {
 	silentAfter, patientAfter int // in own segments
 
 	distrusted pool.Set
-	// need is the running share of transactions that lacked exactly one word from
-	// their first f+1 trusted checkers. It does not depend on spare.
-	need  float64
-	spare int // 0 or 1
+	ordinary   float64 // the coverage of an ordinary peer
+	spares     spares
 	// wait is the running number of own segments between a transaction's first
 	// tally and its block.
 	wait float64
@@ -69,6 +62,7 @@ func newPlan(g *protocol.Genesis, self int) *plan {
 	p := &plan{
 		self: self, faulty: g.F(), peers: make([]peerRecord, n),
 		silentAfter: max(int(silence/g.Params.Tick), 3), patientAfter: int(patience / g.Params.Tick),
+		ordinary: 1, spares: newSpares(n, g.F()),
 	}
 	for i := range p.peers {
 		p.peers[i].coverage = 1
@@ -116,7 +110,8 @@ func (p *plan) heard(peer int, distrusted pool.Set) {
 
 // measure learns from transactions that were just settled.
 func (p *plan) measure(sample []*pool.Tx) {
-	needy, waited := 0, 0
+	var lacking [maxClasses/4 + 1]int
+	waited := 0
 	for _, tx := range sample {
 		var right pool.Set
 		if tx.Check.Words != nil {
@@ -130,19 +125,11 @@ func (p *plan) measure(sample []*pool.Tx) {
 				p.peers[operator].given++
 			}
 		}
-		if p.lacking(ranking, right) == 1 {
-			needy++
-		}
+		lacking[p.lacking(ranking, right)]++
 	}
 	p.updateCoverage()
 	p.wait += float64((float64(waited)/float64(len(sample)) - p.wait) * fallRate)
-	p.need += float64((float64(needy)/float64(len(sample)) - p.need) * needRate)
-	switch worth := p.need * float64(lateWeight*len(p.peers)); {
-	case worth > 1:
-		p.spare = 1
-	case worth < 0.5:
-		p.spare = 0
-	}
+	p.spares.update(lacking[:], len(sample), p.ordinary)
 }
 
 // lacking counts the words missing from the first f+1 trusted operators of a
@@ -189,13 +176,13 @@ func (p *plan) updateCoverage() {
 //
 // It also covers for each peer's distrust, because liars can starve some
 // operators of words while serving the rest. No view distrusts more than f, so
-// an operator ranked below 2f+2 never checks a class, whatever liars claim.
+// no claim makes an operator ranked below 2f+1 check a class.
 func (p *plan) assign() (classes, distrusted pool.Set) {
 	p.segments++
 	p.distrusted = p.distrust()
-	p.cover(&classes, p.distrusted, p.faulty+1+p.spare)
+	p.cover(&classes, p.distrusted, p.faulty+1+p.spares.count)
 	for i, peer := range p.peers {
-		if peer.distrusted.Len() > p.spare && p.quiet(i) <= p.silentAfter {
+		if peer.distrusted.Len() > p.spares.count && p.quiet(i) <= p.silentAfter {
 			p.cover(&classes, peer.distrusted, p.faulty+1)
 		}
 	}
@@ -216,8 +203,8 @@ func (p *plan) cover(classes *pool.Set, distrusted pool.Set, want int) {
 func (p *plan) quiet(peer int) int { return p.segments - p.peers[peer].heard }
 
 // distrust returns the peers, at most f, that do much worse than an ordinary
-// one: the worst but f, which liars cannot make worse than an honest peer. When
-// all are late the cause is overload, which checking more would only deepen.
+// one: the worst but f, which liars cannot make worse than an honest peer. What
+// to do when all do badly is for the spares to decide.
 func (p *plan) distrust() (set pool.Set) {
 	peers := make([]int, 0, len(p.peers))
 	for peer := range p.peers {
@@ -240,5 +227,6 @@ func (p *plan) distrust() (set pool.Set) {
 		func(ordinary float64) float64 { return ordinary - float64(p.silentAfter) })
 	pick(func(peer int) float64 { return p.peers[peer].coverage },
 		func(ordinary float64) float64 { return ordinary * leastCoverage })
+	p.ordinary = p.peers[peers[p.faulty]].coverage
 	return set
 }

@@ -18,7 +18,7 @@ const singleCost = 39.7
 var batchCosts = []struct {
 	size int
 	cost float64
-}{{4, 26.5}, {8, 22.6}, {16, 20.7}, {32, 19.9}, {128, 17.1}, {256, 15.9}, {768, 14.6}, {chunkSize, 13.9}}
+}{{4, 26.5}, {8, 22.6}, {16, 20.7}, {32, 19.6}, {128, 16.3}, {256, 15.0}, {768, 13.3}, {chunkSize, 12.8}}
 
 // verifier checks signatures on one goroutine.
 type verifier struct {
