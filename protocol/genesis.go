@@ -1,7 +1,6 @@
 package protocol
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/json"
@@ -76,27 +75,13 @@ func NewGenesis(draft Genesis) (*Genesis, error) {
 // ParseGenesis reads and validates a genesis file.
 func ParseGenesis(data []byte) (*Genesis, error) {
 	var file genesisFile
-	if err := decodeStrictly(data, &file); err != nil {
+	if err := DecodeStrictly(data, &file); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
 	if file.Version != Version {
 		return nil, fmt.Errorf("genesis: version is %d, and this program reads version %d", file.Version, Version)
 	}
 	return NewGenesis(Genesis(file.genesisFields))
-}
-
-// decodeStrictly refuses unknown fields, so that a misspelt one cannot fall back
-// to its default unnoticed.
-func decodeStrictly(data []byte, into any) error {
-	decoder := json.NewDecoder(bytes.NewReader(data))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(into); err != nil {
-		return err
-	}
-	if len(bytes.TrimSpace(data[decoder.InputOffset():])) > 0 {
-		return errors.New("text follows the JSON value")
-	}
-	return nil
 }
 
 // MarshalJSON writes the file that ParseGenesis reads.

@@ -89,7 +89,7 @@ func (p Params) MarshalJSON() ([]byte, error) { return json.Marshal(p.file()) }
 // UnmarshalJSON reads what MarshalJSON writes.
 func (p *Params) UnmarshalJSON(data []byte) error {
 	var f paramsFile
-	if err := decodeStrictly(data, &f); err != nil {
+	if err := DecodeStrictly(data, &f); err != nil {
 		return fmt.Errorf("params: %w", err)
 	}
 	*p = Params{

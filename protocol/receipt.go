@@ -120,7 +120,8 @@ func (r Receipt) MarshalJSON() ([]byte, error) {
 	return json.Marshal(receiptFile{Version, receiptFields(r)})
 }
 
-// UnmarshalJSON refuses a version that it does not know. It verifies nothing.
+// UnmarshalJSON refuses a version that it does not know, and repeated or wrongly
+// cased keys. It verifies nothing.
 func (r *Receipt) UnmarshalJSON(data []byte) error {
 	var file receiptFile
 	if err := json.Unmarshal(data, &file); err != nil {
@@ -128,6 +129,9 @@ func (r *Receipt) UnmarshalJSON(data []byte) error {
 	}
 	if file.Version != Version {
 		return Errorf(CodeUnsupportedVersion, "the receipt has version %d, and this program reads version %d", file.Version, Version)
+	}
+	if err := checkKeys(data); err != nil {
+		return err
 	}
 	*r = Receipt(file.receiptFields)
 	return nil

@@ -1,7 +1,6 @@
 package config
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -62,13 +61,8 @@ func ReadCard(path string) (Card, error) {
 
 func parseCard(text []byte) (Card, error) {
 	var card Card
-	decoder := json.NewDecoder(bytes.NewReader(text))
-	decoder.DisallowUnknownFields()
-	if err := decoder.Decode(&card); err != nil {
+	if err := protocol.DecodeStrictly(text, &card); err != nil {
 		return Card{}, err
-	}
-	if decoder.More() {
-		return Card{}, errors.New("text follows the card; keep each card in a file of its own")
 	}
 	return card, card.check()
 }
