@@ -2,6 +2,7 @@ package test
 
 import (
 	"bytes"
+	"encoding/hex"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -130,13 +131,65 @@ func TestEveryDiskIsReplacedInTurn(t *testing.T) {
 	l := startLoad(t, n)
 	n.submitOld(t, "old")
 	for operator := range n.Genesis.N() {
-		n.Kill(operator)
-		must(t, os.RemoveAll(n.data(operator)))
-		must(t, n.Start(operator))
-		n.await(t, operator, "/health/ready", http.StatusOK, "")
+		n.wipe(t, operator)
 		if status, body := n.get(operator, "/v1/positions/0"); status != http.StatusOK {
 			t.Fatalf("operator %d is ready, and says of position 0: %s", operator, body)
 		}
 	}
 	l.finish(t, n)
+}
+
+func (n *network) wipe(t *testing.T, operator int) {
+	t.Helper()
+	n.Kill(operator)
+	must(t, os.RemoveAll(n.data(operator)))
+	n.restart(t, operator)
+}
+
+func TestDamageIsRefetchedAndTheAuditStitchesReports(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t)
+	n.submitOld(t, "only operator 0 will have its reports")
+	for operator := 1; operator < n.Genesis.N(); operator++ {
+		n.wipe(t, operator)
+	}
+	whole, damaged := []byte("an old transaction"), []byte("an odd transaction")
+	n.submitOld(t, string(whole))
+	succeed(t, n.dir, "submit", "past the damage")
+	must(t, n.Stop(0))
+	n.rewrite(t, 0, whole, damaged)
+	n.restart(t, 0)
+	n.await(t, 0, "/v1/positions/1", http.StatusOK, hex.EncodeToString(whole))
+
+	failWith(t, "the reports lack blocks", n.dir, "audit", "--reports", n.Genesis.Operators[0].ClientURL)
+	n.awaitLog(t, 0, "ERROR", "stored reports are damaged")
+	if out := succeed(t, n.dir, "audit"); !strings.Contains(out, "Blocks 1 to") || !strings.Contains(out, "from position 0") {
+		t.Errorf("the audit says: %s", out)
+	}
+
+	n.wipe(t, 0)
+	failWith(t, "no operator has the start", n.dir, "audit")
+	succeed(t, n.dir, "audit", "--last", "3s")
+}
+
+func TestAnOldCopyOfTheDataRejoinsAndVotes(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t)
+	l := startLoad(t, n)
+	backup := filepath.Join(t.TempDir(), "data")
+	must(t, n.Stop(2))
+	must(t, os.CopyFS(backup, os.DirFS(n.data(2))))
+	n.restart(t, 2)
+	n.age(t, 12*time.Second)
+	n.Kill(2)
+	must(t, os.RemoveAll(n.data(2)))
+	must(t, os.Rename(backup, n.data(2)))
+	n.restart(t, 2)
+	must(t, n.Stop(3)) // now no quorum is without operator 2
+	l.awaitProgress(t)
+	n.restart(t, 3)
+	l.finish(t, n)
+	if out := succeed(t, n.dir, "status"); strings.Contains(out, "forks") {
+		t.Errorf("the old copy signed twice:\n%s", out)
+	}
 }

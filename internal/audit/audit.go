@@ -51,7 +51,11 @@ type Options struct {
 	// Reports is what /v1/reports returns. The audit starts at block 1, or else
 	// after the first checkpoint, and ends at the last certificate.
 	Reports io.Reader
-	Feed    Feed
+	// Resume, if set, is asked for other reports, from a height on, when those in
+	// hand fail or end before ToHeight. Its error ends the audit.
+	Resume   func(height uint64, cause error) (io.Reader, error)
+	ToHeight uint64
+	Feed     Feed
 	// FromHeight and FromTime, if set, must be covered. An audit that would start
 	// later fails at once, with ErrOutOfRange.
 	FromHeight uint64
@@ -82,6 +86,8 @@ type auditor struct {
 	checking  errgroup.Group // the batch before those
 
 	last      *consensus.Block // the block last read
+	checked   *consensus.Block // the block last recomputed, or started from
+	broken    bool             // the recomputation has failed, and cannot go on
 	feed      *cursor
 	orderer   *ledger.Orderer
 	sealer    *ledger.Sealer
@@ -100,7 +106,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		a.feed.close()
 		_ = a.checking.Wait()
 	}()
-	if err := history.Read(options.Reports, g, a.take); err != nil {
+	if err := a.read(); err != nil {
 		return nil, cmp.Or(a.checking.Wait(), err) // a violation outranks a source that failed later
 	}
 	if a.report.Blocks == 0 {
@@ -115,6 +121,27 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		return nil, err
 	}
 	return &a.report, nil
+}
+
+// read takes the reports from as many sources as it needs.
+func (a *auditor) read() error {
+	for reports := a.Reports; ; {
+		err := history.Read(reports, a.Genesis, a.take)
+		if a.Resume == nil || a.checked == nil || a.broken || a.ctx.Err() != nil {
+			return err
+		}
+		if err == nil {
+			if a.last.Height >= a.ToHeight {
+				return nil
+			}
+			err = fmt.Errorf("the reports end at block %d", a.last.Height)
+		}
+		// What no certificate vouches for may be the source's invention.
+		a.last, a.waiting = a.checked, nil
+		if reports, err = a.Resume(a.last.Height+1, err); err != nil {
+			return err
+		}
+	}
 }
 
 // take holds blocks back until a certificate vouches for them, so that nothing
@@ -143,10 +170,11 @@ func (a *auditor) take(b history.Block) error {
 	}
 	for _, next := range a.waiting {
 		if err := a.replay(next, b.Certificate.Result.Size); err != nil {
+			a.broken = true
 			return fmt.Errorf("block %d: %w", next.Block.Height, err)
 		}
 	}
-	a.waiting = nil
+	a.checked, a.waiting = b.Block, nil
 	return nil
 }
 
@@ -159,7 +187,7 @@ func (a *auditor) startAt(b history.Block) error {
 	if err != nil {
 		return err
 	}
-	if err := checkCertificate(a.Genesis, b); err != nil {
+	if err := checkEvidence(a.Genesis, b); err != nil {
 		return err
 	}
 	if c.Block.Hash() != b.Block.Hash() || b.Certificate != nil && c.Result() != b.Certificate.Result {
@@ -169,10 +197,8 @@ func (a *auditor) startAt(b history.Block) error {
 		return fmt.Errorf("%w: their first checkpoint is at block %d", ErrOutOfRange, c.Block.Height)
 	}
 	a.report.StartUncertified = b.Certificate == nil
-	if err := a.start(c); err != nil {
-		return err
-	}
-	return a.conduct.noteForks(b.Forks)
+	a.conduct.noteForks(b.Forks)
+	return a.start(c)
 }
 
 func (a *auditor) start(c *ledger.Checkpoint) (err error) {
@@ -188,6 +214,9 @@ func (a *auditor) start(c *ledger.Checkpoint) (err error) {
 		a.conduct.markPartial(ref)
 		return &pool.Tx{Ref: ref}
 	})
+	if err == nil {
+		a.checked = c.Block
+	}
 	return err
 }
 
@@ -212,9 +241,7 @@ func (a *auditor) replay(b history.Block, size uint64) error {
 	if b.Certificate != nil && sealed.Result != b.Certificate.Result {
 		return a.mismatch(sealed.Result, b.Certificate.Result)
 	}
-	if err := a.conduct.noteForks(b.Forks); err != nil {
-		return err
-	}
+	a.conduct.noteForks(b.Forks)
 	a.conduct.noteReports(b.Segments, ordered.Skipped)
 	a.explainer.note(a.conduct, sealed)
 	a.conduct.noteOutput(sealed)

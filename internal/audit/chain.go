@@ -15,7 +15,7 @@ import (
 func checkChain(g *protocol.Genesis, parent *consensus.Block, b history.Block) error {
 	height := b.Block.Height
 	if height > parent.Height+1 {
-		return fmt.Errorf("the reports lack blocks %d to %d; take them from another operator", parent.Height+1, height-1)
+		return fmt.Errorf("the reports lack blocks %d to %d", parent.Height+1, height-1)
 	}
 	if height != parent.Height+1 || b.Block.Parent != parent.Hash() {
 		return fmt.Errorf("block %d in the reports does not follow block %d", height, parent.Height)
@@ -25,7 +25,7 @@ func checkChain(g *protocol.Genesis, parent *consensus.Block, b history.Block) e
 			return fmt.Errorf("block %d in the reports, lane %d: %w", height, i, err)
 		}
 	}
-	return checkCertificate(g, b)
+	return checkEvidence(g, b)
 }
 
 // checkLane follows a lane from one tip to the next. The hashes then bind every
@@ -47,8 +47,13 @@ func checkLane(g *protocol.Genesis, from, to consensus.Tip, segments []*lane.Seg
 	return nil
 }
 
-// checkCertificate checks b's certificate, if it has one.
-func checkCertificate(g *protocol.Genesis, b history.Block) error {
+// checkEvidence checks b's forks, and its certificate if it has one.
+func checkEvidence(g *protocol.Genesis, b history.Block) error {
+	for _, fork := range b.Forks {
+		if err := fork.Verify(g); err != nil {
+			return fmt.Errorf("false evidence in the reports: %w", err)
+		}
+	}
 	if b.Certificate == nil {
 		return nil
 	}

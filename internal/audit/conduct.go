@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"fmt"
 	"maps"
 	"slices"
 
@@ -88,16 +87,12 @@ func (c *conduct) sighting(ref protocol.Ref) *sighting {
 
 func (c *conduct) markPartial(ref protocol.Ref) { c.sighting(ref).partial = true }
 
-func (c *conduct) noteForks(forks []*lane.Fork) error {
+func (c *conduct) noteForks(forks []*lane.Fork) {
 	for _, fork := range forks {
-		if err := fork.Verify(c.genesis); err != nil {
-			return fmt.Errorf("false evidence in the reports: %w", err)
-		}
 		if o := &c.operators[fork.Low.Lane]; !slices.Contains(o.Forks, fork.Low.Height) {
 			o.Forks = append(o.Forks, fork.Low.Height)
 		}
 	}
-	return nil
 }
 
 // noteReports records a block's stamps, but for those that the ledger skipped.

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
-	"os"
 	"runtime"
 	"slices"
 	"strings"
@@ -33,7 +31,7 @@ type auditCommand struct {
 	From           uint64        `xor:"start" placeholder:"HEIGHT" help:"Audit from this block or a little before (default: the first)."`
 	Last           time.Duration `xor:"start" placeholder:"TIME" help:"Audit at least this much of the latest history, such as 30s."`
 	To             uint64        `xor:"end" placeholder:"HEIGHT" help:"Audit up to this block (default: the latest)."`
-	Reports        string        `placeholder:"URL|FILE" help:"Take the signed reports from this operator, or from a saved answer of /v1/reports (default: the nearest operators in turn)."`
+	Reports        string        `placeholder:"URL|FILE" help:"Take the signed reports from this operator, or from a saved answer of /v1/reports (default: every operator in turn, nearest first)."`
 	SkipSignatures bool          `help:"Do not check the transactions' own signatures, which is most of the work."`
 	JSON           bool          `help:"Print the report as JSON."`
 }
@@ -61,10 +59,11 @@ func (c *auditCommand) saved() bool { return c.Reports != "" && !strings.Contain
 // auditRun is one use of the command.
 type auditRun struct {
 	*auditCommand
-	session *client.Client
-	console *console
-	options audit.Options
-	shown   time.Time // when progress was last printed
+	session  *client.Client
+	console  *console
+	options  audit.Options
+	shown    time.Time // when progress was last printed
+	advanced bool      // a block has matched its certificate
 }
 
 func (c *auditCommand) Run(ctx context.Context, out *console) error {
@@ -110,7 +109,13 @@ func (r *auditRun) auditRange(ctx context.Context) (*audit.Report, error) {
 		span := protocol.SpanOf(r.Last)
 		from, r.options.FromTime = head.Height-min(head.Height, r.blocks(span)), max(head.Time-span, 1)
 	}
+	if r.Reports == "" && r.Last == 0 {
+		r.options.FromHeight = max(from, 1) // an operator with a new disk starts later
+	}
 	report, err := r.auditFrom(ctx, from, to)
+	if errors.Is(err, audit.ErrOutOfRange) && r.Reports == "" {
+		return nil, fmt.Errorf("no operator has the start of the range, so start later with --from or --last; %w", err)
+	}
 	if err == nil && !r.saved() {
 		first, last := report.FirstHeight, report.FirstHeight+report.Blocks-1
 		if from == 0 && first > 1 || last+r.blocks(protocol.Second) < to {
@@ -158,16 +163,26 @@ func (r *auditRun) explain(ctx context.Context) (*audit.Report, error) {
 	return r.auditFrom(ctx, first-min(first, second), max(heights[0], heights[1])+second)
 }
 
-// auditFrom tries sources until one gives a verdict. Of f+1 operators one is honest.
+// auditFrom tries every source for a start, since each may lack any block.
 func (r *auditRun) auditFrom(ctx context.Context, from, to uint64) (*audit.Report, error) {
 	r.options.Progress = func(p audit.Progress) { r.progress(p, to) }
+	head, sources := r.head().Height, r.sources()
+	// An honest source may trail the others a little.
+	r.options.ToHeight = min(to, head-min(head, r.blocks(protocol.Second)))
 	var failure error
-	for _, source := range r.sources() {
+	for i, source := range sources {
 		if failure != nil {
 			fmt.Fprintf(r.console.err, "%v; trying %s\n", failure, source)
 		}
+		r.advanced = false
+		turns := &rotation{run: r, sources: sources, at: i, to: to}
+		if r.Reports == "" {
+			r.options.Resume = func(height uint64, cause error) (io.Reader, error) { return turns.resume(ctx, height, cause) }
+		}
 		report, err := r.auditSource(ctx, source, from, to)
-		if err == nil || errors.Is(err, audit.ErrViolation) || ctx.Err() != nil {
+		turns.close()
+		// A gap at the very start may follow from a false checkpoint.
+		if err == nil || errors.Is(err, audit.ErrViolation) || errors.Is(err, errGap) && r.advanced || ctx.Err() != nil {
 			return report, err
 		}
 		failure = fmt.Errorf("%s: %w", source, err)
@@ -193,68 +208,8 @@ func (r *auditRun) auditSource(ctx context.Context, source string, from, to uint
 	}
 }
 
-func (r *auditRun) sources() (urls []string) {
-	if r.Reports != "" {
-		return []string{r.Reports}
-	}
-	distance := func(node client.NodeStatus) time.Duration {
-		if node.Err != nil {
-			return time.Hour
-		}
-		return node.RoundTrip
-	}
-	nodes := r.session.Status()
-	slices.SortStableFunc(nodes, func(a, b client.NodeStatus) int { return cmp.Compare(distance(a), distance(b)) })
-	for _, node := range nodes[:min(len(nodes), r.options.Genesis.F()+1)] {
-		urls = append(urls, node.URL)
-	}
-	return urls
-}
-
-func (r *auditRun) open(ctx context.Context, source string, from, to uint64) (io.ReadCloser, error) {
-	if r.saved() {
-		return os.Open(source)
-	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	download := &download{cancel: cancel, timer: time.AfterFunc(reportsPatience, func() {
-		cancel(fmt.Errorf("no reports came for %v", reportsPatience))
-	})}
-	url := fmt.Sprintf("%s/v1/reports?from=%d&to=%d", strings.TrimSuffix(source, "/"), from, to)
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return nil, errors.Join(err, download.Close())
-	}
-	response, err := (&http.Client{CheckRedirect: refuseRedirect}).Do(request) //nolint:bodyclose // download.Close ends the request.
-	if err != nil {
-		return nil, errors.Join(err, download.Close())
-	}
-	if download.body = response.Body; response.StatusCode != http.StatusOK {
-		text, _ := io.ReadAll(io.LimitReader(download, 256))
-		return nil, errors.Join(fmt.Errorf("%s: %q", response.Status, text), download.Close())
-	}
-	return download, nil
-}
-
-// download is an answer that fails if its sender stalls, however slowly it is read.
-type download struct {
-	body   io.Reader
-	timer  *time.Timer
-	cancel context.CancelCauseFunc
-}
-
-func (d *download) Read(p []byte) (int, error) {
-	d.timer.Reset(reportsPatience)
-	defer d.timer.Stop()
-	return d.body.Read(p)
-}
-
-func (d *download) Close() error {
-	d.timer.Stop()
-	d.cancel(nil)
-	return nil
-}
-
 func (r *auditRun) progress(p audit.Progress, to uint64) {
+	r.advanced = r.advanced || p.Position >= p.Start
 	if time.Since(r.shown) < 2*time.Second {
 		return
 	}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bufio"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -47,13 +48,15 @@ type exporter struct {
 	sent       map[*pool.Run]bool
 	sentTxs    int
 	buffer     []byte
+	flaw       error // the first thing that made a hole, other than a join
 }
 
 // Export writes the final blocks with heights in [from, to] that the log has.
 // start is the address of a checkpoint below from, or 0 to read the whole log.
 // Of the checkpoints in the range it includes the first, and the first after
 // each hole. If retention has deleted their start, it fails with CodePruned and
-// writes nothing.
+// writes nothing. Damage only makes a hole: the export is finished, and then the
+// first damage is returned.
 func Export(w io.Writer, log *wal.Log, g *protocol.Genesis, start wal.Loc, from, to uint64) error {
 	e := &exporter{w: bufio.NewWriterSize(w, 1<<16), from: from, to: to, last: consensus.GenesisBlock(g.N()),
 		segments: map[protocol.Hash]*lane.Segment{}, sent: map[*pool.Run]bool{}}
@@ -76,10 +79,16 @@ func Export(w io.Writer, log *wal.Log, g *protocol.Genesis, start wal.Loc, from,
 	scanner := Scanner{Genesis: g, Resolve: detach, Final: e.final, Checkpoint: e.pass,
 		Segment: func(s *lane.Segment) { e.segments[s.Hash] = s },
 		Fork:    func(f *lane.Fork) { e.forks = append(e.forks, f) }}
-	if err := scanner.Scan(log, start); err != nil && !errors.Is(err, errDone) {
-		return err
+	for {
+		err := scanner.Scan(log, start)
+		if damage, ok := errors.AsType[*wal.DamageError](err); ok {
+			start, e.flaw = damage.Resume, cmp.Or(e.flaw, err)
+		} else if err == nil || errors.Is(err, errDone) {
+			return errors.Join(e.flaw, e.frame(frameEnd, nil), e.w.Flush())
+		} else {
+			return errors.Join(e.flaw, err)
+		}
 	}
-	return errors.Join(e.frame(frameEnd, nil), e.w.Flush())
 }
 
 // detach makes a run of bare references that belongs to no pool.
@@ -109,7 +118,7 @@ func (e *exporter) final(b *consensus.Block, c *protocol.Certificate) error {
 		return errDone
 	case b.Height <= parent.Height: // logged again after a restart
 		return nil
-	case b.Height > parent.Height+1: // the operator joined here
+	case b.Height > parent.Height+1: // the operator joined here, or a record is damaged
 		e.last, e.started = b, false
 		return nil
 	default:
@@ -128,11 +137,12 @@ func (e *exporter) block(parent, b *consensus.Block, c *protocol.Certificate) er
 	}
 	segments, err := e.take(parent, b)
 	checkpointed := e.checkpoint != nil && e.checkpoint.Block.Height == b.Height
-	if err != nil && checkpointed { // the operator joined here, and so missed only this block
+	if err != nil {
+		if !checkpointed { // or else the operator joined here, and so missed only this block
+			e.flaw = cmp.Or(e.flaw, err)
+		}
 		e.started = false
 		return nil
-	} else if err != nil {
-		return err
 	}
 	for _, s := range segments {
 		e.buffer = s.Pack(e.buffer[:0], func(i int) pool.Form { return e.form(s.Entries[i].Run) })

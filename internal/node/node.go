@@ -83,6 +83,8 @@ type node struct {
 	joinedSize atomic.Uint64 // of the feed, at the last join from a checkpoint
 	exports    chan struct{}
 	complaints rate.Sometimes
+	// damageNotices keeps strangers' audits from flooding the log.
+	damageNotices rate.Sometimes
 }
 
 // Run runs an operator until ctx ends, and then returns nil. It returns an error
@@ -103,6 +105,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	n := &node{Config: config, self: self, stop: stop, events: make(chan replica.Event, maxEvents), syncs: newQueue[durable](),
 		clock: clock.New(clock.Config{Operators: config.Genesis.N(), Wall: config.Wall}), exports: make(chan struct{}, maxExports),
 		complaints: rate.Sometimes{Interval: time.Second}, poll: admit.NewPoll(config.Genesis.N()), began: time.Now()}
+	n.damageNotices.Interval = time.Minute
 	n.intake.clock, n.metrics = n.clock, newMetrics(n)
 	for stage := range n.stages {
 		n.stages[stage] = newQueue[func() replica.Event]()

@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"errors"
 	"math"
 	"net/http"
 	"time"
@@ -36,21 +37,39 @@ func (n *node) serveReports(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "application/octet-stream")
-	if err := history.Export(patient{w}, n.log, n.Genesis, start, from, to); protocol.CodeOf(err) == protocol.CodePruned {
+	switch err := history.Export(patient{w}, n.log, n.Genesis, start, from, to); {
+	case protocol.CodeOf(err) == protocol.CodePruned:
 		gateway.Refuse(w, err)
-	} else if err != nil {
-		// The reader can tell, since the export lacks its last frame.
-		n.Logger.Info("an export of reports was cut short", "error", err)
+	case errors.Is(err, wal.ErrDamaged):
+		n.reportsDamaged(err)
+	case err != nil:
+		// The reader can tell, since the export lacks blocks or its last frame.
+		n.Logger.Info("an export of reports was incomplete", "error", err)
 	}
 }
 
-// exportStart finds the last checkpoint below a height.
+func (n *node) reportsDamaged(err error) {
+	n.damageNotices.Do(func() {
+		n.Logger.Error("stored reports are damaged, and are not fetched again; replace the disk", "error", err)
+	})
+}
+
+// exportStart finds the last undamaged checkpoint below a height.
 func (n *node) exportStart(from uint64) (wal.Loc, error) {
-	_, start, err := n.archive.Checkpoint(max(from, 1) - 1)
-	if protocol.CodeOf(err) == protocol.CodeNotFound {
-		return 0, nil
+	for from > 1 {
+		height, start, err := n.archive.Checkpoint(from - 1)
+		if err == nil {
+			_, err = n.log.Read(start)
+		}
+		if protocol.CodeOf(err) == protocol.CodeNotFound {
+			break
+		} else if !errors.Is(err, wal.ErrDamaged) {
+			return start, err
+		}
+		n.reportsDamaged(err)
+		from = height
 	}
-	return start, err
+	return 0, nil
 }
 
 // patient gives each write its own deadline.
