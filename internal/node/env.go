@@ -63,7 +63,8 @@ func (n *node) runStage(ctx context.Context, stage replica.Stage) {
 
 // post hands an event to the replica. It blocks while maxEvents are waiting.
 func (n *node) post(ctx context.Context, event replica.Event) {
-	if event == nil {
+	// Once a stop has dropped one event, none may follow it: a stage's results count on their order.
+	if event == nil || ctx.Err() != nil {
 		return
 	}
 	select {

@@ -1,11 +1,13 @@
 package node
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"tidewater/internal/clock"
 	"tidewater/internal/gateway"
+	"tidewater/internal/replica"
 	"tidewater/protocol"
 )
 
@@ -24,5 +26,18 @@ func TestFramesKeepTheOrderOfReadingHoweverSlowlyTheyAreParsed(t *testing.T) {
 	arrivals, horizon := in.take(nil)
 	if len(arrivals) != 2 || arrivals[0].Stamp != slow.Stamp() || arrivals[1].Stamp != quick.Stamp() || horizon < quick.Stamp() || in.waiting.Load() != 0 {
 		t.Errorf("took %+v up to %d", arrivals, horizon)
+	}
+}
+
+// A stage's result once overtook one that the stop had dropped, and the replica panicked.
+func TestNoEventIsPostedAfterAStop(t *testing.T) {
+	n := &node{events: make(chan replica.Event, 100)}
+	ctx, stop := context.WithCancel(t.Context())
+	stop()
+	for range cap(n.events) {
+		n.post(ctx, func() {})
+	}
+	if len(n.events) > 0 {
+		t.Errorf("%d events of %d got through", len(n.events), cap(n.events))
 	}
 }
