@@ -20,7 +20,7 @@ const (
 	// A link holds at most maxQueueBytes of frames and none for longer than
 	// maxQueueAge. What it drops, the operator gets from its peers.
 	maxQueueBytes = 16 << 20
-	maxQueueAge   = time.Second
+	maxQueueAge   = 500 * time.Millisecond
 	// A connection that has been silent for deadAfter is replaced.
 	deadAfter  = 5 * time.Second
 	pingEvery  = 2 * time.Second

@@ -116,7 +116,7 @@ func (c *Client) retryDue(f *flight, now time.Time) bool {
 	if f.roaming {
 		return f.carrier == nil || !f.carrier.carried(f.sent) || waited > relayRetry || c.refusedBy(f, f.carrier)
 	}
-	up, carried := 0, 0
+	up, carried, flowing := 0, 0, 0
 	for _, l := range f.targets {
 		if l.up {
 			up++
@@ -124,8 +124,13 @@ func (c *Client) retryDue(f *flight, now time.Time) bool {
 		if l.carried(f.sent) {
 			carried++
 		}
+		if l.carried(now.Add(-2 * maxQueueAge)) {
+			flowing++
+		}
 	}
-	return waited > slowRetry || (carried < c.enough(f) && up > carried)
+	// While links are dropping frames, a second copy of one that got through would
+	// only keep them full.
+	return waited > slowRetry && (carried < c.enough(f) || flowing >= up-c.config.Genesis.F()) || (carried < c.enough(f) && up > carried)
 }
 
 // refusedBy reports whether l has refused an open item of f, and another node

@@ -28,3 +28,21 @@ func (b *bucket) fine(a allowance, now time.Duration, cost int) {
 	b.take(a, now, 0)
 	b.used = min(b.used+cost, 2*a.burst)
 }
+
+// ration is a bucket for a remedy that suits a trickle and worsens a flood. Once
+// it runs dry it gives nothing for a while.
+type ration struct {
+	bucket
+	dryUntil time.Duration
+}
+
+const drySpell = 4 * time.Second
+
+func (r *ration) dry(now time.Duration) bool { return now < r.dryUntil }
+
+func (r *ration) take(a allowance, now time.Duration, cost int) bool {
+	if !r.dry(now) && !r.bucket.take(a, now, cost) {
+		r.dryUntil = now + drySpell
+	}
+	return !r.dry(now)
+}

@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/lane"
 	"tidewater/internal/peer"
 	"tidewater/internal/pool"
+	"tidewater/protocol"
 )
 
 const (
@@ -16,6 +17,10 @@ const (
 	// needs, so that no lane depends on another's author.
 	grace       = 15 * time.Millisecond
 	secondGrace = 75 * time.Millisecond
+	// Those references cost n times what one copy of the bodies does. When a peer's
+	// ration of them is gone, the links are likely to be full already, and its
+	// segments wait for longGrace before any second request.
+	longGrace = 500 * time.Millisecond
 	// A segment that still lacks a run after giveUp is dropped, and fetched again.
 	giveUp = 2 * time.Second
 
@@ -24,10 +29,14 @@ const (
 	maxWaitingBytes = 16 << 20
 )
 
+// askAllowance bounds the bytes of references asked of each peer.
+var askAllowance = allowance{perSecond: 1 << 17, burst: 1 << 17}
+
 // inbox holds the segments that name a run which has not arrived.
 type inbox struct {
 	waiting [][]*waiting // by the peer that sent them
 	bytes   []int
+	rations []ration
 	changes uint64 // of the pool, at the last retry
 
 	asked   map[pool.Key]int // whom the bodies were asked of, since askedAt
@@ -147,11 +156,15 @@ func (r *Replica) chaseWaiting() {
 		if age > giveUp || w.asks == 0 && age >= grace && !r.lanes.Wanted(&w.Header, w.Hash) {
 			return true
 		}
-		if w.asks == 0 && age >= grace || w.asks == 1 && age >= secondGrace {
+		if w.asks == 0 && age >= grace || w.asks == 1 && age >= secondGrace && !r.patient(from, w) {
 			r.askFor(from, w)
 		}
 		return false
 	})
+}
+
+func (r *Replica) patient(from int, w *waiting) bool {
+	return r.inbox.rations[from].dry(r.now.Since) && r.now.Since-w.since < longGrace
 }
 
 func (r *Replica) askFor(from int, w *waiting) {
@@ -168,6 +181,7 @@ func (r *Replica) askFor(from int, w *waiting) {
 			r.inbox.asked[m.Key] = from
 			runs = append(runs, m)
 		case !bodies && (!asked || of != from):
+			r.inbox.rations[from].take(askAllowance, r.now.Since, m.Key.Count()*len(protocol.Ref{}))
 			runs = append(runs, m)
 		}
 		return nil
@@ -187,6 +201,9 @@ func (r *Replica) chaseSegments() {
 		return
 	}
 	for _, request := range r.lanes.Requests() {
+		if waiting := r.inbox.waiting[request.Lane]; len(waiting) > 0 && waiting[0].Height == request.From && r.patient(request.Lane, waiting[0]) {
+			continue
+		}
 		r.counts.Requested++
 		r.Env.Send(request.Peer, peer.Lane, encodeRequest(request))
 	}

@@ -40,8 +40,8 @@ const (
 
 // What the longer forms may cost, in bytes to each peer.
 var (
-	refsAllowance    = allowance{perSecond: 1 << 19, burst: 1 << 19}
-	pushAllowance    = allowance{perSecond: 1 << 20, burst: 1 << 20}
+	refsAllowance    = allowance{perSecond: 1 << 19, burst: 1 << 18}
+	pushAllowance    = allowance{perSecond: 1 << 20, burst: 1 << 19}
 	forwardAllowance = allowance{perSecond: 8 << 20, burst: 4 << 20}
 )
 
@@ -56,9 +56,10 @@ type ownLane struct {
 	lonely   int           // its pending references that f or fewer lanes list, as of the last block
 	sealed   time.Duration // when the last segment was due
 
-	refs, push, forward bucket
-	waryUntil           time.Duration
-	namedUntil          []time.Duration // by peer: short names have misled it
+	refs, push ration
+	forward    bucket
+	waryUntil  time.Duration
+	namedUntil []time.Duration // by peer: short names have misled it
 }
 
 // reporting says whether the lane may grow.

@@ -107,11 +107,12 @@ type Replica struct {
 	joining joining
 	served  []bucket // by peer
 
-	sealer   atomic.Pointer[ledger.Sealer]
-	counts   Counts
-	grown    bool          // the lanes have changed since agreement last looked
-	lastWork time.Duration // when any lane last listed something
-	proposed time.Duration
+	sealer     atomic.Pointer[ledger.Sealer]
+	counts     Counts
+	pastDamage wal.Loc       // a restart that reads the log from below here finds it damaged
+	grown      bool          // the lanes have changed since agreement last looked
+	lastWork   time.Duration // when any lane last listed something
+	proposed   time.Duration
 }
 
 // Turn takes in what has happened since the last one: the client frames in order

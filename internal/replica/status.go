@@ -6,6 +6,7 @@ import (
 	"tidewater/internal/consensus"
 	"tidewater/internal/order"
 	"tidewater/internal/sigcheck"
+	"tidewater/internal/wal"
 	"tidewater/protocol"
 )
 
@@ -63,6 +64,9 @@ func (r *Replica) behind() string {
 		return "fetching a checkpoint"
 	case r.machine.Status().Stale:
 		return "waiting for a view in which it may vote again"
+	case r.Log.Mark(wal.OwnerReplica) < r.pastDamage:
+		// Until then another restart would leave it stale again.
+		return "waiting for a checkpoint that does not need the damaged part of its log"
 	case r.lanes.Full():
 		return "waiting for a block to take its reports"
 	case r.waitingToExecute() > maxLag.Duration():

@@ -11,6 +11,10 @@ import (
 // third of a second of 25 MB/s. It is a limit, and reserves no memory.
 const window = 8 << 20
 
+// maxUnsent bounds what waits in the kernel. The rest of a backlog stays with its
+// sender, which can drop what has gone stale.
+const maxUnsent = 512 << 10
+
 // Socket prepares a TCP connection for bursts, and leaves any other alone. The
 // connection still works if the kernel refuses the congestion controller.
 func Socket(conn net.Conn, congestion string) error {
@@ -31,6 +35,7 @@ func Socket(conn net.Conn, congestion string) error {
 		refusal = errors.Join(
 			unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, window),
 			unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1),
+			unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsent),
 			unix.SetsockoptString(int(fd), unix.IPPROTO_TCP, unix.TCP_CONGESTION, congestion))
 	})
 	return errors.Join(err, refusal)
