@@ -2,7 +2,8 @@
 
 **Problem.** A signature costs 14 to 16 µs in a large batch. At 400,000 tx/s that is six of an operator's eight cores, before any other work.
 
-**Choice.** Each reference is checked by f+2 operators, and f+1 matching words settle it for the rest.
+**Choice.** Each reference is checked by f+1 operators and as many spares as pay, and f+1 matching words settle it for the rest.
+The first version always had one spare. The sections before [Cheaper for the burst](#cheaper-for-the-burst) measure that one.
 
 All figures are from a shared 32-core AMD EPYC virtual machine with a load average between 20 and 40. `BenchmarkNetwork` runs 21 real
 checkers on real signatures in simulated time, on the eight-site map, at 60,000 tx/s, and seals a block 350 ms after its transactions were sent.
@@ -43,7 +44,7 @@ while a block waited.
 | Five dead | 0.376, 0 | 0.439, 0 |
 | Five dead, and stalls | 0.428, 0.051 | 0.439, 0 |
 
-Six saves 0.7 µs on a network with no hiccups. With hiccups the saving mostly goes, and the checks land on the path to a receipt. Seven stays.
+Six saves 0.7 µs on a network with no hiccups. With hiccups the saving mostly goes, and the checks land on the path to a receipt. Seven stayed, until the number was made to adapt.
 
 ## Covering for others' distrust
 
@@ -77,7 +78,53 @@ rounds, four in five signatures from 1,600 busy keys):
 The fixed cost is under one check, and the curve falls again past 96. A share is now split no finer than 192, and under a flood the batch size comes from this
 table and the recent rate of bad signatures (b176810).
 
+## Cheaper for the burst
+
+On 21 real eight-core machines at 220,000 tx/s, profiles put checks at 6.7 µs a transaction and the tally of vouches at 1.1, out of 17.5.
+The burst allows about 13. The figures below are from the shared machine at a load average of 50 to 150, not from those machines.
+
+**Tally.** Every lane's vouch visited every transaction. A run now keeps its classes and words in two arrays (5bc1870, 6e189c4).
+`BenchmarkTally`, in ns a transaction, median of five alternating runs whose extremes differ by up to 2.5 times:
+
+| Transactions in a frame | 1 | 20 | 100 |
+|---|---|---|---|
+| Words in each transaction | 1,250 | 1,080 | 990 |
+| Words in the run | 2,180 | 430 | 360 |
+
+Single transactions lose, by two allocations and two more cache misses each. Frames in the profiled run averaged about 25.
+Classing whole frames would make the tally constant. I did not build it: a client that framed differently for each operator would make all check everything.
+
+**Batches.** Keys that sign once no longer get tables, and a share is one batch when blocks leave time (it was about 250). Microseconds a signature,
+median of 40 interleaved rounds in one process:
+
+| Batch | 32 | 128 | 256 | 768 | 1,536 |
+|---|---|---|---|---|---|
+| Tables for every key | 20.0 | 17.3 | 16.3 | 14.5 | 13.7 |
+| Tables from a key's second use | 19.6 | 16.3 | 15.0 | 13.3 | 12.8 |
+
+What is left is the library's: decoding R and one multi-scalar product. Adding up the terms of one key would shorten the product, but means writing the batch
+equation ourselves. narya-ed25519, which uses AVX-512, was not available from the module proxy and is untried.
+
+**Spares.** Checks a transaction, then the part of them made while a block waited, at 2,000 tx/s and from 4 s after the fault:
+
+| Case | Always one spare | 0 to f, by measured shortfall |
+|---|---|---|
+| Healthy | 0.335, 0 | 0.287, 0 |
+| Five dead, or lying | 0.438, 0 | 0.376, 0 |
+| Five starve half of the others | 0.410, 0 | 0.376, 0 |
+| Five claim false distrust | 0.422, 0 | 0.422, 0 |
+| Always one stalled, for 250 ms each | 0.359, 0 | 0.353, 0.001 |
+| Each lane refuses its own 10% | 0.429, 0.117 | 0.377, 0.036 |
+| Each lane refuses its own 30% | 0.498, 0.180 | 0.426, 0.060 |
+| Every vouch 160 ms late | 0.503, 0.041 | 0.487, 0.048 |
+
+In the last row the busiest operator does worse: 0.85 against 0.71.
+
+**Wrong guess.** Overloaded, the real machines' share rose from 0.33 to 0.45. I took that for waste, judged peers against an ordinary peer so that general
+lateness distrusts nobody, and allowed one spare at most (9373187). With each lane refusing its own 15 to 45%, that cost 0.78 checks against 0.51: the distrust
+had been supplying checkers that were needed. So spares now go up to f (0e35e79). The simulation has no CPU limit, so it cannot show whether spares deepen a backlog.
+
 ## Not built
 
-Letting an operator take on any class that it finds short of words. Under overload everyone's words are late, so everyone would check more and be later
-still. Instead no view distrusts more than f, and workers put their share ahead of a block's leftovers. That is reasoning; I did not measure it.
+A spare that checks only what is unsettled late: across the world its words would come after the block. Handing a share to operators with idle CPU: a late
+operator is already covered for, and skips what has been settled by the time that it gets there. Both are reasoning; I measured neither.
