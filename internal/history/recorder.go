@@ -58,7 +58,7 @@ func (r *Recorder) Segment(s *lane.Segment, bodies bool) {
 		}
 		s.Oldest = min(s.Oldest, e.Run.Oldest)
 	}
-	b := s.Header.Append(append(r.buffer[:0], Version))
+	b := s.Append(append(r.buffer[:0], Version))
 	b = binary.AppendUvarint(b, uint64(len(s.Entries)))
 	var stamp protocol.Stamp
 	var loc wal.Loc
@@ -94,7 +94,8 @@ func (r *Recorder) Bodies(txs []*pool.Tx) wal.Loc {
 // run logs a list of transactions: each by its body the first time, by
 // that body's place after that, and by its reference while no body is held.
 func (r *Recorder) run(txs []*pool.Tx) (loc, oldest wal.Loc) {
-	b, offsets := append(r.buffer[:0], Version), r.offsets[:0]
+	b, offsets := r.buffer[:0], r.offsets[:0]
+	b = append(b, Version)
 	var record wal.Loc
 	for _, tx := range txs {
 		offset := 0

@@ -20,7 +20,7 @@ type Packed struct {
 
 // Pack appends s to b, mentioning each run in the form that the caller picks.
 func (s *Segment) Pack(b []byte, form func(entry int) pool.Form) []byte {
-	b = binary.AppendUvarint(s.Header.Append(b), uint64(len(s.Entries)))
+	b = binary.AppendUvarint(s.Append(b), uint64(len(s.Entries)))
 	var next protocol.Stamp
 	for i, e := range s.Entries {
 		// The low bit marks the cheapest case: one transaction, by its short name.
