@@ -41,7 +41,7 @@ by side, one run each, in ns a transaction with the order included. The old one 
 
 The scattered row flatters the change, since 10 s is a third as many buckets. Averaged over frames of 40 and of 1, the two stages now take about 1.6 µs
 without the order, against a budget of 1.2. SHA-256 is 0.34 of it, and much of the rest is touching each transaction once for each of 21 lanes.
-Caching slots for a whole frame would cut that where frames are large; it is not built.
+Caching slots for a whole frame would cut that where frames are large; that came later, and is in [ledger-runs.md](ledger-runs.md).
 
 ## Open: filtered references
 

@@ -18,6 +18,10 @@ minute. Counts of tiles do not vary, and most choices were made on those.
 | Start a new inner tile at such a gap too | 40 to 43 tiles against 42, and more rebuilding | no |
 | Cut an outage out of each lane's scale (`dd3de20`) | A backlog of a million across a day's outage: 29.0 to 27.5 tiles, the same time | no |
 | Share the searches of suspects too, in rounds (`3ba4548`) | Skew, five silent: 899 to 1,622 tiles, no less wall time | no |
+| Rebuild after 120 tiles for each entry, not 250 | Medians of three, side by side. Five scrambling liars at 400,000 tx/s: 168 to 123 tiles, 9.6 to 9.3 us. With loss: 390 to 331 tiles, the same time. Five silent: 6.7 to 6.2 us | yes |
+| After 50 (`46d84fc`) | Those cases: 90 tiles and 8.9 us; 256 tiles and 11% less time; but 6.9 us, and silent lanes are the commoner fault | no |
+| Prefetch the tiles that a scan has matched | 10 to 30% slower in those three scenarios | no |
+| Check a suspect exactly as it is found | Broken frames 7 to 13% faster, skew and scrambling 7 to 18% slower, one run each | no |
 
 **Frames needed no change to the rule or to `Report`.** No stamp can lie between two transactions that are a tick apart in every
 lane, so the rule can only ever pick the first. The order notices such runs as they are reported, and splits one when a lane breaks
@@ -30,4 +34,5 @@ it up. Liars can break up every frame, and then the cost is that of single trans
   searching, and the rest is spread thin over cache misses in 21 reports, the key, the heap and insertion.
 - That workers would divide the wall time. Only about half of the searches are known ahead, and those made early meet more
   blockers and colder caches. Run side by side on this busy machine, three workers were never faster than one
-  (skew: 15.8 us against 13.1). They are kept for searches of over 300 tiles, and need measuring on a quiet machine.
+  (skew: 15.8 us against 13.1). They were never measured on a quiet machine, and `3af6ee3` removed them.
+- That a search waits for its tiles one by one. Prefetching the next 4 to 16 made every slow scenario slower.

@@ -11,8 +11,8 @@ import (
 // These only trade time and memory. None can affect the output.
 const (
 	// rebuildTiles is the tile comparisons for each live entry after which a rebuild, which costs
-	// about two thirds of that, is worth trying: it packs thinned leaves and tightens their minima.
-	rebuildTiles = 50
+	// about a third of that, is worth trying: it packs thinned leaves and tightens their minima.
+	rebuildTiles = 120
 
 	// spareColumns bounds the dead columns kept between rebuilds, beyond two for each live entry.
 	spareColumns = 1 << 18
