@@ -68,6 +68,7 @@ type Client struct {
 	pending map[protocol.ID]*item // the newest open item of each ID
 	open    int                   // items without an outcome
 	flights []*flight             // oldest first
+	retried int                   // transactions sent again that the pace has not yet paid for
 }
 
 // New returns a Client that connects, and reconnects, in the background.

@@ -14,6 +14,9 @@ const (
 	// lost it; any sooner would double the load on a network that is merely slow.
 	quickRetry = 50 * time.Millisecond
 	slowRetry  = 3 * time.Second
+	// retriesPerSweep paces retries at 5,000 transactions a second, so that after
+	// an outage the backlog does not arrive all at once.
+	retriesPerSweep = 100
 	// A relay that brings no receipt in relayRetry is passed over.
 	relayRetry = 1500 * time.Millisecond
 	// refusalGrace is how long the last f operators get to admit a transaction
@@ -51,6 +54,7 @@ func (c *Client) sweepOnce() bool {
 	c.chooseSource(now)
 	v := c.view(now)
 	ranked := c.ranked(now, v)
+	c.retried = max(c.retried-retriesPerSweep, 0)
 	c.flights = slices.DeleteFunc(c.flights, func(f *flight) bool {
 		if c.giveUp(f, now, &ended); f.open == 0 {
 			return true
@@ -61,7 +65,7 @@ func (c *Client) sweepOnce() bool {
 			c.chooseSource(now)
 			ranked = c.ranked(now, v)
 			c.retry(f, ranked, now)
-		case !c.retryDue(f, now):
+		case c.retried >= retriesPerSweep || !c.retryDue(f, now):
 		case !f.checked && slices.ContainsFunc(f.targets, func(l *link) bool { return l.accused.After(f.created) }):
 			unchecked = append(unchecked, f)
 		default:
@@ -159,6 +163,7 @@ func (c *Client) retry(f *flight, ranked []*link, now time.Time) {
 	if f.lapsed = len(txs) == 0; f.lapsed {
 		return
 	}
+	c.retried += len(txs)
 	source := c.source
 	if f.roaming {
 		if source = best(ranked, f.tried); source == nil {

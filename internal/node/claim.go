@@ -16,7 +16,8 @@ import (
 func claim(fsys disk.FS, dir string, g *protocol.Genesis, self int) error {
 	name, want := filepath.Join(dir, "owner"), fmt.Sprintf("version 1\nnetwork %s\noperator %d\n", g.Network(), self)
 	got, err := disk.ReadFile(fsys, name, 1024)
-	if errors.Is(err, fs.ErrNotExist) {
+	// A restored copy that lost power before it was synced has an empty file.
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(got) == 0 {
 		return disk.Replace(fsys, name, func(w io.Writer) error {
 			_, err := io.WriteString(w, want)
 			return err

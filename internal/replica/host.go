@@ -67,6 +67,7 @@ func (h host) Forgot(evidence []byte) bool {
 func (h host) Rejoined(stale bool) {
 	if h.own.rejoined = true; stale {
 		h.Logger.Warn("the disk lacks something that this operator signed; it will vote again in a later view")
-		h.restartLane()
+		// An old disk's reports are long ordered, and peers would have to fetch them.
+		h.restartLane(protocol.MaxStamp)
 	}
 }

@@ -192,7 +192,7 @@ func (r *Replica) sealLane() {
 	}
 	r.own.sealed = max(r.own.sealed+interval, r.now.Since-slack)
 	if r.lanes.Stranded(r.chain.result.Time - strandedAfter) {
-		r.restartLane()
+		r.restartLane(r.chain.result.Time)
 	}
 	for more := !r.lanes.Full(); more; more = r.own.writer.Unsealed() > 0 && !r.lanes.Full() {
 		r.publishSegment(r.Author.Seal(r.own.writer, r.now.Clock, r.lanes.Acks()))
@@ -226,8 +226,8 @@ func (r *Replica) publishSegment(s *lane.Segment) {
 
 // restartLane begins a new chain. What the old one listed and the ledger still
 // lacks is listed again first, in the same order, so the lane's testimony on
-// every pending pair stands.
-func (r *Replica) restartLane() {
+// every pending pair stands. That leaves out what expires before expired.
+func (r *Replica) restartLane(expired protocol.Stamp) {
 	open, _ := r.lanes.Open()
 	var entries []lane.Entry
 	for _, s := range open {
@@ -244,7 +244,7 @@ func (r *Replica) restartLane() {
 		positions = r.Positions(positions[:0], ids)
 		r.list(e.Run, r.now.Clock, pool.Named, func(i int) bool {
 			tx := e.Run.Txs[i]
-			return tx.Body == nil || positions[i] != ledger.NoPosition || tx.Ref.Expiry() < r.chain.result.Time
+			return tx.Body == nil || positions[i] != ledger.NoPosition || tx.Ref.Expiry() < expired
 		})
 	}
 	r.lanes.Abandon()
