@@ -10,12 +10,10 @@ import (
 )
 
 const (
-	// heartbeat is how often a node sends its Head.
-	heartbeat = 250 * time.Millisecond
-	// A node is unhealthy once it has been silent for maxSilence, or its Head
-	// trails the network's by maxLag.
-	maxSilence = 3 * heartbeat
-	maxLag     = heartbeat + 350*time.Millisecond
+	// A node is unhealthy once it has missed silentBeats heartbeats, or its Head
+	// trails the network's by a heartbeat and maxLag.
+	silentBeats = 3
+	maxLag      = 350 * time.Millisecond
 	// A node that is caught out is avoided for minShun, and for twice as long
 	// each further time.
 	minShun      = 5 * time.Second
@@ -52,11 +50,13 @@ type health struct {
 // carried reports whether a frame queued at the given time is on its way.
 func (h *health) carried(queued time.Time) bool { return h.up && !h.intact.After(queued) }
 
-func (h *health) speaking(now time.Time) bool { return h.up && now.Sub(h.heard) < maxSilence }
+func (h *health) speaking(now time.Time) bool {
+	return h.up && now.Sub(h.heard) < silentBeats*h.head.Period()
+}
 
 func (h *health) healthy(now time.Time, v view) bool {
 	return h.speaking(now) && h.head.Ready && now.After(h.shunned) &&
-		h.head.Time >= v.time-protocol.SpanOf(maxLag+h.roundTrip)
+		h.head.Time >= v.time-protocol.SpanOf(h.head.Period()+maxLag+h.roundTrip)
 }
 
 func (h *health) shun(now time.Time) {

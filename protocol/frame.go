@@ -1,6 +1,9 @@
 package protocol
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"time"
+)
 
 // StreamPath is where a node serves the client stream, as a WebSocket. Each
 // binary message on it is one frame.
@@ -91,7 +94,29 @@ type Head struct {
 	Clock Stamp
 	// Ready is false while the node is not in step with the network.
 	Ready bool
+	// Slow says that the next Head comes after SlowHeartbeat, not Heartbeat.
+	Slow bool
 }
+
+// How often a node sends a Head. Only a crowded node slows down, and only on
+// streams that say little.
+const (
+	Heartbeat     = 250 * time.Millisecond
+	SlowHeartbeat = time.Second
+)
+
+// Period returns the time until the next Head.
+func (h *Head) Period() time.Duration {
+	if h.Slow {
+		return SlowHeartbeat
+	}
+	return Heartbeat
+}
+
+const (
+	flagReady = 1 << iota
+	flagSlow
+)
 
 const (
 	flagReceipts = 1 << iota
@@ -153,7 +178,7 @@ func (h *Head) AppendFrame(b []byte) []byte {
 	for _, field := range [...]uint64{h.Height, h.Size, uint64(h.Time), uint64(h.Clock)} {
 		b = binary.BigEndian.AppendUint64(b, field)
 	}
-	return append(b, bitIf(h.Ready, 1))
+	return append(b, bitIf(h.Ready, flagReady)|bitIf(h.Slow, flagSlow))
 }
 
 // AppendFrame implements Frame. An Error frame tells of a failure that belongs

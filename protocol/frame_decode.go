@@ -72,7 +72,10 @@ func (d *StreamDecoder) read(r *Reader) Frame {
 		}
 		return &Refusals{Items: items}
 	case KindHead:
-		return &Head{Height: r.Uint64(), Size: r.Uint64(), Time: Stamp(r.Uint64()), Clock: Stamp(r.Uint64()), Ready: r.flags(1) != 0}
+		head := &Head{Height: r.Uint64(), Size: r.Uint64(), Time: Stamp(r.Uint64()), Clock: Stamp(r.Uint64())}
+		flags := r.flags(flagReady | flagSlow)
+		head.Ready, head.Slow = flags&flagReady != 0, flags&flagSlow != 0
+		return head
 	case KindError:
 		return &Error{Code: Code(r.Uint8()), Message: string(r.Bytes(r.Len()))}
 	default:

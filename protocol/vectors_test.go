@@ -104,7 +104,7 @@ func makeVectors() *vectors {
 		&Submit{Receipts: true, Txs: txs[:2]}, &Submit{Forward: true, Txs: txs[2:3]},
 		&Watch{[]ID{entries[0].ID, entries[1].ID}}, &Follow{From: 1<<40 + 2})
 	v.ServerFrames = frameVectors(
-		&Hello{Version, v.Network}, &Head{9, 7, now, now + Second, true}, certificate, &Receipts{some},
+		&Hello{Version, v.Network}, &Head{9, 7, now, now + Second, true, false}, certificate, &Receipts{some},
 		&Page{Proven{certificate, entries[1:4], txs[1:4], span.ProveRange(1, 4)}},
 		&Refusals{[]Refusal{{entries[0].ID, CodeBusy}, {entries[2].ID, CodeExpired}}}, CodePruned.Err())
 	for code := CodeMalformed; code.known(); code++ {

@@ -15,3 +15,6 @@ func NewIntake(s *Server) func(frame []byte) {
 		in.box.take()
 	}
 }
+
+// Crowd makes s count as crowded.
+func Crowd(s *Server) { s.streams.Add(crowdedStreams) }

@@ -11,6 +11,9 @@ import (
 const (
 	// DefaultMaxStreams is how many streams may be open at once.
 	DefaultMaxStreams = 16_384
+	// Past crowdedStreams, those that say little get slow heartbeats. Otherwise
+	// heartbeats would be most of what a crowd costs.
+	crowdedStreams = 1024
 	// maxSockets bounds the HTTP connections that are not streams. Past it a new
 	// one is closed unanswered.
 	maxSockets = 20_000
@@ -73,8 +76,6 @@ const (
 
 // Times.
 const (
-	// heartbeat is how often a stream gets a Head.
-	heartbeat = 250 * time.Millisecond
 	// heartbeatLife is how long one Head serves every stream.
 	heartbeatLife = 2 * time.Millisecond
 	// watchGrace is how far the final time may pass an expiry before its watch ends.

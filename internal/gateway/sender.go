@@ -21,6 +21,8 @@ type sender struct {
 	following   bool
 	next        uint64        // the next position of the feed
 	stuck       time.Duration // how long it has been certified but not held
+	beat        *time.Ticker
+	period      time.Duration // of beat
 	scratch     *scratch
 	outbox      Outbox // nil outside tests
 }
@@ -42,8 +44,8 @@ func (s *sender) run(ctx context.Context) error {
 		s.send(&protocol.Hello{Version: protocol.Version, Network: s.server.network})
 		s.send(s.server.heartbeat())
 	})
-	beat := time.NewTicker(heartbeat)
-	defer beat.Stop()
+	s.beat, s.period = time.NewTicker(protocol.Heartbeat), protocol.Heartbeat
+	defer s.beat.Stop()
 	for s.err == nil {
 		var page <-chan struct{}
 		if s.following {
@@ -52,7 +54,7 @@ func (s *sender) run(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-beat.C:
+		case <-s.beat.C:
 			s.turn(s.sendHeartbeat)
 		case <-page:
 			if s.server.held(s.next) {
@@ -167,10 +169,16 @@ func (s *sender) sendReceipts(positions []uint64) {
 
 func (s *sender) sendHeartbeat() {
 	head := s.server.recentHeartbeat()
-	s.send(head)
+	// Whoever opens a crowd of streams cannot slow the heartbeats of a busy client.
+	busy := time.Duration(s.frames.Swap(0))*protocol.Heartbeat >= s.period
+	head.Slow = !busy && !s.following && s.server.streams.Load() > crowdedStreams
+	if s.send(&head); head.Period() != s.period {
+		s.period = head.Period()
+		s.beat.Reset(s.period)
+	}
 	if !s.following || s.next >= head.Size {
 		s.stuck = 0
-	} else if s.stuck += heartbeat; s.stuck > holePatience {
+	} else if s.stuck += protocol.Heartbeat; s.stuck > holePatience {
 		s.sendPage() // which says why it cannot
 	}
 }

@@ -209,12 +209,12 @@ type sharedBeat struct {
 
 // recentHeartbeat lets streams share a heartbeat. Making one reads the node's
 // clock, under the lock that stamps transactions.
-func (s *Server) recentHeartbeat() *protocol.Head {
-	now, beat := time.Since(s.started), s.beat.Load()
-	if beat != nil && now-beat.made < heartbeatLife {
-		return beat.head
+func (s *Server) recentHeartbeat() protocol.Head {
+	now := time.Since(s.started)
+	if beat := s.beat.Load(); beat != nil && now-beat.made < heartbeatLife {
+		return *beat.head
 	}
 	head := s.heartbeat()
 	s.beat.Store(&sharedBeat{head, now})
-	return head
+	return *head
 }

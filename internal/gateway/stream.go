@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
@@ -30,6 +31,7 @@ type stream struct {
 	socket *websocket.Conn
 	conn   *cork.Conn
 	box    *inbox
+	frames atomic.Int64 // read since the last heartbeat
 }
 
 // corkingWriter gives the WebSocket library a connection that can be corked.
@@ -88,7 +90,7 @@ func (c *stream) read() {
 		if err != nil {
 			return
 		}
-		if !c.box.closed.Load() {
+		if c.frames.Add(1); !c.box.closed.Load() {
 			err = c.readFrame(message, func(frame []byte) {
 				if kind != websocket.MessageBinary {
 					c.box.post(mail{errors: []*protocol.Error{errTextFrame}})

@@ -74,7 +74,7 @@ export class Decoder {
       case REFUSALS:
         return { kind: "refusals", refusals: reader.list(() => ({ id: toHex(reader.bytes(32)), code: nodeCode(reader.number(1)) })) };
       case HEAD:
-        return { kind: "head", height: reader.number(8), size: reader.number(8), time: reader.stamp(), clock: reader.stamp(), ready: reader.number(1) === 1 };
+        return { kind: "head", height: reader.number(8), size: reader.number(8), time: reader.stamp(), clock: reader.stamp(), ready: (reader.number(1) & 1) === 1 };
       case ERROR:
         return { kind: "error", code: nodeCode(reader.number(1)), message: new TextDecoder().decode(reader.bytes(reader.remaining)) };
       default:
