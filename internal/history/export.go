@@ -61,14 +61,9 @@ func Export(w io.Writer, log *wal.Log, g *protocol.Genesis, start wal.Loc, from,
 	e := &exporter{w: bufio.NewWriterSize(w, 1<<16), from: from, to: to, last: consensus.GenesisBlock(g.N()),
 		segments: map[protocol.Hash]*lane.Segment{}, sent: map[*pool.Run]bool{}}
 	if start != 0 {
-		record, err := log.Read(start)
+		c, err := ReadCheckpoint(log, g, start)
 		if err != nil {
 			return err
-		}
-		r := open(record)
-		c := readCheckpoint(r, g)
-		if r.Err() != nil {
-			return r.Err()
 		}
 		start, e.last = c.Mark, c.Block
 	}

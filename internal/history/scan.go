@@ -44,6 +44,16 @@ func open(record wal.Record) *protocol.Reader {
 	return r
 }
 
+// ReadCheckpoint returns the checkpoint that Recorder.Checkpoint logged at loc.
+func ReadCheckpoint(log *wal.Log, g *protocol.Genesis, loc wal.Loc) (*Checkpoint, error) {
+	record, err := log.Read(loc)
+	if err != nil {
+		return nil, err
+	}
+	r := open(record)
+	return readCheckpoint(r, g), r.Err()
+}
+
 func (s *Scanner) visit(record wal.Record) error {
 	if record.Kind == wal.KindConsensus {
 		if s.Consensus == nil {

@@ -3,6 +3,8 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"math"
+	"sync"
 	"time"
 
 	"tidewater/internal/consensus"
@@ -30,9 +32,15 @@ func Open(config Config) (*Replica, error) {
 	r.junk = newJunk(n, r.Nonce)
 	r.machine = consensus.New(consensus.Config{Genesis: r.Genesis, Self: r.Self, Key: r.Key, Nonce: r.Nonce}, host{r})
 	r.openJoining()
+	// The ledger takes as long to rebuild as the log to read, so do both at once.
+	var guess ledgerState
+	var guessing sync.WaitGroup
+	if r.Workers > 0 {
+		guessing.Go(func() { guess = r.rebuildNoted() })
+	}
 	last, err := r.replay()
-	if err == nil {
-		err = r.restore(last)
+	if guessing.Wait(); err == nil {
+		err = r.restore(last, guess)
 	}
 	if err != nil {
 		return nil, err
@@ -83,8 +91,8 @@ func (r *Replica) replaySegment(s *lane.Segment) {
 }
 
 // restore brings the ledger back to the last checkpoint. The blocks above it are
-// then ordered again.
-func (r *Replica) restore(last *history.Checkpoint) error {
+// then ordered again. It uses state if that is of the same checkpoint.
+func (r *Replica) restore(last *history.Checkpoint, state ledgerState) error {
 	checkpoint := ledger.GenesisCheckpoint(r.Genesis)
 	if last != nil {
 		var err error
@@ -100,7 +108,10 @@ func (r *Replica) restore(last *history.Checkpoint) error {
 			r.lanes.Accuse(f)
 		}
 	}
-	state, err := r.rebuild(checkpoint, r.Archive.Entries)
+	var err error
+	if state.orderer == nil || state.checkpoint.Block.Height != checkpoint.Block.Height {
+		state, err = r.rebuild(checkpoint, r.Archive.Entries)
+	}
 	if protocol.CodeOf(err) != 0 {
 		// The node had joined, and stopped before it had the feed's recent past.
 		// Starting from nothing, it finds itself behind and joins again.
@@ -116,6 +127,23 @@ func (r *Replica) restore(last *history.Checkpoint) error {
 	// Retention may have to free a full disk before anything can be written.
 	r.Archive.SetFloor(r.chain.retained[0].logEnd, checkpoint.Window)
 	return r.Archive.Maintain()
+}
+
+// rebuildNoted rebuilds the ledger at the last checkpoint that the archive knows
+// of. It leaves any trouble for restore to meet.
+func (r *Replica) rebuildNoted() (state ledgerState) {
+	_, loc, err := r.Archive.Checkpoint(math.MaxUint64)
+	if err != nil {
+		return state
+	}
+	record, err := history.ReadCheckpoint(r.Log, r.Genesis, loc)
+	if err != nil {
+		return state
+	}
+	if checkpoint, err := ledger.DecodeCheckpoint(record.Ledger); err == nil {
+		state, _ = r.rebuild(checkpoint, r.Archive.Entries)
+	}
+	return state
 }
 
 // ledgerState is both stages of the ledger at a checkpoint.
