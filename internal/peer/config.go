@@ -2,7 +2,8 @@
 // with keys pinned by the genesis file, and carries opaque messages.
 //
 // Each pair of operators shares one connection per [Class], so a vote never
-// waits behind bulk data. The operator with the lower number dials.
+// waits behind bulk data. The operator with the lower number dials; the other
+// does only if it has never been called.
 //
 // Delivery is in order and at most once. Messages are lost only when a
 // connection ends: whatever is sent after a call of [Config.Connected] arrives

@@ -93,8 +93,8 @@ func (m *Mesh) answer(ctx context.Context, conn net.Conn) (*session, error) {
 	stop := context.AfterFunc(ctx, func() { conn.Close() })
 	defer stop()
 	g, err := readGreeting(conn, m.config.Genesis)
-	if err == nil && g.operator >= m.self {
-		err = fmt.Errorf("operator %d should not dial operator %d", g.operator, m.self)
+	if err == nil && g.operator == m.self {
+		err = fmt.Errorf("the caller claims to be this operator, %d", m.self)
 	}
 	if err != nil {
 		// Tell the caller who is here, and let it hang up first: closing with

@@ -33,6 +33,7 @@ type link struct {
 
 	session  atomic.Pointer[session]
 	accepted chan *session
+	called   bool // the peer has dialled this process
 
 	rtt                                        atomic.Int64
 	bytesIn, bytesOut, messagesIn, messagesOut atomic.Uint64
@@ -68,15 +69,36 @@ func (l *link) run(ctx context.Context) {
 	}
 }
 
+// leads says that this end has the lower number, and so is the one to dial.
+func (l *link) leads() bool { return l.mesh.self < l.peer }
+
 // next waits for an authenticated connection. It returns nil when ctx ends.
 func (l *link) next(ctx context.Context) *session {
-	if l.peer < l.mesh.self {
-		select {
-		case s := <-l.accepted:
-			return s
-		case <-ctx.Done():
-			return nil
+	dialling, stop := context.WithCancel(ctx)
+	defer stop()
+	dialled := make(chan *session)
+	go func() { dialled <- l.redial(dialling) }()
+	select {
+	case s := <-dialled:
+		return s
+	case s := <-l.accepted:
+		stop()
+		if spare := <-dialled; spare != nil {
+			spare.wire.Close()
 		}
+		l.called = true
+		return s
+	}
+}
+
+// redial dials until it is connected, or ctx ends. The end that does not lead dials
+// only a peer that has never called it, which may still have its old address.
+func (l *link) redial(ctx context.Context) *session {
+	if !l.leads() && l.called {
+		<-ctx.Done()
+	}
+	if !l.leads() && !sleep(ctx, l.mesh.config.DeadAfter) {
+		return nil
 	}
 	warning := rate.Sometimes{Interval: 30 * time.Second}
 	began := time.Now()
@@ -96,16 +118,24 @@ func (l *link) next(ctx context.Context) *session {
 }
 
 // adopt hands an accepted connection to the link. The peer would not have
-// dialled if its last connection still worked, so that one is ended.
+// dialled if its last connection still worked, so that one is ended. But both
+// ends may have dialled at once, so the end that leads keeps what it has.
 func (l *link) adopt(ctx context.Context, s *session) {
-	if old := l.session.Load(); old != nil {
-		old.fail(errReplaced)
+	for ctx.Err() == nil {
+		if old := l.session.Load(); old != nil {
+			if l.leads() {
+				break
+			}
+			old.fail(errReplaced)
+		}
+		select {
+		case l.accepted <- s:
+			return
+		case <-time.After(reconnectGap): // the link may have dialled meanwhile
+		case <-ctx.Done():
+		}
 	}
-	select {
-	case l.accepted <- s:
-	case <-ctx.Done():
-		s.wire.Close()
-	}
+	s.wire.Close()
 }
 
 // throttle holds the reader until the peer's allowance covers a frame.

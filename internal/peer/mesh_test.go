@@ -394,3 +394,28 @@ func BenchmarkStream(b *testing.B) {
 		})
 	}
 }
+
+func TestAMovedOperatorCallsThoseWithItsOldAddress(t *testing.T) {
+	n := newNetwork(t)
+	quick := func(c *Config) { c.DeadAfter = 600 * time.Millisecond }
+	var moved atomic.Bool
+	moved.Store(true)
+	old := n.start(0, quick, func(c *Config) {
+		c.Dial = func(ctx context.Context, peer int, address string) (net.Conn, error) {
+			if peer == 1 && moved.Load() {
+				<-ctx.Done()
+			}
+			return new(net.Dialer).DialContext(ctx, "tcp", address)
+		}
+	})
+	mover := n.start(1, quick)
+	joined(t, old, mover)
+
+	// Whichever end dials next, they settle on one connection.
+	moved.Store(false)
+	before := old.Stats(1, Urgent).Connections
+	old.link(1, Urgent).session.Load().fail(errReplaced)
+	eventually(t, "a message arrives on a new connection", func() bool {
+		return old.Stats(1, Urgent).Connections > before && old.Send(1, Urgent, []byte("hello")) && len(mover.inbox) > 0
+	})
+}
