@@ -21,6 +21,19 @@ round trips of 40 to 300 ms, 10 MiB/s a link, 8 MiB checkpoints; the CPU's time 
 
 Backfill is held to that rate on purpose: it shares the log, and so the syncs, with the node's votes.
 
+## When an operator is ready
+
+Ready first meant "in step". The witness then replaced five disks in turn, each once all were ready, and 177,836 of 248,529 positions were gone from every operator.
+
+| Option | Why or why not |
+|---|---|
+| A second call, such as `/health/complete` | Scripts that wait for `/health/ready` would stay unsafe. |
+| Refuse traders until backfill ends | Hours with one operator fewer, for a large history. |
+| `/health/ready` waits for backfill, and `/health/serving` has the old meaning | Chosen: the obvious call is the safe one. |
+
+Waiting for every peer to refuse a range would leave an operator unready for good beside one dead peer, so all but f decide. That alone would misjudge a range
+that one archival peer is busy serving, hence the 5 s without an answer. An operator passes the verdict "pruned" on, or a round of new disks would turn pruning into loss.
+
 ## Liars
 
 A certificate covers a checkpoint's hash, not its chunks', so one false chunk spoils the whole and names nobody.
