@@ -65,7 +65,7 @@ func (h host) Forgot(evidence []byte) bool {
 }
 
 func (h host) Rejoined(stale bool) {
-	if h.own.rejoined = true; stale {
+	if h.own.rejoined, h.own.stale = true, stale; stale {
 		h.Logger.Warn("the disk lacks something that this operator signed; it will vote again in a later view")
 		// An old disk's reports are long ordered, and peers would have to fetch them.
 		h.restartLane(protocol.MaxStamp)

@@ -53,6 +53,7 @@ const strandedAfter = 3 * protocol.Second
 type ownLane struct {
 	writer   *lane.Writer
 	rejoined bool          // the peers have confirmed that it is safe to sign
+	stale    bool          // they proved the disk stale, and it has no vote yet
 	lonely   int           // its pending references that f or fewer lanes list, as of the last block
 	sealed   time.Duration // when the last segment was due
 
@@ -64,7 +65,14 @@ type ownLane struct {
 
 // reporting says whether the lane may grow.
 func (r *Replica) reporting() bool {
-	return r.own.rejoined && r.now.InStep && !r.joining.active() && !r.lanes.Full()
+	return r.maySign() && !r.lanes.Full()
+}
+
+// maySign says whether the lane may have another segment. A stale node waits until
+// it may vote again: if it was started on the wrong disk by mistake, the right one
+// then still holds all that it has signed.
+func (r *Replica) maySign() bool {
+	return r.own.rejoined && !r.own.stale && r.now.InStep && !r.joining.active()
 }
 
 func (r *Replica) admit(a *Arrival) {
@@ -187,7 +195,7 @@ func (r *Replica) sealLane() {
 	}
 	// Ticks come twice as often as segments, and each a little early or late.
 	slack := TickInterval(r.Genesis) / 2
-	if r.now.Since+slack < r.own.sealed+interval || !r.own.rejoined || !r.now.InStep || r.joining.active() {
+	if r.now.Since+slack < r.own.sealed+interval || !r.maySign() {
 		return
 	}
 	r.own.sealed = max(r.own.sealed+interval, r.now.Since-slack)

@@ -69,8 +69,8 @@ type Config struct {
 	Archive *archive.Archive
 	Env     Env
 	Logger  *slog.Logger
-	// Workers is how many goroutines may check signatures, and how many may
-	// search for the order. With zero the replica starts none.
+	// Workers is how many goroutines may check signatures. With zero the
+	// replica starts none.
 	Workers int
 	// Nonce must differ at every start. Zero draws a random one.
 	Nonce uint64
@@ -148,6 +148,7 @@ func (r *Replica) Tick() {
 	r.machine.Tick(r.now.Since)
 	r.tickJoining()
 	status := r.machine.Status()
+	r.own.stale = status.Stale
 	r.Author.Observe(status)
 	r.failOn(status.Err)
 }

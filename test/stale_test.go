@@ -1,0 +1,40 @@
+package test
+
+import (
+	"net/http"
+	"os"
+	"testing"
+)
+
+// Two empty disks of five are more than the network can renew, so it halts. That
+// must not spoil the disks that were only left unmounted.
+func TestTheRightDisksUndoAStartOnEmptyOnes(t *testing.T) {
+	n := startNetwork(t)
+	l := startLoad(t, n)
+	l.awaitProgress(t)
+	mistaken := []int{1, 2}
+	for _, operator := range mistaken {
+		must(t, n.Stop(operator))
+		must(t, os.Rename(n.data(operator), n.data(operator)+".aside"))
+	}
+	for _, operator := range mistaken {
+		must(t, n.Start(operator))
+	}
+	for _, operator := range mistaken {
+		n.awaitLog(t, operator, "WARN", "the disk lacks something")
+		n.await(t, operator, "/health/ready", http.StatusServiceUnavailable, "may vote again")
+	}
+	for _, operator := range mistaken {
+		must(t, n.Stop(operator))
+		must(t, os.RemoveAll(n.data(operator)))
+		must(t, os.Rename(n.data(operator)+".aside", n.data(operator)))
+	}
+	for _, operator := range mistaken {
+		must(t, n.Start(operator))
+	}
+	for _, operator := range mistaken {
+		n.await(t, operator, "/health/ready", http.StatusOK, "")
+	}
+	l.awaitProgress(t)
+	l.finish(t, n)
+}
