@@ -21,6 +21,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -93,6 +94,7 @@ type Archive struct {
 	open      *table
 	shelves   []*shelf // Replaced, never changed.
 	pruned    bounds   // Of all that retention deleted.
+	forgone   []Range  // See Forgo.
 	recent    recent
 	meanBytes uint64 // Of a body, lately.
 	changed   chan struct{}
@@ -148,6 +150,14 @@ func (a *Archive) Holes(r Range) []Range {
 	return a.held.holes(r)
 }
 
+// Forgo names the holes that peers have pruned, in place of those named before,
+// so that readers are not told to try again. Missing still lists them.
+func (a *Archive) Forgo(holes []Range) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.forgone = holes
+}
+
 // Backlog returns the bytes of the log that wait for a sync. A caller of
 // Import should hold back while it is large.
 func (a *Archive) Backlog() int64 {
@@ -195,6 +205,8 @@ func (a *Archive) absent(position uint64) error {
 		return protocol.Errorf(protocol.CodeNotFound, "position %d is not final here yet: the feed has %d", position, a.Size())
 	case position < a.pruned.top:
 		return protocol.Errorf(protocol.CodePruned, "position %d was pruned: this node keeps the feed from %d", position, a.pruned.top)
+	case slices.ContainsFunc(a.forgone, func(r Range) bool { return r.From <= position && position < r.To }):
+		return protocol.Errorf(protocol.CodePruned, "position %d was pruned by this node's peers before it could fetch it", position)
 	}
 	return protocol.Errorf(protocol.CodeNotHeld, "this node has not fetched position %d yet", position)
 }

@@ -49,6 +49,7 @@ func (b *backfill) check(asked span, answer message) (uint64, error) {
 func (b *backfill) accept(now time.Duration, answer message) {
 	proven := answer.(*entries).proven
 	b.served(now, span{From: proven.Start(), To: proven.End()})
+	b.archive.Forgo(b.pruned)
 	txs, total := proven.Txs, 0
 	for _, tx := range txs {
 		total += protocol.EntrySize + len(tx)

@@ -69,6 +69,7 @@ func (s *Service) judge(now time.Duration) {
 	gone := common(refused, len(refused)-f)
 	b.lost = without(gone, common(pruned, f+1))
 	b.pruned = without(gone, b.lost)
+	b.archive.Forgo(b.pruned)
 }
 
 // Holes sorts out what the archive lacks.

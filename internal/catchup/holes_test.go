@@ -73,6 +73,9 @@ func TestHolesTellLossFromPruning(t *testing.T) {
 			if ok != (want != Holes{}) || ok && (refused.code == pruned) != (want.Pruned > 0) {
 				t.Errorf("with %+v it answers %+v", want, refused)
 			}
+			if _, err := w.nodes[0].archive.At(0); (protocol.CodeOf(err) == pruned) != (want.Pruned > 0) {
+				t.Errorf("with %+v it tells a reader: %v", want, err)
+			}
 		})
 	}
 }

@@ -164,8 +164,8 @@ func (s *server) entries(m *getEntries) message {
 		return &entries{m.id, proven}
 	}
 	refused := &refusal{m.id, protocol.CodeOf(err), m.span}
-	if refused.code == protocol.CodePruned {
-		refused.lacks = span{To: s.archive.First()}
+	if first := s.archive.First(); refused.code == protocol.CodePruned && m.From < first {
+		refused.lacks = span{To: first}
 		return refused
 	}
 	// Naming the whole hole saves the peer from asking for the rest of it.
