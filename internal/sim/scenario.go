@@ -137,6 +137,12 @@ func Draw(seed uint64) Scenario {
 		}
 		s.Faults = append(s.Faults, fault)
 	}
+	if d.IntN(6) == 0 {
+		// The hardest return: the quorum needs a laggard, whose helpers have just restarted.
+		everyone := d.Perm(s.Operators)
+		s.Lost, s.Faults = 2, append(s.Faults, Fault{Kind: Kill, Who: everyone[:1], At: d.millis(0, 3000), For: s.Storm},
+			Fault{Kind: PowerCut, Who: everyone[:1+d.IntN(s.Operators)], At: s.Storm - d.millis(1, 3000), For: d.millis(1, 3000)})
+	}
 	slices.SortStableFunc(s.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
 	return s
 }
