@@ -18,10 +18,11 @@ import (
 
 // workloadFlags name a workload and scale it.
 type workloadFlags struct {
-	File      string  `arg:"" help:"The workload file."`
-	RateScale float64 `default:"1" help:"Multiply every rate."`
-	TimeScale float64 `default:"1" help:"Multiply every time given in seconds."`
-	LiarsLead bool    `help:"Put the lying operators first in the order of leaders."`
+	File        string        `arg:"" help:"The workload file."`
+	RateScale   float64       `default:"1" help:"Multiply every rate."`
+	TimeScale   float64       `default:"1" help:"Multiply every time given in seconds."`
+	LiarsLead   bool          `help:"Put the lying operators first in the order of leaders."`
+	NetworkTick time.Duration `placeholder:"20ms" help:"The tick in the genesis."`
 }
 
 func (f workloadFlags) load() (*workload.Workload, error) {
@@ -32,7 +33,7 @@ func (f workloadFlags) load() (*workload.Workload, error) {
 	if w, err = w.Scale(f.RateScale, f.TimeScale); err != nil {
 		return nil, err
 	}
-	w.LiarsLead = f.LiarsLead
+	w.LiarsLead, w.NetworkTick = f.LiarsLead, f.NetworkTick
 	return w, nil
 }
 

@@ -122,7 +122,8 @@ func (c *runCommand) command(program string, s *scene.Scene, operator int, start
 	command := exec.Command(program, "operator", "--supervised", fmt.Sprint("--index=", operator),
 		"--data="+c.dataDir(operator), "--out="+c.path("record", operator), "--operators="+strings.Join(addresses, ","),
 		fmt.Sprint("--rate-scale=", c.Workload.RateScale), fmt.Sprint("--time-scale=", c.Workload.TimeScale),
-		fmt.Sprint("--liars-lead=", c.Workload.LiarsLead), fmt.Sprint("--retain-mb=", c.RetainMB), fmt.Sprint("--debug=", c.Debug))
+		fmt.Sprint("--liars-lead=", c.Workload.LiarsLead), fmt.Sprint("--network-tick=", c.Workload.NetworkTick),
+		fmt.Sprint("--retain-mb=", c.RetainMB), fmt.Sprint("--debug=", c.Debug))
 	if !start.IsZero() {
 		command.Args = append(command.Args, "--start="+start.Format(time.RFC3339Nano))
 	}

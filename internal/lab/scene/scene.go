@@ -37,6 +37,7 @@ func New(w *workload.Workload, addresses []Address, shaped bool) (*Scene, error)
 	}
 	s := &Scene{Workload: w, Addresses: addresses, Shaped: shaped}
 	params := protocol.DefaultParams()
+	params.Tick = protocol.SpanOf(w.NetworkTick) // zero means the default
 	for _, size := range w.PayloadBytes {
 		params.MaxPayload = max(params.MaxPayload, int(size[0]))
 	}
@@ -60,7 +61,7 @@ func New(w *workload.Workload, addresses []Address, shaped bool) (*Scene, error)
 // Fingerprint is the same for two scenes if they play the same workload, scaled and shaped alike.
 func (s *Scene) Fingerprint() string {
 	digest := sha256.New()
-	_ = json.NewEncoder(digest).Encode([]any{s.Workload, s.Shaped, s.Workload.LiarsLead}) // a workload came from JSON, so it goes back
+	_ = json.NewEncoder(digest).Encode([]any{s.Workload, s.Shaped, s.Workload.LiarsLead, s.Workload.NetworkTick}) // a workload came from JSON, so it goes back
 	return fmt.Sprintf("%.8x", digest.Sum(nil))
 }
 

@@ -55,6 +55,8 @@ type Workload struct {
 
 	// LiarsLead puts the operators that ever lie first in the succession. It comes from a flag, not from the file.
 	LiarsLead bool `json:"-"`
+	// NetworkTick, unless zero, replaces the default tick in the genesis. It too comes from a flag.
+	NetworkTick time.Duration `json:"-"`
 }
 
 // Makers are the market makers, who quote, cancel and replace.
