@@ -13,6 +13,10 @@ func (a *Archive) Lookup(id protocol.ID) (*protocol.Proven, error) {
 	a.mu.Lock()
 	positions := a.open.positions(a.open.keys.find(keyOf(&id, a.open.seed)))
 	shelves := a.shelves
+	var earlier error // A hole may be filled after its index is searched.
+	if len(a.held.holes(Range{a.pruned.top, a.Size()})) > 0 {
+		earlier = a.unknown(id)
+	}
 	a.mu.Unlock()
 	found, doubt := a.confirm(id, positions, nil)
 
@@ -41,7 +45,11 @@ func (a *Archive) Lookup(id protocol.ID) (*protocol.Proven, error) {
 		return found, nil
 	case doubt != nil:
 		return nil, doubt
+	case protocol.CodeOf(earlier) == protocol.CodeNotHeld:
+		return nil, earlier
 	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	return nil, a.unknown(id)
 }
 
@@ -77,10 +85,8 @@ func (a *Archive) confirm(id protocol.ID, positions []uint64, doubt error) (*pro
 	return nil, doubt
 }
 
-// unknown says why no table has an ID.
+// unknown says why no table has an ID. The caller holds mu.
 func (a *Archive) unknown(id protocol.ID) error {
-	a.mu.Lock()
-	defer a.mu.Unlock()
 	// An entry expires at most MaxExpiry after its stamps, which may run a little ahead of its time.
 	earliest := id.Expiry() - a.genesis.Params.MaxExpiry - 2*protocol.Second
 	mayLieBelow := func(position uint64) bool {

@@ -50,6 +50,9 @@ type State struct {
 	// operators see nearly the same lag, so they shed the same transactions.
 	// An operator may report more when its own queues are longer than that.
 	Lag time.Duration
+	// ArchiveLag is the same for what the archive serves, which follows later. It
+	// is zero for a node whose Behind covers that.
+	ArchiveLag time.Duration
 }
 
 // Submission is the well-formed, unexpired transactions of one frame that have

@@ -105,14 +105,20 @@ func (s *Server) find(id protocol.ID, hint uint64) (*protocol.Proven, error) {
 // resolve carries out a client's lookup. It returns the receipt, or else the
 // refusal to send, which may be zero.
 func (s *Server) resolve(box *inbox, l lookup) (*protocol.Proven, protocol.Code) {
+	var before State
+	if l.orElse != 0 {
+		before = s.backend.State()
+	}
 	found, err := s.find(l.id, l.hint)
 	if err == nil {
 		s.watches.remove(box, l.id)
 		return found, 0
 	}
 	code := l.orElse
-	if code != 0 && protocol.CodeOf(err) != protocol.CodeNotFound {
-		code = s.readFailure(err).Code
+	if code != 0 {
+		if failure := s.readFailure(before, err); failure.Code != protocol.CodeNotFound {
+			code = failure.Code
+		}
 	}
 	if code != 0 {
 		s.metrics.refused[code].Inc()
@@ -120,15 +126,15 @@ func (s *Server) resolve(box *inbox, l lookup) (*protocol.Proven, protocol.Code)
 	return nil, code
 }
 
-// readFailure turns the archive's error into the client's. A node that is
-// behind does not claim that something is absent.
-func (s *Server) readFailure(err error) *protocol.Error {
+// readFailure turns the archive's error into the client's. A node that was
+// behind before the read does not claim that something is absent.
+func (s *Server) readFailure(before State, err error) *protocol.Error {
 	failure := coded(err)
 	switch failure.Code {
 	case protocol.CodeInternal:
 		s.logger.Warn("cannot read the archive for a client", "cause", err)
 	case protocol.CodeNotFound:
-		if reason := s.unready(s.backend.State()); reason != "" {
+		if reason := s.unready(before); reason != "" {
 			return protocol.Errorf(protocol.CodeBehind, "not found, but this node is behind: %s", reason)
 		}
 	}

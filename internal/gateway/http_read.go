@@ -32,7 +32,7 @@ type Status struct {
 }
 
 func (s *Server) getStatus(*http.Request) (any, error) {
-	head, state := s.head(), s.backend.State()
+	state, head := s.backend.State(), s.head()
 	serving, reason := s.readiness(state)
 	status := Status{
 		Version: protocol.Version, Network: s.network,
@@ -73,9 +73,10 @@ func (s *Server) findInPath(r *http.Request) (*protocol.Proven, error) {
 	if err := id.UnmarshalText([]byte(r.PathValue("id"))); err != nil {
 		return nil, protocol.Errorf(protocol.CodeMalformed, "%v", err)
 	}
+	before := s.backend.State()
 	found, err := s.find(id, NoPosition)
 	if err != nil {
-		return nil, s.readFailure(err)
+		return nil, s.readFailure(before, err)
 	}
 	return found, nil
 }
@@ -101,9 +102,10 @@ func (s *Server) getPosition(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	before := s.backend.State()
 	found, err := s.feed(position, 1)
 	if err != nil {
-		return nil, s.readFailure(err)
+		return nil, s.readFailure(before, err)
 	}
 	return withReceipt(found)
 }
@@ -139,9 +141,10 @@ func (s *Server) getFeed(r *http.Request) (any, error) {
 	if limit == 0 {
 		return nil, protocol.Errorf(protocol.CodeMalformed, "limit must be at least 1")
 	}
+	before := s.backend.State()
 	page, err := s.feed(from, min(limit, maxFeedLimit))
 	if err != nil {
-		return nil, s.readFailure(err)
+		return nil, s.readFailure(before, err)
 	}
 	if page.Proof == nil { // the page is the whole tree
 		whole := *page

@@ -92,7 +92,7 @@ func (s *Server) outcome(box *inbox) (*protocol.Proven, error) {
 	if len(m.positions) > 0 {
 		found, err := s.feed(m.positions[0], 1)
 		if err != nil {
-			return nil, s.readFailure(err)
+			return nil, s.readFailure(s.backend.State(), err)
 		}
 		return found, nil
 	}

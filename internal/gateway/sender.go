@@ -188,7 +188,7 @@ func (s *sender) sendPage() {
 	page := s.server.page(s.next)
 	if page.err != nil {
 		s.following = false
-		s.send(s.server.readFailure(page.err))
+		s.send(s.server.readFailure(s.server.backend.State(), page.err))
 		return
 	}
 	s.certify(page.certificate)

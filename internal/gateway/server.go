@@ -184,10 +184,11 @@ func (s *Server) observeLoad() {
 
 func (s *Server) sweepWatches() { s.watches.sweep(s.backend.State().Clock, s.head().Time) }
 
-// unready says why a node should not be relied on, or nothing if it may be.
+// unready says why a node should not be relied on, or nothing if it may be. Take
+// the state before reading the archive: a node may catch up in between.
 func (s *Server) unready(state State) string {
-	if state.Behind == "" && state.Lag > admit.MaxLag {
-		return fmt.Sprintf("the feed trails the clock by %s", state.Lag.Round(100*time.Millisecond))
+	if lag := max(state.Lag, state.ArchiveLag); state.Behind == "" && lag > admit.MaxLag {
+		return fmt.Sprintf("the feed trails the clock by %s", lag.Round(100*time.Millisecond))
 	}
 	// Admission sees the lag up to admit.Interval late.
 	if state.Behind == "" && s.shut.Load() {
@@ -197,7 +198,7 @@ func (s *Server) unready(state State) string {
 }
 
 func (s *Server) heartbeat() *protocol.Head {
-	head, state := s.head(), s.backend.State()
+	state, head := s.backend.State(), s.head()
 	return &protocol.Head{Height: head.Height, Size: head.Size, Time: head.Time, Clock: state.Clock, Ready: s.unready(state) == ""}
 }
 
