@@ -5,14 +5,34 @@ export function refuse(name: string, wanted: string): never {
   throw new TidewaterError("malformed", `${name} must be ${wanted}`);
 }
 
-/** Takes an object or its JSON text. If `known` is given, other fields are refused. */
-export function document(value: unknown, name: string, known?: readonly string[]): Record<string, unknown> {
+/** A brace, or a string with the colon that makes it a key. */
+const TOKEN = /[{}]|("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?/g;
+
+/** Refuses keys that JSON libraries differ on, or another program could read a value that was not the one checked. */
+function parse(source: string, name: string): unknown {
+  let value: unknown;
   try {
-    if (typeof value === "string") value = JSON.parse(value);
+    value = JSON.parse(source);
   } catch (error) {
     refuse(name, `JSON (${messageOf(error)})`);
   }
-  const fields = object(value, name);
+  const open: Set<string>[] = [];
+  for (const [token, quoted, colon] of source.matchAll(TOKEN)) {
+    if (token === "{") open.push(new Set());
+    if (token === "}") open.pop();
+    const seen = open.at(-1);
+    if (!quoted || !colon || !seen) continue;
+    const key = JSON.parse(quoted) as string;
+    const fault = /[A-Z\u0080-\uffff]/.test(key) ? "is not lower-case ASCII" : seen.has(key) && "is repeated";
+    if (fault) throw new TidewaterError("malformed", `in ${name}, the key ${JSON.stringify(key.slice(0, 40))} ${fault}`);
+    seen.add(key);
+  }
+  return value;
+}
+
+/** Takes an object or its JSON text. If `known` is given, other fields are refused. */
+export function document(value: unknown, name: string, known?: readonly string[]): Record<string, unknown> {
+  const fields = object(typeof value === "string" ? parse(value, name) : value, name);
   if (fields.version !== 1) {
     throw new TidewaterError("unsupported_version", `${name} has version ${JSON.stringify(fields.version)}, and this package reads version 1`);
   }

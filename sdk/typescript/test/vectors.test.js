@@ -108,6 +108,17 @@ test("receipts verify, and invalid ones do not, whatever was verified before", a
   }
 });
 
+test("keys that JSON libraries differ on are refused", async () => {
+  const [receipt] = vectors.receipts;
+  const edited = (insert) => JSON.stringify(receipt).replace('"entry":{', `"entry":{${insert},`);
+  for (const [insert, message] of [
+    ['"position" : 99', /"position" is repeated/], ['"po\\u0073ition":99', /"position" is repeated/],
+    ['"position":{"a":"}"}', /"position" is repeated/], ['"POSITION":99', /lower-case/], ['"po\u017fition":99', /lower-case/],
+  ]) await assert.rejects(verifyReceipt(genesis, edited(insert)), { code: "malformed", message }, insert);
+  assert.deepEqual(await verifyReceipt(genesis, edited('"later":{"position":"\\"position\\":{\\\\"}')), receipt);
+  assert.throws(() => Genesis.parse(JSON.stringify(vectors.genesis).replace("{", '{"name":"other",')), { message: /"name" is repeated/ });
+});
+
 test("a client's frames", () => {
   const encoders = {
     Submit: ({ Txs, Receipts, Forward }) => submitFrame(Txs.map((tx) => fromHex(tx)), { receipts: Receipts, forward: Forward }),
