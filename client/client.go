@@ -211,18 +211,6 @@ func (c *Client) Pending() int {
 	return c.open
 }
 
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	timer := time.NewTimer(d)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // signal wakes whoever waits on a channel of capacity one.
 func signal(wake chan<- struct{}) {
 	select {

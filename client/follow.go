@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
 
@@ -50,7 +51,7 @@ func (c *Client) Follow(ctx context.Context, from uint64, handle func(*protocol.
 		}
 		if l == nil {
 			f.tried = set{}
-			sleep(ctx, 100*time.Millisecond)
+			wait.Sleep(ctx, 100*time.Millisecond)
 			continue
 		}
 		before := f.next

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tidewater/internal/tune"
+	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
 
@@ -96,7 +97,7 @@ func (l *link) run() {
 		if time.Since(began) > deadAfter {
 			backoff = minBackoff
 		}
-		if !sleep(l.client.ctx, backoff/2+rand.N(backoff/2)) {
+		if !wait.Sleep(l.client.ctx, backoff/2+rand.N(backoff/2)) {
 			return
 		}
 		backoff = min(2*backoff, maxBackoff)
@@ -148,7 +149,7 @@ func (l *link) ping(ctx context.Context, s *stream) {
 		l.client.mu.Lock()
 		l.roundTrip = min(time.Since(began), l.roundTrip+l.roundTrip/4)
 		l.client.mu.Unlock()
-		if !sleep(ctx, pingEvery) {
+		if !wait.Sleep(ctx, pingEvery) {
 			return
 		}
 	}

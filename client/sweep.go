@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
 
@@ -34,7 +35,7 @@ const (
 // sweep looks after open flights: it asks other nodes for missing receipts,
 // sends again what may be lost, and gives up on what has expired.
 func (c *Client) sweep() {
-	for sleep(c.ctx, sweepEvery) {
+	for wait.Sleep(c.ctx, sweepEvery) {
 		if c.sweepOnce() {
 			continue
 		}

@@ -62,6 +62,23 @@ func (r *Reader) fixed(n int) []byte {
 // Uint8 reads one byte.
 func (r *Reader) Uint8() uint8 { return r.fixed(1)[0] }
 
+// Flag reads a byte that must be 0 or 1.
+func (r *Reader) Flag() bool {
+	flag := r.Uint8()
+	if flag > 1 {
+		r.Fail(errors.New("a flag is neither 0 nor 1"))
+	}
+	return flag == 1
+}
+
+// AppendFlag appends what Reader.Flag reads.
+func AppendFlag(b []byte, flag bool) []byte {
+	if flag {
+		return append(b, 1)
+	}
+	return append(b, 0)
+}
+
 // Uint16 reads two bytes.
 func (r *Reader) Uint16() uint16 { return binary.BigEndian.Uint16(r.fixed(2)) }
 

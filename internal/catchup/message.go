@@ -123,11 +123,7 @@ func (m *chunk) append(b []byte) []byte {
 }
 
 func (m *getEntries) append(b []byte) []byte {
-	b = appendFields(b, kindGetEntries, m.id, m.From, m.To)
-	if m.bodies {
-		return append(b, 1)
-	}
-	return append(b, 0)
+	return protocol.AppendFlag(appendFields(b, kindGetEntries, m.id, m.From, m.To), m.bodies)
 }
 
 func (m *entries) append(b []byte) []byte { return m.proven.Append(appendFields(b, kindEntries, m.id)) }

@@ -86,16 +86,6 @@ func ReadBlock(r *protocol.Reader) *Block {
 	return b
 }
 
-// DecodeBlock reads a block that fills data.
-func DecodeBlock(data []byte) (*Block, error) {
-	r := protocol.NewReader(data)
-	b := ReadBlock(r)
-	if err := r.Finish(); err != nil {
-		return nil, fmt.Errorf("block: %w", err)
-	}
-	return b, nil
-}
-
 // Rank orders blocks and their certificates: by view, then by height.
 type Rank struct{ View, Height uint64 }
 

@@ -2,7 +2,6 @@ package consensus
 
 import (
 	"encoding/binary"
-	"errors"
 	"fmt"
 
 	"tidewater/protocol"
@@ -187,30 +186,15 @@ func readAnswer(r *protocol.Reader) *Answer {
 	}
 }
 
-func appendFlag(b []byte, flag bool) []byte {
-	if flag {
-		return append(b, 1)
-	}
-	return append(b, 0)
-}
-
-func readFlag(r *protocol.Reader) bool {
-	flag := r.Uint8()
-	if flag > 1 {
-		r.Fail(errors.New("a flag is neither 0 nor 1"))
-	}
-	return flag == 1
-}
-
 func appendOptional[T any](b []byte, value *T, write func(*T, []byte) []byte) []byte {
-	if b = appendFlag(b, value != nil); value != nil {
+	if b = protocol.AppendFlag(b, value != nil); value != nil {
 		b = write(value, b)
 	}
 	return b
 }
 
 func readOptional[T any](r *protocol.Reader, read func(*protocol.Reader) *T) *T {
-	if readFlag(r) {
+	if r.Flag() {
 		return read(r)
 	}
 	return nil

@@ -130,7 +130,8 @@ func FuzzMessage(f *testing.F) {
 func FuzzBlock(f *testing.F) {
 	f.Add(child(origin, 1, 2).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if b, err := DecodeBlock(data); err == nil && (!bytes.Equal(b.Append(nil), data) || b.Watermark() < 0) {
+		r := protocol.NewReader(data)
+		if b := ReadBlock(r); r.Finish() == nil && (!bytes.Equal(b.Append(nil), data) || b.Watermark() < 0) {
 			t.Fatalf("block %+v", b)
 		}
 	})

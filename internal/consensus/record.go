@@ -23,7 +23,7 @@ func blockRecord(b *Block) []byte {
 
 func (p *promises) record() []byte {
 	b := p.prepared.append(append(make([]byte, 0, 80), version, byte(kindPromises)))
-	return appendFlag(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, p.timedOut), p.amnesia), p.stale)
+	return protocol.AppendFlag(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, p.timedOut), p.amnesia), p.stale)
 }
 
 func (m *Machine) store(e *entry) {
@@ -44,7 +44,7 @@ func (m *Machine) Restore(record []byte) error {
 	case kindBlock:
 		value = ReadBlock(r)
 	case kindPromises:
-		value = promises{readName(r), r.Uint64(), r.Uint64(), readFlag(r)}
+		value = promises{readName(r), r.Uint64(), r.Uint64(), r.Flag()}
 	default:
 		value = readMessage(r, k)
 	}

@@ -10,7 +10,7 @@ import (
 	"tidewater/protocol"
 )
 
-// The world map of the steady workload, most central site first.
+// The map of workloads/world.json, most central site first.
 var (
 	siteNames     = []string{"oregon", "virginia", "london", "frankfurt", "tokyo", "singapore", "saopaulo", "sydney"}
 	siteOperators = []int{3, 4, 3, 3, 3, 3, 1, 1}

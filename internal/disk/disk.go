@@ -50,13 +50,13 @@ type File interface {
 	Sync() error
 }
 
-// TemporarySuffix ends the name of a file that Replace has not finished.
-const TemporarySuffix = ".tmp"
+// temporarySuffix ends the name of a file that Replace has not finished.
+const temporarySuffix = ".tmp"
 
 // Replace durably gives a file the contents that write produces. A crash
 // leaves the old contents or the new, and perhaps a temporary file.
 func Replace(fsys FS, name string, write func(io.Writer) error) error {
-	temporary := name + TemporarySuffix
+	temporary := name + temporarySuffix
 	file, err := fsys.Create(temporary)
 	if err != nil {
 		return err

@@ -25,6 +25,7 @@ import (
 	"tidewater/internal/archive"
 	"tidewater/internal/disk"
 	"tidewater/internal/gateway"
+	"tidewater/internal/wait"
 	"tidewater/internal/wal"
 	"tidewater/protocol"
 )
@@ -135,18 +136,7 @@ func (f *follower) run(ctx context.Context, listener net.Listener) error {
 	})
 	group, ctx := errgroup.WithContext(ctx)
 	every := func(interval time.Duration, do func() error) {
-		group.Go(func() error {
-			for ticks := time.Tick(interval); ; {
-				select {
-				case <-ctx.Done():
-					return nil
-				case <-ticks:
-				}
-				if err := do(); err != nil {
-					return err
-				}
-			}
-		})
+		group.Go(func() error { return wait.EveryUntilError(ctx, interval, do) })
 	}
 	group.Go(func() error { return server.Serve(ctx, listener) })
 	group.Go(func() error { return f.follow(ctx) })

@@ -16,6 +16,7 @@ import (
 
 	"tidewater/internal/admit"
 	"tidewater/internal/archive"
+	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
 
@@ -135,8 +136,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	}
 	var workers sync.WaitGroup
 	workers.Go(func() { s.dispatch(serving) })
-	workers.Go(func() { every(serving, admit.Interval, s.observeLoad) })
-	workers.Go(func() { every(serving, time.Second, s.sweepWatches) })
+	workers.Go(func() { wait.Every(serving, admit.Interval, s.observeLoad) })
+	workers.Go(func() { wait.Every(serving, time.Second, s.sweepWatches) })
 	workers.Go(func() {
 		<-serving.Done()
 		_ = server.Close()
@@ -161,19 +162,6 @@ func (s *Server) countSocket(conn net.Conn, state http.ConnState) {
 		}
 	case http.StateHijacked, http.StateClosed:
 		s.sockets.Add(-1)
-	}
-}
-
-func every(ctx context.Context, interval time.Duration, do func()) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			do()
-		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/catchup"
+	"tidewater/internal/wait"
 )
 
 // holeReminder is how often a hole that remains is logged again.
@@ -36,7 +37,7 @@ func (n *node) incomplete() string {
 func (n *node) watchHoles(ctx context.Context) {
 	var old catchup.Holes
 	var logged time.Time
-	every(ctx, time.Second, func() {
+	wait.Every(ctx, time.Second, func() {
 		h := n.holes()
 		if h.Pruned > 0 && old.Pruned == 0 {
 			n.Logger.Warn("this operator would keep positions that its peers have pruned", "positions", h.Pruned)

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"tidewater/internal/wait"
 )
 
 // acceptPause follows a failed accept, which mostly means that file
@@ -20,7 +22,7 @@ func (m *Mesh) accept(ctx context.Context) {
 	for {
 		conn, err := m.config.Listener.Accept()
 		if err != nil {
-			if errors.Is(err, net.ErrClosed) || !sleep(ctx, acceptPause) {
+			if errors.Is(err, net.ErrClosed) || !wait.Sleep(ctx, acceptPause) {
 				return
 			}
 			m.strangerWarning.Do(func() { m.config.Logger.Warn("cannot accept peers", "cause", err) })

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"tidewater/internal/wait"
 )
 
 // reconnectGap is the least time between two connections of a link. It bounds
@@ -62,7 +64,7 @@ func (l *link) run(ctx context.Context) {
 		l.session.Store(s)
 		err := s.run(ctx)
 		l.session.Store(nil)
-		if !sleep(ctx, reconnectGap-time.Since(began)) {
+		if !wait.Sleep(ctx, reconnectGap-time.Since(began)) {
 			return
 		}
 		l.log(slog.LevelInfo, "peer disconnected", "cause", err)
@@ -97,7 +99,7 @@ func (l *link) redial(ctx context.Context) *session {
 	if !l.leads() && l.called {
 		<-ctx.Done()
 	}
-	if !l.leads() && !sleep(ctx, l.mesh.config.DeadAfter) {
+	if !l.leads() && !wait.Sleep(ctx, l.mesh.config.DeadAfter) {
 		return nil
 	}
 	warning := rate.Sometimes{Interval: 30 * time.Second}
@@ -107,7 +109,7 @@ func (l *link) redial(ctx context.Context) *session {
 		if err == nil {
 			return s
 		}
-		if !sleep(ctx, gap/2+rand.N(gap/2)) {
+		if !wait.Sleep(ctx, gap/2+rand.N(gap/2)) {
 			return nil
 		}
 		// Operators never start at the same instant, so a brief absence is no news.
@@ -141,8 +143,8 @@ func (l *link) adopt(ctx context.Context, s *session) {
 // throttle holds the reader until the peer's allowance covers a frame.
 func (l *link) throttle(ctx context.Context, size int) bool {
 	now := time.Now()
-	wait := max(l.messageAllowance.ReserveN(now, 1).DelayFrom(now), l.byteAllowance.ReserveN(now, size).DelayFrom(now))
-	return sleep(ctx, wait)
+	delay := max(l.messageAllowance.ReserveN(now, 1).DelayFrom(now), l.byteAllowance.ReserveN(now, size).DelayFrom(now))
+	return wait.Sleep(ctx, delay)
 }
 
 func (l *link) measure(rtt time.Duration) {

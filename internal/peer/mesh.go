@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"tidewater/internal/wait"
 )
 
 // beatsToDeath is how many heartbeats in a row a connection may miss.
@@ -70,20 +72,13 @@ func (m *Mesh) Run(ctx context.Context) {
 	m.eachLink(func(l *link) { group.Go(func() { l.run(ctx) }) })
 	group.Go(func() { m.accept(ctx) })
 
-	ticker := time.NewTicker(m.config.DeadAfter / beatsToDeath)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			m.eachLink(func(l *link) {
-				if s := l.session.Load(); s != nil {
-					s.beat()
-				}
-			})
-		}
-	}
+	wait.Every(ctx, m.config.DeadAfter/beatsToDeath, func() {
+		m.eachLink(func(l *link) {
+			if s := l.session.Load(); s != nil {
+				s.beat()
+			}
+		})
+	})
 }
 
 func (m *Mesh) eachLink(visit func(*link)) {
@@ -158,17 +153,4 @@ func (m *Mesh) Stats(peer int, class Class) Stats {
 		stats.Connected, stats.Queued = true, int(s.queued.Load())
 	}
 	return stats
-}
-
-// sleep waits for d and reports whether ctx is still live.
-func sleep(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		timer := time.NewTimer(d)
-		defer timer.Stop()
-		select {
-		case <-timer.C:
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }

@@ -107,20 +107,13 @@ func (r *Replica) readMentions(in *protocol.Reader) (mentions []pool.Mention) {
 	return mentions
 }
 
-func appendFlag(b []byte, flag bool) []byte {
-	if flag {
-		return append(b, 1)
-	}
-	return append(b, 0)
-}
-
 func encodeRequest(q lane.Request) []byte {
 	b := binary.BigEndian.AppendUint64([]byte{tagRequest, byte(q.Lane)}, q.From)
-	return append(appendFlag(binary.BigEndian.AppendUint64(b, q.To), q.Blocking), q.Tip[:]...)
+	return append(protocol.AppendFlag(binary.BigEndian.AppendUint64(b, q.To), q.Blocking), q.Tip[:]...)
 }
 
 func encodeWant(runs []pool.Mention, bodies bool) []byte {
-	b := appendFlag([]byte{tagWant}, bodies)
+	b := protocol.AppendFlag([]byte{tagWant}, bodies)
 	for _, m := range runs {
 		b = m.AppendName(b)
 	}

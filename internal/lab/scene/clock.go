@@ -9,8 +9,8 @@ import (
 // launch anchors the monotonic clock, so that a step of the machine's clock does not bend the run's.
 var launch = time.Now()
 
-// Unstarted is how far before the start a Clock reads, at launch, until it is told the start.
-const Unstarted = 1000 * time.Hour
+// unstarted is how far before the start a Clock reads, at launch, until it is told the start.
+const unstarted = 1000 * time.Hour
 
 // Clock tells the time since the start of the first phase. The zero Clock runs, but far before the start.
 type Clock struct {
@@ -19,17 +19,17 @@ type Clock struct {
 
 // SetStart says when the first phase starts.
 func (c *Clock) SetStart(start time.Time) {
-	c.advance.Store(int64(Unstarted - start.Round(0).Sub(launch)))
+	c.advance.Store(int64(unstarted - start.Round(0).Sub(launch)))
 }
 
 // Now is the time since the start; it is negative before.
 func (c *Clock) Now() time.Duration {
-	return time.Since(launch) - Unstarted + time.Duration(c.advance.Load())
+	return time.Since(launch) - unstarted + time.Duration(c.advance.Load())
 }
 
 // Wall converts a time of the run to a time of day.
 func (c *Clock) Wall(t time.Duration) time.Time {
-	return launch.Add(t + Unstarted - time.Duration(c.advance.Load()))
+	return launch.Add(t + unstarted - time.Duration(c.advance.Load()))
 }
 
 // SleepUntil waits for a time of the run. It returns false if ctx ends first.

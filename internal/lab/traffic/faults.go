@@ -105,15 +105,15 @@ func (h *hostile) staggered(at time.Duration) {
 	h.add(at, record.Staggered, h.client(), h.content(at)).Legs = legs
 }
 
-// CycleGroup is the group of a crafted cycle to which an operator belongs. Group g gets member g of each set first.
-func CycleGroup(operator, cycleLen int) int { return operator % cycleLen }
+// cycleGroup is the group of a crafted cycle to which an operator belongs. Group g gets member g of each set first.
+func cycleGroup(operator, cycleLen int) int { return operator % cycleLen }
 
 // crafted sends sets of transactions that each group of operators sees in another rotation.
 // Chained sets start evenly, and so overlap. Unchained ones go in volleys, with a quiet time between.
 func (h *hostile) crafted() func(time.Duration) {
 	gap, groups := h.Gap.Duration(), make([][]int, h.CycleLen)
 	for operator := range h.w.Operators {
-		group := CycleGroup(operator, h.CycleLen)
+		group := cycleGroup(operator, h.CycleLen)
 		groups[group] = append(groups[group], operator)
 	}
 	legs := make([][]Leg, h.CycleLen)

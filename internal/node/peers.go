@@ -1,0 +1,59 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"tidewater/internal/peer"
+	"tidewater/internal/replica"
+)
+
+// handle runs on a link's own goroutine, which so does that peer's hashing and
+// signature checks.
+func (n *node) handle(ctx context.Context, from int, class peer.Class, message []byte) {
+	var event replica.Event
+	var err error
+	switch {
+	case len(message) == 0 || replica.ClassOf(message[0]) != class:
+		err = fmt.Errorf("a message does not belong on the %v link", class)
+	case message[0] == replica.TagClock:
+		var reply []byte
+		if reply, err = n.clock.Handle(from, message[1:]); reply != nil {
+			n.probe(from, reply)
+		}
+	case message[0] == replica.TagLevel:
+		err = n.poll.Hear(time.Since(n.began), from, message[1:])
+	default:
+		event, err = n.replica.Decode(from, message)
+	}
+	if err != nil {
+		n.metrics.badMessages.Inc()
+		n.complaints.Do(func() { n.Logger.Warn("a peer sent a bad message", "operator", from, "error", err) })
+	}
+	n.post(ctx, event)
+}
+
+func (n *node) connected(ctx context.Context, operator int, class peer.Class) {
+	if class == peer.Urgent {
+		n.probe(operator, n.clock.Ping())
+	}
+	n.post(ctx, n.replica.Connected(operator, class))
+}
+
+func (n *node) probe(to int, message []byte) {
+	env{n}.Send(to, peer.Urgent, append([]byte{replica.TagClock}, message...))
+}
+
+// agree shares the level of admission that this node wishes for, and returns the
+// one that all apply. A node that is cut off hears no wishes, and shuts by itself.
+func (n *node) agree(wish float32) float32 {
+	now := time.Since(n.began)
+	if message := n.poll.Wish(now, n.self, wish); message != nil {
+		n.mesh.Broadcast(peer.Urgent, append([]byte{replica.TagLevel}, message...))
+	}
+	if !n.status.Load().Following {
+		return 0
+	}
+	return n.poll.Level(now)
+}
