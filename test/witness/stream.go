@@ -24,6 +24,7 @@ const (
 
 	flagReceipts = 1
 	flagForward  = 2
+	flagReady    = 1
 
 	maxFrameItems  = 4096
 	maxServerFrame = 4<<20 + 64<<10
@@ -112,7 +113,7 @@ func (s *stream) next(ctx context.Context) (*proven, error) {
 		}
 	case kindHead:
 		height, size, _, clock := c.u64(), c.u64(), c.u64(), c.u64()
-		s.heard(s.operator, head{height, size, c.u8() == 1, time.Now()}, time.Unix(0, int64(clock)*100))
+		s.heard(s.operator, head{height, size, c.u8()&flagReady != 0, time.Now()}, time.Unix(0, int64(clock)*100))
 	case kindError:
 		return nil, &errorFrame{codeName(c.u8()), string(c.rest)}
 	}

@@ -1,0 +1,67 @@
+# An independent check of the promises
+
+## The problem
+
+The product, its client and `tidelab`'s checker all verify through package `protocol`, so one mistake there would pass everywhere. `test/witness` was
+written from the docs, without reading `internal/lab/check`. Product code was read to use `internal/history` and the command line, to explain failures, and to plant the mutants below.
+
+## Choices
+
+| Question | Chosen | Passed over, and why |
+|---|---|---|
+| Sending | Its own streams and verifier | Package `client` retries, fails over and drops false proofs, which hides what an operator said. |
+| Knowing that an operator has a transaction | A refused transaction after each frame, as a barrier | The operator's stamps, which are what is being judged. |
+| Fairness from reports | Every pair, for any f lanes, through a tree of minima | Sampled pairs, or only the lanes declared honest. |
+| Cut-offs | A genesis for each operator that names relays | A seam in the node, which would not be the real binary. |
+
+Only the chosen forms were built. The limits (5 s for a receipt, 10 s after an outage, 30 s to be ready, 3 s of staleness) were set before the first run and never changed.
+
+## What it found
+
+All on a shared 32-core machine, at load averages of 40 to 160.
+
+| No. | Finding | Commit, n, seed | Outcome |
+|---|---|---|---|
+| 1 | `tidewater audit` failed once operators had different holes in their reports. | 702b4ff, 5, 3530895515; later in three more seeds | Fixed in 2c84e5a. |
+| 2 | An operator that had recovered from damage met the same record at its next start, and was stale again. With one lost disk, the network halted for good. | 702b4ff, 5, 4123114268 | It is now not ready until it is past the damage. More than n-q stale disks still halt a network, and the docs say so. |
+| 3 | Replacing disks one at a time, each after all were ready, lost 177,836 of 248,529 positions. `status` still said ready. | d756187, 5, 981484780 | Fixed in ea6d49c: ready means that the history is whole. |
+| 4 | `verify` accepted `"position": 99, "POSITION": 0`, which other JSON readers take as 99. | d756187, by a separate probe | Fixed in a611f67. |
+| 5 | Damaged reports were logged only as information, and cut every export short. | 66923eb, 5, 2476176214 | Fixed in 2c84e5a. They remain a hole. |
+| 6 | As it caught up, an operator said `not_found` for a receipted transaction, and that it was ready with no positions. | 288102e, 5 and 9, 3789103010 | Fixed in 614ab28. |
+
+Finding 3 came from reading the runbook. The seeded schedule could not have met it, since its history is fetched in an instant. It and finding 2 are now in the default run.
+Finding 6 was a race that showed in one default run of five, so two passes after the fix are weak evidence.
+
+No run of the real product showed a false proof, a moved or repeated position, a breach of promise 3, 6 or 7, or a receipt without a quorum.
+
+| Passing runs | Commit | Seed | Load |
+|---|---|---|---|
+| Default: n = 5, n = 9 and `replace-every-disk` | 614ab28 | 3849819877, and 3789103010 after its fix | 60 to 85 |
+| n = 21: the fifteen faults of that time; six with `relapse` | d756187; 288102e | 3998186625; 2432027903 | 124; 89 |
+| Beside the cartel workload at n = 9 and 3,000 tx/s, with two liars leading | d756187 | 3817660631 | 112 |
+| Beside `workloads/liars.json` | 66923eb; 614ab28 | 2932445743; 3401822396 | 105; 42 |
+| Beside the hostile workload at n = 9 and 3,000 tx/s | 66923eb | 2120747111 | 127 |
+| Joining a run of 60,000 tx/s late, at n = 5: 2.4 million positions | 66923eb | 1447358788 | 129 |
+
+The witness has not run at 150,000 tx/s or across machines. Its streams carry little load, and a killed process loses nothing that it wrote, so a missing sync would pass.
+
+## That it can fail
+
+`-plant all` breaks three promises on real operators, and `go test ./test/witness` spoils a real record in 18 ways. Four faults were also planted in a scratch copy of the sealer:
+
+| Mutant | Broke |
+|---|---|
+| Reverses each block | `batch-order`, `undisputed`, `ahead-everywhere`, `pairs`, `audit` |
+| Keeps second signatures | `once`, `saved`, `lookups` |
+| Keeps bad signatures | `valid-only`, `final-refusals`, `audit` |
+| Drops one ID in 512 | `bounded-time` |
+
+`tidewater audit` passed the second and the fourth, because it was built from the same mutant.
+
+## Where the witness was wrong
+
+- `bounded-time` skipped a frame that was read later than the bound. A spoiled record showed it. Such a frame is now timed from its last reading.
+- `progress` counted no case in a short run, which failed the first trial. It now counts every moment that was served in time. What breaks it did not change.
+- The first watch (seed 3199840052) failed because it was started late, and `tidelab` had stopped its operators before the feed was read. The workload got a longer tail.
+- The second mutant first passed, because the edit had not applied.
+- A signature with its last byte set to zero was accepted. That byte had been zero already.
