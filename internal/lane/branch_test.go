@@ -91,3 +91,34 @@ func TestAReplayedSegmentFromTheFarFutureIsDropped(t *testing.T) {
 		t.Error("the segment is still held")
 	}
 }
+
+// A voter once fetched a forked lane one block at a time, and five leaders in a row were deposed for it.
+func TestOneFetchServesAllTheBlocksOnAnotherBranch(t *testing.T) {
+	holder, asker := newWorld(t), newWorld(t)
+	var tips []consensus.Tip
+	for range 20 {
+		held, other := holder.writers[1].Seal(start, nothing), asker.writers[1].Seal(start+1, nothing)
+		holder.lanes.Add(held)
+		asker.lanes.Add(other)
+		asker.lanes.Accuse(&Fork{Low: held.Header, High: other.Header})
+		tips = append(tips, held.after(consensus.Tip{}))
+	}
+	check := func(tip consensus.Tip) consensus.Verdict {
+		cut := slices.Clone(genesis)
+		cut[1] = tip
+		return asker.lanes.Check(genesis, cut, 2)
+	}
+	var requests []Request
+	for ; len(requests) == 0 && asker.now.Since < time.Second; requests = asker.lanes.Requests() {
+		check(tips[0])
+		asker.pass(10 * time.Millisecond)
+	}
+	for _, request := range requests {
+		for s := range holder.lanes.Answer(request) {
+			asker.lanes.Add(s)
+		}
+	}
+	if verdict := check(tips[len(tips)-1]); verdict != consensus.Valid {
+		t.Errorf("the last block has the verdict %d", verdict)
+	}
+}

@@ -110,14 +110,18 @@ func (l *Lanes) Requests() (requests []Request) {
 			}
 		}
 		if l.due(&c.fetch, want) {
-			peers := l.holders(want, &c.fetch)
+			peers, ahead := l.holders(want, &c.fetch), want
 			// Heights do not tell branches apart, and those of other branches can fill an answer.
 			if f := &c.fetch; want.Blocking && f.missing != (protocol.Hash{}) && (c.fork != nil || f.tries%2 == 0) {
 				want.From, want.To, want.Tip = f.base+1, f.needed, f.missing
 			}
 			for _, peer := range peers {
-				want.Peer = peer
+				want.Peer, ahead.Peer = peer, peer
 				requests = append(requests, want)
+				// The blocks behind this one take the same branch, and cannot each wait a round trip.
+				if want != ahead && c.fork != nil {
+					requests = append(requests, ahead)
+				}
 			}
 		}
 	}
