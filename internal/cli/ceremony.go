@@ -51,6 +51,9 @@ func (c *cardCommand) Run(out *console) error {
 	if err != nil {
 		return err
 	}
+	if risk := config.Exposure(c.ClientURL); risk != "" {
+		fmt.Fprintf(out.err, "Warning: %s.\n", risk)
+	}
 	return out.printJSON(card)
 }
 

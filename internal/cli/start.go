@@ -55,6 +55,9 @@ func (c *startCommand) Run(ctx context.Context, out *console) error {
 	}
 	o.Logger.Info("configured", "name", o.Genesis.Operators[o.Number].Name, "genesis_hash", config.GenesisHash(o.Genesis), "data_dir", o.DataDir,
 		"peer_listen", o.PeerListen, "client_listen", o.ClientListen, "admin_listen", o.AdminListen, "tls", o.TLS != nil, "retain", settings.Retain)
+	if risk := config.Exposure(o.Genesis.Operators[o.Number].ClientURL); risk != "" {
+		o.Logger.Warn(risk)
+	}
 	tune.Heap()
 	err = node.Run(ctx, node.Config{
 		Genesis: o.Genesis, Key: o.Key, DataDir: o.DataDir, TLS: o.TLS, RetainBytes: o.RetainBytes, Logger: o.Logger,

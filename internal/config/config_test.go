@@ -56,6 +56,17 @@ func resolve(t *testing.T, scheme, text string, overrides Settings) (*Operator, 
 	return settings.Resolve(io.Discard)
 }
 
+func TestOnlyPlainHTTPAcrossANetworkIsExposed(t *testing.T) {
+	for address, exposed := range map[string]bool{
+		"http://a.example:7101": true, "http://10.0.0.1": true, "https://a.example": false,
+		"http://127.0.0.1:7101": false, "http://localhost:7101": false, "http://[::1]:7101": false,
+	} {
+		if risk := Exposure(address); (risk != "") != exposed {
+			t.Errorf("%s: %q", address, risk)
+		}
+	}
+}
+
 func TestDefaultsAreSafe(t *testing.T) {
 	o, err := resolve(t, "http", "", Settings{})
 	must(t, err)

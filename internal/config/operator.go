@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math"
 	"net"
+	"net/url"
 	"strconv"
 	"strings"
 
@@ -79,10 +80,21 @@ func (s Settings) Resolve(logs io.Writer) (*Operator, error) {
 // interface, since the public one may be translated, unless it is loopback.
 func listenFor(address string) string {
 	host, port, err := net.SplitHostPort(address)
-	if err != nil || host == "localhost" || net.ParseIP(host).IsLoopback() {
+	if err != nil || loopback(host) {
 		return address
 	}
 	return ":" + port
+}
+
+func loopback(host string) bool { return host == "localhost" || net.ParseIP(host).IsLoopback() }
+
+// Exposure says what is at risk if a client URL crosses a network without TLS,
+// and is empty otherwise.
+func Exposure(clientURL string) string {
+	if parsed, err := url.Parse(clientURL); err != nil || parsed.Scheme != "http" || loopback(parsed.Hostname()) {
+		return ""
+	}
+	return clientURL + " has no TLS, so anyone on the path can read a transaction before it is ordered"
 }
 
 func checkListeners(listeners [][2]string) error {
