@@ -1,6 +1,6 @@
 # The agreement protocol and its quorum
 
-**Problem.** On the steady workload's map a round trip takes up to 325 ms, and a receipt must come within
+**Problem.** On the map of `workloads/world.json` a round trip takes up to 325 ms, and a receipt must come within
 a second at p99, also with five operators dead. An engine that decides one block at a time makes a
 transaction wait for the block before its own to finish. That is reasoning from the round trips; no such
 engine was run for this entry.

@@ -15,7 +15,7 @@ someone. A segment with no parent may follow any lower one, and its height comes
 block that records an incarnation. The same step rescues a lane that was cut off: streaming its stale backlog would have cost
 about 200 MB for 2 s of 150,000 tx/s.
 
-**The order sees only references.** The design drops an ID's other references once it has a position. Treating a repeated ID like
+**The order sees only references.** The starting design drops an ID's other references once it has a position. Treating a repeated ID like
 a bad signature, as a filter on the output, makes a reference 32 bytes instead of 64 and the order a function of the lanes alone.
 
 **The cap on lonely entries is applied by the ledger, not by voters.** As a rule on cuts it would make a prepare vote wait for the

@@ -4,7 +4,7 @@
 hold p99 over 1 s. That needs short timers. But a change of view costs every waiting client, and may lose
 the central seat, so jitter, a busy host and a backlog must not cause one.
 
-Figures are from the package's simulation of 21 operators on the steady map. Each rejected option was a
+Figures are from the package's simulation of 21 operators on the world map. Each rejected option was a
 change of a line or two in a scratch copy, run under the same tests, and has no commit.
 
 | Question | Chosen | Rejected |

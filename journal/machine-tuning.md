@@ -1,6 +1,6 @@
 # What real machines cost that one machine did not
 
-21 virtual machines of 8 cores (AMD Zen 5), MTU 60,000, the delays of `steady.json`. Their network runs through tunnels that take
+21 virtual machines of 8 cores (AMD Zen 5), MTU 60,000, the delays of `workloads/world.json`. Their network runs through tunnels that take
 about 1.4 of the 8 cores under load, and they differ in speed by up to half. Each row is one short run, so read the steps, not
 the digits.
 

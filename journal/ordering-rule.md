@@ -45,7 +45,7 @@ The weighed walk, which alone forces anything out, is as designed.
 
 ## The tilt formula is a little low
 
-The design gives spread x k/(n-k) for k liars. A hill climb (`BenchmarkWorstTilt`) beat that for one liar: 49.5 ms
+The starting design gives spread x k/(n-k) for k liars. A hill climb (`BenchmarkWorstTilt`) beat that for one liar: 49.5 ms
 against 37.5 at n = 5 and 21.4 against 18.75 at n = 9, with a 150 ms spread. Both equal spread/(n-2), so the docs
 publish spread x k/(n-k-1). With two and three liars it stayed below that. A climb gives a lower bound, not a proof.
 Its first version found no tilt at all: it gave the victim the same stamp in every lane, and promise 7 protected it.

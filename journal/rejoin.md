@@ -21,7 +21,7 @@ anyway, so that a stale operator that is noticed takes nothing from the margin t
 
 **Getting back in.** n views on is the same leader again, so a rejoin is one renewal that keeps the central
 seat, and a liar gains no seat by asking. A lying answer can make it two, so two are granted at once. In
-the simulation on the steady map, a renewal pauses output for 263 ms, or 309 with 20 ms of jitter, and the
+the simulation on the world map, a renewal pauses output for 263 ms, or 309 with 20 ms of jitter, and the
 p99 wait around it rises from 392 to 584 ms. That is why each operator then gets only one a minute.
 
 **The price.** A stale operator signs no timeout, so its renewal needs q others. If more than n-q disks are

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Every operator hears of every transaction n times. At the design's aim of 7 bytes an entry that is 140 B a transaction on the
+Every operator hears of every transaction n times. At the aim of 7 bytes an entry that is 140 B a transaction on the
 wire, and 20 table look-ups. Stored with full references it is 756 B a transaction, 300 MB/s in a burst, on disks that give
 about 200.
 

@@ -103,7 +103,7 @@ median of 40 interleaved rounds in one process:
 | Tables from a key's second use | 19.6 | 16.3 | 15.0 | 13.3 | 12.8 |
 
 What is left is the library's: decoding R and one multi-scalar product. Adding up the terms of one key would shorten the product, but means writing the batch
-equation ourselves. narya-ed25519, which uses AVX-512, was not available from the module proxy and is untried.
+equation ourselves. narya-ed25519, which uses AVX-512, could not be obtained and is untried.
 
 **Spares.** Checks a transaction, then the part of them made while a block waited, at 2,000 tx/s and from 4 s after the fault:
 

@@ -15,7 +15,7 @@ const description = `Play a workload against a Tidewater network, and check ever
 
 On one machine:
 
-    tidelab run workloads/smoke.json --out /tmp/smoke
+    tidelab run workloads/smoke.json --out runs/smoke
 
 On many, give each of operator, load and check the same file, scales, --operators and --start.`
 

@@ -22,7 +22,7 @@ type localnetCommand struct {
 }
 
 func (*localnetCommand) Help() string {
-	return examples("tidewater localnet", "tidewater localnet --operators 5 --dir /tmp/five --port 0")
+	return examples("tidewater localnet", "tidewater localnet --operators 5 --dir five --port 0")
 }
 
 func (c *localnetCommand) Run(ctx context.Context, out *console) (err error) {

@@ -1,8 +1,8 @@
 // Command timings times what users call, against a network that is running.
 // It uses only the public packages. tidelab measures throughput and the promises.
 //
-//	tidewater localnet -n 5 --dir /tmp/five --port 0 &
-//	go run ./test/timings -g /tmp/five/genesis.json post
+//	tidewater localnet -n 5 --dir five --port 0 &
+//	go run ./test/timings -g five/genesis.json post
 package main
 
 import (
