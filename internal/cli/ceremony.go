@@ -6,6 +6,8 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/alecthomas/kong"
+
 	"tidewater/internal/config"
 	"tidewater/protocol"
 )
@@ -66,16 +68,25 @@ type assembleCommand struct {
 	Cards      []string      `arg:"" name:"card" help:"One card for each operator, in any order."`
 	Out        string        `short:"o" default:"genesis.json" placeholder:"FILE" help:"Where to write it (default ${default})."`
 	Leaders    []string      `placeholder:"NAME" help:"The first operators to lead, in order. Central ones shorten the wait."`
-	Tick       time.Duration `default:"10ms" help:"How often operators report."`
-	Hold       time.Duration `default:"200ms" help:"How long the order waits for a late report."`
-	Deadline   time.Duration `default:"300ms" help:"How long the order waits at most."`
-	MaxExpiry  time.Duration `default:"30s" help:"How far ahead a transaction may expire."`
-	MaxPayload int           `default:"4096" help:"The largest payload, in bytes."`
+	Tick       time.Duration `default:"${tick}" help:"How often operators report."`
+	Hold       time.Duration `default:"${hold}" help:"How long the order waits for a late report."`
+	Deadline   time.Duration `default:"${deadline}" help:"How long the order waits at most."`
+	MaxExpiry  time.Duration `default:"${max_expiry}" help:"How far ahead a transaction may expire."`
+	MaxPayload int           `default:"${max_payload}" help:"The largest payload, in bytes."`
+}
+
+// paramDefaults gives assembleCommand's flags the protocol's defaults.
+func paramDefaults() kong.Vars {
+	p := protocol.DefaultParams()
+	return kong.Vars{
+		"tick": p.Tick.Duration().String(), "hold": p.Hold.Duration().String(), "deadline": p.Deadline.Duration().String(),
+		"max_expiry": p.MaxExpiry.Duration().String(), "max_payload": fmt.Sprint(p.MaxPayload),
+	}
 }
 
 func (*assembleCommand) Help() string {
 	return "The same cards and flags give the same file on every machine.\n\n" +
-		examples("tidewater genesis assemble cards/*.json", "tidewater genesis assemble --leaders alpha,delta --tick 20ms cards/*.json")
+		examples("tidewater genesis assemble cards/*.json", "tidewater genesis assemble --leaders alpha,delta --tick 10ms cards/*.json")
 }
 
 // Validate keeps a zero from silently becoming the default.

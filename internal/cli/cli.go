@@ -66,6 +66,7 @@ func Run(ctx context.Context, arguments []string, in io.Reader, out, errs io.Wri
 	parser := kong.Must(&commands{},
 		kong.Name("tidewater"),
 		kong.Description(description),
+		paramDefaults(),
 		kong.Writers(out, errs),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.Exit(func(int) { helped = true }),

@@ -5,7 +5,9 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/config"
 	"tidewater/internal/localnet"
+	"tidewater/protocol"
 )
 
 func runCommand(t *testing.T, arguments ...string) (status int, output string) {
@@ -40,6 +42,28 @@ func TestFlagBeatsEnvironmentBeatsFile(t *testing.T) {
 		if status != 0 || !strings.Contains(output, want) {
 			t.Errorf("want %s, got status %d and:\n%s", want, status, output)
 		}
+	}
+}
+
+func TestACeremonyHasTheProtocolsDefaultsAndWarnsOfPlainHTTP(t *testing.T) {
+	t.Chdir(t.TempDir())
+	assemble := []string{"genesis", "assemble"}
+	for _, name := range []string{"a", "b", "c", "d", "e"} {
+		runCommand(t, "keygen", name+".key")
+		_, output := runCommand(t, "card", "--key", name+".key", "--network", "venue", "--name", name,
+			"--peer-address", name+".example:7100", "--client-url", "http://"+name+".example:7101")
+		warning, card, _ := strings.Cut(output, "\n")
+		if !strings.Contains(warning, "no TLS") {
+			t.Fatalf("no warning in:\n%s", output)
+		}
+		if err := os.WriteFile(name, []byte(card), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		assemble = append(assemble, name)
+	}
+	_, output := runCommand(t, assemble...)
+	if g, err := config.ReadGenesis("genesis.json"); err != nil || g.Params != protocol.DefaultParams() {
+		t.Errorf("got %v, and:\n%s", err, output)
 	}
 }
 
