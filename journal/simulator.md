@@ -1,0 +1,80 @@
+# The simulator
+
+The replica, the lanes and the history worked end to end but had hardly met a fault. Each package had tests against fakes of its
+neighbours. Nothing ran them together from a seed. All figures here are from a shared 32-core AMD EPYC, often at a load of 30 to 120.
+
+## Making a seed cheap
+
+An operator signs three things a tick and checks 3(n-1), so I expected signatures to be nearly all of the cost.
+
+| Option | Cost of a seed | Why, or why not |
+|---|---|---|
+| Check every signature | Not measured | Checks outnumber signings n-1 to one, and each costs about twice as much. |
+| Remember the signatures that this process made (`Genesis.Remembering`) | 0.21 to 0.27 s | Chosen. Signatures stay real and no verdict changes; anything not remembered is checked. |
+| A hash in place of Ed25519 | Not built | It could save at most the 25% that signing still takes, and it puts a way to turn signatures off in a public package. |
+
+My guess was wrong once checks were gone: the profile is flat (signing 25%, allocation 18%, reading exports 11%, the disk 6%).
+Three seeds in four use a 100 ms tick, and one in ten has nine operators. Both bugs that needed long stretches of a lane came from
+the 20 ms seeds, so those stay at one in eight.
+
+## What the first draws missed
+
+- **No rewinds at all** in the first 200 seeds. A new leader inherits the old one's blocks, so random partitions almost never make a
+  certified block lose. The `coup` and `tangle` faults brought 117 in 2,000 seeds.
+- **A calm with everybody alive hides stalls.** Bug 9 needs f operators to stay dead, so that the quorum needs the laggard.
+- **Twins alone are polite.** Bugs 6 and 10 came only with twins that sign nonsense.
+
+## Bugs
+
+A seed belongs to the code of its minute and does not replay today, so each bug has a named test. For 1 to 5, 7, 9 and 10 I undid the
+fix in a copy and saw the test fail.
+
+| | Bug | Effect | Found by | Test |
+|---|---|---|---|---|
+| 1 | A leader that took a lane through a restart counted segments that voters never trace. | One twin stopped the chain for good. | Seeds 121, 1214, 1762, 1159. I fixed 1 and 2 together, so cannot say which seed had which. | `TestACutThroughARestartIsValid` |
+| 2 | A block's segments were fetched by height, and other branches filled the answer. | Views failed one after another. | The same | `TestABlockGetsItsBranchAmongManyOthers` |
+| 3 | Pruning, or a lane's restart, dropped old segments of a block that was prepared but not final. | Seen as a broken export. By reading, a lying leader could have all voters drop a certified block. | 1335 | `TestAValidCutKeepsItsOldSegments` |
+| 4 | After a restart, a segment whose bodies were logged late let the mark pass its first run record. | A second restart lost segments that the operator had voted for. | 2277 | `TestASegmentOutlivesTwoRestartsWhenItsBodiesCameLate` |
+| 5 | An operator that saw f+1 leave a view never asked for a renewal. | A liar's timeout, sent to one operator, silenced it for good. | 2383 | `TestANodeThatOnlyALiarLeftWithAsksToVoteAgain` |
+| 6 | Segments from the far future were dropped and fetched again. | Honest operators handed them round for ever. | 167 and about 1% of seeds | `TestASegmentFromTheFarFutureIsNotKept` |
+| 7 | Ordering counted as progress while sealing was stuck on bodies. | A laggard waited 6 s, not 1.5 s, to join. | 406 | `TestALaggardThatCannotGetBodiesJoinsPromptly` |
+| 8 | An export failed after a join that missed exactly one block, and answered 200 with nothing for pruned reports. | Audits failed. | 1131, 22 | `TestAnExportPassesOverAJoinThatMissedOneBlock`, `TestAnExportOfWhatIsDeletedSaysPruned` |
+| 9 | A checkpoint that is final through a descendant cannot be joined from, yet all before it was pruned. | With f down, a laggard could neither replay nor join, and the chain stopped for good. | 7594 | `TestALaggardIsNeededAfterCheckpointsWithoutCertificates` |
+| 10 | A replayed segment was dated by its frontier, which a liar sets. | It was never pruned, and held back the start of recovery. | 4145 | `TestAReplayedSegmentFromTheFarFutureIsDropped` |
+| 11 | A stopping node dropped events at random, so a stage's result could overtake a dropped one. | A panic on the way down. | A panic in CI; the cause is from reading, not from reproducing it. | `TestNoEventIsPostedAfterAStop` |
+
+No seed has shown a receipt lost or moved, or a breach of promise 3 or 6.
+
+The fix for 9 is bounded: after eight checkpoints in a row without a certificate, the oldest is let go and the stall is possible again.
+
+## Failures that changed the simulator and not the system
+
+- An operator that was suspended **and** had a wall clock a year out came back at 1% of real time (seed 8421). That is the clock's
+  rule, since only its own wall clock may vouch for a step. The simulator no longer draws the pair, and the docs say so.
+- The judge blamed honest answers to a liar's garbled request, counted memory right after a backlog and while liars still listed,
+  and took a suspended operator's own clock as proof that it was current.
+
+## It can fail
+
+Each rule was removed in a copy, and seeds were run from 1.
+
+| Removed | First seed | Caught as |
+|---|---|---|
+| Sync before a signature leaves | 3 | two prepares at one rank |
+| No vote after a timeout | 1 | a commit after a timeout |
+| The check for a stale disk | 15 | a stale disk taken for current |
+| A quorum above 2n/3 (made 2f+1) | 230 | two final blocks at one height |
+| One position for an ID | 1 | an ID with two positions |
+| Bodies on disk before a commit | 1 | an operator halts |
+| The order (each block's output reversed) | 1 | promise 3 |
+| Unpinning old checkpoints | 1 | memory |
+
+The 60 seeds of `go test` would not have caught the smaller quorum.
+
+## Other runs
+
+- 24 scenarios with a burst of 45,000 transactions just before a fault, to fill segments and cuts, in a copy with a cruder judge:
+  no stall. Three seemed to break promise 3 because that judge could not read parts of frames, and passed once it could.
+- Fuzzing on one core: 2.6 million messages into a running network, 2.2 million exports, 0.7 million logs. Nothing found.
+- `workloads/mishaps.json` at a fifth of its rate under the race detector: no race. It missed promise 4's deadline after the blackout, on three
+  cores at a load of 118.
