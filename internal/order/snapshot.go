@@ -26,7 +26,7 @@ const snapshotVersion = 1
 
 const (
 	flagOwed    = 1 << iota
-	flagFollows // the same lanes list it as the one before, each one tick later
+	flagFollows // the same lanes list it as the one before, each one stamp later
 )
 
 // AppendSnapshot appends the state after the last Advance to b. The same blocks give the same
