@@ -1,11 +1,12 @@
 // Package admit decides which transactions an operator refuses under load.
 //
 // Whatever one operator admits, all must order, so refusing helps only if all
-// operators refuse the same transactions. Each transaction therefore gets a
-// score that is nearly the same everywhere: its account's recent rate times a
-// fraction read from its ID. It is admitted if the score is below the level.
-// That holds every account to about "level" transactions a second, so the
-// heaviest lose first, and operators whose levels differ admit nested sets.
+// operators refuse the same transactions. And it is cheap only if they keep
+// frames whole, since all later work is done once a frame. So a frame has two
+// scores, nearly the same everywhere: a fraction read from its first ID, times a
+// small constant for its light accounts, and times their mean rate for the rest.
+// What scores below the level is admitted. That holds every sender's accounts to
+// about "level" transactions a second, so the heaviest lose first.
 //
 // The level is AccountLimit until the feed falls behind. It then follows from
 // the feed's rate and lag, and a Poll makes it the same at all operators.
@@ -48,6 +49,7 @@ type Controller struct {
 
 	mu       sync.Mutex
 	meter    *meter
+	usages   []usage // of the frame being decided
 	scores   histogram
 	governor governor
 	level    float32
@@ -61,28 +63,58 @@ func New(agree func(wish float32) float32) *Controller {
 	return &Controller{agree: agree, meter: newMeter(), level: AccountLimit}
 }
 
-// Decide sets each request's Refusal. now is the time on a monotonic clock.
+// Decide sets the Refusal of each request of one frame. now is the time on a
+// monotonic clock.
 func (c *Controller) Decide(now time.Duration, requests []Request) {
+	if len(requests) == 0 {
+		return
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.meter.advance(now)
+	c.usages = slices.Grow(c.usages[:0], len(requests))
 	var usages [lookAhead]usage
 	for chunk := range slices.Chunk(requests, lookAhead) {
 		c.meter.look(chunk, &usages)
-		for i := range chunk {
-			chunk[i].Refusal = c.decide(&chunk[i].ID, usages[i])
+		c.usages = append(c.usages, usages[:len(chunk)]...)
+	}
+	heavy, luck := c.weigh(requests), fraction(&requests[0].ID)
+	for i, account := range c.usages {
+		score := heavy * luck
+		if account.light {
+			score = lightRate * luck
+		}
+		if requests[i].Refusal == 0 {
+			requests[i].Refusal = c.decide(score, account)
 		}
 	}
 }
 
-// decide does not count a repeat, or anyone who saw a transaction could use up
-// its account's allowance by replaying it.
-func (c *Controller) decide(id *protocol.ID, account usage) protocol.Code {
-	if account.fresh {
-		account.offer()
+// weigh meters a frame and applies the limit on each account. It returns the mean
+// rate of the other accounts that are not light.
+//
+// It does not count a repeat, or anyone who saw a transaction could use up its
+// account's allowance by replaying it.
+func (c *Controller) weigh(requests []Request) float32 {
+	var sum, count float32
+	for i := range requests {
+		account := &c.usages[i]
+		if account.fresh {
+			account.offer()
+		}
+		rate := account.offered()
+		requests[i].Refusal, account.light = 0, rate <= lightRate
+		if rate*fraction(&requests[i].ID) >= AccountLimit {
+			requests[i].Refusal = protocol.CodeRateLimited
+		} else if !account.light {
+			sum, count = sum+min(rate, AccountLimit), count+1
+		}
 	}
-	score := max(account.offered(), lightRate) * fraction(id)
-	if score >= AccountLimit || account.admitted() > hardLimit {
+	return sum / max(count, 1)
+}
+
+func (c *Controller) decide(score float32, account usage) protocol.Code {
+	if account.admitted() > hardLimit {
 		return protocol.CodeRateLimited
 	}
 	if account.fresh {

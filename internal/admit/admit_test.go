@@ -282,3 +282,32 @@ func BenchmarkDecide(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*frame), "ns/tx")
 }
+
+func TestSheddingKeepsOneSendersFramesWhole(t *testing.T) {
+	random, c := rand.New(rand.NewPCG(5, 6)), New(func(float32) float32 { return 300 })
+	c.Observe(0, Load{})
+	admitted := map[uint64]int{}
+	for now := step; now < 10*time.Second; now += step {
+		for sender, length := range []int{4, 40} {
+			frame := make([]Request, length)
+			for i := range frame {
+				frame[i] = request(random, uint64(2*sender+i%2))
+			}
+			if c.Decide(now, frame); now < time.Second {
+				continue
+			}
+			for _, r := range frame {
+				if r.Refusal != frame[0].Refusal {
+					t.Fatalf("a frame of %d was split", length)
+				}
+			}
+			if frame[0].Refusal == 0 {
+				admitted[uint64(sender)]++
+			}
+		}
+	}
+	// Their accounts send 200 and 2,000 a second, against a level of 300.
+	if admitted[0] != 900 || admitted[1] < 100 || admitted[1] > 180 {
+		t.Fatalf("of 900 frames each, the light sender got %d and the heavy one %d", admitted[0], admitted[1])
+	}
+}

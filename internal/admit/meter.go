@@ -52,6 +52,7 @@ type usage struct {
 	first, second *cell
 	// fresh is false if a table of recent IDs has the request's.
 	fresh bool
+	light bool // set by the Controller
 }
 
 // look fills in each request's usage. The table of IDs is read in a loop of its
