@@ -58,7 +58,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		`"submit":{"all":0.5}`:                                                "weights sum to 0.5",
 		`"rtt_ms":{"local-elsewhere":1}`:                                      "local-elsewhere",
 		`"sites":{"a":2,"b":3},"rtt_ms":{"a-a":1}`:                            "lacks a-b",
-		`"faults":[{"kind":"meteor","operators":[0]}]`:                         "unknown kind",
+		`"faults":[{"kind":"meteor","operators":[0]}]`:                        "unknown kind",
 		`"faults":[{"kind":"kill","operators":[0],"iops":5}]`:                 `no key "iops"`,
 		`"faults":[{"kind":"kill","operators":[5]}]`:                          "lists 5",
 		`"faults":[{"kind":"kill","operators":[0],"mode":"soft"}]`:            "soft",
