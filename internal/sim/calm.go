@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"tidewater/internal/pool"
@@ -112,7 +113,8 @@ func (w *world) calm() {
 
 // probeOrdering sends one transaction to all, and another to one honest operator.
 func (w *world) probeOrdering() {
-	honest := w.honest()
+	// A door whose clock is still being slewed may rightly refuse the expiry.
+	honest := slices.DeleteFunc(w.honest(), func(m *machine) bool { return m.wrongClock })
 	all, one := w.fresh(w.MaxExpiry*3/4), w.fresh(w.MaxExpiry*3/4)
 	w.submit([]pool.Item{all}, w.random.Perm(len(w.machines)), 0, false)
 	w.submit([]pool.Item{one}, []int{honest[w.random.IntN(len(honest))].index}, 0, false)
