@@ -60,5 +60,5 @@ first of them took over 6 s to be final, with the generator itself 5 s late. No 
 
 ## Wrong guess
 
-I expected CometBFT to saturate near 1,000 tx/s, and short gossip sleeps to help it. It went several times higher, and
-near its limit the longer sleep and flush did better, as they leave more CPU for transactions.
+I began with a short gossip sleep and flush, expecting them to help. Near its limit the longer ones did better, though
+the machine was also a little quieter then.
