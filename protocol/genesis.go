@@ -162,7 +162,7 @@ func (g *Genesis) N() int { return len(g.Operators) }
 func (g *Genesis) F() int { return (g.N() - 1) / 4 }
 
 // Quorum returns how many votes make a certificate.
-func (g *Genesis) Quorum() int { return (g.N()+g.F())/2 + 1 }
+func (g *Genesis) Quorum() int { return 2*g.N()/3 + 1 }
 
 // Index returns the number of the operator that has key.
 func (g *Genesis) Index(key PublicKey) (int, bool) {
