@@ -6,7 +6,7 @@ import "net"
 
 // Congestion is the TCP congestion controller that Tidewater asks for. BBR paces
 // a sender by what it has sent lately, which holds back every burst.
-const Congestion = "bbr"
+const Congestion = "cubic"
 
 // Listener returns l, with Socket applied to each connection that it accepts.
 func Listener(l net.Listener) net.Listener { return listener{l} }
