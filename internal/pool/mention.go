@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 
@@ -174,6 +175,8 @@ func ReadMention(r *protocol.Reader, g *protocol.Genesis) Mention {
 	items := make([]Item, r.Fit(uint64(count), len(protocol.Ref{}), MaxRun))
 	for i := range items {
 		items[i] = ReadItem(r, g, form == Bodies)
+		// A body outlives its message, which a liar could pad to megabytes with repeats.
+		items[i].Body = bytes.Clone(items[i].Body)
 	}
 	if r.Err() != nil {
 		return Mention{}

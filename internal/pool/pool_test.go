@@ -201,3 +201,16 @@ func BenchmarkMarking(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(p.Len()*b.N), "ns/tx")
 }
+
+func TestABodyDoesNotKeepItsMessageAlive(t *testing.T) {
+	g := testGenesis(t)
+	body, err := protocol.SignTx(g.Network(), protocol.KeyFromSeed([32]byte{9}), 1, protocol.Second, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	message := NewRun([]*Tx{{Body: body}}).Append(nil, Bodies)
+	m := ReadMention(protocol.NewReader(message), g)
+	if clear(message); !bytes.Equal(m.Long.Items[0].Body, body) {
+		t.Error("the body is a part of the message")
+	}
+}
