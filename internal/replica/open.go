@@ -38,9 +38,12 @@ func Open(config Config) (*Replica, error) {
 	if r.Workers > 0 {
 		guessing.Go(func() { guess = r.rebuildNoted() })
 	}
-	last, err := r.replay()
+	last, offered, err := r.replay()
 	if guessing.Wait(); err == nil {
 		err = r.restore(last, guess)
+	}
+	if err == nil {
+		err = r.resumeRetention(last, offered)
 	}
 	if err != nil {
 		return nil, err
@@ -56,12 +59,18 @@ func (r *Replica) Start() {
 	r.machine.Start(r.now.Since, r.chain.base.Block)
 }
 
-// replay reads the log from its mark, and returns the last checkpoint, if any.
-func (r *Replica) replay() (last *history.Checkpoint, err error) {
+// replay reads the log from its mark, and returns the last checkpoint and the last
+// that peers can join from, if any.
+func (r *Replica) replay() (last, offered *history.Checkpoint, err error) {
 	scanner := history.Scanner{Genesis: r.Genesis, Resolve: r.pool.Resolve, Consensus: r.machine.Restore,
-		Segment:    r.replaySegment,
-		Fork:       func(f *lane.Fork) { r.lanes.Accuse(f) },
-		Checkpoint: func(c *history.Checkpoint) { last = c; r.offer(c.Ledger, c.Certificate) }}
+		Segment: r.replaySegment,
+		Fork:    func(f *lane.Fork) { r.lanes.Accuse(f) },
+		Checkpoint: func(c *history.Checkpoint) {
+			if last = c; c.Certificate != nil {
+				offered = c
+			}
+			r.offer(c.Ledger, c.Certificate)
+		}}
 	for from, damaged := r.Log.Mark(wal.OwnerReplica), false; ; damaged = true {
 		var damage *wal.DamageError
 		if err = scanner.Scan(r.Log, from); errors.As(err, &damage) {
@@ -72,7 +81,7 @@ func (r *Replica) replay() (last *history.Checkpoint, err error) {
 		if damaged {
 			r.machine.MarkStale()
 		}
-		return last, err
+		return last, offered, err
 	}
 }
 
@@ -124,8 +133,21 @@ func (r *Replica) restore(last *history.Checkpoint, state ledgerState) error {
 	r.retain(state.checkpoint, false, state.pending)
 	// Nothing that was read may be forgotten before a newer checkpoint is final.
 	r.chain.retained[0].logEnd = max(r.Log.Mark(wal.OwnerReplica), r.Log.First())
+	r.chain.retained[0].window = checkpoint.Window
+	return nil
+}
+
+// resumeRetention prunes, sparing what a peer needs to join from the checkpoint offered.
+func (r *Replica) resumeRetention(last, offered *history.Checkpoint) error {
+	if offered != nil && offered != last {
+		older, err := ledger.DecodeCheckpoint(offered.Ledger)
+		if err != nil {
+			return fmt.Errorf("cannot read the last certified checkpoint: %w", err)
+		}
+		r.chain.retained[0].window = older.Window
+	}
 	// Retention may have to free a full disk before anything can be written.
-	r.Archive.SetFloor(r.chain.retained[0].logEnd, checkpoint.Window)
+	r.Archive.SetFloor(r.chain.retained[0].logEnd, r.chain.retained[0].window)
 	return r.Archive.Maintain()
 }
 

@@ -25,6 +25,7 @@ type retained struct {
 	checkpoint *ledger.Checkpoint
 	pending    []*pool.Tx // pinned in the pool
 	certified  bool
+	window     uint64 // retention spares the feed from here, which a peer needs to join
 	since      time.Duration
 	logEnd     wal.Loc // when it became final
 }
@@ -107,7 +108,7 @@ func (r *Replica) rebase(checkpoint *ledger.Checkpoint, certificate *protocol.Ce
 	}
 	r.store(func() {
 		r.Archive.NoteCheckpoint(checkpoint.Block.Height, r.recorder.Checkpoint(record))
-		r.Archive.SetFloor(record.Mark, checkpoint.Window)
+		r.Archive.SetFloor(record.Mark, oldest.window)
 		r.offer(record.Ledger, certificate)
 	})
 }
@@ -118,7 +119,7 @@ func (r *Replica) retain(checkpoint *ledger.Checkpoint, certified bool, pending 
 		pending[i] = r.pool.Best(tx)
 	}
 	r.pool.Pin(pending)
-	c.retained = append(c.retained, retained{checkpoint, pending, certified, r.now.Since, r.Log.End()})
+	c.retained = append(c.retained, retained{checkpoint, pending, certified, checkpoint.Window, r.now.Since, r.Log.End()})
 	suffices := func(later retained) bool { return later.certified && r.now.Since-later.since > retainFor }
 	for slices.ContainsFunc(c.retained[1:], suffices) || len(c.retained) > maxRetained && r.now.Since-c.retained[1].since > retainFor {
 		r.pool.Unpin(c.retained[0].pending)

@@ -274,8 +274,12 @@ func TestField20ACertifiedBlockLosesToATimeout(t *testing.T) {
 // The others once kept only what followed checkpoints that nobody could join from.
 func TestALaggardIsNeededAfterCheckpointsWithoutCertificates(t *testing.T) {
 	t.Parallel()
-	for _, restart := range []bool{false, true} {
-		direct(t, story(18*second, Fault{Kind: Kill, Who: []int{1}, At: second, For: 17 * second}), func(w *world) {
+	for variant := range 4 {
+		restart, s := variant%2 == 1, story(18*second, Fault{Kind: Kill, Who: []int{1}, At: second, For: 17 * second})
+		if variant >= 2 {
+			s.RetainBytes = 200 << 10
+		}
+		direct(t, s, func(w *world) {
 			w.runUntil(9 * second)
 			w.network.loses = func(_, _ int, message []byte) bool {
 				m, _ := consensus.Decode(message[1:])
