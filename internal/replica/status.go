@@ -62,7 +62,7 @@ func (r *Replica) behind() string {
 		return "setting its clock by the other operators'"
 	case r.joining.active() || r.machine.Status().Behind:
 		return "fetching a checkpoint"
-	case r.machine.Status().Stale:
+	case r.machine.Status().Stale || r.own.stale:
 		return "waiting for a view in which it may vote again"
 	case r.Log.Mark(wal.OwnerReplica) < r.pastDamage:
 		// Until then another restart would leave it stale again.

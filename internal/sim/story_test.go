@@ -321,3 +321,19 @@ func (c *census) counts() map[string]int {
 	}
 	return counts
 }
+
+// For one tick after its renewal, a stale operator once admitted what it did not list.
+func TestWhatAnOperatorAdmitsAsItComesBackIsOrdered(t *testing.T) {
+	t.Parallel()
+	direct(t, story(8*second, Fault{Kind: OldDisk, Who: []int{1}, At: 3 * second, For: 100 * ms, Amount: 500 * ms}), func(w *world) {
+		for w.runUntil(3200 * ms); w.status(1).Behind != "" && w.now < w.Storm; {
+			w.runUntil(w.now + ms/10)
+		}
+		item := w.fresh(4 * second)
+		w.submit([]pool.Item{item}, []int{1}, 0, false)
+		w.runUntil(w.Storm)
+		if _, placed := w.judge.positions[item.ID]; !placed {
+			t.Error("the transaction has no position")
+		}
+	})
+}
