@@ -87,6 +87,8 @@ type Status struct {
 	Starting bool
 	// Stale holds from the discovery of a stale disk until the node may vote again.
 	Stale bool
+	// WasStale holds for good once a stale disk has been found.
+	WasStale bool
 	// Voting means that the node may prepare and commit in View.
 	Voting bool
 	// Behind means that a certificate is known whose chain cannot be fetched.

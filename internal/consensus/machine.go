@@ -231,6 +231,7 @@ func (m *Machine) Status() Status {
 		Final:       m.chain.finalHeight(),
 		Starting:    m.startup != nil,
 		Stale:       m.promises.stale || m.view.number < m.promises.amnesia,
+		WasStale:    m.promises.amnesia > 0,
 		Voting:      m.mayVote(),
 		Behind:      m.repair.behind,
 		Lag:         m.pace.lag,

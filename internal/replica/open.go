@@ -55,6 +55,8 @@ func Open(config Config) (*Replica, error) {
 
 // Start is the Event with which a replica begins.
 func (r *Replica) Start() {
+	// Such a log may end with own segments that were fetched back, and not with the last ones signed.
+	r.own.mustRestart = r.machine.Status().WasStale
 	r.chain.moved = r.now.Since
 	r.machine.Start(r.now.Since, r.chain.base.Block)
 }

@@ -51,11 +51,12 @@ const strandedAfter = 3 * protocol.Second
 
 // ownLane is the state of this operator's reports.
 type ownLane struct {
-	writer   *lane.Writer
-	rejoined bool          // the peers have confirmed that it is safe to sign
-	stale    bool          // they proved the disk stale, and it has no vote yet
-	lonely   int           // its pending references that f or fewer lanes list, as of the last block
-	sealed   time.Duration // when the last segment was due
+	writer      *lane.Writer
+	mustRestart bool          // before the next segment
+	rejoined    bool          // the peers have confirmed that it is safe to sign
+	stale       bool          // they proved the disk stale, and it has no vote yet
+	lonely      int           // its pending references that f or fewer lanes list, as of the last block
+	sealed      time.Duration // when the last segment was due
 
 	refs, push ration
 	forward    bucket
@@ -199,7 +200,7 @@ func (r *Replica) sealLane() {
 		return
 	}
 	r.own.sealed = max(r.own.sealed+interval, r.now.Since-slack)
-	if r.lanes.Stranded(r.chain.result.Time - strandedAfter) {
+	if r.own.mustRestart || r.lanes.Stranded(r.chain.result.Time-strandedAfter) {
 		r.restartLane(r.chain.result.Time)
 	}
 	for more := !r.lanes.Full(); more; more = r.own.writer.Unsealed() > 0 && !r.lanes.Full() {
@@ -256,6 +257,7 @@ func (r *Replica) restartLane(expired protocol.Stamp) {
 		})
 	}
 	r.lanes.Abandon()
+	r.own.mustRestart = false
 	r.counts.LaneRestarts++
 	r.Logger.Info("restarting the lane", "relisted", r.own.writer.Unsealed())
 }

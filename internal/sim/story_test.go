@@ -337,3 +337,19 @@ func TestWhatAnOperatorAdmitsAsItComesBackIsOrdered(t *testing.T) {
 		}
 	})
 }
+
+// It once fetched its own lane back, restarted, and went on from the agreed tip.
+func TestTrapAStaleOperatorThatRestartsAgainDoesNotForkItsLane(t *testing.T) {
+	t.Parallel()
+	direct(t, story(8*second, Fault{Kind: OldDisk, Who: []int{1}, At: 3 * second, For: 100 * ms, Amount: second}), func(w *world) {
+		w.runUntil(2700 * ms)
+		w.network.loses = func(from, _ int, message []byte) bool {
+			m, _ := consensus.Decode(message[1:])
+			_, rejoin := m.(*consensus.Rejoin)
+			return from == 1 && (rejoin || message[0] == replica.TagSegment)
+		}
+		w.runUntil(5 * second)
+		w.machines[1].end(Kill, 0)
+		w.network.loses = nil
+	})
+}
