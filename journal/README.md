@@ -54,12 +54,14 @@ Figures here are those of the time. [The manual](../README.md#manual) has the cu
 | [The pool's garbage](pool-garbage.md) | Holding millions of transactions cheaply for the collector. |
 | [Trade-offs on real machines](trade-offs-on-real-machines.md) | Alternatives run on the same traffic. |
 | [The baseline](baseline.md) | The first working version, beside the present one. |
+| [Timing what users call](interface-timings.md) | Submits, lookups, replay, audits, and a crowd of 10,000 clients. |
 | [Beside CometBFT](cometbft.md) | Rate and wait on one machine, with the same map. |
 
 ## Checking
 
 | Entry | Subject |
 |---|---|
+| [The simulator](simulator.md) | Making a seed cheap, the bugs that seeds found, and proof that it can fail. |
 | [The lab's load and links](lab-load-and-links.md) | Delay in user space, and one schedule for many generators. |
 | [The lab's checker](checker.md) | Judging every pair without visiting every pair. |
 | [An independent check](independent-check.md) | A second checker written from the docs, and what it found. |

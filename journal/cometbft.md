@@ -14,7 +14,7 @@ A small program, which is not in this repository, ran 21 processes of its `node`
 
 | Part | Setting |
 |---|---|
-| Links | A full mesh through a loopback proxy, with the delays of `steady.json` and up to 2 ms of jitter each way. No loss. |
+| Links | A full mesh through a loopback proxy, with the delays of `workloads/world.json` and up to 2 ms of jitter each way. No loss. |
 | Load | Open loop and even: 211 bytes, 1,600 Ed25519 accounts, that file's client sites. 4 s of warm-up, then 20 s scored. |
 | Application | Checks each signature once, in `CheckTx` or else `ProcessProposal`. It stores nothing. |
 | Wait | From the scheduled send to `FinalizeBlock` at a validator in the client's site, plus 1 ms. |
