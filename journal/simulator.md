@@ -27,7 +27,7 @@ the 20 ms seeds, so those stay at one in eight.
 ## Bugs
 
 A seed belongs to the code of its minute and does not replay today, so each bug has a named test. For 1 to 5, 7, 9 and 10 I undid the
-fix in a copy and saw the test fail.
+fix in a copy and saw the test fail; the tests of 12 to 14 failed before their fixes.
 
 | | Bug | Effect | Found by | Test |
 |---|---|---|---|---|
@@ -42,17 +42,41 @@ fix in a copy and saw the test fail.
 | 9 | A checkpoint that is final through a descendant cannot be joined from, yet all before it was pruned. | With f down, a laggard could neither replay nor join, and the chain stopped for good. | 7594 | `TestALaggardIsNeededAfterCheckpointsWithoutCertificates` |
 | 10 | A replayed segment was dated by its frontier, which a liar sets. | It was never pruned, and held back the start of recovery. | 4145 | `TestAReplayedSegmentFromTheFarFutureIsDropped` |
 | 11 | A stopping node dropped events at random, so a stage's result could overtake a dropped one. | A panic on the way down. | A panic in CI; the cause is from reading, not from reproducing it. | `TestNoEventIsPostedAfterAStop` |
+| 12 | Retention spared only the newest checkpoint's window, and the one on offer could be older. | As 9, with retention on. | 107352 | `TestALaggardIsNeededAfterCheckpointsWithoutCertificates` |
+| 13 | For one tick after its renewal, a stale operator said it was in step but listed nothing. | An admitted transaction was dropped. | 109721 | `TestWhatAnOperatorAdmitsAsItComesBackIsOrdered` |
+| 14 | A stale operator fetched its own segments back, restarted again, and went on from the agreed tip. | **An honest operator forked its lane.** | 120425 | `TestTrapAStaleOperatorThatRestartsAgainDoesNotForkItsLane` |
 
 No seed has shown a receipt lost or moved, or a breach of promise 3 or 6.
 
 The fix for 9 is bounded: after eight checkpoints in a row without a certificate, the oldest is let go and the stall is possible again.
+
+The fix for 14 is blunt: a disk that was ever stale restarts its lane at every start. A record of which segments were signed here would be
+exact, but changes the log's format.
+
+## The count
+
+**22,597 seeds (130001 to 152597) at commit c632a23: all passed.** That is short of the 100,000 wanted: the machine was kept quiet
+for other measurements for half an hour, and each late bug started the count again. The last three bugs came in the 16,000 seeds just
+before, so more seeds may well find more.
+
+    go run ./cmd/tidelab sim --seed 130001 --seeds 100000
+
+They covered 121 simulated hours, 220,368 starts, 119,662 view changes, 5,347 joins, 833 rewinds and 6,485 stale disks.
+
+| After the storm | p50 | p99 | Longest |
+|---|---|---|---|
+| Receipts resumed | 0.6 s | 3.2 s | 7.4 s (seed 134365) |
+| All were back | 0.6 s | 8.2 s | 57.8 s (seed 151850) |
+
+So a few runs miss the target of 5 s to resume. I read one like each in earlier sweeps: a laggard that the quorum needed, whose fetch of
+a checkpoint stood still; and an operator waiting for the ration of renewals, one a minute.
 
 ## Failures that changed the simulator and not the system
 
 - An operator that was suspended **and** had a wall clock a year out came back at 1% of real time (seed 8421). That is the clock's
   rule, since only its own wall clock may vouch for a step. The simulator no longer draws the pair, and the docs say so.
 - The judge blamed honest answers to a liar's garbled request, counted memory right after a backlog and while liars still listed,
-  and took a suspended operator's own clock as proof that it was current.
+  and took a suspended operator's own clock as proof that it was current. A probe was rightly refused by a door whose clock was 0.9 s slow (seed 100339).
 
 ## It can fail
 
