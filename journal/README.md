@@ -64,6 +64,8 @@ Figures here are those of the time. [The manual](../README.md#manual) has the cu
 | [The simulator](simulator.md) | Making a seed cheap, the bugs that seeds found, and proof that it can fail. |
 | [The lab's load and links](lab-load-and-links.md) | Delay in user space, and one schedule for many generators. |
 | [The lab's checker](checker.md) | Judging every pair without visiting every pair. |
+| [The liars](liars.md) | Building an adversary strong enough to measure tilt against. |
+| [What the liars broke](what-the-liars-broke.md) | The lies that cost far more time than they should have, and the cures. |
 | [An independent check](independent-check.md) | A second checker written from the docs, and what it found. |
 | [Dissent](dissent-metric.md) | Which number shows a lying peer without an audit. |
 | [What the code relies on](dependency-review.md) | Syncs, TLS, WebSocket and signatures, read against their sources. |
