@@ -148,6 +148,8 @@ func (p *process) Send(to int, class peer.Class, message []byte) {
 	}
 	if sent {
 		p.judge.sent(p.machine, message)
+	} else {
+		p.judge.unsent(p.machine, message)
 	}
 }
 

@@ -19,7 +19,7 @@ type signer struct {
 	mustBeExposed bool
 }
 
-// signed is what has left an operator with its signature.
+// signed is the segments that have left an operator, and the votes that it has tried to send.
 type signed struct {
 	segments  map[uint64]*lane.Header
 	prepares  map[consensus.Rank]protocol.Hash
@@ -78,8 +78,27 @@ func (j *judge) sent(m *machine, message []byte) {
 		}
 		if !m.twin {
 			j.vote(m, decoded)
+			if vote, ok := decoded.(*consensus.Commit); ok {
+				j.commit(m, vote.Commit)
+			}
 		}
 	}
+}
+
+// unsent sees a message that found no link. A vote binds its signer all the same,
+// and may be repeated after a timeout, but it counts towards no quorum yet.
+func (j *judge) unsent(m *machine, message []byte) {
+	if message[0] != replica.TagConsensus || m.twin {
+		return
+	}
+	decoded, err := consensus.Decode(message[1:])
+	if err != nil {
+		j.violate(RuleMessage, "%v sends a malformed message: %v", m, err)
+	}
+	if proposal, ok := decoded.(*consensus.Proposal); ok {
+		decoded = &consensus.Prepare{Name: proposal.Block.Name()}
+	}
+	j.vote(m, decoded)
 }
 
 func (j *judge) segment(p *lane.Packed) {
@@ -132,7 +151,6 @@ func (j *judge) vote(m *machine, message consensus.Message) {
 		if past.commits[rank] = vote.Commit; rank.Above(past.committed) {
 			past.committed = rank
 		}
-		j.commit(m, vote.Commit)
 	case *consensus.Timeout:
 		if past.committed.Above(vote.High) {
 			j.violate(RuleConflict, "%v times out at %v after committing %v", m, vote.High, past.committed)
