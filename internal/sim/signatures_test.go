@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"testing"
+
+	"tidewater/internal/consensus"
+	"tidewater/internal/peer"
+	"tidewater/internal/replica"
+	"tidewater/protocol"
+)
+
+// The judge once saw only the votes that found a link, and so took a repeated commit for a new one.
+func TestVotesAreJudgedInTheOrderSignedThoughLinksAreDown(t *testing.T) {
+	t.Parallel()
+	type step struct {
+		vote   consensus.Message
+		linked bool
+	}
+	commit := &consensus.Commit{Commit: protocol.Commit{Result: protocol.Result{Height: 1000}}}
+	timeout := func(high uint64) consensus.Message {
+		return &consensus.Timeout{Pledge: consensus.Pledge{Next: 1, High: consensus.Rank{Height: high}}, Certificate: &consensus.Prepared{}}
+	}
+	for name, c := range map[string]struct {
+		steps    []step
+		conflict bool
+	}{
+		"an unsent commit repeated after a timeout": {[]step{{commit, false}, {timeout(1000), true}, {commit, true}}, false},
+		"a new commit after a timeout":              {[]step{{timeout(1000), true}, {commit, true}}, true},
+		"a new commit after an unsent timeout":      {[]step{{timeout(1000), false}, {commit, false}}, true},
+		"a timeout below an unsent commit":          {[]step{{commit, false}, {timeout(999), true}}, true},
+	} {
+		w := newWorld(story(5*second), nil)
+		outcome := w.guard(func() {
+			w.begin()
+			w.runUntil(second)
+			p, l := w.machines[0].process, &w.network.pairs[0][1].links[peer.Urgent]
+			ends := l.ends
+			for _, s := range c.steps {
+				if l.ends = ends; !s.linked {
+					l.ends = [2]*process{}
+				}
+				p.Send(1, peer.Urgent, consensus.Encode([]byte{replica.TagConsensus}, s.vote))
+			}
+		})
+		if v := outcome.Violation; (v != nil) != c.conflict || v != nil && v.Rule != RuleConflict {
+			t.Errorf("%s: the judge says %v", name, v)
+		}
+	}
+}
