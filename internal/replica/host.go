@@ -68,6 +68,6 @@ func (h host) Rejoined(stale bool) {
 	if h.own.rejoined, h.own.stale = true, stale; stale {
 		h.Logger.Warn("the disk lacks something that this operator signed; it will vote again in a later view")
 		// An old disk's reports are long ordered, and peers would have to fetch them.
-		h.restartLane(protocol.MaxStamp)
+		h.restartLane(func(protocol.Ref) bool { return true })
 	}
 }

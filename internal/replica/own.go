@@ -201,7 +201,7 @@ func (r *Replica) sealLane() {
 	}
 	r.own.sealed = max(r.own.sealed+interval, r.now.Since-slack)
 	if r.own.mustRestart || r.lanes.Stranded(r.chain.result.Time-strandedAfter) {
-		r.restartLane(r.chain.result.Time)
+		r.restartLane(r.dead())
 	}
 	for more := !r.lanes.Full(); more; more = r.own.writer.Unsealed() > 0 && !r.lanes.Full() {
 		r.publishSegment(r.Author.Seal(r.own.writer, r.now.Clock, r.lanes.Acks()))
@@ -233,10 +233,24 @@ func (r *Replica) publishSegment(s *lane.Segment) {
 	r.checker.Own(s)
 }
 
+// dead returns a test for references that no block after the last final checkpoint
+// can order. Expiry alone does not tell, since a pending reference never expires.
+func (r *Replica) dead() func(protocol.Ref) bool {
+	last := r.chain.retained[len(r.chain.retained)-1]
+	expired := func(ref protocol.Ref) bool { return ref.Expiry() < last.checkpoint.Time }
+	pending := map[protocol.Ref]bool{}
+	for _, tx := range last.pending {
+		if expired(tx.Ref) {
+			pending[tx.Ref] = true
+		}
+	}
+	return func(ref protocol.Ref) bool { return expired(ref) && !pending[ref] }
+}
+
 // restartLane begins a new chain. What the old one listed and the ledger still
 // lacks is listed again first, in the same order, so the lane's testimony on
-// every pending pair stands. That leaves out what expires before expired.
-func (r *Replica) restartLane(expired protocol.Stamp) {
+// every pending pair stands. That leaves out what omit picks.
+func (r *Replica) restartLane(omit func(protocol.Ref) bool) {
 	open, _ := r.lanes.Open()
 	var entries []lane.Entry
 	for _, s := range open {
@@ -253,7 +267,7 @@ func (r *Replica) restartLane(expired protocol.Stamp) {
 		positions = r.Positions(positions[:0], ids)
 		r.list(e.Run, r.now.Clock, pool.Named, func(i int) bool {
 			tx := e.Run.Txs[i]
-			return tx.Body == nil || positions[i] != ledger.NoPosition || tx.Ref.Expiry() < expired
+			return tx.Body == nil || positions[i] != ledger.NoPosition || omit(tx.Ref)
 		})
 	}
 	r.lanes.Abandon()
