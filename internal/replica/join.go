@@ -113,9 +113,7 @@ func (r *Replica) jump(state ledgerState, certificate *protocol.Certificate) {
 	block := state.checkpoint.Block
 	r.Logger.Info("joined from a checkpoint", "height", block.Height, "size", state.checkpoint.Size)
 	r.counts.Joins++
-	for _, old := range r.chain.retained {
-		r.pool.Unpin(old.pending)
-	}
+	passed := r.chain.retained
 	r.chain.retained = nil
 	r.install(state)
 	r.lanes.Prune(block)
@@ -123,5 +121,9 @@ func (r *Replica) jump(state ledgerState, certificate *protocol.Certificate) {
 	r.machine.Jump(r.now.Since, block, certificate)
 	r.store(func() { r.failOn(r.Archive.Append(archive.Page{Certificate: certificate})) })
 	r.rebase(state.checkpoint, certificate, state.pending)
+	// Only now that rebase has pinned what is still pending: this may be the only copy of a body.
+	for _, old := range passed {
+		r.pool.Unpin(old.pending)
+	}
 	r.store(func() { r.recorder.Final(block, certificate) })
 }
