@@ -164,6 +164,15 @@ func (c *Controller) Observe(now time.Duration, load Load) {
 	}
 }
 
+// Recall tells a new Controller the rate that the feed carried before the node
+// restarted. Knowing none, it would take the trickle that follows a blackout for
+// the network's capacity.
+func (c *Controller) Recall(rate float64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.governor.capacity = rate
+}
+
 // Level returns how many transactions a second each account may send now.
 func (c *Controller) Level() float64 {
 	c.mu.Lock()

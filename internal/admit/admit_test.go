@@ -311,3 +311,21 @@ func TestSheddingKeepsOneSendersFramesWhole(t *testing.T) {
 		t.Fatalf("of 900 frames each, the light sender got %d and the heavy one %d", admitted[0], admitted[1])
 	}
 }
+
+func TestARestartRecallsWhatTheFeedCarried(t *testing.T) {
+	const usual = 40_000
+	n := newNetwork(0)
+	n.now, n.delay = 8*time.Second, 900*time.Millisecond
+	for _, operator := range n.operators {
+		operator.Recall(usual)
+	}
+	// The feed comes back as a trickle, while clients send their backlog too.
+	n.run(500*time.Millisecond, usual)
+	n.capacity = usual / 10
+	n.run(4*time.Second, 2*usual)
+	n.capacity = 3 * usual
+	n.run(3*time.Second, 2*usual)
+	if after := n.run(2*time.Second, 2*usual); after.admitted < usual {
+		t.Errorf("admitted under half of the usual rate: %+v", after)
+	}
+}

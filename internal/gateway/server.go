@@ -111,6 +111,7 @@ func New(config Config) *Server {
 		replays:        make(chan struct{}, archiveReplays),
 		readers:        make(chan struct{}, archiveReaders),
 	}
+	s.admission.Recall(s.lastRate())
 	s.readsAhead.SetLimit(archiveReplays)
 	s.verifiers.New = func() any { return protocol.NewTxVerifier(s.network) }
 	s.metrics = newMetrics(config.Metrics, s)
@@ -163,6 +164,21 @@ func (s *Server) countSocket(conn net.Conn, state http.ConnState) {
 	case http.StateHijacked, http.StateClosed:
 		s.sockets.Add(-1)
 	}
+}
+
+// lastRate returns the rate of the archive's newest positions, or 0 if it cannot tell.
+func (s *Server) lastRate() float64 {
+	const positions = 1 << 19 // about a second of a burst
+	head := s.head()
+	from := max(head.Size-min(head.Size, positions), s.archive.First())
+	if from >= head.Size {
+		return 0
+	}
+	first, err := s.archive.At(from)
+	if err != nil {
+		return 0
+	}
+	return float64(head.Size-from) / max((head.Time-first.Entries[0].Time).Duration(), time.Second).Seconds()
 }
 
 func (s *Server) observeLoad() {
