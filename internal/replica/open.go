@@ -71,6 +71,9 @@ func (r *Replica) replay() (last, offered *history.Checkpoint, err error) {
 			if last = c; c.Certificate != nil {
 				offered = c
 			}
+			// A power cut may have kept c and lost the move of the log's mark. Every
+			// scan still forgets the runs below c.Mark here, so nothing new may name them.
+			r.recorder.Raise(c.Mark)
 			r.offer(c.Ledger, c.Certificate)
 		}}
 	for from, damaged := r.Log.Mark(wal.OwnerReplica), false; ; damaged = true {
