@@ -28,6 +28,7 @@ type chain struct {
 	fork  *Fork
 	doubt doubt
 	fetch fetch
+	mend  fetch // times the requests for a gap while fetch serves a block
 }
 
 func from(segments []*Segment, height uint64) []*Segment {

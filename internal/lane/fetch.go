@@ -18,6 +18,8 @@ const (
 	lastRetry  = 800 * time.Millisecond
 	// needLasts is how long a need stands unless it is stated again.
 	needLasts = time.Second
+	// blockFirst is how many turns a lane's gap yields to what a block needs.
+	blockFirst = 4
 )
 
 // Request asks a peer for the segments of a lane with heights in [From, To].
@@ -93,20 +95,22 @@ func (l *Lanes) blocked(lane int) bool {
 func (l *Lanes) Requests() (requests []Request) {
 	for lane := range l.chains {
 		c := &l.chains[lane]
-		want := Request{Lane: lane, From: c.have.Height + 1, Blocking: l.blocked(lane)}
-		switch {
-		case want.Blocking:
+		gap := l.gap(lane)
+		want := gap
+		if want.Blocking = l.blocked(lane); want.Blocking {
 			// Later blocks are likely to need what follows.
 			want.To = c.fetch.needed + maxCutSegments
 			if want.From > c.fetch.needed || want.From <= c.fetch.base || c.fork != nil {
 				want.From = c.fetch.base + 1
 			}
-		case l.Muted(lane):
-			want.To = l.ackedBy(lane, l.g.F()+1)
-		case lane != l.self && c.next(c.have) == nil && c.fork == nil:
-			want.To = l.ackedBy(lane, 1)
-			if c.latest != nil {
-				want.To = max(want.To, c.latest.Height)
+		}
+		// A leader can name a tip that does not exist. If the search for it kept the
+		// lane from growing, its author would seem silent, and with no quorum heard
+		// nobody would blame that leader.
+		covered := want.From == gap.From && want.To >= gap.To
+		if l.due(&c.mend, gap) && c.mend.tries > blockFirst && !covered {
+			for _, gap.Peer = range l.holders(gap, &c.mend) {
+				requests = append(requests, gap)
 			}
 		}
 		if l.due(&c.fetch, want) {
@@ -126,6 +130,22 @@ func (l *Lanes) Requests() (requests []Request) {
 		}
 	}
 	return requests
+}
+
+// gap returns the heights that a lane lacks here, whatever blocks need.
+func (l *Lanes) gap(lane int) Request {
+	c := &l.chains[lane]
+	gap := Request{Lane: lane, From: c.have.Height + 1}
+	switch {
+	case l.Muted(lane):
+		gap.To = l.ackedBy(lane, l.g.F()+1)
+	case lane != l.self && c.next(c.have) == nil && c.fork == nil:
+		gap.To = l.ackedBy(lane, 1)
+		if c.latest != nil {
+			gap.To = max(gap.To, c.latest.Height)
+		}
+	}
+	return gap
 }
 
 func (l *Lanes) due(f *fetch, want Request) bool {

@@ -104,7 +104,9 @@ func (l *Lanes) Wanted(h *Header, hash protocol.Hash) bool {
 	}
 	// Operators would hand one from the far future round for ever, as no cut takes it.
 	timely := h.Frontier >= l.watermark-staleAfter && h.Frontier <= l.now.Clock+staleAfter
-	return timely && !l.Muted(h.Lane) || h.Height <= max(c.fetch.needed+maxCutSegments, l.ackedBy(h.Lane, l.g.F()+1))
+	// And so they would an old one, if a need that has lapsed still let it in.
+	needed := h.Height <= c.fetch.needed+maxCutSegments && l.now.Since-c.fetch.neededAt <= needLasts
+	return timely && !l.Muted(h.Lane) || needed || h.Height <= l.ackedBy(h.Lane, l.g.F()+1)
 }
 
 // Add takes in a segment that is in the log.

@@ -1,0 +1,52 @@
+package lane
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/consensus"
+	"tidewater/protocol"
+)
+
+// One such proposal once made a lane look silent for good, so that no quorum was heard and its leader stayed.
+func TestATipThatDoesNotExistLeavesAGapToBeMended(t *testing.T) {
+	holder, asker := newWorld(t), newWorld(t)
+	holder.round(nothing, 1)
+	last := holder.round(nothing, 1)[1]
+	asker.lanes.Add(last)
+	cut := slices.Clone(genesis)
+	cut[1] = consensus.Tip{Height: 1, Hash: protocol.Hash{1}}
+	for asker.now.Since < time.Second {
+		asker.lanes.Check(genesis, cut, 2)
+		asker.pass(10 * time.Millisecond)
+		for _, request := range asker.lanes.Requests() {
+			for s := range holder.lanes.Answer(request) {
+				asker.lanes.Add(s)
+			}
+		}
+	}
+	if asker.lanes.Frontier(1) != last.Frontier {
+		t.Error("the lane's gap was never fetched")
+	}
+}
+
+// Two operators once fetched a dead lane's last segments from each other whenever one dropped them.
+func TestALapsedNeedLetsNoOldSegmentIn(t *testing.T) {
+	w := newWorld(t)
+	first, old := w.round(nothing), w.round(nothing)[1]
+	w.pass(time.Minute)
+	final := tips(w.round(nothing))
+	final[1] = consensus.Tip{}
+	w.lanes.Finalize(&consensus.Block{Cut: final})
+	cut := slices.Clone(final)
+	cut[1] = tips(first)[1]
+	w.lanes.Check(final, cut, 2)
+	if !w.lanes.Wanted(&old.Header, old.Hash) {
+		t.Error("what follows a segment that a block needs is not wanted")
+	}
+	w.pass(2 * needLasts)
+	if w.lanes.Wanted(&old.Header, old.Hash) {
+		t.Error("an old segment that no block needs is wanted")
+	}
+}
