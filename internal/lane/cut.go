@@ -128,6 +128,14 @@ func (l *Lanes) Check(parent, proposed []consensus.Tip, leader int) consensus.Ve
 			return consensus.Invalid
 		}
 	}
+	// The leader may have pruned a tip that trails the watermark, so its acks cannot
+	// bind the cut. The n-f other tips still include 2f+1 honest ones.
+	watermark := (&consensus.Block{Cut: proposed}).Watermark()
+	for lane := range cut {
+		if cut[lane].tip.Frontier < watermark {
+			cut[lane].acks = nil
+		}
+	}
 	for lane := range cut {
 		if _, owed := l.owed(cut, lane); owed {
 			// Not Invalid: the leader's evidence of a fork may be on its way.

@@ -50,3 +50,27 @@ func TestALapsedNeedLetsNoOldSegmentIn(t *testing.T) {
 		t.Error("an old segment that no block needs is wanted")
 	}
 }
+
+// A restarted voter once held a liar's old tip that the leader had pruned, and waited for ever on its acks.
+func TestAnOldTipsAcksDoNotSplitVotersFromTheLeader(t *testing.T) {
+	w := newWorld(t)
+	old := w.writers[3].Seal(start, []uint64{1 << 60, 1 << 60, 1 << 60, 1 << 60, 1 << 60})
+	w.lanes.Add(old)
+	first := w.round(nothing, 0, 1, 2, 4)
+	parent := tips(first)
+	parent[3] = old.after(consensus.Tip{})
+	// Two honest tips acknowledge a segment of lane 2 that the cut leaves out.
+	acks := slices.Clone(nothing)
+	acks[2] = first[2].Height + 1
+	cut := slices.Clone(parent)
+	for _, lane := range []int{0, 1} {
+		s := w.writers[lane].Seal(w.now.Clock+1, acks)
+		w.lanes.Add(s)
+		cut[lane] = s.after(parent[lane])
+	}
+	held := w.lanes.Check(parent, cut, 4)
+	w.lanes.Prune(&consensus.Block{Cut: []consensus.Tip{3: parent[3], 4: {}}})
+	if pruned := w.lanes.Check(parent, cut, 4); held != consensus.Valid || pruned != consensus.Valid {
+		t.Errorf("the verdict is %d with the old tip, and %d without", held, pruned)
+	}
+}
