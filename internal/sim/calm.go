@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/archive"
 	"tidewater/internal/pool"
 	"tidewater/protocol"
 )
@@ -68,10 +69,28 @@ func (m *machine) trouble() string {
 		return fmt.Sprintf("does not vote: %+v", status.Consensus)
 	case now-m.judge.finalFrontier(m.operator) > protocol.Second*3/2:
 		return "has a lane that blocks do not take"
-	case len(p.archive.Missing()) > 0:
+	case slices.ContainsFunc(p.archive.Missing(), func(hole archive.Range) bool { return !m.prunedEverywhere(hole) }):
 		return fmt.Sprintf("lacks the positions %v", p.archive.Missing())
 	}
+	if holes := p.replica.Holes(); len(p.archive.Missing()) > 0 && (holes.Pruned == 0 || holes.Fetching+holes.Lost > 0) {
+		return fmt.Sprintf("does not know that %v is pruned: %+v", p.archive.Missing(), holes)
+	}
 	return ""
+}
+
+// prunedEverywhere reports whether no honest operator holds any of a range, and
+// more than f of them deleted it on purpose.
+func (w *world) prunedEverywhere(r archive.Range) bool {
+	pruned := 0
+	for _, m := range w.honest() {
+		if m.process == nil || !slices.Equal(m.process.archive.Holes(r), []archive.Range{r}) {
+			return false
+		}
+		if m.process.archive.First() >= r.To {
+			pruned++
+		}
+	}
+	return pruned > w.genesis.F()
 }
 
 func (m *machine) lose() {
