@@ -4,7 +4,7 @@ The tag `baseline` is commit 0b39b9aa889a: the first that ran end to end and bui
 
 ## One machine
 
-`tidelab run steady.json --rate-scale 0.13334 --time-scale 0.15`: 21 operators and the generator on an otherwise idle 32-core
+`tidelab run` with the map and traffic of `workloads/world.json`: 21 operators and the generator on an otherwise idle 32-core
 virtual machine, 20,000 tx/s for 9 s and then 53,000 for 9 s. Baseline and 00ceb08 ran alternately. The host's other tenants
 took 68, 29 and 2 CPU-seconds from the baseline's runs, and 66, 15 and 1 from the others.
 

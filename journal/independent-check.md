@@ -43,7 +43,7 @@ No run of the real product showed a false proof, a moved or repeated position, a
 | Beside the hostile workload at n = 9 and 3,000 tx/s | 66923eb | 2120747111 | 127 |
 | Joining a run of 60,000 tx/s late, at n = 5: 2.4 million positions | 66923eb | 1447358788 | 129 |
 
-The witness has not run at 150,000 tx/s or across machines. Its streams carry little load, and a killed process loses nothing that it wrote, so a missing sync would pass.
+In those runs a killed process loses nothing that it wrote, so a missing sync would pass. It also [watched real power cuts](fault-runs-on-real-machines.md) at 150,000 tx/s.
 
 ## That it can fail
 

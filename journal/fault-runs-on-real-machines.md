@@ -1,0 +1,54 @@
+# Every fault in one run, on real machines
+
+## The run
+
+21 machines on the world map at 150,000 tx/s for 166 s, with 30% of clients retrying. In turn: five liars; those five lose power a second
+apart at 400,000 tx/s, the leader last; they return 40 s later, one with an empty disk and one with an old one; a pause; an even split
+for 8 s; and all 21 lose power for 5 s. Power cuts dropped unsynced writes. `tidelab check` judged all 24 million positions, and
+`test/witness` sent and judged its own traffic beside it.
+
+It ran twice, with one seed and one schedule, before and after the fixes below and [the simulator's](simulator.md#the-count).
+
+| | 557ae0d | 8c93aa7 |
+|---|---|---|
+| `tidelab check` | **Failed**: 39,706 breaches of promise 4 | **Failed**: 25,000 |
+| Any other promise | Held | Held |
+| The witness, with a bound of 15 s set before the first run | Passed (seed 3516031626) | Passed (2309420754) |
+| Its longest wait, outage included | 10.5 s | 10.7 s |
+| Five die at 400,000 tx/s | Nothing refused; p99 1,622 ms | 495,243 refused; waits up to 3.1 s |
+| After the blackout: refusals end | about 22 s after the restart | 15 s |
+| Refused in that phase | 2,655,920 | 1,759,602 |
+| Inversions in that phase | 62 | 0 |
+
+I did not find out why the second run shed load when five died and the first did not. It had one change of leader there, and the feed
+fell over 2 s behind. Several lane fixes lie between the two, so I cannot rule out that one of them is the cause.
+
+## The breach
+
+`tidelab` allows 5 s from the moment that the processes are started again. Every breach that it showed was a transaction stamped in the last
+0.2 s before the power went. They were ordered, but late.
+
+| Step | Time |
+|---|---|
+| Start-up | 1.9 to 4.8 s, median 2.7 |
+| Connecting, agreeing on clocks, and hearing from a quorum | 0.8 to 1 s |
+| Relaying what only some lanes had synced, behind the clients' retries | The rest |
+
+A separate, shorter run with timers started in 1.2 to 2.1 s. Three quarters of that was rebuilding the IDs that may still be repeated: the
+archive keeps no IDs, so 1.5 million bodies are read and hashed. That is the price of [ten bytes a transaction](archive-layout.md).
+**It is not fixed.** The options, none built:
+
+- Log the window's IDs with each checkpoint, which adds 32 B to each transaction's 230.
+- Connect and set the clock while the ledger is rebuilt, which would save up to a second.
+- Keep the door shut until the old backlog is out.
+
+## The slow return
+
+A split of the same length was over in 3 s, so the fault lay in what a restart forgets. The governor knew no capacity, took the first
+trickle for it, and grew by about 8% a second while the lag stayed near its target. It now starts from the rate of the archive's newest
+positions (588aa20). My first test of that passed without the fix: the model only showed the slow climb once I gave it a lag of 900 ms.
+Starting from half the old rate did worse in the model, and was not run.
+
+## What it cost
+
+The work on real machines, all of it, took SPENT core-hours. Two large starts failed for want of capacity and cost 33 each.
