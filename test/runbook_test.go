@@ -4,14 +4,19 @@ import (
 	"bytes"
 	"encoding/hex"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"tidewater/internal/history"
+	"tidewater/internal/pool"
 )
 
 // get returns an operator's answer to an HTTP call, with status 0 if there is none.
@@ -146,6 +151,29 @@ func (n *network) wipe(t *testing.T, operator int) {
 	n.restart(t, operator)
 }
 
+// reportOf returns the first block in an operator's reports that lists the
+// transaction at a position, and the header of a segment there that does.
+func (n *network) reportOf(t *testing.T, operator int, position uint64) (height uint64, header []byte) {
+	t.Helper()
+	ref := readFeed(t, dial(t, n.Genesis), position+1)[position].Ref
+	_, reports := n.get(operator, "/v1/reports")
+	err := history.Read(strings.NewReader(reports), n.Genesis, func(b history.Block) error {
+		for _, segment := range slices.Concat(b.Segments...) {
+			for _, entry := range segment.Entries {
+				if slices.ContainsFunc(entry.Run.Txs, func(tx *pool.Tx) bool { return tx.Ref == ref }) {
+					height, header = b.Block.Height, segment.Header.Append(nil)
+					return errEnough
+				}
+			}
+		}
+		return nil
+	})
+	if !errors.Is(err, errEnough) {
+		t.Fatalf("the reports of operator %d do not list position %d: %v", operator, position, err)
+	}
+	return height, header
+}
+
 func TestDamageIsRefetchedAndTheAuditStitchesReports(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t)
@@ -156,12 +184,18 @@ func TestDamageIsRefetchedAndTheAuditStitchesReports(t *testing.T) {
 	whole, damaged := []byte("an old transaction"), []byte("an odd transaction")
 	n.submitOld(t, string(whole))
 	succeed(t, n.dir, "submit", "past the damage")
+	// Reports need only references. A body that came after its reference has a
+	// record of its own, and damage to that makes no hole. So damage a report too.
+	height, header := n.reportOf(t, 0, 1)
+	broken := bytes.Clone(header)
+	broken[len(broken)-1] ^= 1
 	must(t, n.Stop(0))
 	n.rewrite(t, 0, whole, damaged)
+	n.rewrite(t, 0, header, broken)
 	n.restart(t, 0)
 	n.await(t, 0, "/v1/positions/1", http.StatusOK, hex.EncodeToString(whole))
 
-	failWith(t, "the reports lack blocks", n.dir, "audit", "--reports", n.Genesis.Operators[0].ClientURL)
+	failWith(t, fmt.Sprintf("the reports lack blocks %d to", height), n.dir, "audit", "--reports", n.Genesis.Operators[0].ClientURL)
 	n.awaitLog(t, 0, "ERROR", "stored reports are damaged")
 	if out := succeed(t, n.dir, "audit"); !strings.Contains(out, "Blocks 1 to") || !strings.Contains(out, "from position 0") {
 		t.Errorf("the audit says: %s", out)

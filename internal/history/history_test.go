@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -166,6 +168,45 @@ func TestAnExportPassesOverAJoinThatMissedOneBlock(t *testing.T) {
 	s.block(true, false)
 	if got := s.heights(s.export(0, 1, math.MaxUint64)); !slices.Equal(got, []uint64{1, 3}) {
 		t.Errorf("the export has the blocks %v", got)
+	}
+}
+
+func TestADamagedBodyMakesAHoleOnlyIfItsRecordIsTheRuns(t *testing.T) {
+	for late, want := range map[bool][]uint64{false: {1, 3}, true: {1, 2, 3}} {
+		s, dir := newStory(t), t.TempDir()
+		log, err := wal.Open(disk.OS{}, dir, wal.Options{})
+		s.must(err)
+		s.Recorder = NewRecorder(log)
+		s.block(true, false)
+		items := s.items(1)
+		if late {
+			s.Segment(s.seal([]pool.Item{{Ref: items[0].Ref}}), false)
+			s.Bodies(s.pool.Resolve(pool.MentionOf(items)).Txs)
+		} else {
+			s.Segment(s.seal(items), true)
+		}
+		s.block(true, false)
+		s.block(true, false)
+		s.must(log.Close()) // an open log reads its latest records from memory
+		log, err = wal.Open(disk.OS{}, dir, wal.Options{})
+		s.must(err)
+		defer log.Close()
+		files, err := filepath.Glob(filepath.Join(dir, "*.log"))
+		s.must(err)
+		content, err := os.ReadFile(files[0])
+		s.must(err)
+		content[bytes.Index(content, items[0].Body)] ^= 1
+		s.must(os.WriteFile(files[0], content, 0o600))
+
+		var data bytes.Buffer
+		if err := Export(&data, log, s.g, 0, 1, math.MaxUint64); !errors.Is(err, wal.ErrDamaged) {
+			t.Errorf("late %v: the export ended with %v", late, err)
+		}
+		var got []uint64
+		s.must(Read(&data, s.g, func(b Block) error { got = append(got, b.Block.Height); return nil }))
+		if !slices.Equal(got, want) {
+			t.Errorf("late %v: the export has the blocks %v, want %v", late, got, want)
+		}
 	}
 }
 
