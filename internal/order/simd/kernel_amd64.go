@@ -65,7 +65,10 @@ func (k Kernel) Leads(leads, target, row []protocol.Stamp, bar protocol.Stamp) i
 // Prefetch starts loading a row into the cache.
 func Prefetch(row []protocol.Stamp) { prefetch(&row[0], len(row)) }
 
-// Touch starts loading the cache line at p.
+// Touch starts loading the cache line at p. Nothing is read, so p may be the
+// last byte of its object.
+//
+//go:nocheckptr
 func Touch[T any](p *T) { prefetch((*protocol.Stamp)(unsafe.Pointer(p)), 1) }
 
 //go:noescape
