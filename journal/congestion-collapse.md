@@ -21,6 +21,9 @@ Once a client's frames reach operators a second apart, every remedy for a missin
 I changed all four together, and the clients' flush from 5 ms to 8. The next run carried 400,000 tx/s for two minutes with nothing
 refused. I do not know which change mattered most, or that the collapse cannot recur at a higher offer.
 
+Two such runs were checked. At about 288102e the burst had p50 549 ms, p99 893 and a worst 10 s of 1,245; at fa1efdc, 494, 668 and 942.
+Nothing between them was aimed at this, so I take the gap for chance.
+
 ## Shedding
 
 Three designs, each run with more offered than the network could carry:

@@ -51,4 +51,4 @@ Starting from half the old rate did worse in the model, and was not run.
 
 ## What it cost
 
-The work on real machines, all of it, took SPENT core-hours. Two large starts failed for want of capacity and cost 33 each.
+The work on real machines, all of it, took 460 core-hours. Two large starts failed for want of capacity and cost 33 each.

@@ -161,7 +161,7 @@ func (n *network) reportOf(t *testing.T, operator int, position uint64) (height 
 		for _, segment := range slices.Concat(b.Segments...) {
 			for _, entry := range segment.Entries {
 				if slices.ContainsFunc(entry.Run.Txs, func(tx *pool.Tx) bool { return tx.Ref == ref }) {
-					height, header = b.Block.Height, segment.Header.Append(nil)
+					height, header = b.Block.Height, segment.Append(nil)
 					return errEnough
 				}
 			}
