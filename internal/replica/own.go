@@ -259,19 +259,55 @@ func (r *Replica) restartLane(omit func(protocol.Ref) bool) {
 	entries = append(entries, r.own.writer.Restart()...)
 	var ids []protocol.ID
 	var positions []uint64
+	var runs []*pool.Run
+	var placed []*pool.Tx
 	for _, e := range entries {
 		ids = ids[:0]
 		for _, tx := range e.Run.Txs {
 			tx.Listed, ids = false, append(ids, tx.ID)
 		}
 		positions = r.Positions(positions[:0], ids)
-		r.list(e.Run, r.now.Clock, pool.Named, func(i int) bool {
-			tx := e.Run.Txs[i]
-			return tx.Body == nil || positions[i] != ledger.NoPosition || omit(tx.Ref)
-		})
+		skip := func(i int) bool { return e.Run.Txs[i].Body == nil || omit(e.Run.Txs[i].Ref) }
+		// A position that is not final may be lost, and the testimony needed after all.
+		r.list(e.Run, r.now.Clock, pool.Named, func(i int) bool { return positions[i] < r.chain.result.Size || skip(i) })
+		before := len(placed)
+		for i, tx := range e.Run.Txs {
+			if !tx.Listed && !tx.Done && !skip(i) {
+				placed = append(placed, tx)
+			}
+		}
+		if len(placed) > before {
+			runs = append(runs, e.Run)
+		}
 	}
+	r.relistOtherSignatures(runs, placed)
 	r.lanes.Abandon()
 	r.own.mustRestart = false
 	r.counts.LaneRestarts++
 	r.Logger.Info("restarting the lane", "relisted", r.own.writer.Unsealed())
+}
+
+// relistOtherSignatures takes transactions whose IDs have final positions, and lists
+// those whose own references were not output. A block may yet take the old chain and
+// make them pending, and this may be the only copy of their bodies. After a join the
+// others are a whole backlog, and only the order's stage can tell which is which.
+func (r *Replica) relistOtherSignatures(runs []*pool.Run, placed []*pool.Tx) {
+	if len(placed) == 0 {
+		return
+	}
+	for _, run := range runs {
+		r.pool.Hold(run)
+	}
+	orderer := r.chain.orderer
+	r.Env.Go(Order, func() Event {
+		unordered := orderer.Unordered(placed)
+		return func() {
+			for _, run := range runs {
+				if len(unordered) > 0 {
+					r.list(run, r.now.Clock, pool.Named, func(i int) bool { return !unordered[run.Txs[i].Ref] })
+				}
+				r.pool.Release(run)
+			}
+		}
+	})
 }

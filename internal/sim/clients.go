@@ -67,17 +67,22 @@ func (w *world) nextItem() pool.Item {
 		return w.fresh(100*time.Millisecond + w.upTo(w.MaxExpiry))
 	}
 	old := sent[len(sent)-1-min(w.random.IntN(len(sent)), w.random.IntN(20))]
-	body := slices.Clone(old.Body)
-	signature := body[len(body)-ed25519.SignatureSize:]
 	switch w.random.IntN(3) {
 	case 0:
 		return old
 	case 1:
-		if copy(signature, w.signAgain(old.ID)); !body.Verify(w.genesis.Network(), old.ID) {
-			panic("sim: a second signature is not valid")
-		}
-	default:
-		signature[w.random.IntN(len(signature))] ^= 1
+		return w.resign(old)
+	}
+	body := slices.Clone(old.Body)
+	body[len(body)-ed25519.SignatureSize+w.random.IntN(ed25519.SignatureSize)] ^= 1
+	return w.newItem(body)
+}
+
+// resign returns a transaction with another valid signature.
+func (w *world) resign(old pool.Item) pool.Item {
+	body := slices.Concat(old.Body[:len(old.Body)-ed25519.SignatureSize], w.signAgain(old.ID))
+	if !body.Verify(w.genesis.Network(), old.ID) {
+		panic("sim: a second signature is not valid")
 	}
 	return w.newItem(body)
 }

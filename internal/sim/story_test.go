@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/consensus"
+	"tidewater/internal/peer"
 	"tidewater/internal/pool"
 	"tidewater/internal/replica"
 	"tidewater/protocol"
@@ -78,10 +79,16 @@ func TestField02OldAndEmptyDisksWhileRunningAndHalted(t *testing.T) {
 	}
 }
 
-func isAsk(message []byte) bool {
+// carries reports whether a message is agreement's, and of one kind.
+func carries[M consensus.Message](message []byte) bool {
 	m, _ := consensus.Decode(message[1:])
-	_, ask := m.(*consensus.Ask)
-	return ask
+	_, is := m.(M)
+	return is && message[0] == replica.TagConsensus
+}
+
+// deliver hands over a message that the script held back.
+func (w *world) deliver(from, to int, message []byte) {
+	w.machines[to].process.receive(w.machines[from].process, peer.Lane, message)
 }
 
 func TestField03TwinsLeaveEvidence(t *testing.T) {
@@ -100,7 +107,7 @@ func TestField03TwinsLeaveEvidence(t *testing.T) {
 		reach(first)
 		// Both resume from one disk, and no peer can warn either of the other.
 		w.network.loses = func(from, _ int, message []byte) bool {
-			return from == 3 && message[0] != replica.TagClock && !isAsk(message)
+			return from == 3 && message[0] != replica.TagClock && !carries[*consensus.Ask](message)
 		}
 		first.end(Kill, 0)
 		twin.end(Kill, 0)
