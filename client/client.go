@@ -33,6 +33,10 @@ type Config struct {
 	// Forward sends each transaction to one node, which passes it on. That saves
 	// bandwidth, but the node sees the transaction first and can delay it.
 	Forward bool
+	// Gather is the least time between two frames of Submit calls, unless the first
+	// was full. A call on an idle client never waits. The default is 0.5 ms. Longer
+	// makes fewer frames, which cost the client and every operator less.
+	Gather time.Duration
 	// Lifetime is how far ahead Sign sets the expiry. The default is 10 s, or
 	// half of the network's cap if that is less.
 	Lifetime time.Duration
@@ -80,6 +84,7 @@ func New(config Config) (*Client, error) {
 		return nil, errors.New("client: Config.Genesis is missing")
 	}
 	config.Lifetime = cmp.Or(config.Lifetime, min(10*time.Second, g.Params.MaxExpiry.Duration()/2))
+	config.Gather = cmp.Or(config.Gather, 500*time.Microsecond)
 	config.Patience = cmp.Or(config.Patience, 10*time.Second)
 	config.MaxPending = cmp.Or(config.MaxPending, 1_000_000)
 	config.Forward = config.Forward || len(config.Relays) > 0

@@ -100,6 +100,22 @@ func TestConcurrentSubmitsShareFrames(t *testing.T) {
 	}
 }
 
+func TestABusyClientKeepsItsFramesApart(t *testing.T) {
+	const gather = 50 * time.Millisecond
+	f := newFakeNetwork(t, 5)
+	c := f.dial(t, client.Config{Gather: gather})
+	txs := f.sign(t, 2000, 8, 20*time.Second)
+	var calls sync.WaitGroup
+	began := time.Now()
+	for _, tx := range txs {
+		calls.Go(func() { f.mustSubmit(t, c, tx) })
+	}
+	calls.Wait()
+	if frames, took := len(f.received(0)), time.Since(began); frames > 1+int(took/gather) {
+		t.Errorf("%d frames were sent in %v", frames, took)
+	}
+}
+
 func TestField10RetryGetsTheSamePosition(t *testing.T) {
 	f := newFakeNetwork(t, 5)
 	c := f.dial(t, client.Config{})

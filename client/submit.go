@@ -2,15 +2,10 @@ package client
 
 import (
 	"context"
-	"time"
 
+	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
-
-// gatherGap is the least time between two frames made of Submit calls. A call
-// on an idle client never waits, and a busy client sends full frames, which
-// operators handle and report far more cheaply than single transactions.
-const gatherGap = 500 * time.Microsecond
 
 // gatherQueue is how many calls queue without blocking. Those that block still join
 // the same frame, and a longer queue would be most of an idle client's memory.
@@ -61,13 +56,14 @@ func (c *Client) gather() {
 			return
 		}
 		size := protocol.SubmitOverhead + len(group[0].tx)
-		for len(c.gathered) > 0 && len(group) < protocol.MaxFrameItems && size+protocol.MaxTxSize <= protocol.MaxClientFrame {
+		full := false
+		for len(c.gathered) > 0 && !full {
 			s := <-c.gathered
 			group, size = append(group, s), size+len(s.tx)
+			full = len(group) == protocol.MaxFrameItems || size+protocol.MaxTxSize > protocol.MaxClientFrame
 		}
-		c.sendGroup(group)
-		if len(c.gathered) == 0 {
-			time.Sleep(gatherGap)
+		if c.sendGroup(group); !full {
+			wait.Sleep(c.ctx, c.config.Gather)
 		}
 	}
 }
