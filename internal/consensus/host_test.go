@@ -38,6 +38,8 @@ type node struct {
 	maxStep time.Duration
 	// keep, if set, is how many final blocks the machine keeps for its peers.
 	keep int
+	// muteWhileStale stops its lane until it may vote, as a replica does.
+	muteWhileStale bool
 	// cheat, if set, changes each cut that this node proposes.
 	cheat func(parent *Block, cut []Tip)
 
@@ -114,7 +116,7 @@ func (n *node) restartOn(d disk) {
 }
 
 func (n *node) onTick() {
-	if n.reporting {
+	if n.reporting && (!n.muteWhileStale || !n.machine.Status().Stale) {
 		frontier := protocol.SpanOf(n.now)
 		n.disk.frontiers[n.operator] = frontier
 		n.whenDurable(func() {

@@ -47,7 +47,9 @@ type pace struct {
 	lag time.Duration
 	// Nothing that happened before excusedUntil is held against the leader.
 	excusedUntil time.Duration
-	heardQuorum  bool
+	// Nor is it blamed before graceUntil, though its silence counts meanwhile.
+	graceUntil  time.Duration
+	heardQuorum bool
 	// blaming is this tick's verdict on the leader, and blamed that of any tick.
 	blaming, blamed bool
 
@@ -92,7 +94,7 @@ func (m *Machine) judge() {
 	m.measureLag(elapsed)
 	m.relax()
 
-	p.blaming = m.now > p.excusedUntil && m.leaderFails()
+	p.blaming = m.now > max(p.excusedUntil, p.graceUntil) && m.leaderFails()
 	p.blamed = p.blamed || p.blaming
 	var next uint64
 	switch {
@@ -117,6 +119,10 @@ func (m *Machine) excuse(elapsed time.Duration) {
 	uneven := max(m.quorumSilence(), elapsed)
 	cutOff := uneven > baseSilence+patienceTicks*m.tick
 	p.slack -= p.slack / 1024 * (1024 * min(elapsed, slackDecay) / slackDecay)
+	if m.repair.oldest.gap != (gap{}) && len(m.chain.pending) > 0 {
+		// A laggard's lanes stand still for want of final blocks, whatever the load.
+		uneven = elapsed
+	}
 	if uneven > outage+patienceTicks*m.tick {
 		p.slack = baseSilence
 	} else {
@@ -127,7 +133,7 @@ func (m *Machine) excuse(elapsed time.Duration) {
 	case !p.heardQuorum:
 		// Until a lane is heard, its silence counts from the start.
 		p.heardQuorum = m.startup == nil && !cutOff && m.host.Supported() > 0
-		p.excusedUntil, p.slack = m.now+bootGrace, 0
+		p.excusedUntil, p.graceUntil, p.slack = m.now, m.now+bootGrace, 0
 	case cutOff || m.catchingUp():
 		p.excusedUntil = max(p.excusedUntil, m.now)
 	}
@@ -147,7 +153,7 @@ func (m *Machine) measureLag(elapsed time.Duration) {
 	certified := m.chain.tip().Watermark()
 	p.due = max(p.due, certified)
 	switch {
-	case m.now <= p.excusedUntil:
+	case m.now <= max(p.excusedUntil, p.graceUntil):
 		p.due = certified
 	case m.now-m.view.enteredAt > m.allowance()/2:
 		p.due += protocol.SpanOf(elapsed * 3 / 2)
@@ -169,7 +175,7 @@ func (m *Machine) leaderFails() bool {
 	// A leader that starves a few honest nodes leaves finality to the liars. Those
 	// nodes wish to leave. If nobody does, commits are late because others are
 	// still executing, and a new leader would not help.
-	waited := m.now - max(m.chain.ordered[i].committedAt, m.pace.excusedUntil)
+	waited := m.now - max(m.chain.ordered[i].committedAt, m.pace.excusedUntil, m.pace.graceUntil)
 	if m.othersWantOut() {
 		return m.pace.lag+waited > m.allowance()+baseSilence
 	}

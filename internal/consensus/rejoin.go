@@ -9,7 +9,9 @@ import (
 const (
 	askInterval = 200 * time.Millisecond
 	// An operator is granted two renewals at once, and then one each renewalCost.
-	renewalCost = time.Minute
+	// Past that it waits until the view is renewableAge old, which all who ask share.
+	renewalCost  = time.Minute
+	renewableAge = 20 * time.Second
 	// leavingPatience is how many resend intervals a change of view may take.
 	leavingPatience = 6
 )
@@ -139,25 +141,30 @@ func (m *Machine) onRejoin(from int, request *Rejoin) {
 	if request.View != m.view.number || m.pace.blaming {
 		return
 	}
-	if peer.renewing != m.view.number+1 && m.quorumCanVote() {
-		if !peer.renewals.allows(m.now, renewalCost) {
+	if peer.renewing != m.view.number+1 && m.canOrder() {
+		if peer.renewals.allows(m.now, renewalCost) {
+			peer.renewals.spend(m.now, renewalCost)
+		} else if m.now-m.view.enteredAt < renewableAge {
 			return
 		}
-		peer.renewals.spend(m.now, renewalCost)
 		peer.renewing = m.view.number + 1
 	}
 	m.view.renewUntil = m.now + 2*m.resendInterval()
 }
 
-// quorumCanVote reports whether a quorum is heard and has not left this view. If
-// not, a renewal interrupts nothing and is not rationed.
-func (m *Machine) quorumCanVote() bool {
-	able := 0
+// canOrder reports whether enough lanes are heard for the watermark, and a quorum
+// of their authors has not left this view. If not, a renewal interrupts nothing and
+// is not rationed.
+func (m *Machine) canOrder() bool {
+	heard, able := 0, 0
 	for operator := range m.peers {
-		pledge := m.peers[operator].pledge
-		if (pledge == nil || pledge.Next <= m.view.number) && m.silence(operator) <= m.resendInterval() {
+		if m.silence(operator) > m.resendInterval() {
+			continue
+		}
+		heard++
+		if pledge := m.peers[operator].pledge; pledge == nil || pledge.Next <= m.view.number {
 			able++
 		}
 	}
-	return able >= m.genesis.Quorum()
+	return able >= m.genesis.Quorum() && heard >= m.genesis.N()-m.genesis.F()
 }
