@@ -31,8 +31,11 @@ type chain struct {
 	ordering, ordered, sealing, sealed, published int
 
 	result   protocol.Result // of the last block published
-	moved    time.Duration   // when a step was last sealed
 	retained []retained
+
+	// moved trails the clock by the time lost in waiting for peers: see notePace.
+	moved, looked time.Duration
+	starved       bool
 }
 
 type step struct {
@@ -129,6 +132,21 @@ func (r *Replica) execute() {
 			i = c.published - 1 // a checkpoint has renumbered the steps
 		}
 	}
+	c.notePace(r.now.Since)
+}
+
+// notePace adds up the time for which a final block waits while both stages are
+// idle, less the time for which they work. Peers that have pruned can still supply
+// blocks at a trickle, and that must not pass for catching up.
+func (c *chain) notePace(now time.Duration) {
+	waiting := c.sealed < len(c.steps) && c.steps[c.sealed].final
+	switch {
+	case !waiting:
+		c.moved = now
+	case !c.starved:
+		c.moved = min(c.moved+2*(now-c.looked), now)
+	}
+	c.looked, c.starved = now, waiting && c.ordering == c.ordered && c.sealing == c.sealed
 }
 
 // inEpoch returns an Event that does f unless the steps were started over.
@@ -204,7 +222,7 @@ func (r *Replica) seal(s *step) bool {
 		sealed := sealer.Seal(ordered)
 		return r.inEpoch(epoch, func() {
 			s.sealed, s.executedAt = sealed, r.now.Clock
-			r.chain.sealed, r.chain.moved = r.chain.sealed+1, r.now.Since
+			r.chain.sealed++
 			r.machine.Executed(r.now.Since, s.hash, sealed.Result)
 		})
 	})

@@ -200,12 +200,23 @@ func (r *Replica) sealLane() {
 		return
 	}
 	r.own.sealed = max(r.own.sealed+interval, r.now.Since-slack)
-	if r.own.mustRestart || r.lanes.Stranded(r.chain.result.Time-strandedAfter) {
+	if r.own.mustRestart || r.stranded() {
 		r.restartLane(r.dead())
 	}
 	for more := !r.lanes.Full(); more; more = r.own.writer.Unsealed() > 0 && !r.lanes.Full() {
 		r.publishSegment(r.Author.Seal(r.own.writer, r.now.Clock, r.lanes.Acks()))
 	}
+}
+
+// stranded reports whether the final blocks have long passed the lane by. The ledger
+// tells what need not be listed again, so it catches up first. But peers take no more
+// of such a lane, so a short one does not wait while the watermark stands still.
+func (r *Replica) stranded() bool {
+	watermark := r.chain.result.Time
+	if _, txs := r.lanes.Open(); txs <= lane.MaxSegmentTxs && !r.following() {
+		watermark = r.lanes.Watermark()
+	}
+	return r.lanes.Stranded(watermark - strandedAfter)
 }
 
 func (r *Replica) publishSegment(s *lane.Segment) {
