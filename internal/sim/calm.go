@@ -12,9 +12,11 @@ import (
 
 const (
 	// After the storm, receipts must resume within resumeWithin, and every honest
-	// operator be back within settleWithin. Renewals are rationed to one a minute.
-	resumeWithin = 30 * time.Second
-	settleWithin = 150 * time.Second
+	// operator be back within settleWithin. Each twin that is still running may lead in
+	// turn, or spoil an honest leader's view, and adds perTwin to the first.
+	resumeWithin = 5 * time.Second
+	perTwin      = 2500 * time.Millisecond
+	settleWithin = 60 * time.Second
 	// From then on a transaction is ordered everywhere within orderWithin.
 	orderWithin = 5 * time.Second
 	// drainWithin covers the time for which an operator keeps things for its peers.
@@ -118,8 +120,13 @@ func (w *world) calm() {
 			m.lose()
 		}
 	}
-	healed := w.trueTime()
-	w.outcome.Resumed = w.await(RuleProgress, resumeWithin, func(m *machine) string {
+	healed, limit := w.trueTime(), resumeWithin
+	for _, operator := range w.Twins {
+		if slices.ContainsFunc(w.machines, func(m *machine) bool { return m.operator == operator && !m.lost }) {
+			limit += perTwin
+		}
+	}
+	w.outcome.Resumed = w.await(RuleProgress, limit, func(m *machine) string {
 		if w.judge.finalTime() < healed {
 			return "sees nothing new become final, and " + m.trouble()
 		}

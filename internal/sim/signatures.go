@@ -138,8 +138,12 @@ func (j *judge) vote(m *machine, message consensus.Message) {
 	past := &j.signers[m.operator]
 	switch vote := message.(type) {
 	case *consensus.Prepare:
-		if earlier, repeated := past.prepares[vote.Rank]; repeated && earlier != vote.Block {
+		earlier, repeated := past.prepares[vote.Rank]
+		if repeated && earlier != vote.Block {
 			j.violate(RuleConflict, "%v prepares two blocks at %v", m, vote.Rank)
+		}
+		if !repeated && vote.View < past.timedOut {
+			j.violate(RuleConflict, "%v prepares at %v after its timeout to view %d", m, vote.Rank, past.timedOut)
 		}
 		past.prepares[vote.Rank] = vote.Block
 	case *consensus.Commit:

@@ -17,6 +17,7 @@ func TestVotesAreJudgedInTheOrderSignedThoughLinksAreDown(t *testing.T) {
 		linked bool
 	}
 	commit := &consensus.Commit{Commit: protocol.Commit{Result: protocol.Result{Height: 1000}}}
+	prepare := &consensus.Prepare{Name: consensus.Name{Rank: consensus.Rank{Height: 1000}}}
 	timeout := func(high uint64) consensus.Message {
 		return &consensus.Timeout{Pledge: consensus.Pledge{Next: 1, High: consensus.Rank{Height: high}}, Certificate: &consensus.Prepared{}}
 	}
@@ -24,10 +25,12 @@ func TestVotesAreJudgedInTheOrderSignedThoughLinksAreDown(t *testing.T) {
 		steps    []step
 		conflict bool
 	}{
-		"an unsent commit repeated after a timeout": {[]step{{commit, false}, {timeout(1000), true}, {commit, true}}, false},
-		"a new commit after a timeout":              {[]step{{timeout(1000), true}, {commit, true}}, true},
-		"a new commit after an unsent timeout":      {[]step{{timeout(1000), false}, {commit, false}}, true},
-		"a timeout below an unsent commit":          {[]step{{commit, false}, {timeout(999), true}}, true},
+		"an unsent commit repeated after a timeout":  {[]step{{commit, false}, {timeout(1000), true}, {commit, true}}, false},
+		"a new commit after a timeout":               {[]step{{timeout(1000), true}, {commit, true}}, true},
+		"a new commit after an unsent timeout":       {[]step{{timeout(1000), false}, {commit, false}}, true},
+		"an unsent prepare repeated after a timeout": {[]step{{prepare, false}, {timeout(1000), true}, {prepare, true}}, false},
+		"a new prepare after a timeout":              {[]step{{timeout(1000), true}, {prepare, true}}, true},
+		"a timeout below an unsent commit":           {[]step{{commit, false}, {timeout(999), true}}, true},
 	} {
 		w := newWorld(story(5*second), nil)
 		outcome := w.guard(func() {
