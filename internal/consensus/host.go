@@ -93,6 +93,9 @@ type Status struct {
 	Voting bool
 	// Behind means that a certificate is known whose chain cannot be fetched.
 	Behind bool
+	// Deadlocked lists the operators that say their disks are stale, if they are too many
+	// for the others to renew the view and nothing has become final for a while.
+	Deadlocked []int
 	// Lag is how far the leader trails, and Allowance how far it may.
 	Lag, Allowance time.Duration
 	// ViewChanges counts the views entered since Start.

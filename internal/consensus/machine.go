@@ -57,6 +57,8 @@ type peerState struct {
 	renewals budget
 	// renewing is one more than the view that it was granted a renewal of.
 	renewing uint64
+	// It counts as asking for a renewal until askingUntil.
+	askingUntil time.Duration
 
 	// It is passed over as leader until barredUntil.
 	barredUntil time.Duration
@@ -234,6 +236,7 @@ func (m *Machine) Status() Status {
 		WasStale:    m.promises.amnesia > 0,
 		Voting:      m.mayVote(),
 		Behind:      m.repair.behind,
+		Deadlocked:  m.deadlocked(),
 		Lag:         m.pace.lag,
 		Allowance:   m.allowance(),
 		ViewChanges: m.viewChanges,

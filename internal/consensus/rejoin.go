@@ -14,6 +14,8 @@ const (
 	renewableAge = 20 * time.Second
 	// leavingPatience is how many resend intervals a change of view may take.
 	leavingPatience = 6
+	// A request for a renewal stands for askingLasts resend intervals, which outlasts that.
+	askingLasts = leavingPatience + 2
 )
 
 // startup is the exchange that opens every start, because an old copy of a disk
@@ -138,7 +140,10 @@ func (m *Machine) requestRenewal() {
 // leader stays, so a liar gains no seat by asking.
 func (m *Machine) onRejoin(from int, request *Rejoin) {
 	peer := &m.peers[from]
-	if request.View != m.view.number || m.pace.blaming {
+	if request.View != m.view.number {
+		return
+	}
+	if peer.askingUntil = m.now + askingLasts*m.resendInterval(); m.pace.blaming {
 		return
 	}
 	if peer.renewing != m.view.number+1 && m.canOrder() {
@@ -167,4 +172,23 @@ func (m *Machine) canOrder() bool {
 		}
 	}
 	return able >= m.genesis.Quorum() && heard >= m.genesis.N()-m.genesis.F()
+}
+
+// deadlocked returns the stale operators if no quorum is left to renew the view for them.
+// One that asks for a renewal is stale unless it has timed out, which is what a renewal needs.
+func (m *Machine) deadlocked() (stale []int) {
+	if m.now-max(m.repair.finalAt, m.view.enteredAt) < leavingPatience*m.resendInterval() {
+		return nil
+	}
+	for operator := range m.peers {
+		peer := &m.peers[operator]
+		asking := m.now < peer.askingUntil || operator == m.self && m.view.number < m.promises.amnesia
+		if asking && (peer.pledge == nil || peer.pledge.Next <= m.view.number) {
+			stale = append(stale, operator)
+		}
+	}
+	if len(stale) <= m.genesis.N()-m.genesis.Quorum() {
+		return nil
+	}
+	return stale
 }

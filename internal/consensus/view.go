@@ -47,6 +47,9 @@ func (m *Machine) enter(number uint64) {
 	if Leader(m.genesis, number) != m.leader() {
 		m.depose()
 	}
+	for operator := range m.peers {
+		m.peers[operator].askingUntil = 0
+	}
 	m.view = newViewState(number, m.now)
 	m.viewChanges++
 	m.changed = true

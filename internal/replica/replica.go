@@ -113,6 +113,7 @@ type Replica struct {
 	grown      bool          // the lanes have changed since agreement last looked
 	lastWork   time.Duration // when any lane last listed something
 	proposed   time.Duration
+	halted     string // why the network cannot resume by itself, or empty
 }
 
 // Turn takes in what has happened since the last one: the client frames in order
@@ -149,6 +150,7 @@ func (r *Replica) Tick() {
 	r.tickJoining()
 	status := r.machine.Status()
 	r.own.stale = status.Stale
+	r.noteDeadlock(status)
 	r.Author.Observe(status)
 	r.failOn(status.Err)
 }

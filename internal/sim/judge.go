@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"slices"
 
 	"tidewater/internal/consensus"
 	"tidewater/internal/pool"
@@ -20,6 +21,7 @@ const (
 	RuleContent  = "only valid transactions, once each"
 	RuleConflict = "no conflicting signatures"
 	RuleStale    = "a stale disk is found out"
+	RuleAlarm    = "no false alarm"
 	RuleTime     = "agreed time follows true time"
 	RuleHalt     = "no operator halts"
 	RulePanic    = "no operator panics"
@@ -176,6 +178,14 @@ func (j *judge) readBack(m *machine) string {
 		}
 	}
 	return ""
+}
+
+// alarmed demands that an operator blames stale disks for a halt only if they are faulty.
+func (j *judge) alarmed(p *process) {
+	blamed := p.replica.Status().Consensus.Deadlocked
+	if !p.twin && slices.ContainsFunc(blamed, func(operator int) bool { return !j.machines[operator].faulty() }) {
+		j.violate(RuleAlarm, "%v says that the stale disks of %v have halted the network", p.machine, blamed)
+	}
 }
 
 func (j *judge) finalTime() protocol.Stamp {

@@ -71,6 +71,7 @@ func (p *process) start() {
 	})
 	p.every(time.Second, func() {
 		p.report()
+		p.judge.alarmed(p)
 		if err := p.archive.Maintain(); err != nil {
 			p.Fail(err)
 		}
