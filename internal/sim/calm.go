@@ -16,7 +16,7 @@ const (
 	// turn, or spoil an honest leader's view, and adds perTwin to the first.
 	resumeWithin = 5 * time.Second
 	perTwin      = 2500 * time.Millisecond
-	settleWithin = 60 * time.Second
+	settleWithin = 150 * time.Second // an old disk that forks its lane is benched for a minute or two
 	// From then on a transaction is ordered everywhere within orderWithin.
 	orderWithin = 5 * time.Second
 	// drainWithin covers the time for which an operator keeps things for its peers.
