@@ -33,6 +33,8 @@ type Machine struct {
 	repair   repair
 	startup  *startup // nil once the exchange is over
 
+	onlyCheckpoints bool // see CommitOnlyCheckpoints
+
 	viewChanges uint64
 	conflicts   []Conflict
 	err         error
@@ -209,6 +211,13 @@ func (m *Machine) Executed(now time.Duration, block protocol.Hash, result protoc
 		m.commit()
 		m.advance()
 	}
+}
+
+// CommitOnlyCheckpoints holds back, or lets go, the commits of blocks that take no
+// checkpoint. While enough operators hold them back, the next block to get a
+// certificate is one that a laggard can join from.
+func (m *Machine) CommitOnlyCheckpoints(only bool) {
+	m.changed, m.onlyCheckpoints = m.changed || only != m.onlyCheckpoints, only
 }
 
 // advance does all that the state allows. Handlers only record what they learn,

@@ -201,7 +201,7 @@ func (m *Machine) inherit(parent *entry) *entry {
 
 func (m *Machine) commit() {
 	for _, e := range m.chain.ordered {
-		if e.result != nil && !e.committed {
+		if e.result != nil && !e.committed && (!m.onlyCheckpoints || e.result.Checkpoint != protocol.Hash{}) {
 			m.signCommit(e)
 		}
 	}

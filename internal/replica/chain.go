@@ -129,6 +129,7 @@ func (r *Replica) execute() {
 				return
 			}
 			r.publish(c.steps[c.published : i+1])
+			r.guardCheckpoint()
 			i = c.published - 1 // a checkpoint has renumbered the steps
 		}
 	}
@@ -223,10 +224,29 @@ func (r *Replica) seal(s *step) bool {
 		return r.inEpoch(epoch, func() {
 			s.sealed, s.executedAt = sealed, r.now.Clock
 			r.chain.sealed++
+			r.guardCheckpoint()
 			r.machine.Executed(r.now.Since, s.hash, sealed.Result)
 		})
 	})
 	return true
+}
+
+// guardCheckpoint keeps the last checkpoint that peers can join from among those
+// retained. A liar whom the quorum needs could otherwise commit all blocks but the
+// checkpoints until it is gone, and whoever was away could never come back.
+func (r *Replica) guardCheckpoint() {
+	c, uncertified := &r.chain, 0
+	for _, kept := range c.retained {
+		if uncertified++; kept.certified {
+			uncertified = 0
+		}
+	}
+	for _, s := range c.steps[min(c.published, c.sealed):c.sealed] { // a rewind seals published steps again
+		if s.sealed.Checkpoint != nil {
+			uncertified++
+		}
+	}
+	r.machine.CommitOnlyCheckpoints(uncertified >= maxRetained)
 }
 
 // chaseBodies asks for what the outputs from s on still lack. At least f+1

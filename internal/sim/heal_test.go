@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/consensus"
 	"tidewater/internal/replica"
+	"tidewater/protocol"
 )
 
 // A block now and then once passed for progress, so the laggard waited 6 s to join.
@@ -48,4 +50,27 @@ func TestAStrandedLaneThatIsNeededRestartsBeforeItsOperatorHasCaughtUp(t *testin
 		}
 		w.network.loses = nil
 	})
+}
+
+// While the quorum needs it, a liar can deny every checkpoint its certificate. The
+// others once let go of the last that had one, and the laggard could never come back.
+func TestALaggardIsNeededAfterALiarSpoilsEveryCheckpoint(t *testing.T) {
+	t.Parallel()
+	for _, restart := range []bool{false, true} {
+		direct(t, story(45*second, Fault{Kind: Kill, Who: []int{1}, At: second, For: 44 * second}), func(w *world) {
+			w.runUntil(9 * second)
+			w.network.loses = func(from, _ int, message []byte) bool {
+				m, _ := consensus.Decode(message[1:])
+				commit, ok := m.(*consensus.Commit)
+				return from == 0 && (ok && commit.Result.Checkpoint != protocol.Hash{} || carries[*consensus.Finalized](message))
+			}
+			w.runUntil(w.Storm - 100*ms)
+			w.network.loses = nil
+			if w.machines[0].lose(); restart {
+				for _, m := range w.honest() {
+					m.end(Kill, 0)
+				}
+			}
+		})
+	}
 }
