@@ -7,8 +7,6 @@ package localnet
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -133,27 +131,3 @@ func params(operators, cores int, tick time.Duration) protocol.Params {
 }
 
 func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
-
-// FreePorts returns the first of count free loopback ports in a row. They lie
-// below the range of outgoing connections, which could otherwise take the port
-// of an operator while it restarts.
-func FreePorts(count int) (first int, err error) {
-	for range 50 {
-		first = 10000 + rand.N(20000)
-		if err = probe(first, count); err == nil {
-			break
-		}
-	}
-	return first, err
-}
-
-func probe(first, count int) error {
-	for port := first; port < first+count; port++ {
-		listener, err := net.Listen("tcp", loopback(port))
-		if err != nil {
-			return fmt.Errorf("ports %d to %d are needed (choose others with --port): %w", first, first+count-1, err)
-		}
-		listener.Close()
-	}
-	return nil
-}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"strings"
 	"syscall"
@@ -17,6 +16,7 @@ import (
 
 	"tidewater/client"
 	"tidewater/internal/disk"
+	"tidewater/internal/localnet"
 	"tidewater/protocol"
 )
 
@@ -50,12 +50,10 @@ func newNetwork(t *testing.T) *network {
 	t.Cleanup(cancel)
 	n := &network{T: t, ctx: ctx}
 	var draft protocol.Genesis
-	var reserved []net.Listener
 	address := func() string {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
+		port, err := localnet.FreePorts(1)
 		n.must(err)
-		reserved = append(reserved, l)
-		return l.Addr().String()
+		return fmt.Sprint("127.0.0.1:", port)
 	}
 	for i := range n.operators {
 		n.disks = append(n.disks, disk.NewMemory(uint64(i)))
@@ -67,7 +65,6 @@ func newNetwork(t *testing.T) *network {
 	}
 	g, err := protocol.NewGenesis(draft)
 	n.must(err)
-	closeAll(reserved)
 	for i := range n.configs {
 		n.configs[i].Genesis = g
 		n.start(i)

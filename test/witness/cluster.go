@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"tidewater/internal/localnet"
 )
 
 const stopLimit = 10 * time.Second
@@ -36,17 +38,6 @@ type process struct {
 	err      error
 }
 
-// reserve listens on a port below the range that outgoing connections take,
-// so that it is still free when its operator restarts.
-func reserve() (listener net.Listener, err error) {
-	for range 100 {
-		if listener, err = net.Listen("tcp", fmt.Sprintf("127.0.0.1:%d", 12000+rand.IntN(20000))); err == nil {
-			break
-		}
-	}
-	return listener, err
-}
-
 func (c *cluster) file(operator int, name string) string {
 	return filepath.Join(c.folder, fmt.Sprintf("operator-%02d", operator), name)
 }
@@ -66,16 +57,12 @@ func newCluster(ctx context.Context, program, folder string, n int, d *rand.Rand
 	c := &cluster{program: program, folder: folder, verdict: v, processes: make([]*process, n), paths: make([][]*path, n)}
 	// Many operators on one machine cannot keep the default tick.
 	assemble := []string{"genesis", "assemble", "--tick", fmt.Sprintf("%dms", max(10, n*n/8))}
+	port, err := localnet.FreePorts(2 * n)
+	if err != nil {
+		return nil, err
+	}
 	for i := range n {
-		var addresses [2]string
-		for j := range addresses {
-			listener, err := reserve()
-			if err != nil {
-				return nil, err
-			}
-			defer listener.Close()
-			addresses[j] = listener.Addr().String()
-		}
+		addresses := [2]string{fmt.Sprint("127.0.0.1:", port+i), fmt.Sprint("127.0.0.1:", port+n+i)}
 		key := c.file(i, "operator.key")
 		if err := os.MkdirAll(filepath.Dir(key), 0o700); err != nil {
 			return nil, err

@@ -9,17 +9,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"net/http"
 	"os/exec"
-	"strconv"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/lab/scene"
+	"tidewater/internal/localnet"
 )
 
 // Config says how to start the operators.
@@ -130,32 +128,15 @@ func (f *Fleet) fail(format string, args ...any) {
 	f.failures = append(f.failures, fmt.Sprintf(format, args...))
 }
 
-// LocalAddresses finds free ports on the loopback interface. They lie below the range from which the system draws
-// for outgoing connections, so they stay free while an operator is down.
+// LocalAddresses finds ports on the loopback interface that stay free while an operator is down.
 func LocalAddresses(operators int) ([]scene.Address, error) {
-	const host, lowest, highest, attempts = "127.0.0.1", 10_000, 30_000, 50
-	var err error
-	for range attempts {
-		first := lowest + rand.IntN(highest-lowest)
-		if err = tryPorts(host, first, operators*scene.Ports); err != nil {
-			continue
-		}
-		addresses := make([]scene.Address, operators)
-		for i := range addresses {
-			addresses[i] = scene.Address{Host: host, Port: first + i*scene.Ports}
-		}
-		return addresses, nil
+	first, err := localnet.FreePorts(operators * scene.Ports)
+	if err != nil {
+		return nil, err
 	}
-	return nil, fmt.Errorf("found no %d free ports in a row: %w", operators*scene.Ports, err)
-}
-
-func tryPorts(host string, first, count int) error {
-	for port := first; port < first+count; port++ {
-		listener, err := net.Listen("tcp", net.JoinHostPort(host, strconv.Itoa(port)))
-		if err != nil {
-			return err
-		}
-		listener.Close()
+	addresses := make([]scene.Address, operators)
+	for i := range addresses {
+		addresses[i] = scene.Address{Host: "127.0.0.1", Port: first + i*scene.Ports}
 	}
-	return nil
+	return addresses, nil
 }
