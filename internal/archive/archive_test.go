@@ -374,7 +374,7 @@ func FuzzRecords(f *testing.F) {
 	}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if p, err := decodePiece(data); err == nil {
-			if proven, _, err := r.load([]part{{Range: p.Range, piece: p}}); err == nil && !slices.Equal(proven.Entries, r.entries[p.From:p.To]) {
+			if proven, _, err := r.load([]part{{Range: p.Range, piece: p}}, nil); err == nil && !slices.Equal(proven.Entries, r.entries[p.From:p.To]) {
 				t.Fatal("a false piece was verified")
 			}
 		}

@@ -19,6 +19,9 @@ const (
 
 var readBuffers = sync.Pool{New: func() any { return new([maxReadBytes]byte) }}
 
+// rooms take the bodies that are read only to be hashed.
+var rooms = sync.Pool{New: func() any { return new([]byte) }}
+
 // stretch is bodies that follow each other both in the log and in the answer.
 type stretch struct {
 	loc  wal.Loc
@@ -29,12 +32,19 @@ func (s stretch) end() wal.Loc { return s.loc + wal.Loc(len(s.into)) }
 
 // readBodies returns the slots' bodies, unverified. Bodies lie in the order of
 // their arrival, which is close to that of the feed, so few reads get them all.
-func readBodies(log *wal.Log, slots []slot) ([]protocol.Tx, error) {
+// They are put in room, which grows to fit them, unless it is nil.
+func readBodies(log *wal.Log, slots []slot, room *[]byte) ([]protocol.Tx, error) {
 	total := 0
 	for _, s := range slots {
 		total += int(s.length)
 	}
-	all, offset := make([]byte, total), 0
+	if room == nil {
+		room = new([]byte)
+	}
+	if len(*room) < total {
+		*room = make([]byte, total)
+	}
+	all, offset := *room, 0
 	txs, stretches := make([]protocol.Tx, len(slots)), []stretch(nil)
 	for i, s := range slots {
 		end := offset + int(s.length)

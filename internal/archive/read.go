@@ -86,10 +86,10 @@ func (a *Archive) Entries(from, to uint64) ([]protocol.Entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	const share = 1 << 15
+	const share = pieceEntries
 	entries := make([]protocol.Entry, to-from)
 	var workers errgroup.Group
-	workers.SetLimit(min(runtime.GOMAXPROCS(0), 8))
+	workers.SetLimit(min(2*runtime.GOMAXPROCS(0), 16))
 	for start := from; start < to; start += share {
 		workers.Go(func() error {
 			for r := (Range{start, min(start+share, to)}); r.From < r.To; {
@@ -120,11 +120,16 @@ func (a *Archive) readDisk(r Range, b budget) (*protocol.Proven, error) {
 	if err != nil {
 		return nil, err
 	}
-	p, span, err := a.load(parts)
+	var room *[]byte
+	if !b.bodies {
+		room = rooms.Get().(*[]byte)
+		defer rooms.Put(room)
+	}
+	p, span, err := a.load(parts, room)
 	if errors.Is(err, wal.ErrDamaged) || errors.Is(err, wal.ErrPruned) {
 		// Find the parts to blame. The first may yet be served.
 		for i := len(parts) - 1; i >= 0; i-- {
-			if p, span, err = a.load(parts[i : i+1]); err != nil {
+			if p, span, err = a.load(parts[i:i+1], room); err != nil {
 				err = a.lose(parts[i].table, parts[i].piece.Range, err)
 			}
 		}
@@ -196,8 +201,8 @@ func (a *Archive) locate(position uint64) (part, error) {
 }
 
 // load rebuilds the entries of adjoining parts and verifies them.
-func (a *Archive) load(parts []part) (*protocol.Proven, *protocol.Span, error) {
-	p, err := a.rebuild(parts)
+func (a *Archive) load(parts []part, room *[]byte) (*protocol.Proven, *protocol.Span, error) {
+	p, err := a.rebuild(parts, room)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -208,13 +213,13 @@ func (a *Archive) load(parts []part) (*protocol.Proven, *protocol.Span, error) {
 	return p, span, nil
 }
 
-func (a *Archive) rebuild(parts []part) (*protocol.Proven, error) {
+func (a *Archive) rebuild(parts []part, room *[]byte) (*protocol.Proven, error) {
 	first, last := parts[0], parts[len(parts)-1]
 	slots := make([]slot, 0, last.To-first.From)
 	for _, p := range parts {
 		slots = append(slots, p.piece.slots[p.From-p.piece.From:p.To-p.piece.From]...)
 	}
-	txs, err := readBodies(a.log, slots)
+	txs, err := readBodies(a.log, slots, room)
 	if err != nil {
 		return nil, err
 	}
@@ -290,7 +295,7 @@ func (a *Archive) Around(position uint64) (Page, error) {
 		return Page{}, err
 	}
 	found.Range, _ = found.piece.group(position)
-	p, span, err := a.load([]part{found})
+	p, span, err := a.load([]part{found}, nil)
 	if err != nil {
 		return Page{}, a.lose(found.table, found.piece.Range, err)
 	}

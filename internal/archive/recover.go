@@ -46,14 +46,16 @@ func (a *Archive) followCatalogs() (catalogs []*catalog, err error) {
 // searchCatalogs scans the whole log, which is short unless a catalog is
 // damaged. Each catalog repeats the one before, so little is lost with it.
 func (a *Archive) searchCatalogs() (catalogs []*catalog, err error) {
-	err = a.scan(0, wal.KindCatalog, wal.KindCatalog, func(record wal.Record) error {
+	err = a.scan(0, wal.KindCatalog, wal.KindCatalog, func(record wal.Record) func() error {
 		c, err := decodeRecord(record, wal.KindCatalog, decodeCatalog)
-		if err == nil {
-			c.shelf.loc = record.Loc
-			catalogs = slices.DeleteFunc(catalogs, func(old *catalog) bool { return old.shelf.number >= c.shelf.number })
-			catalogs = append(catalogs, c)
+		return func() error {
+			if err == nil {
+				c.shelf.loc = record.Loc
+				catalogs = slices.DeleteFunc(catalogs, func(old *catalog) bool { return old.shelf.number >= c.shelf.number })
+				catalogs = append(catalogs, c)
+			}
+			return err
 		}
-		return err
 	})
 	return catalogs, err
 }
@@ -80,17 +82,21 @@ func (a *Archive) restore(catalogs []*catalog) {
 	a.dropPruned()
 }
 
-// scan visits some kinds of record, reporting damage and going on past it.
-func (a *Archive) scan(from wal.Loc, lowest, highest wal.Kind, visit func(wal.Record) error) error {
+// scan visits some kinds of record as wal.Log.ScanAhead does, reporting damage and
+// going on past it.
+func (a *Archive) scan(from wal.Loc, lowest, highest wal.Kind, prepare func(wal.Record) func() error) error {
 	for {
-		err := a.log.ScanKinds(from, lowest, highest, func(record wal.Record) error {
-			err := visit(record)
-			if errors.Is(err, wal.ErrDamaged) {
-				a.options.OnDamage(err)
-			} else if !errors.Is(err, wal.ErrPruned) {
-				return err
+		err := a.log.ScanAhead(from, lowest, highest, func(record wal.Record) func() error {
+			visit := prepare(record)
+			return func() error {
+				err := visit()
+				if errors.Is(err, wal.ErrDamaged) {
+					a.options.OnDamage(err)
+				} else if !errors.Is(err, wal.ErrPruned) {
+					return err
+				}
+				return nil
 			}
-			return nil
 		})
 		damage, ok := errors.AsType[*wal.DamageError](err)
 		if !ok {
@@ -101,35 +107,40 @@ func (a *Archive) scan(from wal.Loc, lowest, highest wal.Kind, visit func(wal.Re
 	}
 }
 
-// replay puts one record back into the open table.
-func (a *Archive) replay(record wal.Record) error {
+// replay reads one record, and returns what puts it back into the open table.
+func (a *Archive) replay(record wal.Record) func() error {
 	if record.Kind == wal.KindNote {
-		n, err := decodeRecord(record, wal.KindNote, decodeNote)
-		if err == nil {
-			a.sealIfFull(0, record.Loc)
-			a.indexNote(record.Loc, *n)
+		return func() error {
+			n, err := decodeRecord(record, wal.KindNote, decodeNote)
+			if err == nil {
+				a.sealIfFull(0, record.Loc)
+				a.indexNote(record.Loc, *n)
+			}
+			return err
 		}
-		return err
 	}
 	piece, err := decodeRecord(record, wal.KindPiece, decodePiece)
 	if err != nil {
-		return err
+		return func() error { return err }
 	}
-	a.advance(piece.certificate)
 	// The IDs come from the bodies. A damaged one would be indexed under a wrong
 	// key, so the tree is checked now. The signatures wait for a reader.
-	p, err := a.rebuild([]part{{Range: piece.Range, piece: piece}})
-	if err != nil {
-		return err
+	p, err := a.rebuild([]part{{Range: piece.Range, piece: piece}}, nil)
+	if err == nil {
+		if _, err = p.Span(); err != nil {
+			err = damagef("positions %d to %d: %w", piece.From, piece.To-1, err)
+		}
 	}
-	if _, err := p.Span(); err != nil {
-		return damagef("positions %d to %d: %w", piece.From, piece.To-1, err)
+	return func() error {
+		if a.advance(piece.certificate); err != nil {
+			return err
+		}
+		oldest := record.Loc
+		for _, s := range piece.slots {
+			oldest = min(oldest, s.loc)
+		}
+		a.sealIfFull(len(p.Entries), record.Loc)
+		a.index(record.Loc, p.Entries, p.Txs, oldest)
+		return nil
 	}
-	oldest := record.Loc
-	for _, s := range piece.slots {
-		oldest = min(oldest, s.loc)
-	}
-	a.sealIfFull(len(p.Entries), record.Loc)
-	a.index(record.Loc, p.Entries, p.Txs, oldest)
-	return nil
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
+	"sync"
 
 	"tidewater/internal/consensus"
 	"tidewater/internal/lane"
@@ -17,6 +19,8 @@ type Scanner struct {
 	Genesis *protocol.Genesis
 	// Resolve makes a run from a mention that has its items.
 	Resolve func(pool.Mention) *pool.Run
+	// Hurry spreads the hashing over every core. Resolve is then given drafts.
+	Hurry bool
 
 	Segment    func(*lane.Segment)
 	Fork       func(*lane.Fork)
@@ -33,7 +37,31 @@ func (s *Scanner) Scan(log *wal.Log, from wal.Loc) error {
 	if s.runs == nil {
 		s.runs = map[wal.Loc]*pool.Run{}
 	}
-	return log.ScanKinds(from, wal.KindRun, wal.KindFork, s.visit)
+	if s.Hurry {
+		return log.ScanAhead(from, wal.KindRun, wal.KindFork, s.prepare)
+	}
+	return log.ScanKinds(from, wal.KindRun, wal.KindFork, func(record wal.Record) error { return s.prepare(record)() })
+}
+
+// prepare hashes a run's bodies, which is most of a scan's work, on any goroutine.
+func (s *Scanner) prepare(record wal.Record) func() error {
+	if record.Kind != wal.KindRun {
+		return func() error { return s.visit(record) }
+	}
+	logged, err := s.readRun(record)
+	return func() error {
+		if err == nil {
+			s.run(logged, record.Loc)
+		}
+		return unreadable(record, err)
+	}
+}
+
+func unreadable(record wal.Record, err error) error {
+	if err != nil {
+		return fmt.Errorf("cannot read the record at log address %d: %w", record.Loc, err)
+	}
+	return nil
 }
 
 func open(record wal.Record) *protocol.Reader {
@@ -63,8 +91,6 @@ func (s *Scanner) visit(record wal.Record) error {
 	}
 	r := open(record)
 	switch {
-	case record.Kind == wal.KindRun:
-		s.run(r, record)
 	case record.Kind == wal.KindSegment:
 		s.segment(r, record.Loc)
 	case record.Kind == wal.KindFork && s.Fork != nil:
@@ -81,45 +107,78 @@ func (s *Scanner) visit(record wal.Record) error {
 			s.Checkpoint(c)
 		}
 	}
-	if err := r.Err(); err != nil {
-		return fmt.Errorf("cannot read the record at log address %d: %w", record.Loc, err)
-	}
-	return nil
+	return unreadable(record, r.Err())
 }
 
-func (s *Scanner) run(r *protocol.Reader, record wal.Record) {
-	var items []pool.Item
-	var locs []wal.Loc
+// loggedRun is a run's record, as far as it can be read without the records before it.
+type loggedRun struct {
+	// It has either a draft or items.
+	mention  pool.Mention
+	items    []pool.Item
+	borrowed []borrowedItem
+	offsets  []uint32 // of each body in the record, or zero
+}
+
+// borrowedItem says that the item at index is the one at a place in an earlier record.
+type borrowedItem struct {
+	index  int
+	record wal.Loc
+	place  uint64
+}
+
+// itemBuffers saves a list that most runs need only until they are drafted.
+var itemBuffers = sync.Pool{New: func() any { return new([pool.MaxRun]pool.Item) }}
+
+func (s *Scanner) readRun(record wal.Record) (run loggedRun, err error) {
+	buffer := itemBuffers.Get().(*[pool.MaxRun]pool.Item)
+	defer itemBuffers.Put(buffer)
+	var offsets [pool.MaxRun]uint32
 	var earlier wal.Loc
-	oldest := record.Loc
-	for r.Len() > 0 && r.Err() == nil && len(items) < pool.MaxRun {
+	r, count := open(record), 0
+	for ; r.Len() > 0 && r.Err() == nil && count < pool.MaxRun; count++ {
 		tag := r.Uint8()
-		locs = append(locs, record.Loc+wal.Loc(len(record.Data)-r.Len()))
-		if tag != tagLogged {
-			items = append(items, pool.ReadItem(r, s.Genesis, tag == tagBody))
+		if tag == tagLogged {
+			earlier += wal.Loc(pool.Varint(r))
+			run.borrowed, buffer[count] = append(run.borrowed, borrowedItem{count, earlier, pool.Uvarint(r)}), pool.Item{}
 			continue
 		}
-		earlier += wal.Loc(pool.Varint(r))
-		run, place := s.runs[earlier], pool.Uvarint(r)
-		if run == nil || place >= uint64(len(run.Txs)) {
-			// Its record lies before the scan. The bodies here may still be needed.
-			items, oldest = append(items, pool.Item{}), 0
-			continue
+		if tag == tagBody {
+			offsets[count] = uint32(len(record.Data) - r.Len())
 		}
-		items, oldest = append(items, pool.Item{Ref: run.Txs[place].Ref}), min(oldest, earlier)
+		buffer[count] = pool.ReadItem(r, s.Genesis, tag == tagBody)
 	}
-	if r.Finish() != nil || len(items) == 0 {
+	if r.Finish() != nil || count == 0 {
 		r.Fail(errors.New("a run is empty or too long"))
-		return
+		return run, r.Err()
 	}
-	run := s.Resolve(pool.MentionOf(items))
-	run.Loc, run.Oldest = record.Loc, oldest
-	for i, tx := range run.Txs {
-		if items[i].Body != nil {
-			tx.Loc, tx.Record, tx.Place = locs[i], record.Loc, uint16(i)
+	if run.offsets = slices.Clone(offsets[:count]); s.Hurry && run.borrowed == nil {
+		run.mention = pool.Draft(count, func(i int) pool.Item { return buffer[i] })
+	} else {
+		run.items = slices.Clone(buffer[:count])
+	}
+	return run, nil
+}
+
+func (s *Scanner) run(logged loggedRun, loc wal.Loc) {
+	oldest := loc
+	for _, b := range logged.borrowed {
+		if run := s.runs[b.record]; run != nil && b.place < uint64(len(run.Txs)) {
+			logged.items[b.index].Ref, oldest = run.Txs[b.place].Ref, min(oldest, b.record)
+		} else {
+			oldest = 0 // Its record lies before the scan. The bodies here may still be needed.
 		}
 	}
-	s.runs[record.Loc] = run
+	if logged.items != nil {
+		logged.mention = pool.MentionOf(logged.items)
+	}
+	run := s.Resolve(logged.mention)
+	run.Loc, run.Oldest = loc, oldest
+	for i, tx := range run.Txs {
+		if offset := logged.offsets[i]; offset != 0 {
+			tx.Loc, tx.Record, tx.Place = loc+wal.Loc(offset), loc, uint16(i)
+		}
+	}
+	s.runs[loc] = run
 }
 
 func (s *Scanner) segment(r *protocol.Reader, at wal.Loc) {

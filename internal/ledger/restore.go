@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
+	"sync"
 
 	"tidewater/internal/order"
 	"tidewater/internal/pool"
@@ -14,7 +15,8 @@ import (
 const windowPage = 1 << 16
 
 // Window returns the feed's entries from a position on: at least one, and none
-// at or past to. The ledger trusts them, so they must be verified.
+// at or past to. The ledger trusts them, so they must be verified, and reads
+// them until Restore returns.
 type Window func(from, to uint64) ([]protocol.Entry, error)
 
 // Resolver returns the transaction, with or without its body, that stands for a
@@ -36,26 +38,30 @@ func Restore(config Config, c *Checkpoint, window Window, resolve Resolver) (*Or
 			o.ordered.add(hashOf((*[32]byte)(ref)), c.outputs-1)
 		}
 	}
+	// Each table takes in one page while the next is read.
+	var filling sync.WaitGroup
+	defer filling.Wait()
 	for next := c.Window; next < c.Size; {
-		entries, err := window(next, min(next+windowPage, c.Size))
+		entries, err := readPage(window, next, c.Size)
 		if err != nil {
-			return nil, nil, fmt.Errorf("read the checkpoint's window at position %d: %w", next, err)
+			return nil, nil, err
 		}
-		if len(entries) == 0 {
-			return nil, nil, fmt.Errorf("the checkpoint's window lacks position %d", next)
-		}
-		for i := range entries[:min(uint64(len(entries)), c.Size-next)] {
-			entry := &entries[i]
-			if entry.Position != next {
-				return nil, nil, fmt.Errorf("the checkpoint's window has position %d in place of %d", entry.Position, next)
+		next += uint64(len(entries))
+		filling.Wait()
+		filling.Go(func() {
+			for i := range entries {
+				if entry := &entries[i]; entry.ID.Expiry() >= c.horizon/bucketSpan*bucketSpan {
+					s.ids.add(hashOf((*[32]byte)(&entry.ID)), entry.Position)
+				}
 			}
-			if entry.ID.Expiry() >= c.horizon/bucketSpan*bucketSpan {
-				s.ids.add(hashOf((*[32]byte)(&entry.ID)), next)
+		})
+		filling.Go(func() {
+			for i := range entries {
+				remember(&entries[i].Ref)
 			}
-			remember(&entry.Ref)
-			next++
-		}
+		})
 	}
+	filling.Wait()
 	for i := range c.unplaced {
 		remember(&c.unplaced[i])
 	}
@@ -64,6 +70,24 @@ func Restore(config Config, c *Checkpoint, window Window, resolve Resolver) (*Or
 	}
 	s.load(c)
 	return o, s, nil
+}
+
+// readPage returns the window's next entries, from one position and below another.
+func readPage(window Window, from, end uint64) ([]protocol.Entry, error) {
+	entries, err := window(from, min(from+windowPage, end))
+	if err != nil {
+		return nil, fmt.Errorf("read the checkpoint's window at position %d: %w", from, err)
+	}
+	if len(entries) == 0 {
+		return nil, fmt.Errorf("the checkpoint's window lacks position %d", from)
+	}
+	entries = entries[:min(uint64(len(entries)), end-from)]
+	for i := range entries {
+		if want := from + uint64(i); entries[i].Position != want {
+			return nil, fmt.Errorf("the checkpoint's window has position %d in place of %d", entries[i].Position, want)
+		}
+	}
+	return entries, nil
 }
 
 // Rewind undoes every block after a checkpoint, which must be one that this

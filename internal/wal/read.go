@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"sort"
 	"syscall"
+
+	"tidewater/internal/ahead"
 )
 
 // ReadAt fills p with the bytes at loc, synced or not. They must lie in one
@@ -115,6 +117,43 @@ func (l *Log) ScanKinds(from Loc, lowest, highest Kind, visit func(Record) error
 		from = limit
 	}
 	return nil
+}
+
+// ScanAhead is ScanKinds with each visit in two parts. Calls of prepare run on
+// several goroutines, and the functions that they return on the caller's, in order.
+func (l *Log) ScanAhead(from Loc, lowest, highest Kind, prepare func(Record) func() error) error {
+	var scanErr error
+	batches := func(yield func([]Record) bool) {
+		var batch []Record
+		scanErr = l.ScanKinds(from, lowest, highest, func(record Record) error {
+			if batch = append(batch, record); record.Loc-batch[0].Loc < scanBufferBytes {
+				return nil
+			}
+			full := batch
+			if batch = nil; !yield(full) {
+				return ErrClosed // The loop below has ended with an error of its own.
+			}
+			return nil
+		})
+		if len(batch) > 0 {
+			yield(batch)
+		}
+	}
+	prepareAll := func(batch []Record) []func() error {
+		visits := make([]func() error, len(batch))
+		for i, record := range batch {
+			visits[i] = prepare(record)
+		}
+		return visits
+	}
+	for visits := range ahead.Map(batches, prepareAll) {
+		for _, visit := range visits {
+			if err := visit(); err != nil {
+				return err
+			}
+		}
+	}
+	return scanErr
 }
 
 func (l *Log) scanFile(base, from, limit Loc, lowest, highest Kind, visit func(Record) error) error {

@@ -11,7 +11,8 @@
 // and Read report it as a *DamageError, so that the owner can treat its state
 // as stale, refetch, and move its mark past the damage.
 //
-// The package starts no goroutine, and every method is safe for concurrent use.
+// The package starts no goroutine that outlives a call, and every method is safe
+// for concurrent use.
 package wal
 
 import (
