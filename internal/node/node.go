@@ -75,6 +75,7 @@ type node struct {
 	began   time.Time
 
 	intake intake
+	lobby  *lobby
 	events chan replica.Event
 	syncs  *queue[durable]
 	stages [replica.Stages]*queue[func() replica.Event]
@@ -106,7 +107,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		clock: clock.New(clock.Config{Operators: config.Genesis.N(), Wall: config.Wall}), exports: make(chan struct{}, maxExports),
 		complaints: rate.Sometimes{Interval: time.Second}, poll: admit.NewPoll(config.Genesis.N()), began: time.Now()}
 	n.damageNotices.Interval = time.Minute
-	n.intake.clock, n.metrics = n.clock, newMetrics(n)
+	n.intake.clock, n.metrics, n.lobby = n.clock, newMetrics(n), newLobby(config.Genesis.N())
 	for stage := range n.stages {
 		n.stages[stage] = newQueue[func() replica.Event]()
 	}
@@ -118,11 +119,10 @@ func Run(ctx context.Context, config Config) (err error) {
 			err = closeErr
 		}
 	}()
-	if err := n.open(); err != nil {
+	if err := claim(n.FS, n.DataDir, n.Genesis, n.self); err != nil {
 		return err
 	}
-	defer n.replica.Close()
-	if err := n.serve(running); err != nil {
+	if err := n.run(running); err != nil {
 		return err
 	}
 	if ctx.Err() != nil && errors.Is(context.Cause(running), context.Cause(ctx)) {
@@ -131,17 +131,43 @@ func Run(ctx context.Context, config Config) (err error) {
 	return context.Cause(running)
 }
 
-func (n *node) open() (err error) {
-	began := time.Now()
-	if err := claim(n.FS, n.DataDir, n.Genesis, n.self); err != nil {
+// run meets the peers and sets the clock while it reads the disk, since each of
+// these takes about as long, and then serves until ctx ends.
+func (n *node) run(ctx context.Context) error {
+	peers, err := listen(ctx, "peers", n.PeerListen)
+	if err != nil {
 		return err
 	}
+	defer peers.Close()
+	n.mesh, err = peer.New(peer.Config{Genesis: n.Genesis, Key: n.Key, Listener: peers, Dial: n.Dial, Wrap: n.Wrap,
+		Congestion: n.Congestion, Logger: n.Logger,
+		Handle:    func(from int, class peer.Class, message []byte) { n.handle(ctx, from, class, message) },
+		Connected: func(operator int, class peer.Class) { n.connected(ctx, operator, class) }})
+	if err != nil {
+		return err
+	}
+	var group sync.WaitGroup
+	defer group.Wait()
+	defer n.stop(nil)
+	group.Go(func() { n.mesh.Run(ctx) })
+	group.Go(func() { n.runClock(ctx) })
+	if err := n.open(); err != nil {
+		return err
+	}
+	defer n.replica.Close()
+	return n.serve(ctx)
+}
+
+func (n *node) open() (err error) {
+	elapsed := func() time.Duration { return time.Since(n.began).Round(time.Millisecond) }
+	logOpen := elapsed()
 	n.archive, err = archive.Open(n.log, n.Genesis, archive.Options{RetainBytes: n.RetainBytes, RecentBytes: recentBytes, OnDamage: func(err error) {
 		n.Logger.Error("stored data is damaged, and will be fetched from peers", "error", err)
 	}})
 	if err != nil {
 		return err
 	}
+	archiveOpen := elapsed()
 	var world replica.Env = env{n}
 	if n.WrapEnv != nil {
 		world = n.WrapEnv(world)
@@ -154,30 +180,30 @@ func (n *node) open() (err error) {
 	status := n.replica.Status()
 	n.status.Store(&status)
 	n.Logger.Info("starting", "operator", n.self, "network", n.Genesis.Network(), "height", status.Result.Height,
-		"size", n.archive.Size(), "took", time.Since(began).Round(time.Millisecond))
+		"size", n.archive.Size(), "log_open", logOpen, "archive_open", archiveOpen, "took", elapsed())
 	return nil
 }
 
-// serve runs every goroutine of the node, and returns once ctx has ended them.
+// serve runs the goroutines that need the replica, and returns once ctx has ended them.
 func (n *node) serve(ctx context.Context) error {
-	listeners, err := listen(ctx, n.PeerListen, n.ClientListen, n.AdminListen)
+	clients, err := listen(ctx, "clients", n.ClientListen)
 	if err != nil {
 		return err
 	}
-	defer closeAll(listeners)
-	peers, clients, admin := listeners[0], tune.Listener(listeners[1]), listeners[2]
+	defer clients.Close()
+	var admin net.Listener
+	if n.AdminListen != "" {
+		if admin, err = listen(ctx, "monitoring", n.AdminListen); err != nil {
+			return err
+		}
+		defer admin.Close()
+	}
+	clients = tune.Listener(clients)
 	if n.WrapListener != nil {
 		clients = n.WrapListener(clients)
 	}
 	if n.TLS != nil {
 		clients = tls.NewListener(clients, n.TLS)
-	}
-	n.mesh, err = peer.New(peer.Config{Genesis: n.Genesis, Key: n.Key, Listener: peers, Dial: n.Dial, Wrap: n.Wrap,
-		Congestion: n.Congestion, Logger: n.Logger,
-		Handle:    func(from int, class peer.Class, message []byte) { n.handle(ctx, from, class, message) },
-		Connected: func(operator int, class peer.Class) { n.connected(ctx, operator, class) }})
-	if err != nil {
-		return err
 	}
 	door := gateway.New(gateway.Config{Genesis: n.Genesis, Backend: backend{n}, Archive: n.archive, Logger: n.Logger,
 		Outbox: n.Outbox, Metrics: n.metrics.registry, Agree: n.agree, Incomplete: n.incomplete,
@@ -185,7 +211,7 @@ func (n *node) serve(ctx context.Context) error {
 		Routes: map[string]http.Handler{"GET /v1/reports": http.HandlerFunc(n.serveReports)}})
 
 	var group sync.WaitGroup
-	for _, run := range []func(context.Context){n.runReplica, n.runSyncs, n.runClock, n.runRetention, n.watchHoles, n.mesh.Run} {
+	for _, run := range []func(context.Context){n.runReplica, n.runSyncs, n.runRetention, n.watchHoles} {
 		group.Go(func() { run(ctx) })
 	}
 	for stage := range n.stages {
@@ -195,31 +221,15 @@ func (n *node) serve(ctx context.Context) error {
 	if admin != nil {
 		group.Go(func() { n.stop(n.serveAdmin(ctx, admin)) })
 	}
+	n.lobby.open()
 	group.Wait()
 	return nil
 }
 
-// listen opens the peers', the clients' and, unless its address is empty, the
-// admin listener.
-func listen(ctx context.Context, addresses ...string) ([]net.Listener, error) {
-	listeners := make([]net.Listener, len(addresses))
-	for i, purpose := range []string{"peers", "clients", "monitoring"} {
-		if addresses[i] == "" && purpose == "monitoring" {
-			continue
-		}
-		var err error
-		if listeners[i], err = new(net.ListenConfig).Listen(ctx, "tcp", addresses[i]); err != nil {
-			closeAll(listeners)
-			return nil, fmt.Errorf("cannot listen for %s: %w", purpose, err)
-		}
+func listen(ctx context.Context, purpose, address string) (net.Listener, error) {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
+	if err != nil {
+		return nil, fmt.Errorf("cannot listen for %s: %w", purpose, err)
 	}
-	return listeners, nil
-}
-
-func closeAll(listeners []net.Listener) {
-	for _, l := range listeners {
-		if l != nil {
-			_ = l.Close() // its server may have closed it already
-		}
-	}
+	return listener, nil
 }

@@ -12,7 +12,6 @@ import (
 // handle runs on a link's own goroutine, which so does that peer's hashing and
 // signature checks.
 func (n *node) handle(ctx context.Context, from int, class peer.Class, message []byte) {
-	var event replica.Event
 	var err error
 	switch {
 	case len(message) == 0 || replica.ClassOf(message[0]) != class:
@@ -25,20 +24,27 @@ func (n *node) handle(ctx context.Context, from int, class peer.Class, message [
 	case message[0] == replica.TagLevel:
 		err = n.poll.Hear(time.Since(n.began), from, message[1:])
 	default:
-		event, err = n.replica.Decode(from, message)
+		n.lobby.enter(ctx, from, class, len(message), func() {
+			event, err := n.replica.Decode(from, message)
+			n.complain(from, err)
+			n.post(ctx, event)
+		})
 	}
+	n.complain(from, err)
+}
+
+func (n *node) complain(from int, err error) {
 	if err != nil {
 		n.metrics.badMessages.Inc()
 		n.complaints.Do(func() { n.Logger.Warn("a peer sent a bad message", "operator", from, "error", err) })
 	}
-	n.post(ctx, event)
 }
 
 func (n *node) connected(ctx context.Context, operator int, class peer.Class) {
 	if class == peer.Urgent {
 		n.probe(operator, n.clock.Ping())
 	}
-	n.post(ctx, n.replica.Connected(operator, class))
+	n.lobby.enter(ctx, operator, class, 0, func() { n.post(ctx, n.replica.Connected(operator, class)) })
 }
 
 func (n *node) probe(to int, message []byte) {
