@@ -26,7 +26,8 @@ func TestResultsKeepTheOrderOfTheirInputs(t *testing.T) {
 func TestABreakEndsEndlessInputsAndAllWork(t *testing.T) {
 	var begun, ended atomic.Int32
 	endless := func(yield func(int) bool) {
-		for i := 0; yield(i); i++ {
+		for more := true; more; {
+			more = yield(0)
 		}
 	}
 	for range Map(endless, func(int) int {

@@ -59,12 +59,13 @@ func (r *Replica) Start() {
 	r.own.mustRestart = r.machine.Status().WasStale
 	r.chain.moved = r.now.Since
 	r.machine.Start(r.now.Since, r.chain.base.Block)
+	r.resume()
 }
 
 // replay reads the log from its mark, and returns the last checkpoint and the last
 // that peers can join from, if any.
 func (r *Replica) replay() (last, offered *history.Checkpoint, err error) {
-	scanner := history.Scanner{Genesis: r.Genesis, Resolve: r.pool.Resolve, Consensus: r.machine.Restore,
+	scanner := history.Scanner{Genesis: r.Genesis, Resolve: r.pool.Resolve, Hurry: true, Consensus: r.machine.Restore,
 		Segment: r.replaySegment,
 		Fork:    func(f *lane.Fork) { r.lanes.Accuse(f) },
 		Checkpoint: func(c *history.Checkpoint) {
@@ -124,7 +125,7 @@ func (r *Replica) restore(last *history.Checkpoint, state ledgerState) error {
 	}
 	var err error
 	if state.orderer == nil || state.checkpoint.Block.Height != checkpoint.Block.Height {
-		state, err = r.rebuild(checkpoint, r.Archive.Entries)
+		state, err = r.rebuildHeld(checkpoint)
 	}
 	if protocol.CodeOf(err) != 0 {
 		// The node had joined, and stopped before it had the feed's recent past.
@@ -135,6 +136,12 @@ func (r *Replica) restore(last *history.Checkpoint, state ledgerState) error {
 		return fmt.Errorf("cannot restore the last checkpoint: %w", err)
 	}
 	r.install(state)
+	// The blocks above the checkpoint are ordered again, but need no signature checked twice.
+	for i := range state.later {
+		tx := r.pool.Tx(state.later[i].Ref)
+		tx.Check.Settle(pool.Valid)
+		tx.Done = true
+	}
 	r.retain(state.checkpoint, false, state.pending)
 	// Nothing that was read may be forgotten before a newer checkpoint is final.
 	r.chain.retained[0].logEnd = max(r.Log.Mark(wal.OwnerReplica), r.Log.First())
@@ -168,10 +175,22 @@ func (r *Replica) rebuildNoted() (state ledgerState) {
 		return state
 	}
 	if checkpoint, err := ledger.DecodeCheckpoint(record.Ledger); err == nil {
-		state, _ = r.rebuild(checkpoint, r.Archive.Entries)
+		state, _ = r.rebuildHeld(checkpoint)
 	}
 	return state
 }
+
+// rebuildHeld is rebuild from the archive.
+func (r *Replica) rebuildHeld(checkpoint *ledger.Checkpoint) (ledgerState, error) {
+	state, err := r.rebuild(checkpoint, r.Archive.Entries)
+	if err == nil {
+		// They only save work, so a hole among them is no matter.
+		state.later, _ = r.Archive.Entries(checkpoint.Size, min(r.Archive.Size(), checkpoint.Size+maxLater))
+	}
+	return state, err
+}
+
+const maxLater = 1 << 20
 
 // ledgerState is both stages of the ledger at a checkpoint.
 type ledgerState struct {
@@ -179,6 +198,7 @@ type ledgerState struct {
 	orderer    *ledger.Orderer
 	sealer     *ledger.Sealer
 	pending    []*pool.Tx
+	later      []protocol.Entry // the feed beyond the checkpoint, up to maxLater
 }
 
 // rebuild touches nothing in r, so it may run on any goroutine.

@@ -36,6 +36,8 @@ type relay struct {
 	queued       []int     // by lane
 	allowed      []bucket  // by lane
 	sweeps       int
+	// resumeUntil is the certified height up to which the node is resuming.
+	resumeUntil uint64
 }
 
 type relayed struct {
@@ -57,28 +59,35 @@ func (q *relay) forget() {
 
 func (r *Replica) noteListed(s *lane.Segment) {
 	for _, e := range s.Entries {
-		run := e.Run
-		if run.Listed {
-			continue
-		}
-		if run.Listers.Add(s.Lane); run.Listers.Len() == 1 && run.Whole() {
-			r.inspect(run, s.Lane)
-		}
-		if !r.tryRelay(run, e.Stamp) && !run.Queued && r.relay.queued[s.Lane] < maxRelays && !r.joining.active() {
-			run.Queued = true
-			r.relay.queued[s.Lane]++
-			r.relay.first = append(r.relay.first, relayed{run: run, lane: s.Lane, stamp: e.Stamp, due: r.now.Since + grace})
+		if !e.Run.Listed {
+			r.noteEntry(s.Lane, e)
 		}
 	}
 }
 
+// noteEntry takes another lane's listing of a run that the own lane lacks.
+func (r *Replica) noteEntry(lister int, e lane.Entry) {
+	run := e.Run
+	if run.Listers.Add(lister); run.Listers.Len() == 1 && run.Whole() {
+		r.inspect(run, lister)
+	}
+	if !r.tryRelay(run, e.Stamp) && !run.Queued && r.relay.queued[lister] < maxRelays && !r.joining.active() {
+		run.Queued = true
+		r.relay.queued[lister]++
+		r.relay.first = append(r.relay.first, relayed{run: run, lane: lister, stamp: e.Stamp, due: r.now.Since + grace})
+	}
+}
+
 // tryRelay lists a run if it can, and reports whether nothing is left to do.
-// An old run waits until the node is current, since it is most likely ordered.
 func (r *Replica) tryRelay(run *pool.Run, stamp protocol.Stamp) bool {
 	if run.Listed {
 		return true
 	}
-	if !r.current() && r.now.Clock-stamp > maxLag || !r.following() || !r.reporting() {
+	// An old run waits until the node is current, since it is most likely ordered, unless
+	// the node has missed nothing. Then what an honest lane lists cannot wait for a block.
+	timely := r.current() || r.now.Clock-stamp <= maxLag || r.resuming()
+	needed := r.following() || r.resuming() && run.Listers.Len() > r.Genesis.F()
+	if !timely || !needed || !r.reporting() {
 		return false
 	}
 	open := 0
@@ -135,7 +144,7 @@ func (r *Replica) supplied(from int, runs []pool.Mention) {
 }
 
 func (r *Replica) chaseRelays() {
-	if !r.current() || !r.reporting() {
+	if !r.current() && !r.resuming() || !r.reporting() {
 		return
 	}
 	wants := map[int][]pool.Mention{}
@@ -149,7 +158,8 @@ func (r *Replica) chaseRelays() {
 				continue
 			}
 			if !next.run.Whole() {
-				if next.tries == withheldAfter && next.run.Listers.Len() <= r.Genesis.F() {
+				// After an outage the lister may not be up yet.
+				if next.tries == withheldAfter && next.run.Listers.Len() <= r.Genesis.F() && !r.resuming() {
 					r.blameListers(next.run)
 				}
 				for _, holder := range r.holders(&next) {
