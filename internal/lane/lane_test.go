@@ -346,3 +346,22 @@ func FuzzReadPacked(f *testing.F) {
 		}
 	})
 }
+
+func TestALaneOfTheFirstReleaseRestartsAboveTheEditionHeight(t *testing.T) {
+	w := newWorld(t)
+	old := Sign(w.g, key(0), Header{Height: uint64(start / protocol.Millisecond), Frontier: start, Acks: make([]uint64, 5)}, nil)
+	w.lanes.Add(old)
+	w.writers[0].Resume(&old.Header)
+	if w.lanes.Stranded(0) {
+		t.Error("it restarts before the node has caught up")
+	}
+	w.lanes.Finalize(&consensus.Block{Cut: slices.Repeat([]consensus.Tip{{Frontier: start}}, 5)})
+	if !w.lanes.Stranded(0) {
+		t.Fatal("it does not restart")
+	}
+	w.writers[0].Restart()
+	w.lanes.Abandon()
+	if s := w.round(make([]uint64, 5), 0)[0]; s.Height < EditionHeight || w.lanes.Stranded(0) {
+		t.Errorf("the lane is at height %d, and restarts again: %v", s.Height, w.lanes.Stranded(0))
+	}
+}

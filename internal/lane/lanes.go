@@ -221,10 +221,14 @@ func (l *Lanes) Open() ([]*Segment, int) {
 	return from(c.segments, c.final.Height+1), c.backlog
 }
 
-// Stranded reports whether the own lane has waited for a cut since before limit.
+// Stranded reports whether the own lane must restart: it has waited for a cut since
+// before limit, or it is below EditionHeight and there is little to list again.
 func (l *Lanes) Stranded(limit protocol.Stamp) bool {
 	open, _ := l.Open()
-	return len(open) > 0 && open[0].arrived < limit
+	if len(open) == 0 {
+		return false
+	}
+	return open[0].arrived < limit || open[len(open)-1].Height < EditionHeight && l.now.Clock-l.watermark < protocol.Second
 }
 
 // Full reports whether the own lane must wait for a block before it grows.

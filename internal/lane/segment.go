@@ -23,6 +23,10 @@ const MaxSegmentTxs = 16384
 // maxHeight leaves room for arithmetic on any height that a peer may sign.
 const maxHeight = 1 << 62
 
+// EditionHeight is where lanes start. The first release started them far below, so
+// a tip above it records in the agreed chain that its operator has upgraded.
+const EditionHeight = 1 << 48
+
 // Header is the signed part of a segment.
 type Header struct {
 	Lane   int

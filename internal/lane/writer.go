@@ -75,7 +75,7 @@ func (w *Writer) Seal(horizon protocol.Stamp, acks []uint64) *Segment {
 	if h.Restarts() {
 		// A lane grows by less than a segment a millisecond, so the clock is above
 		// every height used before, even those on a disk that is lost.
-		h.Height = max(h.Height, uint64(horizon/protocol.Millisecond))
+		h.Height = max(h.Height, EditionHeight+uint64(horizon/protocol.Millisecond))
 	}
 	s := Sign(w.g, w.key, h, w.entries[:count:count])
 	w.entries = append(make([]Entry, 0, len(w.entries)+len(w.entries)/4), w.entries[count:]...)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
 	"tidewater/internal/consensus"
 	"tidewater/internal/order"
@@ -14,6 +15,7 @@ import (
 
 const (
 	checkpointVersion = 1
+	barredVersion     = 2 // used only while a lane is barred, so that the first release agrees until then
 	checkpointTag     = "tidewater/checkpoint"
 )
 
@@ -75,7 +77,10 @@ func (c *Checkpoint) Result() protocol.Result {
 func (c *Checkpoint) encode() {
 	const headroom = 16 << 10
 	b := make([]byte, 0, headroom+len(c.unplaced)*len(protocol.Ref{})+len(c.snapshot))
-	b = protocol.AppendEdge(c.Block.Append(append(b, checkpointVersion)), c.edge)
+	if b = append(b, checkpointVersion); c.bars != nil {
+		b[0] = barredVersion
+	}
+	b = protocol.AppendEdge(c.Block.Append(b), c.edge)
 	var open uint64
 	if c.open {
 		open = 1
@@ -86,8 +91,8 @@ func (c *Checkpoint) encode() {
 	} {
 		b = binary.BigEndian.AppendUint64(b, number)
 	}
-	for _, frontier := range c.frontiers {
-		b = binary.BigEndian.AppendUint64(b, uint64(frontier))
+	for _, stamp := range slices.Concat(c.frontiers, c.bars) {
+		b = binary.BigEndian.AppendUint64(b, uint64(stamp))
 	}
 	b = binary.BigEndian.AppendUint32(b, uint32(len(c.unplaced)))
 	for i := range c.unplaced {
@@ -101,7 +106,8 @@ func (c *Checkpoint) encode() {
 // pending references, which are most of it, are left for Restore to read.
 func DecodeCheckpoint(data []byte) (*Checkpoint, error) {
 	r := protocol.NewReader(data)
-	if version := r.Uint8(); version != checkpointVersion {
+	version := r.Uint8()
+	if version != checkpointVersion && version != barredVersion {
 		r.Fail(fmt.Errorf("version %d is unknown", version))
 	}
 	stamp := func() protocol.Stamp {
@@ -120,6 +126,11 @@ func DecodeCheckpoint(data []byte) (*Checkpoint, error) {
 	c.open, c.outputs, c.markTime, c.markOutputs = open == 1, r.Uint64(), stamp(), r.Uint64()
 	for range c.Block.Cut {
 		c.frontiers = append(c.frontiers, stamp())
+	}
+	if version == barredVersion {
+		for range c.Block.Cut {
+			c.bars = append(c.bars, stamp())
+		}
 	}
 	c.unplaced = make([]protocol.Ref, r.Count(len(protocol.Ref{}), math.MaxInt32))
 	for i := range c.unplaced {

@@ -43,8 +43,9 @@ const (
 // on, at a time. Misses that would stall the work one by one then overlap.
 const warmSpan = 128
 
-// MaxLonely bounds a lane's pending references that f or fewer lanes list, which
-// may have no body. At the bound, the lane's new references are skipped. It falls
+// MaxLonely is the measure of a lane's pending references that f or fewer lanes
+// list, which may have no body. A lane with over twice as many is barred; in blocks
+// of the first edition, one with this many has its new references skipped. It falls
 // on large networks, so that what f liars can add to a checkpoint does not grow.
 func MaxLonely(g *protocol.Genesis) int { return 5 << 18 / max(g.F(), 5) }
 

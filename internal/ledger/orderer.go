@@ -35,6 +35,8 @@ type Ordered struct {
 	// Skipped holds the reports that did not count although their reference may
 	// yet be ordered. The lane may list it again.
 	Skipped []Skip
+	// Room is, for each lane, how many entries later blocks are sure to count.
+	Room []int
 	// Survey is for monitoring only.
 	Survey order.Survey
 
@@ -44,7 +46,7 @@ type Ordered struct {
 }
 
 // Skip is a report that did not count: its stamp was not above the lane's
-// frontier, its expiry was too far ahead, or the lane had reached MaxLonely.
+// frontier, its expiry was too far ahead, or the lane had too many lonely references.
 type Skip struct {
 	Lane int
 	Tx   *pool.Tx
@@ -72,6 +74,7 @@ type Orderer struct {
 	pending *pendingSet
 	ordered *table // unexpired references that were output, by their count
 
+	capped bool // the block being read is of the first edition
 	pieces []piece
 	output []order.Output
 }
@@ -83,6 +86,7 @@ type orderState struct {
 	// A mark is a past watermark with the count of outputs then. See abandon.
 	markTime    protocol.Stamp
 	markOutputs uint64
+	bars        bars
 }
 
 // Order runs one block, whose parent must be the block last ordered or restored.
@@ -93,7 +97,11 @@ func (o *Orderer) Order(in Input) *Ordered {
 	o.head = in.Block.Hash()
 	out := &Ordered{Block: in.Block}
 	before := o.rule.Watermark()
-	o.read(in.Segments, out)
+	segments := in.Segments
+	if o.capped = firstEdition(in.Block); !o.capped {
+		segments = o.enforceBars(segments, out)
+	}
+	o.read(segments, out)
 
 	o.output = o.rule.Advance(o.frontiers, o.output[:0])
 	out.Watermark, out.floor, out.Survey = o.rule.Watermark(), o.rule.Floor(), o.rule.Survey()
@@ -105,6 +113,7 @@ func (o *Orderer) Order(in Input) *Ordered {
 		o.abandon(out)
 		out.checkpoint = o.beginCheckpoint(out)
 	}
+	out.Room = o.room()
 	return out
 }
 
@@ -150,7 +159,7 @@ func (o *Orderer) admit(lane int, tx *pool.Tx, at protocol.Stamp, out *Ordered) 
 		tx.Ledger = o.era | done
 		out.Ignored = append(out.Ignored, tx)
 		return
-	case o.rule.Lonely(lane) >= o.config.maxLonely:
+	case o.capped && o.rule.Lonely(lane) >= o.config.maxLonely:
 		out.Skipped = append(out.Skipped, Skip{lane, tx})
 		return
 	default:
@@ -203,6 +212,8 @@ func (o *Orderer) beginCheckpoint(out *Ordered) *Checkpoint {
 			c.horizon = min(c.horizon, o.rule.Ref(order.Slot(slot)).Expiry())
 		}
 	}
+	o.bars = o.bars.lift(c.horizon)
+	c.bars = o.bars
 	o.chain = append(o.chain, o.head)
 	return c
 }

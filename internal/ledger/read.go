@@ -19,14 +19,15 @@ type cursor struct {
 
 // read reports a block's entries. The lane whose next stamp is lowest takes a
 // turn: were whole lanes read one after another, all of the first one's
-// references would be lonely, and a large block would reach MaxLonely.
+// references would be lonely, and a large block of the first edition would
+// reach MaxLonely.
 func (o *Orderer) read(segments [][]*lane.Segment, out *Ordered) {
 	// A turn that ends inside a run makes the order split it. If no lane can reach
 	// the cap, the length of turns changes nothing else.
 	length := math.MaxInt
 	cursors := make([]cursor, len(segments))
 	for i := range cursors {
-		if o.config.plain || o.rule.Lonely(i)+countReports(segments[i]) > o.config.maxLonely {
+		if o.config.plain || o.capped && o.rule.Lonely(i)+countReports(segments[i]) > o.config.maxLonely {
 			length = o.config.turn
 		}
 		cursors[i].segments = segments[i]

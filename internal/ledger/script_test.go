@@ -69,6 +69,8 @@ type script struct {
 	coming [][]listing // by lane, not yet in a block
 	steps  []step
 	last   *consensus.Block
+	// Tips pass lane.EditionHeight from this block on, if it is not zero.
+	upgrade uint64
 }
 
 func newScript(config Config, seed uint64) *script {
@@ -116,15 +118,22 @@ func (s *script) cut(frontiers ...protocol.Stamp) step {
 			}
 		}
 		next.listings, s.coming[lane] = append(next.listings, coming[:count:count]), coming[count:]
-		next.block.Cut = append(next.block.Cut, consensus.Tip{Height: next.block.Height, Frontier: frontier})
+		next.block.Cut = append(next.block.Cut, consensus.Tip{Height: s.tipHeight(next.block), Frontier: frontier})
 	}
 	s.last, s.steps = next.block, append(s.steps, next)
 	return next
 }
 
+func (s *script) tipHeight(b *consensus.Block) uint64 {
+	if s.upgrade != 0 && b.Height >= s.upgrade {
+		return lane.EditionHeight + b.Height
+	}
+	return b.Height
+}
+
 // rival returns a script that goes on from the same block in a later view.
 func (s *script) rival(after *consensus.Block) *script {
-	return &script{random: s.random, facts: s.facts, refs: slices.Clone(s.refs), coming: make([][]listing, len(s.coming)), last: after}
+	return &script{random: s.random, facts: s.facts, refs: slices.Clone(s.refs), coming: make([][]listing, len(s.coming)), last: after, upgrade: s.upgrade}
 }
 
 // newFrame returns references that are mostly new. Their expiries are near each
