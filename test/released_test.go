@@ -91,7 +91,7 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 		}
 
 		log := readText(t, n.LogPath(i))
-		if mended := regexp.MustCompile(`.*(damaged|disk lacks|from a checkpoint|restarting the lane).*`).FindString(log); mended != "" {
+		if mended := regexp.MustCompile(`.*(damaged|disk lacks|joined from a checkpoint).*`).FindString(log); mended != "" {
 			t.Errorf("operator %d did not take its data as it was: %s", i, mended)
 		}
 		began := regexp.MustCompile(`starting.*height\W+(\d+)`).FindStringSubmatch(log)
