@@ -88,6 +88,14 @@ groups:
           summary: "Operator {{ $labels.operator }} reports over 20% of neighbours in an order that at most f share."
           description: "Distance can do that too. Compare it with the others at its site, and run tidewater audit."
 
+      - alert: TidewaterDiskFilling
+        expr: predict_linear(tidewater_disk_free_bytes[30m], 6 * 3600) < 0 or tidewater_disk_free_bytes < 2 * 2^30
+        for: 10m
+        labels: {severity: page}
+        annotations:
+          summary: "The data's disk has under 2 GiB free, or will be full within 6 hours."
+          description: "The node stops when it is full, and equal disks fill at all operators together. Enlarge it, or set retain."
+
       - alert: TidewaterSlowDisk
         expr: rate(tidewater_work_seconds_sum{stage="sync"}[1m]) / rate(tidewater_work_seconds_count{stage="sync"}[1m]) > 0.05
         for: 5m

@@ -125,6 +125,18 @@ tests:
         eval_time: 10m
         exp_samples: [{labels: '{instance="ill"}', value: 1}]
 
+  - name: DiskFilling
+    interval: 1m
+    input_series:
+      - {series: 'tidewater_disk_free_bytes{instance="filling"}', values: '700e9-2e9x40'}
+      - {series: 'tidewater_disk_free_bytes{instance="low"}', values: '2e9x40'}
+      - {series: 'tidewater_disk_free_bytes{instance="well"}', values: '900e9-2e9x40'}
+      - {series: 'tidewater_disk_free_bytes{instance="pruning"}', values: '3e9x40'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidewaterDiskFilling",alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{instance="filling"}', value: 1}, {labels: '{instance="low"}', value: 1}]
+
   - name: SlowDisk
     interval: 30s
     input_series:

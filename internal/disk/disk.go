@@ -33,6 +33,8 @@ type FS interface {
 	List(dir string) ([]string, error)
 	// SyncDir makes the directory's names durable.
 	SyncDir(dir string) error
+	// Free returns how many more bytes the directory's disk has room for.
+	Free(dir string) (int64, error)
 	// Lock takes a directory until Close or the end of the process. It
 	// returns ErrLocked at once if the directory is taken.
 	Lock(dir string) (io.Closer, error)

@@ -48,6 +48,9 @@ func TestBothFileSystemsKeepTheContract(t *testing.T) {
 			if names, _ := fsys.List(dir); !slices.Equal(names, []string{"file"}) {
 				t.Fatalf("listed %q", names)
 			}
+			if free, err := fsys.Free(dir); free <= 0 || err != nil {
+				t.Fatalf("a disk that took a file has %d bytes free: %v", free, err)
+			}
 			check(t, fsys.Remove(path))
 			if n, err := file.ReadAt(make([]byte, 5), 6); n != 3 || !errors.Is(err, io.EOF) {
 				t.Fatalf("a short read of a removed file gave %d, %v", n, err)
@@ -118,6 +121,9 @@ func TestMemoryFillsAndCopies(t *testing.T) {
 	check(t, Replace(m, "a", writing("12345")))
 	backup := m.Copy()
 	m.SetCapacity(8)
+	if free, _ := m.Free("."); free != 3 {
+		t.Fatalf("%d bytes are free", free)
+	}
 	if err := Replace(m, "b", writing("6789")); !errors.Is(err, syscall.ENOSPC) {
 		t.Fatalf("writing to a full disk gave %v", err)
 	}

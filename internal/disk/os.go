@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/gofrs/flock"
+	"golang.org/x/sys/unix"
 )
 
 // OS is the real file system. What it makes is readable by its owner only.
@@ -76,6 +77,15 @@ func (OS) SyncDir(dir string) error {
 		return err
 	}
 	return errors.Join(file.Sync(), file.Close())
+}
+
+// Free implements FS. It leaves out what is reserved for the superuser.
+func (OS) Free(dir string) (int64, error) {
+	var stat unix.Statfs_t
+	if err := unix.Statfs(dir, &stat); err != nil {
+		return 0, &fs.PathError{Op: "statfs", Path: dir, Err: err}
+	}
+	return int64(stat.Bavail * uint64(stat.Bsize)), nil
 }
 
 // Lock implements FS.

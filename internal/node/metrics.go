@@ -129,6 +129,9 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge("lost_positions", "Final positions that no peer offers, and that were not pruned.", float64(summary.Lost))
 	gauge("wall_clock_ahead_seconds", "How far this machine's clock is ahead of the operators'.", g.clock.Status().WallAhead.Seconds())
 	gauge("signature_share", "Share of signatures that this operator checks.", s.Signatures.Share)
+	if free, err := g.FS.Free(g.DataDir); err == nil {
+		gauge("disk_free_bytes", "Room left on the data folder's disk.", float64(free))
+	}
 	counter("positions", "Final positions.", s.Result.Size)
 	counter("batches", "Batches begun.", s.Result.Batches)
 	counter("log_bytes", "Bytes ever written to the log.", uint64(g.log.End()))
