@@ -59,8 +59,8 @@ type peerState struct {
 	renewals budget
 	// renewing is one more than the view that it was granted a renewal of.
 	renewing uint64
-	// It counts as asking for a renewal until askingUntil.
-	askingUntil time.Duration
+	// It has asked for a renewal for askedFor, and counts as asking until askingUntil.
+	askedFor, askingUntil time.Duration
 
 	// It is passed over as leader until barredUntil.
 	barredUntil time.Duration

@@ -143,7 +143,11 @@ func (m *Machine) onRejoin(from int, request *Rejoin) {
 	if request.View != m.view.number {
 		return
 	}
-	if peer.askingUntil = m.now + askingLasts*m.resendInterval(); m.pace.blaming {
+	until := m.now + askingLasts*m.resendInterval()
+	if peer.askedFor += until - peer.askingUntil; m.now >= peer.askingUntil {
+		peer.askedFor = 0
+	}
+	if peer.askingUntil = until; m.pace.blaming {
 		return
 	}
 	if peer.renewing != m.view.number+1 && m.canOrder() {
@@ -175,14 +179,15 @@ func (m *Machine) canOrder() bool {
 }
 
 // deadlocked returns the stale operators if no quorum is left to renew the view for them.
-// One that asks for a renewal is stale unless it has timed out, which is what a renewal needs.
+// One that asks for a renewal is stale unless it has timed out, in which case it repeats
+// its timeout as often as its request.
 func (m *Machine) deadlocked() (stale []int) {
 	if m.now-max(m.repair.finalAt, m.view.enteredAt) < leavingPatience*m.resendInterval() {
 		return nil
 	}
 	for operator := range m.peers {
 		peer := &m.peers[operator]
-		asking := m.now < peer.askingUntil || operator == m.self && m.view.number < m.promises.amnesia
+		asking := m.now < peer.askingUntil && peer.askedFor >= 2*m.resendInterval() || operator == m.self && m.view.number < m.promises.amnesia
 		if asking && (peer.pledge == nil || peer.pledge.Next <= m.view.number) {
 			stale = append(stale, operator)
 		}

@@ -58,3 +58,24 @@ func TestARenewalIsNotRationedWhileTheWatermarkLacksALane(t *testing.T) {
 		w.settle(2 * time.Second)
 	}
 }
+
+// After a restart, the request of an operator that has timed out can come before its timeout.
+func TestOneRequestForARenewalProvesNoDiskStale(t *testing.T) {
+	w := running(t, 1, 5)
+	for _, node := range w.nodes[1:] {
+		node.crash()
+	}
+	w.run(5 * time.Second)
+	m := w.nodes[0].machine
+	ask := func() []int {
+		m.Step(w.now, 1, &Rejoin{})
+		m.Step(w.now, 2, &Rejoin{})
+		return m.Status().Deadlocked
+	}
+	if blamed := ask(); blamed != nil {
+		t.Errorf("it blames %v at once", blamed)
+	}
+	if w.run(time.Second); len(ask()) != 2 {
+		t.Error("it blames nobody, though they go on asking and send no timeout")
+	}
+}
