@@ -65,7 +65,7 @@ func (o *Orderer) roomOf(lane int) int {
 func (o *Orderer) room() []int {
 	room := make([]int, len(o.frontiers))
 	for lane := range room {
-		room[lane] = max(o.roomOf(lane), 0)
+		room[lane] = o.roomOf(lane)
 	}
 	return room
 }

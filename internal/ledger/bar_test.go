@@ -100,7 +100,7 @@ func TestABarOutlastsWhatItSkipped(t *testing.T) {
 	for _, ref := range crowd {
 		s.list(ref, start+ms, 0)
 	}
-	if ordered, _ := n.final(s.cut(start + 2*ms)); len(ordered.Skipped) > 0 || ordered.Room[0] != 0 || ordered.Room[1] != 2 {
+	if ordered, _ := n.final(s.cut(start + 2*ms)); len(ordered.Skipped) > 0 || ordered.Room[0] >= 0 || ordered.Room[1] != 2 {
 		t.Fatalf("%d skipped, with room %v", len(ordered.Skipped), ordered.Room)
 	}
 	skipped := s.newTx(start + 20*second)
@@ -113,7 +113,7 @@ func TestABarOutlastsWhatItSkipped(t *testing.T) {
 	now := start
 	for ; now < start+100*second; now += 2 * second {
 		ordered, sealed := n.final(s.cut(now + 2*second))
-		if n.restore(sealed.Checkpoint); ordered.Room[0] != 0 || n.orderer.Lonely(0) != 0 {
+		if n.restore(sealed.Checkpoint); ordered.Room[0] >= 0 || n.orderer.Lonely(0) != 0 {
 			t.Fatalf("at %v lane 0 has room for %d", (now - start).Duration(), ordered.Room[0])
 		}
 	}

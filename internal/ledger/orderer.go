@@ -35,7 +35,8 @@ type Ordered struct {
 	// Skipped holds the reports that did not count although their reference may
 	// yet be ordered. The lane may list it again.
 	Skipped []Skip
-	// Room is, for each lane, how many entries later blocks are sure to count.
+	// Room is, for each lane, how many entries later blocks are sure to count. It
+	// is negative if the lane is barred, or will be by its next entry.
 	Room []int
 	// Survey is for monitoring only.
 	Survey order.Survey
