@@ -47,6 +47,7 @@ func (in *intake) submit(ticket Ticket, frame *protocol.Submit) (wellSigned bool
 		items, wellSigned = in.checkSignatures(items)
 	}
 	in.admit(items, ticket.Stamp())
+	detach(items, frame.Txs)
 	ticket.Done(Submission{Source: in.source, Forward: frame.Forward, Txs: items, box: in.box})
 	clear(in.items)
 
@@ -177,6 +178,30 @@ func (in *intake) admit(items []Item, now protocol.Stamp) {
 		}
 		if in.receipts {
 			in.wants = append(in.wants, want{items[i].ID, until})
+		}
+	}
+}
+
+// detach copies the admitted bodies out of a frame that is largely refused. The
+// feed's cache counts only them, and would keep all the rest alive with them.
+func detach(items []Item, frame []protocol.Tx) {
+	var admitted, all int
+	for _, tx := range frame {
+		all += len(tx)
+	}
+	for i := range items {
+		if items[i].Admit {
+			admitted += len(items[i].Body)
+		}
+	}
+	if admitted > all*3/4 {
+		return
+	}
+	copies := make([]byte, 0, admitted)
+	for i := range items {
+		if items[i].Admit {
+			copies = append(copies, items[i].Body...)
+			items[i].Body = slices.Clip(copies[len(copies)-len(items[i].Body):])
 		}
 	}
 }

@@ -3,6 +3,8 @@ package gateway_test
 import (
 	"encoding/binary"
 	"fmt"
+	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,15 +16,24 @@ import (
 	"tidewater/protocol"
 )
 
-// sink is a backend that only counts its open tickets.
+// sink is a backend that counts its open tickets.
 type sink struct {
 	now  protocol.Stamp
 	open int
+	kept protocol.Tx // the last body admitted
 }
 
-func (s *sink) State() gateway.State    { return gateway.State{Clock: s.now} }
-func (s *sink) Stamp() protocol.Stamp   { return s.now }
-func (s *sink) Done(gateway.Submission) { s.open-- }
+func (s *sink) State() gateway.State  { return gateway.State{Clock: s.now} }
+func (s *sink) Stamp() protocol.Stamp { return s.now }
+
+func (s *sink) Done(submission gateway.Submission) {
+	s.open--
+	for _, item := range submission.Txs {
+		if item.Admit {
+			s.kept = item.Body
+		}
+	}
+}
 
 func (s *sink) Receive() gateway.Ticket {
 	s.open++
@@ -55,6 +66,31 @@ func FuzzEveryTicketIsFinished(f *testing.F) {
 			t.Fatalf("%d tickets are open", backend.open)
 		}
 	})
+}
+
+func TestAnAdmittedBodyDoesNotKeepItsRefusedFrameAlive(t *testing.T) {
+	network := gatewaytest.Start(t, nil)
+	backend, server := newSink(network)
+	good, foreign := network.Sign(1, 8), network.Sign(2, 4000)
+	foreign[2] ^= 1
+	frame := (&protocol.Submit{Txs: append(slices.Repeat([]protocol.Tx{foreign}, 250), good)}).AppendFrame(nil)
+	handle := gateway.NewIntake(server)
+	live := func() int64 {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int64(stats.HeapAlloc)
+	}
+	var kept []protocol.Tx
+	before := live()
+	for range 40 {
+		handle(frame)
+		kept = append(kept, backend.kept)
+	}
+	if grown := live() - before; grown > int64(10*len(frame)) || !slices.Equal(kept[0], good) {
+		t.Errorf("%d small bodies hold %d bytes, and the first is %x", len(kept), grown, kept[0])
+	}
+	runtime.KeepAlive(handle)
 }
 
 // BenchmarkIntake measures all that a frame costs between the socket and the node.
