@@ -9,7 +9,7 @@
 // about "level" transactions a second, so the heaviest lose first.
 //
 // The level is AccountLimit until the feed falls behind. It then follows from
-// the feed's rate and lag, and a Poll makes it the same at all operators.
+// the feed's rate and the node's queues, and a Poll makes it the same at all operators.
 //
 // The package has no clock or goroutine. A Controller is safe for concurrent use.
 package admit
@@ -30,6 +30,12 @@ const AccountLimit = 20_000
 
 // hardLimit stops an account that picks its IDs for their low scores.
 const hardLimit = AccountLimit * 5 / 4
+
+// maxLuck stops a sender that picks its frames' first IDs. A rate times a luck is
+// the rate of the frames that were at least as lucky, unless luck is being chosen.
+// So that rate is metered too, to within a factor of two, and a score is at least
+// this fraction of it. No decision enters the count, so operators still agree.
+const maxLuck = 3
 
 // lightRate is the rate below which accounts count as equal. Lower rates are
 // mostly the meter's noise, which differs from one operator to the next.
@@ -52,6 +58,7 @@ type Controller struct {
 	usages   []usage // of the frame being decided
 	scores   histogram
 	governor governor
+	share    float64 // of the offer, that this node wishes to admit
 	level    float32
 	admitted uint64
 }
@@ -78,9 +85,10 @@ func (c *Controller) Decide(now time.Duration, requests []Request) {
 		c.meter.look(chunk, &usages)
 		c.usages = append(c.usages, usages[:len(chunk)]...)
 	}
-	heavy, luck := c.weigh(requests), fraction(&requests[0].ID)
+	luck := fraction(&requests[0].ID)
+	heavy := c.weigh(requests, luck)
 	for i, account := range c.usages {
-		score := heavy * luck
+		score := heavy
 		if account.light {
 			score = lightRate * luck
 		}
@@ -90,27 +98,31 @@ func (c *Controller) Decide(now time.Duration, requests []Request) {
 	}
 }
 
-// weigh meters a frame and applies the limit on each account. It returns the mean
-// rate of the other accounts that are not light.
+// weigh meters a frame and applies the limit on each account. It returns the score
+// of the other accounts that are not light.
 //
 // It does not count a repeat, or anyone who saw a transaction could use up its
 // account's allowance by replaying it.
-func (c *Controller) weigh(requests []Request) float32 {
-	var sum, count float32
+func (c *Controller) weigh(requests []Request, luck float32) float32 {
+	class := classOf(luck)
+	for i := range c.usages {
+		c.usages[i].lucky = c.usages[i].offered(class)
+	}
+	var rates, lucky, count float32
 	for i := range requests {
 		account := &c.usages[i]
 		if account.fresh {
-			account.offer()
+			account.offer(class)
 		}
-		rate := account.offered()
+		rate := account.offered(0)
 		requests[i].Refusal, account.light = 0, rate <= lightRate
 		if rate*fraction(&requests[i].ID) >= AccountLimit {
 			requests[i].Refusal = protocol.CodeRateLimited
 		} else if !account.light {
-			sum, count = sum+min(rate, AccountLimit), count+1
+			rates, lucky, count = rates+min(rate, AccountLimit), lucky+min(account.lucky, AccountLimit), count+1
 		}
 	}
-	return sum / max(count, 1)
+	return max(rates*luck, lucky/maxLuck) / max(count, 1)
 }
 
 func (c *Controller) decide(score float32, account usage) protocol.Code {
@@ -135,29 +147,48 @@ func fraction(id *protocol.ID) float32 {
 	return float32(binary.BigEndian.Uint32(id[len(id)-4:])>>8) / (1 << 24)
 }
 
-// Load is one look at the feed.
+// Load is one look at the feed and the node.
 type Load struct {
 	// Size is the number of final positions.
 	Size uint64
 	// Lag is how far the final watermark trails the clock.
 	Lag time.Duration
+	Strain
+}
+
+// Strain is how hard a node is working.
+type Strain struct {
+	// Queueing is how much of a transaction's wait is spent in the node's own queues.
+	Queueing time.Duration
+	// Busy is the share of its processors in use.
+	Busy float64
 }
 
 // Interval is how often Observe must be called.
 const Interval = 50 * time.Millisecond
+
+// A frame reaches the operators at different times, so every move of the level
+// splits them over some frames. Moves of less than ripple are spread over calming.
+const (
+	ripple  = 0.15
+	calming = 400 * time.Millisecond
+)
 
 // Observe sets the level from the feed's state.
 func (c *Controller) Observe(now time.Duration, load Load) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	offered := c.scores.roll(now)
-	switch rate := c.governor.step(sample{now, c.admitted, load}, offered); {
+	rate := c.governor.step(sample{at: now, admitted: float64(c.admitted), Load: load}, offered)
+	share := min(rate/max(offered, 1), 1+ripple)
+	c.share = min(max(c.share+(share-c.share)*(1-decay(Interval, calming)), share*(1-ripple)), share*(1+ripple))
+	switch {
 	case rate == 0:
 		c.level = 0
-	case rate >= offered:
+	case c.share >= 1 || rate > offered*(1+ripple):
 		c.level = AccountLimit
 	default:
-		c.level = min(c.scores.quantile(rate/offered), AccountLimit)
+		c.level = min(c.scores.quantile(c.share), AccountLimit)
 	}
 	if c.agree != nil {
 		c.level = c.agree(c.level)
@@ -178,6 +209,13 @@ func (c *Controller) Level() float64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return float64(c.level)
+}
+
+// Strain returns the recent mean of what Observe was told.
+func (c *Controller) Strain() Strain {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.governor.strain
 }
 
 // decay returns what is left, after elapsed, of an average over the given period.

@@ -20,6 +20,11 @@ type network struct {
 	makerShare float64
 	capacity   float64       // transactions a second
 	delay      time.Duration // the lag of an empty queue
+	// hidden puts the queue where no operator can measure it.
+	hidden  bool
+	floor   time.Duration // the queueing that operators measure whatever the load
+	busy    float64
+	stalled time.Duration // when there last was no capacity
 	// lumpy makes the feed show nothing of a backlog until all of it is done.
 	lumpy   bool
 	lumpEnd time.Duration
@@ -77,11 +82,20 @@ func (n *network) run(length time.Duration, rate float64) (t tally) {
 			}
 			// Each operator hears of the feed a little later than the one before.
 			seen := n.history[max(0, len(n.history)-1-int(n.delay/step)-3*i)]
-			operator.Observe(n.now, Load{Size: uint64(seen.size), Lag: n.now - seen.watermark})
+			operator.Observe(n.now, Load{Size: uint64(seen.size), Lag: n.now - seen.watermark, Strain: n.strain()})
 			t.worstLag = max(t.worstLag, n.now-seen.watermark)
 		}
 	}
 	return t
+}
+
+// strain is that of the operators. With no capacity they lack a leader, and are idle.
+func (n *network) strain() Strain {
+	if n.hidden || n.capacity == 0 {
+		return Strain{}
+	}
+	last := len(n.history) - 1
+	return Strain{Queueing: n.floor + n.now - max(n.history[last].watermark, n.stalled), Busy: n.busy}
 }
 
 func (n *network) offer(count int, t *tally) (admitted int) {
@@ -122,6 +136,11 @@ func (n *network) order() (ordered float64) {
 		}
 	}
 	state.size += ordered
+	if n.capacity == 0 {
+		n.stalled = n.now
+	} else if !n.lumpy {
+		n.busy = ordered / step.Seconds() / n.capacity
+	}
 	if n.lumpy && state.watermark < n.lumpEnd {
 		n.history = append(n.history, n.history[len(n.history)-1])
 	} else {
@@ -226,6 +245,84 @@ func TestASlowNetworkIsNotTakenForOverloadForLong(t *testing.T) {
 	t.Logf("meanwhile %+v", n.run(8*time.Second, 10_000))
 	if later := n.run(10*time.Second, 10_000); later.admitted != later.offered {
 		t.Fatalf("still shedding: %+v", later)
+	}
+}
+
+func TestAFarNetworkReopensSoonAfterABlackout(t *testing.T) {
+	const usual = 30_000
+	n := newNetwork(3 * usual)
+	n.delay = 950 * time.Millisecond
+	n.run(3*time.Second, usual)
+	n.capacity = 0
+	n.run(6*time.Second, usual)
+	// The feed comes back as a trickle, while clients send their backlog too.
+	n.capacity = usual / 5
+	n.run(4*time.Second, 2*usual)
+	n.capacity = 3 * usual
+	for n.run(Interval, 2*usual).worstLag > MaxLag {
+	}
+	n.run(2*time.Second, 2*usual)
+	if after := n.run(3*time.Second, 2*usual); after.admitted != after.offered {
+		t.Errorf("refused 2 s after the feed had caught up: %+v", after)
+	}
+}
+
+func TestALongerWayRoundAtPeakLoadRefusesNothing(t *testing.T) {
+	n := newNetwork(44_000)
+	n.delay = 650 * time.Millisecond
+	n.run(3*time.Second, 40_000)
+	for range 5 { // operators die a second apart
+		n.delay += 100 * time.Millisecond
+		if during := n.run(time.Second, 40_000); during.admitted != during.offered {
+			t.Fatalf("with a delay of %v: %+v", n.delay, during)
+		}
+	}
+}
+
+func TestAQueueThatNoOperatorSeesIsHeldToo(t *testing.T) {
+	const capacity = 30_000
+	n := newNetwork(capacity)
+	n.hidden, n.makerShare = true, 0.8
+	n.run(3*time.Second, 0.9*capacity)
+	n.run(10*time.Second, 2*capacity)
+	held := n.run(10*time.Second, 2*capacity)
+	if t.Logf("%+v", held); held.ordered < 0.95*10*capacity || held.worstLag > MaxLag || held.lightRefused > 0 {
+		t.Error("shedding left capacity unused, or was late or unfair")
+	}
+}
+
+func TestAWaitThatLoadDoesNotCauseIsSoonExcused(t *testing.T) {
+	for _, floor := range []time.Duration{0, 600 * time.Millisecond} {
+		n := newNetwork(100_000)
+		n.run(3*time.Second, 10_000)
+		for n.floor = floor; n.delay < 1700*time.Millisecond; n.delay += 50 * time.Millisecond {
+			n.run(100*time.Millisecond, 10_000)
+		}
+		t.Logf("meanwhile %+v", n.run(8*time.Second, 10_000))
+		if later := n.run(10*time.Second, 10_000); later.admitted != later.offered {
+			t.Errorf("still shedding with a floor of %v: %+v", floor, later)
+		}
+	}
+}
+
+func TestChosenFirstIDsDoNotEscapeShedding(t *testing.T) {
+	const level = 300
+	for _, lucks := range [][]byte{{0}, {1}, {10}, {30}, {0, 255}, {0, 3, 7, 15, 31}} {
+		random, c := rand.New(rand.NewPCG(5, 6)), New(func(float32) float32 { return level })
+		c.Observe(0, Load{})
+		admitted, frame := 0, make([]Request, 40)
+		for now := step; now <= 12*time.Second; now += step {
+			for i := range frame {
+				frame[i] = request(random, 1)
+			}
+			frame[0].ID[28] = lucks[random.IntN(len(lucks))]
+			if c.Decide(now, frame); now > 2*time.Second && frame[0].Refusal == 0 {
+				admitted += len(frame)
+			}
+		}
+		if admitted/10 > maxLuck*level {
+			t.Errorf("lucks of %v in 256 got %d of 4,000 a second, against a level of %d", lucks, admitted/10, level)
+		}
 	}
 }
 

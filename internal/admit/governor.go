@@ -1,6 +1,7 @@
 package admit
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sort"
@@ -8,26 +9,38 @@ import (
 )
 
 const (
-	// TargetLag is the lag that shedding holds: above any healthy network's, so
-	// that the pipeline never runs dry.
-	TargetLag = time.Second
+	// calmLag is the lag up to which shedding never starts.
+	calmLag = time.Second
 	// MaxLag is the lag past which nothing is admitted.
 	MaxLag = 2 * time.Second
+	// targetWait is the queueing that shedding holds: enough that the node is never idle.
+	targetWait = 150 * time.Millisecond
+	// A lag that is detour above the least, or over longestLag, counts as queueing in
+	// a place that this node cannot see.
+	detour     = 500 * time.Millisecond
+	longestLag = 1350 * time.Millisecond
+	// smoothing is the time over which queueing is averaged.
+	smoothing = 200 * time.Millisecond
 
 	// window is the least time over which the feed's rate is measured.
 	window = time.Second
 	// response is the time in which an excess of backlog is worked off.
-	response = 1500 * time.Millisecond
-	// memory is the time over which a capacity fades while the feed is late.
-	memory = 10 * time.Second
+	response = time.Second
+	// The known capacity follows the feed's rate over tracking while work queues,
+	// and fades over memory while the feed is past MaxLag.
+	tracking = 1500 * time.Millisecond
+	memory   = 10 * time.Second
 	// stall is a silence that may mean lost agreement rather than too much work.
 	stall = 500 * time.Millisecond
 	// surge is how far the offer must exceed the known capacity to explain a stall.
 	surge = 1.25
+	// doubling is how long a node must have had room to try twice the known capacity.
+	doubling = 600 * time.Millisecond
 	// patience is how long shedding may be needless before it ends, or useless
-	// before the lag is put down to the network. margin is the room then left.
-	patience = 2 * time.Second
-	margin   = 300 * time.Millisecond
+	// before the wait is put down to something other than load.
+	patience = 1500 * time.Millisecond
+	// leastShare of the capacity stays open while a backlog is worked off, for the light accounts.
+	leastShare = 0.5
 	// minRate is a load that any operator can carry.
 	minRate = 1000
 	// maxSamples bounds the history.
@@ -37,8 +50,11 @@ const (
 var unlimited = math.Inf(1)
 
 type sample struct {
-	at       time.Duration
-	admitted uint64 // by this operator, ever
+	at time.Duration
+	// admitted counts what this operator has ever admitted, and done those of them
+	// that the watermark has passed. The feed's size would not do: it includes what
+	// only others admitted, and leaves out repeats and forgeries.
+	admitted, done float64
 	Load
 }
 
@@ -52,70 +68,138 @@ func (h *history) add(latest sample) {
 	*h = append(*h, latest)
 }
 
+func (h history) last() sample { return h[len(h)-1] }
+
 // asOf returns the last sample taken at or before a time, or else the first.
-func (h history) asOf(at time.Duration) sample {
-	return h[sort.Search(len(h)-1, func(i int) bool { return h[i+1].at > at })]
+func (h history) asOf(at time.Duration) sample { return h[h.index(at)] }
+
+func (h history) index(at time.Duration) int {
+	return sort.Search(len(h)-1, func(i int) bool { return h[i+1].at > at })
 }
 
-// governor turns the feed's rate and lag into a rate to admit. While the feed
-// lags, its rate is the network's capacity; admitting that, corrected for the
-// backlog, holds the lag steady. The backlog is what was admitted since the
-// watermark. Unlike the lag, it responds to a change at once, so the loop does
-// not oscillate. There is no running sum of errors to let operators drift apart.
+func (h history) leastLag(since time.Duration) time.Duration {
+	return slices.MinFunc(h[h.index(since):], func(a, b sample) int { return cmp.Compare(a.Lag, b.Lag) }).Lag
+}
+
+// admittedBy estimates how many had been admitted by a time.
+func (h history) admittedBy(at time.Duration) float64 {
+	i := h.index(at)
+	if i == len(h)-1 || at <= h[i].at {
+		return h[i].admitted
+	}
+	return h[i].admitted + (h[i+1].admitted-h[i].admitted)*float64(at-h[i].at)/float64(h[i+1].at-h[i].at)
+}
+
+// governor turns the feed's rate and the node's queueing into a rate to admit.
+//
+// The lag alone cannot tell a backlog from a long way round, but queueing can.
+// While work queues, the feed's rate is the capacity; admitting that, corrected
+// for the backlog, holds the queues steady. The backlog is what was admitted since
+// the watermark. Unlike the queues it responds to a change at once, so the loop
+// does not oscillate. While nothing queues, the feed's rate proves nothing, and
+// the governor tries more, ever faster.
 type governor struct {
 	samples history
 	moves   history       // the samples at which the feed had moved
 	resumed time.Duration // when it last moved after a stall
+	strain  Strain        // the recent mean
+	least   time.Duration // the least lag since a while before shedding began
+	base    time.Duration // the recent mean of the lag that load does not cause
 
+	taking   float64 // the rate admitted lately
 	carried  float64 // the feed's latest rate
 	capacity float64 // the rate that it has shown it can carry
 	peak     float64 // the best that it has carried while shedding
 
 	shedding bool
+	room     time.Duration // how long the feed has moved with the queues short
+	shut     time.Duration // when nothing was last admitted
 	needed   time.Duration // when shedding was last needed
-	shortest time.Duration // the least lag since it began
 	doubt    sample        // since when the feed has carried less than peak with the lag no shorter
-	excused  time.Duration // what the network adds to TargetLag
+	excused  time.Duration // the wait that shedding did not shorten
 }
 
 // step returns the rate to admit.
 func (g *governor) step(latest sample, offered float64) float64 {
-	g.excused = max(0, min(g.excused, latest.Lag+2*margin-TargetLag))
-	target := TargetLag + g.excused
-	late := latest.Lag > target
-	g.measure(latest, late)
-	slipping := g.steady(latest) && latest.Lag > g.samples.asOf(latest.at-window).Lag
-	surging := g.capacity >= minRate && offered > surge*g.capacity
-	if !g.shedding && late && (slipping || surging) {
-		g.shedding, g.peak, g.doubt, g.shortest = true, 0, latest, latest.Lag
+	var elapsed time.Duration
+	if len(g.samples) > 0 && latest.at > g.samples.last().at {
+		elapsed = latest.at - g.samples.last().at
+		g.taking += ((latest.admitted-g.samples.last().admitted)/elapsed.Seconds() - g.taking) * (1 - decay(elapsed, smoothing))
+	}
+	g.samples.add(latest)
+	latest.done = g.samples.admittedBy(latest.at - latest.Lag)
+	wait := g.wait(latest, elapsed)
+	g.measure(latest, g.shedding && wait > targetWait)
+	if !g.shedding && wait > targetWait && g.losing(latest, offered) {
+		g.shedding, g.peak, g.doubt = true, 0, latest
 	}
 	rate := unlimited
 	if g.shedding {
-		backlog := float64(latest.admitted - g.samples.asOf(latest.at-latest.Lag).admitted)
-		rate = max(g.capacity+(g.capacity*target.Seconds()-backlog)/response.Seconds(), minRate)
-		// A lag that stays short shows that no queue forms at this rate, and so that
-		// the capacity was underestimated.
-		g.shortest = min(g.shortest, latest.Lag)
-		if late || rate < offered && latest.Lag > min(target, g.shortest+margin)-margin/2 {
+		backlog := latest.admitted - latest.done
+		// Short queues say little until the known capacity has been put to the test.
+		if wait > targetWait*2/3 || latest.Lag > min(g.plausible(), g.samples.leastLag(latest.at-window)+2*targetWait) {
+			g.room = 0
+		} else if g.moving(latest) && backlog > 0.8*g.capacity*latest.Lag.Seconds() {
+			g.room += elapsed
+		}
+		trial := g.trial()
+		toward := func(lag time.Duration) float64 { return trial + (trial*lag.Seconds()-backlog)/response.Seconds() }
+		rate = max(toward(g.base+targetWait), min(toward(longestLag+targetWait), trial*leastShare), minRate)
+		if rate < offered || wait > targetWait {
 			g.needed = latest.at
 		}
 		g.shedding = latest.at-g.needed < patience
-		g.review(latest, target)
+		g.review(latest, wait)
+	} else {
+		g.room = 0
 	}
 	if latest.Lag > MaxLag {
+		g.shut = latest.at
 		return 0
 	}
 	return rate
 }
 
+// trial returns the capacity to count on: more than is known while there is room,
+// but no more than would fill the processors.
+func (g *governor) trial() float64 {
+	hope := max(g.capacity, minRate) * (1 + math.Pow(g.room.Seconds()/doubling.Seconds(), 3))
+	return max(g.capacity, min(hope, g.taking/max(g.strain.Busy, 0.01)))
+}
+
+// wait returns the part of the lag that less load would take away.
+func (g *governor) wait(latest sample, elapsed time.Duration) time.Duration {
+	lag, weight := min(latest.Lag, MaxLag), 1-decay(elapsed, smoothing)
+	g.strain.Queueing += time.Duration(float64(min(latest.Queueing, lag)-g.strain.Queueing) * weight)
+	g.strain.Busy += (latest.Busy - g.strain.Busy) * weight
+	if g.least = min(g.least, lag); !g.shedding {
+		g.least = g.samples.leastLag(0)
+	}
+	wait := max(g.strain.Queueing, lag-g.plausible(), 0)
+	g.excused = min(g.excused, wait+targetWait/2)
+	base := max(min(lag-latest.Queueing, g.plausible()), 0) + g.excused
+	g.base += time.Duration(float64(base-g.base) * (1 - decay(elapsed, window)))
+	return max(wait-g.excused, 0)
+}
+
+// plausible returns the longest lag that the network alone is thought to explain.
+func (g *governor) plausible() time.Duration { return min(max(g.least+detour, calmLag), longestLag) }
+
+// losing reports whether more is offered than the network carries. The backlog
+// that a change of leader leaves is no sign of that, as long as it shrinks.
+func (g *governor) losing(latest sample, offered float64) bool {
+	slipping := g.steady(latest) && latest.Lag > g.samples.asOf(latest.at-window).Lag
+	surging := g.capacity >= minRate && offered > surge*g.capacity
+	return latest.Lag > calmLag && (slipping || surging)
+}
+
 // measure updates the feed's rate and the capacity.
-func (g *governor) measure(latest sample, late bool) {
-	g.samples.add(latest)
+func (g *governor) measure(latest sample, full bool) {
 	if len(g.moves) == 0 {
 		g.moves.add(latest)
 		return
 	}
-	last := g.moves[len(g.moves)-1]
+	last := g.moves.last()
 	silence := latest.at - last.at
 	if watermarkRise := silence - (latest.Lag - last.Lag); latest.Size <= last.Size && watermarkRise < Interval/2 {
 		return
@@ -127,29 +211,37 @@ func (g *governor) measure(latest sample, late bool) {
 	// from one move to another, and over at least that long.
 	span := window
 	for _, s := range g.samples[len(g.samples)/2:] {
-		span = max(span, s.Lag)
+		if g.room == 0 {
+			span = max(span, s.Lag)
+		}
 	}
 	earlier := g.moves.asOf(latest.at - span)
 	g.moves.add(latest)
-	g.carried = float64(max(latest.Size, earlier.Size)-earlier.Size) / max(latest.at-earlier.at, window).Seconds()
-	// A feed that is not late may be able to carry more, and a stall proves little.
-	if late || last.Lag+silence > MaxLag {
-		g.capacity *= decay(min(silence, stall), memory)
+	g.carried = max(latest.done-earlier.done, 0) / max(latest.at-earlier.at, window).Seconds()
+	switch {
+	case full && earlier.at > g.shut+g.base: // but not in the gap that a shut door leaves
+		g.capacity += (g.carried - g.capacity) * (1 - decay(silence, tracking))
+	case last.Lag+silence > MaxLag: // a stall proves little
+		g.capacity = max(g.capacity*decay(min(silence, stall), memory), g.carried)
+	default: // a node with room may be able to carry more
+		g.capacity = max(g.capacity, g.carried)
 	}
-	g.capacity = max(g.capacity, g.carried)
 }
+
+func (g *governor) moving(latest sample) bool { return latest.at-g.moves.last().at < stall/2 }
 
 // steady reports whether the feed has kept moving for a window.
 func (g *governor) steady(latest sample) bool {
-	return latest.at-g.moves[len(g.moves)-1].at < stall/2 && latest.at-g.resumed > window
+	return g.moving(latest) && latest.at-g.resumed > window
 }
 
-// review ends shedding that lowers the feed's rate but not its lag.
-func (g *governor) review(latest sample, target time.Duration) {
+// review ends shedding that lowers the feed's rate but not its lag, as when a
+// disk or a link is slow whatever the load.
+func (g *governor) review(latest sample, wait time.Duration) {
 	g.peak = max(g.peak, g.carried)
-	if !g.steady(latest) || latest.Lag < target+margin/2 || g.carried > g.peak*0.9 || latest.Lag < g.doubt.Lag-margin/2 {
+	if !g.steady(latest) || wait < targetWait || g.carried > g.peak*0.8 || (latest.Lag-g.doubt.Lag).Abs() > targetWait/2 {
 		g.doubt = latest
 	} else if latest.at-g.doubt.at > patience {
-		g.excused, g.shedding = min(latest.Lag+margin, MaxLag-margin)-TargetLag, false
+		g.excused, g.shedding = g.excused+wait, false
 	}
 }

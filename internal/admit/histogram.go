@@ -7,7 +7,6 @@ import (
 
 const (
 	// A score's bucket is the top of its float32 form: 16 buckets to each doubling.
-	// Levels are bucket edges, so operators that nearly agree often agree exactly.
 	bucketShift = 23 - 4
 	firstBucket = (127 - 10) << 4 // 2^-10
 	buckets     = 25 << 4         // up to 2^15, which is over AccountLimit
@@ -44,11 +43,14 @@ func (h *histogram) roll(now time.Duration) float64 {
 	return h.total
 }
 
-// quantile returns the lowest level that admits at least share of the total.
+// quantile returns the level that admits share of the total.
 func (h *histogram) quantile(share float64) float32 {
-	bucket := 0
-	for wanted := share * h.total; bucket < buckets && wanted > 0; bucket++ {
-		wanted -= h.rates[bucket]
+	wanted := share * h.total
+	for bucket, rate := range h.rates {
+		if wanted < rate {
+			return math.Float32frombits(uint32(firstBucket+bucket)<<bucketShift + uint32(wanted/rate*(1<<bucketShift)))
+		}
+		wanted -= rate
 	}
-	return math.Float32frombits(uint32(firstBucket+bucket) << bucketShift)
+	return AccountLimit
 }

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	meterCells = 1 << 16 // in each of two rows: 1 MiB in all
+	meterCells = 1 << 16 // in each of two rows: 4 MiB in all
 	seenCells  = 1 << 19 // 2 MiB, about a second of the heaviest load
 	lookAhead  = 16
 	// rescaleAfter keeps the growing weight well inside a float32.
@@ -28,7 +28,22 @@ type meter struct {
 	seen   [seenCells]uint32
 }
 
-type cell struct{ offered, admitted float32 }
+// lucks is how many classes of luck are metered.
+const lucks = 7
+
+// A cell's offered[k] counts what came in frames whose luck was under 2^-k.
+type cell struct {
+	offered  [lucks]float32
+	admitted float32
+}
+
+// classOf returns the last class that a frame's luck counts in.
+func classOf(luck float32) (class int) {
+	for ; class < lucks-1 && luck < 0.5; luck *= 2 {
+		class++
+	}
+	return class
+}
 
 func newMeter() *meter { return &meter{seed: maphash.MakeSeed(), weight: 1, scale: 1} }
 
@@ -37,8 +52,11 @@ func (m *meter) advance(now time.Duration) {
 	if now-m.origin > rescaleAfter {
 		for row := range m.rows {
 			for i := range m.rows[row] {
-				m.rows[row][i].offered *= m.scale
-				m.rows[row][i].admitted *= m.scale
+				cell := &m.rows[row][i]
+				for class := range cell.offered {
+					cell.offered[class] *= m.scale
+				}
+				cell.admitted *= m.scale
 			}
 		}
 		m.origin, m.scale = now, 1
@@ -52,7 +70,9 @@ type usage struct {
 	first, second *cell
 	// fresh is false if a table of recent IDs has the request's.
 	fresh bool
-	light bool // set by the Controller
+	// The Controller sets these. lucky is the rate of earlier frames as lucky as this.
+	light bool
+	lucky float32
 }
 
 // look fills in each request's usage. The table of IDs is read in a loop of its
@@ -70,9 +90,11 @@ func (m *meter) look(requests []Request, usages *[lookAhead]usage) {
 	}
 }
 
-func (u usage) offer() {
-	u.first.offered += u.meter.weight
-	u.second.offered += u.meter.weight
+func (u usage) offer(class int) {
+	for k := range class + 1 {
+		u.first.offered[k] += u.meter.weight
+		u.second.offered[k] += u.meter.weight
+	}
 }
 
 func (u usage) admit() {
@@ -80,5 +102,8 @@ func (u usage) admit() {
 	u.second.admitted += u.meter.weight
 }
 
-func (u usage) offered() float32  { return min(u.first.offered, u.second.offered) * u.meter.scale }
+func (u usage) offered(class int) float32 {
+	return min(u.first.offered[class], u.second.offered[class]) * u.meter.scale
+}
+
 func (u usage) admitted() float32 { return min(u.first.admitted, u.second.admitted) * u.meter.scale }

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/admit"
 	"tidewater/protocol"
 )
 
@@ -30,6 +31,12 @@ type Backend interface {
 	Positions(ids []protocol.ID, positions []uint64)
 }
 
+// Worker is a Backend that orders transactions itself.
+type Worker interface {
+	// Strain is called by one goroutine, every admit.Interval.
+	Strain() admit.Strain
+}
+
 // Ticket holds a frame's place in the order of arrival.
 type Ticket interface {
 	// Stamp returns the time of arrival, by which expiries are judged.
@@ -46,9 +53,7 @@ type State struct {
 	// Behind is empty while the node is in step with the network. Otherwise it
 	// says why not; readiness then fails and transactions are refused.
 	Behind string
-	// Lag is the load signal: how far the final watermark trails Clock. All
-	// operators see nearly the same lag, so they shed the same transactions.
-	// An operator may report more when its own queues are longer than that.
+	// Lag is how far the final watermark trails Clock.
 	Lag time.Duration
 	// ArchiveLag is the same for what the archive serves, which follows later. It
 	// is zero for a node whose Behind covers that.

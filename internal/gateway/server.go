@@ -13,6 +13,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"tidewater/internal/admit"
 	"tidewater/internal/archive"
@@ -71,13 +72,14 @@ type Server struct {
 	handler        http.Handler
 	started        time.Time
 
-	admission  *admit.Controller
-	watches    *watchTable
-	pages      pageCache
-	readsAhead errgroup.Group
-	metrics    *metrics
-	verifiers  sync.Pool
-	httpSource Source
+	admission   *admit.Controller
+	shedNotices rate.Sometimes
+	watches     *watchTable
+	pages       pageCache
+	readsAhead  errgroup.Group
+	metrics     *metrics
+	verifiers   sync.Pool
+	httpSource  Source
 
 	readers, replays                        chan struct{} // a token for each read under way
 	streams, sockets, feedCalls, unfinished atomic.Int64
@@ -106,6 +108,7 @@ func New(config Config) *Server {
 		maxConnections: connectionLimit(),
 		started:        time.Now(),
 		admission:      admit.New(config.Agree),
+		shedNotices:    rate.Sometimes{Interval: 2 * time.Second},
 		watches:        newWatchTable(config.Archive.Size()),
 		pages:          pageCache{byFrom: map[uint64]*encodedPage{}},
 		replays:        make(chan struct{}, archiveReplays),
@@ -182,8 +185,19 @@ func (s *Server) lastRate() float64 {
 }
 
 func (s *Server) observeLoad() {
-	s.admission.Observe(time.Since(s.started), admit.Load{Size: s.archive.Size(), Lag: s.backend.State().Lag})
-	s.shut.Store(s.admission.Level() == 0)
+	load := admit.Load{Size: s.archive.Size(), Lag: s.backend.State().Lag}
+	if worker, ok := s.backend.(Worker); ok {
+		load.Strain = worker.Strain()
+	}
+	s.admission.Observe(time.Since(s.started), load)
+	level := s.admission.Level()
+	if s.shut.Store(level == 0); level > 0 && level < admit.AccountLimit {
+		s.shedNotices.Do(func() {
+			strain := s.admission.Strain()
+			s.logger.Info("shedding load", "allowance", int(level), "lag", load.Lag.Round(time.Millisecond),
+				"queueing", strain.Queueing.Round(time.Millisecond), "busy_percent", int(100*strain.Busy))
+		})
+	}
 }
 
 func (s *Server) sweepWatches() { s.watches.sweep(s.backend.State().Clock, s.head().Time) }

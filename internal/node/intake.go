@@ -19,7 +19,8 @@ const maxIntake = 1 << 18
 // intake keeps client frames in the order in which they were read, while their
 // connections' goroutines parse and hash them side by side.
 type intake struct {
-	clock *clock.Clock
+	clock  *clock.Clock
+	queues queues // what lies between here and a receipt
 
 	mutex   sync.Mutex
 	tickets []*ticket

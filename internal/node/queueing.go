@@ -1,0 +1,76 @@
+package node
+
+import (
+	"runtime"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"tidewater/internal/admit"
+)
+
+const (
+	// passes is how often a transaction waits for the replica and for the disk: for
+	// its segment, its prepare and its commit.
+	passes = 3
+	// plainSync is how long a disk may take without being thought full.
+	plainSync = 50 * time.Millisecond
+)
+
+// queues measures how long work waits inside this node, by sending probes after it.
+type queues struct {
+	replica, disk probe
+	blocks        atomic.Int64 // the replica's Backlog, as its last probe found it
+
+	used   time.Duration // of the processors, up to usedAt
+	usedAt time.Time
+}
+
+// probe times one queue, with at most one call in it.
+type probe struct {
+	sent time.Time
+	took atomic.Int64 // by the last call, or -1 while that waits
+	last time.Duration
+}
+
+// wait returns how long the queue takes, and has send put another call in it if
+// the last is through. send reports whether there was room.
+func (p *probe) wait(send func(call func()) bool) time.Duration {
+	took := time.Duration(p.took.Load())
+	if took < 0 {
+		return max(p.last, time.Since(p.sent))
+	}
+	sent := time.Now()
+	p.sent, p.last = sent, took
+	p.took.Store(-1)
+	if !send(func() { p.took.Store(int64(time.Since(sent))) }) {
+		p.took.Store(int64(min(took+admit.Interval, admit.MaxLag)))
+	}
+	return took
+}
+
+// Strain implements gateway.Worker.
+func (b backend) Strain() admit.Strain {
+	q := &b.intake.queues
+	replica := q.replica.wait(func(call func()) bool {
+		select {
+		case b.events <- func() { q.blocks.Store(int64(b.replica.Backlog())); call() }:
+			return true
+		default:
+			return false
+		}
+	})
+	disk := q.disk.wait(func(call func()) bool { env(b).Synced(call); return true })
+	blocks := time.Duration(q.blocks.Load())
+	return admit.Strain{Queueing: passes*(replica+max(disk-plainSync, 0)) + blocks, Busy: q.processors()}
+}
+
+// processors returns the share of its processors that the process has used since the last call.
+func (q *queues) processors() float64 {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // on failure the process looks idle, and its queues still tell
+	now, used := time.Now(), time.Duration(usage.Utime.Nano()+usage.Stime.Nano())
+	share := (used - q.used).Seconds() / max(now.Sub(q.usedAt), time.Millisecond).Seconds() / float64(runtime.GOMAXPROCS(0))
+	q.used, q.usedAt = used, now
+	return share
+}
