@@ -60,8 +60,7 @@ type State struct {
 	ArchiveLag time.Duration
 }
 
-// Submission is the well-formed, unexpired transactions of one frame that have
-// no final position yet, in the client's order.
+// Submission is the well-formed transactions of one frame, in the client's order.
 type Submission struct {
 	Source *Source
 	// Forward is set when the client did not send them to the other operators.
@@ -84,8 +83,8 @@ type Item struct {
 	Body protocol.Tx
 	ID   protocol.ID
 	Ref  protocol.Ref
-	// Admit is false if the client was refused for load or because the node is
-	// behind. The node may hold the body a moment, in case a peer lists it.
+	// Admit is false if it is final or expired, or was refused for load or because
+	// the node is behind. The node may hold the body a moment, in case a peer lists it.
 	Admit bool
 	// Verified is set if the gateway has checked the signature.
 	Verified bool

@@ -23,6 +23,7 @@ type frameWork struct {
 	receipts  bool
 	reply     mail
 	items     []Item
+	whole     []Item // before the final and the expired are taken out
 	wants     []want
 	picked    []int
 	ids       []protocol.ID
@@ -42,14 +43,20 @@ func (in *intake) submit(ticket Ticket, frame *protocol.Submit) (wellSigned bool
 	if in.door.strict {
 		items, wellSigned = in.checkSignatures(items)
 	}
+	in.whole = append(in.whole, items...)
 	items = in.checkTime(in.dropFinal(items), ticket.Stamp())
 	if !in.door.strict {
 		items, wellSigned = in.checkSignatures(items)
 	}
 	in.admit(items, ticket.Stamp())
+	if wellSigned && len(items) < len(in.whole) {
+		items = in.restore(items, ticket.Stamp())
+	}
 	detach(items, frame.Txs)
 	ticket.Done(Submission{Source: in.source, Forward: frame.Forward, Txs: items, box: in.box})
 	clear(in.items)
+	clear(in.whole)
+	in.whole = in.whole[:0]
 
 	in.server.metrics.received.Add(float64(len(frame.Txs)))
 	in.finish()
@@ -140,14 +147,14 @@ func (in *intake) dropFinal(items []Item) []Item {
 func (in *intake) checkTime(items []Item, now protocol.Stamp) []Item {
 	return slices.DeleteFunc(items, func(item Item) bool {
 		switch expiry := item.ID.Expiry(); {
-		case expiry > now+in.server.genesis.Params.MaxExpiry:
+		case in.tooFar(item, now):
 			in.refuse(item.ID, protocol.CodeExpiryTooFar)
 		case expiry >= now:
 			return false
 		case in.receipts:
 			// It may have been ordered long ago, or be on its way through the others.
 			in.reply.lookups = append(in.reply.lookups, lookup{item.ID, NoPosition, protocol.CodeExpired})
-			if now-expiry < refusedWatch {
+			if justExpired(item.ID, now) {
 				in.wants = append(in.wants, want{item.ID, now + refusedWatch})
 			}
 		default:
@@ -155,6 +162,33 @@ func (in *intake) checkTime(items []Item, now protocol.Stamp) []Item {
 		}
 		return true
 	})
+}
+
+func (in *intake) tooFar(item Item, now protocol.Stamp) bool {
+	return item.ID.Expiry() > now+in.server.genesis.Params.MaxExpiry
+}
+
+// justExpired reports whether id has expired, but other operators may have had it in time.
+func justExpired(id protocol.ID, now protocol.Stamp) bool {
+	return id.Expiry() < now && now-id.Expiry() < refusedWatch
+}
+
+// restore puts the final and the expired back among items, not admitted. Operators
+// name a frame by a digest of it all, and see these cross the line at different
+// times. Without them, each would have to fetch every other's version of the frame.
+func (in *intake) restore(items []Item, now protocol.Stamp) []Item {
+	if len(items) == 0 && !slices.ContainsFunc(in.whole, func(item Item) bool { return justExpired(item.ID, now) }) {
+		return nil // no operator can list anything new from it
+	}
+	whole := in.whole[:0]
+	for _, item := range in.whole {
+		if len(items) > 0 && &items[0].Body[0] == &item.Body[0] {
+			whole, items = append(whole, items[0]), items[1:]
+		} else if !in.tooFar(item, now) {
+			whole = append(whole, item)
+		}
+	}
+	return whole
 }
 
 func (in *intake) admit(items []Item, now protocol.Stamp) {

@@ -18,9 +18,10 @@ import (
 
 // sink is a backend that counts its open tickets.
 type sink struct {
-	now  protocol.Stamp
-	open int
-	kept protocol.Tx // the last body admitted
+	now      protocol.Stamp
+	open     int
+	kept     protocol.Tx // the last body admitted
+	admitted []bool      // of the last frame
 }
 
 func (s *sink) State() gateway.State  { return gateway.State{Clock: s.now} }
@@ -28,8 +29,9 @@ func (s *sink) Stamp() protocol.Stamp { return s.now }
 
 func (s *sink) Done(submission gateway.Submission) {
 	s.open--
+	s.admitted = nil
 	for _, item := range submission.Txs {
-		if item.Admit {
+		if s.admitted = append(s.admitted, item.Admit); item.Admit {
 			s.kept = item.Body
 		}
 	}
@@ -66,6 +68,27 @@ func FuzzEveryTicketIsFinished(f *testing.F) {
 			t.Fatalf("%d tickets are open", backend.open)
 		}
 	})
+}
+
+// Operators read a retried frame at different times, and must still give it one name.
+func TestAFrameStaysWholeAsItsTransactionsExpire(t *testing.T) {
+	network := gatewaytest.Start(t, nil)
+	backend, server := newSink(network)
+	began, frame := backend.now, &protocol.Submit{}
+	for nonce, life := range []protocol.Stamp{2, 1, 3, 60} {
+		tx, err := protocol.SignTx(network.Genesis.Network(), protocol.KeyFromSeed([32]byte{}), uint64(nonce), began+life*protocol.Second, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		frame.Txs = append(frame.Txs, tx)
+	}
+	// The last is too far ahead for any lane to list.
+	for seconds, want := range map[protocol.Stamp][]bool{0: {true, true, true}, 1: {true, false, true}, 3: {false, false, false}, 9: nil} {
+		backend.now = began + seconds*protocol.Second + protocol.Second/2
+		if gateway.NewIntake(server)(frame.AppendFrame(nil)); !slices.Equal(backend.admitted, want) {
+			t.Errorf("after %d.5 s the node got %v, not %v", seconds, backend.admitted, want)
+		}
+	}
 }
 
 func TestAnAdmittedBodyDoesNotKeepItsRefusedFrameAlive(t *testing.T) {
