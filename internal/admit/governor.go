@@ -185,12 +185,13 @@ func (g *governor) wait(latest sample, elapsed time.Duration) time.Duration {
 // plausible returns the longest lag that the network alone is thought to explain.
 func (g *governor) plausible() time.Duration { return min(max(g.least+detour, calmLag), longestLag) }
 
-// losing reports whether more is offered than the network carries. The backlog
-// that a change of leader leaves is no sign of that, as long as it shrinks.
+// losing reports whether more is offered than the network carries. A stall is no
+// sign of that while this node is idle, nor is its backlog while that shrinks.
 func (g *governor) losing(latest sample, offered float64) bool {
-	slipping := g.steady(latest) && latest.Lag > g.samples.asOf(latest.at-window).Lag
-	surging := g.capacity >= minRate && offered > surge*g.capacity
-	return latest.Lag > calmLag && (slipping || surging)
+	if latest.Lag <= max(calmLag, g.samples.asOf(latest.at-window).Lag) || latest.Lag > MaxLag {
+		return false
+	}
+	return g.steady(latest) || g.strain.Queueing > targetWait && g.capacity >= minRate && offered > surge*g.capacity
 }
 
 // measure updates the feed's rate and the capacity.
