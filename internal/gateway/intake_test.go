@@ -76,11 +76,7 @@ func TestAFrameStaysWholeAsItsTransactionsExpire(t *testing.T) {
 	backend, server := newSink(network)
 	began, frame := backend.now, &protocol.Submit{}
 	for nonce, life := range []protocol.Stamp{2, 1, 3, 60} {
-		tx, err := protocol.SignTx(network.Genesis.Network(), protocol.KeyFromSeed([32]byte{}), uint64(nonce), began+life*protocol.Second, nil)
-		if err != nil {
-			t.Fatal(err)
-		}
-		frame.Txs = append(frame.Txs, tx)
+		frame.Txs = append(frame.Txs, network.SignUntil(uint64(nonce), 8, began+life*protocol.Second))
 	}
 	// The last is too far ahead for any lane to list.
 	for seconds, want := range map[protocol.Stamp][]bool{0: {true, true, true}, 1: {true, false, true}, 3: {false, false, false}, 9: nil} {
