@@ -56,6 +56,8 @@ type ownLane struct {
 	rejoined    bool          // the peers have confirmed that it is safe to sign
 	stale       bool          // they proved the disk stale, and it has no vote yet
 	lonely      int           // its pending references that f or fewer lanes list, as of the last block
+	room        int           // how many more transactions it may list: see noteRoom
+	granted     int           // the room that the last final block left it
 	sealed      time.Duration // when the last segment was due
 
 	refs, push ration
@@ -65,9 +67,9 @@ type ownLane struct {
 }
 
 // reporting says whether the lane may grow.
-func (r *Replica) reporting() bool {
-	return r.maySign() && !r.lanes.Full()
-}
+func (r *Replica) reporting() bool { return r.mayList() && r.own.room > r.reserve() }
+
+func (r *Replica) mayList() bool { return r.maySign() && !r.lanes.Full() }
 
 // maySign says whether the lane may have another segment. A stale node waits until
 // it may vote again: if it was started on the wrong disk by mistake, the right one
@@ -98,8 +100,8 @@ func (r *Replica) admit(a *Arrival) {
 	a.Source.Credit = min(a.Source.Credit+listed, maxCredit)
 }
 
-// crowded reports whether the lane is halfway to its cap of lonely references.
-// At the cap its reports would be skipped, and would then dispute what it saw.
+// crowded reports whether the lane is so full of lonely references that it should
+// keep its room for what the other operators have too.
 func (r *Replica) crowded() bool { return r.own.lonely > ledger.MaxLonely(r.Genesis)/2 }
 
 // exclusive reports whether the other operators may well lack a frame.
@@ -186,6 +188,7 @@ func (r *Replica) enter(run *pool.Run, stamp protocol.Stamp, form pool.Form) {
 		form = pool.Named
 	}
 	run.Listed, run.Form, r.lastWork = true, form, r.now.Since
+	r.own.room -= len(run.Txs)
 	r.Author.List(r.own.writer, run, stamp)
 }
 

@@ -207,7 +207,7 @@ func (r *Replica) nthLister(listers pool.Set, first, nth int) int {
 // sweep lists the pending transactions that the own lane still lacks at a
 // checkpoint. It catches what a restart, a limit or a silent peer let slip.
 func (r *Replica) sweep(unreported, lonely []*pool.Tx) {
-	if !r.current() || !r.reporting() {
+	if !r.current() || !r.mayList() {
 		return
 	}
 	var missing []pool.Mention
@@ -216,7 +216,7 @@ func (r *Replica) sweep(unreported, lonely []*pool.Tx) {
 	for i, tx := range slices.Concat(r.inTurn(unreported, owed), r.inTurn(lonely, maxSweptLonely)) {
 		tx = r.pool.Best(tx)
 		switch {
-		case tx.Listed || tx.Done || tx.Ref.Expiry() > r.now.Clock+r.Genesis.Params.MaxExpiry:
+		case r.own.room <= 0 || tx.Listed || tx.Done || tx.Ref.Expiry() > r.now.Clock+r.Genesis.Params.MaxExpiry:
 		case i >= owed && tx.Body != nil && (forged || r.forgeries([]*pool.Tx{tx}) > 0):
 			forged = true // the rest are likely to be no better
 		case tx.Body != nil:

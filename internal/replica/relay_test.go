@@ -84,6 +84,7 @@ func TestAClientCannotDriveAnHonestLaneToItsLonelyCap(t *testing.T) {
 	r := nineOperators(t)
 	r.pool, r.Author, r.now.InStep = pool.New(), faithful{}, true
 	r.own = ownLane{writer: lane.NewWriter(r.Genesis, 0, nil), rejoined: true, lonely: ledger.MaxLonely(r.Genesis) * 3 / 4}
+	r.own.room = ledger.MaxRoom(r.Genesis) - r.own.lonely
 	for i, test := range []struct {
 		arrival Arrival
 		listed  int

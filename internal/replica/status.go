@@ -67,7 +67,7 @@ func (r *Replica) behind() string {
 	case r.Log.Mark(wal.OwnerReplica) < r.pastDamage:
 		// Until then another restart would leave it stale again.
 		return "waiting for a checkpoint that does not need the damaged part of its log"
-	case r.lanes.Full():
+	case r.lanes.Full() || r.backlogged():
 		return "waiting for a block to take its reports"
 	case r.waitingToExecute() > maxLag.Duration():
 		return "ordering blocks that are final already"
