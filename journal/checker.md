@@ -48,4 +48,4 @@ take about 310 bytes a transaction at n = 21, so 60 million should need about 19
 - "Received" is the signed stamp. The times taken outside the operators are reported beside the stamps and do not fail a run, because on a starved machine every operator stamps late.
 - Each body and each block of reports is read from one operator, not all. The others are held to it by their last certificate.
 - The signatures of the lab's own valid transactions are not verified again. Those of all others are.
-- It does not model the cap on a lane's lonely entries. A liar past that cap has entries that the ledger ignores and the checker counts, which could show as a false breach of promise 6.
+- It does not model the cap on a lane's lonely entries, and so caught the breaches that led to [bars](lonely-cap.md).

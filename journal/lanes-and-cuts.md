@@ -19,7 +19,7 @@ about 200 MB for 2 s of 150,000 tx/s.
 a bad signature, as a filter on the output, makes a reference 32 bytes instead of 64 and the order a function of the lanes alone.
 
 **The cap on lonely entries is applied by the ledger, not by voters.** As a rule on cuts it would make a prepare vote wait for the
-parent's ordering, which ends pipelining. The ledger skips entries past the cap. I assumed honest lanes would never reach it and
+parent's ordering, which ends pipelining. The ledger skipped entries past the cap, and now [bars the lane](lonely-cap.md). I assumed honest lanes would never reach it and
 wrote nothing to ensure that; the liars' floods did reach it, and honest lanes now stop relaying and admitting first.
 
 **One log.** Bodies are written once, on arrival, and the feed points at them. A separate archive would have been simpler, but
