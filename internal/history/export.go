@@ -105,6 +105,9 @@ func (e *exporter) frame(kind byte, data []byte) error {
 func (e *exporter) pass(c *Checkpoint) {
 	e.checkpoint = c
 	maps.DeleteFunc(e.segments, func(_ protocol.Hash, s *lane.Segment) bool { return s.Oldest < c.Mark })
+	// A power cut may have taken the block's own record, which comes next. The end of
+	// the range and a writer's error are both met again.
+	_ = e.final(c.Block, c.Certificate)
 }
 
 func (e *exporter) final(b *consensus.Block, c *protocol.Certificate) error {

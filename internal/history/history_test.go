@@ -77,13 +77,18 @@ func (s *story) seal(items []pool.Item) *lane.Segment {
 	return s.writer.Seal(protocol.Second, make([]uint64, 5))
 }
 
+func (s *story) next(segment *lane.Segment) *consensus.Block {
+	b := &consensus.Block{Height: s.last.Height + 1, Parent: s.last.Hash(), Cut: make([]consensus.Tip, 5)}
+	b.Cut[0], s.last = consensus.Tip{Height: segment.Height, Hash: segment.Hash, Frontier: segment.Frontier}, b
+	return b
+}
+
 // block makes a block of one new segment final. Unless held, the operator has joined at it.
 func (s *story) block(held, checkpoint bool) (segment *lane.Segment, at wal.Loc) {
 	if segment = s.seal(s.items(3)); held {
 		s.Segment(segment, true)
 	}
-	b := &consensus.Block{Height: s.last.Height + 1, Parent: s.last.Hash(), Cut: make([]consensus.Tip, 5)}
-	b.Cut[0], s.last = consensus.Tip{Height: segment.Height, Hash: segment.Hash, Frontier: segment.Frontier}, b
+	b := s.next(segment)
 	if checkpoint {
 		at = s.Checkpoint(&Checkpoint{Block: b, Mark: max(segment.Oldest, 1), Latest: []*lane.Header{&segment.Header}, Ledger: []byte("ledger")})
 	}
@@ -284,4 +289,17 @@ func FuzzScanner(f *testing.F) {
 			_ = Read(&export, s.g, func(Block) error { return nil })
 		}
 	})
+}
+
+// A power cut can fall between the two records, and a restart begins above that block.
+func TestAnExportHasACheckpointsBlockThatLostItsFinalRecord(t *testing.T) {
+	s := newStory(t)
+	s.block(true, false)
+	segment := s.seal(s.items(3))
+	s.Segment(segment, true)
+	s.Checkpoint(&Checkpoint{Block: s.next(segment), Mark: 1, Ledger: []byte("ledger")})
+	s.block(true, false)
+	if heights := s.heights(s.export(0, 1, math.MaxUint64)); !slices.Equal(heights, []uint64{1, 2, 3}) {
+		t.Errorf("exported the blocks %v", heights)
+	}
 }
