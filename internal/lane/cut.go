@@ -41,9 +41,10 @@ func (t *stretch) full() bool { return t.txs >= maxCutTxs || t.segments >= maxCu
 // owed returns the height of lane that 2f+1 tips of a cut acknowledge, if the
 // cut should reach it and does not. Those tips include f+1 honest ones, so the
 // segments can be had, and a leader has no excuse to leave them out. Acks are
-// bare heights, which say nothing of a lane that has forked.
-func (l *Lanes) owed(cut []stretch, lane int) (height uint64, owed bool) {
-	height = highest(2*l.g.F()+1, len(cut), func(i int) uint64 {
+// bare heights, which say nothing of a lane that has forked. As many tips as
+// are unknown are taken to acknowledge everything.
+func (l *Lanes) owed(cut []stretch, lane, unknown int) (height uint64, owed bool) {
+	height = highest(2*l.g.F()+1-unknown, len(cut), func(i int) uint64 {
 		if cut[i].acks == nil {
 			return 0
 		}
@@ -74,8 +75,9 @@ func (l *Lanes) ProposeUpTo(parent []consensus.Tip, horizon func(lane int) proto
 	}
 	for grown := true; grown; {
 		grown = false
+		unknown := l.unknownTips(cut)
 		for lane := range cut {
-			height, owed := l.owed(cut, lane)
+			height, owed := l.owed(cut, lane, unknown)
 			for ; owed && cut[lane].tip.Height < height && !cut[lane].full(); grown = true {
 				s := l.chains[lane].next(cut[lane].tip)
 				if s == nil {
@@ -91,6 +93,18 @@ func (l *Lanes) ProposeUpTo(parent []consensus.Tip, horizon func(lane int) proto
 		tips[lane] = cut[lane].tip
 	}
 	return tips, true
+}
+
+// unknownTips counts the tips that this node has pruned and that bind a voter who has
+// not. It stops at f, so that whatever the cut then owes has an honest holder.
+func (l *Lanes) unknownTips(cut []stretch) (count int) {
+	watermark := highest(l.g.N()-l.g.F(), len(cut), func(lane int) protocol.Stamp { return cut[lane].tip.Frontier })
+	for _, t := range cut {
+		if t.acks == nil && t.tip.Height > 0 && t.tip.Frontier >= watermark {
+			count++
+		}
+	}
+	return min(count, l.g.F())
 }
 
 func (l *Lanes) extend(parent []consensus.Tip, horizon func(lane int) protocol.Stamp) []stretch {
@@ -137,7 +151,7 @@ func (l *Lanes) Check(parent, proposed []consensus.Tip, leader int) consensus.Ve
 		}
 	}
 	for lane := range cut {
-		if _, owed := l.owed(cut, lane); owed {
+		if _, owed := l.owed(cut, lane, 0); owed {
 			// Not Invalid: the leader's evidence of a fork may be on its way.
 			return consensus.Wait
 		}

@@ -74,3 +74,27 @@ func TestAnOldTipsAcksDoNotSplitVotersFromTheLeader(t *testing.T) {
 		t.Errorf("the verdict is %d with the old tip, and %d without", held, pruned)
 	}
 }
+
+// A liar's tip from the future stays above the watermark, and binds the voters that still hold it.
+func TestALeaderThatPrunedATipAboveTheWatermarkProposesNothingThatVotersRefuse(t *testing.T) {
+	w := newWorld(t)
+	liars := w.writers[3].Seal(start+protocol.Second/2, []uint64{1 << 60, 1 << 60, 1 << 60, 1 << 60, 1 << 60})
+	first := w.round(nothing, 0, 1, 2, 4)
+	parent := tips(first)
+	parent[3] = liars.after(consensus.Tip{})
+	// Two honest tips acknowledge a segment of lane 2 that the leader lacks.
+	acks := slices.Clone(nothing)
+	acks[2] = first[2].Height + 1
+	for _, lane := range []int{0, 1} {
+		w.lanes.Add(w.writers[lane].Seal(w.now.Clock+1, acks))
+	}
+	if cut, proposed := w.lanes.Propose(parent); proposed {
+		w.lanes.Add(liars)
+		t.Fatalf("it proposes a cut whose verdict is %d with the liar's tip", w.lanes.Check(parent, cut, 0))
+	}
+	w.lanes.Add(w.writers[2].Seal(w.now.Clock+1, nothing))
+	cut, proposed := w.lanes.Propose(parent)
+	if w.lanes.Add(liars); !proposed || w.lanes.Check(parent, cut, 0) != consensus.Valid {
+		t.Error("with the segment it has no cut that is valid for them")
+	}
+}
