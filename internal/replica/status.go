@@ -56,6 +56,10 @@ func (r *Replica) Status() Status {
 
 func (r *Replica) behind() string {
 	switch {
+	case r.halted != "" && r.machine.Status().Stale:
+		return "waiting for a view in which it may vote again, but " + r.halted
+	case r.halted != "":
+		return "waiting because " + r.halted
 	case !r.own.rejoined:
 		return "waiting to hear from a quorum of operators"
 	case !r.now.InStep:

@@ -27,6 +27,9 @@ func TestEveryOperatorSaysWhenTooManyDisksAreStale(t *testing.T) {
 			if stale := w.status(m.index).Consensus.Deadlocked; !slices.Equal(stale, []int{1, 2}) || strings.Count(log.String(), line) != 1 {
 				t.Errorf("%v blames %v, and has logged so %d times", m, stale, strings.Count(log.String(), line))
 			}
+			if behind := w.status(m.index).Behind; !strings.Contains(behind, "the network is halted: operators [1 2] have stale disks") {
+				t.Errorf("%v is %q", m, behind)
+			}
 		}
 		for i, m := range w.machines[1:3] {
 			m.end(Stop, 0)
