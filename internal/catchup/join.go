@@ -15,9 +15,10 @@ import (
 
 const (
 	askEvery = 200 * time.Millisecond
-	// patience is how long to wait for f+1 peers to make one offer before trying
-	// one with fewer. It is also how long each such offer may take.
-	patience = 2 * time.Second
+	// awaitSupport is how long to wait for f+1 peers to make one offer before trying
+	// one with fewer, and patience how long each such offer may take.
+	awaitSupport = 500 * time.Millisecond
+	patience     = 2 * time.Second
 	// stallAfter is how long a round may get nothing before another is tried.
 	stallAfter = 5 * time.Second
 	// maxRounds bounds the moves to a newer checkpoint. Each round is shorter
@@ -141,7 +142,7 @@ func (j *join) advance(now time.Duration, s *scheduler) []job {
 	if j.checkpoint != nil {
 		j.review(now, s, best, trusted)
 	}
-	if j.checkpoint == nil && best != nil && (trusted || now-j.started >= patience) {
+	if j.checkpoint == nil && best != nil && (trusted || now-j.started >= awaitSupport) {
 		j.checkpoint, j.started = newCheckpoint(best, len(j.peers), now), now
 		// The window's start is not known yet, but it will take in what follows an earlier one's.
 		if j.rounds > 0 {
