@@ -123,7 +123,8 @@ func (l *Lanes) Requests() (requests []Request) {
 				want.Peer, ahead.Peer = peer, peer
 				requests = append(requests, want)
 				// The blocks behind this one take the same branch, and cannot each wait a round trip.
-				if want != ahead && c.fork != nil {
+				// At the end of the lane held here, what follows comes by itself.
+				if want != ahead && (c.fork != nil || ahead.From != gap.From) {
 					requests = append(requests, ahead)
 				}
 			}

@@ -98,3 +98,23 @@ func TestALeaderThatPrunedATipAboveTheWatermarkProposesNothingThatVotersRefuse(t
 		t.Error("with the segment it has no cut that is valid for them")
 	}
 }
+
+// The one holder was once asked only by hash, so blocks came one to a round trip.
+func TestEveryPeerAskedForABlocksSegmentsIsAskedForWhatFollows(t *testing.T) {
+	w := newWorld(t)
+	parent := tips(w.round(nothing))
+	cut := tips(w.round(nothing))
+	asked, askedAhead := map[int]bool{}, map[int]bool{}
+	for range 40 {
+		w.lanes.Between(parent, cut, 2)
+		w.pass(5 * time.Millisecond)
+		for _, q := range w.lanes.Requests() {
+			if q.Lane == 2 {
+				asked[q.Peer], askedAhead[q.Peer] = true, askedAhead[q.Peer] || q.To > cut[2].Height
+			}
+		}
+	}
+	if !asked[3] || !askedAhead[3] {
+		t.Errorf("asked %v, and beyond the block %v", asked, askedAhead)
+	}
+}
