@@ -59,6 +59,7 @@ func (m *Machine) onAsk(from int, ask *Ask) {
 		return
 	}
 	peer := &m.peers[from]
+	peer.askingUntil = 0 // it has restarted, perhaps on its current disk
 	answer := &Answer{
 		Nonce: ask.Nonce, TimedOut: m.promises.timedOut, High: m.high,
 		Prepare: peer.prepare, Commit: peer.commit, Pledge: peer.pledge, Lane: m.host.Latest(from),

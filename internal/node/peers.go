@@ -44,11 +44,7 @@ func (n *node) connected(ctx context.Context, operator int, class peer.Class) {
 	if class == peer.Urgent {
 		n.probe(operator, n.clock.Ping())
 	}
-	n.lobby.enter(ctx, operator, class, 0, func() {
-		if n.post(ctx, n.replica.Connected(operator, class)); class == peer.Lane {
-			n.post(ctx, n.replica.Resend(operator))
-		}
-	})
+	n.lobby.enter(ctx, operator, class, 0, func() { n.post(ctx, n.replica.Connected(operator, class)) })
 }
 
 func (n *node) probe(to int, message []byte) {

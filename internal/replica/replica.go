@@ -167,6 +167,7 @@ func (r *Replica) Connected(operator int, class peer.Class) Event {
 			for _, f := range r.lanes.Forks() {
 				r.Env.Send(operator, peer.Lane, f.Append([]byte{tagFork}))
 			}
+			r.resendOpen(operator)
 		}
 	}
 }

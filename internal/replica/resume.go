@@ -59,13 +59,11 @@ func (r *Replica) precheck() {
 	}
 }
 
-// Resend returns the Event that sends a peer, whose lane link has come up, the own segments
-// that it has not acknowledged. It would not know to ask until both had heard from a quorum.
-func (r *Replica) Resend(to int) Event {
-	return func() {
-		open, _ := r.lanes.Open()
-		if latest := r.lanes.Latest(to); latest != nil && len(open) > 0 && r.resuming() {
-			r.serveSegments(lane.Request{Peer: to, Lane: r.Self, From: max(latest.Acks[r.Self]+1, open[0].Height), To: math.MaxUint64})
-		}
+// resendOpen sends a peer the own segments that it has not acknowledged. It would
+// not know to ask for them until both had heard from a quorum.
+func (r *Replica) resendOpen(to int) {
+	open, _ := r.lanes.Open()
+	if latest := r.lanes.Latest(to); latest != nil && len(open) > 0 && r.resuming() {
+		r.serveSegments(lane.Request{Peer: to, Lane: r.Self, From: max(latest.Acks[r.Self]+1, open[0].Height), To: math.MaxUint64})
 	}
 }

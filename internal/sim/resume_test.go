@@ -17,6 +17,7 @@ func TestABlackoutsLastTransactionsNeedNoCheckpoint(t *testing.T) {
 		at   time.Duration // a checkpoint falls at 2 s
 		lost func(tag byte) bool
 	}{
+		"the others lack the segments":  {2 * second, func(byte) bool { return true }},
 		"the others lack the body":      {2300 * ms, supplies},
 		"it is pending in a checkpoint": {1900 * ms, supplies},
 	} {
