@@ -39,7 +39,8 @@ recovered first choice unprompted was left out, since it would hand a liar the s
 
 - Seed 298 stalled. Provoked changes had raised the limit to 41 s, one operator was dead, and another had
   timed out past the view and spent its renewals. Now only an operator that blamed the leader backs off,
-  and renewals are free while no quorum can vote.
+  and renewals are free while no quorum can vote. That was not enough from 13 operators up, where the watermark
+  needs more lanes than a quorum has, so they are also free while fewer than n-f lanes are heard.
 - After a partition with a dead leader, views changed five times. Voters fetched the dead operator's lane
   one block's worth per round trip. The host must fetch beyond the block that it is asked about.
 - The first rollback test passed with or without building on old blocks. With 2 ms of jitter and the same

@@ -23,6 +23,8 @@ anyway, so that a stale operator that is noticed takes nothing from the margin t
 seat, and a liar gains no seat by asking. A lying answer can make it two, so two are granted at once. In
 the simulation on the world map, a renewal pauses output for 263 ms, or 309 with 20 ms of jitter, and the
 p99 wait around it rises from 392 to 584 ms. That is why each operator then gets only one a minute.
+Past its ration it waits until the view is 20 s old. A shorter ration for each would have multiplied by f; the view's age
+is shared, so liars gain at most three renewals a minute between them.
 
 **The price.** A stale operator signs no timeout, so its renewal needs q others. If more than n-q disks are
 replaced at once, the network stops until enough of the real ones return. That is beyond f faults, and

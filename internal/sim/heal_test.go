@@ -44,7 +44,7 @@ func TestAStrandedLaneThatIsNeededRestartsBeforeItsOperatorHasCaughtUp(t *testin
 		}
 		w.runUntil(6 * second)
 		w.machines[0].lose()
-		w.awaitRestart(t, 1)
+		w.awaitRestart(t)
 		if lag := w.trueTime() - w.status(1).Result.Time; lag.Duration() < 3*second {
 			t.Errorf("want it behind as the lane restarts, but it trails by %v", lag.Duration())
 		}

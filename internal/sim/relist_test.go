@@ -25,7 +25,7 @@ func TestARestartedLaneKeepsItsOrderOfWhatExpiredWhilePending(t *testing.T) {
 			w.submit([]pool.Item{item}, []int{0, 1}, 0, false)
 			w.runUntil(w.now + 10*ms)
 		}
-		w.awaitRestart(t, 1)
+		w.awaitRestart(t)
 		w.runUntil(w.now + 10*ms)
 		w.network.loses = nil
 		w.runUntil(w.Storm)
@@ -35,10 +35,10 @@ func TestARestartedLaneKeepsItsOrderOfWhatExpiredWhilePending(t *testing.T) {
 	})
 }
 
-// awaitRestart runs until an operator's lane has restarted.
-func (w *world) awaitRestart(t *testing.T, operator int) {
+// awaitRestart runs until the lane of operator 1 has restarted.
+func (w *world) awaitRestart(t *testing.T) {
 	t.Helper()
-	for w.status(operator).Counts.LaneRestarts == 0 {
+	for w.status(1).Counts.LaneRestarts == 0 {
 		if w.runUntil(w.now + ms); w.now > w.Storm {
 			t.Fatal("the lane never restarted")
 		}
@@ -62,7 +62,7 @@ func TestARestartedLaneKeepsASecondSignatureThatItsOldChainMayBringIn(t *testing
 		again := w.resign(first)
 		w.submit([]pool.Item{first}, everyone, 0, false)
 		w.submit([]pool.Item{again}, []int{1}, 0, false)
-		w.awaitRestart(t, 1)
+		w.awaitRestart(t)
 		w.runUntil(w.now + 300*ms)
 		for _, arrive := range late {
 			arrive()
@@ -98,7 +98,7 @@ func TestARestartedLaneKeepsWhatHasNoFinalPosition(t *testing.T) {
 		w.runUntil(4300 * ms)
 		item = w.fresh(4 * second)
 		w.submit([]pool.Item{item}, everyone, 0, false)
-		w.awaitRestart(t, 1)
+		w.awaitRestart(t)
 		if p := w.machines[1].process; p.replica.Positions(nil, []protocol.ID{item.ID})[0] != 0 || w.status(1).Result.Size != 0 {
 			t.Fatal("want a position that is not final as the lane restarts")
 		}
