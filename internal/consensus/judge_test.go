@@ -18,7 +18,8 @@ type judge struct {
 	blocks  map[protocol.Hash]*Block
 	// committers has the honest voters of each commit.
 	committers map[protocol.Commit][]int
-	chain      []protocol.Hash // the final blocks, by height
+	chain      []protocol.Hash  // the final blocks, by height
+	pledges    []OperatorPledge // every timeout
 	counts     map[kind]int
 	history    uint64
 	// watch, if set, is shown every message.
@@ -27,9 +28,10 @@ type judge struct {
 
 // signed is what one operator has signed, on all its disks.
 type signed struct {
-	prepares  map[Rank]protocol.Hash
-	committed Rank
-	timedOut  uint64
+	prepares map[Rank]protocol.Hash
+	timedOut uint64
+	// committed is the highest commit since a stale disk was last exposed, and forgotten the highest before.
+	committed, forgotten Rank
 }
 
 func newJudge(w *network) *judge {
@@ -46,6 +48,12 @@ func (j *judge) rejoined(operator int, stale bool) {
 	if j.swapped[operator] && !stale {
 		delete(j.signed, operator)
 	}
+	if past := j.signed[operator]; past != nil && stale {
+		if past.committed.Above(past.forgotten) {
+			past.forgotten = past.committed
+		}
+		past.committed = Rank{}
+	}
 	delete(j.swapped, operator)
 }
 
@@ -59,6 +67,9 @@ func (j *judge) sent(from int, m Message) {
 	}
 	if proposal, ok := m.(*Proposal); ok {
 		m = &Prepare{Name: proposal.Block.Name()}
+	}
+	if timeout, ok := m.(*Timeout); ok {
+		defer func() { j.pledges = append(j.pledges, OperatorPledge{from, timeout.Pledge}) }()
 	}
 	if j.liars[from] {
 		return
@@ -80,8 +91,23 @@ func (j *judge) sent(from int, m Message) {
 		if past.committed.Above(m.High) {
 			j.t.Fatalf("operator %d times out at %v after committing %v", from, m.High, past.committed)
 		}
+		if past.forgotten.Above(m.High) && !j.abandoned(past.forgotten.View, m.High) {
+			j.t.Fatalf("operator %d times out at %v, though its forgotten commit at %v may be final", from, m.High, past.forgotten)
+		}
 		past.timedOut = max(past.timedOut, m.Next)
 	}
+}
+
+// abandoned reports whether a quorum has already left a view naming high or less.
+// Then no block above high, in that view or an earlier one, can have a quorum of commits.
+func (j *judge) abandoned(view uint64, high Rank) bool {
+	left := map[int]bool{}
+	for _, pledge := range j.pledges {
+		if pledge.Next > view && !pledge.High.Above(high) {
+			left[pledge.Operator] = true
+		}
+	}
+	return len(left) >= j.genesis.Quorum()
 }
 
 func (j *judge) checkWire(from int, m Message) {

@@ -64,7 +64,7 @@ func (w *world) openJudge() {
 		chain: []protocol.Hash{consensus.GenesisBlock(w.Operators).Hash()}, results: map[uint64]protocol.Result{},
 		sequence: map[uint64]protocol.Entry{}, positions: map[protocol.ID]uint64{}}
 	for range w.Operators {
-		w.judge.signers = append(w.judge.signers, signer{signed: newSigned()})
+		w.judge.signers = append(w.judge.signers, signer{signed: newSigned(), pledges: map[uint64]consensus.Rank{}})
 		w.judge.reports = append(w.judge.reports, map[protocol.Ref]protocol.Stamp{})
 	}
 }

@@ -17,15 +17,18 @@ type signer struct {
 	swaps int
 	// mustBeExposed says that the disk lacks a segment which a quorum holds.
 	mustBeExposed bool
+	// pledges has the lowest rank that it has named in a timeout to each view.
+	pledges map[uint64]consensus.Rank
 }
 
 // signed is the segments that have left an operator, and the votes that it has tried to send.
 type signed struct {
-	segments  map[uint64]*lane.Header
-	prepares  map[consensus.Rank]protocol.Hash
-	commits   map[consensus.Rank]protocol.Commit
-	committed consensus.Rank
-	timedOut  uint64
+	segments map[uint64]*lane.Header
+	prepares map[consensus.Rank]protocol.Hash
+	commits  map[consensus.Rank]protocol.Commit
+	timedOut uint64
+	// committed is the highest commit since a stale disk was last exposed, and forgotten the highest before.
+	committed, forgotten consensus.Rank
 }
 
 func newSigned() signed {
@@ -45,7 +48,10 @@ func (j *judge) rejoined(m *machine, exposed bool) {
 	switch s := &j.signers[m.operator]; {
 	case exposed:
 		j.see("stale disks exposed")
-		s.mustBeExposed = false
+		if s.committed.Above(s.forgotten) {
+			s.forgotten = s.committed
+		}
+		s.mustBeExposed, s.committed = false, consensus.Rank{}
 	case s.mustBeExposed:
 		j.violate(RuleStale, "%v takes its disk for current", m)
 	default:
@@ -159,8 +165,29 @@ func (j *judge) vote(m *machine, message consensus.Message) {
 		if past.committed.Above(vote.High) {
 			j.violate(RuleConflict, "%v times out at %v after committing %v", m, vote.High, past.committed)
 		}
+		if past.forgotten.Above(vote.High) && !j.abandoned(past.forgotten.View, vote.High) {
+			j.violate(RuleConflict, "%v times out at %v, though its forgotten commit at %v may be final", m, vote.High, past.forgotten)
+		}
+		if named, repeated := past.pledges[vote.Next]; !repeated || named.Above(vote.High) {
+			past.pledges[vote.Next] = vote.High
+		}
 		past.timedOut = max(past.timedOut, vote.Next)
 	}
+}
+
+// abandoned reports whether a quorum has already left a view naming high or less.
+// Then no block above high, in that view or an earlier one, can have a quorum of commits.
+func (j *judge) abandoned(view uint64, high consensus.Rank) bool {
+	left := len(j.Twins)
+	for _, s := range j.signers {
+		for next, named := range s.pledges {
+			if next > view && !named.Above(high) {
+				left++
+				break
+			}
+		}
+	}
+	return left >= j.genesis.Quorum()
 }
 
 func (j *judge) commit(m *machine, commit protocol.Commit) {

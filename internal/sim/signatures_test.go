@@ -50,3 +50,38 @@ func TestVotesAreJudgedInTheOrderSignedThoughLinksAreDown(t *testing.T) {
 		}
 	}
 }
+
+func TestATimeoutBelowAForgottenCommitNeedsAQuorumThatLeftWithoutIt(t *testing.T) {
+	t.Parallel()
+	timeout := func(next, high uint64) *consensus.Timeout {
+		return &consensus.Timeout{Pledge: consensus.Pledge{Next: next, High: consensus.Rank{View: 1, Height: high}}}
+	}
+	for name, c := range map[string]struct {
+		exposed  bool
+		last     *consensus.Timeout // of the fourth peer; three have left naming 33
+		conflict bool
+	}{
+		"a quorum left without it":        {true, timeout(2, 33), false},
+		"the disk was never lost":         {false, timeout(2, 33), true},
+		"one of the quorum is still in":   {true, timeout(1, 33), true},
+		"one of the quorum named it":      {true, timeout(2, 35), true},
+		"one of the quorum named a lower": {true, timeout(2, 34), true},
+	} {
+		w := newWorld(story(5*second), nil)
+		outcome := w.guard(func() {
+			w.begin()
+			w.judge.vote(w.machines[0], &consensus.Commit{Commit: protocol.Commit{View: 1, Result: protocol.Result{Height: 35}}})
+			if c.exposed {
+				w.judge.rejoined(w.machines[0], true)
+			}
+			for _, m := range w.machines[1:4] {
+				w.judge.vote(m, timeout(2, 33))
+			}
+			w.judge.vote(w.machines[4], c.last)
+			w.judge.vote(w.machines[0], timeout(7, 33))
+		})
+		if v := outcome.Violation; (v != nil) != c.conflict || v != nil && v.Rule != RuleConflict {
+			t.Errorf("%s: the judge says %v", name, v)
+		}
+	}
+}
