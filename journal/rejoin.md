@@ -19,6 +19,15 @@ still in c. And its forgotten timeouts may reach further still.
 The counterexamples take a liar and two wiped disks among five, which is more than f. The rule is kept
 anyway, so that a stale operator that is noticed takes nothing from the margin that the quorum has.
 
+**A later timeout may name less than a forgotten commit.** The simulator's judge forbade that, and one seed in
+50,000 did it: the operator alone held a certificate, committed, and lost its disk. The judge was wrong. Take the
+first honest timeout that names less than its signer's commit of a block that ever becomes final. The signer is
+past that block's view, so it has adopted a later view's certificate, which outranks the block, or an opening's.
+The opening's q timeouts are earlier and include an honest committer's, so that certificate is high enough too.
+There is no such first timeout, then. Forbidding the harmless ones would silence the operator for want of a certificate that
+nobody holds. So the judges allow one only below a commit from a lost disk, and only once they have seen a quorum
+leave that view naming no more.
+
 **Getting back in.** n views on is the same leader again, so a rejoin is one renewal that keeps the central
 seat, and a liar gains no seat by asking. A lying answer can make it two, so two are granted at once. In
 the simulation on the world map, a renewal pauses output for 263 ms, or 309 with 20 ms of jitter, and the
