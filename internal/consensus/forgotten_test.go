@@ -12,7 +12,7 @@ func TestAForgottenCommitThatCannotBeFinalBindsNoLaterTimeout(t *testing.T) {
 	w.settle(5 * time.Second)
 	w.run(time.Second)
 	alone := w.nodes[2]
-	w.drop = func(from, to *node, m Message) bool { return m.kind() == kindPrepare && to != alone }
+	w.drop = func(_, to *node, m Message) bool { return m.kind() == kindPrepare && to != alone }
 	w.run(200 * ms)
 	committed := w.judge.signed[alone.operator].committed
 	if !committed.Above(w.nodes[0].machine.high.Rank) {
