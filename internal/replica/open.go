@@ -156,7 +156,13 @@ func (r *Replica) resumeRetention(last, offered *history.Checkpoint) error {
 		if err != nil {
 			return fmt.Errorf("cannot read the last certified checkpoint: %w", err)
 		}
-		r.chain.retained[0].window = older.Window
+		kept := &r.chain.retained[0]
+		kept.window = older.Window
+		// Whoever joins from it needs what was pending then. With a hole in its window, other peers must serve.
+		if state, err := r.rebuild(older, r.Archive.Entries); err == nil {
+			r.pin(state.pending)
+			kept.pending = append(kept.pending, state.pending...)
+		}
 	}
 	// Retention may have to free a full disk before anything can be written.
 	r.Archive.SetFloor(r.chain.retained[0].logEnd, r.chain.retained[0].window)

@@ -104,6 +104,12 @@ func (r *Replica) rebase(checkpoint *ledger.Checkpoint, certificate *protocol.Ce
 	}
 	r.recorder.Raise(record.Mark)
 	r.recorder.Bodies(pending)
+	if certificate == nil {
+		// Peers must join from an older one, so what was pending then has to outlive a restart too.
+		for _, kept := range c.retained {
+			r.recorder.Bodies(kept.pending)
+		}
+	}
 	for _, data := range r.machine.Records(oldest.checkpoint.Block.Height) {
 		r.recorder.Consensus(data)
 	}
@@ -114,12 +120,17 @@ func (r *Replica) rebase(checkpoint *ledger.Checkpoint, certificate *protocol.Ce
 	})
 }
 
+// pin trades each transaction for the pool's, and keeps it there.
+func (r *Replica) pin(txs []*pool.Tx) {
+	for i, tx := range txs {
+		txs[i] = r.pool.Best(tx)
+	}
+	r.pool.Pin(txs)
+}
+
 func (r *Replica) retain(checkpoint *ledger.Checkpoint, certified bool, pending []*pool.Tx) {
 	c := &r.chain
-	for i, tx := range pending {
-		pending[i] = r.pool.Best(tx)
-	}
-	r.pool.Pin(pending)
+	r.pin(pending)
 	c.retained = append(c.retained, retained{checkpoint, pending, certified, checkpoint.Window, r.now.Since, r.Log.End()})
 	suffices := func(later retained) bool { return later.certified && r.now.Since-later.since > retainFor }
 	for slices.ContainsFunc(c.retained[1:], suffices) || len(c.retained) > maxRetained && r.now.Since-c.retained[1].since > retainFor {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/consensus"
+	"tidewater/internal/pool"
 	"tidewater/internal/replica"
 	"tidewater/protocol"
 )
@@ -73,4 +74,35 @@ func TestALaggardIsNeededAfterALiarSpoilsEveryCheckpoint(t *testing.T) {
 			}
 		})
 	}
+}
+
+// After a restart its helpers once held only the pending bodies of their last checkpoint,
+// which had no certificate. The laggard joined from an older one, and stuck there for good.
+func TestALaggardGetsWhatWasPendingAtTheCheckpointOnOfferFromPeersThatRestarted(t *testing.T) {
+	t.Parallel()
+	direct(t, story(20*second, Fault{Kind: Kill, Who: []int{1}, At: second, For: 19 * second}), func(w *world) {
+		w.clients.stopped = true
+		w.runUntil(5 * second)
+		// A late lane holds the watermark back, so every report of the item is in the checkpoint at 8 s, and it is still pending.
+		w.network.loses = func(from, to int, message []byte) bool {
+			if from == 4 && message[0] == replica.TagSegment {
+				w.after(second, func() { w.deliver(from, to, message) })
+				return true
+			}
+			m, _ := consensus.Decode(message[1:])
+			commit, ok := m.(*consensus.Commit)
+			return ok && commit.Result.Checkpoint != protocol.Hash{} && commit.Result.Time > protocol.StampOf(epoch.Add(9*second))
+		}
+		w.runUntil(7800 * ms)
+		item := w.fresh(4 * second)
+		w.submit([]pool.Item{item}, []int{4}, 0, false)
+		w.runUntil(8300 * ms)
+		w.submit([]pool.Item{item}, []int{0, 2, 3}, 0, false)
+		w.runUntil(16 * second)
+		w.network.loses = nil
+		w.machines[0].lose()
+		for _, m := range w.honest() {
+			m.end(Kill, 0)
+		}
+	})
 }

@@ -88,7 +88,9 @@ func carries[M consensus.Message](message []byte) bool {
 
 // deliver hands over a message that the script held back.
 func (w *world) deliver(from, to int, message []byte) {
-	w.machines[to].process.receive(w.machines[from].process, peer.Lane, message)
+	if sender, receiver := w.machines[from].process, w.machines[to].process; sender != nil && receiver != nil {
+		receiver.receive(sender, peer.Lane, message)
+	}
 }
 
 func TestField03TwinsLeaveEvidence(t *testing.T) {
