@@ -48,7 +48,7 @@ fix in a copy and saw the test fail; the tests of 12 to 14 failed before their f
 
 No seed has shown a receipt lost or moved. [The large sweeps](#the-count) found more bugs.
 
-The fix for 9 is bounded: after eight checkpoints in a row without a certificate, the oldest is let go and the stall is possible again.
+The fix for 9 keeps eight checkpoints at most. [Closing the findings](simulator-findings.md) has what stops a ninth.
 
 The fix for 14 is blunt: a disk that was ever stale restarts its lane at every start. A record of which segments were signed here would be
 exact, but changes the log's format.
@@ -60,7 +60,7 @@ exact, but changes the log's format.
 | c632a23 | 22,597 | 0 |
 | 557ae0d, the same code | 105,800 | 6 |
 | 8c93aa7 | 34,240 | 1 |
-| fa1efdc | 101,200 | **1, still open** |
+| fa1efdc | 101,200 | 1 |
 
 The clean first sweep had made me confident, wrongly. The larger ones ran on many machines, from seed 1,000,000, 3,000,000 and 4,000,000 plus
 10,000 for each machine.
@@ -68,16 +68,14 @@ The clean first sweep had made me confident, wrongly. The larger ones ran on man
 | Seed | Cause | Outcome |
 |---|---|---|
 | 1260452 | A restarted lane left out what had expired while pending, and listed it later. With one liar that made f+1 witnesses: **a breach of promise 3**. | Fixed in 8e142b9. |
-| 1023421 | A power cut kept a checkpoint but not the record that moves the log's mark. A second restart then lost synced segments. | Fixed in 37d3295. That operator's export still skips two blocks, and an audit asks another. |
+| 1023421 | A power cut kept a checkpoint but not the record that moves the log's mark. A second restart then lost synced segments. | Fixed in 37d3295. |
 | 1191888 | A lying leader's invented tip took up a lane's only fetch, and the chain stalled. | Fixed in 121eb55. |
 | 1390765 | Two operators fetched a dead lane from each other for ever. | Fixed in 121eb55. |
-| 1192300, met while fixing those | A voter held a liar's old tip that the leader had pruned, and refused three views for its acks. | Fixed in 8c93aa7: only tips at or above the watermark bind a cut. Those include 2f+1 honest ones. A pruned tip above it is untested. |
+| 1192300, met while fixing those | A voter held a liar's old tip that the leader had pruned, and refused three views for its acks. | Fixed in 8c93aa7: only tips at or above the watermark bind a cut. Those include 2f+1 honest ones. |
 | 1071158 | Two joins in a row dropped a pending transaction's only body. | Fixed in 1583834. |
 | 1001031 | The judge took a resent vote for a new one, as no link had been up for the first. | Judge replaced in b4f08f3. In a separate review it caught every mutant seed that the old one did. |
 | 3040158 | The judge demanded positions that every peer had rightly pruned. | Judge replaced in fa1efdc, and reviewed likewise. |
-| 4081845 | A restarting lane drops the bodies of second signatures on IDs that have a position. If a block takes the old chain, their references stay pending until abandoned. | **Open.** Nothing is lost or misordered. Relisting them passes the seed, but could relist a whole backlog after a join. |
-
-Neither judge checks a prepare signed after a timeout; the model does.
+| 4081845 | A restarting lane drops the bodies of second signatures on IDs that have a position. If a block takes the old chain, their references stay pending until abandoned. | [Fixed](simulator-findings.md). |
 
 The first sweep covered 121 simulated hours, 220,368 starts, 119,662 view changes, 5,347 joins, 833 rewinds and 6,485 stale disks.
 
@@ -86,8 +84,7 @@ The first sweep covered 121 simulated hours, 220,368 starts, 119,662 view change
 | Receipts resumed | 0.6 s | 3.2 s | 7.4 s (seed 134365) |
 | All were back | 0.6 s | 8.2 s | 57.8 s (seed 151850) |
 
-So a few runs miss the target of 5 s to resume. I read one like each in earlier sweeps: a laggard that the quorum needed, whose fetch of
-a checkpoint stood still; and an operator waiting for the ration of renewals, one a minute.
+So a few runs missed the target of 5 s to resume. [The causes, and today's figures](simulator-findings.md#resuming-within-5-s).
 
 ## Failures that changed the simulator and not the system
 
