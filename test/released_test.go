@@ -94,6 +94,9 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 		if mended := regexp.MustCompile(`.*(damaged|disk lacks|joined from a checkpoint).*`).FindString(log); mended != "" {
 			t.Errorf("operator %d did not take its data as it was: %s", i, mended)
 		}
+		if restarts := strings.Count(log, "restarting the lane"); restarts != 1 {
+			t.Errorf("operator %d restarted its lane %d times, want once, to announce its edition", i, restarts)
+		}
 		began := regexp.MustCompile(`starting.*height\W+(\d+)`).FindStringSubmatch(log)
 		if began == nil {
 			t.Fatalf("operator %d logged no start", i)

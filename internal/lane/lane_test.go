@@ -365,3 +365,14 @@ func TestALaneOfTheFirstReleaseRestartsAboveTheEditionHeight(t *testing.T) {
 		t.Errorf("the lane is at height %d, and restarts again: %v", s.Height, w.lanes.Stranded(0))
 	}
 }
+
+// Between near operators a block takes each segment before the next is due.
+func TestALaneOfTheFirstReleaseRestartsThoughAllOfItIsFinal(t *testing.T) {
+	for height, want := range map[uint64]bool{0: false, 7: true, EditionHeight: false} {
+		w := newWorld(t)
+		w.lanes.Finalize(&consensus.Block{Cut: slices.Repeat([]consensus.Tip{{Height: height, Frontier: start}}, 5)})
+		if got := w.lanes.Stranded(0); got != want {
+			t.Errorf("final at height %d, it restarts: %v", height, got)
+		}
+	}
+}

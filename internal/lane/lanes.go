@@ -224,11 +224,14 @@ func (l *Lanes) Open() ([]*Segment, int) {
 // Stranded reports whether the own lane must restart: it has waited for a cut since
 // before limit, or it is below EditionHeight and there is little to list again.
 func (l *Lanes) Stranded(limit protocol.Stamp) bool {
-	open, _ := l.Open()
-	if len(open) == 0 {
-		return false
+	top := l.chains[l.self].final.Height
+	if open, _ := l.Open(); len(open) > 0 {
+		if open[0].arrived < limit {
+			return true
+		}
+		top = open[len(open)-1].Height
 	}
-	return open[0].arrived < limit || open[len(open)-1].Height < EditionHeight && l.now.Clock-l.watermark < protocol.Second
+	return top > 0 && top < EditionHeight && l.now.Clock-l.watermark < protocol.Second
 }
 
 // Full reports whether the own lane must wait for a block before it grows.
