@@ -224,7 +224,8 @@ func (j *join) review(now time.Duration, s *scheduler, best *offer, trusted bool
 		j.reviewChunks(now, best, trusted)
 	case len(j.window.wanted()) > 0:
 		// Peers may have pruned this window, and hold a later one's.
-		if now-j.window.progress >= stallAfter && best != nil && best.height() > c.height() {
+		idle := now - j.window.progress
+		if newer && idle >= patience || idle >= stallAfter && best != nil && best.height() > c.height() {
 			j.endRound()
 		}
 	case newer && j.rounds+1 < maxRounds:
