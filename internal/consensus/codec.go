@@ -47,6 +47,14 @@ func (*Answer) kind() kind    { return kindAnswer }
 // Encode appends a message's binary form to b.
 func Encode(b []byte, m Message) []byte { return m.append(append(b, version, byte(m.kind()))) }
 
+// IsProposal reports whether an encoded message claims to be a Proposal.
+func IsProposal(data []byte) bool { return len(data) > 1 && kind(data[1]) == kindProposal }
+
+// IsVote reports whether an encoded message claims to be a Prepare or a Commit.
+func IsVote(data []byte) bool {
+	return len(data) > 1 && (kind(data[1]) == kindPrepare || kind(data[1]) == kindCommit)
+}
+
 // Decode reads a message that fills data, and keeps no reference to data. It
 // checks no signature: see Verify.
 func Decode(data []byte) (Message, error) {

@@ -11,6 +11,7 @@ import (
 	"io"
 	"math/big"
 	"net"
+	"slices"
 	"time"
 
 	"tidewater/internal/tune"
@@ -131,18 +132,22 @@ func (l *link) tlsConfig() *tls.Config {
 	genesis := l.mesh.config.Genesis
 	pinned := genesis.Operators[l.peer].Key
 	name := fmt.Sprintf("tidewater/%d/%x/%s", Version, [32]byte(genesis.Network()), l.class)
+	names := []string{name}
+	if l.class == Bulk {
+		names = []string{name + copiesSuffix, name}
+	}
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{l.mesh.certificate},
 		ClientAuth:                  tls.RequireAnyClientCert,
-		NextProtos:                  []string{name},
+		NextProtos:                  names,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
 		// There is no authority and no host name to check. TLS still proves that
 		// the peer holds its certificate's key, and that key is compared below.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if state.NegotiatedProtocol != name {
+			if !slices.Contains(names, state.NegotiatedProtocol) {
 				return fmt.Errorf("protocol %q was not negotiated", name)
 			}
 			if len(state.PeerCertificates) == 0 || !ed25519.PublicKey(pinned[:]).Equal(state.PeerCertificates[0].PublicKey) {

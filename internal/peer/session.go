@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,6 +57,8 @@ type session struct {
 	link   *link
 	wire   *wire
 	secure *tls.Conn
+	// takesCopies says that the peer understands what SendCopy sends.
+	takesCopies bool
 
 	ended  context.Context
 	fail   context.CancelCauseFunc // never blocks; the first cause is kept
@@ -64,10 +67,13 @@ type session struct {
 
 	mu    sync.Mutex
 	queue []frame
+	due   time.Time // when alarm wakes the writer for frames that are held, or zero
+	alarm *time.Timer
 }
 
 func newSession(l *link, w *wire, secure *tls.Conn) *session {
 	s := &session{link: l, wire: w, secure: secure, wake: make(chan struct{}, 1)}
+	s.takesCopies = strings.HasSuffix(secure.ConnectionState().NegotiatedProtocol, copiesSuffix)
 	s.ended, s.fail = context.WithCancelCause(context.Background())
 	return s
 }
@@ -105,7 +111,10 @@ func (s *session) ping() {
 	s.enqueue(frame{kindPing, binary.BigEndian.AppendUint64(nil, uint64(time.Since(s.link.mesh.origin)))})
 }
 
-func (s *session) enqueue(f frame) bool {
+func (s *session) enqueue(f frame) bool { return s.enqueueFor(f, 0) }
+
+// enqueueFor lets a frame wait for others, for up to hold.
+func (s *session) enqueueFor(f frame, hold time.Duration) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.ended.Err() != nil {
@@ -118,11 +127,22 @@ func (s *session) enqueue(f frame) bool {
 		return false
 	}
 	s.queue = append(s.queue, f)
+	if hold == 0 {
+		s.wakeWriter()
+	} else if due := time.Now().Add(hold); s.alarm == nil {
+		s.due, s.alarm = due, time.AfterFunc(hold, s.wakeWriter)
+	} else if s.due.IsZero() || due.Before(s.due) {
+		s.due = due
+		s.alarm.Reset(hold)
+	}
+	return true
+}
+
+func (s *session) wakeWriter() {
 	select {
 	case s.wake <- struct{}{}:
 	default:
 	}
-	return true
 }
 
 // write sends everything that is queued, in as few records and system calls
@@ -137,7 +157,7 @@ func (s *session) write() error {
 			return nil
 		}
 		s.mu.Lock()
-		batch, s.queue = s.queue, batch[:0]
+		batch, s.queue, s.due = s.queue, batch[:0], time.Time{}
 		s.mu.Unlock()
 
 		s.wire.Cork()

@@ -34,7 +34,7 @@ var askAllowance = allowance{perSecond: 1 << 17, burst: 1 << 17}
 
 // inbox holds the segments that name a run which has not arrived.
 type inbox struct {
-	waiting [][]*waiting // by the peer that sent them
+	waiting [][]*waiting // by the peer that sent them, and then the copies
 	bytes   []int
 	rations []ration
 	changes uint64 // of the pool, at the last retry
@@ -49,6 +49,9 @@ type waiting struct {
 	since time.Duration
 	asks  int
 }
+
+// allAsks is how often a segment's runs are asked for: first bodies, then references.
+const allAsks = 2
 
 func (r *Replica) receive(from int, p *lane.Packed, size int) {
 	if fork := r.lanes.Conflict(&p.Header, p.Hash); fork != nil {
@@ -91,8 +94,10 @@ func (r *Replica) accept(from int, p *lane.Packed) {
 	}
 	s, err := p.Unpack()
 	if err != nil {
-		r.counts.Misled++
-		r.Env.Send(from, peer.Lane, []byte{tagUnclear})
+		if from != r.nobody() {
+			r.counts.Misled++
+			r.Env.Send(from, peer.Lane, []byte{tagUnclear})
+		}
 		return
 	}
 	if fork := r.lanes.Conflict(&s.Header, s.Hash); fork != nil {

@@ -25,6 +25,7 @@ const (
 	TagVouch     = 9
 	tagCatchup   = 10
 	TagLevel     = 11 // of admission; the node's own too
+	tagCopy      = 12 // of a message that also comes by another route
 )
 
 // ClassOf returns the link on which a kind of message travels, and whose limits it obeys.
@@ -32,7 +33,7 @@ func ClassOf(tag byte) peer.Class {
 	switch tag {
 	case TagClock, TagConsensus, TagLevel:
 		return peer.Urgent
-	case tagCatchup:
+	case tagCatchup, tagCopy:
 		return peer.Bulk
 	}
 	return peer.Lane
@@ -49,17 +50,15 @@ func (r *Replica) Decode(from int, message []byte) (Event, error) {
 	var event Event
 	switch tag := in.Uint8(); tag {
 	case TagConsensus:
-		return r.decodeConsensus(from, message[1:])
+		return r.decodeConsensus(from, message, false)
+	case tagCopy:
+		return r.decodeCopy(from, message[1:])
 	case TagVouch:
 		return nil, r.checker.Vouch(from, message[1:])
 	case tagCatchup:
 		return nil, r.decodeCatchup(from, message[1:])
 	case TagSegment:
-		packed := lane.ReadPacked(in, r.Genesis)
-		if in.Err() == nil && !packed.Verify(r.Genesis) {
-			return nil, errors.New("a segment is badly signed")
-		}
-		event = func() { r.receive(from, packed, len(message)) }
+		return r.decodeSegment(from, message, false)
 	case tagRequest:
 		request := lane.Request{Peer: from, Lane: int(in.Uint8()), From: in.Uint64(), To: in.Uint64(), Blocking: in.Uint8() == 1, Tip: in.Hash()}
 		if request.Lane >= r.Genesis.N() {
@@ -89,13 +88,42 @@ func (r *Replica) Decode(from int, message []byte) (Event, error) {
 	return event, nil
 }
 
-func (r *Replica) decodeConsensus(from int, data []byte) (Event, error) {
-	m, err := consensus.Decode(data)
+func (r *Replica) decodeSegment(from int, message []byte, copied bool) (Event, error) {
+	name := nameSigned(anyAuthor, message)
+	known := r.verified.has(name)
+	if known && copied {
+		return nil, nil
+	}
+	in := protocol.NewReader(message[1:])
+	packed := lane.ReadPacked(in, r.Genesis)
+	if err := in.Finish(); err != nil {
+		return nil, err
+	}
+	if !known && !packed.Verify(r.Genesis) {
+		return nil, errors.New("a segment is badly signed")
+	}
+	r.verified.add(name, verifiedPerOperator*r.Genesis.N())
+	if copied {
+		return func() { r.receiveCopy(packed, len(message)) }, nil
+	}
+	return func() { r.receive(from, packed, len(message)) }, nil
+}
+
+func (r *Replica) decodeConsensus(from int, message []byte, copied bool) (Event, error) {
+	m, err := consensus.Decode(message[1:])
 	if err != nil || !r.machine.Needs(m) {
 		return nil, err
 	}
-	if err := consensus.Verify(r.Genesis, from, m); err != nil {
-		return nil, err
+	if p, ok := m.(*consensus.Proposal); ok && copied {
+		from = consensus.Leader(r.Genesis, p.Block.View)
+	}
+	if name := nameSigned(from, message); !r.verified.has(name) {
+		if err := consensus.Verify(r.Genesis, from, m); err != nil {
+			return nil, err
+		}
+		r.verified.add(name, verifiedPerOperator*r.Genesis.N())
+	} else if copied {
+		return nil, nil
 	}
 	return func() { r.machine.Step(r.now.Since, from, m) }, nil
 }

@@ -107,6 +107,7 @@ type Replica struct {
 	joining joining
 	served  []bucket // by peer
 
+	verified   verified
 	sealer     atomic.Pointer[ledger.Sealer]
 	counts     Counts
 	pastDamage wal.Loc       // a restart that reads the log from below here finds it damaged
