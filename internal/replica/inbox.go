@@ -12,9 +12,9 @@ import (
 
 const (
 	// A run that a segment names usually comes from its client within grace.
-	// After that one peer is asked for its bodies, and after secondGrace every
-	// peer that named it is asked for its references, which is all that a segment
-	// needs, so that no lane depends on another's author.
+	// After that its first namer and the nearest peer are asked for its bodies, and
+	// after secondGrace every peer that named it is asked for its references, which
+	// is all that a segment needs, so that no lane depends on another's author.
 	grace       = 15 * time.Millisecond
 	secondGrace = 75 * time.Millisecond
 	// Those references cost n times what one copy of the bodies does. When a peer's
@@ -192,6 +192,13 @@ func (r *Replica) askFor(from int, w *waiting) {
 		return nil
 	})
 	r.want(from, runs, bodies)
+	// The first peer to name a run is often near its client and far from here. If a
+	// lost packet holds the frame up, the nearest peer has it too, and answers sooner.
+	if bodies && len(runs) > 0 {
+		if nearest := r.lanes.Nearest()[0]; r.lanes.Frontier(nearest)-r.lanes.Frontier(from) > r.Genesis.Params.Tick {
+			r.want(nearest, runs, true)
+		}
+	}
 }
 
 func (r *Replica) want(from int, runs []pool.Mention, bodies bool) {
