@@ -22,6 +22,7 @@ type durable struct {
 func (e env) Send(to int, class peer.Class, message []byte) {
 	if to == replica.Everyone {
 		e.mesh.Broadcast(class, message)
+		e.sendAgain(message)
 	} else {
 		e.mesh.Send(to, class, message)
 	}

@@ -1,0 +1,30 @@
+package node
+
+import (
+	"time"
+
+	"tidewater/internal/replica"
+)
+
+// farEnough is the least round trip at which a message is sent twice. To a nearer
+// peer, TCP repairs a loss about as soon as a copy would.
+const farEnough = 25 * time.Millisecond
+
+// sendAgain follows a broadcast with a copy to each far peer. A vote's copy waits
+// for the next segment's, so that all of them add about one packet a tick.
+func (n *node) sendAgain(message []byte) {
+	hold := n.Genesis.Params.Tick.Duration()
+	switch replica.CopyingOf(message) {
+	case replica.Never:
+		return
+	case replica.Vital:
+		hold /= 8 // long enough for the original to win
+	case replica.Vote:
+	}
+	copied := replica.Copy(message)
+	for to := range n.Genesis.N() {
+		if n.mesh.Distance(to) >= farEnough {
+			n.mesh.SendCopy(to, copied, hold)
+		}
+	}
+}
