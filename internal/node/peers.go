@@ -25,7 +25,9 @@ func (n *node) handle(ctx context.Context, from int, class peer.Class, message [
 	case message[0] == replica.TagLevel:
 		err = n.poll.Hear(time.Since(n.began), from, message[1:])
 	default:
-		event, err = n.replica.Decode(from, message)
+		if event, err = n.replica.Decode(from, message); event != nil {
+			n.passOn(from, message)
+		}
 	}
 	if err != nil {
 		n.metrics.badMessages.Inc()
