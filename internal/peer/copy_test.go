@@ -24,7 +24,8 @@ func TestAHeldCopyLeavesWithTheFirstThatIsDue(t *testing.T) {
 		}
 	}
 	taken := 0
-	for ; taken < 1000 && a.SendCopy(1, make([]byte, 1024), time.Hour); taken++ {
+	for taken < 1000 && a.SendCopy(1, make([]byte, 1024), time.Hour) {
+		taken++
 	}
 	if taken*1024 > 2*maxCopyBacklog || !a.Stats(1, Bulk).Connected {
 		t.Errorf("%d KiB of copies were queued, or they ended the connection", taken)
