@@ -67,7 +67,6 @@ func (n *node) report(status replica.Status) {
 func (n *node) runClock(ctx context.Context) {
 	wait.Every(ctx, clock.Interval, func() {
 		n.probe(replica.Everyone, n.clock.Tick())
-		n.findNeighbour()
 		env{n}.Synced(func() {}) // a node that signs nothing must still empty its log's buffer
 	})
 }

@@ -74,9 +74,6 @@ type node struct {
 	poll    *admit.Poll
 	began   time.Time
 
-	neighbour atomic.Int32 // who gets what is passed on; self if nobody does
-	shares    []share      // by author
-
 	intake intake
 	lobby  *lobby
 	events chan replica.Event
@@ -109,8 +106,6 @@ func Run(ctx context.Context, config Config) (err error) {
 	n := &node{Config: config, self: self, stop: stop, events: make(chan replica.Event, maxEvents), syncs: newQueue[durable](),
 		clock: clock.New(clock.Config{Operators: config.Genesis.N(), Wall: config.Wall}), exports: make(chan struct{}, maxExports),
 		complaints: rate.Sometimes{Interval: time.Second}, poll: admit.NewPoll(config.Genesis.N()), began: time.Now()}
-	n.neighbour.Store(int32(self))
-	n.shares = newShares(config.Genesis.N())
 	n.damageNotices.Interval = time.Minute
 	n.intake.clock, n.metrics, n.lobby = n.clock, newMetrics(n), newLobby(config.Genesis.N())
 	for stage := range n.stages {

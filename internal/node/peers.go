@@ -27,9 +27,6 @@ func (n *node) handle(ctx context.Context, from int, class peer.Class, message [
 		n.lobby.enter(ctx, from, class, len(message), func() {
 			event, err := n.replica.Decode(from, message)
 			n.complain(from, err)
-			if event != nil {
-				n.passOn(from, message)
-			}
 			n.post(ctx, event)
 		})
 	}

@@ -44,12 +44,6 @@ func CopyingOf(message []byte) Copying {
 	return Never
 }
 
-// VitalFrom reports whether a message that Decode took from a peer is Vital, and that
-// peer's own. Only a leader's proposal passes Decode; a segment's third byte is its lane.
-func VitalFrom(from int, message []byte) bool {
-	return CopyingOf(message) == Vital && (message[0] != TagSegment || int(message[2]) == from)
-}
-
 func (r *Replica) decodeCopy(from int, message []byte) (Event, error) {
 	switch {
 	case CopyingOf(message) == Never:

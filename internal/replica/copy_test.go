@@ -155,13 +155,6 @@ func TestOnlyAnAuthorsSignatureMakesACopyGood(t *testing.T) {
 	}
 }
 
-func TestOnlyAnAuthorsOwnSegmentIsPassedOn(t *testing.T) {
-	segment := newBench(t).segment(3, protocol.Second, false)
-	if !VitalFrom(3, segment) || VitalFrom(4, segment) || VitalFrom(3, Copy(segment)) || VitalFrom(3, append(segment, make([]byte, MaxCopied)...)) {
-		t.Error("the author's own segment stops here, or a fetched, copied or long one goes on")
-	}
-}
-
 func TestVerifiedMessagesAreForgottenInTime(t *testing.T) {
 	var v verified
 	for i := 1; i <= 100; i++ {
