@@ -96,7 +96,7 @@ func makeVectors() *vectors {
 	certificate := certify(g, Commit{View: 2, Block: Hash{0xb1}, Result: Result{
 		Height: 9, Size: span.Size(), Root: span.Root(), Batches: 4, Time: now, Floor: 5, Checkpoint: Hash{0xc1},
 	}})
-	v.Statement = hex.EncodeToString(g.Statement(PurposeCommit, certificate.Message()))
+	v.Statement = hex.EncodeToString(g.statement(PurposeCommit, certificate.Message()))
 	some := Proven{Certificate: certificate, Entries: []Entry{entries[1], entries[4], entries[6]}, Proof: span.Prove([]uint64{1, 4, 6})}
 	v.Receipts = must(some.Receipts())
 	v.addInvalidReceipts()

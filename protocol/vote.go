@@ -26,8 +26,7 @@ type Vote struct {
 	Signature Signature `json:"signature"`
 }
 
-// Statement returns the bytes that an operator signs for a purpose, in this network and epoch.
-func (g *Genesis) Statement(purpose Purpose, message []byte) []byte {
+func (g *Genesis) statement(purpose Purpose, message []byte) []byte {
 	b := make([]byte, 0, len(tagOperator)+1+len(g.network)+8+len(message))
 	b = append(append(b, tagOperator[:]...), byte(purpose))
 	b = binary.BigEndian.AppendUint64(append(b, g.network[:]...), g.Epoch)
@@ -36,7 +35,7 @@ func (g *Genesis) Statement(purpose Purpose, message []byte) []byte {
 
 // Sign signs message for one purpose, network and epoch.
 func (g *Genesis) Sign(key *PrivateKey, purpose Purpose, message []byte) Signature {
-	statement := g.Statement(purpose, message)
+	statement := g.statement(purpose, message)
 	signature := key.sign(statement)
 	g.made.note(key, statement, signature)
 	return signature
@@ -47,7 +46,7 @@ func (g *Genesis) Verify(operator int, purpose Purpose, message []byte, signatur
 	if operator < 0 || operator >= len(g.keys) {
 		return false
 	}
-	statement := g.Statement(purpose, message)
+	statement := g.statement(purpose, message)
 	return g.made.has(g.Operators[operator].Key, statement, signature) ||
 		ed25519.VerifyExpandedWithOptions(g.keys[operator], statement, signature[:], signatureRule)
 }
@@ -59,7 +58,7 @@ func (g *Genesis) VerifyQuorum(purpose Purpose, message []byte, votes []Vote) er
 		return fmt.Errorf("%d votes where a quorum is %d", len(votes), g.Quorum())
 	}
 	var seen [MaxOperators]bool
-	statement := g.Statement(purpose, message)
+	statement := g.statement(purpose, message)
 	var batch *ed25519.BatchVerifier
 	for i := range votes {
 		vote := &votes[i]
