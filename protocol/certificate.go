@@ -106,8 +106,12 @@ func DecodeCertificate(b []byte) (*Certificate, error) {
 	return decode(b, "certificate", (*Reader).Certificate)
 }
 
-// Verify checks that a quorum of g's operators signed c.
+// Verify checks that a quorum of g's operators signed c as a commit, or a fast
+// quorum as an early vote. The two kinds of vote never add up.
 func (c *Certificate) Verify(g *Genesis) error {
+	if len(c.Votes) >= g.FastQuorum() && g.VerifyQuorum(PurposeEarly, c.Message(), c.Votes) == nil {
+		return nil
+	}
 	if err := g.VerifyQuorum(PurposeCommit, c.Message(), c.Votes); err != nil {
 		return fmt.Errorf("certificate of height %d: %w", c.Result.Height, err)
 	}

@@ -164,6 +164,10 @@ func (g *Genesis) F() int { return (g.N() - 1) / 4 }
 // Quorum returns how many votes make a certificate.
 func (g *Genesis) Quorum() int { return 2*g.N()/3 + 1 }
 
+// FastQuorum returns how many early votes make a block final. It is the fewest
+// whose honest voters are more than half of any quorum: 19 of 21.
+func (g *Genesis) FastQuorum() int { return g.N() + g.F() - (g.Quorum()-1)/2 }
+
 // Index returns the number of the operator that has key.
 func (g *Genesis) Index(key PublicKey) (int, bool) {
 	i := slices.IndexFunc(g.Operators, func(operator Operator) bool { return operator.Key == key })

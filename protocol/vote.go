@@ -18,6 +18,7 @@ const (
 	PurposeCommit  Purpose = 3
 	PurposeTimeout Purpose = 4
 	PurposeRejoin  Purpose = 5
+	PurposeEarly   Purpose = 6
 )
 
 // Vote is one operator's signature.

@@ -20,6 +20,7 @@ type entry struct {
 	ordered   bool // handed to Host.Certified, and not rolled back
 
 	result      *protocol.Result
+	votedEarly  bool
 	committed   bool
 	committedAt time.Duration
 	certificate *protocol.Certificate // set if it became final by its own
@@ -76,6 +77,16 @@ func (c *chain) tip() *entry {
 	return c.ordered[len(c.ordered)-1]
 }
 
+// certifiedTip returns the last block given to the host that has a certificate.
+func (c *chain) certifiedTip() *entry {
+	for _, e := range slices.Backward(c.ordered) {
+		if e.certified {
+			return e
+		}
+	}
+	return c.final()
+}
+
 // reaches reports whether a height is near enough to be worth holding or fetching.
 func (c *chain) reaches(height uint64) bool { return height <= c.tip().Height+c.reach }
 
@@ -113,11 +124,12 @@ func (c *chain) trace(hash protocol.Hash, height uint64) (path []*entry, missing
 		if e == nil {
 			return nil, gap{hash, height}, false
 		}
-		if e.ordered {
+		if e.ordered && e.certified {
 			break
 		}
-		e.certified = true
-		path, hash = append(path, e), e.Parent
+		if e.certified, hash = true, e.Parent; !e.ordered {
+			path = append(path, e)
+		}
 	}
 	slices.Reverse(path)
 	return path, gap{}, true

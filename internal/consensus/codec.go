@@ -25,13 +25,17 @@ const (
 	kindBlocks
 	kindAsk
 	kindAnswer
+	kindEarly
 )
+
+const trailShift = 56
 
 const pledgeSize = 3*8 + len(protocol.Signature{})
 
 func (*Proposal) kind() kind  { return kindProposal }
 func (*Prepare) kind() kind   { return kindPrepare }
 func (*Commit) kind() kind    { return kindCommit }
+func (*Early) kind() kind     { return kindEarly }
 func (*Prepared) kind() kind  { return kindPrepared }
 func (*Finalized) kind() kind { return kindFinalized }
 func (*Wish) kind() kind      { return kindWish }
@@ -76,6 +80,8 @@ func readMessage(r *protocol.Reader, k kind) Message {
 		return readPrepare(r)
 	case kindCommit:
 		return readCommit(r)
+	case kindEarly:
+		return readEarly(r)
 	case kindPrepared:
 		return readPrepared(r)
 	case kindFinalized:
@@ -127,11 +133,35 @@ func readPrepare(r *protocol.Reader) *Prepare { return &Prepare{readName(r), r.S
 func (m *Commit) append(b []byte) []byte    { return append(m.Append(b), m.Signature[:]...) }
 func readCommit(r *protocol.Reader) *Commit { return &Commit{r.Commit(), r.Signature()} }
 
+func (m *Early) append(b []byte) []byte   { return (*Commit)(m).append(b) }
+func readEarly(r *protocol.Reader) *Early { return (*Early)(readCommit(r)) }
+
 func (m *Prepared) append(b []byte) []byte      { return protocol.AppendVotes(m.Name.append(b), m.Votes) }
 func readPrepared(r *protocol.Reader) *Prepared { return &Prepared{readName(r), r.Votes()} }
 
-func (p Pledge) append(b []byte) []byte     { return append(append(b, p.Message()...), p.Signature[:]...) }
-func readPledge(r *protocol.Reader) *Pledge { return &Pledge{r.Uint64(), readRank(r), r.Signature()} }
+func (p Pledge) append(b []byte) []byte { return append(append(b, p.Message()...), p.Signature[:]...) }
+
+func readPledge(r *protocol.Reader) *Pledge {
+	p := &Pledge{Next: r.Uint64(), High: readRank(r)}
+	p.Trail = readHashes(r, p.High.Height>>trailShift)
+	p.High.Height &= 1<<trailShift - 1
+	p.Signature = r.Signature()
+	return p
+}
+
+func appendHashes(b []byte, hashes []protocol.Hash) []byte {
+	for i := range hashes {
+		b = append(b, hashes[i][:]...)
+	}
+	return b
+}
+
+func readHashes(r *protocol.Reader, count uint64) (hashes []protocol.Hash) {
+	for range r.Fit(count, len(protocol.Hash{}), maxTrail) {
+		hashes = append(hashes, r.Hash())
+	}
+	return hashes
+}
 
 func (m *Opening) append(b []byte) []byte {
 	b = append(m.High.append(binary.BigEndian.AppendUint64(b, m.View)), byte(len(m.Pledges)))
@@ -171,6 +201,7 @@ func (m *Answer) append(b []byte) []byte {
 	b = appendOptional(b, m.Opening, (*Opening).append)
 	b = appendOptional(b, m.Prepare, (*Prepare).append)
 	b = appendOptional(b, m.Commit, (*Commit).append)
+	b = appendOptional(b, m.Early, (*Early).append)
 	b = appendOptional(b, m.Pledge, (*Pledge).append)
 	return append(binary.BigEndian.AppendUint32(b, uint32(len(m.Lane))), m.Lane...)
 }
@@ -181,6 +212,7 @@ func readAnswer(r *protocol.Reader) *Answer {
 		Opening: readOptional(r, readOpening),
 		Prepare: readOptional(r, readPrepare),
 		Commit:  readOptional(r, readCommit),
+		Early:   readOptional(r, readEarly),
 		Pledge:  readOptional(r, readPledge),
 		Lane:    append([]byte(nil), r.Bytes(r.Count(1, MaxEvidence))...),
 	}

@@ -18,15 +18,16 @@ func samples(t testing.TB) (*script, []Message) {
 	return s, []Message{
 		&Proposal{b, s.prepareBy(0, b).Signature}, s.prepareBy(0, b), commit, s.certify(b), final,
 		&Timeout{pledge, s.certify(b)}, s.opening(1, b), rejoin,
+		&Early{commit.Commit, s.sign(0, protocol.PurposeEarly, commit.Message())},
 		&Wish{2}, &Progress{1, Rank{2, 3}, 4}, &Fetch{b.Hash(), 1}, &Blocks{[]*Block{child(b, 0, 1), b}}, &Ask{7},
-		&Answer{7, 1, s.certify(b), s.opening(1, b), s.prepareBy(4, b), commit, &pledge, []byte("lane")},
+		&Answer{7, 1, s.certify(b), s.opening(1, b), s.prepareBy(4, b), commit, (*Early)(commit), &pledge, []byte("lane")},
 	}
 }
 
 func TestEveryKindSurvivesTheWireAndNoPrefixDoes(t *testing.T) {
 	s, messages := samples(t)
-	if len(messages) != int(kindAnswer) {
-		t.Fatalf("%d samples for %d kinds", len(messages), kindAnswer)
+	if len(messages) != int(kindEarly) {
+		t.Fatalf("%d samples for %d kinds", len(messages), kindEarly)
 	}
 	for _, m := range messages {
 		s.judge.checkWire(0, m)

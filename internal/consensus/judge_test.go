@@ -17,10 +17,11 @@ type judge struct {
 	signed  map[int]*signed
 	blocks  map[protocol.Hash]*Block
 	// committers has the honest voters of each commit.
-	committers map[protocol.Commit][]int
-	chain      []protocol.Hash // the final blocks, by height
-	counts     map[kind]int
-	history    uint64
+	committers  map[protocol.Commit][]int
+	earlyVoters map[protocol.Commit][]int
+	chain       []protocol.Hash // the final blocks, by height
+	counts      map[kind]int
+	history     uint64
 	// watch, if set, is shown every message.
 	watch func(from int, m Message)
 }
@@ -35,7 +36,7 @@ type signed struct {
 func newJudge(w *network) *judge {
 	return &judge{
 		network: w, liars: map[int]bool{}, swapped: map[int]bool{}, signed: map[int]*signed{}, counts: map[kind]int{},
-		blocks: map[protocol.Hash]*Block{}, committers: map[protocol.Commit][]int{},
+		blocks: map[protocol.Hash]*Block{}, committers: map[protocol.Commit][]int{}, earlyVoters: map[protocol.Commit][]int{},
 		chain: []protocol.Hash{GenesisBlock(w.genesis.N()).Hash()},
 	}
 }
@@ -76,6 +77,8 @@ func (j *judge) sent(from int, m Message) {
 		past.prepares[m.Rank] = m.Block
 	case *Commit:
 		j.commit(from, past, m)
+	case *Early:
+		j.early(from, past, m)
 	case *Timeout:
 		if past.committed.Above(m.High) {
 			j.t.Fatalf("operator %d times out at %v after committing %v", from, m.High, past.committed)
@@ -114,6 +117,20 @@ func (j *judge) commit(from int, past *signed, m *Commit) {
 	// The liars could now make a receipt, whether or not any node ever sees it.
 	if len(voters)+1+len(j.liars) == j.genesis.Quorum() && !j.unchecked {
 		j.final(Name{rank, m.Block})
+	}
+}
+
+func (j *judge) early(from int, past *signed, m *Early) {
+	voters := j.earlyVoters[m.Commit]
+	if slices.Contains(voters, from) {
+		return
+	}
+	if m.View < past.timedOut {
+		j.t.Fatalf("operator %d votes early in view %d after timing out to view %d", from, m.View, past.timedOut)
+	}
+	j.earlyVoters[m.Commit] = append(voters, from)
+	if len(voters)+1+len(j.liars) == j.genesis.FastQuorum() && !j.unchecked {
+		j.final(Name{m.rank(), m.Block})
 	}
 }
 

@@ -7,6 +7,9 @@ const (
 	// certificate, and maxUnfinal how many past the last final block.
 	maxUncertified = 128
 	maxUnfinal     = 512
+	// maxTrail is how far past the highest certificate a block may get an early vote.
+	// An opening with a full trail from every operator must fit in a message.
+	maxTrail = 48
 	// maxVotes is how many of each operator's latest votes of each kind are counted.
 	maxVotes = 512
 	// maxAwaited is how many certificates of each kind may wait for their blocks.

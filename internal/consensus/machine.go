@@ -21,6 +21,7 @@ type Machine struct {
 
 	// Durable state, with the blocks and commit certificates of the chain.
 	promises promises
+	trail    trail // up to the last early vote that had no certificate
 	high     *Prepared
 	opening  *Opening // the highest held, or nil
 
@@ -28,6 +29,7 @@ type Machine struct {
 	chain    chain
 	prepares tally[Name]
 	commits  tally[protocol.Commit]
+	earlies  tally[protocol.Commit]
 	peers    []peerState // this operator's own entry holds what it last signed
 	pace     pace
 	repair   repair
@@ -48,6 +50,7 @@ type Machine struct {
 type peerState struct {
 	prepare *Prepare
 	commit  *Commit
+	early   *Early
 	pledge  *Pledge
 
 	wish     uint64
@@ -72,8 +75,9 @@ func New(config Config, host Host) *Machine {
 		key:      config.Key,
 		host:     host,
 		tick:     g.Params.Tick.Duration(),
-		prepares: newTally[Name](g),
-		commits:  newTally[protocol.Commit](g),
+		prepares: newTally[Name](g, g.Quorum()),
+		commits:  newTally[protocol.Commit](g, g.Quorum()),
+		earlies:  newTally[protocol.Commit](g, g.FastQuorum()),
 		peers:    make([]peerState, g.N()),
 		view:     newViewState(0, 0),
 		startup:  &startup{nonce: config.Nonce, answered: make([]bool, g.N())},
@@ -129,6 +133,8 @@ func (m *Machine) Needs(message Message) bool {
 		return message.Above(m.sharedHigh.Load().Rank)
 	case *Commit:
 		return message.Result.Height > m.sharedFinal.Load()
+	case *Early:
+		return message.Result.Height > m.sharedFinal.Load()
 	case *Finalized:
 		return message.Certificate.Result.Height > m.sharedFinal.Load()
 	}
@@ -148,6 +154,8 @@ func (m *Machine) Step(now time.Duration, from int, message Message) {
 		m.onPrepare(from, message)
 	case *Commit:
 		m.onCommit(from, message)
+	case *Early:
+		m.onEarly(from, message)
 	case *Prepared:
 		m.adoptHigh(message)
 	case *Finalized:
@@ -217,6 +225,7 @@ func (m *Machine) advance() {
 		m.follow()
 		m.prepare()
 		m.propose()
+		m.speculate()
 		m.commit()
 	}
 }

@@ -15,7 +15,7 @@ const (
 )
 
 // Message is a pointer to one of the types in this file. It is never changed
-// once sent. A healthy network sends only Proposal, Prepare and Commit.
+// once sent. A healthy network sends only Proposal, Prepare, Early and Commit.
 type Message interface {
 	kind() kind
 	append(b []byte) []byte
@@ -40,6 +40,9 @@ type Commit struct {
 	Signature protocol.Signature
 }
 
+// Early says what result the sender computed for a block that it has prepared.
+type Early Commit
+
 // Prepared is a prepare certificate. The genesis block's has no votes.
 type Prepared struct {
 	Name
@@ -56,13 +59,20 @@ type Wish struct{ Next uint64 }
 // Pledge is the signed part of a timeout: its author will never again vote in a
 // view below Next, and has committed nothing that outranks High.
 type Pledge struct {
-	Next      uint64
-	High      Rank
+	Next uint64
+	High Rank
+	// Trail has the blocks above High that may be final in one round, parents first.
+	Trail     []protocol.Hash
 	Signature protocol.Signature
 }
 
 // Message returns the bytes that a pledge signs with protocol.PurposeTimeout.
-func (p Pledge) Message() []byte { return p.High.append(binary.BigEndian.AppendUint64(nil, p.Next)) }
+// The trail's length is the top byte of the height, so that stored pledges from
+// before there were trails read and verify as they did.
+func (p Pledge) Message() []byte {
+	high := Rank{p.High.View, p.High.Height | uint64(len(p.Trail))<<trailShift}
+	return appendHashes(high.append(binary.BigEndian.AppendUint64(nil, p.Next)), p.Trail)
+}
 
 // Timeout is a pledge with the certificate that it names.
 type Timeout struct {
@@ -125,6 +135,7 @@ type Answer struct {
 	// The asker checks these itself. Each may be absent.
 	Prepare *Prepare
 	Commit  *Commit
+	Early   *Early
 	Pledge  *Pledge
 	Lane    []byte
 }

@@ -144,7 +144,7 @@ func (m *Machine) catchingUp() bool {
 // at that speed is not late, however long the backlog is.
 func (m *Machine) measureLag(elapsed time.Duration) {
 	p := &m.pace
-	certified := m.chain.tip().Watermark()
+	certified := m.chain.certifiedTip().Watermark()
 	p.due = max(p.due, certified)
 	switch {
 	case m.now <= p.excusedUntil:

@@ -11,10 +11,11 @@ import (
 	"tidewater/protocol"
 )
 
-// Certificates are stored as their messages. These two kinds are only stored.
+// Certificates are stored as their messages. These kinds are only stored.
 const (
 	kindBlock kind = iota + 128
 	kindPromises
+	kindTrail
 )
 
 func blockRecord(b *Block) []byte {
@@ -24,6 +25,10 @@ func blockRecord(b *Block) []byte {
 func (p *promises) record() []byte {
 	b := p.prepared.append(append(make([]byte, 0, 80), version, byte(kindPromises)))
 	return protocol.AppendFlag(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, p.timedOut), p.amnesia), p.stale)
+}
+
+func (t trail) record() []byte {
+	return appendHashes(append(t.from.append([]byte{version, byte(kindTrail)}), byte(len(t.blocks))), t.blocks)
 }
 
 func (m *Machine) store(e *entry) {
@@ -45,6 +50,8 @@ func (m *Machine) Restore(record []byte) error {
 		value = ReadBlock(r)
 	case kindPromises:
 		value = promises{readName(r), r.Uint64(), r.Uint64(), r.Flag()}
+	case kindTrail:
+		value = trail{readRank(r), readHashes(r, uint64(r.Uint8()))}
 	default:
 		value = readMessage(r, k)
 	}
@@ -63,6 +70,10 @@ func (m *Machine) Restore(record []byte) error {
 			p.prepared = value.prepared
 		}
 		p.timedOut, p.amnesia, p.stale = max(p.timedOut, value.timedOut), max(p.amnesia, value.amnesia), value.stale
+	case trail:
+		if value.end().Above(m.trail.end()) {
+			m.trail = value
+		}
 	case *Prepared:
 		if value.Above(m.high.Rank) {
 			m.setHigh(value)
@@ -97,7 +108,7 @@ func (m *Machine) restoreFinal(certificate *protocol.Certificate) {
 func (m *Machine) Records(above uint64) [][]byte {
 	c := &m.chain
 	c.checkpoint = max(c.checkpoint, above)
-	records := [][]byte{m.promises.record(), Encode(nil, m.high)}
+	records := [][]byte{m.promises.record(), m.trail.record(), Encode(nil, m.high)}
 	if m.opening != nil {
 		records = append(records, Encode(nil, m.opening))
 	}

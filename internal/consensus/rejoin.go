@@ -57,7 +57,7 @@ func (m *Machine) onAsk(from int, ask *Ask) {
 	peer := &m.peers[from]
 	answer := &Answer{
 		Nonce: ask.Nonce, TimedOut: m.promises.timedOut, High: m.high,
-		Prepare: peer.prepare, Commit: peer.commit, Pledge: peer.pledge, Lane: m.host.Latest(from),
+		Prepare: peer.prepare, Commit: peer.commit, Early: peer.early, Pledge: peer.pledge, Lane: m.host.Latest(from),
 	}
 	if m.view.number > m.high.View {
 		answer.Opening = m.opening
@@ -109,6 +109,11 @@ func (m *Machine) forgotVote(answer *Answer) bool {
 	}
 	if c := answer.Commit; c != nil && c.View >= known.amnesia && c.rank().Above(m.startup.high) &&
 		c.verify(m.genesis, m.self) == nil {
+		return true
+	}
+	// An early vote rests on a certificate of its view, and above that on the trail.
+	if e := answer.Early; e != nil && e.View >= known.amnesia && e.rank().Above(m.startup.high) &&
+		e.rank().Above(m.trail.end()) && e.verify(m.genesis, m.self) == nil {
 		return true
 	}
 	p := answer.Pledge

@@ -1,6 +1,10 @@
 package consensus
 
-import "tidewater/protocol"
+import (
+	"slices"
+
+	"tidewater/protocol"
+)
 
 // This file holds every prepare, commit and timeout signature, and the rules that
 // keep a final block final:
@@ -44,13 +48,11 @@ func (m *Machine) root() (Name, bool) {
 	if m.promises.prepared.Above(root.Rank) {
 		root = m.promises.prepared
 	}
-	switch {
-	case root.View == m.view.number:
+	if root.View == m.view.number {
 		return root, true
-	case m.leader() == m.self:
-		return m.opening.High.Name, true
-	case m.view.anchor != nil:
-		return *m.view.anchor, true
+	}
+	if o := m.leadersOpening(); o != nil {
+		return o.anchor(), true
 	}
 	return Name{}, false
 }
@@ -94,9 +96,37 @@ func (m *Machine) prepareMessage(vote *Prepare) Message {
 	return vote
 }
 
+// mayCommit reports whether a block is on the certified chain of a view in which
+// this operator may vote.
+func (m *Machine) mayCommit(e *entry) bool {
+	return m.mayVote() && e.View == m.view.number && !e.Rank().Above(m.high.Rank) && e.ordered && e.certified
+}
+
+// signEarly votes for an executed block's result if the rules in early.go allow.
+func (m *Machine) signEarly(e *entry) {
+	if !m.mayCommit(e) {
+		path := m.ahead()
+		if path = path[:slices.Index(path, e)+1]; len(path) == 0 {
+			return
+		}
+		if e.Rank().Above(m.trail.end()) {
+			m.trail = trail{from: m.high.Rank}
+			for _, step := range path {
+				m.trail.blocks = append(m.trail.blocks, step.hash)
+			}
+			m.host.Store(m.trail.record())
+		}
+	}
+	e.votedEarly = true
+	vote := &Early{Commit: protocol.Commit{View: e.View, Block: e.hash, Result: *e.result}}
+	vote.Signature = m.genesis.Sign(m.key, protocol.PurposeEarly, vote.Message())
+	m.host.Broadcast(vote)
+	m.onEarly(m.self, vote)
+}
+
 // signCommit votes for an executed block's result if the rules allow.
 func (m *Machine) signCommit(e *entry) {
-	if !m.mayVote() || e.View != m.view.number || e.Rank().Above(m.high.Rank) || !e.ordered {
+	if !m.mayCommit(e) {
 		return
 	}
 	e.committed, e.committedAt = true, m.now
@@ -114,7 +144,7 @@ func (m *Machine) signTimeout(next uint64) {
 	}
 	m.promises.timedOut = max(m.promises.timedOut, min(next, m.renewal()))
 	m.storePromises()
-	timeout := &Timeout{Pledge{Next: m.promises.timedOut, High: m.high.Rank}, m.high}
+	timeout := &Timeout{Pledge{Next: m.promises.timedOut, High: m.high.Rank, Trail: m.pledgedTrail()}, m.high}
 	timeout.Signature = m.genesis.Sign(m.key, protocol.PurposeTimeout, timeout.Message())
 	m.view.timeout, m.view.quietSince = timeout, m.now
 	m.host.Broadcast(timeout)

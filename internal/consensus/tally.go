@@ -20,8 +20,8 @@ type ring[K comparable] struct {
 	next int
 }
 
-func newTally[K comparable](g *protocol.Genesis) tally[K] {
-	return tally[K]{quorum: g.Quorum(), votes: map[K][]protocol.Vote{}, recent: make([]ring[K], g.N())}
+func newTally[K comparable](g *protocol.Genesis, quorum int) tally[K] {
+	return tally[K]{quorum: quorum, votes: map[K][]protocol.Vote{}, recent: make([]ring[K], g.N())}
 }
 
 // add counts a vote, and returns a quorum if this vote completes one.

@@ -99,7 +99,7 @@ func TestHealthyNetworkSendsOnlyVotes(t *testing.T) {
 	clear(w.judge.counts)
 	w.run(2 * time.Second)
 	w.wantViewChanges(0)
-	if counts := w.judge.counts; len(counts) != 3 || counts[kindProposal] != 200 {
+	if counts := w.judge.counts; len(counts) != 4 || counts[kindProposal] != 200 {
 		t.Errorf("messages by kind in 200 ticks: %v", counts)
 	}
 	p50, p99 := w.waits(2500*ms, 3500*ms, finals)

@@ -53,6 +53,10 @@ func (m *Commit) verify(g *protocol.Genesis, from int) error {
 	return checkSignature(g, from, protocol.PurposeCommit, m.Message(), m.Signature)
 }
 
+func (m *Early) verify(g *protocol.Genesis, from int) error {
+	return checkSignature(g, from, protocol.PurposeEarly, m.Message(), m.Signature)
+}
+
 func (m *Rejoin) verify(g *protocol.Genesis, from int) error {
 	return checkSignature(g, from, protocol.PurposeRejoin, m.Message(), m.Signature)
 }

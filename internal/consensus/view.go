@@ -9,8 +9,8 @@ import (
 type viewState struct {
 	number    uint64
 	enteredAt time.Duration
-	// anchor is the certified block that the leader opened the view on.
-	anchor *Name
+	// opening is the one that the leader opened the view with.
+	opening *Opening
 	// proposed has the blocks admitted without a certificate, up to height top.
 	proposed map[uint64]*entry
 	top      uint64
@@ -140,6 +140,14 @@ func (m *Machine) onOpening(from int, o *Opening) {
 		}
 	}
 	if o.View == m.view.number && from == leader {
-		m.view.anchor, m.changed = &o.High.Name, true
+		m.view.opening, m.changed = o, true
 	}
+}
+
+// leadersOpening returns the opening that this view's blocks answer to, or nil.
+func (m *Machine) leadersOpening() *Opening {
+	if m.leader() == m.self {
+		return m.opening
+	}
+	return m.view.opening
 }

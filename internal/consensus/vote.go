@@ -74,6 +74,10 @@ func (m *Machine) prepare() {
 	if last := m.chain.open[m.promises.prepared.Block]; last != nil && m.peers[m.self].prepare == nil {
 		m.signPrepare(last)
 	}
+	var held bool
+	if held, m.view.missing = m.holdsAnchor(); !held {
+		return
+	}
 	// Two blocks a tick, after a burst, is all the work that a leader can cause.
 	for m.view.voting.allows(m.now, maxUncertified*m.tick/2) {
 		root, ok := m.root()
@@ -158,6 +162,9 @@ func (m *Machine) propose() {
 	if !m.view.mayPropose || m.leader() != m.self || !m.mayVote() || !m.view.proposing.allows(m.now, m.tick/2) {
 		return
 	}
+	if held, _ := m.holdsAnchor(); !held {
+		return
+	}
 	root, _ := m.root()
 	parent := m.chain.find(root.Block)
 	switch {
@@ -200,7 +207,17 @@ func (m *Machine) inherit(parent *entry) *entry {
 }
 
 func (m *Machine) commit() {
+	// A block that is final here in one round may need two elsewhere, since liars
+	// choose who gets their early votes.
+	for _, e := range m.chain.finals[max(len(m.chain.finals)-maxTrail, 0):] {
+		if e.result != nil && e.votedEarly && !e.committed {
+			m.signCommit(e)
+		}
+	}
 	for _, e := range m.chain.ordered {
+		if e.result != nil && !e.votedEarly {
+			m.signEarly(e)
+		}
 		if e.result != nil && !e.committed {
 			m.signCommit(e)
 		}

@@ -24,12 +24,14 @@ type signed struct {
 	segments  map[uint64]*lane.Header
 	prepares  map[consensus.Rank]protocol.Hash
 	commits   map[consensus.Rank]protocol.Commit
+	earlies   map[consensus.Rank]protocol.Commit
 	committed consensus.Rank
 	timedOut  uint64
 }
 
 func newSigned() signed {
-	return signed{segments: map[uint64]*lane.Header{}, prepares: map[consensus.Rank]protocol.Hash{}, commits: map[consensus.Rank]protocol.Commit{}}
+	return signed{segments: map[uint64]*lane.Header{}, prepares: map[consensus.Rank]protocol.Hash{},
+		commits: map[consensus.Rank]protocol.Commit{}, earlies: map[consensus.Rank]protocol.Commit{}}
 }
 
 // swapped notes that a machine's disk now holds only what it held at an earlier time.
@@ -78,8 +80,11 @@ func (j *judge) sent(m *machine, message []byte) {
 		}
 		if !m.twin {
 			j.vote(m, decoded)
-			if vote, ok := decoded.(*consensus.Commit); ok {
-				j.commit(m, vote.Commit)
+			switch vote := decoded.(type) {
+			case *consensus.Commit:
+				j.count(m, vote.Commit, j.commits, j.genesis.Quorum())
+			case *consensus.Early:
+				j.count(m, vote.Commit, j.earlies, j.genesis.FastQuorum())
 			}
 		}
 	}
@@ -151,6 +156,13 @@ func (j *judge) vote(m *machine, message consensus.Message) {
 		if past.commits[rank] = vote.Commit; rank.Above(past.committed) {
 			past.committed = rank
 		}
+	case *consensus.Early:
+		rank := consensus.Rank{View: vote.View, Height: vote.Result.Height}
+		earlier, repeated := past.earlies[rank]
+		if repeated && earlier != vote.Commit || !repeated && vote.View < past.timedOut {
+			j.violate(RuleConflict, "%v votes early at %v, against an earlier vote or its timeout to view %d", m, rank, past.timedOut)
+		}
+		past.earlies[rank] = vote.Commit
 	case *consensus.Timeout:
 		if past.committed.Above(vote.High) {
 			j.violate(RuleConflict, "%v times out at %v after committing %v", m, vote.High, past.committed)
@@ -159,12 +171,12 @@ func (j *judge) vote(m *machine, message consensus.Message) {
 	}
 }
 
-func (j *judge) commit(m *machine, commit protocol.Commit) {
-	if j.commits[commit] == nil {
-		j.commits[commit] = new(pool.Set)
+func (j *judge) count(m *machine, commit protocol.Commit, voters map[protocol.Commit]*pool.Set, quorum int) {
+	if voters[commit] == nil {
+		voters[commit] = new(pool.Set)
 	}
 	// The twins could now make a receipt, whether or not any operator ever sees one.
-	if j.commits[commit].Add(m.operator); j.commits[commit].Len()+len(j.Twins) == j.genesis.Quorum() {
+	if voters[commit].Add(m.operator); voters[commit].Len()+len(j.Twins) == quorum {
 		j.final(commit.Block, commit.Result.Height)
 	}
 }

@@ -283,6 +283,9 @@ func TestALaggardIsNeededAfterCheckpointsWithoutCertificates(t *testing.T) {
 			w.runUntil(9 * second)
 			w.network.loses = func(_, _ int, message []byte) bool {
 				m, _ := consensus.Decode(message[1:])
+				if early, ok := m.(*consensus.Early); ok {
+					m = (*consensus.Commit)(early)
+				}
 				commit, ok := m.(*consensus.Commit)
 				return message[0] == replica.TagConsensus && ok && commit.Result.Checkpoint != protocol.Hash{}
 			}

@@ -182,16 +182,26 @@ type certificate struct {
 	Votes []vote `json:"votes"`
 }
 
-func (g *network) voteText(c commit) []byte {
+func (g *network) voteText(purpose byte, c commit) []byte {
 	r := c.Result
-	b := big.AppendUint64(append(append(tag("op"), 3), g.id[:]...), g.Epoch)
+	b := big.AppendUint64(append(append(tag("op"), purpose), g.id[:]...), g.Epoch)
 	b = append(big.AppendUint64(b, c.View), c.Block[:]...)
 	b = append(big.AppendUint64(big.AppendUint64(b, r.Height), r.Size), r.Root[:]...)
 	b = big.AppendUint64(big.AppendUint64(big.AppendUint64(b, r.Batches), r.Time), r.Floor)
 	return append(b, r.Checkpoint[:]...)
 }
 
+const purposeCommit, purposeEarly = 3, 6
+
 func (g *network) verifyCertificate(c *certificate) error {
+	// Early votes are enough if their honest signers are most of any quorum.
+	if 2*(len(c.Votes)-g.f-(g.n-g.quorum)) > g.quorum && g.verifyVotes(purposeEarly, c) == nil {
+		return nil
+	}
+	return g.verifyVotes(purposeCommit, c)
+}
+
+func (g *network) verifyVotes(purpose byte, c *certificate) error {
 	if len(c.Votes) < g.quorum {
 		return fmt.Errorf("a certificate has %d votes, and the quorum is %d", len(c.Votes), g.quorum)
 	}
@@ -200,7 +210,7 @@ func (g *network) verifyCertificate(c *certificate) error {
 		operator  int
 		signature string
 	}
-	text, voted := g.voteText(c.commit), make([]bool, g.n)
+	text, voted := g.voteText(purpose, c.commit), make([]bool, g.n)
 	sum := sha256.Sum256(text)
 	for _, v := range c.Votes {
 		if v.Operator < 0 || v.Operator >= g.n || voted[v.Operator] {

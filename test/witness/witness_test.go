@@ -149,7 +149,7 @@ func TestForgedProofsAreRefused(t *testing.T) {
 		}
 		p.Certificate.Result = result{Size: 3, Root: whole.root()}
 		for i, key := range keys[:g.quorum] {
-			p.Certificate.Votes = append(p.Certificate.Votes, vote{i, ed25519.Sign(key, g.voteText(p.Certificate.commit))})
+			p.Certificate.Votes = append(p.Certificate.Votes, vote{i, ed25519.Sign(key, g.voteText(purposeCommit, p.Certificate.commit))})
 		}
 		return p
 	}

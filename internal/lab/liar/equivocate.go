@@ -108,6 +108,12 @@ func (t *twins) twin(m message, doubleVotes bool) message {
 			said.Signature = t.g.Sign(t.key, protocol.PurposePrepare, said.Message())
 			return m.saying(said)
 		}
+	case *consensus.Early:
+		if doubleVotes {
+			said.Result.Root[0]++
+			said.Signature = t.g.Sign(t.key, protocol.PurposeEarly, said.Message())
+			return m.saying(said)
+		}
 	case *consensus.Commit:
 		if doubleVotes {
 			said.Result.Root[0]++

@@ -32,7 +32,7 @@ func withhold(l *Liar, fault workload.Fault) *lie {
 			return withholds(proposals)
 		case *consensus.Prepare:
 			return withholds(votes)
-		case *consensus.Commit, *consensus.Finalized:
+		case *consensus.Commit, *consensus.Early, *consensus.Finalized:
 			return withholds(votes, receiptShares)
 		}
 		return m.is(replica.TagSegment) && withholds(reports) || m.is(replica.TagSupply) && withholds(bodies)
