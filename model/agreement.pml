@@ -10,6 +10,9 @@
 #ifndef QUORUM
 #define QUORUM 4
 #endif
+#ifndef FAST
+#define FAST 5 /* the fast quorum */
+#endif
 #ifndef VIEWS
 #define VIEWS 3
 #endif
@@ -43,18 +46,22 @@
 
 typedef Operator {
 	short prepares, commits, pledges; /* sets of what it has signed */
-	byte view, high, prepared, timedOut, amnesia /* its disk */
+	byte earlies;
+	byte view, high, prepared, timedOut, amnesia; /* its disk */
+	bit trail /* its timeouts list a block of side 0 above the genesis block */
 }
 Operator op[HONEST];
 hidden Operator spare;
 
 short certified, opened; /* the blocks and the pledges that have a quorum */
 byte final = RANKS;      /* the lowest rank that is final on side 0 */
+byte bare;               /* the views that have a pledge with neither certificate nor trail */
 byte wipes;
 hidden byte i, j, claimed;
 
 #define HAS(set, item) (((set) >> (item)) & 1)
-#define QUORATE(set, item) (HAS(op[0].set, item) + HAS(op[1].set, item) + HAS(op[2].set, item) + HAS(op[3].set, item) >= NEEDED)
+#define SIGNERS(set, item) (HAS(op[0].set, item) + HAS(op[1].set, item) + HAS(op[2].set, item) + HAS(op[3].set, item))
+#define QUORATE(set, item) (SIGNERS(set, item) >= NEEDED)
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
 #define IN_VIEW(n, block) (RANK(block) > 0 && VIEW_OF(RANK(block)) == op[n].view)
 
@@ -82,12 +89,43 @@ hidden byte i, j, claimed;
 #define NAMED(n) RANK(op[n].high)
 #endif
 
+/*
+ * An opening on the genesis block leads to side 0 if three of its four pledges have
+ * that trail. The liar's has not, so one honest pledge without it frees the leader.
+ * Being led to side 1 only forbids votes, so the model never is.
+ */
+#ifdef IGNORE_TRAILS
+#define FREE(view) true
+#else
+#define FREE(view) HAS(bare, view)
+#endif
+
+/* Until a view has a certificate, the trail is that of its opening. */
+#ifdef KEEP_OWN_TRAIL
+#define TRAIL_ON_ENTRY(n) op[n].trail
+#else
+#define TRAIL_ON_ENTRY(n) (op[n].view > 0 && !HAS(bare, op[n].view))
+#endif
+
+/* An early vote extends a certificate of its view. The genesis block's is of view 0. */
+#ifdef EARLY_WITHOUT_CERTIFICATE
+#define GROUNDED(n) true
+#else
+#define GROUNDED(n) ((op[n].view == 0 || IN_VIEW(n, op[n].high)) && SIDE(op[n].high) == 0)
+#endif
+
+#ifdef EARLY_AFTER_TIMEOUT
+#define MAY_VOTE_EARLY(n) TRUSTED(n)
+#else
+#define MAY_VOTE_EARLY(n) MAY_VOTE(n)
+#endif
+
 /* A view's first block extends an earlier certificate that no pledge of an opening outranks. */
 #ifdef IGNORE_OPENING
 #define ANCHOR(n, rank, side) true
 #else
 #define ANCHOR(n, rank, side) ((rank) <= op[n].view * DEPTH && HAS(opened, PLEDGE(op[n].view, rank)) && \
-	((rank) == 0 || HAS(certified, BLOCK(rank, side))))
+	((rank) == 0 -> ((side) == 0 || FREE(op[n].view)) : HAS(certified, BLOCK(rank, side))))
 #endif
 #define ANCHORED(n, side) (op[n].view == 0 || ANCHOR(n, 0, side) || ANCHOR(n, 1, side) || ANCHOR(n, 2, side) || \
 	ANCHOR(n, 3, side) || ANCHOR(n, 4, side))
@@ -108,6 +146,11 @@ inline prepare(n, block) {
 	certified = certified | QUORATE(prepares, op[n].prepared) << (block)
 }
 
+inline voteEarly(n, rank) {
+	op[n].earlies = op[n].earlies | 1 << (rank);
+	final = (SIGNERS(earlies, rank) >= FAST - 1 -> (rank) : final)
+}
+
 /* A commit changes no disk and so prevents nothing. The worst case is to sign every one allowed. */
 inline adopt(n, block) {
 	op[n].high = block;
@@ -115,7 +158,8 @@ inline adopt(n, block) {
 	if
 	:: MAY_VOTE(n) && IN_VIEW(n, block) && SIDE(block) == 0 && RANK(block) < final ->
 		op[n].commits = op[n].commits | 1 << RANK(block);
-		final = (QUORATE(commits, RANK(block)) -> RANK(block) : final)
+		final = (QUORATE(commits, RANK(block)) -> RANK(block) : final);
+		voteEarly(n, RANK(block))
 	:: else
 	fi
 }
@@ -123,6 +167,7 @@ inline adopt(n, block) {
 inline timeOut(n, next) {
 	op[n].timedOut = next;
 	for (i : 1 .. next) {
+		bare = bare | (NAMED(n) == 0 && !op[n].trail) << i;
 		for (j : NAMED(n) .. RANKS - 1) {
 			op[n].pledges = op[n].pledges | 1 << PLEDGE(i, j);
 			opened = opened | QUORATE(pledges, PLEDGE(i, j)) << PLEDGE(i, j)
@@ -133,7 +178,7 @@ inline timeOut(n, next) {
 /* The operator starts on an empty disk and hears all four peers. The liar tells it nothing. */
 inline rejoin(n) {
 	wipes++;
-	op[n].view = 0; op[n].high = 0; op[n].prepared = 0; op[n].timedOut = 0; op[n].amnesia = 0;
+	op[n].view = 0; op[n].high = 0; op[n].prepared = 0; op[n].timedOut = 0; op[n].amnesia = 0; op[n].trail = 0;
 	claimed = 0;
 	for (i : 0 .. HONEST - 1) {
 		op[n].view = MAX(op[n].view, op[i].view);
@@ -142,6 +187,7 @@ inline rejoin(n) {
 		claimed = MAX(claimed, op[i].timedOut)
 #endif
 	}
+	op[n].trail = TRAIL_ON_ENTRY(n);
 #ifndef VOTE_WITH_AMNESIA
 	op[n].amnesia = MAX(op[n].view, claimed) + REACH
 #endif
@@ -153,10 +199,11 @@ inline rejoin(n) {
  * sorts the operators.
  */
 #define SIGNED(n) (op[n].prepares << 16 | op[n].pledges)
-#define KEPT(n) (op[n].commits << 16 | op[n].high << 12 | op[n].prepared << 8 | op[n].amnesia << 4 | op[n].timedOut << 2 | op[n].view)
+#define KEPT(n) (op[n].trail << 30 | op[n].earlies << 23 | op[n].commits << 16 | op[n].high << 12 | op[n].prepared << 8 | op[n].amnesia << 4 | op[n].timedOut << 2 | op[n].view)
 inline copy(to, from) {
 	to.prepares = from.prepares; to.commits = from.commits; to.pledges = from.pledges; to.view = from.view;
-	to.high = from.high; to.prepared = from.prepared; to.timedOut = from.timedOut; to.amnesia = from.amnesia
+	to.high = from.high; to.prepared = from.prepared; to.timedOut = from.timedOut; to.amnesia = from.amnesia;
+	to.earlies = from.earlies; to.trail = from.trail
 }
 inline tidy() {
 	assert((certified & SIDE_ONE) >> BLOCK(final, 0) == 0);
@@ -164,6 +211,8 @@ inline tidy() {
 		op[i].prepares = op[i].prepares & ~certified;
 		op[i].pledges = op[i].pledges & ~opened;
 		op[i].commits = op[i].commits & ((1 << final) - 1);
+		op[i].earlies = op[i].earlies & ((1 << final) - 1);
+		op[i].trail = op[i].trail && op[i].high == 0;
 		op[i].prepared = (IN_VIEW(i, op[i].prepared) && RANK(op[i].prepared) > RANK(op[i].high) -> op[i].prepared : 0);
 		op[i].timedOut = (op[i].timedOut > op[i].view -> op[i].timedOut : 0);
 		op[i].amnesia = (op[i].amnesia > op[i].view -> op[i].amnesia : 0);
@@ -181,12 +230,16 @@ inline tidy() {
 #define PREPARE(step, side) \
 	:: d_step { (step) <= DEPTH && MAY_VOTE(n) && EXTENDS(n, op[n].view * DEPTH + (step), side) -> \
 		prepare(n, BLOCK(op[n].view * DEPTH + (step), side)); tidy() }
+#define EARLY(step) \
+	:: d_step { (step) <= DEPTH && MAY_VOTE_EARLY(n) && GROUNDED(n) && SIDE(op[n].prepared) == 0 && \
+		op[n].view * DEPTH + (step) <= RANK(op[n].prepared) && op[n].view * DEPTH + (step) < final -> \
+		op[n].trail = 1; voteEarly(n, op[n].view * DEPTH + (step)); tidy() }
 #define ADOPT(block) \
 	:: d_step { HAS(certified, block) && RANK(block) > RANK(op[n].high) -> adopt(n, block); tidy() }
 /* An opening carries a certificate, which is adopted first. */
 #define ENTER(next) \
 	:: d_step { (next) < VIEWS && (next) > op[n].view && HAS(opened, PLEDGE(next, RANK(op[n].high))) -> \
-		op[n].view = next; tidy() }
+		op[n].view = next; op[n].trail = TRAIL_ON_ENTRY(n); tidy() }
 #define TIMEOUT(next) \
 	:: d_step { (next) < VIEWS && (next) > op[n].view && (next) <= op[n].view + REACH && (next) >= op[n].timedOut && \
 		MAY_TIME_OUT(n) -> timeOut(n, next); tidy() }
@@ -197,6 +250,7 @@ active [HONEST] proctype operator() {
 end:
 	do
 	PREPARE(1, 0) PREPARE(1, 1) PREPARE(2, 0) PREPARE(2, 1)
+	EARLY(1) EARLY(2)
 	ADOPT(2) ADOPT(3) ADOPT(4) ADOPT(5) ADOPT(6) ADOPT(7) ADOPT(8) ADOPT(9) ADOPT(10) ADOPT(11) ADOPT(12) ADOPT(13)
 	ENTER(1) ENTER(2)
 	TIMEOUT(1) TIMEOUT(2)

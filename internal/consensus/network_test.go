@@ -35,7 +35,9 @@ type network struct {
 	drop func(from, to *node, m Message) bool
 	// unchecked skips Verify, for runs with a quorum that the genesis does not allow.
 	unchecked bool
-	arrivals  map[[2]*node]time.Duration
+	// needed counts the messages that a reader would have verified.
+	needed   int
+	arrivals map[[2]*node]time.Duration
 }
 
 type event struct {
@@ -140,6 +142,7 @@ func (w *network) carry(from *node, operator int, m Message, arrive func(*node))
 func (w *network) send(from *node, to int, m Message) {
 	w.carry(from, to, m, func(to *node) {
 		if to.machine.Needs(m) {
+			w.needed++
 			to.machine.Step(w.now, from.operator, m)
 		}
 	})
