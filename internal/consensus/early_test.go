@@ -181,33 +181,43 @@ func TestTheLargestAnswerFitsInAMessage(t *testing.T) {
 	}
 }
 
-// Blocks become final at one operator while no other sees a vote. It is then cut
-// off, and the next leader has never seen those blocks.
+// Blocks become final at the leader alone, and never get a certificate. The leader
+// then dies. Its successor has not seen them, and another voter loses its disk or
+// restarts.
 func TestANewLeaderRecoversBlocksThatHaveNoCertificate(t *testing.T) {
-	for seed := range uint64(10) {
-		w := newNetwork(t, seed, 9, 10*ms).startAll()
-		w.jitter = 5 * ms
-		w.run(3 * time.Second)
+	for seed := range *seeds / 4 {
+		w := newNetwork(t, seed, 9, 20*ms).startAll()
+		w.jitter = w.upTo(20 * ms)
+		w.run(2 * time.Second)
 		w.drop = func(from, to *node, m Message) bool {
-			switch m.kind() {
-			case kindPrepare, kindPrepared, kindCommit, kindFinalized:
-				return true
-			case kindEarly:
-				return to.operator != 0
+			switch m := m.(type) {
+			case *Prepare:
+				return m.View == 0
+			case *Early:
+				return m.View == 0 && to.operator != 0
+			case *Finalized:
+				return m.Certificate.View == 0
+			case *Proposal:
+				return m.Block.View == 0 && to.operator == 1
 			}
-			return m.kind() == kindProposal && to.operator == 1
+			return false
 		}
-		w.run(200 * ms)
+		w.run(250*ms + w.upTo(100*ms))
 		status := w.nodes[0].machine.Status()
-		if status.Final < status.Certified.Height+10 {
-			t.Fatalf("final at %d and certified at %d", status.Final, status.Certified.Height)
+		if status.Final < status.Certified.Height+4 {
+			t.Fatalf("seed %d: final at %d and certified at %d", seed, status.Final, status.Certified.Height)
 		}
 		w.nodes[0].crash()
-		w.run(100 * ms)
-		w.drop = nil
-		w.run(2 * time.Second)
+		w.run(w.upTo(time.Second))
+		if voter := w.nodes[2+w.random.IntN(7)]; seed%2 == 0 {
+			voter.restartOn(disk{})
+		} else {
+			voter.crash()
+			voter.start()
+		}
+		w.run(3 * time.Second)
 		w.nodes[0].start()
-		w.settle(5 * time.Second)
+		w.settle(10 * time.Second)
 	}
 }
 
