@@ -81,6 +81,20 @@ func TestNoEarlyVoteAfterATimeoutOrBeforeTheViewHasACertificate(t *testing.T) {
 	s.wantEarly(first, second)
 }
 
+func TestARankGetsOneEarlyVote(t *testing.T) {
+	s, first, rival := newScript(t), child(origin, 0, 1), child(origin, 0, 2)
+	s.propose(first)
+	s.run(10 * ms)
+	s.wantEarly(first)
+	s.step(1, s.certify(rival))
+	s.run(50 * ms)
+	s.step(1, &Blocks{[]*Block{rival}})
+	s.run(10 * ms)
+	if s.wantEarly(); s.node.machine.peers[4].commit == nil {
+		t.Error("the certified rival got no commit")
+	}
+}
+
 func TestAViewStartsFromTheTrailThatMostPledgesShare(t *testing.T) {
 	kept := child(origin, 0, 1)
 	s := newScript(t)

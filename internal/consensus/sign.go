@@ -104,18 +104,20 @@ func (m *Machine) mayCommit(e *entry) bool {
 
 // signEarly votes for an executed block's result if the rules in early.go allow.
 func (m *Machine) signEarly(e *entry) {
+	// A certified block may have replaced one of the trail, and a rank gets one vote.
+	if !e.Rank().Above(m.trail.end()) {
+		return
+	}
 	if !m.mayCommit(e) {
 		path := m.ahead()
 		if path = path[:slices.Index(path, e)+1]; len(path) == 0 {
 			return
 		}
-		if e.Rank().Above(m.trail.end()) {
-			m.trail = trail{from: m.high.Rank}
-			for _, step := range path {
-				m.trail.blocks = append(m.trail.blocks, step.hash)
-			}
-			m.host.Store(m.trail.record())
+		m.trail = trail{from: m.high.Rank}
+		for _, step := range path {
+			m.trail.blocks = append(m.trail.blocks, step.hash)
 		}
+		m.host.Store(m.trail.record())
 	}
 	e.votedEarly = true
 	vote := &Early{Commit: protocol.Commit{View: e.View, Block: e.hash, Result: *e.result}}
