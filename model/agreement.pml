@@ -227,11 +227,23 @@ inline tidy() {
 	skip
 }
 
+/*
+ * FOCUS keeps only the runs in which each operator votes early for the first block
+ * of that view before it times out of it or is wiped, and in no other view.
+ */
+#ifdef FOCUS
+#define DONE(n) (HAS(op[n].earlies, FOCUS * DEPTH + 1) || final <= FOCUS * DEPTH + 1)
+#define IN_FOCUS(view) ((view) == FOCUS)
+#else
+#define DONE(n) true
+#define IN_FOCUS(view) true
+#endif
+
 #define PREPARE(step, side) \
 	:: d_step { (step) <= DEPTH && MAY_VOTE(n) && EXTENDS(n, op[n].view * DEPTH + (step), side) -> \
 		prepare(n, BLOCK(op[n].view * DEPTH + (step), side)); tidy() }
 #define EARLY(step) \
-	:: d_step { (step) <= DEPTH && MAY_VOTE_EARLY(n) && GROUNDED(n) && SIDE(op[n].prepared) == 0 && \
+	:: d_step { (step) <= DEPTH && IN_FOCUS(op[n].view) && MAY_VOTE_EARLY(n) && GROUNDED(n) && SIDE(op[n].prepared) == 0 && \
 		op[n].view * DEPTH + (step) <= RANK(op[n].prepared) && op[n].view * DEPTH + (step) < final -> \
 		op[n].trail = 1; voteEarly(n, op[n].view * DEPTH + (step)); tidy() }
 #define ADOPT(block) \
@@ -242,7 +254,7 @@ inline tidy() {
 		op[n].view = next; op[n].trail = TRAIL_ON_ENTRY(n); tidy() }
 #define TIMEOUT(next) \
 	:: d_step { (next) < VIEWS && (next) > op[n].view && (next) <= op[n].view + REACH && (next) >= op[n].timedOut && \
-		MAY_TIME_OUT(n) -> timeOut(n, next); tidy() }
+		MAY_TIME_OUT(n) && (DONE(n) || !IN_FOCUS(op[n].view)) -> timeOut(n, next); tidy() }
 
 /* Whenever they like, and whatever the leaders propose. */
 active [HONEST] proctype operator() {
@@ -254,6 +266,6 @@ end:
 	ADOPT(2) ADOPT(3) ADOPT(4) ADOPT(5) ADOPT(6) ADOPT(7) ADOPT(8) ADOPT(9) ADOPT(10) ADOPT(11) ADOPT(12) ADOPT(13)
 	ENTER(1) ENTER(2)
 	TIMEOUT(1) TIMEOUT(2)
-	:: d_step { wipes < WIPES -> rejoin(n); tidy() }
+	:: d_step { wipes < WIPES && DONE(n) -> rejoin(n); tidy() }
 	od
 }

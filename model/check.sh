@@ -31,7 +31,7 @@ expect() {
 expect safe VIEWS=3
 expect safe VIEWS=1 DEPTH=2 WIPES=2
 expect safe VIEWS=2 REACH=1 WIPES=3
-expect safe VIEWS=3 REACH=1 WIPES=1
+expect safe VIEWS=3 REACH=1 WIPES=2 FOCUS=0
 
 expect unsafe VIEWS=2 QUORUM=3
 expect unsafe VIEWS=1 PREPARE_TWICE
@@ -46,10 +46,10 @@ expect unsafe VIEWS=2 REACH=1 WIPES=2 IGNORE_PEERS_TIMEOUTS
 expect unsafe VIEWS=2 FAST=4
 expect unsafe VIEWS=2 IGNORE_TRAILS
 expect unsafe VIEWS=2 EARLY_AFTER_TIMEOUT
-expect unsafe VIEWS=3 REACH=1 EARLY_WITHOUT_CERTIFICATE
-expect unsafe VIEWS=3 REACH=1 WIPES=1 KEEP_OWN_TRAIL
+expect unsafe VIEWS=3 REACH=1 FOCUS=1 EARLY_WITHOUT_CERTIFICATE
+expect unsafe VIEWS=3 REACH=1 WIPES=1 FOCUS=0 KEEP_OWN_TRAIL
 
 if [ "${1-}" = full ]; then
 	expect safe VIEWS=2 DEPTH=2
-	expect safe VIEWS=3 WIPES=1
+	expect safe VIEWS=3 WIPES=1 FOCUS=0
 fi
