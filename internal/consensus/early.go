@@ -134,7 +134,7 @@ func (m *Machine) onEarly(from int, vote *Early) {
 	if !m.Needs(vote) {
 		return
 	}
-	if votes := m.earlies.add(vote.Commit, protocol.Vote{Operator: from, Signature: vote.Signature}); votes != nil {
+	if votes := m.earlyVotes.add(vote.Commit, protocol.Vote{Operator: from, Signature: vote.Signature}); votes != nil {
 		m.adoptFinal(&protocol.Certificate{Commit: vote.Commit, Votes: votes})
 	}
 }

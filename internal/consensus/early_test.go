@@ -203,7 +203,7 @@ func TestANewLeaderRecoversBlocksThatHaveNoCertificate(t *testing.T) {
 		w := newNetwork(t, seed, 9, 20*ms).startAll()
 		w.jitter = w.upTo(20 * ms)
 		w.run(2 * time.Second)
-		w.drop = func(from, to *node, m Message) bool {
+		w.drop = func(_, to *node, m Message) bool {
 			switch m := m.(type) {
 			case *Prepare:
 				return m.View == 0
@@ -245,7 +245,7 @@ func TestStudyOneRound(t *testing.T) {
 		w := newWorld(t, 10*ms, leader).startAll()
 		w.unchecked = true
 		for _, node := range w.nodes {
-			node.machine.earlies.quorum = fast
+			node.machine.earlyVotes.quorum = fast
 		}
 		w.run(time.Second)
 		return w

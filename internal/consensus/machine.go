@@ -25,15 +25,15 @@ type Machine struct {
 	high     *Prepared
 	opening  *Opening // the highest held, or nil
 
-	view     viewState
-	chain    chain
-	prepares tally[Name]
-	commits  tally[protocol.Commit]
-	earlies  tally[protocol.Commit]
-	peers    []peerState // this operator's own entry holds what it last signed
-	pace     pace
-	repair   repair
-	startup  *startup // nil once the exchange is over
+	view       viewState
+	chain      chain
+	prepares   tally[Name]
+	commits    tally[protocol.Commit]
+	earlyVotes tally[protocol.Commit]
+	peers      []peerState // this operator's own entry holds what it last signed
+	pace       pace
+	repair     repair
+	startup    *startup // nil once the exchange is over
 
 	viewChanges uint64
 	conflicts   []Conflict
@@ -70,17 +70,17 @@ type peerState struct {
 func New(config Config, host Host) *Machine {
 	g := config.Genesis
 	m := &Machine{
-		genesis:  g,
-		self:     config.Self,
-		key:      config.Key,
-		host:     host,
-		tick:     g.Params.Tick.Duration(),
-		prepares: newTally[Name](g, g.Quorum()),
-		commits:  newTally[protocol.Commit](g, g.Quorum()),
-		earlies:  newTally[protocol.Commit](g, g.FastQuorum()),
-		peers:    make([]peerState, g.N()),
-		view:     newViewState(0, 0),
-		startup:  &startup{nonce: config.Nonce, answered: make([]bool, g.N())},
+		genesis:    g,
+		self:       config.Self,
+		key:        config.Key,
+		host:       host,
+		tick:       g.Params.Tick.Duration(),
+		prepares:   newTally[Name](g, g.Quorum()),
+		commits:    newTally[protocol.Commit](g, g.Quorum()),
+		earlyVotes: newTally[protocol.Commit](g, g.FastQuorum()),
+		peers:      make([]peerState, g.N()),
+		view:       newViewState(0, 0),
+		startup:    &startup{nonce: config.Nonce, answered: make([]bool, g.N())},
 	}
 	if config.Nonce == 0 {
 		m.startup.nonce = rand.Uint64()

@@ -39,11 +39,11 @@ type judge struct {
 
 	signers []signer // by operator
 	// reports has each operator's first stamp of each reference, from the wire.
-	reports  []map[protocol.Ref]protocol.Stamp
-	segments map[protocol.Hash]bool
-	blocks   map[protocol.Hash]*consensus.Block
-	commits  map[protocol.Commit]*pool.Set
-	earlies  map[protocol.Commit]*pool.Set
+	reports    []map[protocol.Ref]protocol.Stamp
+	segments   map[protocol.Hash]bool
+	blocks     map[protocol.Hash]*consensus.Block
+	commits    map[protocol.Commit]*pool.Set
+	earlyVotes map[protocol.Commit]*pool.Set
 
 	chain     []protocol.Hash // the blocks that are or could be proved final, by height
 	results   map[uint64]protocol.Result
@@ -60,8 +60,8 @@ type transaction struct {
 func (w *world) openJudge() {
 	w.judge = judge{world: w, txs: map[protocol.Ref]*transaction{}, runs: pool.New(),
 		segments: map[protocol.Hash]bool{}, blocks: map[protocol.Hash]*consensus.Block{}, commits: map[protocol.Commit]*pool.Set{},
-		earlies: map[protocol.Commit]*pool.Set{},
-		chain:   []protocol.Hash{consensus.GenesisBlock(w.Operators).Hash()}, results: map[uint64]protocol.Result{},
+		earlyVotes: map[protocol.Commit]*pool.Set{},
+		chain:      []protocol.Hash{consensus.GenesisBlock(w.Operators).Hash()}, results: map[uint64]protocol.Result{},
 		sequence: map[uint64]protocol.Entry{}, positions: map[protocol.ID]uint64{}}
 	for range w.Operators {
 		w.judge.signers = append(w.judge.signers, signer{signed: newSigned()})

@@ -21,17 +21,17 @@ type signer struct {
 
 // signed is the segments that have left an operator, and the votes that it has tried to send.
 type signed struct {
-	segments  map[uint64]*lane.Header
-	prepares  map[consensus.Rank]protocol.Hash
-	commits   map[consensus.Rank]protocol.Commit
-	earlies   map[consensus.Rank]protocol.Commit
-	committed consensus.Rank
-	timedOut  uint64
+	segments   map[uint64]*lane.Header
+	prepares   map[consensus.Rank]protocol.Hash
+	commits    map[consensus.Rank]protocol.Commit
+	earlyVotes map[consensus.Rank]protocol.Commit
+	committed  consensus.Rank
+	timedOut   uint64
 }
 
 func newSigned() signed {
 	return signed{segments: map[uint64]*lane.Header{}, prepares: map[consensus.Rank]protocol.Hash{},
-		commits: map[consensus.Rank]protocol.Commit{}, earlies: map[consensus.Rank]protocol.Commit{}}
+		commits: map[consensus.Rank]protocol.Commit{}, earlyVotes: map[consensus.Rank]protocol.Commit{}}
 }
 
 // swapped notes that a machine's disk now holds only what it held at an earlier time.
@@ -84,7 +84,7 @@ func (j *judge) sent(m *machine, message []byte) {
 			case *consensus.Commit:
 				j.count(m, vote.Commit, j.commits, j.genesis.Quorum())
 			case *consensus.Early:
-				j.count(m, vote.Commit, j.earlies, j.genesis.FastQuorum())
+				j.count(m, vote.Commit, j.earlyVotes, j.genesis.FastQuorum())
 			}
 		}
 	}
@@ -158,11 +158,11 @@ func (j *judge) vote(m *machine, message consensus.Message) {
 		}
 	case *consensus.Early:
 		rank := consensus.Rank{View: vote.View, Height: vote.Result.Height}
-		earlier, repeated := past.earlies[rank]
+		earlier, repeated := past.earlyVotes[rank]
 		if repeated && earlier != vote.Commit || !repeated && vote.View < past.timedOut {
 			j.violate(RuleConflict, "%v votes early at %v, against an earlier vote or its timeout to view %d", m, rank, past.timedOut)
 		}
-		past.earlies[rank] = vote.Commit
+		past.earlyVotes[rank] = vote.Commit
 	case *consensus.Timeout:
 		if past.committed.Above(vote.High) {
 			j.violate(RuleConflict, "%v times out at %v after committing %v", m, vote.High, past.committed)
