@@ -50,6 +50,6 @@ expect unsafe VIEWS=3 REACH=1 FOCUS=1 EARLY_WITHOUT_CERTIFICATE
 expect unsafe VIEWS=3 REACH=1 WIPES=1 FOCUS=0 KEEP_OWN_TRAIL
 
 if [ "${1-}" = full ]; then
-	expect safe VIEWS=2 DEPTH=2
+	expect safe VIEWS=2 DEPTH=2 FOCUS=0
 	expect safe VIEWS=3 WIPES=1 FOCUS=0
 fi
