@@ -89,6 +89,13 @@ func (n *network) run(length time.Duration, rate float64) (t tally) {
 	return t
 }
 
+// catchUp runs until the feed is within MaxLag.
+func (n *network) catchUp(rate float64) {
+	for lag := 2 * MaxLag; lag > MaxLag; {
+		lag = n.run(Interval, rate).worstLag
+	}
+}
+
 // strain is that of the operators. With no capacity they lack a leader, and are idle.
 func (n *network) strain() Strain {
 	if n.hidden || n.capacity == 0 {
@@ -259,11 +266,25 @@ func TestAFarNetworkReopensSoonAfterABlackout(t *testing.T) {
 	n.capacity = usual / 5
 	n.run(4*time.Second, 2*usual)
 	n.capacity = 3 * usual
-	for n.run(Interval, 2*usual).worstLag > MaxLag {
-	}
+	n.catchUp(2 * usual)
 	n.run(2*time.Second, 2*usual)
 	if after := n.run(3*time.Second, 2*usual); after.admitted != after.offered {
 		t.Errorf("refused 2 s after the feed had caught up: %+v", after)
+	}
+}
+
+func TestRetriesAfterAnOutageAreNotShedIfThereIsRoom(t *testing.T) {
+	const usual = 20_000
+	n := newNetwork(5 * usual)
+	n.delay = 900 * time.Millisecond
+	n.run(3*time.Second, usual)
+	n.capacity = 0
+	n.run(3*time.Second, usual)
+	n.run(3*time.Second, 3*usual)
+	n.capacity = 5 * usual
+	n.catchUp(3 * usual)
+	if after := n.run(3*time.Second, 3*usual); after.admitted != after.offered {
+		t.Errorf("refused once the feed had caught up: %+v", after)
 	}
 }
 
