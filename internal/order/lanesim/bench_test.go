@@ -31,13 +31,14 @@ func BenchmarkScenario(b *testing.B) {
 	for _, s := range Scenarios() {
 		b.Run(s.Name, func(b *testing.B) {
 			s.Seconds = *seconds
-			traffic := Generate(s)
+			traffic, params := Generate(s), Params()
+			params.Hold -= protocol.Stamp(s.Haste) * protocol.Millisecond
 			runtime.GC()
 			var o *order.Order
 			var judge func() Outcome
 			before := cpuTime(b)
 			for b.Loop() {
-				o = order.New(Params())
+				o = order.New(params)
 				judge = traffic.Run(o)
 			}
 			cpu := cpuTime(b) - before

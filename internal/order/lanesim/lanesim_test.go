@@ -40,6 +40,8 @@ func TestValveStaysShutWithoutCycles(t *testing.T) {
 func TestLargeScenariosKeepTheirOutput(t *testing.T) {
 	for name, want := range map[string]string{
 		"skew-silent5":                  "e146144c7d070b09",
+		"skew-scramble5":                "8f8760cd1103910b",
+		"skew":                          "498c2689917f5b13",
 		"scramble5-loss1":               "732fac2d9ed749d1",
 		"liars1-ring1":                  "899b619ae02710ee",
 		"silent5-loss0.1-frames10-400k": "b1afa9e4e861e12c",

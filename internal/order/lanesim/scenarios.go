@@ -13,6 +13,8 @@ func Scenarios() []Scenario {
 		{Name: "frames10-1M", Rate: 1e6, Frame: 10},
 		{Name: "frames100-400k", Rate: 400e3, Frame: 100},
 		{Name: "frames100-1M", Rate: 1e6, Frame: 100},
+		{Name: "hold60", Haste: 140},
+		{Name: "hold0", Haste: 200},
 		{Name: "jitter10", Jitter: 10},
 		{Name: "loss0.1", Loss: 0.001},
 		{Name: "loss1", Loss: 0.01},
@@ -35,6 +37,8 @@ func Scenarios() []Scenario {
 		{Name: "target5", Liars: 5},
 		{Name: "reverse5", Liars: 5, Lie: Reverse},
 		{Name: "scramble5", Liars: 5, Lie: Scramble},
+		{Name: "scramble5-seed2", Liars: 5, Lie: Scramble, Seed: 2},
+		{Name: "scramble5-seed3", Liars: 5, Lie: Scramble, Seed: 3},
 		{Name: "scramble5-frames10-400k", Rate: 400e3, Frame: 10, Liars: 5, Lie: Scramble},
 		{Name: "scramble5-loss0.1", Liars: 5, Lie: Scramble, Loss: 0.001},
 		{Name: "scramble5-loss1", Liars: 5, Lie: Scramble, Loss: 0.01},
@@ -51,7 +55,7 @@ func Scenarios() []Scenario {
 	}
 	for i := range all {
 		s := &all[i]
-		s.Seed, s.Seconds = 1, 2
+		s.Seed, s.Seconds = cmp.Or(s.Seed, 1), 2
 		s.Rate, s.Jitter, s.Spread = cmp.Or(s.Rate, 150e3), cmp.Or(s.Jitter, 2), cmp.Or(s.Spread, 150)
 	}
 	return all

@@ -64,6 +64,7 @@ type Scenario struct {
 	Jitter  float64 // mean extra delay of each send to each operator
 	Loss    float64 // share of sends that take another round trip, and hold up those behind them
 	Skew    bool    // each delay is drawn afresh from 50 to 200 ms, in place of the map
+	Haste   float64 // taken off the default hold
 	Silent  int     // lanes that report nothing
 
 	Liars    int
