@@ -13,7 +13,7 @@ func (s *searcher) setTarget(id entryID) {
 // aim makes a lane a witness against an entry unless it leads the target there by more than lead.
 func (s *searcher) aim(lead Stamp) {
 	s.aims++
-	s.o.index.encode(s.query, s.row, lead+1)
+	s.lead, s.encoded = lead, false
 }
 
 // dissent counts the lanes that list the target and in which from leads it by bar or less.
@@ -52,9 +52,14 @@ func (s *searcher) aboveFloor(from entryID, slack Stamp) (above bool) {
 // searchAboveFloor may call found more than once for an entry.
 func (s *searcher) searchAboveFloor(slack Stamp, found func(entryID)) {
 	s.rungs(slack, func(dissenters int, lead Stamp) bool {
+		// The last two rungs find so little that one wider search for both is quicker.
+		both := dissenters < s.o.f && dissenters/2 == 1
+		if both {
+			lead = max(0, s.o.valve.bar(1)-slack)
+		}
 		s.aim(lead)
 		s.search(pending, dissenters, found)
-		return !s.stopped
+		return !s.stopped && !both
 	})
 	if s.o.valve.floor > 0 && !s.stopped {
 		s.searchInfinite(slack, found)
@@ -93,7 +98,7 @@ func (s *searcher) searchInfinite(slack Stamp, found func(entryID)) {
 		return
 	}
 	s.aim(0)
-	s.second = s.secondQuery
+	s.second, s.ceiling = s.secondQuery, early
 	for lane, frontier := range o.frontiers {
 		s.second[lane] = o.index.code(early - 1)
 		if frontier < early {

@@ -65,8 +65,9 @@ type Stats struct {
 	Forced   uint64 // of those, forced out ahead of a blocker
 	Overdue  uint64 // of those forced, because the deadline had passed
 	Floored  uint64 // transactions output while the valve was open
-	Searches uint64 // walks of the index
+	Searches uint64 // of the index or the sieve
 	Tiles    uint64 // index tiles compared
+	Sheets   uint64 // sieve sheets compared
 	Rebuilds uint64 // times the index was built anew
 }
 
@@ -88,6 +89,7 @@ type Order struct {
 
 	store
 	index   index
+	sieve   sieve
 	roots   rootQueue
 	fresh   []entryID // listed by f+1 lanes, and not in the index yet
 	dirty   []entryID // key may have changed
@@ -164,6 +166,6 @@ func (o *Order) Stamps(s Slot, into []Stamp) []Stamp {
 // Stats returns the work done so far.
 func (o *Order) Stats() Stats {
 	stats := o.stats
-	stats.Tiles, stats.Searches = o.searcher.tiles, o.searcher.searches
+	stats.Tiles, stats.Sheets, stats.Searches = o.searcher.tiles, o.searcher.sheets, o.searcher.searches
 	return stats
 }

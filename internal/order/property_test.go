@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"flag"
 	"fmt"
+	"math"
 	"slices"
 	"testing"
 
@@ -65,14 +66,18 @@ func referenceResults(w *world) (results []blockResult) {
 	return results
 }
 
-// matchReference plays a world on every kernel, with and without runs, chains and restores.
+// matchReference plays a world on every kernel, with and without runs, chains, restores and the sieve.
 func matchReference(w *world) error {
 	want := referenceResults(w)
 	var snapshots [][]byte
-	for variant := range 4 * (int(simd.Best()) + 1) {
-		x := newIndexed(w.Params)
+	variants := 4 * (int(simd.Best()) + 1)
+	for play := range 2 * variants {
+		x, variant := newIndexed(w.Params), play%variants
 		if variant%2 == 1 {
 			x.tuning = strained
+		}
+		if play >= variants {
+			x.tuning = sifting(x.tuning, variant+len(w.refs))
 		}
 		x.kernel, x.breakRuns = simd.Kernel(variant/4), variant%4 == 1
 		x.chains = variant%3 == 2
@@ -87,7 +92,7 @@ func matchReference(w *world) error {
 				got.lonely = append(got.lonely, x.Lonely(lane))
 			}
 			snapshot := x.AppendSnapshot(nil)
-			if variant == 0 {
+			if play == 0 {
 				snapshots = append(snapshots, snapshot)
 			}
 			switch {
@@ -101,7 +106,7 @@ func matchReference(w *world) error {
 			block++
 		})
 		if err != nil {
-			return fmt.Errorf("variant %d on %v: %w", variant, x.kernel, err)
+			return fmt.Errorf("play %d on %v: %w", play, x.kernel, err)
 		}
 	}
 	return nil
@@ -109,6 +114,28 @@ func matchReference(w *world) error {
 
 func TestField18SameInputSameBytes(t *testing.T) {
 	eachWorld(t, func(w *world, _ uint64) error { return matchReference(w) })
+}
+
+// These worlds fill many sheets, and are too large for the reference.
+func TestSieveMatchesIndexInCrowdedWorlds(t *testing.T) {
+	deepest := 0
+	for seed := range *seeds / 40 {
+		w := crowdedWorld(seed, 160)
+		plain := newIndexed(w.Params)
+		plain.tuning.trialTiles = math.MaxInt32
+		want := w.play(plain, nil)
+		for kernel := range simd.Best() + 1 {
+			x := newIndexed(w.Params)
+			x.kernel, x.tuning = kernel, sifting(x.tuning, int(seed)+int(kernel))
+			x.tuning.sieveLife *= 100
+			if !slices.Equal(w.play(x, func([]placed) { deepest = max(deepest, len(x.sieve.live)) }), want) {
+				t.Fatalf("seed %d on %v: the outputs differ", seed, kernel)
+			}
+		}
+	}
+	if deepest <= simd.SiftSheets {
+		t.Errorf("no search needed more than %d sheets", deepest)
+	}
 }
 
 // checkPromises judges an output by the true arrival orders, pair by pair.

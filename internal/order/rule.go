@@ -34,6 +34,7 @@ type walk struct {
 func (o *Order) run(out []Output) []Output {
 	o.out, o.allOwed = out, false
 	o.forgetVisits()
+	o.dropSieve()
 	for len(o.roots.heap) > 0 {
 		o.tendIndex()
 		if len(o.visits) > o.tuning.mostVisits {
@@ -214,6 +215,7 @@ func (o *Order) retire(id entryID) {
 	}
 	o.roots.remove(id)
 	o.index.remove(int(e.column))
+	o.sieve.remove(id)
 	o.freeEntry(id)
 }
 

@@ -11,8 +11,11 @@ type searcher struct {
 	o *Order
 
 	// The search under way. found may call aim with a longer lead, or set stopped.
-	query   []int32
+	lead    Stamp
+	query   []int32 // the target less the lead, once encoded
+	encoded bool
 	second  []int32 // if not nil, another query that an entry must pass
+	ceiling Stamp   // with second: no entry that passes it has a higher key
 	aims    int
 	most    int
 	among   maskKind
@@ -26,7 +29,7 @@ type searcher struct {
 
 	suspects []keyed // backs the lists in visits
 
-	searches, tiles uint64
+	searches, tiles, sheets uint64
 }
 
 func newSearcher(o *Order) *searcher {
@@ -50,7 +53,9 @@ func (s *searcher) nth(stamps []Stamp, k int) Stamp {
 func (s *searcher) search(among maskKind, most int, found func(entryID)) {
 	s.searches++
 	s.among, s.most, s.stopped = among, most, false
-	s.descend(s.o.index.top(), 0, 1, found)
+	if among != pending || !s.o.tendSieve() || !s.sift(found) {
+		s.descend(s.o.index.top(), 0, 1, found)
+	}
 }
 
 // descend searches the tiles first+i of a level, for each bit i of which.
@@ -76,6 +81,10 @@ func (s *searcher) descend(depth, first int, which uint16, found func(entryID)) 
 }
 
 func (s *searcher) scan(hits *[fan]uint16, depth, first int, which uint16) uint16 {
+	if !s.encoded {
+		s.encoded = true
+		s.o.index.encode(s.query, s.row, s.lead+1)
+	}
 	if s.second == nil {
 		return s.scanWith(s.query, hits, depth, first, which)
 	}

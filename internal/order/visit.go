@@ -10,9 +10,13 @@ import (
 type tuning struct {
 	firstSuspects int32 // kept from a first search; four times more from each further one
 	mostVisits    int   // kept from one root to the next
+
+	trialTiles uint64 // compared in a block before a sieve is considered; at zero there always is one
+	sieveLife  uint64 // in outputs
+	cellShift  uint   // a cell of the sieve is 2^cellShift ticks
 }
 
-var defaultTuning = tuning{firstSuspects: 64, mostVisits: 1 << 16}
+var defaultTuning = tuning{firstSuspects: 64, mostVisits: 1 << 16, trialTiles: 4000, sieveLife: 8192, cellShift: 12}
 
 // A visit is what this block has learned about an entry. No report arrives within a block, so
 // blockers only ever leave, and one search serves every return to the entry and all its members.

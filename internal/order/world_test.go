@@ -3,6 +3,7 @@ package order
 import (
 	"cmp"
 	"encoding/binary"
+	"math"
 	"math/bits"
 	"math/rand/v2"
 	"slices"
@@ -71,13 +72,17 @@ func below(r *rand.Rand, limit Stamp) Stamp { return Stamp(r.Int64N(int64(limit)
 
 // randomWorld mixes frames, planted cycles, omissions, outages, liars and uneven cuts, on a scale
 // that runs from single ticks, where ties are common, to years.
-func randomWorld(seed uint64) *world {
+func randomWorld(seed uint64) *world { return crowdedWorld(seed, 1) }
+
+// crowdedWorld is randomWorld with so many times the frames.
+func crowdedWorld(seed uint64, crowd int) *world {
 	r := rand.New(rand.NewPCG(seed, 0))
 	n := pick(r, 5, 5, 5, 5, 9, 9, 9, 13, 21)
 	frames := 2 + r.IntN(pick(r, 8, 25, 50))
 	if seed%100 == 0 {
 		n, frames = 4*(1+r.IntN(31))+1, 12
 	}
+	frames *= crowd
 	unit := pick(r, 1, 1, 10, 100, 1000, ms, ms, 1<<28, 1<<45)
 	spread, length := unit*pick[Stamp](r, 3, 20, 100), unit*pick[Stamp](r, 1, 10, 100, 500)
 	start := pick(r, 0, 17e15, Missing-4000*unit-1<<41)
@@ -153,7 +158,13 @@ func randomWorld(seed uint64) *world {
 }
 
 // strained makes small worlds forget their visits, and run out of suspects.
-var strained = tuning{firstSuspects: 1, mostVisits: 10}
+var strained = tuning{firstSuspects: 1, mostVisits: 10, trialTiles: math.MaxInt32}
+
+// sifting makes any world use the sieve, with cells from one tick to years, and renew it often.
+func sifting(t tuning, choice int) tuning {
+	t.trialTiles, t.sieveLife, t.cellShift = 0, []uint64{3, 1000}[choice%2], []uint{0, 4, 12, 26, 43}[choice%5]
+	return t
+}
 
 // A subject is an ordering that a world can be played into.
 type subject interface {

@@ -54,6 +54,7 @@ func BenchmarkScenario(b *testing.B) {
 			b.ReportMetric(milliseconds(outcome.HighestFloor), "floor-ms")
 			b.ReportMetric(float64(stats.Searches)/count, "searches/tx")
 			b.ReportMetric(float64(stats.Tiles)/count, "tiles/tx")
+			b.ReportMetric(float64(stats.Sheets)/count, "sheets/tx")
 			b.ReportMetric(float64(stats.Rebuilds), "rebuilds")
 			if len(traffic.Races) > 0 {
 				score := Score{}

@@ -37,6 +37,20 @@ func (k Kernel) ScanLeaves(hits *[Columns]uint16, leaves []int16, which uint16, 
 	return scanLeavesAVX512(hits, &leaves[0], which, &query[0], len(query), most, &origins[0])
 }
 
+// Sift picks a grade for each of 4f+1 lanes, in one sheet for each of live. It sets in passed the
+// live columns that are set in at most most of the rows picked, and returns the words that have any.
+// Grades are below Grades, and most is below 32.
+func (k Kernel) Sift(passed *[SiftSheets]Bits, rows []Bits, picks []uint8, live []Bits, most int) uint64 {
+	_, _ = rows[len(live)*len(picks)*Grades-1], passed[len(live)-1]
+	switch k {
+	case AVX512:
+		return siftAVX512(passed, &rows[0], &picks[0], len(picks), &live[0], len(live), most)
+	case AVX2:
+		return siftAVX2(passed, &rows[0], &picks[0], len(picks), &live[0], len(live), most)
+	}
+	return siftPortable(passed, rows, picks, live, most)
+}
+
 // Nth returns the n-th lowest value of a row of 4f+1, counting from 0.
 func (k Kernel) Nth(row []protocol.Stamp, n int) protocol.Stamp {
 	padded := row[:Padded(len(row))]
@@ -95,6 +109,12 @@ func scanLeavesAVX512(hits *[Columns]uint16, tiles *int16, which uint16, query *
 
 //go:noescape
 func scanLeavesAVX2(hits *[Columns]uint16, tiles *int16, which uint16, query *int32, lanes, most int, origins *int32) uint16
+
+//go:noescape
+func siftAVX512(passed *[SiftSheets]Bits, rows *Bits, picks *uint8, lanes int, live *Bits, sheets, most int) uint64
+
+//go:noescape
+func siftAVX2(passed *[SiftSheets]Bits, rows *Bits, picks *uint8, lanes int, live *Bits, sheets, most int) uint64
 
 //go:noescape
 func nthAVX512(row *protocol.Stamp, lanes, n int) protocol.Stamp

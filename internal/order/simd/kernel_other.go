@@ -11,6 +11,10 @@ func (Kernel) Scan(hits *[Columns]uint16, tiles []int32, which uint16, query []i
 	return scanPortable(hits, tiles, which, query, most)
 }
 
+func (Kernel) Sift(passed *[SiftSheets]Bits, rows []Bits, picks []uint8, live []Bits, most int) uint64 {
+	return siftPortable(passed, rows, picks, live, most)
+}
+
 func (Kernel) Nth(row []protocol.Stamp, n int) protocol.Stamp { return nthPortable(row, n) }
 
 func (Kernel) Leads(leads, target, row []protocol.Stamp, bar protocol.Stamp) int {

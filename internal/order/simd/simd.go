@@ -46,6 +46,40 @@ func Narrow(code, origin int32) int16 {
 	return int16(max(math.MinInt16, min(math.MaxInt16, code>>LeafShift-origin)))
 }
 
+// A sheet is a run of rows of Bits: Grades of them for lane 0, then for lane 1, and so on.
+const (
+	SheetColumns = 512
+	Grades       = 32
+	SiftSheets   = 8 // the most in one call of Sift
+)
+
+// Bits has a bit for each column of a sheet.
+type Bits [SheetColumns / 64]uint64
+
+// All kernels count in binary, with a word for each digit, from 31 less most. A column fails when
+// its count overflows.
+func siftPortable(passed *[SiftSheets]Bits, rows []Bits, picks []uint8, live []Bits, most int) (words uint64) {
+	digit := func(place int) uint64 { return uint64(most)>>place&1 - 1 }
+	for sheet := range live {
+		rows := rows[sheet*len(picks)*Grades:]
+		for word, left := range live[sheet] {
+			ones, twos, fours, eights, sixteens := digit(0), digit(1), digit(2), digit(3), digit(4)
+			for lane, grade := range picks {
+				carry := rows[lane*Grades+int(grade)][word]
+				ones, carry = ones^carry, ones&carry
+				twos, carry = twos^carry, twos&carry
+				fours, carry = fours^carry, fours&carry
+				eights, carry = eights^carry, eights&carry
+				sixteens, left = sixteens^carry, left&^(sixteens&carry)
+			}
+			if passed[sheet][word] = left; left != 0 {
+				words |= 1 << (8*sheet + word)
+			}
+		}
+	}
+	return words
+}
+
 func scanLeavesPortable(hits *[Columns]uint16, leaves []int16, which uint16, query, origins []int32, most int) (found uint16) {
 	var buffer [128]int32
 	narrow := buffer[:len(query)+1]

@@ -85,6 +85,34 @@ func TestScanLeavesAgreesWithScan(t *testing.T) {
 	})
 }
 
+func TestSift(t *testing.T) {
+	eachKernel(t, func(t *testing.T, k Kernel, r *rand.Rand, lanes int) {
+		live, picks, most := make([]Bits, 1+r.IntN(SiftSheets)), make([]uint8, lanes), r.IntN(lanes/4+1)
+		rows := make([]Bits, len(live)*lanes*Grades)
+		for lane := range picks {
+			picks[lane] = uint8(r.IntN(Grades))
+		}
+		var passed, wantPassed [SiftSheets]Bits
+		var want uint64
+		for i := range len(live) * SheetColumns {
+			sheet, word, bit := i/SheetColumns, i%SheetColumns/64, uint64(1)<<(i%64)
+			count, first := [...]int{most, most + 1, r.IntN(lanes + 1)}[r.IntN(3)], r.IntN(lanes)
+			for lane := first; lane < first+count; lane++ {
+				rows[(sheet*lanes+lane%lanes)*Grades+int(picks[lane%lanes])][word] |= bit
+			}
+			if r.IntN(1<<word) == 0 {
+				if live[sheet][word] |= bit; count <= most {
+					wantPassed[sheet][word] |= bit
+					want |= 1 << (i / 64)
+				}
+			}
+		}
+		if got := k.Sift(&passed, rows, picks, live, most); got != want || passed != wantPassed {
+			t.Fatalf("%d lanes: got %x %x, want %x %x", lanes, got, passed, want, wantPassed)
+		}
+	})
+}
+
 func TestLeadsAndNth(t *testing.T) {
 	eachKernel(t, func(t *testing.T, k Kernel, r *rand.Rand, lanes int) {
 		target, row, leads := randomRow(r, lanes, math.MaxInt64), randomRow(r, lanes, 1<<62), randomRow(r, lanes, 0)
