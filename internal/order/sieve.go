@@ -17,6 +17,7 @@ const (
 
 	costlyTiles = 80 // for each search of the index, above which a sieve is started
 	sheetTiles  = 3  // what comparing a sheet costs, with its share of the filling
+	restLives   = 32 // without a sieve, after one that most searches could not use
 
 	maxSheets = 128 // of 2 kB for each lane
 	maxPasses = 16  // for each sheet compared and a few more, before a search is left to the index
@@ -33,6 +34,9 @@ type sieve struct {
 	started bool
 	since   Stats // when it was last dropped
 	reach   int   // the most sheets that cost less than a search of the index
+
+	served, declined int // searches, the second for being out of reach
+	rest             int // lives to go without a sieve
 
 	cutter
 	ends    [cells]int32   // by cell: the members with a key in it or before it
@@ -57,7 +61,14 @@ type cutter struct {
 
 func (c cutter) cell(at Stamp) int { return int(min(max((at-c.base)>>(c.shift&63), 0), cells-1)) }
 
-func (o *Order) dropSieve() { o.sieve.started, o.sieve.since = false, o.Stats() }
+func (o *Order) dropSieve() {
+	v := &o.sieve
+	v.rest = max(0, v.rest-1)
+	if v.started && v.declined > v.served {
+		v.rest = restLives
+	}
+	v.started, v.since, v.served, v.declined = false, o.Stats(), 0, 0
+}
 
 // tendSieve reports whether there is a sieve, after starting or dropping one if that is due.
 func (o *Order) tendSieve() bool {
@@ -70,7 +81,7 @@ func (o *Order) tendSieve() bool {
 	case v.started:
 	case o.tuning.trialTiles == 0:
 		o.startSieve(maxSheets)
-	case tiles > costlyTiles*searches && tiles > o.tuning.trialTiles+uint64(len(o.roots.heap)+len(o.unready))/16:
+	case v.rest == 0 && tiles > costlyTiles*searches && tiles > o.tuning.trialTiles+uint64(len(o.roots.heap)+len(o.unready))/16:
 		o.startSieve(int(min(tiles/searches/sheetTiles, maxSheets)))
 	}
 	return v.started
@@ -163,6 +174,8 @@ func (o *Order) addSheet() {
 	}
 }
 
+// mark is a function of its own so that its loop stays in registers.
+//
 //go:noinline
 func (v *sieve) mark(row []Stamp, bit uint64) {
 	cutter, words, grades := v.cutter, v.words[:len(row)], v.grades[:len(row)]
@@ -193,8 +206,10 @@ func (s *searcher) sift(found func(entryID)) bool {
 	}
 	sheets := (int(v.ends[v.cell(max(ceiling-s.lead, -1))]) + simd.SheetColumns - 1) / simd.SheetColumns
 	if sheets > v.reach {
+		v.declined++
 		return false
 	}
+	v.served++
 	for len(v.live) < sheets {
 		o.addSheet()
 	}
