@@ -100,6 +100,8 @@ func matchReference(w *world) error {
 				err = fmt.Errorf("block %d:\n got %v\nwant %v", block, got, want[block])
 			case !bytes.Equal(snapshot, snapshots[block]):
 				err = fmt.Errorf("block %d: the snapshot differs", block)
+			case x.sieveHoldsFinished():
+				err = fmt.Errorf("block %d: the sieve holds an entry that is out", block)
 			case variant%4 == 2 || variant%4 == 3 && block%4 == 0:
 				err = x.reload()
 			}
@@ -110,6 +112,18 @@ func matchReference(w *world) error {
 		}
 	}
 	return nil
+}
+
+// sieveHoldsFinished finds what would change the output only if a search happened to pick it.
+func (x *indexed) sieveHoldsFinished() bool {
+	v := &x.sieve
+	for column, id := range v.members[:min(len(v.members), len(v.live)*simd.SheetColumns)] {
+		live := v.live[column/simd.SheetColumns][column%simd.SheetColumns/64]>>(column%64)&1 != 0
+		if v.started && live && x.entries[id].length == 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func TestField18SameInputSameBytes(t *testing.T) {
