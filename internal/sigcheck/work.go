@@ -82,7 +82,7 @@ func (c *Checker) Settle(txs []*pool.Tx) {
 			open = append(open, tx)
 		}
 	}
-	if len(open) > 0 {
+	if open = c.catchUp(open, len(txs)/8); len(open) > 0 {
 		c.checkLeftover(c.split(open, leastLeftover))
 	}
 	sample := make([]*pool.Tx, min(len(txs), sampleSize))
@@ -90,6 +90,24 @@ func (c *Checker) Settle(txs []*pool.Tx) {
 		sample[i] = txs[i*len(txs)/len(sample)]
 	}
 	c.post(func() { c.plan.measure(sample) })
+}
+
+// catchUp works off the shares that are waiting while more than few of open lack
+// a verdict, and returns those that still do. When this operator's words are late
+// so are the others', and checking in their place would make all of them later.
+func (c *Checker) catchUp(open []*pool.Tx, few int) []*pool.Tx {
+	c.settling.Lock()
+	defer c.settling.Unlock()
+	for waiting := len(c.urgent); waiting > 0 && len(open) > few; waiting-- {
+		select {
+		case work := <-c.urgent:
+			work(c.settler)
+		default:
+			return open
+		}
+		open = slices.DeleteFunc(open, func(tx *pool.Tx) bool { return tx.Check.Verdict() != pool.Unknown })
+	}
+	return open
 }
 
 // checkLeftover checks chunks on this goroutine, helped by any idle workers.
