@@ -62,7 +62,8 @@ func (o *Orderer) roomOf(lane int) int {
 	return roomFactor*o.config.maxLonely - o.rule.Lonely(lane)
 }
 
-func (o *Orderer) room() []int {
+// Room is Ordered.Room for the block last ordered or restored.
+func (o *Orderer) Room() []int {
 	room := make([]int, len(o.frontiers))
 	for lane := range room {
 		room[lane] = o.roomOf(lane)

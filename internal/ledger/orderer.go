@@ -114,7 +114,7 @@ func (o *Orderer) Order(in Input) *Ordered {
 		o.abandon(out)
 		out.checkpoint = o.beginCheckpoint(out)
 	}
-	out.Room = o.room()
+	out.Room = o.Room()
 	return out
 }
 

@@ -72,6 +72,14 @@ func Restore(config Config, c *Checkpoint, window Window, resolve Resolver) (*Or
 	return o, s, nil
 }
 
+// PendingAt returns what was pending at a checkpoint. Unlike Restore it needs no window.
+func PendingAt(config Config, c *Checkpoint, resolve Resolver) (pending []*pool.Tx, err error) {
+	_, err = order.Restore(config.ruleParams(), c.snapshot, func(ref protocol.Ref, _ order.Slot) {
+		pending = append(pending, resolve(ref))
+	})
+	return pending, err
+}
+
 // readPage returns the window's next entries, from one position and below another.
 func readPage(window Window, from, end uint64) ([]protocol.Entry, error) {
 	entries, err := window(from, min(from+windowPage, end))

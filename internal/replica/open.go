@@ -156,13 +156,14 @@ func (r *Replica) resumeRetention(last, offered *history.Checkpoint) error {
 		if err != nil {
 			return fmt.Errorf("cannot read the last certified checkpoint: %w", err)
 		}
-		kept := &r.chain.retained[0]
-		kept.window = older.Window
-		// Whoever joins from it needs what was pending then. With a hole in its window, other peers must serve.
-		if state, err := r.rebuild(older, r.Archive.Entries); err == nil {
-			r.pin(state.pending)
-			kept.pending = append(kept.pending, state.pending...)
+		// Whoever joins from it needs what was pending then.
+		pending, err := ledger.PendingAt(ledger.Config{Genesis: r.Genesis}, older, detached)
+		if err != nil {
+			return fmt.Errorf("cannot read the last certified checkpoint: %w", err)
 		}
+		r.pin(pending)
+		kept := &r.chain.retained[0]
+		kept.window, kept.pending = older.Window, append(kept.pending, pending...)
 	}
 	// Retention may have to free a full disk before anything can be written.
 	r.Archive.SetFloor(r.chain.retained[0].logEnd, r.chain.retained[0].window)
@@ -222,6 +223,7 @@ func (r *Replica) install(state ledgerState) {
 		result: state.checkpoint.Result(), moved: r.now.Since, retained: r.chain.retained}
 	r.sealer.Store(state.sealer)
 	r.lanes.Finalize(state.checkpoint.Block)
+	r.noteRoom(state.checkpoint.Block, state.orderer.Room())
 }
 
 // dropSource closes the connection that sent a badly signed transaction.

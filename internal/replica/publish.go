@@ -53,7 +53,7 @@ func (r *Replica) publish(steps []*step) {
 	r.store(func() { r.failOn(r.Archive.Append(page)) })
 	c.published += len(steps)
 	c.result = last.sealed.Result
-	r.noteRoom(last.ordered)
+	r.noteRoom(last.block, last.ordered.Room)
 	for _, s := range slices.Clone(steps) {
 		if s.sealed.Checkpoint != nil {
 			r.rebase(s.sealed.Checkpoint, s.certificate, s.pending)

@@ -1,6 +1,9 @@
 package replica
 
-import "tidewater/internal/ledger"
+import (
+	"tidewater/internal/consensus"
+	"tidewater/internal/ledger"
+)
 
 // The ledger bars a lane with too many lonely references, and any entry may turn out
 // lonely: clients choose whom they send to, and a leader which lanes a block takes.
@@ -17,10 +20,10 @@ func (r *Replica) backlogged() bool {
 }
 
 // noteRoom takes the room that a final block left, less what the lane has listed since.
-func (r *Replica) noteRoom(o *ledger.Ordered) {
-	r.own.granted = o.Room[r.Self]
+func (r *Replica) noteRoom(block *consensus.Block, room []int) {
+	r.own.granted = room[r.Self]
 	r.own.room = r.own.granted - r.own.writer.Unsealed()
-	for _, s := range r.lanes.From(r.Self, o.Block.Cut[r.Self].Height+1) {
+	for _, s := range r.lanes.From(r.Self, block.Cut[r.Self].Height+1) {
 		r.own.room -= s.Txs
 	}
 }

@@ -6,7 +6,6 @@ import (
 
 	"tidewater/internal/consensus"
 	"tidewater/internal/lane"
-	"tidewater/internal/ledger"
 	"tidewater/internal/pool"
 	"tidewater/protocol"
 )
@@ -27,9 +26,8 @@ func TestTrustedClientsCannotGetAnHonestLaneBarred(t *testing.T) {
 	}
 	// No block takes the lane, so nothing tells it that all it lists is lonely.
 	room := 2 * r.reserve()
-	final := &ledger.Ordered{Block: consensus.GenesisBlock(9), Room: []int{room}}
 	for i := range 2 * room / pool.MaxRun {
-		r.noteRoom(final)
+		r.noteRoom(consensus.GenesisBlock(9), []int{room})
 		r.admit(&Arrival{Source: &pool.Source{Credit: maxCredit}, Run: frame()})
 		if i%3 == 0 {
 			r.lanes.Add(r.own.writer.Seal(0, make([]uint64, 9)))
