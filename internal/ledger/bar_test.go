@@ -155,13 +155,9 @@ func TestBarsSurviveRestartsAndRewinds(t *testing.T) {
 		s := newScript(config, seed)
 		s.upgrade = 1 + 10*seed
 		s.riot(start, 300)
-		plain := config
-		plain.plain = true
-		straight := newNode(t, plain, s)
-		var want []*Sealed
-		for _, step := range s.steps {
-			_, sealed := straight.run(step)
-			if want = append(want, sealed); sealed.Checkpoint != nil && sealed.Checkpoint.bars != nil {
+		want := runStraight(t, config, s)
+		for _, sealed := range want {
+			if sealed.Checkpoint != nil && sealed.Checkpoint.bars != nil {
 				barred++
 			}
 		}

@@ -77,16 +77,19 @@ func TestField19PruningChangesNothing(t *testing.T) {
 		}
 		s := newScript(config, seed)
 		s.riot(start, 300)
-		plain := config
-		plain.plain = true
-		straight := newNode(t, plain, s)
-		var want []*Sealed
-		for _, step := range s.steps {
-			_, sealed := straight.run(step)
-			want = append(want, sealed)
-		}
-		runErratically(t, newNode(t, config, s), s, want, seed)
+		runErratically(t, newNode(t, config, s), s, runStraight(t, config, s), seed)
 	}
+}
+
+// runStraight follows the script with no shortcut and no setback.
+func runStraight(t *testing.T, config Config, s *script) (results []*Sealed) {
+	config.plain = true
+	n := newNode(t, config, s)
+	for _, step := range s.steps {
+		_, sealed := n.run(step)
+		results = append(results, sealed)
+	}
+	return results
 }
 
 // runErratically follows the script while forgetting, restarting, and ordering

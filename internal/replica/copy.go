@@ -61,12 +61,10 @@ func (r *Replica) receiveCopy(p *lane.Packed, size int) {
 	if !r.lanes.Wanted(&p.Header, p.Hash) {
 		return
 	}
-	in, nobody := &r.inbox, r.nobody()
 	if p.Lookup(r.fromPeer) {
-		r.accept(nobody, p)
-	} else if len(in.waiting[nobody]) < maxWaiting && in.bytes[nobody] < maxWaitingBytes {
-		in.waiting[nobody] = append(in.waiting[nobody], &waiting{Packed: p, size: size, since: r.now.Since, asks: allAsks})
-		in.bytes[nobody] += size
+		r.accept(r.nobody(), p)
+	} else {
+		r.inbox.hold(r.nobody(), &waiting{Packed: p, size: size, since: r.now.Since, asks: allAsks})
 	}
 }
 

@@ -64,14 +64,22 @@ func (r *Replica) receive(from int, p *lane.Packed, size int) {
 		r.accept(from, p)
 		return
 	}
-	if in := &r.inbox; len(in.waiting[from]) < maxWaiting && in.bytes[from] < maxWaitingBytes {
-		w := &waiting{Packed: p, size: size, since: r.now.Since}
-		if from != p.Lane {
-			w.since -= secondGrace // it was fetched, so it is late already
-		}
-		in.waiting[from], in.bytes[from] = append(in.waiting[from], w), in.bytes[from]+size
+	w := &waiting{Packed: p, size: size, since: r.now.Since}
+	if from != p.Lane {
+		w.since -= secondGrace // it was fetched, so it is late already
+	}
+	if r.inbox.hold(from, w) {
 		r.counts.Missed++
 	}
+}
+
+// hold lets a segment wait, and reports whether its sender had room.
+func (in *inbox) hold(from int, w *waiting) bool {
+	if len(in.waiting[from]) >= maxWaiting || in.bytes[from] >= maxWaitingBytes {
+		return false
+	}
+	in.waiting[from], in.bytes[from] = append(in.waiting[from], w), in.bytes[from]+w.size
+	return true
 }
 
 // fromPeer resolves a peer's mention. No client connection answers for a body
