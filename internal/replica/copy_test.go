@@ -4,13 +4,10 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater/internal/archive"
 	"tidewater/internal/consensus"
-	"tidewater/internal/disk"
 	"tidewater/internal/lane"
 	"tidewater/internal/peer"
 	"tidewater/internal/pool"
-	"tidewater/internal/wal"
 	"tidewater/protocol"
 )
 
@@ -33,25 +30,11 @@ type bench struct {
 func keyOf(operator int) *protocol.PrivateKey { return protocol.KeyFromSeed([32]byte{byte(operator)}) }
 
 func newBench(t *testing.T) *bench {
-	must := func(err error) {
-		if t.Helper(); err != nil {
-			t.Fatal(err)
-		}
-	}
-	b, config := &bench{t: t, sent: new(outbox)}, nineOperators(t).Config
-	log, err := wal.Open(disk.NewMemory(1), "data", wal.Options{})
-	must(err)
-	config.Log, config.Key, config.Env = log, keyOf(0), b.sent
-	config.Archive, err = archive.Open(log, config.Genesis, archive.Options{})
-	must(err)
-	b.Replica, err = Open(config)
-	must(err)
-	body, err := protocol.SignTx(b.Genesis.Network(), keyOf(99), 1, protocol.Second, nil)
-	must(err)
-	item := pool.Item{Body: body}
-	item.ID, item.Ref = body.Names(b.Genesis.Network())
-	b.frame = pool.MentionOf([]pool.Item{item})
-	return b
+	sent, config := new(outbox), emptyDisk(t)
+	config.Env = sent
+	r, err := Open(config)
+	must(t, err)
+	return &bench{Replica: r, t: t, sent: sent, frame: pool.MentionOf([]pool.Item{signedItem(t, r.Genesis, 1)})}
 }
 
 // segment returns a lane's first segment, which lists the frame if asked to.
