@@ -33,7 +33,7 @@ dead are one each in Oregon, London and Frankfurt and two in Virginia.
   with five liars 14 leaves room for one such accident and 15 for three. Kept at 15. If the healthy p99
   must fall by 45 ms, this is the cheapest way: it is one expression in `protocol`.
 - **One round of 19** gains 63 ms at p50 and 56 at p99. The column is the time to 19 prepares, so it is a
-  best case, and the protocol was **not built**. It gives nothing with three operators down, every
+  best case, and the protocol is **not in the product**: fd71d08 built it later, and 0c8a06c left it out. It gives nothing with three operators down, every
   operator would order blocks before they are certified, and timeouts would have to carry last votes so
   that a new leader could recover a fast commit. Against a quorum of 14 it gains only 30 and 11 ms.
 - **Halving the tick** gains 6 ms and doubles the signatures. Doubling it loses 15 ms.

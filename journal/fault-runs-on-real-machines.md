@@ -36,7 +36,7 @@ fell over 2 s behind. Several lane fixes lie between the two, so I cannot rule o
 
 A separate, shorter run with timers started in 1.2 to 2.1 s. Three quarters of that was rebuilding the IDs that may still be repeated: the
 archive keeps no IDs, so 1.5 million bodies are read and hashed. That is the price of [ten bytes a transaction](archive-layout.md).
-**It is not fixed.** The options, none built:
+[A later entry](restart-after-a-blackout.md) found a larger cause in the relays, fixed it, and built the second of the options seen here:
 
 - Log the window's IDs with each checkpoint, which adds 32 B to each transaction's 230.
 - Connect and set the clock while the ledger is rebuilt, which would save up to a second.
@@ -47,7 +47,7 @@ archive keeps no IDs, so 1.5 million bodies are read and hashed. That is the pri
 A split of the same length was over in 3 s, so the fault lay in what a restart forgets. The governor knew no capacity, took the first
 trickle for it, and grew by about 8% a second while the lag stayed near its target. It now starts from the rate of the archive's newest
 positions (588aa20). My first test of that passed without the fix: the model only showed the slow climb once I gave it a lag of 900 ms.
-Starting from half the old rate did worse in the model, and was not run.
+Starting from half the old rate did worse in the model, and was not run. The governor has since been changed to [steer by its queues](shedding-by-queues.md).
 
 ## What it cost
 

@@ -20,6 +20,8 @@ These are nine processes on two busy cores, at Tokyo, London and Virginia, with 
 the checker. With no loss, one run each gave 438/530 ms with no remedy and 429/519 with all. The lab's links have no congestion control and lose
 nothing within a site, which flatters b and c, and the packet counts are arithmetic. No remedy does much alone, since a voter then waits for the other kind of stall.
 
+**Kept: a and c.** Adding b gained nothing, and f42b5fb removed it. A receiver still takes a copied segment or proposal from any peer, since the signature decides.
+
 **The bulk connection carries the copies.** It is idle in health, and a fourth class would have changed the greeting, which older operators refuse.
 
 **Only copies are dropped as duplicates.** Dropping whichever came second is simpler, but a proposal's copy can come before its view opens

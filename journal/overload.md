@@ -9,7 +9,7 @@ queues only works if they all pick the same victims. There is no round of agreem
 
 A transaction's score is its account's recent rate times a fraction read from its ID, and it is admitted below a level. Operators with different levels
 then admit nested sets, and the level is an allowance per account, so one rule gives both "heaviest first" and the published account limit.
-Rates come from a count-min sketch of 1 MiB. A token bucket per account was not built: which transaction finds it empty depends on arrival order, which differs between operators.
+Rates come from a count-min sketch, then of 1 MiB. A token bucket per account was not built: which transaction finds it empty depends on arrival order, which differs between operators.
 
 With flat traffic at three times the capacity, the level fell to where the sketch's noise decided, and operators disagreed on 21% of what was admitted.
 Counting every account under 8 tx/s as equal brought that to 3%.
@@ -18,7 +18,8 @@ Overlapping the cache misses of 16 requests took a decision from 210 ns to 60 ns
 
 ## How much to refuse
 
-All versions steer by the feed, since every operator sees the same one. The model is `internal/admit/admit_test.go`: three operators, a queue of
+The versions here steer by the feed alone, since every operator sees the same one. Today's [also steers by its own queues](shedding-by-queues.md).
+The model is `internal/admit/admit_test.go`: three operators, a queue of
 30,000 tx/s and 450 ms of delay, measured over 10 s of settled overload.
 
 | Version | Twice the capacity, in the model | Fate |

@@ -41,6 +41,12 @@ These are estimates from a profile. Neither was built.
 
 The first is the next step if a disk reads too slowly, or if clients use the full 30 s of expiry at 150,000 tx/s, which triples the window.
 
+## Two costs that other changes added
+
+The own lane's [room](lonely-cap.md) was zero until a block was published, which undid the early relay whenever the last final block took a checkpoint. It now comes from the checkpoint.
+And if that checkpoint had no certificate, a start rebuilt a second window to learn what was pending at the one on offer. It now reads only that one's snapshot.
+Both were found by reading, and neither was timed.
+
 ## A wrong guess
 
 I first queued only the segments beyond the checkpoint's cut, and left the rest to the sweep. The regression test happened to cut the power just

@@ -22,8 +22,8 @@ a running network.
 spare. With no added delay and a 4 ms flush, 20 ms gave p50 57 and p99 93, and 10 ms gave 48 and 140. The tail there is stalls of
 single machines, not the tick. It is a genesis parameter.
 
-**The leader's site** and **a one-round commit** were only simulated: see [agreement-and-quorum.md](agreement-and-quorum.md). I did
-not build the one-round commit. It would order blocks before they are certified, so every dead leader would cost a rewind of up to
+**The leader's site** and **a one-round commit** were only simulated: see [agreement-and-quorum.md](agreement-and-quorum.md). The
+one-round commit was built later (fd71d08), and left out. It would order blocks before they are certified, so every dead leader would cost a rewind of up to
 two seconds of traffic.
 
 ## Lossy links
@@ -38,8 +38,7 @@ The loss is each way, on every packet of every machine, on top of the map's 0.01
 
 BBR paces each frame out at the rate that it has lately seen, which costs 100 ms on clean links. It wins only at 1%. Nothing was
 refused in any of these. The packets here are up to 60,000 bytes; at 1,500, Cubic's window would suffer far more from the same loss,
-so **this choice needs running again on a real network**. Sending votes twice or by two routes was not built. Segments already have a
-second route, since a node fetches one that a near peer acknowledges.
+so **this choice needs running again on a real network**. These runs came before [second routes](lossy-links.md) for segments, proposals and votes.
 
 ## More operators
 
