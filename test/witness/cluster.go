@@ -25,6 +25,7 @@ const stopLimit = 10 * time.Second
 // file of its own, in which its peers' addresses are those of relays.
 type cluster struct {
 	program, folder string
+	programs        []string // what each operator runs
 	g               *network
 	verdict         *verdict
 	processes       []*process
@@ -43,7 +44,11 @@ func (c *cluster) file(operator int, name string) string {
 }
 
 func (c *cluster) run(ctx context.Context, arguments ...string) ([]byte, error) {
-	command := exec.CommandContext(ctx, c.program, arguments...)
+	return c.runProgram(ctx, c.program, arguments...)
+}
+
+func (c *cluster) runProgram(ctx context.Context, program string, arguments ...string) ([]byte, error) {
+	command := exec.CommandContext(ctx, program, arguments...)
 	command.Dir = c.folder
 	out, err := command.Output()
 	if exit := new(exec.ExitError); errors.As(err, &exit) {
@@ -54,7 +59,8 @@ func (c *cluster) run(ctx context.Context, arguments ...string) ([]byte, error) 
 
 // newCluster holds the documented key ceremony, and starts the relays.
 func newCluster(ctx context.Context, program, folder string, n int, d *rand.Rand, v *verdict) (*cluster, error) {
-	c := &cluster{program: program, folder: folder, verdict: v, processes: make([]*process, n), paths: make([][]*path, n)}
+	c := &cluster{program: program, folder: folder, programs: slices.Repeat([]string{program}, n), verdict: v,
+		processes: make([]*process, n), paths: make([][]*path, n)}
 	// Many operators on one machine cannot keep the default tick.
 	assemble := []string{"genesis", "assemble", "--tick", fmt.Sprintf("%dms", max(10, n*n/8))}
 	port, err := localnet.FreePorts(2 * n)
@@ -121,7 +127,7 @@ func (c *cluster) start(operators ...int) {
 	for _, i := range operators {
 		log, err := os.OpenFile(c.file(i, "log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
 		c.must(err)
-		p := &process{command: exec.Command(c.program, "start", "--admin-listen", "127.0.0.1:0"), ended: make(chan struct{})}
+		p := &process{command: exec.Command(c.programs[i], "start", "--admin-listen", "127.0.0.1:0"), ended: make(chan struct{})}
 		p.command.Dir, p.command.Stderr = c.file(i, ""), log
 		p.command.Env = append(os.Environ(), "GOMAXPROCS=2")
 		err = p.command.Start()
@@ -206,6 +212,12 @@ func (c *cluster) eachPath(group []int, visit func(out, in *path)) {
 				visit(c.paths[i][j], c.paths[j][i])
 			}
 		}
+	}
+}
+
+func (c *cluster) setLossy(lossy bool) {
+	for _, p := range slices.Concat(c.paths...) {
+		p.lossy.Store(lossy)
 	}
 }
 

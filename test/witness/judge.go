@@ -14,6 +14,9 @@ import (
 // some operator may dispute it. That promise rests on the operators' clocks.
 const closeClocks = 50 * time.Millisecond
 
+// calmAfter is how long after an outage or a slow receipt the door must be open. The docs say about 2 s.
+const calmAfter = 3 * time.Second
+
 // limits are the times that "bounded" stands for.
 type limits struct {
 	bound    time.Duration // with at most f operators faulty
@@ -34,6 +37,7 @@ func (e *evidence) judge(v *verdict) {
 	e.judgeSent(v, placed)
 	e.judgePairs(v, placed)
 	e.judgeTime(v, placed)
+	e.judgeDoor(v)
 	if e.stamps != nil {
 		e.stamps.judge(v, e.g)
 	}
@@ -138,6 +142,32 @@ func (e *evidence) judgePairs(v *verdict, placed map[hash]entry) {
 		rows = append(rows, fmt.Sprintf("%v %d/%d", lead, won[lead], played[lead]))
 	}
 	v.note("pairs that kept their positions, by lead: %s", strings.Join(rows, ", "))
+}
+
+// judgeDoor requires that a light load is admitted once the network has been well for a while.
+// Refusals are no sign of illness here, so a door that stays shut is caught.
+func (e *evidence) judgeDoor(v *verdict) {
+	unwell := e.load.from
+	for _, tx := range e.sent {
+		if tx.kind != "plain" {
+			continue
+		}
+		out := slices.ContainsFunc(e.outages, func(o interval) bool {
+			return tx.at.After(o.from.Add(-time.Second)) && tx.at.Before(o.to.Add(calmAfter))
+		})
+		if !out && tx.at.Sub(unwell) > calmAfter {
+			refusers := 0
+			for operator, code := range tx.refusals {
+				if code != "expired" && !tx.frame.read[operator].IsZero() {
+					refusers++
+				}
+			}
+			v.require(checkDoor, refusers <= e.g.f, "at %v, with no slow receipt since %v: %v", e.clock(tx.at), e.clock(unwell), tx.refusals)
+		}
+		if tx.receipted.Sub(tx.at) > time.Second && tx.receipted.After(unwell) && e.receivers(tx, tx.receipted) > e.g.f {
+			unwell = tx.receipted
+		}
+	}
 }
 
 // due is when something that began at a moment must be over. e.outages is in order.

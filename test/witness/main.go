@@ -29,13 +29,15 @@ import (
 
 type options struct {
 	limits
-	sizes, liars    []int
-	seed            uint64
-	rate            int
-	genesis         string
-	duration        time.Duration
-	program, folder string
-	faults, plant   string
+	sizes, liars         []int
+	seed                 uint64
+	rate                 int
+	genesis              string
+	duration             time.Duration
+	noQuorum             []interval
+	slack                time.Duration
+	program, old, folder string
+	faults, plant        string
 }
 
 func numbers(into *[]int) func(string) error {
@@ -52,18 +54,37 @@ func numbers(into *[]int) func(string) error {
 	}
 }
 
+func windows(into *[]interval) func(string) error {
+	return func(text string) error {
+		for word := range strings.SplitSeq(text, ",") {
+			start, span, _ := strings.Cut(word, "+")
+			seconds, startErr := strconv.ParseFloat(start, 64)
+			length, err := time.ParseDuration(span)
+			if err := errors.Join(startErr, err); err != nil {
+				return err
+			}
+			from := time.UnixMilli(int64(seconds * 1000))
+			*into = append(*into, interval{from, from.Add(length)})
+		}
+		return nil
+	}
+}
+
 func main() {
 	o := options{sizes: []int{5, 9}}
 	flag.Func("n", "the sizes of the networks to start, side by side (default 5,9)", numbers(&o.sizes))
 	flag.Uint64Var(&o.seed, "seed", uint64(rand.Uint32()), "decides the traffic and the faults; fresh by default")
 	flag.IntVar(&o.rate, "rate", 500, "plain transactions a second; about 250 others come on top")
 	flag.StringVar(&o.program, "tidewater", "", "the program to run (default: build it)")
+	flag.StringVar(&o.old, "old", "", "start on this older release, and upgrade one operator after another between the faults")
 	flag.StringVar(&o.folder, "out", "", "where to keep logs, and after a failure the data (default: a temporary folder)")
 	flag.StringVar(&o.faults, "faults", "", "play only these faults, in this order, such as kill,split")
 	flag.StringVar(&o.plant, "plant", "", "break a promise on purpose: amnesia, leaky-split, secret-outage or all")
 	flag.StringVar(&o.genesis, "genesis", "", "watch the network with this genesis, such as http://HOST:PORT/v1/genesis, and start none")
 	flag.DurationVar(&o.duration, "for", time.Minute, "how long to watch")
 	flag.Func("liars", "the numbers of the watched operators that lie or will not be up afterwards", numbers(&o.liars))
+	flag.Func("no-quorum", "when the watched operators are split with no quorum, as Unix seconds and a length: 1900000112.1+8s,...", windows(&o.noQuorum))
+	flag.DurationVar(&o.slack, "slack", time.Second, "how far the true start and end of those windows may be from the named ones")
 	flag.DurationVar(&o.bound, "bound", 5*time.Second, "the longest wait for a receipt with at most f operators faulty")
 	flag.DurationVar(&o.recovery, "recovery", 10*time.Second, "the longest wait after more than f were")
 	flag.Parse()
@@ -108,8 +129,12 @@ func (o options) watch(ctx context.Context) error {
 	fmt.Printf("watching %d operators of network %v for %v, seed %d\n", g.n, g.id, o.duration, o.seed)
 	v := newVerdict()
 	s := session{record: newRecord(g, o.liars, v), limits: o.limits, seed: o.seed, rate: o.rate}
+	checks := watchChecks
+	if s.expectNoQuorum(o.noQuorum, o.slack); o.noQuorum != nil {
+		checks = append(slices.Clone(checks), checkQuorum)
+	}
 	e, err := s.observe(ctx, func(ctx context.Context) { sleep(ctx, o.duration) })
-	return conclude(os.Stdout, v, e, err, watchChecks)
+	return conclude(os.Stdout, v, e, err, checks)
 }
 
 func build(ctx context.Context, folder string) (string, error) {
@@ -149,13 +174,16 @@ func (o options) trials() (trials []trial, err error) {
 		}
 		chosen = append(chosen, known[i])
 	}
-	if chosen == nil {
+	if chosen == nil && o.old == "" {
 		base.episodes = []episode{replaceEveryDisk}
 		trials = append(trials, trial{game: base, name: replaceEveryDisk.name})
 	}
 	for _, n := range o.sizes {
 		if base.n, base.episodes = n, chosen; chosen == nil {
 			base.episodes = shuffled(o.seed + uint64(n))
+		}
+		if base.old = o.old; o.old != "" {
+			base.episodes = rolling(n, base.episodes)
 		}
 		trials = append(trials, trial{game: base, name: fmt.Sprintf("n%d", n)})
 	}
@@ -173,6 +201,9 @@ func (o options) playAll(ctx context.Context) (err error) {
 		defer os.Remove(o.program)
 	} else if err == nil {
 		o.program, err = filepath.Abs(o.program)
+	}
+	if err == nil && o.old != "" {
+		o.old, err = filepath.Abs(o.old)
 	}
 	if err != nil {
 		return err
@@ -209,6 +240,9 @@ func (t trial) run(ctx context.Context) error {
 	e, err := t.play(ctx, v, log)
 	var text strings.Builder
 	checks := slices.Concat(watchChecks, playChecks)
+	if t.old != "" {
+		checks = append(checks, upgradeChecks...)
+	}
 	checks = slices.DeleteFunc(checks, func(c check) bool {
 		return c == checkQuorum && e != nil && len(e.blackouts) == 0 || t.losesReports() && slices.Contains(reportChecks, c)
 	})

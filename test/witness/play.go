@@ -1,11 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
@@ -24,6 +24,9 @@ type player struct {
 	all    []int
 	// keeper's disk is left alone. The feed comes back from peers, but reports do not.
 	keeper int
+	// old is the release from which operators are upgraded, and upgradedAt a height that was final before each was.
+	old        string
+	upgradedAt map[int]uint64
 }
 
 type episode struct {
@@ -42,6 +45,12 @@ var deck = []episode{
 	{"one-way", func(p *player, ctx context.Context) {
 		mute := p.dice.IntN(2) == 0
 		p.cut(ctx, p.victims(), p.span(1, 5), mute, !mute)
+	}},
+	{"lossy", func(p *player, ctx context.Context) {
+		p.setLossy(true)
+		p.restart(ctx, syscall.SIGKILL, p.victims(), p.span(2, 4), nil)
+		sleep(ctx, p.span(2, 4))
+		p.setLossy(false)
 	}},
 	{"empty-disk", func(p *player, ctx context.Context) {
 		p.restart(ctx, syscall.SIGKILL, p.victims(), p.span(0, 1), p.wipe)
@@ -224,10 +233,10 @@ func (p *player) play(ctx context.Context, episodes []episode) {
 // game is one run of operators that the witness starts itself.
 type game struct {
 	limits
-	program, folder string
-	n, rate         int
-	seed            uint64
-	episodes        []episode
+	program, old, folder string
+	n, rate              int
+	seed                 uint64
+	episodes             []episode
 }
 
 // shuffled returns every fault in a seeded order. A last crash of all makes every receipt prove itself from disk.
@@ -241,19 +250,25 @@ func (g game) play(ctx context.Context, v *verdict, out io.Writer) (*evidence, e
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	d := dice(g.seed, 3)
-	c, err := newCluster(ctx, g.program, g.folder, g.n, d, v)
+	c, err := newCluster(ctx, cmp.Or(g.old, g.program), g.folder, g.n, d, v)
 	if err != nil {
 		return nil, err
 	}
-	p := &player{cluster: c, record: newRecord(c.g, nil, v), dice: d, out: out, all: d.Perm(g.n), keeper: 1 + d.IntN(g.n-1)}
+	c.program = g.program
+	p := &player{cluster: c, record: newRecord(c.g, nil, v), dice: d, out: out, all: d.Perm(g.n), keeper: 1 + d.IntN(g.n-1),
+		old: g.old, upgradedAt: map[int]uint64{}}
 	p.say("operator %d keeps its disk", p.keeper)
 	c.start(p.all...)
 	defer c.end(syscall.SIGKILL, p.all...)
 	s := session{record: p.record, limits: g.limits, seed: g.seed, rate: g.rate, live: true}
 	e, err := s.observe(ctx, func(ctx context.Context) { p.play(ctx, g.episodes) })
 	if err == nil {
-		_, err := c.run(ctx, "audit", "--genesis", filepath.Join(g.folder, "genesis.json"), "--skip-signatures")
+		_, err := c.run(ctx, "audit", "--skip-signatures")
 		v.require(checkAudit, err == nil, "%v", err)
+		if g.old != "" && e.stamps != nil {
+			p.runOld(ctx, time.Hour, "audit", "--skip-signatures")
+			e.stamps.judgeEditions(v, p.upgradedAt)
+		}
 	}
 	c.end(syscall.SIGTERM, p.all...)
 	v.note("operators' logs: %v", c.complaints())

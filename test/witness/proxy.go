@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"math/rand/v2"
 	"net"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,15 @@ type path struct {
 	delay  time.Duration
 	held   atomic.Bool // bytes wait, as they do behind a dead router
 	broken atomic.Bool // connections are closed
+	lossy  atomic.Bool // a connection now and then stalls, so that the copies on another overtake it
+}
+
+// due is when bytes that are sent now arrive.
+func (p *path) due() time.Time {
+	if p.lossy.Load() && rand.IntN(50) == 0 {
+		return time.Now().Add(p.delay + 200*time.Millisecond)
+	}
+	return time.Now().Add(p.delay)
 }
 
 // relay passes the connections that one operator makes to another, until ctx ends.
@@ -53,7 +63,7 @@ func (p *path) carry(ctx context.Context, from, to net.Conn) {
 				return
 			}
 			select {
-			case packets <- packet{time.Now().Add(p.delay), append([]byte(nil), buffer[:size]...)}:
+			case packets <- packet{p.due(), append([]byte(nil), buffer[:size]...)}:
 			case <-ctx.Done():
 				return
 			}

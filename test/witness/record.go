@@ -84,6 +84,15 @@ func (r *record) with(action func()) {
 
 func (r *record) honest(operator int) bool { return !slices.Contains(r.liars, operator) }
 
+// expectNoQuorum notes windows that the witness cannot see. Each excuses waits
+// for as long as it may have lasted, and forbids receipts while it surely did.
+func (r *record) expectNoQuorum(windows []interval, slack time.Duration) {
+	for _, w := range windows {
+		r.outages = append(r.outages, interval{w.from.Add(-slack), w.to.Add(slack)})
+		r.blackouts = append(r.blackouts, interval{w.from.Add(slack), w.to.Add(-slack)})
+	}
+}
+
 // clock gives a moment as the time since the start.
 func (r *record) clock(t time.Time) time.Duration { return t.Sub(r.start).Round(time.Millisecond) }
 

@@ -26,6 +26,8 @@ const (
 type stamps struct {
 	entries []entry   // by position
 	rows    [][]int64 // by entry, then by lane
+	// crossings has, for each lane, the blocks in which its tip passed editionHeight, either way.
+	crossings map[int][]uint64
 }
 
 type reportReader struct {
@@ -38,6 +40,7 @@ type reportReader struct {
 	parent    protocol.Hash
 	next      uint64
 	forks     map[int]bool
+	crossings map[int][]uint64
 }
 
 type trackedRef struct {
@@ -55,8 +58,8 @@ func (r *record) readReports(ctx context.Context, f *feed, from, to uint64) (*st
 		return nil, err
 	}
 	reader := &reportReader{record: r, genesis: genesis, rows: map[hash][]int64{}, tracked: map[*pool.Run][]trackedRef{},
-		frontiers: make([]int64, r.g.n), tips: make([]protocol.Hash, r.g.n), next: from, forks: map[int]bool{}}
-	s, every := new(stamps), uint64(len(f.entries)/stampBudget+1)
+		frontiers: make([]int64, r.g.n), tips: make([]protocol.Hash, r.g.n), next: from, forks: map[int]bool{}, crossings: map[int][]uint64{}}
+	s, every := &stamps{crossings: reader.crossings}, uint64(len(f.entries)/stampBudget+1)
 	for _, e := range f.entries {
 		whole := from == 1 || e.ID.expiry()-r.g.maxExpiryMs() > r.load.from.Add(2*time.Second).UnixMilli()
 		if r.byID[e.ID] != nil || whole && e.Position/stretch%every == 0 {
@@ -119,6 +122,11 @@ func (r *reportReader) block(b history.Block) error {
 		}
 		if len(segments) > 0 && r.tips[operator] != b.Block.Cut[operator].Hash {
 			r.verdict.breach(checkReports, "lane %d does not reach the cut of block %d", operator, r.next)
+		}
+	}
+	for operator, tip := range b.Block.Cut {
+		if above := len(r.crossings[operator])%2 == 1; above != (tip.Height >= editionHeight) {
+			r.crossings[operator] = append(r.crossings[operator], r.next)
 		}
 	}
 	for _, fork := range b.Forks {

@@ -11,33 +11,38 @@ import (
 type check string
 
 const (
-	checkProofs   check = "proofs"
-	checkSaved    check = "saved"
-	checkLookups  check = "lookups"
-	checkSame     check = "same-sequence"
-	checkRoots    check = "roots"
-	checkOnce     check = "once"
-	checkValid    check = "valid-only"
-	checkRefusals check = "final-refusals"
-	checkCurrent  check = "current"
-	checkBatches  check = "batch-order"
-	checkDispute  check = "undisputed"
-	checkAhead    check = "ahead-everywhere"
-	checkPairs    check = "pairs"
-	checkCausal   check = "real-time"
-	checkBounded  check = "bounded-time"
-	checkProgress check = "progress"
-	checkReports  check = "reports"
-	checkQuorum   check = "no-quorum"
-	checkRecovery check = "recovery"
-	checkAudit    check = "audit"
+	checkProofs     check = "proofs"
+	checkSaved      check = "saved"
+	checkLookups    check = "lookups"
+	checkSame       check = "same-sequence"
+	checkRoots      check = "roots"
+	checkOnce       check = "once"
+	checkValid      check = "valid-only"
+	checkRefusals   check = "final-refusals"
+	checkCurrent    check = "current"
+	checkBatches    check = "batch-order"
+	checkDispute    check = "undisputed"
+	checkAhead      check = "ahead-everywhere"
+	checkPairs      check = "pairs"
+	checkCausal     check = "real-time"
+	checkBounded    check = "bounded-time"
+	checkProgress   check = "progress"
+	checkReports    check = "reports"
+	checkQuorum     check = "no-quorum"
+	checkRecovery   check = "recovery"
+	checkAudit      check = "audit"
+	checkDoor       check = "open-door"
+	checkEdition    check = "edition"
+	checkOldClients check = "old-clients"
 )
 
 // watchChecks need only a client's view, and playChecks control of the operators.
 var (
 	watchChecks = []check{checkProofs, checkSaved, checkLookups, checkSame, checkRoots, checkOnce, checkValid, checkRefusals, checkCurrent,
 		checkBatches, checkDispute, checkAhead, checkPairs, checkCausal, checkBounded, checkProgress, checkReports}
-	playChecks = []check{checkQuorum, checkRecovery, checkAudit}
+	playChecks = []check{checkQuorum, checkRecovery, checkAudit, checkDoor}
+	// upgradeChecks need an older release.
+	upgradeChecks = []check{checkEdition, checkOldClients}
 	// reportChecks need the operators' reports.
 	reportChecks = []check{checkBatches, checkDispute, checkAhead, checkReports, checkAudit}
 )

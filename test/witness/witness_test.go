@@ -36,7 +36,8 @@ func spoilable(e *evidence) *evidence {
 	r := newRecord(e.g, nil, newVerdict())
 	r.sent, r.byID, r.barriers, r.pairs, r.drops, r.load = e.sent, e.byID, e.barriers, e.pairs, e.drops, e.load
 	r.claims, r.commits = maps.Clone(e.claims), maps.Clone(e.commits)
-	return &evidence{r, e.limits, &feed{e.feed.before, slices.Clone(e.feed.entries)}, &stamps{slices.Clone(e.stamps.entries), slices.Clone(e.stamps.rows)}}
+	return &evidence{r, e.limits, &feed{e.feed.before, slices.Clone(e.feed.entries)},
+		&stamps{entries: slices.Clone(e.stamps.entries), rows: slices.Clone(e.stamps.rows)}}
 }
 
 func first(t *testing.T, e *evidence, wanted func(*sent) bool) *sent {
@@ -93,6 +94,10 @@ func TestEveryCheckNoticesASpoiledRecord(t *testing.T) {
 		{"a receipt is late", checkBounded, func(e *evidence) { e.bound = time.Microsecond }},
 		{"nothing gets through", checkProgress, func(e *evidence) { e.sent, e.bound = nil, time.Second }},
 		{"receipts without a quorum", checkQuorum, func(e *evidence) { e.blackouts = []interval{e.load} }},
+		{"the door stays shut", checkDoor, func(e *evidence) {
+			shut := &sent{kind: "plain", at: e.load.to.Add(time.Hour), frame: &frame{read: slices.Repeat([]time.Time{e.load.to}, 5)}}
+			shut.refusals, e.sent = map[int]string{0: "busy", 1: "busy"}, append(slices.Clone(e.sent), shut)
+		}},
 		{"a ready operator is far behind", checkCurrent, func(e *evidence) {
 			e.sizes = append(e.sizes, sizeAt{e.start, 9})
 			e.heard(0, head{size: 8, ready: true}, e.start.Add(time.Minute))
@@ -120,7 +125,7 @@ func TestFairnessChecksTellThePromisesApart(t *testing.T) {
 		{"the same within a batch", []int64{10, 10, 10, 10, 30}, true, []check{checkAhead}},
 		{"nobody had b first", []int64{10, 10, 10, 10, 10}, true, []check{checkDispute, checkAhead}},
 	} {
-		s := &stamps{[]entry{{}, {Position: 1, Batch: 1}}, [][]int64{b, test.a}}
+		s := &stamps{entries: []entry{{}, {Position: 1, Batch: 1}}, rows: [][]int64{b, test.a}}
 		if test.sameBatch {
 			s.entries[1].Batch = 0
 		}
@@ -130,6 +135,36 @@ func TestFairnessChecksTellThePromisesApart(t *testing.T) {
 			if broken := v.breaches[c] > 0; broken != slices.Contains(test.broken, c) {
 				t.Errorf("%s: %s broken: %v", test.name, c, broken)
 			}
+		}
+	}
+}
+
+func TestANamedWindowExcusesOnlyTheWaitsThatMeetIt(t *testing.T) {
+	var named []interval
+	if err := windows(&named)("100.5+8s"); err != nil {
+		t.Fatal(err)
+	}
+	e := &evidence{record: new(record), limits: limits{5 * time.Second, 4 * time.Second}}
+	e.expectNoQuorum(named, 500*time.Millisecond)
+	for sent, due := range map[int64]int64{94: 99, 96: 113, 104: 113, 110: 115} {
+		if got := e.due(time.Unix(sent, 0)).Unix(); got != due {
+			t.Errorf("sent at %d: due at %d, want %d", sent, got, due)
+		}
+	}
+	if want := []interval{{time.Unix(101, 0), time.Unix(108, 0)}}; !slices.Equal(e.blackouts, want) {
+		t.Errorf("receipts are forbidden in %v, want %v", e.blackouts, want)
+	}
+}
+
+func TestALaneMustEnterTheEditionOnceAndAfterItsUpgrade(t *testing.T) {
+	for _, test := range []struct {
+		crossings []uint64
+		breaches  int
+	}{{[]uint64{11}, 0}, {nil, 1}, {[]uint64{10}, 1}, {[]uint64{11, 20}, 1}} {
+		v := newVerdict()
+		(&stamps{crossings: map[int][]uint64{3: test.crossings}}).judgeEditions(v, map[int]uint64{3: 10})
+		if v.breaches[checkEdition] != test.breaches {
+			t.Errorf("crossings %v: %d breaches", test.crossings, v.breaches[checkEdition])
 		}
 	}
 }
