@@ -22,6 +22,22 @@ nothing within a site, which flatters b and c, and the packet counts are arithme
 
 **Kept: a and c.** Adding b gained nothing, and f42b5fb removed it. A receiver still takes a copied segment or proposal from any peer, since the signature decides.
 
+**On 21 machines** at 150,000 tx/s, alternately, two runs each of 14 scored seconds. The loss is on every packet, on top of the map's 0.01%. These are the
+generators' own figures.
+
+| Loss | No remedy: p50 | p99 | CPU, us | a and c: p50 | p99 | CPU, us |
+|---|---|---|---|---|---|---|
+| None added | 436, 435 | 505, 490 | 14.4, 14.0 | 437, 436 | 459, 470 | 15.9, 15.1 |
+| 0.1% | 567, 571 | 663, 658 | 15.0, 15.5 | 485, 494 | 589, 596 | 17.9, 18.0 |
+| 1% | 969, 979 | 1,581, 1,571 | 18.2, 20.1 | 881, 934 | 1,408, 1,520 | 19.7, 19.5 |
+
+**Choice: a and c; b was removed.** I expected nothing on clean links, but the map's 0.01% is enough to set the p99. The price is 1.3 us at 150,000 tx/s, which
+takes that row from just inside the CPU target to just outside; the wait matters more. At 1% neither holds a second: presumably Cubic's window limits the clients'
+own streams, which no copy between operators mends. The first row is 2127d1b; the other two are 01b6210, which has the other changes of that day too.
+
+An earlier series ran the generators on the operators' machines, with the leader sharing one with a second operator. That machine saturated, and changes of leader gave
+p99 541, 1,231 and 1,300 with the remedies against 618, 560 and 695 without. So on a leader that is short of CPU, the added packets may do harm.
+
 **The bulk connection carries the copies.** It is idle in health, and a fourth class would have changed the greeting, which older operators refuse.
 
 **Only copies are dropped as duplicates.** Dropping whichever came second is simpler, but a proposal's copy can come before its view opens
@@ -30,4 +46,4 @@ and be ignored, and repeats that mend a loss have the same bytes as the first.
 **Copied segments wait apart.** Charged to whoever passed them on, a lying author's segments would fill an honest neighbour's room in the inbox.
 
 **The nearest peer is asked as well, not instead.** It may lack a frame that was sent to few, and a longer spread is more tilt. The price
-is a second copy of a late frame's bodies, also when frames are late because links are full. That was not tried under a burst.
+is a second copy of a late frame's bodies, also when frames are late because links are full. Two minutes at 400,000 tx/s showed no harm from it.
