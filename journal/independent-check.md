@@ -45,9 +45,28 @@ No run of the real product showed a false proof, a moved or repeated position, a
 
 In those runs a killed process loses nothing that it wrote, so a missing sync would pass. It also [watched real power cuts](fault-runs-on-real-machines.md) at 150,000 tx/s.
 
+## After the first release
+
+The witness gained a rolling upgrade, the first release's client programs, links on which copies overtake originals, and a check that the door reopens.
+A named window now excuses a split that it cannot see, where the bound had been raised for the whole run. Every run passed at its first try, on 16 cores.
+
+| Runs | Product at | Seeds |
+|---|---|---|
+| Default; n = 21; `-plant all` | 01b6210 | 3622307610; 3811330429; 836864535 |
+| Upgrade from 06ef611: three faults at n = 5; every fault at n = 5 and 9 | 01b6210 | 281316856; 716286920 |
+| With `-recovery 5s`: default; upgrade | 194825f | 896858742, 3733047399; 1272833721, 2276187811 |
+| Beside `faults.json` at a hundredth of its rate, with 5 s throughout; beside `flood-references.json` | 01b6210 | 163371259; 2416021857 |
+| `tidelab` alone on the outage, hostile, cartel and skew workloads, at a hundredth of the rate and half the time | 01b6210 | 497128206, 382307661, 28987347, 849595089 |
+
+None of these overloads the door, and no upgrade was played under a flood.
+
+A review of the tests found one gap. The model in `internal/admit` now tells each operator its queueing exactly. Without that signal, today's controller fails two tests that
+the first release's passed. At three times capacity it orders 75% of capacity at the onset and refuses 30% of light senders once it holds, and with a lumpy feed the lag reaches 6.6 s.
+So a bottleneck that no operator's queues show is handled worse than it was. That is not fixed.
+
 ## That it can fail
 
-`-plant all` breaks three promises on real operators, and `go test ./test/witness` spoils a real record in 18 ways. Four faults were also planted in a scratch copy of the sealer:
+`-plant all` breaks three promises on real operators, and `go test ./test/witness` spoils a real record in 19 ways. Four faults were also planted in a scratch copy of the sealer:
 
 | Mutant | Broke |
 |---|---|
