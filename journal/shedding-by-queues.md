@@ -51,10 +51,34 @@ So **this governor orders about a tenth less than the old one in a standing over
 - Memory. Touching new pages took 15% of one profile, and an overload doubles what is allocated.
 - Reading, hashing and answering a refused transaction took about 1.2 us, against 7 us to order one.
 
-With the level fixed by hand, and the third row's change, 105,000 of 200,000 were ordered for 7 s, until one operator slowed to half its speed. A steadier level is the next thing to try.
+With the level fixed by hand, and the third row's change, 105,000 of 200,000 were ordered for 7 s, until one operator slowed to half its speed.
 
 I did not build a path that refuses a frame unhashed. A refusal names each ID, and most frames hold a light account's transaction, which is listed by
 the digest of the whole frame. That transaction also kept its whole frame alive in the feed's cache, up to 1 MiB for 130 bytes; it is now copied out.
+
+## A steadier level: no gain, not kept
+
+I guessed that the loss was mostly in the control loop. The level does swing, by up to tenfold in a second. The feed's lumps move the backlog, a small backlog is
+refilled at twice the capacity, and on full processors the probe's bound rises with the probe. But the processors stay full throughout, so a swing wastes little.
+With the level fixed by hand and no spare checker, about 84,000 of 220,000 were ordered: 76% of 110,000. Signatures took 37% to 49% of a core, and the gateway 22% to 28%.
+
+I tried a gentler governor: corrections over 3 s, at most 1.1 times the capacity and a six times slower probe on full processors, and 6% of play in the level.
+I also tried charging the first spare checker its full cost once transactions wait 300 ms for their block. These are tx/s ordered of 220,000, in runs of about 30 s
+with the heap touched beforehand, alternately within each series, on a shared machine:
+
+| Series | Unchanged | Changed |
+|---|---|---|
+| The governor alone | 96,642; 71,406; 98,725 | 75,247; 73,733; 84,953 |
+| The spare's price alone | 52,625; 49,160; 81,113 | 53,655; 73,904; 84,236 |
+| Both, against the same three runs | | 72,316; 81,408; 76,257 |
+| Both, all of `workloads/overload.json` | 65,020 | 66,209 |
+
+The governor's runs vary less, but are worse than the old one's good runs. The spare's price fails `TestOneStalledCheckerLeavesLittleOver`: the wait does not tell
+an overload from a stalled checker. Neither is kept. Other work on the machine moved the result more than either change, and the capacity was not measured again
+for each run, so the runs near 98,000 do not show that the target is met.
+
+One trace is worth following up. A late operator was distrusted, those who covered for it became late in turn, and a spare came in. One operator's share of
+the signatures went from 0.40 to 0.75 while the rate fell to 50,000. Also, in a run whose heap outgrew the touched memory, the lag went to 4 s while it grew.
 
 ## Chosen first IDs
 
