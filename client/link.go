@@ -22,6 +22,8 @@ const (
 	// maxQueueAge. What it drops, the operator gets from its peers.
 	maxQueueBytes = 16 << 20
 	maxQueueAge   = 500 * time.Millisecond
+	// A link is choked once a frame has waited for chokedAfter.
+	chokedAfter = 200 * time.Millisecond
 	// A connection that has been silent for deadAfter is replaced.
 	deadAfter  = 5 * time.Second
 	pingEvery  = 2 * time.Second
@@ -42,6 +44,7 @@ type link struct {
 	mu          sync.Mutex // taken after client.mu
 	queue       []outgoing
 	queuedBytes int
+	writing     time.Time // when the oldest frame that is being written was queued, or zero
 }
 
 type outgoing struct {
@@ -176,8 +179,36 @@ func (l *link) take(spare []outgoing) []outgoing {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	taken := l.queue
-	l.queue, l.queuedBytes = spare[:0], 0
+	l.queue, l.queuedBytes, l.writing = spare[:0], 0, time.Time{}
+	if len(taken) > 0 {
+		l.writing = taken[0].queued
+	}
 	return taken
+}
+
+func (l *link) wrote() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.writing = time.Time{}
+}
+
+// choked reports whether more links are behind than the network can do without. A
+// frame would then reach operators far apart or only some of them, and they would
+// have to fetch it from each other. It needs c.mu.
+func (c *Client) choked(now time.Time) bool {
+	count := 0
+	for _, l := range c.links {
+		l.mu.Lock()
+		oldest := l.writing
+		if oldest.IsZero() && len(l.queue) > 0 {
+			oldest = l.queue[0].queued
+		}
+		l.mu.Unlock()
+		if l.up && !oldest.IsZero() && now.Sub(oldest) > chokedAfter {
+			count++
+		}
+	}
+	return count > c.genesis.F()
 }
 
 func (l *link) write(ctx context.Context, s *stream) {
@@ -196,6 +227,7 @@ func (l *link) write(ctx context.Context, s *stream) {
 			l.client.mu.Lock()
 			l.intact = time.Now()
 			l.client.mu.Unlock()
+			l.wrote()
 			continue
 		}
 		for _, out := range taken {
@@ -205,6 +237,7 @@ func (l *link) write(ctx context.Context, s *stream) {
 			_ = s.conn.Close() // ends the reader too
 			return
 		}
+		l.wrote()
 		for _, out := range taken {
 			if out.written != nil {
 				out.written(l.number)

@@ -69,7 +69,7 @@ func (c *Client) Send(batch Batch) error {
 	switch {
 	case c.closed:
 		return ErrClosed
-	case c.open+len(f.items) > c.config.MaxPending:
+	case c.open+len(f.items) > c.config.MaxPending, c.choked(time.Now()):
 		return ErrFull
 	}
 	f.created = time.Now()
