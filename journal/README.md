@@ -10,8 +10,10 @@ Figures here are those of the time. [The manual](../README.md#manual) has the cu
 | [The ordering rule](ordering-rule.md) | Why neither median stamps nor majority edges, and how cycles are broken. |
 | [What limits Phalanx](phalanx.md) | The nearest working fair sequencer, and what really holds it back. |
 | [The order's index](order-index.md) | Finding blockers in microseconds, with frames and a tree of minima. |
+| [The order's sieve](order-sieve.md) | Bitmaps in key order for when the tree prunes nothing, and why still one core. |
 | [The order's valve](order-valve.md) | Three ways to bound the work on cycles, and the tilt that each gives away. |
 | [What the ledger remembers](ledger-memory.md) | When an ID may be forgotten without getting a second position. |
+| [The lonely cap](lonely-cap.md) | Bounding false references without breaking promise 6. |
 | [Reading a frame once](ledger-runs.md) | Making all lanes but the first pay for a frame, not for its transactions. |
 | [Steering the clock](clock-steering.md) | Keeping stamps close together and near UTC, against liars. |
 
@@ -22,11 +24,13 @@ Figures here are those of the time. [The manual](../README.md#manual) has the cu
 | [Lanes and cuts](lanes-and-cuts.md) | Acks without hashes, lanes that restart, and validity after the order. |
 | [Report encodings](report-encodings.md) | Naming frames instead of transactions, by bytes and by CPU. |
 | [Agreement and its quorum](agreement-and-quorum.md) | A pipelined stable leader; 15 against 14, and one round against two. |
+| [A commit in one round](one-round-commit.md) | Built, 60 ms faster, and dropped because it is safe with 5 faulty instead of 8. |
 | [Leaders and timeouts](leaders-and-timeouts.md) | Replacing a dead or slow leader quickly, and no other. |
 | [Rejoining](rejoin.md) | Voting again safely from an old or empty disk. |
 | [Certificates](certificates.md) | Ed25519 lists against BLS aggregates. |
 | [Signature checks](signature-checks.md) | Everyone checks everything, against f+1 sharing the work. |
 | [The peer mesh](peer-mesh.md) | Three connections a pair, and one rule for loss. |
+| [Lossy links](lossy-links.md) | Second routes for lost packets. |
 
 ## Storage
 
@@ -35,6 +39,7 @@ Figures here are those of the time. [The manual](../README.md#manual) has the cu
 | [The log](log-sync.md) | Plain appends, and telling damage from a torn tail. |
 | [The archive](archive-layout.md) | A feed and an index by ID in ten bytes a transaction. |
 | [Catching up](catch-up.md) | A checkpoint first and the history later; what "ready" means. |
+| [Restarting after a blackout](restart-after-a-blackout.md) | Relays, more than start-up, made the backlog late. |
 
 ## Clients and load
 
@@ -44,7 +49,8 @@ Figures here are those of the time. [The manual](../README.md#manual) has the cu
 | [The Go client](client.md) | One frame to all, receipts from one, and which errors are final. |
 | [The TypeScript client](typescript-client.md) | Web Crypto's speed under the network's signature rule. |
 | [Overload](overload.md) | Refusing the same transactions at every operator. |
-| [Congestion collapse](congestion-collapse.md) | How the remedies for late frames fed an overload, and what ended it. |
+| [Shedding by queues](shedding-by-queues.md) | Reopening quickly after an outage, and what did not raise the rate in a standing overload. |
+| [Congestion collapse](congestion-collapse.md) | How the remedies for late frames fed an overload, and the collapse that remains at 800,000 tx/s. |
 
 ## Speed
 
@@ -62,11 +68,12 @@ Figures here are those of the time. [The manual](../README.md#manual) has the cu
 | Entry | Subject |
 |---|---|
 | [The simulator](simulator.md) | Making a seed cheap, the bugs that seeds found, and proof that it can fail. |
+| [What more seeds found](simulator-findings.md) | Two halts, six causes of slow resumption, and what is still open. |
 | [The lab's load and links](lab-load-and-links.md) | Delay in user space, and one schedule for many generators. |
 | [The lab's checker](checker.md) | Judging every pair without visiting every pair. |
 | [The liars](liars.md) | Building an adversary strong enough to measure tilt against. |
 | [What the liars broke](what-the-liars-broke.md) | The lies that cost far more time than they should have, and the cures. |
 | [An independent check](independent-check.md) | A second checker written from the docs, and what it found. |
-| [Every fault in one run](fault-runs-on-real-machines.md) | Real power cuts at load, and a deadline that is still missed after a blackout. |
+| [Every fault in one run](fault-runs-on-real-machines.md) | Real power cuts at load, and what they showed. |
 | [Dissent](dissent-metric.md) | Which number shows a lying peer without an audit. |
 | [What the code relies on](dependency-review.md) | Syncs, TLS, WebSocket and signatures, read against their sources. |

@@ -40,6 +40,33 @@ transaction, operators' rate estimates still differed enough to split most frame
 instead of 0.3, and 5% of transactions alone in their batch. The price of deciding by frame is that a middling account which
 shares a gateway with whales is shed with them. Light accounts are still spared.
 
+## At 800,000 tx/s
+
+`workloads/hostile.json` was run at its full rate on 21 machines, at 194825f. They carry between 400,000 and 500,000 tx/s. Offered 800,000 for 20 s they
+ordered 111,000, and **the run failed its check**: 25,479 transactions were final over 5 s after f+1 operators had them. The five shown as evidence date from the overload.
+The generators were saturated too, and up to 4.4 s late, so frames probably reached operators far apart.
+
+| 18 s at 800,000, one run each | Ordered, tx/s |
+|---|---|
+| 06ef611 | 136,000 |
+| 194825f | 81,000 |
+| The same, and a client refuses a batch itself while over f of its links are 200 ms behind (1c2d430, not kept) | 107,000 |
+
+So the newer code may be worse here than the first release; one run each cannot tell. I guessed that clients dropping frames on some links was the
+cause, and the third row says that it is not the whole cause.
+
+The machines were only 60 to 80% busy, but the replica's goroutine was 55 to 100% busy while ordering a quarter of the usual rate. In a profile it spent
+about equal parts on serving peers' wants, taking in their answers, releasing old transactions, resolving segments and admitting frames. A refused frame still
+enters the pool transaction by transaction, in case a peer lists it. Relays ran at up to 40,000 a second, peers sent 450 to 700 B a transaction in place of 10,
+and the slowest operators fell out of step altogether. Lanes also ran out of [room](lonely-cap.md) again and again, each at its own moment, which makes
+operators admit different frames.
+
+What I would try: keep refused frames out of the pool until a peer names one, build answers to wants off the replica's goroutine, and let the agreed level
+close the door before any lane's room does.
+
+Two smaller experiments at 400,000 tx/s, with the leader and then four more killed, changed nothing. Doubling the room gave 137,757 refusals in one run and none in
+another, against none without it. And a feed reader that went back to its fastest node still got only 55 MB/s, half of what it needs, from the busy operators near it.
+
 ## Still wrong
 
 - Refusing is not free. A refused transaction is read, hashed, held for 2 s and answered with 33 B by each of 21 operators.
