@@ -10,12 +10,14 @@ import (
 	"tidewater/protocol"
 )
 
-func TestTrustedClientsCannotGetAnHonestLaneBarred(t *testing.T) {
+// listingReplica returns a replica that may list, and a source of fresh, full frames.
+func listingReplica(t *testing.T) (*Replica, func() pool.Mention) {
+	t.Helper()
 	r := nineOperators(t)
 	r.pool, r.Author, r.now.InStep = pool.New(), faithful{}, true
 	r.own = ownLane{writer: lane.NewWriter(r.Genesis, 0, protocol.KeyFromSeed([32]byte{})), rejoined: true}
 	count := uint64(0)
-	frame := func() pool.Mention {
+	return r, func() pool.Mention {
 		items := make([]pool.Item, pool.MaxRun)
 		for i := range items {
 			count++
@@ -24,6 +26,10 @@ func TestTrustedClientsCannotGetAnHonestLaneBarred(t *testing.T) {
 		}
 		return pool.MentionOf(items)
 	}
+}
+
+func TestTrustedClientsCannotGetAnHonestLaneBarred(t *testing.T) {
+	r, frame := listingReplica(t)
 	// No block takes the lane, so nothing tells it that all it lists is lonely.
 	room := 2 * r.reserve()
 	for i := range 2 * room / pool.MaxRun {
@@ -42,5 +48,29 @@ func TestTrustedClientsCannotGetAnHonestLaneBarred(t *testing.T) {
 	}
 	if r.sweep(pending, nil); int(r.counts.Listed) != room {
 		t.Errorf("%d listed after a sweep, want %d", r.counts.Listed, room)
+	}
+}
+
+func TestWhatTheDoorMayAdmitIsListedThoughPeersFillTheLane(t *testing.T) {
+	r, frame := listingReplica(t)
+	room := 4 * r.reserve()
+	r.noteRoom(consensus.GenesisBlock(9), []int{room})
+	offered := r.OfferRoom()
+	var pending []*pool.Tx
+	for len(pending) < room {
+		run := r.pool.Resolve(frame())
+		for lister := 1; lister < 9; lister++ {
+			run.Listers.Add(lister)
+		}
+		r.tryRelay(run, 0)
+		pending = append(pending, run.Txs...)
+	}
+	r.sweep(pending, nil)
+	relayed := int(r.counts.Listed)
+	for range offered / pool.MaxRun {
+		r.admit(&Arrival{Source: &pool.Source{Credit: maxCredit}, Run: frame()})
+	}
+	if listed := int(r.counts.Listed) - relayed; offered == 0 || relayed == 0 || listed != offered {
+		t.Errorf("the door was offered %d, and %d were listed after %d relays", offered, listed, relayed)
 	}
 }
