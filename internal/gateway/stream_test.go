@@ -270,3 +270,28 @@ func TestAHoleIsReportedAndPassed(t *testing.T) {
 	s.send(&protocol.Follow{})
 	s.expectError(protocol.CodeNotHeld)
 }
+
+func TestARefusalForExpiryDoesNotWaitBehindLookups(t *testing.T) {
+	network := gatewaytest.Start(t, nil)
+	old := signMany(network, 0, 1000, 8)
+	network.Seal(old...)
+	late := network.Sign(1000, 8)
+	network.SetState(gateway.State{Clock: network.ID(late).Expiry() + protocol.Millisecond})
+	s := connect(t, network)
+	s.submit(append(old, late)...)
+	for receipts := 0; ; {
+		frame, err := s.read(t.Context())
+		if err != nil {
+			t.Fatal(err)
+		}
+		switch frame := frame.(type) {
+		case *protocol.Receipts:
+			receipts++
+		case *protocol.Refusals:
+			if want := (protocol.Refusal{ID: network.ID(late), Code: protocol.CodeExpired}); frame.Items[0] != want || receipts >= len(old)/2 {
+				t.Fatalf("got %v after %d receipts", frame.Items, receipts)
+			}
+			return
+		}
+	}
+}
