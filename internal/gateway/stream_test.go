@@ -275,8 +275,8 @@ func TestARefusalForExpiryDoesNotWaitBehindLookups(t *testing.T) {
 	network := gatewaytest.Start(t, nil)
 	old := signMany(network, 0, 1000, 8)
 	network.Seal(old...)
-	late := network.Sign(1000, 8)
-	network.SetState(gateway.State{Clock: network.ID(late).Expiry() + protocol.Millisecond})
+	late := network.SignUntil(1000, 8, network.State().Clock+protocol.Second)
+	network.SetState(gateway.State{Clock: 2 * protocol.Second})
 	s := connect(t, network)
 	s.submit(append(old, late)...)
 	for receipts := 0; ; {
