@@ -26,7 +26,7 @@ type Backend interface {
 	// State describes the node now.
 	State() State
 	// Positions sets positions[i] to the position of ids[i], or to NoPosition.
-	// It must know every archived ID until the archive's time passes its expiry. It may also give
+	// It must know every unexpired ID that the archive holds. It may also give
 	// positions that are not final yet: the gateway checks against the archive.
 	Positions(ids []protocol.ID, positions []uint64)
 }

@@ -152,30 +152,16 @@ func (in *intake) checkTime(items []Item, now protocol.Stamp) []Item {
 		case expiry >= now:
 			return false
 		case in.receipts:
-			in.answerExpired(item.ID, now)
+			// It may have been ordered long ago, or be on its way through the others.
+			in.reply.lookups = append(in.reply.lookups, lookup{item.ID, NoPosition, protocol.CodeExpired})
+			if justExpired(item.ID, now) {
+				in.wants = append(in.wants, want{item.ID, now + refusedWatch})
+			}
 		default:
 			in.refuse(item.ID, protocol.CodeExpired)
 		}
 		return true
 	})
-}
-
-// answerExpired serves a client that wants the receipt of an expired transaction. It
-// may have been ordered long ago, or be on its way through the other operators.
-func (in *intake) answerExpired(id protocol.ID, now protocol.Stamp) {
-	recent := justExpired(id, now)
-	if recent {
-		in.wants = append(in.wants, want{id, now + refusedWatch})
-	}
-	switch {
-	case !recent || id.Expiry() < in.server.head().Time:
-		// The backend may have forgotten it, so the answer waits its turn for the archive.
-		in.reply.lookups = append(in.reply.lookups, lookup{id, NoPosition, protocol.CodeExpired})
-	case in.server.unready(in.server.backend.State()) != "":
-		in.refuse(id, protocol.CodeBehind)
-	default:
-		in.refuse(id, protocol.CodeExpired)
-	}
 }
 
 func (in *intake) tooFar(item Item, now protocol.Stamp) bool {

@@ -2,7 +2,6 @@ package node
 
 import (
 	"tidewater/internal/gateway"
-	"tidewater/internal/replica"
 	"tidewater/protocol"
 )
 
@@ -17,11 +16,7 @@ func (b backend) State() gateway.State {
 	if head := b.archive.Head(); head != nil {
 		archived = head.Result.Time
 	}
-	behind := status.Behind
-	if behind == "" && b.intake.full() {
-		behind = replica.NoRoom
-	}
-	return gateway.State{Clock: now, Behind: behind, Lag: (now - status.Result.Time).Duration(), ArchiveLag: (now - archived).Duration()}
+	return gateway.State{Clock: now, Behind: status.Behind, Lag: (now - status.Result.Time).Duration(), ArchiveLag: (now - archived).Duration()}
 }
 
 func (b backend) Positions(ids []protocol.ID, positions []uint64) {

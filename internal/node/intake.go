@@ -25,17 +25,12 @@ type intake struct {
 	mutex   sync.Mutex
 	tickets []*ticket
 	waiting atomic.Int64 // transactions in them
-
-	// Running totals of admitted transactions: by the door, taken by the replica, and
-	// the most that its lane has room for.
-	admitted, taken, ceiling atomic.Int64
 }
 
 type ticket struct {
 	intake   *intake
 	stamp    protocol.Stamp
 	arrivals []replica.Arrival
-	admitted int64
 	room     [1]replica.Arrival
 	done     atomic.Bool
 }
@@ -66,21 +61,11 @@ func (t *ticket) Done(s gateway.Submission) {
 		})
 		for i := range part {
 			mark(&a.Refused, i, len(part), !part[i].Admit)
-			if part[i].Admit {
-				t.admitted++
-			}
 			mark(&a.Verified, i, len(part), part[i].Verified)
 		}
 		t.arrivals = append(t.arrivals, a)
 	}
-	in.admitted.Add(t.admitted)
 }
-
-// allow lets the door admit room transactions beyond those that were taken.
-func (in *intake) allow(room int) { in.ceiling.Store(in.taken.Load() + int64(room)) }
-
-// full reports whether the lane might not list what the door admitted now.
-func (in *intake) full() bool { return in.admitted.Load() > in.ceiling.Load() }
 
 // mark sets a flag in a list that stays nil while none is set.
 func mark(flags *[]bool, i, count int, set bool) {
@@ -115,7 +100,6 @@ func (in *intake) take(arrivals []replica.Arrival) ([]replica.Arrival, protocol.
 			arrivals = append(arrivals, a)
 			in.waiting.Add(-int64(a.Run.Key.Count()))
 		}
-		in.taken.Add(t.admitted)
 		taken++
 	}
 	in.tickets = slices.Delete(in.tickets, 0, taken)

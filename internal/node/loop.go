@@ -39,7 +39,6 @@ func (n *node) runReplica(ctx context.Context) {
 		now := replica.Moment{Time: lane.Time{Since: time.Since(began)}, InStep: n.clock.InStep()}
 		arrivals, now.Clock = n.intake.take(arrivals)
 		n.replica.Turn(now, arrivals, events)
-		n.intake.allow(n.replica.OfferRoom())
 		n.metrics.turnTime.Observe((time.Since(began) - now.Since).Seconds())
 		clear(arrivals)
 		clear(events)

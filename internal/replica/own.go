@@ -54,7 +54,6 @@ type ownLane struct {
 	lonely      int           // its pending references that f or fewer lanes list, as of the last block
 	room        int           // how many more transactions it may list: see noteRoom
 	granted     int           // the room that the last final block left it
-	offered     int           // what of its room is kept for the door
 	sealed      time.Duration // when the last segment was due
 
 	refs, push ration

@@ -87,7 +87,7 @@ func (r *Replica) tryRelay(run *pool.Run, stamp protocol.Stamp) bool {
 	// the node has missed nothing. Then what an honest lane lists cannot wait for a block.
 	timely := r.current() || r.now.Clock-stamp <= maxLag || r.resuming()
 	needed := r.following() || r.resuming() && run.Listers.Len() > r.Genesis.F()
-	if !timely || !needed || !r.mayRelay() {
+	if !timely || !needed || !r.reporting() {
 		return false
 	}
 	open := 0
@@ -216,7 +216,7 @@ func (r *Replica) sweep(unreported, lonely []*pool.Tx) {
 	for i, tx := range slices.Concat(r.inTurn(unreported, owed), r.inTurn(lonely, maxSweptLonely)) {
 		tx = r.pool.Best(tx)
 		switch {
-		case r.own.room <= 0 || r.own.offered > 0 && !r.mayRelay() || tx.Listed || tx.Done || tx.Ref.Expiry() > r.now.Clock+r.Genesis.Params.MaxExpiry:
+		case r.own.room <= 0 || tx.Listed || tx.Done || tx.Ref.Expiry() > r.now.Clock+r.Genesis.Params.MaxExpiry:
 		case i >= owed && tx.Body != nil && (forged || r.forgeries([]*pool.Tx{tx}) > 0):
 			forged = true // the rest are likely to be no better
 		case tx.Body != nil:

@@ -19,24 +19,6 @@ func (r *Replica) backlogged() bool {
 	return r.own.room < 2*r.reserve() && r.own.granted >= 2*r.reserve()
 }
 
-// NoRoom is why a node is behind while its lane has no room.
-const NoRoom = "waiting for a block to take its reports"
-
-// OfferRoom returns how many transactions the door may admit, beyond those of the
-// turns so far. What the door admits must be listed, or its client would never hear
-// of it again, so relays leave that room alone. Call it between turns.
-func (r *Replica) OfferRoom() int {
-	if r.own.granted < 2*r.reserve() {
-		r.own.offered = 0
-		return ledger.MaxRoom(r.Genesis) // only this lane is full, and the others list it all
-	}
-	r.own.offered = max(r.own.room-2*r.reserve(), 0) / 2
-	return r.own.offered
-}
-
-// mayRelay says whether the lane may grow on other lanes' word.
-func (r *Replica) mayRelay() bool { return r.mayList() && r.own.room > r.reserve()+r.own.offered }
-
 // noteRoom takes the room that a final block left, less what the lane has listed since.
 func (r *Replica) noteRoom(block *consensus.Block, room []int) {
 	r.own.granted = room[r.Self]

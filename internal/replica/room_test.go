@@ -10,14 +10,12 @@ import (
 	"tidewater/protocol"
 )
 
-// listingReplica returns a replica that may list, and a source of fresh, full frames.
-func listingReplica(t *testing.T) (*Replica, func() pool.Mention) {
-	t.Helper()
+func TestTrustedClientsCannotGetAnHonestLaneBarred(t *testing.T) {
 	r := nineOperators(t)
 	r.pool, r.Author, r.now.InStep = pool.New(), faithful{}, true
 	r.own = ownLane{writer: lane.NewWriter(r.Genesis, 0, protocol.KeyFromSeed([32]byte{})), rejoined: true}
 	count := uint64(0)
-	return r, func() pool.Mention {
+	frame := func() pool.Mention {
 		items := make([]pool.Item, pool.MaxRun)
 		for i := range items {
 			count++
@@ -26,10 +24,6 @@ func listingReplica(t *testing.T) (*Replica, func() pool.Mention) {
 		}
 		return pool.MentionOf(items)
 	}
-}
-
-func TestTrustedClientsCannotGetAnHonestLaneBarred(t *testing.T) {
-	r, frame := listingReplica(t)
 	// No block takes the lane, so nothing tells it that all it lists is lonely.
 	room := 2 * r.reserve()
 	for i := range 2 * room / pool.MaxRun {
@@ -48,29 +42,5 @@ func TestTrustedClientsCannotGetAnHonestLaneBarred(t *testing.T) {
 	}
 	if r.sweep(pending, nil); int(r.counts.Listed) != room {
 		t.Errorf("%d listed after a sweep, want %d", r.counts.Listed, room)
-	}
-}
-
-func TestWhatTheDoorMayAdmitIsListedThoughPeersFillTheLane(t *testing.T) {
-	r, frame := listingReplica(t)
-	room := 4 * r.reserve()
-	r.noteRoom(consensus.GenesisBlock(9), []int{room})
-	offered := r.OfferRoom()
-	var pending []*pool.Tx
-	for len(pending) < room {
-		run := r.pool.Resolve(frame())
-		for lister := 1; lister < 9; lister++ {
-			run.Listers.Add(lister)
-		}
-		r.tryRelay(run, 0)
-		pending = append(pending, run.Txs...)
-	}
-	r.sweep(pending, nil)
-	relayed := int(r.counts.Listed)
-	for range offered / pool.MaxRun {
-		r.admit(&Arrival{Source: &pool.Source{Credit: maxCredit}, Run: frame()})
-	}
-	if listed := int(r.counts.Listed) - relayed; offered == 0 || relayed == 0 || listed != offered {
-		t.Errorf("the door was offered %d, and %d were listed after %d relays", offered, listed, relayed)
 	}
 }

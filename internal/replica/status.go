@@ -72,7 +72,7 @@ func (r *Replica) behind() string {
 		// Until then another restart would leave it stale again.
 		return "waiting for a checkpoint that does not need the damaged part of its log"
 	case r.lanes.Full() || r.backlogged():
-		return NoRoom
+		return "waiting for a block to take its reports"
 	case r.waitingToExecute() > maxLag.Duration():
 		return "ordering blocks that are final already"
 	}
