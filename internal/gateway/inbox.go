@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -20,6 +21,7 @@ type lookup struct {
 type mail struct {
 	positions []uint64 // whose receipts it is owed
 	lookups   []lookup
+	prompt    []lookup // for what came just too late; these go before the other lookups
 	refusals  []protocol.Refusal
 	errors    []*protocol.Error
 	follow    *protocol.Follow
@@ -28,7 +30,7 @@ type mail struct {
 }
 
 func (m *mail) bytes() int {
-	return 8*len(m.positions) + 48*len(m.lookups) + 33*len(m.refusals) + 256*len(m.errors)
+	return 8*len(m.positions) + 48*(len(m.lookups)+len(m.prompt)) + 33*len(m.refusals) + 256*len(m.errors)
 }
 
 var errSlowClient = protocol.Errorf(protocol.CodeLimit, "the client reads its answers too slowly")
@@ -56,6 +58,7 @@ func (b *inbox) post(m mail) {
 	}
 	b.mail.positions = append(b.mail.positions, m.positions...)
 	b.mail.lookups = append(b.mail.lookups, m.lookups...)
+	b.mail.prompt = append(b.mail.prompt, m.prompt...)
 	b.mail.refusals = append(b.mail.refusals, m.refusals...)
 	b.mail.errors = append(b.mail.errors, m.errors...)
 	if m.follow != nil {
@@ -82,10 +85,13 @@ func (b *inbox) take() mail {
 	defer b.mu.Unlock()
 	m := b.mail
 	b.mail = mail{}
-	if len(m.lookups) > lookupsPerTurn {
-		m.lookups, b.mail.lookups = m.lookups[:lookupsPerTurn], m.lookups[lookupsPerTurn:]
+	first := min(len(m.prompt), lookupsPerTurn)
+	rest := min(len(m.lookups), lookupsPerTurn-first)
+	if first < len(m.prompt) || rest < len(m.lookups) {
+		b.mail.prompt, b.mail.lookups = m.prompt[first:], m.lookups[rest:]
 		b.signal()
 	}
+	m.prompt, m.lookups = nil, slices.Concat(m.prompt[:first], m.lookups[:rest])
 	return m
 }
 

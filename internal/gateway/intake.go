@@ -153,10 +153,11 @@ func (in *intake) checkTime(items []Item, now protocol.Stamp) []Item {
 			return false
 		case in.receipts:
 			// It may have been ordered long ago, or be on its way through the others.
-			in.reply.lookups = append(in.reply.lookups, lookup{item.ID, NoPosition, protocol.CodeExpired})
+			queue := &in.reply.lookups
 			if justExpired(item.ID, now) {
-				in.wants = append(in.wants, want{item.ID, now + refusedWatch})
+				queue, in.wants = &in.reply.prompt, append(in.wants, want{item.ID, now + refusedWatch})
 			}
+			*queue = append(*queue, lookup{item.ID, NoPosition, protocol.CodeExpired})
 		default:
 			in.refuse(item.ID, protocol.CodeExpired)
 		}
@@ -267,7 +268,7 @@ func (in *intake) finish() {
 	if in.reply.bytes() > 0 {
 		in.box.post(in.reply)
 	}
-	in.reply = mail{lookups: in.reply.lookups[:0], refusals: in.reply.refusals[:0]}
+	in.reply = mail{lookups: in.reply.lookups[:0], prompt: in.reply.prompt[:0], refusals: in.reply.refusals[:0]}
 	frameWorks.Put(in.frameWork)
 	in.frameWork = nil
 }

@@ -295,3 +295,13 @@ func TestARefusalForExpiryDoesNotWaitBehindLookups(t *testing.T) {
 		}
 	}
 }
+
+func TestAJustExpiredRepeatGetsItsReceipt(t *testing.T) {
+	network := gatewaytest.Start(t, nil)
+	tx := network.SignUntil(1, 8, network.State().Clock+protocol.Second)
+	network.Seal(tx)
+	network.SetState(gateway.State{Clock: 2 * protocol.Second})
+	s := connect(t, network)
+	s.submit(tx)
+	s.expectReceipt(tx, 0)
+}

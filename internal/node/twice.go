@@ -13,6 +13,9 @@ const farEnough = 25 * time.Millisecond
 // sendAgain follows a broadcast with a copy to each far peer. A vote's copy waits
 // for the next segment's, so that all of them add about one packet a tick.
 func (n *node) sendAgain(message []byte) {
+	if !n.status.Load().SecondRoutes {
+		return
+	}
 	hold := n.Genesis.Params.Tick.Duration()
 	switch replica.CopyingOf(message) {
 	case replica.Never:

@@ -18,6 +18,12 @@ import (
 // MaxCopied is the longest message that may be copied.
 const MaxCopied = 32 << 10
 
+// maxSecondRouteLag is the lag past which second routes are not used. The network is
+// then more likely short of processors or bandwidth than losing packets, and they cost both.
+const maxSecondRouteLag = 600 * protocol.Millisecond
+
+func (r *Replica) secondRoutes() bool { return r.now.Clock-r.chain.result.Time <= maxSecondRouteLag }
+
 // Copy returns a message in the form of a copy.
 func Copy(message []byte) []byte { return append([]byte{tagCopy}, message...) }
 

@@ -157,3 +157,14 @@ func TestALateFrameIsAskedOfTheNearestPeerToo(t *testing.T) {
 		t.Errorf("asked %v, want the namer and then the nearest", b.sent.to)
 	}
 }
+
+func TestALateFeedGetsNoSecondRoutes(t *testing.T) {
+	b := newBench(t)
+	b.deliver(7, b.segment(7, protocol.Second, false))
+	b.deliver(1, b.segment(1, protocol.Second/2, true))
+	b.now.Since += grace
+	b.chain.result.Time = b.now.Clock - maxSecondRouteLag - 1
+	if b.chaseWaiting(); !slices.Equal(b.sent.to, []int{1}) {
+		t.Errorf("asked %v, want only the namer", b.sent.to)
+	}
+}

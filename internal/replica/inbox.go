@@ -202,7 +202,7 @@ func (r *Replica) askFor(from int, w *waiting) {
 	r.want(from, runs, bodies)
 	// The first peer to name a run is often near its client and far from here. If a
 	// lost packet holds the frame up, the nearest peer has it too, and answers sooner.
-	if bodies && len(runs) > 0 {
+	if bodies && len(runs) > 0 && r.secondRoutes() {
 		if nearest := r.lanes.Nearest()[0]; r.lanes.Frontier(nearest)-r.lanes.Frontier(from) > r.Genesis.Params.Tick {
 			r.want(nearest, runs, true)
 		}

@@ -30,10 +30,12 @@ type Status struct {
 	// Result is that of the last block published.
 	Result protocol.Result
 	// Following says that blocks are becoming final, whether or not ordering keeps up.
-	Following  bool
-	Consensus  consensus.Status
-	Signatures sigcheck.Stats
-	Counts     Counts
+	Following bool
+	// SecondRoutes says that the feed is prompt enough for messages to be sent twice.
+	SecondRoutes bool
+	Consensus    consensus.Status
+	Signatures   sigcheck.Stats
+	Counts       Counts
 	// Held is the number of transactions in memory.
 	Held int
 	// Frontiers says how far each lane is held, and Forked which have forked.
@@ -43,7 +45,8 @@ type Status struct {
 
 // Status returns a snapshot. Call it between turns.
 func (r *Replica) Status() Status {
-	s := Status{Behind: r.behind(), Result: r.chain.result, Following: r.following(), Consensus: r.machine.Status(), Signatures: r.checker.Stats(),
+	s := Status{Behind: r.behind(), Result: r.chain.result, Following: r.following(), SecondRoutes: r.secondRoutes(),
+		Consensus: r.machine.Status(), Signatures: r.checker.Stats(),
 		Counts: r.counts, Held: r.pool.Len(), Frontiers: make([]protocol.Stamp, r.Genesis.N())}
 	for l := range s.Frontiers {
 		s.Frontiers[l] = r.lanes.Frontier(l)
