@@ -13,7 +13,8 @@ const farEnough = 25 * time.Millisecond
 // sendAgain follows a broadcast with a copy to each far peer. A vote's copy waits
 // for the next segment's, so that all of them add about one packet a tick.
 func (n *node) sendAgain(message []byte) {
-	if !n.status.Load().SecondRoutes {
+	// There is no status while the disk is being read, when clock probes are already sent.
+	if status := n.status.Load(); status == nil || !status.SecondRoutes {
 		return
 	}
 	hold := n.Genesis.Params.Tick.Duration()
