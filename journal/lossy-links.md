@@ -38,6 +38,10 @@ own streams, which no copy between operators mends. The first row is 2127d1b; th
 An earlier series ran the generators on the operators' machines, with the leader sharing one with a second operator. That machine saturated, and changes of leader gave
 p99 541, 1,231 and 1,300 with the remedies against 618, 560 and 695 without. So on a leader that is short of CPU, the added packets may do harm.
 
+**Not while the feed is late.** The [fault runs](fault-runs-on-real-machines.md#five-more-runs) with the remedies went worse than the one without, and so did
+[an overload](congestion-collapse.md#at-800000-txs). That is suggestive and no more, since the machines' speed drifted too. Both remedies now stop past a lag of 600 ms,
+which gives up what they gained at 1%. The table was not run again.
+
 **The bulk connection carries the copies.** It is idle in health, and a fourth class would have changed the greeting, which older operators refuse.
 
 **Only copies are dropped as duplicates.** Dropping whichever came second is simpler, but a proposal's copy can come before its view opens
