@@ -49,6 +49,31 @@ trickle for it, and grew by about 8% a second while the lag stayed near its targ
 positions (588aa20). My first test of that passed without the fix: the model only showed the slow climb once I gave it a lag of 900 ms.
 Starting from half the old rate did worse in the model, and was not run. The governor has since been changed to [steer by its queues](shedding-by-queues.md).
 
+## Five more runs
+
+The same schedule ran five more times after the [blackout's fixes](restart-after-a-blackout.md). The first had the file's seed, and the rest 234144.
+The witness kept seed 854207443, and a bound of 5 s outside the two outages.
+
+| Commit | What was new | `tidelab check` | Witness | Refused as five died, and after | Refused after the blackout |
+|---|---|---|---|---|---|
+| 553ea5d | The blackout's fixes, bars, the new governor | Passed | Not run | 465,052 | 81,917 |
+| 6fff933 | [Second routes](lossy-links.md), and more | Passed | **Failed**: two short-lived transactions unanswered | 983,168 | 1,305,579 |
+| f806047 | The door counts the lane's room; a quick refusal for expiry | **Failed**: 144,460 breaches of promise 4 | **Failed** | 2,892,723 | 1,638,848 |
+| 656080a | Those two taken back; no second routes while late | **Operators crashed at start** | | | |
+| 4a8b654 | The crash mended | Passed | Passed | 0 | 1,074,829 |
+
+**Do not read the last row as a cure.** Its leader had been replaced earlier, so the five who died did not include it. In the fourth run, which had the same
+second routes, clients were refused for 10 s. The machines' speed also drifted: the warm-up cost 25, 29, 31 and 30 us a transaction in the four runs that finished, of which
+second routes are a part. With five dead, every survivor is in the quorum, and the slowest are at their limit. Shedding then sets off [the collapse](congestion-collapse.md#at-800000-txs).
+Why the first run recovered from the blackout so much better is not known.
+
+**The witness's two.** I took them for frames that the door had admitted and the lane had no room for, and built 83f6c91 before I looked. The reports showed
+plenty of room, and that most operators must have had them only after they expired. That refusal waited behind the connection's other lookups, I infer, and so came too late to
+count. My first cure skipped the lookup, and a review showed that it could answer `expired` for an ordered transaction. The lookup now goes first.
+What 83f6c91 aimed at is real by reading, and still there: frames that wait for the replica as the room runs out are dropped unanswered, until their clients resend.
+
+**The crash** was mine: a clock probe read the node's status before there was one. No test saw it, since tests' disks are read before the first probe.
+
 ## What it cost
 
-The work on real machines, all of it, took 460 core-hours. Two large starts failed for want of capacity and cost 33 each.
+The work on real machines, all of it, took 964 core-hours. Starts that failed for want of capacity were 99 of them.

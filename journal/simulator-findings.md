@@ -59,3 +59,8 @@ bodies. They are now logged again and pinned. Such a start rebuilds the ledger t
 
 An operator that asks for a renewal and has sent no timeout is stale. My first rule believed one request, and the judge caught a false alarm within 7,000 seeds:
 after a restart the request can come before the timeout. It now has to stand for two resend intervals.
+
+## The last sweep
+
+At 4a8b654, 105,020 fresh seeds passed and none failed. Receipts resumed after 9.6 s at worst. The judge allows that only where twins still run, so the
+plain limit of 5 s is not met with twins.
