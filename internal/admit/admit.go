@@ -59,6 +59,7 @@ type Controller struct {
 	scores   histogram
 	governor governor
 	share    float64 // of the offer, that this node wishes to admit
+	wish     float32
 	level    float32
 	admitted uint64
 }
@@ -67,7 +68,7 @@ type Controller struct {
 // unless nil, turns the level that this node wishes for into the one to apply:
 // see Poll.
 func New(agree func(wish float32) float32) *Controller {
-	return &Controller{agree: agree, meter: newMeter(), level: AccountLimit}
+	return &Controller{agree: agree, meter: newMeter(), wish: AccountLimit, level: AccountLimit}
 }
 
 // Decide sets the Refusal of each request of one frame. now is the time on a
@@ -168,8 +169,10 @@ type Strain struct {
 const Interval = 50 * time.Millisecond
 
 // A frame reaches the operators at different times, so every move of the level
-// splits them over some frames. Moves of less than ripple are spread over calming.
+// splits them over some frames. Moves of less than ripple are spread over calming,
+// and the level stays where it is while what it admits is right to within play.
 const (
+	play    = 0.06
 	ripple  = 0.15
 	calming = 400 * time.Millisecond
 )
@@ -184,13 +187,15 @@ func (c *Controller) Observe(now time.Duration, load Load) {
 	c.share = min(max(c.share+(share-c.share)*(1-decay(Interval, calming)), share*(1-ripple)), share*(1+ripple))
 	switch {
 	case rate == 0:
-		c.level = 0
+		c.wish = 0
 	case c.share >= 1 || rate > offered*(1+ripple):
-		c.level = AccountLimit
+		c.wish = AccountLimit
+	case c.wish == 0:
+		c.share, c.wish = share, min(c.scores.quantile(share), AccountLimit)
 	default:
-		c.level = min(c.scores.quantile(c.share), AccountLimit)
+		c.wish = min(max(c.wish, c.scores.quantile(c.share*(1-play))), c.scores.quantile(c.share*(1+play)), AccountLimit)
 	}
-	if c.agree != nil {
+	if c.level = c.wish; c.agree != nil {
 		c.level = c.agree(c.level)
 	}
 }

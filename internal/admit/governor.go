@@ -24,8 +24,10 @@ const (
 
 	// window is the least time over which the feed's rate is measured.
 	window = time.Second
-	// response is the time in which an excess of backlog is worked off.
-	response = time.Second
+	// These are the times in which an excess of backlog is worked off: any excess,
+	// and what is over a lump, the step in which a busy feed moves.
+	gently, urgently = 3 * time.Second, time.Second
+	lump             = 250 * time.Millisecond
 	// The known capacity follows the feed's rate over tracking while work queues,
 	// and fades over memory while the feed is past MaxLag.
 	tracking = 1500 * time.Millisecond
@@ -35,12 +37,20 @@ const (
 	// surge is how far the offer must exceed the known capacity to explain a stall.
 	surge = 1.25
 	// doubling is how long a node must have had room to try twice the known capacity.
+	// It takes caution times as long with the processors full, as their share in use
+	// then says the same of any rate.
 	doubling = 600 * time.Millisecond
+	caution  = 6
 	// patience is how long shedding may be needless before it ends, or useless
 	// before the wait is put down to something other than load.
 	patience = 1500 * time.Millisecond
 	// leastShare of the capacity stays open while a backlog is worked off, for the light accounts.
 	leastShare = 0.5
+	// mostShare of the capacity is admitted while the processors are full, however
+	// small the backlog: most work is done on arrival, so a rush to refill it stalls the feed.
+	mostShare = 1.1
+	// fullBusy is the share in use of processors that are full.
+	fullBusy = 0.95
 	// minRate is a load that any operator can carry.
 	minRate = 1000
 	// maxSamples bounds the history.
@@ -140,11 +150,17 @@ func (g *governor) step(latest sample, offered float64) float64 {
 		if wait > targetWait*2/3 || latest.Lag > min(g.plausible(), g.samples.leastLag(latest.at-window)+2*targetWait) {
 			g.room = 0
 		} else if g.moving(latest) && backlog > 0.8*g.capacity*latest.Lag.Seconds() {
+			if g.saturated() {
+				elapsed /= caution
+			}
 			g.room += elapsed
 		}
 		trial := g.trial()
-		toward := func(lag time.Duration) float64 { return trial + (trial*lag.Seconds()-backlog)/response.Seconds() }
-		rate = max(toward(g.base+targetWait), min(toward(longestLag+targetWait), trial*leastShare), minRate)
+		toward := func(lag, within time.Duration) float64 {
+			return trial + (trial*(lag+targetWait).Seconds()-backlog)/within.Seconds()
+		}
+		rate = min(toward(g.base, gently), toward(g.base+lump, urgently), g.filling(trial*mostShare))
+		rate = max(rate, min(toward(longestLag, urgently), trial*leastShare), minRate)
 		if rate < offered || wait > targetWait {
 			g.needed = latest.at
 		}
@@ -164,8 +180,13 @@ func (g *governor) step(latest sample, offered float64) float64 {
 // but no more than would fill the processors.
 func (g *governor) trial() float64 {
 	hope := max(g.capacity, minRate) * (1 + math.Pow(g.room.Seconds()/doubling.Seconds(), 3))
-	return max(g.capacity, min(hope, g.taking/max(g.strain.Busy, 0.01)))
+	return max(g.capacity, min(hope, g.filling(g.taking)))
 }
+
+func (g *governor) saturated() bool { return g.strain.Busy > fullBusy }
+
+// filling returns the rate that would fill the processors, if rate keeps them as busy as they are.
+func (g *governor) filling(rate float64) float64 { return rate / max(g.strain.Busy, 0.01) }
 
 // wait returns the part of the lag that less load would take away.
 func (g *governor) wait(latest sample, elapsed time.Duration) time.Duration {
@@ -224,6 +245,8 @@ func (g *governor) measure(latest sample, full bool) {
 		g.capacity += (g.carried - g.capacity) * (1 - decay(silence, tracking))
 	case last.Lag+silence > MaxLag: // a stall proves little
 		g.capacity = max(g.capacity*decay(min(silence, stall), memory), g.carried)
+	case g.shedding && g.saturated(): // a lump is no proof of more
+		g.capacity += max(g.carried-g.capacity, 0) * (1 - decay(silence, tracking))
 	default: // a node with room may be able to carry more
 		g.capacity = max(g.capacity, g.carried)
 	}
