@@ -43,20 +43,20 @@ func (c *Client) Follow(ctx context.Context, from uint64, handle func(*protocol.
 		c.mu.Lock()
 		now := time.Now()
 		ranked := c.ranked(now, c.view(now))
-		l := best(ranked, f.tried)
+		l := f.rota.next(ranked)
 		exhausted := pruned != set{} && best(ranked, pruned) == nil && c.source != nil
 		c.mu.Unlock()
 		if exhausted {
 			return fmt.Errorf("position %d: %w", f.next, protocol.CodePruned.Err())
 		}
 		if l == nil {
-			f.tried = set{}
+			f.rota = rota{}
 			wait.Sleep(ctx, 100*time.Millisecond)
 			continue
 		}
 		before := f.next
-		err := f.read(ctx, l)
-		f.tried.add(l.number)
+		pace, err := f.read(ctx, l)
+		f.rota.failed(l, pace)
 		if f.next != before {
 			pruned = set{}
 		}
@@ -77,15 +77,16 @@ type feed struct {
 	next   uint64
 	time   protocol.Stamp // of the last entry handled
 	window time.Duration
-	tried  set // nodes that have failed since the feed was last seen to be well
+	rota   rota
 }
 
-// read follows one node until it fails. The feed has a connection of its own, so
-// that a slow handler holds up neither receipts nor heartbeats.
-func (f *feed) read(ctx context.Context, l *link) error {
+// read follows one node until it fails, and returns its pace if it lagged. The feed
+// has a connection of its own, so that a slow handler holds up neither receipts nor
+// heartbeats.
+func (f *feed) read(ctx context.Context, l *link) (pace float64, err error) {
 	s, err := l.connect(ctx)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	pages := make(chan pendingPage, pagesAhead)
 	var failure error
@@ -111,11 +112,11 @@ func (f *feed) read(ctx context.Context, l *link) error {
 			select {
 			case pending, ok := <-pages:
 				if !ok {
-					return failure
+					return 0, failure
 				}
 				left -= time.Since(began)
 				if err := <-pending.verdict; err != nil {
-					return err
+					return 0, err
 				}
 				page := pending.page
 				f.handle(page)
@@ -125,14 +126,14 @@ func (f *feed) read(ctx context.Context, l *link) error {
 			case <-ctx.Done():
 			}
 			if ctx.Err() != nil {
-				return ctx.Err()
+				return 0, ctx.Err()
 			}
 		}
 		// A feed that is behind must gain on the clock, or a node could drip it.
-		if f.next < target && (f.time-before).Duration() <= window {
-			return errFeedLags
+		if gained := (f.time - before).Duration(); f.next < target && gained <= window {
+			return gained.Seconds() / window.Seconds(), errFeedLags
 		}
-		f.window, f.tried = max(f.window/2, minFeedWindow), set{}
+		f.window, f.rota = max(f.window/2, minFeedWindow), rota{}
 	}
 }
 
