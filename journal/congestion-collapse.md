@@ -65,7 +65,7 @@ What I would try: keep refused frames out of the pool until a peer names one, bu
 close the door before any lane's room does.
 
 Two smaller experiments at 400,000 tx/s, with the leader and then four more killed, changed nothing. Doubling the room gave 137,757 refusals in one run and none in
-another, against none without it. And a feed reader that went back to its fastest node still got only 55 MB/s, half of what it needs, from the busy operators near it.
+another, against none without it. And a feed reader that went back to its fastest node (bebe8d9) still got only 55 MB/s, half of what it needs, from the busy operators near it.
 
 ## Still wrong
 

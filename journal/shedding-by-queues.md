@@ -62,7 +62,7 @@ I guessed that the loss was mostly in the control loop. The level does swing, by
 refilled at twice the capacity, and on full processors the probe's bound rises with the probe. But the processors stay full throughout, so a swing wastes little.
 With the level fixed by hand and no spare checker, about 84,000 of 220,000 were ordered: 76% of 110,000. Signatures took 37% to 49% of a core, and the gateway 22% to 28%.
 
-I tried a gentler governor: corrections over 3 s, at most 1.1 times the capacity and a six times slower probe on full processors, and 6% of play in the level.
+I tried a gentler governor (bc71320): corrections over 3 s, at most 1.1 times the capacity and a six times slower probe on full processors, and 6% of play in the level.
 I also tried charging the first spare checker its full cost once transactions wait 300 ms for their block. These are tx/s ordered of 220,000, in runs of about 30 s
 with the heap touched beforehand, alternately within each series, on a shared machine:
 
