@@ -19,8 +19,7 @@ const maxIntake = 1 << 18
 // intake keeps client frames in the order in which they were read, while their
 // connections' goroutines parse and hash them side by side.
 type intake struct {
-	clock  *clock.Clock
-	queues queues // what lies between here and a receipt
+	clock *clock.Clock
 
 	mutex   sync.Mutex
 	tickets []*ticket

@@ -75,6 +75,7 @@ type node struct {
 	began   time.Time
 
 	intake intake
+	queues queues
 	lobby  *lobby
 	events chan replica.Event
 	syncs  *queue[durable]

@@ -51,7 +51,7 @@ func (p *probe) wait(send func(call func()) bool) time.Duration {
 
 // Strain implements gateway.Worker.
 func (b backend) Strain() admit.Strain {
-	q := &b.intake.queues
+	q := &b.queues
 	replica := q.replica.wait(func(call func()) bool {
 		select {
 		case b.events <- func() { q.blocks.Store(int64(b.replica.Backlog())); call() }:

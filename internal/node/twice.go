@@ -13,17 +13,14 @@ const farEnough = 25 * time.Millisecond
 // sendAgain follows a broadcast with a copy to each far peer. A vote's copy waits
 // for the next segment's, so that all of them add about one packet a tick.
 func (n *node) sendAgain(message []byte) {
-	// There is no status while the disk is being read, when clock probes are already sent.
-	if status := n.status.Load(); status == nil || !status.SecondRoutes {
+	// The kind comes first: clock probes are sent before there is a status.
+	kind := replica.CopyingOf(message)
+	if kind == replica.Never || !n.status.Load().SecondRoutes {
 		return
 	}
 	hold := n.Genesis.Params.Tick.Duration()
-	switch replica.CopyingOf(message) {
-	case replica.Never:
-		return
-	case replica.Vital:
+	if kind == replica.Vital {
 		hold /= 8 // long enough for the original to win
-	case replica.Vote:
 	}
 	copied := replica.Copy(message)
 	for to := range n.Genesis.N() {

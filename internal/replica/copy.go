@@ -22,7 +22,7 @@ const MaxCopied = 32 << 10
 // then more likely short of processors or bandwidth than losing packets, and they cost both.
 const maxSecondRouteLag = 600 * protocol.Millisecond
 
-func (r *Replica) secondRoutes() bool { return r.now.Clock-r.chain.result.Time <= maxSecondRouteLag }
+func (r *Replica) secondRoutes() bool { return r.lag() <= maxSecondRouteLag }
 
 // Copy returns a message in the form of a copy.
 func Copy(message []byte) []byte { return append([]byte{tagCopy}, message...) }

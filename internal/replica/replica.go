@@ -190,8 +190,11 @@ func (r *Replica) sendSynced(to int, class peer.Class, message []byte) {
 // stops listing what it does not have to.
 const maxLag = 2 * protocol.Second
 
+// lag is how far the last published block trails the clock.
+func (r *Replica) lag() protocol.Stamp { return r.now.Clock - r.chain.result.Time }
+
 // current reports whether the node has ordered nearly all that it has seen.
-func (r *Replica) current() bool { return r.now.Clock-r.chain.result.Time <= maxLag }
+func (r *Replica) current() bool { return r.lag() <= maxLag }
 
 // following reports whether the network is making blocks final and this node
 // hears of them, though its own ordering may trail.
