@@ -50,3 +50,9 @@ pending. So only faults that the client can check for itself are final. A proof 
 
 The network ID leaves out addresses, so that an operator can move without voiding receipts. But then an assembler could swap in its own client URL, and see
 transactions first, while everyone's network IDs matched. So the ceremony compares a second hash that covers the addresses.
+
+## How long Submit gathers
+
+The published rates need frames 8 ms apart: at 1 ms, 21 machines did not hold 75,000 tx/s. `Submit` gathered for 0.5 ms, and skipped even that when calls were waiting.
+It now always keeps the gap, and `Config.Gather` sets it. The default stays, since 8 ms would delay a maker's cancel by up to that much without its asking.
+A gap that grows with the load was considered and not built, for the same reason. Neither change was timed.
