@@ -14,15 +14,16 @@ import (
 	"tidewater/protocol"
 )
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	if t.Helper(); err != nil {
 		t.Fatal(err)
 	}
 }
 
 // emptyDisk is operator 0 of nine, with nothing in its log.
-func emptyDisk(t *testing.T) Config {
-	config := nineOperators(t).Config
+func emptyDisk(t *testing.T) Config { return emptyDiskOf(t, nineOperators(t).Config) }
+
+func emptyDiskOf(t testing.TB, config Config) Config {
 	log, err := wal.Open(disk.NewMemory(1), "data", wal.Options{})
 	must(t, err)
 	config.Log, config.Key = log, protocol.KeyFromSeed([32]byte{0})
@@ -31,7 +32,7 @@ func emptyDisk(t *testing.T) Config {
 	return config
 }
 
-func signedItem(t *testing.T, g *protocol.Genesis, nonce uint64) pool.Item {
+func signedItem(t testing.TB, g *protocol.Genesis, nonce uint64) pool.Item {
 	body, err := protocol.SignTx(g.Network(), protocol.KeyFromSeed([32]byte{99}), nonce, 10*protocol.Second, nil)
 	must(t, err)
 	item := pool.Item{Body: body}

@@ -12,9 +12,11 @@ import (
 	"tidewater/protocol"
 )
 
-func nineOperators(t *testing.T) *Replica {
+func nineOperators(t *testing.T) *Replica { return operators(t, 9) }
+
+func operators(t testing.TB, n int) *Replica {
 	draft := protocol.Genesis{Name: "test"}
-	for i := range 9 {
+	for i := range n {
 		draft.Operators = append(draft.Operators, protocol.Operator{Name: fmt.Sprint("o", i), Key: protocol.KeyFromSeed([32]byte{byte(i)}).Public()})
 	}
 	g, err := protocol.NewGenesis(draft)
@@ -22,7 +24,7 @@ func nineOperators(t *testing.T) *Replica {
 		t.Fatal(err)
 	}
 	return &Replica{Config: Config{Genesis: g, Logger: slog.New(slog.DiscardHandler)}, lanes: lane.New(g, 0, pool.New()),
-		relay: relay{allowed: make([]bucket, 9)}, junk: newJunk(9, 1)}
+		relay: relay{allowed: make([]bucket, n)}, junk: newJunk(n, 1)}
 }
 
 func TestLiarsThatListAndWithholdCostOneRetryInAll(t *testing.T) {
