@@ -31,6 +31,7 @@ type ticket struct {
 	stamp    protocol.Stamp
 	arrivals []replica.Arrival
 	room     [1]replica.Arrival
+	client   gateway.Submission // without its transactions, which are only lent
 	done     atomic.Bool
 }
 
@@ -52,9 +53,10 @@ func (t *ticket) Done(s gateway.Submission) {
 		return
 	}
 	in.waiting.Add(int64(len(s.Txs)))
-	t.arrivals = t.room[:0]
+	t.arrivals, t.client = t.room[:0], s
+	t.client.Txs = nil
 	for part := range slices.Chunk(s.Txs, pool.MaxRun) {
-		a := replica.Arrival{Stamp: t.stamp, Source: sourceOf(s.Source), Forward: s.Forward}
+		a := replica.Arrival{Stamp: t.stamp, Source: sourceOf(s.Source), Forward: s.Forward, Client: &t.client}
 		a.Run = pool.Draft(len(part), func(i int) pool.Item {
 			return pool.Item{Body: part[i].Body, ID: part[i].ID, Ref: part[i].Ref}
 		})

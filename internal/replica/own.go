@@ -21,7 +21,15 @@ type Arrival struct {
 	// Refused marks transactions that are only held, in case a peer lists them.
 	// Verified marks those whose signature was checked at the door. Either may be nil.
 	Refused, Verified []bool
+	// Client may be nil.
+	Client Client
 }
+
+// Client is told of the transactions that the door admitted and the lane could not
+// take. Refuse must not block.
+type Client interface{ Refuse([]protocol.Refusal) }
+
+func (a *Arrival) admitted(i int) bool { return a.Refused == nil || !a.Refused[i] }
 
 // A run goes by its short name if the other operators surely have it too.
 // Otherwise its references or its bodies go with the segment, so that nobody's
@@ -84,7 +92,11 @@ func (r *Replica) admit(a *Arrival) {
 			tx.Check.Settle(pool.Valid)
 		}
 	}
-	if run.Listed || !r.reporting() || r.crowded() && r.exclusive(a, run) {
+	if run.Listed {
+		return
+	}
+	if !r.reporting() || r.crowded() && r.exclusive(a, run) {
+		turnAway(a, run)
 		return
 	}
 	// What another lane lists must be ordered anyway, so refusing it saves nothing.
@@ -94,6 +106,20 @@ func (r *Replica) admit(a *Arrival) {
 	}
 	listed := r.list(run, a.Stamp, r.formFor(a, run), func(i int) bool { return refused != nil && refused[i] })
 	a.Source.Credit = min(a.Source.Credit+listed, maxCredit)
+}
+
+// turnAway takes back the door's admission of a frame. The door learns a tick late that the
+// lane has no room, and frames may have waited longer than that.
+func turnAway(a *Arrival, run *pool.Run) {
+	var refusals []protocol.Refusal
+	for i, tx := range run.Txs {
+		if a.admitted(i) && !tx.Listed && !tx.Done {
+			refusals = append(slices.Grow(refusals, len(run.Txs)-i), protocol.Refusal{ID: tx.ID, Code: protocol.CodeBehind})
+		}
+	}
+	if len(refusals) > 0 && a.Client != nil {
+		a.Client.Refuse(refusals)
+	}
 }
 
 // crowded reports whether the lane is so full of lonely references that it should
