@@ -83,6 +83,31 @@ func draftOf(count int, item func(i int) Item) *Run {
 	return run
 }
 
+// Drafted returns m as Draft would, if it has items.
+func (m Mention) Drafted() Mention {
+	if m.Long != nil && m.Long.Items != nil {
+		m.Long = &Long{Digest: m.Long.Digest, draft: draftOf(len(m.Long.Items), m.Long.item)}
+	}
+	return m
+}
+
+// HasBodies reports whether m, which no pool has taken in yet, is in the Bodies form.
+func (m Mention) HasBodies() bool { return m.hasItems() && m.Long.item(0).Body != nil }
+
+func (m Mention) hasItems() bool {
+	return m.Long != nil && (m.Long.Items != nil || m.Long.draft != nil)
+}
+
+// run returns a mention's items as a new run, with one hold on it.
+func (l *Long) run() *Run {
+	run := l.draft
+	if run == nil {
+		run = draftOf(len(l.Items), l.item)
+	}
+	run.Digest, run.holds = l.Digest, 1
+	return run
+}
+
 // item returns one of the items of a mention that has them.
 func (l *Long) item(i int) Item {
 	if l.draft == nil {

@@ -21,7 +21,10 @@ func (m Mask) count() (count int) {
 // Pick returns the run of those transactions of r for which keep holds, which
 // must be at least one. An operator under load admits only a part of most frames,
 // and can still mention that part by the frame's short name and a mask.
-func (r *Run) Pick(keep func(i int) bool) *Run {
+func (r *Run) Pick(keep func(i int) bool) *Run { return r.frame().part(r.maskOf(keep)) }
+
+// maskOf picks from r's frame.
+func (r *Run) maskOf(keep func(i int) bool) Mask {
 	frame := r.frame()
 	mask, i := make([]byte, (len(frame.Txs)+7)/8), 0
 	for place := range frame.Txs {
@@ -32,12 +35,17 @@ func (r *Run) Pick(keep func(i int) bool) *Run {
 			i++
 		}
 	}
-	return frame.part(Mask(mask))
+	return Mask(mask)
 }
 
 // Origin returns the run that r is a part of and which part, or else r and an
-// empty mask. Neither ever changes, so any goroutine may ask.
-func (r *Run) Origin() (*Run, Mask) { return r.frame(), r.mask }
+// empty mask, as for a part of a shelved frame. Neither ever changes, so any goroutine may ask.
+func (r *Run) Origin() (*Run, Mask) {
+	if r.apart {
+		return r, ""
+	}
+	return r.frame(), r.mask
+}
 
 // frame returns the run that r is a part of, or r itself.
 func (r *Run) frame() *Run {
@@ -47,11 +55,18 @@ func (r *Run) frame() *Run {
 	return r
 }
 
-func (r *Run) part(mask Mask) *Run {
+func (r *Run) knownPart(mask Mask) *Run {
 	for _, part := range r.parts {
 		if part.mask == mask {
 			return part
 		}
+	}
+	return nil
+}
+
+func (r *Run) part(mask Mask) *Run {
+	if part := r.knownPart(mask); part != nil {
+		return part
 	}
 	txs := make([]*Tx, 0, mask.count())
 	for i, tx := range r.Txs {
@@ -66,7 +81,7 @@ func (r *Run) part(mask Mask) *Run {
 		return r
 	}
 	part := NewRun(txs)
-	if part.whole, part.mask = r, mask; len(r.parts) < maxParts {
+	if part.whole, part.mask, part.apart = r, mask, r.Shelved(); len(r.parts) < maxParts {
 		r.parts = append(r.parts, part)
 	}
 	return part

@@ -16,6 +16,7 @@ type Pool struct {
 	txs  table[*Tx]
 	runs table[*Run] // of two transactions or more
 
+	shelf   shelf
 	now     time.Duration
 	fresh   []aging // oldest first
 	changes uint64
@@ -29,8 +30,8 @@ type aging struct {
 // New returns an empty pool.
 func New() *Pool { return &Pool{txs: newTable[*Tx](), runs: newTable[*Run]()} }
 
-// Len returns the number of transactions held.
-func (p *Pool) Len() int { return p.txs.len() }
+// Len returns the number of transactions held. One that has entered from the shelf counts twice.
+func (p *Pool) Len() int { return p.txs.len() + p.shelf.len() }
 
 // Changes counts the times that the pool has learnt a run or a body.
 func (p *Pool) Changes() uint64 { return p.changes }
@@ -43,14 +44,24 @@ func (p *Pool) Tick(now time.Duration) {
 		p.fresh[0] = aging{}
 		p.fresh = p.fresh[1:]
 	}
+	p.clearShelf()
 }
 
 // Find returns the run that m names, or nil if the pool has none or, for a
 // short name, several.
 func (p *Pool) Find(m Mention) *Run {
+	run := p.Peek(m)
+	if run != nil && run.Shelved() {
+		p.unshelve(run, func(int) bool { return true })
+	}
+	return run
+}
+
+// Peek is Find, but the run that it returns may be Shelved.
+func (p *Pool) Peek(m Mention) *Run {
 	if m.Mask != "" {
-		if whole := p.Find(Mention{Key: m.Key}); whole != nil {
-			return whole.part(m.Mask)
+		if whole := p.Peek(Mention{Key: m.Key}); whole != nil {
+			return p.take(whole, m.Mask)
 		}
 		return nil
 	}
@@ -60,13 +71,17 @@ func (p *Pool) Find(m Mention) *Run {
 		return p.runs.guess(m.Key)
 	case !single:
 		return p.runs.find(m.Key, &m.Long.Digest)
+	case m.Long == nil && p.txs.clashes[m.Key] > 0:
+		return nil
 	case m.Long == nil:
-		tx = p.txs.guess(m.Key)
+		tx = p.txs.first.get(m.Key)
 	default:
 		tx = p.txs.find(m.Key, &m.Long.Digest)
 	}
 	if tx == nil {
-		return nil
+		if tx = p.fromShelf(m); tx == nil {
+			return nil
+		}
 	}
 	return tx.Single()
 }
@@ -74,7 +89,7 @@ func (p *Pool) Find(m Mention) *Run {
 // Resolve is Find, but first takes in any references and bodies that m carries.
 func (p *Pool) Resolve(m Mention) *Run {
 	run := p.Find(m)
-	if m.Long == nil || m.Long.Items == nil && m.Long.draft == nil {
+	if !m.hasItems() {
 		return run
 	}
 	if run == nil {
@@ -94,24 +109,39 @@ func (p *Pool) fill(tx *Tx, item Item) {
 	}
 }
 
-func (p *Pool) adopt(m Mention) *Run {
-	run := m.Long.draft
-	if run == nil {
-		run = draftOf(len(m.Long.Items), m.Long.item)
+// merge gives tx what a namesake has and it lacks: a body, and who answers for that.
+func (p *Pool) merge(tx, namesake *Tx) {
+	p.fill(tx, Item{Body: namesake.Body, ID: namesake.ID})
+	if tx.Source.Load() != nil {
+		return
 	}
-	run.Digest, run.holds = m.Long.Digest, 1
+	if source := namesake.Source.Load(); source != nil {
+		tx.Source.Store(source)
+	} else if namesake.Check.Doubted() {
+		tx.Check.Doubt()
+	}
+}
+
+// enter has a run hold one of its new transactions, or the namesake that the pool knows.
+func (p *Pool) enter(run *Run, i int) {
+	tx := run.Txs[i]
+	key := keyOf(1, tx.name())
+	if known := p.txs.find(key, tx.name()); known == nil {
+		p.txs.add(key, tx)
+	} else {
+		p.merge(known, tx)
+		tx.Body, run.Txs[i] = nil, known
+	}
+	run.Txs[i].holds++
+}
+
+func (p *Pool) adopt(m Mention) *Run {
+	run := m.Long.run()
 	for _, tx := range run.Txs {
 		p.txs.first.warm(keyOf(1, tx.name()))
 	}
-	for i, tx := range run.Txs {
-		key := keyOf(1, tx.name())
-		if known := p.txs.find(key, tx.name()); known == nil {
-			p.txs.add(key, tx)
-		} else {
-			p.fill(known, m.Long.item(i))
-			tx.Body, run.Txs[i] = nil, known
-		}
-		run.Txs[i].holds++
+	for i := range run.Txs {
+		p.enter(run, i)
 	}
 	if len(run.Txs) == 1 {
 		run.Txs[0].single = run
@@ -195,8 +225,9 @@ func (p *Pool) Unpin(txs []*Tx) {
 // Best returns tx if it has its body, and otherwise the namesake that the pool
 // would give the body to.
 func (p *Pool) Best(tx *Tx) *Tx {
-	if tx.Body != nil {
-		return tx
+	if tx.Body == nil {
+		tx = p.Tx(tx.Ref)
+		p.restock(tx)
 	}
-	return p.Tx(tx.Ref)
+	return tx
 }

@@ -62,8 +62,10 @@ type Run struct {
 	Queued  bool // it waits to be relayed
 	Form    Form // how this operator's lane mentions it
 
-	holds int32
-	parts []*Run
+	apart   bool // it was picked while its frame was shelved
+	holds   int32
+	parts   []*Run
+	shelved *entered // nil unless some of Txs are not in the pool's table
 }
 
 // RunNote is what the ledger remembers of a run, so that it need not look at

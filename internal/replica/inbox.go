@@ -85,12 +85,16 @@ func (in *inbox) hold(from int, w *waiting) bool {
 // fromPeer resolves a peer's mention. No client connection answers for a body
 // that comes this way.
 func (r *Replica) fromPeer(m pool.Mention) *pool.Run {
-	run := r.pool.Resolve(m)
-	if m.Long != nil && m.Long.Items != nil && m.Long.Items[0].Body != nil {
-		for _, tx := range run.Txs {
-			if tx.Source.Load() == nil {
-				tx.Check.Doubt()
-			}
+	if !m.HasBodies() {
+		return r.pool.Resolve(m)
+	}
+	return doubt(r.pool.Resolve(m))
+}
+
+func doubt(run *pool.Run) *pool.Run {
+	for _, tx := range run.Txs {
+		if tx.Source.Load() == nil {
+			tx.Check.Doubt()
 		}
 	}
 	return run

@@ -70,6 +70,9 @@ func (r *Replica) Decode(from int, message []byte) (Event, error) {
 		event = func() { r.serveRuns(from, wanted, bodies) }
 	case TagSupply:
 		runs := r.readMentions(in)
+		for i := range runs {
+			runs[i] = runs[i].Drafted()
+		}
 		event = func() { r.supplied(from, runs) }
 	case tagUnclear:
 		event = func() { r.own.namedUntil[from] = r.now.Since + suspicion }

@@ -31,6 +31,16 @@ type Client interface{ Refuse([]protocol.Refusal) }
 
 func (a *Arrival) admitted(i int) bool { return a.Refused == nil || !a.Refused[i] }
 
+func (a *Arrival) mostlyRefused() bool {
+	count := 0
+	for _, refused := range a.Refused {
+		if refused {
+			count++
+		}
+	}
+	return 2*count > len(a.Refused)
+}
+
 // A run goes by its short name if the other operators surely have it too.
 // Otherwise its references or its bodies go with the segment, so that nobody's
 // ack or vote waits for a fetch.
@@ -83,8 +93,19 @@ func (r *Replica) maySign() bool {
 }
 
 func (r *Replica) admit(a *Arrival) {
-	run := r.pool.Resolve(a.Run)
-	for i, tx := range run.Txs {
+	var run *pool.Run
+	if a.mostlyRefused() {
+		run = r.pool.Shelve(a.Run)
+	} else {
+		run = r.pool.Resolve(a.Run)
+	}
+	frame, wanted := run, a.admitted
+	if frame.Shelved() {
+		run, wanted = r.pool.Take(frame, wanted), always
+	} else if run.Listers.Len() > r.Genesis.F() && r.following() {
+		wanted = always // what other lanes list must be ordered anyway, so refusing it saves nothing
+	}
+	for i, tx := range frame.Txs {
 		if tx.Source.Load() == nil {
 			tx.Source.Store(a.Source)
 		}
@@ -92,21 +113,17 @@ func (r *Replica) admit(a *Arrival) {
 			tx.Check.Settle(pool.Valid)
 		}
 	}
-	if run.Listed {
-		return
+	switch {
+	case run == nil || run.Listed:
+	case !r.reporting() || r.crowded() && r.exclusive(a, run):
+		turnAway(a, frame)
+	default:
+		listed := r.list(run, a.Stamp, r.formFor(a, run), func(i int) bool { return !wanted(i) })
+		a.Source.Credit = min(a.Source.Credit+listed, maxCredit)
 	}
-	if !r.reporting() || r.crowded() && r.exclusive(a, run) {
-		turnAway(a, run)
-		return
-	}
-	// What another lane lists must be ordered anyway, so refusing it saves nothing.
-	refused := a.Refused
-	if run.Listers.Len() > r.Genesis.F() && r.following() {
-		refused = nil
-	}
-	listed := r.list(run, a.Stamp, r.formFor(a, run), func(i int) bool { return refused != nil && refused[i] })
-	a.Source.Credit = min(a.Source.Credit+listed, maxCredit)
 }
+
+func always(int) bool { return true }
 
 // turnAway takes back the door's admission of a frame. The door learns a tick late that the
 // lane has no room, and frames may have waited longer than that.

@@ -68,7 +68,7 @@ func (r *Replica) noteListed(s *lane.Segment) {
 // noteEntry takes another lane's listing of a run that the own lane lacks.
 func (r *Replica) noteEntry(lister int, e lane.Entry) {
 	run := e.Run
-	if run.Listers.Add(lister); run.Listers.Len() == 1 && run.Whole() {
+	if run.Listers.Add(lister); run.Listers.Len() == 1 && r.pool.Complete(run) {
 		r.inspect(run, lister)
 	}
 	if !r.tryRelay(run, e.Stamp) && !run.Queued && r.relay.queued[lister] < maxRelays && !r.joining.active() {
@@ -128,18 +128,27 @@ func (r *Replica) charge(listers pool.Set, txs int) bool {
 // supplied takes in a peer's answer to a want.
 func (r *Replica) supplied(from int, runs []pool.Mention) {
 	for _, m := range runs {
-		// Only what was asked for: a peer may not fill the pool at will.
-		if _, asked := r.inbox.asked[m.Key]; !asked && len(r.inbox.waiting[from]) == 0 && r.pool.Find(m) == nil {
-			continue
+		known := r.pool.Peek(m)
+		_, asked := r.inbox.asked[m.Key]
+		switch {
+		case known == nil && !asked && len(r.inbox.waiting[from]) == 0: // a peer may not fill the pool at will
+		case known == nil && m.HasBodies():
+			doubt(r.pool.Shelve(m)) // the segments that wait for it may list only a part
+		case known == nil:
+			r.pool.Resolve(m)
+		case !known.Shelved():
+			r.refill(known, from, m)
 		}
-		known := r.pool.Find(m)
-		fresh := known == nil || !known.Whole()
-		if run := r.fromPeer(m); run != nil && run.Listers.Len() > 0 {
-			if fresh && run.Listers.Len() <= r.Genesis.F() && run.Whole() {
-				r.inspect(run, from)
-			}
-			r.tryRelay(run, r.now.Clock)
+	}
+}
+
+func (r *Replica) refill(run *pool.Run, from int, m pool.Mention) {
+	fresh := !run.Whole()
+	if r.fromPeer(m); run.Listers.Len() > 0 {
+		if fresh && run.Listers.Len() <= r.Genesis.F() && run.Whole() {
+			r.inspect(run, from)
 		}
+		r.tryRelay(run, r.now.Clock)
 	}
 }
 
@@ -152,12 +161,13 @@ func (r *Replica) chaseRelays() {
 		for len(*queue) > 0 && (*queue)[0].due <= r.now.Since {
 			next := (*queue)[0]
 			(*queue)[0], *queue = relayed{}, (*queue)[1:]
+			whole := next.run.Listed || r.pool.Complete(next.run)
 			if r.tryRelay(next.run, next.stamp) || next.tries == relayTries {
 				next.run.Queued = false
 				r.relay.queued[next.lane]--
 				continue
 			}
-			if !next.run.Whole() {
+			if !whole {
 				// After an outage the lister may not be up yet.
 				if next.tries == withheldAfter && next.run.Listers.Len() <= r.Genesis.F() && !r.resuming() {
 					r.blameListers(next.run)

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"encoding/binary"
+
 	"tidewater/internal/lane"
 	"tidewater/internal/peer"
 	"tidewater/internal/pool"
@@ -47,26 +49,47 @@ func (r *Replica) serveSegments(q lane.Request) {
 }
 
 func (r *Replica) serveRuns(to int, wanted []pool.Mention, bodies bool) {
-	message, count := []byte{TagSupply}, 0
+	var answer supply
 	for _, m := range wanted {
-		run := r.pool.Find(m)
+		run := r.pool.Peek(m)
 		if run == nil {
 			continue
 		}
 		r.asked(run, to)
 		form, size := pool.Refs, len(run.Txs)*len(protocol.Ref{})
-		if whole := bodyBytes(run); bodies && whole <= supplyBytes && run.Whole() {
-			form, size = pool.Bodies, whole
+		if bodies && r.pool.Complete(run) {
+			if whole := bodyBytes(run); whole <= supplyBytes {
+				form, size = pool.Bodies, whole
+			}
 		}
 		if !r.served[to].take(serveAllowance, r.now.Since, size) {
 			break
 		}
-		if message, count = run.Append(message, form), count+1; len(message) > supplyBytes {
-			r.Env.Send(to, peer.Lane, message)
-			message, count = []byte{TagSupply}, 0
+		if answer.add(run, form, size); answer.size > supplyBytes {
+			r.Env.Send(to, peer.Lane, answer.encode())
+			answer = supply{}
 		}
 	}
-	if count > 0 {
-		r.Env.Send(to, peer.Lane, message)
+	if answer.size > 0 {
+		r.Env.Send(to, peer.Lane, answer.encode())
 	}
+}
+
+// supply collects an answer, so that its message is allocated once.
+type supply struct {
+	runs  []*pool.Run
+	forms []pool.Form
+	size  int
+}
+
+func (s *supply) add(run *pool.Run, form pool.Form, size int) {
+	s.runs, s.forms, s.size = append(s.runs, run), append(s.forms, form), s.size+binary.MaxVarintLen16+size
+}
+
+func (s *supply) encode() []byte {
+	message := append(make([]byte, 0, 1+s.size), TagSupply)
+	for i, run := range s.runs {
+		message = run.Append(message, s.forms[i])
+	}
+	return message
 }
