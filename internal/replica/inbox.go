@@ -7,7 +7,6 @@ import (
 	"tidewater/internal/lane"
 	"tidewater/internal/peer"
 	"tidewater/internal/pool"
-	"tidewater/protocol"
 )
 
 const (
@@ -27,20 +26,16 @@ const (
 	// What may wait for runs, from each peer.
 	maxWaiting      = 1024
 	maxWaitingBytes = 16 << 20
+	// Between ticks, a peer's segments are tried again only until this many have failed.
+	// A lane's later segments are of no use before its earlier ones.
+	retryDepth = 4
 )
-
-// askAllowance bounds the bytes of references asked of each peer.
-var askAllowance = allowance{perSecond: 1 << 17, burst: 1 << 17}
 
 // inbox holds the segments that name a run which has not arrived.
 type inbox struct {
 	waiting [][]*waiting // by the peer that sent them, and then the copies
 	bytes   []int
-	rations []ration
 	changes uint64 // of the pool, at the last retry
-
-	asked   map[pool.Key]int // whom the bodies were asked of, since askedAt
-	askedAt time.Duration
 }
 
 type waiting struct {
@@ -136,17 +131,18 @@ func (r *Replica) accuse(f *lane.Fork) {
 	r.grown = true
 }
 
-// sift drops the waiting segments for which done holds.
-func (in *inbox) sift(done func(from int, w *waiting) bool) {
-	for from := range in.waiting {
-		in.waiting[from] = slices.DeleteFunc(in.waiting[from], func(w *waiting) bool {
-			if !done(from, w) {
-				return false
-			}
+// sift drops a sender's waiting segments for which done holds, until it has kept depth of them.
+func (in *inbox) sift(from, depth int, done func(*waiting) bool) {
+	queue, kept, seen := in.waiting[from], 0, 0
+	for ; seen < len(queue) && kept < depth; seen++ {
+		if w := queue[seen]; done(w) {
 			in.bytes[from] -= w.size
-			return true
-		})
+		} else {
+			queue[kept] = w
+			kept++
+		}
 	}
+	in.waiting[from] = slices.Delete(queue, kept, seen)
 }
 
 func (r *Replica) retryWaiting() {
@@ -154,34 +150,44 @@ func (r *Replica) retryWaiting() {
 		return
 	}
 	r.inbox.changes = r.pool.Changes()
-	r.inbox.sift(func(from int, w *waiting) bool {
-		if !w.Retry(r.pool.Find) {
-			return false
+	for from := range r.inbox.waiting {
+		depth := retryDepth
+		if from == r.nobody() {
+			depth *= r.Genesis.N() // copies are of all lanes
 		}
+		r.inbox.sift(from, depth, func(w *waiting) bool { return r.retry(from, w) })
+	}
+}
+
+func (r *Replica) retry(from int, w *waiting) bool {
+	found := w.Retry(r.pool.Find)
+	if found {
 		r.accept(from, w.Packed)
-		return true
-	})
+	}
+	return found
 }
 
 func (r *Replica) chaseWaiting() {
-	in := &r.inbox
-	if r.now.Since-in.askedAt > time.Second {
-		in.asked, in.askedAt = map[pool.Key]int{}, r.now.Since
+	r.asks.tick(r.now.Since)
+	for from := range r.inbox.waiting {
+		r.inbox.sift(from, maxWaiting, func(w *waiting) bool { return r.retry(from, w) || r.chase(from, w) })
 	}
-	in.sift(func(from int, w *waiting) bool {
-		age := r.now.Since - w.since
-		if age > giveUp || w.asks == 0 && age >= grace && !r.lanes.Wanted(&w.Header, w.Hash) {
-			return true
-		}
-		if w.asks == 0 && age >= grace || w.asks == 1 && age >= secondGrace && !r.patient(from, w) {
-			r.askFor(from, w)
-		}
-		return false
-	})
+}
+
+// chase asks for what a segment lacks if that is due, and reports whether to give it up.
+func (r *Replica) chase(from int, w *waiting) bool {
+	age := r.now.Since - w.since
+	if age > giveUp || w.asks == 0 && age >= grace && !r.lanes.Wanted(&w.Header, w.Hash) {
+		return true
+	}
+	if w.asks == 0 && age >= grace || w.asks == 1 && age >= secondGrace && !r.patient(from, w) {
+		r.askFor(from, w)
+	}
+	return false
 }
 
 func (r *Replica) patient(from int, w *waiting) bool {
-	return r.inbox.rations[from].dry(r.now.Since) && r.now.Since-w.since < longGrace
+	return r.asks.refs[from].dry(r.now.Since) && r.now.Since-w.since < longGrace
 }
 
 func (r *Replica) askFor(from int, w *waiting) {
@@ -193,12 +199,10 @@ func (r *Replica) askFor(from int, w *waiting) {
 		if run != nil {
 			return run
 		}
-		switch of, asked := r.inbox.asked[m.Key]; {
-		case bodies && !asked:
-			r.inbox.asked[m.Key] = from
+		if record, _ := r.asks.of(m.Key, r.now.Since); bodies && record.bodies == 0 {
+			r.asks.noteBodies(m.Key, from, r.now.Since)
 			runs = append(runs, m)
-		case !bodies && (!asked || of != from):
-			r.inbox.rations[from].take(askAllowance, r.now.Since, m.Key.Count()*len(protocol.Ref{}))
+		} else if !bodies && r.askRefs(m.Key, from) {
 			runs = append(runs, m)
 		}
 		return nil

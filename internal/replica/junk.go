@@ -40,12 +40,18 @@ func newJunk(n int, seed uint64) junk {
 func (r *Replica) forgeries(txs []*pool.Tx) (estimate int) {
 	j := &r.junk
 	for ; j.gap < len(txs); j.gap += 1 + j.random.IntN(2*inspectEvery-1) {
-		if tx := txs[j.gap]; tx.Check.Verdict() != pool.Valid && !tx.Body.Verify(r.Genesis.Network(), tx.ID) {
+		if tx := txs[j.gap]; !r.answeredFor(tx) && !tx.Body.Verify(r.Genesis.Network(), tx.ID) {
 			estimate += inspectEvery
 		}
 	}
 	j.gap -= len(txs)
 	return estimate
+}
+
+// answeredFor reports whether tx is known to be good, or passed the door, which takes its own sample.
+func (r *Replica) answeredFor(tx *pool.Tx) bool {
+	verdict := tx.Check.Verdict()
+	return verdict == pool.Valid || verdict == pool.Unknown && tx.Source.Load() != nil && tx.Ref.Expiry() >= r.now.Clock
 }
 
 // inspect charges a lane for the forgeries in a whole run that it has brought.
@@ -58,10 +64,10 @@ func (r *Replica) inspect(run *pool.Run, lane int) {
 	}
 }
 
-// blameListers charges each lane that lists a run for keeping its bodies back.
-func (r *Replica) blameListers(run *pool.Run) {
+// blame charges the listers that were asked for a run for keeping its bodies back.
+func (r *Replica) blame(asked pool.Set, run *pool.Run) {
 	for lane := range r.junk.withheld {
-		if run.Listers.Has(lane) && !r.junk.withheld[lane].take(withheldAllowance, r.now.Since, len(run.Txs)) {
+		if asked.Has(lane) && !r.junk.withheld[lane].take(withheldAllowance, r.now.Since, len(run.Txs)) {
 			r.mute(lane, "it lists transactions and does not give their bodies")
 		}
 	}

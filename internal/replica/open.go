@@ -26,7 +26,8 @@ func Open(config Config) (*Replica, error) {
 	r := &Replica{Config: config, pool: pool.New(), recorder: history.NewRecorder(config.Log), served: make([]bucket, n)}
 	r.lanes = lane.New(r.Genesis, r.Self, r.pool)
 	r.own = ownLane{writer: lane.NewWriter(r.Genesis, r.Self, r.Key), namedUntil: make([]time.Duration, n)}
-	r.inbox = inbox{waiting: make([][]*waiting, n+1), bytes: make([]int, n+1), rations: make([]ration, n), asked: map[pool.Key]int{}}
+	r.inbox = inbox{waiting: make([][]*waiting, n+1), bytes: make([]int, n+1)}
+	r.asks = newAsks(n)
 	r.relay = relay{queued: make([]int, n), allowed: make([]bucket, n)}
 	r.junk = newJunk(n, r.Nonce)
 	r.machine = consensus.New(consensus.Config{Genesis: r.Genesis, Self: r.Self, Key: r.Key, Nonce: r.Nonce}, host{r})

@@ -129,7 +129,7 @@ func (r *Replica) charge(listers pool.Set, txs int) bool {
 func (r *Replica) supplied(from int, runs []pool.Mention) {
 	for _, m := range runs {
 		known := r.pool.Peek(m)
-		_, asked := r.inbox.asked[m.Key]
+		_, asked := r.asks.of(m.Key, r.now.Since)
 		switch {
 		case known == nil && !asked && len(r.inbox.waiting[from]) == 0: // a peer may not fill the pool at will
 		case known == nil && m.HasBodies():
@@ -167,16 +167,10 @@ func (r *Replica) chaseRelays() {
 				r.relay.queued[next.lane]--
 				continue
 			}
-			if !whole {
-				// After an outage the lister may not be up yet.
-				if next.tries == withheldAfter && next.run.Listers.Len() <= r.Genesis.F() && !r.resuming() {
-					r.blameListers(next.run)
-				}
-				for _, holder := range r.holders(&next) {
-					wants[holder] = append(wants[holder], next.run.Name())
-				}
+			if whole || r.askHolders(&next, wants) {
+				next.tries++
 			}
-			next.tries, next.due = next.tries+1, r.now.Since+relayRetry
+			next.due = r.now.Since + relayRetry
 			r.relay.again = append(r.relay.again, next)
 		}
 	}
@@ -185,13 +179,31 @@ func (r *Replica) chaseRelays() {
 	}
 }
 
-// holders picks whom to ask for a run's bodies. Liars could each list it and keep
+// askHolders adds requests for a run's bodies to wants, and reports whether it could.
+func (r *Replica) askHolders(next *relayed, wants map[int][]pool.Mention) bool {
+	run := next.run
+	most := r.mayAskBodies(run.Key())
+	if most == 0 {
+		return false
+	}
+	// After an outage the lister may not be up yet.
+	if next.tries == withheldAfter && run.Listers.Len() <= r.Genesis.F() && !r.resuming() {
+		r.blame(next.asked, run)
+	}
+	for _, holder := range r.holders(next, most) {
+		r.asks.noteBodies(run.Key(), holder, r.now.Since)
+		wants[holder] = append(wants[holder], run.Name())
+	}
+	return true
+}
+
+// holders picks up to most peers to ask for a run's bodies. Liars could each list it and keep
 // silent, and tilt grows with the wait. So after the first lister come all the
 // others at once, up to the f+1 that must include an honest one.
-func (r *Replica) holders(next *relayed) (holders []int) {
+func (r *Replica) holders(next *relayed, most int) (holders []int) {
 	listers := next.run.Listers
 	for nth := 0; nth < listers.Len() && next.asked.Len() <= r.Genesis.F() && (nth == 0 || next.tries > 0); nth++ {
-		if holder := r.nthLister(listers, next.lane, nth); !next.asked.Has(holder) {
+		if holder := r.nthLister(listers, next.lane, nth); !next.asked.Has(holder) && len(holders) < most {
 			next.asked.Add(holder)
 			holders = append(holders, holder)
 		}

@@ -33,7 +33,7 @@ func TestLiarsThatListAndWithholdCostOneRetryInAll(t *testing.T) {
 		next.run.Listers.Add(lister)
 	}
 	for _, want := range [][]int{{3}, {4, 5}, {5}, {6}} {
-		if got := r.holders(next); !slices.Equal(got, want) {
+		if got := r.holders(next, 9); !slices.Equal(got, want) {
 			t.Errorf("try %d asks %v, want %v", next.tries, got, want)
 		}
 		next.tries++
@@ -75,7 +75,7 @@ func TestALaneThatFloodsIsMuted(t *testing.T) {
 	for range 64 {
 		r.inspect(good, 1)
 		r.inspect(forged, 2)
-		r.blameListers(bodiless)
+		r.blame(bodiless.Listers, bodiless)
 	}
 	if r.lanes.Muted(1) || !r.lanes.Muted(2) || !r.lanes.Muted(3) {
 		t.Errorf("muted: honest %v, forger %v, withholder %v", r.lanes.Muted(1), r.lanes.Muted(2), r.lanes.Muted(3))

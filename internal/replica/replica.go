@@ -101,6 +101,7 @@ type Replica struct {
 
 	own     ownLane
 	inbox   inbox
+	asks    asks
 	relay   relay
 	junk    junk
 	chain   chain

@@ -1,0 +1,90 @@
+package replica
+
+import (
+	"time"
+
+	"tidewater/internal/pool"
+	"tidewater/protocol"
+)
+
+// To ask several peers for one run gets round a liar or a lost packet. But in a flood
+// answers are late because links and processors are full, and every repeat makes them
+// later. So repeats are rationed, and past the ration they only grow slowly with the wait.
+
+var (
+	// askAllowance bounds the bytes of references asked of each peer.
+	askAllowance = allowance{perSecond: 1 << 17, burst: 1 << 17}
+	// repeatAllowance bounds the bodies asked for again, of all peers together.
+	repeatAllowance = allowance{perSecond: 1 << 13, burst: 1 << 14}
+)
+
+// asks remembers what has been asked for. A run's record starts afresh after giveUp.
+type asks struct {
+	young, older map[pool.Key]ask
+	turned       time.Duration
+
+	refs    []ration // by peer
+	repeats ration
+}
+
+type ask struct {
+	since  time.Duration
+	bodies int      // how many requests for them were sent
+	first  int      // to whom the first went
+	refs   pool.Set // who was asked for references
+}
+
+func newAsks(n int) asks { return asks{young: map[pool.Key]ask{}, refs: make([]ration, n)} }
+
+func (a *asks) tick(now time.Duration) {
+	if now-a.turned > giveUp {
+		a.young, a.older, a.turned = map[pool.Key]ask{}, a.young, now
+	}
+}
+
+func (a *asks) of(key pool.Key, now time.Duration) (record ask, asked bool) {
+	if record, asked = a.young[key]; !asked {
+		record, asked = a.older[key]
+	}
+	if !asked || now-record.since > giveUp {
+		record = ask{since: now}
+	}
+	return record, asked
+}
+
+// noteBodies records a request for a run's bodies.
+func (a *asks) noteBodies(key pool.Key, of int, now time.Duration) {
+	record, _ := a.of(key, now)
+	if record.bodies++; record.bodies == 1 {
+		record.first = of
+	} else {
+		a.repeats.take(repeatAllowance, now, key.Count())
+	}
+	a.young[key] = record
+}
+
+// mayAskBodies returns how many peers may now be asked for a run's bodies. While the ration
+// is gone and the feed is late, the requests for one run may double every longGrace.
+func (r *Replica) mayAskBodies(key pool.Key) int {
+	if !r.asks.repeats.dry(r.now.Since) || r.secondRoutes() {
+		return r.Genesis.N()
+	}
+	record, _ := r.asks.of(key, r.now.Since)
+	return max(1<<((r.now.Since-record.since)/longGrace)-record.bodies, 0)
+}
+
+// askRefs reports whether to ask a peer that named a run for its references, and if so records it.
+// Past that peer's ration, it is enough to have asked f+1, since one of them is honest.
+func (r *Replica) askRefs(key pool.Key, of int) bool {
+	a, now := &r.asks, r.now.Since
+	record, _ := a.of(key, now)
+	if record.bodies > 0 && record.first == of {
+		return false
+	}
+	if !a.refs[of].take(askAllowance, now, key.Count()*len(protocol.Ref{})) && record.refs.Len() > r.Genesis.F() {
+		return false
+	}
+	record.refs.Add(of)
+	a.young[key] = record
+	return true
+}

@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"tidewater/internal/lane"
+	"tidewater/internal/peer"
+	"tidewater/internal/pool"
+	"tidewater/protocol"
+)
+
+// wantCounter is an Env that counts the requests for each run's bodies and references.
+type wantCounter struct {
+	Env
+	r            *Replica
+	bodies, refs map[pool.Key]int
+}
+
+func (c *wantCounter) Send(_ int, _ peer.Class, message []byte) {
+	counts := c.refs
+	if message[1] == 1 {
+		counts = c.bodies
+	}
+	for _, m := range c.r.readMentions(protocol.NewReader(message[2:])) {
+		counts[m.Key]++
+	}
+}
+
+// unanswered has every other lane list 100,000 tx/s that the operator lacks, in one form. No peer
+// answers for 900 ms. It returns how often the last run was asked for.
+func unanswered(t *testing.T, form pool.Form, lag protocol.Stamp) (bodies, refs int) {
+	b := newBench(t)
+	g := b.Genesis
+	counter := &wantCounter{r: b.Replica, bodies: map[pool.Key]int{}, refs: map[pool.Key]int{}}
+	b.Env, b.own.rejoined, b.now.InStep, b.now.Clock, b.chain.result.Time = counter, true, true, lag, 0
+	var writers []*lane.Writer
+	for author := 1; author < g.N(); author++ {
+		writers = append(writers, lane.NewWriter(g, author, keyOf(author)))
+	}
+	var last *pool.Run
+	for tick := range 160 {
+		if tick < 70 {
+			items := make([]pool.Item, 1000)
+			for i := range items {
+				binary.BigEndian.PutUint64(items[i].Ref[24:], uint64(tick<<16+i))
+			}
+			last = pool.New().Resolve(pool.MentionOf(items))
+			for i, writer := range writers {
+				writer.List(last, 1)
+				b.deliver(i+1, writer.Seal(0, make([]uint64, g.N())).Pack([]byte{TagSegment}, func(int) pool.Form { return form }))
+			}
+		}
+		b.now.Since += 10 * time.Millisecond
+		b.chaseWaiting()
+		b.chaseRelays()
+	}
+	return counter.bodies[last.Key()], counter.refs[last.Key()]
+}
+
+func TestAFloodOfMissingRunsIsNotFetchedManyTimesOver(t *testing.T) {
+	if bodies, refs := unanswered(t, pool.Short, protocol.Second); bodies != 1 || refs != 3 {
+		t.Errorf("a missing run was asked for %d times, and its references %d times; want 1 and f+1", bodies, refs)
+	}
+	if bodies, _ := unanswered(t, pool.Refs, protocol.Second); bodies != 2 {
+		t.Errorf("bodies to relay were asked for %d times, want 2", bodies)
+	}
+}
+
+func TestLiarsCannotSlowRelaysByUsingUpTheRationWhileTheFeedIsPrompt(t *testing.T) {
+	if bodies, _ := unanswered(t, pool.Refs, maxSecondRouteLag); bodies < 7 {
+		t.Errorf("bodies to relay were asked for only %d times", bodies)
+	}
+}
+
+func TestASegmentDeepInTheQueueIsStoredByTheNextTick(t *testing.T) {
+	b := newBench(t)
+	writer, made := lane.NewWriter(b.Genesis, 1, keyOf(1)), pool.New()
+	var last pool.Mention
+	for nonce := range uint64(3 * retryDepth) {
+		last = pool.MentionOf([]pool.Item{signedItem(t, b.Genesis, nonce)})
+		writer.List(made.Resolve(last), 1)
+		b.deliver(1, writer.Seal(0, make([]uint64, b.Genesis.N())).Pack([]byte{TagSegment}, func(int) pool.Form { return pool.Short }))
+	}
+	b.pool.Resolve(last)
+	b.retryWaiting()
+	if b.chaseWaiting(); b.lanes.Latest(1) == nil || len(b.inbox.waiting[1]) != 3*retryDepth-1 {
+		t.Errorf("%d segments still wait", len(b.inbox.waiting[1]))
+	}
+}
