@@ -88,17 +88,23 @@ func (l *Lanes) ProposeUpTo(parent []consensus.Tip, horizon func(lane int) proto
 			}
 		}
 	}
+	return tipsOf(cut), true
+}
+
+func tipsOf(cut []stretch) []consensus.Tip {
 	tips := make([]consensus.Tip, len(cut))
 	for lane := range cut {
 		tips[lane] = cut[lane].tip
 	}
-	return tips, true
+	return tips
 }
+
+func watermarkOf(cut []consensus.Tip) protocol.Stamp { return (&consensus.Block{Cut: cut}).Watermark() }
 
 // unknownTips counts the tips that this node has pruned and that bind a voter who has
 // not. It stops at f, so that whatever the cut then owes has an honest holder.
 func (l *Lanes) unknownTips(cut []stretch) (count int) {
-	watermark := highest(l.g.N()-l.g.F(), len(cut), func(lane int) protocol.Stamp { return cut[lane].tip.Frontier })
+	watermark := watermarkOf(tipsOf(cut))
 	for _, t := range cut {
 		if t.acks == nil && t.tip.Height > 0 && t.tip.Frontier >= watermark {
 			count++
@@ -144,7 +150,7 @@ func (l *Lanes) Check(parent, proposed []consensus.Tip, leader int) consensus.Ve
 	}
 	// The leader may have pruned a tip that trails the watermark, so its acks cannot
 	// bind the cut. The n-f other tips still include 2f+1 honest ones.
-	watermark := (&consensus.Block{Cut: proposed}).Watermark()
+	watermark := watermarkOf(proposed)
 	for lane := range cut {
 		if cut[lane].tip.Frontier < watermark {
 			cut[lane].acks = nil
@@ -163,7 +169,7 @@ func (l *Lanes) Check(parent, proposed []consensus.Tip, leader int) consensus.Ve
 // Keep makes the segments of a valid cut as young as its watermark. Until a final
 // watermark passes that, the block may still have to be ordered.
 func Keep(segments [][]*Segment, cut []consensus.Tip) {
-	watermark := (&consensus.Block{Cut: cut}).Watermark()
+	watermark := watermarkOf(cut)
 	for _, path := range segments {
 		for _, s := range path {
 			s.arrived = max(s.arrived, watermark)
