@@ -20,7 +20,7 @@ These are nine processes on two busy cores, at Tokyo, London and Virginia, with 
 the checker. With no loss, one run each gave 438/530 ms with no remedy and 429/519 with all. The lab's links have no congestion control and lose
 nothing within a site, which flatters b and c, and the packet counts are arithmetic. No remedy does much alone, since a voter then waits for the other kind of stall.
 
-**Kept: a and c.** Adding b gained nothing, and f42b5fb removed it. A receiver still takes a copied segment or proposal from any peer, since the signature decides.
+**Kept: a and c.** Adding b gained nothing, and f42b5fb removed it. No release passes on another's message, so a receiver now takes a copy only from its author.
 
 **On 21 machines** at 150,000 tx/s, alternately, two runs each of 14 scored seconds. The loss is on every packet, on top of the map's 0.01%. These are the
 generators' own figures.
@@ -47,7 +47,7 @@ which gives up what they gained at 1%. The table was not run again.
 **Only copies are dropped as duplicates.** Dropping whichever came second is simpler, but a proposal's copy can come before its view opens
 and be ignored, and repeats that mend a loss have the same bytes as the first.
 
-**Copied segments wait apart.** Charged to whoever passed them on, a lying author's segments would fill an honest neighbour's room in the inbox.
+**Copied segments wait apart.** Under b, a lying author's segments would have filled an honest neighbour's room in the inbox. Now it keeps a copy from taking its original's room.
 
 **The nearest peer is asked as well, not instead.** It may lack a frame that was sent to few, and a longer spread is more tilt. The price
 is a second copy of a late frame's bodies, also when frames are late because links are full. Two minutes at 400,000 tx/s showed no harm from it.

@@ -10,7 +10,7 @@ import (
 	"tidewater/protocol"
 )
 
-// A copy is a segment, a proposal or a vote that comes by a second route, in case a
+// A copy is a segment, a proposal or a vote that its author sends by a second route, in case a
 // lost packet holds up the first. It can only bring a signed message early: the
 // original is handled as if there had been no copy, and nobody is asked or blamed
 // for anything on a copy's account.
@@ -33,7 +33,7 @@ type Copying int
 // The kinds of message, as to copying.
 const (
 	Never Copying = iota
-	Vote          // a quorum can do without it; only its author may copy it
+	Vote          // a quorum can do without it
 	Vital         // a segment or a proposal, without which the receiver cannot vote
 )
 
@@ -61,8 +61,7 @@ func (r *Replica) decodeCopy(from int, message []byte) (Event, error) {
 }
 
 // receiveCopy takes in a segment, or lets it wait for runs that are asked for on
-// other grounds. It uses no peer's room, since whoever passed it on may be honest
-// and its author not.
+// other grounds. It waits apart, so that it takes no room from its original.
 func (r *Replica) receiveCopy(p *lane.Packed, size int) {
 	if !r.lanes.Wanted(&p.Header, p.Hash) {
 		return

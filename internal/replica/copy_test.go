@@ -62,23 +62,23 @@ func (b *bench) deliver(from int, message []byte) bool {
 func TestACopyComesEarlyAndNeverHidesItsOriginal(t *testing.T) {
 	b := newBench(t)
 	first, second := b.segment(1, protocol.Second, false), b.segment(2, protocol.Second, false)
-	if !b.deliver(5, Copy(first)) || b.lanes.Latest(1) == nil {
+	if !b.deliver(1, Copy(first)) || b.lanes.Latest(1) == nil {
 		t.Error("a copy that came first was not stored")
 	}
 	if !b.deliver(1, first) || !b.deliver(2, second) || !b.deliver(2, second) {
 		t.Error("an original, or a repeat of one, was dropped")
 	}
-	if b.deliver(6, Copy(first)) || b.deliver(2, Copy(second)) {
+	if b.deliver(1, Copy(first)) || b.deliver(2, Copy(second)) {
 		t.Error("a late copy reached the replica")
 	}
 }
 
 func TestACopyWaitsForItsRunsAtNobodysCost(t *testing.T) {
 	b := newBench(t)
-	b.deliver(5, Copy(b.segment(1, protocol.Second, true)))
+	b.deliver(1, Copy(b.segment(1, protocol.Second, true)))
 	b.now.Since += longGrace
 	b.chaseWaiting()
-	if len(b.sent.to) > 0 || b.inbox.bytes[1]+b.inbox.bytes[5] > 0 || b.lanes.Latest(1) != nil {
+	if len(b.sent.to) > 0 || b.inbox.bytes[1] > 0 || b.lanes.Latest(1) != nil {
 		t.Errorf("asked %v, with %v bytes waiting", b.sent.to, b.inbox.bytes)
 	}
 	b.pool.Resolve(b.frame)
@@ -93,10 +93,10 @@ func TestADoctoredCopyDisplacesNothing(t *testing.T) {
 	honest := b.segment(1, protocol.Second, true)
 	doctored := slices.Clone(honest)
 	doctored[len(doctored)-pool.ShortSize-1] += 2 // the entry's stamp, which only a hash in the header covers
-	if b.deliver(5, Copy(doctored)); b.lanes.Latest(1) != nil || len(b.sent.to) > 0 {
+	if b.deliver(1, Copy(doctored)); b.lanes.Latest(1) != nil || len(b.sent.to) > 0 {
 		t.Errorf("it was stored, or %v were told of it", b.sent.to)
 	}
-	if b.deliver(6, Copy(honest)); b.lanes.Latest(1) == nil {
+	if b.deliver(1, Copy(honest)); b.lanes.Latest(1) == nil {
 		t.Error("the honest copy was dropped")
 	}
 }
@@ -113,18 +113,20 @@ func TestOnlyAnAuthorsSignatureMakesACopyGood(t *testing.T) {
 	encode := func(m consensus.Message) []byte { return consensus.Encode([]byte{TagConsensus}, m) }
 	proposal := encode(&consensus.Proposal{Block: block, Signature: sign(leader)})
 	vote := encode(&consensus.Prepare{Name: block.Name(), Signature: sign(leader)})
-	forged := b.segment(1, protocol.Second, false)
+	forged := b.segment(other, protocol.Second, false)
 	forged[len(forged)-10]++
-	for from, message := range map[int][]byte{other: Copy(proposal), leader: Copy(vote)} {
+	for _, message := range [][]byte{Copy(proposal), Copy(vote)} {
 		for _, fresh := range []bool{true, false} {
-			if event, err := b.Decode(from, message); err != nil || (event != nil) != fresh {
-				t.Errorf("a good copy from %d, fresh %v: event %v, error %v", from, fresh, event != nil, err)
+			if event, err := b.Decode(leader, message); err != nil || (event != nil) != fresh {
+				t.Errorf("a good copy, fresh %v: event %v, error %v", fresh, event != nil, err)
 			}
 		}
 	}
 	for name, message := range map[string][]byte{
 		"another's proposal as one's own": proposal,
 		"another's vote as one's own":     vote,
+		"a copy of another's proposal":    Copy(proposal),
+		"a copy of another's segment":     Copy(b.segment(leader, protocol.Second, false)),
 		"a copy of another's vote":        Copy(vote),
 		"a proposal that no leader made":  Copy(encode(&consensus.Proposal{Block: block, Signature: sign(other)})),
 		"a forged segment":                Copy(forged),

@@ -102,6 +102,9 @@ func (r *Replica) decodeSegment(from int, message []byte, copied bool) (Event, e
 	if err := in.Finish(); err != nil {
 		return nil, err
 	}
+	if copied && packed.Lane != from {
+		return nil, errors.New("a copy is of another operator's segment")
+	}
 	if !known && !packed.Verify(r.Genesis) {
 		return nil, errors.New("a segment is badly signed")
 	}
@@ -116,9 +119,6 @@ func (r *Replica) decodeConsensus(from int, message []byte, copied bool) (Event,
 	m, err := consensus.Decode(message[1:])
 	if err != nil || !r.machine.Needs(m) {
 		return nil, err
-	}
-	if p, ok := m.(*consensus.Proposal); ok && copied {
-		from = consensus.Leader(r.Genesis, p.Block.View)
 	}
 	if name := nameSigned(from, message); !r.verified.has(name) {
 		if err := consensus.Verify(r.Genesis, from, m); err != nil {
