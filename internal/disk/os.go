@@ -85,7 +85,7 @@ func (OS) Free(dir string) (int64, error) {
 	if err := unix.Statfs(dir, &stat); err != nil {
 		return 0, &fs.PathError{Op: "statfs", Path: dir, Err: err}
 	}
-	return int64(stat.Bavail) * int64(stat.Bsize), nil //nolint:unconvert // the types differ from one system to another
+	return int64(stat.Bavail) * blockSize(&stat), nil
 }
 
 // Lock implements FS.
