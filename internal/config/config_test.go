@@ -159,6 +159,24 @@ func TestJSONErrorNamesItsLine(t *testing.T) {
 	wantError(t, err, "line 3")
 }
 
+func TestAGenesisCannotSteerTheTerminal(t *testing.T) {
+	g, err := Assemble(testCards(t, "https"), nil, protocol.Params{})
+	must(t, err)
+	text, err := json.Marshal(g)
+	must(t, err)
+	for old, changed := range map[string]string{
+		`"venue"`:          `"venue\ngenesis hash 00\u001b[8m"`,
+		`"name":"b"`:       `"name":"b\u202e"`,
+		`c.example:7100`:   `c.example:7100\r`,
+		`//d.example:7101`: `//d.example:7101\u009b2J`,
+	} {
+		path := filepath.Join(t.TempDir(), "genesis.json")
+		must(t, os.WriteFile(path, []byte(strings.Replace(string(text), old, changed, 1)), 0o644))
+		_, err := ReadGenesis(path)
+		wantError(t, err, "control character")
+	}
+}
+
 func TestAssembly(t *testing.T) {
 	cards := testCards(t, "https")
 	g, err := Assemble(cards, []string{"d", "b"}, protocol.Params{})

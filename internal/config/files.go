@@ -11,6 +11,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strconv"
+	"strings"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -71,6 +73,16 @@ func ReadGenesis(path string) (*protocol.Genesis, error) {
 	g, err := protocol.ParseGenesis(text)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, ExplainJSON(text, err))
+	}
+	// Whoever assembled the file could otherwise redraw the screen on which it is checked.
+	texts := []string{g.Name}
+	for _, operator := range g.Operators {
+		texts = append(texts, operator.Name, operator.PeerAddress, operator.ClientURL)
+	}
+	for _, text := range texts {
+		if strings.ContainsFunc(text, func(r rune) bool { return !strconv.IsGraphic(r) }) {
+			return nil, fmt.Errorf("%s: the name or address %q has a control character", path, text)
+		}
 	}
 	return g, nil
 }
