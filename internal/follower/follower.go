@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -84,8 +85,12 @@ func Run(ctx context.Context, config Config) (err error) {
 		listener = tls.NewListener(listener, config.TLS)
 	}
 
-	f := &follower{config: config}
-	if f.log, err = wal.Open(cmp.Or[disk.FS](config.FS, disk.OS{}), config.DataDir, wal.Options{}); err != nil {
+	f, fsys := &follower{config: config}, cmp.Or[disk.FS](config.FS, disk.OS{})
+	// A follower would write to an operator's log, and prune it by its own setting.
+	if names, _ := fsys.List(config.DataDir); slices.Contains(names, wal.OwnerFile) {
+		return fmt.Errorf("%s is an operator's data; give the follower a folder of its own", config.DataDir)
+	}
+	if f.log, err = wal.Open(fsys, config.DataDir, wal.Options{}); err != nil {
 		return err
 	}
 	defer func() { err = cmp.Or(err, f.log.Close()) }()

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -17,6 +19,7 @@ import (
 	"tidewater/internal/disk"
 	"tidewater/internal/gateway"
 	"tidewater/internal/gateway/gatewaytest"
+	"tidewater/internal/wal"
 	"tidewater/protocol"
 )
 
@@ -162,6 +165,19 @@ func TestItRefusesTheDataOfAnotherNetwork(t *testing.T) {
 	err = Run(ctx, Config{Genesis: other, FS: memory, DataDir: "data", Listener: gatewaytest.Listen(t)})
 	if err == nil || !strings.Contains(err.Error(), "another network") {
 		t.Fatalf("got %v", err)
+	}
+}
+
+func TestItLeavesAnOperatorsDataAlone(t *testing.T) {
+	network, dir := gatewaytest.Start(t, nil), t.TempDir()
+	if err := os.WriteFile(filepath.Join(dir, wal.OwnerFile), nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	defer cancel()
+	err := Run(ctx, Config{Genesis: network.Genesis, DataDir: dir, Listener: gatewaytest.Listen(t)})
+	if files, _ := os.ReadDir(dir); err == nil || !strings.Contains(err.Error(), "operator's data") || len(files) != 1 {
+		t.Fatalf("got %v, and left %v", err, files)
 	}
 }
 

@@ -76,6 +76,9 @@ const (
 	DefaultFileBytes = 128 << 20
 )
 
+// OwnerFile is the name of the file by which an operator claims a log's directory.
+const OwnerFile = "owner"
+
 // Options tune a log. The zero value is right for a node.
 type Options struct {
 	// FileBytes is the size at which a new file starts, and so the unit of pruning.
