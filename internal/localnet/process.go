@@ -49,6 +49,8 @@ func (n *Network) Start(operator int) error {
 	})
 	// Schedulers that each believe they own the machine waste it in spinning.
 	command.Env = append(command.Env, "GOMAXPROCS="+strconv.Itoa(max(2, 2*runtime.GOMAXPROCS(0)/n.Genesis.N())))
+	// And each would take an eighth of the memory early. The last of two settings counts.
+	command.Env = append([]string{"GOGC=100"}, command.Env...)
 	// In a group of its own, it gets Ctrl-C from us alone.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	if _, err := command.StdinPipe(); err != nil {

@@ -14,7 +14,7 @@ const (
 	// hugeHeap is how much of the heap gets huge pages, on a machine with twice that.
 	hugeHeap = 6 << 30
 	// A heap with over busyHeap in use is given room for a burst, up to roomyHeap
-	// or an eighth of the machine.
+	// or an eighth of the memory that the process may use.
 	busyHeap  = 200 << 20
 	roomyHeap = 3400 << 20
 	// faultStep is how much memory is made ready at a time.
@@ -27,13 +27,13 @@ const (
 // costs a long table walk, so the heap gets huge pages. Touching new memory there
 // costs more still, and a burst would pay for it just when it has no time to
 // spare. So a busy process takes that memory early, in the background. Setting
-// GOGC turns this second part off.
+// GOGC or GOMEMLIMIT turns this second part off.
 func Heap() {
 	var machine unix.Sysinfo_t
 	if unix.Sysinfo(&machine) != nil {
 		return
 	}
-	memory := uint64(machine.Totalram) * uint64(machine.Unit) //nolint:unconvert // 32 bits on some processors
+	memory := min(uint64(machine.Totalram)*uint64(machine.Unit), groupLimit(os.DirFS("/"))) //nolint:unconvert // 32 bits on some processors
 	// The runtime has no call for this. It keeps address space that it has once
 	// had and reuses the lowest first, and the advice stays with the addresses.
 	// Nothing is touched, so no memory is taken.
@@ -41,7 +41,7 @@ func Heap() {
 	_ = unix.Madvise(span, unix.MADV_HUGEPAGE) // refused if the kernel has none
 	start := uintptr(unsafe.Pointer(&span[0]))
 	debug.FreeOSMemory()
-	if os.Getenv("GOGC") == "" {
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		go keepRoom(start, min(roomyHeap, memory/8))
 	}
 }
