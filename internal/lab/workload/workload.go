@@ -10,8 +10,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"time"
+
+	"tidewater/internal/config"
 )
 
 // Seconds is a time since the start of the first phase, or a length of time. Scale stretches it.
@@ -161,13 +162,13 @@ func (r *Range[T]) UnmarshalJSON(data []byte) error {
 
 // Load reads and parses a file.
 func Load(path string) (*Workload, error) {
-	data, err := os.ReadFile(path)
+	data, err := config.ReadText(path)
 	if err != nil {
 		return nil, err
 	}
 	w, err := Parse(data)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, fmt.Errorf("%s: %w", path, config.ExplainJSON(data, err))
 	}
 	return w, nil
 }

@@ -2,6 +2,7 @@ package workload
 
 import (
 	"encoding/json"
+	"os"
 	"path/filepath"
 	"reflect"
 	"slices"
@@ -44,6 +45,23 @@ func TestOnlySixKeysAreRequired(t *testing.T) {
 	}
 	if _, err := Parse([]byte("{" + strings.Replace(least, `"seed":1,`, "", 1) + "}")); err == nil || !strings.Contains(err.Error(), "seed") {
 		t.Fatalf("without a seed: %v", err)
+	}
+}
+
+func TestAByteOrderMarkIsReadAndASlipHasItsLineNamed(t *testing.T) {
+	load := func(text string) error {
+		path := filepath.Join(t.TempDir(), "workload.json")
+		if err := os.WriteFile(path, []byte(text), 0o644); err != nil {
+			t.Fatal(err)
+		}
+		_, err := Load(path)
+		return err
+	}
+	if err := load("\ufeff{" + least + "}"); err != nil {
+		t.Error(err)
+	}
+	if err := load("{\n" + least + ",\n}"); err == nil || !strings.Contains(err.Error(), "line 3") {
+		t.Errorf("a trailing comma gave %v", err)
 	}
 }
 
