@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/archive"
 	"tidewater/internal/config"
 	"tidewater/internal/history"
+	"tidewater/internal/ledger"
 	"tidewater/internal/peer"
 	"tidewater/internal/wal"
 	"tidewater/protocol"
@@ -28,7 +29,7 @@ func (*versionCommand) Run(out *console) error {
 		}
 	}
 	fmt.Fprintf(out.out, "commit   %s%s\nbuilt    %s %s/%s\n", commit, changed, runtime.Version(), runtime.GOOS, runtime.GOARCH)
-	fmt.Fprintf(out.out, "formats  protocol %d, peer %d, log %d, archive %d, reports %d, card %d\n",
-		protocol.Version, peer.Version, wal.FormatVersion, archive.FormatVersion, history.Version, config.CardVersion)
+	fmt.Fprintf(out.out, "formats  protocol %d, peer %d, ledger %d, log %d, archive %d, reports %d, card %d\n",
+		protocol.Version, peer.Version, ledger.Edition, wal.FormatVersion, archive.FormatVersion, history.Version, config.CardVersion)
 	return nil
 }

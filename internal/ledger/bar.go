@@ -37,6 +37,9 @@ func (b bars) raise(lanes, lane int, until protocol.Stamp) bars {
 	return raised
 }
 
+// Edition is the latest edition of the rule for which reports count.
+const Edition = 2
+
 // firstEdition reports whether a block is ordered as the first release did it. That
 // ends for good once n-f operators have upgraded, since a tip's height never falls.
 func firstEdition(b *consensus.Block) bool {
