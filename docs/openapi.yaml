@@ -10,7 +10,7 @@ info:
 servers:
   - url: "{node}"
     variables:
-      node: {default: "http://127.0.0.1:8000", description: "An operator's client_url, or a follower's address."}
+      node: {default: "http://127.0.0.1:7200", description: "An operator's client_url, or a follower's address."}
 security: []
 paths:
   /v1/transactions:
@@ -104,6 +104,10 @@ paths:
       description: wire-format.md describes its frames.
       responses:
         "101": {description: The stream is open.}
+        4XX:
+          description: The request is not a WebSocket handshake.
+          content:
+            text/plain: {}
         "503": {$ref: "#/components/responses/Error"}
   /v1/reports:
     get:
