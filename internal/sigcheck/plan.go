@@ -14,6 +14,8 @@ const (
 	// time. It falls over about 8 blocks and recovers four times more slowly, so
 	// a peer gains little by failing now and then.
 	fallRate, riseRate = 1.0 / 8, 1.0 / 32
+	// The backlog is averaged over about 1/backlogRate segments.
+	backlogRate = 1.0 / 16
 	// leastCoverage is a share of the coverage that an ordinary peer has.
 	leastCoverage = 0.75
 	// silence is how much longer than an ordinary peer one may go without a vouch.
@@ -55,6 +57,8 @@ type plan struct {
 	// wait is the running number of own segments between a transaction's first
 	// tally and its block.
 	wait float64
+	// backlog is the running number of batches that wait for a worker when a share is due.
+	backlog float64
 }
 
 func newPlan(g *protocol.Genesis, self int) *plan {
@@ -129,7 +133,7 @@ func (p *plan) measure(sample []*pool.Tx) {
 	}
 	p.updateCoverage()
 	p.wait += float64((float64(waited)/float64(len(sample)) - p.wait) * fallRate)
-	p.spares.update(lacking[:], len(sample), p.ordinary)
+	p.spares.update(lacking[:], len(sample), p.ordinary, p.swamped())
 }
 
 // lacking counts the words missing from the first f+1 trusted operators of a
@@ -151,6 +155,14 @@ func (p *plan) lacking(ranking []int, right pool.Set) (count int) {
 	}
 	return count
 }
+
+// queued notes how many batches wait for a worker.
+func (p *plan) queued(batches int) {
+	p.backlog += float64((float64(batches) - p.backlog) * backlogRate)
+}
+
+// swamped reports whether this operator's shares come faster than it checks them.
+func (p *plan) swamped() bool { return p.backlog > 1 }
 
 // patient reports whether there is time for large batches.
 func (p *plan) patient() bool { return p.wait > float64(p.patientAfter) }

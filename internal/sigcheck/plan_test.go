@@ -45,6 +45,21 @@ func TestTheSpareCheckerComesAndGoesWithHiccups(t *testing.T) {
 	}
 }
 
+func TestASwampedOperatorTakesASpareOnlyIfThatSavesChecks(t *testing.T) {
+	for _, test := range []struct {
+		backlog, every, checkers int // one peer is late in every so many blocks
+	}{{0, 8, 7}, {3, 8, 6}, {3, 1, 7}} {
+		p := newPlan(testGenesis(t, 21), 0)
+		for range 100 {
+			p.queued(test.backlog)
+		}
+		speaks := func(block, peer int) bool { return block%test.every != 0 || peer != block/test.every%21 }
+		if classes, _ := play(p, 600, 0, speaks); classes.Len()*21 != test.checkers*len(p.classes) {
+			t.Errorf("%+v: it checks %d of %d classes", test, classes.Len(), len(p.classes))
+		}
+	}
+}
+
 func TestWhenAllAreLateOnlyTheDeadAreDistrusted(t *testing.T) {
 	p := newPlan(testGenesis(t, 21), 0)
 	var want pool.Set

@@ -4,7 +4,8 @@ import "math"
 
 const (
 	// The first spare is priced at this part of its cost, because the checks that
-	// it saves are ones for which a block would wait.
+	// it saves are ones for which a block would wait. An operator that is swamped
+	// pays in full: its processors are what blocks wait for, and more checks make all words later.
 	firstSparePrice = 0.25
 	// inertia is the part of a spare's cost that a change must save.
 	inertia = 0.1
@@ -30,21 +31,23 @@ func newSpares(operators, faulty int) spares {
 
 // update takes how many of a block's sampled transactions lacked each number of
 // words, and the chance that a spare's own word comes in time.
-func (s *spares) update(lacking []int, sampled int, coverage float64) {
+func (s *spares) update(lacking []int, sampled int, coverage float64, swamped bool) {
 	for k := range s.shortfalls {
 		s.shortfalls[k] += float64((float64(lacking[k])/float64(sampled) - s.shortfalls[k]) * shortfallRate)
 	}
-	least := s.price(s.count, coverage) - float64(inertia*s.cost)
+	least := s.price(s.count, coverage, swamped) - float64(inertia*s.cost)
 	for count := range len(s.shortfalls) - 1 {
-		if price := s.price(count, coverage); price < least {
+		if price := s.price(count, coverage, swamped); price < least {
 			s.count, least = count, price
 		}
 	}
 }
 
 // price estimates the checks a transaction that count spares make or fail to save.
-func (s *spares) price(count int, coverage float64) (price float64) {
-	if count > 0 {
+func (s *spares) price(count int, coverage float64, swamped bool) (price float64) {
+	if swamped {
+		price = float64(float64(count) * s.cost)
+	} else if count > 0 {
 		price = float64((float64(count-1) + firstSparePrice) * s.cost)
 	}
 	words := int(math.Round(float64(count) * coverage))

@@ -14,6 +14,7 @@ import (
 // its verdict is as sure as one's own.
 func (c *Checker) checkShare(segment *lane.Segment) {
 	v := &vouch{height: segment.Height, segment: hashPrefix(segment.Hash[:])}
+	c.plan.queued(len(c.urgent))
 	v.classes, v.distrusted = c.plan.assign()
 	c.classes.Store(int32(v.classes.Len()))
 	c.distrusted.Store(int32(v.distrusted.Len()))
