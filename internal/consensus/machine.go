@@ -104,6 +104,7 @@ func (m *Machine) Start(now time.Duration, base *Block) {
 		number = max(number, m.opening.View)
 	}
 	m.view = newViewState(number, now)
+	m.view.rejoinDue = now + m.resendInterval() // it may have stopped in the middle of a change of view
 	m.pace.tickedAt = now
 	m.startup.high = m.high.Rank
 	m.rebase(base)

@@ -12,6 +12,10 @@ const (
 	// Past that it waits until the view is renewableAge old, which all who ask share.
 	renewalCost  = time.Minute
 	renewableAge = 20 * time.Second
+	// An operator that enters a view in which it may not vote asks for a renewal after
+	// entrySpread, by when its peers have entered too. If the quorum needs it they soon
+	// blame the leader, and from then on they ignore the request.
+	entrySpread = 100 * time.Millisecond
 	// leavingPatience is how many resend intervals a change of view may take.
 	leavingPatience = 6
 	// A request for a renewal stands for askingLasts resend intervals, which outlasts that.
@@ -123,15 +127,14 @@ func (m *Machine) forgotVote(answer *Answer) bool {
 // requestRenewal asks for a later view when this node may not vote in a view that
 // nobody else means to leave.
 func (m *Machine) requestRenewal() {
-	r := &m.repair
-	if m.startup != nil || m.mayVote() || m.catchingUp() || m.now-max(m.view.quietSince, r.rejoinAt) < m.resendInterval() {
+	if m.startup != nil || m.mayVote() || m.catchingUp() || m.now < m.view.rejoinDue {
 		return
 	}
 	// With f+1 leaving, the view is about to end, unless liars have told only this node so.
 	if len(m.wanted()) > m.genesis.F() && m.now-m.view.quietSince < leavingPatience*m.resendInterval() {
 		return
 	}
-	r.rejoinAt = m.now
+	m.view.rejoinDue = m.now + m.resendInterval()
 	request := &Rejoin{View: m.view.number}
 	request.Signature = m.genesis.Sign(m.key, protocol.PurposeRejoin, request.Message())
 	m.host.Broadcast(request)

@@ -33,7 +33,7 @@ type repair struct {
 	behind   bool
 	behindAt time.Duration
 
-	finalAt, resentAt, rejoinAt time.Duration
+	finalAt, resentAt time.Duration
 }
 
 // search is a standing attempt to fill one kind of gap.

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -77,5 +78,35 @@ func TestOneRequestForARenewalProvesNoDiskStale(t *testing.T) {
 	}
 	if w.run(time.Second); len(ask()) != 2 {
 		t.Error("it blames nobody, though they go on asking and send no timeout")
+	}
+}
+
+// The leader dies just after one operator has timed out for a renewal, so the next
+// view has no quorum. The request for another renewal once came after the new leader
+// was blamed, and was ignored, view after view.
+func TestAnOperatorThatTimedOutFarAheadCostsNoSecondLeader(t *testing.T) {
+	for _, n := range []int{5, 9} {
+		for _, tick := range []time.Duration{20 * ms, 100 * ms} {
+			t.Run(fmt.Sprint(n, " operators, tick ", tick), func(t *testing.T) {
+				w := newNetwork(t, 1, n, tick).startAll()
+				w.delay = func(int, int) time.Duration { return 100 * ms }
+				w.run(3 * time.Second)
+				f, died := w.genesis.F(), w.now
+				for wisher := range f + 1 {
+					w.nodes[n-1].machine.Step(w.now, wisher, &Wish{uint64(n)})
+				}
+				for _, node := range w.nodes[:f] {
+					node.crash()
+				}
+				w.drop = func(from, _ *node, m Message) bool {
+					return m.kind() == kindRejoin && from.machine.Status().View == 0
+				}
+				w.run(10 * time.Second)
+				pause := w.longestPause(died)
+				if t.Logf("pause %v", pause); w.leader().operator != f || pause > 1400*ms+5*tick {
+					t.Errorf("operator %d leads after a pause of %v", w.leader().operator, pause)
+				}
+			})
+		}
 	}
 }

@@ -112,11 +112,14 @@ func (m *Machine) signTimeout(next uint64) {
 	if !m.trusted() {
 		return
 	}
-	m.promises.timedOut = max(m.promises.timedOut, min(next, m.renewal()))
+	if next = min(next, m.renewal()); next > m.promises.timedOut {
+		m.promises.timedOut = next
+		m.view.quietSince, m.view.rejoinDue = m.now, m.now+m.resendInterval()
+	}
 	m.storePromises()
 	timeout := &Timeout{Pledge{Next: m.promises.timedOut, High: m.high.Rank}, m.high}
 	timeout.Signature = m.genesis.Sign(m.key, protocol.PurposeTimeout, timeout.Message())
-	m.view.timeout, m.view.quietSince = timeout, m.now
+	m.view.timeout = timeout
 	m.host.Broadcast(timeout)
 	m.onTimeout(m.self, timeout)
 }

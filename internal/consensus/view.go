@@ -23,15 +23,17 @@ type viewState struct {
 	voting, proposing budget
 	// timeout is the last that this operator signed in this view.
 	timeout *Timeout
-	// quietSince is when the view began or this operator last timed out.
+	// quietSince is when this operator last timed out further, or else when the view began.
 	quietSince time.Duration
+	// rejoinDue is the earliest time at which it may next ask for a renewal.
+	rejoinDue time.Duration
 	// A renewal of the view is wished for until renewUntil.
 	renewUntil time.Duration
 }
 
 func newViewState(number uint64, now time.Duration) viewState {
-	return viewState{number: number, enteredAt: now, quietSince: now, proposed: map[uint64]*entry{}, dissenters: map[int]bool{},
-		mayPropose: true}
+	return viewState{number: number, enteredAt: now, quietSince: now, rejoinDue: now + entrySpread,
+		proposed: map[uint64]*entry{}, dissenters: map[int]bool{}, mayPropose: true}
 }
 
 // renewal returns the next view that has the same leader as this one.
@@ -50,7 +52,10 @@ func (m *Machine) enter(number uint64) {
 	for operator := range m.peers {
 		m.peers[operator].askingUntil = 0
 	}
-	m.view = newViewState(number, m.now)
+	quietSince := m.view.quietSince
+	if m.view = newViewState(number, m.now); m.promises.timedOut > number {
+		m.view.quietSince = quietSince
+	}
 	m.viewChanges++
 	m.changed = true
 }
