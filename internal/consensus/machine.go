@@ -79,12 +79,12 @@ func New(config Config, host Host) *Machine {
 		prepares: newTally[Name](g),
 		commits:  newTally[protocol.Commit](g),
 		peers:    make([]peerState, g.N()),
-		view:     newViewState(0, 0),
 		startup:  &startup{nonce: config.Nonce, answered: make([]bool, g.N())},
 	}
 	if config.Nonce == 0 {
 		m.startup.nonce = rand.Uint64()
 	}
+	m.begin(0)
 	m.chain = newChain(max(minKept, int(keepTime/m.tick)))
 	m.repair.wanted = map[protocol.Hash]bool{}
 	m.setHigh(&Prepared{Name: GenesisBlock(g.N()).Name()})
@@ -103,8 +103,7 @@ func (m *Machine) Start(now time.Duration, base *Block) {
 	if m.opening != nil {
 		number = max(number, m.opening.View)
 	}
-	m.view = newViewState(number, now)
-	m.view.rejoinDue = now + m.resendInterval() // it may have stopped in the middle of a change of view
+	m.begin(number)
 	m.pace.tickedAt = now
 	m.startup.high = m.high.Rank
 	m.rebase(base)

@@ -131,13 +131,23 @@ func (m *Machine) requestRenewal() {
 		return
 	}
 	// With f+1 leaving, the view is about to end, unless liars have told only this node so.
-	if len(m.wanted()) > m.genesis.F() && m.now-m.view.quietSince < leavingPatience*m.resendInterval() {
+	if m.heardLeaving() > m.genesis.F() && m.now-m.view.quietSince < leavingPatience*m.resendInterval() {
 		return
 	}
 	m.view.rejoinDue = m.now + m.resendInterval()
 	request := &Rejoin{View: m.view.number}
 	request.Signature = m.genesis.Sign(m.key, protocol.PurposeRejoin, request.Message())
 	m.host.Broadcast(request)
+}
+
+// heardLeaving counts the operators that want a later view and can still tell the others so.
+func (m *Machine) heardLeaving() (count int) {
+	for operator := range m.peers {
+		if m.wants(operator) > m.view.number && m.silence(operator) <= m.resendInterval() {
+			count++
+		}
+	}
+	return count
 }
 
 // onRejoin makes this node wish for a renewal while the requests keep coming. The

@@ -110,3 +110,20 @@ func TestAnOperatorThatTimedOutFarAheadCostsNoSecondLeader(t *testing.T) {
 		}
 	}
 }
+
+// It once waited for the others to follow a timeout that they had never seen.
+func TestAnOperatorThatOnlyADeadOneLeftWithAsksToVoteAgainPromptly(t *testing.T) {
+	w := running(t, 1, 5)
+	w.drop = func(from, to *node, m Message) bool {
+		return m.kind() == kindTimeout && from.operator == 3 && to.operator != 4
+	}
+	w.nodes[3].machine.signTimeout(5)
+	w.nodes[4].machine.Step(w.now, 1, &Wish{5})
+	w.run(30 * ms)
+	w.nodes[3].crash()
+	died := w.now
+	w.run(5 * time.Second)
+	if pause := w.longestPause(died); pause > time.Second {
+		t.Errorf("output paused for %v", pause)
+	}
+}

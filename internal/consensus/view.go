@@ -31,9 +31,17 @@ type viewState struct {
 	renewUntil time.Duration
 }
 
-func newViewState(number uint64, now time.Duration) viewState {
-	return viewState{number: number, enteredAt: now, quietSince: now, rejoinDue: now + entrySpread,
+// begin forgets the last view.
+func (m *Machine) begin(number uint64) {
+	next := viewState{number: number, enteredAt: m.now, quietSince: m.now, rejoinDue: m.now + entrySpread,
 		proposed: map[uint64]*entry{}, dissenters: map[int]bool{}, mayPropose: true}
+	switch {
+	case m.startup != nil:
+		next.rejoinDue = m.now + m.resendInterval() // it has yet to find out how far behind it is
+	case m.promises.timedOut > number:
+		next.quietSince = m.view.quietSince
+	}
+	m.view = next
 }
 
 // renewal returns the next view that has the same leader as this one.
@@ -52,10 +60,7 @@ func (m *Machine) enter(number uint64) {
 	for operator := range m.peers {
 		m.peers[operator].askingUntil = 0
 	}
-	quietSince := m.view.quietSince
-	if m.view = newViewState(number, m.now); m.promises.timedOut > number {
-		m.view.quietSince = quietSince
-	}
+	m.begin(number)
 	m.viewChanges++
 	m.changed = true
 }
