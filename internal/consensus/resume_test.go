@@ -127,3 +127,20 @@ func TestAnOperatorThatOnlyADeadOneLeftWithAsksToVoteAgainPromptly(t *testing.T)
 		t.Errorf("output paused for %v", pause)
 	}
 }
+
+// The successor once built on them, and its voters had to fetch and check each in turn.
+func TestBlocksThatOnlyTheSuccessorSawAreNotInherited(t *testing.T) {
+	w := running(t, 1, 5)
+	w.judge.liars[0] = true
+	shared := w.nodes[0].machine.promises.prepared.Height
+	w.drop = func(from, to *node, _ Message) bool { return from.operator == 0 && to.operator > 1 }
+	w.run(2 * time.Second)
+	if w.settle(0); w.leader().operator != 1 {
+		t.Fatalf("operator %d leads", w.leader().operator)
+	}
+	for _, b := range w.judge.blocks {
+		if b.View == 0 && b.Height > shared {
+			t.Fatalf("block %v was ordered, though the others saw none above height %d", b.Rank(), shared)
+		}
+	}
+}

@@ -191,12 +191,25 @@ func (m *Machine) inherit(parent *entry) *entry {
 	}
 	for range maxUncertified {
 		child := children[parent.hash]
-		if child == nil || !follows(child.Block, parent.Block, parent.hash) || !m.valid(child) {
+		if child == nil || !follows(child.Block, parent.Block, parent.hash) || m.forsaken(child) || !m.valid(child) {
 			break
 		}
 		parent = child
 	}
 	return parent
+}
+
+// forsaken reports whether so many operators left a block's view without preparing
+// it that nobody can have ordered it. Building on it would only make them fetch it.
+func (m *Machine) forsaken(e *entry) bool {
+	left := 0
+	for operator := range m.peers {
+		peer := &m.peers[operator]
+		if peer.pledge != nil && peer.pledge.Next > e.View && (peer.prepare == nil || e.Rank().Above(peer.prepare.Rank)) {
+			left++
+		}
+	}
+	return left > m.genesis.N()-m.genesis.Quorum()
 }
 
 func (m *Machine) commit() {
