@@ -313,3 +313,25 @@ func TestRenewalIsCheapAndRollsNobodyBack(t *testing.T) {
 		t.Errorf("operator %d leads after a pause of %v and %d rollbacks", w.leader().operator, pause, rollbacks)
 	}
 }
+
+// Each liar is heard and proposes, so only its lag gives it away. A short outage
+// passes for load, and leaves the most slack.
+func TestFiveEmptyLeadersInARowAfterAnOutage(t *testing.T) {
+	for outage, limit := range map[time.Duration]time.Duration{2 * time.Second: 8500 * ms, 5 * time.Second: 5 * time.Second} {
+		t.Run(fmt.Sprint(outage), func(t *testing.T) {
+			t.Parallel()
+			w := newWorld(t, 20*ms, 0).startAll()
+			w.run(2500 * ms)
+			w.partition(w.nodes[10:]...)
+			for _, node := range w.nodes[:5] {
+				w.judge.liars[node.operator], node.cheat = true, slowBy(time.Hour)
+			}
+			w.run(outage)
+			w.partition()
+			healed := w.now
+			w.settle(limit)
+			t.Logf("resumed after %v, under operator %d", w.now-healed, w.leader().operator)
+			w.wantViewChanges(5)
+		})
+	}
+}
