@@ -1,8 +1,8 @@
 # Our code against what it relies on
 
-The code was read beside the sources of Go 1.26.8's `net/http`, coder/websocket v1.8.15 and curve25519-voi
-(2023-09-04). The rules for `crypto/tls`, fsync, rename and RFC 6962 were applied from memory, and nothing was run on
-macOS. Each of the first five findings has a test that failed before its fix.
+The first release (06ef611) was read beside the sources of Go 1.26.8's `net/http`, coder/websocket v1.8.15 and curve25519-voi
+(2023-09-04). Each of the first five findings has a test that failed before its fix. A [second reading](#the-second-reading) covers
+what changed up to 1c63d9e. The rules for fsync and rename were applied from memory both times, and nothing was run on macOS.
 
 ## Mismatches
 
@@ -36,6 +36,25 @@ inside one read.
   pairs of torsion points, and passed at once.
 - **RFC 6962.** The prefixes 0 and 1, the split at the largest power of two below the size, the empty root and the
   order of an audit path are as specified. A path with a hash too many or too few is refused.
+
+## The second reading
+
+| Relies on | What it really does | Effect | Fix |
+|---|---|---|---|
+| `statfs` counts blocks of `f_bsize` | Linux counts blocks of `f_frsize`. On a volume that a container shares with its host they can be 1 MiB and 4 KiB. | Free space would read 256 times too high, and `DiskFilling` would stay quiet. | `f_frsize`. No test: the two are equal on the disks at hand. |
+| `sysinfo` gives the memory that we may use | It gives the machine's, whatever the control group allows. | A busy operator would take 3.4 GiB early inside a smaller container. | The group's limit counts. `TestTheLowestLimitOfAControlGroupCounts`, on made-up files only. |
+| `encoding/json` gives plain names | It passes on line breaks and escape codes. | A genesis could redraw the screen on which its hash is compared. | They are refused. `TestAGenesisCannotSteerTheTerminal` |
+| The OpenAPI file lists every answer | The WebSocket library answers a bad handshake itself, in plain text. | A 426 was not declared. | It is now. |
+
+These held:
+
+- **ALPN**, read in `crypto/tls`. The server takes its own first name that the client offers, so old and new operators agree on the plain name whichever dials.
+  If either end offers none, the handshake succeeds with an empty name, which `VerifyConnection` refuses.
+- **Syncs.** Nothing that writes had changed. The parallel scans apply records in the log's order, and an archive read that borrows a buffer returns no bodies.
+- **The first reading's claims** about the library's EOF, its 5 s for a pong, voi's options and `F_FULLFSYNC`. That last falls back to `fsync` where a file system lacks it, as SMB does.
+  For RFC 6962, the tests compare roots and paths with `golang.org/x/mod/sumdb/tlog`.
+- **The OpenAPI file** passes kin-openapi v0.153.0 and libopenapi-validator v0.16.5. The second also checked 36 answers from an operator and a follower, and found only the 426.
+- **The dashboard's** 38 queries all gave series, with the labels that their legends use, in Prometheus 2.42 scraping a busy operator. It was never opened in Grafana.
 
 ## Left as it is
 
