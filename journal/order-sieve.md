@@ -4,7 +4,7 @@
 skew with five scrambling liars took 17. A profile put two thirds of that in 810 tiles of search and a fifth in rebuilding the tree. When each lane's
 delay is independent, any 16 entries have an early stamp in nearly every lane, so minima prune nothing. The rule is released, so its output could not change.
 
-Times are us a transaction on machine A of [the order's page](../docs/order.md), which is shared. Those of rejected options are one or two runs each.
+Times are us a transaction on machine A, a 32-core AMD EPYC virtual machine with a load average of 12 to 22. B was a like one that ran nothing else. Those of rejected options are one or two runs each.
 
 | Option | Evidence | Kept |
 |---|---|---|
