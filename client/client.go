@@ -20,6 +20,7 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/admit"
 	"tidewater/protocol"
 )
 
@@ -46,6 +47,9 @@ type Config struct {
 	// MaxPending bounds the transactions that await an outcome. The default is
 	// one million.
 	MaxPending int
+	// IgnoreAdvice sends all through an overload, and leaves refusing to the
+	// operators. That slows the network for everyone: it is for load tests.
+	IgnoreAdvice bool
 	// Certificates lets clients of one network share certificate checks.
 	Certificates *CertificateCache
 	// TLS is used for https URLs. The default trusts the system's roots.
@@ -59,6 +63,7 @@ type Client struct {
 	config   Config
 	genesis  *protocol.Genesis
 	links    []*link
+	began    time.Time
 	gathered chan submission
 	woken    chan struct{} // tells the sweeper that flights are open
 
@@ -73,6 +78,9 @@ type Client struct {
 	open    int                   // items without an outcome
 	flights []*flight             // oldest first
 	retried int                   // transactions sent again that the pace has not yet paid for
+
+	throttle admit.Throttle
+	heldBack reports // for the sweeper to deliver, since Send must not call back
 }
 
 // New returns a Client that connects, and reconnects, in the background.
@@ -103,6 +111,7 @@ func New(config Config) (*Client, error) {
 	c := &Client{
 		config:   config,
 		genesis:  g,
+		began:    time.Now(),
 		gathered: make(chan submission, gatherQueue),
 		woken:    make(chan struct{}, 1),
 		pending:  make(map[protocol.ID]*item),
@@ -188,8 +197,9 @@ func (c *Client) Close() {
 	c.cancel()
 	c.running.Wait()
 
-	var ended reports
 	c.mu.Lock()
+	ended := c.heldBack
+	c.heldBack = reports{}
 	for _, f := range c.flights {
 		for i := range f.items {
 			c.fail(&f.items[i], ErrClosed, &ended)

@@ -19,6 +19,7 @@ var (
 	// the network recovers, so look it up before signing a replacement.
 	ErrNoReceipt error = protocol.Errorf(protocol.CodeTimeout, "no receipt came before the expiry; the transaction may still be ordered")
 
+	errHeldBack   = &RefusedError{Code: protocol.CodeBusy}
 	errConnecting = errors.New("no answer yet")
 )
 
@@ -26,11 +27,15 @@ var (
 // receipt. It wraps the *protocol.Error that most of them gave.
 type RefusedError struct {
 	Code protocol.Code
-	// Count is how many nodes refused.
+	// Count is how many nodes refused. It is zero if the client did not send the
+	// transaction, because they had asked it to hold its account back.
 	Count int
 }
 
 func (e *RefusedError) Error() string {
+	if e.Count == 0 {
+		return fmt.Sprintf("not sent, on the operators' advice: %v", e.Code.Err())
+	}
 	return fmt.Sprintf("refused by %d of the nodes: %v (not final: it is ordered if any operator admitted it)", e.Count, e.Code.Err())
 }
 

@@ -36,6 +36,8 @@ type health struct {
 
 	head  protocol.Head
 	heard time.Time // when head came; zero if none has on this connection
+	// advice is the rate that it last asked of each account, or zero.
+	advice float32
 
 	// answered is when the latest flight that it gave a receipt for was made, and
 	// agreed the latest time in its receipts.

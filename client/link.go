@@ -128,6 +128,8 @@ func (l *link) serve(s *stream, handshake time.Duration) error {
 		switch frame := frame.(type) {
 		case *protocol.Head:
 			l.client.onHead(l, frame)
+		case *protocol.Advice:
+			l.client.onAdvice(l, frame)
 		case *protocol.Receipts:
 			l.client.onReceipts(l, &frame.Proven)
 		case *protocol.Refusals:
@@ -219,6 +221,7 @@ func (c *Client) linkUp(l *link, handshake time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l.up, l.failure, l.heard, l.intact, l.roundTrip = true, nil, time.Time{}, time.Now(), handshake
+	l.advice = 0
 	c.chooseSource(l.intact)
 }
 

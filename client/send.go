@@ -51,7 +51,8 @@ func (o *Outcome) Receipt() (*protocol.Receipt, error) {
 }
 
 // Send sends a batch at once and returns without waiting. If it fails, nothing
-// was sent and Done is never called.
+// was sent and Done is never called. In an overload, what an account sends beyond
+// the operators' advice is left out of the frame, and ends with a RefusedError.
 //
 // Send does not check signatures. Operators drop a connection that carries a
 // bad one, which delays everything else on it, so check transactions that come
@@ -69,19 +70,25 @@ func (c *Client) Send(batch Batch) error {
 	switch {
 	case c.closed:
 		return ErrClosed
-	case c.open+len(f.items) > c.config.MaxPending:
+	case c.open+len(c.heldBack.outcomes)+len(f.items) > c.config.MaxPending:
 		return ErrFull
 	}
 	f.created = time.Now()
+	c.open += len(f.items)
+	signal(c.woken)
+	if kept := c.holdBack(f); f.open == 0 {
+		return nil
+	} else if kept != nil {
+		frame = encodeSubmit(kept, f.forward)
+	}
 	c.launch(f, frame, c.source, f.created)
 	for i := range f.items {
-		it := &f.items[i]
-		it.twin = c.pending[it.id]
-		c.pending[it.id] = it
+		if it := &f.items[i]; !it.ended {
+			it.twin = c.pending[it.id]
+			c.pending[it.id] = it
+		}
 	}
-	c.open += len(f.items)
 	c.flights = append(c.flights, f)
-	signal(c.woken)
 	return nil
 }
 

@@ -40,10 +40,14 @@ func (l *link) connect(ctx context.Context) (*stream, error) {
 		return s.conn
 	})
 	defer transport.CloseIdleConnections()
+	url := l.url + protocol.StreamPath
+	if !l.client.config.IgnoreAdvice {
+		url += "?" + protocol.AdviceParameter + "=1"
+	}
 	opening, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	//nolint:bodyclose // The library closes the body.
-	socket, _, err := websocket.Dial(opening, l.url+protocol.StreamPath, &websocket.DialOptions{HTTPClient: httpClient(transport)})
+	socket, _, err := websocket.Dial(opening, url, &websocket.DialOptions{HTTPClient: httpClient(transport)})
 	if err != nil {
 		if network, ok := errors.AsType[*net.OpError](err); ok {
 			return nil, network

@@ -48,9 +48,10 @@ func (c *Client) sweep() {
 
 // sweepOnce reports whether any flight is open.
 func (c *Client) sweepOnce() bool {
-	var ended reports
 	var unchecked []*flight
 	c.mu.Lock()
+	ended := c.heldBack
+	c.heldBack = reports{}
 	now := time.Now()
 	c.chooseSource(now)
 	v := c.view(now)

@@ -2,12 +2,16 @@ package protocol
 
 import (
 	"encoding/binary"
+	"math"
 	"time"
 )
 
 // StreamPath is where a node serves the client stream, as a WebSocket. Each
 // binary message on it is one frame.
 const StreamPath = "/v1/stream"
+
+// AdviceParameter, set to 1 in the query of StreamPath, asks for Advice frames.
+const AdviceParameter = "advice"
 
 // Limits of the stream.
 const (
@@ -36,10 +40,11 @@ const (
 	KindRefusals    FrameKind = 132
 	KindHead        FrameKind = 133
 	KindError       FrameKind = 134
+	KindAdvice      FrameKind = 135
 )
 
 // Frame is one of *Submit, *Watch and *Follow from a client, or *Hello,
-// *Certificate, *Receipts, *Page, *Refusals, *Head and *Error from a node.
+// *Certificate, *Receipts, *Page, *Refusals, *Head, *Advice and *Error from a node.
 type Frame interface {
 	// AppendFrame appends the whole frame, kind included, to b.
 	AppendFrame(b []byte) []byte
@@ -96,6 +101,13 @@ type Head struct {
 	Ready bool
 	// Slow says that the next Head comes after SlowHeartbeat, not Heartbeat.
 	Slow bool
+}
+
+// Advice says how much of an overload a client should hold back. It holds until
+// the next, while Heads keep coming.
+type Advice struct {
+	// Rate is how many transactions a second to send for each account. Zero lifts the advice.
+	Rate float32
 }
 
 // How often a node sends a Head. Only a crowded node slows down, and only on
@@ -179,6 +191,11 @@ func (h *Head) AppendFrame(b []byte) []byte {
 		b = binary.BigEndian.AppendUint64(b, field)
 	}
 	return append(b, bitIf(h.Ready, flagReady)|bitIf(h.Slow, flagSlow))
+}
+
+// AppendFrame implements Frame.
+func (a *Advice) AppendFrame(b []byte) []byte {
+	return binary.BigEndian.AppendUint32(append(b, byte(KindAdvice)), math.Float32bits(a.Rate))
 }
 
 // AppendFrame implements Frame. An Error frame tells of a failure that belongs

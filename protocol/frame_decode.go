@@ -3,6 +3,7 @@ package protocol
 import (
 	"errors"
 	"fmt"
+	"math"
 )
 
 // DecodeClientFrame reads a frame that a client sent, and keeps b. Its errors
@@ -76,6 +77,12 @@ func (d *StreamDecoder) read(r *Reader) Frame {
 		flags := r.flags(flagReady | flagSlow)
 		head.Ready, head.Slow = flags&flagReady != 0, flags&flagSlow != 0
 		return head
+	case KindAdvice:
+		advice := &Advice{Rate: math.Float32frombits(r.Uint32())}
+		if !(advice.Rate >= 0) { // also if it is not a number
+			r.Fail(errors.New("an advised rate must not be negative"))
+		}
+		return advice
 	case KindError:
 		return &Error{Code: Code(r.Uint8()), Message: string(r.Bytes(r.Len()))}
 	default:

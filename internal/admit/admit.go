@@ -58,7 +58,9 @@ type Controller struct {
 	usages   []usage // of the frame being decided
 	scores   histogram
 	governor governor
+	adviser  adviser
 	share    float64 // of the offer, that this node wishes to admit
+	wish     float32
 	level    float32
 	admitted uint64
 }
@@ -67,7 +69,9 @@ type Controller struct {
 // unless nil, turns the level that this node wishes for into the one to apply:
 // see Poll.
 func New(agree func(wish float32) float32) *Controller {
-	return &Controller{agree: agree, meter: newMeter(), level: AccountLimit}
+	c := &Controller{agree: agree, meter: newMeter(), wish: AccountLimit, level: AccountLimit}
+	c.adviser.settle(AccountLimit)
+	return c
 }
 
 // Decide sets the Refusal of each request of one frame. now is the time on a
@@ -116,9 +120,15 @@ func (c *Controller) weigh(requests []Request, luck float32) float32 {
 		}
 		rate := account.offered(0)
 		requests[i].Refusal, account.light = 0, rate <= lightRate
-		if rate*fraction(&requests[i].ID) >= AccountLimit {
+		score := max(rate, lightRate) * fraction(&requests[i].ID)
+		if score >= AccountLimit {
 			requests[i].Refusal = protocol.CodeRateLimited
-		} else if !account.light {
+			continue
+		}
+		if account.fresh {
+			c.adviser.scores.add(score)
+		}
+		if !account.light {
 			rates, lucky, count = rates+min(rate, AccountLimit), lucky+min(account.lucky, AccountLimit), count+1
 		}
 	}
@@ -162,6 +172,8 @@ type Strain struct {
 	Queueing time.Duration
 	// Busy is the share of its processors in use.
 	Busy float64
+	// Room is how many transactions may wait to be final. Zero means any number.
+	Room int
 }
 
 // Interval is how often Observe must be called.
@@ -174,24 +186,29 @@ const (
 	calming = 400 * time.Millisecond
 )
 
+// forbearance is the share of the offer down to which the door leaves the shedding
+// to the advice.
+const forbearance = 0.7
+
 // Observe sets the level from the feed's state.
 func (c *Controller) Observe(now time.Duration, load Load) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	offered := c.scores.roll(now)
-	rate := c.governor.step(sample{at: now, admitted: float64(c.admitted), Load: load}, offered)
+	rate := c.governor.step(sample{at: now, admitted: float64(c.admitted), Load: load}, offered, c.adviser.advice < AccountLimit)
+	c.adviser.step(now, c.governor.aim, c.wish < AccountLimit)
 	share := min(rate/max(offered, 1), 1+ripple)
 	c.share = min(max(c.share+(share-c.share)*(1-decay(Interval, calming)), share*(1-ripple)), share*(1+ripple))
 	switch {
 	case rate == 0:
-		c.level = 0
-	case c.share >= 1 || rate > offered*(1+ripple):
-		c.level = AccountLimit
+		c.wish = 0
+	case c.share >= 1 || rate > offered*(1+ripple), c.wish == AccountLimit && c.share > forbearance:
+		c.wish = AccountLimit
 	default:
-		c.level = min(c.scores.quantile(c.share), AccountLimit)
+		c.wish = min(c.scores.quantile(c.share), AccountLimit)
 	}
-	if c.agree != nil {
-		c.level = c.agree(c.level)
+	if c.level = c.wish; c.agree != nil {
+		c.level = c.agree(c.wish)
 	}
 }
 
@@ -209,6 +226,13 @@ func (c *Controller) Level() float64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return float64(c.level)
+}
+
+// Advice returns how many transactions a second clients should keep each account to.
+func (c *Controller) Advice() float64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.adviser.advice
 }
 
 // Strain returns the recent mean of what Observe was told.

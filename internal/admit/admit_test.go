@@ -32,6 +32,11 @@ type network struct {
 	now     time.Duration
 	queue   []slice
 	history []progress
+	// heeding is the share of accounts that follow the advice, which reaches them after adviceDelay.
+	heeding  float64
+	advice   []float64
+	throttle Throttle
+	room     int
 }
 
 type slice struct {
@@ -46,6 +51,8 @@ type progress struct {
 
 type tally struct {
 	offered, admitted, disputed, lightRefused, light int
+	heldBack                                         int
+	worstBacklog                                     float64
 	ordered                                          float64
 	worstLag                                         time.Duration
 }
@@ -76,6 +83,7 @@ func (n *network) run(length time.Duration, rate float64) (t tally) {
 	for end := n.now + length; n.now < end; n.now += step {
 		n.queue = append(n.queue, slice{n.now, float64(n.offer(int(rate*step.Seconds()), &t))})
 		t.ordered += n.order()
+		t.worstBacklog = max(t.worstBacklog, n.backlog())
 		for i, operator := range n.operators {
 			if (n.now+time.Duration(i)*step)%Interval != 0 {
 				continue
@@ -102,14 +110,16 @@ func (n *network) strain() Strain {
 		return Strain{}
 	}
 	last := len(n.history) - 1
-	return Strain{Queueing: n.floor + n.now - max(n.history[last].watermark, n.stalled), Busy: n.busy}
+	return Strain{Queueing: n.floor + n.now - max(n.history[last].watermark, n.stalled), Busy: n.busy, Room: n.room}
 }
 
 func (n *network) offer(count int, t *tally) (admitted int) {
-	requests, votes := make([]Request, count), make([]int, count)
+	requests := make([]Request, count)
 	for i := range requests {
 		requests[i] = request(n.random, n.account())
 	}
+	requests = n.holdBack(requests, t)
+	votes := make([]int, len(requests))
 	for _, operator := range n.operators {
 		operator.Decide(n.now, requests)
 		for i := range requests {

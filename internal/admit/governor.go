@@ -41,6 +41,13 @@ const (
 	patience = 1500 * time.Millisecond
 	// leastShare of the capacity stays open while a backlog is worked off, for the light accounts.
 	leastShare = 0.5
+	// The backlog is kept under roomShare of the room, and approaches that over braking.
+	roomShare = 0.9
+	braking   = 400 * time.Millisecond
+	// These are to the advice as targetWait, response and doubling are to the door.
+	steadyWait     = 120 * time.Millisecond
+	steadyResponse = 1500 * time.Millisecond
+	steadyDoubling = 2500 * time.Millisecond
 	// minRate is a load that any operator can carry.
 	minRate = 1000
 	// maxSamples bounds the history.
@@ -111,16 +118,20 @@ type governor struct {
 	capacity float64 // the rate that it has shown it can carry
 	peak     float64 // the best that it has carried while shedding
 
+	aim    float64       // the rate to advise
+	trying time.Duration // how long clients have sent the known capacity with the queues short
+
 	shedding bool
 	room     time.Duration // how long the feed has moved with the queues short
 	shut     time.Duration // when nothing was last admitted
+	roomy    time.Duration // when the lane's room last held nothing back
 	needed   time.Duration // when shedding was last needed
 	doubt    sample        // since when the feed has carried less than peak with the lag no shorter
 	excused  time.Duration // the wait that shedding did not shorten
 }
 
-// step returns the rate to admit.
-func (g *governor) step(latest sample, offered float64) float64 {
+// step returns the rate to admit. While advised, clients may have more than they offer.
+func (g *governor) step(latest sample, offered float64, advised bool) float64 {
 	var elapsed time.Duration
 	if len(g.samples) > 0 && latest.at > g.samples.last().at {
 		elapsed = latest.at - g.samples.last().at
@@ -130,12 +141,18 @@ func (g *governor) step(latest sample, offered float64) float64 {
 	latest.done = g.samples.admittedBy(latest.at - latest.Lag)
 	wait := g.wait(latest, elapsed)
 	g.measure(latest, g.shedding && wait > targetWait)
-	if !g.shedding && wait > targetWait && g.losing(latest, offered) {
+	backlog := latest.admitted - latest.done
+	fits := g.fits(latest, backlog)
+	if fits > offered && !advised {
+		g.roomy = latest.at
+	}
+	// By then the feed has shown the rate that it can carry.
+	cramped := latest.at-g.roomy > g.base+window && g.steady(latest)
+	if !g.shedding && (cramped || wait > targetWait && g.losing(latest, offered)) {
 		g.shedding, g.peak, g.doubt = true, 0, latest
 	}
 	rate := unlimited
 	if g.shedding {
-		backlog := latest.admitted - latest.done
 		// Short queues say little until the known capacity has been put to the test.
 		if wait > targetWait*2/3 || latest.Lag > min(g.plausible(), g.samples.leastLag(latest.at-window)+2*targetWait) {
 			g.room = 0
@@ -145,7 +162,7 @@ func (g *governor) step(latest sample, offered float64) float64 {
 		trial := g.trial()
 		toward := func(lag time.Duration) float64 { return trial + (trial*lag.Seconds()-backlog)/response.Seconds() }
 		rate = max(toward(g.base+targetWait), min(toward(longestLag+targetWait), trial*leastShare), minRate)
-		if rate < offered || wait > targetWait {
+		if rate < offered || wait > targetWait || advised {
 			g.needed = latest.at
 		}
 		g.shedding = latest.at-g.needed < patience
@@ -153,11 +170,37 @@ func (g *governor) step(latest sample, offered float64) float64 {
 	} else {
 		g.room = 0
 	}
+	if g.shedding || g.roomy < latest.at {
+		g.aim = g.steadyRate(wait, elapsed)
+	} else {
+		g.aim, g.trying = unlimited, 0
+	}
 	if latest.Lag > MaxLag {
-		g.shut = latest.at
+		g.shut, g.aim = latest.at, 0
 		return 0
 	}
-	return rate
+	return min(rate, fits)
+}
+
+// steadyRate returns the rate to advise. Advice takes effect late, so it is corrected
+// and tries more far more gently than the door.
+func (g *governor) steadyRate(wait, elapsed time.Duration) float64 {
+	if wait > steadyWait*2/3 {
+		g.trying = 0
+	} else if g.taking > 0.95*g.capacity {
+		g.trying += elapsed
+	}
+	correction := max((steadyWait-wait).Seconds()/steadyResponse.Seconds(), leastShare-1)
+	return max(g.capacity, minRate) * (1 + correction + math.Pow(g.trying.Seconds()/steadyDoubling.Seconds(), 3))
+}
+
+// fits returns the rate that keeps the backlog within the lane's room. Lanes run out
+// of that at different moments, and would then admit different frames.
+func (g *governor) fits(latest sample, backlog float64) float64 {
+	if latest.Room == 0 {
+		return unlimited
+	}
+	return max(g.capacity+(roomShare*float64(latest.Room)-backlog)/braking.Seconds(), minRate)
 }
 
 // trial returns the capacity to count on: more than is known while there is room,
@@ -243,6 +286,6 @@ func (g *governor) review(latest sample, wait time.Duration) {
 	if !g.steady(latest) || wait < targetWait || g.carried > g.peak*0.8 || (latest.Lag-g.doubt.Lag).Abs() > targetWait/2 {
 		g.doubt = latest
 	} else if latest.at-g.doubt.at > patience {
-		g.excused, g.shedding = g.excused+wait, false
+		g.excused, g.shedding, g.roomy = g.excused+wait, false, latest.at
 	}
 }

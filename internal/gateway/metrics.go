@@ -30,6 +30,7 @@ func newMetrics(registerer prometheus.Registerer, s *Server) *metrics {
 	gauge("streams", "Open client streams.", func() float64 { return float64(s.streams.Load()) })
 	gauge("watches", "Receipts being waited for.", func() float64 { return float64(s.watches.size()) })
 	gauge("account_allowance", "Transactions a second that one account may send now.", s.admission.Level)
+	gauge("account_advice", "Transactions a second that clients are asked to keep one account to.", s.admission.Advice)
 	return m
 }
 

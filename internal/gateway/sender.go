@@ -23,6 +23,8 @@ type sender struct {
 	stuck       time.Duration // how long it has been certified but not held
 	beat        *time.Ticker
 	period      time.Duration // of beat
+	advises     bool          // the client asked for advice
+	advice      float32       // the last sent
 	scratch     *scratch
 	outbox      Outbox // nil outside tests
 }
@@ -43,6 +45,7 @@ func (s *sender) run(ctx context.Context) error {
 	s.turn(func() {
 		s.send(&protocol.Hello{Version: protocol.Version, Network: s.server.network})
 		s.send(s.server.heartbeat())
+		s.sendAdvice()
 	})
 	s.beat, s.period = time.NewTicker(protocol.Heartbeat), protocol.Heartbeat
 	defer s.beat.Stop()
@@ -176,10 +179,17 @@ func (s *sender) sendHeartbeat() {
 		s.period = head.Period()
 		s.beat.Reset(s.period)
 	}
-	if !s.following || s.next >= head.Size {
+	if s.sendAdvice(); !s.following || s.next >= head.Size {
 		s.stuck = 0
 	} else if s.stuck += protocol.Heartbeat; s.stuck > holePatience {
 		s.sendPage() // which says why it cannot
+	}
+}
+
+func (s *sender) sendAdvice() {
+	if advice := s.server.advice.Load(); s.advises && advice.Rate != s.advice {
+		s.advice = advice.Rate
+		s.send(advice)
 	}
 }
 

@@ -83,10 +83,11 @@ type Server struct {
 
 	readers, replays                        chan struct{} // a token for each read under way
 	streams, sockets, feedCalls, unfinished atomic.Int64
-	// shut says that nothing is admitted. Every heartbeat asks, and a crowd of them
-	// would hold up transactions at the controller's lock.
-	shut atomic.Bool
-	beat atomic.Pointer[sharedBeat]
+	// shut says that nothing is admitted. Every heartbeat asks for these two, and a
+	// crowd of them would hold up transactions at the controller's lock.
+	shut   atomic.Bool
+	advice atomic.Pointer[protocol.Advice]
+	beat   atomic.Pointer[sharedBeat]
 	// Every call holds calls for reading, so that Serve can wait for them all.
 	calls sync.RWMutex
 }
@@ -115,6 +116,7 @@ func New(config Config) *Server {
 		readers:        make(chan struct{}, archiveReaders),
 	}
 	s.admission.Recall(s.lastRate())
+	s.advice.Store(new(protocol.Advice))
 	s.readsAhead.SetLimit(archiveReplays)
 	s.verifiers.New = func() any { return protocol.NewTxVerifier(s.network) }
 	s.metrics = newMetrics(config.Metrics, s)
@@ -190,11 +192,15 @@ func (s *Server) observeLoad() {
 		load.Strain = worker.Strain()
 	}
 	s.admission.Observe(time.Since(s.started), load)
-	level := s.admission.Level()
-	if s.shut.Store(level == 0); level > 0 && level < admit.AccountLimit {
+	level, advice := s.admission.Level(), new(protocol.Advice)
+	if rate := s.admission.Advice(); rate < admit.AccountLimit {
+		advice.Rate = float32(rate)
+	}
+	s.advice.Store(advice)
+	if s.shut.Store(level == 0); level > 0 && (level < admit.AccountLimit || advice.Rate > 0) {
 		s.shedNotices.Do(func() {
 			strain := s.admission.Strain()
-			s.logger.Info("shedding load", "allowance", int(level), "lag", load.Lag.Round(time.Millisecond),
+			s.logger.Info("shedding load", "advice", int(s.admission.Advice()), "allowance", int(level), "lag", load.Lag.Round(time.Millisecond),
 				"queueing", strain.Queueing.Round(time.Millisecond), "busy_percent", int(100*strain.Busy))
 		})
 	}

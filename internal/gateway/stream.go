@@ -71,7 +71,7 @@ func (s *Server) serveStream(w http.ResponseWriter, r *http.Request) {
 		defer cancel()
 		c.read()
 	})
-	if err := (&sender{stream: c}).run(ctx); err != nil {
+	if err := (&sender{stream: c, advises: r.URL.Query().Get(protocol.AdviceParameter) == "1"}).run(ctx); err != nil {
 		s.logger.Debug("stream ended", "client", r.RemoteAddr, "cause", err)
 	}
 	cancel()

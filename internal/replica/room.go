@@ -13,6 +13,10 @@ import (
 // still list each other's lonely references.
 func (r *Replica) reserve() int { return ledger.MaxRoom(r.Genesis) / 32 }
 
+// Room returns how many entries may wait to be final before clients are refused, if
+// none is lonely. It is safe from any goroutine.
+func (r *Replica) Room() int { return ledger.MaxRoom(r.Genesis) - 2*r.reserve() }
+
 // backlogged reports whether entries that are not final yet have nearly used up the
 // room. That befalls all operators at once, so clients must be told.
 func (r *Replica) backlogged() bool {

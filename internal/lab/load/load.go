@@ -32,6 +32,8 @@ type Options struct {
 	Ahead    time.Duration `default:"2s" help:"How far ahead of the schedule to sign. Raise it to carry a burst that outruns the cores; a transaction takes about 500 bytes."`
 	Lifetime time.Duration `default:"10s" help:"How long after its scheduled time a transaction expires."`
 	Drain    time.Duration `default:"30s" help:"The longest wait for receipts and feeds after the last transaction."`
+
+	IgnoreAdvice bool `help:"Send all through an overload, though the operators ask clients to hold back."`
 }
 
 // Config describes one generator.

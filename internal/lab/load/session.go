@@ -26,7 +26,7 @@ func (g *Generator) openSession(site int) (*session, error) {
 	s := &session{site: site, conns: make([]atomic.Pointer[link.Conn], g.w.Operators)}
 	var err error
 	s.client, err = client.New(client.Config{
-		Genesis: g.Scene.Genesis, Certificates: g.certificates, MaxPending: 8 << 20,
+		Genesis: g.Scene.Genesis, Certificates: g.certificates, MaxPending: 8 << 20, IgnoreAdvice: g.IgnoreAdvice,
 		Dial: func(ctx context.Context, operator int, _ string) (net.Conn, error) {
 			conn, err := g.network.Dial(ctx, site, operator)
 			if err != nil {

@@ -1,0 +1,107 @@
+package admit
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+// holdBack plays the clients that heed the middle operator's advice.
+func (n *network) holdBack(requests []Request, t *tally) []Request {
+	var all []float64
+	for _, operator := range n.operators {
+		all = append(all, operator.Advice())
+	}
+	slices.Sort(all)
+	n.advice = append(n.advice, all[1])
+	advice := n.advice[max(len(n.advice)-1-int(adviceDelay/step), 0)]
+	return slices.DeleteFunc(requests, func(r Request) bool {
+		account := binary.BigEndian.Uint64(r.Account[:])
+		if advice == AccountLimit || float64(account%10) >= 10*n.heeding || n.throttle.Pass(n.now, advice, r.Account, &r.ID) {
+			return false
+		}
+		if t.heldBack++; account > 50_000 {
+			t.lightRefused++
+		}
+		return true
+	})
+}
+
+// backlog is what was admitted and is not known to be final.
+func (n *network) backlog() float64 {
+	backlog := n.done.size - n.history[max(0, len(n.history)-1-int(n.delay/step))].size
+	for _, waiting := range n.queue {
+		backlog += waiting.left
+	}
+	return backlog
+}
+
+func TestClientsThatHeedAdviceLeaveTheDoorNothingToRefuse(t *testing.T) {
+	const capacity = 30_000
+	for _, load := range []struct{ factor, makerShare float64 }{{1.2, 0.8}, {2, 0.8}, {5, 0.8}, {2, 0}, {8, 0}} {
+		n := newNetwork(capacity)
+		n.makerShare, n.heeding, n.room = load.makerShare, 1, 1.1*capacity
+		if calm := n.run(3*time.Second, 0.4*capacity); calm.admitted != calm.offered {
+			t.Fatalf("refused below capacity: %+v", calm)
+		}
+		onset := n.run(6*time.Second, load.factor*capacity)
+		held := n.run(10*time.Second, load.factor*capacity)
+		t.Logf("%.1f times capacity: onset %+v, held %+v", load.factor, onset, held)
+		if onset.ordered < 0.8*6*capacity || held.ordered < 0.95*10*capacity || held.worstLag > time.Second {
+			t.Error("the advice left capacity unused, or a long queue")
+		}
+		if atDoor := held.offered - held.heldBack - held.admitted; atDoor > 0 || held.disputed > 0 {
+			t.Errorf("the door refused %d", atDoor)
+		}
+		if load.factor <= 2 && load.makerShare > 0 && held.lightRefused > 0 {
+			t.Error("light accounts were held back while heavy ones were served")
+		}
+		n.run(4*time.Second, 0.5*capacity)
+		if after := n.run(time.Second, 0.9*capacity); after.admitted != after.offered {
+			t.Errorf("no recovery: %+v", after)
+		}
+	}
+}
+
+func TestClientsThatIgnoreAdviceDoNotStarveTheOthers(t *testing.T) {
+	const capacity = 30_000
+	n := newNetwork(capacity)
+	n.makerShare, n.heeding = 0.8, 0.5
+	n.run(3*time.Second, 0.4*capacity)
+	n.run(15*time.Second, 4*capacity)
+	held := n.run(5*time.Second, 4*capacity)
+	advice, level := n.operators[0].Advice(), n.operators[0].Level()
+	if t.Logf("%+v", held); advice < level/8 || held.lightRefused > 0 || held.ordered < 0.95*5*capacity {
+		t.Errorf("the advice is %.0f, and the door's level %.0f", advice, level)
+	}
+}
+
+func TestTheDoorShutsBeforeALaneRunsOutOfRoom(t *testing.T) {
+	const capacity = 30_000
+	for _, heeding := range []float64{0, 1} {
+		n := newNetwork(capacity)
+		n.makerShare, n.heeding, n.room = 0.8, heeding, 1.1*capacity
+		n.run(3*time.Second, 0.4*capacity)
+		if surge := n.run(10*time.Second, 2*capacity); surge.worstBacklog > float64(n.room) {
+			t.Errorf("with %v heeding: %+v", heeding, surge)
+		}
+	}
+}
+
+func TestThrottleHoldsEachAccountToTheAdvice(t *testing.T) {
+	random := rand.New(rand.NewPCG(7, 8))
+	var throttle Throttle
+	passed := map[uint64]int{}
+	for now := time.Duration(0); now < 10*time.Second; now += step {
+		for _, account := range []uint64{1, 2, 2, 2, 2, 2, 2, 2, 2, 1000 + uint64(now)} {
+			if r := request(random, account); throttle.Pass(now, 200, r.Account, &r.ID) {
+				passed[min(account, 3)]++
+			}
+		}
+	}
+	if passed[1] != 1000 || passed[2] < 2000 || passed[2] > 2060 || passed[3] != 1000 || len(throttle.paid) > 60 {
+		t.Fatalf("of 1,000, 8,000 and 1,000, %v passed, and %d accounts are remembered", passed, len(throttle.paid))
+	}
+}
