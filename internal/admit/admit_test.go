@@ -3,6 +3,7 @@ package admit
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -120,8 +121,11 @@ func (n *network) offer(count int, t *tally) (admitted int) {
 	}
 	requests = n.holdBack(requests, t)
 	votes := make([]int, len(requests))
+	frames := frames(requests)
 	for _, operator := range n.operators {
-		operator.Decide(n.now, requests)
+		for _, frame := range frames {
+			operator.Decide(n.now, frame)
+		}
 		for i := range requests {
 			if requests[i].Refusal == 0 {
 				votes[i]++
@@ -141,6 +145,37 @@ func (n *network) offer(count int, t *tally) (admitted int) {
 	t.offered += count
 	t.admitted += admitted
 	return admitted
+}
+
+const senders = 200 + 2*16
+
+// senderOf gives each of the busiest accounts a connection of its own, and has the
+// rest share some, the light ones apart.
+func senderOf(r Request) uint64 {
+	account := binary.BigEndian.Uint64(r.Account[:])
+	if account < 200 {
+		return account
+	}
+	return 200 + 16*min(account/50_001, 1) + account%16
+}
+
+// frames puts requests in the order of their senders, and returns each one's stretch.
+func frames(requests []Request) (frames [][]Request) {
+	var ends [senders]int
+	for _, r := range requests {
+		ends[senderOf(r)]++
+	}
+	mixed, start := slices.Clone(requests), 0
+	for sender, count := range ends {
+		if ends[sender], start = start, start+count; count > 0 {
+			frames = append(frames, requests[start-count:start])
+		}
+	}
+	for _, r := range mixed {
+		requests[ends[senderOf(r)]] = r
+		ends[senderOf(r)]++
+	}
+	return frames
 }
 
 func (n *network) order() (ordered float64) {
