@@ -1,23 +1,27 @@
-// Package admit decides which transactions an operator refuses under load.
+// Package admit decides which transactions are refused under load.
 //
-// Whatever one operator admits, all must order, so refusing helps only if all
-// operators refuse the same transactions. And it is cheap only if they keep
-// frames whole, since all later work is done once a frame. So a frame has two
-// scores, nearly the same everywhere: a fraction read from its first ID, times a
-// small constant for its light accounts, and times their mean rate for the rest.
-// What scores below the level is admitted. That holds every sender's accounts to
-// about "level" transactions a second, so the heaviest lose first.
+// Refusing is cheapest at the sender. So an operator advises a rate for each
+// account, and a client's Throttle holds back the rest.
 //
-// The level is AccountLimit until the feed falls behind. It then follows from
-// the feed's rate and the node's queues, and a Poll makes it the same at all operators.
+// The door refuses what comes all the same. Whatever one operator admits, all must
+// order, so that helps only if all refuse the same transactions. And it is cheap
+// only if they keep frames whole, since all later work is done once a frame. So a
+// frame has one score, nearly the same everywhere: its accounts' mean rate times a
+// fraction read from its first ID. What scores below the level is admitted. That
+// holds every sender's accounts to about "level" transactions a second, so the
+// heaviest lose first.
+//
+// The advice and the level are AccountLimit until the feed falls behind. They then
+// follow from the feed's rate and the node's queues, and a Poll makes the level the
+// same at all operators.
 //
 // The package has no clock or goroutine. A Controller is safe for concurrent use.
 package admit
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -77,79 +81,65 @@ func New(agree func(wish float32) float32) *Controller {
 // Decide sets the Refusal of each request of one frame. now is the time on a
 // monotonic clock.
 func (c *Controller) Decide(now time.Duration, requests []Request) {
-	if len(requests) == 0 {
-		return
-	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.meter.advance(now)
-	c.usages = slices.Grow(c.usages[:0], len(requests))
-	var usages [lookAhead]usage
-	for chunk := range slices.Chunk(requests, lookAhead) {
-		c.meter.look(chunk, &usages)
-		c.usages = append(c.usages, usages[:len(chunk)]...)
-	}
-	luck := fraction(&requests[0].ID)
-	heavy := c.weigh(requests, luck)
+	score := c.weigh(now, requests)
 	for i, account := range c.usages {
-		score := heavy
-		if account.light {
-			score = lightRate * luck
-		}
-		if requests[i].Refusal == 0 {
-			requests[i].Refusal = c.decide(score, account)
+		switch refusal := &requests[i].Refusal; {
+		case *refusal != 0:
+		case score >= c.level:
+			*refusal = protocol.CodeBusy
+		case account.fresh:
+			account.admit()
+			c.admitted++
 		}
 	}
 }
 
+// Note meters a frame that the node refuses for reasons of its own, so that it
+// goes on seeing the same offer as the others. It overwrites each Refusal.
+func (c *Controller) Note(now time.Duration, requests []Request) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.weigh(now, requests)
+}
+
 // weigh meters a frame and applies the limit on each account. It returns the score
-// of the other accounts that are not light.
+// of the rest.
 //
 // It does not count a repeat, or anyone who saw a transaction could use up its
 // account's allowance by replaying it.
-func (c *Controller) weigh(requests []Request, luck float32) float32 {
+func (c *Controller) weigh(now time.Duration, requests []Request) float32 {
+	c.meter.advance(now)
+	if c.usages = c.meter.look(c.usages[:0], requests); len(requests) == 0 {
+		return 0
+	}
+	luck := fraction(&requests[0].ID)
 	class := classOf(luck)
 	for i := range c.usages {
 		c.usages[i].lucky = c.usages[i].offered(class)
 	}
 	var rates, lucky, count float32
-	for i := range requests {
-		account := &c.usages[i]
+	var fresh uint32
+	for i, account := range c.usages {
 		if account.fresh {
 			account.offer(class)
 		}
-		rate := account.offered(0)
-		requests[i].Refusal, account.light = 0, rate <= lightRate
-		score := max(rate, lightRate) * fraction(&requests[i].ID)
-		if score >= AccountLimit {
+		rate := max(account.offered(0), lightRate)
+		score := rate * fraction(&requests[i].ID)
+		if requests[i].Refusal = 0; score >= AccountLimit || account.admitted() > hardLimit {
 			requests[i].Refusal = protocol.CodeRateLimited
 			continue
 		}
+		rates, lucky, count = rates+min(rate, AccountLimit), lucky+min(account.lucky, AccountLimit), count+1
 		if account.fresh {
-			c.adviser.scores.add(score)
-		}
-		if !account.light {
-			rates, lucky, count = rates+min(rate, AccountLimit), lucky+min(account.lucky, AccountLimit), count+1
+			c.adviser.scores.add(score, 1)
+			fresh++
 		}
 	}
-	return max(rates*luck, lucky/maxLuck) / max(count, 1)
-}
-
-func (c *Controller) decide(score float32, account usage) protocol.Code {
-	if account.admitted() > hardLimit {
-		return protocol.CodeRateLimited
-	}
-	if account.fresh {
-		c.scores.add(score)
-	}
-	if score >= c.level {
-		return protocol.CodeBusy
-	}
-	if account.fresh {
-		account.admit()
-		c.admitted++
-	}
-	return 0
+	score := max(rates*luck, lucky/maxLuck) / max(count, 1)
+	c.scores.add(score, fresh)
+	return score
 }
 
 // fraction reads a number in [0, 1) from the hash in id.
@@ -174,6 +164,9 @@ type Strain struct {
 	Busy float64
 	// Room is how many transactions may wait to be final. Zero means any number.
 	Room int
+	// Listed is how many its lane has ever taken, on a peer's word too. Zero means that
+	// it has no lane.
+	Listed uint64
 }
 
 // Interval is how often Observe must be called.
@@ -195,7 +188,7 @@ func (c *Controller) Observe(now time.Duration, load Load) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	offered := c.scores.roll(now)
-	rate := c.governor.step(sample{at: now, admitted: float64(c.admitted), Load: load}, offered, c.adviser.advice < AccountLimit)
+	rate := c.governor.step(sample{at: now, admitted: float64(cmp.Or(load.Listed, c.admitted)), own: float64(c.admitted), Load: load}, offered, c.adviser.advice < AccountLimit)
 	c.adviser.step(now, c.governor.aim, c.wish < AccountLimit)
 	share := min(rate/max(offered, 1), 1+ripple)
 	c.share = min(max(c.share+(share-c.share)*(1-decay(Interval, calming)), share*(1-ripple)), share*(1+ripple))

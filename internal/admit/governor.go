@@ -36,6 +36,9 @@ const (
 	surge = 1.25
 	// doubling is how long a node must have had room to try twice the known capacity.
 	doubling = 600 * time.Millisecond
+	// Past easyShare of its processors, a node tries at most nudge times the known capacity.
+	easyShare = 0.67
+	nudge     = 1.15
 	// patience is how long shedding may be needless before it ends, or useless
 	// before the wait is put down to something other than load.
 	patience = 1500 * time.Millisecond
@@ -58,10 +61,10 @@ var unlimited = math.Inf(1)
 
 type sample struct {
 	at time.Duration
-	// admitted counts what this operator has ever admitted, and done those of them
-	// that the watermark has passed. The feed's size would not do: it includes what
-	// only others admitted, and leaves out repeats and forgeries.
-	admitted, done float64
+	// admitted counts what this operator has ever listed, done those of them that the
+	// watermark has passed, and own those that its door let in. The feed's size would
+	// not do, since it leaves out forgeries.
+	admitted, done, own float64
 	Load
 }
 
@@ -114,6 +117,7 @@ type governor struct {
 	base    time.Duration // the recent mean of the lag that load does not cause
 
 	taking   float64 // the rate admitted lately
+	relaying float64 // the part of it that did not come through the door
 	carried  float64 // the feed's latest rate
 	capacity float64 // the rate that it has shown it can carry
 	peak     float64 // the best that it has carried while shedding
@@ -135,7 +139,9 @@ func (g *governor) step(latest sample, offered float64, advised bool) float64 {
 	var elapsed time.Duration
 	if len(g.samples) > 0 && latest.at > g.samples.last().at {
 		elapsed = latest.at - g.samples.last().at
-		g.taking += ((latest.admitted-g.samples.last().admitted)/elapsed.Seconds() - g.taking) * (1 - decay(elapsed, smoothing))
+		taken, own := latest.admitted-g.samples.last().admitted, latest.own-g.samples.last().own
+		g.taking += (taken/elapsed.Seconds() - g.taking) * (1 - decay(elapsed, smoothing))
+		g.relaying += ((taken-own)/elapsed.Seconds() - g.relaying) * (1 - decay(elapsed, window))
 	}
 	g.samples.add(latest)
 	latest.done = g.samples.admittedBy(latest.at - latest.Lag)
@@ -171,7 +177,7 @@ func (g *governor) step(latest sample, offered float64, advised bool) float64 {
 		g.room = 0
 	}
 	if g.shedding || g.roomy < latest.at {
-		g.aim = g.steadyRate(wait, elapsed)
+		g.aim = g.direct(g.steadyRate(wait, elapsed))
 	} else {
 		g.aim, g.trying = unlimited, 0
 	}
@@ -179,8 +185,11 @@ func (g *governor) step(latest sample, offered float64, advised bool) float64 {
 		g.shut, g.aim = latest.at, 0
 		return 0
 	}
-	return min(rate, fits)
+	return g.direct(min(rate, fits))
 }
+
+// direct returns what relays leave of a rate.
+func (g *governor) direct(rate float64) float64 { return max(rate-max(g.relaying, 0), rate*leastShare) }
 
 // steadyRate returns the rate to advise. Advice takes effect late, so it is corrected
 // and tries more far more gently than the door.
@@ -204,10 +213,10 @@ func (g *governor) fits(latest sample, backlog float64) float64 {
 }
 
 // trial returns the capacity to count on: more than is known while there is room,
-// but no more than would fill the processors.
+// but quickly only while the processors have plenty to spare.
 func (g *governor) trial() float64 {
 	hope := max(g.capacity, minRate) * (1 + math.Pow(g.room.Seconds()/doubling.Seconds(), 3))
-	return max(g.capacity, min(hope, g.taking/max(g.strain.Busy, 0.01)))
+	return min(hope, max(g.capacity*nudge, g.taking*easyShare/max(g.strain.Busy, 0.01)))
 }
 
 // wait returns the part of the lag that less load would take away.

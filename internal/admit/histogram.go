@@ -23,8 +23,8 @@ type histogram struct {
 	total  float64
 }
 
-func (h *histogram) add(score float32) {
-	h.counts[max(int(math.Float32bits(score)>>bucketShift)-firstBucket, 0)]++
+func (h *histogram) add(score float32, count uint32) {
+	h.counts[max(int(math.Float32bits(score)>>bucketShift)-firstBucket, 0)] += count
 }
 
 // roll folds the latest counts into the rates, and returns the total rate.

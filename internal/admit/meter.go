@@ -2,6 +2,7 @@ package admit
 
 import (
 	"hash/maphash"
+	"slices"
 	"time"
 )
 
@@ -70,24 +71,27 @@ type usage struct {
 	first, second *cell
 	// fresh is false if a table of recent IDs has the request's.
 	fresh bool
-	// The Controller sets these. lucky is the rate of earlier frames as lucky as this.
-	light bool
+	// The Controller sets lucky, to the rate of earlier frames as lucky as this.
 	lucky float32
 }
 
-// look fills in each request's usage. The table of IDs is read in a loop of its
+// look appends each request's usage. The table of IDs is read in a loop of its
 // own, so that the cache misses overlap.
-func (m *meter) look(requests []Request, usages *[lookAhead]usage) {
+func (m *meter) look(usages []usage, requests []Request) []usage {
 	var ids [lookAhead]uint64
-	for i := range requests {
-		hash := maphash.Bytes(m.seed, requests[i].Account[:])
-		usages[i] = usage{meter: m, first: &m.rows[0][hash%meterCells], second: &m.rows[1][hash>>32%meterCells]}
-		ids[i] = maphash.Bytes(m.seed, requests[i].ID[:])
+	for chunk := range slices.Chunk(requests, lookAhead) {
+		first := len(usages)
+		for i := range chunk {
+			hash := maphash.Bytes(m.seed, chunk[i].Account[:])
+			usages = append(usages, usage{meter: m, first: &m.rows[0][hash%meterCells], second: &m.rows[1][hash>>32%meterCells]})
+			ids[i] = maphash.Bytes(m.seed, chunk[i].ID[:])
+		}
+		for i, hash := range ids[:len(chunk)] {
+			slot, mark := &m.seen[hash%seenCells], uint32(hash>>32)
+			usages[first+i].fresh, *slot = *slot != mark, mark
+		}
 	}
-	for i, hash := range ids[:len(requests)] {
-		slot, mark := &m.seen[hash%seenCells], uint32(hash>>32)
-		usages[i].fresh, *slot = *slot != mark, mark
-	}
+	return usages
 }
 
 func (u usage) offer(class int) {

@@ -198,10 +198,15 @@ func (in *intake) admit(items []Item, now protocol.Stamp) {
 	}
 	in.requests = in.requests[:0]
 	for i := range items {
-		in.requests = append(in.requests, admit.Request{Account: items[i].Body.Account(), ID: items[i].ID, Refusal: protocol.CodeBehind})
+		in.requests = append(in.requests, admit.Request{Account: items[i].Body.Account(), ID: items[i].ID})
 	}
-	if in.server.backend.State().Behind == "" {
-		in.server.admission.Decide(time.Since(in.server.started), in.requests)
+	if since := time.Since(in.server.started); in.server.backend.State().Behind == "" {
+		in.server.admission.Decide(since, in.requests)
+	} else {
+		in.server.admission.Note(since, in.requests)
+		for i := range in.requests {
+			in.requests[i].Refusal = protocol.CodeBehind
+		}
 	}
 	for i := range items {
 		until := forever

@@ -62,7 +62,7 @@ func (b backend) Strain() admit.Strain {
 	})
 	disk := q.disk.wait(func(call func()) bool { env(b).Synced(call); return true })
 	blocks := time.Duration(q.blocks.Load())
-	return admit.Strain{Queueing: passes*(replica+max(disk-plainSync, 0)) + blocks, Busy: q.processors(), Room: b.replica.Room()}
+	return admit.Strain{Queueing: passes*(replica+max(disk-plainSync, 0)) + blocks, Busy: q.processors(), Room: b.replica.Room(), Listed: b.status.Load().Counts.Listed}
 }
 
 // processors returns the share of its processors that the process has used since the last call.
