@@ -29,6 +29,7 @@ type conduct struct {
 	deaf      bool          // stops reading
 	down      bool          // closes connections
 	pruned    bool
+	advice    float32                // sent with each heartbeat
 	headLag   protocol.Stamp         // by which its heartbeats trail
 	drip      bool                   // sends a page every 100 ms
 	tamper    func(*protocol.Proven) // changes receipts, pages and lookups
@@ -300,7 +301,7 @@ func (s *fakeSession) due(heartbeat bool) []protocol.Frame {
 	s.out = nil
 	if heartbeat {
 		now := protocol.StampOf(time.Now())
-		out = append(out, &protocol.Head{Size: s.edge.Size(), Time: now - conduct.headLag, Clock: now, Ready: true})
+		out = append(out, &protocol.Head{Size: s.edge.Size(), Time: now - conduct.headLag, Clock: now, Ready: true}, &protocol.Advice{Rate: conduct.advice})
 	}
 	if conduct.withhold {
 		return out

@@ -284,7 +284,7 @@ components:
           additionalProperties: {$ref: "#/components/schemas/Count"}
     Status:
       type: object
-      required: [version, network, serving, ready, clock, height, size, time, first, lag_ms, streams, account_allowance]
+      required: [version, network, serving, ready, clock, height, size, time, first, lag_ms, streams, account_allowance, account_advice]
       properties:
         version: {const: 1}
         network: {$ref: "#/components/schemas/Bytes32"}
@@ -299,6 +299,7 @@ components:
         lag_ms: {type: integer, description: How far the final time trails the clock. A follower reports 0.}
         streams: {type: integer}
         account_allowance: {type: number, description: Transactions a second that one account may send now.}
+        account_advice: {type: number, description: Transactions a second that one account is asked to keep to. It is under 20000 only in an overload.}
         node: {type: object, description: Details for people and tools. Its fields may change.}
     Error:
       type: object

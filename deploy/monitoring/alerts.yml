@@ -58,11 +58,11 @@ groups:
           description: "Someone may be planting cycles. Run tidewater audit."
 
       - alert: TidewaterShedding
-        expr: rate(tidewater_gateway_refusals_total{code="busy"}[1m]) / ignoring (code) rate(tidewater_gateway_transactions_total[1m]) > 0.01
+        expr: rate(tidewater_gateway_refusals_total{code="busy"}[1m]) / ignoring (code) rate(tidewater_gateway_transactions_total[1m]) > 0.01 or min_over_time(tidewater_gateway_account_advice[1m]) < 20000
         for: 2m
         labels: {severity: warn}
         annotations:
-          summary: "Over 1% of transactions are refused as busy."
+          summary: "Over 1% of transactions are refused as busy, or clients are asked to hold back."
           description: "The network is over its capacity. Look at the work by stage to see whether this node is the slow one."
 
       - alert: TidewaterLeadersChurn

@@ -91,6 +91,16 @@ tests:
         eval_time: 10m
         exp_samples: [{labels: '{instance="ill"}', value: 1}]
 
+  - name: Shedding by advice
+    interval: 30s
+    input_series:
+      - {series: 'tidewater_gateway_account_advice{instance="ill"}', values: '300x20'}
+      - {series: 'tidewater_gateway_account_advice{instance="well"}', values: '20000x20'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidewaterShedding",alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="ill"}', value: 1}]
+
   - name: LeadersChurn
     interval: 30s
     input_series:

@@ -28,7 +28,12 @@ type session struct {
 
 func connect(t testing.TB, network *sequencer) *session {
 	t.Helper()
-	socket, _, err := websocket.Dial(t.Context(), network.URL()+protocol.StreamPath, nil) //nolint:bodyclose // The library closes it.
+	return connectTo(t, network, "")
+}
+
+func connectTo(t testing.TB, network *sequencer, query string) *session {
+	t.Helper()
+	socket, _, err := websocket.Dial(t.Context(), network.URL()+protocol.StreamPath+query, nil) //nolint:bodyclose // The library closes it.
 	if err != nil {
 		t.Fatal(err)
 	}

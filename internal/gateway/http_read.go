@@ -27,6 +27,8 @@ type Status struct {
 	Streams         int64  `json:"streams"`
 	// AccountAllowance is how many transactions a second one account may send now.
 	AccountAllowance float64 `json:"account_allowance"`
+	// AccountAdvice is how many it is asked to keep to.
+	AccountAdvice float64 `json:"account_advice"`
 	// Node is what Config.Status gives.
 	Node any `json:"node,omitempty"`
 }
@@ -38,7 +40,8 @@ func (s *Server) getStatus(*http.Request) (any, error) {
 		Version: protocol.Version, Network: s.network,
 		Serving: serving, Ready: reason == "", Reason: reason, Clock: state.Clock,
 		Height: head.Height, Size: head.Size, Time: head.Time, First: s.archive.First(),
-		LagMilliseconds: state.Lag.Milliseconds(), Streams: s.streams.Load(), AccountAllowance: s.admission.Level(),
+		LagMilliseconds: state.Lag.Milliseconds(), Streams: s.streams.Load(),
+		AccountAllowance: s.admission.Level(), AccountAdvice: s.admission.Advice(),
 	}
 	if s.nodeStatus != nil {
 		status.Node = s.nodeStatus()
