@@ -50,6 +50,9 @@ type File interface {
 	// Sync makes the contents and the size durable. After a failure, nothing
 	// is known about earlier writes, even if a later Sync succeeds.
 	Sync() error
+	// Evict asks that the synced bytes below an offset above 0 be dropped from the
+	// page cache. It changes no contents.
+	Evict(below int64) error
 }
 
 // temporarySuffix ends the name of a file that Replace has not finished.

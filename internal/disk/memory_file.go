@@ -170,6 +170,8 @@ func (h *handle) Sync() error {
 	})
 }
 
+func (h *handle) Evict(int64) error { return nil }
+
 func (h *handle) Close() error {
 	return h.use(func() error {
 		h.process = -1

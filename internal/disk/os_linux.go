@@ -26,6 +26,10 @@ func (f osFile) Sync() error {
 	return err
 }
 
+func (f osFile) Evict(below int64) error {
+	return unix.Fadvise(int(f.Fd()), 0, below, unix.FADV_DONTNEED)
+}
+
 // blockSize is the unit of the counts. Bsize is only the best size for a transfer,
 // which on a volume that a container shares with its host can be 256 times that.
 func blockSize(stat *unix.Statfs_t) int64 { return int64(stat.Frsize) } //nolint:unconvert // 32 bits on some processors

@@ -27,11 +27,18 @@ type handle struct {
 }
 
 func (s *handles) readAt(base Loc, p []byte, offset int64) error {
+	return s.use(base, func(file disk.File) error {
+		_, err := file.ReadAt(p, offset)
+		return err
+	})
+}
+
+func (s *handles) use(base Loc, action func(disk.File) error) error {
 	h, err := s.acquire(base)
 	if err != nil {
 		return err
 	}
-	_, err = h.file.ReadAt(p, offset)
+	err = action(h.file)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h.release()

@@ -45,6 +45,7 @@ type Log struct {
 	writing sync.Mutex
 	tail    tail
 	witness disk.File
+	evictor evictor
 
 	pruning sync.Mutex
 }

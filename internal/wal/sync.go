@@ -36,6 +36,7 @@ func (l *Log) sync() (Loc, error) {
 	if err == nil {
 		// The witness is not synced: a stale one only claims too little.
 		_, err = l.witness.WriteAt(encodeWitness(end), 0)
+		l.evict(synced, end)
 	}
 
 	l.mu.Lock()
