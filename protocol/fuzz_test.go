@@ -3,6 +3,7 @@ package protocol
 import (
 	"bytes"
 	"encoding/json"
+	"slices"
 	"testing"
 )
 
@@ -38,7 +39,8 @@ func FuzzClientFrame(f *testing.F) {
 }
 
 func FuzzServerFrame(f *testing.F) {
-	for _, frame := range makeVectors().ServerFrames {
+	v := makeVectors()
+	for _, frame := range slices.Concat(v.ServerFrames, v.AdvisedFrames) {
 		f.Add(frame.Fields.(Frame).AppendFrame(nil))
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {

@@ -32,7 +32,10 @@ type vectors struct {
 	ClientFrames    []frameVector    `json:"client_frames"`
 	// ServerFrames are one stream, in order.
 	ServerFrames []frameVector `json:"server_frames"`
-	Codes        []codeVector  `json:"codes"`
+	// AdvisedFrames follow the Hello on a stream that asked for advice.
+	AdvisedFrames []frameVector `json:"advised_frames"`
+	InvalidAdvice []string      `json:"invalid_advice"`
+	Codes         []codeVector  `json:"codes"`
 }
 
 type txVector struct {
@@ -107,6 +110,9 @@ func makeVectors() *vectors {
 		&Hello{Version, v.Network}, &Head{9, 7, now, now + Second, true, false}, certificate, &Receipts{some},
 		&Page{Proven{certificate, entries[1:4], txs[1:4], span.ProveRange(1, 4)}},
 		&Refusals{[]Refusal{{entries[0].ID, CodeBusy}, {entries[2].ID, CodeExpired}}}, CodePruned.Err())
+	v.AdvisedFrames = frameVectors(&Head{9, 7, now, now + Second, true, true}, &Advice{1250.5}, &Advice{0.08}, &Advice{})
+	// Minus one, minus infinity, not a number, too short and too long.
+	v.InvalidAdvice = []string{"87bf800000", "87ff800000", "877fc00000", "873f8000", "873f80000000"}
 	for code := CodeMalformed; code.known(); code++ {
 		v.Codes = append(v.Codes, codeVector{int(code), code, code.Retry(), code.Final()})
 	}
@@ -185,9 +191,15 @@ func TestTheVectorsVerifyAsLabelled(t *testing.T) {
 		}
 	}
 	var decoder StreamDecoder
-	for i, c := range v.ServerFrames {
-		if got := must(decoder.Decode(must(hex.DecodeString(c.Bytes)))); !reflect.DeepEqual(got, made.ServerFrames[i].Fields) {
+	want := slices.Concat(made.ServerFrames, made.AdvisedFrames)
+	for i, c := range slices.Concat(v.ServerFrames, v.AdvisedFrames) {
+		if got := must(decoder.Decode(must(hex.DecodeString(c.Bytes)))); !reflect.DeepEqual(got, want[i].Fields) {
 			t.Errorf("%s decodes as %v", c.Kind, got)
+		}
+	}
+	for _, frame := range v.InvalidAdvice {
+		if got, err := decoder.Decode(must(hex.DecodeString(frame))); CodeOf(err) != CodeMalformed {
+			t.Errorf("%s decodes as %v, %v", frame, got, err)
 		}
 	}
 }

@@ -86,6 +86,11 @@ export class Reader {
     return numberAt(this.bytes(size), 0, size);
   }
 
+  float32(): number {
+    scratchBytes.set(this.bytes(4));
+    return scratch.getFloat32(0);
+  }
+
   stamp(): bigint {
     return bigintAt(this.bytes(8), 0);
   }

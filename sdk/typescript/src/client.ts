@@ -48,6 +48,8 @@ export interface NodeStatus {
   ready: boolean;
   /** The positions that it says are final. */
   size: number;
+  /** The transactions a second that it asks of each account in an overload. Infinity if it asks nothing, or its heartbeats have stopped. */
+  advice: number;
   /** It failed lately, and is asked for proofs last. */
   avoided: boolean;
   /** Why its last connection ended. */
@@ -101,6 +103,7 @@ export class Client {
   /**
    * Sends a transaction to every operator, and resolves with its verified receipt. Calls made together share a frame.
    * Submitting the same transaction again is always safe. After an error that is not `final` it may still be ordered.
+   * In an overload, what an account sends beyond the operators' advice is left out of the frame, and rejects with `busy`.
    */
   async submit(transaction: Transaction | Uint8Array, options: CallOptions = {}): Promise<Receipt> {
     if (transaction instanceof Uint8Array) transaction = Transaction.parse(this.genesis, transaction);
@@ -136,8 +139,9 @@ export class Client {
   }
 
   status(): NodeStatus[] {
-    return this.#nodes.links.map(({ url, head, avoidedUntil, problem }) => ({
-      url, connected: head !== undefined, ready: head?.ready ?? false, size: head?.size ?? 0, avoided: avoidedUntil > performance.now(), problem,
+    return this.#nodes.links.map(({ url, stream, head, advice, avoidedUntil, problem }) => ({
+      url, connected: head !== undefined, ready: head?.ready ?? false, size: head?.size ?? 0,
+      advice: stream?.speaking ? advice : Infinity, avoided: avoidedUntil > performance.now(), problem,
     }));
   }
 

@@ -9,7 +9,7 @@ export const MAX_FRAME_ITEMS = 4096;
 export const MAX_FRAME_BYTES = (1 << 20) - 6;
 
 const SUBMIT = 1, WATCH = 2, FOLLOW = 3;
-const HELLO = 128, CERTIFICATE = 129, RECEIPTS = 130, PAGE = 131, REFUSALS = 132, HEAD = 133, ERROR = 134;
+const HELLO = 128, CERTIFICATE = 129, RECEIPTS = 130, PAGE = 131, REFUSALS = 132, HEAD = 133, ERROR = 134, ADVICE = 135;
 
 export type ClientFrame = Uint8Array<ArrayBuffer>;
 
@@ -21,6 +21,8 @@ export interface Head {
   time: bigint;
   clock: bigint;
   ready: boolean;
+  /** The next comes in 1 s, and not in 250 ms. */
+  slow: boolean;
 }
 
 export type NodeFrame =
@@ -29,6 +31,7 @@ export type NodeFrame =
   | { kind: "certificate"; certificate: Certificate }
   | { kind: "receipts" | "page"; proven: Proven }
   | { kind: "refusals"; refusals: { id: string; code: ErrorCode }[] }
+  | { kind: "advice"; rate: number }
   | { kind: "error"; code: ErrorCode; message: string };
 
 function listFrame(start: number[], items: readonly Uint8Array[]): ClientFrame {
@@ -73,8 +76,15 @@ export class Decoder {
         return { kind: kind === PAGE ? "page" : "receipts", proven: readProven(this.genesis, this.#certificate, reader) };
       case REFUSALS:
         return { kind: "refusals", refusals: reader.list(() => ({ id: toHex(reader.bytes(32)), code: nodeCode(reader.number(1)) })) };
-      case HEAD:
-        return { kind: "head", height: reader.number(8), size: reader.number(8), time: reader.stamp(), clock: reader.stamp(), ready: (reader.number(1) & 1) === 1 };
+      case HEAD: {
+        const fields = { height: reader.number(8), size: reader.number(8), time: reader.stamp(), clock: reader.stamp() }, flags = reader.number(1);
+        return { kind: "head", ...fields, ready: (flags & 1) !== 0, slow: (flags & 2) !== 0 };
+      }
+      case ADVICE: {
+        const rate = reader.float32();
+        if (!(rate >= 0)) throw new TidewaterError("malformed", "an advised rate is negative or not a number");
+        return { kind: "advice", rate };
+      }
       case ERROR:
         return { kind: "error", code: nodeCode(reader.number(1)), message: new TextDecoder().decode(reader.bytes(reader.remaining)) };
       default:

@@ -14,6 +14,8 @@ export class Link {
   /** Set from the node's first Head until the connection ends. */
   stream: Stream | undefined;
   head: Head | undefined;
+  /** The transactions a second that it asks of each account, on this connection. */
+  advice = Infinity;
   /** The node's clock less this machine's. */
   clockOffsetMs = 0;
   /** How long connecting took, which stands in for distance. */
@@ -109,6 +111,15 @@ export class Nodes {
     return this.links.map(({ head }) => head?.size ?? 0).sort((a, b) => b - a)[this.faulty] ?? 0;
   }
 
+  /**
+   * The transactions a second to keep each account to, or infinity. Operators must be f+1 to lower it, so that liars
+   * cannot hold the client back. Relays come with no such bound, and must all agree.
+   */
+  advice(): number {
+    const rates = this.links.filter(({ stream }) => stream?.speaking).map(({ advice }) => advice).sort((a, b) => a - b || 0);
+    return rates.at(this.relayed ? -1 : this.faulty) ?? Infinity;
+  }
+
   /** Unix milliseconds by the nodes' median clock, or by this machine's while liars could hold the median. */
   now(): number {
     const offsets = this.links.filter(({ head }) => head?.ready).map((link) => link.clockOffsetMs).sort((a, b) => a - b);
@@ -134,6 +145,7 @@ export class Nodes {
       }
       stream?.close();
       link.stream = link.head = undefined;
+      link.advice = Infinity;
       listener.lost(link);
       if (performance.now() - began > LAST_REDIAL_MS) pause = FIRST_REDIAL_MS;
       await sleep(pause * (0.5 + Math.random() / 2), signal);
@@ -147,6 +159,8 @@ export class Nodes {
         link.stream = stream;
         link.head = frame;
         link.clockOffsetMs = Number(frame.clock / STAMPS_PER_MS) - Date.now();
+      } else if (frame.kind === "advice") {
+        link.advice = frame.rate || Infinity;
       } else {
         await listener.frame(link, frame);
       }

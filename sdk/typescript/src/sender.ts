@@ -3,6 +3,7 @@ import { type ErrorCode, TidewaterError } from "./errors.js";
 import { MAX_FRAME_BYTES, MAX_FRAME_ITEMS, type NodeFrame, submitFrame, watchFrame } from "./frames.js";
 import type { Link, Listener, Nodes } from "./nodes.js";
 import { openReceipts, type Receipt } from "./proof.js";
+import { Throttle } from "./throttle.js";
 import type { Transaction } from "./transaction.js";
 import { onAbort } from "./wait.js";
 
@@ -48,6 +49,7 @@ class Flight {
 export class Sender implements Listener {
   readonly #pending = new Map<string, Pending>();
   readonly #flights = new Set<Flight>();
+  readonly #throttle = new Throttle();
   #boarding: Flight | undefined;
   #lastFrameAt = -Infinity;
   readonly #timer = setInterval(() => { this.#sweep(); }, SWEEP_MS);
@@ -112,10 +114,23 @@ export class Sender implements Listener {
   #depart(flight: Flight): void {
     if (this.#boarding !== flight) return;
     this.#boarding = undefined;
+    this.#holdBack(flight);
     if (flight.pending.size === 0) return;
     this.#flights.add(flight);
     this.#send(flight, this.nodes.writable());
     this.#lastFrameAt = performance.now();
+  }
+
+  /** Ends the transactions of a new flight whose accounts are over the advice. */
+  #holdBack(flight: Flight): void {
+    const advice = this.nodes.advice(), now = Math.floor(performance.now());
+    if (advice === Infinity) return;
+    // They share one error, since taking a stack trace costs more than the rest of a refusal.
+    let error: TidewaterError | undefined;
+    for (const pending of flight.pending) {
+      if (this.#throttle.pass(now, advice, pending.transaction)) continue;
+      this.#reject(pending, (error ??= new TidewaterError("busy", "not sent, on the operators' advice")));
+    }
   }
 
   /** Makes an attempt, unless so few nodes would get it that all of them could be liars. */
@@ -204,8 +219,11 @@ export class Sender implements Listener {
   }
 
   #fail(pending: Pending, code: ErrorCode, message: string): void {
+    this.#reject(pending, new TidewaterError(code, message, { hearsay: true }));
+  }
+
+  #reject(pending: Pending, error: TidewaterError): void {
     this.#forget(pending);
-    const error = new TidewaterError(code, message, { hearsay: true });
     for (const caller of pending.callers) caller.reject(error);
   }
 

@@ -5,7 +5,9 @@ import type { Genesis } from "./genesis.js";
 import { MAX_NODE_FRAME, type Socket } from "./platform/socket.js";
 
 // Silence is counted in beats and not read off a clock, so that a busy or suspended program does not blame the node.
-const BEAT_MS = 500, SILENT_BEATS = 8;
+const BEAT_MS = 250, SILENT_BEATS = 16;
+/** A Head is due every beat, or every fourth if it says that it is slow. It stands until three have been missed. */
+const HEAD_BEATS = 3, SLOW_HEAD_BEATS = 12;
 // A browser cannot stop reading a WebSocket. Past this much unread, the connection is closed and what came is kept.
 const MAX_UNREAD_BYTES = 16 << 20, MAX_UNREAD_FRAMES = 16_384;
 const MAX_UNSENT_BYTES = 16 << 20;
@@ -20,16 +22,18 @@ export class Stream {
   readonly #unread: Uint8Array[] = [];
   #unreadBytes = 0;
   #silentBeats = 0;
+  #headBeatsLeft = -1;
   #failure: Error | undefined;
   #wake: (() => void) | undefined;
 
   constructor(private readonly genesis: Genesis, url: string) {
     this.#decoder = new Decoder(genesis);
-    this.#socket = openSocket(`${url.replace(/^http/, "ws")}/v1/stream`, {
+    this.#socket = openSocket(`${url.replace(/^http/, "ws")}/v1/stream?advice=1`, {
       message: (frame) => { this.#receive(frame); },
       closed: (cause) => { this.close(cause); },
     });
     this.#timer = setInterval(() => {
+      this.#headBeatsLeft--;
       if (++this.#silentBeats > SILENT_BEATS) this.close("the node is silent");
     }, BEAT_MS);
   }
@@ -48,14 +52,21 @@ export class Stream {
   /** Returns the next frame. It rejects once the connection has ended and all that came has been read. */
   async next(): Promise<NodeFrame> {
     for (;;) {
-      const frame = this.#unread.shift();
-      if (frame) {
-        this.#unreadBytes -= frame.length;
-        return this.#decoder.decode(frame);
+      const bytes = this.#unread.shift();
+      if (bytes) {
+        this.#unreadBytes -= bytes.length;
+        const frame = this.#decoder.decode(bytes);
+        if (frame.kind === "head") this.#headBeatsLeft = frame.slow ? SLOW_HEAD_BEATS : HEAD_BEATS;
+        return frame;
       }
       if (this.#failure) throw this.#failure;
       await new Promise<void>((resolve) => (this.#wake = resolve));
     }
+  }
+
+  /** The node's Heads are coming. */
+  get speaking(): boolean {
+    return !this.#failure && this.#headBeatsLeft >= 0;
   }
 
   get writable(): boolean {

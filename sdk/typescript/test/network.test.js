@@ -7,7 +7,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Client, Genesis, Key, Transaction, verifyReceipt } from "../dist/index.js";
 import { eventually, HANG_MS, Localnet } from "./support/network.js";
 
-const SUBMIT = 1, WATCH = 2, FOLLOW = 3, HELLO = 128, CERTIFICATE = 129, RECEIPTS = 130, PAGE = 131, REFUSALS = 132, HEAD = 133, ERROR = 134;
+const SUBMIT = 1, WATCH = 2, FOLLOW = 3, HELLO = 128, CERTIFICATE = 129, RECEIPTS = 130, PAGE = 131, REFUSALS = 132, HEAD = 133, ERROR = 134, ADVICE = 135;
 const BAD_SIGNATURE = 5, BUSY = 8, PRUNED = 12;
 
 const test = (name, body) => nodeTest(name, { timeout: HANG_MS }, body);
@@ -68,6 +68,33 @@ function corrupt(proxies, count, kind, change) {
     };
   }
   return liars;
+}
+
+/** Makes each proxy advise its rate in place of the operator, if the client asked, and waits until the client has heard. */
+async function advise(client, proxies, rates) {
+  for (const [index, rate] of rates.entries()) {
+    const advice = Buffer.of(ADVICE, 0, 0, 0, 0);
+    advice.writeFloatBE(rate, 1);
+    proxies[index].toClient = (frame, { url }) => (frame[0] === ADVICE ? [] : frame[0] === HEAD && url.endsWith("?advice=1") ? [frame, advice] : [frame]);
+  }
+  await hear(client, rates);
+}
+
+const hear = (client, rates) => eventually("the advice is heard", () => rates.every((rate, index) => client.status()[index].advice === (Math.fround(rate) || Infinity)));
+
+/** Submits one frame's worth while the client hears `rates`, and returns those that were not held back. They must be ordered. */
+async function passed(client, rates, transactions) {
+  await hear(client, rates);
+  const receipts = await Promise.all(transactions.map((transaction) => client.submit(transaction).catch(({ code, retry, final, message }) => {
+    assert.deepEqual([code, retry, final, message], ["busy", true, false, "busy: not sent, on the operators' advice"]);
+  })));
+  return transactions.filter((_, index) => receipts[index]);
+}
+
+/** A hundred transactions of an account that has sent nothing yet. */
+function hundred(client) {
+  const account = Key.generate();
+  return Promise.all(Array.from({ length: 100 }, () => client.sign(account, "quote", { lifetimeMs: 25_000 })));
 }
 
 test("a receipt verifies in Go, and Go's keys, transactions and receipts work here", async (t) => {
@@ -189,6 +216,65 @@ test("a relay forwards, and a silent one is passed over", async (t) => {
   const { entry } = await submitOne(client);
   assert.deepEqual(relays.map((relay) => sentOf(relay, SUBMIT)[0][1]), [3, 3]);
   assert.equal((await readFeed(client, entry.position, entry.position + 1))[0].id, entry.id);
+});
+
+test("the second lowest advice holds back the heavy account alone, and one operator's holds back nothing", async (t) => {
+  const { client, proxies } = await connectByProxy(t), heavy = await hundred(client), light = await sign(client, 2);
+  const rates = [0, 40, 1000, 0.001, 0];
+  await advise(client, proxies, rates);
+  // A quarter of a second's worth may go at once.
+  const sent = [...heavy.slice(0, 11), ...light];
+  assert.deepEqual(await passed(client, rates, [...heavy, ...light]), sent);
+  await eventually("all have the frame", () => proxies.every((proxy) => sentOf(proxy, SUBMIT).length > 0));
+  for (const frame of proxies.flatMap((proxy) => sentOf(proxy, SUBMIT))) assert.deepEqual(frame.subarray(6), Buffer.concat(sent.map(({ bytes }) => bytes)));
+
+  const lone = [0, 0, 0, 0.001, 0];
+  await advise(client, proxies, lone);
+  assert.deepEqual(await passed(client, lone, heavy), heavy);
+});
+
+test("what is held back is never sent, and takes no room", async (t) => {
+  const { client, proxies } = await connectByProxy(t, { maxPending: 100 }), rates = Array(5).fill(1e-30), transactions = await hundred(client);
+  await advise(client, proxies, rates);
+  for (let round = 0; round < 2; round++) assert.deepEqual(await passed(client, rates, transactions), []);
+  await advise(client, proxies, Array(5).fill(0));
+  const { entry } = await submitOne(client);
+  for (const frame of proxies.flatMap((proxy) => sentOf(proxy, SUBMIT))) assert.equal(Transaction.parse(client.genesis, frame.subarray(6)).id, entry.id);
+});
+
+test("advice lapses with its operator's heartbeats, and with its connection", async (t) => {
+  const { client, proxies } = await connectByProxy(t), rates = [40, 40, 0, 0, 0], lapsed = [0, 40, 0, 0, 0];
+  await advise(client, proxies, rates);
+  // Other frames keep the connection up.
+  proxies[0].toClient = (frame) => [frame[0] === HEAD ? refusal("00".repeat(32), BUSY) : frame];
+  assert.equal((await passed(client, lapsed, await hundred(client))).length, 100);
+  assert.ok(client.status()[0].connected);
+
+  proxies[0].toClient = (frame) => (frame[0] === ADVICE ? [] : [frame]);
+  assert.equal((await passed(client, rates, await hundred(client))).length, 11);
+  proxies[0].cut();
+  await eventually("it is back", () => client.status()[0].problem && client.status()[0].connected);
+  assert.equal((await passed(client, lapsed, await hundred(client))).length, 100);
+});
+
+test("advice still holds after the program has been too busy to read heartbeats", async (t) => {
+  const { client, proxies } = await connectByProxy(t), rates = Array(5).fill(40), transactions = await hundred(client);
+  await advise(client, proxies, rates);
+  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1500);
+  assert.equal((await passed(client, [], transactions)).length, 11);
+});
+
+test("relays must all advise, and the highest counts", async (t) => {
+  const { proxies } = await network.proxied(t);
+  const client = await connect(t, network.file, { relays: proxies.slice(0, 4).map(({ url }) => url) });
+  // One that is out of reach has no say.
+  proxies[3].down = true;
+  proxies[3].cut();
+  await eventually("it is gone", () => !client.status()[3].connected);
+  for (const [rates, count] of [[[40, 40, 0], 100], [[40, 80, 40], 21]]) {
+    await advise(client, proxies, rates);
+    assert.equal((await passed(client, rates, await hundred(client))).length, count);
+  }
 });
 
 test("lookups pass over false answers", async (t) => {

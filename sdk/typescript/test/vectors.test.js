@@ -21,7 +21,7 @@ function decode(bytes, certificate = fromHex(serverFrame("Certificate").bytes)) 
 
 test("every section of the vectors is known here", () => {
   assert.deepEqual(Object.keys(vectors), ["genesis", "network", "transactions", "invalid_transactions", "signatures", "leaves", "roots",
-    "statement", "receipts", "invalid_receipts", "client_frames", "server_frames", "codes"]);
+    "statement", "receipts", "invalid_receipts", "client_frames", "server_frames", "advised_frames", "invalid_advice", "codes"]);
 });
 
 test("the network ID, with and without defaults", () => {
@@ -132,7 +132,7 @@ test("a node's frames", async () => {
   const checks = {
     Hello: (frame, want) => assert.deepEqual(frame, { kind: "hello", version: want.Version, network: want.Network }),
     Head: (frame, want) => assert.deepEqual(frame,
-      { kind: "head", height: want.Height, size: want.Size, time: BigInt(want.Time), clock: BigInt(want.Clock), ready: want.Ready }),
+      { kind: "head", height: want.Height, size: want.Size, time: BigInt(want.Time), clock: BigInt(want.Clock), ready: want.Ready, slow: want.Slow }),
     Certificate: (frame, want) => assert.deepEqual(frame.certificate, want),
     Receipts: async (frame) => assert.deepEqual(await openReceipts(genesis, frame.proven, () => true), vectors.receipts),
     Page: async (frame, want) => {
@@ -142,9 +142,11 @@ test("a node's frames", async () => {
       for (const from of [0, 2]) await assert.rejects(openPage(genesis, frame.proven, from), { code: "bad_proof" });
     },
     Refusals: (frame, want) => assert.deepEqual(frame.refusals, want.Items.map(({ ID, Code }) => ({ id: ID, code: Code }))),
+    Advice: (frame, want) => assert.deepEqual(frame, { kind: "advice", rate: Math.fround(want.Rate) }),
     Error: (frame, want) => assert.deepEqual(frame, { kind: "error", ...want }),
   };
-  for (const { kind, bytes, fields } of vectors.server_frames) await checks[kind](decode(fromHex(bytes)), fields);
+  for (const { kind, bytes, fields } of [...vectors.server_frames, ...vectors.advised_frames]) await checks[kind](decode(fromHex(bytes)), fields);
+  for (const bytes of vectors.invalid_advice) assert.throws(() => decode(fromHex(bytes)), { code: "malformed" }, bytes);
 });
 
 test("error codes", () => {

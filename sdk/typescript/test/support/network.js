@@ -78,7 +78,7 @@ export class Localnet {
 class Proxy {
   /** Every frame that clients sent. */
   received = [];
-  /** Each turns a frame into those to pass on. `connection` is scratch space, with `reply` to answer the client. */
+  /** Each turns a frame into those to pass on. `connection` is scratch space, with the client's `url`, and `reply` to answer it. */
   toNode = (frame) => [frame];
   toClient = (frame) => [frame];
   /** Turns the status and body of an HTTP answer into those to pass on. */
@@ -98,14 +98,14 @@ class Proxy {
       }
     });
     proxy.sockets = new WebSocketServer({ server: proxy.server, verifyClient: () => !proxy.down });
-    proxy.sockets.on("connection", (client) => proxy.#join(client, new WebSocket(`${target.replace("http", "ws")}/v1/stream`)));
+    proxy.sockets.on("connection", (client, { url }) => proxy.#join(client, new WebSocket(target.replace("http", "ws") + url), url));
     await once(proxy.server.listen(0, "127.0.0.1"), "listening");
     proxy.url = `http://127.0.0.1:${proxy.server.address().port}`;
     return proxy;
   }
 
-  #join(client, node) {
-    const connection = { reply: (frame) => client.send(frame) };
+  #join(client, node, url) {
+    const connection = { url, reply: (frame) => client.send(frame) };
     client.on("message", (frame) => {
       this.received.push(frame);
       for (const passed of this.toNode(frame, connection)) node.send(passed);

@@ -1,0 +1,24 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Throttle } from "../dist/throttle.js";
+
+/** As much of a transaction as the throttle reads. `lot` is from 0 to 255. */
+const from = (account, lot = 0) => ({ account: Uint8Array.of(account), id: lot.toString(16).padStart(58, "0").padEnd(64, "0") });
+const count = (length, passes) => Array.from({ length }, (_, index) => passes(index)).filter(Boolean).length;
+
+test("an account gets the advised rate and one burst, and a light one beside it loses nothing", () => {
+  const throttle = new Throttle();
+  let light = 0;
+  const heavy = count(10_000, (now) => {
+    if (now % 50 === 0) light += throttle.pass(now, 40, from(2));
+    return throttle.pass(now, 40, from(1));
+  });
+  assert.deepEqual([heavy, light], [410, 200]);
+  assert.equal(count(100, () => throttle.pass(60_000, 40, from(1))), 11, "a long rest earns one burst");
+});
+
+test("below 8 a second, each account is kept to 8 and those draw lots", () => {
+  const throttle = new Throttle();
+  assert.equal(count(256, (index) => throttle.pass(0, 2, from(index, index))), 64);
+  assert.equal(count(10_000, (now) => throttle.pass(1000 + now, 2, from(1))), 82);
+});
