@@ -125,12 +125,14 @@ export class Sender implements Listener {
   #holdBack(flight: Flight): void {
     const advice = this.nodes.advice(), now = Math.floor(performance.now());
     if (advice === Infinity) return;
-    // They share one error, since taking a stack trace costs more than the rest of a refusal.
-    let error: TidewaterError | undefined;
-    for (const pending of flight.pending) {
-      if (this.#throttle.pass(now, advice, pending.transaction)) continue;
-      this.#reject(pending, (error ??= new TidewaterError("busy", "not sent, on the operators' advice")));
-    }
+    const held = [...flight.pending].filter(({ transaction }) => !this.#throttle.pass(now, advice, transaction));
+    if (held.length === 0) return;
+    for (const pending of held) this.#forget(pending);
+    // The event loop turns first. A caller that retries at once would otherwise starve it, and never hear the advice lifted.
+    setTimeout(() => {
+      const error = new TidewaterError("busy", "not sent, on the operators' advice");
+      for (const { callers } of held) for (const caller of callers) caller.reject(error);
+    });
   }
 
   /** Makes an attempt, unless so few nodes would get it that all of them could be liars. */
@@ -219,11 +221,8 @@ export class Sender implements Listener {
   }
 
   #fail(pending: Pending, code: ErrorCode, message: string): void {
-    this.#reject(pending, new TidewaterError(code, message, { hearsay: true }));
-  }
-
-  #reject(pending: Pending, error: TidewaterError): void {
     this.#forget(pending);
+    const error = new TidewaterError(code, message, { hearsay: true });
     for (const caller of pending.callers) caller.reject(error);
   }
 

@@ -264,6 +264,20 @@ test("advice still holds after the program has been too busy to read heartbeats"
   assert.equal((await passed(client, [], transactions)).length, 11);
 });
 
+test("a caller that retries without a pause lets the client hear that the advice is lifted", async (t) => {
+  const { client, proxies } = await connectByProxy(t), [transaction] = await sign(client, 1);
+  await advise(client, proxies, Array(5).fill(1e-30));
+  const lifted = advise(client, proxies, Array(5).fill(0));
+  for (let receipt; !receipt;) {
+    let turned = false;
+    setTimeout(() => (turned = true));
+    receipt = await client.submit(transaction).catch(({ code }) => {
+      assert.deepEqual([code, turned], ["busy", true]);
+    });
+  }
+  await lifted;
+});
+
 test("relays must all advise, and the highest counts", async (t) => {
   const { proxies } = await network.proxied(t);
   const client = await connect(t, network.file, { relays: proxies.slice(0, 4).map(({ url }) => url) });
