@@ -16,6 +16,9 @@ const (
 	// more slowly.
 	firstRetry = 100 * time.Millisecond
 	lastRetry  = 800 * time.Millisecond
+	// A lane that keeps growing is likely to bring what a block needs, but may be on
+	// another branch. It is trusted to for longPatience.
+	longPatience = 250 * time.Millisecond
 	// needLasts is how long a need stands unless it is stated again.
 	needLasts = time.Second
 	// blockFirst is how many turns a lane's gap yields to what a block needs.
@@ -40,6 +43,7 @@ type fetch struct {
 	missing      protocol.Hash
 	holder       int
 	neededAt     time.Duration
+	blockedAt    time.Duration // when the lane last began to hold up a block
 
 	from  uint64        // the first height that was missing at the last look
 	due   time.Duration // when to ask for it
@@ -48,7 +52,9 @@ type fetch struct {
 
 func (l *Lanes) need(lane int, base, height uint64, hash protocol.Hash, holder int) {
 	f := &l.chains[lane].fetch
-	if l.blocked(lane) && f.needed < height && l.now.Since-f.neededAt < firstRetry {
+	if !l.blocked(lane) {
+		f.blockedAt = l.now.Since
+	} else if f.needed < height && l.now.Since-f.neededAt < firstRetry {
 		return // an earlier block's need comes first
 	}
 	f.base, f.needed, f.missing, f.holder, f.neededAt = base, height, hash, holder, l.now.Since
@@ -154,7 +160,7 @@ func (l *Lanes) due(f *fetch, want Request) bool {
 		f.from, f.tries = 0, 0
 		return false
 	}
-	if want.From != f.from {
+	if overdue := want.Blocking && l.now.Since-f.blockedAt > longPatience; want.From != f.from && (f.tries > 0 || !overdue) {
 		// After a fetch that helped, the rest is unlikely to come by itself.
 		if f.due = l.now.Since; f.tries == 0 {
 			f.due += patience

@@ -118,3 +118,43 @@ func TestEveryPeerAskedForABlocksSegmentsIsAskedForWhatFollows(t *testing.T) {
 		t.Errorf("asked %v, and beyond the block %v", asked, askedAhead)
 	}
 }
+
+// Each segment of the old chain once put the request off again, so one liar could
+// keep any voter from voting for as long as it liked.
+func TestALaneThatGrowsOnAnotherBranchDoesNotPutOffWhatABlockNeeds(t *testing.T) {
+	holder, asker := newWorld(t), newWorld(t)
+	parent := tips(asker.round(nothing, all...))
+	holder.pass(time.Hour)
+	cut := slices.Clone(parent)
+	cut[1] = tips(holder.round(nothing, 1))[1]
+	for asker.lanes.Check(parent, cut, 2) != consensus.Valid {
+		if asker.now.Since > 400*time.Millisecond {
+			t.Fatal("the lane's restart was never fetched")
+		}
+		asker.round(nothing, all...)
+		for _, request := range asker.lanes.Requests() {
+			for s := range holder.lanes.Answer(request) {
+				asker.lanes.Add(s)
+			}
+		}
+	}
+}
+
+func TestALaneThatOnlyTrailsTheBlocksIsNotFetched(t *testing.T) {
+	w := newWorld(t)
+	var rounds [][]*Segment
+	for i := range 100 {
+		rounds = append(rounds, w.round(nothing, 0, 2, 3, 4))
+		const trails = 5
+		if i < trails {
+			continue
+		}
+		w.lanes.Add(rounds[i-trails][1])
+		if w.lanes.Check(tips(rounds[i-trails]), tips(rounds[i-trails+1]), 2) != consensus.Wait {
+			t.Fatal("the block was meant to wait")
+		}
+		if requests := w.lanes.Requests(); len(requests) > 0 {
+			t.Fatalf("round %d asks %+v", i, requests)
+		}
+	}
+}
