@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"sync"
@@ -47,7 +48,7 @@ func (l *link) connect(ctx context.Context) (*stream, error) {
 	opening, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
 	//nolint:bodyclose // The library closes the body.
-	socket, _, err := websocket.Dial(opening, url, &websocket.DialOptions{HTTPClient: httpClient(transport)})
+	socket, _, err := websocket.Dial(opening, url, &websocket.DialOptions{HTTPClient: httpClient(upgrader{transport})})
 	if err != nil {
 		if network, ok := errors.AsType[*net.OpError](err); ok {
 			return nil, network
@@ -62,6 +63,24 @@ func (l *link) connect(ctx context.Context) (*stream, error) {
 		return nil, err
 	}
 	return s, nil
+}
+
+// upgrader reads an upgraded connection through cork.Read. The stream's own cork
+// lies under TLS, which has its own way to say that the other end has closed.
+type upgrader struct{ *http.Transport }
+
+type upgraded struct{ io.ReadWriteCloser }
+
+func (u upgraded) Read(b []byte) (int, error) { return cork.Read(u.ReadWriteCloser, b) }
+
+func (u upgrader) RoundTrip(request *http.Request) (*http.Response, error) {
+	response, err := u.Transport.RoundTrip(request)
+	if err == nil && response.StatusCode == http.StatusSwitchingProtocols {
+		if conn, ok := response.Body.(io.ReadWriteCloser); ok {
+			response.Body = upgraded{conn}
+		}
+	}
+	return response, err
 }
 
 func (s *stream) greet(ctx context.Context) error {
@@ -154,7 +173,7 @@ type forgeryError struct{ cause error }
 func (e forgeryError) Error() string { return "the node sent an invalid answer: " + e.cause.Error() }
 
 // httpClient follows no redirect: a node must not choose whom its clients call.
-func httpClient(transport *http.Transport) *http.Client {
+func httpClient(transport http.RoundTripper) *http.Client {
 	return &http.Client{
 		Transport:     transport,
 		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },

@@ -26,7 +26,12 @@ func loneLink(t *testing.T, url string, config Config) *link {
 }
 
 func TestAConnectionCutInAMessageIsNoForgery(t *testing.T) {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	t.Run("plain", func(t *testing.T) { cutInAMessage(t, httptest.NewServer) })
+	t.Run("TLS", func(t *testing.T) { cutInAMessage(t, httptest.NewTLSServer) })
+}
+
+func cutInAMessage(t *testing.T, serve func(http.Handler) *httptest.Server) {
+	server := serve(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		socket, err := websocket.Accept(w, r, nil)
 		if err != nil {
 			return
@@ -39,7 +44,7 @@ func TestAConnectionCutInAMessageIsNoForgery(t *testing.T) {
 		}
 	}))
 	defer server.Close()
-	s, err := loneLink(t, server.URL, Config{}).connect(t.Context())
+	s, err := loneLink(t, server.URL, Config{TLS: server.Client().Transport.(*http.Transport).TLSClientConfig}).connect(t.Context())
 	if err != nil {
 		t.Fatal(err)
 	}

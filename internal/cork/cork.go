@@ -47,10 +47,12 @@ func (c *Conn) Uncork() error {
 
 var errHungUp = errors.New("the other end closed the connection")
 
+func (c *Conn) Read(b []byte) (int, error) { return Read(c.Conn, b) }
+
 // Read never returns io.EOF, which the WebSocket library would pass on as the
 // end of a message even if the rest of that message never came.
-func (c *Conn) Read(b []byte) (int, error) {
-	n, err := c.Conn.Read(b)
+func Read(r io.Reader, b []byte) (int, error) {
+	n, err := r.Read(b)
 	if errors.Is(err, io.EOF) {
 		err = errHungUp
 	}
