@@ -18,7 +18,7 @@ var (
 	repeatAllowance = allowance{perSecond: 1 << 13, burst: 1 << 14}
 )
 
-// asks remembers what has been asked for. A run's record starts afresh after giveUp.
+// asks remembers what waiting segments have asked for. A run's record starts afresh after giveUp.
 type asks struct {
 	young, older map[pool.Key]ask
 	turned       time.Duration
@@ -29,8 +29,8 @@ type asks struct {
 
 type ask struct {
 	since  time.Duration
-	bodies int      // how many requests for them were sent
-	first  int      // to whom the first went
+	bodies bool     // were asked for
+	holder int      // of whom
 	refs   pool.Set // who was asked for references
 }
 
@@ -52,25 +52,24 @@ func (a *asks) of(key pool.Key, now time.Duration) (record ask, asked bool) {
 	return record, asked
 }
 
-// noteBodies records a request for a run's bodies.
-func (a *asks) noteBodies(key pool.Key, of int, now time.Duration) {
+// askBodies reports whether no waiting segment has asked for a run's bodies, and if so records that one does.
+func (a *asks) askBodies(key pool.Key, of int, now time.Duration) bool {
 	record, _ := a.of(key, now)
-	if record.bodies++; record.bodies == 1 {
-		record.first = of
-	} else {
-		a.repeats.take(repeatAllowance, now, key.Count())
+	if record.bodies {
+		return false
 	}
+	record.bodies, record.holder = true, of
 	a.young[key] = record
+	return true
 }
 
-// mayAskBodies returns how many peers may now be asked for a run's bodies. While the ration
-// is gone and the feed is late, the requests for one run may double every longGrace.
-func (r *Replica) mayAskBodies(key pool.Key) int {
+// mayAsk returns how many peers may now be asked for the bodies of a run that waits to be relayed.
+// While the ration is gone and the feed is late, the requests for one run may double every longGrace.
+func (r *Replica) mayAsk(next *relayed) int {
 	if !r.asks.repeats.dry(r.now.Since) || r.secondRoutes() {
 		return r.Genesis.N()
 	}
-	record, _ := r.asks.of(key, r.now.Since)
-	return max(1<<((r.now.Since-record.since)/longGrace)-record.bodies, 0)
+	return max(1<<(time.Duration(next.tries)*relayRetry/longGrace)-next.requests, 0)
 }
 
 // askRefs reports whether to ask a peer that named a run for its references, and if so records it.
@@ -78,7 +77,7 @@ func (r *Replica) mayAskBodies(key pool.Key) int {
 func (r *Replica) askRefs(key pool.Key, of int) bool {
 	a, now := &r.asks, r.now.Since
 	record, _ := a.of(key, now)
-	if record.bodies > 0 && record.first == of {
+	if record.bodies && record.holder == of {
 		return false
 	}
 	if !a.refs[of].take(askAllowance, now, key.Count()*len(protocol.Ref{})) && record.refs.Len() > r.Genesis.F() {

@@ -74,6 +74,27 @@ func TestLiarsCannotSlowRelaysByUsingUpTheRationWhileTheFeedIsPrompt(t *testing.
 	}
 }
 
+// A flood of references uses up the ration, and that once put off the muting of its lane.
+func TestALaneThatWithholdsIsMutedAsSoonWithTheRationGone(t *testing.T) {
+	b := newBench(t)
+	b.own.rejoined, b.now.InStep, b.now.Clock = true, true, protocol.Second
+	b.asks.repeats.dryUntil = time.Hour
+	for frame := range 2 * withheldAllowance.burst / pool.MaxRun {
+		items := make([]pool.Item, pool.MaxRun)
+		for i := range items {
+			binary.BigEndian.PutUint64(items[i].Ref[24:], uint64(frame<<16+i))
+		}
+		b.noteEntry(1, lane.Entry{Run: b.pool.Resolve(pool.MentionOf(items))})
+	}
+	for try := range time.Duration(withheldAfter + 1) {
+		b.now.Since = grace + try*relayRetry
+		b.chaseRelays()
+	}
+	if !b.lanes.Muted(1) {
+		t.Error("the lane is not muted")
+	}
+}
+
 func TestASegmentDeepInTheQueueIsStoredByTheNextTick(t *testing.T) {
 	b := newBench(t)
 	writer, made := lane.NewWriter(b.Genesis, 1, keyOf(1)), pool.New()

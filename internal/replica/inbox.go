@@ -199,10 +199,7 @@ func (r *Replica) askFor(from int, w *waiting) {
 		if run != nil {
 			return run
 		}
-		if record, _ := r.asks.of(m.Key, r.now.Since); bodies && record.bodies == 0 {
-			r.asks.noteBodies(m.Key, from, r.now.Since)
-			runs = append(runs, m)
-		} else if !bodies && r.askRefs(m.Key, from) {
+		if bodies && r.asks.askBodies(m.Key, from, r.now.Since) || !bodies && r.askRefs(m.Key, from) {
 			runs = append(runs, m)
 		}
 		return nil

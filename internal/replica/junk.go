@@ -15,7 +15,7 @@ const (
 	inspectEvery = 256
 	// A forgery costs as much of an allowance to relay as forgeryCost good transactions.
 	forgeryCost = 16
-	// A run whose bodies have not come after this many requests is withheld.
+	// A run whose bodies have not come after this many tries is withheld.
 	withheldAfter = 5
 )
 

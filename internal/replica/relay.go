@@ -46,6 +46,7 @@ type relayed struct {
 	stamp       protocol.Stamp // in that lane
 	due         time.Duration
 	asked       pool.Set
+	requests    int // for its bodies so far
 }
 
 // forget empties the queues.
@@ -167,10 +168,10 @@ func (r *Replica) chaseRelays() {
 				r.relay.queued[next.lane]--
 				continue
 			}
-			if whole || r.askHolders(&next, wants) {
-				next.tries++
+			if !whole {
+				r.askHolders(&next, wants)
 			}
-			next.due = r.now.Since + relayRetry
+			next.tries, next.due = next.tries+1, r.now.Since+relayRetry
 			r.relay.again = append(r.relay.again, next)
 		}
 	}
@@ -179,22 +180,24 @@ func (r *Replica) chaseRelays() {
 	}
 }
 
-// askHolders adds requests for a run's bodies to wants, and reports whether it could.
-func (r *Replica) askHolders(next *relayed, wants map[int][]pool.Mention) bool {
+// askHolders adds requests for a run's bodies to wants.
+func (r *Replica) askHolders(next *relayed, wants map[int][]pool.Mention) {
 	run := next.run
-	most := r.mayAskBodies(run.Key())
-	if most == 0 {
-		return false
+	if next.tries == 0 {
+		if record, _ := r.asks.of(run.Key(), r.now.Since); record.bodies {
+			next.requests++
+		}
 	}
 	// After an outage the lister may not be up yet.
 	if next.tries == withheldAfter && run.Listers.Len() <= r.Genesis.F() && !r.resuming() {
 		r.blame(next.asked, run)
 	}
-	for _, holder := range r.holders(next, most) {
-		r.asks.noteBodies(run.Key(), holder, r.now.Since)
+	for _, holder := range r.holders(next, r.mayAsk(next)) {
+		if next.requests++; next.requests > 1 {
+			r.asks.repeats.take(repeatAllowance, r.now.Since, len(run.Txs))
+		}
 		wants[holder] = append(wants[holder], run.Name())
 	}
-	return true
 }
 
 // holders picks up to most peers to ask for a run's bodies. Liars could each list it and keep
@@ -208,7 +211,7 @@ func (r *Replica) holders(next *relayed, most int) (holders []int) {
 			holders = append(holders, holder)
 		}
 	}
-	if holders == nil {
+	if holders == nil && most > 0 {
 		holders = append(holders, r.nthLister(listers, next.lane, next.tries))
 	}
 	return holders
