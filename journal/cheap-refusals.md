@@ -47,6 +47,9 @@ references put off the muting of its lane. I blamed it for the result below, and
 liars as soon as they did. But the lying leader used to fall behind, apparently from serving wants, and lose its view 0.6 s later. Now it often lasts 3 to 5 s, and its cuts force
 its muted lane in. The shelf alone (14837ff) has that effect.
 
+Counting a muted leader as silent (0aabe0c, not kept) took its view within 0.1 s, and gave 713, 627 and unbounded, with 930 refused. In that run the liars went on restarting their lanes and honest operators
+went on shedding. I suspect that a mute is lifted whenever one of the seven honest lanes trails, which the flood then keeps up. **That is not solved.**
+
 ## A spare checker on full processors
 
 The first spare was priced at a quarter of its cost. [Charging it in full](shedding-by-queues.md#a-steadier-level-no-gain-not-kept) once blocks were late had failed, since that also
