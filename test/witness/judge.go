@@ -38,6 +38,7 @@ func (e *evidence) judge(v *verdict) {
 	e.judgePairs(v, placed)
 	e.judgeTime(v, placed)
 	e.judgeDoor(v)
+	e.judgeAnswers(v, placed)
 	if e.stamps != nil {
 		e.stamps.judge(v, e.g)
 	}
@@ -144,13 +145,16 @@ func (e *evidence) judgePairs(v *verdict, placed map[hash]entry) {
 	v.note("pairs that kept their positions, by lead: %s", strings.Join(rows, ", "))
 }
 
-// judgeDoor requires that a light load is admitted once the network has been well for a while.
-// Refusals are no sign of illness here, so a door that stays shut is caught.
+// judgeDoor requires that a light load is admitted, and not advised against, once the network
+// has been well for a while. Refusals are no sign of illness here, so a door that stays shut is caught.
 func (e *evidence) judgeDoor(v *verdict) {
-	unwell := e.load.from
+	unwell, advised := e.load.from, 0
 	for _, tx := range e.sent {
 		if tx.kind != "plain" {
 			continue
+		}
+		if tx.advisers > e.g.f {
+			advised++
 		}
 		out := slices.ContainsFunc(e.outages, func(o interval) bool {
 			return tx.at.After(o.from.Add(-time.Second)) && tx.at.Before(o.to.Add(calmAfter))
@@ -163,11 +167,35 @@ func (e *evidence) judgeDoor(v *verdict) {
 				}
 			}
 			v.require(checkDoor, refusers <= e.g.f, "at %v, with no slow receipt since %v: %v", e.clock(tx.at), e.clock(unwell), tx.refusals)
+			v.require(checkNoAdvice, tx.advisers <= e.g.f, "at %v, with no slow receipt since %v, %d operators advise a rate", e.clock(tx.at), e.clock(unwell), tx.advisers)
 		}
 		if tx.receipted.Sub(tx.at) > time.Second && tx.receipted.After(unwell) && e.receivers(tx, tx.receipted) > e.g.f {
 			unwell = tx.receipted
 		}
 	}
+	v.note("plain transactions sent while f+1 operators advised a rate: %d", advised)
+}
+
+// judgeAnswers requires that what one honest operator read is ordered, unless that operator
+// refused it. A lone report may come too late for a short life, or for the end of the run.
+func (e *evidence) judgeAnswers(v *verdict, placed map[hash]entry) {
+	dropped, now := 0, time.Now()
+	for _, tx := range e.sent {
+		if !tx.valid || tx.kind == "short-lived" || e.load.to.Sub(tx.at) < time.Second {
+			continue
+		}
+		var silent []int
+		for operator := range e.g.n {
+			if e.received(tx, operator, now) && !slices.Contains(tx.turnedAway, operator) {
+				silent = append(silent, operator)
+			}
+		}
+		_, ordered := placed[tx.id]
+		if silent != nil && !v.require(checkAnswered, ordered, "%s %v, sent at %v, was read and not refused by %v, and has no position", tx.kind, tx.id, e.clock(tx.at), silent) {
+			dropped++
+		}
+	}
+	v.note("read by an honest operator, and neither refused by it nor ordered: %d", dropped)
 }
 
 // due is when something that began at a moment must be over. e.outages is in order.

@@ -244,7 +244,7 @@ func (t trial) run(ctx context.Context) error {
 		checks = append(checks, upgradeChecks...)
 	}
 	checks = slices.DeleteFunc(checks, func(c check) bool {
-		return c == checkQuorum && e != nil && len(e.blackouts) == 0 || t.losesReports() && slices.Contains(reportChecks, c)
+		return c == checkAnswered && t.old != "" || c == checkQuorum && e != nil && len(e.blackouts) == 0 || t.losesReports() && slices.Contains(reportChecks, c)
 	})
 	err = conclude(io.MultiWriter(log, &text), v, e, err, checks)
 	fmt.Printf("\n== %s\n%s", t.name, text.String())

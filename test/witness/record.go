@@ -14,11 +14,13 @@ type sent struct {
 	valid   bool
 	frame   *frame // the first that carried it, if a stream did
 
-	at        time.Time      // just before it first left
-	finalSize uint64         // the largest size certified by then
-	refusals  map[int]string // the first code from each operator, other than a final one
-	receipted time.Time
-	entry     entry
+	at         time.Time      // just before it first left
+	finalSize  uint64         // the largest size certified by then
+	advisers   int            // how many operators were advising a rate then
+	refusals   map[int]string // the first code from each operator, other than a final one
+	turnedAway []int          // the operators that said behind, however late
+	receipted  time.Time
+	entry      entry
 }
 
 // frame is one Submit frame. A barrier follows it on each stream: a transaction
@@ -65,6 +67,7 @@ type record struct {
 	sizes     []sizeAt // each time that the largest certified size rose
 	view      uint64
 	heads     []head
+	advisers  int           // the operators that are advising a rate
 	drops     [][]time.Time // when each operator's streams ended
 	outages   []interval    // more than f operators were out
 	blackouts []interval    // no quorum could talk
@@ -109,6 +112,7 @@ func (r *record) leaving(txs []*sent, f *frame) {
 	r.with(func() {
 		for _, tx := range txs {
 			tx.at, tx.finalSize, tx.frame = time.Now(), r.sizes[len(r.sizes)-1].size, f
+			tx.advisers = r.advisers
 			r.sent = append(r.sent, tx)
 			r.byID[tx.id] = append(r.byID[tx.id], tx)
 		}
@@ -190,6 +194,9 @@ func (r *record) refused(operator int, id hash, code string) {
 			if tx.refusals == nil {
 				tx.refusals = map[int]string{}
 			}
+			if code == "behind" {
+				tx.turnedAway = append(tx.turnedAway, operator)
+			}
 			// An answer that comes after the barrier's is to a repeat or a watch.
 			if tx.refusals[operator] == "" && (tx.frame == nil || tx.frame.read[operator].IsZero() || time.Since(tx.frame.read[operator]) < refusalLag) {
 				tx.refusals[operator] = code
@@ -210,16 +217,21 @@ const (
 
 // receivers counts the honest operators that had admitted tx by a moment, and lived on.
 func (r *record) receivers(tx *sent, by time.Time) (count int) {
-	if tx.frame == nil {
-		return 0
-	}
-	for operator, read := range tx.frame.read {
-		died := slices.ContainsFunc(r.drops[operator], func(t time.Time) bool { return t.After(tx.at) && t.Sub(read) < durableAfter })
-		if r.honest(operator) && !read.IsZero() && !read.After(by) && tx.refusals[operator] == "" && !died {
+	for operator := range r.g.n {
+		if r.received(tx, operator, by) {
 			count++
 		}
 	}
 	return count
+}
+
+func (r *record) received(tx *sent, operator int, by time.Time) bool {
+	if tx.frame == nil {
+		return false
+	}
+	read := tx.frame.read[operator]
+	died := slices.ContainsFunc(r.drops[operator], func(t time.Time) bool { return t.After(tx.at) && t.Sub(read) < durableAfter })
+	return r.honest(operator) && !read.IsZero() && !read.After(by) && tx.refusals[operator] == "" && !died
 }
 
 func (r *record) heard(operator int, h head, clock time.Time) {

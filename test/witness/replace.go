@@ -35,7 +35,7 @@ func (p *player) sendBallast(ctx context.Context) error {
 	defer cancel()
 	var streams []*stream
 	for operator := range p.g.n {
-		s, err := p.record.dial(ctx, operator)
+		s, err := p.record.dial(ctx, operator, false)
 		if err != nil {
 			return err
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,7 @@ const (
 	kindRefusals    = 132
 	kindHead        = 133
 	kindError       = 134
+	kindAdvice      = 135
 
 	flagReceipts = 1
 	flagForward  = 2
@@ -46,6 +48,7 @@ type stream struct {
 	operator    int
 	socket      *websocket.Conn
 	certificate *certificate
+	advisee
 }
 
 // errorFrame is an Error from a node.
@@ -53,15 +56,19 @@ type errorFrame struct{ code, message string }
 
 func (e *errorFrame) Error() string { return e.code + ": " + e.message }
 
-func (r *record) dial(ctx context.Context, operator int) (*stream, error) {
+func (r *record) dial(ctx context.Context, operator int, advised bool) (*stream, error) {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	socket, _, err := websocket.Dial(ctx, r.g.Operators[operator].ClientURL+"/v1/stream", nil) //nolint:bodyclose // the library closes it
+	url := r.g.Operators[operator].ClientURL + "/v1/stream"
+	if advised {
+		url += "?advice=1"
+	}
+	socket, _, err := websocket.Dial(ctx, url, nil) //nolint:bodyclose // the library closes it
 	if err != nil {
 		return nil, err
 	}
 	socket.SetReadLimit(maxServerFrame)
-	s := &stream{record: r, operator: operator, socket: socket}
+	s := &stream{record: r, operator: operator, socket: socket, advisee: advisee{asked: advised}}
 	_, hello, err := socket.Read(ctx)
 	if err == nil && !r.require(checkProofs, operator, string(hello) == string(append([]byte{kindHello, 1}, r.g.id[:]...)), "a wrong Hello, %x", hello) {
 		err = errors.New("wrong Hello")
@@ -95,7 +102,8 @@ func (s *stream) next(ctx context.Context) (*proven, error) {
 	c := &cursor{rest: frame}
 	var page *proven
 	held := true
-	switch kind := c.u8(); kind {
+	kind := c.u8()
+	switch kind {
 	case kindCertificate:
 		s.certificate = c.certificate()
 		held = s.certified(s.operator, s.certificate)
@@ -114,9 +122,13 @@ func (s *stream) next(ctx context.Context) (*proven, error) {
 	case kindHead:
 		height, size, _, clock := c.u64(), c.u64(), c.u64(), c.u64()
 		s.heard(s.operator, head{height, size, c.u8()&flagReady != 0, time.Now()}, time.Unix(0, int64(clock)*100))
+		s.verdict.count(checkAdvice, 1)
+	case kindAdvice:
+		s.advised(math.Float32frombits(big.Uint32(c.take(4))))
 	case kindError:
 		return nil, &errorFrame{codeName(c.u8()), string(c.rest)}
 	}
+	s.afterHead = kind == kindHead
 	if err := c.finish(); !s.require(checkProofs, s.operator, err == nil, "%v", err) || !held {
 		return nil, errors.New("a frame did not verify")
 	}
@@ -125,7 +137,7 @@ func (s *stream) next(ctx context.Context) (*proven, error) {
 
 // follow gives visit the feed's pages from a position, until it returns false.
 func (r *record) follow(ctx context.Context, operator int, from uint64, visit func(*proven) bool) error {
-	s, err := r.dial(ctx, operator)
+	s, err := r.dial(ctx, operator, false)
 	if err != nil {
 		return err
 	}
@@ -156,8 +168,9 @@ func (r *record) follow(ctx context.Context, operator int, from uint64, visit fu
 
 // link keeps a stream to one operator. What is sent while it is down is lost.
 type link struct {
-	up    atomic.Bool
-	queue chan [][]byte
+	advised bool // it asks for advice
+	up      atomic.Bool
+	queue   chan [][]byte
 }
 
 func (l *link) send(frames ...[]byte) {
@@ -171,7 +184,7 @@ func (l *link) send(frames ...[]byte) {
 
 func (l *link) run(ctx context.Context, r *record, operator int) {
 	for sleep(ctx, 100*time.Millisecond) {
-		s, err := r.dial(ctx, operator)
+		s, err := r.dial(ctx, operator, l.advised)
 		if err != nil {
 			continue
 		}
@@ -202,6 +215,7 @@ func (l *link) run(ctx context.Context, r *record, operator int) {
 		cancel()
 		s.close()
 		<-written
+		s.setAdvice(0)
 		if ctx.Err() == nil {
 			r.with(func() { r.drops[operator] = append(r.drops[operator], time.Now()) })
 		}

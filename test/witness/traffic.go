@@ -18,7 +18,8 @@ const (
 )
 
 // traffic is the witness's clients. It has two streams to each operator, so
-// that a pair's order does not follow from that of one socket.
+// that a pair's order does not follow from that of one socket. One asks for advice,
+// which is recorded and not followed.
 type traffic struct {
 	*record
 	seed        uint64
@@ -46,7 +47,7 @@ func connect(ctx context.Context, group *sync.WaitGroup, r *record, seed uint64)
 	}
 	for operator := range r.g.n {
 		for _, links := range []*[]*link{&t.main, &t.other} {
-			l := &link{queue: make(chan [][]byte, linkQueue)}
+			l := &link{advised: links == &t.other, queue: make(chan [][]byte, linkQueue)}
 			*links = append(*links, l)
 			group.Go(func() { l.run(ctx, r, operator) })
 		}
@@ -215,7 +216,7 @@ func (t *traffic) sendForgery(ctx context.Context, d *rand.Rand) {
 	}
 	t.leaving(slices.Concat(cover, forgeries), nil)
 	for _, operator := range d.Perm(t.g.n)[:1+d.IntN(t.g.f+1)] {
-		if s, err := t.dial(ctx, operator); err == nil {
+		if s, err := t.dial(ctx, operator, false); err == nil {
 			defer s.close()
 			_ = s.write(ctx, submitFrame(0, cover...), submitFrame(0, forgeries...))
 		}

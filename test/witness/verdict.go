@@ -32,6 +32,9 @@ const (
 	checkRecovery   check = "recovery"
 	checkAudit      check = "audit"
 	checkDoor       check = "open-door"
+	checkAdvice     check = "advice"
+	checkNoAdvice   check = "no-advice"
+	checkAnswered   check = "answered"
 	checkEdition    check = "edition"
 	checkOldClients check = "old-clients"
 )
@@ -39,8 +42,8 @@ const (
 // watchChecks need only a client's view, and playChecks control of the operators.
 var (
 	watchChecks = []check{checkProofs, checkSaved, checkLookups, checkSame, checkRoots, checkOnce, checkValid, checkRefusals, checkCurrent,
-		checkBatches, checkDispute, checkAhead, checkPairs, checkCausal, checkBounded, checkProgress, checkReports}
-	playChecks = []check{checkQuorum, checkRecovery, checkAudit, checkDoor}
+		checkBatches, checkDispute, checkAhead, checkPairs, checkCausal, checkBounded, checkProgress, checkReports, checkAdvice}
+	playChecks = []check{checkQuorum, checkRecovery, checkAudit, checkDoor, checkNoAdvice, checkAnswered}
 	// upgradeChecks need an older release.
 	upgradeChecks = []check{checkEdition, checkOldClients}
 	// reportChecks need the operators' reports.

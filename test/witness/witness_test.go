@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -57,7 +58,7 @@ func swap(entries []entry, a, b uint64) {
 func TestEveryCheckNoticesASpoiledRecord(t *testing.T) {
 	clean, v := gather(t)
 	var text strings.Builder
-	if clean.judge(v); !v.print(&text, watchChecks) {
+	if clean.judge(v); !v.print(&text, append(slices.Clone(watchChecks), checkAnswered)) {
 		t.Fatalf("the unspoiled record fails:\n%s", text.String())
 	}
 	plain := first(t, clean, func(tx *sent) bool { return tx.kind == "plain" && !tx.receipted.IsZero() })
@@ -98,6 +99,13 @@ func TestEveryCheckNoticesASpoiledRecord(t *testing.T) {
 			shut := &sent{kind: "plain", at: e.load.to.Add(time.Hour), frame: &frame{read: slices.Repeat([]time.Time{e.load.to}, 5)}}
 			shut.refusals, e.sent = map[int]string{0: "busy", 1: "busy"}, append(slices.Clone(e.sent), shut)
 		}},
+		{"advice is never lifted", checkNoAdvice, func(e *evidence) {
+			e.sent = append(slices.Clone(e.sent), &sent{kind: "plain", at: e.load.to.Add(time.Hour), advisers: 2})
+		}},
+		{"one operator drops what it read", checkAnswered, func(e *evidence) {
+			dropped := &sent{kind: "to one", valid: true, at: e.load.from, frame: &frame{read: []time.Time{4: e.load.from}}}
+			e.sent = append(slices.Clone(e.sent), dropped)
+		}},
 		{"a ready operator is far behind", checkCurrent, func(e *evidence) {
 			e.sizes = append(e.sizes, sizeAt{e.start, 9})
 			e.heard(0, head{size: 8, ready: true}, e.start.Add(time.Minute))
@@ -135,6 +143,27 @@ func TestFairnessChecksTellThePromisesApart(t *testing.T) {
 			if broken := v.breaches[c] > 0; broken != slices.Contains(test.broken, c) {
 				t.Errorf("%s: %s broken: %v", test.name, c, broken)
 			}
+		}
+	}
+}
+
+func TestAdviceMustBeAskedForAndWellFormed(t *testing.T) {
+	for name, test := range map[string]struct {
+		advisee
+		rate     float32
+		breaches int
+	}{
+		"a new rate":   {advisee{asked: true, afterHead: true}, 5, 0},
+		"a lifting":    {advisee{asked: true, afterHead: true, rate: 5}, 0, 0},
+		"not asked":    {advisee{afterHead: true}, 5, 1},
+		"with no Head": {advisee{asked: true}, 5, 1},
+		"unchanged":    {advisee{asked: true, afterHead: true, rate: 5}, 5, 1},
+		"negative":     {advisee{asked: true, afterHead: true}, -1, 1},
+		"not a number": {advisee{asked: true, afterHead: true}, float32(math.NaN()), 1},
+	} {
+		s := &stream{record: newRecord(&network{n: 5}, nil, newVerdict()), advisee: test.advisee}
+		if s.advised(test.rate); s.verdict.breaches[checkAdvice] != test.breaches {
+			t.Errorf("%s: %d breaches", name, s.verdict.breaches[checkAdvice])
 		}
 	}
 }
