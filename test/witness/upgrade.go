@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -36,9 +37,17 @@ func (p *player) upgradeNext(ctx context.Context) {
 }
 
 // judgeEditions requires each lane to pass editionHeight after its operator's upgrade, and to stay there.
+// If all had passed it before the first upgrade, the old release has the edition too, and they need only stay.
 func (s *stamps) judgeEditions(v *verdict, upgradedAt map[int]uint64) {
+	inherited, first := true, uint64(math.MaxUint64)
+	for _, height := range upgradedAt {
+		first = min(first, height)
+	}
+	for lane := range upgradedAt {
+		inherited = inherited && len(s.crossings[lane]) > 0 && s.crossings[lane][0] <= first
+	}
 	for lane, height := range upgradedAt {
-		v.require(checkEdition, len(s.crossings[lane]) == 1 && s.crossings[lane][0] > height,
+		v.require(checkEdition, len(s.crossings[lane]) == 1 && (inherited || s.crossings[lane][0] > height),
 			"operator %d was upgraded after block %d, and its lane crossed 2^48 in blocks %v", lane, height, s.crossings[lane])
 	}
 }

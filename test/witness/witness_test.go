@@ -187,11 +187,13 @@ func TestANamedWindowExcusesOnlyTheWaitsThatMeetIt(t *testing.T) {
 
 func TestALaneMustEnterTheEditionOnceAndAfterItsUpgrade(t *testing.T) {
 	for _, test := range []struct {
+		other     uint64 // when the lane that was upgraded first crossed
 		crossings []uint64
 		breaches  int
-	}{{[]uint64{11}, 0}, {nil, 1}, {[]uint64{10}, 1}, {[]uint64{11, 20}, 1}} {
+	}{{6, []uint64{11}, 0}, {6, nil, 1}, {6, []uint64{10}, 1}, {6, []uint64{3}, 1}, {6, []uint64{11, 20}, 1},
+		{2, []uint64{3}, 0}, {2, []uint64{3, 20}, 1}, {2, []uint64{11}, 1}} {
 		v := newVerdict()
-		(&stamps{crossings: map[int][]uint64{3: test.crossings}}).judgeEditions(v, map[int]uint64{3: 10})
+		(&stamps{crossings: map[int][]uint64{0: {test.other}, 3: test.crossings}}).judgeEditions(v, map[int]uint64{0: 5, 3: 10})
 		if v.breaches[checkEdition] != test.breaches {
 			t.Errorf("crossings %v: %d breaches", test.crossings, v.breaches[checkEdition])
 		}
