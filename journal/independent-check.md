@@ -64,9 +64,29 @@ A review of the tests found one gap. The model in `internal/admit` now tells eac
 the first release's passed. At three times capacity it orders 75% of capacity at the onset and refuses 30% of light senders once it holds, and with a lumpy feed the lag reaches 6.6 s.
 So a bottleneck that no operator's queues show is handled worse than it was. That is not fixed.
 
+## After advice
+
+The witness gained `advice`, `no-advice` and `answered`. All runs were on 8 cores of the shared machine, at load averages of 20 to 72.
+
+| Runs | Product at | Seeds | Result |
+|---|---|---|---|
+| Default | e0c8ec1; bbbc211 | 3307440264 (before the new checks), 2244615736, 2525273190, 295116360; 4135865813 | Passed |
+| Upgrade from 1c63d9e | e0c8ec1 | 2194819834 | Broke `edition`, which was [wrong](#where-the-witness-was-wrong) |
+| The same, with that check replaced | e0c8ec1 | 1864277783, 3692626503 | Passed |
+| `-plant all` | e0c8ec1 | 1463309578 | All three noticed |
+| Beside twice what five capped disks carry, with 11,307 plain transactions sent under advice | e0c8ec1 | 3756299280 | Passed, and none went unanswered |
+
+Only the last met any advice, and no upgrade was played under a flood. A review of e0c8ec1 found three things, by the model in `internal/admit`:
+
+| Finding | In the model | On five processes, one run each |
+|---|---|---|
+| Advice outlasts its cause while queues that load does not cause are 80 to 150 ms. | At 125 and 140 ms, 45% is still held back a minute after the capacity rose fivefold. | With disks at 40 operations a second, refusals went on for 38 s, against 10 s for 1c63d9e. |
+| After a surge, a sender that ignores advice and about fills the capacity keeps the advice low. | At 1.00 to 1.05 times the capacity it gets 88 to 96% through, and the others 8 to 17%. | Advice stayed under 60 for 20 s, while that sender's accounts got about 345 each. |
+| Giving each sender its own frames (5d35e10) removed the model's only case of large mixed frames. | With those, at three times the capacity, 53% was disputed and the lag was 3.06 s for one seed of eight: the test's own. Before frames were shed whole, at most 8% and 1 s. | Not tried. |
+
 ## That it can fail
 
-`-plant all` breaks three promises on real operators, and `go test ./test/witness` spoils a real record in 19 ways. Four faults were also planted in a scratch copy of the sealer:
+`-plant all` breaks three promises on real operators, and `go test ./test/witness` spoils a real record in 21 ways. Four faults were also planted in a scratch copy of the sealer:
 
 | Mutant | Broke |
 |---|---|
@@ -76,11 +96,13 @@ So a bottleneck that no operator's queues show is handled worse than it was. Tha
 | Drops one ID in 512 | `bounded-time` |
 
 `tidewater audit` passed the second and the fourth, because it was built from the same mutant.
+A later mutant advised every stream all the time, and dropped one forwarded frame in eight. It broke `advice`, `no-advice` and `answered`, and nothing else (seed 4176473607).
 
 ## Where the witness was wrong
 
 - `bounded-time` skipped a frame that was read later than the bound. A spoiled record showed it. Such a frame is now timed from its last reading.
 - `progress` counted no case in a short run, which failed the first trial. It now counts every moment that was served in time. What breaks it did not change.
 - The first watch (seed 3199840052) failed because it was started late, and `tidelab` had stopped its operators before the feed was read. The workload got a longer tail.
+- `edition` took every old release for the first, so it failed an upgrade from 1c63d9e, whose lanes start in the new edition. Such lanes must now only stay there.
 - The second mutant first passed, because the edit had not applied.
 - A signature with its last byte set to zero was accepted. That byte had been zero already.
