@@ -126,14 +126,13 @@ func (c *Controller) weigh(now time.Duration, requests []Request) float32 {
 			account.offer(class)
 		}
 		rate := max(account.offered(0), lightRate)
-		score := rate * fraction(&requests[i].ID)
-		if requests[i].Refusal = 0; score >= AccountLimit || account.admitted() > hardLimit {
+		if requests[i].Refusal = 0; rate*luck >= AccountLimit || account.admitted() > hardLimit {
 			requests[i].Refusal = protocol.CodeRateLimited
 			continue
 		}
 		rates, lucky, count = rates+min(rate, AccountLimit), lucky+min(account.lucky, AccountLimit), count+1
 		if account.fresh {
-			c.adviser.scores.add(score, 1)
+			c.adviser.scores.add(min(rate, AccountLimit)*fraction(&requests[i].ID), 1)
 			fresh++
 		}
 	}

@@ -26,6 +26,8 @@ type network struct {
 	floor   time.Duration // the queueing that operators measure whatever the load
 	busy    float64
 	stalled time.Duration // when there last was no capacity
+	// oneSender puts all accounts in one frame.
+	oneSender bool
 	// lumpy makes the feed show nothing of a backlog until all of it is done.
 	lumpy   bool
 	lumpEnd time.Duration
@@ -33,6 +35,8 @@ type network struct {
 	now     time.Duration
 	queue   []slice
 	history []progress
+	polled  bool // see poll
+	listed  uint64
 	// heeding is the share of accounts that follow the advice, which reaches them after adviceDelay.
 	heeding  float64
 	advice   []float64
@@ -98,6 +102,24 @@ func (n *network) run(length time.Duration, rate float64) (t tally) {
 	return t
 }
 
+// poll makes the operators agree on a level, and count what the others admit, as nodes do.
+func (n *network) poll() {
+	poll := NewPoll(5)
+	for i := range n.operators {
+		n.operators[i] = New(func(wish float32) float32 {
+			poll.Wish(n.now, i, wish)
+			return poll.Level(n.now)
+		})
+	}
+	n.polled = true
+}
+
+func (n *network) list(count int) {
+	if n.polled {
+		n.listed += uint64(count)
+	}
+}
+
 // catchUp runs until the feed is within MaxLag.
 func (n *network) catchUp(rate float64) {
 	for lag := 2 * MaxLag; lag > MaxLag; {
@@ -108,10 +130,10 @@ func (n *network) catchUp(rate float64) {
 // strain is that of the operators. With no capacity they lack a leader, and are idle.
 func (n *network) strain() Strain {
 	if n.hidden || n.capacity == 0 {
-		return Strain{}
+		return Strain{Listed: n.listed}
 	}
 	last := len(n.history) - 1
-	return Strain{Queueing: n.floor + n.now - max(n.history[last].watermark, n.stalled), Busy: n.busy, Room: n.room}
+	return Strain{Queueing: n.floor + n.now - max(n.history[last].watermark, n.stalled), Busy: n.busy, Room: n.room, Listed: n.listed}
 }
 
 func (n *network) offer(count int, t *tally) (admitted int) {
@@ -121,7 +143,10 @@ func (n *network) offer(count int, t *tally) (admitted int) {
 	}
 	requests = n.holdBack(requests, t)
 	votes := make([]int, len(requests))
-	frames := frames(requests)
+	frames := [][]Request{requests}
+	if !n.oneSender {
+		frames = bySender(requests)
+	}
 	for _, operator := range n.operators {
 		for _, frame := range frames {
 			operator.Decide(n.now, frame)
@@ -144,6 +169,7 @@ func (n *network) offer(count int, t *tally) (admitted int) {
 	}
 	t.offered += count
 	t.admitted += admitted
+	n.list(admitted)
 	return admitted
 }
 
@@ -159,8 +185,8 @@ func senderOf(r Request) uint64 {
 	return 200 + 16*min(account/50_001, 1) + account%16
 }
 
-// frames puts requests in the order of their senders, and returns each one's stretch.
-func frames(requests []Request) (frames [][]Request) {
+// bySender puts requests in the order of their senders, and returns each one's stretch.
+func bySender(requests []Request) (frames [][]Request) {
 	var ends [senders]int
 	for _, r := range requests {
 		ends[senderOf(r)]++
@@ -225,6 +251,23 @@ func TestField08OverloadIsShedAlikeHeaviestFirstAndRecovers(t *testing.T) {
 		n.run(4*time.Second, 0.5*capacity)
 		if after := n.run(time.Second, 0.9*capacity); after.admitted != after.offered || after.worstLag > 600*time.Millisecond {
 			t.Errorf("no recovery: %+v", after)
+		}
+	}
+}
+
+// A gateway's few large frames make the offer far lumpier.
+func TestOverloadIsShedWhenAllAccountsShareAFrame(t *testing.T) {
+	const capacity = 30_000
+	for _, factor := range []float64{1.2, 2, 3} {
+		n := newNetwork(capacity)
+		n.makerShare, n.oneSender = 0.8, true
+		n.poll()
+		n.run(3*time.Second, 0.9*capacity)
+		onset := n.run(8*time.Second, factor*capacity)
+		held := n.run(10*time.Second, factor*capacity)
+		t.Logf("%.1f times capacity: onset %+v, held %+v", factor, onset, held)
+		if onset.ordered < 0.9*8*capacity || held.ordered < 0.95*10*capacity || held.worstLag > MaxLag*3/4 || held.disputed > held.admitted/10 {
+			t.Error("shedding left capacity unused, or was late or unlike")
 		}
 	}
 }

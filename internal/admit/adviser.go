@@ -12,6 +12,8 @@ const (
 	// advice then moves to the fair cap, and rises by at most floodRise a second.
 	flood     = 1.25
 	floodRise = 1.6
+	// heededShare is how much of the offer should at least be within the advice.
+	heededShare = 0.6
 	// mostRise bounds the factor by which advice exceeds that behind the offer.
 	mostRise = 4
 	// leastAdvice is one in a hundred of the light accounts' transactions.
@@ -38,18 +40,23 @@ func (a *adviser) step(now time.Duration, aim float64, refusing bool) {
 	elapsed := max(now-a.scores.last, 0)
 	share := aim / max(a.scores.roll(now), 1)
 	fair := float64(a.scores.quantile(share))
+	risen := a.advice * math.Pow(floodRise, elapsed.Seconds())
+	// If much of the offer is over the advice, lower advice would only give way to those who ignore it.
+	floor := min(risen, float64(a.scores.quantile(min(share, heededShare))))
 	switch {
 	case aim == unlimited:
 		a.settle(AccountLimit)
 	case aim == 0: // a shut door tells nothing
 	case share < 1/flood:
-		a.settle(min(a.advice*math.Pow(floodRise, elapsed.Seconds()), fair))
-	case share < 1 && refusing: // lower advice would only give way to those who ignore it
-		a.settle(min(a.advice, fair))
+		a.settle(min(risen, fair))
+	case share < 1 && refusing:
+		a.settle(max(min(a.advice, fair), floor))
 	default:
 		a.arrived += (a.sent[0] - a.arrived) * (1 - decay(elapsed, scorePeriod))
 		if advice := math.Exp(a.arrived) * min(math.Pow(share, a.gain()), mostRise); fair < advice {
 			a.settle(fair)
+		} else if advice < floor {
+			a.settle(floor)
 		} else {
 			a.advice = max(advice, leastAdvice)
 			a.sent[copy(a.sent[:], a.sent[1:])] = math.Log(a.advice)

@@ -105,3 +105,59 @@ func TestThrottleHoldsEachAccountToTheAdvice(t *testing.T) {
 		t.Fatalf("of 1,000, 8,000 and 1,000, %v passed, and %d accounts are remembered", passed, len(throttle.paid))
 	}
 }
+
+// beside runs the network for a step at a time, with one more sender who ignores advice.
+func (n *network) beside(length time.Duration, rate, ignoring float64) (admitted, offered int) {
+	frame := make([]Request, 10)
+	for end := n.now + length; n.now < end; {
+		taken := 0
+		for range int(ignoring*step.Seconds()) / len(frame) {
+			for i := range frame {
+				frame[i] = request(n.random, 1<<40+n.random.Uint64N(20))
+			}
+			for _, operator := range n.operators {
+				operator.Decide(n.now, frame)
+			}
+			if frame[0].Refusal == 0 {
+				taken += len(frame)
+			}
+		}
+		n.list(taken)
+		n.queue = append(n.queue, slice{n.now, float64(taken)})
+		t := n.run(step, rate)
+		admitted, offered = admitted+t.admitted, offered+t.offered
+	}
+	return admitted, offered
+}
+
+func TestOneSenderThatFillsTheNetworkCannotKeepTheAdviceLow(t *testing.T) {
+	const capacity = 30_000
+	for _, share := range []float64{0.96, 1.02} {
+		n := newNetwork(capacity)
+		n.heeding = 1
+		n.poll()
+		n.run(3*time.Second, 0.4*capacity)
+		n.beside(6*time.Second, 4*capacity, share*capacity)
+		n.beside(12*time.Second, 0.4*capacity, share*capacity)
+		if admitted, offered := n.beside(3*time.Second, 0.4*capacity, share*capacity); admitted < offered*95/100 {
+			t.Errorf("beside %.2f of the capacity, the others got %d of %d", share, admitted, offered)
+		}
+	}
+}
+
+func TestSheddingEndsDespiteAShortWaitThatLoadDoesNotCause(t *testing.T) {
+	for _, c := range []struct {
+		heeding float64
+		floor   time.Duration
+	}{{1, 125 * time.Millisecond}, {1, 170 * time.Millisecond}, {0, 140 * time.Millisecond}} {
+		n := newNetwork(10_000)
+		n.heeding, n.makerShare = c.heeding, 0.8
+		n.run(3*time.Second, 5_000)
+		n.run(8*time.Second, 20_000)
+		n.capacity, n.floor = 50_000, c.floor
+		n.run(13*time.Second, 20_000)
+		if later := n.run(2*time.Second, 20_000); later.admitted != later.offered {
+			t.Errorf("%+v: %+v", c, later)
+		}
+	}
+}

@@ -1,10 +1,7 @@
 package admit
 
 import (
-	"cmp"
 	"math"
-	"slices"
-	"sort"
 	"time"
 )
 
@@ -47,58 +44,11 @@ const (
 	// The backlog is kept under roomShare of the room, and approaches that over braking.
 	roomShare = 0.9
 	braking   = 400 * time.Millisecond
-	// These are to the advice as targetWait, response and doubling are to the door.
-	steadyWait     = 120 * time.Millisecond
-	steadyResponse = 1500 * time.Millisecond
-	steadyDoubling = 2500 * time.Millisecond
 	// minRate is a load that any operator can carry.
 	minRate = 1000
-	// maxSamples bounds the history.
-	maxSamples = int(8 * time.Second / Interval)
 )
 
 var unlimited = math.Inf(1)
-
-type sample struct {
-	at time.Duration
-	// admitted counts what this operator has ever listed, done those of them that the
-	// watermark has passed, and own those that its door let in. The feed's size would
-	// not do, since it leaves out forgeries.
-	admitted, done, own float64
-	Load
-}
-
-// history is samples in the order of time. It is never empty when read.
-type history []sample
-
-func (h *history) add(latest sample) {
-	if len(*h) == maxSamples {
-		*h = slices.Delete(*h, 0, 1)
-	}
-	*h = append(*h, latest)
-}
-
-func (h history) last() sample { return h[len(h)-1] }
-
-// asOf returns the last sample taken at or before a time, or else the first.
-func (h history) asOf(at time.Duration) sample { return h[h.index(at)] }
-
-func (h history) index(at time.Duration) int {
-	return sort.Search(len(h)-1, func(i int) bool { return h[i+1].at > at })
-}
-
-func (h history) leastLag(since time.Duration) time.Duration {
-	return slices.MinFunc(h[h.index(since):], func(a, b sample) int { return cmp.Compare(a.Lag, b.Lag) }).Lag
-}
-
-// admittedBy estimates how many had been admitted by a time.
-func (h history) admittedBy(at time.Duration) float64 {
-	i := h.index(at)
-	if i == len(h)-1 || at <= h[i].at {
-		return h[i].admitted
-	}
-	return h[i].admitted + (h[i+1].admitted-h[i].admitted)*float64(at-h[i].at)/float64(h[i+1].at-h[i].at)
-}
 
 // governor turns the feed's rate and the node's queueing into a rate to admit.
 //
@@ -123,7 +73,8 @@ type governor struct {
 	peak     float64 // the best that it has carried while shedding
 
 	aim    float64       // the rate to advise
-	trying time.Duration // how long clients have sent the known capacity with the queues short
+	trying time.Duration // how long the known capacity has been taken without the queues growing
+	tried  time.Duration // the least wait meanwhile
 
 	shedding bool
 	room     time.Duration // how long the feed has moved with the queues short
@@ -191,18 +142,6 @@ func (g *governor) step(latest sample, offered float64, advised bool) float64 {
 // direct returns what relays leave of a rate.
 func (g *governor) direct(rate float64) float64 { return max(rate-max(g.relaying, 0), rate*leastShare) }
 
-// steadyRate returns the rate to advise. Advice takes effect late, so it is corrected
-// and tries more far more gently than the door.
-func (g *governor) steadyRate(wait, elapsed time.Duration) float64 {
-	if wait > steadyWait*2/3 {
-		g.trying = 0
-	} else if g.taking > 0.95*g.capacity {
-		g.trying += elapsed
-	}
-	correction := max((steadyWait-wait).Seconds()/steadyResponse.Seconds(), leastShare-1)
-	return max(g.capacity, minRate) * (1 + correction + math.Pow(g.trying.Seconds()/steadyDoubling.Seconds(), 3))
-}
-
 // fits returns the rate that keeps the backlog within the lane's room. Lanes run out
 // of that at different moments, and would then admit different frames.
 func (g *governor) fits(latest sample, backlog float64) float64 {
@@ -215,8 +154,13 @@ func (g *governor) fits(latest sample, backlog float64) float64 {
 // trial returns the capacity to count on: more than is known while there is room,
 // but quickly only while the processors have plenty to spare.
 func (g *governor) trial() float64 {
-	hope := max(g.capacity, minRate) * (1 + math.Pow(g.room.Seconds()/doubling.Seconds(), 3))
+	hope := max(g.capacity, minRate) * (1 + growth(g.room, doubling) + growth(g.trying, steadyDoubling))
 	return min(hope, max(g.capacity*nudge, g.taking*easyShare/max(g.strain.Busy, 0.01)))
+}
+
+// growth is how much more to try after a time without harm: little at first, and then ever more.
+func growth(elapsed, doubling time.Duration) float64 {
+	return math.Pow(elapsed.Seconds()/doubling.Seconds(), 3)
 }
 
 // wait returns the part of the lag that less load would take away.

@@ -24,7 +24,7 @@ type histogram struct {
 }
 
 func (h *histogram) add(score float32, count uint32) {
-	h.counts[max(int(math.Float32bits(score)>>bucketShift)-firstBucket, 0)] += count
+	h.counts[min(max(int(math.Float32bits(score)>>bucketShift)-firstBucket, 0), buckets-1)] += count
 }
 
 // roll folds the latest counts into the rates, and returns the total rate.
