@@ -181,7 +181,7 @@ const (
 
 // forbearance is the share of the offer down to which the door leaves the shedding
 // to the advice.
-const forbearance = 0.7
+const forbearance = 0.55
 
 // Observe sets the level from the feed's state.
 func (c *Controller) Observe(now time.Duration, load Load) {

@@ -49,7 +49,7 @@ const (
 	braking   = 400 * time.Millisecond
 	// These are to the advice as targetWait, response and doubling are to the door.
 	steadyWait     = 120 * time.Millisecond
-	steadyResponse = 1500 * time.Millisecond
+	steadyResponse = 3 * time.Second
 	steadyDoubling = 2500 * time.Millisecond
 	// minRate is a load that any operator can carry.
 	minRate = 1000
@@ -199,7 +199,7 @@ func (g *governor) steadyRate(wait, elapsed time.Duration) float64 {
 	} else if g.taking > 0.95*g.capacity {
 		g.trying += elapsed
 	}
-	correction := max((steadyWait-wait).Seconds()/steadyResponse.Seconds(), leastShare-1)
+	correction := max((steadyWait-wait).Seconds()/steadyResponse.Seconds(), -0.25)
 	return max(g.capacity, minRate) * (1 + correction + math.Pow(g.trying.Seconds()/steadyDoubling.Seconds(), 3))
 }
 
