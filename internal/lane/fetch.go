@@ -122,7 +122,7 @@ func (l *Lanes) Requests() (requests []Request) {
 		if l.due(&c.fetch, want) {
 			peers, ahead := l.holders(want, &c.fetch), want
 			// Heights do not tell branches apart, and those of other branches can fill an answer.
-			if f := &c.fetch; want.Blocking && f.missing != (protocol.Hash{}) && (c.fork != nil || f.tries%2 == 0) {
+			if f := &c.fetch; want.Blocking && f.missing != (protocol.Hash{}) && (c.fork != nil || l.turn(want, f)%2 == 1) {
 				want.From, want.To, want.Tip = f.base+1, f.needed, f.missing
 			}
 			for _, peer := range peers {
@@ -175,6 +175,15 @@ func (l *Lanes) due(f *fetch, want Request) bool {
 	return true
 }
 
+// turn counts the requests before this one that did not help. A lane that grows on another
+// branch makes each seem to, so a block's wait counts too.
+func (l *Lanes) turn(want Request, f *fetch) int {
+	if !want.Blocking {
+		return f.tries - 1
+	}
+	return max(f.tries-1, int((l.now.Since-f.blockedAt)/lastRetry))
+}
+
 // holders picks whom to ask: at first the two nearest peers that say they have
 // the segments, then the others in turn.
 func (l *Lanes) holders(want Request, f *fetch) []int {
@@ -182,12 +191,13 @@ func (l *Lanes) holders(want Request, f *fetch) []int {
 		return peer != want.Lane && l.ackOf(peer, want.Lane) < want.From
 	})
 	var picked []int
+	turn := l.turn(want, f)
 	for i := range min(2, len(peers)) {
-		picked = append(picked, peers[(2*(f.tries-1)+i)%len(peers)])
+		picked = append(picked, peers[(2*turn+i)%len(peers)])
 	}
 	if want.Blocking {
 		// A block's voters all hold it, whatever their acks say.
-		holder := (f.holder + f.tries - 1) % len(l.chains)
+		holder := (f.holder + turn) % len(l.chains)
 		if holder != l.self && !slices.Contains(picked, holder) {
 			picked = append(picked, holder)
 		}

@@ -158,3 +158,28 @@ func TestALaneThatOnlyTrailsTheBlocksIsNotFetched(t *testing.T) {
 		}
 	}
 }
+
+// Each segment of the old chain once sent the search back to the first peers that it had asked.
+func TestALaneThatGrowsOnAnotherBranchDoesNotKeepTheSearchWithTheSamePeers(t *testing.T) {
+	for honest := 2; honest < len(all); honest++ {
+		holder, asker := newWorld(t), newWorld(t)
+		first := asker.round(nothing, all...)
+		holder.pass(time.Hour)
+		parent, cut := tips(first), tips(first)
+		cut[1] = tips(holder.round(nothing, 1))[1]
+		for last := first; ; last = asker.round(heights(last), all...) {
+			if _, verdict := asker.lanes.Between(parent, cut, 1); verdict == consensus.Valid {
+				break
+			} else if asker.now.Since > 3*time.Second {
+				t.Fatalf("operator %d was never asked", honest)
+			}
+			for _, request := range asker.lanes.Requests() {
+				for s := range holder.lanes.Answer(request) {
+					if request.Peer == honest {
+						asker.lanes.Add(s)
+					}
+				}
+			}
+		}
+	}
+}
