@@ -67,13 +67,15 @@ type Submission struct {
 	Forward bool
 	Txs     []Item
 
-	box *inbox
+	box     *inbox
+	metrics *metrics
 }
 
 // Refuse tells the client, later on, of admitted transactions that could not be
 // passed on. It does not block, and any goroutine may call it.
 func (s Submission) Refuse(refusals []protocol.Refusal) {
 	if s.box != nil {
+		s.metrics.countRefusals(refusals)
 		s.box.post(mail{refusals: refusals})
 	}
 }

@@ -53,7 +53,7 @@ func (in *intake) submit(ticket Ticket, frame *protocol.Submit) (wellSigned bool
 		items = in.restore(items, ticket.Stamp())
 	}
 	detach(items, frame.Txs)
-	ticket.Done(Submission{Source: in.source, Forward: frame.Forward, Txs: items, box: in.box})
+	ticket.Done(Submission{Source: in.source, Forward: frame.Forward, Txs: items, box: in.box, metrics: in.server.metrics})
 	clear(in.items)
 	clear(in.whole)
 	in.whole = in.whole[:0]

@@ -39,7 +39,10 @@ func (m *metrics) countRefusals(refusals []protocol.Refusal) {
 	run := 0
 	for i := range refusals {
 		if run++; i+1 == len(refusals) || refusals[i+1].Code != refusals[i].Code {
-			m.refused[refusals[i].Code].Add(float64(run))
+			// A follower passes on its operators' codes, which it may not know.
+			if code := int(refusals[i].Code); code > 0 && code < len(m.refused) {
+				m.refused[code].Add(float64(run))
+			}
 			run = 0
 		}
 	}
