@@ -41,7 +41,8 @@ func (c *Client) holdBack(f *flight) (kept []protocol.Tx) {
 	}
 	kept = make([]protocol.Tx, 0, len(f.items))
 	for i := range f.items {
-		if it := &f.items[i]; c.throttle.Pass(f.created.Sub(c.began), advice, it.tx.Account(), &it.id) {
+		// A repeat is free, or anyone who saw a transaction could use up its account's rate at a follower.
+		if it := &f.items[i]; c.pending[it.id] != nil || c.throttle.Pass(f.created.Sub(c.began), advice, it.tx.Account(), &it.id) {
 			kept = append(kept, it.tx)
 		} else {
 			c.end(it, Outcome{Err: errHeldBack}, &c.heldBack)

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -87,5 +88,20 @@ func TestCloseDeliversWhatWasHeldBack(t *testing.T) {
 		if protocol.CodeOf(outcome.Err) != protocol.CodeBusy {
 			t.Fatal(outcome.Err)
 		}
+	}
+}
+
+// A follower sends for strangers, who could otherwise shut an account out by replaying it.
+func TestRepeatsOfAPendingTransactionCostItsAccountNothing(t *testing.T) {
+	f := newFakeNetwork(t, 5)
+	f.set(conduct{advice: 8, swallow: true})
+	c := f.dial(t, client.Config{})
+	hear(c)
+	txs := f.sign(t, 2, 8, 20*time.Second)
+	send(t, c, client.Batch{Txs: txs[:1]})
+	send(t, c, client.Batch{Txs: slices.Repeat(txs[:1], 50)})
+	f.set(conduct{advice: 8})
+	if heldBack(t, c, txs[1:]) != 0 {
+		t.Error("the account's second transaction was held back")
 	}
 }
