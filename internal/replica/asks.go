@@ -18,9 +18,14 @@ var (
 	repeatAllowance = allowance{perSecond: 1 << 13, burst: 1 << 14}
 )
 
+// maxAsks bounds the records made on one peer's word in each giveUp. Past it that peer
+// is still asked for what it names, and another segment may ask for the same again.
+const maxAsks = 1 << 15
+
 // asks remembers what waiting segments have asked for. A run's record starts afresh after giveUp.
 type asks struct {
 	young, older map[pool.Key]ask
+	made         []int // records in young, by peer
 	turned       time.Duration
 
 	refs    []ration // by peer
@@ -34,12 +39,25 @@ type ask struct {
 	refs   pool.Set // who was asked for references
 }
 
-func newAsks(n int) asks { return asks{young: map[pool.Key]ask{}, refs: make([]ration, n)} }
+func newAsks(n int) asks {
+	return asks{young: map[pool.Key]ask{}, made: make([]int, n), refs: make([]ration, n)}
+}
 
 func (a *asks) tick(now time.Duration) {
 	if now-a.turned > giveUp {
 		a.young, a.older, a.turned = map[pool.Key]ask{}, a.young, now
+		clear(a.made)
 	}
+}
+
+func (a *asks) note(key pool.Key, record ask, namer int) {
+	if _, held := a.young[key]; !held {
+		if a.made[namer] == maxAsks {
+			return
+		}
+		a.made[namer]++
+	}
+	a.young[key] = record
 }
 
 func (a *asks) of(key pool.Key, now time.Duration) (record ask, asked bool) {
@@ -59,7 +77,7 @@ func (a *asks) askBodies(key pool.Key, of int, now time.Duration) bool {
 		return false
 	}
 	record.bodies, record.holder = true, of
-	a.young[key] = record
+	a.note(key, record, of)
 	return true
 }
 
@@ -84,6 +102,6 @@ func (r *Replica) askRefs(key pool.Key, of int) bool {
 		return false
 	}
 	record.refs.Add(of)
-	a.young[key] = record
+	a.note(key, record, of)
 	return true
 }

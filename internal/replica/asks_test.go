@@ -110,3 +110,27 @@ func TestASegmentDeepInTheQueueIsStoredByTheNextTick(t *testing.T) {
 		t.Errorf("%d segments still wait", len(b.inbox.waiting[1]))
 	}
 }
+
+func TestAPeerThatNamesEndlessRunsFillsOnlyItsShareOfTheAsks(t *testing.T) {
+	b := newBench(t)
+	key := func(i int) pool.Key {
+		var item pool.Item
+		binary.BigEndian.PutUint64(item.Ref[24:], uint64(i))
+		return pool.MentionOf([]pool.Item{item}).Key
+	}
+	for i := range 2 * maxAsks {
+		if !b.asks.askBodies(key(2*i), 1, 0) || !b.askRefs(key(2*i+1), 1) {
+			t.Fatalf("a run was not asked for after %d others", 2*i)
+		}
+	}
+	if held := len(b.asks.young); held != maxAsks {
+		t.Errorf("%d records are held, want %d", held, maxAsks)
+	}
+	if !b.asks.askBodies(key(-1), 2, 0) || b.asks.askBodies(key(-1), 3, 0) {
+		t.Error("another peer's run was not asked for exactly once")
+	}
+	b.asks.tick(2 * giveUp)
+	if !b.asks.askBodies(key(-2), 1, 2*giveUp) || b.asks.askBodies(key(-2), 3, 2*giveUp) {
+		t.Error("the peer's share was not renewed")
+	}
+}
