@@ -81,7 +81,8 @@ func (l *Lanes) Accuse(f *Fork) bool {
 }
 
 // Mute stops this node from storing a lane that lists junk, but for what a block
-// needs or f+1 others acknowledge. It reports whether that is news.
+// needs or f+1 others acknowledge, and from proposing more of it than a cut owes.
+// It reports whether that is news.
 func (l *Lanes) Mute(lane int) bool {
 	c := &l.chains[lane]
 	if l.now.Since < c.doubt.mutedUntil {
@@ -156,7 +157,7 @@ func (l *Lanes) Stalled(lane, voter int) {
 // offered returns how far this node, as leader, takes a lane of its own accord.
 func (l *Lanes) offered(lane int) uint64 {
 	switch c := &l.chains[lane]; {
-	case l.frozen(c):
+	case l.frozen(c), l.Muted(lane):
 		return 0
 	case l.now.Since < c.doubt.until:
 		return min(c.acked.Height, l.ackedBy(lane, l.g.Quorum()))

@@ -255,6 +255,37 @@ func TestAMutedLaneIsHeardOnlyWhenItIsNeeded(t *testing.T) {
 	}
 }
 
+// Voters store a muted lane while blocks need it, and one voter's ack with the liars' makes
+// the leader store it too. A leader that then took it would keep that going for ever.
+func TestALeaderTakesAMutedLaneOnlyIfItIsOwedOrNeeded(t *testing.T) {
+	w := newWorld(t)
+	w.round(nothing, all...)
+	parent, _ := w.lanes.Propose(make([]consensus.Tip, len(all)))
+	taken := func() bool {
+		cut, ok := w.lanes.Propose(parent)
+		if !ok || w.lanes.Check(parent, cut, 0) != consensus.Valid {
+			t.Fatal("there is no valid cut")
+		}
+		grew := cut[4] != parent[4]
+		parent = cut
+		return grew
+	}
+	w.lanes.Mute(4)
+	last := w.round(nothing, all...)
+	if taken() {
+		t.Fatal("a muted lane was taken though the other four were enough")
+	}
+	if w.round(heights(last), all...); !taken() {
+		t.Fatal("what the others acknowledge was left out")
+	}
+	for range 30 {
+		w.round(nothing, 0, 1, 2, 4)
+	}
+	if !taken() || watermarkOf(parent) != w.now.Clock {
+		t.Fatal("the watermark stopped for want of a muted lane")
+	}
+}
+
 func TestTrapResumingAfterALostDiskDoesNotForkTheLane(t *testing.T) {
 	w := newWorld(t)
 	agreed := w.round(nothing, all...)

@@ -31,7 +31,13 @@ func (h host) Check(parent, b *consensus.Block) consensus.Verdict {
 
 func (h host) Supported() protocol.Stamp { return h.lanes.Supported() }
 
-func (h host) Silent(operator int) time.Duration { return h.lanes.Silent(operator) }
+// Silent takes a muted lane for long silent. As leader, its author would force it in through its cuts.
+func (h host) Silent(operator int) time.Duration {
+	if h.lanes.Muted(operator) {
+		return max(h.lanes.Silent(operator), time.Minute)
+	}
+	return h.lanes.Silent(operator)
+}
 
 func (h host) Store(record []byte) { h.recorder.Consensus(record) }
 

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"slices"
 	"testing"
+	"time"
 
 	"tidewater/internal/lane"
 	"tidewater/internal/ledger"
@@ -79,6 +80,9 @@ func TestALaneThatFloodsIsMuted(t *testing.T) {
 	}
 	if r.lanes.Muted(1) || !r.lanes.Muted(2) || !r.lanes.Muted(3) {
 		t.Errorf("muted: honest %v, forger %v, withholder %v", r.lanes.Muted(1), r.lanes.Muted(2), r.lanes.Muted(3))
+	}
+	if honest, muted := (host{r}).Silent(1), (host{r}).Silent(3); honest > 0 || muted < time.Minute {
+		t.Errorf("to agreement an honest lane has been silent for %v, and a muted one for %v", honest, muted)
 	}
 }
 
