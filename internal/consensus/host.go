@@ -33,6 +33,9 @@ type Host interface {
 	// Silent returns how long ago another operator's lane last advanced here, or
 	// how long ago this node started if it has not.
 	Silent(operator int) time.Duration
+	// Flooding reports whether another operator's lane is bringing junk here just now.
+	// As leader, its author could force that on everyone through its cuts.
+	Flooding(operator int) bool
 
 	// Store appends a record to the log, to be given to Machine.Restore after a
 	// restart. The host may keep the slice.

@@ -74,6 +74,8 @@ func (m *Machine) silence(operator int) time.Duration {
 	return m.host.Silent(operator)
 }
 
+func (m *Machine) flooding(operator int) bool { return operator != m.self && m.host.Flooding(operator) }
+
 // quorumSilence returns how long it is since a whole quorum was heard.
 func (m *Machine) quorumSilence() time.Duration {
 	var buffer [protocol.MaxOperators]time.Duration
@@ -163,6 +165,9 @@ func (m *Machine) measureLag(elapsed time.Duration) {
 }
 
 func (m *Machine) leaderFails() bool {
+	if m.flooding(m.leader()) {
+		return true
+	}
 	silent := min(m.silence(m.leader()), m.now-m.pace.excusedUntil)
 	// Of f+1 dissenters one is honest, so the leader has proposed two blocks for one height.
 	if silent > m.silenceLimit() || m.pace.lag > m.allowance() || len(m.view.dissenters) > m.genesis.F() {
@@ -208,14 +213,14 @@ func (m *Machine) depose() {
 	p.due, p.blaming, p.blamed = 0, false, false
 }
 
-// successor returns the next view of the earliest entry in Leaders that is heard
-// and not barred, or else of the one whose bar ends first. Honest nodes seldom
+// successor returns the next view of the earliest entry in Leaders that is heard, not
+// flooding and not barred, or else of the one whose bar ends first. Honest nodes seldom
 // differ on it, and when they do the (f+1)-th highest wish decides.
 func (m *Machine) successor() uint64 {
 	n := uint64(m.genesis.N())
 	best, bestFree := m.view.number+1, time.Duration(-1)
 	for place, operator := range m.genesis.Leaders {
-		if operator == m.leader() || m.silence(operator) > m.silenceLimit()/2 {
+		if operator == m.leader() || m.silence(operator) > m.silenceLimit()/2 || m.flooding(operator) {
 			continue
 		}
 		if free := max(m.peers[operator].barredUntil-m.now, 0); bestFree < 0 || free < bestFree {

@@ -163,6 +163,31 @@ func TestBadLeaderIsReplaced(t *testing.T) {
 	}
 }
 
+func TestAFloodingLeaderAndItsFloodingSuccessorsArePassedOverInOneStep(t *testing.T) {
+	w := runningWorld(t)
+	for _, node := range w.nodes[5:] {
+		node.flooders = []int{0, 1, 2, 3, 4}
+	}
+	w.run(2 * time.Second)
+	if w.wantViewChanges(1); w.leader().operator != 5 {
+		t.Errorf("operator %d leads", w.leader().operator)
+	}
+	w.settle(0)
+}
+
+func TestOperatorsThatAloneFindTheLeaderFloodingGoOnVoting(t *testing.T) {
+	w := runningWorld(t)
+	for _, node := range w.nodes[1:6] {
+		node.flooders = []int{0}
+	}
+	w.run(3 * time.Second)
+	w.wantViewChanges(0)
+	if timeouts := w.judge.counts[kindTimeout]; timeouts > 0 {
+		t.Errorf("%d timeouts were sent", timeouts)
+	}
+	w.settle(0)
+}
+
 // A leader that slows by degrees shows the most that one can add and keep its seat.
 func TestSlowestToleratedLeader(t *testing.T) {
 	w := runningWorld(t)

@@ -20,6 +20,9 @@ const (
 	benchPenalty = time.Minute
 	maxDoublings = 10
 	benchSlack   = 250 * protocol.Millisecond
+
+	// floodLasts is how long after its last junk a muted lane counts as flooding.
+	floodLasts = time.Second
 )
 
 // Fork proves that an operator signed two histories of its lane.
@@ -85,7 +88,7 @@ func (l *Lanes) Accuse(f *Fork) bool {
 // It reports whether that is news.
 func (l *Lanes) Mute(lane int) bool {
 	c := &l.chains[lane]
-	if l.now.Since < c.doubt.mutedUntil {
+	if c.doubt.floodingUntil = l.now.Since + floodLasts; l.now.Since < c.doubt.mutedUntil {
 		return false
 	}
 	c.doubt.mutedUntil = l.sentence(c)
@@ -95,6 +98,12 @@ func (l *Lanes) Mute(lane int) bool {
 // Muted reports whether a lane is muted, and the others are enough without it.
 func (l *Lanes) Muted(lane int) bool {
 	return l.now.Since < l.chains[lane].doubt.mutedUntil && !l.shorthanded
+}
+
+// Flooding reports whether a muted lane is still bringing junk. An honest lane whose
+// bodies were late is muted for as long as a liar's, but stops flooding when they come in time.
+func (l *Lanes) Flooding(lane int) bool {
+	return l.Muted(lane) && l.now.Since < l.chains[lane].doubt.floodingUntil
 }
 
 func (l *Lanes) sentence(c *chain) (until time.Duration) {
@@ -115,7 +124,7 @@ func (l *Lanes) Forks() (forks []*Fork) {
 // doubt is a leader's policy towards one lane. It never affects validity.
 type doubt struct {
 	frozenUntil, benchedUntil, until time.Duration
-	mutedUntil                       time.Duration
+	mutedUntil, floodingUntil        time.Duration
 	offences                         int
 
 	askers [2]uint64 // the voters that had to fetch the lane

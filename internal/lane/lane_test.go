@@ -255,6 +255,29 @@ func TestAMutedLaneIsHeardOnlyWhenItIsNeeded(t *testing.T) {
 	}
 }
 
+func TestAMutedLaneIsFloodingOnlyWhileItOffends(t *testing.T) {
+	w := newWorld(t)
+	w.round(nothing, all...)
+	w.lanes.Tick()
+	if w.lanes.Mute(4); !w.lanes.Flooding(4) || w.lanes.Flooding(3) {
+		t.Fatal("the lane that offended is not the one that is flooding")
+	}
+	for end := w.now.Since + floodLasts; w.now.Since < end; {
+		w.round(nothing, all...)
+	}
+	if !w.lanes.Muted(4) || w.lanes.Flooding(4) {
+		t.Fatalf("after its last offence it is muted %v, and flooding %v", w.lanes.Muted(4), w.lanes.Flooding(4))
+	}
+	if w.lanes.Mute(4); !w.lanes.Flooding(4) {
+		t.Fatal("an offence during the mute does not count")
+	}
+	// Of f+1 one is honest, so nobody can have leaders deposed without end.
+	w.lanes.Mute(3)
+	if w.round(nothing, all...); w.lanes.Flooding(3) || w.lanes.Flooding(4) {
+		t.Fatal("more than f lanes are muted, and still held against their authors")
+	}
+}
+
 // Voters store a muted lane while blocks need it, and one voter's ack with the liars' makes
 // the leader store it too. A leader that then took it would keep that going for ever.
 func TestALeaderTakesAMutedLaneOnlyIfItIsOwedOrNeeded(t *testing.T) {

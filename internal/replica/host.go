@@ -31,13 +31,9 @@ func (h host) Check(parent, b *consensus.Block) consensus.Verdict {
 
 func (h host) Supported() protocol.Stamp { return h.lanes.Supported() }
 
-// Silent takes a muted lane for long silent. As leader, its author would force it in through its cuts.
-func (h host) Silent(operator int) time.Duration {
-	if h.lanes.Muted(operator) {
-		return max(h.lanes.Silent(operator), time.Minute)
-	}
-	return h.lanes.Silent(operator)
-}
+func (h host) Silent(operator int) time.Duration { return h.lanes.Silent(operator) }
+
+func (h host) Flooding(operator int) bool { return h.lanes.Flooding(operator) }
 
 func (h host) Store(record []byte) { h.recorder.Consensus(record) }
 

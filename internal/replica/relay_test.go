@@ -81,8 +81,19 @@ func TestALaneThatFloodsIsMuted(t *testing.T) {
 	if r.lanes.Muted(1) || !r.lanes.Muted(2) || !r.lanes.Muted(3) {
 		t.Errorf("muted: honest %v, forger %v, withholder %v", r.lanes.Muted(1), r.lanes.Muted(2), r.lanes.Muted(3))
 	}
-	if honest, muted := (host{r}).Silent(1), (host{r}).Silent(3); honest > 0 || muted < time.Minute {
-		t.Errorf("to agreement an honest lane has been silent for %v, and a muted one for %v", honest, muted)
+}
+
+// An honest lane is muted too if its bodies are late enough. Were it then silent to agreement,
+// liars could depose its author at will, or pause their own lanes so that no quorum is heard
+// and no leader blamed.
+func TestALaneThatWasMutedForLateBodiesIsStillHeard(t *testing.T) {
+	b := newBench(t)
+	late := listing(t, b.Replica, 1, false)
+	for range 2 * withheldAllowance.burst / pool.MaxRun {
+		b.blame(late.Listers, late)
+	}
+	if silent := (host{b.Replica}).Silent(1); !b.lanes.Muted(1) || silent > time.Second {
+		t.Errorf("muted %v, and silent for %v", b.lanes.Muted(1), silent)
 	}
 }
 
