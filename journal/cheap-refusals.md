@@ -48,7 +48,31 @@ liars as soon as they did. But the lying leader used to fall behind, apparently 
 its muted lane in. The shelf alone (14837ff) has that effect.
 
 Counting a muted leader as silent (0aabe0c, not kept) took its view within 0.1 s, and gave 713, 627 and unbounded, with 930 refused. In that run the liars went on restarting their lanes and honest operators
-went on shedding. I suspect that a mute is lifted whenever one of the seven honest lanes trails, which the flood then keeps up. **That is not solved.**
+went on shedding. I suspected that a mute is lifted whenever one of the seven honest lanes trails, which the flood then keeps up.
+
+## Keeping a muted lane out
+
+That rule is unchanged, and the regression is gone. Voters store a muted lane while blocks need it. Their acks made the next, honest leader store it, and that leader proposed it again.
+So a leader now takes only what a cut owes of a [muted](../docs/lanes.md#muting) lane, and is blamed while its own lane floods.
+
+These are p99 in ms with `--liars-lead`, run alternately on a shared machine at a load average of up to 44. In brackets are the refusals, of 40,064. No run broke a promise.
+
+| Flood | Cores | 1c63d9e | Before (c1cb459) | After |
+|---|---|---|---|---|
+| References | 14 | 567; 623; 457 | 688; 668; 717 | 384; 378; 476 |
+| References | 5 | 664; 877; 901 | unbounded (860); 805; unbounded (5,148) | 509; 610; 565 |
+| Forgeries | 14 | 637; 551; 539 | 635; 539; 582 | 545; 557; 655 |
+| Forgeries | 5 | unbounded (1,535); 1,372; 1,888 (130) | 719; 926; 1,282 | 1,540 (208); 1,098; 1,094 |
+
+An earlier, unfinished round of references on 14 cores gave 492 and 559 for 1c63d9e, and 458 and 891 before. Under references an operator's peak memory fell from 1.4 to 3.1 GB to 0.9 to 1.2.
+The last row looks worse after than before. But no lane was muted in those six runs, so the new rules never applied.
+
+**What failed.** The first version counted a muted lane as silent, and gave 397 ms in its one run. But an honest lane is muted too if 16,384 bodies that only it lists are 750 ms late.
+For the whole mute, one such operator and f liars could then have deposed its author. And silence also decides whether a quorum is heard, so liars who paused their own lanes could have kept
+every leader excused. I found both by reading. Flooding is now a sign of its own, which lapses after 1 s.
+
+**Not solved.** An operator answers each peer at 48 MiB/s. By that arithmetic, a client that sends the leader alone about twice as much can get it muted and deposed; I did not play that.
+An operator holds this against f lanes at most, since one more lifts all its mutes. So does an honest lane that trails while f are muted.
 
 ## A spare checker on full processors
 
