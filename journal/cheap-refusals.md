@@ -64,8 +64,11 @@ These are p99 in ms with `--liars-lead`, run alternately on a shared machine at 
 | Forgeries | 14 | 637; 551; 539 | 635; 539; 582 | 545; 557; 655 |
 | Forgeries | 5 | unbounded (1,535); 1,372; 1,888 (130) | 719; 926; 1,282 | 1,540 (208); 1,098; 1,094 |
 
-An earlier, unfinished round of references on 14 cores gave 492 and 559 for 1c63d9e, and 458 and 891 before. Under references an operator's peak memory fell from 1.4 to 3.1 GB to 0.9 to 1.2.
+An earlier, unfinished round of references on 14 cores gave 492 and 559 for 1c63d9e, and 458 and 891 before. In the table's runs of references, an operator took 1.4 to 3.1 GB before and 0.9 to 1.2 GB after.
 The last row looks worse after than before. But no lane was muted in those six runs, so the new rules never applied.
+
+Later rounds of references on five cores were slower, and show no gain over the release. 1c63d9e gave 709, 797 and 621, and the same build as in the table 803, 709 and 815.
+Rebased on 60a4d5f it gave 864, 694 and 664, and 750, 655 and 666 just before those rounds. Nothing was refused.
 
 **What failed.** The first version counted a muted lane as silent, and gave 397 ms in its one run. But an honest lane is muted too if 16,384 bodies that only it lists are 750 ms late.
 For the whole mute, one such operator and f liars could then have deposed its author. And silence also decides whether a quorum is heard, so liars who paused their own lanes could have kept
