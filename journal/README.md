@@ -37,6 +37,7 @@ Figures here are those of the time. [The manual](../README.md#manual) has the cu
 | Entry | Subject |
 |---|---|
 | [The log](log-sync.md) | Plain appends, and telling damage from a torn tail. |
+| [The page cache](page-cache.md) | The limit at 400,000 tx/s was writing to pages never touched before. |
 | [The archive](archive-layout.md) | A feed and an index by ID in ten bytes a transaction. |
 | [Catching up](catch-up.md) | A checkpoint first and the history later; what "ready" means. |
 | [Restarting after a blackout](restart-after-a-blackout.md) | Relays, more than start-up, made the backlog late. |
@@ -50,7 +51,9 @@ Figures here are those of the time. [The manual](../README.md#manual) has the cu
 | [The TypeScript client](typescript-client.md) | Web Crypto's speed under the network's signature rule. |
 | [Overload](overload.md) | Refusing the same transactions at every operator. |
 | [Shedding by queues](shedding-by-queues.md) | Reopening quickly after an outage, and what did not raise the rate in a standing overload. |
-| [Congestion collapse](congestion-collapse.md) | How the remedies for late frames fed an overload, and the collapse that remains at 800,000 tx/s. |
+| [Congestion collapse](congestion-collapse.md) | How the remedies for late frames fed an overload, and the collapse at 800,000 tx/s. |
+| [Refusing at the sender](advice.md) | Why no door could reach the target, and what broke the door that remains. |
+| [Cheap refusals](cheap-refusals.md) | Keeping refused and missing frames from filling the replica's goroutine. |
 
 ## Speed
 
@@ -68,7 +71,7 @@ Figures here are those of the time. [The manual](../README.md#manual) has the cu
 | Entry | Subject |
 |---|---|
 | [The simulator](simulator.md) | Making a seed cheap, the bugs that seeds found, and proof that it can fail. |
-| [What more seeds found](simulator-findings.md) | Two halts, six causes of slow resumption, and what is still open. |
+| [What more seeds found](simulator-findings.md) | Two halts, and the causes of slow resumption. |
 | [The lab's load and links](lab-load-and-links.md) | Delay in user space, and one schedule for many generators. |
 | [The lab's checker](checker.md) | Judging every pair without visiting every pair. |
 | [The liars](liars.md) | Building an adversary strong enough to measure tilt against. |

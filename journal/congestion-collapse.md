@@ -62,7 +62,7 @@ and the slowest operators fell out of step altogether. Lanes also ran out of [ro
 operators admit different frames.
 
 What I would try: keep refused frames out of the pool until a peer names one, build answers to wants off the replica's goroutine, and let the agreed level
-close the door before any lane's room does.
+close the door before any lane's room does. [A later entry](advice.md) did so, and found the larger cause elsewhere.
 
 Two smaller experiments at 400,000 tx/s, with the leader and then four more killed, changed nothing. Doubling the room gave 137,757 refusals in one run and none in
 another, against none without it. And a feed reader that went back to its fastest node (bebe8d9) still got only 55 MB/s, half of what it needs, from the busy operators near it.
