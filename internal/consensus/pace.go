@@ -15,6 +15,9 @@ const (
 	baseSilence   = 250 * time.Millisecond
 	baseAllowance = 400 * time.Millisecond
 	patienceTicks = 5
+	// A leader whose connection has ended gets only hangUpGrace, which is time to
+	// hear of successors that stopped with it.
+	hangUpGrace = 50 * time.Millisecond
 
 	// Slack is extra patience while all lanes arrive unevenly, or this node's own
 	// ticks do. That is not the leader's doing, and f liars cannot cause it.
@@ -164,7 +167,15 @@ func (m *Machine) measureLag(elapsed time.Duration) {
 	p.lag = max(p.due-certified, 0).Duration()
 }
 
+// Disconnected says that the connection which carries a peer's proposals and votes
+// has ended. A process that stops is so known long before its silence would tell.
+func (m *Machine) Disconnected(now time.Duration, peer int) { m.peers[peer].hungUpAt = now }
+
 func (m *Machine) leaderFails() bool {
+	// A connection that was lost in an outage may just be slow to come back.
+	if at := m.peers[m.leader()].hungUpAt; at > m.pace.excusedUntil && m.now-at >= hangUpGrace {
+		return true
+	}
 	if m.flooding(m.leader()) {
 		return true
 	}
@@ -213,14 +224,14 @@ func (m *Machine) depose() {
 	p.due, p.blaming, p.blamed = 0, false, false
 }
 
-// successor returns the next view of the earliest entry in Leaders that is heard, not
-// flooding and not barred, or else of the one whose bar ends first. Honest nodes seldom
+// successor returns the next view of the earliest entry in Leaders that is connected, heard,
+// not flooding and not barred, or else of the one whose bar ends first. Honest nodes seldom
 // differ on it, and when they do the (f+1)-th highest wish decides.
 func (m *Machine) successor() uint64 {
 	n := uint64(m.genesis.N())
 	best, bestFree := m.view.number+1, time.Duration(-1)
 	for place, operator := range m.genesis.Leaders {
-		if operator == m.leader() || m.silence(operator) > m.silenceLimit()/2 || m.flooding(operator) {
+		if operator == m.leader() || m.peers[operator].hungUpAt > 0 || m.silence(operator) > m.silenceLimit()/2 || m.flooding(operator) {
 			continue
 		}
 		if free := max(m.peers[operator].barredUntil-m.now, 0); bestFree < 0 || free < bestFree {

@@ -192,6 +192,7 @@ func (m *Machine) resendIfStalled() {
 
 // Connected sends a peer what it may have lost with its last connection.
 func (m *Machine) Connected(peer int) {
+	m.peers[peer].hungUpAt = 0
 	if m.err != nil || peer == m.self || len(m.chain.finals) == 0 {
 		return
 	}

@@ -121,6 +121,60 @@ func TestLeaderAndItsFourSuccessorsDie(t *testing.T) {
 	}
 }
 
+// hangUp tells every other node, a one-way delay later, that its connection to one has ended.
+func (w *network) hangUp(gone *node) {
+	for _, node := range w.live() {
+		if node != gone {
+			node.after(w.delay(gone.operator, node.operator), func() { node.machine.Disconnected(w.now, gone.operator) })
+		}
+	}
+}
+
+func TestLeadersWhoseConnectionsCloseAreNotWaitedFor(t *testing.T) {
+	w := runningWorld(t)
+	for _, node := range w.nodes[:5] {
+		node.crash()
+		w.hangUp(node)
+	}
+	w.run(3 * time.Second)
+	w.wantViewChanges(1)
+	pause := w.longestPause(2500 * ms)
+	t.Logf("pause %v", pause)
+	if pause > 450*ms {
+		t.Errorf("output paused for %v", pause)
+	}
+}
+
+func TestALeaderKeepsItsSeatIfFewLoseTheirConnectionsOrAllDidInAnOutage(t *testing.T) {
+	w := runningWorld(t)
+	leader := w.leader()
+	for _, node := range w.nodes[1:6] {
+		node.machine.Disconnected(w.now, leader.operator)
+	}
+	w.run(time.Second)
+	for _, node := range w.nodes[1:6] {
+		node.machine.Connected(leader.operator)
+	}
+	w.run(time.Second)
+	w.wantViewChanges(0)
+
+	// All are cut off from each other, and the leader is the last to be dialled again.
+	for i, node := range w.nodes {
+		node.side = i
+	}
+	w.run(3 * time.Second)
+	w.hangUp(leader)
+	w.run(time.Second)
+	leader.side = -1
+	w.partition(leader)
+	w.run(200 * ms)
+	w.partition()
+	w.settle(3 * time.Second)
+	if now := w.leader(); now != leader {
+		t.Errorf("operator %d has taken the lead", now.operator)
+	}
+}
+
 // slowBy makes a leader's cuts trail its lanes.
 func slowBy(delay time.Duration) func(*Block, []Tip) {
 	return func(parent *Block, cut []Tip) {

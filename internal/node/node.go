@@ -142,8 +142,9 @@ func (n *node) run(ctx context.Context) error {
 	defer peers.Close()
 	n.mesh, err = peer.New(peer.Config{Genesis: n.Genesis, Key: n.Key, Listener: peers, Dial: n.Dial, Wrap: n.Wrap,
 		Congestion: n.Congestion, Logger: n.Logger,
-		Handle:    func(from int, class peer.Class, message []byte) { n.handle(ctx, from, class, message) },
-		Connected: func(operator int, class peer.Class) { n.connected(ctx, operator, class) }})
+		Handle:       func(from int, class peer.Class, message []byte) { n.handle(ctx, from, class, message) },
+		Connected:    func(operator int, class peer.Class) { n.connected(ctx, operator, class) },
+		Disconnected: func(operator int, class peer.Class) { n.disconnected(ctx, operator, class) }})
 	if err != nil {
 		return err
 	}

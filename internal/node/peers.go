@@ -47,6 +47,10 @@ func (n *node) connected(ctx context.Context, operator int, class peer.Class) {
 	n.lobby.enter(ctx, operator, class, 0, func() { n.post(ctx, n.replica.Connected(operator, class)) })
 }
 
+func (n *node) disconnected(ctx context.Context, operator int, class peer.Class) {
+	n.lobby.enter(ctx, operator, class, 0, func() { n.post(ctx, n.replica.Disconnected(operator, class)) })
+}
+
 func (n *node) probe(to int, message []byte) {
 	env{n}.Send(to, peer.Urgent, append([]byte{replica.TagClock}, message...))
 }

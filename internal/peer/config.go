@@ -70,6 +70,8 @@ type Config struct {
 	// Connected runs on the same goroutine before a connection's first Handle.
 	// It is the moment to resend what the peer may have missed.
 	Connected func(peer int, class Class)
+	// Disconnected runs on the same goroutine after a connection's last Handle.
+	Disconnected func(peer int, class Class)
 
 	// Dial opens a connection to a peer. The default is TCP.
 	Dial func(ctx context.Context, peer int, address string) (net.Conn, error)
@@ -92,6 +94,9 @@ type Config struct {
 func (c Config) withDefaults() Config {
 	if c.Connected == nil {
 		c.Connected = func(int, Class) {}
+	}
+	if c.Disconnected == nil {
+		c.Disconnected = func(int, Class) {}
 	}
 	if c.Dial == nil {
 		c.Dial = func(ctx context.Context, _ int, address string) (net.Conn, error) {

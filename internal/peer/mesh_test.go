@@ -71,8 +71,8 @@ type delivery struct {
 
 type member struct {
 	*Mesh
-	inbox     chan delivery
-	connected atomic.Int64
+	inbox                   chan delivery
+	connected, disconnected atomic.Int64
 
 	logMu sync.Mutex
 	log   bytes.Buffer
@@ -96,9 +96,10 @@ func (n *network) start(self int, edits ...func(*Config)) *member {
 	m := &member{inbox: make(chan delivery, 1<<16)}
 	config := Config{
 		Genesis: n.genesis, Key: n.keys[self], Listener: n.listeners[self],
-		Handle:    func(from int, class Class, message []byte) { m.inbox <- delivery{from, class, message} },
-		Connected: func(int, Class) { m.connected.Add(1) },
-		Logger:    slog.New(slog.NewTextHandler(m, nil)),
+		Handle:       func(from int, class Class, message []byte) { m.inbox <- delivery{from, class, message} },
+		Connected:    func(int, Class) { m.connected.Add(1) },
+		Disconnected: func(int, Class) { m.disconnected.Add(1) },
+		Logger:       slog.New(slog.NewTextHandler(m, nil)),
 	}
 	for _, edit := range edits {
 		edit(&config)
@@ -301,6 +302,9 @@ func TestSilentLinkIsDroppedAndMadeAgain(t *testing.T) {
 			cut[cutAt].Store(true)
 			for class := range Class(Classes) {
 				eventually(t, "both ends notice", func() bool { return !a.Stats(1, class).Connected && !b.Stats(0, class).Connected })
+			}
+			if a.disconnected.Load() < Classes || b.disconnected.Load() < Classes {
+				t.Errorf("Disconnected was called %d and %d times", a.disconnected.Load(), b.disconnected.Load())
 			}
 			cut[cutAt].Store(false)
 			joined(t, a, b)

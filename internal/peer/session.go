@@ -93,6 +93,7 @@ func (s *session) run(ctx context.Context) error {
 	s.ping()
 	s.link.mesh.config.Connected(s.link.peer, s.link.class)
 	s.fail(s.read())
+	s.link.mesh.config.Disconnected(s.link.peer, s.link.class)
 	group.Wait()
 	return context.Cause(s.ended)
 }

@@ -174,6 +174,15 @@ func (r *Replica) Connected(operator int, class peer.Class) Event {
 	}
 }
 
+// Disconnected returns the Event of a link to a peer going down.
+func (r *Replica) Disconnected(operator int, class peer.Class) Event {
+	return func() {
+		if class == peer.Urgent {
+			r.machine.Disconnected(r.now.Since, operator)
+		}
+	}
+}
+
 // Positions is ledger.Sealer.Positions, and like it safe from any goroutine.
 func (r *Replica) Positions(positions []uint64, ids []protocol.ID) []uint64 {
 	return r.sealer.Load().Positions(positions, ids)

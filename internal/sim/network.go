@@ -89,6 +89,16 @@ func (w *world) redial(operator int) {
 // drop closes a link and dials it again. What it carries may or may not arrive.
 func (w *world) drop(p *pair, class peer.Class) {
 	l := &p.links[class]
+	// After a power cut or a lost route, an end may not hear that the connection is gone.
+	for i, end := range l.ends {
+		if end != nil && w.oneIn(2) {
+			end.after(p.delay, func() {
+				if l.ends[i] == nil {
+					end.post(end.replica.Disconnected(p.operators[1-i], class))
+				}
+			})
+		}
+	}
 	if l.ends = [2]*process{}; w.oneIn(2) {
 		l.connection++
 	}
