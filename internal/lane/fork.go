@@ -2,14 +2,13 @@ package lane
 
 import (
 	"errors"
-	"math/bits"
 	"time"
 
 	"tidewater/protocol"
 )
 
-// How long a leader holds a lane back: wholly after a fork, and to what a
-// quorum acknowledges after its tips made voters fetch.
+// How long a leader holds a lane back: wholly after a fork, and then to
+// what a quorum acknowledges.
 const (
 	forkPenalty  = 5 * time.Second
 	doubtPenalty = 5 * time.Second
@@ -127,8 +126,7 @@ type doubt struct {
 	mutedUntil, floodingUntil        time.Duration
 	offences                         int
 
-	askers [2]uint64 // the voters that had to fetch the lane
-	since  time.Duration
+	stalls stalls
 }
 
 func (l *Lanes) frozen(c *chain) bool {
@@ -151,24 +149,12 @@ func (l *Lanes) needsBench() bool {
 	return reach(false) < max(reach(true), l.now.Clock-protocol.Second)-benchSlack
 }
 
-// Stalled notes that a voter had to fetch a lane's segments to judge a block.
-func (l *Lanes) Stalled(lane, voter int) {
-	d := &l.chains[lane].doubt
-	if l.now.Since-d.since > time.Second {
-		d.askers, d.since = [2]uint64{}, l.now.Since
-	}
-	d.askers[voter/64] |= 1 << (voter % 64)
-	if bits.OnesCount64(d.askers[0])+bits.OnesCount64(d.askers[1]) > l.g.F() && lane != l.self {
-		d.until = max(d.until, l.now.Since+doubtPenalty)
-	}
-}
-
 // offered returns how far this node, as leader, takes a lane of its own accord.
 func (l *Lanes) offered(lane int) uint64 {
 	switch c := &l.chains[lane]; {
 	case l.frozen(c), l.Muted(lane):
 		return 0
-	case l.now.Since < c.doubt.until:
+	case l.now.Since < max(c.doubt.until, c.doubt.stalls.heldUntil):
 		return min(c.acked.Height, l.ackedBy(lane, l.g.Quorum()))
 	default:
 		return c.acked.Height
