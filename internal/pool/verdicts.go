@@ -36,6 +36,9 @@ func (s Set) Len() int { return bits.OnesCount64(s[0]) + bits.OnesCount64(s[1]) 
 // And returns the numbers that are in both sets.
 func (s Set) And(t Set) Set { return Set{s[0] & t[0], s[1] & t[1]} }
 
+// Without returns the numbers that are in s and not in t.
+func (s Set) Without(t Set) Set { return Set{s[0] &^ t[0], s[1] &^ t[1]} }
+
 // Verdicts is what this node knows of one transaction's validity. The zero
 // value knows nothing. Its methods are safe from any goroutine.
 type Verdicts struct {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
@@ -132,5 +133,34 @@ func TestAPeerThatNamesEndlessRunsFillsOnlyItsShareOfTheAsks(t *testing.T) {
 	b.asks.tick(2 * giveUp)
 	if !b.asks.askBodies(key(-2), 1, 2*giveUp) || b.asks.askBodies(key(-2), 3, 2*giveUp) {
 		t.Error("the peer's share was not renewed")
+	}
+}
+
+// With the ration gone, the second lister is asked only one try before the first is blamed.
+func TestAnHonestListerThatIsAskedLateHasAsLongToAnswer(t *testing.T) {
+	b := newBench(t)
+	b.own.rejoined, b.now.InStep, b.now.Clock = true, true, protocol.Second
+	b.asks.repeats.dryUntil = time.Hour
+	for frame := range 2 * withheldAllowance.burst / pool.MaxRun {
+		items := make([]pool.Item, pool.MaxRun)
+		for i := range items {
+			binary.BigEndian.PutUint64(items[i].Ref[24:], uint64(frame<<16+i))
+		}
+		run := b.pool.Resolve(pool.MentionOf(items))
+		b.noteEntry(1, lane.Entry{Run: run})
+		b.noteEntry(2, lane.Entry{Run: run})
+	}
+	var askedAt time.Duration
+	for try := range time.Duration(relayTries) {
+		b.now.Since = grace + try*relayRetry
+		if b.chaseRelays(); askedAt == 0 && slices.Contains(b.sent.to, 2) {
+			askedAt = b.now.Since
+		}
+		if waited := b.now.Since - askedAt; b.lanes.Muted(2) && waited < 4*relayRetry {
+			t.Fatalf("the second lister is muted %v after it was asked", waited)
+		}
+	}
+	if !b.lanes.Muted(1) || !b.lanes.Muted(2) {
+		t.Errorf("neither answered, and muted are: the first %v, the second %v", b.lanes.Muted(1), b.lanes.Muted(2))
 	}
 }

@@ -46,7 +46,8 @@ type relayed struct {
 	stamp       protocol.Stamp // in that lane
 	due         time.Duration
 	asked       pool.Set
-	requests    int // for its bodies so far
+	requests    int      // for its bodies so far
+	suspects    pool.Set // who will be blamed next, if the bodies have not come
 }
 
 // forget empties the queues.
@@ -188,9 +189,15 @@ func (r *Replica) askHolders(next *relayed, wants map[int][]pool.Mention) {
 			next.requests++
 		}
 	}
-	// After an outage the lister may not be up yet.
-	if next.tries == withheldAfter && run.Listers.Len() <= r.Genesis.F() && !r.resuming() {
-		r.blame(next.asked, run)
+	// The ration can put a request off, so there are two rounds, and each lister has four tries' time to answer.
+	switch next.tries % (withheldAfter + 1) {
+	case withheldAfter - 3:
+		next.suspects = next.asked.Without(next.suspects)
+	case withheldAfter:
+		// After an outage the lister may not be up yet.
+		if run.Listers.Len() <= r.Genesis.F() && !r.resuming() {
+			r.blame(next.suspects, run)
+		}
 	}
 	for _, holder := range r.holders(next, r.mayAsk(next)) {
 		if next.requests++; next.requests > 1 {
