@@ -32,6 +32,5 @@ new pages all the time. I had met [the same cost in the heap](machine-tuning.md)
 | After | 520; 508; 506 | 660; 798; 703 | None refused; p99 838, 966, 828 | 41-43% |
 
 At 150,000 tx/s nothing changed beyond noise.
-BENCH
 I expect the gain to be small on bare metal, and on a machine whose cache has filled once, which takes about five minutes of a burst here. Neither was measured.
 The price is that positions older than about 14 s of usual load are first read from the disk.
