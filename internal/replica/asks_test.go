@@ -164,3 +164,36 @@ func TestAnHonestListerThatIsAskedLateHasAsLongToAnswer(t *testing.T) {
 		t.Errorf("neither answered, and muted are: the first %v, the second %v", b.lanes.Muted(1), b.lanes.Muted(2))
 	}
 }
+
+// A liar gives its forgeries to the nearest peer, names them here, and answers with references
+// only. If that peer were charged for the bodies, f liars could depose it whenever it led.
+func TestAPeerThatOnlyHandsOnForgeriesIsNotChargedForThem(t *testing.T) {
+	const liar, nearest = 1, 2
+	b := newBench(t)
+	b.deliver(nearest, b.segment(nearest, protocol.Second, false))
+	writer := lane.NewWriter(b.Genesis, liar, keyOf(liar))
+	forgery := signedItem(t, b.Genesis, 1).Body
+	for frame := range 2 * forgedAllowance.burst / pool.MaxRun {
+		items := make([]pool.Item, pool.MaxRun)
+		for i := range items {
+			body := slices.Clone(forgery)
+			binary.BigEndian.PutUint32(body[len(body)-32:], uint32(frame<<16+i))
+			id, ref := body.Names(b.Genesis.Network())
+			items[i] = pool.Item{Body: body, ID: id, Ref: ref}
+		}
+		run := pool.New().Resolve(pool.MentionOf(items))
+		writer.List(run, 1)
+		b.deliver(liar, writer.Seal(0, make([]uint64, b.Genesis.N())).Pack([]byte{TagSegment}, func(int) pool.Form { return pool.Short }))
+		b.now.Since += grace
+		b.sent.to = nil
+		if b.chaseWaiting(); !slices.Contains(b.sent.to, nearest) {
+			break
+		}
+		b.deliver(liar, run.Append([]byte{TagSupply}, pool.Refs))
+		b.retryWaiting()
+		b.deliver(nearest, run.Append([]byte{TagSupply}, pool.Bodies))
+	}
+	if b.lanes.Flooding(nearest) || !b.lanes.Flooding(liar) {
+		t.Errorf("flooding: the honest peer %v, the liar %v", b.lanes.Flooding(nearest), b.lanes.Flooding(liar))
+	}
+}

@@ -148,7 +148,8 @@ func (r *Replica) refill(run *pool.Run, from int, m pool.Mention) {
 	fresh := !run.Whole()
 	if r.fromPeer(m); run.Listers.Len() > 0 {
 		if fresh && run.Listers.Len() <= r.Genesis.F() && run.Whole() {
-			r.inspect(run, from)
+			// A peer that was asked only because it is near does not answer for what others list.
+			r.inspect(run, r.nthLister(run.Listers, from, 0))
 		}
 		r.tryRelay(run, r.now.Clock)
 	}
