@@ -175,6 +175,20 @@ func TestALeaderKeepsItsSeatIfFewLoseTheirConnectionsOrAllDidInAnOutage(t *testi
 	}
 }
 
+func TestALeaderKeepsItsSeatIfItsConnectionsAreBackWithinTheGrace(t *testing.T) {
+	w := runningWorld(t)
+	leader := w.leader().operator
+	for _, node := range w.nodes[1:] {
+		node.machine.Disconnected(w.now, leader)
+	}
+	w.run(hangUpGrace / 2)
+	for _, node := range w.nodes[1:] {
+		node.machine.Connected(leader)
+	}
+	w.run(time.Second)
+	w.wantViewChanges(0)
+}
+
 // slowBy makes a leader's cuts trail its lanes.
 func slowBy(delay time.Duration) func(*Block, []Tip) {
 	return func(parent *Block, cut []Tip) {
