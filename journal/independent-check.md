@@ -84,6 +84,30 @@ Only the last met any advice, and no upgrade was played under a flood. A review 
 | After a surge, a sender that ignores advice and about fills the capacity keeps the advice low. | At 1.00 to 1.05 times the capacity it gets 88 to 96% through, and the others 8 to 17%. | Advice stayed under 60 for 20 s, while that sender's accounts got about 345 each. |
 | Giving each sender its own frames (5d35e10) removed the model's only case of large mixed frames. | With those, at three times the capacity, 53% was disputed and the lag was 3.06 s for one seed of eight: the test's own. Before frames were shed whole, at most 8% and 1 s. | Not tried. |
 
+## After hang-ups, floods and brief holds
+
+A review of c1cb459 to eb0f090 found one defect and one gap in the tests, and left two costs as they are.
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| Forgeries were charged to the peer that supplied them, which may only be the nearest. A liar could so get an honest lane muted at an operator. Since a flooding leader is blamed, f liars could then depose it. | `TestAPeerThatOnlyHandsOnForgeriesIsNotChargedForThem`, on one replica | Fixed: a lane that lists them is charged. |
+| No test showed that a new connection clears a hang-up. | The tests of hang-ups passed with that line removed. | A test was added. |
+| A liar who waits out the 2 s can stall voters about every 2 s, against every 5 s before. With one slow honest voter, f liars can keep an honest lane's hold at 16 s. | Read, not played | Not changed. |
+| A client that sends the leader alone more than it can hand on [may depose it](cheap-refusals.md#keeping-a-muted-lane-out). | Read, not played | Not changed. |
+
+No existing test lost an assertion. The simulator's demands are the same, but half of its ends now hear of a dropped link, so it meets a dead leader's silence less often.
+The tests of `internal/consensus` still play that. No test covers the path from a socket to agreement; on nine real operators, a new view opened 128 ms after the leader was killed.
+
+Every run passed at its first try, on 12 cores of the shared machine at load averages of 32 to 70.
+
+| Runs | Seeds before the fix | With it |
+|---|---|---|
+| Default | 3248489966 | 941777510 |
+| Upgrade from 1c63d9e | 1945039537 | 4198522735 |
+| `-plant all`: all three noticed | | 1575833510 |
+| The simulator | | 1 to 1000 |
+| `flood-forgeries.json` with `--liars-lead`: p99 662 ms, nothing refused | | 1 |
+
 ## That it can fail
 
 `-plant all` breaks three promises on real operators, and `go test ./test/witness` spoils a real record in 21 ways. Four faults were also planted in a scratch copy of the sealer:
