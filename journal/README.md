@@ -60,6 +60,7 @@ Figures here are those of the time. [The manual](../README.md#manual) has the cu
 | Entry | Subject |
 |---|---|
 | [Real machines](machine-tuning.md) | Packets, cache misses, page faults and receive windows. |
+| [Five seconds of doubt](holding-lanes.md) | A defence against liars that slowed honest networks after every stall. |
 | [The pool's garbage](pool-garbage.md) | Holding millions of transactions cheaply for the collector. |
 | [Trade-offs on real machines](trade-offs-on-real-machines.md) | Alternatives run on the same traffic. |
 | [The baseline](baseline.md) | The first working version, beside the present one. |

@@ -35,6 +35,29 @@ the limit. It doubles after f+1 instead.
 view that a wish names: the earliest entry that is heard and was not recently deposed. Moving back to a
 recovered first choice unprompted was left out, since it would hand a liar the seat again and again.
 
+## A leader that stops
+
+On 21 machines, killing the leader and four others paused output for 663 ms, which met its target. But the p99 of those five seconds was 1,016 ms at 150,000 tx/s and
+1,147 at 400,000. Over half of the pause was the wait for 350 ms of silence, from a process whose kernel had already closed its connections.
+
+| Option | |
+|---|---|
+| A shorter silence | Not built. A change of view costs about 300 ms, so waiting about as long is the best bet on a leader that may only be slow. |
+| A leader that is stopping hands over | Not built. It needs a new message, and covers no crash. |
+| **Blame a leader whose connection has ended** | Kept (62b2993). It is only a wish, so f operators who lose their links change nothing. |
+
+Blaming at once cost a second change of view when the successors died too, because news of the nearest death comes first. A grace of 50 ms cured that and cost nothing:
+the pause was 249 to 422 ms with none, 250 to 421 with 60 ms, and 522 to 692 before, over four sets of victims. A connection lost during an outage is not held against the leader, who may just be the last to be dialled.
+
+21 processes on one quiet machine at 5,000 tx/s, with the world's delays, four runs each, alternately. The leader and four more are killed in a phase of 10 s:
+
+| | p99, ms | Longest silence, ms |
+|---|---|---|
+| Before | 1,204; 1,126; 1,274; 1,155 | 855; 772; 917; 792 |
+| After | 881; 793; 786; 782 | 549; 446; 445; 446 |
+
+A machine that loses power or its network closes nothing, and is still found by its silence.
+
 ## What failed
 
 - Seed 298 stalled. Provoked changes had raised the limit to 41 s, one operator was dead, and another had

@@ -32,5 +32,8 @@ new pages all the time. I had met [the same cost in the heap](machine-tuning.md)
 | After | 520; 508; 506 | 660; 798; 703 | None refused; p99 838, 966, 828 | 41-43% |
 
 At 150,000 tx/s nothing changed beyond noise.
-I expect the gain to be small on bare metal, and on a machine whose cache has filled once, which takes about five minutes of a burst here. Neither was measured.
+
+`BenchmarkLongLog` on a fresh virtual machine, alternately, shows that the gain is only in memory never touched. A sync took 2.69, 0.74 and 1.00 ms at p50 without eviction, and
+0.94, 0.94 and 1.02 with it: only the first run, on new memory, was slow. So the gain ends once a machine's cache has filled, which takes about five minutes of a burst here.
+I expect none on bare metal.
 The price is that positions older than about 14 s of usual load are first read from the disk.
