@@ -4,6 +4,7 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"strings"
 	"time"
 	"unsafe"
 
@@ -34,16 +35,25 @@ func Heap() {
 		return
 	}
 	memory := min(uint64(machine.Totalram)*uint64(machine.Unit), groupLimit(os.DirFS("/"))) //nolint:unconvert // 32 bits on some processors
-	// The runtime has no call for this. It keeps address space that it has once
-	// had and reuses the lowest first, and the advice stays with the addresses.
-	// Nothing is touched, so no memory is taken.
-	span := make([]byte, min(hugeHeap, memory/2))
-	_ = unix.Madvise(span, unix.MADV_HUGEPAGE) // refused if the kernel has none
-	start := uintptr(unsafe.Pointer(&span[0]))
-	debug.FreeOSMemory()
+	start := adviseHugePages(min(hugeHeap, memory/2))
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
 		go keepRoom(start, min(roomyHeap, memory/8))
 	}
+}
+
+// adviseHugePages covers the next size bytes of the heap, and returns their address.
+// The runtime has no call for this. It keeps address space that it has once had and
+// reuses the lowest first, and the advice stays with the addresses.
+func adviseHugePages(size uint64) uintptr {
+	// A Builder leaves its room untouched. make would clear all of it, if any had been used before.
+	var span strings.Builder
+	span.Grow(int(size))
+	span.WriteByte(0)
+	first := unsafe.StringData(span.String())
+	_ = unix.Madvise(unsafe.Slice(first, size), unix.MADV_HUGEPAGE) // refused if the kernel has none
+	start := uintptr(unsafe.Pointer(first))
+	debug.FreeOSMemory()
+	return start
 }
 
 // goalFor returns how large a heap may grow before it is collected.

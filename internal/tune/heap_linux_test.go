@@ -1,6 +1,12 @@
 package tune
 
-import "testing"
+import (
+	"bytes"
+	"runtime"
+	"testing"
+
+	"golang.org/x/sys/unix"
+)
 
 func TestTheHeapGetsRoomOnlyWhenBusyAndNeverThrashes(t *testing.T) {
 	const mib = 1 << 20
@@ -10,5 +16,22 @@ func TestTheHeapGetsRoomOnlyWhenBusyAndNeverThrashes(t *testing.T) {
 		if goal := goalFor(c.live*mib, c.room*mib) / mib; goal != c.goal {
 			t.Errorf("with %d MiB live and room for %d, the goal is %d, not %d", c.live, c.room, goal, c.goal)
 		}
+	}
+}
+
+func TestAdvisingAHeapThatHasBeenUsedTouchesNoMemory(t *testing.T) {
+	peakMiB := func() int64 {
+		var usage unix.Rusage
+		if err := unix.Getrusage(unix.RUSAGE_SELF, &usage); err != nil {
+			t.Fatal(err)
+		}
+		return int64(usage.Maxrss) >> 10 //nolint:unconvert // 32 bits on some processors
+	}
+	runtime.KeepAlive(bytes.Repeat([]byte{1}, 32<<20))
+	runtime.GC()
+	before := peakMiB()
+	adviseHugePages(512 << 20)
+	if taken := peakMiB() - before; taken > 64 {
+		t.Errorf("%d MiB were touched", taken)
 	}
 }
