@@ -62,7 +62,7 @@ type peerState struct {
 	// It has asked for a renewal for askedFor, and counts as asking until askingUntil.
 	askedFor, askingUntil time.Duration
 
-	// hungUpAt is when its connection ended, or zero if it has one or never had.
+	// hungUpAt is when it was Disconnected, or zero if it has not been since it Connected.
 	hungUpAt time.Duration
 	// It is passed over as leader until barredUntil.
 	barredUntil time.Duration

@@ -15,7 +15,7 @@ const (
 	baseSilence   = 250 * time.Millisecond
 	baseAllowance = 400 * time.Millisecond
 	patienceTicks = 5
-	// A leader whose connection has ended gets only hangUpGrace, which is time to
+	// A leader whose connections have ended gets only hangUpGrace, which is time to
 	// hear of successors that stopped with it.
 	hangUpGrace = 50 * time.Millisecond
 
@@ -53,7 +53,7 @@ type pace struct {
 	// Nor is it blamed before graceUntil, though its silence counts meanwhile.
 	graceUntil  time.Duration
 	heardQuorum bool
-	// blaming is this tick's verdict on the leader, and blamed that of any tick.
+	// blaming is this tick's verdict on the leader, and blamed says that it has ever been too slow.
 	blaming, blamed bool
 
 	slack      time.Duration
@@ -100,7 +100,8 @@ func (m *Machine) judge() {
 	m.relax()
 
 	p.blaming = m.now > max(p.excusedUntil, p.graceUntil) && m.leaderFails()
-	p.blamed = p.blamed || p.blaming
+	// More patience would not have helped a leader whose connections ended.
+	p.blamed = p.blamed || p.blaming && !m.leaderHungUp()
 	var next uint64
 	switch {
 	case m.promises.timedOut > m.view.number:
@@ -167,16 +168,18 @@ func (m *Machine) measureLag(elapsed time.Duration) {
 	p.lag = max(p.due-certified, 0).Duration()
 }
 
-// Disconnected says that the connection which carries a peer's proposals and votes
-// has ended. A process that stops is so known long before its silence would tell.
+// Disconnected says that the connections which carry a peer's votes and its lane have
+// both ended. A process that stops is so known long before its silence would tell.
 func (m *Machine) Disconnected(now time.Duration, peer int) { m.peers[peer].hungUpAt = now }
 
+// leaderHungUp ignores connections that were lost in an outage, which may just be slow to come back.
+func (m *Machine) leaderHungUp() bool {
+	at := m.peers[m.leader()].hungUpAt
+	return at > m.pace.excusedUntil && m.now-at >= hangUpGrace
+}
+
 func (m *Machine) leaderFails() bool {
-	// A connection that was lost in an outage may just be slow to come back.
-	if at := m.peers[m.leader()].hungUpAt; at > m.pace.excusedUntil && m.now-at >= hangUpGrace {
-		return true
-	}
-	if m.flooding(m.leader()) {
+	if m.leaderHungUp() || m.flooding(m.leader()) {
 		return true
 	}
 	silent := min(m.silence(m.leader()), m.now-m.pace.excusedUntil)

@@ -145,6 +145,29 @@ func TestLeadersWhoseConnectionsCloseAreNotWaitedFor(t *testing.T) {
 	}
 }
 
+// Backing off cures limits that are too short, and a lost connection says nothing of those.
+func TestLeadersLostWithTheirConnectionsDoNotRaiseThePatience(t *testing.T) {
+	w := newNetwork(t, 1, 5, 20*ms).startAll()
+	w.run(3 * time.Second)
+	for range 12 {
+		leader := w.leader()
+		w.hangUp(leader)
+		w.run(400 * ms)
+		if w.leader() == leader {
+			t.Fatal("the leader kept its seat")
+		}
+		for _, node := range w.live() {
+			node.machine.Connected(leader.operator)
+		}
+	}
+	from := w.now
+	w.leader().crash()
+	w.run(3 * time.Second)
+	if pause := w.longestPause(from); pause > 750*ms {
+		t.Errorf("a leader that died in silence stopped output for %v", pause)
+	}
+}
+
 func TestALeaderKeepsItsSeatIfFewLoseTheirConnectionsOrAllDidInAnOutage(t *testing.T) {
 	w := runningWorld(t)
 	leader := w.leader()

@@ -107,6 +107,8 @@ type Replica struct {
 	chain   chain
 	joining joining
 	served  []bucket // by peer
+	// down says which links to each peer have ended, and not come back.
+	down [protocol.MaxOperators][peer.Classes]bool
 
 	verified   verified
 	sealer     atomic.Pointer[ledger.Sealer]
@@ -160,6 +162,7 @@ func (r *Replica) Tick() {
 // Connected returns the Event of a link to a peer coming up.
 func (r *Replica) Connected(operator int, class peer.Class) Event {
 	return func() {
+		r.down[operator][class] = false
 		switch class {
 		case peer.Urgent:
 			r.machine.Connected(operator)
@@ -177,7 +180,9 @@ func (r *Replica) Connected(operator int, class peer.Class) Event {
 // Disconnected returns the Event of a link to a peer going down.
 func (r *Replica) Disconnected(operator int, class peer.Class) Event {
 	return func() {
-		if class == peer.Urgent {
+		// One connection alone is lost for many reasons, and is soon dialled again.
+		down := &r.down[operator]
+		if down[class] = true; class != peer.Bulk && down[peer.Urgent] && down[peer.Lane] {
 			r.machine.Disconnected(r.now.Since, operator)
 		}
 	}
