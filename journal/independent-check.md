@@ -108,6 +108,10 @@ Every run passed at its first try, on 12 cores of the shared machine at load ave
 | The simulator | | 1 to 1000 |
 | `flood-forgeries.json` with `--liars-lead`: p99 662 ms, nothing refused | | 1 |
 
+A later review of e900497 and 2ddc124 found no defect, and two gaps in the tests. Nothing showed that a hang-up needs both the urgent and the lane connection to end:
+`internal/sim/hangup_test.go` now fails if one is enough, or if both are not. The test of huge pages caught the old clearing in 13 runs of 30, and now does in 29.
+On 2ddc124 the default run (seed 2904995624) and the upgrade from 1c63d9e (seed 2725061997) passed at their first try, on 12 cores at load averages of 40 to 53.
+
 ## That it can fail
 
 `-plant all` breaks three promises on real operators, and `go test ./test/witness` spoils a real record in 21 ways. Four faults were also planted in a scratch copy of the sealer:

@@ -1,7 +1,6 @@
 package tune
 
 import (
-	"bytes"
 	"runtime"
 	"testing"
 
@@ -27,7 +26,8 @@ func TestAdvisingAHeapThatHasBeenUsedTouchesNoMemory(t *testing.T) {
 		}
 		return int64(usage.Maxrss) >> 10 //nolint:unconvert // 32 bits on some processors
 	}
-	runtime.KeepAlive(bytes.Repeat([]byte{1}, 32<<20))
+	// What is freed must have room for the span, or that may land on fresh addresses.
+	runtime.KeepAlive(make([]byte, 640<<20))
 	runtime.GC()
 	before := peakMiB()
 	adviseHugePages(512 << 20)
