@@ -36,6 +36,8 @@ type Host interface {
 	// Flooding reports whether another operator's lane is bringing junk here just now.
 	// As leader, its author could force that on everyone through its cuts.
 	Flooding(operator int) bool
+	// Forked reports whether an operator has lately been proved to sign two histories of its lane.
+	Forked(operator int) bool
 
 	// Store appends a record to the log, to be given to Machine.Restore after a
 	// restart. The host may keep the slice.

@@ -40,8 +40,8 @@ type node struct {
 	keep int
 	// muteWhileStale stops its lane until it may vote, as a replica does.
 	muteWhileStale bool
-	// flooders are the operators whose lanes it finds to be flooding.
-	flooders []int
+	// flooders are the operators whose lanes it finds to be flooding, and forkers to have forked.
+	flooders, forkers []int
 	// cheat, if set, changes each cut that this node proposes.
 	cheat func(parent *Block, cut []Tip)
 
@@ -220,6 +220,8 @@ func (n *node) Check(parent, b *Block) Verdict {
 
 func (n *node) Supported() protocol.Stamp         { return n.held().Watermark() }
 func (n *node) Silent(operator int) time.Duration { return n.now - n.heardAt[operator] }
+
+func (n *node) Forked(operator int) bool { return slices.Contains(n.forkers, operator) }
 
 func (n *node) Flooding(operator int) bool { return slices.Contains(n.flooders, operator) }
 func (n *node) Store(record []byte)        { n.unsynced = append(n.unsynced, record) }

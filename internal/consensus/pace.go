@@ -227,14 +227,19 @@ func (m *Machine) depose() {
 	p.due, p.blaming, p.blamed = 0, false, false
 }
 
-// successor returns the next view of the earliest entry in Leaders that is connected, heard,
-// not flooding and not barred, or else of the one whose bar ends first. Honest nodes seldom
+// fitToLead reports whether an operator is up, and has not been caught cheating.
+func (m *Machine) fitToLead(operator int) bool {
+	return m.peers[operator].hungUpAt == 0 && m.silence(operator) <= m.silenceLimit()/2 && !m.flooding(operator) && !m.host.Forked(operator)
+}
+
+// successor returns the next view of the earliest entry in Leaders that is fit to lead
+// and not barred, or else of the one whose bar ends first. Honest nodes seldom
 // differ on it, and when they do the (f+1)-th highest wish decides.
 func (m *Machine) successor() uint64 {
 	n := uint64(m.genesis.N())
 	best, bestFree := m.view.number+1, time.Duration(-1)
 	for place, operator := range m.genesis.Leaders {
-		if operator == m.leader() || m.peers[operator].hungUpAt > 0 || m.silence(operator) > m.silenceLimit()/2 || m.flooding(operator) {
+		if operator == m.leader() || !m.fitToLead(operator) {
 			continue
 		}
 		if free := max(m.peers[operator].barredUntil-m.now, 0); bestFree < 0 || free < bestFree {

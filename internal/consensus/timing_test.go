@@ -266,6 +266,18 @@ func TestAFloodingLeaderAndItsFloodingSuccessorsArePassedOverInOneStep(t *testin
 	w.settle(0)
 }
 
+func TestSuccessorsThatForkedTheirLanesArePassedOver(t *testing.T) {
+	w := runningWorld(t)
+	for _, node := range w.nodes {
+		node.forkers = []int{1, 2, 3, 4}
+	}
+	w.nodes[0].crash()
+	w.run(2 * time.Second)
+	if w.wantViewChanges(1); w.leader().operator != 5 {
+		t.Errorf("operator %d leads", w.leader().operator)
+	}
+}
+
 func TestOperatorsThatAloneFindTheLeaderFloodingGoOnVoting(t *testing.T) {
 	w := runningWorld(t)
 	for _, node := range w.nodes[1:6] {

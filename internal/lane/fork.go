@@ -133,6 +133,9 @@ func (l *Lanes) frozen(c *chain) bool {
 	return l.now.Since < c.doubt.frozenUntil || l.benched(c) && !l.shorthanded
 }
 
+// Benched reports whether a lane is serving its sentence for a fork.
+func (l *Lanes) Benched(lane int) bool { return l.benched(&l.chains[lane]) }
+
 func (l *Lanes) benched(c *chain) bool { return l.now.Since < c.doubt.benchedUntil }
 
 // needsBench reports whether the watermark needs the lanes that have forked or are muted.

@@ -35,6 +35,8 @@ func (h host) Silent(operator int) time.Duration { return h.lanes.Silent(operato
 
 func (h host) Flooding(operator int) bool { return h.lanes.Flooding(operator) }
 
+func (h host) Forked(operator int) bool { return h.lanes.Benched(operator) }
+
 func (h host) Store(record []byte) { h.recorder.Consensus(record) }
 
 func (h host) Send(to int, m consensus.Message) {
