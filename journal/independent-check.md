@@ -112,6 +112,9 @@ A later review of e900497 and 2ddc124 found no defect, and two gaps in the tests
 `internal/sim/hangup_test.go` now fails if one is enough, or if both are not. The test of huge pages caught the old clearing in 13 runs of 30, and now does in 29.
 On 2ddc124 the default run (seed 2904995624) and the upgrade from 1c63d9e (seed 2725061997) passed at their first try, on 12 cores at load averages of 40 to 53.
 
+A review of 4e7e728 found no defect: only an operator's own signatures bench it, and in 84 simulated changes of leader with 0 to 20 operators knowing of a fork, output paused for at most 597 ms, against 466 ms with none.
+On it the default run (seed 226701503) and the upgrade from 1c63d9e (seed 1109352742) passed at their first try, on 12 cores at load averages of 44 to 54. Neither forks a lane, and the commit's test uses a stand-in for the evidence.
+
 ## That it can fail
 
 `-plant all` breaks three promises on real operators, and `go test ./test/witness` spoils a real record in 21 ways. Four faults were also planted in a scratch copy of the sealer:
