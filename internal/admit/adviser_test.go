@@ -161,3 +161,25 @@ func TestSheddingEndsDespiteAShortWaitThatLoadDoesNotCause(t *testing.T) {
 		}
 	}
 }
+
+// Clients have saved up retries, and operators that have just started are slow.
+func TestADoorThatReopensAdmitsLittleUntilTheFeedHasCarriedSome(t *testing.T) {
+	const usual = 15_000
+	n := newNetwork(0)
+	n.now, n.room = 8*time.Second, 10*usual/3
+	for _, operator := range n.operators {
+		operator.Recall(usual)
+	}
+	n.run(time.Second, 3*usual)
+	n.capacity = usual
+	n.catchUp(0)
+	n.capacity = usual / 20
+	if first := n.run(1400*time.Millisecond, 3*usual); first.admitted == 0 || first.admitted > n.room/2 {
+		t.Errorf("with room for %d and the feed all but still: %+v", n.room, first)
+	}
+	n.capacity = 6 * usual
+	n.run(5*time.Second, 3*usual)
+	if after := n.run(2*time.Second, 3*usual); after.admitted != after.offered {
+		t.Errorf("refused once the feed was moving: %+v", after)
+	}
+}

@@ -44,6 +44,9 @@ const (
 	// The backlog is kept under roomShare of the room, and approaches that over braking.
 	roomShare = 0.9
 	braking   = 400 * time.Millisecond
+	// For reopening after the door was shut, the room is firstShare of itself and what the feed has carried since.
+	reopening  = 5 * time.Second
+	firstShare = 0.25
 	// minRate is a load that any operator can carry.
 	minRate = 1000
 )
@@ -79,6 +82,7 @@ type governor struct {
 	shedding bool
 	room     time.Duration // how long the feed has moved with the queues short
 	shut     time.Duration // when nothing was last admitted
+	doneThen float64       // what the watermark had passed by then
 	roomy    time.Duration // when the lane's room last held nothing back
 	needed   time.Duration // when shedding was last needed
 	doubt    sample        // since when the feed has carried less than peak with the lag no shorter
@@ -133,7 +137,7 @@ func (g *governor) step(latest sample, offered float64, advised bool) float64 {
 		g.aim, g.trying = unlimited, 0
 	}
 	if latest.Lag > MaxLag {
-		g.shut, g.aim = latest.at, 0
+		g.shut, g.doneThen, g.aim = latest.at, latest.done, 0
 		return 0
 	}
 	return g.direct(min(rate, fits))
@@ -148,7 +152,13 @@ func (g *governor) fits(latest sample, backlog float64) float64 {
 	if latest.Room == 0 {
 		return unlimited
 	}
-	return max(g.capacity+(roomShare*float64(latest.Room)-backlog)/braking.Seconds(), minRate)
+	room := float64(latest.Room)
+	// Clients have saved up retries, and a node that has just started is slow. A whole
+	// room of them, admitted before the feed shows its pace, could take over 5 s to order.
+	if g.shut > 0 && latest.at-g.shut < reopening {
+		room = min(room, firstShare*room+max(latest.done-g.doneThen, 0))
+	}
+	return max(g.capacity+(roomShare*room-backlog)/braking.Seconds(), minRate)
 }
 
 // trial returns the capacity to count on: more than is known while there is room,
