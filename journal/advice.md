@@ -77,6 +77,11 @@ My first cure for the first, a higher mark, made the steady state swing again.
 In `workloads/hostile.json`, junk from clients had seemed to raise p99 to 3.4 s, and a wrong clock to get 1.2% refused. When I ran it again, both showed at one generator alone:
 two cores that had to sign the flood of 50,000 tx/s, and ran 28 s late.
 
+## On the final code
+
+`hostile.json` on 21 busy machines, checked: 412,000 tx/s were ordered of 800,000, none went unanswered, and refusals ended within 2 s.
+On quiet machines that held 600,000, with makers of more even size, 1,200,000 offered gave about 700,000. There the lane's room is the limit, and operators still answered `behind` every few seconds.
+
 ## Left
 
 - On a starved machine the advice swings with a period of 4 to 5 s, and the door joins in at each peak.

@@ -74,6 +74,49 @@ What 83f6c91 aimed at is real by reading, and still there: frames that wait for 
 
 **The crash** was mine: a clock probe read the node's status before there was one. No test saw it, since tests' disks are read before the first probe.
 
+## Four more runs
+
+These came after [the advice](advice.md) and [the page cache](page-cache.md). The warm-up's processor time shows how busy the hosts were. The witness passed all four.
+
+| Commit | Seed | Warm-up, us | `tidelab check` | Refused as five died, and after | Refused after the blackout | Most operators' worst lag once the door reopened |
+|---|---|---|---|---|---|---|
+| c1cb459 | 201687 | 19 | Passed | 0 | 212,882 | Under 1 s at the one that I read |
+| e900497 | 453683 | 29 | Passed | 455,651 | 759,533 | 1.6 s |
+| 4e7e728 | 244178 | 31 | **Failed**: 7,652 breaches of promise 4, the first five by under 0.2 s | 609,875 | 1,504,896 | 4.3 s |
+| 0f27ef5 | 244178 | 31 | Passed | 483,811 | 1,153,742 | 1.3 s; 2.3 s at five |
+
+**The failure.** Once the feed was current again, the door went from shut to wide open. Clients had saved up retries, and the only bound was the lane's room, over three seconds of usual load.
+About 530,000 came out of the feed in one lump. Operators that had just started, and were still taking their memory, needed four seconds for it, and the slowest over five.
+I had fixed start-up and relays for this very case, and not asked what the door did next.
+
+| Option | |
+|---|---|
+| Widen the room with time | Not built. It would go on widening while the feed stood still, which is when it must not. |
+| Start from the rate carried before the outage | Not built. A network that was idle recalls nothing, and would refuse its first load. |
+| **A quarter of the room, plus what the feed has carried since, for 5 s** | Kept (e5738be). In the model a still feed took in 94% of the room before, and under half after. |
+
+One pass proves little, since the run before the failure passed too. The lag in the last column is the better evidence.
+
+**Its price.** A review found that the narrow room also starts the advice. In the model, after a 2 s outage at 27% of the capacity, clients held back for 3.5 s, where before they did not.
+Keeping the narrow room out of `roomy` cures that in the model. I left it: the advice may be part of why the run passed, and there was no budget for another.
+
+**Still unexplained.** In `five-die.json`, five seconds after five operators came back, an honest leader was replaced, at the cost of one second with a p99 of 1.4 s.
+
+## The first release at other sizes
+
+The method is that of [the performance page](../docs/performance.md#more-operators). Today's code did not hold the last row, on busy hosts. I do not know whether the hosts or the code made the difference; second routes were added in between.
+
+| Operators | On one machine | Tick; frames, ms | tx/s | p50, ms | p99, ms | CPU, µs | Bytes from peers | Client signature checks |
+|---|---|---|---|---|---|---|---|---|
+| 5 | 1 | 20; 8 | 10,000 | 356 | 460 | 86 | 21 | |
+| 5 | 1 | 20; 8 | 50,000 | 361 | 492 | 31 | 7 | 0.42 |
+| 21 | 1 | 20; 8 | 10,000 | 426 | 447 | 132 | 119 | |
+| 21 | 1 | 20; 8 | 50,000 | 438 | 494 | 41 | 37 | 0.31 |
+| 49 | 3 | 40; 20 | 10,000 | 447 | 497 | 96 | 147 | |
+| 49 | 3 | 40; 20 | 50,000 | 469 | 548 | 27 | 36 | 0.29 |
+| 101 | 5 | 100; 40 | 10,000 | 595 | 716 | 70 | 173 | 0.27 |
+
 ## What it cost
 
-The work on real machines, all of it, took 964 core-hours. Starts that failed for want of capacity were 99 of them.
+The work on real machines, all of it, took 1,593 core-hours. Starts that failed for want of capacity were 99 of them. About 50 went on one check of the burst, which was cut short once and then crawled, since it
+fetched every body over the delayed and lossy links. Lift the delays when the load ends.

@@ -58,6 +58,15 @@ the pause was 249 to 422 ms with none, 250 to 421 with 60 ms, and 522 to 692 bef
 
 A machine that loses power or its network closes nothing, and is still found by its silence.
 
+**That first version had a bug**, which one simulator seed in 102,500 found (30210735 at e900497). Any one lost connection blamed the leader, so flaky links deposed a dozen in nine seconds.
+Each counted as a failure, the limits doubled five times, and then a leader died in silence and was waited for. Now the urgent and lane connections must both have ended, and a hang-up is no failure (2ddc124).
+
+## Liars in a row
+
+In `cartel.json` five liars who fork everything led one after another. Each was deposed at once, but five changes of view paused output for 1.9 s, and 44,618 transactions were refused.
+The proof of their forked lanes was already there, so a successor with one is now passed over (4e7e728). On one machine at 5,000 tx/s, alternately, the pause was 1,786, 1,792 and 1,796 ms before,
+with refusals, and 1,118, 815 and 1,020 after, with none. Three views still go by, presumably before the proof has spread. A liar that forks only its proposals is not known beforehand.
+
 ## What failed
 
 - Seed 298 stalled. Provoked changes had raised the limit to 41 s, one operator was dead, and another had

@@ -41,3 +41,8 @@ carry 20,000 tx/s beside other work. At 20 ms they could. The expected price is 
 
 - That signatures would be the whole story. They are 4 to 6 us of 12.
 - That the order would need several cores. On frames it takes under 1 us, and its workers were removed.
+
+## The advice that cleared six gigabytes
+
+Huge pages are asked for by allocating the heap's future addresses once, untouched. Go clears a whole allocation if any of it has been used, so a start after a collection cleared 6 GiB first.
+It showed as one failure of the audit's test, where an operator started 13 s late and so joined from a checkpoint. A `strings.Builder` does not clear its room (e900497), and that package's tests fell from 21 s to 1.
