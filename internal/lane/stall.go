@@ -1,8 +1,9 @@
 package lane
 
 import (
-	"math/bits"
 	"time"
+
+	"tidewater/internal/pool"
 )
 
 // A leader holds a lane whose tips made voters fetch to what a quorum acknowledges. That
@@ -16,7 +17,7 @@ const (
 
 // stalls is a leader's record of the voters that one lane kept waiting.
 type stalls struct {
-	askers          [2]uint64
+	askers          pool.Set
 	since           time.Duration // when the first of them asked
 	hold, heldUntil time.Duration
 }
@@ -25,10 +26,10 @@ type stalls struct {
 func (l *Lanes) Stalled(lane, voter int) {
 	s, now := &l.chains[lane].doubt.stalls, l.now.Since
 	if now-s.since > time.Second {
-		s.askers, s.since = [2]uint64{}, now
+		s.askers, s.since = pool.Set{}, now
 	}
-	s.askers[voter/64] |= 1 << (voter % 64)
-	if bits.OnesCount64(s.askers[0])+bits.OnesCount64(s.askers[1]) <= l.g.F() || lane == l.self {
+	s.askers.Add(voter)
+	if s.askers.Len() <= l.g.F() || lane == l.self {
 		return
 	}
 	switch {
@@ -37,5 +38,5 @@ func (l *Lanes) Stalled(lane, voter int) {
 	case now > s.heldUntil:
 		s.hold = min(4*s.hold, longestHold)
 	}
-	s.askers, s.since, s.heldUntil = [2]uint64{}, now, now+s.hold
+	s.askers, s.since, s.heldUntil = pool.Set{}, now, now+s.hold
 }
