@@ -75,8 +75,9 @@ func TestLiarsCannotSlowRelaysByUsingUpTheRationWhileTheFeedIsPrompt(t *testing.
 	}
 }
 
-// A flood of references uses up the ration, and that once put off the muting of its lane.
-func TestALaneThatWithholdsIsMutedAsSoonWithTheRationGone(t *testing.T) {
+// withholding returns a replica whose ration is gone, and whose listers have named twice
+// as many references without bodies as they may.
+func withholding(t *testing.T, listers ...int) *bench {
 	b := newBench(t)
 	b.own.rejoined, b.now.InStep, b.now.Clock = true, true, protocol.Second
 	b.asks.repeats.dryUntil = time.Hour
@@ -85,8 +86,17 @@ func TestALaneThatWithholdsIsMutedAsSoonWithTheRationGone(t *testing.T) {
 		for i := range items {
 			binary.BigEndian.PutUint64(items[i].Ref[24:], uint64(frame<<16+i))
 		}
-		b.noteEntry(1, lane.Entry{Run: b.pool.Resolve(pool.MentionOf(items))})
+		run := b.pool.Resolve(pool.MentionOf(items))
+		for _, lister := range listers {
+			b.noteEntry(lister, lane.Entry{Run: run})
+		}
 	}
+	return b
+}
+
+// A flood of references uses up the ration, and that once put off the muting of its lane.
+func TestALaneThatWithholdsIsMutedAsSoonWithTheRationGone(t *testing.T) {
+	b := withholding(t, 1)
 	for try := range time.Duration(withheldAfter + 1) {
 		b.now.Since = grace + try*relayRetry
 		b.chaseRelays()
@@ -138,18 +148,7 @@ func TestAPeerThatNamesEndlessRunsFillsOnlyItsShareOfTheAsks(t *testing.T) {
 
 // With the ration gone, the second lister is asked only one try before the first is blamed.
 func TestAnHonestListerThatIsAskedLateHasAsLongToAnswer(t *testing.T) {
-	b := newBench(t)
-	b.own.rejoined, b.now.InStep, b.now.Clock = true, true, protocol.Second
-	b.asks.repeats.dryUntil = time.Hour
-	for frame := range 2 * withheldAllowance.burst / pool.MaxRun {
-		items := make([]pool.Item, pool.MaxRun)
-		for i := range items {
-			binary.BigEndian.PutUint64(items[i].Ref[24:], uint64(frame<<16+i))
-		}
-		run := b.pool.Resolve(pool.MentionOf(items))
-		b.noteEntry(1, lane.Entry{Run: run})
-		b.noteEntry(2, lane.Entry{Run: run})
-	}
+	b := withholding(t, 1, 2)
 	var askedAt time.Duration
 	for try := range time.Duration(relayTries) {
 		b.now.Since = grace + try*relayRetry
