@@ -96,3 +96,12 @@ ceasing to cover for late peers 0.40 to 0.46. I kept neither: liars, or lanes th
 I played each kind in `workloads/hostile.json` alone at its full rate, beside 10,000 tx/s on nine processes. p99 was 530 to 580 ms, but for one account sending 40,000 a second: 927 ms.
 An account's limit was applied to each transaction, by a rate that operators estimate differently. So every lane listed another part of each frame, and relayed the rest late.
 At 50,000 a second p99 was 1,144 to 1,329 ms. At 19,000, which orders nearly as much, it was 597, and ordering and the replica did a third of the work.
+
+## Two faults that the rations and the fetch brought
+
+A review found both, each with a failing test.
+
+- With the ration gone, a second lister was first asked one try before the blame fell. It had 150 ms to answer in place of 600, so an honest lane could be muted. Blame now falls in two rounds, each on
+  those who have had four tries' time (8e2d8ac). The price is that a lying second lister is muted 900 ms later. The flood of references was not timed again.
+- a1c7769 had made a voter fetch what a block needs while its lane grew on another branch. But each such segment counted as progress, so only the two nearest peers and the leader were ever asked.
+  The block's wait now moves the search on too, every 800 ms (ac2ef72).

@@ -21,7 +21,7 @@ operators at uneven times, so that segments wait for them. I did not confirm tha
 | **250 ms, and four times longer at each relapse** | 445; 444; 457 | 649; 628; 692 | Kept (84a5a90). One more run started late, and is void. |
 
 So p50 gains about 55 ms for the five seconds after a stall. p99 gains nothing, because the stall itself sets it. A liar that stalls voters whenever it may now does so every 16 s in place of every 5.
-One that waits out each relapse can do so every 2.5 s. Either is over 1% of the time, so I expect the same p99; that liar was not played.
+One that waits out each relapse can do so about every 2 s. Either is over 1% of the time, so I expect the same p99; that liar was not played.
 
 ## A wrong guess
 
