@@ -139,6 +139,13 @@ func (f *fakeNetwork) received(operator int) []*protocol.Submit {
 	return slices.Clone(f.frames[operator])
 }
 
+func (f *fakeNetwork) ordered(id protocol.ID) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	_, ok := f.positions[id]
+	return ok
+}
+
 // order appends txs as one page.
 func (f *fakeNetwork) order(txs []protocol.Tx) {
 	f.mu.Lock()

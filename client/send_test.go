@@ -169,6 +169,8 @@ func TestALaterReceiptExposesAWithheldOne(t *testing.T) {
 	id, _ := victim.Names(f.genesis.Network())
 	f.set(conduct{headLag: 100 * protocol.Second, hide: id}, censor)
 	wait := send(t, c, client.Batch{Txs: []protocol.Tx{victim}, To: []int{censor}})
+	// The next one goes to all, so it could overtake the victim, and would then prove nothing.
+	eventually(t, "the victim is ordered", func() bool { return f.ordered(id) })
 	f.mustSubmit(t, c, f.tx(t))
 	if outcome := wait()[0]; outcome.Err != nil || c.Status()[censor].Healthy {
 		t.Errorf("the victim got %v, and the censor is %+v", outcome.Err, c.Status()[censor])
