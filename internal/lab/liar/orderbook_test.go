@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -22,6 +23,7 @@ import (
 	"tidewater/internal/lab/operator"
 	"tidewater/internal/lab/scene"
 	"tidewater/internal/lab/workload"
+	"tidewater/internal/localnet"
 	"tidewater/protocol"
 )
 
@@ -47,6 +49,8 @@ func TestACancelBeatsALaterTakerThatFiveOperatorsLieFor(t *testing.T) {
 	defer running.Wait()
 	defer stop()
 	dir, w := t.TempDir(), must(workload.Parse([]byte(cartel)))(t)
+	// At the default tick, 21 idle operators need five cores. Half of the machine is left to other packages' tests.
+	w.NetworkTick = localnet.Tick(w.Operators, max(runtime.GOMAXPROCS(0)/2, 1))
 	s := must(scene.New(w, must(fleet.LocalAddresses(w.Operators))(t), false))(t)
 	genesis, program := filepath.Join(dir, "genesis.json"), filepath.Join(dir, "orderbook")
 	must(0, os.WriteFile(genesis, must(s.Genesis.MarshalJSON())(t), 0o644))(t)
