@@ -58,6 +58,7 @@ func Start(t testing.TB, configure func(*gateway.Config)) *Sequencer {
 	s.Archive, err = archive.Open(s.log, s.Genesis, archive.Options{})
 	check(t, err)
 
+	ctx := t.Context() // a fuzz test may not be asked for it once its target runs
 	var servers sync.WaitGroup
 	t.Cleanup(servers.Wait)
 	for _, listener := range listeners {
@@ -67,7 +68,7 @@ func Start(t testing.TB, configure func(*gateway.Config)) *Sequencer {
 		}
 		server := gateway.New(config)
 		servers.Go(func() {
-			if err := server.Serve(t.Context(), listener); err != nil {
+			if err := server.Serve(ctx, listener); err != nil {
 				t.Error(err)
 			}
 		})
