@@ -141,7 +141,7 @@ func TestFaultySourceIsReplaced(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFakeNetwork(t, 5)
 			c := f.dial(t, client.Config{})
-			faulty := source(c)
+			faulty := client.HoldSource(c)
 			f.set(fault, faulty)
 			eventually(t, "the source changes", func() bool {
 				f.mustSubmit(t, c, f.tx(t))
@@ -155,7 +155,7 @@ func TestReceiptComesPastFWithholders(t *testing.T) {
 	f := newFakeNetwork(t, 9)
 	c := f.dial(t, client.Config{})
 	for range 2 {
-		f.set(conduct{withhold: true}, source(c))
+		f.set(conduct{withhold: true}, client.HoldSource(c))
 		f.mustSubmit(t, c, f.tx(t))
 	}
 }
@@ -165,7 +165,7 @@ func TestALaterReceiptExposesAWithheldOne(t *testing.T) {
 	// Heartbeats so old that they never show a receipt to be due.
 	f.set(conduct{headLag: 100 * protocol.Second})
 	c := f.dial(t, client.Config{})
-	victim, censor := f.tx(t), source(c)
+	victim, censor := f.tx(t), client.HoldSource(c)
 	id, _ := victim.Names(f.genesis.Network())
 	f.set(conduct{headLag: 100 * protocol.Second, hide: id}, censor)
 	wait := send(t, c, client.Batch{Txs: []protocol.Tx{victim}, To: []int{censor}})
@@ -180,7 +180,7 @@ func TestALaterReceiptExposesAWithheldOne(t *testing.T) {
 func TestAnOperatorThatSwallowsAForwardedFrameIsAvoided(t *testing.T) {
 	f := newFakeNetwork(t, 5)
 	c := f.dial(t, client.Config{Forward: true})
-	censor := source(c)
+	censor := client.HoldSource(c)
 	f.set(conduct{swallow: true}, censor)
 	f.mustSubmit(t, c, f.tx(t))
 	if c.Status()[censor].Healthy {
@@ -191,7 +191,7 @@ func TestAnOperatorThatSwallowsAForwardedFrameIsAvoided(t *testing.T) {
 func TestDeafOperatorHoldsUpNobody(t *testing.T) {
 	f := newFakeNetwork(t, 5)
 	c := f.dial(t, client.Config{})
-	f.set(conduct{deaf: true}, (source(c)+1)%5)
+	f.set(conduct{deaf: true}, (client.HoldSource(c)+1)%5)
 	txs := f.sign(t, 200, 4096, 20*time.Second)
 	for range 40 { // twice what the link and its socket can hold
 		for _, outcome := range send(t, c, client.Batch{Txs: txs})() {
@@ -342,7 +342,7 @@ func TestForwardUsesOneNodeAtATime(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f := newFakeNetwork(t, 5)
 			c := f.dial(t, client.Config{Forward: true})
-			f.set(fault, source(c))
+			f.set(fault, client.HoldSource(c))
 			f.mustSubmit(t, c, f.tx(t))
 			var frames []*protocol.Submit
 			for operator := range 5 {
