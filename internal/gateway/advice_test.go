@@ -9,16 +9,11 @@ import (
 	"tidewater/protocol"
 )
 
-// cramped is a node whose lane has far more waiting than it has room for.
-type cramped struct {
-	gateway.Backend
-	listed uint64
-}
+// cramped is a node whose lane has no room to speak of. The lane never moves, so the
+// node learns no capacity, and a burst is too much for it whenever it comes.
+type cramped struct{ gateway.Backend }
 
-func (c *cramped) Strain() admit.Strain {
-	c.listed += 1 << 30
-	return admit.Strain{Room: 1, Listed: c.listed}
-}
+func (c *cramped) Strain() admit.Strain { return admit.Strain{Room: 1, Listed: 1} }
 
 func (c *cramped) State() gateway.State {
 	state := c.Backend.State()
