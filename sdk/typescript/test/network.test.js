@@ -155,7 +155,10 @@ test("a wrong clock on this machine does not matter", async (t) => {
   const now = Date.now;
   Date.now = () => now() - 3_600_000;
   t.after(() => (Date.now = now));
-  assert.ok(await submitOne(await connect(t)));
+  const client = await connect(t);
+  // With fewer, a liar could hold the median, and `connect` does not wait for so many.
+  await eventually("2f+1 are ready", () => client.status().filter(({ ready }) => ready).length > 2 * client.genesis.faulty);
+  assert.ok(await submitOne(client));
 });
 
 test("connecting to another network, or to nothing, says why", async (t) => {
