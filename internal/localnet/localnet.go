@@ -5,7 +5,6 @@
 package localnet
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -58,7 +57,7 @@ func Create(binary, dir string, options Options) (*Network, error) {
 		return nil, err
 	}
 	keys := make([]*protocol.PrivateKey, n)
-	draft := protocol.Genesis{Name: "localnet", Params: params(cmp.Or(options.Tick, Tick(n, runtime.GOMAXPROCS(0))))}
+	draft := protocol.Genesis{Name: "localnet", Params: params(n, runtime.GOMAXPROCS(0), options.Tick)}
 	for i := range keys {
 		keys[i] = protocol.GenerateKey()
 		draft.Operators = append(draft.Operators, protocol.Operator{
@@ -118,16 +117,14 @@ func (n *Network) LogPath(operator int) string { return filepath.Join(n.Dir(oper
 // three signed messages to receive and check.
 const pairCost = 250 * time.Microsecond
 
-// Tick returns the default tick, lengthened until the operators' talk takes half of
-// the cores.
-func Tick(operators, cores int) time.Duration {
-	needed := 2 * pairCost * time.Duration(operators*operators) / time.Duration(cores)
-	return min(max(needed.Round(10*time.Millisecond), protocol.DefaultParams().Tick.Duration()), time.Second)
-}
-
-// params lengthens the ordering waits with the tick.
-func params(tick time.Duration) protocol.Params {
+// params lengthens the tick until the operators' talk takes half of the
+// machine, and the ordering waits with it.
+func params(operators, cores int, tick time.Duration) protocol.Params {
 	p := protocol.DefaultParams()
+	if tick == 0 {
+		needed := 2 * pairCost * time.Duration(operators*operators) / time.Duration(cores)
+		tick = min(max(needed.Round(10*time.Millisecond), p.Tick.Duration()), time.Second)
+	}
 	p.Tick = protocol.SpanOf(tick)
 	p.Hold, p.Deadline = max(p.Hold, 4*p.Tick), max(p.Deadline, 6*p.Tick)
 	return p

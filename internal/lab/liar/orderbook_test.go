@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -23,7 +22,6 @@ import (
 	"tidewater/internal/lab/operator"
 	"tidewater/internal/lab/scene"
 	"tidewater/internal/lab/workload"
-	"tidewater/internal/localnet"
 	"tidewater/protocol"
 )
 
@@ -49,8 +47,8 @@ func TestACancelBeatsALaterTakerThatFiveOperatorsLieFor(t *testing.T) {
 	defer running.Wait()
 	defer stop()
 	dir, w := t.TempDir(), must(workload.Parse([]byte(cartel)))(t)
-	// At the default tick, 21 idle operators need five cores. Half of the machine is left to other packages' tests.
-	w.NetworkTick = localnet.Tick(w.Operators, max(runtime.GOMAXPROCS(0)/2, 1))
+	// At the default tick, 21 idle operators need five cores, and with fewer they refuse trades as busy.
+	w.NetworkTick = 200 * time.Millisecond
 	s := must(scene.New(w, must(fleet.LocalAddresses(w.Operators))(t), false))(t)
 	genesis, program := filepath.Join(dir, "genesis.json"), filepath.Join(dir, "orderbook")
 	must(0, os.WriteFile(genesis, must(s.Genesis.MarshalJSON())(t), 0o644))(t)
@@ -78,9 +76,9 @@ func TestACancelBeatsALaterTakerThatFiveOperatorsLieFor(t *testing.T) {
 	maker := s.Key(s.MakerAccount(0, 0))
 	must(c.Submit(ctx, sign(maker, 1, "sell 10 at 101")))(t)
 	// On one connection, so that the cancel is first at every operator however busy the machine is.
+	// With no pause, so that its lead is less than the honest stamps differ by, and the liars would move a median.
 	cancel, take := sign(maker, 2, "cancel 1"), sign(liar.ThiefKey(s), 1, "buy 10 at 101")
 	must(0, c.Send(client.Batch{Txs: []protocol.Tx{cancel}}))(t)
-	time.Sleep(2 * time.Millisecond)
 	must(c.Submit(ctx, take))(t)
 
 	await(ctx, t, "five signed lanes put the taker first", func() bool {
