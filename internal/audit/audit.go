@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -31,6 +32,9 @@ const (
 	maxUncertified = 1 << 16
 	// signatureBatch is how many signatures are gathered before they are checked.
 	signatureBatch = 1 << 14
+	// maxUnnoted bounds the blocks that are recomputed and not yet in the operators'
+	// conduct. Beyond it the recomputation waits.
+	maxUnnoted = 64
 )
 
 // ErrViolation marks a failure that the network is to blame for: a quorum signed
@@ -84,6 +88,9 @@ type auditor struct {
 	waiting   []history.Block
 	unchecked []*pool.Tx     // copies of placed transactions, without a verdict
 	checking  errgroup.Group // the batch before those
+	// Conduct costs nearly as much as all the rest but signatures, so it is kept on a
+	// goroutine of its own, which runs these in order.
+	notes chan func()
 
 	last      *consensus.Block // the block last read
 	checked   *consensus.Block // the block last recomputed, or started from
@@ -106,7 +113,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		a.feed.close()
 		_ = a.checking.Wait()
 	}()
-	if err := a.read(); err != nil {
+	if err := a.readAndNote(); err != nil {
 		return nil, cmp.Or(a.checking.Wait(), err) // a violation outranks a source that failed later
 	}
 	if a.report.Blocks == 0 {
@@ -121,6 +128,20 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		return nil, err
 	}
 	return &a.report, nil
+}
+
+// readAndNote returns once every block that was recomputed is in the conduct.
+func (a *auditor) readAndNote() error {
+	var noting sync.WaitGroup
+	defer noting.Wait()
+	a.notes = make(chan func(), maxUnnoted)
+	defer close(a.notes)
+	noting.Go(func() {
+		for note := range a.notes {
+			note()
+		}
+	})
+	return a.read()
 }
 
 // read takes the reports from as many sources as it needs.
@@ -241,18 +262,31 @@ func (a *auditor) replay(b history.Block, size uint64) error {
 	if b.Certificate != nil && sealed.Result != b.Certificate.Result {
 		return a.mismatch(sealed.Result, b.Certificate.Result)
 	}
-	a.conduct.noteForks(b.Forks)
-	a.conduct.noteReports(b.Segments, ordered.Skipped)
-	a.explainer.note(a.conduct, sealed)
-	a.conduct.noteOutput(sealed)
+	a.note(func() {
+		a.conduct.noteForks(b.Forks)
+		a.conduct.noteReports(b.Segments, ordered.Skipped)
+		a.explainer.note(a.conduct, sealed)
+		a.conduct.noteOutput(sealed)
+	})
 	if c := sealed.Checkpoint; c != nil {
 		a.orderer.Forget(c)
 		a.sealer.Forget(c)
-		a.conduct.sweep(a.orderer)
+		pending := pendingRefs(a.orderer)
+		a.note(func() { a.conduct.sweep(pending) })
 	}
 	a.report.count(b, ordered, sealed)
 	a.progress(b.Block.Height, sealed.Result.Size)
 	return nil
+}
+
+// note queues work on the conduct. An explainer reads both that and the orderer's
+// trace, so with one the work is done at once.
+func (a *auditor) note(work func()) {
+	if a.explainer != nil {
+		work()
+	} else {
+		a.notes <- work
+	}
 }
 
 // judge takes a transaction to be valid if the feed has it next, and queues its

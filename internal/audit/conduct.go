@@ -130,12 +130,16 @@ func (c *conduct) noteOutput(sealed *ledger.Sealed) {
 	}
 }
 
-// sweep forgets the references that will never take a position.
-func (c *conduct) sweep(orderer *ledger.Orderer) {
+func pendingRefs(orderer *ledger.Orderer) map[protocol.Ref]bool {
 	pending := map[protocol.Ref]bool{}
 	for tx := range orderer.Pending(0) {
 		pending[tx.Ref] = true
 	}
+	return pending
+}
+
+// sweep forgets the references that will never take a position.
+func (c *conduct) sweep(pending map[protocol.Ref]bool) {
 	maps.DeleteFunc(c.sightings, func(ref protocol.Ref, s *sighting) bool { return !s.placed && !pending[ref] })
 }
 
