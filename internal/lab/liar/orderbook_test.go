@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -48,7 +49,7 @@ func TestACancelBeatsALaterTakerThatFiveOperatorsLieFor(t *testing.T) {
 	defer stop()
 	dir, w := t.TempDir(), must(workload.Parse([]byte(cartel)))(t)
 	// At the default tick, 21 idle operators need five cores, and with fewer they refuse trades as busy.
-	w.NetworkTick = 200 * time.Millisecond
+	w.NetworkTick = max(200*time.Millisecond, time.Second/time.Duration(runtime.GOMAXPROCS(0)))
 	s := must(scene.New(w, must(fleet.LocalAddresses(w.Operators))(t), false))(t)
 	genesis, program := filepath.Join(dir, "genesis.json"), filepath.Join(dir, "orderbook")
 	must(0, os.WriteFile(genesis, must(s.Genesis.MarshalJSON())(t), 0o644))(t)
