@@ -115,7 +115,7 @@ On 2ddc124 the default run (seed 2904995624) and the upgrade from 1c63d9e (seed 
 A review of 4e7e728 found no defect: only an operator's own signatures bench it, and in 84 simulated changes of leader with 0 to 20 operators knowing of a fork, output paused for at most 597 ms, against 466 ms with none.
 On it the default run (seed 226701503) and the upgrade from 1c63d9e (seed 1109352742) passed at their first try, on 12 cores at load averages of 44 to 54. Neither forks a lane, and the commit's test uses a stand-in for the evidence.
 
-A review of e5738be found one defect, which that commit leaves open: the narrow room of a reopened door can start advice at ordinary load. In the model of `internal/admit`, after a 2 s outage at 27% of capacity, clients held back until 3.5 s after the reopening and advice lasted 5 s, against none before. It ended in all 60 modelled cases, at worst after about 10 s.
+A review of e5738be found one defect, [since cured](reopening-the-door.md): the narrow room of a reopened door can start advice at ordinary load. In the model of `internal/admit`, after a 2 s outage at 27% of capacity, clients held back until 3.5 s after the reopening and advice lasted 5 s, against none before. It ended in all 60 modelled cases, at worst after about 10 s.
 On 0f27ef5 the default run (seed 686873811) and the upgrade from 1c63d9e (seed 1846437932) passed at their first try, on 12 cores at load averages of about 40 to 50. Their load is too light to meet that defect.
 
 ## That it can fail

@@ -183,3 +183,19 @@ func TestADoorThatReopensAdmitsLittleUntilTheFeedHasCarriedSome(t *testing.T) {
 		t.Errorf("refused once the feed was moving: %+v", after)
 	}
 }
+
+func TestAShortOutageAtOrdinaryLoadStartsNoAdvice(t *testing.T) {
+	const usual = 15_000
+	n := newNetwork(55_000)
+	n.room, n.heeding, n.makerShare = 44_000, 1, 0.5
+	n.poll()
+	n.run(3*time.Second, usual)
+	n.capacity = 0
+	n.run(2*time.Second, usual)
+	n.capacity = 55_000
+	n.catchUp(usual)
+	n.run(time.Second, usual)
+	if after := n.run(3*time.Second, usual); after.admitted != after.offered || n.operators[1].Advice() < AccountLimit {
+		t.Errorf("the advice is %.0f after %+v", n.operators[1].Advice(), after)
+	}
+}

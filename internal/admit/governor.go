@@ -103,8 +103,8 @@ func (g *governor) step(latest sample, offered float64, advised bool) float64 {
 	wait := g.wait(latest, elapsed)
 	g.measure(latest, g.shedding && wait > targetWait)
 	backlog := latest.admitted - latest.done
-	fits := g.fits(latest, backlog)
-	if fits > offered && !advised {
+	// The narrow room of a reopening is no sign of overload, so only the door heeds it.
+	if g.fits(float64(latest.Room), backlog) > offered && !advised {
 		g.roomy = latest.at
 	}
 	// By then the feed has shown the rate that it can carry.
@@ -140,7 +140,7 @@ func (g *governor) step(latest sample, offered float64, advised bool) float64 {
 		g.shut, g.doneThen, g.aim = latest.at, latest.done, 0
 		return 0
 	}
-	return g.direct(min(rate, fits))
+	return g.direct(min(rate, g.fits(g.openRoom(latest), backlog)))
 }
 
 // direct returns what relays leave of a rate.
@@ -148,17 +148,22 @@ func (g *governor) direct(rate float64) float64 { return max(rate-max(g.relaying
 
 // fits returns the rate that keeps the backlog within the lane's room. Lanes run out
 // of that at different moments, and would then admit different frames.
-func (g *governor) fits(latest sample, backlog float64) float64 {
-	if latest.Room == 0 {
+func (g *governor) fits(room, backlog float64) float64 {
+	if room == 0 {
 		return unlimited
 	}
+	return max(g.capacity+(roomShare*room-backlog)/braking.Seconds(), minRate)
+}
+
+// openRoom returns how much of the lane's room the door may fill.
+func (g *governor) openRoom(latest sample) float64 {
 	room := float64(latest.Room)
 	// Clients have saved up retries, and a node that has just started is slow. A whole
 	// room of them, admitted before the feed shows its pace, could take over 5 s to order.
 	if g.shut > 0 && latest.at-g.shut < reopening {
-		room = min(room, firstShare*room+max(latest.done-g.doneThen, 0))
+		return min(room, firstShare*room+max(latest.done-g.doneThen, 0))
 	}
-	return max(g.capacity+(roomShare*room-backlog)/braking.Seconds(), minRate)
+	return room
 }
 
 // trial returns the capacity to count on: more than is known while there is room,
