@@ -104,7 +104,7 @@ Keeping the narrow room out of `roomy` cures that in the model. I left it at fir
 
 ## The first release at other sizes
 
-The method is that of [the performance page](../docs/performance.md#more-operators). Today's code did not hold the last row, on busy hosts. I do not know whether the hosts or the code made the difference; second routes were added in between.
+The method is that of [the performance page](../docs/performance.md#more-operators). Today's code did not hold the last row, on busy hosts. I suspected the second routes, which were added in between. The comparison after the table points to the hosts.
 
 | Operators | On one machine | Tick; frames, ms | tx/s | p50, ms | p99, ms | CPU, µs | Bytes from peers | Client signature checks |
 |---|---|---|---|---|---|---|---|---|
@@ -115,6 +115,14 @@ The method is that of [the performance page](../docs/performance.md#more-operato
 | 49 | 3 | 40; 20 | 10,000 | 447 | 497 | 96 | 147 | |
 | 49 | 3 | 40; 20 | 50,000 | 469 | 548 | 27 | 36 | 0.29 |
 | 101 | 5 | 100; 40 | 10,000 | 595 | 716 | 70 | 173 | 0.27 |
+
+Later I ran both alternately with 101 operators on one 32-core machine: `world.json` with about five times as many at each site, 1,000 tx/s, a tick of 250 ms and frames every 100 ms.
+Both used nearly all the cores, and every promise held. Today's code did no worse. At that rate the cost is mostly per tick, so a change in the cost per transaction is not ruled out.
+
+| | Refused of 15,075 | p50, ms | CPU, µs |
+|---|---|---|---|
+| 06ef611 | 1,066; 383; 113 | 1,642; 1,372; 1,163 | 266; 260; 258 |
+| 63fc34e | 579; 0; 0 | 1,298; 1,135; 1,069 | 265; 258; 260 |
 
 ## What it cost
 
