@@ -10,3 +10,10 @@ func HoldSource(c *Client) int {
 	c.source.bias = -time.Hour
 	return c.source.number
 }
+
+// TakenForCensor reports whether c has shunned a node for more than being slow.
+func TakenForCensor(c *Client, number int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.links[number].strikes > censorDoublings
+}

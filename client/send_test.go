@@ -175,6 +175,9 @@ func TestALaterReceiptExposesAWithheldOne(t *testing.T) {
 	if outcome := wait()[0]; outcome.Err != nil || c.Status()[censor].Healthy {
 		t.Errorf("the victim got %v, and the censor is %+v", outcome.Err, c.Status()[censor])
 	}
+	if !client.TakenForCensor(c, censor) {
+		t.Error("the censor passed for slow, so the later receipt told nothing")
+	}
 }
 
 func TestAnOperatorThatSwallowsAForwardedFrameIsAvoided(t *testing.T) {
