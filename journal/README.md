@@ -51,7 +51,7 @@ Figures here are those of the time. [The manual](../README.md#manual) has the cu
 | [The TypeScript client](typescript-client.md) | Web Crypto's speed under the network's signature rule. |
 | [Overload](overload.md) | Refusing the same transactions at every operator. |
 | [Shedding by queues](shedding-by-queues.md) | Reopening quickly after an outage, and what did not raise the rate in a standing overload. |
-| [Reopening the door](reopening-the-door.md) | The narrow room protects promise 4 without the advice, and a trial that could not have shown otherwise. |
+| [Reopening the door](reopening-the-door.md) | Why the narrow room starts the advice only in a surge, and a trial that could not have shown otherwise. |
 | [Congestion collapse](congestion-collapse.md) | How the remedies for late frames fed an overload, and the collapse at 800,000 tx/s. |
 | [Refusing at the sender](advice.md) | Why no door could reach the target, and what broke the door that remains. |
 | [Cheap refusals](cheap-refusals.md) | Keeping refused and missing frames from filling the replica's goroutine. |

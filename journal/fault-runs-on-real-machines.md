@@ -98,7 +98,7 @@ I had fixed start-up and relays for this very case, and not asked what the door 
 One pass proves little, since the run before the failure passed too. The lag in the last column is the better evidence.
 
 **Its price.** A review found that the narrow room also starts the advice. In the model, after a 2 s outage at 27% of the capacity, clients held back for 3.5 s, where before they did not.
-Keeping the narrow room out of `roomy` cures that in the model. I left it at first, since the advice might have been why the run passed. [It was not](reopening-the-door.md).
+Keeping the narrow room out of `roomy` cures that in the model. I left it at first, since the advice might have been why the run passed. [It is now kept for surges only](reopening-the-door.md).
 
 **Still unexplained.** In `five-die.json`, five seconds after five operators came back, an honest leader was replaced, at the cost of one second with a p99 of 1.4 s.
 

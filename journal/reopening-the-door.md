@@ -35,8 +35,25 @@ Refused in the 11 s that begin 1 s after the short split heals:
 
 \* The first run on a fresh machine, which was overloaded before any fault. That happened to the first run of every series, whichever door it had.
 
-So the narrow door does the work after a blackout, and the advice adds nothing to it. The needless advice came in some runs only, and then cost up to 113,000 refusals.
+So the narrow door does the work after a blackout, and in these runs the advice added nothing to it. The needless advice came in some runs only, and then cost up to 113,000 refusals.
 The cured door still refuses a few thousand at times, and at the lower load its median is the worse. Five operators are not 21, and the wide door came near the bound here without passing it.
+
+## What the cure cost
+
+A review found a case that these runs lack: a lightly loaded network whose operators come back slow, into a surge of retries. The door alone then admits all that
+the narrow room allows, and the advice had been stopping that early. So the narrow room now starts the advice too, but only while the offer is over 1.25 times the known capacity.
+
+The worst lag in the model of `internal/admit`, in the 8 s after the feed has caught up from an outage of 6 s:
+
+| Usual load, of the capacity | Offer after, times the usual | Capacity after | Narrow | Cured | Kept |
+|---|---|---|---|---|---|
+| 27% | 3 | 30% | 0.66 s | 2.03 s | 0.66 s |
+| 27% | 2 | 10% | 1.24 s | 2.25 s | 1.24 s |
+| 15% | 2 | 5% | 1.31 s | 4.09 s | 1.31 s |
+| 40% | 3 | 5% | 4.52 s | 4.52 s | 4.52 s |
+
+With no surge the kept door does as the cured one up to 60% of the capacity. At 90% it holds back about 0.6 s of load. In two runs of each with `--sessions 7 --rate-scale 0.5`,
+on 16 cores of a busy machine, both kept every promise, and neither refused anything from 2 to 4 s after the split healed. Neither has run on 21 machines.
 
 ## A wrong guess
 

@@ -199,3 +199,18 @@ func TestAShortOutageAtOrdinaryLoadStartsNoAdvice(t *testing.T) {
 		t.Errorf("the advice is %.0f after %+v", n.operators[1].Advice(), after)
 	}
 }
+
+func TestRetriesThatMeetSlowOperatorsBuildNoNewBacklog(t *testing.T) {
+	const usual = 6_000
+	n := newNetwork(22_000)
+	n.room, n.heeding, n.makerShare = 17_600, 1, 0.5
+	n.poll()
+	n.run(3*time.Second, usual)
+	n.capacity = 0
+	n.run(6*time.Second, usual)
+	n.capacity = 1.1 * usual
+	n.catchUp(3 * usual)
+	if after := n.run(8*time.Second, 3*usual); after.worstLag > calmLag {
+		t.Errorf("the feed fell behind again: %+v", after)
+	}
+}

@@ -29,7 +29,7 @@ const (
 	memory   = 10 * time.Second
 	// stall is a silence that may mean lost agreement rather than too much work.
 	stall = 500 * time.Millisecond
-	// surge is how far the offer must exceed the known capacity to explain a stall.
+	// surge is how far the offer must exceed the known capacity to explain a stall, or to be advised against in a reopening.
 	surge = 1.25
 	// doubling is how long a node must have had room to try twice the known capacity.
 	doubling = 600 * time.Millisecond
@@ -103,8 +103,12 @@ func (g *governor) step(latest sample, offered float64, advised bool) float64 {
 	wait := g.wait(latest, elapsed)
 	g.measure(latest, g.shedding && wait > targetWait)
 	backlog := latest.admitted - latest.done
-	// The narrow room of a reopening is no sign of overload, so only the door heeds it.
-	if g.fits(float64(latest.Room), backlog) > offered && !advised {
+	// The narrow room of a reopening is no sign of overload, unless the offer surges too.
+	room := float64(latest.Room)
+	if offered > surge*g.capacity {
+		room = g.openRoom(latest)
+	}
+	if g.fits(room, backlog) > offered && !advised {
 		g.roomy = latest.at
 	}
 	// By then the feed has shown the rate that it can carry.
