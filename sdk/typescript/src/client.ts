@@ -89,7 +89,7 @@ export class Client {
     }
   }
 
-  /** Signs a payload, which may be text. The expiry goes by the operators' clocks while 2f+1 are ready, and otherwise by this machine's. */
+  /** Signs a payload, which may be text. The expiry goes by the operators' clocks while 2f+1 are ready. Otherwise, and with relays, it goes by this machine's. */
   async sign(signer: Signer, payload: Uint8Array | string, options: SignOptions = {}): Promise<Transaction> {
     const { maxExpiryMs } = this.genesis;
     const lifetimeMs = json.whole(options.lifetimeMs ?? Math.min(LIFETIME_MS, maxExpiryMs >> 1), "lifetimeMs", 1, maxExpiryMs);
