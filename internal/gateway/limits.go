@@ -53,6 +53,9 @@ const (
 
 // Sizes of the work done at a time.
 const (
+	// leastRead is the room that a frame starts with. A node that falls behind a crowd
+	// has thousands of frames in hand at once, most with one transaction.
+	leastRead = 1 << 10
 	// pageBytes is the size of a page of the feed, and so the most that a stuck
 	// reader holds on to.
 	pageBytes = 256 << 10

@@ -129,8 +129,8 @@ func (c *stream) readFrame(message io.Reader, handle func([]byte)) error {
 	}()
 	_ = c.conn.SetReadDeadline(time.Now().Add(frameTimeout))
 	for {
-		buffer.Grow(smallFrame)
-		space := buffer.AvailableBuffer()[:smallFrame]
+		buffer.Grow(leastRead)
+		space := buffer.AvailableBuffer()[:min(buffer.Available(), smallFrame)]
 		n, err := message.Read(space)
 		buffer.Write(space[:n])
 		if buffer.Len() > protocol.MaxClientFrame {
