@@ -23,10 +23,12 @@ const (
 	maxQueueBytes = 16 << 20
 	maxQueueAge   = 500 * time.Millisecond
 	// A connection that has been silent for deadAfter is replaced.
-	deadAfter  = 5 * time.Second
-	pingEvery  = 2 * time.Second
-	minBackoff = 20 * time.Millisecond
-	maxBackoff = 500 * time.Millisecond
+	deadAfter = 5 * time.Second
+	// While a crowded node's heartbeats are slow, the pause between pings doubles up to maxPingPause.
+	pingEvery    = 2 * time.Second
+	maxPingPause = 16 * time.Second
+	minBackoff   = 20 * time.Millisecond
+	maxBackoff   = 500 * time.Millisecond
 )
 
 // link is the standing connection to one node. Nothing that it does can block
@@ -141,8 +143,10 @@ func (l *link) serve(s *stream, handshake time.Duration) error {
 }
 
 // ping measures the round trip. Pings wait behind data, so it keeps the least
-// that it has seen, and lets that rise slowly.
+// that it has seen, and lets that rise slowly. A ping costs a node more than a
+// heartbeat does, and only heartbeats tell that the node is alive.
 func (l *link) ping(ctx context.Context, s *stream) {
+	pause := pingEvery
 	for {
 		began := time.Now()
 		if s.socket.Ping(ctx) != nil {
@@ -150,8 +154,13 @@ func (l *link) ping(ctx context.Context, s *stream) {
 		}
 		l.client.mu.Lock()
 		l.roundTrip = min(time.Since(began), l.roundTrip+l.roundTrip/4)
+		if l.head.Slow {
+			pause = min(2*pause, maxPingPause)
+		} else {
+			pause = pingEvery
+		}
 		l.client.mu.Unlock()
-		if !wait.Sleep(ctx, pingEvery) {
+		if !wait.Sleep(ctx, pause) {
 			return
 		}
 	}
