@@ -44,7 +44,7 @@ func newMetrics(n *node) *metrics {
 	}
 	wait := with.NewHistogramVec(prometheus.HistogramOpts{Name: "tidewater_block_wait_seconds",
 		Help:    "Time from a block's watermark until it reached a stage here.",
-		Buckets: []float64{.01, .02, .05, .1, .15, .2, .25, .3, .35, .4, .5, .6, .8, 1, 1.5, 2}}, []string{"stage"})
+		Buckets: []float64{.01, .02, .025, .03, .04, .05, .075, .1, .15, .2, .25, .3, .35, .4, .5, .6, .8, 1, 1.5, 2}}, []string{"stage"})
 	m.certified, m.executed, m.published = wait.WithLabelValues("certified"), wait.WithLabelValues("executed"), wait.WithLabelValues("published")
 	m.batchSize = with.NewHistogram(prometheus.HistogramOpts{Name: "tidewater_shared_batch_size",
 		Help: "Sizes of the closed batches that have more than one transaction.", Buckets: prometheus.ExponentialBuckets(2, 4, 10)})
@@ -155,8 +155,8 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	for operator, frontier := range s.Frontiers {
 		name := strconv.Itoa(operator)
 		gauge("lane_lag_seconds", "How far an operator's reports trail the clock here.", (now - frontier).Duration().Seconds(), "operator", name)
-		if operator != g.self {
-			gauge("peer_rtt_seconds", "Round trip to an operator.", g.mesh.Stats(operator, peer.Urgent).RTT.Seconds(), "operator", name)
+		if link := g.mesh.Stats(operator, peer.Urgent); link.Connected {
+			gauge("peer_rtt_seconds", "Round trip to a connected operator.", link.RTT.Seconds(), "operator", name)
 		}
 	}
 	for class := range peer.Class(peer.Classes) {
