@@ -1,6 +1,6 @@
 # Timing what users call
 
-This is the first release, but for [the last section](#again-beside-the-first-release). The current figures are in [the manual](../docs/performance.md#interfaces).
+This is the first release, up to [the comparison with it](#again-beside-the-first-release). The current figures are in [the manual](../docs/performance.md#interfaces).
 
 Five real operators ran on one 32-core AMD EPYC virtual machine, with no delay on their links:
 
@@ -108,7 +108,7 @@ Nothing is clearly slower, and starts are quicker. Lookups by 16 callers were be
 but the ranges overlap and a run of one build moved by more than that.
 
 - **A crowd still collapses.** Eight cores carry 2,500 clients at 2,500 tx/s, and with twice the clients they mostly deliver less.
-  The overload advice did not cure it. The clients share those cores, so this is not the operators' limit alone. It was not profiled.
+  The overload advice did not cure it. The clients share those cores, so this is not the operators' limit alone. [The profile](#why-a-crowd-collapses) came later.
 - **The machine's speed drifts whatever its own load.** One audit took 34 s of processor time at load 190, and 42 s at load 30
   a quarter of an hour later. Only runs in turn can be compared.
 - **Two audits of one range can print different counts of certificates.** The five operators held 2,998 to 3,000 for the same
@@ -129,3 +129,57 @@ Old and new ran in turn, three times each, and from one source their reports wer
 
 Processor time is about the same, and 70% of it is the transactions' signatures. The segments' and certificates' signatures are still
 checked on the main goroutine. They grow with the number of operators, so they are the likely next step.
+
+## Why a crowd collapses
+
+It runs out of processors. Each process of `timings crowd` held at most 2,500 clients, and `taskset` kept operators and clients apart. At 63fc34e, five operators
+with eight cores of their own gave 5,000 clients every receipt. They used 6.5 cores and the clients 5.1, which eight shared cores cannot supply.
+On four cores the operators ran out at about 2,500 clients.
+
+**Receipts fall, and do not level off, because a client costs something even while it is refused.** Before they sent anything, 5,000 clients kept the operators at 2.7 to 3.1 cores,
+against 0.8 for five, with heartbeats and pings. Refusals shed none of that, so each further client leaves less for transactions. Also, a client of `timings crowd` waits for its receipt
+before it sends again, so a wait of 2 s halves what is offered.
+
+Operator 0 on the four cores, one profile each:
+
+| Share of its time | 2,000 clients | 4,000 | 5,000 |
+|---|---|---|---|
+| Signatures at the door | 20% | 25% | 23% |
+| Writing heartbeats, receipts and refusals | 14% | 22% | 26% |
+| Answering pings, without reading them | 5% | 10% | 9% |
+| Growing stacks for a signature check, and shrinking them at a collection (partly within the rows above) | 6% | 8% | 12% |
+| New buffers for frames | under 1% | 6% | 8% |
+| Heap in use | 106 MB | 350 MB | 347 MB |
+
+The client library made no storm. With 4,000 clients, operator 0 was sent 23,719 transactions for 22,413 receipts and still had its 4,000 streams, and watches and lookups were under 1% of its time.
+These clients share a `CertificateCache`; separate programs would each check a certificate for every receipt.
+
+Two wastes are gone:
+
+- **Every frame in hand held 32 KiB**, even for one transaction. An operator that fell behind had thousands in hand, and clearing and collecting them put it further behind. A buffer now starts at 1 KiB.
+- **The Go client pinged every node every 2 s**, only to measure the round trip. While a node's heartbeats are slow, the pause now doubles up to 16 s.
+  The price is that a quiet client of a crowded network takes longer to see that another operator has become nearer. Failures are found as before, by heartbeats.
+
+Old and new ran in turn, at load 30 to 95. The machine's speed moved by as much as the change does, even within a pair, so every run is given.
+
+| Clients | Cores | Figure | Before | After |
+|---|---|---|---|---|
+| 5,000 | 8, shared | Receipts a second | 1,060; 5,000; 770; 2,370; 2,380 | 3,240; 4,540; 3,740 (ten minutes after its pair); 4,030; 4,400 |
+| 5,000 | 4, and 12 for clients | Receipts a second | 3,700; 490; 580; 3,120; 2,950 | 5,000; 510; 3,290; 4,860; 3,930 |
+| 5,000 | 8, and 8 for clients | p99, ms | 1,043; 1,035; 589 | 364; 363; 387 |
+| | | Cores while idle: operators; clients | 2.7 to 3.1; 2.8 to 3.2 | 2.1 to 2.4; 2.3 to 2.7 |
+| | | Cores while sending | 6.4 to 6.6; 5.0 to 5.2 | 6.3 to 6.4; 4.2 to 4.3 |
+| 3,000 | 4, and 12 for clients | p50, ms | 583; 35; 358 | 161; 66; 83 |
+| 2,500 | 8, shared | p50, ms | 50; 19; 84 | 35; 21; 53 |
+
+New operators with old clients got 5,000, 500 and 2,740 in the first three rounds of the second row, so the buffer seems to be most of the gain.
+Large frames are no slower. `tidelab run workloads/overload.json --rate-scale 0.5 --time-scale 0.3` gave every receipt in three runs of each, at 24.2 to 25.7 us a transaction
+before and 23.0 to 25.4 after. The p99 of its heaviest phase was 582, 967 and 911 ms before, and 1,139, 655 and 1,006 ms after.
+
+What is left:
+
+- **The limit is still not a quick refusal.** Past it most failures are `busy`, but receipts take about 1 s. In the second round on four cores all three builds fell to 500 a second, after 5 to 14 s,
+  while the operators used only three of the cores. That round was not profiled. The limit on streams does not follow the processors, and a signature is checked before admission can refuse it.
+- **A client that sends once a second costs each operator about 160 us a second**: 6.4 cores for 5,000, less 2.4 for five, among five operators. The door checks each of a connection's first 17
+  signatures before its sample thins, so these runs of ten transactions are the worst case.
+- Checking signatures on a few standing goroutines would save the stacks' share. It would put a queue between a stamp and its lane, so it was not tried.
