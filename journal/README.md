@@ -79,6 +79,7 @@ Figures here are those of the time. [The manual](../README.md#manual) has the cu
 | [The liars](liars.md) | Building an adversary strong enough to measure tilt against. |
 | [What the liars broke](what-the-liars-broke.md) | The lies that cost far more time than they should have, and the cures. |
 | [An independent check](independent-check.md) | A second checker written from the docs, and what it found. |
+| [Tests that failed by chance](chance-failures.md) | Premises that tests never made sure of. |
 | [Every fault in one run](fault-runs-on-real-machines.md) | Real power cuts at load, and eleven runs, good and bad. |
 | [Dissent](dissent-metric.md) | Which number shows a lying peer without an audit. |
 | [What the code relies on](dependency-review.md) | Syncs, TLS, WebSocket and signatures, read against their sources. |

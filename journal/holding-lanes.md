@@ -23,6 +23,21 @@ operators at uneven times, so that segments wait for them. I did not confirm tha
 So p50 gains about 55 ms for the five seconds after a stall. p99 gains nothing, because the stall itself sets it. A liar that stalls voters whenever it may now does so every 16 s in place of every 5.
 One that waits out each relapse can do so about every 2 s. Either is over 1% of the time, so I expect the same p99; that liar was not played.
 
+## A client that floods only the leader
+
+A leader whose lane floods is blamed, so in principle a client could depose an honest one by sending to it alone. I played that on one 32-core machine: nine operators on the world map at 10,000 tx/s,
+and a `subset_send` to the leader only, 10 s at each rate. In four runs at d14f68b the leader kept its seat and nothing was refused. The others' waits rose, as they did in 0.2.0:
+
+| Sent to the leader alone, tx/s | p50, ms | p99, ms |
+|---|---|---|
+| None | 463 to 468 | 563 to 575 |
+| 20,000 | 592 to 610 | 694 to 715 |
+| 40,000 | 645 to 674 | 709 to 756 |
+| 70,000 | 1,001 to 1,532 | 1,520 to 2,302 |
+
+The last row mostly measures the generator, which was 0.8 to 1.6 s late. That of 0.2.0 was less late in most runs, but profiles of the two were alike. The flood is one transaction to a `Send`,
+and the client's sweep, which visits every open batch each 20 ms under its lock, then took most of a core. A harder flood needs generators of its own, and was not played.
+
 ## A wrong guess
 
 I expected this to explain why 400,000 tx/s had been 70 ms slower than 150,000 on busier hosts. In these runs few lanes were held at that rate, and p50 was 455 to 459 ms either way, but for one run.

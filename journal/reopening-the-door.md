@@ -55,6 +55,16 @@ The worst lag in the model of `internal/admit`, in the 8 s after the feed has ca
 With no surge the kept door does as the cured one up to 60% of the capacity. At 90% it holds back about 0.6 s of load. In two runs of each with `--sessions 7 --rate-scale 0.5`,
 on 16 cores of a busy machine, both kept every promise, and neither refused anything from 2 to 4 s after the split healed. Neither has run on 21 machines.
 
+Then the kept door (3403f66) ran alternately with the narrow one, by the method above, after one uncounted run of each. Every promise held.
+
+| | Narrow | Kept |
+|---|---|---|
+| Longest wait of what was admitted after the blackout, s | 1.8, 1.9, 1.8, 1.8 | 1.7, 2.0, 2.0, 2.2 |
+| Refused after the short split, at 150,000 tx/s | 64,871; 8,778; 86,280; 75,163 | 6,474; 15,869; 9,237; 5,485 |
+| The same at 120,000 | 0; 52,060; 1,974; 0 | 0; 0; 156; 0 |
+
+The wait is a tenth longer at the median. The narrow door's own runs in the earlier series reached 2.3 s, so that may be noise. The cure without the surge (63fc34e) is the loser.
+
 ## A wrong guess
 
 My first trial had one session a site and took the longest wait of all. It showed no difference between narrow and cured, and I nearly stopped there. But it showed none between wide and cured either
