@@ -118,6 +118,27 @@ On it the default run (seed 226701503) and the upgrade from 1c63d9e (seed 110935
 A review of e5738be found one defect, [since cured](reopening-the-door.md): the narrow room of a reopened door can start advice at ordinary load. In the model of `internal/admit`, after a 2 s outage at 27% of capacity, clients held back until 3.5 s after the reopening and advice lasted 5 s, against none before. It ended in all 60 modelled cases, at worst after about 10 s.
 On 0f27ef5 the default run (seed 686873811) and the upgrade from 1c63d9e (seed 1846437932) passed at their first try, on 12 cores at load averages of about 40 to 50. Their load is too light to meet that defect.
 
+## The final code
+
+Every run on ec8711d passed, one at a time on 32 cores. Those of 21 operators met load averages of 50 to 69, and the others 7 to 45.
+
+| Run | Seed | Result |
+|---|---|---|
+| Default; upgrade from 1c63d9e | 3954249623; 3246498380 | Every check held. |
+| `-plant all` | 1390583304 | All three noticed. |
+| The outage workload, with `--rate-scale 0.02 --tick 8ms` | 1799013537 | 30,605 of 760,283 refused, all in the phases of the split and the blackout. None unanswered. |
+| The hostile workload, likewise | 475922657 | p99 494 ms, none refused. A first start beside the outage run was stopped at 46 s to free the machine, with nothing refused or unanswered. |
+| `flood-references.json` | 862221680 | p99 418 ms, none refused. |
+| `reopening.json`, with `--tick 8ms --sessions 7 --rate-scale 0.5` | 738955584 | Of 3.7 million, 186,742 refused and 17,229 unanswered. |
+
+The unanswered were sent in the blackout or just after, and most were in no lane. The checker found no breach of promise 4 among them, but why they got no refusal was not traced.
+At a fiftieth of its rate the hostile workload overloads nothing. No run had real links, 21 operators at full load, a crowd or an upgrade under a flood.
+
+A review of bc7aa02, a4cf07b, 1310d18, 3403f66 and a44e325 found no defect. Their tests caught 11 of 12 mutants. The other only lets one read take more than 32 KiB of a buffer that is already held.
+
+- Fewer pings give a liar nothing new: it could always freeze its round trip by not answering one. A dead link still ends after 5 s of silence. A crowded node's longer round trip is learnt up to eight times more slowly.
+- The door checks a connection's first 17 signatures, though `doorCheck` is 8. No page of the manual gives a number.
+
 ## That it can fail
 
 `-plant all` breaks three promises on real operators, and `go test ./test/witness` spoils a real record in 21 ways. Four faults were also planted in a scratch copy of the sealer:
