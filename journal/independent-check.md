@@ -131,13 +131,14 @@ Every run on ec8711d passed, one at a time on 32 cores. Those of 21 operators me
 | `flood-references.json` | 862221680 | p99 418 ms, none refused. |
 | `reopening.json`, with `--tick 8ms --sessions 7 --rate-scale 0.5` | 738955584 | Of 3.7 million, 186,742 refused and 17,229 unanswered. |
 
-The unanswered were sent in the blackout or just after, and most were in no lane. The checker found no breach of promise 4 among them, but why they got no refusal was not traced.
+The unanswered were sent from 28 s to 32 s, in the blackout or just after. None was ordered, and the checker found no breach of promise 4 among them. All reached at least three operators' sockets, so why they
+ended with no refusal is open. The likely cause is that the client ignores refusals of a second copy once the first may have been admitted. Of the refused, 8,012 were ordered after all, which is why a refusal is not final.
 At a fiftieth of its rate the hostile workload overloads nothing. No run had real links, 21 operators at full load, a crowd or an upgrade under a flood.
 
 A review of bc7aa02, a4cf07b, 1310d18, 3403f66 and a44e325 found no defect. Their tests caught 11 of 12 mutants. The other only lets one read take more than 32 KiB of a buffer that is already held.
 
 - Fewer pings give a liar nothing new: it could always freeze its round trip by not answering one. A dead link still ends after 5 s of silence. A crowded node's longer round trip is learnt up to eight times more slowly.
-- The door checks a connection's first 17 signatures, though `doorCheck` is 8. No page of the manual gives a number.
+- The door checks a connection's first 17 signatures, where a comment and two earlier entries said 8. No page of the manual gives a number.
 
 ## That it can fail
 

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// doorCheck is how many of a connection's first transactions are all verified.
+	// The mean gap between checks is the number of transactions seen over doorCheck, so the first 17 are all verified.
 	doorCheck = 8
 	// maxDoorGap is the mean gap between checks on a long-standing connection.
 	maxDoorGap = 512
