@@ -184,14 +184,20 @@ func TestADoorThatReopensAdmitsLittleUntilTheFeedHasCarriedSome(t *testing.T) {
 	}
 }
 
+// inOutage returns a network that carried a rate for a while, and has had no capacity for length.
+func inOutage(capacity float64, room int, rate float64, length time.Duration) *network {
+	n := newNetwork(capacity)
+	n.room, n.heeding, n.makerShare = room, 1, 0.5
+	n.poll()
+	n.run(3*time.Second, rate)
+	n.capacity = 0
+	n.run(length, rate)
+	return n
+}
+
 func TestAShortOutageAtOrdinaryLoadStartsNoAdvice(t *testing.T) {
 	const usual = 15_000
-	n := newNetwork(55_000)
-	n.room, n.heeding, n.makerShare = 44_000, 1, 0.5
-	n.poll()
-	n.run(3*time.Second, usual)
-	n.capacity = 0
-	n.run(2*time.Second, usual)
+	n := inOutage(55_000, 44_000, usual, 2*time.Second)
 	n.capacity = 55_000
 	n.catchUp(usual)
 	n.run(time.Second, usual)
@@ -202,12 +208,7 @@ func TestAShortOutageAtOrdinaryLoadStartsNoAdvice(t *testing.T) {
 
 func TestRetriesThatMeetSlowOperatorsBuildNoNewBacklog(t *testing.T) {
 	const usual = 6_000
-	n := newNetwork(22_000)
-	n.room, n.heeding, n.makerShare = 17_600, 1, 0.5
-	n.poll()
-	n.run(3*time.Second, usual)
-	n.capacity = 0
-	n.run(6*time.Second, usual)
+	n := inOutage(22_000, 17_600, usual, 6*time.Second)
 	n.capacity = 1.1 * usual
 	n.catchUp(3 * usual)
 	if after := n.run(8*time.Second, 3*usual); after.worstLag > calmLag {
