@@ -16,7 +16,7 @@ func (c *Client) advice(now time.Time) float64 {
 	rates, speaking := space[:0], 0
 	for _, l := range c.links {
 		if l.speaking(now) {
-			if speaking++; l.advice > 0 {
+			if speaking++; l.advising(now) {
 				rates = append(rates, float64(l.advice))
 			}
 		}
@@ -32,26 +32,16 @@ func (c *Client) advice(now time.Time) float64 {
 	return rates[needed-1]
 }
 
-// holdBack ends the items of a new flight that are over the advice, and returns
-// the others' transactions, or nil if it ended none. It needs c.mu.
-func (c *Client) holdBack(f *flight) (kept []protocol.Tx) {
+// holdBack ends the items of a new flight that are over their accounts' usual
+// rates plus the advice. It needs c.mu.
+func (c *Client) holdBack(f *flight) {
 	advice := c.advice(f.created)
-	if math.IsInf(advice, 1) {
-		return nil
-	}
-	kept = make([]protocol.Tx, 0, len(f.items))
 	for i := range f.items {
 		// A repeat is free, or anyone who saw a transaction could use up its account's rate at a follower.
-		if it := &f.items[i]; c.pending[it.id] != nil || c.throttle.Pass(f.created.Sub(c.began), advice, it.tx.Account(), &it.id) {
-			kept = append(kept, it.tx)
-		} else {
+		if it := &f.items[i]; c.pending[it.id] == nil && !c.throttle.Pass(f.created.Sub(c.began), advice, it.tx, &it.id) {
 			c.end(it, Outcome{Err: errHeldBack}, &c.heldBack)
 		}
 	}
-	if len(kept) == len(f.items) {
-		return nil
-	}
-	return kept
 }
 
 func (c *Client) onAdvice(l *link, advice *protocol.Advice) {

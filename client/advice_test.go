@@ -72,6 +72,10 @@ func TestRelaysMustAllAdvise(t *testing.T) {
 	}
 	f.set(conduct{advice: 80}, 2)
 	hear(c)
+	if count := heldBack(t, c, f.sign(t, 40, 8, 20*time.Second)); count != 0 {
+		t.Fatalf("%d were held back within the account's usual rate", count)
+	}
+	f.account = protocol.KeyFromSeed([32]byte{0xfe})
 	if count := heldBack(t, c, f.sign(t, 100, 8, 20*time.Second)); count != 79 {
 		t.Fatalf("all three held back %d", count)
 	}
@@ -103,5 +107,15 @@ func TestRepeatsOfAPendingTransactionCostItsAccountNothing(t *testing.T) {
 	f.set(conduct{advice: 8})
 	if heldBack(t, c, txs[1:]) != 0 {
 		t.Error("the account's second transaction was held back")
+	}
+}
+
+func TestALoadTestCanIgnoreAdvice(t *testing.T) {
+	f := newFakeNetwork(t, 5)
+	f.set(conduct{advice: 1e-9})
+	c := f.dial(t, client.Config{IgnoreAdvice: true})
+	hear(c)
+	if count := heldBack(t, c, f.sign(t, 20, 8, 20*time.Second)); count != 0 {
+		t.Errorf("%d were held back", count)
 	}
 }

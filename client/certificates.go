@@ -31,7 +31,7 @@ func (c *CertificateCache) Verify(certificate *protocol.Certificate) error {
 	// The key covers the votes. Otherwise a liar could attach forged votes to a
 	// commit known to be true, and the client would keep a receipt that nobody
 	// else accepts.
-	if len(certificate.Votes) > c.genesis.N() {
+	if len(certificate.Votes) > c.genesis.N() || protocol.TermOfView(certificate.View) > c.genesis.Latest().Term() {
 		return certificate.Verify(c.genesis)
 	}
 	for _, vote := range certificate.Votes {
@@ -40,7 +40,8 @@ func (c *CertificateCache) Verify(certificate *protocol.Certificate) error {
 		}
 	}
 	var scratch [2048]byte
-	key := protocol.Hash(sha256.Sum256(certificate.Append(scratch[:0])))
+	// A handover bounds what its committee may have signed, so it voids the verdicts on that.
+	key := protocol.Hash(sha256.Sum256(protocol.AppendFlag(certificate.Append(scratch[:0]), retired(c.genesis, certificate))))
 
 	c.mu.Lock()
 	verdict := c.fresh[key]
@@ -56,4 +57,9 @@ func (c *CertificateCache) Verify(certificate *protocol.Certificate) error {
 	}
 	c.mu.Unlock()
 	return verdict()
+}
+
+// retired reports whether g knows that a certificate's committee has handed over.
+func retired(g *protocol.Genesis, certificate *protocol.Certificate) bool {
+	return protocol.TermOfView(certificate.View) < g.Latest().Term()
 }

@@ -4,8 +4,13 @@
 // has a checked Merkle proof under a checked certificate. It keeps one
 // connection to each operator, sends every transaction to all of them, takes
 // receipts from one that is near and healthy, and moves on when that one fails,
-// lags or withholds. Sending the same bytes again is always safe, because an ID
+// lags or withholds. It spreads over an operator's doors, and moves when its own
+// fails. While it awaits nothing, it sends nothing. Sending the same bytes again is always safe, because an ID
 // takes at most one position.
+//
+// Every connection carries the transactions in the order of the calls, and a new
+// connection starts with the oldest that has no outcome. Nodes that refuse or lie
+// can still reorder two of them: only waiting for the first receipt rules that out.
 //
 // A Client is safe for concurrent use.
 package client
@@ -17,25 +22,29 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"tidewater/internal/admit"
 	"tidewater/protocol"
+	"tidewater/protocol/advice"
 )
 
 // Config describes a Client. Only Genesis is required.
 type Config struct {
+	// Genesis learns each later committee as the client meets it. Save it to pin them.
 	Genesis *protocol.Genesis
 	// Relays are URLs, of followers or of a few operators, to use in place of
 	// the operators in the genesis. They imply Forward. Operator numbers in
-	// this package then count relays.
+	// this package then count relays. A user and password in a URL are sent
+	// as basic authentication, and are left out of errors and of Status.
 	Relays []string
 	// Forward sends each transaction to one node, which passes it on. That saves
 	// bandwidth, but the node sees the transaction first and can delay it.
 	Forward bool
-	// Gather is the least time between two frames of Submit calls, unless the first
-	// was full. A call on an idle client never waits. The default is 0.5 ms. Longer
+	// Gather is the least time between two frames of Submit calls, unless the second
+	// is full or a Send follows them. A call on an idle client never waits. The default is 0.5 ms. Longer
 	// makes fewer frames, which cost the client and every operator less.
 	Gather time.Duration
 	// Lifetime is how far ahead Sign sets the expiry. The default is 10 s, or
@@ -54,18 +63,24 @@ type Config struct {
 	Certificates *CertificateCache
 	// TLS is used for https URLs. The default trusts the system's roots.
 	TLS *tls.Config
-	// Dial opens every connection to an operator. The default is plain TCP.
+	// Dial opens every connection to an operator. The default is TCP, through the
+	// proxy that HTTPS_PROXY, HTTP_PROXY and NO_PROXY name.
 	Dial func(ctx context.Context, operator int, address string) (net.Conn, error)
+
+	resolve func(ctx context.Context, network, host string) ([]netip.Addr, error)
 }
 
 // Client is a session with a network. Close releases it.
 type Client struct {
-	config   Config
-	genesis  *protocol.Genesis
-	links    []*link
-	began    time.Time
-	gathered chan submission
-	woken    chan struct{} // tells the sweeper that flights are open
+	config    Config
+	genesis   *protocol.Genesis
+	committee atomic.Pointer[protocol.Genesis] // the one that the links are for
+	links     []*link
+	began     time.Time
+	gatherer  gatherer
+	woken     chan struct{} // tells the sweeper that flights are open
+
+	offset atomic.Int64 // the operators' clocks less this machine's, as a Stamp
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -76,10 +91,18 @@ type Client struct {
 	source  *link                 // where receipts are asked for; nil with no link up
 	pending map[protocol.ID]*item // the newest open item of each ID
 	open    int                   // items without an outcome
-	flights []*flight             // oldest first
-	retried int                   // transactions sent again that the pace has not yet paid for
+	queue   queue
+	upset   time.Time // when something last happened that any open flight may have to act on
+	retried int       // transactions sent again that the pace has not yet paid for
 
-	throttle admit.Throttle
+	polled time.Time     // when nodes were last asked for their advice
+	skew   time.Duration // by which clock is ahead of what the nodes say
+
+	connected int       // links that are up
+	regrouped bool      // all but f have been up since writes were last held
+	heldUntil time.Time // no link writes before then
+
+	throttle advice.Throttle
 	heldBack reports // for the sweeper to deliver, since Send must not call back
 }
 
@@ -96,6 +119,9 @@ func New(config Config) (*Client, error) {
 	config.Patience = cmp.Or(config.Patience, 10*time.Second)
 	config.MaxPending = cmp.Or(config.MaxPending, 1_000_000)
 	config.Forward = config.Forward || len(config.Relays) > 0
+	if config.resolve == nil {
+		config.resolve = net.DefaultResolver.LookupNetIP
+	}
 	if config.Certificates == nil {
 		config.Certificates = NewCertificateCache(g)
 	}
@@ -109,16 +135,15 @@ func New(config Config) (*Client, error) {
 	}
 
 	c := &Client{
-		config:   config,
-		genesis:  g,
-		began:    time.Now(),
-		gathered: make(chan submission, gatherQueue),
-		woken:    make(chan struct{}, 1),
-		pending:  make(map[protocol.ID]*item),
+		config:  config,
+		genesis: g,
+		began:   time.Now(),
+		woken:   make(chan struct{}, 1),
+		pending: make(map[protocol.ID]*item),
 	}
-	urls := config.Relays
+	urls, committee := config.Relays, g.Latest()
 	if len(urls) == 0 {
-		for _, operator := range g.Operators {
+		for _, operator := range committee.Operators {
 			urls = append(urls, operator.ClientURL)
 		}
 	}
@@ -129,12 +154,15 @@ func New(config Config) (*Client, error) {
 		}
 		c.links = append(c.links, l)
 	}
+	c.committee.Store(committee)
+	if err := config.Certificates.genesis.Learn(g.Handovers()...); err != nil {
+		return nil, fmt.Errorf("client: Config.Certificates: %w", err)
+	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	for _, l := range c.links {
 		c.running.Go(l.run)
 	}
 	c.running.Go(c.sweep)
-	c.running.Go(c.gather)
 	return c, nil
 }
 
@@ -162,12 +190,12 @@ func (c *Client) Wait(ctx context.Context) error {
 		c.mu.Lock()
 		for _, l := range c.links {
 			switch {
-			case l.up && l.heard.IsZero(), !l.up && l.failure == nil:
+			case !l.up && l.failure == nil:
 				untried++
 			case l.up:
 				up++
 				overdue = overdue || time.Since(l.intact) > time.Second
-			case failure == nil:
+			case failure == nil, protocol.CodeOf(failure) == 0 && protocol.CodeOf(l.failure) != 0:
 				failure = fmt.Errorf("%s: %w", l.url, l.failure)
 			}
 		}
@@ -196,16 +224,17 @@ func (c *Client) Close() {
 	c.mu.Unlock()
 	c.cancel()
 	c.running.Wait()
+	c.flushGathered()
 
 	c.mu.Lock()
 	ended := c.heldBack
 	c.heldBack = reports{}
-	for _, f := range c.flights {
+	for c.queue.oldest != nil {
+		f := c.queue.oldest
 		for i := range f.items {
 			c.fail(&f.items[i], ErrClosed, &ended)
 		}
 	}
-	c.flights = nil
 	c.mu.Unlock()
 	ended.deliver()
 	for _, l := range c.links {
@@ -214,9 +243,10 @@ func (c *Client) Close() {
 }
 
 // Sign makes a transaction for this network that expires after
-// Config.Lifetime. The nonce only tells otherwise equal transactions apart.
+// Config.Lifetime, by the operators' clocks once 2f+1 have been ready, and with relays
+// by this machine's. The nonce only tells otherwise equal transactions apart.
 func (c *Client) Sign(key *protocol.PrivateKey, nonce uint64, payload []byte) (protocol.Tx, error) {
-	return protocol.SignTx(c.genesis.Network(), key, nonce, protocol.StampOf(time.Now().Add(c.config.Lifetime)), payload)
+	return protocol.SignTx(c.genesis.Network(), key, nonce, c.clock(time.Now().Add(c.config.Lifetime)), payload)
 }
 
 // Pending returns how many transactions await an outcome.
@@ -231,5 +261,13 @@ func signal(wake chan<- struct{}) {
 	select {
 	case wake <- struct{}{}:
 	default:
+	}
+}
+
+// sleep waits for d, or until ctx ends.
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
 	}
 }

@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"tidewater/protocol"
 )
@@ -11,8 +12,8 @@ var (
 	// ErrClosed ends whatever is under way when a Client closes. A transaction
 	// that was already sent may still be ordered.
 	ErrClosed = errors.New("client is closed")
-	// ErrFull is Send's answer when Config.MaxPending would be passed. Nothing
-	// was sent.
+	// ErrFull is Send's answer when Config.MaxPending would be passed, or 1 GiB
+	// of transactions. Nothing was sent.
 	ErrFull = errors.New("too many transactions await an outcome")
 	// ErrNoReceipt ends a transaction that has no receipt Config.Patience after
 	// its expiry. If an operator reported it in time it is still ordered once
@@ -20,6 +21,8 @@ var (
 	ErrNoReceipt error = protocol.Errorf(protocol.CodeTimeout, "no receipt came before the expiry; the transaction may still be ordered")
 
 	errHeldBack   = &RefusedError{Code: protocol.CodeBusy}
+	errOutage     = &RefusedError{Code: protocol.CodeBehind}
+	errLapsed     = &RefusedError{Code: protocol.CodeExpired}
 	errConnecting = errors.New("no answer yet")
 )
 
@@ -28,13 +31,21 @@ var (
 type RefusedError struct {
 	Code protocol.Code
 	// Count is how many nodes refused. It is zero if the client did not send the
-	// transaction, because they had asked it to hold its account back.
+	// transaction: they had asked it to hold its account back, or it could not reach them in time.
 	Count int
+
+	skew time.Duration // by which the clock that Sign goes by is ahead of the nodes'
 }
 
 func (e *RefusedError) Error() string {
+	if e.Count == 0 && e.Code != protocol.CodeBusy {
+		return fmt.Sprintf("not sent, since the nodes could not be reached in time: %v", e.Code)
+	}
 	if e.Count == 0 {
 		return fmt.Sprintf("not sent, on the operators' advice: %v", e.Code.Err())
+	}
+	if aboutTheClock(e.Code) && e.skew.Abs() > maxSkew {
+		return fmt.Sprintf("refused by %d of the nodes: %v (this machine's clock is off by %v from theirs)", e.Count, e.Code.Err(), e.skew.Round(time.Second))
 	}
 	return fmt.Sprintf("refused by %d of the nodes: %v (not final: it is ordered if any operator admitted it)", e.Count, e.Code.Err())
 }

@@ -1,6 +1,10 @@
 package client
 
-import "time"
+import (
+	"context"
+	"net/netip"
+	"time"
+)
 
 // HoldSource returns the number of c's source, which from now on ranks as the
 // nearest. So it is left for its conduct only, never for one slow round trip.
@@ -16,4 +20,19 @@ func TakenForCensor(c *Client, number int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.links[number].strikes > censorDoublings
+}
+
+// Resolving returns config, with every host name standing for addresses.
+func Resolving(config Config, addresses ...netip.Addr) Config {
+	config.resolve = func(context.Context, string, string) ([]netip.Addr, error) { return addresses, nil }
+	return config
+}
+
+// Sleep leaves c as a machine's sleep would: no time has passed for it since the nodes spoke, but for the wall clock's.
+func Sleep(c *Client, d time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, l := range c.links {
+		l.spoke = l.spoke.Round(0).Add(-d)
+	}
 }

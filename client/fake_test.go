@@ -28,9 +28,13 @@ type conduct struct {
 	hide      protocol.ID   // sends every receipt but this one
 	deaf      bool          // stops reading
 	down      bool          // closes connections
+	starting  bool          // its heartbeats say that it is not ready
+	frozen    bool          // its present connections take frames, and do nothing
+	strict    bool          // closes a connection that carries a forgery
 	pruned    bool
 	advice    float32                // sent with each heartbeat
 	headLag   protocol.Stamp         // by which its heartbeats trail
+	clock     protocol.Stamp         // by which its clock is ahead of the client's
 	drip      bool                   // sends a page every 100 ms
 	tamper    func(*protocol.Proven) // changes receipts, pages and lookups
 	pageShift int                    // serves another page than the one that is due
@@ -44,13 +48,15 @@ type fakeNetwork struct {
 	account *protocol.PrivateKey
 	nonce   uint64
 
-	mu        sync.Mutex
-	conduct   []conduct
-	frames    [][]*protocol.Submit // by operator
-	waiting   []protocol.Tx
-	edge      protocol.Edge
-	pages     []fakePage
-	positions map[protocol.ID]uint64
+	mu            sync.Mutex
+	conduct       []conduct
+	frames        [][]*protocol.Submit // by operator
+	read, written []int                // all frames, by operator
+	watches       []int                // Watch frames that ask for something, by operator
+	waiting       []protocol.Tx
+	edge          protocol.Edge
+	pages         []fakePage
+	positions     map[protocol.ID]uint64
 	// firstFeed, if set, becomes the conduct of the first operator to be followed.
 	firstFeed *conduct
 }
@@ -65,6 +71,9 @@ func newFakeNetwork(t testing.TB, n int) *fakeNetwork {
 		account:   protocol.KeyFromSeed([32]byte{0xff}),
 		conduct:   make([]conduct, n),
 		frames:    make([][]*protocol.Submit, n),
+		read:      make([]int, n),
+		written:   make([]int, n),
+		watches:   make([]int, n),
 		positions: make(map[protocol.ID]uint64),
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -230,6 +239,9 @@ type fakeSession struct {
 	operator  int
 	watched   []protocol.ID
 	following bool
+	dismissed bool
+	probed    bool
+	recent    []time.Time // when its last eight frames came
 	next      uint64
 	lastPage  time.Time
 	out       []protocol.Frame
@@ -239,17 +251,30 @@ func (f *fakeNetwork) stream(ctx context.Context, operator int, w http.ResponseW
 	if f.conductOf(operator).down {
 		return
 	}
-	socket, err := websocket.Accept(w, r, nil)
+	socket, err := websocket.Accept(w, r, &websocket.AcceptOptions{OnPingReceived: func(context.Context, []byte) bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.read[operator]++
+		return true
+	}})
 	if err != nil {
 		return
 	}
 	defer func() { _ = socket.CloseNow() }()
 	socket.SetReadLimit(protocol.MaxClientFrame)
-	s := &fakeSession{fakeNetwork: f, operator: operator, out: []protocol.Frame{&protocol.Hello{Version: protocol.Version, Network: f.genesis.Network()}}}
+	s := &fakeSession{fakeNetwork: f, operator: operator, probed: true, out: []protocol.Frame{
+		&protocol.Hello{Version: protocol.Version, Network: f.genesis.Network()}, &protocol.Unknown{Kind: 200, Fields: []byte("of a later version")},
+	}}
+	if doors, ok := r.Context().Value(doorsKey{}).([]string); ok {
+		s.out = append(s.out, &protocol.Doors{URLs: doors})
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	go func() {
 		for !f.conductOf(operator).deaf {
 			_, message, err := socket.Read(ctx)
 			if err != nil {
+				cancel()
 				return
 			}
 			if frame, err := protocol.DecodeClientFrame(message); err == nil {
@@ -257,9 +282,12 @@ func (f *fakeNetwork) stream(ctx context.Context, operator int, w http.ResponseW
 			}
 		}
 	}()
-	for turn := 0; !f.conductOf(operator).down; turn++ {
+	for turn := 0; ctx.Err() == nil && !f.conductOf(operator).down; turn++ {
 		for _, frame := range s.due(turn%20 == 0) {
 			if socket.Write(ctx, websocket.MessageBinary, frame.AppendFrame(nil)) != nil {
+				return
+			}
+			if protocol.Frame(errForgery) == frame {
 				return
 			}
 		}
@@ -267,13 +295,31 @@ func (f *fakeNetwork) stream(ctx context.Context, operator int, w http.ResponseW
 	}
 }
 
+// doorsKey holds, in a request's context, the list for a Doors frame.
+type doorsKey struct{}
+
+var errForgery = protocol.CodeBadSignature.Err()
+
+func (f *fakeNetwork) forged(tx protocol.Tx) bool {
+	id, _ := tx.Names(f.genesis.Network())
+	return !tx.Verify(f.genesis.Network(), id)
+}
+
 func (s *fakeSession) handle(frame protocol.Frame) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	conduct := s.conduct[s.operator]
+	if s.read[s.operator]++; conduct.frozen {
+		return
+	}
+	s.recent = append(s.recent[max(len(s.recent)-7, 0):], time.Now())
 	switch frame := frame.(type) {
 	case *protocol.Submit:
 		s.frames[s.operator] = append(s.frames[s.operator], frame)
+		if s.dismissed = s.dismissed || conduct.strict && slices.ContainsFunc(frame.Txs, s.forged); s.dismissed {
+			s.out = append(s.out, errForgery)
+			return
+		}
 		var refusals protocol.Refusals
 		for _, tx := range frame.Txs {
 			id, _ := tx.Names(s.genesis.Network())
@@ -290,7 +336,8 @@ func (s *fakeSession) handle(frame protocol.Frame) {
 			s.waiting = append(s.waiting, frame.Txs...)
 		}
 	case *protocol.Watch:
-		s.watched = append(s.watched, frame.IDs...)
+		s.watched, s.probed = append(s.watched, frame.IDs...), s.probed || len(frame.IDs) == 0
+		s.watches[s.operator] += min(len(frame.IDs), 1)
 	case *protocol.Follow:
 		if s.firstFeed != nil {
 			s.conduct[s.operator], s.firstFeed = *s.firstFeed, nil
@@ -301,14 +348,20 @@ func (s *fakeSession) handle(frame protocol.Frame) {
 	}
 }
 
-func (s *fakeSession) due(heartbeat bool) []protocol.Frame {
+func (s *fakeSession) due(heartbeat bool) (out []protocol.Frame) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	out, conduct := s.out, s.conduct[s.operator]
+	if conduct.frozen {
+		return nil
+	}
+	defer func() { s.written[s.operator] += len(out) }()
 	s.out = nil
-	if heartbeat {
-		now := protocol.StampOf(time.Now())
-		out = append(out, &protocol.Head{Size: s.edge.Size(), Time: now - conduct.headLag, Clock: now, Ready: true}, &protocol.Advice{Rate: conduct.advice})
+	busy := len(s.recent) == 8 && time.Since(s.recent[0]) < time.Second
+	if s.probed || heartbeat && (busy || s.following || len(s.watched) > 0) {
+		s.probed = false
+		now := protocol.StampOf(time.Now()) + conduct.clock
+		out = append(out, &protocol.Head{Size: s.edge.Size(), Time: now - conduct.headLag, Clock: now, Ready: !conduct.starting}, &protocol.Advice{Rate: conduct.advice})
 	}
 	if conduct.withhold {
 		return out
@@ -341,10 +394,11 @@ func (s *fakeSession) due(heartbeat bool) []protocol.Frame {
 
 // forgeries are answers that a client must not believe.
 var forgeries = map[string]func(*protocol.Proven){
-	"moved":        func(p *protocol.Proven) { p.Entries[0].Batch++ },
-	"short quorum": func(p *protocol.Proven) { p.Certificate.Votes = p.Certificate.Votes[1:] },
-	"false vote":   func(p *protocol.Proven) { p.Certificate.Votes[0].Signature[0] ^= 1 },
-	"double vote":  func(p *protocol.Proven) { p.Certificate.Votes[0] = p.Certificate.Votes[1] },
+	"unproven committee": func(p *protocol.Proven) { p.Certificate.View += 1 << 40 },
+	"moved":              func(p *protocol.Proven) { p.Entries[0].Batch++ },
+	"short quorum":       func(p *protocol.Proven) { p.Certificate.Votes = p.Certificate.Votes[1:] },
+	"false vote":         func(p *protocol.Proven) { p.Certificate.Votes[0].Signature[0] ^= 1 },
+	"double vote":        func(p *protocol.Proven) { p.Certificate.Votes[0] = p.Certificate.Votes[1] },
 }
 
 func source(c *client.Client) int {

@@ -10,23 +10,35 @@ import (
 
 // flight is a Batch that awaits outcomes. All of it is guarded by Client.mu.
 type flight struct {
-	done    func([]Outcome)
-	written func(operator int)
-	targets []*link
-	forward bool
+	done      func([]Outcome)
+	written   func(operator int)
+	targets   []*link
+	addressed set // the targets' numbers
+	forward   bool
 	// A roaming flight goes to one target at a time: now carrier, so far tried.
+	// Any flight's frame asks its carrier for the receipts.
 	roaming bool
 	carrier *link
 	tried   set
 
+	call         uint64 // its number in the queue; zero until it has joined
+	older, newer *flight
+	bytes        int
+
+	frame       submitFrame // empty once an item has failed
 	items       []item
 	open        int
 	firstExpiry protocol.Stamp
+	lastExpiry  protocol.Stamp
 	created     time.Time
-	sent        time.Time // the latest attempt
-	reached     set       // the targets that were connected then
-	lapsed      bool      // whether every open item has expired
-	checked     bool      // whether the signatures have been verified here
+	born        protocol.Stamp // created, by the operators' clocks
+	late        bool           // this attempt has had every node probed
+	sent        time.Time      // the latest attempt
+	left        bool           // some connection has carried it
+	reached     set            // the targets that it has been written to since the last retry
+	carried     set            // the targets whose present connection has carried it
+	weeding     sync.Once
+	checked     bool // whether the signatures have been verified here
 	// refusals has a row for each item and a column for each link. It is nil
 	// until the first refusal.
 	refusals []protocol.Code
@@ -64,14 +76,39 @@ func (f *flight) watchAt(l *link, now time.Time) {
 
 // ask asks l for the receipts that are still missing.
 func (f *flight) ask(l *link, now time.Time) {
+	l.send(errand{flight: f, watch: true})
+	f.watchAt(l, now)
+}
+
+func (f *flight) watchFrame() []byte {
 	watch := protocol.Watch{IDs: make([]protocol.ID, 0, f.open)}
 	for i := range f.items {
 		if !f.items[i].ended {
 			watch.IDs = append(watch.IDs, f.items[i].id)
 		}
 	}
-	l.enqueue(outgoing{frame: watch.AppendFrame(nil), queued: now})
-	f.watchAt(l, now)
+	return watch.AppendFrame(nil)
+}
+
+// submitFrame leaves out what has failed. Receipts alone do not change it, because
+// operators save work on a frame that they all got alike.
+func (f *flight) submitFrame() submitFrame {
+	if f.frame.plain == nil {
+		txs := make([]protocol.Tx, 0, f.open)
+		for i := range f.items {
+			if !f.items[i].ended {
+				txs = append(txs, f.items[i].tx)
+			}
+		}
+		f.frame = encodeSubmit(txs, f.forward)
+	}
+	return f.frame
+}
+
+// lapsed reports whether all of f has expired while it waited. A flight that was
+// made of expired transactions is a question about them, and is sent.
+func (f *flight) lapsed(clock protocol.Stamp) bool {
+	return f.lastExpiry < clock && f.lastExpiry >= f.born
 }
 
 // proof is a verified frame of receipts, from which single ones are cut on demand.
@@ -123,9 +160,15 @@ func (r *reports) deliver() {
 }
 
 func (c *Client) end(it *item, outcome Outcome, ended *reports) {
+	f := it.flight
 	it.ended = true
-	it.flight.open--
 	c.open--
+	if outcome.Err != nil {
+		f.frame = submitFrame{}
+	}
+	if f.open--; f.open == 0 && f.call != 0 {
+		c.leave(f)
+	}
 	ended.add(it, outcome)
 }
 
@@ -190,15 +233,67 @@ func (c *Client) onRefusals(from *link, refusals []protocol.Refusal) {
 		if refusal.Code == protocol.CodeBadSignature {
 			from.accused = now
 		}
+		if aboutTheClock(refusal.Code) {
+			from.refresh(now)
+		}
 		for it := c.pending[refusal.ID]; it != nil; it = it.twin {
-			c.noteRefusal(it, from, refusal.Code)
-			if c.refusedByAll(it) {
-				c.fail(it, c.refusal(it), &ended)
+			from.turnedAway = from.turnedAway || it.taken && refusal.Code == protocol.CodeBehind
+			if it.flight.roaming {
+				c.upset = now
 			}
+			c.refuse(it, from, refusal.Code, &ended)
 		}
 	}
 	c.mu.Unlock()
 	ended.deliver()
+}
+
+func (c *Client) refuse(it *item, from *link, code protocol.Code, ended *reports) {
+	if c.noteRefusal(it, from, code); c.refusedByAll(it) {
+		c.fail(it, c.refusal(it), ended)
+	}
+}
+
+// refuseUnsent gives f the answer that l's node gave last, without asking it.
+func (c *Client) refuseUnsent(f *flight, l *link, ended *reports) {
+	for i := range f.items {
+		if it := &f.items[i]; !it.ended {
+			c.refuse(it, l, protocol.CodeBehind, ended)
+		}
+	}
+}
+
+// noteAttempt records that f is being written to l.
+func (c *Client) noteAttempt(f *flight, l *link, now time.Time) {
+	if !f.roaming && f.sent.Before(l.intact) && f.carried.count() < c.enough(f) {
+		f.sent = now // no receipt was to be expected so far
+	}
+	if f.reached.has(l.number) {
+		c.noteTaken(f)
+	}
+	f.left = true
+	f.reached.add(l.number)
+	f.carried.add(l.number)
+	if f.refusals == nil || f.roaming {
+		return
+	}
+	for i := range f.items {
+		if row := c.refusalsOf(&f.items[i]); row[l.number] != 0 {
+			row[l.number] = 0
+			f.items[i].refused--
+		}
+	}
+}
+
+// noteTaken marks the items of f that enough nodes were sent and did not refuse.
+func (c *Client) noteTaken(f *flight) {
+	for i := range f.items {
+		it, silent := &f.items[i], f.reached.count()
+		if f.refusals != nil {
+			silent -= int(it.refused)
+		}
+		it.taken = it.taken || !f.roaming && silent >= c.enough(f)
+	}
 }
 
 func (c *Client) refusalsOf(it *item) []protocol.Code {
@@ -212,7 +307,7 @@ func (c *Client) noteRefusal(it *item, from *link, code protocol.Code) {
 		return
 	case it.taken && !code.Final():
 		return
-	case len(f.targets) < len(c.links) && !slices.Contains(f.targets, from):
+	case !f.addressed.has(from.number), f.roaming && !f.tried.has(from.number):
 		return
 	}
 	if f.refusals == nil {
@@ -231,16 +326,6 @@ func (c *Client) noteRefusal(it *item, from *link, code protocol.Code) {
 // enough is how many of f's targets include an honest one, if any number does.
 func (c *Client) enough(f *flight) int { return min(c.genesis.F()+1, len(f.targets)) }
 
-// probablyAdmitted reports whether enough nodes were sent it and did not refuse.
-func (c *Client) probablyAdmitted(it *item) bool {
-	f := it.flight
-	silent := f.reached.count()
-	if f.refusals != nil {
-		silent -= int(it.refused)
-	}
-	return !f.roaming && silent >= c.enough(f)
-}
-
 // refusedByAll reports whether nobody is left who may yet admit it.
 func (c *Client) refusedByAll(it *item) bool {
 	f := it.flight
@@ -248,7 +333,7 @@ func (c *Client) refusedByAll(it *item) bool {
 		return false
 	}
 	row := c.refusalsOf(it)
-	return f.roaming || !slices.ContainsFunc(f.targets, func(l *link) bool { return row[l.number] == 0 && l.carried(f.sent) })
+	return f.roaming || !slices.ContainsFunc(f.targets, func(l *link) bool { return row[l.number] == 0 && l.up })
 }
 
 // refusal sums up the refusals of it. A final code is passed on only if the
@@ -261,5 +346,5 @@ func (c *Client) refusal(it *item) error {
 		}
 		code = protocol.CodeInternal
 	}
-	return &RefusedError{Code: code, Count: int(it.refused)}
+	return &RefusedError{Code: code, Count: int(it.refused), skew: c.skew}
 }

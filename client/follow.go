@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
 
@@ -42,7 +41,8 @@ func (c *Client) Follow(ctx context.Context, from uint64, handle func(*protocol.
 	for ctx.Err() == nil {
 		c.mu.Lock()
 		now := time.Now()
-		ranked := c.ranked(now, c.view(now))
+		c.refresh(now)
+		ranked := c.ranked(now, c.view())
 		l := best(ranked, f.tried)
 		exhausted := pruned != set{} && best(ranked, pruned) == nil && c.source != nil
 		c.mu.Unlock()
@@ -51,7 +51,7 @@ func (c *Client) Follow(ctx context.Context, from uint64, handle func(*protocol.
 		}
 		if l == nil {
 			f.tried = set{}
-			wait.Sleep(ctx, 100*time.Millisecond)
+			sleep(ctx, 100*time.Millisecond)
 			continue
 		}
 		before := f.next
@@ -140,7 +140,8 @@ func (f *feed) read(ctx context.Context, l *link) error {
 func (f *feed) target(l *link) (uint64, time.Duration) {
 	f.client.mu.Lock()
 	defer f.client.mu.Unlock()
-	return f.client.view(time.Now()).size, l.roundTrip
+	f.client.refresh(time.Now())
+	return f.client.view().size, l.roundTrip
 }
 
 // pendingPage is a page that may be used once its verdict has come, and is nil.

@@ -10,10 +10,8 @@ import (
 )
 
 const (
-	// A node is unhealthy once it has missed silentBeats heartbeats, or its Head
-	// trails the network's by a heartbeat and maxLag.
-	silentBeats = 3
-	maxLag      = 350 * time.Millisecond
+	// A node is unhealthy if its Head trails the network's by its age and maxLag.
+	maxLag = 350 * time.Millisecond
 	// A node that is caught out is avoided for minShun, and for twice as long
 	// each further time.
 	minShun      = 5 * time.Second
@@ -29,13 +27,16 @@ const (
 type health struct {
 	up      bool
 	failure error // why the link is down
-	// intact is the time since which every frame queued is on its way.
+	// intact is when the connection was made.
 	intact    time.Time
 	roundTrip time.Duration
 	bias      time.Duration
 
-	head  protocol.Head
-	heard time.Time // when head came; zero if none has on this connection
+	head       protocol.Head
+	heard      time.Time // when head came
+	spoke      time.Time // when any frame last did
+	probed     time.Time // when it was sent a probe that it has not answered, or zero
+	unanswered int       // frames written since it spoke
 	// advice is the rate that it last asked of each account, or zero.
 	advice float32
 
@@ -52,13 +53,14 @@ type health struct {
 // carried reports whether a frame queued at the given time is on its way.
 func (h *health) carried(queued time.Time) bool { return h.up && !h.intact.After(queued) }
 
+// speaking reports whether the node answers when it should.
 func (h *health) speaking(now time.Time) bool {
-	return h.up && now.Sub(h.heard) < silentBeats*h.head.Period()
+	return h.up && (h.probed.IsZero() || now.Sub(h.probed) < lateAfter+h.roundTrip)
 }
 
 func (h *health) healthy(now time.Time, v view) bool {
 	return h.speaking(now) && h.head.Ready && now.After(h.shunned) &&
-		h.head.Time >= v.time-protocol.SpanOf(h.head.Period()+maxLag+h.roundTrip)
+		h.head.Time >= v.time-protocol.SpanOf(max(now.Sub(h.heard), h.head.Period())+maxLag+h.roundTrip)
 }
 
 func (h *health) shun(now time.Time) {
@@ -73,8 +75,8 @@ func (h *health) shunAsCensor(now time.Time) {
 	h.shun(now)
 }
 
-// view is the state of the network according to the heartbeats. Some honest
-// operator has reached size and time.
+// view is the state of the network according to the last Heads, however old. Some
+// honest operator has reached size and time.
 type view struct {
 	size uint64
 	time protocol.Stamp
@@ -93,12 +95,12 @@ func (c *Client) vouchers() int {
 }
 
 // view needs c.mu.
-func (c *Client) view(now time.Time) view {
+func (c *Client) view() view {
 	var sizeSpace [protocol.MaxOperators]uint64
 	var timeSpace, reachSpace [protocol.MaxOperators]protocol.Stamp
 	sizes, times, reaches := sizeSpace[:0], timeSpace[:0], reachSpace[:0]
 	for _, l := range c.links {
-		if l.speaking(now) {
+		if l.up {
 			sizes, times = append(sizes, l.head.Size), append(times, l.head.Time)
 			reaches = append(reaches, l.head.Clock-protocol.StampOf(l.heard)+protocol.SpanOf(l.roundTrip))
 		}
@@ -146,10 +148,12 @@ func best(ranked []*link, except set) *link {
 
 // chooseSource keeps a healthy source unless another is much nearer. It needs c.mu.
 func (c *Client) chooseSource(now time.Time) {
-	v := c.view(now)
+	v := c.view()
 	first := best(c.ranked(now, v), set{})
 	if old := c.source; first == nil || old == nil || !old.healthy(now, v) || first.roundTrip+2*maxBias < old.roundTrip*3/4 {
-		c.source = first
+		if first != old {
+			c.source, c.upset = first, now
+		}
 	}
 }
 
@@ -157,6 +161,13 @@ func (c *Client) onHead(l *link, head *protocol.Head) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l.head, l.heard = *head, time.Now()
+	// A rewind visits every open flight, so a node may not cause them at will.
+	if l.turnedAway && head.Ready && l.heard.Sub(l.rewound) > quickRetry {
+		l.rewound = l.heard
+		l.rewind()
+	}
+	c.regroup(0, l.heard)
+	c.setClock()
 	c.chooseSource(l.heard)
 }
 
@@ -171,7 +182,10 @@ func (c *Client) onError(l *link, err *protocol.Error) {
 // NodeStatus is one node's unsigned account of itself, and the state of the
 // connection to it.
 type NodeStatus struct {
+	// URL has no user or password.
 	URL string
+	// Door is the URL of the door that is in use, or was last.
+	Door string
 	// Err says why there is no connection. It is nil while there is one.
 	Err       error
 	RoundTrip time.Duration
@@ -184,15 +198,18 @@ type NodeStatus struct {
 	Source bool
 }
 
-// Status returns the state of each node, in the order of the genesis.
+// Status returns the state of each node, in the order of the genesis. An idle
+// client hears nothing unasked, so a call also asks for the Heads that are old, and a
+// later call has the answers.
 func (c *Client) Status() []NodeStatus {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
-	v := c.view(now)
+	v := c.view()
+	c.refresh(now)
 	nodes := make([]NodeStatus, len(c.links))
 	for i, l := range c.links {
-		nodes[i] = NodeStatus{URL: l.url, RoundTrip: l.roundTrip, Head: l.head, Heard: l.heard, Healthy: l.healthy(now, v), Source: l == c.source}
+		nodes[i] = NodeStatus{URL: l.doors.homeURL(), Door: l.door, RoundTrip: l.roundTrip, Head: l.head, Heard: l.heard, Healthy: l.healthy(now, v), Source: l == c.source}
 		if !l.up {
 			nodes[i].Err = cmp.Or(l.failure, errConnecting)
 		}
@@ -204,5 +221,6 @@ func (c *Client) Status() []NodeStatus {
 type set [2]uint64
 
 func (s *set) add(number int)     { s[number/64] |= 1 << (number % 64) }
+func (s *set) remove(number int)  { s[number/64] &^= 1 << (number % 64) }
 func (s set) count() int          { return bits.OnesCount64(s[0]) + bits.OnesCount64(s[1]) }
 func (s set) has(number int) bool { return s[number/64]&(1<<(number%64)) != 0 }

@@ -4,31 +4,27 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"math/rand/v2"
-	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
+	"os"
 	"strings"
 	"sync"
 	"time"
 
-	"tidewater/internal/tune"
-	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
 
 const (
-	// A link holds at most maxQueueBytes of frames and none for longer than
-	// maxQueueAge. What it drops, the operator gets from its peers.
-	maxQueueBytes = 16 << 20
-	maxQueueAge   = 500 * time.Millisecond
-	// A connection that has been silent for deadAfter is replaced.
-	deadAfter = 5 * time.Second
-	// While a crowded node's heartbeats are slow, the pause between pings doubles up to maxPingPause.
-	pingEvery    = 2 * time.Second
-	maxPingPause = 16 * time.Second
-	minBackoff   = 20 * time.Millisecond
-	maxBackoff   = 500 * time.Millisecond
+	// The round trip is measured again after pingWrites writes, and at most every pingEvery.
+	pingWrites = 64
+	pingEvery  = 2 * time.Second
+	// The pause between two dials doubles up to idleBackoff. A client with work to do cuts it to busyBackoff.
+	minBackoff  = 20 * time.Millisecond
+	busyBackoff = 400 * time.Millisecond
+	idleBackoff = 10 * time.Second
 )
 
 // link is the standing connection to one node. Nothing that it does can block
@@ -36,78 +32,91 @@ const (
 type link struct {
 	client *Client
 	number int
-	url    string
+	url    string      // without the user and password, so that no error can show them
+	header http.Header // has those
 	http   *http.Client
-	health // guarded by client.mu
+	doors  doors
+	wake   chan struct{} // for the writer
+	redial chan struct{} // cuts the pause between two dials short
 
-	wake        chan struct{}
-	mu          sync.Mutex // taken after client.mu
-	queue       []outgoing
-	queuedBytes int
-}
-
-type outgoing struct {
-	frame   []byte
-	queued  time.Time
-	written func(operator int)
+	// The rest is guarded by client.mu.
+	health
+	stream    *stream   // nil while it is down
+	door      string    // the URL of the last stream
+	lost      time.Time // when the last stream or dial ended
+	mustProbe bool
+	patience  time.Duration // of the last probe
+	misses    int           // connections in a row that a probe ended
+	replaying bool          // the cursor has not reached the end since it was put back
+	cursor    *flight       // the next to consider; nil at the end of the queue
+	roamed    uint64        // the roaming flights up to this call are for this connection
+	errands   []errand
+	// turnedAway means that the node was behind when it got a copy of a transaction
+	// that the caller still waits for. Nothing newer may reach it before another copy
+	// does, so it is sent nothing until it is ready.
+	turnedAway bool
+	rewound    time.Time // when that last ended
 }
 
 func newLink(c *Client, number int, address string) (*link, error) {
+	// There is no telling which part of a malformed URL is a password, so none is shown.
 	parsed, err := url.Parse(address)
-	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") {
-		return nil, fmt.Errorf("client: node %d: %q is not an http:// or https:// URL", number, address)
+	if err != nil || parsed.Host == "" || (parsed.Scheme != "http" && parsed.Scheme != "https") ||
+		strings.Contains(parsed.EscapedPath()+parsed.RawQuery+parsed.Fragment, "@") {
+		return nil, fmt.Errorf("client: the URL of node %d is not like http[s]://[USER:PASSWORD@]HOST[:PORT], with any punctuation in the password percent-encoded", number)
 	}
-	l := &link{client: c, number: number, url: strings.TrimSuffix(address, "/"), wake: make(chan struct{}, 1)}
-	l.http = httpClient(l.transport(func(conn net.Conn) net.Conn { return conn }))
-	l.bias = rand.N(maxBias)
+	request := http.Request{Header: http.Header{}}
+	if user := parsed.User; user != nil {
+		password, _ := user.Password()
+		request.SetBasicAuth(user.Username(), password)
+		parsed.User = nil
+	}
+	if parsed.RawQuery != "" || parsed.Fragment != "" {
+		return nil, fmt.Errorf("client: the URL of node %d has a query or a fragment; it may have only a path after the host", number)
+	}
+	l := &link{client: c, number: number, url: strings.TrimRight(parsed.String(), "/"), header: request.Header}
+	l.wake, l.redial = make(chan struct{}, 1), make(chan struct{}, 1)
+	l.http = httpClient(l.transport(netip.Addr{}))
+	l.door, l.doors.home, l.doors.seed, l.bias = l.url, l.url, maphash.MakeSeed(), rand.N(maxBias)
 	return l, nil
 }
 
-func (l *link) transport(wrap func(net.Conn) net.Conn) *http.Transport {
-	dial := l.client.config.Dial
-	if dial == nil {
-		dial = func(ctx context.Context, _ int, address string) (net.Conn, error) {
-			return (&net.Dialer{Timeout: connectTimeout}).DialContext(ctx, "tcp", address)
-		}
+// headerFor keeps a password for the URL that it came with.
+func (l *link) headerFor(door string) http.Header {
+	if door != l.url {
+		return http.Header{}
 	}
-	return &http.Transport{
-		TLSClientConfig:     l.client.config.TLS.Clone(),
-		TLSHandshakeTimeout: connectTimeout, // a handshake outlives the request that began it
-		MaxIdleConnsPerHost: 16,
-		IdleConnTimeout:     30 * time.Second,
-		DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
-			conn, err := dial(ctx, l.number, address)
-			if err != nil {
-				return nil, err
-			}
-			_ = tune.Socket(conn, tune.Congestion) // only speed depends on it
-			return wrap(conn), nil
-		},
-	}
+	return l.header.Clone()
 }
 
 // run keeps the link connected until the client closes.
 func (l *link) run() {
 	backoff := minBackoff
 	for {
-		began := time.Now()
 		s, err := l.connect(l.client.ctx)
 		if err == nil {
-			err = l.serve(s, time.Since(began))
+			err = l.serve(s)
+			if l.doors.fail(s.route); time.Since(s.heard) > deadAfter {
+				backoff = minBackoff
+			}
 		}
 		l.client.linkDown(l, err)
-		if time.Since(began) > deadAfter {
-			backoff = minBackoff
+		select {
+		case <-l.redial: // from before this failure
+		default:
 		}
-		if !wait.Sleep(l.client.ctx, backoff/2+rand.N(backoff/2)) {
+		select {
+		case <-time.After(backoff/2 + rand.N(backoff/2)):
+		case <-l.redial:
+		case <-l.client.ctx.Done():
 			return
 		}
-		backoff = min(2*backoff, maxBackoff)
+		backoff = min(2*backoff, idleBackoff)
 	}
 }
 
 // serve runs one connection and returns why it ended.
-func (l *link) serve(s *stream, handshake time.Duration) error {
+func (l *link) serve(s *stream) error {
 	ctx, cancel := context.WithCancel(l.client.ctx)
 	var helpers sync.WaitGroup
 	defer func() {
@@ -115,122 +124,103 @@ func (l *link) serve(s *stream, handshake time.Duration) error {
 		s.close()
 		helpers.Wait()
 	}()
-	l.client.linkUp(l, handshake)
-	helpers.Go(func() { l.write(ctx, s) })
-	helpers.Go(func() { l.ping(ctx, s) })
+	l.client.linkUp(l, s)
+	helpers.Go(func() { l.write(ctx, s, &helpers) })
+	var complaint error // the node's reason for closing, if it came last
 	for {
-		// A deadline on the socket costs less than a context for each frame.
-		if err := s.conn.SetReadDeadline(time.Now().Add(deadAfter)); err != nil {
-			return err
-		}
 		frame, err := s.read(context.Background())
-		if err != nil {
+		if err != nil && complaint != nil {
+			return fmt.Errorf("the node closed the connection: %w", complaint)
+		} else if err != nil {
 			return err
 		}
+		complaint = nil
 		switch frame := frame.(type) {
 		case *protocol.Head:
 			l.client.onHead(l, frame)
 		case *protocol.Advice:
-			l.client.onAdvice(l, frame)
+			if !l.client.config.IgnoreAdvice {
+				l.client.onAdvice(l, frame)
+			}
+		case *protocol.Doors:
+			l.learn(frame.URLs)
 		case *protocol.Receipts:
 			l.client.onReceipts(l, &frame.Proven)
 		case *protocol.Refusals:
 			l.client.onRefusals(l, frame.Items)
 		case *protocol.Error:
 			l.client.onError(l, frame)
+			complaint = frame
 		}
+		l.client.listen(l)
 	}
 }
 
 // ping measures the round trip. Pings wait behind data, so it keeps the least
-// that it has seen, and lets that rise slowly. A ping costs a node more than a
-// heartbeat does, and only heartbeats tell that the node is alive.
+// that it has seen, and lets that rise slowly.
 func (l *link) ping(ctx context.Context, s *stream) {
-	pause := pingEvery
-	for {
-		began := time.Now()
-		if s.socket.Ping(ctx) != nil {
-			return
-		}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	if began := time.Now(); s.socket.Ping(ctx) == nil {
 		l.client.mu.Lock()
+		defer l.client.mu.Unlock()
 		l.roundTrip = min(time.Since(began), l.roundTrip+l.roundTrip/4)
-		if l.head.Slow {
-			pause = min(2*pause, maxPingPause)
-		} else {
-			pause = pingEvery
-		}
-		l.client.mu.Unlock()
-		if !wait.Sleep(ctx, pause) {
-			return
-		}
 	}
 }
 
-// enqueue never blocks. The caller holds client.mu.
-func (l *link) enqueue(out outgoing) {
-	if !l.up {
-		return
-	}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.queue) > 0 && (l.queuedBytes+len(out.frame) > maxQueueBytes || out.queued.Sub(l.queue[0].queued) > maxQueueAge) {
-		l.queue, l.queuedBytes, l.intact = nil, 0, out.queued
-	}
-	l.queue = append(l.queue, out)
-	l.queuedBytes += len(out.frame)
-	signal(l.wake)
-}
-
-// take empties the queue, which reuses spare.
-func (l *link) take(spare []outgoing) []outgoing {
-	clear(spare)
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	taken := l.queue
-	l.queue, l.queuedBytes = spare[:0], 0
-	return taken
-}
-
-func (l *link) write(ctx context.Context, s *stream) {
-	var taken []outgoing
-	var frames [][]byte
-	for {
-		select {
-		case <-l.wake:
-		case <-ctx.Done():
+// write sends what the queue has for l, until the connection ends.
+func (l *link) write(ctx context.Context, s *stream, helpers *sync.WaitGroup) {
+	var w load
+	writes, pinged := 0, s.heard
+	for c := l.client; ctx.Err() == nil; {
+		c.mu.Lock()
+		now, more := time.Now(), false
+		if !now.Before(c.heldUntil) {
+			l.take(&w, now)
+			more = l.cursor != nil || len(l.errands) > 0
+		}
+		l.noteWrite(&w, now)
+		c.mu.Unlock()
+		if w.doubtful != nil {
+			c.weed(w.doubtful, &w.ended)
+		}
+		w.ended.deliver()
+		if len(w.frames) > 0 && s.write(w.frames...) != nil {
+			sleep(ctx, lateAfter) // in which the reader may yet learn the node's reason
+			s.cut()
 			return
 		}
-		if taken = l.take(taken); len(taken) == 0 {
-			continue
+		for _, written := range w.written {
+			written(l.number)
 		}
-		if time.Since(taken[0].queued) > maxQueueAge {
-			l.client.mu.Lock()
-			l.intact = time.Now()
-			l.client.mu.Unlock()
-			continue
+		if writes++; writes > pingWrites && now.Sub(pinged) > pingEvery {
+			writes, pinged = 0, now
+			helpers.Go(func() { l.ping(ctx, s) })
 		}
-		for _, out := range taken {
-			frames = append(frames, out.frame)
+		if w.pause > 0 {
+			sleep(ctx, w.pause-time.Since(now))
 		}
-		if err := s.write(frames...); err != nil {
-			_ = s.conn.Close() // ends the reader too
-			return
-		}
-		for _, out := range taken {
-			if out.written != nil {
-				out.written(l.number)
+		clear(w.frames)
+		clear(w.written)
+		if w = (load{frames: w.frames[:0], written: w.written[:0]}); !more {
+			select {
+			case <-l.wake:
+			case <-ctx.Done():
 			}
 		}
-		clear(frames)
-		frames = frames[:0]
 	}
 }
 
-func (c *Client) linkUp(l *link, handshake time.Duration) {
+func (c *Client) linkUp(l *link, s *stream) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	l.up, l.failure, l.heard, l.intact, l.roundTrip = true, nil, time.Time{}, time.Now(), handshake
-	l.advice = 0
+	l.up, l.failure, l.intact, l.roundTrip = true, nil, time.Now(), s.roundTrip
+	l.stream, l.door, l.head, l.heard = s, s.route.door, s.head, s.heard
+	l.spoke, l.probed, l.mustProbe, l.unanswered = s.heard, time.Time{}, false, 0
+	l.advice, l.roamed, c.upset = 0, 0, l.intact
+	l.cursor, l.replaying = c.queue.oldest, true
+	c.regroup(+1, l.intact)
+	c.setClock()
 	c.chooseSource(l.intact)
 }
 
@@ -238,8 +228,20 @@ func (c *Client) linkDown(l *link, cause error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
-	l.up, l.failure = false, cause
-	l.take(nil)
+	if l.up {
+		if l.misses++; now.Sub(l.intact) > 4*l.patience {
+			l.misses = 0
+		}
+		if errors.Is(cause, os.ErrDeadlineExceeded) {
+			cause = fmt.Errorf("the node did not acknowledge a write in %v", l.patience.Round(time.Millisecond))
+		} else {
+			l.misses = 0
+		}
+		l.rewind()
+		l.up, c.upset = false, now
+		c.regroup(-1, now)
+	}
+	l.up, l.failure, l.stream, l.lost = false, cause, nil, now
 	if errors.As(cause, new(forgeryError)) {
 		l.shun(now)
 	}

@@ -25,8 +25,8 @@ const (
 // that no node which answered knows of one yet; it does not prove that the
 // transaction will never be ordered.
 func (c *Client) Receipt(ctx context.Context, id protocol.ID) (*protocol.Receipt, error) {
-	return lookup(ctx, c, "/v1/receipts/"+id.String(), func(receipt *protocol.Receipt) error {
-		return c.verifyReceipt(receipt, id)
+	return lookup(ctx, c, "/v1/receipts/"+id.String(), func(l *link, receipt *protocol.Receipt) error {
+		return l.verifyReceipt(receipt, id)
 	})
 }
 
@@ -36,7 +36,7 @@ func (c *Client) Transaction(ctx context.Context, id protocol.ID) (protocol.Tx, 
 	if err != nil {
 		return nil, nil, err
 	}
-	page, err := lookup(ctx, c, fmt.Sprintf("/v1/feed?from=%d&limit=1", receipt.Entry.Position), func(page *protocol.Proven) error {
+	page, err := lookup(ctx, c, fmt.Sprintf("/v1/feed?from=%d&limit=1", receipt.Entry.Position), func(_ *link, page *protocol.Proven) error {
 		if len(page.Entries) != 1 || len(page.Txs) != 1 || page.Entries[0] != receipt.Entry {
 			return errors.New("it is not the transaction that was asked for")
 		}
@@ -48,21 +48,21 @@ func (c *Client) Transaction(ctx context.Context, id protocol.ID) (protocol.Tx, 
 	return page.Txs[0], receipt, nil
 }
 
-func (c *Client) verifyReceipt(receipt *protocol.Receipt, id protocol.ID) error {
+func (l *link) verifyReceipt(receipt *protocol.Receipt, id protocol.ID) error {
 	if receipt.Entry.ID != id {
 		return errors.New("it is the receipt of another transaction")
 	}
 	if err := receipt.VerifyProof(); err != nil {
 		return err
 	}
-	return c.config.Certificates.Verify(receipt.Certificate)
+	return l.verifyCertificate(receipt.Certificate)
 }
 
 // lookup returns the first answer to a GET of path that passes verify.
-func lookup[T any](ctx context.Context, c *Client, path string, verify func(*T) error) (*T, error) {
+func lookup[T any](ctx context.Context, c *Client, path string, verify func(*link, *T) error) (*T, error) {
 	c.mu.Lock()
 	now := time.Now()
-	links := c.ranked(now, c.view(now))
+	links := c.ranked(now, c.view())
 	hedge := time.NewTimer(lookupHedge + 2*links[0].roundTrip)
 	closed := c.closed
 	c.mu.Unlock()
@@ -85,7 +85,7 @@ func lookup[T any](ctx context.Context, c *Client, path string, verify func(*T) 
 				value := new(T)
 				err := l.get(asking, path, value)
 				if err == nil {
-					if err = verify(value); err != nil {
+					if err = verify(l, value); err != nil {
 						err = forgeryError{err}
 					}
 				}
@@ -95,7 +95,7 @@ func lookup[T any](ctx context.Context, c *Client, path string, verify func(*T) 
 	}
 
 	var codes []protocol.Code
-	var failure error
+	failures := map[protocol.Code]error{}
 	notFound := 0
 	askUpTo(1)
 	// The last f operators need not be waited for to learn that there is nothing.
@@ -109,7 +109,7 @@ func lookup[T any](ctx context.Context, c *Client, path string, verify func(*T) 
 			if code == protocol.CodeNotFound {
 				notFound++
 			}
-			codes, failure = append(codes, code), cmp.Or(failure, a.err)
+			codes, failures[code] = append(codes, code), cmp.Or(failures[code], a.err)
 		case <-hedge.C:
 		case <-ctx.Done():
 			return nil, ctx.Err()
@@ -117,35 +117,35 @@ func lookup[T any](ctx context.Context, c *Client, path string, verify func(*T) 
 		askUpTo(len(links))
 	}
 	if code := commonest(codes); code != 0 {
-		return nil, protocol.Errorf(code, "no node that answered has it: %s", code.Err().Message)
+		return nil, fmt.Errorf("no node that answered has it: %w", failures[code])
 	}
-	return nil, fmt.Errorf("none of %d nodes answered: %w", len(links), failure)
+	return nil, fmt.Errorf("none of %d nodes answered: %w", len(links), failures[0])
 }
 
 // get decodes the JSON answer to a GET into value.
 func (l *link) get(ctx context.Context, path string, value any) error {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, l.url+path, nil)
+	return l.call(ctx, http.MethodGet, path, nil, value)
+}
+
+func (l *link) call(ctx context.Context, method, path string, body io.Reader, value any) error {
+	l.client.mu.Lock()
+	door := l.door
+	l.client.mu.Unlock()
+	request, err := http.NewRequestWithContext(ctx, method, door+path, body)
 	if err != nil {
 		return err
 	}
+	request.Header = l.headerFor(door)
 	response, err := l.http.Do(request)
 	if err != nil {
-		return err
+		return fmt.Errorf("%s: %w", door, bare(err))
 	}
 	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, maxAnswer))
-	if err != nil {
-		return err
+	if response.StatusCode != http.StatusOK && response.StatusCode != http.StatusAccepted {
+		return fmt.Errorf("%s: %w", door, explain(response))
 	}
-	if response.StatusCode == http.StatusOK {
-		if err := json.Unmarshal(body, value); err != nil {
-			return forgeryError{err}
-		}
-		return nil
+	if err := json.NewDecoder(io.LimitReader(response.Body, maxAnswer)).Decode(value); err != nil {
+		return fmt.Errorf("%s: %w", door, forgeryError{err})
 	}
-	var failure struct{ Error *protocol.Error }
-	if json.Unmarshal(body, &failure) != nil || failure.Error == nil || failure.Error.Final() {
-		return fmt.Errorf("%s answered %s", l.url, response.Status)
-	}
-	return failure.Error
+	return nil
 }

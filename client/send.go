@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"tidewater/protocol"
@@ -54,6 +55,9 @@ func (o *Outcome) Receipt() (*protocol.Receipt, error) {
 // was sent and Done is never called. In an overload, what an account sends beyond
 // the operators' advice is left out of the frame, and ends with a RefusedError.
 //
+// The batch follows those of earlier Send and Submit calls on every connection. While no
+// node can be reached, it ends unsent with a RefusedError once there is a call over 2 s newer.
+//
 // Send does not check signatures. Operators drop a connection that carries a
 // bad one, which delays everything else on it, so check transactions that come
 // from strangers with protocol.TxVerifier first.
@@ -61,34 +65,40 @@ func (c *Client) Send(batch Batch) error {
 	if len(batch.Txs) == 0 {
 		return nil
 	}
-	f, frame, err := c.newFlight(batch)
+	f, err := c.newFlight(batch)
 	if err != nil {
 		return err
 	}
+	c.flushGathered()
+	return c.start(f)
+}
+
+// start gives a new flight its place in the order of the calls.
+func (c *Client) start(f *flight) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	switch {
 	case c.closed:
 		return ErrClosed
-	case c.open+len(c.heldBack.outcomes)+len(f.items) > c.config.MaxPending:
+	case c.open+len(c.heldBack.outcomes)+len(f.items) > c.config.MaxPending, c.queue.bytes+f.bytes > maxQueueBytes:
 		return ErrFull
 	}
 	f.created = time.Now()
+	f.born = c.clock(f.created)
+	c.attend(f.created)
 	c.open += len(f.items)
 	signal(c.woken)
-	if kept := c.holdBack(f); f.open == 0 {
+	if c.holdBack(f); f.open == 0 {
 		return nil
-	} else if kept != nil {
-		frame = encodeSubmit(kept, f.forward)
 	}
-	c.launch(f, frame, c.source, f.created)
+	c.join(f)
+	c.launch(f, c.source, f.created)
 	for i := range f.items {
 		if it := &f.items[i]; !it.ended {
 			it.twin = c.pending[it.id]
 			c.pending[it.id] = it
 		}
 	}
-	c.flights = append(c.flights, f)
 	return nil
 }
 
@@ -106,16 +116,16 @@ func encodeSubmit(txs []protocol.Tx, forward bool) submitFrame {
 	}
 }
 
-func (c *Client) newFlight(batch Batch) (*flight, submitFrame, error) {
+func (c *Client) newFlight(batch Batch) (*flight, error) {
 	size := protocol.SubmitOverhead
 	for i, tx := range batch.Txs {
 		if err := c.genesis.ValidateTx(tx); err != nil {
-			return nil, submitFrame{}, fmt.Errorf("transaction %d of the batch: %w", i, err)
+			return nil, fmt.Errorf("transaction %d of the batch: %w", i, err)
 		}
 		size += len(tx)
 	}
 	if len(batch.Txs) > protocol.MaxFrameItems || size > protocol.MaxClientFrame {
-		return nil, submitFrame{}, fmt.Errorf("a batch of %d transactions in %d bytes is over the limit of %d in %d",
+		return nil, fmt.Errorf("a batch of %d transactions in %d bytes is over the limit of %d in %d",
 			len(batch.Txs), size, protocol.MaxFrameItems, protocol.MaxClientFrame)
 	}
 	f := &flight{
@@ -128,53 +138,50 @@ func (c *Client) newFlight(batch Batch) (*flight, submitFrame, error) {
 	}
 	f.roaming = f.forward && len(batch.To) == 0
 	if len(batch.To) > 0 {
-		var seen set
 		f.targets = nil
 		for _, number := range batch.To {
 			if number < 0 || number >= len(c.links) {
-				return nil, submitFrame{}, fmt.Errorf("there is no operator %d: they are numbered from 0 to %d", number, len(c.links)-1)
+				return nil, fmt.Errorf("there is no operator %d: they are numbered from 0 to %d", number, len(c.links)-1)
 			}
-			if !seen.has(number) {
-				seen.add(number)
+			if !slices.Contains(f.targets, c.links[number]) {
 				f.targets = append(f.targets, c.links[number])
 			}
 		}
 	}
-	frame := encodeSubmit(batch.Txs, f.forward)
-	rest := frame.plain[protocol.SubmitOverhead:]
+	for _, l := range f.targets {
+		f.addressed.add(l.number)
+	}
+	f.frame, f.bytes = encodeSubmit(batch.Txs, f.forward), size
+	rest := f.frame.plain[protocol.SubmitOverhead:]
 	f.firstExpiry = protocol.MaxStamp
 	for i, tx := range batch.Txs {
 		id, _ := tx.Names(c.genesis.Network())
 		f.items[i] = item{flight: f, index: int32(i), id: id, tx: rest[:len(tx)]}
-		f.firstExpiry = min(f.firstExpiry, id.Expiry())
+		f.firstExpiry, f.lastExpiry = min(f.firstExpiry, id.Expiry()), max(f.lastExpiry, id.Expiry())
 		rest = rest[len(tx):]
 	}
-	return f, frame, nil
+	return f, nil
 }
 
-// launch queues frame for f's targets and asks source, which may be nil, for the
+// launch offers f to its targets and asks source, which may be nil, for the
 // receipts. A roaming flight goes to source alone. It needs c.mu.
-func (c *Client) launch(f *flight, frame submitFrame, source *link, now time.Time) {
-	f.sent, f.reached = now, set{}
+func (c *Client) launch(f *flight, source *link, now time.Time) {
+	f.sent, f.reached, f.carrier, f.late = now, set{}, nil, false
 	if !f.roaming {
 		f.refusals = nil
 	}
-	asked := false
-	for _, l := range f.targets {
-		if l.up {
-			f.reached.add(l.number)
-		}
-		switch {
-		case l == source:
-			l.enqueue(outgoing{frame.asking, now, f.written})
-			f.watchAt(l, now)
-			f.carrier, asked = l, true
-			f.tried.add(l.number)
-		case !f.roaming:
-			l.enqueue(outgoing{frame.plain, now, f.written})
-		}
-	}
-	if source != nil && !asked {
+	switch {
+	case source == nil:
+	case f.addressed.has(source.number):
+		f.carrier = source
+		f.tried.add(source.number)
+		f.watchAt(source, now)
+	default:
 		f.ask(source, now)
+	}
+	for _, l := range f.targets {
+		if l == source || !f.roaming {
+			l.offer(f, now)
+		}
 	}
 }

@@ -3,19 +3,21 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
 
-	"tidewater/internal/cork"
 	"tidewater/protocol"
+	"tidewater/protocol/tcp"
 )
 
 const connectTimeout = 5 * time.Second
@@ -23,84 +25,112 @@ const connectTimeout = 5 * time.Second
 // stream is one WebSocket to a node that has said hello. One goroutine may read
 // while another writes.
 type stream struct {
-	socket       *websocket.Conn
-	conn         *cork.Conn
-	network      protocol.Hash
-	certificates *CertificateCache
-	release      func() bool
+	socket  *websocket.Conn
+	conn    *tcp.Corked
+	network protocol.Hash
+	link    *link
+	release func() bool
+
+	route     route
+	roundTrip time.Duration
+	// What the node said as the stream opened.
+	doors []string
+	head  protocol.Head
+	heard time.Time
 
 	decoder  protocol.StreamDecoder
 	verified atomic.Pointer[protocol.Certificate]
 }
 
-// connect opens a stream that lasts until it is closed or ctx ends.
-func (l *link) connect(ctx context.Context) (*stream, error) {
-	s := &stream{network: l.client.genesis.Network(), certificates: l.client.config.Certificates}
-	transport := l.transport(func(conn net.Conn) net.Conn {
-		s.conn = &cork.Conn{Conn: conn}
-		return s.conn
-	})
+// open returns a stream whose first Head has come. ctx bounds only the opening.
+func (l *link) open(ctx context.Context, r route) (*stream, error) {
+	s := &stream{route: r, network: l.client.genesis.Network(), link: l}
+	transport := l.transport(r.address)
 	defer transport.CloseIdleConnections()
-	url := l.url + protocol.StreamPath
-	if !l.client.config.IgnoreAdvice {
-		url += "?" + protocol.AdviceParameter + "=1"
-	}
-	opening, cancel := context.WithTimeout(ctx, connectTimeout)
-	defer cancel()
+	options := &websocket.DialOptions{HTTPClient: httpClient(upgrader{transport, s}), HTTPHeader: l.headerFor(r.door)}
 	//nolint:bodyclose // The library closes the body.
-	socket, _, err := websocket.Dial(opening, url, &websocket.DialOptions{HTTPClient: httpClient(upgrader{transport})})
+	socket, response, err := websocket.Dial(ctx, r.door+protocol.StreamPath+"?"+protocol.QuietParameter+"=1", options)
 	if err != nil {
-		if network, ok := errors.AsType[*net.OpError](err); ok {
-			return nil, network
+		if response != nil && response.StatusCode != http.StatusSwitchingProtocols {
+			return nil, explain(response)
 		}
-		return nil, err
+		return nil, bare(err)
 	}
 	socket.SetReadLimit(protocol.MaxServerFrame)
 	s.socket = socket
-	s.release = context.AfterFunc(ctx, func() { _ = s.conn.Close() })
-	if err := s.greet(opening); err != nil {
+	if err := s.greet(ctx); err != nil {
 		s.close()
-		return nil, err
+		return nil, bare(err)
 	}
 	return s, nil
 }
 
-// upgrader reads an upgraded connection through cork.Read. The stream's own cork
-// lies under TLS, which has its own way to say that the other end has closed.
-type upgrader struct{ *http.Transport }
-
-type upgraded struct{ io.ReadWriteCloser }
-
-func (u upgraded) Read(b []byte) (int, error) { return cork.Read(u.ReadWriteCloser, b) }
+// upgrader times a stream's request, and corks its connection above TLS, so that the
+// frames of one write share a record too.
+type upgrader struct {
+	*http.Transport
+	stream *stream
+}
 
 func (u upgrader) RoundTrip(request *http.Request) (*http.Response, error) {
-	response, err := u.Transport.RoundTrip(request)
+	var conn net.Conn
+	var connected time.Time
+	response, err := u.Transport.RoundTrip(request.WithContext(httptrace.WithClientTrace(request.Context(),
+		&httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) { conn, connected = got.Conn, time.Now() }})))
 	if err == nil && response.StatusCode == http.StatusSwitchingProtocols {
-		if conn, ok := response.Body.(io.ReadWriteCloser); ok {
-			response.Body = upgraded{conn}
+		if body, ok := response.Body.(io.ReadWriteCloser); ok {
+			u.stream.conn, u.stream.roundTrip = &tcp.Corked{Conn: upgraded{conn, body}}, time.Since(connected)
+			response.Body = u.stream.conn
 		}
 	}
 	return response, err
 }
 
+// upgraded is a connection of which the HTTP library may have read ahead.
+type upgraded struct {
+	net.Conn
+	reader io.Reader
+}
+
+func (u upgraded) Read(b []byte) (int, error) { return u.reader.Read(b) }
+
+// Close does not wait to say goodbye over TLS, since the door may be stalled.
+func (u upgraded) Close() error {
+	if secure, ok := u.Conn.(*tls.Conn); ok {
+		return secure.NetConn().Close()
+	}
+	return u.Conn.Close()
+}
+
 func (s *stream) greet(ctx context.Context) error {
-	frame, err := s.read(ctx)
-	if err != nil {
-		return err
-	}
-	switch hello := frame.(type) {
-	case *protocol.Error:
-		return hello
-	case *protocol.Hello:
-		if hello.Version != protocol.Version {
-			return fmt.Errorf("the node speaks version %d, and this client version %d", hello.Version, protocol.Version)
+	for greeted := false; ; {
+		frame, err := s.read(ctx)
+		if err != nil {
+			return err
 		}
-		if hello.Network != s.network {
-			return fmt.Errorf("the node is on network %s, and the genesis is of network %s", hello.Network, s.network)
+		switch frame := frame.(type) {
+		case *protocol.Error:
+			return frame
+		case *protocol.Hello:
+			if frame.Version != protocol.Version {
+				return fmt.Errorf("the node speaks version %d, and this client version %d", frame.Version, protocol.Version)
+			}
+			if frame.Network != s.network {
+				return fmt.Errorf("the node is on network %s, and the genesis is of network %s", frame.Network, s.network)
+			}
+			greeted = true
+		case *protocol.Doors:
+			s.doors = frame.URLs
+		case *protocol.Head:
+			s.head, s.heard = *frame, time.Now()
 		}
-		return nil
+		if !greeted {
+			return errors.New("the node did not say hello")
+		}
+		if !s.heard.IsZero() {
+			return nil
+		}
 	}
-	return errors.New("the node did not say hello")
 }
 
 var messageBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
@@ -108,7 +138,11 @@ var messageBuffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 // readUnverified returns the next frame as the node sent it.
 func (s *stream) readUnverified(ctx context.Context) (protocol.Frame, error) {
 	_, reader, err := s.socket.Reader(ctx)
-	if err != nil {
+	if closed, ok := errors.AsType[websocket.CloseError](err); ok {
+		return nil, fmt.Errorf("the node closed the connection with code %d: %q", closed.Code, closed.Reason)
+	} else if errors.Is(err, tcp.ErrHungUp) {
+		return nil, tcp.ErrHungUp
+	} else if err != nil {
 		return nil, err
 	}
 	buffer := messageBuffers.Get().(*bytes.Buffer)
@@ -140,8 +174,8 @@ func (s *stream) verify(proven *protocol.Proven) error {
 	if err := proven.VerifyProof(s.network); err != nil {
 		return forgeryError{err}
 	}
-	if proven.Certificate != s.verified.Load() {
-		if err := s.certificates.Verify(proven.Certificate); err != nil {
+	if proven.Certificate != s.verified.Load() || retired(s.link.client.genesis, proven.Certificate) {
+		if err := s.link.verifyCertificate(proven.Certificate); err != nil {
 			return forgeryError{err}
 		}
 		s.verified.Store(proven.Certificate)
@@ -160,9 +194,14 @@ func (s *stream) write(frames ...[]byte) error {
 	return s.conn.Uncork()
 }
 
+// cut ends every read and write. It is safe for concurrent use.
+func (s *stream) cut() { _ = s.conn.Close() }
+
 func (s *stream) close() {
-	s.release()
-	_ = s.conn.Close() // first, so that nothing below waits on a stalled peer
+	if s.release != nil {
+		s.release()
+	}
+	s.cut() // first, so that nothing below waits on a stalled peer
 	_ = s.socket.CloseNow()
 }
 
@@ -171,11 +210,3 @@ func (s *stream) close() {
 type forgeryError struct{ cause error }
 
 func (e forgeryError) Error() string { return "the node sent an invalid answer: " + e.cause.Error() }
-
-// httpClient follows no redirect: a node must not choose whom its clients call.
-func httpClient(transport http.RoundTripper) *http.Client {
-	return &http.Client{
-		Transport:     transport,
-		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
-	}
-}

@@ -2,14 +2,20 @@ package client
 
 import (
 	"context"
+	"sync"
+	"time"
 
-	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
 
-// gatherQueue is how many calls queue without blocking. Those that block still join
-// the same frame, and a longer queue would be most of an idle client's memory.
-const gatherQueue = 256
+// gatherer turns Submit calls into batches.
+type gatherer struct {
+	mu      sync.Mutex // taken before Client.mu
+	group   []submission
+	bytes   int
+	flushed time.Time
+	timer   *time.Timer // runs while the group waits
+}
 
 type submission struct {
 	tx      protocol.Tx
@@ -32,43 +38,57 @@ func (c *Client) Submit(ctx context.Context, tx protocol.Tx) (*protocol.Receipt,
 	}
 	// The copy is for a caller that reuses tx after ctx has ended.
 	s := submission{tx: append(protocol.Tx(nil), tx...), outcome: make(chan Outcome, 1)}
-	for gathered := c.gathered; ; gathered = nil {
-		select {
-		case gathered <- s:
-		case outcome := <-s.outcome:
-			return outcome.Receipt()
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		case <-c.ctx.Done():
-			return nil, ErrClosed
-		}
+	c.gather(s)
+	select {
+	case outcome := <-s.outcome:
+		return outcome.Receipt()
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-c.ctx.Done():
+		return nil, ErrClosed
 	}
 }
 
-// gather turns Submit calls into batches.
-func (c *Client) gather() {
-	for {
-		var group []submission
-		select {
-		case s := <-c.gathered:
-			group = append(group, s)
-		case <-c.ctx.Done():
-			return
-		}
-		size := protocol.SubmitOverhead + len(group[0].tx)
-		full := false
-		for len(c.gathered) > 0 && !full {
-			s := <-c.gathered
-			group, size = append(group, s), size+len(s.tx)
-			full = len(group) == protocol.MaxFrameItems || size+protocol.MaxTxSize > protocol.MaxClientFrame
-		}
-		if c.sendGroup(group); !full {
-			wait.Sleep(c.ctx, c.config.Gather)
-		}
+func (c *Client) gather(s submission) {
+	g := &c.gatherer
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.group, g.bytes = append(g.group, s), g.bytes+len(s.tx)
+	full := len(g.group) == protocol.MaxFrameItems || protocol.SubmitOverhead+g.bytes+protocol.MaxTxSize > protocol.MaxClientFrame
+	if early := c.config.Gather - time.Since(g.flushed); full || early <= 0 || c.ctx.Err() != nil {
+		c.sendGroup()
+	} else if g.timer == nil {
+		g.timer = time.AfterFunc(early, c.flushIfDue)
 	}
 }
 
-func (c *Client) sendGroup(group []submission) {
+// flushIfDue ignores a timer that fired just as its group left.
+func (c *Client) flushIfDue() {
+	c.gatherer.mu.Lock()
+	defer c.gatherer.mu.Unlock()
+	if time.Since(c.gatherer.flushed) >= c.config.Gather {
+		c.sendGroup()
+	}
+}
+
+// flushGathered sends the Submit calls that wait, so that nothing overtakes them.
+func (c *Client) flushGathered() {
+	c.gatherer.mu.Lock()
+	defer c.gatherer.mu.Unlock()
+	c.sendGroup()
+}
+
+// sendGroup needs c.gatherer.mu.
+func (c *Client) sendGroup() {
+	g := &c.gatherer
+	group := g.group
+	if len(group) == 0 {
+		return
+	}
+	if g.timer != nil {
+		g.timer.Stop()
+	}
+	g.group, g.bytes, g.flushed, g.timer = nil, 0, time.Now(), nil
 	batch := Batch{Done: func(outcomes []Outcome) {
 		for _, outcome := range outcomes {
 			group[outcome.Index].outcome <- outcome
@@ -77,7 +97,11 @@ func (c *Client) sendGroup(group []submission) {
 	for _, s := range group {
 		batch.Txs = append(batch.Txs, s.tx)
 	}
-	if err := c.Send(batch); err != nil {
+	f, err := c.newFlight(batch)
+	if err == nil {
+		err = c.start(f)
+	}
+	if err != nil {
 		for _, s := range group {
 			s.outcome <- Outcome{Err: err}
 		}

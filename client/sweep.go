@@ -1,22 +1,21 @@
 package client
 
 import (
-	"slices"
+	"math"
 	"time"
 
-	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
 
 const (
 	sweepEvery = 20 * time.Millisecond
-	// A frame that too few nodes can have got is sent again after quickRetry.
-	// One that they should have is sent again after slowRetry, in case they
+	// A forwarded frame that was refused or lost goes to another node after quickRetry.
+	// One that all were sent is sent again after slowRetry, in case they
 	// lost it; any sooner would double the load on a network that is merely slow.
 	quickRetry = 50 * time.Millisecond
 	slowRetry  = 3 * time.Second
-	// retriesPerSweep paces retries at 5,000 transactions a second, so that after
-	// an outage the backlog does not arrive all at once.
+	// retriesPerSweep paces retries at 5,000 transactions a second, so that a stalled
+	// network is not sent its whole backlog twice.
 	retriesPerSweep = 100
 	// A relay that brings no receipt in relayRetry is passed over.
 	relayRetry = 1500 * time.Millisecond
@@ -28,6 +27,8 @@ const (
 	orderingSlack = 30 * protocol.Millisecond
 	blindWait     = 2 * time.Second
 	doubtBackoff  = 50 * time.Millisecond
+	// A client that hears from one node alone asks f+1 after alarmAfter, whatever that one says.
+	alarmAfter = time.Second
 	// A node that forwards gets forwardingSlack more, before it is taken to have dropped the frame.
 	forwardingSlack = 250 * protocol.Millisecond
 )
@@ -35,8 +36,8 @@ const (
 // sweep looks after open flights: it asks other nodes for missing receipts,
 // sends again what may be lost, and gives up on what has expired.
 func (c *Client) sweep() {
-	for wait.Sleep(c.ctx, sweepEvery) {
-		if c.sweepOnce() {
+	for c.ctx.Err() == nil {
+		if sleep(c.ctx, sweepEvery); c.sweepOnce() {
 			continue
 		}
 		select {
@@ -48,18 +49,28 @@ func (c *Client) sweep() {
 
 // sweepOnce reports whether any flight is open.
 func (c *Client) sweepOnce() bool {
-	var unchecked []*flight
 	c.mu.Lock()
 	ended := c.heldBack
 	c.heldBack = reports{}
 	now := time.Now()
 	c.chooseSource(now)
-	v := c.view(now)
+	v := c.view()
 	ranked := c.ranked(now, v)
+	if c.queue.oldest != nil {
+		c.attend(now)
+	}
 	c.retried = max(c.retried-retriesPerSweep, 0)
-	c.flights = slices.DeleteFunc(c.flights, func(f *flight) bool {
+	var answered time.Time
+	for _, l := range c.links {
+		if l.answered.After(answered) {
+			answered = l.answered
+		}
+	}
+	for next := c.queue.oldest; next != nil && !c.untroubled(next, v, answered, now); {
+		f := next
+		next = f.newer
 		if c.giveUp(f, now, &ended); f.open == 0 {
-			return true
+			continue
 		}
 		switch {
 		case c.swallowed(f, v, now):
@@ -67,31 +78,43 @@ func (c *Client) sweepOnce() bool {
 			c.chooseSource(now)
 			ranked = c.ranked(now, v)
 			c.retry(f, ranked, now)
-		case c.retried >= retriesPerSweep || !c.retryDue(f, now):
-		case !f.checked && slices.ContainsFunc(f.targets, func(l *link) bool { return l.accused.After(f.created) }):
-			unchecked = append(unchecked, f)
-		default:
+		case c.retried < retriesPerSweep && c.retryDue(f, now):
 			c.retry(f, ranked, now)
 		}
+		c.raiseAlarm(f, ranked, v, now)
 		c.chase(f, ranked, v, now)
-		return false
-	})
-	open := len(c.flights) > 0
-	c.mu.Unlock()
-	for _, f := range unchecked {
-		c.weed(f, &ended)
 	}
+	open := c.queue.oldest != nil
+	c.mu.Unlock()
 	ended.deliver()
 	return open
 }
 
-// giveUp ends the items of f that are long expired or widely refused.
+// untroubled reports whether f is too new to need anything, and so all newer flights
+// are too. answered is when the newest flight with a receipt was made.
+func (c *Client) untroubled(f *flight, v view, answered, now time.Time) bool {
+	return f.created.After(c.upset) && f.created.After(answered) &&
+		now.Sub(f.created) < min(protocol.Heartbeat, c.config.Patience) &&
+		v.time <= protocol.StampOf(f.created)+v.reach+orderingSlack
+}
+
+// giveUp ends the items of f that are long expired or widely refused, or will not be sent.
 func (c *Client) giveUp(f *flight, now time.Time, ended *reports) {
-	cutoff := protocol.StampOf(now.Add(-c.config.Patience))
+	if err := c.unsendable(f, now); err != nil {
+		for i := range f.items {
+			c.fail(&f.items[i], err, ended)
+		}
+		return
+	}
+	cutoff, waited := c.clock(now.Add(-c.config.Patience)), now.Sub(f.created)
+	// No wait outlasts the longest life that operators accept, whatever the expiry or the wall clock says.
+	if waited > c.genesis.Params.MaxExpiry.Duration()+c.config.Patience {
+		cutoff = math.MaxInt64
+	}
 	// Even a transaction that was sent expired is given time for an answer.
-	expired := f.firstExpiry < cutoff && now.Sub(f.created) > min(c.config.Patience, slowRetry)
+	expired := f.firstExpiry < cutoff && waited > min(c.config.Patience, slowRetry)
 	refused := f.refusals != nil && now.Sub(f.sent) > refusalGrace
-	if f.open == 0 || (!expired && !refused) {
+	if !expired && !refused {
 		return
 	}
 	most := max(len(f.targets)-c.genesis.F(), c.enough(f))
@@ -109,34 +132,20 @@ func (c *Client) giveUp(f *flight, now time.Time, ended *reports) {
 // swallowed reports whether the network has gone well past a frame that an
 // operator took to forward, did not refuse, and has given no receipt for.
 func (c *Client) swallowed(f *flight, v view, now time.Time) bool {
-	return f.roaming && len(c.config.Relays) == 0 && !f.lapsed && f.refusals == nil && f.doubts > 0 && c.source != nil &&
+	return f.roaming && len(c.config.Relays) == 0 && f.lastExpiry > c.clock(now) && f.refusals == nil && f.doubts > 0 && c.source != nil &&
 		f.carrier != nil && f.carrier.carried(f.sent) && now.Sub(f.sent) > quickRetry &&
 		v.time > protocol.StampOf(f.sent)+v.reach+forwardingSlack
 }
 
 func (c *Client) retryDue(f *flight, now time.Time) bool {
 	waited := now.Sub(f.sent)
-	if waited < quickRetry || f.lapsed || c.source == nil {
+	if waited < quickRetry || f.lapsed(c.clock(now)) || c.source == nil {
 		return false
 	}
 	if f.roaming {
 		return f.carrier == nil || !f.carrier.carried(f.sent) || waited > relayRetry || c.refusedBy(f, f.carrier)
 	}
-	up, carried, flowing := 0, 0, 0
-	for _, l := range f.targets {
-		if l.up {
-			up++
-		}
-		if l.carried(f.sent) {
-			carried++
-		}
-		if l.carried(now.Add(-2 * maxQueueAge)) {
-			flowing++
-		}
-	}
-	// While links are dropping frames, a second copy of one that got through would
-	// only keep them full.
-	return waited > slowRetry && (carried < c.enough(f) || flowing >= up-c.config.Genesis.F()) || (carried < c.enough(f) && up > carried)
+	return waited > slowRetry
 }
 
 // refusedBy reports whether l has refused an open item of f, and another node
@@ -153,31 +162,26 @@ func (c *Client) refusedBy(f *flight, l *link) bool {
 	return false
 }
 
-// retry sends the open, unexpired items of f again.
+// retry sends f again.
 func (c *Client) retry(f *flight, ranked []*link, now time.Time) {
-	var txs []protocol.Tx
-	for i := range f.items {
-		if it := &f.items[i]; !it.ended && it.id.Expiry() > protocol.StampOf(now) {
-			it.taken = it.taken || c.probablyAdmitted(it)
-			txs = append(txs, it.tx)
-		}
-	}
-	if f.lapsed = len(txs) == 0; f.lapsed {
-		return
-	}
-	c.retried += len(txs)
+	c.noteTaken(f)
+	c.retried += f.open
 	source := c.source
 	if f.roaming {
 		if source = best(ranked, f.tried); source == nil {
 			source, f.tried = c.source, set{}
 		}
 	}
-	c.launch(f, encodeSubmit(txs, f.forward), source, now)
+	c.launch(f, source, now)
 }
 
 // weed ends the badly signed items of f, which would otherwise cost the
-// connections again with every retry. It checks without holding c.mu.
+// connections again with every copy. It checks once, without holding c.mu.
 func (c *Client) weed(f *flight, ended *reports) {
+	f.weeding.Do(func() { c.failForgeries(f, ended) })
+}
+
+func (c *Client) failForgeries(f *flight, ended *reports) {
 	verifier := protocol.NewTxVerifier(c.genesis.Network())
 	for i := range f.items {
 		verifier.Add(f.items[i].tx, f.items[i].id)
@@ -190,6 +194,34 @@ func (c *Client) weed(f *flight, ended *reports) {
 		if !valid {
 			c.fail(&f.items[i], protocol.CodeBadSignature.Err(), ended)
 		}
+	}
+}
+
+// raiseAlarm acts on a late flight of a client that sends too seldom to get Heads from
+// all. Its only witness is the node that it asked, which may lie, and it has no word that
+// the others read the frame. So it probes them, once, and asks enough that one is honest.
+func (c *Client) raiseAlarm(f *flight, ranked []*link, v view, now time.Time) {
+	w := f.watcher
+	if w == nil || !w.carried(f.asked) {
+		return
+	}
+	if min(now.Sub(w.spoke), now.Sub(f.asked)-w.roundTrip) > w.head.Period()+lateAfter {
+		w.probe(now)
+	}
+	passed := w.head.Time > protocol.StampOf(f.sent)+v.reach+forwardingSlack
+	if f.late || w.speaking(now) && !passed && now.Sub(f.sent) < alarmAfter {
+		return
+	}
+	f.late = true
+	c.refresh(now)
+	// The oldest stands for all, or a stall would have a busy client ask for everything f+1 times.
+	if f != c.queue.oldest {
+		return
+	}
+	f.suspect, f.doubted = w, max(v.time, w.head.Time)
+	for other := best(ranked, f.watchers); other != nil && f.watchers.count() < c.vouchers(); other = best(ranked, f.watchers) {
+		f.doubts++
+		f.ask(other, now)
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 
 func loneLink(t *testing.T, url string, config Config) *link {
 	t.Helper()
+	config.resolve = net.DefaultResolver.LookupNetIP
 	l, err := newLink(&Client{genesis: &protocol.Genesis{}, config: config}, 0, url)
 	if err != nil {
 		t.Fatal(err)
@@ -38,6 +39,7 @@ func cutInAMessage(t *testing.T, serve func(http.Handler) *httptest.Server) {
 		}
 		defer socket.CloseNow() //nolint:errcheck // It is the cut.
 		_ = socket.Write(r.Context(), websocket.MessageBinary, (&protocol.Hello{Version: protocol.Version}).AppendFrame(nil))
+		_ = socket.Write(r.Context(), websocket.MessageBinary, new(protocol.Head).AppendFrame(nil))
 		if message, err := socket.Writer(r.Context(), websocket.MessageBinary); err == nil {
 			_, _ = message.Write(make([]byte, 4096-4)) // with its header, it fills the library's buffer
 			_, _ = message.Write([]byte{0})

@@ -17,7 +17,10 @@ paths:
     post:
       operationId: submit
       summary: Submit a transaction and wait for its receipt
-      description: Submitting again is safe, and gives the same position.
+      description: |
+        One call to one node has NO FAIRNESS PROMISE, since that node sees the transaction first and can delay it.
+        The answer says so in the header Tidewater-Fairness. For a fair position, call every operator at once with forward=false.
+        Submitting again is safe, and gives the same position.
       parameters:
         - name: wait
           in: query
@@ -102,26 +105,40 @@ paths:
       operationId: openStream
       summary: Open the binary WebSocket stream
       description: wire-format.md describes its frames.
+      parameters:
+        - {name: quiet, in: query, description: With 1 the node sends no Heads while the stream is idle., schema: {$ref: "#/components/schemas/Count"}}
       responses:
         "101": {description: The stream is open.}
         4XX:
           description: The request is not a WebSocket handshake.
           content:
-            text/plain: {}
+            text/plain: {schema: {type: string}}
         "503": {$ref: "#/components/responses/Error"}
   /v1/reports:
     get:
       operationId: getReports
       summary: Get final blocks with the operators' signed reports
-      description: Only operators serve this. It is what `tidewater audit` reads.
+      description: Only operators serve this. It is what `tidewater audit` reads. An operator that lacks a block of the range refuses with `not_held`, `pruned` or `not_found`. If it meets damage after it has begun, it breaks the connection.
       parameters:
         - {name: from, in: query, description: The first height., schema: {$ref: "#/components/schemas/Count"}}
-        - {name: to, in: query, description: The last height., schema: {$ref: "#/components/schemas/Count"}}
+        - {name: to, in: query, description: The last height. The default is the latest. The operator waits up to 2 s for it., schema: {$ref: "#/components/schemas/Count"}}
+        - {name: partial, in: query, description: With 1 the operator passes over the blocks that it lacks., schema: {$ref: "#/components/schemas/Count"}}
       responses:
         "200":
           description: A binary stream of blocks.
           content:
-            application/octet-stream: {}
+            application/octet-stream: {schema: {type: string, format: binary}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/doors:
+    get:
+      operationId: getDoors
+      summary: Get the client URLs of this operator's live doors
+      responses:
+        "200":
+          description: The URLs.
+          content:
+            application/json:
+              schema: {type: object, required: [doors], properties: {doors: {type: array, items: {type: string}}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/genesis:
     get:
@@ -129,16 +146,56 @@ paths:
       summary: Get this node's genesis
       description: Compare its network ID with one that you trust before you verify anything against it.
       responses:
+        default: {$ref: "#/components/responses/Error"}
         "200":
           description: The genesis file.
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Genesis"}
+  /v1/committees/{epoch}:
+    get:
+      operationId: getHandover
+      summary: Get the proof of which committee took over in an epoch
+      parameters:
+        - {name: epoch, in: path, required: true, schema: {$ref: "#/components/schemas/Count"}}
+      responses:
+        "200":
+          description: The handover.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Handover"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/committees:
+    post:
+      operationId: submitChange
+      summary: Hand an operator the next committee, with a quorum's approvals
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [committee, approvals]
+              properties:
+                committee: {$ref: "#/components/schemas/Committee"}
+                approvals: {type: array, items: {$ref: "#/components/schemas/Vote"}}
+      responses:
+        "202":
+          description: The operator will pass it on. The answer has the committee's hash.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [committee]
+                properties:
+                  committee: {$ref: "#/components/schemas/Bytes32"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/status:
     get:
       operationId: getStatus
       summary: Get this node's account of itself
       responses:
+        default: {$ref: "#/components/responses/Error"}
         "200":
           description: The status.
           content:
@@ -153,7 +210,7 @@ paths:
           description: It does.
           content:
             application/json:
-              schema: {type: object, required: [live], properties: {live: {const: true}}}
+              schema: {type: object, required: [live], properties: {live: {type: boolean}}}
   /health/serving:
     get:
       operationId: getServing
@@ -163,7 +220,7 @@ paths:
           description: It is.
           content:
             application/json:
-              schema: {type: object, required: [serving], properties: {serving: {const: true}}}
+              schema: {type: object, required: [serving], properties: {serving: {type: boolean}}}
         "503": {$ref: "#/components/responses/Error"}
   /health/ready:
     get:
@@ -174,13 +231,14 @@ paths:
           description: It is.
           content:
             application/json:
-              schema: {type: object, required: [ready], properties: {ready: {const: true}}}
+              schema: {type: object, required: [ready], properties: {ready: {type: boolean}}}
         "503": {$ref: "#/components/responses/Error"}
 components:
   parameters:
     ID: {name: id, in: path, required: true, schema: {$ref: "#/components/schemas/Bytes32"}}
   responses:
     Receipt:
+      x-go-name: ReceiptAnswer
       description: The proof of a final position.
       content:
         application/json:
@@ -196,6 +254,7 @@ components:
               transaction: {$ref: "#/components/schemas/Transaction"}
               receipt: {$ref: "#/components/schemas/Receipt"}
     Error:
+      x-go-name: Failure
       description: A failure. Statuses 429 and 503 come with Retry-After.
       content:
         application/json:
@@ -236,19 +295,18 @@ components:
             time: {$ref: "#/components/schemas/Stamp"}
             floor: {$ref: "#/components/schemas/Stamp"}
             checkpoint: {$ref: "#/components/schemas/Bytes32"}
-        votes:
-          type: array
-          items:
-            type: object
-            required: [operator, signature]
-            properties:
-              operator: {$ref: "#/components/schemas/Count"}
-              signature: {type: string, pattern: "^[0-9a-f]{128}$"}
+        votes: {type: array, items: {$ref: "#/components/schemas/Vote"}}
+    Vote:
+      type: object
+      required: [operator, signature]
+      properties:
+        operator: {$ref: "#/components/schemas/Count"}
+        signature: {type: string, pattern: "^[0-9a-f]{128}$"}
     Receipt:
       type: object
       required: [version, entry, path, certificate]
       properties:
-        version: {const: 1}
+        version: {type: integer, const: 1}
         entry: {$ref: "#/components/schemas/Entry"}
         path: {$ref: "#/components/schemas/Hashes"}
         certificate: {$ref: "#/components/schemas/Certificate"}
@@ -264,30 +322,49 @@ components:
       type: object
       required: [version, name, epoch, operators, leaders, params]
       properties:
-        version: {const: 1}
+        version: {type: integer, const: 1}
         name: {type: string}
         epoch: {$ref: "#/components/schemas/Count"}
-        operators:
-          type: array
-          items:
-            type: object
-            required: [name, key, peer_address, client_url]
-            properties:
-              name: {type: string}
-              key: {$ref: "#/components/schemas/Bytes32"}
-              peer_address: {type: string}
-              client_url: {type: string}
+        operators: {type: array, items: {$ref: "#/components/schemas/Operator"}}
         leaders: {type: array, items: {$ref: "#/components/schemas/Count"}}
-        params:
-          type: object
-          required: [tick_ms, hold_ms, deadline_ms, max_expiry_ms, max_payload]
-          additionalProperties: {$ref: "#/components/schemas/Count"}
+        params: {$ref: "#/components/schemas/Params"}
+        handovers: {type: array, items: {$ref: "#/components/schemas/Handover"}}
+    Operator:
+      type: object
+      required: [name, key, peer_address, client_url]
+      properties:
+        name: {type: string}
+        key: {$ref: "#/components/schemas/Bytes32"}
+        peer_address: {type: string}
+        client_url: {type: string}
+    Params:
+      type: object
+      required: [tick_ms, hold_ms, deadline_ms, max_expiry_ms, max_payload]
+      additionalProperties: {$ref: "#/components/schemas/Count"}
+    Committee:
+      type: object
+      required: [network, epoch, operators, leaders, params]
+      properties:
+        network: {$ref: "#/components/schemas/Bytes32"}
+        epoch: {$ref: "#/components/schemas/Count"}
+        operators: {type: array, items: {$ref: "#/components/schemas/Operator"}}
+        leaders: {type: array, items: {$ref: "#/components/schemas/Count"}}
+        params: {$ref: "#/components/schemas/Params"}
+    Handover:
+      type: object
+      required: [committee, block, certificate]
+      properties:
+        committee: {$ref: "#/components/schemas/Committee"}
+        block: {$ref: "#/components/schemas/Bytes32"}
+        certificate: {$ref: "#/components/schemas/Certificate"}
     Status:
       type: object
       required: [version, network, serving, ready, clock, height, size, time, first, lag_ms, streams, account_allowance, account_advice]
       properties:
-        version: {const: 1}
+        version: {type: integer, const: 1}
         network: {$ref: "#/components/schemas/Bytes32"}
+        epoch: {$ref: "#/components/schemas/Count"}
+        commit: {type: string, description: What the node was built from.}
         serving: {type: boolean, description: As /health/serving.}
         ready: {type: boolean, description: As /health/ready.}
         reason: {type: string, description: Why the node is not ready.}
@@ -298,7 +375,7 @@ components:
         first: {type: integer, description: The lowest position that retention has not deleted.}
         lag_ms: {type: integer, description: How far the final time trails the clock. A follower reports 0.}
         streams: {type: integer}
-        account_allowance: {type: number, description: Transactions a second that one account may send now.}
+        account_allowance: {type: number, description: Transactions a second that an account with no history can get in now.}
         account_advice: {type: number, description: Transactions a second that one account is asked to keep to. It is under 20000 only in an overload.}
         node: {type: object, description: Details for people and tools. Its fields may change.}
     Error:
@@ -307,7 +384,8 @@ components:
       properties:
         code:
           type: string
-          enum: [malformed, unsupported_version, too_large, wrong_network, bad_signature, expired, expiry_too_far, busy,
+          description: The list is open. Handle a code that you do not know by retry and final.
+          examples: [malformed, unsupported_version, too_large, wrong_network, bad_signature, expired, expiry_too_far, busy,
             rate_limited, behind, not_found, pruned, not_held, limit, timeout, internal]
         message: {type: string}
         retry: {type: boolean, description: The same request to the same node may succeed later.}

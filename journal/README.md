@@ -1,7 +1,7 @@
 # Journal
 
 Why Tidewater is as it is: for each key decision, the problem, the options with their numbers, and the wrong guesses.
-Figures here are those of the time. [The manual](../README.md#manual) has the current ones.
+Figures and mechanisms here are those of the time, and some have since been replaced. [The manual](../README.md#manual) describes the present.
 
 ## The order
 
@@ -15,6 +15,10 @@ Figures here are those of the time. [The manual](../README.md#manual) has the cu
 | [What the ledger remembers](ledger-memory.md) | When an ID may be forgotten without getting a second position. |
 | [The lonely cap](lonely-cap.md) | Bounding false references without breaking promise 6. |
 | [Reading a frame once](ledger-runs.md) | Making all lanes but the first pay for a frame, not for its transactions. |
+| [The order's cost on the crowd](order-cost.md) | Fewer waits for memory for each report. |
+| [Liars who break up frames](broken-frames.md) | Making single transactions cheaper, and putting out the lane that causes them. |
+| [Tilt under planted cycles](tilt.md) | The rules that were run against searching liars, and why five gain as much as before. |
+| [Naming the planters](naming-the-planters.md) | An audit that says who makes cycles, and that clients cannot turn on an honest operator. |
 | [Steering the clock](clock-steering.md) | Keeping stamps close together and near UTC, against liars. |
 
 ## Reports and agreement
@@ -23,14 +27,24 @@ Figures here are those of the time. [The manual](../README.md#manual) has the cu
 |---|---|
 | [Lanes and cuts](lanes-and-cuts.md) | Acks without hashes, lanes that restart, and validity after the order. |
 | [Report encodings](report-encodings.md) | Naming frames instead of transactions, by bytes and by CPU. |
+| [Lanes on the links](lanes-on-the-links.md) | Taking peers' entries off the voting goroutine. |
+| [Outages and stand-ins](outages-and-stand-ins.md) | Three faults of a lane that no block was taking. |
 | [Agreement and its quorum](agreement-and-quorum.md) | A pipelined stable leader; 15 against 14, and one round against two. |
 | [A commit in one round](one-round-commit.md) | Built, 60 ms faster, and dropped because it is safe with 5 faulty instead of 8. |
 | [Leaders and timeouts](leaders-and-timeouts.md) | Replacing a dead or slow leader quickly, and no other. |
+| [One standing](standing.md) | One table of offences in place of six penalty clocks. |
 | [Rejoining](rejoin.md) | Voting again safely from an old or empty disk. |
+| [Slow and returning operators](slow-and-returning-operators.md) | A slow disk, a slow machine, and f that return as f others die. |
+| [Changing the committee](epochs.md) | Rotating keys on a running network, and promise 3 across the seam. |
 | [Certificates](certificates.md) | Ed25519 lists against BLS aggregates. |
 | [Signature checks](signature-checks.md) | Everyone checks everything, against f+1 sharing the work. |
+| [The vector verifier](vector-verifier.md) | Checking 400,000 signatures a second in eight lanes. |
+| [A second reading of it](vector-verifier-review.md) | Every bound in the verifier worked out again. |
+| [Who pays](who-pays.md) | Charging for a transaction, a checkpoint or a peer's message only once it is known whose it is. |
 | [The peer mesh](peer-mesh.md) | Three connections a pair, and one rule for loss. |
 | [Lossy links](lossy-links.md) | Second routes for lost packets. |
+| [Long links](long-links.md) | Keeping a maker's rate under loss: Cubic, BBR and the rest. |
+| [The cost of a tick](cost-of-a-tick.md) | What an idle operator spends on each peer. |
 
 ## Storage
 
@@ -41,20 +55,40 @@ Figures here are those of the time. [The manual](../README.md#manual) has the cu
 | [The archive](archive-layout.md) | A feed and an index by ID in ten bytes a transaction. |
 | [Catching up](catch-up.md) | A checkpoint first and the history later; what "ready" means. |
 | [Restarting after a blackout](restart-after-a-blackout.md) | Relays, more than start-up, made the backlog late. |
+| [Fetching reports](fetching-reports.md) | Keeping history auditable while disks are replaced. |
+| [Scrubbing](scrub.md) | Finding damage while a good copy is left. |
 
 ## Clients and load
 
 | Entry | Subject |
 |---|---|
 | [Serving clients](client-gateway.md) | Multi-proofs, fixed memory, and sampling signatures at the door. |
+| [A door and a desk](door-and-desk.md) | What replaced the gateway: check in batches, then admit. |
+| [The door link](door-link.md) | Doors in other processes, and the memory setting. |
+| [An event loop](event-loop.md) | 100,000 TLS clients without a goroutine each. |
 | [The Go client](client.md) | One frame to all, receipts from one, and which errors are final. |
 | [The TypeScript client](typescript-client.md) | Web Crypto's speed under the network's signature rule. |
+| [Quiet clients](quiet-clients.md) | Finding a dead connection with no heartbeats. |
+| [A cancel that overtook its order](own-order.md) | Keeping a caller's order in the Go client. |
+| [The same in TypeScript](typescript-call-order.md) | Four causes, from Web Crypto to relays. |
 | [Overload](overload.md) | Refusing the same transactions at every operator. |
 | [Shedding by queues](shedding-by-queues.md) | Reopening quickly after an outage, and what did not raise the rate in a standing overload. |
 | [Reopening the door](reopening-the-door.md) | Why the narrow room starts the advice only in a surge, and a trial that could not have shown otherwise. |
 | [Congestion collapse](congestion-collapse.md) | How the remedies for late frames fed an overload, and the collapse at 800,000 tx/s. |
 | [Refusing at the sender](advice.md) | Why no door could reach the target, and what broke the door that remains. |
 | [Cheap refusals](cheap-refusals.md) | Keeping refused and missing frames from filling the replica's goroutine. |
+| [One level](level.md) | One controller, and usual rates in place of heaviest first. |
+| [Full processors](full-processors.md) | Why an overload collapsed when processors were the limit. |
+| [Late doors](late-doors.md) | Doors that are late, hung or flooded, and a lab that hid the worst fault. |
+| [The backlog after an outage](backlog-after-an-outage.md) | What clients save up, and how it kept a network down. |
+
+## Operating
+
+| Entry | Subject |
+|---|---|
+| [Daily work](daily-work.md) | A mistyped data folder, a renewed certificate, and other ordinary slips. |
+| [Signals and logs](signals-and-logs.md) | Why neither can stop a node. |
+| [Warnings and the manual](warnings-and-the-manual.md) | Defaults that a warning excused, and what was cut from the docs. |
 
 ## Speed
 
@@ -63,10 +97,17 @@ Figures here are those of the time. [The manual](../README.md#manual) has the cu
 | [Real machines](machine-tuning.md) | Packets, cache misses, page faults and receive windows. |
 | [Five seconds of doubt](holding-lanes.md) | A defence against liars that slowed honest networks after every stall. |
 | [The pool's garbage](pool-garbage.md) | Holding millions of transactions cheaply for the collector. |
+| [The burst](the-burst.md) | Why one operator collapsed at 400,000 tx/s, cause by cause. |
+| [The burst with doors](the-burst-with-doors.md) | 100,000 clients, and two machines that disagreed. |
+| [Reading first](reading-first.md) | Makers that starved in their sockets, doors that interrupted the core, and why the machines disagreed. |
+| [The crowd on real machines](the-crowd-on-real-machines.md) | Eight runs, and why an operator that trails stays behind. |
+| [An operator that is behind](trailing.md) | Five ways in which a frame cost more the later it was. |
+| [The figures of release 87afc58](figures-of-merged-traffic.md) | What merged traffic measured, before doors. |
 | [Trade-offs on real machines](trade-offs-on-real-machines.md) | Alternatives run on the same traffic. |
 | [The baseline](baseline.md) | The first working version, beside the present one. |
 | [Timing what users call](interface-timings.md) | Submits, lookups, replay, audits, and a crowd of 10,000 clients. |
 | [Beside CometBFT](cometbft.md) | Rate and wait on one machine, with the same map. |
+| [Figures of the parts](figures-of-the-parts.md) | Benchmarks of the order, agreement, storage, audits and the clients. |
 
 ## Checking
 
@@ -74,11 +115,17 @@ Figures here are those of the time. [The manual](../README.md#manual) has the cu
 |---|---|
 | [The simulator](simulator.md) | Making a seed cheap, the bugs that seeds found, and proof that it can fail. |
 | [What more seeds found](simulator-findings.md) | Two halts, and the causes of slow resumption. |
+| [Three seeds](three-seeds.md) | Four causes of late resumption, and a halt that liars could cause. |
 | [The lab's load and links](lab-load-and-links.md) | Delay in user space, and one schedule for many generators. |
+| [A generator for the crowd](crowd-generator.md) | Thousands of separate clients on a few event loops. |
+| [The yardstick](yardstick.md) | One real operator among stand-ins. |
 | [The lab's checker](checker.md) | Judging every pair without visiting every pair. |
 | [The liars](liars.md) | Building an adversary strong enough to measure tilt against. |
 | [What the liars broke](what-the-liars-broke.md) | The lies that cost far more time than they should have, and the cures. |
 | [An independent check](independent-check.md) | A second checker written from the docs, and what it found. |
+| [The second independent check](independent-check-2.md) | Doors, quiet streams and upgrades, checked from outside. |
+| [The third independent check](independent-check-3.md) | Power cuts, lies and new keys under the crowd, on real machines. |
+| [The fourth independent check](independent-check-4.md) | The witness and two runs under load, after the last fixes. |
 | [Tests that failed by chance](chance-failures.md) | Premises that tests never made sure of. |
 | [Every fault in one run](fault-runs-on-real-machines.md) | Real power cuts at load, and eleven runs, good and bad. |
 | [Dissent](dissent-metric.md) | Which number shows a lying peer without an audit. |

@@ -10,7 +10,7 @@ All figures here are from ten cores of a shared machine at a load average of 25 
 ## The shelf
 
 A refused frame is held in case a lane lists it, and each of its transactions went into a table of millions and out again. Now the frame is
-[shelved](../docs/lanes.md#receiving) under its own name. A light account's transaction is often listed alone, by its own short name, so the shelf needs an index
+[shelved](../internal/core/lane/README.md#receiving) under its own name. A light account's transaction is often listed alone, by its own short name, so the shelf needs an index
 after all. That one is only ever added to, in tables of 512 KiB that stay in the cache.
 
 `BenchmarkFlood` has 21 lanes and frames of 200. These are nanoseconds of the replica's goroutine for each transaction offered, three runs alternately:
@@ -36,7 +36,7 @@ part is still hashed, held and logged, which is most of what a split frame costs
 ## Repeated requests
 
 After 500 ms every lane that named a missing run was asked for its references, whatever the ration: 640 B a transaction. A relay asked for the bodies up to 17 times.
-Both [are now bounded](../docs/lanes.md#relaying) once the ration is gone, at f+1 peers and at a doubling every 500 ms. I found these by reading, and only
+Both [are now bounded](../internal/core/lane/README.md#relaying) once the ration is gone, at f+1 peers and at a doubling every 500 ms. I found these by reading, and only
 `TestAFloodOfMissingRunsIsNotFetchedManyTimesOver` shows the bound. Nine processes, with 20,000 tx/s sent to five of them, received 457, 498 and 503 B a position before and
 459, 426 and 449 after. They were short of processors, and no better off.
 
@@ -53,7 +53,7 @@ went on shedding. I suspected that a mute is lifted whenever one of the seven ho
 ## Keeping a muted lane out
 
 That rule is unchanged, and the regression is gone. Voters store a muted lane while blocks need it. Their acks made the next, honest leader store it, and that leader proposed it again.
-So a leader now takes only what a cut owes of a [muted](../docs/lanes.md#muting) lane, and is blamed while its own lane floods.
+So a leader now takes only what a cut owes of a [muted](../internal/core/lane/README.md#standing) lane, and is blamed while its own lane floods.
 
 These are p99 in ms with `--liars-lead`, run alternately on a shared machine at a load average of up to 44. In brackets are the refusals, of 40,064. No run broke a promise.
 

@@ -2,7 +2,7 @@
 
 The first release (06ef611) was read beside the sources of Go 1.26.8's `net/http`, coder/websocket v1.8.15 and curve25519-voi
 (2023-09-04). Each of the first five findings has a test that failed before its fix. A [second reading](#the-second-reading) covers
-what changed up to 1c63d9e. The rules for fsync and rename were applied from memory both times, and nothing was run on macOS.
+what changed up to 1c63d9e, and a [third](#the-third-reading) the doors and the signature lanes. The rules for fsync and rename were applied from memory, and nothing was run on macOS.
 
 ## Mismatches
 
@@ -56,8 +56,24 @@ These held:
 - **The OpenAPI file** passes kin-openapi v0.153.0 and libopenapi-validator v0.16.5. The second also checked 36 answers from an operator and a follower, and found only the 426.
 - **The dashboard's** 38 queries all gave series, with the labels that their legends use, in Prometheus 2.42 scraping a busy operator. It was never opened in Grafana.
 
+## The third reading
+
+The event loop, the socket options, both kinds of TLS, the door link and the Go side of the signature lanes were read at d65f36f. The sources opened were `accept(2)`,
+Go's `internal/poll` and `net/http`, and the kernel's `tcp_set_rcvlowat` as patches show it. The rules of epoll, `crypto/tls` and curve25519-voi were applied from memory, beside the tests that we have of them.
+The assembly was not read again. Both tests below failed before their fixes.
+
+| Relies on | What it really does | Effect | Fix and test |
+|---|---|---|---|
+| `accept` fails only for a shortage, or for good | Linux may also give a new connection's pending error, or a firewall's `EPERM`. Go retries only `ECONNABORTED`. | One such error ended the client port, and the node with it. It was never seen in a run. | Only a closed listener ends the loop, as on the peers' port. `TestAcceptOutlivesAShortageOfFilesAndOneConnectionsError` |
+| A wide receive window "reserves no memory" | A sender can fill it while nobody reads. The buffer was 16 MiB here, against the usual 128 KiB. | Each of 16,384 callers that waited for a handshake's turn or a receipt could hold that, out of memory that the peers' sockets share. | Only a stream is widened. `TestOnlyAStreamGetsAWideWindow` |
+| That window is 8 MiB | It is at most half of `tcp_rmem`'s limit, which is often 6 MiB. | Only the comment was wrong. | |
+
+These held: an epoll descriptor inside Go's edge-triggered poller, since ours is drained before it parks; a descriptor's reuse; TLS reads that end in a temporary error;
+the deadline for headers, which `net/http` clears for unencrypted HTTP/2; and one verdict on a signature from a batch, the exact check and a key's tables.
+
 ## Left as it is
 
-- A node reads its client certificate once, so a renewal needs a restart.
+- A stream that is paused for its debts can still fill its wide window, and no budget counts that.
+
 - The admin ports have no idle or write timeout. They are on loopback by default.
 - In a client, `cork.Conn` lies under TLS. A node that ends TLS cleanly in mid-message is still taken for a forger.

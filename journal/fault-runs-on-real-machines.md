@@ -104,7 +104,7 @@ Keeping the narrow room out of `roomy` cures that in the model. I left it at fir
 
 ## The first release at other sizes
 
-The method is that of [the performance page](../docs/performance.md#more-operators). Today's code did not hold the last row, on busy hosts. I suspected the second routes, which were added in between. The comparison after the table points to the hosts.
+The method is that of [the performance page](figures-of-merged-traffic.md#more-operators). Today's code did not hold the last row, on busy hosts. I suspected the second routes, which were added in between. The comparison after the table points to the hosts.
 
 | Operators | On one machine | Tick; frames, ms | tx/s | p50, ms | p99, ms | CPU, µs | Bytes from peers | Client signature checks |
 |---|---|---|---|---|---|---|---|---|

@@ -1,6 +1,6 @@
 # Timing what users call
 
-This is the first release, up to [the comparison with it](#again-beside-the-first-release). The current figures are in [the manual](../docs/performance.md#interfaces).
+This is the first release, up to [the comparison with it](#again-beside-the-first-release). The current figures are in [the manual](figures-of-merged-traffic.md#interfaces).
 
 Five real operators ran on one 32-core AMD EPYC virtual machine, with no delay on their links:
 

@@ -47,4 +47,4 @@ Caching slots for a whole frame would cut that where frames are large; that came
 
 A checkpoint lists every unexpired reference that took no position, at 32 bytes each, because the feed does not show them. The ledger cannot cap the list,
 since the first stage never learns verdicts. Lying operators who have bad signatures relayed at a total of 150,000 a second would make it 144 MB. Only the
-allowance for relays bounds that.
+allowance for relays bounds that. Clients can feed the list too: see [who pays](who-pays.md).

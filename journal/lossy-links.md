@@ -42,6 +42,8 @@ p99 541, 1,231 and 1,300 with the remedies against 618, 560 and 695 without. So 
 [an overload](congestion-collapse.md#at-800000-txs). That is suggestive and no more, since the machines' speed drifted too. Both remedies now stop past a lag of 600 ms,
 which gives up what they gained at 1%. The table was not run again.
 
+Copies have since [moved into the mesh](cost-of-a-tick.md#copies), which replaced the next three decisions.
+
 **The bulk connection carries the copies.** It is idle in health, and a fourth class would have changed the greeting, which older operators refuse.
 
 **Only copies are dropped as duplicates.** Dropping whichever came second is simpler, but a proposal's copy can come before its view opens

@@ -24,7 +24,7 @@ run each, no network or agreement. Its rule had no infinite edges and truncated 
 | Five liars, planted cycles | the same | all | 100%, 100%, 0% (up to 31 ms) |
 
 **Choice.** Draw an edge only where at most f lanes disagree, and break cycles at the least lead per dissenter.
-The product's own simulation ([docs/order.md](../docs/order.md)) repeated the comparison with over 1,000
+The product's own simulation ([docs/protocol.md](../docs/protocol.md#the-order)) repeated the comparison with over 1,000
 races a figure, and agreed.
 
 ## What changed: the first walk follows the lowest key

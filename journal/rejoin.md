@@ -35,6 +35,10 @@ p99 wait around it rises from 392 to 584 ms. That is why each operator then gets
 Past its ration it waits until the view is 20 s old. A shorter ration for each would have multiplied by f; the view's age
 is shared, so liars gain at most three renewals a minute between them.
 
+**A liar did gain a seat by asking.** A wish for view v+n once counted for every view before it. One operator's grant and f liars' wishes for a liar's view were then f+1,
+and all followed. Five liars changed the view 18 times in 10 s on the world map, with pauses of 1.6 s. So a renewal has its own message and its own count.
+A flag was needed, and not just the view's number: after a change of leader, an old wish for v+n would look like blame.
+
 **The price.** A stale operator signs no timeout, so its renewal needs q others. If more than n-q disks are
 replaced at once, the network stops until enough of the real ones return. That is beyond f faults, and
 stopping is the safe failure.

@@ -85,6 +85,6 @@ with each operator's timers in the trace. I had blamed lying leaders. In the slo
 So only the far tail moved. Rewinds rose, in 87 seeds against 78: that may be chance, or a leader that lost some prepares and inherits too little.
 
 What is left has two causes. One is a laggard that the quorum needs: 3 to 4.4 s to connect, give up replaying, join and catch up. The other is
-[faulty leaders in a row](../docs/agreement.md#lying-leaders-in-a-row), above all after an outage of under 2 s, which leaves as much slack as an overload does. Dropping
+[faulty leaders in a row](../internal/core/consensus/README.md#lying-leaders-in-a-row), above all after an outage of under 2 s, which leaves as much slack as an overload does. Dropping
 the slack at a change of leader would shorten that, but could depose one honest leader after another under load, and I did not try it. With that slack one faulty
 leader can cost over 2.5 s, so the judge's allowance for twins stays.

@@ -43,7 +43,7 @@ so **this choice needs running again on a real network**. These runs came before
 ## More operators
 
 Several operators shared each machine, so the tick and the flush were lengthened to keep the packet rate bearable. The figures are in
-[the manual](../docs/performance.md#more-operators). At n = 101, five to a machine, 50,000 tx/s saturated the machines and fell to
+[the manual](figures-of-merged-traffic.md#more-operators). At n = 101, five to a machine, 50,000 tx/s saturated the machines and fell to
 8,000; that says little about 101 machines.
 
 What breaks next, by arithmetic: each operator checks about 2.4n operator signatures a tick, which is half a core at n = 101 and 20 ms;

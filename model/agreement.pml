@@ -1,5 +1,5 @@
 /*
- * The voting, timeout and rejoin rules of internal/consensus, for five operators.
+ * The voting, timeout and rejoin rules of internal/core/consensus, for five operators.
  * Run it with check.sh. README.md says what it covers and what it leaves out.
  *
  * A signature is never unsaid, and anyone may learn of it at any later time, so

@@ -1,18 +1,18 @@
 #!/usr/bin/env bash
-# Checks agreement.pml exhaustively, then shows that it fails without each rule.
+# Checks each model exhaustively, then shows that it fails without each rule.
 # Needs spin and a C compiler. "check.sh full" adds the large searches.
 set -euo pipefail
-model=$(cd "$(dirname "$0")" && pwd)/agreement.pml
+models=$(cd "$(dirname "$0")" && pwd)
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 cd "$work"
-cp "$model" .
+cp "$models"/*.pml .
 
 # expect safe|unsafe SETTING...
 expect() {
 	local want=$1 got=incomplete
 	shift
-	spin "${@/#/-D}" -a agreement.pml
+	spin "${@/#/-D}" -a "$model"
 	cc -O1 -w -DSAFETY -DNOREDUCE -DCOLLAPSE -DMEMLIM=16000 -o pan pan.c
 	./pan -w26 >report || true
 	if grep -q '^pan:1: assertion violated' report; then
@@ -28,6 +28,15 @@ expect() {
 	fi
 }
 
+model=seam.pml
+expect safe VIEWS=3
+expect safe VIEWS=2 WIPES=1
+expect unsafe VIEWS=2 ORDER_PAST_SEAM
+expect unsafe VIEWS=2 COMMIT_WITHOUT_ECHO
+expect unsafe VIEWS=1 WIPES=1 NEVER_ASK_AGAIN
+expect unsafe VIEWS=1 WIPES=1 ASK_ONLY_PAST_SEAM
+
+model=agreement.pml
 expect safe VIEWS=3
 expect safe VIEWS=1 DEPTH=2 WIPES=2
 expect safe VIEWS=2 REACH=1 WIPES=3

@@ -15,8 +15,8 @@ type Result struct {
 	Batches uint64 `json:"batches"`
 	// Time is the block's agreed time.
 	Time Stamp `json:"time"`
-	// Floor is the least lead that the ordering rule heeded in this block. It is
-	// zero unless the rule's valve was on.
+	// Floor is the least lead that the ordering rule heeded against one dissenter in this
+	// block. It is zero unless the rule's valve was on.
 	Floor Stamp `json:"floor"`
 	// Checkpoint is zero unless the block takes one.
 	Checkpoint Hash `json:"checkpoint"`
@@ -106,10 +106,25 @@ func DecodeCertificate(b []byte) (*Certificate, error) {
 	return decode(b, "certificate", (*Reader).Certificate)
 }
 
-// Verify checks that a quorum of g's operators signed c.
+// Verify checks that a quorum of the committee of c's view signed c. If g has yet
+// to learn that committee, it fails with ErrUnknownCommittee.
 func (c *Certificate) Verify(g *Genesis) error {
-	if err := g.VerifyQuorum(PurposeCommit, c.Message(), c.Votes); err != nil {
+	if err := c.verify(g); err != nil {
 		return fmt.Errorf("certificate of height %d: %w", c.Result.Height, err)
 	}
 	return nil
+}
+
+func (c *Certificate) verify(g *Genesis) error {
+	committee, err := g.AtView(c.View)
+	if err != nil {
+		return err
+	}
+	// Whoever comes by a committee's keys later cannot lengthen the feed with them.
+	if next, err := g.At(committee.Term() + 1); err == nil {
+		if seam := next.Seam().Result; c.Result.Height > seam.Height || c.Result.Size > seam.Size {
+			return fmt.Errorf("the committee of epoch %d ended at height %d and size %d", committee.Epoch, seam.Height, seam.Size)
+		}
+	}
+	return committee.VerifyQuorum(PurposeCommit, c.Message(), c.Votes)
 }

@@ -27,4 +27,7 @@ var (
 	tagTx       = newTag("tx")
 	tagNetwork  = newTag("net")
 	tagOperator = newTag("op")
+
+	tagCommittee = newTag("next")
+	tagSeam      = newTag("seam")
 )

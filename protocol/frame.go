@@ -3,6 +3,7 @@ package protocol
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -10,8 +11,9 @@ import (
 // binary message on it is one frame.
 const StreamPath = "/v1/stream"
 
-// AdviceParameter, set to 1 in the query of StreamPath, asks for Advice frames.
-const AdviceParameter = "advice"
+// QuietParameter, set to 1 in the query of StreamPath, says that the client expects
+// no Heads while it is idle, and skips frames of unknown kinds.
+const QuietParameter = "quiet"
 
 // Limits of the stream.
 const (
@@ -41,10 +43,12 @@ const (
 	KindHead        FrameKind = 133
 	KindError       FrameKind = 134
 	KindAdvice      FrameKind = 135
+	KindDoors       FrameKind = 136
 )
 
 // Frame is one of *Submit, *Watch and *Follow from a client, or *Hello,
-// *Certificate, *Receipts, *Page, *Refusals, *Head, *Advice and *Error from a node.
+// *Certificate, *Receipts, *Page, *Refusals, *Head, *Advice, *Doors, *Error and
+// *Unknown from a node.
 type Frame interface {
 	// AppendFrame appends the whole frame, kind included, to b.
 	AppendFrame(b []byte) []byte
@@ -61,6 +65,7 @@ type Submit struct {
 }
 
 // Watch asks for the receipts of IDs, whether they are final already or not.
+// One with no IDs is a probe, which a door answers at once with a Head.
 type Watch struct{ IDs []ID }
 
 // Follow asks for the feed from a position on. It replaces an earlier Follow.
@@ -108,6 +113,18 @@ type Head struct {
 type Advice struct {
 	// Rate is how many transactions a second to send for each account. Zero lifts the advice.
 	Rate float32
+}
+
+// Doors lists the client URLs of an operator's live doors, the one that sends it included.
+type Doors struct{ URLs []string }
+
+// MaxDoors is the most URLs in a Doors frame.
+const MaxDoors = 256
+
+// Unknown is a node's frame of a kind that this version does not know. Skip it.
+type Unknown struct {
+	Kind   FrameKind
+	Fields []byte
 }
 
 // How often a node sends a Head. Only a crowded node slows down, and only on
@@ -177,6 +194,7 @@ func (p *Page) AppendFrame(b []byte) []byte { return p.appendBody(append(b, byte
 
 // AppendFrame implements Frame.
 func (r *Refusals) AppendFrame(b []byte) []byte {
+	b = slices.Grow(b, 5+(len(ID{})+1)*len(r.Items))
 	b = binary.BigEndian.AppendUint32(append(b, byte(KindRefusals)), uint32(len(r.Items)))
 	for i := range r.Items {
 		b = append(append(b, r.Items[i].ID[:]...), byte(r.Items[i].Code))
@@ -197,6 +215,18 @@ func (h *Head) AppendFrame(b []byte) []byte {
 func (a *Advice) AppendFrame(b []byte) []byte {
 	return binary.BigEndian.AppendUint32(append(b, byte(KindAdvice)), math.Float32bits(a.Rate))
 }
+
+// AppendFrame implements Frame.
+func (d *Doors) AppendFrame(b []byte) []byte {
+	b = binary.BigEndian.AppendUint32(append(b, byte(KindDoors)), uint32(len(d.URLs)))
+	for _, url := range d.URLs {
+		b = append(binary.BigEndian.AppendUint32(b, uint32(len(url))), url...)
+	}
+	return b
+}
+
+// AppendFrame implements Frame.
+func (u *Unknown) AppendFrame(b []byte) []byte { return append(append(b, byte(u.Kind)), u.Fields...) }
 
 // AppendFrame implements Frame. An Error frame tells of a failure that belongs
 // to no one transaction.

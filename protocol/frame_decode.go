@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
@@ -85,9 +86,17 @@ func (d *StreamDecoder) read(r *Reader) Frame {
 		return advice
 	case KindError:
 		return &Error{Code: Code(r.Uint8()), Message: string(r.Bytes(r.Len()))}
+	case KindDoors:
+		urls := make([]string, r.Count(4, MaxDoors))
+		for i := range urls {
+			urls[i] = string(r.Bytes(r.Count(1, MaxServerFrame)))
+		}
+		return &Doors{URLs: urls}
 	default:
-		r.Fail(fmt.Errorf("a node cannot send kind %d", kind))
-		return nil
+		if kind < KindHello {
+			r.Fail(fmt.Errorf("a node cannot send kind %d", kind))
+		}
+		return &Unknown{Kind: kind, Fields: r.Bytes(r.Len())}
 	}
 }
 
@@ -98,4 +107,26 @@ func (d *StreamDecoder) proven(r *Reader) Proven {
 	p := r.provenBody()
 	p.Certificate = d.certificate
 	return p
+}
+
+// PackedSubmit is a Submit whose transactions are still one run of bytes, which CutTx splits.
+type PackedSubmit struct {
+	Receipts, Forward bool
+	Count             int
+	Txs               []byte
+}
+
+// PeekSubmit reads a frame that DecodeClientFrame would give as a *Submit, without
+// allocating. It reports false for any other.
+func PeekSubmit(b []byte) (PackedSubmit, bool) {
+	if len(b) < SubmitOverhead || FrameKind(b[0]) != KindSubmit || b[1]&^(flagReceipts|flagForward) != 0 {
+		return PackedSubmit{}, false
+	}
+	count, rest := binary.BigEndian.Uint32(b[2:]), b[SubmitOverhead:]
+	var err error
+	for i := uint32(0); i < count && err == nil; i++ {
+		_, rest, err = CutTx(rest)
+	}
+	return PackedSubmit{b[1]&flagReceipts != 0, b[1]&flagForward != 0, int(count), b[SubmitOverhead:]},
+		err == nil && len(rest) == 0 && count <= MaxFrameItems
 }

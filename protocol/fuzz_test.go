@@ -21,6 +21,10 @@ func FuzzClientFrame(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		frame, err := DecodeClientFrame(input)
+		submit, isSubmit := frame.(*Submit)
+		if packed, ok := PeekSubmit(input); ok != isSubmit || ok && packed.Count != len(submit.Txs) {
+			t.Fatalf("PeekSubmit gives %v, %v for %v", packed, ok, frame)
+		}
 		if err != nil {
 			if CodeOf(err) == 0 {
 				t.Fatalf("%v has no code", err)
@@ -28,7 +32,7 @@ func FuzzClientFrame(f *testing.F) {
 			return
 		}
 		sameBytes(t, input, frame.AppendFrame(nil))
-		if submit, ok := frame.(*Submit); ok {
+		if isSubmit {
 			for _, tx := range submit.Txs {
 				if id, _ := tx.Names(v.Network); id.Expiry() != tx.Expiry() || id.Expiry() > MaxStamp {
 					t.Fatalf("%v has the wrong expiry", id)

@@ -9,7 +9,8 @@ import (
 	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/curve"
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"tidewater/protocol/internal/verify"
 )
 
 // The sizes that a network may have. Between them, n must be 4f+1.
@@ -29,6 +30,9 @@ type Operator struct {
 // Genesis defines a network. Get one from NewGenesis or ParseGenesis. Only the
 // operators' addresses may be changed afterwards: they are not part of the
 // network ID, so that an operator can move. It is safe for concurrent use.
+//
+// Its fields are the first committee's. It also remembers every later committee that
+// it has been shown, and verifies certificates by them: see Learn and At.
 type Genesis struct {
 	Name      string     `json:"name"`
 	Epoch     uint64     `json:"epoch"`
@@ -38,8 +42,14 @@ type Genesis struct {
 	Params  Params `json:"params"`
 
 	network Hash
-	keys    []*ed25519.ExpandedPublicKey
+	keys    []*verify.Key
 	made    *made // nil but after Remembering
+	chain   *chain
+
+	// These are set only in what At returns for a later committee.
+	root     *Genesis
+	handover *Handover
+	keyTerms []int
 }
 
 // genesisFields is Genesis without its methods.
@@ -48,6 +58,7 @@ type genesisFields Genesis
 type genesisFile struct {
 	Version int `json:"version"`
 	genesisFields
+	Handovers []*Handover `json:"handovers,omitempty"`
 }
 
 // NewGenesis validates a copy of draft, after giving Leaders and each zero
@@ -59,13 +70,14 @@ func NewGenesis(draft Genesis) (*Genesis, error) {
 		Operators: slices.Clone(draft.Operators),
 		Leaders:   slices.Clone(draft.Leaders),
 		Params:    draft.Params.withDefaults(),
+		chain:     new(chain),
 	}
 	if len(g.Leaders) == 0 {
 		for operator := range g.Operators {
 			g.Leaders = append(g.Leaders, operator)
 		}
 	}
-	if err := errors.Join(g.expandKeys(), g.checkLeaders(), g.Params.validate()); err != nil {
+	if err := errors.Join(g.checkKeys(), g.checkLeaders(), g.Params.validate()); err != nil {
 		return nil, fmt.Errorf("genesis: %w", err)
 	}
 	g.network = g.hash()
@@ -81,12 +93,19 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 	if file.Version != Version {
 		return nil, fmt.Errorf("genesis: version is %d, and this program reads version %d", file.Version, Version)
 	}
-	return NewGenesis(Genesis(file.genesisFields))
+	g, err := NewGenesis(Genesis(file.genesisFields))
+	if err != nil {
+		return nil, err
+	}
+	if err := g.Learn(file.Handovers...); err != nil {
+		return nil, fmt.Errorf("genesis: %w", err)
+	}
+	return g, nil
 }
 
-// MarshalJSON writes the file that ParseGenesis reads.
+// MarshalJSON writes the file that ParseGenesis reads, with the handovers learned so far.
 func (g *Genesis) MarshalJSON() ([]byte, error) {
-	return json.Marshal(genesisFile{Version, genesisFields(*g)})
+	return json.Marshal(genesisFile{Version, genesisFields(*g.first()), g.Handovers()})
 }
 
 // UnmarshalJSON is ParseGenesis.
@@ -98,19 +117,18 @@ func (g *Genesis) UnmarshalJSON(data []byte) error {
 	return err
 }
 
-func (g *Genesis) expandKeys() error {
+func (g *Genesis) checkKeys() error {
 	if n := g.N(); n < MinOperators || n > MaxOperators || n%4 != 1 {
 		return fmt.Errorf("%d operators: a network has 4f+1 of them (5, 9, 13, ... %d)", n, MaxOperators)
 	}
 	for i, operator := range g.Operators {
-		key, err := ed25519.NewExpandedPublicKey(operator.Key[:])
-		if err != nil || !soundKey(operator.Key) {
+		if !soundKey(operator.Key) {
 			return fmt.Errorf("operator %d: %s is not a usable Ed25519 key", i, operator.Key)
 		}
 		if first, _ := g.Index(operator.Key); first != i {
 			return fmt.Errorf("operators %d and %d have the same key", first, i)
 		}
-		g.keys = append(g.keys, key)
+		g.keys = append(g.keys, verify.NewKey(operator.Key))
 	}
 	return nil
 }
@@ -134,22 +152,13 @@ func (g *Genesis) checkLeaders() error {
 }
 
 func (g *Genesis) hash() Hash {
-	appendText := func(b []byte, text string) []byte {
-		return append(binary.BigEndian.AppendUint32(b, uint32(len(text))), text...)
-	}
 	b := appendText(slices.Clone(tagNetwork[:]), g.Name)
 	b = binary.BigEndian.AppendUint64(b, g.Epoch)
 	b = append(b, byte(g.N()))
 	for _, operator := range g.Operators {
 		b = append(appendText(b, operator.Name), operator.Key[:]...)
 	}
-	for _, leader := range g.Leaders {
-		b = append(b, byte(leader))
-	}
-	for _, value := range g.Params.file().values() {
-		b = binary.BigEndian.AppendUint32(b, value)
-	}
-	return sha256.Sum256(b)
+	return sha256.Sum256(appendRules(b, g.Leaders, g.Params))
 }
 
 // Network returns the network ID, which every signature covers.

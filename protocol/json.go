@@ -12,6 +12,7 @@ import (
 // DecodeStrictly reads one JSON value. It refuses unknown fields, so that a misspelt
 // one cannot fall back to its default unnoticed, and keys that readers differ on.
 func DecodeStrictly(data []byte, into any) error {
+	data = bytes.TrimPrefix(data, []byte("\ufeff")) // the byte order mark of Windows editors
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	decoder.DisallowUnknownFields()
 	if err := decoder.Decode(into); err != nil {

@@ -6,12 +6,14 @@ import (
 	"encoding/hex"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"tidewater/protocol/internal/verify"
 )
 
 // signatureRule is the one definition of a valid signature: RFC 8032's equation
 // with the cofactor, canonical encodings only, and no key of small order. With
 // the cofactor, a check alone and a check in a batch always agree.
-var signatureRule = &ed25519.Options{Verify: &ed25519.VerifyOptions{AllowSmallOrderR: true}}
+var signatureRule = verify.Rule
 
 // PublicKey is an Ed25519 public key. It names an account or an operator.
 type PublicKey [32]byte

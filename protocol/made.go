@@ -9,9 +9,9 @@ import (
 // own Sign made. Every verdict stays the same. It never forgets, so it is for
 // simulations, where one process plays all the operators.
 func (g *Genesis) Remembering() *Genesis {
-	remembering := *g
+	remembering := g.Keeping(nil)
 	remembering.made = &made{signed: map[Signature]signed{}}
-	return &remembering
+	return remembering
 }
 
 // made is the signatures that a Genesis has made. A nil one holds none.

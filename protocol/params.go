@@ -92,12 +92,16 @@ func (p *Params) UnmarshalJSON(data []byte) error {
 	if err := DecodeStrictly(data, &f); err != nil {
 		return fmt.Errorf("params: %w", err)
 	}
-	*p = Params{
+	*p = f.params()
+	return nil
+}
+
+func (f paramsFile) params() Params {
+	return Params{
 		Tick:       Stamp(f.Tick) * Millisecond,
 		Hold:       Stamp(f.Hold) * Millisecond,
 		Deadline:   Stamp(f.Deadline) * Millisecond,
 		MaxExpiry:  Stamp(f.MaxExpiry) * Millisecond,
 		MaxPayload: int(f.MaxPayload),
 	}
-	return nil
 }

@@ -11,17 +11,18 @@ var errShort = errors.New("the input ends too soon")
 // Reader decodes big-endian fields from untrusted bytes. After its first failure
 // every read returns zero, so a decoder needs to check only Finish.
 type Reader struct {
-	rest []byte
+	data []byte
+	at   int // not a shorter slice: storing a pointer costs much while the collector runs
 	err  error
 }
 
 // NewReader returns a Reader of b.
-func NewReader(b []byte) *Reader { return &Reader{rest: b} }
+func NewReader(b []byte) *Reader { return &Reader{data: b} }
 
 // Fail records err, unless an earlier failure is recorded.
 func (r *Reader) Fail(err error) {
 	if r.err == nil {
-		r.rest, r.err = nil, err
+		r.data, r.at, r.err = nil, 0, err
 	}
 }
 
@@ -30,24 +31,23 @@ func (r *Reader) Err() error { return r.err }
 
 // Finish returns the first failure, or an error if bytes are left.
 func (r *Reader) Finish() error {
-	if len(r.rest) > 0 {
-		r.Fail(fmt.Errorf("%d bytes are left over", len(r.rest)))
+	if r.Len() > 0 {
+		r.Fail(fmt.Errorf("%d bytes are left over", r.Len()))
 	}
 	return r.err
 }
 
 // Len returns the number of unread bytes.
-func (r *Reader) Len() int { return len(r.rest) }
+func (r *Reader) Len() int { return len(r.data) - r.at }
 
 // Bytes returns the next n bytes without copying them, or nil on failure.
 func (r *Reader) Bytes(n int) []byte {
-	if n < 0 || n > len(r.rest) {
+	if n < 0 || n > r.Len() {
 		r.Fail(errShort)
 		return nil
 	}
-	b := r.rest[:n:n]
-	r.rest = r.rest[n:]
-	return b
+	r.at += n
+	return r.data[r.at-n : r.at : r.at]
 }
 
 var zeros [len(Signature{})]byte
@@ -88,6 +88,28 @@ func (r *Reader) Uint32() uint32 { return binary.BigEndian.Uint32(r.fixed(4)) }
 // Uint64 reads eight bytes.
 func (r *Reader) Uint64() uint64 { return binary.BigEndian.Uint64(r.fixed(8)) }
 
+// Uvarint reads what binary.AppendUvarint wrote.
+func (r *Reader) Uvarint() (value uint64) {
+	for i, b := range r.data[r.at:] {
+		if i == binary.MaxVarintLen64 {
+			r.Fail(errors.New("a number is longer than 64 bits"))
+			return 0
+		}
+		if value |= uint64(b&0x7f) << (7 * i); b < 0x80 {
+			r.at += i + 1
+			return value
+		}
+	}
+	r.Fail(errShort)
+	return 0
+}
+
+// Varint reads what binary.AppendVarint wrote.
+func (r *Reader) Varint() int64 {
+	v := r.Uvarint()
+	return int64(v>>1) ^ -int64(v&1)
+}
+
 // Hash reads 32 bytes.
 func (r *Reader) Hash() Hash { return Hash(r.fixed(len(Hash{}))) }
 
@@ -96,11 +118,10 @@ func (r *Reader) Signature() Signature { return Signature(r.fixed(len(Signature{
 
 // Tx reads one transaction without copying it. It checks only the framing.
 func (r *Reader) Tx() Tx {
-	tx, rest, err := CutTx(r.rest)
-	if err != nil {
+	tx, _, err := CutTx(r.data[r.at:])
+	if r.at += len(tx); err != nil {
 		r.Fail(err)
 	}
-	r.rest = rest
 	return tx
 }
 
@@ -114,7 +135,7 @@ func (r *Reader) Fit(count uint64, itemSize, limit int) int {
 	switch {
 	case count > uint64(limit):
 		r.Fail(Errorf(CodeTooLarge, "a list has %d items and the limit is %d", count, limit))
-	case count*uint64(itemSize) > uint64(len(r.rest)):
+	case count*uint64(itemSize) > uint64(r.Len()):
 		r.Fail(errShort)
 	default:
 		return int(count)

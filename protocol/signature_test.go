@@ -27,8 +27,7 @@ func verdict(t *testing.T, network Hash, tx Tx) bool {
 	good := must(SignTx(network, KeyFromSeed([32]byte{9}), 0, Second, nil))
 	goodID, _ := good.Names(network)
 	verifier := NewTxVerifier(network)
-	// A large batch meets the key cold, then seen once; later ones find it cached.
-	for _, others := range []int{largeBatch, largeBatch, 0, 1} {
+	for _, others := range []int{200, 20, 0, 1} {
 		verifier.Add(tx, id)
 		for range others {
 			verifier.Add(good, goodID)
@@ -180,15 +179,56 @@ func TestNamesDoesNotAllocate(t *testing.T) {
 	}
 }
 
-func TestTheKeyCacheIsBounded(t *testing.T) {
-	verifier := NewTxVerifier(Hash{})
-	for i := range 3 * keyGeneration {
-		verifier.remember(PublicKey{byte(i), byte(i >> 8)}, nil)
+func TestAnOperatorsSignatureIsGoodOnlyForWhatItSigned(t *testing.T) {
+	g, keys := committee(21)
+	for i := range 120 {
+		operator, purpose, message := i%21, Purpose(1+i%5), make([]byte, 3*i)
+		signature := g.Sign(keys[operator], purpose, message)
+		switch i % 16 {
+		case 1:
+			operator = []int{-1, 21, (operator + 1) % 21}[i%3]
+		case 2:
+			purpose++
+		case 3:
+			message[0]++
+		}
+		if want := i%16 == 0 || i%16 > 3; g.Verify(operator, purpose, message, signature) != want {
+			t.Fatalf("signature %d is not %v", i, want)
+		}
 	}
-	if held := len(verifier.recent) + len(verifier.older); held > 2*keyGeneration {
-		t.Fatalf("it holds %d keys", held)
+}
+
+func committee(n int) (*Genesis, []*PrivateKey) {
+	var draft Genesis
+	var keys []*PrivateKey
+	for i := range n {
+		keys = append(keys, KeyFromSeed([32]byte{byte(i)}))
+		draft.Operators = append(draft.Operators, Operator{Key: keys[i].Public()})
 	}
-	if got := verifier.Verify(); len(got) > 0 {
-		t.Fatalf("an empty batch gave %v", got)
+	return must(NewGenesis(draft)), keys
+}
+
+func BenchmarkOperatorsSignatures(b *testing.B) {
+	g, keys := committee(21)
+	var c Certificate
+	for i, key := range keys {
+		c.Votes = append(c.Votes, Vote{i, g.Sign(key, PurposeCommit, c.Message())})
 	}
+	votes, message := c.Votes, c.Message()
+	c.Votes = votes[:g.Quorum()]
+	run := func(name string, valid func() bool) {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				if !valid() {
+					b.Fatal("refused")
+				}
+			}
+		})
+	}
+	next := 0
+	run("alone", func() bool {
+		next = (next + 1) % len(votes)
+		return g.Verify(next, PurposeCommit, message, votes[next].Signature)
+	})
+	run("certificate", func() bool { return c.Verify(g) == nil })
 }

@@ -105,10 +105,12 @@ func (tx Tx) Validate(network Hash) error {
 
 // Names returns the transaction's ID and Ref. It does not allocate.
 func (tx Tx) Names(network Hash) (ID, Ref) {
-	end := len(tx) - len(Signature{})
-	id := name(&tagID, network, tx[:end], tx)
-	return id, name(&tagRef, id, tx[end:], tx)
+	id := tx.ID(network)
+	return id, name(&tagRef, id, tx[len(tx)-len(Signature{}):], tx)
 }
+
+// ID returns the first of its Names, at about half the cost of both.
+func (tx Tx) ID(network Hash) ID { return name(&tagID, network, tx[:len(tx)-len(Signature{})], tx) }
 
 // name returns tx's expiry followed by the start of SHA-256(purpose, scope, body).
 func name(purpose *tag, scope [32]byte, body []byte, tx Tx) (out [32]byte) {

@@ -36,6 +36,7 @@ type vectors struct {
 	AdvisedFrames []frameVector `json:"advised_frames"`
 	InvalidAdvice []string      `json:"invalid_advice"`
 	Codes         []codeVector  `json:"codes"`
+	Epochs        epochVectors  `json:"epochs"`
 }
 
 type txVector struct {
@@ -74,7 +75,7 @@ type codeVector struct {
 
 func makeVectors() *vectors {
 	g := sampleGenesis(5)
-	v := &vectors{Genesis: g, Network: g.Network(), Signatures: signatureCases(g.Network())}
+	v := &vectors{Genesis: g, Network: g.Network(), Signatures: signatureCases(g.Network()), Epochs: makeEpochVectors()}
 	var entries []Entry
 	var txs []Tx
 	const now = 1_800_000_000*Second + 1
@@ -172,6 +173,11 @@ func TestTheVectorsVerifyAsLabelled(t *testing.T) {
 	for _, c := range v.InvalidTransactions {
 		if got := judge(c.Transaction); got != c.Code {
 			t.Errorf("got %v, want %v", got, c.Code)
+		}
+	}
+	for _, c := range v.Signatures {
+		if verdict(t, v.Network, c.Transaction) != c.Valid {
+			t.Errorf("%s is not %v", c.Name, c.Valid)
 		}
 	}
 	for _, receipt := range v.Receipts {

@@ -4,8 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
 
-	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+	"tidewater/protocol/internal/verify"
 )
 
 // Purpose says what kind of statement an operator signs.
@@ -18,6 +20,7 @@ const (
 	PurposeCommit  Purpose = 3
 	PurposeTimeout Purpose = 4
 	PurposeRejoin  Purpose = 5
+	PurposeApprove Purpose = 6
 )
 
 // Vote is one operator's signature.
@@ -48,7 +51,7 @@ func (g *Genesis) Verify(operator int, purpose Purpose, message []byte, signatur
 	}
 	statement := g.statement(purpose, message)
 	return g.made.has(g.Operators[operator].Key, statement, signature) ||
-		ed25519.VerifyExpandedWithOptions(g.keys[operator], statement, signature[:], signatureRule)
+		g.keys[operator].Verify(statement, (*[64]byte)(&signature))
 }
 
 // VerifyQuorum checks that votes come from at least a quorum of distinct
@@ -58,10 +61,7 @@ func (g *Genesis) VerifyQuorum(purpose Purpose, message []byte, votes []Vote) er
 		return fmt.Errorf("%d votes where a quorum is %d", len(votes), g.Quorum())
 	}
 	var seen [MaxOperators]bool
-	statement := g.statement(purpose, message)
-	var batch *ed25519.BatchVerifier
-	for i := range votes {
-		vote := &votes[i]
+	for _, vote := range votes {
 		if vote.Operator < 0 || vote.Operator >= len(g.keys) {
 			return fmt.Errorf("vote from operator %d, who is not in the genesis", vote.Operator)
 		}
@@ -69,16 +69,29 @@ func (g *Genesis) VerifyQuorum(purpose Purpose, message []byte, votes []Vote) er
 			return fmt.Errorf("operator %d votes twice", vote.Operator)
 		}
 		seen[vote.Operator] = true
-		if g.made.has(g.Operators[vote.Operator].Key, statement, vote.Signature) {
-			continue
-		}
-		if batch == nil {
-			batch = ed25519.NewBatchVerifierWithCapacity(min(len(votes), g.N()))
-		}
-		batch.AddExpandedWithOptions(g.keys[vote.Operator], statement, vote.Signature[:], signatureRule)
 	}
-	if batch != nil && !batch.VerifyBatchOnly(nil) {
+	statement, batch := g.statement(purpose, message), quorumBatches.Get().(*verify.Batch)
+	for i := range votes {
+		g.addSignature(batch, votes[i].Operator, statement, &votes[i].Signature)
+	}
+	valid := !slices.Contains(batch.Verify(), false)
+	quorumBatches.Put(batch)
+	if !valid {
 		return errors.New("a vote's signature does not match")
 	}
 	return nil
+}
+
+// quorumBatches holds empty batches.
+var quorumBatches = sync.Pool{New: func() any { return verify.NewBatch() }}
+
+func (g *Genesis) addSignature(batch *verify.Batch, operator int, statement []byte, signature *Signature) {
+	switch {
+	case operator < 0 || operator >= len(g.keys):
+		batch.AddVerdict(false)
+	case g.made.has(g.Operators[operator].Key, statement, *signature):
+		batch.AddVerdict(true)
+	default:
+		batch.Add((*[32]byte)(&g.Operators[operator].Key), statement, (*[64]byte)(signature))
+	}
 }

@@ -16,6 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gofrs/flock"
+
 	"tidewater/client"
 	"tidewater/internal/config"
 	"tidewater/internal/localnet"
@@ -150,6 +152,13 @@ func TestLocalnetStopsResumesAndLeavesNoOrphans(t *testing.T) {
 	}
 	second.kill()
 	eventually(t, "the operators follow their killed parent", allDown)
+	// They close their ports first, and write to their folders until they give up the lock.
+	for i := range 5 {
+		lock := flock.New(filepath.Join(dir, fmt.Sprintf("operator-%02d", i), "data", "lock"), flock.SetFlag(os.O_RDONLY))
+		_, err := lock.TryLockContext(within(t), 10*time.Millisecond)
+		must(t, err)
+		must(t, lock.Close())
+	}
 }
 
 func TestDemoRunsOutsideTheCheckoutAndCleansUp(t *testing.T) {

@@ -17,9 +17,12 @@ import (
 // only the client, spends on a transaction from Send to its verified outcome.
 // Signing is left out. Run it with -benchtime 60000x.
 func BenchmarkClientCost(b *testing.B) {
-	const rate = 20_000
 	for _, operators := range []int{5, 21} {
-		for _, frame := range []int{10, 100, 1000} {
+		for _, frame := range []int{10, 70, 100, 1000} {
+			rate := 20_000
+			if frame == 70 {
+				rate = 70_000 // a maker that gathers for 1 ms
+			}
 			b.Run(fmt.Sprintf("operators=%d/frame=%d", operators, frame), func(b *testing.B) {
 				if b.N < frame {
 					return
@@ -49,7 +52,7 @@ func BenchmarkClientCost(b *testing.B) {
 				for batch := range slices.Chunk(txs, frame) {
 					time.Sleep(time.Until(due))
 					must(b, c.Send(client.Batch{Txs: batch, Done: done}))
-					due = due.Add(time.Duration(frame) * time.Second / rate)
+					due = due.Add(time.Duration(frame) * time.Second / time.Duration(rate))
 				}
 				open.Wait()
 				b.ReportMetric(float64(processorTime(b)-before)/1000/float64(b.N), "cpu-us/tx")

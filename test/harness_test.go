@@ -85,9 +85,16 @@ func startNetwork(t testing.TB) *network {
 
 func startNetworkOf(t testing.TB, operators int) *network {
 	t.Helper()
+	return startNetworkWith(t, localnet.Options{Operators: operators}, func(*localnet.Network) {})
+}
+
+// startNetworkWith lets edit change the files before anything starts.
+func startNetworkWith(t testing.TB, options localnet.Options, edit func(*localnet.Network)) *network {
+	t.Helper()
 	dir := t.TempDir()
-	local, err := localnet.Create(binary, dir, localnet.Options{Operators: operators})
+	local, err := localnet.Create(binary, dir, options)
 	must(t, err)
+	edit(local)
 	t.Cleanup(func() {
 		select {
 		case err := <-local.Failures():

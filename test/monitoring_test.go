@@ -3,6 +3,7 @@ package test
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"os"
 	"os/exec"
@@ -27,6 +28,7 @@ var (
 	selectorPattern = regexp.MustCompile(`\b((?:tidewater|process|go)_\w+)(\{[^}]*\})?`)
 	matcherPattern  = regexp.MustCompile(`(\w+)!?="([^"$]*)"`) // a dashboard variable is not the node's label
 	legendPattern   = regexp.MustCompile(`\{\{(\w+)\}\}`)
+	sentencePattern = regexp.MustCompile(`^[A-Z0-9]\S* .+\.$`)
 	suffixPattern   = regexp.MustCompile(`_(bucket|sum|count)$`)
 )
 
@@ -56,7 +58,12 @@ func (n *network) scrape(t *testing.T, operator int) map[string]*dto.MetricFamil
 	t.Helper()
 	settings, err := config.Load(n.ConfigPath(operator), config.Settings{})
 	must(t, err)
-	response, err := http.Get("http://" + settings.AdminListen + "/metrics")
+	return scrape(t, settings.AdminListen)
+}
+
+func scrape(t *testing.T, admin string) map[string]*dto.MetricFamily {
+	t.Helper()
+	response, err := http.Get("http://" + admin + "/metrics")
 	must(t, err)
 	defer response.Body.Close()
 	parser := expfmt.NewTextParser(model.LegacyValidation)
@@ -75,8 +82,9 @@ func hasLabel(family *dto.MetricFamily, name, value string) bool {
 }
 
 func TestMonitoringNamesOnlyWhatANodeServes(t *testing.T) {
-	network := startNetwork(t)
-	served := network.scrape(t, 0)
+	network := startDoors(t, 1)
+	served := scrape(t, doorSettings(t, network.Network, 0, 0).AdminListen)
+	maps.Copy(served, network.scrape(t, 0))
 
 	manual := readText(t, "../docs/monitoring.md")
 	for _, q := range append(dashboardQueries(t), query{Expr: readText(t, monitoringDir, "alerts.yml")}, query{Expr: manual}) {
@@ -101,10 +109,14 @@ func TestMonitoringNamesOnlyWhatANodeServes(t *testing.T) {
 			}
 		}
 	}
-	for name := range served {
-		if strings.HasPrefix(name, "tidewater_") && !strings.Contains(manual, "`"+name+"`") {
-			t.Errorf("docs/monitoring.md leaves out %s", name)
+	// The manual lists few metrics, and leaves the rest to their help texts.
+	described := map[string]string{}
+	for name, family := range served {
+		help := family.GetHelp()
+		if help == "" || strings.HasPrefix(name, "tidewater_") && (!sentencePattern.MatchString(help) || described[help] != "") {
+			t.Errorf("%s does not describe itself in a sentence of its own: %q", name, help)
 		}
+		described[help] = name
 	}
 
 	// Blocks that a node replays late are not sampled, so keep the pairs coming.

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -12,22 +13,29 @@ import (
 
 	"tidewater/internal/audit"
 	"tidewater/internal/config"
-	"tidewater/internal/lab/scene"
-	"tidewater/internal/lab/workload"
 	"tidewater/internal/localnet"
+	"tidewater/lab/scene"
+	"tidewater/lab/workload"
 	"tidewater/protocol"
 )
 
-// releasedDir was written by the released programs. Its make.sh says how.
-const releasedDir = "testdata/06ef611"
+// release is a folder of data that released programs wrote. The make.sh in or above it says how.
+type release struct{ dir, workload string }
 
-// startReleased runs today's program on a copy of the released operators' data.
-func startReleased(t *testing.T) *network {
+var releases = []release{
+	{"06ef611", "06ef611/workload.json"},
+	{"87afc58/stopped", "87afc58/workload.json"},
+	{"87afc58/killed", "87afc58/workload.json"},
+}
+
+// start runs today's program on a copy of the released operators' data.
+func (r release) start(t *testing.T) *network {
 	t.Helper()
+	releasedDir := filepath.Join("testdata", r.dir)
 	n := startNetworkOf(t, 5)
 	g, err := config.ReadGenesis(filepath.Join(releasedDir, "genesis.json"))
 	must(t, err)
-	w, err := workload.Load(filepath.Join(releasedDir, "workload.json"))
+	w, err := workload.Load(filepath.Join("testdata", r.workload))
 	must(t, err)
 	keys := scene.Scene{Workload: w}
 	for i, here := range n.Genesis.Operators {
@@ -48,9 +56,9 @@ func startReleased(t *testing.T) *network {
 	return n
 }
 
-func releasedReceipts(t *testing.T) (receipts []protocol.Receipt) {
+func (r release) receipts(t *testing.T) (receipts []protocol.Receipt) {
 	t.Helper()
-	for line := range strings.Lines(readText(t, releasedDir, "receipts.jsonl")) {
+	for line := range strings.Lines(readText(t, "testdata", r.dir, "receipts.jsonl")) {
 		receipts = append(receipts, protocol.Receipt{})
 		must(t, json.Unmarshal([]byte(line), &receipts[len(receipts)-1]))
 	}
@@ -59,19 +67,27 @@ func releasedReceipts(t *testing.T) (receipts []protocol.Receipt) {
 
 func TestReleasedDataOpensWhole(t *testing.T) {
 	t.Parallel()
-	receipts := releasedReceipts(t)
+	for _, r := range releases {
+		t.Run(r.dir, r.opensWhole)
+	}
+}
+
+func (r release) opensWhole(t *testing.T) {
+	receipts := r.receipts(t)
 	last := receipts[len(receipts)-1].Certificate.Result
 	if time.Now().Before(last.Time.Time()) {
 		t.Skipf("this machine's clock is before %v, when the data was written", last.Time.Time())
 	}
-	n := startReleased(t)
+	reopened := protocol.StampOf(time.Now())
+	n := r.start(t)
 	l := startLoad(t, n)
 	l.awaitProgress(t)
 	l.finish(t, n)
 
 	for i, operator := range n.Genesis.Operators {
 		// A root vouches for every position below it, and the client checks each body.
-		leaves := protocol.Leaves(readFeed(t, dial(t, n.Genesis, operator.ClientURL), last.Size))
+		feed := readFeed(t, dial(t, n.Genesis, operator.ClientURL), l.receipts[len(l.receipts)-1].Position)
+		leaves := protocol.Leaves(feed)
 		for _, old := range receipts {
 			must(t, old.Verify(n.Genesis))
 			if result := old.Certificate.Result; protocol.NewSpan(protocol.Edge{}, leaves[:result.Size]).Root() != result.Root {
@@ -84,8 +100,12 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 			}
 		}
 
-		var report audit.Report
-		must(t, json.Unmarshal([]byte(succeed(t, n.dir, "audit", "--json", "--reports", operator.ClientURL)), &report))
+		// These were sent before the stop, and only the stored lanes can have carried them over.
+		if !slices.ContainsFunc(feed, func(e protocol.Entry) bool { return e.ID.Expiry() < reopened && e.Time > reopened }) {
+			t.Errorf("operator %d ordered nothing that was in flight at the stop", i)
+		}
+
+		report := auditTo(t, n, i, 0)
 		if report.FirstHeight != 1 || report.Positions <= last.Size || report.Forced == 0 || report.Filtered == 0 {
 			t.Errorf("the audit of operator %d's reports misses some of the history: %+v", i, report)
 		}
@@ -95,14 +115,27 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 			t.Errorf("operator %d did not take its data as it was: %s", i, mended)
 		}
 		if restarts := strings.Count(log, "restarting the lane"); restarts != 1 {
-			t.Errorf("operator %d restarted its lane %d times, want once, to announce its edition", i, restarts)
+			t.Errorf("operator %d restarted its lane %d times, want once to announce its edition", i, restarts)
 		}
 		began := regexp.MustCompile(`starting.*height\W+(\d+)`).FindStringSubmatch(log)
 		if began == nil {
 			t.Fatalf("operator %d logged no start", i)
 		}
-		if height, _ := strconv.ParseUint(began[1], 10, 64); height == 0 || height >= last.Height {
-			t.Errorf("operator %d began at height %d, and so did not order a receipted block again from a checkpoint", i, height)
+		height, _ := strconv.ParseUint(began[1], 10, 64)
+		if height == 0 || height >= last.Height {
+			t.Fatalf("operator %d began at height %d, and so did not order a receipted block again from a checkpoint", i, height)
+		}
+		// Were the forgeries in the stored lanes to take positions this time, the last receipt would move.
+		if auditTo(t, n, i, last.Height).Filtered == auditTo(t, n, i, height).Filtered {
+			t.Errorf("operator %d left no forgery out of the receipted blocks that it ordered again", i)
 		}
 	}
+}
+
+// auditTo audits one operator's reports up to a height, or all of them if it is 0.
+func auditTo(t *testing.T, n *network, operator int, height uint64) (report audit.Report) {
+	t.Helper()
+	text := succeed(t, n.dir, "audit", "--json", "--reports", n.Genesis.Operators[operator].ClientURL, "--to", strconv.FormatUint(height, 10))
+	must(t, json.Unmarshal([]byte(text), &report))
+	return report
 }

@@ -15,8 +15,8 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/history"
-	"tidewater/internal/pool"
+	"tidewater/internal/core/pool"
+	"tidewater/internal/store/history"
 )
 
 // get returns an operator's answer to an HTTP call, with status 0 if there is none.
@@ -140,8 +140,12 @@ func TestEveryDiskIsReplacedInTurn(t *testing.T) {
 		if status, body := n.get(operator, "/v1/positions/0"); status != http.StatusOK {
 			t.Fatalf("operator %d is ready, and says of position 0: %s", operator, body)
 		}
+		must(t, n.saveReports(operator, ""))
 	}
 	l.finish(t, n)
+	n.auditEach(t)
+	// An audit that starts late needs a checkpoint, which has been fetched too.
+	succeed(t, n.dir, "audit", "--from", "400", "--to", "500")
 }
 
 func (n *network) wipe(t *testing.T, operator int) {
@@ -174,36 +178,124 @@ func (n *network) reportOf(t *testing.T, operator int, position uint64) (height 
 	return height, header
 }
 
-func TestDamageIsRefetchedAndTheAuditStitchesReports(t *testing.T) {
+// auditEach audits the whole history from each operator's reports alone.
+func (n *network) auditEach(t *testing.T) {
+	t.Helper()
+	for i, operator := range n.Genesis.Operators {
+		out := succeed(t, n.dir, "audit", "--skip-signatures", "--reports", operator.ClientURL)
+		if !strings.Contains(out, "Blocks 1 to") || !strings.Contains(out, "from position 0") {
+			t.Errorf("the audit of operator %d says: %s", i, out)
+		}
+	}
+}
+
+// saveReports downloads an export as curl does, and fails where that would.
+func (n *network) saveReports(operator int, query string) error {
+	web := http.Client{Timeout: hang, Transport: &http.Transport{DisableKeepAlives: true}}
+	response, err := web.Get(n.Genesis.Operators[operator].ClientURL + "/v1/reports" + query)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("%s: %s", response.Status, body)
+	}
+	return errors.Join(err, os.WriteFile(filepath.Join(n.dir, "reports.bin"), body, 0o600))
+}
+
+func flipped(b []byte) []byte {
+	b = bytes.Clone(b)
+	b[len(b)-1] ^= 1
+	return b
+}
+
+func TestDamagedReportsAreFetchedAgain(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t)
-	n.submitOld(t, "only operator 0 will have its reports")
-	for operator := 1; operator < n.Genesis.N(); operator++ {
-		n.wipe(t, operator)
-	}
 	whole, damaged := []byte("an old transaction"), []byte("an odd transaction")
 	n.submitOld(t, string(whole))
 	succeed(t, n.dir, "submit", "past the damage")
 	// Reports need only references. A body that came after its reference has a
 	// record of its own, and damage to that makes no hole. So damage a report too.
-	height, header := n.reportOf(t, 0, 1)
-	broken := bytes.Clone(header)
-	broken[len(broken)-1] ^= 1
+	_, header := n.reportOf(t, 0, 0)
 	must(t, n.Stop(0))
 	n.rewrite(t, 0, whole, damaged)
-	n.rewrite(t, 0, header, broken)
-	n.restart(t, 0)
-	n.await(t, 0, "/v1/positions/1", http.StatusOK, hex.EncodeToString(whole))
+	// The second time, the damage is to the copy that was fetched.
+	for range 2 {
+		n.rewrite(t, 0, header, flipped(header))
+		n.restart(t, 0)
+		eventually(t, "the export is whole", func() bool { return n.saveReports(0, "") == nil })
+		if out := succeed(t, n.dir, "audit", "--reports", "reports.bin"); !strings.Contains(out, "Blocks 1 to") {
+			t.Errorf("the audit says: %s", out)
+		}
+		n.await(t, 0, "/v1/positions/0", http.StatusOK, hex.EncodeToString(whole))
+		must(t, n.Stop(0))
+	}
+}
 
-	failWith(t, fmt.Sprintf("the reports lack blocks %d to", height), n.dir, "audit", "--reports", n.Genesis.Operators[0].ClientURL)
-	n.awaitLog(t, 0, "ERROR", "stored reports are damaged")
-	if out := succeed(t, n.dir, "audit"); !strings.Contains(out, "Blocks 1 to") || !strings.Contains(out, "from position 0") {
-		t.Errorf("the audit says: %s", out)
+func TestAnExportThatMeetsDamageDoesNotPassForWhole(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t)
+	n.age(t, 8*time.Second) // so that the answer has begun by then
+	n.submitOld(t, "an old transaction")
+	height, header := n.reportOf(t, 0, 0)
+	file, err := os.OpenFile(filepath.Join(n.data(0), "0000000000000001.log"), os.O_RDWR, 0)
+	must(t, err)
+	defer file.Close()
+	content, err := io.ReadAll(file)
+	must(t, err)
+	_, err = file.WriteAt(flipped(header), int64(bytes.Index(content, header)))
+	must(t, err)
+	// Only if the scrub came first can it be whole.
+	if err := n.saveReports(0, ""); errors.Is(err, io.ErrUnexpectedEOF) {
+		failWith(t, "cut short", n.dir, "audit", "--reports", "reports.bin")
+	} else if err == nil {
+		succeed(t, n.dir, "audit", "--reports", "reports.bin")
+	}
+	n.awaitLog(t, 0, "ERROR", fmt.Sprintf(`"first_block":%d,`, height))
+	eventually(t, "the export is whole", func() bool { return n.saveReports(0, "") == nil })
+	succeed(t, n.dir, "audit", "--reports", "reports.bin")
+}
+
+func TestReportsThatNoOperatorHoldsAreShownAsLost(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t)
+	n.submitOld(t, "an old transaction")
+	height, header := n.reportOf(t, 0, 0)
+	must(t, n.StopAll())
+	for operator := range n.Genesis.N() {
+		n.rewrite(t, operator, header, flipped(header))
+		must(t, n.Start(operator))
+	}
+	for operator := range n.Genesis.N() {
+		n.await(t, operator, "/health/serving", http.StatusOK, "")
+		if n.saveReports(operator, "") == nil {
+			t.Errorf("operator %d passed off an export without block %d as whole", operator, height)
+		}
+	}
+	for operator := range n.Genesis.N() {
+		n.await(t, operator, "/v1/status", http.StatusOK, `"lost_reports":1,`)
+		n.await(t, operator, "/v1/reports", http.StatusServiceUnavailable, fmt.Sprintf("lacks the reports of blocks %d to %d", height, height))
+		n.awaitLog(t, operator, "ERROR", "reports are lost")
+	}
+	must(t, n.saveReports(0, fmt.Sprintf("?from=%d", height+1)))
+	n.await(t, 0, "/v1/reports?from=1000000000", http.StatusNotFound, "not final here yet")
+	failWith(t, fmt.Sprintf("no operator has the reports of block %d", height), n.dir, "audit")
+	failWith(t, fmt.Sprintf("the reports lack blocks %d to %d", height, height), n.dir, "audit", "--reports", n.Genesis.Operators[0].ClientURL)
+	succeed(t, n.dir, "audit", "--last", "3s")
+	if out, _ := run(t, n.dir, "status"); !strings.Contains(out, "no peer offers the reports of 1 blocks") {
+		t.Errorf("the status says:\n%s", out)
 	}
 
-	n.wipe(t, 0)
-	failWith(t, "no operator has the start", n.dir, "audit")
-	succeed(t, n.dir, "audit", "--last", "3s")
+	// One good copy mends them all.
+	must(t, n.Stop(1))
+	n.rewrite(t, 1, flipped(header), header)
+	n.restart(t, 1)
+	for operator := range n.Genesis.N() {
+		n.await(t, operator, "/v1/status", http.StatusOK, `"missing_reports":0,"lost_reports":0,`)
+	}
+	n.auditEach(t)
 }
 
 func TestAnOldCopyOfTheDataRejoinsAndVotes(t *testing.T) {

@@ -12,11 +12,11 @@ import (
 	"strings"
 	"time"
 
-	"tidewater/internal/lab/check"
-	"tidewater/internal/lab/operator"
-	"tidewater/internal/lab/record"
-	"tidewater/internal/lab/scene"
-	"tidewater/internal/lab/workload"
+	"tidewater/lab/check"
+	"tidewater/lab/operator"
+	"tidewater/lab/record"
+	"tidewater/lab/scene"
+	"tidewater/lab/workload"
 )
 
 type checkCommand struct {
@@ -31,12 +31,22 @@ func (c *checkCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := requireDoors(s, false); err != nil {
+		return err
+	}
 	run, err := describe(ctx, s, c.Records, time.Now().Add(c.Wait))
 	if err != nil {
 		return err
 	}
-	for _, address := range s.Addresses {
+	run.Doors = make([][]record.Source, len(s.Addresses))
+	for operator, address := range s.Addresses {
 		run.Operators = append(run.Operators, record.Source("http://"+address.Record()))
+		for _, door := range s.Doors[operator][:s.Workload.Doors] {
+			if address, err = scene.DoorAddress(door); err != nil {
+				return err
+			}
+			run.Doors[operator] = append(run.Doors[operator], record.Source("http://"+address.Record()))
+		}
 	}
 	if kinds := playedOutside(s); len(kinds) > 0 {
 		run.Notes = append(run.Notes, "taken to be played by other means, at the times in the file: "+strings.Join(kinds, ", "))
@@ -48,7 +58,7 @@ func (c *checkCommand) Run(ctx context.Context) error {
 func playedOutside(s *scene.Scene) (kinds []string) {
 	for _, fault := range s.Workload.Faults {
 		if slices.Contains([]string{workload.Kill, workload.Pause, workload.WipeDisk, workload.OldDisk}, fault.Kind) ||
-			fault.Kind == workload.Partition && !s.Shaped {
+			fault.Kind == workload.Partition && fault.Door == nil && !s.Shaped {
 			kinds = append(kinds, fault.Kind)
 		}
 	}

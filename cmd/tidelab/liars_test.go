@@ -25,6 +25,14 @@ func TestEveryPromiseHoldsUnderEveryLie(t *testing.T) {
 	}
 }
 
+func TestARunIsAuditedOnRequest(t *testing.T) {
+	out := t.TempDir()
+	succeed(t, tidelab(t, "run", smoke, "--out", out, "--time-scale", "0.25", "--audit"))
+	if text, err := os.ReadFile(filepath.Join(out, "audit.txt")); err != nil || !strings.HasPrefix(string(text), "Blocks 1 to") {
+		t.Errorf("%v\n%s", err, text)
+	}
+}
+
 func TestALieThatIsNotPlayedFailsTheRun(t *testing.T) {
 	file := variant(t, `"faults": [{"at_s": 0, "for_s": 1, "operators": [0], "kind": "withhold", "what": ["applause"]}]`)
 	fail(t, tidelab(t, "run", file, "--out", t.TempDir(), "--time-scale", "0.1"), "applause")
@@ -32,11 +40,11 @@ func TestALieThatIsNotPlayedFailsTheRun(t *testing.T) {
 
 func TestNoLabCodeIsLinkedIntoTheProduct(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "tidewater/cmd/tidewater").Output()
-	if err != nil || !strings.Contains(string(output), "tidewater/internal/replica") {
+	if err != nil || !strings.Contains(string(output), "tidewater/internal/core/replica") {
 		t.Fatalf("%v\n%s", err, output)
 	}
 	for _, path := range strings.Fields(string(output)) {
-		if strings.HasPrefix(path, "tidewater/internal/lab") || strings.HasPrefix(path, "tidewater/internal/sim") {
+		if strings.HasPrefix(path, "tidewater/lab") || strings.HasPrefix(path, "tidewater/lab/sim") {
 			t.Errorf("tidewater links %s", path)
 		}
 	}

@@ -17,11 +17,13 @@ On one machine:
 
     tidelab run workloads/smoke.json --out runs/smoke
 
-On many, give each of operator, load and check the same file, scales, --operators and --start.`
+On many, give each of operator, door, load and check the same file, scales, --operators, --door and --start.`
 
 type commands struct {
 	Run      runCommand      `cmd:"" help:"Start the operators on this machine, play a workload, check it and write a report."`
+	Solo     soloCommand     `cmd:"" help:"Measure one real operator under a whole network's load, with stand-ins for the others."`
 	Operator operatorCommand `cmd:"" help:"Run one operator of a workload."`
+	Door     doorCommand     `cmd:"" help:"Run one door of an operator, in a workload with doors."`
 	Load     loadCommand     `cmd:"" help:"Play all or part of a workload's traffic against running operators."`
 	Check    checkCommand    `cmd:"" help:"Check the generators' records against the running operators, and write a report."`
 	Sim      simCommand      `cmd:"" help:"Run whole networks from seeds, on simulated time, disks and links, and check every promise."`

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,9 +13,9 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/lab/fleet"
-	"tidewater/internal/lab/record"
-	"tidewater/internal/lab/report"
+	"tidewater/lab/fleet"
+	"tidewater/lab/record"
+	"tidewater/lab/report"
 )
 
 // The test binary is also the program, so that `run` can start it again as its operators.
@@ -98,9 +99,16 @@ func read[T any](t *testing.T, stream record.Stream[T], folder string) (items []
 	return items
 }
 
+const smallCrowd = `"crowd": {"retail_clients": 40, "maker_gather_ms": 1, "tls": true}`
+
 func TestRunPlaysEveryClientFaultAndAPowerLoss(t *testing.T) {
+	t.Run("merged", func(t *testing.T) { playEveryClientFault(t, "") })
+	t.Run("crowd", func(t *testing.T) { playEveryClientFault(t, smallCrowd+",") })
+}
+
+func playEveryClientFault(t *testing.T, keys string) {
 	out := t.TempDir()
-	succeed(t, tidelab(t, "run", "--out", out, variant(t, `
+	succeed(t, tidelab(t, "run", "--out", out, variant(t, keys+`
 		"phases": [{"seconds": 5, "tx_per_s": 1000}],
 		"faults": [{"at_s": 3, "for_s": 0.5, "operators": [4], "kind": "kill", "mode": "power_loss"}],
 		"client_faults": [
@@ -152,6 +160,78 @@ func TestRunPlaysEveryClientFaultAndAPowerLoss(t *testing.T) {
 	samples := read(t, record.Samples, filepath.Join(out, "record", "operator-4"))
 	if samples[0].Started.Equal(samples[len(samples)-1].Started) {
 		t.Error("operator 4 was not restarted")
+	}
+}
+
+func TestACrowdSharesNoFrameAndNoConnection(t *testing.T) {
+	out := t.TempDir()
+	succeed(t, tidelab(t, "run", "--out", out, "--generators=2", "--time-scale=0.5", variant(t, smallCrowd+`, "submit": {"all": 1, "one_gateway": 0}`)))
+	type sender struct{ generator, client int }
+	senders, traders, frames := map[uint64]sender{}, map[sender]int{}, uint64(0) // by account; a maker, or -1
+	for generator, name := range []string{"load", "load-1"} {
+		folder := filepath.Join(out, "record", name)
+		clients := map[uint64]int{}
+		for _, frame := range read(t, record.Frames, folder) {
+			clients[frame.Number] = frame.Client
+		}
+		for _, tx := range read(t, record.Txs, folder) {
+			from := sender{generator, clients[tx.Frame]}
+			if before, seen := senders[tx.Account]; seen && before != from {
+				t.Fatalf("account %d used %v and %v", tx.Account, before, from)
+			}
+			if maker, seen := traders[from]; seen && maker != tx.Maker || tx.Maker < 0 && tx.Index > 0 {
+				t.Fatalf("%+v shared a client or a frame", tx)
+			}
+			if senders[tx.Account], traders[from] = from, tx.Maker; tx.Index == 0 {
+				frames++
+			}
+		}
+	}
+	r := readReport(t, out)
+	if len(traders) != 50 || r.ReceiptsVerified == 0 || r.OperatorCores <= 0 {
+		t.Errorf("%d clients, and this report: %+v", len(traders), r.Figures)
+	}
+	// In all, since a busy machine reads them late. Loosely, since they are counted twice a second, and an overdue client sends more.
+	var counts []uint64
+	var rates []float64
+	for operator := range 5 {
+		samples := read(t, record.Samples, filepath.Join(out, "record", fmt.Sprint("operator-", operator)))
+		counts = append(counts, samples[len(samples)-1].Frames)
+		rates = append(rates, (framesBy(samples, 2*time.Second)-framesBy(samples, time.Second/2))/1.5) // the scored phase
+	}
+	if slices.Sort(counts); counts[2] < frames/3 || counts[2] > 3*frames {
+		t.Errorf("%d frames were sent, and %v read", frames, counts)
+	}
+	if slices.Sort(rates); r.FramesPerS == 0 || math.Abs(r.FramesPerS-rates[2]) > 0.01 {
+		t.Errorf("the operators read %.2f frames a second, and the report says %.2f", rates, r.FramesPerS)
+	}
+}
+
+// framesBy reads a count off the straight line between the samples on either side of a time.
+func framesBy(samples []record.Sample, at time.Duration) float64 {
+	var last record.Sample
+	for _, next := range samples {
+		if next.At > at {
+			return float64(last.Frames) + float64(next.Frames-last.Frames)*float64(at-last.At)/float64(next.At-last.At)
+		}
+		last = next
+	}
+	return float64(last.Frames)
+}
+
+func TestWhatCannotBePlayedIsRefusedAtOnce(t *testing.T) {
+	if files, _ := openFileLimit(); files < 10_000_000 {
+		fail(t, tidelab(t, "run", "--out", t.TempDir(), variant(t, `"crowd": {"retail_clients": 10000000}`)), "--client-scale")
+	}
+}
+
+func TestKeysRotateUnderACrowdAndALiar(t *testing.T) {
+	out := t.TempDir()
+	succeed(t, tidelab(t, "run", "--out", out, variant(t, `"crowd": {"retail_clients": 20, "tls": true}, "faults": [
+		{"kind": "rotate_key", "at_s": 1.5, "operators": [1]}, {"kind": "rotate_key", "at_s": 2.5, "operators": [0, 1, 2, 3, 4]},
+		{"kind": "lie_reverse", "at_s": 0, "for_s": 4, "operators": [4], "window_ms": 20}]`)))
+	if r := readReport(t, out); !strings.Contains(strings.Join(r.Notes, "\n"), "epoch 2 began") || r.ReceiptsVerified == 0 {
+		t.Errorf("%d receipts, and these notes: %q", r.ReceiptsVerified, r.Notes)
 	}
 }
 
@@ -210,5 +290,23 @@ func TestThePartsRunSeparately(t *testing.T) {
 	succeed(t, part("check", check...))
 	if r := readReport(t, out); r.ReceiptsVerified == 0 || r.OperatorCPU == 0 || r.Checked.Feeds < 2 {
 		t.Fatalf("%+v, %+v", r.Figures, r.Checked)
+	}
+}
+
+func TestDoorsAreKilledPausedAndCutOff(t *testing.T) {
+	out := t.TempDir()
+	succeed(t, tidelab(t, "run", "--out", out, "--rate-scale=0.3", variant(t, smallCrowd+`, "doors": 2, "faults": [
+		{"kind": "kill", "mode": "crash", "operators": [0, 1, 2, 3, 4], "door": 0, "at_s": 1, "for_s": 1},
+		{"kind": "pause", "operators": [0, 1, 2], "door": 1, "at_s": 2.5, "for_s": 0.3},
+		{"kind": "partition", "operators": [3, 4], "door": 1, "at_s": 3, "for_s": 0.5},
+		{"kind": "clock_skew", "operators": [0, 1, 2], "door": 0, "at_s": 2, "for_s": 2, "offset_ms": 5000}]`)))
+	// An operator's own door has none of the clients, so the frames are those that its doors counted.
+	if r := readReport(t, out); r.Unanswered > 0 || r.ReceiptsVerified == 0 || r.FramesPerS == 0 {
+		t.Errorf("%+v", r.Figures)
+	}
+	for log, starts := range map[string]int{"operator-0-door-0.log": 2, "operator-0-door-1.log": 1} {
+		if text, err := os.ReadFile(filepath.Join(out, "logs", log)); err != nil || bytes.Count(text, []byte("linked to the core")) != starts {
+			t.Errorf("%s should show %d links (%v):\n%s", log, starts, err, text)
+		}
 	}
 }

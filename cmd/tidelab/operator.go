@@ -10,60 +10,81 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewater/internal/lab/operator"
-	"tidewater/internal/lab/scene"
 	"tidewater/internal/tune"
+	"tidewater/lab/operator"
+	"tidewater/lab/scene"
 )
 
 type operatorCommand struct {
-	Scene      sceneFlags `embed:""`
-	Index      int        `required:"" help:"Which operator this is, from 0."`
-	Data       string     `required:"" placeholder:"DIR" help:"The node's data folder."`
-	Out        string     `required:"" placeholder:"DIR" help:"The folder for this operator's record, which is served for reading on its fourth port."`
-	Listen     string     `placeholder:"HOST" help:"Listen on this host, such as 0.0.0.0, in place of the one in --operators."`
-	AdminHost  string     `default:"127.0.0.1" help:"The host for /metrics, /status and /debug/pprof, on the third port."`
-	RetainMB   int64      `name:"retain-mb" help:"Prune the log to about this many MiB. By default everything is kept."`
-	Congestion string     `placeholder:"NAME" help:"The TCP congestion controller for peers, such as cubic or bbr."`
-	Outside    []string   `enum:"kill,slow_disk,clock_skew" placeholder:"KIND" help:"Kinds of fault that are played by other means, so that this process leaves its disk or clock alone: kill, slow_disk, clock_skew."`
-	Debug      bool       `help:"Log at the debug level."`
-	Supervised bool       `hidden:"" help:"Read the start from standard input, and stop when that closes."`
+	Scene      sceneFlags   `embed:""`
+	Process    processFlags `embed:""`
+	Data       string       `required:"" placeholder:"DIR" help:"The node's data folder."`
+	RetainMB   int64        `name:"retain-mb" help:"Prune the log to about this many MiB. By default everything is kept."`
+	Memory     int64        `name:"memory-mb" default:"4096" help:"The most memory to use, in MiB."`
+	Congestion string       `placeholder:"NAME" help:"The TCP congestion controller that connections to peers start with, such as cubic or bbr."`
+	Outside    []string     `enum:"kill,slow_disk,clock_skew" placeholder:"KIND" help:"Kinds of fault that are played by other means, so that this process leaves its disk or clock alone: kill, slow_disk, clock_skew."`
 }
 
 func (c *operatorCommand) Run(ctx context.Context) error {
-	if c.Scene.Start.time.IsZero() && !c.Supervised {
-		return errNoStart
-	}
-	tune.Heap()
-	s, err := c.Scene.scene()
+	memory := min(c.Memory<<20, tune.Available())
+	tune.Heap(memory)
+	s, err := c.Process.scene(c.Scene)
 	if err != nil {
 		return err
 	}
-	if c.Index < 0 || c.Index >= len(s.Addresses) {
-		return fmt.Errorf("--index must be from 0 to %d", len(s.Addresses)-1)
+	listen := s.Addresses[c.Process.Index]
+	listen.Host = cmp.Or(c.Process.Listen, listen.Host)
+	return c.Process.run(ctx, s, listen, func(ctx context.Context, config operator.Config) error {
+		config.DataDir, config.RetainBytes, config.Memory, config.Congestion, config.Outside = c.Data, c.RetainMB<<20, memory, c.Congestion, c.Outside
+		return operator.Run(ctx, config)
+	})
+}
+
+// processFlags are those of an operator and of a door.
+type processFlags struct {
+	Index      int    `required:"" help:"Which operator this is, from 0."`
+	Out        string `required:"" placeholder:"DIR" help:"The folder for this process's record, which is served for reading on its record port."`
+	Listen     string `placeholder:"HOST" help:"Listen on this host, such as 0.0.0.0, in place of the one that others are told."`
+	AdminHost  string `default:"127.0.0.1" help:"The host for /metrics, /status and /debug/pprof, on the admin port."`
+	Debug      bool   `help:"Log at the debug level."`
+	Supervised bool   `hidden:"" help:"Read the start from standard input, and stop when that closes."`
+}
+
+func (f processFlags) scene(flags sceneFlags) (*scene.Scene, error) {
+	if flags.Start.time.IsZero() && !f.Supervised {
+		return nil, errNoStart
 	}
+	s, err := flags.scene()
+	if err != nil {
+		return nil, err
+	}
+	if f.Index < 0 || f.Index >= len(s.Addresses) {
+		return nil, fmt.Errorf("--index must be from 0 to %d", len(s.Addresses)-1)
+	}
+	return s, nil
+}
+
+// run serves the process's record for as long as play runs.
+func (f processFlags) run(ctx context.Context, s *scene.Scene, listen scene.Address, play func(context.Context, operator.Config) error) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	if c.Supervised {
+	if f.Supervised {
 		go obey(s, stop)
 	}
-	listen := s.Addresses[c.Index]
-	listen.Host = cmp.Or(c.Listen, listen.Host)
 	var logging slog.HandlerOptions
-	if c.Debug {
+	if f.Debug {
 		logging.Level = slog.LevelDebug
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return serveRecord(ctx, listen.Record(), c.Out) })
+	group.Go(func() error { return serveRecord(ctx, listen.Record(), f.Out) })
 	group.Go(func() error {
-		return operator.Run(ctx, operator.Config{
-			Scene: s, Self: c.Index, Listen: listen, AdminHost: c.AdminHost, DataDir: c.Data, Folder: c.Out,
-			RetainBytes: c.RetainMB << 20, Congestion: c.Congestion, Outside: c.Outside,
-			Logger: slog.New(slog.NewTextHandler(os.Stderr, &logging)),
-		})
+		return play(ctx, operator.Config{Scene: s, Self: f.Index, Listen: listen, AdminHost: f.AdminHost, Folder: f.Out,
+			Logger: slog.New(slog.NewTextHandler(os.Stderr, &logging))})
 	})
 	return group.Wait()
 }
 
+// obey sets the start from standard input, and calls stop when that closes.
 func obey(s *scene.Scene, stop func()) {
 	defer stop()
 	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {

@@ -13,13 +13,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/sim"
+	"tidewater/lab/sim"
 )
 
 type simCommand struct {
 	Seed    uint64 `default:"1" help:"The first seed."`
 	Seeds   uint64 `default:"1" help:"How many seeds to run. One alone also prints all that happens."`
 	Workers int    `help:"How many seeds to run at once. The default is one for each core."`
+	Seams   bool   `help:"Also change the committee, up to three times in each run."`
 }
 
 // simTotals sums up runs.
@@ -38,8 +39,12 @@ type timedSeed struct {
 
 func (c *simCommand) Run(ctx context.Context) error {
 	totals := &simTotals{seen: map[string]int{}}
+	draw := sim.Draw
+	if c.Seams {
+		draw = sim.DrawSeams
+	}
 	if c.Seeds == 1 {
-		scenario := sim.Draw(c.Seed)
+		scenario := draw(c.Seed)
 		fmt.Println(scenario)
 		outcome := sim.Run(scenario, os.Stdout)
 		if totals.add(c.Seed, outcome); outcome.Violation != nil {
@@ -48,10 +53,13 @@ func (c *simCommand) Run(ctx context.Context) error {
 		totals.print()
 		return nil
 	}
-	debug.SetGCPercent(800) // a run's heap is a few megabytes
 	if c.Workers <= 0 {
 		c.Workers = runtime.GOMAXPROCS(0)
 	}
+	// A run's heap is a few megabytes, so collect seldom. But part of what finished runs leave outlives
+	// one collection, and without a limit each goal would be a multiple of the last.
+	debug.SetGCPercent(800)
+	debug.SetMemoryLimit(int64(c.Workers) * 256 << 20)
 	var taken atomic.Uint64
 	var group sync.WaitGroup
 	for range c.Workers {
@@ -61,7 +69,7 @@ func (c *simCommand) Run(ctx context.Context) error {
 				if i >= c.Seeds {
 					return
 				}
-				totals.add(c.Seed+i, sim.Run(sim.Draw(c.Seed+i), nil))
+				totals.add(c.Seed+i, sim.Run(draw(c.Seed+i), nil))
 			}
 		})
 	}

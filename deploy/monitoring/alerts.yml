@@ -7,8 +7,8 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "The node does not answer."
-          description: "Read the end of its log. It stops itself when its disk is full or fails."
+          summary: "The node or door does not answer."
+          description: "Read the end of its log. A node stops itself when its disk is full or fails."
 
       - alert: TidewaterNotInStep
         expr: tidewater_in_step == 0
@@ -23,7 +23,7 @@ groups:
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: "The feed is more than 2 s late here, so new transactions are refused."
+          summary: "The feed is more than 2 s late here, and past 2.5 s new transactions are refused."
           description: "Run tidewater status to see whether it is this node or the network."
 
       - alert: TidewaterTooFewPeers
@@ -50,15 +50,14 @@ groups:
           description: "Look at the valve and at each operator's dissent, then run tidewater audit."
 
       - alert: TidewaterValveOpen
-        expr: max_over_time(tidewater_valve_floor_seconds[30s]) > 0
-        for: 1m
+        expr: increase(tidewater_valve_positions_total[1m]) > 0
         labels: {severity: warn}
         annotations:
-          summary: "The order is ignoring small leads to keep up."
-          description: "Someone may be planting cycles. Run tidewater audit."
+          summary: "The valve was open in the last minute, so lying operators could win close races."
+          description: "Planted cycles or heavy packet loss open it. Run tidewater audit --last 2m --skip-signatures. Act on accounts marked YES and operators marked AT FAULT, never on CANNOT TELL alone."
 
       - alert: TidewaterShedding
-        expr: rate(tidewater_gateway_refusals_total{code="busy"}[1m]) / ignoring (code) rate(tidewater_gateway_transactions_total[1m]) > 0.01 or min_over_time(tidewater_gateway_account_advice[1m]) < 20000
+        expr: rate(tidewater_gateway_refusals_total{code="busy"}[1m]) / ignoring (code) (rate(tidewater_gateway_transactions_total[1m]) + rate(tidewater_door_link_transactions_total[1m]) or rate(tidewater_gateway_transactions_total[1m])) > 0.01 or min_over_time(tidewater_gateway_account_advice[1m]) < 20000
         for: 2m
         labels: {severity: warn}
         annotations:
@@ -133,4 +132,104 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "Part of the feed is missing here, and no peer offers it."
-          description: "The log names the positions. Keep every disk and copy, and bring back any operator that is down."
+          description: "The log names the positions. Keep every disk and copy, and bring back any operator that is down. If the peers pruned them, setting retain accepts that."
+
+      - alert: TidewaterReportsMissing
+        expr: tidewater_missing_reports > 0 and deriv(tidewater_missing_reports[5m]) >= 0
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: "The reports of some blocks are missing here, and are not being fetched."
+          description: "Too few peers answer. Replace no disk until this operator is ready."
+
+      - alert: TidewaterReportsLost
+        expr: tidewater_lost_reports > 0
+        for: 1m
+        labels: {severity: warn}
+        annotations:
+          summary: "No peer offers the reports of some blocks, so they cannot be audited."
+          description: "The log names the blocks. Bring back any operator that is down, and keep its disk."
+
+      - alert: TidewaterHistoryShort
+        expr: tidewater_pruned_by_peers_positions > 0 and tidewater_lost_positions == 0
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: "This operator holds less of the feed than its retain allows, as its peers pruned it first."
+          description: "Make sure that a follower has that part. It ends once this operator's own retention passes it."
+
+      - alert: TidewaterDiskDamaged
+        expr: increase(tidewater_damaged_stretches_total[1d]) > 0
+        labels: {severity: warn}
+        annotations:
+          summary: "The scrub found damaged data within the last day."
+          description: "The node fetches it again, and its log names the file. Check the disk, and replace it if this recurs."
+
+      - alert: TidewaterScrubLate
+        expr: tidewater_scrub_age_seconds > 30 * 86400 or tidewater_scrub_stuck == 1
+        for: 10m
+        labels: {severity: warn}
+        annotations:
+          summary: "Some stored data cannot be read, or has not been checked for 30 days."
+          description: "The log says if the scrub cannot read a file. Otherwise there is more than it can cover: set retain."
+
+      - alert: TidewaterNoDoor
+        expr: tidewater_doors == 0
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: "No client can reach this operator: its own door is off, and no other is live."
+          description: "Read the doors' logs, or /status on their admin ports. They say why they have no link."
+
+      - alert: TidewaterDoorUnlinked
+        expr: tidewater_door_linked == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "This door cannot reach its core, and turns every client away."
+          description: "/status on its admin port says why. Check the core, the network between them, and door_keys."
+
+      - alert: TidewaterDoorLinksChurn
+        expr: increase(tidewater_door_links_ended_total[10m]) > 5
+        labels: {severity: warn}
+        annotations:
+          summary: "Links between doors and the core ended more than 5 times in 10 minutes."
+          description: "Each time that door's clients must move. The log gives the cause."
+
+      - alert: TidewaterDoorFull
+        expr: tidewater_gateway_streams / tidewater_gateway_stream_limit > 0.9
+        for: 2m
+        labels: {severity: warn}
+        annotations:
+          summary: "This door holds over 90% of the streams that it can."
+          description: "Add a door, or raise its memory setting and its limit on open files."
+
+      - alert: TidewaterDoorBehind
+        expr: rate(tidewater_door_shed_total[1m]) / rate(tidewater_gateway_transactions_total[1m]) > 0.01
+        for: 2m
+        labels: {severity: warn}
+        annotations:
+          summary: "This door refuses over 1% of transactions unchecked."
+          description: "If its processors are full, add a door. If not, the core is giving it no credit."
+
+      - alert: TidewaterLateStamps
+        expr: rate(tidewater_late_frames_total[1m]) / (rate(tidewater_frames_total[1m]) + rate(tidewater_door_link_frames_total[1m])) > 0.01
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: "Over 1% of frames reach the lane too late for the time at which they were read."
+          description: "For those frames this operator counts among the f. Look for a door that is overloaded, or far from the core."
+
+      - alert: TidewaterCertificateExpiring
+        expr: tidewater_certificate_expiry_timestamp_seconds - time() < 14 * 86400
+        labels: {severity: warn}
+        annotations:
+          summary: "The certificate that clients see expires within 14 days."
+          description: "Replace the files of tls_cert and tls_key. The node needs no restart."
+
+      - alert: TidewaterCertificateExpired
+        expr: tidewater_certificate_expiry_timestamp_seconds - time() < 86400
+        labels: {severity: page}
+        annotations:
+          summary: "The certificate that clients see has expired, or will within a day."
+          description: "After that no client can connect. If the files are new, the log says why they are not used."

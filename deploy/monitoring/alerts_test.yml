@@ -72,9 +72,13 @@ tests:
   - name: ValveOpen
     interval: 30s
     input_series:
-      - {series: 'tidewater_valve_floor_seconds{instance="ill"}', values: '0.002x20'}
-      - {series: 'tidewater_valve_floor_seconds{instance="well"}', values: '0x20'}
+      # It opens only between two scrapes, just before the tenth minute.
+      - {series: 'tidewater_valve_positions_total{instance="ill"}', values: '0x19 900x10'}
+      - {series: 'tidewater_valve_positions_total{instance="well"}', values: '900x30'}
     promql_expr_test:
+      - expr: ALERTS{alertname="TidewaterValveOpen"}
+        eval_time: 12m
+        exp_samples: []
       - expr: count by (instance) (ALERTS{alertname="TidewaterValveOpen",alertstate="firing"})
         eval_time: 10m
         exp_samples: [{labels: '{instance="ill"}', value: 1}]
@@ -197,4 +201,156 @@ tests:
     promql_expr_test:
       - expr: count by (instance) (ALERTS{alertname="TidewaterHistoryMissing",alertstate="firing"})
         eval_time: 12m
+        exp_samples: [{labels: '{instance="ill"}', value: 1}]
+
+  - name: ReportsMissing
+    interval: 30s
+    input_series:
+      - {series: 'tidewater_missing_reports{instance="ill"}', values: '900x30'}
+      - {series: 'tidewater_missing_reports{instance="well"}', values: '9000-100x30'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidewaterReportsMissing",alertstate="firing"})
+        eval_time: 12m
+        exp_samples: [{labels: '{instance="ill"}', value: 1}]
+
+  - name: ReportsLost
+    interval: 30s
+    input_series:
+      - {series: 'tidewater_lost_reports{instance="ill"}', values: '900x30'}
+      - {series: 'tidewater_lost_reports{instance="well"}', values: '0x30'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidewaterReportsLost",alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{instance="ill"}', value: 1}]
+
+  - name: HistoryShort
+    interval: 30s
+    input_series:
+      - {series: 'tidewater_pruned_by_peers_positions{instance="ill"}', values: '900x30'}
+      - {series: 'tidewater_lost_positions{instance="ill"}', values: '0x30'}
+      - {series: 'tidewater_pruned_by_peers_positions{instance="paged"}', values: '900x30'}
+      - {series: 'tidewater_lost_positions{instance="paged"}', values: '900x30'}
+      - {series: 'tidewater_pruned_by_peers_positions{instance="well"}', values: '0x30'}
+      - {series: 'tidewater_lost_positions{instance="well"}', values: '0x30'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidewaterHistoryShort",alertstate="firing"})
+        eval_time: 12m
+        exp_samples: [{labels: '{instance="ill"}', value: 1}]
+
+  - name: DiskDamaged
+    interval: 30s
+    input_series:
+      - {series: 'tidewater_damaged_stretches_total{instance="ill"}', values: '0x5 1x15'}
+      - {series: 'tidewater_damaged_stretches_total{instance="well"}', values: '3x20'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidewaterDiskDamaged",alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="ill"}', value: 1}]
+
+  - name: ScrubLate
+    interval: 30s
+    input_series:
+      - {series: 'tidewater_scrub_age_seconds{instance="ill"}', values: '2600000+30x30'}
+      - {series: 'tidewater_scrub_age_seconds{instance="well"}', values: '170000+30x30'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidewaterScrubLate",alertstate="firing"})
+        eval_time: 12m
+        exp_samples: [{labels: '{instance="ill"}', value: 1}]
+
+  - name: ScrubLate, as it is stuck
+    interval: 30s
+    input_series:
+      - {series: 'tidewater_scrub_stuck{instance="ill"}', values: '1x30'}
+      - {series: 'tidewater_scrub_stuck{instance="well"}', values: '0x20 1x10'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidewaterScrubLate",alertstate="firing"})
+        eval_time: 12m
+        exp_samples: [{labels: '{instance="ill"}', value: 1}]
+
+  - name: NoDoor
+    interval: 30s
+    input_series:
+      - {series: 'tidewater_doors{instance="ill"}', values: '0x20'}
+      - {series: 'tidewater_doors{instance="well"}', values: '1x20'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidewaterNoDoor",alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="ill"}', value: 1}]
+
+  - name: DoorUnlinked
+    interval: 30s
+    input_series:
+      - {series: 'tidewater_door_linked{instance="ill"}', values: '0x20'}
+      - {series: 'tidewater_door_linked{instance="well"}', values: '1x18 0x1'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidewaterDoorUnlinked",alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="ill"}', value: 1}]
+
+  - name: DoorLinksChurn
+    interval: 30s
+    input_series:
+      - {series: 'tidewater_door_links_ended_total{instance="ill"}', values: '0+1x20'}
+      - {series: 'tidewater_door_links_ended_total{instance="well"}', values: '0x10 3x9'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidewaterDoorLinksChurn",alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="ill"}', value: 1}]
+
+  - name: DoorFull
+    interval: 30s
+    input_series:
+      - {series: 'tidewater_gateway_streams{instance="ill"}', values: '95x20'}
+      - {series: 'tidewater_gateway_streams{instance="well"}', values: '85x20'}
+      - {series: 'tidewater_gateway_stream_limit{instance="ill"}', values: '100x20'}
+      - {series: 'tidewater_gateway_stream_limit{instance="well"}', values: '100x20'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidewaterDoorFull",alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="ill"}', value: 1}]
+
+  - name: DoorBehind
+    interval: 30s
+    input_series:
+      - {series: 'tidewater_door_shed_total{instance="ill"}', values: '0+20x20'}
+      - {series: 'tidewater_door_shed_total{instance="well"}', values: '0+5x20'}
+      - {series: 'tidewater_gateway_transactions_total{instance="ill"}', values: '0+1000x20'}
+      - {series: 'tidewater_gateway_transactions_total{instance="well"}', values: '0+1000x20'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidewaterDoorBehind",alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="ill"}', value: 1}]
+
+  - name: LateStamps
+    interval: 30s
+    input_series:
+      - {series: 'tidewater_late_frames_total{instance="ill"}', values: '0+20x20'}
+      - {series: 'tidewater_late_frames_total{instance="well"}', values: '0+8x20'}
+      - {series: 'tidewater_frames_total{instance="ill"}', values: '0+500x20'}
+      - {series: 'tidewater_frames_total{instance="well"}', values: '0+500x20'}
+      - {series: 'tidewater_door_link_frames_total{instance="ill"}', values: '0+500x20'}
+      - {series: 'tidewater_door_link_frames_total{instance="well"}', values: '0+500x20'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidewaterLateStamps",alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="ill"}', value: 1}]
+
+  - name: CertificateExpiring
+    interval: 30s
+    input_series:
+      - {series: 'tidewater_certificate_expiry_timestamp_seconds{instance="ill"}', values: '1200000+0x20'}
+      - {series: 'tidewater_certificate_expiry_timestamp_seconds{instance="well"}', values: '1300000+0x20'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidewaterCertificateExpiring",alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="ill"}', value: 1}]
+
+  - name: CertificateExpired
+    interval: 30s
+    input_series:
+      - {series: 'tidewater_certificate_expiry_timestamp_seconds{instance="ill"}', values: '80000+0x20'}
+      - {series: 'tidewater_certificate_expiry_timestamp_seconds{instance="well"}', values: '90000+0x20'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidewaterCertificateExpired",alertstate="firing"})
+        eval_time: 10m
         exp_samples: [{labels: '{instance="ill"}', value: 1}]

@@ -29,27 +29,32 @@ type book struct {
 	// Each side is sorted best first.
 	Bids []order `json:"bids"`
 	Asks []order `json:"asks"`
+	// Spent has the nonces that can place no more orders.
+	Spent spent `json:"spent,omitempty"`
 }
 
 // apply executes one transaction, and writes a line to events for each effect.
 // The network orders any bytes, so a payload that makes no sense is an event,
 // never an error.
-func (b *book) apply(position uint64, tx protocol.Tx, events io.Writer) {
+func (b *book) apply(entry protocol.Entry, tx protocol.Tx, events io.Writer) {
 	say := func(format string, arguments ...any) {
-		fmt.Fprintf(events, "%d %s\n", position, fmt.Sprintf(format, arguments...))
+		fmt.Fprintf(events, "%d %s\n", entry.Position, fmt.Sprintf(format, arguments...))
 	}
 	o := order{Account: tx.Account(), Nonce: tx.Nonce()}
 	switch words := strings.Fields(string(tx.Payload())); {
 	case len(words) == 2 && words[0] == "cancel" && parse(words[1], &o.Nonce):
-		if side, i := b.find(o); i >= 0 {
-			*side = slices.Delete(*side, i, i+1)
-			say("cancelled %v", o)
-		} else {
-			say("nothing to cancel at %v", o)
-		}
+		b.cancel(o, say) // however late it comes, its sender still wants it
 	case len(words) == 4 && (words[0] == "buy" || words[0] == "sell") && words[2] == "at" &&
 		parse(words[1], &o.Quantity) && parse(words[3], &o.Price) && o.Quantity > 0:
-		b.place(o, words[0], say)
+		// What an operator reported in time is ordered however long an outage lasts, so a
+		// position does not show that an order is fresh. Its nonce stays free for a replacement.
+		if entry.Time > entry.ID.Expiry() {
+			say("ignored %v: it has expired", o)
+		} else if err := b.Spent.add(o.Account, o.Nonce); err != nil {
+			say("ignored %v: %v", o, err)
+		} else {
+			b.place(o, words[0], say)
+		}
 	default:
 		say("ignored %v: not an order", o)
 	}
@@ -71,12 +76,19 @@ func (b *book) find(o order) (*[]order, int) {
 	return &b.Asks, slices.IndexFunc(b.Asks, same)
 }
 
-func (b *book) place(o order, verb string, say func(string, ...any)) {
-	// The network lets two payloads share a nonce. Here the first one stands.
-	if _, i := b.find(o); i >= 0 {
-		say("ignored %v: that nonce is in use", o)
-		return
+// cancel spends the nonce of an order that has not come, since a cancel can overtake it.
+func (b *book) cancel(o order, say func(string, ...any)) {
+	if side, i := b.find(o); i >= 0 {
+		*side = slices.Delete(*side, i, i+1)
+		say("cancelled %v", o)
+	} else if b.Spent.add(o.Account, o.Nonce) == nil {
+		say("cancelled %v in advance", o)
+	} else {
+		say("nothing to cancel at %v", o)
 	}
+}
+
+func (b *book) place(o order, verb string, say func(string, ...any)) {
 	own, other, beats := &b.Bids, &b.Asks, func(price uint64) bool { return o.Price > price }
 	if verb == "sell" {
 		own, other, beats = other, own, func(price uint64) bool { return o.Price < price }

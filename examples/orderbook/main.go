@@ -58,7 +58,7 @@ func run(ctx context.Context, genesisPath, dir string, relays []string) error {
 	return network.Follow(ctx, store.Next, func(page *protocol.Proven) error {
 		var events bytes.Buffer
 		for i, entry := range page.Entries {
-			store.Book.apply(entry.Position, page.Txs[i], &events)
+			store.Book.apply(entry, page.Txs[i], &events)
 		}
 		store.Next = page.End()
 		if err := store.commit(events.Bytes()); err != nil {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,33 +11,27 @@ import (
 	"tidewater/protocol"
 )
 
-func TestBook(t *testing.T) {
-	maker, taker := protocol.KeyFromSeed([32]byte{1}), protocol.KeyFromSeed([32]byte{2})
+var maker, taker = protocol.KeyFromSeed([32]byte{1}), protocol.KeyFromSeed([32]byte{2})
+
+// step is a transaction and its events, which | separates. It expires at one second.
+type step struct {
+	key           *protocol.PrivateKey
+	nonce         uint64
+	payload, want string
+}
+
+// play executes steps at an agreed time.
+func play(t *testing.T, b *book, now protocol.Stamp, steps ...step) {
+	t.Helper()
 	names := strings.NewReplacer(maker.Public().String()[:8], "maker", taker.Public().String()[:8], "taker")
-	var b book
-	for position, step := range []struct {
-		key           *protocol.PrivateKey
-		nonce         uint64
-		payload, want string
-	}{
-		{maker, 1, "sell 10 at 101", "resting maker/1: sell 10 at 101"},
-		{maker, 2, "sell 5 at 100", "resting maker/2: sell 5 at 100"},
-		{maker, 3, "sell 5 at 100", "resting maker/3: sell 5 at 100"},
-		{maker, 3, "sell 1 at 1", "ignored maker/3: that nonce is in use"},
-		{taker, 1, "cancel 2", "nothing to cancel at taker/2"},
-		{taker, 2, "buy 7 at 101", "trade 5 at 100: taker/2 takes from maker/2|trade 2 at 100: taker/2 takes from maker/3"},
-		{maker, 4, "cancel 1", "cancelled maker/1"},
-		{taker, 3, "buy 10 at 101", "trade 3 at 100: taker/3 takes from maker/3|resting taker/3: buy 7 at 101"},
-		{maker, 5, "cancel 3", "nothing to cancel at maker/3"},
-		{maker, 6, "sell 1 at 90", "trade 1 at 101: maker/6 takes from taker/3"},
-		{maker, 7, "sell -1 at 90", "ignored maker/7: not an order"},
-	} {
+	for position, step := range steps {
 		tx, err := protocol.SignTx(protocol.Hash{}, step.key, step.nonce, protocol.Second, []byte(step.payload))
 		if err != nil {
 			t.Fatal(err)
 		}
 		var events strings.Builder
-		b.apply(uint64(position), tx, &events)
+		id, _ := tx.Names(protocol.Hash{})
+		b.apply(protocol.Entry{Position: uint64(position), Time: now, ID: id}, tx, &events)
 		want := ""
 		for line := range strings.SplitSeq(step.want, "|") {
 			want += fmt.Sprintln(position, line)
@@ -44,6 +39,96 @@ func TestBook(t *testing.T) {
 		if got := names.Replace(events.String()); got != want {
 			t.Errorf("%s: got %q, want %q", step.payload, got, want)
 		}
+	}
+}
+
+func TestBook(t *testing.T) {
+	play(t, new(book), 0, []step{
+		{maker, 1, "sell 10 at 101", "resting maker/1: sell 10 at 101"},
+		{maker, 2, "sell 5 at 100", "resting maker/2: sell 5 at 100"},
+		{maker, 3, "sell 5 at 100", "resting maker/3: sell 5 at 100"},
+		{maker, 3, "sell 1 at 1", "ignored maker/3: that nonce is spent"},
+		{taker, 9, "cancel 1", "cancelled taker/1 in advance"},
+		{taker, 2, "buy 7 at 101", "trade 5 at 100: taker/2 takes from maker/2|trade 2 at 100: taker/2 takes from maker/3"},
+		{maker, 4, "cancel 1", "cancelled maker/1"},
+		{taker, 3, "buy 10 at 101", "trade 3 at 100: taker/3 takes from maker/3|resting taker/3: buy 7 at 101"},
+		{maker, 5, "cancel 3", "nothing to cancel at maker/3"},
+		{maker, 6, "sell 1 at 90", "trade 1 at 101: maker/6 takes from taker/3"},
+		{maker, 7, "sell -1 at 90", "ignored maker/7: not an order"},
+	}...)
+}
+
+func TestANonceFillsOnce(t *testing.T) {
+	play(t, new(book), 0, []step{
+		{maker, 1, "sell 10 at 101", "resting maker/1: sell 10 at 101"},
+		{taker, 1, "buy 5 at 101", "trade 5 at 101: taker/1 takes from maker/1"},
+		{taker, 1, "buy 5 at 102", "ignored taker/1: that nonce is spent"},
+		{maker, 2, "cancel 1", "cancelled maker/1"},
+		{maker, 1, "sell 10 at 101", "ignored maker/1: that nonce is spent"},
+	}...)
+}
+
+func TestACancelThatOvertakesItsOrderHolds(t *testing.T) {
+	play(t, new(book), 0, []step{
+		{maker, 2, "cancel 1", "cancelled maker/1 in advance"},
+		{maker, 1, "sell 10 at 101", "ignored maker/1: that nonce is spent"},
+		{taker, 1, "buy 10 at 101", "resting taker/1: buy 10 at 101"},
+	}...)
+}
+
+func TestAnOrderThatIsOrderedAfterItsExpiryIsNotExecuted(t *testing.T) {
+	var b book
+	play(t, &b, protocol.Second, step{taker, 1, "buy 10 at 101", "resting taker/1: buy 10 at 101"})
+	play(t, &b, protocol.Second+1, step{maker, 1, "sell 1 at 101", "ignored maker/1: it has expired"})
+	play(t, &b, 0, step{maker, 1, "sell 2 at 101", "trade 2 at 101: maker/1 takes from taker/1"})
+	play(t, &b, protocol.Second+1, step{taker, 2, "cancel 1", "cancelled taker/1"})
+}
+
+func TestSpentNoncesAreBoundedAndNeverFreed(t *testing.T) {
+	var s spent
+	random, taken := rand.New(rand.NewPCG(1, 1)), map[uint64]bool{}
+	for i := range uint64(20 * nonceWindow) {
+		// The first nonce is new and within the window. The second may be anything.
+		fresh, stray := 2*(i^15), 2*random.Uint64N(i+1)+1
+		for _, nonce := range []uint64{fresh, stray, fresh} {
+			err := s.add(maker.Public(), nonce)
+			if err == nil && taken[nonce] || err != nil && nonce == fresh && !taken[nonce] {
+				t.Fatalf("nonce %d, taken %v: %v", nonce, taken[nonce], err)
+			}
+			taken[nonce] = taken[nonce] || err == nil
+		}
+	}
+	for i := range maxAccounts {
+		if err := s.add(protocol.PublicKey{byte(i), byte(i >> 8)}, 1); (err == nil) != (i < maxAccounts-1) {
+			t.Fatalf("account %d: %v", i, err)
+		}
+	}
+	if len(s) != maxAccounts || len(s[maker.Public()]) != nonceWindow || s.add(maker.Public(), 1<<20) != nil {
+		t.Errorf("%d accounts, of which the maker has %d nonces", len(s), len(s[maker.Public()]))
+	}
+}
+
+func TestSpentNoncesOutliveARestartAndAnUpgrade(t *testing.T) {
+	dir := t.TempDir()
+	old := fmt.Sprintf(`{"version":1,"network":"%s","next":1,"logged":0,"book":{"bids":null,"asks":[{"account":"%s","nonce":1,"quantity":1,"price":9}]}}`,
+		protocol.Hash{1}, maker.Public())
+	if err := os.WriteFile(filepath.Join(dir, "state.json"), []byte(old), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	for _, step := range []step{
+		{taker, 1, "buy 1 at 9", "trade 1 at 9: taker/1 takes from maker/1"},
+		{taker, 1, "buy 1 at 9", "ignored taker/1: that nonce is spent"},
+		{maker, 1, "sell 1 at 9", "ignored maker/1: that nonce is spent"},
+	} {
+		s, err := openStore(dir, protocol.Hash{1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		play(t, &s.Book, 0, step)
+		if err := s.commit(nil); err != nil {
+			t.Fatal(err)
+		}
+		s.close()
 	}
 }
 

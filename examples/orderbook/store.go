@@ -6,13 +6,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/gofrs/flock"
 
 	"tidewater/protocol"
 )
 
-const stateVersion = 1
+const stateVersion = 2
 
 // state is saved as one file, so the cursor can never be ahead of the book or
 // behind it.
@@ -55,6 +56,12 @@ func openStore(dir string, network protocol.Hash) (_ *store, err error) {
 	}
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("the state in %s: %w", dir, err)
+	}
+	if s.Version == 1 { // which knew no nonces but those of its resting orders
+		for _, o := range slices.Concat(s.Book.Bids, s.Book.Asks) {
+			_ = s.Book.Spent.add(o.Account, o.Nonce) // a nonce that it refuses now, it always will
+		}
+		s.Version = stateVersion
 	}
 	if s.Version != stateVersion || s.Network != network {
 		return nil, fmt.Errorf("%s belongs to another network or version", dir)

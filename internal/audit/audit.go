@@ -18,12 +18,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewater/internal/consensus"
-	"tidewater/internal/history"
-	"tidewater/internal/ledger"
-	"tidewater/internal/order"
-	"tidewater/internal/pool"
-	"tidewater/internal/sigcheck"
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/ledger"
+	"tidewater/internal/core/order"
+	"tidewater/internal/core/pool"
+	"tidewater/internal/store/history"
 	"tidewater/protocol"
 )
 
@@ -98,7 +97,7 @@ type auditor struct {
 	feed      *cursor
 	orderer   *ledger.Orderer
 	sealer    *ledger.Sealer
-	checker   *sigcheck.Checker
+	checker   *pool.Checker
 	conduct   *conduct
 	explainer *explainer
 }
@@ -107,8 +106,7 @@ type auditor struct {
 func Run(ctx context.Context, options Options) (*Report, error) {
 	g := options.Genesis
 	a := &auditor{Options: options, ctx: ctx, conduct: newConduct(g), explainer: newExplainer(g, options.Explain)}
-	a.checker = sigcheck.New(sigcheck.Config{Genesis: g, Workers: options.Workers})
-	defer a.checker.Close()
+	a.checker = pool.NewChecker(g, options.Workers)
 	defer func() {
 		a.feed.close()
 		_ = a.checking.Wait()
@@ -123,6 +121,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		return nil, err
 	}
 	a.report.Operators = a.conduct.finish(a.orderer)
+	a.report.Cycles = a.conduct.inquiry.finish()
 	var err error
 	if a.report.Explanation, err = a.explainer.finish(); err != nil {
 		return nil, err
@@ -179,7 +178,7 @@ func (a *auditor) take(b history.Block) error {
 			return err
 		}
 	}
-	if err := checkChain(a.Genesis, a.last, b); err != nil {
+	if err := b.CheckChain(a.Genesis, a.last); err != nil {
 		return err
 	}
 	a.last = b.Block
@@ -208,7 +207,7 @@ func (a *auditor) startAt(b history.Block) error {
 	if err != nil {
 		return err
 	}
-	if err := checkEvidence(a.Genesis, b); err != nil {
+	if err := b.CheckEvidence(a.Genesis); err != nil {
 		return err
 	}
 	if c.Block.Hash() != b.Block.Hash() || b.Certificate != nil && c.Result() != b.Certificate.Result {
@@ -218,6 +217,7 @@ func (a *auditor) startAt(b history.Block) error {
 		return fmt.Errorf("%w: their first checkpoint is at block %d", ErrOutOfRange, c.Block.Height)
 	}
 	a.report.StartUncertified = b.Certificate == nil
+	a.conduct.noteHolders(b.Block)
 	a.conduct.noteForks(b.Forks)
 	return a.start(c)
 }
@@ -262,11 +262,17 @@ func (a *auditor) replay(b history.Block, size uint64) error {
 	if b.Certificate != nil && sealed.Result != b.Certificate.Result {
 		return a.mismatch(sealed.Result, b.Certificate.Result)
 	}
+	origins, unplaced := make([]origin, len(sealed.Txs)), len(ordered.Txs)-len(sealed.Txs)
+	for i, tx := range sealed.Txs {
+		origins[i] = origin{tx.Body.Account(), len(tx.Body)}
+	}
 	a.note(func() {
+		a.conduct.noteHolders(b.Block)
 		a.conduct.noteForks(b.Forks)
 		a.conduct.noteReports(b.Segments, ordered.Skipped)
 		a.explainer.note(a.conduct, sealed)
-		a.conduct.noteOutput(sealed)
+		a.conduct.inquiry.noteUnplaced(unplaced)
+		a.conduct.noteOutput(sealed, origins)
 	})
 	if c := sealed.Checkpoint; c != nil {
 		a.orderer.Forget(c)
@@ -302,7 +308,7 @@ func (a *auditor) judge(txs []*pool.Tx, size uint64) error {
 			continue
 		}
 		a.feed.next++
-		tx.ID = entry.ID
+		tx.ID, tx.Body = entry.ID, body
 		if tx.Check.Settle(pool.Valid); !a.SkipSignatures {
 			a.unchecked = append(a.unchecked, &pool.Tx{Ref: tx.Ref, ID: tx.ID, Body: body})
 		}

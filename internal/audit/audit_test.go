@@ -10,9 +10,9 @@ import (
 
 	"go.uber.org/goleak"
 
-	"tidewater/internal/lane"
-	"tidewater/internal/ledger"
-	"tidewater/internal/pool"
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/ledger"
+	"tidewater/internal/core/pool"
 	"tidewater/protocol"
 )
 

@@ -4,9 +4,9 @@ import (
 	"maps"
 	"slices"
 
-	"tidewater/internal/lane"
-	"tidewater/internal/ledger"
-	"tidewater/internal/order"
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/ledger"
+	"tidewater/internal/core/order"
 	"tidewater/protocol"
 )
 
@@ -55,21 +55,37 @@ type sighting struct {
 	partial bool             // it was pending at the start, so some stamps are unknown
 	placed  bool
 	time    protocol.Stamp // the watermark when it was placed
+
+	// These are set once it is placed.
+	origin
+	id              protocol.ID
+	position, batch uint64
+	median          protocol.Stamp
+	shape           shape
+}
+
+// origin is what the inquiry needs of a transaction's body.
+type origin struct {
+	account protocol.PublicKey
+	size    int
 }
 
 // conduct gathers the operators' stamps, and judges them once a grace has passed.
 type conduct struct {
 	genesis   *protocol.Genesis
+	committee *protocol.Genesis // of the last block
 	operators []Conduct
+	leavers   []Conduct
 	frontiers []protocol.Stamp
 	sightings map[protocol.Ref]*sighting
 	placed    []*sighting // in order of position, not yet judged
 	previous  *sighting
 	sorted    []protocol.Stamp
+	inquiry   *inquiry
 }
 
 func newConduct(g *protocol.Genesis) *conduct {
-	c := &conduct{genesis: g, frontiers: make([]protocol.Stamp, g.N()), sightings: map[protocol.Ref]*sighting{}}
+	c := &conduct{genesis: g, frontiers: make([]protocol.Stamp, g.N()), sightings: map[protocol.Ref]*sighting{}, inquiry: newInquiry(g)}
 	for i, operator := range g.Operators {
 		c.operators = append(c.operators, Conduct{Operator: i, Name: operator.Name})
 	}
@@ -89,7 +105,7 @@ func (c *conduct) markPartial(ref protocol.Ref) { c.sighting(ref).partial = true
 
 func (c *conduct) noteForks(forks []*lane.Fork) {
 	for _, fork := range forks {
-		if o := &c.operators[fork.Low.Lane]; !slices.Contains(o.Forks, fork.Low.Height) {
+		if o := c.holder(fork.Low.Lane, lane.TermOf(fork.Low.Height)); o != nil && !slices.Contains(o.Forks, fork.Low.Height) {
 			o.Forks = append(o.Forks, fork.Low.Height)
 		}
 	}
@@ -104,6 +120,7 @@ func (c *conduct) noteReports(lanes [][]*lane.Segment, skipped []ledger.Skip) {
 	for i, segments := range lanes {
 		for _, segment := range segments {
 			c.frontiers[i] = max(c.frontiers[i], segment.Frontier)
+			c.inquiry.headers.note(i, segment)
 			for _, entry := range segment.Entries {
 				for j, tx := range entry.Run.Txs {
 					if skip := (ledger.Skip{Lane: i, Tx: tx}); len(skipped) > 0 && skips[skip] > 0 {
@@ -117,10 +134,11 @@ func (c *conduct) noteReports(lanes [][]*lane.Segment, skipped []ledger.Skip) {
 	}
 }
 
-func (c *conduct) noteOutput(sealed *ledger.Sealed) {
-	for _, entry := range sealed.Entries {
+func (c *conduct) noteOutput(sealed *ledger.Sealed, origins []origin) {
+	for i, entry := range sealed.Entries {
 		s := c.sighting(entry.Ref)
 		s.placed, s.time = true, entry.Time
+		s.origin, s.id, s.position, s.batch = origins[i], entry.ID, entry.Position, entry.Batch
 		c.placed = append(c.placed, s)
 	}
 	for len(c.placed) > 0 && c.placed[0].time+grace < sealed.Result.Time {
@@ -152,6 +170,8 @@ func (c *conduct) judge(s *sighting, graceOver bool) {
 	}
 	c.sorted = append(c.sorted[:0], s.stamps...)
 	median := key(c.sorted)
+	s.median = median
+	c.inquiry.note(s)
 	for i, at := range s.stamps {
 		switch o := &c.operators[i]; {
 		case at != order.Missing:
@@ -214,5 +234,5 @@ func (c *conduct) finish(orderer *ledger.Orderer) []Conduct {
 	for i := range c.operators {
 		c.operators[i].Lonely = orderer.Lonely(i)
 	}
-	return c.operators
+	return append(c.operators, c.leavers...)
 }

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"slices"
 
-	"tidewater/internal/ledger"
-	"tidewater/internal/order"
+	"tidewater/internal/core/ledger"
+	"tidewater/internal/core/order"
 	"tidewater/protocol"
 )
 
@@ -125,6 +125,7 @@ func (e *explainer) note(c *conduct, sealed *ledger.Sealed) {
 			continue
 		case e.placed == 0:
 			e.refs[0], e.refs[1] = e.refs[i], e.refs[1-i]
+			e.genesis = c.committee // whose names the views have
 			e.First, e.Height, e.Floor = entry, sealed.Result.Height, milliseconds(sealed.Result.Floor)
 			for j, ref := range e.refs {
 				e.counted[j] = slices.Clone(c.sighting(ref).stamps)

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"tidewater/internal/history"
-	"tidewater/internal/ledger"
+	"tidewater/internal/core/ledger"
+	"tidewater/internal/store/history"
 	"tidewater/protocol"
 )
 
@@ -28,7 +28,9 @@ type Report struct {
 	// through a descendant, so what was pending there rests on the source's word.
 	StartUncertified bool `json:"start_uncertified,omitempty"`
 
+	// Operators has a row for each seat, and then one for each operator that left meanwhile.
 	Operators   []Conduct    `json:"operators"`
+	Cycles      Cycles       `json:"cycles"`
 	Explanation *Explanation `json:"explanation,omitempty"`
 }
 
@@ -45,7 +47,7 @@ func (r *Report) count(b history.Block, ordered *ledger.Ordered, sealed *ledger.
 }
 
 // Print writes the report for people: the explanation if it has one, and else
-// the operators' conduct.
+// the operators' conduct and who made cycles.
 func (r *Report) Print(w io.Writer) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "Blocks %d to %d match their %d certificates: %d positions recomputed, from position %d.\n",
@@ -70,6 +72,10 @@ func (r *Report) Print(w io.Writer) error {
 			o.Name, o.Listed, o.Omitted, o.Absent, 100*float64(o.Dissents)/pairs, 100*float64(o.Minority)/pairs,
 			o.MeanDissent, o.MaxDissent, o.Earliest, o.Latest, o.Lonely, forks)
 	}
+	if r.ValveBlocks > 0 && r.Cycles.OnCycles == 0 {
+		fmt.Fprintln(table, "\nThe audit cannot tell who opened the valve: its sample of the reports holds no cycle.")
+	}
+	r.Cycles.print(table)
 	return table.Flush()
 }
 
@@ -88,7 +94,7 @@ func (e *Explanation) print(w io.Writer) {
 	fmt.Fprintf(w, "When block %d placed A, %d of %d operators had reported A ahead of B, and %d had B ahead of A.\n%s\n",
 		e.Height, e.ForFirst, len(e.Views), e.ForSecond, reasons[e.Reason])
 	if e.Floor > 0 {
-		fmt.Fprintf(w, "The valve's floor was %.3f ms of lead for each dissenter.\n", e.Floor)
+		fmt.Fprintf(w, "The valve's floor was %.3f ms of lead against one dissenter.\n", e.Floor)
 	}
 	fmt.Fprintln(w, "\nOPERATOR\tSAW A (UTC)\tSAW B (UTC)\tA'S LEAD (ms)")
 	for _, v := range e.Views {
@@ -120,7 +126,7 @@ func (e *Explanation) printCycle(w io.Writer, c Cycle) {
 	if c.Overdue {
 		kind = "chain, past its deadline,"
 	}
-	fmt.Fprintf(w, "\nA %s of %d was broken at %s, whose blocker had the least lead for each dissenter:\n",
+	fmt.Fprintf(w, "\nA %s of %d was broken at %s, whose blocker had the least lead for the weight of its dissenters:\n",
 		kind, len(c.Links), name(c.Links[c.Forced].Ref))
 	for _, link := range c.Links {
 		strength := "which had reached most operators before it reached f+1"

@@ -8,13 +8,13 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater/internal/consensus"
-	"tidewater/internal/disk"
-	"tidewater/internal/history"
-	"tidewater/internal/lane"
-	"tidewater/internal/ledger"
-	"tidewater/internal/pool"
-	"tidewater/internal/wal"
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/ledger"
+	"tidewater/internal/core/pool"
+	"tidewater/internal/store/disk"
+	"tidewater/internal/store/history"
+	"tidewater/internal/store/wal"
 	"tidewater/protocol"
 )
 

@@ -13,7 +13,7 @@ import (
 
 	"tidewater/client"
 	"tidewater/internal/audit"
-	"tidewater/internal/ledger"
+	"tidewater/internal/core/ledger"
 	"tidewater/protocol"
 )
 
@@ -79,6 +79,7 @@ func (c *auditCommand) Run(ctx context.Context, out *console) error {
 	r := &auditRun{auditCommand: c, session: session, console: out, shown: time.Now(), options: audit.Options{
 		Genesis: g, Feed: session.Follow, Workers: runtime.GOMAXPROCS(0), SkipSignatures: c.SkipSignatures,
 	}}
+	r.learn(ctx)
 	var report *audit.Report
 	if c.Explain {
 		report, err = r.explain(ctx)
@@ -96,7 +97,7 @@ func (c *auditCommand) Run(ctx context.Context, out *console) error {
 
 // blocks estimates how many blocks a length of time holds.
 func (r *auditRun) blocks(span protocol.Stamp) uint64 {
-	return uint64(span/r.options.Genesis.Params.Tick) + 1
+	return uint64(span/r.options.Genesis.Latest().Params.Tick) + 1
 }
 
 func (r *auditRun) auditRange(ctx context.Context) (*audit.Report, error) {
@@ -109,7 +110,7 @@ func (r *auditRun) auditRange(ctx context.Context) (*audit.Report, error) {
 		span := protocol.SpanOf(r.Last)
 		from, r.options.FromTime = head.Height-min(head.Height, r.blocks(span)), max(head.Time-span, 1)
 	}
-	if r.Reports == "" && r.Last == 0 {
+	if !r.saved() && r.Last == 0 {
 		r.options.FromHeight = max(from, 1) // an operator with a new disk starts later
 	}
 	report, err := r.auditFrom(ctx, from, to)
@@ -117,9 +118,8 @@ func (r *auditRun) auditRange(ctx context.Context) (*audit.Report, error) {
 		return nil, fmt.Errorf("no operator has the start of the range, so start later with --from or --last; %w", err)
 	}
 	if err == nil && !r.saved() {
-		first, last := report.FirstHeight, report.FirstHeight+report.Blocks-1
-		if from == 0 && first > 1 || last+r.blocks(protocol.Second) < to {
-			fmt.Fprintf(r.console.err, "warning: the source gave only blocks %d to %d\n", first, last)
+		if last := report.FirstHeight + report.Blocks - 1; last+r.blocks(protocol.Second) < min(to, head.Height) {
+			return nil, fmt.Errorf("the source gave only blocks %d to %d", report.FirstHeight, last)
 		}
 	}
 	return report, err

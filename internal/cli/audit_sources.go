@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"tidewater/client"
+	"tidewater/protocol"
 )
 
 var errGap = errors.New("no operator has the reports")
@@ -31,6 +32,9 @@ type rotation struct {
 
 func (t *rotation) resume(ctx context.Context, height uint64, cause error) (io.Reader, error) {
 	t.close()
+	if errors.Is(cause, protocol.ErrUnknownCommittee) {
+		t.run.learn(ctx)
+	}
 	if height != t.height {
 		t.height, t.asked = height, 0
 	}
@@ -52,6 +56,9 @@ func (t *rotation) close() {
 	}
 }
 
+// learn fetches the committees. If one is missed, the first block that needs it says so.
+func (r *auditRun) learn(ctx context.Context) { _ = r.session.LearnCommittees(ctx) }
+
 func (r *auditRun) sources() (urls []string) {
 	if r.Reports != "" {
 		return []string{r.Reports}
@@ -63,9 +70,12 @@ func (r *auditRun) sources() (urls []string) {
 		return node.RoundTrip
 	}
 	nodes := r.session.Status()
+	for i, via := range r.Via {
+		nodes[i].Door = via // with its password
+	}
 	slices.SortStableFunc(nodes, func(a, b client.NodeStatus) int { return cmp.Compare(distance(a), distance(b)) })
 	for _, node := range nodes {
-		urls = append(urls, node.URL)
+		urls = append(urls, node.Door)
 	}
 	return urls
 }
@@ -78,18 +88,19 @@ func (r *auditRun) open(ctx context.Context, source string, from, to uint64) (io
 	download := &download{cancel: cancel, timer: time.AfterFunc(reportsPatience, func() {
 		cancel(fmt.Errorf("no reports came for %v", reportsPatience))
 	})}
-	url := fmt.Sprintf("%s/v1/reports?from=%d&to=%d", strings.TrimSuffix(source, "/"), from, to)
+	// The audit finds any hole by itself, and can use what comes before it.
+	url := fmt.Sprintf("%s/v1/reports?from=%d&to=%d&partial=1", strings.TrimSuffix(source, "/"), from, to)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return nil, errors.Join(err, download.Close())
+	if err != nil { // which may quote a part of a password
+		return nil, errors.Join(errors.New("it is not a valid URL"), download.Close())
 	}
 	response, err := (&http.Client{CheckRedirect: refuseRedirect}).Do(request) //nolint:bodyclose // download.Close ends the request.
 	if err != nil {
 		return nil, errors.Join(err, download.Close())
 	}
 	if download.body = response.Body; response.StatusCode != http.StatusOK {
-		text, _ := io.ReadAll(io.LimitReader(download, 256))
-		return nil, errors.Join(fmt.Errorf("%s: %q", response.Status, text), download.Close())
+		response.Body = io.NopCloser(download)
+		return nil, errors.Join(refusal(response), download.Close())
 	}
 	return download, nil
 }

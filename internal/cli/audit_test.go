@@ -6,10 +6,13 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,7 +34,7 @@ func startOperators(t *testing.T) *protocol.Genesis {
 	t.Cleanup(func() { stop(); running.Wait() })
 	for i := range 5 {
 		running.Go(func() {
-			Run(ctx, []string{"start", "--config", filepath.Join(network.Dir(i), defaultConfig)}, nil, io.Discard, io.Discard)
+			Run(ctx, []string{"start", "--config", filepath.Join(network.Dir(i), "tidewater.toml")}, nil, io.Discard, io.Discard)
 		})
 	}
 	g, err := config.ReadGenesis("genesis.json")
@@ -100,6 +103,42 @@ func TestAuditOfARunningNetwork(t *testing.T) {
 	} {
 		if status, output := runCommand(t, strings.Fields("audit "+c.line)...); status != c.status || !strings.Contains(output, c.says) {
 			t.Errorf("audit %s: want status %d and %q, got %d and:\n%s", c.line, c.status, c.says, status, output)
+		}
+	}
+}
+
+// Whichever source is asked first breaks off halfway, and has nothing when it is asked again.
+func TestAnAuditGoesOnAtAnotherSource(t *testing.T) {
+	g := startOperators(t)
+	submitWhenUp(t)
+	submitWhenUp(t)
+	var broken atomic.Int32 // one more than its number
+	line := []string{"audit"}
+	for i := range int32(2) {
+		operator, err := url.Parse(g.Operators[i].ClientURL)
+		if err != nil {
+			t.Fatal(err)
+		}
+		proxy := httputil.NewSingleHostReverseProxy(operator)
+		source := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch reports := r.URL.Path == "/v1/reports"; {
+			case reports && broken.CompareAndSwap(0, i+1):
+				whole := httptest.NewRecorder()
+				proxy.ServeHTTP(whole, r)
+				_, _ = w.Write(whole.Body.Next(whole.Body.Len() / 2))
+			case reports && broken.Load() == i+1:
+				http.NotFound(w, r)
+			default:
+				proxy.ServeHTTP(w, r)
+			}
+		}))
+		defer source.Close()
+		line = append(line, "--via", source.URL)
+	}
+	status, output := runCommand(t, line...)
+	for _, says := range []string{"going on from block", "Blocks 1 to", "from position 0"} {
+		if status != 0 || !strings.Contains(output, says) {
+			t.Fatalf("want status 0 and %q, got %d and:\n%s", says, status, output)
 		}
 	}
 }

@@ -17,7 +17,7 @@ type keygenCommand struct {
 }
 
 func (*keygenCommand) Help() string {
-	return examples("tidewater keygen operator.key", "tidewater keygen account.key")
+	return examples("tidewater keygen operator.key", "tidewater keygen door.key >> doors.txt", "tidewater keygen account.key")
 }
 
 func (c *keygenCommand) Run(out *console) error {
@@ -53,9 +53,7 @@ func (c *cardCommand) Run(out *console) error {
 	if err != nil {
 		return err
 	}
-	if risk := config.Exposure(c.ClientURL); risk != "" {
-		fmt.Fprintf(out.err, "Warning: %s.\n", risk)
-	}
+	out.warn(config.Exposure(c.ClientURL))
 	return out.printJSON(card)
 }
 
@@ -98,12 +96,9 @@ func (c *assembleCommand) Validate() error {
 }
 
 func (c *assembleCommand) Run(out *console) error {
-	cards := make([]config.Card, len(c.Cards))
-	for i, path := range c.Cards {
-		var err error
-		if cards[i], err = config.ReadCard(path); err != nil {
-			return err
-		}
+	cards, err := readCards(c.Cards)
+	if err != nil {
+		return err
 	}
 	g, err := config.Assemble(cards, c.Leaders, protocol.Params{
 		Tick:       protocol.SpanOf(c.Tick),
@@ -119,7 +114,19 @@ func (c *assembleCommand) Run(out *console) error {
 		return err
 	}
 	fmt.Fprintf(out.err, "Wrote %s. Compare its genesis hash with every other operator.\n", c.Out)
+	warnOf(out, g)
 	return describe(out.out, g)
+}
+
+func readCards(paths []string) (cards []config.Card, _ error) {
+	for _, path := range paths {
+		card, err := config.ReadCard(path)
+		if err != nil {
+			return nil, err
+		}
+		cards = append(cards, card)
+	}
+	return cards, nil
 }
 
 type showCommand struct {
@@ -139,14 +146,25 @@ func (c *showCommand) Run(out *console) error {
 		if err != nil {
 			return err
 		}
-		if number, ok := g.Index(card.Key); !ok || g.Operators[number] != card.Operator || g.Name != card.Network {
+		if number, ok := g.Latest().Index(card.Key); !ok || g.Latest().Operators[number] != card.Operator || g.Name != card.Network {
 			return fmt.Errorf("the card %s is missing from %s, or was changed there", path, c.Genesis)
 		}
 	}
+	warnOf(out, g)
 	return describe(out.out, g)
 }
 
-func describe(to io.Writer, g *protocol.Genesis) error {
+// warnOf says what is unwise in a genesis.
+func warnOf(out *console, g *protocol.Genesis) {
+	out.warn(config.OddName(g))
+	for _, operator := range g.Latest().Operators {
+		out.warn(config.Exposure(operator.ClientURL))
+	}
+}
+
+// describe prints the latest committee that a genesis knows.
+func describe(to io.Writer, first *protocol.Genesis) error {
+	g := first.Latest()
 	table := tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "#\tNAME\tKEY\tPEER ADDRESS\tCLIENT URL")
 	for i, operator := range g.Operators {
@@ -158,6 +176,6 @@ func describe(to io.Writer, g *protocol.Genesis) error {
 	fmt.Fprintf(table, "leaders\t%v\n", g.Leaders)
 	fmt.Fprintf(table, "parameters\ttick %v, hold %v, deadline %v, expiry up to %v, payload up to %d bytes\n",
 		p.Tick.Duration(), p.Hold.Duration(), p.Deadline.Duration(), p.MaxExpiry.Duration(), p.MaxPayload)
-	fmt.Fprintf(table, "network ID\t%s\ngenesis hash\t%s\n", g.Network(), config.GenesisHash(g))
+	fmt.Fprintf(table, "network ID\t%s\ngenesis hash\t%s\n", g.Network(), config.GenesisHash(first))
 	return table.Flush()
 }

@@ -28,11 +28,13 @@ type commands struct {
 	Status  statusCommand  `cmd:"" group:"Use a network" help:"Show every operator at a glance."`
 	Audit   auditCommand   `cmd:"" group:"Use a network" help:"Recompute the order from the signed reports, or explain why A came before B."`
 
-	Keygen  keygenCommand  `cmd:"" group:"Run a node" help:"Make a private key for an operator or an account."`
-	Card    cardCommand    `cmd:"" group:"Run a node" help:"Make an operator's public, self-signed card."`
-	Genesis genesisCommand `cmd:"" group:"Run a node" help:"Assemble cards into a genesis file, or inspect one."`
-	Start   startCommand   `cmd:"" group:"Run a node" help:"Run an operator."`
-	Follow  followCommand  `cmd:"" group:"Run a node" help:"Run a keyless node that archives the feed and serves clients."`
+	Keygen    keygenCommand    `cmd:"" group:"Run a node" help:"Make a private key for an operator, a door or an account."`
+	Card      cardCommand      `cmd:"" group:"Run a node" help:"Make an operator's public, self-signed card."`
+	Genesis   genesisCommand   `cmd:"" group:"Run a node" help:"Assemble cards into a genesis file, or inspect one."`
+	Committee committeeCommand `cmd:"" group:"Run a node" help:"Rotate keys, replace operators or change parameters on a running network."`
+	Start     startCommand     `cmd:"" group:"Run a node" help:"Run an operator."`
+	Door      doorCommand      `cmd:"" group:"Run a node" help:"Run one more door for an operator's clients, on any machine."`
+	Follow    followCommand    `cmd:"" group:"Run a node" help:"Run a keyless node that archives the feed and serves clients."`
 
 	Version versionCommand `cmd:"" help:"Print the commit and the format versions."`
 }
@@ -59,10 +61,21 @@ func (c *console) printJSON(value any) error {
 	return encoder.Encode(value)
 }
 
+// warn writes the warnings that are not empty to standard error.
+func (c *console) warn(warnings ...string) {
+	for _, warning := range warnings {
+		if warning != "" {
+			fmt.Fprintf(c.err, "Warning: %s.\n", warning)
+		}
+	}
+}
+
 // Run runs the command in arguments until it ends or ctx does, and returns the
 // exit status.
 func Run(ctx context.Context, arguments []string, in io.Reader, out, errs io.Writer) int {
+	errs = discreetWriter{errs}
 	helped := false
+	streams := &console{in, out, errs}
 	parser := kong.Must(&commands{},
 		kong.Name("tidewater"),
 		kong.Description(description),
@@ -71,7 +84,7 @@ func Run(ctx context.Context, arguments []string, in io.Reader, out, errs io.Wri
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.Exit(func(int) { helped = true }),
 		kong.BindTo(ctx, (*context.Context)(nil)),
-		kong.Bind(&console{in, out, errs}),
+		kong.Bind(streams),
 	)
 	if len(arguments) == 0 {
 		arguments = []string{"--help"}
@@ -84,8 +97,13 @@ func Run(ctx context.Context, arguments []string, in io.Reader, out, errs io.Wri
 		fmt.Fprintf(errs, "tidewater: %v (see --help)\n", err)
 		return 2
 	}
+	if _, node := parsed.Selected().Target.Interface().(interface{ runsNode() }); node {
+		logs := detach(errs)
+		defer logs.close()
+		streams.err = logs
+	}
 	if err := parsed.Run(); err != nil {
-		fmt.Fprintf(errs, "tidewater: %s\n", strings.ReplaceAll(err.Error(), "\n", "\ntidewater: "))
+		fmt.Fprintf(streams.err, "tidewater: %s\n", strings.ReplaceAll(err.Error(), "\n", "\ntidewater: "))
 		return 1
 	}
 	return 0

@@ -11,9 +11,9 @@ import (
 )
 
 func runCommand(t *testing.T, arguments ...string) (status int, output string) {
-	var text strings.Builder
-	status = Run(t.Context(), arguments, strings.NewReader(""), &text, &text)
-	return status, text.String()
+	var out, errs strings.Builder // apart, since a node's log has a goroutine of its own
+	status = Run(t.Context(), arguments, strings.NewReader(""), &out, &errs)
+	return status, errs.String() + out.String()
 }
 
 func TestHelpHasExamples(t *testing.T) {
@@ -32,7 +32,7 @@ func TestFlagBeatsEnvironmentBeatsFile(t *testing.T) {
 	}
 	t.Chdir(network.Dir(0))
 	file := "genesis = '../genesis.json'\nretain = '1TB'\nlog_level = 'warn'\nlog_format = 'text'\n"
-	if err := os.WriteFile(defaultConfig, []byte(file), 0o644); err != nil {
+	if err := os.WriteFile("tidewater.toml", []byte(file), 0o644); err != nil {
 		t.Fatal(err)
 	}
 	t.Setenv("TIDEWATER_RETAIN", "2TB")

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,7 +9,10 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tidewater/client"
 	"tidewater/internal/localnet"
@@ -26,6 +30,7 @@ const (
 
 type demoCommand struct {
 	Operators int `short:"n" default:"21" help:"How many operators: 5, 9, 13 and so on."`
+	Doors     int `help:"How many separate door processes each operator has, besides its own door."`
 }
 
 func (*demoCommand) Help() string { return examples("tidewater demo", "tidewater demo --operators 5") }
@@ -43,13 +48,13 @@ func (c *demoCommand) Run(ctx context.Context, out *console) (err error) {
 	}
 	defer os.RemoveAll(dir)
 	began := time.Now()
-	network, err := localnet.Create(binary, dir, localnet.Options{Operators: c.Operators})
+	network, err := localnet.Create(binary, dir, localnet.Options{Operators: c.Operators, Doors: c.Doors})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, network.StopAll()) }()
 	g := network.Genesis
-	fmt.Fprintf(out.out, "Starting %d operators, each a process with its own key, ports and log (tick %v).\n", g.N(), g.Params.Tick.Duration())
+	fmt.Fprintf(out.out, "Starting %d operators%s, each a process with its own key, ports and log (tick %v).\n", g.N(), withDoors(network), g.Params.Tick.Duration())
 	if err := network.StartAll(ctx); err != nil {
 		return err
 	}
@@ -71,24 +76,20 @@ func (c *demoCommand) Run(ctx context.Context, out *console) (err error) {
 }
 
 type demo struct {
-	genesis *protocol.Genesis
-	session *client.Client
-	out     *console
+	genesis  *protocol.Genesis
+	session  *client.Client
+	out      *console
+	refusals atomic.Int64
 
 	mu        sync.Mutex
 	positions map[protocol.ID]uint64
 	waits     []time.Duration
-	failure   error
 }
 
 func (d *demo) showReceipt(ctx context.Context) error {
 	const order = "buy 10 at 99"
-	tx, err := d.session.Sign(protocol.GenerateKey(), 0, []byte(order))
-	if err != nil {
-		return err
-	}
 	began := time.Now()
-	receipt, err := d.session.Submit(ctx, tx)
+	receipt, err := d.order(ctx, protocol.GenerateKey(), 0, order)
 	if err != nil {
 		return err
 	}
@@ -97,7 +98,6 @@ func (d *demo) showReceipt(ctx context.Context) error {
 		return err
 	}
 	entry := receipt.Entry
-	d.positions[entry.ID] = entry.Position
 	fmt.Fprintf(d.out.out, `
 Sent %q. Its receipt came after %v:
   ID         %s
@@ -118,49 +118,56 @@ func (d *demo) sendTraffic(ctx context.Context) error {
 	for i := range accounts {
 		accounts[i] = protocol.GenerateKey()
 	}
-	sent := 0
-	began := time.Now()
+	sent, began := 0, time.Now()
+	orders, ctx := errgroup.WithContext(ctx)
 	for offset := time.Duration(0); offset < demoTraffic && ctx.Err() == nil; offset += demoGap {
 		due := began.Add(offset)
-		batch := client.Batch{Done: func(outcomes []client.Outcome) { d.record(outcomes, time.Since(due)) }}
+		time.Sleep(time.Until(due))
 		for range rate / int(time.Second/demoGap) {
-			tx, err := d.session.Sign(accounts[sent%demoAccounts], uint64(sent), fmt.Appendf(nil, "order %d", sent))
-			if err != nil {
+			nonce := sent
+			orders.Go(func() error {
+				_, err := d.order(ctx, accounts[nonce%demoAccounts], uint64(nonce), fmt.Sprint("order ", nonce))
+				if err == nil {
+					d.mu.Lock()
+					defer d.mu.Unlock()
+					d.waits = append(d.waits, time.Since(due))
+				}
 				return err
-			}
-			batch.Txs = append(batch.Txs, tx)
+			})
 			sent++
 		}
-		time.Sleep(time.Until(due))
-		if err := d.session.Send(batch); err != nil {
-			return err
-		}
 	}
-	for answered := 0; answered < sent; time.Sleep(10 * time.Millisecond) {
-		d.mu.Lock()
-		failure := d.failure
-		answered = len(d.waits)
-		d.mu.Unlock()
-		if err := errors.Join(failure, ctx.Err()); err != nil {
-			return fmt.Errorf("%d of %d transactions have a receipt: %w", answered, sent, err)
-		}
+	if err := orders.Wait(); err != nil || sent == 0 {
+		return fmt.Errorf("%d of %d transactions have a receipt: %w", len(d.waits), sent, cmp.Or(err, ctx.Err()))
 	}
 	slices.Sort(d.waits)
 	fmt.Fprintf(d.out.out, "  receipts   %d of %d verified\n  wait       p50 %v, p99 %v\n", len(d.waits), sent,
 		d.waits[sent/2].Round(time.Millisecond), d.waits[sent*99/100].Round(time.Millisecond))
+	if refusals := d.refusals.Load(); refusals > 0 {
+		fmt.Fprintf(d.out.out, "  refusals   %d, since this machine is busy; each was sent again\n", refusals)
+	}
 	return nil
 }
 
-func (d *demo) record(outcomes []client.Outcome, wait time.Duration) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	for _, outcome := range outcomes {
-		if outcome.Err != nil {
-			d.failure = outcome.Err
-			continue
+// order sends a transaction until it has a receipt, as a trader would: operators that share a busy machine rightly refuse some.
+func (d *demo) order(ctx context.Context, account *protocol.PrivateKey, nonce uint64, payload string) (*protocol.Receipt, error) {
+	tx, err := d.session.Sign(account, nonce, []byte(payload))
+	if err != nil {
+		return nil, err
+	}
+	for {
+		receipt, err := d.session.Submit(ctx, tx)
+		switch code := protocol.CodeOf(err); {
+		case err == nil:
+			d.mu.Lock()
+			defer d.mu.Unlock()
+			d.positions[receipt.Entry.ID] = receipt.Entry.Position
+			return receipt, nil
+		case code != protocol.CodeBusy && code != protocol.CodeBehind:
+			return nil, err
 		}
-		d.positions[outcome.ID] = outcome.Entry.Position
-		d.waits = append(d.waits, wait)
+		d.refusals.Add(1)
+		time.Sleep(protocol.Heartbeat) // by then the operators have said what has changed
 	}
 }
 

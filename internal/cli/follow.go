@@ -16,6 +16,7 @@ import (
 )
 
 type followCommand struct {
+	service
 	networkFlags
 	From        uint64 `help:"The first position to keep, if the archive is new."`
 	AdminListen string `env:"TIDEWATER_ADMIN_LISTEN" placeholder:"HOST:PORT" help:"Serve /metrics here, without authentication (default: nowhere)."`
@@ -34,12 +35,23 @@ func (*followCommand) Help() string {
 
 func (c *followCommand) Run(ctx context.Context, out *console) error {
 	g, genesisErr := c.load()
-	tls, tlsErr := config.ServerTLS(c.TLSCert, c.TLSKey)
+	certificate, tlsErr := config.ReadCertificate(c.TLSCert, c.TLSKey)
 	retain, retainErr := config.ParseRetain(c.Retain)
 	logger, logErr := config.NewLogger(out.err, c.LogLevel, c.LogFormat)
 	if err := errors.Join(genesisErr, tlsErr, retainErr, logErr); err != nil {
 		return err
 	}
+	settings := func() ([]byte, error) {
+		return fmt.Appendf(nil, "genesis = %q\ndata_dir = %q\nlisten = %q\nretain = %q\n", c.Genesis, c.DataDir, c.Listen, c.Retain), nil
+	}
+	return c.run(ctx, out, setup{settings: settings, logger: logger, certificate: certificate}, func(ctx context.Context) error {
+		return c.serve(ctx, follower.Config{
+			Genesis: g, DataDir: c.DataDir, Listen: c.Listen, TLS: certificate.Config(), Upstreams: c.Via, From: c.From, RetainBytes: retain, Logger: logger,
+		})
+	})
+}
+
+func (c *followCommand) serve(ctx context.Context, settings follower.Config) error {
 	registry := prometheus.NewRegistry()
 	if c.AdminListen != "" {
 		listener, err := net.Listen("tcp", c.AdminListen)
@@ -52,8 +64,6 @@ func (c *followCommand) Run(ctx context.Context, out *console) error {
 		defer admin.Close()
 		go func() { _ = admin.Serve(listener) }() // monitoring notices its own loss
 	}
-	return follower.Run(ctx, follower.Config{
-		Genesis: g, DataDir: c.DataDir, Listen: c.Listen, TLS: tls, Upstreams: c.Via, From: c.From,
-		RetainBytes: retain, Logger: logger, Metrics: registry,
-	})
+	settings.Metrics = registry
+	return follower.Run(ctx, settings)
 }

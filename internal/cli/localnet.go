@@ -17,12 +17,13 @@ const startTimeout = 2 * time.Minute
 type localnetCommand struct {
 	Dir       string        `default:"localnet" placeholder:"DIR" help:"The network's folder (default ${default}). One that holds a network is resumed."`
 	Operators int           `short:"n" placeholder:"21" help:"How many operators: 5, 9, 13 and so on."`
-	Port      *int          `placeholder:"7200" help:"The first of three ports for each operator, or 0 for any free ones."`
+	Doors     *int          `placeholder:"0" help:"How many separate door processes each operator has, besides its own door."`
+	Port      *int          `placeholder:"7200" help:"The first of three ports for each operator, and of the doors', or 0 for any free ones."`
 	Tick      time.Duration `placeholder:"TIME" help:"How often operators report (default: 10ms, or longer on a small machine)."`
 }
 
 func (*localnetCommand) Help() string {
-	return examples("tidewater localnet", "tidewater localnet --operators 5 --dir five --port 0")
+	return examples("tidewater localnet", "tidewater localnet --operators 5 --dir five --port 0", "tidewater localnet --operators 5 --doors 2")
 }
 
 func (c *localnetCommand) Run(ctx context.Context, out *console) (err error) {
@@ -32,7 +33,7 @@ func (c *localnetCommand) Run(ctx context.Context, out *console) (err error) {
 	}
 	defer func() { err = errors.Join(err, network.StopAll()) }()
 	g := network.Genesis
-	fmt.Fprintf(out.err, "Starting %d operators in %s.\n", g.N(), c.Dir)
+	fmt.Fprintf(out.err, "Starting %d operators%s in %s.\n", g.N(), withDoors(network), c.Dir)
 	starting, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	if err := network.StartAll(starting); err != nil && ctx.Err() == nil {
@@ -53,7 +54,7 @@ Ctrl-C stops the network.
 	for {
 		select {
 		case failure := <-network.Failures():
-			fmt.Fprintf(out.err, "%v\nThe others carry on. To bring it back, run tidewater start in its folder under %s.\n", failure, c.Dir)
+			fmt.Fprintf(out.err, "%v\nThe others carry on. To bring it back, run tidewater start, or tidewater door, in its folder under %s.\n", failure, c.Dir)
 		case <-ctx.Done():
 			fmt.Fprintln(out.err, "Stopping.")
 			return nil
@@ -74,6 +75,9 @@ func (c *localnetCommand) open() (*localnet.Network, error) {
 		if c.Port != nil {
 			options.Port = *c.Port
 		}
+		if c.Doors != nil {
+			options.Doors = *c.Doors
+		}
 		return localnet.Create(binary, c.Dir, options)
 	}
 	network, err := localnet.Open(binary, c.Dir)
@@ -81,10 +85,17 @@ func (c *localnetCommand) open() (*localnet.Network, error) {
 		return nil, err
 	}
 	g := network.Genesis
-	if (c.Operators != 0 && c.Operators != g.N()) || (c.Tick != 0 && c.Tick != g.Params.Tick.Duration()) ||
+	if (c.Operators != 0 && c.Operators != g.N()) || (c.Tick != 0 && c.Tick != g.Params.Tick.Duration()) || (c.Doors != nil && *c.Doors != network.Doors) ||
 		(c.Port != nil && *c.Port != 0 && g.Operators[0].ClientURL != fmt.Sprintf("http://127.0.0.1:%d", *c.Port)) {
-		return nil, fmt.Errorf("%s holds a network of %d operators with a tick of %v, starting at %s; drop the flags to resume it, or choose another --dir",
-			c.Dir, g.N(), g.Params.Tick.Duration(), g.Operators[0].ClientURL)
+		return nil, fmt.Errorf("%s holds a network of %d operators%s with a tick of %v, starting at %s; drop the flags to resume it, or choose another --dir",
+			c.Dir, g.N(), withDoors(network), g.Params.Tick.Duration(), g.Operators[0].ClientURL)
 	}
 	return network, nil
+}
+
+func withDoors(network *localnet.Network) string {
+	if network.Doors == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" and %d separate doors", network.Doors*network.Genesis.N())
 }

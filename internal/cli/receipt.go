@@ -22,7 +22,7 @@ func (*receiptCommand) Help() string {
 func (c *receiptCommand) Run(ctx context.Context, out *console) error {
 	var id protocol.ID
 	if err := id.UnmarshalText([]byte(bareHex(c.ID))); err != nil {
-		return err
+		return fmt.Errorf("%.80q is not a transaction's ID: %w", c.ID, err)
 	}
 	session, err := c.connect(ctx)
 	if err != nil {

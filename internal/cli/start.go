@@ -1,35 +1,31 @@
 package cli
 
 import (
+	"cmp"
 	"context"
-	"io"
-	"os"
 
 	"tidewater/internal/config"
 	"tidewater/internal/node"
+	"tidewater/internal/release"
 	"tidewater/internal/tune"
+	"tidewater/protocol"
 )
-
-const defaultConfig = "tidewater.toml"
 
 type startCommand struct {
 	Config string `short:"c" env:"TIDEWATER_CONFIG" placeholder:"FILE" help:"The config file (default: tidewater.toml, if there is one)."`
 	config.Settings
-	Check         bool `help:"Check the settings, print those in effect, and exit."`
-	StopWithStdin bool `hidden:"" help:"Stop when standard input closes, as it does when the parent process dies."`
+	service
 }
 
 func (*startCommand) Help() string {
-	return "Each flag is also a key of the config file, with _ for -. A flag beats the environment, which beats the file.\n\n" +
+	return settingsHelp +
 		examples("tidewater start --config /etc/tidewater/tidewater.toml", "tidewater start --check",
 			"TIDEWATER_LOG_LEVEL=debug tidewater start --data-dir /srv/tidewater")
 }
 
 func (c *startCommand) Run(ctx context.Context, out *console) error {
-	if _, err := os.Stat(defaultConfig); c.Config == "" && err == nil {
-		c.Config = defaultConfig
-	}
-	settings, err := config.Load(c.Config, c.Settings)
+	file := configFile(c.Config, "tidewater.toml")
+	settings, err := config.Load(file, c.Settings)
 	if err != nil {
 		return err
 	}
@@ -37,36 +33,31 @@ func (c *startCommand) Run(ctx context.Context, out *console) error {
 	if err != nil {
 		return err
 	}
-	if c.Check {
-		settings.PeerListen, settings.ClientListen = o.PeerListen, o.ClientListen
-		text, err := settings.TOML()
-		if err == nil {
-			_, err = out.out.Write(text)
-		}
-		return err
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	if c.StopWithStdin {
-		go func() {
-			_, _ = io.Copy(io.Discard, out.in)
-			cancel()
-		}()
-	}
-	o.Logger.Info("configured", "name", o.Genesis.Operators[o.Number].Name, "genesis_hash", config.GenesisHash(o.Genesis), "data_dir", o.DataDir,
-		"peer_listen", o.PeerListen, "client_listen", o.ClientListen, "admin_listen", o.AdminListen, "tls", o.TLS != nil, "retain", settings.Retain)
-	if risk := config.Exposure(o.Genesis.Operators[o.Number].ClientURL); risk != "" {
-		o.Logger.Warn(risk)
-	}
-	tune.Heap()
-	err = node.Run(ctx, node.Config{
-		Genesis: o.Genesis, Key: o.Key, DataDir: o.DataDir, TLS: o.TLS, RetainBytes: o.RetainBytes, Logger: o.Logger,
-		PeerListen: o.PeerListen, ClientListen: o.ClientListen, AdminListen: o.AdminListen,
-	})
+	settings.PeerListen, settings.ClientListen, settings.Memory = o.PeerListen, cmp.Or(o.ClientListen, config.Off), config.FormatSize(o.Memory)
+	self := o.Genesis.Latest().Operators[o.Number]
+	setup := setup{settings: settings.TOML, logger: o.Logger, clientURL: self.ClientURL, certificate: o.TLS, warnings: []string{config.OddName(o.Genesis)}}
+	volume, err := settings.CheckVolume()
 	if err != nil {
-		o.Logger.Error("stopped", "error", err)
 		return err
 	}
-	o.Logger.Info("stopped cleanly")
-	return nil
+	if empty, err := o.CheckData(config.UsualDataDir(file)); err != nil {
+		return err
+	} else if empty {
+		setup.warnings = append(setup.warnings, "data_dir: "+o.DataDir+" has none of this operator's data; unless the operator is new, it counts as a lost disk")
+	}
+	return c.run(ctx, out, setup, func(ctx context.Context) error {
+		o.Logger.Info("configured", "commit", release.Commit(), "name", self.Name, "genesis_hash", config.GenesisHash(o.Genesis), "data_dir", o.DataDir,
+			"peer_listen", o.PeerListen, "client_listen", settings.ClientListen, "door_listen", o.DoorListen, "admin_listen", o.AdminListen,
+			"tls", o.TLS != nil, "retain", settings.Retain, "memory", settings.Memory)
+		if err := volume.Note(); err != nil {
+			o.Logger.Warn("the key's folder cannot be written, so a later start will not notice if the data's volume is not mounted", "error", err)
+		}
+		tune.Heap(o.Memory)
+		return node.Run(ctx, node.Config{
+			Genesis: o.Genesis, Key: o.Key, NextKey: config.KeyFile(settings.Key), DataDir: o.DataDir, TLS: o.TLS.Config(), RetainBytes: o.RetainBytes, Memory: o.Memory, Logger: o.Logger,
+			PeerListen: o.PeerListen, ClientListen: o.ClientListen, DoorListen: o.DoorListen, AdminListen: o.AdminListen,
+			ReservedRates: o.ReservedRates,
+			DoorKeys:      func() ([]protocol.PublicKey, error) { return config.ReadPublicKeys(o.DoorKeys) },
+		})
+	})
 }

@@ -15,7 +15,9 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"tidewater/internal/gateway"
+	"github.com/dustin/go-humanize/english"
+
+	"tidewater/internal/door/desk"
 	"tidewater/internal/node"
 	"tidewater/protocol"
 )
@@ -44,7 +46,7 @@ type operatorStatus struct {
 }
 
 type operatorAnswer struct {
-	gateway.Status
+	desk.Status
 	Node node.Summary `json:"node"`
 }
 
@@ -53,17 +55,10 @@ func (c *statusCommand) Run(ctx context.Context, out *console) error {
 	if err != nil {
 		return err
 	}
-	web := &http.Client{Transport: &http.Transport{}, CheckRedirect: refuseRedirect}
-	defer web.CloseIdleConnections()
-	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
-	defer cancel()
-	rows := make([]operatorStatus, g.N())
-	var asking sync.WaitGroup
-	for i := range rows {
-		asking.Go(func() { rows[i] = askStatus(ctx, web, g, g.Operators[i]) })
+	rows := askAll(ctx, g, c.Timeout)
+	if known := g.Latest().Epoch; slices.ContainsFunc(rows, func(row operatorStatus) bool { return row.Status != nil && row.Status.Epoch > known }) {
+		fmt.Fprintf(out.err, "An operator says that epoch %d is over, so this list may be out of date. Run tidewater committee fetch.\n", known)
 	}
-	asking.Wait()
-
 	states := map[string]int{}
 	for _, row := range rows {
 		states[row.State]++
@@ -87,8 +82,23 @@ func (c *statusCommand) Run(ctx context.Context, out *console) error {
 	return nil
 }
 
+// askAll asks every operator of the latest committee that g knows.
+func askAll(ctx context.Context, g *protocol.Genesis, timeout time.Duration) []operatorStatus {
+	web := &http.Client{Transport: &http.Transport{Proxy: http.ProxyFromEnvironment}, CheckRedirect: refuseRedirect}
+	defer web.CloseIdleConnections()
+	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no answer within %v", timeout))
+	defer cancel()
+	rows := make([]operatorStatus, g.N())
+	var asking sync.WaitGroup
+	for i, operator := range g.Latest().Operators {
+		asking.Go(func() { rows[i] = askStatus(ctx, web, g, operator) })
+	}
+	asking.Wait()
+	return rows
+}
+
 func askStatus(ctx context.Context, web *http.Client, g *protocol.Genesis, operator protocol.Operator) operatorStatus {
-	row := operatorStatus{Name: operator.Name, URL: operator.ClientURL, State: "down"}
+	row := operatorStatus{Name: operator.Name, URL: withoutCredentials(operator.ClientURL), State: "down"}
 	var answer operatorAnswer
 	var began time.Time
 	for range 2 { // the first call pays for the handshakes
@@ -130,26 +140,29 @@ func getJSON(ctx context.Context, web *http.Client, address string, into any) er
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return fmt.Errorf("it answered with status %d", response.StatusCode)
+		return refusal(response)
 	}
 	body, err := io.ReadAll(io.LimitReader(response.Body, 1<<20))
 	if err != nil {
 		return err
 	}
-	return json.Unmarshal(body, into)
+	if err := json.Unmarshal(body, into); err != nil {
+		return fmt.Errorf("its answer is not a Tidewater node's: %w", err)
+	}
+	return nil
 }
 
 func printStatus(to io.Writer, g *protocol.Genesis, rows []operatorStatus, ready int) error {
 	table := tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "#\tNAME\tSTATE\tVIEW\tHEIGHT\tPOSITIONS\tLAG\tPEERS\tCLOCK\tPING\tNOTES")
+	fmt.Fprintln(table, "#\tNAME\tSTATE\tVIEW\tHEIGHT\tPOSITIONS\tLAG\tPEERS\tCLOCK\tPING\tCOMMIT\tNOTES")
 	for i, row := range rows {
 		s := row.Status
 		if s == nil {
-			fmt.Fprintf(table, "%d\t%s\t%s\t\t\t\t\t\t\t\t%s\n", i, row.Name, row.State, printable(row.Error))
+			fmt.Fprintf(table, "%d\t%s\t%s\t\t\t\t\t\t\t\t\t%s\n", i, row.Name, row.State, printable(row.Error))
 			continue
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%d\t%d ms\t%d/%d\t%+d ms\t%d ms\t%s\n", i, row.Name, row.State, s.Node.View,
-			s.Height, s.Size, s.LagMilliseconds, s.Node.Peers, g.N()-1, row.ClockAhead, row.RoundTrip, s.notes(i))
+		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%d\t%d ms\t%d/%d\t%+d ms\t%d ms\t%.7s\t%s\n", i, row.Name, row.State, s.Node.View,
+			s.Height, s.Size, s.LagMilliseconds, s.Node.Peers, g.N()-1, row.ClockAhead, row.RoundTrip, printable(s.Commit), s.notes(i))
 	}
 	fmt.Fprintf(table, "\n%s: %d of %d operators are ready; ordering needs %d.\n", g.Name, ready, g.N(), g.N()-g.F())
 	return table.Flush()
@@ -165,8 +178,12 @@ func (a *operatorAnswer) notes(operator int) string {
 	return strings.Join(slices.DeleteFunc([]string{
 		when(a.Node.Leader == operator, "leader"),
 		printable(a.Reason),
+		when(a.Node.NextKey != nil, "holds a next key"),
+		when(a.Node.Doors > 0, english.Plural(a.Node.Doors, "separate door", "")),
 		when(!a.Node.Voting, "not voting"),
 		when(!a.Serving && a.Node.Missing+a.Node.Lost > 0, fmt.Sprintf("lacks %d old positions", a.Node.Missing+a.Node.Lost)),
+		when(a.Node.LostReports > 0, fmt.Sprintf("no peer offers the reports of %d blocks", a.Node.LostReports)),
+		when(a.Node.ReportsPrunedByPeers > 0, fmt.Sprintf("its peers have pruned the reports of %d blocks", a.Node.ReportsPrunedByPeers)),
 		when(a.Node.PrunedByPeers > 0, fmt.Sprintf("lacks %d positions that its peers pruned", a.Node.PrunedByPeers)),
 		when(a.First > 0, fmt.Sprintf("pruned below %d", a.First)),
 		when(len(a.Node.Forked) > 0, fmt.Sprintf("saw forks by %v", a.Node.Forked)),
@@ -178,6 +195,3 @@ func printable(text string) string {
 	quoted := strconv.Quote(text[:min(len(text), 200)])
 	return quoted[1 : len(quoted)-1]
 }
-
-// refuseRedirect keeps a node from choosing whom this program calls.
-func refuseRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }

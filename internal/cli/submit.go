@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"time"
 
 	"tidewater/client"
@@ -20,7 +19,7 @@ type submitCommand struct {
 	Signed   bool          `xor:"form" help:"The argument is a whole signed transaction in hex. Sending one again is safe."`
 	SignOnly bool          `help:"Print the signed transaction in hex and send nothing."`
 	Key      string        `short:"k" env:"TIDEWATER_ACCOUNT_KEY" placeholder:"FILE" help:"The account's private key (default: a new, throwaway account)."`
-	Nonce    *uint64       `help:"The nonce (default: random)."`
+	Nonce    *uint64       `help:"The nonce (default: the time in microseconds, so that nonces rise)."`
 	Expiry   time.Duration `default:"10s" help:"How long operators may admit it."`
 }
 
@@ -44,6 +43,9 @@ func (c *submitCommand) Run(ctx context.Context, out *console) error {
 	}
 	if err != nil {
 		return err
+	}
+	if c.Key == "" && !c.Signed {
+		out.warn(fmt.Sprintf("there is no --key, so this is signed by the throwaway account %s, whose key is not kept", tx.Account()))
 	}
 	if c.SignOnly {
 		fmt.Fprintln(out.out, hex.EncodeToString(tx))
@@ -81,7 +83,7 @@ func (c *submitCommand) transaction(g *protocol.Genesis, in io.Reader) (protocol
 			return nil, err
 		}
 	}
-	nonce := rand.Uint64()
+	nonce := uint64(time.Now().UnixMicro()) // a rollup may want rising nonces
 	if c.Nonce != nil {
 		nonce = *c.Nonce
 	}

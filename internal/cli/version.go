@@ -3,33 +3,26 @@ package cli
 import (
 	"fmt"
 	"runtime"
-	"runtime/debug"
+	"strings"
 
-	"tidewater/internal/archive"
 	"tidewater/internal/config"
-	"tidewater/internal/history"
-	"tidewater/internal/ledger"
-	"tidewater/internal/peer"
-	"tidewater/internal/wal"
+	"tidewater/internal/core/ledger"
+	"tidewater/internal/net/doorlink"
+	"tidewater/internal/net/peer"
+	"tidewater/internal/release"
+	"tidewater/internal/store/archive"
+	"tidewater/internal/store/history"
+	"tidewater/internal/store/owner"
+	"tidewater/internal/store/wal"
 	"tidewater/protocol"
 )
 
 type versionCommand struct{}
 
 func (*versionCommand) Run(out *console) error {
-	commit, changed := "unknown (build in a git checkout, with -buildvcs=true)", ""
-	if info, ok := debug.ReadBuildInfo(); ok {
-		for _, setting := range info.Settings {
-			switch {
-			case setting.Key == "vcs.revision":
-				commit = setting.Value
-			case setting.Key == "vcs.modified" && setting.Value == "true":
-				changed = " with uncommitted changes"
-			}
-		}
-	}
-	fmt.Fprintf(out.out, "commit   %s%s\nbuilt    %s %s/%s\n", commit, changed, runtime.Version(), runtime.GOOS, runtime.GOARCH)
-	fmt.Fprintf(out.out, "formats  protocol %d, peer %d, ledger %d, log %d, archive %d, reports %d, card %d\n",
-		protocol.Version, peer.Version, ledger.Edition, wal.FormatVersion, archive.FormatVersion, history.Version, config.CardVersion)
+	commit := strings.NewReplacer("unknown", "unknown (build in a git checkout, with -buildvcs=true)", "+changes", " with uncommitted changes").Replace(release.Commit())
+	fmt.Fprintf(out.out, "commit   %s\nbuilt    %s %s/%s\n", commit, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	fmt.Fprintf(out.out, "formats  protocol %d, peer %d, ledger %d, log %d, archive %d, reports %d, card %d, door link %d, data %d\n",
+		protocol.Version, peer.Version, ledger.Edition, wal.FormatVersion, archive.FormatVersion, history.Version, config.CardVersion, doorlink.Version, owner.Version)
 	return nil
 }

@@ -80,8 +80,8 @@ func (c Card) check() error {
 		return fmt.Errorf("version is %d, and this program reads version %d", c.Version, CardVersion)
 	}
 	for _, name := range []string{c.Network, c.Name} {
-		if !validName.MatchString(name) {
-			return fmt.Errorf("the name %q is not 1 to 64 letters, digits, dots, dashes and underscores", name)
+		if err := checkName(name); err != nil {
+			return err
 		}
 	}
 	host, port, err := splitAddress(c.PeerAddress)
@@ -95,6 +95,26 @@ func (c Card) check() error {
 		return errors.New("the signature does not match; the card was changed after its operator made it")
 	}
 	return nil
+}
+
+func checkName(name string) error {
+	if !validName.MatchString(name) {
+		return fmt.Errorf("the name %q is not 1 to 64 letters, digits, dots, dashes and underscores", name)
+	}
+	return nil
+}
+
+// OddName says why no ceremony could have given g its name, and is empty otherwise.
+// It is no error, since a network that runs cannot change its name.
+func OddName(g *protocol.Genesis) string {
+	const advice = "; the file was edited or made by hand, so do not start a new network from it"
+	if g.Name == "" {
+		return "the network has no name" + advice
+	}
+	if err := checkName(g.Name); err != nil {
+		return err.Error() + advice
+	}
+	return ""
 }
 
 func splitAddress(address string) (host string, port uint64, err error) {
@@ -139,19 +159,11 @@ func Assemble(cards []Card, leaders []string, params protocol.Params) (*protocol
 			}
 			owners[claim] = card.Name
 		}
-		draft.Operators = append(draft.Operators, card.Operator)
+		draft.Operators, draft.Leaders = append(draft.Operators, card.Operator), append(draft.Leaders, len(draft.Leaders))
 	}
-	for _, name := range leaders {
-		number := slices.IndexFunc(cards, func(card Card) bool { return card.Name == name })
-		if number < 0 || slices.Contains(draft.Leaders, number) {
-			return nil, fmt.Errorf("leader %q has no card, or is named twice", name)
-		}
-		draft.Leaders = append(draft.Leaders, number)
-	}
-	for number := range cards {
-		if !slices.Contains(draft.Leaders, number) {
-			draft.Leaders = append(draft.Leaders, number)
-		}
+	var err error
+	if draft.Leaders, err = putFirst(draft.Operators, leaders, draft.Leaders); err != nil {
+		return nil, err
 	}
 	return protocol.NewGenesis(draft)
 }
@@ -169,9 +181,14 @@ func GenesisHash(g *protocol.Genesis) protocol.Hash {
 
 // WriteJSON saves a public file, such as a card or a genesis, as WriteNew does.
 func WriteJSON(path string, value any) error {
-	text, err := json.MarshalIndent(value, "", "  ")
+	text, err := indent(value)
 	if err != nil {
 		return err
 	}
-	return WriteNew(path, append(text, '\n'), 0o644)
+	return WriteNew(path, text, 0o644)
+}
+
+func indent(value any) ([]byte, error) {
+	text, err := json.MarshalIndent(value, "", "  ")
+	return append(text, '\n'), err
 }

@@ -215,10 +215,10 @@ func FuzzFiles(f *testing.F) {
 		if card, err := parseCard(text); err == nil && card.Operator != testCards(t, "https")[0].Operator {
 			t.Errorf("a forged card passed: %+v", card)
 		}
-		if settings, err := parse(text); err == nil {
+		if settings, err := parse[Settings](text, "start"); err == nil {
 			written, err := settings.TOML()
 			must(t, err)
-			if again, err := parse(written); err != nil || again != settings {
+			if again, err := parse[Settings](written, "start"); err != nil || again != settings {
 				t.Errorf("%+v came back as %+v, %v", settings, again, err)
 			}
 		}

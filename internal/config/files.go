@@ -2,15 +2,19 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/x509"
+	"encoding"
 	"encoding/json"
 	"encoding/pem"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"reflect"
 	"strconv"
 	"strings"
 
@@ -20,12 +24,17 @@ import (
 	"tidewater/protocol"
 )
 
-// maxText bounds every file that this package reads.
-const maxText = 1 << 20
+// maxText bounds every file that this package reads, but for a genesis, which grows with each handover.
+const (
+	maxText    = 1 << 20
+	maxGenesis = 64 << 20
+)
 
 // ReadText returns a small text file as UTF-8, without any byte order mark. The
 // path "-" is standard input.
-func ReadText(path string) ([]byte, error) {
+func ReadText(path string) ([]byte, error) { return readText(path, maxText) }
+
+func readText(path string, limit int) ([]byte, error) {
 	file := os.Stdin
 	if path != "-" {
 		var err error
@@ -34,9 +43,9 @@ func ReadText(path string) ([]byte, error) {
 		}
 		defer file.Close()
 	}
-	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), maxText+1))
-	if len(text) > maxText {
-		return nil, fmt.Errorf("%s is larger than %d bytes", path, maxText)
+	text, err := io.ReadAll(io.LimitReader(transform.NewReader(file, unicode.BOMOverride(transform.Nop)), int64(limit)+1))
+	if len(text) > limit {
+		return nil, fmt.Errorf("%s is larger than %d bytes", path, limit)
 	}
 	return text, err
 }
@@ -63,7 +72,7 @@ func WriteNew(path string, data []byte, mode os.FileMode) error {
 
 // ReadGenesis reads and validates a genesis file.
 func ReadGenesis(path string) (*protocol.Genesis, error) {
-	text, err := ReadText(path)
+	text, err := readText(path, maxGenesis)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("there is no genesis file at %s; name one with --genesis or TIDEWATER_GENESIS", path)
 	}
@@ -96,6 +105,13 @@ func ExplainJSON(text []byte, err error) error {
 		line := 1 + bytes.Count(text[:min(int(syntax.Offset), len(text))], []byte("\n"))
 		return fmt.Errorf("line %d is not valid JSON: %w", line, err)
 	}
+	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); ok && wrong.Field != "" {
+		field := wrong.Field[strings.LastIndex(wrong.Field, ".")+1:] // the rest names Go types
+		if value := reflect.Zero(wrong.Type); (value.CanInt() || value.CanUint()) && !reflect.PointerTo(wrong.Type).Implements(reflect.TypeFor[encoding.TextUnmarshaler]()) {
+			return fmt.Errorf("%s must be a whole number, and the file has: %s", field, wrong.Value)
+		}
+		return fmt.Errorf("%s has the wrong kind of value: %s", field, wrong.Value)
+	}
 	return err
 }
 
@@ -120,6 +136,33 @@ func ReadKey(path string) (*protocol.PrivateKey, error) {
 		return nil, fmt.Errorf("%s is not an Ed25519 private key in PKCS #8 PEM, as tidewater keygen writes it", path)
 	}
 	return key, nil
+}
+
+// ReadPublicKeys reads a file with a public key on each line, as tidewater keygen
+// prints it. The rest of a line is a remark, as is a line that starts with #.
+//
+// A bad line or a missing file is an error, but the keys that are left come with it:
+// a slip must not keep a stolen key in force. They are nil only if the read failed.
+func ReadPublicKeys(path string) ([]protocol.PublicKey, error) {
+	text, err := ReadText(path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	keys := []protocol.PublicKey{}
+	for i, line := range bytes.Split(text, []byte("\n")) {
+		words := bytes.Fields(line)
+		if len(words) == 0 || words[0][0] == '#' {
+			continue
+		}
+		var key protocol.PublicKey
+		if key.UnmarshalText(words[0]) != nil {
+			// The line is not quoted, since a private key may have been put there by mistake.
+			err = cmp.Or(err, fmt.Errorf("%s: line %d does not start with a public key of 64 hex digits", path, i+1))
+			continue
+		}
+		keys = append(keys, key)
+	}
+	return keys, err
 }
 
 func parseKey(text []byte) *protocol.PrivateKey {

@@ -1,7 +1,6 @@
 package config
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +8,7 @@ import (
 	"math"
 	"net"
 	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -20,60 +20,97 @@ import (
 // minRetain keeps a slip of the unit from deleting nearly all history.
 const minRetain = 256 << 20
 
+// Off is the client_listen of an operator that no client can reach but through its doors.
+const Off = "off"
+
 // Operator is an operator's settings, checked, with the files that they name.
 type Operator struct {
-	Genesis      *protocol.Genesis
-	Key          *protocol.PrivateKey
-	Number       int
-	DataDir      string
-	PeerListen   string
-	ClientListen string
-	AdminListen  string
-	TLS          *tls.Config // nil for plain HTTP
-	RetainBytes  int64       // zero keeps everything
-	Logger       *slog.Logger
+	Genesis       *protocol.Genesis
+	Key           *protocol.PrivateKey
+	Number        int
+	DataDir       string
+	PeerListen    string
+	ClientListen  string // empty if the operator's own door is off
+	DoorListen    string // empty if it has no other
+	DoorKeys      string // a file for ReadPublicKeys
+	AdminListen   string
+	TLS           *Certificate // nil for plain HTTP
+	ReservedRates map[protocol.PublicKey]float32
+	RetainBytes   int64 // zero keeps everything
+	Memory        int64
+	Logger        *slog.Logger
 }
 
 // Resolve checks settings that came from Load and reads the files that they
 // name. Logs go to logs.
 func (s Settings) Resolve(logs io.Writer) (*Operator, error) {
-	o := &Operator{DataDir: s.DataDir, PeerListen: s.PeerListen, ClientListen: s.ClientListen, AdminListen: s.AdminListen}
-	var genesisErr, keyErr, tlsErr, retainErr, logErr error
+	o := &Operator{DataDir: s.DataDir, PeerListen: s.PeerListen, ClientListen: s.ClientListen, AdminListen: s.AdminListen,
+		DoorListen: s.DoorListen, DoorKeys: s.DoorKeys}
+	var genesisErr, keyErr, tlsErr, retainErr, ratesErr, memoryErr, logErr error
 	o.Genesis, genesisErr = ReadGenesis(s.Genesis)
 	if o.Key, keyErr = ReadKey(s.Key); keyErr != nil {
 		keyErr = fmt.Errorf("key: %w", keyErr)
 	}
-	o.TLS, tlsErr = ServerTLS(s.TLSCert, s.TLSKey)
+	o.TLS, tlsErr = ReadCertificate(s.TLSCert, s.TLSKey)
+	o.ReservedRates, ratesErr = readRates(s.ReservedRates)
 	o.RetainBytes, retainErr = ParseRetain(s.Retain)
 	o.Logger, logErr = NewLogger(logs, s.LogLevel, s.LogFormat)
-	if err := errors.Join(genesisErr, keyErr, tlsErr, retainErr, logErr); err != nil {
+	usual := int64(operatorMemory)
+	if s.DoorListen != "" {
+		usual = coreMemory
+	}
+	o.Memory, memoryErr = parseMemory(s.Memory, usual, minOperatorMemory)
+	if err := errors.Join(genesisErr, keyErr, tlsErr, retainErr, ratesErr, memoryErr, logErr, s.checkDoors()); err != nil {
 		return nil, err
 	}
 
-	var member bool
-	if o.Number, member = o.Genesis.Index(o.Key.Public()); !member {
-		return nil, fmt.Errorf("key: %s holds the key %s, which is no operator's in %s", s.Key, o.Key.Public(), s.Genesis)
+	if err := s.seat(o); err != nil {
+		return nil, err
 	}
-	self := o.Genesis.Operators[o.Number]
+	self := o.Genesis.Latest().Operators[o.Number]
 	if o.PeerListen == "" {
 		o.PeerListen = listenFor(self.PeerAddress)
 	}
-	secure := strings.HasPrefix(self.ClientURL, "https:")
-	if o.ClientListen == "" {
-		// With its own client_listen the node may be behind a proxy that ends TLS.
-		address, err := urlAddress(self.ClientURL)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", s.Genesis, err)
-		}
-		if secure && o.TLS == nil {
-			return nil, fmt.Errorf("tls_cert: clients are told to use %s, so set tls_cert and tls_key, or client_listen if a proxy ends TLS", self.ClientURL)
-		}
-		o.ClientListen = listenFor(address)
+	var err error
+	if s.ClientListen == Off {
+		o.ClientListen, o.TLS = "", nil
+	} else if o.ClientListen, err = clientListen(s.ClientListen, self.ClientURL, o.TLS != nil); err != nil {
+		return nil, err
 	}
-	if !secure && o.TLS != nil {
-		return nil, fmt.Errorf("tls_cert: it is set, but clients are told to use %s, without TLS", self.ClientURL)
+	return o, checkListeners([][2]string{
+		{"peer_listen", o.PeerListen}, {"client_listen", o.ClientListen}, {"door_listen", o.DoorListen}, {"admin_listen", o.AdminListen},
+	})
+}
+
+func (s Settings) checkDoors() error {
+	switch {
+	case s.DoorListen != "":
+		if _, err := ReadPublicKeys(s.DoorKeys); err != nil {
+			return fmt.Errorf("door_keys: %w; add a door's key with: tidewater keygen door.key >> %s", err, s.DoorKeys)
+		}
+	case s.DoorKeys != "":
+		return errors.New("door_keys: it is set, but door_listen is not")
+	case s.ClientListen == Off:
+		return errors.New("client_listen: it is off and door_listen is not set, so no client could reach this operator")
 	}
-	return o, checkListeners([][2]string{{"peer_listen", o.PeerListen}, {"client_listen", o.ClientListen}, {"admin_listen", o.AdminListen}})
+	return nil
+}
+
+// clientListen returns where to listen for clients that are told to use clientURL,
+// unless given says so.
+func clientListen(given, clientURL string, hasCertificate bool) (string, error) {
+	secure := strings.HasPrefix(clientURL, "https:")
+	if !secure && hasCertificate {
+		return "", fmt.Errorf("tls_cert: it is set, but clients are told to use %s, without TLS", clientURL)
+	}
+	if given != "" {
+		return given, nil // a proxy may end TLS
+	}
+	address, err := urlAddress(clientURL)
+	if err == nil && secure && !hasCertificate {
+		err = fmt.Errorf("tls_cert: clients are told to use %s, so set tls_cert and tls_key, or client_listen if a proxy ends TLS", clientURL)
+	}
+	return listenFor(address), err
 }
 
 // listenFor returns where to listen so as to be reached at address: on every
@@ -98,6 +135,7 @@ func Exposure(clientURL string) string {
 }
 
 func checkListeners(listeners [][2]string) error {
+	listeners = slices.DeleteFunc(listeners, func(listener [2]string) bool { return listener[1] == "" })
 	for i, listener := range listeners {
 		name, address := listener[0], listener[1]
 		host, port, err := splitAddress(address)
@@ -114,44 +152,25 @@ func checkListeners(listeners [][2]string) error {
 	return nil
 }
 
-// ServerTLS loads the certificate that clients see. With neither file it
-// returns nil.
-func ServerTLS(certPath, keyPath string) (*tls.Config, error) {
-	if certPath == "" && keyPath == "" {
-		return nil, nil
-	}
-	if certPath == "" || keyPath == "" {
-		return nil, errors.New("tls_cert and tls_key: set both or neither")
-	}
-	chain, err := ReadText(certPath)
-	if err != nil {
-		return nil, fmt.Errorf("tls_cert: %w", err)
-	}
-	key, err := readSecret(keyPath)
-	if err != nil {
-		return nil, fmt.Errorf("tls_key: %w", err)
-	}
-	certificate, err := tls.X509KeyPair(chain, key)
-	if err != nil {
-		return nil, fmt.Errorf("tls_cert and tls_key: %w", err)
-	}
-	return &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}, nil
-}
-
 // ParseRetain reads a size such as "2TB" or "512 GiB", or "all", which is zero.
 func ParseRetain(text string) (int64, error) {
 	if text == "all" {
 		return 0, nil
 	}
-	size, err := humanize.ParseBytes(text)
-	// The library drops commas, and would read "1,5TB" as 15 TB.
-	if err != nil || size > math.MaxInt64 || strings.Contains(text, ",") {
+	size, ok := parseSize(text)
+	if !ok {
 		return 0, fmt.Errorf(`retain: %s is neither "all" nor a size such as "2TB" or "1.5TiB"`, strconv.Quote(text))
 	}
 	if size < minRetain {
 		return 0, fmt.Errorf(`retain: %q is below the least size, %s; "all" keeps everything`, text, humanize.IBytes(minRetain))
 	}
-	return int64(size), nil
+	return size, nil
+}
+
+func parseSize(text string) (size int64, ok bool) {
+	bytes, err := humanize.ParseBytes(text)
+	// The library drops commas, and would read "1,5TB" as 15 TB.
+	return int64(bytes), err == nil && bytes <= math.MaxInt64 && !strings.Contains(text, ",")
 }
 
 // NewLogger returns a structured logger.

@@ -5,50 +5,48 @@ import (
 	"time"
 
 	"tidewater/client"
-	"tidewater/internal/gateway"
+	"tidewater/internal/door/desk"
 	"tidewater/protocol"
 )
 
-// State implements gateway.Backend. It gives no lag: shedding is the operators' to do.
-func (f *follower) State() gateway.State {
-	return gateway.State{Clock: protocol.StampOf(time.Now()), Behind: *f.behind.Load()}
+// State implements desk.Backend. It gives no lag: shedding is the operators' to do.
+func (f *follower) State() desk.State {
+	return desk.State{Clock: protocol.StampOf(time.Now()), Behind: *f.behind.Load()}
 }
 
-// Positions implements gateway.Backend.
+// Positions implements desk.Backend.
 func (f *follower) Positions(ids []protocol.ID, positions []uint64) {
 	for i, id := range ids {
-		positions[i] = gateway.NoPosition
+		positions[i] = desk.NoPosition
 		if found, err := f.archive.Lookup(id); err == nil {
 			positions[i] = found.Start()
 		}
 	}
 }
 
-// Receive implements gateway.Backend.
-func (f *follower) Receive() gateway.Ticket { return ticket{f.client, protocol.StampOf(time.Now())} }
-
-type ticket struct {
-	client *client.Client
-	stamp  protocol.Stamp
+// Draft implements desk.Backend. A follower has no lane, and sends each frame on at once.
+func (f *follower) Draft(frames []desk.Frame) desk.Draft {
+	for i := range frames {
+		f.forward(&frames[i])
+	}
+	return nil
 }
 
-func (t ticket) Stamp() protocol.Stamp { return t.stamp }
-
-// Done sends the frame on to every operator. Its receipts come back in the feed,
-// so only refusals need passing back.
-func (t ticket) Done(submission gateway.Submission) {
+// forward sends a frame to every operator. Its receipts come back in the feed, so
+// only refusals need passing back.
+func (f *follower) forward(frame *desk.Frame) {
 	var txs []protocol.Tx
 	var full []protocol.Refusal
-	for i := range submission.Txs {
-		if item := &submission.Txs[i]; item.Admit {
+	for i, item := range frame.Items {
+		if frame.Admitted(i) {
 			txs, full = append(txs, item.Body), append(full, protocol.Refusal{ID: item.ID, Code: protocol.CodeBusy})
 		}
 	}
 	if len(txs) == 0 {
 		return
 	}
-	submission.Txs = nil // only lent
-	err := t.client.Send(client.Batch{Txs: txs, Done: func(outcomes []client.Outcome) {
+	sender := frame.Client // the frame is only lent
+	err := f.client.Send(client.Batch{Txs: txs, Done: func(outcomes []client.Outcome) {
 		var refusals []protocol.Refusal
 		for i := range outcomes {
 			if outcome := &outcomes[i]; outcome.Err != nil {
@@ -56,10 +54,10 @@ func (t ticket) Done(submission gateway.Submission) {
 			}
 		}
 		if len(refusals) > 0 {
-			submission.Refuse(refusals)
+			sender.Refuse(refusals)
 		}
 	}})
 	if err != nil {
-		submission.Refuse(full)
+		sender.Refuse(full)
 	}
 }

@@ -1,6 +1,6 @@
 // Package follower runs a node without a key. It follows the feed with the
 // public client, which verifies every page, keeps it in an archive, and serves
-// the feed, receipts and forwarding through the same gateway as an operator. So
+// the feed, receipts and forwarding through the same door and desk as an operator. So
 // crowds of readers never touch the operators.
 //
 // A follower signs nothing, so it may serve a page before its own copy is
@@ -23,11 +23,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/client"
-	"tidewater/internal/archive"
-	"tidewater/internal/disk"
-	"tidewater/internal/gateway"
+	"tidewater/internal/door"
+	"tidewater/internal/door/desk"
+	"tidewater/internal/store/archive"
+	"tidewater/internal/store/committees"
+	"tidewater/internal/store/disk"
+	"tidewater/internal/store/scrub"
+	"tidewater/internal/store/wal"
 	"tidewater/internal/wait"
-	"tidewater/internal/wal"
 	"tidewater/protocol"
 )
 
@@ -65,6 +68,8 @@ type follower struct {
 	archive *archive.Archive
 	client  *client.Client
 
+	scrubber *scrub.Scrubber
+
 	next   atomic.Uint64 // the next position of the feed
 	behind atomic.Pointer[string]
 	pace   pace
@@ -81,9 +86,6 @@ func Run(ctx context.Context, config Config) (err error) {
 		}
 	}
 	defer listener.Close()
-	if config.TLS != nil {
-		listener = tls.NewListener(listener, config.TLS)
-	}
 
 	f, fsys := &follower{config: config}, cmp.Or[disk.FS](config.FS, disk.OS{})
 	// A follower would write to an operator's log, and prune it by its own setting.
@@ -94,33 +96,43 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer func() { err = cmp.Or(err, f.log.Close()) }()
-	if err = f.openArchive(); err != nil {
+	running, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	if f.config.Genesis, err = committees.Open(fsys, config.DataDir, config.Genesis, config.Logger, stop); err != nil {
 		return err
 	}
-	if f.client, err = client.New(client.Config{Genesis: config.Genesis, Relays: config.Upstreams}); err != nil {
+	if err = f.openArchive(ctx, fsys); err != nil {
+		return err
+	}
+	if f.client, err = client.New(client.Config{Genesis: f.config.Genesis, Relays: config.Upstreams}); err != nil {
 		return err
 	}
 	defer f.client.Close()
 
 	config.Logger.Info("following", "from", f.next.Load(), "listen", listener.Addr().String())
-	if err = f.run(ctx, listener); ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
+	if err = f.run(running, listener); ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
 		return nil
 	}
-	return err
+	return cmp.Or(context.Cause(running), err)
 }
 
-func (f *follower) openArchive() (err error) {
+func (f *follower) openArchive(ctx context.Context, fsys disk.FS) (err error) {
 	f.archive, err = archive.Open(f.log, f.config.Genesis, archive.Options{
 		RetainBytes: f.config.RetainBytes,
+		From:        f.config.From,
 		OnDamage:    func(err error) { f.config.Logger.Error("archive is damaged; fetching that part again", "cause", err) },
 	})
 	if err != nil {
 		return err
 	}
 	if head := f.archive.Head(); head != nil {
-		if err := head.Verify(f.config.Genesis); err != nil {
-			return fmt.Errorf("%s holds the feed of another network: %w", f.config.DataDir, err)
+		if err := f.checkHead(ctx, head); err != nil {
+			return err
 		}
+	}
+	f.scrubber, err = scrub.Open(scrub.Config{FS: fsys, Dir: f.config.DataDir, Log: f.log, Archive: f.archive, Logger: f.config.Logger})
+	if err != nil {
+		return err
 	}
 	// The last certificate may reach past the last page that was stored.
 	next := f.archive.Size()
@@ -133,18 +145,18 @@ func (f *follower) openArchive() (err error) {
 }
 
 func (f *follower) run(ctx context.Context, listener net.Listener) error {
-	server := gateway.New(gateway.Config{
-		Genesis: f.config.Genesis, Backend: f, Archive: f.archive,
-		Logger: f.config.Logger, Metrics: f.config.Metrics, Status: f.status,
-		// Operators drop a connection that carries a forgery, and ours carries everyone's.
-		VerifyAll: true,
-	})
+	c := f.config
+	inner := desk.New(desk.Config{Genesis: c.Genesis, Backend: f, Archive: f.archive, Logger: c.Logger, Metrics: c.Metrics, Status: f.status})
+	server := door.New(door.Config{Genesis: c.Genesis, Calls: inner.Handler(), TLS: c.TLS, Logger: c.Logger, Metrics: c.Metrics})
+	door.Beside(server, inner.Attach)
 	group, ctx := errgroup.WithContext(ctx)
 	every := func(interval time.Duration, do func() error) {
 		group.Go(func() error { return wait.EveryUntilError(ctx, interval, do) })
 	}
 	group.Go(func() error { return server.Serve(ctx, listener) })
+	group.Go(func() error { inner.Run(ctx); return nil })
 	group.Go(func() error { return f.follow(ctx) })
+	group.Go(func() error { f.scrubber.Run(ctx); return nil })
 	every(syncInterval, f.sync)
 	every(judgeInterval, f.judge)
 	every(time.Second, f.archive.Maintain)
@@ -185,8 +197,10 @@ var errFilled = errors.New("the hole is filled")
 
 // refill fetches again what damage took from behind the cursor.
 func (f *follower) refill(ctx context.Context) error {
+	var pruned []archive.Range
+	defer func() { f.archive.Forgo(pruned) }()
 	for _, hole := range f.archive.Missing() {
-		from, to := max(hole.From, f.config.From), min(hole.To, f.next.Load())
+		from, to := hole.From, min(hole.To, f.next.Load())
 		if from >= to {
 			continue
 		}
@@ -196,7 +210,9 @@ func (f *follower) refill(ctx context.Context) error {
 			}
 			return errFilled
 		})
-		if !errors.Is(err, errFilled) && protocol.CodeOf(err) != protocol.CodePruned {
+		if protocol.CodeOf(err) == protocol.CodePruned {
+			pruned = append(pruned, archive.Range{From: from, To: to})
+		} else if !errors.Is(err, errFilled) {
 			return err
 		}
 	}
@@ -205,4 +221,24 @@ func (f *follower) refill(ctx context.Context) error {
 
 func (f *follower) status() any {
 	return map[string]any{"role": "follower", "next": f.next.Load(), "forwarding": f.client.Pending()}
+}
+
+// checkHead makes sure that the stored feed is this network's. If the folder has lost the handovers
+// that it takes to tell, they are fetched, and stored only once the folder has proved to be the right one.
+func (f *follower) checkHead(ctx context.Context, head *protocol.Certificate) error {
+	known := f.config.Genesis.Keeping(nil)
+	if _, err := known.AtView(head.View); err != nil {
+		session, err := client.New(client.Config{Genesis: known, Relays: f.config.Upstreams})
+		if err != nil {
+			return err
+		}
+		defer session.Close()
+		if err := session.LearnCommittees(ctx); err != nil {
+			return fmt.Errorf("%s lacks the handovers of its feed, and they cannot be fetched: %w", f.config.DataDir, err)
+		}
+	}
+	if err := head.Verify(known); err != nil {
+		return fmt.Errorf("%s holds the feed of another network: %w", f.config.DataDir, err)
+	}
+	return f.config.Genesis.Learn(known.Handovers()...)
 }

@@ -16,10 +16,11 @@ import (
 	"go.uber.org/goleak"
 
 	"tidewater/client"
-	"tidewater/internal/disk"
-	"tidewater/internal/gateway"
-	"tidewater/internal/gateway/gatewaytest"
-	"tidewater/internal/wal"
+	"tidewater/internal/door/desk"
+	"tidewater/internal/door/doortest"
+	"tidewater/internal/store/committees"
+	"tidewater/internal/store/disk"
+	"tidewater/internal/store/wal"
 	"tidewater/protocol"
 )
 
@@ -33,7 +34,7 @@ type running struct {
 }
 
 func start(t testing.TB, config Config) *running {
-	config.Listener, config.DataDir = gatewaytest.Listen(t), "data"
+	config.Listener, config.DataDir = doortest.Listen(t), "data"
 	if config.FS == nil {
 		config.FS = disk.NewMemory(1)
 	}
@@ -55,7 +56,7 @@ func start(t testing.TB, config Config) *running {
 }
 
 func (r *running) awaitReady(t testing.TB) {
-	gatewaytest.Eventually(t, "the follower is ready", func() bool { return r.client.Status()[0].Head.Ready })
+	doortest.Eventually(t, "the follower is ready", func() bool { return r.client.Status()[0].Head.Ready })
 }
 
 var errEnough = errors.New("enough")
@@ -77,7 +78,7 @@ func (r *running) expectFeed(t *testing.T, from uint64, txs []protocol.Tx) {
 	}
 }
 
-func seal(network *gatewaytest.Sequencer, count int) (txs []protocol.Tx) {
+func seal(network *doortest.Sequencer, count int) (txs []protocol.Tx) {
 	for i := range uint64(count) {
 		txs = append(txs, network.Sign(network.Archive.Size()+i, 1000))
 	}
@@ -86,7 +87,7 @@ func seal(network *gatewaytest.Sequencer, count int) (txs []protocol.Tx) {
 }
 
 func TestAChainOfFollowersServesFeedReceiptsAndForwarding(t *testing.T) {
-	network := gatewaytest.Start(t, nil)
+	network := doortest.Start(t, nil)
 	txs := seal(network, 1000)
 	network.KeepSealing()
 	first := start(t, Config{Genesis: network.Genesis})
@@ -108,18 +109,18 @@ func TestAChainOfFollowersServesFeedReceiptsAndForwarding(t *testing.T) {
 }
 
 func TestTheOperatorsRefusalsArePassedBack(t *testing.T) {
-	network := gatewaytest.Start(t, nil)
+	network := doortest.Start(t, nil)
 	f := start(t, Config{Genesis: network.Genesis})
 	f.awaitReady(t)
 	tx := network.Sign(1, 8)
-	network.SetState(gateway.State{Clock: 25 * protocol.Second})
+	network.SetState(desk.State{Clock: 25 * protocol.Second})
 	if _, err := f.client.Submit(t.Context(), tx); protocol.CodeOf(err) != protocol.CodeExpired {
 		t.Fatalf("got %v", err)
 	}
 }
 
 func TestItResumesAfterLosingPower(t *testing.T) {
-	network := gatewaytest.Start(t, nil)
+	network := doortest.Start(t, nil)
 	memory := disk.NewMemory(7)
 	var txs []protocol.Tx
 	for round := range 4 {
@@ -133,12 +134,12 @@ func TestItResumesAfterLosingPower(t *testing.T) {
 }
 
 func TestItCanStartLateAndFillTheHoleLater(t *testing.T) {
-	network := gatewaytest.Start(t, nil)
+	network := doortest.Start(t, nil)
 	txs := seal(network, 100)
 	memory := disk.NewMemory(1)
 	f := start(t, Config{Genesis: network.Genesis, FS: memory, From: 60})
 	f.expectFeed(t, 60, txs[60:])
-	if _, err := f.client.Receipt(t.Context(), network.ID(txs[0])); protocol.CodeOf(err) != protocol.CodeNotHeld {
+	if _, err := f.client.Receipt(t.Context(), network.ID(txs[0])); protocol.CodeOf(err) != protocol.CodePruned {
 		t.Fatalf("got %v", err)
 	}
 	if err := f.stop(); err != nil {
@@ -148,7 +149,7 @@ func TestItCanStartLateAndFillTheHoleLater(t *testing.T) {
 }
 
 func TestItRefusesTheDataOfAnotherNetwork(t *testing.T) {
-	network, memory := gatewaytest.Start(t, nil), disk.NewMemory(1)
+	network, memory := doortest.Start(t, nil), disk.NewMemory(1)
 	f := start(t, Config{Genesis: network.Genesis, FS: memory})
 	f.expectFeed(t, 0, seal(network, 10))
 	if err := f.stop(); err != nil {
@@ -162,20 +163,35 @@ func TestItRefusesTheDataOfAnotherNetwork(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
-	err = Run(ctx, Config{Genesis: other, FS: memory, DataDir: "data", Listener: gatewaytest.Listen(t)})
+	err = Run(ctx, Config{Genesis: other, FS: memory, DataDir: "data", Listener: doortest.Listen(t)})
 	if err == nil || !strings.Contains(err.Error(), "another network") {
 		t.Fatalf("got %v", err)
 	}
 }
 
+func TestItFetchesDamagedHandoversAgain(t *testing.T) {
+	network, memory := doortest.Start(t, nil), disk.NewMemory(1)
+	first := network.Genesis.Keeping(nil)
+	f, txs := start(t, Config{Genesis: first.Keeping(nil), FS: memory}), seal(network, 10)
+	network.Rotate()
+	txs = append(txs, seal(network, 10)...)
+	f.expectFeed(t, 0, txs)
+	if err := f.stop(); err != nil {
+		t.Fatal(err)
+	}
+	memory.Corrupt("data/"+committees.File, 0)
+	f = start(t, Config{Genesis: first, FS: memory})
+	f.expectFeed(t, 0, append(txs, seal(network, 10)...))
+}
+
 func TestItLeavesAnOperatorsDataAlone(t *testing.T) {
-	network, dir := gatewaytest.Start(t, nil), t.TempDir()
+	network, dir := doortest.Start(t, nil), t.TempDir()
 	if err := os.WriteFile(filepath.Join(dir, wal.OwnerFile), nil, 0o600); err != nil {
 		t.Fatal(err)
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 	defer cancel()
-	err := Run(ctx, Config{Genesis: network.Genesis, DataDir: dir, Listener: gatewaytest.Listen(t)})
+	err := Run(ctx, Config{Genesis: network.Genesis, DataDir: dir, Listener: doortest.Listen(t)})
 	if files, _ := os.ReadDir(dir); err == nil || !strings.Contains(err.Error(), "operator's data") || len(files) != 1 {
 		t.Fatalf("got %v, and left %v", err, files)
 	}
@@ -185,7 +201,7 @@ func TestItLeavesAnOperatorsDataAlone(t *testing.T) {
 // is one 10 ms block. It reports how long the last reader waited for a block.
 func BenchmarkCrowd(b *testing.B) {
 	const readers, perBlock = 200, 100
-	network := gatewaytest.Start(b, nil)
+	network := doortest.Start(b, nil)
 	f := start(b, Config{Genesis: network.Genesis})
 	f.awaitReady(b)
 	txs := make([]protocol.Tx, b.N*perBlock)

@@ -5,7 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/admit"
+	"tidewater/internal/door/admit"
+	"tidewater/protocol"
 )
 
 var starting = "starting"
@@ -22,13 +23,17 @@ type pace struct {
 // judge decides whether the follower is in step.
 func (f *follower) judge() error {
 	var sizes []uint64
+	reason := "no upstream node is ready"
+	var cause error
 	for _, node := range f.client.Status() {
 		if node.Healthy {
 			sizes = append(sizes, node.Head.Size)
+		} else if node.Err != nil && protocol.CodeOf(cause) == 0 {
+			cause = fmt.Errorf("%s: %w", node.URL, node.Err)
 		}
 	}
 	slices.Sort(sizes)
-	p, now, next, reason := &f.pace, time.Now(), f.next.Load(), "no upstream node is ready"
+	p, now, next := &f.pace, time.Now(), f.next.Load()
 	if len(sizes) > 0 {
 		size := sizes[(len(sizes)-1)/2] // the median, which a few liars cannot move
 		if next >= p.target {
@@ -45,7 +50,12 @@ func (f *follower) judge() error {
 	case reason == "" && was != "":
 		f.config.Logger.Info("in step with the network", "position", next)
 	case reason != "" && (was == "" || now.Sub(p.logged) > 5*time.Second):
-		f.config.Logger.Info("behind the network", "reason", reason)
+		// The cause names upstream nodes, so it is for the log and not for clients.
+		if len(sizes) == 0 && cause != nil {
+			f.config.Logger.Warn("behind the network", "reason", reason, "cause", cause)
+		} else {
+			f.config.Logger.Info("behind the network", "reason", reason)
+		}
 		p.logged = now
 	}
 	return nil

@@ -1,12 +1,13 @@
 // Package localnet runs a whole network on one machine, for trying and testing.
 // Each operator is a real `tidewater start` process with its own key, folder and
-// loopback ports. The processes stop when the one that started them ends,
+// loopback ports, and each separate door a real `tidewater door`. The processes stop when the one that started them ends,
 // however it ends.
 package localnet
 
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -14,14 +15,18 @@ import (
 	"time"
 
 	"tidewater/internal/config"
+	"tidewater/internal/net/doorlink"
 	"tidewater/protocol"
 )
 
 // Options describe a new network.
 type Options struct {
 	Operators int
+	// Doors is how many separate doors each operator has, besides its own.
+	Doors int
 	// Port is the first of three ports for each operator: those for clients
-	// come first, then peers, then admin. Zero picks free ones.
+	// come first, then peers, then admin. With doors, one more for each operator
+	// follows, and then two for each door. Zero picks free ones.
 	Port int
 	// Tick is the genesis tick. Zero picks one that this machine can carry.
 	Tick time.Duration
@@ -31,11 +36,12 @@ type Options struct {
 // safe for concurrent use.
 type Network struct {
 	Genesis *protocol.Genesis
+	Doors   int // separate ones, for each operator
 	dir     string
 	binary  string
 
 	mu        sync.Mutex
-	processes map[int]*process
+	processes map[member]*process
 	failures  chan error
 }
 
@@ -46,12 +52,18 @@ func Create(binary, dir string, options Options) (*Network, error) {
 	if n < protocol.MinOperators || n > protocol.MaxOperators || n%4 != 1 {
 		return nil, fmt.Errorf("%d operators: a network has 4f+1 of them (5, 9, 13, ... %d)", n, protocol.MaxOperators)
 	}
+	if options.Doors < 0 || options.Doors > doorlink.MaxDoors {
+		return nil, fmt.Errorf("%d doors: an operator has from 0 to %d", options.Doors, doorlink.MaxDoors)
+	}
 	var err error
-	port := options.Port
+	port, ports := options.Port, 3*n
+	if options.Doors > 0 {
+		ports += n + 2*n*options.Doors
+	}
 	if port == 0 {
-		port, err = FreePorts(3 * n)
+		port, err = FreePorts(ports)
 	} else {
-		err = probe(port, 3*n)
+		err = probe(port, ports)
 	}
 	if err != nil {
 		return nil, err
@@ -71,17 +83,27 @@ func Create(binary, dir string, options Options) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	network := newNetwork(binary, dir, g)
+	network := newNetwork(binary, dir, g, options.Doors)
 	for i, key := range keys {
-		settings, err := config.Settings{Genesis: "../genesis.json", AdminListen: loopback(port + 2*n + i)}.TOML()
-		if err = errors.Join(err, os.MkdirAll(network.Dir(i), 0o755)); err != nil {
-			return nil, err
+		settings := config.Settings{Genesis: "../genesis.json", AdminListen: loopback(port + 2*n + i)}
+		if options.Doors > 0 {
+			settings.DoorListen = loopback(port + 3*n + i)
 		}
-		if err := errors.Join(config.WriteKey(filepath.Join(network.Dir(i), "operator.key"), key), config.WriteNew(network.ConfigPath(i), settings, 0o644)); err != nil {
+		err := writeMember(network.ConfigPath(i), settings.TOML, "operator.key", key)
+		if err = errors.Join(err, network.writeDoors(i, settings.DoorListen, port+4*n+2*i*options.Doors)); err != nil {
 			return nil, err
 		}
 	}
 	return network, config.WriteJSON(GenesisPath(dir), g)
+}
+
+// writeMember makes a process's folder, with its config file and its key.
+func writeMember(configPath string, settings func() ([]byte, error), keyName string, key *protocol.PrivateKey) error {
+	text, err := settings()
+	if err = errors.Join(err, os.MkdirAll(filepath.Dir(configPath), 0o755)); err != nil {
+		return err
+	}
+	return errors.Join(config.WriteKey(filepath.Join(filepath.Dir(configPath), keyName), key), config.WriteNew(configPath, text, 0o644))
 }
 
 // Open returns the network that Create wrote into dir.
@@ -90,11 +112,12 @@ func Open(binary, dir string) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newNetwork(binary, dir, g), nil
+	doors, err := fs.Glob(os.DirFS(filepath.Join(dir, g.Operators[0].Name)), "door-*/"+doorConfig)
+	return newNetwork(binary, dir, g, len(doors)), err
 }
 
-func newNetwork(binary, dir string, g *protocol.Genesis) *Network {
-	return &Network{Genesis: g, dir: dir, binary: binary, processes: make(map[int]*process), failures: make(chan error, g.N())}
+func newNetwork(binary, dir string, g *protocol.Genesis, doors int) *Network {
+	return &Network{Genesis: g, Doors: doors, dir: dir, binary: binary, processes: make(map[member]*process), failures: make(chan error, g.N()*(1+doors))}
 }
 
 // GenesisPath returns where the network in dir keeps its genesis.

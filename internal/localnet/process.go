@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"slices"
 	"strconv"
@@ -21,6 +22,37 @@ import (
 // stopTimeout is how long an operator gets to shut down before it is killed.
 const stopTimeout = 10 * time.Second
 
+// member is one process: an operator's core, or one of its separate doors.
+type member struct{ operator, door int }
+
+// core is member.door for the operator itself.
+const core = -1
+
+func (m member) String() string {
+	if m.door == core {
+		return fmt.Sprintf("operator %d", m.operator)
+	}
+	return fmt.Sprintf("door %d of operator %d", m.door, m.operator)
+}
+
+// members lists every process, cores first.
+func (n *Network) members() (all []member) {
+	for door := core; door < n.Doors; door++ {
+		for operator := range n.Genesis.N() {
+			all = append(all, member{operator, door})
+		}
+	}
+	return all
+}
+
+// files returns the command that runs m, its config file, and the file that takes its logs.
+func (n *Network) files(m member) (command, configPath, logPath string) {
+	if m.door == core {
+		return "start", n.ConfigPath(m.operator), n.LogPath(m.operator)
+	}
+	return "door", n.DoorConfigPath(m.operator, m.door), filepath.Join(n.doorDir(m.operator, m.door), "log")
+}
+
 type process struct {
 	command *exec.Cmd
 	wanted  atomic.Bool // whether its end was asked for
@@ -29,27 +61,30 @@ type process struct {
 }
 
 // Start starts one operator and does not wait for it to be ready.
-func (n *Network) Start(operator int) error {
+func (n *Network) Start(operator int) error { return n.start(member{operator, core}) }
+
+func (n *Network) start(m member) error {
+	name, configPath, logPath := n.files(m)
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.processes[operator] != nil {
-		return fmt.Errorf("operator %d is already running", operator)
+	if n.processes[m] != nil {
+		return fmt.Errorf("%v is already running", m)
 	}
-	logs, err := os.OpenFile(n.LogPath(operator), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	logs, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return err
 	}
 	defer logs.Close()
 
-	command := exec.Command(n.binary, "start", "--config", n.ConfigPath(operator), "--stop-with-stdin")
+	command := exec.Command(n.binary, name, "--config", configPath, "--stop-with-stdin")
 	command.Stdout, command.Stderr = logs, logs
 	// Overrides that are meant for one operator must not reach all of them.
 	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool {
 		return strings.HasPrefix(entry, "TIDEWATER_") && !strings.HasPrefix(entry, "TIDEWATER_LOG_")
 	})
 	// Schedulers that each believe they own the machine waste it in spinning.
-	command.Env = append(command.Env, "GOMAXPROCS="+strconv.Itoa(max(2, 2*runtime.GOMAXPROCS(0)/n.Genesis.N())))
-	// And each would take an eighth of the memory early. The last of two settings counts.
+	command.Env = append(command.Env, "GOMAXPROCS="+strconv.Itoa(max(2, 2*runtime.GOMAXPROCS(0)/len(n.members()))))
+	// And each would take gigabytes of memory early. The last of two settings counts.
 	command.Env = append([]string{"GOGC=100"}, command.Env...)
 	// In a group of its own, it gets Ctrl-C from us alone.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
@@ -60,23 +95,23 @@ func (n *Network) Start(operator int) error {
 		return err
 	}
 	p := &process{command: command, ended: make(chan struct{})}
-	n.processes[operator] = p
-	go n.await(operator, p)
+	n.processes[m] = p
+	go n.await(m, p)
 	return nil
 }
 
-func (n *Network) await(operator int, p *process) {
+func (n *Network) await(m member, p *process) {
 	if p.err = p.command.Wait(); p.err != nil {
-		p.err = fmt.Errorf("operator %d: %w; its log ends: %s", operator, p.err, lastLine(n.LogPath(operator)))
+		p.err = fmt.Errorf("%v: %w; its log ends: %s", m, p.err, n.lastLine(m))
 	}
 	n.mu.Lock()
-	delete(n.processes, operator)
+	delete(n.processes, m)
 	n.mu.Unlock()
 	close(p.ended)
 	if !p.wanted.Load() {
 		failure := p.err
 		if failure == nil {
-			failure = fmt.Errorf("operator %d stopped", operator)
+			failure = fmt.Errorf("%v stopped", m)
 		}
 		select {
 		case n.failures <- failure:
@@ -85,25 +120,26 @@ func (n *Network) await(operator int, p *process) {
 	}
 }
 
-func lastLine(path string) string {
+func (n *Network) lastLine(m member) string {
+	_, _, path := n.files(m)
 	text, _ := os.ReadFile(path)
 	text = bytes.TrimSpace(text)
 	return string(text[bytes.LastIndexByte(text, '\n')+1:])
 }
 
-// Failures tells of operators that end unasked. It holds one report for each
-// operator, and drops more.
+// Failures tells of processes that end unasked. It holds one report for each,
+// and drops more.
 func (n *Network) Failures() <-chan error { return n.failures }
 
-// StartAll starts every operator and waits until all are ready.
+// StartAll starts every operator and door, and waits until all are ready.
 func (n *Network) StartAll(ctx context.Context) error {
-	for operator := range n.Genesis.N() {
-		if err := n.Start(operator); err != nil {
+	for _, m := range n.members() {
+		if err := n.start(m); err != nil {
 			return err
 		}
 	}
-	for operator := range n.Genesis.N() {
-		if err := n.WaitReady(ctx, operator); err != nil {
+	for _, m := range n.members() {
+		if err := n.waitReady(ctx, m); err != nil {
 			return err
 		}
 	}
@@ -113,10 +149,20 @@ func (n *Network) StartAll(ctx context.Context) error {
 // WaitReady waits until an operator is in step with the network and holds its history.
 // It fails if any operator ends unasked meanwhile.
 func (n *Network) WaitReady(ctx context.Context, operator int) error {
+	return n.waitReady(ctx, member{operator, core})
+}
+
+func (n *Network) waitReady(ctx context.Context, m member) (err error) {
+	url := n.Genesis.Operators[m.operator].ClientURL
+	if m.door != core {
+		if url, err = n.DoorURL(m.operator, m.door); err != nil {
+			return err
+		}
+	}
 	client := http.Client{Timeout: time.Second, Transport: &http.Transport{}}
 	defer client.CloseIdleConnections()
 	for {
-		if response, err := client.Get(n.Genesis.Operators[operator].ClientURL + "/health/ready"); err == nil {
+		if response, err := client.Get(url + "/health/ready"); err == nil {
 			response.Body.Close()
 			if response.StatusCode == http.StatusOK {
 				return nil
@@ -126,21 +172,21 @@ func (n *Network) WaitReady(ctx context.Context, operator int) error {
 		case err := <-n.failures:
 			return err
 		case <-ctx.Done():
-			return fmt.Errorf("operator %d is not ready: %w; its log ends: %s", operator, ctx.Err(), lastLine(n.LogPath(operator)))
+			return fmt.Errorf("%v is not ready: %w; its log ends: %s", m, ctx.Err(), n.lastLine(m))
 		case <-time.After(50 * time.Millisecond):
 		}
 	}
 }
 
 // Stop shuts an operator down, if it is running, and reports an unclean end.
-func (n *Network) Stop(operator int) error { return n.end(operator, syscall.SIGTERM) }
+func (n *Network) Stop(operator int) error { return n.end(member{operator, core}, syscall.SIGTERM) }
 
 // Kill ends an operator as a crash would.
-func (n *Network) Kill(operator int) { _ = n.end(operator, syscall.SIGKILL) }
+func (n *Network) Kill(operator int) { _ = n.end(member{operator, core}, syscall.SIGKILL) }
 
-func (n *Network) end(operator int, signal os.Signal) error {
+func (n *Network) end(m member, signal os.Signal) error {
 	n.mu.Lock()
-	p := n.processes[operator]
+	p := n.processes[m]
 	n.mu.Unlock()
 	if p == nil {
 		return nil
@@ -153,12 +199,13 @@ func (n *Network) end(operator int, signal os.Signal) error {
 	return p.err
 }
 
-// StopAll stops every operator.
+// StopAll stops every operator and door.
 func (n *Network) StopAll() error {
-	failures := make([]error, n.Genesis.N())
+	members := n.members()
+	failures := make([]error, len(members))
 	var stopping sync.WaitGroup
-	for operator := range failures {
-		stopping.Go(func() { failures[operator] = n.Stop(operator) })
+	for i, m := range members {
+		stopping.Go(func() { failures[i] = n.end(m, syscall.SIGTERM) })
 	}
 	stopping.Wait()
 	return errors.Join(failures...)

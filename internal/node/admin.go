@@ -2,16 +2,19 @@ package node
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"net"
 	"net/http"
 	"net/http/pprof"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"tidewater/internal/peer"
+	"tidewater/internal/door/answer"
+	"tidewater/internal/net/doorlink"
+	"tidewater/internal/net/peer"
+	"tidewater/protocol"
 )
 
 // Summary is what an operator says of itself, to anyone who asks.
@@ -20,23 +23,32 @@ type Summary struct {
 	View     uint64 `json:"view"`
 	Leader   int    `json:"leader"`
 	Voting   bool   `json:"voting"`
+	// NextKey is the key that it is ready to take in a new committee.
+	NextKey *protocol.PublicKey `json:"next_key,omitempty"`
 	// Peers counts the operators connected.
 	Peers int `json:"peers"`
+	// Doors counts its live doors in other processes.
+	Doors int `json:"doors"`
 	// LaneLagMs says how far each operator's reports trail the clock here.
 	LaneLagMs []int64 `json:"lane_lag_ms"`
 	// Forked lists the operators that signed two versions of their lane.
 	Forked []int `json:"forked,omitempty"`
 	// Missing counts the final positions that are still being fetched, and Lost those
-	// that no peer offers. PrunedByPeers are not offered either, but by design.
+	// that no peer offers. PrunedByPeers are not offered either, but by their design.
+	// They count in Lost too if this operator is to keep everything.
 	Missing       uint64 `json:"missing"`
 	Lost          uint64 `json:"lost"`
 	PrunedByPeers uint64 `json:"pruned_by_peers"`
+	// These count the blocks whose reports are lacking in the same three ways.
+	MissingReports       uint64 `json:"missing_reports"`
+	LostReports          uint64 `json:"lost_reports"`
+	ReportsPrunedByPeers uint64 `json:"reports_pruned_by_peers"`
 }
 
 func (n *node) summary() Summary {
 	status, now := n.status.Load(), n.clock.Now()
 	s := Summary{Operator: n.self, View: status.Consensus.View, Leader: status.Consensus.Leader, Voting: status.Consensus.Voting,
-		Forked: status.Forked}
+		NextKey: n.nextKey.Load(), Forked: status.Forked, Doors: n.liveDoors()}
 	for operator, frontier := range status.Frontiers {
 		s.LaneLagMs = append(s.LaneLagMs, (now - frontier).Duration().Milliseconds())
 		if n.mesh.Stats(operator, peer.Urgent).Connected {
@@ -45,20 +57,30 @@ func (n *node) summary() Summary {
 	}
 	holes := n.holes()
 	s.Missing, s.Lost, s.PrunedByPeers = holes.Fetching, holes.Lost, holes.Pruned
+	holes = n.reportHoles()
+	s.MissingReports, s.LostReports, s.ReportsPrunedByPeers = holes.Fetching, holes.Lost, holes.Pruned
 	return s
 }
 
-// serveAdmin serves what only the operator's own staff should see.
-func (n *node) serveAdmin(ctx context.Context, listener net.Listener) error {
+// staffSummary adds what clients should not learn, such as the URL of a reserved door.
+func (n *node) staffSummary() any {
+	return struct {
+		Summary
+		DoorLinks []doorlink.DoorStatus `json:"door_links,omitempty"`
+	}{n.summary(), n.doors.Doors()}
+}
+
+// serveAdmin serves what only the operator's own staff should see, and the health checks of calls.
+func serveAdmin(ctx context.Context, listener net.Listener, registry *prometheus.Registry, calls http.Handler, status func() any) error {
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics.registry, promhttp.HandlerOpts{}))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.Handle("GET /health/ready", calls)
+	mux.Handle("GET /health/serving", calls)
+	mux.Handle("GET /health/live", answer.Call(func(*http.Request) (any, error) { return map[string]bool{"live": true}, nil }))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) {
-		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(n.summary()) // fails only if the caller has gone
-	})
+	mux.Handle("GET /status", answer.Call(func(*http.Request) (any, error) { return status(), nil }))
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, BaseContext: func(net.Listener) context.Context { return ctx }}
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

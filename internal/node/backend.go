@@ -1,22 +1,32 @@
 package node
 
 import (
-	"tidewater/internal/gateway"
+	"cmp"
+
+	"tidewater/internal/core/replica"
+	"tidewater/internal/door/desk"
+	"tidewater/internal/store/archive"
 	"tidewater/protocol"
 )
 
-// backend is the node as its gateway sees it: see gateway.Backend.
+// backend is the node as its desk sees it: see desk.Backend.
 type backend struct{ *node }
 
-func (b backend) Receive() gateway.Ticket { return b.intake.receive() }
+func (b backend) Draft(frames []desk.Frame) desk.Draft { return b.intake.Draft(frames) }
 
-func (b backend) State() gateway.State {
-	status, now := b.status.Load(), b.clock.Now()
+func (b backend) State() desk.State {
+	state := StateOf(b.status.Load(), b.archive, b.clock.Now())
+	state.Behind = cmp.Or(state.Behind, b.lackOfSpace())
+	return state
+}
+
+// StateOf describes an operator to its desk.
+func StateOf(status *replica.Status, feed *archive.Archive, now protocol.Stamp) desk.State {
 	var archived protocol.Stamp
-	if head := b.archive.Head(); head != nil {
+	if head := feed.Head(); head != nil {
 		archived = head.Result.Time
 	}
-	return gateway.State{Clock: now, Behind: status.Behind, Lag: (now - status.Result.Time).Duration(), ArchiveLag: (now - archived).Duration()}
+	return desk.State{Clock: now, Behind: status.Behind, Lag: (now - status.Result.Time).Duration(), ArchiveLag: (now - archived).Duration()}
 }
 
 func (b backend) Positions(ids []protocol.ID, positions []uint64) {

@@ -5,9 +5,10 @@ import (
 	"fmt"
 	"time"
 
-	"tidewater/internal/peer"
-	"tidewater/internal/replica"
-	"tidewater/internal/wal"
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/replica"
+	"tidewater/internal/net/peer"
+	"tidewater/internal/store/wal"
 )
 
 // env is the node as its replica sees it: see replica.Env.
@@ -20,11 +21,24 @@ type durable struct {
 }
 
 func (e env) Send(to int, class peer.Class, message []byte) {
-	if to == replica.Everyone {
-		e.mesh.Broadcast(class, message)
-		e.sendAgain(message)
-	} else {
-		e.mesh.Send(to, class, message)
+	// All of agreement's messages take one way, since they count on their order.
+	agreeing := message[0] == replica.TagConsensus
+	send := e.mesh.Send
+	if agreeing || to == replica.Everyone && class == peer.Lane {
+		hold := replica.TickInterval(e.Genesis)
+		if agreeing && consensus.IsProposal(message[1:]) {
+			hold = 0 // every vote waits for it
+		} else if agreeing {
+			hold *= 3 // a quorum can do without it, so it waits for the next segment
+		}
+		send = func(to int, class peer.Class, message []byte) bool { return e.mesh.SendTwice(to, class, message, hold) }
+	}
+	if to != replica.Everyone {
+		send(to, class, message)
+		return
+	}
+	for to := range e.Genesis.N() {
+		send(to, class, message)
 	}
 }
 
@@ -51,9 +65,17 @@ func (n *node) runSyncs(ctx context.Context) {
 	})
 }
 
+// maxStoreWork is how much may wait for the Store stage, about two for each block,
+// before sealing waits. The replica bounds the other stages, but hears nothing back
+// from this one. A wait counts in its Backlog, and so admission sheds load.
+const maxStoreWork = 64
+
 func (n *node) runStage(ctx context.Context, stage replica.Stage) {
 	n.stages[stage].drain(ctx, func(works []func() replica.Event) {
 		for _, work := range works {
+			if stage == replica.Seal && !n.stages[replica.Store].awaitRoom(ctx, maxStoreWork) {
+				return
+			}
 			began := time.Now()
 			event := work()
 			n.metrics.stageTime[stage].Observe(time.Since(began).Seconds())
@@ -63,13 +85,15 @@ func (n *node) runStage(ctx context.Context, stage replica.Stage) {
 }
 
 // post hands an event to the replica. It blocks while maxEvents are waiting.
-func (n *node) post(ctx context.Context, event replica.Event) {
+func (n *node) post(ctx context.Context, event replica.Event) { postTo(ctx, n.events, event) }
+
+func postTo(ctx context.Context, events chan<- replica.Event, event replica.Event) {
 	// Once a stop has dropped one event, none may follow it: a stage's results count on their order.
 	if event == nil || ctx.Err() != nil {
 		return
 	}
 	select {
-	case n.events <- event:
+	case events <- event:
 	case <-ctx.Done():
 	}
 }

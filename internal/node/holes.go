@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"tidewater/internal/catchup"
+	"tidewater/internal/store/catchup"
 	"tidewater/internal/wait"
 )
 
@@ -15,8 +15,11 @@ const holeReminder = time.Minute
 func (n *node) holes() catchup.Holes {
 	// The archive hears of a join a moment after the replica is in step.
 	joined, size := n.joinedSize.Load(), n.archive.Size()
-	holes := n.replica.Holes()
+	holes := n.replica.Catchup().Holes()
 	holes.Fetching += joined - min(joined, size)
+	if n.RetainBytes == 0 {
+		return holes.KeepingAll()
+	}
 	return holes
 }
 
@@ -24,13 +27,17 @@ func (n *node) holes() catchup.Holes {
 // taking another operator's disk away may lose receipted data.
 func (n *node) incomplete() string {
 	switch h := n.holes(); {
+	case h.Lost > 0 && h.Lost == h.Pruned && n.RetainBytes == 0:
+		return fmt.Sprintf("retain is all, but its peers have pruned %d positions that it lacks, between %d and %d", h.Lost, h.LostWithin.From, h.LostWithin.To-1)
 	case h.Lost > 0:
 		return fmt.Sprintf("no peer offers %d positions between %d and %d", h.Lost, h.LostWithin.From, h.LostWithin.To-1)
+	case n.scrubber.Status().Stuck:
+		return "it cannot read part of its data; its log says why"
 	case h.Fetching > 0:
 		size := max(n.archive.Size(), h.Fetching)
 		return fmt.Sprintf("fetching %d old positions, %d%% done", h.Fetching, 100*(size-h.Fetching)/size)
 	}
-	return ""
+	return n.reportsIncomplete()
 }
 
 // watchHoles logs what the archive lacks when that changes in kind, and now and then.

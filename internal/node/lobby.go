@@ -4,7 +4,7 @@ import (
 	"context"
 	"sync"
 
-	"tidewater/internal/peer"
+	"tidewater/internal/net/peer"
 )
 
 const (

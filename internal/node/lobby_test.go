@@ -5,7 +5,7 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"tidewater/internal/peer"
+	"tidewater/internal/net/peer"
 )
 
 func TestTheLobbyKeepsALinksOrderAndHoldsBackOnlyAFullLink(t *testing.T) {

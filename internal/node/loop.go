@@ -4,22 +4,33 @@ import (
 	"context"
 	"time"
 
-	"tidewater/internal/clock"
-	"tidewater/internal/lane"
-	"tidewater/internal/replica"
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/replica"
+	"tidewater/internal/net/clock"
+	"tidewater/internal/net/peer"
 	"tidewater/internal/wait"
+	"tidewater/protocol"
 )
 
 // maxEvents bounds the peers' messages and finished work that wait for the replica.
+// maxLinkBacklog bounds their bytes.
 const maxEvents = 4096
+
+// lanesPerTurn bounds the messages from the lanes' links that one turn takes. They are most of the work,
+// and have a queue of their own: behind it, votes and the stages' results would hold up every block.
+const lanesPerTurn = 64
 
 // runReplica is the replica's goroutine. Client frames do not wake it: they are
 // stamped already, and every turn takes those that are ready.
 func (n *node) runReplica(ctx context.Context) {
-	ticker := time.NewTicker(replica.TickInterval(n.Genesis))
+	interval := replica.TickInterval(n.Genesis)
+	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
-	began, events := time.Now(), []replica.Event{n.replica.Start}
-	var arrivals []replica.Arrival
+	defer n.taken.reach(protocol.MaxStamp)
+	// A turn's first event follows its frames, and lets the links go on while the others run.
+	var now replica.Moment
+	taken := func() { n.taken.reach(now.Clock) }
+	began, events := time.Now(), []replica.Event{taken, n.replica.Start}
 	for {
 		tick := false
 		select {
@@ -29,21 +40,38 @@ func (n *node) runReplica(ctx context.Context) {
 			tick = true
 		case event := <-n.events:
 			events = append(events, event)
+		case event := <-n.laneEvents:
+			events = append(events, event)
 		}
 		for range len(n.events) {
 			events = append(events, <-n.events)
 		}
+		for range min(len(n.laneEvents), lanesPerTurn) {
+			events = append(events, <-n.laneEvents)
+		}
+		select {
+		case <-ticker.C:
+			tick = true
+		default:
+		}
 		if tick {
 			events = append(events, n.replica.Tick)
 		}
-		now := replica.Moment{Time: lane.Time{Since: time.Since(began)}, InStep: n.clock.InStep()}
-		arrivals, now.Clock = n.intake.take(arrivals)
+		now = replica.Moment{Time: lane.Time{Since: time.Since(began)}, InStep: n.clock.InStep()}
+		n.door.Pulse()
+		now.Clock = n.desk.Take(n.clock.Now)
+		now.Trail = n.clock.Now() - now.Clock
+		arrivals := n.intake.Arrivals
 		n.replica.Turn(now, arrivals, events)
 		n.metrics.turnTime.Observe((time.Since(began) - now.Since).Seconds())
 		clear(arrivals)
 		clear(events)
-		if arrivals, events = arrivals[:0], events[:0]; tick {
+		if n.intake.Arrivals, events = arrivals[:0], append(events[:0], taken); tick {
 			n.report(n.replica.Status())
+			if agreed := replica.TickInterval(n.Genesis); agreed != interval {
+				interval = agreed
+				ticker.Reset(interval)
+			}
 		}
 	}
 }
@@ -51,7 +79,9 @@ func (n *node) runReplica(ctx context.Context) {
 func (n *node) report(status replica.Status) {
 	if status.Counts.Joins != n.status.Load().Counts.Joins {
 		n.joinedSize.Store(status.Result.Size)
+		n.joinedHeight.Store(status.Result.Height)
 	}
+	n.mesh.Spare((n.clock.Now() - status.Result.Time).Duration() > peer.MaxCopyLag)
 	old := n.status.Swap(&status)
 	switch {
 	case status.Behind != old.Behind && status.Behind == "":

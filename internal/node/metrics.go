@@ -4,14 +4,15 @@ import (
 	"cmp"
 	"strconv"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"tidewater/internal/order"
-	"tidewater/internal/peer"
-	"tidewater/internal/replica"
+	"tidewater/internal/core/order"
+	"tidewater/internal/core/replica"
+	"tidewater/internal/net/peer"
 	"tidewater/protocol"
 )
 
@@ -22,7 +23,7 @@ type metrics struct {
 	stageTime                      [replica.Stages]prometheus.Observer
 	certified, executed, published prometheus.Observer
 	batchSize                      prometheus.Observer
-	badMessages                    prometheus.Counter
+	badMessages, valvePositions    prometheus.Counter
 	pending                        prometheus.Gauge
 	lanes                          []laneMetrics
 	oldestPending                  atomic.Int64 // a stamp, or 0 if nothing is pending
@@ -32,14 +33,20 @@ type metrics struct {
 
 type laneMetrics struct{ pairs, dissents, minority prometheus.Counter }
 
+func newRegistry() *prometheus.Registry {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	return registry
+}
+
 func newMetrics(n *node) *metrics {
-	m := &metrics{registry: prometheus.NewRegistry()}
-	m.registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), gauges{n})
+	m := &metrics{registry: newRegistry()}
+	m.registry.MustRegister(gauges{n})
 	with := promauto.With(m.registry)
 	work := with.NewHistogramVec(prometheus.HistogramOpts{Name: "tidewater_work_seconds",
 		Help: "Time that one piece of work takes, by stage.", Buckets: prometheus.ExponentialBuckets(0.000125, 2, 15)}, []string{"stage"})
 	m.turnTime, m.syncTime = work.WithLabelValues("turn"), work.WithLabelValues("sync")
-	for stage, name := range [replica.Stages]string{"order", "seal", "store"} {
+	for stage, name := range [replica.Stages]string{"order", "seal", "store", "check", "serve", "find"} {
 		m.stageTime[stage] = work.WithLabelValues(name)
 	}
 	wait := with.NewHistogramVec(prometheus.HistogramOpts{Name: "tidewater_block_wait_seconds",
@@ -50,6 +57,8 @@ func newMetrics(n *node) *metrics {
 		Help: "Sizes of the closed batches that have more than one transaction.", Buckets: prometheus.ExponentialBuckets(2, 4, 10)})
 	m.badMessages = with.NewCounter(prometheus.CounterOpts{Name: "tidewater_bad_peer_messages_total",
 		Help: "Messages from peers that were malformed or badly signed."})
+	m.valvePositions = with.NewCounter(prometheus.CounterOpts{Name: "tidewater_valve_positions_total",
+		Help: "Positions in blocks that ended with the valve open, when lying operators can overturn small leads."})
 	m.pending = with.NewGauge(prometheus.GaugeOpts{Name: "tidewater_pending_transactions",
 		Help: "Transactions that final blocks have reported and not yet ordered."})
 	for operator := range n.Genesis.N() {
@@ -70,6 +79,9 @@ func (m *metrics) observe(t replica.Trace) {
 	m.executed.Observe(t.Executed.Seconds())
 	m.published.Observe(t.Published.Seconds())
 	m.observeSurvey(t.Survey)
+	if t.ValveOpen {
+		m.valvePositions.Add(float64(len(t.Entries)))
+	}
 	for i := range t.Entries {
 		if t.Entries[i].Batch != m.batch {
 			if m.batchLength > 1 {
@@ -116,7 +128,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	}
 	s, now, summary := g.status.Load(), g.clock.Now(), g.summary()
 
-	gauge("in_step", "1 if the node is in step with the network.", one(s.Behind == ""))
+	gauge("in_step", "1 unless the node knows that it is behind the network. One that is cut off cannot know: see final_lag_seconds.", one(s.Behind == ""))
 	gauge("voting", "1 if the node may vote in the current view.", one(s.Consensus.Voting))
 	gauge("leading", "1 if the node leads the current view.", one(s.Consensus.Leader == g.self))
 	gauge("final_height", "Height of the last final block.", float64(s.Result.Height))
@@ -126,9 +138,17 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	gauge("valve_floor_seconds", "Leads below this are ignored by the order; 0 when the valve is shut.", s.Result.Floor.Duration().Seconds())
 	gauge("held_transactions", "Transactions in memory.", float64(s.Held))
 	gauge("missing_positions", "Final positions that are still being fetched.", float64(summary.Missing))
-	gauge("lost_positions", "Final positions that no peer offers, and that were not pruned.", float64(summary.Lost))
+	gauge("lost_positions", "Final positions that this operator ought to hold, and that no peer offers.", float64(summary.Lost))
+	gauge("pruned_by_peers_positions", "Final positions that this operator would keep, but that its peers pruned first.", float64(summary.PrunedByPeers))
+	scrubbed := g.scrubber.Status()
+	gauge("scrub_age_seconds", "Time since the last finished pass of the scrub began.", time.Since(scrubbed.Covered).Seconds())
+	gauge("scrub_stuck", "1 while the scrub cannot read a file.", one(scrubbed.Stuck))
+	counter("scrub_bytes", "Bytes that the scrub has read.", scrubbed.ReadBytes)
+	counter("damaged_stretches", "Damaged stretches that the scrub has found in this data folder.", scrubbed.Found)
+	gauge("missing_reports", "Final blocks whose reports are still being fetched.", float64(summary.MissingReports))
+	gauge("lost_reports", "Final blocks whose reports this operator ought to hold, and no peer offers.", float64(summary.LostReports))
+	gauge("reports_pruned_by_peers", "Final blocks whose reports this operator would keep, and its peers have pruned.", float64(summary.ReportsPrunedByPeers))
 	gauge("wall_clock_ahead_seconds", "How far this machine's clock is ahead of the operators'.", g.clock.Status().WallAhead.Seconds())
-	gauge("signature_share", "Share of signatures that this operator checks.", s.Signatures.Share)
 	if free, err := g.FS.Free(g.DataDir); err == nil {
 		gauge("disk_free_bytes", "Room left on the data folder's disk.", float64(free))
 	}
@@ -144,9 +164,8 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		{"join", s.Counts.Joins}, {"lane_restart", s.Counts.LaneRestarts}} {
 		counter("events", "What the replica has done, by kind.", c.value, "kind", c.name)
 	}
-	for how, value := range map[string]uint64{"checked": s.Signatures.Checked, "checked_late": s.Signatures.Leftover,
-		"vouched": s.Signatures.Vouched, "invalid": s.Signatures.Invalid} {
-		counter("signatures", "Transactions' signatures, by how they were settled.", value, "how", how)
+	for how, value := range map[string]uint64{"checked": s.Counts.Checked, "invalid": s.Counts.Forged} {
+		counter("signatures", "Signatures that came from peers or the log and were checked, and the invalid ones among them.", value, "how", how)
 	}
 	gauge("forked_operators", "Operators known to have signed two versions of their lane.", float64(len(s.Forked)))
 	gauge("double_voting_operators", "Operators known to have cast two conflicting votes.", float64(len(s.Consensus.Conflicts)))

@@ -9,23 +9,27 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 
-	"tidewater/internal/admit"
-	"tidewater/internal/archive"
-	"tidewater/internal/clock"
-	"tidewater/internal/disk"
-	"tidewater/internal/gateway"
-	"tidewater/internal/peer"
-	"tidewater/internal/replica"
+	"tidewater/internal/core/replica"
+	"tidewater/internal/door"
+	"tidewater/internal/door/admit"
+	"tidewater/internal/door/desk"
+	"tidewater/internal/net/clock"
+	"tidewater/internal/net/doorlink"
+	"tidewater/internal/net/peer"
+	"tidewater/internal/store/archive"
+	"tidewater/internal/store/catchup"
+	"tidewater/internal/store/committees"
+	"tidewater/internal/store/disk"
+	"tidewater/internal/store/owner"
+	"tidewater/internal/store/scrub"
+	"tidewater/internal/store/wal"
 	"tidewater/internal/tune"
-	"tidewater/internal/wal"
 	"tidewater/protocol"
 )
 
@@ -33,69 +37,79 @@ import (
 type Config struct {
 	Genesis *protocol.Genesis
 	Key     *protocol.PrivateKey
+	// NextKey may be nil, if the operator is never to rotate its key.
+	NextKey NextKey
 	DataDir string
-	// The addresses to listen on. An empty AdminListen serves no monitoring.
-	PeerListen, ClientListen, AdminListen string
+	// The addresses to listen on. All but PeerListen may be empty, to serve nothing.
+	PeerListen, ClientListen, DoorListen, AdminListen string
+	// DoorKeys goes with DoorListen: see doorlink.CoreConfig.
+	DoorKeys func() ([]protocol.PublicKey, error)
+	// Memory is what the process may use, in bytes. Zero stands for 4 GiB.
+	Memory int64
 	// TLS, if set, is for clients.
 	TLS *tls.Config
 	// RetainBytes, unless zero, is the size beyond which old data is deleted.
 	RetainBytes int64
+	// ReservedRates are what named accounts keep in an overload.
+	ReservedRates map[protocol.PublicKey]float32
 	// Congestion names the TCP congestion controller for peers: see peer.Config.
 	Congestion string
 	Logger     *slog.Logger
 
 	// The rest stands in for the machine in tests, and may be left zero.
-	FS   disk.FS
-	Wall func() time.Time
-	Dial func(ctx context.Context, peer int, address string) (net.Conn, error)
+	LaterKeys []*protocol.PrivateKey
+	FS        disk.FS
+	Wall      func() time.Time
+	Dial      func(ctx context.Context, peer int, address string) (net.Conn, error)
 	// Wrap may replace a connection to a peer, and WrapListener the clients' listener.
 	Wrap         func(conn net.Conn, peer int) net.Conn
 	WrapListener func(net.Listener) net.Listener
 	// Author, WrapEnv and Outbox stand between the node and what it says to peers and clients.
 	Author  replica.Author
 	WrapEnv func(replica.Env) replica.Env
-	Outbox  func() gateway.Outbox
+	Outbox  func() Outbox
 }
-
-// recentBytes is how much of the feed is served from memory: two seconds of a
-// burst. The pool holds the same bodies for longer, so it costs little.
-const recentBytes = 256 << 20
 
 type node struct {
 	Config
-	self    int
-	stop    context.CancelCauseFunc
-	log     *wal.Log
-	archive *archive.Archive
-	clock   *clock.Clock
-	mesh    *peer.Mesh
-	replica *replica.Replica
-	metrics *metrics
-	poll    *admit.Poll
-	began   time.Time
+	self     int
+	stop     context.CancelCauseFunc
+	log      *wal.Log
+	archive  *archive.Archive
+	reports  *catchup.Reports
+	exchange *catchup.Exchange
+	clock    *clock.Clock
+	mesh     *peer.Mesh
+	replica  *replica.Replica
+	metrics  *metrics
+	poll     *admit.Poll
+	began    time.Time
 
-	intake intake
-	queues queues
-	lobby  *lobby
-	events chan replica.Event
-	syncs  *queue[durable]
-	stages [replica.Stages]*queue[func() replica.Event]
+	scrubber *scrub.Scrubber
 
-	status     atomic.Pointer[replica.Status]
-	joinedSize atomic.Uint64 // of the feed, at the last join from a checkpoint
-	exports    chan struct{}
-	complaints rate.Sometimes
-	// damageNotices keeps strangers' audits from flooding the log.
-	damageNotices rate.Sometimes
+	door               *door.Door
+	desk               *desk.Desk
+	doors              *doorlink.Core
+	intake             Intake
+	taken              progress // of the replica through the clients' frames
+	queues             queues
+	lobby              *lobby
+	events, laneEvents chan replica.Event
+	links              linkBacklogs
+	syncs              *queue[durable]
+	stages             [replica.Stages]*queue[func() replica.Event]
+
+	status       atomic.Pointer[replica.Status]
+	joinedSize   atomic.Uint64 // of the feed, at the last join from a checkpoint
+	joinedHeight atomic.Uint64
+	nextKey      atomic.Pointer[protocol.PublicKey]
+	diskFull     atomic.Bool
+	complaints   rate.Sometimes
 }
 
 // Run runs an operator until ctx ends, and then returns nil. It returns an error
 // if it cannot start, or had to stop so as not to give a wrong answer.
 func Run(ctx context.Context, config Config) (err error) {
-	self, ok := config.Genesis.Index(config.Key.Public())
-	if !ok {
-		return fmt.Errorf("the key %s is not an operator's in this genesis", config.Key.Public())
-	}
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
@@ -104,13 +118,25 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	running, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	n := &node{Config: config, self: self, stop: stop, events: make(chan replica.Event, maxEvents), syncs: newQueue[durable](),
-		clock: clock.New(clock.Config{Operators: config.Genesis.N(), Wall: config.Wall}), exports: make(chan struct{}, maxExports),
-		complaints: rate.Sometimes{Interval: time.Second}, poll: admit.NewPoll(config.Genesis.N()), began: time.Now()}
-	n.damageNotices.Interval = time.Minute
-	n.intake.clock, n.metrics, n.lobby = n.clock, newMetrics(n), newLobby(config.Genesis.N())
+	if config.Genesis, err = committees.Open(config.FS, config.DataDir, config.Genesis, config.Logger, stop); err != nil {
+		return err
+	}
+	self, ok := config.Genesis.Seat(config.Key.Public())
+	if !ok {
+		return fmt.Errorf("the key %s is not an operator's in this genesis", config.Key.Public())
+	}
+	n := &node{Config: config, self: self, stop: stop, events: make(chan replica.Event, maxEvents), laneEvents: make(chan replica.Event, maxEvents), syncs: newQueue[durable](),
+		clock:      clock.New(clock.Config{Operators: config.Genesis.N(), Wall: config.Wall}),
+		complaints: rate.Sometimes{Interval: time.Second}, poll: admit.NewPoll(config.Genesis.N(), self), began: time.Now()}
+	n.links = newLinkBacklogs(config.Genesis.N())
+	n.metrics, n.lobby = newMetrics(n), newLobby(config.Genesis.N())
 	for stage := range n.stages {
 		n.stages[stage] = newQueue[func() replica.Event]()
+	}
+	// Opening the log repairs it, which only a release that understands it may do.
+	claimant := owner.Owner{Network: n.Genesis.Network(), Operator: self}
+	if _, err := claimant.Check(n.FS, n.DataDir); err != nil {
+		return err
 	}
 	if n.log, err = wal.Open(n.FS, n.DataDir, wal.Options{}); err != nil {
 		return err
@@ -120,7 +146,7 @@ func Run(ctx context.Context, config Config) (err error) {
 			err = closeErr
 		}
 	}()
-	if err := claim(n.FS, n.DataDir, n.Genesis, n.self); err != nil {
+	if err := claimant.Claim(n.FS, n.DataDir); err != nil {
 		return err
 	}
 	if err := n.run(running); err != nil {
@@ -152,33 +178,41 @@ func (n *node) run(ctx context.Context) error {
 	defer group.Wait()
 	defer n.stop(nil)
 	group.Go(func() { n.mesh.Run(ctx) })
+	group.Go(func() { n.mesh.AskHandovers(ctx) })
 	group.Go(func() { n.runClock(ctx) })
 	if err := n.open(); err != nil {
 		return err
 	}
-	defer n.replica.Close()
 	return n.serve(ctx)
 }
 
 func (n *node) open() (err error) {
 	elapsed := func() time.Duration { return time.Since(n.began).Round(time.Millisecond) }
 	logOpen := elapsed()
-	n.archive, err = archive.Open(n.log, n.Genesis, archive.Options{RetainBytes: n.RetainBytes, RecentBytes: recentBytes, OnDamage: func(err error) {
+	n.archive, err = archive.Open(n.log, n.Genesis, archive.Options{RetainBytes: n.RetainBytes, RecentBytes: n.recentBytes(), OnDamage: func(err error) {
 		n.Logger.Error("stored data is damaged, and will be fetched from peers", "error", err)
 	}})
 	if err != nil {
 		return err
 	}
+	n.scrubber, err = scrub.Open(scrub.Config{FS: n.FS, Dir: n.DataDir, Log: n.log, Archive: n.archive, Logger: n.Logger, OnDamage: n.scrubbed})
+	if err != nil {
+		return err
+	}
+	n.openReports()
 	archiveOpen := elapsed()
 	var world replica.Env = env{n}
 	if n.WrapEnv != nil {
 		world = n.WrapEnv(world)
 	}
-	n.replica, err = replica.Open(replica.Config{Genesis: n.Genesis, Key: n.Key, Self: n.self, Log: n.log, Archive: n.archive,
-		Env: world, Author: n.Author, Logger: n.Logger, Workers: max(runtime.GOMAXPROCS(0)/2, 1), Observe: n.metrics.observe})
+	n.replica, err = replica.Open(replica.Config{Genesis: n.Genesis, Key: n.Key, FindKey: n.findKey, Self: n.self, Log: n.log, Archive: n.archive,
+		Env: world, LingerBytes: n.lingerBytes(), RetainTxs: n.retainTxs(), Author: n.Author, Logger: n.Logger, Workers: max(tune.Cores()/2, 1), Observe: n.metrics.observe,
+		RoundTrip: n.clock.RoundTrip, AwaitFrames: n.awaitFrames})
 	if err != nil {
 		return err
 	}
+	n.intake.Replica = n.replica
+	n.openExchange()
 	status := n.replica.Status()
 	n.status.Store(&status)
 	n.Logger.Info("starting", "operator", n.self, "network", n.Genesis.Network(), "height", status.Result.Height,
@@ -188,50 +222,37 @@ func (n *node) open() (err error) {
 
 // serve runs the goroutines that need the replica, and returns once ctx has ended them.
 func (n *node) serve(ctx context.Context) error {
-	clients, err := listen(ctx, "clients", n.ClientListen)
-	if err != nil {
-		return err
+	var open listeners
+	defer open.close()
+	clients, doors, admin := open.add(ctx, "clients", n.ClientListen), open.add(ctx, "doors", n.DoorListen), open.add(ctx, "monitoring", n.AdminListen)
+	if open.err != nil {
+		return open.err
 	}
-	defer clients.Close()
-	var admin net.Listener
-	if n.AdminListen != "" {
-		if admin, err = listen(ctx, "monitoring", n.AdminListen); err != nil {
-			return err
-		}
-		defer admin.Close()
-	}
-	clients = tune.Listener(clients)
 	if n.WrapListener != nil {
 		clients = n.WrapListener(clients)
 	}
-	if n.TLS != nil {
-		clients = tls.NewListener(clients, n.TLS)
+	n.openDoor()
+	if err := n.openDoorLinks(); err != nil {
+		return err
 	}
-	door := gateway.New(gateway.Config{Genesis: n.Genesis, Backend: backend{n}, Archive: n.archive, Logger: n.Logger,
-		Outbox: n.Outbox, Metrics: n.metrics.registry, Agree: n.agree, Incomplete: n.incomplete,
-		Status: func() any { return n.summary() },
-		Routes: map[string]http.Handler{"GET /v1/reports": http.HandlerFunc(n.serveReports)}})
 
 	var group sync.WaitGroup
-	for _, run := range []func(context.Context){n.runReplica, n.runSyncs, n.runRetention, n.watchHoles} {
+	for _, run := range []func(context.Context){n.runReplica, n.desk.Run, n.runSyncs, n.runRetention, n.runReports, n.exchange.Run, n.watchReports, n.scrubber.Run, n.watchHoles, n.watchSpace, n.watchNextKey} {
 		group.Go(func() { run(ctx) })
 	}
 	for stage := range n.stages {
 		group.Go(func() { n.runStage(ctx, replica.Stage(stage)) })
 	}
-	group.Go(func() { n.stop(door.Serve(ctx, clients)) })
+	if clients != nil {
+		group.Go(func() { n.stop(n.door.Serve(ctx, clients)) })
+	}
+	if doors != nil {
+		group.Go(func() { n.doors.Serve(ctx, doors) })
+	}
 	if admin != nil {
-		group.Go(func() { n.stop(n.serveAdmin(ctx, admin)) })
+		group.Go(func() { n.stop(serveAdmin(ctx, admin, n.metrics.registry, n.desk.Handler(), n.staffSummary)) })
 	}
 	n.lobby.open()
 	group.Wait()
 	return nil
-}
-
-func listen(ctx context.Context, purpose, address string) (net.Listener, error) {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
-	if err != nil {
-		return nil, fmt.Errorf("cannot listen for %s: %w", purpose, err)
-	}
-	return listener, nil
 }

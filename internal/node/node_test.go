@@ -15,8 +15,8 @@ import (
 	"go.uber.org/goleak"
 
 	"tidewater/client"
-	"tidewater/internal/disk"
 	"tidewater/internal/localnet"
+	"tidewater/internal/store/disk"
 	"tidewater/protocol"
 )
 

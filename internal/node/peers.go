@@ -5,8 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"tidewater/internal/peer"
-	"tidewater/internal/replica"
+	"tidewater/internal/core/replica"
+	"tidewater/internal/door/admit"
+	"tidewater/internal/net/peer"
 )
 
 // handle runs on a link's own goroutine, which so does that peer's hashing and
@@ -23,14 +24,25 @@ func (n *node) handle(ctx context.Context, from int, class peer.Class, message [
 		}
 	case message[0] == replica.TagLevel:
 		err = n.poll.Hear(time.Since(n.began), from, message[1:])
+	case message[0] == replica.TagReports:
+		n.lobby.enter(ctx, from, class, len(message), func() { n.complain(from, n.exchange.Handle(from, message[1:])) })
 	default:
 		n.lobby.enter(ctx, from, class, len(message), func() {
-			event, err := n.replica.Decode(from, message)
-			n.complain(from, err)
-			n.post(ctx, event)
+			postTo(ctx, n.eventsOf(class), n.links.admit(ctx, from, class, len(message), func() replica.Event {
+				event, err := n.replica.Decode(from, message)
+				n.complain(from, err)
+				return event
+			}))
 		})
 	}
 	n.complain(from, err)
+}
+
+func (n *node) eventsOf(class peer.Class) chan replica.Event {
+	if class == peer.Lane {
+		return n.laneEvents
+	}
+	return n.events
 }
 
 func (n *node) complain(from int, err error) {
@@ -44,26 +56,22 @@ func (n *node) connected(ctx context.Context, operator int, class peer.Class) {
 	if class == peer.Urgent {
 		n.probe(operator, n.clock.Ping())
 	}
-	n.lobby.enter(ctx, operator, class, 0, func() { n.post(ctx, n.replica.Connected(operator, class)) })
+	n.lobby.enter(ctx, operator, class, 0, func() { postTo(ctx, n.eventsOf(class), n.replica.Connected(operator, class)) })
 }
 
 func (n *node) disconnected(ctx context.Context, operator int, class peer.Class) {
-	n.lobby.enter(ctx, operator, class, 0, func() { n.post(ctx, n.replica.Disconnected(operator, class)) })
+	n.lobby.enter(ctx, operator, class, 0, func() { postTo(ctx, n.eventsOf(class), n.replica.Disconnected(operator, class)) })
 }
 
 func (n *node) probe(to int, message []byte) {
 	env{n}.Send(to, peer.Urgent, append([]byte{replica.TagClock}, message...))
 }
 
-// agree shares the level of admission that this node wishes for, and returns the
-// one that all apply. A node that is cut off hears no wishes, and shuts by itself.
-func (n *node) agree(wish float32) float32 {
-	now := time.Since(n.began)
-	if message := n.poll.Wish(now, n.self, wish); message != nil {
+// agree shares the level that this node wishes for, and returns the one that all apply.
+func (n *node) agree(wish admit.Level) admit.Level {
+	level, message := n.poll.Agree(time.Since(n.began), n.clock.Now(), wish)
+	if message != nil {
 		n.mesh.Broadcast(peer.Urgent, append([]byte{replica.TagLevel}, message...))
 	}
-	if !n.status.Load().Following {
-		return 0
-	}
-	return n.poll.Level(now)
+	return level
 }

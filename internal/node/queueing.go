@@ -1,12 +1,12 @@
 package node
 
 import (
-	"runtime"
 	"sync/atomic"
 	"syscall"
 	"time"
 
-	"tidewater/internal/admit"
+	"tidewater/internal/door/admit"
+	"tidewater/internal/tune"
 )
 
 const (
@@ -49,12 +49,12 @@ func (p *probe) wait(send func(call func()) bool) time.Duration {
 	return took
 }
 
-// Strain implements gateway.Worker.
+// Strain implements desk.Worker.
 func (b backend) Strain() admit.Strain {
 	q := &b.queues
 	replica := q.replica.wait(func(call func()) bool {
 		select {
-		case b.events <- func() { q.blocks.Store(int64(b.replica.Backlog())); call() }:
+		case b.laneEvents <- func() { q.blocks.Store(int64(b.replica.Backlog())); call() }:
 			return true
 		default:
 			return false
@@ -62,7 +62,8 @@ func (b backend) Strain() admit.Strain {
 	})
 	disk := q.disk.wait(func(call func()) bool { env(b).Synced(call); return true })
 	blocks := time.Duration(q.blocks.Load())
-	return admit.Strain{Queueing: passes*(replica+max(disk-plainSync, 0)) + blocks, Busy: q.processors(), Room: b.replica.Room(), Listed: b.status.Load().Counts.Listed}
+	return admit.Strain{Queueing: passes*(replica+max(disk-plainSync, 0)) + blocks, Busy: q.processors(),
+		Room: b.replica.Room(), BytesPerSecond: b.bytesPerSecond(liveHeap()), Listed: b.status.Load().Counts.Listed}
 }
 
 // processors returns the share of its processors that the process has used since the last call.
@@ -70,7 +71,7 @@ func (q *queues) processors() float64 {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // on failure the process looks idle, and its queues still tell
 	now, used := time.Now(), time.Duration(usage.Utime.Nano()+usage.Stime.Nano())
-	share := (used - q.used).Seconds() / max(now.Sub(q.usedAt), time.Millisecond).Seconds() / float64(runtime.GOMAXPROCS(0))
+	share := (used - q.used).Seconds() / max(now.Sub(q.usedAt), time.Millisecond).Seconds() / float64(tune.Cores())
 	q.used, q.usedAt = used, now
 	return share
 }

@@ -1,6 +1,7 @@
 package tune
 
 import (
+	"math"
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
@@ -12,32 +13,42 @@ import (
 )
 
 const (
-	// hugeHeap is how much of the heap gets huge pages, on a machine with twice that.
+	// hugeHeap is the most of the heap that gets huge pages.
 	hugeHeap = 6 << 30
-	// A heap with over busyHeap in use is given room for a burst, up to roomyHeap
-	// or an eighth of the memory that the process may use.
-	busyHeap  = 200 << 20
-	roomyHeap = 3400 << 20
-	// faultStep is how much memory is made ready at a time.
-	faultStep = 16 << 20
+	// A heap with over busyHeap in use is given room for a burst, of maxRoom at most.
+	busyHeap = 200 << 20
+	maxRoom  = 3400 << 20
+	// faultStep is how much memory is made ready at a time: one huge page, since the
+	// kernel holds a lock meanwhile. Up to stepsPerTick are taken in each roomTick.
+	faultStep    = 2 << 20
+	stepsPerTick = 16
+	roomTick     = 50 * time.Millisecond
 )
 
-// Heap makes the heap fit for bursts. Call it once, at the start of the process.
+// Available returns the memory of the machine, or the limit of this process's
+// container if that is less.
+func Available() int64 {
+	var machine unix.Sysinfo_t
+	if unix.Sysinfo(&machine) != nil {
+		return math.MaxInt64
+	}
+	return int64(min(uint64(machine.Totalram)*uint64(machine.Unit), groupLimit(os.DirFS("/")), math.MaxInt64)) //nolint:unconvert // 32 bits on some processors
+}
+
+// makeRoomy makes the heap fit for bursts.
 //
 // An operator reads gigabytes at random, and in a virtual machine each small page
 // costs a long table walk, so the heap gets huge pages. Touching new memory there
 // costs more still, and a burst would pay for it just when it has no time to
-// spare. So a busy process takes that memory early, in the background. Setting
-// GOGC or GOMEMLIMIT turns this second part off.
-func Heap() {
-	var machine unix.Sysinfo_t
-	if unix.Sysinfo(&machine) != nil {
-		return
+// spare. So a busy process takes up to room bytes early, in the background.
+// Setting GOGC or GOMEMLIMIT turns that off. It takes the first early bytes at once.
+func makeRoomy(huge, room, early int64) {
+	start := adviseHugePages(uint64(min(huge, hugeHeap)))
+	for ready := int64(0); ready < min(early, hugeHeap); ready += faultStep {
+		populate(start + uintptr(ready))
 	}
-	memory := min(uint64(machine.Totalram)*uint64(machine.Unit), groupLimit(os.DirFS("/"))) //nolint:unconvert // 32 bits on some processors
-	start := adviseHugePages(min(hugeHeap, memory/2))
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		go keepRoom(start, min(roomyHeap, memory/8))
+		go keepRoom(start, uint64(min(room, maxRoom)))
 	}
 }
 
@@ -58,27 +69,34 @@ func adviseHugePages(size uint64) uintptr {
 
 // goalFor returns how large a heap may grow before it is collected.
 func goalFor(live, room uint64) uint64 {
-	return max(min(2*live+4*(max(live, busyHeap)-busyHeap), max(room, 2*busyHeap)), live*3/2)
+	return max(min(2*live+4*(max(live, busyHeap)-busyHeap), room), live*3/2)
+}
+
+// populate changes no byte, so it is safe on memory that is in use.
+func populate(address uintptr) {
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, faultStep, unix.MADV_POPULATE_WRITE)
 }
 
 func keepRoom(start uintptr, room uint64) {
 	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	var last, ready uint64
-	for range time.Tick(50 * time.Millisecond) {
+	for range time.Tick(roomTick) {
 		metrics.Read(sample)
 		live := sample[0].Value.Uint64()
 		if live < busyHeap && last < busyHeap {
 			continue
 		}
+		// A burst must find its memory ready, so that runs ahead of the goal. The runtime's
+		// own tables and the gaps in the heap take about an eighth more.
 		goal := goalFor(live, room)
+		wanted := min(3*goal, room+room/8)
 		if live != last {
 			debug.SetGCPercent(int(100 * (goal - live) / live))
-			last, ready = live, min(ready, goal/faultStep*faultStep)
+			last, ready = live, min(ready, wanted/faultStep*faultStep)
 		}
-		if ready < min(goal, room) {
-			// This changes no byte, so it is safe on memory that is in use.
-			_, _, _ = unix.Syscall(unix.SYS_MADVISE, start+uintptr(ready), faultStep, unix.MADV_POPULATE_WRITE)
-			ready += faultStep
+		began, until := time.Now(), min(wanted, ready+stepsPerTick*faultStep)
+		for ; ready < until && time.Since(began) < roomTick; ready += faultStep {
+			populate(start + uintptr(ready))
 		}
 	}
 }

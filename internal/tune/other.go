@@ -2,10 +2,9 @@
 
 package tune
 
-import "net"
+import "math"
 
-// Socket does nothing on this system.
-func Socket(net.Conn, string) error { return nil }
+func makeRoomy(_, _, _ int64) {}
 
-// Heap does nothing on this system.
-func Heap() {}
+// Available knows of no limit on this system.
+func Available() int64 { return math.MaxInt64 }

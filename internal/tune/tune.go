@@ -1,14 +1,16 @@
-// Package tune asks the kernel for what a busy process on long links needs. It
-// changes speed only, and does nothing except on Linux.
+// Package tune asks the kernel for what a busy process on long links needs, and
+// keeps the process within its memory. Most of it does nothing except on Linux.
 package tune
 
-import "net"
+import (
+	"net"
+	"os"
+	"runtime/debug"
 
-// Congestion is the TCP congestion controller that Tidewater asks for. BBR paces
-// a sender by what it has sent lately, which holds back every burst.
-const Congestion = "cubic"
+	"tidewater/protocol/tcp"
+)
 
-// Listener returns l, with Socket applied to each connection that it accepts.
+// Listener returns l, with tcp.Tune applied to each connection that it accepts.
 func Listener(l net.Listener) net.Listener { return listener{l} }
 
 type listener struct{ net.Listener }
@@ -16,7 +18,33 @@ type listener struct{ net.Listener }
 func (l listener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err == nil {
-		_ = Socket(conn, Congestion) // only speed depends on it
+		_ = tcp.Tune(conn, tcp.Congestion) // only speed depends on it
 	}
 	return conn, err
 }
+
+// Heap is Limit for a core, and also makes its heap fit for bursts.
+func Heap(memory int64) {
+	makeRoomy(memory, memory/4*3, 0)
+	Limit(memory - memory/14) // huge pages have unused parts
+}
+
+// HeapFor makes the heap fit for bursts in a process with no limit of its own, which knows
+// how large its heap will grow. It takes that much at once, up to an eighth of the memory.
+func HeapFor(size uint64) {
+	memory := Available()
+	makeRoomy(memory/2, memory/8, min(int64(size), memory/8))
+}
+
+// Limit has the collector keep the process within memory bytes, unless GOMEMLIMIT is
+// set. Call it once, at the start. What is alive must fit too: that is for the limits
+// of the tables and queues.
+func Limit(memory int64) {
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(memory - memory/32 - programBytes)
+	}
+}
+
+// programBytes, and a thirty-second of the memory, are left for what the collector
+// does not count, such as the program's code.
+const programBytes = 16 << 20

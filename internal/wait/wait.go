@@ -1,4 +1,4 @@
-// Package wait has timers that end with a context.
+// Package wait has timers that end with a context, and a way to end another goroutine's wait.
 package wait
 
 import (
@@ -42,5 +42,13 @@ func EveryUntilError(ctx context.Context, interval time.Duration, do func() erro
 		if err := do(); err != nil {
 			return err
 		}
+	}
+}
+
+// Wake leaves a token in c, unless it has no room for one. It never blocks.
+func Wake(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
 	}
 }

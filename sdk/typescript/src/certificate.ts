@@ -1,4 +1,5 @@
 import { concat, fromHex, type Reader, tag, toHex, unsigned } from "./bytes.js";
+import type { Committee } from "./committee.js";
 import { TidewaterError } from "./errors.js";
 import { type Genesis, MAX_OPERATORS } from "./genesis.js";
 import * as json from "./json.js";
@@ -65,10 +66,15 @@ export function parseCertificate(value: unknown): Certificate {
   };
 }
 
+/** @internal Counts the handovers before the committee that signs a certificate. */
+export function termOf({ view }: Pick<Certificate, "view">): number {
+  return Math.floor(view / 2 ** 40);
+}
+
 /** @internal What each vote signs. */
 export function statement(genesis: Genesis, { view, block, result }: Certificate): Uint8Array {
   return concat(
-    tag("op"), unsigned(PURPOSE_COMMIT, 1), genesis.networkBytes, unsigned(genesis.epoch, 8),
+    tag("op"), unsigned(PURPOSE_COMMIT, 1), genesis.networkBytes, unsigned(genesis.epoch + termOf({ view }), 8),
     unsigned(view, 8), fromHex(block), unsigned(result.height, 8), unsigned(result.size, 8), fromHex(result.root),
     unsigned(result.batches, 8), unsigned(BigInt(result.time), 8), unsigned(BigInt(result.floor), 8), fromHex(result.checkpoint),
   );
@@ -76,19 +82,26 @@ export function statement(genesis: Genesis, { view, block, result }: Certificate
 
 // Nodes prove one block with different sets of votes, so verdicts are kept by vote. Keeping them by block would
 // pass a certificate whose own votes are bad, and whoever is shown that receipt later would refuse it.
-const juries = new WeakMap<Genesis, { verifiers: Verifier[]; verdicts: Map<string, Promise<boolean>> }>();
+const juries = new WeakMap<Committee, { verifiers: Verifier[]; verdicts: Map<string, Promise<boolean>> }>();
 
 /** @internal */
 export async function verifyCertificate(genesis: Genesis, certificate: Certificate): Promise<void> {
-  const { votes } = certificate;
+  const { votes, result } = certificate, term = termOf(certificate);
+  const committee = genesis.committees[term], end = genesis.committees[term + 1]?.seam?.result;
+  if (!committee) {
+    throw new TidewaterError("unknown_committee", `the certificate is of epoch ${genesis.epoch + term}; tidewater committee fetch adds later committees to a genesis file`);
+  }
+  if (end && (result.height > end.height || result.size > end.size)) {
+    throw new TidewaterError("bad_proof", `the committee of epoch ${committee.epoch} ended at height ${end.height} and size ${end.size}`);
+  }
   if (votes.length < genesis.quorum) throw new TidewaterError("bad_proof", `${votes.length} votes, where a quorum is ${genesis.quorum}`);
   if (new Set(votes.map(({ operator }) => operator)).size < votes.length) throw new TidewaterError("bad_proof", "an operator votes twice");
 
-  const jury = juries.get(genesis) ?? {
-    verifiers: genesis.operators.map(({ key }) => new Verifier(fromHex(key))),
+  const jury = juries.get(committee) ?? {
+    verifiers: committee.operators.map(({ key }) => new Verifier(fromHex(key))),
     verdicts: new Map<string, Promise<boolean>>(),
   };
-  juries.set(genesis, jury);
+  juries.set(committee, jury);
   if (jury.verdicts.size > MAX_REMEMBERED_VOTES) jury.verdicts.clear();
   const message = statement(genesis, certificate);
   const subject = toHex(message);

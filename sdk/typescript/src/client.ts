@@ -1,14 +1,18 @@
-import { fromHex, utf8 } from "./bytes.js";
-import { TidewaterError } from "./errors.js";
+import { fromHex, toHex, utf8 } from "./bytes.js";
+import { messageOf, TidewaterError } from "./errors.js";
 import { follow } from "./follow.js";
 import type { Genesis } from "./genesis.js";
+import { get } from "./http.js";
 import * as json from "./json.js";
-import type { Signer } from "./keys.js";
+import { Key, type Signer } from "./keys.js";
 import { lookUp } from "./lookup.js";
-import { Nodes } from "./nodes.js";
+import { type Link, Nodes } from "./nodes.js";
+import { nextNonce } from "./nonce.js";
+import { UNEXPLAINED } from "./platform/socket.js";
 import { checkBody, type Page, type Receipt, verifyReceipt } from "./proof.js";
 import { Sender } from "./sender.js";
 import { Transaction } from "./transaction.js";
+import { Turns } from "./turns.js";
 import { sleep } from "./wait.js";
 
 const LIFETIME_MS = 10_000;
@@ -32,10 +36,12 @@ export interface ClientOptions extends CallOptions {
   patienceMs?: number;
   /** How many transactions may await receipts at once. The default is 100,000. */
   maxPending?: number;
+  /** Sends everything through an overload. It is for accounts with a reserved rate, which the client cannot know of. */
+  ignoreAdvice?: boolean;
 }
 
 export interface SignOptions {
-  /** The default is random, so that equal payloads make different transactions. */
+  /** The default rises with each call, so that equal payloads make different transactions. */
   nonce?: bigint | number;
   /** The default is 10 s, or half of the longest that the network allows if that is less. */
   lifetimeMs?: number;
@@ -43,7 +49,10 @@ export interface SignOptions {
 
 /** A node as the client sees it. None of this is signed. */
 export interface NodeStatus {
+  /** Without any user name or password. */
   url: string;
+  /** The URL of the door that is in use, or was last. */
+  door: string;
   connected: boolean;
   ready: boolean;
   /** The positions that it says are final. */
@@ -60,12 +69,16 @@ export interface NodeStatus {
 export class Client {
   readonly #nodes: Nodes;
   readonly #sender: Sender;
+  readonly #submits = new Turns();
+  readonly #keys = new Turns();
+  readonly #accounts = new Turns();
 
   private constructor(readonly genesis: Genesis, options: ClientOptions) {
     this.#nodes = new Nodes(genesis, options.relays);
     this.#sender = new Sender(this.#nodes, {
       maxPending: json.whole(options.maxPending ?? 100_000, "maxPending", 1),
       patienceMs: json.whole(options.patienceMs ?? 10_000, "patienceMs"),
+      ignoreAdvice: options.ignoreAdvice ?? false,
     });
     this.#nodes.start(this.#sender);
   }
@@ -73,6 +86,7 @@ export class Client {
   /** Connects to every operator, and resolves once more than f have answered. The client reconnects until `close`. */
   static async connect(genesis: Genesis, options: ClientOptions = {}): Promise<Client> {
     const timeoutMs = json.whole(options.connectTimeoutMs ?? 10_000, "connectTimeoutMs");
+    await genesis.settle();
     const client = new Client(genesis, options), { links, faulty } = client.#nodes;
     const began = performance.now();
     for (;;) {
@@ -83,25 +97,38 @@ export class Client {
         const silent = links.find(({ stream }) => !stream);
         client.close();
         options.signal?.throwIfAborted();
-        throw new TidewaterError("unreachable", `${connected} of ${links.length} nodes answered; ${silent?.url ?? ""}: ${silent?.problem ?? "no answer"}`);
+        throw new TidewaterError("unreachable", `${connected} of ${links.length} nodes answered${silent ? `; ${silent.doors.home.url}: ${await causeOf(silent)}` : ""}`);
       }
+      for (const link of links) if (!link.stream) link.refresh();
       await sleep(5);
     }
   }
 
-  /** Signs a payload, which may be text. The expiry goes by the operators' clocks while 2f+1 are ready. Otherwise, and with relays, it goes by this machine's. */
+  /**
+   * Signs a payload, which may be text. Calls for one account resolve in the order in which they were made, and so do calls with `Key`s.
+   * The expiry goes by the operators' clocks while 2f+1 are ready. Otherwise, and with relays, it goes by this machine's.
+   */
   async sign(signer: Signer, payload: Uint8Array | string, options: SignOptions = {}): Promise<Transaction> {
     const { maxExpiryMs } = this.genesis;
     const lifetimeMs = json.whole(options.lifetimeMs ?? Math.min(LIFETIME_MS, maxExpiryMs >> 1), "lifetimeMs", 1, maxExpiryMs);
-    return Transaction.sign(this.genesis, signer, {
+    const account = toHex(signer.publicKey), signing = Transaction.sign(this.genesis, signer, {
       payload: typeof payload === "string" ? utf8(payload) : payload,
-      nonce: options.nonce ?? crypto.getRandomValues(new BigUint64Array(1))[0] ?? 0,
+      nonce: options.nonce ?? nextNonce(),
       expiry: this.#nodes.now() + lifetimeMs,
     });
+    await this.#accounts.take(signer instanceof Key ? this.#keys.take(signing) : this.#atMost(lifetimeMs, signing), account);
+    return signing;
+  }
+
+  /** A wallet may never answer. It holds up only its own account, and only until what it was asked to sign has expired. */
+  async #atMost(ms: number, signing: Promise<Transaction>): Promise<unknown> {
+    const { signal, release } = this.#nodes.scope();
+    return Promise.race([signing, sleep(ms, signal)]).finally(release);
   }
 
   /**
    * Sends a transaction to every operator, and resolves with its verified receipt. Calls made together share a frame.
+   * Every connection carries the transactions in the order of the calls, through resends and reconnections.
    * Submitting the same transaction again is always safe. After an error that is not `final` it may still be ordered.
    * In an overload, what an account sends beyond the operators' advice is left out of the frame, and rejects with `busy`.
    */
@@ -110,7 +137,7 @@ export class Client {
     if (!(transaction instanceof Transaction)) json.refuse("what is submitted", "a Transaction or its bytes");
     if (transaction.genesis.network !== this.genesis.network) throw new TidewaterError("wrong_network", "the transaction was signed for another network");
     // Operators close a connection that carries a bad signature, which would delay everything else on it.
-    await transaction.verify();
+    await this.#submits.take(transaction.verify());
     return this.#sender.submit(transaction, options.signal);
   }
 
@@ -138,10 +165,12 @@ export class Client {
     return follow(this.#nodes, json.whole(from, "the position"), options.signal);
   }
 
+  /** An idle client hears nothing unasked, so a call also asks for the Heads that are old, and a later call has the answers. */
   status(): NodeStatus[] {
-    return this.#nodes.links.map(({ url, stream, head, advice, avoidedUntil, problem }) => ({
-      url, connected: head !== undefined, ready: head?.ready ?? false, size: head?.size ?? 0,
-      advice: stream?.speaking ? advice : Infinity, avoided: avoidedUntil > performance.now(), problem,
+    this.#nodes.refresh();
+    return this.#nodes.links.map(({ doors, head, advised, avoidedUntil, problem }) => ({
+      url: doors.home.url, door: doors.current.url, connected: head !== undefined, ready: head?.ready ?? false, size: head?.size ?? 0,
+      advice: advised, avoided: avoidedUntil > performance.now(), problem,
     }));
   }
 
@@ -150,4 +179,11 @@ export class Client {
     this.#nodes.close();
     this.#sender.close();
   }
+}
+
+/** A browser hides why a WebSocket did not open, but lets a page read the node's answer to a call. */
+async function causeOf({ problem = "no answer", doors }: Link): Promise<string> {
+  if (!problem.includes(UNEXPLAINED)) return problem;
+  return get(doors.home, "/v1/doors", AbortSignal.timeout(STRAGGLERS_MS))
+    .then(() => problem, (error: unknown) => (error instanceof TidewaterError ? messageOf(error) : problem));
 }

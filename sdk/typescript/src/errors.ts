@@ -10,6 +10,8 @@ export type ErrorCode =
   | "unknown"
   /** A receipt, page or certificate does not verify. */
   | "bad_proof"
+  /** A certificate is of a later committee than the genesis has learned. */
+  | "unknown_committee"
   /** No receipt came in time. The transaction may still be ordered. */
   | "no_receipt"
   /** Too few nodes answered. */
@@ -43,5 +45,20 @@ export function nodeCode(code: unknown): ErrorCode {
 
 /** @internal */
 export function messageOf(error: unknown): string {
+  // Node's has no message of its own when every address of a name has failed.
+  if (error instanceof AggregateError) return error.errors.map(messageOf).join(", ");
   return error instanceof Error ? error.message : String(error);
+}
+
+/** @internal Turns an HTTP answer that is not the one hoped for into its cause. */
+export function explain(status: number, location: string | undefined, body: string): TidewaterError {
+  const quote = (text: string) => JSON.stringify(text.trim().slice(0, 200));
+  if (location) return new TidewaterError("unreachable", `the answer is a redirect to ${quote(location)}; redirects are not followed, so use the new URL`);
+  try {
+    const { code, message } = (JSON.parse(body) as { error: Record<string, unknown> }).error;
+    if (typeof message === "string") return new TidewaterError(nodeCode(code), message, { hearsay: true });
+  } catch {
+    // It is not a node that answered.
+  }
+  return new TidewaterError("unreachable", `the answer is HTTP ${status}: ${quote(body)}`);
 }

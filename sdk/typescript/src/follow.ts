@@ -2,7 +2,6 @@ import { TidewaterError } from "./errors.js";
 import { followFrame } from "./frames.js";
 import type { Link, Nodes } from "./nodes.js";
 import { openPage, type Page } from "./proof.js";
-import { Stream } from "./stream.js";
 import { onAbort, sleep } from "./wait.js";
 
 /** The pause after every node has been tried in vain. */
@@ -48,18 +47,17 @@ export async function* follow(nodes: Nodes, cursor: number, outer?: AbortSignal)
 
 /** Reads from one node, on a stream of its own so that pages never hold up receipts. It returns if the reader fell behind. */
 async function* read(nodes: Nodes, link: Link, cursor: number, signal: AbortSignal): AsyncGenerator<Page, void, undefined> {
-  const stream = new Stream(nodes.genesis, link.url);
+  const stream = await link.doors.connect(signal);
   const release = onAbort(signal, () => { stream.close(); });
   const pace = new Pace(nodes, cursor), from = cursor;
   try {
-    await stream.greet();
     stream.send(followFrame(cursor));
     for (;;) {
-      const asked = performance.now(), frame = await stream.next();
+      const asked = performance.now(), frame = await stream.next(Math.max(link.patienceMs, TRIAL_MS));
       const waitedMs = performance.now() - asked;
       if (frame.kind === "error") throw new TidewaterError(frame.code, frame.message, { hearsay: true });
       if (frame.kind === "page") {
-        const page = await openPage(nodes.genesis, frame.proven, cursor);
+        const page = await nodes.verified(link, () => openPage(nodes.genesis, frame.proven, cursor));
         signal.throwIfAborted();
         cursor = page.next;
         yield page;
@@ -85,7 +83,9 @@ class Pace {
   }
 
   check(waitedMs: number, cursor: number): void {
-    if ((this.#waitedMs += waitedMs) < TRIAL_MS) return;
+    // An idle client hears no Heads unasked.
+    if ((this.#waitedMs += waitedMs) > TRIAL_MS / 2) this.nodes.refresh();
+    if (this.#waitedMs < TRIAL_MS) return;
     const size = this.nodes.size();
     if (cursor < this.#size && cursor - this.cursor < Math.max(LEAST_PROGRESS, size - this.#size)) {
       throw new TidewaterError("behind", `the node gave the feed up to ${cursor} of ${size}`);

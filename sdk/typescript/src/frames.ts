@@ -7,9 +7,10 @@ import { type Proven, readProven } from "./proof.js";
 export const MAX_FRAME_ITEMS = 4096;
 /** The room for transactions in a Submit frame. */
 export const MAX_FRAME_BYTES = (1 << 20) - 6;
+const MAX_DOORS = 256;
 
 const SUBMIT = 1, WATCH = 2, FOLLOW = 3;
-const HELLO = 128, CERTIFICATE = 129, RECEIPTS = 130, PAGE = 131, REFUSALS = 132, HEAD = 133, ERROR = 134, ADVICE = 135;
+const HELLO = 128, CERTIFICATE = 129, RECEIPTS = 130, PAGE = 131, REFUSALS = 132, HEAD = 133, ERROR = 134, ADVICE = 135, DOORS = 136;
 
 export type ClientFrame = Uint8Array<ArrayBuffer>;
 
@@ -32,6 +33,9 @@ export type NodeFrame =
   | { kind: "receipts" | "page"; proven: Proven }
   | { kind: "refusals"; refusals: { id: string; code: ErrorCode }[] }
   | { kind: "advice"; rate: number }
+  | { kind: "doors"; urls: string[] }
+  /** Of a later version. */
+  | { kind: "unknown" }
   | { kind: "error"; code: ErrorCode; message: string };
 
 function listFrame(start: number[], items: readonly Uint8Array[]): ClientFrame {
@@ -87,8 +91,15 @@ export class Decoder {
       }
       case ERROR:
         return { kind: "error", code: nodeCode(reader.number(1)), message: new TextDecoder().decode(reader.bytes(reader.remaining)) };
+      case DOORS: {
+        const urls = reader.list(() => new TextDecoder().decode(reader.bytes(reader.number(4))));
+        if (urls.length > MAX_DOORS) throw new TidewaterError("malformed", `a node lists more than ${MAX_DOORS} doors`);
+        return { kind: "doors", urls };
+      }
       default:
-        throw new TidewaterError("malformed", `the frame kind ${kind} is unknown`);
+        if (kind < HELLO) throw new TidewaterError("malformed", `the frame kind ${kind} is a client's`);
+        reader.bytes(reader.remaining);
+        return { kind: "unknown" };
     }
   }
 }

@@ -1,4 +1,6 @@
 import { concat, fromHex, hash, tag, toHex, unsigned, utf8 } from "./bytes.js";
+import { type Committee, MAX_HANDOVERS, openHandover } from "./committee.js";
+import { TidewaterError } from "./errors.js";
 import * as json from "./json.js";
 import { soundKey } from "./keys.js";
 
@@ -11,7 +13,13 @@ export interface Operator {
 /** @internal */
 export const MAX_OPERATORS = 125;
 
-/** A network's definition: the only thing that a client trusts. */
+/** @internal */
+export const PARAMS = ["tick_ms", "hold_ms", "deadline_ms", "max_expiry_ms", "max_payload"];
+
+/**
+ * A network's definition: the only thing that a client trusts. Its fields are the first committee's. It learns
+ * each later one that a client meets, and `JSON.stringify` gives a genesis file that pins them.
+ */
 export class Genesis {
   readonly name: string;
   readonly epoch: number;
@@ -26,10 +34,15 @@ export class Genesis {
   readonly maxPayload: number;
   /** @internal */
   readonly networkBytes: Uint8Array;
+  /** @internal By term. */
+  readonly committees: Committee[] = [];
+  readonly #file: Record<string, unknown>;
+  readonly #handovers: unknown[];
+  #settled: Promise<void> | undefined;
 
-  /** Validates a genesis file, given as text or as parsed JSON. */
+  /** Validates a genesis file, given as text, bytes or parsed JSON. */
   static parse(file: unknown): Genesis {
-    return new Genesis(json.document(file, "the genesis", ["version", "name", "epoch", "operators", "leaders", "params"]));
+    return new Genesis(json.document(file, "the genesis", ["version", "name", "epoch", "operators", "leaders", "params", "handovers"]));
   }
 
   private constructor(file: Record<string, unknown>) {
@@ -49,10 +62,40 @@ export class Genesis {
       ...[params.tick, params.hold, params.deadline, params.maxExpiry, params.maxPayload].map((value) => unsigned(value, 4)),
     );
     this.network = toHex(this.networkBytes);
+    this.committees.push({ epoch: this.epoch, operators: this.operators });
+    this.#file = structuredClone(file);
+    this.#handovers = json.array(this.#file.handovers ?? [], "handovers", MAX_HANDOVERS);
+  }
+
+  /** The last committee that has been verified. */
+  get latest(): Committee {
+    return this.committees.at(-1) ?? this;
+  }
+
+  /** Verifies a handover, as a node serves it at `/v1/committees/EPOCH`, and adds its committee for good. */
+  async learn(handover: unknown): Promise<void> {
+    await this.settle();
+    await this.#learn(structuredClone(handover));
+  }
+
+  /** @internal Verifies the handovers that came in the file, which `parse` cannot wait for. */
+  settle(): Promise<void> {
+    return (this.#settled ??= this.#handovers.reduce<Promise<void>>((earlier, handover) => earlier.then(() => this.#learn(handover)), Promise.resolve()));
+  }
+
+  async #learn(handover: unknown): Promise<void> {
+    const next = await openHandover(this, handover), term = next.epoch - this.epoch, known = this.committees[term];
+    if (known && known.seam?.block !== next.seam?.block) throw new TidewaterError("bad_proof", `another committee is known to have taken over in epoch ${next.epoch}`);
+    if (!known) [this.committees[term], this.#handovers[term - 1]] = [next, handover];
+  }
+
+  toJSON(): unknown {
+    return this.#handovers.length > 0 ? { ...this.#file, handovers: this.#handovers } : this.#file;
   }
 }
 
-function counted(text: string): Uint8Array {
+/** @internal */
+export function counted(text: string): Uint8Array {
   const bytes = utf8(text);
   return concat(unsigned(bytes.length, 4), bytes);
 }
@@ -77,7 +120,7 @@ function readLeaders(value: unknown, count: number): number[] {
 }
 
 function readParams(value: unknown) {
-  const fields = json.object(value, "params", ["tick_ms", "hold_ms", "deadline_ms", "max_expiry_ms", "max_payload"]);
+  const fields = json.object(value, "params", PARAMS);
   const read = (name: string, standard: number, low: number, high: number) =>
     json.whole(json.whole(fields[name] ?? 0, name) || standard, name, low, high);
   const hold = read("hold_ms", 200, 1, 60_000);

@@ -1,5 +1,6 @@
 export type { Certificate } from "./certificate.js";
 export { type CallOptions, Client, type ClientOptions, type NodeStatus, type SignOptions } from "./client.js";
+export type { Committee } from "./committee.js";
 export { type ErrorCode, TidewaterError } from "./errors.js";
 export { Genesis, type Operator } from "./genesis.js";
 export { Key, type Signer } from "./keys.js";

@@ -30,9 +30,11 @@ function parse(source: string, name: string): unknown {
   return value;
 }
 
-/** Takes an object or its JSON text. If `known` is given, other fields are refused. */
+/** Takes an object, or its JSON as text or UTF-8. If `known` is given, other fields are refused. */
 export function document(value: unknown, name: string, known?: readonly string[]): Record<string, unknown> {
-  const fields = object(typeof value === "string" ? parse(value, name) : value, name);
+  if (value instanceof Uint8Array) value = new TextDecoder().decode(value);
+  // Windows editors begin a file with a byte order mark.
+  const fields = object(typeof value === "string" ? parse(value.replace(/^\uFEFF/, ""), name) : value, name);
   if (fields.version !== 1) {
     throw new TidewaterError("unsupported_version", `${name} has version ${JSON.stringify(fields.version)}, and this package reads version 1`);
   }

@@ -1,12 +1,29 @@
+import { Address } from "./address.js";
+import type { Committee } from "./committee.js";
+import { Doors } from "./doors.js";
 import { messageOf, TidewaterError } from "./errors.js";
-import type { Head, NodeFrame } from "./frames.js";
+import type { ClientFrame, Head, NodeFrame } from "./frames.js";
 import type { Genesis } from "./genesis.js";
-import * as json from "./json.js";
-import { Stream } from "./stream.js";
-import { sleep } from "./wait.js";
+import { get } from "./http.js";
+import type { Stream } from "./stream.js";
+import { onAbort, sleep } from "./wait.js";
 
-const FIRST_REDIAL_MS = 50, LAST_REDIAL_MS = 1000;
+/** The pause between two dials doubles up to the idle one. A client with work to do cuts it to the busy one. */
+const FIRST_REDIAL_MS = 20, BUSY_REDIAL_MS = 400, IDLE_REDIAL_MS = 10_000;
+/** A node that sends Heads does so this often, and is late after a little more. */
+const HEARTBEAT_MS = 250, LATE_MS = 100;
+/** A probe goes with a write after so many with no word from the node, or so long, in which a laptop may have slept. */
+const PROBE_FRAMES = 16, PROBE_AFTER_MS = 30_000;
+/** How long a probe's answer may take if the node has another door, and if not. */
+const MOVE_MS = 300, DEAD_MS = 3000;
+/** Advice lapses, or one that was lifted unheard could hold a client back for ever. */
+const ADVICE_LIFE_MS = 3000;
 const FIRST_PENALTY_MS = 5000, LAST_PENALTY_MS = 300_000;
+/** How long a refusal as `behind` stands, which is the time between two Heads. */
+const REST_MS = 250;
+/** Time for every node that is up to be dialled again and answer. */
+const REGROUP_MS = 1500;
+const HANDOVER_MS = 5000;
 const STAMPS_PER_MS = 10_000n;
 
 /** What the client knows of one node. */
@@ -14,18 +31,98 @@ export class Link {
   /** Set from the node's first Head until the connection ends. */
   stream: Stream | undefined;
   head: Head | undefined;
+  /** When a Head or advice last came. */
+  heardAt = 0;
   /** The transactions a second that it asks of each account, on this connection. */
   advice = Infinity;
   /** The node's clock less this machine's. */
   clockOffsetMs = 0;
-  /** How long connecting took, which stands in for distance. */
-  distanceMs = Infinity;
+  /** When its Heads last began to say that it is ready. */
+  readyAt = 0;
   avoidedUntil = 0;
   /** Why the last connection ended. */
   problem: string | undefined;
   #penaltyMs = FIRST_PENALTY_MS;
+  #restUntil = 0;
+  /** The connections in a row that ended soon, with a probe unanswered. */
+  #misses = 0;
+  #pause: { since: number; over: AbortController } | undefined;
 
-  constructor(readonly url: string) {}
+  constructor(readonly doors: Doors) {}
+
+  /** How long the answer to a probe may take. It waits behind large frames on a thin line, so each miss doubles that. */
+  get patienceMs(): number {
+    return ((this.doors.several ? MOVE_MS : DEAD_MS) + this.doors.connectMs) * 2 ** Math.min(this.#misses, 6);
+  }
+
+  /** It answers when it should. */
+  get speaking(): boolean {
+    return this.stream !== undefined && this.stream.overdueMs <= LATE_MS + this.doors.connectMs;
+  }
+
+  /** Its last Head is too old to act on. A quiet stream gets none unless it awaits a receipt. */
+  get stale(): boolean {
+    return performance.now() - this.heardAt > HEARTBEAT_MS + LATE_MS || (this.stream?.silenceMs ?? 0) > PROBE_AFTER_MS;
+  }
+
+  /** The advice that is in force, or infinity. */
+  get advised(): number {
+    return this.speaking && performance.now() - this.heardAt < ADVICE_LIFE_MS ? this.advice : Infinity;
+  }
+
+  /** Has a Head come soon, or a connection be tried soon. */
+  refresh(): void {
+    if (!this.stream) this.hurry(BUSY_REDIAL_MS);
+    else if (this.stale) this.stream.probe(this.patienceMs);
+  }
+
+  /** Ends a pause between two dials, if it has lasted so long. */
+  hurry(afterMs: number): void {
+    if (this.#pause && performance.now() - this.#pause.since >= afterMs) this.#pause.over.abort();
+  }
+
+  async pause(ms: number, signal: AbortSignal): Promise<void> {
+    const over = new AbortController(), release = onAbort(signal, () => { over.abort(); });
+    this.#pause = { since: performance.now(), over };
+    await sleep(ms, over.signal);
+    this.#pause = undefined;
+    release();
+  }
+
+  /** Writes a frame, and a probe with it if the node has long said nothing. */
+  send(frame: ClientFrame): void {
+    const { stream } = this;
+    if (!stream) return;
+    stream.send(frame);
+    if (stream.unanswered >= PROBE_FRAMES || stream.silenceMs > PROBE_AFTER_MS) this.refresh();
+  }
+
+  /** Notes the end of a connection. */
+  lose(stream: Stream, livedMs: number): void {
+    this.#misses = stream.overdueMs >= this.patienceMs && livedMs < 4 * this.patienceMs ? this.#misses + 1 : 0;
+    this.doors.fail(stream.route);
+    this.avoid();
+  }
+
+  /** By its own word, the network had gone `ms` past a frame that was sent `ageMs` ago. */
+  passed(ageMs: number, ms: number): boolean {
+    return this.head !== undefined && Number(this.head.time / STAMPS_PER_MS) - this.clockOffsetMs > Date.now() - ageMs + this.doors.connectMs + ms;
+  }
+
+  /** It says that it takes no transactions. Were it sent some, it might refuse one, recover, and take the next. */
+  get behind(): boolean {
+    return this.head !== undefined && (!this.head.ready || performance.now() < this.#restUntil);
+  }
+
+  /** Notes a refusal as `behind`, which is newer than the last Head. */
+  rest(): void {
+    this.#restUntil = performance.now() + REST_MS;
+  }
+
+  /** It is behind by a word that is new enough to give a transaction up on. */
+  get refusing(): boolean {
+    return this.behind && (!this.stale || performance.now() < this.#restUntil);
+  }
 
   /** Puts the node last among those asked for proofs, for longer each time. It still gets every transaction. */
   avoid(): void {
@@ -52,14 +149,17 @@ export class Nodes {
   readonly faulty: number;
   readonly #closing = new AbortController();
   readonly #closers = new Set<() => void>();
+  /** The one that the links are for. */
+  #committee: Committee;
 
   constructor(readonly genesis: Genesis, relays: readonly string[] = []) {
     this.relayed = relays.length > 0;
     this.faulty = this.relayed ? 0 : genesis.faulty;
-    this.links = (this.relayed ? relays : genesis.operators.map(({ clientUrl }) => clientUrl)).map((url) => {
-      if (!/^https?:\/\/[^/]/.test(url)) json.refuse(`the address "${url}"`, "an http or https URL");
-      return new Link(url.replace(/\/+$/, ""));
-    });
+    const homes = this.relayed
+      ? relays.map((url, index) => new Address(url, `relays[${index}]`))
+      : genesis.latest.operators.map(({ clientUrl }, index) => new Address(clientUrl, `operators[${index}].client_url`));
+    this.#committee = genesis.latest;
+    this.links = homes.map((home) => new Link(new Doors(genesis, home, this.relayed)));
   }
 
   start(listener: Listener): void {
@@ -94,16 +194,86 @@ export class Nodes {
     };
   }
 
+  /** Verifies what a node sent, after getting from that node any handovers that it needs. */
+  async verified<T>(link: Link, verify: () => Promise<T>): Promise<T> {
+    for (;;) {
+      const epoch = this.genesis.latest.epoch + 1;
+      try {
+        return await verify();
+      } catch (error) {
+        if (!(error instanceof TidewaterError) || error.code !== "unknown_committee") throw error;
+        await this.#learn(link, epoch);
+      } finally {
+        this.#followSeats();
+      }
+    }
+  }
+
+  async #learn(link: Link, epoch: number): Promise<void> {
+    const { signal, release } = this.scope(AbortSignal.timeout(HANDOVER_MS));
+    let cause = "it is of another epoch";
+    try {
+      await this.genesis.learn(await get(link.doors.current, `/v1/committees/${epoch}`, signal));
+    } catch (error) {
+      cause = messageOf(error);
+    }
+    release();
+    if (this.genesis.latest.epoch < epoch) throw new TidewaterError("bad_proof", `the node does not prove the handover to epoch ${epoch}: ${cause}`);
+  }
+
+  #followSeats(): void {
+    const last = this.#committee, { latest } = this.genesis;
+    if (last === latest || this.relayed) return;
+    this.#committee = latest;
+    for (const [seat, { clientUrl }] of latest.operators.entries()) {
+      const link = this.links[seat];
+      if (!link || clientUrl === last.operators[seat]?.clientUrl) continue;
+      try {
+        link.doors.move(new Address(clientUrl, `the client URL of seat ${seat}`));
+        link.stream?.close();
+        link.hurry(0);
+      } catch (error) {
+        link.problem = messageOf(error);
+      }
+    }
+  }
+
   /** All the nodes, with the best to ask first. */
   ranked(): Link[] {
     const now = performance.now();
-    const rank = (link: Link) => (!link.head ? 3 : !link.head.ready ? 2 : link.avoidedUntil > now ? 1 : 0);
-    return this.links.toSorted((a, b) => rank(a) - rank(b) || a.distanceMs - b.distanceMs || 0);
+    const rank = (link: Link) => (!link.head ? 3 : !link.head.ready ? 2 : link.avoidedUntil > now || !link.speaking ? 1 : 0);
+    return this.links.toSorted((a, b) => rank(a) - rank(b) || a.doors.connectMs - b.doors.connectMs);
+  }
+
+  refresh(): void {
+    for (const link of this.links) link.refresh();
+  }
+
+  /** Renews whatever old word of a node's stands in a transaction's way. */
+  attend(): void {
+    for (const link of this.links) if (!link.head?.ready) link.refresh();
+    if (this.links.every(({ advised }) => advised === Infinity)) return;
+    // It takes f+1 to advise, and only two speak unasked.
+    for (const [index, link] of this.ranked().entries()) if (this.relayed || index <= 2 * this.faulty || link.advised < Infinity) link.refresh();
   }
 
   /** The nodes that can take a frame now, with the best first. */
   writable(): Link[] {
     return this.ranked().filter(({ stream }) => stream?.writable);
+  }
+
+  /**
+   * Operators are coming back after an outage, and more than f are still missing. Those would learn of
+   * transactions from their peers, in any order, and are enough to put a later one first.
+   */
+  regrouping(): boolean {
+    const ready = this.links.filter(({ head }) => head?.ready), settled = performance.now() - REGROUP_MS;
+    return !this.relayed && ready.length < this.links.length - this.faulty && ready.filter(({ readyAt }) => readyAt < settled).length <= this.faulty;
+  }
+
+  /** Nothing can be sent, and not for want of room on the connections. */
+  cutOff(): boolean {
+    return this.links.filter(({ stream, behind }) => stream && !behind).length <= this.faulty || this.regrouping();
   }
 
   /** A size of the feed that an honest node has reached. */
@@ -116,7 +286,7 @@ export class Nodes {
    * cannot hold the client back. Relays come with no such bound, and must all agree.
    */
   advice(): number {
-    const rates = this.links.filter(({ stream }) => stream?.speaking).map(({ advice }) => advice).sort((a, b) => a - b || 0);
+    const rates = this.links.filter(({ speaking }) => speaking).map(({ advised }) => advised).sort((a, b) => a - b || 0);
     return rates.at(this.relayed ? -1 : this.faulty) ?? Infinity;
   }
 
@@ -128,39 +298,57 @@ export class Nodes {
     return Date.now() + (trusted ? (offsets[offsets.length >> 1] ?? 0) : 0);
   }
 
+  /** The end of a sentence that says why more than f nodes are not connected, or nothing. */
+  outage(): string {
+    const down = this.links.filter(({ stream }) => !stream), [first] = down;
+    return first && down.length > this.faulty ? ` (${down.length} of ${this.links.length} nodes are not connected; ${first.doors.home.url}: ${first.problem ?? "no answer"})` : "";
+  }
+
+  /** By how much `now` is ahead of what the nodes say. */
+  skewMs(): number {
+    const offsets = this.links.filter(({ head }) => head).map((link) => link.clockOffsetMs).sort((a, b) => a - b);
+    return this.now() - Date.now() - (offsets[offsets.length >> 1] ?? 0);
+  }
+
   async #keep(link: Link, listener: Listener): Promise<void> {
     const { signal } = this.scope();
-    let stream: Stream | undefined;
-    signal.addEventListener("abort", () => stream?.close());
-    for (let pause = FIRST_REDIAL_MS; !signal.aborted; pause = Math.min(2 * pause, LAST_REDIAL_MS)) {
-      const began = performance.now();
+    for (let pause = FIRST_REDIAL_MS; !signal.aborted; pause = Math.min(2 * pause, IDLE_REDIAL_MS)) {
       try {
-        stream = new Stream(this.genesis, link.url);
-        await stream.greet();
-        link.distanceMs = performance.now() - began;
-        await this.#read(link, stream, listener);
+        const stream = await link.doors.connect(signal), began = performance.now();
+        const release = onAbort(signal, () => { stream.close(); });
+        if (this.links.every((other) => !other.stream)) for (const other of this.links) other.hurry(0);
+        await this.#read(link, stream, listener).finally(() => {
+          release();
+          stream.close();
+          link.lose(stream, performance.now() - began);
+          if (performance.now() - began > DEAD_MS) pause = FIRST_REDIAL_MS;
+        });
       } catch (error) {
         link.problem = messageOf(error);
-        if (link.stream) link.avoid();
       }
-      stream?.close();
       link.stream = link.head = undefined;
       link.advice = Infinity;
       listener.lost(link);
-      if (performance.now() - began > LAST_REDIAL_MS) pause = FIRST_REDIAL_MS;
-      await sleep(pause * (0.5 + Math.random() / 2), signal);
+      await link.pause(pause * (0.5 + Math.random() / 2), signal);
     }
   }
 
   async #read(link: Link, stream: Stream, listener: Listener): Promise<never> {
-    for (;;) {
-      const frame = await stream.next();
+    for (let last: NodeFrame | undefined; ;) {
+      const frame: NodeFrame = (last = await stream.next().catch((error: unknown) => {
+        // A node says why before it closes.
+        throw last?.kind === "error" ? new TidewaterError(last.code, last.message, { hearsay: true }) : error;
+      }));
       if (frame.kind === "head") {
         link.stream = stream;
+        link.heardAt = performance.now();
+        if (!link.head?.ready) link.readyAt = link.heardAt;
         link.head = frame;
         link.clockOffsetMs = Number(frame.clock / STAMPS_PER_MS) - Date.now();
+      } else if (frame.kind === "doors") {
+        link.doors.learn(frame.urls);
       } else if (frame.kind === "advice") {
-        link.advice = frame.rate || Infinity;
+        [link.advice, link.heardAt] = [frame.rate || Infinity, performance.now()];
       } else {
         await listener.frame(link, frame);
       }

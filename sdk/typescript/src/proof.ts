@@ -74,6 +74,7 @@ function leafOf(entry: Uint8Array, path?: string[]): Leaf {
 
 async function verifyRoot(genesis: Genesis, certificate: Certificate, root: Uint8Array): Promise<void> {
   if (toHex(root) !== certificate.result.root) throw new TidewaterError("bad_proof", "the proof does not lead to the certified root");
+  await genesis.settle();
   await verifyCertificate(genesis, certificate);
 }
 

@@ -1,60 +1,36 @@
 // Sees transactions through to their receipts. A retry always carries the same bytes, so it can never take a second position.
 import { type ErrorCode, TidewaterError } from "./errors.js";
-import { MAX_FRAME_BYTES, MAX_FRAME_ITEMS, type NodeFrame, submitFrame, watchFrame } from "./frames.js";
+import { MAX_FRAME_BYTES, MAX_FRAME_ITEMS, type NodeFrame } from "./frames.js";
 import type { Link, Listener, Nodes } from "./nodes.js";
+import { type Caller, Flight, Outbox, type Pending, SWEEP_MS, WATCHERS } from "./outbox.js";
 import { openReceipts, type Receipt } from "./proof.js";
 import { Throttle } from "./throttle.js";
 import type { Transaction } from "./transaction.js";
 import { onAbort } from "./wait.js";
 
-const SWEEP_MS = 50;
 /** Frames leave this far apart, so that a busy client shares them and an idle one does not wait. */
 const FRAME_GAP_MS = 1;
-/** How many operators are asked for the receipts at first. */
-const WATCHERS = 2;
 /** After this long, enough more are asked that one must be honest. */
 const DOUBT_MS = 1000;
+/** A node that was asked for a receipt owes a Head after this long, and the receipt once the agreed time is this far past the frame. */
+const OVERDUE_MS = 300;
 /** TCP loses nothing silently, and resending sooner would only load a slow network. */
 const RESEND_MS = 3000, RELAY_RESEND_MS = 1500;
-
-interface Caller {
-  resolve(receipt: Receipt): void;
-  reject(reason: unknown): void;
-}
-
-interface Pending {
-  readonly transaction: Transaction;
-  readonly callers: Set<Caller>;
-  readonly flight: Flight;
-  readonly deadline: number;
-  refusals?: Map<Link, ErrorCode>;
-  /** An earlier attempt was not refused, so it may be ordered whatever later ones are told. */
-  admitted?: boolean;
-}
-
-/** The transactions of one frame, and its latest attempt. */
-class Flight {
-  readonly pending = new Set<Pending>();
-  bytes = 0;
-  attempts = 0;
-  sentAt = -Infinity;
-  sentTo: Link[] = [];
-  /** Those of `sentTo` whose connection still stands. */
-  carriers = new Set<Link>();
-  /** The nodes that were asked for the receipts with the frame, and all that owe them now. */
-  firstAsked: Link[] = [];
-  watchers = new Set<Link>();
-}
+/** Bounds the calls that wait out an outage, from the oldest to the newest. All clients come back at once, so what they have saved up is an overload. */
+const MAX_HELD_MS = 2000;
 
 export class Sender implements Listener {
   readonly #pending = new Map<string, Pending>();
-  readonly #flights = new Set<Flight>();
+  readonly #outbox: Outbox;
   readonly #throttle = new Throttle();
   #boarding: Flight | undefined;
   #lastFrameAt = -Infinity;
-  readonly #timer = setInterval(() => { this.#sweep(); }, SWEEP_MS);
+  /** Runs only while something is pending. */
+  #timer: ReturnType<typeof setInterval> | undefined;
 
-  constructor(private readonly nodes: Nodes, private readonly limits: { maxPending: number; patienceMs: number }) {}
+  constructor(private readonly nodes: Nodes, private readonly limits: { maxPending: number; patienceMs: number; ignoreAdvice: boolean }) {
+    this.#outbox = new Outbox(nodes);
+  }
 
   submit(transaction: Transaction, signal?: AbortSignal): Promise<Receipt> {
     let release: (() => void) | undefined;
@@ -82,15 +58,13 @@ export class Sender implements Listener {
     if (frame.kind === "refusals") {
       for (const { id, code } of frame.refusals) this.#refused(link, this.#pending.get(id), code);
     } else if (frame.kind === "receipts") {
-      for (const receipt of await openReceipts(this.nodes.genesis, frame.proven, (id) => this.#pending.has(id))) this.#deliver(link, receipt);
+      const open = () => openReceipts(this.nodes.genesis, frame.proven, (id) => this.#pending.has(id));
+      for (const receipt of await this.nodes.verified(link, open)) this.#deliver(link, receipt);
     }
   }
 
   lost(link: Link): void {
-    for (const flight of this.#flights) {
-      flight.carriers.delete(link);
-      flight.watchers.delete(link);
-    }
+    this.#outbox.lost(link);
   }
 
   #board(transaction: Transaction): Pending {
@@ -114,17 +88,18 @@ export class Sender implements Listener {
   #depart(flight: Flight): void {
     if (this.#boarding !== flight) return;
     this.#boarding = undefined;
-    this.#holdBack(flight);
+    this.nodes.attend();
+    if (!this.limits.ignoreAdvice) this.#holdBack(flight);
     if (flight.pending.size === 0) return;
-    this.#flights.add(flight);
-    this.#send(flight, this.nodes.writable());
+    this.#timer ??= setInterval(() => { this.#sweep(); }, SWEEP_MS);
+    this.#outbox.add(flight);
+    this.#outbox.flush();
     this.#lastFrameAt = performance.now();
   }
 
-  /** Ends the transactions of a new flight whose accounts are over the advice. */
+  /** Ends the transactions of a new flight whose accounts are over their usual rates plus the advice. */
   #holdBack(flight: Flight): void {
     const advice = this.nodes.advice(), now = Math.floor(performance.now());
-    if (advice === Infinity) return;
     const held = [...flight.pending].filter(({ transaction }) => !this.#throttle.pass(now, advice, transaction));
     if (held.length === 0) return;
     for (const pending of held) this.#forget(pending);
@@ -135,63 +110,43 @@ export class Sender implements Listener {
     });
   }
 
-  /** Makes an attempt, unless so few nodes would get it that all of them could be liars. */
-  #send(flight: Flight, links: Link[]): void {
-    const { faulty, relayed } = this.nodes;
-    if (links.length <= faulty) return;
-    // Each attempt asks other nodes for the receipts.
-    const asked = relayed ? 1 : WATCHERS, turn = (flight.attempts++ * asked) % links.length;
-    links = [...links.slice(turn), ...links.slice(0, turn)].slice(0, relayed ? 1 : undefined);
-    const bodies: Uint8Array[] = [];
-    for (const pending of flight.pending) {
-      bodies.push(pending.transaction.bytes);
-      pending.admitted ||= flight.sentTo.filter((link) => !pending.refusals?.has(link)).length > faulty;
-      if (!relayed) pending.refusals = undefined;
-    }
-    flight.sentAt = performance.now();
-    flight.sentTo = links;
-    flight.carriers = new Set(links);
-    flight.firstAsked = links.slice(0, asked);
-    flight.watchers = new Set(flight.firstAsked);
-    // The two differ in the flags alone, so every operator gets the same run of transactions.
-    const asking = submitFrame(bodies, { receipts: true, forward: relayed }), plain = submitFrame(bodies, { receipts: false, forward: relayed });
-    for (const link of links) link.stream?.send(flight.watchers.has(link) ? asking : plain);
-  }
-
-  /** Asks more nodes for the receipts, until `count` owe them. */
-  #watch(flight: Flight, links: Link[], count: number): void {
-    const more = links.filter((link) => !flight.watchers.has(link)).slice(0, Math.max(count - flight.watchers.size, 0));
-    if (more.length === 0) return;
-    const frame = watchFrame(Array.from(flight.pending, ({ transaction }) => transaction.id));
-    for (const link of more) {
-      flight.watchers.add(link);
-      link.stream?.send(frame);
-    }
-  }
-
   #sweep(): void {
-    if (this.#flights.size === 0) return;
-    const { faulty, relayed } = this.nodes, now = performance.now(), clock = this.nodes.now();
-    let links = this.nodes.writable();
-    for (const flight of this.#flights) {
-      const age = now - flight.sentAt;
-      let alive = false, refused = relayed;
-      for (const pending of flight.pending) {
-        if (now > pending.deadline) this.#fail(pending, "no_receipt", "none came in time; the transaction may still be ordered, so look it up");
-        else if (age > DOUBT_MS) this.#judge(pending, this.nodes.links.length - faulty);
-        alive ||= pending.transaction.expiry > clock;
-        refused &&= flight.sentTo.every((link) => pending.refusals?.has(link));
-      }
-      if (flight.pending.size === 0) continue;
-      const untried = refused && flight.attempts < links.length;
-      const due = flight.carriers.size <= faulty || untried || age > (relayed ? RELAY_RESEND_MS : RESEND_MS);
-      if (due && (alive || untried || flight.attempts === 0)) {
-        this.#send(flight, links);
-        links = links.filter(({ stream }) => stream?.writable);
-      } else {
-        this.#watch(flight, links, age > RESEND_MS ? links.length : age > DOUBT_MS ? WATCHERS + faulty : 1);
-      }
+    const outbox = this.#outbox;
+    if (outbox.flights.size === 0) {
+      clearInterval(this.#timer);
+      this.#timer = undefined;
+      return;
     }
+    this.nodes.attend();
+    const { faulty, relayed, links } = this.nodes, now = performance.now(), clock = this.nodes.now();
+    const writable = this.nodes.writable(), behind = links.filter((link) => link.refusing);
+    const stale = this.nodes.cutOff() ? this.#lastFrameAt - MAX_HELD_MS : -Infinity;
+    let due = false;
+    for (const flight of outbox.flights) {
+      const age = now - flight.attemptAt;
+      for (const pending of flight.pending) {
+        if (flight.attempts === 0 && flight.madeAt < stale) this.#fail(pending, "behind", `not sent, since the nodes could not be reached in time${this.nodes.outage()}`);
+        else if (now > pending.deadline) this.#fail(pending, "no_receipt", `none came in time; the transaction may still be ordered, so look it up${this.nodes.outage()}`);
+        else this.#judge(pending, behind, age > DOUBT_MS);
+        due ||= flight.attempts > 0 && age > (relayed ? RELAY_RESEND_MS : RESEND_MS) && pending.transaction.expiry > clock;
+      }
+      if (flight.pending.size === 0 || flight.attempts === 0) continue;
+      outbox.reroute(flight);
+      this.#raiseAlarm(flight, age);
+      outbox.watch(flight, writable, age > RESEND_MS ? links.length : flight.late ? WATCHERS + faulty : 1);
+    }
+    // One timer serves all, so that no frame goes again without those before it. A new relay needs even the newest.
+    if (due) outbox.retry(relayed ? now : now - DOUBT_MS);
+    outbox.flush(true);
+  }
+
+  /** Only the nodes that were asked speak, and they may lie. Nor has the client any word that the others read the frame. */
+  #raiseAlarm(flight: Flight, ageMs: number): void {
+    const watchers = [...flight.watchers];
+    for (const link of watchers) if (ageMs > OVERDUE_MS + link.doors.connectMs) link.refresh();
+    if (flight.late || (ageMs <= DOUBT_MS && watchers.some((link) => link.speaking && !link.passed(ageMs, OVERDUE_MS)))) return;
+    flight.late = true;
+    this.nodes.refresh();
   }
 
   #deliver(link: Link, receipt: Receipt): void {
@@ -206,18 +161,34 @@ export class Sender implements Listener {
 
   #refused(link: Link, pending: Pending | undefined, code: ErrorCode): void {
     // "limit" refuses only to watch, and other nodes are asked in time.
-    if (!pending?.flight.sentTo.includes(link) || code === "limit") return;
+    if (!pending?.flight.attempts || code === "limit") return;
     (pending.refusals ??= new Map()).set(link, code);
-    this.#judge(pending, this.nodes.relayed ? this.nodes.links.filter(({ stream }) => stream).length : pending.flight.sentTo.length);
+    pending.flight.refused = true;
+    if (code.startsWith("expir")) link.refresh(); // for its clock
+    if (code === "behind") {
+      // It will take transactions again soon, and this one must then be the first.
+      link.rest();
+      this.#outbox.rewind(pending.flight, link);
+    }
+    this.#judge(pending, [], false);
   }
 
-  /** Gives a transaction up if enough nodes have refused it, with the code that most of them gave. */
-  #judge(pending: Pending, enough: number): void {
-    if (pending.admitted || !pending.refusals || pending.refusals.size < enough) return;
-    const codes = [...pending.refusals.values()];
+  /**
+   * Gives a transaction up, with the commonest code, if all the nodes reached have refused it, or all but f once it is `late`.
+   * Those that are `behind` are sent nothing, and count as having refused.
+   */
+  #judge(pending: Pending, behind: Link[], late: boolean): void {
+    const { faulty, links } = this.nodes, { refusals, takers, flight } = pending;
+    if ((refusals?.size ?? 0) + behind.length <= faulty || (takers?.size ?? 0) > faulty) return;
+    const answer = (link: Link) => refusals?.get(link) ?? (behind.includes(link) && !flight.carriers.has(link) ? "behind" : undefined);
+    const codes = links.map(answer).filter((code) => code !== undefined);
+    const all = codes.length > faulty && links.every((link) => !link.stream || answer(link));
+    if (!all && !(late && codes.length >= links.length - faulty)) return;
     const count = (code: ErrorCode) => codes.filter((other) => other === code).length;
     const code = codes.reduce((best, other) => (other !== best && count(other) > count(best) ? other : best));
-    this.#fail(pending, code, `${codes.length} of ${this.nodes.links.length} nodes refused the transaction`);
+    const skew = code.startsWith("expir") ? Math.round(this.nodes.skewMs() / 1000) : 0;
+    const hint = Math.abs(skew) > 1 ? `; this machine's clock is off by ${skew} s from theirs` : "";
+    this.#fail(pending, code, `${codes.length} of ${links.length} nodes refused the transaction${hint}`);
   }
 
   #fail(pending: Pending, code: ErrorCode, message: string): void {
@@ -229,6 +200,6 @@ export class Sender implements Listener {
   #forget(pending: Pending): void {
     if (!pending.flight.pending.delete(pending)) return;
     this.#pending.delete(pending.transaction.id);
-    if (pending.flight.pending.size === 0) this.#flights.delete(pending.flight);
+    if (pending.flight.pending.size === 0) this.#outbox.remove(pending.flight);
   }
 }

@@ -1,13 +1,12 @@
 import { openSocket } from "#platform";
+import type { Route } from "./doors.js";
 import { TidewaterError } from "./errors.js";
-import { type ClientFrame, Decoder, type NodeFrame } from "./frames.js";
+import { type ClientFrame, Decoder, type Head, type NodeFrame, watchFrame } from "./frames.js";
 import type { Genesis } from "./genesis.js";
 import { MAX_NODE_FRAME, type Socket } from "./platform/socket.js";
 
 // Silence is counted in beats and not read off a clock, so that a busy or suspended program does not blame the node.
-const BEAT_MS = 250, SILENT_BEATS = 16;
-/** A Head is due every beat, or every fourth if it says that it is slow. It stands until three have been missed. */
-const HEAD_BEATS = 3, SLOW_HEAD_BEATS = 12;
+const BEAT_MS = 50;
 // A browser cannot stop reading a WebSocket. Past this much unread, the connection is closed and what came is kept.
 const MAX_UNREAD_BYTES = 16 << 20, MAX_UNREAD_FRAMES = 16_384;
 const MAX_UNSENT_BYTES = 16 << 20;
@@ -16,57 +15,89 @@ const MAX_UNSENT_BYTES = 16 << 20;
 export class Stream {
   /** It ended because its reader was slow, through no fault of the node. */
   overflowed = false;
+  /** The URLs that the node listed as it opened. */
+  doors: string[] = [];
+  connectMs = 0;
+  /** The frames written since the node last spoke. */
+  unanswered = 0;
   readonly #socket: Socket;
   readonly #decoder: Decoder;
-  readonly #timer: ReturnType<typeof setInterval>;
   readonly #unread: Uint8Array[] = [];
   #unreadBytes = 0;
+  /** The first Head, until it has been read. */
+  #head: Head | undefined;
+  /** Runs only while the node owes a word. */
+  #timer: ReturnType<typeof setInterval> | undefined;
   #silentBeats = 0;
-  #headBeatsLeft = -1;
+  #spokeAt = performance.now();
+  #spokeOn = Date.now();
   #failure: Error | undefined;
   #wake: (() => void) | undefined;
 
-  constructor(private readonly genesis: Genesis, url: string) {
+  constructor(private readonly genesis: Genesis, readonly route: Route) {
     this.#decoder = new Decoder(genesis);
-    this.#socket = openSocket(`${url.replace(/^http/, "ws")}/v1/stream?advice=1`, {
+    this.#socket = openSocket(route, {
       message: (frame) => { this.#receive(frame); },
       closed: (cause) => { this.close(cause); },
     });
-    this.#timer = setInterval(() => {
-      this.#headBeatsLeft--;
-      if (++this.#silentBeats > SILENT_BEATS) this.close("the node is silent");
-    }, BEAT_MS);
   }
 
-  /** Waits for the node's Hello. Nothing may be sent before it. */
-  async greet(): Promise<void> {
-    const hello = await this.next();
+  /** Waits for the node's Hello and first Head. Nothing may be sent before them. */
+  async greet(limitMs: number): Promise<void> {
+    const began = performance.now(), hello = await this.next(limitMs);
+    if (hello.kind === "error") throw new TidewaterError(hello.code, hello.message, { hearsay: true });
     if (hello.kind !== "hello" || hello.version !== 1) {
       throw new TidewaterError("unsupported_version", "the node does not speak version 1", { hearsay: true });
     }
     if (hello.network !== this.genesis.network) {
       throw new TidewaterError("wrong_network", `the node is on network ${hello.network}`, { hearsay: true });
     }
+    this.connectMs = performance.now() - began;
+    while (!this.#head) {
+      const frame = await this.next(limitMs);
+      if (frame.kind === "doors") this.doors = frame.urls;
+      if (frame.kind === "head") this.#head = frame;
+    }
   }
 
-  /** Returns the next frame. It rejects once the connection has ended and all that came has been read. */
-  async next(): Promise<NodeFrame> {
+  /** Returns the next frame. It rejects once the connection has ended and all that came has been read, or after `limitMs` of silence. */
+  async next(limitMs?: number): Promise<NodeFrame> {
     for (;;) {
-      const bytes = this.#unread.shift();
+      const head = this.#head, bytes = head ? undefined : this.#unread.shift();
+      this.#head = undefined;
+      if (head) return head;
       if (bytes) {
         this.#unreadBytes -= bytes.length;
-        const frame = this.#decoder.decode(bytes);
-        if (frame.kind === "head") this.#headBeatsLeft = frame.slow ? SLOW_HEAD_BEATS : HEAD_BEATS;
-        return frame;
+        return this.#decoder.decode(bytes);
       }
       if (this.#failure) throw this.#failure;
+      if (limitMs) this.#expect(limitMs);
       await new Promise<void>((resolve) => (this.#wake = resolve));
     }
   }
 
-  /** The node's Heads are coming. */
-  get speaking(): boolean {
-    return !this.#failure && this.#headBeatsLeft >= 0;
+  /** Asks for a Head, unless a word is owed already. The answer shows that the door has read all that was sent before. */
+  probe(limitMs: number): void {
+    if (this.#timer !== undefined) return;
+    this.#expect(limitMs);
+    this.send(watchFrame([]));
+  }
+
+  #expect(limitMs: number): void {
+    if (this.#failure) return;
+    this.#timer ??= setInterval(() => {
+      if (++this.#silentBeats * BEAT_MS >= limitMs) this.close(`the node has been silent for ${Math.round(limitMs)} ms, and owes an answer`);
+    }, BEAT_MS);
+  }
+
+  /** How long it has owed a word. */
+  get overdueMs(): number {
+    return this.#silentBeats * BEAT_MS;
+  }
+
+  /** The monotonic clock may stop while the machine sleeps, and the wall clock can be set, so this takes the one that says more. */
+  get silenceMs(): number {
+    return Math.max(performance.now() - this.#spokeAt, Math.abs(Date.now() - this.#spokeOn));
   }
 
   get writable(): boolean {
@@ -74,6 +105,7 @@ export class Stream {
   }
 
   send(frame: ClientFrame): void {
+    this.unanswered++;
     if (!this.#failure) this.#socket.send(frame);
   }
 
@@ -91,7 +123,8 @@ export class Stream {
       this.close("the node sent a frame over the limit");
       return;
     }
-    this.#silentBeats = 0;
+    clearInterval(this.#timer);
+    [this.#timer, this.#silentBeats, this.unanswered, this.#spokeAt, this.#spokeOn] = [undefined, 0, 0, performance.now(), Date.now()];
     this.#unreadBytes += frame.length;
     if (this.#unread.push(frame) > MAX_UNREAD_FRAMES || this.#unreadBytes > MAX_UNREAD_BYTES) {
       this.overflowed = true;

@@ -6,27 +6,55 @@ const BURST_MS = 250;
 /** Accounts that send no more than this each second count as equally light. */
 const LIGHT_RATE = 8;
 
-/** Holds each account to the nodes' advice. It remembers only accounts that passed within a second of the last. */
+/** The longest transaction that counts as one. */
+const UNIT_BYTES = 256;
+/** An account's usual rate is `HEADROOM` times its mean over about `MEMORY_MS`, as the operators reckon it. */
+const HEADROOM = 1.25, MEMORY_MS = 15_000;
+/** The most accounts whose usual rates are learnt. */
+const MAX_ACCOUNTS = 16_384;
+
+/** Holds each account to its usual rate plus the nodes' advice. It learns usual rates from what passes while there is no advice. */
 export class Throttle {
   /** By when each account will have earned what it sent. */
   readonly #paid = new Map<string, number>();
-  #sweptAt = 0;
+  /** What each account has sent, fading over `MEMORY_MS`. */
+  readonly #sent = new Map<string, number>();
+  /** The time that `#sent` covers, which fades with it. */
+  #coveredMs = 0;
+  #sweptAt: number | undefined;
 
-  /** Reports whether to send a transaction. `now` is in milliseconds on a monotonic clock, and `advice` in transactions a second. */
+  /** Reports whether to send a transaction. `now` is in milliseconds on a monotonic clock, and `advice` in transactions a second, or Infinity. */
   pass(now: number, advice: number, transaction: Transaction): boolean {
-    if (now - this.#sweptAt > 2 * BURST_MS) {
+    const elapsed = now - (this.#sweptAt ??= now);
+    if (elapsed > 2 * BURST_MS) {
       this.#sweptAt = now;
       for (const [account, paid] of this.#paid) if (paid < now) this.#paid.delete(account);
+      if (advice === Infinity) this.#fade(Math.exp(-elapsed / MEMORY_MS));
     }
-    const account = toHex(transaction.account), paid = Math.max(this.#paid.get(account) ?? now, now);
+    const account = toHex(transaction.account), sent = this.#sent.get(account) ?? 0;
+    const weight = Math.max(transaction.bytes.length / UNIT_BYTES, 1);
+    if (advice === Infinity) {
+      if (sent > 0 || this.#sent.size < MAX_ACCOUNTS) this.#sent.set(account, sent + weight);
+      return true;
+    }
+    const paid = Math.max(this.#paid.get(account) ?? now, now);
     if (paid > now + BURST_MS) return false;
-    this.#paid.set(account, paid + 1000 / Math.max(advice, LIGHT_RATE));
+    const usual = HEADROOM * sent * 1000 / Math.max(this.#coveredMs, 1000);
+    this.#paid.set(account, paid + weight * 1000 / (usual + Math.max(advice, LIGHT_RATE)));
     // Light accounts are too many to count, so below their rate they draw lots.
     return LIGHT_RATE * lot(transaction.id) < advice;
   }
+
+  #fade(kept: number): void {
+    this.#coveredMs = this.#coveredMs * kept + MEMORY_MS * (1 - kept);
+    for (const [account, sent] of this.#sent) {
+      if (sent * kept < 1) this.#sent.delete(account);
+      else this.#sent.set(account, sent * kept);
+    }
+  }
 }
 
-/** A number from 0 up to 1, from the same bytes of the ID as the operators use. */
+/** A number from 0 up to 1, from the hash in an ID. */
 function lot(id: string): number {
   return parseInt(id.slice(-8, -2), 16) / 2 ** 24;
 }

@@ -5,7 +5,7 @@ import { join } from "node:path";
 import { after, before, test as nodeTest } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Client, Genesis, Key, Transaction, verifyReceipt } from "../dist/index.js";
-import { eventually, HANG_MS, Localnet } from "./support/network.js";
+import { eventually, failsToConnect, HANG_MS, Localnet } from "./support/network.js";
 
 const SUBMIT = 1, WATCH = 2, FOLLOW = 3, HELLO = 128, CERTIFICATE = 129, RECEIPTS = 130, PAGE = 131, REFUSALS = 132, HEAD = 133, ERROR = 134, ADVICE = 135;
 const BAD_SIGNATURE = 5, BUSY = 8, PRUNED = 12;
@@ -27,12 +27,24 @@ async function connectByProxy(t, options) {
   return { proxies, client: await connect(t, file, options) };
 }
 
-const sign = (client, count, payload = "buy") => Promise.all(Array.from({ length: count }, () => client.sign(key, payload, { lifetimeMs: 25_000 })));
+const sign = (client, count, payload = "buy", signer = key) => Promise.all(Array.from({ length: count }, () => client.sign(signer, payload, { lifetimeMs: 25_000 })));
 const submitAll = (client, transactions) => Promise.all(transactions.map((transaction) => client.submit(transaction)));
 const submitOne = async (client) => (await submitAll(client, await sign(client, 1)))[0];
 const flipped = (frame, at) => Uint8Array.from(frame).with(at, frame.at(at) ^ 1);
 const refusal = (id, code) => Buffer.concat([Buffer.of(REFUSALS, 0, 0, 0, 1), Buffer.from(id, "hex"), Buffer.of(code)]);
 const sentOf = (proxy, kind) => proxy.received.filter((frame) => frame[0] === kind);
+
+/** Submits more than starved operators can take. They rightly shed it, so the same bytes go again until they expire. */
+const submitBulk = (client, transactions) => Promise.all(transactions.map(async (transaction) => {
+  for (;;) {
+    try {
+      return await client.submit(transaction);
+    } catch (error) {
+      if (error.code !== "busy" && error.code !== "behind") throw error;
+      await sleep(500);
+    }
+  }
+}));
 
 /** Reads the feed's entries from `from` to `to`, and demands that they are consecutive. */
 async function readFeed(client, from, to, onPage) {
@@ -47,35 +59,35 @@ async function readFeed(client, from, to, onPage) {
 
 /** Orders enough to fill a dozen pages, and returns the entries by position. */
 async function fillPages(client) {
-  const receipts = await submitAll(client, await sign(client, 750, new Uint8Array(4096)));
+  const receipts = await submitBulk(client, await sign(client, 750, new Uint8Array(4096), Key.generate()));
   const entries = receipts.map(({ entry }) => entry).sort((a, b) => a.position - b.position);
   await eventually("all have them", () => client.status().every(({ size }) => size > entries.at(-1).position));
   return entries;
 }
 
-async function readAgain(client, entries) {
-  const feed = await readFeed(client, entries[0].position, entries.at(-1).position + 1);
+async function readAgain(client, entries, onPage) {
+  const feed = await readFeed(client, entries[0].position, entries.at(-1).position + 1, onPage);
   assert.deepEqual(feed.map(({ position, batch, time, id, ref }) => ({ position, batch, time, id, ref })), entries);
 }
 
-/** Makes the first `count` proxies to carry a frame of `kind` to the client change each such frame. */
-function corrupt(proxies, count, kind, change) {
+/** Makes the first proxy to carry a page to the client change each page. */
+function corruptPages(proxies, change) {
   const liars = new Set();
   for (const proxy of proxies) {
     proxy.toClient = (frame, connection) => {
-      if (frame[0] === kind && liars.size < count) liars.add(proxy);
-      return frame[0] === kind && liars.has(proxy) ? change(frame, connection) : [frame];
+      if (frame[0] === PAGE && liars.size === 0) liars.add(proxy);
+      return frame[0] === PAGE && liars.has(proxy) ? change(frame, connection) : [frame];
     };
   }
   return liars;
 }
 
-/** Makes each proxy advise its rate in place of the operator, if the client asked, and waits until the client has heard. */
+/** Makes each proxy advise its rate in place of the operator, and waits until the client has heard. */
 async function advise(client, proxies, rates) {
   for (const [index, rate] of rates.entries()) {
     const advice = Buffer.of(ADVICE, 0, 0, 0, 0);
     advice.writeFloatBE(rate, 1);
-    proxies[index].toClient = (frame, { url }) => (frame[0] === ADVICE ? [] : frame[0] === HEAD && url.endsWith("?advice=1") ? [frame, advice] : [frame]);
+    proxies[index].toClient = (frame) => (frame[0] === ADVICE ? [] : frame[0] === HEAD ? [frame, advice] : [frame]);
   }
   await hear(client, rates);
 }
@@ -114,7 +126,8 @@ test("a receipt verifies in Go, and Go's keys, transactions and receipts work he
 test("every operator gets the same frames, split at both limits", async (t) => {
   const { client, proxies } = await connectByProxy(t);
   const transactions = [...await sign(client, 4100), ...await sign(client, 300, new Uint8Array(4096))];
-  const receipts = await submitAll(client, transactions);
+  await advise(client, proxies, Array(5).fill(0));
+  const receipts = await submitBulk(client, transactions);
   assert.deepEqual(receipts.map(({ entry }) => entry.id), transactions.map(({ id }) => id));
   for (const index of [0, 2000, 4099, 4399]) await verifyReceipt(client.genesis, receipts[index]);
 
@@ -162,7 +175,7 @@ test("a wrong clock on this machine does not matter", async (t) => {
 });
 
 test("connecting to another network, or to nothing, says why", async (t) => {
-  await assert.rejects(connect(t, { ...network.file, name: "other" }, { connectTimeoutMs: 2000 }), { code: "unreachable", message: /wrong_network/ });
+  await failsToConnect((connectTimeoutMs) => connect(t, { ...network.file, name: "other" }, { connectTimeoutMs }), /wrong_network/);
   const { proxies, file } = await network.proxied(t);
   for (const proxy of proxies.slice(1)) proxy.down = true;
   await assert.rejects(connect(t, file, { connectTimeoutMs: 500 }), /of 5 nodes answered/);
@@ -176,7 +189,11 @@ for (const [fault, change] of Object.entries({
 })) {
   test(`receipts come although the two operators asked ${fault} them`, async (t) => {
     const { client, proxies } = await connectByProxy(t);
-    const liars = corrupt(proxies, 2, RECEIPTS, change);
+    const liars = new Set();
+    for (const proxy of proxies) {
+      proxy.toNode = (frame) => (frame[0] === SUBMIT && frame[1] & 1 && liars.size < 2 && liars.add(proxy), [frame]);
+      proxy.toClient = (frame) => (frame[0] === RECEIPTS && liars.has(proxy) ? change(frame) : [frame]);
+    }
     await verifyReceipt(client.genesis, await submitOne(client));
     assert.equal(liars.size, 2);
     for (const liar of liars) assert.ok(client.status().find(({ url }) => url === liar.url).avoided);
@@ -219,6 +236,12 @@ test("a relay forwards, and a silent one is passed over", async (t) => {
   const { entry } = await submitOne(client);
   assert.deepEqual(relays.map((relay) => sentOf(relay, SUBMIT)[0][1]), [3, 3]);
   assert.equal((await readFeed(client, entry.position, entry.position + 1))[0].id, entry.id);
+});
+
+test("a client that ignores advice holds nothing back", async (t) => {
+  const { client, proxies } = await connectByProxy(t, { ignoreAdvice: true }), heavy = await hundred(client), rates = Array(5).fill(0.001);
+  await advise(client, proxies, rates);
+  assert.deepEqual(await passed(client, rates, heavy), heavy);
 });
 
 test("the second lowest advice holds back the heavy account alone, and one operator's holds back nothing", async (t) => {
@@ -320,7 +343,7 @@ for (const [fault, change] of Object.entries({
 })) {
   test(`the feed has no gap or repeat when a node ${fault}`, async (t) => {
     const { client, proxies } = await connectByProxy(t), entries = await fillPages(client);
-    const liars = corrupt(proxies, 1, PAGE, change);
+    const liars = corruptPages(proxies, change);
     await readAgain(client, entries);
     assert.ok(proxies.some((proxy) => !liars.has(proxy) && sentOf(proxy, FOLLOW).length > 0));
   });
@@ -328,15 +351,32 @@ for (const [fault, change] of Object.entries({
 
 test("the feed leaves a node that trickles true pages", async (t) => {
   const { client, proxies } = await connectByProxy(t), entries = await fillPages(client);
-  let trickler;
+  // The first to be asked for the feed gives each page half a second after the reader has had the last, however slow that is.
+  let trickler, feed, credit = 0;
+  const held = [];
+  const release = () => {
+    while (credit > 0 && held.length > 0) {
+      if (held[0][0] === PAGE) credit--;
+      feed.reply(held.shift());
+    }
+  };
+  const allowPage = () => void setTimeout(() => (credit++, release()), 500).unref();
   for (const proxy of proxies) {
+    proxy.toNode = (frame, connection) => {
+      if (frame[0] === FOLLOW && !feed) {
+        [trickler, feed] = [proxy, connection];
+        allowPage();
+      }
+      return [frame];
+    };
     proxy.toClient = (frame, connection) => {
-      if ((frame[0] !== PAGE && frame[0] !== CERTIFICATE) || (trickler ??= proxy) !== proxy) return [frame];
-      setTimeout(connection.reply, (connection.delay = (connection.delay ?? 0) + 500), frame).unref();
+      if (connection !== feed || (frame[0] !== PAGE && frame[0] !== CERTIFICATE)) return [frame];
+      held.push(frame);
+      release();
       return [];
     };
   }
-  await readAgain(client, entries);
+  await readAgain(client, entries, allowPage);
   assert.ok(client.status().find(({ url }) => url === trickler.url).avoided);
 });
 
@@ -354,7 +394,8 @@ test("a node that falls silent is dropped and dialled again", async (t) => {
 
 test("a slow reader's backlog is bounded, and it loses nothing", async (t) => {
   const direct = await connect(t), from = (await submitOne(direct)).entry.position;
-  for (let i = 0; i < 10; i++) await submitAll(direct, await sign(direct, 500, new Uint8Array(4096)));
+  // So many bytes are more than one account may send in a second.
+  for (let i = 0; i < 10; i++) await submitBulk(direct, await sign(direct, 500, new Uint8Array(4096), Key.generate()));
   const { client, proxies } = await connectByProxy(t);
   const streams = () => proxies.reduce((sum, proxy) => sum + proxy.sockets.clients.size, 0);
   let paused;

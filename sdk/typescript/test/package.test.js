@@ -24,7 +24,7 @@ test("the lock file names no registry", async () => {
 });
 
 test("the manual's example compiles strictly, runs in Node and exits", { timeout: HANG_MS }, async () => {
-  const manual = await readFile(join(packageDir, "../../docs/typescript.md"), "utf8");
+  const manual = await readFile(join(packageDir, "../../docs/clients.md"), "utf8");
   await writeFile(join(cwd, "example.ts"), /```ts\n(.*?)```/s.exec(manual)[1].replace("localnet/", "net/"));
   const tools = join(packageDir, "node_modules");
   await run(join(tools, ".bin/tsc"), ["--strict", "--module", "nodenext", "--types", "node", "--typeRoots", join(tools, "@types"), "example.ts"], { cwd });

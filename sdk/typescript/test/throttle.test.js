@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { Throttle } from "../dist/throttle.js";
 
 /** As much of a transaction as the throttle reads. `lot` is from 0 to 255. */
-const from = (account, lot = 0) => ({ account: Uint8Array.of(account), id: lot.toString(16).padStart(58, "0").padEnd(64, "0") });
+const from = (account, lot = 0) => ({ bytes: new Uint8Array(200), account: Uint8Array.of(account), id: lot.toString(16).padStart(58, "0").padEnd(64, "0") });
 const count = (length, passes) => Array.from({ length }, (_, index) => passes(index)).filter(Boolean).length;
 
 test("an account gets the advised rate and one burst, and a light one beside it loses nothing", () => {
@@ -21,4 +21,12 @@ test("below 8 a second, each account is kept to 8 and those draw lots", () => {
   const throttle = new Throttle();
   assert.equal(count(256, (index) => throttle.pass(0, 2, from(index, index))), 64);
   assert.equal(count(10_000, (now) => throttle.pass(1000 + now, 2, from(1))), 82);
+});
+
+test("an account keeps its usual rate on top of the advice", () => {
+  const throttle = new Throttle();
+  assert.equal(count(1000, (step) => throttle.pass(10 * step, Infinity, from(1))), 1000);
+  assert.equal(count(1000, (step) => throttle.pass(10_000 + 10 * step, 8, from(1))), 1000);
+  const passed = count(10_000, (now) => throttle.pass(20_000 + now, 40, from(1)));
+  assert.ok(passed > 1650 && passed < 1800, `${passed} passed`);
 });

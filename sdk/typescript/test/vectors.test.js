@@ -21,7 +21,7 @@ function decode(bytes, certificate = fromHex(serverFrame("Certificate").bytes)) 
 
 test("every section of the vectors is known here", () => {
   assert.deepEqual(Object.keys(vectors), ["genesis", "network", "transactions", "invalid_transactions", "signatures", "leaves", "roots",
-    "statement", "receipts", "invalid_receipts", "client_frames", "server_frames", "advised_frames", "invalid_advice", "codes"]);
+    "statement", "receipts", "invalid_receipts", "client_frames", "server_frames", "advised_frames", "invalid_advice", "codes", "epochs"]);
 });
 
 test("the network ID, with and without defaults", () => {

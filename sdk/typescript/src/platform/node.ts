@@ -1,7 +1,17 @@
 // What differs between runtimes, for Node. See web.ts.
 import { hash } from "node:crypto";
+import dns from "node:dns/promises";
+import { once } from "node:events";
+import http from "node:http";
+import https from "node:https";
+import { isIP, type LookupFunction } from "node:net";
+import { HttpsProxyAgent } from "https-proxy-agent";
+import { getProxyForUrl } from "proxy-from-env";
 import WebSocket from "ws";
-import { MAX_NODE_FRAME, type Socket, type SocketEvents } from "./socket.js";
+import { reach } from "../address.js";
+import type { Route } from "../doors.js";
+import { explain, messageOf } from "../errors.js";
+import { type Answer, closedWith, MAX_NODE_FRAME, type Socket, type SocketEvents } from "./socket.js";
 
 export function sha256(bytes: Uint8Array): Uint8Array {
   // Asking for a Buffer costs several times the hash of a short input. A string and a small array stay on the heap.
@@ -14,17 +24,50 @@ export function toHex(bytes: Uint8Array): string {
   return Buffer.from(bytes).toString("hex");
 }
 
-export function openSocket(url: string, events: SocketEvents): Socket {
-  const socket = new WebSocket(url, { maxPayload: MAX_NODE_FRAME, perMessageDeflate: false });
+/** Tunnels through the proxy that HTTPS_PROXY, HTTP_PROXY and NO_PROXY name, but as Go and browsers do, never to this machine. */
+function tunnel(url: string): { agent?: http.Agent } {
+  const proxy = reach(new URL(url)) > 0 && getProxyForUrl(url);
+  return proxy ? { agent: new HttpsProxyAgent(proxy) } : {};
+}
+
+/** Returns the IP addresses of a URL's host, or none if that is for a proxy or the connection to find. */
+export async function resolve(url: string): Promise<string[]> {
+  const { hostname } = new URL(url);
+  if (hostname.startsWith("[") || tunnel(url).agent) return [];
+  return (await dns.lookup(hostname, { all: true }).catch(() => [])).map(({ address }) => address);
+}
+
+export async function request(url: string, headers: Record<string, string>, signal: AbortSignal): Promise<Answer> {
+  const call = (url.startsWith("https:") ? https : http).get(url, { headers, signal, ...tunnel(url) });
+  call.on("error", () => undefined); // After the answer has begun, its body has the error.
+  const [answer] = (await once(call, "response")) as [http.IncomingMessage];
+  return { status: answer.statusCode ?? 0, location: answer.headers.location, body: answer };
+}
+
+function pinned(ip: string): LookupFunction {
+  return (_, { all }, done) => {
+    setImmediate(() => { done(null, all ? [{ address: ip, family: isIP(ip) }] : ip, isIP(ip)); });
+  };
+}
+
+export function openSocket({ door, ip }: Route, events: SocketEvents): Socket {
+  const socket = new WebSocket(door.streamUrl({ login: false }), {
+    headers: door.headers, maxPayload: MAX_NODE_FRAME, perMessageDeflate: false, ...tunnel(door.url), ...(ip && { lookup: pinned(ip) }),
+  });
+  socket.on("unexpected-response", (_, answer) => {
+    let body = "";
+    answer.on("data", (chunk: Buffer) => (body += chunk.toString()).length > 1024 && answer.destroy());
+    answer.on("close", () => { events.closed(explain(answer.statusCode ?? 0, answer.headers.location, body).message); });
+  });
   socket.on("message", (data: Buffer, binary) => {
     // Not a Buffer, whose slice() shares memory where a Uint8Array's copies.
     events.message(new Uint8Array(data.buffer, data.byteOffset, binary ? data.length : 0));
   });
   socket.on("error", (error) => {
-    events.closed(error.message);
+    events.closed(messageOf(error));
   });
-  socket.on("close", (code) => {
-    events.closed(`the connection closed with code ${code}`);
+  socket.on("close", (code, reason) => {
+    events.closed(closedWith(code, reason.toString()));
   });
   return {
     get bufferedAmount() {

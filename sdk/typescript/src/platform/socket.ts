@@ -12,5 +12,19 @@ export interface SocketEvents {
   closed(cause: string): void;
 }
 
+/** The start of an HTTP answer. */
+export interface Answer {
+  status: number;
+  location: string | undefined;
+  body: AsyncIterable<Uint8Array>;
+}
+
+/** All that a browser tells of a connection that did not open. */
+export const UNEXPLAINED = "the browser could not connect, and says why only in its console";
+
+export function closedWith(code: number, reason: string): string {
+  return `the connection closed with code ${code}${reason && `: ${JSON.stringify(reason)}`}`;
+}
+
 /** The size of the largest frame that a node may send. */
 export const MAX_NODE_FRAME = (4 << 20) + (64 << 10);

@@ -1,18 +1,82 @@
 // What differs between runtimes, for browsers. The "imports" of package.json choose between this file and node.ts.
-import type { Socket, SocketEvents } from "./socket.js";
+import type { Route } from "../doors.js";
+import { sleep } from "../wait.js";
+import { type Answer, closedWith, type Socket, type SocketEvents, UNEXPLAINED } from "./socket.js";
 
 // Web Crypto's digest returns a promise, which costs more than hashing one node of a tree.
 export { sha256 } from "@noble/hashes/sha2.js";
 export { bytesToHex as toHex } from "@noble/hashes/utils.js";
 
-export function openSocket(url: string, events: SocketEvents): Socket {
-  const socket = new WebSocket(url);
-  socket.binaryType = "arraybuffer";
-  socket.onmessage = ({ data }) => {
-    events.message(data instanceof ArrayBuffer ? new Uint8Array(data) : new Uint8Array());
+/** A browser looks names up by itself. */
+export const resolve: (url: string) => Promise<string[]> = () => Promise.resolve([]);
+
+export async function request(url: string, headers: Record<string, string>, signal: AbortSignal): Promise<Answer> {
+  const response = await fetch(url, { headers, signal, redirect: "manual" }), reader = response.body?.getReader();
+  async function* body() {
+    for (let chunk; (chunk = (await reader?.read())?.value);) yield chunk;
+  }
+  return { status: response.status, location: response.type === "opaqueredirect" ? "a URL that the browser hides" : undefined, body: body() };
+}
+
+// Chromium delays a new WebSocket by a time that doubles with each that the page has opening, and with each failure for one
+// success, up to 5 s. So few open at once, and a door that failed must first answer a plain call, which is not counted.
+const MAX_OPENING = 8;
+/** One that takes longer than this gives up its place, or a few silent doors would hold up all the rest. */
+const PLACE_MS = 1000;
+/** A page's policy may forbid the plain call, so a door is tried this often whatever comes of that. */
+const DOUBT_MS = 60_000;
+const doubted = new Set<string>(), waiting: (() => void)[] = [];
+let opening = 0;
+
+/** Waits for a place among those that are opening, and keeps it until `over` aborts. */
+async function takePlace(over: AbortSignal): Promise<void> {
+  if (opening < MAX_OPENING) opening++;
+  else await new Promise<void>((proceed) => waiting.push(proceed));
+  void sleep(PLACE_MS, over).then(() => {
+    const next = waiting.shift();
+    if (next) next();
+    else opening--;
+  });
+}
+
+export function openSocket({ door }: Route, events: SocketEvents): Socket {
+  const settled = new AbortController(), { signal } = settled;
+  let socket: WebSocket | undefined;
+  const open = async () => {
+    if (doubted.has(door.url)) await fetch(`${door.url}/health/live`, { mode: "no-cors", cache: "no-store", signal });
+    await takePlace(signal);
+    signal.throwIfAborted();
+    socket = new WebSocket(door.streamUrl({ login: true }));
+    socket.binaryType = "arraybuffer";
+    let opened = false;
+    socket.onopen = () => {
+      opened = true;
+      doubted.delete(door.url);
+      settled.abort();
+    };
+    socket.onmessage = ({ data }) => {
+      events.message(data instanceof ArrayBuffer ? new Uint8Array(data) : new Uint8Array());
+    };
+    socket.onclose = ({ code, reason }) => {
+      if (!opened && !doubted.has(door.url)) {
+        doubted.add(door.url);
+        setTimeout(() => doubted.delete(door.url), DOUBT_MS);
+      }
+      events.closed(opened ? closedWith(code, reason) : UNEXPLAINED);
+    };
   };
-  socket.onclose = ({ code }) => {
-    events.closed(`the connection closed with code ${code}`);
+  open().catch((error: unknown) => {
+    // The browser's message may quote the URL, password and all.
+    events.closed(`${UNEXPLAINED} (${(error as Error).name})`);
+  });
+  return {
+    get bufferedAmount() {
+      return socket?.bufferedAmount ?? 0;
+    },
+    send: (frame) => socket?.send(frame),
+    close: () => {
+      settled.abort();
+      socket?.close();
+    },
   };
-  return socket;
 }

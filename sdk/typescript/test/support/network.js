@@ -1,4 +1,5 @@
 // Runs the real tidewater program, and puts a proxy that can misbehave in front of each operator.
+import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
@@ -16,9 +17,23 @@ export const packageDir = fileURLToPath(new URL("../..", import.meta.url));
 /** A wait that only a broken system outlasts. */
 export const HANG_MS = 120_000;
 
+const PROBE = Buffer.of(2, 0, 0, 0, 0);
+
 export async function eventually(what, done) {
   for (const began = Date.now(); !(await done()); await sleep(20)) {
     if (Date.now() - began > HANG_MS) throw new Error(`gave up waiting until ${what}`);
+  }
+}
+
+/**
+ * Demands that `connect`, given a timeout, fails with a message that matches `cause`. It reports only what it has
+ * heard by then, and always takes the whole time, so the timeout starts short and grows.
+ */
+export async function failsToConnect(connect, cause) {
+  for (let connectTimeoutMs = 250; ; connectTimeoutMs *= 2) {
+    const { code, message } = await connect(connectTimeoutMs).then(() => assert.fail("it connected"), (error) => error);
+    assert.equal(code, "unreachable", message);
+    if (cause.test(message) || connectTimeoutMs > HANG_MS / 8) return assert.match(message, cause);
   }
 }
 
@@ -26,9 +41,9 @@ export async function eventually(what, done) {
 export class Localnet {
   #process;
 
-  static async start(operators = 5) {
+  static async start(operators = 5, doors = 0) {
     const network = new Localnet();
-    network.operators = operators;
+    [network.operators, network.doors] = [operators, doors];
     network.dir = await mkdtemp(join(tmpdir(), "tidewater-sdk-"));
     network.binary = process.env.TIDEWATER ?? join(network.dir, "tidewater");
     if (!process.env.TIDEWATER) await run("go", ["build", "-o", network.binary, "./cmd/tidewater"], { cwd: join(packageDir, "../..") });
@@ -39,7 +54,7 @@ export class Localnet {
   }
 
   async resume() {
-    const child = spawn(this.binary, ["localnet", "-n", String(this.operators), "--dir", join(this.dir, "net"), "--port", "0"]);
+    const child = spawn(this.binary, ["localnet", "-n", String(this.operators), "--doors", String(this.doors), "--dir", join(this.dir, "net"), "--port", "0"]);
     const stop = () => child.kill();
     process.once("exit", stop);
     child.once("exit", () => process.off("exit", stop));
@@ -61,6 +76,13 @@ export class Localnet {
     await rm(this.dir, { recursive: true });
   }
 
+  /** Returns the IDs of the separate doors' processes. */
+  async doorProcesses() {
+    const { stdout } = await run("ps", ["-A", "-ww", "-o", "pid=,ppid=,args="]);
+    return stdout.split("\n").map((line) => line.trim().split(/\s+/))
+      .filter(([, parent, , command]) => Number(parent) === this.#process.pid && command === "door").map(([id]) => Number(id));
+  }
+
   /** Runs a command of the program, and returns its output. */
   async command(...args) {
     return (await run(this.binary, args, { cwd: this.dir, env: { ...process.env, TIDEWATER_GENESIS: this.genesisPath } })).stdout;
@@ -76,9 +98,12 @@ export class Localnet {
 }
 
 class Proxy {
-  /** Every frame that clients sent. */
+  /** Every frame that clients sent, but for probes, which are counted and always pass. */
   received = [];
-  /** Each turns a frame into those to pass on. `connection` is scratch space, with the client's `url`, and `reply` to answer it. */
+  probes = 0;
+  /** Every Authorization header that clients sent. */
+  logins = new Set();
+  /** Each turns a frame into those to pass on. `connection` is scratch space, with the client's `url` and `socket`, and `reply` to answer it. */
   toNode = (frame) => [frame];
   toClient = (frame) => [frame];
   /** Turns the status and body of an HTTP answer into those to pass on. */
@@ -90,6 +115,7 @@ class Proxy {
     proxy.server = createServer(async (request, response) => {
       try {
         if (proxy.down) throw new Error("down");
+        proxy.logins.add(request.headers.authorization);
         const upstream = await fetch(target + request.url);
         const [status, body] = await proxy.answer(upstream.status, await upstream.json());
         response.writeHead(status).end(JSON.stringify(body));
@@ -98,15 +124,23 @@ class Proxy {
       }
     });
     proxy.sockets = new WebSocketServer({ server: proxy.server, verifyClient: () => !proxy.down });
-    proxy.sockets.on("connection", (client, { url }) => proxy.#join(client, new WebSocket(target.replace("http", "ws") + url), url));
+    proxy.sockets.on("connection", (client, { url, headers }) => {
+      proxy.logins.add(headers.authorization);
+      proxy.#join(client, new WebSocket(target.replace("http", "ws") + url), url);
+    });
     await once(proxy.server.listen(0, "127.0.0.1"), "listening");
     proxy.url = `http://127.0.0.1:${proxy.server.address().port}`;
     return proxy;
   }
 
   #join(client, node, url) {
-    const connection = { url, reply: (frame) => client.send(frame) };
+    const connection = { url, reply: (frame) => client.send(frame), socket: client };
     client.on("message", (frame) => {
+      if (frame.equals(PROBE)) {
+        this.probes++;
+        node.send(frame);
+        return;
+      }
       this.received.push(frame);
       for (const passed of this.toNode(frame, connection)) node.send(passed);
     });

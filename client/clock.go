@@ -1,0 +1,42 @@
+package client
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/protocol"
+)
+
+// maxSkew is how wrong this machine's clock must be for an error to say so.
+const maxSkew = time.Second
+
+// setClock measures this machine's clock against the nodes' median. The client goes
+// by that only if liars cannot hold it: a relay could otherwise stretch the life of what
+// is signed, and send it when it likes. It needs c.mu.
+func (c *Client) setClock() {
+	var space [protocol.MaxOperators]protocol.Stamp
+	offsets := space[:0]
+	for _, l := range c.links {
+		if l.up && l.head.Ready {
+			offsets = append(offsets, l.head.Clock-protocol.StampOf(l.heard))
+		}
+	}
+	if len(offsets) == 0 {
+		return
+	}
+	slices.Sort(offsets)
+	median := offsets[len(offsets)/2]
+	if len(c.config.Relays) == 0 && len(offsets) > 2*c.genesis.F() {
+		c.offset.Store(int64(median))
+	}
+	c.skew = (protocol.Stamp(c.offset.Load()) - median).Duration()
+}
+
+// clock returns the operators' time at now.
+func (c *Client) clock(now time.Time) protocol.Stamp {
+	return protocol.StampOf(now) + protocol.Stamp(c.offset.Load())
+}
+
+func aboutTheClock(code protocol.Code) bool {
+	return code == protocol.CodeExpired || code == protocol.CodeExpiryTooFar
+}

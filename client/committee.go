@@ -1,0 +1,134 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+
+	"tidewater/protocol"
+)
+
+// LearnCommittees has Config.Genesis learn every committee that the nodes can prove. A client
+// does that by itself as soon as a certificate needs it, so this is for saving a genesis.
+func (c *Client) LearnCommittees(ctx context.Context) error {
+	for {
+		epoch := c.genesis.Latest().Epoch + 1
+		_, err := lookup(ctx, c, handoverPath(epoch), func(_ *link, h *protocol.Handover) error { return c.learn(epoch, h) })
+		if protocol.CodeOf(err) == protocol.CodeNotFound {
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+}
+
+// SubmitChange hands an approved change to every operator, and fails if none takes it.
+// It does not wait for the change to take effect.
+func (c *Client) SubmitChange(ctx context.Context, change *protocol.Change) error {
+	body, err := json.Marshal(change)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	answers := make(chan error)
+	for _, l := range c.links {
+		go func() {
+			answers <- l.call(ctx, http.MethodPost, protocol.CommitteesPath, bytes.NewReader(body), new(any))
+		}()
+	}
+	taken := false
+	for range c.links {
+		if failure := <-answers; failure == nil {
+			taken = true
+		} else if protocol.CodeOf(err) == 0 {
+			err = failure
+		}
+	}
+	if !taken {
+		return fmt.Errorf("no operator took the change: %w", err)
+	}
+	return nil
+}
+
+func handoverPath(epoch uint64) string { return fmt.Sprintf("%s/%d", protocol.CommitteesPath, epoch) }
+
+// learn takes a node's answer for an epoch.
+func (c *Client) learn(epoch uint64, h *protocol.Handover) error {
+	if h.Committee.Epoch != epoch {
+		return errors.New("it is the handover of another epoch")
+	}
+	if err := c.genesis.Learn(h); err != nil {
+		return err
+	}
+	return c.catchUp()
+}
+
+// verifyCertificate first gets from the node that sent a certificate any handovers that it needs.
+func (l *link) verifyCertificate(certificate *protocol.Certificate) error {
+	c := l.client
+	for c.genesis.Latest().Term() < protocol.TermOfView(certificate.View) {
+		epoch, h := c.genesis.Latest().Epoch+1, new(protocol.Handover)
+		ctx, cancel := context.WithTimeout(c.ctx, lookupTimeout)
+		err := l.get(ctx, handoverPath(epoch), h)
+		if cancel(); err == nil {
+			err = c.learn(epoch, h)
+		}
+		if err != nil {
+			return fmt.Errorf("its certificate needs the handover to epoch %d: %v", epoch, err) //nolint:errorlint // The code is not about the caller's request.
+		}
+	}
+	if err := c.catchUp(); err != nil {
+		return err
+	}
+	return c.config.Certificates.Verify(certificate)
+}
+
+// catchUp brings the cache and the links to the latest committee, whoever taught it to the genesis.
+func (c *Client) catchUp() error {
+	latest := c.genesis.Latest()
+	if c.committee.Load() == latest {
+		return nil
+	}
+	if err := c.config.Certificates.genesis.Learn(c.genesis.Handovers()...); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	last := c.committee.Load()
+	if last.Term() >= latest.Term() {
+		return nil
+	}
+	for seat, operator := range latest.Operators {
+		if len(c.config.Relays) == 0 && operator.ClientURL != last.Operators[seat].ClientURL {
+			c.links[seat].move(operator.ClientURL)
+		}
+	}
+	c.committee.Store(latest)
+	return nil
+}
+
+// move points a link at its seat's new holder or address. The caller holds client.mu.
+func (l *link) move(address string) {
+	moved, err := newLink(l.client, l.number, address)
+	if err != nil {
+		return // the seat is as good as down
+	}
+	l.doors.mu.Lock()
+	l.doors.home, l.doors.listed, l.doors.named = moved.url, nil, 0
+	l.doors.mu.Unlock()
+	if l.door = moved.url; l.stream != nil {
+		l.stream.cut()
+	}
+	signal(l.redial)
+}
+
+// homeURL returns the URL of the node's first door.
+func (d *doors) homeURL() string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.home
+}

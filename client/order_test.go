@@ -1,0 +1,249 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"tidewater/client"
+	"tidewater/protocol"
+)
+
+// line is a trader's way to every node, which can be dropped.
+type line struct {
+	mu     sync.Mutex
+	down   bool
+	narrow bool // only operator 0 can be reached
+	conns  []net.Conn
+}
+
+func (l *line) dial(ctx context.Context, operator int, address string) (net.Conn, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.down || l.narrow && operator > 0 {
+		return nil, errors.New("the line is down")
+	}
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err == nil {
+		l.conns = append(l.conns, conn)
+	}
+	return conn, err
+}
+
+func (l *line) setDown(down bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.down = down; down {
+		for _, conn := range l.conns {
+			_ = conn.Close()
+		}
+	}
+}
+
+// nonces returns what an operator has read, without repeats.
+func (f *fakeNetwork) nonces(operator int) (nonces []uint64) {
+	for _, frame := range f.received(operator) {
+		for _, tx := range frame.Txs {
+			if !slices.Contains(nonces, tx.Nonce()) {
+				nonces = append(nonces, tx.Nonce())
+			}
+		}
+	}
+	return nonces
+}
+
+// mustArriveInOrder waits until some operator has read the last transaction signed.
+// None may have read one without all that were signed before it.
+func (f *fakeNetwork) mustArriveInOrder(t *testing.T) {
+	t.Helper()
+	eventually(t, "the last transaction arrives", func() (arrived bool) {
+		for operator := range f.keys {
+			for i, nonce := range f.nonces(operator) {
+				if nonce != uint64(i+1) {
+					t.Fatalf("operator %d read call %d before call %d", operator, nonce, i+1)
+				}
+				arrived = arrived || nonce == f.nonce
+			}
+		}
+		return arrived
+	})
+}
+
+func TestACancelFollowsItsOrderAcrossADroppedLine(t *testing.T) {
+	for _, route := range []string{"direct", "forwarded", "relayed"} {
+		t.Run(route, func(t *testing.T) {
+			f, line := newFakeNetwork(t, 5), new(line)
+			f.set(conduct{swallow: true}) // so that all stays open
+			config := client.Config{Dial: line.dial, Forward: route == "forwarded"}
+			if route == "relayed" {
+				config.Relays = []string{f.genesis.Operators[1].ClientURL, f.genesis.Operators[3].ClientURL}
+			}
+			c := f.dial(t, config)
+			line.setDown(true)
+			for _, order := range f.sign(t, 500, 8, 20*time.Second) {
+				send(t, c, client.Batch{Txs: []protocol.Tx{order}})
+			}
+			eventually(t, "the drop shows", func() bool { return source(c) < 0 })
+			line.setDown(false)
+			eventually(t, "the line is back", func() bool { return source(c) >= 0 })
+			send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}})
+			f.mustArriveInOrder(t)
+		})
+	}
+}
+
+func TestTheFirstConnectionBackWaitsForTheOthersButNotForEver(t *testing.T) {
+	f, line, c := cutOff(t)
+	written := make(chan time.Time, 100)
+	wait := send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}, Written: func(int) { written <- time.Now() }})
+	line.mu.Lock()
+	line.down, line.narrow = false, true
+	back := time.Now()
+	line.mu.Unlock()
+	if err, waited := wait()[0].Err, (<-written).Sub(back); err != nil || waited < time.Second {
+		t.Errorf("it was written after %v, and got %v", waited, err)
+	}
+}
+
+func TestANewCarrierIsSentWhatCameBeforeFirst(t *testing.T) {
+	f := newFakeNetwork(t, 5)
+	f.set(conduct{swallow: true})
+	c := f.dial(t, client.Config{Forward: true})
+	carrier := client.HoldSource(c)
+	for _, order := range f.sign(t, 500, 8, 20*time.Second) {
+		send(t, c, client.Batch{Txs: []protocol.Tx{order}})
+	}
+	f.set(conduct{down: true}, carrier)
+	eventually(t, "the source changes", func() bool { return source(c) != carrier })
+	send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}})
+	f.mustArriveInOrder(t)
+}
+
+func TestSendDoesNotOvertakeAGatheredSubmit(t *testing.T) {
+	f := newFakeNetwork(t, 5)
+	f.set(conduct{swallow: true})
+	c := f.dial(t, client.Config{Gather: time.Hour})
+	for range 2 { // the first leaves at once
+		tx := f.tx(t)
+		ctx := &leavingContext{Context: t.Context()}
+		if _, err := c.Submit(ctx, tx); !errors.Is(err, context.Canceled) {
+			t.Fatal(err)
+		}
+	}
+	send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}})
+	f.mustArriveInOrder(t)
+}
+
+// leavingContext ends as soon as somebody waits for it.
+type leavingContext struct {
+	context.Context
+	left bool
+}
+
+func (c *leavingContext) Done() <-chan struct{} {
+	c.left = true
+	done := make(chan struct{})
+	close(done)
+	return done
+}
+
+func (c *leavingContext) Err() error {
+	if c.left {
+		return context.Canceled
+	}
+	return nil
+}
+
+// The order is lost in a blackout. Its copy is refused by operators that are still
+// starting, which the caller is not told, since they might have kept the first.
+func TestACancelFollowsItsOrderAcrossABlackout(t *testing.T) {
+	f := newFakeNetwork(t, 5)
+	f.set(conduct{swallow: true})
+	c := f.dial(t, client.Config{})
+	order := send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}})
+	for operator := range 5 {
+		eventually(t, "the order arrives", func() bool { return len(f.received(operator)) > 0 })
+	}
+	f.set(conduct{down: true})
+	eventually(t, "the blackout shows", func() bool { return source(c) < 0 })
+	f.set(conduct{refuse: protocol.CodeBehind, starting: true})
+	for operator := range 5 {
+		eventually(t, "the copy arrives", func() bool { return len(f.received(operator)) > 1 })
+	}
+	hear(c)
+	if err := send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}})()[0].Err; protocol.CodeOf(err) != protocol.CodeBehind {
+		t.Fatalf("while the operators start, a call got %v", err)
+	}
+	f.set(conduct{})
+	// It may be refused until their heartbeats say that they are ready, but it may not be first.
+	var cancel client.Outcome
+	eventually(t, "a cancel is ordered", func() bool {
+		cancel = send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}})()[0]
+		return cancel.Err == nil
+	})
+	if order := order()[0]; order.Err != nil || order.Entry.Position > cancel.Entry.Position {
+		t.Errorf("the cancel is at %d, and its order at %d (%v)", cancel.Entry.Position, order.Entry.Position, order.Err)
+	}
+}
+
+func TestAForgeryIsNotSentAgainOnTheNextConnection(t *testing.T) {
+	f := newFakeNetwork(t, 5)
+	f.set(conduct{strict: true})
+	c := f.dial(t, client.Config{})
+	txs := f.sign(t, 3, 8, 20*time.Second)
+	txs[1][len(txs[1])-40] ^= 1
+	var got string
+	for _, outcome := range send(t, c, client.Batch{Txs: txs})() {
+		got += fmt.Sprintln(outcome.Err == nil, client.Final(outcome.Err))
+	}
+	if got != "true false\nfalse true\ntrue false\n" {
+		t.Errorf("ordered and final:\n%s", got)
+	}
+}
+
+// cutOff returns a client that has noticed that its line is down.
+func cutOff(t *testing.T) (*fakeNetwork, *line, *client.Client) {
+	f, line := newFakeNetwork(t, 5), new(line)
+	c := f.dial(t, client.Config{Dial: line.dial})
+	line.setDown(true)
+	eventually(t, "the drop shows", func() bool { return source(c) < 0 })
+	return f, line, c
+}
+
+func TestWhatAnOutageGivesUpIsNeverSent(t *testing.T) {
+	t.Parallel()
+	f, line, c := cutOff(t)
+	old := send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}})
+	time.Sleep(2100 * time.Millisecond)
+	recent := send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}})
+	if refused, ok := errors.AsType[*client.RefusedError](old()[0].Err); !ok || refused.Code != protocol.CodeBehind || refused.Count != 0 {
+		t.Fatalf("the old call got %v", refused)
+	}
+	line.setDown(false)
+	if err := recent()[0].Err; err != nil {
+		t.Fatal(err)
+	}
+	for operator := range f.keys {
+		if slices.Contains(f.nonces(operator), 1) {
+			t.Errorf("operator %d was sent the old call", operator)
+		}
+	}
+}
+
+func TestABacklogWaitsForOperatorsThatAreStartingButNotForEver(t *testing.T) {
+	t.Parallel()
+	f, line, c := cutOff(t)
+	f.set(conduct{refuse: protocol.CodeBehind, starting: true}, 0, 1)
+	written := make(chan time.Time, 100)
+	wait := send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}, Written: func(int) { written <- time.Now() }})
+	back := time.Now()
+	line.setDown(false)
+	if err, waited := wait()[0].Err, (<-written).Sub(back); err != nil || waited < time.Second {
+		t.Errorf("it was written after %v, and got %v", waited, err)
+	}
+}

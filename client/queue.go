@@ -1,0 +1,191 @@
+package client
+
+import "time"
+
+// The open flights form one queue, in the order of the calls, and each connection
+// has a cursor into it that starts at the oldest. So a transaction is never written
+// to a connection before an earlier one that is open and meant for the same node,
+// and a slow node needs no queue of its own: it skips what has ended meanwhile.
+// All of this needs Client.mu.
+
+const (
+	// maxQueueBytes bounds the frames of the open flights.
+	maxQueueBytes = 1 << 30
+	// A link takes frames for one write until it has writeBytes. What it has not
+	// taken can still be skipped.
+	writeBytes = 256 << 10
+	// A connection with maxErrands waiting is not being read, and is replaced.
+	maxErrands = 1 << 16
+	// A backlog is replayed at replaySpeed times the speed at which it was made. Any fixed
+	// rate would be a flood from one client, and never let another catch up. After an outage
+	// all clients replay together, into operators that admit little at first.
+	replaySpeed    = 2
+	maxReplayPause = 25 * time.Millisecond
+	// A write of a replay stops at what its pause pays for, once it has leastReplayBytes.
+	// Otherwise only the largest makers would be paced, and the rest of a crowd is a flood too.
+	leastReplayBytes = 4 << 10
+)
+
+// queue is a list, because flights end in any order.
+type queue struct {
+	oldest, newest *flight
+	calls          uint64 // how many flights have joined
+	bytes          int
+}
+
+// errand is a frame that may leave out of turn: a request for a flight's receipts,
+// or another copy of a flight that the connection has carried.
+type errand struct {
+	flight *flight
+	watch  bool
+}
+
+// join puts f at the end of the queue.
+func (c *Client) join(f *flight) {
+	q := &c.queue
+	q.calls++
+	q.bytes += f.bytes
+	if f.call, f.older = q.calls, q.newest; f.older == nil {
+		q.oldest = f
+	} else {
+		f.older.newer = f
+	}
+	q.newest = f
+}
+
+// leave takes f out of the queue.
+func (c *Client) leave(f *flight) {
+	q := &c.queue
+	q.bytes -= f.bytes
+	if f.older == nil {
+		q.oldest = f.newer
+	} else {
+		f.older.newer = f.newer
+	}
+	if f.newer == nil {
+		q.newest = f.older
+	} else {
+		f.newer.older = f.older
+	}
+	for _, l := range c.links {
+		if l.cursor == f {
+			l.cursor = f.newer
+		}
+	}
+	f.older, f.newer = nil, nil
+}
+
+// offer has l's connection carry f, again if it has already. A roaming flight takes
+// all older ones along, since their own carriers may be slower or may have lost them.
+func (l *link) offer(f *flight, now time.Time) {
+	switch {
+	case !l.up:
+	case f.carried.has(l.number):
+		// A second copy would only keep a full connection full.
+		if l.cursor == nil || now.Sub(l.cursor.created) < slowRetry/4 {
+			l.send(errand{flight: f})
+		} else if l == f.carrier {
+			l.send(errand{flight: f, watch: true})
+		}
+	default:
+		first := f
+		if f.roaming {
+			for first.older != nil && first.older.call > l.roamed {
+				first = first.older
+			}
+			l.roamed = max(l.roamed, f.call)
+		}
+		if l.cursor == nil || first.call < l.cursor.call {
+			l.cursor = first
+		}
+		signal(l.wake)
+	}
+}
+
+func (l *link) send(e errand) {
+	if l.up && len(l.errands) < maxErrands {
+		l.errands = append(l.errands, e)
+		signal(l.wake)
+	} else if l.up {
+		_ = l.stream.conn.SetWriteDeadline(time.Now())
+	}
+}
+
+// rewind has l carry every open flight anew.
+func (l *link) rewind() {
+	for f := l.client.queue.oldest; f != nil; f = f.newer {
+		f.carried.remove(l.number)
+	}
+	l.cursor, l.errands, l.turnedAway = l.client.queue.oldest, nil, false
+	l.replaying = true
+	signal(l.wake)
+}
+
+// owes reports whether f is still to be written to l's connection.
+func (l *link) owes(f *flight, now time.Time) bool {
+	return f.addressed.has(l.number) && !f.carried.has(l.number) && (!f.roaming || f.call <= l.roamed) && !f.lapsed(l.client.clock(now))
+}
+
+// load is one write to a connection.
+type load struct {
+	frames  [][]byte
+	bytes   int
+	written []func(operator int)
+	// doubtful, if set, comes next, once its signatures are checked.
+	doubtful *flight
+	ended    reports
+	pause    time.Duration // before the next write
+}
+
+func (w *load) add(frame []byte) { w.frames, w.bytes = append(w.frames, frame), w.bytes+len(frame) }
+
+// take fills w with what l is to write next.
+func (l *link) take(w *load, now time.Time) {
+	for ; len(l.errands) > 0 && w.bytes < writeBytes; l.errands[0], l.errands = (errand{}), l.errands[1:] {
+		switch e := l.errands[0]; {
+		case e.flight.open == 0:
+		case e.watch:
+			w.add(e.flight.watchFrame())
+		case !l.turnedAway && !l.carry(e.flight, w, now):
+			return
+		}
+	}
+	first := l.cursor
+	for l.cursor != nil && w.bytes < writeBytes {
+		f := l.cursor
+		if l.replaying && w.bytes >= leastReplayBytes && f.created.Sub(first.created) >= replaySpeed*maxReplayPause {
+			break
+		}
+		switch l.cursor = f.newer; {
+		case l == f.carrier && f.left && !f.carried.has(l.number) && f.lapsed(l.client.clock(now)):
+			w.add(f.watchFrame()) // its copy was to ask, and an earlier one may have been ordered
+		case !l.owes(f, now):
+		case l.turnedAway:
+			l.client.refuseUnsent(f, l, &w.ended)
+		case !l.carry(f, w, now):
+			l.cursor = f
+			return
+		}
+	}
+	if l.replaying = l.replaying && l.cursor != nil; l.replaying {
+		w.pause = min(l.cursor.created.Sub(first.created)/replaySpeed, maxReplayPause)
+	}
+}
+
+// carry adds f to w, unless f may be what cost l its last connection.
+func (l *link) carry(f *flight, w *load, now time.Time) bool {
+	if !f.checked && l.accused.After(f.created) {
+		w.doubtful = f
+		return false
+	}
+	l.client.noteAttempt(f, l, now)
+	if l == f.carrier {
+		w.add(f.submitFrame().asking)
+	} else {
+		w.add(f.submitFrame().plain)
+	}
+	if f.written != nil {
+		w.written = append(w.written, f.written)
+	}
+	return true
+}

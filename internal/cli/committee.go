@@ -1,0 +1,223 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"tidewater/internal/config"
+	"tidewater/protocol"
+)
+
+type committeeCommand struct {
+	Propose proposeCommand `cmd:"" help:"Draft the next committee: new keys, new operators or new parameters."`
+	Show    inspectCommand `cmd:"" help:"Print what a proposal changes, and its hash."`
+	Approve approveCommand `cmd:"" help:"Sign a proposal with an operator's key."`
+	Submit  enactCommand   `cmd:"" help:"Hand in a proposal with a quorum's approvals, and wait until it takes effect."`
+	Fetch   fetchCommand   `cmd:"" help:"Add to a genesis file the committees that have taken over since."`
+}
+
+type proposeCommand struct {
+	genesisFlag
+	Cards    []string      `arg:"" optional:"" name:"card" help:"A card for each operator that is new, or has a new key or address."`
+	Out      string        `short:"o" default:"proposal.json" placeholder:"FILE" help:"Where to write it (default ${default})."`
+	Replace  []string      `placeholder:"NAME" help:"The operators that leave, in the order of the new operators' cards."`
+	Leaders  []string      `placeholder:"NAME" help:"The first operators to lead, in order."`
+	Tick     time.Duration `placeholder:"TIME" help:"How often operators report."`
+	Hold     time.Duration `placeholder:"TIME" help:"How long the order waits for a late report."`
+	Deadline time.Duration `placeholder:"TIME" help:"How long the order waits at most."`
+}
+
+func (*proposeCommand) Help() string {
+	return "What is not named stays as it is. The same cards and flags give the same file on every machine.\n\n" +
+		examples("tidewater committee propose alpha.card.json", "tidewater committee propose --replace echo foxtrot.card.json",
+			"tidewater committee propose --hold 250ms --deadline 400ms")
+}
+
+func (c *proposeCommand) Run(out *console) error {
+	g, err := c.load()
+	if err != nil {
+		return err
+	}
+	cards, err := readCards(c.Cards)
+	if err != nil {
+		return err
+	}
+	next, err := config.Propose(g, cards, c.Replace, c.Leaders)
+	if err != nil {
+		return err
+	}
+	p := &next.Params
+	p.Tick, p.Hold, p.Deadline = cmp.Or(protocol.SpanOf(c.Tick), p.Tick), cmp.Or(protocol.SpanOf(c.Hold), p.Hold), cmp.Or(protocol.SpanOf(c.Deadline), p.Deadline)
+	if err := next.Validate(g); err != nil {
+		return err
+	}
+	if err := config.WriteJSON(c.Out, next); err != nil {
+		return err
+	}
+	fmt.Fprintf(out.err, "Wrote %s. Compare its committee hash with every other operator.\n", c.Out)
+	return describeChange(out.out, g, next)
+}
+
+// proposalFlags name a proposal, and the network that it is for.
+type proposalFlags struct {
+	genesisFlag
+	Proposal string `arg:"" help:"The proposal."`
+}
+
+func (f proposalFlags) read() (*protocol.Genesis, *protocol.Committee, error) {
+	g, err := f.load()
+	if err != nil {
+		return nil, nil, err
+	}
+	var next protocol.Committee
+	if err := config.ReadJSON(f.Proposal, &next); err != nil {
+		return nil, nil, err
+	}
+	if err := next.Validate(g); err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", f.Proposal, err)
+	}
+	return g, &next, nil
+}
+
+type inspectCommand struct {
+	proposalFlags
+	Card []string `placeholder:"FILE" help:"Fail unless this card is in the proposal, unchanged."`
+}
+
+func (*inspectCommand) Help() string {
+	return examples("tidewater committee show --card alpha.card.json proposal.json")
+}
+
+func (c *inspectCommand) Run(out *console) error {
+	g, next, err := c.read()
+	if err != nil {
+		return err
+	}
+	cards, err := readCards(c.Card)
+	if err != nil {
+		return err
+	}
+	for i, card := range cards {
+		if !slices.Contains(next.Members(predecessor(g, next)), card.Operator) || card.Network != g.Name {
+			return fmt.Errorf("the card %s is missing from %s, or was changed there", c.Card[i], c.Proposal)
+		}
+	}
+	return describeChange(out.out, g, next)
+}
+
+type approveCommand struct {
+	proposalFlags
+	Key string `default:"operator.key" env:"TIDEWATER_OPERATOR_KEY" placeholder:"FILE" help:"The operator's key in the committee of today (default ${default})."`
+}
+
+func (*approveCommand) Help() string {
+	return "An approval cannot be taken back. Whoever holds a quorum of them can submit the proposal, until another has taken effect.\n\n" +
+		examples("tidewater committee approve proposal.json > alpha.approval.json")
+}
+
+func (c *approveCommand) Run(out *console) error {
+	g, next, err := c.read()
+	if err != nil {
+		return err
+	}
+	key, err := config.ReadKey(c.Key)
+	if err != nil {
+		return err
+	}
+	vote, err := next.Approve(g, key)
+	if err != nil {
+		return err
+	}
+	return errors.Join(describeChange(out.err, g, next), out.printJSON(config.Approval{Committee: next.Hash(), Vote: vote}))
+}
+
+// predecessor returns the committee that a valid one follows.
+func predecessor(g *protocol.Genesis, next *protocol.Committee) *protocol.Genesis {
+	last, _ := g.At(int(next.Epoch - g.Epoch - 1))
+	return last
+}
+
+func describeChange(to io.Writer, g *protocol.Genesis, next *protocol.Committee) error {
+	last, table := predecessor(g, next), tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "#\tNAME\tKEY\tPEER ADDRESS\tCLIENT URL\tCHANGE")
+	for seat, o := range next.Members(last) {
+		var changes []string
+		was := last.Operators[seat]
+		if o.Name != was.Name {
+			changes = append(changes, "replaces "+was.Name)
+		} else if o.Key != was.Key {
+			changes = append(changes, "new key")
+		}
+		if o.PeerAddress != was.PeerAddress || o.ClientURL != was.ClientURL {
+			changes = append(changes, "new address")
+		}
+		fmt.Fprintf(table, "%d\t%s\t%s\t%s\t%s\t%s\n", seat, o.Name, o.Key, o.PeerAddress, o.ClientURL, strings.Join(changes, ", "))
+	}
+	fmt.Fprintf(table, "\nnetwork\t%s, from epoch %d to %d\n", g.Name, last.Epoch, next.Epoch)
+	compare := func(name string, was, now any) {
+		if fmt.Sprint(was) == fmt.Sprint(now) {
+			fmt.Fprintf(table, "%s\t%v\n", name, now)
+		} else {
+			fmt.Fprintf(table, "%s\t%v, changed from %v\n", name, now, was)
+		}
+	}
+	compare("leaders", last.Leaders, next.Leaders)
+	compare("tick", last.Params.Tick.Duration(), next.Params.Tick.Duration())
+	compare("hold", last.Params.Hold.Duration(), next.Params.Hold.Duration())
+	compare("deadline", last.Params.Deadline.Duration(), next.Params.Deadline.Duration())
+	fmt.Fprintf(table, "approvals needed\t%d\ncommittee hash\t%s\n", g.Quorum(), next.Hash())
+	return table.Flush()
+}
+
+type fetchCommand struct {
+	networkFlags
+	Await string `placeholder:"FILE" help:"First wait until this proposal has taken effect, as a new operator does before it starts."`
+}
+
+func (*fetchCommand) Help() string {
+	return "Every handover is verified. The file then checks receipts of all epochs offline, and no retired key can mislead its reader about a later one.\n\n" +
+		examples("tidewater committee fetch", "tidewater committee fetch --await proposal.json && tidewater start")
+}
+
+func (c *fetchCommand) Run(ctx context.Context, out *console) error {
+	g, err := c.load()
+	if err != nil {
+		return err
+	}
+	known := g.Latest()
+	session, err := c.dial(ctx, g)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	if c.Await == "" {
+		err = session.LearnCommittees(ctx)
+	} else {
+		var next protocol.Committee
+		if err = config.ReadJSON(c.Await, &next); err == nil {
+			err = awaitCommittee(ctx, session, g, &next)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return pin(out, c.Genesis, g, known)
+}
+
+// pin saves a genesis that has learned more than it knew, and prints its latest committee.
+func pin(out *console, path string, g, known *protocol.Genesis) error {
+	if g.Latest() != known {
+		if err := config.ReplaceGenesis(path, g); err != nil {
+			return fmt.Errorf("epoch %d has begun, but the genesis file cannot record it: %w", g.Latest().Epoch, err)
+		}
+		fmt.Fprintf(out.err, "Epoch %d began after position %d. %s now has its committee.\n", g.Latest().Epoch, g.Latest().Seam().Result.Size, path)
+	}
+	return describe(out.out, g)
+}

@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater/client"
+	"tidewater/internal/config"
+	"tidewater/internal/wait"
+	"tidewater/protocol"
+)
+
+const (
+	awaitEvery    = 200 * time.Millisecond
+	statusTimeout = 3 * time.Second
+)
+
+type enactCommand struct {
+	proposalFlags
+	Approvals []string      `arg:"" name:"approval" help:"The approvals of at least a quorum."`
+	Timeout   time.Duration `default:"30s" help:"How long to wait for it to take effect."`
+	Force     bool          `help:"Go on although too few operators say that they are ready. Ordering then stops until enough have their new keys."`
+}
+
+func (*enactCommand) Help() string {
+	return "Anyone may run it. It first checks that at most f seats would be empty, the new operators' included.\n\n" +
+		examples("tidewater committee submit proposal.json approvals/*.json")
+}
+
+func (c *enactCommand) Run(ctx context.Context, out *console) error {
+	g, next, err := c.read()
+	if err != nil {
+		return err
+	}
+	change, err := c.gather(g, next)
+	if err != nil {
+		return err
+	}
+	known := g.Latest()
+	ctx, cancel := context.WithTimeoutCause(ctx, c.Timeout, fmt.Errorf("it has not taken effect after %v, but still may; see tidewater status", c.Timeout))
+	defer cancel()
+	session, err := client.Dial(ctx, client.Config{Genesis: g})
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	if err := session.LearnCommittees(ctx); err != nil {
+		return err
+	}
+	if g.Latest().Epoch < next.Epoch {
+		if err := checkReady(ctx, g, next); err != nil && !c.Force {
+			return err
+		}
+		if err := session.SubmitChange(ctx, change); err != nil {
+			return err
+		}
+	}
+	if err := awaitCommittee(ctx, session, g, next); err != nil {
+		return err
+	}
+	return pin(out, c.Genesis, g, known)
+}
+
+func (c *enactCommand) gather(g *protocol.Genesis, next *protocol.Committee) (*protocol.Change, error) {
+	change := &protocol.Change{Committee: *next}
+	for _, path := range c.Approvals {
+		var approval config.Approval
+		if err := config.ReadJSON(path, &approval); err != nil {
+			return nil, err
+		}
+		switch {
+		case approval.Committee != next.Hash():
+			return nil, fmt.Errorf("%s approves the committee %s, and %s is %s", path, approval.Committee, c.Proposal, next.Hash())
+		case !next.ApprovedBy(g, approval.Vote):
+			return nil, fmt.Errorf("%s is not signed by operator %d", path, approval.Operator)
+		case !slices.ContainsFunc(change.Approvals, func(v protocol.Vote) bool { return v.Operator == approval.Operator }):
+			change.Approvals = append(change.Approvals, approval.Vote)
+		}
+	}
+	return change, change.Verify(g)
+}
+
+// checkReady fails if the operators that could go on at once are too few to order.
+func checkReady(ctx context.Context, g *protocol.Genesis, next *protocol.Committee) error {
+	var absent []error
+	for seat, row := range askAll(ctx, g, statusTimeout) {
+		switch was, now := g.Latest().Operators[seat], next.Operators[seat]; {
+		case was.Name != now.Name:
+			absent = append(absent, fmt.Errorf("%s is new, and starts only afterwards", now.Name))
+		case row.Status == nil || !row.Status.Serving:
+			absent = append(absent, fmt.Errorf("%s is %s", was.Name, row.State))
+		case was.Key != now.Key && (row.Status.Node.NextKey == nil || *row.Status.Node.NextKey != now.Key):
+			absent = append(absent, fmt.Errorf("%s lacks its new key, which belongs beside its key file with .next added to the name", was.Name))
+		}
+	}
+	if len(absent) > g.F() {
+		return fmt.Errorf("nothing was submitted: %d seats would be empty, and ordering can spare %d\n%w", len(absent), g.F(), errors.Join(absent...))
+	}
+	return nil
+}
+
+// awaitCommittee returns once next has taken over. It fails if another has in its place.
+func awaitCommittee(ctx context.Context, session *client.Client, g *protocol.Genesis, next *protocol.Committee) error {
+	if next.Network != g.Network() || next.Epoch <= g.Epoch {
+		return errors.New("the proposal is not for this network")
+	}
+	for g.Latest().Epoch < next.Epoch {
+		if !wait.Sleep(ctx, awaitEvery) {
+			return context.Cause(ctx)
+		}
+		_ = session.LearnCommittees(ctx) // the operators may be away for a while
+	}
+	if took := g.Handovers()[next.Epoch-g.Epoch-1].Committee; took.Hash() != next.Hash() {
+		return fmt.Errorf("another committee, %s, took over in epoch %d; run tidewater committee fetch", took.Hash(), next.Epoch)
+	}
+	return nil
+}

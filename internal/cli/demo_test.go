@@ -1,0 +1,51 @@
+package cli
+
+import (
+	"testing"
+	"time"
+
+	"tidewater/client"
+	"tidewater/internal/door"
+	"tidewater/internal/door/admit"
+	"tidewater/internal/door/desk"
+	"tidewater/internal/door/doortest"
+	"tidewater/protocol"
+)
+
+func TestTheDemoSendsARefusedOrderAgain(t *testing.T) {
+	d := demo{positions: map[protocol.ID]uint64{}}
+	shedding := make(chan struct{}, protocol.MinOperators)
+	network := doortest.Start(t, func(_ *door.Config, config *desk.Config) {
+		looks := 0
+		config.Admission.Agree = func(level admit.Level) admit.Level {
+			if looks++; looks == 2 { // the first level is in force
+				shedding <- struct{}{}
+			}
+			if d.refusals.Load() == 0 {
+				level.Usual, level.Rest = 0, 0
+			}
+			return level
+		}
+	})
+	for range protocol.MinOperators {
+		<-shedding
+	}
+	var err error
+	if d.session, err = client.Dial(t.Context(), client.Config{Genesis: network.Genesis}); err != nil {
+		t.Fatal(err)
+	}
+	defer d.session.Close()
+	ended := make(chan error, 1)
+	go func() {
+		_, err := d.order(t.Context(), protocol.GenerateKey(), 0, "buy")
+		ended <- err
+	}()
+	for len(ended) == 0 {
+		if time.Sleep(admit.Interval); len(network.Pending()) > 0 {
+			network.Seal()
+		}
+	}
+	if err := <-ended; err != nil || d.refusals.Load() == 0 || len(d.positions) != 1 {
+		t.Fatalf("%v, after %d refusals", err, d.refusals.Load())
+	}
+}

@@ -1,0 +1,27 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+)
+
+// refuseRedirect keeps a node from choosing whom this program calls.
+func refuseRedirect(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+
+// refusal gives the cause of a failed call in the words of the node, or of a proxy in front of it.
+func refusal(response *http.Response) error {
+	if to := response.Header.Get("Location"); to != "" {
+		return fmt.Errorf("it redirects to %s, and no redirect is followed", printable(to))
+	}
+	text, _ := io.ReadAll(io.LimitReader(response.Body, 4<<10)) // the status alone says something
+	var answer struct {
+		Error struct{ Code, Message string }
+	}
+	if json.Unmarshal(text, &answer) == nil && answer.Error.Code != "" {
+		return fmt.Errorf("%s: %s", printable(answer.Error.Code), printable(answer.Error.Message))
+	}
+	return fmt.Errorf("%s: %s", printable(response.Status), printable(strings.Join(strings.Fields(string(text)), " ")))
+}

@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"context"
+	"io"
+	"log/slog"
+	"os"
+	"sync"
+
+	"tidewater/internal/config"
+)
+
+const settingsHelp = "Each flag is also a key of the config file, with _ for -. A flag beats the environment, which beats the file.\n\n"
+
+// service is what the commands that run a node share.
+type service struct {
+	daemon
+	Check         bool `help:"Check the settings, print those in effect, and exit."`
+	StopWithStdin bool `hidden:"" help:"Stop when standard input closes, as it does when the parent process dies."`
+}
+
+// configFile returns the file that was named, or else the usual one if it is there.
+func configFile(named, usual string) string {
+	if _, err := os.Stat(usual); named == "" && err == nil {
+		return usual
+	}
+	return named
+}
+
+// setup is what a node's settings come to.
+type setup struct {
+	settings    func() ([]byte, error)
+	logger      *slog.Logger
+	clientURL   string // empty if it is not known
+	certificate *config.Certificate
+	// warnings, but for empty ones, are those that only this kind of node has.
+	warnings []string
+}
+
+func (s setup) check(out *console) error {
+	expiry, err := s.certificate.Check(s.clientURL)
+	if err != nil {
+		return err
+	}
+	out.warn(append(s.warnings, expiry, config.Exposure(s.clientURL))...)
+	text, err := s.settings()
+	if err == nil {
+		_, err = out.out.Write(text)
+	}
+	return err
+}
+
+// run only checks the setup if it is asked to, and otherwise calls serve. An expired
+// certificate fails the check but not a start, since an operator's votes do not need it.
+func (s service) run(ctx context.Context, out *console, setup setup, serve func(context.Context) error) error {
+	if s.Check {
+		return setup.check(out)
+	}
+	logger := setup.logger
+	slog.SetDefault(logger)
+	ctx, cancel := context.WithCancel(ctx)
+	var watching sync.WaitGroup
+	defer watching.Wait()
+	defer cancel()
+	watching.Go(func() { setup.certificate.Watch(ctx, setup.clientURL, logger) })
+	if s.StopWithStdin {
+		go func() {
+			_, _ = io.Copy(io.Discard, out.in)
+			cancel()
+		}()
+	}
+	for _, warning := range append(setup.warnings, config.Exposure(setup.clientURL)) {
+		if warning != "" {
+			logger.Warn(warning)
+		}
+	}
+	if err := serve(ctx); err != nil {
+		logger.Error("stopped", "error", err)
+		return err
+	}
+	logger.Info("stopped cleanly")
+	return nil
+}

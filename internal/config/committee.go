@@ -1,0 +1,156 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"tidewater/internal/store/committees"
+	"tidewater/internal/store/disk"
+	"tidewater/protocol"
+)
+
+// KeyFile is the path of an operator's key. Its next one has ".next" added.
+type KeyFile string
+
+func (k KeyFile) next() string { return string(k) + ".next" }
+
+// Read returns the next key, or nil if there is none.
+func (k KeyFile) Read() (*protocol.PrivateKey, error) {
+	key, err := ReadKey(k.next())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	return key, err
+}
+
+func (k KeyFile) handovers() string { return string(k) + ".committees" }
+
+// Promote moves the next key over the last. The handovers that give it a seat go beside it,
+// so that the operator can still start with the first genesis file and an empty disk.
+func (k KeyFile) Promote(handovers []*protocol.Handover) error {
+	if err := committees.Write(disk.OS{}, k.handovers(), handovers); err != nil {
+		return err
+	}
+	if err := (disk.OS{}).Rename(k.next(), string(k)); err != nil {
+		return err
+	}
+	return disk.OS{}.SyncDir(filepath.Dir(string(k)))
+}
+
+// seat adds the stored committees to o's genesis, and finds its number.
+func (s Settings) seat(o *Operator) (err error) {
+	for _, name := range []string{KeyFile(s.Key).handovers(), filepath.Join(s.DataDir, committees.File)} {
+		if o.Genesis, err = committees.Read(disk.OS{}, name, o.Genesis, o.Logger); err != nil {
+			return err
+		}
+	}
+	var member bool
+	if o.Number, member = o.Genesis.Seat(o.Key.Public()); !member {
+		return fmt.Errorf("key: %s holds the key %s, which is no operator's in %s; if a later committee has it, run tidewater committee fetch",
+			s.Key, o.Key.Public(), s.Genesis)
+	}
+	latest := o.Genesis.Latest()
+	wanted := latest.Operators[o.Number].Key
+	next, err := KeyFile(s.Key).Read()
+	if err != nil {
+		return fmt.Errorf("the next key: %w", err)
+	}
+	if wanted != o.Key.Public() && (next == nil || wanted != next.Public()) {
+		return fmt.Errorf("key: %s holds a retired key; in epoch %d its seat has the key %s", s.Key, latest.Epoch, wanted)
+	}
+	return nil
+}
+
+// Propose drafts the committee after g's latest. A card with a member's name gives it a new key or
+// new addresses. The other cards take the seats of leavers, in order. leaders is as for Assemble.
+func Propose(g *protocol.Genesis, cards []Card, leavers, leaders []string) (*protocol.Committee, error) {
+	last := g.Latest()
+	next := last.Successor()
+	seatOf := func(operators []protocol.Operator, name string) int {
+		return slices.IndexFunc(operators, func(o protocol.Operator) bool { return o.Name == name })
+	}
+	changed := map[int]bool{}
+	for _, card := range cards {
+		if card.Network != g.Name {
+			return nil, fmt.Errorf("the card of %s is for network %q, and this is %q", card.Name, card.Network, g.Name)
+		}
+		seat := seatOf(last.Operators, card.Name)
+		if seat < 0 {
+			if len(leavers) == 0 {
+				return nil, fmt.Errorf("%s is no operator yet; say with --replace whose seat it takes", card.Name)
+			}
+			if seat = seatOf(last.Operators, leavers[0]); seat < 0 {
+				return nil, fmt.Errorf("no operator has the name %q in epoch %d", leavers[0], last.Epoch)
+			}
+			leavers = leavers[1:]
+		}
+		if taken := seatOf(next.Operators, card.Name); changed[seat] || taken >= 0 && taken != seat {
+			return nil, fmt.Errorf("two cards are for the seat of %s, or have the name %s", last.Operators[seat].Name, card.Name)
+		}
+		changed[seat], next.Operators[seat] = true, card.Operator
+		if was := last.Operators[seat]; was.PeerAddress == card.PeerAddress && was.ClientURL == card.ClientURL {
+			next.Operators[seat].PeerAddress, next.Operators[seat].ClientURL = "", ""
+		}
+	}
+	if len(leavers) > 0 {
+		return nil, fmt.Errorf("no new operator's card is left to replace %s", leavers[0])
+	}
+	var err error
+	next.Leaders, err = putFirst(next.Operators, leaders, next.Leaders)
+	return &next, err
+}
+
+// putFirst returns an order of leaders with the named operators at its front.
+func putFirst(operators []protocol.Operator, names []string, rest []int) (leaders []int, _ error) {
+	for _, name := range names {
+		number := slices.IndexFunc(operators, func(o protocol.Operator) bool { return o.Name == name })
+		if number < 0 || slices.Contains(leaders, number) {
+			return nil, fmt.Errorf("leader %q has no card, or is named twice", name)
+		}
+		leaders = append(leaders, number)
+	}
+	for _, number := range rest {
+		if !slices.Contains(leaders, number) {
+			leaders = append(leaders, number)
+		}
+	}
+	return leaders, nil
+}
+
+// Approval is the file in which one operator approves a committee.
+type Approval struct {
+	Committee protocol.Hash `json:"committee"`
+	protocol.Vote
+}
+
+// ReadJSON reads a public file strictly.
+func ReadJSON(path string, into any) error {
+	text, err := ReadText(path)
+	if err != nil {
+		return err
+	}
+	if err := protocol.DecodeStrictly(text, into); err != nil {
+		return fmt.Errorf("%s: %w", path, ExplainJSON(text, err))
+	}
+	return nil
+}
+
+// ReplaceGenesis rewrites a genesis file with the handovers that g has learned.
+func ReplaceGenesis(path string, g *protocol.Genesis) error {
+	text, err := indent(g)
+	if err != nil {
+		return err
+	}
+	if err := disk.Replace(disk.OS{}, path, func(w io.Writer) error {
+		_, err := w.Write(text)
+		return err
+	}); err != nil {
+		return err
+	}
+	return os.Chmod(path, 0o644)
+}

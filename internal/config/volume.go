@@ -1,0 +1,73 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"tidewater/internal/store/disk"
+)
+
+// Volume is where the disk that holds an operator's data is mounted. The folder under
+// a volume that is not mounted looks like a lost or an old disk. So each start notes
+// the volume beside the key, where the next finds it whatever is mounted.
+type Volume struct {
+	note, dir, mount string
+}
+
+// CheckVolume fails if the data folder was on a volume that is not mounted now.
+// Any other disk may be mounted in its place.
+func (s Settings) CheckVolume() (Volume, error) {
+	dir, err := filepath.Abs(s.DataDir)
+	if err != nil {
+		return Volume{}, fmt.Errorf("data_dir: %w", err)
+	}
+	v := Volume{s.Key + ".volume", dir, mountOf(dir)}
+	return v, v.check()
+}
+
+func (v Volume) check() error {
+	text, err := os.ReadFile(v.note)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("data_dir: %w", err)
+	}
+	mount, same := strings.CutPrefix(strings.TrimSuffix(string(text), "\n"), v.dir+"\n")
+	if same && mount != v.mount && strings.HasPrefix(mount, strings.TrimSuffix(v.mount, "/")+"/") {
+		return fmt.Errorf("data_dir: %s was on the volume at %s, which is not mounted; mount it, or to do without it on purpose, delete %s",
+			v.dir, mount, v.note)
+	}
+	return nil
+}
+
+// Note records the volume for the next start.
+func (v Volume) Note() error {
+	text := v.dir + "\n" + v.mount + "\n"
+	old, err := os.ReadFile(v.note)
+	// The root is always mounted, so it needs a note only to replace another.
+	if string(old) == text || err != nil && v.mount == "/" {
+		return nil
+	}
+	return disk.Replace(disk.OS{}, v.note, func(w io.Writer) error {
+		_, err := io.WriteString(w, text)
+		return err
+	})
+}
+
+// mountOf returns the highest folder above dir on the same device. dir need not exist.
+// It goes by devices, and not by the table of mounts, in which systemd lists every writable folder.
+func mountOf(dir string) string {
+	mount, err := filepath.EvalSymlinks(dir)
+	if err != nil {
+		return mountOf(filepath.Dir(dir))
+	}
+	var own, above syscall.Stat_t
+	for mount != "/" && syscall.Stat(mount, &own) == nil && syscall.Stat(filepath.Dir(mount), &above) == nil && own.Dev == above.Dev {
+		mount = filepath.Dir(mount)
+	}
+	return mount
+}

@@ -1,0 +1,117 @@
+package consensus
+
+import (
+	"time"
+
+	"tidewater/internal/core/standing"
+	"tidewater/protocol"
+)
+
+// Verdict is the host's opinion of a proposed block.
+type Verdict uint8
+
+const (
+	// Valid means that the cut obeys the rules and its segments are stored.
+	Valid Verdict = iota
+	// Invalid is final: the machine does not ask again.
+	Invalid
+	// Wait means that the host is fetching, and will call Machine.Retry.
+	Wait
+)
+
+// Host is everything outside agreement. Its methods must not block, and must
+// not call the Machine back before they return.
+type Host interface {
+	// Propose is asked for a cut while this operator leads, until it has given one
+	// for this tick. The cut must be one that Check would find Valid, and the
+	// machine keeps it.
+	Propose(parent *Block) (cut []Tip, ok bool)
+	// Check judges a block of the right shape. Its parent is Valid or certified.
+	// Blocks are checked in order, so a Wait should fetch beyond this one.
+	Check(parent, b *Block) Verdict
+	// Supported returns the watermark of this node's own copies of the lanes.
+	Supported() protocol.Stamp
+	// Silent returns how long ago another operator's lane was last known here to be
+	// whole and alive, or how long ago this node started if it has not been.
+	Silent(operator int) time.Duration
+
+	// Store appends a record to the log, to be given to Machine.Restore after a
+	// restart. The host may keep the slice.
+	Store(record []byte)
+	// Send and Broadcast release a message only once every record stored before
+	// it is durable. Messages may be lost, and never come back to the sender.
+	// A Proposal's block may go ahead of it as Blocks, which sign and so promise nothing.
+	Send(to int, m Message)
+	Broadcast(m Message)
+
+	// Certified asks the host to order a block and answer with Machine.Executed.
+	// Parents come first. If the parent is not the block last given, the host
+	// rolls back to it, which is never below the last final block.
+	Certified(b *Block)
+	// Final gives blocks in chain order, each once and after its Certified, with
+	// the certificate of the last. It may come before the host has executed them.
+	// The certificate may hold this operator's own vote, so like a message it
+	// leaves the node only once the records stored before it are durable.
+	Final(blocks []*Block, c *protocol.Certificate)
+	// Behind reports a valid certificate whose chain cannot be fetched. The host
+	// gets a checkpoint and calls Machine.Jump. It is repeated about once a second.
+	Behind(c *protocol.Certificate)
+
+	// Latest returns the newest signed lane header held from an operator, of at
+	// most MaxEvidence bytes, or nil.
+	Latest(operator int) []byte
+	// Forgot reports whether a peer's Latest, which is untrusted, proves that this
+	// disk is stale. It is called for every non-empty one heard before Rejoined.
+	Forgot(evidence []byte) bool
+	// Rejoined is called when the start-up exchange is over: once, and again after Machine.Displaced.
+	Rejoined(stale bool)
+}
+
+// Config says who a Machine is.
+type Config struct {
+	Genesis *protocol.Genesis
+	Self    int
+	Key     *protocol.PrivateKey
+	// Standing is shared with the host, which keeps its time.
+	Standing *standing.Table
+	// Nonce tells answers to this start from those to an earlier one, so it must
+	// differ at every start. Zero draws a random one.
+	Nonce uint64
+}
+
+// Status is a snapshot for monitoring.
+type Status struct {
+	View   uint64
+	Leader int
+	// Certified is the rank of the highest prepare certificate held.
+	Certified Rank
+	// Executed and Final are heights.
+	Executed, Final uint64
+	// Starting holds until the start-up exchange is over.
+	Starting bool
+	// Stale holds from the discovery of a stale disk until the node may vote again.
+	Stale bool
+	// WasStale holds for good once a stale disk has been found.
+	WasStale bool
+	// Voting means that the node may prepare and commit in View.
+	Voting bool
+	// Behind means that a certificate is known whose chain cannot be fetched.
+	Behind bool
+	// Deadlocked lists the operators that say their disks are stale, if they are too many
+	// for the others to renew the view and nothing has become final for a while.
+	Deadlocked []int
+	// Lag is how far the leader trails, and Allowance how far it may.
+	Lag, Allowance time.Duration
+	// ViewChanges counts the views entered since Start.
+	ViewChanges uint64
+	// Conflicts has the first proof of double voting seen from each operator.
+	Conflicts []Conflict
+	// Err is set if two final blocks conflict. The machine has then stopped.
+	Err error
+}
+
+// Conflict is two prepare votes by one operator for different blocks of one rank.
+type Conflict struct {
+	Operator      int
+	First, Second Prepare
+}

@@ -1,0 +1,284 @@
+package consensus
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/core/standing"
+	"tidewater/protocol"
+)
+
+// Machine is one operator's part in agreement. Call Restore for each stored
+// record, then Start, then Tick at least once a tick. Every now is read from one
+// monotonic clock.
+type Machine struct {
+	genesis *protocol.Genesis
+	self    int
+	key     *protocol.PrivateKey
+	host    Host
+	tick    time.Duration
+	now     time.Duration
+
+	// committee is the latest that Succeed has given, and key this operator's in it.
+	committee *protocol.Genesis
+	// change is approved and waits, since changeAt, for a block to name it.
+	change   *protocol.Change
+	changeAt time.Duration
+
+	// Durable state, with the blocks and commit certificates of the chain.
+	promises promises
+	high     *Prepared
+	opening  *Opening // the highest held, or nil
+
+	view     viewState
+	chain    chain
+	prepares tally[Name]
+	commits  tally[protocol.Commit]
+	peers    []peerState // this operator's own entry holds what it last signed
+	pace     pace
+	standing *standing.Table
+	repair   repair
+	startup  *startup // nil once the exchange is over
+	nonce    uint64   // of the latest exchange
+	greeted  uint64   // the height of the highest certificate when it ended
+
+	onlyCheckpoints bool // see CommitOnlyCheckpoints
+
+	viewChanges uint64
+	conflicts   []Conflict
+	err         error
+	// changed is set by whatever may let the machine order, finalize or vote.
+	changed bool
+
+	// What Needs reads.
+	sharedHigh  atomic.Pointer[Prepared]
+	sharedFinal atomic.Uint64
+}
+
+// peerState is all that is kept about one operator, apart from counted votes.
+type peerState struct {
+	prepare *Prepare
+	commit  *Commit
+	pledge  *Pledge
+
+	wish     uint64
+	wishedAt time.Duration
+	// renewal is the view that its last Renew leads to.
+	renewal   uint64
+	renewalAt time.Duration
+
+	service  budget // for answering it
+	renewals budget
+	// renewing is one more than the view that it was granted a renewal of.
+	renewing uint64
+	// It has asked for a renewal for askedFor, and counts as asking until askingUntil.
+	askedFor, askingUntil time.Duration
+
+	// hungUpAt is when it was Disconnected, or zero if it has not been since it Connected.
+	hungUpAt time.Duration
+}
+
+// New returns a machine that knows only the genesis block.
+func New(config Config, host Host) *Machine {
+	g := config.Genesis
+	m := &Machine{
+		genesis:   g,
+		committee: g,
+		self:      config.Self,
+		key:       config.Key,
+		host:      host,
+		standing:  config.Standing,
+		tick:      g.Params.Tick.Duration(),
+		prepares:  newTally[Name](g),
+		commits:   newTally[protocol.Commit](g),
+		peers:     make([]peerState, g.N()),
+		nonce:     config.Nonce,
+		startup:   &startup{answered: make([]bool, g.N())},
+	}
+	if config.Nonce == 0 {
+		m.nonce = rand.Uint64()
+	}
+	m.begin(0)
+	m.chain = newChain(m.tick)
+	m.repair.wanted = map[protocol.Hash]bool{}
+	m.setHigh(&Prepared{Name: GenesisBlock(g.N()).Name()})
+	return m
+}
+
+// Start begins following from base, a final block whose state the host holds
+// (nil means the genesis block). Restored blocks above it are handed over again
+// before Start returns.
+func (m *Machine) Start(now time.Duration, base *Block) {
+	if base == nil {
+		base = GenesisBlock(m.genesis.N())
+	}
+	m.now = now
+	number := m.high.View
+	if m.opening != nil {
+		number = max(number, m.opening.View)
+	}
+	m.begin(number)
+	m.pace.tickedAt = now
+	m.startup.high = m.high.Rank
+	m.rebase(base)
+	m.advance()
+	m.ask()
+}
+
+// Jump continues from b, a final block whose state the host has installed. Final
+// blocks above it are handed over, again if need be. The certificate, which may
+// be nil, is that of b or of a descendant, and the host has verified it.
+func (m *Machine) Jump(now time.Duration, b *Block, c *protocol.Certificate) {
+	m.now = now
+	if c != nil {
+		m.adoptFinal(c)
+	}
+	m.rebase(b)
+	m.advance()
+}
+
+// Needs reports whether a message could still matter, so that a reader can drop
+// late votes without checking their signatures. It is safe on any goroutine.
+func (m *Machine) Needs(message Message) bool {
+	switch message := message.(type) {
+	case *Prepare:
+		return message.Above(m.sharedHigh.Load().Rank)
+	case *Prepared:
+		return message.Above(m.sharedHigh.Load().Rank)
+	case *Commit:
+		return message.Result.Height > m.sharedFinal.Load()
+	case *Finalized:
+		return message.Certificate.Result.Height > m.sharedFinal.Load()
+	}
+	return true
+}
+
+// Step takes a message from another operator. It must have passed Verify.
+func (m *Machine) Step(now time.Duration, from int, message Message) {
+	if m.err != nil || from == m.self {
+		return
+	}
+	m.now = now
+	switch message := message.(type) {
+	case *Proposal:
+		m.onProposal(from, message)
+	case *Prepare:
+		m.onPrepare(from, message)
+	case *Commit:
+		m.onCommit(from, message)
+	case *Prepared:
+		m.adoptHigh(message)
+	case *Finalized:
+		m.adoptFinal(message.Certificate)
+	case *Wish:
+		m.onWish(from, message.Next)
+	case *Renew:
+		m.onRenew(from, message.View)
+	case *Timeout:
+		m.onTimeout(from, message)
+	case *Opening:
+		m.onOpening(from, message)
+	case *Rejoin:
+		m.onRejoin(from, message)
+	case *Progress:
+		m.onProgress(from, message)
+	case *Fetch:
+		m.onFetch(from, message)
+	case *Blocks:
+		m.onBlocks(from, message)
+	case *Ask:
+		m.onAsk(from, message)
+	case *Answer:
+		m.onAnswer(from, message)
+	case *Change:
+		m.Offer(now, message.Change)
+	}
+	m.advance()
+}
+
+// Tick proposes, judges the leader, and repeats whatever may have been lost.
+func (m *Machine) Tick(now time.Duration) {
+	if m.err != nil {
+		return
+	}
+	m.now = now
+	m.view.mayPropose, m.changed = true, true
+	m.advance()
+	m.ask()
+	m.judge()
+	m.timeOutIfWanted()
+	m.advance()
+	m.requestRenewal()
+	m.fetchGaps()
+	m.resendIfStalled()
+}
+
+// Retry says that a Check which returned Wait may now have an answer.
+func (m *Machine) Retry(now time.Duration) {
+	m.now, m.changed = now, true
+	m.advance()
+}
+
+// Executed gives the result of a block that Host.Certified handed over. The
+// bodies of its output must have been stored.
+func (m *Machine) Executed(now time.Duration, block protocol.Hash, result protocol.Result) {
+	m.now = now
+	if e := m.chain.find(block); e != nil && e.ordered {
+		e.result = &result
+		m.chain.executed = e.Height
+		m.commit()
+		m.advance()
+	}
+}
+
+// CommitOnlyCheckpoints holds back, or lets go, the commits of blocks that take no
+// checkpoint. While enough operators hold them back, the next block to get a
+// certificate is one that a laggard can join from.
+func (m *Machine) CommitOnlyCheckpoints(only bool) {
+	m.changed, m.onlyCheckpoints = m.changed || only != m.onlyCheckpoints, only
+}
+
+// advance does all that the state allows. Handlers only record what they learn,
+// so no step here runs inside another.
+func (m *Machine) advance() {
+	for m.changed && m.err == nil {
+		m.changed = false
+		m.follow()
+		m.prepare()
+		m.propose()
+		m.commit()
+	}
+}
+
+// Status returns a snapshot for monitoring.
+func (m *Machine) Status() Status {
+	return Status{
+		View:        m.view.number,
+		Leader:      m.leader(),
+		Certified:   m.high.Rank,
+		Executed:    m.chain.executed,
+		Final:       m.chain.finalHeight(),
+		Starting:    m.startup != nil,
+		Stale:       m.promises.stale || m.view.number < m.promises.amnesia,
+		WasStale:    m.promises.amnesia > 0,
+		Voting:      m.mayVote(),
+		Behind:      m.repair.behind,
+		Deadlocked:  m.deadlocked(),
+		Lag:         m.pace.lag,
+		Allowance:   m.allowance(),
+		ViewChanges: m.viewChanges,
+		Conflicts:   m.conflicts[:len(m.conflicts):len(m.conflicts)],
+		Err:         m.err,
+	}
+}
+
+func (m *Machine) leader() int { return Leader(m.genesis, m.view.number) }
+
+// budget rations something to a steady rate, with a burst.
+type budget struct{ spentUntil time.Duration }
+
+// allows reports whether no more than burst is still being paid off.
+func (b *budget) allows(now, burst time.Duration) bool { return b.spentUntil-now <= burst }
+
+func (b *budget) spend(now, cost time.Duration) { b.spentUntil = max(b.spentUntil, now) + cost }

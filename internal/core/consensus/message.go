@@ -1,0 +1,134 @@
+package consensus
+
+import (
+	"encoding/binary"
+
+	"tidewater/protocol"
+)
+
+// Limits on messages.
+const (
+	// MaxEvidence bounds what Host.Latest returns.
+	MaxEvidence = 16 << 10
+	// MaxMessage bounds every encoded message.
+	MaxMessage = 256 << 10
+)
+
+// Message is a pointer to one of the types in this file. It is never changed
+// once sent. A healthy network sends only Proposal, Prepare and Commit.
+type Message interface {
+	kind() kind
+	append(b []byte) []byte
+	verify(g *protocol.Genesis, from int) error
+}
+
+// Proposal is the leader's next block, with its prepare vote.
+type Proposal struct {
+	Block     *Block
+	Signature protocol.Signature
+}
+
+// Prepare says that the sender found a block valid and holds its segments.
+type Prepare struct {
+	Name
+	Signature protocol.Signature
+}
+
+// Commit says what result the sender computed for a certified block.
+type Commit struct {
+	protocol.Commit
+	Signature protocol.Signature
+}
+
+// Prepared is a prepare certificate. The genesis block's has no votes.
+type Prepared struct {
+	Name
+	Votes []protocol.Vote
+}
+
+// Finalized carries a commit certificate to a peer that lacks it.
+type Finalized struct{ Certificate *protocol.Certificate }
+
+// Wish says that the sender would like to move to view Next. It binds nobody,
+// and lapses unless repeated.
+type Wish struct{ Next uint64 }
+
+// Renew is a wish to move from View to its leader's next view. Unlike a Wish it counts for no
+// view between, since it says nothing against the leader, and any liar can draw one by asking.
+type Renew struct{ View uint64 }
+
+// Pledge is the signed part of a timeout: its author will never again vote in a
+// view below Next, and has committed nothing that outranks High.
+type Pledge struct {
+	Next      uint64
+	High      Rank
+	Signature protocol.Signature
+}
+
+// Message returns the bytes that a pledge signs with protocol.PurposeTimeout.
+func (p Pledge) Message() []byte { return p.High.append(binary.BigEndian.AppendUint64(nil, p.Next)) }
+
+// Timeout is a pledge with the certificate that it names.
+type Timeout struct {
+	Pledge
+	Certificate *Prepared
+}
+
+// Opening is a timeout certificate: a quorum has left every view below View.
+// The view's blocks descend from High, which no pledge outranks.
+type Opening struct {
+	View    uint64
+	High    *Prepared
+	Pledges []OperatorPledge
+}
+
+// OperatorPledge is a pledge and its author.
+type OperatorPledge struct {
+	Operator int
+	Pledge
+}
+
+// Rejoin asks for View to be renewed under the same leader, because the sender
+// may not vote in it.
+type Rejoin struct {
+	View      uint64
+	Signature protocol.Signature
+}
+
+// Message returns the bytes that the request signs with protocol.PurposeRejoin.
+func (r *Rejoin) Message() []byte { return binary.BigEndian.AppendUint64(nil, r.View) }
+
+// Progress says how far the sender has come, and asks for any later certificates.
+type Progress struct {
+	View  uint64
+	High  Rank
+	Final uint64
+}
+
+// Fetch asks for a block and its ancestors that are higher than Above.
+type Fetch struct {
+	Block protocol.Hash
+	Above uint64
+}
+
+// Blocks answers a Fetch. Each block is the parent of the one before it.
+type Blocks struct{ Chain []*Block }
+
+// Ask opens the start-up exchange.
+type Ask struct{ Nonce uint64 }
+
+// Answer tells a starting operator where the sender stands, and what that
+// operator last signed as far as the sender knows.
+type Answer struct {
+	Nonce uint64
+	// TimedOut is the Next of the sender's own latest timeout.
+	TimedOut uint64
+	High     *Prepared
+	Opening  *Opening // or nil
+
+	// The asker checks these itself. Each may be absent.
+	Prepare *Prepare
+	Commit  *Commit
+	Pledge  *Pledge
+	Lane    []byte
+}

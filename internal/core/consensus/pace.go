@@ -1,0 +1,254 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/core/standing"
+	"tidewater/protocol"
+)
+
+// Nothing in this file bears on safety. It decides when to wish for another
+// leader, and which.
+const (
+	// A leader may be silent for baseSilence, and its certified watermark may trail
+	// by baseAllowance. Both grow by patienceTicks ticks, slack and backoff.
+	baseSilence   = 250 * time.Millisecond
+	baseAllowance = 400 * time.Millisecond
+	patienceTicks = 5
+	// A leader whose connections have ended gets only hangUpGrace, which is time to
+	// hear of successors that stopped with it.
+	hangUpGrace = 50 * time.Millisecond
+
+	// Slack is extra patience while all lanes arrive unevenly, or this node's own
+	// ticks do. That is not the leader's doing, and f liars cannot cause it. Load makes
+	// gap after gap, and an outage only one, so each gap can little more than double the slack.
+	maxSlack   = 2 * time.Second
+	slackDecay = 4 * time.Second
+	// bootGrace keeps the first leader in its seat when operators start unevenly.
+	bootGrace = 1500 * time.Millisecond
+
+	// Patience doubles after each f+1 failed leaders, so liars alone cannot raise
+	// it. It is reset by calmTime within the base limits, and otherwise one failure
+	// is forgiven every forgiveTime.
+	maxDoublings = 5
+	calmTime     = 10 * time.Second
+	forgiveTime  = time.Minute
+
+	wishInterval = 100 * time.Millisecond
+	// stuckFinality is how many allowances a commit may wait with nobody out of the view.
+	stuckFinality = 8
+)
+
+// pace is this node's opinion of the leader.
+type pace struct {
+	tickedAt time.Duration
+	// due is the watermark that the leader owes, and lag how far it trails that.
+	due protocol.Stamp
+	lag time.Duration
+	// renewedAt is the watermark that could have been reached when a view was last renewed.
+	renewedAt protocol.Stamp
+	// Nothing that happened before excusedUntil is held against the leader.
+	excusedUntil time.Duration
+	// Nor is it blamed before graceUntil, though its silence counts meanwhile.
+	graceUntil  time.Duration
+	heardQuorum bool
+	// blaming is this tick's verdict on the leader, and blamed says that it has ever been too slow.
+	blaming, blamed bool
+
+	// uneven is the length of the present gap, and slackBefore what is left of the slack that it found.
+	slack, slackBefore, uneven time.Duration
+
+	failures   int
+	troubledAt time.Duration
+	forgivenAt time.Duration
+}
+
+func (m *Machine) patience(base time.Duration) time.Duration {
+	doublings := min(m.pace.failures/(m.genesis.F()+1), maxDoublings)
+	return (base+patienceTicks*m.tick)<<doublings + m.pace.slack
+}
+
+func (m *Machine) silenceLimit() time.Duration { return m.patience(baseSilence) }
+func (m *Machine) allowance() time.Duration    { return m.patience(baseAllowance) }
+
+func (m *Machine) silence(operator int) time.Duration {
+	if operator == m.self {
+		return 0
+	}
+	return m.host.Silent(operator)
+}
+
+func (m *Machine) caught(operator int) bool { return operator != m.self && m.standing.Caught(operator) }
+
+// quorumSilence returns how long it is since a whole quorum was heard.
+func (m *Machine) quorumSilence() time.Duration {
+	var buffer [protocol.MaxOperators]time.Duration
+	silences := buffer[:m.genesis.N()]
+	for operator := range silences {
+		silences[operator] = m.silence(operator)
+	}
+	slices.Sort(silences)
+	return silences[m.genesis.Quorum()-1]
+}
+
+// judge wishes for a new leader, if that is called for.
+func (m *Machine) judge() {
+	p := &m.pace
+	elapsed := m.now - p.tickedAt
+	p.tickedAt = m.now
+	m.excuse(elapsed)
+	m.measureLag(elapsed)
+	m.relax()
+	m.noteAbsences()
+
+	p.blaming = m.now > max(p.excusedUntil, p.graceUntil) && m.leaderFails()
+	// More patience would not have helped a leader whose connections ended.
+	p.blamed = p.blamed || p.blaming && !m.leaderHungUp()
+	if m.view.wish = 0; p.blaming && m.promises.timedOut <= m.view.number {
+		m.view.wish = m.successor()
+	}
+}
+
+// excuse notes trouble that no other leader would cure.
+func (m *Machine) excuse(elapsed time.Duration) {
+	p := &m.pace
+	unheard := m.quorumSilence()
+	uneven := max(unheard, elapsed)
+	cutOff := uneven > m.resendInterval()
+	decay := 1024 * min(elapsed, slackDecay) / slackDecay
+	p.slack, p.slackBefore = p.slack-p.slack/1024*decay, p.slackBefore-p.slackBefore/1024*decay
+	if m.repair.oldest.gap != (gap{}) && len(m.chain.pending) > 0 {
+		// A laggard's lanes stand still for want of final blocks, whatever the load.
+		uneven = elapsed
+	}
+	// Each operator that returns shortens the silence a little, but an outage is one gap until a quorum is back.
+	if uneven <= p.uneven && unheard <= m.resendInterval() {
+		p.slackBefore = p.slack
+	}
+	p.slack, p.uneven = max(p.slack, min(2*(uneven-2*m.tick), baseSilence+2*p.slackBefore, maxSlack)), uneven
+
+	switch {
+	case !p.heardQuorum:
+		// Until a lane is heard, its silence counts from the start.
+		p.heardQuorum = m.startup == nil && !cutOff && m.host.Supported() > 0
+		p.excusedUntil, p.graceUntil, p.slack = m.now, m.now+bootGrace, 0
+	case cutOff || m.catchingUp():
+		p.excusedUntil = max(p.excusedUntil, m.now)
+	}
+}
+
+// noteAbsences charges those who are silent while this node follows a quorum.
+func (m *Machine) noteAbsences() {
+	limit := max(m.silenceLimit(), bootGrace)
+	for operator := range m.peers {
+		if min(m.silence(operator), m.now-m.pace.excusedUntil) > limit {
+			m.standing.Charge(operator, standing.Absent)
+		}
+	}
+}
+
+// catchingUp reports whether this node is well behind the certified chain.
+func (m *Machine) catchingUp() bool {
+	backlog := m.chain.tip().Height - min(m.chain.executed, m.chain.tip().Height)
+	return m.repair.behind || backlog > uint64(baseSilence/m.tick)+patienceTicks
+}
+
+// measureLag moves the due watermark towards the supported one, at no more than
+// one and a half times the speed of the clock. So a leader that works off a backlog
+// at that speed is not late, however long the backlog is.
+func (m *Machine) measureLag(elapsed time.Duration) {
+	p := &m.pace
+	certified := m.chain.tip().Watermark()
+	p.due = max(p.due, certified)
+	switch {
+	case m.now <= max(p.excusedUntil, p.graceUntil):
+		p.due = certified
+	case m.now-m.view.enteredAt > m.allowance()/2:
+		p.due += protocol.SpanOf(elapsed * 3 / 2)
+	}
+	p.due = min(p.due, m.host.Supported())
+	p.lag = max(p.due-certified, 0).Duration()
+}
+
+// Disconnected says that the connections which carry a peer's votes and its lane have
+// both ended. A process that stops is so known long before its silence would tell.
+func (m *Machine) Disconnected(now time.Duration, peer int) { m.peers[peer].hungUpAt = now }
+
+// leaderHungUp ignores connections that were lost in an outage, which may just be slow to come back.
+func (m *Machine) leaderHungUp() bool {
+	at := m.peers[m.leader()].hungUpAt
+	return at > m.pace.excusedUntil && m.now-at >= hangUpGrace
+}
+
+func (m *Machine) leaderFails() bool {
+	if m.leaderHungUp() || m.caught(m.leader()) || m.changeOverdue() {
+		return true
+	}
+	// A slow disk holds up the leader's lane, but not its blocks.
+	silent := min(m.silence(m.leader()), m.now-m.view.topAt, m.now-m.pace.excusedUntil)
+	// Of f+1 dissenters one is honest, so the leader has proposed two blocks for one height.
+	if silent > m.silenceLimit() || m.pace.lag > m.allowance() || len(m.view.dissenters) > m.genesis.F() {
+		return true
+	}
+	i := slices.IndexFunc(m.chain.ordered, func(e *entry) bool { return e.committed && e.View == m.view.number })
+	if i < 0 {
+		return false
+	}
+	// A leader that starves a few honest nodes leaves finality to the liars. Those
+	// nodes wish to leave. If nobody does, commits are late because others are
+	// still executing, and a new leader would not help.
+	waited := m.now - max(m.chain.ordered[i].committedAt, m.pace.excusedUntil, m.pace.graceUntil)
+	if m.othersWantOut() {
+		return m.pace.lag+waited > m.allowance()+baseSilence
+	}
+	return waited > stuckFinality*m.allowance()
+}
+
+// relax undoes the backoff.
+func (m *Machine) relax() {
+	p := &m.pace
+	if p.lag > baseAllowance+patienceTicks*m.tick {
+		p.troubledAt = m.now
+	}
+	switch {
+	case m.now-p.troubledAt > calmTime:
+		p.failures = 0
+	case m.now-p.forgivenAt > forgiveTime:
+		p.failures, p.forgivenAt = max(p.failures-1, 0), m.now
+	}
+}
+
+// depose is called as a view is left for one with another leader.
+func (m *Machine) depose() {
+	p := &m.pace
+	m.standing.Charge(m.leader(), standing.Deposed)
+	if p.blamed {
+		p.failures = min(p.failures+1, (maxDoublings+1)*(m.genesis.F()+1))
+		p.troubledAt, p.forgivenAt = m.now, m.now
+		p.slack, p.slackBefore = 0, 0 // it is spent, or each of f liars in a row could spend it again
+	}
+	p.due, p.blaming, p.blamed = 0, false, false
+}
+
+// fitToLead reports whether an operator is up.
+func (m *Machine) fitToLead(operator int) bool {
+	return m.peers[operator].hungUpAt == 0 && m.silence(operator) <= m.silenceLimit()/2
+}
+
+// successor returns the next view of the earliest entry in Leaders that is fit to lead
+// and not passed over, or else of the one whose term ends first. Honest nodes seldom
+// differ on it, and when they do the (f+1)-th highest wish decides.
+func (m *Machine) successor() uint64 {
+	n := uint64(m.genesis.N())
+	best, bestFree := m.view.number+1, time.Duration(-1)
+	for place, operator := range m.committee.Leaders {
+		if operator == m.leader() || !m.fitToLead(operator) {
+			continue
+		}
+		if free := m.standing.PassedOver(operator); bestFree < 0 || free < bestFree {
+			best, bestFree = m.view.number+(uint64(place)+n-m.view.number%n)%n, free
+		}
+	}
+	return best
+}

@@ -1,0 +1,214 @@
+package lane
+
+import (
+	"slices"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/protocol"
+)
+
+// A cut stops taking a lane's segments once it has this much of them. The caps
+// keep the first block after an outage as quick as any other.
+const (
+	maxCutTxs      = 2 * MaxSegmentTxs
+	maxCutSegments = 256
+)
+
+// stretch is what one cut takes of one lane.
+type stretch struct {
+	start, tip    consensus.Tip
+	acks          []uint64 // of the tip; nil if it is too old to be held
+	segments, txs int
+}
+
+func (l *Lanes) stretchAt(lane int, tip consensus.Tip) stretch {
+	if s := l.chains[lane].find(tip.Height, tip.Hash); s != nil {
+		return stretch{start: tip, tip: tip, acks: s.Acks}
+	}
+	return stretch{start: tip, tip: tip}
+}
+
+func (t *stretch) take(s *Segment) {
+	if s.Restarts() {
+		// Voters trace a tip back to its restart and no further, so nothing before it counts.
+		*t = stretch{start: t.start, tip: t.start}
+	}
+	t.tip, t.acks, t.segments, t.txs = s.after(t.tip), s.Acks, t.segments+1, t.txs+s.Txs
+}
+
+func (t *stretch) full() bool { return t.txs >= maxCutTxs || t.segments >= maxCutSegments }
+
+// owed returns the height of lane that 2f+1 tips of a cut acknowledge, if the
+// cut should reach it and does not. Those tips include f+1 honest ones, so the
+// segments can be had, and a leader has no excuse to leave them out, but for a
+// fork at forkHeight. As many tips as are unknown are taken to acknowledge everything.
+func (l *Lanes) owed(cut []stretch, lane, unknown int, forkHeight uint64) (height uint64, owed bool) {
+	height = highest(2*l.g.F()+1-unknown, len(cut), func(i int) uint64 {
+		if cut[i].acks == nil {
+			return 0
+		}
+		return cut[i].acks[lane]
+	})
+	return height, height > max(cut[lane].tip.Height, l.chains[lane].least) && !cut[lane].full() && !nearFork(forkHeight, cut[lane].start.Height)
+}
+
+// Propose returns the freshest valid cut after parent. It fails while it lacks
+// a segment that the cut would owe.
+func (l *Lanes) Propose(parent []consensus.Tip) ([]consensus.Tip, bool) {
+	return l.ProposeUpTo(parent, func(int) protocol.Stamp { return protocol.MaxStamp })
+}
+
+// ProposeUpTo is Propose, but takes a lane past its horizon only as far as the cut owes it.
+func (l *Lanes) ProposeUpTo(parent []consensus.Tip, horizon func(lane int) protocol.Stamp) ([]consensus.Tip, bool) {
+	// Through a backlog, all lanes go up to the same time: a lane that trailed
+	// would be a witness for the wrong order.
+	cut := l.extend(parent, horizon)
+	if slices.ContainsFunc(cut, func(t stretch) bool { return t.full() }) {
+		common := highest(l.g.N()-l.g.F(), len(cut), func(lane int) protocol.Stamp {
+			if cut[lane].full() {
+				return cut[lane].tip.Frontier
+			}
+			return protocol.MaxStamp
+		})
+		cut = l.extend(parent, func(lane int) protocol.Stamp { return min(common, horizon(lane)) })
+	}
+	for grown := true; grown; {
+		grown = false
+		unknown := l.unknownTips(cut)
+		for lane := range cut {
+			height, owed := l.owed(cut, lane, unknown, l.chains[lane].told()) // voters may know of no other
+			for ; owed && cut[lane].tip.Height < height && !cut[lane].full(); grown = true {
+				s := l.chains[lane].next(cut[lane].tip)
+				if s == nil {
+					l.need(lane, cut[lane].tip.Height, height, protocol.Hash{}, l.self)
+					return nil, false
+				}
+				cut[lane].take(s)
+			}
+		}
+	}
+	return tipsOf(cut), true
+}
+
+func tipsOf(cut []stretch) []consensus.Tip {
+	tips := make([]consensus.Tip, len(cut))
+	for lane := range cut {
+		tips[lane] = cut[lane].tip
+	}
+	return tips
+}
+
+func watermarkOf(cut []consensus.Tip) protocol.Stamp { return (&consensus.Block{Cut: cut}).Watermark() }
+
+// unknownTips counts the tips that this node has pruned and that bind a voter who has
+// not. It stops at f, so that whatever the cut then owes has an honest holder.
+func (l *Lanes) unknownTips(cut []stretch) (count int) {
+	watermark := watermarkOf(tipsOf(cut))
+	for _, t := range cut {
+		if t.acks == nil && t.tip.Height > 0 && t.tip.Frontier >= watermark {
+			count++
+		}
+	}
+	return min(count, l.g.F())
+}
+
+func (l *Lanes) extend(parent []consensus.Tip, horizon func(lane int) protocol.Stamp) []stretch {
+	cut := make([]stretch, len(parent))
+	for lane := range cut {
+		cut[lane] = l.stretchAt(lane, parent[lane])
+		t, limit := &cut[lane], l.offered(lane)
+		for !t.full() && t.tip.Frontier < horizon(lane) {
+			s := l.chains[lane].next(t.tip)
+			if s == nil || s.Height > limit {
+				break
+			}
+			t.take(s)
+		}
+	}
+	return cut
+}
+
+// Check judges a proposed cut. On Wait, Requests asks for what is missing.
+func (l *Lanes) Check(parent, proposed []consensus.Tip, leader int) consensus.Verdict {
+	segments, verdict := l.Between(parent, proposed, leader)
+	if verdict != consensus.Valid {
+		return verdict
+	}
+	cut := make([]stretch, len(parent))
+	for lane := range cut {
+		cut[lane] = l.stretchAt(lane, parent[lane])
+		for _, s := range segments[lane] {
+			if cut[lane].full() || s.Height < l.chains[lane].least {
+				return consensus.Invalid
+			}
+			cut[lane].take(s)
+		}
+		if cut[lane].tip != proposed[lane] {
+			return consensus.Invalid
+		}
+	}
+	// The leader may have pruned a tip that trails the watermark, so its acks cannot
+	// bind the cut. The n-f other tips still include 2f+1 honest ones.
+	watermark := watermarkOf(proposed)
+	for lane := range cut {
+		if cut[lane].tip.Frontier < watermark {
+			cut[lane].acks = nil
+		}
+	}
+	for lane := range cut {
+		if _, owed := l.owed(cut, lane, 0, l.chains[lane].forkedTo); owed {
+			// Not Invalid: the leader's evidence of a fork may be on its way.
+			return consensus.Wait
+		}
+	}
+	Keep(segments, proposed)
+	l.watchLeader(parent, proposed, leader)
+	return consensus.Valid
+}
+
+// Keep makes the segments of a valid cut as young as its watermark. Until a final
+// watermark passes that, the block may still have to be ordered.
+func Keep(segments [][]*Segment, cut []consensus.Tip) {
+	watermark := watermarkOf(cut)
+	for _, path := range segments {
+		for _, s := range path {
+			s.arrived = max(s.arrived, watermark)
+		}
+	}
+}
+
+// Between returns each lane's segments that cut adds to parent. On Wait,
+// Requests asks for what is missing, from holder among others.
+func (l *Lanes) Between(parent, cut []consensus.Tip, holder int) ([][]*Segment, consensus.Verdict) {
+	segments, verdict := make([][]*Segment, len(cut)), consensus.Valid
+	for lane := range cut {
+		var v consensus.Verdict
+		switch segments[lane], v = l.path(lane, parent[lane], cut[lane], holder); v {
+		case consensus.Invalid:
+			return nil, v
+		case consensus.Wait:
+			verdict = v
+		}
+	}
+	return segments, verdict
+}
+
+func (l *Lanes) path(lane int, start, end consensus.Tip, holder int) ([]*Segment, consensus.Verdict) {
+	var path []*Segment
+	for height, hash := end.Height, end.Hash; height != start.Height || hash != start.Hash; {
+		if height <= start.Height || len(path) == maxCutSegments {
+			return nil, consensus.Invalid
+		}
+		s := l.chains[lane].find(height, hash)
+		if s == nil {
+			l.need(lane, start.Height, height, hash, holder)
+			return nil, consensus.Wait
+		}
+		if path = append(path, s); s.Restarts() {
+			break
+		}
+		height, hash = height-1, s.Parent
+	}
+	slices.Reverse(path)
+	return path, consensus.Valid
+}

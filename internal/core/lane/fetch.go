@@ -1,0 +1,220 @@
+package lane
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+
+	"tidewater/protocol"
+)
+
+const (
+	// patience is how long a segment that others hold may take to arrive by itself.
+	patience = 40 * time.Millisecond
+	// A request is repeated, to other holders, after firstRetry and then ever
+	// more slowly.
+	firstRetry = 100 * time.Millisecond
+	lastRetry  = 800 * time.Millisecond
+	// A lane that keeps growing is likely to bring what a block needs, but may be on
+	// another branch. It is trusted to for longPatience.
+	longPatience = 250 * time.Millisecond
+	// needLasts is how long a need stands unless it is stated again.
+	needLasts = time.Second
+	// blockFirst is how many turns a lane's gap yields to what a block needs.
+	blockFirst = 4
+)
+
+// Request asks a peer for the segments of a lane with heights in [From, To].
+type Request struct {
+	Peer, Lane int
+	From, To   uint64
+	// Blocking says that the asker cannot judge or order a block without them.
+	Blocking bool
+	// Tip, unless zero, is the hash of the one at To. Only it and its ancestors are wanted.
+	Tip protocol.Hash
+}
+
+// fetch is the search for one lane's missing segments.
+type fetch struct {
+	// A block needs the heights in (base, needed], and the highest that is not
+	// held has the hash missing.
+	base, needed uint64
+	missing      protocol.Hash
+	holder       int
+	neededAt     time.Duration
+	blockedAt    time.Duration // when the lane last began to hold up a block
+
+	from  uint64        // the first height that was missing at the last look
+	due   time.Duration // when to ask for it
+	tries int
+}
+
+func (l *Lanes) need(lane int, base, height uint64, hash protocol.Hash, holder int) {
+	f := &l.chains[lane].fetch
+	if !l.blocked(lane) {
+		f.blockedAt = l.now.Since
+	} else if f.needed < height && l.now.Since-f.neededAt < firstRetry {
+		return // an earlier block's need comes first
+	}
+	f.base, f.needed, f.missing, f.holder, f.neededAt = base, height, hash, holder, l.now.Since
+}
+
+// found moves the search down to the parent of the segment that it was for.
+func (f *fetch) found(s *Segment) {
+	if s.Hash == f.missing && !s.Restarts() && s.Height > f.base+1 {
+		f.needed, f.missing = s.Height-1, s.Parent
+	}
+}
+
+// Answer yields the segments held of those that a peer asks for: rising, or
+// from its Tip down.
+func (l *Lanes) Answer(q Request) iter.Seq[*Segment] {
+	return func(yield func(*Segment) bool) {
+		if q.Tip == (protocol.Hash{}) {
+			for _, s := range l.From(q.Lane, q.From) {
+				if s.Height > q.To || !yield(s) {
+					return
+				}
+			}
+			return
+		}
+		c := &l.chains[q.Lane]
+		for s := c.find(q.To, q.Tip); s != nil && s.Height >= q.From && yield(s); {
+			s = c.find(s.Height-1, s.Parent)
+		}
+	}
+}
+
+func (l *Lanes) blocked(lane int) bool {
+	c := &l.chains[lane]
+	if c.fetch.needed == 0 || l.now.Since-c.fetch.neededAt > needLasts {
+		return false
+	}
+	if c.fetch.missing == (protocol.Hash{}) {
+		return c.have.Height < c.fetch.needed
+	}
+	return c.find(c.fetch.needed, c.fetch.missing) == nil
+}
+
+// Requests returns what to ask for now. Call it every few milliseconds.
+func (l *Lanes) Requests() (requests []Request) {
+	for lane := range l.chains {
+		c := &l.chains[lane]
+		gap := l.gap(lane)
+		want := gap
+		if want.Blocking = l.blocked(lane); want.Blocking {
+			// Later blocks are likely to need what follows, and a restart may jump to any height.
+			want.To = maxHeight
+			if want.From > c.fetch.needed || want.From <= c.fetch.base || c.forked() {
+				want.From = c.fetch.base + 1
+			}
+		}
+		// A leader can name a tip that does not exist. If the search for it kept the
+		// lane from growing, its author would seem silent, and with no quorum heard
+		// nobody would blame that leader.
+		covered := want.From == gap.From && want.To >= gap.To
+		if l.due(&c.mend, gap) && c.mend.tries > blockFirst && !covered {
+			for _, gap.Peer = range l.holders(gap, &c.mend) {
+				requests = append(requests, gap)
+			}
+		}
+		if l.due(&c.fetch, want) {
+			peers, ahead := l.holders(want, &c.fetch), want
+			// Heights do not tell branches apart, and those of other branches can fill an answer.
+			if f := &c.fetch; want.Blocking && f.missing != (protocol.Hash{}) && (c.forked() || l.turn(want, f)%2 == 1) {
+				want.From, want.To, want.Tip = f.base+1, f.needed, f.missing
+			}
+			for _, peer := range peers {
+				want.Peer, ahead.Peer = peer, peer
+				requests = append(requests, want)
+				// The blocks behind this one take the same branch, and cannot each wait a round trip.
+				// At the end of the lane held here, what follows comes by itself.
+				if want != ahead && (c.forked() || ahead.From != gap.From) {
+					requests = append(requests, ahead)
+				}
+			}
+		}
+	}
+	return requests
+}
+
+// gap returns the heights that a lane lacks here, whatever blocks need.
+func (l *Lanes) gap(lane int) Request {
+	c := &l.chains[lane]
+	gap := Request{Lane: lane, From: max(c.have.Height+1, c.least)}
+	switch {
+	case lane == l.self, l.out(lane) && c.forked():
+	case l.out(lane):
+		gap.To = l.ackedBy(lane, l.g.F()+1)
+	case c.next(c.have) == nil:
+		gap.To = max(l.ackedBy(lane, 1), c.announced)
+		if c.latest != nil {
+			gap.To = max(gap.To, c.latest.Height)
+		}
+	}
+	return gap
+}
+
+func (l *Lanes) due(f *fetch, want Request) bool {
+	if want.From > want.To {
+		f.from, f.tries = 0, 0
+		return false
+	}
+	if overdue := want.Blocking && l.now.Since-f.blockedAt > longPatience; want.From != f.from && (f.tries > 0 || !overdue) {
+		// After a fetch that helped, the rest is unlikely to come by itself.
+		if f.due = l.now.Since; f.tries == 0 {
+			f.due += patience
+		}
+		f.from, f.tries = want.From, 0
+	}
+	if l.now.Since < f.due {
+		return false
+	}
+	f.due = l.now.Since + min(firstRetry<<min(f.tries/2, 8), lastRetry)
+	f.tries++
+	return true
+}
+
+// turn counts the requests before this one that did not help. A lane that grows on another
+// branch makes each seem to, so a block's wait counts too.
+func (l *Lanes) turn(want Request, f *fetch) int {
+	if !want.Blocking {
+		return f.tries - 1
+	}
+	return max(f.tries-1, int((l.now.Since-f.blockedAt)/lastRetry))
+}
+
+// holders picks whom to ask: at first the two nearest peers that say they have
+// the segments, then the others in turn.
+func (l *Lanes) holders(want Request, f *fetch) []int {
+	peers := slices.DeleteFunc(l.Nearest(), func(peer int) bool {
+		return peer != want.Lane && l.ackOf(peer, want.Lane) < want.From
+	})
+	var picked []int
+	turn := l.turn(want, f)
+	for i := range min(2, len(peers)) {
+		picked = append(picked, peers[(2*turn+i)%len(peers)])
+	}
+	if want.Blocking {
+		// A block's voters all hold it, whatever their acks say.
+		holder := (f.holder + turn) % len(l.chains)
+		if holder != l.self && !slices.Contains(picked, holder) {
+			picked = append(picked, holder)
+		}
+	}
+	return picked
+}
+
+// Nearest returns the other operators, by their standing, and then those whose lanes are freshest here first.
+func (l *Lanes) Nearest() (peers []int) {
+	for peer := range l.chains {
+		if peer != l.self {
+			peers = append(peers, peer)
+		}
+	}
+	slices.SortStableFunc(peers, func(a, b int) int {
+		return cmp.Or(cmp.Compare(l.standing.Grade(a), l.standing.Grade(b)), cmp.Compare(l.Frontier(b), l.Frontier(a)))
+	})
+	return peers
+}

@@ -1,0 +1,338 @@
+package lane
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"time"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/pool"
+	"tidewater/internal/core/standing"
+	"tidewater/protocol"
+)
+
+// Limits on one lane. An honest author stops at half of the first two.
+const (
+	maxBacklogSegments = 1 << 16 // held above the final tip
+	maxBacklogTxs      = 1 << 22
+	maxVersions        = 2       // of one height, beyond any that a block needs
+	maxBudget          = 1 << 20 // transactions acknowledged in a burst
+	idleBudget         = 100_000 // and a second, beyond three times what the own lane lists
+
+	// maxAhead is how far a frontier may lead this node's clock and get an ack.
+	maxAhead = protocol.Second
+	// staleAfter is how far a segment may trail the final watermark and be of
+	// use. Its author has restarted the lane by then.
+	staleAfter = 4 * protocol.Second
+)
+
+// Time is a moment on both of a node's clocks.
+type Time struct {
+	Since time.Duration  // monotonic, for timers
+	Clock protocol.Stamp // steered, for stamps
+}
+
+// Lanes is this node's copy of every lane.
+type Lanes struct {
+	g      *protocol.Genesis
+	self   int
+	pool   *pool.Pool
+	chains []chain
+
+	standing *standing.Table
+
+	dropped    []*Segment // whose runs the pool still holds
+	releasedAt time.Duration
+	sorted     bool
+
+	synced uint64 // the height of the own lane that is durable
+
+	now       Time
+	watermark protocol.Stamp // of the last final block
+}
+
+// New returns empty lanes. They hold the runs that they list in p, and keep the time of s.
+func New(g *protocol.Genesis, self int, p *pool.Pool, s *standing.Table) *Lanes {
+	l := &Lanes{g: g, self: self, pool: p, standing: s, chains: make([]chain, g.N())}
+	for i := range l.chains {
+		l.chains[i].budget = maxBudget
+	}
+	return l
+}
+
+// SetTime tells the time to the calls that follow.
+func (l *Lanes) SetTime(now Time) {
+	l.earn(int(min(now.Since-l.now.Since, time.Minute) * idleBudget / time.Second))
+	l.now = now
+	l.standing.SetTime(now.Since)
+}
+
+// earn refills each lane's budget. Honest lanes all list the same traffic, so
+// one that lists far more than this node's own is only making work.
+func (l *Lanes) earn(txs int) {
+	for i := range l.chains {
+		l.chains[i].budget = min(l.chains[i].budget+txs, maxBudget)
+	}
+}
+
+// Tick retries what time alone held back.
+func (l *Lanes) Tick() {
+	l.releaseSome()
+	for lane := range l.chains {
+		l.advance(lane)
+	}
+	l.review()
+}
+
+func (l *Lanes) advance(lane int) {
+	c := &l.chains[lane]
+	if lane == l.self {
+		c.advance(l.now.Since, protocol.MaxStamp)
+		c.acknowledge(false)
+		return
+	}
+	// A lane that is out is stored once f+1 acknowledge it. Were it acknowledged too, f liars
+	// and one operator that has not put it out would bind every cut to take it.
+	if c.advance(l.now.Since, l.now.Clock+maxAhead); !l.out(lane) {
+		c.acknowledge(true)
+	}
+}
+
+// Wanted reports whether the segment with header h is new, and within limits.
+func (l *Lanes) Wanted(h *Header, hash protocol.Hash) bool {
+	c := &l.chains[h.Lane]
+	switch {
+	case c.find(h.Height, hash) != nil:
+		return false
+	case hash == c.fetch.missing:
+		return true
+	case h.Lane == l.self && h.Height > c.fetch.needed:
+		return false // only a block can make a node take back what it forgot
+	case h.Height <= c.floor, len(c.at(h.Height)) >= maxVersions:
+		return false
+	case c.backlog > maxBacklogTxs, len(from(c.segments, c.final.Height+1)) > maxBacklogSegments:
+		return false
+	}
+	// Operators would hand one from the far future round for ever, as no cut takes it.
+	timely := h.Frontier >= l.watermark-staleAfter && h.Frontier <= l.now.Clock+staleAfter
+	// And so they would an old one, if a need that has lapsed still let it in.
+	needed := c.fetch.needed > 0 && l.now.Since-c.fetch.neededAt <= needLasts &&
+		(h.Height <= c.fetch.needed+maxCutSegments || len(from(c.segments, c.fetch.needed+1)) < maxCutSegments)
+	return needed || h.Height >= c.least && (timely && !l.out(h.Lane) || h.Height <= l.ackedBy(h.Lane, l.g.F()+1))
+}
+
+// Add takes in a segment that is in the log.
+func (l *Lanes) Add(s *Segment) {
+	c := &l.chains[s.Lane]
+	if c.find(s.Height, s.Hash) != nil {
+		return
+	}
+	for _, e := range s.Entries {
+		l.pool.Hold(e.Run)
+	}
+	if s.Lane == l.self {
+		l.earn(3 * s.Txs)
+	}
+	if s.arrived = l.now.Clock; s.arrived == 0 {
+		s.arrived = s.Frontier // read from the log, before the node knows the time
+	}
+	c.insert(s)
+	c.fetch.found(s)
+	l.advance(s.Lane)
+}
+
+// Finalize records a final block's cut.
+func (l *Lanes) Finalize(b *consensus.Block) {
+	l.watermark = max(l.watermark, b.Watermark())
+	for lane, tip := range b.Cut {
+		l.chains[lane].finalize(tip)
+		l.advance(lane)
+	}
+}
+
+// Prune forgets the segments in and below b's cut, and those of other operators
+// that had waited in vain for a cut since long before it.
+func (l *Lanes) Prune(b *consensus.Block) {
+	limit := b.Watermark() - 2*staleAfter
+	for lane, tip := range b.Cut {
+		c := &l.chains[lane]
+		c.floor = max(c.floor, tip.Height)
+		for _, s := range c.segments {
+			if s.arrived > l.now.Clock+staleAfter && l.now.Clock > l.watermark {
+				s.arrived = l.now.Clock // it was dated by a liar's frontier, or by a clock that has been set since
+			}
+		}
+		c.drop(func(s *Segment) bool {
+			return s.Height <= c.floor || s.arrived < limit && s.Height > c.final.Height && lane != l.self
+		}, l.release)
+		l.advance(lane)
+	}
+}
+
+// PruneArrivals forgets the other operators' segments that arrived before limit.
+func (l *Lanes) PruneArrivals(limit protocol.Stamp) {
+	for lane := range l.chains {
+		if lane != l.self {
+			l.chains[lane].drop(func(s *Segment) bool { return s.arrived < limit }, l.release)
+		}
+	}
+}
+
+// Abandon forgets the own segments that no final cut has reached, before a restart.
+func (l *Lanes) Abandon() {
+	c := &l.chains[l.self]
+	c.drop(func(s *Segment) bool { return s.Height > c.final.Height }, l.release)
+}
+
+func (l *Lanes) release(s *Segment) { l.dropped, l.sorted = append(l.dropped, s), false }
+
+// releaseSome lets the pool forget a part of what was dropped. Seconds of
+// traffic are dropped at once, and releasing them at once would stall votes. A lane
+// brings a segment every other tick, so this is over twice as fast as they came.
+func (l *Lanes) releaseSome() {
+	if !l.sorted {
+		// The work comes with a run's last holder, so take all lanes in step.
+		slices.SortStableFunc(l.dropped, func(a, b *Segment) int { return cmp.Compare(a.arrived, b.arrived) })
+		l.sorted = true
+	}
+	// A busy node misses ticks, and must not then fall behind with this.
+	ticks := min(max(int((l.now.Since-l.releasedAt)/(l.g.Latest().Params.Tick.Duration()/2)), 1), 8)
+	count := min(len(l.dropped), ticks*(len(l.chains)+len(l.dropped)/512))
+	l.releasedAt = l.now.Since
+	var runs []*pool.Run
+	for _, s := range l.dropped[:count] {
+		runs = runs[:0]
+		for _, e := range s.Entries {
+			runs = append(runs, e.Run)
+		}
+		l.pool.Release(runs...)
+	}
+	clear(l.dropped[:count])
+	l.dropped = l.dropped[count:]
+}
+
+// All yields every segment held.
+func (l *Lanes) All() iter.Seq[*Segment] {
+	return func(yield func(*Segment) bool) {
+		for lane := range l.chains {
+			for _, s := range l.chains[lane].segments {
+				if !yield(s) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// From returns a lane's segments from a height up, valid until the next call.
+// It returns none if that height is pruned.
+func (l *Lanes) From(lane int, height uint64) []*Segment {
+	if height <= l.chains[lane].floor {
+		return nil
+	}
+	return from(l.chains[lane].segments, height)
+}
+
+// Open returns the own segments that no final cut has reached, valid until the
+// next call, and how many transactions they list.
+func (l *Lanes) Open() ([]*Segment, int) {
+	c := &l.chains[l.self]
+	return from(c.segments, c.final.Height+1), c.backlog
+}
+
+// Stranded reports whether the own lane must restart: it has waited for a cut since
+// before limit, or it is below EditionHeight and there is little to list again.
+func (l *Lanes) Stranded(limit protocol.Stamp) bool {
+	top := l.chains[l.self].final.Height
+	if open, _ := l.Open(); len(open) > 0 {
+		if open[0].arrived < limit {
+			return true
+		}
+		top = open[len(open)-1].Height
+	}
+	return top > 0 && top < EditionHeight && l.now.Clock-l.watermark < protocol.Second
+}
+
+// Synced tells how far the own lane is durable, and so has gone to the peers.
+func (l *Lanes) Synced(height uint64) { l.synced = height }
+
+// Full reports whether the own lane must wait for a block before it grows.
+func (l *Lanes) Full() bool {
+	open, txs := l.Open()
+	return len(open) > maxBacklogSegments/2 || txs > maxBacklogTxs/2
+}
+
+// Acks returns the height to which this node vouches that it holds each lane.
+func (l *Lanes) Acks() []uint64 {
+	acks := make([]uint64, len(l.chains))
+	for lane := range acks {
+		acks[lane] = l.chains[lane].acked.Height
+	}
+	return acks
+}
+
+// ackedBy returns the height of lane that count lanes have acknowledged.
+func (l *Lanes) ackedBy(lane, count int) uint64 {
+	return highest(count, len(l.chains), func(i int) uint64 { return l.ackOf(i, lane) })
+}
+
+func (l *Lanes) ackOf(operator, lane int) uint64 {
+	if acks := l.chains[operator].acks; acks != nil {
+		return acks[lane]
+	}
+	return 0
+}
+
+// highest returns the rank-th highest of n values.
+func highest[T uint64 | protocol.Stamp](rank, n int, value func(int) T) T {
+	var room [protocol.MaxOperators]T
+	values := room[:n]
+	for i := range values {
+		values[i] = value(i)
+	}
+	slices.Sort(values)
+	return values[n-rank]
+}
+
+// Supported returns the watermark that a leader with these copies could reach.
+func (l *Lanes) Supported() protocol.Stamp {
+	return highest(l.g.N()-l.g.F(), l.g.N(), func(lane int) protocol.Stamp {
+		if c := &l.chains[lane]; l.out(lane) {
+			return c.final.Frontier
+		}
+		return l.chains[lane].acked.Frontier
+	})
+}
+
+// Watermark returns that of the last final block.
+func (l *Lanes) Watermark() protocol.Stamp { return l.watermark }
+
+// Taken returns the own lane's tip in the last final block.
+func (l *Lanes) Taken() consensus.Tip { return l.chains[l.self].final }
+
+// Frontier returns how far this node holds a lane, in time.
+func (l *Lanes) Frontier(lane int) protocol.Stamp { return l.chains[lane].have.Frontier }
+
+// Follows reports whether a header is the next of its lane here.
+func (l *Lanes) Follows(h *Header) bool {
+	c := &l.chains[h.Lane]
+	return !c.forked() && h.Height > c.have.Height && (h.Restarts() || h.Parent == c.have.Hash)
+}
+
+// Unbroken reports whether nothing is held of a lane beyond a gap.
+func (l *Lanes) Unbroken(lane int) bool {
+	c := &l.chains[lane]
+	return c.latest != nil && c.latest.Height == c.have.Height
+}
+
+// Silent returns how long ago a lane last grew here, or its author said that it had no more.
+func (l *Lanes) Silent(lane int) time.Duration {
+	return l.now.Since - l.chains[lane].advanced
+}
+
+// Latest returns the highest header that this node has held of a lane, or nil.
+func (l *Lanes) Latest(lane int) *Header { return l.chains[lane].latest }
+
+// Remember offers Latest a header from the log.
+func (l *Lanes) Remember(h *Header) { l.chains[h.Lane].remember(h) }

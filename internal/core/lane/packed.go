@@ -1,0 +1,290 @@
+package lane
+
+import (
+	"encoding/binary"
+	"errors"
+	"iter"
+	"slices"
+
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+const (
+	// A segment of fewEntries is cheaper to leave to the pool's goroutine than to wait with.
+	fewEntries = 128
+	guessSpan  = 256
+)
+
+// Packed is a segment as it travels: a header, and a mention for each entry. It becomes
+// a Segment once the run of each is found, and the signed hash has confirmed them.
+type Packed struct {
+	Header
+	Hash protocol.Hash
+	Txs  int // how many transactions it lists
+
+	entries []Entry    // with the runs found so far, or drafted
+	keys    []pool.Key // of each entry, but zero if it has bodies
+	drafts  []int      // the entries whose runs are drafts
+	named   []named    // the entries that have whole names, in order
+	namedAt []uint16   // each entry's place in named, from 1, or nil if none has
+	shorts  int
+	missing []int // the entries that lack a run, once looked
+	looked  bool
+	bytes   int
+	// The signed hash has confirmed the runs found, or has refuted them.
+	confirmed, refuted bool
+}
+
+type named struct {
+	digest protocol.Hash
+	entry  int
+	refs   []byte // of the message, if it spells them out, until the first look
+}
+
+// Pack appends s to b, mentioning each run in the form that the caller picks.
+func (s *Segment) Pack(b []byte, form func(entry int) pool.Form) []byte {
+	b = binary.AppendUvarint(s.Append(b), uint64(len(s.Entries)))
+	var next protocol.Stamp
+	for i, e := range s.Entries {
+		// The low bit marks the cheapest case: one transaction, by its short name.
+		gap := uint64(e.Stamp-next) << 1
+		if f := form(i); f == pool.Short && len(e.Run.Txs) == 1 {
+			b = e.Run.Key().AppendShort(binary.AppendUvarint(b, gap|1))
+		} else {
+			b = e.Run.Append(binary.AppendUvarint(b, gap), f)
+		}
+		next = e.Stamp + protocol.Stamp(len(e.Run.Txs))
+	}
+	return b
+}
+
+// ReadPacked reads what Pack wrote, and checks that the stamps rise to at most
+// the frontier. It does not check the signature.
+func ReadPacked(r *protocol.Reader, g *protocol.Genesis) *Packed {
+	p := &Packed{bytes: r.Len()}
+	p.Header = ReadHeader(r, g)
+	count := r.Fit(r.Uvarint(), 1+pool.ShortSize, MaxSegmentTxs)
+	p.entries, p.keys = make([]Entry, count), make([]pool.Key, count)
+	p.bytes += 32 * count
+	var next uint64
+	for i := 0; i < count && r.Err() == nil; i++ {
+		gap := r.Uvarint()
+		length, form := 1, pool.Short
+		if gap&1 == 0 {
+			length, form = pool.ReadTag(r)
+		}
+		p.entries[i].Stamp = protocol.Stamp(next + gap>>1)
+		next, p.Txs = next+gap>>1+uint64(length), p.Txs+length
+		if next > uint64(p.Frontier)+1 || p.Txs > MaxSegmentTxs {
+			r.Fail(errors.New("a segment lists too much, or stamps above its frontier"))
+		}
+		switch form {
+		case pool.Short:
+			p.keys[i], p.shorts = pool.ReadShort(r, length), p.shorts+1
+		case pool.Named:
+			p.setName(i, pool.ReadAfterTag(r, g, length, form).Name, nil, r.Len())
+		case pool.Refs:
+			if refs := r.Bytes(length * len(protocol.Ref{})); refs != nil {
+				p.setName(i, pool.NameOfRefs(refs), refs, r.Len())
+				p.bytes += (1 + length) * pool.RecordBytes
+			}
+		case pool.Bodies:
+			p.entries[i].Run, p.drafts = pool.ReadAfterTag(r, g, length, form).Draft, append(p.drafts, i)
+			p.bytes += (1 + length) * pool.RecordBytes
+		}
+	}
+	p.Hash = p.Sum()
+	return p
+}
+
+// setName gives an entry its whole name. The message has so many bytes left after it.
+func (p *Packed) setName(entry int, name pool.Name, refs []byte, left int) {
+	if p.namedAt == nil {
+		later := len(p.entries) - entry - 1
+		most := min(max(left-later*(1+pool.ShortSize), 0)/(len(name.Digest)-pool.ShortSize), later)
+		p.namedAt, p.named = make([]uint16, len(p.entries)), make([]named, 0, 1+most)
+		p.bytes += 2*len(p.entries) + 2*len(name.Digest)*cap(p.named)
+	}
+	p.named, p.keys[entry] = append(p.named, named{name.Digest, entry, refs}), name.Key
+	p.namedAt[entry] = uint16(len(p.named))
+}
+
+// draftSpelled makes drafts of the references that were not found. Most are, since every
+// lane spells out the same new connections' frames.
+func (p *Packed) draftSpelled() {
+	for i := range p.named {
+		n := &p.named[i]
+		if n.refs != nil && !p.found(n.entry) {
+			p.entries[n.entry].Run, p.drafts = pool.DraftOfRefs(n.refs), append(p.drafts, n.entry)
+		}
+		n.refs = nil
+	}
+}
+
+// Len returns the number of entries.
+func (p *Packed) Len() int { return len(p.entries) }
+
+// Bytes returns about how much memory the segment takes.
+func (p *Packed) Bytes() int { return p.bytes }
+
+// BodyBytes returns the size of the bodies that it carries.
+func (p *Packed) BodyBytes() (size int) {
+	for _, i := range p.drafts {
+		size += p.entries[i].Run.BodyBytes()
+	}
+	return size
+}
+
+// Confirmed reports whether Guess has found every run, and the signed hash has confirmed them.
+func (p *Packed) Confirmed() bool { return p.confirmed }
+
+// False reports whether Guess has found that the entries are not those that the header
+// signs. If any has a short name, the guess may be to blame instead.
+func (p *Packed) False() bool { return p.refuted && p.shorts == 0 }
+
+func (p *Packed) name(entry int) pool.Name {
+	if p.namedAt != nil && p.namedAt[entry] > 0 {
+		return pool.Name{Key: p.keys[entry], Digest: p.named[p.namedAt[entry]-1].digest}
+	}
+	return pool.Name{Key: p.keys[entry]}
+}
+
+// Unchecked reports whether every run is found, and too many remain to be hashed on the pool's goroutine.
+func (p *Packed) Unchecked() bool {
+	return len(p.missing) == 0 && len(p.entries) > fewEntries && !p.confirmed && !p.refuted
+}
+
+// Guess does nearly all the work of unpacking, and is safe away from the pool's goroutine.
+// If it misses a run of a long segment, it calls await, unless that is nil, and looks again.
+func (p *Packed) Guess(in *pool.Pool, await func()) {
+	var runs [guessSpan]*pool.Run
+	for from := 0; from < len(p.keys); from += len(runs) {
+		keys := p.keys[from:min(from+len(runs), len(p.keys))]
+		in.Guess(keys, runs[:])
+		for i, run := range runs[:len(keys)] {
+			if !p.offer(from+i, run) {
+				p.missing = append(p.missing, from+i)
+			}
+		}
+	}
+	if len(p.missing) > 0 && len(p.entries) > fewEntries && await != nil {
+		await()
+		p.guessMissing(in)
+	}
+	p.draftSpelled()
+	p.missing = slices.DeleteFunc(p.missing, p.found)
+	p.looked = true
+	p.Check()
+}
+
+// offer gives an entry a run that has its key, or nil, and reports whether the entry now has one.
+func (p *Packed) offer(entry int, run *pool.Run) bool {
+	if run != nil && (p.namedAt == nil || p.namedAt[entry] == 0 || p.named[p.namedAt[entry]-1].digest == run.Digest) {
+		p.entries[entry].Run = run
+	}
+	return p.found(entry)
+}
+
+func (p *Packed) found(entry int) bool { return p.entries[entry].Run != nil }
+
+func (p *Packed) guessMissing(in *pool.Pool) {
+	var keys [guessSpan]pool.Key
+	var runs [guessSpan]*pool.Run
+	for part := range slices.Chunk(p.missing, guessSpan) {
+		for i, entry := range part {
+			keys[i] = p.keys[entry]
+		}
+		in.Guess(keys[:len(part)], runs[:])
+		for i, entry := range part {
+			p.offer(entry, runs[i])
+		}
+	}
+	p.missing = slices.DeleteFunc(p.missing, p.found)
+}
+
+// GuessAgain is Guess for the entries that still lack a run. It too is safe away from the pool's goroutine.
+func (p *Packed) GuessAgain(in *pool.Pool) {
+	p.guessMissing(in)
+	p.Check()
+}
+
+// Lookup offers every entry that lacks its run to find, which returns the run
+// or nil. It reports whether all are now found.
+func (p *Packed) Lookup(find func(pool.Name) *pool.Run) bool {
+	if !p.looked {
+		p.draftSpelled()
+		for i := range p.entries {
+			if !p.found(i) {
+				p.missing = append(p.missing, i)
+			}
+		}
+		p.looked = true
+	}
+	p.missing = slices.DeleteFunc(p.missing, func(i int) bool {
+		p.entries[i].Run = find(p.name(i))
+		return p.entries[i].Run != nil
+	})
+	return len(p.missing) == 0
+}
+
+// Search is Lookup in a pool, after Guess. Unless it is to look for all, it gives up at the first
+// run that is still missing. When frames are late, every entry of every lane comes this way.
+func (p *Packed) Search(in *pool.Pool, all bool) bool {
+	const ahead = 32
+	left, warmed := p.missing[:0], 1 // most searches end at the first
+	for at, i := range p.missing {
+		for ; at > 0 && warmed < min(at+ahead, len(p.missing)); warmed++ {
+			in.Warm(p.keys[p.missing[warmed]])
+		}
+		if p.entries[i].Run = in.Find(p.name(i)); p.entries[i].Run != nil {
+			continue
+		}
+		if !all {
+			p.missing = p.missing[at:]
+			return false
+		}
+		left = append(left, i)
+	}
+	p.missing = left
+	return len(left) == 0
+}
+
+// Lacks counts the runs that the last look did not find.
+func (p *Packed) Lacks() int { return len(p.missing) }
+
+// Lacking returns the name of the nth of them.
+func (p *Packed) Lacking(nth int) pool.Name { return p.name(p.missing[nth]) }
+
+// Drafts yields the runs that the segment spells out, but for those that Guess has found.
+func (p *Packed) Drafts() iter.Seq[*pool.Run] {
+	return func(yield func(*pool.Run) bool) {
+		p.draftSpelled()
+		for _, i := range p.drafts {
+			if !yield(p.entries[i].Run) {
+				return
+			}
+		}
+	}
+}
+
+// Check reports whether every run is found, and the signed hash confirms them.
+func (p *Packed) Check() bool {
+	if len(p.missing) == 0 && !p.confirmed && !p.refuted {
+		hash, _ := sumEntries(p.entries)
+		p.confirmed, p.refuted = hash == p.Entries, hash != p.Entries
+	}
+	return p.confirmed
+}
+
+// Unpack returns the segment, once every run is found. It fails if a short name led to the
+// wrong one. Only then is adopt given the drafts, so a false segment leaves nothing behind.
+func (p *Packed) Unpack(adopt func(draft *pool.Run) *pool.Run) (*Segment, error) {
+	if !p.Check() {
+		return nil, ErrMismatch
+	}
+	for _, i := range p.drafts {
+		p.entries[i].Run = adopt(p.entries[i].Run)
+	}
+	return &Segment{Header: p.Header, Hash: p.Hash, Entries: p.entries, Txs: p.Txs}, nil
+}

@@ -1,0 +1,167 @@
+// Package lane keeps the operators' reports. A lane is one operator's signed
+// hash chain of segments, each listing what it received in one tick.
+//
+// Writer builds this operator's lane. Lanes holds a copy of every lane, says
+// what to fetch, finds forks, and makes and judges the cuts that blocks carry.
+// Both are pure: time comes in as an argument and messages go out as values.
+package lane
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/pool"
+	"tidewater/internal/store/wal"
+	"tidewater/protocol"
+)
+
+// MaxSegmentTxs is the most transactions that one segment lists.
+const MaxSegmentTxs = 16384
+
+// maxHeight leaves room for arithmetic on any height that a peer may sign.
+const maxHeight = 1 << 62
+
+// EditionHeight is where lanes start. Earlier releases started them far below, so
+// a tip above it records in the agreed chain that its operator has upgraded.
+const EditionHeight = 1 << 49
+
+// Header is the signed part of a segment.
+type Header struct {
+	Lane   int
+	Height uint64
+	// Parent is the hash of the segment at Height-1. It is zero where a lane
+	// starts or restarts, and such a segment may follow any lower one.
+	Parent protocol.Hash
+	// Frontier promises that all later stamps of the lane are above it.
+	Frontier protocol.Stamp
+	// Acks is the height to which the author holds each lane.
+	Acks []uint64
+	// Entries is the hash of the segment's entries.
+	Entries   protocol.Hash
+	Signature protocol.Signature
+}
+
+// Entry says that Run.Txs[i] arrived at Stamp+i.
+type Entry struct {
+	Stamp protocol.Stamp
+	Run   *pool.Run
+}
+
+// Segment is a header with its entries. Nothing in it changes once it is held.
+type Segment struct {
+	Header
+	Hash    protocol.Hash
+	Entries []Entry
+	Txs     int     // how many transactions the entries list
+	Oldest  wal.Loc // where a scan of this node's log must start to rebuild it
+
+	arrived protocol.Stamp
+}
+
+// Restarts reports whether the segment starts its lane afresh.
+func (h *Header) Restarts() bool { return h.Parent == protocol.Hash{} }
+
+func (h *Header) appendSigned(b []byte) []byte {
+	b = append(b, protocol.Version, byte(h.Lane))
+	b = binary.BigEndian.AppendUint64(b, h.Height)
+	b = append(b, h.Parent[:]...)
+	b = binary.BigEndian.AppendUint64(b, uint64(h.Frontier))
+	for _, ack := range h.Acks {
+		// Lanes start at heights taken from the clock, so the differences are small.
+		b = binary.AppendVarint(b, int64(ack-h.Height))
+	}
+	return append(b, h.Entries[:]...)
+}
+
+// Append appends h's binary form to b.
+func (h *Header) Append(b []byte) []byte { return append(h.appendSigned(b), h.Signature[:]...) }
+
+// ReadHeader reads what Append wrote. It does not check the signature.
+func ReadHeader(r *protocol.Reader, g *protocol.Genesis) Header {
+	if r.Uint8() != protocol.Version {
+		r.Fail(errors.New("unknown segment version"))
+	}
+	h := Header{Lane: int(r.Uint8()), Height: r.Uint64(), Parent: r.Hash(), Frontier: protocol.Stamp(r.Uint64())}
+	h.Acks = make([]uint64, g.N())
+	for i := range h.Acks {
+		h.Acks[i] = min(h.Height+uint64(r.Varint()), maxHeight)
+	}
+	h.Entries, h.Signature = r.Hash(), r.Signature()
+	if h.Lane >= g.N() || h.Height == 0 || h.Height >= maxHeight || h.Frontier < 0 || h.Frontier >= protocol.MaxStamp {
+		r.Fail(errors.New("a segment's lane, height or frontier is out of range"))
+		return Header{}
+	}
+	return h
+}
+
+// Sum returns the hash that names the segment, and that its author signs.
+func (h *Header) Sum() protocol.Hash {
+	return sha256.Sum256(h.appendSigned(append(make([]byte, 0, 256), "tidewater/segment"...)))
+}
+
+// Verify reports whether the lane's operator signed h.
+func (h *Header) Verify(g *protocol.Genesis) bool {
+	hash := h.Sum()
+	committee, err := g.At(TermOf(h.Height))
+	return err == nil && committee.Verify(h.Lane, protocol.PurposeSegment, hash[:], h.Signature)
+}
+
+// Sign makes a segment of entries, filling in h's Entries and Signature.
+func Sign(g *protocol.Genesis, key *protocol.PrivateKey, h Header, entries []Entry) *Segment {
+	s := &Segment{Header: h, Entries: entries}
+	s.Header.Entries, s.Txs = sumEntries(entries)
+	s.Hash = s.Sum()
+	if committee, err := g.At(TermOf(h.Height)); err == nil {
+		g = committee
+	}
+	s.Signature = g.Sign(key, protocol.PurposeSegment, s.Hash[:])
+	return s
+}
+
+// ErrMismatch means that entries are not the ones that their header signs.
+var ErrMismatch = errors.New("a segment's entries do not match its header")
+
+// Assemble joins a header to its entries.
+func Assemble(h Header, entries []Entry) (*Segment, error) {
+	hash, txs := sumEntries(entries)
+	if hash != h.Entries {
+		return nil, ErrMismatch
+	}
+	return &Segment{Header: h, Hash: h.Sum(), Entries: entries, Txs: txs}, nil
+}
+
+func sumEntries(entries []Entry) (hash protocol.Hash, txs int) {
+	const size = 8 + 2 + len(protocol.Hash{})
+	var buffer [32 * size]byte
+	h, b := sha256.New(), append(buffer[:0], "tidewater/entries/1"...)
+	for i, e := range entries {
+		if ahead := i + 16; ahead < len(entries) {
+			entries[ahead].Run.WarmName()
+		}
+		if len(b)+size > len(buffer) {
+			h.Write(b)
+			b = b[:0]
+		}
+		b = binary.BigEndian.AppendUint64(b, uint64(e.Stamp))
+		b = binary.BigEndian.AppendUint16(b, uint16(len(e.Run.Txs)))
+		b = append(b, e.Run.Digest[:]...)
+		txs += len(e.Run.Txs)
+	}
+	h.Write(b)
+	h.Sum(hash[:0])
+	return hash, txs
+}
+
+// WarmAhead starts to load the run of an entry that a pass over them all will soon reach.
+func (s *Segment) WarmAhead(entry int) {
+	if entry += 16; entry < len(s.Entries) {
+		s.Entries[entry].Run.Warm()
+	}
+}
+
+// after returns the tip of a lane that s extends from tip.
+func (s *Segment) after(tip consensus.Tip) consensus.Tip {
+	return consensus.Tip{Height: s.Height, Hash: s.Hash, Frontier: max(tip.Frontier, s.Frontier)}
+}

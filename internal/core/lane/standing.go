@@ -1,0 +1,103 @@
+package lane
+
+import (
+	"time"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/standing"
+	"tidewater/internal/set"
+	"tidewater/protocol"
+)
+
+const (
+	// A lane is needed if the watermark would trail by neededSlack without it.
+	neededSlack = 250 * protocol.Millisecond
+	// ackPatience is the longest that a lane and the acks of it take to go round.
+	ackPatience = time.Second
+)
+
+// conduct is what this node has seen of a lane that bears on its author's standing.
+type conduct struct {
+	claimed protocol.Stamp // the highest frontier signed, whether or not it is stored
+
+	// 2f+1 lanes have acknowledged it up to backed, and last did so, or had no cause to, at backedAt.
+	backed   uint64
+	backedAt time.Duration
+
+	askers  set.Set // the voters that have had to fetch it since askedAt
+	askedAt time.Duration
+}
+
+func (l *Lanes) out(lane int) bool { return l.standing.Grade(lane) == standing.Out }
+
+// Note takes a signed header, stored or not. A lane that is out is still heard.
+func (l *Lanes) Note(h *Header) {
+	c := &l.chains[h.Lane]
+	if h.Height < c.least || h.Frontier <= c.claimed || h.Frontier > l.now.Clock+maxAhead {
+		return
+	}
+	if c.claimed = h.Frontier; l.out(h.Lane) {
+		c.advanced = l.now.Since
+	}
+}
+
+// Stalled notes that a voter had to fetch a lane's segments to judge a block.
+func (l *Lanes) Stalled(lane, voter int) {
+	c := &l.chains[lane]
+	if l.now.Since-c.askedAt > ackPatience {
+		c.askers, c.askedAt = set.Set{}, l.now.Since
+	}
+	if c.askers.Add(voter); c.askers.Len() > l.g.F() && lane != l.self {
+		c.askers, c.askedAt = set.Set{}, l.now.Since
+		l.standing.Charge(lane, standing.Stalled)
+	}
+}
+
+// review charges the lanes that others shun, and tells the standing which are current.
+func (l *Lanes) review() {
+	for lane := range l.chains {
+		c := &l.chains[lane]
+		if backed := l.ackedBy(lane, 2*l.g.F()+1); backed > c.backed || backed >= c.have.Height {
+			c.backed, c.backedAt = max(c.backed, backed), l.now.Since
+		} else if l.now.Since-c.backedAt > ackPatience {
+			l.standing.Charge(lane, standing.Unacknowledged)
+		}
+	}
+	reach := highest(l.g.N()-l.g.F(), l.g.N(), func(lane int) protocol.Stamp {
+		if c := &l.chains[lane]; l.standing.Earned(lane) == standing.Out {
+			return c.have.Frontier // it gets no ack
+		}
+		return l.chains[lane].acked.Frontier
+	})
+	// The clock stands in for a lane that is not stored. By what it claims, a flood would be
+	// let back in whenever it had made one honest lane late, and so would keep itself in.
+	limit := max(reach, l.now.Clock-protocol.SpanOf(ackPatience)) - neededSlack
+	l.standing.Review(func(lane int) bool { return l.chains[lane].acked.Frontier >= limit })
+}
+
+// offered returns how far this node, as leader, takes a lane of its own accord.
+func (l *Lanes) offered(lane int) uint64 {
+	acked := l.chains[lane].acked.Height
+	if lane == l.self {
+		acked = l.synced // voters would wait for the rest
+	}
+	switch l.standing.Grade(lane) {
+	case standing.Out:
+		return 0
+	case standing.Slow:
+		return min(acked, l.ackedBy(lane, l.g.Quorum()))
+	default:
+		return acked
+	}
+}
+
+// watchLeader implicates a leader that brings in an offending lane, long after
+// an honest leader would have seen that the others shun it.
+func (l *Lanes) watchLeader(parent, cut []consensus.Tip, leader int) {
+	for lane, tip := range cut {
+		c := &l.chains[lane]
+		if l.now.Since-c.backedAt > 2*ackPatience && tip.Height > max(parent[lane].Height, c.backed) && l.standing.Caught(lane) {
+			l.standing.Implicate(leader)
+		}
+	}
+}

@@ -1,0 +1,88 @@
+package lane
+
+import (
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+// Writer builds this operator's lane.
+type Writer struct {
+	g    *protocol.Genesis
+	self int
+	key  *protocol.PrivateKey
+
+	last    consensus.Tip  // the zero Hash means that the next segment restarts the lane
+	stamp   protocol.Stamp // the highest stamp or frontier so far
+	entries []Entry
+	txs     int
+}
+
+// NewWriter returns a writer that will start a lane, unless told of one to resume.
+func NewWriter(g *protocol.Genesis, self int, key *protocol.PrivateKey) *Writer {
+	return &Writer{g: g, self: self, key: key}
+}
+
+// Resume continues after h, a header that this operator signed, if it is the
+// highest known.
+func (w *Writer) Resume(h *Header) {
+	if h.Height > w.last.Height {
+		w.last = consensus.Tip{Height: h.Height, Hash: h.Sum()}
+		w.stamp = max(w.stamp, h.Frontier)
+	}
+}
+
+// Restart makes the next segment begin a new chain, which depends on nothing
+// signed before. It returns the entries that were not yet sealed.
+func (w *Writer) Restart() []Entry {
+	entries := w.entries
+	w.last.Hash, w.entries, w.txs = protocol.Hash{}, nil, 0
+	return entries
+}
+
+// Forgot reports whether h, signed with this operator's key, is something that
+// the writer does not remember signing.
+func (w *Writer) Forgot(h *Header) bool {
+	return h.Height > w.last.Height || h.Height == w.last.Height && w.last.Hash != (protocol.Hash{}) && h.Sum() != w.last.Hash
+}
+
+// Height returns that of the last segment signed.
+func (w *Writer) Height() uint64 { return w.last.Height }
+
+// List adds a run that arrived at stamp, or just after the entry before it.
+func (w *Writer) List(run *pool.Run, stamp protocol.Stamp) {
+	stamp = max(stamp, w.stamp+1)
+	w.entries = append(w.entries, Entry{Stamp: stamp, Run: run})
+	w.stamp = stamp + protocol.Stamp(len(run.Txs)) - 1
+	w.txs += len(run.Txs)
+}
+
+// Unsealed returns how many transactions await a segment.
+func (w *Writer) Unsealed() int { return w.txs }
+
+// Seal signs the next segment. Nothing that arrived up to horizon may be
+// listed later. If Unsealed is not zero afterwards, the segment was full.
+func (w *Writer) Seal(horizon protocol.Stamp, acks []uint64) *Segment {
+	count, txs := 0, 0
+	for count < len(w.entries) && txs+len(w.entries[count].Run.Txs) <= MaxSegmentTxs {
+		txs += len(w.entries[count].Run.Txs)
+		count++
+	}
+	h := Header{Lane: w.self, Height: w.last.Height + 1, Parent: w.last.Hash, Acks: acks}
+	if count < len(w.entries) {
+		h.Frontier = w.entries[count].Stamp - 1
+	} else {
+		w.stamp = max(w.stamp, horizon)
+		h.Frontier = w.stamp
+	}
+	if h.Restarts() {
+		// A lane grows by less than a segment a millisecond, so the clock is above
+		// every height used before, even those on a disk that is lost.
+		h.Height = max(h.Height, uint64(TermOf(h.Height))<<termHeightBits+EditionHeight+uint64(horizon/protocol.Millisecond))
+	}
+	s := Sign(w.g, w.key, h, w.entries[:count:count])
+	w.entries = append(make([]Entry, 0, len(w.entries)+len(w.entries)/4), w.entries[count:]...)
+	w.txs -= txs
+	w.last = s.after(w.last)
+	return s
+}

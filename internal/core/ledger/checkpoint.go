@@ -1,0 +1,147 @@
+package ledger
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/order"
+	"tidewater/protocol"
+)
+
+const (
+	checkpointVersion = 1
+	barredVersion     = 2 // used only while a lane is barred, so that the first release agrees until then
+	checkpointTag     = "tidewater/checkpoint"
+)
+
+// Checkpoint is the ledger's state after a block, less what the feed holds. Its
+// bytes are the same at every operator. It never changes.
+type Checkpoint struct {
+	Block *consensus.Block
+	// Restore needs the feed's entries from Window up to, but not including, Size.
+	Window, Size uint64
+	// Time is the block's watermark.
+	Time protocol.Stamp
+
+	floor   protocol.Stamp
+	horizon protocol.Stamp // no reference that expires before it will be output
+	sealState
+	orderState
+	snapshot []byte // the ordering rule's
+
+	bytes []byte
+}
+
+// GenesisCheckpoint returns the state before the first block.
+func GenesisCheckpoint(g *protocol.Genesis) *Checkpoint {
+	c := &Checkpoint{
+		Block:      consensus.GenesisBlock(g.N()),
+		orderState: orderState{frontiers: make([]protocol.Stamp, g.N())},
+		snapshot:   order.New(Config{Genesis: g}.ruleParams()).AppendSnapshot(nil),
+	}
+	c.encode()
+	return c
+}
+
+// Bytes returns the checkpoint's binary form, which the caller must not change.
+func (c *Checkpoint) Bytes() []byte { return c.bytes }
+
+// Hash computes the hash that its block's Result carries.
+func (c *Checkpoint) Hash() protocol.Hash { return HashCheckpoint(c.bytes) }
+
+// HashCheckpoint returns the Hash of the checkpoint with this binary form.
+func HashCheckpoint(data []byte) (sum protocol.Hash) {
+	digest := sha256.New()
+	digest.Write([]byte(checkpointTag))
+	digest.Write(data)
+	digest.Sum(sum[:0])
+	return sum
+}
+
+// Edge returns the edge of the feed's tree at Size.
+func (c *Checkpoint) Edge() protocol.Edge { return c.edge }
+
+// Result computes the result of the checkpoint's block.
+func (c *Checkpoint) Result() protocol.Result {
+	return protocol.Result{
+		Height: c.Block.Height, Size: c.Size, Root: c.edge.Root(),
+		Batches: c.batches, Time: c.Time, Floor: c.floor, Checkpoint: c.Hash(),
+	}
+}
+
+func (c *Checkpoint) encode() {
+	const headroom = 16 << 10
+	b := make([]byte, 0, headroom+len(c.unplaced)*len(protocol.Ref{})+len(c.snapshot))
+	if b = append(b, checkpointVersion); c.bars != nil {
+		b[0] = barredVersion
+	}
+	b = protocol.AppendEdge(c.Block.Append(b), c.edge)
+	var open uint64
+	if c.open {
+		open = 1
+	}
+	for _, number := range []uint64{
+		c.Window, uint64(c.Time), uint64(c.floor), uint64(c.horizon),
+		c.batches, open, c.outputs, uint64(c.markTime), c.markOutputs,
+	} {
+		b = binary.BigEndian.AppendUint64(b, number)
+	}
+	for _, stamp := range slices.Concat(c.frontiers, c.bars) {
+		b = binary.BigEndian.AppendUint64(b, uint64(stamp))
+	}
+	b = binary.BigEndian.AppendUint32(b, uint32(len(c.unplaced)))
+	for i := range c.unplaced {
+		b = append(b, c.unplaced[i][:]...)
+	}
+	b = append(b, c.snapshot...)
+	c.bytes, c.snapshot = b, b[len(b)-len(c.snapshot):]
+}
+
+// DecodeCheckpoint reads what Bytes returned, and keeps data. It is cheap: the
+// pending references, which are most of it, are left for Restore to read.
+func DecodeCheckpoint(data []byte) (*Checkpoint, error) {
+	r := protocol.NewReader(data)
+	version := r.Uint8()
+	if version != checkpointVersion && version != barredVersion {
+		r.Fail(fmt.Errorf("version %d is unknown", version))
+	}
+	stamp := func() protocol.Stamp {
+		value := r.Uint64()
+		if value > uint64(protocol.MaxStamp) {
+			r.Fail(errors.New("a time is out of range"))
+		}
+		return protocol.Stamp(value)
+	}
+	c := &Checkpoint{Block: consensus.ReadBlock(r), bytes: data}
+	c.edge = r.Edge()
+	c.Size, c.Window = c.edge.Size(), r.Uint64()
+	c.Time, c.floor, c.horizon = stamp(), stamp(), stamp()
+	c.batches = r.Uint64()
+	open := r.Uint64()
+	c.open, c.outputs, c.markTime, c.markOutputs = open == 1, r.Uint64(), stamp(), r.Uint64()
+	for range c.Block.Cut {
+		c.frontiers = append(c.frontiers, stamp())
+	}
+	if version == barredVersion {
+		for range c.Block.Cut {
+			c.bars = append(c.bars, stamp())
+		}
+	}
+	c.unplaced = make([]protocol.Ref, r.Count(len(protocol.Ref{}), math.MaxInt32))
+	for i := range c.unplaced {
+		c.unplaced[i] = protocol.Ref(r.Hash())
+	}
+	c.snapshot = r.Bytes(r.Len())
+	if open > 1 || c.Window > c.Size || c.batches > c.Size || c.Size > c.outputs || c.markOutputs > c.outputs {
+		r.Fail(errors.New("its counters contradict each other"))
+	}
+	if err := r.Finish(); err != nil {
+		return nil, fmt.Errorf("decode checkpoint: %w", err)
+	}
+	return c, nil
+}

@@ -1,0 +1,101 @@
+//go:build linux
+
+package ledger
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"runtime/pprof"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+var crowds = []crowd{
+	{name: "healthy"},
+	{name: "loss0.01", loss: 0.0001},
+	{name: "loss0.1", loss: 0.001},
+	{name: "dead5", faulty: 5},
+	{name: "dead5-loss0.01", faulty: 5, loss: 0.0001},
+	{name: "dead5-loss0.1", faulty: 5, loss: 0.001},
+	{name: "n101-50k", lanes: 101, rate: 50e3},
+	{name: "singles", retail: 1},
+	{name: "backwards1", faulty: 1, lie: backwards},
+	{name: "reverse1", faulty: 1, lie: reversing},
+	{name: "reverse5", faulty: 5, lie: reversing},
+	{name: "scramble1", faulty: 1, lie: scrambled},
+	{name: "scramble5", faulty: 5, lie: scrambled},
+	{name: "scatter5", faulty: 5, lie: scattered},
+	{name: "scramble5-loss0.01", faulty: 5, lie: scrambled, loss: 0.0001},
+}
+
+// spend runs work under a profiler's label, and returns the processor time that its thread used.
+func spend(b *testing.B, label string, work func()) time.Duration {
+	now := func() time.Duration {
+		var t unix.Timespec
+		if err := unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &t); err != nil {
+			b.Fatal(err)
+		}
+		return time.Duration(t.Nano())
+	}
+	began := now()
+	pprof.Do(context.Background(), pprof.Labels("stage", label), func(context.Context) { work() })
+	return now() - began
+}
+
+// BenchmarkCrowd runs 2.4 s of the crowd's burst through both stages, and leaves the start out of its
+// figures. They are processor time, so a busy machine moves them less. Use -benchtime 1x.
+func BenchmarkCrowd(b *testing.B) {
+	for _, c := range crowds {
+		c.lanes, c.rate, c.retail = cmp.Or(c.lanes, 21), cmp.Or(c.rate, 400e3), cmp.Or(c.retail, 0.14)
+		b.Run(c.name, func(b *testing.B) { benchmarkCrowd(b, c) })
+	}
+}
+
+func benchmarkCrowd(b *testing.B, c crowd) {
+	const length, warmUp = 2400 * ms, 400 * ms
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	config := testConfig(b, c.lanes, 30*second)
+	blocks, frames := c.blocks(length)
+	runtime.GC()
+	var ordering, sealing, orderPause, sealPause time.Duration
+	var outputs float64
+	for b.Loop() {
+		orderer, sealer, err := Restore(config, GenesisCheckpoint(config.Genesis), nil, nil)
+		if err != nil {
+			b.Fatal(err)
+		}
+		var ordered *Ordered
+		var sealed *Sealed
+		for _, in := range blocks {
+			order := spend(b, "order", func() { ordered = orderer.Order(in) })
+			if ordered.TakesCheckpoint() && ordered.Watermark > start {
+				// The block's own time would mostly measure its traffic, so take the checkpoint again.
+				orderPause = spend(b, "checkpoint", func() { orderer.beginCheckpoint(ordered) })
+			}
+			seal := spend(b, "seal", func() { sealed = sealer.Seal(ordered) })
+			if ordered.Watermark > start+warmUp {
+				ordering, sealing, outputs = ordering+order, sealing+seal, outputs+float64(len(ordered.Txs))
+				if sealed.Checkpoint != nil {
+					sealPause = spend(b, "checkpoint", func() { sealer.finishCheckpoint(*ordered.checkpoint).Hash() })
+					b.Logf("checkpoint of %d bytes: %s", len(sealed.Checkpoint.Bytes()), sealed.Result.Checkpoint)
+				}
+			}
+		}
+		stats := orderer.rule.Stats()
+		b.ReportMetric(float64(stats.Searches)/float64(stats.Output), "searches/tx")
+		b.ReportMetric(float64(stats.Tiles)/float64(stats.Output), "tiles/tx")
+		b.ReportMetric(float64(stats.Sheets)/float64(stats.Output), "sheets/tx")
+		b.ReportMetric(100*float64(stats.Forced)/float64(stats.Output), "forced-%")
+		b.ReportMetric(100*float64(stats.Floored)/float64(stats.Output), "floored-%")
+	}
+	b.ReportMetric(0, "ns/op")
+	b.ReportMetric(float64(frames)/length.Duration().Seconds(), "frames/s")
+	b.ReportMetric(float64(ordering)/outputs, "order-ns/tx")
+	b.ReportMetric(float64(sealing)/outputs, "seal-ns/tx")
+	b.ReportMetric(orderPause.Seconds()*1e3, "checkpoint-order-ms")
+	b.ReportMetric(sealPause.Seconds()*1e3, "checkpoint-seal-ms")
+}

@@ -1,0 +1,212 @@
+package ledger
+
+import (
+	"cmp"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/order/lanesim"
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+// A lie is what the faulty lanes of a crowd do.
+type lie int
+
+const (
+	silent    lie = iota
+	backwards     // list each frame in its place, back to front, as a run of its own
+	reversing     // turn each 100 ms back to front
+	scrambled     // move each transaction by up to 200 ms, all liars alike
+	scattered     // the same, each liar by itself
+)
+
+// crowd describes the lanes that the crowd workload makes: 240 makers who gather for 1 ms and send
+// 86% of the transactions, retail clients who send singly, pulses, the world map and its jitter.
+type crowd struct {
+	name   string
+	lanes  int
+	rate   float64
+	loss   float64 // share of frames that take another round trip, and hold up those behind them
+	faulty int
+	lie    lie
+	retail float64 // share of the transactions
+}
+
+const (
+	crowdTick   = 20 * ms
+	crowdJitter = 2 * ms // one way
+	leaderSite  = 5
+)
+
+type crowdFrame struct {
+	sent        protocol.Stamp
+	site, maker int // a retail client is maker -1
+	size        int
+	run         *pool.Run
+}
+
+func runningTotals(weights ...float64) []float64 {
+	for i := 1; i < len(weights); i++ {
+		weights[i] += weights[i-1]
+	}
+	return weights
+}
+
+func draw(random *rand.Rand, totals []float64) int {
+	i, _ := slices.BinarySearch(totals, random.Float64()*totals[len(totals)-1])
+	return i
+}
+
+// frames returns what the clients send, in the order in which operator 0 would get it.
+func (c crowd) frames(length protocol.Stamp) (frames []crowdFrame) {
+	random, weights, total := rand.New(rand.NewPCG(1, 2)), make([]float64, 240), 0.0
+	for maker := range weights {
+		weights[maker] = math.Pow(float64(maker+1), -1.1)
+		total += weights[maker]
+	}
+	sites, owed, latest := make([]int, 240), []float64{.4, .1, -9, .1, .15, .25, -9, -9}, slices.Repeat([]int{-1}, 240)
+	for maker, weight := range weights {
+		sites[maker] = slices.Index(owed, slices.Max(owed))
+		owed[sites[maker]] -= weight / total
+	}
+	busy, clients := runningTotals(weights...), runningTotals(35, 12, 2, 12, 10, 20, 6, 3)
+	// A maker sends a cancel with each quote, so it arrives half as often as its share.
+	arrivals := c.retail + (1-c.retail)/2
+	for elapsed := 0.0; elapsed < float64(length); {
+		now, rate := start+protocol.Stamp(elapsed), 0.85*c.rate*arrivals
+		if now%(250*ms) < 25*ms {
+			rate += 1.5 * c.rate * arrivals
+		}
+		elapsed += random.ExpFloat64() * float64(second) / rate
+		if random.Float64()*arrivals < c.retail {
+			frames = append(frames, crowdFrame{sent: now, site: draw(random, clients), maker: -1, size: 1})
+			continue
+		}
+		maker := draw(random, busy)
+		if last := latest[maker]; last < 0 || frames[last].sent < now {
+			if last >= 0 {
+				now = max(now, frames[last].sent+ms)
+			}
+			latest[maker], frames = len(frames), append(frames, crowdFrame{sent: now, site: sites[maker], maker: maker})
+		}
+		frames[latest[maker]].size += 2
+	}
+	slices.SortStableFunc(frames, func(a, b crowdFrame) int {
+		return cmp.Compare(a.sent+lanesim.Delay(a.site, 0), b.sent+lanesim.Delay(b.site, 0))
+	})
+	return frames
+}
+
+// draft gives each frame its run, and returns a run of one for each transaction, which liars list.
+func (c crowd) draft(frames []crowdFrame) (singles [][]pool.Run) {
+	random := rand.New(rand.NewPCG(3, 4))
+	for batch := range slices.Chunk(frames, 128) {
+		count := 0
+		for _, frame := range batch {
+			count += frame.size
+		}
+		runs, txs, lists := make([]pool.Run, len(batch)), make([]pool.Tx, count), make([]*pool.Tx, count)
+		for i := range batch {
+			frame := &batch[i]
+			frame.run, runs[i].Txs = &runs[i], lists[:frame.size:frame.size]
+			for j := range frame.size {
+				tx := &txs[j]
+				tx.Ref, tx.ID, lists[j] = randomName(random, frame.sent+10*second), randomName(random, frame.sent+10*second), tx
+				tx.Check.Settle(pool.Valid)
+			}
+			txs, lists = txs[frame.size:], lists[frame.size:]
+			var alone []pool.Run
+			if frame.size == 1 {
+				alone = runs[i : i+1]
+			} else if c.lie > backwards {
+				alone = make([]pool.Run, frame.size)
+				for j := range alone {
+					alone[j].Txs = runs[i].Txs[j : j+1]
+				}
+			}
+			singles = append(singles, alone)
+		}
+	}
+	return singles
+}
+
+// entries returns all that one lane lists.
+func (c crowd) entries(number int, lying bool, frames []crowdFrame, singles [][]pool.Run) (entries []lane.Entry) {
+	random, shoves := rand.New(rand.NewPCG(5, uint64(number))), rand.New(rand.NewPCG(6, 0))
+	if c.lie == scattered {
+		shoves = random
+	}
+	var last [240]protocol.Stamp
+	for i, frame := range frames {
+		delay := lanesim.Delay(frame.site, number)
+		at := frame.sent + delay + protocol.Stamp(random.Int64N(int64(crowdJitter)))
+		if random.Float64() < c.loss {
+			at += 2 * delay
+		}
+		if frame.maker >= 0 {
+			at = max(at, last[frame.maker]+1)
+			last[frame.maker] = at
+		}
+		switch {
+		case !lying || c.lie == backwards && frame.size == 1:
+			entries = append(entries, lane.Entry{Stamp: at, Run: frame.run})
+		case c.lie == backwards:
+			run := &pool.Run{Txs: slices.Clone(frame.run.Txs)}
+			slices.Reverse(run.Txs)
+			entries = append(entries, lane.Entry{Stamp: at, Run: run})
+		default:
+			for j := range singles[i] {
+				moved := at + 100*ms - 2*(at%(100*ms)) - protocol.Stamp(j)
+				if c.lie != reversing {
+					moved = at - 200*ms + protocol.Stamp(shoves.Int64N(int64(400*ms)))
+				}
+				entries = append(entries, lane.Entry{Stamp: moved, Run: &singles[i][j]})
+			}
+		}
+	}
+	slices.SortFunc(entries, func(a, b lane.Entry) int { return cmp.Compare(a.Stamp, b.Stamp) })
+	for i := 1; i < len(entries); i++ {
+		entries[i].Stamp = max(entries[i].Stamp, entries[i-1].Stamp+protocol.Stamp(len(entries[i-1].Run.Txs)))
+	}
+	return entries
+}
+
+func (c crowd) faultyLanes() []int { return rand.New(rand.NewPCG(1, 21)).Perm(c.lanes)[:c.faulty] }
+
+// blocks returns a chain that covers so much traffic, with a segment of each lane in each block.
+func (c crowd) blocks(length protocol.Stamp) (blocks []Input, frameCount int) {
+	frames := c.frames(length)
+	singles, lanes := c.draft(frames), make([][]lane.Entry, c.lanes)
+	faulty := c.faultyLanes()
+	dead := func(number int) bool { return c.lie == silent && slices.Contains(faulty, number) }
+	var listing sync.WaitGroup
+	for number := range lanes {
+		if !dead(number) {
+			listing.Go(func() { lanes[number] = c.entries(number, slices.Contains(faulty, number), frames, singles) })
+		}
+	}
+	listing.Wait()
+	parent := consensus.GenesisBlock(c.lanes)
+	for now := start - 200*ms; now < start+length; now += crowdTick {
+		in := Input{Block: &consensus.Block{Height: parent.Height + 1, Parent: parent.Hash()}, Segments: make([][]*lane.Segment, c.lanes)}
+		for number, entries := range lanes {
+			segment := &lane.Segment{}
+			if !dead(number) {
+				segment.Frontier = now - lanesim.Delay(leaderSite, number) - crowdTick*protocol.Stamp(number*8%21)/21
+				count := 0
+				for ; count < len(entries) && entries[count].Stamp <= segment.Frontier; count++ {
+					segment.Frontier = max(segment.Frontier, entries[count].Stamp+protocol.Stamp(len(entries[count].Run.Txs)-1))
+				}
+				segment.Entries, lanes[number], in.Segments[number] = entries[:count], entries[count:], []*lane.Segment{segment}
+			}
+			in.Block.Cut = append(in.Block.Cut, consensus.Tip{Height: lane.EditionHeight + in.Block.Height, Frontier: segment.Frontier})
+		}
+		parent, blocks = in.Block, append(blocks, in)
+	}
+	return blocks, len(frames)
+}

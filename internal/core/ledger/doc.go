@@ -1,0 +1,61 @@
+// Package ledger turns agreed blocks into numbered positions and a result that
+// operators sign.
+//
+// It has two stages, which may run on two goroutines. The Orderer decides which
+// reports count and runs the ordering rule over references. The Sealer drops
+// what is badly signed or repeats an ID, numbers the rest and extends the tree.
+// Neither reads a clock, a disk or the network, and their output is a function
+// of the blocks alone: it is the same whether a node ran straight through,
+// rewound, restarted or joined.
+//
+// A block whose watermark crosses a multiple of CheckpointInterval takes a
+// Checkpoint. Restore needs one and the feed's entries of its window; Rewind
+// needs only the checkpoint. The stages forget nothing until Forget names a
+// checkpoint that is final.
+//
+// An ID never takes two positions. Every reference to it has its expiry; a
+// reference becomes pending only before the watermark passes that expiry; and an
+// ID is forgotten only once the watermark has passed its expiry and no pending
+// reference expires as early.
+package ledger
+
+import (
+	"tidewater/internal/core/order"
+	"tidewater/protocol"
+)
+
+// These limits are part of the protocol: every operator must use the same.
+const (
+	// CheckpointInterval is the agreed time between checkpoints.
+	CheckpointInterval = 2 * protocol.Second
+
+	// patience is the least number of references that are ordered between the
+	// expiry of a lonely reference and its being abandoned. It counts references
+	// and not time, so that no outage uses it up, and so that it bounds the
+	// memory that a liar can pin with a reference that has no body.
+	patience = 3 << 20
+)
+
+// warmSpan is how many transactions are fetched into the cache, and then worked
+// on, at a time. Misses that would stall the work one by one then overlap.
+const warmSpan = 128
+
+// MaxLonely is the measure of a lane's pending references that f or fewer lanes
+// list, which may have no body. A lane with over twice as many is barred; in blocks
+// of the first edition, one with this many has its new references skipped. It falls
+// on large networks, so that what f liars can add to a checkpoint does not grow.
+func MaxLonely(g *protocol.Genesis) int { return 5 << 18 / max(g.F(), 5) }
+
+// Config is what both stages are built from.
+type Config struct {
+	Genesis *protocol.Genesis
+	// Trace, if set, is told of each cycle that the rule breaks. It may only read.
+	Trace func(*order.Order, order.Cycle)
+
+	// Tests shrink MaxLonely, patience and turn through these, and with plain
+	// take none of the shortcuts in reading.
+	plain     bool
+	turn      int
+	maxLonely int
+	patience  uint64
+}

@@ -1,0 +1,74 @@
+package ledger
+
+import (
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/order"
+	"tidewater/protocol"
+)
+
+// Edition is the latest edition of the rule. The second brought bars, and the third changed the
+// order's weights and valve.
+const Edition = 3
+
+// secondEditionHeight is where the releases of the second edition started lanes.
+const secondEditionHeight = 1 << 48
+
+// turn is the most of one lane's reports that the first edition reads in a row.
+const turn = 256
+
+// editionOf says by which edition a block is ordered. Each begins for good once n-f lanes have
+// started under it, since a tip's height never falls.
+func editionOf(b *consensus.Block) int {
+	for i, start := range []uint64{secondEditionHeight, lane.EditionHeight} {
+		below := 0
+		for _, tip := range b.Cut {
+			if tip.Height < start {
+				below++
+			}
+		}
+		if below > len(b.Cut)/4 {
+			return i + 1
+		}
+	}
+	return Edition
+}
+
+// readFirstEdition replays a block of the first release, which had no bars and skipped new references
+// at a cap. It reports the entries one by one, since who meets the cap depends on the turns.
+func (o *Orderer) readFirstEdition(segments [][]*lane.Segment, out *Ordered) {
+	if !o.config.plain && !o.mayReachCap(segments) {
+		o.read(segments, out)
+		return
+	}
+	o.takeTurns(segments, func(lane int, c *cursor) {
+		entries := c.segments[0].Entries
+		for left := o.config.turn; left > 0 && c.entry < len(entries); {
+			entry := entries[c.entry]
+			if c.tx == len(entry.Run.Txs) {
+				c.entry, c.tx = c.entry+1, 0
+				continue
+			}
+			tx, at := entry.Run.Txs[c.tx], entry.Stamp+protocol.Stamp(c.tx)
+			if slot := o.admit(lane, tx, at, nil, o.rule.Lonely(lane) >= o.config.maxLonely, out); slot != order.NoSlot {
+				o.rule.Report(lane, slot, at)
+			}
+			c.tx, left = c.tx+1, left-1
+		}
+	})
+}
+
+func (o *Orderer) mayReachCap(segments [][]*lane.Segment) bool {
+	for i := range segments {
+		lonely := o.rule.Lonely(i)
+		for _, segment := range segments[i] {
+			for _, entry := range segment.Entries {
+				lonely += len(entry.Run.Txs)
+			}
+		}
+		if lonely > o.config.maxLonely {
+			return true
+		}
+	}
+	return false
+}

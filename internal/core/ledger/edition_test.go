@@ -1,0 +1,69 @@
+package ledger
+
+import (
+	"slices"
+	"testing"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/lane"
+	"tidewater/protocol"
+)
+
+func TestLiarsCanNeitherStartNorDelayAnEdition(t *testing.T) {
+	for _, c := range []struct {
+		from, to      uint64
+		before, after int
+	}{
+		{7, secondEditionHeight, 1, 2},
+		{7, lane.EditionHeight, 1, 3},
+		{secondEditionHeight, lane.EditionHeight, 2, 3},
+	} {
+		b := &consensus.Block{Cut: slices.Repeat([]consensus.Tip{{Height: c.from}}, 9)}
+		for upgraded := range b.Cut {
+			want := c.before
+			if upgraded >= 7 {
+				want = c.after
+			}
+			if got := editionOf(b); got != want {
+				t.Errorf("with %d of 9 lanes moved from %d to %d, the edition is %d", upgraded, c.from, c.to, got)
+			}
+			b.Cut[upgraded].Height = c.to
+		}
+	}
+}
+
+// The same cycle is planted before and after the upgrade. Lane 0 lies against a victim who leads by 3 ms,
+// and four lanes dissent from each other edge, which has a lead of 16 ms.
+func TestEachBlockIsOrderedByItsOwnEdition(t *testing.T) {
+	config := testConfig(t, 21, 5*second)
+	s := newScript(config, 1)
+	s.firstHeight, s.upgrade = secondEditionHeight, 2
+	var victims, thieves []protocol.Ref
+	for _, now := range []protocol.Stamp{start, start + 2*CheckpointInterval} {
+		sent := []protocol.Stamp{0, 3 * ms, 19 * ms, 35 * ms, 51 * ms, 67 * ms}
+		for member, at := range sent {
+			ref := s.newTx(now + second)
+			for l := range 21 {
+				at := now + at + protocol.Stamp(l)*10*ms
+				if member > (l+3)/4 {
+					at -= 83 * ms
+				}
+				s.list(ref, at, l)
+			}
+		}
+		ring := s.refs[len(s.refs)-len(sent):]
+		victims, thieves = append(victims, ring[0]), append(thieves, ring[1])
+		s.cut(now + second)
+	}
+	n := newNode(t, config, s)
+	_, sealed := n.final(s.steps[0])
+	n.restore(sealed.Checkpoint)
+	n.final(s.steps[1])
+	position := func(ref protocol.Ref) int {
+		return slices.IndexFunc(n.feed, func(e protocol.Entry) bool { return e.Ref == ref })
+	}
+	if len(n.feed) != 12 || position(thieves[0]) > position(victims[0]) || position(thieves[1]) < position(victims[1]) {
+		t.Errorf("of %d positions, the victims have %d and %d, and the thieves %d and %d", len(n.feed),
+			position(victims[0]), position(victims[1]), position(thieves[0]), position(thieves[1]))
+	}
+}

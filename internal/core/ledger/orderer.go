@@ -1,0 +1,211 @@
+package ledger
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"sync/atomic"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/order"
+	"tidewater/internal/core/order/simd"
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+// Input is a block with the reports that it adds to its parent.
+type Input struct {
+	Block *consensus.Block
+	// Segments holds each lane's new segments, oldest first.
+	Segments [][]*lane.Segment
+}
+
+// Ordered is what the ordering rule made of one block.
+type Ordered struct {
+	Block     *consensus.Block
+	Watermark protocol.Stamp
+	// Txs is the block's output in order. Where several *pool.Tx share a Ref, it
+	// holds the one that made the reference pending.
+	Txs []*pool.Tx
+	// Ignored holds transactions that will never be output, because they are dead,
+	// were ordered before, or were abandoned for want of a body. Each is named
+	// once between restores, and none that Txs has named.
+	Ignored []*pool.Tx
+	// Skipped holds the reports that did not count although their reference may
+	// yet be ordered. The lane may list it again.
+	Skipped []Skip
+	// Room is, for each lane, how many entries later blocks are sure to count. It
+	// is negative if the lane is barred, or will be by its next entry.
+	Room []int
+	// Breaks estimates, for each lane, how often it has lately parted two neighbours in a frame. It
+	// may be nil, and differs between operators.
+	Breaks []int
+	// Survey is for monitoring only.
+	Survey order.Survey
+
+	closes     []bool // whether the batch closes after Txs[i]
+	floor      protocol.Stamp
+	checkpoint *Checkpoint // the Orderer's part of one
+}
+
+// Skip is a report that did not count: its stamp was not above the lane's
+// frontier, its expiry was too far ahead, or the lane had too many lonely references.
+type Skip struct {
+	Lane int
+	Tx   *pool.Tx
+}
+
+// TakesCheckpoint reports whether sealing the block will yield a checkpoint.
+func (o *Ordered) TakesCheckpoint() bool { return o.checkpoint != nil }
+
+// A transaction's Ledger word caches its state, to save n-1 of its n lookups.
+// The high half names an era, which ends at every Restore and Rewind, so a word
+// left by another history never matches. The low half is a slot, or done.
+const done = 1<<32 - 1
+
+var eras atomic.Uint32
+
+// Orderer is the first stage. It belongs to one goroutine.
+type Orderer struct {
+	config Config
+	rule   *order.Order
+	era    uint64
+	head   protocol.Hash // the block last ordered
+	chain  checkpointChain
+	orderState
+
+	pending *pendingSet
+	ordered *table // unexpired references that were output, by their count
+
+	reading
+	breaks breakWatch
+	output []order.Output
+}
+
+// orderState is the Orderer's own part of a checkpoint.
+type orderState struct {
+	frontiers []protocol.Stamp
+	outputs   uint64 // references output so far
+	// A mark is a past watermark with the count of outputs then. See abandon.
+	markTime    protocol.Stamp
+	markOutputs uint64
+	bars        bars
+}
+
+// Order runs one block, whose parent must be the block last ordered or restored.
+func (o *Orderer) Order(in Input) *Ordered {
+	if in.Block.Parent != o.head {
+		panic(fmt.Sprintf("ledger: block %d does not extend the block last ordered", in.Block.Height))
+	}
+	o.head = in.Block.Hash()
+	out := &Ordered{Block: in.Block}
+	before := o.rule.Watermark()
+	o.tendNotes(in.Block.Height)
+	edition := editionOf(in.Block)
+	if edition == 1 {
+		o.readFirstEdition(in.Segments, out)
+	} else {
+		o.read(o.enforceBars(in.Segments, out), out)
+	}
+	out.Breaks = o.countBreaks()
+
+	o.adoptWaits(in.Block)
+	o.rule.SetOldRule(edition < 3)
+	o.output = o.rule.Advance(o.frontiers, o.output[:0])
+	out.Watermark, out.floor, out.Survey = o.rule.Watermark(), o.rule.Floor(), o.rule.Survey()
+	out.Txs, out.closes = make([]*pool.Tx, 0, len(o.output)), make([]bool, 0, len(o.output))
+	for outputs := range slices.Chunk(o.output, warmSpan) {
+		o.emit(outputs, out)
+	}
+	if out.Watermark/CheckpointInterval > before/CheckpointInterval {
+		o.abandon(out)
+		out.checkpoint = o.beginCheckpoint(out)
+	}
+	out.Room = o.Room()
+	return out
+}
+
+// emit moves references from pending to ordered.
+func (o *Orderer) emit(outputs []order.Output, out *Ordered) {
+	for _, output := range outputs {
+		simd.Touch(&o.pending.held[output.Slot])
+	}
+	for _, output := range outputs {
+		held := &o.pending.held[output.Slot]
+		o.ordered.warm(&held.place)
+		o.pending.warm(held.hash)
+		simd.Touch(held.tx)
+	}
+	for _, output := range outputs {
+		o.ordered.add(&o.pending.held[output.Slot].place, o.outputs)
+		o.outputs++
+		out.Txs, out.closes = append(out.Txs, o.release(output.Slot)), append(out.closes, output.Closes)
+	}
+}
+
+// hold notes a pending reference. Only this one pointer caches the slot, since
+// release could not clear it from any other.
+func (o *Orderer) hold(slot order.Slot, tx *pool.Tx, l *lookup) {
+	o.pending.add(slot, tx, l)
+	tx.Ledger = o.era | uint64(slot)
+}
+
+func (o *Orderer) release(slot order.Slot) *pool.Tx {
+	tx := o.pending.remove(slot)
+	tx.Ledger = o.era | done
+	return tx
+}
+
+// abandon drops the lonely references that expired long ago. They block nothing
+// and may never get a body, yet each keeps every ID of later expiry remembered.
+func (o *Orderer) abandon(out *Ordered) {
+	if o.outputs-o.markOutputs < o.config.patience {
+		return
+	}
+	for i := range o.pending.held {
+		if slot := order.Slot(i); o.pending.held[i].tx != nil && o.rule.Ref(slot).Expiry() < o.markTime && o.rule.Drop(slot) {
+			out.Ignored = append(out.Ignored, o.release(slot))
+		}
+	}
+	o.markTime, o.markOutputs = out.Watermark, o.outputs
+}
+
+func (o *Orderer) beginCheckpoint(out *Ordered) *Checkpoint {
+	c := &Checkpoint{
+		Block: out.Block, Time: out.Watermark, floor: out.floor, horizon: out.Watermark,
+		orderState: o.orderState, snapshot: o.rule.AppendSnapshot(nil),
+	}
+	c.frontiers = slices.Clone(o.frontiers)
+	for slot := range o.pending.held {
+		if o.pending.held[slot].tx != nil { // the rule's copies lie together, and the transactions do not
+			c.horizon = min(c.horizon, o.rule.Ref(order.Slot(slot)).Expiry())
+		}
+	}
+	o.bars = o.bars.lift(c.horizon)
+	c.bars = o.bars
+	o.chain = append(o.chain, o.head)
+	return c
+}
+
+// Pending lists the pending transactions, and whether a lane has reported each.
+func (o *Orderer) Pending(lane int) iter.Seq2[*pool.Tx, bool] {
+	return func(yield func(*pool.Tx, bool) bool) {
+		for slot := range o.pending.held {
+			if tx := o.pending.held[slot].tx; tx != nil && !yield(tx, o.rule.Reported(lane, order.Slot(slot))) {
+				return
+			}
+		}
+	}
+}
+
+// Stamps appends each lane's stamp, or order.Missing, for a transaction that Pending gave.
+func (o *Orderer) Stamps(tx *pool.Tx, into []order.Stamp) []order.Stamp {
+	return o.rule.Stamps(order.Slot(tx.Ledger&done), into)
+}
+
+// Lonely counts a lane's pending references that f or fewer lanes list.
+func (o *Orderer) Lonely(lane int) int { return o.rule.Lonely(lane) }
+
+// Watermark returns the watermark of the block last ordered.
+func (o *Orderer) Watermark() protocol.Stamp { return o.rule.Watermark() }

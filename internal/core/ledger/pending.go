@@ -1,0 +1,87 @@
+package ledger
+
+import (
+	"tidewater/internal/core/order"
+	"tidewater/internal/core/order/simd"
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+// pendingSet finds pending transactions by slot and by reference. Its index is a
+// quarter the size of a map's, and so mostly stays in the cache.
+type pendingSet struct {
+	held  []held // by slot
+	cells []pendingCell
+	count int
+}
+
+type held struct {
+	tx *pool.Tx // nil where a slot is free
+	lookup
+}
+
+type pendingCell struct {
+	hash  uint32
+	place uint32 // the slot plus one; zero in an empty cell
+}
+
+func newPendingSet() *pendingSet {
+	return &pendingSet{cells: make([]pendingCell, firstCells)}
+}
+
+func (p *pendingSet) mask() uint32 { return uint32(len(p.cells) - 1) }
+
+func (p *pendingSet) warm(hash uint32) { simd.Touch(&p.cells[hash&p.mask()]) }
+
+func (p *pendingSet) find(ref *protocol.Ref, hash uint32) (order.Slot, bool) {
+	mask := p.mask()
+	for i := hash & mask; p.cells[i].place != 0; i = (i + 1) & mask {
+		if cell := p.cells[i]; cell.hash == hash && p.held[cell.place-1].tx.Ref == *ref {
+			return order.Slot(cell.place - 1), true
+		}
+	}
+	return 0, false
+}
+
+func (p *pendingSet) add(slot order.Slot, tx *pool.Tx, l *lookup) {
+	for int(slot) >= len(p.held) {
+		p.held = append(p.held, held{})
+	}
+	if p.count++; p.count > len(p.cells)/3 {
+		old := p.cells
+		p.cells = make([]pendingCell, 2*len(old))
+		for _, cell := range old {
+			if cell.place != 0 {
+				p.insert(cell)
+			}
+		}
+	}
+	p.held[slot].tx, p.held[slot].lookup = tx, *l
+	p.insert(pendingCell{l.hash, uint32(slot) + 1})
+}
+
+func (p *pendingSet) insert(cell pendingCell) {
+	i := cell.hash & p.mask()
+	for p.cells[i].place != 0 {
+		i = (i + 1) & p.mask()
+	}
+	p.cells[i] = cell
+}
+
+func (p *pendingSet) remove(slot order.Slot) *pool.Tx {
+	mask := p.mask()
+	hole := p.held[slot].hash & mask
+	for p.cells[hole].place != uint32(slot)+1 {
+		hole = (hole + 1) & mask
+	}
+	// Later cells whose search passes over the hole move back into it.
+	for i := (hole + 1) & mask; p.cells[i].place != 0; i = (i + 1) & mask {
+		if (i-p.cells[i].hash)&mask >= (i-hole)&mask {
+			p.cells[hole], hole = p.cells[i], i
+		}
+	}
+	tx := p.held[slot].tx
+	p.cells[hole], p.held[slot].tx = pendingCell{}, nil
+	p.count--
+	return tx
+}

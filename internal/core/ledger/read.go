@@ -1,0 +1,225 @@
+package ledger
+
+import (
+	"slices"
+	"unsafe"
+
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/order"
+	"tidewater/internal/core/order/simd"
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+// Reading waits for memory, not for arithmetic: each entry leads to a run, an entry of the order
+// and a row. So a batch of entries goes through one loop for each, and each is loaded ahead.
+
+// readSpan is the most entries in a batch.
+const readSpan = 256
+
+// reading is the scratch space of read.
+type reading struct {
+	notes
+	copies   [readSpan]pool.RunNote
+	strange  []*pool.Run               // the batch's runs that have no note
+	lookups  []lookup                  // of their transactions that have no word, in order
+	firsts   [readSpan + 24]order.Name // of the copies, to be loaded ahead
+	listings []order.Listing
+	chains   []chain
+}
+
+// chain ties a listing of several transactions to the batch's entry that it came from.
+type chain struct{ listing, entry int32 }
+
+// cursor is a place in one lane's new segments.
+type cursor struct {
+	segments  []*lane.Segment
+	entry, tx int
+}
+
+func (c *cursor) stamp() protocol.Stamp {
+	return c.segments[0].Entries[c.entry].Stamp + protocol.Stamp(c.tx)
+}
+
+// read reports a block's entries.
+func (o *Orderer) read(segments [][]*lane.Segment, out *Ordered) {
+	o.takeTurns(segments, func(lane int, c *cursor) {
+		c.entry += o.readBatch(lane, c.segments[0].Entries[c.entry:], out)
+	})
+}
+
+// takeTurns lets the lane whose next stamp is lowest read on, until all are read. Lanes at one site
+// then meet the same runs while those are in the cache. A turn stops at the end of a segment, so
+// that the lane's frontier is the same for the whole of it.
+func (o *Orderer) takeTurns(segments [][]*lane.Segment, take func(lane int, c *cursor)) {
+	cursors, stamps := make([]cursor, len(segments)), slices.Repeat([]protocol.Stamp{finished}, len(o.frontiers))
+	for i := range cursors {
+		cursors[i].segments = segments[i]
+		stamps[i] = o.advance(i, &cursors[i])
+	}
+	for lowest := slices.Min(stamps); lowest != finished; lowest = slices.Min(stamps) {
+		next := slices.Index(stamps, lowest)
+		take(next, &cursors[next])
+		stamps[next] = o.advance(next, &cursors[next])
+	}
+}
+
+// finished stands for the next stamp of a lane that has no more.
+const finished protocol.Stamp = 1<<63 - 1
+
+// advance moves a cursor to an unread entry and returns its stamp, raising the lane's frontier
+// past each segment that it finishes. A restarted lane's frontier never falls.
+func (o *Orderer) advance(lane int, c *cursor) protocol.Stamp {
+	for len(c.segments) > 0 {
+		switch segment := c.segments[0]; {
+		case c.entry == len(segment.Entries):
+			o.frontiers[lane] = max(o.frontiers[lane], segment.Frontier)
+			c.segments, c.entry = c.segments[1:], 0
+		case c.tx == len(segment.Entries[c.entry].Run.Txs):
+			c.entry, c.tx = c.entry+1, 0
+		default:
+			return c.stamp()
+		}
+	}
+	return finished
+}
+
+// readBatch reports some of the first entries, and returns how many.
+func (o *Orderer) readBatch(lane int, all []lane.Entry, out *Ordered) int {
+	entries := all[:o.copyNotes(all[:min(len(all), readSpan)])]
+	o.warmStrangers()
+
+	o.listings, o.chains = o.listings[:0], o.chains[:0]
+	lookups, frontier, next := o.lookups, o.frontiers[lane], all[len(entries):]
+	for i, entry := range entries {
+		if i%8 == 0 { // a few at a time, so that they load while this loop works
+			warmNotes(next[min(i, len(next)):min(i+8, len(next))])
+			o.rule.Warm(o.firsts[i+16:][:8])
+		}
+		switch note := &o.copies[i]; {
+		case note.Era != o.noteEra:
+			lookups = o.admitRun(lane, entry, lookups, out)
+		case note.First == uint64(noName):
+		case entry.Stamp <= frontier || entry.Stamp < note.Earliest:
+			o.admitRun(lane, entry, nil, out)
+		case countOf(note) == 1:
+			o.listings = append(o.listings, order.Listing{At: entry.Stamp, Name: order.Name(note.First), Count: 1})
+		case note.Names&whole == 0:
+			o.listEach(entry.Stamp, note)
+		case o.rule.Holds(order.Name(note.First)):
+			o.sample(note)
+			o.chains = append(o.chains, chain{int32(len(o.listings)), int32(i)})
+			o.listings = append(o.listings, order.Listing{At: entry.Stamp, Name: order.Name(note.First), Count: countOf(note)})
+		case slices.ContainsFunc(o.namesOf(note), o.rule.Holds):
+			entry.Run.Ledger.Names &^= whole
+			o.listEach(entry.Stamp, note)
+		default:
+			entry.Run.Ledger.First = uint64(noName)
+		}
+	}
+	o.report(lane, entries)
+	for _, run := range o.strange {
+		if note := &run.Ledger; note.Era == o.noteEra && countOf(note) > 1 {
+			if names := o.namesOf(note); !slices.Contains(names, noName) && o.rule.Chained(names) {
+				note.Names |= whole
+			}
+		}
+	}
+	return len(entries)
+}
+
+func warmNotes(entries []lane.Entry) {
+	simd.TouchPointed(entries, unsafe.Offsetof(lane.Entry{}.Run), unsafe.Offsetof(pool.Run{}.Ledger))
+}
+
+// copyNotes copies the entries' notes, and collects the runs that have none. It returns the number
+// of entries that make a batch of a size to fit the cache.
+func (o *Orderer) copyNotes(entries []lane.Entry) (taken int) {
+	for i, entry := range entries {
+		if run := entry.Run; run != nil { // always; but the compiler's own check would load another cache line
+			o.copies[i], o.firsts[i] = run.Ledger, order.Name(run.Ledger.First)
+		}
+	}
+	o.rule.Warm(o.firsts[:16])
+	o.strange = o.strange[:0]
+	for work := 0; taken < len(entries) && work < 8*readSpan; taken++ {
+		if note := &o.copies[taken]; note.Era != o.noteEra {
+			run := entries[taken].Run
+			o.strange = append(o.strange, run)
+			work += len(run.Txs)
+		} else if note.Names&whole == 0 {
+			simd.Touch(&o.namesOf(note)[0])
+			work += countOf(note)
+		}
+	}
+	return taken
+}
+
+// warmStrangers loads the transactions of runs that have no note, and where their searches begin.
+func (o *Orderer) warmStrangers() {
+	o.lookups = o.lookups[:0]
+	for _, run := range o.strange {
+		simd.TouchPointed(run.Txs, 0, unsafe.Offsetof(pool.Tx{}.Ledger))
+	}
+	for _, run := range o.strange {
+		for _, tx := range run.Txs {
+			o.lookups = append(o.lookups, lookup{})
+			if tx.Ledger&^done != o.era {
+				l := &o.lookups[len(o.lookups)-1]
+				l.set(&tx.Ref)
+				o.pending.warm(l.hash)
+				o.ordered.warm(&l.place)
+			}
+		}
+	}
+}
+
+// admitRun lists a run's transactions one by one. It takes their lookups, if any are given, from
+// the front, and returns the rest.
+func (o *Orderer) admitRun(lane int, entry lane.Entry, lookups []lookup, out *Ordered) []lookup {
+	for i, tx := range entry.Run.Txs {
+		var l *lookup
+		if len(lookups) > 0 {
+			l, lookups = &lookups[0], lookups[1:]
+		}
+		at := entry.Stamp + protocol.Stamp(i)
+		if slot := o.admit(lane, tx, at, l, false, out); slot != order.NoSlot {
+			o.listings = append(o.listings, order.Listing{At: at, Name: o.rule.Name(slot), Count: 1})
+		}
+	}
+	if entry.Run.Ledger.Era != o.noteEra && !o.config.plain {
+		if o.takeNote(entry.Run); entry.Run.Ledger.Era == o.noteEra {
+			o.sample(&entry.Run.Ledger)
+		}
+	}
+	return lookups
+}
+
+// listEach lists the transactions of a noted run that is not one chain.
+func (o *Orderer) listEach(at protocol.Stamp, note *pool.RunNote) {
+	o.sample(note)
+	listings := o.listings
+	for i, name := range o.namesOf(note) {
+		if name != noName {
+			listings = append(listings, order.Listing{At: at + protocol.Stamp(i), Name: name, Count: 1})
+		}
+	}
+	o.listings = listings
+}
+
+// report hands the order the batch's listings, and takes apart those whose chain is cut.
+func (o *Orderer) report(lane int, entries []lane.Entry) {
+	chains := o.chains
+	for next := o.rule.ReportAll(lane, o.listings); next < len(o.listings); next += 1 + o.rule.ReportAll(lane, o.listings[next+1:]) {
+		for int(chains[0].listing) != next {
+			chains = chains[1:]
+		}
+		entry := entries[chains[0].entry]
+		entry.Run.Ledger.Names &^= whole
+		for i, name := range o.namesOf(&entry.Run.Ledger) {
+			if o.rule.Holds(name) {
+				o.rule.Report(lane, name.Slot(), entry.Stamp+protocol.Stamp(i))
+			}
+		}
+	}
+}

@@ -1,0 +1,236 @@
+package ledger
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"tidewater/internal/core/order"
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+// reference states the ledger's rules with plain maps that forget nothing.
+func reference(config Config, s *script) (feed []protocol.Entry) {
+	rule := order.New(config.ruleParams())
+	slots, out, placed := map[protocol.Ref]order.Slot{}, map[protocol.Ref]bool{}, map[protocol.ID]bool{}
+	frontiers := make([]protocol.Stamp, config.Genesis.N())
+	var batch uint64
+	for _, step := range s.steps {
+		for lane, listings := range step.listings {
+			for _, l := range listings {
+				_, pending := slots[l.ref]
+				if out[l.ref] || l.at <= frontiers[lane] || l.ref.Expiry() > l.at+config.Genesis.Params.MaxExpiry ||
+					!pending && l.ref.Expiry() < rule.Watermark() {
+					continue
+				}
+				if !pending {
+					slots[l.ref] = rule.Add(l.ref)
+				}
+				rule.Report(lane, slots[l.ref], l.at)
+			}
+			frontiers[lane] = max(frontiers[lane], step.block.Cut[lane].Frontier)
+		}
+		for _, output := range rule.Advance(frontiers, nil) {
+			ref := rule.Ref(output.Slot)
+			out[ref] = true
+			if f := s.facts[ref]; f.verdict == pool.Valid && !placed[f.id] {
+				placed[f.id] = true
+				feed = append(feed, protocol.Entry{Position: uint64(len(feed)), Batch: batch, Time: rule.Watermark(), ID: f.id, Ref: ref})
+			}
+			if output.Closes && len(feed) > 0 {
+				batch = feed[len(feed)-1].Batch + 1
+			}
+		}
+	}
+	return feed
+}
+
+func TestMatchesALedgerThatForgetsNothing(t *testing.T) {
+	for seed := range uint64(30) {
+		config := testConfig(t, 5+4*int(seed%3), 3*second)
+		s := newScript(config, seed)
+		s.riot(start, 400)
+		n := newNode(t, config, s)
+		var last *Sealed
+		for _, step := range s.steps {
+			_, last = n.final(step)
+		}
+		if want := reference(config, s); len(want) < 500 || !slices.Equal(n.feed, want) {
+			t.Fatalf("seed %d: a feed of %d differs from the reference's %d", seed, len(n.feed), len(want))
+		}
+		var tree protocol.Edge
+		tree.Append(protocol.Leaves(n.feed)...)
+		if r := last.Result; r.Root != tree.Root() || r.Size != tree.Size() || r.Batches != n.feed[r.Size-1].Batch+1 {
+			t.Fatalf("seed %d: result %+v does not describe the feed", seed, r)
+		}
+	}
+}
+
+func TestField19PruningChangesNothing(t *testing.T) {
+	for seed := range uint64(40) {
+		config := testConfig(t, 5+4*int(seed%2), 3*second)
+		config.maxLonely, config.patience = 4+int(seed), 20+5*seed
+		if config.turn = 1 + int(seed%7); seed%3 == 0 {
+			config.maxLonely *= 10
+		}
+		s := newScript(config, seed)
+		s.riot(start, 300)
+		runErratically(t, newNode(t, config, s), s, runStraight(t, config, s), seed)
+	}
+}
+
+// runStraight follows the script with no shortcut and no setback.
+func runStraight(t *testing.T, config Config, s *script) (results []*Sealed) {
+	config.plain = true
+	n := newNode(t, config, s)
+	for _, step := range s.steps {
+		_, sealed := n.run(step)
+		results = append(results, sealed)
+	}
+	return results
+}
+
+// runErratically follows the script while forgetting, restarting, and ordering
+// blocks that lose. Transactions keep their cached words throughout.
+func runErratically(t *testing.T, n *node, s *script, want []*Sealed, seed uint64) {
+	random := rand.New(rand.NewPCG(seed, 1))
+	if seed%4 < 2 {
+		n.aliases = random
+	}
+	kept := []*Checkpoint{GenesisCheckpoint(n.config.Genesis)} // the first is final
+	for next, setbacks := uint64(0), 0; next < uint64(len(s.steps)); {
+		_, sealed := n.run(s.steps[next])
+		if sealed.Result != want[next].Result {
+			t.Fatalf("seed %d, block %d: result %+v, want %+v", seed, next+1, sealed.Result, want[next].Result)
+		}
+		if c := sealed.Checkpoint; c != nil {
+			if !bytes.Equal(c.Bytes(), want[next].Checkpoint.Bytes()) || c.Result() != sealed.Result {
+				t.Fatalf("seed %d, block %d: the checkpoint differs", seed, next+1)
+			}
+			kept = append(kept, c)
+			kept = kept[random.IntN(len(kept)):]
+			n.forget(kept[0])
+		}
+		if next++; random.IntN(20) > 0 || setbacks == 25 {
+			continue
+		}
+		setbacks++
+		kept = kept[:1+random.IntN(len(kept))]
+		back := kept[len(kept)-1]
+		if random.IntN(2) == 0 {
+			n.restore(back)
+			kept = []*Checkpoint{back}
+		} else {
+			rival := s.rival(sealed.Block)
+			rival.riot(sealed.Result.Time, 30)
+			for _, step := range rival.steps {
+				n.run(step)
+			}
+			n.rewind(back)
+		}
+		next = back.Block.Height
+	}
+}
+
+// skips counts the skipped reports, less those of transactions found dead: whether one
+// of those is named depends on which lane came to it first.
+func skips(o *Ordered) (count int) {
+	for _, skip := range o.Skipped {
+		if !slices.Contains(o.Ignored, skip.Tx) {
+			count++
+		}
+	}
+	return count
+}
+
+func TestNotesOnRunsChangeNothing(t *testing.T) {
+	noted := map[bool]int{} // by whether the note says done
+	for seed := range uint64(20) {
+		config := testConfig(t, 5+4*int(seed%3), 3*second)
+		config.maxLonely, config.patience, config.turn = 10<<(seed%5), 100, 1+int(seed%7)
+		s := newScript(config, seed)
+		s.riot(start, 200)
+		noting := newNode(t, config, s)
+		config.plain = true
+		plain := newNode(t, config, s)
+		for i, step := range s.steps {
+			got, _ := noting.run(step)
+			want, _ := plain.run(step)
+			if skips(got) != skips(want) || len(got.Ignored) != len(want.Ignored) ||
+				!bytes.Equal(noting.orderer.rule.AppendSnapshot(nil), plain.orderer.rule.AppendSnapshot(nil)) {
+				t.Fatalf("seed %d, block %d: the states differ", seed, i+1)
+			}
+		}
+		for _, run := range noting.runs {
+			if len(run.Txs) > 1 && run.Ledger.Era == noting.orderer.noteEra {
+				noted[run.Ledger.First == uint64(noName)]++
+			}
+		}
+		if !slices.Equal(noting.feed, plain.feed) {
+			t.Fatalf("seed %d: the feeds differ", seed)
+		}
+	}
+	if noted[false] < 400 || noted[true] < 400 {
+		t.Errorf("too few runs had notes: %v", noted)
+	}
+}
+
+func TestRewindRefusesWhatItCannotReach(t *testing.T) {
+	config := testConfig(t, 5, 3*second)
+	s := newScript(config, 1)
+	n := newNode(t, config, s)
+	_, first := n.run(s.cut(start))
+	_, lost := n.run(s.cut(start + 2*second))
+	n.rewind(first.Checkpoint)
+	n.forget(first.Checkpoint)
+	n.forget(lost.Checkpoint)
+	for _, c := range []*Checkpoint{GenesisCheckpoint(config.Genesis), lost.Checkpoint} {
+		if n.orderer.Rewind(c, n.resolve) == nil || n.sealer.Rewind(c) == nil {
+			t.Errorf("rewound to block %d", c.Block.Height)
+		}
+	}
+	n.rewind(first.Checkpoint)
+}
+
+func TestRestoreRefusesABrokenWindow(t *testing.T) {
+	config := testConfig(t, 5, 3*second)
+	s := newScript(config, 1)
+	s.list(s.newTx(start+second), start-2*ms)
+	s.list(s.newTx(start+second), start-ms)
+	n := newNode(t, config, s)
+	_, sealed := n.run(s.cut(start))
+	for _, entries := range [][]protocol.Entry{nil, n.feed[:1], n.feed[1:]} {
+		window := func(uint64, uint64) ([]protocol.Entry, error) { return entries, nil }
+		if _, _, err := Restore(config, sealed.Checkpoint, window, n.resolve); err == nil {
+			t.Errorf("restored from window %v", entries)
+		}
+	}
+}
+
+func FuzzCheckpoint(f *testing.F) {
+	config := testConfig(f, 5, 3*second)
+	s := newScript(config, 1)
+	s.riot(start, 60)
+	n := newNode(f, config, s)
+	for _, step := range s.steps {
+		if _, sealed := n.run(step); sealed.Checkpoint != nil {
+			f.Add(sealed.Checkpoint.Bytes())
+		}
+	}
+	window := Window(func(from, _ uint64) ([]protocol.Entry, error) { return n.feed[min(from, uint64(len(n.feed))):], nil })
+	f.Fuzz(func(t *testing.T, data []byte) {
+		c, err := DecodeCheckpoint(data)
+		if err != nil {
+			return
+		}
+		if c.encode(); !bytes.Equal(c.Bytes(), data) {
+			t.Fatal("a checkpoint does not encode to its own bytes")
+		}
+		resolve := func(ref protocol.Ref) *pool.Tx { return &pool.Tx{Ref: ref} }
+		if o, _, err := Restore(config, c, window, resolve); err == nil {
+			o.Order(Input{Block: s.rival(c.Block).cut(start).block})
+		}
+	})
+}

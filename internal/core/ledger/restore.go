@@ -1,0 +1,206 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+
+	"tidewater/internal/core/order"
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+// windowPage is how many entries Restore asks for at a time.
+const windowPage = 1 << 16
+
+// Window returns the feed's entries from a position on: at least one, and none
+// at or past to. The ledger trusts them, so they must be verified, and reads
+// them until Restore returns.
+type Window func(from, to uint64) ([]protocol.Entry, error)
+
+// Resolver returns the transaction, with or without its body, that stands for a
+// pending reference.
+type Resolver func(protocol.Ref) *pool.Tx
+
+// Restore returns both stages as they were after a checkpoint's block. It calls
+// window only if the checkpoint's is not empty, and resolve once for each pending
+// reference, so the genesis checkpoint needs neither.
+func Restore(config Config, c *Checkpoint, window Window, resolve Resolver) (*Orderer, *Sealer, error) {
+	config.maxLonely = cmp.Or(config.maxLonely, MaxLonely(config.Genesis))
+	config.patience = cmp.Or(config.patience, patience)
+	config.turn = cmp.Or(config.turn, turn)
+	o := &Orderer{config: config, ordered: newTable(), chain: checkpointChain{c.Block.Hash()}}
+	s := &Sealer{ids: newTable(), chain: checkpointChain{c.Block.Hash()}}
+	// Rewind removes references by their count, and must keep all of these.
+	remember := func(ref *protocol.Ref) {
+		if ref.Expiry() >= c.Time {
+			place := placeOf((*[32]byte)(ref))
+			o.ordered.add(&place, c.outputs-1)
+		}
+	}
+	// Each table takes in one page while the next is read.
+	var filling sync.WaitGroup
+	defer filling.Wait()
+	for next := c.Window; next < c.Size; {
+		entries, err := readPage(window, next, c.Size)
+		if err != nil {
+			return nil, nil, err
+		}
+		next += uint64(len(entries))
+		filling.Wait()
+		filling.Go(func() {
+			for i := range entries {
+				if entry := &entries[i]; entry.ID.Expiry() >= c.horizon/bucketSpan*bucketSpan {
+					place := placeOf((*[32]byte)(&entry.ID))
+					s.ids.add(&place, entry.Position)
+				}
+			}
+		})
+		filling.Go(func() {
+			for i := range entries {
+				remember(&entries[i].Ref)
+			}
+		})
+	}
+	filling.Wait()
+	for i := range c.unplaced {
+		remember(&c.unplaced[i])
+	}
+	if err := o.load(c, resolve); err != nil {
+		return nil, nil, err
+	}
+	s.load(c)
+	return o, s, nil
+}
+
+// PendingAt returns what was pending at a checkpoint. Unlike Restore it needs no window.
+func PendingAt(config Config, c *Checkpoint, resolve Resolver) (pending []*pool.Tx, err error) {
+	_, err = order.Restore(config.ruleParams(), c.snapshot, func(ref protocol.Ref, _ order.Slot) {
+		pending = append(pending, resolve(ref))
+	})
+	return pending, err
+}
+
+// readPage returns the window's next entries, from one position and below another.
+func readPage(window Window, from, end uint64) ([]protocol.Entry, error) {
+	entries, err := window(from, min(from+windowPage, end))
+	if err != nil {
+		return nil, fmt.Errorf("read the checkpoint's window at position %d: %w", from, err)
+	}
+	if len(entries) == 0 {
+		return nil, fmt.Errorf("the checkpoint's window lacks position %d", from)
+	}
+	entries = entries[:min(uint64(len(entries)), end-from)]
+	for i := range entries {
+		if want := from + uint64(i); entries[i].Position != want {
+			return nil, fmt.Errorf("the checkpoint's window has position %d in place of %d", entries[i].Position, want)
+		}
+	}
+	return entries, nil
+}
+
+// Rewind undoes every block after a checkpoint, which must be one that this
+// Orderer took or was restored from, and no older than the last given to Forget.
+func (o *Orderer) Rewind(c *Checkpoint, resolve Resolver) error {
+	chain, err := o.chain.upTo(c)
+	if err == nil {
+		err = o.load(c, resolve)
+	}
+	if err != nil {
+		return err
+	}
+	o.chain = chain
+	o.ordered.truncate(c.outputs)
+	return nil
+}
+
+// Rewind undoes every block after a checkpoint, as Orderer.Rewind does.
+func (s *Sealer) Rewind(c *Checkpoint) error {
+	chain, err := s.chain.upTo(c)
+	if err != nil {
+		return err
+	}
+	s.chain = chain
+	s.load(c)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.ids.truncate(c.Size)
+	return nil
+}
+
+// Forget frees what only a Rewind to before a final checkpoint could need. It
+// ignores a checkpoint that this Orderer has not taken.
+func (o *Orderer) Forget(final *Checkpoint) {
+	if o.chain.dropBefore(final) {
+		o.ordered.forget(final.Time)
+	}
+}
+
+// Forget frees memory, as Orderer.Forget does.
+func (s *Sealer) Forget(final *Checkpoint) {
+	if s.chain.dropBefore(final) {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.ids.forget(final.horizon)
+	}
+}
+
+func (o *Orderer) load(c *Checkpoint, resolve Resolver) error {
+	if len(c.frontiers) != o.config.Genesis.N() {
+		return fmt.Errorf("the checkpoint has %d lanes and the network has %d", len(c.frontiers), o.config.Genesis.N())
+	}
+	type held struct {
+		ref  protocol.Ref
+		slot order.Slot
+	}
+	var pending []held
+	rule, err := order.Restore(o.config.ruleParams(), c.snapshot, func(ref protocol.Ref, slot order.Slot) {
+		pending = append(pending, held{ref, slot})
+	})
+	if err != nil {
+		return fmt.Errorf("restore the order: %w", err)
+	}
+	if trace := o.config.Trace; trace != nil {
+		rule.Trace = func(cycle order.Cycle) { trace(rule, cycle) }
+	}
+	o.rule, o.head, o.orderState = rule, c.Block.Hash(), c.orderState
+	o.frontiers = slices.Clone(c.frontiers)
+	o.era = uint64(eras.Add(1)) << 32
+	o.pending = newPendingSet()
+	o.dropNotes()
+	o.breaks = breakWatch{}
+	for _, p := range pending {
+		var l lookup
+		l.set(&p.ref)
+		o.hold(p.slot, resolve(p.ref), &l)
+	}
+	return nil
+}
+
+func (s *Sealer) load(c *Checkpoint) {
+	s.sealState = c.sealState
+	s.unplaced = slices.Clone(c.unplaced)
+}
+
+func (c Config) ruleParams() order.Params {
+	params := c.Genesis.Params
+	return order.Params{Lanes: c.Genesis.N(), Hold: params.Hold, Deadline: params.Deadline}
+}
+
+// checkpointChain names the blocks that a stage can rewind to, oldest first.
+type checkpointChain []protocol.Hash
+
+func (chain checkpointChain) upTo(c *Checkpoint) (checkpointChain, error) {
+	i := slices.Index(chain, c.Block.Hash())
+	if i < 0 {
+		return nil, fmt.Errorf("cannot rewind to block %d: it is forgotten or on another chain", c.Block.Height)
+	}
+	return chain[:i+1], nil
+}
+
+func (chain *checkpointChain) dropBefore(c *Checkpoint) bool {
+	i := slices.Index(*chain, c.Block.Hash())
+	*chain = (*chain)[max(i, 0):]
+	return i >= 0
+}

@@ -1,0 +1,166 @@
+package ledger
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/order/simd"
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+// Sealed is one block's part of the feed.
+type Sealed struct {
+	Block  *consensus.Block
+	Result protocol.Result
+	// Entries and Txs hold the transactions that took a position, in step. If
+	// all did, Txs is the same slice as the Ordered's.
+	Entries []protocol.Entry
+	Txs     []*pool.Tx
+	// Before is the tree's edge before Entries, and Span proves them.
+	Before protocol.Edge
+	Span   *protocol.Span
+	// Checkpoint is nil unless the block takes one.
+	Checkpoint *Checkpoint
+}
+
+// Sealer is the second stage. Positions is safe from any goroutine;
+// its other methods belong to one.
+type Sealer struct {
+	chain checkpointChain
+	sealState
+
+	leaves []protocol.Hash // scratch
+	mutex  sync.RWMutex    // taken by this goroutine only to change ids
+	ids    *table          // by position
+}
+
+// sealState is the Sealer's own part of a checkpoint.
+type sealState struct {
+	edge    protocol.Edge
+	batches uint64 // batches begun
+	open    bool   // whether the next position joins the last batch
+	// unplaced lists the references that were output and took no position. The
+	// feed does not show them, and a restored Orderer must know that they are out.
+	unplaced []protocol.Ref
+}
+
+// Seal numbers a block's output. Blocks must come in the Orderer's sequence, and
+// each transaction must have a verdict and, if it is valid, its ID.
+func (s *Sealer) Seal(in *Ordered) *Sealed {
+	out := &Sealed{Block: in.Block, Before: s.edge, Entries: make([]protocol.Entry, 0, len(in.Txs)), Txs: in.Txs}
+	s.leaves = slices.Grow(s.leaves[:0], len(in.Txs))
+	for from := 0; from < len(in.Txs); from += warmSpan {
+		to := min(from+warmSpan, len(in.Txs))
+		// The next span's transactions arrive while this one's leaves are hashed.
+		s.number(in, from, to, out)
+		for i := len(s.leaves); i < len(out.Entries); i, to = i+1, to+1 {
+			if to < len(in.Txs) {
+				warmTx(in.Txs[to])
+			}
+			s.leaves = append(s.leaves, out.Entries[i].Leaf())
+		}
+	}
+	if len(out.Entries) < len(in.Txs) {
+		out.Txs = placed(in.Txs, out.Entries)
+	}
+	out.Span = s.edge.Extend(s.leaves)
+	out.Result = protocol.Result{
+		Height: in.Block.Height, Size: s.edge.Size(), Root: out.Span.Root(),
+		Batches: s.batches, Time: in.Watermark, Floor: in.floor,
+	}
+	if in.checkpoint != nil {
+		out.Checkpoint = s.finishCheckpoint(*in.checkpoint)
+		out.Result.Checkpoint = out.Checkpoint.Hash()
+	}
+	return out
+}
+
+func warmTx(tx *pool.Tx) {
+	if tx == nil { // or the compiler's own check would load it, and wait
+		return
+	}
+	simd.Touch(&tx.Ref)
+	simd.Touch(&tx.Check)
+	simd.Touch(&tx.ID[len(tx.ID)-1])
+}
+
+// placed picks the transactions that have entries. No reference is output twice.
+func placed(txs []*pool.Tx, entries []protocol.Entry) []*pool.Tx {
+	picked := make([]*pool.Tx, 0, len(entries))
+	for _, tx := range txs {
+		if len(picked) < len(entries) && tx.Ref == entries[len(picked)].Ref {
+			picked = append(picked, tx)
+		}
+	}
+	return picked
+}
+
+func (s *Sealer) number(in *Ordered, from, to int, out *Sealed) {
+	var places [warmSpan]place
+	for i, tx := range in.Txs[from:to] {
+		places[i].set((*[32]byte)(&tx.ID))
+		s.ids.warm(&places[i])
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for i := from; i < to; i++ {
+		tx, position := in.Txs[i], s.edge.Size()+uint64(len(out.Entries))
+		verdict := tx.Check.Verdict()
+		if verdict == pool.Unknown || verdict == pool.Valid && tx.ID == (protocol.ID{}) {
+			panic(fmt.Sprintf("ledger: reference %s is sealed without its verdict or its ID", tx.Ref))
+		}
+		if verdict == pool.Valid && s.ids.add(&places[i-from], position) {
+			if !s.open {
+				s.batches, s.open = s.batches+1, true
+			}
+			out.Entries = append(out.Entries, protocol.Entry{
+				Position: position, Batch: s.batches - 1, Time: in.Watermark, ID: tx.ID, Ref: tx.Ref,
+			})
+		} else {
+			s.unplaced = append(s.unplaced, tx.Ref)
+		}
+		if in.closes[i] {
+			s.open = false
+		}
+	}
+}
+
+func (s *Sealer) finishCheckpoint(c Checkpoint) *Checkpoint {
+	s.unplaced = slices.DeleteFunc(s.unplaced, func(ref protocol.Ref) bool { return ref.Expiry() < c.Time })
+	c.sealState = s.sealState
+	c.unplaced = slices.Clone(s.unplaced)
+	c.Size = s.edge.Size()
+	c.Window = s.ids.least(c.horizon, c.Size)
+	c.encode()
+	s.chain = append(s.chain, c.Block.Hash())
+	return &c
+}
+
+// NoPosition is what Positions gives for an ID that has none.
+const NoPosition = ^uint64(0)
+
+// Positions appends each ID's position, or NoPosition, to positions. An ID is remembered at least
+// until the final watermark passes its expiry. A position is final only if it is below the final
+// size as it was before the call.
+func (s *Sealer) Positions(positions []uint64, ids []protocol.ID) []uint64 {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	var places [warmSpan]place
+	for part := range slices.Chunk(ids, warmSpan) {
+		for i := range part {
+			places[i].set((*[32]byte)(&part[i]))
+			s.ids.warm(&places[i])
+		}
+		for i := range part {
+			position, found := s.ids.get(&places[i])
+			if !found {
+				position = NoPosition
+			}
+			positions = append(positions, position)
+		}
+	}
+	return positions
+}

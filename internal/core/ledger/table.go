@@ -1,0 +1,215 @@
+package ledger
+
+import (
+	"maps"
+	"math/bits"
+
+	"tidewater/internal/core/order/simd"
+	"tidewater/protocol"
+)
+
+const (
+	chunkBits  = 12
+	chunkSize  = 1 << chunkBits
+	firstCells = 16
+	// An index this large is never rebuilt, because that would pause the ledger
+	// for as long as clients who pick one expiry like. A new bucket takes over.
+	largeCells = 1 << 19
+)
+
+type record struct {
+	fingerprint fingerprint
+	offset      uint32 // the record's number, less its bucket's first
+}
+
+// table maps names to numbers, which must never fall from one add to the next.
+// It costs about 23 bytes a name, none of them pointers.
+type table struct {
+	buckets map[uint64]*bucket
+	// recent saves the map lookup, because neighbours mostly expire together.
+	// Only the writer changes it.
+	recent [256]*bucket
+}
+
+// bucket is a log of the records that expire in one span, with an index.
+type bucket struct {
+	id     uint64
+	first  uint64
+	count  uint32
+	chunks [][]record
+	// cells is an open-addressed index. A cell is zero, or a record's place in
+	// the log plus one, with the bits above mask taken from its fingerprint.
+	cells []uint32
+	mask  uint32
+	older *bucket // the full bucket of the same span that this one took over from
+}
+
+func newTable() *table {
+	return &table{buckets: map[uint64]*bucket{}}
+}
+
+// warm starts to load the cell where the search for a name begins.
+func (t *table) warm(p *place) {
+	if b := t.bucket(p.bucket()); b != nil {
+		simd.Touch(&b.cells[b.home(&p.fingerprint)])
+	}
+}
+
+// get returns the number of a name. Several goroutines may call it at once.
+func (t *table) get(p *place) (uint64, bool) { return t.bucket(p.bucket()).get(&p.fingerprint) }
+
+func (t *table) has(p *place) bool {
+	_, found := t.get(p)
+	return found
+}
+
+// get searches b, which may be nil, and the buckets that it took over from.
+func (b *bucket) get(p *fingerprint) (uint64, bool) {
+	for ; b != nil; b = b.older {
+		if _, found := b.find(p); found != nil {
+			return b.first + uint64(found.offset), true
+		}
+	}
+	return 0, false
+}
+
+// add gives a name a number, unless it has one, and reports whether it did.
+func (t *table) add(p *place, number uint64) bool {
+	id := p.bucket()
+	b := t.bucket(id)
+	var cell uint32
+	if b != nil {
+		var found *record
+		if cell, found = b.find(&p.fingerprint); found != nil {
+			return false
+		}
+		if _, found := b.older.get(&p.fingerprint); found {
+			return false
+		}
+	}
+	if b == nil || int(b.count) >= len(b.cells)/4*3 {
+		b = t.makeRoom(b, id, number)
+		cell, _ = b.find(&p.fingerprint)
+	}
+	if b.count%chunkSize == 0 {
+		// A quiet span has a small index, and its first chunk grows by appending.
+		b.chunks = append(b.chunks, make([]record, 0, min(len(b.cells)/2, chunkSize)))
+	}
+	last := &b.chunks[len(b.chunks)-1]
+	*last = append(*last, record{p.fingerprint, uint32(number - b.first)})
+	b.count++
+	b.cells[cell] = b.tag(&p.fingerprint) | b.count
+	t.recent[uint8(id)] = b
+	return true
+}
+
+func (t *table) bucket(id uint64) *bucket {
+	if b := t.recent[uint8(id)]; b != nil && b.id == id {
+		return b
+	}
+	return t.buckets[id]
+}
+
+// makeRoom returns a bucket with room for a span whose bucket is nil or full.
+func (t *table) makeRoom(full *bucket, id, number uint64) *bucket {
+	cells := firstCells
+	switch {
+	case full != nil && len(full.cells) < largeCells:
+		full.grow()
+		return full
+	case full != nil:
+		cells = 4 * len(full.cells)
+	default:
+		// A span is likely to be as busy as those before. The last may not be over yet.
+		for back := uint64(1); back <= 2; back++ {
+			if before := t.buckets[id-back]; before != nil {
+				cells = min(max(cells, int(before.count)*7/4), largeCells)
+			}
+		}
+	}
+	b := &bucket{id: id, first: number, older: full}
+	b.setCells(cells)
+	t.buckets[id] = b
+	return b
+}
+
+func (b *bucket) setCells(count int) {
+	b.cells, b.mask = make([]uint32, count), 1<<bits.Len(uint(count))-1
+}
+
+func (b *bucket) home(p *fingerprint) uint32 {
+	return uint32(uint64(p.hash()) * uint64(len(b.cells)) >> 32)
+}
+func (b *bucket) tag(p *fingerprint) uint32 { return p[2] &^ b.mask }
+func (b *bucket) at(i uint32) *record       { return &b.chunks[i>>chunkBits][i%chunkSize] }
+
+// find returns the cell and record of a fingerprint, or a nil record and the cell that it would take.
+func (b *bucket) find(p *fingerprint) (uint32, *record) {
+	cells, mask, tag := b.cells, b.mask, b.tag(p)
+	for cell := b.home(p); ; {
+		value := cells[cell]
+		if value == 0 {
+			return cell, nil
+		}
+		if value&^mask == tag {
+			if r := b.at(value&mask - 1); r.fingerprint == *p {
+				return cell, r
+			}
+		}
+		if cell++; int(cell) == len(cells) {
+			cell = 0
+		}
+	}
+}
+
+// grow doubles the index. It adds records in the log's order, which truncate
+// relies on.
+func (b *bucket) grow() {
+	b.setCells(2 * len(b.cells))
+	for i := range b.count {
+		p := &b.at(i).fingerprint
+		cell, _ := b.find(p)
+		b.cells[cell] = b.tag(p) | (i + 1)
+	}
+}
+
+// truncate removes the names whose number is at least from. Newest first, a
+// cell can simply be emptied: no older record's search passed over it.
+func (t *table) truncate(from uint64) {
+	clear(t.recent[:])
+	for id, b := range t.buckets {
+		for b != nil && b.first >= from {
+			b = b.older
+		}
+		if b == nil {
+			delete(t.buckets, id)
+			continue
+		}
+		t.buckets[id] = b
+		for r := b.at(b.count - 1); b.first+uint64(r.offset) >= from; r = b.at(b.count - 1) {
+			cell, _ := b.find(&r.fingerprint)
+			b.cells[cell] = 0
+			b.count--
+			last := len(b.chunks) - 1
+			if b.chunks[last] = b.chunks[last][:b.count%chunkSize]; len(b.chunks[last]) == 0 {
+				b.chunks = b.chunks[:last]
+			}
+		}
+	}
+}
+
+// forget removes the buckets whose names all expire before horizon.
+func (t *table) forget(horizon protocol.Stamp) {
+	clear(t.recent[:])
+	maps.DeleteFunc(t.buckets, func(id uint64, _ *bucket) bool { return id < uint64(horizon/bucketSpan) })
+}
+
+// least returns the lowest number that forget(horizon) would keep, or limit.
+func (t *table) least(horizon protocol.Stamp, limit uint64) uint64 {
+	for id, b := range t.buckets {
+		for ; b != nil && id >= uint64(horizon/bucketSpan); b = b.older {
+			limit = min(limit, b.first)
+		}
+	}
+	return limit
+}

@@ -1,0 +1,127 @@
+package order
+
+// An edge comes from a blocker, or from noEntry. Only the weighed walk fills in its strength.
+type edge struct {
+	from     entryID
+	strength Strength
+}
+
+// blocker finds the edge to follow from a ready entry on the path.
+func (o *Order) blocker(id entryID, weighed bool) edge {
+	if !weighed {
+		return edge{from: o.lowestBlocker(id)}
+	}
+	s := o.searcher
+	s.setTarget(id)
+	if from := s.lowestInfinite(); from != noEntry {
+		return edge{from, infinite}
+	}
+	return s.strongest()
+}
+
+// lowestBlocker finds the blocker above the floor that has the lowest key. If that one is not
+// ready, it may return any that is not.
+func (o *Order) lowestBlocker(id entryID) entryID {
+	s, v := o.searcher, o.visitOf(id)
+	if v.limit == 0 {
+		s.findSuspects(v)
+	}
+	best := s.lowestSuspect(v)
+	for best.key >= v.horizon && v.horizon != Missing {
+		s.findSuspects(v)
+		best = s.lowestSuspect(v)
+	}
+	if best.id == noEntry && v.unready {
+		s.setTarget(id)
+		s.searchAboveFloor(0, func(from entryID) {
+			if s.aboveFloor(from, 0) {
+				best.id, s.stopped = from, true
+			}
+		})
+	}
+	return best.id
+}
+
+// lowestSuspect picks the true blocker with the lowest key from a visit's suspects.
+func (s *searcher) lowestSuspect(v *visit) keyed {
+	o, best := s.o, keyed{Missing, noEntry}
+	if len(v.suspects) == 0 {
+		return best
+	}
+	s.setTarget(v.id)
+	slack := Stamp(o.entries[v.id].length - 1)
+	spent := 0 // the suspects before this can never block any member again
+	for i, suspect := range v.suspects {
+		if suspect.key > best.key {
+			break
+		}
+		e := &o.entries[suspect.id]
+		if e.length > 0 && s.aboveFloor(suspect.id, 0) {
+			if next := (keyed{e.key, suspect.id}); o.before(next, best) {
+				best = next
+			}
+		} else if e.length == 0 || slack == 0 || !s.aboveFloor(suspect.id, slack) {
+			copy(v.suspects[spent+1:i+1], v.suspects[spent:i])
+			spent++
+		}
+	}
+	v.suspects = v.suspects[spent:]
+	return best
+}
+
+// strongest finds the edge with the greatest strength above the floor.
+func (s *searcher) strongest() edge {
+	o, best := s.o, edge{from: noEntry}
+	// Few dissenters go first: they usually win, and then the other searches end at once.
+	for dissenters := 1; dissenters <= o.f; dissenters++ {
+		// Only a lead above this can win or tie.
+		bar, weight := o.bar(dissenters), o.Weight(dissenters)
+		if best.from != noEntry {
+			bar = max(bar, best.strength.leadFor(weight)-1)
+		}
+		s.aim(bar)
+		s.search(pending, dissenters, func(from entryID) {
+			if s.dissent(from, bar) > dissenters {
+				return
+			}
+			found := edge{from, Strength{o.kernel.Nth(s.leads, dissenters), dissenters, weight}}
+			if best.from == noEntry {
+				best = found
+			} else if order := found.strength.compare(best.strength); order > 0 || order == 0 && o.lowerRef(from, best.from) {
+				best = found
+			}
+			bar = found.strength.Lead - 1
+			s.aim(bar)
+		})
+	}
+	return best
+}
+
+// lowestInfinite finds the blocker with the lowest key among those whose edge is infinite.
+func (s *searcher) lowestInfinite() entryID {
+	o := s.o
+	if root := o.root.id; s.isInfinite(root, 0) {
+		return root
+	}
+	best := keyed{Missing, noEntry}
+	s.searchInfinite(0, func(from entryID) {
+		if next := (keyed{o.entries[from].key, from}); o.before(next, best) && s.isInfinite(from, 0) {
+			best = next
+		}
+	})
+	return best.id
+}
+
+// eachUnowedBlocker calls found, which may make it owed, for each blocker that is not owed yet.
+func (s *searcher) eachUnowedBlocker(id entryID, found func(entryID)) {
+	s.setTarget(id)
+	s.aim(0)
+	s.search(unowed, s.o.f, func(from entryID) {
+		if s.dissent(from, 0) <= s.o.f {
+			found(from)
+		}
+	})
+}
+
+// eachUnowed does the same for every indexed entry.
+func (s *searcher) eachUnowed(found func(entryID)) { s.search(unowed, s.o.n, found) }

@@ -1,0 +1,109 @@
+package order
+
+import "math"
+
+// This file pairs each exact test of an edge into the target with a search that misses no entry
+// that passes it. Given slack, both also accept edges into a target up to so many ticks later.
+
+// setTarget names the ready entry whose blockers the searcher looks for.
+func (s *searcher) setTarget(id entryID) {
+	s.row, s.hasTarget, s.early = s.o.stamps(id), false, -1
+}
+
+// aim makes a lane a witness against an entry unless it leads the target there by more than lead.
+func (s *searcher) aim(lead Stamp) {
+	s.aims++
+	s.lead, s.encoded = lead, false
+}
+
+// dissent counts the lanes that list the target and in which from leads it by bar or less.
+// It leaves each lane's lead in s.leads.
+func (s *searcher) dissent(from entryID, bar Stamp) int {
+	if !s.hasTarget {
+		s.hasTarget = true
+		for lane, at := range s.row {
+			// A lane that does not list the target gives a lead that no real one exceeds.
+			s.target[lane] = at | (at << 1 >> 63 & math.MaxInt64)
+		}
+	}
+	return s.o.kernel.Leads(s.leads, s.target, s.o.stamps(from), min(bar, Missing-2))
+}
+
+// rungs yields the numbers of dissenters that the first walk tries, each with the lead that it
+// must exceed. With the valve shut, one rung gives every blocker.
+func (s *searcher) rungs(slack Stamp, yield func(dissenters int, lead Stamp) bool) {
+	for dissenters := s.o.f; dissenters > 0; dissenters = s.o.NextRung(dissenters) {
+		if !yield(dissenters, max(0, s.o.bar(dissenters)-slack)) || s.o.valve.floor == 0 {
+			return
+		}
+	}
+}
+
+// aboveFloor reports whether the first walk heeds an edge: it is infinite, or clears some rung.
+func (s *searcher) aboveFloor(from entryID, slack Stamp) (above bool) {
+	s.rungs(slack, func(dissenters int, lead Stamp) bool {
+		above = s.dissent(from, lead) <= dissenters
+		return !above
+	})
+	return above || s.o.valve.floor > 0 && s.isInfinite(from, slack)
+}
+
+// searchAboveFloor may call found more than once for an entry.
+func (s *searcher) searchAboveFloor(slack Stamp, found func(entryID)) {
+	s.rungs(slack, func(dissenters int, lead Stamp) bool {
+		// The last rungs find so little that one wider search for them all is quicker.
+		both := dissenters < s.o.f && dissenters/2 == 1
+		if both {
+			lead = max(0, s.o.bar(1)-slack)
+		}
+		s.aim(lead)
+		s.search(pending, dissenters, found)
+		return !s.stopped && !both
+	})
+	if s.o.valve.floor > 0 && !s.stopped {
+		s.searchInfinite(slack, found)
+	}
+}
+
+// earlyStamp is the target's (f+1)-th lowest stamp.
+func (s *searcher) earlyStamp() Stamp {
+	if s.early < 0 {
+		s.early = s.o.kernel.Nth(s.row, s.o.f)
+	}
+	return s.early
+}
+
+// isInfinite reports whether from blocks the target, and n-f lanes had it, or may have had it,
+// before f+1 lanes had the target.
+func (s *searcher) isInfinite(from entryID, slack Stamp) bool {
+	o, early := s.o, s.earlyStamp()+slack
+	// At most f frontiers are below the stamp of a ready target, so such a blocker's key is.
+	if o.entries[from].key >= early {
+		return false
+	}
+	late := 0
+	for lane, at := range o.stamps(from) {
+		if min(at, o.frontiers[lane]) >= early {
+			late++
+		}
+	}
+	return late <= o.f && s.dissent(from, 0) <= o.f
+}
+
+func (s *searcher) searchInfinite(slack Stamp, found func(entryID)) {
+	// A member that is not ready needs no blockers yet.
+	o, early := s.o, min(s.earlyStamp()+slack, s.o.watermark)
+	if early <= o.root.key {
+		return
+	}
+	s.aim(0)
+	s.second, s.ceiling = s.secondQuery, early
+	for lane, frontier := range o.frontiers {
+		s.second[lane] = o.index.code(early - 1)
+		if frontier < early {
+			s.second[lane] = missingCode
+		}
+	}
+	s.search(pending, o.f, found)
+	s.second = nil
+}

@@ -1,0 +1,136 @@
+package lanesim
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"tidewater/internal/core/order"
+	"tidewater/protocol"
+)
+
+// Tick is the time between two blocks.
+const Tick = 10 * protocol.Millisecond
+
+// Params are the default hold and deadline, for Lanes lanes.
+func Params() order.Params {
+	return order.Params{Lanes: Lanes, Hold: 200 * protocol.Millisecond, Deadline: 300 * protocol.Millisecond}
+}
+
+// Outcome is what an Order made of some traffic.
+type Outcome struct {
+	Positions    []int            // by transaction
+	Waits        []protocol.Stamp // from the send to the cut that ordered it, sorted
+	Alone        int              // transactions that are a batch by themselves
+	LargestBatch int
+	HighestFloor protocol.Stamp
+	Advance      time.Duration // wall time in Advance
+	SlowestBlock time.Duration
+}
+
+// lags says how far behind the clock the leader's copy of each lane is.
+func (t *Traffic) lags() (lags [Lanes]protocol.Stamp) {
+	for lane := range lags {
+		lag := roundTrip[leaderSite][siteOf[lane]] / 2
+		if slices.Contains(t.Withheld(), lane) {
+			lag += t.Withhold
+		}
+		lags[lane] = stampOf(lag) - Epoch
+	}
+	return lags
+}
+
+// Withheld lists the honest lanes that the leader keeps behind.
+func (t *Traffic) Withheld() (lanes []int) {
+	for i := range Lanes {
+		if lane := i * 4 % Lanes; !t.Faulty[lane] && len(lanes) < Lanes/4 {
+			lanes = append(lanes, lane)
+		}
+	}
+	return lanes
+}
+
+// Run plays the traffic into a new Order, a block every Tick, until all of it is out.
+// It returns a function that works out the Outcome, so that the caller can time the two apart.
+func (t *Traffic) Run(o *order.Order) func() Outcome {
+	const unseen, done = 0, -1
+	slots := make([]order.Slot, len(t.Sent)) // by transaction, plus one
+	outputs := make([]order.Output, 0, len(t.Sent))
+	var blockEnds []int
+	var result Outcome
+	lanes, lags := t.lanes, t.lags()
+	frontiers := make([]protocol.Stamp, Lanes)
+	for now := Epoch; len(outputs) < len(t.Sent); now += Tick {
+		for lane, listings := range lanes {
+			if t.Faulty[lane] && t.Liars == 0 {
+				continue
+			}
+			frontiers[lane] = now - lags[lane]
+			for ; len(listings) > 0 && listings[0].at <= frontiers[lane]; listings = listings[1:] {
+				tx := listings[0].tx
+				if slots[tx] == unseen {
+					var ref protocol.Ref
+					binary.BigEndian.PutUint32(ref[:], uint32(tx))
+					slots[tx] = o.Add(ref) + 1
+				}
+				if slots[tx] != done {
+					o.Report(lane, slots[tx]-1, listings[0].at)
+				}
+			}
+			lanes[lane] = listings
+		}
+		before, began := len(outputs), time.Now()
+		outputs = o.Advance(frontiers, outputs)
+		took := time.Since(began)
+		result.Advance, result.SlowestBlock = result.Advance+took, max(result.SlowestBlock, took)
+		result.HighestFloor = max(result.HighestFloor, o.Floor())
+		for i := before; i < len(outputs); i++ {
+			ref := o.Ref(outputs[i].Slot)
+			tx := binary.BigEndian.Uint32(ref[:])
+			slots[tx], outputs[i].Slot = done, order.Slot(tx) // from here on it names the transaction
+		}
+		blockEnds = append(blockEnds, len(outputs))
+	}
+	return func() Outcome { return t.judge(result, outputs, blockEnds) }
+}
+
+func (t *Traffic) judge(result Outcome, outputs []order.Output, blockEnds []int) Outcome {
+	result.Positions = make([]int, len(outputs))
+	block, size := 0, 0
+	for position, output := range outputs {
+		for position >= blockEnds[block] {
+			block++
+		}
+		result.Positions[output.Slot] = position
+		result.Waits = append(result.Waits, Epoch+protocol.Stamp(block)*Tick-t.Sent[output.Slot])
+		size++
+		result.LargestBatch = max(result.LargestBatch, size)
+		if output.Closes {
+			if size == 1 {
+				result.Alone++
+			}
+			size = 0
+		}
+	}
+	slices.Sort(result.Waits)
+	return result
+}
+
+// Score counts races by the victim's lead.
+type Score map[time.Duration]struct{ Races, Stolen int }
+
+// Add counts the races of some traffic under one rule's positions.
+func (s Score) Add(t *Traffic, positions []int) {
+	for _, race := range t.Races {
+		count := s[race.Lead]
+		if count.Races++; positions[race.Thief] < positions[race.Victim] {
+			count.Stolen++
+		}
+		s[race.Lead] = count
+	}
+}
+
+// Percent is the share of the races at one lead that the thief won.
+func (s Score) Percent(lead time.Duration) float64 {
+	return 100 * float64(s[lead].Stolen) / float64(max(1, s[lead].Races))
+}

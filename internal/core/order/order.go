@@ -1,0 +1,181 @@
+// Package order turns the agreed lanes into positions and batches.
+//
+// It is a pure state machine: the output is a function of the references, stamps and frontiers
+// that it is given, and never of slot numbers or the processor.
+// docs/protocol.md states the rule and why it keeps the promises. In short, A blocks B when at most
+// f lanes list B without A ahead of it; blockers go first; a cycle is broken at the edge with the
+// least lead for the weight of its dissenters; and a batch stays open until every blocker that was passed is out.
+//
+// For each block, call Add and Report (or ReportAll) for its entries, lane by lane, and then Advance.
+// An Order is not safe for concurrent use.
+package order
+
+import (
+	"fmt"
+
+	"tidewater/internal/core/order/simd"
+	"tidewater/protocol"
+)
+
+// Stamp is a time on one operator's clock.
+type Stamp = protocol.Stamp
+
+const (
+	// MaxLanes is the largest supported number of lanes.
+	MaxLanes = 125
+
+	// Missing stands for the stamp of a lane that does not list a transaction.
+	// It is above every real stamp.
+	Missing Stamp = 1 << 62
+)
+
+// Params are the settings of an Order. They must be the same at every operator.
+type Params struct {
+	Lanes    int   // n = 4f+1, from 5 to MaxLanes
+	Hold     Stamp // how long a cycle waits for the report of a live lane
+	Deadline Stamp // how far the watermark may pass a key before nothing is waited for
+}
+
+func (p Params) validate() error {
+	if p.Lanes < 5 || p.Lanes > MaxLanes || p.Lanes%4 != 1 {
+		return fmt.Errorf("order: %d lanes is not 4f+1 between 5 and %d", p.Lanes, MaxLanes)
+	}
+	if p.Hold < 0 || p.Hold >= Missing || p.Deadline < 0 || p.Deadline >= Missing {
+		return fmt.Errorf("order: hold %d or deadline %d is out of range", p.Hold, p.Deadline)
+	}
+	return nil
+}
+
+// Slot names a pending transaction. Slots are small and dense, so they can index a slice.
+// Once Advance has output a slot, a later Add may hand it out again.
+type Slot int32
+
+// NoSlot names no transaction.
+const NoSlot Slot = -1
+
+// Output is one transaction taking the next position.
+type Output struct {
+	Slot   Slot
+	Closes bool // its batch closes after it
+}
+
+// Stats counts work since New or Restore. It is for metrics, and no part of the agreed state.
+type Stats struct {
+	Output   uint64 // transactions output
+	Forced   uint64 // of those, forced out ahead of a blocker
+	Overdue  uint64 // of those forced, because the deadline had passed
+	Floored  uint64 // transactions output while the valve was open
+	Searches uint64 // of the index or the sieve
+	Tiles    uint64 // index tiles compared
+	Sheets   uint64 // sieve sheets compared
+	Rebuilds uint64 // times the index was built anew
+}
+
+// Order holds the pending transactions and decides their positions.
+type Order struct {
+	// Trace, if set, is called from Advance just before each forced output.
+	// It may call Ref and Stamps.
+	Trace func(Cycle)
+
+	params  Params
+	oldRule bool
+	n, f    int
+	kernel  simd.Kernel
+	tuning  tuning
+
+	frontiers []Stamp
+	watermark Stamp
+	valve     valve
+	owed      int // entries that must be output before the batch can close
+
+	store
+	index   index
+	sieve   sieve
+	roots   rootQueue
+	fresh   []entryID // listed by f+1 lanes, and not in the index yet
+	dirty   []entryID // key may have changed
+	unready []entryID // has a key, which was above the watermark when last seen
+
+	walk
+	searcher *searcher
+	stats    Stats
+	surveyor surveyor
+	trust    trust
+}
+
+// New returns an empty Order. It panics on impossible Params, which a valid genesis never gives.
+func New(p Params) *Order {
+	if err := p.validate(); err != nil {
+		panic(err)
+	}
+	o := &Order{params: p, n: p.Lanes, f: p.Lanes / 4, kernel: simd.Best(), tuning: defaultTuning}
+	o.frontiers = make([]Stamp, o.n)
+	for lane := range o.frontiers {
+		o.frontiers[lane] = -1
+	}
+	o.initStore(o.n)
+	o.index.init(o.n)
+	o.searcher, o.root = newSearcher(o), keyed{Missing, noEntry}
+	o.trust.init(o.n)
+	return o
+}
+
+// Advance ends a block. It takes each lane's frontier, appends to out the transactions that take
+// the next positions, and returns it. A frontier never falls, nor trails a stamp of its lane.
+func (o *Order) Advance(frontiers []Stamp, out []Output) []Output {
+	o.catchUp()
+	o.newest = NoSlot
+	for lane := range o.frontiers {
+		o.frontiers[lane] = max(o.frontiers[lane], min(frontiers[lane], Missing-1), 0)
+	}
+	before := o.watermark
+	o.watermark = o.searcher.nth(o.frontiers, o.f)
+	o.valve.drain(o.watermark - before)
+	o.refreshKeys(o.watermark > before)
+	o.trust.review(o.f)
+	o.refreshIndex()
+	o.surveyor.beginBlock(o.stats.Output, o.Pending())
+	return o.run(out)
+}
+
+// Watermark is the (n-f)-th highest frontier at the last Advance.
+func (o *Order) Watermark() Stamp { return o.watermark }
+
+// Floor is the valve's setting in the last block: edges no stronger than this
+// may have been ignored. It is zero while the valve is shut.
+func (o *Order) Floor() Stamp { return o.valve.floor }
+
+// Pending is the number of transactions added and not yet output.
+func (o *Order) Pending() int { return o.pending }
+
+// Ref is the reference in a slot. It stays readable after output, until the next Add.
+func (o *Order) Ref(s Slot) protocol.Ref { return o.refs[s] }
+
+// Stamps appends to into one stamp for each lane, or Missing, for a pending transaction.
+func (o *Order) Stamps(s Slot, into []Stamp) []Stamp {
+	o.catchUp()
+	id := o.entries[s].entry
+	if id == noEntry {
+		for range o.n {
+			into = append(into, Missing)
+		}
+		return into
+	}
+	into = o.appendStamps(into, id)
+	shift(into[len(into)-o.n:], Stamp(o.offset(s)))
+	return into
+}
+
+// Stats returns the work done so far.
+func (o *Order) Stats() Stats {
+	stats := o.stats
+	stats.Tiles, stats.Sheets, stats.Searches = o.searcher.tiles, o.searcher.sheets, o.searcher.searches
+	return stats
+}
+
+// SetWaits changes Params.Hold and Params.Deadline, which no stored state depends on.
+func (o *Order) SetWaits(hold, deadline Stamp) { o.params.Hold, o.params.Deadline = hold, deadline }
+
+// SetOldRule says whether the next blocks are ordered as releases up to 87afc58 did it, which is only
+// for replaying theirs. Every dissenter then weighs one, and the valve is charged for a long path all at once.
+func (o *Order) SetOldRule(old bool) { o.oldRule = old }

@@ -1,0 +1,229 @@
+package order
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+
+	"tidewater/internal/core/order/simd"
+)
+
+var seeds = flag.Uint64("seeds", 600, "random worlds for each property test")
+
+// eachWorld spreads the seeds over a few parallel subtests.
+func eachWorld(t *testing.T, check func(w *world, seed uint64) error) {
+	const shards = 8
+	for shard := range uint64(shards) {
+		t.Run(fmt.Sprint(shard), func(t *testing.T) {
+			t.Parallel()
+			for seed := shard; seed < *seeds; seed += shards {
+				if err := check(randomWorld(seed), seed); err != nil {
+					t.Fatalf("seed %d: %v", seed, err)
+				}
+			}
+		})
+	}
+}
+
+// blockResult is everything that operators must agree on after a block.
+type blockResult struct {
+	out             []placed
+	watermark, debt Stamp
+	floor           Stamp
+	pending         int
+	lonely          []int
+}
+
+func (a blockResult) equal(b blockResult) bool {
+	return slices.Equal(a.out, b.out) && a.watermark == b.watermark && a.debt == b.debt && a.floor == b.floor &&
+		a.pending == b.pending && slices.Equal(a.lonely, b.lonely)
+}
+
+func (a blockResult) String() string {
+	text := fmt.Sprintf("watermark %d, debt %d, pending %d, lonely %v, output", a.watermark, a.debt, a.pending, a.lonely)
+	for _, p := range a.out {
+		text += fmt.Sprintf(" %d:%t", txOf(p.ref), p.closes)
+	}
+	return text
+}
+
+func referenceResults(w *world) (results []blockResult) {
+	r := &reference{Params: w.Params, f: w.Lanes / 4}
+	w.play(r, func(out []placed) {
+		lonely := make([]int, w.Lanes)
+		for _, x := range r.pending {
+			for lane, at := range x.stamps {
+				if at != Missing && nthLowest(x.stamps, r.f+1) == Missing {
+					lonely[lane]++
+				}
+			}
+		}
+		results = append(results, blockResult{out, r.watermark, r.valve.debt, r.valve.floor, len(r.pending), lonely})
+	})
+	return results
+}
+
+// matchReference plays a world on every kernel, with and without runs, chains, restores and the sieve.
+func matchReference(w *world) error {
+	want := referenceResults(w)
+	var snapshots [][]byte
+	variants := 4 * (int(simd.Best()) + 1)
+	for play := range 2 * variants {
+		x, variant := newIndexed(w.Params), play%variants
+		if variant%2 == 1 {
+			x.tuning = strained
+		}
+		if play >= variants {
+			x.tuning = sifting(x.tuning, variant+len(w.refs))
+		}
+		x.kernel, x.breakRuns = simd.Kernel(variant/4), variant%4 == 1
+		x.chains = variant%3 == 2
+		block := 0
+		var err error
+		w.play(x, func(out []placed) {
+			if err != nil {
+				return
+			}
+			got := blockResult{out, x.Watermark(), x.valve.debt, x.Floor(), x.Pending(), nil}
+			for lane := range w.Lanes {
+				got.lonely = append(got.lonely, x.Lonely(lane))
+			}
+			snapshot := x.AppendSnapshot(nil)
+			if play == 0 {
+				snapshots = append(snapshots, snapshot)
+			}
+			switch {
+			case !got.equal(want[block]):
+				err = fmt.Errorf("block %d:\n got %v\nwant %v", block, got, want[block])
+			case !bytes.Equal(snapshot, snapshots[block]):
+				err = fmt.Errorf("block %d: the snapshot differs", block)
+			case x.sieveHoldsFinished():
+				err = fmt.Errorf("block %d: the sieve holds an entry that is out", block)
+			case variant%4 == 2 || variant%4 == 3 && block%4 == 0:
+				err = x.reload()
+			}
+			block++
+		})
+		if err != nil {
+			return fmt.Errorf("play %d on %v: %w", play, x.kernel, err)
+		}
+	}
+	return nil
+}
+
+// sieveHoldsFinished finds what would change the output only if a search happened to pick it.
+func (x *indexed) sieveHoldsFinished() bool {
+	v := &x.sieve
+	for column, id := range v.members[:min(len(v.members), len(v.live)*simd.SheetColumns)] {
+		live := v.live[column/simd.SheetColumns][column%simd.SheetColumns/64]>>(column%64)&1 != 0
+		if v.started && live && x.entries[id].length == 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func TestField18SameInputSameBytes(t *testing.T) {
+	eachWorld(t, func(w *world, _ uint64) error { return matchReference(w) })
+}
+
+// These worlds fill many sheets, and are too large for the reference.
+func TestSieveMatchesIndexInCrowdedWorlds(t *testing.T) {
+	deepest := 0
+	for seed := range *seeds / 40 {
+		w := crowdedWorld(seed, 160)
+		plain := newIndexed(w.Params)
+		plain.tuning.trialTiles = math.MaxInt32
+		want := w.play(plain, nil)
+		for kernel := range simd.Best() + 1 {
+			x := newIndexed(w.Params)
+			x.kernel, x.tuning = kernel, sifting(x.tuning, int(seed)+int(kernel))
+			x.tuning.sieveLife *= 100
+			if !slices.Equal(w.play(x, func([]placed) { deepest = max(deepest, len(x.sieve.live)) }), want) {
+				t.Fatalf("seed %d on %v: the outputs differ", seed, kernel)
+			}
+		}
+	}
+	if deepest <= simd.SiftSheets {
+		t.Errorf("no search needed more than %d sheets", deepest)
+	}
+}
+
+// checkPromises judges an output by the true arrival orders, pair by pair.
+func checkPromises(w *world, out []placed) error {
+	position, batch := w.positions(out)
+	for b, rowB := range w.stamps {
+		if position[b] < 0 {
+			if key := nthLowest(rowB, w.Lanes/2+1); nthLowest(w.cuts[len(w.cuts)-1], w.Lanes/4+1)-key >= w.Deadline {
+				return fmt.Errorf("promise 4: %d was never output", b)
+			}
+			continue
+		}
+		for a, rowA := range w.stamps {
+			honestFirst, undisputed := true, true
+			lastA, firstB := Stamp(0), Missing
+			for lane := range w.Lanes {
+				first := rowA[lane] < rowB[lane] || rowB[lane] == Missing
+				undisputed = undisputed && first
+				if !w.liar[lane] {
+					honestFirst = honestFirst && first
+					lastA, firstB = max(lastA, rowA[lane]), min(firstB, rowB[lane])
+				}
+			}
+			ahead := position[a] >= 0 && position[a] < position[b]
+			stillOpen := position[a] < 0 && !slices.ContainsFunc(out[position[b]:], func(p placed) bool { return p.closes })
+			switch {
+			case honestFirst && !stillOpen && (position[a] < 0 || batch[a] > batch[b]):
+				return fmt.Errorf("promise 3: %d is in an earlier batch than %d", b, a)
+			case undisputed && !ahead:
+				return fmt.Errorf("promise 6: %d is ahead of %d", b, a)
+			case lastA < firstB && !ahead:
+				return fmt.Errorf("promise 7: %d is ahead of %d", b, a)
+			}
+		}
+	}
+	return nil
+}
+
+func TestPromises(t *testing.T) {
+	eachWorld(t, func(_ *world, seed uint64) error {
+		for extra := range uint64(8) {
+			w := randomWorld(seed + extra<<32)
+			if err := checkPromises(w, w.play(newIndexed(w.Params), nil)); err != nil {
+				return fmt.Errorf("world %d: %w", seed+extra<<32, err)
+			}
+		}
+		return nil
+	})
+}
+
+// The property tests prove little unless their worlds reach the hard parts of the rule.
+func TestRandomWorldsReachEveryPartOfTheRule(t *testing.T) {
+	reached := map[string]int{}
+	for seed := range uint64(1500) {
+		w := randomWorld(seed)
+		x := newIndexed(w.Params)
+		x.tuning = strained
+		x.Trace = func(c Cycle) {
+			reached[fmt.Sprintf("forced, overdue %t, valve %t", c.Overdue, x.Floor() > 0)]++
+			for _, m := range c.Members {
+				if m.Strength.Infinite() {
+					reached["infinite edge"]++
+				}
+			}
+			if x.entries[x.entries[c.Members[c.Forced].Slot].entry].length > 1 {
+				reached["forced out of a run"]++
+			}
+			if slices.ContainsFunc(x.visits, func(v visit) bool { return v.limit > strained.firstSuspects }) {
+				reached["too many suspects"]++
+			}
+		}
+		w.play(x, nil)
+	}
+	if t.Log(reached); len(reached) != 7 {
+		t.Errorf("reached only %v", reached)
+	}
+}

@@ -1,0 +1,223 @@
+package order
+
+// openRun is an entry whose first members a lane has just reported, back to back. The listing is
+// recorded once for all of them, when the run ends.
+type openRun struct {
+	entry entryID
+	lane  int
+	first Stamp
+	count int  // zero when no run is open
+	next  Slot // the report that would continue the run, or NoSlot
+}
+
+// Report records that a lane lists a pending transaction. Only the first stamp in each lane counts.
+// Stamps must rise within a lane, from above its last frontier to below Missing; others are ignored.
+//
+// Transactions that every lane reports one after another with consecutive stamps, as those of one
+// client frame are, cost little more than a single one.
+func (o *Order) Report(lane int, s Slot, at Stamp) {
+	run := &o.open
+	if s == run.next && lane == run.lane && at == run.first+Stamp(run.count) && at < Missing {
+		run.count++
+		run.next = o.entries[s].next
+		o.frontiers[lane] = at
+		return
+	}
+	o.startRun(lane, s, at)
+}
+
+// Lonely counts the pending transactions in a lane that f or fewer lanes list.
+func (o *Order) Lonely(lane int) int {
+	lonely := o.lonely[lane]
+	if run := &o.open; run.count > 0 {
+		e := &o.entries[run.entry]
+		if int(e.listings) < o.f && lane == run.lane {
+			lonely += run.count
+		} else if int(e.listings) == o.f && e.lanes.has(lane) {
+			lonely -= run.count
+		}
+	}
+	return lonely
+}
+
+func (o *Order) startRun(lane int, s Slot, at Stamp) {
+	o.endRun()
+	if at <= o.frontiers[lane] || at >= Missing {
+		return
+	}
+	o.frontiers[lane] = at
+	member := o.entries[s].slot
+	id := member.entry
+	if id < 0 {
+		if id == noEntry {
+			o.listFirst(lane, s, at)
+		}
+		return
+	}
+	e := &o.entries[id]
+	if e.lanes.has(lane) {
+		return
+	}
+	if e.head != s {
+		id = o.split(id, o.offset(s))
+	}
+	if member.next == NoSlot {
+		o.list(id, lane, at)
+		return
+	}
+	o.open = openRun{entry: id, lane: lane, first: at, count: 1, next: member.next}
+}
+
+func (o *Order) endRun() {
+	if o.open.count > 0 {
+		o.listOpenRun()
+	}
+}
+
+func (o *Order) listOpenRun() {
+	run := &o.open
+	if run.next != NoSlot {
+		o.split(run.entry, run.count)
+	}
+	o.list(run.entry, run.lane, run.first)
+	run.count, run.next = 0, NoSlot
+}
+
+// listFirst gives a transaction its first listing, in the entry before it if it continues that.
+func (o *Order) listFirst(lane int, s Slot, at Stamp) {
+	o.lonely[lane]++
+	last := o.newest
+	o.newest = s
+	if last != NoSlot {
+		id := o.entries[last].entry
+		e := &o.entries[id]
+		if e.listings == 1 && e.lanes.has(lane) && at == e.key+Stamp(e.length) && e.length < maxRun {
+			o.entries[last].next, o.entries[s].entry = s, id
+			e.length++
+			return
+		}
+	}
+	id := o.newEntry(entry{key: at, row: nowhere, head: s, length: 1, listings: 1})
+	o.entries[id].lanes.add(lane)
+}
+
+// list adds a further lane's stamp to a whole entry.
+func (o *Order) list(id entryID, lane int, at Stamp) {
+	e := &o.entries[id]
+	if e.row == nowhere {
+		e.row = o.newRow(o.blank)
+		o.row(e.row)[e.lanes.lowest()], e.key = e.key, Missing
+	}
+	e.listings++
+	switch listings := int(e.listings); {
+	case listings <= o.f:
+		o.lonely[lane] += int(e.length)
+	case listings == o.f+1:
+		// With fewer listings it could block nothing that has a key.
+		e.lanes.count(o.lonely, -int(e.length))
+		o.fresh = append(o.fresh, id)
+	case listings > 2*o.f && !e.dirty && at < e.key:
+		e.dirty = true
+		o.dirty = append(o.dirty, id)
+	}
+	e.lanes.add(lane)
+	if o.writes = append(o.writes, write{at, e.row, e.column, lane}); len(o.writes) == maxWrites {
+		o.flush()
+	}
+}
+
+// A write is a stamp on its way to a row and a column. Nearly every one misses the cache, and in
+// a tight loop of their own the misses overlap.
+type write struct {
+	at          Stamp
+	row, column int32
+	lane        int
+}
+
+const maxWrites = 256
+
+func (o *Order) flush() {
+	rows, stride := o.rows, o.stride
+	for _, w := range o.writes {
+		rows[int(w.row)*stride+w.lane] = w.at
+	}
+	o.index.write(o.writes)
+	o.writes = o.writes[:0]
+}
+
+// catchUp brings the rows up to date with every report so far.
+func (o *Order) catchUp() {
+	o.endRun()
+	o.flush()
+}
+
+// split leaves an entry with its first keep members, and returns a new entry with the rest.
+func (o *Order) split(id entryID, keep int) entryID {
+	o.flush()
+	front := o.entries[id]
+	last := front.head
+	for range keep - 1 {
+		last = o.entries[last].next
+	}
+	back := entry{
+		key: front.key + Stamp(keep), row: nowhere, head: o.entries[last].next, length: front.length - uint8(keep),
+		listings: front.listings, lanes: front.lanes, owed: front.owed, dirty: int(front.listings) > 2*o.f,
+	}
+	if front.row != nowhere {
+		back.key, back.row = Missing, o.newRow(o.row(front.row))
+		shift(o.row(back.row), Stamp(keep))
+	}
+	o.entries[last].next, o.entries[id].length = NoSlot, uint8(keep)
+	rest := o.newEntry(back)
+	for s := back.head; s != NoSlot; s = o.entries[s].next {
+		o.entries[s].entry = rest
+	}
+	if back.owed {
+		o.owed++
+	}
+	if int(back.listings) > o.f {
+		o.fresh = append(o.fresh, rest)
+	}
+	if back.dirty {
+		o.dirty = append(o.dirty, rest)
+	}
+	return rest
+}
+
+// Listers counts the lanes that list a pending transaction.
+func (o *Order) Listers(s Slot) int {
+	o.endRun()
+	if id := o.entries[s].entry; id >= 0 {
+		return int(o.entries[id].listings)
+	}
+	return 0
+}
+
+// Drop forgets a pending transaction that f or fewer lanes list, and frees its slot. Such a one
+// blocks nothing and is never owed. Drop does nothing, and returns false, for any other.
+func (o *Order) Drop(s Slot) bool {
+	if o.Listers(s) > o.f || o.entries[s].entry == finished {
+		return false
+	}
+	o.flush()
+	if id := o.entries[s].entry; id != noEntry {
+		if o.entries[id].head != s {
+			id = o.split(id, o.offset(s))
+		}
+		if o.entries[id].length > 1 {
+			o.split(id, 1)
+		}
+		o.entries[id].lanes.count(o.lonely, -1)
+		o.freeEntry(id)
+	}
+	o.freeSlot(s)
+	o.newest = NoSlot
+	return true
+}
+
+// Reported tells whether a lane lists a pending transaction.
+func (o *Order) Reported(lane int, s Slot) bool {
+	o.endRun()
+	id := o.entries[s].entry
+	return id >= 0 && o.entries[id].lanes.has(lane)
+}

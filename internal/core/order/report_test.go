@@ -1,0 +1,34 @@
+package order
+
+import (
+	"testing"
+
+	"tidewater/protocol"
+)
+
+func TestAListingMeansOnlyWhatWasChained(t *testing.T) {
+	o := New(Params{Lanes: 5})
+	a, b, c := o.Add(protocol.Ref{1}), o.Add(protocol.Ref{2}), o.Add(protocol.Ref{3})
+	o.Report(0, a, 10)
+	o.Report(0, c, 11)
+	if o.Chained([]Name{o.Name(a), o.Name(b)}) || !o.Chained([]Name{o.Name(a), o.Name(c)}) {
+		t.Fatal("the third follows the first, and the second does not")
+	}
+	if o.ReportAll(1, []Listing{{20, o.Name(a), 2}}) != 1 || !o.Reported(1, c) || o.Reported(1, b) {
+		t.Fatal("a chain of two was not reported as one")
+	}
+	o.Report(2, c, 30)
+	if o.ReportAll(3, []Listing{{40, o.Name(b), 1}, {50, o.Name(a), 2}}) != 1 || o.Reported(3, a) {
+		t.Fatal("a chain was reported after it was cut")
+	}
+}
+
+func TestANameOutlivesItsSlot(t *testing.T) {
+	o := New(Params{Lanes: 5})
+	first := o.Name(o.Add(protocol.Ref{1}))
+	o.Drop(first.Slot())
+	second := o.Name(o.Add(protocol.Ref{2}))
+	if first.Slot() != second.Slot() || o.Holds(first) || !o.Holds(second) {
+		t.Fatalf("names %x and %x: held %t and %t", first, second, o.Holds(first), o.Holds(second))
+	}
+}

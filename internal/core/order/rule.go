@@ -1,0 +1,229 @@
+package order
+
+// Cycle describes one forced output to Order.Trace.
+type Cycle struct {
+	// Members are each blocked by the next, and the last by the first. If Overdue, they are
+	// instead the path from the root, and the last is blocked by something that was not waited for.
+	Members []Member
+	Forced  int // the member that was output
+	Overdue bool
+}
+
+// Member is a transaction on a cycle, with the strongest edge into it.
+type Member struct {
+	Slot     Slot
+	Blocker  Slot
+	Strength Strength
+}
+
+// A step is an entry on the path, with the edge that was followed from it.
+type step struct {
+	id entryID
+	edge
+}
+
+// walk is the state of the rule within one block.
+type walk struct {
+	root    keyed
+	path    []step
+	visits  []visit
+	out     []Output
+	allOwed bool // every indexed entry is owed already
+}
+
+// run takes ready transactions in key order until there is none, or one has to wait.
+func (o *Order) run(out []Output) []Output {
+	o.out, o.allOwed = out, false
+	o.forgetVisits()
+	o.dropSieve()
+	for o.findRoot() {
+		o.tendIndex()
+		if len(o.visits) > o.tuning.mostVisits {
+			o.forgetVisits()
+		}
+		if !o.release(o.root.id) {
+			break
+		}
+	}
+	out, o.out = o.out, nil
+	return out
+}
+
+// release outputs the head of root, after its blockers. It returns false if that has to wait.
+func (o *Order) release(root entryID) bool {
+	weighed := false // following the strongest edges, not the lowest keys
+	for floor := o.valve.floor; ; {
+		if o.chargeStep(weighed); o.valve.floor != floor {
+			floor, weighed = o.valve.floor, false
+			o.cutPath(0)
+		}
+		if len(o.path) == 0 {
+			o.push(root)
+		}
+		top := len(o.path) - 1
+		id := o.path[top].id
+		next := o.blocker(id, weighed)
+		if next.from == noEntry {
+			o.cutPath(top)
+			if top == 0 {
+				o.emit(id, o.unopposed(id))
+				return true
+			}
+			o.emit(id, 1)
+			continue
+		}
+		o.path[top].edge = next
+
+		cycle := o.placeOnPath(next.from)
+		if cycle == nowhere && o.entries[next.from].key <= o.watermark {
+			o.push(next.from)
+			continue
+		}
+		settled := cycle != nowhere && o.settled(o.path[cycle:])
+		if !settled && o.watermark-o.entries[root].key < o.params.Deadline {
+			o.giveUp(true)
+			return false
+		}
+		if !weighed {
+			weighed = true
+			o.giveUp(false)
+			continue
+		}
+		if !settled {
+			cycle = 0
+		}
+		if o.force(cycle, !settled) == 0 {
+			return true
+		}
+	}
+}
+
+// settled reports whether no member of a cycle is still worth waiting for.
+func (o *Order) settled(cycle []step) bool {
+	stale := o.watermark - o.params.Hold
+	for _, member := range cycle {
+		if o.entries[member.id].key <= stale {
+			continue
+		}
+		for lane, at := range o.stamps(member.id) {
+			if at == Missing && o.frontiers[lane] > stale {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// force outputs the member of path[from:] with the weakest edge into it, and returns its place.
+func (o *Order) force(from int, overdue bool) int {
+	weakest := from
+	for place := from + 1; place < len(o.path); place++ {
+		order := o.path[place].strength.compare(o.path[weakest].strength)
+		if order < 0 || order == 0 && o.lowerRef(o.path[place].id, o.path[weakest].id) {
+			weakest = place
+		}
+	}
+	o.stats.Forced++
+	if overdue {
+		o.stats.Overdue++
+	}
+	if o.Trace != nil {
+		cycle := Cycle{Forced: weakest - from, Overdue: overdue}
+		for _, s := range o.path[from:] {
+			cycle.Members = append(cycle.Members, Member{o.entries[s.id].head, o.entries[s.from].head, s.strength})
+		}
+		o.Trace(cycle)
+	}
+	id := o.path[weakest].id
+	if o.valve.floor == 0 {
+		o.searcher.eachUnowedBlocker(id, o.owe)
+	}
+	o.cutPath(weakest)
+	o.emit(id, 1)
+	return weakest
+}
+
+// unopposed counts the first members of the root, whose head has no blocker, that would each be
+// the next root and have none either.
+func (o *Order) unopposed(root entryID) int {
+	e, v := &o.entries[root], o.visited(root)
+	if e.length == 1 || v.limit == 0 || len(v.suspects) > 0 || v.horizon != Missing || v.unready {
+		return 1
+	}
+	end := min(e.key+Stamp(e.length), o.watermark+1)
+	if waiting := o.roots.waiting(); len(waiting) > 1 {
+		end = min(end, waiting[1].key)
+	}
+	return int(max(1, end-e.key))
+}
+
+// emit gives the next positions to the first members of an entry: at least one, and at most count.
+func (o *Order) emit(id entryID, count int) {
+	if o.stats.Output++; o.stats.Output >= o.surveyor.next {
+		o.sample(id)
+	}
+	// A member that is to be sampled must be the head.
+	count = int(min(uint64(count), max(o.surveyor.next, o.stats.Output+1)-o.stats.Output))
+	o.stats.Output += uint64(count - 1)
+	if o.valve.floor > 0 {
+		// Its weak blockers are unknown, so the batch waits for all that could be one.
+		o.stats.Floored += uint64(count)
+		if !o.allOwed {
+			o.allOwed = true
+			o.searcher.eachUnowed(o.owe)
+		}
+	}
+	e := &o.entries[id]
+	for range count {
+		head := e.head
+		e.head = o.entries[head].next
+		o.freeSlot(head)
+		o.out = append(o.out, Output{Slot: head, Closes: o.owed == 0})
+	}
+	if e.length -= uint8(count); e.length > 0 {
+		e.key += Stamp(count)
+		shift(o.row(e.row), Stamp(count))
+		if e.risen = e.key <= o.watermark; !e.risen {
+			o.awaitWatermark(id)
+		}
+		return
+	}
+	o.retire(id)
+	o.out[len(o.out)-1].Closes = o.owed == 0
+}
+
+func (o *Order) retire(id entryID) {
+	e := &o.entries[id]
+	if e.owed {
+		o.owed--
+	}
+	o.index.remove(int(e.column))
+	o.sieve.remove(id)
+	o.freeEntry(id)
+}
+
+func (o *Order) owe(id entryID) {
+	e := &o.entries[id]
+	e.owed = true
+	o.owed++
+	o.index.clear(unowed, int(e.column))
+}
+
+func (o *Order) push(id entryID) {
+	o.visitOf(id).place = int32(len(o.path))
+	o.path = append(o.path, step{id: id})
+}
+
+func (o *Order) placeOnPath(id entryID) int {
+	if v := o.visited(id); v != nil {
+		return int(v.place)
+	}
+	return nowhere
+}
+
+func (o *Order) cutPath(length int) {
+	for _, s := range o.path[length:] {
+		o.visits[o.entries[s.id].visit].place = nowhere
+	}
+	o.path = o.path[:length]
+}

@@ -1,0 +1,150 @@
+package simd
+
+import (
+	"unsafe"
+
+	"math/bits"
+
+	"golang.org/x/sys/cpu"
+
+	"tidewater/protocol"
+)
+
+// Scan compares a query of 4f+1 codes with tile i, for each bit i of which. It sets in hits[i] the
+// columns that exceed the query in at most most lanes, and returns the tiles that have any.
+func (k Kernel) Scan(hits *[Columns]uint16, tiles []int32, which uint16, query []int32, most int) uint16 {
+	_ = tiles[bits.Len16(which)*len(query)*Columns-1]
+	switch k {
+	case AVX512:
+		return scanAVX512(hits, &tiles[0], which, &query[0], len(query), most)
+	case AVX2:
+		return scanAVX2(hits, &tiles[0], which, &query[0], len(query), most)
+	}
+	return scanPortable(hits, tiles, which, query, most)
+}
+
+// ScanLeaves is Scan for leaf tiles, with the query narrowed by each lane's origin. The query and
+// the origins are padded like rows, and the query's padding must narrow to the highest value.
+func (k Kernel) ScanLeaves(hits *[Columns]uint16, leaves []int16, which uint16, query, origins []int32, most int) uint16 {
+	length := Padded(len(query))
+	_, _, _ = leaves[bits.Len16(which)*(len(query)+1)*Columns-1], query[:length], origins[length-1]
+	switch {
+	case k == Portable || length > 128:
+		return scanLeavesPortable(hits, leaves, which, query, origins, most)
+	case k == AVX2:
+		return scanLeavesAVX2(hits, &leaves[0], which, &query[0], len(query), most, &origins[0])
+	}
+	return scanLeavesAVX512(hits, &leaves[0], which, &query[0], len(query), most, &origins[0])
+}
+
+// Sift picks a grade for each of 4f+1 lanes, in one sheet for each of live. It sets in passed the
+// live columns that are set in at most most of the rows picked, and returns the words that have any.
+// Grades are below Grades, and most is below 32.
+func (k Kernel) Sift(passed *[SiftSheets]Bits, rows []Bits, picks []uint8, live []Bits, most int) uint64 {
+	_, _ = rows[len(live)*len(picks)*Grades-1], passed[len(live)-1]
+	switch k {
+	case AVX512:
+		return siftAVX512(passed, &rows[0], &picks[0], len(picks), &live[0], len(live), most)
+	case AVX2:
+		return siftAVX2(passed, &rows[0], &picks[0], len(picks), &live[0], len(live), most)
+	}
+	return siftPortable(passed, rows, picks, live, most)
+}
+
+// Nth returns the n-th lowest value of a row of 4f+1, counting from 0.
+func (k Kernel) Nth(row []protocol.Stamp, n int) protocol.Stamp {
+	padded := row[:Padded(len(row))]
+	switch k {
+	case AVX512:
+		return nthAVX512(&padded[0], len(row), n)
+	case AVX2:
+		return nthAVX2(&padded[0], len(row), n)
+	}
+	return nthPortable(row, n)
+}
+
+// Leads sets leads to target less row, lane by lane, and counts the results that are at most bar.
+// The padding of target less that of row must be above bar.
+func (k Kernel) Leads(leads, target, row []protocol.Stamp, bar protocol.Stamp) int {
+	length := Padded(len(row))
+	switch k {
+	case AVX512:
+		return leadsAVX512(&leads[:length][0], &target[:length][0], &row[:length][0], length, bar)
+	case AVX2:
+		return leadsAVX2(&leads[:length][0], &target[:length][0], &row[:length][0], length, bar)
+	}
+	return leadsPortable(leads, target, row, bar)
+}
+
+// Prefetch starts loading a row into the cache.
+func Prefetch(row []protocol.Stamp) { prefetch(&row[0], len(row)) }
+
+// Touch starts loading the cache line at p. Nothing is read, so p may be the
+// last byte of its object.
+//
+//go:nocheckptr
+func Touch[T any](p *T) { prefetch((*protocol.Stamp)(unsafe.Pointer(p)), 1) }
+
+// TouchNumbered starts loading an element of table for each item. It has that element's number in
+// the 32 bits at offset. A number may be out of range.
+func TouchNumbered[T, I any](table []T, items []I, offset uintptr) {
+	if len(items) > 0 {
+		touchNumbered(unsafe.Pointer(unsafe.SliceData(table)), unsafe.Sizeof(table[0]), unsafe.Add(unsafe.Pointer(&items[0]), offset), unsafe.Sizeof(items[0]), len(items))
+	}
+}
+
+// TouchPointed starts loading a field of what each item points to. It has that pointer at offset.
+func TouchPointed[I any](items []I, offset, field uintptr) {
+	if len(items) > 0 {
+		touchPointed(field, unsafe.Add(unsafe.Pointer(&items[0]), offset), unsafe.Sizeof(items[0]), len(items))
+	}
+}
+
+//go:noescape
+func touchNumbered(table unsafe.Pointer, size uintptr, numbers unsafe.Pointer, stride uintptr, count int)
+
+//go:noescape
+func touchPointed(field uintptr, pointers unsafe.Pointer, stride uintptr, count int)
+
+//go:noescape
+func prefetch(row *protocol.Stamp, lanes int)
+
+var best = func() Kernel {
+	switch {
+	case !cpu.X86.HasAVX2 || !cpu.X86.HasPOPCNT:
+		return Portable
+	case !cpu.X86.HasAVX512F || !cpu.X86.HasAVX512BW:
+		return AVX2
+	}
+	return AVX512
+}()
+
+//go:noescape
+func scanAVX512(hits *[Columns]uint16, tiles *int32, which uint16, query *int32, lanes, most int) uint16
+
+//go:noescape
+func scanAVX2(hits *[Columns]uint16, tiles *int32, which uint16, query *int32, lanes, most int) uint16
+
+//go:noescape
+func scanLeavesAVX512(hits *[Columns]uint16, tiles *int16, which uint16, query *int32, lanes, most int, origins *int32) uint16
+
+//go:noescape
+func scanLeavesAVX2(hits *[Columns]uint16, tiles *int16, which uint16, query *int32, lanes, most int, origins *int32) uint16
+
+//go:noescape
+func siftAVX512(passed *[SiftSheets]Bits, rows *Bits, picks *uint8, lanes int, live *Bits, sheets, most int) uint64
+
+//go:noescape
+func siftAVX2(passed *[SiftSheets]Bits, rows *Bits, picks *uint8, lanes int, live *Bits, sheets, most int) uint64
+
+//go:noescape
+func nthAVX512(row *protocol.Stamp, lanes, n int) protocol.Stamp
+
+//go:noescape
+func nthAVX2(row *protocol.Stamp, lanes, n int) protocol.Stamp
+
+//go:noescape
+func leadsAVX512(leads, target, row *protocol.Stamp, length int, bar protocol.Stamp) int
+
+//go:noescape
+func leadsAVX2(leads, target, row *protocol.Stamp, length int, bar protocol.Stamp) int

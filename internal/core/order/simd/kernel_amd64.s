@@ -1,0 +1,435 @@
+#include "textflag.h"
+
+// All scans keep: DI hits, SI tiles, DX the tiles left, R8 query, R9 the end of the query,
+// R10 the bytes in a tile, R11 the tiles with a hit, CX this tile, AX and BX the next lane.
+#define SCAN_START \
+	MOVQ    hits+0(FP), DI    \
+	MOVQ    tiles+8(FP), SI   \
+	MOVWLZX which+16(FP), DX  \
+	MOVQ    query+24(FP), R8  \
+	MOVQ    lanes+32(FP), R10 \
+	LEAQ    (R8)(R10*4), R9   \
+	SHLQ    $6, R10           \
+	XORL    R11, R11
+
+#define SCAN_TILE \
+	TZCNTL DX, CX \
+	MOVQ  CX, AX  \
+	IMULQ R10, AX \
+	ADDQ  SI, AX  \
+	MOVQ  R8, BX
+
+// Stores the columns in AX, and sets the flags by the tiles left.
+#define SCAN_RECORD \
+	MOVW    AX, (DI)(CX*2) \
+	MOVL    R11, BX        \
+	BTSL    CX, BX         \
+	TESTL   AX, AX         \
+	CMOVLNE BX, R11        \
+	LEAL    -1(DX), AX     \
+	ANDL    AX, DX
+
+// Adds one to each column of count in which the tile exceeds the query. Z4 is all ones.
+#define WITNESS512(lane, mask, count) \
+	VPBROADCASTD (4*lane)(BX), Z6            \
+	VPCMPD       $1, (64*lane)(AX), Z6, mask \
+	VPSUBD       Z4, count, mask, count
+
+// func scanAVX512(hits *[16]uint16, tiles *int32, which uint16, query *int32, lanes, most int) uint16
+TEXT ·scanAVX512(SB), NOSPLIT, $0-50
+	SCAN_START
+	MOVQ         most+40(FP), AX
+	VPBROADCASTD AX, Z5
+	VPTERNLOGD   $0xff, Z4, Z4, Z4
+
+tile:
+	SCAN_TILE
+	VPXORD Z0, Z0, Z0
+	VPXORD Z1, Z1, Z1
+	VPXORD Z2, Z2, Z2
+	VPXORD Z3, Z3, Z3
+	WITNESS512(0, K1, Z0)
+	ADDQ   $64, AX
+	ADDQ   $4, BX
+
+lanes:
+	WITNESS512(0, K1, Z1)
+	WITNESS512(1, K2, Z2)
+	WITNESS512(2, K3, Z3)
+	WITNESS512(3, K4, Z0)
+	ADDQ $256, AX
+	ADDQ $16, BX
+	CMPQ BX, R9
+	JB   lanes
+
+	VPADDD Z1, Z0, Z0
+	VPADDD Z3, Z2, Z2
+	VPADDD Z2, Z0, Z0
+	VPCMPD $2, Z5, Z0, K1
+	KMOVW  K1, AX
+	SCAN_RECORD
+	JNZ    tile
+
+	VZEROUPPER
+	MOVW R11, ret+48(FP)
+	RET
+
+// Takes one from each column of Y0 and Y1 in which the tile exceeds the query.
+#define WITNESS256(lane) \
+	VPBROADCASTD (4*lane)(BX), Y6     \
+	VMOVDQU      (64*lane)(AX), Y2    \
+	VMOVDQU      (64*lane+32)(AX), Y3 \
+	VPCMPGTD     Y6, Y2, Y2           \
+	VPCMPGTD     Y6, Y3, Y3           \
+	VPADDD       Y2, Y0, Y0           \
+	VPADDD       Y3, Y1, Y1
+
+// func scanAVX2(hits *[16]uint16, tiles *int32, which uint16, query *int32, lanes, most int) uint16
+TEXT ·scanAVX2(SB), NOSPLIT, $0-50
+	SCAN_START
+	MOVQ         most+40(FP), AX
+	VMOVQ        AX, X5
+	VPBROADCASTD X5, Y5
+
+tile:
+	SCAN_TILE
+	VMOVDQA Y5, Y0
+	VMOVDQA Y5, Y1
+	WITNESS256(0)
+	ADDQ    $64, AX
+	ADDQ    $4, BX
+
+lanes:
+	WITNESS256(0)
+	WITNESS256(1)
+	WITNESS256(2)
+	WITNESS256(3)
+	ADDQ $256, AX
+	ADDQ $16, BX
+	CMPQ BX, R9
+	JB   lanes
+
+	// A column that went below zero has too many witnesses.
+	VMOVMSKPS Y0, AX
+	VMOVMSKPS Y1, BX
+	SHLL      $8, BX
+	ORL       BX, AX
+	XORL      $0xffff, AX
+	SCAN_RECORD
+	JNZ       tile
+
+	VZEROUPPER
+	MOVW R11, ret+48(FP)
+	RET
+
+// Narrows the query into the frame, with the origins in BX, and then points R8, R9 and R10 at the
+// narrow query and the size of a leaf. The shift is LeafShift.
+#define NARROW_QUERY \
+	MOVQ         SP, AX       \
+narrow:                           \
+	VMOVDQU      (R8), Y0     \
+	VPSRAD       $7, Y0, Y0   \
+	VPSUBD       (BX), Y0, Y0 \
+	VEXTRACTI128 $1, Y0, X1   \
+	VPACKSSDW    X1, X0, X0   \
+	VMOVDQU      X0, (AX)     \
+	ADDQ         $16, AX      \
+	ADDQ         $32, BX      \
+	ADDQ         $32, R8      \
+	CMPQ         R8, R9       \
+	JB           narrow       \
+	SHRQ         $5, R10      \
+	MOVQ         SP, R8       \
+	LEAQ         2(R8)(R10*1), R9 \
+	LEAQ         2(R10), R10  \
+	SHLQ         $4, R10
+
+#define PAIR512(pair, mask, count) \
+	VPBROADCASTD (4*pair)(BX), Z6            \
+	VPCMPW       $1, (64*pair)(AX), Z6, mask \
+	VPADDW       Z4, count, mask, count
+
+// func scanLeavesAVX512(hits *[16]uint16, tiles *int16, which uint16, query *int32, lanes, most int, origins *int32) uint16
+TEXT ·scanLeavesAVX512(SB), NOSPLIT, $256-58
+	SCAN_START
+	MOVQ         origins+48(FP), BX
+	NARROW_QUERY
+	MOVQ         most+40(FP), AX
+	VPBROADCASTD AX, Z5
+	VPTERNLOGD   $0xff, Z4, Z4, Z4
+
+tile:
+	SCAN_TILE
+	VPXORD Z0, Z0, Z0
+	VPXORD Z1, Z1, Z1
+	PAIR512(0, K1, Z0)
+	ADDQ   $64, AX
+	ADDQ   $4, BX
+
+pairs:
+	PAIR512(0, K1, Z1)
+	PAIR512(1, K2, Z0)
+	ADDQ $128, AX
+	ADDQ $8, BX
+	CMPQ BX, R9
+	JB   pairs
+
+	// Each half of a column has counted down; multiplying by -1 and adding joins them.
+	VPADDW   Z1, Z0, Z0
+	VPMADDWD Z4, Z0, Z0
+	VPCMPD   $2, Z5, Z0, K1
+	KMOVW    K1, AX
+	SCAN_RECORD
+	JNZ      tile
+
+	VZEROUPPER
+	MOVW R11, ret+56(FP)
+	RET
+
+#define PAIR256(pair) \
+	VPBROADCASTD (4*pair)(BX), Y6     \
+	VMOVDQU      (64*pair)(AX), Y2    \
+	VMOVDQU      (64*pair+32)(AX), Y3 \
+	VPCMPGTW     Y6, Y2, Y2           \
+	VPCMPGTW     Y6, Y3, Y3           \
+	VPADDW       Y2, Y0, Y0           \
+	VPADDW       Y3, Y1, Y1
+
+// func scanLeavesAVX2(hits *[16]uint16, tiles *int16, which uint16, query *int32, lanes, most int, origins *int32) uint16
+TEXT ·scanLeavesAVX2(SB), NOSPLIT, $256-58
+	SCAN_START
+	MOVQ         origins+48(FP), BX
+	NARROW_QUERY
+	MOVQ         most+40(FP), AX
+	VMOVQ        AX, X5
+	VPBROADCASTD X5, Y5
+	VPCMPEQW     Y4, Y4, Y4
+
+tile:
+	SCAN_TILE
+	VPXOR Y0, Y0, Y0
+	VPXOR Y1, Y1, Y1
+	PAIR256(0)
+	ADDQ  $64, AX
+	ADDQ  $4, BX
+
+pairs:
+	PAIR256(0)
+	PAIR256(1)
+	ADDQ $128, AX
+	ADDQ $8, BX
+	CMPQ BX, R9
+	JB   pairs
+
+	VPMADDWD  Y4, Y0, Y0
+	VPMADDWD  Y4, Y1, Y1
+	VPCMPGTD  Y5, Y0, Y0
+	VPCMPGTD  Y5, Y1, Y1
+	VMOVMSKPS Y0, AX
+	VMOVMSKPS Y1, BX
+	SHLL      $8, BX
+	ORL       BX, AX
+	XORL      $0xffff, AX
+	SCAN_RECORD
+	JNZ       tile
+
+	VZEROUPPER
+	MOVW R11, ret+56(FP)
+	RET
+
+// The n-th lowest is the greatest value with at most n values below it. Padding is a candidate but
+// is never counted, so it cannot pass unless it is at most the answer.
+
+#define BELOW512(lane, mask, count) \
+	VPCMPQ.BCST $6, (8*lane)(BX), Z2, mask \
+	VPSUBQ      Z4, count, mask, count
+
+// func nthAVX512(row *protocol.Stamp, lanes, n int) protocol.Stamp
+TEXT ·nthAVX512(SB), NOSPLIT, $0-32
+	MOVQ         row+0(FP), SI
+	MOVQ         lanes+8(FP), CX
+	LEAQ         (SI)(CX*8), R9
+	MOVQ         SI, AX
+	VPBROADCASTQ n+16(FP), Z5
+	VPTERNLOGD   $0xff, Z4, Z4, Z4
+	VPSLLQ       $63, Z4, Z3
+
+group:
+	VMOVDQU64 (AX), Z2
+	VPXORD    Z0, Z0, Z0
+	VPXORD    Z1, Z1, Z1
+	MOVQ      SI, BX
+	BELOW512(0, K1, Z0)
+	ADDQ      $8, BX
+
+lanes:
+	BELOW512(0, K1, Z1)
+	BELOW512(1, K2, Z0)
+	BELOW512(2, K3, Z1)
+	BELOW512(3, K4, Z0)
+	ADDQ $32, BX
+	CMPQ BX, R9
+	JB   lanes
+
+	VPADDQ  Z1, Z0, Z0
+	VPCMPQ  $2, Z5, Z0, K1
+	VPMAXSQ Z2, Z3, K1, Z3
+	ADDQ    $64, AX
+	CMPQ    AX, R9
+	JB      group
+
+	VALIGNQ $4, Z3, Z3, Z2
+	VPMAXSQ Z2, Z3, Z3
+	VALIGNQ $2, Z3, Z3, Z2
+	VPMAXSQ Z2, Z3, Z3
+	VALIGNQ $1, Z3, Z3, Z2
+	VPMAXSQ Z2, Z3, Z3
+	VMOVQ   X3, ret+24(FP)
+	VZEROUPPER
+	RET
+
+#define BELOW256(lane) \
+	VPBROADCASTQ (8*lane)(BX), Y6 \
+	VPCMPGTQ     Y6, Y2, Y6       \
+	VPADDQ       Y6, Y0, Y0
+
+// Y3 = max(Y3, Y2)
+#define MAX256 \
+	VPCMPGTQ  Y3, Y2, Y6 \
+	VBLENDVPD Y6, Y2, Y3, Y3
+
+// func nthAVX2(row *protocol.Stamp, lanes, n int) protocol.Stamp
+TEXT ·nthAVX2(SB), NOSPLIT, $0-32
+	MOVQ         row+0(FP), SI
+	MOVQ         lanes+8(FP), CX
+	LEAQ         (SI)(CX*8), R9
+	MOVQ         SI, AX
+	VPBROADCASTQ n+16(FP), Y5
+	VPCMPEQQ     Y3, Y3, Y3
+	VPSLLQ       $63, Y3, Y3
+
+group:
+	VMOVDQU (AX), Y2
+	VMOVDQA Y5, Y0
+	MOVQ    SI, BX
+	BELOW256(0)
+	ADDQ    $8, BX
+
+lanes:
+	BELOW256(0)
+	BELOW256(1)
+	BELOW256(2)
+	BELOW256(3)
+	ADDQ $32, BX
+	CMPQ BX, R9
+	JB   lanes
+
+	VBLENDVPD Y0, Y3, Y2, Y2
+	MAX256
+	ADDQ      $32, AX
+	CMPQ      AX, R9
+	JB        group
+
+	VPERMQ $0x4e, Y3, Y2
+	MAX256
+	VPERMQ $0xb1, Y3, Y2
+	MAX256
+	VMOVQ  X3, ret+24(FP)
+	VZEROUPPER
+	RET
+
+// func leadsAVX512(leads, target, row *protocol.Stamp, length int, bar protocol.Stamp) int
+TEXT ·leadsAVX512(SB), NOSPLIT, $0-48
+	MOVQ         leads+0(FP), DI
+	MOVQ         target+8(FP), SI
+	MOVQ         row+16(FP), BX
+	MOVQ         length+24(FP), CX
+	MOVQ         CX, DX
+	XORL         R8, R8
+	VPBROADCASTQ bar+32(FP), Z5
+
+group:
+	VMOVDQU64 (SI)(R8*8), Z0
+	VPSUBQ    (BX)(R8*8), Z0, Z0
+	VMOVDQU64 Z0, (DI)(R8*8)
+	VPCMPQ    $6, Z5, Z0, K1
+	KMOVW     K1, AX
+	POPCNTL   AX, AX
+	SUBQ      AX, DX
+	ADDQ      $8, R8
+	CMPQ      R8, CX
+	JB        group
+
+	VZEROUPPER
+	MOVQ DX, ret+40(FP)
+	RET
+
+// func leadsAVX2(leads, target, row *protocol.Stamp, length int, bar protocol.Stamp) int
+TEXT ·leadsAVX2(SB), NOSPLIT, $0-48
+	MOVQ         leads+0(FP), DI
+	MOVQ         target+8(FP), SI
+	MOVQ         row+16(FP), BX
+	MOVQ         length+24(FP), CX
+	MOVQ         CX, DX
+	XORL         R8, R8
+	VPBROADCASTQ bar+32(FP), Y5
+
+group:
+	VMOVDQU   (SI)(R8*8), Y0
+	VPSUBQ    (BX)(R8*8), Y0, Y0
+	VMOVDQU   Y0, (DI)(R8*8)
+	VPCMPGTQ  Y5, Y0, Y0
+	VMOVMSKPD Y0, AX
+	POPCNTL   AX, AX
+	SUBQ      AX, DX
+	ADDQ      $4, R8
+	CMPQ      R8, CX
+	JB        group
+
+	VZEROUPPER
+	MOVQ DX, ret+40(FP)
+	RET
+
+// func prefetch(row *protocol.Stamp, lanes int)
+TEXT ·prefetch(SB), NOSPLIT, $0-16
+	MOVQ row+0(FP), AX
+	MOVQ lanes+8(FP), CX
+
+line:
+	PREFETCHT0 (AX)
+	ADDQ       $64, AX
+	SUBQ       $8, CX
+	JG         line
+	RET
+
+// func touchNumbered(table unsafe.Pointer, size uintptr, numbers unsafe.Pointer, stride uintptr, count int)
+TEXT ·touchNumbered(SB), NOSPLIT, $0-40
+	MOVQ table+0(FP), DI
+	MOVQ size+8(FP), BX
+	MOVQ numbers+16(FP), SI
+	MOVQ stride+24(FP), DX
+	MOVQ count+32(FP), CX
+
+item:
+	MOVL       (SI), AX
+	IMULQ      BX, AX
+	PREFETCHT0 (DI)(AX*1)
+	ADDQ       DX, SI
+	DECQ       CX
+	JNZ        item
+	RET
+
+// func touchPointed(field uintptr, pointers unsafe.Pointer, stride uintptr, count int)
+TEXT ·touchPointed(SB), NOSPLIT, $0-32
+	MOVQ field+0(FP), DI
+	MOVQ pointers+8(FP), SI
+	MOVQ stride+16(FP), DX
+	MOVQ count+24(FP), CX
+
+item:
+	MOVQ       (SI), AX
+	PREFETCHT0 (AX)(DI*1)
+	ADDQ       DX, SI
+	DECQ       CX
+	JNZ        item
+	RET

@@ -1,0 +1,295 @@
+package order
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"tidewater/internal/core/order/simd"
+	"tidewater/protocol"
+)
+
+// A snapshot is
+//
+//	version, lanes          1 byte each
+//	valve debt              varint
+//	frontiers               a varint for each lane
+//	transactions            varint
+//
+// and then each transaction: flags (1 byte), reference (32), and unless it follows the one before,
+// a bitmap of the lanes that list it and a varint for each, its stamp less that lane's stamp last
+// written. Transactions are sorted by the lowest lane that lists them and then by their stamp there.
+// Those that no lane lists come last, by reference.
+const snapshotVersion = 1
+
+const (
+	flagOwed    = 1 << iota
+	flagFollows // the same lanes list it as the one before, each one stamp later
+)
+
+// AppendSnapshot appends the state after the last Advance to b. The same blocks give the same
+// bytes, whatever the slots, and whether or not the Order was itself restored.
+func (o *Order) AppendSnapshot(b []byte) []byte {
+	o.catchUp()
+	// A stamp takes about three bytes.
+	b = slices.Grow(b, o.Pending()*(1+len(protocol.Ref{}))+(o.rowCount-o.freeRows.count)*o.n*3+4096)
+	b = append(b, snapshotVersion, byte(o.n))
+	b = binary.AppendVarint(b, int64(o.valve.debt))
+	for _, frontier := range o.frontiers {
+		b = binary.AppendVarint(b, int64(frontier))
+	}
+	b = binary.AppendVarint(b, int64(o.Pending()))
+
+	written := make([]Stamp, o.n)
+	var row, last []Stamp
+	var lastLength Stamp
+	for _, lane := range o.entriesByLowestLane() {
+		for i, first := range lane {
+			o.warmSnapshot(lane[i:])
+			e := &o.entries[first.id]
+			row = o.appendStamps(row[:0], first.id)
+			var flags byte
+			if e.owed {
+				flags = flagOwed
+			}
+			if follows(row, last, lastLength) {
+				flags |= flagFollows
+			}
+			for s := e.head; s != NoSlot; s = o.entries[s].next {
+				b = append(append(b, flags), o.refs[s][:]...)
+				if flags&flagFollows == 0 {
+					b = appendRow(b, row, written)
+				}
+				flags |= flagFollows
+			}
+			row, last, lastLength = last, row, Stamp(e.length)
+		}
+	}
+	for _, ref := range o.unlisted() {
+		b = appendRow(append(append(b, 0), ref[:]...), o.blank[:o.n], written)
+	}
+	return b
+}
+
+// follows reports whether row is last, moved on by so many ticks.
+func follows(row, last []Stamp, by Stamp) bool {
+	for lane, at := range last {
+		if row[lane] != min(at+by, Missing) {
+			return false
+		}
+	}
+	return last != nil
+}
+
+// warmSnapshot starts to load what the entries after the first will need.
+func (o *Order) warmSnapshot(next []keyed) {
+	if len(next) > 2*lookahead {
+		simd.Touch(&o.entries[next[2*lookahead].id])
+		e := &o.entries[next[lookahead].id]
+		simd.Touch(&o.refs[e.head])
+		if e.row != nowhere {
+			simd.Prefetch(o.row(e.row))
+		}
+	}
+}
+
+func (o *Order) entriesByLowestLane() [][]keyed {
+	lanes := make([][]keyed, o.n)
+	for id := range o.entries {
+		if e := &o.entries[id]; e.length > 0 {
+			// The key holds the row, inverted, for now: in a loop of their own, the rows' misses overlap.
+			lane := e.lanes.lowest()
+			lanes[lane] = append(lanes[lane], keyed{e.key, entryID(id)})
+			if e.row != nowhere {
+				lanes[lane][len(lanes[lane])-1].key = ^Stamp(e.row)
+			}
+		}
+	}
+	for lane, records := range lanes {
+		for i, r := range records {
+			if r.key < 0 {
+				records[i].key = o.rows[int(^r.key)*o.stride+lane]
+			}
+		}
+		lanes[lane], _ = sortByKey(records, nil)
+	}
+	return lanes
+}
+
+func (o *Order) unlisted() []protocol.Ref {
+	var refs []protocol.Ref
+	for s := range o.entries {
+		if o.entries[s].entry == noEntry {
+			refs = append(refs, o.refs[s])
+		}
+	}
+	slices.SortFunc(refs, func(a, b protocol.Ref) int { return bytes.Compare(a[:], b[:]) })
+	return refs
+}
+
+func appendRow(b []byte, row, written []Stamp) []byte {
+	end := len(b) + (len(row)+7)/8
+	b = slices.Grow(b, end-len(b)+len(row)*binary.MaxVarintLen64)
+	bitmap, room := b[len(b):end], b[:cap(b)]
+	clear(bitmap)
+	for lane, at := range row {
+		if at == Missing {
+			continue
+		}
+		bitmap[lane/8] |= 1 << (lane % 8)
+		gap := int64(at - written[lane])
+		written[lane] = at
+		zigzag := uint64(gap<<1 ^ gap>>63)
+		if zigzag >= 1<<28 {
+			end += binary.PutUvarint(room[end:], zigzag)
+			continue
+		}
+		// The lengths are as good as random, and a loop over the bytes would mispredict on most.
+		more := (bits.Len64(zigzag|1) - 1) / 7
+		spread := zigzag&0x7f | zigzag<<1&0x7f00 | zigzag<<2&0x7f0000 | zigzag<<3&0x7f000000
+		binary.LittleEndian.PutUint32(room[end:], uint32(spread)|0x808080&(1<<(8*more&31)-1))
+		end += more + 1
+	}
+	return room[:end]
+}
+
+// Restore rebuilds an Order from a snapshot, and calls visit with the new slot of each pending
+// transaction. It refuses malformed bytes, but cannot tell a forged state from a true one:
+// the caller must check them against a certified hash.
+func Restore(p Params, b []byte, visit func(protocol.Ref, Slot)) (*Order, error) {
+	if err := p.validate(); err != nil {
+		return nil, err
+	}
+	o := New(p)
+	if err := o.restore(&reader{rest: b}); err != nil {
+		return nil, fmt.Errorf("order: bad snapshot: %w", err)
+	}
+	if visit != nil {
+		for s, ref := range o.refs {
+			visit(ref, Slot(s))
+		}
+	}
+	return o, nil
+}
+
+func (o *Order) restore(r *reader) error {
+	if header := r.bytes(2); r.err == nil && (header[0] != snapshotVersion || int(header[1]) != o.n) {
+		return fmt.Errorf("version %d with %d lanes, want version %d with %d", header[0], header[1], snapshotVersion, o.n)
+	}
+	o.valve.set(r.number("valve debt", 0, maxDebt))
+	for lane := range o.frontiers {
+		o.frontiers[lane] = r.number("frontier", -1, Missing-1)
+	}
+	o.watermark = max(0, o.searcher.nth(o.frontiers, o.f))
+	count := r.number("transaction count", 0, Stamp(len(r.rest)/(1+len(protocol.Ref{}))))
+
+	row, written := slices.Clone(o.blank[:o.n]), make([]Stamp, o.n)
+	for range count {
+		record := r.bytes(1 + len(protocol.Ref{}))
+		flags := record[0]
+		if flags&flagFollows != 0 {
+			shift(row, 1)
+		} else {
+			r.row(row, written)
+		}
+		if r.err != nil {
+			return r.err
+		}
+		if err := o.restoreTransaction(protocol.Ref(record[1:]), flags, row); err != nil {
+			return err
+		}
+	}
+	if r.err == nil && len(r.rest) > 0 {
+		return fmt.Errorf("%d bytes left over", len(r.rest))
+	}
+	return r.err
+}
+
+func (o *Order) restoreTransaction(ref protocol.Ref, flags byte, row []Stamp) error {
+	listings := 0
+	for lane, at := range row {
+		if at != Missing {
+			if listings++; at > o.frontiers[lane] {
+				return fmt.Errorf("a stamp in lane %d is past its frontier", lane)
+			}
+		}
+	}
+	owed := flags&flagOwed != 0
+	if flags > flagOwed|flagFollows || owed && listings <= o.f {
+		return fmt.Errorf("flags %#x on a transaction with %d listings", flags, listings)
+	}
+	s := o.Add(ref)
+	if flags&flagFollows != 0 && listings > 0 {
+		id := o.entries[s-1].entry
+		if e := &o.entries[id]; e.owed == owed && e.length < maxRun && int(e.listings) == listings {
+			o.entries[s-1].next, o.entries[s].entry = s, id
+			e.length++
+			if listings <= o.f {
+				e.lanes.count(o.lonely, 1)
+			}
+			return nil
+		}
+	}
+	for lane, at := range row {
+		switch {
+		case at == Missing:
+		case o.entries[s].entry == noEntry:
+			o.listFirst(lane, s, at)
+			o.newest = NoSlot
+		default:
+			o.list(o.entries[s].entry, lane, at)
+		}
+	}
+	if owed {
+		o.entries[o.entries[s].entry].owed = true
+		o.owed++
+	}
+	return nil
+}
+
+// reader keeps its first error, and returns harmless values after it.
+type reader struct {
+	rest []byte
+	err  error
+}
+
+var errTruncated = errors.New("truncated")
+
+func (r *reader) bytes(length int) []byte {
+	if len(r.rest) < length {
+		r.err = cmp.Or(r.err, errTruncated)
+		return make([]byte, length)
+	}
+	b := r.rest[:length]
+	r.rest = r.rest[length:]
+	return b
+}
+
+func (r *reader) number(name string, least, most Stamp) Stamp {
+	value, length := binary.Varint(r.rest)
+	if length <= 0 {
+		r.err = cmp.Or(r.err, errTruncated)
+		return 0
+	}
+	r.rest = r.rest[length:]
+	if Stamp(value) < least || Stamp(value) > most {
+		r.err = cmp.Or(r.err, fmt.Errorf("%s %d is out of range", name, value))
+		return 0
+	}
+	return Stamp(value)
+}
+
+func (r *reader) row(row, written []Stamp) {
+	bitmap := r.bytes((len(row) + 7) / 8)
+	for lane := range row {
+		row[lane] = Missing
+		if bitmap[lane/8]>>(lane%8)&1 != 0 {
+			written[lane] += r.number("stamp difference", -written[lane], Missing-1-written[lane])
+			row[lane] = written[lane]
+		}
+	}
+}

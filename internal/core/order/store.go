@@ -1,0 +1,209 @@
+package order
+
+import (
+	"bytes"
+	"math/bits"
+
+	"tidewater/internal/core/order/simd"
+	"tidewater/protocol"
+)
+
+// maxRun bounds the transactions in an entry, and so the cost of splitting one.
+const maxRun = 255
+
+const (
+	noEntry  entryID = -1
+	finished entryID = -2 // the slot has been output
+	nowhere          = -1 // no row, column or place
+)
+
+type entryID int32
+
+// An entry is a run of pending transactions that the same lanes list back to back, each one tick
+// after the last: usually one client frame. No other stamp can lie between two members, so all
+// have the same blockers and block the same transactions, and the head has a greater lead than the
+// rest over anything. The rule can therefore only ever pick the head, and the entry stores and
+// indexes the head's stamps alone. How transactions are grouped never affects the output.
+//
+// An entry's number is the slot of the transaction that it began with, so that one cache line holds
+// all that a report of a frame needs.
+type entry struct {
+	slot
+	key      Stamp   // the head's key or Missing; while there is no row, its only stamp
+	lanes    laneSet // that list it
+	row      int32   // of the head's stamps, from the second listing on
+	column   int32   // in the index
+	visit    int32   // in walk.visits, if that visit names this entry
+	head     Slot
+	length   uint8 // zero once all are output, and where no entry begins
+	listings uint8
+	owed     bool
+	dirty    bool // in Order.dirty
+	unready  bool // in Order.unready
+	risen    bool // ready, and in Order.roots under a lower key than it has
+}
+
+type laneSet [2]uint64
+
+func (l *laneSet) add(lane int)      { l[lane>>6&1] |= 1 << (lane & 63) }
+func (l *laneSet) has(lane int) bool { return l[lane>>6&1]>>(lane&63)&1 != 0 }
+
+func (l *laneSet) lowest() int {
+	if l[0] != 0 {
+		return bits.TrailingZeros64(l[0])
+	}
+	return 64 + bits.TrailingZeros64(l[1])
+}
+
+// count adds by to counts[lane] for each lane in the set.
+func (l *laneSet) count(counts []int, by int) {
+	for half, lanes := range l {
+		for ; lanes != 0; lanes &= lanes - 1 {
+			counts[64*half+bits.TrailingZeros64(lanes)] += by
+		}
+	}
+}
+
+// slot is what is kept for each transaction.
+type slot struct {
+	entry entryID
+	next  Slot   // in its entry
+	life  uint32 // how many transactions it has held and lost
+}
+
+// store keeps slots, entries and rows of stamps in flat slices that hold no pointers.
+type store struct {
+	lanes, stride int
+
+	refs     []protocol.Ref
+	entries  []entry
+	rows     []Stamp
+	rowCount int
+	pending  int
+	blank    []Stamp // a row with every lane missing
+
+	freeSlots, freeRows freeSet
+
+	lonely []int
+	newest Slot // the last to get its first listing in this block
+	open   openRun
+	writes []write // stamps that have yet to reach their rows and the index
+}
+
+func (s *store) initStore(lanes int) {
+	s.lanes, s.stride = lanes, simd.Padded(lanes)
+	s.blank = make([]Stamp, s.stride)
+	for i := range s.blank {
+		s.blank[i] = Missing
+	}
+	s.lonely = make([]int, lanes)
+	s.newest, s.open.next = NoSlot, NoSlot
+}
+
+// Add makes a transaction pending. The caller must not add a reference that is pending already.
+func (o *Order) Add(ref protocol.Ref) Slot {
+	s := Slot(o.freeSlots.take(len(o.entries)))
+	if int(s) == len(o.entries) {
+		o.entries, o.refs = extend(o.entries, 1), extend(o.refs, 1)
+	}
+	o.entries[s].entry, o.entries[s].next, o.refs[s] = noEntry, NoSlot, ref
+	o.pending++
+	return s
+}
+
+func (s *store) newEntry(e entry) entryID {
+	id := entryID(e.head)
+	e.slot, e.column = s.entries[id].slot, nowhere
+	e.entry = id
+	s.entries[id] = e
+	return id
+}
+
+// newRow returns a new row that starts as a copy of from.
+func (s *store) newRow(from []Stamp) int32 {
+	row := int32(s.freeRows.take(s.rowCount))
+	if int(row) == s.rowCount {
+		s.rows, s.rowCount = extend(s.rows, s.stride), s.rowCount+1
+	}
+	copy(s.row(row)[:s.stride], from[:s.stride])
+	return row
+}
+
+// row has one stamp for each lane. Its capacity is padded with Missing for the kernels.
+func (s *store) row(row int32) []Stamp {
+	start := int(row) * s.stride
+	return s.rows[start : start+s.lanes : start+s.stride]
+}
+
+// stamps is the row of an entry that at least two lanes list.
+func (s *store) stamps(id entryID) []Stamp { return s.row(s.entries[id].row) }
+
+// lookahead is how many rows a loop asks for before it needs them.
+const lookahead = 8
+
+// prefetch starts loading the entries and rows that a loop at ids[i] will soon come to.
+func (s *store) prefetch(ids []entryID, i int) {
+	if i+2*lookahead < len(ids) {
+		simd.Touch(&s.entries[ids[i+2*lookahead]])
+	}
+	if i+lookahead < len(ids) {
+		simd.Prefetch(s.stamps(ids[i+lookahead]))
+	}
+}
+
+func (s *store) appendStamps(into []Stamp, id entryID) []Stamp {
+	e := &s.entries[id]
+	if e.row != nowhere {
+		return append(into, s.row(e.row)...)
+	}
+	into = append(into, s.blank[:s.lanes]...)
+	into[len(into)-s.lanes+e.lanes.lowest()] = e.key
+	return into
+}
+
+// offset is the number of transactions ahead of member in its entry.
+func (s *store) offset(member Slot) int {
+	ahead := 0
+	for at := s.entries[s.entries[member].entry].head; at != member; at = s.entries[at].next {
+		ahead++
+	}
+	return ahead
+}
+
+// lowerRef breaks every tie in the rule.
+func (s *store) lowerRef(a, b entryID) bool {
+	return bytes.Compare(s.refs[s.entries[a].head][:], s.refs[s.entries[b].head][:]) < 0
+}
+
+// before orders entries by key. One that has none comes before nothing.
+func (s *store) before(a, b keyed) bool {
+	return a.key < b.key || a.key == b.key && a.key != Missing && s.lowerRef(a.id, b.id)
+}
+
+// shift moves every real stamp in a row later.
+func shift(row []Stamp, by Stamp) {
+	for lane, at := range row {
+		row[lane] = min(at+by, Missing)
+	}
+}
+
+// freeEntry takes back an entry that has no members left.
+func (s *store) freeEntry(id entryID) {
+	e := &s.entries[id]
+	e.length, e.unready = 0, false
+	if e.row != nowhere {
+		s.freeRows.give(int(e.row))
+	}
+	s.freeSlots.give(int(id))
+}
+
+// freeSlot takes back a transaction's slot, unless its entry goes by that number.
+func (s *store) freeSlot(member Slot) {
+	slot := &s.entries[member].slot
+	if slot.entry != entryID(member) {
+		s.freeSlots.give(int(member))
+	}
+	slot.entry = finished
+	slot.life++
+	s.pending--
+}

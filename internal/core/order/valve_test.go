@@ -1,0 +1,88 @@
+package order
+
+import (
+	"slices"
+	"testing"
+)
+
+// snake is a weak cycle of five lanes that the walk can only follow member by member. One lane dissents
+// between neighbours in its burst, and two between any others. With a tail it ends in a wait instead.
+func snake(length Stamp, tail bool) *world {
+	stamps := ring(5, 1, 100*ms, 6*ms)
+	first := stamps[0]
+	for i := range length {
+		places := []Stamp{(i + 1) ^ 1, i ^ 1, length - i, length - i, length - i}
+		stamps = append(stamps, row(5, func(lane int) Stamp { return first[lane] + ms + places[lane] }))
+	}
+	// Only the first of the burst blocks the second of the ring, and the last of the ring has the highest key.
+	stamps[5][0], stamps[1][0] = first[0], first[0]+1
+	shift(stamps[4], 3*ms)
+	if tail {
+		stamps[4][0] = Missing
+	}
+	return newWorld(defaults(5), stamps[1:])
+}
+
+// Under the old rule a client could so turn the order into that of median stamps.
+func TestALongPathCannotLiftTheFloorAboveItsEdges(t *testing.T) {
+	for _, tail := range []bool{false, true} {
+		for oldBlocks, lifted := range []bool{false, true} {
+			w := snake(18_000, tail)
+			w.oldBlocks = oldBlocks
+			w.cutAt(150 * ms)
+			x := newIndexed(w.Params)
+			if w.play(x, nil); x.Floor() == 0 || (x.Floor() > 2*leastFloor) != lifted {
+				t.Errorf("tail %t, old blocks %d: the floor is %v", tail, oldBlocks, x.Floor().Duration())
+			}
+
+			w = snake(freeDepth+40, tail)
+			w.oldBlocks, w.debts = oldBlocks, map[int]Stamp{0: 150*ms + valveBurst - 50*stepCost}
+			w.cutAt(150 * ms)
+			w.cutAt(150 * ms)
+			run(t, w.finish())
+		}
+	}
+}
+
+// The victim leads by 3 ms with one dissenter. Each planted edge has 16 ms and four, as a whole site can give.
+func TestOneDissenterWeighsLessThanEachOfASite(t *testing.T) {
+	const victim, thief = 0, 1
+	var stamps [][]Stamp
+	for member, sent := range []Stamp{100, 103, 119, 135, 151, 167} {
+		stamps = append(stamps, row(21, func(lane int) Stamp {
+			at := sent + 10*Stamp(lane) // spread out, or promise 7 would protect the victim
+			if member > (lane+3)/4 {
+				at -= 83
+			}
+			return at * ms
+		}))
+	}
+	for oldBlocks, stolen := range []bool{false, true} {
+		w := newWorld(defaults(21), slices.Clone(stamps)).finish()
+		w.liar[0], w.oldBlocks = true, oldBlocks
+		if position, _ := run(t, w); (position[thief] < position[victim]) != stolen {
+			t.Errorf("old blocks %d: positions %v", oldBlocks, position)
+		}
+	}
+}
+
+func TestOpenValveHeedsALeadOfTheFloorTimesItsRungsWeight(t *testing.T) {
+	const victim, thief = 0, 1
+	for oldBlocks, weights := range [][]Stamp{{1, 4, 9, 15, 15}, {1, 2, 5, 5, 5}} {
+		for i, weight := range weights {
+			for above := range Stamp(2) {
+				arrival := func(lane int) Stamp { return 10 * ms * Stamp(lane) }
+				w := newWorld(defaults(21), [][]Stamp{row(21, arrival), row(21, arrival)})
+				shift(w.stamps[thief], weight*leastFloor+above)
+				for liar := range i + 1 {
+					w.liar[liar], w.stamps[victim][liar] = true, 900*ms
+				}
+				w.cutAt(1000 * ms)
+				w.oldBlocks, w.debts = oldBlocks, map[int]Stamp{0: 1000*ms + valveBurst}
+				if position, _ := run(t, w); (position[victim] == 0) != (above == 1) {
+					t.Errorf("old blocks %d, %d liars, %d ticks above the bar: positions %v", oldBlocks, i+1, above, position)
+				}
+			}
+		}
+	}
+}

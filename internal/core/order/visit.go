@@ -1,0 +1,97 @@
+package order
+
+import (
+	"slices"
+
+	"tidewater/internal/core/order/simd"
+)
+
+// tuning only trades time and memory, and cannot affect the output. Tests change it, so that small
+// inputs take the paths of large ones.
+type tuning struct {
+	firstSuspects int32 // kept from a first search; four times more from each further one
+	mostVisits    int   // kept from one root to the next
+
+	trialTiles uint64 // compared in a block before a sieve is considered; at zero there always is one
+	sieveLife  uint64 // in outputs
+	cellShift  uint   // a cell of the sieve is 2^cellShift ticks
+}
+
+var defaultTuning = tuning{firstSuspects: 64, mostVisits: 1 << 16, trialTiles: 4000, sieveLife: 8192, cellShift: 12}
+
+// A visit is what this block has learned about an entry. No report arrives within a block, so
+// blockers only ever leave, and one search serves every return to the entry and all its members.
+type visit struct {
+	id    entryID
+	place int32 // on the path
+
+	// suspects holds, in key order, every ready blocker whose key is below the horizon. Keys may
+	// have risen since, as runs were output, and some suspects may be no blockers at all.
+	suspects []keyed
+	horizon  Stamp
+	limit    int32 // on the suspects kept; zero before the first search
+	unready  bool  // a blocker may be not ready
+}
+
+func (o *Order) visited(id entryID) *visit {
+	if at := int(o.entries[id].visit); at < len(o.visits) && o.visits[at].id == id {
+		return &o.visits[at]
+	}
+	return nil
+}
+
+// visitOf returns a pointer that is good until its next call.
+func (o *Order) visitOf(id entryID) *visit {
+	if v := o.visited(id); v != nil {
+		return v
+	}
+	o.entries[id].visit = int32(len(o.visits))
+	o.visits = append(o.visits, visit{id: id, place: nowhere})
+	return &o.visits[len(o.visits)-1]
+}
+
+// forgetVisits may be called whenever the path is empty.
+func (o *Order) forgetVisits() {
+	o.visits = o.visits[:0]
+	o.searcher.suspects = o.searcher.suspects[:0]
+}
+
+// findSuspects searches for the blockers of a visit's entry.
+func (s *searcher) findSuspects(v *visit) {
+	o := s.o
+	v.limit, v.horizon, v.unready = max(o.tuning.firstSuspects, 4*v.limit), Missing, false
+	start := len(s.suspects)
+	trim := func() {
+		found := s.suspects[start:]
+		slices.SortFunc(found, func(a, b keyed) int {
+			if a.key != b.key {
+				return int(a.key-b.key)>>63 | 1
+			}
+			return int(a.id - b.id)
+		})
+		found = slices.Compact(found)
+		if len(found) > int(v.limit) {
+			v.horizon, found = found[v.limit].key, found[:v.limit]
+		}
+		s.suspects = s.suspects[:start+len(found)]
+	}
+	// The last member of a run trails its blockers by more than the head does.
+	s.setTarget(v.id)
+	s.searchAboveFloor(Stamp(o.entries[v.id].length-1), func(from entryID) {
+		switch key := o.entries[from].key; {
+		case key > o.watermark:
+			v.unready = true
+		case key < v.horizon && from != v.id:
+			if len(s.suspects)-start < lookahead {
+				simd.Prefetch(o.stamps(from))
+			}
+			if s.suspects = append(s.suspects, keyed{key, from}); len(s.suspects)-start > 2*int(v.limit) {
+				trim()
+			}
+		}
+	})
+	if len(s.suspects)-start > 1 {
+		trim()
+	}
+	v.suspects = s.suspects[start:]
+}

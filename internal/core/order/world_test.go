@@ -1,0 +1,310 @@
+package order
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math"
+	"math/bits"
+	"math/rand/v2"
+	"slices"
+
+	"tidewater/protocol"
+)
+
+const ms = protocol.Millisecond
+
+// A world is a small history: what each lane truly lists, and where each block cuts the lanes.
+type world struct {
+	Params
+	refs   []protocol.Ref
+	stamps [][]Stamp // by transaction and lane
+	liar   []bool
+	cuts   [][]Stamp
+	debts  map[int]Stamp // by block: the valve's debt is set to this before it drains
+
+	oldBlocks int // follow the old rule
+}
+
+func newWorld(p Params, stamps [][]Stamp) *world {
+	w := &world{Params: p, stamps: stamps, liar: make([]bool, p.Lanes)}
+	for tx := range stamps {
+		var ref protocol.Ref
+		binary.BigEndian.PutUint32(ref[28:], uint32(tx))
+		w.refs = append(w.refs, ref)
+	}
+	return w
+}
+
+func txOf(ref protocol.Ref) int { return int(binary.BigEndian.Uint32(ref[28:])) }
+
+// lane is the transactions that a lane lists, in its order.
+func (w *world) lane(lane int) (txs []int) {
+	for tx, row := range w.stamps {
+		if row[lane] != Missing {
+			txs = append(txs, tx)
+		}
+	}
+	slices.SortStableFunc(txs, func(a, b int) int { return cmp.Compare(w.stamps[a][lane], w.stamps[b][lane]) })
+	return txs
+}
+
+// separate makes each lane's stamps distinct.
+func (w *world) separate() {
+	for lane := range w.Lanes {
+		last := Stamp(-1)
+		for _, tx := range w.lane(lane) {
+			last = min(max(last+1, w.stamps[tx][lane]), Missing)
+			w.stamps[tx][lane] = last
+		}
+	}
+}
+
+// cutAt adds a block that cuts every lane at one time.
+func (w *world) cutAt(at Stamp) { w.cuts = append(w.cuts, slices.Repeat([]Stamp{at}, w.Lanes)) }
+
+// finish adds a block that holds everything.
+func (w *world) finish() *world {
+	w.cutAt(Missing - 1)
+	return w
+}
+
+func pick[T any](r *rand.Rand, choices ...T) T { return choices[r.IntN(len(choices))] }
+
+func below(r *rand.Rand, limit Stamp) Stamp { return Stamp(r.Int64N(int64(limit))) }
+
+// randomWorld mixes frames, planted cycles, omissions, outages, liars and uneven cuts, on a scale
+// that runs from single ticks, where ties are common, to years.
+func randomWorld(seed uint64) *world { return crowdedWorld(seed, 1) }
+
+// crowdedWorld is randomWorld with so many times the frames.
+func crowdedWorld(seed uint64, crowd int) *world {
+	r := rand.New(rand.NewPCG(seed, 0))
+	n := pick(r, 5, 5, 5, 5, 9, 9, 9, 13, 21)
+	frames := 2 + r.IntN(pick(r, 8, 25, 50))
+	if seed%100 == 0 {
+		n, frames = 4*(1+r.IntN(31))+1, 12
+	}
+	frames *= crowd
+	unit := pick(r, 1, 1, 10, 100, 1000, ms, ms, 1<<28, 1<<45)
+	spread, length := unit*pick[Stamp](r, 3, 20, 100), unit*pick[Stamp](r, 1, 10, 100, 500)
+	start := pick(r, 0, 17e15, Missing-4000*unit-1<<41)
+	outage, resumed := start+below(r, length+spread), pick[Stamp](r, 0, 0, 0, 1<<31, 1<<40)
+	clock := func(at Stamp) Stamp {
+		if at > outage {
+			return at + resumed
+		}
+		return at
+	}
+
+	liars := r.Perm(n)[:pick(r, 0, 1, n/4, n/4, n/4)]
+	silent, longest, omit := r.IntN(3) == 0, pick(r, 1, 1, 4, 12), pick(r, 0, 0, 0.05, 0.3)
+	ring, dissent := r.IntN(2) == 0, 1+r.IntN(n/4)
+	var stamps [][]Stamp
+	for frame := range frames {
+		sent, row := start+below(r, length), make([]Stamp, n)
+		for lane := range row {
+			delay := below(r, spread)
+			if ring { // each group of lanes starts the same sequence at a different place
+				groups := (n + dissent - 1) / dissent
+				sent = start + length*Stamp(frame/groups)/Stamp(frames)
+				delay = spread*Stamp((frame+lane/dissent)%groups)/Stamp(groups) + below(r, 1+spread/16)
+			}
+			if row[lane] = clock(sent + delay); r.Float64() < omit {
+				row[lane] = Missing
+			}
+		}
+		for range 1 + r.IntN(longest) {
+			for _, lane := range liars {
+				if silent {
+					row[lane] = Missing
+				} else if r.IntN(longest) == 0 {
+					row[lane] = pick(r, row[lane], Missing, below(r, Missing), below(r, 9), Missing-1-below(r, 9), start+below(r, length+spread), start+length-(sent-start))
+				}
+			}
+			stamps = append(stamps, slices.Clone(row))
+			shift(row, 1)
+		}
+	}
+
+	w := newWorld(Params{Lanes: n, Hold: spread * below(r, 5) / 2, Deadline: spread * below(r, 7) / 2}, stamps)
+	for tx := range w.refs {
+		w.refs[tx][0] = byte(r.Uint32())
+	}
+	for _, lane := range liars {
+		w.liar[lane] = true
+	}
+	w.separate()
+
+	blocks, cut := 1+r.IntN(25), make([]Stamp, n)
+	w.debts = map[int]Stamp{}
+	tripping, watermark := r.IntN(2) == 0, Stamp(0)
+	for block := range blocks {
+		now := start + (length+3*spread)*Stamp(block+1)/Stamp(blocks)
+		for lane := range cut {
+			if w.liar[lane] && r.IntN(20) == 0 {
+				cut[lane] = max(cut[lane], below(r, Missing))
+			} else if r.IntN(5) > 0 && (!w.liar[lane] || !silent) {
+				cut[lane] = max(cut[lane], clock(now-below(r, spread)))
+			}
+		}
+		w.cuts = append(w.cuts, slices.Clone(cut))
+		elapsed := nthLowest(cut, n/4+1) - watermark
+		if watermark += elapsed; tripping && r.IntN(3) > 0 {
+			// Mostly a floor on the scale of the leads, a few steps short of the next notch.
+			notch := max(0, 4*Stamp(bits.Len64(uint64(spread/leastFloor)))-below(r, 32))
+			near := valveBurst + notch*valveNotch - below(r, 20*stepCost)
+			w.debts[block] = elapsed + pick(r, 0, near, near, near, near+valveNotch, maxDebt)
+		}
+	}
+	w.oldBlocks = pick(r, 0, 0, 0, r.IntN(blocks+2))
+	return w.finish()
+}
+
+// strained makes small worlds forget their visits, and run out of suspects.
+var strained = tuning{firstSuspects: 1, mostVisits: 10, trialTiles: math.MaxInt32}
+
+// sifting makes any world use the sieve, with cells from one tick to years, and renew it often.
+func sifting(t tuning, choice int) tuning {
+	t.trialTiles, t.sieveLife, t.cellShift = 0, []uint64{3, 1000}[choice%2], []uint{0, 4, 12, 26, 43}[choice%5]
+	return t
+}
+
+// A subject is an ordering that a world can be played into.
+type subject interface {
+	report(lane int, ref protocol.Ref, at Stamp)
+	setDebt(Stamp)
+	SetOldRule(bool)
+	advance(frontiers []Stamp) []placed
+}
+
+// play feeds the world's blocks to s, calls after (if not nil) at the end of each, and returns the
+// output. Like the ledger, it leaves out reports of what has been output.
+func (w *world) play(s subject, after func(out []placed)) (all []placed) {
+	lanes, done := make([][]int, w.Lanes), make([]bool, len(w.refs))
+	for lane := range lanes {
+		lanes[lane] = w.lane(lane)
+	}
+	for block, cut := range w.cuts {
+		for lane := range lanes {
+			for ; len(lanes[lane]) > 0 && w.stamps[lanes[lane][0]][lane] <= cut[lane]; lanes[lane] = lanes[lane][1:] {
+				if tx := lanes[lane][0]; !done[tx] {
+					s.report(lane, w.refs[tx], w.stamps[tx][lane])
+				}
+			}
+		}
+		if debt, ok := w.debts[block]; ok {
+			s.setDebt(debt)
+		}
+		s.SetOldRule(block < w.oldBlocks)
+		out := s.advance(cut)
+		for _, p := range out {
+			done[txOf(p.ref)] = true
+		}
+		if all = append(all, out...); after != nil {
+			after(out)
+		}
+	}
+	return all
+}
+
+func (r *reference) setDebt(debt Stamp) { r.valve.debt = debt }
+
+func (r *reference) SetOldRule(old bool) { r.oldRule = old }
+
+func (r *reference) report(lane int, ref protocol.Ref, at Stamp) {
+	i := slices.IndexFunc(r.pending, func(x *referenceTx) bool { return x.ref == ref })
+	if i < 0 {
+		i = len(r.pending)
+		r.pending = append(r.pending, &referenceTx{ref: ref, stamps: slices.Repeat([]Stamp{Missing}, r.Lanes)})
+	}
+	r.pending[i].stamps[lane] = at
+}
+
+// indexed drives the real thing.
+type indexed struct {
+	*Order
+	slotOf    map[protocol.Ref]Slot
+	breakRuns bool
+	chains    bool // hold a block's reports back, and give them to ReportAll
+	held      []heldReport
+}
+
+type heldReport struct {
+	lane int
+	slot Slot
+	at   Stamp
+}
+
+// reportHeld lists every chain that it finds as one. A lane's earlier listings may cut its later ones.
+func (x *indexed) reportHeld() {
+	for held := x.held; len(held) > 0; {
+		lane, count := held[0].lane, 0
+		var listings []Listing
+		for ; count < len(held) && held[count].lane == lane; count++ {
+			r := held[count]
+			if count > 0 && r.at == held[count-1].at+1 && x.Chained([]Name{x.Name(held[count-1].slot), x.Name(r.slot)}) {
+				listings[len(listings)-1].Count++
+			} else {
+				listings = append(listings, Listing{r.at, x.Name(r.slot), 1})
+			}
+		}
+		if taken := x.ReportAll(lane, listings); taken < len(listings) {
+			count = slices.IndexFunc(held, func(r heldReport) bool { return r.at == listings[taken].At }) + 1
+			x.Report(lane, listings[taken].Name.Slot(), listings[taken].At)
+		}
+		held = held[count:]
+	}
+	x.held = nil
+}
+
+func newIndexed(p Params) *indexed { return &indexed{Order: New(p), slotOf: map[protocol.Ref]Slot{}} }
+
+func (x *indexed) setDebt(debt Stamp) { x.valve.debt = debt }
+
+func (x *indexed) report(lane int, ref protocol.Ref, at Stamp) {
+	s, ok := x.slotOf[ref]
+	if !ok {
+		s = x.Add(ref)
+		x.slotOf[ref] = s
+	}
+	if x.chains {
+		x.held = append(x.held, heldReport{lane, s, at})
+		return
+	}
+	x.Report(lane, s, at)
+	if x.breakRuns {
+		x.endRun()
+	}
+}
+
+func (x *indexed) advance(frontiers []Stamp) (out []placed) {
+	x.reportHeld()
+	for _, o := range x.Advance(frontiers, nil) {
+		out = append(out, placed{x.Ref(o.Slot), o.Closes})
+		delete(x.slotOf, x.Ref(o.Slot))
+	}
+	return out
+}
+
+// reload replaces the Order by one restored from its snapshot.
+func (x *indexed) reload() error {
+	clear(x.slotOf)
+	o, err := Restore(x.params, x.AppendSnapshot(nil), func(ref protocol.Ref, s Slot) { x.slotOf[ref] = s })
+	if err == nil {
+		o.kernel, o.tuning, x.Order = x.kernel, x.tuning, o
+	}
+	return err
+}
+
+// positions gives each transaction's position, or -1, and batch.
+func (w *world) positions(out []placed) (position, batch []int) {
+	position, batch = slices.Repeat([]int{-1}, len(w.refs)), make([]int, len(w.refs))
+	batches := 0
+	for at, p := range out {
+		position[txOf(p.ref)], batch[txOf(p.ref)] = at, batches
+		if p.closes {
+			batches++
+		}
+	}
+	return position, batch
+}

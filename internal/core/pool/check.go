@@ -1,0 +1,67 @@
+package pool
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/protocol"
+)
+
+// checkBatch is how many signatures are checked together. Larger batches gain little.
+const checkBatch = 1024
+
+// Checker gives verdicts to transactions that did not come through a door: those from
+// peers, and those in the log after a restart. It is safe for concurrent use.
+type Checker struct {
+	genesis   *protocol.Genesis
+	workers   int
+	verifiers sync.Pool
+	// Checked counts the signatures, and Forged the bad ones among them.
+	Checked, Forged atomic.Uint64
+}
+
+// NewChecker returns a Checker whose calls each use up to so many goroutines. With zero it starts none.
+func NewChecker(g *protocol.Genesis, workers int) *Checker {
+	return &Checker{genesis: g, workers: workers, verifiers: sync.Pool{New: func() any { return protocol.NewTxVerifier(g.Network()) }}}
+}
+
+// Settle returns once each of txs, which must have their bodies, has a verdict.
+func (c *Checker) Settle(txs []*Tx) {
+	var open []*Tx
+	for _, tx := range txs {
+		switch {
+		case tx.Check.Verdict() != Unknown:
+		case c.genesis.ValidateTx(tx.Body) != nil:
+			tx.Check.Settle(Invalid)
+		default:
+			open = append(open, tx)
+		}
+	}
+	var group errgroup.Group
+	group.SetLimit(max(c.workers-1, 0))
+	for batch := range slices.Chunk(open, checkBatch) {
+		if len(batch) < checkBatch || !group.TryGo(func() error { c.check(batch); return nil }) {
+			c.check(batch)
+		}
+	}
+	_ = group.Wait() // none fails
+}
+
+func (c *Checker) check(batch []*Tx) {
+	verifier := c.verifiers.Get().(*protocol.TxVerifier)
+	defer c.verifiers.Put(verifier)
+	for _, tx := range batch {
+		verifier.Add(tx.Body, tx.ID)
+	}
+	c.Checked.Add(uint64(len(batch)))
+	for i, valid := range verifier.Verify() {
+		if valid {
+			batch[i].Check.Settle(Valid)
+		} else if batch[i].Check.Settle(Invalid) {
+			c.Forged.Add(1)
+		}
+	}
+}

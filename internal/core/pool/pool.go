@@ -1,0 +1,356 @@
+package pool
+
+import (
+	"cmp"
+	"slices"
+	"time"
+	"unsafe"
+
+	"tidewater/internal/core/order/simd"
+	"tidewater/internal/fifo"
+	"tidewater/protocol"
+)
+
+const (
+	// linger is how long a new run stays findable when nothing holds it. That is as long as a node
+	// may trail: one that forgot frames before it read their segments would have to fetch them all.
+	linger = 6 * time.Second
+	// usualLingerBytes is Pool.MaxLingerBytes unless that is set.
+	usualLingerBytes = 512 << 20
+	// warmSpan is how many cache misses are started together.
+	warmSpan = 64
+)
+
+// Pool finds transactions and runs by name, for as long as they are held.
+type Pool struct {
+	// MaxLingerBytes bounds the runs that linger. Past it the oldest go early, and
+	// are fetched if a lane then lists them.
+	MaxLingerBytes int
+
+	txs  table[Tx]
+	runs table[Run]
+
+	now             time.Duration
+	lingering       fifo.Queue[aging]
+	lingerBytes     int
+	changes, bodies uint64
+}
+
+type aging struct {
+	run   *Run
+	since time.Duration
+	bytes int
+}
+
+// New returns an empty pool.
+func New() *Pool {
+	p := new(Pool)
+	p.txs.private = true
+	p.txs.init((*Tx).Name)
+	p.runs.init((*Run).Name)
+	return p
+}
+
+// Len returns the number of transactions held.
+func (p *Pool) Len() int { return p.txs.count }
+
+// Changes counts the times that the pool has learnt a run or a body.
+func (p *Pool) Changes() uint64 { return p.changes }
+
+// Bodies counts the bodies that it has learnt.
+func (p *Pool) Bodies() uint64 { return p.bodies }
+
+// Tick moves the pool's time on, and lets go of runs that have lingered.
+func (p *Pool) Tick(now time.Duration) {
+	p.now = now
+	var old []*Run
+	for p.lingering.First() != nil && (now-p.lingering.First().since > linger || p.lingerBytes > cmp.Or(p.MaxLingerBytes, usualLingerBytes)) {
+		aged := p.lingering.Pop()
+		old, p.lingerBytes = append(old, aged.run), p.lingerBytes-aged.bytes
+	}
+	p.Release(old...)
+}
+
+// Guess sets runs[i] to a run that has keys[i], or to nil. It may miss one, and of several
+// it gives any. Unlike every other method it is safe from any goroutine, so each link can
+// look up its own peer's entries.
+func (p *Pool) Guess(keys []Key, runs []*Run) {
+	// Each loop follows the addresses that the one before has begun to load.
+	var places [warmSpan]uint32
+	for part := range slices.Chunk(keys, warmSpan) {
+		for _, key := range part {
+			p.runs.warm(key)
+		}
+		for i, key := range part {
+			places[i] = p.runs.place(key)
+			simd.Touch(p.runs.at(places[i]))
+		}
+		for i := range part {
+			if runs[i] = p.runs.at(places[i]).Load(); runs[i] != nil {
+				simd.Touch(&runs[i].Digest)
+			}
+		}
+		for i, key := range part {
+			if runs[i] != nil && runs[i].Key() != key {
+				runs[i] = nil
+			}
+		}
+		runs = runs[len(part):]
+	}
+}
+
+// Find returns the run with a name, or nil if the pool has none or, for a short name, several.
+func (p *Pool) Find(name Name) *Run {
+	var run *Run
+	var tx *Tx
+	switch key, single := name.Key, name.Key.Count() == 1; {
+	case !name.Short():
+		if run = p.runs.find(name); run == nil && single {
+			tx = p.txs.find(name)
+		}
+	case !p.Clashes(key):
+		if run, _ = p.runs.guess(key); run == nil && single {
+			tx, _ = p.txs.guess(key)
+		}
+	}
+	if tx != nil {
+		return p.Single(tx)
+	}
+	return run
+}
+
+// Clashes reports whether a short name may mean several runs here.
+func (p *Pool) Clashes(key Key) bool {
+	return p.runs.clashed(key) || key.Count() == 1 && p.txs.clashed(key)
+}
+
+// Warm starts the cache misses of a Find.
+func (p *Pool) Warm(key Key) {
+	if p.runs.warm(key); key.Count() == 1 {
+		p.txs.warm(key)
+	}
+}
+
+// WarmBodies takes together the cache misses of finding a few runs and sizing their bodies.
+func (p *Pool) WarmBodies(names []Name) {
+	var keys [warmSpan]Key
+	var runs [warmSpan]*Run
+	count := min(len(names), warmSpan)
+	for i := range count {
+		keys[i] = names[i].Key
+	}
+	p.Guess(keys[:count], runs[:])
+	found := slices.DeleteFunc(runs[:count], func(r *Run) bool { return r == nil })
+	for _, r := range found {
+		simd.Touch(&r.Txs[0])
+	}
+	for _, r := range found {
+		for _, tx := range r.Txs[:min(len(r.Txs), warmSpan/8)] {
+			simd.Touch(&tx.Body)
+		}
+	}
+}
+
+// Expect starts the cache misses of adopting some drafts. Another processor made them, so each
+// step from a run to a transaction's slot is a miss, and each loop follows those of the one before.
+func (p *Pool) Expect(drafts ...*Run) {
+	for _, draft := range drafts {
+		draft.WarmName()
+		draft.Warm()
+	}
+	for _, draft := range drafts {
+		simd.Touch(&draft.Txs[0])
+		p.runs.warm(draft.Key())
+	}
+	for _, draft := range drafts {
+		simd.Touch(draft.Source)
+		first := draft.Txs[:min(len(draft.Txs), warmSpan)]
+		simd.TouchPointed(first, 0, unsafe.Offsetof(Tx{}.Ref))
+		simd.TouchPointed(first, 0, unsafe.Offsetof(Tx{}.Body))
+	}
+	for _, draft := range drafts {
+		for _, tx := range draft.Txs[:min(len(draft.Txs), warmSpan)] {
+			p.txs.warm(tx.key())
+		}
+	}
+}
+
+// Adopt takes in a draft, which the caller gives up. It returns the pool's run of that
+// name: the draft, or an earlier one that now knows all that the draft did.
+func (p *Pool) Adopt(draft *Run) *Run {
+	if run := p.runs.find(draft.Name()); run != nil {
+		for i, tx := range run.Txs {
+			p.merge(tx, draft.Txs[i])
+		}
+		return run
+	}
+	size := RecordBytes
+	for i, tx := range draft.Txs {
+		if ahead := i + warmSpan; ahead < len(draft.Txs) {
+			p.txs.warm(draft.Txs[ahead].key())
+		}
+		size += RecordBytes + len(tx.Body)
+		if known := p.txs.add(tx); known != tx {
+			p.merge(known, tx)
+			draft.Txs[i] = known
+		} else if tx.Body != nil && tx.holds == 0 {
+			p.bodies++
+		}
+		draft.Txs[i].holds++
+	}
+	draft.holds = 1
+	p.runs.add(draft)
+	p.lingering.Push(aging{draft, p.now, size})
+	p.lingerBytes += size
+	p.changes++
+	return draft
+}
+
+// merge gives tx what a namesake has and it lacks.
+func (p *Pool) merge(tx, namesake *Tx) {
+	if tx.Body == nil && namesake.Body != nil {
+		tx.ID, tx.Body = namesake.ID, namesake.Body
+		tx.Record, tx.Loc, tx.Place = namesake.Record, namesake.Loc, namesake.Place
+		p.changes, p.bodies = p.changes+1, p.bodies+1
+	}
+	tx.Check.Settle(namesake.Check.Verdict())
+	tx.Listed = tx.Listed || namesake.Listed
+}
+
+// Tx returns the transaction with ref, which it makes if there is none.
+func (p *Pool) Tx(ref protocol.Ref) *Tx {
+	if tx := p.txs.find((&Tx{Ref: ref}).Name()); tx != nil {
+		return tx
+	}
+	return p.Adopt(Draft(Item{Ref: ref})).Txs[0]
+}
+
+// Best returns tx if it has its body, and otherwise the namesake that the pool
+// would give the body to.
+func (p *Pool) Best(tx *Tx) *Tx {
+	if tx.Body == nil {
+		return p.Tx(tx.Ref)
+	}
+	return tx
+}
+
+// Single returns the run that has only tx.
+func (p *Pool) Single(tx *Tx) *Run {
+	if run := p.runs.find(tx.Name()); run != nil {
+		p.merge(run.Txs[0], tx)
+		return run
+	}
+	single := &struct {
+		Run
+		list [1]*Tx
+	}{list: [1]*Tx{tx}}
+	single.Digest, single.Txs = *tx.name(), single.list[:]
+	return p.Adopt(&single.Run)
+}
+
+// Warm starts to load what holding, logging or listing r will need.
+func (r *Run) Warm() {
+	if r != nil { // or the compiler's own check would load the run, and wait for it
+		simd.Touch(&r.holds)
+	}
+}
+
+// WarmName starts to load r's digest and length.
+func (r *Run) WarmName() {
+	if r != nil {
+		simd.Touch(&r.Digest)
+	}
+}
+
+// WarmAhead starts to load a transaction that a pass over txs will soon reach.
+func WarmAhead(txs []*Tx, at int) {
+	if at += warmSpan / 4; at < len(txs) {
+		if tx := txs[at]; tx != nil {
+			simd.Touch(&tx.Record)
+			simd.Touch(&tx.Body)
+		}
+	}
+}
+
+// Revive returns r if it is held. Otherwise it was let go after it was found, and the pool may have
+// a namesake by now. The run that stands for it has all that r had.
+func (p *Pool) Revive(r *Run) *Run {
+	if r.holds > 0 {
+		return r
+	}
+	draft := r // Adopt only reads it if there is a namesake
+	if p.runs.find(r.Name()) == nil {
+		draft = &Run{Digest: r.Digest, Txs: slices.Clone(r.Txs), Source: r.Source}
+	}
+	run := p.Adopt(draft)
+	run.Listed, run.Form = run.Listed || r.Listed, r.Form
+	return run
+}
+
+// Hold keeps r and its transactions findable until the matching Release.
+func (p *Pool) Hold(r *Run) {
+	if r.holds++; r.holds == 1 {
+		p.runs.add(r)
+		p.Pin(r.Txs)
+	}
+}
+
+// Release undoes one Hold of each run.
+func (p *Pool) Release(runs ...*Run) {
+	var freed []*Run
+	for i, r := range runs {
+		if ahead := i + warmSpan/4; ahead < len(runs) {
+			runs[ahead].Warm()
+		}
+		if r.holds--; r.holds == 0 {
+			simd.Touch(&r.Txs)
+			freed = append(freed, r)
+		} else if r.holds < 0 {
+			panic("pool: a run is released more often than it was held")
+		}
+	}
+	var txs []*Tx
+	for part := range slices.Chunk(freed, warmSpan) {
+		for _, r := range part {
+			p.runs.warm(r.Key())
+			txs = append(txs, r.Txs...)
+		}
+		p.Unpin(txs)
+		for _, r := range part {
+			p.runs.remove(r)
+		}
+		txs = txs[:0]
+	}
+}
+
+// Pin keeps txs findable until the matching Unpin. It trades any that was let go for its namesake.
+func (p *Pool) Pin(txs []*Tx) {
+	for i, tx := range txs {
+		if tx.holds == 0 {
+			txs[i] = p.txs.add(tx)
+			p.merge(txs[i], tx)
+		}
+		txs[i].holds++
+	}
+}
+
+// Unpin undoes one Pin.
+func (p *Pool) Unpin(txs []*Tx) {
+	for part := range slices.Chunk(txs, warmSpan) {
+		for _, tx := range part {
+			if tx != nil {
+				simd.Touch(&tx.Ref)
+			}
+		}
+		for _, tx := range part {
+			p.txs.warm(tx.key())
+		}
+		for _, tx := range part {
+			if tx.holds--; tx.holds == 0 {
+				p.txs.remove(tx)
+			} else if tx.holds < 0 {
+				panic("pool: a transaction is unpinned more often than it was pinned")
+			}
+		}
+	}
+}

@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"slices"
+
+	"tidewater/internal/core/pool"
+	"tidewater/internal/fifo"
+	"tidewater/protocol"
+)
+
+// A listed transaction can still come to nothing: its lane may be cut off until it has
+// expired, restart without it, or lose to another process. So the replica follows all
+// that the door admitted until it has a position, and tells the client if it never can.
+
+const (
+	// A frame is overdue once the feed is this far past its arrival.
+	overdueAfter = protocol.Second
+	// maxAwaited bounds the transactions followed. Further ones are answered at once.
+	maxAwaited = 1 << 21
+)
+
+// awaited is the admitted transactions whose fate is not known.
+type awaited struct {
+	recent  fifo.Queue[admission]
+	overdue []overdue
+	txs     int    // in both
+	judged  uint64 // the height of the checkpoint that overdue was last held against
+}
+
+type admission struct {
+	stamp   protocol.Stamp
+	txs     []*pool.Tx
+	refused []bool // or nil
+	client  Client
+}
+
+// overdue holds no body, since it may wait for as long as an expiry.
+type overdue struct {
+	ids    []protocol.ID
+	refs   []protocol.Ref
+	client Client
+}
+
+func (r *Replica) await(a *Arrival, frame *pool.Run) {
+	if a.client == nil || a.refused != nil && !slices.Contains(a.refused, false) {
+		return
+	}
+	if w := &r.awaited; w.txs+len(frame.Txs) <= maxAwaited {
+		w.recent.Push(admission{a.Stamp, frame.Txs, a.refused, a.client})
+		w.txs += len(frame.Txs)
+		return
+	}
+	var refusals []protocol.Refusal
+	for i, tx := range frame.Txs {
+		if a.admitted(i) {
+			refusals = append(refusals, protocol.Refusal{ID: tx.ID, Code: protocol.CodeBusy})
+		}
+	}
+	a.client.Refuse(refusals)
+}
+
+// answer lets go of what has a final position, and refuses what can have none.
+func (r *Replica) answer() {
+	w, now := &r.awaited, r.chain.result.Time
+	for w.recent.First() != nil && w.recent.First().stamp+overdueAfter < now {
+		a := w.recent.Pop()
+		late := overdue{client: a.client}
+		for i, tx := range a.txs {
+			if (a.refused == nil || !a.refused[i]) && !tx.Output {
+				late.ids, late.refs = append(late.ids, tx.ID), append(late.refs, tx.Ref)
+			}
+		}
+		if w.txs += len(late.ids) - len(a.txs); r.settle(&late, func(protocol.Ref) bool { return false }) {
+			w.overdue = append(w.overdue, late)
+		}
+	}
+	if height := r.chain.base.Block.Height; height != w.judged && len(w.overdue) > 0 {
+		dead, kept := r.dead(), w.overdue[:0]
+		for _, late := range w.overdue {
+			if r.settle(&late, dead) {
+				kept = append(kept, late)
+			}
+		}
+		clear(w.overdue[len(kept):])
+		w.overdue, w.judged = kept, height
+	}
+}
+
+// settle drops what has a final position, refuses what is dead, and reports whether any is left.
+func (r *Replica) settle(late *overdue, dead func(protocol.Ref) bool) bool {
+	if len(late.ids) == 0 {
+		return false
+	}
+	var refusals []protocol.Refusal
+	kept := 0
+	for i, position := range r.Positions(nil, late.ids) {
+		switch {
+		case position < r.chain.result.Size:
+		case dead(late.refs[i]):
+			refusals = append(refusals, protocol.Refusal{ID: late.ids[i], Code: protocol.CodeExpired})
+		default:
+			late.ids[kept], late.refs[kept] = late.ids[i], late.refs[i]
+			kept++
+		}
+	}
+	if len(refusals) > 0 {
+		late.client.Refuse(refusals)
+	}
+	r.awaited.txs -= len(late.ids) - kept
+	late.ids, late.refs = late.ids[:kept], late.refs[:kept]
+	return kept > 0
+}

@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"slices"
+
+	"tidewater/internal/core/pool"
+	"tidewater/internal/store/history"
+	"tidewater/protocol"
+)
+
+// Frame is what a door read from a client at one time.
+type Frame struct {
+	Stamp  protocol.Stamp
+	Source *pool.Source
+	// Forward says that the client did not send it to the other operators.
+	Forward bool
+	// Items have their bodies, which are kept and must not change.
+	Items []pool.Item
+	// Refused marks the transactions that are only held, in case a peer lists them. It may
+	// be nil. All the others are well signed, and if Checked is set then so are these.
+	Refused []bool
+	Checked bool
+	// Client may be nil.
+	Client Client
+}
+
+// Client is told of the transactions that the door admitted and the lane could not
+// take, or that expired with no position that the ledger remembers. Refuse must not block.
+type Client interface{ Refuse([]protocol.Refusal) }
+
+// Arrival is a frame, or a part of a long one, that is ready for Turn.
+type Arrival struct {
+	Stamp protocol.Stamp
+
+	run     *pool.Run // a draft
+	forward bool
+	refused []bool
+	client  Client
+}
+
+// Len returns the number of its transactions.
+func (a *Arrival) Len() int { return len(a.run.Txs) }
+
+func (a *Arrival) admitted(i int) bool { return a.refused == nil || !a.refused[i] }
+
+// Draft does all of the work on frames that needs no state: it names them, and logs the bodies
+// of those that are admitted. It is safe from any goroutine, and keeps only the bodies and Refused.
+func (r *Replica) Draft(frames []Frame) []Arrival {
+	runs, txs := 0, 0
+	for i := range frames {
+		runs, txs = runs+(len(frames[i].Items)+pool.MaxRun-1)/pool.MaxRun, txs+len(frames[i].Items)
+	}
+	slab, arrivals := pool.NewSlab(runs, txs), make([]Arrival, 0, runs)
+	recorder := r.drafter.Swap(nil)
+	if recorder == nil {
+		recorder = history.NewRecorder(r.Log)
+	}
+	defer r.drafter.Store(recorder)
+	for i := range frames {
+		f := &frames[i]
+		for from := 0; from < len(f.Items); from += pool.MaxRun {
+			to := min(from+pool.MaxRun, len(f.Items))
+			a := Arrival{Stamp: f.Stamp, run: slab.Draft(f.Items[from:to]), forward: f.Forward, client: f.Client}
+			if a.run.Source = f.Source; f.Refused != nil && slices.Contains(f.Refused[from:to], true) {
+				a.refused = f.Refused[from:to]
+			} else {
+				recorder.Run(a.run)
+			}
+			for i, tx := range a.run.Txs {
+				if f.Checked || a.admitted(i) {
+					tx.Check.Settle(pool.Valid)
+				}
+			}
+			arrivals = append(arrivals, a)
+		}
+	}
+	return arrivals
+}
+
+// expectSpan is how many drafts the pool is told of at a time.
+const expectSpan = 32
+
+// arrive lists a turn's arrivals.
+func (r *Replica) arrive(arrivals []Arrival) {
+	var drafts [expectSpan]*pool.Run
+	for part := range slices.Chunk(arrivals, len(drafts)) {
+		for i := range part {
+			drafts[i] = part[i].run
+		}
+		r.pool.Expect(drafts[:len(part)]...)
+		for i := range part {
+			r.admit(&part[i])
+		}
+	}
+}
+
+func (r *Replica) admit(a *Arrival) {
+	source, run := a.run.Source, r.pool.Adopt(a.run)
+	if run.Source == nil {
+		run.Source = source
+	}
+	switch few := run.Listers.Len() <= r.Genesis.F(); {
+	case run.Listed:
+	case !r.reporting() || few && r.crowded() && r.exclusive(a, source):
+		turnAway(a, run)
+	default:
+		listed := r.list(run, a.Stamp, r.formFor(a, run, source), func(i int) bool { return !a.admitted(i) })
+		source.Credit = min(source.Credit+listed, maxCredit)
+	}
+	r.await(a, run)
+}
+
+// turnAway takes back the door's admission of a frame. The door learns a tick late that the
+// lane has no room, and frames may have waited longer than that.
+func turnAway(a *Arrival, run *pool.Run) {
+	var refusals []protocol.Refusal
+	for i, tx := range run.Txs {
+		if a.admitted(i) && !tx.Listed && !tx.Done {
+			refusals = append(slices.Grow(refusals, len(run.Txs)-i), protocol.Refusal{ID: tx.ID, Code: protocol.CodeBehind})
+			if a.refused == nil {
+				a.refused = make([]bool, len(run.Txs))
+			}
+			a.refused[i] = true
+		}
+	}
+	if len(refusals) > 0 && a.client != nil {
+		a.client.Refuse(refusals)
+	}
+}

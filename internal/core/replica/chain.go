@@ -1,0 +1,261 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/ledger"
+	"tidewater/internal/core/pool"
+	"tidewater/internal/set"
+	"tidewater/protocol"
+)
+
+// maxInFlight bounds the blocks handed to a stage and not yet back.
+const maxInFlight = 8
+
+// chain is the blocks since the last final checkpoint, on their way through the
+// ledger. Each cursor counts the steps that have reached its point.
+type chain struct {
+	orderer *ledger.Orderer // used on its stage only, like the sealer
+	base    *ledger.Checkpoint
+	steps   []*step
+	// epoch changes when the steps are started over, and voids work in flight.
+	epoch int
+
+	ordering, ordered, sealing, sealed, published int
+
+	result   protocol.Result // of the last block published
+	retained []retained
+
+	// moved trails the clock by the time lost in waiting for peers: see notePace.
+	moved, looked time.Duration
+	starved       bool
+}
+
+type step struct {
+	block *consensus.Block
+	hash  protocol.Hash
+
+	certifiedAt, executedAt protocol.Stamp
+
+	final       bool
+	finalAt     time.Duration
+	certificate *protocol.Certificate // nil if it is final through a descendant
+
+	work
+}
+
+// work is what the ledger has made of a step so far.
+type work struct {
+	ordered *ledger.Ordered
+	sealed  *ledger.Sealed
+	// At a checkpoint: what is pending, and of that what the own lane lacks.
+	pending    []*pool.Tx
+	unreported []swept
+
+	whole  int // how many of the output's transactions are known to have a body
+	wantAt time.Duration
+}
+
+// detached stands for a pending reference away from the pool's goroutine.
+// pool.Best later trades it for the one with the body.
+func detached(ref protocol.Ref) *pool.Tx { return &pool.Tx{Ref: ref} }
+
+func (r *Replica) certified(b *consensus.Block) {
+	c := &r.chain
+	if keep := int(b.Height - c.base.Block.Height - 1); keep < len(c.steps) {
+		if c.steps = slices.Delete(c.steps, keep, len(c.steps)); keep < c.ordering {
+			r.rewind()
+		}
+	}
+	c.steps = append(c.steps, &step{block: b, hash: b.Hash(), certifiedAt: r.now.Clock})
+}
+
+// rewind orders the steps again from the checkpoint, after one of them lost.
+func (r *Replica) rewind() {
+	c := &r.chain
+	orderer, sealer, base := c.orderer, r.sealer.Load(), c.base
+	r.Env.Go(Order, func() Event { return r.failOn(orderer.Rewind(base, detached)) })
+	r.Env.Go(Seal, func() Event { return r.failOn(sealer.Rewind(base)) })
+	c.epoch++
+	c.ordering, c.ordered, c.sealing, c.sealed = 0, 0, 0, 0
+	for _, s := range c.steps {
+		s.work = work{}
+	}
+	r.counts.Rewinds++
+}
+
+func (r *Replica) failOn(err error) Event {
+	if err != nil {
+		r.Env.Fail(err)
+	}
+	return nil
+}
+
+func (r *Replica) finalized(blocks []*consensus.Block, certificate *protocol.Certificate) {
+	c := &r.chain
+	for i, b := range blocks {
+		s := c.steps[b.Height-c.base.Block.Height-1]
+		if s.final, s.finalAt = true, r.now.Since; i == len(blocks)-1 {
+			s.certificate = certificate
+		}
+		r.lanes.Finalize(b)
+	}
+	r.handOver(blocks[len(blocks)-1], certificate)
+}
+
+// execute moves every step as far as it can go.
+func (r *Replica) execute() {
+	if r.joining.active() {
+		return
+	}
+	c := &r.chain
+	for c.ordering < len(c.steps) && c.ordering-c.ordered < maxInFlight && r.order(c.steps[c.ordering]) {
+		c.ordering++
+	}
+	for c.sealing < c.ordered && c.sealing-c.sealed < maxInFlight && r.seal(c.steps[c.sealing]) {
+		c.sealing++
+	}
+	for i := c.published; i < c.sealed && c.steps[i].final; i++ {
+		if s := c.steps[i]; s.certificate != nil {
+			if s.certificate.Result != s.sealed.Result {
+				r.Env.Fail(fmt.Errorf("this operator's result for block %d differs from the quorum's", s.block.Height))
+				return
+			}
+			r.publish(c.steps[c.published : i+1])
+			r.guardCheckpoint()
+			i = c.published - 1 // a checkpoint has renumbered the steps
+		}
+	}
+	c.notePace(r.now.Since)
+}
+
+// notePace adds up the time for which a final block waits while both stages are
+// idle, less the time for which they work. Peers that have pruned can still supply
+// blocks at a trickle, and that must not pass for catching up.
+func (c *chain) notePace(now time.Duration) {
+	waiting := c.sealed < len(c.steps) && c.steps[c.sealed].final
+	switch {
+	case !waiting:
+		c.moved = now
+	case !c.starved:
+		c.moved = min(c.moved+2*(now-c.looked), now)
+	}
+	c.looked, c.starved = now, waiting && c.ordering == c.ordered && c.sealing == c.sealed
+}
+
+// inEpoch returns an Event that does f unless the steps were started over.
+func (r *Replica) inEpoch(epoch int, f func()) Event {
+	return func() {
+		if r.chain.epoch == epoch {
+			f()
+		}
+	}
+}
+
+func (r *Replica) order(s *step) bool {
+	c := &r.chain
+	parent := c.base.Block
+	if c.ordering > 0 {
+		parent = c.steps[c.ordering-1].block
+	}
+	if protocol.TermOfView(s.block.View) > r.seat.committee.Term() {
+		return false // the disk has lost the handover, and with it the parameters
+	}
+	segments, verdict := r.lanes.Between(parent.Cut, s.block.Cut, consensus.Leader(r.Genesis, s.block.View))
+	if verdict != consensus.Valid {
+		return false
+	}
+	lane.Keep(segments, s.block.Cut)
+	orderer, epoch := c.orderer, c.epoch
+	r.Env.Go(Order, func() Event {
+		done := work{ordered: orderer.Order(ledger.Input{Block: s.block, Segments: segments})}
+		if done.ordered.TakesCheckpoint() {
+			done.pending, done.unreported = r.pendingOf(orderer)
+		}
+		lonely := orderer.Lonely(r.Self)
+		return r.inEpoch(epoch, func() {
+			s.work, r.own.lonely = done, lonely
+			c.ordered++
+			r.noteOrdered(done.ordered)
+		})
+	})
+	return true
+}
+
+func (r *Replica) noteOrdered(o *ledger.Ordered) {
+	r.chargeBreaks(o.Breaks, o.Watermark, r.chain.ordering-r.chain.ordered)
+	for _, skip := range o.Skipped {
+		if skip.Lane == r.Self {
+			skip.Tx.Listed = false
+		}
+	}
+}
+
+// seal passes a step on once the bodies of its output are in the log.
+func (r *Replica) seal(s *step) bool {
+	txs := s.ordered.Txs
+	for ; s.whole < len(txs); s.whole++ {
+		pool.WarmAhead(txs, s.whole)
+		if txs[s.whole] = r.pool.Best(txs[s.whole]); txs[s.whole].Body == nil {
+			r.chaseBodies()
+			return false
+		}
+	}
+	r.recorder.Bodies(txs)
+	sealer, epoch, ordered := r.sealer.Load(), r.chain.epoch, s.ordered
+	r.Env.Go(Seal, func() Event {
+		r.checker.Settle(txs)
+		sealed := sealer.Seal(ordered)
+		return r.inEpoch(epoch, func() {
+			s.sealed, s.executedAt = sealed, r.now.Clock
+			r.chain.sealed++
+			r.guardCheckpoint()
+			r.machine.Executed(r.now.Since, s.hash, sealed.Result)
+		})
+	})
+	return true
+}
+
+// guardCheckpoint keeps the last checkpoint that peers can join from among those
+// retained. A liar whom the quorum needs could otherwise commit all blocks but the
+// checkpoints until it is gone, and whoever was away could never come back.
+func (r *Replica) guardCheckpoint() {
+	c, uncertified := &r.chain, 0
+	for _, kept := range c.retained {
+		if uncertified++; kept.certified {
+			uncertified = 0
+		}
+	}
+	for _, s := range c.steps[min(c.published, c.sealed):c.sealed] { // a rewind seals published steps again
+		if s.sealed.Checkpoint != nil {
+			uncertified++
+		}
+	}
+	r.machine.CommitOnlyCheckpoints(uncertified >= maxRetained)
+}
+
+// chaseBodies wants what the oldest outputs that are not sealed still lack. At least f+1
+// honest operators hold each.
+func (r *Replica) chaseBodies() {
+	c, txs := &r.chain, 0
+	for _, s := range c.steps[c.sealing:c.ordered] {
+		if txs >= windowTxs {
+			return
+		}
+		if txs += len(s.ordered.Txs) - s.whole; r.now.Since < s.wantAt {
+			continue
+		}
+		s.wantAt = r.now.Since + waitAgain
+		for i := s.whole; i < len(s.ordered.Txs); i++ {
+			pool.WarmAhead(s.ordered.Txs, i)
+			if tx := r.pool.Best(s.ordered.Txs[i]); tx.Body == nil && !r.wants.Want(r.now.Since, lack{tx.Name(), true}, 1, r.Self, set.Set{}) {
+				s.wantAt = r.now.Since + grace // the table is full
+				return
+			}
+		}
+	}
+}

@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/pool"
+	"tidewater/internal/net/budget"
+	"tidewater/protocol"
+)
+
+// deaf is an operator of 21 that hears from no client, as after a restart, so all comes from its peers.
+// Peer i's segments are i ticks late, and its answers take its round trip.
+type deaf struct {
+	*bench
+	frames  int // in a tick
+	ticks   [][]*pool.Run
+	held    map[pool.Key]*pool.Run
+	mail    map[int][]letter // by the tick in which it arrives
+	voter   time.Duration
+	answers int // runs
+	served  [protocol.MaxOperators]budget.Meter
+}
+
+type letter struct {
+	from    int
+	message []byte
+}
+
+const deafTick = 10 * time.Millisecond
+
+func newDeaf(t testing.TB, frames int) *deaf {
+	d := &deaf{bench: benchOf(t, 21).ready(), frames: frames, held: map[pool.Key]*pool.Run{}, mail: map[int][]letter{}}
+	d.own.writer = lane.NewWriter(d.Genesis, 0, keyOf(0))
+	d.own.lonely = math.MaxInt32 // so it relays on f+1 lanes' word, and the frames need no signing
+	return d
+}
+
+// step plays one tick. What is sent before the tick until arrives all at once, then.
+func (d *deaf) step(until int) {
+	now, runs := len(d.ticks), []*pool.Run(nil)
+	for frame := range slices.Chunk(d.forgeries(now, 3*d.frames), 3) {
+		run := pool.Draft(frame...)
+		runs, d.held[run.Key()] = append(runs, run), run
+	}
+	d.ticks = append(d.ticks, runs)
+	for author := 1; author < d.Genesis.N(); author++ {
+		if from := now - author - 1; from >= 0 && from%2 == 0 {
+			at := max(now, until)
+			d.mail[at] = append(d.mail[at], letter{author, d.sealed(author, pool.Short, slices.Concat(d.ticks[from:from+2]...)...)})
+		}
+	}
+	var events []Event
+	for _, l := range d.mail[now] {
+		event, err := d.Decode(l.from, l.message)
+		if must(d.t, err); event != nil {
+			events = append(events, event)
+		}
+	}
+	delete(d.mail, now)
+	d.own.room = math.MaxInt32
+	d.turnAfter(deafTick, append(events, func() { d.pool.Tick(d.now.Since); d.fetchAndRelay() }))
+	d.answer(now)
+}
+
+func (d *deaf) turnAfter(pause time.Duration, events []Event) {
+	for now := d.now; len(events) > 0; {
+		now.Since, pause = now.Since+pause, 0
+		began := time.Now()
+		d.Turn(now, nil, events)
+		d.voter, events = d.voter+time.Since(began), nil
+		for _, do := range d.sent.work {
+			events = append(events, do())
+		}
+		d.sent.work = nil
+	}
+}
+
+func (d *deaf) answer(now int) {
+	for i, message := range d.sent.all {
+		if to := d.sent.to[i]; message[0] == tagWant {
+			supply, at := []byte{TagSupply}, now+int(d.RoundTrip(to)/deafTick)
+			for _, name := range d.readWanted(protocol.NewReader(message[2:])) {
+				if run := d.held[name.Key]; d.served[to].Take(serveRate, d.now.Since, lookupCost+run.BodyBytes()) {
+					supply, d.answers = run.Append(supply, pool.Bodies), d.answers+1
+				}
+			}
+			d.mail[at] = append(d.mail[at], letter{to, supply})
+		}
+	}
+	d.sent.all, d.sent.to = nil, nil
+}
+
+// With five operators dead, the network waits for this one.
+func TestAnOperatorThatHearsNoClientCatchesUpAndAsksForEachFrameOnce(t *testing.T) {
+	const behind, within = 150, 80 // ticks
+	d := newDeaf(t, 570)
+	for range behind + within {
+		d.step(behind)
+	}
+	frames, late := (behind+within)*d.frames, 15*d.frames
+	if relayed := int(d.counts.Relayed) / 3; relayed < frames-late || int(d.counts.Wanted) > frames {
+		t.Errorf("of %d frames it asked for %d and relayed %d", frames, d.counts.Wanted, relayed)
+	}
+}
+
+// BenchmarkDeaf times the voting goroutine at 57,000 frames a second. One iteration is a tick: give it -benchtime 300x.
+func BenchmarkDeaf(b *testing.B) {
+	for _, behind := range []time.Duration{0, 2 * time.Second} {
+		b.Run(fmt.Sprint("behind=", behind), func(b *testing.B) {
+			d := newDeaf(b, 570)
+			for range b.N {
+				d.step(int(behind / deafTick))
+			}
+			frames := float64(b.N * d.frames)
+			b.ReportMetric(float64(d.voter.Microseconds())/frames, "voter-us/frame")
+			b.ReportMetric(float64(d.answers)/frames, "answers/frame")
+			b.ReportMetric(float64(d.counts.Relayed)/3/frames, "relays/frame")
+		})
+	}
+}
+
+// BenchmarkServing times what a deaf peer costs the voting goroutine of the operator that supplies it.
+func BenchmarkServing(b *testing.B) {
+	const frames, ticks = 570, 500
+	r, wants := benchOf(b, 21), make([][]pool.Name, ticks)
+	for tick := range wants {
+		for frame := range slices.Chunk(r.forgeries(tick, 3*frames), 3) {
+			run := r.pool.Adopt(pool.Draft(frame...))
+			run.Source, wants[tick] = new(pool.Source), append(wants[tick], pool.Name{Key: run.Key()})
+		}
+	}
+	for tick := 0; b.Loop(); tick++ {
+		r.now.Since, r.sent.work = r.now.Since+deafTick, nil
+		if r.serveRuns(1, wants[tick%ticks], true); len(r.sent.work) != 1 {
+			b.Fatalf("%d answers", len(r.sent.work))
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*frames), "voter-us/frame")
+}

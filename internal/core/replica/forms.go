@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"time"
+
+	"tidewater/internal/core/pool"
+	"tidewater/internal/net/budget"
+	"tidewater/internal/set"
+	"tidewater/protocol"
+)
+
+// A run goes by its short name if the other operators are likely to have it too.
+// Otherwise its references or its bodies go with the segment, so that nobody's
+// ack or vote waits for a fetch.
+const (
+	// A connection is taken on trust after this many transactions; after many
+	// more for a while once another has let the operators down.
+	probation     = 64
+	waryProbation = 16384
+	suspicion     = 5 * time.Second
+	// Each transaction earns one credit, and costs letDown if peers lack it. So a
+	// steady sender is forgiven a stall, when more bytes would only make it worse.
+	letDown   = 16
+	maxCredit = 1 << 20
+	// maxAskedRuns bounds the runs whose askers are counted, at about 60 bytes each. Past it the count starts again.
+	maxAskedRuns = 1 << 14
+)
+
+// What the longer forms may cost, in bytes to each peer.
+var (
+	refsRate    = budget.Rate{PerSecond: 1 << 19, Burst: 1 << 18}
+	pushRate    = budget.Rate{PerSecond: 1 << 20, Burst: 1 << 19}
+	forwardRate = budget.Rate{PerSecond: 8 << 20, Burst: 4 << 20}
+)
+
+// forms is what decides how much the own lane spells out.
+type forms struct {
+	// A crowd of new connections uses up the ration for probation, and must leave the others.
+	refs, probation, push budget.Ration
+	forward               budget.Meter
+	waryUntil             time.Duration
+	askers                map[pool.Key]set.Set
+	namedUntil            [protocol.MaxOperators]time.Duration // by peer: short names have misled it
+}
+
+// exclusive reports whether the other operators may well lack a frame.
+func (r *Replica) exclusive(a *Arrival, source *pool.Source) bool {
+	return a.forward || source.Credit < probation || r.now.Since < source.PartialUntil
+}
+
+func (r *Replica) formFor(a *Arrival, run *pool.Run, source *pool.Source) pool.Form {
+	f, now := &r.forms, r.now.Since
+	switch partial := now < source.PartialUntil; {
+	case a.forward && f.forward.Take(forwardRate, now, run.BodyBytes()),
+		partial && f.push.Take(pushRate, now, run.BodyBytes()):
+		return pool.Bodies
+	case a.forward, partial:
+		return r.refsWithin(&f.refs, run)
+	case source.Credit < probation, now < f.waryUntil && source.Credit < waryProbation:
+		return r.refsWithin(&f.probation, run)
+	}
+	return pool.Short
+}
+
+func (r *Replica) refsWithin(ration *budget.Ration, run *pool.Run) pool.Form {
+	if ration.Take(refsRate, r.now.Since, len(run.Txs)*len(protocol.Ref{})) {
+		return pool.Refs
+	}
+	return pool.Short
+}
+
+// asked notes that a peer lacked a run. If more than f do, and too often, the
+// connection that brought it is not sending to everyone.
+func (r *Replica) asked(run *pool.Run, by int) {
+	f, source := &r.forms, run.Source
+	if source == nil {
+		return
+	}
+	if f.askers == nil || len(f.askers) == maxAskedRuns {
+		f.askers = map[pool.Key]set.Set{}
+	}
+	before := f.askers[run.Key()]
+	if f.askers[run.Key()] = before.Or(set.Of(by)); before.Has(by) || before.Len() != r.Genesis.F() {
+		return
+	}
+	if source.Credit -= letDown * len(run.Txs); source.Credit < 0 {
+		if source.Credit, source.PartialUntil = 0, r.now.Since+suspicion; run.Form == pool.Short {
+			f.waryUntil = r.now.Since + suspicion
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/lane"
+	"tidewater/internal/net/peer"
+	"tidewater/protocol"
+)
+
+// host is the replica as agreement sees it: see consensus.Host.
+type host struct{ *Replica }
+
+func (h host) Propose(parent *consensus.Block) ([]consensus.Tip, bool) {
+	backlog := h.lanes.Supported()-parent.Watermark() > 2*protocol.SpanOf(idleTick)
+	if h.joining.active() || h.futile(parent, h.view) || h.idle() && !backlog && h.now.Since-h.proposed < idleTick {
+		return nil, false
+	}
+	h.lanes.Synced(h.own.synced.Load())
+	cut, ok := h.Author.Propose(h.lanes, parent.Cut)
+	if ok {
+		h.proposed = h.now.Since
+	}
+	return slices.Clip(cut), ok
+}
+
+// futile reports whether too few lanes are growing for a block to move the watermark. A
+// quorum may still vote, but no checkpoint would come, and operators that return could neither
+// join nor replay so many blocks. A view needs one block all the same, to make the earlier ones final.
+func (h host) futile(parent *consensus.Block, view uint64) bool {
+	watermark := parent.Watermark()
+	return parent.View == view && h.now.Clock-watermark > maxLag && h.lanes.Supported() <= watermark
+}
+
+func (h host) Check(parent, b *consensus.Block) consensus.Verdict {
+	verdict := h.lanes.Check(parent.Cut, b.Cut, consensus.Leader(h.Genesis, b.View))
+	if verdict == consensus.Valid && b.Watermark() <= parent.Watermark() && h.futile(parent, b.View) {
+		return consensus.Wait // for lanes that would give the leader a reason
+	}
+	return verdict
+}
+
+func (h host) Supported() protocol.Stamp { return h.lanes.Supported() }
+
+func (h host) Silent(operator int) time.Duration { return h.lanes.Silent(operator) }
+
+func (h host) Store(record []byte) { h.recorder.Consensus(record) }
+
+func (h host) Send(to int, m consensus.Message) {
+	h.sendSynced(to, peer.Urgent, consensus.Encode([]byte{TagConsensus}, m))
+}
+
+func (h host) Broadcast(m consensus.Message) {
+	// All voters wait for the leader's block, but a quorum can do without its vote.
+	// So a block that still waits for the disk when the next is proposed goes without it.
+	if p, ok := m.(*consensus.Proposal); ok {
+		if late := h.unsent.Swap(p.Block); late != nil {
+			h.Env.Send(Everyone, peer.Urgent, consensus.Encode([]byte{TagConsensus}, &consensus.Blocks{Chain: []*consensus.Block{late}}))
+		}
+		h.Env.Synced(func() { h.unsent.CompareAndSwap(p.Block, nil) })
+	}
+	h.Send(Everyone, m)
+}
+
+func (h host) Certified(b *consensus.Block) { h.certified(b) }
+
+func (h host) Final(blocks []*consensus.Block, c *protocol.Certificate) { h.finalized(blocks, c) }
+
+func (h host) Behind(*protocol.Certificate) { h.startJoining("the peers no longer hold the blocks") }
+
+func (h host) Latest(operator int) []byte {
+	if header := h.lanes.Latest(operator); header != nil {
+		return header.Append(nil)
+	}
+	return nil
+}
+
+func (h host) Forgot(evidence []byte) bool {
+	in := protocol.NewReader(evidence)
+	header := lane.ReadHeader(in, h.Genesis)
+	if in.Finish() != nil || header.Lane != h.Self || header.Height < h.leastHeight() || !h.own.writer.Forgot(&header) || !header.Verify(h.Genesis) {
+		return false
+	}
+	h.own.writer.Resume(&header)
+	return true
+}
+
+func (h host) Rejoined(stale bool) {
+	h.rival.waiting = false
+	if h.own.rejoined, h.own.stale = true, stale; stale {
+		h.Logger.Warn("the disk lacks something that this operator signed; it will vote again in a later view")
+		// An old disk's reports are long ordered, and peers would have to fetch them.
+		h.restartLane(func(protocol.Ref) bool { return true })
+	}
+}

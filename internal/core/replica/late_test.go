@@ -1,0 +1,122 @@
+package replica
+
+import (
+	"bytes"
+	"encoding/binary"
+	"testing"
+	"time"
+
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/pool"
+	"tidewater/internal/net/fetch"
+	"tidewater/internal/store/catchup"
+	"tidewater/protocol"
+)
+
+func singles(count int) (runs []*pool.Run) {
+	for i := range count {
+		var ref protocol.Ref
+		binary.BigEndian.PutUint32(ref[28:], uint32(i+1))
+		runs = append(runs, pool.Draft(pool.Item{Ref: ref}))
+	}
+	return runs
+}
+
+func (b *bench) adopt(runs []*pool.Run) {
+	for _, run := range runs {
+		b.pool.Adopt(run)
+	}
+}
+
+func TestALinkLooksUpASegmentThatOutranItsFrames(t *testing.T) {
+	b, runs := newBench(t), singles(1000)
+	b.AwaitFrames = func(int, protocol.Stamp) { b.adopt(runs) }
+	event, err := b.Decode(1, b.sealed(1, pool.Short, runs...))
+	must(t, err)
+	b.pool.Tick(time.Minute) // so Turn could find none
+	if event(); b.lanes.Latest(1) == nil {
+		t.Error("the segment's lookups were left to Turn")
+	}
+}
+
+func TestABacklogOfSegmentsIsSpreadOverTurns(t *testing.T) {
+	b, runs := newBench(t), singles(maxResumed/4)
+	for author := 1; author <= 8; author++ {
+		b.deliver(author, b.sealed(author, pool.Short, runs...))
+	}
+	b.adopt(runs)
+	b.Turn(b.now, nil, nil)
+	for _, find := range b.sent.work {
+		find()()
+	}
+	for _, want := range []int{4, 8} {
+		b.Turn(b.now, nil, nil)
+		stored := 0
+		for range b.lanes.All() {
+			stored++
+		}
+		if stored != want {
+			t.Errorf("%d segments are stored, want %d", stored, want)
+		}
+	}
+}
+
+func TestAFullPoolIsKeptForSlowPeersLessLong(t *testing.T) {
+	for held, want := range map[int]time.Duration{100: retainFor, 101: leastRetainFor} {
+		b := newBench(t)
+		b.RetainTxs = 100
+		b.adopt(singles(held))
+		b.retain(b.chain.base, true, nil)
+		for _, after := range []time.Duration{want, want + 1} {
+			b.now.Since = after
+			if b.letGo(); (len(b.chain.retained) == 1) != (after > want) {
+				t.Errorf("with %d held, %d checkpoints are retained after %v", held, len(b.chain.retained), after)
+			}
+		}
+	}
+}
+
+func TestFramesThatComeLongAfterTheirSegmentAreLookedUpApart(t *testing.T) {
+	b, runs := newBench(t), singles(1000)
+	b.deliver(1, b.sealed(1, pool.Short, runs...))
+	b.adopt(runs)
+	w := b.inbox.queueOf(1, 1).waiting[0]
+	if b.retry(1, w) || !w.away {
+		t.Fatal("the lookups were left to Turn")
+	}
+	if b.settleDown(); b.lanes.Latest(1) == nil || !w.Confirmed() {
+		t.Error("the segment was not stored")
+	}
+}
+
+func TestASpentTurnLeavesAloneWhatTheFindStageHas(t *testing.T) {
+	b, runs := newBench(t), singles(1000)
+	b.deliver(1, b.sealed(1, pool.Short, runs...))
+	b.adopt(runs)
+	w := b.inbox.queueOf(1, 1).waiting[0]
+	b.retry(1, w)
+	b.inbox.resumed = maxResumed
+	if b.chaseWaiting(); !w.away || w.Lacks() != len(runs) {
+		t.Errorf("Turn looked up %d entries of a segment that was away", len(runs)-w.Lacks())
+	}
+}
+
+func TestAJoinLeavesTheLinkToTheCheckpointAndThenFetchesOnlyWhatFollowsIt(t *testing.T) {
+	b, writer := newBench(t), 1
+	b.writers[writer] = lane.NewWriter(b.Genesis, writer, keyOf(writer))
+	b.joining.fetching = true
+	for nth := range 3 {
+		b.writers[writer].List(madeUp(nth), protocol.Stamp(nth)*protocol.Second)
+		b.hear(writer, pool.Short)
+	}
+	if b.pass(2 * fetch.Patience); b.counts.Wanted > 0 {
+		t.Errorf("%d runs were wanted beside the checkpoint", b.counts.Wanted)
+	}
+	b.joining.fetching = false
+	certificate := new(protocol.Certificate)
+	certificate.Result.Time = 2 * protocol.Second
+	b.restoreJoined(&catchup.Joined{Certificate: certificate})
+	if b.fetchAndRelay(); b.counts.Wanted != 1 || !bytes.Contains(b.sent.last, madeUp(2).Key().AppendShort(nil)) {
+		t.Errorf("%d runs were wanted, the last by %x", b.counts.Wanted, b.sent.last)
+	}
+}

@@ -1,0 +1,296 @@
+package replica
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/pool"
+	"tidewater/internal/net/budget"
+	"tidewater/internal/set"
+	"tidewater/protocol"
+)
+
+const (
+	// A run is prepared again whenever more is known of it, and every relayRetry until
+	// relayTries have failed. For that long it holds back what its lanes list after it.
+	relayRetry = 150 * time.Millisecond
+	relayTries = 12
+	// maxTurnWait is how long a run that the order needs waits for one that it does not.
+	maxTurnWait = 4 * relayRetry
+	// Each relayBytes of a body cost as much to relay as one more transaction.
+	relayBytes = 512
+	// maxRelays bounds the runs that wait on account of one lane. The sweep takes the rest.
+	maxRelays = 1 << 16
+	// warmAhead is how far ahead of a pass over runs their loading begins.
+	warmAhead = 8
+)
+
+// The flags in a run's Relay.
+const (
+	queued = 1 << iota // it is among the retries
+	paid               // a lane has been charged for it, and its check has begun
+	sought             // its bodies have been wanted
+)
+
+// relayRate bounds the transactions that one lane's word alone can bring
+// into this one, past every limit at the door. Any f lanes share 100,000 a second.
+func (r *Replica) relayRate() budget.Rate {
+	perSecond := 100_000 / max(r.Genesis.F(), 3)
+	return budget.Rate{PerSecond: perSecond, Burst: 2 * perSecond}
+}
+
+// relay gets into the own lane whatever another lane lists: one honest receiver
+// is then enough for a transaction to be ordered.
+//
+// Bodies are fetched and checked side by side, but a run is listed only at the head of a line. If
+// every lane that has a cancel has its order before it, then so does this one. A liar that
+// lists the cancel alone still brings it forward: to wait for every lister would let it delay any relay.
+type relay struct {
+	lines [protocol.MaxOperators][]inLine // by lane, in its order
+	// owed has the runs that f+1 lanes list, as they came to that, which an order does before
+	// its cancel. It takes them past the lonely runs that a flood can put at the head of every line.
+	owed         []inLine
+	stirred      bool    // a line may be able to move
+	first, again []retry // each in order of due time
+	queued       [protocol.MaxOperators]int
+	allowed      [protocol.MaxOperators]budget.Meter
+	// resumeUntil is the certified height up to which the node is resuming.
+	resumeUntil uint64
+}
+
+// listing is a run in another lane.
+type listing struct {
+	run   *pool.Run
+	lane  int
+	stamp protocol.Stamp
+}
+
+type inLine struct {
+	listing
+	heard protocol.Stamp
+}
+
+type retry struct {
+	listing
+	tries int
+	due   time.Duration
+}
+
+// forget empties the queues.
+func (q *relay) forget() {
+	for _, waiting := range slices.Concat(q.first, q.again) {
+		waiting.run.Relay &^= queued
+	}
+	q.first, q.again, q.owed = nil, nil, nil
+	clear(q.queued[:])
+	clear(q.lines[:])
+}
+
+// noteEntries takes another lane's listing, in one segment, of runs that the own lane may lack. An operator
+// that hears no client comes here n times for each frame, so only the run's first listers look inside it.
+func (r *Replica) noteEntries(lister int, entries []lane.Entry) {
+	q, f, heard := &r.relay, r.Genesis.F(), r.now.trueClock()
+	line, old := q.lines[lister], len(q.lines[lister])
+	for _, e := range entries {
+		run := e.Run
+		if run.Listed {
+			continue
+		}
+		before := run.Listers.Len()
+		if run.Listers.Add(lister); before < f && run.Relay&paid == 0 && r.prepare(run, e.Stamp) == done {
+			continue
+		}
+		next := inLine{listing{run, lister, e.Stamp}, heard}
+		if line = append(line, next); before == f && run.Listers.Len() > f {
+			q.owed = append(q.owed, next)
+		}
+		if run.Relay&sought != 0 && !run.Whole() {
+			r.wants.Offer(r.now.Since, lack{run.Name(), true}, set.Of(lister))
+		}
+		if run.Relay&queued == 0 && q.queued[lister] < maxRelays && !r.joining.active() {
+			run.Relay |= queued
+			q.queued[lister]++
+			q.first = append(q.first, retry{listing: next.listing, due: r.now.Since + grace})
+		}
+	}
+	if len(line) == old {
+		return
+	}
+	if at := sort.Search(old, func(i int) bool { return line[i].stamp > line[old].stamp }); at < old { // segments may be stored out of order
+		line = slices.Insert(line[:old], at, slices.Clone(line[old:])...)
+	}
+	q.lines[lister], q.owed, q.stirred = newest(line), newest(q.owed), true
+}
+
+// newest cuts a line to maxRelays. The oldest are the likeliest to have been ordered or swept.
+func newest(line []inLine) []inLine {
+	over := max(len(line)-maxRelays, 0)
+	clear(line[:over])
+	return line[over:]
+}
+
+// moveLines relays the runs whose turn has come.
+func (r *Replica) moveLines() {
+	q := &r.relay
+	if !q.stirred || !r.reporting() {
+		return
+	}
+	q.stirred = false
+	// A run's own lanes go first, since they keep a client's order even if they frame it differently.
+	patience := protocol.SpanOf(maxTurnWait)
+	for l := range r.Genesis.N() {
+		if r.move(&q.lines[l], 0) == refused {
+			patience = 0
+		}
+	}
+	r.move(&q.owed, patience)
+}
+
+// move lists runs from the head of a line, each no sooner than wait after it was heard of. It returns what stopped it.
+func (r *Replica) move(line *[]inLine, wait protocol.Stamp) progress {
+	for ; len(*line) > 0; (*line)[0], *line = (inLine{}), (*line)[1:] {
+		head := (*line)[0]
+		(*line)[min(warmAhead, len(*line)-1)].run.Warm()
+		run, patient := head.run, head.run.Relay&queued != 0
+		switch {
+		case run.Listed:
+			continue
+		case r.now.Clock < head.heard+wait: // the doors may still hold frames that were read before then
+			r.relay.stirred = r.relay.stirred || wait == 0
+			return underway
+		case patient && head.stamp > r.lanes.Frontier(head.lane): // an earlier segment is missing
+			return underway
+		}
+		state := r.prepare(run, head.stamp)
+		if state == prepared {
+			state = r.listRelayed(run)
+		}
+		if state != done && patient {
+			return state
+		}
+	}
+	return done
+}
+
+// progress is how far the relay of a run has come.
+type progress int
+
+const (
+	done     progress = iota // nothing of it is left to list
+	prepared                 // it awaits only its turn
+	underway                 // it awaits its bodies or its check
+	refused                  // for now
+)
+
+// prepare takes a run as far as it can go out of turn.
+func (r *Replica) prepare(run *pool.Run, stamp protocol.Stamp) progress {
+	if run.Listed {
+		return done
+	}
+	if !r.reporting() {
+		return refused
+	}
+	// An old run waits until the node is current, since it is most likely ordered, unless
+	// the node has missed nothing. Then what an honest lane lists cannot wait for a block.
+	few := run.Listers.Len() <= r.Genesis.F()
+	timely := r.current() || r.now.Clock-stamp <= maxLag || r.resuming()
+	needed := r.following() || r.resuming() && !few
+	if !timely || !needed {
+		return refused
+	}
+	open, unchecked := 0, false
+	for _, tx := range run.Txs {
+		if tx.Listed || tx.Done {
+			continue
+		}
+		if open, unchecked = open+1+len(tx.Body)/relayBytes, unchecked || tx.Check.Verdict() == pool.Unknown; tx.Body == nil {
+			return underway
+		}
+	}
+	if open == 0 {
+		run.Listed = true
+		return done
+	}
+	// One of f+1 listers is honest, and has checked it. Should it be a forgery all the same,
+	// as in a lane that an earlier release wrote, it blocks others until it is ordered.
+	switch {
+	case few && (r.crowded() || !r.pay(run, open, unchecked)):
+		return refused
+	case few && unchecked:
+		return underway
+	}
+	return prepared
+}
+
+func (r *Replica) listRelayed(run *pool.Run) progress {
+	form, few := pool.Short, run.Listers.Len() <= r.Genesis.F()
+	skip := func(i int) bool { return !r.mayRelay(run.Txs[i], few) }
+	// What is left of a run with a forgery is tried at every turn, and must not use up the ration.
+	if few && slices.ContainsFunc(run.Txs, func(tx *pool.Tx) bool { return !tx.Listed && !tx.Done && r.mayRelay(tx, few) }) {
+		form = r.refsWithin(&r.forms.refs, run)
+	}
+	r.counts.Relayed += uint64(r.list(run, r.now.Clock, form, skip))
+	if !run.Listed {
+		return refused
+	}
+	return done
+}
+
+// mayRelay reports whether the own lane may list a transaction that few or many others do.
+// An entry counts only once its expiry is within reach of its stamp.
+func (r *Replica) mayRelay(tx *pool.Tx, few bool) bool {
+	return tx.Ref.Expiry() <= r.now.Clock+r.Genesis.Params.MaxExpiry && (!few || tx.Check.Verdict() == pool.Valid)
+}
+
+// pay charges one of a run's listers for it, once, and then has it checked if need be.
+func (r *Replica) pay(run *pool.Run, txs int, unchecked bool) bool {
+	for l := range run.Listers.All() {
+		if run.Relay&paid != 0 || unchecked && r.checks.full() {
+			break
+		}
+		if !r.out(l) && r.relay.allowed[l].Take(r.relayRate(), r.now.Since, txs) {
+			if run.Relay |= paid; unchecked {
+				r.check(run)
+			}
+		}
+	}
+	return run.Relay&paid != 0
+}
+
+// affordable reports whether a run could be relayed if its bodies came. If not, they would only take up memory.
+func (r *Replica) affordable(run *pool.Run) bool {
+	for l := range run.Listers.All() {
+		if r.relay.allowed[l].Left(r.now.Since) {
+			return true
+		}
+	}
+	return run.Listers.Len() > r.Genesis.F()
+}
+
+func (r *Replica) chaseRelays() {
+	if r.relay.stirred = true; !r.current() && !r.resuming() || !r.reporting() {
+		return
+	}
+	for _, queue := range []*[]retry{&r.relay.first, &r.relay.again} {
+		for len(*queue) > 0 && (*queue)[0].due <= r.now.Since {
+			next := (*queue)[0]
+			(*queue)[0], *queue = retry{}, (*queue)[1:]
+			run := next.run
+			if r.prepare(run, next.stamp) == done || next.tries == relayTries {
+				run.Relay &^= queued
+				r.relay.queued[next.lane]--
+				continue
+			}
+			if next.tries, next.due = next.tries+1, r.now.Since+relayRetry; !run.Whole() && r.affordable(run) {
+				run.Relay |= sought
+				r.wants.Want(r.now.Since, lack{run.Name(), true}, len(run.Txs), next.lane, run.Listers)
+				if next.tries%withheldAfter == 0 {
+					r.blameWithholders(run)
+				}
+			}
+			r.relay.again = append(r.relay.again, next)
+		}
+	}
+}

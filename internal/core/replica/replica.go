@@ -1,0 +1,263 @@
+// Package replica is one operator's logic, with no goroutine, clock or socket of
+// its own. It joins the pool, the lanes, agreement, the ledger and the log:
+//
+//	client frames -> own lane --+
+//	peers' segments -> lanes ---+-> block -> order -> bodies -> seal -> vote -> archive
+//
+// Everything comes in through Turn, on one goroutine, and goes out through an
+// Env. A node supplies goroutines and sockets as that Env; a simulator supplies
+// a seeded schedule.
+package replica
+
+import (
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/ledger"
+	"tidewater/internal/core/pool"
+	"tidewater/internal/core/standing"
+	"tidewater/internal/net/budget"
+	"tidewater/internal/net/peer"
+	"tidewater/internal/store/archive"
+	"tidewater/internal/store/history"
+	"tidewater/internal/store/wal"
+	"tidewater/protocol"
+)
+
+// Everyone addresses a message to all the other operators.
+const Everyone = -1
+
+// Stage names a queue of work that runs in order, apart from the replica's own
+// goroutine.
+type Stage int
+
+// The stages.
+const (
+	Order Stage = iota
+	Seal
+	Store
+	Check // of signatures that came from peers
+	Serve // of answers to peers
+	Find  // of the runs that came after their segments
+
+	Stages = 6 // how many there are
+)
+
+// Event is something for the replica to do on its own goroutine: see Turn.
+type Event func()
+
+// Env is the world around a replica. Its methods never block or call back, and
+// are safe from any goroutine.
+type Env interface {
+	// Send may lose the message, but then Connected follows.
+	Send(to int, class peer.Class, message []byte)
+	// Synced calls f, on any goroutine, once all that is now in the log is
+	// durable. Calls are made in the order in which they were asked for.
+	Synced(f func())
+	// Go runs work after all earlier work of its stage, and gives the Event that
+	// it returns, unless that is nil, to Turn.
+	Go(stage Stage, work func() Event)
+	// Fail stops the node: going on could give a wrong answer.
+	Fail(err error)
+}
+
+// Config is what a Replica is made from.
+type Config struct {
+	Genesis *protocol.Genesis
+	Key     *protocol.PrivateKey
+	Self    int
+	Log     *wal.Log
+	Archive *archive.Archive
+	Env     Env
+	Logger  *slog.Logger
+	// FindKey returns the private half of this seat's key in a later committee, or nil. It may be nil.
+	FindKey func(protocol.PublicKey) *protocol.PrivateKey
+	// Workers is how many goroutines may check signatures. With zero the
+	// replica starts none.
+	Workers int
+	// LingerBytes is for pool.Pool.MaxLingerBytes.
+	LingerBytes int
+	// RetainTxs, unless zero, is the size of the pool past which less is kept for slow peers.
+	RetainTxs int
+	// RoundTrip gives the least time in which a peer answers: see fetch.Config. It may be nil in tests.
+	RoundTrip func(peer int) time.Duration
+	// AwaitFrames, if set, is called by Decode for a segment that has outrun its frames. It may wait
+	// until Turn has taken those that the peer had by frontier, so that Turn need not look them up.
+	AwaitFrames func(peer int, frontier protocol.Stamp)
+	// Nonce must differ at every start. Zero draws a random one.
+	Nonce uint64
+	// Observe, if set, is told of each block as it is published. It must be quick.
+	Observe func(Trace)
+	// Author is nil outside tests.
+	Author Author
+	// SharesKey is false outside tests. It keeps a replica signing although another process uses its key.
+	SharesKey bool
+}
+
+// Moment is when a turn happens.
+type Moment struct {
+	// Since counts from the start of the process. No client frame that arrived at
+	// or before Clock comes in a later turn.
+	lane.Time
+	// Trail is how far a slow door holds Clock behind the true time.
+	Trail protocol.Stamp
+	// InStep says that Clock agrees with the peers', and will never fall again.
+	InStep bool
+}
+
+func (m Moment) trueClock() protocol.Stamp { return m.Clock + m.Trail }
+
+// Replica is one operator's state.
+type Replica struct {
+	Config
+	now      Moment
+	pool     *pool.Pool
+	lanes    *lane.Lanes
+	standing *standing.Table
+	machine  *consensus.Machine
+	recorder *history.Recorder
+	// drafter is Draft's spare. A sync.Pool would keep a finished simulation's replica alive.
+	drafter atomic.Pointer[history.Recorder]
+	checker *pool.Checker
+
+	seat    seat
+	own     ownLane
+	rival   rival
+	awaited awaited
+	inbox   inbox
+	forms   forms
+	wants   wants
+	checks  checks
+	relay   relay
+	sweep   sweep
+	junk    junk
+	breaks  breaks
+	chain   chain
+	joining joining
+	served  [protocol.MaxOperators]budget.Meter
+	// down says which links to each peer have ended, and not come back.
+	down [protocol.MaxOperators][peer.Classes]bool
+
+	unsent     atomic.Pointer[consensus.Block] // the last proposed, while it waits for the disk
+	sealer     atomic.Pointer[ledger.Sealer]
+	counts     Counts
+	pastDamage wal.Loc // a restart that reads the log from below here finds it damaged
+	started    bool
+	grown      bool          // the lanes have changed since agreement last looked
+	lastWork   time.Duration // when any lane last listed something
+	proposed   time.Duration
+	view       uint64 // as of the last tick
+	halted     string // why the network cannot resume by itself, or empty
+}
+
+// Turn takes in what has happened since the last one: the client frames in order
+// of arrival, then the other events.
+func (r *Replica) Turn(now Moment, arrivals []Arrival, events []Event) {
+	r.now, r.inbox.resumed = now, 0
+	r.lanes.SetTime(now.Time)
+	if r.started {
+		r.succeed()
+	}
+	r.arrive(arrivals)
+	for _, event := range events {
+		event()
+	}
+	r.noteRival()
+	r.retryWaiting()
+	r.moveSweep()
+	r.moveLines()
+	if r.grown {
+		r.grown = false
+		r.machine.Retry(now.Since)
+	}
+	r.execute()
+	r.startChecks()
+}
+
+// TickInterval is how often a network's replicas need Tick.
+func TickInterval(g *protocol.Genesis) time.Duration { return g.Latest().Params.Tick.Duration() / 2 }
+
+// Tick is the Event of time passing.
+func (r *Replica) Tick() {
+	r.pool.Tick(r.now.Since)
+	r.letGo()
+	r.lanes.Tick()
+	r.chaseWaiting()
+	r.chaseRelays()
+	r.ask()
+	r.sealLane()
+	r.chaseSegments()
+	r.machine.Tick(r.now.Since)
+	r.tickJoining()
+	r.answer()
+	status := r.machine.Status()
+	r.own.stale, r.view = status.Stale, status.View
+	r.noteDeadlock(status)
+	r.Author.Observe(status)
+	r.failOn(status.Err)
+}
+
+// Connected returns the Event of a link to a peer coming up.
+func (r *Replica) Connected(operator int, class peer.Class) Event {
+	return func() {
+		r.down[operator][class] = false
+		switch class {
+		case peer.Urgent:
+			r.sendHandover(operator, r.seat.committee.Term())
+			r.machine.Connected(operator)
+		case peer.Bulk:
+			r.joining.service.Connected(operator)
+		case peer.Lane:
+			for _, f := range r.lanes.Forks() {
+				r.Env.Send(operator, peer.Lane, f.Append([]byte{tagFork}))
+			}
+			r.resendOpen(operator)
+		}
+	}
+}
+
+// Disconnected returns the Event of a link to a peer going down.
+func (r *Replica) Disconnected(operator int, class peer.Class) Event {
+	return func() {
+		// One connection alone is lost for many reasons, and is soon dialled again.
+		down := &r.down[operator]
+		if down[class] = true; class != peer.Bulk && down[peer.Urgent] && down[peer.Lane] {
+			r.machine.Disconnected(r.now.Since, operator)
+		}
+	}
+}
+
+// Positions is ledger.Sealer.Positions, and like it safe from any goroutine.
+func (r *Replica) Positions(positions []uint64, ids []protocol.ID) []uint64 {
+	return r.sealer.Load().Positions(positions, ids)
+}
+
+// sendSynced sends something signed, which must not be forgotten once it is out.
+func (r *Replica) sendSynced(to int, class peer.Class, message []byte) {
+	r.Env.Synced(func() { r.Env.Send(to, class, message) })
+}
+
+// maxLag is how far the final watermark may trail the clock before the node
+// stops listing what it does not have to.
+const maxLag = 2 * protocol.Second
+
+// lag is how far the last published block trails the clock.
+func (r *Replica) lag() protocol.Stamp { return r.now.Clock - r.chain.result.Time }
+
+// current reports whether the node has ordered nearly all that it has seen.
+func (r *Replica) current() bool { return r.lag() <= maxLag }
+
+// following reports whether the network is making blocks final and this node
+// hears of them, though its own ordering may trail.
+func (r *Replica) following() bool { return r.now.Clock-r.lanes.Watermark() <= maxLag }
+
+// An idle network reports and proposes at idleTick, to spare disks and processors.
+const (
+	idleTick  = 100 * time.Millisecond
+	idleAfter = 2 * time.Second
+)
+
+func (r *Replica) idle() bool { return r.now.Since-r.lastWork > idleAfter }

@@ -1,0 +1,116 @@
+package replica
+
+import (
+	"time"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/order"
+	"tidewater/internal/core/standing"
+	"tidewater/internal/store/wal"
+	"tidewater/protocol"
+)
+
+// Counts are running totals since the replica started.
+type Counts struct {
+	Listed  uint64 // transactions entered in the own lane
+	Relayed uint64 // those of them that another lane listed first
+
+	Missed    uint64 // segments that had to wait for a run
+	Misled    uint64 // segments in which a short name led to the wrong run
+	Wanted    uint64 // runs asked for
+	Requested uint64 // requests for segments
+
+	// Checked counts the signatures that no door checked, and Forged the bad ones among them.
+	Checked, Forged uint64
+
+	Rewinds, Joins, LaneRestarts uint64
+}
+
+// Status is a snapshot for monitoring and for the door.
+type Status struct {
+	// Behind says why the node is not in step with the network, or is empty.
+	Behind string
+	// Result is that of the last block published.
+	Result protocol.Result
+	// Following says that blocks are becoming final, whether or not ordering keeps up.
+	Following bool
+	Consensus consensus.Status
+	Counts    Counts
+	// Held is the number of transactions in memory.
+	Held int
+	// Frontiers says how far each lane is held, and Forked which have forked.
+	Frontiers []protocol.Stamp
+	Forked    []int
+}
+
+// Status returns a snapshot. Call it between turns.
+func (r *Replica) Status() Status {
+	s := Status{Behind: r.behind(), Result: r.chain.result, Following: r.following(),
+		Consensus: r.machine.Status(),
+		Counts:    r.counts, Held: r.pool.Len(), Frontiers: make([]protocol.Stamp, r.Genesis.N())}
+	s.Counts.Checked, s.Counts.Forged = r.checker.Checked.Load(), r.checker.Forged.Load()
+	for l := range s.Frontiers {
+		s.Frontiers[l] = r.lanes.Frontier(l)
+	}
+	for _, f := range r.lanes.Forks() {
+		s.Forked = append(s.Forked, f.Low.Lane)
+	}
+	return s
+}
+
+func (r *Replica) behind() string {
+	switch {
+	case r.seat.key == nil:
+		return "out of the committee, since it lacks the key that its seat has now"
+	case r.halted != "" && r.machine.Status().Stale:
+		return "waiting for a view in which it may vote again, but " + r.halted
+	case r.halted != "":
+		return "waiting because " + r.halted
+	case r.rival.waiting:
+		return "waiting because another process has used its key: that one must stop, and a quorum of other operators answer"
+	case !r.own.rejoined:
+		return "waiting to hear from a quorum of operators"
+	case !r.now.InStep:
+		return "setting its clock by the other operators'"
+	case r.joining.active() || r.machine.Status().Behind:
+		return "fetching a checkpoint"
+	case r.machine.Status().Stale || r.own.stale:
+		return "waiting for a view in which it may vote again"
+	case r.Log.Mark(wal.OwnerReplica) < r.pastDamage:
+		// Until then another restart would leave it stale again.
+		return "waiting for a checkpoint that does not need the damaged part of its log"
+	case r.standing.Earned(r.Self) == standing.Out:
+		return "waiting out a term for which its peers ignore its reports, since it signed two versions of them"
+	case r.lanes.Full() || r.backlogged() || r.lanes.Watermark()-r.lanes.Taken().Frontier > maxLag:
+		return "waiting for a block to take its reports"
+	case r.waitingToExecute() > maxLag.Duration() || r.trailing() && !r.current():
+		return "ordering blocks that are final already"
+	}
+	return ""
+}
+
+// waitingToExecute is how long the oldest unpublished block has been final.
+func (r *Replica) waitingToExecute() time.Duration {
+	if c := &r.chain; c.published < len(c.steps) && c.steps[c.published].final {
+		return r.now.Since - c.steps[c.published].finalAt
+	}
+	return 0
+}
+
+// Trace is the life of one block here. Each length runs from the block's
+// watermark, on the node's clock.
+type Trace struct {
+	Certified, Executed, Published time.Duration
+	Entries                        []protocol.Entry
+	Survey                         order.Survey
+	ValveOpen                      bool
+}
+
+func (r *Replica) trace(s *step) {
+	if r.Observe == nil || !r.current() {
+		return
+	}
+	since := func(at protocol.Stamp) time.Duration { return (at - s.sealed.Result.Time).Duration() }
+	r.Observe(Trace{Certified: since(s.certifiedAt), Executed: since(s.executedAt), Published: since(r.now.Clock),
+		Entries: s.sealed.Entries, Survey: s.ordered.Survey, ValveOpen: s.sealed.Result.Floor > 0})
+}

@@ -1,0 +1,135 @@
+package replica
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/lane"
+	"tidewater/internal/net/peer"
+	"tidewater/protocol"
+)
+
+// seat is this operator's place in the committee that the replica has moved to.
+type seat struct {
+	committee *protocol.Genesis
+	key       *protocol.PrivateKey // nil if the committee has none of its keys
+	// rekey holds until the lane has moved to key. If unbroken, this process was writing it at the seam.
+	rekey, unbroken bool
+}
+
+// Offer returns the Event of a change, which has passed Verify, being handed in.
+func (r *Replica) Offer(change *protocol.Change) Event {
+	return func() { r.machine.Offer(r.now.Since, change) }
+}
+
+// keyIn returns this operator's key in a committee, or nil.
+func (r *Replica) keyIn(committee *protocol.Genesis) *protocol.PrivateKey {
+	switch public := committee.Operators[r.Self].Key; {
+	case r.seat.key != nil && r.seat.key.Public() == public:
+		return r.seat.key
+	case r.Key.Public() == public:
+		return r.Key
+	case r.FindKey != nil:
+		return r.FindKey(public)
+	}
+	return nil
+}
+
+// handOver tells the genesis if a final block is a seam, once this operator's vote for it may get out.
+func (r *Replica) handOver(b *consensus.Block, certificate *protocol.Certificate) {
+	if b.Next == nil {
+		return
+	}
+	r.Env.Synced(func() {
+		r.Env.Go(Serve, func() Event {
+			r.failOn(r.learnSeam(b, certificate))
+			return r.succeed
+		})
+	})
+}
+
+// learnSeam does nothing for a block that is no seam, or that became final only in the next committee's time.
+func (r *Replica) learnSeam(b *consensus.Block, certificate *protocol.Certificate) error {
+	if b.Next == nil || certificate == nil {
+		return nil
+	}
+	// A disk that has lost the earlier handovers gets them all from a peer.
+	if err := r.Genesis.Learn(b.Handover(certificate)); !errors.Is(err, protocol.ErrUnknownCommittee) {
+		return err
+	}
+	return nil
+}
+
+// succeed moves to the latest committee that the genesis has learned, from whatever source.
+func (r *Replica) succeed() {
+	committee := r.Genesis.Latest()
+	if committee == r.seat.committee {
+		return
+	}
+	old, key := r.seat, r.keyIn(committee)
+	if r.seat.committee, r.seat.key = committee, key; key == nil || old.key == nil || key.Public() != old.key.Public() {
+		r.seat.rekey, r.seat.unbroken = true, old.key != nil && !old.rekey && r.own.rejoined && !r.own.stale
+	}
+	r.Logger.Info("a new committee has taken over", "epoch", committee.Epoch, "height", committee.Seam().Result.Height, "member", key != nil)
+	r.sendHandover(Everyone, committee.Term())
+	r.lanes.Succeed(committee)
+	r.machine.Succeed(r.now.Since, committee, key)
+	r.own.rejoined = r.own.rejoined && !r.machine.Status().Starting
+	r.grown = true
+}
+
+// rekeyLane moves the own lane to a new key, and reports whether it may be sealed. It waits
+// for the seam, whose cut is the last to take the old key's segments. The rest are signed
+// again as they were, so that the ledger reads what it would have read with no change.
+func (r *Replica) rekeyLane() bool {
+	if !r.seat.rekey {
+		return true
+	}
+	moves := r.own.writer.Height() < r.leastHeight()
+	if moves && r.machine.Status().Final < r.seat.committee.Seam().Result.Height {
+		return false
+	}
+	if moves && (!r.seat.unbroken || r.own.mustRestart) {
+		r.restartLane(r.dead())
+	}
+	open, _ := r.lanes.Open()
+	if r.own.writer.Rekey(r.seat.key, r.leastHeight(), open); moves {
+		r.lanes.Abandon()
+	}
+	r.seat.rekey = false
+	return true
+}
+
+// leastHeight is where the own lane's heights begin under the current key.
+func (r *Replica) leastHeight() uint64 { return lane.LeastHeight(r.seat.committee, r.Self) }
+
+// sendHandover sends the handover that began a term, if there is one.
+func (r *Replica) sendHandover(to, term int) {
+	if handovers := r.Genesis.Handovers(); term > 0 && term <= len(handovers) {
+		r.Env.Send(to, peer.Urgent, handovers[term-1].Append([]byte{tagHandover}))
+	}
+}
+
+// decodeHandover learns at once, since the next message on the link may need the committee.
+func (r *Replica) decodeHandover(from int, in *protocol.Reader) (Event, error) {
+	handover := in.Handover()
+	if err := in.Finish(); err != nil {
+		return nil, err
+	}
+	err := r.Genesis.Learn(handover)
+	if errors.Is(err, protocol.ErrUnknownCommittee) {
+		r.Env.Send(from, peer.Urgent, binary.BigEndian.AppendUint16([]byte{tagTerm}, uint16(r.Genesis.Latest().Term())))
+		return nil, nil
+	}
+	return r.succeed, err
+}
+
+// serveHandovers answers a peer that is at a term with the next handover. The latest
+// follows, which makes it ask again if it still lacks any.
+func (r *Replica) serveHandovers(to, term int) {
+	if r.served[to].Take(serveRate, r.now.Since, 2*protocol.MaxChangeBytes) {
+		r.sendHandover(to, term+1)
+		r.sendHandover(to, r.seat.committee.Term())
+	}
+}

@@ -1,0 +1,176 @@
+// Package standing keeps this node's opinion of each operator. Offences go in, and a
+// grade comes out, which cuts, acks, fetching and the choice of a leader all read.
+//
+// An opinion never makes a block invalid, so operators need not share one. And it gives
+// way to the watermark: at most f operators are ever below Good, and fewer if others are late.
+//
+// A Table is pure, and belongs to one goroutine.
+package standing
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Grade is how an operator's lane is treated.
+type Grade uint8
+
+// The grades, best first. Whoever is below Good is asked last for what is missing.
+const (
+	// Good lanes are stored, acknowledged and proposed as they come.
+	Good Grade = iota
+	// Slow lanes are proposed only as far as a quorum acknowledges them.
+	Slow
+	// Out lanes get no ack, and are stored and proposed only as far as a cut needs them.
+	Out
+
+	grades = iota
+)
+
+// Offence says what an offence costs, the first time and at most.
+type Offence struct {
+	grade          Grade
+	first, longest time.Duration
+}
+
+// The offences. Clients or the network can make an honest operator commit any but Lied,
+// so no other costs it a grade for more than a minute.
+var (
+	// Deposed has lost its seat as leader, which costs only its next turns.
+	Deposed = Offence{Good, time.Minute, 32 * time.Minute}
+	// Absent is silent while the others go on. It will need time to catch up before it can lead.
+	Absent = Offence{Good, 10 * time.Second, 10 * time.Second}
+	// Unacknowledged has a lane that most operators have stopped acknowledging.
+	Unacknowledged = Offence{Slow, 250 * time.Millisecond, 250 * time.Millisecond}
+	// Stalled has made more than f voters fetch its lane.
+	Stalled = Offence{Slow, 250 * time.Millisecond, time.Minute}
+	// Burdened has a lane that costs too much: its bodies do not come, or it breaks up frames.
+	Burdened = Offence{Out, 15 * time.Second, time.Minute}
+	// Lied has signed what no honest operator would: a fork, or a list of forgeries.
+	Lied = Offence{Out, time.Minute, 16 * time.Hour}
+)
+
+const (
+	// A term is growth times the last, if that is remembered: for growth times its own
+	// length after its end, and for leastMemory at least. So to wait it out does not pay.
+	growth      = 4
+	leastMemory = time.Minute
+	// caughtFor is how long after an offence that puts it Out an operator counts as still at it.
+	caughtFor = time.Second
+)
+
+// backoff is the latest term that an operator has served in one grade.
+type backoff struct{ term, until time.Duration }
+
+type record struct {
+	terms       [grades]backoff
+	caughtUntil time.Duration
+	needed      bool // by the watermark, as of the last Review
+}
+
+// Table holds the standing of every operator.
+type Table struct {
+	records []record
+	now     time.Duration
+}
+
+// New returns a table in which all of 4f+1 operators are Good.
+func New(operators int) *Table { return &Table{records: make([]record, operators)} }
+
+func (t *Table) f() int { return (len(t.records) - 1) / 4 }
+
+// SetTime tells the time to the calls that follow.
+func (t *Table) SetTime(now time.Duration) { t.now = now }
+
+// Charge takes in an offence, and reports whether that begins a term. One that goes on draws its term out.
+func (t *Table) Charge(operator int, o Offence) bool {
+	if o.grade == Out {
+		t.Implicate(operator)
+	}
+	b := &t.records[operator].terms[o.grade]
+	if t.now < b.until && b.term >= o.first {
+		b.until = max(b.until, t.now+o.first)
+		return false
+	}
+	if t.now > b.until+max(growth*b.term, leastMemory) {
+		b.term = 0
+	}
+	term := min(max(growth*b.term, o.first), o.longest)
+	b.term, b.until = max(b.term, term), t.now+term // a lesser offence does not clear the record
+	return true
+}
+
+// Implicate makes an operator Caught for another's offence, at no cost to its own lane.
+func (t *Table) Implicate(operator int) { t.records[operator].caughtUntil = t.now + caughtFor }
+
+// Clear forgets an operator's offences, when another takes its place.
+func (t *Table) Clear(operator int) { t.records[operator] = record{} }
+
+// RestoreTurns ends the terms that cost only turns to lead, when a committee names its leaders anew.
+func (t *Table) RestoreTurns() {
+	for operator := range t.records {
+		t.records[operator].terms[Good] = backoff{}
+	}
+}
+
+// Earned returns the grade that an operator has unless it is needed.
+func (t *Table) Earned(operator int) Grade {
+	grade := Out
+	for grade > Good && t.now >= t.records[operator].terms[grade].until {
+		grade--
+	}
+	return grade
+}
+
+// Grade returns how to treat an operator now.
+func (t *Table) Grade(operator int) Grade {
+	if t.records[operator].needed {
+		return Good
+	}
+	return t.Earned(operator)
+}
+
+// Review lets off as many operators as the watermark needs to have n-f Good lanes that are
+// current. The least offenders go first, so an honest lane comes back before a liar's.
+func (t *Table) Review(current func(operator int) bool) {
+	lacking, offenders := len(t.records)-t.f(), []int(nil)
+	for operator := range t.records {
+		if t.records[operator].needed = false; t.Earned(operator) != Good {
+			offenders = append(offenders, operator)
+		} else if current(operator) {
+			lacking--
+		}
+	}
+	slices.SortStableFunc(offenders, func(a, b int) int {
+		grade := t.Earned(a)
+		return cmp.Or(cmp.Compare(grade, t.Earned(b)), cmp.Compare(t.records[a].terms[grade].term, t.records[b].terms[grade].term))
+	})
+	for _, operator := range offenders {
+		if t.records[operator].needed = lacking > 0; current(operator) {
+			lacking--
+		}
+	}
+}
+
+// Caught reports whether an operator is offending just now. A leader that is can force
+// that on everyone through its cuts, and so is blamed. If more than f are Out, one of them
+// is honest, and then none is Caught: nobody can have leaders deposed without end.
+func (t *Table) Caught(operator int) bool {
+	if r := &t.records[operator]; t.now >= r.caughtUntil || r.needed {
+		return false
+	}
+	out := 0
+	for other := range t.records {
+		if t.Earned(other) == Out {
+			out++
+		}
+	}
+	return out <= t.f()
+}
+
+// PassedOver returns for how much longer an operator should not lead if another can.
+func (t *Table) PassedOver(operator int) time.Duration {
+	terms := &t.records[operator].terms
+	return max(terms[Good].until, terms[Out].until, t.now) - t.now
+}

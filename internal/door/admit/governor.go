@@ -1,0 +1,269 @@
+package admit
+
+import (
+	"math"
+	"time"
+
+	"tidewater/protocol/advice"
+)
+
+const (
+	// MaxLag is the lag past which a node admits nothing. It leaves room for a
+	// change of leader, and for what was admitted to be final within 5 s.
+	MaxLag = 2500 * time.Millisecond
+	// calmLag is the longest that the network alone is thought to explain. What
+	// exceeds it counts as queueing, in a place that this node cannot see.
+	calmLag = time.Second
+	// targetWait is the queueing that shedding holds: enough that the node is never idle.
+	targetWait = 150 * time.Millisecond
+	// fullWait is the same while the processors are full.
+	fullWait = 250 * time.Millisecond
+	// response is the time over which the feed's rate is measured, and in which an
+	// excess of backlog is worked off.
+	response = time.Second
+	// After patience with a short queue, trialShare more than the known capacity is
+	// being tried, and shedding ends if it is needless.
+	patience   = 2 * response
+	trialShare = 0.3
+	// leastShare of the capacity stays open to usual rates while a backlog is worked off.
+	leastShare = 0.8
+	// The backlog is kept under roomShare of the lane's room. Lanes run out of that at
+	// different moments, and would then admit different frames.
+	roomShare = 0.9
+	// firstShare of the room is open when an outage ends.
+	firstShare = 0.25
+	// Clients are advised to send adviceShare of what is admitted, so that those who heed it are not refused too.
+	adviceShare = 0.93
+	// Processors that are over fullShare busy are a queue that no probe sees the length of.
+	// They seldom read as wholly busy, since interrupts and other processes take a part.
+	fullShare = 0.8
+	// minRate is a load that any operator can carry.
+	minRate = 1000
+)
+
+var unlimited = math.Inf(1)
+
+// governor turns queueing delay into a rate to admit.
+//
+// While work queues, the feed's rate is the capacity. The governor admits that,
+// corrected for the backlog. While nothing queues, the feed's rate proves nothing,
+// and it tries more, ever faster.
+type governor struct {
+	feed
+	listed   uint64  // Strain.Listed, as last seen
+	relaying float64 // the rate listed that did not come through the door
+	capacity float64
+	calm     float64 // the capacity as work began to queue
+	busy     float64 // Strain.Busy, lately
+
+	// These are in seconds.
+	base    float64 // the lag that load does not cause
+	excused float64 // the queueing that shedding did not shorten
+
+	// These are zero unless it is so now: for how long the queue has been over the
+	// target, there has been shedding, and the queue has been short while shedding.
+	standing, shedding, trial time.Duration
+	least                     float64 // the least backlog since work began to queue
+
+	outage sample  // the last that was past MaxLag
+	proven float64 // the capacity then
+	grown  float64 // what the feed has carried since, while nothing queued
+}
+
+// intake is what the door has seen.
+type intake struct {
+	// admitted and ordered are the weights since the last step, and weight that of one transaction.
+	admitted, ordered, weight float64
+	offer                     offer
+	// held says that the offer is being refused or advised against.
+	held bool
+}
+
+// step returns the rate to admit, and the rate to advise.
+func (g *governor) step(now time.Duration, load Load, in intake) (rate, aim float64) {
+	latest, elapsed := g.measure(now, load, in)
+	hope := max(g.capacity, minRate) * (1 + trialShare*math.Pow(g.trial.Seconds()/g.patience(latest).Seconds(), 2))
+	usual := (in.offer.reserved + in.offer.usual) / usualShare
+	within := func(room float64) float64 {
+		return g.capacity + (roomShare*room-latest.backlog())/smoothing.Seconds()
+	}
+	// Shedding or not, the backlog must fit the lane and the memory, and be final in time.
+	rate, aim = max(within(g.room(latest, float64(load.Room)*in.weight)), minRate), unlimited
+	if load.BytesPerSecond > 0 {
+		rate = min(rate, max(float64(load.BytesPerSecond)/advice.UnitBytes, minRate))
+	}
+	spared := min(rate, g.spared(in.offer, usual, hope))
+	if g.standing > smoothing {
+		rate = min(rate, max(within(hope*MaxLag.Seconds()), min(usual, hope/usualShare)))
+	}
+	if count(&g.shedding, elapsed, g.sheds(latest, rate < in.offer.all, in.held)); g.shedding > 0 {
+		least := min(max(usual, hope/2), leastShare*hope)
+		if g.shedding < response && !g.full() { // the capacity is not known yet
+			least = max(least, min(usual, hope/usualShare))
+		}
+		// The aim is short of the target, so that only a trial reaches it.
+		wait := targetWait * 2 / 3
+		if g.lumpy() {
+			wait = fullWait
+		}
+		aim = max(hope+(hope*(g.base+wait.Seconds())-latest.backlog())/g.response().Seconds(), least)
+		aim = min(aim, max(rate, leastShare*aim))
+	}
+	direct := func(rate float64) float64 { return max(rate-max(g.relaying, 0), leastShare*rate) }
+	return max(direct(min(rate, aim)), spared), direct(aim) * adviceShare
+}
+
+// spared returns the rate that stays open to usual rates in a flood, which is no fault of theirs. The feed has carried
+// them, and while it is choked by the flood's first second its rate says little of the capacity.
+func (g *governor) spared(offer offer, usual, hope float64) float64 {
+	switch {
+	case offer.reserved+offer.usual > offer.all/3:
+		return 0
+	case g.shedding < MaxLag:
+		return min(usual, max(g.calm, hope)/usualShare)
+	}
+	return min(usual, leastShare*hope)
+}
+
+// count adds to a time while something is so, and clears it otherwise.
+func count(since *time.Duration, elapsed time.Duration, so bool) {
+	if *since += elapsed; !so {
+		*since = 0
+	}
+}
+
+// measure takes a sample, and returns it with the time since the last.
+func (g *governor) measure(now time.Duration, load Load, in intake) (sample, time.Duration) {
+	if g.samples == nil {
+		g.feed, g.listed, g.base = newFeed(now), load.Listed, calmLag.Seconds()
+	}
+	last := g.samples.last()
+	elapsed, listed := now-last.at, in.admitted
+	if load.Listed > 0 {
+		listed, g.listed = float64(load.Listed-min(g.listed, load.Listed))*in.weight, load.Listed
+	}
+	follow(&g.relaying, (listed-in.admitted)/elapsed.Seconds(), elapsed)
+
+	latest := sample{at: now, lag: load.Lag, listed: last.listed + listed, ordered: last.ordered + in.ordered, queue: last.queue}
+	open, own := load.Lag <= MaxLag, min(load.Queueing, load.Lag).Seconds()
+	switch follow(&g.busy, min(load.Busy, 1), elapsed); {
+	case !open || last.lag > MaxLag: // behind a shut door the feed runs dry, however late it is
+		latest.queue = own
+	case g.full():
+		g.base = min(g.base, load.Lag.Seconds())
+		follow(&latest.queue, max(own, load.Lag.Seconds()-g.base), elapsed)
+	default:
+		follow(&latest.queue, max(own, (load.Lag-calmLag).Seconds()), elapsed)
+		follow(&g.base, max(load.Lag.Seconds()-max(latest.queue-g.excused, 0), 0), elapsed)
+	}
+	g.excused = min(g.excused, latest.queue)
+	count(&g.standing, elapsed, latest.queue-g.excused > targetWait.Seconds())
+	count(&g.trial, elapsed, open && g.shedding > 0 && g.standing == 0 && load.Lag < g.samples.asOf(now-response).lag+targetWait)
+
+	span := response
+	if g.standing > 0 && g.shedding < response { // a longer span would still show the calm before
+		span /= 2
+	}
+	if g.full() { // then a silence is a lump, and no stall
+		load.Queueing = max(load.Queueing, calmLag)
+	}
+	latest, listing := g.add(latest, span, load.Queueing)
+	g.learn(latest, listing, elapsed)
+	if !open {
+		g.outage, g.proven, g.grown = latest, g.capacity, 0
+	} else if own < targetWait.Seconds()/2 {
+		g.grown += latest.done - last.done
+	}
+	return latest, elapsed
+}
+
+func (g *governor) full() bool { return g.busy > fullShare }
+
+// lumpy says that an overload has settled on full processors. They work in lumps, so they run dry if
+// the queue is short, and a level that followed each lump would swing and split the operators.
+func (g *governor) lumpy() bool { return g.full() && g.shedding > response }
+
+func (g *governor) response() time.Duration {
+	if g.lumpy() {
+		return 3 * response
+	}
+	return response
+}
+
+// learn updates the capacity, and what is excused.
+func (g *governor) learn(latest sample, listing float64, elapsed time.Duration) {
+	towards := func(rate float64, period time.Duration) {
+		g.capacity += (rate - g.capacity) * min(elapsed.Seconds()/period.Seconds(), 1)
+	}
+	steady := g.steady(latest)
+	if g.standing == 0 {
+		g.calm = g.capacity
+	}
+	if steady && (g.standing > 0 || g.full()) && max(g.shedding, g.standing) >= response {
+		towards(latest.carried, g.response())
+	} else {
+		if steady && g.shedding == 0 && !g.reopening(latest) { // or one false reading would last for ever
+			towards(latest.carried, recall)
+		}
+		// A watermark that leaps shows no more than the rate at which it was all listed.
+		g.capacity = max(g.capacity, min(latest.carried, listing))
+	}
+	// A delay that stays as it was while the feed carries ever less is not caused by load.
+	then := g.samples.asOf(latest.at - recall/2)
+	if g.standing > recall/2 && steady && latest.carried < 0.9*then.carried && math.Abs(latest.queue-then.queue) < targetWait.Seconds()/3 {
+		g.excused = latest.queue
+	}
+}
+
+// steady reports whether the feed has moved for long enough to show its rate. One
+// that has been late for longer than any pause is moving in lumps.
+func (g *governor) steady(latest sample) bool {
+	return latest.at-g.stalled > response || g.standing > MaxLag && latest.at-g.moves.last().at < response
+}
+
+// sheds reports whether to go on shedding, or to begin. A pause is no overload, nor
+// is its backlog while that shrinks, nor is the narrow room after an outage.
+func (g *governor) sheds(latest sample, cramped, held bool) bool {
+	steady := g.steady(latest)
+	if g.least = min(g.least, latest.backlog()); !steady || g.standing == 0 && latest.lag < calmLag {
+		g.least = latest.backlog()
+	}
+	losing := g.standing > 0 && latest.backlog() > max(g.capacity*calmLag.Seconds(), g.least+g.capacity*smoothing.Seconds())
+	switch reopening := g.reopening(latest); {
+	case reopening && g.stalled == latest.at && !g.full():
+		return false // what a feed carries between stalls says little of the capacity after them
+	case g.shedding > 0 && (held || g.trial < g.patience(latest)):
+		return true
+	default:
+		return steady && latest.lag <= MaxLag && (losing || cramped && (g.standing > smoothing || !reopening))
+	}
+}
+
+// patience is short after an outage, when the capacity is little more than a guess.
+func (g *governor) patience(latest sample) time.Duration {
+	if g.reopening(latest) && latest.at-g.stalled < recall {
+		return patience / 4
+	}
+	return patience
+}
+
+func (g *governor) reopening(latest sample) bool {
+	return g.outage.at > 0 && latest.at-g.outage.at < recall
+}
+
+// room returns how much may wait to be final, given the lane's room. After an outage
+// that starts small and doubles with each round until work queues, since clients have saved up retries
+// and a node that has just started is slow.
+func (g *governor) room(latest sample, lane float64) float64 {
+	switch {
+	case lane == 0:
+		return unlimited
+	case !g.reopening(latest):
+		return lane
+	}
+	first := firstShare * lane
+	if g.proven > minRate {
+		first = min(first, g.proven*MaxLag.Seconds())
+	}
+	return min(lane, first+g.grown)
+}

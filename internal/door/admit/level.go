@@ -1,0 +1,136 @@
+// Package admit decides which transactions are refused under load.
+//
+// A governor turns queueing delay into a rate that the network can carry. That
+// rate is shared out: first what a venue has reserved, then each account's usual
+// rate, which is what the feed has lately held of it, and the rest in proportion.
+// The outcome is a Level, and a Poll makes it the same at all operators.
+//
+// Whatever one operator admits, all must order, so they must refuse the same
+// transactions. And all later work is done once a frame, so they must keep frames
+// whole. A frame therefore has a chance, which follows from the Level and from its
+// accounts' rates, and draws one lot, which is the same everywhere.
+//
+// Rates are in weight a second, so that bytes count: see advice.Weigh.
+//
+// The package has no clock or goroutine. Times are those of a monotonic clock.
+package admit
+
+import (
+	"math"
+	"time"
+
+	"tidewater/protocol/advice"
+)
+
+const (
+	// AccountLimit is the rate that one account may send, averaged over about a second.
+	AccountLimit = 20_000
+	// lightRate is the least that operators advise.
+	lightRate = advice.LightRate
+	// usualShare is the most that usual rates take of what is admitted, unless nobody else wants it.
+	usualShare = 0.9
+)
+
+// Level says how much is admitted and advised.
+type Level struct {
+	// Usual is the share admitted of what is within its account's usual rate, and
+	// Rest the share admitted of all that this leaves.
+	Usual, Rest float32
+	// Advice is the rate that clients should keep each account to.
+	Advice float32
+	// Salt keys the lots. Clients do not know it, so they cannot search for good ones.
+	Salt uint64
+}
+
+// open refuses only accounts that are over their limit.
+var open = Level{Usual: 1, Rest: 1, Advice: AccountLimit}
+
+// Sheds reports whether anything is refused or advised against.
+func (l Level) Sheds() bool { return l.Rest < 1 || l.Advice < AccountLimit }
+
+// chance returns the share admitted of an account's transactions, given the parts
+// of them that are reserved and usual.
+func (l Level) chance(reserved, usual float32) float32 {
+	return 1 - (1-reserved-usual*l.Usual)*(1-l.Rest)
+}
+
+// offer is what clients send, and parts of it. It leaves out repeats, and what is over the account limit.
+type offer struct {
+	all, reserved, usual float64
+	// unheeding is what lower advice would not hold back: it is over the advice
+	// already, or comes from accounts that are new and light.
+	unheeding float64
+}
+
+// blend moves o, which holds rates, towards the sums of the time that has elapsed.
+func (o *offer) blend(sums offer, elapsed time.Duration) {
+	seconds := elapsed.Seconds()
+	follow(&o.all, sums.all/seconds, elapsed)
+	follow(&o.reserved, sums.reserved/seconds, elapsed)
+	follow(&o.usual, sums.usual/seconds, elapsed)
+	follow(&o.unheeding, sums.unheeding/seconds, elapsed)
+}
+
+// ripple is the part of the admitted share that moves only slowly. A frame reaches
+// the operators at different times, so every move splits them over some frames.
+const ripple = 0.15
+
+// settle moves the share that is admitted towards a rate's, and returns the new rate.
+// If the offer is read in lumps, the share rises no faster than the governor responds.
+func (o offer) settle(share *float64, rate float64, elapsed time.Duration, lumpy bool) float64 {
+	if rate >= o.all*(1+ripple) {
+		*share = 1
+		return rate
+	}
+	wanted := rate / o.all
+	if lumpy && wanted > *share {
+		follow(share, wanted, elapsed*smoothing/response)
+		return *share * o.all
+	}
+	follow(share, wanted, elapsed)
+	*share = min(max(*share, wanted*(1-ripple)), wanted*(1+ripple))
+	return *share * o.all
+}
+
+// share returns the Usual and Rest that admit a rate.
+//
+// Usual rates that do not fit all shrink by one factor. So a flood that has built
+// a history can bring a maker down towards the average, but never below it.
+func (o offer) share(rate float64) (usual, rest float32) {
+	if rate >= o.all {
+		return 1, 1
+	}
+	rate = max(rate-o.reserved, 0)
+	protected := min(o.usual, usualShare*rate)
+	return ratio(protected, o.usual), ratio(rate-protected, o.all-o.reserved-protected)
+}
+
+func ratio(part, whole float64) float32 {
+	if part >= whole {
+		return 1
+	}
+	return float32(part / whole)
+}
+
+// adviceGain is how fast the advice moves, in its logarithm a second, for each of
+// the offer's. It takes half a second to show, so more would swing.
+const adviceGain = 2.5
+
+// advise returns the next advice, which steers the offer towards a rate.
+//
+// What clients hold back cannot be seen, so the advice is found by feedback. It
+// rises while those who do not heed it take most of what usual rates leave, since
+// holding back would then only make way for them.
+func (o offer) advise(last float32, rate float64, elapsed time.Duration) float32 {
+	protected := o.reserved + o.usual
+	left := max(rate-protected, (1-usualShare)*rate, (o.all-protected)/2)
+	factor := min(max(rate/max(o.all, 1), o.unheeding/left, 0.25), 4)
+	return min(max(last*float32(math.Pow(factor, adviceGain*elapsed.Seconds())), lightRate), AccountLimit)
+}
+
+// smoothing is the time over which measurements are averaged. It spans the pulses of trading flow.
+const smoothing = 300 * time.Millisecond
+
+func follow(mean *float64, latest float64, elapsed time.Duration) {
+	*mean += (latest - *mean) * (1 - math.Exp(-elapsed.Seconds()/smoothing.Seconds()))
+}

@@ -1,0 +1,374 @@
+package admit
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/door/seam"
+	"tidewater/protocol"
+	"tidewater/protocol/advice"
+)
+
+const (
+	step = 10 * time.Millisecond
+	// capacity is the model's, unless a test changes it.
+	capacity = 12_000
+	// apart is how many steps later each operator sees a frame, or the feed, than the one before.
+	apart = 3
+	// adviceDelay is how long advice takes to show in the offer.
+	adviceDelay = 350 * time.Millisecond
+)
+
+// network is a queue of fixed capacity behind five operators. It orders whatever any of them admits.
+type network struct {
+	*testing.T
+	random    *rand.Rand
+	operators []*operator
+	// makers and retail are the usual senders, and senders has those and any others.
+	makers, retail *sender
+	senders        []*sender
+
+	capacity float64       // weight a second
+	delay    time.Duration // the lag of an empty queue
+	floor    time.Duration // the queueing that operators measure whatever the load
+	lead     time.Duration // how far the watermark runs ahead of the feed
+	room     int
+	hidden   bool // puts the queue where no operator can measure it
+	busy     bool // keeps the processors full while anything queues
+	crowded  bool // keeps them full all the time
+	lumpy    bool // makes the feed show nothing of a backlog until all of it is done
+
+	now      time.Duration
+	arriving []*batch // the latest last
+	queue    []*batch
+	finished []*batch
+	stalled  time.Duration // when there last was no capacity
+	lumpEnd  time.Duration
+	shown    []int // how many batches were finished, as the feed showed it at each step
+	advice   []float32
+	outcome  outcome
+}
+
+type operator struct {
+	*Controller
+	poll   *Poll
+	listed uint64
+	read   int           // batches of the feed
+	slow   time.Duration // its own queueing and lag, on top of the others'
+	lie    *Level        // what it tells the others, if it lies
+}
+
+// batch is what all senders sent in one step.
+type batch struct {
+	at      time.Duration
+	items   []seam.Item
+	ends    []int
+	senders []*sender
+	codes   [5][]protocol.Code
+	txs     []protocol.Tx // admitted
+	left    float64
+}
+
+// sender is one kind of client.
+type sender struct {
+	rate    float64 // transactions a second
+	frame   int     // the mean length of its frames
+	size    int     // of its transactions
+	heeds   bool
+	account func() uint64
+	merges  bool // its frames mix accounts
+
+	throttle advice.Throttle
+	bodies   map[uint64]protocol.Tx
+	due      float64
+	// These are counted since the start of the last run.
+	wanted, heldBack, admitted int
+}
+
+func (s *sender) share() float64 { return float64(s.admitted) / float64(max(s.wanted, 1)) }
+
+type outcome struct {
+	wanted, heldBack, refused, disputed int
+	used                                float64 // of the capacity
+	worstLag, worstWait                 time.Duration
+	worstBacklog                        int
+}
+
+func (o outcome) lost() int { return o.heldBack + o.refused }
+
+func newNetwork(t *testing.T, reserved ...map[protocol.PublicKey]float32) *network {
+	t.Parallel()
+	n := &network{T: t, random: rand.New(rand.NewPCG(3, 4)), capacity: capacity, delay: 450 * time.Millisecond, shown: []int{0}}
+	n.restart(append(reserved, nil)[0])
+	heavy, light := rand.NewZipf(n.random, 1.1, 1, 63), rand.NewZipf(n.random, 1.05, 8, 2_000_000)
+	n.makers = n.add(&sender{frame: 4, account: heavy.Uint64})
+	n.retail = n.add(&sender{account: func() uint64 { return 1000 + light.Uint64() }})
+	return n
+}
+
+// restart gives all operators new controllers.
+func (n *network) restart(reserved map[protocol.PublicKey]float32) {
+	n.operators = make([]*operator, 5)
+	for i := range n.operators {
+		o := &operator{poll: NewPoll(5, i), read: len(n.finished)}
+		o.Controller = New(Config{Seed: n.random.Uint64(), Reserved: reserved, Agree: func(wish Level) Level {
+			if o.lie != nil {
+				wish = *o.lie
+			}
+			level, message := o.poll.Agree(n.now, protocol.SpanOf(n.now), wish)
+			for _, peer := range n.operators {
+				if message != nil && peer != o {
+					if err := peer.poll.Hear(n.now, i, message); err != nil {
+						n.Fatal(err)
+					}
+				}
+			}
+			return level
+		}})
+		n.operators[i] = o
+	}
+}
+
+func (n *network) add(s *sender) *sender {
+	s.frame, s.size, s.bodies = max(s.frame, 1), max(s.size, 180), map[uint64]protocol.Tx{}
+	n.senders = append(n.senders, s)
+	return s
+}
+
+// freshKeys adds a sender that never uses an account twice.
+func (n *network) freshKeys(rate float64) *sender {
+	return n.add(&sender{rate: rate, frame: 16, merges: true, account: func() uint64 { return n.random.Uint64() | 1<<63 }})
+}
+
+// oneAccount adds a sender with one account.
+func (n *network) oneAccount(rate float64) *sender {
+	account := uint64(len(n.senders)) << 32
+	return n.add(&sender{rate: rate, account: func() uint64 { return account }})
+}
+
+func body(account uint64, size int) protocol.Tx {
+	tx := make(protocol.Tx, size)
+	binary.BigEndian.PutUint64(tx[10:], account)
+	return tx
+}
+
+func item(random *rand.Rand, now time.Duration, tx protocol.Tx) (it seam.Item) {
+	binary.BigEndian.PutUint64(it.ID[:], uint64((now+30*time.Second).Milliseconds())<<16)
+	binary.BigEndian.PutUint64(it.ID[24:], random.Uint64())
+	it.Body, it.Ref = tx, protocol.Ref(it.ID)
+	return it
+}
+
+// run plays the usual senders at a multiple of the model's capacity, and any others at their own rates.
+func (n *network) run(length time.Duration, load float64) outcome {
+	n.makers.rate, n.retail.rate, n.outcome = 0.86*load*capacity, 0.14*load*capacity, outcome{}
+	for _, s := range n.senders {
+		s.wanted, s.heldBack, s.admitted = 0, 0, 0
+	}
+	for end := n.now + length; n.now < end; {
+		n.now += step
+		n.send()
+		n.judge()
+		n.order(float64(step) / float64(length))
+		n.observe()
+	}
+	return n.outcome
+}
+
+// catchUp runs until the feed is within MaxLag.
+func (n *network) catchUp(load float64) {
+	for lag := 2 * MaxLag; lag > MaxLag; {
+		lag = n.run(Interval, load).worstLag
+	}
+}
+
+// pause takes the capacity away for a while.
+func (n *network) pause(length time.Duration, load float64) outcome {
+	defer func(before float64) { n.capacity = before }(n.capacity)
+	n.capacity = 0
+	return n.run(length, load)
+}
+
+// send offers a step's frames. 15% of the flow comes in pulses, four a second.
+func (n *network) send() {
+	level, _ := n.operators[2].Level()
+	if level.Advice == AccountLimit {
+		level.Advice = float32(math.Inf(1))
+	}
+	n.advice = append(n.advice, level.Advice)
+	advised, pulse := n.advice[max(len(n.advice)-1-int(adviceDelay/step), 0)], 0.85
+	if n.now/step%25 < 2 {
+		pulse += 0.15 * 25 / 2
+	}
+	b := &batch{at: n.now}
+	for _, s := range n.senders {
+		for s.due += pulse * s.rate * step.Seconds(); s.due > 0; {
+			length, account := 1+n.random.IntN(2*s.frame-1), s.account()
+			s.due -= float64(length) * n.random.ExpFloat64()
+			for range length {
+				if s.merges {
+					account = s.account()
+				}
+				tx := s.bodies[account]
+				if tx == nil {
+					if tx = body(account, s.size); len(s.bodies) < 1000 {
+						s.bodies[account] = tx
+					}
+				}
+				if it := item(n.random, n.now, tx); !s.heeds || s.throttle.Pass(n.now, float64(advised), tx, &it.ID) {
+					b.items, b.senders = append(b.items, it), append(b.senders, s)
+				} else {
+					s.wanted, s.heldBack, n.outcome.wanted, n.outcome.heldBack = s.wanted+1, s.heldBack+1, n.outcome.wanted+1, n.outcome.heldBack+1
+				}
+			}
+			b.ends = append(b.ends, len(b.items))
+		}
+	}
+	n.arriving = append(n.arriving, b)
+}
+
+// judge has each operator judge the batch that reaches it now, and queues the one that all have seen.
+func (n *network) judge() {
+	for i, o := range n.operators {
+		if at := len(n.arriving) - 1 - apart*i; at >= 0 {
+			b := n.arriving[at]
+			b.codes[i] = make([]protocol.Code, len(b.items))
+			o.Judge(n.now, b.items, b.sift(o.Sieve(), b.codes[i]), b.codes[i])
+			for _, code := range b.codes[i] {
+				if code == 0 {
+					o.listed++
+				}
+			}
+		}
+	}
+	if len(n.arriving) <= apart*4 {
+		return
+	}
+	b := n.arriving[0]
+	n.arriving, n.queue = n.arriving[1:], append(n.queue, b)
+	for k, it := range b.items {
+		b.senders[k].wanted++
+		n.outcome.wanted++
+		if !slices.ContainsFunc(b.codes[:], func(codes []protocol.Code) bool { return codes[k] == 0 }) {
+			n.outcome.refused++
+			continue
+		}
+		b.senders[k].admitted++
+		b.txs, b.left = append(b.txs, it.Body), b.left+float64(advice.Weigh(it.Body))
+		disputed := 0
+		for i, o := range n.operators {
+			if b.codes[i][k] != 0 {
+				o.listed, disputed = o.listed+1, 1
+			}
+		}
+		n.outcome.disputed += disputed
+	}
+	b.items, b.senders, b.codes = nil, nil, [5][]protocol.Code{}
+}
+
+// catches stands for Sift, since the model's IDs are not its bodies'.
+func catches(sieve *seam.Sieve, items []seam.Item) (caught bool, sifted float32) {
+	if len(items) == 0 {
+		return false, 0
+	}
+	mesh, _ := meshFor(sieve, func(yield func(protocol.Tx) bool) {
+		for i := 0; i < len(items) && yield(items[i].Body); i++ {
+			continue
+		}
+	})
+	return draw(sieve.Salt, &items[0].ID) >= mesh, 1 - mesh
+}
+
+// sift stands for a door, and refuses what a sieve catches.
+func (b *batch) sift(sieve seam.Sieve, codes []protocol.Code) (frames []Frame) {
+	start := 0
+	for _, end := range b.ends {
+		f, items := Frame{End: end}, b.items[start:end]
+		var caught bool
+		caught, f.Sifted = catches(&sieve, items)
+		for k := start; k < end && caught; k++ {
+			codes[k] = protocol.CodeBusy
+		}
+		frames, start = append(frames, f), end
+	}
+	return frames
+}
+
+func (n *network) order(part float64) {
+	budget := n.capacity * step.Seconds()
+	for len(n.queue) > 0 && budget > 0 {
+		b := n.queue[0]
+		taken := min(budget, b.left)
+		budget, n.outcome.used = budget-taken, n.outcome.used+part*taken/(n.capacity*step.Seconds())
+		if b.left -= taken; b.left == 0 {
+			if n.queue, n.finished = n.queue[1:], append(n.finished, b); len(b.txs) > 0 && b.at > n.stalled {
+				n.outcome.worstWait = max(n.outcome.worstWait, n.now-b.at+n.delay)
+			}
+		}
+	}
+	if n.capacity == 0 {
+		n.stalled = n.now
+	}
+	if n.lumpy && len(n.queue) > 0 && n.queue[0].at <= n.lumpEnd {
+		n.shown = append(n.shown, n.shown[len(n.shown)-1])
+	} else {
+		n.shown, n.lumpEnd = append(n.shown, len(n.finished)), n.now-4*apart*step
+	}
+}
+
+func (n *network) observe() {
+	for i, o := range n.operators {
+		if (n.now+time.Duration(i)*step)%Interval != 0 {
+			continue
+		}
+		shown := n.shown[max(0, len(n.shown)-1-int((n.delay+o.slow)/step)+(8-i)*apart)]
+		for ; o.read < shown; o.read++ {
+			o.Ordered(n.finished[o.read].txs)
+		}
+		load := Load{Lag: n.now, Strain: Strain{Room: n.room, Listed: o.listed, Queueing: n.floor + o.slow}}
+		if shown > 0 {
+			load.Lag -= n.finished[shown-1].at + n.lead
+		}
+		// With no capacity the operators lack a leader, and are idle.
+		if !n.hidden && n.capacity > 0 && len(n.queue) > 0 {
+			load.Queueing += n.now - max(n.queue[0].at+4*apart*step, n.stalled)
+		}
+		if n.crowded || n.busy && len(n.queue) > 0 {
+			load.Busy = 1
+		}
+		o.Observe(n.now, load)
+		if o.slow > 0 {
+			continue
+		}
+		backlog := 0
+		for _, b := range slices.Concat(n.finished[shown:], n.queue) {
+			backlog += len(b.txs)
+		}
+		n.outcome.worstLag, n.outcome.worstBacklog = max(n.outcome.worstLag, load.Lag), max(n.outcome.worstBacklog, backlog)
+		if g := &o.governor; i == 0 && n.now%(5*Interval) == 0 && os.Getenv("TRACE") != "" {
+			fmt.Printf("%v lag %v q %v cap %.0f base %.2f trial %v shed %v offer %.0f %.2f %.2f %.0f\n", n.now, load.Lag, load.Queueing, g.capacity, g.base, g.trial, g.shedding > 0, o.offer, o.level.Usual, o.level.Rest, math.Round(float64(o.level.Advice)))
+		}
+	}
+}
+
+// require reports an outcome, and fails the test unless it is good.
+func (n *network) require(good bool, what string, o outcome) {
+	n.Helper()
+	if n.Logf("%s: %+v", what, o); !good {
+		n.Error("not so: " + what)
+	}
+}
+
+// each runs a test on a new network for each case.
+func each[T any](t *testing.T, cases []T, test func(*network, T)) {
+	t.Parallel()
+	for _, c := range cases {
+		t.Run(fmt.Sprint(c), func(t *testing.T) { test(newNetwork(t), c) })
+	}
+}

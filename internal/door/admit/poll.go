@@ -1,0 +1,110 @@
+package admit
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/protocol"
+)
+
+// wishLasts is how long a wish counts. An operator with none counts as wishing for no shedding.
+const wishLasts = time.Second
+
+// Poll turns the levels that the operators wish for into one that all apply.
+//
+// Machines differ, and so do their wishes. Were each to apply its own, the most
+// generous would decide what is ordered, and the rest would relay it late, which
+// costs more than admitting it. Each part of the level is the median wish, so f liars
+// cannot lower it even with the help of f slow operators, nor raise it past the honest.
+//
+// A Poll is safe for concurrent use.
+type Poll struct {
+	self   int
+	mu     sync.Mutex
+	wishes []wish
+	told   wish // the last that this operator sent
+}
+
+type wish struct {
+	Level
+	until time.Duration
+}
+
+// NewPoll returns one operator's poll of n = 4f+1.
+func NewPoll(n, self int) *Poll { return &Poll{self: self, wishes: make([]wish, n)} }
+
+// Agree records this operator's wish. It returns the level to apply, and the
+// message that tells the others, or nil if they need none. clock is the network's.
+func (p *Poll) Agree(now time.Duration, clock protocol.Stamp, level Level) (Level, []byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	own := &p.wishes[p.self]
+	*own = wish{level, now + wishLasts}
+	own.Salt = p.salt(now, clock)
+	agreed := Level{
+		Usual:  p.median(now, func(l Level) float32 { return l.Usual }),
+		Rest:   p.median(now, func(l Level) float32 { return l.Rest }),
+		Advice: p.median(now, func(l Level) float32 { return l.Advice }),
+		Salt:   own.Salt,
+	}
+	if own.Level == p.told.Level && now < p.told.until-wishLasts/2 {
+		return agreed, nil
+	}
+	p.told = *own
+	var message []byte
+	for _, part := range []float32{own.Usual, own.Rest, own.Advice} {
+		message = binary.BigEndian.AppendUint32(message, math.Float32bits(part))
+	}
+	return agreed, binary.BigEndian.AppendUint64(message, own.Salt)
+}
+
+func (p *Poll) median(now time.Duration, part func(Level) float32) float32 {
+	parts := make([]float32, len(p.wishes))
+	for i, w := range p.wishes {
+		if parts[i] = part(open); now < w.until {
+			parts[i] = part(w.Level)
+		}
+	}
+	slices.Sort(parts)
+	return parts[len(parts)/2]
+}
+
+// salt returns the commonest salt if n-f have it, and otherwise that of an operator
+// whose turn it is. As in the phase-king protocol, the honest agree once one of them
+// has had a turn, and liars cannot part them again.
+func (p *Poll) salt(now time.Duration, clock protocol.Stamp) uint64 {
+	n, holders := len(p.wishes), map[uint64]int{}
+	commonest := p.wishes[p.self].Salt
+	for _, w := range p.wishes {
+		if now < w.until {
+			if holders[w.Salt]++; holders[w.Salt] > holders[commonest] {
+				commonest = w.Salt
+			}
+		}
+	}
+	king := int(uint64(clock.Duration()/wishLasts) % uint64(n))
+	if holders[commonest] >= n-n/4 || king == p.self || now >= p.wishes[king].until {
+		return commonest
+	}
+	return p.wishes[king].Salt
+}
+
+// Hear records a peer's message.
+func (p *Poll) Hear(now time.Duration, from int, message []byte) error {
+	if len(message) != 20 {
+		return errors.New("a level must have 20 bytes")
+	}
+	part := func(i int) float32 { return math.Float32frombits(binary.BigEndian.Uint32(message[4*i:])) }
+	l := Level{part(0), part(1), part(2), binary.BigEndian.Uint64(message[12:])}
+	if !(min(l.Usual, l.Rest) >= 0 && max(l.Usual, l.Rest) <= 1 && l.Advice >= lightRate && l.Advice <= AccountLimit) { // also if one is not a number
+		return errors.New("a level is out of range")
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.wishes[from] = wish{l, now + wishLasts}
+	return nil
+}

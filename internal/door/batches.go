@@ -1,0 +1,313 @@
+package door
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/door/seam"
+	"tidewater/internal/wait"
+	"tidewater/protocol"
+)
+
+// class says whom a stream's frames are checked with. One bad signature makes every check
+// in its batch cost ten times as much, so the unproven are kept apart, in small batches.
+type class uint8
+
+const (
+	unproven class = iota
+	proven
+)
+
+// batches is the frames between the trays and the desk. Its lock is taken for a batch, never for a frame.
+type batches struct {
+	limits Limits
+	kept   bool // the desk keeps the bodies that it is handed
+	wake   chan struct{}
+	// watching is held by the one idle checker that waits for frames.
+	watching sync.Mutex
+	// handing is held across every call to the desk.
+	handing sync.Mutex
+	pulse   seam.Batch
+	told    atomic.Int64 // the time up to which the desk has heard of all
+	// spent is how much of trickleWeight the frames of late have used up, in the time that it takes to come back.
+	spent atomic.Int64
+
+	mu       sync.Mutex
+	classes  [2]queue
+	carrying bool // a checker is handing over the batches that are ready
+	free     []*Batch
+	// proof is how many good signatures prove a stream. It rises whenever a proven
+	// one forges, so that each batch spoilt costs more good ones than the last.
+	proof     atomic.Int64
+	proofSet  time.Duration
+	rate      float64 // transactions a second, lately
+	lastCut   time.Duration
+	cuts      uint64
+	busy      []*Stream
+	verifiers []*protocol.TxVerifier
+}
+
+// queue is one class's batches. They are checked side by side, and handed over in order.
+type queue struct {
+	batches           []*Batch
+	claimed, checking int
+	made, handed      uint64
+	checkers, size    int
+
+	// The loops read these without the lock.
+	weight atomic.Int64 // of the frames in hand
+	oldest atomic.Int64 // when the oldest batch's first frame was read
+	cost   atomic.Int64 // the time that checking adds to the queue for each transaction, lately
+	inHand atomic.Int64 // the weight at which a stream is paused
+}
+
+func (b *batches) init(limits Limits) {
+	b.limits, b.wake, b.cuts = limits, make(chan struct{}, 1), 1
+	b.proof.Store(1)
+	b.classes[proven].checkers, b.classes[proven].size = limits.Checkers, limits.Batch
+	b.classes[unproven].checkers, b.classes[unproven].size = max(1, limits.Checkers/2), limits.SmallBatch
+	for c := range b.classes {
+		b.classes[c].noteOldest()
+		b.classes[c].inHand.Store(limits.InHand)
+	}
+}
+
+func (b *batches) signal() { wait.Wake(b.wake) }
+
+func (b *batches) weight() int64 {
+	return b.classes[proven].weight.Load() + b.classes[unproven].weight.Load()
+}
+
+func (q *queue) noteOldest() {
+	oldest := never
+	for _, batch := range q.batches {
+		oldest = min(oldest, batch.oldest)
+	}
+	q.oldest.Store(int64(oldest))
+}
+
+// sheds reports whether to refuse a stream's next frame. The longer frames wait, the less a
+// stream may have in hand, so the heaviest are refused first. A wait counts only if there
+// is the work to explain it: after a stall the door soon catches up. A trickle is never
+// refused, however slow the machine: that would spare it nothing, and let later calls pass.
+func (b *batches) sheds(s *Stream, now time.Duration) bool {
+	q := &b.classes[b.classify(s)]
+	wait := min(now-min(time.Duration(q.oldest.Load()), s.tray.oldest(), now), time.Duration(q.weight.Load()*q.cost.Load()))
+	if wait <= shedFrom || b.weight()+b.spent.Load()/int64(trickleGap) < trickleWeight {
+		return false
+	}
+	left := float64(shedAll-wait) / float64(shedAll-shedFrom)
+	return float64(s.inHand.Load()) >= float64(q.inHand.Load())*left*left*left
+}
+
+func (d *Door) runChecker(ctx context.Context) {
+	timer := time.NewTimer(never)
+	defer timer.Stop()
+	for batch := d.await(ctx, timer); batch != nil; batch = d.await(ctx, timer) {
+		d.Finish(batch)
+	}
+}
+
+func (d *Door) await(ctx context.Context, timer *time.Timer) *Batch {
+	b := &d.batches
+	b.watching.Lock()
+	defer b.watching.Unlock()
+	for ctx.Err() == nil {
+		batch, linger := d.Next()
+		if batch != nil {
+			return batch
+		}
+		wake, due := b.wake, timer.C
+		if linger > 0 {
+			wake = nil // more frames are no reason to look sooner
+			timer.Reset(linger)
+		}
+		select {
+		case <-ctx.Done():
+		case <-wake:
+		case <-due:
+		}
+	}
+	return nil
+}
+
+// Next returns a batch for Finish. If there is none, it says how soon to ask again,
+// or zero if that is only once a frame has been read or a batch finished.
+func (d *Door) Next() (batch *Batch, linger time.Duration) {
+	b, now := &d.batches, d.config.Now()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	// While the checkers are behind, frames stay on the trays and make fuller batches.
+	if q, oldest := &b.classes[proven], d.oldestOnTrays(); oldest != never && q.claimed == len(q.batches) {
+		if linger = oldest + b.linger(now) - now; linger <= 0 {
+			b.cut(d.trays, now)
+		}
+	}
+	for c := range b.classes {
+		if q := &b.classes[c]; q.claimed < len(q.batches) && q.checking < q.checkers && (batch == nil || q.batches[q.claimed].oldest < batch.oldest) {
+			batch = q.batches[q.claimed]
+		}
+	}
+	if batch == nil {
+		return nil, max(linger, 0)
+	}
+	q := &b.classes[batch.class]
+	q.claimed, q.checking, batch.claimed = q.claimed+1, q.checking+1, now
+	if batch.verifier = pop(&b.verifiers); batch.verifier == nil {
+		batch.verifier = protocol.NewTxVerifier(d.network)
+	}
+	return batch, 0
+}
+
+// pop takes the item that was put back last, which is the likeliest to be in a cache.
+func pop[T any](list *[]*T) (item *T) {
+	if last := len(*list) - 1; last >= 0 {
+		item, *list = (*list)[last], (*list)[:last]
+	}
+	return item
+}
+
+func (d *Door) oldestOnTrays() time.Duration {
+	oldest := never
+	for _, t := range d.trays {
+		oldest = min(oldest, t.oldest())
+	}
+	return oldest
+}
+
+// rateSpan is about how long the rate remembers.
+const rateSpan = 100 * time.Millisecond
+
+func (b *batches) rateAt(now time.Duration) float64 {
+	return b.rate * float64(rateSpan) / float64(rateSpan+now-b.lastCut)
+}
+
+// linger is how long a frame waits for company. At a trickle none would come.
+func (b *batches) linger(now time.Duration) time.Duration {
+	rate := b.rateAt(now)
+	if rate < lingerRate/20 {
+		return 0
+	}
+	return time.Duration(min(min(rate/lingerRate, 1)*float64(maxLinger), fullBatch/rate*float64(time.Second)))
+}
+
+// cut sorts all that is on the trays into batches.
+func (b *batches) cut(trays []*tray, now time.Duration) {
+	for b.proof.Load() > 1 && now-b.proofSet >= proofLife {
+		b.proof.Store(b.proof.Load() / 2)
+		b.proofSet += proofLife
+	}
+	var filling [2]*Batch
+	var classOf class
+	count := 0
+	for _, t := range trays {
+		load := t.take()
+		for i := range load.frames {
+			f, s := &load.frames[i], load.frames[i].stream
+			f.txs, load.txs, count = load.txs[:f.size], load.txs[f.size:], count+f.count
+			// A stream may be proven during the cut, and must stay in one class throughout.
+			if classOf = s.class; s.cut != b.cuts {
+				classOf, s.cut = b.classify(s), b.cuts
+			}
+			if filling[classOf] == nil || filling[classOf].full(b.classes[classOf].size) {
+				filling[classOf].seal(b.kept)
+				filling[classOf] = b.begin(classOf)
+			}
+			filling[classOf].add(f)
+			b.countFrame(s, now)
+		}
+	}
+	for c := range filling {
+		filling[c].seal(b.kept)
+		b.classes[c].noteOldest()
+	}
+	for _, t := range trays {
+		t.recycle()
+	}
+	b.spent.Store(int64(min(max(time.Duration(b.spent.Load())-(now-b.lastCut), 0)+time.Duration(count)*trickleGap, trickleWeight*trickleGap)))
+	b.rate, b.lastCut, b.cuts = b.rateAt(now)+float64(count)/(rateSpan+now-b.lastCut).Seconds(), now, b.cuts+1
+}
+
+func (b *batches) classify(s *Stream) class {
+	if s.good.Load() >= b.proof.Load() {
+		return proven
+	}
+	return unproven
+}
+
+func (b *batches) begin(c class) *Batch {
+	q, batch := &b.classes[c], pop(&b.free)
+	if batch == nil {
+		batch = new(Batch)
+	}
+	q.made++
+	batch.class, batch.number, batch.oldest, q.batches = c, q.made, never, append(q.batches, batch)
+	return batch
+}
+
+// countFrame notes the streams that send often enough to get Heads.
+func (b *batches) countFrame(s *Stream, now time.Duration) {
+	if now-s.counted > time.Second {
+		s.counted, s.frames = now, 0
+	}
+	if s.frames++; s.frames == busyFrames {
+		if s.busyEnd == 0 {
+			b.busy = append(b.busy, s)
+		}
+		s.busyEnd = now + busyTime
+	}
+}
+
+func (b *batches) busyStreams(now time.Duration) (streams []seam.Stream) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.busy = slices.DeleteFunc(b.busy, func(s *Stream) bool {
+		if s.busyEnd < now {
+			s.busyEnd = 0
+			return true
+		}
+		streams = append(streams, s.id)
+		return false
+	})
+	return streams
+}
+
+// Finish checks a batch, and hands over all that are then ready.
+func (d *Door) Finish(batch *Batch) {
+	b := &d.batches
+	d.check(batch)
+	now, q := d.config.Now(), &b.classes[batch.class]
+	b.mu.Lock()
+	q.noteCost(now-batch.claimed, len(batch.items), b.limits)
+	if batch.class == proven && batch.spoilt {
+		b.proof.Store(min(max(2*b.proof.Load(), int64(b.limits.Batch)), maxProof))
+		b.proofSet = now
+	}
+	if q.checking == q.checkers && q.claimed < len(q.batches) {
+		b.signal()
+	}
+	b.verifiers, batch.verifier = append(b.verifiers, batch.verifier), nil
+	q.checking, batch.checked = q.checking-1, true
+	carry := !b.carrying
+	b.carrying = true
+	b.mu.Unlock()
+	for carry {
+		carry = d.handNext()
+	}
+}
+
+// noteCost passes over small batches, which cost more for each transaction than a backlog would.
+func (q *queue) noteCost(took time.Duration, count int, limits Limits) {
+	if count < q.size/4 || count == 0 {
+		return
+	}
+	cost, old := int64(took)/int64(count*q.checkers), q.cost.Load()
+	if old > 0 {
+		cost = old + (min(cost, 2*old)-old)/4 // a stall says little of the next batch
+	}
+	q.cost.Store(cost)
+	q.inHand.Store(min(max(int64(inHandTime)/max(cost, 1), limits.InHand/16, 1), limits.InHand))
+}

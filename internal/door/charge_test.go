@@ -1,0 +1,71 @@
+package door_test
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+
+	"tidewater/internal/door/admit"
+	"tidewater/internal/door/doortest"
+	"tidewater/protocol"
+)
+
+// drain reads until the node has handled all that was sent, or has closed the stream.
+func (s *session) drain() {
+	s.write([]byte{0})
+	for {
+		frame, err := s.read(s.Context())
+		if _, last := frame.(*protocol.Error); last || err != nil {
+			return
+		}
+	}
+}
+
+// What is not admitted is not charged to the account that it names.
+func TestGoodTransactionsBuyNoForgeries(t *testing.T) {
+	network := doortest.Start(t, nil)
+	good, victim := network.Sign(1, 0), network.Sign(0, 0)
+	for round := range 8 {
+		s, forged := connect(t, network), slices.Clone(victim)
+		s.send(&protocol.Submit{Txs: slices.Repeat([]protocol.Tx{good}, 512)})
+		binary.BigEndian.PutUint64(forged[42:], uint64(round+1))
+		s.send(&protocol.Submit{Txs: []protocol.Tx{forged}})
+		s.drain()
+	}
+	if got := len(network.Pending()); got != 8*512 {
+		t.Errorf("%d were admitted, of which %d are well signed", got, 8*512)
+	}
+}
+
+// signAgain returns count further signatures on a transaction of the account with the zero seed.
+func signAgain(t *testing.T, network *sequencer, tx protocol.Tx, count int) (txs []protocol.Tx) {
+	name, id, message := network.Genesis.Network(), network.ID(tx), make([]byte, 16)
+	copy(message, "tidewater1:tx")
+	message = slices.Concat(message, name[:], id[:])
+	key, random := ed25519.NewKeyFromSeed(make([]byte, 32)), rand.NewChaCha8([32]byte{})
+	for range count {
+		signature, err := key.Sign(random, message, &ed25519.Options{AddedRandomness: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		txs = append(txs, slices.Concat(tx[:len(tx)-len(signature)], signature))
+	}
+	return txs
+}
+
+func TestFurtherSignaturesOnOneIDCountAgainstTheAccount(t *testing.T) {
+	r := newRig(t, nil)
+	w, admitted := r.dial(1), 0
+	txs := signAgain(t, r.sequencer, r.Sign(0, 0), 2*admit.AccountLimit)
+	for frame := range slices.Chunk(txs, 1000) {
+		w.submit(frame...)
+		r.run()
+		admitted += len(slices.DeleteFunc(r.admitted(), func(admitted bool) bool { return !admitted }))
+	}
+	if admitted < admit.AccountLimit/2 || admitted > admit.AccountLimit*3/2 {
+		t.Errorf("%d of %d were admitted in a tenth of a second", admitted, len(txs))
+	}
+}

@@ -1,0 +1,165 @@
+package door
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/door/seam"
+	"tidewater/protocol"
+)
+
+// Batch is frames of one class, which are checked together.
+type Batch struct {
+	class  class
+	number uint64
+	// after is the last batch of the other class that must be handed over first, because a
+	// stream has changed class. It is from an earlier cut, so none waits for itself.
+	after           uint64
+	oldest, claimed time.Duration
+	checked, spoilt bool
+
+	frames            []frame
+	count, bytes, ids int
+	bodies            []byte // used again and again, unless the desk keeps them
+
+	verifier *protocol.TxVerifier
+	items    []seam.Item
+	codes    []protocol.Code // each item's refusal, or zero
+	owners   []*Stream       // of each item
+	waiting  []int           // the items that the verifier has
+	forgers  map[*Stream]bool
+
+	out     seam.Batch
+	replies []letter
+}
+
+// unchecked is the code of an item that follows a forgery. It gets no answer.
+const unchecked = protocol.Code(255)
+
+// full leaves room for one more frame of any size within the seam's limits.
+func (b *Batch) full(size int) bool {
+	return b.count >= size || len(b.frames) >= seam.MaxEvents || b.ids > seam.MaxIDs-protocol.MaxFrameItems ||
+		b.bytes > seam.MaxBodyBytes-protocol.MaxClientFrame
+}
+
+func (b *Batch) add(f *frame) {
+	s := f.stream
+	if s.class != b.class {
+		b.after, s.class = max(b.after, s.batch), b.class
+	}
+	s.batch, b.oldest, b.frames = b.number, min(b.oldest, f.read), append(b.frames, *f)
+	b.count, b.bytes, b.ids = b.count+f.count, b.bytes+f.size, b.ids+len(f.ids)
+}
+
+// seal copies the bodies off the trays, into a new buffer if the desk will keep them. b may be nil.
+func (b *Batch) seal(kept bool) {
+	if b == nil {
+		return
+	}
+	var bodies []byte
+	if kept || b.bytes > keptBytes {
+		bodies = make([]byte, 0, b.bytes)
+	} else {
+		b.bodies = slices.Grow(b.bodies[:0], b.bytes)
+		bodies = b.bodies
+	}
+	for i := range b.frames {
+		f := &b.frames[i]
+		bodies = append(bodies, f.txs...)
+		f.txs = bodies[len(bodies)-f.size:]
+	}
+}
+
+// check names the batch's transactions, and gives each its code.
+func (d *Door) check(b *Batch) {
+	for i := range b.frames {
+		f := &b.frames[i]
+		for rest := f.txs; len(rest) > 0; {
+			var item seam.Item
+			item.Body, rest, _ = protocol.CutTx(rest)
+			item.ID, item.Ref = item.Body.Names(d.network)
+			var code protocol.Code
+			if err := d.config.Genesis.ValidateTx(item.Body); err != nil {
+				code = protocol.CodeOf(err)
+			}
+			b.items, b.codes, b.owners = append(b.items, item), append(b.codes, code), append(b.owners, f.stream)
+		}
+	}
+	d.chargeRepeats(b)
+	d.verify(b)
+}
+
+// chargeRepeats makes connections pay for what no account will, and knows old forgeries without a check.
+// A copy of what came from another address costs the address nothing, or whoever could
+// outrun a trader's frames could have the trader held up.
+func (d *Door) chargeRepeats(b *Batch) {
+	d.sightings.warm(b.items)
+	i := 0
+	for _, f := range b.frames {
+		var own, shared int
+		for end := i + f.count; i < end; i++ {
+			ref := &b.items[i].Ref
+			if b.codes[i] != 0 {
+				own, shared = own+itemCost, shared+itemCost
+			} else if d.sightings.note(ref, 0) {
+				if own += itemCost; d.sightings.note(ref, uint64(f.stream.address)+1) {
+					shared += itemCost
+				}
+				if d.sightings.forged.Contains(*ref) {
+					b.codes[i] = protocol.CodeBadSignature
+				}
+			}
+		}
+		if f.count > 0 && shared == f.count*itemCost {
+			own, shared = own+frameCost, shared+frameCost
+		}
+		if own > 0 {
+			d.meters.charge(f.stream, b.claimed, own, shared)
+		}
+	}
+}
+
+// verify goes through an unproven batch a little at a time, and spends no more on a stream that has forged.
+func (d *Door) verify(b *Batch) {
+	for i := range b.items {
+		switch {
+		case b.codes[i] != 0:
+		case b.owners[i].dropped.Load() || b.forgers[b.owners[i]]:
+			b.codes[i] = unchecked
+		default:
+			b.verifier.Add(b.items[i].Body, b.items[i].ID)
+			if b.waiting = append(b.waiting, i); b.class == unproven && len(b.waiting) >= d.config.Limits.SmallBatch {
+				d.settle(b)
+			}
+		}
+	}
+	if len(b.waiting) > 0 {
+		d.settle(b)
+	}
+}
+
+func (d *Door) settle(b *Batch) {
+	for at, good := range b.verifier.Verify() {
+		if good {
+			continue
+		}
+		i := b.waiting[at]
+		b.codes[i], b.spoilt = protocol.CodeBadSignature, true
+		d.sightings.forged.Add(b.items[i].Ref, struct{}{})
+		if forger := b.owners[i]; !b.forgers[forger] {
+			if b.forgers == nil {
+				b.forgers = map[*Stream]bool{}
+			}
+			b.forgers[forger] = true
+			d.meters.charge(forger, b.claimed, 0, forgeryCost*len(b.waiting))
+		}
+	}
+	b.waiting = b.waiting[:0]
+}
+
+func (b *Batch) reset() {
+	*b = Batch{bodies: b.bodies, frames: empty(b.frames), items: empty(b.items), codes: b.codes[:0], owners: empty(b.owners), waiting: b.waiting,
+		out: seam.Batch{Events: b.out.Events[:0], IDs: b.out.IDs[:0]}, replies: empty(b.replies)}
+}
+
+func empty[T any](list []T) []T { return slices.Delete(list, 0, len(list)) }

@@ -1,0 +1,75 @@
+package desk
+
+import (
+	"time"
+
+	"tidewater/internal/door/admit"
+	"tidewater/protocol"
+)
+
+// observeLoad steers admission. The lag includes the archive's, since blocks that
+// are final and not stored wait in memory, and their clients wait too.
+func (d *Desk) observeLoad() {
+	state := d.config.Backend.State()
+	now, load := d.config.Now(), admit.Load{Lag: state.lag()}
+	if worker, ok := d.config.Backend.(Worker); ok {
+		load.Strain = worker.Strain()
+		load.Queueing += load.Lag - state.Lag
+	}
+	d.crowding.observe(now, load.Busy)
+	d.learnFeed()
+	d.admission.Observe(now, load)
+	level, shut := d.admission.Level()
+	if d.shut.Store(shut); !shut && level.Sheds() {
+		d.shedNotices.Do(func() {
+			d.config.Logger.Info("shedding load", "usual_percent", int(100*level.Usual), "rest_percent", int(100*level.Rest), "advice", int(level.Advice),
+				"lag", load.Lag.Round(time.Millisecond), "queueing", load.Queueing.Round(time.Millisecond), "busy_percent", int(100*load.Busy))
+		})
+	}
+}
+
+// learnFeed tells admission what has been ordered. It skips what is no longer in memory.
+func (d *Desk) learnFeed() {
+	size := d.config.Archive.Size()
+	for d.learnt < size {
+		page, ok := d.config.Archive.Recent(d.learnt)
+		if !ok {
+			break
+		}
+		txs := page.Txs[d.learnt-page.Entries[0].Position:]
+		d.admission.Ordered(txs)
+		d.learnt += uint64(len(txs))
+	}
+	d.learnt = max(d.learnt, size)
+}
+
+// advice is the rate that clients are asked to keep each account to.
+func (d *Desk) advice() float64 {
+	level, _ := d.admission.Level()
+	return float64(level.Advice)
+}
+
+// allowance is what an account with no history gets in, if it sends at its limit.
+func (d *Desk) allowance() float64 {
+	level, shut := d.admission.Level()
+	if shut {
+		return 0
+	}
+	return admit.AccountLimit * float64(level.Rest)
+}
+
+// admit decides on every item of the batch that is still open. A node that is behind
+// meters them too, so that it goes on seeing the same offer as the others.
+func (j *judge) admit() {
+	j.codes = resize(j.codes, len(j.fates))
+	for i, fate := range j.fates {
+		j.codes[i] = protocol.Code(fate)
+	}
+	j.desk.admission.Judge(j.now, j.items, j.submits, j.codes)
+	for i, code := range j.codes {
+		if j.fates[i] == open && j.state.Behind != "" {
+			code = protocol.CodeBehind
+		}
+		j.fates[i] = fate(code)
+	}
+}

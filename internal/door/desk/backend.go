@@ -1,0 +1,77 @@
+package desk
+
+import (
+	"time"
+
+	"tidewater/internal/door/admit"
+	"tidewater/internal/door/seam"
+	"tidewater/protocol"
+)
+
+// NoPosition stands for an ID that has no position.
+const NoPosition = ^uint64(0)
+
+// Backend is the node behind a desk. Its methods are called from many goroutines,
+// once or twice for every batch, and must not block for long.
+type Backend interface {
+	// State describes the node now.
+	State() State
+	// Positions sets positions[i] to the position of ids[i], or to NoPosition.
+	// It must know every unexpired ID that the archive holds. It may also give
+	// positions that are not final yet: the desk checks against the archive.
+	Positions(ids []protocol.ID, positions []uint64)
+	// Draft takes the judged frames of one batch, which are only lent. It may keep
+	// the bodies and Refused, and must not change them. A backend that has no lane deals with
+	// the frames at once, and returns nil.
+	Draft(frames []Frame) Draft
+}
+
+// Draft is a batch's frames, ready to be listed.
+type Draft interface {
+	// List is called by Desk.Take, once for each frame, in the order of the stamps.
+	List(frame int, stamp protocol.Stamp)
+}
+
+// Worker is a Backend that orders transactions itself.
+type Worker interface {
+	// Strain is called by one goroutine, every admit.Interval.
+	Strain() admit.Strain
+}
+
+// State is what a desk needs to know of its node.
+type State struct {
+	// Clock is the node's time.
+	Clock protocol.Stamp
+	// Behind is empty while the node is in step with the network. Otherwise it
+	// says why not; readiness then fails and transactions are refused.
+	Behind string
+	// Lag is how far the final watermark trails Clock.
+	Lag time.Duration
+	// ArchiveLag is the same for what the archive serves, which follows later. It
+	// is zero for a node whose Behind covers that.
+	ArchiveLag time.Duration
+}
+
+// lag is how long a client waits for what is final.
+func (s State) lag() time.Duration { return max(s.Lag, s.ArchiveLag) }
+
+// Frame is the well-signed transactions of one client frame, in the client's order.
+type Frame struct {
+	Client *Client
+	Source *Source
+	// Forward is set when the client did not send them to the other operators.
+	Forward bool
+	Items   []seam.Item
+	// Refused, unless nil, marks those that are final or expired, or were refused for load
+	// or because the node is behind. The node may hold them a moment, in case a peer lists them.
+	Refused []bool
+}
+
+// Admitted reports whether the frame's i-th transaction was.
+func (f *Frame) Admitted(i int) bool { return f.Refused == nil || !f.Refused[i] }
+
+// Source is one client connection. All the HTTP calls at a door share one.
+type Source struct {
+	// Attachment is the backend's own, and only Draft may use it.
+	Attachment any
+}

@@ -1,0 +1,192 @@
+package desk
+
+import (
+	"tidewater/internal/door/seam"
+	"tidewater/protocol"
+)
+
+// Client is what the desk knows of one stream.
+type Client struct {
+	line    *Line
+	stream  seam.Stream
+	address uint32
+	source  Source
+	matched []uint64 // belongs to whoever is matching
+
+	// The rest is under the desk's lock.
+	gone, attentive bool
+	watches, shared int
+	marks, unmarked int // see markBytes
+
+	*mail     // nil until it is first needed, which for most streams is never
+	mailBytes int
+	following bool
+	serving   bool // a goroutine is working on its mail
+}
+
+// mail is what a client has yet to be told, apart from new receipts that it had room for.
+type mail struct {
+	positions []uint64 // whose receipts it is owed
+	lookups   []lookup
+	prompt    []lookup // for what came just too late; these go before the other lookups
+
+	next    uint64 // the next position of the feed
+	follows int    // counts Follow frames, so that a page for an earlier one is dropped
+	stuck   int    // heartbeats for which next has been certified but not held
+	poked   bool   // next may be ready
+	listed  bool   // among the desk's followers
+}
+
+// lookup asks for the receipt of an ID that may be final already.
+type lookup struct {
+	id protocol.ID
+	// hint is where the backend says that it is, or NoPosition.
+	hint uint64
+	// orElse is the refusal to send if there is no receipt, or zero for none.
+	orElse protocol.Code
+}
+
+var errSlowClient = protocol.Errorf(protocol.CodeLimit, "the client reads its answers too slowly").AppendFrame(nil)
+
+// Stream returns the client's name at its door.
+func (c *Client) Stream() seam.Stream { return c.stream }
+
+// Refuse tells the client, later on, of admitted transactions that could not be
+// passed on. Any goroutine may call it, and it waits for no client and no disk.
+func (c *Client) Refuse(refusals []protocol.Refusal) {
+	d, out := c.line.desk, outgoing{line: c.line}
+	var plain []protocol.Refusal
+	for _, refusal := range refusals {
+		if refusal.Code != protocol.CodeExpired {
+			plain = append(plain, refusal)
+			continue
+		}
+		// The backend forgets expired IDs, so only the archive can tell that it has no position.
+		d.mu.Lock()
+		c.lookUp(lookup{refusal.ID, NoPosition, refusal.Code}, false)
+		d.mu.Unlock()
+	}
+	out.refuse(c, plain)
+	out.flush()
+}
+
+// The methods below need the desk's lock.
+
+func (c *Client) attend() {
+	if !c.attentive {
+		c.attentive, c.line.attentive = true, append(c.line.attentive, c)
+	}
+}
+
+func (c *Client) openMail() bool {
+	if c.mail == nil && !c.gone {
+		c.mail = new(mail)
+	}
+	return !c.gone
+}
+
+func (c *Client) lookUp(l lookup, prompt bool) {
+	if !c.openMail() {
+		return
+	}
+	if prompt {
+		c.prompt = append(c.prompt, l)
+	} else {
+		c.lookups = append(c.lookups, l)
+	}
+	c.posted()
+}
+
+func (c *Client) owe(positions []uint64) {
+	if c.openMail() {
+		c.positions = append(c.positions, positions...)
+		c.posted()
+	}
+}
+
+func (c *Client) follow(from uint64) {
+	if !c.openMail() {
+		return
+	}
+	c.following, c.next, c.follows, c.stuck, c.poked = true, from, c.follows+1, 0, true
+	if d := c.line.desk; !c.listed {
+		c.listed, d.followers = true, append(d.followers, c)
+	}
+	c.posted()
+}
+
+// posted sees to new mail. A client may hold a thirty-second of the limit, and less as the limit nears.
+func (c *Client) posted() {
+	d := c.line.desk
+	c.weighMail()
+	if limit := d.config.Limits.MailBytes; c.mailBytes > max(leastMail, min(limit/32, limit-d.mailBytes)) {
+		c.forget()
+		d.start(func() {
+			c.line.door.Deliver(&seam.Delivery{Frames: [][]byte{errSlowClient},
+				Sends: []seam.Send{{Stream: c.stream, Certificate: seam.NoFrame, Close: true}}})
+		})
+		return
+	}
+	c.attend()
+	c.wake()
+}
+
+func (c *Client) weighMail() {
+	bytes := 8*len(c.positions) + 48*(len(c.lookups)+len(c.prompt))
+	c.line.desk.mailBytes += bytes - c.mailBytes
+	c.mailBytes = bytes
+}
+
+// forget drops what the client is owed, and lets the sweep end its watches.
+func (c *Client) forget() {
+	if c.mail != nil {
+		c.positions, c.lookups, c.prompt = nil, nil, nil
+		c.weighMail()
+	}
+	c.line.desk.marks -= c.marks
+	c.gone, c.following, c.marks = true, false, 0
+}
+
+// sent counts bytes on their way to the client, and reports whether to mark them.
+func (c *Client) sent(bytes int) (mark bool) {
+	if c.unmarked += bytes; c.unmarked < markBytes || c.gone {
+		return false
+	}
+	c.unmarked, c.marks = 0, c.marks+1
+	c.line.desk.marks++
+	return true
+}
+
+func (c *Client) drained() {
+	if c.marks > 0 {
+		c.marks--
+		c.line.desk.marks--
+		c.wake()
+	}
+}
+
+func (c *Client) roomForReceipts() bool { return c.marks < 2*pageMarks }
+
+func (c *Client) roomForPages() bool {
+	return c.marks == 0 || c.marks < pageMarks && c.line.desk.marks < crowdedMarks
+}
+
+// due reports whether there is mail that the client has room for.
+func (c *Client) due() bool {
+	return c.mail != nil && !c.gone && (len(c.positions) > 0 && c.roomForReceipts() ||
+		(len(c.prompt)+len(c.lookups) > 0 || c.following && c.poked) && c.roomForPages())
+}
+
+func (c *Client) wake() {
+	if !c.serving && c.due() {
+		c.serving = true
+		c.line.desk.start(c.serve)
+	}
+}
+
+// start runs work later, unless the desk has stopped. It needs the desk's lock.
+func (d *Desk) start(work func()) {
+	if d.life.Err() == nil {
+		d.config.Go(work)
+	}
+}

@@ -1,0 +1,207 @@
+// Package desk is the node's side of all its doors. It judges and admits what they
+// have checked, merges it by age, matches the feed with the clients that await
+// receipts, and serves the calls that read. Its Backend is an operator or a follower.
+//
+// A stream holds only cursors and positions here, never a queue of pages, so a slow
+// client costs a fixed amount of memory and holds nobody else up. limits.go states every limit.
+//
+// Run gives a desk its time. A simulation calls Tick and Match in its place, and
+// sets Config.Now and Config.Go.
+package desk
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
+
+	"tidewater/internal/door/admit"
+	"tidewater/internal/door/seam"
+	"tidewater/internal/store/archive"
+	"tidewater/internal/wait"
+	"tidewater/protocol"
+)
+
+// Config is what a Desk needs. Only the first three fields are required.
+type Config struct {
+	Genesis *protocol.Genesis
+	Backend Backend
+	Archive *archive.Archive
+
+	Logger  *slog.Logger
+	Metrics prometheus.Registerer
+	// Status gives what GET /v1/status shows under "node".
+	Status func() any
+	// Incomplete says what history the node lacks and ought to hold, or nothing.
+	// Such a node is not ready, though it serves clients and its Heads say so.
+	Incomplete func() string
+	// Exports are extra handlers with long answers, by http.ServeMux pattern. The
+	// desk shares out their places and their time, and sets their deadlines.
+	Exports map[string]http.Handler
+	// Change takes an approved change of committee. It is nil but at an operator.
+	Change http.Handler
+	// Memory is how many bytes the process may use. Zero stands for 4 GiB.
+	Memory int64
+	// Admission is passed to admit.New.
+	Admission admit.Config
+
+	// The rest is for tests and simulations.
+	Limits Limits
+	// Now reads a stopwatch, and Go runs work that may wait for the disk.
+	Now func() time.Duration
+	Go  func(func())
+	// Delivers reports whether to send the receipt of id.
+	Delivers func(id protocol.ID) bool
+}
+
+// Desk serves the clients of one node.
+type Desk struct {
+	config  Config
+	metrics *metrics
+	merge   merge
+
+	// mu is taken once for a batch, and never held across a call to a door or to Draft.
+	mu        sync.Mutex
+	lines     []*Line
+	doors     []string
+	watches   watchTable
+	followers []*Client
+	mailBytes int
+	marks     int // unanswered, over all streams
+
+	// matching is held by whoever moves the cursor of the watches.
+	matching sync.Mutex
+	stuck    int // heartbeats for which that cursor has been at a hole
+
+	admission   *admit.Controller
+	learnt      uint64 // the positions that admission has been told of
+	shedNotices rate.Sometimes
+	shut        atomic.Bool // nothing is admitted
+	ticks       int
+
+	pages                    pageCache
+	readsAhead               errgroup.Group
+	crowding                 crowding
+	readers, pagers, replays *turns
+	feedCalls, exports       *places
+
+	life    context.Context //nolint:containedctx // It ends the work that any batch may start.
+	stop    context.CancelFunc
+	serving sync.WaitGroup
+}
+
+// New returns a Desk with no doors.
+func New(config Config) *Desk {
+	config.Logger, config.Limits = cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), cmp.Or(config.Limits, limitsFor(config.Memory))
+	d := &Desk{
+		config:      config,
+		admission:   admit.New(config.Admission),
+		shedNotices: rate.Sometimes{Interval: 2 * time.Second},
+		watches:     newWatchTable(config.Limits.Watches, config.Archive.Size()),
+		pages:       pageCache{limit: config.Limits.PageBytes, byFrom: map[uint64]*encodedPage{}},
+	}
+	if began := time.Now(); config.Now == nil {
+		d.config.Now = func() time.Duration { return time.Since(began) }
+	}
+	if config.Go == nil {
+		d.config.Go, d.crowding.real = d.serving.Go, true
+	}
+	d.life, d.stop = context.WithCancel(context.Background())
+	d.readers, d.pagers, d.replays = newTurns(archiveReaders, &d.crowding), newTurns(archiveReaders, &d.crowding), newTurns(archiveReplays, &d.crowding)
+	d.feedCalls = &places{limit: maxFeedCalls, what: "pages over HTTP"}
+	d.exports = &places{limit: maxExports, what: "exports", turns: newTurns(archiveReplays, &d.crowding)}
+	d.readsAhead.SetLimit(archiveReplays)
+	d.metrics = newMetrics(config.Metrics, d)
+	return d
+}
+
+// Run keeps the desk going until ctx ends. By the time that it returns, only HTTP
+// calls and doors' batches can reach the backend or the archive. Call it once.
+func (d *Desk) Run(ctx context.Context) {
+	var ticking sync.WaitGroup
+	ticking.Go(func() { wait.Every(ctx, admit.Interval, d.Tick) })
+	for ctx.Err() == nil {
+		changed := d.config.Archive.Changed()
+		d.Match()
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		}
+	}
+	ticking.Wait()
+	d.mu.Lock()
+	d.stop()
+	d.mu.Unlock()
+	d.serving.Wait()
+	_ = d.readsAhead.Wait() // they return no error
+}
+
+// Tick must be called every admit.Interval, by one goroutine.
+func (d *Desk) Tick() {
+	const beat, second = int(protocol.Heartbeat / admit.Interval), int(time.Second / admit.Interval)
+	d.observeLoad()
+	if d.ticks++; d.ticks%beat == 0 {
+		d.outwaitHoles()
+	}
+	if d.ticks%second == 0 {
+		d.sweep(d.config.Backend.State().Clock, d.head().Time)
+	}
+	d.announce(d.ticks%beat == 0)
+}
+
+// SetDoors sets the client URLs of the operator's live doors.
+func (d *Desk) SetDoors(urls []string) {
+	d.mu.Lock()
+	d.doors = slices.Clone(urls)
+	d.mu.Unlock()
+	d.announce(false)
+}
+
+// announce tells every door the node's state.
+func (d *Desk) announce(beat bool) {
+	node, head := d.config.Backend.State(), d.head()
+	state := seam.State{Beat: beat, Sieve: d.admission.Sieve(), Head: protocol.Head{
+		Height: head.Height, Size: head.Size, Time: head.Time, Clock: node.Clock, Ready: d.unready(node) == ""}}
+	if !beat {
+		state.Sieve.Known, state.Sieve.Spared = nil, nil
+	}
+	if advice := d.advice(); advice < admit.AccountLimit {
+		state.Advice = float32(advice)
+	}
+	d.mu.Lock()
+	lines := slices.Clone(d.lines)
+	state.Doors = d.doors
+	d.mu.Unlock()
+	for _, line := range lines {
+		own := state
+		if beat {
+			own.Waiting = line.waiting()
+		}
+		line.door.Deliver(&seam.Delivery{State: &own})
+	}
+}
+
+// Unready says why clients should not send to the node now, or nothing if they may.
+func (d *Desk) Unready() string { return d.unready(d.config.Backend.State()) }
+
+// unready says why a node should not be relied on, or nothing if it may be. Take
+// the state before reading the archive: a node may catch up in between.
+func (d *Desk) unready(state State) string {
+	if state.Behind == "" && state.lag() > admit.MaxLag {
+		return fmt.Sprintf("the feed trails the clock by %s", state.lag().Round(100*time.Millisecond))
+	}
+	// Admission sees the lag up to admit.Interval late.
+	if state.Behind == "" && d.shut.Load() {
+		return "it is not admitting transactions"
+	}
+	return state.Behind
+}

@@ -1,0 +1,67 @@
+package desk
+
+import (
+	"context"
+
+	"tidewater/internal/door/answer"
+	"tidewater/internal/store/archive"
+	"tidewater/protocol"
+)
+
+// head returns the newest final result, or zero if there is none.
+func (d *Desk) head() protocol.Result {
+	if certificate := d.config.Archive.Head(); certificate != nil {
+		return certificate.Result
+	}
+	return protocol.Result{}
+}
+
+// held reports whether the archive has position.
+func (d *Desk) held(position uint64) bool {
+	return position < d.config.Archive.Size() && len(d.config.Archive.Holes(archive.Range{From: position, To: position + 1})) == 0
+}
+
+// feed returns a page with its transactions.
+func (d *Desk) feed(ctx context.Context, address uint32, from, count uint64) (*protocol.Proven, error) {
+	if from >= d.config.Archive.Size() {
+		return nil, protocol.Errorf(protocol.CodeNotFound, "the feed has not reached position %d", from)
+	}
+	turns := d.pagers
+	if d.isReplay(from) {
+		turns = d.replays
+	}
+	turn, err := turns.await(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	defer turn.end()
+	return d.config.Archive.Read(archive.Range{From: from, To: from + count}, pageBytes, true)
+}
+
+// find returns the entry of id, perhaps with its transaction. hint is where to
+// look first, or NoPosition.
+func (d *Desk) find(id protocol.ID, hint uint64) (*protocol.Proven, error) {
+	if hint != NoPosition {
+		if page, err := d.config.Archive.Around(hint); err == nil {
+			if entry := page.Entries[hint-page.Span.Start():][:1]; entry[0].ID == id {
+				return &protocol.Proven{Certificate: page.Certificate, Entries: entry, Proof: page.Span.ProveRange(hint, hint+1)}, nil
+			}
+		}
+	}
+	return d.config.Archive.Lookup(id)
+}
+
+// readFailure turns the archive's error into the client'd. A node that was
+// behind before the read does not claim that something is absent.
+func (d *Desk) readFailure(before State, err error) *protocol.Error {
+	failure := answer.Coded(err)
+	switch failure.Code {
+	case protocol.CodeInternal:
+		d.config.Logger.Warn("cannot read the archive for a client", "cause", err)
+	case protocol.CodeNotFound:
+		if reason := d.unready(before); reason != "" {
+			return protocol.Errorf(protocol.CodeBehind, "not found, but this node is behind: %s", reason)
+		}
+	}
+	return failure
+}

@@ -1,0 +1,185 @@
+package desk
+
+import (
+	"net/http"
+
+	"tidewater/internal/door/answer"
+	"tidewater/internal/door/seam"
+	"tidewater/internal/release"
+	"tidewater/protocol"
+)
+
+// Handler serves the HTTP calls that read. It trusts seam.AddressHeader, so only a door may reach it.
+func (d *Desk) Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("GET /v1/transactions/{id}", answer.Call(d.getTransaction))
+	mux.Handle("GET /v1/receipts/{id}", answer.Call(d.getReceipt))
+	mux.Handle("GET /v1/positions/{position}", answer.Call(d.getPosition))
+	mux.Handle("GET /v1/feed", d.feedCalls.guard(answer.Call(d.getFeed)))
+	mux.Handle("GET /v1/genesis", answer.Call(func(*http.Request) (any, error) { return d.config.Genesis, nil }))
+	mux.Handle("GET "+protocol.CommitteesPath+"/{epoch}", answer.Call(d.getHandover))
+	mux.Handle("GET /v1/status", answer.Call(d.getStatus))
+	mux.Handle("GET /health/ready", answer.Call(d.getReady))
+	mux.Handle("GET /health/serving", answer.Call(d.getServing))
+	mux.Handle("/", answer.Call(func(r *http.Request) (any, error) {
+		failure := protocol.Errorf(protocol.CodeMalformed, "there is no call %s %.100q; start with GET /v1/status", r.Method, r.URL.Path)
+		return answer.WithStatus{Status: http.StatusNotFound, Body: answer.ErrorBody(failure)}, nil
+	}))
+	if d.config.Change != nil {
+		mux.Handle("POST "+protocol.CommitteesPath, (&places{limit: maxChanges, what: "changes of committee"}).guard(d.config.Change))
+	}
+	for pattern, handler := range d.config.Exports {
+		mux.Handle(pattern, d.exports.guard(handler))
+	}
+	return mux
+}
+
+// Status is the answer to GET /v1/status. Nothing in it is signed.
+type Status struct {
+	Version int           `json:"version"`
+	Network protocol.Hash `json:"network"`
+	// Epoch is that of the latest committee that the node knows.
+	Epoch uint64 `json:"epoch"`
+	// Commit is what the node was built from.
+	Commit string `json:"commit"`
+	// Serving says that the node is in step and admits transactions, and Ready
+	// that it also holds all the history that it ought to.
+	Serving bool `json:"serving"`
+	Ready   bool `json:"ready"`
+	// Reason says why the node is not ready.
+	Reason string         `json:"reason,omitempty"`
+	Clock  protocol.Stamp `json:"clock"`
+	// Height, Size and Time are those of the last final block.
+	Height uint64         `json:"height"`
+	Size   uint64         `json:"size"`
+	Time   protocol.Stamp `json:"time"`
+	// First is the lowest position that retention has not deleted.
+	First           uint64 `json:"first"`
+	LagMilliseconds int64  `json:"lag_ms"`
+	Streams         int64  `json:"streams"`
+	// AccountAllowance is how many transactions a second one account may send now.
+	AccountAllowance float64 `json:"account_allowance"`
+	// AccountAdvice is how many it is asked to keep to.
+	AccountAdvice float64 `json:"account_advice"`
+	// Node is what Config.Status gives.
+	Node any `json:"node,omitempty"`
+}
+
+func (d *Desk) getStatus(r *http.Request) (any, error) {
+	state, head := d.config.Backend.State(), d.head()
+	serving, reason := d.readiness(state)
+	status := Status{
+		Version: protocol.Version, Network: d.config.Genesis.Network(), Epoch: d.config.Genesis.Latest().Epoch,
+		Commit: release.Commit(), Serving: serving, Ready: reason == "", Reason: reason, Clock: state.Clock,
+		Height: head.Height, Size: head.Size, Time: head.Time, First: d.config.Archive.First(),
+		LagMilliseconds: state.Lag.Milliseconds(), Streams: seam.StreamsOf(r),
+		AccountAllowance: d.allowance(), AccountAdvice: d.advice(),
+	}
+	if d.config.Status != nil {
+		status.Node = d.config.Status()
+	}
+	return status, nil
+}
+
+func (d *Desk) readiness(state State) (serving bool, reason string) {
+	if reason = d.unready(state); reason != "" || d.config.Incomplete == nil {
+		return reason == "", reason
+	}
+	return true, d.config.Incomplete()
+}
+
+func (d *Desk) getServing(*http.Request) (any, error) {
+	if reason := d.Unready(); reason != "" {
+		return nil, &protocol.Error{Code: protocol.CodeBehind, Message: reason}
+	}
+	return map[string]bool{"serving": true}, nil
+}
+
+func (d *Desk) getReady(*http.Request) (any, error) {
+	if _, reason := d.readiness(d.config.Backend.State()); reason != "" {
+		return nil, &protocol.Error{Code: protocol.CodeBehind, Message: reason}
+	}
+	return map[string]bool{"ready": true}, nil
+}
+
+// findInPath looks up the ID in r's path.
+func (d *Desk) findInPath(r *http.Request) (*protocol.Proven, error) {
+	var id protocol.ID
+	if err := id.UnmarshalText([]byte(r.PathValue("id"))); err != nil {
+		return nil, protocol.Errorf(protocol.CodeMalformed, "%v", err)
+	}
+	before := d.config.Backend.State()
+	turn, err := d.readers.await(r.Context(), seam.AddressOf(r))
+	if err != nil {
+		return nil, err
+	}
+	defer turn.end()
+	found, err := d.find(id, NoPosition)
+	if err != nil {
+		return nil, d.readFailure(before, err)
+	}
+	return found, nil
+}
+
+func (d *Desk) getReceipt(r *http.Request) (any, error) {
+	found, err := d.findInPath(r)
+	if err != nil {
+		return nil, err
+	}
+	return found.Receipt(0)
+}
+
+func (d *Desk) getTransaction(r *http.Request) (any, error) {
+	found, err := d.findInPath(r)
+	if err != nil {
+		return nil, err
+	}
+	return withReceipt(found)
+}
+
+func (d *Desk) getPosition(r *http.Request) (any, error) {
+	position, err := answer.Parse("position", r.PathValue("position"), 0)
+	if err != nil {
+		return nil, err
+	}
+	before := d.config.Backend.State()
+	found, err := d.feed(r.Context(), seam.AddressOf(r), position, 1)
+	if err != nil {
+		return nil, d.readFailure(before, err)
+	}
+	return withReceipt(found)
+}
+
+// withReceipt describes the one transaction in found.
+func withReceipt(found *protocol.Proven) (any, error) {
+	receipt, err := found.Receipt(0)
+	return struct {
+		Transaction protocol.Tx       `json:"transaction"`
+		Receipt     *protocol.Receipt `json:"receipt"`
+	}{found.Txs[0], receipt}, err
+}
+
+func (d *Desk) getFeed(r *http.Request) (any, error) {
+	from, err := answer.Number(r, "from", 0)
+	if err != nil {
+		return nil, err
+	}
+	limit, err := answer.Number(r, "limit", maxFeedLimit)
+	if err != nil {
+		return nil, err
+	}
+	if limit == 0 {
+		return nil, protocol.Errorf(protocol.CodeMalformed, "limit must be at least 1")
+	}
+	before := d.config.Backend.State()
+	page, err := d.feed(r.Context(), seam.AddressOf(r), from, min(limit, maxFeedLimit))
+	if err != nil {
+		return nil, d.readFailure(before, err)
+	}
+	if page.Proof == nil { // the page is the whole tree
+		whole := *page
+		whole.Proof = []protocol.Hash{}
+		return &whole, nil
+	}
+	return page, nil
+}

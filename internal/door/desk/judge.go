@@ -1,0 +1,300 @@
+package desk
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidewater/internal/door/admit"
+	"tidewater/internal/door/seam"
+	"tidewater/protocol"
+)
+
+// fate is what becomes of a transaction: the code of its refusal, or one of these.
+type fate protocol.Code
+
+const (
+	open    fate = 0 // and admitted, if it stays so
+	settled fate = 255
+	expired      = fate(protocol.CodeExpired)
+	tooFar       = fate(protocol.CodeExpiryTooFar)
+)
+
+// judge works through one line's batches. It keeps its lists, so a batch allocates nothing.
+type judge struct {
+	desk *Desk
+	line *Line
+
+	now   time.Duration
+	state State
+	head  protocol.Result
+
+	items     []seam.Item
+	submits   []admit.Frame
+	declined  []uint64 // the positions of the Decline events' IDs, in turn
+	fates     []fate
+	refused   []bool
+	ids       []protocol.ID
+	positions []uint64
+	codes     []protocol.Code
+	refusals  []protocol.Refusal
+	watched   []watched
+
+	// These are the outcome. There is an entry for each frame.
+	frames  []Frame
+	entries []entry
+	spent   seam.Credit
+	out     outgoing
+}
+
+// watched is a watch that this batch began.
+type watched struct {
+	client *Client
+	// forgotten says that the backend may have had the ID, and dropped it as expired.
+	forgotten bool
+}
+
+func (j *judge) judge(now time.Duration, batch *seam.Batch) {
+	d := j.desk
+	j.now, j.state, j.head, j.spent = now, d.config.Backend.State(), d.head(), seam.Credit{}
+	j.items, j.out.line = append(j.items, batch.Items...), j.line
+	j.locateDeclined(batch)
+	j.screen(batch.Events)
+	j.admit()
+
+	d.mu.Lock()
+	cursor, start, ids, declined := d.watches.cursor, 0, batch.IDs, j.declined
+	for i := range batch.Events {
+		switch event := &batch.Events[i]; event.Kind {
+		case seam.Submit:
+			j.submit(event, batch.Sent, start)
+			start += int(event.Count)
+		case seam.Watch:
+			j.watch(j.line.client(event), ids[:event.Count])
+			ids = ids[event.Count:]
+		case seam.Decline:
+			j.decline(event, ids[:event.Count], declined)
+			ids, declined = ids[event.Count:], declined[event.Count:]
+		case seam.Follow:
+			j.line.client(event).follow(event.From)
+		case seam.Drained, seam.Closed:
+			if c := j.line.clients[event.Stream]; c != nil && event.Kind == seam.Closed {
+				c.forget()
+				delete(j.line.clients, event.Stream)
+			} else if c != nil {
+				c.drained()
+			}
+		}
+	}
+	d.mu.Unlock()
+	j.findFinal(cursor)
+	seam.Repack(j.items, int(j.spent.Bytes), func(i int) bool { return j.fates[i] == open })
+}
+
+// locate asks the backend for the positions of j.ids.
+func (j *judge) locate() {
+	if j.positions = resize(j.positions, len(j.ids)); len(j.ids) > 0 {
+		j.desk.config.Backend.Positions(j.ids, j.positions)
+	}
+}
+
+func resize[T any](list []T, length int) []T { return slices.Grow(list[:0], length)[:length] }
+
+func (j *judge) stamp(event *seam.Event) protocol.Stamp {
+	return j.state.Clock - protocol.SpanOf(event.Age)
+}
+
+// screen finds the transactions that are final already, or out of time.
+func (j *judge) screen(events []seam.Event) {
+	count := len(j.items)
+	j.ids, j.fates, j.refused = resize(j.ids, count), resize(j.fates, count), resize(j.refused, count)
+	for i := range j.items {
+		j.ids[i] = j.items[i].ID
+		j.spent.Bytes += uint64(len(j.items[i].Body))
+	}
+	j.spent.Items = uint64(count)
+	j.locate()
+	i := 0
+	for e := range events {
+		if events[e].Kind != seam.Submit {
+			continue
+		}
+		stamp := j.stamp(&events[e])
+		for end := i + int(events[e].Count); i < end; i++ {
+			j.fates[i] = j.fateOf(j.ids[i], j.positions[i], stamp)
+		}
+		j.submits = append(j.submits, admit.Frame{End: i, Sample: events[e].Sample})
+	}
+	j.ids = j.ids[:0]
+}
+
+func (j *judge) fateOf(id protocol.ID, position uint64, stamp protocol.Stamp) fate {
+	switch expiry := id.Expiry(); {
+	case position < j.head.Size:
+		return settled
+	case expiry > stamp+j.desk.config.Genesis.Params.MaxExpiry:
+		return tooFar
+	case expiry < stamp:
+		return expired
+	}
+	return open
+}
+
+func (j *judge) locateDeclined(batch *seam.Batch) {
+	ids := batch.IDs
+	j.ids = j.ids[:0]
+	for i := 0; len(ids) > 0; i++ {
+		switch event := &batch.Events[i]; event.Kind {
+		case seam.Decline:
+			j.ids = append(j.ids, ids[:event.Count]...)
+			fallthrough
+		case seam.Watch:
+			ids = ids[event.Count:]
+		}
+	}
+	j.locate()
+	j.declined = append(j.declined[:0], j.positions...)
+}
+
+// decline answers a frame that the door left unchecked, as it would one that admission refused.
+func (j *judge) decline(event *seam.Event, ids []protocol.ID, positions []uint64) {
+	c, stamp, refusal := j.line.client(event), j.stamp(event), fate(protocol.CodeBusy)
+	if j.state.Behind != "" {
+		refusal = fate(protocol.CodeBehind)
+	}
+	for i, id := range ids {
+		j.turnDown(c, id, positions[i], cmp.Or(j.fateOf(id, positions[i], stamp), refusal), stamp, event.Flags&seam.Receipts != 0)
+	}
+	j.sendRefusals(c)
+}
+
+// submit answers one frame, whose items begin at start, and passes it on.
+//
+// The final and the expired stay in it, not admitted. Operators name a frame by a
+// digest of it all, and see these cross the line at different times. Without them,
+// each would have to fetch every other's version of the frame.
+func (j *judge) submit(event *seam.Event, sent time.Duration, start int) {
+	c, stamp, receipts := j.line.client(event), j.stamp(event), event.Flags&seam.Receipts != 0
+	e := entry{read: sent - event.Age, frame: int32(len(j.frames))}
+	end, listable, whole := start, false, true
+	for i := start; i < start+int(event.Count); i++ {
+		item, fate := &j.items[i], j.fates[i]
+		if fate == open && receipts {
+			j.await(c, item.ID, admitted, false)
+		}
+		listable = fate == open || j.turnDown(c, item.ID, j.positions[i], fate, stamp, receipts) || listable
+		if j.fates[i] = tooFar; fate == tooFar {
+			continue // no lane may list it
+		}
+		e.cost.items, e.cost.bytes = e.cost.items+1, e.cost.bytes+uint32(len(item.Body))
+		if end < i {
+			j.items[end] = *item
+		}
+		j.fates[end], j.refused[end], whole = fate, fate != open, whole && fate == open
+		end++
+	}
+	j.sendRefusals(c)
+	frame := Frame{Client: c, Source: &c.source, Forward: event.Flags&seam.Forward != 0, Items: j.items[start:end]}
+	if event.Flags&seam.Confirm != 0 {
+		frame.Source = &j.line.http
+		j.out.Sends = append(j.out.Sends, seam.Send{Stream: c.stream, Frame: seam.NoFrame, Certificate: seam.NoFrame})
+	}
+	if !whole {
+		frame.Refused = j.refused[start:end]
+	}
+	if listable {
+		j.frames, j.entries = append(j.frames, frame), append(j.entries, e)
+	}
+}
+
+// turnDown answers for an item that is not admitted. It reports whether another
+// operator may yet list it.
+func (j *judge) turnDown(c *Client, id protocol.ID, position uint64, fate fate, stamp protocol.Stamp, receipts bool) (listable bool) {
+	listable = fate != settled && fate != tooFar && stamp-id.Expiry() < refusedWatch
+	if listable && receipts {
+		j.await(c, id, stamp+refusedWatch, false)
+	}
+	switch {
+	case fate == settled:
+		if receipts {
+			c.lookUp(lookup{id, position, protocol.CodeNotHeld}, false)
+		}
+	case fate == expired && receipts:
+		// It may have been ordered long ago, or be on its way through the others.
+		c.lookUp(lookup{id, NoPosition, protocol.CodeExpired}, listable)
+	default:
+		j.refuse(id, protocol.Code(fate))
+	}
+	return listable
+}
+
+// watch answers a Watch frame.
+func (j *judge) watch(c *Client, ids []protocol.ID) {
+	horizon := j.state.Clock + j.desk.config.Genesis.Params.MaxExpiry + watchGrace
+	for _, id := range ids {
+		switch {
+		case id.Expiry() > horizon:
+			j.refuse(id, protocol.CodeExpiryTooFar)
+		case lapsed(id, j.head.Time):
+			c.lookUp(lookup{id, NoPosition, protocol.CodeExpired}, false)
+		default:
+			j.await(c, id, asked, id.Expiry() < j.head.Time)
+		}
+	}
+	j.sendRefusals(c)
+}
+
+func (j *judge) await(c *Client, id protocol.ID, until protocol.Stamp, forgotten bool) {
+	if c.gone {
+		return
+	}
+	if !j.desk.watches.add(c, id, until) && until >= asked {
+		j.refuse(id, protocol.CodeLimit)
+	}
+	c.attend()
+	j.ids, j.watched = append(j.ids, id), append(j.watched, watched{c, forgotten})
+}
+
+// findFinal looks up the new watches that the cursor had passed. It asks for their
+// positions after they have begun, so that none slips between.
+func (j *judge) findFinal(cursor uint64) {
+	j.locate()
+	locked := false
+	for i, position := range j.positions {
+		if position < cursor || position == NoPosition && j.watched[i].forgotten {
+			if !locked {
+				j.desk.mu.Lock()
+				locked = true
+			}
+			j.watched[i].client.lookUp(lookup{id: j.ids[i], hint: position}, false)
+		}
+	}
+	if locked {
+		j.desk.mu.Unlock()
+	}
+}
+
+func (j *judge) refuse(id protocol.ID, code protocol.Code) {
+	j.refusals = append(j.refusals, protocol.Refusal{ID: id, Code: code})
+}
+
+func (j *judge) sendRefusals(c *Client) {
+	if len(j.refusals) > 0 {
+		j.out.refuse(c, j.refusals)
+		j.refusals = j.refusals[:0]
+	}
+}
+
+// finish sends the answers, and lets go of the batch.
+func (j *judge) finish() {
+	j.out.flush()
+	if slices.ContainsFunc(j.frames, func(f Frame) bool { return f.Refused != nil }) {
+		j.refused = nil // the backend has kept it
+	}
+	j.items, j.frames, j.entries, j.watched, j.submits = empty(j.items), empty(j.frames), empty(j.entries), empty(j.watched), j.submits[:0]
+}
+
+func empty[T any](list []T) []T {
+	clear(list)
+	return list[:0]
+}

@@ -1,0 +1,99 @@
+package desk
+
+import (
+	"cmp"
+	"math"
+	"time"
+
+	"tidewater/internal/door/seam"
+	"tidewater/protocol"
+)
+
+// Limits are the sizes that a simulation makes small enough to reach.
+type Limits struct {
+	// FirstWindow and Window are what may wait for the backend: from each door when it
+	// joins, and from all doors together in the end.
+	FirstWindow, Window seam.Credit
+	// Watches bounds the receipts awaited by the streams that had them admitted, and
+	// again those awaited in any other way.
+	Watches int
+	// MailBytes bounds what all clients have yet to be told.
+	MailBytes int
+	// PageBytes is how much encoded feed is kept for the next reader.
+	PageBytes int
+}
+
+// limitsFor returns the limits of a process that may use memory bytes. From 4 GiB on,
+// the window holds two thirds of a second of a burst.
+func limitsFor(memory int64) Limits {
+	bytes := uint64(min(cmp.Or(memory, math.MaxInt64), 4<<30))
+	return Limits{
+		FirstWindow: seam.Credit{Items: 1 << 15, Bytes: 16 << 20},
+		Window:      seam.Credit{Items: bytes >> 14, Bytes: bytes >> 6},
+		Watches:     int(bytes >> 12),
+		MailBytes:   int(bytes >> 5),
+		PageBytes:   int(bytes >> 7),
+	}
+}
+
+// Limits on one stream.
+const (
+	// leastWatches and leastMail are a stream's however full the tables are.
+	leastWatches = 8
+	leastMail    = 1 << 10
+	// A send is marked after every markBytes. A stream gets no more pages or old
+	// receipts while it has pageMarks unanswered, and no new receipts at twice that.
+	markBytes = 64 << 10
+	pageMarks = 4
+	// Past crowdedMarks over all streams, each has one page on its way at a time.
+	crowdedMarks = 256
+	// Pages and old receipts wait, linkPause at a time, while linkBacklog bytes are on their way to the door.
+	linkBacklog = 1 << 20
+	linkPause   = 2 * time.Millisecond
+)
+
+// Limits on HTTP calls.
+const (
+	// maxFeedCalls and maxExports bound the long answers being sent.
+	maxFeedCalls = 128
+	maxExports   = 8
+	// slowReader is how long such an answer may have waited for its reader, in all,
+	// and still keep its place from a newcomer.
+	slowReader = time.Second
+	// maxFeedLimit is the most entries in a page.
+	maxFeedLimit = 1000
+)
+
+// Sizes of the work done at a time.
+const (
+	// pageBytes is the size of a page of the feed.
+	pageBytes = 256 << 10
+	// receiptsPerFrame keeps a frame of scattered receipts under MaxServerFrame.
+	receiptsPerFrame = 1024
+	// lookupsPerTurn keeps one stream's old receipts, which may be on disk, from holding up others'.
+	lookupsPerTurn = 64
+	// lockedSteps is how many watches are handled between chances for a batch to take the lock.
+	lockedSteps = 512
+	// archiveReaders is how many lookups of old receipts run at once, and how many reads
+	// of recent pages, so that they cannot take all the processors from ordering.
+	archiveReaders = 4
+	// archiveReplays does the same for exports, and for pages more than replayDistance positions
+	// behind the head, so that readers of the past never hold up those of the present.
+	archiveReplays = 2
+	replayDistance = 1 << 17
+	// A replay's pages end at multiples of replayStride, so the next ones are known
+	// before this one is read. That many usual transactions fit in pageBytes.
+	replayStride = 768
+)
+
+// Times.
+const (
+	// watchGrace is how far the final time may pass an expiry before its watch ends.
+	watchGrace = 10 * protocol.Second
+	// refusedWatch is how long the receipt of a refused transaction is still
+	// watched for: other operators may have admitted it.
+	refusedWatch = 5 * protocol.Second
+	// holePatience is how many heartbeats a hole at a cursor is waited for. A page
+	// that comes in parts leaves one for a moment.
+	holePatience = 4
+)

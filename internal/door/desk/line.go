@@ -1,0 +1,105 @@
+package desk
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/door/seam"
+)
+
+// Line is the desk's session with one door.
+type Line struct {
+	desk  *Desk
+	door  seam.Door
+	judge judge      // belongs to Hand
+	http  Source     // of all its HTTP submissions
+	queue queue      // under the merge's lock
+	turn  sync.Mutex // see flushInTurn
+
+	// These are under the desk's lock.
+	closed    bool
+	clients   map[seam.Stream]*Client
+	attentive []*Client // all that await something, and some that did
+}
+
+// Attach begins a session with a door.
+func (d *Desk) Attach(door seam.Door) *Line {
+	l := &Line{desk: d, door: door, clients: map[seam.Stream]*Client{}}
+	l.judge.desk, l.judge.line = d, l
+	credit := d.merge.join(&l.queue, door, d.config.Limits)
+	d.mu.Lock()
+	d.lines = append(d.lines, l)
+	d.mu.Unlock()
+	door.Deliver(&seam.Delivery{Credit: credit})
+	d.announce(false)
+	return l
+}
+
+// SetDelay sets the least time that a batch takes to come from the door.
+func (l *Line) SetDelay(delay time.Duration) { l.desk.merge.setDelay(&l.queue, delay) }
+
+// Close ends the session. What the door has handed over is still listed.
+func (l *Line) Close() {
+	d := l.desk
+	d.merge.leave(&l.queue)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	l.closed = true
+	d.lines = slices.DeleteFunc(d.lines, func(other *Line) bool { return other == l })
+	for _, c := range l.clients {
+		c.forget()
+	}
+}
+
+// Hand implements seam.Desk.
+func (l *Line) Hand(batch *seam.Batch) {
+	d, j := l.desk, &l.judge
+	now := d.config.Now()
+	if len(batch.Events) == 0 {
+		d.merge.add(&l.queue, now, batch, nil, seam.Credit{})
+		return
+	}
+	j.judge(now, batch)
+	var draft Draft
+	if len(j.frames) > 0 {
+		d.crowding.trading.Store(true)
+		draft = d.config.Backend.Draft(j.frames)
+	}
+	if draft == nil {
+		j.entries = j.entries[:0]
+	}
+	for i := range j.entries {
+		j.entries[i].draft = draft
+	}
+	var late int
+	j.out.Credit, late = d.merge.add(&l.queue, now, batch, j.entries, j.spent)
+	d.metrics.late.Add(float64(late))
+	j.finish()
+}
+
+// client returns the stream's state, which it makes if need be. It needs the desk's lock.
+func (l *Line) client(event *seam.Event) *Client {
+	c := l.clients[event.Stream]
+	if c == nil {
+		c = &Client{line: l, stream: event.Stream, address: event.Address, gone: l.closed}
+		if !l.closed {
+			l.clients[event.Stream] = c
+		}
+	}
+	return c
+}
+
+// waiting lists the streams that await a receipt or follow the feed.
+func (l *Line) waiting() (streams []seam.Stream) {
+	l.desk.mu.Lock()
+	defer l.desk.mu.Unlock()
+	l.attentive = slices.DeleteFunc(l.attentive, func(c *Client) bool {
+		c.attentive = !c.gone && (c.watches > 0 || c.following || c.mailBytes > 0)
+		if c.attentive && len(streams) < seam.MaxWaiting {
+			streams = append(streams, c.stream)
+		}
+		return !c.attentive
+	})
+	return streams
+}

@@ -1,0 +1,140 @@
+package desk
+
+import (
+	"maps"
+	"slices"
+
+	"tidewater/internal/store/archive"
+	"tidewater/protocol"
+)
+
+// Match sends out what the archive has gained. Call it whenever that has changed.
+func (d *Desk) Match() {
+	d.matching.Lock()
+	defer d.matching.Unlock()
+	size := d.config.Archive.Size()
+	d.pokeFollowers(size, 0)
+	for cursor := d.cursor(size); cursor < size; cursor = d.cursor(size) {
+		page, err := d.config.Archive.Around(cursor)
+		if err != nil {
+			break
+		}
+		d.stuck = 0
+		d.matchPage(&page, cursor)
+	}
+	d.announce(false)
+}
+
+// cursor returns the first position that must be matched. While nobody watches there is none below size.
+func (d *Desk) cursor(size uint64) uint64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if len(d.watches.byID) == 0 {
+		d.watches.cursor = max(d.watches.cursor, size)
+	}
+	return d.watches.cursor
+}
+
+// matchPage sends each client all its receipts in the page at once, so that they share a proof and a write.
+func (d *Desk) matchPage(page *archive.Page, cursor uint64) {
+	var touched []*Client
+	for chunk := range slices.Chunk(page.Entries[cursor-page.Span.Start():], lockedSteps) {
+		d.mu.Lock()
+		touched = d.watches.match(chunk, touched)
+		d.mu.Unlock()
+	}
+	var outs []*outgoing
+	for _, c := range touched {
+		at := slices.IndexFunc(outs, func(out *outgoing) bool { return out.line == c.line })
+		if at < 0 {
+			at, outs = len(outs), append(outs, &outgoing{line: c.line})
+		}
+		d.sendMatched(outs[at], c, page)
+	}
+	for _, out := range outs {
+		out.flush()
+	}
+}
+
+func (d *Desk) sendMatched(out *outgoing, c *Client, page *archive.Page) {
+	rest := c.matched
+	d.mu.Lock()
+	for len(rest) > 0 && !c.gone && c.roomForReceipts() {
+		d.mu.Unlock()
+		if out.bytes > pageBytes {
+			out.flush()
+		}
+		before := out.bytes
+		out.prove(c, page, cut(&rest, receiptsPerFrame))
+		d.mu.Lock()
+		out.mark(c, out.bytes-before)
+	}
+	if len(rest) > 0 {
+		c.owe(rest)
+	}
+	d.mu.Unlock()
+	if c.matched = c.matched[:0]; cap(c.matched) > leastWatches {
+		c.matched = nil // or an idle stream would keep its largest block's worth
+	}
+}
+
+// pokeFollowers wakes the streams whose next position is certified, and adds to how long they have waited for it.
+func (d *Desk) pokeFollowers(size uint64, beats int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.followers = slices.DeleteFunc(d.followers, func(c *Client) bool {
+		if c.listed = c.following; c.following && c.next < size {
+			if !c.poked {
+				c.stuck += beats
+			}
+			c.poked = true
+			c.wake()
+		}
+		return !c.following
+	})
+}
+
+// outwaitHoles is called every heartbeat. In time it moves the watches past what the
+// archive cannot give, and has followers told of it.
+func (d *Desk) outwaitHoles() {
+	size := d.config.Archive.Size()
+	d.pokeFollowers(size, 1)
+	if !d.matching.TryLock() {
+		return // the cursor is moving
+	}
+	cursor := d.cursor(size)
+	if d.stuck++; cursor >= size {
+		d.stuck = 0
+	}
+	if d.stuck > holePatience {
+		if holes := d.config.Archive.Holes(archive.Range{From: cursor, To: size}); len(holes) > 0 && holes[0].From == cursor {
+			size = holes[0].To
+		}
+		d.skipTo(size)
+		defer d.Match()
+	}
+	d.matching.Unlock()
+}
+
+// skipTo moves the cursor on, and answers the watches of the positions that it passes.
+func (d *Desk) skipTo(cursor uint64) {
+	d.mu.Lock()
+	d.watches.cursor, d.stuck = cursor, 0
+	watched := slices.Collect(maps.Keys(d.watches.byID))
+	d.mu.Unlock()
+	var positions [lockedSteps]uint64
+	for ids := range slices.Chunk(watched, lockedSteps) {
+		d.config.Backend.Positions(ids, positions[:len(ids)])
+		d.mu.Lock()
+		for i, id := range ids {
+			if positions[i] < cursor {
+				d.watches.byID[id].each(func(c *Client, until protocol.Stamp) {
+					if d.watches.remove(c, id); until >= asked { // or else it has had its refusal
+						c.lookUp(lookup{id, positions[i], protocol.CodeNotHeld}, false)
+					}
+				})
+			}
+		}
+		d.mu.Unlock()
+	}
+}

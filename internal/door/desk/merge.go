@@ -1,0 +1,184 @@
+package desk
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"tidewater/internal/door/seam"
+	"tidewater/protocol"
+)
+
+const (
+	// drift is the inverse of how fast two machines' stopwatches may part.
+	drift = 5000
+	// pairing is how close together the stopwatch and the clock must be read, since
+	// the gap between them shifts stamps.
+	pairing = 50 * time.Microsecond
+)
+
+// merge holds the doors' frames until no older one can come. It has a lock of its
+// own, so that the voting goroutine never waits for a batch to be judged.
+type merge struct {
+	mu      sync.Mutex
+	limits  Limits
+	queues  []*queue
+	horizon protocol.Stamp // the last given
+
+	grants []grant // belongs to Take
+}
+
+// queue is one door's part of the merge. Its times are by the door's stopwatch, so one
+// connection's frames keep their order however the estimate of the offset moves.
+type queue struct {
+	door    seam.Door
+	entries []entry // by the time of reading
+	next    int     // the first that Take has not listed
+	left    bool
+
+	heard    bool
+	sent     time.Duration // of the last batch
+	lead     time.Duration // the least, lately, of the desk's stopwatch at a batch's coming less its Sent
+	delay    time.Duration // the part of lead that is the link's
+	complete time.Duration // all that was read before it has come
+	listed   time.Duration // the lane has passed it
+
+	window window
+}
+
+// entry is a frame that waits for its turn.
+type entry struct {
+	read  time.Duration
+	draft Draft
+	frame int32
+	cost  struct{ items, bytes uint32 }
+}
+
+type grant struct {
+	door   seam.Door
+	credit seam.Credit
+}
+
+// offset turns the door's stopwatch into the desk's.
+func (q *queue) offset() time.Duration { return q.lead - q.delay }
+
+func (m *merge) join(q *queue, door seam.Door, limits Limits) seam.Credit {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	q.door, q.window.size, m.limits, m.queues = door, limits.FirstWindow, limits, append(m.queues, q)
+	return q.window.grant()
+}
+
+func (m *merge) leave(q *queue) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	q.left = true
+}
+
+func (m *merge) setDelay(q *queue, delay time.Duration) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	q.delay = delay
+}
+
+// add queues the entries of a batch that came at now and spent some credit. It returns
+// any new credit, and how many frames came too late for their stamps.
+func (m *merge) add(q *queue, now time.Duration, batch *seam.Batch, entries []entry, spent seam.Credit) (credit seam.Credit, late int) {
+	sortEntries(entries)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if q.left {
+		return credit, 0
+	}
+	if q.heard {
+		q.lead = min(q.lead+(batch.Sent-q.sent)/drift, now-batch.Sent)
+	} else {
+		q.heard, q.lead = true, now-batch.Sent
+		q.listed = batch.Sent - seam.MaxTrail
+	}
+	q.sent, q.complete = batch.Sent, batch.Sent-batch.Pending
+	if spent.Items == 0 {
+		return credit, 0
+	}
+	for i := range entries {
+		spent.Items, spent.Bytes = spent.Items-uint64(entries[i].cost.items), spent.Bytes-uint64(entries[i].cost.bytes)
+		if entries[i].read < q.listed {
+			late++
+		}
+	}
+	if len(entries) > 0 {
+		from := sort.Search(len(q.entries), func(i int) bool { return q.entries[i].read > entries[0].read })
+		q.entries = append(q.entries, entries...)
+		sortEntries(q.entries[from:])
+	}
+	return q.window.release(spent, m.limits, len(m.queues)), late
+}
+
+func sortEntries(entries []entry) {
+	byAge := func(a, b entry) int { return cmp.Compare(a.read, b.read) }
+	if !slices.IsSortedFunc(entries, byAge) {
+		slices.SortStableFunc(entries, byAge)
+	}
+}
+
+// Take lists, in the order of their stamps, the frames that no other can now precede.
+// It returns the time up to which nothing more will be listed. One goroutine calls it.
+func (d *Desk) Take(clock func() protocol.Stamp) protocol.Stamp {
+	before, stamp, now := d.config.Now(), clock(), d.config.Now()
+	if now-before > pairing {
+		stamp, now = clock(), d.config.Now()
+	}
+	m := &d.merge
+	horizon := m.take(now, stamp)
+	for _, g := range m.grants {
+		g.door.Deliver(&seam.Delivery{Credit: g.credit})
+	}
+	m.grants = m.grants[:0]
+	return horizon - 1
+}
+
+func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	until := now
+	for _, q := range m.queues {
+		if q.heard && !q.left {
+			until = min(until, q.complete+q.offset())
+		}
+	}
+	until = max(until, now-seam.MaxTrail)
+	floor := min(m.horizon, clock) // the clock may have been set back at start-up
+	for q := m.earliest(until); q != nil; q = m.earliest(until) {
+		e := &q.entries[q.next]
+		floor = max(floor, clock-protocol.SpanOf(now-e.read-q.offset()))
+		e.draft.List(int(e.frame), floor)
+		q.next++
+	}
+	m.horizon = max(floor, clock-protocol.SpanOf(now-until))
+	for _, q := range m.queues {
+		var freed seam.Credit
+		for _, e := range q.entries[:q.next] {
+			freed.Items, freed.Bytes = freed.Items+uint64(e.cost.items), freed.Bytes+uint64(e.cost.bytes)
+		}
+		q.entries, q.next, q.listed = slices.Delete(q.entries, 0, q.next), 0, max(q.listed, until-q.offset())
+		if credit := q.window.release(freed, m.limits, len(m.queues)); credit.Items > 0 && !q.left {
+			m.grants = append(m.grants, grant{q.door, credit})
+		}
+	}
+	m.queues = slices.DeleteFunc(m.queues, func(q *queue) bool { return q.left && len(q.entries) == 0 })
+	return m.horizon
+}
+
+// earliest returns the queue with the oldest frame, if that was read by until.
+func (m *merge) earliest(until time.Duration) (first *queue) {
+	for _, q := range m.queues {
+		if q.next < len(q.entries) {
+			if read := q.entries[q.next].read + q.offset(); read <= until {
+				first, until = q, read
+			}
+		}
+	}
+	return first
+}

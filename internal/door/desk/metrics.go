@@ -1,0 +1,31 @@
+package desk
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"tidewater/internal/door/answer"
+)
+
+type metrics struct {
+	late     prometheus.Counter
+	refusals *answer.Refusals
+}
+
+// newMetrics registers nothing if registerer is nil.
+func newMetrics(registerer prometheus.Registerer, d *Desk) *metrics {
+	factory := promauto.With(registerer)
+	gauge := func(name, help string, value func() float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "tidewater_gateway_" + name, Help: help}, value)
+	}
+	gauge("watches", "Receipts being waited for.", func() float64 {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		return float64(d.watches.admitted + d.watches.shared)
+	})
+	gauge("account_allowance", "Transactions a second that an account with no history can get in now.", d.allowance)
+	gauge("account_advice", "Transactions a second that clients are asked to keep one account to.", d.advice)
+	return &metrics{refusals: answer.NewRefusals(registerer), late: factory.NewCounter(prometheus.CounterOpts{
+		Name: "tidewater_late_frames_total", Help: "Frames that reached the lane too late for the time at which they were read.",
+	})}
+}

@@ -1,0 +1,159 @@
+package desk
+
+import (
+	"slices"
+
+	"tidewater/internal/wait"
+	"tidewater/protocol"
+)
+
+// serve sends a client its mail until none is due. It works in rounds, with at most one
+// page of the feed in each, so that receipts never wait behind a long replay.
+func (c *Client) serve() {
+	d, out := c.line.desk, outgoing{line: c.line}
+	for {
+		c.line.awaitRoom()
+		d.mu.Lock()
+		if c.serving = c.due() && d.life.Err() == nil; !c.serving {
+			d.mu.Unlock()
+			return
+		}
+		positions := cut(&c.positions, receiptsPerFrame)
+		var lookups []lookup
+		page := c.roomForPages() && c.following && c.poked
+		if c.roomForPages() {
+			lookups = cut(&c.prompt, lookupsPerTurn)
+			lookups = append(lookups, cut(&c.lookups, lookupsPerTurn-len(lookups))...)
+			c.poked = false
+		}
+		c.weighMail()
+		d.mu.Unlock()
+
+		if len(positions)+len(lookups) > 0 {
+			c.sendOld(&out, positions, lookups)
+		}
+		if page {
+			c.sendPage(&out)
+		}
+	}
+}
+
+func (l *Line) awaitRoom() {
+	for l.door.Backlog() > linkBacklog && wait.Sleep(l.desk.life, linkPause) {
+		continue
+	}
+}
+
+// flushInTurn waits for room on the way to the door. Any number of clients may have found
+// room before they read, and together they would send more than a link holds.
+func (o *outgoing) flushInTurn() {
+	if o.line.door.Backlog() > 0 {
+		o.line.turn.Lock()
+		defer o.line.turn.Unlock()
+		o.line.awaitRoom()
+	}
+	o.flush()
+}
+
+// cut takes up to count items off the front of a list.
+func cut[T any](list *[]T, count int) []T {
+	count = min(count, len(*list))
+	front := (*list)[:count:count]
+	if *list = (*list)[count:]; len(*list) == 0 {
+		*list = nil
+	}
+	return front
+}
+
+// sendOld sends receipts that may have to be read from the disk.
+func (c *Client) sendOld(out *outgoing, positions []uint64, lookups []lookup) {
+	d := c.line.desk
+	turn, err := d.readers.await(d.life, c.address)
+	if err != nil {
+		return // the desk has stopped
+	}
+	slices.Sort(positions)
+	for positions = slices.Compact(positions); len(positions) > 0 && out.bytes < pageBytes; {
+		page, err := d.config.Archive.Around(positions[0])
+		if err != nil {
+			// The client will ask elsewhere for what it lacks.
+			out.add(c, d.readFailure(d.config.Backend.State(), err).AppendFrame(nil), nil).Close = true
+			positions = nil
+			break
+		}
+		count, _ := slices.BinarySearch(positions, page.Span.End())
+		out.prove(c, &page, positions[:count])
+		positions = positions[count:]
+	}
+	var refusals []protocol.Refusal
+	var ended []protocol.ID
+	for _, l := range lookups {
+		if d.config.Delivers != nil && !d.config.Delivers(l.id) {
+			continue
+		}
+		if found, code := d.resolve(l); found != nil {
+			receipt := protocol.Receipts{Proven: protocol.Proven{Entries: found.Entries, Proof: found.Proof}}
+			out.add(c, receipt.AppendFrame(nil), found.Certificate)
+			ended = append(ended, l.id)
+		} else if code != 0 {
+			refusals = append(refusals, protocol.Refusal{ID: l.id, Code: code})
+		}
+	}
+	turn.end()
+	out.refuse(c, refusals)
+
+	d.mu.Lock()
+	for _, id := range ended {
+		d.watches.remove(c, id)
+	}
+	c.owe(positions)
+	out.mark(c, out.bytes)
+	d.mu.Unlock()
+	out.flushInTurn()
+}
+
+// resolve carries out a client's lookup. It returns the receipt, or else the
+// refusal to send, which may be zero.
+func (d *Desk) resolve(l lookup) (*protocol.Proven, protocol.Code) {
+	var before State
+	if l.orElse != 0 {
+		before = d.config.Backend.State()
+	}
+	found, err := d.find(l.id, l.hint)
+	if err == nil || l.orElse == 0 {
+		return found, 0
+	}
+	if failure := d.readFailure(before, err); failure.Code != protocol.CodeNotFound {
+		return nil, failure.Code
+	}
+	return nil, l.orElse
+}
+
+// sendPage sends the next page of the feed, or says why it cannot, unless that is worth waiting for.
+func (c *Client) sendPage(out *outgoing) {
+	d := c.line.desk
+	d.mu.Lock()
+	next, follows, stuck := c.next, c.follows, c.stuck > holePatience
+	d.mu.Unlock()
+	if !stuck && !d.held(next) && next >= d.config.Archive.First() {
+		return
+	}
+	page := d.page(c.address, next)
+	var failure *protocol.Error
+	if page.err != nil {
+		failure = d.readFailure(d.config.Backend.State(), page.err)
+	}
+	d.mu.Lock()
+	switch {
+	case c.follows != follows:
+	case failure != nil:
+		c.following = false
+		out.add(c, failure.AppendFrame(nil), nil)
+	default:
+		c.next, c.stuck, c.poked = page.end, 0, true
+		out.add(c, page.frame, page.certificate)
+		out.mark(c, out.bytes)
+	}
+	d.mu.Unlock()
+	out.flushInTurn()
+}

@@ -1,0 +1,102 @@
+package desk
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/door/admit"
+	"tidewater/internal/tune"
+	"tidewater/protocol"
+)
+
+// crowding tells whether reading the archive would take processors from traders.
+type crowding struct {
+	real    bool        // a simulation has no processors to crowd
+	trading atomic.Bool // a frame has come since the last look
+	crowded atomic.Bool
+
+	last, traded time.Duration
+	lateness     time.Duration // of recent looks, which shows other processes' load too
+}
+
+func (c *crowding) observe(now time.Duration, busy float64) {
+	const late, full = 2 * time.Millisecond, 0.8
+	c.lateness += (min((now-c.last-admit.Interval).Abs(), 4*late) - c.lateness) / 8
+	if c.last = now; c.trading.Swap(false) {
+		c.traded = now
+	}
+	c.crowded.Store(c.real && c.traded > 0 && now-c.traded < time.Second && (c.lateness > late || busy > full))
+}
+
+// turns shares out one kind of reading. Addresses take turns, and so do the callers at
+// each; a stream waits for one turn at a time. While the processors are crowded, it
+// keeps to an eighth of them.
+type turns struct {
+	crowding *crowding
+	rest     float64 // how long a slot then rests, for the time that it worked
+
+	mu        sync.Mutex
+	free      int
+	waiting   map[uint32][]chan struct{}
+	addresses []uint32 // those that wait, the next first
+}
+
+// turn is leave to read.
+type turn struct {
+	*turns
+	began time.Time
+}
+
+var errStopping = protocol.Errorf(protocol.CodeBehind, "this node is stopping")
+
+func newTurns(slots int, c *crowding) *turns {
+	return &turns{crowding: c, free: slots, rest: float64(8*slots)/float64(tune.Cores()) - 1, waiting: map[uint32][]chan struct{}{}}
+}
+
+// await fails only if ctx ends. The doors' limits on connections bound how many wait.
+func (t *turns) await(ctx context.Context, address uint32) (turn, error) {
+	t.mu.Lock()
+	if t.free > 0 {
+		t.free--
+		t.mu.Unlock()
+		return turn{t, time.Now()}, nil
+	}
+	if len(t.waiting[address]) == 0 {
+		t.addresses = append(t.addresses, address)
+	}
+	granted := make(chan struct{})
+	t.waiting[address] = append(t.waiting[address], granted)
+	t.mu.Unlock()
+	// A caller that has gone keeps its place, and its connection, so that hanging up makes no room for more.
+	if <-granted; ctx.Err() != nil {
+		t.pass()
+		return turn{}, errStopping
+	}
+	return turn{t, time.Now()}, nil
+}
+
+func (t turn) end() {
+	if t.rest > 0 && t.crowding.crowded.Load() {
+		time.AfterFunc(min(time.Duration(float64(time.Since(t.began))*t.rest), time.Second), t.pass)
+	} else {
+		t.pass()
+	}
+}
+
+func (t *turns) pass() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.addresses) == 0 {
+		t.free++
+		return
+	}
+	address := cut(&t.addresses, 1)[0]
+	line := t.waiting[address]
+	if close(line[0]); len(line) == 1 {
+		delete(t.waiting, address)
+	} else {
+		t.waiting[address], t.addresses = line[1:], append(t.addresses, address)
+	}
+}

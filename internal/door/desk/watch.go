@@ -1,0 +1,167 @@
+package desk
+
+import "tidewater/protocol"
+
+// A watch lasts until a time on the node's clock if its transaction was refused.
+// Otherwise it lasts until its ID has lapsed, and one of these says how it began.
+const (
+	asked    = protocol.MaxStamp - 1
+	admitted = protocol.MaxStamp
+)
+
+// watchers is who waits for one ID. It is nearly always one client.
+type watchers struct {
+	first  *Client // may be nil if others is not empty
+	until  protocol.Stamp
+	others map[*Client]protocol.Stamp
+}
+
+// watchTable matches new positions with the clients that wait for them. It is under the desk's lock.
+//
+// It has two parts of equal size. One is for the first stream to have an ID admitted,
+// and admission shares that out. The other is shared by a rule that always leaves room for
+// a newcomer: a stream or an address may take more only while it holds less than a
+// multiple of what is still free.
+type watchTable struct {
+	byID             map[protocol.ID]watchers
+	limit            int
+	admitted, shared int
+	byAddress        map[uint32]int // of the shared part
+	// cursor is the first position that has not been matched.
+	cursor uint64
+}
+
+func newWatchTable(limit int, cursor uint64) watchTable {
+	return watchTable{byID: map[protocol.ID]watchers{}, byAddress: map[uint32]int{}, limit: limit, cursor: cursor}
+}
+
+// add starts a watch, which will see every position from the cursor on. It reports whether there was room.
+func (t *watchTable) add(c *Client, id protocol.ID, until protocol.Stamp) bool {
+	w := t.byID[id]
+	earlier, known := w.others[c]
+	if w.first == c {
+		earlier, known = w.until, true
+	}
+	first := w.first == c || w.first == nil && !known
+	if until == admitted && (!first || t.admitted >= t.limit) {
+		until = asked // anyone can repeat a transaction, on any number of streams
+	}
+	switch {
+	case known && earlier >= until:
+		return true
+	case known:
+		t.count(c, earlier, -1)
+	case until != admitted && !t.fits(c, until):
+		return false
+	}
+	t.count(c, until, 1)
+	switch {
+	case first:
+		w.first, w.until = c, until
+	case w.others == nil:
+		w.others = map[*Client]protocol.Stamp{c: until}
+	default:
+		w.others[c] = until
+	}
+	t.byID[id] = w
+	return true
+}
+
+func (t *watchTable) fits(c *Client, until protocol.Stamp) bool {
+	free := t.limit - t.shared
+	if until != asked {
+		free -= t.limit / 2 // it is refused already, and must not crowd out the others
+	} else if c.shared < leastWatches {
+		return true
+	}
+	return c.shared < min(t.limit/4, free/2) && t.byAddress[c.address] < 4*free
+}
+
+func (t *watchTable) count(c *Client, until protocol.Stamp, change int) {
+	if c.watches += change; until == admitted {
+		t.admitted += change
+		return
+	}
+	t.shared, c.shared = t.shared+change, c.shared+change
+	if held := t.byAddress[c.address] + change; held > 0 {
+		t.byAddress[c.address] = held
+	} else {
+		delete(t.byAddress, c.address)
+	}
+}
+
+// remove ends one client's watch, if it has one.
+func (t *watchTable) remove(c *Client, id protocol.ID) {
+	w := t.byID[id]
+	if until, other := w.others[c]; other {
+		t.count(c, until, -1)
+		delete(w.others, c)
+	} else if w.first == c {
+		t.count(c, w.until, -1)
+		w.first = nil
+	} else {
+		return
+	}
+	if w.first == nil && len(w.others) == 0 {
+		delete(t.byID, id)
+	} else {
+		t.byID[id] = w
+	}
+}
+
+// match ends the watches of entries, which start at the cursor. It notes each position
+// in its clients, and appends those that had none to touched.
+func (t *watchTable) match(entries []protocol.Entry, touched []*Client) []*Client {
+	for i := range entries {
+		w, watched := t.byID[entries[i].ID]
+		if !watched {
+			continue
+		}
+		delete(t.byID, entries[i].ID)
+		w.each(func(c *Client, until protocol.Stamp) {
+			if len(c.matched) == 0 {
+				touched = append(touched, c)
+			}
+			c.matched = append(c.matched, entries[i].Position)
+			t.count(c, until, -1)
+		})
+	}
+	t.cursor = entries[len(entries)-1].Position + 1
+	return touched
+}
+
+func (w watchers) each(do func(c *Client, until protocol.Stamp)) {
+	if w.first != nil {
+		do(w.first, w.until)
+	}
+	for c, until := range w.others {
+		do(c, until)
+	}
+}
+
+// sweep ends the watches of clients that have gone, those whose time is up, and
+// those of IDs long expired by the final time.
+func (d *Desk) sweep(clock, final protocol.Stamp) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	steps := 0
+	for id, w := range d.watches.byID {
+		w.each(func(c *Client, until protocol.Stamp) {
+			switch {
+			case c.gone || until < clock:
+				d.watches.remove(c, id)
+			case lapsed(id, final):
+				d.watches.remove(c, id)
+				// Its position may lie in a part of the feed that this node skipped.
+				c.lookUp(lookup{id, NoPosition, protocol.CodeExpired}, false)
+			}
+		})
+		if steps++; steps%lockedSteps == 0 {
+			d.mu.Unlock()
+			d.mu.Lock() //nolint:staticcheck // The gap lets others in.
+		}
+	}
+}
+
+// lapsed reports whether id expired so long ago that it is not worth waiting for.
+func lapsed(id protocol.ID, final protocol.Stamp) bool { return id.Expiry()+watchGrace < final }

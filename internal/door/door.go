@@ -1,0 +1,187 @@
+// Package door takes clients' frames from the socket to a desk, and the desk's answers back.
+//
+// A frame is stamped as it is read, and put on its loop's tray. Checkers cut the trays
+// into batches, hash them, check every signature and hand them to the desk, with their
+// ages. Answers leave through outlets. A door has no disk, no key and no archive, and an
+// idle stream has no goroutine, timer or buffer. limits.go states every limit.
+//
+// Serve gives a door its goroutines and sockets. A simulation calls Open, Stream.Read,
+// Next, Finish and Flush in its place, and sets Config.Now.
+package door
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tidewater/internal/door/answer"
+	"tidewater/internal/door/seam"
+	"tidewater/internal/door/socket"
+	"tidewater/internal/tune"
+	"tidewater/protocol"
+)
+
+// Config is what a Door needs. Only the first two fields are required.
+type Config struct {
+	Genesis *protocol.Genesis
+	// Calls answers the HTTP calls that read: see desk.Desk.Handler.
+	Calls http.Handler
+
+	// TLS, if set, is required of every client.
+	TLS *tls.Config
+	// Reserved, unless empty, lists the only accounts whose transactions this door takes.
+	Reserved []protocol.PublicKey
+	// DeskCopies says that no desk keeps the bodies that it is handed, as a link does not.
+	DeskCopies bool
+	// Memory is how many bytes the process may use. Zero stands for 4 GiB.
+	Memory int64
+	// MaxStreams, unless zero, replaces the limit that follows from Memory.
+	MaxStreams int
+	Logger     *slog.Logger
+	Metrics    prometheus.Registerer
+
+	// The rest is for tests and simulations.
+	Limits Limits
+	// Now reads a stopwatch.
+	Now func() time.Duration
+	// Outbox, if set, is called for each stream.
+	Outbox func() Outbox
+}
+
+// Outbox stands between a stream and its client, in tests of clients. One goroutine at a time uses it.
+type Outbox interface {
+	// Write passes on a frame, which it must not change. write keeps what it is given.
+	Write(frame []byte, write func([]byte))
+}
+
+// Door serves clients on behalf of one desk at a time.
+type Door struct {
+	config   Config
+	network  protocol.Hash
+	began    time.Time
+	sockets  *socket.Server
+	reserved map[protocol.PublicKey]bool
+	refusals *answer.Refusals
+
+	session    atomic.Pointer[session]
+	lastStream atomic.Uint64
+	served     atomic.Bool  // by sockets, rather than by a simulation
+	open, loud atomic.Int64 // streams, and those of them that are not quiet
+
+	trays     []*tray // one for each loop, and the last for HTTP
+	batches   batches
+	sightings *sightings
+	meters    *meters
+	outlets   []*outlet
+
+	// calls is held for reading by every HTTP call, so that Serve can wait for them all.
+	calls sync.RWMutex
+}
+
+// New returns a Door, which refuses all until Join.
+func New(config Config) *Door {
+	config.Logger, config.Limits = cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), cmp.Or(config.Limits, defaultLimits())
+	d := &Door{config: config, network: config.Genesis.Network(), began: time.Now(), sockets: socket.New(socketLimits(config)),
+		reserved: map[protocol.PublicKey]bool{}, refusals: answer.NewRefusals(config.Metrics),
+		meters: newMeters()}
+	for _, account := range config.Reserved {
+		d.reserved[account] = true
+	}
+	loops, outlets, secret := 1, 1, uint64(0x9e3779b97f4a7c15) // a simulation must not depend on the machine, or on chance
+	if config.Now == nil {
+		d.config.Now = func() time.Duration { return time.Since(d.began) }
+		loops, outlets, secret = d.sockets.Loops(), min((tune.Cores()+3)/4, 8), rand.Uint64() //nolint:gosec // The runtime seeds it from the system.
+	}
+	d.sightings = newSightings(config.Limits.Sightings, secret)
+	for range loops + 1 {
+		d.trays = append(d.trays, new(tray))
+	}
+	for range outlets {
+		d.outlets = append(d.outlets, newOutlet(d))
+	}
+	d.batches.init(config.Limits)
+	d.batches.kept = !config.DeskCopies
+	d.register(config.Metrics)
+	describeProcess(config)
+	return d
+}
+
+// Serve serves listener, to which it applies TLS, until ctx ends, and then returns nil.
+// By the time that it returns it has closed the listener and every connection, and
+// makes no more calls to the desk. Call it once.
+func (d *Door) Serve(ctx context.Context, listener net.Listener) error {
+	d.served.Store(true)
+	working, stop := context.WithCancel(ctx)
+	var workers sync.WaitGroup
+	for range d.config.Limits.Checkers {
+		workers.Go(func() { d.runChecker(working) })
+	}
+	for _, o := range d.outlets {
+		workers.Go(func() { o.run(working) })
+	}
+	err := d.sockets.Serve(ctx, listener, &http.Server{
+		Handler:        d.routes(),
+		BaseContext:    func(net.Listener) context.Context { return working },
+		ReadTimeout:    requestTimeout,
+		WriteTimeout:   maxWait + answer.Timeout, // for answers that set no deadline of their own
+		MaxHeaderBytes: 16 << 10,
+		ErrorLog:       slog.NewLogLogger(d.config.Logger.Handler(), slog.LevelDebug),
+	})
+	stop()
+	workers.Wait()
+	d.calls.Lock() // never released: no call may start from now on
+	return err
+}
+
+// Join begins a session, in place of any other, and returns the door as its desk sees it.
+// The door calls desk only once it has been given a State.
+func (d *Door) Join(desk seam.Desk) seam.Door {
+	d.Leave()
+	s := &session{door: d, desk: desk}
+	d.session.Store(s)
+	return s
+}
+
+// Beside joins the door to a desk in the same process. attach is desk.Desk.Attach.
+func Beside[Line seam.Desk](d *Door, attach func(seam.Door) Line) Line {
+	s := &session{door: d}
+	line := attach(s)
+	s.desk = line
+	d.session.Store(s)
+	return line
+}
+
+// Leave ends the session. Its streams are closed, since the desk forgets what they await.
+func (d *Door) Leave() {
+	if s := d.session.Swap(nil); s != nil {
+		s.over.Store(true)
+		for _, o := range d.outlets {
+			o.closeAll(s)
+		}
+	}
+}
+
+// Spent reports whether the door has let go of every frame that was delivered before the call,
+// but for the answers to HTTP submissions. It waits for nothing.
+func (d *Door) Spent() bool {
+	// A frame passes from an outlet to a socket, so they are asked in that order.
+	return d.config.Outbox == nil && !slices.ContainsFunc(d.outlets, (*outlet).busy) && d.served.Load() && !d.sockets.Writing()
+}
+
+// Flush writes what waits in the outlets.
+func (d *Door) Flush() {
+	for _, o := range d.outlets {
+		o.flush()
+		o.reportDrained()
+	}
+}

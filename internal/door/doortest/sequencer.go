@@ -1,0 +1,249 @@
+// Package doortest stands in for the operators in tests of what serves or
+// reads the feed. Its pages have real certificates and proofs, but one process
+// holds all the keys and orders transactions as they arrive.
+package doortest
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"tidewater/internal/committeetest"
+	"tidewater/internal/door"
+	"tidewater/internal/door/desk"
+	"tidewater/internal/door/seam"
+	"tidewater/internal/store/archive"
+	"tidewater/internal/store/disk"
+	"tidewater/internal/store/wal"
+	"tidewater/protocol"
+)
+
+// Sequencer is a desk.Backend with an archive, behind a desk and a door for
+// each of five operators.
+type Sequencer struct {
+	Genesis *protocol.Genesis
+	Archive *archive.Archive
+	Doors   []*door.Door
+	Desks   []*desk.Desk
+
+	t    testing.TB
+	keys []*protocol.PrivateKey
+	log  *wal.Log
+
+	mu        sync.Mutex
+	state     desk.State // Clock is an offset from the real time
+	pending   []seam.Item
+	positions map[protocol.ID]uint64
+	edge      protocol.Edge
+	height    uint64
+}
+
+// Start serves until the test ends. configure, if not nil, may change each
+// operator's settings.
+func Start(t testing.TB, configure func(*door.Config, *desk.Config)) *Sequencer {
+	s := &Sequencer{t: t, positions: map[protocol.ID]uint64{}}
+	draft := protocol.Genesis{Name: t.Name()}
+	var listeners []net.Listener
+	for i := range protocol.MinOperators {
+		listener, key := Listen(t), protocol.KeyFromSeed([32]byte{0: byte(i), 1: 'o'})
+		listeners, s.keys = append(listeners, listener), append(s.keys, key)
+		draft.Operators = append(draft.Operators, protocol.Operator{
+			Name: fmt.Sprint("operator-", i), Key: key.Public(), ClientURL: "http://" + listener.Addr().String(),
+		})
+	}
+	var err error
+	s.Genesis, err = protocol.NewGenesis(draft)
+	check(t, err)
+	s.log, err = wal.Open(disk.NewMemory(1), "data", wal.Options{})
+	check(t, err)
+	s.Archive, err = archive.Open(s.log, s.Genesis, archive.Options{})
+	check(t, err)
+
+	ctx := t.Context() // a fuzz test may not be asked for it once its target runs
+	var servers sync.WaitGroup
+	t.Cleanup(servers.Wait)
+	for _, listener := range listeners {
+		outer, inner := door.Config{Genesis: s.Genesis}, desk.Config{Genesis: s.Genesis, Backend: s, Archive: s.Archive}
+		if configure != nil {
+			configure(&outer, &inner)
+		}
+		back := desk.New(inner)
+		outer.Calls = back.Handler()
+		server := door.New(outer)
+		door.Beside(server, back.Attach)
+		s.Doors, s.Desks = append(s.Doors, server), append(s.Desks, back)
+		servers.Go(func() { back.Run(ctx) })
+		servers.Go(func() {
+			if err := server.Serve(ctx, listener); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	return s
+}
+
+// Listen returns a listener on a free loopback port.
+func Listen(t testing.TB) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	return listener
+}
+
+func check(t testing.TB, err error) {
+	if err != nil {
+		t.Helper()
+		t.Fatal(err)
+	}
+}
+
+// URL returns the first operator's.
+func (s *Sequencer) URL() string { return s.Genesis.Operators[0].ClientURL }
+
+// Sign returns a transaction that expires in 20 s, from one of 251 accounts.
+func (s *Sequencer) Sign(nonce uint64, payloadSize int) protocol.Tx {
+	return s.SignUntil(nonce, payloadSize, s.State().Clock+20*protocol.Second)
+}
+
+// SignUntil is Sign with another expiry.
+func (s *Sequencer) SignUntil(nonce uint64, payloadSize int, expiry protocol.Stamp) protocol.Tx {
+	tx, err := protocol.SignTx(s.Genesis.Network(), accounts()[nonce%251], nonce, expiry, make([]byte, payloadSize))
+	check(s.t, err)
+	return tx
+}
+
+var accounts = sync.OnceValue(func() (keys [251]*protocol.PrivateKey) {
+	for i := range keys {
+		keys[i] = protocol.KeyFromSeed([32]byte{byte(i)})
+	}
+	return keys
+})
+
+// ID returns tx's.
+func (s *Sequencer) ID(tx protocol.Tx) protocol.ID {
+	id, _ := tx.Names(s.Genesis.Network())
+	return id
+}
+
+// SetState sets what State reports. Its Clock is an offset from the real time.
+func (s *Sequencer) SetState(state desk.State) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.state = state
+}
+
+// State implements desk.Backend.
+func (s *Sequencer) State() desk.State {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	state := s.state
+	state.Clock += protocol.StampOf(time.Now())
+	return state
+}
+
+// Positions implements desk.Backend. Like an operator, it forgets expired IDs.
+func (s *Sequencer) Positions(ids []protocol.ID, positions []uint64) {
+	now := s.State().Clock
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i, id := range ids {
+		if position, known := s.positions[id]; known && id.Expiry() >= now {
+			positions[i] = position
+		} else {
+			positions[i] = desk.NoPosition
+		}
+	}
+}
+
+// Draft implements desk.Backend.
+func (s *Sequencer) Draft(frames []desk.Frame) desk.Draft {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, frame := range frames {
+		for i, item := range frame.Items {
+			if frame.Admitted(i) {
+				s.pending = append(s.pending, item)
+			}
+		}
+	}
+	return nil
+}
+
+// Pending returns the admitted transactions that await Seal.
+func (s *Sequencer) Pending() []seam.Item {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.pending
+}
+
+// Seal makes a final block of the admitted transactions and then of txs. Only one
+// goroutine may call it at a time.
+func (s *Sequencer) Seal(txs ...protocol.Tx) {
+	page := s.order(txs, s.State().Clock)
+	for _, tx := range page.Txs {
+		page.Locs = append(page.Locs, s.log.Append(wal.KindBody, tx))
+	}
+	committee := s.Genesis.Latest()
+	page.Certificate.View += committee.FirstView()
+	page.Certificate = committeetest.Certify(committee, s.keys, page.Certificate.Commit)
+	if _, err := s.log.Sync(); err != nil {
+		s.t.Error(err)
+	}
+	if err := s.Archive.Append(page); err != nil {
+		s.t.Error(err)
+	}
+}
+
+// Rotate gives every operator a new key, as of the last block that Seal made.
+func (s *Sequencer) Rotate() {
+	s.keys = committeetest.Rotate(s.t, s.Genesis, s.keys, s.Archive.Head().Result)
+}
+
+func (s *Sequencer) order(txs []protocol.Tx, now protocol.Stamp) (page archive.Page) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, tx := range txs {
+		id, ref := tx.Names(s.Genesis.Network())
+		s.pending = append(s.pending, seam.Item{Body: tx, ID: id, Ref: ref})
+	}
+	for _, item := range s.pending {
+		if _, repeat := s.positions[item.ID]; !repeat {
+			position := uint64(len(s.positions))
+			s.positions[item.ID] = position
+			page.Entries = append(page.Entries, protocol.Entry{Position: position, Batch: position, Time: now, ID: item.ID, Ref: item.Ref})
+			page.Txs = append(page.Txs, item.Body)
+		}
+	}
+	s.pending = nil
+	s.height++
+	page.Span = s.edge.Extend(protocol.Leaves(page.Entries))
+	page.Certificate = &protocol.Certificate{Commit: protocol.Commit{Result: protocol.Result{
+		Height: s.height, Size: s.edge.Size(), Root: s.edge.Root(), Batches: s.edge.Size(), Time: now,
+	}}}
+	return page
+}
+
+// KeepSealing calls Seal every 10 ms until the test ends.
+func (s *Sequencer) KeepSealing() {
+	var sealer sync.WaitGroup
+	s.t.Cleanup(sealer.Wait)
+	sealer.Go(func() {
+		for ctx := s.t.Context(); ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+			s.Seal()
+		}
+	})
+}
+
+// Eventually fails the test unless done is true within 20 s.
+func Eventually(t testing.TB, what string, done func() bool) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	for ; !done(); time.Sleep(2 * time.Millisecond) {
+		if ctx.Err() != nil {
+			t.Fatalf("never happened: %s", what)
+		}
+	}
+}

@@ -1,0 +1,15 @@
+package door
+
+const CrowdedStreams = crowdedStreams
+
+// Size returns how many transactions are checked together.
+func (b *Batch) Size() int { return b.count }
+
+// Proven reports the batch's class.
+func (b *Batch) Proven() bool { return b.class == proven }
+
+// Spoilt reports whether the verifier met a forgery in a batch, which it checks.
+func (d *Door) Spoilt(b *Batch) bool {
+	d.check(b)
+	return b.spoilt
+}

@@ -1,0 +1,167 @@
+package door
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/door/seam"
+	"tidewater/protocol"
+)
+
+// handNext hands over one batch, and reports whether any was ready.
+func (d *Door) handNext() bool {
+	b := &d.batches
+	b.handing.Lock()
+	defer b.handing.Unlock()
+	horizon := d.horizon()
+	b.mu.Lock()
+	batch := b.takeReady()
+	b.carrying = batch != nil
+	sent, pending := d.ages(horizon)
+	b.mu.Unlock()
+	if batch == nil {
+		return false
+	}
+	batch.out.Sent, batch.out.Pending = sent, pending
+	d.hand(batch)
+	batch.reset()
+	b.mu.Lock()
+	b.free = append(b.free, batch)
+	b.mu.Unlock()
+	return true
+}
+
+// horizon returns a time before which all that was read has reached a tray.
+// It must come before looking at the trays.
+func (d *Door) horizon() time.Duration {
+	if !d.served.Load() {
+		return d.config.Now()
+	}
+	return d.sockets.Horizon().Sub(d.began)
+}
+
+// ages returns a batch's Sent and Pending. It needs the batches' lock, so that no frame is between a tray and a batch.
+func (d *Door) ages(horizon time.Duration) (sent, pending time.Duration) {
+	classes, now := &d.batches.classes, d.config.Now()
+	complete := min(now, horizon, d.oldestOnTrays(), time.Duration(classes[proven].oldest.Load()), time.Duration(classes[unproven].oldest.Load()))
+	d.batches.told.Store(int64(complete))
+	return now, now - complete
+}
+
+func (b *batches) takeReady() *Batch {
+	for c := range b.classes {
+		q, other := &b.classes[c], &b.classes[1-c]
+		if len(q.batches) > 0 && q.batches[0].checked && q.batches[0].after <= other.handed {
+			batch := q.batches[0]
+			q.batches, q.claimed, q.handed = slices.Delete(q.batches, 0, 1), q.claimed-1, batch.number
+			q.noteOldest()
+			return batch
+		}
+	}
+	return nil
+}
+
+// Pulse tells the desk how far the door has read, unless a batch is about to. It waits for nothing.
+func (d *Door) Pulse() {
+	if oldest := d.oldestOnTrays(); oldest != never && oldest-time.Duration(d.batches.told.Load()) < passedLittle && d.config.Now()-oldest < maxLinger {
+		return // the frames that linger hold the time where the desk has it
+	}
+	if b := &d.batches; b.handing.TryLock() {
+		defer b.handing.Unlock()
+		horizon := d.horizon()
+		if s := d.live(); s != nil && b.mu.TryLock() {
+			b.pulse.Events = nil
+			b.pulse.Sent, b.pulse.Pending = d.ages(horizon)
+			b.mu.Unlock()
+			s.desk.Hand(&b.pulse)
+		}
+	}
+}
+
+// handEvents hands over events that need no check and may overtake frames.
+func (d *Door) handEvents(s *session, events []seam.Event) {
+	b := &d.batches
+	b.handing.Lock()
+	defer b.handing.Unlock()
+	for part := range slices.Chunk(events, seam.MaxEvents) {
+		horizon := d.horizon()
+		b.mu.Lock()
+		b.pulse.Events = part
+		b.pulse.Sent, b.pulse.Pending = d.ages(horizon)
+		b.mu.Unlock()
+		if !s.over.Load() {
+			s.desk.Hand(&b.pulse)
+		}
+	}
+}
+
+// hand gives the desk what is good in a batch, and answers the rest.
+func (d *Door) hand(b *Batch) {
+	session, start := d.live(), 0
+	b.out.Items = b.items[:0]
+	for i := range b.frames {
+		f, s := &b.frames[i], b.frames[i].stream
+		event := seam.Event{Stream: s.id, Address: s.address, Age: b.out.Sent - f.read, Kind: f.kind, Flags: f.flags, From: f.from, Sample: f.sample}
+		switch {
+		case s.session != session:
+		case f.kind == seam.Submit:
+			if event.Count = d.sift(b, f, start); event.Count > 0 {
+				b.out.Events = append(b.out.Events, event)
+			}
+		case s.dropped.Load() && f.kind != seam.Closed:
+		case f.failure != nil:
+			d.refusals.Count([]protocol.Refusal{{Code: f.failure.Code}})
+			b.replies = append(b.replies, letter{to: s.id, frame: f.failure.AppendFrame(nil)})
+		default:
+			event.Count = uint32(len(f.ids))
+			b.out.Events, b.out.IDs = append(b.out.Events, event), append(b.out.IDs, f.ids...)
+		}
+		start += f.count
+	}
+	if session != nil {
+		if len(b.out.Items) < len(b.items) {
+			seam.Repack(b.out.Items, b.bytes, func(int) bool { return true })
+		}
+		session.desk.Hand(&b.out)
+	}
+	d.post(len(b.replies), func(i int) letter { return b.replies[i] })
+	var weights [2]int64
+	for i := range b.frames {
+		f := &b.frames[i]
+		weights[f.charged] += f.weight
+		if f.stream.inHand.Add(-f.weight); f.stream.paused.Load() {
+			f.stream.steer()
+		}
+	}
+	for c, weight := range weights {
+		d.batches.classes[c].weight.Add(-weight)
+	}
+}
+
+// sift passes on the good transactions of a frame, which begin at start, and returns how many there are.
+func (d *Door) sift(b *Batch, f *frame, start int) uint32 {
+	s, before, bytes := f.stream, len(b.out.Items), 0
+	var refusals []protocol.Refusal
+	dropped, forged := s.dropped.Load(), false
+	for i := start; i < start+f.count && !dropped; i++ {
+		switch code := b.codes[i]; code {
+		case 0:
+			b.out.Items, bytes = append(b.out.Items, b.items[i]), bytes+len(b.items[i].Body)
+		case unchecked:
+		default:
+			refusals, forged = append(refusals, protocol.Refusal{ID: b.items[i].ID, Code: code}), forged || code == protocol.CodeBadSignature
+		}
+	}
+	good := len(b.out.Items) - before
+	if s.good.Add(int64(good)); good < f.count {
+		s.session.refund(f.count-good, f.size-bytes)
+	}
+	if len(refusals) > 0 {
+		d.refusals.Count(refusals)
+		b.replies = append(b.replies, letter{to: s.id, frame: (&protocol.Refusals{Items: refusals}).AppendFrame(nil)})
+	}
+	if forged && !s.dropped.Swap(true) {
+		b.replies = append(b.replies, letter{to: s.id, frame: errForgery.AppendFrame(nil), last: true})
+	}
+	return uint32(good)
+}

@@ -1,0 +1,112 @@
+package door
+
+import (
+	"errors"
+	"net/http"
+	"net/netip"
+	"strconv"
+	"strings"
+	"time"
+
+	"tidewater/internal/door/answer"
+	"tidewater/internal/door/seam"
+	"tidewater/internal/door/socket"
+	"tidewater/protocol"
+)
+
+var errManyCalls = protocol.Errorf(protocol.CodeLimit, "this address asks for more than its share of a busy node")
+
+func (d *Door) routes() http.Handler {
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+protocol.StreamPath, d.serveStream)
+	mux.HandleFunc("POST /v1/transactions", d.serveSubmission)
+	mux.Handle("GET /v1/doors", answer.Call(d.getDoors))
+	mux.Handle("GET /health/live", answer.Call(func(*http.Request) (any, error) { return map[string]bool{"live": true}, nil }))
+	mux.HandleFunc("/", d.passToDesk)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// Every answer is public, and nothing rests on cookies.
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		if !d.calls.TryRLock() {
+			answer.Error(w, errStopping)
+			return
+		}
+		defer d.calls.RUnlock()
+		switch {
+		case r.Method == http.MethodOptions:
+			w.Header().Set("Access-Control-Allow-Methods", "GET, POST")
+			w.Header().Set("Access-Control-Allow-Headers", "Content-Type")
+			w.Header().Set("Access-Control-Max-Age", "86400")
+			w.WriteHeader(http.StatusNoContent)
+		case isRead(r) && !d.meters.call(d.meters.key(addressOf(r)), d.config.Now()):
+			answer.Error(w, errManyCalls)
+		default:
+			mux.ServeHTTP(w, r)
+		}
+	})
+}
+
+// isRead reports whether a call is charged to its address. Trading and health checks are not.
+func isRead(r *http.Request) bool {
+	return r.URL.Path != protocol.StreamPath && r.URL.Path != "/v1/transactions" && !strings.HasPrefix(r.URL.Path, "/health/")
+}
+
+func addressOf(r *http.Request) netip.Addr {
+	address, _ := netip.ParseAddrPort(r.RemoteAddr) // those that have none count as one
+	return address.Addr()
+}
+
+func (d *Door) passToDesk(w http.ResponseWriter, r *http.Request) {
+	if d.live() == nil {
+		answer.Error(w, errNoDesk)
+		return
+	}
+	r.Header.Set(seam.AddressHeader, strconv.FormatUint(uint64(d.meters.key(addressOf(r))), 10))
+	r.Header.Set(seam.StreamsHeader, strconv.FormatInt(d.open.Load(), 10))
+	d.config.Calls.ServeHTTP(w, r)
+}
+
+// getDoors gives the URL that the caller used if the desk knows of no doors.
+func (d *Door) getDoors(r *http.Request) (any, error) {
+	session := d.live()
+	if session == nil {
+		return nil, errNoDesk
+	}
+	doors := session.state.Load().doors
+	if len(doors) == 0 {
+		scheme := "http://"
+		if d.config.TLS != nil {
+			scheme = "https://"
+		}
+		doors = []string{scheme + r.Host}
+	}
+	return map[string][]string{"doors": doors}, nil
+}
+
+func (d *Door) serveStream(w http.ResponseWriter, r *http.Request) {
+	quiet := r.URL.Query().Get(protocol.QuietParameter) == "1"
+	if d.live() == nil {
+		answer.Error(w, errNoDesk)
+		return
+	}
+	if !quiet && d.loud.Load() >= maxLoud {
+		answer.Error(w, protocol.Errorf(protocol.CodeLimit, "this door has its limit of %d streams that are not quiet", maxLoud))
+		return
+	}
+	err := d.sockets.Upgrade(w, r, func(c *socket.Conn) socket.Handler {
+		if s := d.Open(c, c.Addr(), c.Loop()%(len(d.trays)-1), quiet); s != nil {
+			return s
+		}
+		return closing{}
+	})
+	if errors.Is(err, socket.ErrFull) {
+		answer.Error(w, protocol.Errorf(protocol.CodeLimit, "this door has its limit of %d streams", d.sockets.Stats().MaxStreams))
+	}
+}
+
+// closing handles a stream whose session ended as it opened.
+type closing struct{}
+
+func (closing) Message([]byte, time.Time) {}
+func (closing) Refused(error)             {}
+func (closing) Drained()                  {}
+func (closing) Closed(error)              {}

@@ -1,0 +1,124 @@
+package door
+
+import (
+	"cmp"
+	"time"
+
+	"tidewater/internal/door/seam"
+	"tidewater/internal/door/socket"
+	"tidewater/internal/net/budget"
+	"tidewater/internal/tune"
+	"tidewater/protocol"
+)
+
+// Limits are the sizes that a simulation makes small enough to reach.
+type Limits struct {
+	// Checkers is how many batches are checked at once. Those of unproven streams get half.
+	Checkers int
+	// Batch is the most transactions gathered for one check, and SmallBatch the same
+	// for unproven streams. A frame is never split between batches.
+	Batch, SmallBatch int
+	// InHand is the weight of frames, read and not handed over, at which a stream is no
+	// longer read. It is less if checking them would take longer than inHandTime.
+	InHand int64
+	// Sightings is how many references are remembered, to tell repeats. It is a power of two.
+	Sightings int
+}
+
+func defaultLimits() Limits {
+	return Limits{Checkers: max(2, tune.Cores()*3/4), Batch: 2048, SmallBatch: 256, InHand: 4096, Sightings: 1 << 21}
+}
+
+// socketLimits shares out the memory that the process may use.
+func socketLimits(config Config) socket.Config {
+	const streamBytes = 16 << 10 // with TLS, and room for the collector
+	memory := int(cmp.Or(config.Memory, 4<<30))
+	return socket.Config{TLS: config.TLS, Log: config.Logger, MaxMessage: protocol.MaxClientFrame, MaxBacklog: 16 << 20,
+		MaxStreams: cmp.Or(config.MaxStreams, min(memory/streamBytes, 1<<17)), MaxBacklogTotal: min(memory/8, 256<<20), MaxUnfinishedTotal: min(memory/8, 256<<20)}
+}
+
+// Limits on frames in hand.
+const (
+	// A frame weighs one, and one more for each item and for each weightBytes.
+	weightBytes = 1 << 10
+	// keptBytes is the largest buffer of bodies that is used again.
+	keptBytes = 2 << 20
+	// maxWeight bounds them all. Credit runs out long before, so only other frames than Submit can reach it.
+	maxWeight  = 1 << 19
+	inHandTime = 15 * time.Millisecond
+	// From shedFrom the heaviest streams are refused, and at shedAll all are, just before stamps would go stale.
+	shedFrom = seam.MaxTrail * 4 / 10
+	shedAll  = seam.MaxTrail * 9 / 10
+	// A stream's cutback would go all the way up in cutbackRise, and down in cutbackFall. It stops where the desk could not be told of more.
+	cutbackRise = 2 * seam.MaxTrail
+	cutbackFall = 5 * cutbackRise
+	maxCutback  = seam.MaxMissed / (1.0 + seam.MaxMissed)
+	// A trickle is a transaction every trickleGap, with up to trickleWeight at once.
+	trickleGap    = time.Millisecond
+	trickleWeight = 2048
+	// maxMissed bounds the transactions of one stream that were refused so, and that the desk has yet to hear of.
+	maxMissed = 1 << 14
+	// Frames wait up to maxLinger for a fuller batch, in proportion to the rate up to lingerRate a second.
+	// They wait only for fullBatch transactions, past which a check gets little cheaper.
+	maxLinger  = 6 * time.Millisecond
+	lingerRate = 20_000
+	fullBatch  = 768
+	// No pulse is worth sending that would move the desk's time by under passedLittle.
+	passedLittle = time.Millisecond
+)
+
+// Limits on what forgers can spoil.
+const (
+	// maxProof bounds the good signatures that prove a stream, and proofLife is how
+	// often that number halves.
+	maxProof  = 1 << 16
+	proofLife = 2 * time.Second
+	// badVerdicts is how many forgeries are remembered.
+	badVerdicts = 1 << 14
+)
+
+// What no account pays for is charged to a connection, in microseconds of work.
+const (
+	frameCost  = 20 // of one that brings nothing new, and of an HTTP call
+	itemCost   = 2  // of a repeat, an invalid transaction, an ID to watch, or a kilobyte of nonsense
+	siftCost   = 1  // of a transaction that the sieve catches
+	followCost = 200
+	// forgeryCost is for each transaction of the batch that was spoilt.
+	forgeryCost = 40
+	// addressSlots is how many meters all addresses share, by a secret hash.
+	addressSlots = 1 << 16
+)
+
+var (
+	// streamRate covers the largest maker even if somebody else has sent all its transactions first.
+	streamRate = budget.Rate{PerSecond: 250_000, Burst: 1_000_000}
+	// Within trickleRate a stream is never held up for what others at its address do.
+	trickleRate = budget.Rate{PerSecond: 200, Burst: 10_000}
+	// addressRate applies only while all clients together are over doorRate.
+	addressRate = budget.Rate{PerSecond: 20_000, Burst: 100_000}
+)
+
+func doorRate() budget.Rate {
+	quarter := tune.Cores() * 250_000
+	return budget.Rate{PerSecond: quarter, Burst: quarter}
+}
+
+// Limits on answers.
+const (
+	// maxPosted bounds the bytes that wait for one outlet. Past it, whoever adds more does the writing.
+	maxPosted = 4 << 20
+	// drainedBelow is the backlog at which a client counts as having taken what it was sent.
+	drainedBelow = 64 << 10
+	// maxLoud bounds the streams that get Heads while they are idle, and past crowdedStreams those come slowly.
+	maxLoud        = 1 << 14
+	crowdedStreams = 1024
+	// A stream that sends busyFrames in a second gets Heads for busyTime. A Head costs as much
+	// as a frame, so slower streams are left to probe.
+	busyFrames = 8
+	busyTime   = 2 * time.Second
+	// defaultWait and maxWait bound an HTTP submission's wait for its receipt.
+	defaultWait = 30 * time.Second
+	maxWait     = 2 * time.Minute
+	// requestTimeout is how long an HTTP request may take to arrive.
+	requestTimeout = 10 * time.Second
+)

@@ -1,0 +1,99 @@
+package door
+
+import (
+	"hash/maphash"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/net/budget"
+)
+
+// meters charges for the work that no account pays for. A frame of new transactions never comes here.
+//
+// A stream always has a budget. An address has one only while all clients together are
+// over the door's, so that an idle door holds nobody back.
+type meters struct {
+	seed maphash.Seed
+	rate budget.Rate
+
+	mu        sync.Mutex
+	now       time.Duration // the latest given, since a meter would count a span twice
+	door      budget.Meter
+	addresses []budget.Meter
+	debtors   []*Stream
+}
+
+func newMeters() *meters {
+	return &meters{seed: maphash.MakeSeed(), rate: doorRate(), addresses: make([]budget.Meter, addressSlots)}
+}
+
+// key stands for an address's source.
+func (m *meters) key(address netip.Addr) uint32 {
+	return uint32(maphash.Comparable(m.seed, budget.Source(address)))
+}
+
+// charge spends own of a stream's budget, and shared of its address's. A stream in debt is not read.
+func (m *meters) charge(s *Stream, now time.Duration, own, shared int) {
+	m.mu.Lock()
+	now = m.advance(now)
+	s.own.Fine(streamRate, now, own)
+	s.trickle.Fine(trickleRate, now, shared)
+	m.fine(s.address, now, shared)
+	fell := m.owes(s, now) && !s.overdrawn.Swap(true)
+	if fell {
+		m.debtors = append(m.debtors, s)
+	}
+	m.mu.Unlock()
+	if fell {
+		s.steer()
+	}
+}
+
+func (m *meters) advance(now time.Duration) time.Duration {
+	m.now = max(m.now, now)
+	return m.now
+}
+
+func (m *meters) fine(address uint32, now time.Duration, cost int) {
+	m.door.Fine(m.rate, now, cost)
+	m.addresses[address%addressSlots].Fine(addressRate, now, cost)
+}
+
+func (m *meters) addressOwes(address uint32, now time.Duration) bool {
+	return !m.door.Left(now) && !m.addresses[address%addressSlots].Left(now)
+}
+
+func (m *meters) owes(s *Stream, now time.Duration) bool {
+	return !s.own.Left(now) || !s.trickle.Left(now) && m.addressOwes(s.address, now)
+}
+
+// call charges an address for an HTTP call, and reports whether it may be made.
+func (m *meters) call(address uint32, now time.Duration) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if now = m.advance(now); m.addressOwes(address, now) {
+		return false
+	}
+	m.fine(address, now, frameCost)
+	return true
+}
+
+// forgive reads again from the streams whose debts time has paid.
+func (m *meters) forgive(now time.Duration) {
+	var cleared []*Stream
+	m.mu.Lock()
+	m.debtors = slices.DeleteFunc(m.debtors, func(s *Stream) bool {
+		if m.owes(s, now) {
+			return false
+		}
+		s.overdrawn.Store(false)
+		cleared = append(cleared, s)
+		return true
+	})
+	m.mu.Unlock()
+	for _, s := range cleared {
+		s.steer()
+	}
+}

@@ -1,0 +1,394 @@
+package door
+
+import (
+	"context"
+	"hash/maphash"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"tidewater/internal/door/seam"
+	"tidewater/internal/door/socket"
+	"tidewater/internal/wait"
+	"tidewater/protocol"
+)
+
+// letter is something to do for a stream. The zero one only looks whether it has drained.
+type letter struct {
+	to                 seam.Stream
+	frame, certificate []byte
+	// beat, unless zero, asks for that heartbeat. With all, it goes to those that expect one while idle.
+	beat                     int64
+	all, mark, last, confirm bool
+	probed                   bool // a Head is due at once
+}
+
+// told is what a stream has been sent. It is under its outlet's writing lock, but for reading marks.
+type told struct {
+	marks       atomic.Int32 // that it has not drained
+	advice      float32
+	changes     uint32 // of the list of doors
+	certificate uint64 // a hash of the commit
+	beat, due   int64  // the last heartbeat, and the next if it is idle
+	quiet       bool
+	ready       bool
+	probing     bool // it awaits the answer to a probe
+	outbox      Outbox
+	// refused says that it has had a refusal for load since the last heartbeat, and held has those that followed.
+	refused bool
+	held    [][]byte
+}
+
+// outlet writes to a share of the streams, so that neither the loops nor the desk spend their time in system calls.
+type outlet struct {
+	door *Door
+	seed maphash.Seed
+	wake chan struct{}
+
+	mu      sync.Mutex
+	streams map[seam.Stream]*Stream
+	// idlers get Heads unasked: all that are not quiet, any whose last Head was not ready, and any that is probing.
+	idlers  map[*Stream]bool
+	posted  []letter
+	bytes   int
+	drained []*Stream // once for each mark
+
+	writing   sync.Mutex
+	spare     []letter
+	frames    [][]byte // for the next write
+	refused   []*Stream
+	heldBytes int
+}
+
+func newOutlet(d *Door) *outlet {
+	return &outlet{door: d, seed: maphash.MakeSeed(), wake: make(chan struct{}, 1), streams: map[seam.Stream]*Stream{}, idlers: map[*Stream]bool{}}
+}
+
+func (d *Door) outletOf(stream seam.Stream) *outlet {
+	return d.outlets[uint64(stream)%uint64(len(d.outlets))]
+}
+
+// post queues count letters.
+func (d *Door) post(count int, letterAt func(i int) letter) {
+	if count == 0 {
+		return
+	}
+	for _, o := range d.outlets {
+		locked := false
+		for i := range count {
+			if l := letterAt(i); d.outletOf(l.to) == o {
+				if !locked {
+					o.mu.Lock()
+					locked = true
+				}
+				o.posted, o.bytes = append(o.posted, l), o.bytes+len(l.frame)+letterBytes
+			}
+		}
+		if !locked {
+			continue
+		}
+		over := o.bytes > maxPosted
+		o.mu.Unlock()
+		if over {
+			o.flush()
+		}
+		wait.Wake(o.wake)
+	}
+}
+
+const letterBytes = 72
+
+func (o *outlet) run(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-o.wake:
+			o.flush()
+			o.reportDrained()
+		}
+	}
+}
+
+// add reports false if the stream's session has ended.
+func (o *outlet) add(s *Stream) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if s.session.over.Load() {
+		return false
+	}
+	o.streams[s.id] = s
+	return true
+}
+
+func (o *outlet) remove(s *Stream) (quiet bool) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	delete(o.streams, s.id)
+	delete(o.idlers, s)
+	return s.told.quiet
+}
+
+func (o *outlet) closeAll(ended *session) {
+	var streams []*Stream
+	o.mu.Lock()
+	for _, s := range o.streams {
+		if s.session == ended {
+			streams = append(streams, s)
+		}
+	}
+	o.mu.Unlock()
+	for _, s := range streams {
+		s.conn.Close(socket.TryLater, errNoDesk.Message)
+	}
+}
+
+// greet sends a new stream's first frames.
+func (o *outlet) greet(s *Stream, quiet bool) {
+	o.writing.Lock()
+	defer o.writing.Unlock()
+	d := o.door
+	if s.told.quiet = quiet; d.config.Outbox != nil {
+		s.told.outbox = d.config.Outbox()
+	}
+	o.queue(s, (&protocol.Hello{Version: protocol.Version, Network: d.network}).AppendFrame(nil))
+	o.queueHead(s, false)
+	o.write(s)
+	o.setIdler(s)
+}
+
+func (o *outlet) setIdler(s *Stream) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.streams[s.id] == s && (!s.told.quiet || !s.told.ready || s.told.probing) {
+		o.idlers[s] = true
+	} else {
+		delete(o.idlers, s)
+	}
+}
+
+func (o *outlet) busy() bool {
+	if !o.writing.TryLock() {
+		return true
+	}
+	defer o.writing.Unlock()
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return len(o.posted) > 0
+}
+
+func (o *outlet) flush() {
+	o.writing.Lock()
+	defer o.writing.Unlock()
+	o.mu.Lock()
+	letters := o.posted
+	o.posted, o.bytes = o.spare, 0
+	o.mu.Unlock()
+	var s *Stream
+	for i := range letters {
+		l := &letters[i]
+		if l.all || s == nil || s.id != l.to {
+			o.write(s)
+			if s = nil; l.all {
+				o.beatIdlers(l.beat)
+				o.beatRefused()
+				continue
+			}
+			o.mu.Lock()
+			s = o.streams[l.to]
+			o.mu.Unlock()
+		}
+		if s != nil {
+			o.carryOut(s, l)
+		}
+	}
+	o.write(s)
+	o.spare = empty(letters)
+}
+
+func (o *outlet) carryOut(s *Stream, l *letter) {
+	if l.beat > s.told.beat {
+		s.told.beat, s.told.due = l.beat, 0
+		o.queueHead(s, false)
+	} else if l.probed {
+		o.answerProbe(s)
+	}
+	if l.certificate != nil {
+		const commitEnd = 1 + 144 // the votes may differ, and any will do
+		if commit := maphash.Bytes(o.seed, l.certificate[:min(commitEnd, len(l.certificate))]); commit != s.told.certificate {
+			s.told.certificate = commit
+			o.queue(s, l.certificate)
+		}
+	}
+	if len(l.frame) > 0 && protocol.FrameKind(l.frame[0]) == protocol.KindRefusals {
+		o.refuse(s, l.frame)
+	} else if len(l.frame) > 0 {
+		o.queue(s, l.frame)
+	}
+	if l.mark {
+		s.told.marks.Add(1)
+	}
+	if c, call := s.conn.(*caller); call && l.confirm {
+		o.write(s)
+		c.confirm()
+	}
+	if l.last {
+		o.write(s)
+		s.conn.Close(socket.PolicyViolation, protocol.Code(l.frame[1]).String())
+	}
+}
+
+// refuse sends a stream's first refusal for load at once. Those that follow wait for its next write, or for the
+// heartbeat: a write costs more than all else in a refusal, and with one for each frame an overload would feed itself.
+func (o *outlet) refuse(s *Stream, frame []byte) {
+	code := protocol.Code(frame[len(frame)-1]) // of the last item
+	load := code == protocol.CodeBusy || code == protocol.CodeRateLimited || code == protocol.CodeBehind
+	if load && s.told.refused && o.heldBytes < maxPosted {
+		s.told.held, o.heldBytes = append(s.told.held, frame), o.heldBytes+len(frame)+letterBytes
+		return
+	}
+	if load && !s.told.refused {
+		s.told.refused, o.refused = true, append(o.refused, s)
+	}
+	if s.told.quiet {
+		o.explain(s)
+	}
+	o.queue(s, frame)
+}
+
+// beatRefused sends what is held. A stream that had nothing held gets its next refusal at once.
+func (o *outlet) beatRefused() {
+	o.refused = slices.DeleteFunc(o.refused, func(s *Stream) bool {
+		if s.told.refused = s.told.held != nil; s.told.refused {
+			o.release(s)
+			o.write(s)
+			s.told.held = nil
+		}
+		return !s.told.refused
+	})
+	o.heldBytes = 0
+}
+
+// release queues a stream's held refusals.
+func (o *outlet) release(s *Stream) {
+	held := s.told.held
+	if len(held) == 0 {
+		return
+	}
+	if s.told.held = held[len(held):]; s.told.quiet {
+		o.explain(s)
+	}
+	for _, frame := range held {
+		o.queue(s, frame)
+	}
+	clear(held)
+}
+
+// answerProbe waits for the desk if that has fallen silent and has other doors. The answer shows
+// a client that its frames get through, and one that has none moves to another door.
+func (o *outlet) answerProbe(s *Stream) {
+	if state := s.session.state.Load(); len(state.doors) < 2 || o.door.config.Now()-state.came < protocol.Heartbeat {
+		o.queueHead(s, false)
+		return
+	}
+	s.told.probing = true
+	o.setIdler(s)
+}
+
+// explain goes before a quiet stream's refusals, since it may have heard nothing for hours.
+func (o *outlet) explain(s *Stream) {
+	switch state := s.session.state.Load(); {
+	case state.head.Ready != s.told.ready:
+		o.queueHead(s, false)
+	case state.advice != 0 || s.told.advice != 0:
+		o.queueAdvice(s, state.advice)
+	}
+}
+
+// beatIdlers comes after the heartbeats of the streams that are active.
+func (o *outlet) beatIdlers(beat int64) {
+	var due []*Stream
+	o.mu.Lock()
+	for s := range o.idlers {
+		if s.told.beat < beat && s.told.due <= beat && (!s.told.quiet || s.told.probing || s.session.state.Load().head.Ready) {
+			due = append(due, s)
+		}
+	}
+	o.mu.Unlock()
+	crowded := o.door.loud.Load() > crowdedStreams
+	for _, s := range due {
+		if s.told.beat = beat; crowded {
+			s.told.due = beat + int64(protocol.SlowHeartbeat/protocol.Heartbeat)
+		}
+		o.queueHead(s, crowded && !s.told.quiet)
+		o.write(s)
+	}
+}
+
+func (o *outlet) queueHead(s *Stream, slow bool) {
+	state := s.session.state.Load()
+	head := state.headAt(o.door.config.Now())
+	head.Slow = slow
+	// The list goes first, so that a new client has heard all once it has a Head.
+	if s.told.quiet && len(state.doors) > 1 && s.told.changes != state.changes {
+		s.told.changes = state.changes
+		o.queue(s, (&protocol.Doors{URLs: state.doors}).AppendFrame(nil))
+	}
+	o.queue(s, head.AppendFrame(make([]byte, 0, 34)))
+	if state.advice != s.told.advice {
+		o.queueAdvice(s, state.advice)
+	}
+	if head.Ready != s.told.ready || s.told.probing {
+		s.told.ready, s.told.probing = head.Ready, false
+		o.setIdler(s)
+	}
+}
+
+func (o *outlet) queueAdvice(s *Stream, rate float32) {
+	s.told.advice = rate
+	o.queue(s, (&protocol.Advice{Rate: rate}).AppendFrame(nil))
+}
+
+func (o *outlet) queue(s *Stream, frame []byte) {
+	if o.release(s); s.told.outbox == nil {
+		o.frames = append(o.frames, frame)
+	} else {
+		s.told.outbox.Write(frame, func(frame []byte) { o.frames = append(o.frames, frame) })
+	}
+}
+
+// write sends what is queued, in one system call. s may be nil.
+func (o *outlet) write(s *Stream) {
+	if s == nil {
+		return
+	}
+	if len(o.frames) > 0 {
+		s.conn.Send(o.frames...)
+		o.frames = empty(o.frames)
+	}
+	if s.told.marks.Load() > 0 && s.conn.Backlog() < drainedBelow {
+		o.mu.Lock()
+		for range s.told.marks.Swap(0) {
+			o.drained = append(o.drained, s)
+		}
+		o.mu.Unlock()
+	}
+}
+
+// reportDrained must not be called under the writing lock, since the desk may answer at once.
+func (o *outlet) reportDrained() {
+	o.mu.Lock()
+	streams := o.drained
+	o.drained = nil
+	o.mu.Unlock()
+	var events []seam.Event
+	session := o.door.live()
+	for _, s := range streams {
+		if s.session == session {
+			events = append(events, seam.Event{Stream: s.id, Kind: seam.Drained})
+		}
+	}
+	if len(events) > 0 {
+		o.door.handEvents(session, events)
+	}
+}

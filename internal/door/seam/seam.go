@@ -1,0 +1,196 @@
+// Package seam holds the values that pass between a door and its desk, which are
+// the same in one process as across a link.
+//
+// A session begins when the two are joined, and ends when either goes. Within it
+// nothing is lost or reordered. Nothing outlives it: the door closes its streams,
+// and the desk forgets them. HTTP calls other than submissions do not pass here:
+// the door gives them to an http.Handler.
+package seam
+
+import (
+	"time"
+
+	"tidewater/protocol"
+)
+
+// Desk is a desk as one door sees it.
+type Desk interface {
+	// Hand passes on a batch. Calls do not overlap, and may block briefly. The
+	// batch is only lent, but the desk may keep its bodies, which nobody changes.
+	Hand(*Batch)
+}
+
+// Door is a door as its desk sees it.
+type Door interface {
+	// Deliver passes on a delivery. Calls may overlap, and never wait for a client.
+	// The delivery is only lent, but the door may keep its frames, which nobody changes.
+	Deliver(*Delivery)
+	// Backlog returns the bytes delivered that are still on their way to the door.
+	Backlog() int
+}
+
+// Stream names one client's stream, or one HTTP submission. A door never uses a name twice.
+type Stream uint64
+
+// MaxTrail is the most that a slow or dead door can hold the lane behind the clock.
+// A frame that is older when it reaches the desk may be too late for its stamp.
+const MaxTrail = 100 * time.Millisecond
+
+// Limits of one batch, and of one delivery.
+const (
+	// MaxEvents, MaxItems and MaxIDs bound a batch's lists, and MaxBodyBytes its bodies together.
+	MaxEvents    = 1 << 13
+	MaxItems     = 1 << 13
+	MaxIDs       = 1 << 13
+	MaxBodyBytes = 4 << 20
+	// MaxSends bounds a delivery's sends, and MaxFrameBytes its frames together.
+	MaxSends      = 1 << 15
+	MaxFrameBytes = 8 << 20
+	// MaxWaiting bounds State.Waiting.
+	MaxWaiting = 1 << 20
+	// MaxSpared bounds Sieve.Spared, and MaxKnown Sieve.Known.
+	MaxSpared = 1 << 14
+	MaxKnown  = 1 << 17
+	// MaxMissed bounds Sample.Missed, so that what nobody has checked counts for little by itself.
+	MaxMissed = 3
+)
+
+// Batch is what a door has read and checked. One with no events only tells of
+// the time. One stream's frames come in order; those of different streams may not.
+type Batch struct {
+	// Sent is the door's stopwatch as the batch left. It never falls, and only its
+	// differences mean anything: they tell the desk which batches were held up on the way.
+	Sent time.Duration
+	// Pending is the age at Sent of the oldest frame that the door has read and not
+	// yet handed over, or zero if there is none.
+	Pending time.Duration
+	Events  []Event
+	// Items are the transactions of the Submit events, and IDs those of the Watch and Decline events, in turn.
+	Items []Item
+	IDs   []protocol.ID
+}
+
+// Kind says what an Event is.
+type Kind uint8
+
+// The kinds of event.
+const (
+	// Submit takes the next Count of Items.
+	Submit Kind = iota + 1
+	// Watch takes the next Count of IDs.
+	Watch
+	// Decline takes the next Count of IDs: those of a frame that the Sieve caught. They may be forged.
+	Decline
+	// Follow asks for the feed from position From.
+	Follow
+	// Drained answers one Send with Mark set.
+	Drained
+	// Closed is the last event of a stream that has sent any frame, but for a late Drained.
+	Closed
+)
+
+// Flags qualify a Submit or a Decline.
+type Flags uint8
+
+// The flags of a Submit.
+const (
+	// Receipts and Forward are the client's own.
+	Receipts Flags = 1 << iota
+	Forward
+	// Confirm asks for a Send with NoFrame once the frame has been judged, after its refusals.
+	Confirm
+)
+
+// Event is a client's frame, or news of its stream.
+type Event struct {
+	Stream Stream
+	// Age is how long before Batch.Sent the frame was read.
+	Age   time.Duration
+	From  uint64
+	Count uint32
+	// Address stands for the client's network address, so that its streams share a budget.
+	Address uint32
+	Sample  Sample
+	Kind    Kind
+	Flags   Flags
+}
+
+// Sample says what else a Submit stands for, since the desk must know all that is offered.
+type Sample struct {
+	// Sifted is the share of such frames that the Sieve catches.
+	Sifted float32
+	// Missed is how many of the stream's transactions passed the Sieve and were refused
+	// unchecked all the same, for each of this frame's.
+	Missed float32
+}
+
+// LeastMesh is the share of frames that is checked even when none is admitted. The
+// offer is measured from them, and they find forgers out.
+const LeastMesh = 1.0 / 16
+
+// Sieve tells a door which frames are not worth checking: see admit.Sift. One whose Rest is zero passes all.
+type Sieve struct {
+	// Usual is the lot from which the frames of Known accounts are caught, and Rest the same for the others.
+	Usual, Rest float32
+	// Salt keys the lots.
+	Salt uint64
+	// These two are large, so only a State with Beat has them, and the door keeps the last. Nobody changes them.
+	// Known is a filter of the accounts that have a usual rate. Without it all count as known.
+	Known []byte
+	// Spared has the first bytes of each account with a reserved rate, in rising order.
+	Spared []uint32
+}
+
+// Item is a well-formed and well-signed transaction, with its names.
+type Item struct {
+	Body protocol.Tx
+	ID   protocol.ID
+	Ref  protocol.Ref
+}
+
+// Delivery is what a desk has for a door. Any part may be empty.
+type Delivery struct {
+	// Frames are whole encoded frames of the stream. Many sends may share one.
+	Frames [][]byte
+	// Sends are carried out in order. Neighbours for one stream make one write.
+	Sends  []Send
+	Credit Credit
+	State  *State
+}
+
+// NoFrame stands for none of Delivery.Frames.
+const NoFrame = -1
+
+// Send gives one frame to one stream. The door ignores it if the stream has gone.
+type Send struct {
+	Stream Stream
+	// Frame is an index into Delivery.Frames, or NoFrame.
+	Frame int32
+	// Certificate is the index of the Certificate frame that Frame rests on, or
+	// NoFrame. The door writes it first, unless it is the stream's certificate already.
+	Certificate int32
+	// Mark asks for a Drained event once the client has taken all up to here.
+	Mark bool
+	// Close ends the stream after Frame, which is an Error.
+	Close bool
+}
+
+// Credit is how much a door may have submitted since the session began. It only
+// grows, so the door keeps the most that it has seen. A door that has any left of
+// both may hand over one more frame, whatever its size.
+type Credit struct{ Items, Bytes uint64 }
+
+// State is the node's heartbeat. The desk sends one when a session begins, every
+// protocol.Heartbeat after that, and when the feed grows.
+type State struct {
+	Head protocol.Head
+	// Advice is protocol.Advice's rate.
+	Advice float32
+	Sieve  Sieve
+	// Doors are the client URLs of the operator's live doors, if it has several.
+	Doors []string
+	// Beat is set on the regular ones, and Waiting then lists this door's streams
+	// that await a receipt or follow the feed.
+	Beat    bool
+	Waiting []Stream
+}

@@ -1,0 +1,120 @@
+package door
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/door/seam"
+	"tidewater/protocol"
+)
+
+// session is the door's time with one desk. It implements seam.Door.
+type session struct {
+	door  *Door
+	desk  seam.Desk
+	over  atomic.Bool
+	state atomic.Pointer[state] // nil until the desk has spoken
+	beats atomic.Int64
+
+	// The credit is spent as frames are read, and what the checks drop is given back.
+	items, bytes account
+}
+
+type account struct{ granted, spent atomic.Int64 }
+
+// state is the desk's last, and when it came.
+type state struct {
+	head    protocol.Head
+	advice  float32
+	sieve   seam.Sieve
+	doors   []string
+	changes uint32 // of doors
+	came    time.Duration
+}
+
+// headAt returns the Head to send now. A desk that has fallen silent is not ready.
+func (s *state) headAt(now time.Duration) protocol.Head {
+	head := s.head
+	head.Clock += protocol.SpanOf(now - s.came)
+	head.Ready = head.Ready && now-s.came < 2*protocol.SlowHeartbeat
+	return head
+}
+
+// live returns the session, if there is one and its desk has spoken.
+func (d *Door) live() *session {
+	if s := d.session.Load(); s != nil && s.state.Load() != nil {
+		return s
+	}
+	return nil
+}
+
+func (a *account) grant(total uint64) {
+	for old := a.granted.Load(); old < int64(total) && !a.granted.CompareAndSwap(old, int64(total)); {
+		old = a.granted.Load()
+	}
+}
+
+func (a *account) spend(amount int) bool {
+	return a.spent.Add(int64(amount))-int64(amount) < a.granted.Load()
+}
+
+// spend takes a frame's credit, if any is left.
+func (s *session) spend(items, bytes int) bool {
+	hadItems, hadBytes := s.items.spend(items), s.bytes.spend(bytes)
+	if !hadItems || !hadBytes {
+		s.refund(items, bytes)
+	}
+	return hadItems && hadBytes
+}
+
+func (s *session) refund(items, bytes int) {
+	s.items.spent.Add(-int64(items))
+	s.bytes.spent.Add(-int64(bytes))
+}
+
+// Backlog implements seam.Door.
+func (s *session) Backlog() int { return 0 }
+
+// Deliver implements seam.Door.
+func (s *session) Deliver(delivery *seam.Delivery) {
+	d := s.door
+	s.items.grant(delivery.Credit.Items)
+	s.bytes.grant(delivery.Credit.Bytes)
+	frame := func(index int32) []byte {
+		if index == seam.NoFrame {
+			return nil
+		}
+		return delivery.Frames[index]
+	}
+	d.post(len(delivery.Sends), func(i int) letter {
+		send := &delivery.Sends[i]
+		return letter{to: send.Stream, frame: frame(send.Frame), certificate: frame(send.Certificate),
+			mark: send.Mark, last: send.Close, confirm: send.Frame == seam.NoFrame}
+	})
+	if news := delivery.State; news != nil {
+		next := &state{head: news.Head, advice: news.Advice, sieve: news.Sieve, came: d.config.Now()}
+		if last := s.state.Load(); last != nil {
+			next.doors, next.changes = last.doors, last.changes
+			if !news.Beat {
+				next.sieve.Known, next.sieve.Spared = last.sieve.Known, last.sieve.Spared
+			}
+		}
+		if !slices.Equal(next.doors, news.Doors) {
+			next.doors, next.changes = slices.Clone(news.Doors), next.changes+1
+		}
+		s.state.Store(next)
+		if news.Beat && !s.over.Load() {
+			s.beat(news.Waiting)
+		}
+	}
+}
+
+// beat sends Heads to the streams that expect one, and reads again from those that have paid their debts.
+func (s *session) beat(waiting []seam.Stream) {
+	d, beat, now := s.door, s.beats.Add(1), s.door.config.Now()
+	hearers := append(d.batches.busyStreams(now), waiting...)
+	d.post(len(hearers), func(i int) letter { return letter{to: hearers[i], beat: beat} })
+	d.post(len(d.outlets), func(i int) letter { return letter{to: seam.Stream(i), beat: beat, all: true} })
+	d.meters.forgive(now)
+}

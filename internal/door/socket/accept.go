@@ -1,0 +1,168 @@
+package socket
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"hash/maphash"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"tidewater/internal/net/budget"
+	"tidewater/internal/tune"
+)
+
+// accept takes connections until the listener is closed. Any other error is a shortage
+// that may pass, or belongs to one connection.
+func (s *Server) accept(ctx context.Context, listener net.Listener, callers *handover, handshakes *sync.WaitGroup) error {
+	warnings := rate.Sometimes{Interval: 10 * time.Second}
+	for {
+		socket, err := listener.Accept()
+		if err != nil && ctx.Err() == nil && !errors.Is(err, net.ErrClosed) {
+			warnings.Do(func() { s.config.Log.Warn("cannot accept clients for now", "error", err) })
+			time.Sleep(acceptPause)
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		tune.Client(innermost(socket))
+		t := &transport{table: &s.table, caller: &caller{socket: socket}}
+		if remote, ok := socket.RemoteAddr().(*net.TCPAddr); ok {
+			t.address = remote.AddrPort().Addr().Unmap()
+		}
+		present, cancel := context.WithCancel(context.Background())
+		t.caller.cancel = cancel
+		if victim := s.table.addCaller(t); victim != nil {
+			s.evicted.Add(1)
+			_ = victim.Close()
+		}
+		if s.config.TLS == nil {
+			callers.give(t)
+		} else {
+			handshakes.Go(func() { s.shakeHands(present, t, callers) })
+		}
+	}
+}
+
+// innermost returns the connection under any wrappers.
+func innermost(conn net.Conn) net.Conn {
+	for {
+		wrapper, ok := conn.(interface{ NetConn() net.Conn })
+		if !ok {
+			return conn
+		}
+		conn = wrapper.NetConn()
+	}
+}
+
+func (s *Server) shakeHands(present context.Context, t *transport, callers *handover) {
+	h := &handshake{turns: s.turns, line: s.turns.lineOf(t.address), present: present, deadline: time.Now().Add(s.patience.handshake)}
+	t.caller.handshake = h
+	conn := tls.Server(t, s.config.TLS)
+	err := conn.Handshake()
+	h.yield()
+	t.caller.handshake = nil
+	// net/http finds the same error, and explains it to a client that forgot TLS.
+	if _, notTLS := errors.AsType[tls.RecordHeaderError](err); err == nil || notTLS {
+		callers.give(conn)
+	} else {
+		_ = t.Close()
+	}
+}
+
+// turns bounds the handshakes that compute at once. One that waits for its client
+// holds no turn. Each address queues in one of many lines first, so a flood from one
+// address is only a few places ahead of the others.
+type turns struct {
+	all   chan struct{}
+	lines [256]chan struct{}
+	seed  maphash.Seed
+}
+
+func newTurns(n int) *turns {
+	t := &turns{all: make(chan struct{}, n), seed: maphash.MakeSeed()}
+	for i := range t.lines {
+		t.lines[i] = make(chan struct{}, n)
+	}
+	return t
+}
+
+func (t *turns) lineOf(address netip.Addr) chan struct{} {
+	return t.lines[maphash.Comparable(t.seed, budget.Source(address))%uint64(len(t.lines))]
+}
+
+// handshake is a TLS handshake under way. It belongs to one goroutine.
+type handshake struct {
+	turns    *turns
+	line     chan struct{}
+	present  context.Context // ends when the connection is closed
+	deadline time.Time
+	bytes    int
+	hasTurn  bool
+}
+
+var errLongHandshake = errors.New("the TLS handshake is too long")
+
+// read waits for the client, and then for a turn.
+func (h *handshake) read(socket net.Conn, p []byte) (int, error) {
+	h.yield()
+	_ = socket.SetDeadline(h.deadline) // the read reports a closed socket
+	n, err := socket.Read(p)
+	if err != nil {
+		return n, err
+	}
+	if h.bytes += n; h.bytes > maxHandshakeBytes {
+		return 0, errLongHandshake
+	}
+	queued := time.Now()
+	select {
+	case h.line <- struct{}{}:
+	case <-h.present.Done():
+		return 0, net.ErrClosed
+	}
+	h.turns.all <- struct{}{}
+	h.hasTurn = true
+	// Our own delay is not the client's fault. Counting it would waste half-done work just when time is short.
+	h.deadline = h.deadline.Add(time.Since(queued))
+	return n, socket.SetDeadline(h.deadline)
+}
+
+func (h *handshake) yield() {
+	if h.hasTurn {
+		h.hasTurn = false
+		<-h.turns.all
+		<-h.line
+	}
+}
+
+// handover is the listener that net/http accepts callers from.
+type handover struct {
+	address net.Addr
+	conns   chan net.Conn
+	done    <-chan struct{}
+}
+
+// give drops conn if the server is stopping, which closes every caller.
+func (h *handover) give(conn net.Conn) {
+	select {
+	case h.conns <- conn:
+	case <-h.done:
+	}
+}
+
+func (h *handover) Accept() (net.Conn, error) {
+	select {
+	case conn := <-h.conns:
+		return conn, nil
+	case <-h.done:
+		return nil, net.ErrClosed
+	}
+}
+
+func (h *handover) Close() error   { return nil }
+func (h *handover) Addr() net.Addr { return h.address }

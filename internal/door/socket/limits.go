@@ -1,0 +1,106 @@
+package socket
+
+import (
+	"cmp"
+	"log/slog"
+	"syscall"
+	"time"
+
+	"tidewater/internal/tune"
+)
+
+// Defaults of Config.
+const (
+	defaultMaxStreams         = 1 << 17
+	defaultMaxMessage         = 1 << 20
+	defaultMaxBacklog         = 16 << 20
+	defaultMaxBacklogTotal    = 256 << 20
+	defaultMaxUnfinishedTotal = 256 << 20
+	coresPerLoop              = 2
+)
+
+// Limits on callers.
+const (
+	// maxCallers bounds the connections that are not streams. Each has a goroutine.
+	maxCallers = 1 << 14
+	// callersShare is the part of MaxConns that streams leave free, so that a full
+	// server can still say so and answer a health check.
+	callersShare = 16
+	// maxHandshakeBytes bounds what a client sends in a TLS handshake.
+	maxHandshakeBytes = 16 << 10
+	// coresPerHandshake keeps most processors for the clients that are already in.
+	coresPerHandshake = 3
+	idleCaller        = time.Minute
+	acceptPause       = 20 * time.Millisecond
+)
+
+// Sizes of the work done at a time.
+const (
+	// A stream's quantum is the most that is read from it in its turn. It follows
+	// the time that its turns take, since some bytes cost far more than others.
+	leastQuantum = 1 << 10
+	firstQuantum = 16 << 10
+	maxQuantum   = 64 << 10
+	longTurn     = 200 * time.Microsecond
+	// passBytes is shared by the streams that are ready together, down to leastShare each.
+	// As much again is spare, and a stream may take one of spareParts of what is left of that.
+	passBytes  = 256 << 10
+	leastShare = 4 << 10
+	spareParts = 4
+	// holdProcessor is how long the poller keeps its processor while nothing comes.
+	holdProcessor = 10 * time.Millisecond
+	// A pass with manyReady streams, or after one that took longPass, is worth waking more threads for.
+	manyReady = 24
+	longPass  = 250 * time.Microsecond
+	// writeBytes is the most that is encrypted and written at once.
+	writeBytes = 64 << 10
+	// maxCopied is the largest frame that Send copies.
+	maxCopied = 16 << 10
+)
+
+// What a stream holds besides its messages.
+const (
+	// drainBytes is charged while a goroutine writes a backlog: its stack and its buffer.
+	drainBytes = writeBytes + 16<<10
+	// freeTLSBytes of crypto/tls's input buffer are not charged. Handshakes need them.
+	freeTLSBytes = 8 << 10
+	// maxUndigested bounds the bytes that TLS takes without giving any. A record has fewer.
+	maxUndigested = 20 << 10
+	// unseenBytes may be written before the kernel is asked how many it still holds.
+	unseenBytes = 16 << 10
+)
+
+// patience is how long clients may take.
+type patience struct {
+	handshake time.Duration // for TLS, and again for a request's headers
+	message   time.Duration // to finish a message that has begun
+	write     time.Duration // to take one write
+	goodbye   time.Duration // to answer a close frame
+	sweep     time.Duration // how often the last three are checked
+}
+
+var defaultPatience = patience{handshake: 10 * time.Second, message: 10 * time.Second, write: 20 * time.Second, goodbye: time.Second, sweep: time.Second}
+
+// stopGrace is how long a stopping server waits for streams to answer its goodbye.
+const stopGrace = 250 * time.Millisecond
+
+func partOfCores(oneIn int) int { return (tune.Cores() + oneIn - 1) / oneIn }
+
+func (c *Config) fill() {
+	files := syscall.Rlimit{Cur: 1024}
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // on failure, assume the traditional limit
+	c.MaxStreams = cmp.Or(c.MaxStreams, defaultMaxStreams)
+	// A quarter of the files stay free, since a node that cannot open its next log file stops.
+	c.MaxConns = min(cmp.Or(c.MaxConns, c.MaxStreams+maxCallers), int(min(files.Cur, 1<<28))*3/4)
+	c.MaxStreams = min(c.MaxStreams, c.MaxConns-max(1, min(c.MaxConns/callersShare, maxCallers)))
+	c.MaxMessage = cmp.Or(c.MaxMessage, defaultMaxMessage)
+	c.MaxBacklog = cmp.Or(c.MaxBacklog, defaultMaxBacklog)
+	c.MaxBacklogTotal = cmp.Or(c.MaxBacklogTotal, defaultMaxBacklogTotal)
+	c.MaxUnfinishedTotal = cmp.Or(c.MaxUnfinishedTotal, defaultMaxUnfinishedTotal)
+	c.Loops = cmp.Or(c.Loops, partOfCores(coresPerLoop))
+	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
+	if c.TLS != nil {
+		c.TLS = c.TLS.Clone()
+		c.TLS.DynamicRecordSizingDisabled = true // it would split a receipt in two records
+	}
+}

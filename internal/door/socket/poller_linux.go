@@ -1,0 +1,348 @@
+package socket
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+
+	"tidewater/internal/tune"
+	"tidewater/protocol/tcp"
+)
+
+// poller reads TCP sockets through epoll.
+//
+// Waking a thread costs more than reading a message. So one goroutine serves all the
+// loops for as long as it keeps up, and only a long pass is spread over more.
+//
+// A read is a stamp, so it must not wait behind other work, and Go's scheduler has no priorities.
+// So while messages keep coming the poller sleeps in the kernel on a processor of its own.
+//
+// Events are level-triggered, so the kernel puts a socket that still has bytes
+// behind the others that are ready. No read or write here can block, so they are made
+// raw: the others wake the runtime's monitor, and may lose the processor.
+type poller struct {
+	fd      int
+	stopper int // an eventfd
+	done    chan struct{}
+	shares  []*share     // by loop
+	called  atomic.Int32 // helpers that have not begun
+}
+
+// share is one loop's part of a poller.
+type share struct {
+	loop  *loop
+	room  []byte
+	wires []*polledWire // by descriptor, under the loop's lock
+}
+
+// pass is one turn for each ready socket. An event's Pad is the number of its loop.
+type pass struct {
+	events []unix.EpollEvent
+	spare  atomic.Int64 // bytes, for the streams that need more than their share
+	next   atomic.Int32 // the first loop that nobody has taken
+	left   sync.WaitGroup
+}
+
+func (p *poller) start(loops []*loop) (err error) {
+	if p.fd, err = unix.EpollCreate1(unix.EPOLL_CLOEXEC); err != nil {
+		return os.NewSyscallError("epoll_create1", err)
+	}
+	if p.stopper, err = unix.Eventfd(0, unix.EFD_CLOEXEC); err != nil {
+		return errors.Join(os.NewSyscallError("eventfd", err), unix.Close(p.fd))
+	}
+	if err = unix.EpollCtl(p.fd, unix.EPOLL_CTL_ADD, p.stopper, &unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(p.stopper)}); err != nil {
+		return errors.Join(os.NewSyscallError("epoll_ctl", err), unix.Close(p.stopper), unix.Close(p.fd))
+	}
+	for _, l := range loops {
+		p.shares = append(p.shares, &share{loop: l, room: make([]byte, maxQuantum)})
+	}
+	p.done = make(chan struct{})
+	go p.run()
+	return nil
+}
+
+// stop is called once every wire is closed, so its event comes alone.
+func (p *poller) stop() {
+	_, _ = unix.Write(p.stopper, binary.NativeEndian.AppendUint64(nil, 1)) // it fails only if the count overflows
+	<-p.done
+	_, _ = unix.Close(p.stopper), unix.Close(p.fd)
+}
+
+var addProcessor = tune.AddProcessor // a test makes it slow
+
+func (p *poller) run() {
+	defer close(p.done)
+	room := make([]unix.EpollEvent, 512)
+	events := p.wait(room, 0)
+	if int(events[0].Fd) == p.stopper {
+		return // a core whose clients all use other doors needs no more processors
+	}
+	// Adding one waits for any collection that is under way, and reads must not.
+	var hold atomic.Int64
+	added := make(chan func(), 1)
+	go func() {
+		remove := addProcessor()
+		hold.Store(int64(holdProcessor))
+		added <- remove
+	}()
+	defer func() { (<-added)() }()
+	for last := time.Duration(0); int(events[0].Fd) != p.stopper; events = p.wait(room, time.Duration(hold.Load())) {
+		began := time.Since(epoch)
+		p.serve(events, len(events) >= manyReady || len(events) > 1 && last > longPass)
+		last = time.Since(epoch) - began
+	}
+}
+
+// wait returns the next events, and keeps its processor for up to hold. When the runtime needs that, as
+// to start a collection, its signal ends the sleep, and the goroutine yields as it reads the clock.
+func (p *poller) wait(room []unix.EpollEvent, hold time.Duration) []unix.EpollEvent {
+	for end := time.Since(epoch) + hold; ; {
+		var n uintptr
+		var errno syscall.Errno
+		// Only a direct call keeps room in place while its address is a number.
+		if left := (end - time.Since(epoch)).Round(time.Millisecond).Milliseconds(); left > 0 {
+			n, _, errno = unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.fd), uintptr(unsafe.Pointer(&room[0])), uintptr(len(room)), uintptr(left), 0, 0)
+		} else {
+			n, _, errno = unix.Syscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.fd), uintptr(unsafe.Pointer(&room[0])), uintptr(len(room)), forever, 0, 0)
+		}
+		switch {
+		case errno == unix.EINTR:
+		case errno != 0:
+			panic(os.NewSyscallError("epoll_pwait", errno))
+		case n > 0:
+			return room[:n]
+		}
+	}
+}
+
+const forever = ^uintptr(0) // a timeout of -1
+
+// serve makes a pass. It waits for no helper to begin, since all other processors may be busy.
+func (p *poller) serve(events []unix.EpollEvent, spread bool) {
+	if !spread || len(p.shares) == 1 {
+		alone := pass{events: events}
+		alone.spare.Store(passBytes)
+		for _, event := range events {
+			p.shares[event.Pad].handle(event, &alone)
+		}
+		return
+	}
+	shared := &pass{events: events}
+	shared.spare.Store(passBytes)
+	shared.left.Add(len(p.shares))
+	for range min(len(p.shares), len(events)) - 1 - int(p.called.Load()) {
+		p.called.Add(1)
+		go func() {
+			p.called.Add(-1)
+			p.help(shared)
+		}()
+	}
+	p.help(shared)
+	shared.left.Wait()
+}
+
+func (p *poller) help(with *pass) {
+	for loop := with.next.Add(1) - 1; int(loop) < len(p.shares); loop = with.next.Add(1) - 1 {
+		for _, event := range with.events {
+			if event.Pad == loop {
+				p.shares[loop].handle(event, with)
+			}
+		}
+		with.left.Done()
+	}
+}
+
+// handle may be given an event of a closed socket whose number has been reused. That does no harm.
+func (s *share) handle(event unix.EpollEvent, in *pass) {
+	s.loop.mu.Lock()
+	defer s.loop.mu.Unlock()
+	w := s.wires[event.Fd]
+	if w == nil {
+		return
+	}
+	if event.Events&^unix.EPOLLIN != 0 {
+		w.wakeWriter()
+	}
+	if event.Events == unix.EPOLLOUT || !w.reading.Load() {
+		return
+	}
+	c := w.conn
+	if c.ended.Load() {
+		w.setReading(false) // or it would be ready until it is closed
+		return
+	}
+	// Most streams need far less than an equal share, and a maker among them far more.
+	equal := max(passBytes/len(in.events), leastShare)
+	room := s.room[:min(equal+max(int(in.spare.Load()), 0)/spareParts, c.quantum)]
+	n, errno := transfer(unix.SYS_RECVFROM, int(event.Fd), room, 0)
+	if n > equal {
+		in.spare.Add(int64(equal - n))
+	}
+	switch {
+	case errno == unix.EAGAIN:
+	case errno != 0:
+		c.turn(nil, false, os.NewSyscallError("read", errno))
+	case n == 0:
+		c.turn(nil, false, io.EOF)
+	default:
+		c.turn(room[:n], n == len(room), nil)
+	}
+}
+
+func transfer(call uintptr, fd int, p []byte, flags uintptr) (int, syscall.Errno) {
+	n, _, errno := unix.RawSyscall6(call, uintptr(fd), uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)), flags, 0, 0)
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), 0
+}
+
+// adopt takes charge of socket, and closes it on failure.
+func (p *poller) adopt(c *Conn, socket net.Conn) (wire, error) {
+	bare, ok := socket.(*net.TCPConn)
+	if !ok {
+		return newBlockingWire(c, socket), nil
+	}
+	// Go's poller would still be woken by every packet, and only closing takes a descriptor out of it.
+	defer bare.Close()
+	raw, err := bare.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	w := &polledWire{conn: c, poller: p}
+	var dupErr error
+	err = raw.Control(func(fd uintptr) { w.fd, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	if err = cmp.Or(err, dupErr); err != nil {
+		return nil, err
+	}
+	p.shares[c.Loop()].set(w.fd, w)
+	return w, nil
+}
+
+func (s *share) set(fd int, w *polledWire) {
+	s.loop.mu.Lock()
+	defer s.loop.mu.Unlock()
+	if fd >= len(s.wires) {
+		s.wires = append(s.wires, make([]*polledWire, fd+1-len(s.wires))...)
+	}
+	s.wires[fd] = w
+}
+
+// polledWire is a descriptor that a poller watches.
+type polledWire struct {
+	conn    *Conn
+	poller  *poller
+	reading atomic.Bool
+
+	mu       sync.Mutex
+	fd       int           // -1 once closed
+	events   uint32        // that epoll watches for
+	writable chan struct{} // not nil while a writer waits
+	flow     tcp.Flow
+}
+
+// watch tells epoll what is wanted now. A socket with no wants is taken out,
+// because epoll reports a broken one whatever is asked.
+func (w *polledWire) watch() {
+	var events uint32
+	if w.reading.Load() {
+		events |= unix.EPOLLIN
+	}
+	if w.writable != nil {
+		events |= unix.EPOLLOUT
+	}
+	op := unix.EPOLL_CTL_MOD
+	switch {
+	case w.fd < 0 || events == w.events:
+		return
+	case events == 0:
+		op = unix.EPOLL_CTL_DEL
+	case w.events == 0:
+		op = unix.EPOLL_CTL_ADD
+	}
+	w.events = events
+	if err := unix.EpollCtl(w.poller.fd, op, w.fd, &unix.EpollEvent{Events: events, Fd: int32(w.fd), Pad: int32(w.conn.Loop())}); err != nil {
+		go w.conn.end(os.NewSyscallError("epoll_ctl", err)) // the caller may hold the Conn's lock
+	}
+}
+
+func (w *polledWire) setReading(on bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.reading.Store(on)
+	w.watch()
+}
+
+func (w *polledWire) wakeWriter() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.wakeWriterLocked()
+}
+
+func (w *polledWire) wakeWriterLocked() {
+	if w.writable != nil {
+		close(w.writable)
+		w.writable = nil
+	}
+	w.watch()
+}
+
+func (w *polledWire) tryWrite(p []byte) int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.flow.Sending(w.fd, len(p))
+	n, _ := transfer(unix.SYS_SENDTO, w.fd, p, unix.MSG_NOSIGNAL)
+	return n
+}
+
+func (w *polledWire) write(p []byte) error {
+	for {
+		w.mu.Lock()
+		w.flow.Sending(w.fd, len(p))
+		n, errno := transfer(unix.SYS_SENDTO, w.fd, p, unix.MSG_NOSIGNAL)
+		if p = p[n:]; len(p) == 0 {
+			w.mu.Unlock()
+			return nil
+		}
+		if errno != 0 && errno != unix.EAGAIN {
+			w.mu.Unlock()
+			return os.NewSyscallError("write", errno)
+		}
+		writable := make(chan struct{})
+		w.writable = writable
+		w.watch()
+		w.mu.Unlock()
+		<-writable
+	}
+}
+
+func (w *polledWire) unsent() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	n, _ := unix.IoctlGetUint32(w.fd, unix.SIOCOUTQNSD) // zero if it is closed
+	return int(n)
+}
+
+func (w *polledWire) close(reset bool) {
+	w.poller.shares[w.conn.Loop()].set(w.fd, nil)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	// Closing alone would leave it in epoll while a child process, just forked, shares it.
+	w.reading.Store(false)
+	w.wakeWriterLocked()
+	if reset {
+		_ = unix.SetsockoptLinger(w.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}) // it is closed either way
+	}
+	_ = unix.Close(w.fd)
+	w.fd = -1
+}

@@ -1,0 +1,316 @@
+package door
+
+import (
+	"errors"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/door/admit"
+	"tidewater/internal/door/answer"
+	"tidewater/internal/door/seam"
+	"tidewater/internal/door/socket"
+	"tidewater/internal/net/budget"
+	"tidewater/protocol"
+)
+
+var (
+	errFrameTooLarge = protocol.Errorf(protocol.CodeTooLarge, "a frame may have at most %d bytes", protocol.MaxClientFrame)
+	errTextFrame     = protocol.Errorf(protocol.CodeMalformed, "frames are binary messages")
+	errUnfinished    = protocol.Errorf(protocol.CodeLimit, "the frame came too slowly, or too many large frames are arriving at once")
+	errSwamped       = protocol.Errorf(protocol.CodeLimit, "too many frames wait at this door")
+	errForgery       = protocol.Errorf(protocol.CodeBadSignature, "this connection sent a badly signed transaction")
+	errStranger      = protocol.Errorf(protocol.CodeLimit, "this door is reserved for other accounts")
+	errNoDesk        = protocol.Errorf(protocol.CodeBehind, "this door has no link to its operator")
+	errStopping      = protocol.Errorf(protocol.CodeBehind, "this node is stopping")
+)
+
+// Conn is a stream's connection: see socket.Conn.
+type Conn interface {
+	Send(frames ...[]byte) (backlog int)
+	Backlog() int
+	Behind() time.Duration
+	Pause()
+	Resume()
+	Close(code socket.Code, reason string)
+}
+
+// Stream is one client's WebSocket, or one HTTP submission. It implements socket.Handler.
+type Stream struct {
+	// What every frame needs comes first, since an idle stream is in no cache.
+	session  *session
+	tray     *tray
+	id       seam.Stream
+	address  uint32
+	flags    seam.Flags    // of all its frames
+	spoke    bool          // belongs to its loop
+	missed   int32         // likewise: see seam.Sample
+	cutback  float32       // likewise: the share to refuse of what passes the sieve
+	adjusted time.Duration // when that was set
+	inHand   atomic.Int64
+	good     atomic.Int64 // signatures
+	paused   atomic.Bool
+	dropped  atomic.Bool // nothing more that it sends counts
+
+	// These are under the batches' lock.
+	cut, batch       uint64 // the numbers of its last cut, and of its last batch in its class
+	class            class  // of that batch
+	counted, busyEnd time.Duration
+	frames           int // since counted
+
+	conn    Conn
+	pausing sync.Mutex
+	// These are under the meters' lock, but for reading overdrawn.
+	own, trickle budget.Meter
+	overdrawn    atomic.Bool
+
+	told told
+}
+
+// Open begins a stream, which a loop from 0 up reads. It returns nil, and closes conn, if the door has no desk.
+func (d *Door) Open(conn Conn, address netip.Addr, loop int, quiet bool) *Stream {
+	s := d.newStream(conn, address, loop)
+	if s == nil {
+		conn.Close(socket.TryLater, errNoDesk.Message)
+		return nil
+	}
+	if d.open.Add(1); !quiet {
+		d.loud.Add(1)
+	}
+	d.outletOf(s.id).greet(s, quiet)
+	return s
+}
+
+func (d *Door) newStream(conn Conn, address netip.Addr, loop int) *Stream {
+	session := d.live()
+	if session == nil {
+		return nil
+	}
+	s := &Stream{session: session, tray: d.trays[loop], id: seam.Stream(d.lastStream.Add(1)), address: d.meters.key(address), conn: conn}
+	if _, call := conn.(*caller); call {
+		s.flags = seam.Confirm
+	}
+	if !d.outletOf(s.id).add(s) {
+		return nil
+	}
+	return s
+}
+
+// Message implements socket.Handler.
+func (s *Stream) Message(data []byte, read time.Time) { s.Read(data, read.Sub(s.session.door.began)) }
+
+// Read takes a frame, which it does not keep, and the time at which it was read.
+func (s *Stream) Read(data []byte, read time.Duration) {
+	d := s.session.door
+	s.tray.count.Add(1)
+	s.tray.bytes.Add(uint64(len(data)))
+	if s.dropped.Load() {
+		return
+	}
+	f := frame{stream: s, read: read, weight: 1 + int64(len(data)/weightBytes)}
+	if submit, ok := protocol.PeekSubmit(data); ok && submit.Count > 0 {
+		s.submit(&f, submit)
+		return
+	}
+	cost := frameCost + itemCost*(len(data)/weightBytes)
+	switch decoded, err := protocol.DecodeClientFrame(data); decoded := decoded.(type) {
+	case *protocol.Watch:
+		if len(decoded.IDs) == 0 { // a probe
+			s.tell(letter{probed: true})
+			break
+		}
+		f.kind, f.ids, f.weight = seam.Watch, decoded.IDs, f.weight+int64(len(decoded.IDs)/8)
+		cost += itemCost * len(decoded.IDs)
+	case *protocol.Follow:
+		f.kind, f.from = seam.Follow, decoded.From
+		cost += followCost
+	case nil:
+		f.failure = answer.Coded(err)
+	}
+	if d.meters.charge(s, read, cost, cost); d.batches.weight() > maxWeight {
+		s.dismiss(errSwamped)
+	} else if f.kind != 0 || f.failure != nil {
+		s.put(&f, nil)
+	}
+}
+
+func (s *Stream) submit(f *frame, submit protocol.PackedSubmit) {
+	d := s.session.door
+	s.tray.received.Add(uint64(submit.Count))
+	if !d.welcomes(submit.Txs) {
+		s.dismiss(errStranger)
+		return
+	}
+	if f.flags = s.flags; submit.Receipts {
+		f.flags |= seam.Receipts
+	}
+	if submit.Forward {
+		f.flags |= seam.Forward
+	}
+	lot, mesh, sieve := float32(0), float32(1), &s.session.state.Load().sieve
+	if s.flags&seam.Confirm == 0 && (sieve.Rest > 0 || s.cutback > 0) { // an HTTP call has cost more than a check already
+		lot, mesh = admit.Sift(sieve, d.network, submit.Txs)
+	}
+	late := d.batches.sheds(s, f.read)
+	// Outside an overload, a backlog in the socket is a client's own affair, and only slows it.
+	s.adjust(f.read, late || sieve.Rest > 0 && s.conn.Behind() > seam.MaxTrail)
+	switch f.sample.Sifted = 1 - mesh; {
+	case lot >= mesh:
+		s.decline(f, submit)
+	case lot >= mesh*(1-s.cutback):
+		s.noteMissed(submit)
+		s.decline(f, submit)
+	case late:
+		s.miss(submit, &s.tray.shed)
+	case !s.session.spend(submit.Count, len(submit.Txs)):
+		s.miss(submit, &s.tray.uncredited)
+	default:
+		missed := min(s.missed, int32(seam.MaxMissed*submit.Count))
+		s.missed, f.sample.Missed = s.missed-missed, float32(missed)/float32(submit.Count)
+		f.kind, f.count, f.weight = seam.Submit, submit.Count, f.weight+int64(submit.Count)
+		s.put(f, submit.Txs)
+	}
+}
+
+// adjust cuts a stream back for as long as the door is late with it. Whatever one operator admits the others must
+// fetch, and doors that are all late would each refuse other frames by their own clocks. By lot they refuse the same.
+func (s *Stream) adjust(read time.Duration, late bool) {
+	elapsed := float32(max(read-s.adjusted, 0))
+	if s.adjusted = read; late {
+		s.cutback = min(s.cutback+min(elapsed, float32(admit.Interval))/float32(cutbackRise), maxCutback)
+	} else {
+		s.cutback = max(s.cutback-elapsed/float32(cutbackFall), 0)
+	}
+}
+
+// decline leaves the desk to answer a frame by its IDs, since some may be final, or admitted by other operators.
+// No account pays for that, so the stream does.
+func (s *Stream) decline(f *frame, submit protocol.PackedSubmit) {
+	d := s.session.door
+	if d.batches.weight() > maxWeight/2 {
+		s.shed(submit, &s.tray.shed)
+		return
+	}
+	f.kind, f.ids, f.weight = seam.Decline, make([]protocol.ID, submit.Count), 1+int64(submit.Count/8)
+	for i := range f.ids {
+		var tx protocol.Tx
+		tx, submit.Txs, _ = protocol.CutTx(submit.Txs)
+		f.ids[i] = tx.ID(d.network)
+	}
+	s.tray.sifted.Add(uint64(submit.Count))
+	d.meters.charge(s, f.read, siftCost*submit.Count, 0)
+	s.put(f, nil)
+}
+
+// miss sheds a frame that admission might have taken. The stream's next frames tell the desk of it.
+func (s *Stream) miss(submit protocol.PackedSubmit, count *atomic.Uint64) {
+	s.noteMissed(submit)
+	s.shed(submit, count)
+}
+
+func (s *Stream) noteMissed(submit protocol.PackedSubmit) {
+	s.missed = min(s.missed+int32(submit.Count), maxMissed)
+}
+
+// welcomes reports whether the door takes the accounts that txs name. It costs a stranger's frame no check.
+func (d *Door) welcomes(txs []byte) bool {
+	for len(d.reserved) > 0 && len(txs) > 0 {
+		var tx protocol.Tx
+		if tx, txs, _ = protocol.CutTx(txs); !d.reserved[tx.Account()] {
+			return false
+		}
+	}
+	return true
+}
+
+// shed refuses a frame unchecked.
+func (s *Stream) shed(submit protocol.PackedSubmit, count *atomic.Uint64) {
+	d, refusals := s.session.door, make([]protocol.Refusal, submit.Count)
+	for i := range refusals {
+		var tx protocol.Tx
+		tx, submit.Txs, _ = protocol.CutTx(submit.Txs)
+		refusals[i] = protocol.Refusal{ID: tx.ID(d.network), Code: protocol.CodeBusy}
+	}
+	count.Add(uint64(len(refusals)))
+	d.refusals.Count(refusals)
+	s.tell(letter{frame: (&protocol.Refusals{Items: refusals}).AppendFrame(nil)})
+}
+
+// put charges the stream for a frame, before anything is spent on checking it, and leaves it on the tray.
+func (s *Stream) put(f *frame, txs []byte) {
+	b := &s.session.door.batches
+	s.spoke, f.charged = true, b.classify(s)
+	b.classes[f.charged].weight.Add(f.weight)
+	if s.inHand.Add(f.weight) >= b.classes[f.charged].inHand.Load() {
+		s.steer()
+	}
+	if s.tray.put(f, txs) {
+		b.signal()
+	}
+}
+
+// steer stops reading the stream while it has too much in hand or is in debt. Only its own frames wait for that.
+func (s *Stream) steer() {
+	b := &s.session.door.batches
+	s.pausing.Lock()
+	defer s.pausing.Unlock()
+	for {
+		pause := s.overdrawn.Load() || s.inHand.Load() >= b.classes[b.classify(s)].inHand.Load()
+		switch {
+		case s.paused.Swap(pause) == pause:
+			return
+		case pause:
+			s.conn.Pause()
+		default:
+			s.conn.Resume()
+		}
+	}
+}
+
+func (s *Stream) tell(l letter) {
+	l.to = s.id
+	s.session.door.post(1, func(int) letter { return l })
+}
+
+// dismiss says why the stream ends, and ends it. What it has in hand is dropped.
+func (s *Stream) dismiss(cause *protocol.Error) {
+	if !s.dropped.Swap(true) {
+		s.tell(letter{frame: cause.AppendFrame(nil), last: true})
+	}
+}
+
+// Refused implements socket.Handler.
+func (s *Stream) Refused(err error) {
+	d, cause := s.session.door, errUnfinished
+	if errors.Is(err, socket.ErrText) {
+		d.meters.charge(s, d.config.Now(), frameCost, frameCost)
+		s.put(&frame{stream: s, read: d.config.Now(), weight: 1, failure: errTextFrame}, nil)
+		return
+	}
+	if errors.Is(err, socket.ErrTooLarge) {
+		cause = errFrameTooLarge
+	}
+	s.conn.Send(cause.AppendFrame(nil))
+	s.conn.Close(socket.PolicyViolation, cause.Code.String())
+}
+
+// Drained implements socket.Handler.
+func (s *Stream) Drained() {
+	if s.told.marks.Load() > 0 {
+		s.tell(letter{})
+	}
+}
+
+// Closed implements socket.Handler. What the stream has in hand still counts.
+func (s *Stream) Closed(error) {
+	d := s.session.door
+	if quiet := d.outletOf(s.id).remove(s); s.flags&seam.Confirm == 0 {
+		if d.open.Add(-1); !quiet {
+			d.loud.Add(-1)
+		}
+	}
+	if s.spoke {
+		s.put(&frame{stream: s, read: d.config.Now(), kind: seam.Closed}, nil)
+	}
+}

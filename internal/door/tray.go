@@ -1,0 +1,81 @@
+package door
+
+import (
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/door/seam"
+	"tidewater/protocol"
+)
+
+// never is the time of the oldest of no frames.
+const never = time.Duration(math.MaxInt64)
+
+// frame is a client's frame on its way to the desk, or news of its stream.
+type frame struct {
+	stream  *Stream
+	read    time.Duration
+	weight  int64
+	charged class     // which class its weight counts in
+	kind    seam.Kind // zero if it has a failure
+	flags   seam.Flags
+	sample  seam.Sample
+
+	count, size int    // of a Submit's transactions
+	txs         []byte // once it is in a batch
+	ids         []protocol.ID
+	from        uint64
+	failure     *protocol.Error
+}
+
+// tray holds what one loop has read since the last cut. Its lock is shared with nothing but the cut.
+type tray struct {
+	count, bytes, received, sifted, shed, uncredited atomic.Uint64 // for the metrics
+	first                                            atomic.Int64  // one more than when the oldest frame was read, or zero
+
+	mu     sync.Mutex
+	filled load
+	spare  load // belongs to the cut
+}
+
+type load struct {
+	frames []frame
+	txs    []byte // of them all, in turn
+}
+
+// put copies a frame, and reports whether the tray was empty.
+func (t *tray) put(f *frame, txs []byte) (first bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	f.size, first = len(txs), len(t.filled.frames) == 0
+	t.filled.frames, t.filled.txs = append(t.filled.frames, *f), append(t.filled.txs, txs...)
+	if f.read < t.oldest() {
+		t.first.Store(int64(f.read) + 1)
+	}
+	return first
+}
+
+func (t *tray) oldest() time.Duration {
+	if first := t.first.Load(); first != 0 {
+		return time.Duration(first - 1)
+	}
+	return never
+}
+
+// take empties the tray. What it returns is good until recycle.
+func (t *tray) take() load {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.filled, t.spare = t.spare, t.filled
+	t.first.Store(0)
+	return t.spare
+}
+
+func (t *tray) recycle() {
+	clear(t.spare.frames)
+	if t.spare = (load{t.spare.frames[:0], t.spare.txs[:0]}); cap(t.spare.txs) > keptBytes {
+		t.spare = load{}
+	}
+}

@@ -1,0 +1,208 @@
+// Package clock gives an operator the time that it stamps arrivals with.
+//
+// The time runs on the monotonic clock and is steered, by at most 1%, towards
+// the middle of the peers' clocks. That middle is tied to UTC, taken to be the
+// median of the peers' wall clocks, so f liars cannot walk it away. The
+// operator's own wall clock only sets the starting value: stepping it later
+// changes nothing here.
+//
+// Until InStep first reports true the time may jump either way, and must not
+// enter a lane. From then on it never goes back.
+package clock
+
+import (
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/protocol"
+)
+
+const (
+	// Interval is how often Tick should be called.
+	Interval = 250 * time.Millisecond
+	// Tolerance is how far from the peers' median a clock is still in step.
+	Tolerance = protocol.Second
+
+	// slewDivisor limits steering to 1% of the time that passes.
+	slewDivisor = 100
+	// gainDivisor spreads a correction over several ticks, since every peer is
+	// moving too and is seen a round trip late.
+	gainDivisor = 8
+	// startSlack is the error at start-up that is slewed away and not stepped:
+	// the first estimate rests on one probe a peer, and NTP is usually better.
+	startSlack = 100 * protocol.Millisecond
+)
+
+// Config describes a clock. With both seams set, a Clock is deterministic.
+type Config struct {
+	Operators int // n = 4f+1
+	// Wall is the system's idea of UTC. The default is time.Now.
+	Wall func() time.Time
+	// Monotonic is the time since about the start of this process. It never
+	// falls and is never negative. The default is the runtime's.
+	Monotonic func() time.Duration
+}
+
+// Clock is safe for concurrent use.
+type Clock struct {
+	config Config
+	inStep atomic.Bool
+	trips  [protocol.MaxOperators]atomic.Int64
+
+	// courseMu is apart from mu so that Now never waits for an estimate.
+	courseMu sync.Mutex
+	course   course
+
+	mu        sync.Mutex
+	estimator *estimator
+	started   bool // InStep has been true
+	last      estimate
+}
+
+// course is the clock's offset from monotonic time: it leaves from at the
+// given moment, slews until it reaches to, and stays there. So a process that
+// is frozen in mid-correction does not overshoot.
+type course struct {
+	since, from, to protocol.Stamp
+}
+
+func (c course) offset(now protocol.Stamp) protocol.Stamp {
+	reach := (now - c.since) / slewDivisor
+	return clamp(c.to, c.from-reach, c.from+reach)
+}
+
+// New returns a clock set from the wall clock and not yet in step.
+func New(config Config) *Clock {
+	if config.Wall == nil {
+		config.Wall = time.Now
+	}
+	if config.Monotonic == nil {
+		origin := time.Now()
+		config.Monotonic = func() time.Duration { return time.Since(origin) }
+	}
+	c := &Clock{config: config, estimator: newEstimator(config.Operators)}
+	now := c.monotonic()
+	offset := c.wall() - now
+	c.course = course{now, offset, offset}
+	return c
+}
+
+// Now returns the time. Successive calls may return the same stamp.
+func (c *Clock) Now() protocol.Stamp {
+	now, offset := c.read()
+	return now + offset
+}
+
+// InStep reports whether the clock was within Tolerance of the median when
+// 2f+1 peers were last heard. Losing contact does not change the answer.
+func (c *Clock) InStep() bool { return c.inStep.Load() }
+
+// Tick steers the clock and returns a Ping to send to every peer.
+func (c *Clock) Tick() []byte {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.steer()
+	return c.Ping()
+}
+
+// Ping returns a probe. Sending one to a peer as it connects speeds start-up.
+func (c *Clock) Ping() []byte { return probe{sent: c.monotonic()}.encode() }
+
+// Handle takes a probe from a peer and returns the reply to send back, if any.
+// Call it as soon as the probe is read, since any wait looks like path delay.
+func (c *Clock) Handle(from int, message []byte) (reply []byte, err error) {
+	now, offset := c.read()
+	p, err := decodeProbe(message)
+	switch {
+	case err != nil:
+		return nil, err
+	case from < 0 || from >= c.config.Operators:
+		return nil, fmt.Errorf("clock: no operator has number %d", from)
+	case !p.answered:
+		return probe{sent: p.sent, answered: true, monotonic: now, clock: now + offset, wall: c.wall()}.encode(), nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.estimator.observe(from, p, now)
+	if h := &c.estimator.peers[from]; len(h.bounds) > 0 {
+		best := h.tightest()
+		c.trips[from].Store(int64(max((best.high - best.low).Duration(), 1)))
+	}
+	if !c.started {
+		c.steer()
+	}
+	return nil, nil
+}
+
+// Status is what the clock knew at its last Tick.
+type Status struct {
+	InStep bool
+	Peers  int           // heard lately; steering needs 2f+1
+	Ahead  time.Duration // of the peers' median, when last known
+	// WallAhead is how far this machine's wall clock is ahead of Now. A large
+	// value does no harm here, but uses up one of the f faults and wants mending.
+	WallAhead time.Duration
+}
+
+// RoundTrip returns the least that a peer's recent probes took, or Tolerance if it has answered none.
+func (c *Clock) RoundTrip(peer int) time.Duration {
+	if trip := c.trips[peer].Load(); trip != 0 {
+		return time.Duration(trip)
+	}
+	return Tolerance.Duration()
+}
+
+// Status is for metrics and logs.
+func (c *Clock) Status() Status {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now, offset := c.read()
+	status := Status{InStep: c.InStep(), Peers: c.last.peers, WallAhead: (c.wall() - now - offset).Duration()}
+	if c.started {
+		status.Ahead = (offset - c.last.median).Duration()
+	}
+	return status
+}
+
+func (c *Clock) steer() {
+	e, ok := c.estimator.estimate(c.monotonic())
+	if !ok {
+		c.last.peers = e.peers
+		return
+	}
+	c.last = e
+
+	c.courseMu.Lock()
+	now := c.monotonic()
+	offset := c.course.offset(now)
+	// A suspended machine's monotonic clock stood still. It comes back by a step
+	// forward, which cannot be undone, so its own wall clock must agree.
+	suspended := e.median-offset > Tolerance && distance(e.median, c.wall()-now) <= Tolerance
+	if suspended || !c.started && distance(e.median, offset) > startSlack+e.doubt {
+		offset = e.median
+	}
+	c.course = course{now, offset, offset + (e.target-offset)/gainDivisor}
+	c.courseMu.Unlock()
+
+	c.started = true
+	c.inStep.Store(distance(e.median, offset) <= Tolerance)
+}
+
+func (c *Clock) read() (now, offset protocol.Stamp) {
+	c.courseMu.Lock()
+	defer c.courseMu.Unlock()
+	now = c.monotonic()
+	return now, c.course.offset(now)
+}
+
+func (c *Clock) monotonic() protocol.Stamp { return protocol.SpanOf(c.config.Monotonic()) }
+
+func (c *Clock) wall() protocol.Stamp {
+	return clamp(protocol.StampOf(c.config.Wall()), 0, maxReading)
+}
+
+func clamp(v, low, high protocol.Stamp) protocol.Stamp { return min(max(v, low), high) }
+
+func distance(a, b protocol.Stamp) protocol.Stamp { return max(a-b, b-a) }

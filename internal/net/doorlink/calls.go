@@ -1,0 +1,159 @@
+package doorlink
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"sync"
+	"time"
+
+	"tidewater/internal/door/seam"
+	"tidewater/protocol"
+)
+
+// Calls travel as HTTP/2, so one connection serves them all and each has a window of
+// its own. To net/http it is unencrypted, since the TLS beneath is ours.
+func callProtocols() *http.Protocols {
+	protocols := new(http.Protocols)
+	protocols.SetUnencryptedHTTP2(true)
+	return protocols
+}
+
+// callTimeout is how long a client may take over each part of an answer.
+const callTimeout = 20 * time.Second
+
+// Calls returns a handler that passes calls to the core. It has refuse answer those
+// that it cannot pass on.
+func (d *Dialer) Calls(refuse func(http.ResponseWriter, error)) *Calls {
+	c := &Calls{dialer: d, refuse: refuse, places: make(chan struct{}, maxCalls)}
+	c.transport = &http.Transport{
+		Protocols: callProtocols(), DisableCompression: true, MaxConnsPerHost: 1,
+		HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: callWindow, SendPingTimeout: deadAfter, PingTimeout: deadAfter},
+		DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			_, secure, err := d.dial(ctx, forCalls)
+			if err != nil {
+				return nil, err
+			}
+			return plain{secure}, nil
+		},
+	}
+	c.proxy = httputil.ReverseProxy{
+		Transport: c.transport,
+		Rewrite: func(r *httputil.ProxyRequest) {
+			r.Out.URL.Scheme, r.Out.URL.Host = "http", "core"
+			// The desk needs no other header, and a client could have had these dropped by naming them in Connection.
+			r.Out.Header = http.Header{seam.AddressHeader: r.In.Header[seam.AddressHeader], seam.StreamsHeader: r.In.Header[seam.StreamsHeader]}
+		},
+		ErrorLog: slog.NewLogLogger(d.config.Logger.Handler(), slog.LevelDebug),
+		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
+			d.config.Logger.Debug("a call to the core failed", "cause", err)
+			refuse(w, errNoCore)
+		},
+	}
+	return c
+}
+
+// Clients are not told why, since that would name the core's address.
+var errNoCore = protocol.Errorf(protocol.CodeBehind, "this door cannot reach its core")
+
+// Calls passes a door's HTTP calls to its core.
+type Calls struct {
+	dialer    *Dialer
+	refuse    func(http.ResponseWriter, error)
+	places    chan struct{}
+	transport *http.Transport
+	proxy     httputil.ReverseProxy
+}
+
+func (c *Calls) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if c.dialer.Down() != nil {
+		c.refuse(w, errNoCore)
+		return
+	}
+	select {
+	case c.places <- struct{}{}:
+		defer func() { <-c.places }()
+		c.proxy.ServeHTTP(patient{w}, r)
+	default:
+		c.refuse(w, protocol.Errorf(protocol.CodeLimit, "this door already has %d calls at its core", maxCalls))
+	}
+}
+
+// Close drops the connection, once no call is under way.
+func (c *Calls) Close() { c.transport.CloseIdleConnections() }
+
+// patient lets an answer of any length take its time, as long as the client keeps reading.
+type patient struct{ http.ResponseWriter }
+
+func (p patient) Unwrap() http.ResponseWriter { return p.ResponseWriter }
+
+func (p patient) Write(b []byte) (int, error) {
+	_ = http.NewResponseController(p.ResponseWriter).SetWriteDeadline(time.Now().Add(callTimeout))
+	return p.ResponseWriter.Write(b)
+}
+
+// plain hides from net/http that a connection has TLS.
+type plain struct{ net.Conn }
+
+// callServer answers the calls that come on connections that a Core has accepted.
+type callServer struct {
+	handler http.Handler
+	logger  *slog.Logger
+	// Every call holds running for reading, so that close can wait for them all.
+	running sync.RWMutex
+}
+
+func newCallServer(handler http.Handler, logger *slog.Logger) *callServer {
+	return &callServer{handler: handler, logger: logger}
+}
+
+func (s *callServer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if !s.running.TryRLock() {
+		panic(http.ErrAbortHandler)
+	}
+	defer s.running.RUnlock()
+	s.handler.ServeHTTP(w, r)
+}
+
+// serve answers the calls on conn until it or ctx ends.
+func (s *callServer) serve(ctx context.Context, conn net.Conn) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	server := &http.Server{
+		Handler: s, Protocols: callProtocols(), ReadHeaderTimeout: deadAfter,
+		// The door counts a call as over a moment before the core does.
+		HTTP2:       &http.HTTP2Config{MaxConcurrentStreams: 2 * maxCalls, SendPingTimeout: deadAfter, PingTimeout: deadAfter},
+		ErrorLog:    slog.NewLogLogger(s.logger.Handler(), slog.LevelDebug),
+		BaseContext: func(net.Listener) context.Context { return ctx },
+		ConnState: func(_ net.Conn, state http.ConnState) {
+			if state == http.StateClosed {
+				cancel()
+			}
+		},
+	}
+	_ = server.Serve(&single{conn: plain{conn}, address: conn.LocalAddr(), done: ctx.Done()}) // it says only that ctx ended
+	_ = server.Close()
+}
+
+func (s *callServer) close() { s.running.Lock() }
+
+// single is a listener of one connection.
+type single struct {
+	conn    net.Conn
+	address net.Addr
+	done    <-chan struct{}
+}
+
+func (s *single) Accept() (conn net.Conn, _ error) {
+	if conn, s.conn = s.conn, nil; conn != nil {
+		return conn, nil
+	}
+	<-s.done
+	return nil, errors.New("the connection has ended")
+}
+
+func (s *single) Close() error   { return nil }
+func (s *single) Addr() net.Addr { return s.address }

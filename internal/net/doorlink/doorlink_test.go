@@ -1,0 +1,447 @@
+package doorlink
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"go.uber.org/goleak"
+
+	"tidewater/internal/door/seam"
+	"tidewater/protocol"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+const doorKey = 20
+
+var quiet = slog.New(slog.DiscardHandler)
+
+func eventually(t testing.TB, what string, holds func() bool) {
+	t.Helper()
+	for began := time.Now(); !holds(); time.Sleep(time.Millisecond) {
+		if time.Since(began) > 30*time.Second {
+			t.Fatalf("it never came about that %s", what)
+		}
+	}
+}
+
+// background runs do until the test ends, or the function that it returns is called.
+func background(t testing.TB, do func(context.Context)) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	running.Go(func() { do(ctx) })
+	stop = func() {
+		cancel()
+		running.Wait()
+	}
+	t.Cleanup(stop)
+	return stop
+}
+
+// testCore is operator 0's core, with a desk that only counts.
+type testCore struct {
+	*Core
+	address string
+	stop    func()
+	keys    atomic.Pointer[[]protocol.PublicKey]
+	offered atomic.Pointer[[]string]
+	lines   chan *testLine
+}
+
+type testLine struct {
+	door         seam.Door
+	items, delay atomic.Int64
+	streams      []seam.Stream // of all events; valid once closed
+	closed       atomic.Bool
+}
+
+func (l *testLine) Hand(b *seam.Batch) {
+	if len(b.Events) == 1 {
+		l.streams = append(l.streams, b.Events[0].Stream)
+	}
+	l.items.Add(int64(len(b.Items)))
+}
+func (l *testLine) SetDelay(d time.Duration) { l.delay.Store(int64(d)) }
+func (l *testLine) Close()                   { l.closed.Store(true) }
+
+func startCore(t testing.TB, calls http.HandlerFunc) *testCore {
+	t.Helper()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	c := &testCore{address: listener.Addr().String(), lines: make(chan *testLine, 2*MaxDoors)}
+	c.keys.Store(&[]protocol.PublicKey{keyOf(doorKey).Public()})
+	c.offered.Store(new([]string))
+	c.Core, err = NewCore(CoreConfig{Genesis: genesisOf(t, "test"), Key: keyOf(0), Calls: calls, Logger: quiet,
+		Keys: func() ([]protocol.PublicKey, error) {
+			if keys := c.keys.Load(); keys != nil {
+				return *keys, nil
+			}
+			return nil, errors.New("unreadable")
+		},
+		Offer: func(urls []string) { c.offered.Store(&urls) },
+		Attach: func(door seam.Door) Line {
+			line := &testLine{door: door}
+			c.lines <- line
+			return line
+		}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	c.stop = background(t, func(ctx context.Context) { c.Serve(ctx, listener) })
+	return c
+}
+
+func (c *testCore) offers(urls ...string) func() bool {
+	return func() bool { return slices.Equal(*c.offered.Load(), urls) }
+}
+
+type testDoor struct {
+	*Dialer
+	stop func()
+
+	mutex    sync.Mutex
+	desk     seam.Desk
+	sessions int
+	frames   [][]byte
+	// frozen is held to stand for a process that is stopped.
+	frozen sync.RWMutex
+}
+
+func (d *testDoor) Join(desk seam.Desk) seam.Door {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.desk = desk
+	d.sessions++
+	return d
+}
+
+func (d *testDoor) Leave() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.desk = nil
+}
+
+func (d *testDoor) Pulse() { d.hand(&seam.Batch{Sent: time.Hour}) }
+
+// Spent is false since it keeps every frame.
+func (*testDoor) Spent() bool { return false }
+
+func (d *testDoor) thaw() {
+	d.frozen.RLock()
+	defer d.frozen.RUnlock()
+}
+
+func (d *testDoor) hand(b *seam.Batch) {
+	d.thaw()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.desk != nil {
+		d.desk.Hand(b)
+	}
+}
+
+func (d *testDoor) Deliver(delivery *seam.Delivery) {
+	d.thaw()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.frames = append(d.frames, delivery.Frames...)
+}
+
+func (d *testDoor) Backlog() int { return 0 }
+
+func (d *testDoor) received() [][]byte {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.frames
+}
+
+func (d *testDoor) linked() bool { return d.Down() == nil }
+
+func (d *testDoor) downFor(cause string) func() bool {
+	return func() bool { return strings.Contains(fmt.Sprint(d.Down()), cause) }
+}
+
+func startDoor(t testing.TB, core *testCore, changes ...func(*DialerConfig)) *testDoor {
+	t.Helper()
+	config := DialerConfig{Genesis: genesisOf(t, "test"), Core: core.address, Key: keyOf(doorKey), URL: "http://a", Logger: quiet}
+	for _, change := range changes {
+		change(&config)
+	}
+	dialer, err := NewDialer(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	d := &testDoor{Dialer: dialer}
+	d.stop = background(t, func(ctx context.Context) { d.Run(ctx, d) })
+	return d
+}
+
+func TestASessionKeepsItsOrderInFewWrites(t *testing.T) {
+	core := startCore(t, nil)
+	began := time.Now()
+	door, line := startDoor(t, core), <-core.lines
+	eventually(t, "the door is linked", door.linked)
+	var streams []seam.Stream
+	var frames [][]byte
+	for i := range 2000 {
+		streams = append(streams, seam.Stream(i))
+		door.hand(&seam.Batch{Sent: time.Hour, Events: []seam.Event{{Stream: seam.Stream(i), Kind: seam.Closed}}})
+		delivery := deliveryOf(i, keptFrom+i, keptFrom, 1)
+		frames = append(frames, delivery.Frames...)
+		line.door.Deliver(delivery)
+	}
+	eventually(t, "all frames have come", func() bool { return len(door.received()) == len(frames) })
+	eventually(t, "the core has written all", func() bool { return line.door.Backlog() == 0 })
+	door.stop()
+	eventually(t, "the session is closed", line.closed.Load)
+	if !slices.Equal(line.streams, streams) || !slices.EqualFunc(door.received(), frames, slices.Equal) {
+		t.Errorf("%d of %d events came, or they or the frames were changed", len(line.streams), len(streams))
+	}
+	if most := uint64(time.Since(began)/pace(1)) + 1; max(core.Writes.Load(), door.Writes.Load()) > most {
+		t.Errorf("the core made %d writes and the door %d, where the pace allows %d", core.Writes.Load(), door.Writes.Load(), most)
+	}
+}
+
+func TestAPageCrossesOnceForAllItsReaders(t *testing.T) {
+	core := startCore(t, nil)
+	door, line := startDoor(t, core), <-core.lines
+	const count = 3 * pageSlots
+	var frames [][]byte
+	for i := range count {
+		page := deliveryOf(leastPage + i)
+		for range 50 {
+			frames = append(frames, page.Frames...)
+			line.door.Deliver(&seam.Delivery{Frames: page.Frames})
+		}
+	}
+	line.door.Deliver(&seam.Delivery{Frames: frames[:1]}) // long forgotten
+	frames = append(frames, frames[0])
+	eventually(t, "all frames have come", func() bool { return len(door.received()) == len(frames) })
+	if !slices.EqualFunc(door.received(), frames, slices.Equal) || door.Received.Load() > 2*count*leastPage {
+		t.Errorf("the frames were changed, or took %d bytes", door.Received.Load())
+	}
+}
+
+func TestOnlyTheRightEndsMeet(t *testing.T) {
+	core := startCore(t, nil)
+	for cause, change := range map[string]func(*DialerConfig){
+		"the core refuses this door's key":         func(c *DialerConfig) { c.Key = keyOf(1) },
+		"does not hold the key of the operator o1": func(c *DialerConfig) { c.Operator = 1 },
+		"another genesis file":                     func(c *DialerConfig) { c.Genesis = genesisOf(t, "other") },
+	} {
+		eventually(t, "the door says: "+cause, startDoor(t, core, change).downFor(cause))
+	}
+	if len(core.lines) > 0 || core.Refused.Load() == 0 {
+		t.Errorf("%d sessions began, and %d doors were refused", len(core.lines), core.Refused.Load())
+	}
+}
+
+func TestKeysComeAndGoWithNoRestart(t *testing.T) {
+	core := startCore(t, nil)
+	first := startDoor(t, core)
+	second := startDoor(t, core, func(c *DialerConfig) { c.Key, c.URL = keyOf(21), "http://b" })
+	eventually(t, "the first is offered", core.offers("http://a"))
+	core.keys.Store(&[]protocol.PublicKey{keyOf(21).Public()})
+	eventually(t, "the second is offered in its place", core.offers("http://b"))
+	eventually(t, "the first is refused", first.downFor("refuses this door's key"))
+	core.keys.Store(nil)
+	if core.review(); core.accepts(keyOf(21).Public()) != nil || second.Ended.Load() > 0 {
+		t.Error("an unreadable file cost a door its link")
+	}
+}
+
+func TestAKeyIsTakenOutThoughItsFileHasABadLine(t *testing.T) {
+	var keys []protocol.PublicKey
+	var bad error
+	core, err := NewCore(CoreConfig{Key: keyOf(1), Genesis: startCore(t, nil).config.Genesis, Logger: slog.New(slog.DiscardHandler),
+		Keys: func() ([]protocol.PublicKey, error) { return keys, bad }})
+	if err != nil {
+		t.Fatal(err)
+	}
+	stolen, kept := keyOf(20).Public(), keyOf(21).Public()
+	keys = []protocol.PublicKey{stolen, kept}
+	core.review()
+	keys, bad = []protocol.PublicKey{kept}, errors.New("line 1 is no key")
+	if core.review(); core.accepts(stolen) == nil || core.accepts(kept) != nil {
+		t.Error("the good lines are not in force")
+	}
+}
+
+func TestARestartOfTheCoreBeginsANewSession(t *testing.T) {
+	core := startCore(t, nil)
+	var address atomic.Pointer[string]
+	address.Store(&core.address)
+	door := startDoor(t, core, func(c *DialerConfig) {
+		c.Dial = func(ctx context.Context, network, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, network, *address.Load())
+		}
+	})
+	eventually(t, "the door is linked", door.linked)
+	next := startCore(t, nil)
+	address.Store(&next.address)
+	if core.stop(); !(<-core.lines).closed.Load() {
+		t.Error("the core stopped with a session open")
+	}
+	eventually(t, "the door has joined again", func() bool {
+		door.mutex.Lock()
+		defer door.mutex.Unlock()
+		return door.sessions == 2 && door.Ended.Load() == 1
+	})
+}
+
+func TestOnlyLiveDoorsThatAreOpenToAllAreOffered(t *testing.T) {
+	core := startCore(t, nil)
+	door := startDoor(t, core)
+	startDoor(t, core, func(c *DialerConfig) { c.URL = "http://b" })
+	startDoor(t, core, func(c *DialerConfig) { c.URL = "http://b" })
+	startDoor(t, core, func(c *DialerConfig) { c.URL, c.Reserved = "http://c", true })
+	eventually(t, "four doors are linked", func() bool { return len(core.Doors()) == 4 })
+	eventually(t, "two are offered", core.offers("http://a", "http://b"))
+	door.frozen.Lock()
+	eventually(t, "the stopped one is withdrawn", core.offers("http://b"))
+	door.frozen.Unlock()
+	eventually(t, "it is offered again", core.offers("http://a", "http://b"))
+}
+
+func TestADoorThatTakesNothingLosesItsLinkAndHoldsNobodyUp(t *testing.T) {
+	core := startCore(t, nil)
+	door, line := startDoor(t, core), <-core.lines
+	door.frozen.Lock()
+	defer door.frozen.Unlock()
+	delivery := deliveryOf(1 << 20)
+	for range 1000 {
+		line.door.Deliver(delivery)
+		if backlog := line.door.Backlog(); backlog > maxBacklog+2<<20 {
+			t.Fatalf("%d bytes wait", backlog)
+		}
+	}
+	eventually(t, "the session is closed", line.closed.Load)
+}
+
+// slow delays what is written.
+type slow struct{ net.Conn }
+
+func (s slow) Write(b []byte) (int, error) {
+	time.Sleep(20 * time.Millisecond)
+	return s.Conn.Write(b)
+}
+
+func TestTheDeskIsToldHalfOfTheLeastRoundTrip(t *testing.T) {
+	core := startCore(t, nil)
+	startDoor(t, core, func(c *DialerConfig) {
+		c.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := new(net.Dialer).DialContext(ctx, network, address)
+			return slow{conn}, err
+		}
+	})
+	line := <-core.lines
+	eventually(t, "the delay is about 10 ms", func() bool {
+		line.door.Deliver(new(seam.Delivery))
+		delay := time.Duration(line.delay.Load())
+		if delay > 0 && delay < 10*time.Millisecond {
+			t.Fatalf("the delay is put at %v", delay)
+		}
+		return delay > 0 && delay < 15*time.Millisecond
+	})
+}
+
+func TestCallsPassAndStuckOnesHoldUpNothing(t *testing.T) {
+	var stuck atomic.Int64
+	core := startCore(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/endless" {
+			fmt.Fprint(w, r.URL, r.Header.Get(seam.AddressHeader))
+			return
+		}
+		stuck.Add(1)
+		defer stuck.Add(-1)
+		for err := error(nil); err == nil; {
+			_, err = w.Write(make([]byte, 16<<10))
+		}
+	})
+	door := startDoor(t, core)
+	calls := door.Calls(func(w http.ResponseWriter, err error) { fmt.Fprint(w, protocol.CodeOf(err)) })
+	defer calls.Close()
+	ask := func() string {
+		answer, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/v1/feed?from=3", nil)
+		request.Header.Set(seam.AddressHeader, "!")
+		request.Header.Set("Connection", seam.AddressHeader)
+		calls.ServeHTTP(answer, request)
+		return answer.Body.String()
+	}
+	eventually(t, "the door is linked", door.linked)
+	ctx, hangUp := context.WithCancel(t.Context())
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	defer hangUp()
+	stick := func(count, total int) {
+		for range count {
+			callers.Go(func() {
+				calls.ServeHTTP(deaf{httptest.NewRecorder(), ctx.Done()}, httptest.NewRequestWithContext(ctx, http.MethodGet, "/endless", nil))
+			})
+		}
+		eventually(t, "the calls are stuck", func() bool { return stuck.Load() == int64(total) })
+	}
+	stick(maxCalls-1, maxCalls-1)
+	if answer := ask(); answer != "/v1/feed?from=3!" {
+		t.Errorf("beside stuck calls the answer is %q", answer)
+	}
+	stick(1, maxCalls)
+	if answer := ask(); answer != protocol.CodeLimit.String() {
+		t.Errorf("past the limit the answer is %q", answer)
+	}
+	(<-core.lines).door.Deliver(deliveryOf(100))
+	eventually(t, "a delivery has passed them", func() bool { return len(door.received()) == 1 })
+	if core.stop(); stuck.Load() != 0 {
+		t.Errorf("the core stopped with %d calls under way", stuck.Load())
+	}
+	eventually(t, "the door says that it is behind", func() bool { return ask() == protocol.CodeBehind.String() })
+}
+
+// deaf is a client that reads nothing.
+type deaf struct {
+	http.ResponseWriter
+	gone <-chan struct{}
+}
+
+func (d deaf) Write([]byte) (int, error) {
+	<-d.gone
+	return 0, io.ErrClosedPipe
+}
+
+// BenchmarkLink reports the processor time of both ends together, the kernel's part included.
+func BenchmarkLink(b *testing.B) {
+	for _, frames := range []int{20, 130, 1000} {
+		b.Run(fmt.Sprint(3*frames, " to a write"), func(b *testing.B) {
+			core := startCore(b, nil)
+			door, line, batch := startDoor(b, core), <-core.lines, batchOf(b, genesisOf(b, "test"), frames)
+			eventually(b, "the door is linked", door.linked)
+			used := func() float64 {
+				var usage syscall.Rusage
+				_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+				return float64(usage.Utime.Nano() + usage.Stime.Nano())
+			}
+			ballast := make([]byte, 512<<20) // as a core's heap would, it makes collections rare
+			before := used()
+			for b.Loop() {
+				door.hand(batch)
+				time.Sleep(pace(1))
+			}
+			b.ReportMetric((used()-before)/float64(line.items.Load()+int64(ballast[0])), "cpu-ns/tx")
+		})
+	}
+}

@@ -1,0 +1,347 @@
+package doorlink
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"tidewater/internal/door/seam"
+	"tidewater/protocol"
+)
+
+// A message is its kind, the length of its fields, the fields, and then any bodies or
+// frames. Those come last so that they can be read straight into memory of their own.
+type kind uint8
+
+const (
+	kindHello    kind = iota + 1 // a door's first message
+	kindTimes                    // begins every write of either end
+	kindBatch                    // from a door
+	kindDelivery                 // from the core
+)
+
+const (
+	headerSize = 1 + 4
+	eventSize  = 8 + 8 + 8 + 4 + 4 + 4 + 4 + 1 + 1
+	namesSize  = len(protocol.ID{}) + len(protocol.Ref{})
+	sendSize   = 8 + 4 + 4 + 1 + 1
+	// Each send names a frame and a certificate at most.
+	maxFrames = 2 * seam.MaxSends
+	// maxTime keeps sums of times far from overflowing.
+	maxTime = 50 * 365 * 24 * time.Hour
+)
+
+// maxFields gives the longest fields of each kind.
+var maxFields = [...]int{
+	kindHello:    1 + 4 + MaxURL,
+	kindTimes:    3 * 8,
+	kindBatch:    64 + seam.MaxEvents*eventSize + seam.MaxItems*namesSize + seam.MaxIDs*len(protocol.ID{}),
+	kindDelivery: 170 + seam.MaxKnown + seam.MaxSpared*4 + maxFrames*4 + seam.MaxSends*sendSize + seam.MaxWaiting*8 + protocol.MaxDoors*(4+MaxURL),
+}
+
+var wire = binary.BigEndian
+
+// hello is what a door says of itself.
+type hello struct {
+	url      string
+	reserved bool
+}
+
+// times let the core measure the link's round trip with no packets of their own.
+type times struct {
+	// now is the writer's stopwatch. echo is the last now that it read, plus the time
+	// since then, or zero.
+	now, echo time.Duration
+	// pace is the writer's own, which a door takes from its core.
+	pace time.Duration
+}
+
+// begin starts a message, and end fills in its length.
+func begin(b []byte, k kind) (_ []byte, start int) { return append(b, byte(k), 0, 0, 0, 0), len(b) }
+
+func end(b []byte, start int) []byte {
+	wire.PutUint32(b[start+1:], uint32(len(b)-start-headerSize))
+	return b
+}
+
+func appendNumbers[T ~uint64 | ~int64](b []byte, numbers ...T) []byte {
+	for _, number := range numbers {
+		b = wire.AppendUint64(b, uint64(number))
+	}
+	return b
+}
+
+func appendCount(b []byte, count int) []byte  { return wire.AppendUint32(b, uint32(count)) }
+func appendFloat(b []byte, x float32) []byte  { return wire.AppendUint32(b, math.Float32bits(x)) }
+func appendText(b []byte, text string) []byte { return append(appendCount(b, len(text)), text...) }
+
+func (h hello) encode() []byte {
+	b, start := begin(nil, kindHello)
+	return end(appendText(protocol.AppendFlag(b, h.reserved), h.url), start)
+}
+
+func (t times) append(b []byte) []byte {
+	b, start := begin(b, kindTimes)
+	return end(appendNumbers(b, t.now, t.echo, t.pace), start)
+}
+
+func appendBatch(b []byte, batch *seam.Batch) []byte {
+	b, start := begin(b, kindBatch)
+	b = appendCount(appendNumbers(b, batch.Sent, batch.Pending), len(batch.Events))
+	for i := range batch.Events {
+		e := &batch.Events[i]
+		b = appendNumbers(b, uint64(e.Stream), uint64(e.Age), e.From)
+		b = wire.AppendUint32(wire.AppendUint32(b, e.Count), e.Address)
+		b = append(appendFloat(appendFloat(b, e.Sample.Sifted), e.Sample.Missed), byte(e.Kind), byte(e.Flags))
+	}
+	b = appendCount(b, len(batch.IDs))
+	for i := range batch.IDs {
+		b = append(b, batch.IDs[i][:]...)
+	}
+	b = appendCount(b, len(batch.Items))
+	bodyBytes := 0
+	for i := range batch.Items {
+		item := &batch.Items[i]
+		b = append(append(b, item.ID[:]...), item.Ref[:]...)
+		bodyBytes += len(item.Body)
+	}
+	b = end(appendCount(b, bodyBytes), start)
+	for i := range batch.Items {
+		b = append(b, batch.Items[i].Body...)
+	}
+	return b
+}
+
+// appendDelivery appends all of the message but the frames that must follow it, which it appends to follow.
+func appendDelivery(b []byte, follow [][]byte, d *seam.Delivery, sent *pages) ([]byte, [][]byte) {
+	b, start := begin(b, kindDelivery)
+	b = appendCount(appendNumbers(b, d.Credit.Items, d.Credit.Bytes), len(d.Frames))
+	for _, frame := range d.Frames {
+		if slot := sent.find(frame); slot >= 0 {
+			b = appendCount(b, firstSlot+slot)
+		} else {
+			b, follow = appendCount(b, len(frame)), append(follow, frame)
+			sent.add(frame)
+		}
+	}
+	b = appendCount(b, len(d.Sends))
+	for _, send := range d.Sends {
+		b = wire.AppendUint32(wire.AppendUint32(appendNumbers(b, send.Stream), uint32(send.Frame)), uint32(send.Certificate))
+		b = protocol.AppendFlag(protocol.AppendFlag(b, send.Mark), send.Close)
+	}
+	b = protocol.AppendFlag(b, d.State != nil)
+	if s := d.State; s != nil {
+		b = appendNumbers(appendNumbers(b, s.Head.Height, s.Head.Size), s.Head.Time, s.Head.Clock)
+		b = protocol.AppendFlag(protocol.AppendFlag(protocol.AppendFlag(b, s.Head.Ready), s.Head.Slow), s.Beat)
+		b = appendNumbers(appendFloat(appendFloat(b, s.Sieve.Usual), s.Sieve.Rest), s.Sieve.Salt)
+		b = appendCount(append(appendCount(b, len(s.Sieve.Known)), s.Sieve.Known...), len(s.Sieve.Spared))
+		for _, prefix := range s.Sieve.Spared {
+			b = wire.AppendUint32(b, prefix)
+		}
+		b = appendCount(appendFloat(b, s.Advice), len(s.Doors))
+		for _, url := range s.Doors {
+			b = appendText(b, url)
+		}
+		b = appendNumbers(appendCount(b, len(s.Waiting)), s.Waiting...)
+	}
+	return end(b, start), follow
+}
+
+// decoder reads messages from the other end, which it does not trust to keep the
+// seam's rules. What it returns is valid until its next call, but for bodies and frames.
+type decoder struct {
+	input   io.Reader
+	genesis *protocol.Genesis
+
+	header   [headerSize]byte
+	fields   []byte
+	sizes    []int
+	pages    pages
+	buffers  buffers
+	batch    seam.Batch
+	delivery seam.Delivery
+	state    seam.State
+}
+
+// next reads the fields of a message of one of the kinds allowed.
+func (d *decoder) next(allowed ...kind) (kind, error) {
+	if _, err := io.ReadFull(d.input, d.header[:]); err != nil {
+		return 0, err
+	}
+	k, size := kind(d.header[0]), wire.Uint32(d.header[1:])
+	if !slices.Contains(allowed, k) {
+		return 0, fmt.Errorf("a message of kind %d is out of place", k)
+	}
+	if size > uint32(maxFields[k]) {
+		return 0, fmt.Errorf("a message of kind %d has %d bytes, and the limit is %d", k, size, maxFields[k])
+	}
+	d.fields = resize(d.fields, int(size))
+	_, err := io.ReadFull(d.input, d.fields)
+	return k, err
+}
+
+func resize[T any](list []T, size int) []T { return slices.Grow(list[:0], size)[:size] }
+
+func readTime(r *protocol.Reader) time.Duration {
+	t := r.Uint64()
+	if t > uint64(maxTime) {
+		r.Fail(errors.New("a time is out of range"))
+	}
+	return time.Duration(t)
+}
+
+func readFloat(r *protocol.Reader, most float32) float32 {
+	x := math.Float32frombits(r.Uint32())
+	if within := x >= 0 && x <= most; !within { // as NaN is not
+		r.Fail(errors.New("a share is out of range"))
+	}
+	return x
+}
+
+func readURL(r *protocol.Reader) string { return string(r.Bytes(r.Count(1, MaxURL))) }
+
+func (d *decoder) readHello() (hello, error) {
+	r := protocol.NewReader(d.fields)
+	h := hello{reserved: r.Flag(), url: readURL(r)}
+	return h, r.Finish()
+}
+
+func (d *decoder) readTimes() (times, error) {
+	r := protocol.NewReader(d.fields)
+	t := times{now: readTime(r), echo: readTime(r), pace: readTime(r)}
+	return t, r.Finish()
+}
+
+func (d *decoder) readBatch() (*seam.Batch, error) {
+	r, b := protocol.NewReader(d.fields), &d.batch
+	before := b.Sent
+	if b.Sent, b.Pending = readTime(r), readTime(r); b.Sent < before {
+		r.Fail(errors.New("the door's stopwatch ran backwards"))
+	}
+	b.Events = resize(b.Events, r.Count(eventSize, seam.MaxEvents))
+	var taken [seam.Closed + 1]uint64
+	for i := range b.Events {
+		e := seam.Event{Stream: seam.Stream(r.Uint64()), Age: readTime(r), From: r.Uint64(), Count: r.Uint32(), Address: r.Uint32(),
+			Sample: seam.Sample{Sifted: readFloat(r, 1-seam.LeastMesh), Missed: readFloat(r, seam.MaxMissed)}, Kind: seam.Kind(r.Uint8()), Flags: seam.Flags(r.Uint8())}
+		if e.Kind < seam.Submit || e.Kind > seam.Closed {
+			r.Fail(fmt.Errorf("no event has kind %d", e.Kind))
+			break
+		}
+		b.Events[i] = e
+		taken[e.Kind] += uint64(e.Count)
+	}
+	b.IDs = resize(b.IDs, r.Count(len(protocol.ID{}), seam.MaxIDs))
+	for i := range b.IDs {
+		b.IDs[i] = protocol.ID(r.Hash())
+	}
+	clear(b.Items) // so that no old body is kept alive
+	b.Items = resize(b.Items, r.Count(namesSize, seam.MaxItems))
+	for i := range b.Items {
+		names := r.Bytes(namesSize)
+		b.Items[i].ID, b.Items[i].Ref = protocol.ID(names), protocol.Ref(names[len(protocol.ID{}):])
+	}
+	size := r.Count(0, seam.MaxBodyBytes)
+	if taken[seam.Submit] != uint64(len(b.Items)) || taken[seam.Watch]+taken[seam.Decline] != uint64(len(b.IDs)) {
+		r.Fail(errors.New("a batch's events do not add up to its lists"))
+	}
+	if err := r.Finish(); err != nil {
+		return nil, err
+	}
+	return b, d.readBodies(b.Items, size)
+}
+
+func (d *decoder) readBodies(items []seam.Item, size int) (err error) {
+	bodies := make([]byte, size)
+	if _, err := io.ReadFull(d.input, bodies); err != nil {
+		return err
+	}
+	for i := range items {
+		if items[i].Body, bodies, err = protocol.CutTx(bodies); err != nil {
+			return err
+		}
+		if err := d.genesis.ValidateTx(items[i].Body); err != nil {
+			return err
+		}
+	}
+	if len(bodies) > 0 {
+		return errors.New("a batch has more bodies than names")
+	}
+	return nil
+}
+
+func (d *decoder) readDelivery() (*seam.Delivery, error) {
+	r, v := protocol.NewReader(d.fields), &d.delivery
+	v.Credit = seam.Credit{Items: r.Uint64(), Bytes: r.Uint64()}
+	d.sizes = resize(d.sizes, r.Count(4, maxFrames))
+	room := seam.MaxFrameBytes
+	for i := range d.sizes {
+		if d.sizes[i] = r.Count(0, firstSlot+pageSlots-1); d.sizes[i] < firstSlot {
+			room -= r.Fit(uint64(d.sizes[i]), 0, room)
+		}
+	}
+	index := func() int32 {
+		i := int32(r.Uint32())
+		if i < seam.NoFrame || int(i) >= len(d.sizes) {
+			r.Fail(errors.New("a send names no frame of its delivery"))
+		}
+		return i
+	}
+	v.Sends = resize(v.Sends, r.Count(sendSize, seam.MaxSends))
+	for i := range v.Sends {
+		v.Sends[i] = seam.Send{Stream: seam.Stream(r.Uint64()), Frame: index(), Certificate: index(), Mark: r.Flag(), Close: r.Flag()}
+	}
+	if v.State = nil; r.Flag() {
+		v.State = d.readState(r)
+	}
+	if err := r.Finish(); err != nil {
+		return nil, err
+	}
+	clear(v.Frames)
+	d.buffers.reclaim()
+	v.Frames = resize(v.Frames, len(d.sizes))
+	for i, size := range d.sizes {
+		var err error
+		if v.Frames[i], err = d.readFrame(size); err != nil {
+			return nil, err
+		}
+	}
+	return v, nil
+}
+
+func (d *decoder) readFrame(size int) ([]byte, error) {
+	if size >= firstSlot {
+		if page := d.pages.slots[size-firstSlot]; page != nil {
+			return page, nil
+		}
+		return nil, errors.New("a delivery names a page that was never sent")
+	}
+	// One buffer for all would stay alive as long as a slow client held any frame of it.
+	frame := d.buffers.get(size)
+	d.buffers.retire(d.pages.add(frame))
+	_, err := io.ReadFull(d.input, frame)
+	return frame, err
+}
+
+func (d *decoder) readState(r *protocol.Reader) *seam.State {
+	s := &d.state
+	s.Head = protocol.Head{Height: r.Uint64(), Size: r.Uint64(), Time: protocol.Stamp(r.Uint64()), Clock: protocol.Stamp(r.Uint64()),
+		Ready: r.Flag(), Slow: r.Flag()}
+	s.Beat, s.Sieve = r.Flag(), seam.Sieve{Usual: readFloat(r, 1), Rest: readFloat(r, 1), Salt: r.Uint64()}
+	s.Sieve.Known = append(s.Sieve.Known, r.Bytes(r.Count(1, seam.MaxKnown))...)
+	for range r.Count(4, seam.MaxSpared) {
+		s.Sieve.Spared = append(s.Sieve.Spared, r.Uint32())
+	}
+	s.Advice, s.Doors = math.Float32frombits(r.Uint32()), nil
+	for range r.Count(4, protocol.MaxDoors) {
+		s.Doors = append(s.Doors, readURL(r))
+	}
+	s.Waiting = resize(s.Waiting, r.Count(8, seam.MaxWaiting))
+	for i := range s.Waiting {
+		s.Waiting[i] = seam.Stream(r.Uint64())
+	}
+	return s
+}

@@ -1,0 +1,174 @@
+package doorlink
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater/internal/door/seam"
+	"tidewater/protocol"
+)
+
+func keyOf(number int) *protocol.PrivateKey { return protocol.KeyFromSeed([32]byte{byte(number), 1}) }
+
+// genesisOf makes a network whose operator i has keyOf(i).
+func genesisOf(t testing.TB, name string) *protocol.Genesis {
+	t.Helper()
+	draft := protocol.Genesis{Name: name}
+	for i := range 5 {
+		draft.Operators = append(draft.Operators, protocol.Operator{Name: fmt.Sprint("o", i), Key: keyOf(i).Public(),
+			PeerAddress: fmt.Sprint("127.0.0.1:", 1+i), ClientURL: fmt.Sprint("http://127.0.0.1:", 11+i)})
+	}
+	genesis, err := protocol.NewGenesis(draft)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return genesis
+}
+
+// batchOf has one event of each kind, and then frames of three transactions of the usual size.
+func batchOf(t testing.TB, genesis *protocol.Genesis, frames int) *seam.Batch {
+	t.Helper()
+	b := &seam.Batch{Sent: time.Hour, Pending: 7, IDs: []protocol.ID{{1}, {2}}, Events: []seam.Event{
+		{Stream: 1, Kind: seam.Watch, Count: 1, Address: 9}, {Stream: 2, Kind: seam.Follow, From: 1 << 40}, {Stream: 3, Kind: seam.Drained}, {Stream: 4, Kind: seam.Closed},
+	}}
+	for i := range 3 * frames {
+		if i%3 == 0 {
+			b.Events = append(b.Events, seam.Event{Stream: seam.Stream(i), Age: time.Duration(i), Count: 3, Kind: seam.Submit, Flags: seam.Receipts | seam.Confirm,
+				Sample: seam.Sample{Sifted: 0.5, Missed: 2}})
+		}
+		tx, err := protocol.SignTx(genesis.Network(), keyOf(9), uint64(i), protocol.Second, make([]byte, 87))
+		if err != nil {
+			t.Fatal(err)
+		}
+		id, ref := tx.Names(genesis.Network())
+		b.Items = append(b.Items, seam.Item{Body: tx, ID: id, Ref: ref})
+	}
+	b.Events = append(b.Events, seam.Event{Stream: 5, Kind: seam.Decline, Count: 1, Flags: seam.Receipts})
+	return b
+}
+
+func deliveryOf(sizes ...int) *seam.Delivery {
+	d := &seam.Delivery{Credit: seam.Credit{Items: 5, Bytes: 1 << 50}, State: &seam.State{
+		Head: protocol.Head{Height: 1, Size: 2, Time: 3, Clock: 4, Ready: true}, Advice: 1.5, Doors: []string{"https://a", "https://b"}, Beat: true, Waiting: []seam.Stream{8, 9},
+		Sieve: seam.Sieve{Usual: 0.5, Rest: 0.25, Known: []byte{1, 2, 3}, Salt: 1 << 60, Spared: []uint32{3, 1 << 31}},
+	}, Sends: []seam.Send{{Stream: 7, Frame: seam.NoFrame, Certificate: seam.NoFrame, Close: true}}}
+	for i, size := range sizes {
+		frame := make([]byte, size)
+		_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(frame)
+		d.Frames, d.Sends = append(d.Frames, frame), append(d.Sends, seam.Send{Stream: seam.Stream(i), Frame: int32(i), Mark: i == 1})
+	}
+	return d
+}
+
+func encodeDelivery(d *seam.Delivery) []byte {
+	b, follow := appendDelivery(nil, nil, d, new(pages))
+	return append(b, slices.Concat(follow...)...)
+}
+
+// decodeOne returns the first message in b, and its encoding.
+func decodeOne(genesis *protocol.Genesis, b []byte) (any, []byte, error) {
+	d := decoder{input: bytes.NewReader(b), genesis: genesis}
+	k, err := d.next(kindHello, kindTimes, kindBatch, kindDelivery)
+	switch {
+	case err != nil:
+		return nil, nil, err
+	case k == kindHello:
+		h, err := d.readHello()
+		return h, h.encode(), err
+	case k == kindTimes:
+		t, err := d.readTimes()
+		return t, t.append(nil), err
+	case k == kindBatch:
+		batch, err := d.readBatch()
+		if err != nil {
+			return nil, nil, err
+		}
+		return batch, appendBatch(nil, batch), nil
+	}
+	delivery, err := d.readDelivery()
+	if err != nil {
+		return nil, nil, err
+	}
+	return delivery, encodeDelivery(delivery), nil
+}
+
+func TestEveryValueArrivesAsItLeft(t *testing.T) {
+	genesis := genesisOf(t, "test")
+	h, ts, batch, delivery := hello{"https://door", true}, times{1, 2, 3}, batchOf(t, genesis, 2), deliveryOf(1, 100)
+	for _, c := range []struct {
+		value   any
+		encoded []byte
+	}{{h, h.encode()}, {ts, ts.append(nil)}, {batch, appendBatch(nil, batch)}, {delivery, encodeDelivery(delivery)}} {
+		if got, _, err := decodeOne(genesis, c.encoded); err != nil || !reflect.DeepEqual(got, c.value) {
+			t.Errorf("%+v arrived as %+v (%v)", c.value, got, err)
+		}
+		for size := range len(c.encoded) {
+			if _, _, err := decodeOne(genesis, c.encoded[:size]); err == nil {
+				t.Errorf("the first %d bytes of a %T were taken for all of it", size, c.value)
+			}
+		}
+	}
+}
+
+func TestWhatBreaksTheSeamsRulesIsRefused(t *testing.T) {
+	genesis := genesisOf(t, "test")
+	batch := func(spoil func(*seam.Batch)) []byte {
+		b := batchOf(t, genesis, 1)
+		spoil(b)
+		return appendBatch(nil, b)
+	}
+	delivery := func(spoil func(*seam.Delivery)) []byte {
+		d := deliveryOf(1)
+		spoil(d)
+		return encodeDelivery(d)
+	}
+	for cause, encoded := range map[string][]byte{
+		"do not add up":  batch(func(b *seam.Batch) { b.Events[4].Count++ }),
+		"to its lists":   batch(func(b *seam.Batch) { b.IDs = b.IDs[:1] }),
+		"no event has":   batch(func(b *seam.Batch) { b.Events[0].Kind = 0 }),
+		"out of range":   batch(func(b *seam.Batch) { b.Events[4].Age = -1 }),
+		"a share is":     batch(func(b *seam.Batch) { b.Events[4].Sample.Sifted = 1 }),
+		"shorter than":   batch(func(b *seam.Batch) { b.Items[2].Body = b.Items[2].Body[:130] }),
+		"more bodies":    batch(func(b *seam.Batch) { b.Items[2].Body = slices.Repeat(b.Items[2].Body, 2) }),
+		"network":        appendBatch(nil, batchOf(t, genesisOf(t, "other"), 1)),
+		"limit is 8192":  batch(func(b *seam.Batch) { b.Events = make([]seam.Event, seam.MaxEvents+1) }),
+		"names no frame": delivery(func(d *seam.Delivery) { d.Sends[0].Certificate = 1 }),
+		"the limit is":   delivery(func(d *seam.Delivery) { d.Frames = append(d.Frames, make([]byte, seam.MaxFrameBytes)) }),
+		"has 4294967295": {byte(kindBatch), 255, 255, 255, 255},
+		"out of place":   {9, 0, 0, 0, 0},
+	} {
+		if _, _, err := decodeOne(genesis, encoded); err == nil || !strings.Contains(err.Error(), cause) {
+			t.Errorf("want %q, got %v", cause, err)
+		}
+	}
+}
+
+func FuzzDecoder(f *testing.F) {
+	genesis := genesisOf(f, "test")
+	for _, seed := range [][]byte{hello{"https://door", true}.encode(), times{1, 2, 3}.append(nil),
+		appendBatch(nil, batchOf(f, genesis, 1)), encodeDelivery(deliveryOf(1, 20))} {
+		f.Add(seed)
+	}
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if value, encoded, err := decodeOne(genesis, b); err == nil && !bytes.HasPrefix(b, encoded) {
+			t.Errorf("%x was read as %+v", b, value)
+		}
+	})
+}
+
+func TestALongerRouteIsNoticed(t *testing.T) {
+	trips := newLeastTrip()
+	for _, step := range []struct{ now, trip, least time.Duration }{
+		{0, 5, 5}, {1, 3, 3}, {2, 9, 3}, {delayWindow, 8, 3}, {2 * delayWindow, 9, 8}, {2*delayWindow + 1, -4, 0},
+	} {
+		if least := trips.add(step.now, step.trip); least != step.least {
+			t.Errorf("after %+v the least is %v", step, least)
+		}
+	}
+}

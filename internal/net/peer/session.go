@@ -1,0 +1,162 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"io"
+	"sync"
+	"time"
+)
+
+var (
+	errSilent   = errors.New("nothing heard within the time limit")
+	errOverflow = errors.New("send queue full: the peer reads too slowly")
+)
+
+// session is one authenticated connection, with a reader and a writer goroutine.
+type session struct {
+	link   *link
+	wire   *wire
+	secure *tls.Conn
+
+	ended context.Context
+	fail  context.CancelCauseFunc // never blocks; the first cause is kept
+
+	outbox
+	inlet inlet
+
+	retireAt time.Time // see retire
+}
+
+func newSession(l *link, w *wire, secure *tls.Conn) (*session, error) {
+	// Both ends count from a number of this connection's own, so no copy is taken for another connection's message.
+	state := secure.ConnectionState()
+	first, err := state.ExportKeyingMaterial("EXPERIMENTAL tidewater numbers", nil, numberSize)
+	if err != nil {
+		return nil, err
+	}
+	s := &session{link: l, wire: w, secure: secure}
+	s.wake, s.numbered = make(chan struct{}, 1), binary.BigEndian.Uint64(first)
+	s.inlet.next = s.numbered
+	s.ended, s.fail = context.WithCancelCause(context.Background())
+	w.gather()
+	return s, nil
+}
+
+// run reads until the connection ends, and returns the cause.
+func (s *session) run(ctx context.Context) error {
+	var group sync.WaitGroup
+	group.Go(func() { s.fail(s.write()) })
+	group.Go(func() {
+		select {
+		case <-ctx.Done():
+			s.fail(ctx.Err())
+		case <-s.ended.Done():
+		}
+		s.wire.Close()
+	})
+	s.enqueue(frame{kind: kindPing}, 0)
+	s.link.mesh.config.Connected(s.link.peer, s.link.class)
+	s.fail(s.read())
+	s.inlet.close()
+	s.link.mesh.config.Disconnected(s.link.peer, s.link.class)
+	group.Wait()
+	return context.Cause(s.ended)
+}
+
+// beat counts heartbeats rather than time, so that a process which was frozen
+// does not wake up and blame its peers.
+func (s *session) beat() {
+	if s.wire.reading.Load() && s.wire.silentBeats.Add(1) > beatsToDeath {
+		s.fail(errSilent)
+		return
+	}
+	// On a connection in use, the ping shares the next message's packet.
+	hold := forever
+	if !s.used.Swap(false) {
+		hold = 0
+	}
+	s.enqueue(frame{kind: kindPing}, hold)
+}
+
+func (s *session) read() error {
+	l := s.link
+	var header [headerSize]byte
+	var field [numberSize]byte
+	originals, pongHold := s.inlet.open(), time.Duration(0)
+	for {
+		if _, err := io.ReadFull(s.secure, header[:]); err != nil {
+			return err
+		}
+		kind, size, err := parseHeader(header, l.limits.Message)
+		if err != nil {
+			return err
+		}
+		if !l.throttle(s.ended, size) {
+			return nil
+		}
+		if hasNumber(kind) {
+			if _, err := io.ReadFull(s.secure, field[:]); err != nil {
+				return err
+			}
+			size -= numberSize
+		}
+		switch number := binary.BigEndian.Uint64(field[:]); kind {
+		case kindMessage:
+			err = s.readMessage(size, nil)
+		case kindOriginal:
+			err = s.readMessage(size, &originals)
+			originals++
+		case kindCopy:
+			err = s.readCopy(size, number)
+		case kindPing:
+			s.answerPing(number, pongHold)
+			pongHold = forever // only the first round trip is awaited
+		case kindPong:
+			if sent, now := time.Duration(number), l.mesh.now(); 0 <= sent && sent <= now {
+				l.measure(now - sent)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (s *session) answerPing(sent uint64, hold time.Duration) {
+	m := s.link.mesh
+	answer := func() { s.enqueue(frame{kind: kindPong, number: answerTo(sent, m.now())}, hold) }
+	if m.config.PongDelay > 0 {
+		time.AfterFunc(m.config.PongDelay, answer)
+	} else {
+		answer()
+	}
+}
+
+func (s *session) readBody(size int) ([]byte, error) {
+	body := make([]byte, size)
+	_, err := io.ReadFull(s.secure, body)
+	return body, err
+}
+
+// readMessage delivers a message, unless it has a number and its copy came first.
+func (s *session) readMessage(size int, number *uint64) error {
+	body, err := s.readBody(size)
+	if err != nil {
+		return err
+	}
+	s.inlet.turn.Lock()
+	defer s.inlet.turn.Unlock()
+	early, fresh := s.inlet.take(number)
+	if s.deliverEarly(early); fresh {
+		s.deliver(body)
+	}
+	return nil
+}
+
+func (s *session) deliver(message []byte) {
+	s.link.messagesIn.Add(1)
+	s.link.mesh.config.Handle(s.link.peer, s.link.class, message)
+}

@@ -1,0 +1,37 @@
+package node
+
+import (
+	"net/http"
+
+	"tidewater/internal/door"
+	"tidewater/internal/door/admit"
+	"tidewater/internal/door/answer"
+	"tidewater/internal/door/desk"
+	"tidewater/protocol"
+)
+
+// Outbox stands between the node and one client, in tests of clients.
+type Outbox interface {
+	door.Outbox
+	// Delivers reports whether to send the receipt of id. Any goroutine may call it.
+	Delivers(id protocol.ID) bool
+}
+
+// openDoor makes the desk, and the door that shares its process. If that is off it joins no desk, and its metrics stay at zero.
+func (n *node) openDoor() {
+	inner := desk.Config{Genesis: n.Genesis, Backend: backend{n}, Archive: n.archive, Logger: n.Logger, Metrics: n.metrics.registry,
+		Memory: n.Memory, Admission: admit.Config{Reserved: n.ReservedRates, Agree: n.agree},
+		Incomplete: n.incomplete, Status: func() any { return n.summary() },
+		Change:  answer.Call(n.postChange),
+		Exports: map[string]http.Handler{"GET /v1/reports": http.HandlerFunc(n.serveReports)}}
+	outer := door.Config{Genesis: n.Genesis, TLS: n.TLS, Memory: n.Memory, Logger: n.Logger, Metrics: n.metrics.registry}
+	if n.Outbox != nil {
+		inner.Delivers, outer.Outbox = n.Outbox().Delivers, func() door.Outbox { return n.Outbox() }
+	}
+	n.desk = desk.New(inner)
+	outer.Calls = n.desk.Handler()
+	n.door = door.New(outer)
+	if n.ClientListen != "" {
+		door.Beside(n.door, n.desk.Attach)
+	}
+}

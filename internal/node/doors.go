@@ -1,0 +1,69 @@
+package node
+
+import (
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"tidewater/internal/door/seam"
+	"tidewater/internal/net/doorlink"
+)
+
+// openDoorLinks makes the core's end of the links to its separate doors, whether or not any may come.
+func (n *node) openDoorLinks() (err error) {
+	n.doors, err = doorlink.NewCore(doorlink.CoreConfig{Genesis: n.Genesis, Key: n.Key, Keys: n.DoorKeys, Calls: n.desk.Handler(), Logger: n.Logger,
+		Attach: func(door seam.Door) doorlink.Line { return n.desk.Attach(door) },
+		Offer:  n.offerDoors})
+	if err != nil {
+		return err
+	}
+	registry := n.metrics.registry
+	countTraffic(registry, &n.doors.Traffic)
+	count(registry, "door_link_frames", "Frames that separate doors have handed over.", &n.doors.Frames)
+	count(registry, "door_link_transactions", "Transactions that separate doors have handed over.", &n.doors.Transactions)
+	count(registry, "doors_refused", "Connections to door_listen that were turned away.", &n.doors.Refused)
+	gauge := func(name, help string, of func(doorlink.DoorStatus, float64) float64, start float64) {
+		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: "tidewater_" + name, Help: help}, func() float64 {
+			value := start
+			for _, door := range n.doors.Doors() {
+				value = of(door, value)
+			}
+			return value
+		})
+	}
+	gauge("doors", "Live doors, this process's own included.",
+		func(d doorlink.DoorStatus, sum float64) float64 { return sum + one(d.Live) }, one(n.ClientListen != ""))
+	gauge("door_link_rtt_seconds", "The least round trip of late to the farthest door.",
+		func(d doorlink.DoorStatus, most float64) float64 { return max(most, d.RoundTripMs/1000) }, 0)
+	gauge("door_link_backlog_bytes", "What waits to be written to doors.",
+		func(d doorlink.DoorStatus, sum float64) float64 { return sum + float64(d.BacklogBytes) }, 0)
+	return nil
+}
+
+// offerDoors tells clients of the separate doors, and of the operator's own if it is open.
+func (n *node) offerDoors(urls []string) {
+	if own := strings.TrimSuffix(n.Genesis.Latest().Operators[n.self].ClientURL, "/"); n.ClientListen != "" && len(urls) > 0 && !slices.Contains(urls, own) {
+		urls = append([]string{own}, urls...)
+	}
+	n.desk.SetDoors(urls)
+}
+
+func (n *node) liveDoors() int {
+	return len(slices.DeleteFunc(n.doors.Doors(), func(d doorlink.DoorStatus) bool { return !d.Live }))
+}
+
+// countTraffic is for both ends of a link.
+func countTraffic(registry prometheus.Registerer, traffic *doorlink.Traffic) {
+	count(registry, "door_link_sent_bytes", "Bytes written to links between a door and its core.", &traffic.Sent)
+	count(registry, "door_link_received_bytes", "Bytes read from them.", &traffic.Received)
+	count(registry, "door_link_writes", "Writes to them.", &traffic.Writes)
+	count(registry, "door_links_ended", "Such links that have ended.", &traffic.Ended)
+}
+
+func count(registry prometheus.Registerer, name, help string, value *atomic.Uint64) {
+	promauto.With(registry).NewCounterFunc(prometheus.CounterOpts{Name: "tidewater_" + name + "_total", Help: help},
+		func() float64 { return float64(value.Load()) })
+}

@@ -1,0 +1,36 @@
+package node
+
+import (
+	"cmp"
+	runtimemetrics "runtime/metrics"
+)
+
+// How a node's memory is shared out. The door and the desk take their parts themselves,
+// and about half is left for the collector to work in.
+
+func (c Config) memory() int { return int(cmp.Or(c.Memory, 4<<30)) }
+
+// recentBytes is how much of the feed is served from memory: with 4 GiB, two seconds
+// of a burst. The pool holds the same bodies for longer, so it costs little.
+func (c Config) recentBytes() int { return min(c.memory()/16, 256<<20) }
+
+// lingerBytes bounds what is kept only in case a peer lists it.
+func (c Config) lingerBytes() int { return c.memory() / 8 }
+
+// retainTxs is how many usual transactions, with their records and every lane's entries, fill an eighth of the memory.
+func (c Config) retainTxs() int { return c.memory() / 8 / 512 }
+
+// bytesPerSecond bounds admission, given the live heap. A body stays in memory for two or
+// three seconds, so a twelfth of the memory a second fills a quarter. What else a transaction
+// takes is hard to predict, so the rate also falls as the heap passes a half, to nothing at two thirds.
+func (c Config) bytesPerSecond(live int) int {
+	memory := c.memory()
+	return max(min(memory/12, (memory/3*2-live)/2), 1)
+}
+
+// liveHeap is what the last collection found alive. Near the limit they come often.
+func liveHeap() int {
+	sample := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	runtimemetrics.Read(sample)
+	return int(sample[0].Value.Uint64())
+}

@@ -1,0 +1,254 @@
+// Package archive keeps the final feed in a node's log, and serves it by
+// position and by ID.
+//
+// It stores no body twice and nothing that a body implies: for each position
+// only the body's address, the batch and the time. Recent pages are served
+// from memory. Anything older is rebuilt from its bodies and checked against
+// its certificate first; what fails becomes a hole, which Missing lists for
+// refetching.
+//
+// The archive never syncs. It is a function of a prefix of the log, so it is
+// consistent after any crash, and what its owner's next Sync covers is
+// durable. It starts no goroutine of its own that outlives a call. All methods
+// are safe for concurrent use, and no lock is held across a disk read. Values
+// passed in or returned are shared, and must not be changed.
+//
+// Errors that a client may see are *protocol.Error: CodePruned, CodeNotHeld
+// for a hole that is being fetched, and CodeNotFound for what is not in the feed
+// so far.
+package archive
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"tidewater/internal/store/wal"
+	"tidewater/protocol"
+)
+
+// FormatVersion is the version of the archive's records.
+const FormatVersion = 1
+
+const (
+	defaultRecentBytes = 64 << 20
+	defaultTableSpan   = 256 << 20
+)
+
+// Options tune an archive. The zero value keeps everything.
+type Options struct {
+	// RetainBytes, unless zero, is the size beyond which Maintain prunes the log.
+	RetainBytes int64
+	// From is the lowest position that the owner ever fetches.
+	From uint64
+	// RecentBytes bounds the pages kept in memory, though the newest always is.
+	// The default is 64 MiB.
+	RecentBytes int
+	// TableEntries is how many positions one index table covers. The default
+	// is the most, 262,144; tests choose fewer.
+	TableEntries int
+	// CachedTables is how many tables' directories are kept once read. The default is 64.
+	CachedTables int
+	// OnDamage, if set, is told of each damage found. It must not block.
+	OnDamage func(error)
+}
+
+// Range is the positions from From up to, but not including, To.
+type Range struct{ From, To uint64 }
+
+// Page is all the entries between one certificate and the next.
+type Page struct {
+	Certificate *protocol.Certificate
+	// Entries end at the certificate's size. There may be none.
+	Entries []protocol.Entry
+	// Txs and Locs are each entry's body, and its address in the log.
+	Txs  []protocol.Tx
+	Locs []wal.Loc
+	// Span covers the entries and proves against the certificate. If it is nil,
+	// Append computes it from Before, the tree's edge before the first entry.
+	Span   *protocol.Span
+	Before protocol.Edge
+}
+
+// Archive is the feed as one node holds it.
+type Archive struct {
+	log       *wal.Log
+	genesis   *protocol.Genesis
+	options   Options
+	tableSpan wal.Loc // How far the log may grow before a table is sealed.
+	seed      uint64
+
+	directories  cache[wal.Loc, *directory]
+	certificates cache[protocol.Hash, struct{}] // Those that verified.
+
+	// writing orders the writers, and guards the fields below.
+	writing    sync.Mutex
+	resume     wal.Loc // Where the open table's records start.
+	nextHeight uint64  // Checkpoints below it are noted.
+	cut        wal.Loc // The log below it is pruned, or about to be.
+	floor      floors
+	scratch    []byte
+
+	// mu guards the fields below, briefly. Changing open or shelves takes both locks.
+	mu        sync.Mutex
+	head      atomic.Pointer[protocol.Certificate] // Written under mu. Every stream reads it, so they take no lock.
+	held      holdings
+	open      *table
+	shelves   []*shelf // Replaced, never changed.
+	pruned    bounds   // Of all that retention deleted.
+	forgone   []Range  // See Forgo.
+	damaged   extents  // See Damaged.
+	needed    uint64   // The position of the newest floor.
+	recent    recent
+	meanBytes uint64 // Of a body, lately.
+	changed   chan struct{}
+}
+
+// Open loads the archive in a log. It reads the catalog and the records since
+// the last sealed table, however long the log is. Damage does not fail it.
+func Open(log *wal.Log, genesis *protocol.Genesis, options Options) (*Archive, error) {
+	options.RecentBytes = cmp.Or(options.RecentBytes, defaultRecentBytes)
+	options.TableEntries = min(cmp.Or(options.TableEntries, maxTableEntries), maxTableEntries)
+	if options.OnDamage == nil {
+		options.OnDamage = func(error) {}
+	}
+	a := &Archive{log: log, genesis: genesis, options: options, tableSpan: defaultTableSpan, meanBytes: 256, needed: math.MaxUint64}
+	if options.RetainBytes > 0 {
+		a.tableSpan = min(a.tableSpan, wal.Loc(options.RetainBytes/8))
+	}
+	a.seed = rand.Uint64() | 1 // It only spreads IDs over buckets, out of a client's sight.
+	a.directories.limit, a.certificates.limit = cmp.Or(options.CachedTables, 64), 1024
+	a.open = newTable(a.seed)
+	a.cut = log.First()
+	if err := a.recover(); err != nil {
+		return nil, err
+	}
+	return a, nil
+}
+
+// Head returns the newest certificate, or nil if there is none. After a
+// restart it may lack the last empty pages.
+func (a *Archive) Head() *protocol.Certificate {
+	return a.head.Load()
+}
+
+// Size returns the number of positions that Head certifies, held or not.
+func (a *Archive) Size() uint64 {
+	if head := a.Head(); head != nil {
+		return head.Result.Size
+	}
+	return 0
+}
+
+// First returns the lowest position that retention has not deleted.
+func (a *Archive) First() uint64 {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.pruned.top
+}
+
+// Holes returns the parts of r that are not held, pruned or not, in order.
+func (a *Archive) Holes(r Range) []Range {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.held.holes(r)
+}
+
+// Forgo names the holes that peers have pruned, in place of those named before,
+// so that readers are not told to try again. Missing still lists them.
+func (a *Archive) Forgo(holes []Range) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.forgone = holes
+}
+
+// Backlog returns the bytes of the log that wait for a sync. A caller of
+// Import should hold back while it is large.
+func (a *Archive) Backlog() int64 {
+	synced := a.log.Synced()
+	return int64(a.log.End() - synced)
+}
+
+// Changed returns a channel that is closed when the archive next gains
+// positions, held or only certified. Take it before reading.
+func (a *Archive) Changed() <-chan struct{} {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.changed == nil {
+		a.changed = make(chan struct{})
+	}
+	return a.changed
+}
+
+func (a *Archive) announce() {
+	if a.changed != nil {
+		close(a.changed)
+		a.changed = nil
+	}
+}
+
+// Wait returns once Size is above position, or with the context's error.
+func (a *Archive) Wait(ctx context.Context, position uint64) error {
+	for {
+		changed := a.Changed()
+		if a.Size() > position {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// absent says why a position is not held. The caller holds mu.
+func (a *Archive) absent(position uint64) error {
+	switch {
+	case position >= a.Size():
+		return protocol.Errorf(protocol.CodeNotFound, "position %d is not final here yet: the feed has %d", position, a.Size())
+	case position < a.pruned.top:
+		return protocol.Errorf(protocol.CodePruned, "position %d was pruned: this node keeps the feed from %d", position, a.pruned.top)
+	case position < a.firstWanted():
+		return protocol.Errorf(protocol.CodePruned, "position %d is older than this node keeps: it fetches the feed from %d", position, a.firstWanted())
+	case slices.ContainsFunc(a.forgone, func(r Range) bool { return r.From <= position && position < r.To }):
+		return protocol.Errorf(protocol.CodePruned, "position %d was pruned by this node's peers before it could fetch it", position)
+	}
+	return protocol.Errorf(protocol.CodeNotHeld, "this node has not fetched position %d yet", position)
+}
+
+// cache is a bounded map that forgets its oldest entry first.
+type cache[K comparable, V any] struct {
+	limit  int
+	mu     sync.Mutex
+	values map[K]V
+	order  []K
+}
+
+func (c *cache[K, V]) get(key K, load func() (V, error)) (V, error) {
+	c.mu.Lock()
+	value, ok := c.values[key]
+	c.mu.Unlock()
+	if ok {
+		return value, nil
+	}
+	value, err := load()
+	if err != nil {
+		return value, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.values == nil {
+		c.values = map[K]V{}
+	}
+	if len(c.order) >= c.limit {
+		delete(c.values, c.order[0])
+		c.order = c.order[1:]
+	}
+	c.values[key], c.order = value, append(c.order, key)
+	return value, nil
+}

@@ -1,0 +1,115 @@
+package archive
+
+import (
+	"slices"
+
+	"tidewater/protocol"
+)
+
+// Lookup returns the entry that has an ID, with its body. If the ID is absent
+// but could lie in a hole or in the pruned past, the error says that and not
+// CodeNotFound.
+func (a *Archive) Lookup(id protocol.ID) (*protocol.Proven, error) {
+	a.mu.Lock()
+	positions := a.open.positions(a.open.keys.find(keyOf(&id, a.open.seed)))
+	shelves := a.shelves
+	var earlier error // A hole may be filled after its index is searched.
+	if len(a.held.holes(Range{a.pruned.top, a.Size()})) > 0 {
+		earlier = a.unknown(id)
+	}
+	a.mu.Unlock()
+	found, doubt := a.confirm(id, positions, nil)
+
+	// An ID starts with its expiry, which rules out nearly every table unread.
+	expiry := id.Expiry()
+	for _, s := range slices.Backward(shelves) {
+		if !s.mayHold(expiry) {
+			continue
+		}
+		for _, t := range slices.Backward(s.tables) {
+			if found != nil {
+				return found, nil
+			}
+			if !t.expiries.contain(expiry) || t.gone.Load() {
+				continue
+			}
+			ordinals, err := searchIndex(a.log.ReadAt, t.indexLoc, t.entries, keyOf(&id, t.seed))
+			if err != nil {
+				doubt = a.lose(t, everything, err)
+			}
+			found, doubt = a.confirm(id, t.positions(ordinals), doubt)
+		}
+	}
+	switch {
+	case found != nil:
+		return found, nil
+	case doubt != nil:
+		return nil, doubt
+	case protocol.CodeOf(earlier) == protocol.CodeNotHeld:
+		return nil, earlier
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return nil, a.unknown(id)
+}
+
+// Receipt returns the receipt of an ID, and fails as Lookup does.
+func (a *Archive) Receipt(id protocol.ID) (*protocol.Receipt, error) {
+	p, err := a.Lookup(id)
+	if err != nil {
+		return nil, err
+	}
+	return p.Receipt(0)
+}
+
+func (t *table) positions(ordinals []uint32) (positions []uint64) {
+	for _, ordinal := range ordinals {
+		if position, ok := t.position(ordinal); ok {
+			positions = append(positions, position)
+		}
+	}
+	return positions
+}
+
+// confirm reads the positions that an index suggested. If none has the ID, it
+// returns the last error so far.
+func (a *Archive) confirm(id protocol.ID, positions []uint64, doubt error) (*protocol.Proven, error) {
+	for _, position := range positions {
+		p, err := a.At(position)
+		if err != nil {
+			doubt = err
+		} else if p.Entries[0].ID == id {
+			return p, nil
+		}
+	}
+	return nil, doubt
+}
+
+// unknown says why no table has an ID. The caller holds mu.
+func (a *Archive) unknown(id protocol.ID) error {
+	// An entry expires at most MaxExpiry after its stamps, which may run a little ahead of its time.
+	earliest := id.Expiry() - a.genesis.Params.MaxExpiry - 2*protocol.Second
+	mayLieBelow := func(position uint64) bool {
+		if e, ok := a.held.find(position); ok {
+			return earliest <= e.table.latest
+		}
+		return earliest <= a.Head().Result.Time
+	}
+	holes := a.held.holes(Range{a.pruned.top, a.Size()})
+	if len(holes) > 0 && mayLieBelow(holes[len(holes)-1].To) {
+		// Trying again helps only if one of the holes that may have it will be filled.
+		for _, hole := range slices.Backward(holes) {
+			if !mayLieBelow(hole.To) {
+				break
+			}
+			if protocol.CodeOf(a.absent(hole.To-1)) == protocol.CodeNotHeld {
+				return protocol.Errorf(protocol.CodeNotHeld, "transaction %v may be in a part of the feed that this node has not fetched yet", id)
+			}
+		}
+		return protocol.Errorf(protocol.CodePruned, "transaction %v may be in an old part of the feed that this node does not keep", id)
+	}
+	if a.pruned.top > 0 && id.Expiry() <= a.pruned.maxExpiry {
+		return protocol.Errorf(protocol.CodePruned, "transaction %v may be in the pruned past: this node keeps the feed from position %d", id, a.pruned.top)
+	}
+	return protocol.Errorf(protocol.CodeNotFound, "transaction %v has no final position here", id)
+}

@@ -1,0 +1,150 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater/internal/store/wal"
+)
+
+func (a *Archive) recover() error {
+	catalogs, err := a.followCatalogs()
+	if errors.Is(err, wal.ErrDamaged) {
+		a.options.OnDamage(err)
+	}
+	if errors.Is(err, wal.ErrDamaged) || err == nil && len(catalogs) == 0 {
+		catalogs, err = a.searchCatalogs()
+	}
+	if err == nil {
+		a.restore(catalogs)
+		err = a.scan(a.resume, wal.KindPiece, wal.KindNote, a.replay)
+	}
+	if err != nil {
+		return fmt.Errorf("open the archive: %w", err)
+	}
+	return nil
+}
+
+// followCatalogs returns each shelf's last catalog, oldest first.
+func (a *Archive) followCatalogs() (catalogs []*catalog, err error) {
+	for loc := a.log.Mark(wal.OwnerArchive); loc >= a.log.First(); {
+		c, err := readRecord(a.log, loc, wal.KindCatalog, decodeCatalog)
+		if err != nil {
+			return nil, err
+		}
+		if c.shelf.previous >= loc {
+			return nil, damagef("the catalog at log address %d points forward", loc)
+		}
+		c.shelf.loc, loc = loc, c.shelf.previous
+		catalogs = append(catalogs, c)
+	}
+	slices.Reverse(catalogs)
+	return catalogs, nil
+}
+
+// searchCatalogs scans the whole log, which is short unless a catalog is
+// damaged. Each catalog repeats the one before, so little is lost with it.
+func (a *Archive) searchCatalogs() (catalogs []*catalog, err error) {
+	err = a.scan(0, wal.KindCatalog, wal.KindCatalog, func(record wal.Record) func() error {
+		c, err := decodeRecord(record, wal.KindCatalog, decodeCatalog)
+		return func() error {
+			if err == nil {
+				c.shelf.loc = record.Loc
+				catalogs = slices.DeleteFunc(catalogs, func(old *catalog) bool { return old.shelf.number >= c.shelf.number })
+				catalogs = append(catalogs, c)
+			}
+			return err
+		}
+	})
+	return catalogs, err
+}
+
+func (a *Archive) restore(catalogs []*catalog) {
+	a.resume = a.log.First()
+	if len(catalogs) == 0 {
+		return
+	}
+	newest := catalogs[len(catalogs)-1]
+	a.resume, a.nextHeight, a.pruned = max(a.resume, newest.resume), newest.nextHeight, newest.pruned
+	a.head.Store(newest.head)
+	if oldest := catalogs[0]; oldest.shelf.previous < a.log.First() {
+		a.pruned.include(oldest.earlier)
+	}
+	for _, c := range catalogs {
+		a.shelves = append(a.shelves, c.shelf)
+		for _, t := range c.shelf.tables {
+			for _, r := range t.ranges {
+				a.held.add(r, t)
+			}
+		}
+	}
+	a.dropPruned()
+	if a.options.RetainBytes <= 0 {
+		// Whether an earlier setting or an accident took the oldest files, their positions are wanted.
+		a.pruned = bounds{}
+	}
+}
+
+// scan visits some kinds of record as wal.Log.ScanAhead does, reporting damage and
+// going on past it.
+func (a *Archive) scan(from wal.Loc, lowest, highest wal.Kind, prepare func(wal.Record) func() error) error {
+	for {
+		err := a.log.ScanAhead(from, lowest, highest, func(record wal.Record) func() error {
+			visit := prepare(record)
+			return func() error {
+				err := visit()
+				if errors.Is(err, wal.ErrDamaged) {
+					a.options.OnDamage(err)
+				} else if !errors.Is(err, wal.ErrPruned) {
+					return err
+				}
+				return nil
+			}
+		})
+		damage, ok := errors.AsType[*wal.DamageError](err)
+		if !ok {
+			return err
+		}
+		a.options.OnDamage(err)
+		from = damage.Resume
+	}
+}
+
+// replay reads one record, and returns what puts it back into the open table.
+func (a *Archive) replay(record wal.Record) func() error {
+	if record.Kind == wal.KindNote {
+		return func() error {
+			n, err := decodeRecord(record, wal.KindNote, decodeNote)
+			if err == nil {
+				a.sealIfFull(0, record.Loc)
+				a.indexNote(record.Loc, *n)
+			}
+			return err
+		}
+	}
+	piece, err := decodeRecord(record, wal.KindPiece, decodePiece)
+	if err != nil {
+		return func() error { return err }
+	}
+	// The IDs come from the bodies. A damaged one would be indexed under a wrong
+	// key, so the tree is checked now. The signatures wait for a reader.
+	p, err := a.rebuild([]part{{Range: piece.Range, piece: piece}}, nil)
+	if err == nil {
+		if _, err = p.Span(); err != nil {
+			err = damagef("positions %d to %d: %w", piece.From, piece.To-1, err)
+		}
+	}
+	return func() error {
+		if a.advance(piece.certificate); err != nil {
+			return err
+		}
+		oldest := record.Loc
+		for _, s := range piece.slots {
+			oldest = min(oldest, s.loc)
+		}
+		a.sealIfFull(len(p.Entries), record.Loc)
+		a.index(record.Loc, p.Entries, p.Txs, oldest)
+		return nil
+	}
+}

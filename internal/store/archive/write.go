@@ -1,0 +1,178 @@
+package archive
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater/internal/store/wal"
+	"tidewater/protocol"
+)
+
+// Append adds a page made on this node, whose bodies are in the log already
+// and whose certificate the caller has verified. Positions that are held or
+// pruned are passed over, so a replay is harmless, and skipped ones become a
+// hole. An empty page only moves the head, and writes nothing. Append never
+// waits for the disk. It fails only for a page that contradicts itself.
+func (a *Archive) Append(page Page) error {
+	if err := page.complete(); err != nil {
+		return fmt.Errorf("archive a page: %w", err)
+	}
+	a.writing.Lock()
+	defer a.writing.Unlock()
+	a.store(&page)
+	a.mu.Lock()
+	a.recent.add(&page, a.options.RecentBytes)
+	a.advance(page.Certificate)
+	a.mu.Unlock()
+	a.sealIfOld()
+	return nil
+}
+
+func (p *Page) complete() error {
+	count := len(p.Entries)
+	if p.Certificate == nil || len(p.Txs) != count || len(p.Locs) != count {
+		return errors.New("it needs a certificate, and a body and an address for each entry")
+	}
+	if count == 0 {
+		return nil
+	}
+	if p.Span == nil {
+		p.Span = protocol.NewSpan(p.Before, protocol.Leaves(p.Entries))
+	}
+	result, from := &p.Certificate.Result, p.Entries[0].Position
+	if from+uint64(count) != result.Size || p.Span.Start() > from || p.Span.End() != result.Size || p.Span.Root() != result.Root {
+		return fmt.Errorf("its %d entries from position %d do not lead to the result certified at height %d", count, from, result.Height)
+	}
+	if slices.Contains(p.Locs, 0) {
+		return errors.New("a body is not in the log")
+	}
+	return nil
+}
+
+// Import verifies a run of entries with their bodies, from anywhere in the
+// feed and from any source, and stores the part that is neither held nor
+// pruned. It keeps p. It hashes for about a microsecond an entry, and never
+// waits for the disk.
+func (a *Archive) Import(p *protocol.Proven) error {
+	span, err := a.verify(p)
+	if err != nil {
+		return err
+	}
+	page := Page{Certificate: p.Certificate, Entries: p.Entries, Txs: p.Txs, Locs: make([]wal.Loc, len(p.Txs)), Span: span}
+	for _, hole := range a.wanted(&page) {
+		a.logBodies(&page, int(hole.From-p.Start()), int(hole.To-p.Start()))
+	}
+	a.writing.Lock()
+	defer a.writing.Unlock()
+	a.store(&page)
+	a.mu.Lock()
+	if p.End() >= a.Size() {
+		a.recent.add(&page, a.options.RecentBytes)
+	}
+	a.advance(p.Certificate)
+	a.mu.Unlock()
+	a.sealIfOld()
+	return nil
+}
+
+func (a *Archive) verify(p *protocol.Proven) (*protocol.Span, error) {
+	if len(p.Txs) != len(p.Entries) || !p.Contiguous() {
+		return nil, errors.New("only a run of positions with their bodies can be imported")
+	}
+	network := a.genesis.Network()
+	for i, tx := range p.Txs {
+		entry := &p.Entries[i]
+		if err := tx.Validate(network); err != nil {
+			return nil, fmt.Errorf("transaction at position %d: %w", entry.Position, err)
+		}
+		if id, ref := tx.Names(network); id != entry.ID || ref != entry.Ref || entry.Position != p.Start()+uint64(i) {
+			return nil, fmt.Errorf("the transaction at position %d is not the one that its entry names", entry.Position)
+		}
+	}
+	return a.verifyEntries(p)
+}
+
+func (a *Archive) verifyEntries(p *protocol.Proven) (*protocol.Span, error) {
+	span, err := p.Span()
+	if err == nil {
+		_, err = a.certificates.get(sha256.Sum256(p.Certificate.Append(nil)), func() (struct{}, error) {
+			return struct{}{}, p.Certificate.Verify(a.genesis)
+		})
+	}
+	return span, err
+}
+
+func (a *Archive) logBodies(page *Page, low, high int) {
+	// Short records keep each hold on the log's lock short.
+	const recordBodies = 256
+	parts := make([][]byte, 0, recordBodies)
+	for ; low < high; low += len(parts) {
+		parts = parts[:0]
+		for _, tx := range page.Txs[low:min(high, low+recordBodies)] {
+			parts = append(parts, tx)
+		}
+		loc := a.log.Append(wal.KindImported, parts...)
+		for i, part := range parts {
+			page.Locs[low+i], loc = loc, loc+wal.Loc(len(part))
+		}
+	}
+}
+
+// wanted returns the parts of a page that are neither held nor pruned.
+func (a *Archive) wanted(page *Page) []Range {
+	if len(page.Entries) == 0 {
+		return nil
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	from := page.Entries[0].Position
+	return a.held.holes(Range{max(from, a.pruned.top), from + uint64(len(page.Entries))})
+}
+
+func (a *Archive) store(page *Page) {
+	for _, hole := range a.wanted(page) {
+		start := page.Entries[0].Position
+		for low, end := int(hole.From-start), int(hole.To-start); low < end; {
+			high := min(end, low+min(pieceEntries, a.options.TableEntries))
+			// Bodies that are pruned, or were held when Import looked, leave a hole.
+			if oldest := slices.Min(page.Locs[low:high]); oldest >= a.cut {
+				a.sealIfFull(high-low, 0)
+				a.scratch = appendPiece(a.scratch[:0], page, low, high)
+				a.index(a.log.Append(wal.KindPiece, a.scratch), page.Entries[low:high], page.Txs[low:high], oldest)
+			}
+			low = high
+		}
+	}
+}
+
+// index makes a logged piece visible.
+func (a *Archive) index(loc wal.Loc, entries []protocol.Entry, txs []protocol.Tx, oldest wal.Loc) {
+	mean := uint64(bodyBytes(txs) / len(txs))
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.held.add(a.open.addPiece(loc, entries, oldest), a.open)
+	a.meanBytes = (7*a.meanBytes + mean) / 8
+	if entries[0].Position < a.Size() {
+		a.announce()
+	}
+}
+
+// advance moves the head forward. The caller holds mu.
+func (a *Archive) advance(c *protocol.Certificate) {
+	if head := a.Head(); c == nil || head != nil && c.Result.Height <= head.Result.Height {
+		return
+	}
+	grows := c.Result.Size > a.Size()
+	if a.head.Store(c); grows {
+		a.announce()
+	}
+}
+
+func bodyBytes(txs []protocol.Tx) (total int) {
+	for _, tx := range txs {
+		total += len(tx)
+	}
+	return total
+}

@@ -1,0 +1,250 @@
+// Package catchup brings a node that is behind up to date, and helps others.
+//
+// Joining finds the newest certified checkpoint and fetches it, with the feed's
+// entries that restoring it needs. Backfill then fills the archive's holes with
+// bodies, newest first. Both ask many peers at once and believe nothing that a
+// certificate does not prove, so one honest peer that has the data is enough.
+// Serving is rate-limited, and keeps nothing for a request once it is answered.
+//
+// A Service is a state machine: messages and time go in, and messages come out.
+// It has no goroutine or clock, and the same calls give the same messages. It
+// is safe for concurrent use, so that Handle, which hashes and reads the disk,
+// can run on each peer's own reader goroutine. The other methods are quick.
+package catchup
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/core/ledger"
+	"tidewater/internal/store/archive"
+	"tidewater/protocol"
+)
+
+// Config is what a Service is built from.
+type Config struct {
+	Genesis *protocol.Genesis
+	Self    int
+	Archive *archive.Archive
+	// Send queues a message for a peer, and owns the bytes. It must not block
+	// or call the Service, and it may lose the message. It is called from any
+	// goroutine that calls the Service.
+	Send func(to int, message []byte)
+
+	// ServeRate caps the bytes a second served to all peers, who get equal
+	// shares and at most half each. The default is 48 MiB.
+	ServeRate int
+	// BackfillRate caps the bytes a second that backfill fetches. The default,
+	// 80 MiB, is about 260,000 transactions and leaves the disk room for votes.
+	BackfillRate int
+
+	// decode stands in for ledger.DecodeCheckpoint in tests.
+	decode func([]byte) (*ledger.Checkpoint, error)
+}
+
+// Status is a Service's progress, for logs and metrics.
+type Status struct {
+	Joining bool
+	// Height is that of the checkpoint being fetched, or 0 if none is chosen.
+	Height uint64
+	// Vouched says that f+1 peers offer it. Otherwise it is certified, but only
+	// liars may hold it.
+	Vouched bool
+	// Wanted counts the entries that the join still lacks, and Missing those
+	// that backfill does.
+	Wanted, Missing uint64
+	// These are totals since the start.
+	FetchedBytes, ServedBytes, BadAnswers uint64
+}
+
+// Service is one node's catch-up. Times are monotonic, from any origin.
+type Service struct {
+	config   Config
+	server   *server
+	yielding atomic.Bool
+
+	mu        sync.Mutex
+	scheduler *scheduler
+	backfill  *backfill
+	join      *join // Nil unless joining.
+	status    Status
+}
+
+// New returns a Service that serves and backfills.
+func New(config Config) *Service {
+	config.ServeRate = cmp.Or(config.ServeRate, 48<<20)
+	config.BackfillRate = cmp.Or(config.BackfillRate, 80<<20)
+	if config.decode == nil {
+		config.decode = ledger.DecodeCheckpoint
+	}
+	s := &Service{config: config, scheduler: newScheduler(config), backfill: newBackfill(config)}
+	s.server = newServer(config, s.sought)
+	return s
+}
+
+// Offer makes a checkpoint available to peers. The certificate must be of the
+// checkpoint's own block. The newest few are kept, and their bytes must not change.
+func (s *Service) Offer(now time.Duration, certificate *protocol.Certificate, checkpoint []byte) {
+	s.server.offer(now, certificate, checkpoint)
+}
+
+// Join starts to look for a checkpoint at or above a height, and pauses
+// backfill meanwhile. If a join is under way, it only raises that height.
+func (s *Service) Join(now time.Duration, lowest uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.join == nil {
+		s.join = newJoin(s.config, now)
+	}
+	s.join.lowest = max(s.join.lowest, lowest)
+	s.advance(now)
+}
+
+// Yield pauses backfill and copies of reports, or ends the pause. A node that has just joined needs its
+// processor and its links to reach the head, before the peers let go of the way there.
+// Small holes are filled all the same, since clients may await receipts in them.
+func (s *Service) Yield(yielding bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.yielding.Store(yielding && count(s.backfill.wanted()) > smallHoles)
+}
+
+// Cancel ends a join that is no longer needed.
+func (s *Service) Cancel() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.join = nil
+}
+
+// Joined ends the join and returns its result, or returns nil if there is none yet.
+func (s *Service) Joined() *Joined {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.join == nil || !s.join.done() {
+		return nil
+	}
+	joined := s.join.result()
+	s.join = nil
+	return joined
+}
+
+// Tick sends what is due. Call it every 10 to 100 ms.
+func (s *Service) Tick(now time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.advance(now)
+	s.judge(now)
+}
+
+// Connected says that a peer's connection is new, so earlier requests are lost.
+func (s *Service) Connected(peer int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.scheduler.reconnect(peer)
+}
+
+// Status reports progress.
+func (s *Service) Status() Status {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	status := s.status
+	status.ServedBytes, status.Missing = s.server.served.Load(), count(s.config.Archive.Missing())
+	if j := s.join; j != nil {
+		status.Joining, status.Wanted = true, count(j.window.wanted())
+		if j.checkpoint != nil {
+			status.Height, status.Vouched = j.checkpoint.height(), j.checkpoint.makers() > s.config.Genesis.F()
+		}
+	}
+	return status
+}
+
+func (s *Service) advance(now time.Duration) {
+	switch {
+	case s.join != nil:
+		s.scheduler.run(now, s.join.advance(now, s.scheduler)...)
+	case !s.yielding.Load():
+		s.scheduler.run(now, s.backfill)
+	}
+}
+
+// Handle takes a message from a peer, and keeps the bytes. It may read the
+// disk. An error means that the peer is faulty, and is only for logging: the
+// Service stops asking that peer for a while.
+func (s *Service) Handle(now time.Duration, from int, data []byte) error {
+	if from < 0 || from >= s.config.Genesis.N() || from == s.config.Self {
+		return fmt.Errorf("catch-up message from %d, which is not a peer", from)
+	}
+	decoded, err := decode(data)
+	switch m := decoded.(type) {
+	case *ask, *getChunk, *getEntries:
+		if answer := s.server.answer(now, from, m); answer != nil {
+			s.config.Send(from, answer)
+		}
+		return nil
+	case *offers:
+		err = s.handleOffers(from, m)
+	case *refusal:
+		s.mu.Lock()
+		s.scheduler.refused(now, from, m)
+		s.mu.Unlock()
+	case *chunk:
+		err = s.handleAnswer(now, from, m.id, m, len(data))
+	case *entries:
+		err = s.handleAnswer(now, from, m.id, m, len(data))
+	}
+
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	// An honest answer may outrun the handover that it needs.
+	if err != nil && !errors.Is(err, protocol.ErrUnknownCommittee) {
+		s.status.BadAnswers++
+		s.scheduler.ban(now, from)
+		err = fmt.Errorf("catch-up message from operator %d: %w", from, err)
+	}
+	s.advance(now)
+	return err
+}
+
+func (s *Service) handleOffers(from int, m *offers) error {
+	s.mu.Lock()
+	j := s.join
+	expected := j != nil && j.expect(from)
+	s.mu.Unlock()
+	if !expected {
+		return nil
+	}
+	if err := j.verifyOffers(m); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	j.peers[from].offers = m.list
+	return nil
+}
+
+var errWrongAnswer = errors.New("the answer does not match the request")
+
+// handleAnswer checks an answer outside the lock. One that was not asked for
+// costs nothing: it may be for a request made before a restart.
+func (s *Service) handleAnswer(now time.Duration, from int, id uint64, m message, size int) error {
+	s.mu.Lock()
+	r := s.scheduler.find(from, id)
+	s.mu.Unlock()
+	if r == nil {
+		return nil
+	}
+	end, err := r.job.check(r.span, m)
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.status.FetchedBytes += uint64(size)
+	r.job.accept(now, m)
+	s.scheduler.answered(now, from, r, end, size)
+	return nil
+}

@@ -1,0 +1,283 @@
+package catchup
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/core/ledger"
+	"tidewater/internal/store/archive"
+	"tidewater/protocol"
+)
+
+const (
+	askEvery = 200 * time.Millisecond
+	// awaitSupport is how long to wait for f+1 peers to make one offer before trying
+	// one with fewer, and patience how long each such offer may take.
+	awaitSupport = 500 * time.Millisecond
+	patience     = 2 * time.Second
+	// stallAfter is how long a round may get nothing before another is tried.
+	stallAfter = 5 * time.Second
+	// maxRounds bounds the moves to a newer checkpoint. Each round is shorter
+	// than the last unless fetching is no faster than the feed.
+	maxRounds = 4
+	// maxEarlyEntries bounds what is fetched before a checkpoint tells its window.
+	maxEarlyEntries = 1 << 20
+	// maxDoubtfulBytes bounds a checkpoint that only liars may be offering. Its length
+	// is just their claim until the whole is in memory.
+	maxDoubtfulBytes = 256 << 20
+	// maxRemembered bounds the verified results of a join.
+	maxRemembered = 256
+)
+
+// Joined is all that ledger.Restore needs.
+type Joined struct {
+	// Certificate is of the checkpoint's own block.
+	Certificate *protocol.Certificate
+	Checkpoint  *ledger.Checkpoint
+
+	runs    [][]protocol.Entry
+	archive *archive.Archive
+}
+
+// Window is the checkpoint's ledger.Window. It reads from the archive what was
+// not fetched. If that proves damaged it fails, and a new Join fetches it.
+func (j *Joined) Window(from, to uint64) ([]protocol.Entry, error) {
+	const mostFromDisk = 1 << 18
+	if i := after(j.runs, from); i < len(j.runs) {
+		run := spanOf(j.runs[i])
+		if run.From <= from {
+			return j.runs[i][from-run.From : min(to, run.To)-run.From], nil
+		}
+		to = min(to, run.From)
+	}
+	return j.archive.Entries(from, min(to, from+mostFromDisk))
+}
+
+// join works in rounds. Each fetches one checkpoint and what its window lacks.
+// The feed moves on meanwhile, so a newer checkpoint then starts another round,
+// which needs only the entries since the last.
+type join struct {
+	config Config
+	lowest uint64
+	peers  []joinPeer
+	asked  time.Duration
+	window *window
+
+	// The round: checkpoint is nil between rounds, and decoded until it is whole.
+	checkpoint *checkpoint
+	decoded    *ledger.Checkpoint
+	started    time.Duration // Of the round, or of the wait for one.
+	rounds     int           // Finished.
+	finished   bool
+
+	verifiedMu sync.Mutex
+	verified   map[protocol.Result]*protocol.Certificate
+}
+
+type joinPeer struct {
+	offers   []*offer
+	owed     int // Answers to asks. Others are dropped unchecked.
+	failures int // Rounds given up in which it made the offer.
+}
+
+func newJoin(config Config, now time.Duration) *join {
+	return &join{
+		config: config, peers: make([]joinPeer, config.Genesis.N()), asked: now - askEvery, window: newWindow(config), started: now,
+		verified: map[protocol.Result]*protocol.Certificate{},
+	}
+}
+
+func (j *join) expect(peer int) bool {
+	p := &j.peers[peer]
+	if p.owed == 0 {
+		return false
+	}
+	p.owed--
+	return true
+}
+
+// verifyOffers runs outside the Service's lock.
+func (j *join) verifyOffers(m *offers) error {
+	for _, o := range m.list {
+		result := o.certificate.Result
+		if result.Checkpoint == (protocol.Hash{}) {
+			return errors.New("the offered block took no checkpoint")
+		}
+		o.claim = sha256.Sum256(o.appendClaim(result.Append(nil)))
+		j.verifiedMu.Lock()
+		known := j.verified[result]
+		j.verifiedMu.Unlock()
+		if known != nil {
+			o.certificate = known
+			continue
+		}
+		if err := o.certificate.Verify(j.config.Genesis); err != nil {
+			return fmt.Errorf("the offer at height %d: %w", result.Height, err)
+		}
+		j.verifiedMu.Lock()
+		if len(j.verified) >= maxRemembered {
+			clear(j.verified)
+		}
+		j.verified[result] = o.certificate
+		j.verifiedMu.Unlock()
+	}
+	return nil
+}
+
+func (j *join) done() bool { return j.finished && j.checkpoint.height() >= j.lowest }
+
+func (j *join) result() *Joined {
+	return &Joined{j.checkpoint.certificate, j.decoded, slices.Clone(j.window.runs), j.config.Archive}
+}
+
+// advance moves the join on, and returns the jobs to run.
+func (j *join) advance(now time.Duration, s *scheduler) []job {
+	if j.done() {
+		return nil
+	}
+	j.ask(now, s)
+	best, support := j.best(now, s)
+	trusted := support > j.config.Genesis.F()
+	if j.checkpoint != nil {
+		j.review(now, s, best, trusted)
+	}
+	if j.checkpoint == nil && best != nil && (trusted || now-j.started >= awaitSupport) {
+		j.checkpoint, j.started = newCheckpoint(best, len(j.peers), now), now
+		// The window's start is not known yet, but it will take in what follows an earlier one's.
+		if j.rounds > 0 {
+			size := best.certificate.Result.Size
+			j.window.bounds = lastPart(span{From: min(j.window.bounds.To, size), To: size}, maxEarlyEntries)
+		}
+	}
+	if j.checkpoint == nil || j.finished {
+		return nil
+	}
+	for peer, p := range j.peers {
+		if slices.ContainsFunc(p.offers, func(o *offer) bool { return o.claim == j.checkpoint.claim }) {
+			j.checkpoint.peers[peer] = true
+		}
+	}
+	return []job{j.checkpoint, j.window}
+}
+
+func (j *join) ask(now time.Duration, s *scheduler) {
+	if now-j.asked < askEvery {
+		return
+	}
+	j.asked = now
+	for _, peer := range s.order {
+		if !s.banned(now, peer) {
+			j.peers[peer].owed = min(j.peers[peer].owed+1, 4)
+			j.config.Send(peer, encode(&ask{}))
+		}
+	}
+}
+
+// best returns the offer to try, and how many peers make it. One that f+1 make
+// has an honest maker, so its chunks' hashes are true: the newest of those is
+// best. Among the rest, liars cannot keep an honest offer from its turn, as
+// those of peers who have failed the fewest rounds come first.
+func (j *join) best(now time.Duration, s *scheduler) (best *offer, support int) {
+	makers := map[protocol.Hash]int{}
+	each := func(visit func(peer int, o *offer)) {
+		for peer, p := range j.peers {
+			for i, o := range p.offers {
+				repeat := slices.ContainsFunc(p.offers[:i], func(earlier *offer) bool { return earlier.claim == o.claim })
+				if o.height() >= j.lowest && !repeat && !s.banned(now, peer) {
+					visit(peer, o)
+				}
+			}
+		}
+	}
+	each(func(_ int, o *offer) { makers[o.claim]++ })
+	var bestRank []int64
+	each(func(peer int, o *offer) {
+		rank := []int64{0, -int64(j.peers[peer].failures), int64(o.height()), int64(makers[o.claim])}
+		if makers[o.claim] > j.config.Genesis.F() {
+			rank[0], rank[1] = 1, 0
+		} else if o.length > maxDoubtfulBytes {
+			return
+		}
+		if slices.Compare(rank, bestRank) > 0 {
+			best, support, bestRank = o, makers[o.claim], rank
+		}
+	})
+	return best, support
+}
+
+// review ends the round if it is complete or hopeless.
+func (j *join) review(now time.Duration, s *scheduler, best *offer, trusted bool) {
+	c := j.checkpoint
+	if j.decoded == nil && len(c.lacking) == 0 && !j.assemble(now) {
+		for peer, made := range c.peers {
+			if made {
+				s.ban(now, peer)
+			}
+		}
+		j.endRound()
+		return
+	}
+	newer := trusted && best.height() > c.height()
+	switch {
+	case c.height() < j.lowest:
+		j.endRound()
+	case j.decoded == nil:
+		j.reviewChunks(now, best, trusted)
+	case len(j.window.wanted()) > 0:
+		// Peers may have pruned this window, and hold a later one's.
+		idle := now - j.window.progress
+		if newer && idle >= patience || idle >= stallAfter && best != nil && best.height() > c.height() {
+			j.endRound()
+		}
+	case newer && j.rounds+1 < maxRounds:
+		j.rounds++
+		j.endRound()
+	default:
+		j.finished = true
+	}
+}
+
+// reviewChunks gives up a checkpoint whose chunks do not come. One that only
+// liars may be offering also gets a deadline, as they could trickle it for ever.
+func (j *join) reviewChunks(now time.Duration, best *offer, trusted bool) {
+	c, failures := j.checkpoint, 0
+	for peer, made := range c.peers {
+		if made {
+			failures = max(failures, j.peers[peer].failures)
+		}
+	}
+	doubtful := c.makers() <= j.config.Genesis.F()
+	rival := best != nil && best.claim != c.claim
+	if now-c.progress >= stallAfter || doubtful && (rival && trusted || now-j.started >= patience<<min(failures, 6)) {
+		for peer, made := range c.peers {
+			if made {
+				j.peers[peer].failures++
+			}
+		}
+		j.endRound()
+	}
+}
+
+func (j *join) endRound() { j.checkpoint, j.decoded, j.finished = nil, nil, false }
+
+// assemble joins the chunks, and reports whether they are the certified checkpoint.
+func (j *join) assemble(now time.Duration) bool {
+	c := j.checkpoint
+	data := slices.Concat(c.parts...)
+	c.parts = nil
+	if ledger.HashCheckpoint(data) != c.certificate.Result.Checkpoint {
+		return false
+	}
+	decoded, err := j.config.decode(data)
+	if err != nil {
+		return false
+	}
+	j.decoded = decoded
+	j.window.bounds, j.window.progress = span{From: decoded.Window, To: decoded.Size}, now
+	j.window.dropBelow(decoded.Window)
+	return true
+}

@@ -1,0 +1,407 @@
+package catchup
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+	"sort"
+	"sync"
+
+	"tidewater/internal/store/history"
+	"tidewater/internal/store/wal"
+	"tidewater/protocol"
+)
+
+const (
+	// startEvery is how much log lies between the checkpoints noted as starts.
+	startEvery = 4 << 20
+	// surveyBytes bounds the log that one call of Survey reads.
+	surveyBytes = 64 << 20
+	// maxSuspects bounds the damaged stretches that wait for a look. More are merged.
+	maxSuspects = 64
+)
+
+var errEnough = errors.New("enough was read")
+
+// place says where in the log some blocks are: a bundle's record, or a start.
+// A start is a checkpoint, from whose mark a walk finds the blocks from From on.
+type place struct {
+	span
+	loc, end wal.Loc // Of a start: the mark, and the checkpoint's record.
+}
+
+// Reports knows which blocks' reports a log holds, and reads them. They are in the
+// replica's records if this operator ordered the block, and otherwise in a bundle
+// that came from a peer. Whatever a read fails to find becomes a hole.
+//
+// Like the archive it is a function of a prefix of the log, and never syncs. It is
+// safe for concurrent use.
+type Reports struct {
+	log     *wal.Log
+	genesis *protocol.Genesis
+	retain  int64
+	onLoss  func(blocks span)
+
+	// surveying guards the fields below.
+	surveying sync.Mutex
+	walker    *history.Walker
+	surveyed  wal.Loc // Where the survey goes on.
+	opened    wal.Loc // The log's end when this process began to write.
+	first     wal.Loc // The log's, when last seen.
+	index     reportsIndex
+
+	// mu guards the fields below, and is never held across a disk read.
+	mu       sync.Mutex
+	current  bool   // The survey has reached the end of the log once.
+	top      uint64 // The last final block in the log.
+	floor    uint64 // Retention wants no block below.
+	held     []span // Replaced, never changed.
+	forgone  []span // Holes that peers have pruned.
+	lost     bool   // held has shrunk since the index was saved.
+	starts   []place
+	bundles  []place // Sorted and disjoint.
+	suspects []place // Damaged stretches of the log.
+}
+
+// OpenReports loads the index. If that is absent or damaged, the survey starts at
+// the beginning of the log. onLoss is told of blocks that were held and are not.
+func OpenReports(log *wal.Log, g *protocol.Genesis, retainBytes int64, onLoss func(from, to uint64)) *Reports {
+	r := &Reports{log: log, genesis: g, retain: retainBytes, floor: 1, onLoss: func(s span) { onLoss(s.From, s.To-1) }}
+	r.load()
+	if r.surveyed = log.First(); len(r.starts) > 0 {
+		r.surveyed = max(r.surveyed, r.starts[len(r.starts)-1].loc)
+	}
+	r.walker = history.NewWalker(g, r.top+1, true, func(b history.Block) error {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.hold(span{From: b.Block.Height, To: b.Block.Height + 1})
+		return nil
+	})
+	r.opened = log.End()
+	r.walker.Trust(r.opened)
+	r.walker.Checkpoint = func(c *history.Checkpoint, at wal.Loc) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		if n := len(r.starts); c.Mark >= log.First() && (n == 0 || c.Block.Height >= r.starts[n-1].From && c.Mark >= r.starts[n-1].loc+startEvery) {
+			start := place{span{From: c.Block.Height + 1}, c.Mark, at}
+			r.starts, r.index.unsaved = append(r.starts, start), append(r.index.unsaved, start)
+		}
+	}
+	return r
+}
+
+func (r *Reports) hold(s span) { r.held = add(r.held, s) }
+
+// shelve notes a bundle. Any that it overlaps was damaged.
+func (r *Reports) shelve(p place) {
+	i := r.bundleAbove(p.From)
+	j := i
+	for j < len(r.bundles) && r.bundles[j].From < p.To {
+		j++
+	}
+	r.bundles = slices.Replace(r.bundles, i, j, p)
+}
+
+// bundleAbove returns the index of the first bundle that ends above a height.
+func (r *Reports) bundleAbove(height uint64) int {
+	return sort.Search(len(r.bundles), func(i int) bool { return r.bundles[i].To > height })
+}
+
+// Survey reads on in the log, without hashing transactions, and reports whether it
+// reached the end. Call it several times a second.
+func (r *Reports) Survey() (done bool, err error) {
+	r.surveying.Lock()
+	defer r.surveying.Unlock()
+	end := r.log.End()
+	limit := min(end, r.surveyed+surveyBytes)
+	done = limit == end
+	lowest := wal.KindRun
+	if r.surveyed >= r.opened {
+		lowest = wal.KindSegment
+	}
+	err = r.scan(max(r.surveyed, r.log.First()), lowest, wal.KindReports, func(record wal.Record) error {
+		if record.Loc > limit {
+			end = record.Loc
+			return errEnough
+		} else if record.Kind != wal.KindReports {
+			return r.walker.Take(record)
+		}
+		from, to, err := history.BundleRange(record.Data)
+		if err == nil {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			bundle := place{span{From: from, To: to + 1}, record.Loc, record.Loc + wal.Loc(len(record.Data))}
+			r.shelve(bundle)
+			r.hold(bundle.span)
+			r.index.unsaved = append(r.index.unsaved, bundle)
+		}
+		return err
+	}, r.Damaged)
+	if errors.Is(err, wal.ErrPruned) {
+		return false, nil // The next call goes on from what is left.
+	} else if err != nil {
+		return false, err
+	}
+	r.surveyed = end
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.top, r.current = max(r.top, r.walker.Height()), r.current || done
+	r.dropPruned()
+	r.saveIfDue()
+	return done, nil
+}
+
+// scan visits the records of reports until errEnough, and goes on past damage.
+func (r *Reports) scan(from wal.Loc, lowest, highest wal.Kind, visit func(wal.Record) error, damaged func(from, to wal.Loc)) error {
+	for {
+		err := r.log.ScanKinds(from, lowest, highest, visit)
+		if damage, ok := errors.AsType[*wal.DamageError](err); ok {
+			damaged(damage.At, damage.Resume)
+			from = damage.Resume
+		} else if errors.Is(err, errEnough) {
+			return nil
+		} else {
+			return err
+		}
+	}
+}
+
+// dropPruned forgets what has left the log. Without retention that makes holes.
+func (r *Reports) dropPruned() {
+	first := r.log.First()
+	if !r.log.Pruned() || first == r.first {
+		return
+	}
+	r.starts = slices.DeleteFunc(r.starts, func(p place) bool { return p.loc < first })
+	own := span{To: r.top + 1}
+	if len(r.starts) > 0 {
+		own.To, r.first = r.starts[0].From, first
+	}
+	r.held = subtract(r.held, own)
+	var kept []span
+	highest := own.To
+	r.bundles = slices.DeleteFunc(r.bundles, func(p place) bool {
+		if p.loc < first {
+			r.held, highest = subtract(r.held, p.span), max(highest, p.To)
+		} else {
+			kept = append(kept, p.span)
+		}
+		return p.loc < first
+	})
+	if r.held = common([][]span{r.held, kept}, 1); r.retain > 0 {
+		r.floor = max(r.floor, highest)
+	}
+}
+
+// Damaged says that a stretch of the log cannot be read. It is quick, and leaves it
+// to Recheck to find out which blocks that costs.
+func (r *Reports) Damaged(from, to wal.Loc) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if n := len(r.suspects); n < maxSuspects {
+		r.suspects = append(r.suspects, place{loc: from, end: to})
+	} else {
+		r.suspects[n-1] = place{loc: min(from, r.suspects[n-1].loc), end: max(to, r.suspects[n-1].end)}
+	}
+}
+
+// Recheck reads the blocks around the damage that it has been told of.
+func (r *Reports) Recheck() error {
+	r.mu.Lock()
+	count := len(r.suspects)
+	var doubted [][]span
+	for _, damage := range r.suspects {
+		own := span{From: 1, To: r.top + 1}
+		for _, p := range r.starts {
+			if p.end < damage.loc {
+				own.From = p.From
+			} else if p.loc > damage.end {
+				own.To = min(own.To, p.From)
+			}
+		}
+		doubted = append(doubted, []span{own})
+		for _, p := range r.bundles {
+			// A damaged header lies just before its record.
+			if p.loc <= damage.end && damage.loc < p.end {
+				doubted = append(doubted, []span{p.span})
+			}
+		}
+	}
+	r.suspects = r.suspects[count:]
+	r.mu.Unlock()
+	for _, s := range common(doubted, 1) {
+		if err := r.walk(s, true, func(history.Block) error { return nil }); err != nil && protocol.CodeOf(err) != protocol.CodePruned {
+			return err
+		}
+	}
+	return nil
+}
+
+// lose makes a hole.
+func (r *Reports) lose(s span) {
+	if s.From >= s.To {
+		return
+	}
+	r.mu.Lock()
+	r.held, r.lost = subtract(r.held, s), true
+	r.mu.Unlock()
+	r.onLoss(s)
+}
+
+// Top returns the last final block in the log, and whether the survey has got that far.
+func (r *Reports) Top() (height uint64, current bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.top, r.current
+}
+
+// missing returns the holes that are worth filling, once the survey is current.
+func (r *Reports) missing() []span {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if floor := r.wantedFrom(); r.current && floor <= r.top {
+		return without([]span{{From: floor, To: r.top + 1}}, r.held)
+	}
+	return nil
+}
+
+// wantedFrom leaves out what was pruned, and what lies beyond the newest bundles
+// that fill a quarter of the retained size. The fetched feed may take a half.
+func (r *Reports) wantedFrom() uint64 {
+	room := r.retain / 4
+	for i := len(r.bundles) - 1; r.retain > 0 && i >= 0; i-- {
+		if room -= int64(r.bundles[i].end - r.bundles[i].loc); room < 0 {
+			return max(r.floor, r.bundles[i].From)
+		}
+	}
+	return r.floor
+}
+
+// Lacks returns why the first block in [from, to] that is not held is not, or nil if all are.
+func (r *Reports) Lacks(from, to uint64) error {
+	_, err := r.lacks(from, to)
+	return err
+}
+
+// lacks also returns the blocks around that one that are lacking for the same reason.
+func (r *Reports) lacks(from, to uint64) (span, error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	holes := without([]span{{From: from, To: min(to, math.MaxUint64-1) + 1}}, r.held)
+	switch {
+	case len(holes) == 0 && from <= r.top:
+		return span{}, nil
+	case !r.current:
+		return span{}, protocol.Errorf(protocol.CodeBehind, "this operator is still finding out which reports it holds")
+	case len(holes) > 0:
+		from = holes[0].From
+	}
+	if from > r.top {
+		return span{From: r.top + 1, To: math.MaxUint64}, protocol.Errorf(protocol.CodeNotFound, "block %d is not final here yet: the last is %d", from, r.top)
+	}
+	around := func(s span) bool { return s.From <= from && from < s.To }
+	absent, deleted := without([]span{{To: r.top + 1}}, r.held), add(r.forgone, span{To: r.wantedFrom()})
+	if pruned := intersect(absent, deleted); slices.ContainsFunc(pruned, around) {
+		s := pruned[slices.IndexFunc(pruned, around)]
+		return s, protocol.Errorf(protocol.CodePruned, "the reports of blocks %d to %d were pruned, here or by this operator's peers", max(s.From, 1), s.To-1)
+	}
+	absent = without(absent, deleted)
+	return absent[slices.IndexFunc(absent, around)],
+		protocol.Errorf(protocol.CodeNotHeld, "this operator lacks the reports of blocks %d to %d", from, min(holes[0].To-1, r.top))
+}
+
+func (r *Reports) forgo(holes []span) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.forgone = holes
+}
+
+// Walk visits, in order, the blocks in [from, to] that are held.
+func (r *Reports) Walk(from, to uint64, visit func(history.Block) error) error {
+	return r.walk(span{From: from, To: min(to, math.MaxUint64-1) + 1}, false, visit)
+}
+
+func (r *Reports) walk(rest span, outline bool, visit func(history.Block) error) error {
+	for rest.From < rest.To {
+		part, source := r.locate(rest)
+		if part.From >= part.To {
+			break
+		}
+		var err error
+		if source.To != 0 {
+			err = r.walkBundle(part, source, visit)
+		} else {
+			err = r.walkOwn(part, source.loc, outline, visit)
+		}
+		if errors.Is(err, wal.ErrPruned) {
+			return protocol.Errorf(protocol.CodePruned, "this operator has deleted the reports of block %d", part.From)
+		} else if err != nil {
+			return err
+		}
+		rest.From = part.To
+	}
+	return nil
+}
+
+// locate returns the first blocks in s that are held in one place.
+func (r *Reports) locate(s span) (part span, source place) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	held := intersect(r.held, []span{s})
+	if len(held) == 0 {
+		return span{}, place{}
+	}
+	part = held[0]
+	if i := r.bundleAbove(part.From); i < len(r.bundles) {
+		if source = r.bundles[i]; source.From <= part.From {
+			return span{From: part.From, To: min(part.To, source.To)}, source
+		}
+		part.To = min(part.To, source.From)
+	}
+	if i := sort.Search(len(r.starts), func(i int) bool { return r.starts[i].From > part.From }); i > 0 {
+		return part, r.starts[i-1]
+	}
+	return part, place{}
+}
+
+func (r *Reports) walkBundle(part span, bundle place, visit func(history.Block) error) error {
+	record, err := r.log.Read(bundle.loc)
+	if errors.Is(err, wal.ErrDamaged) {
+		r.mu.Lock()
+		r.bundles = slices.DeleteFunc(r.bundles, func(p place) bool { return p == bundle })
+		r.mu.Unlock()
+		r.lose(bundle.span)
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return history.ReadBundle(record.Data, r.genesis, func(b history.Block) error {
+		if b.Block.Height < part.From || b.Block.Height >= part.To {
+			return nil
+		}
+		return visit(b)
+	})
+}
+
+func (r *Reports) walkOwn(part span, start wal.Loc, outline bool, visit func(history.Block) error) error {
+	walker := history.NewWalker(r.genesis, part.From, outline, func(b history.Block) error {
+		if b.Block.Height >= part.To {
+			return nil
+		}
+		r.lose(span{From: part.From, To: b.Block.Height})
+		part.From = b.Block.Height + 1
+		return visit(b)
+	})
+	var refusal error // Kept from scan, which would take visit's errors for the log's.
+	err := r.scan(start, wal.KindRun, wal.KindFork, func(record wal.Record) error {
+		if refusal = walker.Take(record); refusal != nil || walker.Height()+1 >= part.To {
+			return errEnough
+		}
+		return nil
+	}, func(_, _ wal.Loc) {})
+	if err = cmp.Or(refusal, err); err == nil {
+		r.lose(part)
+	}
+	return err
+}

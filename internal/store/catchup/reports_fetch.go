@@ -1,0 +1,235 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/store/history"
+	"tidewater/internal/store/wal"
+	"tidewater/internal/wait"
+	"tidewater/protocol"
+)
+
+const (
+	// copyBlocks is how many blocks one request asks for.
+	copyBlocks = 1024
+	// lookEvery is how often an idle fetcher looks for holes.
+	lookEvery = 100 * time.Millisecond
+)
+
+// piece is a part of a copy, or its end.
+type piece struct {
+	offset uint64
+	data   []byte
+	last   bool
+	blocks span
+	code   protocol.Code
+}
+
+// download is a copy that was asked of a peer. No other is asked for those blocks meanwhile.
+type download struct {
+	id     uint64
+	blocks span
+	pieces chan piece
+	alive  chan struct{}
+}
+
+// fetch asks one peer for the newest blocks that nobody else is being asked for.
+func (x *Exchange) fetch(ctx context.Context, peer int) {
+	rested, penalty := time.Now(), firstPause
+	for pause := time.Duration(0); wait.Sleep(ctx, pause) && take(ctx, x.fetching); <-x.fetching {
+		d := x.claim(peer)
+		if pause = 0; d == nil {
+			if pause = lookEvery; time.Since(rested) >= lacksFor {
+				x.mu.Lock()
+				x.partners[peer].asked, rested = nil, time.Now()
+				x.mu.Unlock()
+			}
+			continue
+		}
+		// A peer that leaves work undone rests, so that another takes it over.
+		switch got, end := x.download(ctx, peer, d); {
+		case x.settle(peer, d, got, end):
+			penalty = firstPause
+		case got.From < got.To && end.last:
+			pause = 2 * lookEvery
+		default:
+			pause, penalty = penalty, min(2*penalty, banFor)
+		}
+	}
+}
+
+func (x *Exchange) claim(peer int) *download {
+	if x.Backfill.yielding.Load() {
+		return nil
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	p := &x.partners[peer]
+	free := without(x.Reports.missing(), p.asked)
+	for i := range x.partners {
+		if other := x.partners[i].download; other != nil {
+			free = subtract(free, other.blocks)
+		}
+	}
+	if len(free) == 0 || !x.Connected(peer) {
+		return nil
+	}
+	x.lastID++
+	p.download = &download{x.lastID, lastPart(free[len(free)-1], copyBlocks), make(chan piece, copyWindow+1), make(chan struct{}, 1)}
+	return p.download
+}
+
+// download returns the blocks that it has stored, and the peer's last word if it came.
+func (x *Exchange) download(ctx context.Context, peer int, d *download) (got span, end piece) {
+	ctx, cancel := context.WithTimeout(ctx, copyLimit)
+	defer cancel()
+	x.Send(peer, copyMessage(kindGetCopy, d.id, d.blocks.From, d.blocks.To))
+	defer x.Send(peer, copyMessage(kindCopyStop, d.id))
+	in := &receiver{Exchange: x, ctx: ctx, peer: peer, d: d}
+	var storeErr error
+	importer := history.Importer{Genesis: x.Reports.genesis, From: d.blocks.From, To: d.blocks.To - 1, Final: x.Reports.precedesHeld,
+		Store: func(bundle []byte) error {
+			storeErr = x.Reports.store(ctx, bundle)
+			return storeErr
+		}}
+	if err := importer.Import(in); err == nil {
+		// A copy that ends early is followed by the reason.
+		for in.err == nil && importer.From < d.blocks.To {
+			in.next()
+		}
+	} else if in.err == nil && storeErr == nil {
+		x.OnFault(peer, err)
+	}
+	return span{From: d.blocks.From, To: importer.From}, in.piece
+}
+
+// settle notes how a request ended, and reports whether the peer sent all or named a hole.
+func (x *Exchange) settle(peer int, d *download, got span, end piece) bool {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	p := &x.partners[peer]
+	p.download = nil
+	if got.From < got.To {
+		x.served(time.Since(x.began), got)
+		p.refused, p.pruned, p.failing = subtract(p.refused, got), subtract(p.pruned, got), false
+		return got == d.blocks
+	}
+	lacks := end.blocks
+	absent := end.code == protocol.CodeNotHeld || end.code == protocol.CodePruned || end.code == protocol.CodeNotFound
+	if p.failing = !absent || got.From < lacks.From || got.From >= lacks.To; p.failing {
+		return false
+	}
+	p.asked, p.refused, p.pruned = add(p.asked, lacks), add(p.refused, lacks), subtract(p.pruned, lacks)
+	if end.code == protocol.CodePruned {
+		p.pruned = add(p.pruned, lacks)
+	}
+	return true
+}
+
+// receiver reads a copy as it arrives.
+type receiver struct {
+	*Exchange
+	ctx  context.Context
+	peer int
+	d    *download
+	piece
+	received uint64 // Bytes.
+	err      error
+}
+
+func (r *receiver) Read(b []byte) (int, error) {
+	for len(r.data) == 0 {
+		if r.err != nil {
+			return 0, r.err
+		}
+		r.next()
+	}
+	n := copy(b, r.data)
+	r.data = r.data[n:]
+	return n, nil
+}
+
+func (r *receiver) next() {
+	select {
+	case r.piece = <-r.d.pieces:
+		switch {
+		case r.last:
+			r.err = io.EOF
+		case r.offset != r.received:
+			// What follows a gap would read as a false copy, and its sender may be honest.
+			r.data, r.err = nil, errors.New("a piece was lost on the way")
+		default:
+			r.received += uint64(len(r.data))
+			r.Send(r.peer, copyMessage(kindCopyMore, r.d.id))
+		}
+	case <-r.d.alive:
+	case <-r.ctx.Done():
+		r.err = r.ctx.Err()
+	case <-time.After(copyPatience):
+		r.err = errors.New("the peer is silent")
+	}
+}
+
+// store logs a bundle, and returns once its blocks are held.
+func (r *Reports) store(ctx context.Context, bundle []byte) (err error) {
+	for synced := r.log.Synced(); r.log.End()-synced > maxBacklog; synced = r.log.Synced() {
+		if !wait.Sleep(ctx, lookEvery/10) {
+			return ctx.Err()
+		}
+	}
+	r.log.Append(wal.KindReports, bundle)
+	for done := false; !done && err == nil; {
+		done, err = r.Survey()
+	}
+	return err
+}
+
+// precedesHeld reports whether b is the parent of a block that is held.
+func (r *Reports) precedesHeld(b *consensus.Block) (is bool) {
+	// A failure to read it only leaves b unproven.
+	_ = r.Walk(b.Height+1, b.Height+1, func(child history.Block) error {
+		is = child.Block.Parent == b.Hash()
+		return nil
+	})
+	return is
+}
+
+// judge gives up on the holes that every peer which answers lacks, if that is all
+// but f of them. They are still asked for.
+func (x *Exchange) judge(ctx context.Context) {
+	wait.Every(ctx, judgeInterval, func() {
+		x.mu.Lock()
+		defer x.mu.Unlock()
+		missing, now, f := x.Reports.missing(), time.Since(x.began), x.Reports.genesis.F()
+		if len(missing) == 0 {
+			x.quietSince = now
+		}
+		if now-x.quietSince < giveUpAfter {
+			return
+		}
+		var refused, pruned [][]span
+		gone := missing
+		for peer := range x.partners {
+			p := &x.partners[peer]
+			p.refused, p.pruned = intersect(p.refused, missing), intersect(p.pruned, missing)
+			if refused, pruned = append(refused, p.refused), append(pruned, p.pruned); peer != x.Self && !p.failing && x.Connected(peer) {
+				gone = intersect(gone, p.refused)
+			}
+		}
+		gone = intersect(gone, common(refused, len(x.partners)-1-f))
+		x.lost = without(gone, common(pruned, f+1))
+		x.pruned = without(gone, x.lost)
+		x.Reports.forgo(x.pruned)
+	})
+}
+
+// Holes sorts out the blocks whose reports are lacking.
+func (x *Exchange) Holes() Holes {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return x.sort(x.Reports.missing())
+}

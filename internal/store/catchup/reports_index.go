@@ -1,0 +1,87 @@
+package catchup
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"tidewater/internal/store/history"
+	"tidewater/internal/store/wal"
+	"tidewater/protocol"
+)
+
+const (
+	// indexEvery bounds the log that is surveyed again after a restart.
+	indexEvery = 32 << 20
+	// maxIndexItems is more than a record has room for.
+	maxIndexItems = wal.MaxRecordBytes / 16
+)
+
+// reportsIndex is the state of the chain of records that spares a restart the
+// survey of the whole log. Each record says what is held, and adds some places.
+type reportsIndex struct {
+	last    wal.Loc // The newest record, or 0.
+	covered wal.Loc // How far the log was surveyed then.
+	unsaved []place
+}
+
+func (r *Reports) saveIfDue() {
+	x := &r.index
+	if !r.lost && r.surveyed < x.covered+indexEvery {
+		return
+	}
+	b := appendFields(nil, history.Version, uint64(x.last), r.top, r.floor)
+	b = binary.BigEndian.AppendUint32(b, uint32(len(r.held)))
+	for _, s := range r.held {
+		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, s.From), s.To)
+	}
+	for _, p := range x.unsaved {
+		b = appendFields(b, 0, p.From, p.To, uint64(p.loc), uint64(p.end))
+	}
+	*x, r.lost = reportsIndex{last: r.log.Append(wal.KindReportsIndex, b), covered: r.surveyed}, false
+	r.log.SetMark(wal.OwnerReports, x.last)
+}
+
+// load takes in the whole chain, or nothing.
+func (r *Reports) load() {
+	var places [][]place
+	var top, floor uint64
+	var held []span
+	newest := r.log.Mark(wal.OwnerReports)
+	for loc := newest; loc >= r.log.First(); {
+		record, err := r.log.Read(loc)
+		if err != nil || record.Kind != wal.KindReportsIndex {
+			return
+		}
+		in := protocol.NewReader(record.Data)
+		version, previous, itsTop, itsFloor := in.Uint8(), wal.Loc(in.Uint64()), in.Uint64(), in.Uint64()
+		if version != history.Version || previous >= loc {
+			in.Fail(errors.New("the index is malformed"))
+		}
+		spans := make([]span, in.Count(16, maxIndexItems))
+		for i := range spans {
+			spans[i] = span{From: in.Uint64(), To: in.Uint64()}
+		}
+		var added []place
+		for in.Len() > 0 && in.Err() == nil {
+			in.Uint8()
+			added = append(added, place{span{From: in.Uint64(), To: in.Uint64()}, wal.Loc(in.Uint64()), wal.Loc(in.Uint64())})
+		}
+		if in.Finish() != nil {
+			return
+		}
+		if loc == newest {
+			top, floor, held = itsTop, itsFloor, spans
+		}
+		places, loc = append(places, added), previous
+	}
+	r.top, r.floor, r.held, r.index = top, max(floor, 1), held, reportsIndex{last: newest}
+	slices.Reverse(places)
+	for _, p := range slices.Concat(places...) {
+		if p.To != 0 {
+			r.shelve(p)
+		} else {
+			r.starts = append(r.starts, p)
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package catchup
+
+import (
+	"context"
+	"errors"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/internal/store/history"
+	"tidewater/internal/wait"
+	"tidewater/protocol"
+)
+
+// copyTurn is how long a copy keeps its slot. It then ends at the next certificate,
+// and the peer asks for the rest.
+const copyTurn = 15 * time.Second
+
+// upload is a copy that a peer has asked for. Each peer has one at a time.
+type upload struct {
+	id     uint64
+	blocks span
+	room   chan struct{} // Pieces that may be sent.
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func (p *partner) replaceUpload(id uint64, blocks span) {
+	if p.upload != nil {
+		p.upload.cancel()
+	}
+	select {
+	case <-p.requests:
+	default:
+	}
+	p.upload = &upload{id: id, blocks: blocks, room: make(chan struct{}, copyWindow)}
+	p.upload.ctx, p.upload.cancel = context.WithTimeout(context.Background(), copyLimit)
+	for range copyWindow {
+		p.upload.room <- struct{}{}
+	}
+	p.requests <- p.upload
+}
+
+func (x *Exchange) serve(ctx context.Context, peer int) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case u := <-x.partners[peer].requests:
+			release := context.AfterFunc(ctx, u.cancel)
+			err := x.Reports.Lacks(u.blocks.From, u.blocks.From)
+			if err == nil {
+				err = x.copy(peer, u)
+			}
+			release()
+			u.cancel()
+			// Making the copy may have brought damage to light.
+			lacks, refusal := x.Reports.lacks(u.blocks.From, u.blocks.From)
+			code := protocol.CodeOf(refusal)
+			if code == 0 && err != nil {
+				code = protocol.CodeBusy
+			}
+			x.Send(peer, append(copyMessage(kindCopyEnd, u.id, lacks.From, lacks.To), byte(code)))
+		}
+	}
+}
+
+// copy sends the blocks asked for, up to the first hole, and on to a certificate.
+func (x *Exchange) copy(peer int, u *upload) error {
+	var beating sync.WaitGroup
+	defer beating.Wait()
+	defer u.cancel()
+	beating.Go(func() { wait.Every(u.ctx, copyPatience/5, func() { x.Send(peer, copyMessage(kindCopyData, u.id)) }) })
+	if !take(u.ctx, x.copying) {
+		return u.ctx.Err()
+	}
+	defer func() { <-x.copying }()
+	out, next, began := history.NewCopier(&sender{Exchange: x, peer: peer, upload: u}), u.blocks.From, time.Now()
+	err := x.Reports.Walk(next, math.MaxUint64, func(b history.Block) error {
+		if b.Block.Height != next {
+			return errEnough
+		}
+		if err := errors.Join(out.Write(b), u.ctx.Err()); err != nil {
+			return err
+		}
+		if next++; b.Certificate != nil && (next >= u.blocks.To || time.Since(began) > copyTurn) {
+			return errEnough
+		}
+		return nil
+	})
+	if err != nil && !errors.Is(err, errEnough) {
+		return err
+	}
+	return out.Close()
+}
+
+// sender writes to a peer as fast as that reads.
+type sender struct {
+	*Exchange
+	peer int
+	*upload
+	sent uint64 // Bytes.
+}
+
+func (s *sender) Write(b []byte) (int, error) {
+	for part := range slices.Chunk(b, chunkBytes) {
+		select {
+		case <-s.room:
+		case <-s.ctx.Done():
+			return 0, s.ctx.Err()
+		case <-time.After(copyPatience):
+			return 0, errors.New("the peer has stopped reading")
+		}
+		if err := s.limiter.WaitN(s.ctx, len(part)); err != nil {
+			return 0, err
+		}
+		s.Send(s.peer, append(copyMessage(kindCopyData, s.id, s.sent), part...))
+		s.sent += uint64(len(part))
+	}
+	return len(b), nil
+}

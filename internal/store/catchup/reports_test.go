@@ -1,0 +1,374 @@
+package catchup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/ledger"
+	"tidewater/internal/core/pool"
+	"tidewater/internal/store/disk"
+	"tidewater/internal/store/history"
+	"tidewater/internal/store/wal"
+	"tidewater/internal/wait"
+	"tidewater/protocol"
+)
+
+func operatorKey(i int) *protocol.PrivateKey { return protocol.KeyFromSeed([32]byte{byte(i)}) }
+
+// certifiedChain returns blocks in which only lane 0 speaks. Every third has no
+// certificate, and every tenth a checkpoint.
+func certifiedChain(t testing.TB, length, txs int) (g *protocol.Genesis, blocks []history.Block) {
+	var draft protocol.Genesis
+	for i := range 5 {
+		draft.Operators = append(draft.Operators, protocol.Operator{Name: fmt.Sprint("o", i), Key: operatorKey(i).Public()})
+	}
+	g, err := protocol.NewGenesis(draft)
+	check(t, err)
+	parent := consensus.GenesisBlock(5)
+	for height := uint64(1); height <= uint64(length); height++ {
+		items := make([]pool.Item, txs)
+		for i := range items {
+			copy(items[i].Ref[:], fmt.Sprint(height, " ", i))
+		}
+		s := lane.Sign(g, operatorKey(0), lane.Header{Height: height, Parent: parent.Cut[0].Hash, Frontier: protocol.Second, Acks: make([]uint64, 5)},
+			[]lane.Entry{{Stamp: 1, Run: pool.Draft(items...)}})
+		b := history.Block{Parent: parent, Block: &consensus.Block{Height: height, Parent: parent.Hash(), Cut: make([]consensus.Tip, 5)},
+			Segments: [][]*lane.Segment{{s}, nil, nil, nil, nil}}
+		b.Block.Cut[0] = consensus.Tip{Height: height, Hash: s.Hash}
+		if height%3 != 1 || height%10 == 0 {
+			b.Certificate = &protocol.Certificate{Commit: protocol.Commit{Block: b.Block.Hash(), Result: protocol.Result{Height: height}}}
+			if height%10 == 0 {
+				b.Checkpoint = fmt.Append(nil, "ledger ", height)
+				b.Certificate.Result.Checkpoint = ledger.HashCheckpoint(b.Checkpoint)
+			}
+			for i := range g.Quorum() {
+				b.Certificate.Votes = append(b.Certificate.Votes, protocol.Vote{Operator: i, Signature: g.Sign(operatorKey(i), protocol.PurposeCommit, b.Certificate.Message())})
+			}
+		}
+		blocks, parent = append(blocks, b), b.Block
+	}
+	return g, blocks
+}
+
+// holder is an operator's log and its reports.
+type holder struct {
+	testing.TB
+	*Reports
+	disk     disk.FS
+	exchange *Exchange
+	backfill Service
+	down     atomic.Bool
+	// tamper may change or drop what the holder sends.
+	tamper func([]byte) []byte
+	faults atomic.Int64
+}
+
+// newHolder logs blocks as a replica does. It joins at the first block after a gap.
+func newHolder(t testing.TB, g *protocol.Genesis, retain int64, blocks []history.Block) *holder {
+	fsys := disk.NewMemory(1)
+	log, err := wal.Open(fsys, "log", wal.Options{FileBytes: 1 << 20})
+	check(t, err)
+	recorder, last := history.NewRecorder(log), uint64(0)
+	for _, b := range blocks {
+		if s := b.Segments[0][0]; b.Block.Height == last+1 {
+			s.Entries[0].Run.Oldest = 0
+			recorder.Segment(s, false)
+		}
+		if last = b.Block.Height; b.Checkpoint != nil {
+			recorder.Checkpoint(&history.Checkpoint{Block: b.Block, Certificate: b.Certificate, Mark: log.End(), Ledger: b.Checkpoint})
+		}
+		recorder.Final(b.Block, b.Certificate)
+	}
+	h := &holder{TB: t, disk: fsys, Reports: OpenReports(log, g, retain, func(_, _ uint64) {})}
+	h.survey()
+	return h
+}
+
+func (h *holder) survey() {
+	for done := false; !done; {
+		_, err := h.log.Sync()
+		check(h, err)
+		done, err = h.Survey()
+		check(h, err)
+	}
+}
+
+// holds fails unless exactly these blocks can be read, with their checkpoints.
+func (h *holder) holds(want []history.Block) {
+	h.Helper()
+	var got []history.Block
+	check(h, h.Walk(1, math.MaxUint64, func(b history.Block) error {
+		got = append(got, b)
+		return b.CheckChain(h.genesis, b.Parent)
+	}))
+	if !slices.EqualFunc(got, want, func(a, b history.Block) bool {
+		return a.Block.Hash() == b.Block.Hash() && bytes.Equal(a.Checkpoint, b.Checkpoint) && (a.Certificate == nil) == (b.Certificate == nil)
+	}) {
+		h.Errorf("it has %d blocks for %d, and lacks %v", len(got), len(want), h.missing())
+	}
+}
+
+// exchangeAmong runs the holders until the test ends. Call it in a synctest bubble.
+func exchangeAmong(t *testing.T, holders ...*holder) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var group sync.WaitGroup
+	t.Cleanup(func() { cancel(); group.Wait() })
+	for i, h := range holders {
+		h.exchange = NewExchange(ExchangeConfig{Self: i, Reports: h.Reports, Backfill: &h.backfill, OnFault: func(peer int, _ error) { holders[peer].faults.Add(1) },
+			Connected: func(peer int) bool { return !h.down.Load() && !holders[peer].down.Load() },
+			Send: func(to int, message []byte) {
+				if h.tamper != nil {
+					message = h.tamper(message)
+				}
+				if message != nil && holders[to].exchange.Handle(i, message) != nil {
+					h.faults.Add(1)
+				}
+			}})
+	}
+	for _, h := range holders {
+		group.Go(func() { h.exchange.Run(ctx) })
+		group.Go(func() { wait.Every(ctx, time.Second, h.survey) })
+	}
+}
+
+func TestReportsComeFromTheOneHonestPeerThatHasThem(t *testing.T) {
+	g, blocks := certifiedChain(t, 60, 3)
+	for name, lie := range map[string]func([]byte) []byte{
+		"silence": func([]byte) []byte { return nil },
+		"stalling": func(m []byte) []byte {
+			if m[1] == kindCopyEnd {
+				return nil
+			}
+			return m[:min(len(m), 10)]
+		},
+		"a false checkpoint": func(m []byte) []byte { return bytes.ReplaceAll(m, []byte("ledger 2"), []byte("ledger 9")) },
+		"a false reference":  func(m []byte) []byte { return bytes.ReplaceAll(m, []byte("17 1\x00"), []byte("17 9\x00")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				joiner, honest := newHolder(t, g, 0, blocks[49:]), newHolder(t, g, 0, blocks)
+				holders := []*holder{joiner, honest}
+				for range 3 {
+					liar := newHolder(t, g, 0, blocks)
+					liar.tamper, holders = lie, append(holders, liar)
+				}
+				honest.down.Store(true)
+				exchangeAmong(t, holders...)
+				time.Sleep(20 * time.Second)
+				if h := joiner.exchange.Holes(); h.Fetching == 0 || h.Lost+h.Pruned > 0 {
+					t.Errorf("with only liars the holes are %+v", h)
+				}
+				honest.down.Store(false)
+				time.Sleep(4 * copyLimit)
+				if joiner.holds(blocks); honest.faults.Load() > 0 {
+					t.Error("the honest peer was blamed")
+				}
+			})
+		})
+	}
+}
+
+// A connection that ends takes its queue with it, and the copy goes on over the next.
+func TestAPieceThatIsLostIsNotBlamedOnItsSender(t *testing.T) {
+	g, blocks := certifiedChain(t, 100, pool.MaxRun)
+	synctest.Test(t, func(t *testing.T) {
+		joiner, sender := newHolder(t, g, 0, blocks[89:]), newHolder(t, g, 0, blocks)
+		var pieces atomic.Int64
+		sender.tamper = func(m []byte) []byte {
+			if m[1] == kindCopyData && len(m) > 10 && pieces.Add(1) == 2 {
+				return nil
+			}
+			return m
+		}
+		holders := []*holder{joiner, sender}
+		for range 3 {
+			holders = append(holders, newHolder(t, g, 0, blocks[89:]))
+			holders[len(holders)-1].down.Store(true)
+		}
+		exchangeAmong(t, holders...)
+		time.Sleep(copyLimit)
+		if joiner.holds(blocks); sender.faults.Load() > 0 || pieces.Load() < 3 {
+			t.Errorf("the sender of %d pieces was blamed %d times", pieces.Load(), sender.faults.Load())
+		}
+	})
+}
+
+func TestCopiesYieldWhileBackfillDoes(t *testing.T) {
+	g, blocks := certifiedChain(t, 60, 3)
+	synctest.Test(t, func(t *testing.T) {
+		joiner := newHolder(t, g, 0, blocks[49:])
+		holders := []*holder{joiner}
+		for range 4 {
+			holders = append(holders, newHolder(t, g, 0, blocks))
+		}
+		joiner.backfill.yielding.Store(true)
+		exchangeAmong(t, holders...)
+		time.Sleep(time.Minute)
+		joiner.holds(blocks[50:])
+		joiner.backfill.yielding.Store(false)
+		time.Sleep(time.Minute)
+		joiner.holds(blocks)
+	})
+}
+
+func TestNoChangedByteOfACopyGetsAFalseBlockStored(t *testing.T) {
+	g, blocks := certifiedChain(t, 10, 1)
+	encode := func(blocks ...history.Block) []byte {
+		var data bytes.Buffer
+		out := history.NewCopier(&data)
+		for _, b := range blocks {
+			check(t, out.Write(b))
+		}
+		check(t, out.Close())
+		return data.Bytes()
+	}
+	whole := encode(blocks[6:]...)
+	for i := -1; i < len(whole); i++ {
+		data := bytes.Clone(whole)
+		if i >= 0 {
+			data[i] ^= 1
+		}
+		importer := history.Importer{Genesis: g, From: 7, To: 10, Final: func(*consensus.Block) bool { return false }, Store: func(bundle []byte) error {
+			check(t, history.ReadBundle(bundle, g, func(b history.Block) error {
+				if !bytes.Equal(encode(b), encode(blocks[b.Block.Height-1])) {
+					t.Errorf("with byte %d changed, a false block %d was stored", i, b.Block.Height)
+				}
+				return nil
+			}))
+			return nil
+		}}
+		if err := importer.Import(bytes.NewReader(data)); i < 0 && (err != nil || importer.From != 11) {
+			t.Fatalf("the true copy got as far as block %d: %v", importer.From, err)
+		}
+	}
+}
+
+// Block 22 has no certificate, and whoever holds it lacks the next.
+func TestReportsArePiecedTogetherFromSeveralPeers(t *testing.T) {
+	g, blocks := certifiedChain(t, 60, 3)
+	synctest.Test(t, func(t *testing.T) {
+		holders := []*holder{newHolder(t, g, 0, slices.Concat(blocks[:22], blocks[49:])), newHolder(t, g, 0, blocks[21:])}
+		for range 3 {
+			holders = append(holders, newHolder(t, g, 0, blocks[49:]))
+		}
+		exchangeAmong(t, holders...)
+		time.Sleep(time.Minute)
+		for _, h := range holders {
+			h.holds(blocks)
+		}
+	})
+}
+
+func TestReportsAreLostOnlyWhileTheirHolderIsAway(t *testing.T) {
+	g, blocks := certifiedChain(t, 60, 3)
+	synctest.Test(t, func(t *testing.T) {
+		holders := []*holder{newHolder(t, g, 0, blocks)}
+		for range 4 {
+			holders = append(holders, newHolder(t, g, 0, blocks[49:]))
+		}
+		holders[0].down.Store(true)
+		exchangeAmong(t, holders...)
+		time.Sleep(2 * giveUpAfter)
+		if h := holders[1].exchange.Holes(); h != (Holes{Lost: 50, LostWithin: span{From: 1, To: 51}}) {
+			t.Errorf("the holes are %+v", h)
+		}
+		holders[0].down.Store(false)
+		time.Sleep(2 * giveUpAfter)
+		if holders[1].holds(blocks); holders[1].exchange.Holes() != (Holes{}) {
+			t.Errorf("the holes are %+v", holders[1].exchange.Holes())
+		}
+	})
+}
+
+func TestReportsWithRetention(t *testing.T) {
+	const retain = 8 << 20
+	g, blocks := certifiedChain(t, 400, pool.MaxRun) // 13 MiB
+	synctest.Test(t, func(t *testing.T) {
+		keeper, modest := newHolder(t, g, 0, blocks[389:]), newHolder(t, g, retain, blocks[389:])
+		holders := []*holder{keeper, modest}
+		for range 3 {
+			h := newHolder(t, g, retain, blocks)
+			check(t, h.log.Prune(h.log.End()-retain-2<<20))
+			h.survey()
+			holders = append(holders, h)
+		}
+		first := holders[2].floor
+		holders[2].holds(blocks[first-1:])
+		exchangeAmong(t, holders...)
+		time.Sleep(time.Minute)
+		if keeper.holds(blocks[first-1:]); first < 50 || keeper.exchange.Holes() != (Holes{Pruned: first - 1, PrunedWithin: span{From: 1, To: first}}) {
+			t.Errorf("peers keep the blocks from %d, and the holes are %+v", first, keeper.exchange.Holes())
+		}
+		for i, h := range holders {
+			if _, err := h.lacks(1, 400); protocol.CodeOf(err) != protocol.CodePruned || i > 0 && h.exchange.Holes() != (Holes{}) {
+				t.Errorf("operator %d says %v, and its holes are %+v", i, err, h.exchange.Holes())
+			}
+		}
+	})
+}
+
+func TestARestartKnowsItsReportsWithoutReadingTheWholeLog(t *testing.T) {
+	g, blocks := certifiedChain(t, 500, pool.MaxRun)
+	h := newHolder(t, g, 0, slices.Concat(blocks[:5], blocks[29:]))
+	var data bytes.Buffer
+	out := history.NewCopier(&data)
+	check(t, errors.Join(newHolder(t, g, 0, blocks[:20]).Walk(6, 20, out.Write), out.Close()))
+	importer := history.Importer{Genesis: g, From: 6, To: 20, Store: func(bundle []byte) error { return h.store(t.Context(), bundle) }}
+	check(t, importer.Import(&data))
+	h.lose(span{From: 200, To: 201})
+	h.survey()
+
+	h.Reports = OpenReports(h.log, g, 0, func(_, _ uint64) {})
+	if left := h.log.End() - h.surveyed; left > 2*startEvery {
+		t.Errorf("%d bytes are to be surveyed again", left)
+	}
+	if h.survey(); !slices.Equal(h.missing(), []span{{From: 21, To: 31}, {From: 200, To: 201}}) {
+		t.Errorf("it lacks %v", h.missing())
+	}
+	h.holds(slices.Concat(blocks[:20], blocks[30:199], blocks[200:]))
+}
+
+func TestDamageThatIsReportedMakesAHoleOfJustItsBlocks(t *testing.T) {
+	g, blocks := certifiedChain(t, 400, pool.MaxRun)
+	h := newHolder(t, g, 0, blocks)
+	spoilt := blocks[204].Segments[0][0].Entries[0].Run.Loc
+	names, err := h.disk.List("log")
+	check(t, err)
+	for _, name := range slices.Backward(names) {
+		var base wal.Loc
+		if _, err := fmt.Sscanf(name, "%16x.log", &base); err == nil && base <= spoilt {
+			file, err := h.disk.Open("log/" + name)
+			check(t, err)
+			_, err = file.WriteAt([]byte("rot"), int64(spoilt-base))
+			check(t, err)
+			break
+		}
+	}
+	h.Damaged(spoilt, spoilt+4)
+	if check(t, h.Recheck()); !slices.Equal(h.missing(), []span{{From: 205, To: 206}}) {
+		t.Errorf("it lacks %v", h.missing())
+	}
+}
+
+func FuzzExchange(f *testing.F) {
+	g, blocks := certifiedChain(f, 10, 1)
+	x := NewExchange(ExchangeConfig{Reports: newHolder(f, g, 0, blocks).Reports})
+	f.Add(copyMessage(kindGetCopy, 1, 1, 5))
+	f.Add(append(copyMessage(kindCopyEnd, 1, 1, 5), 0))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if err := x.Handle(1, data); err == nil && len(data) < 10 {
+			t.Errorf("%d bytes passed for a message", len(data))
+		}
+	})
+}

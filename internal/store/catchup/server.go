@@ -1,0 +1,182 @@
+package catchup
+
+import (
+	"crypto/sha256"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/store/archive"
+	"tidewater/protocol"
+)
+
+const (
+	// requestCost is charged on top of an answer's bytes, for the work of finding them.
+	requestCost = 32 << 10
+	// activeFor is how long after its last request a peer takes a share of the rate.
+	activeFor = time.Second
+	// A checkpoint that is no longer offered stays while it is being read, but
+	// at most maxKept are in memory.
+	keptFor = 5 * time.Second
+	maxKept = maxOffers + 2
+)
+
+// bucket is a rate limit that may run into debt, as a cost is known only afterwards.
+type bucket struct {
+	tokens float64
+	filled time.Duration
+}
+
+// open refills the bucket, to at most a quarter second's worth, and reports
+// whether it is out of debt.
+func (b *bucket) open(now time.Duration, rate int) bool {
+	if now > b.filled {
+		b.tokens, b.filled = min(float64(rate)/4, b.tokens+(now-b.filled).Seconds()*float64(rate)), now
+	}
+	return b.tokens >= 0
+}
+
+// server answers requests on the caller's goroutine, one for each peer at a time.
+type server struct {
+	archive *archive.Archive
+	sought  func() []span
+	rate    int
+	served  atomic.Uint64
+
+	mu      sync.Mutex
+	clients []client
+	kept    []*kept // Oldest first.
+}
+
+type client struct {
+	bucket
+	activeUntil time.Duration
+}
+
+type kept struct {
+	height    uint64
+	data      []byte
+	offer     func() *offer // Hashes the chunks when a peer first asks.
+	keepUntil time.Duration
+}
+
+func newServer(config Config, sought func() []span) *server {
+	return &server{archive: config.Archive, sought: sought, rate: config.ServeRate, clients: make([]client, config.Genesis.N())}
+}
+
+func (s *server) offer(now time.Duration, certificate *protocol.Certificate, data []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	height := certificate.Result.Height
+	if n := len(s.kept); len(data) == 0 || n > 0 && height <= s.kept[n-1].height {
+		return
+	}
+	s.kept = append(s.kept, &kept{height: height, data: data, offer: sync.OnceValue(func() *offer {
+		o := &offer{certificate: certificate, length: uint64(len(data))}
+		for part := range slices.Chunk(data, chunkBytes) {
+			o.chunks = append(o.chunks, sha256.Sum256(part))
+		}
+		return o
+	})})
+	for i := len(s.kept) - maxOffers - 1; i >= 0; i-- {
+		if s.kept[i].keepUntil <= now {
+			s.kept = slices.Delete(s.kept, i, i+1)
+		}
+	}
+	if len(s.kept) > maxKept {
+		// The oldest has been read for longest, and is the nearest to done.
+		s.kept = slices.Delete(s.kept, maxKept-maxOffers, maxKept-maxOffers+1)
+	}
+}
+
+// answer returns the encoded answer to a request, or nil for none.
+func (s *server) answer(now time.Duration, from int, request message) []byte {
+	admitted := s.admit(now, from)
+	var answer message
+	switch m := request.(type) {
+	case *ask:
+		if !admitted {
+			return nil
+		}
+		answer = s.offers()
+	case *getChunk:
+		if !admitted {
+			return encode(&refusal{id: m.id, code: protocol.CodeBusy})
+		}
+		answer = s.chunk(now, m)
+	case *getEntries:
+		if !admitted {
+			return encode(&refusal{id: m.id, code: protocol.CodeBusy})
+		}
+		answer = s.entries(m)
+	}
+	data := encode(answer)
+	s.served.Add(uint64(len(data)))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.clients[from].tokens -= float64(len(data) + requestCost)
+	return data
+}
+
+// admit gives each active peer an equal share, so that none can starve another.
+func (s *server) admit(now time.Duration, from int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.clients[from].activeUntil = now + activeFor
+	active := 0
+	for i := range s.clients {
+		if s.clients[i].activeUntil > now {
+			active++
+		}
+	}
+	return s.clients[from].open(now, s.rate/max(active, 2))
+}
+
+func (s *server) offers() message {
+	s.mu.Lock()
+	newest := slices.Clone(s.kept[max(0, len(s.kept)-maxOffers):])
+	s.mu.Unlock()
+	m := &offers{}
+	for _, k := range newest {
+		m.list = append(m.list, k.offer())
+	}
+	return m
+}
+
+func (s *server) chunk(now time.Duration, m *getChunk) message {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, k := range s.kept {
+		if k.height == m.height && m.index <= uint64(len(k.data)-1)/chunkBytes {
+			k.keepUntil = now + keptFor
+			rest := k.data[m.index*chunkBytes:]
+			return &chunk{m.id, m.index, rest[:min(len(rest), chunkBytes)]}
+		}
+	}
+	return &refusal{m.id, protocol.CodePruned, span{To: math.MaxUint64}}
+}
+
+func (s *server) entries(m *getEntries) message {
+	proven, err := s.archive.Read(m.span, answerBytes, m.bodies)
+	if err == nil {
+		return &entries{m.id, proven}
+	}
+	refused := &refusal{m.id, protocol.CodeOf(err), m.span}
+	if first := s.archive.First(); refused.code == protocol.CodePruned && m.From < first {
+		refused.lacks = span{To: first}
+		return refused
+	}
+	// Naming the whole hole saves the peer from asking for the rest of it.
+	holes, sought := s.archive.Holes(span{To: math.MaxUint64}), s.sought()
+	asked := func(hole span) bool { return hole.From <= m.From && m.From < hole.To }
+	if i := slices.IndexFunc(sought, asked); i >= 0 {
+		refused.lacks = sought[i]
+	} else if i := slices.IndexFunc(holes, asked); i >= 0 && len(s.archive.Holes(span{From: m.From, To: m.From + 1})) > 0 {
+		// The second look is for a hole that was filled just now.
+		unsought := without(holes[i:i+1], sought)
+		refused.code, refused.lacks = protocol.CodePruned, unsought[slices.IndexFunc(unsought, asked)]
+	}
+	return refused
+}

@@ -1,0 +1,41 @@
+package catchup
+
+import (
+	"testing"
+	"time"
+
+	"tidewater/internal/store/archive"
+)
+
+// Few operators may hold a checkpoint's own certificate, while the quorum waits for the laggard.
+func TestAnOfferWithLittleSupportIsTriedWithinASecond(t *testing.T) {
+	w := newNetwork(t, small, 1, archive.Options{})
+	for _, n := range w.nodes[2:] {
+		n.tamper = func(int, message) (message, time.Duration) { return nil, 0 }
+	}
+	w.pass(7 * time.Second)
+	w.nodes[0].Join(w.now, 1)
+	if w.pass(time.Second); w.nodes[0].Status().FetchedBytes == 0 {
+		t.Error("it has fetched nothing")
+	}
+}
+
+// Peers may prune a checkpoint's window as the join begins, while the quorum waits for the laggard.
+func TestAWindowThatDoesNotComeIsSoonLeftForANewerCheckpoint(t *testing.T) {
+	w := newNetwork(t, small, 1, archive.Options{})
+	w.pass(7 * time.Second)
+	tried := map[uint64]bool{}
+	w.nodes[0].tamper = func(_ int, m message) (message, time.Duration) {
+		switch m := m.(type) {
+		case *getEntries:
+			return nil, 0
+		case *getChunk:
+			tried[m.height] = true
+		}
+		return m, 0
+	}
+	w.nodes[0].Join(w.now, 1)
+	if w.pass(4 * time.Second); len(tried) < 2 {
+		t.Errorf("it has tried only %v", tried)
+	}
+}

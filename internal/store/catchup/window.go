@@ -1,0 +1,81 @@
+package catchup
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"tidewater/internal/store/archive"
+	"tidewater/protocol"
+)
+
+// windowEntries is how many entries without bodies one request asks for.
+const windowEntries = 8192
+
+// window is the job of fetching the entries that a checkpoint needs and the
+// archive lacks. They stay in memory: a checkpoint needs no bodies, which are
+// three quarters of the bytes, and the archive holds nothing without its body.
+type window struct {
+	genesis *protocol.Genesis
+	archive *archive.Archive
+	bounds  span
+	runs    [][]protocol.Entry // Sorted and disjoint.
+	// unfetched is all positions less the runs, so it has few spans.
+	unfetched []span
+	progress  time.Duration // When entries last came.
+}
+
+func newWindow(config Config) *window {
+	return &window{genesis: config.Genesis, archive: config.Archive, unfetched: []span{{To: 1 << 63}}}
+}
+
+func spanOf(run []protocol.Entry) span {
+	return span{From: run[0].Position, To: run[0].Position + uint64(len(run))}
+}
+
+func (w *window) wanted() (spans []span) {
+	for _, s := range w.unfetched {
+		spans = append(spans, w.archive.Holes(span{From: max(s.From, w.bounds.From), To: min(s.To, w.bounds.To)})...)
+	}
+	return spans
+}
+
+func (w *window) offeredBy(int) bool { return true }
+
+func (w *window) request(_ time.Duration, id uint64, free span) (message, span) {
+	asked := lastPart(free, windowEntries)
+	return &getEntries{id, asked, false}, asked
+}
+
+func (w *window) check(asked span, answer message) (uint64, error) {
+	p, err := provenOf(asked, answer)
+	if err != nil {
+		return 0, err
+	}
+	return p.End(), p.Verify(w.genesis)
+}
+
+func (w *window) accept(now time.Duration, answer message) {
+	run := answer.(*entries).proven.Entries
+	got := spanOf(run)
+	for _, s := range w.unfetched {
+		if from, to := max(s.From, got.From), min(s.To, got.To); from < to {
+			w.runs, w.progress = slices.Insert(w.runs, after(w.runs, from), run[from-got.From:to-got.From]), now
+		}
+	}
+	w.unfetched = subtract(w.unfetched, got)
+}
+
+// after returns the index of the first run that ends above position.
+func after(runs [][]protocol.Entry, position uint64) int {
+	return sort.Search(len(runs), func(i int) bool { return spanOf(runs[i]).To > position })
+}
+
+// dropBelow frees the runs that lie wholly below a position.
+func (w *window) dropBelow(position uint64) {
+	if n := after(w.runs, position); n > 0 {
+		end := spanOf(w.runs[n-1]).To
+		w.runs = slices.Delete(w.runs, 0, n)
+		w.unfetched = slices.Insert(subtract(w.unfetched, span{To: end}), 0, span{To: end})
+	}
+}

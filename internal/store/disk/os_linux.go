@@ -1,0 +1,40 @@
+package disk
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// Sync uses fdatasync, which skips the journal when only times have changed.
+// Other systems keep os.File's Sync, which on macOS is F_FULLFSYNC.
+func (f osFile) Sync() error {
+	raw, err := f.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var failure error
+	err = raw.Control(func(descriptor uintptr) {
+		for failure = unix.EINTR; errors.Is(failure, unix.EINTR); {
+			failure = unix.Fdatasync(int(descriptor))
+		}
+	})
+	if failure != nil {
+		return &fs.PathError{Op: "fdatasync", Path: f.Name(), Err: failure}
+	}
+	return err
+}
+
+func (f osFile) Evict(below int64) error {
+	return unix.Fadvise(int(f.Fd()), 0, below, unix.FADV_DONTNEED)
+}
+
+func bypassCache(file *os.File) {
+	_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT) // a file system that refuses, such as tmpfs, still reads
+}
+
+// blockSize is the unit of the counts. Bsize is only the best size for a transfer,
+// which on a volume that a container shares with its host can be 256 times that.
+func blockSize(stat *unix.Statfs_t) int64 { return int64(stat.Frsize) } //nolint:unconvert // 32 bits on some processors

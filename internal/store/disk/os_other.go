@@ -1,0 +1,15 @@
+//go:build !linux
+
+package disk
+
+import (
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+func bypassCache(*os.File) {}
+
+func (osFile) Evict(int64) error { return nil }
+
+func blockSize(stat *unix.Statfs_t) int64 { return int64(stat.Bsize) }

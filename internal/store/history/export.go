@@ -1,0 +1,153 @@
+package history
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"io"
+	"slices"
+
+	"tidewater/internal/core/pool"
+	"tidewater/internal/store/wal"
+	"tidewater/protocol"
+)
+
+// An export is the magic, the version, and frames of a kind, a four-byte length
+// and that many bytes. The frames before a block's own belong to it.
+const (
+	magic         = "tidewater reports"
+	maxFrameBytes = wal.MaxRecordBytes
+
+	frameSegment    = 1
+	frameBlock      = 2
+	frameCheckpoint = 3 // several are joined
+	frameFork       = 4
+	frameForget     = 5 // no later segment names a run that came before
+	frameEnd        = 6
+	frameParent     = 7 // only in a copy
+
+	// forgetAfter bounds the transactions in the runs that both ends remember.
+	forgetAfter = 1 << 20
+)
+
+var errDone = errors.New("the export is complete")
+
+// Writer encodes blocks as an export.
+type Writer struct {
+	w    *bufio.Writer
+	copy bool
+
+	next    uint64 // the height that would follow with no hole
+	started bool   // a checkpoint has been sent since the last hole
+	forks   map[[2]uint64]bool
+	sent    map[*pool.Run]bool
+	sentTxs int
+	buffer  []byte
+}
+
+// NewWriter returns a Writer for auditors. Of the checkpoints it includes the
+// first, and the first after each hole.
+func NewWriter(w io.Writer) *Writer {
+	e := &Writer{w: bufio.NewWriterSize(w, 1<<18), forks: map[[2]uint64]bool{}, sent: map[*pool.Run]bool{}}
+	_, _ = e.w.Write(append([]byte(magic), Version)) // a bufio.Writer's error is sticky
+	return e
+}
+
+// NewCopier returns a Writer for another operator. A copy has every checkpoint,
+// and its first block's parent, without which that block could not be checked.
+func NewCopier(w io.Writer) *Writer {
+	e := NewWriter(w)
+	e.copy = true
+	return e
+}
+
+// Write adds a block, which must be above the last.
+func (e *Writer) Write(b Block) error {
+	if b.Block.Height != e.next {
+		if e.started = false; e.copy {
+			_ = e.frame(frameParent, b.Parent.Append(nil))
+		}
+	}
+	if e.next = b.Block.Height + 1; e.sentTxs > forgetAfter {
+		clear(e.sent)
+		e.sentTxs = 0
+		_ = e.frame(frameForget, nil)
+	}
+	for _, segments := range b.Segments {
+		for _, s := range segments {
+			e.buffer = s.Pack(e.buffer[:0], func(i int) pool.Form { return e.form(s.Entries[i].Run) })
+			_ = e.frame(frameSegment, e.buffer)
+		}
+	}
+	if b.Checkpoint != nil && (e.copy || !e.started) {
+		for part := range slices.Chunk(b.Checkpoint, maxFrameBytes) {
+			_ = e.frame(frameCheckpoint, part)
+		}
+		e.started = true
+		clear(e.forks) // whoever starts here must learn of them too
+	}
+	for _, f := range b.Forks {
+		if name := [2]uint64{uint64(f.Low.Lane), f.Low.Height}; !e.forks[name] {
+			_ = e.frame(frameFork, f.Append(nil))
+			e.forks[name] = true
+		}
+	}
+	return e.frame(frameBlock, appendFinal(e.buffer[:0], b.Block, b.Certificate))
+}
+
+// Close marks the export as complete. Read refuses one that was never closed.
+func (e *Writer) Close() error { return cmp.Or(e.frame(frameEnd, nil), e.w.Flush()) }
+
+// Flush passes on the blocks written so far.
+func (e *Writer) Flush() error { return e.w.Flush() }
+
+func (e *Writer) frame(kind byte, data []byte) error {
+	_, _ = e.w.Write(binary.BigEndian.AppendUint32([]byte{kind}, uint32(len(data))))
+	_, err := e.w.Write(data)
+	return err
+}
+
+func (e *Writer) form(run *pool.Run) pool.Form {
+	if e.sent[run] {
+		return pool.Named
+	}
+	e.sent[run] = true
+	e.sentTxs += len(run.Txs)
+	return pool.Refs
+}
+
+// Export writes the blocks with heights in [from, to] that the log's owner ordered
+// itself. start is the address of a checkpoint below from, or 0 to read the whole
+// log. If retention has deleted their start, it fails with CodePruned and writes
+// nothing. Damage only makes a hole: the export is finished, and then the first
+// damage is returned.
+func Export(w io.Writer, log *wal.Log, g *protocol.Genesis, start wal.Loc, from, to uint64) error {
+	if start != 0 {
+		c, err := ReadCheckpoint(log, g, start)
+		if err != nil {
+			return err
+		}
+		start, from = c.Mark, max(from, c.Block.Height+1)
+	}
+	if log.Pruned() && start < log.First() {
+		return protocol.Errorf(protocol.CodePruned, "this operator has deleted the reports of block %d", from)
+	}
+	out := NewWriter(w)
+	walker := NewWalker(g, from, false, func(b Block) error {
+		if b.Block.Height > to {
+			return errDone
+		}
+		return out.Write(b)
+	})
+	for {
+		err := log.ScanKinds(start, wal.KindRun, wal.KindFork, walker.Take)
+		if damage, ok := errors.AsType[*wal.DamageError](err); ok {
+			start, walker.flaw = damage.Resume, cmp.Or(walker.flaw, err)
+		} else if err == nil || errors.Is(err, errDone) {
+			return errors.Join(walker.flaw, out.Close())
+		} else {
+			return errors.Join(walker.flaw, err)
+		}
+	}
+}

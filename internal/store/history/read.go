@@ -1,0 +1,127 @@
+package history
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+// Block is a final block with the reports that it adds.
+type Block struct {
+	Block *consensus.Block
+	// Parent is the block before. An export for auditors may leave it nil.
+	Parent *consensus.Block
+	// Segments are each lane's, oldest first. Their transactions have only a Ref.
+	Segments [][]*lane.Segment
+	// Certificate is nil if the block became final through a descendant.
+	Certificate *protocol.Certificate
+	// Checkpoint is the ledger's, for the first block in an export that took one.
+	Checkpoint []byte
+	// Forks is the evidence that the operator came by around this block.
+	Forks []*lane.Fork
+}
+
+func (b Block) lacksCheckpoint() bool {
+	return b.Checkpoint == nil && b.Certificate != nil && b.Certificate.Result.Checkpoint != protocol.Hash{}
+}
+
+type reader struct {
+	g    *protocol.Genesis
+	runs map[pool.Name]*pool.Run
+	next Block
+}
+
+// Read decodes what a Writer wrote, and calls visit for each block in order. It
+// checks that entries match their headers. Signatures, and that segments and
+// blocks chain, are for the caller to check.
+func Read(source io.Reader, g *protocol.Genesis, visit func(Block) error) error {
+	in := bufio.NewReaderSize(source, 1<<16)
+	start := make([]byte, len(magic)+1)
+	if _, err := io.ReadFull(in, start); err != nil || string(start) != magic+string(rune(Version)) {
+		return errors.Join(fmt.Errorf("not an export of reports of version %d", Version), err)
+	}
+	d := reader{g: g, runs: map[pool.Name]*pool.Run{}, next: Block{Segments: make([][]*lane.Segment, g.N())}}
+	for {
+		kind, data, err := readFrame(in)
+		if err != nil || kind == frameEnd {
+			return err
+		}
+		r := protocol.NewReader(data)
+		if d.frame(kind, r); r.Finish() != nil {
+			return fmt.Errorf("malformed reports: %w", r.Finish())
+		}
+		if kind == frameBlock {
+			if err := visit(d.next); err != nil {
+				return err
+			}
+			d.next = Block{Parent: d.next.Block, Segments: make([][]*lane.Segment, g.N())}
+		}
+	}
+}
+
+func readFrame(in io.Reader) (kind byte, data []byte, err error) {
+	var head [5]byte
+	if _, err = io.ReadFull(in, head[:]); err == nil {
+		size := int64(binary.BigEndian.Uint32(head[1:]))
+		if size > maxFrameBytes {
+			return 0, nil, fmt.Errorf("a frame of the reports has %d bytes, over the limit of %d", size, maxFrameBytes)
+		}
+		buffer := bytes.NewBuffer(make([]byte, 0, min(size, 1<<16)+bytes.MinRead))
+		if _, err = io.CopyN(buffer, in, size); err == nil {
+			return head[0], buffer.Bytes(), nil
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		err = io.ErrUnexpectedEOF
+	}
+	return 0, nil, fmt.Errorf("the reports are cut short: %w", err)
+}
+
+func (d *reader) frame(kind byte, r *protocol.Reader) {
+	switch kind {
+	case frameSegment:
+		d.segment(r)
+	case frameBlock:
+		if d.next.Block, d.next.Certificate = readFinal(r); r.Err() == nil && len(d.next.Block.Cut) != d.g.N() {
+			r.Fail(errors.New("a block is of another network"))
+		}
+	case frameParent:
+		if d.next.Parent = consensus.ReadBlock(r); r.Err() == nil && len(d.next.Parent.Cut) != d.g.N() {
+			r.Fail(errors.New("a block is of another network"))
+		}
+	case frameCheckpoint:
+		d.next.Checkpoint = append(d.next.Checkpoint, r.Bytes(r.Len())...)
+	case frameFork:
+		d.next.Forks = append(d.next.Forks, lane.ReadFork(r, d.g))
+	case frameForget:
+		clear(d.runs)
+	default:
+		r.Fail(fmt.Errorf("unknown frame %d", kind))
+	}
+}
+
+func (d *reader) segment(r *protocol.Reader) {
+	packed := lane.ReadPacked(r, d.g)
+	if r.Err() != nil {
+		return
+	}
+	for draft := range packed.Drafts() {
+		d.runs[draft.Name()] = detach(draft)
+	}
+	if !packed.Lookup(func(name pool.Name) *pool.Run { return d.runs[name] }) {
+		r.Fail(errors.New("a segment names a run that was not sent"))
+		return
+	}
+	s, err := packed.Unpack(func(draft *pool.Run) *pool.Run { return d.runs[draft.Name()] })
+	if r.Fail(err); err == nil {
+		d.next.Segments[s.Lane] = append(d.next.Segments[s.Lane], s)
+	}
+}

@@ -1,0 +1,83 @@
+// Package owner ties a data folder to one operator of one network, so that a
+// mix-up cannot make a node take another's promises for its own, and to the
+// releases that understand all of it.
+package owner
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"strings"
+
+	"tidewater/internal/store/disk"
+	"tidewater/internal/store/wal"
+	"tidewater/protocol"
+)
+
+// Version is that of a data folder as a whole. Raise it whenever a release stores
+// something that the one before would misread or pass over.
+const Version = 2
+
+// Every version of the file must begin with these lines.
+const header = "version %d\nnetwork %s\noperator %d\n"
+
+// remark is for the first release, which refuses a file that is not its own and quotes it.
+const remark = "A LATER RELEASE HAS USED THIS DATA, AND A DOWNGRADE IS NOT SAFE: start that release again\n"
+
+// Owner is an operator of a network.
+type Owner struct {
+	Network  protocol.Hash
+	Operator int
+}
+
+// Check returns the version of o's data in dir, or 0 if nobody has claimed dir.
+// It fails if this program must not touch the folder, and changes nothing.
+func (o Owner) Check(fsys disk.FS, dir string) (version int, err error) {
+	version, err = o.read(fsys, dir)
+	if err == nil && version > Version {
+		err = fmt.Errorf("%s has been used by a later release (data version %d, and this program knows %d); a downgrade is not safe, so start that release again",
+			dir, version, Version)
+	}
+	return version, err
+}
+
+func (o Owner) read(fsys disk.FS, dir string) (version int, err error) {
+	name := filepath.Join(dir, wal.OwnerFile)
+	text, err := disk.ReadFile(fsys, name, 1024)
+	// A restored copy that lost power before it was synced has an empty file.
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(text) == 0 {
+		return 0, nil
+	}
+	if err != nil {
+		return 0, err
+	}
+	var network string
+	var operator int
+	if _, err := fmt.Fscanf(strings.NewReader(string(text)), header, &version, &network, &operator); err != nil || version < 1 {
+		return 0, fmt.Errorf("%s is damaged: it says %q; if the folder is this operator's for certain, delete that one file", name, text)
+	}
+	if network != o.Network.String() || operator != o.Operator {
+		return 0, fmt.Errorf("%s belongs to another operator or network: it is operator %d's of %s, and this is operator %d of %s",
+			dir, operator, network, o.Operator, o.Network)
+	}
+	return version, nil
+}
+
+// Claim marks dir as o's, and as used by this release. The caller must hold its lock.
+func (o Owner) Claim(fsys disk.FS, dir string) error {
+	if version, err := o.Check(fsys, dir); err != nil || version == Version {
+		return err
+	}
+	return disk.Replace(fsys, filepath.Join(dir, wal.OwnerFile), func(w io.Writer) error {
+		_, err := fmt.Fprintf(w, header+remark, Version, o.Network, o.Operator)
+		return err
+	})
+}
+
+// Holds reports whether dir has o's data, of any version.
+func (o Owner) Holds(fsys disk.FS, dir string) bool {
+	version, _ := o.read(fsys, dir)
+	return version > 0
+}

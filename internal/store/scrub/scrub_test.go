@@ -1,0 +1,134 @@
+package scrub
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater/internal/store/archive"
+	"tidewater/internal/store/archive/feedtest"
+	"tidewater/internal/store/disk"
+	"tidewater/internal/store/wal"
+)
+
+// rig is a node's storage, on a clock that only sleeping moves.
+type rig struct {
+	*testing.T
+	*Scrubber
+	Config
+	memory *disk.Memory
+	feed   *feedtest.Feed
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{T: t, memory: disk.NewMemory(1), feed: feedtest.New(5, 1)}
+	r.Config = Config{FS: r.memory, Dir: "data", Logger: slog.New(slog.DiscardHandler)}
+	r.start()
+	return r
+}
+
+func (r *rig) check(err error) {
+	if r.Helper(); err != nil {
+		r.Fatal(err)
+	}
+}
+
+func (r *rig) start() {
+	var err error
+	r.Log, err = wal.Open(r.FS, r.Dir, wal.Options{})
+	r.check(err)
+	r.Archive, err = archive.Open(r.Log, r.feed.Genesis, archive.Options{TableEntries: 10})
+	r.check(err)
+	r.Scrubber, err = Open(r.Config)
+	r.check(err)
+}
+
+// grow logs so many bytes, and then a block in a sealed table, whose first body's address it returns.
+func (r *rig) grow(bytes int) (feedtest.Block, wal.Loc) {
+	for range bytes >> 16 {
+		r.Log.Append(wal.KindSegment, make([]byte, 1<<16))
+	}
+	b := r.feed.Next(10)
+	locs := b.Log(r.Log)
+	r.check(r.Archive.Append(archive.Page{Certificate: b.Certificate, Entries: b.Entries, Txs: b.Txs, Locs: locs, Span: b.Span}))
+	r.check(r.Archive.Import(r.feed.Next(1).Proven()))
+	_, err := r.Log.Sync()
+	r.check(err)
+	return b, locs[0]
+}
+
+func (r *rig) corrupt(loc wal.Loc) {
+	if !r.memory.Corrupt(r.memory.Names()[0], int64(loc)) {
+		r.Fatalf("there is no byte at %d", loc)
+	}
+}
+
+// run scrubs for a while, and then does atEnd before it stops.
+func (r *rig) run(span time.Duration, atEnd func()) {
+	ctx, stop := context.WithCancel(r.Context())
+	go r.Scrubber.Run(ctx)
+	time.Sleep(span)
+	synctest.Wait()
+	atEnd()
+	stop()
+	synctest.Wait()
+}
+
+func TestANodeThatKeepsRestartingStillCoversItsLogAtTheRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		_, last := r.grow(8 * minRate)
+		r.check(r.Log.Close())
+		r.start()
+		r.corrupt(last)
+		began := time.Now()
+		for len(r.Archive.Missing()) == 0 {
+			r.check(r.Log.Close())
+			r.start()
+			r.run(2*time.Second, func() {})
+			if read := r.Status().ReadBytes; read > 2*minRate+2*burstBytes || time.Since(began) > 10*time.Second {
+				t.Fatalf("it read %d bytes in 2 s, and is at %d after %v", read, r.state.Next, time.Since(began))
+			}
+		}
+	})
+}
+
+func TestDamageIsRememberedThroughACrashAndCountedOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		b, loc := r.grow(0)
+		r.corrupt(loc)
+		r.grow(1 << 20)
+		r.run(5*time.Second, r.memory.Crash)
+		if r.start(); !slices.Equal(r.Archive.Missing(), []archive.Range{{To: 10}}) {
+			t.Fatalf("after a crash the holes are %v", r.Archive.Missing())
+		}
+		r.check(r.Archive.Import(b.Proven()))
+		r.run(time.Minute, r.memory.Crash)
+		r.start()
+		if s := r.Status(); s.Found != 1 || len(r.Damage()) != 1 || len(r.Archive.Missing()) > 0 || time.Since(s.Covered) > saveInterval+5*time.Second {
+			t.Fatalf("%+v, damage %v, holes %v", s, r.Damage(), r.Archive.Missing())
+		}
+	})
+}
+
+func TestALongLogIsReadFasterUpToALimit(t *testing.T) {
+	if rateFor(0) != minRate || rateFor(864e9) != 1e7 || rateFor(1e13) != maxRate {
+		t.Error(rateFor(0), rateFor(864e9), rateFor(1e13))
+	}
+}
+
+func TestTheListOfDamageIsBounded(t *testing.T) {
+	var s state
+	for i := wal.Loc(2 * maxListed); i > 0; i-- {
+		s.note(Stretch{10 * i, 10*i + 1})
+	}
+	for i := wal.Loc(2 * maxListed); i > 0; i-- {
+		if s.note(Stretch{10 * i, 10*i + 1}) || len(s.Damage) != maxListed {
+			t.Fatalf("stretch %d is not among the %d listed", i, len(s.Damage))
+		}
+	}
+}

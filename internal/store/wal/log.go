@@ -1,0 +1,247 @@
+package wal
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"path/filepath"
+	"slices"
+	"sync"
+
+	"tidewater/internal/store/disk"
+)
+
+const (
+	chunkBytes      = 256 << 10
+	maxSpareChunks  = 32
+	minimumFileSize = 256
+)
+
+// Log is an open log.
+type Log struct {
+	fsys      disk.FS
+	dir       string
+	fileBytes Loc
+	lock      io.Closer
+	readers   handles
+
+	// mu guards the fields below, and is never held across a disk operation.
+	mu          sync.Mutex
+	failure     error
+	files       []Loc // Each file's first address, rising. The last may not be on disk yet.
+	salt        uint32
+	end         Loc
+	synced      Loc
+	chunks      []chunk // Everything in [synced, end).
+	spare       [][]byte
+	marks       marks
+	syncedMarks marks
+	scratch     [headerBytes]byte
+
+	// writing guards the fields below, and orders Sync and Close.
+	writing sync.Mutex
+	tail    tail
+	witness disk.File
+	evictor evictor
+
+	pruning sync.Mutex
+}
+
+// chunk is a run of unsynced bytes within one file.
+type chunk struct {
+	at   Loc
+	file Loc
+	data []byte
+}
+
+// Append adds a record whose payload is the parts joined, and returns the
+// payload's address. It copies the parts and never waits for the disk. A
+// failed log drops the record; Sync reports why.
+func (l *Log) Append(kind Kind, parts ...[]byte) Loc {
+	length, sum := 0, uint32(0)
+	for _, part := range parts {
+		length, sum = length+len(part), crc32.Update(sum, castagnoli, part)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case kind <= kindMarks:
+		l.fail(fmt.Errorf("record kind %d is reserved", kind))
+	case length > MaxRecordBytes:
+		l.fail(fmt.Errorf("a record of %d bytes is over the limit of %d", length, MaxRecordBytes))
+	case l.end-l.synced+Loc(length) > MaxBacklogBytes:
+		l.fail(fmt.Errorf("the disk is too slow: over %d bytes wait for a sync", MaxBacklogBytes))
+	}
+	l.rollIfFull()
+	return l.put(header{length: uint32(length), kind: kind, sum: sum}, parts...)
+}
+
+func (l *Log) fail(err error) {
+	if l.failure == nil {
+		l.failure = err
+	}
+}
+
+func (l *Log) put(h header, parts ...[]byte) Loc {
+	h.lag = uint32(min(l.end-l.synced, unknownLag))
+	h.encode(l.scratch[:], l.end, l.salt)
+	l.buffer(l.scratch[:])
+	loc := l.end
+	for _, part := range parts {
+		l.buffer(part)
+	}
+	if h.length == 0 {
+		l.buffer([]byte{0})
+	}
+	return loc
+}
+
+func (l *Log) buffer(data []byte) {
+	if l.failure != nil {
+		l.end += Loc(len(data))
+		return
+	}
+	file := l.files[len(l.files)-1]
+	for len(data) > 0 {
+		last := len(l.chunks) - 1
+		if last < 0 || l.chunks[last].file != file || len(l.chunks[last].data) == cap(l.chunks[last].data) {
+			l.chunks, last = append(l.chunks, chunk{l.end, file, l.newBuffer()}), last+1
+		}
+		buffer := &l.chunks[last].data
+		length := min(len(data), cap(*buffer)-len(*buffer))
+		*buffer, data = append(*buffer, data[:length]...), data[length:]
+		l.end += Loc(length)
+	}
+}
+
+func (l *Log) newBuffer() []byte {
+	if last := len(l.spare) - 1; last >= 0 {
+		buffer := l.spare[last]
+		l.spare = l.spare[:last]
+		return buffer
+	}
+	return make([]byte, 0, min(chunkBytes, l.fileBytes))
+}
+
+func (l *Log) rollIfFull() {
+	if l.failure == nil && l.end-l.files[len(l.files)-1] >= l.fileBytes {
+		l.roll()
+	}
+}
+
+// roll starts a file. It opens with the marks, so Open reads no earlier one.
+func (l *Log) roll() {
+	var salt [4]byte
+	_, _ = rand.Read(salt[:]) // It never fails.
+	l.salt = binary.BigEndian.Uint32(salt[:])
+	l.files = append(l.files, l.end)
+	l.buffer(encodeFileHeader(l.end, l.salt))
+	l.putMarks()
+}
+
+func (l *Log) putMarks() {
+	payload := l.marks.encode()
+	l.put(header{length: uint32(len(payload)), kind: kindMarks, sum: checksum(payload)}, payload)
+}
+
+// SetMark sets where an owner starts to read after a restart: a record's Loc,
+// or a value of End. It is itself a record, so it is durable after the next
+// Sync and never before anything appended ahead of it.
+func (l *Log) SetMark(owner Owner, loc Loc) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.marks[owner] = loc
+	l.rollIfFull()
+	l.putMarks()
+}
+
+// Mark returns an owner's mark, or 0 if it has none.
+func (l *Log) Mark(owner Owner) Loc { return l.locked(&l.marks[owner]) }
+
+// End returns the address after all that was appended. It is durable once Sync
+// returns at least this value.
+func (l *Log) End() Loc { return l.locked(&l.end) }
+
+// Synced returns the address after all that is durable.
+func (l *Log) Synced() Loc { return l.locked(&l.synced) }
+
+func (l *Log) locked(field *Loc) Loc {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return *field
+}
+
+// First returns the lowest address that is not pruned.
+func (l *Log) First() Loc {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.files[0]
+}
+
+// Err returns the sticky failure, if there is one.
+func (l *Log) Err() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.failure
+}
+
+// Prune deletes the whole files that lie below before. It keeps the newest
+// synced file, and all from the lowest durable mark on. It needs no free
+// space, and works on a failed log.
+func (l *Log) Prune(before Loc) error {
+	l.pruning.Lock()
+	defer l.pruning.Unlock()
+	for {
+		base, ok := l.dropOldest(before)
+		if !ok {
+			return nil
+		}
+		l.readers.forget(base)
+		// A sync for each file keeps a crash from leaving a gap, which would look like damage.
+		if err := errors.Join(l.fsys.Remove(l.path(base)), l.fsys.SyncDir(l.dir)); err != nil {
+			return fmt.Errorf("prune the log: %w", err)
+		}
+	}
+}
+
+func (l *Log) dropOldest(before Loc) (Loc, bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, mark := range l.syncedMarks {
+		if mark != 0 {
+			before = min(before, mark)
+		}
+	}
+	if len(l.files) < 2 || l.files[1] > before || l.files[1] >= l.synced || errors.Is(l.failure, ErrClosed) {
+		return 0, false
+	}
+	base := l.files[0]
+	l.files = l.files[1:]
+	return base, true
+}
+
+func (l *Log) path(base Loc) string { return filepath.Join(l.dir, fileName(base)) }
+
+// extent returns the bounds of the file that holds loc.
+func (l *Log) extent(loc Loc) (base, limit Loc, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	next, _ := slices.BinarySearch(l.files, loc+1)
+	switch {
+	case errors.Is(l.failure, ErrClosed):
+		return 0, 0, ErrClosed
+	case loc >= l.end:
+		return 0, 0, fmt.Errorf("log address %d is past the end, %d: %w", loc, l.end, io.ErrUnexpectedEOF)
+	case next == 0:
+		return 0, 0, ErrPruned
+	case next == len(l.files):
+		return l.files[next-1], l.end, nil
+	}
+	return l.files[next-1], l.files[next], nil
+}
+
+// Pruned reports whether the log has lost its oldest file.
+func (l *Log) Pruned() bool { return l.First() > firstBase }

@@ -1,0 +1,212 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"path/filepath"
+	"syscall"
+
+	"tidewater/internal/store/disk"
+)
+
+// firstBase leaves 0 free to mean "no address".
+const firstBase = 1
+
+// Open locks the directory, making it if need be, and opens its log. It reads
+// only the newest file, and cuts a torn tail. All that the log then holds is
+// durable. Damage does not fail Open: Scan reports it.
+func Open(fsys disk.FS, dir string, options Options) (*Log, error) {
+	if err := fsys.MkdirAll(dir); err != nil {
+		return nil, err
+	}
+	lock, err := fsys.Lock(dir)
+	if err != nil {
+		return nil, err
+	}
+	l := &Log{fsys: fsys, dir: dir, lock: lock}
+	l.fileBytes = Loc(max(cmp.Or(options.FileBytes, DefaultFileBytes), minimumFileSize))
+	l.readers.byBase = map[Loc]*handle{}
+	l.readers.open = func(base Loc) (disk.File, error) { return fsys.Open(l.path(base)) }
+	if err := l.recover(); err != nil {
+		return nil, errors.Join(fmt.Errorf("open the log in %s: %w", dir, err), l.release())
+	}
+	return l, nil
+}
+
+func (l *Log) recover() error {
+	witnessed, err := l.openWitness()
+	if err != nil {
+		return err
+	}
+	names, err := l.fsys.List(l.dir)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if base, ok := parseFileName(name); ok {
+			l.files = append(l.files, base)
+		}
+	}
+	if len(l.files) == 0 && witnessed > firstBase {
+		// The files are gone. An empty one in their place makes Scan say so.
+		if err := disk.Replace(l.fsys, l.path(firstBase), func(io.Writer) error { return nil }); err != nil {
+			return err
+		}
+		l.files = []Loc{firstBase}
+	}
+	l.end = max(witnessed, firstBase)
+	usable := false
+	if len(l.files) > 0 {
+		if usable, err = l.recoverTail(witnessed); err != nil {
+			return err
+		}
+	}
+	l.synced, l.syncedMarks = l.end, l.marks
+	if !usable {
+		l.roll()
+	}
+	// A killed process may have left names that are not durable.
+	return l.fsys.SyncDir(l.dir)
+}
+
+func (l *Log) openWitness() (Loc, error) {
+	name := filepath.Join(l.dir, witnessName)
+	file, err := l.fsys.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		file, err = l.fsys.Create(name)
+	}
+	if err != nil {
+		return 0, err
+	}
+	l.witness = file
+	b := make([]byte, witnessBytes)
+	n, _ := file.ReadAt(b, 0) // An unreadable witness proves nothing, like a torn one.
+	return decodeWitness(b[:n]), nil
+}
+
+// survey is what reading one file found.
+type survey struct {
+	size     Loc // The address after the file's last byte.
+	intact   Loc // The address after the unbroken run of records.
+	proven   Loc // The highest address that a record proves to have been synced.
+	salt     uint32
+	marks    marks
+	hasMarks bool
+}
+
+// recoverTail sets the end and the marks from the newest file, and reports
+// whether appending can go on in that file.
+func (l *Log) recoverTail(witnessed Loc) (usable bool, err error) {
+	last := len(l.files) - 1
+	base := l.files[last]
+	s, err := l.survey(base)
+	if err != nil {
+		return false, err
+	}
+	l.marks = s.marks
+	if !s.hasMarks && last > 0 {
+		previous, err := l.survey(l.files[last-1])
+		if err != nil {
+			return false, err
+		}
+		l.marks = previous.marks
+	}
+
+	if synced := max(witnessed, s.proven); synced > s.intact {
+		// No address is used twice, so nothing that pointed into the damage finds other bytes.
+		l.end = max(synced, s.size)
+		if s.size == base {
+			return false, nil
+		}
+		return false, l.settle(base, s.size, s.size)
+	}
+	if !s.hasMarks {
+		// The file's first sync never finished, so it starts anew.
+		l.files, l.end = l.files[:last], base
+		return false, l.fsys.Remove(l.path(base))
+	}
+	l.end, l.salt = s.intact, s.salt
+	return true, l.settle(base, max(witnessed, s.proven, base), s.intact)
+}
+
+func (l *Log) survey(base Loc) (survey, error) {
+	s := survey{size: base, intact: base}
+	file, err := l.fsys.Open(l.path(base))
+	if errors.Is(err, fs.ErrNotExist) {
+		return s, nil
+	} else if err != nil {
+		return s, err
+	}
+	defer file.Close()
+	size, err := file.Size()
+	if err != nil {
+		return s, err
+	}
+	s.size += Loc(size)
+	c, err := newCursor(func(p []byte, at Loc) error {
+		_, err := file.ReadAt(p, int64(at-base))
+		if errors.Is(err, syscall.EIO) {
+			s.proven = s.size // An unreadable sector may hold anything.
+			return malformed{err}
+		}
+		return err
+	}, base, s.size, scanBufferBytes)
+	if isDamage(err) {
+		// A header that was never written is short or zero. Any other was changed.
+		var b [fileHeaderBytes]byte
+		if n, _ := file.ReadAt(b[:], 0); n == len(b) && b != [fileHeaderBytes]byte{} {
+			s.proven = s.size
+		}
+		return s, nil
+	} else if err != nil {
+		return s, err
+	}
+	s.salt, s.intact = c.salt, base+fileHeaderBytes
+	var latest marks
+	for at := s.intact; at < s.size; {
+		record, h, err := c.record(at)
+		if isDamage(err) {
+			at = c.search(at + 1)
+			continue
+		} else if err != nil {
+			return s, err
+		}
+		if h.lag != unknownLag && Loc(h.lag) < at {
+			s.proven = max(s.proven, at-Loc(h.lag))
+		}
+		if h.kind == kindMarks {
+			latest = decodeMarks(record.Data)
+		}
+		next := at + h.size()
+		if at == s.intact {
+			s.intact, s.marks, s.hasMarks = next, latest, s.hasMarks || h.kind == kindMarks
+		}
+		at = next
+	}
+	if s.proven > s.intact && latest != (marks{}) {
+		s.marks, s.hasMarks = latest, true // Nothing will be cut, so later marks hold.
+	}
+	return s, nil
+}
+
+// settle cuts the newest file at end and makes it durable. It writes the bytes
+// after synced again: when a sync fails, Linux keeps them readable but forgets
+// that they are not on disk.
+func (l *Log) settle(base, synced, end Loc) error {
+	file, err := l.fsys.Open(l.path(base))
+	if err != nil {
+		return err
+	}
+	l.tail = tail{file: file, base: base, size: int64(end - base), listed: true}
+	if err := file.Truncate(int64(end - base)); err != nil {
+		return err
+	}
+	offset := int64(synced - base)
+	if _, err := io.Copy(io.NewOffsetWriter(file, offset), io.NewSectionReader(file, offset, int64(end-synced))); err != nil {
+		return err
+	}
+	return file.Sync()
+}

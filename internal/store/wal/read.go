@@ -1,0 +1,191 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"sort"
+	"syscall"
+
+	"tidewater/internal/ahead"
+)
+
+// ReadAt fills p with the bytes at loc, synced or not. They must lie in one
+// file, as any one record does. It checks no checksum: the caller must know
+// the bytes' hash.
+func (l *Log) ReadAt(p []byte, loc Loc) error {
+	if len(p) == 0 {
+		return nil
+	}
+	base, limit, err := l.extent(loc)
+	if err != nil {
+		return err
+	}
+	if Loc(len(p)) > limit-loc {
+		return fmt.Errorf("%d bytes at log address %d pass the end of their file: %w", len(p), loc, io.ErrUnexpectedEOF)
+	}
+	onDisk, err := l.readMemory(p, loc)
+	if err != nil || onDisk == 0 {
+		return err
+	}
+	return l.readError(l.readers.readAt(base, p[:onDisk], int64(loc-base)), base, loc, limit)
+}
+
+// readError says what the outcome of a read at loc means, in the file from base to limit.
+func (l *Log) readError(err error, base, loc, limit Loc) error {
+	if errors.Is(err, fs.ErrNotExist) && loc < l.First() {
+		return ErrPruned
+	}
+	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+		return &DamageError{File: l.path(base), At: loc, Resume: limit, Cause: err}
+	}
+	return err
+}
+
+// Limit returns the end of the file that holds loc, so that a caller can read
+// many neighbouring records with one ReadAt.
+func (l *Log) Limit(loc Loc) (Loc, error) {
+	_, limit, err := l.extent(loc)
+	return limit, err
+}
+
+// readMemory fills the part of p that is buffered, and returns the length of
+// the part before it.
+func (l *Log) readMemory(p []byte, loc Loc) (onDisk int, err error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	end, from, to := loc+Loc(len(p)), l.synced, l.synced
+	if n := len(l.chunks); n > 0 {
+		from, to = l.chunks[0].at, l.chunks[n-1].at+Loc(len(l.chunks[n-1].data))
+	}
+	if end > to {
+		return 0, l.failure // Only a failed log drops what it is given.
+	}
+	first := sort.Search(len(l.chunks), func(i int) bool { return l.chunks[i].at+Loc(len(l.chunks[i].data)) > loc })
+	for _, c := range l.chunks[first:] {
+		if c.at >= end {
+			break
+		}
+		at := max(c.at, loc)
+		copy(p[at-loc:], c.data[at-c.at:])
+	}
+	return int(min(max(from, loc), end) - loc), nil
+}
+
+// Read returns the record whose payload starts at loc, and checks it.
+func (l *Log) Read(loc Loc) (Record, error) {
+	at := max(loc, headerBytes) - headerBytes
+	base, limit, err := l.extent(at)
+	if err != nil {
+		return Record{}, err
+	}
+	c, err := newCursor(l.ReadAt, base, limit, 0)
+	var record Record
+	if err == nil {
+		record, _, err = c.record(at)
+	}
+	if isDamage(err) {
+		err = &DamageError{File: l.path(base), At: at, Resume: limit, Cause: err}
+	}
+	return record, err
+}
+
+// Scan calls visit, in order, for each record whose Loc is at least from, up
+// to the end as it is now. From is 0 (the oldest record), a record's Loc, a
+// value of End, or a DamageError's Resume. Scan stops at visit's first error
+// and returns it; at damage it stops with a *DamageError.
+func (l *Log) Scan(from Loc, visit func(Record) error) error {
+	return l.ScanKinds(from, 0, 255, visit)
+}
+
+// ScanKinds is Scan for the kinds from lowest to highest. It passes over other
+// payloads without reading or checking them.
+func (l *Log) ScanKinds(from Loc, lowest, highest Kind, visit func(Record) error) error {
+	lowest = max(lowest, kindMarks+1)
+	if from == 0 {
+		from = l.First()
+	} else if first := l.First(); from < first && (from == l.Mark(OwnerReplica) || from == l.Mark(OwnerArchive)) {
+		// Prune spares the marks, so something else took the file.
+		return &DamageError{File: l.dir, At: from, Resume: first, Cause: fs.ErrNotExist}
+	}
+	for end := l.End(); from < end; {
+		base, limit, err := l.extent(from)
+		if err != nil {
+			return err
+		}
+		limit = min(limit, end)
+		if err := l.scanFile(base, from, limit, lowest, highest, visit); err != nil {
+			return err
+		}
+		from = limit
+	}
+	return nil
+}
+
+// ScanAhead is ScanKinds with each visit in two parts. Calls of prepare run on
+// several goroutines, and the functions that they return on the caller's, in order.
+func (l *Log) ScanAhead(from Loc, lowest, highest Kind, prepare func(Record) func() error) error {
+	var scanErr error
+	batches := func(yield func([]Record) bool) {
+		var batch []Record
+		scanErr = l.ScanKinds(from, lowest, highest, func(record Record) error {
+			if batch = append(batch, record); record.Loc-batch[0].Loc < scanBufferBytes {
+				return nil
+			}
+			full := batch
+			if batch = nil; !yield(full) {
+				return ErrClosed // The loop below has ended with an error of its own.
+			}
+			return nil
+		})
+		if len(batch) > 0 {
+			yield(batch)
+		}
+	}
+	prepareAll := func(batch []Record) []func() error {
+		visits := make([]func() error, len(batch))
+		for i, record := range batch {
+			visits[i] = prepare(record)
+		}
+		return visits
+	}
+	for visits := range ahead.Map(batches, prepareAll) {
+		for _, visit := range visits {
+			if err := visit(); err != nil {
+				return err
+			}
+		}
+	}
+	return scanErr
+}
+
+func (l *Log) scanFile(base, from, limit Loc, lowest, highest Kind, visit func(Record) error) error {
+	c, err := newCursor(l.ReadAt, base, limit, scanBufferBytes)
+	if isDamage(err) {
+		return &DamageError{File: l.path(base), At: from, Resume: limit, Cause: err}
+	} else if err != nil {
+		return err
+	}
+	for at := c.start(from); at < limit; {
+		h, err := c.header(at)
+		wanted := h.kind >= lowest && h.kind <= highest
+		var record Record
+		if err == nil && (wanted || h.kind == kindMarks) {
+			record, _, err = c.record(at)
+		}
+		if isDamage(err) {
+			// Resume is a payload's address, so that it cannot be taken for the bad record's.
+			resume := min(c.search(at+1)+headerBytes, limit)
+			return &DamageError{File: l.path(base), At: at, Resume: resume, Cause: err}
+		}
+		if err == nil && wanted {
+			err = visit(record)
+		}
+		if err != nil {
+			return err
+		}
+		at += h.size()
+	}
+	return nil
+}

@@ -1,0 +1,100 @@
+package wal
+
+import (
+	"errors"
+	"hash/crc32"
+
+	"tidewater/internal/store/disk"
+)
+
+// Scrub checks synced records as the disk itself holds them: it opens their file
+// by name, and passes by the page cache. It starts at from, which is 0, a value
+// of Synced or what it last returned. It ends after the record that reaches to,
+// or sooner at the end of a file, and returns where to go on.
+//
+// It calls pace before each read, and stops with any error from that. Damage ends
+// it too, with a *DamageError that spans whole records. From then on Read and
+// ReadAt see that stretch as the disk has it, and not as it was cached.
+func (l *Log) Scrub(from, to Loc, pace func(bytes int) error) (next Loc, err error) {
+	from, synced := max(from, l.First()), l.Synced()
+	if from >= synced {
+		return from, nil
+	}
+	base, limit, err := l.extent(from)
+	if err == nil {
+		from, err = l.scrubFile(base, from, to, min(limit, synced), pace)
+	}
+	if errors.Is(err, ErrPruned) {
+		return l.First(), nil
+	}
+	if damage, ok := errors.AsType[*DamageError](err); ok {
+		l.readers.forget(base)
+		// It fails for a file that is gone, which has no cache either.
+		_ = l.readers.use(base, func(file disk.File) error { return file.Evict(int64(limit - base)) })
+		return damage.Resume, err
+	}
+	return from, err
+}
+
+func (l *Log) scrubFile(base, from, to, limit Loc, pace func(int) error) (Loc, error) {
+	var stopped error // A search for the next record takes any failure for more damage.
+	c, err := newCursor(func(p []byte, at Loc) error {
+		if stopped == nil {
+			stopped = pace(len(p))
+		}
+		if stopped != nil {
+			return stopped
+		}
+		_, err := l.fsys.ReadUncached(l.path(base), p, int64(at-base))
+		if err = l.readError(err, base, at, limit); !isDamage(err) {
+			stopped = err
+		}
+		return err
+	}, base, limit, scanBufferBytes)
+	if isDamage(err) {
+		return from, &DamageError{File: l.path(base), At: base, Resume: limit, Cause: err}
+	} else if err != nil {
+		return from, err
+	}
+	at := max(from, base+fileHeaderBytes)
+	for at < min(to, limit) {
+		size, err := c.check(at)
+		if isDamage(err) {
+			if err = (&DamageError{File: l.path(base), At: at, Resume: c.search(at + 1), Cause: err}); stopped != nil {
+				err = stopped
+			}
+		}
+		if err != nil {
+			return at, err
+		}
+		at += size
+	}
+	return at, nil
+}
+
+// check verifies the record whose header is at an address, without keeping it, and returns its size.
+func (c *cursor) check(at Loc) (Loc, error) {
+	h, err := c.header(at)
+	if err != nil {
+		return 0, err
+	}
+	sum := uint32(0)
+	for from, end := at+headerBytes, at+h.size(); from < end; {
+		length := min(end-from, scanBufferBytes)
+		if buffered := c.bufferAt + Loc(len(c.buffer)); from < buffered {
+			length = min(length, buffered-from)
+		}
+		b, err := c.peek(from, length)
+		if err != nil {
+			return 0, err
+		}
+		if h.length > 0 || b[0] != 0 { // The padding of an empty payload is outside its checksum.
+			sum = crc32.Update(sum, castagnoli, b)
+		}
+		from += length
+	}
+	if sum != h.sum {
+		return 0, malformed{errChecksum}
+	}
+	return h.size(), nil
+}

@@ -1,0 +1,174 @@
+package check
+
+import (
+	"slices"
+
+	"tidewater/lab/report"
+	"tidewater/protocol"
+)
+
+const (
+	// stretchSize is how many positions are searched together.
+	stretchSize = 1 << 15
+	// groupSize is how many positions share one entry of the table of lowest stamps.
+	groupSize = 1 << 10
+	// maxLeaders bounds the search for a position that has already broken a
+	// promise, so that a badly broken order is still judged quickly.
+	maxLeaders = 256
+)
+
+// stretch is consecutive positions that are judged with one honest set.
+type stretch struct {
+	from, to int
+	honest   []int
+}
+
+// judgeOrder checks promises 3, 6 and 7, and counts inversions.
+//
+// A leads B if no honest lane is a witness for B: none lists B and lists A later
+// or not at all. Every breach of the three promises is a B with a leader at a
+// higher position, so all such pairs are found and then sorted by kind.
+func (c *checker) judgeOrder() {
+	lows := make([]protocol.Stamp, (c.placed+groupSize-1)/groupSize)
+	var stretches []stretch
+	era, clock := -1, protocol.Stamp(0)
+	for i := range c.placed {
+		r := &c.rows[i]
+		if i%groupSize == 0 || r.low < lows[i/groupSize] {
+			lows[i/groupSize] = r.low
+		}
+		if r.key != missing {
+			clock = max(clock, r.key)
+		}
+		now := c.honesty.eraAt(c.at(clock))
+		if now != era || i-stretches[len(stretches)-1].from == stretchSize {
+			era, stretches = now, append(stretches, stretch{from: i, honest: c.honesty.eras[now].honest})
+		}
+		stretches[len(stretches)-1].to = i + 1
+	}
+	_ = each(len(stretches), func(i int) error {
+		c.judgeStretch(stretches[i], lows)
+		return nil
+	})
+}
+
+// candidate is a position with two ranks of its honest stamps. A leader's are no
+// higher than those of the transaction that it leads.
+type candidate struct {
+	position int
+	low, key protocol.Stamp
+}
+
+// candidates lists a stretch's positions, and then all later ones that could lead one of them.
+func (c *checker) candidates(s stretch, lows []protocol.Stamp) []candidate {
+	candidates := make([]candidate, 0, 2*(s.to-s.from))
+	var top candidate
+	for i := s.from; i < s.to; i++ {
+		low, key := ranks(c.vector(i), s.honest, c.f)
+		if candidates = append(candidates, candidate{i, low, key}); c.rows[i].key != missing {
+			top.low, top.key = max(top.low, low), max(top.key, key)
+		}
+	}
+	for group := s.to / groupSize; group < len(lows); group++ {
+		if lows[group] > top.low {
+			continue
+		}
+		for i := max(group*groupSize, s.to); i < min((group+1)*groupSize, c.placed); i++ {
+			// A rank over all lanes is no higher than the same rank over the honest ones.
+			if c.rows[i].low > top.low || c.rows[i].key > top.key {
+				continue
+			}
+			if low, key := ranks(c.vector(i), s.honest, c.f); low <= top.low && key <= top.key {
+				candidates = append(candidates, candidate{i, low, key})
+			}
+		}
+	}
+	return candidates
+}
+
+func (c *checker) judgeStretch(s stretch, lows []protocol.Stamp) {
+	candidates := c.candidates(s, lows)
+	floors := make([]protocol.Stamp, len(candidates)+1) // the lowest key from each candidate on
+	floors[len(candidates)] = missing
+	for i, r := range slices.Backward(candidates) {
+		floors[i] = min(floors[i+1], r.key)
+	}
+	for i, b := range candidates[:s.to-s.from] {
+		if floors[i+1] > b.key || c.rows[b.position].key == missing {
+			continue
+		}
+		v := verdict{checker: c, honest: s.honest, position: b.position}
+		for j := i + 1; j < len(candidates) && floors[j] <= b.key; j++ {
+			if a := &candidates[j]; a.key <= b.key && a.low <= b.low && !v.consider(a.position) {
+				break
+			}
+		}
+		v.record()
+	}
+}
+
+// verdict gathers what is wrong with one position.
+type verdict struct {
+	*checker
+	honest   []int
+	position int
+
+	leaders int
+	lead    protocol.Stamp
+	// broken names, for each promise, a leader that it protected. No leader is at position 0.
+	broken [promiseSeparated + 1]int
+}
+
+// consider judges a higher position, and reports whether the search should go on.
+func (v *verdict) consider(other int) bool {
+	a, b := v.vector(other), v.vector(v.position)
+	lead, lastOfA, firstOfB := missing, protocol.Stamp(0), missing
+	for _, lane := range v.honest {
+		if a[lane] > b[lane] {
+			return true
+		}
+		if b[lane] != missing {
+			lead = min(lead, b[lane]-a[lane])
+		}
+		lastOfA, firstOfB = max(lastOfA, a[lane]), min(firstOfB, b[lane])
+	}
+	v.leaders, v.lead = v.leaders+1, max(v.lead, lead)
+	if v.rows[other].batch > v.rows[v.position].batch {
+		v.broken[promiseBatch] = other
+	}
+	if noneAbove(a, b) {
+		v.broken[promiseUndisputed] = other
+	}
+	if lastOfA < firstOfB {
+		v.broken[promiseSeparated] = other
+	}
+	return v.leaders < maxLeaders || v.broken == [len(v.broken)]int{}
+}
+
+func noneAbove(a, b []protocol.Stamp) bool {
+	for i, stamp := range a {
+		if stamp > b[i] {
+			return false
+		}
+	}
+	return true
+}
+
+func (v *verdict) record() {
+	if v.leaders == 0 {
+		return
+	}
+	r := &v.rows[v.position]
+	for promise, leader := range v.broken {
+		if leader > 0 {
+			v.violate(promise, 1, "position %d (batch %d, sent at %v) is ahead of position %d (batch %d), which came first",
+				v.position, r.batch, brief(v.when(r)), leader, v.rows[leader].batch)
+		}
+	}
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, figures := range v.figures(v.when(r)) {
+		figures.Inversions.Count++
+		figures.Inversions.WorstLead = max(figures.Inversions.WorstLead, report.MillisOf(v.lead.Duration()))
+	}
+}

@@ -1,0 +1,165 @@
+package check
+
+import (
+	"context"
+	"fmt"
+	"sync/atomic"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/pool"
+	"tidewater/internal/store/history"
+	"tidewater/lab/record"
+	"tidewater/protocol"
+)
+
+// maxKnownRuns bounds a laneReader's memory of lookups.
+const maxKnownRuns = 1 << 17
+
+type blockNote struct {
+	read         bool
+	hash, parent protocol.Hash
+}
+
+// readLanes fills in every row's stamps from the final blocks.
+func (c *checker) readLanes(ctx context.Context) error {
+	c.lanes = c.n
+	c.stamps = make([]protocol.Stamp, len(c.rows)*c.n)
+	inParts(len(c.stamps), func(from, to int) {
+		for i := from; i < to; i++ {
+			c.stamps[i] = missing
+		}
+	})
+	end := c.newest().Height + 1
+	c.blocks = make([]blockNote, end)
+	c.blocks[0] = blockNote{read: true, hash: consensus.GenesisBlock(c.n).Hash()}
+	c.share(1, end, func(first int, from, to uint64) {
+		reached, err := c.gather(ctx, first, from, to, func(operator int, from uint64) (uint64, error) {
+			reader := laneReader{checker: c, operator: operator, next: from, end: to, known: map[*pool.Run][]rowNumber{}}
+			return reader.read(ctx)
+		})
+		if err != nil {
+			c.fail("the reports of heights %d to %d could not be read (%v)", reached, to-1, err)
+		}
+	})
+	for height := 1; height < len(c.blocks); height++ {
+		if b, before := c.blocks[height], c.blocks[height-1]; b.read && before.read && b.parent != before.hash {
+			c.violate(promiseSequence, 1, "final block %d does not extend final block %d", height, height-1)
+		}
+	}
+
+	all := allBut(c.n, nil)
+	var unreported atomic.Int64
+	inParts(len(c.rows), func(from, to int) {
+		for i := from; i < to; i++ {
+			r := &c.rows[i]
+			if r.low, r.key = ranks(c.vector(i), all, c.f); r.key == missing && i < c.placed {
+				unreported.Add(1)
+			}
+		}
+	})
+	if count := unreported.Load(); count > 0 {
+		c.fail("%d positions are in fewer than 2f+1 lanes, so their order was not judged", count)
+	}
+	return nil
+}
+
+// laneReader takes consecutive blocks from one operator.
+type laneReader struct {
+	*checker
+	operator  int
+	next, end uint64
+	parent    *consensus.Block
+	known     map[*pool.Run][]rowNumber // every lane lists the same runs
+	count     uint64
+}
+
+func (l *laneReader) read(ctx context.Context) (uint64, error) {
+	// The block before the first gives the tips that its segments extend.
+	from := l.next
+	if from == 1 {
+		l.parent = consensus.GenesisBlock(l.n)
+	}
+	err := l.network.reports(ctx, l.operator, max(from-1, 1), l.end-1, l.block)
+	if err == nil && l.next < l.end {
+		err = fmt.Errorf("it lacks height %d", l.next)
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.report.Checked.Blocks += l.next - from
+	l.report.Checked.Stamps += l.count
+	return l.next, err
+}
+
+func (l *laneReader) block(b history.Block) error {
+	switch height := b.Block.Height; {
+	case height == l.next-1 && l.parent == nil:
+		l.parent = b.Block
+		return nil
+	case height != l.next || height >= l.end || l.parent == nil:
+		return fmt.Errorf("it sent height %d when %d was due", height, l.next)
+	}
+	for i, tip := range b.Block.Cut {
+		if !l.chained(i, l.parent.Cut[i], b.Segments[i], tip) {
+			err := fmt.Errorf("lane %d's segments in block %d are not the signed ones of its cut", i, l.next)
+			l.violate(promiseSequence, 1, "operator %d served bad reports: %v", l.operator, err)
+			return err
+		}
+	}
+	for i, segments := range b.Segments {
+		frontier := l.parent.Cut[i].Frontier
+		for _, s := range segments {
+			for _, entry := range s.Entries {
+				l.stamp(i, entry, frontier)
+			}
+			frontier = max(frontier, s.Frontier)
+		}
+	}
+	if b.Certificate != nil {
+		l.admit(b.Certificate, fmt.Sprint("operator ", l.operator), record.Never)
+	}
+	l.blocks[l.next] = blockNote{read: true, hash: b.Block.Hash(), parent: b.Block.Parent}
+	l.parent, l.next = b.Block, l.next+1
+	return nil
+}
+
+// chained reports whether segments lead from one tip to the next. The last
+// one's signature covers the others through their hashes.
+func (l *laneReader) chained(number int, from consensus.Tip, segments []*lane.Segment, to consensus.Tip) bool {
+	hash := from.Hash
+	for i, s := range segments {
+		if s.Lane != number || s.Parent != hash && (i > 0 || !s.Restarts()) {
+			return false
+		}
+		hash = s.Hash
+	}
+	return hash == to.Hash && (len(segments) == 0 || segments[len(segments)-1].Verify(l.genesis))
+}
+
+// stamp records an entry, less what the protocol says does not count: stamps
+// that a restarted lane has passed before, and expiries beyond the cap.
+func (l *laneReader) stamp(number int, entry lane.Entry, frontier protocol.Stamp) {
+	rows, ok := l.known[entry.Run]
+	if !ok {
+		if len(l.known) >= maxKnownRuns {
+			clear(l.known)
+		}
+		rows = make([]rowNumber, len(entry.Run.Txs))
+		for i, tx := range entry.Run.Txs {
+			rows[i] = l.byRef.find((*[32]byte)(&tx.Ref))
+		}
+		l.known[entry.Run] = rows
+	}
+	l.count += uint64(len(rows))
+	for i, found := range rows {
+		stamp := entry.Stamp + protocol.Stamp(i)
+		if found == noRow || stamp <= frontier || entry.Run.Txs[i].Ref.Expiry() > stamp+l.genesis.Params.MaxExpiry {
+			continue
+		}
+		// The first stamp counts. It is the lowest, whichever reader meets it.
+		cell := (*int64)(&l.stamps[int(found)*l.n+number])
+		for held := atomic.LoadInt64(cell); int64(stamp) < held && !atomic.CompareAndSwapInt64(cell, held, int64(stamp)); {
+			held = atomic.LoadInt64(cell)
+		}
+	}
+}

@@ -1,0 +1,51 @@
+package check
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"tidewater/lab/record"
+)
+
+// measureOwnOrder counts the well-behaved transactions that were placed ahead of one that the same client submitted
+// earlier. One that took no position is ahead of nothing, and nothing is ahead of it.
+func (c *checker) measureOwnOrder(ctx context.Context) error {
+	return each(len(c.generators), func(g int) error {
+		clients := make([]int32, len(c.frames[g]))
+		err := record.Frames.Read(ctx, c.run.Generators[g], func(frame *record.Frame) error {
+			if frame.Number < uint64(len(clients)) {
+				clients[frame.Number] = int32(frame.Client)
+			}
+			return nil
+		})
+		highest := map[int32]rowNumber{} // by client
+		var members []rowNumber
+		for frame, client := range clients {
+			members = members[:0]
+			for i := c.frames[g][frame]; i != noRow && client != 0; i = c.rows[i].nextInFrame {
+				if int(i) < c.placed && c.rows[i].wellBehaved() {
+					members = append(members, i)
+				}
+			}
+			slices.SortFunc(members, func(a, b rowNumber) int { return cmp.Compare(c.rows[a].index, c.rows[b].index) })
+			top := highest[client]
+			for _, position := range members {
+				if position < top {
+					c.countOwnInversion(c.rows[position].scheduled)
+				}
+				top = max(top, position)
+			}
+			highest[client] = top
+		}
+		return err
+	})
+}
+
+func (c *checker) countOwnInversion(scheduled record.Time) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, f := range c.figures(scheduled) {
+		f.OwnOrderInversions++
+	}
+}

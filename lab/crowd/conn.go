@@ -1,0 +1,320 @@
+package crowd
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/gobwas/ws"
+	"golang.org/x/sys/unix"
+
+	"tidewater/lab/link"
+	"tidewater/lab/scene"
+	"tidewater/protocol"
+	"tidewater/protocol/tcp"
+)
+
+const (
+	// A connection is dropped when its socket has taken nothing for deadAfter, or maxBacklog bytes wait for it.
+	deadAfter  = 5 * time.Second
+	maxBacklog = 16 << 20
+)
+
+var errStream = errors.New("the stream is closed or malformed")
+
+// conn is one WebSocket on a socket that never blocks. It holds no buffer while it is idle.
+type conn struct {
+	loop   *loop
+	link   *operatorLink
+	fd     int
+	flow   tcp.Flow
+	tls    *tls.Conn // nil without TLS
+	opened time.Duration
+	closed bool
+	// lastOut and lastIn are when the latest bytes each way arrive. None may overtake them.
+	lastOut, lastIn time.Duration
+
+	queue              []*flight // that it has yet to carry
+	pumping, replaying bool
+	pumpDue            time.Duration
+	// turnedAway means that the operator was behind when it got a copy of a transaction that is still awaited.
+	// It is sent nothing until it is ready, and counts as refusing.
+	turnedAway bool
+	unready    bool // by its last Head
+
+	backlog      []piece
+	backlogBytes int
+	progressed   time.Duration // when the socket last took some of the backlog
+
+	sealed     []byte // what TLS has yet to take
+	unread     []byte // the start of a WebSocket frame
+	fragments  []byte // the start of a message
+	decoder    protocol.StreamDecoder
+	advice     float32
+	heard      time.Duration // when the latest message was read
+	unanswered int           // frames sent since
+	probed     bool          // since
+}
+
+// piece is the rest of a frame for which the socket had no room.
+type piece struct {
+	bytes  []byte
+	handed *link.Moment
+}
+
+// wrap makes a masked WebSocket frame, which any number of connections can send.
+func (l *loop) wrap(kind ws.OpCode, payload []byte) []byte {
+	mask := l.random.Uint32()
+	header := ws.Header{Fin: true, OpCode: kind, Length: int64(len(payload)), Masked: true,
+		Mask: [4]byte{byte(mask), byte(mask >> 8), byte(mask >> 16), byte(mask >> 24)}}
+	out := bytes.NewBuffer(make([]byte, 0, ws.MaxHeaderSize+len(payload)))
+	_ = ws.WriteHeader(out, header) // memory takes all
+	out.Write(payload)
+	ws.Cipher(out.Bytes()[out.Len()-len(payload):], header.Mask, 0)
+	return out.Bytes()
+}
+
+func (l *loop) encode(frame protocol.Frame) []byte {
+	l.written = frame.AppendFrame(l.written[:0])
+	return l.wrap(ws.OpBinary, l.written)
+}
+
+// cross calls do when size bytes that leave now have crossed the map, after those before them.
+func (c *conn) cross(last *time.Duration, size int, do func()) {
+	l := c.loop
+	*last = max(*last, c.link.client.site.paths[c.link.operator].Arrival(l.now, size, l.random))
+	l.timers.Add(*last, do)
+}
+
+// send sets handed, unless that is nil, once the socket has the whole frame.
+func (c *conn) send(frame []byte, handed *link.Moment) {
+	c.cross(&c.lastOut, len(frame), func() { c.write(frame, handed) })
+	if c.unanswered++; c.unanswered >= probeFrames {
+		c.probe()
+	}
+}
+
+// write makes a system call for each frame, even when the loop is behind: merging them would spare the operator.
+func (c *conn) write(frame []byte, handed *link.Moment) {
+	l := c.loop
+	if c.closed {
+		return
+	}
+	if c.tls != nil {
+		l.written = l.written[:0]
+		if _, err := c.tls.Write(frame); err != nil {
+			c.drop()
+			return
+		}
+		frame = l.written
+	}
+	if len(c.backlog) == 0 {
+		if frame = c.put(frame, handed); len(frame) == 0 {
+			return
+		}
+		c.progressed = l.now
+		l.timers.Add(l.now+nap, c.flush)
+	}
+	c.backlog = append(c.backlog, piece{slices.Clone(frame), handed})
+	if c.backlogBytes += len(frame); c.backlogBytes > maxBacklog {
+		c.drop()
+	}
+}
+
+// put returns what is still to be written.
+func (c *conn) put(p []byte, handed *link.Moment) []byte {
+	c.flow.Sending(c.fd, len(p))
+	n, err := unix.Write(c.fd, p)
+	switch {
+	case wouldBlock(err):
+		return p
+	case err != nil:
+		c.drop()
+		return nil
+	case n == len(p) && handed != nil:
+		handed.Set(c.loop.now)
+	}
+	return p[n:]
+}
+
+func wouldBlock(err error) bool { return errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EINTR) }
+
+func (c *conn) flush() {
+	l := c.loop
+	for ; !c.closed && len(c.backlog) > 0; c.backlog = c.backlog[1:] {
+		first := &c.backlog[0]
+		rest := c.put(first.bytes, first.handed)
+		if len(rest) < len(first.bytes) {
+			c.progressed, c.backlogBytes, first.bytes = l.now, c.backlogBytes-len(first.bytes)+len(rest), rest
+		}
+		if stalled := l.now - c.progressed; stalled > deadAfter {
+			c.drop()
+		} else if len(rest) > 0 {
+			l.timers.Add(l.now+nap+stalled/8, c.flush)
+			return
+		}
+	}
+	c.backlog = nil
+}
+
+func (c *conn) receive() {
+	l := c.loop
+	l.now = l.clock.Now()
+	if n, err := unix.Read(c.fd, l.read); n > 0 {
+		c.digest(l.read[:n])
+	} else if !wouldBlock(err) {
+		c.drop()
+	}
+}
+
+// digest takes bytes from the socket, and acts on the whole frames among them.
+func (c *conn) digest(data []byte) {
+	l := c.loop
+	var err error
+	if c.tls != nil {
+		c.sealed, l.plain = data, l.plain[:0]
+		for err == nil {
+			var n int
+			l.plain = slices.Grow(l.plain, 16<<10)
+			n, err = c.tls.Read(l.plain[len(l.plain):cap(l.plain)])
+			l.plain = l.plain[:len(l.plain)+n]
+		}
+		data = l.plain
+	}
+	continued := len(c.unread) > 0
+	if continued {
+		data = append(c.unread, data...)
+	}
+	rest, malformed := c.cut(data)
+	switch {
+	case malformed != nil || err != nil && !wouldBlock(err):
+		c.drop()
+	case len(rest) == 0:
+		c.unread = nil
+	case continued:
+		c.unread = rest
+	default:
+		c.unread = slices.Clone(rest)
+	}
+}
+
+// cut handles the whole WebSocket frames in data, and returns the rest.
+func (c *conn) cut(data []byte) ([]byte, error) {
+	for len(data) > 0 {
+		reader := bytes.NewReader(data)
+		header, err := ws.ReadHeader(reader)
+		switch {
+		case errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF):
+			return data, nil
+		case err != nil || header.Masked || header.OpCode == ws.OpClose || header.Length > int64(protocol.MaxServerFrame-len(c.fragments)):
+			return nil, errStream
+		case header.Length > int64(reader.Len()):
+			return data, nil
+		}
+		data = data[len(data)-reader.Len():]
+		payload := data[:header.Length]
+		data = data[header.Length:]
+		switch {
+		case header.OpCode == ws.OpPing:
+			c.send(c.loop.wrap(ws.OpPong, payload), nil)
+		case header.OpCode.IsControl():
+		case !header.Fin:
+			c.fragments = append(c.fragments, payload...)
+		default:
+			if c.fragments != nil {
+				payload, c.fragments = append(c.fragments, payload...), nil
+			}
+			if err := c.handle(payload); err != nil {
+				c.link.client.shun(c.link.operator)
+				return nil, err
+			}
+		}
+	}
+	return nil, nil
+}
+
+// handle verifies a frame at once, and acts on it when it has crossed the map.
+func (c *conn) handle(message []byte) error {
+	l, member, operator := c.loop, c.link.client, c.link.operator
+	c.heard, c.unanswered, c.probed = l.now, 0, false
+	if len(message) > 0 && protocol.FrameKind(message[0]) == protocol.KindCertificate {
+		return c.certify(message)
+	}
+	frame, err := c.decoder.Decode(message)
+	switch frame := frame.(type) {
+	case *protocol.Receipts:
+		if err := frame.VerifyProof(l.Scene.Genesis.Network()); err != nil {
+			return err
+		}
+		entries, certificate := frame.Entries, frame.Certificate
+		c.cross(&c.lastIn, len(message), func() { member.onReceipts(operator, entries, certificate) })
+	case *protocol.Refusals:
+		c.cross(&c.lastIn, len(message), func() { member.onRefusals(operator, frame.Items) })
+	case *protocol.Head:
+		if !frame.Ready {
+			c.unready = true
+		} else if c.unready || c.turnedAway {
+			c.cross(&c.lastIn, len(message), func() {
+				if c.unready = false; c.turnedAway {
+					c.rewind()
+				}
+				member.rally()
+			})
+		}
+	case *protocol.Advice:
+		if !l.IgnoreAdvice {
+			c.cross(&c.lastIn, len(message), func() { c.advice, member.advised = frame.Rate, member.advised || frame.Rate > 0 })
+		}
+	}
+	return err
+}
+
+// certify gives the decoder a verified certificate. Thousands of clients get the same bytes, which are read once.
+func (c *conn) certify(message []byte) error {
+	l := c.loop
+	decoder, known := l.decoders[string(message)]
+	if !known {
+		frame, err := decoder.Decode(slices.Clone(message))
+		if err == nil {
+			certificate := frame.(*protocol.Certificate)
+			if _, unknown := l.Scene.Genesis.AtView(certificate.View); unknown != nil {
+				scene.Learn(context.Background(), l.Scene.Workload, l.Scene.Genesis, c.link.operator)
+			}
+			err = l.Certificates.Verify(certificate)
+		}
+		if err != nil {
+			return err
+		}
+		if len(l.decoders) == maxCertificates {
+			clear(l.decoders)
+		}
+		l.decoders[string(message)] = decoder
+	}
+	c.decoder = decoder
+	return nil
+}
+
+// drop closes the socket, and loses what was on its way out.
+func (c *conn) drop() {
+	l, k := c.loop, c.link
+	if c.closed {
+		return
+	}
+	l.poller.remove(c.fd)
+	unix.Close(c.fd)
+	delete(l.conns, c.fd)
+	c.closed, k.conn = true, nil
+	l.down.Add(1)
+	if k.client.up.Add(-1); k.client.left {
+		return
+	}
+	if l.now-c.opened > maxBackoff {
+		k.backoff = 0
+	}
+	k.redial()
+	k.client.lose(k.operator)
+}

@@ -1,0 +1,146 @@
+// Package crowd plays many thousands of clients, each with connections of its own, on a few goroutines.
+//
+// A client sends every frame to all operators and asks one for the receipts. When they are overdue it asks f+1. While
+// it awaits nothing it sends nothing and expects nothing. When a door fails it moves to the operator's next, and sends
+// again, in order, all that it still awaits. Every receipt is verified. Clients share only the verdicts on certificates.
+//
+// Each client belongs to one loop, which reads its sockets and keeps its timers. In a shaped scene the loop delays both
+// directions, so an operator does no work for the lab.
+package crowd
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/client"
+	"tidewater/lab/link"
+	"tidewater/lab/scene"
+)
+
+// Config describes a crowd.
+type Config struct {
+	Scene *scene.Scene
+	// Operators is how many of the operators, from 0, the clients connect to.
+	Operators    int
+	Loops        int
+	Certificates *client.CertificateCache
+	IgnoreAdvice bool
+}
+
+// Crowd is one process's clients. It is safe for concurrent use.
+type Crowd struct {
+	Config
+	clock *scene.Clock
+	trust *tls.Config
+	sites []site
+	// overdue is how long a client waits for a receipt before it asks more operators.
+	overdue time.Duration
+	loops   []*loop
+
+	ctx      context.Context
+	cancel   context.CancelFunc
+	running  sync.WaitGroup
+	added    atomic.Int64
+	down     atomic.Int64 // links
+	dialling atomic.Int64
+	failure  atomic.Pointer[error] // the latest of a dial
+}
+
+// site is the view from one place on the map.
+type site struct {
+	nearest []int // operators
+	ties    int   // how many are as near as the first
+	paths   []link.Path
+}
+
+// New starts a crowd with no clients. Close ends it.
+func New(config Config) (*Crowd, error) {
+	s, w := config.Scene, config.Scene.Workload
+	c := &Crowd{Config: config, clock: &s.Clock, trust: scene.ClientTLS(w), sites: make([]site, len(w.Sites))}
+	var longest time.Duration
+	for number := range c.sites {
+		here := &c.sites[number]
+		here.paths = make([]link.Path, c.Operators)
+		for _, operator := range w.Nearest(number) {
+			roundTrip := w.RoundTrip(number, w.SiteOf(operator))
+			if longest = max(longest, roundTrip); operator >= c.Operators {
+				continue
+			}
+			if here.nearest = append(here.nearest, operator); roundTrip == w.RoundTrip(number, w.SiteOf(here.nearest[0])) {
+				here.ties++
+			}
+			if s.Shaped {
+				here.paths[operator] = link.ClientPath(w, number, operator)
+			}
+		}
+	}
+	// A receipt takes four or five crossings of the map, none of them the longest.
+	c.overdue = 2*longest + 250*time.Millisecond
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	for range max(config.Loops, 1) {
+		l, err := newLoop(c)
+		if err != nil {
+			c.Close()
+			return nil, err
+		}
+		c.loops = append(c.loops, l)
+		c.running.Go(l.run)
+	}
+	return c, nil
+}
+
+// Add makes a client at a site, which connects in the background. Its number chooses its doors, the operator that it
+// asks among the nearest, and on loopback its own address.
+func (c *Crowd) Add(number, site int) *Client {
+	l := c.loops[int(c.added.Add(1))%len(c.loops)]
+	member := &Client{loop: l, number: number, site: &c.sites[site], links: make([]operatorLink, c.Operators)}
+	member.preferred = member.site.nearest[number%member.site.ties]
+	// As in package client, its door at one operator says nothing of its door at the next.
+	doors := c.Scene.Random("doors", uint64(number))
+	for operator := range member.links {
+		member.links[operator] = operatorLink{client: member, operator: operator, door: doors.IntN(len(c.Scene.Doors[operator]))}
+	}
+	c.down.Add(int64(c.Operators))
+	l.post(func() {
+		l.clients[member] = true
+		for operator := range member.links {
+			l.undialled = append(l.undialled, &member.links[operator])
+		}
+	})
+	return member
+}
+
+// ErrTurnedAway means that an operator answered, but would not or could not take another connection.
+var ErrTurnedAway = errors.New("the operators do not hold this many clients")
+
+// Connect waits until every client is connected to every operator. It gives up once an operator has turned
+// clients away for a few seconds in which none got in.
+func (c *Crowd) Connect(ctx context.Context) error {
+	const patience, pause = 5 * time.Second, 20 * time.Millisecond
+	least, since := c.down.Load(), time.Now()
+	for down := least; down > 0; down = c.down.Load() {
+		if down < least {
+			least, since = down, time.Now()
+		}
+		cause := ctx.Err()
+		if failure := c.failure.Load(); failure != nil && (cause != nil || errors.Is(*failure, ErrTurnedAway) && time.Since(since) > patience) {
+			cause = errors.Join(*failure, cause)
+		}
+		if cause != nil {
+			return fmt.Errorf("%d of the crowd's %d connections are not open: %w", down, c.added.Load()*int64(c.Operators), cause)
+		}
+		time.Sleep(pause)
+	}
+	return nil
+}
+
+// Close drops every connection, and ends all that the clients await with client.ErrClosed.
+func (c *Crowd) Close() {
+	c.cancel()
+	c.running.Wait()
+}

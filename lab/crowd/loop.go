@@ -1,0 +1,117 @@
+package crowd
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"tidewater/client"
+	"tidewater/lab/agenda"
+	"tidewater/protocol"
+	"tidewater/protocol/advice"
+)
+
+const (
+	// nap is the pause between turns. Sockets are only polled, so that no operator pays for waking a client.
+	nap = 400 * time.Microsecond
+	// readBytes is the most that one socket gives in one turn.
+	readBytes = 256 << 10
+	// timersPerTurn keeps a loop that is behind from leaving its sockets unread.
+	timersPerTurn = 4096
+	// maxCertificates bounds a loop's memory of verified certificates.
+	maxCertificates = 4096
+)
+
+// loop is one goroutine and its clients. Other goroutines may only call post.
+type loop struct {
+	*Crowd
+	poller  *poller
+	random  *rand.Rand
+	now     time.Duration
+	timers  agenda.Agenda[func()]
+	clients map[*Client]bool
+	conns   map[int]*conn // by file descriptor
+	// undialled are the links that wait for their turn to dial.
+	undialled []*operatorLink
+	// awaited holds the newest open item of each ID.
+	awaited map[protocol.ID]*item
+	// decoders holds, for each verified certificate frame, a decoder that has just read it.
+	decoders map[string]protocol.StreamDecoder
+	throttle advice.Throttle
+	scratch
+	// outcomes are those of reporting that it has yet to be told.
+	reporting *flight
+	outcomes  []client.Outcome
+
+	mu     sync.Mutex
+	inbox  []func()
+	closed bool
+}
+
+// scratch is memory that all of a loop's connections use in turn.
+type scratch struct {
+	read, plain, written []byte
+	// plainFrame is what was made of framed at framedAt, for the operators that are not asked for receipts.
+	framed     *flight
+	framedAt   time.Duration
+	plainFrame []byte
+}
+
+func newLoop(c *Crowd) (*loop, error) {
+	p, err := newPoller()
+	return &loop{
+		Crowd: c, poller: p, random: c.Scene.Random("crowd", uint64(len(c.loops))),
+		clients: map[*Client]bool{}, conns: map[int]*conn{}, awaited: map[protocol.ID]*item{}, decoders: map[string]protocol.StreamDecoder{},
+		scratch: scratch{read: make([]byte, readBytes)},
+	}, err
+}
+
+// post has the loop call do, unless it has ended.
+func (l *loop) post(do func()) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.closed {
+		l.inbox = append(l.inbox, do)
+	}
+	return !l.closed
+}
+
+func (l *loop) run() {
+	var mail []func()
+	for open := true; open; {
+		open = l.ctx.Err() == nil
+		l.mu.Lock()
+		mail, l.inbox, l.closed = l.inbox, mail[:0], !open
+		l.mu.Unlock()
+		l.now = l.clock.Now()
+		for _, do := range mail {
+			do()
+		}
+		clear(mail)
+		l.runTimers()
+		l.poller.poll(func(fd int) {
+			if c := l.conns[fd]; c != nil {
+				c.receive()
+			}
+		})
+		l.startDials()
+		if next, planned := l.timers.Next(); !planned || next > l.now {
+			sleep(nap)
+		}
+	}
+	for member := range l.clients {
+		member.leave()
+	}
+	l.poller.close()
+}
+
+func (l *loop) runTimers() {
+	for range timersPerTurn {
+		l.now = l.clock.Now()
+		do, due := l.timers.Take(l.now)
+		if !due {
+			return
+		}
+		do()
+	}
+}

@@ -1,0 +1,73 @@
+package liar
+
+import (
+	"slices"
+	"sync"
+
+	"tidewater/internal/core/pool"
+	"tidewater/internal/core/replica"
+	"tidewater/lab/workload"
+	"tidewater/protocol"
+)
+
+// maxRemembered bounds each of a censor's two generations of IDs.
+const maxRemembered = 1 << 20
+
+// censor leaves the victims out of the lane, and gives peers none of their bodies. It cannot leave them out of a cut,
+// only starve the lanes that list them. The protocol has no acknowledgement but a receipt, so to fake one is to take a
+// transaction and a request for its receipt, refuse neither and never answer.
+func censor(l *Liar, fault workload.Fault) *lie {
+	censored := l.Scene.Censored(fault)
+	var seen idSet
+	told := &lie{
+		starves: true,
+		report: func(tx *pool.Tx, stamp protocol.Stamp) protocol.Stamp {
+			if !censored(tx.Body.Account()) {
+				return stamp
+			}
+			seen.add(tx.ID)
+			return never
+		},
+		send: func(m message, next func(message)) {
+			if !m.is(replica.TagSupply) {
+				next(m)
+				return
+			}
+			kept := []byte{replica.TagSupply}
+			for in := protocol.NewReader(m.bytes[1:]); in.Len() > 0 && in.Err() == nil; {
+				rest := m.bytes[len(m.bytes)-in.Len():]
+				run := pool.ReadMention(in, l.g)
+				if !slices.ContainsFunc(run.Draft.Txs, func(tx *pool.Tx) bool { return tx.Body != nil && censored(tx.Body.Account()) }) {
+					kept = append(kept, rest[:len(rest)-in.Len()]...)
+				}
+			}
+			m.bytes = kept
+			next(m)
+		},
+	}
+	if fault.FakeAck {
+		told.hides = seen.has
+	}
+	return told
+}
+
+// idSet remembers the latest IDs. It is safe for concurrent use.
+type idSet struct {
+	mu         sync.RWMutex
+	young, old map[protocol.ID]bool
+}
+
+func (s *idSet) add(id protocol.ID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.young == nil || len(s.young) == maxRemembered {
+		s.young, s.old = map[protocol.ID]bool{}, s.young
+	}
+	s.young[id] = true
+}
+
+func (s *idSet) has(id protocol.ID) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.young[id] || s.old[id]
+}

@@ -1,0 +1,68 @@
+package liar
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"tidewater/internal/core/pool"
+	"tidewater/internal/core/replica"
+	"tidewater/lab/workload"
+)
+
+// flood fills the lane with transactions that no client sent, all badly signed: forgeries, whose bodies go with the
+// segment, and references, whose bodies are never given.
+func flood(l *Liar, fault workload.Fault) *lie {
+	var template pool.Item
+	count := uint64(0)
+	junk := func() pool.Item {
+		if count++; count%pool.MaxRun == 1 {
+			template = l.trade(filler, 1)
+		}
+		// The low bytes of the signature's second half: it stays well formed, and costs a whole check to refute.
+		tx := slices.Clone(template.Body)
+		binary.LittleEndian.PutUint64(tx[len(tx)-32:], count)
+		id, ref := tx.Names(l.g.Network())
+		return pool.Item{Body: tx, ID: id, Ref: ref}
+	}
+	var inventors []func() []*pool.Run
+	each := fault.TxPerS / float64(len(fault.Operators)*max(len(fault.What), 1))
+	told := &lie{invent: func() (runs []*pool.Run) {
+		for _, invent := range inventors {
+			runs = append(runs, invent()...)
+		}
+		return runs
+	}}
+	if slices.Contains(fault.What, forgeries) {
+		inventors = append(inventors, inventor(each, pool.Bodies, junk))
+	}
+	if slices.Contains(fault.What, references) {
+		inventors = append(inventors, inventor(each, pool.Refs, junk))
+		told.send = func(m message, next func(message)) {
+			if !m.is(replica.TagSupply) {
+				next(m)
+			}
+		}
+	}
+	return told
+}
+
+// inventor returns a lie's invent, which lists perSecond of what next makes.
+func inventor(perSecond float64, form pool.Form, next func() pool.Item) func() []*pool.Run {
+	pace := rate.NewLimiter(rate.Limit(perSecond), 1+int(perSecond/10))
+	return func() (runs []*pool.Run) {
+		var txs []*pool.Tx
+		for now := time.Now(); pace.AllowN(now, 1); {
+			item := next()
+			txs = append(txs, &pool.Tx{Ref: item.Ref, ID: item.ID, Body: item.Body, Listed: true})
+		}
+		for part := range slices.Chunk(txs, pool.MaxRun) {
+			run := pool.NewRun(part)
+			run.Listed, run.Form = true, form
+			runs = append(runs, run)
+		}
+		return runs
+	}
+}

@@ -1,0 +1,111 @@
+package liar
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/pool"
+	"tidewater/lab/scene"
+	"tidewater/lab/workload"
+	"tidewater/protocol"
+)
+
+// newLiar makes operator 17 of the world's map a liar, from now on.
+func newLiar(t *testing.T, fault workload.Fault) *Liar {
+	w, err := workload.Load("../../workloads/world.json")
+	if err != nil {
+		t.Fatal(err)
+	}
+	fault.For, fault.Operators, fault.VictimMakers = 1000, []int{2, 5, 8, 14, 17}, []int{0}
+	w.Faults = []workload.Fault{fault}
+	addresses := make([]scene.Address, w.Operators)
+	for i := range addresses {
+		addresses[i] = scene.Address{Host: "127.0.0.1", Port: 1 + i*scene.Ports}
+	}
+	s, err := scene.New(w, addresses, false)
+	if err != nil {
+		t.Fatal(err)
+	}
+	s.Clock.SetStart(time.Now().Add(-time.Second))
+	return New(Config{Scene: s, Self: 17})
+}
+
+func TestWhatEachLiarReports(t *testing.T) {
+	const start = 1000 * protocol.Second
+	names := []string{"quote", "cancel", "other", "thief"} // as they arrive, 10 ms apart
+	for _, test := range []struct {
+		fault workload.Fault
+		want  []string
+	}{
+		{workload.Fault{Kind: workload.LieReverse, Window: 200}, []string{"thief", "other", "cancel", "quote"}},
+		{workload.Fault{Kind: workload.LieFrontrun}, []string{"thief", "other", "quote", "cancel"}},
+		{workload.Fault{Kind: workload.LieDelayCancels, Delay: 250}, []string{"quote", "other", "thief", "cancel"}},
+		{workload.Fault{Kind: workload.Censor}, []string{"other", "thief"}},
+	} {
+		l := newLiar(t, test.fault)
+		a, w, maker := &author{Liar: l}, lane.NewWriter(l.g, l.Self, l.Scene.OperatorKey(l.Self)), l.Scene.MakerAccount(0, 0)
+		name := map[*pool.Tx]string{}
+		for i, account := range []scene.Account{maker, maker, 1, thief} {
+			trade := []scene.Trade{scene.Quote, scene.Cancel, scene.Take, scene.Take}[i]
+			body, err := protocol.SignTx(l.g.Network(), l.Scene.Key(account), 1, start, []byte{byte(trade)})
+			if err != nil {
+				t.Fatal(err)
+			}
+			tx := &pool.Tx{Body: body}
+			name[tx] = names[i]
+			a.List(w, pool.NewRun([]*pool.Tx{tx}), start+protocol.Stamp(i)*10*protocol.Millisecond)
+		}
+		var got []string
+		for _, entry := range a.Seal(w, start+5*protocol.Second, make([]uint64, l.g.N())).Entries {
+			got = append(got, name[entry.Run.Txs[0]])
+		}
+		if !slices.Equal(got, test.want) {
+			t.Errorf("%s reports %v, want %v", test.fault.Kind, got, test.want)
+		}
+	}
+}
+
+func TestEachForgeryFailsJustOneCheck(t *testing.T) {
+	l := newLiar(t, workload.Fault{Kind: workload.Censor})
+	truth := &protocol.Proven{Entries: []protocol.Entry{{Time: 1, ID: protocol.ID{9: 1}}}, Certificate: new(protocol.Certificate)}
+	truth.Certificate.Result = protocol.Result{Size: 2, Batches: 2}
+	var edge protocol.Edge
+	truth.Entries[0].Position = 1
+	truth.Proof = edge.Extend([]protocol.Hash{{}, truth.Entries[0].Leaf()}).Prove([]uint64{1})
+	truth.Certificate.Result.Root = edge.Root()
+	for operator := range l.g.Quorum() {
+		signature := l.g.Sign(l.Scene.OperatorKey(operator), protocol.PurposeCommit, truth.Certificate.Message())
+		truth.Certificate.Votes = append(truth.Certificate.Votes, protocol.Vote{Operator: operator, Signature: signature})
+	}
+	if err := truth.Verify(l.g); err != nil {
+		t.Fatal(err)
+	}
+	for stream := uint64(1); stream < 4; stream++ {
+		forged := l.forgery(stream, truth, l.w.Faults[0].Operators)
+		if proof, certificate := forged.VerifyProof(l.g.Network()), forged.Certificate.Verify(l.g); (proof == nil) == (certificate == nil) {
+			t.Errorf("forgery %d: the proof gives %v, and the certificate %v", stream, proof, certificate)
+		}
+	}
+}
+
+func TestRegionsKeepSitesWholeAndCanBeOutvoted(t *testing.T) {
+	l := newLiar(t, workload.Fault{Kind: workload.Censor})
+	regions := l.regions(4, l.w.Faults[0].Operators)
+	regionOf := map[int]int{}
+	for i, region := range regions {
+		if len(region) > l.g.F() {
+			t.Errorf("%v is larger than f", region)
+		}
+		for _, operator := range region {
+			if other, seen := regionOf[l.w.SiteOf(operator)]; seen && other != i {
+				t.Errorf("%v splits a site", regions)
+			}
+			regionOf[l.w.SiteOf(operator)] = i
+		}
+	}
+	if len(regions) != 4 || len(slices.Concat(regions...)) != 16 {
+		t.Errorf("the 16 honest operators are split as %v", regions)
+	}
+}

@@ -1,0 +1,88 @@
+package liar
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"slices"
+	"time"
+
+	"tidewater/client"
+	"tidewater/internal/core/pool"
+	"tidewater/lab/scene"
+	"tidewater/protocol"
+)
+
+const (
+	// lifetime is when a liar's own transactions expire. References start with the expiry, so a short one wins ties.
+	lifetime = 4 * time.Second
+	// leadIn is how long before a lie its client connects.
+	leadIn = 2 * time.Second
+	// reputation is how many transactions a client sends first, for operators to take it as an established one.
+	reputation = 128
+)
+
+// The accounts of all liars.
+var (
+	thief   = scene.ThiefAccount(0) // takes ahead of victims
+	planter = scene.ThiefAccount(1) // makes cycles
+	filler  = scene.ThiefAccount(2) // makes work
+	chainer = scene.ThiefAccount(3) // makes the searched chains
+)
+
+// ThiefKey returns the key of the account that lie_frontrun favours.
+func ThiefKey(s *scene.Scene) *protocol.PrivateKey { return s.Key(thief) }
+
+// trade signs a transaction of the liars': of tries encodings, the one with the lowest reference.
+func (l *Liar) trade(account scene.Account, tries int) (best pool.Item) {
+	expiry := protocol.StampOf(time.Now().Add(lifetime))
+	for range max(tries, 1) {
+		if tx := l.take(account, l.nonce.Add(1), expiry, byte(l.Self)); best.Body == nil || bytes.Compare(tx.Ref[:], best.Ref[:]) < 0 {
+			best = tx
+		}
+	}
+	return best
+}
+
+// take signs one whose payload ends with a note.
+func (l *Liar) take(account scene.Account, nonce uint64, expiry protocol.Stamp, note ...byte) pool.Item {
+	// The key is good and the payload short, so this cannot fail.
+	tx, _ := protocol.SignTx(l.g.Network(), l.Scene.Key(account), nonce, expiry, append([]byte{byte(scene.Take)}, note...))
+	id, ref := tx.Names(l.g.Network())
+	return pool.Item{Body: tx, ID: id, Ref: ref}
+}
+
+// fillers signs transactions that are only there to be counted.
+func (l *Liar) fillers(count int) (batch client.Batch) {
+	for range count {
+		batch.Txs = append(batch.Txs, l.trade(filler, 1).Body)
+	}
+	return batch
+}
+
+// connect opens a client at the liar's site shortly before a time. It returns nil if ctx ends first.
+func (l *Liar) connect(ctx context.Context, before time.Duration) (*client.Client, error) {
+	if !l.Scene.Clock.SleepUntil(ctx, before-leadIn) {
+		return nil, nil
+	}
+	c, err := client.New(client.Config{Genesis: l.g, TLS: scene.ClientTLS(l.w), Dial: func(ctx context.Context, operator int, _ string) (net.Conn, error) {
+		conn, err := l.Network.Dial(ctx, l.w.SiteOf(l.Self), operator)
+		if err != nil {
+			return nil, err
+		}
+		return conn, nil
+	}})
+	if err != nil {
+		return nil, err
+	}
+	if l.Scene.Clock.SleepUntil(ctx, before-leadIn/4) {
+		err = c.Send(l.fillers(reputation))
+	}
+	return c, err
+}
+
+// nearest returns the one of the operators that hears first from a site.
+func (l *Liar) nearest(site int, operators []int) int {
+	all := l.w.Nearest(site)
+	return all[slices.IndexFunc(all, func(operator int) bool { return slices.Contains(operators, operator) })]
+}

@@ -1,0 +1,163 @@
+// Command races sets searching adversaries on the product's order, in simulated lanes of 21 operators,
+// and prints how many races they win. Its adversaries know the future and time their sends exactly.
+package main
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"regexp"
+	"runtime"
+	"slices"
+	"time"
+
+	"tidewater/internal/core/order"
+	"tidewater/internal/core/order/lanesim"
+)
+
+// A setting is who lies, and how the network behaves.
+type setting struct {
+	name string
+	lanesim.Scenario
+}
+
+func settings() (all []setting) {
+	for _, cartel := range []setting{
+		{"clients", lanesim.Scenario{Cartel: []int{}}},
+		{"one-oregon", lanesim.Scenario{Cartel: []int{17}}},
+		{"one-frankfurt", lanesim.Scenario{Cartel: []int{7}}},
+		{"one-virginia", lanesim.Scenario{Cartel: []int{13}}},
+		{"two", lanesim.Scenario{Cartel: []int{8, 14}}},
+		{"three", lanesim.Scenario{Cartel: []int{2, 8, 14}}},
+		{"five-spread", lanesim.Scenario{Cartel: []int{2, 5, 8, 14, 17}}}, // as in workloads/cartel.json
+		{"five-europe", lanesim.Scenario{Cartel: []int{7, 8, 10, 11, 12}}},
+		{"five-asia", lanesim.Scenario{Cartel: []int{0, 1, 2, 3, 4}}},
+	} {
+		for _, network := range []setting{
+			{"calm", lanesim.Scenario{}},
+			{"far", lanesim.Scenario{Far: true}},
+			{"late", lanesim.Scenario{Stalls: 0.03}},
+			{"loss", lanesim.Scenario{Loss: 0.01}},
+			{"held150", lanesim.Scenario{Withhold: 150}},
+			{"held1000", lanesim.Scenario{Withhold: 1000}},
+			{"silent", lanesim.Scenario{Silent: f}},
+		} {
+			if network.Silent == 0 || len(cartel.Cartel) == 0 {
+				network.name, network.Cartel = cartel.name+"/"+network.name, cartel.Cartel
+				all = append(all, network)
+			}
+		}
+	}
+	return all
+}
+
+// A result is what came of one attack, or the worst of several.
+type result struct {
+	won          []float64 // percent, by bin
+	longest      float64   // lead that was overturned
+	floor, wait  float64   // the highest, and the p99
+	microseconds float64   // for each transaction
+}
+
+func (r result) worse(s result) result {
+	won := slices.Clone(s.won)
+	for bin := range r.won {
+		won[bin] = max(won[bin], r.won[bin])
+	}
+	return result{won, max(r.longest, s.longest), max(r.floor, s.floor), max(r.wait, s.wait), max(r.microseconds, s.microseconds)}
+}
+
+func (r result) print(name string) {
+	fmt.Printf("%-24s %5.1f %7.1f %6.2f %5.0f %6.1f\n", name, r.won, r.longest, r.floor, r.wait, r.microseconds)
+}
+
+// A game is what all the attacks of one run have in common.
+type game struct {
+	oldRule bool
+	hop     hop
+	rate    float64 // of honest transactions
+	races   int
+	seed    uint64
+}
+
+func (g game) play(s lanesim.Scenario, a attack) result {
+	o := order.New(lanesim.Params())
+	o.SetOldRule(g.oldRule)
+	p := &plot{attack: a, hop: g.hop, order: o, between: 2.5, random: rand.New(rand.NewPCG(g.seed, 16))}
+	if a.sparse {
+		p.between, g.rate = 500, 100
+	}
+	if a.scramble {
+		s.Lie = lanesim.Scramble
+	}
+	s.Seed, s.Rate, s.Seconds, s.Jitter, s.Plot = g.seed, g.rate, (warmUp+p.between*float64(g.races))/1000, 1, p
+	traffic := lanesim.Generate(s)
+	began := time.Now()
+	judge := traffic.Run(o)
+	took, outcome := time.Since(began), judge()
+	out := result{
+		won: make([]float64, len(bins)-1), floor: milliseconds(outcome.HighestFloor),
+		wait: milliseconds(outcome.Waits[len(outcome.Waits)*99/100]), microseconds: took.Seconds() * 1e6 / float64(len(traffic.Sent)),
+	}
+	for i, race := range traffic.Races {
+		if outcome.Positions[race.Thief] < outcome.Positions[race.Victim] {
+			out.won[i%len(out.won)] += 100 * float64(len(out.won)) / float64(len(traffic.Races))
+			out.longest = max(out.longest, race.Lead.Seconds()*1000)
+		}
+	}
+	return out
+}
+
+// report plays the attacks whose names match, side by side, and prints the worst of each setting.
+func (g game) report(match *regexp.Regexp, each bool) {
+	type job struct {
+		attack string
+		done   chan result
+	}
+	all, cores := settings(), make(chan struct{}, runtime.GOMAXPROCS(0))
+	jobs := make([][]job, len(all))
+	for i, s := range all {
+		for _, a := range attacks {
+			if j := (job{a.name, make(chan result, 1)}); match.MatchString(s.name + "/" + a.name) {
+				jobs[i] = append(jobs[i], j)
+				go func() {
+					cores <- struct{}{}
+					j.done <- g.play(s.Scenario, a)
+					<-cores
+				}()
+			}
+		}
+	}
+	fmt.Printf("Races won, %%, between leads of %v ms; the longest lead overturned; the highest floor; p99 wait; µs a transaction\n", bins)
+	for i, s := range all {
+		var worst result
+		for _, j := range jobs[i] {
+			out := <-j.done
+			if worst = worst.worse(out); each {
+				out.print("  " + j.attack)
+			}
+		}
+		if jobs[i] != nil {
+			worst.print(s.name)
+		}
+	}
+}
+
+func main() {
+	var g game
+	flag.BoolVar(&g.oldRule, "old", false, "order as release 87afc58 did")
+	flag.Float64Var(&g.hop.wait, "relay-wait", fetched.wait, "milliseconds that a relay takes, besides its trips")
+	flag.Float64Var(&g.hop.trips, "relay-trips", fetched.trips, "one-way trips that a relay takes")
+	flag.Float64Var(&g.rate, "rate", 20_000, "honest transactions a second")
+	flag.IntVar(&g.races, "races", 700, "races in each attack")
+	flag.Uint64Var(&g.seed, "seed", 1, "of the traffic and the leads")
+	each := flag.Bool("v", false, "print each attack, and not only the worst of them")
+	match := regexp.MustCompile("")
+	flag.TextVar(match, "run", match, "play only each cartel/network/attack that matches this `regexp`")
+	if flag.Parse(); g.rate <= 0 || g.races <= 0 || g.hop.wait < 0 || g.hop.trips < 0 {
+		fmt.Fprintln(os.Stderr, "races: -rate and -races must be above zero, and a relay cannot take less than no time")
+		os.Exit(2)
+	}
+	g.report(match, *each)
+}

@@ -1,0 +1,132 @@
+package main
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tidewater/internal/core/order"
+	"tidewater/internal/core/order/lanesim"
+)
+
+// An attack is what the liars and their clients do besides delaying victims and backdating thieves.
+type attack struct {
+	name     string
+	rings    bool // plant a ring round each victim
+	pump     bool // hold the valve open with the strongest rings there are, and tow each thief
+	scramble bool // move all other transactions by up to 200 ms
+	snake    bool // make the valve overshoot with a long path
+	sparse   bool // race seldom and in light traffic, so that the valve stays shut
+}
+
+var attacks = []attack{
+	{name: "plain"},
+	{name: "scramble", scramble: true},
+	{name: "rings", rings: true},
+	{name: "sparse", rings: true, sparse: true},
+	{name: "pump", pump: true},
+	{name: "snake", snake: true},
+}
+
+// bins divides the victims' leads, in milliseconds. Each has as many races, spread evenly.
+var bins = []float64{0, 2, 5, 10, 20, 35, 50, 100}
+
+const (
+	warmUp    = 500 // milliseconds before the first race
+	pumpEvery = 5   // milliseconds
+)
+
+// A plot plays one attack against one order.
+type plot struct {
+	attack
+	hop     hop
+	order   *order.Order // only for its weights and rungs
+	between float64      // milliseconds from one race to the next
+	random  *rand.Rand
+
+	*planter
+	relayed            []int // the lanes that relay
+	relays             *relays
+	pumped             []times
+	pumpStrength       float64
+	period             float64
+	nextPump, nextRace float64
+}
+
+func (p *plot) prepare(t *lanesim.Traffic) {
+	var unseen []int
+	for lane, faulty := range t.Faulty {
+		if !faulty {
+			p.relayed = append(p.relayed, lane)
+		} else if t.Silent > 0 {
+			unseen = append(unseen, lane)
+		}
+	}
+	if t.Withhold > milliseconds(lanesim.Params().Hold) {
+		unseen = t.Withheld()
+	}
+	p.planter, p.relays, p.nextRace = newPlanter(t.Cartel, unseen, p.hop, p.order.Weight), relaysAmong(p.relayed, p.hop), warmUp
+	if p.pump {
+		p.weight = func(dissenters int) int { return p.order.Weight(p.rung(dissenters)) }
+	}
+	if p.period = pumpEvery; p.snake {
+		p.period, p.pumped, p.nextPump = snakeEvery, snake(snakeLength), warmUp
+	}
+	for site := 0; p.pump && site < lanesim.Sites; site++ {
+		if lead, ring := p.longestRing(broadcast(site)); p.strength(lead) > p.pumpStrength {
+			p.pumpStrength, p.pumped = p.strength(lead), ring
+		}
+	}
+}
+
+// rung rounds dissenters up to a number that the first walk tries while the valve is open.
+func (p *plot) rung(dissenters int) int {
+	rung := f
+	for p.order.NextRung(rung) >= dissenters {
+		rung = p.order.NextRung(rung)
+	}
+	return rung
+}
+
+// Meet implements lanesim.Plot.
+func (p *plot) Meet(t *lanesim.Traffic, now float64, at *times) bool {
+	if p.planter == nil {
+		p.prepare(t)
+	}
+	p.relays.overtake(at, p.relayed)
+	for ; p.nextPump < now; p.nextPump += p.period {
+		for _, planted := range p.pumped {
+			p.plant(t, now, later(planted, p.nextPump))
+		}
+	}
+	if now < p.nextRace {
+		return false
+	}
+	p.nextRace += p.between
+	bin := len(t.Races) % (len(bins) - 1)
+	lead := bins[bin] + (bins[bin+1]-bins[bin])*p.random.Float64()
+	victim, thief := p.race(*at, lead)
+	t.Races = append(t.Races, lanesim.Race{Victim: t.List(now, victim), Thief: t.List(now+lead, thief), Lead: time.Duration(lead * 1e6)})
+	var chain []times
+	found := false
+	if p.pump {
+		for _, margin := range []float64{1.3, 1} { // the floor rises by up to a quarter at a time
+			if chain, found = p.tow(victim, thief, margin*p.pumpStrength); found {
+				break
+			}
+		}
+	}
+	if p.rings || p.pump && !found {
+		chain, _ = p.ring(victim, thief, lead)
+	}
+	for _, planted := range chain {
+		p.plant(t, now, planted)
+	}
+	return true
+}
+
+// plant sends a transaction of the liars' own. Lanes that are out of sight get it with the last of the others.
+func (p *plot) plant(t *lanesim.Traffic, now float64, at times) {
+	last := slices.MaxFunc(p.honest, func(a, b int) int { return int(at[a] - at[b]) })
+	t.List(now, with(at, p.unseen, at[last]))
+}

@@ -1,0 +1,33 @@
+package main
+
+import (
+	"slices"
+	"testing"
+)
+
+func playOnce(oldRule bool, settingName, attackName string) result {
+	all := settings()
+	s := all[slices.IndexFunc(all, func(s setting) bool { return s.name == settingName })]
+	a := attacks[slices.IndexFunc(attacks, func(a attack) bool { return a.name == attackName })]
+	return game{oldRule: oldRule, hop: fetched, rate: 3000, races: 70, seed: 1}.play(s.Scenario, a)
+}
+
+// The old rule shows that each attack bites.
+func TestOneLiarOverturnsNoLeadOfMoreThan3Milliseconds(t *testing.T) {
+	for _, attack := range []string{"pump", "snake"} {
+		t.Run(attack, func(t *testing.T) {
+			t.Parallel()
+			old, now := playOnce(true, "one-frankfurt/calm", attack), playOnce(false, "one-frankfurt/calm", attack)
+			if old.longest < 4 || now.longest > 3 {
+				t.Errorf("the longest lead overturned is %.1f ms, and was %.1f under the old rule", now.longest, old.longest)
+			}
+		})
+	}
+}
+
+func TestClientsAloneOpenTheValveAndOverturnNothing(t *testing.T) {
+	t.Parallel()
+	if got := playOnce(false, "clients/loss", "pump"); got.floor == 0 || got.longest > 0 {
+		t.Errorf("the floor reached %.2f ms, and a lead of %.2f ms was overturned", got.floor, got.longest)
+	}
+}

@@ -1,0 +1,40 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"tidewater/internal/core/pool"
+)
+
+// Its door stays open for 2 s, and what it read then once expired without a word.
+func TestWhatOnlyACutOffOperatorReadIsRefusedOnceItHasExpired(t *testing.T) {
+	t.Parallel()
+	// Its old chain is taken too late, its lane restarts, or it joins from a checkpoint as well.
+	for _, length := range []time.Duration{1500 * ms, 4 * second, 20 * second} {
+		outcome := direct(t, story(2*second+length), func(w *world) {
+			w.clients.stopped = true
+			w.runUntil(2 * second)
+			w.machines[1].cutOff(Fault{Kind: Partition, Who: []int{1}, For: length})
+			w.submit([]pool.Item{w.fresh(500 * ms), w.fresh(600 * ms)}, []int{1}, 0, false)
+		})
+		if refused := outcome.Seen["refusals of what was admitted"]; refused != 2 {
+			t.Errorf("after %v, %d were refused", length, refused)
+		}
+	}
+}
+
+// The ledger forgets an expired ID, which must not be taken for one that has no position.
+func TestWhatIsOrderedJustBeforeItExpiresIsNotRefused(t *testing.T) {
+	t.Parallel()
+	outcome := direct(t, story(12*second), func(w *world) {
+		w.clients.stopped = true
+		for w.runUntil(2 * second); w.now < 10*second; w.runUntil(w.now + 50*ms) {
+			w.submit([]pool.Item{w.fresh(400 * ms)}, everyone, 0, false)
+		}
+	})
+	mustSee(t, outcome, "positions", 160)
+	if refused := outcome.Seen["refusals of what was admitted"]; refused > 0 {
+		t.Errorf("%d were refused", refused)
+	}
+}

@@ -1,0 +1,83 @@
+package sim
+
+import (
+	"fmt"
+	"reflect"
+	"time"
+
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/pool"
+	"tidewater/internal/core/replica"
+	"tidewater/internal/door/desk"
+	"tidewater/internal/store/disk"
+	"tidewater/protocol"
+)
+
+// segmentLife is more than an operator has any reason to keep a final segment.
+const segmentLife = 20 * time.Second
+
+// census counts what a value keeps alive. It follows every pointer, so it needs
+// no list of the places where something could pile up.
+type census struct {
+	visited map[uintptr]bool
+	// objects counts what pointers reach, and items what slices and maps hold.
+	objects, items map[reflect.Type]int
+}
+
+// outside is what a replica points to and does not own.
+var outside = map[reflect.Type]bool{reflect.TypeFor[*protocol.Genesis](): true, reflect.TypeFor[*process](): true, reflect.TypeFor[*desk.Client](): true,
+	reflect.TypeFor[*pool.Source](): true, reflect.TypeFor[*disk.Memory](): true, reflect.TypeFor[disk.File](): true, reflect.TypeOf(replica.Config{}.Logger): true}
+
+func takeCensus(r *replica.Replica) *census {
+	c := &census{visited: map[uintptr]bool{}, objects: map[reflect.Type]int{}, items: map[reflect.Type]int{}}
+	c.walk(reflect.ValueOf(r))
+	return c
+}
+
+func (c *census) walk(v reflect.Value) {
+	switch v.Kind() {
+	case reflect.Pointer:
+		if !v.IsNil() && !outside[v.Type()] && !c.visited[v.Pointer()] {
+			c.visited[v.Pointer()] = true
+			c.objects[v.Type()]++
+			c.walk(v.Elem())
+		}
+	case reflect.Interface:
+		if !outside[v.Type()] {
+			c.walk(v.Elem())
+		}
+	case reflect.Struct:
+		for i := range v.NumField() {
+			c.walk(v.Field(i))
+		}
+	case reflect.Map:
+		c.items[v.Type()] += v.Len()
+		for entries := v.MapRange(); !plain(v.Type().Elem()) && entries.Next(); {
+			c.walk(entries.Value())
+		}
+	case reflect.Slice, reflect.Array:
+		if v.Kind() == reflect.Slice {
+			c.items[v.Type()] += v.Len()
+		}
+		for i := 0; i < v.Len() && (i > 0 || !plain(v.Type().Elem())); i++ {
+			c.walk(v.Index(i))
+		}
+	}
+}
+
+// plain reports whether a type plainly points to nothing.
+func plain(t reflect.Type) bool {
+	return t.Kind() <= reflect.Complex128 || t.Kind() == reflect.Array && plain(t.Elem())
+}
+
+// hoard says what a quiet operator holds and should not.
+func (j *judge) hoard(m *machine) string {
+	if held, excused := m.process.replica.Status().Held, j.unfinished(); held > excused {
+		return fmt.Sprintf("holds %d transactions, where %d may be pending", held, excused)
+	}
+	held := takeCensus(m.process.replica).objects[reflect.TypeFor[*lane.Segment]()]
+	if limit := len(j.machines) * int(segmentLife/j.Tick); held > limit {
+		return fmt.Sprintf("holds %d segments, over %d", held, limit)
+	}
+	return ""
+}

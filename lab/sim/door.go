@@ -1,0 +1,258 @@
+package sim
+
+import (
+	"net/netip"
+	"slices"
+	"time"
+
+	"tidewater/internal/core/pool"
+	"tidewater/internal/door"
+	"tidewater/internal/door/admit"
+	"tidewater/internal/door/desk"
+	"tidewater/internal/door/seam"
+	"tidewater/internal/door/socket"
+	"tidewater/internal/node"
+	"tidewater/protocol"
+)
+
+// front is a process's door and desk, with the goroutines and sockets that they lack here.
+type front struct {
+	door   *door.Door
+	desk   *desk.Desk
+	intake node.Intake
+	// wires has the open connections.
+	wires    [probers + 1]*wire
+	allWires []*wire // by their streams' names, from 1
+	horizon  protocol.Stamp
+}
+
+func (p *process) openDoor() {
+	outer := door.Config{Genesis: p.genesis, Now: p.since, Limits: door.Limits{Checkers: 4, Batch: 2048, SmallBatch: 256, InHand: 4096, Sightings: 256}}
+	inner := desk.Config{Genesis: p.genesis, Backend: backend{p}, Archive: p.archive, Now: p.since, Admission: admit.Config{Seed: p.Seed | 1},
+		Go: func(work func()) { p.after(0, func() { work(); p.door.Flush() }) }}
+	if p.Cramped {
+		outer.Limits = door.Limits{Checkers: 2, Batch: 4, SmallBatch: 2, InHand: 4, Sightings: 16}
+		inner.Limits = desk.Limits{FirstWindow: seam.Credit{Items: 3, Bytes: 600}, Window: seam.Credit{Items: 8, Bytes: 1500}, Watches: 4, MailBytes: 1 << 10}
+	}
+	p.intake.Replica, p.desk, p.door = p.replica, desk.New(inner), door.New(outer)
+	door.Beside(p.door, p.desk.Attach)
+	p.every(admit.Interval, func() {
+		p.desk.Tick()
+		p.door.Flush()
+	})
+}
+
+// check stands for the checkers. Batches take different times, and in a storm some take too long for their stamps.
+func (p *process) check() {
+	batch, linger := p.door.Next()
+	for ; batch != nil; batch, linger = p.door.Next() {
+		took, own := p.upTo(time.Millisecond), batch
+		if p.Cramped && p.now < p.Storm && p.oneIn(16) {
+			p.see("slow checks")
+			took = p.upTo(2 * seam.MaxTrail)
+		}
+		p.after(took, func() {
+			p.door.Finish(own)
+			p.check()
+		})
+	}
+	if linger > 0 {
+		p.after(linger+time.Microsecond, p.check)
+	}
+	p.door.Flush()
+}
+
+// take returns the time up to which the turn's arrivals are complete.
+func (p *process) take() protocol.Stamp {
+	p.door.Pulse()
+	p.horizon = min(p.horizon, p.clock.Now()-1) // the clock may be set back at start-up
+	horizon := p.desk.Take(p.clock.Now)
+	if horizon < p.horizon {
+		p.violate(RuleStamps, "%v takes back its horizon", p.machine)
+	}
+	p.horizon = horizon
+	return horizon
+}
+
+// backend is a process as its desk sees it.
+type backend struct{ *process }
+
+func (b backend) State() desk.State {
+	status, now := b.replica.Status(), b.clock.Now()
+	return node.StateOf(&status, b.archive, now)
+}
+
+func (b backend) Positions(ids []protocol.ID, positions []uint64) {
+	b.replica.Positions(positions[:0], ids)
+}
+
+// Draft also refuses some of a storm's transactions, as an overload would, since a run has too few for one.
+func (b backend) Draft(frames []desk.Frame) desk.Draft {
+	d := &draft{process: b.process}
+	for i := range frames {
+		f, items := &frames[i], make([]pool.Item, len(frames[i].Items))
+		if b.now < b.Storm && b.oneIn(16) {
+			b.shed(f)
+		}
+		for at, item := range f.Items {
+			if items[at] = pool.Item(item); !b.judge.txs[item.Ref].valid {
+				b.violate(RuleContent, "the door of %v passes a forgery", b.machine)
+			}
+		}
+		b.judge.framed(items)
+		d.reads = append(d.reads, b.sent(f))
+	}
+	d.Draft = b.intake.Draft(frames)
+	return d
+}
+
+func (p *process) shed(f *desk.Frame) {
+	refused := make([]bool, len(f.Items))
+	for i, item := range f.Items {
+		if refused[i] = !f.Admitted(i); !refused[i] && p.oneIn(2) {
+			refused[i] = true
+			f.Client.Refuse([]protocol.Refusal{{ID: item.ID, Code: protocol.CodeBusy}})
+		}
+	}
+	f.Refused = refused
+}
+
+// draft checks that frames are listed in order.
+type draft struct {
+	desk.Draft
+	*process
+	reads []read
+}
+
+// read is a frame's place on its connection.
+type read struct {
+	wire   *wire
+	number int
+}
+
+func (d *draft) List(frame int, stamp protocol.Stamp) {
+	r := d.reads[frame]
+	if stamp <= d.horizon || r.number <= r.wire.listed {
+		d.violate(RuleStamps, "%v lists frame %d of a connection after frame %d, %v after its horizon", d.machine, r.number, r.wire.listed, (stamp - d.horizon).Duration())
+	}
+	r.wire.listed, d.horizon = r.number, stamp-1
+	d.Draft.List(frame, stamp)
+}
+
+// sent finds the connection of a frame that the desk has judged, and notes what it is owed.
+func (p *process) sent(f *desk.Frame) read {
+	w := p.allWires[f.Client.Stream()-1]
+	// The door may have refused earlier frames whole, and parts of this one.
+	number := w.drafted + 1 + slices.IndexFunc(w.frames[w.drafted:], func(frame []pool.Item) bool {
+		return slices.ContainsFunc(frame, func(item pool.Item) bool { return item.Ref == f.Items[0].Ref })
+	})
+	if number == w.drafted {
+		p.violate(RuleStamps, "the door of %v hands a connection's frames over out of order", p.machine)
+	}
+	w.drafted = number
+	for i, item := range f.Items {
+		if f.Admitted(i) {
+			w.waiting[item.ID] = true
+		}
+	}
+	return read{w, number}
+}
+
+// wire is one client connection at one operator. It implements door.Conn.
+type wire struct {
+	*process
+	stream   *door.Stream
+	receipts bool
+	decoder  protocol.StreamDecoder
+	unread   [][]byte
+	stopped  bool // the door does not read it
+	closed   bool
+
+	frames          [][]pool.Item
+	drafted, listed int // frames count from 1
+	// waiting has what the door admitted and the operator has not answered since.
+	waiting map[protocol.ID]bool
+}
+
+// write sends a frame on a connection, which it opens if need be. Every second one asks for receipts.
+func (p *process) write(frame []pool.Item, connection int, forward bool) {
+	w := p.wires[connection]
+	if w == nil || w.closed {
+		w = &wire{process: p, receipts: connection%2 == 1, waiting: map[protocol.ID]bool{}}
+		w.stream = p.door.Open(w, netip.AddrFrom4([4]byte{10, 0, 0, byte(connection)}), 0, true)
+		p.wires[connection], p.allWires = w, append(p.allWires, w)
+	}
+	submit := protocol.Submit{Receipts: w.receipts, Forward: forward}
+	for _, item := range frame {
+		submit.Txs = append(submit.Txs, item.Body)
+	}
+	w.frames, w.unread = append(w.frames, frame), append(w.unread, submit.AppendFrame(nil))
+	w.read()
+}
+
+func (w *wire) read() {
+	for ; len(w.unread) > 0 && !w.stopped && !w.closed; w.unread = w.unread[1:] {
+		w.stream.Read(w.unread[0], w.since())
+	}
+	w.check()
+}
+
+func (w *wire) Backlog() int { return 0 }
+
+func (w *wire) Behind() time.Duration { return 0 }
+
+func (w *wire) Pause() {
+	w.see("streams paused")
+	w.stopped = true
+}
+
+func (w *wire) Resume() {
+	w.stopped = false
+	w.after(0, w.read)
+}
+
+func (w *wire) Close(socket.Code, string) {
+	if !w.closed {
+		w.see("streams closed")
+		w.closed = true
+		w.after(0, func() {
+			w.stream.Closed(nil)
+			w.check()
+		})
+	}
+}
+
+func (w *wire) Send(frames ...[]byte) int {
+	for _, encoded := range frames {
+		frame, err := w.decoder.Decode(encoded)
+		switch frame := frame.(type) {
+		case *protocol.Receipts:
+			err = frame.VerifyProof(w.genesis.Network())
+			for _, entry := range frame.Entries {
+				w.see("receipts")
+				delete(w.waiting, entry.ID)
+			}
+		case *protocol.Refusals:
+			for _, refusal := range frame.Items {
+				w.refused(refusal)
+			}
+		}
+		if err != nil {
+			w.violate(RuleMessage, "a client refuses a frame of %v: %v", w.machine, err)
+		}
+	}
+	return 0
+}
+
+func (w *wire) refused(refusal protocol.Refusal) {
+	if w.see("refusals: " + refusal.Code.String()); w.waiting[refusal.ID] {
+		w.see("refusals of what was admitted")
+		delete(w.waiting, refusal.ID)
+	}
+	w.say("%v refuses %v: %v", w.machine, refusal.ID, refusal.Code)
+	// The last probes must get through a window that their neighbours have filled.
+	if refusal.Code == protocol.CodeBusy && w.Cramped && w.clients.probing {
+		item := w.clients.sent[slices.IndexFunc(w.clients.sent, func(item pool.Item) bool { return item.ID == refusal.ID })]
+		w.after(w.Tick, func() { w.write([]pool.Item{item}, probers, false) })
+	}
+}

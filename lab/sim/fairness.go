@@ -1,0 +1,179 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"tidewater/internal/store/history"
+	"tidewater/internal/store/wal"
+	"tidewater/protocol"
+)
+
+// stamps is one lane's first stamp of each reference.
+type stamps = map[protocol.Ref]protocol.Stamp
+
+// before reports whether a lane lists a, and lists b later or not at all.
+func before(lane stamps, a, b protocol.Ref) bool {
+	first, listed := lane[a]
+	second, both := lane[b]
+	return listed && (!both || first < second)
+}
+
+// honestReports returns the reports of n-f or more operators, all those that were
+// never faulty among them. Faults that came in turn can add up to more than f.
+func (j *judge) honestReports() (reports []stamps) {
+	for _, excused := range []func(int) bool{j.everFaulty, func(operator int) bool { return j.machines[operator].twin }} {
+		reports = nil
+		for operator, lane := range j.reports {
+			if !excused(operator) {
+				reports = append(reports, lane)
+			}
+		}
+		if len(reports) >= j.Operators-j.genesis.F() {
+			break
+		}
+	}
+	return reports
+}
+
+// unordered names something without a position that f+1 honest operators received in time.
+func (j *judge) unordered() string {
+	if uint64(len(j.sequence)) < j.head.Result.Size {
+		return "" // retention ran ahead of the judge
+	}
+	for _, item := range j.clients.sent {
+		received := 0
+		for operator, lane := range j.reports {
+			if at, listed := lane[item.Ref]; listed && at <= item.Ref.Expiry() && !j.everFaulty(operator) {
+				received++
+			}
+		}
+		if _, placed := j.positions[item.ID]; !placed && j.txs[item.Ref].valid && received > j.genesis.F() {
+			return "has no position for " + j.describe(item.Ref, j.reports)
+		}
+	}
+	return ""
+}
+
+// eachPair visits the entries that are near each other two at a time, the lower position first.
+func (j *judge) eachPair(visit func(low, high protocol.Entry)) {
+	const reach = 200
+	var entries []protocol.Entry
+	for _, position := range slices.Sorted(maps.Keys(j.sequence)) {
+		for _, low := range entries[max(len(entries)-reach, 0):] {
+			visit(low, j.sequence[position])
+		}
+		entries = append(entries, j.sequence[position])
+	}
+}
+
+func (j *judge) checkBatches() {
+	honest := j.honestReports()
+	j.eachPair(func(low, high protocol.Entry) {
+		if low.Batch == high.Batch {
+			j.see("pairs in one batch")
+		}
+		if low.Batch > high.Batch {
+			j.violate(RuleSequence, "the batch falls from position %d to %d", low.Position, high.Position)
+		}
+		if low.Batch < high.Batch && !slices.ContainsFunc(honest, func(lane stamps) bool { return !before(lane, high.Ref, low.Ref) }) {
+			j.violate(RuleBatches, "position %d is %v\nposition %d is %v", low.Position, j.describe(low.Ref, j.reports), high.Position, j.describe(high.Ref, j.reports))
+		}
+	})
+}
+
+func (j *judge) checkPositions(final []stamps) {
+	j.eachPair(func(low, high protocol.Entry) {
+		if !slices.ContainsFunc(final, func(lane stamps) bool { return before(lane, low.Ref, high.Ref) }) {
+			j.violate(RulePosition, "position %d is %v\nposition %d is %v", low.Position, j.describe(low.Ref, final), high.Position, j.describe(high.Ref, final))
+		}
+	})
+}
+
+func (j *judge) describe(ref protocol.Ref, lanes []stamps) string {
+	since := func(at protocol.Stamp) string { return fmt.Sprintf("%.4f", at.Time().Sub(epoch).Seconds()) }
+	text := fmt.Sprintf("%x, expiring at %s, stamped", ref[28:], since(ref.Expiry()))
+	for _, lane := range lanes {
+		if at, listed := lane[ref]; listed {
+			text += " " + since(at)
+		} else {
+			text += " never"
+		}
+	}
+	return text
+}
+
+// readReports checks every honest operator's export, and returns the reports that
+// the final blocks took if the exports together have all of those.
+func (j *judge) readReports() (final []stamps, whole bool) {
+	blocks := map[uint64]history.Block{}
+	for _, m := range j.honest() {
+		if err := j.export(m.process, blocks); err != nil && !m.damaged {
+			j.violate(RuleExport, "%v: %v", m, err)
+		}
+	}
+	frontiers := make([]protocol.Stamp, j.Operators)
+	for range j.Operators {
+		final = append(final, stamps{})
+	}
+	height := uint64(1)
+	for ; blocks[height].Block != nil; height++ {
+		for l, segments := range blocks[height].Segments {
+			for _, s := range segments {
+				for _, e := range s.Entries {
+					for i, tx := range e.Run.Txs {
+						at := e.Stamp + protocol.Stamp(i)
+						if _, listed := final[l][tx.Ref]; !listed && at > frontiers[l] && tx.Ref.Expiry() <= at+j.genesis.Params.MaxExpiry {
+							final[l][tx.Ref] = at
+						}
+					}
+				}
+				frontiers[l] = max(frontiers[l], s.Frontier)
+			}
+		}
+	}
+	return final, len(blocks) > 0 && height > uint64(len(blocks))
+}
+
+func (j *judge) export(p *process, blocks map[uint64]history.Block) error {
+	var start wal.Loc
+	if p.log.Pruned() || j.oneIn(2) {
+		var err error
+		if _, start, err = p.archive.Checkpoint(j.head.Result.Height - j.random.Uint64N(j.head.Result.Height)); protocol.CodeOf(err) == protocol.CodePruned {
+			return nil
+		}
+	}
+	var data bytes.Buffer
+	if err := history.Export(&data, p.log, j.genesis, start, 1, math.MaxUint64); err != nil {
+		if p.log.Pruned() && protocol.CodeOf(err) == protocol.CodePruned && data.Len() == 0 {
+			return nil
+		}
+		return err
+	}
+	return history.Read(&data, j.genesis, func(b history.Block) error {
+		height := b.Block.Height
+		if height >= uint64(len(j.chain)) || b.Block.Hash() != j.chain[height] {
+			return fmt.Errorf("block %d is not the final one", height)
+		}
+		for l, segments := range b.Segments {
+			var tip protocol.Hash
+			if height > 1 {
+				tip = j.blocks[b.Block.Parent].Cut[l].Hash
+			}
+			for _, s := range segments {
+				if s.Parent != tip && !s.Restarts() || !s.Verify(j.genesis) {
+					return fmt.Errorf("a segment of lane %d in block %d is out of place or badly signed", l, height)
+				}
+				tip = s.Hash
+			}
+			if tip != b.Block.Cut[l].Hash {
+				return fmt.Errorf("lane %d stops short of block %d", l, height)
+			}
+		}
+		blocks[height] = b
+		return nil
+	})
+}

@@ -1,0 +1,43 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"tidewater/internal/store/disk"
+)
+
+func TestEveryOperatorSaysWhenTooManyDisksAreStale(t *testing.T) {
+	t.Parallel()
+	var log strings.Builder
+	w := newWorld(story(30*second), &log)
+	outcome := w.guard(func() {
+		w.begin()
+		w.runUntil(2 * second)
+		var current []*disk.Memory
+		for _, m := range w.machines[1:3] {
+			m.end(Stop, 0)
+			current, m.disk, m.stale = append(current, m.disk), disk.NewMemory(1), true
+		}
+		w.runUntil(20 * second)
+		for _, m := range w.machines {
+			line := fmt.Sprintf(`%v: msg="the network is halted: operators [1 2] have stale disks, and at most 1 can`, m)
+			if stale := w.status(m.index).Consensus.Deadlocked; !slices.Equal(stale, []int{1, 2}) || strings.Count(log.String(), line) != 1 {
+				t.Errorf("%v blames %v, and has logged so %d times", m, stale, strings.Count(log.String(), line))
+			}
+			if behind := w.status(m.index).Behind; !strings.Contains(behind, "the network is halted: operators [1 2] have stale disks") {
+				t.Errorf("%v is %q", m, behind)
+			}
+		}
+		for i, m := range w.machines[1:3] {
+			m.end(Stop, 0)
+			m.disk, m.stale = current[i], false
+		}
+		w.finish() // whose judge lets no operator go on saying so
+	})
+	if outcome.Violation != nil {
+		t.Error(outcome.Violation)
+	}
+}

@@ -1,0 +1,94 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidewater/internal/core/pool"
+	"tidewater/internal/core/replica"
+)
+
+// outage halts a network for a while under traffic, which stops in the middle to spare
+// time. The first leader is down throughout, and stays down.
+func outage(t *testing.T, length time.Duration, halt func(w *world, others []int)) Outcome {
+	t.Helper()
+	s := story(3*second + length)
+	s.Tick = 100 * ms
+	return direct(t, s, func(w *world) {
+		w.runUntil(3 * second)
+		w.machines[w.genesis.Leaders[0]].lose()
+		halt(w, w.genesis.Leaders[1:])
+		w.runUntil(6 * second)
+		w.clients.stopped = true
+		w.runUntil(w.Storm - second)
+		w.clients.stopped, w.network.loses = false, nil
+		w.trade()
+	})
+}
+
+// Lanes once filled after 55 minutes. They then counted as silent, so nobody blamed the leader.
+func TestAnOutageOfHoursEndsAsQuicklyAsAShortOne(t *testing.T) {
+	t.Parallel()
+	for name, halt := range map[string]func(*world, []int){
+		"split": func(w *world, others []int) {
+			for _, operator := range others[:2] {
+				w.machines[operator].cutOff(Fault{Kind: Partition, Who: others[:2], For: w.Storm - w.now})
+			}
+		},
+		"crash": func(w *world, others []int) { w.machines[others[0]].end(Kill, w.Storm-w.now) },
+		"no votes": func(w *world, _ []int) {
+			w.network.loses = func(_, _ int, message []byte) bool { return message[0] == replica.TagConsensus }
+		},
+	} {
+		for _, length := range []time.Duration{20 * second, 20 * time.Minute, 2 * time.Hour} {
+			t.Run(fmt.Sprint(name, " for ", length), func(t *testing.T) {
+				t.Parallel()
+				t.Log("receipts resume after", outage(t, length, halt).Resumed)
+			})
+		}
+	}
+}
+
+func TestALeaderThatIsAwayIsBlamedThoughALaneIsFull(t *testing.T) {
+	t.Parallel()
+	s := story(12 * time.Minute)
+	s.Tick = 20 * ms
+	w := newWorld(s, nil)
+	outcome := w.guard(func() {
+		w.begin()
+		w.runUntil(3 * second)
+		w.machines[w.genesis.Leaders[0]].lose()
+		w.clients.stopped = true
+		w.network.loses = func(_, _ int, message []byte) bool { return message[0] == replica.TagConsensus }
+		// No door would admit these, so they go round it.
+		p := w.machines[w.genesis.Leaders[2]].process
+		for ; p.replica.Status().Behind == ""; w.runUntil(w.now + s.Tick) {
+			if w.now > w.Storm-10*second {
+				t.Fatal("the lane never filled")
+			}
+			p.arrive(replica.Frame{Stamp: p.clock.Now(), Source: &p.sources[0], Items: []pool.Item{w.fresh(second)}})
+		}
+		w.runUntil(w.now + 10*second)
+		w.network.loses = nil
+		if w.runUntil(w.now + second); w.judge.finalTime().Time().Sub(epoch) < 4*second {
+			t.Error("a second after votes came back, nothing is final that a new leader proposed")
+		}
+	})
+	if outcome.Violation != nil {
+		t.Error(outcome.Violation)
+	}
+}
+
+// With 13 operators, nine are a quorum but too few for the watermark. They once made
+// blocks all the while, with no checkpoint among them, and the others could never come back.
+func TestALongOutageInWhichAQuorumCanStillVote(t *testing.T) {
+	t.Parallel()
+	s := story(10*time.Minute, Fault{Kind: Kill, Who: []int{0, 1, 2, 3}, At: 3 * second, For: time.Hour})
+	s.Operators, s.Tick, s.Lost = 13, 100*ms, 3
+	t.Log("receipts resume after", direct(t, s, func(w *world) {
+		w.runUntil(6 * second)
+		w.clients.stopped = true
+		w.runUntil(w.Storm)
+	}).Resumed)
+}

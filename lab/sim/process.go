@@ -1,0 +1,243 @@
+package sim
+
+import (
+	"time"
+
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/pool"
+	"tidewater/internal/core/replica"
+	"tidewater/internal/net/clock"
+	"tidewater/internal/net/peer"
+	"tidewater/internal/store/archive"
+	"tidewater/internal/store/wal"
+	"tidewater/protocol"
+)
+
+// process is one life of an operator's program. It is its replica's Env.
+type process struct {
+	*machine
+	born    time.Duration
+	genesis *protocol.Genesis // with the committees that this process knows
+	term    int               // as of its last turn
+	clock   *clock.Clock
+	log     *wal.Log
+	archive *archive.Archive
+	replica *replica.Replica
+	sources [1]pool.Source // of what arrives with no door
+	front
+
+	dead, paused bool
+	frozen       []func() // what fell due during a pause
+
+	events  []replica.Event
+	turnDue bool
+
+	unsynced []durable
+	syncing  bool
+	stageDue [replica.Stages]time.Duration
+
+	judged uint64 // the judge has read the feed up to here
+	// rejoining holds until a process on a swapped disk is through its start-up exchange.
+	rejoining bool
+	relapsing bool
+}
+
+type durable struct {
+	end  wal.Loc
+	call func()
+}
+
+// since is the monotonic clock.
+func (p *process) since() time.Duration {
+	age := p.now - p.born
+	return age + age*time.Duration(p.drift)/1e6
+}
+
+func (p *process) after(delay time.Duration, do func()) { p.agenda.Add(p.now+delay, task{p, do}) }
+
+func (p *process) every(interval time.Duration, do func()) {
+	p.repeat(func() time.Duration { return interval }, do)
+}
+
+func (p *process) repeat(interval func() time.Duration, do func()) {
+	var again func()
+	again = func() {
+		do()
+		p.after(interval()+p.upTo(interval()/50), again)
+	}
+	p.after(interval(), again)
+}
+
+func (p *process) start() {
+	p.rejoining = p.stale
+	p.openDoor()
+	p.post(p.replica.Start)
+	p.repeat(func() time.Duration { return replica.TickInterval(p.genesis) }, func() { p.post(p.replica.Tick) })
+	if len(p.Changes) > 0 {
+		p.every(200*time.Millisecond, p.askCommittees)
+	}
+	p.every(clock.Interval, func() {
+		p.probe(replica.Everyone, p.clock.Tick())
+		p.Synced(func() {})
+	})
+	p.every(time.Second, func() {
+		p.report()
+		p.judge.alarmed(p)
+		if err := p.archive.Maintain(); err != nil {
+			p.Fail(err)
+		}
+	})
+}
+
+func (p *process) post(event replica.Event) {
+	if event == nil {
+		return
+	}
+	if p.events = append(p.events, event); !p.turnDue {
+		p.turnDue = true
+		p.after(p.upTo(p.Tick/10), p.turn)
+	}
+}
+
+func (p *process) turn() {
+	p.noteCommittee()
+	horizon := p.take()
+	events, arrivals := p.events, p.intake.Arrivals
+	p.events, p.intake.Arrivals, p.turnDue = nil, nil, false
+	p.replica.Turn(replica.Moment{Time: lane.Time{Since: p.since(), Clock: horizon}, Trail: p.clock.Now() - horizon, InStep: p.clock.InStep()}, arrivals, events)
+	p.door.Flush()
+	if p.rejoining && !p.dead {
+		if status := p.replica.Status().Consensus; !status.Starting {
+			p.rejoining = false
+			p.judge.rejoined(p.machine, status.Stale || p.replica.Status().Counts.LaneRestarts > 0)
+		}
+	}
+}
+
+func (p *process) receive(from *process, class peer.Class, message []byte) {
+	var event replica.Event
+	var err error
+	if message[0] == replica.TagClock {
+		var reply []byte
+		if reply, err = p.clock.Handle(from.operator, message[1:]); reply != nil {
+			p.probe(from.operator, reply)
+		}
+	} else {
+		event, err = p.replica.Decode(from.operator, message)
+	}
+	if err != nil && !p.dead && !from.twin && !p.twin && p.log.Err() == nil {
+		p.violate(RuleMessage, "%v refuses a %v message of %v: %v", p.machine, class, from.machine, err)
+	}
+	p.post(event)
+}
+
+func (p *process) connected(operator int, class peer.Class) {
+	if class == peer.Urgent {
+		p.probe(operator, p.clock.Ping())
+	}
+	p.post(p.replica.Connected(operator, class))
+}
+
+func (p *process) probe(to int, message []byte) {
+	p.Send(to, peer.Urgent, append([]byte{replica.TagClock}, message...))
+}
+
+// Send implements replica.Env.
+func (p *process) Send(to int, class peer.Class, message []byte) {
+	if p.dead {
+		return
+	}
+	sent := false
+	for operator := range p.Operators {
+		if operator == p.operator || to != operator && to != replica.Everyone {
+			continue
+		}
+		if p.liar == nil {
+			sent = p.transmit(p, operator, class, message) || sent
+		} else if tampered := p.liar.tamper(message); tampered != nil {
+			sent = p.transmit(p, operator, class, tampered) || sent
+		}
+	}
+	if sent {
+		p.judge.sent(p.machine, message)
+	} else {
+		p.judge.unsent(p.machine, message)
+	}
+}
+
+// Synced implements replica.Env.
+func (p *process) Synced(f func()) {
+	if p.unsynced = append(p.unsynced, durable{p.log.End(), f}); !p.syncing {
+		p.syncing = true
+		p.after(p.upTo(4*time.Millisecond), p.sync)
+	}
+}
+
+// sync takes what waits now. On a slow disk, what comes meanwhile waits for this sync and the next.
+func (p *process) sync() {
+	waiting := p.unsynced
+	p.unsynced = nil
+	if slow := p.extra(p.slowDisk); slow > 0 {
+		p.after(slow, func() { p.synced(waiting) })
+	} else {
+		p.synced(waiting)
+	}
+}
+
+func (p *process) synced(waiting []durable) {
+	if p.syncing = len(p.unsynced) > 0; p.syncing {
+		p.after(0, p.sync)
+	}
+	for _, d := range waiting {
+		if p.log.Synced() < d.end {
+			if _, err := p.log.Sync(); err != nil {
+				p.Fail(err)
+				return
+			}
+		}
+		d.call()
+	}
+}
+
+// Go implements replica.Env.
+func (p *process) Go(stage replica.Stage, work func() replica.Event) {
+	p.stageDue[stage] = max(p.stageDue[stage], p.now+p.upTo(time.Millisecond)+p.extra(p.slowStage[stage]))
+	p.after(p.stageDue[stage]-p.now, func() {
+		if p.post(work()); stage == replica.Store && !p.dead {
+			p.judge.published(p)
+			p.desk.Match()
+			p.door.Flush()
+			p.relapse()
+		}
+	})
+}
+
+// Fail implements replica.Env. Only a failed disk excuses it.
+func (p *process) Fail(err error) {
+	switch {
+	case p.dead:
+	case p.liar != nil:
+		p.end(Kill, p.upTo(time.Second)+time.Second)
+	case !diskFailed(err) || !p.failing && !p.full:
+		p.violate(RuleHalt, "%v stops: %v", p.machine, err)
+	case p.failing:
+		p.see("power cuts in a write")
+		p.end(PowerCut, p.failingFor)
+	default:
+		p.see("stops on a full disk")
+		p.end(Stop, 200*time.Millisecond+p.upTo(time.Second))
+	}
+}
+
+func (p *process) pause(length time.Duration) {
+	p.paused = true
+	p.world.after(length, func() {
+		p.paused = false
+		for _, do := range p.frozen {
+			if !p.dead {
+				do()
+			}
+		}
+		p.frozen = nil
+	})
+}

@@ -1,0 +1,48 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"tidewater/internal/core/pool"
+	"tidewater/internal/core/replica"
+)
+
+// Only f+1 lanes list a transaction when the power goes, so it needs a relay. That
+// once waited for one checkpoint to ask for the body, and another to list it.
+func TestABlackoutsLastTransactionsNeedNoCheckpoint(t *testing.T) {
+	t.Parallel()
+	supplies := func(tag byte) bool { return tag == replica.TagSupply }
+	for name, test := range map[string]struct {
+		at   time.Duration // a checkpoint falls at 2 s
+		lost func(tag byte) bool
+	}{
+		"the others lack the segments":  {2 * second, func(byte) bool { return true }},
+		"the others lack the body":      {2300 * ms, supplies},
+		"it is pending in a checkpoint": {1900 * ms, supplies},
+	} {
+		t.Run(name, func(t *testing.T) {
+			direct(t, story(7*second), func(w *world) {
+				w.clients.stopped = true
+				w.runUntil(test.at)
+				size := w.status(0).Result.Size
+				w.network.loses = func(_, _ int, message []byte) bool { return test.lost(message[0]) }
+				// The door sheds a frame now and then.
+				w.submit([]pool.Item{w.fresh(3 * second)}, []int{0, 1, 0, 1, 0, 1}, 0, false)
+				w.runUntil(w.now + 400*ms)
+				for _, m := range w.machines {
+					m.end(PowerCut, 4*second)
+				}
+				w.network.loses = nil
+				w.runUntil(w.now + 4*second)
+				back := w.now
+				for w.now < back+5*second && (w.machines[4].process == nil || w.status(4).Result.Size <= size) {
+					w.runUntil(w.now + 10*ms)
+				}
+				if took := w.now - back; took > 750*ms {
+					t.Errorf("it was final %v after the restart", took)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,204 @@
+package standin
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"tidewater/protocol"
+)
+
+// frame is what a client sent at once, or 1,024 transactions of that.
+type frame struct {
+	sent    protocol.Stamp
+	client  int32 // numbered from 0 without gaps
+	site    uint8
+	spelled bool // it goes with its references
+	forged  bool
+	count   int
+	digest  protocol.Hash
+	clashes atomic.Bool // it, or a transaction in it, shares a short name with another
+	data    []byte      // the references, and then the bodies
+}
+
+func (f *frame) form() form {
+	switch {
+	case f.spelled:
+		return refs
+	case f.clashes.Load():
+		return named
+	}
+	return short
+}
+
+// run is a frame, or one transaction of it.
+type run struct {
+	frame *frame
+	place int // or whole
+}
+
+const whole = -1
+
+func (r run) count() int {
+	if r.place == whole {
+		return r.frame.count
+	}
+	return 1
+}
+
+func (r run) digest() *protocol.Hash {
+	if r.place == whole {
+		return &r.frame.digest
+	}
+	return (*protocol.Hash)(r.refs())
+}
+
+func (r run) key() key { return keyOf(r.count(), r.digest()) }
+
+func (r run) refs() []byte { return r.frame.data[max(r.place, 0)*refSize:][:r.count()*refSize] }
+
+func (r run) bodies() []byte {
+	all := r.frame.data[r.frame.count*refSize:]
+	if r.place == whole {
+		return all
+	}
+	in := protocol.NewReader(all)
+	for range r.place {
+		in.Tx()
+	}
+	return in.Tx()
+}
+
+// runs yields all that a lane may list of a frame.
+func (f *frame) runs(yield func(run) bool) {
+	if !yield(run{f, whole}) || f.count == 1 {
+		return
+	}
+	for place := 0; place < f.count && yield(run{f, place}); {
+		place++
+	}
+}
+
+// A real operator spells out the references of a connection's first transactions, within a ration.
+const (
+	probation    = 64
+	spelledPerS  = 1 << 19
+	spelledBurst = 1 << 18
+	drySpell     = 4 * protocol.Second
+)
+
+// Fetch is a run that the subject listed only after a stand-in had supplied its bodies.
+type Fetch struct {
+	Count int
+	Asked time.Time
+}
+
+// traffic is the frames of the last few seconds. It is safe for concurrent use.
+type traffic struct {
+	names *names
+
+	mu        sync.Mutex
+	frames    []*frame // in the order of tapping
+	forgotten int
+
+	sentBy   []int // transactions, by client
+	ration   *rate.Limiter
+	dryUntil protocol.Stamp
+
+	// awaited has the runs whose listing by the subject matters: forgeries, and what it was supplied with.
+	awaited map[key]awaited
+	fetched map[protocol.Ref]Fetch // by first reference
+}
+
+type awaited struct {
+	run
+	asked, supplied protocol.Stamp
+}
+
+func newTraffic() *traffic {
+	return &traffic{
+		names: newNames(), ration: rate.NewLimiter(spelledPerS, spelledBurst),
+		awaited: map[key]awaited{}, fetched: map[protocol.Ref]Fetch{},
+	}
+}
+
+func (t *traffic) newClient() int32 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.sentBy = append(t.sentBy, 0)
+	return int32(len(t.sentBy) - 1)
+}
+
+// add gives a frame to the stand-ins. They list a forgery only if the subject does, as a relay.
+func (t *traffic) add(f *frame) {
+	if f.digest = digestOf(f.data[:f.count*refSize]); !f.forged {
+		t.names.add(f)
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if r := (run{f, whole}); f.forged {
+		t.awaited[r.key()] = awaited{run: r}
+		return
+	}
+	if t.sentBy[f.client] < probation && f.sent >= t.dryUntil {
+		if f.spelled = t.ration.AllowN(time.Now(), f.count*refSize); !f.spelled {
+			t.dryUntil = f.sent + drySpell
+		}
+	}
+	t.sentBy[f.client] += f.count
+	t.frames = append(t.frames, f)
+}
+
+// since returns the frames from a number on, and the number of the next.
+func (t *traffic) since(number int) (_ []*frame, next int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.frames[max(number-t.forgotten, 0):], t.forgotten + len(t.frames)
+}
+
+func (t *traffic) forget(horizon protocol.Stamp) {
+	t.mu.Lock()
+	old := t.frames
+	for ; len(t.frames) > 0 && t.frames[0].sent < horizon; t.frames, t.forgotten = t.frames[1:], t.forgotten+1 {
+		for r := range t.frames[0].runs {
+			delete(t.awaited, r.key())
+		}
+	}
+	old = old[:len(old)-len(t.frames)]
+	t.mu.Unlock()
+	for _, f := range old {
+		t.names.remove(f)
+	}
+}
+
+func (t *traffic) find(m mention) (r run, found bool) { return t.names.find(m) }
+
+// supplied notes that the subject asked for the bodies of runs, and when it will have them.
+func (t *traffic) supplied(runs []run, asked, arrival protocol.Stamp) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, r := range runs {
+		if earlier, again := t.awaited[r.key()]; !again || arrival < earlier.supplied {
+			t.awaited[r.key()] = awaited{r, asked, arrival}
+		}
+	}
+}
+
+// listed takes an entry of the subject's lane. The caller holds mu.
+func (t *traffic) listed(stamp protocol.Stamp, m mention) {
+	a, ok := t.awaited[m.key]
+	if !ok {
+		return
+	}
+	delete(t.awaited, m.key)
+	switch {
+	case a.frame.forged:
+		a.frame.sent = stamp
+		t.names.add(a.frame)
+		t.frames = append(t.frames, a.frame)
+	case stamp >= a.supplied:
+		t.fetched[protocol.Ref(a.refs())] = Fetch{m.count, a.asked.Time()}
+	}
+}

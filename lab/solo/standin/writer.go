@@ -1,0 +1,173 @@
+package standin
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+
+	"tidewater/internal/core/lane"
+	"tidewater/lab/link"
+	"tidewater/lab/workload"
+	"tidewater/protocol"
+)
+
+const (
+	maxSegmentTxs = 16384
+	// grace is how long an operator waits for a frame that a segment has named, before it asks.
+	grace = 15 * protocol.Millisecond
+	// maxWanted is the most runs in one want.
+	maxWanted = 8192
+)
+
+// entry says that a run arrived at a stamp.
+type entry struct {
+	stamp protocol.Stamp
+	run
+}
+
+// writer is the state of one stand-in's lane.
+type writer struct {
+	paths  []link.Path // from each site
+	random *rand.Rand
+
+	next       int              // the number of the first frame not yet seen
+	lastOf     []protocol.Stamp // by client, to keep each connection in order
+	travelling []entry
+	overdue    []entry // frames to ask the subject for, and when
+	mirrored   []entry // what a liar holds until its window is over
+
+	stamp  protocol.Stamp // the highest stamp or frontier so far
+	height uint64
+	parent protocol.Hash
+}
+
+func newWriter(n *Network, self int) writer {
+	w := writer{random: n.scene.Random("stand-in lane", uint64(self))}
+	for site := range n.scene.Workload.Sites {
+		w.paths = append(w.paths, link.ClientPath(n.scene.Workload, site, self))
+	}
+	return w
+}
+
+// miss drops what comes while the stand-in is dead.
+func (w *writer) miss(t *traffic) {
+	_, w.next = t.since(w.next)
+	w.travelling, w.overdue, w.mirrored = nil, nil, nil
+}
+
+// receive works out when each newly tapped frame reaches this stand-in.
+func (s *standIn) receive() {
+	w, start, n := &s.writer, s.start(), s.genesis.N()
+	// named is, by site, how long after a frame was sent the subject's segment names it here.
+	named := make([]protocol.Stamp, len(w.paths))
+	for site := range named {
+		toSubject := s.scene.Workload.RoundTrip(site, s.scene.Workload.SiteOf(subject)) / 2
+		named[site] = protocol.SpanOf(toSubject) + s.tick + s.delays[subject][s.self]
+	}
+	var frames []*frame
+	frames, w.next = s.traffic.since(w.next)
+	for _, f := range frames {
+		for int(f.client) >= len(w.lastOf) {
+			w.lastOf = append(w.lastOf, 0)
+		}
+		at := w.paths[f.site].Arrival((f.sent - start).Duration(), len(f.data)-f.count*refSize, w.random)
+		arrival := max(start+protocol.SpanOf(at), w.lastOf[f.client])
+		w.lastOf[f.client] = arrival + protocol.Stamp(f.count)
+		w.travelling = append(w.travelling, entry{arrival, run{f, whole}})
+		// A frame that a lost packet holds up is fetched from some peer, and the subject is one of n.
+		if ask := f.sent + named[f.site] + grace; arrival > ask && w.random.IntN(n) == 0 {
+			w.overdue = append(w.overdue, entry{ask, run{f, whole}})
+		}
+	}
+}
+
+// takeDue removes the entries up to a time from a list, and returns them in order.
+func takeDue(list *[]entry, until protocol.Stamp) (due []entry) {
+	count := 0
+	for _, e := range *list {
+		if e.stamp <= until {
+			count++
+		}
+	}
+	due = make([]entry, 0, count)
+	*list = slices.DeleteFunc(*list, func(e entry) bool {
+		if e.stamp <= until {
+			due = append(due, e)
+		}
+		return e.stamp <= until
+	})
+	slices.SortFunc(due, func(a, b entry) int { return cmp.Compare(a.stamp, b.stamp) })
+	return due
+}
+
+// mirror lists each transaction by itself, with its stamp turned round within its window.
+func (w *writer) mirror(entries []entry, window protocol.Stamp) {
+	for _, e := range entries {
+		for place := range e.count() {
+			stamp := e.stamp + protocol.Stamp(place)
+			w.mirrored = append(w.mirrored, entry{stamp - 2*(stamp%window) + window - 1, run{e.frame, place}})
+		}
+	}
+}
+
+// seal sends what has arrived up to now.
+func (s *standIn) seal(now protocol.Stamp) {
+	s.receive()
+	w, horizon := &s.writer, now
+	entries := takeDue(&w.travelling, now)
+	if lie := s.fault(workload.LieReverse, s.self, now); lie != nil {
+		window := max(protocol.SpanOf(lie.Window.Duration()), 1)
+		w.mirror(entries, window)
+		horizon = now - now%window - 1
+		entries = takeDue(&w.mirrored, horizon)
+	} else if len(w.mirrored) > 0 {
+		entries = append(takeDue(&w.mirrored, protocol.MaxStamp), entries...)
+	}
+	acks := s.chains.acks(s.self, now)
+	for more := true; more; more = len(entries) > 0 {
+		sealed := w.fill(entries, horizon)
+		entries = entries[len(sealed.entries):]
+		sealed.Lane, sealed.Acks, sealed.sent = s.self, acks, now+syncTime
+		s.publish(sealed)
+	}
+	for wanted := range slices.Chunk(takeDue(&w.overdue, now), maxWanted) {
+		want := protocol.AppendFlag([]byte{tagWant}, true)
+		for _, e := range wanted {
+			want = appendMention(want, e.run, short)
+		}
+		s.send(lanes, now, want)
+	}
+}
+
+// fill starts the next segment with as many of the entries as fit.
+func (w *writer) fill(entries []entry, horizon protocol.Stamp) *segment {
+	sealed, count := new(segment), 0
+	for ; count < len(entries) && sealed.txs+entries[count].count() <= maxSegmentTxs; count++ {
+		e := &entries[count]
+		e.stamp = max(e.stamp, w.stamp+1)
+		w.stamp = e.stamp + protocol.Stamp(e.count()) - 1
+		sealed.txs += e.count()
+	}
+	if count == len(entries) {
+		w.stamp = max(w.stamp, horizon)
+	}
+	w.height = cmp.Or(w.height, lane.EditionHeight+uint64(horizon/protocol.Millisecond)) + 1
+	sealed.entries = entries[:count]
+	sealed.Header = lane.Header{Height: w.height, Parent: w.parent, Frontier: w.stamp, Entries: sumEntries(sealed.entries)}
+	return sealed
+}
+
+func (s *standIn) publish(sealed *segment) {
+	sealed.hash = sealed.Sum()
+	sealed.Signature = s.genesis.Sign(s.key, protocol.PurposeSegment, sealed.hash[:])
+	s.writer.parent = sealed.hash
+	s.sendTwice(lanes, sealed.sent, s.tick, sealed.pack(s.leastForm(sealed.sent)))
+	s.chains.add(sealed)
+}
+
+func (s *standIn) leastForm(now protocol.Stamp) form {
+	if now < protocol.Stamp(s.misledUntil.Load()) {
+		return named
+	}
+	return short
+}

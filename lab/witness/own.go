@@ -1,0 +1,132 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"tidewater/client"
+	"tidewater/protocol"
+)
+
+// outcomeLimit is how long the Go client may take to end a transaction, by docs/clients.md.
+const outcomeLimit = 40 * time.Second
+
+// request is a transaction that went through the product's Go client, and what the client said of it.
+type request struct {
+	*sent
+	outcomes int
+	position uint64
+	err      error
+}
+
+// sendBurst writes three frames back to back on the same streams.
+func (t *traffic) sendBurst(_ context.Context, d *rand.Rand) {
+	links, txs := pick(d, t.main, t.other), t.many(d, "burst", 6)
+	for part := range slices.Chunk(txs, 2) {
+		t.submit(d, links, nil, flagReceipts, part...)
+	}
+	t.with(func() { t.bursts = append(t.bursts, txs) })
+}
+
+// trade sends through one Go client, which finds its own way round faults, until ctx ends.
+// It then waits for every outcome.
+func (t *traffic) trade(ctx context.Context, d *rand.Rand) error {
+	genesis, err := protocol.ParseGenesis(t.g.text)
+	if err != nil {
+		return err
+	}
+	c, err := client.Dial(ctx, client.Config{Genesis: genesis})
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	// Most calls are close enough together for a slip in the order to show.
+	for sleep(ctx, pick[time.Duration](d, 0, 0, 1, 40)*time.Millisecond) {
+		r := &request{sent: t.many(d, "traded", 1)[0]}
+		t.leaving([]*sent{r.sent}, nil)
+		t.with(func() { t.requests = append(t.requests, r) })
+		if err := c.Send(client.Batch{Txs: []protocol.Tx{r.body}, Done: func(outcomes []client.Outcome) {
+			t.with(func() {
+				r.outcomes, r.position, r.err = r.outcomes+len(outcomes), outcomes[0].Entry.Position, outcomes[0].Err
+			})
+			if outcomes[0].Err == nil {
+				t.claim([]entry{(&cursor{rest: outcomes[0].Entry.Append(nil)}).entry()}, true)
+			}
+		}}); err != nil {
+			return err
+		}
+	}
+	await(context.WithoutCancel(ctx), outcomeLimit, 50*time.Millisecond, func() (ended bool) {
+		t.with(func() { ended = !slices.ContainsFunc(t.requests, func(r *request) bool { return r.outcomes == 0 }) })
+		return ended
+	})
+	return nil
+}
+
+// judgeBursts requires that a stream's transactions keep their order, if n-f operators admitted both from it
+// and none refused only the earlier.
+func (e *evidence) judgeBursts(v *verdict, placed map[hash]entry) {
+	now := time.Now()
+	for _, txs := range e.bursts {
+		for i, later := range txs[1:] {
+			earlier, both, disputed := txs[i], 0, false
+			for operator := range e.g.n {
+				if e.received(earlier, operator, now) && e.received(later, operator, now) {
+					both++
+				}
+				disputed = disputed || earlier.refusals[operator] != "" && later.refusals[operator] == ""
+			}
+			if b, ordered := placed[later.id]; ordered && !disputed && both >= e.g.n-e.g.f {
+				a, ordered := placed[earlier.id]
+				v.require(checkStreamOrder, ordered && a.Position < b.Position, "at %v, %d operators read %v and then %v on one stream", e.clock(earlier.at), both, a, b)
+			}
+		}
+	}
+}
+
+// judgeRequests holds the Go client to its word. It does not tell when some operators refuse an earlier
+// transaction and admit a later, as they may while they come back from an outage, so slips then are only counted.
+func (e *evidence) judgeRequests(v *verdict, placed map[hash]entry) {
+	var top *request
+	slips := 0
+	for _, r := range e.requests {
+		at, ordered := placed[r.id]
+		outage := e.nearOutage(r.at)
+		v.require(checkOutcomes, r.outcomes == 1 && (r.err == nil && ordered && at.Position == r.position || r.err != nil && outage && !client.Final(r.err)),
+			"%v, sent at %v, had %d outcomes: position %d, error %v; the feed has %v", r.id, e.clock(r.at), r.outcomes, r.position, r.err, at)
+		switch {
+		case r.err != nil || !ordered:
+		case top == nil || r.position > top.position:
+			top = r
+			v.count(checkClientOrder, 1)
+		case outage || e.nearOutage(top.at):
+			if slips++; slips == 1 {
+				v.note("round an outage, %s", e.slip(top, r))
+			}
+		default:
+			v.require(checkClientOrder, false, "%s", e.slip(top, r))
+		}
+	}
+	v.note("the Go client's transactions that passed an earlier one round an outage: %d", slips)
+}
+
+// slip says when two transactions were sent, and when each lane listed them.
+func (e *evidence) slip(earlier, later *request) string {
+	var parts []string
+	for _, r := range []*request{earlier, later} {
+		var listed []time.Duration
+		if e.stamps != nil && r.position < uint64(len(e.stamps.rows)) && e.stamps.entries[r.position].ID == r.id {
+			for _, stamp := range e.stamps.rows[r.position] {
+				if listed = append(listed, 0); stamp != missing {
+					listed[len(listed)-1] = time.Unix(0, stamp*100).Sub(e.start).Round(10 * time.Microsecond)
+				}
+			}
+		}
+		parts = append(parts, fmt.Sprintf("sent at %v, position %d, listed at %v", e.clock(r.at), r.position, listed))
+	}
+	return strings.Join(parts, "; then ")
+}

@@ -1,0 +1,168 @@
+package main
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math"
+	"time"
+
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/pool"
+	"tidewater/internal/store/history"
+	"tidewater/protocol"
+)
+
+const (
+	missing = math.MaxInt64
+	// Past stampBudget positions, only stretches of the feed and the witness's own are judged.
+	stampBudget = 1_000_000
+	stretch     = 10_000
+)
+
+// stamps is when each operator says that it received some of the feed's entries.
+type stamps struct {
+	entries []entry   // by position
+	rows    [][]int64 // by entry, then by lane
+}
+
+type reportReader struct {
+	*record
+	genesis   *protocol.Genesis
+	rows      map[hash][]int64
+	tracked   map[*pool.Run][]trackedRef
+	frontiers []int64
+	tips      []protocol.Hash
+	parent    protocol.Hash
+	next      uint64
+	forks     map[int]bool
+}
+
+type trackedRef struct {
+	offset int64
+	ref    hash
+	row    []int64
+}
+
+// readReports reads the blocks [from, to], each from the first honest operator that has it.
+// A reader that starts late cannot know a foreign transaction's first stamps,
+// unless it expires too late to have been admitted before.
+func (r *record) readReports(ctx context.Context, f *feed, from, to uint64) (*stamps, error) {
+	genesis, err := protocol.ParseGenesis(r.g.text)
+	if err != nil {
+		return nil, err
+	}
+	reader := &reportReader{record: r, genesis: genesis, rows: map[hash][]int64{}, tracked: map[*pool.Run][]trackedRef{},
+		frontiers: make([]int64, r.g.n), tips: make([]protocol.Hash, r.g.n), next: from, forks: map[int]bool{}}
+	s, every := new(stamps), uint64(len(f.entries)/stampBudget+1)
+	for _, e := range f.entries {
+		whole := from == 1 || e.ID.expiry()-r.g.maxExpiryMs() > r.load.from.Add(2*time.Second).UnixMilli()
+		if r.byID[e.ID] != nil || whole && e.Position/stretch%every == 0 {
+			row := make([]int64, r.g.n)
+			for i := range row {
+				row[i] = missing
+			}
+			s.entries, s.rows, reader.rows[e.Ref] = append(s.entries, e), append(s.rows, row), row
+		}
+	}
+	honest := r.honestOperators()
+	var failures []error
+	for turn := 0; reader.next <= to; turn++ {
+		operator, began := honest[turn%len(honest)], reader.next
+		err := reader.read(ctx, operator, to)
+		if failures = append(failures, fmt.Errorf("operator %d: %w", operator, err)); reader.next > began {
+			failures = nil
+		} else if len(failures) == len(honest) {
+			return nil, fmt.Errorf("no honest operator serves the reports of block %d: %w", began, errors.Join(failures...))
+		}
+	}
+	r.verdict.note("reports: blocks %d to %d, with the stamps of %d of %d positions; forked lanes: %d", from, to, len(s.entries), len(f.entries), len(reader.forks))
+	return s, nil
+}
+
+var errHole = errors.New("it lacks the block")
+
+func (r *reportReader) read(ctx context.Context, operator int, to uint64) error {
+	in, err := open(ctx, fmt.Sprintf("%s/v1/reports?from=%d&to=%d", r.g.Operators[operator].ClientURL, r.next, to), nil)
+	if err != nil {
+		return err
+	}
+	defer in.Close()
+	if err := history.Read(in, r.genesis, r.block); err != nil {
+		return err
+	}
+	return errHole
+}
+
+func (r *reportReader) block(b history.Block) error {
+	if b.Block.Height != r.next {
+		return errHole
+	}
+	name := b.Block.Hash()
+	chained := r.parent == protocol.Hash{} || b.Block.Parent == r.parent
+	r.verdict.require(checkReports, chained && (b.Certificate == nil || b.Certificate.Block == name), "block %d is not of the chain", r.next)
+	if b.Certificate != nil {
+		c := &cursor{rest: b.Certificate.Append(nil)}
+		cert := c.certificate()
+		if r.verdict.require(checkReports, r.g.verifyCertificate(cert) == nil, "block %d has a false certificate", r.next) {
+			r.commits[cert.commit] = true
+		}
+	}
+	for operator, segments := range b.Segments {
+		for _, s := range segments {
+			linked := s.Restarts() || r.tips[operator] == protocol.Hash{} || s.Parent == r.tips[operator]
+			r.verdict.require(checkReports, linked && r.signed(s), "lane %d has a false segment in block %d", operator, r.next)
+			r.tips[operator] = s.Hash
+			r.segment(s)
+		}
+		if len(segments) > 0 && r.tips[operator] != b.Block.Cut[operator].Hash {
+			r.verdict.breach(checkReports, "lane %d does not reach the cut of block %d", operator, r.next)
+		}
+	}
+	for _, fork := range b.Forks {
+		r.forks[fork.Low.Lane] = true
+	}
+	r.parent = name
+	r.next++
+	return nil
+}
+
+// signed checks a sample of the signatures, since the hash chain ties every segment to a certified block.
+func (r *reportReader) signed(s *lane.Segment) bool {
+	if s.Hash[0] >= 16 {
+		return true
+	}
+	header := s.Append(nil)
+	sum := sha256.Sum256(append([]byte("tidewater/segment"), header[:len(header)-ed25519.SignatureSize]...))
+	term := s.Height >> termHeightBits
+	members, err := r.g.members(term)
+	text := big.AppendUint64(append(append(tag("op"), 1), r.g.id[:]...), r.g.Epoch+term)
+	return err == nil && ed25519.Verify(members[s.Lane].Key[:], append(text, sum[:]...), s.Signature[:])
+}
+
+// segment keeps the first stamps that count, by the table in docs/protocol.md.
+func (r *reportReader) segment(s *lane.Segment) {
+	if len(r.tracked) > 100_000 {
+		clear(r.tracked)
+	}
+	for _, e := range s.Entries {
+		refs, known := r.tracked[e.Run]
+		if !known {
+			for i, tx := range e.Run.Txs {
+				if row := r.rows[hash(tx.Ref)]; row != nil {
+					refs = append(refs, trackedRef{int64(i), hash(tx.Ref), row})
+				}
+			}
+			r.tracked[e.Run] = refs
+		}
+		for _, t := range refs {
+			stamp := int64(e.Stamp) + t.offset
+			if t.row[s.Lane] == missing && stamp > r.frontiers[s.Lane] && (t.ref.expiry()-r.g.maxExpiryMs())*stampsPerMs <= stamp {
+				t.row[s.Lane] = stamp
+			}
+		}
+	}
+	r.frontiers[s.Lane] = max(r.frontiers[s.Lane], int64(s.Frontier))
+}

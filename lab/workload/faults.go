@@ -1,0 +1,240 @@
+package workload
+
+import (
+	"encoding/json"
+	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+)
+
+// The kinds of operator fault.
+const (
+	Kill            = "kill"
+	Pause           = "pause"
+	Partition       = "partition"
+	WipeDisk        = "wipe_disk"
+	OldDisk         = "old_disk"
+	SlowDisk        = "slow_disk"
+	ClockSkew       = "clock_skew"
+	LieReverse      = "lie_reverse"
+	LieFrontrun     = "lie_frontrun"
+	LieDelayCancels = "lie_delay_cancels"
+	Censor          = "censor"
+	Equivocate      = "equivocate"
+	Withhold        = "withhold"
+	Flood           = "flood"
+	RotateKey       = "rotate_key"
+)
+
+// The modes of a Kill.
+const (
+	Graceful  = "graceful"
+	Crash     = "crash"
+	PowerLoss = "power_loss"
+)
+
+// The kinds of client fault.
+const (
+	Retry           = "retry"
+	Reconnect       = "reconnect"
+	ConnectStorm    = "connect_storm"
+	ReceiptLookup   = "receipt_lookup"
+	SlowReader      = "slow_reader"
+	SubsetSend      = "subset_send"
+	StaggeredSend   = "staggered_send"
+	CraftedOrder    = "crafted_order"
+	NonceConflict   = "nonce_conflict"
+	NonceGap        = "nonce_gap"
+	Replay          = "replay"
+	BadSignature    = "bad_signature"
+	Malformed       = "malformed"
+	OneAccountFlood = "one_account_flood"
+	FreshKeyFlood   = "fresh_key_flood"
+)
+
+// Fault is something that befalls operators. Each kind uses only the fields that faultKeys gives it.
+type Fault struct {
+	Period
+	Kind           string `json:"kind"`
+	Operators      []int  `json:"operators"`
+	CountsAsFaulty *bool  `json:"counts_as_faulty,omitempty"`
+	BeyondF        bool   `json:"beyond_f,omitempty"`
+
+	Door       *int    `json:"door,omitempty"` // nil: the whole operator
+	Mode       string  `json:"mode,omitempty"`
+	On         Millis  `json:"on_ms,omitempty"`  // frozen
+	Off        Millis  `json:"off_ms,omitempty"` // running
+	Others     []int   `json:"others,omitempty"` // empty: everyone else
+	OneWay     bool    `json:"one_way,omitempty"`
+	SnapshotAt Seconds `json:"snapshot_at_s,omitempty"`
+	IOPS       float64 `json:"iops,omitempty"`
+	MiBPerS    float64 `json:"mib_s,omitempty"`
+	Offset     Millis  `json:"offset_ms,omitempty"`
+
+	Window                 Millis        `json:"window_ms,omitempty"`
+	React                  Range[Millis] `json:"react_ms,omitzero"`
+	RacesPerS              float64       `json:"races_per_s,omitempty"`
+	VictimMakers           []int         `json:"victim_makers,omitempty"`
+	GrindTries             int           `json:"grind_tries,omitempty"`
+	Shadow                 bool          `json:"shadow,omitempty"`
+	ChainsPerS             float64       `json:"chains_per_s,omitempty"`
+	Delay                  Millis        `json:"delay_ms,omitempty"`
+	VictimAccountShare     float64       `json:"victim_account_share,omitempty"`
+	FakeAck                bool          `json:"fake_ack,omitempty"`
+	What                   []string      `json:"what,omitempty"`
+	Groups                 [][]int       `json:"groups,omitempty"`
+	ServeOnly              []int         `json:"serve_only,omitempty"`
+	DelayFractionOfTimeout float64       `json:"delay_fraction_of_timeout,omitempty"`
+	TxPerS                 float64       `json:"tx_per_s,omitempty"`
+}
+
+var faultKeys = map[string]string{
+	Kill:            "mode door",
+	Pause:           "on_ms off_ms door",
+	Partition:       "others one_way door",
+	WipeDisk:        "",
+	OldDisk:         "snapshot_at_s",
+	SlowDisk:        "iops mib_s",
+	ClockSkew:       "offset_ms door",
+	LieReverse:      "window_ms",
+	LieFrontrun:     "react_ms races_per_s victim_makers grind_tries shadow chains_per_s",
+	LieDelayCancels: "delay_ms victim_makers",
+	Censor:          "victim_makers victim_account_share fake_ack",
+	Equivocate:      "what groups",
+	Withhold:        "what serve_only delay_fraction_of_timeout",
+	Flood:           "what tx_per_s",
+	RotateKey:       "",
+}
+
+// UnmarshalJSON refuses keys that belong to no kind or to another kind.
+func (f *Fault) UnmarshalJSON(data []byte) error {
+	type plain Fault
+	if err := decodeStrictly(data, (*plain)(f)); err != nil {
+		return fmt.Errorf("faults: %w", err)
+	}
+	return checkKeys("faults", data, f.Kind, faultKeys, "operators counts_as_faulty beyond_f")
+}
+
+// Faulty tells whether the fault's operators count as faulty while it lasts. A fault of one door leaves its
+// operator honest to the clients of the other doors.
+func (f Fault) Faulty() bool {
+	return f.Kind != RotateKey && f.Door == nil && (f.CountsAsFaulty == nil || *f.CountsAsFaulty)
+}
+
+// Lying tells whether the fault needs an operator that breaks the protocol.
+func (f Fault) Lying() bool {
+	return slices.Contains([]string{LieReverse, LieFrontrun, LieDelayCancels, Censor, Equivocate, Withhold, Flood}, f.Kind)
+}
+
+// Hits tells whether the fault strikes the operator itself, and not just a door of it.
+func (f Fault) Hits(operator int) bool {
+	return f.Door == nil && slices.Contains(f.Operators, operator)
+}
+
+// HitsDoor tells whether the fault strikes one door of the operator.
+func (f Fault) HitsDoor(operator, door int) bool {
+	return f.Door != nil && *f.Door == door && slices.Contains(f.Operators, operator)
+}
+
+// Freezes yields the start and the end of each time for which a Pause holds its operators.
+func (f Fault) Freezes() iter.Seq2[time.Duration, time.Duration] {
+	on, off := f.On.Duration(), f.Off.Duration()
+	if on == 0 {
+		on = f.End() - f.Start()
+	}
+	return func(yield func(from, to time.Duration) bool) {
+		for from := f.Start(); from < f.End() && yield(from, min(from+on, f.End())); {
+			from += on + off
+		}
+	}
+}
+
+// FaultyAt tells whether a fault that counts as one is in force for the operator.
+func (w *Workload) FaultyAt(operator int, t time.Duration) bool {
+	return slices.ContainsFunc(w.Faults, func(f Fault) bool { return f.Covers(t) && f.Faulty() && f.Hits(operator) })
+}
+
+// ClientFault is something that clients do. Each kind uses only the fields that clientFaultKeys gives it.
+type ClientFault struct {
+	Period
+	Kind   string  `json:"kind"`
+	TxPerS float64 `json:"tx_per_s,omitempty"`
+
+	Share              float64        `json:"share,omitempty"`
+	After              Millis         `json:"after_ms,omitempty"`
+	MaxTries           int            `json:"max_tries,omitempty"`
+	SameBytes          *bool          `json:"same_bytes,omitempty"`
+	Every              Seconds        `json:"every_s,omitempty"`
+	NewSessions        int            `json:"new_sessions,omitempty"`
+	PerS               float64        `json:"per_s,omitempty"`
+	SubmittedBetween   Range[Seconds] `json:"submitted_between_s,omitzero"`
+	Role               string         `json:"role,omitempty"`
+	Count              int            `json:"count,omitempty"`
+	ReadBytesPerS      float64        `json:"read_bytes_per_s,omitempty"`
+	HonestTargets      int            `json:"honest_targets,omitempty"`
+	Pick               string         `json:"pick,omitempty"`
+	AlsoTo             []int          `json:"also_to,omitempty"`
+	FirstTargets       int            `json:"first_targets,omitempty"`
+	LateTo             []int          `json:"late_to,omitempty"`
+	RestAfter          Range[Millis]  `json:"rest_after_ms,omitzero"`
+	CycleLen           int            `json:"cycle_len,omitempty"`
+	Gap                Millis         `json:"gap_ms,omitempty"`
+	Chained            bool           `json:"chained,omitempty"`
+	PlantedFrom        []int          `json:"planted_from,omitempty"`
+	AlliedWith         []int          `json:"allied_with,omitempty"`
+	Split              []int          `json:"split,omitempty"`
+	Accounts           int            `json:"accounts,omitempty"`
+	Age                Range[Seconds] `json:"age_s,omitzero"`
+	ResignFraction     float64        `json:"resign_fraction,omitempty"`
+	ClaimMakerIdentity float64        `json:"claim_maker_identity,omitempty"`
+	Payload            uint16         `json:"payload,omitempty"`
+	Forms              []string       `json:"forms,omitempty"`
+}
+
+var clientFaultKeys = map[string]string{
+	Retry:           "share after_ms max_tries same_bytes",
+	Reconnect:       "share every_s",
+	ConnectStorm:    "new_sessions",
+	ReceiptLookup:   "per_s submitted_between_s",
+	SlowReader:      "role count read_bytes_per_s",
+	SubsetSend:      "tx_per_s honest_targets pick also_to",
+	StaggeredSend:   "tx_per_s first_targets late_to rest_after_ms accounts",
+	CraftedOrder:    "tx_per_s cycle_len gap_ms chained planted_from allied_with",
+	NonceConflict:   "tx_per_s split",
+	NonceGap:        "tx_per_s accounts",
+	Replay:          "tx_per_s age_s resign_fraction",
+	BadSignature:    "tx_per_s claim_maker_identity",
+	Malformed:       "tx_per_s forms",
+	OneAccountFlood: "tx_per_s payload",
+	FreshKeyFlood:   "tx_per_s payload",
+}
+
+// UnmarshalJSON refuses keys that belong to no kind or to another kind.
+func (f *ClientFault) UnmarshalJSON(data []byte) error {
+	type plain ClientFault
+	if err := decodeStrictly(data, (*plain)(f)); err != nil {
+		return fmt.Errorf("client_faults: %w", err)
+	}
+	return checkKeys("client_faults", data, f.Kind, clientFaultKeys, "")
+}
+
+func checkKeys(list string, data []byte, kind string, keysByKind map[string]string, common string) error {
+	own, known := keysByKind[kind]
+	if !known {
+		return fmt.Errorf("%s: unknown kind %q (known: %s)", list, kind, strings.Join(slices.Sorted(maps.Keys(keysByKind)), ", "))
+	}
+	var present map[string]json.RawMessage
+	if err := json.Unmarshal(data, &present); err != nil {
+		return err
+	}
+	allowed := strings.Fields("kind at_s for_s " + common + " " + own)
+	for _, key := range slices.Sorted(maps.Keys(present)) {
+		if !slices.Contains(allowed, key) {
+			return fmt.Errorf("%s: kind %s takes no key %q", list, kind, key)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,70 @@
+package workload
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+)
+
+// Scale returns a copy with every rate multiplied by rate and every time in seconds by time.
+// A phase's cold accounts shrink with the number of transactions that the phase has left to carry them.
+func (w *Workload) Scale(rate, time float64) (*Workload, error) {
+	if !(rate > 0 && time > 0) || math.IsInf(rate*time, 0) {
+		return nil, fmt.Errorf("scales must be above 0, not %g and %g", rate, time)
+	}
+	data, err := json.Marshal(w)
+	if err != nil {
+		return nil, err
+	}
+	scaled, err := Parse(data)
+	if err != nil {
+		return nil, err
+	}
+	stretch := func(times ...*Seconds) {
+		for _, t := range times {
+			*t *= Seconds(time)
+		}
+	}
+	scaled.Probes.PairsPerS *= rate
+	for i := range scaled.Phases {
+		phase := &scaled.Phases[i]
+		phase.TxPerS *= rate
+		phase.ColdAccounts = int(float64(phase.ColdAccounts) * min(rate*time, 1))
+		stretch(&phase.Seconds)
+	}
+	for i := range scaled.Faults {
+		f := &scaled.Faults[i]
+		f.RacesPerS *= rate
+		f.TxPerS *= rate
+		stretch(&f.At, &f.For, &f.SnapshotAt)
+	}
+	for i := range scaled.ClientFaults {
+		f := &scaled.ClientFaults[i]
+		f.TxPerS *= rate
+		f.PerS *= rate
+		stretch(&f.At, &f.For, &f.Every, &f.SubmittedBetween[0], &f.SubmittedBetween[1], &f.Age[0], &f.Age[1])
+	}
+	for i := range scaled.NetworkEvents {
+		stretch(&scaled.NetworkEvents[i].At, &scaled.NetworkEvents[i].For)
+	}
+	for i := range scaled.LatencyExceptions {
+		stretch(&scaled.LatencyExceptions[i].From, &scaled.LatencyExceptions[i].To)
+	}
+	return scaled, scaled.validate()
+}
+
+// ScaleClients multiplies the crowd's retail clients and the new sessions of each connect_storm, and leaves at least
+// one of each. The traffic stays the same. Unlike Scale it changes w.
+func (w *Workload) ScaleClients(scale float64) error {
+	if !(scale > 0 && scale <= maxClients) {
+		return fmt.Errorf("the scale of clients must be above 0 and at most %d, not %g", maxClients, scale)
+	}
+	resize := func(count *int) { *count = int(math.Ceil(float64(*count) * scale)) }
+	if w.Crowd != nil {
+		resize(&w.Crowd.RetailClients)
+	}
+	for i := range w.ClientFaults {
+		resize(&w.ClientFaults[i].NewSessions)
+	}
+	return w.validate()
+}

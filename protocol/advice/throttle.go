@@ -1,0 +1,84 @@
+// Package advice holds a client to the operators' advice in an overload, and has
+// the measures of an account's rate that clients and operators share.
+package advice
+
+import (
+	"encoding/binary"
+	"maps"
+	"math"
+	"time"
+
+	"tidewater/protocol"
+)
+
+const (
+	// UnitBytes is the longest transaction that counts as one. At about that size, a
+	// disk fills its bandwidth as the processors fill theirs.
+	UnitBytes = 256
+	// An account's usual rate is Headroom times its mean over about Memory.
+	Headroom = 1.25
+	Memory   = 15 * time.Second
+	// LightRate is the rate up to which accounts count as equally light.
+	LightRate = 8
+)
+
+// Weigh returns how many transactions one counts as.
+func Weigh(tx protocol.Tx) float32 { return max(float32(len(tx))/UnitBytes, 1) }
+
+const (
+	// burst is how far an account may run ahead of its rate. It spans the pulses of trading flow.
+	burst = 250 * time.Millisecond
+	// maxAccounts bounds the accounts whose usual rates are learnt.
+	maxAccounts = 1 << 14
+)
+
+// Throttle holds a client's accounts to their usual rates plus the advice. What it
+// holds back costs the operators nothing, and they cannot disagree about it.
+//
+// It learns usual rates from what passes while there is no advice. The zero value
+// is ready for use, by one goroutine at a time.
+type Throttle struct {
+	paid    map[protocol.PublicKey]time.Duration // by when each account will have earned what it sent
+	sent    map[protocol.PublicKey]float64       // fades over Memory
+	covered float64                              // the seconds that sent covers, which fade with it
+	swept   time.Duration
+}
+
+// Pass reports whether to send a transaction. Call it for every one, with an infinite
+// advice while there is none. now is the time on a monotonic clock.
+func (t *Throttle) Pass(now time.Duration, advice float64, tx protocol.Tx, id *protocol.ID) bool {
+	if t.paid == nil {
+		t.paid, t.sent, t.swept = map[protocol.PublicKey]time.Duration{}, map[protocol.PublicKey]float64{}, now
+	}
+	calm, account, weight := math.IsInf(advice, 1), tx.Account(), float64(Weigh(tx))
+	if elapsed := now - t.swept; elapsed > 2*burst {
+		t.swept = now
+		if maps.DeleteFunc(t.paid, func(_ protocol.PublicKey, paid time.Duration) bool { return paid < now }); calm {
+			t.fade(math.Exp(-elapsed.Seconds() / Memory.Seconds()))
+		}
+	}
+	sent := t.sent[account]
+	if calm {
+		if sent > 0 || len(t.sent) < maxAccounts {
+			t.sent[account] = sent + weight
+		}
+		return true
+	}
+	paid := max(t.paid[account], now)
+	if paid > now+burst {
+		return false
+	}
+	rate := Headroom*sent/max(t.covered, 1) + max(advice, LightRate)
+	t.paid[account] = paid + time.Duration(weight/rate*float64(time.Second))
+	// Light accounts are too many to count, so below their rate they draw lots.
+	return LightRate*float64(binary.BigEndian.Uint32(id[len(id)-4:]))/(1<<32) < advice
+}
+
+func (t *Throttle) fade(kept float64) {
+	t.covered = t.covered*kept + Memory.Seconds()*(1-kept)
+	for account, sent := range t.sent {
+		if t.sent[account] = sent * kept; sent*kept < 1 {
+			delete(t.sent, account)
+		}
+	}
+}

@@ -1,0 +1,261 @@
+// Package verify checks Ed25519 signatures, in batches or under a fixed key. Nothing here
+// is secret but the weights, which are used once, so nothing runs in constant time.
+//
+// # The rule
+//
+// A signature (R, S) on M under key A is valid if
+//
+//  1. A and R are canonical, A is not of small order, and S is below the order L;
+//  2. A and R are on the curve;
+//  3. [8]D = 0, where D = R + [k]A - [S]B and k = SHA-512(R, A, M) mod L.
+//
+// # Why a batch gives the same verdicts
+//
+// Conditions 1 and 2 are checked for each signature by itself, and one that fails
+// takes no further part. Each of the others then gets a weight z of 126 bits from
+// crypto/rand, and a set of them passes if [8](sum of [z]D) = 0. That is computed as
+//
+//	[8](sum of [z]R + sum over keys of [sum of zk mod L]A - [sum of zS mod L]B),
+//
+// so a key costs once however often it signs. The curve has order 8L, so [8]P has
+// order L or 1 for every point P. Hence reducing mod L changes nothing, even for a
+// key with a part of small order, and a set of valid signatures always passes. If
+// some [8]D is not zero, it has the prime order L, and whatever the other weights
+// are, at most one value of its z makes the sum zero. The signatures are fixed before
+// the weights are drawn, so such a set passes with probability at most 2^-126.
+//
+// A signature is in at most two sets, the batch and one part of it, whose members do
+// not depend on the weights. Unless one passes, condition 3 itself decides. So no
+// valid signature is refused, and a bad one passes with probability at most 2^-125.
+//
+// A Key uses no weights: it checks the three conditions as they stand.
+//
+// The arithmetic is done by an engine: eight AVX-512 IFMA lanes where the processor
+// has them, and otherwise curve25519-voi. GODEBUG=cpu.avx512dq=off selects the latter.
+package verify
+
+import (
+	"crypto/rand"
+	"math"
+	"slices"
+
+	"github.com/oasisprotocol/curve25519-voi/curve"
+	"github.com/oasisprotocol/curve25519-voi/curve/scalar"
+)
+
+// maxWaiting is how many signatures are checked at once. It bounds a Batch's
+// memory, to about 7 MB for short messages. Larger batches are no cheaper.
+const maxWaiting = 4096
+
+// engine does the arithmetic. It names a point by its index in the last decode.
+type engine interface {
+	// hash sets each digest to the SHA-512 of its input.
+	hash(inputs [][]byte, digests [][64]byte)
+	// decode takes canonical encodings, and says which are points. No other may be
+	// named later. The first is B, and those before firstR are likely to come again.
+	decode(encodings [][32]byte, firstR int, onCurve []bool)
+	// vanishes reports whether 8 times the sum of all the terms is zero. The scalars
+	// of the short ones are below 2^weightBits.
+	vanishes(short, long []term) bool
+	// each sets the verdict of each signature by condition 3.
+	each(signatures []signature, verdicts []bool)
+	// overhead is how many signatures cost as much in each as a call of vanishes
+	// costs before it has any terms.
+	overhead() int
+}
+
+// term is a multiple of a point. Its scalar is below L.
+type term struct {
+	point  int
+	scalar [32]byte
+}
+
+// signature is one that meets condition 1.
+type signature struct {
+	place  int // among the verdicts
+	end    int // of R, A, M in Batch.text
+	key, r int // points
+	k, s   [32]byte
+	z      [16]byte
+}
+
+// Batch gathers signatures and checks them together. It belongs to one goroutine.
+type Batch struct {
+	engine   engine
+	verdicts []bool
+	waiting  []signature
+	text     []byte
+	points   [][32]byte // B, each key once, and during a check every R
+	keys     map[[32]byte]int
+
+	// Scratch space, kept so that a check allocates nothing.
+	inputs      [][]byte
+	digests     [][64]byte
+	onCurve     []bool
+	random      []byte
+	totals      []total // by key
+	short, long []term
+}
+
+// NewBatch returns an empty batch.
+func NewBatch() *Batch { return newBatch(newEngine()) }
+
+func newBatch(e engine) *Batch {
+	return &Batch{engine: e, points: [][32]byte{basePoint}, keys: map[[32]byte]int{}}
+}
+
+// Add puts a copy of a signature in the batch.
+func (b *Batch) Add(key *[32]byte, message []byte, sig *[64]byte) {
+	b.AddVerdict(false)
+	if !wellFormed(sig) {
+		return
+	}
+	point, known := b.keys[*key]
+	if !known {
+		if !wellFormedKey(key) {
+			return
+		}
+		point = len(b.points)
+		b.keys[*key], b.points = point, append(b.points, *key)
+	}
+	b.text = appendSigned(b.text, key, message, sig)
+	b.waiting = append(b.waiting, signature{place: len(b.verdicts) - 1, end: len(b.text), key: point, s: [32]byte(sig[32:])})
+	if len(b.waiting) == maxWaiting {
+		b.check()
+	}
+}
+
+// AddVerdict keeps a place among the verdicts for one that is known already.
+func (b *Batch) AddVerdict(valid bool) { b.verdicts = append(b.verdicts, valid) }
+
+// Verify returns a verdict for each Add, in order, and empties the batch. The
+// verdicts are overwritten by the next Add.
+func (b *Batch) Verify() []bool {
+	if len(b.waiting) > 0 {
+		b.check()
+	}
+	verdicts := b.verdicts
+	b.verdicts = b.verdicts[:0]
+	return verdicts
+}
+
+// check gives the waiting signatures their verdicts.
+func (b *Batch) check() {
+	firstR := len(b.points)
+	b.totals = resize(b.totals, firstR)
+	b.prepare()
+	b.onCurve = resize(b.onCurve, len(b.points))
+	b.engine.decode(b.points, firstR, b.onCurve)
+	b.judge(slices.DeleteFunc(b.waiting, func(s signature) bool { return !b.onCurve[s.key] || !b.onCurve[s.r] }))
+	b.waiting, b.text, b.points = b.waiting[:0], b.text[:0], b.points[:1]
+	clear(b.keys)
+}
+
+// prepare sets each signature's r, k and z.
+func (b *Batch) prepare() {
+	n := len(b.waiting)
+	b.inputs, b.digests, b.random = resize(b.inputs, n), resize(b.digests, n), resize(b.random, 16*n)
+	_, _ = rand.Read(b.random) // never fails
+	start := 0
+	for i := range b.waiting {
+		s := &b.waiting[i]
+		b.inputs[i], start = b.text[start:s.end], s.end
+		s.r, b.points = len(b.points), append(b.points, [32]byte(b.inputs[i]))
+		s.z = [16]byte(b.random[16*i:])
+		s.z[15] >>= 128 - weightBits
+	}
+	b.engine.hash(b.inputs, b.digests)
+	for i := range b.waiting {
+		b.waiting[i].k = reduce(&b.digests[i])
+	}
+}
+
+// judge tries the whole, then its parts, then each signature of the parts that
+// failed. The parts' size makes the overhead of all of them equal to the cost of
+// going through one, which is cheapest for one bad signature. However many are bad,
+// the cost is at most about that of the whole, two parts, and each signature by itself.
+func (b *Batch) judge(all []signature) {
+	if b.passes(all) {
+		return
+	}
+	overhead := b.engine.overhead()
+	if len(all) <= 4*overhead {
+		b.engine.each(all, b.verdicts)
+		return
+	}
+	tries := 2 // a part that passes saves enough to pay for two that fail
+	for part := range slices.Chunk(all, overhead*int(math.Sqrt(float64(len(all)/overhead)))) {
+		if tries > 0 && b.passes(part) {
+			tries += 2
+		} else {
+			tries--
+			b.engine.each(part, b.verdicts)
+		}
+	}
+}
+
+// passes marks a set valid if its weighted sum vanishes. It does not try a set that
+// is cheaper to check one by one.
+func (b *Batch) passes(set []signature) bool {
+	if len(set) <= b.engine.overhead() {
+		return false
+	}
+	b.weigh(set)
+	if !b.engine.vanishes(b.short, b.long) {
+		return false
+	}
+	for i := range set {
+		b.verdicts[set[i].place] = true
+	}
+	return true
+}
+
+// weigh sets the terms of a set's sum. It finds b.totals zero, and leaves them so.
+func (b *Batch) weigh(set []signature) {
+	b.short, b.long = resize(b.short, len(set)), b.long[:0]
+	var base total
+	for i := range set {
+		s := &set[i]
+		b.short[i] = term{point: s.r}
+		copy(b.short[i].scalar[:], s.z[:])
+		base.addProduct(&s.z, &s.s)
+		b.totals[s.key].addProduct(&s.z, &s.k)
+	}
+	for i := range set {
+		if sum := &b.totals[set[i].key]; *sum != (total{}) {
+			b.long = append(b.long, term{set[i].key, sum.reduce()})
+			*sum = total{}
+		}
+	}
+	b.long = append(b.long, term{0, negate(base.reduce())})
+}
+
+// wellFormed and wellFormedKey are condition 1.
+func wellFormed(sig *[64]byte) bool {
+	return canonical((*[32]byte)(sig[:32])) && scalar.ScMinimalVartime(sig[32:])
+}
+
+func wellFormedKey(key *[32]byte) bool { return canonical(key) && !slices.Contains(smallOrder, *key) }
+
+// appendSigned appends R, A and M.
+func appendSigned(text []byte, key *[32]byte, message []byte, sig *[64]byte) []byte {
+	return append(append(append(text, sig[:32]...), key[:]...), message...)
+}
+
+// canonical reports whether y is below p, and the sign is clear if x is zero.
+func canonical(encoding *[32]byte) bool {
+	return (*curve.CompressedEdwardsY)(encoding).IsCanonicalVartime()
+}
+
+var basePoint = [32]byte(*curve.ED25519_BASEPOINT_COMPRESSED)
+
+// smallOrder is the canonical encodings of the eight points of small order.
+var smallOrder = func() (encodings [][32]byte) {
+	for _, point := range curve.EIGHT_TORSION {
+		encodings = append(encodings, *curve.NewCompressedEdwardsY().SetEdwardsPoint(point))
+	}
+	return encodings
+}()
+
+// resize returns s with n elements. Each is left from before, or zero.
+func resize[T any](s []T, n int) []T { return slices.Grow(s[:0], n)[:n] }

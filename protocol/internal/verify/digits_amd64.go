@@ -1,0 +1,39 @@
+package verify
+
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+// digits is a scalar in signed digits of some width from 2 to 8 bits. Each lies in
+// [-half, half), where half is 2^(width-1), and is stored plus half. So the bytes
+// are just the scalar plus a number that has half in every place.
+//
+// That number is under 2/3 of 2^m in its lowest m bits, if the width divides m. So a
+// scalar below 2^(m-2) carries nothing out of them, and its higher digits are zero.
+type digits [48]byte
+
+// halves holds, by width, the number that has half in every place.
+var halves = func() (halves [9][5]uint64) {
+	for width := 2; width <= 8; width++ {
+		for at := width - 1; at < 5*64; at += width {
+			halves[width][at/64] |= 1 << (at % 64)
+		}
+	}
+	return halves
+}()
+
+func (d *digits) set(scalar *[32]byte, width int) {
+	var word, carry uint64
+	for i := range 4 {
+		word, carry = bits.Add64(binary.LittleEndian.Uint64(scalar[8*i:]), halves[width][i], carry)
+		binary.LittleEndian.PutUint64(d[8*i:], word)
+	}
+	binary.LittleEndian.PutUint64(d[32:], halves[width][4]+carry)
+}
+
+// group returns the stored digits from 8g to 8g+7, in its lowest 8*width bits.
+func (d *digits) group(g, width int) uint64 { return binary.LittleEndian.Uint64(d[g*width:]) }
+
+// groups returns how many groups of eight digits hold a scalar below 2^size.
+func groups(size, width int) int { return (size + 2 + 8*width - 1) / (8 * width) }

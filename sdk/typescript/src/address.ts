@@ -1,0 +1,49 @@
+import * as json from "./json.js";
+
+/** Where a node is. A user name and password are kept apart from `url`, so that no error or status can show them. */
+export class Address {
+  readonly url: string;
+  readonly #login: string = "";
+
+  /** `name` stands for the text in an error, since there is no telling which part of a bad URL is the password. */
+  constructor(text: string, name: string) {
+    if (!/^https?:\/\/[^/]/i.test(text) || !URL.canParse(text)) json.refuse(name, "an http or https URL");
+    const url = new URL(text);
+    if (url.username || url.password) {
+      this.#login = `${url.username}:${url.password}`;
+      url.username = url.password = "";
+    }
+    text = url.href;
+    // A bare / ? or # in a password ends the host early, and leaves the password in the rest.
+    if (text.includes("@")) json.refuse(name, "a URL in which the password, and any @ after the host, is percent-encoded");
+    if (/[?#]/.test(text)) json.refuse(name, "a URL with no query or fragment");
+    this.url = text.replace(/\/+$/, "");
+  }
+
+  /**
+   * Reads the URL of another door of this node. It refuses what a liar could use to have its clients call places
+   * that they would not: plain HTTP from HTTPS, or their own networks.
+   */
+  sibling(text: string): Address | undefined {
+    if (!/^https?:\/\/[^/@?#][^@?#]*$/.test(text) || !URL.canParse(text)) return undefined;
+    const door = new URL(text), home = new URL(this.url);
+    return (door.protocol === "https:" || home.protocol === "http:") && reach(door) >= reach(home) ? new Address(text, "a door") : undefined;
+  }
+
+  get headers(): Record<string, string> {
+    const login = this.#login.replace(/%([0-9a-f]{2})/gi, (_, hex: string) => String.fromCharCode(parseInt(hex, 16)));
+    return login ? { authorization: `Basic ${btoa(login)}` } : {};
+  }
+
+  /** The stream's URL. Only a browser needs the login in it, as its WebSocket takes no headers. */
+  streamUrl(options: { login: boolean }): string {
+    const login = options.login && this.#login ? `${this.#login}@` : "";
+    return `${this.url.replace(/^http(s?):\/\//, (_, secure: string) => `ws${secure}://${login}`)}/v1/stream?quiet=1`;
+  }
+}
+
+/** Grades a host from 0, which is this machine or its link, to 2, which is public. URL has put an IP address in its one form. */
+export function reach({ hostname }: URL): number {
+  if (/^(localhost\.?|(0|127|169\.254)(\.\d+)+|\[(::|fe[89ab].:).*)$/.test(hostname)) return 0;
+  return /^((10|192\.168|172\.(1[6-9]|2\d|3[01]))(\.\d+)+|\[f[cd]..:.*)$/.test(hostname) ? 1 : 2;
+}

@@ -1,0 +1,76 @@
+import assert from "node:assert/strict";
+import { writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { test } from "node:test";
+import { Client, Genesis, Key, verifyReceipt } from "../dist/index.js";
+import { eventually, HANG_MS, Localnet } from "./support/network.js";
+import { vectors } from "./support/vectors.js";
+
+const { genesis: file, handovers, receipts, forged, past_the_seam } = vectors.epochs;
+
+test("receipts of every epoch verify once the handovers are known", async () => {
+  const genesis = Genesis.parse(file);
+  await assert.rejects(verifyReceipt(genesis, receipts[1]), { code: "unknown_committee" });
+  await assert.rejects(genesis.learn(handovers[1]), { code: "unknown_committee" });
+  await Promise.all([genesis.learn(handovers[0]), genesis.learn(handovers[0])]);
+  await genesis.learn(handovers[1]);
+  for (const reader of [genesis, Genesis.parse(JSON.stringify(genesis))]) {
+    for (const receipt of receipts) await verifyReceipt(reader, receipt);
+    assert.equal(reader.latest.epoch, 9);
+    assert.deepEqual(reader.latest.operators.map(({ clientUrl }) => clientUrl).slice(2, 4), ["http://old", "http://new"]);
+  }
+});
+
+test("retired keys cannot mislead a reader that has pinned", async () => {
+  const pinned = Genesis.parse({ ...file, handovers });
+  await assert.rejects(pinned.learn(forged), /another committee/);
+  await assert.rejects(verifyReceipt(pinned, past_the_seam), /ended at/);
+});
+
+test("a changed handover is refused, in a file too", async () => {
+  for (const spoil of [
+    (h) => (h.committee.operators[0].client_url = "http://thief"), (h) => h.committee.leaders.reverse(), (h) => h.committee.params.hold_ms++,
+    (h) => (h.committee.operators[0].key = file.operators[0].key), (h) => h.certificate.view++, (h) => h.certificate.votes.pop(),
+  ]) {
+    const handover = structuredClone(handovers[0]);
+    spoil(handover);
+    await assert.rejects(Genesis.parse(file).learn(handover), { code: "bad_proof" });
+    await assert.rejects(verifyReceipt(Genesis.parse({ ...file, handovers: [handover] }), receipts[1]), { code: "bad_proof" });
+  }
+});
+
+test("a client trades and follows while every key rotates and a seat moves", { timeout: HANG_MS }, async (t) => {
+  const network = await Localnet.start(), key = Key.fromSeed(new Uint8Array(32).fill(7));
+  t.after(() => network.remove());
+  const connect = async () => {
+    const client = await Client.connect(Genesis.parse(network.file));
+    t.after(() => client.close());
+    return client;
+  };
+  const client = await connect(), submit = async () => client.submit(await client.sign(key, "buy"));
+  const before = await submit(), { proxies } = await network.proxied(t);
+  const save = async (name, ...args) => writeFile(join(network.dir, name), await network.command(...args)).then(() => name);
+  const keyOf = ({ name }) => join(network.dir, "net", name, "operator.key"), { operators } = network.file;
+  const cards = await Promise.all(operators.map(async (operator, seat) => {
+    await network.command("keygen", `${keyOf(operator)}.next`);
+    return save(`${seat}.card`, "card", "--key", `${keyOf(operator)}.next`, "--network", network.file.name, "--name", operator.name,
+      "--peer-address", operator.peer_address, "--client-url", seat === 0 ? proxies[0].url : operator.client_url);
+  }));
+  await network.command("committee", "propose", ...cards);
+  const approvals = await Promise.all(operators.map((operator) => save(operator.name, "committee", "approve", "--key", keyOf(operator), "proposal.json")));
+  let submitted = false;
+  const change = network.command("committee", "submit", "--force", "proposal.json", ...approvals).finally(() => (submitted = true));
+  while (!submitted) await submit();
+  await change;
+
+  const after = await submit();
+  await eventually("the client is at the seat's new URL", () => client.status()[0].door === proxies[0].url && client.status()[0].connected);
+  await assert.rejects(verifyReceipt(Genesis.parse(network.file), after), { code: "unknown_committee" });
+  await writeFile(network.genesisPath, JSON.stringify(client.genesis));
+  for (const receipt of [before, after]) {
+    await writeFile(join(network.dir, "receipt.json"), JSON.stringify(receipt));
+    await network.command("verify", "receipt.json");
+  }
+  assert.deepEqual((await (await connect()).receipt(after.entry.id)).entry, after.entry);
+  for await (const page of (await connect()).follow(0)) if (page.next > after.entry.position) break;
+});

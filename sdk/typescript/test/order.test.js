@@ -1,0 +1,235 @@
+// The order of a caller's transactions, on the wire and in the feed, and the secrecy of a URL's password.
+import assert from "node:assert/strict";
+import { after, before, test as nodeTest } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+import { inspect } from "node:util";
+import { Client, Genesis, Key } from "../dist/index.js";
+import { Flight, Outbox } from "../dist/outbox.js";
+import { eventually, HANG_MS, Localnet } from "./support/network.js";
+
+const SUBMIT = 1, REFUSALS = 132, HEAD = 133, BUSY = 8, BEHIND = 10;
+const LONG = { lifetimeMs: 25_000 };
+
+const test = (name, body) => nodeTest(name, { timeout: HANG_MS }, body);
+const key = Key.fromSeed(new Uint8Array(32).fill(9));
+let network;
+before(async () => (network = await Localnet.start()));
+after(() => network.remove());
+
+/** Connects through proxies, of which the first `relays` are used as relays. */
+async function connect(t, relays = 0) {
+  const { proxies, file } = await network.proxied(t);
+  const client = await Client.connect(Genesis.parse(file), { relays: proxies.slice(0, relays).map(({ url }) => url) });
+  t.after(() => client.close());
+  await eventually("all are ready", () => client.status().every(({ ready }) => ready));
+  return { client, proxies: relays ? proxies.slice(0, relays) : proxies };
+}
+
+const numbered = (client, count, payload = "quote") => Promise.all(Array.from({ length: count }, (_, nonce) => client.sign(key, payload, { ...LONG, nonce })));
+const upTo = (count) => Array.from({ length: count }, (_, index) => index);
+const refusal = (id, code) => Buffer.concat([Buffer.of(REFUSALS, 0, 0, 0, 1), Buffer.from(id, "hex"), Buffer.of(code)]);
+
+function noncesOf(frame) {
+  const nonces = [];
+  for (let at = 6; frame[0] === SUBMIT && at < frame.length; at += 124 + frame.readUint32BE(at + 56)) nonces.push(Number(frame.readBigUint64BE(at + 42)));
+  return nonces;
+}
+
+/** Keeps every frame from the operators, so that all stays pending. Returns the nonces that each connection carried, without repeats. */
+function swallow(proxies) {
+  const carried = new Map();
+  for (const proxy of proxies) {
+    proxy.toNode = (frame, connection) => {
+      carried.set(connection, [...new Set([...carried.get(connection) ?? [], ...noncesOf(frame)])]);
+      return [];
+    };
+  }
+  return carried;
+}
+
+const abandon = (receipt) => receipt.catch(({ code }) => assert.equal(code, "closed"));
+
+async function assertInOrder(receipts) {
+  const positions = (await Promise.all(receipts)).map(({ entry }) => entry.position);
+  assert.deepEqual(positions, positions.toSorted((a, b) => a - b));
+}
+
+test("bytes submitted together keep their order, among checked transactions and forgeries", async (t) => {
+  const { client } = await connect(t), transactions = await numbered(client, 300);
+  await assertInOrder(transactions.map((transaction, index) => {
+    if (index % 50 === 0) void assert.rejects(client.submit(transaction.bytes.with(-40, transaction.bytes.at(-40) ^ 1)), { code: "bad_signature" });
+    return client.submit(index % 3 === 2 ? transaction : transaction.bytes);
+  }));
+});
+
+test("default nonces rise, across clients too, so that a rollup which forgets old nonces drops no order", async (t) => {
+  const clients = [(await connect(t)).client, (await connect(t)).client];
+  const signed = await Promise.all(upTo(300).map((index) => clients[index % 2].sign(key, "quote")));
+  await sleep(2);
+  signed.push(await clients[0].sign(key, "quote"));
+  assert.ok(signed.slice(1).every(({ nonce }, index) => nonce > signed[index].nonce));
+});
+
+test("chains of sign and submit keep the order of the sign calls", async (t) => {
+  const { client } = await connect(t), keys = [key, Key.generate(), Key.generate()];
+  await assertInOrder(upTo(300).map((nonce) => client.sign(keys[nonce % 3], "quote", { ...LONG, nonce }).then((signed) => client.submit(signed))));
+  const wallet = (ms) => ({ publicKey: key.publicKey, sign: (message) => sleep(ms).then(() => key.sign(message)) });
+  await assertInOrder([wallet(60), wallet(30), key, wallet(0)].map(async (signer) => client.submit(await client.sign(signer, "slow", LONG))));
+});
+
+test("a wallet that fails or never answers holds up no other account, nor its own for ever", async (t) => {
+  const { client } = await connect(t), done = [];
+  void client.sign({ publicKey: key.publicKey, sign: () => new Promise(() => {}) }, "ignored", { lifetimeMs: 2000 });
+  await Promise.all([
+    assert.rejects(client.sign({ publicKey: key.publicKey, sign: () => Promise.reject(new Error("declined")) }, "no"), /declined/),
+    client.sign(key, "same").then(() => done.push("same")),
+    client.sign(Key.generate(), "other").then(() => done.push("other")),
+  ]);
+  assert.deepEqual(done, ["other", "same"]);
+});
+
+for (const [route, relays] of [["to operators", 0], ["through relays", 2]]) {
+  test(`${route}, each new connection starts from the oldest pending transaction`, async (t) => {
+    const { client, proxies } = await connect(t, relays), carried = swallow(proxies), transactions = await numbered(client, 40);
+    for (const [index, transaction] of transactions.entries()) {
+      abandon(client.submit(transaction));
+      await sleep(25);
+      if (index % 6 === 1 && index < 30) proxies[Math.floor(index / 6) % proxies.length].cut();
+    }
+    await eventually("all is sent", () => [...carried.values()].filter((nonces) => nonces.includes(39)).length >= proxies.length);
+    assert.ok(carried.size > proxies.length);
+    for (const nonces of carried.values()) assert.deepEqual(nonces, upTo(nonces.length));
+  });
+}
+
+test("a connection that was full misses nothing", async (t) => {
+  const { client, proxies } = await connect(t), carried = swallow(proxies.slice(0, 1)), count = 8000;
+  for (const proxy of proxies.slice(1)) proxy.toNode = () => [];
+  const transactions = await numbered(client, count + 1, new Uint8Array(4096)), [socket] = proxies[0].sockets.clients;
+  // The client's stopwatch stands still. A resend would hide what was missed, and on a slow machine would never reach the end.
+  const stopped = performance.now();
+  performance.now = () => stopped;
+  t.after(() => delete performance.now);
+  socket.pause();
+  for (const transaction of transactions.slice(0, count)) abandon(client.submit(transaction));
+  await eventually("the others have them", () => proxies[1].received.some((frame) => noncesOf(frame).includes(count - 1)));
+  socket.resume();
+  await sleep(300);
+  abandon(client.submit(transactions[count]));
+  await eventually("the last has come", () => [...carried.values()].some((nonces) => nonces.includes(count)));
+  for (const nonces of carried.values()) assert.ok(nonces.every((nonce, index) => nonce === index));
+});
+
+test("what was lost in a blackout goes first when the operators are ready again", async (t) => {
+  const { client, proxies } = await connect(t), [order, cancel] = await numbered(client, 2);
+  const carried = swallow(proxies), first = client.submit(order);
+  await eventually("all were sent the order", () => carried.size >= 5);
+  for (const proxy of proxies) {
+    proxy.toClient = (frame) => [frame[0] === HEAD ? Uint8Array.from(frame).with(-1, 0) : frame];
+    proxy.toNode = (frame, { reply }) => (frame[0] === SUBMIT && reply(refusal(order.id, BEHIND)), []);
+    proxy.cut();
+  }
+  await eventually("all are back", () => client.status().every(({ connected, problem }) => connected && problem));
+  await assert.rejects(client.submit(await client.sign(key, "too soon")), { code: "behind", retry: true, final: false });
+  for (const proxy of proxies) proxy.toNode = proxy.toClient = (frame) => [frame];
+  await eventually("all are ready", () => client.status().every(({ ready }) => ready));
+  await assertInOrder([first, client.submit(cancel)]);
+});
+
+test("after an outage nothing is sent until all but f are back, or the rest have had their time", async (t) => {
+  const { client, proxies } = await connect(t), [transaction] = await numbered(client, 1);
+  for (const proxy of proxies) proxy.down = true;
+  for (const proxy of proxies) proxy.cut();
+  await eventually("all are gone", () => client.status().every(({ connected }) => !connected));
+  const receipt = client.submit(transaction), back = performance.now();
+  let sentAt;
+  for (const proxy of proxies.slice(0, 3)) {
+    proxy.toNode = (frame) => ((sentAt ??= performance.now()), [frame]);
+    proxy.down = false;
+  }
+  await receipt;
+  assert.ok(sentAt - back >= 1500);
+});
+
+test("an outage keeps only the last two seconds of calls", async (t) => {
+  const { client, proxies } = await connect(t), [old, recent] = await numbered(client, 2);
+  for (const proxy of proxies) proxy.down = true;
+  for (const proxy of proxies) proxy.cut();
+  await eventually("all are gone", () => client.status().every(({ connected }) => !connected));
+  let ended = false;
+  const refused = assert.rejects(client.submit(old).finally(() => (ended = true)), { code: "behind", retry: true, final: false });
+  await sleep(2200);
+  assert.ok(!ended, "a call with no later one waits");
+  const receipt = client.submit(recent);
+  await refused;
+  for (const proxy of proxies) proxy.down = false;
+  await receipt;
+  assert.ok(proxies.every(({ received }) => !received.some((frame) => noncesOf(frame).includes(0))));
+});
+
+test("a backlog is replayed over several sweeps", () => {
+  const sent = [], link = { stream: { writable: true }, send: (frame) => sent.push(frame) };
+  const outbox = new Outbox({ writable: () => [link], regrouping: () => false, faulty: 0 });
+  for (let madeAt = 0; madeAt < 1000; madeAt += 10) outbox.add(Object.assign(new Flight(), { madeAt, bytes: 1000 }));
+  for (let sweeps = 1; sweeps <= 10; sweeps++) {
+    outbox.flush(true);
+    outbox.flush();
+    assert.equal(sent.length, 10 * sweeps);
+  }
+});
+
+test("an operator that refused as behind is sent that transaction again before the next", async (t) => {
+  const { client, proxies } = await connect(t), [order, cancel] = await numbered(client, 2), sent = [];
+  swallow(proxies);
+  proxies[0].toNode = (frame, { reply }) => {
+    if (frame[0] === SUBMIT && sent.push(...noncesOf(frame)) === 1) for (const answer of [refusal(order.id, BEHIND), Buffer.of(135, 0x4b, 0, 0, 0)]) reply(answer);
+    return [];
+  };
+  abandon(client.submit(order));
+  // The advice follows the refusal on the connection, and shows that it has been read.
+  await eventually("the refusal is read", () => client.status()[0].advice < Infinity);
+  abandon(client.submit(cancel));
+  await eventually("the cancel is sent", () => sent.includes(1));
+  assert.deepEqual(sent.slice(0, 3), [0, 0, 1]);
+});
+
+for (const [fault, answer] of Object.entries({ "is silent": () => [], "refuses": (id) => [refusal(id, BUSY)] })) {
+  test(`when a relay ${fault}, later transactions follow the earlier to the next`, async (t) => {
+    const { client, proxies } = await connect(t, 2), [order, cancel] = await numbered(client, 2);
+    let bad, release;
+    const moved = new Promise((resolve) => (release = resolve)), sent = [];
+    for (const proxy of proxies) {
+      proxy.toNode = (frame, { reply }) => {
+        if (frame[0] !== SUBMIT) return [];
+        if ((bad ??= proxy) === proxy) answer(order.id).forEach(reply);
+        else release(sent.push(...noncesOf(frame)));
+        return [];
+      };
+    }
+    abandon(client.submit(order));
+    await moved;
+    const before = bad.received.length;
+    abandon(client.submit(cancel));
+    await eventually("the cancel is sent", () => sent.includes(1) || bad.received.slice(before).some((frame) => noncesOf(frame).includes(1)));
+    assert.deepEqual(sent.slice(0, 2), [0, 1]);
+  });
+}
+
+test("a URL's password reaches the relay, and no error or status", async (t) => {
+  const { proxies: [proxy] } = await network.proxied(t), genesis = Genesis.parse(network.file);
+  const url = proxy.url.replace("//", "//ann:s3cret%2F@");
+  const discreet = (error) => (assert.doesNotMatch(inspect(error), /s3cret/), ["unreachable", "malformed"].includes(error.code));
+  const client = await Client.connect(genesis, { relays: [url] });
+  t.after(() => client.close());
+  const { entry } = await client.submit(await client.sign(key, "private", LONG));
+  assert.deepEqual((await client.receipt(entry.id)).entry, entry);
+  assert.deepEqual([...proxy.logins], [`Basic ${btoa("ann:s3cret/")}`]);
+
+  proxy.down = true;
+  await assert.rejects(client.receipt(entry.id), discreet);
+  assert.equal(client.status()[0].url, proxy.url);
+  const host = new URL(proxy.url).host;
+  for (const relay of [url, `ftp://ann:s3cret@${host}`, `ann:s3cret@${host}`, `http://ann:s3cret#@${host}`, `${proxy.url}/s3cret@${host}`, `${url}99999`]) {
+    await assert.rejects(Client.connect(genesis, { relays: [relay], connectTimeoutMs: 100 }), discreet);
+  }
+});
