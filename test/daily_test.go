@@ -104,7 +104,7 @@ func TestSlipsInFilesAreNamedInTheFilesTerms(t *testing.T) {
 	write := func(name, text string) { must(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o644)) }
 	write("genesis.json", strings.Replace(genesis, `"localnet"`, `"localnet "`, 1))
 	mustSay(t, `the name "localnet " is not`, dir, "genesis", "show")
-	write("genesis.json", strings.Replace(genesis, `4096`, `"4096"`, 1))
+	write("genesis.json", strings.Replace(genesis, `"max_payload": 4096`, `"max_payload": "4096"`, 1))
 	failWith(t, "max_payload must be a whole number, and the file has: string", dir, "genesis", "show")
 	write("tidewater.toml", "retain =\u00a0\"all\"\n")
 	failWith(t, "has U+00A0, which is not ASCII", dir, "start", "--check")
