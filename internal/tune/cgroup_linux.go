@@ -4,6 +4,7 @@ import (
 	"io/fs"
 	"math"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 )
@@ -16,8 +17,12 @@ func groupLimit(root fs.FS) uint64 {
 	for line := range strings.Lines(string(groups)) {
 		_, line, _ = strings.Cut(strings.TrimSpace(line), ":")
 		controller, group, _ := strings.Cut(line, ":")
-		// Version 2 names no controller.
-		files := map[string][]string{"": {"memory.max", "memory.high"}, "memory": {"memory.limit_in_bytes"}}[controller]
+		var files []string
+		if controller == "" { // version 2 names none
+			files = []string{"memory.max", "memory.high"}
+		} else if slices.Contains(strings.Split(controller, ","), "memory") {
+			files = []string{"memory.limit_in_bytes"}
+		}
 		// A container may see its own group at the top, under the host's name for it.
 		for group = path.Join("/", group); ; group = path.Dir(group) {
 			for _, file := range files {

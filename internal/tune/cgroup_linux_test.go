@@ -16,6 +16,7 @@ func TestTheLowestLimitOfAControlGroupCounts(t *testing.T) {
 		"container": {"0::/\n", map[string]string{"memory.max": "2000\n", "memory.high": "max\n"}, 2000},
 		"slice":     {"0::/a/b\n", map[string]string{"a/b/memory.max": "3000\n", "a/memory.high": "1000\n", "c/memory.max": "5\n"}, 1000},
 		"version 1": {"5:cpu,cpuacct:/x\n4:memory:/docker/x\n", map[string]string{"memory/memory.limit_in_bytes": "4000\n"}, 4000},
+		"joined":    {"4:cpu,memory:/x\n", map[string]string{"cpu,memory/x/memory.limit_in_bytes": "5000\n"}, 5000},
 	} {
 		root := fstest.MapFS{"proc/self/cgroup": {Data: []byte(c.groups)}}
 		for file, text := range c.files {

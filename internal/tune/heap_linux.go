@@ -25,14 +25,27 @@ const (
 	roomTick     = 50 * time.Millisecond
 )
 
-// Available returns the memory of the machine, or the limit of this process's
-// container if that is less.
+// Available returns the memory of the machine, or what this process's container
+// or resource limits leave it if that is less.
 func Available() int64 {
 	var machine unix.Sysinfo_t
 	if unix.Sysinfo(&machine) != nil {
 		return math.MaxInt64
 	}
-	return int64(min(uint64(machine.Totalram)*uint64(machine.Unit), groupLimit(os.DirFS("/")), math.MaxInt64)) //nolint:unconvert // 32 bits on some processors
+	return int64(min(uint64(machine.Totalram)*uint64(machine.Unit), groupLimit(os.DirFS("/")), addressLimit()/2, math.MaxInt64)) //nolint:unconvert // 32 bits on some processors
+}
+
+// addressLimit returns the lower of ulimit -d and -v. These count addresses, of which
+// the runtime takes many that it never uses, so only half can be spent on memory.
+func addressLimit() uint64 {
+	lowest := uint64(math.MaxUint64)
+	for _, resource := range []int{unix.RLIMIT_DATA, unix.RLIMIT_AS} {
+		var limit unix.Rlimit
+		if unix.Getrlimit(resource, &limit) == nil {
+			lowest = min(lowest, limit.Cur)
+		}
+	}
+	return lowest
 }
 
 // makeRoomy makes the heap fit for bursts.
