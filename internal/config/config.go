@@ -11,7 +11,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -42,15 +44,17 @@ type Settings struct {
 // and fills in the defaults that do not depend on the genesis. Relative paths
 // in the file, and default paths, start at the file's folder.
 func Load(path string, overrides Settings) (Settings, error) {
-	file, beside, err := load[Settings](path, "start")
+	file, err := load[Settings](path, "start")
 	if err != nil {
 		return Settings{}, err
 	}
+	home := &fileFolder{file: path}
+	beside := home.resolve
 	doorListen, doorKeys := cmp.Or(overrides.DoorListen, file.DoorListen), cmp.Or(overrides.DoorKeys, beside(file.DoorKeys))
 	if doorListen != "" {
 		doorKeys = cmp.Or(doorKeys, beside("doors.txt"))
 	}
-	return Settings{
+	settings := Settings{
 		Genesis:       cmp.Or(overrides.Genesis, beside(file.Genesis), beside("genesis.json")),
 		Key:           cmp.Or(overrides.Key, beside(file.Key), beside("operator.key")),
 		DataDir:       cmp.Or(overrides.DataDir, beside(file.DataDir), UsualDataDir(path)),
@@ -66,7 +70,8 @@ func Load(path string, overrides Settings) (Settings, error) {
 		ReservedRates: cmp.Or(overrides.ReservedRates, beside(file.ReservedRates)),
 		LogLevel:      cmp.Or(overrides.LogLevel, file.LogLevel, "info"),
 		LogFormat:     cmp.Or(overrides.LogFormat, file.LogFormat, "json"),
-	}, nil
+	}
+	return settings, home.err
 }
 
 // UsualDataDir is the default data_dir for the config file at path, which may be empty.
@@ -75,24 +80,19 @@ func UsualDataDir(path string) string { return filepath.Join(filepath.Dir(path),
 // TOML returns the settings as the text of a config file.
 func (s Settings) TOML() ([]byte, error) { return toml.Marshal(s) }
 
-// load reads the config file of a command, if path is not empty. beside makes a
-// path start at the file's folder.
-func load[T any](path, command string) (file T, beside func(string) string, err error) {
-	if path != "" {
-		text, err := ReadText(path)
-		if err != nil {
-			return file, nil, err
-		}
-		if file, err = parse[T](text, command); err != nil {
-			return file, nil, fmt.Errorf("%s: %w", path, err)
-		}
+// load reads the config file of a command, if path is not empty.
+func load[T any](path, command string) (file T, err error) {
+	if path == "" {
+		return file, nil
 	}
-	return file, func(name string) string {
-		if name == "" || filepath.IsAbs(name) {
-			return name
-		}
-		return filepath.Join(filepath.Dir(path), name)
-	}, nil
+	text, err := ReadText(path)
+	if err != nil {
+		return file, err
+	}
+	if file, err = parse[T](text, command); err != nil {
+		return file, fmt.Errorf("%s: %w", path, err)
+	}
+	return file, nil
 }
 
 func parse[T any](text []byte, command string) (T, error) {
@@ -119,5 +119,22 @@ func parse[T any](text []byte, command string) (T, error) {
 		}
 		return none, fmt.Errorf("line %d: %w", line, err)
 	}
-	return settings, err
+	if err != nil {
+		return none, err
+	}
+	return settings, checkCase(text)
+}
+
+// checkCase is needed since the library ignores case, so that a second "Retain" would override "retain".
+func checkCase(text []byte) error {
+	var values map[string]any
+	if err := toml.Unmarshal(text, &values); err != nil {
+		return err
+	}
+	for _, key := range slices.Sorted(maps.Keys(values)) {
+		if lower := strings.ToLower(key); key != lower {
+			return fmt.Errorf("unknown key %q; write it as %s, and only once", key, lower)
+		}
+	}
+	return nil
 }

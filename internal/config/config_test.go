@@ -85,27 +85,31 @@ func TestOverridesBeatTheFile(t *testing.T) {
 
 func TestImpossibleSettingsAreRefusedByName(t *testing.T) {
 	for text, cause := range map[string]string{
-		"\ndatadir = 'x'":            `line 2: unknown key "datadir"`,
-		"[params]\ntick_ms = 5":      `unknown key "params"`,
-		"retain = 5":                 "retain",
-		"retain = '5'":               "retain",
-		"retain = '1,5TB'":           "retain",
-		"retain = '-1TB'":            "retain",
-		"key = 'a'\nkey = 'b'":       "key",
-		"log_level = 'loud'":         "log_level",
-		"log_format = 'xml'":         "log_format",
-		"peer_listen = '7100'":       "peer_listen",
-		"client_listen = ':70000'":   "client_listen",
-		"admin_listen = 'host:7100'": "admin_listen: port 7100 is also that of peer_listen",
-		"tls_cert = 'x'":             "tls_key",
-		"key = 'stranger.key'":       "is no operator's",
-		"genesis = 'nowhere'":        "no genesis file",
+		"\ndatadir = 'x'":                `line 2: unknown key "datadir"`,
+		"[params]\ntick_ms = 5":          `unknown key "params"`,
+		"retain = 5":                     "retain",
+		"retain = '5'":                   "retain",
+		"retain = '1,5TB'":               "retain",
+		"retain = '-1TB'":                "retain",
+		"key = 'a'\nkey = 'b'":           "key",
+		"retain = 'all'\nRetain = '1TB'": `unknown key "Retain"`,
+		"data_dir = '~/data'":            "~ is not expanded",
+		"log_level = 'loud'":             "log_level",
+		"log_format = 'xml'":             "log_format",
+		"peer_listen = '7100'":           "peer_listen",
+		"client_listen = ':70000'":       "client_listen",
+		"admin_listen = 'host:7100'":     "admin_listen: port 7100 is also that of peer_listen",
+		"tls_cert = 'x'":                 "tls_key",
+		"key = 'stranger.key'":           "is no operator's",
+		"genesis = 'nowhere'":            "no genesis file",
 	} {
 		_, err := resolve(t, "http", text, Settings{})
 		wantError(t, err, cause)
 	}
-	_, err := resolve(t, "https", "", Settings{})
-	wantError(t, err, "tls_cert")
+	for _, scheme := range []string{"https", "HTTPS"} {
+		_, err := resolve(t, scheme, "", Settings{})
+		wantError(t, err, "set tls_cert and tls_key")
+	}
 }
 
 func TestKeyFileIsPrivate(t *testing.T) {

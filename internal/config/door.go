@@ -33,11 +33,13 @@ type DoorSettings struct {
 
 // LoadDoor is Load for a door.
 func LoadDoor(path string, overrides DoorSettings) (DoorSettings, error) {
-	file, beside, err := load[DoorSettings](path, "door")
+	file, err := load[DoorSettings](path, "door")
 	if err != nil {
 		return DoorSettings{}, err
 	}
-	return DoorSettings{
+	home := &fileFolder{file: path}
+	beside := home.resolve
+	settings := DoorSettings{
 		Genesis:      cmp.Or(overrides.Genesis, beside(file.Genesis), beside("genesis.json")),
 		Key:          cmp.Or(overrides.Key, beside(file.Key), beside("door.key")),
 		Operator:     cmp.Or(overrides.Operator, file.Operator),
@@ -51,7 +53,8 @@ func LoadDoor(path string, overrides DoorSettings) (DoorSettings, error) {
 		Memory:       cmp.Or(overrides.Memory, file.Memory),
 		LogLevel:     cmp.Or(overrides.LogLevel, file.LogLevel, "info"),
 		LogFormat:    cmp.Or(overrides.LogFormat, file.LogFormat, "json"),
-	}, nil
+	}
+	return settings, home.err
 }
 
 // TOML returns the settings as the text of a config file.

@@ -99,7 +99,7 @@ func (s Settings) checkDoors() error {
 // clientListen returns where to listen for clients that are told to use clientURL,
 // unless given says so.
 func clientListen(given, clientURL string, hasCertificate bool) (string, error) {
-	secure := strings.HasPrefix(clientURL, "https:")
+	secure := strings.HasPrefix(strings.ToLower(clientURL), "https:")
 	if !secure && hasCertificate {
 		return "", fmt.Errorf("tls_cert: it is set, but clients are told to use %s, without TLS", clientURL)
 	}
