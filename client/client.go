@@ -114,7 +114,7 @@ func New(config Config) (*Client, error) {
 	if g == nil {
 		return nil, errors.New("client: Config.Genesis is missing")
 	}
-	config.Lifetime = cmp.Or(config.Lifetime, min(10*time.Second, g.Params.MaxExpiry.Duration()/2))
+	config.Lifetime = cmp.Or(config.Lifetime, g.Params.UsualLifetime())
 	config.Gather = cmp.Or(config.Gather, 500*time.Microsecond)
 	config.Patience = cmp.Or(config.Patience, 10*time.Second)
 	config.MaxPending = cmp.Or(config.MaxPending, 1_000_000)

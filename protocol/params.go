@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"fmt"
+	"time"
 )
 
 // Params are the settings on which all operators must agree. Lengths of time
@@ -29,6 +30,9 @@ func DefaultParams() Params {
 		MaxPayload: 4096,
 	}
 }
+
+// UsualLifetime is how far ahead a signer that names no expiry sets it.
+func (p Params) UsualLifetime() time.Duration { return min(10*time.Second, p.MaxExpiry.Duration()/2) }
 
 func (p Params) withDefaults() Params {
 	defaults := DefaultParams()

@@ -53,6 +53,9 @@ func TestTraderCommands(t *testing.T) {
 	failWith(t, "can be reached", n.dir, "submit", "nobody home")
 	must(t, os.WriteFile(filepath.Join(n.dir, "receipt.json"), []byte(text), 0o644))
 	succeed(t, n.dir, "verify", "receipt.json", "--transaction", signed)
+	failWith(t, "--transaction: malformed", n.dir, "verify", "receipt.json", "--transaction", "")
+	unsigned := strings.TrimSpace(signed)[:len(strings.TrimSpace(signed))-128]
+	failWith(t, "--transaction: bad_signature", n.dir, "verify", "receipt.json", "--transaction", unsigned+strings.Repeat("0", 128))
 	failWith(t, "NOT of this transaction", n.dir, "verify", "receipt.json", "--transaction", other)
 	must(t, os.WriteFile(filepath.Join(n.dir, "receipt.json"), []byte(strings.Replace(text, `"batch": 0`, `"batch": 1`, 1)), 0o644))
 	failWith(t, "NOT a valid receipt", n.dir, "verify", "receipt.json")

@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"reflect"
 	"strings"
 
 	"github.com/alecthomas/kong"
@@ -80,6 +81,9 @@ func Run(ctx context.Context, arguments []string, in io.Reader, out, errs io.Wri
 		kong.Name("tidewater"),
 		kong.Description(description),
 		paramDefaults(),
+		kong.KindMapper(reflect.String, asGiven),
+		kong.KindMapper(reflect.Int, asDecimal),
+		kong.KindMapper(reflect.Uint64, asDecimal),
 		kong.Writers(out, errs),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.Exit(func(int) { helped = true }),

@@ -68,11 +68,7 @@ func TestACeremonyHasTheProtocolsDefaultsAndWarnsOfPlainHTTP(t *testing.T) {
 }
 
 func TestMistakesAreNamed(t *testing.T) {
-	dir := t.TempDir()
-	if _, err := localnet.Create("", dir, localnet.Options{Operators: 5}); err != nil {
-		t.Fatal(err)
-	}
-	t.Chdir(dir)
+	enterNetwork(t)
 	for line, cause := range map[string]string{
 		"frobnicate":                       "frobnicate",
 		"start --datadir x":                "--datadir",

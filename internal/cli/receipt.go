@@ -38,8 +38,8 @@ func (c *receiptCommand) Run(ctx context.Context, out *console) error {
 
 type verifyCommand struct {
 	genesisFlag
-	File        string `arg:"" help:"The receipt, or - for standard input."`
-	Transaction string `placeholder:"HEX" help:"Fail unless it is the receipt of this signed transaction."`
+	File        string  `arg:"" help:"The receipt, or - for standard input."`
+	Transaction *string `placeholder:"HEX" help:"Fail unless it is the receipt of this signed transaction."`
 }
 
 func (*verifyCommand) Help() string {
@@ -62,20 +62,32 @@ func (c *verifyCommand) Run(out *console) error {
 	if err := receipt.Verify(g); err != nil {
 		return fmt.Errorf("%s is NOT a valid receipt of network %s: %w", c.File, g.Name, err)
 	}
-	if c.Transaction != "" {
-		var tx protocol.Tx
-		if err := tx.UnmarshalText([]byte(bareHex(c.Transaction))); err != nil {
+	if c.Transaction != nil {
+		id, err := signedID(g, *c.Transaction)
+		if err != nil {
 			return fmt.Errorf("--transaction: %w", err)
 		}
-		if err := g.ValidateTx(tx); err != nil {
-			return fmt.Errorf("--transaction: %w", err)
-		}
-		if id, _ := tx.Names(g.Network()); id != receipt.Entry.ID {
+		if id != receipt.Entry.ID {
 			return fmt.Errorf("%s is the receipt of %s, NOT of this transaction, %s", c.File, receipt.Entry.ID, id)
 		}
 	}
-	fmt.Fprintf(out.out, "valid: %s\n", summarize(g, &receipt))
-	return nil
+	_, err = fmt.Fprintf(out.out, "valid: %s\n", summarize(g, &receipt))
+	return err
+}
+
+// signedID returns the ID of a transaction in hex. The ID leaves out the signature, so that is checked here.
+func signedID(g *protocol.Genesis, text string) (id protocol.ID, err error) {
+	var tx protocol.Tx
+	if err := tx.UnmarshalText([]byte(bareHex(text))); err != nil {
+		return id, err
+	}
+	if err := g.ValidateTx(tx); err != nil {
+		return id, err
+	}
+	if id = tx.ID(g.Network()); !tx.Verify(g.Network(), id) {
+		return id, protocol.CodeBadSignature.Err()
+	}
+	return id, nil
 }
 
 func summarize(g *protocol.Genesis, receipt *protocol.Receipt) string {

@@ -91,15 +91,15 @@ func askAll(ctx context.Context, g *protocol.Genesis, timeout time.Duration) []o
 	rows := make([]operatorStatus, g.N())
 	var asking sync.WaitGroup
 	for i, operator := range g.Latest().Operators {
-		asking.Go(func() { rows[i] = askStatus(ctx, web, g, operator) })
+		asking.Go(func() { rows[i] = askStatus(ctx, web, g, i, operator) })
 	}
 	asking.Wait()
 	return rows
 }
 
-func askStatus(ctx context.Context, web *http.Client, g *protocol.Genesis, operator protocol.Operator) operatorStatus {
+func askStatus(ctx context.Context, web *http.Client, g *protocol.Genesis, number int, operator protocol.Operator) operatorStatus {
 	row := operatorStatus{Name: operator.Name, URL: withoutCredentials(operator.ClientURL), State: "down"}
-	var answer operatorAnswer
+	answer := operatorAnswer{Node: node.Summary{Operator: -1}} // a follower names none
 	var began time.Time
 	for range 2 { // the first call pays for the handshakes
 		began = time.Now()
@@ -108,8 +108,15 @@ func askStatus(ctx context.Context, web *http.Client, g *protocol.Genesis, opera
 			return row
 		}
 	}
-	if answer.Network != g.Network() {
+	switch {
+	case answer.Network != g.Network():
 		row.Error = "it is on another network, " + answer.Network.String()
+	case answer.Node.Operator < 0:
+		row.Error = "a node that is no operator answers at its address"
+	case answer.Node.Operator != number:
+		row.Error = fmt.Sprintf("operator %d answers at its address", answer.Node.Operator)
+	}
+	if row.Error != "" {
 		return row
 	}
 	roundTrip := time.Since(began)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"fmt"
@@ -14,13 +15,13 @@ import (
 
 type submitCommand struct {
 	networkFlags
-	Payload  string        `arg:"" help:"The payload as text, or - for the bytes of standard input."`
-	Hex      bool          `xor:"form" help:"The payload is written in hex."`
-	Signed   bool          `xor:"form" help:"The argument is a whole signed transaction in hex. Sending one again is safe."`
-	SignOnly bool          `help:"Print the signed transaction in hex and send nothing."`
-	Key      string        `short:"k" env:"TIDEWATER_ACCOUNT_KEY" placeholder:"FILE" help:"The account's private key (default: a new, throwaway account)."`
-	Nonce    *uint64       `help:"The nonce (default: the time in microseconds, so that nonces rise)."`
-	Expiry   time.Duration `default:"10s" help:"How long operators may admit it."`
+	Payload  string         `arg:"" help:"The payload as text, or - for the bytes of standard input."`
+	Hex      bool           `xor:"form" help:"The payload is written in hex."`
+	Signed   bool           `xor:"form" help:"The argument is a whole signed transaction in hex. Sending one again is safe."`
+	SignOnly bool           `help:"Print the signed transaction in hex and send nothing."`
+	Key      string         `short:"k" env:"TIDEWATER_ACCOUNT_KEY" placeholder:"FILE" help:"The account's private key (default: a new, throwaway account)."`
+	Nonce    *uint64        `help:"The nonce (default: the time in microseconds, so that nonces rise)."`
+	Expiry   *time.Duration `help:"How long operators may admit it (default 10s, or half the network's cap if that is less)."`
 }
 
 func (*submitCommand) Help() string {
@@ -34,7 +35,7 @@ func (c *submitCommand) Run(ctx context.Context, out *console) error {
 	if err != nil {
 		return err
 	}
-	tx, err := c.transaction(g, out.in)
+	tx, key, err := c.transaction(ctx, g, out.in)
 	if err == nil {
 		err = g.ValidateTx(tx)
 	}
@@ -48,14 +49,19 @@ func (c *submitCommand) Run(ctx context.Context, out *console) error {
 		out.warn(fmt.Sprintf("there is no --key, so this is signed by the throwaway account %s, whose key is not kept", tx.Account()))
 	}
 	if c.SignOnly {
-		fmt.Fprintln(out.out, hex.EncodeToString(tx))
-		return nil
+		_, err := fmt.Fprintln(out.out, hex.EncodeToString(tx))
+		return err
 	}
-	session, err := c.dial(ctx, g)
+	session, err := client.Dial(ctx, client.Config{Genesis: g, Relays: c.Via, Lifetime: c.lifetime(g)})
 	if err != nil {
 		return err
 	}
 	defer session.Close()
+	if key != nil { // only now are the operators' clocks known
+		if tx, err = session.Sign(key, tx.Nonce(), tx.Payload()); err != nil {
+			return err
+		}
+	}
 	began := time.Now()
 	receipt, err := session.Submit(ctx, tx)
 	if client.Final(err) {
@@ -69,37 +75,64 @@ func (c *submitCommand) Run(ctx context.Context, out *console) error {
 	return out.printJSON(receipt)
 }
 
-func (c *submitCommand) transaction(g *protocol.Genesis, in io.Reader) (protocol.Tx, error) {
-	payload, err := c.input(in)
-	if err != nil || c.Signed {
-		return payload, err
+func (c *submitCommand) lifetime(g *protocol.Genesis) time.Duration {
+	if c.Expiry == nil {
+		return g.Params.UsualLifetime()
 	}
-	if limit := g.Params.MaxExpiry.Duration(); c.Expiry <= 0 || c.Expiry > limit {
-		return nil, fmt.Errorf("--expiry must be above 0 and at most this network's cap of %v", limit)
+	return *c.Expiry
+}
+
+// transaction signs by this machine's clock. The key is nil if the transaction came signed.
+func (c *submitCommand) transaction(ctx context.Context, g *protocol.Genesis, in io.Reader) (protocol.Tx, *protocol.PrivateKey, error) {
+	lifetime := c.lifetime(g)
+	if limit := g.Params.MaxExpiry.Duration(); lifetime <= 0 || lifetime > limit {
+		return nil, nil, fmt.Errorf("--expiry must be above 0 and at most this network's cap of %v", limit)
+	}
+	payload, err := c.input(ctx, in)
+	if err != nil || c.Signed {
+		return payload, nil, err
 	}
 	key := protocol.GenerateKey()
 	if c.Key != "" {
 		if key, err = config.ReadKey(c.Key); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	nonce := uint64(time.Now().UnixMicro()) // a rollup may want rising nonces
 	if c.Nonce != nil {
 		nonce = *c.Nonce
 	}
-	return protocol.SignTx(g.Network(), key, nonce, protocol.StampOf(time.Now().Add(c.Expiry)), payload)
+	tx, err := protocol.SignTx(g.Network(), key, nonce, protocol.StampOf(time.Now().Add(lifetime)), payload)
+	return tx, key, err
 }
 
-func (c *submitCommand) input(in io.Reader) ([]byte, error) {
-	input := []byte(c.Payload)
-	if c.Payload == "-" {
-		const limit = 3 * protocol.MaxTxSize // room for hex and line ends
+// readInput gives up when ctx ends, so that an input which Ctrl-C cut short is not signed.
+func readInput(ctx context.Context, in io.Reader) ([]byte, error) {
+	const limit = 3 * protocol.MaxTxSize // room for hex and line ends
+	var input []byte
+	done := make(chan error, 1)
+	go func() {
 		var err error
-		if input, err = io.ReadAll(io.LimitReader(in, int64(limit)+1)); err != nil {
-			return nil, err
-		}
+		input, err = io.ReadAll(io.LimitReader(in, int64(limit)+1))
+		done <- err
+	}()
+	select {
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	case err := <-done:
 		if len(input) > limit {
 			return nil, protocol.CodeTooLarge.Err()
+		}
+		return input, cmp.Or(err, context.Cause(ctx))
+	}
+}
+
+func (c *submitCommand) input(ctx context.Context, in io.Reader) ([]byte, error) {
+	input := []byte(c.Payload)
+	if c.Payload == "-" {
+		var err error
+		if input, err = readInput(ctx, in); err != nil {
+			return nil, err
 		}
 	}
 	if !c.Hex && !c.Signed {

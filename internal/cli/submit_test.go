@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"strings"
+	"testing"
+
+	"tidewater/internal/config"
+	"tidewater/internal/door/desk"
+	"tidewater/internal/door/doortest"
+	"tidewater/internal/localnet"
+	"tidewater/protocol"
+)
+
+// enterNetwork makes the files of a network that does not run, and goes to their folder.
+func enterNetwork(t *testing.T) *localnet.Network {
+	dir := t.TempDir()
+	network, err := localnet.Create("", dir, localnet.Options{Operators: 5})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Chdir(dir)
+	return network
+}
+
+// writeGenesis replaces the genesis in the current folder.
+func writeGenesis(t *testing.T, draft protocol.Genesis) *protocol.Genesis {
+	g, err := protocol.NewGenesis(draft)
+	if err == nil {
+		err = errors.Join(os.Remove("genesis.json"), config.WriteJSON("genesis.json", g))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return g
+}
+
+func signOnly(t *testing.T, arguments ...string) (tx protocol.Tx) {
+	t.Helper()
+	status, output := runCommand(t, append([]string{"submit", "--sign-only", "--key", "account.key"}, arguments...)...)
+	if status != 0 || tx.UnmarshalText([]byte(strings.TrimSpace(output))) != nil {
+		t.Fatalf("%q gave status %d and: %s", arguments, status, output)
+	}
+	return tx
+}
+
+func TestSubmitSignsWhatItWasGiven(t *testing.T) {
+	enterNetwork(t)
+	runCommand(t, "keygen", "account.key")
+	const latin1 = "buy 10 Nestl\xe9 at \xa399"
+	if tx := signOnly(t, "--nonce", "0000100", latin1); tx.Nonce() != 100 || string(tx.Payload()) != latin1 {
+		t.Errorf("it signed nonce %d and %q", tx.Nonce(), tx.Payload())
+	}
+	if tx := signOnly(t, "--nonce", "18446744073709551615", ""); tx.Nonce() != 1<<64-1 || len(tx.Payload()) != 0 {
+		t.Errorf("it signed nonce %d and %q", tx.Nonce(), tx.Payload())
+	}
+	for _, nonce := range []string{"0x10", "1_0", "", "18446744073709551616"} {
+		if status, output := runCommand(t, "submit", "--sign-only", "--nonce", nonce, "x"); status != 2 || !strings.Contains(output, "not a decimal number") {
+			t.Errorf("the nonce %q gave status %d and: %s", nonce, status, output)
+		}
+	}
+}
+
+func TestTheDefaultExpiryFitsAShortCap(t *testing.T) {
+	g := enterNetwork(t).Genesis
+	writeGenesis(t, protocol.Genesis{Name: g.Name, Operators: g.Operators, Leaders: g.Leaders, Params: protocol.Params{MaxExpiry: protocol.Second}})
+	runCommand(t, "keygen", "account.key")
+	signOnly(t, "x")
+}
+
+func TestSigningFailsIfItsInputOrOutputDoes(t *testing.T) {
+	enterNetwork(t)
+	reader, closed := io.Pipe()
+	closed.Close()
+	if status := Run(t.Context(), []string{"submit", "--sign-only", "x"}, reader, closed, io.Discard); status != 1 {
+		t.Errorf("with its output closed the status is %d", status)
+	}
+
+	interrupted, interrupt := context.WithCancel(t.Context())
+	interrupt()
+	silent, writer := io.Pipe()
+	defer writer.Close()
+	for _, in := range []io.Reader{strings.NewReader("buy 10"), silent} {
+		var out strings.Builder
+		if status := Run(interrupted, []string{"submit", "--sign-only", "-"}, in, &out, io.Discard); status != 1 || out.Len() > 0 {
+			t.Fatalf("after Ctrl-C the status is %d and the output %q", status, &out)
+		}
+	}
+}
+
+func TestAnEmptyVariableIsNotSet(t *testing.T) {
+	enterNetwork(t)
+	t.Setenv("TIDEWATER_LISTEN", "")
+	if status, output := runCommand(t, "follow", "--check"); status != 0 || !strings.Contains(output, `listen = "127.0.0.1:7103"`) {
+		t.Errorf("got status %d and:\n%s", status, output)
+	}
+}
+
+func TestSubmitSignsByTheOperatorsClocks(t *testing.T) {
+	operators := doortest.Start(t, nil)
+	operators.SetState(desk.State{Clock: 3600 * protocol.Second})
+	operators.KeepSealing()
+	t.Chdir(t.TempDir())
+	if err := config.WriteJSON("genesis.json", operators.Genesis); err != nil {
+		t.Fatal(err)
+	}
+	if status, output := runCommand(t, "submit", "--expiry", "25s", "from a machine that is an hour slow"); status != 0 {
+		t.Errorf("got status %d and: %s", status, output)
+	}
+}
