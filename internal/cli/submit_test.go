@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"tidewater/internal/config"
+	"tidewater/internal/door"
 	"tidewater/internal/door/desk"
 	"tidewater/internal/door/doortest"
 	"tidewater/internal/localnet"
@@ -100,8 +101,9 @@ func TestAnEmptyVariableIsNotSet(t *testing.T) {
 }
 
 func TestSubmitSignsByTheOperatorsClocks(t *testing.T) {
-	operators := doortest.Start(t, nil)
-	operators.SetState(desk.State{Clock: 3600 * protocol.Second})
+	operators := doortest.Start(t, func(_ *door.Config, inner *desk.Config) { // before any door has read the clock
+		inner.Backend.(*doortest.Sequencer).SetState(desk.State{Clock: 3600 * protocol.Second})
+	})
 	operators.KeepSealing()
 	t.Chdir(t.TempDir())
 	if err := config.WriteJSON("genesis.json", operators.Genesis); err != nil {
