@@ -126,3 +126,38 @@ func TestALaneThatRestartsAfterAJoinDoesNotListTheOrderedBacklogAgain(t *testing
 		}
 	})
 }
+
+// The backlog is more than one cut takes of a lane, and the watermark needs the lane that restarts.
+func TestABacklogOutlastsAnOutageAtAnOperatorWhoseDiskWasOnceReplaced(t *testing.T) {
+	t.Parallel()
+	const backlog = 33 * pool.MaxRun
+	s := story(60*second, Fault{Kind: EmptyDisk, Who: []int{4}, At: second, For: 100 * ms})
+	w := newWorld(s, nil)
+	outcome := w.guard(func() {
+		w.begin()
+		w.clients.stopped = true
+		w.runUntil(2 * second)
+		w.awaitReady(t, w.machines[4])
+		for _, m := range w.machines[:3] {
+			m.end(Kill, 8*second)
+		}
+		for range backlog / pool.MaxRun {
+			frame := make([]pool.Item, pool.MaxRun)
+			for i := range frame {
+				frame[i] = w.fresh(4 * second)
+			}
+			for _, m := range w.machines[3:] {
+				m.process.arrive(replica.Frame{Stamp: m.process.clock.Now(), Source: new(pool.Source), Items: frame})
+			}
+		}
+		w.runUntil(w.now + 2*second)
+		w.machines[3].lose()
+		w.machines[4].end(Stop, 6*second)
+		if w.runUntil(w.now + 15*second); w.judge.head.Result.Size < backlog {
+			t.Errorf("%d of %d were ordered", w.judge.head.Result.Size, backlog)
+		}
+	})
+	if outcome.Violation != nil {
+		t.Error(outcome.Violation)
+	}
+}

@@ -134,8 +134,9 @@ func (l *Lanes) Add(s *Segment) {
 	if s.Lane == l.self {
 		l.earn(3 * s.Txs)
 	}
-	if s.arrived = l.now.Clock; s.arrived == 0 {
-		s.arrived = s.Frontier // read from the log, before the node knows the time
+	// The log is read before the node knows the time, and peers judge what is listed again by its stamps.
+	if s.arrived = l.now.Clock; s.arrived == 0 || s.Lane == l.self && s.Frontier < s.arrived {
+		s.arrived = s.Frontier
 	}
 	c.insert(s)
 	c.fetch.found(s)

@@ -1,8 +1,6 @@
 package lane
 
 import (
-	"slices"
-
 	"tidewater/internal/core/consensus"
 	"tidewater/protocol"
 )
@@ -42,12 +40,6 @@ func (w *Writer) Rekey(key *protocol.PrivateKey, least uint64, open []*Segment) 
 	if w.key = key; w.last.Height >= least {
 		return
 	}
-	parts, hash := [][]Entry{w.entries}, w.last.Hash
-	for _, s := range slices.Backward(open) {
-		if s.Hash == hash { // a log also gives back the chains that a restart replaced
-			parts, hash, w.txs = append(parts, s.Entries), s.Parent, w.txs+s.Txs
-		}
-	}
-	slices.Reverse(parts)
-	w.last, w.entries = consensus.Tip{Height: least}, slices.Concat(parts...)
+	w.entries, w.txs = w.untaken(open)
+	w.last = consensus.Tip{Height: least}
 }

@@ -1,6 +1,8 @@
 package lane
 
 import (
+	"slices"
+
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/pool"
 	"tidewater/protocol"
@@ -38,6 +40,51 @@ func (w *Writer) Restart() []Entry {
 	entries := w.entries
 	w.last.Hash, w.entries, w.txs = protocol.Hash{}, nil, 0
 	return entries
+}
+
+// Relist restarts the lane, and hands list what the old chain has in open or unsealed. Each entry
+// keeps its stamp, or else an early frontier of the new chain would pass it while it is still to come,
+// and the watermark its expiry. Only those that the watermark has passed already move up, to
+// just below it, where peers still store them. All stay above taken, the lane's final frontier.
+func (w *Writer) Relist(open []*Segment, watermark, taken protocol.Stamp, list func(Entry)) {
+	entries, txs := w.untaken(open)
+	promised := w.stamp
+	w.Restart()
+	w.stamp = max(watermark-protocol.Stamp(txs), taken)
+	for _, e := range entries {
+		list(e)
+	}
+	w.stamp = max(w.stamp, promised)
+}
+
+// untaken returns the entries of the open segments that lead to the last, and then the unsealed ones.
+func (w *Writer) untaken(open []*Segment) (entries []Entry, txs int) {
+	parts, hash, txs := [][]Entry{w.entries}, w.last.Hash, w.txs
+	for _, s := range slices.Backward(open) {
+		if s.Hash == hash { // a log also gives back the chains that a restart replaced
+			parts, hash, txs = append(parts, s.Entries), s.Parent, txs+s.Txs
+		}
+	}
+	slices.Reverse(parts)
+	return slices.Concat(parts...), txs
+}
+
+// Recover lists the entries of own segments that lie beyond the last one's frontier. They
+// are the rest of a Relist, of which a crash has left only the first segments.
+func (w *Writer) Recover(own []*Segment) {
+	if len(own) == 0 || own[len(own)-1].Hash != w.last.Hash {
+		return
+	}
+	promised := w.stamp
+	w.stamp = own[len(own)-1].Frontier
+	for _, s := range own {
+		for _, e := range s.Entries {
+			if e.Stamp+protocol.Stamp(len(e.Run.Txs)) > w.stamp+1 && e.Run.Whole() {
+				w.List(e.Run, e.Stamp)
+			}
+		}
+	}
+	w.stamp = max(w.stamp, promised)
 }
 
 // Forgot reports whether h, signed with this operator's key, is something that

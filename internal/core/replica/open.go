@@ -109,10 +109,7 @@ func (r *Replica) replaySegment(s *lane.Segment) {
 	}
 	r.own.writer.Resume(&s.Header)
 	for _, e := range s.Entries {
-		e.Run.Listed = true
-		for _, tx := range e.Run.Txs {
-			tx.Listed = true
-		}
+		markListed(e.Run, true)
 	}
 }
 

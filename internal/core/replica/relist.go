@@ -36,20 +36,20 @@ func (r *Replica) dead() func(protocol.Ref) bool {
 }
 
 // restartLane begins a new chain. What the old one listed and the ledger still
-// lacks is listed again first, in the same order, so the lane's testimony on
-// every pending pair stands. That leaves out what omit picks.
+// lacks is listed again first, in the same order and with the same stamps, so the
+// lane's testimony on every pending pair stands. That leaves out what omit picks.
 func (r *Replica) restartLane(omit func(protocol.Ref) bool) {
 	open, _ := r.lanes.Open()
-	var entries []lane.Entry
-	for _, s := range open {
-		entries = append(entries, s.Entries...)
+	for _, s := range open { // those of chains that were replaced before are not listed again
+		for _, e := range s.Entries {
+			markListed(e.Run, false)
+		}
 	}
-	entries = append(entries, r.own.writer.Restart()...)
 	var ids []protocol.ID
 	var positions []uint64
 	var runs []*pool.Run
 	var placed []*pool.Tx
-	for _, e := range entries {
+	r.own.writer.Relist(open, r.lanes.Watermark(), r.lanes.Taken().Frontier, func(e lane.Entry) {
 		ids = ids[:0]
 		for _, tx := range e.Run.Txs {
 			tx.Listed, ids = false, append(ids, tx.ID)
@@ -57,7 +57,7 @@ func (r *Replica) restartLane(omit func(protocol.Ref) bool) {
 		positions = r.Positions(positions[:0], ids)
 		skip := func(i int) bool { return e.Run.Txs[i].Body == nil || omit(e.Run.Txs[i].Ref) }
 		// A position that is not final may be lost, and the testimony needed after all.
-		r.list(e.Run, r.now.Clock, pool.Named, func(i int) bool { return positions[i] < r.chain.result.Size || skip(i) })
+		r.list(e.Run, e.Stamp, pool.Named, func(i int) bool { return positions[i] < r.chain.result.Size || skip(i) })
 		before := len(placed)
 		for i, tx := range e.Run.Txs {
 			if !tx.Listed && !tx.Done && !skip(i) {
@@ -67,12 +67,19 @@ func (r *Replica) restartLane(omit func(protocol.Ref) bool) {
 		if len(placed) > before {
 			runs = append(runs, e.Run)
 		}
-	}
+	})
 	r.relistOtherSignatures(runs, placed)
 	r.lanes.Abandon()
 	r.own.mustRestart = false
 	r.counts.LaneRestarts++
 	r.Logger.Info("restarting the lane", "relisted", r.own.writer.Unsealed())
+}
+
+func markListed(run *pool.Run, listed bool) {
+	run.Listed = listed
+	for _, tx := range run.Txs {
+		tx.Listed = listed
+	}
 }
 
 // relistOtherSignatures takes transactions whose IDs have final positions, and lists

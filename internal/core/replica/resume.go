@@ -16,8 +16,10 @@ import (
 // maxPrechecked bounds the signatures that are checked while the peers are awaited.
 const maxPrechecked = 1 << 16
 
-// resume queues for relay what the other lanes in the log list and the own lane lacks.
+// resume queues for relay what the other lanes in the log list and the own lane lacks,
+// and finishes a restart of the lane that a crash cut short.
 func (r *Replica) resume() {
+	r.own.writer.Recover(r.ownSinceCheckpoint())
 	r.relay.resumeUntil = r.machine.Status().Certified.Height + uint64(maxLag/r.seat.committee.Params.Tick)
 	pending := map[protocol.Ref]bool{}
 	for _, tx := range r.chain.retained[0].pending {
@@ -36,6 +38,10 @@ func (r *Replica) resume() {
 	r.precheck()
 }
 
+func (r *Replica) ownSinceCheckpoint() []*lane.Segment {
+	return r.lanes.From(r.Self, r.chain.base.Block.Cut[r.Self].Height+1)
+}
+
 // resuming reports whether the network is still about where this node left it.
 func (r *Replica) resuming() bool { return r.machine.Status().Certified.Height < r.relay.resumeUntil }
 
@@ -43,7 +49,7 @@ func (r *Replica) resuming() bool { return r.machine.Status().Certified.Height <
 // it are gone, so the first blocks would wait for every signature.
 func (r *Replica) precheck() {
 	var unchecked []*pool.Tx
-	for _, s := range r.lanes.From(r.Self, r.chain.base.Block.Cut[r.Self].Height+1) {
+	for _, s := range r.ownSinceCheckpoint() {
 		for _, e := range s.Entries {
 			for _, tx := range e.Run.Txs {
 				if tx.Body != nil && tx.Check.Verdict() == pool.Unknown && len(unchecked) < maxPrechecked {
