@@ -89,10 +89,12 @@ func (w *world) resign(old pool.Item) pool.Item {
 	return w.newItem(body)
 }
 
-func (w *world) fresh(life time.Duration) pool.Item {
+func (w *world) fresh(life time.Duration) pool.Item { return w.freshOf(life, 1+w.random.IntN(200)) }
+
+func (w *world) freshOf(life time.Duration, payload int) pool.Item {
 	w.clients.nonce++
 	expiry := (w.trueTime() + protocol.SpanOf(life)) / protocol.Millisecond * protocol.Millisecond
-	body, err := protocol.SignTx(w.genesis.Network(), w.clients.key, w.clients.nonce, expiry, make([]byte, 1+w.random.IntN(200)))
+	body, err := protocol.SignTx(w.genesis.Network(), w.clients.key, w.clients.nonce, expiry, make([]byte, payload))
 	if err != nil {
 		panic(err)
 	}

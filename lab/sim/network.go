@@ -13,6 +13,8 @@ type network struct {
 	pairs [][]*pair // by both operators, in either order
 	// loses, if set, sees every message and picks those that never arrive.
 	loses func(from, to int, message []byte) bool
+	// perByte, if set, is how long each link takes to send a byte.
+	perByte time.Duration
 }
 
 // pair is all between two operators. Its ends are the lower and the higher.
@@ -138,7 +140,7 @@ func (w *world) transmit(from *process, to int, class peer.Class, message []byte
 		return true
 	}
 	target, connection := l.ends[1-end], l.connection
-	l.arrival[end] = max(l.arrival[end], w.now+p.delay+w.upTo(p.delay/8)+w.extra(from.slowLinks))
+	l.arrival[end] = max(l.arrival[end], w.now+p.delay+w.upTo(p.delay/8)+w.extra(from.slowLinks)) + w.network.perByte*time.Duration(len(message))
 	target.after(l.arrival[end]-w.now, func() {
 		if l.connection == connection {
 			target.receive(from, class, message)

@@ -258,6 +258,9 @@ func (l *Lanes) Stranded(limit protocol.Stamp) bool {
 // Synced tells how far the own lane is durable, and so has gone to the peers.
 func (l *Lanes) Synced(height uint64) { l.synced = height }
 
+// Backed returns the height to which 2f+1 lanes have acknowledged the own one.
+func (l *Lanes) Backed() uint64 { return l.chains[l.self].backed }
+
 // Full reports whether the own lane must wait for a block before it grows.
 func (l *Lanes) Full() bool {
 	open, txs := l.Open()

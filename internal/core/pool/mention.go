@@ -109,6 +109,16 @@ func (r *Run) Append(b []byte, form Form) []byte {
 	return b
 }
 
+// MentionBytes returns the length of what Append adds in the Refs or Bodies form.
+func (r *Run) MentionBytes(form Form) int {
+	var room [binary.MaxVarintLen16]byte
+	tag := len(appendTag(room[:0], len(r.Txs), form))
+	if form == Bodies {
+		return tag + r.BodyBytes()
+	}
+	return tag + len(r.Txs)*len(protocol.Ref{})
+}
+
 func appendTag(b []byte, count int, form Form) []byte {
 	return binary.AppendUvarint(b, uint64(count)<<formBits|uint64(form))
 }

@@ -136,8 +136,11 @@ func BenchmarkServing(b *testing.B) {
 	}
 	for tick := 0; b.Loop(); tick++ {
 		r.now.Since, r.sent.work = r.now.Since+deafTick, nil
-		if r.serveRuns(1, wants[tick%ticks], true); len(r.sent.work) != 1 {
-			b.Fatalf("%d answers", len(r.sent.work))
+		if r.serveRuns(1, wants[tick%ticks], needBodies); len(r.sent.work) == 0 {
+			b.Fatal("no answer")
+		}
+		for range r.sent.work {
+			r.confirmed(1)
 		}
 	}
 	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*frames), "voter-us/frame")

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewater/internal/core/pool"
+	"tidewater/internal/fifo"
 	"tidewater/internal/net/budget"
 	"tidewater/internal/set"
 	"tidewater/protocol"
@@ -24,6 +25,9 @@ const (
 	maxCredit = 1 << 20
 	// maxAskedRuns bounds the runs whose askers are counted, at about 60 bytes each. Past it the count starts again.
 	maxAskedRuns = 1 << 14
+	// maxPushed bounds the bodies in own segments that are not yet acknowledged. More would
+	// hold the lane up on a slow link, or at a long tick make a segment too large to send.
+	maxPushed = 2 << 20
 )
 
 // What the longer forms may cost, in bytes to each peer.
@@ -41,6 +45,14 @@ type forms struct {
 	waryUntil             time.Duration
 	askers                map[pool.Key]set.Set
 	namedUntil            [protocol.MaxOperators]time.Duration // by peer: short names have misled it
+	pushes                fifo.Queue[push]
+	pushed                int // the bytes of pushes
+}
+
+// push is bodies that go with the own segment after a height.
+type push struct {
+	after uint64
+	bytes int
 }
 
 // exclusive reports whether the other operators may well lack a frame.
@@ -51,8 +63,10 @@ func (r *Replica) exclusive(a *Arrival, source *pool.Source) bool {
 func (r *Replica) formFor(a *Arrival, run *pool.Run, source *pool.Source) pool.Form {
 	f, now := &r.forms, r.now.Since
 	switch partial := now < source.PartialUntil; {
-	case a.forward && f.forward.Take(forwardRate, now, run.BodyBytes()),
-		partial && f.push.Take(pushRate, now, run.BodyBytes()):
+	case a.forward && r.mayPush() && f.forward.Take(forwardRate, now, run.BodyBytes()),
+		partial && r.mayPush() && f.push.Take(pushRate, now, run.BodyBytes()):
+		f.pushes.Push(push{r.own.writer.Height(), run.BodyBytes()})
+		f.pushed += run.BodyBytes()
 		return pool.Bodies
 	case a.forward, partial:
 		return r.refsWithin(&f.refs, run)
@@ -60,6 +74,15 @@ func (r *Replica) formFor(a *Arrival, run *pool.Run, source *pool.Source) pool.F
 		return r.refsWithin(&f.probation, run)
 	}
 	return pool.Short
+}
+
+// mayPush reports whether the links have taken nearly all the bodies that went with segments.
+func (r *Replica) mayPush() bool {
+	f := &r.forms
+	for f.pushes.First() != nil && f.pushes.First().after < r.lanes.Backed() {
+		f.pushed -= f.pushes.Pop().bytes
+	}
+	return f.pushed < maxPushed
 }
 
 func (r *Replica) refsWithin(ration *budget.Ration, run *pool.Run) pool.Form {

@@ -22,6 +22,7 @@ const (
 	TagSupply    = 6 // of runs
 	tagUnclear   = 7 // a short name led to the wrong run
 	tagFork      = 8
+	tagConfirm   = 9 // of a long supply
 	tagCatchup   = 10
 	TagLevel     = 11 // of admission; the node's own too
 	tagPulse     = 13 // in place of a segment
@@ -77,12 +78,17 @@ func (r *Replica) decode(from int, message []byte) (Event, error) {
 		}
 		event = func() { r.serveSegments(request) }
 	case tagWant:
-		bodies, wanted := in.Uint8() == 1, r.readWanted(in)
-		event = func() { r.serveRuns(from, wanted, bodies) }
+		need, wanted := min(need(in.Uint8()), needBodies), r.readWanted(in)
+		event = func() { r.serveRuns(from, wanted, need) }
 	case TagSupply:
+		bytes := in.Len()
 		if drafts := r.readSupplied(from, in); drafts != nil {
-			event = func() { r.supplied(from, drafts) }
+			event = func() { r.supplied(from, drafts); r.confirm(from, bytes) }
+		} else {
+			r.confirm(from, bytes)
 		}
+	case tagConfirm:
+		event = func() { r.confirmed(from) }
 	case tagUnclear:
 		event = func() { r.forms.namedUntil[from] = r.now.Since + suspicion }
 	case tagPulse:

@@ -138,6 +138,7 @@ type Replica struct {
 	chain   chain
 	joining joining
 	served  [protocol.MaxOperators]budget.Meter
+	outlets [protocol.MaxOperators]outlet
 	// down says which links to each peer have ended, and not come back.
 	down [protocol.MaxOperators][peer.Classes]bool
 
@@ -188,6 +189,9 @@ func (r *Replica) Tick() {
 	r.chaseWaiting()
 	r.chaseRelays()
 	r.ask()
+	for to := range r.Genesis.N() {
+		r.supply(to)
+	}
 	r.sealLane()
 	r.chaseSegments()
 	r.machine.Tick(r.now.Since)
@@ -211,6 +215,7 @@ func (r *Replica) Connected(operator int, class peer.Class) Event {
 		case peer.Bulk:
 			r.joining.service.Connected(operator)
 		case peer.Lane:
+			r.outlets[operator] = outlet{}
 			for _, f := range r.lanes.Forks() {
 				r.Env.Send(operator, peer.Lane, f.Append([]byte{tagFork}))
 			}

@@ -19,7 +19,7 @@ import (
 const (
 	// A run that a segment names usually comes from its client within grace. After that it is wanted.
 	grace = 15 * time.Millisecond
-	// A segment's wants are stated every waitAgain, and fetch.Patience after the first time it is dropped.
+	// A segment's wants are stated every waitAgain, and it is dropped if none is met for fetch.Patience.
 	waitAgain = fetch.Patience / 4
 
 	// What may wait from each peer. Past it a segment is dropped, and fetched again.
@@ -66,6 +66,7 @@ type waiting struct {
 	*lane.Packed
 	since, wantAt, dropAt time.Duration
 	wanted                int // transactions
+	lacked                int // runs, when dropAt was set
 	// While it is away, Packed belongs to the Find stage. It is back until the next retry.
 	away, back bool
 }
@@ -213,8 +214,10 @@ func (r *Replica) seemsWanted(w *waiting) bool {
 
 // wantRuns states what a segment lacks, and reports whether it is worth waiting for.
 func (r *Replica) wantRuns(from int, w *waiting) bool {
-	w.wantAt, w.dropAt = r.now.Since+waitAgain, cmp.Or(w.dropAt, r.now.Since+fetch.Patience)
 	w.Search(r.pool, true)
+	if w.wantAt = r.now.Since + waitAgain; w.dropAt == 0 || w.Lacks() < w.lacked {
+		w.dropAt, w.lacked = r.now.Since+fetch.Patience, w.Lacks()
+	}
 	wanted := 0
 	for i := range w.Lacks() {
 		name := w.Lacking(i)

@@ -51,20 +51,19 @@ func (r *Replica) lacks(l lack) bool {
 // ask sends the requests that are due.
 func (r *Replica) ask() {
 	for to, lacks := range r.wants.Tick(r.now.Since, r.lacks) {
-		var refs []lack
-		if len(lacks) > 0 && !r.wants.waste[to].Left(r.now.Since) {
-			refs = slices.DeleteFunc(slices.Clone(lacks), func(l lack) bool { return l.bodies })
-			lacks = slices.DeleteFunc(lacks, func(l lack) bool { return !l.bodies })
+		need := preferBodies
+		if !r.wants.waste[to].Left(r.now.Since) {
+			need = needRefs
 		}
-		r.sendWants(to, refs, false)
-		r.sendWants(to, lacks, true)
+		r.sendWants(to, slices.DeleteFunc(slices.Clone(lacks), func(l lack) bool { return l.bodies }), need)
+		r.sendWants(to, slices.DeleteFunc(lacks, func(l lack) bool { return !l.bodies }), needBodies)
 	}
 }
 
-func (r *Replica) sendWants(to int, lacks []lack, bodies bool) {
+func (r *Replica) sendWants(to int, lacks []lack, need need) {
 	r.counts.Wanted += uint64(len(lacks))
 	for part := range slices.Chunk(lacks, maxMentions) {
-		message, txs := protocol.AppendFlag([]byte{tagWant}, bodies), int64(0)
+		message, txs := []byte{tagWant, byte(need)}, int64(0)
 		for _, l := range part {
 			message, txs = l.Append(message), txs+int64(l.Key.Count())
 		}

@@ -286,3 +286,34 @@ func TestFalseCopiesDoNotKeepSegmentsFromBeingFetched(t *testing.T) {
 		b.chaseSegments()
 	}
 }
+
+func TestASegmentWaitsForAsLongAsItsRunsKeepComing(t *testing.T) {
+	b, runs := newBench(t), singles(8)
+	b.hear(1, pool.Short, runs...)
+	for _, run := range runs {
+		b.pass(time.Second)
+		b.pool.Tick(b.now.Since)
+		b.turn(1, run.Append([]byte{TagSupply}, pool.Refs))
+	}
+	if b.lanes.Latest(1) == nil {
+		t.Error("the segment was given up")
+	}
+}
+
+// Their rations alone allow more, in the longest tick, than one message can carry.
+func TestASegmentCarriesOnlySoManyBodies(t *testing.T) {
+	b := newBench(t).ready()
+	for nth := range 20 {
+		frame := b.unsigned(nth, 240, 4096)
+		frame.Forward = true
+		b.read(frame)
+		b.advance(50 * time.Millisecond)
+	}
+	b.sealLane()
+	for _, send := range b.sent.unsynced {
+		send()
+	}
+	if size := len(b.sent.last); size < 1<<20 || size > 4<<20 {
+		t.Errorf("the segment has %d bytes", size)
+	}
+}

@@ -13,6 +13,7 @@ const (
 	suspicion = 5 * protocol.Second
 	// A supply is sent once it is this long.
 	supplyBytes = 4 << 20
+	shortSupply = 16 << 10
 	// As a real operator does, a stand-in answers one request with so many transactions at most, and rations the
 	// bytes of all its answers.
 	maxServedTxs = 4 * maxSegmentTxs
@@ -21,7 +22,7 @@ const (
 )
 
 // handle takes a message of the subject's as it is sent, and answers when it would have arrived.
-// Supplies and catching up need no answer.
+// Catching up needs no answer.
 func (s *standIn) handle(_ int, _ peer.Class, message []byte) {
 	if len(message) == 0 {
 		return
@@ -40,6 +41,8 @@ func (s *standIn) handle(_ int, _ peer.Class, message []byte) {
 		answer = s.answerRequest
 	case tagWant:
 		answer = s.answerWant
+	case tagSupply:
+		answer = s.confirmSupply
 	case tagUnclear:
 		answer = s.noteMisled
 	case tagLevel:
@@ -89,9 +92,16 @@ func (s *standIn) answerRequest(body []byte, now protocol.Stamp) error {
 	return in.Err()
 }
 
+func (s *standIn) confirmSupply(body []byte, now protocol.Stamp) error {
+	if len(body) > shortSupply {
+		s.send(lanes, now, []byte{tagConfirm})
+	}
+	return nil
+}
+
 func (s *standIn) answerWant(body []byte, now protocol.Stamp) error {
 	in, wanted := protocol.NewReader(body), refs
-	if in.Flag() {
+	if in.Uint8() > 0 {
 		wanted = bodies
 	}
 	for in.Len() > 0 && in.Err() == nil {

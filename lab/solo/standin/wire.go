@@ -21,6 +21,7 @@ const (
 	tagWant      = 5
 	tagSupply    = 6
 	tagUnclear   = 7
+	tagConfirm   = 9
 	tagLevel     = 11
 )
 
