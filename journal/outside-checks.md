@@ -10,4 +10,4 @@ Model testers wrote 110 checks against release 87afc58, one for each bug that th
 | Showed the bug: 61 | `backfill-deletes-newest-history`, `backfill-overruns-retention`, `byte-flood`, `client-clock`, `clock-set-back-drops-silently`, `config-key-twice-by-case`, `cut-off-operator-drops-admitted`, `follow-stuck-on-slow-line`, `follower-chain-stale`, `follower-clock-refuses-all`, `follower-denies-after-pause`, `follower-denies-behind-cut-off-operator`, `follower-from-denies-receipts`, `follower-from-now-denies-receipts`, `follower-from-skips-archive`, `follower-pair-bounces-transactions`, `follower-pair-stale`, `follower-quits-before-far-operators-answer`, `follower-restart-fetches-skipped-history`, `follower-watch-never-expires`, `four-empty-disks-repeat-a-position`, `half-closed-post-times-out`, `in-step-while-cut-off`, `localnet-after-sleep`, `lost-positions-turn-pruned`, `lost-turns-into-pruned`, `moved-operator-never-calls`, `nearest-operator-holds-audit`, `one-cut-link-deposes-leader`, `one-operator-holds-follower-behind`, `operator-takes-other-networks-folder`, `passing-read-error-drops-history`, `passing-read-error-halts`, `passing-read-error-loads-whole-log`, `payload-argument-rewritten`, `post-without-wait-says-expired`, `printed-key-shows-secret`, `pruned-history-turns-lost`, `ready-before-retained-history`, `receipt-verdicts-differ`, `repeats-in-a-frame-pin-memory`, `resend-refused-while-one-fetches`, `resend-says-expired`, `resigned-copy-loses-its-place`, `restarted-lane-drops-backlog`, `stalled-post-is-final`, `start-needs-six-gib`, `status-takes-one-operator-for-another`, `survivor-drops-admitted`, `suspended-majority-halts`, `ts-bulk-resend-says-expired`, `ts-follow-starves-on-slow-line`, `ts-shared-signal-expires-batch`, `unread-memory`, `upper-case-https-served-plain`, `verify-empty-transaction`, `verify-passes-forged-signature`, `watch-of-final-ids-closes-stream`, `watch-unanswered-after-restart`, `woken-operator-answers-stale`, `zero-padded-numbers` |
 | Failed in set-up, which is no pass: 6 | `config-through-link-moves-data`, `receipt-names-later-block`, `reports-survive`, `retention-deletes-newest-after-new-disk`, `retention-off-never-refetches`, `ts-follow-held-by-one-liar` |
 
-All but one of the failed set-ups met the guard against a mistyped data folder, which also refused a folder that had been moved aside on purpose.
+Five of the failed set-ups met the guard against a mistyped data folder. In four of them it refused a folder whose data had been moved aside on purpose.

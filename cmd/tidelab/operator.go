@@ -87,7 +87,7 @@ func (f processFlags) run(ctx context.Context, s *scene.Scene, listen scene.Addr
 // obey sets the start from standard input, and calls stop when that closes.
 func obey(s *scene.Scene, stop func()) {
 	defer stop()
-	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+	for lines := bufio.NewScanner(tune.ParentPipe()); lines.Scan(); {
 		var start instant
 		if start.UnmarshalText(lines.Bytes()) == nil {
 			s.Clock.SetStart(start.time)

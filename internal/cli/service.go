@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"tidewater/internal/config"
+	"tidewater/internal/tune"
 )
 
 const settingsHelp = "Each flag is also a key of the config file, with _ for -. A flag beats the environment, which beats the file.\n\n"
@@ -65,7 +66,7 @@ func (s service) run(ctx context.Context, out *console, setup setup, serve func(
 	watching.Go(func() { setup.certificate.Watch(ctx, setup.clientURL, logger) })
 	if s.StopWithStdin {
 		go func() {
-			_, _ = io.Copy(io.Discard, out.in)
+			_, _ = io.Copy(io.Discard, tune.ParentPipe())
 			cancel()
 		}()
 	}

@@ -1,0 +1,40 @@
+package test
+
+import (
+	"net/http"
+	"os"
+	"os/exec"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"tidewater/internal/localnet"
+)
+
+func TestAnOperatorRunsWithItsDataLimited(t *testing.T) {
+	n := startNetwork(t)
+	must(t, n.Stop(0))
+	limited := startBackground(t, n.Dir(0), "sh", "-c", `ulimit -d 4194304 && exec "$0" start --memory 4GiB`, binary)
+	n.await(t, 0, "/health/ready", http.StatusOK, "")
+	limited.interrupt(t)
+}
+
+// A read that blocks in the kernel can freeze a start for a minute, too rarely to wait for: see tune.ParentPipe.
+func TestANodeWatchesItsParentWithoutBlocking(t *testing.T) {
+	dir := t.TempDir()
+	_, err := localnet.Create(binary, dir, localnet.Options{Operators: 5})
+	must(t, err)
+	var ends [2]int
+	must(t, unix.Pipe2(ends[:], unix.O_CLOEXEC)) // os.Pipe would not block to begin with
+	child, parent := os.NewFile(uintptr(ends[0]), "child"), os.NewFile(uintptr(ends[1]), "parent")
+	defer child.Close()
+	node := exec.CommandContext(within(t), binary, "follow", "--listen", "127.0.0.1:0", "--stop-with-stdin")
+	node.Dir, node.Stdin = dir, child
+	must(t, node.Start())
+	eventually(t, "the pipe does not block", func() bool {
+		flags, err := unix.FcntlInt(uintptr(ends[0]), unix.F_GETFL, 0)
+		return err == nil && flags&unix.O_NONBLOCK != 0
+	})
+	must(t, parent.Close())
+	must(t, node.Wait())
+}
