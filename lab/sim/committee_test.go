@@ -56,7 +56,7 @@ func TestTrapPendingReferencesAndUncutEntriesCrossTheSeamInOrder(t *testing.T) {
 		var sent []pool.Item
 		for w.now < 5*second {
 			sent = append(sent, w.fresh(4*second))
-			w.submit(sent[len(sent)-1:], everyone, 0, false)
+			w.admit(sent[len(sent)-1], everyone...)
 			w.runUntil(w.now + 10*ms)
 		}
 		w.runUntil(6 * second)

@@ -140,7 +140,7 @@ func (j *judge) readReports() (final []stamps, whole bool) {
 
 func (j *judge) export(p *process, blocks map[uint64]history.Block) error {
 	var start wal.Loc
-	if p.log.Pruned() || j.oneIn(2) {
+	if p.log.Pruned() || j.oneIn(2) && len(blocks) > 0 {
 		var err error
 		if _, start, err = p.archive.Checkpoint(j.head.Result.Height - j.random.Uint64N(j.head.Result.Height)); protocol.CodeOf(err) == protocol.CodePruned {
 			return nil

@@ -171,6 +171,9 @@ func TestField06NothingGrowsInALongRun(t *testing.T) {
 				w.runUntil(w.now + 5900*ms)
 				c := takeCensus(m.process.replica)
 				for kind, count := range c.counts() {
+					if kind == "[]int16" {
+						count /= 16 // the order's index grows by a leaf of 16 columns at a time
+					}
 					// Agreement takes two minutes to fill its store of final blocks.
 					if minute < 3 {
 						most[kind], disk = max(most[kind], count), max(disk, m.disk.Used())
@@ -290,13 +293,29 @@ func TestField19AnOperatorThatDivergesStops(t *testing.T) {
 
 func TestField20ACertifiedBlockLosesToATimeout(t *testing.T) {
 	t.Parallel()
-	total := Outcome{Seen: map[string]int{}}
 	for seed := range uint64(4) {
-		s := story(15*second, Fault{Kind: Coup, Who: []int{0}, At: 2 * second, For: 13 * second})
+		s := story(15*second, Fault{Kind: Coup, Who: []int{0}, At: 5 * second, For: 10 * second})
 		s.Seed = seed
-		total.Seen["rewinds"] += mustPass(t, s).Seen["rewinds"]
+		mustSee(t, direct(t, s, func(w *world) {
+			w.runUntil(2 * second)
+			// Only the leader hears the prepares, and the others hear neither its certificates nor, if they are its heir, its blocks.
+			leader, heir := w.genesis.Leaders[0], w.genesis.Leaders[1]
+			w.network.loses = func(from, to int, data []byte) bool {
+				if data[0] != replica.TagConsensus {
+					return false
+				}
+				switch message, _ := consensus.Decode(data[1:]); message := message.(type) {
+				case *consensus.Prepare:
+					return message.View == 0 && to != leader
+				case *consensus.Proposal, *consensus.Blocks:
+					return to == heir
+				}
+				return from == leader
+			}
+			w.runUntil(4 * second)
+			w.network.loses = nil
+		}), "rewinds", 1)
 	}
-	mustSee(t, total, "rewinds", 1)
 }
 
 // The others once kept only what followed checkpoints that nobody could join from.
