@@ -52,7 +52,8 @@ func TestAMistypedDataDirIsRefusedAndAnEmptyDiskRejoins(t *testing.T) {
 	must(t, os.MkdirAll(filepath.Join(root, "disk3", "tidewater", "lost+found"), 0o700))
 	mustSay(t, "counts as a lost disk", n.Dir(0), "start", "--check", "--data-dir", filepath.Join(root, "disk3", "tidewater"))
 
-	must(t, os.RemoveAll(filepath.Dir(data)))
+	// The runbook's way to a new disk keeps the old data, and the path.
+	must(t, os.Rename(filepath.Dir(data), filepath.Join(root, "old")))
 	n.restart(t, 0)
 	mustSay(t, "before", n.dir, "feed", "--count", "1", "--text", "--via", n.Genesis.Operators[0].ClientURL)
 }

@@ -3,6 +3,7 @@ package test
 import (
 	"net/http"
 	"os"
+	"path/filepath"
 	"testing"
 )
 
@@ -37,4 +38,27 @@ func TestTheRightDisksUndoAStartOnEmptyOnes(t *testing.T) {
 	}
 	l.awaitProgress(t)
 	l.finish(t, n)
+}
+
+// No peer remembers anything, so only the files beside the keys can tell.
+func TestANetworkThatHasRunDoesNotBeginAgainOnEmptyDisks(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t)
+	succeed(t, n.dir, "submit", "first")
+	for operator := range 5 {
+		eventually(t, "the key has a witness", func() bool {
+			_, err := os.Stat(filepath.Join(n.Dir(operator), "operator.key.signed"))
+			return err == nil
+		})
+	}
+	for operator := range 5 {
+		must(t, n.Stop(operator))
+		must(t, os.RemoveAll(n.data(operator)))
+	}
+	for operator := range 5 {
+		must(t, n.Start(operator))
+	}
+	for operator := range 5 {
+		n.await(t, operator, "/health/ready", http.StatusServiceUnavailable, "the network is halted: operators [0 1 2 3 4] have stale disks")
+	}
 }

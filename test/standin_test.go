@@ -26,6 +26,7 @@ func TestAnOperatorWakesAfterAStandInUsedItsKey(t *testing.T) {
 
 	// The stand-in has the same key, an empty disk and other ports.
 	dir := t.TempDir()
+	must(t, os.Mkdir(filepath.Join(dir, "data"), 0o700))
 	port, err := localnet.FreePorts(3)
 	must(t, err)
 	address := func(i int) string { return fmt.Sprintf("127.0.0.1:%d", port+i) }

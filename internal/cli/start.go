@@ -40,7 +40,7 @@ func (c *startCommand) Run(ctx context.Context, out *console) error {
 	if err != nil {
 		return err
 	}
-	if empty, err := o.CheckData(config.UsualDataDir(file)); err != nil {
+	if empty, err := o.CheckData(config.UsualDataDir(file), volume.LastDir()); err != nil {
 		return err
 	} else if empty {
 		setup.warnings = append(setup.warnings, "data_dir: "+o.DataDir+" has none of this operator's data; unless the operator is new, it counts as a lost disk")
@@ -50,14 +50,19 @@ func (c *startCommand) Run(ctx context.Context, out *console) error {
 			"peer_listen", o.PeerListen, "client_listen", settings.ClientListen, "door_listen", o.DoorListen, "admin_listen", o.AdminListen,
 			"tls", o.TLS != nil, "retain", settings.Retain, "memory", settings.Memory)
 		if err := volume.Note(); err != nil {
-			o.Logger.Warn("the key's folder cannot be written, so a later start will not notice if the data's volume is not mounted", "error", err)
+			o.Logger.Warn("the key's folder cannot be written, so a later start will not notice if data_dir is mistyped or its volume is not mounted", "error", err)
 		}
+		witness, err := settings.OpenWitness(o.Logger)
+		if err != nil {
+			return err
+		}
+		defer witness.Close()
 		tune.Heap(o.Memory)
 		return node.Run(ctx, node.Config{
 			Genesis: o.Genesis, Key: o.Key, NextKey: config.KeyFile(settings.Key), DataDir: o.DataDir, TLS: o.TLS.Config(), RetainBytes: o.RetainBytes, Memory: o.Memory, Logger: o.Logger,
 			PeerListen: o.PeerListen, ClientListen: o.ClientListen, DoorListen: o.DoorListen, AdminListen: o.AdminListen,
-			ReservedRates: o.ReservedRates,
-			DoorKeys:      func() ([]protocol.PublicKey, error) { return config.ReadPublicKeys(o.DoorKeys) },
+			ReservedRates: o.ReservedRates, Witness: witness,
+			DoorKeys: func() ([]protocol.PublicKey, error) { return config.ReadPublicKeys(o.DoorKeys) },
 		})
 	})
 }

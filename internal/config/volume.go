@@ -3,19 +3,16 @@ package config
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 	"syscall"
-
-	"tidewater/internal/store/disk"
 )
 
 // Volume is where the disk that holds an operator's data is mounted. The folder under
 // a volume that is not mounted looks like a lost or an old disk. So each start notes
-// the volume beside the key, where the next finds it whatever is mounted.
+// the folder and its volume beside the key, where the next finds them whatever is mounted.
 type Volume struct {
 	note, dir, mount string
 }
@@ -44,18 +41,20 @@ func (v Volume) check() error {
 	return nil
 }
 
-// Note records the volume for the next start.
+// LastDir returns the data folder of the last start, or "" if none is noted.
+func (v Volume) LastDir() string {
+	text, _ := os.ReadFile(v.note) // CheckVolume has read it
+	dir, _, _ := strings.Cut(string(text), "\n")
+	return dir
+}
+
+// Note records the folder and its volume for the next start.
 func (v Volume) Note() error {
 	text := v.dir + "\n" + v.mount + "\n"
-	old, err := os.ReadFile(v.note)
-	// The root is always mounted, so it needs a note only to replace another.
-	if string(old) == text || err != nil && v.mount == "/" {
+	if old, _ := os.ReadFile(v.note); string(old) == text {
 		return nil
 	}
-	return disk.Replace(disk.OS{}, v.note, func(w io.Writer) error {
-		_, err := io.WriteString(w, text)
-		return err
-	})
+	return writeNote(v.note, []byte(text))
 }
 
 // mountOf returns the highest folder above dir on the same device. dir need not exist.

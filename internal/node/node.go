@@ -39,6 +39,8 @@ type Config struct {
 	Key     *protocol.PrivateKey
 	// NextKey may be nil, if the operator is never to rotate its key.
 	NextKey NextKey
+	// Witness may be nil: see replica.Witness.
+	Witness replica.Witness
 	DataDir string
 	// The addresses to listen on. All but PeerListen may be empty, to serve nothing.
 	PeerListen, ClientListen, DoorListen, AdminListen string
@@ -205,7 +207,7 @@ func (n *node) open() (err error) {
 	if n.WrapEnv != nil {
 		world = n.WrapEnv(world)
 	}
-	n.replica, err = replica.Open(replica.Config{Genesis: n.Genesis, Key: n.Key, FindKey: n.findKey, Self: n.self, Log: n.log, Archive: n.archive,
+	n.replica, err = replica.Open(replica.Config{Genesis: n.Genesis, Key: n.Key, FindKey: n.findKey, Witness: n.Witness, Self: n.self, Log: n.log, Archive: n.archive,
 		Env: world, LingerBytes: n.lingerBytes(), RetainTxs: n.retainTxs(), Author: n.Author, Logger: n.Logger, Workers: max(tune.Cores()/2, 1), Observe: n.metrics.observe,
 		RoundTrip: n.clock.RoundTrip, AwaitFrames: n.awaitFrames})
 	if err != nil {

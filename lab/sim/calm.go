@@ -110,6 +110,14 @@ func (w *world) calm() {
 			p.Fail(p.log.Err())
 		}
 		m.failing, m.full = false, false
+	}
+	w.await(RuleProgress, resumeWithin, func(m *machine) string {
+		if w.judge.finalTime() == 0 {
+			return "sees no first block, which needs every operator, and " + m.trouble()
+		}
+		return ""
+	})
+	for _, m := range w.machines {
 		if m.twin && w.oneIn(3) {
 			m.lose()
 		}

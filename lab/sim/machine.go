@@ -26,6 +26,7 @@ type machine struct {
 	relapses        int
 	disk            *disk.Memory
 	process         *process // nil while it is down
+	witness         witness
 	downUntil       time.Duration
 
 	wallAhead time.Duration
@@ -117,6 +118,9 @@ func (p *process) open() (err error) {
 		Archive: p.archive, Env: p, Logger: logger, Nonce: p.random.Uint64() | 1, SharesKey: p.twin}
 	if p.liar != nil {
 		config.Author = p.liar
+	}
+	if p.Witnessed {
+		config.Witness = p.machine
 	}
 	config.RoundTrip = p.clock.RoundTrip
 	p.replica, err = replica.Open(config)

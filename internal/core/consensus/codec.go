@@ -102,7 +102,7 @@ func readMessage(r *protocol.Reader, k kind) Message {
 	case kindRejoin:
 		return &Rejoin{r.Uint64(), r.Signature()}
 	case kindProgress:
-		return &Progress{r.Uint64(), readRank(r), r.Uint64()}
+		return &Progress{r.Uint64(), readRank(r), r.Uint64(), readPast(r), r.Flag()}
 	case kindFetch:
 		return &Fetch{r.Hash(), r.Uint64()}
 	case kindBlocks:
@@ -130,7 +130,16 @@ func (m *Rejoin) append(b []byte) []byte {
 }
 
 func (m *Progress) append(b []byte) []byte {
-	return binary.BigEndian.AppendUint64(m.High.append(binary.BigEndian.AppendUint64(b, m.View)), m.Final)
+	b = binary.BigEndian.AppendUint64(m.High.append(binary.BigEndian.AppendUint64(b, m.View)), m.Final)
+	return protocol.AppendFlag(append(b, byte(m.Past)), m.HasRun)
+}
+
+func readPast(r *protocol.Reader) Past {
+	past := Past(r.Uint8())
+	if past > Lost {
+		r.Fail(fmt.Errorf("unknown past %d", past))
+	}
+	return past
 }
 
 func (m *Fetch) append(b []byte) []byte {
@@ -188,7 +197,8 @@ func (m *Answer) append(b []byte) []byte {
 	b = appendOptional(b, m.Prepare, (*Prepare).append)
 	b = appendOptional(b, m.Commit, (*Commit).append)
 	b = appendOptional(b, m.Pledge, (*Pledge).append)
-	return append(binary.BigEndian.AppendUint32(b, uint32(len(m.Lane))), m.Lane...)
+	b = append(binary.BigEndian.AppendUint32(b, uint32(len(m.Lane))), m.Lane...)
+	return binary.BigEndian.AppendUint64(protocol.AppendFlag(append(b, byte(m.Past)), m.HasRun), m.Taken)
 }
 
 func readAnswer(r *protocol.Reader) *Answer {
@@ -199,6 +209,7 @@ func readAnswer(r *protocol.Reader) *Answer {
 		Commit:  readOptional(r, readCommit),
 		Pledge:  readOptional(r, readPledge),
 		Lane:    append([]byte(nil), r.Bytes(r.Count(1, MaxEvidence))...),
+		Past:    readPast(r), HasRun: r.Flag(), Taken: r.Uint64(),
 	}
 }
 

@@ -18,8 +18,8 @@ func samples(t testing.TB) (*script, []Message) {
 	return s, []Message{
 		&Proposal{b, s.prepareBy(0, b).Signature}, s.prepareBy(0, b), commit, s.certify(b), final,
 		&Timeout{pledge, s.certify(b)}, s.opening(1, b), rejoin,
-		&Wish{2}, &Renew{3}, &Progress{1, Rank{2, 3}, 4}, &Fetch{b.Hash(), 1}, &Blocks{[]*Block{child(b, 0, 1), b}}, &Ask{7},
-		&Answer{7, 1, s.certify(b), s.opening(1, b), s.prepareBy(4, b), commit, &pledge, []byte("lane")},
+		&Wish{2}, &Renew{3}, &Progress{1, Rank{2, 3}, 4, Lost, true}, &Fetch{b.Hash(), 1}, &Blocks{[]*Block{child(b, 0, 1), b}}, &Ask{7},
+		&Answer{7, 1, s.certify(b), s.opening(1, b), s.prepareBy(4, b), commit, &pledge, []byte("lane"), Blank, true, 9},
 	}
 }
 

@@ -63,6 +63,8 @@ type Host interface {
 	// Forgot reports whether a peer's Latest, which is untrusted, proves that this
 	// disk is stale. It is called for every non-empty one heard before Rejoined.
 	Forgot(evidence []byte) bool
+	// Unsigned reports whether the own lane, under the present key, is shorter on this disk than height.
+	Unsigned(height uint64) bool
 	// Rejoined is called when the start-up exchange is over: once, and again after Machine.Displaced.
 	Rejoined(stale bool)
 }
@@ -97,6 +99,8 @@ type Status struct {
 	Voting bool
 	// Behind means that a certificate is known whose chain cannot be fetched.
 	Behind bool
+	// Awaited lists the operators without whose answer an empty disk may not begin a history.
+	Awaited []int
 	// Deadlocked lists the operators that say their disks are stale, if they are too many
 	// for the others to renew the view and nothing has become final for a while.
 	Deadlocked []int

@@ -316,6 +316,8 @@ func (n *node) Forgot(evidence []byte) bool {
 	return protocol.Stamp(binary.BigEndian.Uint64(evidence)) > n.disk.frontiers[n.operator]
 }
 
+func (n *node) Unsigned(uint64) bool { return false }
+
 func (n *node) Rejoined(stale bool) {
 	n.reporting, n.wasStale = true, stale
 	n.judge.rejoined(n.operator, stale)

@@ -28,6 +28,7 @@ type Machine struct {
 
 	// Durable state, with the blocks and commit certificates of the chain.
 	promises promises
+	promised bool // they have been stored, so the disk is not Blank
 	high     *Prepared
 	opening  *Opening // the highest held, or nil
 
@@ -44,7 +45,9 @@ type Machine struct {
 	greeted  uint64   // the height of the highest certificate when it ended
 
 	onlyCheckpoints bool // see CommitOnlyCheckpoints
+	knownToHaveRun  bool // see MarkHasRun
 
+	renewableAt time.Duration // when few enough disks were last stale
 	viewChanges uint64
 	conflicts   []Conflict
 	err         error
@@ -72,8 +75,9 @@ type peerState struct {
 	renewals budget
 	// renewing is one more than the view that it was granted a renewal of.
 	renewing uint64
-	// It has asked for a renewal for askedFor, and counts as asking until askingUntil.
-	askedFor, askingUntil time.Duration
+	// progress is the last that it sent, at progressAt.
+	progress   Progress
+	progressAt time.Duration
 
 	// hungUpAt is when it was Disconnected, or zero if it has not been since it Connected.
 	hungUpAt time.Duration
@@ -94,7 +98,7 @@ func New(config Config, host Host) *Machine {
 		commits:   newTally[protocol.Commit](g),
 		peers:     make([]peerState, g.N()),
 		nonce:     config.Nonce,
-		startup:   &startup{answered: make([]bool, g.N())},
+		startup:   &startup{answers: make([]*Answer, g.N())},
 	}
 	if config.Nonce == 0 {
 		m.nonce = rand.Uint64()
@@ -210,6 +214,9 @@ func (m *Machine) Tick(now time.Duration) {
 	m.timeOutIfWanted()
 	m.advance()
 	m.requestRenewal()
+	if m.tooManyStale() == nil {
+		m.renewableAt = now
+	}
 	m.fetchGaps()
 	m.resendIfStalled()
 }
@@ -260,10 +267,11 @@ func (m *Machine) Status() Status {
 		Executed:    m.chain.executed,
 		Final:       m.chain.finalHeight(),
 		Starting:    m.startup != nil,
-		Stale:       m.promises.stale || m.view.number < m.promises.amnesia,
+		Stale:       m.past() == Lost,
 		WasStale:    m.promises.amnesia > 0,
 		Voting:      m.mayVote(),
 		Behind:      m.repair.behind,
+		Awaited:     m.awaited(),
 		Deadlocked:  m.deadlocked(),
 		Lag:         m.pace.lag,
 		Allowance:   m.allowance(),

@@ -103,6 +103,9 @@ type Progress struct {
 	View  uint64
 	High  Rank
 	Final uint64
+	// As in an Answer.
+	Past   Past
+	HasRun bool
 }
 
 // Fetch asks for a block and its ancestors that are higher than Above.
@@ -131,4 +134,11 @@ type Answer struct {
 	Commit  *Commit
 	Pledge  *Pledge
 	Lane    []byte
+
+	// Past is the sender's own. Unless it is Known, the lack of evidence means nothing.
+	Past Past
+	// HasRun says that the sender knows the network to have certified a block.
+	HasRun bool
+	// Taken is the height to which the sender's last final block takes the asker's lane.
+	Taken uint64
 }

@@ -33,7 +33,10 @@ func (m *Machine) store(e *entry) {
 	}
 }
 
-func (m *Machine) storePromises() { m.host.Store(m.promises.record()) }
+func (m *Machine) storePromises() {
+	m.promised = true
+	m.host.Store(m.promises.record())
+}
 
 // Restore takes one record, in the order of the log and before Start. Records
 // may repeat, and may be older than the base. It keeps no reference to record.
@@ -58,6 +61,7 @@ func (m *Machine) Restore(record []byte) error {
 		}
 		m.chain.insert(value, value.Hash()).stored = true
 	case promises:
+		m.promised = true
 		p := &m.promises
 		if value.prepared.Above(p.prepared.Rank) {
 			p.prepared = value.prepared
@@ -97,7 +101,10 @@ func (m *Machine) restoreFinal(certificate *protocol.Certificate) {
 func (m *Machine) Records(above uint64) [][]byte {
 	c := &m.chain
 	c.checkpoint = max(c.checkpoint, above)
-	records := [][]byte{m.promises.record(), Encode(nil, m.high)}
+	records := [][]byte{Encode(nil, m.high)}
+	if m.promised {
+		records = append(records, m.promises.record())
+	}
 	if m.opening != nil {
 		records = append(records, Encode(nil, m.opening))
 	}

@@ -1,13 +1,13 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"tidewater/protocol"
 )
 
 const (
-	askInterval = 200 * time.Millisecond
 	// An operator is granted two renewals at once, and then one each renewalCost.
 	// Past that it waits until the view is renewableAge old, which all who ask share.
 	renewalCost  = time.Minute
@@ -18,125 +18,7 @@ const (
 	entrySpread = 100 * time.Millisecond
 	// leavingPatience is how many resend intervals a change of view may take.
 	leavingPatience = 6
-	// A request for a renewal stands for askingLasts resend intervals, which outlasts that.
-	askingLasts = leavingPatience + 2
 )
-
-// startup is the exchange that opens every start, because an old copy of a disk
-// looks just like a restart.
-type startup struct {
-	answered []bool
-	answers  int
-	// Nobody is asked before begins.
-	begins, askNext time.Duration
-	// high is the rank of the highest certificate that was on the disk.
-	high Rank
-	// timedOut is the latest view that an answering peer claims to have timed out to.
-	timedOut uint64
-}
-
-// MarkStale says that records may be missing, as when the log is damaged. Call it
-// after the last Restore and before Start.
-func (m *Machine) MarkStale() {
-	if !m.promises.stale {
-		m.promises.stale = true
-		m.storePromises()
-	}
-}
-
-// Displaced says that another process has signed with this operator's key since Start.
-// That leaves this one as ignorant as a stale disk does. It signs nothing more, and
-// at resume it goes through the start-up exchange again. A later call puts that off.
-func (m *Machine) Displaced(resume time.Duration) {
-	m.MarkStale()
-	m.askAgain(resume)
-}
-
-func (m *Machine) askAgain(begins time.Duration) {
-	m.nonce++
-	m.startup = &startup{answered: make([]bool, m.genesis.N()), begins: begins, askNext: begins, high: m.high.Rank}
-}
-
-func (m *Machine) ask() {
-	s := m.startup
-	if s == nil || m.now < s.askNext {
-		return
-	}
-	s.askNext = m.now + askInterval
-	for peer, answered := range s.answered {
-		if peer != m.self && !answered {
-			m.host.Send(peer, &Ask{m.nonce})
-		}
-	}
-}
-
-// onAsk answers whatever state this node is in, so that all can start at once.
-func (m *Machine) onAsk(from int, ask *Ask) {
-	if !m.serves(from) {
-		return
-	}
-	peer := &m.peers[from]
-	peer.askingUntil = 0 // it has restarted, perhaps on its current disk
-	answer := &Answer{
-		Nonce: ask.Nonce, TimedOut: m.promises.timedOut, High: m.high,
-		Prepare: peer.prepare, Commit: peer.commit, Pledge: peer.pledge, Lane: m.host.Latest(from),
-	}
-	if m.view.number > m.high.View {
-		answer.Opening = m.opening
-	}
-	m.host.Send(from, answer)
-}
-
-func (m *Machine) onAnswer(from int, answer *Answer) {
-	s := m.startup
-	if s == nil || answer.Nonce != m.nonce || s.answered[from] || !m.ofTerm(answer.High.View) || !m.ofTerm(m.view.number) {
-		return
-	}
-	s.answered[from] = true
-	s.answers++
-	s.timedOut = max(s.timedOut, answer.TimedOut)
-	if forgotLane := len(answer.Lane) > 0 && m.host.Forgot(answer.Lane); forgotLane || m.forgotVote(answer) {
-		m.MarkStale()
-	}
-	m.adoptHigh(answer.High)
-	if answer.Opening != nil {
-		m.onOpening(from, answer.Opening)
-	}
-
-	stale := m.promises.stale
-	if s.answers < m.genesis.Quorum()-1 || stale && s.answers < m.genesis.Quorum() {
-		return
-	}
-	if stale {
-		// To enter a view, the forgotten self needed a quorum's timeouts. An honest
-		// one of that quorum has now answered, with its timeout and with proof of a
-		// view at most one round below it. From the last view that the forgotten self
-		// can have entered, its own timeouts reached at most one round further.
-		entered := max(m.view.number, min(s.timedOut, m.renewal()))
-		m.promises.amnesia = max(m.promises.amnesia, entered+uint64(m.genesis.N()))
-		m.promises.stale = false
-		m.storePromises()
-	}
-	m.startup, m.greeted, m.changed = nil, m.high.Height, true
-	m.host.Rejoined(stale)
-}
-
-// forgotVote reports whether an answer holds a signature of this operator that the
-// disk does not account for. What an earlier committee signed ended with its seam.
-func (m *Machine) forgotVote(answer *Answer) bool {
-	known := &m.promises
-	since := max(known.amnesia, m.committee.FirstView())
-	if p := answer.Prepare; p != nil && p.View >= since && p.Name != known.prepared &&
-		!known.prepared.Above(p.Rank) && p.verify(m.genesis, m.self) == nil {
-		return true
-	}
-	if c := answer.Commit; c != nil && c.View >= since && c.rank().Above(m.startup.high) &&
-		c.verify(m.genesis, m.self) == nil {
-		return true
-	}
-	p := answer.Pledge
-	return p != nil && p.Next > max(known.timedOut, since) && p.verify(m.genesis, m.self) == nil
-}
 
 // requestRenewal asks for a later view when this node may not vote in a view that
 // nobody else means to leave.
@@ -168,14 +50,7 @@ func (m *Machine) heardLeaving() (count int) {
 // leader stays, so a liar gains no seat by asking.
 func (m *Machine) onRejoin(from int, request *Rejoin) {
 	peer := &m.peers[from]
-	if request.View != m.view.number {
-		return
-	}
-	until := m.now + askingLasts*m.resendInterval()
-	if peer.askedFor += until - peer.askingUntil; m.now >= peer.askingUntil {
-		peer.askedFor = 0
-	}
-	if peer.askingUntil = until; m.pace.blaming {
+	if request.View != m.view.number || m.pace.blaming {
 		return
 	}
 	if peer.renewing != m.view.number+1 && m.canOrder() {
@@ -211,19 +86,36 @@ func (m *Machine) canOrder() bool {
 	return able >= m.genesis.Quorum() && heard >= m.genesis.N()-m.genesis.F()
 }
 
-// deadlocked returns the stale operators if no quorum is left to renew the view for them.
-// One that asks for a renewal is stale unless it has timed out, in which case it repeats
-// its timeout as often as its request.
-func (m *Machine) deadlocked() (stale []int) {
-	if m.now-max(m.repair.finalAt, m.view.enteredAt) < leavingPatience*m.resendInterval() {
+// deadlocked returns the stale operators once there have been too many for a while, with nothing final.
+func (m *Machine) deadlocked() []int {
+	if m.now-max(m.repair.finalAt, m.view.enteredAt, m.renewableAt) < leavingPatience*m.resendInterval() {
 		return nil
 	}
+	return m.tooManyStale()
+}
+
+// tooManyStale returns the stale operators if no quorum is left to renew the view for them.
+// A blank disk is stale too, once there is a sign that the network has run.
+func (m *Machine) tooManyStale() (stale []int) {
+	var blank []int
+	hasRun := false
 	for operator := range m.peers {
-		peer := &m.peers[operator]
-		asking := m.now < peer.askingUntil && peer.askedFor >= 2*m.resendInterval() || operator == m.self && m.view.number < m.promises.amnesia
-		if asking && (peer.pledge == nil || peer.pledge.Next <= m.view.number) {
-			stale = append(stale, operator)
+		said := m.peers[operator].progress
+		if operator == m.self {
+			said = Progress{Past: m.past(), HasRun: m.hasRun()}
+		} else if m.now-m.peers[operator].progressAt > leavingPatience*m.resendInterval() {
+			continue
 		}
+		switch hasRun = hasRun || said.HasRun; said.Past {
+		case Lost:
+			stale = append(stale, operator)
+		case Blank:
+			blank = append(blank, operator)
+		}
+	}
+	if hasRun {
+		stale = append(stale, blank...)
+		slices.Sort(stale)
 	}
 	if len(stale) <= m.genesis.N()-m.genesis.Quorum() {
 		return nil

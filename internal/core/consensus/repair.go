@@ -202,7 +202,7 @@ func (m *Machine) Connected(peer int) {
 	if m.err != nil || peer == m.self || len(m.chain.finals) == 0 {
 		return
 	}
-	if s := m.startup; s != nil && m.now >= s.begins && !s.answered[peer] {
+	if s := m.startup; s != nil && m.now >= s.begins && s.awaits(peer) {
 		m.host.Send(peer, &Ask{m.nonce})
 	}
 	m.resend(func(message Message) { m.host.Send(peer, message) })
@@ -210,7 +210,7 @@ func (m *Machine) Connected(peer int) {
 
 // resend signs nothing, so it cannot break a promise.
 func (m *Machine) resend(send func(Message)) {
-	send(&Progress{View: m.view.number, High: m.high.Rank, Final: m.sharedFinal.Load()})
+	send(&Progress{View: m.view.number, High: m.high.Rank, Final: m.sharedFinal.Load(), Past: m.past(), HasRun: m.hasRun()})
 	if m.leader() == m.self && m.high.View < m.view.number {
 		send(m.opening)
 	}
@@ -230,6 +230,7 @@ func (m *Machine) resend(send func(Message)) {
 }
 
 func (m *Machine) onProgress(from int, p *Progress) {
+	m.peers[from].progress, m.peers[from].progressAt = *p, m.now
 	var replies []Message
 	if m.high.Above(p.High) {
 		replies = append(replies, m.high)

@@ -12,6 +12,7 @@ import (
 func TestALeaderThatDoesNotStartIsBlamedAsTheGraceEnds(t *testing.T) {
 	w := newNetwork(t, 1, 5, 100*ms)
 	for _, node := range w.nodes[1:] {
+		node.disk.records = [][]byte{new(promises).record()} // the first start needs everyone
 		node.start()
 	}
 	w.run(bootGrace)
@@ -60,24 +61,33 @@ func TestARenewalIsNotRationedWhileTheWatermarkLacksALane(t *testing.T) {
 	}
 }
 
-// After a restart, the request of an operator that has timed out can come before its timeout.
-func TestOneRequestForARenewalProvesNoDiskStale(t *testing.T) {
+// An operator that has timed out asks for a renewal too.
+func TestOnlyAnOperatorThatSaysSoIsNamedAsStale(t *testing.T) {
 	w := running(t, 1, 5)
 	for _, node := range w.nodes[1:] {
 		node.crash()
 	}
 	w.run(5 * time.Second)
 	m := w.nodes[0].machine
-	ask := func() []int {
-		m.Step(w.now, 1, &Rejoin{})
-		m.Step(w.now, 2, &Rejoin{})
+	hear := func(message Message) []int {
+		m.Step(w.now, 1, message)
+		m.Step(w.now, 2, message)
 		return m.Status().Deadlocked
 	}
-	if blamed := ask(); blamed != nil {
+	for range 10 {
+		if w.run(200 * ms); hear(&Rejoin{}) != nil {
+			t.Fatal("it blames those who ask for a renewal")
+		}
+	}
+	if blamed := hear(&Progress{Past: Lost}); blamed != nil {
 		t.Errorf("it blames %v at once", blamed)
 	}
-	if w.run(time.Second); len(ask()) != 2 {
-		t.Error("it blames nobody, though they go on asking and send no timeout")
+	w.run(leavingPatience * m.resendInterval())
+	if blamed := hear(&Progress{Past: Lost}); len(blamed) != 2 {
+		t.Errorf("it blames %v", blamed)
+	}
+	if blamed := hear(&Progress{}); blamed != nil {
+		t.Errorf("it blames %v, which are back on their current disks", blamed)
 	}
 }
 

@@ -67,9 +67,6 @@ func (m *Machine) enter(number uint64) {
 	if !stays {
 		m.depose()
 	}
-	for operator := range m.peers {
-		m.peers[operator].askingUntil = 0
-	}
 	m.begin(number)
 	m.viewChanges++
 	m.changed = true

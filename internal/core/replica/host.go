@@ -87,10 +87,14 @@ func (h host) Forgot(evidence []byte) bool {
 	return true
 }
 
+func (h host) Unsigned(height uint64) bool {
+	return height > max(h.own.writer.Height(), h.leastHeight())
+}
+
 func (h host) Rejoined(stale bool) {
 	h.rival.waiting = false
 	if h.own.rejoined, h.own.stale = true, stale; stale {
-		h.Logger.Warn("the disk lacks something that this operator signed; it will vote again in a later view")
+		h.warnOfStaleDisk()
 		// An old disk's reports are long ordered, and peers would have to fetch them.
 		h.restartLane(func(protocol.Ref) bool { return true })
 	}

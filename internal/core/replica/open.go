@@ -70,6 +70,7 @@ func (r *Replica) Start() {
 	r.machine.Start(r.now.Since, r.chain.base.Block)
 	r.started = true
 	r.succeed()
+	r.askWitness()
 	r.resume()
 }
 

@@ -113,6 +113,7 @@ func (r *Replica) publishSegment(s *lane.Segment) {
 	r.keep(s, true)
 	height := s.Height
 	r.Env.Synced(func() { r.own.synced.Store(height) })
+	r.tellWitness(s.Header)
 	pack := func(least pool.Form) []byte {
 		b := append(make([]byte, 0, 320+10*len(s.Entries)), TagSegment)
 		return s.Pack(b, func(i int) pool.Form { return max(s.Entries[i].Run.Form, least) })

@@ -75,6 +75,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// FindKey returns the private half of this seat's key in a later committee, or nil. It may be nil.
 	FindKey func(protocol.PublicKey) *protocol.PrivateKey
+	// Witness may be nil.
+	Witness Witness
 	// Workers is how many goroutines may check signatures. With zero the
 	// replica starts none.
 	Workers int
@@ -151,7 +153,7 @@ type Replica struct {
 	lastWork   time.Duration // when any lane last listed something
 	proposed   time.Duration
 	view       uint64 // as of the last tick
-	halted     string // why the network cannot resume by itself, or empty
+	halt       halt
 }
 
 // Turn takes in what has happened since the last one: the client frames in order
@@ -199,7 +201,7 @@ func (r *Replica) Tick() {
 	r.answer()
 	status := r.machine.Status()
 	r.own.stale, r.view = status.Stale, status.View
-	r.noteDeadlock(status)
+	r.noteHalt(status)
 	r.Author.Observe(status)
 	r.failOn(status.Err)
 }

@@ -62,10 +62,8 @@ func (r *Replica) behind() string {
 	switch {
 	case r.seat.key == nil:
 		return "out of the committee, since it lacks the key that its seat has now"
-	case r.halted != "" && r.machine.Status().Stale:
-		return "waiting for a view in which it may vote again, but " + r.halted
-	case r.halted != "":
-		return "waiting because " + r.halted
+	case r.halt.reason != "":
+		return r.halt.reason
 	case r.rival.waiting:
 		return "waiting because another process has used its key: that one must stop, and a quorum of other operators answer"
 	case !r.own.rejoined:
