@@ -124,11 +124,11 @@ func (d *Dialer) dial(ctx context.Context, purpose string) (*tcp.Corked, *tls.Co
 }
 
 func (d *Dialer) dialOnce(ctx context.Context, purpose string) (*tcp.Corked, *tls.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, deadAfter)
+	ctx, cancel := mutual.Attempt(ctx, deadAfter)
 	defer cancel()
 	conn, err := d.config.Dial(ctx, "tcp", d.config.Core)
 	if err != nil {
-		return nil, nil, err
+		return nil, nil, errors.Join(err, context.Cause(ctx))
 	}
 	_ = tcp.Tune(conn, tcp.Congestion) // only speed depends on it
 	operator := d.config.Genesis.Latest().Operators[d.config.Operator]

@@ -55,7 +55,7 @@ func (l *link) askHandovers(ctx context.Context) {
 		return
 	}
 	m := l.mesh
-	ctx, cancel := context.WithTimeout(ctx, m.config.DeadAfter)
+	ctx, cancel := mutual.Attempt(ctx, m.config.DeadAfter)
 	defer cancel()
 	conn, err := m.config.Dial(ctx, l.peer, m.member(l.peer).PeerAddress)
 	if err != nil {

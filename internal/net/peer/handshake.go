@@ -65,11 +65,11 @@ func (m *Mesh) greet(conn net.Conn, class Class) error {
 
 func (l *link) dial(ctx context.Context) (*session, error) {
 	m := l.mesh
-	ctx, cancel := context.WithTimeout(ctx, m.config.DeadAfter)
+	ctx, cancel := mutual.Attempt(ctx, m.config.DeadAfter)
 	defer cancel()
 	conn, err := m.config.Dial(ctx, l.peer, m.member(l.peer).PeerAddress)
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, context.Cause(ctx))
 	}
 	w := newWire(m.prepare(conn, l.peer), l)
 	// The answering greeting is read only once the TLS hello is on its way,

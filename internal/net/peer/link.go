@@ -35,7 +35,6 @@ type link struct {
 
 	session  atomic.Pointer[session]
 	accepted chan *session
-	called   bool // the peer has dialled this process
 
 	rtt                                        atomic.Int64
 	bytesIn, bytesOut, messagesIn, messagesOut atomic.Uint64
@@ -88,17 +87,13 @@ func (l *link) next(ctx context.Context) *session {
 		if spare := <-dialled; spare != nil {
 			spare.wire.Close()
 		}
-		l.called = true
 		return s
 	}
 }
 
-// redial dials until it is connected, or ctx ends. The end that does not lead dials
-// only a peer that has never called it, which may still have its old address.
+// redial dials until it is connected, or ctx ends. The end that does not lead
+// waits to be called, but not for long, since the peer may have its old address.
 func (l *link) redial(ctx context.Context) *session {
-	if !l.leads() && l.called {
-		<-ctx.Done()
-	}
 	if !l.leads() && !wait.Sleep(ctx, l.mesh.config.DeadAfter) {
 		return nil
 	}

@@ -415,11 +415,19 @@ func TestAMovedOperatorCallsThoseWithItsOldAddress(t *testing.T) {
 	mover := n.start(1, quick)
 	joined(t, old, mover)
 
-	// Whichever end dials next, they settle on one connection.
-	moved.Store(false)
-	before := old.Stats(1, Urgent).Connections
-	old.link(1, Urgent).session.Load().fail(errReplaced)
-	eventually(t, "a message arrives on a new connection", func() bool {
-		return old.Stats(1, Urgent).Connections > before && old.Send(1, Urgent, []byte("hello")) && len(mover.inbox) > 0
-	})
+	// The old address forwards for a while, and then goes. Whichever end dials, they settle on one connection.
+	for _, forwards := range []bool{true, false} {
+		moved.Store(!forwards)
+		before, received := old.Stats(1, Urgent).Connections, len(mover.inbox)
+		eventually(t, "a connection is there to end", func() bool {
+			s := old.link(1, Urgent).session.Load()
+			if s != nil {
+				s.fail(errReplaced)
+			}
+			return s != nil
+		})
+		eventually(t, "a message arrives on a new connection", func() bool {
+			return old.Stats(1, Urgent).Connections > before && old.Send(1, Urgent, []byte("hello")) && len(mover.inbox) > received
+		})
+	}
 }
