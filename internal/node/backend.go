@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/core/replica"
 	"tidewater/internal/door/desk"
+	"tidewater/internal/net/clock"
 	"tidewater/internal/store/archive"
 	"tidewater/protocol"
 )
@@ -15,18 +16,23 @@ type backend struct{ *node }
 func (b backend) Draft(frames []desk.Frame) desk.Draft { return b.intake.Draft(frames) }
 
 func (b backend) State() desk.State {
-	state := StateOf(b.status.Load(), b.archive, b.clock.Now())
+	state := StateOf(b.status.Load(), b.archive, b.clock)
 	state.Behind = cmp.Or(state.Behind, b.lackOfSpace())
 	return state
 }
 
 // StateOf describes an operator to its desk.
-func StateOf(status *replica.Status, feed *archive.Archive, now protocol.Stamp) desk.State {
+func StateOf(status *replica.Status, feed *archive.Archive, own *clock.Clock) desk.State {
+	behind := status.Behind
+	if !own.InStep() { // after a pause, the status is as old as the time
+		behind = cmp.Or(behind, "checking its clock against the other operators'")
+	}
+	now := own.Now()
 	var archived protocol.Stamp
 	if head := feed.Head(); head != nil {
 		archived = head.Result.Time
 	}
-	return desk.State{Clock: now, Behind: status.Behind, Lag: (now - status.Result.Time).Duration(), ArchiveLag: (now - archived).Duration()}
+	return desk.State{Clock: now, Behind: behind, Lag: (now - status.Result.Time).Duration(), ArchiveLag: (now - archived).Duration()}
 }
 
 func (b backend) Positions(ids []protocol.ID, positions []uint64) {

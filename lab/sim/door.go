@@ -78,8 +78,8 @@ func (p *process) take() protocol.Stamp {
 type backend struct{ *process }
 
 func (b backend) State() desk.State {
-	status, now := b.replica.Status(), b.clock.Now()
-	return node.StateOf(&status, b.archive, now)
+	status := b.replica.Status()
+	return node.StateOf(&status, b.archive, b.clock)
 }
 
 func (b backend) Positions(ids []protocol.ID, positions []uint64) {

@@ -63,8 +63,7 @@ func (m *machine) suffer(f Fault, old *backup) {
 	case Kill, Stop:
 		m.end(f.Kind, f.For)
 	case Pause, Suspend:
-		// After a suspension only its own wall clock may step an operator's time, so that must be right.
-		if p := m.process; p != nil && !p.paused && (f.Kind == Pause || m.wallAhead.Abs() < 100*time.Millisecond) {
+		if p := m.process; p != nil && !p.paused {
 			if p.pause(f.For); f.Kind == Suspend {
 				p.born, m.wrongClock = p.born+f.For, true
 			}

@@ -8,6 +8,9 @@
 //
 // Until InStep first reports true the time may jump either way, and must not
 // enter a lane. From then on it never goes back.
+//
+// A step forward cannot be undone, so it takes witnesses. That goes for a long
+// gap in the monotonic clock too, which may be a pause or a fault of the machine.
 package clock
 
 import (
@@ -25,6 +28,10 @@ const (
 	// Tolerance is how far from the peers' median a clock is still in step.
 	Tolerance = protocol.Second
 
+	// maxGap is the longest time between two readings that is believed at once.
+	// No probe from before a longer one counts any more.
+	maxGap = maxAge
+
 	// slewDivisor limits steering to 1% of the time that passes.
 	slewDivisor = 100
 	// gainDivisor spreads a correction over several ticks, since every peer is
@@ -41,23 +48,25 @@ type Config struct {
 	// Wall is the system's idea of UTC. The default is time.Now.
 	Wall func() time.Time
 	// Monotonic is the time since about the start of this process. It never
-	// falls and is never negative. The default is the runtime's.
+	// falls and is never negative. The default is a Stopwatch.
 	Monotonic func() time.Duration
 }
 
 // Clock is safe for concurrent use.
 type Clock struct {
 	config Config
-	inStep atomic.Bool
 	trips  [protocol.MaxOperators]atomic.Int64
 
 	// courseMu is apart from mu so that Now never waits for an estimate.
 	courseMu sync.Mutex
 	course   course
+	lastRead protocol.Stamp // on the monotonic clock
+	unproven protocol.Stamp // gaps that are left out of the time until peers confirm them
+	inStep   bool
+	started  bool // InStep has been true
 
 	mu        sync.Mutex
 	estimator *estimator
-	started   bool // InStep has been true
 	last      estimate
 }
 
@@ -79,8 +88,7 @@ func New(config Config) *Clock {
 		config.Wall = time.Now
 	}
 	if config.Monotonic == nil {
-		origin := time.Now()
-		config.Monotonic = func() time.Duration { return time.Since(origin) }
+		config.Monotonic = Stopwatch()
 	}
 	c := &Clock{config: config, estimator: newEstimator(config.Operators)}
 	now := c.monotonic()
@@ -91,13 +99,13 @@ func New(config Config) *Clock {
 
 // Now returns the time. Successive calls may return the same stamp.
 func (c *Clock) Now() protocol.Stamp {
-	now, offset := c.read()
-	return now + offset
+	r := c.read()
+	return r.monotonic + r.offset
 }
 
 // InStep reports whether the clock was within Tolerance of the median when
-// 2f+1 peers were last heard. Losing contact does not change the answer.
-func (c *Clock) InStep() bool { return c.inStep.Load() }
+// 2f+1 peers were last heard. Losing contact does not change the answer, but a gap does.
+func (c *Clock) InStep() bool { return c.read().inStep }
 
 // Tick steers the clock and returns a Ping to send to every peer.
 func (c *Clock) Tick() []byte {
@@ -113,7 +121,7 @@ func (c *Clock) Ping() []byte { return probe{sent: c.monotonic()}.encode() }
 // Handle takes a probe from a peer and returns the reply to send back, if any.
 // Call it as soon as the probe is read, since any wait looks like path delay.
 func (c *Clock) Handle(from int, message []byte) (reply []byte, err error) {
-	now, offset := c.read()
+	r := c.read()
 	p, err := decodeProbe(message)
 	switch {
 	case err != nil:
@@ -121,16 +129,16 @@ func (c *Clock) Handle(from int, message []byte) (reply []byte, err error) {
 	case from < 0 || from >= c.config.Operators:
 		return nil, fmt.Errorf("clock: no operator has number %d", from)
 	case !p.answered:
-		return probe{sent: p.sent, answered: true, monotonic: now, clock: now + offset, wall: c.wall()}.encode(), nil
+		return probe{sent: p.sent, answered: true, monotonic: r.monotonic, clock: r.monotonic + r.offset + r.unproven, wall: c.wall()}.encode(), nil
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.estimator.observe(from, p, now)
+	c.estimator.observe(from, p, r.monotonic)
 	if h := &c.estimator.peers[from]; len(h.bounds) > 0 {
 		best := h.tightest()
 		c.trips[from].Store(int64(max((best.high - best.low).Duration(), 1)))
 	}
-	if !c.started {
+	if !r.inStep {
 		c.steer()
 	}
 	return nil, nil
@@ -158,16 +166,17 @@ func (c *Clock) RoundTrip(peer int) time.Duration {
 func (c *Clock) Status() Status {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	now, offset := c.read()
-	status := Status{InStep: c.InStep(), Peers: c.last.peers, WallAhead: (c.wall() - now - offset).Duration()}
-	if c.started {
-		status.Ahead = (offset - c.last.median).Duration()
+	r := c.read()
+	status := Status{InStep: r.inStep, Peers: c.last.peers, WallAhead: (c.wall() - r.monotonic - r.offset).Duration()}
+	if r.started {
+		status.Ahead = (r.offset - c.last.median).Duration()
 	}
 	return status
 }
 
 func (c *Clock) steer() {
-	e, ok := c.estimator.estimate(c.monotonic())
+	asked := c.monotonic()
+	e, ok := c.estimator.estimate(asked)
 	if !ok {
 		c.last.peers = e.peers
 		return
@@ -175,26 +184,46 @@ func (c *Clock) steer() {
 	c.last = e
 
 	c.courseMu.Lock()
-	now := c.monotonic()
-	offset := c.course.offset(now)
-	// A suspended machine's monotonic clock stood still. It comes back by a step
-	// forward, which cannot be undone, so its own wall clock must agree.
-	suspended := e.median-offset > Tolerance && distance(e.median, c.wall()-now) <= Tolerance
-	if suspended || !c.started && distance(e.median, offset) > startSlack+e.doubt {
+	defer c.courseMu.Unlock()
+	r := c.readLocked()
+	if r.monotonic-asked > maxGap {
+		return
+	}
+	offset := r.offset
+	if offset+r.unproven <= e.reachedBySome+Tolerance {
+		offset += r.unproven
+	}
+	// A machine that was stopped with all its clocks has lost time. It catches up with an honest
+	// peer if its own wall clock has too, and with f+1 of them in any case.
+	if proven := max(min(e.reachedBySome, c.wall()-r.monotonic), e.reachedByMost); proven-offset > Tolerance {
+		offset = proven
+	}
+	if !c.started && distance(e.median, offset) > startSlack+e.doubt {
 		offset = e.median
 	}
-	c.course = course{now, offset, offset + (e.target-offset)/gainDivisor}
-	c.courseMu.Unlock()
-
-	c.started = true
-	c.inStep.Store(distance(e.median, offset) <= Tolerance)
+	c.course = course{r.monotonic, offset, offset + (e.target-offset)/gainDivisor}
+	c.unproven, c.started, c.inStep = 0, true, distance(e.median, offset) <= Tolerance
 }
 
-func (c *Clock) read() (now, offset protocol.Stamp) {
+type reading struct {
+	monotonic, offset, unproven protocol.Stamp
+	started, inStep             bool
+}
+
+func (c *Clock) read() reading {
 	c.courseMu.Lock()
 	defer c.courseMu.Unlock()
-	now = c.monotonic()
-	return now, c.course.offset(now)
+	return c.readLocked()
+}
+
+func (c *Clock) readLocked() reading {
+	now := c.monotonic()
+	if gap := now - c.lastRead; c.started && gap > maxGap {
+		offset := c.course.offset(c.lastRead) - gap
+		c.course, c.unproven, c.inStep = course{now, offset, offset}, c.unproven+gap, false
+	}
+	c.lastRead = now
+	return reading{now, c.course.offset(now), c.unproven, c.started, c.inStep}
 }
 
 func (c *Clock) monotonic() protocol.Stamp { return protocol.SpanOf(c.config.Monotonic()) }

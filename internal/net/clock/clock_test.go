@@ -2,11 +2,13 @@ package clock
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -241,14 +243,85 @@ func TestIsolatedClockHoldsOver(t *testing.T) {
 	}
 }
 
-func TestSuspendedMachineStepsForward(t *testing.T) {
+// freeze stops the first machines for a minute, and their monotonic clocks with them.
+func (w *world) freeze(machines int) {
+	for _, n := range w.nodes[:machines] {
+		n.cut = true
+	}
+	w.run(time.Minute)
+	for _, n := range w.nodes[:machines] {
+		n.cut, n.latest = false, 0
+		n.born += time.Minute
+	}
+}
+
+func TestSuspendedMachinesStepForward(t *testing.T) {
+	for _, machines := range []int{1, liars, operators / 2, operators - liars - 1} {
+		w := newWorld(t, 2*ms, right)
+		w.run(5 * time.Second)
+		w.freeze(machines)
+		w.run(5 * time.Second)
+		w.expect(2*ms, 5*ms)
+	}
+}
+
+func TestASuspendedMachineNeedsNoRightWallClock(t *testing.T) {
+	for _, wrong := range []time.Duration{time.Hour, -time.Hour} {
+		w := newWorld(t, 2*ms, right)
+		w.nodes[0].wallError = wrong
+		w.run(5 * time.Second)
+		w.freeze(1)
+		w.run(5 * time.Second)
+		w.expect(2*ms, 5*ms)
+	}
+}
+
+// No operator can tell this from the wall clocks of all being set wrong, which must not be followed at once.
+func TestAllMachinesFrozenWithTheirClocksReturnToUTC(t *testing.T) {
 	w := newWorld(t, 2*ms, right)
 	w.run(5 * time.Second)
-	w.nodes[3].cut = true
+	w.freeze(operators)
+	w.run(10 * time.Second)
+	var seen error
+	if behind := epoch.Add(w.now).Sub(w.nodes[0].Now().Time()); behind > time.Second {
+		seen = fmt.Errorf("the network's time is %v behind UTC", behind)
+	}
+	knownbug.Always(t, seen)
+}
+
+func TestAllMachinesSleepTogether(t *testing.T) {
+	w := newWorld(t, 2*ms, right)
+	w.run(5 * time.Second)
+	w.now += time.Minute
+	for i, n := range w.nodes {
+		if n.InStep() {
+			t.Fatalf("clock %d is in step before it has heard a peer", i)
+		}
+	}
+	w.run(5 * time.Second)
+	w.expect(5*ms, 5*ms)
+}
+
+func TestAJumpOfBothClocksIsNeverTold(t *testing.T) {
+	w := newWorld(t, 2*ms, right)
+	w.run(5 * time.Second)
+	for _, n := range w.nodes[:liars] {
+		n.born, n.wallError = n.born-time.Hour, time.Hour
+		if ahead := n.Now().Time().Sub(epoch.Add(w.now)); ahead > 5*ms || n.InStep() {
+			t.Fatalf("the clock is %v ahead, and its status is %+v", ahead, n.Status())
+		}
+	}
+	w.run(time.Second)
+	w.expect(Interval, Interval) // they lost the time since their last reading
 	w.run(time.Minute)
-	// Take the minute back: a suspended machine's monotonic clock does not count it.
-	w.nodes[3].cut, w.nodes[3].latest = false, 0
-	w.nodes[3].born += time.Minute
+	w.expect(2*ms, 5*ms)
+}
+
+func TestLiarsAndAWrongWallClockStepNothing(t *testing.T) {
+	w := newWorld(t, 2*ms, right)
+	w.run(5 * time.Second)
+	w.lie = func(_ int, answer *probe) { answer.clock, answer.wall = maxReading, maxReading }
+	w.nodes[0].wallError = time.Hour
 	w.run(5 * time.Second)
 	w.expect(2*ms, 5*ms)
 }

@@ -49,6 +49,8 @@ type estimate struct {
 	median protocol.Stamp // of the peers' clocks
 	target protocol.Stamp // the middle of the peers' clocks, pulled towards UTC
 	doubt  protocol.Stamp // how wrong lopsided paths could make the median
+	// The latest times that f+1 and 2f+1 of the peers' clocks have reached.
+	reachedBySome, reachedByMost protocol.Stamp
 }
 
 func newEstimator(operators int) *estimator {
@@ -102,7 +104,8 @@ func (e *estimator) estimate(now protocol.Stamp) (estimate, bool) {
 	clock, utc := median(clocks), median(walls)
 	centre := trimmedMean(clocks, e.faulty, clock)
 	target := clamp(centre+(utc-centre)/pullDivisor, utc-maxFromUTC, utc+maxFromUTC)
-	return estimate{peers: len(clocks), median: clock, target: target, doubt: median(doubts)}, true
+	return estimate{peers: len(clocks), median: clock, target: target, doubt: median(doubts),
+		reachedBySome: clocks[len(clocks)-1-e.faulty], reachedByMost: clocks[len(clocks)-1-2*e.faulty]}, true
 }
 
 func median(values []protocol.Stamp) protocol.Stamp {
