@@ -1,6 +1,7 @@
 package lane
 
 import (
+	"math"
 	"slices"
 
 	"tidewater/internal/core/consensus"
@@ -52,17 +53,34 @@ func (l *Lanes) owed(cut []stretch, lane, unknown int, forkHeight uint64) (heigh
 	return height, height > max(cut[lane].tip.Height, l.chains[lane].least) && !cut[lane].full() && !nearFork(forkHeight, cut[lane].start.Height)
 }
 
-// Propose returns the freshest valid cut after parent. It fails while it lacks
-// a segment that the cut would owe.
+// Propose returns the freshest valid cut after parent whose debts it can meet. It fails
+// while it lacks a segment that even the parent's tips would owe.
 func (l *Lanes) Propose(parent []consensus.Tip) ([]consensus.Tip, bool) {
 	return l.ProposeUpTo(parent, func(int) protocol.Stamp { return protocol.MaxStamp })
 }
 
 // ProposeUpTo is Propose, but takes a lane past its horizon only as far as the cut owes it.
 func (l *Lanes) ProposeUpTo(parent []consensus.Tip, horizon func(lane int) protocol.Stamp) ([]consensus.Tip, bool) {
-	// Through a backlog, all lanes go up to the same time: a lane that trailed
-	// would be a witness for the wrong order.
-	cut := l.extend(parent, horizon)
+	// A lane that comes only by fetching, as when its link is cut, is always owed further
+	// than it is held. So the tips that acknowledge more of it wait for a later block.
+	held := slices.Repeat([]uint64{math.MaxUint64}, len(parent))
+	for {
+		cut := l.level(parent, horizon, held)
+		lane, met := l.meetDebts(cut)
+		if met {
+			return tipsOf(cut), true
+		}
+		if cut[lane].tip.Height >= held[lane] {
+			return nil, false
+		}
+		held[lane] = cut[lane].tip.Height
+	}
+}
+
+// level is extend, but through a backlog all lanes go up to the same time: a lane that
+// trailed would be a witness for the wrong order.
+func (l *Lanes) level(parent []consensus.Tip, horizon func(lane int) protocol.Stamp, held []uint64) []stretch {
+	cut := l.extend(parent, horizon, held)
 	if slices.ContainsFunc(cut, func(t stretch) bool { return t.full() }) {
 		common := highest(l.g.N()-l.g.F(), len(cut), func(lane int) protocol.Stamp {
 			if cut[lane].full() {
@@ -70,8 +88,13 @@ func (l *Lanes) ProposeUpTo(parent []consensus.Tip, horizon func(lane int) proto
 			}
 			return protocol.MaxStamp
 		})
-		cut = l.extend(parent, func(lane int) protocol.Stamp { return min(common, horizon(lane)) })
+		cut = l.extend(parent, func(lane int) protocol.Stamp { return min(common, horizon(lane)) }, held)
 	}
+	return cut
+}
+
+// meetDebts adds to a cut what it owes, or asks for the first lane that falls short and returns it.
+func (l *Lanes) meetDebts(cut []stretch) (short int, met bool) {
 	for grown := true; grown; {
 		grown = false
 		unknown := l.unknownTips(cut)
@@ -81,13 +104,13 @@ func (l *Lanes) ProposeUpTo(parent []consensus.Tip, horizon func(lane int) proto
 				s := l.chains[lane].next(cut[lane].tip)
 				if s == nil {
 					l.need(lane, cut[lane].tip.Height, height, protocol.Hash{}, l.self)
-					return nil, false
+					return lane, false
 				}
 				cut[lane].take(s)
 			}
 		}
 	}
-	return tipsOf(cut), true
+	return 0, true
 }
 
 func tipsOf(cut []stretch) []consensus.Tip {
@@ -112,20 +135,30 @@ func (l *Lanes) unknownTips(cut []stretch) (count int) {
 	return min(count, l.g.F())
 }
 
-func (l *Lanes) extend(parent []consensus.Tip, horizon func(lane int) protocol.Stamp) []stretch {
+// extend takes each lane up to its horizon, as far as it acknowledges no more of any than held.
+func (l *Lanes) extend(parent []consensus.Tip, horizon func(lane int) protocol.Stamp, held []uint64) []stretch {
 	cut := make([]stretch, len(parent))
 	for lane := range cut {
 		cut[lane] = l.stretchAt(lane, parent[lane])
 		t, limit := &cut[lane], l.offered(lane)
 		for !t.full() && t.tip.Frontier < horizon(lane) {
 			s := l.chains[lane].next(t.tip)
-			if s == nil || s.Height > limit {
+			if s == nil || s.Height > limit || acknowledgesMore(s, held) {
 				break
 			}
 			t.take(s)
 		}
 	}
 	return cut
+}
+
+func acknowledgesMore(s *Segment, held []uint64) bool {
+	for lane, height := range s.Acks {
+		if height > held[lane] {
+			return true
+		}
+	}
+	return false
 }
 
 // Check judges a proposed cut. On Wait, Requests asks for what is missing.

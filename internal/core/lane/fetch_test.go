@@ -94,13 +94,13 @@ func TestALeaderThatPrunedATipAboveTheWatermarkProposesNothingThatVotersRefuse(t
 		t.Fatalf("before its own segment is synced it proposes %v", early)
 	}
 	w.lanes.Synced(first[0].Height + 1)
-	if cut, proposed := w.lanes.Propose(parent); proposed {
-		w.lanes.Add(liars)
-		t.Fatalf("it proposes a cut whose verdict is %d with the liar's tip", w.lanes.Check(parent, cut, 0))
+	short, _ := w.lanes.Propose(parent)
+	if short != nil && (short[0] != parent[0] || short[1] != parent[1]) {
+		t.Fatalf("it proposes %v, which the liar's tip makes owe what it lacks", short)
 	}
 	w.lanes.Add(w.writers[2].Seal(w.now.Clock+1, nothing))
 	cut, proposed := w.lanes.Propose(parent)
-	if w.lanes.Add(liars); !proposed || w.lanes.Check(parent, cut, 0) != consensus.Valid {
+	if w.lanes.Add(liars); !proposed || cut[1] == parent[1] || w.lanes.Check(parent, cut, 0) != consensus.Valid {
 		t.Error("with the segment it has no cut that is valid for them")
 	}
 	if w.lanes.Check(parent, early, 0) != consensus.Valid {
