@@ -31,6 +31,8 @@ type Host interface {
 	Check(parent, b *Block) Verdict
 	// Supported returns the watermark of this node's own copies of the lanes.
 	Supported() protocol.Stamp
+	// Delay returns how far Supported trails the clock.
+	Delay() time.Duration
 	// Silent returns how long ago another operator's lane was last known here to be
 	// whole and alive, or how long ago this node started if it has not been.
 	Silent(operator int) time.Duration

@@ -226,6 +226,7 @@ func (n *node) Check(parent, b *Block) Verdict {
 }
 
 func (n *node) Supported() protocol.Stamp         { return n.held().Watermark() }
+func (n *node) Delay() time.Duration              { return n.now - n.Supported().Duration() }
 func (n *node) Silent(operator int) time.Duration { return n.now - n.heardAt[operator] }
 
 func (n *node) Store(record []byte) { n.unsynced = append(n.unsynced, record) }

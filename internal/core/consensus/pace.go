@@ -28,13 +28,6 @@ const (
 	// bootGrace keeps the first leader in its seat when operators start unevenly.
 	bootGrace = 1500 * time.Millisecond
 
-	// Patience doubles after each f+1 failed leaders, so liars alone cannot raise
-	// it. It is reset by calmTime within the base limits, and otherwise one failure
-	// is forgiven every forgiveTime.
-	maxDoublings = 5
-	calmTime     = 10 * time.Second
-	forgiveTime  = time.Minute
-
 	wishInterval = 100 * time.Millisecond
 	// stuckFinality is how many allowances a commit may wait with nobody out of the view.
 	stuckFinality = 8
@@ -59,18 +52,19 @@ type pace struct {
 	// uneven is the length of the present gap, and slackBefore what is left of the slack that it found.
 	slack, slackBefore, uneven time.Duration
 
-	failures   int
-	troubledAt time.Duration
-	forgivenAt time.Duration
+	backoff
 }
 
-func (m *Machine) patience(base time.Duration) time.Duration {
-	doublings := min(m.pace.failures/(m.genesis.F()+1), maxDoublings)
+func (m *Machine) patience(base time.Duration, doublings int) time.Duration {
 	return (base+patienceTicks*m.tick)<<doublings + m.pace.slack
 }
 
-func (m *Machine) silenceLimit() time.Duration { return m.patience(baseSilence) }
-func (m *Machine) allowance() time.Duration    { return m.patience(baseAllowance) }
+// silenceLimit is for lanes, so only their own delay can justify much more of it.
+func (m *Machine) silenceLimit() time.Duration {
+	return m.patience(baseSilence, min(m.doublings(), m.justified()))
+}
+
+func (m *Machine) allowance() time.Duration { return m.patience(baseAllowance, m.doublings()) }
 
 func (m *Machine) silence(operator int) time.Duration {
 	if operator == m.self {
@@ -99,7 +93,7 @@ func (m *Machine) judge() {
 	p.tickedAt = m.now
 	m.excuse(elapsed)
 	m.measureLag(elapsed)
-	m.relax()
+	m.relax(elapsed)
 	m.noteAbsences()
 
 	p.blaming = m.now > max(p.excusedUntil, p.graceUntil) && m.leaderFails()
@@ -205,27 +199,12 @@ func (m *Machine) leaderFails() bool {
 	return waited > stuckFinality*m.allowance()
 }
 
-// relax undoes the backoff.
-func (m *Machine) relax() {
-	p := &m.pace
-	if p.lag > baseAllowance+patienceTicks*m.tick {
-		p.troubledAt = m.now
-	}
-	switch {
-	case m.now-p.troubledAt > calmTime:
-		p.failures = 0
-	case m.now-p.forgivenAt > forgiveTime:
-		p.failures, p.forgivenAt = max(p.failures-1, 0), m.now
-	}
-}
-
 // depose is called as a view is left for one with another leader.
 func (m *Machine) depose() {
 	p := &m.pace
 	m.standing.Charge(m.leader(), standing.Deposed)
 	if p.blamed {
-		p.failures = min(p.failures+1, (maxDoublings+1)*(m.genesis.F()+1))
-		p.troubledAt, p.forgivenAt = m.now, m.now
+		m.noteFailure()
 		p.slack, p.slackBefore = 0, 0 // it is spent, or each of f liars in a row could spend it again
 	}
 	p.due, p.blaming, p.blamed = 0, false, false

@@ -119,9 +119,10 @@ func (m *Machine) wantedBy(count int) uint64 {
 	return views[len(views)-count]
 }
 
+// othersWantOut passes over those that are silent, since a timeout never lapses.
 func (m *Machine) othersWantOut() bool {
 	for operator := range m.peers {
-		if operator != m.self && m.wants(operator) > m.view.number {
+		if operator != m.self && m.wants(operator) > m.view.number && m.silence(operator) <= m.silenceLimit() {
 			return true
 		}
 	}

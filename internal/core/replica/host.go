@@ -44,6 +44,8 @@ func (h host) Check(parent, b *consensus.Block) consensus.Verdict {
 
 func (h host) Supported() protocol.Stamp { return h.lanes.Supported() }
 
+func (h host) Delay() time.Duration { return (h.now.Clock - h.lanes.Supported()).Duration() }
+
 func (h host) Silent(operator int) time.Duration { return h.lanes.Silent(operator) }
 
 func (h host) Store(record []byte) { h.recorder.Consensus(record) }

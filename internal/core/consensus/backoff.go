@@ -1,0 +1,78 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+)
+
+// Patience doubles each time f+1 different leaders have failed, since one of them is honest. It
+// lasts only as long as its cause may: else whoever leads next could be that slow on purpose.
+// The sign of a cause is the delay of the lanes, which neither a leader nor f liars can raise.
+const (
+	maxDoublings = 5
+	// An honest leader's lag is less than lagPerDelay times the delay.
+	lagPerDelay = 3
+	// The delay is the worst of late, and fades over delayMemory.
+	delayMemory = 2 * time.Second
+	// All failures are forgiven after calmTime within the base limits, and otherwise one every forgiveTime.
+	calmTime    = 10 * time.Second
+	forgiveTime = time.Minute
+)
+
+// backoff is what makes patience double.
+type backoff struct {
+	// failures come in rounds of f+1, oldest first.
+	failures               []failure
+	delay                  time.Duration
+	troubledAt, forgivenAt time.Duration
+}
+
+// failure is a leader that was too slow, and the delay of the lanes then.
+type failure struct {
+	leader int
+	delay  time.Duration
+}
+
+func (m *Machine) doublings() int { return min(len(m.pace.failures)/(m.genesis.F()+1), maxDoublings) }
+
+func (m *Machine) leastAllowance() time.Duration { return baseAllowance + patienceTicks*m.tick }
+
+// justified returns the doublings that the delay accounts for, and one for the load that it does not show.
+func (m *Machine) justified() int {
+	doublings := 0
+	for m.leastAllowance()<<doublings < lagPerDelay*m.pace.delay {
+		doublings++
+	}
+	return doublings + 1
+}
+
+func (m *Machine) noteFailure() {
+	b, round := &m.pace.backoff, m.genesis.F()+1
+	b.troubledAt, b.forgivenAt = m.now, m.now
+	again := slices.ContainsFunc(b.failures[len(b.failures)/round*round:], func(f failure) bool { return f.leader == m.leader() })
+	if !again && len(b.failures) < (maxDoublings+1)*round {
+		b.failures = append(b.failures, failure{m.leader(), b.delay})
+	}
+}
+
+// relax undoes the backoff.
+func (m *Machine) relax(elapsed time.Duration) {
+	b, least := &m.pace.backoff, m.leastAllowance()
+	b.delay -= b.delay / 1024 * (1024 * min(elapsed, delayMemory) / delayMemory)
+	b.delay = max(b.delay, min(m.host.Delay(), least<<maxDoublings/lagPerDelay))
+	b.failures = slices.DeleteFunc(b.failures, func(f failure) bool { return lagPerDelay*f.delay > least && b.delay < f.delay/2 })
+	// While nothing becomes final there may be a cause that no lane shows, and only more patience can outlast it.
+	if most := m.justified(); m.doublings() > most && m.chain.final().View == m.view.number {
+		b.failures = b.failures[:most*(m.genesis.F()+1)]
+	}
+
+	if m.pace.lag > least {
+		b.troubledAt = m.now
+	}
+	switch {
+	case m.now-b.troubledAt > calmTime:
+		b.failures = nil
+	case m.now-b.forgivenAt > forgiveTime:
+		b.failures, b.forgivenAt = b.failures[:max(len(b.failures)-1, 0)], m.now
+	}
+}
