@@ -92,3 +92,60 @@ func TestALongOutageInWhichAQuorumCanStillVote(t *testing.T) {
 		w.runUntil(w.Storm)
 	}).Resumed)
 }
+
+// The four that return are enough for the watermark, and the survivor's lane is the last to reach them.
+func TestWhatTheOneSurvivorOfAnOutageAdmittedIsOrdered(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		frames, each int
+		// For so long after the others start, the survivor is cut off, or its answers are held up.
+		unheard, unanswered time.Duration
+	}{
+		"it is dialled late":  {1, 10, 300 * ms, 0},
+		"it is slow to fetch": {2, pool.MaxRun, 0, second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const outage = 8 * second
+			w := newWorld(story(time.Minute), nil)
+			outcome := w.guard(func() {
+				w.begin()
+				w.clients.stopped = true
+				w.runUntil(2 * second)
+				survivor, back := w.machines[w.genesis.Leaders[4]], w.now+outage
+				for _, operator := range w.genesis.Leaders[:4] {
+					w.machines[operator].end(Kill, outage)
+				}
+				survivor.cutOff(Fault{Kind: Partition, Who: []int{survivor.operator}, For: outage + c.unheard})
+				w.network.loses = func(from, to int, message []byte) bool {
+					held := message[0] == replica.TagSupply && w.now < back+c.unanswered
+					if held {
+						w.after(back+c.unanswered-w.now, func() { w.deliver(from, to, message) })
+					}
+					return held
+				}
+				for range c.frames {
+					w.admitFresh(c.each, 4*second, survivor)
+				}
+				w.runUntil(back + 15*second)
+				if size := int(w.judge.head.Result.Size); size < c.frames*c.each {
+					t.Errorf("%d of %d were ordered", size, c.frames*c.each)
+				}
+			})
+			if outcome.Violation != nil {
+				t.Error(outcome.Violation)
+			}
+		})
+	}
+}
+
+// admitFresh has some operators take one frame of new transactions.
+func (w *world) admitFresh(count int, life time.Duration, machines ...*machine) {
+	frame := make([]pool.Item, count)
+	for i := range frame {
+		frame[i] = w.fresh(life)
+	}
+	for _, m := range machines {
+		m.process.arrive(replica.Frame{Stamp: m.process.clock.Now(), Source: new(pool.Source), Items: frame})
+	}
+}

@@ -142,13 +142,7 @@ func TestABacklogOutlastsAnOutageAtAnOperatorWhoseDiskWasOnceReplaced(t *testing
 			m.end(Kill, 8*second)
 		}
 		for range backlog / pool.MaxRun {
-			frame := make([]pool.Item, pool.MaxRun)
-			for i := range frame {
-				frame[i] = w.fresh(4 * second)
-			}
-			for _, m := range w.machines[3:] {
-				m.process.arrive(replica.Frame{Stamp: m.process.clock.Now(), Source: new(pool.Source), Items: frame})
-			}
+			w.admitFresh(pool.MaxRun, 4*second, w.machines[3:]...)
 		}
 		w.runUntil(w.now + 2*second)
 		w.machines[3].lose()

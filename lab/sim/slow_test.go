@@ -23,8 +23,9 @@ func TestABurstThatTheLinksNeedSecondsForHoldsUpNoLane(t *testing.T) {
 			outcome := w.guard(func() {
 				w.begin()
 				w.clients.stopped, w.network.perByte = true, perByte
-				w.machines[4].lose()
 				w.runUntil(2 * second)
+				w.machines[4].lose()
+				w.runUntil(4 * second)
 				w.machines[3].cutOff(Fault{Kind: Partition, Who: []int{3}, For: cut})
 				for range frames {
 					frame, p := make([]pool.Item, each), w.machines[3].process

@@ -54,13 +54,16 @@ func (l *Lanes) owed(cut []stretch, lane, unknown int, forkHeight uint64) (heigh
 }
 
 // Propose returns the freshest valid cut after parent whose debts it can meet. It fails
-// while it lacks a segment that even the parent's tips would owe.
+// while it lacks a segment that even the parent's tips would owe, or awaits a lane after an outage.
 func (l *Lanes) Propose(parent []consensus.Tip) ([]consensus.Tip, bool) {
 	return l.ProposeUpTo(parent, func(int) protocol.Stamp { return protocol.MaxStamp })
 }
 
 // ProposeUpTo is Propose, but takes a lane past its horizon only as far as the cut owes it.
 func (l *Lanes) ProposeUpTo(parent []consensus.Tip, horizon func(lane int) protocol.Stamp) ([]consensus.Tip, bool) {
+	if l.awaiting() {
+		return nil, false
+	}
 	// A lane that comes only by fetching, as when its link is cut, is always owed further
 	// than it is held. So the tips that acknowledge more of it wait for a later block.
 	held := slices.Repeat([]uint64{math.MaxUint64}, len(parent))
@@ -80,7 +83,7 @@ func (l *Lanes) ProposeUpTo(parent []consensus.Tip, horizon func(lane int) proto
 // level is extend, but through a backlog all lanes go up to the same time: a lane that
 // trailed would be a witness for the wrong order.
 func (l *Lanes) level(parent []consensus.Tip, horizon func(lane int) protocol.Stamp, held []uint64) []stretch {
-	cut := l.extend(parent, horizon, held)
+	cut := l.extend(parent, horizon, protocol.MaxStamp, held)
 	if slices.ContainsFunc(cut, func(t stretch) bool { return t.full() }) {
 		common := highest(l.g.N()-l.g.F(), len(cut), func(lane int) protocol.Stamp {
 			if cut[lane].full() {
@@ -88,7 +91,7 @@ func (l *Lanes) level(parent []consensus.Tip, horizon func(lane int) protocol.St
 			}
 			return protocol.MaxStamp
 		})
-		cut = l.extend(parent, func(lane int) protocol.Stamp { return min(common, horizon(lane)) }, held)
+		cut = l.extend(parent, func(lane int) protocol.Stamp { return min(common, horizon(lane)) }, l.holdBack(cut), held)
 	}
 	return cut
 }
@@ -135,15 +138,15 @@ func (l *Lanes) unknownTips(cut []stretch) (count int) {
 	return min(count, l.g.F())
 }
 
-// extend takes each lane up to its horizon, as far as it acknowledges no more of any than held.
-func (l *Lanes) extend(parent []consensus.Tip, horizon func(lane int) protocol.Stamp, held []uint64) []stretch {
+// extend takes each lane up to its horizon, as far as it stays within the ceiling and acknowledges no more of any than held.
+func (l *Lanes) extend(parent []consensus.Tip, horizon func(lane int) protocol.Stamp, ceiling protocol.Stamp, held []uint64) []stretch {
 	cut := make([]stretch, len(parent))
 	for lane := range cut {
 		cut[lane] = l.stretchAt(lane, parent[lane])
 		t, limit := &cut[lane], l.offered(lane)
 		for !t.full() && t.tip.Frontier < horizon(lane) {
 			s := l.chains[lane].next(t.tip)
-			if s == nil || s.Height > limit || acknowledgesMore(s, held) {
+			if s == nil || s.Height > limit || s.Frontier > ceiling || acknowledgesMore(s, held) {
 				break
 			}
 			t.take(s)

@@ -50,6 +50,7 @@ type Lanes struct {
 
 	now       Time
 	watermark protocol.Stamp // of the last final block
+	outage    outage
 }
 
 // New returns empty lanes. They hold the runs that they list in p, and keep the time of s.
@@ -83,6 +84,7 @@ func (l *Lanes) Tick() {
 		l.advance(lane)
 	}
 	l.review()
+	l.noteOutage(l.reach())
 }
 
 func (l *Lanes) advance(lane int) {
@@ -299,8 +301,16 @@ func highest[T uint64 | protocol.Stamp](rank, n int, value func(int) T) T {
 	return values[n-rank]
 }
 
-// Supported returns the watermark that a leader with these copies could reach.
+// Supported returns the watermark that a leader with these copies should reach.
 func (l *Lanes) Supported() protocol.Stamp {
+	if l.awaiting() {
+		return l.watermark
+	}
+	return l.reach()
+}
+
+// reach returns the watermark that it could.
+func (l *Lanes) reach() protocol.Stamp {
 	return highest(l.g.N()-l.g.F(), l.g.N(), func(lane int) protocol.Stamp {
 		if c := &l.chains[lane]; l.out(lane) {
 			return c.final.Frontier
