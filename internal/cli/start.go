@@ -49,8 +49,10 @@ func (c *startCommand) Run(ctx context.Context, out *console) error {
 		o.Logger.Info("configured", "commit", release.Commit(), "name", self.Name, "genesis_hash", config.GenesisHash(o.Genesis), "data_dir", o.DataDir,
 			"peer_listen", o.PeerListen, "client_listen", settings.ClientListen, "door_listen", o.DoorListen, "admin_listen", o.AdminListen,
 			"tls", o.TLS != nil, "retain", settings.Retain, "memory", settings.Memory)
-		if err := volume.Note(); err != nil {
-			o.Logger.Warn("the key's folder cannot be written, so a later start will not notice if data_dir is mistyped or its volume is not mounted", "error", err)
+		claimed := func() {
+			if err := volume.Note(); err != nil {
+				o.Logger.Warn("the key's folder cannot be written, so a later start will not notice if data_dir is mistyped or its volume is not mounted", "error", err)
+			}
 		}
 		witness, err := settings.OpenWitness(o.Logger)
 		if err != nil {
@@ -61,7 +63,7 @@ func (c *startCommand) Run(ctx context.Context, out *console) error {
 		return node.Run(ctx, node.Config{
 			Genesis: o.Genesis, Key: o.Key, NextKey: config.KeyFile(settings.Key), DataDir: o.DataDir, TLS: o.TLS.Config(), RetainBytes: o.RetainBytes, Memory: o.Memory, Logger: o.Logger,
 			PeerListen: o.PeerListen, ClientListen: o.ClientListen, DoorListen: o.DoorListen, AdminListen: o.AdminListen,
-			ReservedRates: o.ReservedRates, Witness: witness,
+			ReservedRates: o.ReservedRates, Witness: witness, Claimed: claimed,
 			DoorKeys: func() ([]protocol.PublicKey, error) { return config.ReadPublicKeys(o.DoorKeys) },
 		})
 	})

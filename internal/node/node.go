@@ -42,6 +42,8 @@ type Config struct {
 	// Witness may be nil: see replica.Witness.
 	Witness replica.Witness
 	DataDir string
+	// Claimed, if set, is called once DataDir has proved to be this operator's.
+	Claimed func()
 	// The addresses to listen on. All but PeerListen may be empty, to serve nothing.
 	PeerListen, ClientListen, DoorListen, AdminListen string
 	// DoorKeys goes with DoorListen: see doorlink.CoreConfig.
@@ -137,7 +139,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	// Opening the log repairs it, which only a release that understands it may do.
 	claimant := owner.Owner{Network: n.Genesis.Network(), Operator: self}
-	if _, err := claimant.Check(n.FS, n.DataDir); err != nil {
+	version, err := claimant.Check(n.FS, n.DataDir)
+	if err != nil {
 		return err
 	}
 	if n.log, err = wal.Open(n.FS, n.DataDir, wal.Options{}); err != nil {
@@ -148,8 +151,16 @@ func Run(ctx context.Context, config Config) (err error) {
 			err = closeErr
 		}
 	}()
+	if version == 0 {
+		if err := owner.CheckFeed(n.log, n.Genesis); err != nil {
+			return fmt.Errorf("%s: %w", n.DataDir, err)
+		}
+	}
 	if err := claimant.Claim(n.FS, n.DataDir); err != nil {
 		return err
+	}
+	if n.Claimed != nil {
+		n.Claimed()
 	}
 	if err := n.run(running); err != nil {
 		return err

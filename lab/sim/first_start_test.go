@@ -138,3 +138,39 @@ func TestAnOldDiskIsFoundOutAfterEveryPeerHasHadANewOne(t *testing.T) {
 		w.Storm = w.now + second
 	})
 }
+
+// Snapshots of whole machines take the keys' folders back too, so nothing tells those four.
+func TestTheLastHolderOfAHistoryDoesNotJoinASecond(t *testing.T) {
+	t.Parallel()
+	s := story(10 * 60 * second)
+	w := newWorld(s, nil)
+	outcome := w.guard(func() {
+		w.begin()
+		w.clients.stopped = true
+		w.runUntil(2 * second)
+		var snapshots []*disk.Memory
+		for _, m := range w.machines[:4] {
+			snapshots = append(snapshots, m.disk.Copy())
+		}
+		w.runUntil(5 * second)
+		holder := w.stopAll()[4]
+
+		// The judge would rightly object to the second history, so it forgets the first.
+		j := &w.judge
+		j.chain, j.head, w.machines[4].lost = j.chain[:1], nil, true
+		clear(j.results)
+		clear(j.commits)
+		for operator := range 5 {
+			j.unaware[operator] = true
+		}
+		for i, snapshot := range snapshots {
+			w.machines[i].startAgain(snapshot)
+		}
+		w.runUntil(150 * second) // by when they no longer hold the blocks that would show it
+		w.machines[4].startAgain(holder)
+		w.runUntil(160 * second)
+	})
+	if v := outcome.Violation; v == nil || v.Rule != RuleHalt || !strings.Contains(v.Detail, "operator 4 stops: the other operators' block") {
+		t.Errorf("the run ended with %v", v)
+	}
+}

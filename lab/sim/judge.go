@@ -84,7 +84,7 @@ func (j *judge) framed(frame []pool.Item) { j.runs.Adopt(pool.Draft(frame...)) }
 // published reads what a client of p could now be given.
 func (j *judge) published(p *process) {
 	head := p.archive.Head()
-	if head == nil {
+	if head == nil || p.lost {
 		return
 	}
 	j.certified(p, head)

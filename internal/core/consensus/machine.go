@@ -142,6 +142,18 @@ func (m *Machine) Jump(now time.Duration, b *Block, c *protocol.Certificate) {
 	m.advance()
 }
 
+// Contradicts reports whether a block cannot descend from the last final one though it is higher,
+// since it takes less of some lane. That shows a second history without the blocks in between.
+func (m *Machine) Contradicts(b *Block) bool {
+	final := m.chain.final()
+	for lane, tip := range b.Cut {
+		if b.Height > final.Height && tip.Height < final.Cut[lane].Height {
+			return true
+		}
+	}
+	return false
+}
+
 // Needs reports whether a message could still matter, so that a reader can drop
 // late votes without checking their signatures. It is safe on any goroutine.
 func (m *Machine) Needs(message Message) bool {

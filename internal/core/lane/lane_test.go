@@ -181,7 +181,7 @@ func TestALeaderFetchesWhatItOwes(t *testing.T) {
 	w := newWorld(t)
 	first := w.round(nothing, 0, 1, 2, 3)
 	w.round(heights(first), 0, 1, 2, 3)
-	older := append(tips(first)[:4:4], genesis[4])
+	older := slices.Concat(tips(first)[:4], genesis[4:])
 	if cut, ok := w.lanes.Propose(genesis); !ok || !slices.Equal(cut, older) || w.lanes.Check(genesis, cut, 0) != consensus.Valid {
 		t.Fatalf("the leader proposed %v, and not the last tips that owe nothing", cut)
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/core/consensus"
+	"tidewater/protocol"
 )
 
 // A first start that waits for an operator says so each awaitedInterval.
@@ -42,6 +43,16 @@ func (r *Replica) noteHalt(status consensus.Status) {
 		}
 	}
 	h.deadlock = deadlock
+}
+
+// checkHistory fails for a certified checkpoint that plainly does not continue what is final here.
+// A quorum has then gone back, and this disk may be the last that holds what they signed before.
+func (r *Replica) checkHistory(block *consensus.Block, theirs protocol.Result) error {
+	own := r.chain.result
+	if r.machine.Contradicts(block) || theirs.Height > own.Height && (theirs.Size < own.Size || theirs.Size == own.Size && own.Size > 0 && theirs.Root != own.Root) {
+		return fmt.Errorf("the other operators' block %d does not continue this one's history, which has %d positions; keep this disk, since theirs are empty or old", block.Height, own.Size)
+	}
+	return nil
 }
 
 func (r *Replica) warnOfStaleDisk() {

@@ -125,6 +125,10 @@ func (r *Replica) tickJoining() {
 }
 
 func (r *Replica) restoreJoined(joined *catchup.Joined) {
+	if err := r.checkHistory(joined.Checkpoint.Block, joined.Certificate.Result); err != nil {
+		r.Env.Fail(err)
+		return
+	}
 	r.joining.restoring = true
 	r.inbox.dropBefore(joined.Certificate.Result.Time) // so the runs that follow it are fetched meanwhile
 	r.Env.Go(Order, func() Event {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"tidewater/internal/store/archive"
 	"tidewater/internal/store/disk"
 	"tidewater/internal/store/wal"
 	"tidewater/protocol"
@@ -63,6 +64,18 @@ func (o Owner) read(fsys disk.FS, dir string) (version int, err error) {
 			dir, operator, network, o.Operator, o.Network)
 	}
 	return version, nil
+}
+
+// CheckFeed fails if a log that nobody has claimed, such as a follower's, holds the feed of another network.
+func CheckFeed(log *wal.Log, g *protocol.Genesis) error {
+	feed, err := archive.Open(log, g, archive.Options{})
+	if err != nil || feed.Head() == nil {
+		return err
+	}
+	if err := feed.Head().Verify(g); err != nil {
+		return fmt.Errorf("it holds the feed of another network, so give the operator a folder of its own: %w", err)
+	}
+	return nil
 }
 
 // Claim marks dir as o's, and as used by this release. The caller must hold its lock.
