@@ -34,7 +34,7 @@ func TestAdviceGoesToStreamsThatGetHeadsAndWithRefusals(t *testing.T) {
 	if len(advice) != 1 || advice[0].Rate <= 0 || advice[0].Rate >= admit.AccountLimit || len(quiet.heard) > 0 {
 		t.Fatalf("the idle stream was advised %v, and the quiet one heard %v", advice, quiet.heard)
 	}
-	quiet.submit(r.SignUntil(1, 8, r.clock()-protocol.Second))
+	quiet.submit(r.SignUntil(1, 8, r.clock()-2*protocol.Second))
 	if r.run(); len(quiet.heard) != 2 || quiet.refused(protocol.CodeExpired) != 1 {
 		t.Fatalf("the quiet stream heard %v", quiet.heard)
 	}

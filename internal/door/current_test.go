@@ -76,8 +76,24 @@ func TestALateRefusalForExpiryIsLookedUpFirst(t *testing.T) {
 	w.submit(txs...)
 	r.run()
 	r.seal(txs[0])
+	r.wait(21 * time.Second)
 	r.drafted[0].Client.Refuse([]protocol.Refusal{{ID: r.ID(txs[0]), Code: protocol.CodeExpired}, {ID: r.ID(txs[1]), Code: protocol.CodeExpired}})
 	if r.run(); len(heard[*protocol.Receipts](w)) != 1 || w.refused(protocol.CodeExpired) != 1 {
 		t.Errorf("the client heard %v", w.heard)
+	}
+}
+
+func TestEveryAnswerGoesByOneTestOfHealth(t *testing.T) {
+	for _, state := range []desk.State{{Behind: "catching up"}, {Lag: time.Minute}, {ArchiveLag: time.Minute}, {Lag: -time.Minute}} {
+		network := doortest.Start(t, nil)
+		network.SetState(state)
+		var status desk.Status
+		code, _ := do(t, http.MethodPost, network.URL()+"/v1/transactions?wait=false", bodyOf(network.Sign(1, 8)), nil)
+		if get(t, network.URL()+"/v1/status", &status); code != http.StatusServiceUnavailable || status.Serving || status.Ready {
+			t.Errorf("in %+v, a transaction got %d, and the status is %+v", state, code, status)
+		}
+		for _, path := range []string{"/health/serving", "/health/ready", "/v1/positions/0", "/v1/committees/1"} {
+			expectFailure(t, http.MethodGet, network.URL()+path, "", protocol.CodeBehind)
+		}
 	}
 }

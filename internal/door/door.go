@@ -85,7 +85,8 @@ type Door struct {
 	outlets   []*outlet
 
 	// calls is held for reading by every HTTP call, so that Serve can wait for them all.
-	calls sync.RWMutex
+	calls    sync.RWMutex
+	stopping <-chan struct{}
 }
 
 // New returns a Door, which refuses all until Join.
@@ -122,6 +123,7 @@ func New(config Config) *Door {
 func (d *Door) Serve(ctx context.Context, listener net.Listener) error {
 	d.served.Store(true)
 	working, stop := context.WithCancel(ctx)
+	d.stopping = working.Done()
 	var workers sync.WaitGroup
 	for range d.config.Limits.Checkers {
 		workers.Go(func() { d.runChecker(working) })

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"net/netip"
+	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -31,7 +32,7 @@ func (d *Door) routes() http.Handler {
 			return
 		}
 		defer d.calls.RUnlock()
-		switch {
+		switch badQuery := checkQuery(r.URL.RawQuery); {
 		case r.Method == http.MethodOptions:
 			w.Header().Set("Access-Control-Allow-Methods", "GET, POST")
 			w.Header().Set("Access-Control-Allow-Headers", "Content-Type")
@@ -39,10 +40,26 @@ func (d *Door) routes() http.Handler {
 			w.WriteHeader(http.StatusNoContent)
 		case isRead(r) && !d.meters.call(d.meters.key(addressOf(r)), d.config.Now()):
 			answer.Error(w, errManyCalls)
+		case badQuery != nil:
+			answer.Error(w, badQuery)
 		default:
 			mux.ServeHTTP(w, r)
 		}
 	})
+}
+
+// checkQuery refuses what url.URL.Query would pass over, and so leave a parameter at its default.
+func checkQuery(query string) error {
+	values, err := url.ParseQuery(query)
+	if err != nil {
+		return protocol.Errorf(protocol.CodeMalformed, "the query: %.100v", err)
+	}
+	for name, given := range values {
+		if len(given) > 1 {
+			return protocol.Errorf(protocol.CodeMalformed, "the query gives %.40q more than once", name)
+		}
+	}
+	return nil
 }
 
 // isRead reports whether a call is charged to its address. Trading and health checks are not.

@@ -1,8 +1,12 @@
 package door_test
 
 import (
+	"bufio"
+	"bytes"
 	"encoding/json"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"slices"
 	"strings"
@@ -141,5 +145,55 @@ func TestBrowsersMayCallEveryRoute(t *testing.T) {
 		if status, header := do(t, method, network.URL()+path, "", nil); status >= 300 || header.Get("Access-Control-Allow-Origin") != "*" {
 			t.Errorf("%s %s: status %d and %v", method, path, status, header)
 		}
+	}
+}
+
+// postAndShut sends a request whose body lacks its last missing bytes, and then shuts its sending side.
+func postAndShut(t *testing.T, network *sequencer, body string, missing int) (answer *bufio.Reader) {
+	t.Helper()
+	conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", strings.TrimPrefix(network.URL(), "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	fmt.Fprintf(conn, "POST /v1/transactions HTTP/1.0\r\nContent-Length: %d\r\n\r\n%s", len(body), body[:len(body)-missing])
+	if err := conn.(*net.TCPConn).CloseWrite(); err != nil {
+		t.Fatal(err)
+	}
+	return bufio.NewReader(conn)
+}
+
+func TestAValidTransactionGetsNoFinalRefusalForHowItCame(t *testing.T) {
+	network := doortest.Start(t, nil)
+	body := bodyOf(network.Sign(1, 8))
+	if answer, _ := io.ReadAll(postAndShut(t, network, body, 10)); !bytes.Contains(answer, []byte(`"retry":true,"final":false`)) {
+		t.Errorf("a body that was cut short got %s", answer)
+	}
+	url := network.URL() + "/v1/transactions?wait=false"
+	expectFailure(t, http.MethodPost, url, body+strings.Repeat(" ", 10_000), protocol.CodeLimit)
+	if status, _ := do(t, http.MethodPost, url, "\ufeff"+`{"note": 1, `+body[1:], nil); status != http.StatusAccepted {
+		t.Errorf("a byte order mark and an unknown field got status %d", status)
+	}
+}
+
+func TestACallerThatShutsItsSendingSideGetsItsReceipt(t *testing.T) {
+	network := doortest.Start(t, nil)
+	answer := postAndShut(t, network, bodyOf(network.Sign(1, 8)), 0)
+	doortest.Eventually(t, "it is admitted", func() bool { return len(network.Pending()) > 0 })
+	network.Seal()
+	if status, _ := answer.ReadString('\n'); !strings.Contains(status, " 200 ") {
+		t.Errorf("it got %s", status)
+	}
+}
+
+func TestARequestThatCanBeReadInTwoWaysIsRefused(t *testing.T) {
+	network := doortest.Start(t, nil)
+	network.Seal(signMany(network, 1, 9, 8)...)
+	for _, query := range []string{"from=%zz", "from=5;limit=1", "from=5&from=6"} {
+		expectFailure(t, http.MethodGet, network.URL()+"/v1/feed?"+query, "", protocol.CodeMalformed)
+	}
+	body := bodyOf(network.Sign(0, 8))
+	for _, body := range []string{strings.Replace(body, "tr", "TR", 1), `{"transaction": "00", ` + body[1:]} {
+		expectFailure(t, http.MethodPost, network.URL()+"/v1/transactions?wait=false", body, protocol.CodeMalformed)
 	}
 }

@@ -119,6 +119,8 @@ const (
 	// defaultWait and maxWait bound an HTTP submission's wait for its receipt.
 	defaultWait = 30 * time.Second
 	maxWait     = 2 * time.Minute
+	// jsonRoom is what a submission's body may have besides the longest transaction.
+	jsonRoom = 1 << 10
 	// requestTimeout is how long an HTTP request may take to arrive.
 	requestTimeout = 10 * time.Second
 )

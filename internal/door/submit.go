@@ -1,11 +1,12 @@
 package door
 
 import (
-	"context"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
 	"net/http"
+	"regexp"
 	"sync"
 	"time"
 
@@ -14,6 +15,8 @@ import (
 	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
+
+var errCutShort = protocol.Errorf(protocol.CodeTimeout, "the body did not arrive whole within %v; send it again", requestTimeout)
 
 // submission is a POST of one transaction.
 type submission struct {
@@ -37,25 +40,39 @@ func (d *Door) readSubmission(r *http.Request) (sub submission, err error) {
 	if wait {
 		sub.wait = time.Duration(min(timeout, uint64(maxWait.Milliseconds()))) * time.Millisecond
 	}
-	limit := 2*(protocol.TxOverhead+d.config.Genesis.Params.MaxPayload) + 1024 // hex, and room for the JSON
-	text, err := io.ReadAll(io.LimitReader(r.Body, int64(limit)+1))
-	if len(text) > limit {
-		return sub, protocol.Errorf(protocol.CodeTooLarge, "the payload may have at most %d bytes", d.config.Genesis.Params.MaxPayload)
+	if sub.tx, err = d.readTransaction(r.Body); err != nil {
+		return sub, err
 	}
-	var body struct {
-		Transaction protocol.Tx `json:"transaction"`
+	return sub, d.config.Genesis.ValidateTx(sub.tx)
+}
+
+var transactionField = regexp.MustCompile(`"transaction"\s*:\s*"([[:xdigit:]]*)`)
+
+// readTransaction gives a final refusal only for what the body says, and not for how it came.
+func (d *Door) readTransaction(body io.Reader) (tx protocol.Tx, _ error) {
+	payload := d.config.Genesis.Params.MaxPayload
+	digits := 2 * (protocol.TxOverhead + payload)
+	text, err := io.ReadAll(io.LimitReader(body, int64(digits+jsonRoom)+1))
+	if err != nil {
+		return nil, errCutShort
 	}
-	if err == nil {
-		err = json.Unmarshal(text, &body)
+	if len(text) > digits+jsonRoom {
+		if field := transactionField.FindSubmatch(text); field != nil && len(field[1]) > digits {
+			return nil, protocol.Errorf(protocol.CodeTooLarge, "the payload may have at most %d bytes", payload)
+		}
+		return nil, protocol.Errorf(protocol.CodeLimit, "the body may have at most %d bytes; leave out what is not the transaction", digits+jsonRoom)
 	}
-	if err == nil && body.Transaction == nil {
+	var fields map[string]json.RawMessage
+	if err = protocol.DecodeStrictly(text, &fields); err == nil && fields["transaction"] != nil {
+		err = json.Unmarshal(fields["transaction"], &tx)
+	}
+	if err == nil && tx == nil {
 		err = errors.New("the field is missing")
 	}
 	if err != nil {
-		return sub, protocol.Errorf(protocol.CodeMalformed, `the body must be {"transaction": "<hex>"}: %v`, err)
+		return nil, protocol.Errorf(protocol.CodeMalformed, `the body must be {"transaction": "<hex>"}: %v`, err)
 	}
-	sub.tx = body.Transaction
-	return sub, d.config.Genesis.ValidateTx(sub.tx)
+	return tx, nil
 }
 
 // serveSubmission says in the answer what a forwarded transaction gives up. No default could
@@ -84,30 +101,30 @@ func (d *Door) postTransaction(r *http.Request) (any, error) {
 	s.Read((&protocol.Submit{Receipts: sub.wait > 0, Forward: sub.forward, Txs: []protocol.Tx{sub.tx}}).AppendFrame(nil), read)
 	id, _ := sub.tx.Names(d.network)
 
-	waiting, cancel := context.WithTimeout(r.Context(), sub.wait)
-	defer cancel()
-	select {
-	case <-c.judged:
-	case <-c.answered:
-	case <-r.Context().Done():
-		return nil, errStopping
+	judged := c.judged
+	if sub.wait > 0 {
+		judged = nil
 	}
+	// The request's context will not do: it ends when a caller shuts only its sending side.
 	select {
+	case <-judged:
 	case <-c.answered:
-	case <-waiting.Done():
+	case <-d.stopping:
+		return nil, errStopping
+	case <-time.After(cmp.Or(sub.wait, defaultWait)):
+		return nil, protocol.Errorf(protocol.CodeTimeout, "no receipt yet; it may still come: GET /v1/receipts/%s", id)
 	}
 	select {
 	case <-c.answered:
 		if c.failure != nil {
 			return nil, c.failure
 		}
-		return c.receipt.Receipt(0)
 	default:
-		if sub.wait == 0 {
-			return answer.WithStatus{Status: http.StatusAccepted, Body: map[string]protocol.ID{"id": id}}, nil
-		}
-		return nil, protocol.Errorf(protocol.CodeTimeout, "no receipt yet; it may still come: GET /v1/receipts/%s", id)
 	}
+	if sub.wait == 0 {
+		return answer.WithStatus{Status: http.StatusAccepted, Body: map[string]protocol.ID{"id": id}}, nil
+	}
+	return c.receipt.Receipt(0)
 }
 
 // caller is the Conn of an HTTP submission. It keeps the first answer.

@@ -128,7 +128,7 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	}
 	s, now, summary := g.status.Load(), g.clock.Now(), g.summary()
 
-	gauge("in_step", "1 unless the node knows that it is behind the network. One that is cut off cannot know: see final_lag_seconds.", one(s.Behind == ""))
+	gauge("in_step", "1 while the node is in step and admits transactions, as /health/serving says.", one(g.desk.Unready() == ""))
 	gauge("voting", "1 if the node may vote in the current view.", one(s.Consensus.Voting))
 	gauge("leading", "1 if the node leads the current view.", one(s.Consensus.Leader == g.self))
 	gauge("final_height", "Height of the last final block.", float64(s.Result.Height))

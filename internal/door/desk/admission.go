@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"time"
 
 	"tidewater/internal/door/admit"
@@ -10,7 +11,7 @@ import (
 // observeLoad steers admission. The lag includes the archive's, since blocks that
 // are final and not stored wait in memory, and their clients wait too.
 func (d *Desk) observeLoad() {
-	state := d.config.Backend.State()
+	state := d.state()
 	now, load := d.config.Now(), admit.Load{Lag: state.lag()}
 	if worker, ok := d.config.Backend.(Worker); ok {
 		load.Strain = worker.Strain()
@@ -66,9 +67,14 @@ func (j *judge) admit() {
 		j.codes[i] = protocol.Code(fate)
 	}
 	j.desk.admission.Judge(j.now, j.items, j.submits, j.codes)
+	late := j.desk.unready(j.state) != ""
 	for i, code := range j.codes {
-		if j.fates[i] == open && j.state.Behind != "" {
+		switch {
+		case j.fates[i] != open:
+		case j.state.Behind != "":
 			code = protocol.CodeBehind
+		case late: // admission hears of that only at the next tick
+			code = cmp.Or(code, protocol.CodeBusy)
 		}
 		j.fates[i] = fate(code)
 	}

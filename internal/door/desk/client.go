@@ -28,22 +28,15 @@ type Client struct {
 type mail struct {
 	positions []uint64 // whose receipts it is owed
 	lookups   []lookup
-	prompt    []lookup // for what came just too late; these go before the other lookups
+	// prompt is for what has only just expired. Each waits until it is decided, and then goes before the other lookups.
+	prompt    []lookup
+	undecided bool // it is among the desk's
 
 	next    uint64 // the next position of the feed
 	follows int    // counts Follow frames, so that a page for an earlier one is dropped
 	stuck   int    // heartbeats for which next has been certified but not held
 	poked   bool   // next may be ready
 	listed  bool   // among the desk's followers
-}
-
-// lookup asks for the receipt of an ID that may be final already.
-type lookup struct {
-	id protocol.ID
-	// hint is where the backend says that it is, or NoPosition.
-	hint uint64
-	// orElse is the refusal to send if there is no receipt, or zero for none.
-	orElse protocol.Code
 }
 
 var errSlowClient = protocol.Errorf(protocol.CodeLimit, "the client reads its answers too slowly").AppendFrame(nil)
@@ -85,18 +78,6 @@ func (c *Client) openMail() bool {
 	return !c.gone
 }
 
-func (c *Client) lookUp(l lookup, prompt bool) {
-	if !c.openMail() {
-		return
-	}
-	if prompt {
-		c.prompt = append(c.prompt, l)
-	} else {
-		c.lookups = append(c.lookups, l)
-	}
-	c.posted()
-}
-
 func (c *Client) owe(positions []uint64) {
 	if c.openMail() {
 		c.positions = append(c.positions, positions...)
@@ -115,11 +96,20 @@ func (c *Client) follow(from uint64) {
 	c.posted()
 }
 
-// posted sees to new mail. A client may hold a thirty-second of the limit, and less as the limit nears.
+// mailLimit is an eighth of the desk's, and less as that nears.
+func (c *Client) mailLimit() int {
+	d := c.line.desk
+	return max(leastMail, min(d.config.Limits.MailBytes/8, d.config.Limits.MailBytes-d.mailBytes))
+}
+
+// roomForLookups leaves a part of the limit for receipts.
+func (c *Client) roomForLookups() bool { return c.mailBytes < c.mailLimit()/8*7 }
+
+// posted sees to new mail.
 func (c *Client) posted() {
 	d := c.line.desk
 	c.weighMail()
-	if limit := d.config.Limits.MailBytes; c.mailBytes > max(leastMail, min(limit/32, limit-d.mailBytes)) {
+	if c.mailBytes > c.mailLimit() {
 		c.forget()
 		d.start(func() {
 			c.line.door.Deliver(&seam.Delivery{Frames: [][]byte{errSlowClient},
@@ -174,7 +164,7 @@ func (c *Client) roomForPages() bool {
 // due reports whether there is mail that the client has room for.
 func (c *Client) due() bool {
 	return c.mail != nil && !c.gone && (len(c.positions) > 0 && c.roomForReceipts() ||
-		(len(c.prompt)+len(c.lookups) > 0 || c.following && c.poked) && c.roomForPages())
+		(c.promptDue(1)+len(c.lookups) > 0 || c.following && c.poked) && c.roomForPages())
 }
 
 func (c *Client) wake() {

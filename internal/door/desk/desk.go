@@ -12,7 +12,6 @@ package desk
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"log/slog"
 	"net/http"
 	"slices"
@@ -68,6 +67,7 @@ type Desk struct {
 	config  Config
 	metrics *metrics
 	merge   merge
+	opened  protocol.Stamp // the archive's final time at the start
 
 	// mu is taken once for a batch, and never held across a call to a door or to Draft.
 	mu        sync.Mutex
@@ -75,6 +75,8 @@ type Desk struct {
 	doors     []string
 	watches   watchTable
 	followers []*Client
+	undecided []*Client      // those with prompt lookups
+	decided   protocol.Stamp // see decidedBy
 	mailBytes int
 	marks     int // unanswered, over all streams
 
@@ -120,7 +122,7 @@ func New(config Config) *Desk {
 	d.feedCalls = &places{limit: maxFeedCalls, what: "pages over HTTP"}
 	d.exports = &places{limit: maxExports, what: "exports", turns: newTurns(archiveReplays, &d.crowding)}
 	d.readsAhead.SetLimit(archiveReplays)
-	d.metrics = newMetrics(config.Metrics, d)
+	d.metrics, d.opened = newMetrics(config.Metrics, d), d.head().Time
 	return d
 }
 
@@ -149,11 +151,12 @@ func (d *Desk) Run(ctx context.Context) {
 func (d *Desk) Tick() {
 	const beat, second = int(protocol.Heartbeat / admit.Interval), int(time.Second / admit.Interval)
 	d.observeLoad()
+	d.wakeDecided()
 	if d.ticks++; d.ticks%beat == 0 {
 		d.outwaitHoles()
 	}
 	if d.ticks%second == 0 {
-		d.sweep(d.config.Backend.State().Clock, d.head().Time)
+		d.sweep(d.state().Clock, d.head().Time)
 	}
 	d.announce(d.ticks%beat == 0)
 }
@@ -168,7 +171,7 @@ func (d *Desk) SetDoors(urls []string) {
 
 // announce tells every door the node's state.
 func (d *Desk) announce(beat bool) {
-	node, head := d.config.Backend.State(), d.head()
+	node, head := d.state(), d.head()
 	state := seam.State{Beat: beat, Sieve: d.admission.Sieve(), Head: protocol.Head{
 		Height: head.Height, Size: head.Size, Time: head.Time, Clock: node.Clock, Ready: d.unready(node) == ""}}
 	if !beat {
@@ -188,20 +191,4 @@ func (d *Desk) announce(beat bool) {
 		}
 		line.door.Deliver(&seam.Delivery{State: &own})
 	}
-}
-
-// Unready says why clients should not send to the node now, or nothing if they may.
-func (d *Desk) Unready() string { return d.unready(d.config.Backend.State()) }
-
-// unready says why a node should not be relied on, or nothing if it may be. Take
-// the state before reading the archive: a node may catch up in between.
-func (d *Desk) unready(state State) string {
-	if state.Behind == "" && state.lag() > admit.MaxLag {
-		return fmt.Sprintf("the feed trails the clock by %s", state.lag().Round(100*time.Millisecond))
-	}
-	// Admission sees the lag up to admit.Interval late.
-	if state.Behind == "" && d.shut.Load() {
-		return "it is not admitting transactions"
-	}
-	return state.Behind
 }

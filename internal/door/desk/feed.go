@@ -51,7 +51,7 @@ func (d *Desk) find(id protocol.ID, hint uint64) (*protocol.Proven, error) {
 	return d.config.Archive.Lookup(id)
 }
 
-// readFailure turns the archive's error into the client'd. A node that was
+// readFailure turns the archive's error into the client's. A node that was
 // behind before the read does not claim that something is absent.
 func (d *Desk) readFailure(before State, err error) *protocol.Error {
 	failure := answer.Coded(err)

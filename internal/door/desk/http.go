@@ -66,7 +66,7 @@ type Status struct {
 }
 
 func (d *Desk) getStatus(r *http.Request) (any, error) {
-	state, head := d.config.Backend.State(), d.head()
+	state, head := d.state(), d.head()
 	serving, reason := d.readiness(state)
 	status := Status{
 		Version: protocol.Version, Network: d.config.Genesis.Network(), Epoch: d.config.Genesis.Latest().Epoch,
@@ -96,7 +96,7 @@ func (d *Desk) getServing(*http.Request) (any, error) {
 }
 
 func (d *Desk) getReady(*http.Request) (any, error) {
-	if _, reason := d.readiness(d.config.Backend.State()); reason != "" {
+	if _, reason := d.readiness(d.state()); reason != "" {
 		return nil, &protocol.Error{Code: protocol.CodeBehind, Message: reason}
 	}
 	return map[string]bool{"ready": true}, nil
@@ -108,7 +108,7 @@ func (d *Desk) findInPath(r *http.Request) (*protocol.Proven, error) {
 	if err := id.UnmarshalText([]byte(r.PathValue("id"))); err != nil {
 		return nil, protocol.Errorf(protocol.CodeMalformed, "%v", err)
 	}
-	before := d.config.Backend.State()
+	before := d.state()
 	turn, err := d.readers.await(r.Context(), seam.AddressOf(r))
 	if err != nil {
 		return nil, err
@@ -142,7 +142,7 @@ func (d *Desk) getPosition(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	before := d.config.Backend.State()
+	before := d.state()
 	found, err := d.feed(r.Context(), seam.AddressOf(r), position, 1)
 	if err != nil {
 		return nil, d.readFailure(before, err)
@@ -171,7 +171,7 @@ func (d *Desk) getFeed(r *http.Request) (any, error) {
 	if limit == 0 {
 		return nil, protocol.Errorf(protocol.CodeMalformed, "limit must be at least 1")
 	}
-	before := d.config.Backend.State()
+	before := d.state()
 	page, err := d.feed(r.Context(), seam.AddressOf(r), from, min(limit, maxFeedLimit))
 	if err != nil {
 		return nil, d.readFailure(before, err)

@@ -50,19 +50,20 @@ type judge struct {
 // watched is a watch that this batch began.
 type watched struct {
 	client *Client
-	// forgotten says that the backend may have had the ID, and dropped it as expired.
+	// forgotten says that the backend may not know the ID though the archive has it.
 	forgotten bool
 }
 
 func (j *judge) judge(now time.Duration, batch *seam.Batch) {
 	d := j.desk
-	j.now, j.state, j.head, j.spent = now, d.config.Backend.State(), d.head(), seam.Credit{}
+	j.now, j.state, j.head, j.spent = now, d.state(), d.head(), seam.Credit{}
 	j.items, j.out.line = append(j.items, batch.Items...), j.line
 	j.locateDeclined(batch)
 	j.screen(batch.Events)
 	j.admit()
 
 	d.mu.Lock()
+	d.decided = d.decidedBy(j.state)
 	cursor, start, ids, declined := d.watches.cursor, 0, batch.IDs, j.declined
 	for i := range batch.Events {
 		switch event := &batch.Events[i]; event.Kind {
@@ -176,13 +177,14 @@ func (j *judge) decline(event *seam.Event, ids []protocol.ID, positions []uint64
 func (j *judge) submit(event *seam.Event, sent time.Duration, start int) {
 	c, stamp, receipts := j.line.client(event), j.stamp(event), event.Flags&seam.Receipts != 0
 	e := entry{read: sent - event.Age, frame: int32(len(j.frames))}
-	end, listable, whole := start, false, true
+	end, listable, whole, confirm := start, false, true, event.Flags&seam.Confirm != 0
 	for i := start; i < start+int(event.Count); i++ {
 		item, fate := &j.items[i], j.fates[i]
 		if fate == open && receipts {
 			j.await(c, item.ID, admitted, false)
 		}
 		listable = fate == open || j.turnDown(c, item.ID, j.positions[i], fate, stamp, receipts) || listable
+		confirm = confirm && fate != expired // its lookup will answer
 		if j.fates[i] = tooFar; fate == tooFar {
 			continue // no lane may list it
 		}
@@ -197,6 +199,8 @@ func (j *judge) submit(event *seam.Event, sent time.Duration, start int) {
 	frame := Frame{Client: c, Source: &c.source, Forward: event.Flags&seam.Forward != 0, Items: j.items[start:end]}
 	if event.Flags&seam.Confirm != 0 {
 		frame.Source = &j.line.http
+	}
+	if confirm {
 		j.out.Sends = append(j.out.Sends, seam.Send{Stream: c.stream, Frame: seam.NoFrame, Certificate: seam.NoFrame})
 	}
 	if !whole {
@@ -217,15 +221,24 @@ func (j *judge) turnDown(c *Client, id protocol.ID, position uint64, fate fate, 
 	switch {
 	case fate == settled:
 		if receipts {
-			c.lookUp(lookup{id, position, protocol.CodeNotHeld}, false)
+			j.lookUp(c, lookup{id, position, protocol.CodeNotHeld}, false)
 		}
-	case fate == expired && receipts:
+	case fate == expired:
 		// It may have been ordered long ago, or be on its way through the others.
-		c.lookUp(lookup{id, NoPosition, protocol.CodeExpired}, listable)
+		j.lookUp(c, lookup{id, NoPosition, protocol.CodeExpired}, listable)
 	default:
 		j.refuse(id, protocol.Code(fate))
 	}
 	return listable
+}
+
+// lookUp refuses a client that asks faster than the node can look. One that does not read is cut off in the end.
+func (j *judge) lookUp(c *Client, l lookup, prompt bool) {
+	if !c.roomForLookups() && c.marks < pageMarks {
+		j.refuse(l.id, protocol.CodeLimit)
+		return
+	}
+	c.lookUp(l, prompt)
 }
 
 // watch answers a Watch frame.
@@ -236,9 +249,9 @@ func (j *judge) watch(c *Client, ids []protocol.ID) {
 		case id.Expiry() > horizon:
 			j.refuse(id, protocol.CodeExpiryTooFar)
 		case lapsed(id, j.head.Time):
-			c.lookUp(lookup{id, NoPosition, protocol.CodeExpired}, false)
+			j.lookUp(c, lookup{id, NoPosition, protocol.CodeExpired}, false)
 		default:
-			j.await(c, id, asked, id.Expiry() < j.head.Time)
+			j.await(c, id, asked, id.Expiry() < j.head.Time || j.state.Behind != "")
 		}
 	}
 	j.sendRefusals(c)
@@ -252,8 +265,11 @@ func (j *judge) await(c *Client, id protocol.ID, until protocol.Stamp, forgotten
 		j.refuse(id, protocol.CodeLimit)
 	}
 	c.attend()
-	j.ids, j.watched = append(j.ids, id), append(j.watched, watched{c, forgotten})
+	j.ids, j.watched = append(j.ids, id), append(j.watched, watched{c, forgotten || j.replaying()})
 }
+
+// replaying reports whether the backend has yet to order again what the archive held at the start.
+func (j *judge) replaying() bool { return j.state.Clock-protocol.SpanOf(j.state.Lag) < j.desk.opened }
 
 // findFinal looks up the new watches that the cursor had passed. It asks for their
 // positions after they have begun, so that none slips between.

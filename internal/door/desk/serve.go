@@ -22,7 +22,7 @@ func (c *Client) serve() {
 		var lookups []lookup
 		page := c.roomForPages() && c.following && c.poked
 		if c.roomForPages() {
-			lookups = cut(&c.prompt, lookupsPerTurn)
+			lookups = cut(&c.prompt, c.promptDue(lookupsPerTurn))
 			lookups = append(lookups, cut(&c.lookups, lookupsPerTurn-len(lookups))...)
 			c.poked = false
 		}
@@ -77,7 +77,7 @@ func (c *Client) sendOld(out *outgoing, positions []uint64, lookups []lookup) {
 		page, err := d.config.Archive.Around(positions[0])
 		if err != nil {
 			// The client will ask elsewhere for what it lacks.
-			out.add(c, d.readFailure(d.config.Backend.State(), err).AppendFrame(nil), nil).Close = true
+			out.add(c, d.readFailure(d.state(), err).AppendFrame(nil), nil).Close = true
 			positions = nil
 			break
 		}
@@ -112,23 +112,6 @@ func (c *Client) sendOld(out *outgoing, positions []uint64, lookups []lookup) {
 	out.flushInTurn()
 }
 
-// resolve carries out a client's lookup. It returns the receipt, or else the
-// refusal to send, which may be zero.
-func (d *Desk) resolve(l lookup) (*protocol.Proven, protocol.Code) {
-	var before State
-	if l.orElse != 0 {
-		before = d.config.Backend.State()
-	}
-	found, err := d.find(l.id, l.hint)
-	if err == nil || l.orElse == 0 {
-		return found, 0
-	}
-	if failure := d.readFailure(before, err); failure.Code != protocol.CodeNotFound {
-		return nil, failure.Code
-	}
-	return nil, l.orElse
-}
-
 // sendPage sends the next page of the feed, or says why it cannot, unless that is worth waiting for.
 func (c *Client) sendPage(out *outgoing) {
 	d := c.line.desk
@@ -141,7 +124,7 @@ func (c *Client) sendPage(out *outgoing) {
 	page := d.page(c.address, next)
 	var failure *protocol.Error
 	if page.err != nil {
-		failure = d.readFailure(d.config.Backend.State(), page.err)
+		failure = d.readFailure(d.state(), page.err)
 	}
 	d.mu.Lock()
 	switch {

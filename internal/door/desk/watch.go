@@ -150,7 +150,7 @@ func (d *Desk) sweep(clock, final protocol.Stamp) {
 			switch {
 			case c.gone || until < clock:
 				d.watches.remove(c, id)
-			case lapsed(id, final):
+			case lapsed(id, final) && c.roomForLookups(): // or else at a later sweep
 				d.watches.remove(c, id)
 				// Its position may lie in a part of the feed that this node skipped.
 				c.lookUp(lookup{id, NoPosition, protocol.CodeExpired}, false)

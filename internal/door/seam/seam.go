@@ -98,6 +98,7 @@ const (
 	Receipts Flags = 1 << iota
 	Forward
 	// Confirm asks for a Send with NoFrame once the frame has been judged, after its refusals.
+	// A frame with an expired transaction gets only that one's receipt or refusal, which may take longer.
 	Confirm
 )
 

@@ -1,0 +1,82 @@
+package desk
+
+import (
+	"slices"
+
+	"tidewater/protocol"
+)
+
+// lookup asks for the receipt of an ID that may be final already.
+type lookup struct {
+	id protocol.ID
+	// hint is where the backend says that it is, or NoPosition.
+	hint uint64
+	// orElse is the refusal to send if there is no receipt, or zero for none.
+	orElse protocol.Code
+}
+
+// lookUp posts a lookup. It needs the desk's lock.
+func (c *Client) lookUp(l lookup, prompt bool) {
+	if !c.openMail() {
+		return
+	}
+	d := c.line.desk
+	if prompt || l.orElse == protocol.CodeExpired && l.id.Expiry() >= d.decided {
+		if c.prompt = append(c.prompt, l); !c.undecided {
+			c.undecided, d.undecided = true, append(d.undecided, c)
+		}
+	} else {
+		c.lookups = append(c.lookups, l)
+	}
+	c.posted()
+}
+
+// promptDue counts the prompt lookups, up to most, that need wait no longer. It needs the desk's lock.
+func (c *Client) promptDue(most int) (count int) {
+	for count < min(most, len(c.prompt)) && c.prompt[count].id.Expiry() < c.line.desk.decided {
+		count++
+	}
+	return count
+}
+
+// decidedBy returns the expiry below which an ID with no position is no longer on its way to one.
+// A node that is not ready has nothing to wait for, since it will say only that.
+func (d *Desk) decidedBy(state State) protocol.Stamp {
+	if d.unready(state) != "" {
+		return protocol.MaxStamp
+	}
+	return state.Clock - protocol.SpanOf(state.lag()) - d.config.Genesis.Latest().Params.Deadline
+}
+
+// wakeDecided starts the lookups that were waiting for the feed to pass their expiry.
+func (d *Desk) wakeDecided() {
+	decided := d.decidedBy(d.state())
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.decided = decided
+	d.undecided = slices.DeleteFunc(d.undecided, func(c *Client) bool {
+		c.wake()
+		c.undecided = len(c.prompt) > 0
+		return !c.undecided
+	})
+}
+
+// resolve carries out a client's lookup. It returns the receipt, or else the
+// refusal to send, which may be zero.
+func (d *Desk) resolve(l lookup) (*protocol.Proven, protocol.Code) {
+	var before State
+	if l.orElse != 0 {
+		before = d.state()
+	}
+	found, err := d.find(l.id, l.hint)
+	if err == nil || l.orElse == 0 {
+		return found, 0
+	}
+	if failure := d.readFailure(before, err); failure.Code != protocol.CodeNotFound {
+		return nil, failure.Code
+	}
+	if l.orElse == protocol.CodeExpired && l.id.Expiry() >= d.decidedBy(before) {
+		return nil, protocol.CodeBehind
+	}
+	return nil, l.orElse
+}
