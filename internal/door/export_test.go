@@ -1,5 +1,10 @@
 package door
 
+import "net/http"
+
+// Routes returns what Serve serves.
+func (d *Door) Routes() http.Handler { return d.routes() }
+
 const CrowdedStreams = crowdedStreams
 
 // Size returns how many transactions are checked together.

@@ -1,6 +1,7 @@
 package door
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"net/netip"
@@ -9,9 +10,11 @@ import (
 	"strings"
 	"time"
 
+	"tidewater/internal/door/admit"
 	"tidewater/internal/door/answer"
 	"tidewater/internal/door/seam"
 	"tidewater/internal/door/socket"
+	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
 
@@ -72,6 +75,22 @@ func addressOf(r *http.Request) netip.Addr {
 	return address.Addr()
 }
 
+// awaitDesk holds a new stream back while the door is cut off, so that its client finds another
+// door quicker. It reports whether the door has a desk that speaks.
+func (d *Door) awaitDesk(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, deskPatience)
+	defer cancel()
+	for session := d.live(); session != nil; session = d.live() {
+		if !session.state.Load().cutOff(d.config.Now()) {
+			return true
+		}
+		if !wait.Sleep(ctx, admit.Interval) {
+			break
+		}
+	}
+	return false
+}
+
 func (d *Door) passToDesk(w http.ResponseWriter, r *http.Request) {
 	if d.live() == nil {
 		answer.Error(w, errNoDesk)
@@ -101,7 +120,7 @@ func (d *Door) getDoors(r *http.Request) (any, error) {
 
 func (d *Door) serveStream(w http.ResponseWriter, r *http.Request) {
 	quiet := r.URL.Query().Get(protocol.QuietParameter) == "1"
-	if d.live() == nil {
+	if !d.awaitDesk(r.Context()) {
 		answer.Error(w, errNoDesk)
 		return
 	}

@@ -119,6 +119,8 @@ const (
 	// defaultWait and maxWait bound an HTTP submission's wait for its receipt.
 	defaultWait = 30 * time.Second
 	maxWait     = 2 * time.Minute
+	// deskPatience is how long a new stream waits for a desk that has fallen silent.
+	deskPatience = 2 * time.Second
 	// jsonRoom is what a submission's body may have besides the longest transaction.
 	jsonRoom = 1 << 10
 	// requestTimeout is how long an HTTP request may take to arrive.

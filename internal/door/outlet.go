@@ -244,7 +244,8 @@ func (o *outlet) refuse(s *Stream, frame []byte) {
 	code := protocol.Code(frame[len(frame)-1]) // of the last item
 	load := code == protocol.CodeBusy || code == protocol.CodeRateLimited || code == protocol.CodeBehind
 	if load && s.told.refused && o.heldBytes < maxPosted {
-		s.told.held, o.heldBytes = append(s.told.held, frame), o.heldBytes+len(frame)+letterBytes
+		// Spent does not wait for what is held, so a link may use the frame's room again.
+		s.told.held, o.heldBytes = append(s.told.held, slices.Clone(frame)), o.heldBytes+len(frame)+letterBytes
 		return
 	}
 	if load && !s.told.refused {
@@ -287,7 +288,7 @@ func (o *outlet) release(s *Stream) {
 // answerProbe waits for the desk if that has fallen silent and has other doors. The answer shows
 // a client that its frames get through, and one that has none moves to another door.
 func (o *outlet) answerProbe(s *Stream) {
-	if state := s.session.state.Load(); len(state.doors) < 2 || o.door.config.Now()-state.came < protocol.Heartbeat {
+	if !s.session.state.Load().cutOff(o.door.config.Now()) {
 		o.queueHead(s, false)
 		return
 	}

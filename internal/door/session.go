@@ -30,6 +30,7 @@ type state struct {
 	sieve   seam.Sieve
 	doors   []string
 	changes uint32 // of doors
+	several bool   // the desk has other doors, if only at the same URL
 	came    time.Duration
 }
 
@@ -40,6 +41,9 @@ func (s *state) headAt(now time.Duration) protocol.Head {
 	head.Ready = head.Ready && now-s.came < 2*protocol.SlowHeartbeat
 	return head
 }
+
+// cutOff reports whether the desk has fallen silent, and clients would do better at another of its doors.
+func (s *state) cutOff(now time.Duration) bool { return s.several && now-s.came >= protocol.Heartbeat }
 
 // live returns the session, if there is one and its desk has spoken.
 func (d *Door) live() *session {
@@ -93,15 +97,21 @@ func (s *session) Deliver(delivery *seam.Delivery) {
 			mark: send.Mark, last: send.Close, confirm: send.Frame == seam.NoFrame}
 	})
 	if news := delivery.State; news != nil {
-		next := &state{head: news.Head, advice: news.Advice, sieve: news.Sieve, came: d.config.Now()}
+		next := &state{head: news.Head, advice: news.Advice, sieve: news.Sieve, several: len(news.Doors) > 1, came: d.config.Now()}
 		if last := s.state.Load(); last != nil {
 			next.doors, next.changes = last.doors, last.changes
 			if !news.Beat {
 				next.sieve.Known, next.sieve.Spared = last.sieve.Known, last.sieve.Spared
 			}
 		}
-		if !slices.Equal(next.doors, news.Doors) {
-			next.doors, next.changes = slices.Clone(news.Doors), next.changes+1
+		var doors []string
+		for _, url := range news.Doors {
+			if !slices.Contains(doors, url) {
+				doors = append(doors, url)
+			}
+		}
+		if !slices.Equal(next.doors, doors) {
+			next.doors, next.changes = doors, next.changes+1
 		}
 		s.state.Store(next)
 		if news.Beat && !s.over.Load() {

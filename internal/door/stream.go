@@ -21,7 +21,6 @@ var (
 	errUnfinished    = protocol.Errorf(protocol.CodeLimit, "the frame came too slowly, or too many large frames are arriving at once")
 	errSwamped       = protocol.Errorf(protocol.CodeLimit, "too many frames wait at this door")
 	errForgery       = protocol.Errorf(protocol.CodeBadSignature, "this connection sent a badly signed transaction")
-	errStranger      = protocol.Errorf(protocol.CodeLimit, "this door is reserved for other accounts")
 	errNoDesk        = protocol.Errorf(protocol.CodeBehind, "this door has no link to its operator")
 	errStopping      = protocol.Errorf(protocol.CodeBehind, "this node is stopping")
 )
@@ -138,9 +137,10 @@ func (s *Stream) Read(data []byte, read time.Duration) {
 func (s *Stream) submit(f *frame, submit protocol.PackedSubmit) {
 	d := s.session.door
 	s.tray.received.Add(uint64(submit.Count))
-	if !d.welcomes(submit.Txs) {
-		s.dismiss(errStranger)
-		return
+	if len(d.reserved) > 0 {
+		if submit = s.refuseStrangers(f.read, submit); submit.Count == 0 {
+			return
+		}
 	}
 	if f.flags = s.flags; submit.Receipts {
 		f.flags |= seam.Receipts
@@ -213,15 +213,26 @@ func (s *Stream) noteMissed(submit protocol.PackedSubmit) {
 	s.missed = min(s.missed+int32(submit.Count), maxMissed)
 }
 
-// welcomes reports whether the door takes the accounts that txs name. It costs a stranger's frame no check.
-func (d *Door) welcomes(txs []byte) bool {
-	for len(d.reserved) > 0 && len(txs) > 0 {
+// refuseStrangers returns the part of a frame that names the door's reserved accounts. The rest costs no check.
+func (s *Stream) refuseStrangers(read time.Duration, submit protocol.PackedSubmit) protocol.PackedSubmit {
+	d := s.session.door
+	var refusals []protocol.Refusal
+	var own []byte
+	for rest := submit.Txs; len(rest) > 0; {
 		var tx protocol.Tx
-		if tx, txs, _ = protocol.CutTx(txs); !d.reserved[tx.Account()] {
-			return false
+		if tx, rest, _ = protocol.CutTx(rest); d.reserved[tx.Account()] {
+			own = append(own, tx...)
+		} else {
+			refusals = append(refusals, protocol.Refusal{ID: tx.ID(d.network), Code: protocol.CodeRateLimited})
 		}
 	}
-	return true
+	if len(refusals) > 0 {
+		cost := frameCost + itemCost*(len(refusals)+(len(submit.Txs)-len(own))/weightBytes)
+		d.meters.charge(s, read, cost, cost)
+		s.refuse(refusals)
+	}
+	submit.Count, submit.Txs = submit.Count-len(refusals), own
+	return submit
 }
 
 // shed refuses a frame unchecked.
@@ -233,7 +244,11 @@ func (s *Stream) shed(submit protocol.PackedSubmit, count *atomic.Uint64) {
 		refusals[i] = protocol.Refusal{ID: tx.ID(d.network), Code: protocol.CodeBusy}
 	}
 	count.Add(uint64(len(refusals)))
-	d.refusals.Count(refusals)
+	s.refuse(refusals)
+}
+
+func (s *Stream) refuse(refusals []protocol.Refusal) {
+	s.session.door.refusals.Count(refusals)
 	s.tell(letter{frame: (&protocol.Refusals{Items: refusals}).AppendFrame(nil)})
 }
 

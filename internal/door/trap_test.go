@@ -313,15 +313,18 @@ func TestTrapAStrangerCannotUseAReservedDoor(t *testing.T) {
 	r.door = door.New(r.config)
 	door.Beside(r.door, r.desk.Attach)
 	member, stranger := r.dial(1), r.dial(2)
-	stranger.submit(own, r.Sign(2, 8))
+	stranger.submit(r.Sign(2, 8))
 	if batch := r.next(); batch != nil {
 		t.Fatal("a stranger's frame is checked")
 	}
-	member.submit(own)
+	member.submit(r.Sign(3, 8), own)
 	r.run()
 	r.take()
-	if r.expectListed(own); !stranger.closed || member.closed {
-		t.Errorf("the stranger heard %v", stranger.heard)
+	r.expectListed(own)
+	for _, w := range []*wire{member, stranger} {
+		if w.closed || w.refused(protocol.CodeRateLimited) != 1 || len(r.listed[0].items) != 1 {
+			t.Errorf("closed: %v, after %v", w.closed, w.heard)
+		}
 	}
 }
 

@@ -45,7 +45,7 @@ func (n *node) openDoorLinks() (err error) {
 
 // offerDoors tells clients of the separate doors, and of the operator's own if it is open.
 func (n *node) offerDoors(urls []string) {
-	if own := strings.TrimSuffix(n.Genesis.Latest().Operators[n.self].ClientURL, "/"); n.ClientListen != "" && len(urls) > 0 && !slices.Contains(urls, own) {
+	if own := strings.TrimSuffix(n.Genesis.Latest().Operators[n.self].ClientURL, "/"); n.ClientListen != "" && len(urls) > 0 {
 		urls = append([]string{own}, urls...)
 	}
 	n.desk.SetDoors(urls)

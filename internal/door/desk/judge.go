@@ -218,12 +218,12 @@ func (j *judge) turnDown(c *Client, id protocol.ID, position uint64, fate fate, 
 	if listable && receipts {
 		j.await(c, id, stamp+refusedWatch, false)
 	}
-	switch {
-	case fate == settled:
+	switch fate {
+	case settled:
 		if receipts {
 			j.lookUp(c, lookup{id, position, protocol.CodeNotHeld}, false)
 		}
-	case fate == expired:
+	case expired:
 		// It may have been ordered long ago, or be on its way through the others.
 		j.lookUp(c, lookup{id, NoPosition, protocol.CodeExpired}, listable)
 	default:

@@ -36,7 +36,7 @@ func (d *Desk) Attach(door seam.Door) *Line {
 	return l
 }
 
-// SetDelay sets the least time that a batch takes to come from the door.
+// SetDelay gives half of the last round trip to the door, before the batches that came with it.
 func (l *Line) SetDelay(delay time.Duration) { l.desk.merge.setDelay(&l.queue, delay) }
 
 // Close ends the session. What the door has handed over is still listed.

@@ -11,13 +11,9 @@ import (
 	"tidewater/protocol"
 )
 
-const (
-	// drift is the inverse of how fast two machines' stopwatches may part.
-	drift = 5000
-	// pairing is how close together the stopwatch and the clock must be read, since
-	// the gap between them shifts stamps.
-	pairing = 50 * time.Microsecond
-)
+// pairing is how close together the stopwatch and the clock must be read, since
+// the gap between them shifts stamps.
+const pairing = 50 * time.Microsecond
 
 // merge holds the doors' frames until no older one can come. It has a lock of its
 // own, so that the voting goroutine never waits for a batch to be judged.
@@ -39,9 +35,8 @@ type queue struct {
 	left    bool
 
 	heard    bool
-	sent     time.Duration // of the last batch
-	lead     time.Duration // the least, lately, of the desk's stopwatch at a batch's coming less its Sent
-	delay    time.Duration // the part of lead that is the link's
+	offset   offset
+	delay    time.Duration // half of the last round trip
 	complete time.Duration // all that was read before it has come
 	listed   time.Duration // the lane has passed it
 
@@ -60,9 +55,6 @@ type grant struct {
 	door   seam.Door
 	credit seam.Credit
 }
-
-// offset turns the door's stopwatch into the desk's.
-func (q *queue) offset() time.Duration { return q.lead - q.delay }
 
 func (m *merge) join(q *queue, door seam.Door, limits Limits) seam.Credit {
 	m.mu.Lock()
@@ -92,13 +84,13 @@ func (m *merge) add(q *queue, now time.Duration, batch *seam.Batch, entries []en
 	if q.left {
 		return credit, 0
 	}
-	if q.heard {
-		q.lead = min(q.lead+(batch.Sent-q.sent)/drift, now-batch.Sent)
+	before := q.offset.value
+	if q.offset.observe(batch.Sent, now-batch.Sent, q.delay, !q.heard); q.heard {
+		q.listed += before - q.offset.value // the lane is where it was
 	} else {
-		q.heard, q.lead = true, now-batch.Sent
-		q.listed = batch.Sent - seam.MaxTrail
+		q.heard, q.listed = true, batch.Sent-seam.MaxTrail
 	}
-	q.sent, q.complete = batch.Sent, batch.Sent-batch.Pending
+	q.complete = batch.Sent - batch.Pending
 	if spent.Items == 0 {
 		return credit, 0
 	}
@@ -145,14 +137,14 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 	until := now
 	for _, q := range m.queues {
 		if q.heard && !q.left {
-			until = min(until, q.complete+q.offset())
+			until = min(until, q.complete+q.offset.value)
 		}
 	}
 	until = max(until, now-seam.MaxTrail)
 	floor := min(m.horizon, clock) // the clock may have been set back at start-up
 	for q := m.earliest(until); q != nil; q = m.earliest(until) {
 		e := &q.entries[q.next]
-		floor = max(floor, clock-protocol.SpanOf(now-e.read-q.offset()))
+		floor = max(floor, clock-protocol.SpanOf(now-e.read-q.offset.value))
 		e.draft.List(int(e.frame), floor)
 		q.next++
 	}
@@ -162,7 +154,7 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 		for _, e := range q.entries[:q.next] {
 			freed.Items, freed.Bytes = freed.Items+uint64(e.cost.items), freed.Bytes+uint64(e.cost.bytes)
 		}
-		q.entries, q.next, q.listed = slices.Delete(q.entries, 0, q.next), 0, max(q.listed, until-q.offset())
+		q.entries, q.next, q.listed = slices.Delete(q.entries, 0, q.next), 0, max(q.listed, until-q.offset.value)
 		if credit := q.window.release(freed, m.limits, len(m.queues)); credit.Items > 0 && !q.left {
 			m.grants = append(m.grants, grant{q.door, credit})
 		}
@@ -175,7 +167,7 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 func (m *merge) earliest(until time.Duration) (first *queue) {
 	for _, q := range m.queues {
 		if q.next < len(q.entries) {
-			if read := q.entries[q.next].read + q.offset(); read <= until {
+			if read := q.entries[q.next].read + q.offset.value; read <= until {
 				first, until = q, read
 			}
 		}

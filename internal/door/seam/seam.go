@@ -188,7 +188,7 @@ type State struct {
 	// Advice is protocol.Advice's rate.
 	Advice float32
 	Sieve  Sieve
-	// Doors are the client URLs of the operator's live doors, if it has several.
+	// Doors are the client URLs of the operator's live doors, if it has several. Doors may share one.
 	Doors []string
 	// Beat is set on the regular ones, and Waiting then lists this door's streams
 	// that await a receipt or follow the feed.

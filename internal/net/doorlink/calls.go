@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httputil"
+	"strings"
 	"sync"
 	"time"
 
@@ -72,6 +73,11 @@ func (c *Calls) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if c.dialer.Down() != nil {
 		c.refuse(w, errNoCore)
 		return
+	}
+	if strings.HasPrefix(r.URL.Path, "/health/") { // or a balancer would wait for as long as the link's last ping
+		ctx, cancel := context.WithTimeout(r.Context(), 2*quietAfter)
+		defer cancel()
+		r = r.WithContext(ctx)
 	}
 	select {
 	case c.places <- struct{}{}:

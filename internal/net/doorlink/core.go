@@ -28,7 +28,7 @@ import (
 // Line is one door's session at a desk.
 type Line interface {
 	seam.Desk
-	// SetDelay gives the least time that a batch takes to come.
+	// SetDelay gives half of each round trip, before the batches that came with it.
 	SetDelay(time.Duration)
 	Close()
 }
@@ -42,7 +42,7 @@ type CoreConfig struct {
 	Keys func() ([]protocol.PublicKey, error)
 	// Attach begins a session.
 	Attach func(seam.Door) Line
-	// Offer is told the URLs of the doors that are live and open to all, when they change.
+	// Offer is told the URL of each door that is live and open to all, when they change.
 	Offer func(urls []string)
 	// Calls answers the HTTP calls that doors pass on.
 	Calls  http.Handler
@@ -207,9 +207,9 @@ func (c *Core) session(ctx context.Context, g *guest) {
 	trips := newLeastTrip()
 	l.read(kindBatch, func(t times) {
 		if now := l.stopwatch(); t.echo != 0 {
-			if least := trips.add(now, now-t.echo); g.trip.Swap(int64(least)) != int64(least) {
-				line.SetDelay(min(least/2, maxDelay))
-			}
+			trip := max(now-t.echo, 0)
+			g.trip.Store(int64(trips.add(now, trip)))
+			line.SetDelay(trip / 2)
 		}
 	}, func() error {
 		batch, err := l.decoder.readBatch()
@@ -262,7 +262,7 @@ func (c *Core) adjust() {
 		}
 	}
 	slices.Sort(urls)
-	if urls = slices.Compact(urls); !slices.Equal(urls, c.offered) {
+	if !slices.Equal(urls, c.offered) {
 		c.offered = urls
 		c.config.Offer(slices.Clone(urls))
 	}

@@ -49,8 +49,6 @@ const (
 	reviewEvery = 250 * time.Millisecond
 	// A door that has no link tries again after redialAfter.
 	redialAfter = 100 * time.Millisecond
-	// maxDelay is the most that a link's delay may add to the age of a frame.
-	maxDelay = 50 * time.Millisecond
 )
 
 // pace is the least time between two writes on a link. Up to 16 doors it keeps the

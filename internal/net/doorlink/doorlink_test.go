@@ -311,11 +311,11 @@ func TestOnlyLiveDoorsThatAreOpenToAllAreOffered(t *testing.T) {
 	startDoor(t, core, func(c *DialerConfig) { c.URL = "http://b" })
 	startDoor(t, core, func(c *DialerConfig) { c.URL, c.Reserved = "http://c", true })
 	eventually(t, "four doors are linked", func() bool { return len(core.Doors()) == 4 })
-	eventually(t, "two are offered", core.offers("http://a", "http://b"))
+	eventually(t, "three are offered", core.offers("http://a", "http://b", "http://b"))
 	door.frozen.Lock()
-	eventually(t, "the stopped one is withdrawn", core.offers("http://b"))
+	eventually(t, "the stopped one is withdrawn", core.offers("http://b", "http://b"))
 	door.frozen.Unlock()
-	eventually(t, "it is offered again", core.offers("http://a", "http://b"))
+	eventually(t, "it is offered again", core.offers("http://a", "http://b", "http://b"))
 }
 
 func TestADoorThatTakesNothingLosesItsLinkAndHoldsNobodyUp(t *testing.T) {
@@ -331,6 +331,7 @@ func TestADoorThatTakesNothingLosesItsLinkAndHoldsNobodyUp(t *testing.T) {
 		}
 	}
 	eventually(t, "the session is closed", line.closed.Load)
+	eventually(t, "nobody waits for room on the dead link", func() bool { return line.door.Backlog() == 0 })
 }
 
 // slow delays what is written.
@@ -341,7 +342,7 @@ func (s slow) Write(b []byte) (int, error) {
 	return s.Conn.Write(b)
 }
 
-func TestTheDeskIsToldHalfOfTheLeastRoundTrip(t *testing.T) {
+func TestTheDeskIsToldHalfOfTheRoundTrip(t *testing.T) {
 	core := startCore(t, nil)
 	startDoor(t, core, func(c *DialerConfig) {
 		c.Dial = func(ctx context.Context, network, address string) (net.Conn, error) {

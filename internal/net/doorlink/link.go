@@ -33,7 +33,8 @@ type link struct {
 	traffic *Traffic
 	began   time.Time
 	// end ends the link, for the first reason given.
-	end context.CancelCauseFunc
+	end   context.CancelCauseFunc
+	ended atomic.Bool
 
 	pace atomic.Int64 // a time.Duration
 	// heard is the stopwatch at the other end's last times, and offset how far that
@@ -67,7 +68,10 @@ func newLink(ctx context.Context, socket *tcp.Corked, secure *tls.Conn, genesis 
 	l.decoder = decoder{input: l, genesis: genesis}
 	l.pace.Store(int64(pace(1)))
 	ctx, l.end = context.WithCancelCause(ctx)
-	context.AfterFunc(ctx, func() { socket.Close() })
+	context.AfterFunc(ctx, func() {
+		l.ended.Store(true)
+		socket.Close()
+	})
 	return ctx, l
 }
 
@@ -118,6 +122,9 @@ func (l *link) readTimes() (times, error) {
 
 // put queues what add appends, and then the frames that it returns. Past maxBacklog it ends the link.
 func (l *link) put(add func([]byte) ([]byte, [][]byte)) {
+	if l.ended.Load() {
+		return
+	}
 	if l.backlog.Load() > maxBacklog {
 		l.end(errBacklog)
 		return
@@ -229,8 +236,13 @@ func (l *link) Deliver(delivery *seam.Delivery) {
 	l.put(func(b []byte) ([]byte, [][]byte) { return appendDelivery(b, l.follow[:0], delivery, &l.sent) })
 }
 
-// Backlog returns the bytes that wait to be written.
-func (l *link) Backlog() int { return int(l.backlog.Load()) }
+// Backlog returns the bytes that wait to be written. None do once the link has ended, so nobody waits for room on it.
+func (l *link) Backlog() int {
+	if l.ended.Load() {
+		return 0
+	}
+	return int(l.backlog.Load())
+}
 
 // handshake runs TLS over conn in the given role, or closes it.
 func handshake(ctx context.Context, conn net.Conn, config *tls.Config, role func(net.Conn, *tls.Config) *tls.Conn) (*tcp.Corked, *tls.Conn, error) {

@@ -1,0 +1,51 @@
+package desk
+
+import (
+	"time"
+
+	"tidewater/internal/door/seam"
+)
+
+const (
+	// drift is the inverse of how fast two machines' stopwatches usually part.
+	drift = 5000
+	// reading is for how long the quickest batch and round trip are sought.
+	reading = 500 * time.Millisecond
+	// linkWait is how long the quickest batch may have waited for its link, which no round trip shows.
+	linkWait = 5 * time.Millisecond
+)
+
+// offset turns a door's stopwatch into the desk's.
+//
+// A batch's lead is the desk's stopwatch at its coming less the door's at its leaving. So the
+// true offset lies between the lead and a round trip less, and the middle is the best guess. A
+// guess stands while the link is congested, and falls as soon as a reading rules it out.
+type offset struct {
+	value time.Duration
+	doubt time.Duration // how far it may be out
+
+	// These are of the reading under way, which began at the door's time since.
+	since, lead, delay time.Duration
+	trusted            bool // value is from a whole reading
+}
+
+// observe takes a batch's Sent and lead, and half of the last round trip.
+func (o *offset) observe(sent, lead, delay time.Duration, first bool) {
+	if first {
+		o.since, o.lead, o.delay = sent, lead, delay
+	}
+	o.lead, o.delay = min(o.lead, lead), min(o.delay, delay)
+	if lead < o.value { // it would have come before it left
+		o.trusted = false
+	}
+	whole := sent-o.since >= reading
+	if whole {
+		o.doubt += (sent - o.since) / drift
+	}
+	if !o.trusted || whole && (o.delay <= o.doubt || o.value < o.lead-2*o.delay-linkWait) {
+		o.value, o.doubt = o.lead-min(o.delay, seam.MaxTrail/2), o.delay
+	}
+	if whole {
+		o.since, o.lead, o.delay, o.trusted = sent, lead, delay, true
+	}
+}
