@@ -11,7 +11,7 @@ import (
 func (c Config) memory() int { return int(cmp.Or(c.Memory, 4<<30)) }
 
 // recentBytes is how much of the feed is served from memory: with 4 GiB, two seconds
-// of a burst. The pool holds the same bodies for longer, so it costs little.
+// of a burst.
 func (c Config) recentBytes() int { return min(c.memory()/16, 256<<20) }
 
 // lingerBytes bounds what is kept only in case a peer lists it.

@@ -2,8 +2,7 @@ package seam
 
 // Repack moves the bodies of the items that keep picks into a buffer of their own,
 // if they fill under three quarters of the one they are in, which has size bytes.
-// The feed's cache counts only the bodies that it holds, and would keep all the
-// rest alive with them.
+// Whoever keeps those would otherwise keep all the rest alive with them.
 func Repack(items []Item, size int, keep func(i int) bool) {
 	kept := 0
 	for i := range items {

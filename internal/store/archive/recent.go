@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"slices"
 	"sort"
 
 	"tidewater/protocol"
@@ -39,6 +40,16 @@ func (r *recent) add(page *Page, limit int) {
 		r.pages[0] = Recent{}
 		r.pages = r.pages[1:]
 	}
+}
+
+// detach copies bodies out of the frames that they came in, which the limit does not count.
+func detach(txs []protocol.Tx) []protocol.Tx {
+	room, copies := make([]byte, 0, bodyBytes(txs)), slices.Clone(txs)
+	for i, tx := range txs {
+		room = append(room, tx...)
+		copies[i] = room[len(room)-len(tx) : len(room) : len(room)]
+	}
+	return copies
 }
 
 // from returns the pages from the one that holds position on, if one does.

@@ -19,6 +19,7 @@ func (a *Archive) Append(page Page) error {
 	if err := page.complete(); err != nil {
 		return fmt.Errorf("archive a page: %w", err)
 	}
+	page.Txs = detach(page.Txs)
 	a.writing.Lock()
 	defer a.writing.Unlock()
 	a.store(&page)
