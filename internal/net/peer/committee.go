@@ -17,10 +17,12 @@ const (
 	// forHandovers, in place of a class, greets for package handover. No TLS follows.
 	forHandovers Class = 255
 	askEvery           = 400 * time.Millisecond
-	// A rotation of keys ends the connections that the old ones made, one class after another.
+	// A rotation of keys replaces the connections that the old ones made, one class after another.
 	// Each takes spreadPerKey for every new key, so that a quorum stays connected throughout.
 	spreadPerKey = 250 * time.Millisecond
 	leastSpread  = time.Second
+	// renewalTime is what the last to be replaced have for their handshakes.
+	renewalTime = 2 * time.Second
 )
 
 var errRetired = errors.New("its key has been retired")
@@ -68,29 +70,46 @@ func (l *link) askHandovers(ctx context.Context) {
 	}
 }
 
-// retire ends a session, in its turn, if the other end proved a key that its seat no longer has.
-// Meanwhile a thief could still answer for the seat, but not vote or report.
+// retire has a session replaced, in its turn, if either end has a new key, and ends it if
+// that fails and the retired key is the other end's. Meanwhile a thief could still answer
+// for the seat, but not vote or report.
 func (s *session) retire() {
 	m, seat := s.link.mesh, s.link.peer
 	latest := m.config.Genesis.Latest()
 	if latest.Term() == 0 {
 		return
 	}
-	if key, _ := mutual.Key(s.secure.ConnectionState()); key == latest.Operators[seat].Key {
+	key, _ := mutual.Key(s.secure.ConnectionState())
+	retired := key != latest.Operators[seat].Key
+	if !retired && s.certificate == m.certificate.Load() {
 		return
 	}
+	now := time.Now()
 	if s.retireAt.IsZero() {
-		s.retireAt = time.Now().Add(grace(latest, seat, s.link.class))
+		turn, limit := grace(latest, seat, s.link.class)
+		s.renewAt, s.retireAt = now.Add(turn), now.Add(limit)
 	}
-	if !time.Now().Before(s.retireAt) {
+	if retired && !now.Before(s.retireAt) {
 		s.fail(errRetired)
+	} else if s.link.leads() && !now.Before(s.renewAt) {
+		s.startRenewal()
 	}
 }
 
-// grace is zero for a leaver, whose successor waits for the link.
-func grace(committee *protocol.Genesis, seat int, class Class) time.Duration {
+// renew makes the next connection while this one still works. Were it ended first, the link
+// would be down for a handshake's round trips, and a few such links at once depose a leader.
+func (s *session) renew() {
+	if <-s.renewal.Done(); s.ended.Err() == nil {
+		s.successor = s.link.redial(s.ended)
+		s.fail(errReplaced)
+	}
+}
+
+// grace returns when to replace a connection and when to end it. Both are zero for a
+// leaver, whose successor waits for the link.
+func grace(committee *protocol.Genesis, seat int, class Class) (turn, limit time.Duration) {
 	if last, _ := committee.At(committee.Term() - 1); last.Operators[seat].Name != committee.Operators[seat].Name {
-		return 0
+		return 0, 0
 	}
 	spread := leastSpread
 	for other := range committee.N() {
@@ -98,5 +117,6 @@ func grace(committee *protocol.Genesis, seat int, class Class) time.Duration {
 			spread += spreadPerKey
 		}
 	}
-	return leastSpread + time.Duration(class)*spread + rand.N(spread)
+	first := leastSpread + time.Duration(class)*spread
+	return first + rand.N(spread), first + spread + renewalTime
 }

@@ -135,7 +135,8 @@ func (m *Mesh) answer(ctx context.Context, conn net.Conn) (*session, error) {
 // handshake greets the peer and runs TLS in the given role, or closes w.
 func (l *link) handshake(ctx context.Context, w *wire, role func(net.Conn, *tls.Config) *tls.Conn) (*session, error) {
 	stop := context.AfterFunc(ctx, func() { w.Close() })
-	secure := role(w, l.tlsConfig())
+	certificate := l.mesh.certificate.Load()
+	secure := role(w, l.tlsConfig(certificate))
 	err := l.mesh.greet(w, l.class)
 	if err == nil {
 		err = secure.Handshake()
@@ -145,7 +146,7 @@ func (l *link) handshake(ctx context.Context, w *wire, role func(net.Conn, *tls.
 	}
 	var s *session
 	if err == nil {
-		s, err = newSession(l, w, secure)
+		s, err = newSession(l, w, secure, certificate)
 	}
 	if err != nil {
 		w.Close()
@@ -154,11 +155,11 @@ func (l *link) handshake(ctx context.Context, w *wire, role func(net.Conn, *tls.
 	return s, nil
 }
 
-func (l *link) tlsConfig() *tls.Config {
+func (l *link) tlsConfig(certificate *tls.Certificate) *tls.Config {
 	genesis := l.mesh.config.Genesis
 	pinned := l.mesh.member(l.peer).Key
 	name := fmt.Sprintf("tidewater/%d/%x/%s", Version, [32]byte(genesis.Network()), l.class)
-	return mutual.Config(*l.mesh.certificate.Load(), []string{name}, func(key protocol.PublicKey) error {
+	return mutual.Config(*certificate, []string{name}, func(key protocol.PublicKey) error {
 		if key != pinned {
 			return errors.New("its key is not the one in the genesis file")
 		}

@@ -52,21 +52,21 @@ func newLink(m *Mesh, peer int, class Class) *link {
 }
 
 func (l *link) run(ctx context.Context) {
-	for {
-		s := l.next(ctx)
-		if s == nil {
-			return
-		}
+	for s := l.next(ctx); s != nil; {
 		began := time.Now()
 		l.connections.Add(1)
 		l.log(slog.LevelInfo, "peer connected")
 		l.session.Store(s)
 		err := s.run(ctx)
 		l.session.Store(nil)
+		if s = s.successor; s != nil {
+			continue // which ends at once if ctx has
+		}
 		if !wait.Sleep(ctx, reconnectGap-time.Since(began)) {
 			return
 		}
 		l.log(slog.LevelInfo, "peer disconnected", "cause", err)
+		s = l.next(ctx)
 	}
 }
 

@@ -27,20 +27,26 @@ type session struct {
 	outbox
 	inlet inlet
 
-	retireAt time.Time // see retire
+	// For retire and renew. The certificate is this end's.
+	certificate       *tls.Certificate
+	renewAt, retireAt time.Time
+	renewal           context.Context
+	startRenewal      context.CancelFunc
+	successor         *session
 }
 
-func newSession(l *link, w *wire, secure *tls.Conn) (*session, error) {
+func newSession(l *link, w *wire, secure *tls.Conn, certificate *tls.Certificate) (*session, error) {
 	// Both ends count from a number of this connection's own, so no copy is taken for another connection's message.
 	state := secure.ConnectionState()
 	first, err := state.ExportKeyingMaterial("EXPERIMENTAL tidewater numbers", nil, numberSize)
 	if err != nil {
 		return nil, err
 	}
-	s := &session{link: l, wire: w, secure: secure}
+	s := &session{link: l, wire: w, secure: secure, certificate: certificate}
 	s.wake, s.numbered = make(chan struct{}, 1), binary.BigEndian.Uint64(first)
 	s.inlet.next = s.numbered
 	s.ended, s.fail = context.WithCancelCause(context.Background())
+	s.renewal, s.startRenewal = context.WithCancel(s.ended)
 	w.gather()
 	return s, nil
 }
@@ -49,6 +55,7 @@ func newSession(l *link, w *wire, secure *tls.Conn) (*session, error) {
 func (s *session) run(ctx context.Context) error {
 	var group sync.WaitGroup
 	group.Go(func() { s.fail(s.write()) })
+	group.Go(s.renew)
 	group.Go(func() {
 		select {
 		case <-ctx.Done():
