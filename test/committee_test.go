@@ -111,7 +111,7 @@ func TestEveryKeyRotatesUnderLoad(t *testing.T) {
 	if readText(t, c.key(0)) == retired {
 		t.Error("the retired key is still there")
 	}
-	// The connections that the old keys made are replaced. Which end closes one is a matter of chance.
+	// The connections that the old keys made are replaced.
 	eventually(t, "a connection of operator 0 is closed for its key", func() bool {
 		const cause = `"cause":"its key has been retired"`
 		var others string

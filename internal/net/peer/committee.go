@@ -98,11 +98,13 @@ func (s *session) retire() {
 
 // renew makes the next connection while this one still works. Were it ended first, the link
 // would be down for a handshake's round trips, and a few such links at once depose a leader.
-func (s *session) renew() {
-	if <-s.renewal.Done(); s.ended.Err() == nil {
-		s.successor = s.link.redial(s.ended)
-		s.fail(errReplaced)
+func (s *session) renew() (began bool) {
+	if <-s.renewal.Done(); s.ended.Err() != nil {
+		return false
 	}
+	s.successor = s.link.redial(s.ended)
+	s.fail(errRetired)
+	return true
 }
 
 // grace returns when to replace a connection and when to end it. Both are zero for a

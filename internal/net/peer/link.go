@@ -60,6 +60,7 @@ func (l *link) run(ctx context.Context) {
 		err := s.run(ctx)
 		l.session.Store(nil)
 		if s = s.successor; s != nil {
+			l.log(slog.LevelInfo, "peer disconnected", "cause", err)
 			continue // which ends at once if ctx has
 		}
 		if !wait.Sleep(ctx, reconnectGap-time.Since(began)) {

@@ -55,7 +55,8 @@ func newSession(l *link, w *wire, secure *tls.Conn, certificate *tls.Certificate
 func (s *session) run(ctx context.Context) error {
 	var group sync.WaitGroup
 	group.Go(func() { s.fail(s.write()) })
-	group.Go(s.renew)
+	var renewed bool
+	group.Go(func() { renewed = s.renew() })
 	group.Go(func() {
 		select {
 		case <-ctx.Done():
@@ -69,7 +70,9 @@ func (s *session) run(ctx context.Context) error {
 	s.fail(s.read())
 	s.inlet.close()
 	s.link.mesh.config.Disconnected(s.link.peer, s.link.class)
-	group.Wait()
+	if group.Wait(); renewed {
+		return errRetired // though the peer may have been the first to hang up
+	}
 	return context.Cause(s.ended)
 }
 
