@@ -122,7 +122,7 @@ func (p *process) open() (err error) {
 	if p.Witnessed {
 		config.Witness = p.machine
 	}
-	config.RoundTrip = p.clock.RoundTrip
+	config.RoundTrip, config.MaxFiltered = p.clock.RoundTrip, p.maxFiltered
 	p.replica, err = replica.Open(config)
 	return err
 }

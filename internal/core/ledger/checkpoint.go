@@ -63,6 +63,9 @@ func HashCheckpoint(data []byte) (sum protocol.Hash) {
 	return sum
 }
 
+// Filtered counts the unexpired references that were output and took no position.
+func (c *Checkpoint) Filtered() int { return len(c.unplaced) }
+
 // Edge returns the edge of the feed's tree at Size.
 func (c *Checkpoint) Edge() protocol.Edge { return c.edge }
 

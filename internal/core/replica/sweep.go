@@ -87,7 +87,7 @@ func (r *Replica) beginSweep(unreported []swept) {
 	var taken [protocol.MaxOperators]int
 	r.sweep = sweep{shares: shares.Len(), began: r.now.trueClock()}
 	for _, s := range unreported {
-		if taken[s.share]++; !s.lonely || taken[s.share]*r.sweep.shares <= maxSweptLonely {
+		if taken[s.share]++; !s.lonely || !r.clogged() && taken[s.share]*r.sweep.shares <= maxSweptLonely {
 			r.sweep.left = append(r.sweep.left, s)
 		}
 	}
