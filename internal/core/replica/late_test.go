@@ -115,7 +115,8 @@ func TestAJoinLeavesTheLinkToTheCheckpointAndThenFetchesOnlyWhatFollowsIt(t *tes
 	b.joining.fetching = false
 	certificate := new(protocol.Certificate)
 	certificate.Result.Time = 2 * protocol.Second
-	b.restoreJoined(&catchup.Joined{Certificate: certificate})
+	b.Start()
+	b.restoreJoined(&catchup.Joined{Checkpoint: b.chain.base, Certificate: certificate})
 	if b.fetchAndRelay(); b.counts.Wanted != 1 || !bytes.Contains(b.sent.last, madeUp(2).Key().AppendShort(nil)) {
 		t.Errorf("%d runs were wanted, the last by %x", b.counts.Wanted, b.sent.last)
 	}
