@@ -9,8 +9,9 @@
 // takes at most one position.
 //
 // Every connection carries the transactions in the order of the calls, and a new
-// connection starts with the oldest that has no outcome. Nodes that refuse or lie
-// can still reorder two of them: only waiting for the first receipt rules that out.
+// connection starts with the oldest that has no outcome. Nothing is sent again behind a
+// later call of its account: see ErrOvertaken. If nodes that refuse or lie reorder two
+// calls all the same, Outcome.OutOfOrder says so.
 //
 // A Client is safe for concurrent use.
 package client
@@ -94,6 +95,12 @@ type Client struct {
 	queue   queue
 	upset   time.Time // when something last happened that any open flight may have to act on
 	retried int       // transactions sent again that the pace has not yet paid for
+	rushed  uint64    // the calls up to this are replayed with no pause
+
+	accounts    map[protocol.PublicKey]*account // those with open items
+	lastOrdered uint64                          // the newest call to have had a receipt
+	copies      uint64                          // counts the frames written
+	reviewed    time.Time                       // when the items' contested marks were set
 
 	polled time.Time     // when nodes were last asked for their advice
 	skew   time.Duration // by which clock is ahead of what the nodes say
@@ -140,6 +147,8 @@ func New(config Config) (*Client, error) {
 		began:   time.Now(),
 		woken:   make(chan struct{}, 1),
 		pending: make(map[protocol.ID]*item),
+
+		accounts: make(map[protocol.PublicKey]*account),
 	}
 	urls, committee := config.Relays, g.Latest()
 	if len(urls) == 0 {

@@ -17,12 +17,13 @@ var (
 	ErrFull = errors.New("too many transactions await an outcome")
 	// ErrNoReceipt ends a transaction that has no receipt Config.Patience after
 	// its expiry. If an operator reported it in time it is still ordered once
-	// the network recovers, so look it up before signing a replacement.
-	ErrNoReceipt error = protocol.Errorf(protocol.CodeTimeout, "no receipt came before the expiry; the transaction may still be ordered")
+	// the network recovers, so look it up before signing a replacement. Test for it with errors.Is.
+	ErrNoReceipt error = protocol.Errorf(protocol.CodeTimeout, "no receipt came in time; the transaction may still be ordered")
+	// ErrOvertaken ends a transaction that has no receipt though a later call of its account
+	// has one. It was not sent again, since it could only come after that one. It wraps ErrNoReceipt.
+	ErrOvertaken = fmt.Errorf("not sent again, since a later call of its account is ordered: %w", ErrNoReceipt)
 
 	errHeldBack   = &RefusedError{Code: protocol.CodeBusy}
-	errOutage     = &RefusedError{Code: protocol.CodeBehind}
-	errLapsed     = &RefusedError{Code: protocol.CodeExpired}
 	errConnecting = errors.New("no answer yet")
 )
 
@@ -31,16 +32,13 @@ var (
 type RefusedError struct {
 	Code protocol.Code
 	// Count is how many nodes refused. It is zero if the client did not send the
-	// transaction: they had asked it to hold its account back, or it could not reach them in time.
+	// transaction: they had asked it to hold its account back.
 	Count int
 
 	skew time.Duration // by which the clock that Sign goes by is ahead of the nodes'
 }
 
 func (e *RefusedError) Error() string {
-	if e.Count == 0 && e.Code != protocol.CodeBusy {
-		return fmt.Sprintf("not sent, since the nodes could not be reached in time: %v", e.Code)
-	}
 	if e.Count == 0 {
 		return fmt.Sprintf("not sent, on the operators' advice: %v", e.Code.Err())
 	}

@@ -23,6 +23,8 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 // conduct is how a fake operator misbehaves. The zero value is honest.
 type conduct struct {
 	refuse    protocol.Code // answers every transaction so
+	spurn     protocol.ID   // refuses this one as busy
+	punctual  bool          // refuses what has expired, and looks for it first only if asked for the receipt
 	swallow   bool          // ignores transactions
 	withhold  bool          // sends heartbeats, and no receipts or pages
 	hide      protocol.ID   // sends every receipt but this one
@@ -35,6 +37,7 @@ type conduct struct {
 	advice    float32                // sent with each heartbeat
 	headLag   protocol.Stamp         // by which its heartbeats trail
 	clock     protocol.Stamp         // by which its clock is ahead of the client's
+	lateness  protocol.Stamp         // by which it is early to take a transaction for expired
 	drip      bool                   // sends a page every 100 ms
 	tamper    func(*protocol.Proven) // changes receipts, pages and lookups
 	pageShift int                    // serves another page than the one that is due
@@ -326,14 +329,14 @@ func (s *fakeSession) handle(frame protocol.Frame) {
 			if frame.Receipts {
 				s.watched = append(s.watched, id)
 			}
-			if conduct.refuse != 0 {
-				refusals.Items = append(refusals.Items, protocol.Refusal{ID: id, Code: conduct.refuse})
+			if code := s.judge(id, frame.Receipts); code != 0 {
+				refusals.Items = append(refusals.Items, protocol.Refusal{ID: id, Code: code})
+			} else if !conduct.swallow && !conduct.down {
+				s.waiting = append(s.waiting, tx)
 			}
 		}
-		if conduct.refuse != 0 {
+		if len(refusals.Items) > 0 {
 			s.out = append(s.out, &refusals)
-		} else if !conduct.swallow && !conduct.down {
-			s.waiting = append(s.waiting, frame.Txs...)
 		}
 	case *protocol.Watch:
 		s.watched, s.probed = append(s.watched, frame.IDs...), s.probed || len(frame.IDs) == 0
@@ -346,6 +349,21 @@ func (s *fakeSession) handle(frame protocol.Frame) {
 			s.out = append(s.out, protocol.CodePruned.Err())
 		}
 	}
+}
+
+func (s *fakeSession) judge(id protocol.ID, asked bool) protocol.Code {
+	conduct := s.conduct[s.operator]
+	switch _, ordered := s.positions[id]; {
+	case id == conduct.spurn:
+		return protocol.CodeBusy
+	case !conduct.punctual || id.Expiry() >= protocol.StampOf(time.Now())+conduct.lateness:
+		return conduct.refuse
+	case asked && conduct.pruned:
+		return protocol.CodePruned
+	case asked && ordered:
+		return 0
+	}
+	return protocol.CodeExpired
 }
 
 func (s *fakeSession) due(heartbeat bool) (out []protocol.Frame) {

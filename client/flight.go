@@ -1,7 +1,6 @@
 package client
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -13,7 +12,8 @@ type flight struct {
 	done      func([]Outcome)
 	written   func(operator int)
 	targets   []*link
-	addressed set // the targets' numbers
+	addressed set  // the targets' numbers
+	named     bool // the caller chose them
 	forward   bool
 	// A roaming flight goes to one target at a time: now carrier, so far tried.
 	// Any flight's frame asks its carrier for the receipts.
@@ -25,7 +25,7 @@ type flight struct {
 	older, newer *flight
 	bytes        int
 
-	frame       submitFrame // empty once an item has failed
+	frame       submitFrame // empty once an item has failed or been passed
 	items       []item
 	open        int
 	firstExpiry protocol.Stamp
@@ -34,19 +34,27 @@ type flight struct {
 	born        protocol.Stamp // created, by the operators' clocks
 	late        bool           // this attempt has had every node probed
 	sent        time.Time      // the latest attempt
-	left        bool           // some connection has carried it
 	reached     set            // the targets that it has been written to since the last retry
 	carried     set            // the targets whose present connection has carried it
 	weeding     sync.Once
+	anyPassed   bool
 	checked     bool // whether the signatures have been verified here
 	// refusals has a row for each item and a column for each link. It is nil
 	// until the first refusal.
 	refusals []protocol.Code
+	// A node says that a transaction has expired without looking for it, unless it is asked for
+	// the receipt. asking is those that must be, and looked those that were with their last copy.
+	asking, looked set
+	// wrote has, for each link, Client.copies as of its last copy. It is nil until the first.
+	wrote    []uint64
+	disputed time.Time // when an item last came to have enough refusers to lose its turn
+	inquired time.Time // when all were last asked for the receipts
 
 	// watcher was the last of watchers to be asked for the receipts.
-	watcher  *link
-	watchers set
-	asked    time.Time
+	watcher   *link
+	watchers  set
+	asked     time.Time
+	rewatched bool // since it lapsed
 	// After a doubt, suspect is the node that should have answered before, and
 	// doubted how far the network had come by then.
 	doubts  int
@@ -58,7 +66,8 @@ type flight struct {
 // item is one transaction of a flight.
 type item struct {
 	flight  *flight
-	twin    *item // an older open item with the same ID
+	twin    *item    // an older open item with the same ID
+	account *account // nil if it keeps no turn
 	tx      protocol.Tx
 	id      protocol.ID
 	index   int32
@@ -67,6 +76,12 @@ type item struct {
 	// refusal of a later one says nothing.
 	taken bool
 	ended bool
+	// unsure is the last answer of a node that could not tell whether it is ordered.
+	unsure protocol.Code
+	// refusers are the nodes that refused their last copy. It is contested if enough of them
+	// seem to have admitted a later call of its account, and passed once it is not to be sent again.
+	refusers          set
+	contested, passed bool
 }
 
 func (f *flight) watchAt(l *link, now time.Time) {
@@ -90,13 +105,13 @@ func (f *flight) watchFrame() []byte {
 	return watch.AppendFrame(nil)
 }
 
-// submitFrame leaves out what has failed. Receipts alone do not change it, because
+// submitFrame leaves out what has failed or been passed. Receipts alone do not change it, because
 // operators save work on a frame that they all got alike.
 func (f *flight) submitFrame() submitFrame {
 	if f.frame.plain == nil {
 		txs := make([]protocol.Tx, 0, f.open)
 		for i := range f.items {
-			if !f.items[i].ended {
+			if it := &f.items[i]; !it.ended && !it.passed {
 				txs = append(txs, f.items[i].tx)
 			}
 		}
@@ -163,6 +178,7 @@ func (c *Client) end(it *item, outcome Outcome, ended *reports) {
 	f := it.flight
 	it.ended = true
 	c.open--
+	c.leaveTurn(it)
 	if outcome.Err != nil {
 		f.frame = submitFrame{}
 	}
@@ -217,134 +233,15 @@ func (c *Client) onReceipts(from *link, proven *protocol.Proven) {
 			f.suspect = nil
 			c.chooseSource(now)
 		}
+		first := it
+		for first.twin != nil {
+			first = first.twin
+		}
+		outcome := Outcome{Entry: *entry, Certificate: proven.Certificate, OutOfOrder: !c.place(first, entry), proof: shared, proofIndex: i}
 		for ; it != nil; it = it.twin {
-			c.end(it, Outcome{Entry: *entry, Certificate: proven.Certificate, proof: shared, proofIndex: i}, &ended)
+			c.end(it, outcome, &ended)
 		}
 	}
 	c.mu.Unlock()
 	ended.deliver()
-}
-
-func (c *Client) onRefusals(from *link, refusals []protocol.Refusal) {
-	var ended reports
-	c.mu.Lock()
-	now := time.Now()
-	for _, refusal := range refusals {
-		if refusal.Code == protocol.CodeBadSignature {
-			from.accused = now
-		}
-		if aboutTheClock(refusal.Code) {
-			from.refresh(now)
-		}
-		for it := c.pending[refusal.ID]; it != nil; it = it.twin {
-			from.turnedAway = from.turnedAway || it.taken && refusal.Code == protocol.CodeBehind
-			if it.flight.roaming {
-				c.upset = now
-			}
-			c.refuse(it, from, refusal.Code, &ended)
-		}
-	}
-	c.mu.Unlock()
-	ended.deliver()
-}
-
-func (c *Client) refuse(it *item, from *link, code protocol.Code, ended *reports) {
-	if c.noteRefusal(it, from, code); c.refusedByAll(it) {
-		c.fail(it, c.refusal(it), ended)
-	}
-}
-
-// refuseUnsent gives f the answer that l's node gave last, without asking it.
-func (c *Client) refuseUnsent(f *flight, l *link, ended *reports) {
-	for i := range f.items {
-		if it := &f.items[i]; !it.ended {
-			c.refuse(it, l, protocol.CodeBehind, ended)
-		}
-	}
-}
-
-// noteAttempt records that f is being written to l.
-func (c *Client) noteAttempt(f *flight, l *link, now time.Time) {
-	if !f.roaming && f.sent.Before(l.intact) && f.carried.count() < c.enough(f) {
-		f.sent = now // no receipt was to be expected so far
-	}
-	if f.reached.has(l.number) {
-		c.noteTaken(f)
-	}
-	f.left = true
-	f.reached.add(l.number)
-	f.carried.add(l.number)
-	if f.refusals == nil || f.roaming {
-		return
-	}
-	for i := range f.items {
-		if row := c.refusalsOf(&f.items[i]); row[l.number] != 0 {
-			row[l.number] = 0
-			f.items[i].refused--
-		}
-	}
-}
-
-// noteTaken marks the items of f that enough nodes were sent and did not refuse.
-func (c *Client) noteTaken(f *flight) {
-	for i := range f.items {
-		it, silent := &f.items[i], f.reached.count()
-		if f.refusals != nil {
-			silent -= int(it.refused)
-		}
-		it.taken = it.taken || !f.roaming && silent >= c.enough(f)
-	}
-}
-
-func (c *Client) refusalsOf(it *item) []protocol.Code {
-	return it.flight.refusals[int(it.index)*len(c.links):][:len(c.links)]
-}
-
-func (c *Client) noteRefusal(it *item, from *link, code protocol.Code) {
-	f := it.flight
-	switch {
-	case code == 0, code == protocol.CodeLimit: // a limit refuses the watch, not the transaction
-		return
-	case it.taken && !code.Final():
-		return
-	case !f.addressed.has(from.number), f.roaming && !f.tried.has(from.number):
-		return
-	}
-	if f.refusals == nil {
-		f.refusals = make([]protocol.Code, len(f.items)*len(c.links))
-		for i := range f.items {
-			f.items[i].refused = 0
-		}
-	}
-	row := c.refusalsOf(it)
-	if row[from.number] == 0 {
-		it.refused++
-	}
-	row[from.number] = code
-}
-
-// enough is how many of f's targets include an honest one, if any number does.
-func (c *Client) enough(f *flight) int { return min(c.genesis.F()+1, len(f.targets)) }
-
-// refusedByAll reports whether nobody is left who may yet admit it.
-func (c *Client) refusedByAll(it *item) bool {
-	f := it.flight
-	if f.refusals == nil || int(it.refused) < c.enough(f) {
-		return false
-	}
-	row := c.refusalsOf(it)
-	return f.roaming || !slices.ContainsFunc(f.targets, func(l *link) bool { return row[l.number] == 0 && l.up })
-}
-
-// refusal sums up the refusals of it. A final code is passed on only if the
-// client can confirm it, and Send has ruled out all but a bad signature.
-func (c *Client) refusal(it *item) error {
-	code := commonest(c.refusalsOf(it))
-	if code.Final() {
-		if !it.tx.Verify(c.genesis.Network(), it.id) {
-			return protocol.CodeBadSignature.Err()
-		}
-		code = protocol.CodeInternal
-	}
-	return &RefusedError{Code: code, Count: int(it.refused), skew: c.skew}
 }

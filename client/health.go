@@ -47,6 +47,7 @@ type health struct {
 
 	strikes int
 	shunned time.Time // until when
+	rested  time.Time // from when it is asked to forward again, after a refusal
 	accused time.Time // when the node last complained of a bad signature
 }
 
@@ -59,7 +60,7 @@ func (h *health) speaking(now time.Time) bool {
 }
 
 func (h *health) healthy(now time.Time, v view) bool {
-	return h.speaking(now) && h.head.Ready && now.After(h.shunned) &&
+	return h.speaking(now) && h.head.Ready && now.After(h.shunned) && now.After(h.rested) &&
 		h.head.Time >= v.time-protocol.SpanOf(max(now.Sub(h.heard), h.head.Period())+maxLag+h.roundTrip)
 }
 

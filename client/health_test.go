@@ -57,7 +57,7 @@ func replayASecond(t *testing.T, frameBytes int) {
 	c.links = []*link{l}
 	const made = time.Second
 	for at := time.Duration(0); at < made; at += time.Millisecond {
-		f := &flight{created: began.Add(at), lastExpiry: protocol.MaxStamp, frame: submitFrame{plain: make([]byte, frameBytes)}}
+		f := &flight{created: began.Add(at), open: 1, firstExpiry: protocol.MaxStamp, lastExpiry: protocol.MaxStamp, frame: submitFrame{plain: make([]byte, frameBytes)}}
 		f.addressed.add(0)
 		c.join(f)
 	}
@@ -77,7 +77,7 @@ func TestWhatExpiresBeforeItsCopyLeavesIsStillAskedFor(t *testing.T) {
 	c, now := &Client{genesis: &protocol.Genesis{}}, time.Now()
 	l := &link{client: c, health: health{up: true}}
 	c.links = []*link{l}
-	f := &flight{targets: c.links, left: true, open: 1, items: []item{{id: protocol.ID{1}}}, lastExpiry: protocol.StampOf(now)}
+	f := &flight{targets: c.links, open: 1, items: []item{{id: protocol.ID{1}}}, lastExpiry: protocol.StampOf(now)}
 	f.addressed.add(0)
 	c.join(f)
 	c.launch(f, l, now.Add(-time.Second))

@@ -215,22 +215,70 @@ func cutOff(t *testing.T) (*fakeNetwork, *line, *client.Client) {
 	return f, line, c
 }
 
-func TestWhatAnOutageGivesUpIsNeverSent(t *testing.T) {
+func TestAllThatAnOutageHeldIsSent(t *testing.T) {
 	t.Parallel()
 	f, line, c := cutOff(t)
 	old := send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}})
 	time.Sleep(2100 * time.Millisecond)
 	recent := send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}})
-	if refused, ok := errors.AsType[*client.RefusedError](old()[0].Err); !ok || refused.Code != protocol.CodeBehind || refused.Count != 0 {
-		t.Fatalf("the old call got %v", refused)
-	}
+	time.Sleep(100 * time.Millisecond)
 	line.setDown(false)
-	if err := recent()[0].Err; err != nil {
-		t.Fatal(err)
+	if old, recent := old()[0], recent()[0]; old.Err != nil || recent.Err != nil || old.Entry.Position > recent.Entry.Position {
+		t.Errorf("the old call got %+v, and the recent one %+v", old, recent)
 	}
-	for operator := range f.keys {
-		if slices.Contains(f.nonces(operator), 1) {
-			t.Errorf("operator %d was sent the old call", operator)
+}
+
+func TestAnOrderIsNotSentAgainBehindItsCancel(t *testing.T) {
+	for name, stalled := range map[string]bool{"the cancel has its receipt": false, "the cancel is only admitted": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFakeNetwork(t, 5)
+			c := f.dial(t, client.Config{})
+			txs := f.sign(t, 2, 8, 20*time.Second)
+			id := txs[0].ID(f.genesis.Network())
+			f.set(conduct{swallow: true})
+			f.set(conduct{spurn: id, swallow: stalled}, 0, 1, 2)
+			wait := send(t, c, client.Batch{Txs: txs})
+			for operator := range 5 {
+				eventually(t, "the frame arrives", func() bool { return len(f.received(operator)) > 0 })
+			}
+			f.set(conduct{})
+			if got := wait(); !errors.Is(got[0].Err, client.ErrOvertaken) || got[1].Err != nil || f.ordered(id) {
+				t.Errorf("the order got %v, and the cancel %v", got[0].Err, got[1].Err)
+			}
+		})
+	}
+}
+
+func TestWhatARelayRefusedGoesToTheNextOnlyInItsTurn(t *testing.T) {
+	for name, ownCancel := range map[string]bool{"behind its cancel": true, "behind another account's call": false} {
+		t.Run(name, func(t *testing.T) {
+			f := newFakeNetwork(t, 5)
+			c := f.dial(t, client.Config{Relays: []string{f.genesis.Operators[0].ClientURL, f.genesis.Operators[1].ClientURL}})
+			order := f.tx(t)
+			if !ownCancel {
+				f.account = protocol.KeyFromSeed([32]byte{0xfe})
+			}
+			id := order.ID(f.genesis.Network())
+			f.set(conduct{spurn: id}, client.HoldSource(c))
+			got := send(t, c, client.Batch{Txs: []protocol.Tx{order, f.tx(t)}})()
+			if (got[0].Err != nil) != ownCancel || f.ordered(id) == ownCancel || got[1].Err != nil {
+				t.Errorf("the order got %v, and the later call %v", got[0].Err, got[1].Err)
+			}
+		})
+	}
+}
+
+func TestTheCallerIsToldOfPositionsOutOfOrder(t *testing.T) {
+	f := newFakeNetwork(t, 5)
+	f.set(conduct{swallow: true})
+	c := f.dial(t, client.Config{})
+	txs := f.sign(t, 4, 8, 20*time.Second)
+	wait := send(t, c, client.Batch{Txs: txs})
+	f.order([]protocol.Tx{txs[0], txs[2], txs[1], txs[3]})
+	for i, outcome := range wait() {
+		if outcome.Err != nil || outcome.OutOfOrder != (i == 1) {
+			t.Errorf("call %d got %+v", i, outcome)
 		}
 	}
 }

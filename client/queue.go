@@ -1,6 +1,10 @@
 package client
 
-import "time"
+import (
+	"time"
+
+	"tidewater/protocol"
+)
 
 // The open flights form one queue, in the order of the calls, and each connection
 // has a cursor into it that starts at the oldest. So a transaction is never written
@@ -24,6 +28,8 @@ const (
 	// A write of a replay stops at what its pause pays for, once it has leastReplayBytes.
 	// Otherwise only the largest makers would be paced, and the rest of a crowd is a flood too.
 	leastReplayBytes = 4 << 10
+	// The pace gives way where it would leave a transaction less than replayMargin to live.
+	replayMargin = time.Second
 )
 
 // queue is a list, because flights end in any order.
@@ -122,8 +128,8 @@ func (l *link) rewind() {
 }
 
 // owes reports whether f is still to be written to l's connection.
-func (l *link) owes(f *flight, now time.Time) bool {
-	return f.addressed.has(l.number) && !f.carried.has(l.number) && (!f.roaming || f.call <= l.roamed) && !f.lapsed(l.client.clock(now))
+func (l *link) owes(f *flight) bool {
+	return f.addressed.has(l.number) && !f.carried.has(l.number) && (!f.roaming || f.call <= l.roamed)
 }
 
 // load is one write to a connection.
@@ -150,39 +156,81 @@ func (l *link) take(w *load, now time.Time) {
 			return
 		}
 	}
-	first := l.cursor
+	c, first := l.client, l.cursor
 	for l.cursor != nil && w.bytes < writeBytes {
 		f := l.cursor
-		if l.replaying && w.bytes >= leastReplayBytes && f.created.Sub(first.created) >= replaySpeed*maxReplayPause {
+		if l.paced() && w.bytes >= leastReplayBytes && f.created.Sub(first.created) >= replaySpeed*maxReplayPause {
 			break
 		}
 		switch l.cursor = f.newer; {
-		case l == f.carrier && f.left && !f.carried.has(l.number) && f.lapsed(l.client.clock(now)):
-			w.add(f.watchFrame()) // its copy was to ask, and an earlier one may have been ordered
-		case !l.owes(f, now):
+		case f.lapsed(c.clock(now)):
+			if l == f.carrier && !f.carried.has(l.number) {
+				w.add(f.watchFrame()) // its copy was to ask, and an earlier one may have been ordered
+			}
+			if f == first {
+				first = l.cursor // it takes none of the time of those that are still valid
+			}
+		case !l.owes(f):
 		case l.turnedAway:
-			l.client.refuseUnsent(f, l, &w.ended)
+			if c.refuseUnsent(f, l); l == f.carrier {
+				w.add(f.watchFrame())
+			}
 		case !l.carry(f, w, now):
 			l.cursor = f
 			return
 		}
 	}
-	if l.replaying = l.replaying && l.cursor != nil; l.replaying {
+	if l.replaying = l.replaying && l.cursor != nil; l.paced() {
 		w.pause = min(l.cursor.created.Sub(first.created)/replaySpeed, maxReplayPause)
 	}
 }
 
-// carry adds f to w, unless f may be what cost l its last connection.
+func (l *link) paced() bool { return l.replaying && l.cursor.call > l.client.rushed }
+
+// rush lifts the pace of replays as far as the last flight that would expire for it.
+func (c *Client) rush(now time.Time) {
+	var next *flight
+	for _, l := range c.links {
+		if l.up && l.replaying && l.cursor != nil && (next == nil || l.cursor.call < next.call) {
+			next = l.cursor
+		}
+	}
+	clock := c.clock(now)
+	for f := next; f != nil; f = f.newer {
+		if f.firstExpiry >= clock && f.firstExpiry < c.clock(now.Add(f.created.Sub(next.created)/replaySpeed+replayMargin)) {
+			c.rushed = max(c.rushed, f.call)
+		}
+	}
+}
+
+// carry adds f to w, unless f may be what cost l its last connection, or may be out of turn.
 func (l *link) carry(f *flight, w *load, now time.Time) bool {
+	c := l.client
 	if !f.checked && l.accused.After(f.created) {
 		w.doubtful = f
 		return false
 	}
-	l.client.noteAttempt(f, l, now)
-	if l == f.carrier {
-		w.add(f.submitFrame().asking)
+	if !c.sift(f, l, now, &w.ended) {
+		w.pause = sweepEvery
+		return false
+	}
+	if f.open == 0 {
+		return true
+	}
+	frame, asks := f.submitFrame(), l == f.carrier || f.asking.has(l.number) || f.firstExpiry < c.clock(now)
+	if asks && f.anyPassed {
+		w.add(f.watchFrame())
+	}
+	if len(frame.plain) == protocol.SubmitOverhead {
+		f.carried.add(l.number)
+		return true
+	}
+	if c.noteAttempt(f, l, now); asks {
+		f.looked.add(l.number)
+		w.add(frame.asking)
 	} else {
-		w.add(f.submitFrame().plain)
+		f.looked.remove(l.number)
+		w.add(frame.plain)
 	}
 	if f.written != nil {
 		w.written = append(w.written, f.written)

@@ -9,23 +9,6 @@ import "time"
 // starting would refuse the first part of the backlog, and each a different part.
 const regroupWait = time.Second
 
-// maxHeld bounds the calls that wait out an outage, from the oldest to the newest. All clients
-// come back at once, so whatever they have saved up is an overload, and new calls wait behind it.
-// Operators that can be reached in an outage stop admitting after about as long.
-const maxHeld = 2 * time.Second
-
-// unsendable returns the error for a flight that no node has seen and none will, or nil. It needs c.mu.
-func (c *Client) unsendable(f *flight, now time.Time) error {
-	switch {
-	case f.left:
-	case f.lapsed(c.clock(now)):
-		return errLapsed
-	case (c.connected == 0 || now.Before(c.heldUntil)) && c.queue.newest.created.Sub(f.created) > maxHeld:
-		return errOutage
-	}
-	return nil
-}
-
 // regroup follows a change in the number of connections, or of those that are ready. It needs c.mu.
 func (c *Client) regroup(change int, now time.Time) {
 	c.connected += change

@@ -37,6 +37,9 @@ type Outcome struct {
 	// Entry is the verified position, and Certificate the one that proved it.
 	Entry       protocol.Entry
 	Certificate *protocol.Certificate
+	// OutOfOrder means that its position breaks the order of its account's calls. The positions
+	// without it are in that order. Batches that name their operators take no part.
+	OutOfOrder bool
 
 	proof      *proof
 	proofIndex int
@@ -56,7 +59,7 @@ func (o *Outcome) Receipt() (*protocol.Receipt, error) {
 // the operators' advice is left out of the frame, and ends with a RefusedError.
 //
 // The batch follows those of earlier Send and Submit calls on every connection. While no
-// node can be reached, it ends unsent with a RefusedError once there is a call over 2 s newer.
+// node can be reached it waits, until it expires.
 //
 // Send does not check signatures. Operators drop a connection that carries a
 // bad one, which delays everything else on it, so check transactions that come
@@ -97,6 +100,7 @@ func (c *Client) start(f *flight) error {
 		if it := &f.items[i]; !it.ended {
 			it.twin = c.pending[it.id]
 			c.pending[it.id] = it
+			c.takeTurn(it)
 		}
 	}
 	return nil
@@ -138,7 +142,7 @@ func (c *Client) newFlight(batch Batch) (*flight, error) {
 	}
 	f.roaming = f.forward && len(batch.To) == 0
 	if len(batch.To) > 0 {
-		f.targets = nil
+		f.targets, f.named = nil, true
 		for _, number := range batch.To {
 			if number < 0 || number >= len(c.links) {
 				return nil, fmt.Errorf("there is no operator %d: they are numbered from 0 to %d", number, len(c.links)-1)

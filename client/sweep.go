@@ -2,6 +2,7 @@ package client
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"tidewater/protocol"
@@ -60,6 +61,7 @@ func (c *Client) sweepOnce() bool {
 		c.attend(now)
 	}
 	c.retried = max(c.retried-retriesPerSweep, 0)
+	c.rush(now)
 	var answered time.Time
 	for _, l := range c.links {
 		if l.answered.After(answered) {
@@ -78,7 +80,7 @@ func (c *Client) sweepOnce() bool {
 			c.chooseSource(now)
 			ranked = c.ranked(now, v)
 			c.retry(f, ranked, now)
-		case c.retried < retriesPerSweep && c.retryDue(f, now):
+		case (c.retried < retriesPerSweep || f.stranded()) && c.retryDue(f, now):
 			c.retry(f, ranked, now)
 		}
 		c.raiseAlarm(f, ranked, v, now)
@@ -98,35 +100,56 @@ func (c *Client) untroubled(f *flight, v view, answered, now time.Time) bool {
 		v.time <= protocol.StampOf(f.created)+v.reach+orderingSlack
 }
 
-// giveUp ends the items of f that are long expired or widely refused, or will not be sent.
+// giveUp ends the items of f that are long expired, widely refused or overtaken.
 func (c *Client) giveUp(f *flight, now time.Time, ended *reports) {
-	if err := c.unsendable(f, now); err != nil {
-		for i := range f.items {
-			c.fail(&f.items[i], err, ended)
-		}
-		return
-	}
 	cutoff, waited := c.clock(now.Add(-c.config.Patience)), now.Sub(f.created)
 	// No wait outlasts the longest life that operators accept, whatever the expiry or the wall clock says.
 	if waited > c.genesis.Params.MaxExpiry.Duration()+c.config.Patience {
 		cutoff = math.MaxInt64
 	}
 	// Even a transaction that was sent expired is given time for an answer.
-	expired := f.firstExpiry < cutoff && waited > min(c.config.Patience, slowRetry)
+	expired := f.firstExpiry < cutoff && waited > c.config.Patience
 	refused := f.refusals != nil && now.Sub(f.sent) > refusalGrace
-	if !expired && !refused {
+	sought := c.inquiring(f) && now.Sub(f.inquired) > blindWait
+	if !expired && !refused && !sought {
 		return
 	}
-	most := max(len(f.targets)-c.genesis.F(), c.enough(f))
 	for i := range f.items {
-		switch it := &f.items[i]; {
-		case it.ended:
-		case refused && (int(it.refused) >= most || c.refusedByAll(it)):
-			c.fail(it, c.refusal(it), ended)
+		it := &f.items[i]
+		if it.ended {
+			continue
+		}
+		switch err := c.verdict(it, refused); {
+		case refused && err != nil:
+			c.fail(it, err, ended)
 		case expired && it.id.Expiry() < cutoff:
-			c.fail(it, ErrNoReceipt, ended)
+			c.fail(it, it.noReceipt(), ended)
+		case sought && it.overtaken():
+			c.fail(it, ErrOvertaken, ended)
 		}
 	}
+}
+
+// inquire asks every node for the receipts of f, if one of its items is overtaken or a node could not tell.
+func (c *Client) inquire(f *flight, now time.Time) {
+	if c.inquiring(f) || !slices.ContainsFunc(f.items, func(it item) bool { return !it.ended && (it.unsure != 0 || it.overtaken()) }) {
+		return
+	}
+	f.inquired = now
+	for _, l := range c.links {
+		l.send(errand{flight: f, watch: true})
+	}
+}
+
+// inquiring reports whether an honest node is among those that still have the last inquiry.
+func (c *Client) inquiring(f *flight) bool {
+	asked := 0
+	for _, l := range c.links {
+		if l.carried(f.inquired) {
+			asked++
+		}
+	}
+	return asked >= c.vouchers()
 }
 
 // swallowed reports whether the network has gone well past a frame that an
@@ -143,9 +166,14 @@ func (c *Client) retryDue(f *flight, now time.Time) bool {
 		return false
 	}
 	if f.roaming {
-		return f.carrier == nil || !f.carrier.carried(f.sent) || waited > relayRetry || c.refusedBy(f, f.carrier)
+		return f.stranded() || waited > relayRetry || c.refusedBy(f, f.carrier)
 	}
 	return waited > slowRetry
+}
+
+// stranded reports whether f is to be forwarded, and is on no connection.
+func (f *flight) stranded() bool {
+	return f.roaming && (f.carrier == nil || !f.carrier.carried(f.sent))
 }
 
 // refusedBy reports whether l has refused an open item of f, and another node
@@ -165,7 +193,10 @@ func (c *Client) refusedBy(f *flight, l *link) bool {
 // retry sends f again.
 func (c *Client) retry(f *flight, ranked []*link, now time.Time) {
 	c.noteTaken(f)
-	c.retried += f.open
+	c.inquire(f, now)
+	if !f.stranded() {
+		c.retried += f.open
+	}
 	source := c.source
 	if f.roaming {
 		if source = best(ranked, f.tried); source == nil {
@@ -232,6 +263,11 @@ func (c *Client) chase(f *flight, ranked []*link, v view, now time.Time) {
 	case c.source == nil:
 		return
 	case f.watcher == nil || !f.watcher.carried(f.asked):
+		f.ask(c.source, now)
+		return
+	case !f.rewatched && f.lapsed(c.clock(now)):
+		// No more copies will ask, and a node that refused the last one watches only for a while.
+		f.rewatched = true
 		f.ask(c.source, now)
 		return
 	case !f.watchers.has(c.source.number) && !f.watcher.healthy(now, v) && c.source.healthy(now, v):

@@ -2,6 +2,7 @@ package client
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,7 +25,7 @@ func TestAReceiptForALaterFlightCutsTheBlindWaitShort(t *testing.T) {
 	}{{time.Millisecond, doubtBackoff, true}, {-time.Millisecond, doubtBackoff, false}, {-time.Millisecond, blindWait, true}} {
 		source := &link{health: health{up: true, answered: sent.Add(c.answered)}}
 		other := &link{number: 1, health: health{up: true}}
-		f := &flight{sent: sent}
+		f := &flight{sent: sent, lastExpiry: protocol.MaxStamp}
 		f.watchAt(source, sent)
 		client := &Client{genesis: genesis, source: source}
 		// In the empty view, the heartbeats show no receipt to be due.
@@ -36,8 +37,7 @@ func TestAReceiptForALaterFlightCutsTheBlindWaitShort(t *testing.T) {
 
 // Operators refuse such an expiry, but the client may never hear them.
 func TestAFarExpiryDoesNotPutOffTheOutcome(t *testing.T) {
-	c := &Client{genesis: &protocol.Genesis{}, config: Config{Patience: time.Second, MaxPending: 1}, pending: map[protocol.ID]*item{}}
-	c.genesis.Params.MaxExpiry = 30 * protocol.Second
+	c := unconnected(Config{Patience: time.Second, MaxPending: 1})
 	tx, err := protocol.SignTx(protocol.Hash{}, protocol.KeyFromSeed([32]byte{}), 1, protocol.StampOf(time.Now().Add(time.Hour)), nil)
 	if err != nil {
 		t.Fatal(err)
@@ -55,42 +55,81 @@ func TestAFarExpiryDoesNotPutOffTheOutcome(t *testing.T) {
 	}
 }
 
-func TestAnOutageKeepsOnlyTheLatestCallsThatWereNotSent(t *testing.T) {
-	const lifetime = 10 * time.Second
+// backlog returns a client with a call for each lifetime, a second apart and up to now, and a connection that is to replay them.
+func backlog(t *testing.T, now time.Time, lifetimes ...time.Duration) (*Client, *link) {
+	c := unconnected(Config{Patience: time.Second, MaxPending: len(lifetimes)})
+	l := &link{client: c}
+	c.links = []*link{l}
+	for i, lifetime := range lifetimes {
+		created := now.Add(time.Duration(i+1-len(lifetimes)) * time.Second)
+		tx, err := protocol.SignTx(protocol.Hash{}, protocol.KeyFromSeed([32]byte{}), uint64(i), protocol.StampOf(created.Add(lifetime)), make([]byte, leastReplayBytes))
+		if err = errors.Join(err, c.Send(Batch{Txs: []protocol.Tx{tx}})); err != nil {
+			t.Fatal(err)
+		}
+		f := c.queue.newest
+		f.created, f.born, f.carrier = created, protocol.StampOf(created), l
+	}
+	l.up = true
+	l.rewind()
+	return c, l
+}
+
+func TestThePaceOfAReplayLetsNothingExpire(t *testing.T) {
+	const long, short = 20 * time.Second, 1500 * time.Millisecond
 	for name, story := range map[string]struct {
-		connected    int
-		held, left   bool
-		newer, after time.Duration // from the first call to the second, and to the sweep
-		want         protocol.Code
+		lifetimes []time.Duration
+		written   int // in the first write
 	}{
-		"no later call":          {after: lifetime / 2},
-		"a short outage":         {newer: maxHeld, after: lifetime / 2},
-		"a long outage":          {newer: maxHeld + 1, after: maxHeld + 1, want: protocol.CodeBehind},
-		"regrouping":             {connected: 1, held: true, newer: maxHeld + 1, after: maxHeld + 1, want: protocol.CodeBehind},
-		"a slow line":            {connected: 5, newer: lifetime / 2, after: lifetime / 2},
-		"sent before the outage": {left: true, newer: lifetime / 2, after: lifetime + time.Second},
-		"expired unsent":         {after: lifetime + time.Second, want: protocol.CodeExpired},
+		"all have time":      {[]time.Duration{long, long, long, long}, 1},
+		"the third has none": {[]time.Duration{long, long, short, long}, 3},
 	} {
-		c := &Client{genesis: &protocol.Genesis{}, config: Config{Patience: lifetime, MaxPending: 2}, pending: map[protocol.ID]*item{}}
-		c.genesis.Params.MaxExpiry = 30 * protocol.Second
-		for nonce := range uint64(2) {
-			tx, err := protocol.SignTx(protocol.Hash{}, protocol.KeyFromSeed([32]byte{}), nonce, protocol.StampOf(time.Now().Add(lifetime)), nil)
-			if err = errors.Join(err, c.Send(Batch{Txs: []protocol.Tx{tx}})); err != nil {
-				t.Fatal(err)
-			}
-		}
-		f := c.queue.oldest
-		f.left, f.newer.created, c.connected = story.left, f.created.Add(story.newer), story.connected
-		if story.held {
-			c.heldUntil = f.created.Add(lifetime)
-		}
-		var ended reports
-		var got protocol.Code
-		if c.giveUp(f, f.created.Add(story.after), &ended); f.open == 0 {
-			got = protocol.CodeOf(ended.outcomes[0].Err)
-		}
-		if got != story.want || got.Final() {
-			t.Errorf("%s: the first call got %v, want %v", name, got, story.want)
+		now := time.Now()
+		c, l := backlog(t, now, story.lifetimes...)
+		var w load
+		c.rush(now)
+		if l.take(&w, now); len(w.frames) != story.written {
+			t.Errorf("%s: %d frames went at once", name, len(w.frames))
 		}
 	}
+}
+
+// It may have been ordered through an earlier call.
+func TestWhatExpiredUnsentIsAskedForAndNotCalledExpired(t *testing.T) {
+	now := time.Now()
+	c, l := backlog(t, now, 500*time.Millisecond, time.Minute)
+	var w load
+	f := c.queue.oldest
+	if c.giveUp(f, now, &w.ended); f.open == 0 {
+		t.Fatalf("it ended with %v", w.ended.outcomes[0].Err)
+	}
+	if l.take(&w, now); len(w.frames) != 2 || !slices.Equal(w.frames[0], f.watchFrame()) {
+		t.Errorf("%d frames were written", len(w.frames))
+	}
+	if c.giveUp(f, now.Add(time.Second), &w.ended); f.open > 0 || !errors.Is(w.ended.outcomes[0].Err, ErrNoReceipt) {
+		t.Errorf("it got %+v", w.ended.outcomes)
+	}
+}
+
+func TestABacklogForARelayIsNotHeldToThePaceOfRetries(t *testing.T) {
+	const calls = 3 * retriesPerSweep
+	c := unconnected(Config{Patience: time.Hour, MaxPending: calls, Forward: true, Relays: []string{"relay"}})
+	l := &link{client: c}
+	c.links = []*link{l}
+	for nonce := range uint64(calls) {
+		tx, err := protocol.SignTx(protocol.Hash{}, protocol.KeyFromSeed([32]byte{}), nonce, protocol.StampOf(time.Now().Add(time.Hour)), nil)
+		if err = errors.Join(err, c.Send(Batch{Txs: []protocol.Tx{tx}})); err != nil {
+			t.Fatal(err)
+		}
+		c.queue.newest.sent = time.Now().Add(-quickRetry)
+	}
+	l.up, l.probed = true, time.Now() // so that it is sent no probe
+	if c.sweepOnce(); l.roamed != calls {
+		t.Errorf("%d calls were handed to the relay", l.roamed)
+	}
+}
+
+func unconnected(config Config) *Client {
+	c := &Client{genesis: &protocol.Genesis{}, config: config, pending: map[protocol.ID]*item{}, accounts: map[protocol.PublicKey]*account{}}
+	c.genesis.Params.MaxExpiry, c.genesis.Params.MaxPayload = 30*protocol.Second, leastReplayBytes
+	return c
 }

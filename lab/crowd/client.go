@@ -46,9 +46,9 @@ type Client struct {
 	// preferred is the operator to ask for receipts, if it is connected.
 	preferred int
 	flights   []*flight // in the order of At; the first is open
-	held      []*flight // launched in the last maxHeld of the latest outage
-	advised   bool      // some operator may be advising a rate
-	left      bool
+
+	advised bool // some operator may be advising a rate
+	left    bool
 	// A client that is regrouping writes to nobody. It is whole once it has had all but f operators ready since.
 	regrouping, whole bool
 	regroupings       int

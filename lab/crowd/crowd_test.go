@@ -340,25 +340,3 @@ func TestConnectSaysThatTheOperatorsAreFull(t *testing.T) {
 		t.Fatal(err)
 	}
 }
-
-func TestAnOutageKeepsOnlyTheLatestFlights(t *testing.T) {
-	t.Parallel()
-	s := newStage(t, false, ws.Upgrader{})
-	member, streams := s.join(0)
-	for operator, c := range streams {
-		s.shut[operator][0].Store(true)
-		s.shut[operator][1].Store(true)
-		c.Close()
-	}
-	for member.Connections() > 0 {
-		time.Sleep(time.Millisecond)
-	}
-	old := s.send(member, 1, 10)
-	for nonce := uint64(2); len(s.outcomes) == 0; nonce++ {
-		time.Sleep(100 * time.Millisecond)
-		s.send(member, nonce, 10)
-	}
-	if outcome := take(s, s.outcomes); outcome.ID != old.IDs[0] || !errors.Is(outcome.Err, errUnsent) || s.scene.Clock.Now() < old.At+maxHeld {
-		t.Fatalf("%+v after %v", outcome, s.scene.Clock.Now()-old.At)
-	}
-}

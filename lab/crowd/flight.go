@@ -103,9 +103,6 @@ func (f *flight) launch() {
 	if l.report(); f.open == 0 {
 		return
 	}
-	if c.regrouping || c.Connections() == 0 {
-		c.hold(f)
-	}
 	for _, operator := range c.site.nearest {
 		if k := &c.links[operator]; k.conn == nil {
 			k.hurry(busyBackoff)

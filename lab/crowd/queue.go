@@ -12,18 +12,7 @@ const (
 	replaySpeed      = 2
 	maxReplayPause   = 25 * time.Millisecond
 	leastReplayBytes = 4 << 10
-	// maxHeld bounds the flights that wait out an outage, from the oldest to the newest.
-	maxHeld = 2 * time.Second
 )
-
-// hold keeps a new flight for the end of an outage, and ends those that it leaves too far behind.
-func (c *Client) hold(f *flight) {
-	for c.held = append(c.held, f); f.left-c.held[0].left > maxHeld; c.held[0], c.held = nil, c.held[1:] {
-		if old := c.held[0]; !old.written {
-			old.fail(errUnsent)
-		}
-	}
-}
 
 // offer has the connection carry f after all that it was offered before. The queue holds each flight once at most.
 func (c *conn) offer(f *flight) {

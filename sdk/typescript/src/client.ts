@@ -129,6 +129,7 @@ export class Client {
   /**
    * Sends a transaction to every operator, and resolves with its verified receipt. Calls made together share a frame.
    * Every connection carries the transactions in the order of the calls, through resends and reconnections.
+   * Nothing is sent again behind a later call of its account: see the error's `overtaken`, and the receipt's `outOfOrder`.
    * Submitting the same transaction again is always safe. After an error that is not `final` it may still be ordered.
    * In an overload, what an account sends beyond the operators' advice is left out of the frame, and rejects with `busy`.
    */

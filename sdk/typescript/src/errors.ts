@@ -30,11 +30,14 @@ export class TidewaterError extends Error {
   readonly retry: boolean;
   /** These bytes will never be accepted. Only the client's own checks set it, never a node's word. */
   readonly final: boolean;
+  /** With `no_receipt`: a later call of its account has a position, so the transaction was not sent again. */
+  readonly overtaken: boolean;
 
-  constructor(readonly code: ErrorCode, message: string, options: { hearsay?: boolean } = {}) {
+  constructor(readonly code: ErrorCode, message: string, options: { hearsay?: boolean; overtaken?: boolean } = {}) {
     super(`${code}: ${message}`);
     this.retry = !NO_RETRY.includes(code);
     this.final = FINAL.includes(code) && !options.hearsay;
+    this.overtaken = options.overtaken ?? false;
   }
 }
 

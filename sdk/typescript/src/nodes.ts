@@ -24,7 +24,7 @@ const REST_MS = 250;
 /** Time for every node that is up to be dialled again and answer. */
 const REGROUP_MS = 1500;
 const HANDOVER_MS = 5000;
-const STAMPS_PER_MS = 10_000n;
+export const STAMPS_PER_MS = 10_000;
 
 /** What the client knows of one node. */
 export class Link {
@@ -106,7 +106,7 @@ export class Link {
 
   /** By its own word, the network had gone `ms` past a frame that was sent `ageMs` ago. */
   passed(ageMs: number, ms: number): boolean {
-    return this.head !== undefined && Number(this.head.time / STAMPS_PER_MS) - this.clockOffsetMs > Date.now() - ageMs + this.doors.connectMs + ms;
+    return this.head !== undefined && Number(this.head.time) / STAMPS_PER_MS - this.clockOffsetMs > Date.now() - ageMs + this.doors.connectMs + ms;
   }
 
   /** It says that it takes no transactions. Were it sent some, it might refuse one, recover, and take the next. */
@@ -148,7 +148,6 @@ export class Nodes {
   /** How many of them may lie. Nothing is known of relays, so each one's word counts. */
   readonly faulty: number;
   readonly #closing = new AbortController();
-  readonly #closers = new Set<() => void>();
   /** The one that the links are for. */
   #committee: Committee;
 
@@ -168,7 +167,6 @@ export class Nodes {
 
   close(): void {
     this.#closing.abort(new TidewaterError("closed", "the client was closed"));
-    for (const closer of this.#closers) closer();
   }
 
   /** Rejects with the reason if the client is closed. */
@@ -178,17 +176,13 @@ export class Nodes {
 
   /** Returns a signal that aborts when the client closes, when `signal` does, or on release. */
   scope(signal?: AbortSignal): { signal: AbortSignal; release: () => void } {
-    // One listener each on a shared signal would pass Node's warning level at eleven.
     const own = new AbortController(), closing = this.#closing.signal;
     const abort = () => { own.abort(closing.aborted ? closing.reason : signal?.reason); };
-    this.#closers.add(abort);
-    signal?.addEventListener("abort", abort);
-    if (closing.aborted || signal?.aborted) abort();
+    const releases = [onAbort(closing, abort), onAbort(signal, abort)];
     return {
       signal: own.signal,
       release: () => {
-        this.#closers.delete(abort);
-        signal?.removeEventListener("abort", abort);
+        for (const release of releases) release();
         abort();
       },
     };
@@ -271,11 +265,6 @@ export class Nodes {
     return !this.relayed && ready.length < this.links.length - this.faulty && ready.filter(({ readyAt }) => readyAt < settled).length <= this.faulty;
   }
 
-  /** Nothing can be sent, and not for want of room on the connections. */
-  cutOff(): boolean {
-    return this.links.filter(({ stream, behind }) => stream && !behind).length <= this.faulty || this.regrouping();
-  }
-
   /** A size of the feed that an honest node has reached. */
   size(): number {
     return this.links.map(({ head }) => head?.size ?? 0).sort((a, b) => b - a)[this.faulty] ?? 0;
@@ -304,10 +293,15 @@ export class Nodes {
     return first && down.length > this.faulty ? ` (${down.length} of ${this.links.length} nodes are not connected; ${first.doors.home.url}: ${first.problem ?? "no answer"})` : "";
   }
 
+  /** The nodes' median clock less this machine's. */
+  offsetMs(): number {
+    const offsets = this.links.filter(({ head }) => head).map((link) => link.clockOffsetMs).sort((a, b) => a - b);
+    return offsets[offsets.length >> 1] ?? 0;
+  }
+
   /** By how much `now` is ahead of what the nodes say. */
   skewMs(): number {
-    const offsets = this.links.filter(({ head }) => head).map((link) => link.clockOffsetMs).sort((a, b) => a - b);
-    return this.now() - Date.now() - (offsets[offsets.length >> 1] ?? 0);
+    return this.now() - Date.now() - this.offsetMs();
   }
 
   async #keep(link: Link, listener: Listener): Promise<void> {
@@ -344,7 +338,7 @@ export class Nodes {
         link.heardAt = performance.now();
         if (!link.head?.ready) link.readyAt = link.heardAt;
         link.head = frame;
-        link.clockOffsetMs = Number(frame.clock / STAMPS_PER_MS) - Date.now();
+        link.clockOffsetMs = Math.floor(Number(frame.clock) / STAMPS_PER_MS) - Date.now();
       } else if (frame.kind === "doors") {
         link.doors.learn(frame.urls);
       } else if (frame.kind === "advice") {

@@ -1,10 +1,9 @@
 // Decides which frame goes on which connection. One rule keeps the caller's order: a connection is sent a frame
 // only after every earlier one that is still pending. So a connection that is new or slow starts from the oldest.
-import type { ErrorCode } from "./errors.js";
+import type { Flight } from "./flight.js";
 import { type ClientFrame, submitFrame, watchFrame } from "./frames.js";
 import type { Link, Nodes } from "./nodes.js";
-import type { Receipt } from "./proof.js";
-import type { Transaction } from "./transaction.js";
+import { Order } from "./order.js";
 
 /** How many operators are asked for the receipts at first. */
 export const WATCHERS = 2;
@@ -12,44 +11,13 @@ export const WATCHERS = 2;
 export const SWEEP_MS = 50;
 /** A backlog goes at twice the speed at which it was made, but at least so many bytes in a sweep. */
 const REPLAY_MS = 2 * SWEEP_MS, LEAST_REPLAY_BYTES = 8 << 10;
-
-export interface Caller {
-  resolve(receipt: Receipt): void;
-  reject(reason: unknown): void;
-}
-
-export interface Pending {
-  readonly transaction: Transaction;
-  readonly callers: Set<Caller>;
-  readonly flight: Flight;
-  readonly deadline: number;
-  /** What each node said of the last copy that it was sent. */
-  refusals?: Map<Link, ErrorCode>;
-  /** The nodes that did not refuse an earlier copy. With more than f, it may be ordered whatever later copies are told. */
-  takers?: Set<Link>;
-}
-
-/** The transactions of one frame, and its latest attempt. */
-export class Flight {
-  readonly pending = new Set<Pending>();
-  readonly madeAt = performance.now();
-  bytes = 0;
-  attempts = 0;
-  /** Some node has refused some of it. */
-  refused = false;
-  attemptAt = this.madeAt;
-  /** This attempt has had every node probed. */
-  late = false;
-  /** The nodes that were sent it in this attempt, on a connection that still stands. */
-  readonly carriers = new Set<Link>();
-  /** The nodes that were asked for the receipts with the frame, and all that owe them now. */
-  firstAsked: Link[] = [];
-  watchers = new Set<Link>();
-}
+/** The pace gives way where it would leave a transaction less than this to live. */
+const REPLAY_MARGIN_MS = 1000;
 
 export class Outbox {
   /** In the order of the calls. */
   readonly flights = new Set<Flight>();
+  readonly order: Order;
   /** The flights that each node does not carry, in that order. One that is missing is worked out again. */
   readonly #backlogs = new Map<Link, Set<Flight>>();
   /** The nodes that have had their share of a backlog until the next sweep. */
@@ -57,7 +25,9 @@ export class Outbox {
   /** All goes through one relay at a time, since two would race each other. */
   #relay: Link | undefined;
 
-  constructor(private readonly nodes: Nodes) {}
+  constructor(private readonly nodes: Nodes) {
+    this.order = new Order(this.flights, nodes.faulty);
+  }
 
   add(flight: Flight): void {
     this.flights.add(flight);
@@ -79,6 +49,7 @@ export class Outbox {
     for (const flight of this.flights) {
       this.#recall(flight, link);
       flight.watchers.delete(link);
+      flight.inquiry?.links.delete(link);
     }
   }
 
@@ -107,25 +78,25 @@ export class Outbox {
   /** Sends each node as much of its backlog as its connection takes, and the pace allows. */
   flush(sweeping = false): void {
     if (sweeping) this.#paced.clear();
-    const open = this.#open(), { relayed } = this.nodes;
+    const open = this.#open(), { relayed } = this.nodes, clock = this.nodes.now(), frames = new Map<Flight, Frames>();
     if (relayed) this.#relay = open.find((link) => link === this.#relay) ?? open[0];
-    const frames = new Map<Flight, { asking: ClientFrame; plain: ClientFrame }>();
     for (const link of this.#relay ? [this.#relay] : open) {
       const backlog = this.#backlog(link);
-      let first: Flight | undefined, bytes = 0;
+      let first: Flight | undefined, rushed: number | undefined, bytes = 0;
       for (const flight of backlog) {
-        first ??= flight;
-        if (bytes >= LEAST_REPLAY_BYTES && flight.madeAt - first.madeAt >= REPLAY_MS) this.#paced.add(link);
-        if (!link.stream?.writable || this.#paced.has(link)) break;
-        bytes += flight.bytes;
+        const ahead = first && bytes >= LEAST_REPLAY_BYTES && flight.madeAt - first.madeAt >= REPLAY_MS, lapsed = flight.lapsesAt < clock;
+        if (ahead && flight.madeAt > (rushed ??= lastPressed(backlog, flight, clock))) this.#paced.add(link);
+        if (!link.stream?.writable || this.#paced.has(link) || (!lapsed && !this.order.sift(flight))) break;
         if (flight.attempts === 0) this.#attempt(flight, open);
         if (relayed) flight.watchers.add(link);
-        const frame = frames.get(flight) ?? framesOf(flight, relayed);
-        frames.set(flight, frame);
-        link.send(flight.watchers.has(link) ? frame.asking : frame.plain);
         backlog.delete(flight);
         flight.carriers.add(link);
-        if (flight.refused) for (const { refusals } of flight.pending) refusals?.delete(link);
+        // What gets no copy may have been ordered through an earlier one.
+        if ((lapsed || flight.passed > 0) && flight.watchers.has(link)) link.send(watchOf(flight));
+        if (lapsed) continue;
+        first ??= flight;
+        bytes += flight.bytes;
+        this.#copy(flight, link, frames, flight.watchers.has(link) || flight.asking.has(link) || flight.firstExpiry < clock);
       }
     }
   }
@@ -134,11 +105,30 @@ export class Outbox {
   watch(flight: Flight, links: Link[], count: number): void {
     const more = links.filter((link) => !flight.watchers.has(link)).slice(0, Math.max(count - flight.watchers.size, 0));
     if (more.length === 0) return;
-    const frame = watchFrame(Array.from(flight.pending, ({ transaction }) => transaction.id));
+    const frame = watchOf(flight);
     for (const link of more) {
       flight.watchers.add(link);
       link.send(frame);
     }
+  }
+
+  /** Asks all of `links` for the receipts, unless an honest node still has the last inquiry. Returns how long ago that was made. */
+  inquire(flight: Flight, links: Link[]): number {
+    if (flight.inquiry && flight.inquiry.links.size > this.nodes.faulty) return performance.now() - flight.inquiry.at;
+    if (links.length <= this.nodes.faulty) return 0;
+    flight.inquiry = { at: performance.now(), links: new Set(links) };
+    const frame = watchOf(flight);
+    for (const link of links) link.send(frame);
+    return 0;
+  }
+
+  #copy(flight: Flight, link: Link, made: Map<Flight, Frames>, asks: boolean): void {
+    const known = made.get(flight), frames = known?.passed === flight.passed ? known : framesOf(flight, this.nodes.relayed);
+    if (!frames) return;
+    made.set(flight, frames);
+    link.send(asks ? frames.asking : frames.plain);
+    flight.looked[asks ? "add" : "delete"](link);
+    this.order.copied(flight, link);
   }
 
   /** The nodes to send to, with the best first. None if they are so few that all could be liars, or more are on their way. */
@@ -166,13 +156,33 @@ export class Outbox {
     if (!flight.carriers.has(link)) return;
     this.rewind(flight, link);
     for (const pending of flight.pending) {
-      if (!pending.refusals?.has(link) && (pending.takers ??= new Set()).size <= this.nodes.faulty) pending.takers.add(link);
+      if (!pending.passed && !pending.refusals?.has(link) && (pending.takers ??= new Set()).size <= this.nodes.faulty) pending.takers.add(link);
     }
   }
 }
 
-/** The two differ in the flags alone, so every operator gets the same run of transactions. */
-function framesOf(flight: Flight, forward: boolean): { asking: ClientFrame; plain: ClientFrame } {
-  const bodies = Array.from(flight.pending, ({ transaction }) => transaction.bytes);
-  return { asking: submitFrame(bodies, { receipts: true, forward }), plain: submitFrame(bodies, { receipts: false, forward }) };
+/** The two differ in the flags alone, so every operator gets the same run of transactions. They leave out so many `passed`. */
+interface Frames {
+  asking: ClientFrame;
+  plain: ClientFrame;
+  passed: number;
+}
+
+function framesOf(flight: Flight, forward: boolean): Frames | undefined {
+  const bodies = [...flight.pending].filter(({ passed }) => !passed).map(({ transaction }) => transaction.bytes);
+  if (bodies.length === 0) return undefined;
+  return { asking: submitFrame(bodies, { receipts: true, forward }), plain: submitFrame(bodies, { receipts: false, forward }), passed: flight.passed };
+}
+
+function watchOf(flight: Flight): ClientFrame {
+  return watchFrame(Array.from(flight.pending, ({ transaction }) => transaction.id));
+}
+
+/** Returns when the last flight was made that would expire for the pace, in a backlog that goes on with `next`. */
+function lastPressed(backlog: Iterable<Flight>, next: Flight, clock: number): number {
+  let last = -Infinity;
+  for (const { firstExpiry, madeAt } of backlog) {
+    if (firstExpiry >= clock && firstExpiry < clock + (madeAt - next.madeAt) * SWEEP_MS / REPLAY_MS + REPLAY_MARGIN_MS) last = madeAt;
+  }
+  return last;
 }

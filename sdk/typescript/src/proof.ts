@@ -22,6 +22,8 @@ export interface Receipt {
   readonly entry: Entry;
   readonly path: readonly string[];
   readonly certificate: Certificate;
+  /** `submit` sets it if the position breaks the order of its account's calls. The receipts without it are in that order. */
+  readonly outOfOrder?: true;
 }
 
 export interface FeedEntry extends Entry {

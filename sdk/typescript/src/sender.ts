@@ -1,11 +1,14 @@
 // Sees transactions through to their receipts. A retry always carries the same bytes, so it can never take a second position.
 import { type ErrorCode, TidewaterError } from "./errors.js";
+import { type Caller, Flight, type Pending } from "./flight.js";
 import { MAX_FRAME_BYTES, MAX_FRAME_ITEMS, type NodeFrame } from "./frames.js";
-import type { Link, Listener, Nodes } from "./nodes.js";
-import { type Caller, Flight, Outbox, type Pending, SWEEP_MS, WATCHERS } from "./outbox.js";
+import { type Link, type Listener, type Nodes, STAMPS_PER_MS } from "./nodes.js";
+import { overtaken } from "./order.js";
+import { Outbox, SWEEP_MS, WATCHERS } from "./outbox.js";
 import { openReceipts, type Receipt } from "./proof.js";
 import { Throttle } from "./throttle.js";
 import type { Transaction } from "./transaction.js";
+import { cannotKnow, verdict } from "./verdict.js";
 import { onAbort } from "./wait.js";
 
 /** Frames leave this far apart, so that a busy client shares them and an idle one does not wait. */
@@ -16,8 +19,12 @@ const DOUBT_MS = 1000;
 const OVERDUE_MS = 300;
 /** TCP loses nothing silently, and resending sooner would only load a slow network. */
 const RESEND_MS = 3000, RELAY_RESEND_MS = 1500;
-/** Bounds the calls that wait out an outage, from the oldest to the newest. All clients come back at once, so what they have saved up is an overload. */
-const MAX_HELD_MS = 2000;
+/** How long all nodes get to find a receipt, before a transaction ends that they were not sent. */
+const INQUIRY_MS = 2000;
+/** A position whose time is this long before the call was given for an earlier call. */
+const REPEAT_SLACK_MS = 100;
+
+const OVERTAKEN = "not sent again, since a later call of its account is ordered; the transaction may still be ordered, so look it up";
 
 export class Sender implements Listener {
   readonly #pending = new Map<string, Pending>();
@@ -25,6 +32,7 @@ export class Sender implements Listener {
   readonly #throttle = new Throttle();
   #boarding: Flight | undefined;
   #lastFrameAt = -Infinity;
+  #turns = 0;
   /** Runs only while something is pending. */
   #timer: ReturnType<typeof setInterval> | undefined;
 
@@ -59,7 +67,8 @@ export class Sender implements Listener {
       for (const { id, code } of frame.refusals) this.#refused(link, this.#pending.get(id), code);
     } else if (frame.kind === "receipts") {
       const open = () => openReceipts(this.nodes.genesis, frame.proven, (id) => this.#pending.has(id));
-      for (const receipt of await this.nodes.verified(link, open)) this.#deliver(link, receipt);
+      const receipts = await this.nodes.verified(link, open), lead = Date.now() - performance.now() + this.nodes.offsetMs();
+      for (const receipt of receipts) this.#deliver(link, receipt, lead);
     }
   }
 
@@ -77,10 +86,10 @@ export class Sender implements Listener {
       if (performance.now() - this.#lastFrameAt < FRAME_GAP_MS) setTimeout(depart, FRAME_GAP_MS);
       else queueMicrotask(depart);
     }
-    const life = Math.min(Math.max(transaction.expiry - this.nodes.now(), 0), this.nodes.genesis.maxExpiryMs);
-    const pending = { transaction, callers: new Set<Caller>(), flight, deadline: performance.now() + life + this.limits.patienceMs };
-    flight.pending.add(pending);
-    flight.bytes += transaction.bytes.length;
+    const life = transaction.expiry - this.nodes.now(), waitMs = Math.min(Math.max(life, 0), this.nodes.genesis.maxExpiryMs) + this.limits.patienceMs;
+    const pending = { transaction, callers: new Set<Caller>(), flight, deadline: performance.now() + waitMs, turn: ++this.#turns, question: life < 0 };
+    flight.add(pending);
+    this.#outbox.order.join(pending);
     this.#pending.set(transaction.id, pending);
     return pending;
   }
@@ -120,17 +129,23 @@ export class Sender implements Listener {
     this.nodes.attend();
     const { faulty, relayed, links } = this.nodes, now = performance.now(), clock = this.nodes.now();
     const writable = this.nodes.writable(), behind = links.filter((link) => link.refusing);
-    const stale = this.nodes.cutOff() ? this.#lastFrameAt - MAX_HELD_MS : -Infinity;
+    const resendMs = relayed ? RELAY_RESEND_MS : RESEND_MS;
     let due = false;
     for (const flight of outbox.flights) {
-      const age = now - flight.attemptAt;
+      const age = now - flight.attemptAt, waited = now - flight.madeAt, lapsed = flight.lapsesAt < clock;
+      const shunned = behind.length > faulty && (flight.attempts === 0 || age > DOUBT_MS);
+      const sought = () => outbox.inquire(flight, writable) > INQUIRY_MS;
       for (const pending of flight.pending) {
-        if (flight.attempts === 0 && flight.madeAt < stale) this.#fail(pending, "behind", `not sent, since the nodes could not be reached in time${this.nodes.outage()}`);
-        else if (now > pending.deadline) this.#fail(pending, "no_receipt", `none came in time; the transaction may still be ordered, so look it up${this.nodes.outage()}`);
-        else this.#judge(pending, behind, age > DOUBT_MS);
-        due ||= flight.attempts > 0 && age > (relayed ? RELAY_RESEND_MS : RESEND_MS) && pending.transaction.expiry > clock;
+        // Nodes that were not sent it may have its receipt.
+        const unsent = (pending.refusals?.size ?? 0) > faulty || (shunned && sought()) ? behind : [];
+        if (now > pending.deadline) this.#fail(pending, "no_receipt", `none came in time; the transaction may still be ordered, so look it up${this.#whyNone(pending)}`);
+        else if (this.#judge(pending, unsent, age > DOUBT_MS)) continue;
+        else if (waited > resendMs && overtaken(pending) && sought()) this.#fail(pending, "no_receipt", OVERTAKEN, true);
+        else due ||= flight.attempts > 0 && age > resendMs && (pending.unsure !== undefined || pending.transaction.expiry > clock);
       }
-      if (flight.pending.size === 0 || flight.attempts === 0) continue;
+      if (flight.pending.size === 0 || (flight.attempts === 0 && !lapsed)) continue;
+      // No more copies will ask, and a node that refused the last one watches only for a while.
+      if (lapsed && !flight.rewatched) [flight.rewatched, flight.watchers] = [true, new Set()];
       outbox.reroute(flight);
       this.#raiseAlarm(flight, age);
       outbox.watch(flight, writable, age > RESEND_MS ? links.length : flight.late ? WATCHERS + faulty : 1);
@@ -149,12 +164,15 @@ export class Sender implements Listener {
     this.nodes.refresh();
   }
 
-  #deliver(link: Link, receipt: Receipt): void {
+  /** `leadMs` turns this machine's stopwatch into the nodes' time. */
+  #deliver(link: Link, receipt: Receipt, leadMs: number): void {
     const pending = this.#pending.get(receipt.entry.id);
     if (!pending) return;
     const { firstAsked, watchers } = pending.flight;
     // A node that was asked later has beaten them. They may only have lost a race, but then it is as good a choice.
     if (!firstAsked.includes(link) && watchers.has(link)) for (const slow of firstAsked) slow.avoid();
+    const repeat = Number(receipt.entry.time) / STAMPS_PER_MS < pending.flight.madeAt + leadMs - REPEAT_SLACK_MS;
+    if (!repeat && !this.#outbox.order.place(pending, receipt.entry.position)) receipt = { ...receipt, outOfOrder: true };
     this.#forget(pending);
     for (const caller of pending.callers) caller.resolve(receipt);
   }
@@ -162,44 +180,46 @@ export class Sender implements Listener {
   #refused(link: Link, pending: Pending | undefined, code: ErrorCode): void {
     // "limit" refuses only to watch, and other nodes are asked in time.
     if (!pending?.flight.attempts || code === "limit") return;
-    (pending.refusals ??= new Map()).set(link, code);
-    pending.flight.refused = true;
+    const { flight } = pending;
     if (code.startsWith("expir")) link.refresh(); // for its clock
+    if (code === "expired" && !flight.looked.has(link)) {
+      if (!flight.asking.has(link)) this.#outbox.rewind(flight, link);
+      flight.asking.add(link);
+      return;
+    }
+    (pending.refusals ??= new Map()).set(link, code);
+    flight.refused = true;
+    if (code !== "expired" && (cannotKnow(code) || pending.question)) pending.unsure = code;
+    else if (code !== "expired") this.#outbox.order.refused(pending, link);
     if (code === "behind") {
       // It will take transactions again soon, and this one must then be the first.
       link.rest();
-      this.#outbox.rewind(pending.flight, link);
+      this.#outbox.rewind(flight, link);
     }
     this.#judge(pending, [], false);
   }
 
-  /**
-   * Gives a transaction up, with the commonest code, if all the nodes reached have refused it, or all but f once it is `late`.
-   * Those that are `behind` are sent nothing, and count as having refused.
-   */
-  #judge(pending: Pending, behind: Link[], late: boolean): void {
-    const { faulty, links } = this.nodes, { refusals, takers, flight } = pending;
-    if ((refusals?.size ?? 0) + behind.length <= faulty || (takers?.size ?? 0) > faulty) return;
-    const answer = (link: Link) => refusals?.get(link) ?? (behind.includes(link) && !flight.carriers.has(link) ? "behind" : undefined);
-    const codes = links.map(answer).filter((code) => code !== undefined);
-    const all = codes.length > faulty && links.every((link) => !link.stream || answer(link));
-    if (!all && !(late && codes.length >= links.length - faulty)) return;
-    const count = (code: ErrorCode) => codes.filter((other) => other === code).length;
-    const code = codes.reduce((best, other) => (other !== best && count(other) > count(best) ? other : best));
-    const skew = code.startsWith("expir") ? Math.round(this.nodes.skewMs() / 1000) : 0;
-    const hint = Math.abs(skew) > 1 ? `; this machine's clock is off by ${skew} s from theirs` : "";
-    this.#fail(pending, code, `${codes.length} of ${links.length} nodes refused the transaction${hint}`);
+  /** Reports whether refusals have ended it. */
+  #judge(pending: Pending, behind: Link[], late: boolean): boolean {
+    const refusal = verdict(this.nodes, pending, behind, late);
+    if (refusal) this.#fail(pending, refusal.code, refusal.message);
+    return refusal !== undefined;
   }
 
-  #fail(pending: Pending, code: ErrorCode, message: string): void {
+  #whyNone({ unsure, flight }: Pending): string {
+    return `${unsure ? `; a node that could not tell said ${unsure}` : flight.wrote.size === 0 ? "; this call sent nothing" : ""}${this.nodes.outage()}`;
+  }
+
+  #fail(pending: Pending, code: ErrorCode, message: string, overtaken = false): void {
     this.#forget(pending);
-    const error = new TidewaterError(code, message, { hearsay: true });
+    const error = new TidewaterError(code, message, { hearsay: true, overtaken });
     for (const caller of pending.callers) caller.reject(error);
   }
 
   #forget(pending: Pending): void {
     if (!pending.flight.pending.delete(pending)) return;
     this.#pending.delete(pending.transaction.id);
+    this.#outbox.order.leave(pending);
     if (pending.flight.pending.size === 0) this.#outbox.remove(pending.flight);
   }
 }

@@ -1,8 +1,19 @@
+/** Each signal gets one listener, since adding one takes time in proportion to those that it has, and Node warns at eleven. */
+const actions = new WeakMap<AbortSignal, Set<{ action: () => void }>>();
+
+function actionsOf(signal: AbortSignal): Set<{ action: () => void }> {
+  const known = actions.get(signal), waiting = known ?? new Set();
+  if (known) return known;
+  actions.set(signal, waiting);
+  signal.addEventListener("abort", () => { for (const { action } of waiting) action(); }, { once: true });
+  return waiting;
+}
+
 /** Calls `action` when the signal aborts, or now if it has. Returns the function that stops listening. */
 export function onAbort(signal: AbortSignal | undefined, action: () => void): () => void {
+  const entry = { action }, waiting = signal && !signal.aborted ? actionsOf(signal).add(entry) : undefined;
   if (signal?.aborted) action();
-  else signal?.addEventListener("abort", action, { once: true });
-  return () => signal?.removeEventListener("abort", action);
+  return () => waiting?.delete(entry);
 }
 
 /** Returns after a time, or as soon as the signal aborts. */

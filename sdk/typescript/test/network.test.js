@@ -1,5 +1,6 @@
 // The client against real operators. These tests assert what happens, never how fast.
 import assert from "node:assert/strict";
+import { getEventListeners } from "node:events";
 import { readFile, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { after, before, test as nodeTest } from "node:test";
@@ -8,7 +9,7 @@ import { Client, Genesis, Key, Transaction, verifyReceipt } from "../dist/index.
 import { eventually, failsToConnect, HANG_MS, Localnet } from "./support/network.js";
 
 const SUBMIT = 1, WATCH = 2, FOLLOW = 3, HELLO = 128, CERTIFICATE = 129, RECEIPTS = 130, PAGE = 131, REFUSALS = 132, HEAD = 133, ERROR = 134, ADVICE = 135;
-const BAD_SIGNATURE = 5, BUSY = 8, PRUNED = 12;
+const BAD_SIGNATURE = 5, EXPIRED = 6, BUSY = 8, PRUNED = 12;
 
 const test = (name, body) => nodeTest(name, { timeout: HANG_MS }, body);
 const key = Key.fromSeed(new Uint8Array(32).fill(7));
@@ -162,6 +163,45 @@ test("bad input is refused here, and the operators' refusals are not final", asy
     await assert.rejects(client.submit(await Transaction.sign(client.genesis, key, { ...fields, expiry: Date.now() + ahead })), { code, final: false });
   }
   await Promise.all([client.submit(good), assert.rejects(client.submit(extra), { code: "full", retry: true })]);
+});
+
+test("an ordered transaction is not called expired or refused by nodes that never looked or cannot know", async (t) => {
+  const { client, proxies } = await connectByProxy(t), [transaction] = await sign(client, 1), { entry } = await client.submit(transaction);
+  // Only one that was not asked at first still has it.
+  const keeper = proxies.find((proxy) => sentOf(proxy, SUBMIT)[0]?.[1] === 0) ?? proxies[0];
+  for (const proxy of proxies) {
+    proxy.toNode = (frame, { reply }) => {
+      const asked = frame[0] === WATCH || frame[1] & 1;
+      if (asked && proxy === keeper) return [frame];
+      reply(refusal(transaction.id, asked ? PRUNED : EXPIRED));
+      return [];
+    };
+  }
+  assert.deepEqual((await client.submit(transaction)).entry, entry);
+
+  for (const proxy of proxies) {
+    proxy.toNode = (frame) => [frame];
+    proxy.toClient = (frame) => [frame[0] === HEAD ? Uint8Array.from(frame).with(-1, 0) : frame];
+  }
+  await eventually("none is ready", () => client.status().every(({ ready }) => !ready));
+  assert.deepEqual((await client.submit(transaction)).entry, entry);
+});
+
+test("one node's word that a transaction has expired is no outcome, whatever those say that cannot know", async (t) => {
+  const { client, proxies } = await connectByProxy(t, { patienceMs: 300 });
+  const transaction = await Transaction.sign(client.genesis, key, { payload: new Uint8Array(), nonce: 0, expiry: Date.now() - 60_000 });
+  for (const proxy of proxies) proxy.toNode = (frame, { reply }) => (reply(refusal(transaction.id, proxy === proxies[0] ? EXPIRED : PRUNED)), []);
+  await assert.rejects(client.submit(transaction), { code: "no_receipt" });
+});
+
+test("calls that share a signal add one listener to it, and all end with it", async (t) => {
+  const { client, proxies } = await connectByProxy(t), stop = new AbortController(), { signal } = stop;
+  for (const proxy of proxies) proxy.toNode = () => [];
+  const calls = (await sign(client, 50)).map((transaction) => assert.rejects(client.submit(transaction, { signal }), /enough/));
+  await eventually("they are sent", () => proxies[0].received.length > 0);
+  assert.equal(getEventListeners(signal, "abort").length, 1);
+  stop.abort(new Error("enough"));
+  await Promise.all(calls);
 });
 
 test("a wrong clock on this machine does not matter", async (t) => {

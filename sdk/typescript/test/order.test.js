@@ -4,10 +4,11 @@ import { after, before, test as nodeTest } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { inspect } from "node:util";
 import { Client, Genesis, Key } from "../dist/index.js";
-import { Flight, Outbox } from "../dist/outbox.js";
+import { Flight } from "../dist/flight.js";
+import { Outbox } from "../dist/outbox.js";
 import { eventually, HANG_MS, Localnet } from "./support/network.js";
 
-const SUBMIT = 1, REFUSALS = 132, HEAD = 133, BUSY = 8, BEHIND = 10;
+const SUBMIT = 1, WATCH = 2, REFUSALS = 132, HEAD = 133, BUSY = 8, BEHIND = 10;
 const LONG = { lifetimeMs: 25_000 };
 
 const test = (name, body) => nodeTest(name, { timeout: HANG_MS }, body);
@@ -151,31 +152,81 @@ test("after an outage nothing is sent until all but f are back, or the rest have
   assert.ok(sentAt - back >= 1500);
 });
 
-test("an outage keeps only the last two seconds of calls", async (t) => {
+test("all that an outage held is sent, in order", async (t) => {
   const { client, proxies } = await connect(t), [old, recent] = await numbered(client, 2);
   for (const proxy of proxies) proxy.down = true;
   for (const proxy of proxies) proxy.cut();
   await eventually("all are gone", () => client.status().every(({ connected }) => !connected));
-  let ended = false;
-  const refused = assert.rejects(client.submit(old).finally(() => (ended = true)), { code: "behind", retry: true, final: false });
-  await sleep(2200);
-  assert.ok(!ended, "a call with no later one waits");
-  const receipt = client.submit(recent);
-  await refused;
+  const first = client.submit(old);
+  await sleep(2100);
+  const second = client.submit(recent);
+  await sleep(100);
   for (const proxy of proxies) proxy.down = false;
-  await receipt;
-  assert.ok(proxies.every(({ received }) => !received.some((frame) => noncesOf(frame).includes(0))));
+  await assertInOrder([first, second]);
 });
 
-test("a backlog is replayed over several sweeps", () => {
+/** Returns an outbox with a call every 10 ms for each expiry, and what it sends. Its clock stands at 0. */
+function backlog(expiries) {
   const sent = [], link = { stream: { writable: true }, send: (frame) => sent.push(frame) };
-  const outbox = new Outbox({ writable: () => [link], regrouping: () => false, faulty: 0 });
-  for (let madeAt = 0; madeAt < 1000; madeAt += 10) outbox.add(Object.assign(new Flight(), { madeAt, bytes: 1000 }));
+  const outbox = new Outbox({ writable: () => [link], regrouping: () => false, now: () => 0, faulty: 0 });
+  for (const [index, expiry] of expiries.entries()) {
+    const flight = Object.assign(new Flight(), { madeAt: 10 * index });
+    flight.add({ turn: index + 1, transaction: { id: "00".repeat(32), bytes: new Uint8Array(1000), expiry } });
+    outbox.add(flight);
+  }
+  return { outbox, sent };
+}
+
+test("a backlog is replayed over several sweeps", () => {
+  const { outbox, sent } = backlog(Array(100).fill(20_000));
   for (let sweeps = 1; sweeps <= 10; sweeps++) {
     outbox.flush(true);
     outbox.flush();
     assert.equal(sent.length, 10 * sweeps);
   }
+});
+
+test("a replay only asks for what has expired, and its pace lets nothing else expire", () => {
+  const { outbox, sent } = backlog(Array(100).fill(20_000).fill(-1, 0, 30).with(69, 100));
+  outbox.flush(true);
+  assert.deepEqual(sent.map(([kind]) => kind), Array(70).fill(SUBMIT).fill(WATCH, 0, 30));
+});
+
+/** The frame without its first transaction. */
+const behead = (frame) => Buffer.concat([frame.subarray(0, 2), Buffer.of(0, 0, 0, 1), frame.subarray(6 + 124 + frame.readUint32BE(6 + 56))]);
+
+test("an order that operators refused is not sent again behind its cancel", async (t) => {
+  const { client, proxies } = await connect(t), [order, cancel] = await numbered(client, 2);
+  for (const [index, proxy] of proxies.entries()) {
+    proxy.toNode = (frame, { reply }) => {
+      if (frame[0] !== SUBMIT) return [frame];
+      proxy.toNode = (later) => [later];
+      if (index < 3) reply(refusal(order.id, BUSY));
+      return [behead(frame)];
+    };
+  }
+  await Promise.all([assert.rejects(client.submit(order), { code: "no_receipt", overtaken: true, final: false }), client.submit(cancel)]);
+  for (const { received } of proxies) assert.equal(received.flatMap(noncesOf).filter((nonce) => nonce === 0).length, 1);
+});
+
+test("an order that a relay refused does not go to the next behind its cancel", async (t) => {
+  const { client, proxies } = await connect(t, 2), [order, cancel] = await numbered(client, 2);
+  let first;
+  for (const proxy of proxies) {
+    // The first relay is slow with the cancel, so no receipt shows what it did.
+    proxy.toNode = (frame, { reply }) => (frame[0] === SUBMIT && (first ??= proxy) === proxy ? (reply(refusal(order.id, BUSY)), []) : [frame]);
+  }
+  await Promise.all([assert.rejects(client.submit(order), { code: "busy" }), client.submit(cancel)]);
+  assert.equal(proxies.flatMap(({ received }) => received.flatMap(noncesOf)).filter((nonce) => nonce === 0).length, 1);
+});
+
+test("the caller is told of positions that are out of order", async (t) => {
+  const { client, proxies } = await connect(t), { client: other } = await connect(t), transactions = await numbered(client, 4);
+  for (const proxy of proxies) proxy.toNode = (frame) => [frame[0] === SUBMIT ? Buffer.concat([Buffer.of(WATCH, 0, 0, 0, 4), ...transactions.map(({ id }) => Buffer.from(id, "hex"))]) : frame];
+  const receipts = transactions.map((transaction) => client.submit(transaction));
+  await eventually("all were sent them", () => proxies.every(({ received }) => received.length > 0));
+  for (const index of [0, 2, 1, 3]) await Promise.all([other.submit(transactions[index]), receipts[index]]);
+  assert.deepEqual((await Promise.all(receipts)).map(({ outOfOrder }) => outOfOrder), [undefined, undefined, undefined, undefined].with(1, true));
 });
 
 test("an operator that refused as behind is sent that transaction again before the next", async (t) => {

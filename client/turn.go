@@ -1,0 +1,176 @@
+package client
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"tidewater/protocol"
+)
+
+// Order on every connection is not yet order in the feed: nodes may refuse a transaction and admit the
+// next, or lie. Another copy of the first could then only put an order behind its own cancel, so none is
+// sent, and the caller is told. Accounts do not wait for each other, since a follower speaks for many.
+// All of this needs Client.mu.
+
+const (
+	// refusalLag is how long after one refusal the next may come, since a door holds them for a heartbeat.
+	refusalLag = 2 * protocol.Heartbeat
+	// A position whose time is repeatSlack before the call was given for an earlier call.
+	repeatSlack = 100 * protocol.Millisecond
+)
+
+// account is what the client keeps of one while it has open items.
+type account struct {
+	open int
+	// placed are its calls that have positions, rising in both. Of those before every open flight it keeps the last.
+	placed []placing
+}
+
+type placing struct{ turn, position uint64 }
+
+// turn is its place in the order of all calls.
+func (it *item) turn() uint64 { return it.flight.call*protocol.MaxFrameItems + uint64(it.index) }
+
+func (c *Client) takeTurn(it *item) {
+	if it.flight.named || it.question() {
+		return
+	}
+	key := it.tx.Account()
+	if it.account = c.accounts[key]; it.account == nil {
+		it.account = new(account)
+		c.accounts[key] = it.account
+	}
+	it.account.open++
+}
+
+func (c *Client) leaveTurn(it *item) {
+	if a := it.account; a != nil {
+		if a.open--; a.open == 0 {
+			delete(c.accounts, it.tx.Account())
+		}
+	}
+}
+
+// place notes the position of an open item, and reports whether it keeps the order of its account's calls.
+func (c *Client) place(it *item, entry *protocol.Entry) bool {
+	a := it.account
+	if a == nil || entry.Time < it.flight.born-protocol.SpanOf(c.skew)-repeatSlack {
+		return true
+	}
+	for len(a.placed) > 1 && a.placed[1].turn < c.queue.oldest.call*protocol.MaxFrameItems {
+		a.placed = a.placed[1:]
+	}
+	at, _ := slices.BinarySearchFunc(a.placed, it.turn(), func(p placing, turn uint64) int { return cmp.Compare(p.turn, turn) })
+	if at > 0 && a.placed[at-1].position > entry.Position || at < len(a.placed) && a.placed[at].position < entry.Position {
+		return false
+	}
+	if a.open > 1 {
+		a.placed, c.lastOrdered = slices.Insert(a.placed, at, placing{it.turn(), entry.Position}), max(c.lastOrdered, it.flight.call)
+	}
+	return true
+}
+
+// overtaken reports whether a later call of its account has a position.
+func (it *item) overtaken() bool {
+	a := it.account
+	return a != nil && len(a.placed) > 0 && a.placed[len(a.placed)-1].turn > it.turn()
+}
+
+// quorum is how many refusers can cost an item of f its turn. Fewer could all be liars.
+func (c *Client) quorum(f *flight) int {
+	if f.roaming {
+		return 1
+	}
+	return c.enough(f)
+}
+
+func (c *Client) noteRefuser(it *item, from *link, now time.Time) {
+	f := it.flight
+	if it.account != nil && f.wrote != nil && f.wrote[from.number] != 0 && !it.refusers.has(from.number) {
+		if it.refusers.add(from.number); it.refusers.count() == c.quorum(f) {
+			f.disputed = now
+		}
+	}
+}
+
+// noteCopy records that f is being written to l.
+func (c *Client) noteCopy(f *flight, l *link) {
+	if f.wrote == nil {
+		f.wrote = make([]uint64, len(c.links))
+	}
+	if f.wrote[l.number] != 0 {
+		for i := range f.items {
+			f.items[i].refusers.remove(l.number)
+		}
+	}
+	c.copies++
+	f.wrote[l.number] = c.copies
+}
+
+// sift takes out of f's frame what has lost its turn. It reports whether the rest may
+// be written to l now: it may not while the refusals of later calls may yet come.
+func (c *Client) sift(f *flight, l *link, now time.Time, ended *reports) bool {
+	again := !f.disputed.IsZero() && (f.roaming || l.replaying || f.wrote[l.number] != 0)
+	switch {
+	case !again && f.call > c.lastOrdered:
+		return true
+	case again && now.Sub(c.reviewed) >= sweepEvery:
+		c.review(now)
+	case again && c.reviewed.Before(f.disputed):
+		return false
+	}
+	for i := range f.items {
+		switch it := &f.items[i]; {
+		case it.ended || it.passed:
+		case it.overtaken():
+			c.pass(it, ended)
+		case again && it.contested && now.Sub(f.disputed) < refusalLag:
+			return false
+		case again && it.contested:
+			c.pass(it, ended)
+		}
+	}
+	return true
+}
+
+// pass sends it no more. If all who were given it to forward have refused, that is its outcome.
+func (c *Client) pass(it *item, ended *reports) {
+	f := it.flight
+	it.passed, f.anyPassed, f.frame = true, true, submitFrame{}
+	refused := f.roaming && f.refusals != nil && it.refusers.count() > 0
+	for number, copied := range f.wrote {
+		refused = refused && (copied == 0 || it.refusers.has(number))
+	}
+	if refused {
+		c.fail(it, c.refusal(it, commonest(c.refusalsOf(it))), ended)
+	}
+}
+
+// review finds the contested items, in one pass from the newest.
+func (c *Client) review(now time.Time) {
+	c.reviewed = now
+	// For each account and link, the latest copy of a later call that was not refused.
+	admitted := make(map[*account][]uint64)
+	for f := c.queue.newest; f != nil; f = f.older {
+		for i := len(f.items) - 1; i >= 0 && f.wrote != nil; i-- {
+			it := &f.items[i]
+			if it.contested = false; it.ended || it.passed || it.account == nil || it.account.open == 1 {
+				continue
+			}
+			latest, passers := admitted[it.account], 0
+			if latest == nil {
+				latest = make([]uint64, len(c.links))
+				admitted[it.account] = latest
+			}
+			for number, copied := range f.wrote {
+				if !it.refusers.has(number) {
+					latest[number] = max(latest[number], copied)
+				} else if latest[number] >= copied {
+					passers++
+				}
+			}
+			it.contested = passers >= c.quorum(f)
+		}
+	}
+}

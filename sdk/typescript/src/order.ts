@@ -1,0 +1,111 @@
+// Order on every connection is not yet order in the feed: nodes may refuse a transaction and admit the next, or lie.
+// Another copy of the first could then only put an order behind its own cancel, so none is sent, and the caller is told.
+// Accounts do not wait for each other, since one client may speak for many.
+import { toHex } from "./bytes.js";
+import type { Flight, Pending } from "./flight.js";
+import type { Link } from "./nodes.js";
+
+/** How long after one refusal the next may come, since a door holds them for a heartbeat. */
+const REFUSAL_LAG_MS = 500;
+/** A review reads all that is pending, so it is not made more often. */
+const REVIEW_MS = 20;
+
+/** What the client keeps of an account while it has pending transactions. */
+export interface Account {
+  readonly name: string;
+  pending: number;
+  /** Its calls that have positions, rising in both. Of those before all that is pending it keeps the last. */
+  readonly placed: { turn: number; position: number }[];
+}
+
+/** A later call of its account has a position. */
+export function overtaken({ account, turn }: Pending): boolean {
+  return (account?.placed.at(-1)?.turn ?? 0) > turn;
+}
+
+export class Order {
+  readonly #accounts = new Map<string, Account>();
+  /** The newest call to have had a receipt. */
+  #lastPlaced = 0;
+  #copies = 0;
+  #reviewedAt = -Infinity;
+
+  /** `flights` are in the order of the calls. Up to `faulty` refusers could all be liars. */
+  constructor(private readonly flights: ReadonlySet<Flight>, private readonly faulty: number) {}
+
+  join(pending: Pending): void {
+    if (pending.question) return;
+    const name = toHex(pending.transaction.account), account = this.#accounts.get(name) ?? { name, pending: 0, placed: [] };
+    if (account.pending++ === 0) this.#accounts.set(name, account);
+    pending.account = account;
+  }
+
+  leave({ account }: Pending): void {
+    if (account && --account.pending === 0) this.#accounts.delete(account.name);
+  }
+
+  /** Notes a position, and reports whether it keeps the order of its account's calls. */
+  place({ account, turn }: Pending, position: number): boolean {
+    if (!account) return true;
+    const { placed } = account, [oldest] = this.flights, bygone = placed.findIndex((other) => other.turn >= (oldest?.firstTurn ?? 0));
+    placed.splice(0, (bygone < 0 ? placed.length : bygone) - 1);
+    const at = placed.findLastIndex((other) => other.turn < turn) + 1;
+    if ((placed[at - 1]?.position ?? -1) > position || (placed[at]?.position ?? Infinity) < position) return false;
+    placed.splice(at, 0, { turn, position });
+    this.#lastPlaced = Math.max(this.#lastPlaced, turn);
+    return true;
+  }
+
+  refused(pending: Pending, link: Link): void {
+    const { flight } = pending;
+    if (!flight.wrote.has(link) || pending.refusers?.has(link)) return;
+    if ((pending.refusers ??= new Set()).add(link).size === this.faulty + 1) flight.disputedAt = performance.now();
+  }
+
+  /** Notes that a node is being sent a copy. */
+  copied(flight: Flight, link: Link): void {
+    flight.wrote.set(link, ++this.#copies);
+    if (!flight.refused) return;
+    for (const { passed, refusals, refusers } of flight.pending) if (!passed) for (const answers of [refusals, refusers]) answers?.delete(link);
+  }
+
+  /** Passes what has lost its turn. Reports whether the rest may be sent now: it may not while the refusals of later calls may yet come. */
+  sift(flight: Flight): boolean {
+    const now = performance.now(), { disputedAt } = flight;
+    if (disputedAt === undefined && flight.firstTurn > this.#lastPlaced) return true;
+    if (disputedAt !== undefined) {
+      if (now - this.#reviewedAt >= REVIEW_MS) this.#review(now);
+      else if (this.#reviewedAt < disputedAt) return false;
+    }
+    for (const pending of flight.pending) {
+      if (pending.passed || !(pending.contested === true || overtaken(pending))) continue;
+      if (!overtaken(pending) && now - (disputedAt ?? 0) < REFUSAL_LAG_MS) return false;
+      pending.passed = [...flight.wrote.keys()];
+      flight.passed++;
+    }
+    return true;
+  }
+
+  /** Finds the contested transactions, in one pass from the newest. */
+  #review(now: number): void {
+    this.#reviewedAt = now;
+    // For each account and node, the latest copy of a later call that was not refused.
+    const admitted = new Map<Account, Map<Link, number>>();
+    for (const flight of [...this.flights].reverse()) {
+      for (const pending of [...flight.pending].reverse()) {
+        const { account, passed, refusers } = pending;
+        pending.contested = false;
+        if (passed || !account || account.pending === 1) continue;
+        const latest = admitted.get(account) ?? new Map<Link, number>();
+        admitted.set(account, latest);
+        let passers = 0;
+        for (const [link, copy] of flight.wrote) {
+          const later = latest.get(link) ?? 0;
+          if (!refusers?.has(link)) latest.set(link, Math.max(later, copy));
+          else if (later >= copy) passers++;
+        }
+        pending.contested = passers > this.faulty;
+      }
+    }
+  }
+}

@@ -1,0 +1,30 @@
+// When refusals end a transaction. A caller who is told that one has expired signs another, so that answer must
+// come from nodes that have looked for it and would know.
+import type { ErrorCode } from "./errors.js";
+import type { Pending } from "./flight.js";
+import type { Link, Nodes } from "./nodes.js";
+
+/** The node says only that it cannot tell whether the transaction is ordered. */
+export const cannotKnow = (code: ErrorCode): boolean => code === "pruned" || code === "not_held" || code === "timeout";
+
+/**
+ * Returns the refusal that ends a transaction, if all the nodes reached have refused it, or all but f once it is `late`.
+ * Those that are `behind` are sent nothing, and count as having refused.
+ */
+export function verdict(nodes: Nodes, pending: Pending, behind: Link[], late: boolean): { code: ErrorCode; message: string } | undefined {
+  const { faulty, links, relayed } = nodes, { refusals, takers, flight } = pending;
+  if ((refusals?.size ?? 0) + behind.length <= faulty || (takers?.size ?? 0) > faulty) return undefined;
+  const answer = (link: Link) => refusals?.get(link) ?? (behind.includes(link) && !flight.carriers.has(link) ? "behind" : undefined);
+  const codes = links.map(answer).filter((code) => code !== undefined);
+  // What has lost its turn goes to no other relay.
+  const awaited = relayed && pending.passed ? pending.passed : links.filter(({ stream }) => stream);
+  const all = codes.length > faulty && awaited.every(answer);
+  if (!all && !(late && codes.length >= links.length - faulty)) return undefined;
+
+  const count = (code: ErrorCode) => codes.filter((other) => other === code).length, absent = count("expired") > faulty;
+  const code = absent ? "expired" : codes.reduce((best, other) => (other !== best && count(other) > count(best) ? other : best));
+  if (!absent && (code === "expired" || cannotKnow(code) || pending.question)) return undefined;
+  const skew = code.startsWith("expir") ? Math.round(nodes.skewMs() / 1000) : 0;
+  const hint = Math.abs(skew) > 1 ? `; this machine's clock is off by ${skew} s from theirs` : "";
+  return { code, message: `${codes.length} of ${links.length} nodes refused the transaction${hint}` };
+}
