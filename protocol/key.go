@@ -22,7 +22,11 @@ type PublicKey [32]byte
 type Signature [64]byte
 
 // PrivateKey is an Ed25519 private key. It is safe for concurrent use.
-type PrivateKey struct{ key ed25519.PrivateKey }
+type PrivateKey struct {
+	// key is a function because fmt prints the unexported fields of a caller's struct
+	// without calling their methods, and cannot look into one.
+	key func() ed25519.PrivateKey
+}
 
 // GenerateKey returns a new random key.
 func GenerateKey() *PrivateKey {
@@ -33,25 +37,26 @@ func GenerateKey() *PrivateKey {
 
 // KeyFromSeed returns the key that RFC 8032 derives from seed.
 func KeyFromSeed(seed [32]byte) *PrivateKey {
-	return &PrivateKey{key: ed25519.NewKeyFromSeed(seed[:])}
+	key := ed25519.NewKeyFromSeed(seed[:])
+	return &PrivateKey{key: func() ed25519.PrivateKey { return key }}
 }
 
 // Seed returns the secret from which KeyFromSeed makes k.
-func (k *PrivateKey) Seed() [32]byte { return [32]byte(k.key[:32]) }
+func (k *PrivateKey) Seed() [32]byte { return [32]byte(k.key()[:32]) }
 
 // Public returns the public half of k.
-func (k *PrivateKey) Public() PublicKey { return PublicKey(k.key[32:]) }
+func (k *PrivateKey) Public() PublicKey { return PublicKey(k.key()[32:]) }
 
 // Std returns k as the standard library's type.
 func (k *PrivateKey) Std() standard.PrivateKey {
-	return append(standard.PrivateKey(nil), k.key...)
+	return append(standard.PrivateKey(nil), k.key()...)
 }
 
 // String shows only the public half, so that logging a key leaks nothing.
 func (k *PrivateKey) String() string { return "private key of " + k.Public().String() }
 
 func (k *PrivateKey) sign(message []byte) Signature {
-	return Signature(ed25519.Sign(k.key, message))
+	return Signature(ed25519.Sign(k.key(), message))
 }
 
 func (k PublicKey) String() string { return hex.EncodeToString(k[:]) }
