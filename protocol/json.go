@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 	"unicode"
 )
@@ -22,6 +24,51 @@ func DecodeStrictly(data []byte, into any) error {
 		return errors.New("text follows the JSON value")
 	}
 	return checkKeys(data)
+}
+
+// checkFields demands that data has each field of decoded, and as json.Marshal writes it but
+// for the case of hex. encoding/json takes a missing or null field for zero, and others do not.
+func checkFields(data []byte, decoded any) error {
+	written, err := json.Marshal(decoded)
+	if err != nil {
+		return err
+	}
+	var values [2]any
+	for i, text := range [][]byte{data, written} {
+		decoder := json.NewDecoder(bytes.NewReader(text))
+		decoder.UseNumber()
+		if err := decoder.Decode(&values[i]); err != nil {
+			return err
+		}
+	}
+	return compareField("the value", values[0], values[1])
+}
+
+func compareField(name string, given, written any) error {
+	if given == nil {
+		return fmt.Errorf("%s is missing or null", name)
+	}
+	switch written := written.(type) {
+	case map[string]any:
+		fields, _ := given.(map[string]any)
+		for _, key := range slices.Sorted(maps.Keys(written)) {
+			if err := compareField(key, fields[key], written[key]); err != nil {
+				return err
+			}
+		}
+	case []any:
+		items, _ := given.([]any)
+		for i := range min(len(items), len(written)) {
+			if err := compareField("an item of "+name, items[i], written[i]); err != nil {
+				return err
+			}
+		}
+	default:
+		if text := fmt.Sprint(given); !strings.EqualFold(text, fmt.Sprint(written)) || strings.HasPrefix(text, "-") {
+			return fmt.Errorf("%s must be plain digits, with no sign or leading zero", name)
+		}
+	}
+	return nil
 }
 
 // checkKeys refuses repeated keys, and any but lower-case ASCII ones. encoding/json

@@ -2,6 +2,8 @@ package protocol
 
 import (
 	"encoding/json"
+	"errors"
+	"os"
 	"strings"
 	"testing"
 )
@@ -30,6 +32,29 @@ func TestKeysThatReadersDifferOnAreRefused(t *testing.T) {
 		edited := strings.Replace(string(c.text), c.old, c.new, 1)
 		if err := json.Unmarshal([]byte(edited), c.into); err == nil || !strings.Contains(err.Error(), c.says) {
 			t.Errorf("%s: want %q, got %v", c.new, c.says, err)
+		}
+	}
+}
+
+func TestReceiptTextsGetTheirVerdicts(t *testing.T) {
+	var v vectors
+	var edits []struct {
+		Name, Old, New string
+		Fill           [][2]any
+		Valid          bool
+	}
+	if err := errors.Join(json.Unmarshal(must(os.ReadFile(vectorsPath)), &v), json.Unmarshal(must(os.ReadFile("testdata/receipt-texts.json")), &edits)); err != nil {
+		t.Fatal(err)
+	}
+	for _, edit := range edits {
+		var fill strings.Builder
+		for _, part := range edit.Fill {
+			fill.WriteString(strings.Repeat(part[0].(string), int(part[1].(float64))))
+		}
+		text := strings.Replace(string(must(json.Marshal(v.Receipts[0]))), edit.Old, strings.Replace(edit.New, "FILL", fill.String(), 1), 1)
+		var receipt Receipt
+		if err := json.Unmarshal([]byte(text), &receipt); (err == nil) != edit.Valid || err == nil && receipt.Verify(v.Genesis) != nil {
+			t.Errorf("%s: got %v", edit.Name, err)
 		}
 	}
 }

@@ -120,9 +120,15 @@ func (r Receipt) MarshalJSON() ([]byte, error) {
 	return json.Marshal(receiptFile{Version, receiptFields(r)})
 }
 
-// UnmarshalJSON refuses a version that it does not know, and repeated or wrongly
-// cased keys. It verifies nothing.
+// maxReceiptText bounds the JSON of a receipt, with any fields of later versions.
+const maxReceiptText = 1 << 20
+
+// UnmarshalJSON refuses a version that it does not know, repeated or wrongly cased keys,
+// and fields that are missing or not written as MarshalJSON would. It verifies nothing.
 func (r *Receipt) UnmarshalJSON(data []byte) error {
+	if len(data) > maxReceiptText {
+		return fmt.Errorf("the receipt is over %d bytes", maxReceiptText)
+	}
 	var file receiptFile
 	if err := json.Unmarshal(data, &file); err != nil {
 		return err
@@ -131,6 +137,9 @@ func (r *Receipt) UnmarshalJSON(data []byte) error {
 		return Errorf(CodeUnsupportedVersion, "the receipt has version %d, and this program reads version %d", file.Version, Version)
 	}
 	if err := checkKeys(data); err != nil {
+		return err
+	}
+	if err := checkFields(data, file); err != nil {
 		return err
 	}
 	*r = Receipt(file.receiptFields)

@@ -5,10 +5,11 @@ export function refuse(name: string, wanted: string): never {
   throw new TidewaterError("malformed", `${name} must be ${wanted}`);
 }
 
-/** A brace, or a string with the colon that makes it a key. */
-const TOKEN = /[{}]|("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?/g;
+/** A bracket, a number, or a string with the colon that makes it a key. */
+const TOKEN = /[{}[\]]|(-?\d[\d.eE+-]*)|("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?/g;
+const MAX_DEPTH = 10_000;
 
-/** Refuses keys that JSON libraries differ on, or another program could read a value that was not the one checked. */
+/** Refuses keys and numbers that JSON libraries differ on, or another program could read a value that was not the one checked. */
 function parse(source: string, name: string): unknown {
   let value: unknown;
   try {
@@ -17,17 +18,20 @@ function parse(source: string, name: string): unknown {
     refuse(name, `JSON (${messageOf(error)})`);
   }
   const open: Set<string>[] = [];
-  for (const [token, quoted, colon] of source.matchAll(TOKEN)) {
-    if (token === "{") open.push(new Set());
-    if (token === "}") open.pop();
+  const plain = source.replace(TOKEN, (token, number?: string, quoted?: string, colon?: string) => {
+    if ((token === "{" || token === "[") && open.push(new Set()) > MAX_DEPTH) refuse(name, `nested at most ${MAX_DEPTH} deep`);
+    if (token === "}" || token === "]") open.pop();
+    // It could round to a whole number. No field that is read takes a half, and the others are ignored.
+    if (number && /\D/.test(number)) return "0.5";
     const seen = open.at(-1);
-    if (!quoted || !colon || !seen) continue;
+    if (!quoted || !colon || !seen) return token;
     const key = JSON.parse(quoted) as string;
     const fault = /[A-Z\u0080-\uffff]/.test(key) ? "is not lower-case ASCII" : seen.has(key) && "is repeated";
     if (fault) throw new TidewaterError("malformed", `in ${name}, the key ${JSON.stringify(key.slice(0, 40))} ${fault}`);
     seen.add(key);
-  }
-  return value;
+    return token;
+  });
+  return plain === source ? value : JSON.parse(plain);
 }
 
 /** Takes an object, or its JSON as text or UTF-8. If `known` is given, other fields are refused. */
@@ -69,5 +73,5 @@ export function hex(value: unknown, name: string, size?: number): string {
 
 export function stamp(value: unknown, name: string): string {
   const digits = text(value, name);
-  return /^\d{1,19}$/.test(digits) ? BigInt(digits).toString() : refuse(name, "a string of up to 19 digits");
+  return /^(0|[1-9]\d{0,18})$/.test(digits) ? digits : refuse(name, "a string of up to 19 digits, with no leading zero");
 }

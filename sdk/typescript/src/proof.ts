@@ -1,4 +1,4 @@
-import { bigintAt, concat, fromHex, numberAt, type Reader, toHex, unsigned } from "./bytes.js";
+import { bigintAt, concat, fromHex, numberAt, type Reader, toHex, unsigned, utf8 } from "./bytes.js";
 import { type Certificate, parseCertificate, verifyCertificate } from "./certificate.js";
 import { TidewaterError } from "./errors.js";
 import type { Genesis } from "./genesis.js";
@@ -48,7 +48,7 @@ export interface Proven {
 
 // Where an entry's fields start.
 const BATCH = 8, TIME = 16, ID = 24, REF = 56, ENTRY_SIZE = 88;
-const MAX_PATH = 64;
+const MAX_PATH = 64, MAX_RECEIPT_BYTES = 1 << 20;
 
 /** @internal */
 export function readProven(genesis: Genesis, certificate: Certificate, reader: Reader): Proven {
@@ -91,6 +91,8 @@ export function checkBody(entry: Entry, transaction: Transaction | undefined): T
  * Pass the ID that you expect: without it, any transaction's receipt will do.
  */
 export async function verifyReceipt(genesis: Genesis, receipt: unknown, id?: string): Promise<Receipt> {
+  if (receipt instanceof Uint8Array) receipt = new TextDecoder().decode(receipt);
+  if (typeof receipt === "string" && utf8(receipt.trim()).length > MAX_RECEIPT_BYTES) json.refuse("the receipt", `at most ${MAX_RECEIPT_BYTES} bytes`);
   const fields = json.document(receipt, "the receipt");
   const given = json.object(fields.entry, "entry");
   const entry: Entry = {

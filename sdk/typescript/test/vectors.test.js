@@ -7,7 +7,7 @@ import { Decoder, followFrame, submitFrame, watchFrame } from "../dist/frames.js
 import { Genesis, Key, TidewaterError, Transaction, verifyReceipt } from "../dist/index.js";
 import { openPage, openReceipts } from "../dist/proof.js";
 import { foldPath, foldProof, leafHash } from "../dist/tree.js";
-import { vectors } from "./support/vectors.js";
+import { receiptTexts, vectors } from "./support/vectors.js";
 
 const genesis = Genesis.parse(vectors.genesis);
 const serverFrame = (kind) => vectors.server_frames.find((frame) => frame.kind === kind);
@@ -180,4 +180,13 @@ test("a frame that is cut short or runs on is malformed", () => {
   }
   assert.throws(() => decode(fromHex("83ffffffff")), { code: "malformed" });
   assert.throws(() => new Decoder(genesis).decode(fromHex(serverFrame("Page").bytes)), /before any certificate/);
+});
+
+test("texts of a receipt get the verdicts that they get in Go", async () => {
+  const [receipt] = vectors.receipts;
+  for (const { name, old, new: replacement, fill = [], valid } of receiptTexts) {
+    const text = JSON.stringify(receipt).replace(old, replacement.replace("FILL", fill.map(([part, count]) => part.repeat(count)).join("")));
+    if (valid) assert.deepEqual(await verifyReceipt(genesis, text), receipt, name);
+    else await assert.rejects(verifyReceipt(genesis, text), { code: /^(malformed|unsupported_version)$/ }, name);
+  }
 });

@@ -1,3 +1,5 @@
 import { readFileSync } from "node:fs";
 
-export const vectors = JSON.parse(readFileSync(new URL("../../../../protocol/testdata/vectors.json", import.meta.url), "utf8"));
+const read = (name) => JSON.parse(readFileSync(new URL(`../../../../protocol/testdata/${name}.json`, import.meta.url), "utf8"));
+
+export const vectors = read("vectors"), receiptTexts = read("receipt-texts");
