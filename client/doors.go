@@ -12,6 +12,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"tidewater/protocol"
 )
 
 const (
@@ -144,10 +146,27 @@ func (l *link) learn(urls []string) {
 	}
 }
 
+// askForDoors reports whether a door that has no room for a stream lists any that are new.
+func (l *link) askForDoors(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
+	defer cancel()
+	known := l.doors.ranked()
+	var answer struct{ Doors []string }
+	if len(l.client.config.Relays) > 0 || l.get(ctx, "/v1/doors", &answer) != nil || len(answer.Doors) > protocol.MaxDoors {
+		return false
+	}
+	l.learn(answer.Doors)
+	return slices.ContainsFunc(l.doors.ranked(), func(r route) bool { return !slices.Contains(known, r) })
+}
+
 // connect opens a stream at the best door that answers. It lasts until it is closed or ctx ends.
 func (l *link) connect(ctx context.Context) (*stream, error) {
 	first := l.doors.ranked()[0]
 	s, err := l.race(ctx, l.doors.ranked(), connectTimeout)
+	if protocol.CodeOf(err) == protocol.CodeLimit && l.askForDoors(ctx) {
+		first = l.doors.ranked()[0]
+		s, err = l.race(ctx, l.doors.ranked(), connectTimeout)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -53,6 +53,22 @@ func TestClientsSpreadOverTheListedDoors(t *testing.T) {
 	}
 }
 
+func TestAFullDoorLeadsToTheOthers(t *testing.T) {
+	f := newFakeNetwork(t, 5)
+	empty := f.serve(t, "127.0.0.1:0", new([]string)).URL + "/tw"
+	full := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/doors" {
+			fmt.Fprintf(w, `{"doors": ["http://%s", %q]}`, r.Host, empty)
+			return
+		}
+		http.Error(w, `{"error": {"code": "limit", "message": "this door is full"}}`, http.StatusServiceUnavailable)
+	}))
+	t.Cleanup(full.Close)
+	f.genesis.Operators[0].ClientURL = full.URL
+	c := f.dial(t, client.Config{})
+	eventually(t, "it is at the empty door", func() bool { return c.Status()[0].Door == empty })
+}
+
 func TestEveryAddressOfANameIsTried(t *testing.T) {
 	for _, live := range []string{"127.0.0.3", "::1"} {
 		t.Run(live, func(t *testing.T) {

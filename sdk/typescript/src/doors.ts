@@ -1,7 +1,11 @@
 import { resolve } from "#platform";
 import type { Address } from "./address.js";
 import { messageOf, TidewaterError } from "./errors.js";
+import { MAX_DOORS } from "./frames.js";
 import type { Genesis } from "./genesis.js";
+import { get } from "./http.js";
+import * as json from "./json.js";
+import { UNEXPLAINED } from "./platform/socket.js";
 import { Stream } from "./stream.js";
 import { onAbort, sleep } from "./wait.js";
 
@@ -9,6 +13,8 @@ import { onAbort, sleep } from "./wait.js";
 const HEDGE_MS = 300;
 const CONNECT_MS = 5000;
 const MAX_ROUTES = 1024;
+/** How a refusal for want of room begins. */
+const FULL = "limit: ";
 
 /** One way to a node: a door, and perhaps the IP address to take its host name for. */
 export interface Route {
@@ -59,7 +65,12 @@ export class Doors {
   /** Opens a stream at the best door that answers. `signal` ends only the opening. */
   async connect(signal: AbortSignal): Promise<Stream> {
     const doors = this.#ranked();
-    let stream = await this.#race(doors, CONNECT_MS, signal);
+    let stream = await this.#race(doors, CONNECT_MS, signal).catch(async (error: unknown) => {
+      // A browser hides why a stream did not open.
+      const maybeFull = [FULL, UNEXPLAINED].some((cause) => messageOf(error).includes(cause));
+      if (!maybeFull || this.fixed || !(await this.#askForDoors(signal))) throw error;
+      return this.#race(this.#ranked(), CONNECT_MS, signal);
+    });
     this.learn(stream.doors);
     // The list may name a better door. Nothing has been written yet, so moving is safe.
     const [best] = this.#ranked(), first = stream;
@@ -70,6 +81,22 @@ export class Doors {
     if (signal.aborted) stream.close();
     [this.current, this.connectMs] = [stream.route.door, stream.connectMs];
     return stream;
+  }
+
+  /** Reports whether a door that has no room for a stream lists any that are new. */
+  async #askForDoors(signal: AbortSignal): Promise<boolean> {
+    const known = this.#ranked().map(nameOf), over = new AbortController();
+    const end = () => { over.abort(); }, timer = setTimeout(end, CONNECT_MS), release = onAbort(signal, end);
+    try {
+      const { doors } = json.object(await get(this.current, "/v1/doors", over.signal), "the answer");
+      this.learn(json.array(doors, "doors", MAX_DOORS).map((url) => json.text(url, "a door")));
+    } catch {
+      return false;
+    } finally {
+      clearTimeout(timer);
+      release();
+    }
+    return this.#ranked().some((route) => !known.includes(nameOf(route)));
   }
 
   #rank(route: Route): number {

@@ -7,7 +7,7 @@ import { type Proven, readProven } from "./proof.js";
 export const MAX_FRAME_ITEMS = 4096;
 /** The room for transactions in a Submit frame. */
 export const MAX_FRAME_BYTES = (1 << 20) - 6;
-const MAX_DOORS = 256;
+export const MAX_DOORS = 256;
 
 const SUBMIT = 1, WATCH = 2, FOLLOW = 3;
 const HELLO = 128, CERTIFICATE = 129, RECEIPTS = 130, PAGE = 131, REFUSALS = 132, HEAD = 133, ERROR = 134, ADVICE = 135, DOORS = 136;

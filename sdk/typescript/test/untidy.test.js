@@ -10,7 +10,7 @@ import { after, before, test as nodeTest } from "node:test";
 import tls from "node:tls";
 import { Client, Genesis, Key } from "../dist/index.js";
 import { openPage } from "./support/browser.js";
-import { failsToConnect, HANG_MS, Localnet, packageDir, run } from "./support/network.js";
+import { eventually, failsToConnect, HANG_MS, Localnet, packageDir, run } from "./support/network.js";
 
 const test = (name, body) => nodeTest(name, { timeout: HANG_MS }, body);
 let network, genesis;
@@ -51,6 +51,17 @@ test("a genesis saved on Windows is the same network, as text or as bytes", asyn
 test("a URL may have an IPv6 address, a path prefix and a trailing slash", async (t) => {
   const port = await listen(t, net.createServer(pass), "::1").catch(() => undefined);
   await tradeThrough(port ? `http://[::1]:${port}/tw/` : `http://127.0.0.1:${await listen(t, net.createServer(pass))}/tw/`);
+});
+
+test("a full door leads to the others", async (t) => {
+  const [first, ...others] = network.file.operators;
+  const port = await listen(t, createServer(({ url }, response) => {
+    if (url === "/v1/doors") response.end(JSON.stringify({ doors: [first.client_url] }));
+    else response.writeHead(503).end('{"error": {"code": "limit", "message": "this door is full"}}');
+  }));
+  const client = await Client.connect(Genesis.parse({ ...network.file, operators: [{ ...first, client_url: `http://127.0.0.1:${port}` }, ...others] }));
+  t.after(() => client.close());
+  await eventually("it is at the empty door", () => client.status()[0].door === first.client_url);
 });
 
 test("every address of a name is tried, even if one accepts and says nothing", async (t) => {
