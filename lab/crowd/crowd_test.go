@@ -340,3 +340,29 @@ func TestConnectSaysThatTheOperatorsAreFull(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestAnOutageKeepsEveryFlight(t *testing.T) {
+	t.Parallel()
+	s := newStage(t, false, ws.Upgrader{})
+	member, streams := s.join(0)
+	shut := func(shut bool) {
+		for operator := range streams {
+			s.shut[operator][0].Store(shut)
+			s.shut[operator][1].Store(shut)
+		}
+	}
+	shut(true)
+	for _, c := range streams {
+		c.Close()
+	}
+	for member.Connections() > 0 {
+		time.Sleep(time.Millisecond)
+	}
+	s.send(member, 1, 10)
+	time.Sleep(2100 * time.Millisecond)
+	s.send(member, 2, 10)
+	shut(false)
+	if got := s.hearSubmit(take(s, s.streams[0])).Txs[0].Nonce(); got != 1 {
+		t.Fatalf("got %d first", got)
+	}
+}
