@@ -44,6 +44,8 @@ var ErrViolation = errors.New("the certified sequence breaks the rules")
 // ErrOutOfRange means that the reports start too late or end too soon.
 var ErrOutOfRange = errors.New("the reports do not cover enough")
 
+var errCovered = errors.New("the range is covered")
+
 // Feed calls handle with verified pages, transactions included, from a position
 // on, until handle fails. Client.Follow is one.
 type Feed func(ctx context.Context, from uint64, handle func(*protocol.Proven) error) error
@@ -52,13 +54,18 @@ type Feed func(ctx context.Context, from uint64, handle func(*protocol.Proven) e
 type Options struct {
 	Genesis *protocol.Genesis
 	// Reports is what /v1/reports returns. The audit starts at block 1, or else
-	// after the first checkpoint, and ends at the last certificate.
+	// after the first checkpoint.
 	Reports io.Reader
+	// ToHeight, if set, must be covered, and the audit ends at the first certificate
+	// that does. Otherwise it ends at the last.
+	ToHeight uint64
 	// Resume, if set, is asked for other reports, from a height on, when those in
 	// hand fail or end before ToHeight. Its error ends the audit.
-	Resume   func(height uint64, cause error) (io.Reader, error)
-	ToHeight uint64
-	Feed     Feed
+	Resume func(height uint64, cause error) (io.Reader, error)
+	Feed   Feed
+	// FeedSize, if set, is a size that the feed is known to have reached. A checkpoint
+	// beyond it needs a certificate, or its positions might be awaited for ever.
+	FeedSize *uint64
 	// FromHeight and FromTime, if set, must be covered. An audit that would start
 	// later fails at once, with ErrOutOfRange.
 	FromHeight uint64
@@ -147,14 +154,14 @@ func (a *auditor) readAndNote() error {
 func (a *auditor) read() error {
 	for reports := a.Reports; ; {
 		err := history.Read(reports, a.Genesis, a.take)
-		if a.Resume == nil || a.checked == nil || a.broken || a.ctx.Err() != nil {
-			return err
+		if errors.Is(err, errCovered) {
+			return nil
 		}
-		if err == nil {
-			if a.last.Height >= a.ToHeight {
-				return nil
-			}
-			err = fmt.Errorf("the reports end at block %d", a.last.Height)
+		if err == nil && a.checked != nil && a.checked.Height < a.ToHeight {
+			err = fmt.Errorf("the certified reports end at block %d", a.checked.Height)
+		}
+		if err == nil || a.Resume == nil || a.checked == nil || a.broken || a.ctx.Err() != nil {
+			return err
 		}
 		// What no certificate vouches for may be the source's invention.
 		a.last, a.waiting = a.checked, nil
@@ -194,7 +201,9 @@ func (a *auditor) take(b history.Block) error {
 			return fmt.Errorf("block %d: %w", next.Block.Height, err)
 		}
 	}
-	a.checked, a.waiting = b.Block, nil
+	if a.checked, a.waiting = b.Block, nil; a.ToHeight > 0 && b.Block.Height >= a.ToHeight {
+		return errCovered
+	}
 	return nil
 }
 
@@ -215,6 +224,9 @@ func (a *auditor) startAt(b history.Block) error {
 	}
 	if a.FromHeight > 0 && c.Block.Height >= a.FromHeight || a.FromTime > 0 && c.Time > a.FromTime {
 		return fmt.Errorf("%w: their first checkpoint is at block %d", ErrOutOfRange, c.Block.Height)
+	}
+	if b.Certificate == nil && a.FeedSize != nil && c.Size > *a.FeedSize {
+		return fmt.Errorf("%w: their first checkpoint has no certificate, and is beyond the feed", ErrOutOfRange)
 	}
 	a.report.StartUncertified = b.Certificate == nil
 	a.conduct.noteHolders(b.Block)

@@ -3,6 +3,7 @@ package audit
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"reflect"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -92,6 +94,20 @@ func TestCrookedQuorumIsCaught(t *testing.T) {
 			t.Errorf("a quorum that %s: %v", name, err)
 		}
 	}
+}
+
+// No operator keeps the body of a reference that it found invalid, so an audit has nothing to check.
+func TestAQuorumThatCallsAValidTransactionForgedIsCaught(t *testing.T) {
+	w := newWorld(t)
+	w.sendSpoilt(func(protocol.Tx) {}, pool.Invalid, 1)
+	w.run(2)
+	report, err := w.audit(w.export(1))
+	var seen error
+	if !errors.Is(err, ErrViolation) {
+		must(t, err)
+		seen = fmt.Errorf("the audit passed, and only counted %d filtered", report.Filtered)
+	}
+	knownbug.Always(t, seen)
 }
 
 // A source may leave out a certificate, but must never change what is found or

@@ -38,3 +38,43 @@ func TestAnAuditGoesOnWhereverItsSourceFails(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAuditPassesOnlyOnceItsLastBlockIsCertified(t *testing.T) {
+	w := newWorld(t)
+	w.uncertified = true
+	w.send(10)
+	w.run(3)
+	to, withheld := w.last.Height, w.export(1)
+	w.uncertified = false
+	w.run(3)
+	options := Options{Genesis: w.g, Feed: w.feed, Reports: bytes.NewReader(withheld), ToHeight: to}
+	if report, err := Run(t.Context(), options); err == nil {
+		t.Errorf("it passed with %d blocks of %d", report.Blocks, to)
+	}
+	options.Reports = bytes.NewReader(withheld)
+	options.Resume = func(height uint64, _ error) (io.Reader, error) { return bytes.NewReader(w.export(height)), nil }
+	if report, err := Run(t.Context(), options); err != nil || report.Blocks != to+1 || report.Positions != 1 {
+		t.Errorf("with another source: %+v, %v", report, err)
+	}
+}
+
+func TestExportsThatWereJoinedAreRefused(t *testing.T) {
+	w := newWorld(t)
+	first := w.export(1)
+	w.run(3)
+	if _, err := w.audit(append(first, w.export(2)...)); err == nil {
+		t.Error("the second was passed over")
+	}
+}
+
+func TestAnUncertifiedStartBeyondTheFeedIsNotAwaited(t *testing.T) {
+	w := newWorld(t)
+	w.uncertified = true
+	w.send(10)
+	w.run(20)
+	w.pages = nil // the source made all this up
+	_, err := Run(t.Context(), Options{Genesis: w.g, Feed: w.feed, FeedSize: new(uint64(0)), Reports: bytes.NewReader(w.export(5))})
+	if !errors.Is(err, ErrOutOfRange) {
+		t.Error(err)
+	}
+}

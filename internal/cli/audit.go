@@ -18,8 +18,6 @@ import (
 )
 
 const (
-	// reportsPatience is how long a source of reports may send nothing.
-	reportsPatience = time.Minute
 	// maxLookBack bounds how far before its range an audit looks for a start.
 	maxLookBack = 600 * protocol.Second
 )
@@ -62,8 +60,9 @@ type auditRun struct {
 	session  *client.Client
 	console  *console
 	options  audit.Options
-	shown    time.Time // when progress was last printed
-	advanced bool      // a block has matched its certificate
+	turn     time.Duration // how long a source is read before the next is
+	shown    time.Time     // when progress was last printed
+	advanced bool          // a block has matched its certificate
 }
 
 func (c *auditCommand) Run(ctx context.Context, out *console) error {
@@ -76,7 +75,7 @@ func (c *auditCommand) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	defer session.Close()
-	r := &auditRun{auditCommand: c, session: session, console: out, shown: time.Now(), options: audit.Options{
+	r := &auditRun{auditCommand: c, session: session, console: out, turn: firstTurn, shown: time.Now(), options: audit.Options{
 		Genesis: g, Feed: session.Follow, Workers: runtime.GOMAXPROCS(0), SkipSignatures: c.SkipSignatures,
 	}}
 	r.learn(ctx)
@@ -95,32 +94,36 @@ func (c *auditCommand) Run(ctx context.Context, out *console) error {
 	return report.Print(out.out)
 }
 
-// blocks estimates how many blocks a length of time holds.
+// blocks returns the most blocks that a length of time holds, in any epoch.
 func (r *auditRun) blocks(span protocol.Stamp) uint64 {
-	return uint64(span/r.options.Genesis.Latest().Params.Tick) + 1
+	g := r.options.Genesis
+	tick := g.Params.Tick
+	for _, handover := range g.Handovers() {
+		tick = min(tick, handover.Committee.Params.Tick)
+	}
+	return uint64(span/tick) + 1
 }
 
 func (r *auditRun) auditRange(ctx context.Context) (*audit.Report, error) {
-	head := r.head()
-	from, to := r.From, cmp.Or(r.To, head.Height)
-	if max(from, 1) > head.Height && !r.saved() {
-		return nil, fmt.Errorf("there is no block %d yet; the latest is %d", max(from, 1), head.Height)
+	if r.saved() {
+		return r.auditFrom(ctx, 0, 0)
 	}
-	if r.options.FromHeight = from; r.Last > 0 {
+	head := r.head()
+	from, to := max(r.From, 1), cmp.Or(r.To, head.Height)
+	// Whoever names a block may have heard of it before most operators have.
+	if beyond := max(from, to); to == 0 || beyond > head.Height+r.blocks(protocol.Second) {
+		return nil, fmt.Errorf("there is no block %d yet; the latest is %d", beyond, head.Height)
+	}
+	if to = max(from, to); r.Last > 0 {
 		span := protocol.SpanOf(r.Last)
 		from, r.options.FromTime = head.Height-min(head.Height, r.blocks(span)), max(head.Time-span, 1)
-	}
-	if !r.saved() && r.Last == 0 {
-		r.options.FromHeight = max(from, 1) // an operator with a new disk starts later
+		from = min(from, to)
+	} else {
+		r.options.FromHeight = from // an operator with a new disk starts later
 	}
 	report, err := r.auditFrom(ctx, from, to)
 	if errors.Is(err, audit.ErrOutOfRange) && r.Reports == "" {
 		return nil, fmt.Errorf("no operator has the start of the range, so start later with --from or --last; %w", err)
-	}
-	if err == nil && !r.saved() {
-		if last := report.FirstHeight + report.Blocks - 1; last+r.blocks(protocol.Second) < min(to, head.Height) {
-			return nil, fmt.Errorf("the source gave only blocks %d to %d", report.FirstHeight, last)
-		}
 	}
 	return report, err
 }
@@ -160,42 +163,48 @@ func (r *auditRun) explain(ctx context.Context) (*audit.Report, error) {
 	r.options.Explain = &refs
 	// Most reports of a transaction come within a second of its block.
 	first, second := min(heights[0], heights[1]), r.blocks(protocol.Second)
-	return r.auditFrom(ctx, first-min(first, second), max(heights[0], heights[1])+second)
+	last := max(heights[0], heights[1])
+	return r.auditFrom(ctx, first-min(first, second), max(last, min(last+second, r.head().Height)))
 }
 
-// auditFrom tries every source for a start, since each may lack any block.
+// auditFrom tries every source for a start, since each may lack any block. It passes only if it
+// has checked block to, unless the reports are saved.
 func (r *auditRun) auditFrom(ctx context.Context, from, to uint64) (*audit.Report, error) {
 	r.options.Progress = func(p audit.Progress) { r.progress(p, to) }
-	head, sources := r.head().Height, r.sources()
-	// An honest source may trail the others a little.
-	r.options.ToHeight = min(to, head-min(head, r.blocks(protocol.Second)))
-	var failure error
-	for i, source := range sources {
-		if failure != nil {
-			fmt.Fprintf(r.console.err, "%v; trying %s\n", failure, source)
-		}
-		r.advanced = false
-		turns := &rotation{run: r, sources: sources, at: i, to: to}
-		if r.Reports == "" {
-			r.options.Resume = func(height uint64, cause error) (io.Reader, error) { return turns.resume(ctx, height, cause) }
-		}
-		report, err := r.auditSource(ctx, source, from, to)
-		turns.close()
-		// A gap at the very start may follow from a false checkpoint.
-		if err == nil || errors.Is(err, audit.ErrViolation) || errors.Is(err, errGap) && r.advanced || ctx.Err() != nil {
-			return report, err
-		}
-		failure = fmt.Errorf("%s: %w", source, err)
+	r.options.FeedSize = new(r.head().Size)
+	turns := &rotation{run: r, sources: r.sources()}
+	if !r.saved() {
+		r.options.ToHeight = to
+		r.options.Resume = func(height uint64, cause error) (io.Reader, error) { return turns.resume(ctx, height, cause) }
 	}
-	return nil, failure
+	for {
+		var failure error
+		for i, source := range turns.sources {
+			if failure != nil {
+				fmt.Fprintf(r.console.err, "%v; trying %s\n", failure, source)
+			}
+			r.advanced, turns.at, turns.height = false, i, 0
+			report, err := r.auditSource(ctx, source, from)
+			turns.close()
+			// A gap at the very start may follow from a false checkpoint.
+			if err == nil || errors.Is(err, audit.ErrViolation) || errors.Is(err, errGap) && r.advanced || ctx.Err() != nil {
+				return report, err
+			}
+			turns.note(err)
+			failure = fmt.Errorf("%s: %w", source, err)
+		}
+		if !turns.lengthen() {
+			return nil, failure
+		}
+	}
 }
 
 // auditSource asks for ever earlier reports until they start at a checkpoint that
 // is early enough.
-func (r *auditRun) auditSource(ctx context.Context, source string, from, to uint64) (*audit.Report, error) {
+func (r *auditRun) auditSource(ctx context.Context, source string, from uint64) (*audit.Report, error) {
 	for margin := r.blocks(ledger.CheckpointInterval * 5 / 4); ; margin *= 2 {
 		start := max(from-min(from, margin), 1)
-		reports, err := r.open(ctx, source, start, to)
+		reports, err := r.open(ctx, source, start)
 		if err != nil {
 			return nil, err
 		}

@@ -16,18 +16,31 @@ import (
 	"tidewater/protocol"
 )
 
-var errGap = errors.New("no operator has the reports")
+// reportsPatience is how long a source of reports may send nothing.
+const reportsPatience = time.Minute
+
+// Sources are read in turns, so that none can hold up an audit by sending slowly or without end.
+// Turns double, up to maxTurnDoublings times, when a round was too short for any to give a block.
+var firstTurn = time.Minute // a test shortens it
+
+const maxTurnDoublings = 4
+
+var (
+	errGap      = errors.New("no operator has the reports")
+	errTurnOver = errors.New("its turn is over")
+)
 
 // rotation goes on from where one source stopped, with each of the others in turn.
 type rotation struct {
 	run     *auditRun
 	sources []string
-	to      uint64
 
-	at      int    // the source in use
-	height  uint64 // the block last asked for
-	asked   int    // the sources asked for it
-	reports io.ReadCloser
+	at        int    // the source in use
+	height    uint64 // the block last asked for
+	asked     int    // the sources asked for it
+	hurried   bool   // one of them ran out of time
+	doublings int
+	reports   io.ReadCloser
 }
 
 func (t *rotation) resume(ctx context.Context, height uint64, cause error) (io.Reader, error) {
@@ -35,18 +48,33 @@ func (t *rotation) resume(ctx context.Context, height uint64, cause error) (io.R
 	if errors.Is(cause, protocol.ErrUnknownCommittee) {
 		t.run.learn(ctx)
 	}
-	if height != t.height {
-		t.height, t.asked = height, 0
+	if t.note(cause); height != t.height {
+		t.height, t.asked, t.hurried = height, 0, false
 	}
-	for t.asked < len(t.sources) && ctx.Err() == nil {
+	for (t.asked < len(t.sources) || t.lengthen()) && ctx.Err() == nil {
 		failed := t.sources[t.at]
 		t.at, t.asked = (t.at+1)%len(t.sources), t.asked+1
 		fmt.Fprintf(t.run.console.err, "%s: %v; going on from block %d at %s\n", failed, cause, height, t.sources[t.at])
-		if t.reports, cause = t.run.open(ctx, t.sources[t.at], height, max(t.to, height)); cause == nil {
+		if t.reports, cause = t.run.open(ctx, t.sources[t.at], height); cause == nil {
 			return t.reports, nil
 		}
+		t.note(cause)
+	}
+	if t.run.Reports != "" {
+		return nil, cmp.Or(ctx.Err(), fmt.Errorf("it does not give block %d: %w", height, cause))
 	}
 	return nil, cmp.Or(ctx.Err(), fmt.Errorf("%w of block %d, as seen from here; %s: %w", errGap, height, t.sources[t.at], cause))
+}
+
+func (t *rotation) note(failure error) { t.hurried = t.hurried || errors.Is(failure, errTurnOver) }
+
+// lengthen begins another round with longer turns, if those of the last may have been too short.
+func (t *rotation) lengthen() bool {
+	if !t.hurried || t.doublings == maxTurnDoublings {
+		return false
+	}
+	t.run.turn, t.doublings, t.asked, t.hurried = 2*t.run.turn, t.doublings+1, 0, false
+	return true
 }
 
 func (t *rotation) close() {
@@ -80,7 +108,7 @@ func (r *auditRun) sources() (urls []string) {
 	return urls
 }
 
-func (r *auditRun) open(ctx context.Context, source string, from, to uint64) (io.ReadCloser, error) {
+func (r *auditRun) open(ctx context.Context, source string, from uint64) (io.ReadCloser, error) {
 	if r.saved() {
 		return os.Open(source)
 	}
@@ -88,8 +116,12 @@ func (r *auditRun) open(ctx context.Context, source string, from, to uint64) (io
 	download := &download{cancel: cancel, timer: time.AfterFunc(reportsPatience, func() {
 		cancel(fmt.Errorf("no reports came for %v", reportsPatience))
 	})}
-	// The audit finds any hole by itself, and can use what comes before it.
-	url := fmt.Sprintf("%s/v1/reports?from=%d&to=%d&partial=1", strings.TrimSuffix(source, "/"), from, to)
+	if r.Reports == "" {
+		turn := time.AfterFunc(r.turn, func() { cancel(errTurnOver) })
+		context.AfterFunc(ctx, func() { turn.Stop() })
+	}
+	// The audit finds any hole by itself, and stops at the first certificate that covers its range.
+	url := fmt.Sprintf("%s/v1/reports?from=%d&partial=1", strings.TrimSuffix(source, "/"), from)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil { // which may quote a part of a password
 		return nil, errors.Join(errors.New("it is not a valid URL"), download.Close())

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -16,6 +17,8 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/audit"
+	"tidewater/internal/committeetest"
 	"tidewater/internal/config"
 	"tidewater/internal/localnet"
 	"tidewater/protocol"
@@ -44,13 +47,13 @@ func startOperators(t *testing.T) *protocol.Genesis {
 	return g
 }
 
-// submitWhenUp returns the ID of a new ordered transaction.
-func submitWhenUp(t *testing.T) string {
+// submitWhenUp returns the receipt of a new transaction.
+func submitWhenUp(t *testing.T) protocol.Receipt {
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
 		var out, errs strings.Builder
 		var receipt protocol.Receipt
 		if Run(t.Context(), []string{"submit", "hello"}, nil, &out, &errs) == 0 && json.Unmarshal([]byte(out.String()), &receipt) == nil {
-			return receipt.Entry.ID.String()
+			return receipt
 		}
 		if time.Now().After(deadline) {
 			t.Fatalf("no receipt: %s", errs.String())
@@ -60,7 +63,7 @@ func submitWhenUp(t *testing.T) string {
 
 func TestAuditOfARunningNetwork(t *testing.T) {
 	g := startOperators(t)
-	a, b := submitWhenUp(t), submitWhenUp(t)
+	a, b := submitWhenUp(t).Entry.ID.String(), submitWhenUp(t).Entry.ID.String()
 	// A receipt may come from an operator that is ahead of this one.
 	var reports []byte
 	for deadline := time.Now().Add(time.Minute); ; time.Sleep(100 * time.Millisecond) {
@@ -96,6 +99,7 @@ func TestAuditOfARunningNetwork(t *testing.T) {
 		{"--reports reports.bin", 0, "Blocks 1 to"},
 		{"--reports " + truncated.URL, 1, "cut short"},
 		{"--from 999999999", 1, "no block 999999999 yet"},
+		{"--to 999999999", 1, "no block 999999999 yet"},
 		{"--explain " + a + " " + a, 1, "two different"},
 		{"--explain " + a, 2, "two transaction IDs"},
 		{"--from 9 --to 3", 2, "ends before it starts"},
@@ -107,13 +111,30 @@ func TestAuditOfARunningNetwork(t *testing.T) {
 	}
 }
 
-// Whichever source is asked first breaks off halfway, and has nothing when it is asked again.
+// Whichever source is asked first sends half of its reports, and has nothing when it is asked again.
 func TestAnAuditGoesOnAtAnotherSource(t *testing.T) {
 	g := startOperators(t)
 	submitWhenUp(t)
-	submitWhenUp(t)
+	to := fmt.Sprint(submitWhenUp(t).Certificate.Result.Height)
+	t.Run("it breaks off", func(t *testing.T) {
+		auditPastABadSource(t, g, to, "going on from block", func(http.ResponseWriter, []byte) {})
+	})
+	t.Run("it trickles", func(t *testing.T) {
+		usual := firstTurn
+		firstTurn = 2 * time.Second
+		defer func() { firstTurn = usual }()
+		auditPastABadSource(t, g, to, errTurnOver.Error(), func(w http.ResponseWriter, rest []byte) {
+			for i := 0; i < len(rest) && http.NewResponseController(w).Flush() == nil; i++ {
+				time.Sleep(100 * time.Millisecond)
+				_, _ = w.Write(rest[i : i+1])
+			}
+		})
+	})
+}
+
+func auditPastABadSource(t *testing.T, g *protocol.Genesis, to, cause string, rest func(http.ResponseWriter, []byte)) {
 	var broken atomic.Int32 // one more than its number
-	line := []string{"audit"}
+	line := []string{"audit", "--to", to}
 	for i := range int32(2) {
 		operator, err := url.Parse(g.Operators[i].ClientURL)
 		if err != nil {
@@ -124,8 +145,10 @@ func TestAnAuditGoesOnAtAnotherSource(t *testing.T) {
 			switch reports := r.URL.Path == "/v1/reports"; {
 			case reports && broken.CompareAndSwap(0, i+1):
 				whole := httptest.NewRecorder()
+				r.URL.RawQuery += "&to=" + to
 				proxy.ServeHTTP(whole, r)
 				_, _ = w.Write(whole.Body.Next(whole.Body.Len() / 2))
+				rest(w, whole.Body.Bytes())
 			case reports && broken.Load() == i+1:
 				http.NotFound(w, r)
 			default:
@@ -136,9 +159,32 @@ func TestAnAuditGoesOnAtAnotherSource(t *testing.T) {
 		line = append(line, "--via", source.URL)
 	}
 	status, output := runCommand(t, line...)
-	for _, says := range []string{"going on from block", "Blocks 1 to", "from position 0"} {
+	for _, says := range []string{cause, "Blocks 1 to", "from position 0"} {
 		if status != 0 || !strings.Contains(output, says) {
 			t.Fatalf("want status 0 and %q, got %d and:\n%s", says, status, output)
 		}
+	}
+}
+
+func TestTimeIsCountedInBlocksOfTheShortestTick(t *testing.T) {
+	network := enterNetwork(t)
+	g := network.Genesis
+	var keys []*protocol.PrivateKey
+	for i := range g.N() {
+		key, err := config.ReadKey(filepath.Join(network.Dir(i), "operator.key"))
+		if err != nil {
+			t.Fatal(err)
+		}
+		keys = append(keys, key)
+	}
+	slower := &protocol.Handover{Committee: g.Successor()}
+	slower.Committee.Params.Tick = protocol.Second
+	slower.Certificate = committeetest.Certify(g, keys, protocol.Commit{Block: protocol.SeamHash(slower.Block, &slower.Committee)})
+	if err := g.Learn(slower); err != nil {
+		t.Fatal(err)
+	}
+	run := &auditRun{options: audit.Options{Genesis: g}}
+	if blocks := run.blocks(1500 * g.Params.Tick); blocks < 1500 {
+		t.Errorf("1,500 ticks of the first epoch are taken for %d blocks", blocks)
 	}
 }

@@ -11,8 +11,8 @@ func TestAnAuditFollowsNoRedirect(t *testing.T) {
 	defer elsewhere.Close()
 	operator := httptest.NewServer(http.RedirectHandler(elsewhere.URL, http.StatusFound))
 	defer operator.Close()
-	run := &auditRun{auditCommand: &auditCommand{}}
-	if _, err := run.open(t.Context(), operator.URL, 1, 2); err == nil {
+	run := &auditRun{turn: firstTurn, auditCommand: &auditCommand{}}
+	if _, err := run.open(t.Context(), operator.URL, 1); err == nil {
 		t.Error("a redirect passed for reports")
 	}
 }

@@ -180,5 +180,5 @@ func Audit(ctx context.Context, s *scene.Scene, height uint64) (*audit.Report, e
 	}
 	defer reports.Close()
 	// The checker knows which signatures are good, and verifies those that it does not know.
-	return audit.Run(ctx, audit.Options{Genesis: s.Genesis, Reports: reports, Feed: session.Follow, FromHeight: 1, ToHeight: height, SkipSignatures: true})
+	return audit.Run(ctx, audit.Options{Genesis: s.Genesis, Reports: reports, Feed: session.Follow, FromHeight: 1, SkipSignatures: true})
 }

@@ -51,8 +51,14 @@ func Read(source io.Reader, g *protocol.Genesis, visit func(Block) error) error 
 	d := reader{g: g, runs: map[pool.Name]*pool.Run{}, next: Block{Segments: make([][]*lane.Segment, g.N())}}
 	for {
 		kind, data, err := readFrame(in)
-		if err != nil || kind == frameEnd {
+		if err != nil {
 			return err
+		}
+		if kind == frameEnd {
+			if _, err := in.ReadByte(); err == nil {
+				return errors.New("something follows the end of the reports; give one export at a time")
+			}
+			return nil
 		}
 		r := protocol.NewReader(data)
 		if d.frame(kind, r); r.Finish() != nil {
