@@ -1,8 +1,11 @@
 package main
 
 import (
+	"fmt"
 	"slices"
 	"testing"
+
+	"tidewater/internal/knownbug"
 )
 
 func playOnce(oldRule bool, settingName, attackName string) result {
@@ -29,5 +32,19 @@ func TestClientsAloneOpenTheValveAndOverturnNothing(t *testing.T) {
 	t.Parallel()
 	if got := playOnce(false, "clients/loss", "pump"); got.floor == 0 || got.longest > 0 {
 		t.Errorf("the floor reached %.2f ms, and a lead of %.2f ms was overturned", got.floor, got.longest)
+	}
+}
+
+// The brief lets no operator push its own trade ahead. With planted cycles, liars win the closest races.
+func TestLiarsOverturnNoLead(t *testing.T) {
+	for _, setting := range []string{"one-frankfurt/calm", "five-spread/calm"} {
+		t.Run(setting, func(t *testing.T) {
+			t.Parallel()
+			var seen error
+			if got := playOnce(false, setting, "pump"); got.longest > 0 {
+				seen = fmt.Errorf("a lead of %.1f ms at every honest operator was overturned", got.longest)
+			}
+			knownbug.Always(t, seen)
+		})
 	}
 }
