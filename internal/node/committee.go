@@ -52,6 +52,7 @@ func (n *node) readNextKey() (*protocol.PrivateKey, error) {
 }
 
 // watchNextKey keeps the status true, so that nobody submits a change for which this operator is not ready.
+// It also passes on a key that comes after its committee has taken over.
 func (n *node) watchNextKey(ctx context.Context) {
 	var complaint string
 	wait.Every(ctx, 250*time.Millisecond, func() {
@@ -64,7 +65,9 @@ func (n *node) watchNextKey(ctx context.Context) {
 		if key != nil {
 			public = new(key.Public())
 		}
-		n.nextKey.Store(public)
+		if n.nextKey.Store(public); key != nil && *public == n.Genesis.Latest().Operators[n.self].Key {
+			n.post(ctx, n.replica.SeekKey)
+		}
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -286,4 +287,31 @@ func TestAShorterTickDoesNotMakeOperatorsThinkThemselvesFarBehind(t *testing.T) 
 			t.Errorf("an operator that was a little late joined from a checkpoint %d times", joins)
 		}
 	})
+}
+
+func TestKeysThatComeAfterTheSeamAreTakenWithNoRestart(t *testing.T) {
+	t.Parallel()
+	for name, late := range map[string][]int{"one": {1}, "more than f": {1, 2}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			direct(t, seamStory(12*second, Change{At: 2 * second, Rotate: everyone}), func(w *world) {
+				w.runWhile(3*second, func() bool { return len(w.machines[0].ring) == 1 })
+				rings := map[int][]*protocol.PrivateKey{}
+				for _, seat := range late {
+					rings[seat], w.machines[seat].ring = w.machines[seat].ring, w.machines[seat].ring[:1]
+				}
+				w.runWhile(5*second, w.inFirstTerm)
+				w.runUntil(w.now + 5*second)
+				for _, seat := range late {
+					m := w.machines[seat]
+					if behind := w.status(seat).Behind; !strings.Contains(behind, "lacks the key") {
+						t.Fatalf("without its key, operator %d is behind for the reason %q", seat, behind)
+					}
+					m.ring = rings[seat]
+					m.process.post(m.process.replica.SeekKey)
+					w.redial(seat)
+				}
+			})
+		})
+	}
 }

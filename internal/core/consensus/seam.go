@@ -106,6 +106,13 @@ func (m *Machine) Succeed(now time.Duration, committee *protocol.Genesis, key *p
 	m.ask()
 }
 
+// Seat gives an operator the key that it lacked when its committee took over. Another process
+// may have had it meanwhile, so this one goes through the start-up exchange again.
+func (m *Machine) Seat(now time.Duration, key *protocol.PrivateKey) {
+	m.now, m.key = now, key
+	m.askAgain(now)
+}
+
 // seated reports whether this operator has a key for the current view.
 func (m *Machine) seated() bool { return m.key != nil && m.ofTerm(m.view.number) }
 

@@ -79,6 +79,18 @@ func (r *Replica) succeed() {
 	r.grown = true
 }
 
+// SeekKey is the Event of FindKey perhaps having a key that it lacked when the committee took over.
+func (r *Replica) SeekKey() {
+	if !r.started || r.seat.key != nil {
+		return
+	}
+	if r.seat.key = r.keyIn(r.seat.committee); r.seat.key != nil {
+		r.Logger.Info("this operator now has its seat's key", "epoch", r.seat.committee.Epoch)
+		r.seat.rekey, r.seat.unbroken, r.own.rejoined = true, false, false
+		r.machine.Seat(r.now.Since, r.seat.key)
+	}
+}
+
 // rekeyLane moves the own lane to a new key, and reports whether it may be sealed. It waits
 // for the seam, whose cut is the last to take the old key's segments. The rest are signed
 // again as they were, so that the ledger reads what it would have read with no change.
