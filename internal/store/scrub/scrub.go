@@ -143,6 +143,9 @@ func rateFor(logBytes wal.Loc) rate.Limit {
 
 func (s *Scrubber) step(ctx context.Context) error {
 	log := s.config.Log
+	if err := log.Reread(); err != nil {
+		return err
+	}
 	first := log.First()
 	s.limiter.SetLimit(rateFor(log.Synced() - first))
 	from := max(s.state.Next, first)

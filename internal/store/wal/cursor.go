@@ -50,10 +50,10 @@ func (c *cursor) peek(at, length Loc) ([]byte, error) {
 		c.buffer, c.bufferAt = c.buffer[:size], at
 		if err := c.read(c.buffer, at); err != nil {
 			c.buffer = c.buffer[:0]
-			if size == length {
+			if size == length || !isDamage(err) {
 				return nil, err
 			}
-			// The trouble may lie beyond the bytes asked for.
+			// The damage may lie beyond the bytes asked for.
 			c.readAhead /= 2
 			return c.peek(at, length)
 		}
@@ -98,26 +98,29 @@ func (c *cursor) record(at Loc) (Record, header, error) {
 
 // start returns the address of the first header to read, given the address of
 // a payload or of a header.
-func (c *cursor) start(from Loc) Loc {
+func (c *cursor) start(from Loc) (Loc, error) {
 	first := c.base + fileHeaderBytes
 	if from < first+headerBytes {
-		return first
+		return first, nil
 	}
-	if _, err := c.header(from - headerBytes); err == nil {
-		return from - headerBytes
+	_, err := c.header(from - headerBytes)
+	if isDamage(err) {
+		return from, nil
 	}
-	return from
+	return from - headerBytes, err
 }
 
 // search returns the address of the next intact header, or the limit.
-func (c *cursor) search(from Loc) Loc {
+func (c *cursor) search(from Loc) (Loc, error) {
 	for at := from; ; at++ {
 		b, err := c.peek(at, headerBytes)
-		if err != nil {
-			return c.limit
+		if isDamage(err) {
+			return c.limit, nil
+		} else if err != nil {
+			return 0, err
 		}
 		if h, ok := decodeHeader(b, at, c.salt); ok && at+h.size() <= c.limit {
-			return at
+			return at, nil
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"tidewater/internal/store/disk"
 )
@@ -27,6 +28,8 @@ type Log struct {
 	fileBytes Loc
 	lock      io.Closer
 	readers   handles
+
+	failedRead atomic.Pointer[failedRead]
 
 	// mu guards the fields below, and is never held across a disk operation.
 	mu          sync.Mutex

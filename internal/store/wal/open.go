@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"path/filepath"
-	"syscall"
 
 	"tidewater/internal/store/disk"
 )
@@ -17,7 +16,7 @@ const firstBase = 1
 
 // Open locks the directory, making it if need be, and opens its log. It reads
 // only the newest file, and cuts a torn tail. All that the log then holds is
-// durable. Damage does not fail Open: Scan reports it.
+// durable. Damage does not fail Open: Scan reports it. A read that fails does.
 func Open(fsys disk.FS, dir string, options Options) (*Log, error) {
 	if err := fsys.MkdirAll(dir); err != nil {
 		return nil, err
@@ -83,7 +82,10 @@ func (l *Log) openWitness() (Loc, error) {
 	}
 	l.witness = file
 	b := make([]byte, witnessBytes)
-	n, _ := file.ReadAt(b, 0) // An unreadable witness proves nothing, like a torn one.
+	n, err := file.ReadAt(b, 0)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return 0, err
+	}
 	return decodeWitness(b[:n]), nil
 }
 
@@ -148,16 +150,14 @@ func (l *Log) survey(base Loc) (survey, error) {
 	s.size += Loc(size)
 	c, err := newCursor(func(p []byte, at Loc) error {
 		_, err := file.ReadAt(p, int64(at-base))
-		if errors.Is(err, syscall.EIO) {
-			s.proven = s.size // An unreadable sector may hold anything.
-			return malformed{err}
-		}
 		return err
 	}, base, s.size, scanBufferBytes)
 	if isDamage(err) {
 		// A header that was never written is short or zero. Any other was changed.
 		var b [fileHeaderBytes]byte
-		if n, _ := file.ReadAt(b[:], 0); n == len(b) && b != [fileHeaderBytes]byte{} {
+		if n, err := file.ReadAt(b[:], 0); err != nil && !errors.Is(err, io.EOF) {
+			return s, err
+		} else if n == len(b) && b != [fileHeaderBytes]byte{} {
 			s.proven = s.size
 		}
 		return s, nil
@@ -169,7 +169,9 @@ func (l *Log) survey(base Loc) (survey, error) {
 	for at := s.intact; at < s.size; {
 		record, h, err := c.record(at)
 		if isDamage(err) {
-			at = c.search(at + 1)
+			if at, err = c.search(at + 1); err != nil {
+				return s, err
+			}
 			continue
 		} else if err != nil {
 			return s, err

@@ -6,7 +6,6 @@ import (
 	"io"
 	"io/fs"
 	"sort"
-	"syscall"
 
 	"tidewater/internal/ahead"
 )
@@ -29,15 +28,40 @@ func (l *Log) ReadAt(p []byte, loc Loc) error {
 	if err != nil || onDisk == 0 {
 		return err
 	}
-	return l.readError(l.readers.readAt(base, p[:onDisk], int64(loc-base)), base, loc, limit)
+	err = l.readError(l.readers.readAt(base, p[:onDisk], int64(loc-base)), base, loc, limit)
+	if unreadable(err) {
+		l.failedRead.Store(&failedRead{loc, onDisk})
+	}
+	return err
+}
+
+// failedRead is a read that told nothing about the bytes.
+type failedRead struct {
+	loc    Loc
+	length int
+}
+
+func unreadable(err error) bool { return err != nil && !isDamage(err) && !errors.Is(err, ErrPruned) }
+
+// Reread repeats the last read that the disk failed, and returns an error while it still does.
+func (l *Log) Reread() error {
+	last := l.failedRead.Swap(nil)
+	if last == nil {
+		return nil
+	}
+	if err := l.ReadAt(make([]byte, last.length), last.loc); unreadable(err) {
+		return err
+	}
+	return nil
 }
 
 // readError says what the outcome of a read at loc means, in the file from base to limit.
+// Only bytes that are absent are damage: any other failure may pass, and leave them whole.
 func (l *Log) readError(err error, base, loc, limit Loc) error {
 	if errors.Is(err, fs.ErrNotExist) && loc < l.First() {
 		return ErrPruned
 	}
-	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.EIO) {
+	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
 		return &DamageError{File: l.path(base), At: loc, Resume: limit, Cause: err}
 	}
 	return err
@@ -167,7 +191,11 @@ func (l *Log) scanFile(base, from, limit Loc, lowest, highest Kind, visit func(R
 	} else if err != nil {
 		return err
 	}
-	for at := c.start(from); at < limit; {
+	at, err := c.start(from)
+	if err != nil {
+		return err
+	}
+	for at < limit {
 		h, err := c.header(at)
 		wanted := h.kind >= lowest && h.kind <= highest
 		var record Record
@@ -175,9 +203,12 @@ func (l *Log) scanFile(base, from, limit Loc, lowest, highest Kind, visit func(R
 			record, _, err = c.record(at)
 		}
 		if isDamage(err) {
+			next, searchErr := c.search(at + 1)
+			if searchErr != nil {
+				return searchErr
+			}
 			// Resume is a payload's address, so that it cannot be taken for the bad record's.
-			resume := min(c.search(at+1)+headerBytes, limit)
-			return &DamageError{File: l.path(base), At: at, Resume: resume, Cause: err}
+			return &DamageError{File: l.path(base), At: at, Resume: min(next+headerBytes, limit), Cause: err}
 		}
 		if err == nil && wanted {
 			err = visit(record)

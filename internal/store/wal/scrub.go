@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"cmp"
 	"errors"
 	"hash/crc32"
 
@@ -37,19 +38,12 @@ func (l *Log) Scrub(from, to Loc, pace func(bytes int) error) (next Loc, err err
 }
 
 func (l *Log) scrubFile(base, from, to, limit Loc, pace func(int) error) (Loc, error) {
-	var stopped error // A search for the next record takes any failure for more damage.
 	c, err := newCursor(func(p []byte, at Loc) error {
-		if stopped == nil {
-			stopped = pace(len(p))
-		}
-		if stopped != nil {
-			return stopped
+		if err := pace(len(p)); err != nil {
+			return err
 		}
 		_, err := l.fsys.ReadUncached(l.path(base), p, int64(at-base))
-		if err = l.readError(err, base, at, limit); !isDamage(err) {
-			stopped = err
-		}
-		return err
+		return l.readError(err, base, at, limit)
 	}, base, limit, scanBufferBytes)
 	if isDamage(err) {
 		return from, &DamageError{File: l.path(base), At: base, Resume: limit, Cause: err}
@@ -60,9 +54,8 @@ func (l *Log) scrubFile(base, from, to, limit Loc, pace func(int) error) (Loc, e
 	for at < min(to, limit) {
 		size, err := c.check(at)
 		if isDamage(err) {
-			if err = (&DamageError{File: l.path(base), At: at, Resume: c.search(at + 1), Cause: err}); stopped != nil {
-				err = stopped
-			}
+			next, searchErr := c.search(at + 1)
+			err = cmp.Or[error](searchErr, &DamageError{File: l.path(base), At: at, Resume: next, Cause: err})
 		}
 		if err != nil {
 			return at, err

@@ -9,7 +9,8 @@
 // Open cuts a torn tail unaided. It never cuts what is known to have been
 // synced. Such damage stays where it is, appending goes on after it, and Scan
 // and Read report it as a *DamageError, so that the owner can treat its state
-// as stale, refetch, and move its mark past the damage.
+// as stale, refetch, and move its mark past the damage. A read that fails is
+// never damage: its error is returned as it is.
 //
 // The package starts no goroutine that outlives a call, and every method is safe
 // for concurrent use.
@@ -99,7 +100,7 @@ var (
 	ErrDamaged = errors.New("synced data is damaged")
 )
 
-// DamageError reports synced bytes that are missing, unreadable or changed.
+// DamageError reports synced bytes that are missing or changed.
 type DamageError struct {
 	File string
 	// At is the first byte that cannot be trusted.
