@@ -98,11 +98,12 @@ type Archive struct {
 	head      atomic.Pointer[protocol.Certificate] // Written under mu. Every stream reads it, so they take no lock.
 	held      holdings
 	open      *table
-	shelves   []*shelf // Replaced, never changed.
-	pruned    bounds   // Of all that retention deleted.
-	forgone   []Range  // See Forgo.
-	damaged   extents  // See Damaged.
-	needed    uint64   // The position of the newest floor.
+	shelves   []*shelf       // Replaced, never changed.
+	pruned    bounds         // Of all that retention deleted.
+	forgone   []Range        // See Forgo.
+	damaged   extents        // See Damaged.
+	afterHole protocol.Entry // The entry that follows the last hole, as Maintain last found it.
+	needed    uint64         // The position of the newest floor.
 	recent    recent
 	meanBytes uint64 // Of a body, lately.
 	changed   chan struct{}

@@ -85,11 +85,29 @@ func (a *Archive) confirm(id protocol.ID, positions []uint64, doubt error) (*pro
 	return nil, doubt
 }
 
+// dateLastHole bounds the times in the last hole, so that it casts no doubt on later IDs.
+func (a *Archive) dateLastHole() {
+	a.mu.Lock()
+	holes, dated := a.held.holes(Range{a.pruned.top, a.Size()}), a.afterHole.Position
+	a.mu.Unlock()
+	if len(holes) == 0 || holes[len(holes)-1].To == dated {
+		return
+	}
+	if p, err := a.At(holes[len(holes)-1].To); err == nil {
+		a.mu.Lock()
+		defer a.mu.Unlock()
+		a.afterHole = p.Entries[0]
+	}
+}
+
 // unknown says why no table has an ID. The caller holds mu.
 func (a *Archive) unknown(id protocol.ID) error {
 	// An entry expires at most MaxExpiry after its stamps, which may run a little ahead of its time.
 	earliest := id.Expiry() - a.genesis.Params.MaxExpiry - 2*protocol.Second
 	mayLieBelow := func(position uint64) bool {
+		if a.afterHole.Position == position {
+			return earliest <= a.afterHole.Time
+		}
 		if e, ok := a.held.find(position); ok {
 			return earliest <= e.table.latest
 		}

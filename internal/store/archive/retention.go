@@ -47,6 +47,7 @@ func (a *Archive) currentFloor() floor {
 // about once a second. It may wait for the disk, but holds up no other call.
 // Pruning needs no free space.
 func (a *Archive) Maintain() error {
+	a.dateLastHole()
 	a.writing.Lock()
 	a.sealIfOld()
 	cut := a.chooseCut()
