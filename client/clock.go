@@ -32,6 +32,14 @@ func (c *Client) setClock() {
 	c.skew = (protocol.Stamp(c.offset.Load()) - median).Duration()
 }
 
+// SetClock tells a client with relays the operators' time, by which it signs and gives up from
+// then on, in place of this machine's.
+func (c *Client) SetClock(now protocol.Stamp) {
+	if len(c.config.Relays) > 0 {
+		c.offset.Store(int64(now - protocol.StampOf(time.Now())))
+	}
+}
+
 // clock returns the operators' time at now.
 func (c *Client) clock(now time.Time) protocol.Stamp {
 	return protocol.StampOf(now) + protocol.Stamp(c.offset.Load())

@@ -1,31 +1,46 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"os"
+	"slices"
 	"time"
 
 	"tidewater/protocol"
 )
 
-// A feed is judged after each window of waiting for it. The window doubles with
-// every node that fails in a row, so that a slow line still makes progress.
+// A feed is judged after each window of waiting for it. The window doubles with every node that
+// fails in a row, up to maxFeedWindow, or up to slowLineWindow once an honest one has run out of
+// time in the middle of a page.
 const (
-	minFeedWindow = 400 * time.Millisecond
-	maxFeedWindow = 16 * minFeedWindow
+	minFeedWindow  = 400 * time.Millisecond
+	maxFeedWindow  = 16 * minFeedWindow
+	slowLineWindow = 64 * maxFeedWindow
 )
+
+// prunedPatience is how long the other nodes have to give a position that enough say is pruned.
+// The one that keeps it may be restarting.
+const prunedPatience = 30 * time.Second
 
 // pagesAhead is how many pages are verified side by side, ahead of the handler.
 const pagesAhead = 4
 
-var errFeedLags = errors.New("the feed lags behind the network")
+var (
+	errFeedLags = errors.New("the feed lags behind the network")
+	errSlowPage = errors.New("a page did not arrive in time")
+	errTurnOver = errors.New("another node may be quicker")
+)
 
 // Follow calls handle with every position from the given one on, in order and
 // once each, in verified pages that include the transactions. handle may keep a
 // page, and may take its time. Follow changes nodes as needed and waits out
-// outages. It returns when ctx ends, handle fails, the client closes, or every
-// node that answers has pruned the next position.
+// outages. It returns when ctx ends, handle fails, the client closes, or the next position
+// is pruned: every node says so, or all but f operators (or any relay) do and
+// the rest have not given it in 30 s.
 func (c *Client) Follow(ctx context.Context, from uint64, handle func(*protocol.Proven) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -37,35 +52,21 @@ func (c *Client) Follow(ctx context.Context, from uint64, handle func(*protocol.
 			cancel(err)
 		}
 	}
-	var pruned set
 	for ctx.Err() == nil {
+		if f.gone() {
+			return fmt.Errorf("position %d: %w", f.next, protocol.CodePruned.Err())
+		}
 		c.mu.Lock()
 		now := time.Now()
 		c.refresh(now)
-		ranked := c.ranked(now, c.view())
-		l := best(ranked, f.tried)
-		exhausted := pruned != set{} && best(ranked, pruned) == nil && c.source != nil
+		l := best(c.ranked(now, c.view()), f.tried)
 		c.mu.Unlock()
-		if exhausted {
-			return fmt.Errorf("position %d: %w", f.next, protocol.CodePruned.Err())
-		}
 		if l == nil {
 			f.tried = set{}
 			sleep(ctx, 100*time.Millisecond)
 			continue
 		}
-		before := f.next
-		err := f.read(ctx, l)
-		f.tried.add(l.number)
-		if f.next != before {
-			pruned = set{}
-		}
-		switch {
-		case protocol.CodeOf(err) == protocol.CodePruned:
-			pruned.add(l.number)
-		case errors.Is(err, errFeedLags):
-			f.window = min(2*f.window, maxFeedWindow)
-		}
+		f.blame(l, f.read(ctx, l))
 	}
 	return context.Cause(ctx)
 }
@@ -77,22 +78,68 @@ type feed struct {
 	next   uint64
 	time   protocol.Stamp // of the last entry handled
 	window time.Duration
-	tried  set // nodes that have failed since the feed was last seen to be well
+	tried  set // nodes that have had their turn since the feed was last seen to be current
+	// Of the next position: the nodes that ran out of time with it, those that have
+	// pruned it, and since when those are enough.
+	slow, pruned set
+	doomed       time.Time
 }
 
-// read follows one node until it fails. The feed has a connection of its own, so
+// blame notes why a node's turn ended.
+func (f *feed) blame(l *link, err error) {
+	f.tried.add(l.number)
+	switch {
+	case protocol.CodeOf(err) == protocol.CodePruned:
+		f.pruned.add(l.number)
+	case errors.Is(err, errSlowPage):
+		f.slow.add(l.number)
+		limit := max(f.window, maxFeedWindow)
+		if f.slow.count() >= f.client.vouchers() {
+			limit = slowLineWindow
+		}
+		f.window = min(2*f.window, limit)
+	case errors.Is(err, errFeedLags):
+		f.window = min(2*f.window, maxFeedWindow)
+	case errors.Is(err, errTurnOver) && f.tried.count() >= max(f.client.vouchers(), 2):
+		f.tried = set{} // the nearest that include an honest one take turns
+	}
+}
+
+// gone reports whether the next position is to be given up as pruned.
+func (f *feed) gone() bool {
+	c, enough := f.client, 1
+	if len(c.config.Relays) == 0 {
+		enough = len(c.links) - c.genesis.F()
+	}
+	if f.pruned.count() < enough {
+		return false
+	}
+	f.doomed = cmp.Or(f.doomed, time.Now())
+	return f.pruned.count() == len(c.links) || time.Since(f.doomed) > prunedPatience
+}
+
+// read follows one node until its turn ends. The feed has a connection of its own, so
 // that a slow handler holds up neither receipts nor heartbeats.
 func (f *feed) read(ctx context.Context, l *link) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	_, roundTrip := f.target(l)
+	opening := time.AfterFunc(f.window+4*roundTrip, cancel)
 	s, err := l.connect(ctx)
-	if err != nil {
+	if !opening.Stop() {
+		if err == nil {
+			s.close()
+		}
+		return errFeedLags
+	} else if err != nil {
 		return err
 	}
 	pages := make(chan pendingPage, pagesAhead)
 	var failure error
-	go func(next uint64) {
+	go func(next uint64, silence time.Duration) {
 		defer close(pages)
-		failure = readPages(s, next, pages)
-	}(f.next)
+		failure = readPages(s, next, silence, pages)
+	}(f.next, 2*max(f.window, maxFeedWindow))
 	defer func() {
 		s.close()
 		for pending := range pages { // draining lets the reader end
@@ -100,48 +147,77 @@ func (f *feed) read(ctx context.Context, l *link) error {
 		}
 	}()
 
-	timer := time.NewTimer(f.window)
-	defer timer.Stop()
-	for {
+	for behind := time.Duration(0); ; {
 		target, roundTrip := f.target(l)
 		window, before := f.window+roundTrip, f.time
-		for left := window; left > 0; {
-			began := time.Now()
-			timer.Reset(left)
-			select {
-			case pending, ok := <-pages:
-				if !ok {
-					return failure
-				}
-				left -= time.Since(began)
-				if err := <-pending.verdict; err != nil {
-					return err
-				}
-				page := pending.page
-				f.handle(page)
-				f.next, f.time = page.End(), page.Entries[len(page.Entries)-1].Time
-			case <-timer.C:
-				left = 0
-			case <-ctx.Done():
-			}
-			if ctx.Err() != nil {
-				return ctx.Err()
-			}
+		count, err := f.await(ctx, pages, window)
+		if errors.Is(err, io.EOF) {
+			err = failure
 		}
 		// A feed that is behind must gain on the clock, or a node could drip it.
-		if f.next < target && (f.time-before).Duration() <= window {
+		if errors.Is(err, os.ErrDeadlineExceeded) || err == nil && f.next < target && (f.time-before).Duration() <= window {
+			if s.amid.Load() {
+				return errSlowPage
+			}
 			return errFeedLags
+		} else if err != nil {
+			return err
 		}
-		f.window, f.tried = max(f.window/2, minFeedWindow), set{}
+		if f.next >= target {
+			behind, f.tried = 0, set{}
+		} else if behind += window; behind >= max(4*window, maxFeedWindow) && len(f.client.links) > 1 {
+			return errTurnOver // there is no telling a node that gains slowly on purpose
+		}
+		// A line that carries few pages in a window would carry none in less.
+		if target > 0 && f.next >= target || count >= 4 {
+			f.window = max(f.window/2, minFeedWindow)
+		}
 	}
 }
 
-// target returns a size that the feed has surely reached, and the round trip to l.
+// await handles pages until it has waited so long for them, and counts them. It returns io.EOF if they end.
+func (f *feed) await(ctx context.Context, pages <-chan pendingPage, left time.Duration) (count int, err error) {
+	timer := time.NewTimer(left)
+	defer timer.Stop()
+	for ; left > 0 && ctx.Err() == nil; count++ {
+		began := time.Now()
+		timer.Reset(left)
+		select {
+		case pending, ok := <-pages:
+			if !ok {
+				return count, io.EOF
+			}
+			left -= time.Since(began)
+			if err := <-pending.verdict; err != nil {
+				return count, err
+			}
+			page := pending.page
+			f.handle(page)
+			f.next, f.time = page.End(), page.Entries[len(page.Entries)-1].Time
+			f.slow, f.pruned, f.doomed = set{}, set{}, time.Time{}
+		case <-timer.C:
+			return count, nil
+		case <-ctx.Done():
+		}
+	}
+	return count, ctx.Err()
+}
+
+// target returns a size that the feed has surely reached, and the round trip to allow l.
+// A node can make its own as long as it likes, so it gets no more than the median.
 func (f *feed) target(l *link) (uint64, time.Duration) {
-	f.client.mu.Lock()
-	defer f.client.mu.Unlock()
-	f.client.refresh(time.Now())
-	return f.client.view().size, l.roundTrip
+	c := f.client
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.refresh(time.Now())
+	trips := []time.Duration{l.roundTrip}
+	for _, other := range c.links {
+		if other.up && other != l {
+			trips = append(trips, other.roundTrip)
+		}
+	}
+	slices.Sort(trips)
+	return c.view().size, min(l.roundTrip, trips[(len(trips)-1)/2])
 }
 
 // pendingPage is a page that may be used once its verdict has come, and is nil.
@@ -151,12 +227,12 @@ type pendingPage struct {
 }
 
 // readPages asks for the feed and passes on pages that continue it exactly.
-func readPages(s *stream, next uint64, pages chan<- pendingPage) error {
+func readPages(s *stream, next uint64, silence time.Duration, pages chan<- pendingPage) error {
 	if err := s.write((&protocol.Follow{From: next}).AppendFrame(nil)); err != nil {
 		return err
 	}
 	for {
-		if err := s.conn.SetReadDeadline(time.Now().Add(2 * maxFeedWindow)); err != nil {
+		if err := s.conn.SetReadDeadline(time.Now().Add(silence)); err != nil {
 			return err
 		}
 		frame, err := s.readUnverified(context.Background())

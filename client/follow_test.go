@@ -116,3 +116,15 @@ func TestLookupBelievesOnlyProof(t *testing.T) {
 		}
 	}
 }
+
+func TestOneOperatorCannotSayThatThereIsNoReceipt(t *testing.T) {
+	f, way := newFakeNetwork(t, 5), new(line)
+	f.set(conduct{withhold: true}, 0)
+	tx := f.tx(t)
+	f.order([]protocol.Tx{tx})
+	way.narrow = true
+	id, _ := tx.Names(f.genesis.Network())
+	if _, err := f.dial(t, client.Config{Dial: way.dial}).Receipt(within(t), id); err == nil || protocol.CodeOf(err) != 0 {
+		t.Fatalf("got %v", err)
+	}
+}

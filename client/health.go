@@ -34,6 +34,7 @@ type health struct {
 
 	head       protocol.Head
 	heard      time.Time // when head came
+	asked      time.Time // when it was asked for, or would have been
 	spoke      time.Time // when any frame last did
 	probed     time.Time // when it was sent a probe that it has not answered, or zero
 	unanswered int       // frames written since it spoke
@@ -162,6 +163,9 @@ func (c *Client) onHead(l *link, head *protocol.Head) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l.head, l.heard = *head, time.Now()
+	if l.asked = l.probed; l.asked.IsZero() {
+		l.asked = l.heard.Add(-l.lastTrip)
+	}
 	// A rewind visits every open flight, so a node may not cause them at will.
 	if l.turnedAway && head.Ready && l.heard.Sub(l.rewound) > quickRetry {
 		l.rewound = l.heard
@@ -193,6 +197,8 @@ type NodeStatus struct {
 	// Head is the last heartbeat, which came at Heard. Heard is zero if none has.
 	Head  protocol.Head
 	Heard time.Time
+	// Asked is a round trip earlier. What Head says is no older, if the node's word was current.
+	Asked time.Time
 	// Healthy means connected, ready, in step with the others and not avoided.
 	Healthy bool
 	// Source marks the node that is asked for receipts.
@@ -210,7 +216,7 @@ func (c *Client) Status() []NodeStatus {
 	c.refresh(now)
 	nodes := make([]NodeStatus, len(c.links))
 	for i, l := range c.links {
-		nodes[i] = NodeStatus{URL: l.doors.homeURL(), Door: l.door, RoundTrip: l.roundTrip, Head: l.head, Heard: l.heard, Healthy: l.healthy(now, v), Source: l == c.source}
+		nodes[i] = NodeStatus{URL: l.doors.homeURL(), Door: l.door, RoundTrip: l.roundTrip, Head: l.head, Heard: l.heard, Asked: l.asked, Healthy: l.healthy(now, v), Source: l == c.source}
 		if !l.up {
 			nodes[i].Err = cmp.Or(l.failure, errConnecting)
 		}

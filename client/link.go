@@ -45,6 +45,7 @@ type link struct {
 	door      string    // the URL of the last stream
 	lost      time.Time // when the last stream or dial ended
 	mustProbe bool
+	lastTrip  time.Duration // of the last ping
 	patience  time.Duration // of the last probe
 	misses    int           // connections in a row that a probe ended
 	replaying bool          // the cursor has not reached the end since it was put back
@@ -164,7 +165,8 @@ func (l *link) ping(ctx context.Context, s *stream) {
 	if began := time.Now(); s.socket.Ping(ctx) == nil {
 		l.client.mu.Lock()
 		defer l.client.mu.Unlock()
-		l.roundTrip = min(time.Since(began), l.roundTrip+l.roundTrip/4)
+		l.lastTrip = time.Since(began)
+		l.roundTrip = min(l.lastTrip, l.roundTrip+l.roundTrip/4)
 	}
 }
 
@@ -216,6 +218,7 @@ func (c *Client) linkUp(l *link, s *stream) {
 	defer c.mu.Unlock()
 	l.up, l.failure, l.intact, l.roundTrip = true, nil, time.Now(), s.roundTrip
 	l.stream, l.door, l.head, l.heard = s, s.route.door, s.head, s.heard
+	l.asked, l.lastTrip = s.dialled, s.roundTrip
 	l.spoke, l.probed, l.mustProbe, l.unanswered = s.heard, time.Time{}, false, 0
 	l.advice, l.roamed, c.upset = 0, 0, l.intact
 	l.cursor, l.replaying = c.queue.oldest, true

@@ -22,7 +22,7 @@ const (
 )
 
 // Receipt looks up the verified receipt of a transaction. CodeNotFound means
-// that no node which answered knows of one yet; it does not prove that the
+// that more nodes than can lie know of none yet; it does not prove that the
 // transaction will never be ordered.
 func (c *Client) Receipt(ctx context.Context, id protocol.ID) (*protocol.Receipt, error) {
 	return lookup(ctx, c, "/v1/receipts/"+id.String(), func(l *link, receipt *protocol.Receipt) error {
@@ -96,19 +96,17 @@ func lookup[T any](ctx context.Context, c *Client, path string, verify func(*lin
 
 	var codes []protocol.Code
 	failures := map[protocol.Code]error{}
-	notFound := 0
+	counts := map[protocol.Code]int{}
 	askUpTo(1)
 	// The last f operators need not be waited for to learn that there is nothing.
-	for len(codes) < len(links) && notFound <= len(links)-c.vouchers() {
+	for len(codes) < len(links) && counts[protocol.CodeNotFound] <= len(links)-c.vouchers() {
 		select {
 		case a := <-answers:
 			if a.err == nil {
 				return a.value, nil
 			}
 			code := protocol.CodeOf(a.err)
-			if code == protocol.CodeNotFound {
-				notFound++
-			}
+			counts[code]++
 			codes, failures[code] = append(codes, code), cmp.Or(failures[code], a.err)
 		case <-hedge.C:
 		case <-ctx.Done():
@@ -116,7 +114,10 @@ func lookup[T any](ctx context.Context, c *Client, path string, verify func(*lin
 		}
 		askUpTo(len(links))
 	}
-	if code := commonest(codes); code != 0 {
+	// That there is nothing, or nothing any more, is taken only from an honest node.
+	if code := commonest(codes); (code == protocol.CodeNotFound || code == protocol.CodePruned) && counts[code] < c.vouchers() {
+		return nil, fmt.Errorf("too few of %d nodes could answer: %v", len(links), cmp.Or(failures[0], failures[code])) //nolint:errorlint // The code is unproven.
+	} else if code != 0 {
 		return nil, fmt.Errorf("no node that answered has it: %w", failures[code])
 	}
 	return nil, fmt.Errorf("none of %d nodes answered: %w", len(links), failures[0])

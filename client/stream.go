@@ -32,6 +32,7 @@ type stream struct {
 	release func() bool
 
 	route     route
+	dialled   time.Time
 	roundTrip time.Duration
 	// What the node said as the stream opened.
 	doors []string
@@ -39,12 +40,13 @@ type stream struct {
 	heard time.Time
 
 	decoder  protocol.StreamDecoder
+	amid     atomic.Bool // a frame has begun to arrive, and not ended
 	verified atomic.Pointer[protocol.Certificate]
 }
 
 // open returns a stream whose first Head has come. ctx bounds only the opening.
 func (l *link) open(ctx context.Context, r route) (*stream, error) {
-	s := &stream{route: r, network: l.client.genesis.Network(), link: l}
+	s := &stream{route: r, dialled: time.Now(), network: l.client.genesis.Network(), link: l}
 	transport := l.transport(r.address)
 	defer transport.CloseIdleConnections()
 	options := &websocket.DialOptions{HTTPClient: httpClient(upgrader{transport, s}), HTTPHeader: l.headerFor(r.door)}
@@ -148,9 +150,11 @@ func (s *stream) readUnverified(ctx context.Context) (protocol.Frame, error) {
 	buffer := messageBuffers.Get().(*bytes.Buffer)
 	defer messageBuffers.Put(buffer)
 	buffer.Reset()
+	s.amid.Store(true)
 	if _, err := buffer.ReadFrom(reader); err != nil {
 		return nil, err
 	}
+	s.amid.Store(false)
 	frame, err := s.decoder.Decode(bytes.Clone(buffer.Bytes())) // the frame keeps it
 	if err != nil {
 		return nil, forgeryError{err}

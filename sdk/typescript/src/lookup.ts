@@ -1,37 +1,47 @@
 import { messageOf, TidewaterError } from "./errors.js";
 import { get } from "./http.js";
 import type { Link, Nodes } from "./nodes.js";
-import { sleep } from "./wait.js";
+import { onAbort, sleep } from "./wait.js";
 
 /** The best node has this long before all the others are asked too. */
 const HEAD_START_MS = 500;
-const TIMEOUT_MS = 4000;
+const TIMEOUT_MS = 4000, NO_ANSWER = "no answer in time";
 
 /** Returns the first answer to an HTTP call that `verify` accepts, or undefined if more nodes than can lie have none. */
 export async function lookUp<T>(nodes: Nodes, path: string, verify: (answer: unknown) => Promise<T>, outer?: AbortSignal): Promise<T | undefined> {
   const { signal, release } = nodes.scope(outer);
   const timer = setTimeout(release, TIMEOUT_MS);
+  const failures: unknown[] = [], count = (code: string) => failures.filter((failure) => failure instanceof TidewaterError && failure.code === code).length;
   const ask = async (link: Link) => {
-    const answer = await get(link.doors.current, path, signal);
-    return nodes.verified(link, () => verify(answer));
+    try {
+      const answer = await get(link.doors.current, path, signal);
+      return await nodes.verified(link, () => verify(answer));
+    } catch (error) {
+      failures.push(error);
+      // The last f operators need not be waited for to learn that there is nothing.
+      if (count("not_found") >= nodes.links.length - nodes.faulty) release();
+      throw error;
+    }
   };
+  // A node may hold up the check of its answer, by a handover that it is slow to prove.
+  const ended = new Promise<never>((_, reject) => onAbort(signal, () => { reject(new Error("ended")); }));
   try {
     let headStart: Promise<unknown> | undefined;
-    return await Promise.any(nodes.ranked().map((link) => {
+    return await Promise.race([ended, Promise.any(nodes.ranked().map((link) => {
       if (headStart) return headStart.then(() => ask(link));
       const answer = ask(link), pause = sleep(HEAD_START_MS, signal);
       headStart = Promise.race([pause, answer.then(() => pause, () => undefined)]);
       return answer;
-    }));
-  } catch (error) {
+    }))]);
+  } catch {
     nodes.checkOpen();
     outer?.throwIfAborted();
-    const failures = (error as AggregateError).errors as unknown[];
-    const enough = (code: string) => failures.filter((failure) => failure instanceof TidewaterError && failure.code === code).length > nodes.faulty;
     // One that has deleted old entries cannot tell that this was not among them.
-    if (enough("pruned")) throw new TidewaterError("pruned", "the nodes no longer keep that part of the feed");
-    if (enough("not_found")) return undefined;
-    throw new TidewaterError("unreachable", `too few nodes could answer: ${[...new Set(failures.map((failure) => ((failure as Error).name === "AbortError" ? "no answer in time" : messageOf(failure))))].join("; ")}`);
+    if (count("pruned") > nodes.faulty) throw new TidewaterError("pruned", "the nodes no longer keep that part of the feed");
+    if (count("not_found") > nodes.faulty) return undefined;
+    const causes = new Set(failures.map((failure) => ((failure as Error).name === "AbortError" ? NO_ANSWER : messageOf(failure))));
+    if (failures.length < nodes.links.length) causes.add(NO_ANSWER);
+    throw new TidewaterError("unreachable", `too few nodes could answer: ${[...causes].join("; ")}`);
   } finally {
     clearTimeout(timer);
     release();
