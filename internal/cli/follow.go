@@ -18,7 +18,7 @@ import (
 type followCommand struct {
 	service
 	networkFlags
-	From        uint64 `help:"The first position to keep, if the archive is new."`
+	From        uint64 `help:"The first position to keep, if the archive is new. The archive remembers it."`
 	AdminListen string `env:"TIDEWATER_ADMIN_LISTEN" placeholder:"HOST:PORT" help:"Serve /metrics here, without authentication (default: nowhere)."`
 	DataDir     string `default:"follower-data" env:"TIDEWATER_DATA_DIR" placeholder:"DIR" help:"Where the archive is kept (default ${default})."`
 	Listen      string `default:"127.0.0.1:7103" env:"TIDEWATER_LISTEN" placeholder:"HOST:PORT" help:"Where clients connect (default ${default})."`

@@ -2,17 +2,11 @@ package follower
 
 import (
 	"cmp"
-	"time"
 
 	"tidewater/client"
 	"tidewater/internal/door/desk"
 	"tidewater/protocol"
 )
-
-// State implements desk.Backend. It gives no lag: shedding is the operators' to do.
-func (f *follower) State() desk.State {
-	return desk.State{Clock: protocol.StampOf(time.Now()), Behind: *f.behind.Load()}
-}
 
 // Positions implements desk.Backend.
 func (f *follower) Positions(ids []protocol.ID, positions []uint64) {
@@ -32,21 +26,44 @@ func (f *follower) Draft(frames []desk.Frame) desk.Draft {
 	return nil
 }
 
-// forward sends a frame to every operator. Its receipts come back in the feed, so
-// only refusals need passing back.
+// forward sends a frame on. Its receipts come back in the feed, so only refusals need passing back.
 func (f *follower) forward(frame *desk.Frame) {
-	var txs []protocol.Tx
-	var full []protocol.Refusal
+	var fresh, repeated []protocol.Tx
+	var refusals []protocol.Refusal
 	for i, item := range frame.Items {
-		if frame.Admitted(i) {
-			txs, full = append(txs, item.Body), append(full, protocol.Refusal{ID: item.ID, Code: protocol.CodeBusy})
+		if !frame.Admitted(i) {
+			continue
+		}
+		copies := 1
+		if len(f.config.Upstreams) > 1 {
+			copies = f.copies.count(item.ID, f.now())
+		}
+		// Upstreams may be followers that send it back. The second copy goes to all of them,
+		// so that it gets out of any ring, and a third goes nowhere.
+		switch copies {
+		case 1:
+			fresh = append(fresh, item.Body)
+		case 2:
+			repeated = append(repeated, item.Body)
+		default:
+			refusals = append(refusals, protocol.Refusal{ID: item.ID, Code: protocol.CodeBusy})
 		}
 	}
-	if len(txs) == 0 {
-		return
+	if len(repeated) > 0 {
+		all := make([]int, len(f.config.Upstreams))
+		for i := range all {
+			all[i] = i
+		}
+		f.send(frame.Client, client.Batch{Txs: repeated, To: all})
 	}
-	sender := frame.Client // the frame is only lent
-	err := f.client.Send(client.Batch{Txs: txs, Done: func(outcomes []client.Outcome) {
+	f.send(frame.Client, client.Batch{Txs: fresh})
+	if len(refusals) > 0 {
+		frame.Client.Refuse(refusals)
+	}
+}
+
+func (f *follower) send(sender *desk.Client, batch client.Batch) {
+	batch.Done = func(outcomes []client.Outcome) {
 		var refusals []protocol.Refusal
 		for i := range outcomes {
 			if outcome := &outcomes[i]; outcome.Err != nil {
@@ -56,8 +73,13 @@ func (f *follower) forward(frame *desk.Frame) {
 		if len(refusals) > 0 {
 			sender.Refuse(refusals)
 		}
-	}})
-	if err != nil {
-		sender.Refuse(full)
+	}
+	if f.client.Send(batch) != nil {
+		refusals := make([]protocol.Refusal, len(batch.Txs))
+		for i, tx := range batch.Txs {
+			refusals[i].ID, _ = tx.Names(f.config.Genesis.Network())
+			refusals[i].Code = protocol.CodeBusy
+		}
+		sender.Refuse(refusals)
 	}
 }

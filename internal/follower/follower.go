@@ -25,6 +25,7 @@ import (
 	"tidewater/client"
 	"tidewater/internal/door"
 	"tidewater/internal/door/desk"
+	"tidewater/internal/net/clock"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/committees"
 	"tidewater/internal/store/disk"
@@ -35,8 +36,9 @@ import (
 )
 
 const (
-	syncInterval  = 250 * time.Millisecond
-	judgeInterval = 100 * time.Millisecond
+	syncInterval = 250 * time.Millisecond
+	// committeeInterval is how often it asks for handovers, of which an idle feed would tell it nothing.
+	committeeInterval = 500 * time.Millisecond
 	// maxUnsynced makes a replay wait for a disk that is slower than the network.
 	maxUnsynced = 64 << 20
 )
@@ -52,7 +54,7 @@ type Config struct {
 	TLS *tls.Config
 	// Upstreams are URLs of nodes to use in place of the operators in the genesis.
 	Upstreams []string
-	// From is the first position to fetch.
+	// From is the first position to keep. An archive that has any keeps the start that it had.
 	From uint64
 	// RetainBytes, unless zero, is the size beyond which the oldest pages are deleted.
 	RetainBytes int64
@@ -60,6 +62,8 @@ type Config struct {
 	Metrics     prometheus.Registerer
 	// FS replaces the real disk.
 	FS disk.FS
+	// Now replaces the stopwatch.
+	Now func() time.Duration
 }
 
 type follower struct {
@@ -70,9 +74,13 @@ type follower struct {
 
 	scrubber *scrub.Scrubber
 
-	next   atomic.Uint64 // the next position of the feed
-	behind atomic.Pointer[string]
-	pace   pace
+	next    atomic.Uint64 // the next position to keep
+	now     func() time.Duration
+	verdict atomic.Pointer[verdict]
+	copies  copies
+	forgone atomic.Pointer[[]archive.Range] // the holes that upstream nodes have pruned
+	// reconsidered is when refill last asked for those.
+	reconsidered time.Duration
 }
 
 // Run follows and serves until ctx ends, and then returns nil. It fails if the
@@ -87,7 +95,12 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer listener.Close()
 
-	f, fsys := &follower{config: config}, cmp.Or[disk.FS](config.FS, disk.OS{})
+	f, fsys := &follower{config: config, now: config.Now}, cmp.Or[disk.FS](config.FS, disk.OS{})
+	if f.now == nil {
+		f.now = clock.Stopwatch()
+	}
+	f.verdict.Store(&verdict{reason: "starting"})
+	f.forgone.Store(new([]archive.Range))
 	// A follower would write to an operator's log, and prune it by its own setting.
 	if names, _ := fsys.List(config.DataDir); slices.Contains(names, wal.OwnerFile) {
 		return fmt.Errorf("%s is an operator's data; give the follower a folder of its own", config.DataDir)
@@ -116,37 +129,11 @@ func Run(ctx context.Context, config Config) (err error) {
 	return cmp.Or(context.Cause(running), err)
 }
 
-func (f *follower) openArchive(ctx context.Context, fsys disk.FS) (err error) {
-	f.archive, err = archive.Open(f.log, f.config.Genesis, archive.Options{
-		RetainBytes: f.config.RetainBytes,
-		From:        f.config.From,
-		OnDamage:    func(err error) { f.config.Logger.Error("archive is damaged; fetching that part again", "cause", err) },
-	})
-	if err != nil {
-		return err
-	}
-	if head := f.archive.Head(); head != nil {
-		if err := f.checkHead(ctx, head); err != nil {
-			return err
-		}
-	}
-	f.scrubber, err = scrub.Open(scrub.Config{FS: fsys, Dir: f.config.DataDir, Log: f.log, Archive: f.archive, Logger: f.config.Logger})
-	if err != nil {
-		return err
-	}
-	// The last certificate may reach past the last page that was stored.
-	next := f.archive.Size()
-	if holes := f.archive.Missing(); len(holes) > 0 && holes[len(holes)-1].To == next {
-		next = holes[len(holes)-1].From
-	}
-	f.next.Store(max(next, f.config.From))
-	f.behind.Store(&starting)
-	return nil
-}
-
 func (f *follower) run(ctx context.Context, listener net.Listener) error {
 	c := f.config
-	inner := desk.New(desk.Config{Genesis: c.Genesis, Backend: f, Archive: f.archive, Logger: c.Logger, Metrics: c.Metrics, Status: f.status})
+	inner := desk.New(desk.Config{
+		Genesis: c.Genesis, Backend: f, Archive: f.archive, Logger: c.Logger, Metrics: c.Metrics, Status: f.status, Incomplete: f.incomplete,
+	})
 	server := door.New(door.Config{Genesis: c.Genesis, Calls: inner.Handler(), TLS: c.TLS, Logger: c.Logger, Metrics: c.Metrics})
 	door.Beside(server, inner.Attach)
 	group, ctx := errgroup.WithContext(ctx)
@@ -158,7 +145,16 @@ func (f *follower) run(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { return f.follow(ctx) })
 	group.Go(func() error { f.scrubber.Run(ctx); return nil })
 	every(syncInterval, f.sync)
-	every(judgeInterval, f.judge)
+	every(judgeInterval, newJudge(f).judge)
+	last := f.next.Load()
+	every(committeeInterval, func() error {
+		if next := f.next.Load(); next != last {
+			last = next
+		} else {
+			_ = f.client.LearnCommittees(ctx) // the judge reports on nodes that do not answer
+		}
+		return nil
+	})
 	every(time.Second, f.archive.Maintain)
 	every(time.Second, func() error { return f.refill(ctx) })
 	return group.Wait()
@@ -180,65 +176,52 @@ func (f *follower) store(page *protocol.Proven) error {
 }
 
 func (f *follower) follow(ctx context.Context) error {
-	err := f.client.Follow(ctx, f.next.Load(), func(page *protocol.Proven) error {
-		if err := f.store(page); err != nil {
-			return err
-		}
-		f.next.Store(page.End())
-		return nil
-	})
+	err := f.approach(ctx)
+	if err == nil {
+		err = f.client.Follow(ctx, f.next.Load(), func(page *protocol.Proven) error {
+			if err := f.store(page); err != nil {
+				return err
+			}
+			f.next.Store(page.End())
+			return nil
+		})
+	}
 	if protocol.CodeOf(err) == protocol.CodePruned {
-		return fmt.Errorf("follow a node that keeps more, or start from a later position: %w", err)
+		return fmt.Errorf("follow a node that keeps more, or start a new archive from a later position: %w", err)
 	}
 	return err
 }
 
-var errFilled = errors.New("the hole is filled")
+var errReached = errors.New("the position is reached")
 
-// refill fetches again what damage took from behind the cursor.
-func (f *follower) refill(ctx context.Context) error {
-	var pruned []archive.Range
-	defer func() { f.archive.Forgo(pruned) }()
-	for _, hole := range f.archive.Missing() {
-		from, to := hole.From, min(hole.To, f.next.Load())
-		if from >= to {
-			continue
-		}
-		err := f.client.Follow(ctx, from, func(page *protocol.Proven) error {
-			if err := f.store(page); err != nil || page.End() < to {
-				return err
-			}
-			return errFilled
-		})
-		if protocol.CodeOf(err) == protocol.CodePruned {
-			pruned = append(pruned, archive.Range{From: from, To: to})
-		} else if !errors.Is(err, errFilled) {
-			return err
+// approach follows the feed, keeping only its certificate, until it reaches the archive's start.
+// An archive without that would take what it has left out for something that is not final yet.
+func (f *follower) approach(ctx context.Context) error {
+	from := f.config.From
+	if f.archive.Size() >= from {
+		return nil
+	}
+	for v := f.verdict.Load(); !v.current && v.size <= from; v = f.verdict.Load() {
+		if !wait.Sleep(ctx, judgeInterval) {
+			return context.Cause(ctx)
 		}
 	}
-	return nil
+	size := f.verdict.Load().size
+	if size > from {
+		return nil
+	}
+	err := f.client.Follow(ctx, max(size, 1)-1, func(page *protocol.Proven) error {
+		if err := f.archive.Append(archive.Page{Certificate: page.Certificate}); err != nil || f.archive.Size() < from {
+			return err
+		}
+		return errReached
+	})
+	if errors.Is(err, errReached) {
+		return nil
+	}
+	return err
 }
 
 func (f *follower) status() any {
 	return map[string]any{"role": "follower", "next": f.next.Load(), "forwarding": f.client.Pending()}
-}
-
-// checkHead makes sure that the stored feed is this network's. If the folder has lost the handovers
-// that it takes to tell, they are fetched, and stored only once the folder has proved to be the right one.
-func (f *follower) checkHead(ctx context.Context, head *protocol.Certificate) error {
-	known := f.config.Genesis.Keeping(nil)
-	if _, err := known.AtView(head.View); err != nil {
-		session, err := client.New(client.Config{Genesis: known, Relays: f.config.Upstreams})
-		if err != nil {
-			return err
-		}
-		defer session.Close()
-		if err := session.LearnCommittees(ctx); err != nil {
-			return fmt.Errorf("%s lacks the handovers of its feed, and they cannot be fetched: %w", f.config.DataDir, err)
-		}
-	}
-	if err := head.Verify(known); err != nil {
-		return fmt.Errorf("%s holds the feed of another network: %w", f.config.DataDir, err)
-	}
-	return f.config.Genesis.Learn(known.Handovers()...)
 }

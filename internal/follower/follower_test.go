@@ -2,8 +2,10 @@ package follower
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -59,6 +61,43 @@ func (r *running) awaitReady(t testing.TB) {
 	doortest.Eventually(t, "the follower is ready", func() bool { return r.client.Status()[0].Head.Ready })
 }
 
+// call makes an HTTP call, and returns the code of its failure, or zero.
+func (r *running) call(t *testing.T, method, path, body string) protocol.Code {
+	t.Helper()
+	request, err := http.NewRequestWithContext(t.Context(), method, r.url+path, strings.NewReader(body))
+	if err != nil {
+		t.Fatal(err)
+	}
+	request.Close = true
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer response.Body.Close()
+	var answer struct{ Error protocol.Error }
+	if err := json.NewDecoder(response.Body).Decode(&answer); err != nil {
+		t.Fatal(err)
+	}
+	return answer.Error.Code
+}
+
+// settled repeats a call for as long as the follower says that it is behind, as it may on a busy machine.
+func (r *running) settled(t *testing.T, method, path, body string) (code protocol.Code) {
+	t.Helper()
+	doortest.Eventually(t, "the follower is in step", func() bool {
+		code = r.call(t, method, path, body)
+		return code != protocol.CodeBehind
+	})
+	return code
+}
+
+func (r *running) mustStop(t *testing.T) {
+	t.Helper()
+	if err := r.stop(); err != nil {
+		t.Fatal(err)
+	}
+}
+
 var errEnough = errors.New("enough")
 
 // expectFeed checks that the follower serves txs from a position on.
@@ -110,6 +149,7 @@ func TestAChainOfFollowersServesFeedReceiptsAndForwarding(t *testing.T) {
 
 func TestTheOperatorsRefusalsArePassedBack(t *testing.T) {
 	network := doortest.Start(t, nil)
+	network.KeepSealing()
 	f := start(t, Config{Genesis: network.Genesis})
 	f.awaitReady(t)
 	tx := network.Sign(1, 8)
@@ -133,28 +173,11 @@ func TestItResumesAfterLosingPower(t *testing.T) {
 	}
 }
 
-func TestItCanStartLateAndFillTheHoleLater(t *testing.T) {
-	network := doortest.Start(t, nil)
-	txs := seal(network, 100)
-	memory := disk.NewMemory(1)
-	f := start(t, Config{Genesis: network.Genesis, FS: memory, From: 60})
-	f.expectFeed(t, 60, txs[60:])
-	if _, err := f.client.Receipt(t.Context(), network.ID(txs[0])); protocol.CodeOf(err) != protocol.CodePruned {
-		t.Fatalf("got %v", err)
-	}
-	if err := f.stop(); err != nil {
-		t.Fatal(err)
-	}
-	start(t, Config{Genesis: network.Genesis, FS: memory}).expectFeed(t, 0, txs)
-}
-
 func TestItRefusesTheDataOfAnotherNetwork(t *testing.T) {
 	network, memory := doortest.Start(t, nil), disk.NewMemory(1)
 	f := start(t, Config{Genesis: network.Genesis, FS: memory})
 	f.expectFeed(t, 0, seal(network, 10))
-	if err := f.stop(); err != nil {
-		t.Fatal(err)
-	}
+	f.mustStop(t)
 	draft := *network.Genesis
 	draft.Name = "another"
 	other, err := protocol.NewGenesis(draft)
@@ -176,9 +199,7 @@ func TestItFetchesDamagedHandoversAgain(t *testing.T) {
 	network.Rotate()
 	txs = append(txs, seal(network, 10)...)
 	f.expectFeed(t, 0, txs)
-	if err := f.stop(); err != nil {
-		t.Fatal(err)
-	}
+	f.mustStop(t)
 	memory.Corrupt("data/"+committees.File, 0)
 	f = start(t, Config{Genesis: first, FS: memory})
 	f.expectFeed(t, 0, append(txs, seal(network, 10)...))
@@ -203,7 +224,7 @@ func BenchmarkCrowd(b *testing.B) {
 	const readers, perBlock = 200, 100
 	network := doortest.Start(b, nil)
 	f := start(b, Config{Genesis: network.Genesis})
-	f.awaitReady(b)
+	doortest.Eventually(b, "the follower is ready", func() bool { network.Seal(); return f.client.Status()[0].Head.Ready })
 	txs := make([]protocol.Tx, b.N*perBlock)
 	for i := range txs {
 		txs[i] = network.SignUntil(uint64(i), 100, network.State().Clock+25*protocol.Second)

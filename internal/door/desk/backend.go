@@ -50,6 +50,9 @@ type State struct {
 	// ArchiveLag is the same for what the archive serves, which follows later. It
 	// is zero for a node whose Behind covers that.
 	ArchiveLag time.Duration
+	// Final, unless zero, is a time up to which the archive has all that is final. A follower
+	// gives it in place of the lags, since its archive is sent no empty blocks.
+	Final protocol.Stamp
 }
 
 // lag is how long a client waits for what is final.

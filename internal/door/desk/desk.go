@@ -122,7 +122,7 @@ func New(config Config) *Desk {
 	d.feedCalls = &places{limit: maxFeedCalls, what: "pages over HTTP"}
 	d.exports = &places{limit: maxExports, what: "exports", turns: newTurns(archiveReplays, &d.crowding)}
 	d.readsAhead.SetLimit(archiveReplays)
-	d.metrics, d.opened = newMetrics(config.Metrics, d), d.head().Time
+	d.metrics, d.opened = newMetrics(config.Metrics, d), d.head(State{}).Time
 	return d
 }
 
@@ -156,7 +156,8 @@ func (d *Desk) Tick() {
 		d.outwaitHoles()
 	}
 	if d.ticks%second == 0 {
-		d.sweep(d.state().Clock, d.head().Time)
+		state := d.state()
+		d.sweep(state.Clock, d.head(state).Time)
 	}
 	d.announce(d.ticks%beat == 0)
 }
@@ -171,7 +172,8 @@ func (d *Desk) SetDoors(urls []string) {
 
 // announce tells every door the node's state.
 func (d *Desk) announce(beat bool) {
-	node, head := d.state(), d.head()
+	node := d.state()
+	head := d.head(node)
 	state := seam.State{Beat: beat, Sieve: d.admission.Sieve(), Head: protocol.Head{
 		Height: head.Height, Size: head.Size, Time: head.Time, Clock: node.Clock, Ready: d.unready(node) == ""}}
 	if !beat {

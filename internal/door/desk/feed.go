@@ -8,12 +8,13 @@ import (
 	"tidewater/protocol"
 )
 
-// head returns the newest final result, or zero if there is none.
-func (d *Desk) head() protocol.Result {
+// head returns the newest final result, or zero if there is none, as of a state that was taken before.
+func (d *Desk) head(before State) (result protocol.Result) {
 	if certificate := d.config.Archive.Head(); certificate != nil {
-		return certificate.Result
+		result = certificate.Result
 	}
-	return protocol.Result{}
+	result.Time = max(result.Time, before.Final)
+	return result
 }
 
 // held reports whether the archive has position.

@@ -66,7 +66,8 @@ type Status struct {
 }
 
 func (d *Desk) getStatus(r *http.Request) (any, error) {
-	state, head := d.state(), d.head()
+	state := d.state()
+	head := d.head(state)
 	serving, reason := d.readiness(state)
 	status := Status{
 		Version: protocol.Version, Network: d.config.Genesis.Network(), Epoch: d.config.Genesis.Latest().Epoch,

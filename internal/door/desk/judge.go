@@ -56,7 +56,8 @@ type watched struct {
 
 func (j *judge) judge(now time.Duration, batch *seam.Batch) {
 	d := j.desk
-	j.now, j.state, j.head, j.spent = now, d.state(), d.head(), seam.Credit{}
+	j.now, j.state, j.spent = now, d.state(), seam.Credit{}
+	j.head = d.head(j.state)
 	j.items, j.out.line = append(j.items, batch.Items...), j.line
 	j.locateDeclined(batch)
 	j.screen(batch.Events)

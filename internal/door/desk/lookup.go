@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"slices"
 
 	"tidewater/protocol"
@@ -45,7 +46,7 @@ func (d *Desk) decidedBy(state State) protocol.Stamp {
 	if d.unready(state) != "" {
 		return protocol.MaxStamp
 	}
-	return state.Clock - protocol.SpanOf(state.lag()) - d.config.Genesis.Latest().Params.Deadline
+	return cmp.Or(state.Final, state.Clock-protocol.SpanOf(state.lag())) - d.config.Genesis.Latest().Params.Deadline
 }
 
 // wakeDecided starts the lookups that were waiting for the feed to pass their expiry.

@@ -1,0 +1,113 @@
+package follower
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater/client"
+	"tidewater/internal/door/desk"
+	"tidewater/protocol"
+)
+
+const (
+	judgeInterval = 100 * time.Millisecond
+	tooFew        = "too few upstream nodes are ready"
+)
+
+// verdict is what the judge last found.
+type verdict struct {
+	// met is the newest claim that the archive meets, or nil.
+	met *claim
+	// reason is why the follower is behind, once that claim is too old.
+	reason string
+	// size is one that the feed has reached. current says that ready nodes give it as the present one.
+	size    uint64
+	current bool
+}
+
+// State implements desk.Backend. It gives no lag: shedding is the operators' to do.
+// It reads the stopwatch at every call, since the process may just have woken.
+func (f *follower) State() desk.State {
+	v := f.verdict.Load()
+	return v.state(f.now())
+}
+
+func (v *verdict) state(now time.Duration) desk.State {
+	if v.met == nil {
+		return desk.State{Clock: protocol.StampOf(time.Now()), Behind: v.reason}
+	}
+	age := now - v.met.asOf
+	state := desk.State{Clock: v.met.time + protocol.SpanOf(age), Final: v.met.time}
+	if age > maxAge {
+		state.Behind = cmp.Or(v.reason, "its last word from the operators is too old")
+	}
+	return state
+}
+
+// judge keeps the verdict up to date.
+type judge struct {
+	*follower
+	pace   pace
+	heard  []time.Time // when the last Head that was noted came, by upstream
+	inStep bool
+	logged time.Time
+}
+
+func newJudge(f *follower) *judge {
+	count := len(f.client.Status())
+	j := &judge{follower: f, heard: make([]time.Time, count), pace: pace{vouchers: 1, upstreams: make([]upstream, count)}}
+	if len(f.config.Upstreams) == 0 {
+		j.pace.vouchers += f.config.Genesis.F()
+	}
+	return j
+}
+
+func (j *judge) judge() error {
+	var cause error
+	// A pause between these two makes Heads seem older, never newer.
+	now := j.now()
+	nodes, local := j.client.Status(), time.Now()
+	for i, node := range nodes {
+		if node.Head.Ready && node.Heard.After(j.heard[i]) {
+			j.heard[i] = node.Heard
+			j.pace.note(i, sighting{Head: node.Head, asked: now - local.Sub(node.Asked), heard: j.now() - local.Sub(node.Heard)})
+		}
+		if node.Err != nil && protocol.CodeOf(cause) == 0 {
+			cause = fmt.Errorf("%s: %w", node.URL, node.Err)
+		}
+	}
+	next := min(j.next.Load(), j.archive.Size())
+	v := verdict{met: j.pace.reach(next)}
+	switch v.size, v.current = j.pace.size(now); {
+	case !v.current:
+		slices.SortFunc(nodes, func(a, b client.NodeStatus) int { return cmp.Compare(b.Head.Size, a.Head.Size) })
+		v.size, v.reason = nodes[j.pace.vouchers-1].Head.Size, tooFew
+	case next < v.size:
+		v.reason, cause = fmt.Sprintf("catching up: at position %d of %d", next, v.size), nil
+	case v.met == nil:
+		v.reason = tooFew
+	}
+	state := v.state(j.now())
+	j.client.SetClock(state.Clock)
+	j.verdict.Store(&v)
+	j.report(state.Behind, cause)
+	return nil
+}
+
+func (j *judge) report(reason string, cause error) {
+	was := j.inStep
+	switch j.inStep = reason == ""; {
+	case j.inStep && !was:
+		j.config.Logger.Info("in step with the network", "position", j.next.Load())
+	case !j.inStep && (was || time.Since(j.logged) > 5*time.Second):
+		// The cause names upstream nodes, so it is for the log and not for clients.
+		if cause != nil {
+			j.config.Logger.Warn("behind the network", "reason", reason, "cause", cause)
+		} else {
+			j.config.Logger.Info("behind the network", "reason", reason)
+		}
+		j.logged = time.Now()
+	}
+}

@@ -1,0 +1,110 @@
+package follower
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/internal/store/archive"
+	"tidewater/protocol"
+)
+
+const (
+	// holesAtOnce is how many holes are fetched side by side.
+	holesAtOnce = 4
+	// A hole of which nothing comes in holePatience gives way to the others. That is longer than
+	// a client takes to conclude that a position is pruned.
+	holePatience = time.Minute
+)
+
+var errStalled = errors.New("no node gives the position")
+
+// holes returns what damage took from behind the cursor, but for what upstream nodes have pruned.
+func (f *follower) holes() (holes []archive.Range) {
+	next, forgone := f.next.Load(), *f.forgone.Load()
+	for _, hole := range f.archive.Missing() {
+		for _, gone := range forgone {
+			if gone.From <= hole.From {
+				hole.From = max(hole.From, gone.To)
+			}
+		}
+		if hole.To = min(hole.To, next); hole.From < hole.To {
+			holes = append(holes, hole)
+		}
+	}
+	return holes
+}
+
+func (f *follower) incomplete() string {
+	if holes := f.holes(); len(holes) > 0 {
+		return fmt.Sprintf("fetching positions %d to %d again", holes[0].From, holes[0].To-1)
+	}
+	return ""
+}
+
+// refill fetches the holes again. Once in a while it asks too for what was found pruned,
+// since the node that keeps it may have been down.
+func (f *follower) refill(ctx context.Context) error {
+	var group errgroup.Group
+	group.SetLimit(holesAtOnce)
+	holes, forgone := f.holes(), *f.forgone.Load()
+	if now := f.now(); now-f.reconsidered > holePatience {
+		f.reconsidered = now
+		forgone = slices.DeleteFunc(slices.Clone(forgone), func(gone archive.Range) bool {
+			return errors.Is(f.fetch(ctx, archive.Range{From: gone.To - 1, To: gone.To}), errReached)
+		})
+	}
+	kept := make([]uint64, len(holes))
+	for i, hole := range holes {
+		group.Go(func() (err error) {
+			if kept[i], err = f.fill(ctx, hole); errors.Is(err, errStalled) {
+				return nil
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	for i, hole := range holes {
+		if kept[i] > hole.From {
+			forgone = append(slices.Clip(forgone), archive.Range{From: hole.From, To: kept[i]})
+		}
+	}
+	f.archive.Forgo(forgone)
+	f.forgone.Store(&forgone)
+	return err
+}
+
+// fill fetches what upstream nodes keep of a hole, and returns the position below which they have pruned it.
+// They do not say where that is, so it halves the hole until it knows.
+func (f *follower) fill(ctx context.Context, hole archive.Range) (uint64, error) {
+	for from := hole.From; hole.From < hole.To; from = hole.From + (hole.To-hole.From)/2 {
+		switch err := f.fetch(ctx, archive.Range{From: from, To: hole.To}); {
+		case protocol.CodeOf(err) == protocol.CodePruned:
+			hole.From = from + 1
+		case errors.Is(err, errReached):
+			hole.To = from
+		default:
+			return hole.From, err
+		}
+	}
+	return hole.From, nil
+}
+
+// fetch ends with errReached if it has stored all of r.
+func (f *follower) fetch(ctx context.Context, r archive.Range) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	stalled := time.AfterFunc(holePatience, func() { cancel(errStalled) })
+	defer stalled.Stop()
+	return f.client.Follow(ctx, r.From, func(page *protocol.Proven) error {
+		stalled.Reset(holePatience)
+		if err := f.store(page); err != nil || page.End() < r.To {
+			return err
+		}
+		return errReached
+	})
+}

@@ -1,0 +1,11 @@
+# An idle follower missed a change of committee
+
+| | |
+|---|---|
+| Found by | A model tester of the operator's tools. |
+| How it showed | With no trade after the seam, a ready follower answered `not_found` for the handover. If all addresses moved, it never found the network again. |
+| Cause | Only a page's certificate made it fetch a handover. |
+| Fix | While no page comes, it asks for the next handover twice a second. |
+| Test | `TestItLearnsOfAHandoverOnAnIdleFeed` |
+| Cost | Two small HTTP calls a second to each upstream, while the feed is idle. Not measured. |
+| Left | On an idle feed each hop of a chain learns up to half a second after the last. |
