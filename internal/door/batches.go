@@ -95,7 +95,11 @@ func (q *queue) noteOldest() {
 // refused, however slow the machine: that would spare it nothing, and let later calls pass.
 func (b *batches) sheds(s *Stream, now time.Duration) bool {
 	q := &b.classes[b.classify(s)]
-	wait := min(now-min(time.Duration(q.oldest.Load()), s.tray.oldest(), now), time.Duration(q.weight.Load()*q.cost.Load()))
+	work := time.Duration(q.weight.Load() * q.cost.Load())
+	wait := min(now-min(time.Duration(q.oldest.Load()), s.tray.oldest(), now), work)
+	if work > maxWork { // a burst that has only just come
+		wait = work
+	}
 	if wait <= shedFrom || b.weight()+b.spent.Load()/int64(trickleGap) < trickleWeight {
 		return false
 	}

@@ -46,9 +46,11 @@ const (
 	// maxWeight bounds them all. Credit runs out long before, so only other frames than Submit can reach it.
 	maxWeight  = 1 << 19
 	inHandTime = 15 * time.Millisecond
-	// From shedFrom the heaviest streams are refused, and at shedAll all are, just before stamps would go stale.
+	// From shedFrom the heaviest streams are refused, and at shedAll all are, since the lane waits as long.
 	shedFrom = seam.MaxTrail * 4 / 10
 	shedAll  = seam.MaxTrail * 9 / 10
+	// All are refused too while checking what is in hand would take maxWork, so that the lane's patience covers it.
+	maxWork = seam.MaxHold / 2
 	// A stream's cutback would go all the way up in cutbackRise, and down in cutbackFall. It stops where the desk could not be told of more.
 	cutbackRise = 2 * seam.MaxTrail
 	cutbackFall = 5 * cutbackRise

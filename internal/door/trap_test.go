@@ -415,3 +415,67 @@ func TestAStarvedDoorStillShedsWhatIsNoTrickle(t *testing.T) {
 		t.Error("it was taken")
 	}
 }
+
+// Other clients' frames can make every operator's checks slow at once, so that must not count as a fault.
+func TestNoFrameIsPassedWhileItsDoorSaysThatItIsCheckingIt(t *testing.T) {
+	r := newRig(t, nil)
+	newcomer, rival, txs := r.dial(1), r.dial(2), signMany(r.sequencer, 0, 3, 8)
+	r.prove(rival)
+	r.now += millisecond
+	newcomer.submit(txs[0])
+	held := r.next()
+	r.now += 10 * millisecond
+	rival.submit(txs[1])
+	r.run()
+	r.now += 5 * seam.MaxTrail
+	r.take()
+	r.door.Finish(held)
+	r.take()
+	r.expectListed(txs[:2]...)
+
+	r.dial(3).submit(txs[2])
+	r.next()
+	r.now += 2 * seam.MaxHold
+	if trail := (r.clock() - r.take()).Duration(); trail > seam.MaxHold+millisecond {
+		t.Errorf("a check that never ends holds the lane for %v", trail)
+	}
+}
+
+func TestABurstIsShedOnceItsChecksWouldOutlastTheLanesWait(t *testing.T) {
+	r := newRig(t, nil)
+	frame := signMany(r.sequencer, 0, 1000, 8)
+	r.dial(1).submit(frame...)
+	slow := r.next()
+	r.now += 200 * millisecond // so each such frame adds 100 ms, with two checkers
+	r.door.Finish(slow)
+	taken := 0
+	for address := range byte(20) {
+		w := r.dial(address)
+		w.submit(frame...)
+		if r.door.Flush(); w.refused(protocol.CodeBusy) == 0 {
+			taken++
+		}
+	}
+	if taken < 3 || taken > 6 {
+		t.Errorf("%d frames were taken at once", taken)
+	}
+}
+
+// A starved process may not let its own door say anything for a while.
+func TestTheDesksOwnDoorIsWaitedForThoughItIsSilent(t *testing.T) {
+	r := newRig(t, nil)
+	own := door.New(r.config)
+	door.Beside(own, r.desk.Attach).SetOwn()
+	own.Pulse()
+	txs := signMany(r.sequencer, 0, 2, 8)
+	r.dialAt(own, 1, true).submit(txs[0])
+	r.now += millisecond
+	r.dial(2).submit(txs[1])
+	r.run()
+	r.now += 5 * seam.MaxTrail
+	r.take()
+	batch, _ := own.Next()
+	own.Finish(batch)
+	r.take()
+	r.expectListed(txs...)
+}

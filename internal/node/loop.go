@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/replica"
+	"tidewater/internal/door/seam"
 	"tidewater/internal/net/clock"
 	"tidewater/internal/net/peer"
 	"tidewater/internal/wait"
@@ -29,7 +30,8 @@ func (n *node) runReplica(ctx context.Context) {
 	defer n.taken.reach(protocol.MaxStamp)
 	// A turn's first event follows its frames, and lets the links go on while the others run.
 	var now replica.Moment
-	taken := func() { n.taken.reach(now.Clock) }
+	// Votes do not wait as long as the lane may, or a burst at one door would unseat a leader.
+	taken := func() { n.taken.reach(now.Clock + max(now.Trail-protocol.SpanOf(seam.MaxTrail), 0)) }
 	began, events := time.Now(), []replica.Event{taken, n.replica.Start}
 	for {
 		tick := false

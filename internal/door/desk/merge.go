@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/door/seam"
@@ -33,10 +34,13 @@ type queue struct {
 	entries []entry // by the time of reading
 	next    int     // the first that Take has not listed
 	left    bool
+	// alive is above zero while the door's silence is known not to be its death.
+	alive atomic.Int32
 
 	heard    bool
 	offset   offset
 	delay    time.Duration // half of the last round trip
+	sent     time.Duration // of the last batch
 	complete time.Duration // all that was read before it has come
 	listed   time.Duration // the lane has passed it
 
@@ -90,7 +94,7 @@ func (m *merge) add(q *queue, now time.Duration, batch *seam.Batch, entries []en
 	} else {
 		q.heard, q.listed = true, batch.Sent-seam.MaxTrail
 	}
-	q.complete = batch.Sent - batch.Pending
+	q.sent, q.complete = batch.Sent, batch.Sent-batch.Pending
 	if spent.Items == 0 {
 		return credit, 0
 	}
@@ -137,10 +141,9 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 	until := now
 	for _, q := range m.queues {
 		if q.heard && !q.left {
-			until = min(until, q.complete+q.offset.value)
+			until = min(until, q.holds(now))
 		}
 	}
-	until = max(until, now-seam.MaxTrail)
 	floor := min(m.horizon, clock) // the clock may have been set back at start-up
 	for q := m.earliest(until); q != nil; q = m.earliest(until) {
 		e := &q.entries[q.next]
@@ -161,6 +164,16 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 	}
 	m.queues = slices.DeleteFunc(m.queues, func(q *queue) bool { return q.left && len(q.entries) == 0 })
 	return m.horizon
+}
+
+// holds returns the time at which a door keeps the lane. Clients can make every operator's
+// checks slow at once, so a door that is at work is waited for longer than one that is silent.
+func (q *queue) holds(now time.Duration) time.Duration {
+	patience := seam.MaxHold
+	if q.sent+q.offset.value < now-seam.MaxTrail && q.alive.Load() == 0 {
+		patience = seam.MaxTrail
+	}
+	return max(q.complete+q.offset.value, now-patience)
 }
 
 // earliest returns the queue with the oldest frame, if that was read by until.

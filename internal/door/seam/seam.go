@@ -32,9 +32,13 @@ type Door interface {
 // Stream names one client's stream, or one HTTP submission. A door never uses a name twice.
 type Stream uint64
 
-// MaxTrail is the most that a slow or dead door can hold the lane behind the clock.
-// A frame that is older when it reaches the desk may be too late for its stamp.
-const MaxTrail = 100 * time.Millisecond
+const (
+	// MaxTrail is the most that a silent or dead door can hold the lane behind the clock.
+	MaxTrail = 100 * time.Millisecond
+	// MaxHold is the same for a door that goes on saying what it has yet to hand over.
+	// A frame that is older when it reaches the desk is too late for its stamp.
+	MaxHold = time.Second
+)
 
 // Limits of one batch, and of one delivery.
 const (
