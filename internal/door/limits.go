@@ -33,7 +33,7 @@ func defaultLimits() Limits {
 func socketLimits(config Config) socket.Config {
 	const streamBytes = 16 << 10 // with TLS, and room for the collector
 	memory := int(cmp.Or(config.Memory, 4<<30))
-	return socket.Config{TLS: config.TLS, Log: config.Logger, MaxMessage: protocol.MaxClientFrame, MaxBacklog: 16 << 20,
+	return socket.Config{TLS: config.TLS, Log: config.Logger, MaxMessage: protocol.MaxClientFrame, MaxBacklog: 16 << 20, Room: memory / streamBytes,
 		MaxStreams: cmp.Or(config.MaxStreams, min(memory/streamBytes, 1<<17)), MaxBacklogTotal: min(memory/8, 256<<20), MaxUnfinishedTotal: min(memory/8, 256<<20)}
 }
 

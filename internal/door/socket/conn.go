@@ -180,6 +180,7 @@ func (c *Conn) dismantle() {
 	c.server.unfinished.charge(&c.unfinishedHeld, 0)
 	c.handler.Closed(c.cause)
 	c.loop.mu.Unlock()
+	c.server.table.closing()
 	c.wire.close(stuck)
 	c.loop.leaving.Unlock()
 	c.server.table.removeStream(c)

@@ -23,6 +23,8 @@ const (
 const (
 	// maxCallers bounds the connections that are not streams. Each has a goroutine.
 	maxCallers = 1 << 14
+	// callerWeight is how many streams' memory a caller takes, with its buffers.
+	callerWeight = 3
 	// callersShare is the part of MaxConns that streams leave free, so that a full
 	// server can still say so and answer a health check.
 	callersShare = 16
@@ -93,6 +95,7 @@ func (c *Config) fill() {
 	// A quarter of the files stay free, since a node that cannot open its next log file stops.
 	c.MaxConns = min(cmp.Or(c.MaxConns, c.MaxStreams+maxCallers), int(min(files.Cur, 1<<28))*3/4)
 	c.MaxStreams = min(c.MaxStreams, c.MaxConns-max(1, min(c.MaxConns/callersShare, maxCallers)))
+	c.Room = cmp.Or(c.Room, c.MaxStreams+callerWeight*maxCallers)
 	c.MaxMessage = cmp.Or(c.MaxMessage, defaultMaxMessage)
 	c.MaxBacklog = cmp.Or(c.MaxBacklog, defaultMaxBacklog)
 	c.MaxBacklogTotal = cmp.Or(c.MaxBacklogTotal, defaultMaxBacklogTotal)

@@ -258,3 +258,29 @@ func TestFilesAreLeftForTheRestOfTheNode(t *testing.T) {
 		t.Errorf("with %d files there may be %d connections and %d streams", files.Cur, config.MaxConns, config.MaxStreams)
 	}
 }
+
+// A stream holds its file while it opens and while it ends, and each waits for its loop.
+func TestStreamsThatWaitForABusyLoopCountAgainstTheFiles(t *testing.T) {
+	f := serve(t, kind{}, Config{MaxConns: 16, MaxStreams: 10, Loops: 1})
+	f.loops[0].mu.Lock()
+	defer f.loops[0].mu.Unlock()
+	for opened := 0; request(f.connect(1), upgradeRequest) == http.StatusSwitchingProtocols; opened++ {
+		if opened == 16 {
+			t.Fatal("more streams are open than the server may have connections")
+		}
+		eventually(t, "it is no longer a caller", func() bool { return f.Stats().Callers == 0 })
+	}
+}
+
+func TestCallersShareTheMemoryWithStreams(t *testing.T) {
+	f := serve(t, kind{}, Config{Room: 4 * callerWeight})
+	for range callerWeight {
+		f.raw(1)
+	}
+	first := f.connect(1)
+	for range 3 {
+		f.connect(1)
+	}
+	expectEnd(t, first)
+	f.checkHealth(f.web(1))
+}

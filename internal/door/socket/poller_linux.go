@@ -214,19 +214,25 @@ func (p *poller) adopt(c *Conn, socket net.Conn) (wire, error) {
 		return newBlockingWire(c, socket), nil
 	}
 	// Go's poller would still be woken by every packet, and only closing takes a descriptor out of it.
-	defer bare.Close()
-	raw, err := bare.SyscallConn()
+	fd, err := detach(bare)
 	if err != nil {
 		return nil, err
 	}
-	w := &polledWire{conn: c, poller: p}
-	var dupErr error
-	err = raw.Control(func(fd uintptr) { w.fd, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
-	if err = cmp.Or(err, dupErr); err != nil {
-		return nil, err
-	}
-	p.shares[c.Loop()].set(w.fd, w)
+	w := &polledWire{conn: c, poller: p, fd: fd}
+	p.shares[c.Loop()].set(fd, w)
 	return w, nil
+}
+
+// detach closes socket, and returns a descriptor of its own.
+func detach(socket *net.TCPConn) (own int, _ error) {
+	defer socket.Close()
+	raw, err := socket.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	var dupErr error
+	err = raw.Control(func(fd uintptr) { own, dupErr = unix.FcntlInt(fd, unix.F_DUPFD_CLOEXEC, 0) })
+	return own, cmp.Or(err, dupErr)
 }
 
 func (s *share) set(fd int, w *polledWire) {

@@ -35,6 +35,8 @@ type Config struct {
 	// MaxConns bounds streams and callers together, and by default follows from
 	// MaxStreams. It is at most three quarters of the process's files.
 	MaxConns int
+	// Room is how many streams the memory holds. Callers, which take more each, get what the streams leave.
+	Room int
 	// MaxMessage bounds a message from a client, in bytes.
 	MaxMessage int
 	// MaxBacklog bounds the bytes that wait to be written to one stream.
@@ -96,7 +98,7 @@ type Server struct {
 func New(config Config) *Server {
 	config.fill()
 	s := &Server{config: config, patience: defaultPatience, overdrawn: make(chan struct{}, 1)}
-	s.table.maxConns, s.table.maxStreams = config.MaxConns, config.MaxStreams
+	s.table.maxConns, s.table.maxStreams, s.table.room = config.MaxConns, config.MaxStreams, config.Room
 	s.turns = newTurns(partOfCores(coresPerHandshake))
 	s.backlog.limit, s.backlog.overdrawn = int64(config.MaxBacklogTotal), s.overdrawn
 	s.unfinished.limit, s.unfinished.overdrawn = int64(config.MaxUnfinishedTotal), s.overdrawn
@@ -198,6 +200,7 @@ func (s *Server) Upgrade(w http.ResponseWriter, r *http.Request, open func(*Conn
 	}
 	tcp.Widen(innermost(socket))
 	if c.wire, err = s.poller.adopt(c, socket); err != nil {
+		s.table.closing()
 		return fmt.Errorf("open a stream: %w", err)
 	}
 	s.running.Add(1) // until end

@@ -10,11 +10,13 @@ import (
 // table counts connections by their source, and chooses who makes room. Nobody is
 // turned away or closed while there is room, however many share an address.
 type table struct {
-	maxConns, maxStreams int
+	maxConns, maxStreams, room int
 
 	mu      sync.Mutex
 	callers census[*transport]
 	streams census[*Conn]
+	// held counts the streams that have a socket, with those that are opening or ending.
+	held    int
 	stopped bool
 }
 
@@ -23,7 +25,8 @@ type table struct {
 func (t *table) addCaller(c *transport) (victim *transport) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.callers.size > 0 && (t.callers.size >= maxCallers || t.callers.size+t.streams.size >= t.maxConns) {
+	fit := max(t.room-t.held, t.room/callersShare) / callerWeight
+	if t.callers.size > 0 && t.callers.size >= min(maxCallers, t.maxConns-t.held, fit) {
 		victim = t.callers.heaviest().Front().Value.(*transport)
 	}
 	c.caller.place = t.callers.add(c.address, c)
@@ -43,6 +46,10 @@ func (t *table) touch(c *transport) {
 func (t *table) removeCaller(c *transport) *caller {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	return t.removeLocked(c)
+}
+
+func (t *table) removeLocked(c *transport) *caller {
 	if c.caller == nil || c.caller.place == nil {
 		return nil
 	}
@@ -54,21 +61,29 @@ func (t *table) removeCaller(c *transport) *caller {
 
 // release takes a caller's socket for a stream. It returns nil if that has been closed.
 func (t *table) release(c *transport) net.Conn {
-	removed := t.removeCaller(c)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	removed := t.removeLocked(c)
 	if removed == nil {
 		return nil
 	}
+	c.caller, t.held = nil, t.held+1
+	return removed.socket
+}
+
+// closing undoes release.
+func (t *table) closing() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	c.caller = nil
-	return removed.socket
+	t.held--
 }
 
 // reserve reports whether a stream from address is welcome, and if so adds one to opening.
 func (t *table) reserve(address netip.Addr, opening *sync.WaitGroup) bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.stopped || t.streams.size >= t.maxStreams && t.streams.count(address)+1 >= t.streams.most() {
+	crowded := t.held > (t.maxStreams+t.maxConns)/2 // with streams on their way in or out
+	if t.stopped || crowded || t.streams.size >= t.maxStreams && t.streams.count(address)+1 >= t.streams.most() {
 		return false
 	}
 	opening.Add(1)
