@@ -12,7 +12,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/door"
-	"tidewater/internal/door/answer"
 	"tidewater/internal/net/doorlink"
 	"tidewater/internal/release"
 	"tidewater/protocol"
@@ -68,7 +67,7 @@ func RunDoor(ctx context.Context, config DoorConfig) error {
 	if config.WrapListener != nil {
 		clients = config.WrapListener(clients)
 	}
-	registry, calls := newRegistry(), link.Calls(answer.Error)
+	registry, calls := newRegistry(), link.Calls()
 	defer calls.Close()
 	d := door.New(door.Config{Genesis: config.Genesis, Calls: calls, DeskCopies: true, TLS: config.TLS, Reserved: config.ReservedFor, Memory: config.Memory,
 		Logger: config.Logger, Metrics: registry, Outbox: config.Outbox})

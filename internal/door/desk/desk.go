@@ -24,6 +24,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tidewater/internal/door/admit"
+	"tidewater/internal/door/answer"
 	"tidewater/internal/door/seam"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/wait"
@@ -94,7 +95,7 @@ type Desk struct {
 	readsAhead               errgroup.Group
 	crowding                 crowding
 	readers, pagers, replays *turns
-	feedCalls, exports       *places
+	feedCalls, exports       *answer.Places
 
 	life    context.Context //nolint:containedctx // It ends the work that any batch may start.
 	stop    context.CancelFunc
@@ -119,8 +120,8 @@ func New(config Config) *Desk {
 	}
 	d.life, d.stop = context.WithCancel(context.Background())
 	d.readers, d.pagers, d.replays = newTurns(archiveReaders, &d.crowding), newTurns(archiveReaders, &d.crowding), newTurns(archiveReplays, &d.crowding)
-	d.feedCalls = &places{limit: maxFeedCalls, what: "pages over HTTP"}
-	d.exports = &places{limit: maxExports, what: "exports", turns: newTurns(archiveReplays, &d.crowding)}
+	d.feedCalls = &answer.Places{Limit: maxFeedCalls, What: "pages over HTTP"}
+	d.exports = &answer.Places{Limit: maxExports, What: "exports", Turn: newTurns(archiveReplays, &d.crowding).hold}
 	d.readsAhead.SetLimit(archiveReplays)
 	d.metrics, d.opened = newMetrics(config.Metrics, d), d.head(State{}).Time
 	return d

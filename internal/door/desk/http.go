@@ -15,7 +15,7 @@ func (d *Desk) Handler() http.Handler {
 	mux.Handle("GET /v1/transactions/{id}", answer.Call(d.getTransaction))
 	mux.Handle("GET /v1/receipts/{id}", answer.Call(d.getReceipt))
 	mux.Handle("GET /v1/positions/{position}", answer.Call(d.getPosition))
-	mux.Handle("GET /v1/feed", d.feedCalls.guard(answer.Call(d.getFeed)))
+	mux.Handle("GET /v1/feed", d.feedCalls.Guard(answer.Call(d.getFeed)))
 	mux.Handle("GET /v1/genesis", answer.Call(func(*http.Request) (any, error) { return d.config.Genesis, nil }))
 	mux.Handle("GET "+protocol.CommitteesPath+"/{epoch}", answer.Call(d.getHandover))
 	mux.Handle("GET /v1/status", answer.Call(d.getStatus))
@@ -26,10 +26,10 @@ func (d *Desk) Handler() http.Handler {
 		return answer.WithStatus{Status: http.StatusNotFound, Body: answer.ErrorBody(failure)}, nil
 	}))
 	if d.config.Change != nil {
-		mux.Handle("POST "+protocol.CommitteesPath, (&places{limit: maxChanges, what: "changes of committee"}).guard(d.config.Change))
+		mux.Handle("POST "+protocol.CommitteesPath, (&answer.Places{Limit: maxChanges, What: "changes of committee"}).Guard(d.config.Change))
 	}
 	for pattern, handler := range d.config.Exports {
-		mux.Handle(pattern, d.exports.guard(handler))
+		mux.Handle(pattern, d.exports.Guard(handler))
 	}
 	return mux
 }

@@ -57,9 +57,6 @@ const (
 	// maxFeedCalls and maxExports bound the long answers being sent.
 	maxFeedCalls = 128
 	maxExports   = 8
-	// slowReader is how long such an answer may have waited for its reader, in all,
-	// and still keep its place from a newcomer.
-	slowReader = time.Second
 	// maxFeedLimit is the most entries in a page.
 	maxFeedLimit = 1000
 )

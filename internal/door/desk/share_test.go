@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewater/internal/door/admit"
+	"tidewater/internal/door/answer"
 	"tidewater/internal/door/seam"
 )
 
@@ -84,7 +85,7 @@ func (r *reader) Write(b []byte) (int, error) {
 
 func TestSlowReadersCannotBlockAnExport(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		exports := (&places{limit: maxExports, turns: newTurns(archiveReplays, new(crowding))}).guard(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		exports := (&answer.Places{Limit: maxExports, Turn: newTurns(archiveReplays, new(crowding)).hold}).Guard(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			for range 3 {
 				if _, err := w.Write([]byte{1}); err != nil {
 					return
@@ -110,7 +111,7 @@ func TestSlowReadersCannotBlockAnExport(t *testing.T) {
 			t.Error("another address is kept out")
 		}
 		fill()
-		if time.Sleep(slowReader + time.Millisecond); !served(1, true) {
+		if time.Sleep(answer.SlowReader + time.Millisecond); !served(1, true) {
 			t.Error("slow readers keep a quick one out")
 		}
 		time.Sleep(time.Minute)

@@ -77,6 +77,15 @@ func (t *turns) await(ctx context.Context, address uint32) (turn, error) {
 	return turn{t, time.Now()}, nil
 }
 
+// hold is await as answer.Places takes it.
+func (t *turns) hold(ctx context.Context, address uint32) (end func(), _ error) {
+	turn, err := t.await(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	return turn.end, nil
+}
+
 func (t turn) end() {
 	if t.rest > 0 && t.crowding.crowded.Load() {
 		time.AfterFunc(min(time.Duration(float64(time.Since(t.began))*t.rest), time.Second), t.pass)

@@ -9,8 +9,8 @@ import (
 	"net/http/httputil"
 	"strings"
 	"sync"
-	"time"
 
+	"tidewater/internal/door/answer"
 	"tidewater/internal/door/seam"
 	"tidewater/protocol"
 )
@@ -23,13 +23,9 @@ func callProtocols() *http.Protocols {
 	return protocols
 }
 
-// callTimeout is how long a client may take over each part of an answer.
-const callTimeout = 20 * time.Second
-
-// Calls returns a handler that passes calls to the core. It has refuse answer those
-// that it cannot pass on.
-func (d *Dialer) Calls(refuse func(http.ResponseWriter, error)) *Calls {
-	c := &Calls{dialer: d, refuse: refuse, places: make(chan struct{}, maxCalls)}
+// Calls returns a handler that passes calls to the core.
+func (d *Dialer) Calls() *Calls {
+	c := &Calls{dialer: d}
 	c.transport = &http.Transport{
 		Protocols: callProtocols(), DisableCompression: true, MaxConnsPerHost: 1,
 		HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: callWindow, SendPingTimeout: deadAfter, PingTimeout: deadAfter},
@@ -41,6 +37,7 @@ func (d *Dialer) Calls(refuse func(http.ResponseWriter, error)) *Calls {
 			return plain{secure}, nil
 		},
 	}
+	c.placed = (&answer.Places{Limit: maxCalls, What: "answers of its core"}).Guard(http.HandlerFunc(c.pass))
 	c.proxy = httputil.ReverseProxy{
 		Transport: c.transport,
 		Rewrite: func(r *httputil.ProxyRequest) {
@@ -51,7 +48,7 @@ func (d *Dialer) Calls(refuse func(http.ResponseWriter, error)) *Calls {
 		ErrorLog: slog.NewLogLogger(d.config.Logger.Handler(), slog.LevelDebug),
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {
 			d.config.Logger.Debug("a call to the core failed", "cause", err)
-			refuse(w, errNoCore)
+			answer.Error(w, errNoCore)
 		},
 	}
 	return c
@@ -63,43 +60,30 @@ var errNoCore = protocol.Errorf(protocol.CodeBehind, "this door cannot reach its
 // Calls passes a door's HTTP calls to its core.
 type Calls struct {
 	dialer    *Dialer
-	refuse    func(http.ResponseWriter, error)
-	places    chan struct{}
 	transport *http.Transport
+	placed    http.Handler
 	proxy     httputil.ReverseProxy
 }
 
 func (c *Calls) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if c.dialer.Down() != nil {
-		c.refuse(w, errNoCore)
+		answer.Error(w, errNoCore)
 		return
 	}
+	c.placed.ServeHTTP(w, r)
+}
+
+func (c *Calls) pass(w http.ResponseWriter, r *http.Request) {
 	if strings.HasPrefix(r.URL.Path, "/health/") { // or a balancer would wait for as long as the link's last ping
 		ctx, cancel := context.WithTimeout(r.Context(), 2*quietAfter)
 		defer cancel()
 		r = r.WithContext(ctx)
 	}
-	select {
-	case c.places <- struct{}{}:
-		defer func() { <-c.places }()
-		c.proxy.ServeHTTP(patient{w}, r)
-	default:
-		c.refuse(w, protocol.Errorf(protocol.CodeLimit, "this door already has %d calls at its core", maxCalls))
-	}
+	c.proxy.ServeHTTP(w, r)
 }
 
 // Close drops the connection, once no call is under way.
 func (c *Calls) Close() { c.transport.CloseIdleConnections() }
-
-// patient lets an answer of any length take its time, as long as the client keeps reading.
-type patient struct{ http.ResponseWriter }
-
-func (p patient) Unwrap() http.ResponseWriter { return p.ResponseWriter }
-
-func (p patient) Write(b []byte) (int, error) {
-	_ = http.NewResponseController(p.ResponseWriter).SetWriteDeadline(time.Now().Add(callTimeout))
-	return p.ResponseWriter.Write(b)
-}
 
 // plain hides from net/http that a connection has TLS.
 type plain struct{ net.Conn }

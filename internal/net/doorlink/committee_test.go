@@ -28,7 +28,7 @@ func TestACallPassesRightAfterTheCoresKeyIsRotated(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	calls := door.Calls(func(w http.ResponseWriter, err error) { fmt.Fprint(w, err) })
+	calls := door.Calls()
 	defer calls.Close()
 	answer := httptest.NewRecorder()
 	if calls.ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/v1/status", nil)); answer.Body.String() != "passed" {

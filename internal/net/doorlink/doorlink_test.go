@@ -375,11 +375,11 @@ func TestCallsPassAndStuckOnesHoldUpNothing(t *testing.T) {
 		}
 	})
 	door := startDoor(t, core)
-	calls := door.Calls(func(w http.ResponseWriter, err error) { fmt.Fprint(w, protocol.CodeOf(err)) })
+	calls := door.Calls()
 	defer calls.Close()
 	ask := func() string {
 		answer, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/v1/feed?from=3", nil)
-		request.Header.Set(seam.AddressHeader, "!")
+		request.Header.Set(seam.AddressHeader, "7")
 		request.Header.Set("Connection", seam.AddressHeader)
 		calls.ServeHTTP(answer, request)
 		return answer.Body.String()
@@ -398,19 +398,20 @@ func TestCallsPassAndStuckOnesHoldUpNothing(t *testing.T) {
 		eventually(t, "the calls are stuck", func() bool { return stuck.Load() == int64(total) })
 	}
 	stick(maxCalls-1, maxCalls-1)
-	if answer := ask(); answer != "/v1/feed?from=3!" {
+	if answer := ask(); answer != "/v1/feed?from=37" {
 		t.Errorf("beside stuck calls the answer is %q", answer)
 	}
 	stick(1, maxCalls)
-	if answer := ask(); answer != protocol.CodeLimit.String() {
-		t.Errorf("past the limit the answer is %q", answer)
+	if answer := ask(); answer != "/v1/feed?from=37" {
+		t.Errorf("when one address has all the places, another's answer is %q", answer)
 	}
+	eventually(t, "one stuck call has made room", func() bool { return stuck.Load() == maxCalls-1 })
 	(<-core.lines).door.Deliver(deliveryOf(100))
 	eventually(t, "a delivery has passed them", func() bool { return len(door.received()) == 1 })
 	if core.stop(); stuck.Load() != 0 {
 		t.Errorf("the core stopped with %d calls under way", stuck.Load())
 	}
-	eventually(t, "the door says that it is behind", func() bool { return ask() == protocol.CodeBehind.String() })
+	eventually(t, "the door says that it is behind", func() bool { return strings.Contains(ask(), protocol.CodeBehind.String()) })
 }
 
 // deaf is a client that reads nothing.

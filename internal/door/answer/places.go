@@ -1,4 +1,4 @@
-package desk
+package answer
 
 import (
 	"context"
@@ -7,18 +7,21 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/door/answer"
 	"tidewater/internal/door/seam"
 	"tidewater/protocol"
 )
 
-// places bounds the long HTTP answers being sent, which is what takes memory. When all are
+// SlowReader is how long an answer may have waited for its reader, in all, and still keep its place from a newcomer.
+const SlowReader = time.Second
+
+// Places bounds the long HTTP answers being sent, which is what takes memory. When all are
 // taken, a newcomer ousts a slow reader, or a caller whose address has more than its share.
-type places struct {
-	limit int
-	what  string
-	// turns, unless nil, is held by an answer whenever it is not waiting for its reader.
-	turns *turns
+type Places struct {
+	Limit int
+	// What names the answers, in the plural.
+	What string
+	// Turn, unless nil, waits for leave to work, which an answer holds whenever it is not waiting for its reader.
+	Turn func(ctx context.Context, address uint32) (end func(), _ error)
 
 	mu    sync.Mutex
 	taken []*place
@@ -27,24 +30,25 @@ type places struct {
 // place is the writer of one answer.
 type place struct {
 	http.ResponseWriter
-	places  *places
+	places  *Places
 	address uint32
 	ctx     context.Context //nolint:containedctx // Write has no other way to get it.
 	oust    context.CancelFunc
-	turn    turn
+	endTurn func()
 
 	// These are under the lock.
 	waited  time.Duration
 	writing time.Time // zero between writes
 }
 
-func (p *places) guard(handler http.Handler) http.Handler {
+// Guard gives each call a place, or refuses it.
+func (p *Places) Guard(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		own := &place{ResponseWriter: w, places: p, address: seam.AddressOf(r)}
 		own.ctx, own.oust = context.WithCancel(r.Context())
 		defer own.oust()
 		if !p.enter(own) {
-			answer.Error(w, protocol.Errorf(protocol.CodeLimit, "this node sends at most %d %s at once", p.limit, p.what))
+			Error(w, protocol.Errorf(protocol.CodeLimit, "this node sends at most %d %s at once", p.Limit, p.What))
 			return
 		}
 		defer p.leave(own)
@@ -53,10 +57,10 @@ func (p *places) guard(handler http.Handler) http.Handler {
 	})
 }
 
-func (p *places) enter(newcomer *place) bool {
+func (p *Places) enter(newcomer *place) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.taken) >= p.limit {
+	if len(p.taken) >= p.Limit {
 		held := map[uint32]int{}
 		for _, other := range p.taken {
 			held[other.address]++
@@ -75,20 +79,20 @@ func (p *places) enter(newcomer *place) bool {
 	return true
 }
 
-func (p *places) leave(own *place) {
+func (p *Places) leave(own *place) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.taken = slices.DeleteFunc(p.taken, func(other *place) bool { return other == own })
 }
 
 func (p *place) slow() bool {
-	return p.waited > slowReader || !p.writing.IsZero() && p.waited+time.Since(p.writing) > slowReader
+	return p.waited > SlowReader || !p.writing.IsZero() && p.waited+time.Since(p.writing) > SlowReader
 }
 
 func (p *place) rest() {
-	if p.turn.turns != nil {
-		p.turn.end()
-		p.turn = turn{}
+	if p.endTurn != nil {
+		p.endTurn()
+		p.endTurn = nil
 	}
 }
 
@@ -97,7 +101,7 @@ func (p *place) Write(b []byte) (n int, err error) {
 	p.rest()
 	p.places.mu.Lock()
 	if p.writing, err = time.Now(), p.ctx.Err(); err == nil {
-		err = http.NewResponseController(p.ResponseWriter).SetWriteDeadline(p.writing.Add(answer.Timeout))
+		_ = http.NewResponseController(p.ResponseWriter).SetWriteDeadline(p.writing.Add(Timeout))
 	}
 	p.places.mu.Unlock()
 	if err == nil {
@@ -106,8 +110,8 @@ func (p *place) Write(b []byte) (n int, err error) {
 	p.places.mu.Lock()
 	p.waited, p.writing = p.waited+time.Since(p.writing), time.Time{}
 	p.places.mu.Unlock()
-	if err == nil && p.places.turns != nil {
-		p.turn, err = p.places.turns.await(p.ctx, p.address)
+	if err == nil && p.places.Turn != nil {
+		p.endTurn, err = p.places.Turn(p.ctx, p.address)
 	}
 	return n, err
 }
