@@ -36,3 +36,10 @@ func Sleep(c *Client, d time.Duration) {
 		l.spoke = l.spoke.Round(0).Add(-d)
 	}
 }
+
+// Refusers returns how many nodes have refused the oldest open transaction.
+func Refusers(c *Client) int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.queue.oldest.items[0].refusers.count()
+}

@@ -191,6 +191,21 @@ func TestACancelFollowsItsOrderAcrossABlackout(t *testing.T) {
 	}
 }
 
+// Two operators may have admitted the order. The rest would otherwise recover, and list the cancel first.
+func TestOperatorsThatWereBehindForAnOrderGetItAgainBeforeItsCancel(t *testing.T) {
+	f := newFakeNetwork(t, 5)
+	c := f.dial(t, client.Config{})
+	f.set(conduct{swallow: true})
+	f.set(conduct{refuse: protocol.CodeBehind, starting: true}, 0, 1, 2)
+	order := send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}})
+	eventually(t, "the refusals are read", func() bool { return client.Refusers(c) == 3 })
+	f.set(conduct{}, 0, 1, 2)
+	cancel := send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}})
+	if order, cancel := order()[0], cancel()[0]; order.Err != nil || cancel.Err != nil || order.Entry.Position > cancel.Entry.Position {
+		t.Errorf("the order got %+v, and its cancel %+v", order, cancel)
+	}
+}
+
 func TestAForgeryIsNotSentAgainOnTheNextConnection(t *testing.T) {
 	f := newFakeNetwork(t, 5)
 	f.set(conduct{strict: true})

@@ -66,8 +66,22 @@ func (c *Client) onRefusal(it *item, from *link, code protocol.Code, now time.Ti
 			from.rested = now.Add(restAfterRefusal)
 		}
 	}
-	from.turnedAway = from.turnedAway || it.taken && code == protocol.CodeBehind
-	c.noteRefusal(it, from, code)
+	if c.noteRefusal(it, from, code); code == protocol.CodeBehind {
+		c.turnAway(it, from)
+	}
+}
+
+// turnAway has nodes that were behind for it get nothing newer before another copy. A few that
+// trail the rest are spared, since they would have to fetch all that they were not sent.
+func (c *Client) turnAway(it *item, from *link) {
+	if it.taken {
+		from.turnedAway = true
+	} else if f := it.flight; !f.roaming && f.refusals != nil && it.refusers.count() >= c.enough(f) {
+		for number, code := range c.refusalsOf(it) {
+			l := c.links[number]
+			l.turnedAway = l.turnedAway || l.up && code == protocol.CodeBehind && it.refusers.has(number)
+		}
+	}
 }
 
 // cannotKnow reports whether a node's answer says only that it cannot tell.

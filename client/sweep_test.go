@@ -133,3 +133,19 @@ func unconnected(config Config) *Client {
 	c.genesis.Params.MaxExpiry, c.genesis.Params.MaxPayload = 30*protocol.Second, leastReplayBytes
 	return c
 }
+
+func TestWhatExpiresIsWatchedAnew(t *testing.T) {
+	now := time.Now()
+	c, l := backlog(t, now, time.Second)
+	f := c.queue.oldest
+	c.source, l.intact = l, now.Add(-time.Second)
+	f.watchAt(l, now)
+	for _, step := range []struct {
+		after   time.Duration
+		watches int
+	}{{0, 0}, {1100 * time.Millisecond, 1}, {1200 * time.Millisecond, 1}} {
+		if c.chase(f, c.links, view{}, now.Add(step.after)); len(l.errands) != step.watches {
+			t.Errorf("after %v it has asked %d times", step.after, len(l.errands))
+		}
+	}
+}

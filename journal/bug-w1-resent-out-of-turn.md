@@ -1,0 +1,13 @@
+# A resend put an order behind its own cancel
+
+- **Found by** a model tester from outside (W1), and by the author of the rework, who had allowed what was left of it in the manual (R2).
+- **How it showed.** The rework keeps the order of the calls on every connection. But when operators or a relay refused an order and admitted its cancel, the client sent the order again 3 s later, or to the next relay. It was then ordered after the cancel, with no error. In an overload that was [24% to 83% of all slips](own-order.md#overload).
+- **Cause.** A resend looked only at its own transaction. And Go went on writing to operators that had been behind for the order, so they got the cancel first when they recovered.
+- **Fix.** In both clients, for each account:
+  - A transaction is not sent again once a later call has a position, or was admitted by a relay, or by more than f operators, that refused it. Its caller gets the refusal, or `ErrOvertaken`, after all nodes have been asked for its receipt.
+  - A receipt whose position breaks the order of the calls is marked. The unmarked ones are always in order.
+  - In Go too, operators that were behind for a transaction get it again before anything newer, if they are more than f.
+- **Tests.** In `client/order_test.go`, `TestAnOrderIsNotSentAgainBehindItsCancel`, `TestWhatARelayRefusedGoesToTheNextOnlyInItsTurn`, `TestOperatorsThatWereBehindForAnOrderGetItAgainBeforeItsCancel` and `TestTheCallerIsToldOfPositionsOutOfOrder`. `order.test.js` has the same.
+- **Cost.** A transaction that has lost its turn is not resent until its expiry, so its caller must decide. A resend may wait 500 ms for refusals that are on their way, and so does all behind it on that connection. Each call costs a look-up of its account. Not measured under load.
+- **Why by account.** A follower forwards for many. With one line for all, a node could drop one account's transaction for good by passing another's on.
+- **What stays.** Some operators refuse an order that others admit, and all admit a cancel that was already on its way. The cancel can then come first. The client marks the receipt, but cannot prevent it short of waiting for each receipt. The cure is a door that refuses a stream until its client has sent all again, which is a change to the wire format and was not built.
