@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/core/pool"
+	"tidewater/internal/core/replica"
 )
 
 // Its door stays open for 2 s, and what it read then once expired without a word.
@@ -34,6 +35,28 @@ func TestWhatIsOrderedJustBeforeItExpiresIsNotRefused(t *testing.T) {
 		}
 	})
 	mustSee(t, outcome, "positions", 160)
+	if refused := outcome.Seen["refusals of what was admitted"]; refused > 0 {
+		t.Errorf("%d were refused", refused)
+	}
+}
+
+// The block that orders them takes a checkpoint, at which the ledger forgets them. The archive has them only after a sync.
+func TestWhatIsOrderedLongAfterItsExpiryIsNotRefusedWhileTheDiskIsSlow(t *testing.T) {
+	t.Parallel()
+	outcome := direct(t, story(3*second), func(w *world) {
+		w.clients.stopped = true
+		w.runUntil(4 * second) // past the storm, in which doors shed
+		for range 6 {
+			// They are pending, and overdue, until their bodies can be fetched.
+			w.network.loses = func(_, _ int, message []byte) bool { return message[0] == replica.TagSupply }
+			w.machines[1].process.write([]pool.Item{w.fresh(500 * ms)}, 0, false)
+			w.runUntil(w.now + 3*second)
+			w.network.loses = nil
+			w.machines[1].slowDisk = spell{w.now + 6*second, 4 * second}
+			w.runUntil(w.now + 14*second + 300*ms)
+		}
+	})
+	mustSee(t, outcome, "positions", 6)
 	if refused := outcome.Seen["refusals of what was admitted"]; refused > 0 {
 		t.Errorf("%d were refused", refused)
 	}

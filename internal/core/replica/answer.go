@@ -103,8 +103,10 @@ func (r *Replica) settle(late *overdue, dead func(protocol.Ref) bool) bool {
 			kept++
 		}
 	}
-	if len(refusals) > 0 {
-		late.client.Refuse(refusals)
+	if client := late.client; len(refusals) > 0 {
+		// The ledger may forget an ID in the very block that orders it. The client then
+		// looks in the archive, so that must first have all that is published.
+		r.store(func() { client.Refuse(refusals) })
 	}
 	r.awaited.txs -= len(late.ids) - kept
 	late.ids, late.refs = late.ids[:kept], late.refs[:kept]

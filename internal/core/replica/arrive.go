@@ -25,7 +25,8 @@ type Frame struct {
 }
 
 // Client is told of the transactions that the door admitted and the lane could not
-// take, or that expired with no position that the ledger remembers. Refuse must not block.
+// take, or that expired with no position that the ledger remembers. Refuse must not block,
+// and is called from any goroutine.
 type Client interface{ Refuse([]protocol.Refusal) }
 
 // Arrival is a frame, or a part of a long one, that is ready for Turn.

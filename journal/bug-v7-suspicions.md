@@ -1,0 +1,17 @@
+# Suspected levers for one operator or one client
+
+A model reviewer of the code raised these. Each was read again in today's code. None needed a new change, and the costs were not measured again.
+
+| Suspicion | Today | Test |
+|---|---|---|
+| Frames cut differently for each operator have their bodies fetched from every peer | Fixed in the rework: waste is metered | `TestBodiesThatAreHeldAreSoonNoLongerAskedFor` |
+| A liar makes itself the nearest holder of bodies | Fixed: holders rank by measured delay | `TestANearLiarLosesItsPlaceAndRegainsIt` |
+| f liars and one restart shut every door | Fixed | `TestLiarsAndAsManySlowOperatorsNeitherStartNorStopShedding` |
+| One fork costs a lane its place in cuts for good | Fixed: for 256 segments | `TestAForkedLaneIsOwedAgainOnceBlocksHaveLeftTheForkBehind` |
+| The store's queue has no bound | Fixed | `TestAStuckStoreStageHoldsUpSealing` |
+| Refused frames have no bound in bytes | Fixed | `TestLingeringIsBoundedInBytes` |
+| Copies in one frame are each listed | Fixed: a frame that is mostly repeats is listed one by one | None of its own |
+| A liar stalls voters every 2 s | Down to [once a minute](standing.md) | `TestAHoldIsBriefUnlessTheLaneKeepsStallingVoters` |
+| A liar breaks up every frame | Its lane is left out | `TestALaneThatOverloadsTheOrderIsLeftOutUntilItIsNeeded` |
+| A client fills honest lanes during a stall | Operators refuse, and no lane is barred | `TestTrustedClientsCannotGetAnHonestLaneBarred` |
+| A client floods one operator alone | **Confirmed, and open.** That lane is left out for up to a minute after the flood, and its operator refuses clients. No promise breaks | `TestAClientCanGetAnHonestLanePutOutThroughTheDoors`, `TestAnHonestLaneThatAClientGetsPutOutCostsNoPromise` |
