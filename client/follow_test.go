@@ -3,10 +3,13 @@ package client_test
 import (
 	"errors"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"tidewater/client"
+	"tidewater/internal/door/doortest"
 	"tidewater/protocol"
 )
 
@@ -127,4 +130,24 @@ func TestOneOperatorCannotSayThatThereIsNoReceipt(t *testing.T) {
 	if _, err := f.dial(t, client.Config{Dial: way.dial}).Receipt(within(t), id); err == nil || protocol.CodeOf(err) != 0 {
 		t.Fatalf("got %v", err)
 	}
+}
+
+func TestAnIdleReaderLearnsOfAHandoverWhenOperatorsGo(t *testing.T) {
+	network, way := doortest.Start(t, nil), new(line)
+	network.Seal(network.Sign(1, 8))
+	genesis := network.Genesis.Keeping(nil)
+	c, err := client.New(client.Config{Genesis: genesis, Dial: way.dial})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var reading sync.WaitGroup
+	defer reading.Wait()
+	defer c.Close()
+	var read atomic.Bool
+	reading.Go(func() { _ = c.Follow(t.Context(), 0, func(*protocol.Proven) error { read.Store(true); return nil }) })
+	eventually(t, "it has the feed", read.Load)
+	network.Rotate()
+	way.setDown(true)
+	way.setDown(false)
+	eventually(t, "it has the handover", func() bool { return genesis.Latest().Epoch == 1 })
 }

@@ -186,3 +186,15 @@ func TestFollowWaitsAWhileForTheOneThatHasNotPruned(t *testing.T) {
 		})
 	}
 }
+
+func TestASlowLookupProbesItsDoor(t *testing.T) {
+	f := newFakeNetwork(t, 5)
+	f.simulate(t, map[int]route{0: {later: time.Minute}}, func(t *testing.T, c *client.Client) {
+		time.Sleep(time.Second)
+		f.set(conduct{frozen: true}, 0)
+		_, _ = c.Receipt(t.Context(), protocol.ID{1})
+		if c.Status()[0].Err == nil {
+			t.Fatal("it is still at the door that hangs")
+		}
+	})
+}

@@ -109,6 +109,10 @@ func lookup[T any](ctx context.Context, c *Client, path string, verify func(*lin
 			counts[code]++
 			codes, failures[code] = append(codes, code), cmp.Or(failures[code], a.err)
 		case <-hedge.C:
+			// An idle client finds out only by a probe that its door hangs, and moves.
+			c.mu.Lock()
+			c.refresh(time.Now())
+			c.mu.Unlock()
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}

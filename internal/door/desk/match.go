@@ -25,11 +25,15 @@ func (d *Desk) Match() {
 	d.announce(false)
 }
 
-// cursor returns the first position that must be matched. While nobody watches there is none below size.
+// cursor returns the first position that must be matched. While nobody watches there is none below size,
+// but for a hole at the end: a follower has a block's certificate before the last of its pages.
 func (d *Desk) cursor(size uint64) uint64 {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if len(d.watches.byID) == 0 {
+	if len(d.watches.byID) == 0 && d.watches.cursor < size {
+		if holes := d.config.Archive.Holes(archive.Range{From: d.watches.cursor, To: size}); len(holes) > 0 && holes[len(holes)-1].To == size {
+			size = holes[len(holes)-1].From
+		}
 		d.watches.cursor = max(d.watches.cursor, size)
 	}
 	return d.watches.cursor

@@ -11,6 +11,8 @@ const TIMEOUT_MS = 4000, NO_ANSWER = "no answer in time";
 export async function lookUp<T>(nodes: Nodes, path: string, verify: (answer: unknown) => Promise<T>, outer?: AbortSignal): Promise<T | undefined> {
   const { signal, release } = nodes.scope(outer);
   const timer = setTimeout(release, TIMEOUT_MS);
+  // An idle client finds out only by a probe that its door hangs, and moves.
+  const slow = setTimeout(() => { nodes.refresh(); }, HEAD_START_MS);
   const failures: unknown[] = [], count = (code: string) => failures.filter((failure) => failure instanceof TidewaterError && failure.code === code).length;
   const ask = async (link: Link) => {
     try {
@@ -44,6 +46,7 @@ export async function lookUp<T>(nodes: Nodes, path: string, verify: (answer: unk
     throw new TidewaterError("unreachable", `too few nodes could answer: ${[...causes].join("; ")}`);
   } finally {
     clearTimeout(timer);
+    clearTimeout(slow);
     release();
   }
 }

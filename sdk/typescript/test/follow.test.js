@@ -107,3 +107,21 @@ test("a lookup ends with its signal while one node's answer is being checked", a
   nodes.links[1].doors.connectMs = -1;
   await assert.rejects(lookUp(nodes, "/x", () => new Promise(() => caller.abort(new Error("mine"))), caller.signal), /mine/);
 });
+
+test("a slow lookup probes the doors", async (t) => {
+  const nodes = await answering(t), refresh = t.mock.method(nodes, "refresh"), lookup = lookUp(nodes, "/x", assert.fail);
+  t.mock.timers.tick(500);
+  await lookup;
+  assert.equal(refresh.mock.callCount(), 1);
+});
+
+test("an idle reader asks for a handover when an operator goes", async (t) => {
+  const nodes = await answering(t, "{}"), learnt = new Promise((learn) => (nodes.genesis.learn = learn));
+  for (const link of nodes.links) [link.stream, link.doors.connect] = [{ probe() {} }, () => new Promise(() => {})];
+  nodes.links[1].doors.connectMs = -1;
+  void follow(nodes, 0).next();
+  nodes.links[0].stream = undefined;
+  t.mock.timers.tick(1000);
+  assert.deepEqual(await learnt, {});
+  nodes.close();
+});
