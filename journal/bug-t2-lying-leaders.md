@@ -8,4 +8,4 @@
 | Fix | An outage is one gap, and a leader that fails spends the slack. The five share one renewal. [Patience](bug-n12-patience.md) that a congestion raised ends with it. |
 | Test | `TestFiveEmptyLeadersInARowAfterAnOutage` (4.3 to 4.6 s in simulation), `TestFiveEmptyLeadersInARowGainOneRenewalBetweenThem` |
 | Cost | Not measured. |
-| Left | Each liar costs about 0.8 s at the default tick, so more than five, or a longer tick, can still pass 5 s. |
+| Left | Each liar costs about 0.8 s at the default tick, so more than five, or a longer tick, can still pass 5 s: `TestFEmptyLeadersInARowStopOutputForUnderFiveSecondsAtALongTick`. Shorter limits would replace honest leaders. |

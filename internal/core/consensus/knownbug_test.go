@@ -2,7 +2,9 @@ package consensus
 
 import (
 	"errors"
+	"fmt"
 	"testing"
+	"time"
 
 	"tidewater/internal/knownbug"
 )
@@ -22,6 +24,24 @@ func TestAnOldDiskThatNoAnswerExposesSignsNoConflict(t *testing.T) {
 	var seen error
 	if second := s.node.machine.promises.prepared; second.Rank == first.Rank && second.Block != first.Block {
 		seen = errors.New("it prepared two blocks at one rank")
+	}
+	knownbug.Always(t, seen)
+}
+
+// Each is known only by its lag, which takes a fixed time and some ticks to show.
+func TestFEmptyLeadersInARowStopOutputForUnderFiveSecondsAtALongTick(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, 100*ms, 0).startAll()
+	w.run(3 * time.Second)
+	for _, node := range w.nodes[:5] {
+		w.judge.liars[node.operator], node.cheat = true, slowBy(time.Hour)
+	}
+	began := w.now
+	w.run(10 * time.Second)
+	w.settle(0)
+	var seen error
+	if pause := w.longestPause(began); pause > 5*time.Second {
+		seen = fmt.Errorf("output paused for %v", pause)
 	}
 	knownbug.Always(t, seen)
 }
