@@ -129,7 +129,7 @@ func (c *Clock) Handle(from int, message []byte) (reply []byte, err error) {
 	case from < 0 || from >= c.config.Operators:
 		return nil, fmt.Errorf("clock: no operator has number %d", from)
 	case !p.answered:
-		return probe{sent: p.sent, answered: true, monotonic: r.monotonic, clock: r.monotonic + r.offset + r.unproven, wall: c.wall()}.encode(), nil
+		return probe{sent: p.sent, answered: true, monotonic: r.monotonic, clock: r.monotonic + r.offset + r.unproven, wall: c.wall(), started: r.started}.encode(), nil
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -190,12 +190,12 @@ func (c *Clock) steer() {
 		return
 	}
 	offset := r.offset
-	if offset+r.unproven <= e.reachedBySome+Tolerance {
+	if offset+r.unproven <= e.reached+Tolerance {
 		offset += r.unproven
 	}
 	// A machine that was stopped with all its clocks has lost time. It catches up with an honest
 	// peer if its own wall clock has too, and with f+1 of them in any case.
-	if proven := max(min(e.reachedBySome, c.wall()-r.monotonic), e.reachedByMost); proven-offset > Tolerance {
+	if proven := max(min(e.provenBySome, c.wall()-r.monotonic), e.provenByMost); proven-offset > Tolerance {
 		offset = proven
 	}
 	if !c.started && distance(e.median, offset) > startSlack+e.doubt {

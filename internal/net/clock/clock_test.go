@@ -32,11 +32,12 @@ type world struct {
 
 type node struct {
 	*Clock
-	wallError time.Duration
-	born      time.Duration
-	drift     time.Duration // parts per million
-	cut       bool
-	latest    protocol.Stamp
+	wallError  time.Duration
+	born       time.Duration
+	drift      time.Duration // parts per million
+	cut        bool
+	unanswered bool // it still answers others
+	latest     protocol.Stamp
 }
 
 func newWorld(t *testing.T, jitter time.Duration, wallError func(i int) time.Duration) *world {
@@ -108,7 +109,7 @@ func (w *world) run(d time.Duration) {
 					w.lie(f.from, &answer)
 					reply = answer.encode()
 				}
-				if reply != nil {
+				if reply != nil && !w.nodes[f.from].unanswered {
 					send(f.to, f.from, reply)
 				}
 			}
@@ -317,6 +318,23 @@ func TestAJumpOfBothClocksIsNeverTold(t *testing.T) {
 	w.expect(2*ms, 5*ms)
 }
 
+func TestRestartsUnderABadTimeServerStepNobody(t *testing.T) {
+	w := newWorld(t, 2*ms, right)
+	w.run(5 * time.Second)
+	for i, n := range w.nodes {
+		if n.wallError = time.Hour; i <= liars {
+			w.boot(i, time.Hour)
+			w.nodes[i].unanswered = true
+		}
+	}
+	w.run(time.Second)
+	for _, n := range w.nodes {
+		n.unanswered = false
+	}
+	w.run(2 * time.Second)
+	w.expect(50*ms, 50*ms)
+}
+
 func TestLiarsAndAWrongWallClockStepNothing(t *testing.T) {
 	w := newWorld(t, 2*ms, right)
 	w.run(5 * time.Second)
@@ -340,7 +358,7 @@ func TestClockAheadOfPeersIsOutOfStep(t *testing.T) {
 
 func FuzzProbe(f *testing.F) {
 	f.Add(probe{sent: 1}.encode())
-	f.Add(probe{0, true, maxReading, 0, maxReading}.encode())
+	f.Add(probe{0, true, maxReading, 0, maxReading, true}.encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if p, err := decodeProbe(b); err == nil && !bytes.Equal(p.encode(), b) {
 			t.Errorf("%x decodes as %+v", b, p)

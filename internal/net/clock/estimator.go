@@ -39,6 +39,7 @@ type history struct {
 	bounds      []bounds // newest last
 	heard       protocol.Stamp
 	clock, wall protocol.Stamp // as offsets from its monotonic clock, at the last answer
+	started     bool
 }
 
 // bounds hold the offset of a peer's monotonic clock whatever the path's delays.
@@ -49,8 +50,10 @@ type estimate struct {
 	median protocol.Stamp // of the peers' clocks
 	target protocol.Stamp // the middle of the peers' clocks, pulled towards UTC
 	doubt  protocol.Stamp // how wrong lopsided paths could make the median
-	// The latest times that f+1 and 2f+1 of the peers' clocks have reached.
-	reachedBySome, reachedByMost protocol.Stamp
+	// reached is the latest time that f+1 of the peers' clocks have reached.
+	reached protocol.Stamp
+	// These are the same for f+1 and for 2f+1 of those that have started. The rest only repeat a time server.
+	provenBySome, provenByMost protocol.Stamp
 }
 
 func newEstimator(operators int) *estimator {
@@ -66,7 +69,7 @@ func (e *estimator) observe(peer int, p probe, now protocol.Stamp) {
 		h.bounds = slices.Delete(h.bounds, 0, 1)
 	}
 	h.bounds = append(h.bounds, bounds{p.monotonic - now, p.monotonic - p.sent})
-	h.heard, h.clock, h.wall = now, p.clock-p.monotonic, p.wall-p.monotonic
+	h.heard, h.clock, h.wall, h.started = now, p.clock-p.monotonic, p.wall-p.monotonic, p.started
 }
 
 // tightest intersects the probes, which keeps the least delay seen in each
@@ -86,7 +89,7 @@ func (h *history) tightest() bounds {
 // estimate needs 2f+1 peers, so that each median lies between honest values.
 // The operator's own clock has no vote: it may be the one that is wrong.
 func (e *estimator) estimate(now protocol.Stamp) (estimate, bool) {
-	var clocks, walls, doubts []protocol.Stamp
+	var clocks, started, walls, doubts []protocol.Stamp
 	for i := range e.peers {
 		h := &e.peers[i]
 		if len(h.bounds) == 0 || now-h.heard > maxAge {
@@ -95,6 +98,9 @@ func (e *estimator) estimate(now protocol.Stamp) (estimate, bool) {
 		b := h.tightest()
 		doubt := (b.high - b.low) / 2
 		clocks = append(clocks, b.low+doubt+h.clock)
+		if h.started {
+			started = append(started, b.low+doubt+h.clock)
+		}
 		walls = append(walls, b.low+doubt+h.wall)
 		doubts = append(doubts, doubt)
 	}
@@ -105,7 +111,16 @@ func (e *estimator) estimate(now protocol.Stamp) (estimate, bool) {
 	centre := trimmedMean(clocks, e.faulty, clock)
 	target := clamp(centre+(utc-centre)/pullDivisor, utc-maxFromUTC, utc+maxFromUTC)
 	return estimate{peers: len(clocks), median: clock, target: target, doubt: median(doubts),
-		reachedBySome: clocks[len(clocks)-1-e.faulty], reachedByMost: clocks[len(clocks)-1-2*e.faulty]}, true
+		reached: reachedBy(e.faulty+1, clocks), provenBySome: reachedBy(e.faulty+1, started), provenByMost: reachedBy(2*e.faulty+1, started)}, true
+}
+
+// reachedBy returns the highest value that so many reach, or one lower than any clock's if there are too few.
+func reachedBy(count int, values []protocol.Stamp) protocol.Stamp {
+	if len(values) < count {
+		return -4 * maxReading
+	}
+	slices.Sort(values)
+	return values[len(values)-count]
 }
 
 func median(values []protocol.Stamp) protocol.Stamp {

@@ -8,11 +8,11 @@ import (
 	"tidewater/protocol"
 )
 
-// A probe is a version byte and one 8-byte stamp (a ping) or four (its answer).
+// A probe is a version byte and one 8-byte stamp (a ping), or four and a byte for started (its answer).
 const (
 	probeVersion = 1
 	pingSize     = 1 + 8
-	answerSize   = 1 + 4*8
+	answerSize   = 1 + 4*8 + 1
 
 	// maxReading leaves room to add and subtract a few readings without overflow.
 	maxReading protocol.Stamp = protocol.MaxStamp / 8
@@ -23,6 +23,8 @@ type probe struct {
 	answered bool
 	// The answerer's three clocks, read together.
 	monotonic, clock, wall protocol.Stamp
+	// started says that its clock has been set by its peers', and is not just its wall clock.
+	started bool
 }
 
 func (p probe) encode() []byte {
@@ -33,6 +35,12 @@ func (p probe) encode() []byte {
 	b := append(make([]byte, 0, answerSize), probeVersion)
 	for _, stamp := range stamps {
 		b = binary.BigEndian.AppendUint64(b, uint64(stamp))
+	}
+	switch {
+	case p.started:
+		return append(b, 1)
+	case p.answered:
+		return append(b, 0)
 	}
 	return b
 }
@@ -52,5 +60,9 @@ func decodeProbe(b []byte) (probe, error) {
 		}
 		stamps[i] = protocol.Stamp(v)
 	}
-	return probe{stamps[0], len(b) == answerSize, stamps[1], stamps[2], stamps[3]}, nil
+	answered := len(b) == answerSize
+	if answered && b[answerSize-1] > 1 {
+		return probe{}, errors.New("clock: probe holds an unknown flag")
+	}
+	return probe{stamps[0], answered, stamps[1], stamps[2], stamps[3], answered && b[answerSize-1] == 1}, nil
 }
