@@ -265,6 +265,20 @@ func TestAnOrderIsNotSentAgainBehindItsCancel(t *testing.T) {
 	}
 }
 
+func TestALateReceiptIsAwaitedThoughALaterOneHasCome(t *testing.T) {
+	t.Parallel()
+	f := newFakeNetwork(t, 5)
+	c := f.dial(t, client.Config{})
+	txs := f.sign(t, 2, 8, 20*time.Second)
+	f.set(conduct{hide: txs[0].ID(f.genesis.Network())})
+	wait := send(t, c, client.Batch{Txs: txs})
+	time.Sleep(5500 * time.Millisecond) // in which one that had been refused would end
+	f.set(conduct{})
+	if err := wait()[0].Err; err != nil {
+		t.Error(err)
+	}
+}
+
 func TestWhatARelayRefusedGoesToTheNextOnlyInItsTurn(t *testing.T) {
 	for name, ownCancel := range map[string]bool{"behind its cancel": true, "behind another account's call": false} {
 		t.Run(name, func(t *testing.T) {

@@ -206,6 +206,8 @@ func (c *Client) refusal(it *item, code protocol.Code) error {
 // noReceipt says why it ends with neither a receipt nor a refusal.
 func (it *item) noReceipt() error {
 	switch {
+	case it.overtaken():
+		return ErrOvertaken
 	case it.unsure != 0:
 		return fmt.Errorf("%w (a node that could not tell said %v)", ErrNoReceipt, it.unsure)
 	case it.flight.wrote == nil:

@@ -24,8 +24,6 @@ const INQUIRY_MS = 2000;
 /** A position whose time is this long before the call was given for an earlier call. */
 const REPEAT_SLACK_MS = 100;
 
-const OVERTAKEN = "not sent again, since a later call of its account is ordered; the transaction may still be ordered, so look it up";
-
 export class Sender implements Listener {
   readonly #pending = new Map<string, Pending>();
   readonly #outbox: Outbox;
@@ -138,9 +136,11 @@ export class Sender implements Listener {
       for (const pending of flight.pending) {
         // Nodes that were not sent it may have its receipt.
         const unsent = (pending.refusals?.size ?? 0) > faulty || (shunned && sought()) ? behind : [];
-        if (now > pending.deadline) this.#fail(pending, "no_receipt", `none came in time; the transaction may still be ordered, so look it up${this.#whyNone(pending)}`);
+        // What all were sent and few refused was most likely ordered in its turn, and its receipt is only late.
+        const doubtful = waited > resendMs && (relayed || (pending.refusers?.size ?? 0) > faulty);
+        if (now > pending.deadline) this.#giveUp(pending);
         else if (this.#judge(pending, unsent, age > DOUBT_MS)) continue;
-        else if (waited > resendMs && overtaken(pending) && sought()) this.#fail(pending, "no_receipt", OVERTAKEN, true);
+        else if (doubtful && overtaken(pending) && sought()) this.#giveUp(pending);
         else due ||= flight.attempts > 0 && age > resendMs && (pending.unsure !== undefined || pending.transaction.expiry > clock);
       }
       if (flight.pending.size === 0 || (flight.attempts === 0 && !lapsed)) continue;
@@ -206,8 +206,11 @@ export class Sender implements Listener {
     return refusal !== undefined;
   }
 
-  #whyNone({ unsure, flight }: Pending): string {
-    return `${unsure ? `; a node that could not tell said ${unsure}` : flight.wrote.size === 0 ? "; this call sent nothing" : ""}${this.nodes.outage()}`;
+  #giveUp(pending: Pending): void {
+    const { unsure, flight } = pending, passed = overtaken(pending);
+    const what = passed ? "not sent again, since a later call of its account is ordered" : "none came in time";
+    const why = unsure ? `; a node that could not tell said ${unsure}` : flight.wrote.size === 0 ? "; this call sent nothing" : "";
+    this.#fail(pending, "no_receipt", `${what}; the transaction may still be ordered, so look it up${why}${this.nodes.outage()}`, passed);
   }
 
   #fail(pending: Pending, code: ErrorCode, message: string, overtaken = false): void {
