@@ -12,10 +12,10 @@ import (
 // are final and not stored wait in memory, and their clients wait too.
 func (d *Desk) observeLoad() {
 	state := d.state()
-	now, load := d.config.Now(), admit.Load{Lag: state.lag()}
+	now, load := d.config.Now(), admit.Load{Lag: d.lateness(state)}
 	if worker, ok := d.config.Backend.(Worker); ok {
 		load.Strain = worker.Strain()
-		load.Queueing += load.Lag - state.Lag
+		load.Queueing += state.lag() - state.Lag
 	}
 	d.crowding.observe(now, load.Busy)
 	d.learnFeed()

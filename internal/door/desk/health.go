@@ -19,6 +19,13 @@ func (d *Desk) state() State {
 	return state
 }
 
+// lateness is the lag, less what a tick of over plainTick adds to that of a healthy network.
+func (d *Desk) lateness(state State) time.Duration {
+	const plainTick = 250 * time.Millisecond
+	excused := max(d.config.Genesis.Latest().Params.Tick.Duration()-plainTick, 0) * 3 / 2
+	return max(state.lag()-excused, 0)
+}
+
 // Unready says why clients should not send to the node now, or nothing if they may.
 // Admission, Heads, the health calls, the status and the metrics all go by it.
 func (d *Desk) Unready() string { return d.unready(d.state()) }
@@ -26,7 +33,7 @@ func (d *Desk) Unready() string { return d.unready(d.state()) }
 // unready says why a node should not be relied on, or nothing if it may be. Take
 // the state before reading the archive: a node may catch up in between.
 func (d *Desk) unready(state State) string {
-	if state.Behind == "" && state.lag() > admit.MaxLag {
+	if state.Behind == "" && d.lateness(state) > admit.MaxLag {
 		return fmt.Sprintf("the feed trails the clock by %s", state.lag().Round(100*time.Millisecond))
 	}
 	// Admission sees the lag up to admit.Interval late.
