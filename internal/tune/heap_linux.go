@@ -90,13 +90,28 @@ func populate(address uintptr) {
 	_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, faultStep, unix.MADV_POPULATE_WRITE)
 }
 
+// business tells a heap that is busy from one that is full of what clients have not read.
+type business struct {
+	live   uint64
+	unread uint64 // the most since that was found
+	busy   bool
+}
+
+func (b *business) look(live, unread uint64) (busy bool) {
+	if b.unread = max(b.unread, unread); live != b.live {
+		*b = business{live: live, unread: unread, busy: live >= busyHeap+b.unread}
+	}
+	return b.busy
+}
+
 func keepRoom(start uintptr, room uint64) {
 	sample := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	var last, ready uint64
+	var heap business
 	for range time.Tick(roomTick) {
 		metrics.Read(sample)
 		live := sample[0].Value.Uint64()
-		if live < busyHeap && last < busyHeap {
+		if !heap.look(live, uint64(Unread.Load())) && last < busyHeap {
 			continue
 		}
 		// A burst must find its memory ready, so that runs ahead of the goal. The runtime's

@@ -35,3 +35,16 @@ func TestAdvisingAHeapThatHasBeenUsedTouchesNoMemory(t *testing.T) {
 		t.Errorf("%d MiB were touched", taken)
 	}
 }
+
+func TestWhatClientsLeaveUnreadDoesNotMakeTheHeapBusy(t *testing.T) {
+	const mib = 1 << 20
+	var heap business
+	for _, c := range []struct {
+		live, unread uint64
+		busy         bool
+	}{{50, 0, false}, {50, 256, false}, {250, 150, false}, {250, 0, false}, {60, 0, false}, {250, 10, true}} {
+		if heap.look(c.live*mib, c.unread*mib) != c.busy {
+			t.Errorf("wrong at %+v", c)
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"runtime/debug"
+	"sync/atomic"
 
 	"tidewater/protocol/tcp"
 )
@@ -22,6 +23,9 @@ func (l listener) Accept() (net.Conn, error) {
 	}
 	return conn, err
 }
+
+// Unread is the bytes that wait for clients to read them. Anyone can leave those, so they are no sign of a burst.
+var Unread atomic.Int64
 
 // Heap is Limit for a core, and also makes its heap fit for bursts.
 func Heap(memory int64) {

@@ -23,6 +23,7 @@ import (
 
 	"github.com/gobwas/ws"
 
+	"tidewater/internal/tune"
 	"tidewater/protocol/tcp"
 )
 
@@ -100,7 +101,7 @@ func New(config Config) *Server {
 	s := &Server{config: config, patience: defaultPatience, overdrawn: make(chan struct{}, 1)}
 	s.table.maxConns, s.table.maxStreams, s.table.room = config.MaxConns, config.MaxStreams, config.Room
 	s.turns = newTurns(partOfCores(coresPerHandshake))
-	s.backlog.limit, s.backlog.overdrawn = int64(config.MaxBacklogTotal), s.overdrawn
+	s.backlog.limit, s.backlog.overdrawn, s.backlog.process = int64(config.MaxBacklogTotal), s.overdrawn, &tune.Unread
 	s.unfinished.limit, s.unfinished.overdrawn = int64(config.MaxUnfinishedTotal), s.overdrawn
 	for i := range config.Loops {
 		s.loops = append(s.loops, newLoop(i))

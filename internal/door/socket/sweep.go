@@ -18,6 +18,7 @@ type quota struct {
 	limit     int64
 	total     atomic.Int64
 	overdrawn chan<- struct{}
+	process   *atomic.Int64 // unless nil, the total of all servers
 }
 
 // charge sets what one stream holds. Calls for one stream must not overlap.
@@ -26,7 +27,9 @@ func (b *quota) charge(held *atomic.Int64, bytes int) {
 	if change == 0 {
 		return
 	}
-	held.Store(int64(bytes))
+	if held.Store(int64(bytes)); b.process != nil {
+		b.process.Add(change)
+	}
 	if b.total.Add(change) > b.limit && change > 0 {
 		wait.Wake(b.overdrawn)
 	}
