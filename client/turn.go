@@ -101,7 +101,9 @@ func (c *Client) noteCopy(f *flight, l *link) {
 	}
 	if f.wrote[l.number] != 0 {
 		for i := range f.items {
-			f.items[i].refusers.remove(l.number)
+			if it := &f.items[i]; !it.passed {
+				it.refusers.remove(l.number)
+			}
 		}
 	}
 	c.copies++
