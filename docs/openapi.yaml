@@ -372,7 +372,7 @@ components:
         height: {$ref: "#/components/schemas/Count"}
         size: {$ref: "#/components/schemas/Count"}
         time: {$ref: "#/components/schemas/Stamp"}
-        first: {type: integer, description: The lowest position that retention has not deleted.}
+        first: {type: integer, description: The position after the last that this node leaves out by its settings.}
         lag_ms: {type: integer, description: How far the final time trails the clock. A follower reports 0.}
         streams: {type: integer}
         account_allowance: {type: number, description: Transactions a second that an account with no history can get in now.}

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewater/internal/core/replica"
 	"tidewater/internal/store/disk"
 	"tidewater/protocol"
@@ -92,11 +94,15 @@ func TestAStuckStoreStageHoldsUpSealing(t *testing.T) {
 func TestWhatPeersPrunedIsLostToAnOperatorThatKeepsAll(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
-	tx, err := protocol.SignTx(n.configs[0].Genesis.Network(), protocol.KeyFromSeed([32]byte{9}), 1,
-		protocol.StampOf(time.Now().Add(3*time.Second).Truncate(time.Millisecond)), nil)
-	n.must(err)
-	_, err = n.client.Submit(n.ctx, tx)
-	n.must(err)
+	// They are more than an operator asks its peers for at once.
+	var submitting errgroup.Group
+	for nonce := range uint64(12) {
+		tx, err := protocol.SignTx(n.configs[0].Genesis.Network(), protocol.KeyFromSeed([32]byte{9}), nonce+1,
+			protocol.StampOf(time.Now().Add(3*time.Second).Truncate(time.Millisecond)), nil)
+		n.must(err)
+		submitting.Go(func() error { _, err := n.client.Submit(n.ctx, tx); return err })
+	}
+	n.must(submitting.Wait())
 	// A joining operator fetches the position for as long as its ID could be repeated.
 	goal := protocol.StampOf(time.Now().Add(12 * time.Second))
 	n.until(func() bool { return n.firstStatus().Time >= goal })
@@ -107,7 +113,7 @@ func TestWhatPeersPrunedIsLostToAnOperatorThatKeepsAll(t *testing.T) {
 		n.start(operator)
 		n.await(operator, "/health/serving")
 	}
-	// With so little room, none of them takes it back.
+	// With so little room, none of them takes the first back.
 	for operator := range n.operators {
 		replace(operator, 100)
 		n.awaitReady(operator)
@@ -116,8 +122,8 @@ func TestWhatPeersPrunedIsLostToAnOperatorThatKeepsAll(t *testing.T) {
 		}
 	}
 	replace(0, 0)
-	n.until(func() bool { return n.firstStatus().Node.PrunedByPeers == 1 })
-	if s := n.firstStatus(); s.Node.Lost != 1 || n.get(0, "/health/ready") == http.StatusOK || n.get(0, "/v1/positions/0") != http.StatusGone {
+	n.until(func() bool { return n.firstStatus().Node.PrunedByPeers > 0 })
+	if s := n.firstStatus(); s.Node.Lost == 0 || s.Node.Lost != s.Node.PrunedByPeers || n.get(0, "/health/ready") == http.StatusOK || n.get(0, "/v1/positions/0") != http.StatusGone {
 		t.Fatalf("an operator that is to keep everything says %+v", s)
 	}
 
@@ -126,7 +132,7 @@ func TestWhatPeersPrunedIsLostToAnOperatorThatKeepsAll(t *testing.T) {
 	n.configs[0].RetainBytes = 1 << 40
 	n.start(0)
 	n.awaitReady(0)
-	if s := n.firstStatus(); s.Node.Lost != 0 || s.Node.PrunedByPeers != 1 {
+	if s := n.firstStatus(); s.Node.Lost != 0 || s.Node.PrunedByPeers == 0 {
 		t.Fatalf("an operator with retention says %+v", s)
 	}
 }

@@ -7,7 +7,7 @@
 // its certificate first; what fails becomes a hole, which Missing lists for
 // refetching.
 //
-// The archive never syncs. It is a function of a prefix of the log, so it is
+// Only Maintain syncs. The archive is a function of a prefix of the log, so it is
 // consistent after any crash, and what its owner's next Sync covers is
 // durable. It starts no goroutine of its own that outlives a call. All methods
 // are safe for concurrent use, and no lock is held across a disk read. Values
@@ -23,7 +23,6 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -85,11 +84,14 @@ type Archive struct {
 	directories  cache[wal.Loc, *directory]
 	certificates cache[protocol.Hash, struct{}] // Those that verified.
 
+	maintaining sync.Mutex
+
 	// writing orders the writers, and guards the fields below.
 	writing    sync.Mutex
 	resume     wal.Loc // Where the open table's records start.
 	nextHeight uint64  // Checkpoints below it are noted.
 	cut        wal.Loc // The log below it is pruned, or about to be.
+	accounted  wal.Loc // The tables that began below it are gone, and first and leftOut say so.
 	floor      floors
 	scratch    []byte
 
@@ -99,13 +101,17 @@ type Archive struct {
 	held      holdings
 	open      *table
 	shelves   []*shelf       // Replaced, never changed.
-	pruned    bounds         // Of all that retention deleted.
+	first     uint64         // Retention deleted all below it.
+	leftOut   extents        // Holes that retention made, here or at peers.
+	unlogged  bool           // The last catalog lacks some of those.
 	forgone   []Range        // See Forgo.
 	damaged   extents        // See Damaged.
 	afterHole protocol.Entry // The entry that follows the last hole, as Maintain last found it.
 	needed    uint64         // The position of the newest floor.
 	recent    recent
-	meanBytes uint64 // Of a body, lately.
+	due       uint64 // From here on the feed fills half the retained size. It only rises.
+	spared    uint64 // Retention deletes no position from here on. It is at most due.
+	unweighed uint64 // The bytes added since those were worked out.
 	changed   chan struct{}
 }
 
@@ -117,7 +123,7 @@ func Open(log *wal.Log, genesis *protocol.Genesis, options Options) (*Archive, e
 	if options.OnDamage == nil {
 		options.OnDamage = func(error) {}
 	}
-	a := &Archive{log: log, genesis: genesis, options: options, tableSpan: defaultTableSpan, meanBytes: 256, needed: math.MaxUint64}
+	a := &Archive{log: log, genesis: genesis, options: options, tableSpan: defaultTableSpan, needed: math.MaxUint64}
 	if options.RetainBytes > 0 {
 		a.tableSpan = min(a.tableSpan, wal.Loc(options.RetainBytes/8))
 	}
@@ -145,13 +151,6 @@ func (a *Archive) Size() uint64 {
 	return 0
 }
 
-// First returns the lowest position that retention has not deleted.
-func (a *Archive) First() uint64 {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.pruned.top
-}
-
 // Holes returns the parts of r that are not held, pruned or not, in order.
 func (a *Archive) Holes(r Range) []Range {
 	a.mu.Lock()
@@ -159,13 +158,8 @@ func (a *Archive) Holes(r Range) []Range {
 	return a.held.holes(r)
 }
 
-// Forgo names the holes that peers have pruned, in place of those named before,
-// so that readers are not told to try again. Missing still lists them.
-func (a *Archive) Forgo(holes []Range) {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.forgone = holes
-}
+// RetainBytes returns the size beyond which the log is pruned, or 0.
+func (a *Archive) RetainBytes() int64 { return a.options.RetainBytes }
 
 // Backlog returns the bytes of the log that wait for a sync. A caller of
 // Import should hold back while it is large.
@@ -205,21 +199,6 @@ func (a *Archive) Wait(ctx context.Context, position uint64) error {
 			return ctx.Err()
 		}
 	}
-}
-
-// absent says why a position is not held. The caller holds mu.
-func (a *Archive) absent(position uint64) error {
-	switch {
-	case position >= a.Size():
-		return protocol.Errorf(protocol.CodeNotFound, "position %d is not final here yet: the feed has %d", position, a.Size())
-	case position < a.pruned.top:
-		return protocol.Errorf(protocol.CodePruned, "position %d was pruned: this node keeps the feed from %d", position, a.pruned.top)
-	case position < a.firstWanted():
-		return protocol.Errorf(protocol.CodePruned, "position %d is older than this node keeps: it fetches the feed from %d", position, a.firstWanted())
-	case slices.ContainsFunc(a.forgone, func(r Range) bool { return r.From <= position && position < r.To }):
-		return protocol.Errorf(protocol.CodePruned, "position %d was pruned by this node's peers before it could fetch it", position)
-	}
-	return protocol.Errorf(protocol.CodeNotHeld, "this node has not fetched position %d yet", position)
 }
 
 // cache is a bounded map that forgets its oldest entry first.

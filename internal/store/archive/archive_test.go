@@ -381,7 +381,7 @@ func FuzzRecords(f *testing.F) {
 		if d, err := decodeDirectory(data); err == nil && !slices.Equal(d.append(nil), data) {
 			t.Fatal("a directory has two encodings")
 		}
-		if c, err := decodeCatalog(data); err == nil && !slices.Equal(c.append(nil), data) {
+		if c, err := decodeCatalog(data); err == nil && data[0] == catalogVersion && !slices.Equal(c.append(nil), data) {
 			t.Fatal("a catalog has two encodings")
 		}
 		_, _ = decodeNote(data)

@@ -82,8 +82,8 @@ func BenchmarkTenBillion(b *testing.B) {
 	defer func() { check(b, r.log.Close()) }()
 	for i := range uint64(10_000_000_000 / maxTableEntries) {
 		t, first := r.open, feedtest.Start+protocol.Stamp(i)*protocol.Second
-		t.ranges, t.expiries = []Range{{i * maxTableEntries, (i + 1) * maxTableEntries}}, periods{{first, first + protocol.Millisecond}}
-		t.bounds, t.directory.pieces = bounds{t.ranges[0].To, first, first + protocol.Millisecond}, make([]pieceRef, 1)
+		t.runs, t.expiries = []run{{Range: Range{i * maxTableEntries, (i + 1) * maxTableEntries}}}, periods{{first, first + protocol.Millisecond}}
+		t.bounds, t.directory.pieces = bounds{t.runs[0].To, first, first + protocol.Millisecond}, make([]pieceRef, 1)
 		r.seal(0)
 	}
 	b.Run("Start", func(b *testing.B) {

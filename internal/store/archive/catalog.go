@@ -12,6 +12,9 @@ import (
 // lookup by ID passes over whole shelves by their expiries.
 const shelfTables = 128
 
+// catalogVersion is that of catalogs. Those of FormatVersion are read too.
+const catalogVersion = 2
+
 // shelf is a run of sealed tables. It never changes.
 type shelf struct {
 	bounds
@@ -27,9 +30,12 @@ type catalog struct {
 	shelf      *shelf
 	resume     wal.Loc
 	nextHeight uint64
-	pruned     bounds
-	// earlier sums up the shelves before, in case their records are pruned.
-	earlier bounds
+	// These are the Archive's fields of the same names.
+	first     uint64
+	accounted wal.Loc
+	leftOut   []Range
+	// earlier is the position after those of the shelves before, in case their records are pruned.
+	earlier uint64
 	head    *protocol.Certificate
 }
 
@@ -42,8 +48,12 @@ func readBounds(r *protocol.Reader) bounds {
 }
 
 func (c *catalog) append(b []byte) []byte {
-	b = appendUint64s(append(b, FormatVersion), c.shelf.number, uint64(c.shelf.previous), uint64(c.resume), c.nextHeight)
-	b = appendBounds(appendBounds(b, c.pruned), c.earlier)
+	b = appendUint64s(append(b, catalogVersion), c.shelf.number, uint64(c.shelf.previous), uint64(c.resume), c.nextHeight)
+	b = appendUint64s(b, c.first, c.earlier, uint64(c.accounted))
+	b = binary.BigEndian.AppendUint32(b, uint32(len(c.leftOut)))
+	for _, r := range c.leftOut {
+		b = appendUint64s(b, r.From, r.To)
+	}
 	b = binary.BigEndian.AppendUint32(b, uint32(len(c.shelf.tables)))
 	for _, t := range c.shelf.tables {
 		b = appendUint64s(appendBounds(b, t.bounds), uint64(t.latest), uint64(t.oldest), t.firstHeight, t.seed, uint64(t.directoryLoc), uint64(t.indexLoc))
@@ -51,9 +61,9 @@ func (c *catalog) append(b []byte) []byte {
 		for _, p := range t.expiries {
 			b = appendUint64s(b, uint64(p.first), uint64(p.last))
 		}
-		b = binary.BigEndian.AppendUint32(b, uint32(len(t.ranges)))
-		for _, r := range t.ranges {
-			b = appendUint64s(b, r.From, r.To)
+		b = binary.BigEndian.AppendUint32(b, uint32(len(t.runs)))
+		for _, u := range t.runs {
+			b = appendUint64s(b, u.From, u.To, u.bytes)
 		}
 	}
 	if c.head != nil {
@@ -63,12 +73,26 @@ func (c *catalog) append(b []byte) []byte {
 }
 
 func decodeCatalog(b []byte) (*catalog, error) {
-	r := newRecordReader(b)
+	r := protocol.NewReader(b)
+	version := r.Uint8()
+	if version != catalogVersion {
+		r = newRecordReader(b)
+	}
 	s := &shelf{number: r.Uint64(), previous: wal.Loc(r.Uint64())}
-	c := &catalog{shelf: s, resume: wal.Loc(r.Uint64()), nextHeight: r.Uint64(), pruned: readBounds(r), earlier: readBounds(r)}
+	c := &catalog{shelf: s, resume: wal.Loc(r.Uint64()), nextHeight: r.Uint64()}
+	if version == catalogVersion {
+		c.first, c.earlier, c.accounted = r.Uint64(), r.Uint64(), wal.Loc(r.Uint64())
+		c.leftOut = make([]Range, r.Count(16, maxLeftOut))
+		for i := range c.leftOut {
+			c.leftOut[i] = Range{r.Uint64(), r.Uint64()}
+		}
+	} else {
+		c.first, c.earlier = readBounds(r).top, readBounds(r).top
+		c.leftOut = []Range{{To: c.first}}
+	}
 	s.tables = make([]*table, r.Count(80, shelfTables))
 	for i := range s.tables {
-		s.tables[i] = readTable(r)
+		s.tables[i] = readTable(r, version == catalogVersion)
 		s.include(s.tables[i].bounds)
 	}
 	if r.Len() > 0 {
@@ -77,7 +101,8 @@ func decodeCatalog(b []byte) (*catalog, error) {
 	return c, r.Finish()
 }
 
-func readTable(r *protocol.Reader) *table {
+// readTable shares out a table's whole stretch of the log if its runs were not weighed.
+func readTable(r *protocol.Reader, weighed bool) *table {
 	t := &table{
 		bounds: readBounds(r), latest: protocol.Stamp(r.Uint64()), oldest: wal.Loc(r.Uint64()), firstHeight: r.Uint64(),
 		seed: r.Uint64(), directoryLoc: wal.Loc(r.Uint64()), indexLoc: wal.Loc(r.Uint64()),
@@ -86,22 +111,29 @@ func readTable(r *protocol.Reader) *table {
 	for i := range t.expiries {
 		t.expiries[i] = period{protocol.Stamp(r.Uint64()), protocol.Stamp(r.Uint64())}
 	}
-	t.ranges = make([]Range, r.Count(16, maxTableItems))
-	for i := range t.ranges {
+	t.runs = make([]run, r.Count(16, maxTableItems))
+	for i := range t.runs {
 		from, to := r.Uint64(), r.Uint64()
 		if from >= to || to-from > uint64(maxTableEntries-t.entries) {
 			r.Fail(errMalformed)
 		}
-		t.ranges[i], t.entries = Range{from, to}, t.entries+uint32(to-from)
+		if t.runs[i].Range, t.entries = (Range{from, to}), t.entries+uint32(to-from); weighed {
+			t.runs[i].bytes = r.Uint64()
+		}
+	}
+	if !weighed && r.Err() == nil {
+		for i, u := range t.runs {
+			t.runs[i].bytes = uint64(t.indexLoc-t.oldest) * (u.To - u.From) / uint64(t.entries)
+		}
 	}
 	return t
 }
 
-// sealIfFull makes room in the open table for this many entries and one item.
+// sealIfFull makes room in the open table for this many entries, of at most so many, and one item.
 // Resume is where its successor's records start, or 0 for the log's end.
-func (a *Archive) sealIfFull(entries int, resume wal.Loc) {
+func (a *Archive) sealIfFull(entries, most int, resume wal.Loc) {
 	t := a.open
-	if int(t.entries)+entries > a.options.TableEntries || max(len(t.directory.pieces), len(t.directory.notes)) >= maxTableItems {
+	if int(t.entries)+entries > most || max(len(t.directory.pieces), len(t.directory.notes)) >= maxTableItems {
 		a.seal(resume)
 	}
 }
@@ -145,10 +177,11 @@ func (a *Archive) seal(resume wal.Loc) {
 func (a *Archive) logCatalog(shelves []*shelf, resume wal.Loc) {
 	last := shelves[len(shelves)-1]
 	a.mu.Lock()
-	c := catalog{shelf: last, resume: resume, nextHeight: a.nextHeight, pruned: a.pruned, head: a.Head()}
+	c := catalog{shelf: last, resume: resume, nextHeight: a.nextHeight, first: a.first, accounted: a.accounted, head: a.Head()}
+	c.leftOut, a.unlogged = a.leftOut[:min(len(a.leftOut), maxLeftOut)].ranges(), false
 	a.mu.Unlock()
 	for _, s := range shelves[:len(shelves)-1] {
-		c.earlier.include(s.bounds)
+		c.earlier = max(c.earlier, s.top)
 	}
 	a.scratch = c.append(a.scratch[:0])
 	last.loc = a.log.Append(wal.KindCatalog, a.scratch)
@@ -187,6 +220,7 @@ func (a *Archive) shelvesWithRoom() ([]*shelf, *shelf) {
 	shelves, last := slices.Clone(a.shelves), &shelf{}
 	if n := len(shelves); n > 0 && len(shelves[n-1].tables) < shelfTables {
 		*last, shelves = *shelves[n-1], shelves[:n-1]
+		last.tables = slices.DeleteFunc(slices.Clone(last.tables), func(t *table) bool { return t.oldest < a.accounted && t.gone.Load() })
 	} else if n > 0 {
 		last.number, last.previous = shelves[n-1].number+1, shelves[n-1].loc
 	}

@@ -16,7 +16,7 @@ func (a *Archive) NoteCheckpoint(height uint64, loc wal.Loc) {
 	if height < a.nextHeight {
 		return
 	}
-	a.sealIfFull(0, 0)
+	a.sealIfFull(0, maxTableEntries, 0)
 	n := note{height, loc}
 	a.indexNote(a.log.Append(wal.KindNote, n.append([]byte{FormatVersion})), n)
 }

@@ -56,6 +56,13 @@ func (s *extents) set(r Range, t *table) {
 	*s = slices.Replace(old, low, high, parts...)
 }
 
+func (s extents) ranges() (ranges []Range) {
+	for _, e := range s {
+		ranges = append(ranges, e.Range)
+	}
+	return ranges
+}
+
 func (s extents) holes(r Range) (holes []Range) {
 	for _, e := range s[s.after(r.From):] {
 		if e.From >= r.To {
@@ -99,6 +106,12 @@ func (h *holdings) forget(r Range, t *table) []Range {
 		h.merged.set(part, nil)
 	}
 	return parts
+}
+
+// forgetBelow makes a hole of all below a position.
+func (h *holdings) forgetBelow(position uint64) {
+	h.tables.set(Range{To: position}, nil)
+	h.merged.set(Range{To: position}, nil)
 }
 
 // of returns the parts of r that belong to a table.

@@ -157,6 +157,10 @@ func TestField19PruningSparesWhatIsNeeded(t *testing.T) {
 	// A body waits long for its page. The floor guards it first, then the page does.
 	late := r.next(10)
 	locs := late.Log(r.log)
+	r.log.Append(wal.KindSegment, make([]byte, 200<<10))
+	// These fill half the retained size, so no earlier position is kept for its own sake.
+	r.feed.PayloadBytes = 4000
+	r.grow(10)
 	r.SetFloor(locs[7], 20)
 	pass()
 	check(t, r.Append(pageOf(late, locs)))
@@ -183,9 +187,15 @@ func TestField19PruningSparesWhatIsNeeded(t *testing.T) {
 
 func TestMissingRespectsRetention(t *testing.T) {
 	r := newRig(t, disk.NewMemory(1), Options{RetainBytes: 256 << 10})
-	check(t, r.Append(Page{Certificate: r.next(5000).Certificate}))
-	if holes := r.Missing(); len(holes) != 1 || holes[0] != (Range{5000 - 512, 5000}) {
+	r.next(5000)
+	r.feed.PayloadBytes = 4000
+	r.grow(20)
+	if holes := r.Missing(); len(holes) != 1 || holes[0] != (Range{0, 5000}) {
 		t.Fatalf("holes %v", holes)
+	}
+	r.grow(20)
+	if holes := r.Missing(); len(holes) != 0 || r.First() != 5000 {
+		t.Fatalf("holes %v, and the feed starts at %d", holes, r.First())
 	}
 	r.SetFloor(r.log.End(), 100)
 	if holes := r.Missing(); holes[0].From != 100 {

@@ -104,7 +104,7 @@ func (a *Archive) Damaged() (holes []Range) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for _, e := range a.damaged {
-		holes = append(holes, a.held.holes(Range{max(e.From, a.pruned.top), e.To})...)
+		holes = append(holes, a.held.holes(Range{max(e.From, a.first), e.To})...)
 	}
 	a.damaged = a.damaged[:0]
 	for _, hole := range holes {

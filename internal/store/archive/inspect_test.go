@@ -101,7 +101,7 @@ func TestOnlyHolesThatWillBeFilledInviteARetry(t *testing.T) {
 		expectCode(t, err, byID)
 	}
 	expect(2999, protocol.CodeNotHeld, protocol.CodeNotHeld)
-	expect(0, protocol.CodePruned, protocol.CodeNotHeld)
+	expect(0, protocol.CodeNotHeld, protocol.CodeNotHeld)
 	r.SetFloor(r.log.End(), 3000)
 	check(t, r.Import(newer.Proven()))
 	if len(r.Missing()) > 0 {
@@ -110,6 +110,7 @@ func TestOnlyHolesThatWillBeFilledInviteARetry(t *testing.T) {
 	expect(0, protocol.CodePruned, protocol.CodePruned)
 
 	r.options.RetainBytes = 0
+	r.restart()
 	expect(0, protocol.CodeNotHeld, protocol.CodeNotHeld)
 	r.Forgo([]Range{{0, uint64(len(old.Entries))}})
 	expect(0, protocol.CodePruned, protocol.CodePruned)

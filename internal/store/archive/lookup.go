@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"errors"
 	"slices"
 
+	"tidewater/internal/store/wal"
 	"tidewater/protocol"
 )
 
@@ -10,11 +12,15 @@ import (
 // but could lie in a hole or in the pruned past, the error says that and not
 // CodeNotFound.
 func (a *Archive) Lookup(id protocol.ID) (*protocol.Proven, error) {
+	return steadily(a, func() (*protocol.Proven, error) { return a.lookup(id) })
+}
+
+func (a *Archive) lookup(id protocol.ID) (*protocol.Proven, error) {
 	a.mu.Lock()
 	positions := a.open.positions(a.open.keys.find(keyOf(&id, a.open.seed)))
 	shelves := a.shelves
 	var earlier error // A hole may be filled after its index is searched.
-	if len(a.held.holes(Range{a.pruned.top, a.Size()})) > 0 {
+	if len(a.held.holes(Range{a.first, a.Size()})) > 0 {
 		earlier = a.unknown(id)
 	}
 	a.mu.Unlock()
@@ -34,7 +40,7 @@ func (a *Archive) Lookup(id protocol.ID) (*protocol.Proven, error) {
 				continue
 			}
 			ordinals, err := searchIndex(a.log.ReadAt, t.indexLoc, t.entries, keyOf(&id, t.seed))
-			if err != nil {
+			if err != nil && !errors.Is(err, wal.ErrPruned) { // What it still held is in a later table.
 				doubt = a.lose(t, everything, err)
 			}
 			found, doubt = a.confirm(id, t.positions(ordinals), doubt)
@@ -88,7 +94,7 @@ func (a *Archive) confirm(id protocol.ID, positions []uint64, doubt error) (*pro
 // dateLastHole bounds the times in the last hole, so that it casts no doubt on later IDs.
 func (a *Archive) dateLastHole() {
 	a.mu.Lock()
-	holes, dated := a.held.holes(Range{a.pruned.top, a.Size()}), a.afterHole.Position
+	holes, dated := a.held.holes(Range{To: a.Size()}), a.afterHole.Position
 	a.mu.Unlock()
 	if len(holes) == 0 || holes[len(holes)-1].To == dated {
 		return
@@ -113,7 +119,7 @@ func (a *Archive) unknown(id protocol.ID) error {
 		}
 		return earliest <= a.Head().Result.Time
 	}
-	holes := a.held.holes(Range{a.pruned.top, a.Size()})
+	holes := a.held.holes(Range{To: a.Size()})
 	if len(holes) > 0 && mayLieBelow(holes[len(holes)-1].To) {
 		// Trying again helps only if one of the holes that may have it will be filled.
 		for _, hole := range slices.Backward(holes) {
@@ -125,9 +131,6 @@ func (a *Archive) unknown(id protocol.ID) error {
 			}
 		}
 		return protocol.Errorf(protocol.CodePruned, "transaction %v may be in an old part of the feed that this node does not keep", id)
-	}
-	if a.pruned.top > 0 && id.Expiry() <= a.pruned.maxExpiry {
-		return protocol.Errorf(protocol.CodePruned, "transaction %v may be in the pruned past: this node keeps the feed from position %d", id, a.pruned.top)
 	}
 	return protocol.Errorf(protocol.CodeNotFound, "transaction %v has no final position here", id)
 }

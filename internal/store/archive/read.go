@@ -61,7 +61,7 @@ func (a *Archive) Read(r Range, maxBytes int, bodies bool) (*protocol.Proven, er
 	p := a.readRecent(r, b)
 	if p == nil {
 		var err error
-		if p, err = a.readDisk(r, b); err != nil {
+		if p, err = steadily(a, func() (*protocol.Proven, error) { return a.readDisk(r, b) }); err != nil {
 			return nil, err
 		}
 	}
@@ -69,6 +69,16 @@ func (a *Archive) Read(r Range, maxBytes int, bodies bool) (*protocol.Proven, er
 		p.Txs = nil
 	}
 	return p, nil
+}
+
+// steadily repeats a read that failed while files were pruned: what it sought may have moved.
+func steadily[T any](a *Archive, read func() (T, error)) (T, error) {
+	for {
+		first := a.log.First()
+		if value, err := read(); err == nil || a.log.First() == first {
+			return value, err
+		}
+	}
 }
 
 // Entries returns all the entries of [from, to), or fails. It works on several
@@ -292,6 +302,10 @@ func (a *Archive) Around(position uint64) (Page, error) {
 	if page, ok := a.Recent(position); ok {
 		return page, nil
 	}
+	return steadily(a, func() (Page, error) { return a.around(position) })
+}
+
+func (a *Archive) around(position uint64) (Page, error) {
 	found, err := a.locate(position)
 	if err != nil {
 		return Page{}, err

@@ -23,6 +23,15 @@ func (a *Archive) recover() error {
 	if err != nil {
 		return fmt.Errorf("open the archive: %w", err)
 	}
+	if first := a.log.First(); a.log.PrunedBelow() < first {
+		a.options.OnDamage(damagef("the log's files from address %d up to %d are missing, and retention did not delete them", a.log.PrunedBelow(), first))
+	}
+	a.weigh()
+	a.dropPruned()
+	// Some of what was left out is back, from peers or because more is retained now.
+	for _, e := range a.held.merged {
+		a.leftOut.set(e.Range, nil)
+	}
 	return nil
 }
 
@@ -66,23 +75,26 @@ func (a *Archive) restore(catalogs []*catalog) {
 		return
 	}
 	newest := catalogs[len(catalogs)-1]
-	a.resume, a.nextHeight, a.pruned = max(a.resume, newest.resume), newest.nextHeight, newest.pruned
+	a.resume, a.nextHeight, a.first, a.accounted = max(a.resume, newest.resume), newest.nextHeight, newest.first, newest.accounted
 	a.head.Store(newest.head)
-	if oldest := catalogs[0]; oldest.shelf.previous < a.log.First() {
-		a.pruned.include(oldest.earlier)
+	for _, r := range newest.leftOut {
+		a.leftOut.set(r, anyTable)
 	}
 	for _, c := range catalogs {
 		a.shelves = append(a.shelves, c.shelf)
 		for _, t := range c.shelf.tables {
-			for _, r := range t.ranges {
-				a.held.add(r, t)
+			if t.oldest < min(a.accounted, a.log.First()) {
+				t.gone.Store(true)
+				continue
+			}
+			for _, u := range t.runs {
+				a.held.add(u.Range, t)
 			}
 		}
 	}
-	a.dropPruned()
-	if a.options.RetainBytes <= 0 {
-		// Whether an earlier setting or an accident took the oldest files, their positions are wanted.
-		a.pruned = bounds{}
+	if oldest := catalogs[0]; oldest.shelf.previous != 0 && a.accounted <= oldest.shelf.previous && oldest.shelf.previous < a.log.PrunedBelow() {
+		a.first = max(a.first, oldest.earlier)
+		a.leaveOut(Range{To: oldest.earlier})
 	}
 }
 
@@ -117,7 +129,7 @@ func (a *Archive) replay(record wal.Record) func() error {
 		return func() error {
 			n, err := decodeRecord(record, wal.KindNote, decodeNote)
 			if err == nil {
-				a.sealIfFull(0, record.Loc)
+				a.sealIfFull(0, maxTableEntries, record.Loc)
 				a.indexNote(record.Loc, *n)
 			}
 			return err
@@ -143,8 +155,8 @@ func (a *Archive) replay(record wal.Record) func() error {
 		for _, s := range piece.slots {
 			oldest = min(oldest, s.loc)
 		}
-		a.sealIfFull(len(p.Entries), record.Loc)
-		a.index(record.Loc, p.Entries, p.Txs, oldest)
+		a.sealIfFull(len(p.Entries), a.options.TableEntries, record.Loc)
+		a.index(record.Loc, len(record.Data), p.Entries, p.Txs, oldest)
 		return nil
 	}
 }

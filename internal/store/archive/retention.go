@@ -1,10 +1,19 @@
 package archive
 
 import (
+	"cmp"
+	"fmt"
 	"math"
 	"slices"
 
 	"tidewater/internal/store/wal"
+)
+
+const (
+	// maxMovedBytes bounds what one call of Maintain writes again.
+	maxMovedBytes = 64 << 20
+	// moveBacklog is how much unsynced log makes that wait, as votes wait behind it.
+	moveBacklog = 4 << 20
 )
 
 // floor is the oldest that the replica needs.
@@ -43,29 +52,124 @@ func (a *Archive) currentFloor() floor {
 	return f.durable
 }
 
-// Maintain applies retention, if it is on, and keeps restarts quick. Call it
-// about once a second. It may wait for the disk, but holds up no other call.
-// Pruning needs no free space.
+// Maintain applies retention, if it is on, records what is left out, and keeps restarts
+// quick. Call it about once a second. It may wait for the disk, but holds up no other call.
 func (a *Archive) Maintain() error {
-	a.dateLastHole()
+	a.maintaining.Lock()
+	defer a.maintaining.Unlock()
 	a.writing.Lock()
 	a.sealIfOld()
-	cut := a.chooseCut()
 	a.writing.Unlock()
-	if cut <= a.log.First() {
-		return nil
-	}
-	err := a.log.Prune(cut)
+	err := a.retain()
+	a.dateLastHole()
+
 	a.writing.Lock()
 	defer a.writing.Unlock()
-	a.dropPruned()
+	a.mu.Lock()
+	a.leaveOut(a.unwanted()...)
+	unlogged := a.unlogged
+	a.mu.Unlock()
+	if unlogged {
+		a.seal(0)
+	}
 	return err
 }
 
-// chooseCut returns the address below which no page worth keeping points.
+// weigh raises due and spared. The caller holds mu.
+func (a *Archive) weigh() {
+	// The other half is left to reports and checkpoints. More is spared than is due, as a
+	// copy may weigh a little less than its original, here or at a peer.
+	if a.unweighed = 0; a.options.RetainBytes > 0 {
+		half := uint64(a.options.RetainBytes) / 2
+		a.due, a.spared = max(a.due, a.reach(half)), max(a.spared, a.reach(half+half/8))
+	}
+}
+
+// reach returns where the held positions, from the newest back, come to so many bytes, or 0.
+// A hole weighs nothing, so it is within reach until it is filled. The caller holds mu.
+func (a *Archive) reach(room uint64) uint64 {
+	for _, e := range slices.Backward(a.held.tables) {
+		if bytes := e.table.weigh(e.Range); bytes < room {
+			room -= bytes
+			continue
+		}
+		for _, u := range slices.SortedFunc(slices.Values(e.table.runs), func(x, y run) int { return cmp.Compare(y.From, x.From) }) {
+			if u = u.within(e.Range); u.bytes >= room && u.From < u.To {
+				return u.From
+			}
+			room -= u.bytes
+		}
+	}
+	return 0
+}
+
+// retain deletes the oldest files. Positions lie in them in the order in which they were
+// made or fetched, so any that are still due are first written again at the log's end.
+func (a *Archive) retain() error {
+	for budget := min(maxMovedBytes, a.options.RetainBytes/2); budget > 0; {
+		due, err := a.prune(false)
+		if err != nil || len(due) == 0 {
+			return err
+		}
+		free, err := a.log.Free()
+		if err != nil {
+			return err
+		}
+		var bytes uint64
+		for _, e := range due {
+			bytes += e.table.weigh(e.Range)
+		}
+		if uint64(free) < bytes+bytes/4 {
+			_, err = a.prune(true)
+			return err
+		}
+		if budget, err = a.move(due, budget); err != nil {
+			return fmt.Errorf("keep positions that are in a file due for deletion: %w", err)
+		}
+	}
+	return nil
+}
+
+// prune deletes what it may, and returns the due positions that keep it from deleting the
+// next file. If the disk is full, they go with it, provided that they are the oldest.
+func (a *Archive) prune(full bool) (due []extent, err error) {
+	a.writing.Lock()
+	cut := a.chooseCut()
+	a.mu.Lock()
+	kept := slices.Clone(a.held.tables[a.held.tables.after(a.spared):])
+	if len(kept) > 0 {
+		kept[0].From = max(kept[0].From, a.spared)
+	}
+	a.mu.Unlock()
+	next, _ := a.log.Limit(a.log.First()) // A closed log prunes nothing.
+	if full {
+		for cut = min(cut, next); len(kept) > 0 && kept[0].table.oldest < cut; {
+			kept = kept[1:]
+		}
+	}
+	allowed := cut
+	for _, e := range kept {
+		allowed = min(allowed, e.table.oldest)
+	}
+	if next, _ = a.log.Limit(allowed); allowed < cut && next <= cut {
+		due = slices.DeleteFunc(kept, func(e extent) bool { return e.table.oldest >= next })
+	}
+	a.cut = max(a.cut, allowed)
+	a.writing.Unlock()
+	if allowed <= a.log.First() {
+		return due, nil
+	}
+	err = a.log.Prune(allowed)
+	a.writing.Lock()
+	defer a.writing.Unlock()
+	a.dropPruned()
+	return due, err
+}
+
+// chooseCut returns the address below which nothing is worth keeping but the positions that are due.
 func (a *Archive) chooseCut() wal.Loc {
 	retain, end := wal.Loc(a.options.RetainBytes), a.log.End()
-	if a.options.RetainBytes <= 0 || end-a.log.First() <= retain {
+	if end-a.log.First() <= retain {
 		return 0
 	}
 	target, floor := end-retain, a.currentFloor()
@@ -77,50 +181,81 @@ func (a *Archive) chooseCut() wal.Loc {
 			}
 		}
 	}
-	a.cut = max(a.cut, cut)
 	return cut
 }
 
-// dropPruned forgets the tables that lost part of their log.
+// move writes positions again, durably and under the certificates that they have,
+// until a budget of bytes is spent. It returns what is left of that.
+func (a *Archive) move(due []extent, budget int64) (int64, error) {
+	for _, e := range due {
+		for e.From < e.To && budget > 0 {
+			page, err := a.readPiece(e.Range)
+			if undecided(err) {
+				return 0, err
+			} else if err != nil {
+				budget -= FeedBytes // It has become a hole, and the next round passes over that.
+				break
+			}
+			start, moved := a.log.End(), Range{e.From, e.From + uint64(len(page.Entries))}
+			a.logBodies(page, 0, len(page.Entries))
+			a.writing.Lock()
+			// Small tables would cost more in catalogs than the positions weigh.
+			a.store(page, []Range{moved}, maxTableEntries)
+			a.sealIfOld()
+			a.writing.Unlock()
+			if e.From, budget = moved.To, budget-int64(a.log.End()-start); a.Backlog() > moveBacklog {
+				if _, err := a.log.Sync(); err != nil {
+					return 0, err
+				}
+			}
+		}
+	}
+	_, err := a.log.Sync()
+	return budget, err
+}
+
+// readPiece returns a first part of r that lies in one piece, without addresses.
+func (a *Archive) readPiece(r Range) (*Page, error) {
+	found, err := a.locate(r.From)
+	if err != nil {
+		return nil, err
+	}
+	p, err := a.readDisk(Range{r.From, min(r.To, found.To)}, budget{bytes: FeedBytes, bodies: true})
+	if err != nil {
+		return nil, err
+	}
+	span, err := p.Span()
+	return &Page{Certificate: p.Certificate, Entries: p.Entries, Txs: p.Txs, Locs: make([]wal.Loc, len(p.Txs)), Span: span}, err
+}
+
+// dropPruned forgets the tables that lost part of their log. If retention took it, all
+// older positions go too, as far as they are not due. If not, it is damage.
 func (a *Archive) dropPruned() {
-	first := a.log.First()
+	first, meant := a.log.First(), a.log.PrunedBelow()
+	a.accounted = min(first, meant)
+	a.mu.Lock()
+	defer a.mu.Unlock()
 	var kept []*shelf
 	for i, s := range a.shelves {
 		for _, t := range s.tables {
-			if t.oldest < first && !t.gone.Swap(true) {
-				a.mu.Lock()
-				a.pruned.include(t.bounds)
-				for _, r := range t.ranges {
-					a.held.forget(r, t)
+			if t.oldest >= first || t.gone.Swap(true) {
+				continue
+			}
+			for _, u := range t.runs {
+				for _, part := range a.held.forget(u.Range, t) {
+					if t.oldest < meant {
+						a.first = max(a.first, part.To)
+						a.leaveOut(part)
+					} else {
+						a.damaged.set(part, anyTable)
+					}
 				}
-				a.mu.Unlock()
 			}
 		}
 		if i == len(a.shelves)-1 || slices.ContainsFunc(s.tables, func(t *table) bool { return !t.gone.Load() }) {
 			kept = append(kept, s)
 		}
 	}
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	a.shelves = kept
-}
-
-// Missing returns, in order, the holes that are worth filling: all of them,
-// unless retention is on. Then it leaves out what was pruned, and what lies so
-// far back that fetching it would push out newer positions.
-func (a *Archive) Missing() []Range {
-	a.mu.Lock()
-	defer a.mu.Unlock()
-	return a.held.holes(Range{a.firstWanted(), a.Size()})
-}
-
-// firstWanted returns the position below which no hole is filled. The caller holds mu.
-func (a *Archive) firstWanted() uint64 {
-	first := max(a.pruned.top, a.options.From)
-	if size := a.Size(); a.options.RetainBytes > 0 {
-		// Half of the log is left to reports and checkpoints.
-		room := uint64(a.options.RetainBytes) / 2 / max(a.meanBytes, 1)
-		first = max(first, min(a.needed, size-min(room, size)))
-	}
-	return first
+	a.shelves, a.first = kept, min(a.first, a.due, a.needed)
+	a.held.forgetBelow(a.first)
 }

@@ -16,6 +16,8 @@ const (
 	maxTableEntries = 1 << ordinalBits
 	// maxTableItems bounds a directory's pieces, and its notes.
 	maxTableItems = 4096
+	// tableRuns is how finely a table's span of the log is weighed.
+	tableRuns = 16
 )
 
 // bounds sums up some entries.
@@ -82,7 +84,7 @@ type table struct {
 	seed        uint64
 	entries     uint32
 	expiries    periods
-	ranges      []Range // In the order of the ordinals.
+	runs        []run // In the order of the ordinals.
 
 	directoryLoc, indexLoc wal.Loc
 	gone                   atomic.Bool // Pruned or damaged.
@@ -90,6 +92,29 @@ type table struct {
 	// These are nil once it is sealed.
 	directory *directory
 	keys      *keyChains
+}
+
+// run is adjoining positions of a table, and the log that their bodies, pieces and index take.
+type run struct {
+	Range
+	bytes uint64
+}
+
+// within returns the part of a run that lies in r, with its share of the bytes.
+func (u run) within(r Range) run {
+	part := Range{max(u.From, r.From), min(u.To, r.To)}
+	if part.From >= part.To {
+		return run{}
+	}
+	return run{part, u.bytes * (part.To - part.From) / (u.To - u.From)}
+}
+
+// weigh returns the bytes of the table's positions in r.
+func (t *table) weigh(r Range) (bytes uint64) {
+	for _, u := range t.runs {
+		bytes += u.within(r).bytes
+	}
+	return bytes
 }
 
 const noHeight = math.MaxUint64
@@ -116,7 +141,8 @@ type note struct {
 	loc    wal.Loc
 }
 
-func (t *table) addPiece(loc wal.Loc, entries []protocol.Entry, oldest wal.Loc) Range {
+// addPiece starts a new run where the last would pass runBytes.
+func (t *table) addPiece(loc wal.Loc, entries []protocol.Entry, oldest wal.Loc, bytes, runBytes uint64) Range {
 	last := &entries[len(entries)-1]
 	r := Range{entries[0].Position, last.Position + 1}
 	b := bounds{r.To, math.MaxInt64, 0}
@@ -131,10 +157,10 @@ func (t *table) addPiece(loc wal.Loc, entries []protocol.Entry, oldest wal.Loc) 
 	t.latest, t.oldest = max(t.latest, last.Time), min(t.oldest, oldest, loc)
 	t.entries += uint32(len(entries))
 	t.directory.pieces = append(t.directory.pieces, pieceRef{r, loc})
-	if n := len(t.ranges); n > 0 && t.ranges[n-1].To == r.From {
-		t.ranges[n-1].To = r.To
+	if n := len(t.runs) - 1; n >= 0 && t.runs[n].To == r.From && t.runs[n].bytes+bytes <= runBytes {
+		t.runs[n].To, t.runs[n].bytes = r.To, t.runs[n].bytes+bytes
 	} else {
-		t.ranges = append(t.ranges, r)
+		t.runs = append(t.runs, run{r, bytes})
 	}
 	return r
 }
@@ -147,7 +173,7 @@ func (t *table) addNote(n note, loc wal.Loc) {
 // position returns the position of the entry with an ordinal.
 func (t *table) position(ordinal uint32) (uint64, bool) {
 	rest := uint64(ordinal)
-	for _, r := range t.ranges {
+	for _, r := range t.runs {
 		if rest < r.To-r.From {
 			return r.From + rest, true
 		}

@@ -6,34 +6,8 @@ import (
 	"syscall"
 	"testing"
 
-	"tidewater/internal/store/disk"
+	"tidewater/internal/store/archive/feedtest"
 )
-
-// flaky fails the reads for which fails says so, and changes no byte.
-type flaky struct {
-	disk.FS
-	fails func() bool
-}
-
-type flakyFile struct {
-	disk.File
-	fsys *flaky
-}
-
-func (f *flaky) Open(name string) (disk.File, error) {
-	file, err := f.FS.Open(name)
-	if err != nil {
-		return nil, err
-	}
-	return flakyFile{file, f}, nil
-}
-
-func (f flakyFile) ReadAt(p []byte, offset int64) (int, error) {
-	if f.fsys.fails() {
-		return 0, syscall.EIO
-	}
-	return f.File.ReadAt(p, offset)
-}
 
 func TestAReadErrorAtAStartStopsItAndCostsNothing(t *testing.T) {
 	truth, original := smallClosedRig(t)
@@ -41,7 +15,7 @@ func TestAReadErrorAtAStartStopsItAndCostsNothing(t *testing.T) {
 		for _, count := range []int64{1, 1000} {
 			var reads atomic.Int64
 			r, fsys := *truth, original.Copy()
-			r.fsys = &flaky{fsys, func() bool { n := reads.Add(1); return first <= n && n < first+count }}
+			r.fsys = feedtest.Flaky{FS: fsys, Fails: func() bool { n := reads.Add(1); return first <= n && n < first+count }}
 			err := r.start(truth.options)
 			if failed = reads.Load() >= first; failed != errors.Is(err, syscall.EIO) {
 				t.Fatalf("with %d reads failing from number %d of %d, the start gave %v", count, first, reads.Load(), err)
@@ -59,7 +33,7 @@ func TestAReadErrorAtAStartStopsItAndCostsNothing(t *testing.T) {
 func TestAReadErrorMakesNoHoleAndIsKnownUntilItPasses(t *testing.T) {
 	r, fsys := smallClosedRig(t)
 	failing := false
-	r.fsys = &flaky{fsys, func() bool { return failing }}
+	r.fsys = feedtest.Flaky{FS: fsys, Fails: func() bool { return failing }}
 	check(t, r.start(r.options))
 	failing = true
 	for _, entry := range r.entries {

@@ -22,7 +22,7 @@ func (a *Archive) Append(page Page) error {
 	page.Txs = detach(page.Txs)
 	a.writing.Lock()
 	defer a.writing.Unlock()
-	a.store(&page)
+	a.store(&page, a.wanted(&page), a.options.TableEntries)
 	a.mu.Lock()
 	a.recent.add(&page, a.options.RecentBytes)
 	a.advance(page.Certificate)
@@ -67,7 +67,7 @@ func (a *Archive) Import(p *protocol.Proven) error {
 	}
 	a.writing.Lock()
 	defer a.writing.Unlock()
-	a.store(&page)
+	a.store(&page, a.wanted(&page), a.options.TableEntries)
 	a.mu.Lock()
 	if p.End() >= a.Size() {
 		a.recent.add(&page, a.options.RecentBytes)
@@ -129,19 +129,19 @@ func (a *Archive) wanted(page *Page) []Range {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	from := page.Entries[0].Position
-	return a.held.holes(Range{max(from, a.pruned.top), from + uint64(len(page.Entries))})
+	return a.held.holes(Range{max(from, a.first), from + uint64(len(page.Entries))})
 }
 
-func (a *Archive) store(page *Page) {
-	for _, hole := range a.wanted(page) {
+func (a *Archive) store(page *Page, parts []Range, tableEntries int) {
+	for _, hole := range parts {
 		start := page.Entries[0].Position
 		for low, end := int(hole.From-start), int(hole.To-start); low < end; {
-			high := min(end, low+min(pieceEntries, a.options.TableEntries))
+			high := min(end, low+min(pieceEntries, tableEntries))
 			// Bodies that are pruned, or were held when Import looked, leave a hole.
 			if oldest := slices.Min(page.Locs[low:high]); oldest >= a.cut {
-				a.sealIfFull(high-low, 0)
+				a.sealIfFull(high-low, tableEntries, 0)
 				a.scratch = appendPiece(a.scratch[:0], page, low, high)
-				a.index(a.log.Append(wal.KindPiece, a.scratch), page.Entries[low:high], page.Txs[low:high], oldest)
+				a.index(a.log.Append(wal.KindPiece, a.scratch), len(a.scratch), page.Entries[low:high], page.Txs[low:high], oldest)
 			}
 			low = high
 		}
@@ -149,12 +149,17 @@ func (a *Archive) store(page *Page) {
 }
 
 // index makes a logged piece visible.
-func (a *Archive) index(loc wal.Loc, entries []protocol.Entry, txs []protocol.Tx, oldest wal.Loc) {
-	mean := uint64(bodyBytes(txs) / len(txs))
+func (a *Archive) index(loc wal.Loc, length int, entries []protocol.Entry, txs []protocol.Tx, oldest wal.Loc) {
+	bytes := uint64(length + bodyBytes(txs) + len(txs)*cellBytes)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.held.add(a.open.addPiece(loc, entries, oldest), a.open)
-	a.meanBytes = (7*a.meanBytes + mean) / 8
+	r := a.open.addPiece(loc, entries, oldest, bytes, uint64(a.tableSpan/tableRuns))
+	a.held.add(r, a.open)
+	a.leftOut.set(r, nil)
+	a.damaged.set(r, nil)
+	if a.unweighed += bytes; a.unweighed > uint64(a.options.RetainBytes/64) {
+		a.weigh()
+	}
 	if entries[0].Position < a.Size() {
 		a.announce()
 	}

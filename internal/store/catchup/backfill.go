@@ -10,6 +10,10 @@ import (
 // maxBacklog is how much unsynced log makes backfill wait, as votes wait behind it.
 const maxBacklog = 4 << 20
 
+// retainedAnswers is how many answers fit in the retained size at least. Those that are
+// on their way when backfill has enough are stored too, and must not crowd out the rest.
+const retainedAnswers = 32
+
 // smallHoles is how many positions backfill fetches in a quarter of a second.
 const smallHoles = 1 << 16
 
@@ -36,7 +40,11 @@ func (b *backfill) request(now time.Duration, id uint64, free span) (message, sp
 		return nil, span{}
 	}
 	// Asking for less than fits keeps an answer from leaving a sliver behind.
-	asked := lastPart(free, uint64(max(1, answerBytes*3/4/b.entryBytes)))
+	bytes := int64(answerBytes * 3 / 4)
+	if retain := b.archive.RetainBytes(); retain > 0 {
+		bytes = min(bytes, retain/retainedAnswers)
+	}
+	asked := lastPart(free, uint64(max(1, bytes/int64(b.entryBytes))))
 	b.budget.tokens -= float64(asked.To-asked.From) * float64(b.entryBytes)
 	return &getEntries{id, asked, true}, asked
 }

@@ -81,9 +81,7 @@ func New(config Config) *Service {
 	if config.decode == nil {
 		config.decode = ledger.DecodeCheckpoint
 	}
-	s := &Service{config: config, scheduler: newScheduler(config), backfill: newBackfill(config)}
-	s.server = newServer(config, s.sought)
-	return s
+	return &Service{config: config, server: newServer(config), scheduler: newScheduler(config), backfill: newBackfill(config)}
 }
 
 // Offer makes a checkpoint available to peers. The certificate must be of the

@@ -94,12 +94,3 @@ func (h Holes) KeepingAll() Holes {
 	h.Lost, h.LostWithin = h.Lost+h.Pruned, hull(common([][]span{{h.LostWithin}, {h.PrunedWithin}}, 1))
 	return h
 }
-
-// sought returns the holes that this node regrets. It calls the others pruned, so
-// that a peer does not take them for lost once those who pruned have new disks.
-func (s *Service) sought() []span {
-	s.mu.Lock()
-	pruned := s.backfill.pruned
-	s.mu.Unlock()
-	return without(s.config.Archive.Missing(), pruned)
-}

@@ -55,10 +55,10 @@ type Reports struct {
 	mu       sync.Mutex
 	current  bool   // The survey has reached the end of the log once.
 	top      uint64 // The last final block in the log.
-	floor    uint64 // Retention wants no block below.
+	floor    uint64 // The holes below it were made on purpose, here or by peers.
 	held     []span // Replaced, never changed.
 	forgone  []span // Holes that peers have pruned.
-	lost     bool   // held has shrunk since the index was saved.
+	lost     bool   // held has shrunk, or floor risen, since the index was saved.
 	starts   []place
 	bundles  []place // Sorted and disjoint.
 	suspects []place // Damaged stretches of the log.
@@ -167,7 +167,7 @@ func (r *Reports) scan(from wal.Loc, lowest, highest wal.Kind, visit func(wal.Re
 	}
 }
 
-// dropPruned forgets what has left the log. Without retention that makes holes.
+// dropPruned forgets what has left the log. Unless retention took it, that makes holes.
 func (r *Reports) dropPruned() {
 	first := r.log.First()
 	if !r.log.Pruned() || first == r.first {
@@ -189,7 +189,7 @@ func (r *Reports) dropPruned() {
 		}
 		return p.loc < first
 	})
-	if r.held = common([][]span{r.held, kept}, 1); r.retain > 0 {
+	if r.held = common([][]span{r.held, kept}, 1); r.retain > 0 && first <= r.log.PrunedBelow() {
 		r.floor = max(r.floor, highest)
 	}
 }
@@ -269,13 +269,17 @@ func (r *Reports) missing() []span {
 // wantedFrom leaves out what was pruned, and what lies beyond the newest bundles
 // that fill a quarter of the retained size. The fetched feed may take a half.
 func (r *Reports) wantedFrom() uint64 {
-	room := r.retain / 4
+	room, floor := r.retain/4, r.floor
+	// Retention never leaves less than the retained size, so the setting has risen.
+	if r.retain <= 0 || int64(r.log.End()-r.log.First()) < r.retain {
+		floor = 1
+	}
 	for i := len(r.bundles) - 1; r.retain > 0 && i >= 0; i-- {
 		if room -= int64(r.bundles[i].end - r.bundles[i].loc); room < 0 {
-			return max(r.floor, r.bundles[i].From)
+			return max(floor, r.bundles[i].From)
 		}
 	}
-	return r.floor
+	return floor
 }
 
 // Lacks returns why the first block in [from, to] that is not held is not, or nil if all are.
@@ -301,7 +305,7 @@ func (r *Reports) lacks(from, to uint64) (span, error) {
 		return span{From: r.top + 1, To: math.MaxUint64}, protocol.Errorf(protocol.CodeNotFound, "block %d is not final here yet: the last is %d", from, r.top)
 	}
 	around := func(s span) bool { return s.From <= from && from < s.To }
-	absent, deleted := without([]span{{To: r.top + 1}}, r.held), add(r.forgone, span{To: r.wantedFrom()})
+	absent, deleted := without([]span{{To: r.top + 1}}, r.held), add(r.forgone, span{To: max(r.floor, r.wantedFrom())})
 	if pruned := intersect(absent, deleted); slices.ContainsFunc(pruned, around) {
 		s := pruned[slices.IndexFunc(pruned, around)]
 		return s, protocol.Errorf(protocol.CodePruned, "the reports of blocks %d to %d were pruned, here or by this operator's peers", max(s.From, 1), s.To-1)
@@ -314,7 +318,9 @@ func (r *Reports) lacks(from, to uint64) (span, error) {
 func (r *Reports) forgo(holes []span) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.forgone = holes
+	if r.forgone = holes; len(holes) > 0 && holes[0].From <= r.floor && r.floor < holes[0].To {
+		r.floor, r.lost = holes[0].To, true
+	}
 }
 
 // Walk visits, in order, the blocks in [from, to] that are held.

@@ -41,7 +41,6 @@ func (b *bucket) open(now time.Duration, rate int) bool {
 // server answers requests on the caller's goroutine, one for each peer at a time.
 type server struct {
 	archive *archive.Archive
-	sought  func() []span
 	rate    int
 	served  atomic.Uint64
 
@@ -62,8 +61,8 @@ type kept struct {
 	keepUntil time.Duration
 }
 
-func newServer(config Config, sought func() []span) *server {
-	return &server{archive: config.Archive, sought: sought, rate: config.ServeRate, clients: make([]client, config.Genesis.N())}
+func newServer(config Config) *server {
+	return &server{archive: config.Archive, rate: config.ServeRate, clients: make([]client, config.Genesis.N())}
 }
 
 func (s *server) offer(now time.Duration, certificate *protocol.Certificate, data []byte) {
@@ -163,20 +162,15 @@ func (s *server) entries(m *getEntries) message {
 	if err == nil {
 		return &entries{m.id, proven}
 	}
-	refused := &refusal{m.id, protocol.CodeOf(err), m.span}
-	if first := s.archive.First(); refused.code == protocol.CodePruned && m.From < first {
-		refused.lacks = span{To: first}
-		return refused
-	}
 	// Naming the whole hole saves the peer from asking for the rest of it.
-	holes, sought := s.archive.Holes(span{To: math.MaxUint64}), s.sought()
 	asked := func(hole span) bool { return hole.From <= m.From && m.From < hole.To }
-	if i := slices.IndexFunc(sought, asked); i >= 0 {
-		refused.lacks = sought[i]
-	} else if i := slices.IndexFunc(holes, asked); i >= 0 && len(s.archive.Holes(span{From: m.From, To: m.From + 1})) > 0 {
-		// The second look is for a hole that was filled just now.
-		unsought := without(holes[i:i+1], sought)
-		refused.code, refused.lacks = protocol.CodePruned, unsought[slices.IndexFunc(unsought, asked)]
+	leftOut := s.archive.LeftOut()
+	if i := slices.IndexFunc(leftOut, asked); i >= 0 {
+		return &refusal{m.id, protocol.CodePruned, leftOut[i]}
 	}
-	return refused
+	lacks, holes := m.span, without(s.archive.Holes(span{To: math.MaxUint64}), leftOut)
+	if i := slices.IndexFunc(holes, asked); i >= 0 {
+		lacks = holes[i]
+	}
+	return &refusal{m.id, protocol.CodeNotHeld, lacks}
 }

@@ -20,7 +20,7 @@ const (
 	// unknownLag fills a header's 24-bit lag when the true one does not fit.
 	unknownLag = 1<<24 - 1
 
-	// witnessName is a file that holds the end of the last sync.
+	// witnessName is a file that holds the end of the last sync, and what was pruned.
 	witnessName  = "synced"
 	witnessBytes = 13
 )

@@ -38,6 +38,7 @@ type Log struct {
 	salt        uint32
 	end         Loc
 	synced      Loc
+	cut         Loc     // See PrunedBelow.
 	chunks      []chunk // Everything in [synced, end).
 	spare       [][]byte
 	marks       marks
@@ -50,7 +51,9 @@ type Log struct {
 	witness disk.File
 	evictor evictor
 
+	// pruning guards cutSlot, and orders calls of Prune.
 	pruning sync.Mutex
+	cutSlot int64 // Where the next cut is recorded.
 }
 
 // chunk is a run of unsynced bytes within one file.
@@ -191,41 +194,6 @@ func (l *Log) Err() error {
 	return l.failure
 }
 
-// Prune deletes the whole files that lie below before. It keeps the newest
-// synced file, and all from the lowest durable mark on. It needs no free
-// space, and works on a failed log.
-func (l *Log) Prune(before Loc) error {
-	l.pruning.Lock()
-	defer l.pruning.Unlock()
-	for {
-		base, ok := l.dropOldest(before)
-		if !ok {
-			return nil
-		}
-		l.readers.forget(base)
-		// A sync for each file keeps a crash from leaving a gap, which would look like damage.
-		if err := errors.Join(l.fsys.Remove(l.path(base)), l.fsys.SyncDir(l.dir)); err != nil {
-			return fmt.Errorf("prune the log: %w", err)
-		}
-	}
-}
-
-func (l *Log) dropOldest(before Loc) (Loc, bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	for _, mark := range l.syncedMarks {
-		if mark != 0 {
-			before = min(before, mark)
-		}
-	}
-	if len(l.files) < 2 || l.files[1] > before || l.files[1] >= l.synced || errors.Is(l.failure, ErrClosed) {
-		return 0, false
-	}
-	base := l.files[0]
-	l.files = l.files[1:]
-	return base, true
-}
-
 func (l *Log) path(base Loc) string { return filepath.Join(l.dir, fileName(base)) }
 
 // extent returns the bounds of the file that holds loc.
@@ -246,5 +214,5 @@ func (l *Log) extent(loc Loc) (base, limit Loc, err error) {
 	return l.files[next-1], l.files[next], nil
 }
 
-// Pruned reports whether the log has lost its oldest file.
-func (l *Log) Pruned() bool { return l.First() > firstBase }
+// Free returns how many more bytes the log's disk has room for.
+func (l *Log) Free() (int64, error) { return l.fsys.Free(l.dir) }

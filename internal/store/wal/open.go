@@ -67,6 +67,9 @@ func (l *Log) recover() error {
 	if !usable {
 		l.roll()
 	}
+	if err := l.loadCut(); err != nil {
+		return err
+	}
 	// A killed process may have left names that are not durable.
 	return l.fsys.SyncDir(l.dir)
 }
@@ -81,12 +84,7 @@ func (l *Log) openWitness() (Loc, error) {
 		return 0, err
 	}
 	l.witness = file
-	b := make([]byte, witnessBytes)
-	n, err := file.ReadAt(b, 0)
-	if err != nil && !errors.Is(err, io.EOF) {
-		return 0, err
-	}
-	return decodeWitness(b[:n]), nil
+	return l.readWitness(0)
 }
 
 // survey is what reading one file found.

@@ -1,0 +1,346 @@
+package catchup
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"tidewater/internal/store/archive"
+	"tidewater/internal/store/archive/feedtest"
+	"tidewater/internal/store/disk"
+	"tidewater/internal/store/wal"
+	"tidewater/protocol"
+)
+
+const (
+	leastRetain = 512 << 10
+	keeperFile  = 64 << 10
+)
+
+// keeper is an operator's storage.
+type keeper struct {
+	*Service // Nil while it is down.
+	fsys     *disk.Memory
+	log      *wal.Log
+	archive  *archive.Archive
+	retain   int64
+}
+
+// keepers are five operators, each with a disk of its own, on links with no delay.
+type keepers struct {
+	*testing.T
+	all     []*keeper
+	feed    *feedtest.Feed
+	now     time.Duration
+	queue   []delivery
+	entries []protocol.Entry
+	costs   []int64 // At least the bytes that each position takes.
+}
+
+func newKeepers(t *testing.T, seed uint64, retain int64) *keepers {
+	w := &keepers{T: t, feed: feedtest.New(5, seed)}
+	w.feed.Step = 10 * protocol.Second
+	for i := range 5 {
+		w.all = append(w.all, &keeper{fsys: disk.NewMemory(seed), retain: retain})
+		w.start(i)
+	}
+	return w
+}
+
+func (k *keeper) open(fsys disk.FS, g *protocol.Genesis) (err error) {
+	if k.log, err = wal.Open(fsys, "log", wal.Options{FileBytes: keeperFile}); err == nil {
+		k.archive, err = archive.Open(k.log, g, archive.Options{RetainBytes: k.retain, RecentBytes: 1, TableEntries: 100})
+	}
+	return err
+}
+
+func (w *keepers) start(i int) {
+	k := w.all[i]
+	check(w, k.open(k.fsys, w.feed.Genesis))
+	k.Service = New(Config{Genesis: w.feed.Genesis, Self: i, Archive: k.archive, BackfillRate: 2 << 20, Send: func(to int, data []byte) {
+		w.queue = append(w.queue, delivery{from: i, to: to, data: data})
+	}})
+	w.scrub(k)
+	for _, peer := range w.up() {
+		peer.Connected(i)
+	}
+}
+
+func (w *keepers) stop(i int) {
+	w.all[i].fsys.Crash()
+	w.all[i].Service = nil
+}
+
+func (w *keepers) up() []*keeper {
+	return slices.DeleteFunc(slices.Clone(w.all), func(k *keeper) bool { return k.Service == nil })
+}
+
+func (w *keepers) scrub(k *keeper) {
+	for at := wal.Loc(0); at < k.log.Synced(); {
+		var err error
+		at, err = k.log.Scrub(at, k.log.Synced(), func(int) error { return nil })
+		if damage, ok := errors.AsType[*wal.DamageError](err); ok {
+			err = k.archive.Inspect(damage.At, damage.Resume)
+		}
+		check(w, err)
+	}
+}
+
+// order adds blocks of about so many bytes in all, and beside each some bytes of reports.
+func (w *keepers) order(bytes, payload, reports int) {
+	for w.feed.PayloadBytes = payload; bytes > 0; bytes -= 8<<10 + reports {
+		b := w.feed.Next(8 << 10 / (payload + protocol.TxOverhead))
+		for _, tx := range b.Txs {
+			w.costs = append(w.costs, int64(len(tx)+20+1000/len(b.Txs)))
+		}
+		w.entries = append(w.entries, b.Entries...)
+		for _, k := range w.up() {
+			k.log.Append(wal.KindSegment, make([]byte, reports))
+			check(w, k.archive.Append(archive.Page{Certificate: b.Certificate, Entries: b.Entries, Txs: b.Txs, Locs: b.Log(k.log), Span: b.Span}))
+		}
+		w.tick()
+	}
+}
+
+func (w *keepers) tick() {
+	w.now += time.Second / 4
+	for _, k := range w.up() {
+		k.Tick(w.now)
+	}
+	for ; len(w.queue) > 0; w.queue = w.queue[1:] {
+		if d := w.queue[0]; w.all[d.to].Service != nil {
+			check(w, w.all[d.to].Handle(w.now, d.from, d.data))
+		}
+	}
+	for _, k := range w.up() {
+		_, err := k.log.Sync()
+		check(w, errors.Join(err, k.archive.Maintain()))
+		_, err = k.log.Sync()
+		check(w, err)
+	}
+}
+
+// settle orders one block, so that all know the head, and waits until nobody fetches.
+func (w *keepers) settle() {
+	w.Helper()
+	w.order(1, 100, 0)
+	for start := w.now; slices.ContainsFunc(w.up(), func(k *keeper) bool { return k.Holes().Fetching > 0 }); w.tick() {
+		if w.now > start+2*time.Minute {
+			w.Fatal("an operator is still fetching")
+		}
+	}
+}
+
+func (w *keepers) replace(i int, retain int64) {
+	w.stop(i)
+	w.all[i] = &keeper{fsys: disk.NewMemory(1), retain: retain}
+	w.start(i)
+	w.settle()
+}
+
+// promised returns the position from which the feed fits in half a retained size.
+func (w *keepers) promised(retain int64) (from int) {
+	room := retain / 2
+	for from = len(w.costs); from > 0 && (retain == 0 || room >= w.costs[from-1]); from-- {
+		room -= w.costs[from-1]
+	}
+	return from
+}
+
+// served reads all that an operator has from its disk.
+func (w *keepers) served(k *keeper) []bool {
+	served := make([]bool, len(w.entries))
+	for at := uint64(0); at < uint64(len(served)); at++ {
+		if p, err := k.archive.Feed(at); err == nil && slices.Equal(p.Entries, w.entries[at:p.End()]) {
+			copy(served[at:], slices.Repeat([]bool{true}, len(p.Entries)))
+			at = p.End() - 1
+		} else if protocol.CodeOf(err) != protocol.CodePruned {
+			w.Fatalf("%v, with the holes %+v", err, k.Holes())
+		}
+	}
+	return served
+}
+
+// judge requires that all are ready, that each serves what all were to keep, and that
+// each serves as much of its own window as any operator does.
+func (w *keepers) judge(event string) {
+	w.Helper()
+	var served [][]bool
+	for _, k := range w.all {
+		served = append(served, w.served(k))
+	}
+	shared := w.promised(leastRetain)
+	for i, k := range w.all {
+		if holes := k.Holes(); holes.Fetching+holes.Lost > 0 {
+			w.Fatalf("after %s, operator %d has %+v", event, i, holes)
+		}
+		for at := w.promised(k.retain); at < len(w.entries); at++ {
+			if !served[i][at] && (at >= shared || slices.ContainsFunc(served, func(s []bool) bool { return s[at] })) {
+				w.Fatalf("after %s, operator %d retains %d and is ready, but lacks position %d of %d", event, i, k.retain, at, len(w.entries))
+			}
+		}
+		for at := i; at < len(w.entries); at += 1 + len(w.entries)/20 {
+			if _, err := k.archive.Lookup(w.entries[at].ID); (err == nil) != served[i][at] || err != nil && protocol.CodeOf(err) != protocol.CodePruned {
+				w.Fatalf("after %s, operator %d serves position %d: %v, and of its ID says %v", event, i, at, served[i][at], err)
+			}
+		}
+	}
+}
+
+func (k *keeper) files() []string {
+	return slices.DeleteFunc(k.fsys.Names(), func(name string) bool { return !strings.HasSuffix(name, ".log") })
+}
+
+func TestEveryReadyOperatorServesItsWindow(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) { t.Parallel(); mistreat(t, seed) })
+	}
+}
+
+func mistreat(t *testing.T, seed uint64) {
+	random := rand.New(rand.NewPCG(seed, 3))
+	traffic := func(w *keepers) {
+		w.order(random.IntN(leastRetain), []int{40, 300, 4000}[random.IntN(3)], random.IntN(2)*20<<10)
+	}
+	w := newKeepers(t, seed, leastRetain)
+	for round := range 25 {
+		i, retain := random.IntN(5), []int64{0, leastRetain, leastRetain, 2 * leastRetain}[random.IntN(4)]
+		k, event := w.all[i], []string{"a new disk", "a new setting", "an outage", "rot", "a missing file", "read errors", "a blackout"}[random.IntN(7)]
+		switch traffic(w); event {
+		case "a new disk":
+			w.replace(i, retain)
+		case "a new setting":
+			w.stop(i)
+			k.retain = retain
+			w.start(i)
+		case "an outage":
+			w.stop(i)
+			traffic(w)
+			w.start(i)
+		case "rot":
+			k.fsys.Corrupt(k.files()[random.IntN(len(k.files()))], random.Int64N(keeperFile))
+			w.order(2*keeperFile, 300, 0) // The log reads its newest bytes from memory.
+			w.scrub(k)
+		case "a missing file":
+			w.stop(i)
+			check(t, k.fsys.Remove(k.files()[random.IntN(2)*random.IntN(len(k.files()))]))
+			w.start(i)
+		case "read errors":
+			w.stop(i)
+			var reads atomic.Int64
+			good := random.Int64N(10)
+			err := k.open(feedtest.Flaky{FS: k.fsys, Fails: func() bool { return reads.Add(1) > good }}, w.feed.Genesis)
+			if reads.Load() > good && !errors.Is(err, syscall.EIO) {
+				t.Fatalf("a start with read errors gave %v", err)
+			}
+			k.fsys.Kill()
+			w.start(i)
+		case "a blackout":
+			w.restartAll(func(*keeper) {})
+		}
+		t.Logf("round %d: %s at operator %d", round, event, i)
+		w.settle()
+		w.judge(event)
+	}
+}
+
+func (w *keepers) restartAll(change func(*keeper)) {
+	for i := range w.all {
+		w.stop(i)
+	}
+	for i, k := range w.all {
+		change(k)
+		w.start(i)
+	}
+}
+
+func TestANewDiskTakesHalfTheRetainedSizeWhateverThePayloads(t *testing.T) {
+	for _, payloads := range [][2]int{{40, 4000}, {4000, 40}} {
+		w := newKeepers(t, 1, 0)
+		w.order(32*leastRetain, payloads[0], 0)
+		w.order(leastRetain/8, payloads[1], 0)
+		w.replace(0, 6*leastRetain)
+		// The answers that are on their way when it has enough are stored too.
+		if w.judge("a new disk"); w.all[0].archive.First() == 0 || w.all[0].log.End() > 3*leastRetain+2*answerBytes {
+			t.Errorf("with payloads of %v it keeps the feed from %d, and wrote %d bytes", payloads, w.all[0].archive.First(), w.all[0].log.End())
+		}
+	}
+}
+
+func TestRetentionDeletesTheOldestAfterABackfill(t *testing.T) {
+	w := newKeepers(t, 1, 0)
+	w.order(6*leastRetain, 1000, 0)
+	w.replace(0, 0)
+	w.stop(0)
+	k := w.all[0]
+	k.retain = leastRetain
+	w.start(0)
+	for i := 1; i < len(w.all); i++ {
+		w.stop(i) // It can fetch nothing back.
+	}
+	for range 30 {
+		w.order(leastRetain/10, 1000, 0)
+		served := w.served(k)
+		if first := slices.Index(served, true); first > w.promised(leastRetain) || slices.Contains(served[first:], false) {
+			t.Fatalf("of %d positions it lacks %v", len(served), k.archive.Holes(span{To: uint64(len(served))}))
+		}
+	}
+	if used := k.fsys.Used(); used > leastRetain*9/8+2*keeperFile {
+		t.Errorf("it has %d bytes", used)
+	}
+}
+
+func TestARaisedRetentionFetchesAgain(t *testing.T) {
+	w := newKeepers(t, 1, leastRetain)
+	w.replace(4, 0)
+	w.order(3*leastRetain, 1000, 0)
+	w.stop(0)
+	w.all[0].retain = 8 * leastRetain
+	w.start(0)
+	w.settle()
+	if w.judge("a raise"); w.all[1].archive.First() == 0 || slices.Contains(w.served(w.all[0]), false) {
+		t.Errorf("it keeps the feed from %d, and its peer from %d", w.all[0].archive.First(), w.all[1].archive.First())
+	}
+}
+
+func TestPrunedStaysPrunedWhenAllHaveNewDisksAndRestart(t *testing.T) {
+	w := newKeepers(t, 1, leastRetain)
+	w.order(2*leastRetain, 1000, 0)
+	for i := range w.all {
+		w.replace(i, 8*leastRetain)
+	}
+	w.restartAll(func(*keeper) {})
+	w.settle()
+	if w.judge("a blackout"); w.all[0].Holes().Pruned == 0 {
+		t.Error("nothing is pruned")
+	}
+}
+
+func TestAnOperatorThatIsBehindNeverSaysPruned(t *testing.T) {
+	w := newKeepers(t, 1, 0)
+	w.order(1, 100, 0)
+	size := uint64(len(w.entries))
+	if m := w.all[0].server.entries(&getEntries{span: span{From: size, To: size + 1}}).(*refusal); m.code == protocol.CodePruned {
+		t.Errorf("it answers %+v", m)
+	}
+}
+
+func TestAMissingOldestFileIsLostAndNotPruned(t *testing.T) {
+	w := newKeepers(t, 1, 2*leastRetain)
+	w.order(3*leastRetain/2, 1000, 0)
+	w.restartAll(func(k *keeper) { check(t, k.fsys.Remove(k.files()[0])) })
+	for range 2 {
+		w.settle()
+		if _, err := w.all[0].archive.At(0); protocol.CodeOf(err) != protocol.CodeNotHeld || w.all[0].Holes().Lost == 0 {
+			t.Fatalf("it says %v, and has %+v", err, w.all[0].Holes())
+		}
+		w.restartAll(func(*keeper) {})
+	}
+}

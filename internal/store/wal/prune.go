@@ -1,0 +1,108 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"syscall"
+)
+
+// The witness file has two slots for the address below which Prune deletes. They are
+// written in place, which takes no free space, and in turn, so that a crash tears only one.
+const cutSlots, cutSlotBytes = 2, 16
+
+// Prune deletes the whole files that lie below before. It keeps the newest
+// synced file, and all from the lowest durable mark on. It needs no free
+// space, and works on a failed log.
+func (l *Log) Prune(before Loc) error {
+	l.pruning.Lock()
+	defer l.pruning.Unlock()
+	for {
+		base, next, ok := l.oldest(before)
+		if !ok {
+			return nil
+		}
+		if err := l.remove(base, next); err != nil {
+			return fmt.Errorf("prune the log: %w", err)
+		}
+	}
+}
+
+// oldest returns the bounds of the oldest file, if it may go.
+func (l *Log) oldest(before Loc) (base, next Loc, ok bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, mark := range l.syncedMarks {
+		if mark != 0 {
+			before = min(before, mark)
+		}
+	}
+	if len(l.files) < 2 || l.files[1] > before || l.files[1] >= l.synced || errors.Is(l.failure, ErrClosed) {
+		return 0, 0, false
+	}
+	return l.files[0], l.files[1], true
+}
+
+func (l *Log) remove(base, next Loc) error {
+	if err := errors.Join(l.recordCut(next), l.witness.Sync()); err != nil && !errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	l.mu.Lock()
+	l.files, l.cut = l.files[1:], next
+	l.mu.Unlock()
+	l.readers.forget(base)
+	err := l.fsys.Remove(l.path(base))
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	// A sync for each file keeps a crash from leaving a gap, which would look like damage.
+	return errors.Join(err, l.fsys.SyncDir(l.dir))
+}
+
+// recordCut fails for lack of space only where a file system copies on write. The file
+// must go all the same, and a restart may then take its absence for damage.
+func (l *Log) recordCut(cut Loc) error {
+	_, err := l.witness.WriteAt(encodeWitness(cut), cutSlotBytes*(1+l.cutSlot))
+	l.cutSlot = (l.cutSlot + 1) % cutSlots
+	return err
+}
+
+// loadCut reads the record. A log that has none is older than it, and is taken as it is.
+func (l *Log) loadCut() error {
+	for slot := range int64(cutSlots) {
+		cut, err := l.readWitness(cutSlotBytes * (1 + slot))
+		if err != nil {
+			return err
+		}
+		if cut > l.cut {
+			l.cut, l.cutSlot = cut, (slot+1)%cutSlots
+		}
+	}
+	if l.cut != 0 {
+		return nil
+	}
+	l.cut = l.files[0]
+	for range cutSlots {
+		if err := l.recordCut(l.cut); err != nil && !errors.Is(err, syscall.ENOSPC) {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *Log) readWitness(offset int64) (Loc, error) {
+	b := make([]byte, witnessBytes)
+	n, err := l.witness.ReadAt(b, offset)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return 0, err
+	}
+	return decodeWitness(b[:n]), nil
+}
+
+// Pruned reports whether the log has lost its oldest file, on purpose or not.
+func (l *Log) Pruned() bool { return l.First() > firstBase }
+
+// PrunedBelow returns the address below which Prune deleted. If that is below First,
+// something else took the files between them.
+func (l *Log) PrunedBelow() Loc { return l.locked(&l.cut) }
