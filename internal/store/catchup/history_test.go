@@ -267,8 +267,8 @@ func TestANewDiskTakesHalfTheRetainedSizeWhateverThePayloads(t *testing.T) {
 		w.order(32*leastRetain, payloads[0], 0)
 		w.order(leastRetain/8, payloads[1], 0)
 		w.replace(0, 6*leastRetain)
-		// The answers that are on their way when it has enough are stored too.
-		if w.judge("a new disk"); w.all[0].archive.First() == 0 || w.all[0].log.End() > 3*leastRetain+2*answerBytes {
+		// An answer from each peer may be on its way when it has enough.
+		if w.judge("a new disk"); w.all[0].archive.First() == 0 || w.all[0].log.End() > 3*leastRetain+4*answerBytes {
 			t.Errorf("with payloads of %v it keeps the feed from %d, and wrote %d bytes", payloads, w.all[0].archive.First(), w.all[0].log.End())
 		}
 	}

@@ -1,0 +1,84 @@
+package archive
+
+import (
+	"testing"
+
+	"tidewater/internal/store/disk"
+	"tidewater/internal/store/wal"
+	"tidewater/protocol"
+)
+
+// The whole feed is small enough to be due, and there is no room to write any of it again.
+func TestAFullDiskGivesUpOnlyTheOldest(t *testing.T) {
+	for _, backfilled := range []bool{false, true} {
+		fsys := disk.NewMemory(1)
+		r := newRig(t, fsys, Options{TableEntries: 10, RecentBytes: 1})
+		for range 20 {
+			r.next(10)
+		}
+		for i, b := range r.blocks {
+			if backfilled {
+				b = r.blocks[len(r.blocks)-1-i]
+			}
+			r.add(b)
+			r.log.Append(wal.KindSegment, make([]byte, 12<<10))
+		}
+		r.options.RetainBytes = 128 << 10
+		r.restart()
+		full := fsys.Used()
+		fsys.SetCapacity(full)
+		check(t, r.Maintain())
+		r.sync()
+		lacking := r.Holes(Range{To: r.total()})
+		if backfilled && len(lacking) > 0 || !backfilled && (len(lacking) != 1 || lacking[0].From != 0 || fsys.Used() >= full) {
+			t.Fatalf("backfilled: %v; it lacks %v, and has %d bytes of %d", backfilled, lacking, fsys.Used(), full)
+		}
+		// With a little room it keeps the rest.
+		fsys.SetCapacity(full + 16<<10)
+		for range 5 {
+			check(t, r.Maintain())
+			r.sync()
+		}
+		r.restart()
+		if r.expectFeed(20, r.total()); fsys.Used() > 2*full/3 || r.damages > 0 {
+			t.Errorf("backfilled: %v; it has %d bytes of %d, and %d damages", backfilled, fsys.Used(), full, r.damages)
+		}
+	}
+}
+
+func TestDamageOlderThanTheWindowIsMended(t *testing.T) {
+	fsys := disk.NewMemory(1)
+	r := newRig(t, fsys, Options{RetainBytes: 256 << 10, TableEntries: 10, RecentBytes: 1})
+	r.feed.PayloadBytes = 4000
+	r.grow(10, 10, 10, 10, 10)
+	r.restart()
+	fsys.Corrupt(fsys.Names()[0], 1000)
+	_, err := r.At(0)
+	expectCode(t, err, protocol.CodeNotHeld)
+	if missing := r.Missing(); r.due < 10 || len(missing) != 1 || missing[0] != (Range{0, 10}) || len(r.LeftOut()) > 0 {
+		t.Fatalf("with positions due from %d it wants %v, and has left out %v", r.due, missing, r.LeftOut())
+	}
+	check(t, r.Import(r.blocks[0].Proven()))
+	r.expectFeed(0, r.total())
+}
+
+func TestNoIDThatWasNeverFetchedIsDenied(t *testing.T) {
+	r := newRig(t, disk.NewMemory(1), Options{RetainBytes: 64 << 10, TableEntries: 10, RecentBytes: 1})
+	// The skipped IDs expire at all times, and some after the one that is pruned.
+	for range 20 {
+		r.next(1)
+	}
+	r.grow(1)
+	r.seal(0)
+	for range 10 {
+		r.log.Append(wal.KindSegment, make([]byte, 20<<10))
+	}
+	r.feed.Step, r.feed.PayloadBytes = 120*protocol.Second, 4000
+	r.grow(10)
+	r.sync()
+	check(t, r.Maintain())
+	for _, entry := range r.entries[:21] {
+		_, err := r.Lookup(entry.ID)
+		expectCode(t, err, protocol.CodePruned)
+	}
+}
