@@ -79,10 +79,13 @@ func (h host) Latest(operator int) []byte {
 	return nil
 }
 
-func (h host) Forgot(evidence []byte) bool {
+// Forgot takes no peer's word for a retired key, which a thief may have.
+func (h host) Forgot(evidence []byte) bool { return h.forgot(evidence, h.leastHeight()) }
+
+func (h host) forgot(evidence []byte, least uint64) bool {
 	in := protocol.NewReader(evidence)
 	header := lane.ReadHeader(in, h.Genesis)
-	if in.Finish() != nil || header.Lane != h.Self || header.Height < h.leastHeight() || !h.own.writer.Forgot(&header) || !header.Verify(h.Genesis) {
+	if in.Finish() != nil || header.Lane != h.Self || header.Height < least || !h.own.writer.Forgot(&header) || !header.Verify(h.Genesis) {
 		return false
 	}
 	h.own.writer.Resume(&header)

@@ -12,8 +12,9 @@ type Witness interface {
 	Keep(header []byte)
 }
 
+// askWitness heeds a retired key's header too, since the new key may have signed before the next was kept.
 func (r *Replica) askWitness() {
-	if r.Witness != nil && (host{r}).Forgot(r.Witness.Last()) {
+	if r.Witness != nil && (host{r}).forgot(r.Witness.Last(), 0) {
 		r.machine.MarkStale()
 		r.machine.MarkHasRun()
 	}
