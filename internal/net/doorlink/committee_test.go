@@ -6,7 +6,9 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"testing"
+	"time"
 
+	"tidewater/internal/committeetest"
 	"tidewater/protocol"
 )
 
@@ -33,5 +35,19 @@ func TestACallPassesRightAfterTheCoresKeyIsRotated(t *testing.T) {
 	answer := httptest.NewRecorder()
 	if calls.ServeHTTP(answer, httptest.NewRequest(http.MethodGet, "/v1/status", nil)); answer.Body.String() != "passed" {
 		t.Errorf("the call got %q", answer.Body)
+	}
+}
+
+func TestADoorPulsesByTheLatestCommitteesTick(t *testing.T) {
+	g := genesisOf(t, "test")
+	h := &protocol.Handover{Committee: g.Successor()}
+	h.Committee.Params.Tick = 10 * protocol.Millisecond
+	h.Certificate = committeetest.Certify(g, []*protocol.PrivateKey{keyOf(0), keyOf(1), keyOf(2), keyOf(3)},
+		protocol.Commit{Block: protocol.SeamHash(h.Block, &h.Committee)})
+	if err := g.Learn(h); err != nil {
+		t.Fatal(err)
+	}
+	if got := pulse(g, pace(1)); got != 2*time.Millisecond {
+		t.Errorf("with a tick of 10 ms, a door may say nothing for %v", got)
 	}
 }

@@ -60,7 +60,7 @@ func pace(doors int) time.Duration {
 // pulse is how long a door may say nothing. The core's lane waits for the slowest
 // door, so this adds to every wait, and is kept small beside the tick.
 func pulse(genesis *protocol.Genesis, pace time.Duration) time.Duration {
-	return max(pace, min(genesis.Params.Tick.Duration()/5, protocol.Heartbeat))
+	return max(pace, min(genesis.Latest().Params.Tick.Duration()/5, protocol.Heartbeat))
 }
 
 // The purposes of a connection.
