@@ -1,8 +1,9 @@
 // Package handover carries handovers between two processes that cannot yet trust each
 // other, because one pins a key that the other has retired. A handover proves itself.
 //
-// The asker sends its term (2 bytes). The answer is each later handover after its
-// length (4), up to maxAnswered of them, and then a length of zero.
+// The caller sends its term (2 bytes). The answer is each later handover after its
+// length (4), up to maxAnswered of them, and then a length of zero. The two then swap
+// roles, since the one that lacks a handover may know no address that is still in use.
 package handover
 
 import (
@@ -15,12 +16,27 @@ import (
 
 const maxAnswered = 8
 
-// Ask has g learn what the other end knows. The caller bounds the time, and hangs up.
+// Ask has g and the other end learn from each other, and returns when that hangs up. The caller bounds the time.
 func Ask(conn io.ReadWriter, g *protocol.Genesis) error {
+	err := learn(conn, g)
+	if err == nil && teach(conn, g) == nil {
+		_, _ = conn.Read(make([]byte, 1))
+	}
+	return err
+}
+
+// Answer serves one Ask. The caller bounds the time, and hangs up.
+func Answer(conn io.ReadWriter, g *protocol.Genesis) {
+	if teach(conn, g) == nil {
+		_ = learn(conn, g) // anyone may call
+	}
+}
+
+func learn(conn io.ReadWriter, g *protocol.Genesis) error {
 	if _, err := conn.Write(binary.BigEndian.AppendUint16(nil, uint16(g.Latest().Term()))); err != nil {
 		return err
 	}
-	for range maxAnswered {
+	for range maxAnswered + 1 {
 		var size uint32
 		if err := binary.Read(conn, binary.BigEndian, &size); err != nil || size == 0 {
 			return err
@@ -41,14 +57,13 @@ func Ask(conn io.ReadWriter, g *protocol.Genesis) error {
 			return err
 		}
 	}
-	return nil
+	return fmt.Errorf("an answer has more than %d handovers", maxAnswered)
 }
 
-// Answer serves one Ask, and returns when the asker hangs up. The caller bounds the time.
-func Answer(conn io.ReadWriter, g *protocol.Genesis) {
+func teach(conn io.ReadWriter, g *protocol.Genesis) error {
 	var term uint16
-	if binary.Read(conn, binary.BigEndian, &term) != nil {
-		return
+	if err := binary.Read(conn, binary.BigEndian, &term); err != nil {
+		return err
 	}
 	handovers := g.Handovers()
 	handovers = handovers[min(int(term), len(handovers)):]
@@ -57,7 +72,6 @@ func Answer(conn io.ReadWriter, g *protocol.Genesis) {
 		data := h.Append(nil)
 		answer = append(binary.BigEndian.AppendUint32(answer, uint32(len(data))), data...)
 	}
-	if _, err := conn.Write(binary.BigEndian.AppendUint32(answer, 0)); err == nil {
-		_, _ = conn.Read(make([]byte, 1))
-	}
+	_, err := conn.Write(binary.BigEndian.AppendUint32(answer, 0))
+	return err
 }

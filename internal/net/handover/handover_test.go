@@ -29,7 +29,7 @@ func vectors(t *testing.T) (*protocol.Genesis, []*protocol.Handover) {
 	return file.Epochs.Genesis, file.Epochs.Handovers
 }
 
-func TestAnAskerLearnsWhatItLacks(t *testing.T) {
+func TestEachEndLearnsWhatItLacks(t *testing.T) {
 	g, handovers := vectors(t)
 	for _, terms := range [][2]int{{0, 2}, {1, 2}, {2, 2}, {2, 0}} {
 		asker, answerer := g.Keeping(nil), g.Keeping(nil)
@@ -37,9 +37,12 @@ func TestAnAskerLearnsWhatItLacks(t *testing.T) {
 			t.Fatal("the vectors do not verify")
 		}
 		near, far := net.Pipe()
-		go Answer(far, answerer)
-		if err := Ask(near, asker); err != nil || asker.Latest().Term() != 2 {
-			t.Errorf("terms %v: it has term %d: %v", terms, asker.Latest().Term(), err)
+		go func() {
+			Answer(far, answerer)
+			far.Close()
+		}()
+		if err := Ask(near, asker); err != nil || asker.Latest().Term() != 2 || answerer.Latest().Term() != 2 {
+			t.Errorf("terms %v became %d and %d: %v", terms, asker.Latest().Term(), answerer.Latest().Term(), err)
 		}
 		near.Close()
 	}

@@ -39,7 +39,7 @@ func (m *Mesh) SetKey(key *protocol.PrivateKey) error {
 	return err
 }
 
-// AskHandovers asks every peer that is not connected for its handovers, until ctx ends.
+// AskHandovers swaps handovers with every peer that is not connected, until ctx ends.
 // An operator that missed a seam may pin no key that is still in use.
 func (m *Mesh) AskHandovers(ctx context.Context) {
 	var group sync.WaitGroup

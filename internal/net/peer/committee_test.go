@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"tidewater/internal/committeetest"
 	"tidewater/protocol"
 )
 
@@ -58,4 +60,20 @@ func TestALinkWorksWhileItsConnectionIsMadeAgainForANewKey(t *testing.T) {
 			eventually(t, "the connection is new", func() bool { s := end.Stats(1-i, Urgent); return s.Connected && s.Connections > 1 })
 		}
 	}
+}
+
+func TestAnOperatorThatSleptWhileItsPeersMovedAndRotatedIsCalledBack(t *testing.T) {
+	n := newNetwork(t)
+	later := n.genesis.Keeping(nil)
+	keys := committeetest.Rotate(t, later, n.keys, protocol.Result{})
+	sleeper := n.start(0, func(c *Config) {
+		c.Dial = func(context.Context, int, string) (net.Conn, error) { return nil, errors.New("it has moved") }
+	})
+	mover := n.start(1, func(c *Config) { c.Genesis, c.Key = later, keys[1] })
+	var asking sync.WaitGroup
+	t.Cleanup(asking.Wait)
+	for _, m := range []*member{sleeper, mover} {
+		asking.Go(func() { m.AskHandovers(t.Context()) })
+	}
+	eventually(t, "the sleeper has the handover", func() bool { return n.genesis.Latest().Term() == 1 })
 }
