@@ -254,3 +254,12 @@ func FuzzHandover(f *testing.F) {
 		}
 	})
 }
+
+func TestAnEditedHandoverSaysHowToMove(t *testing.T) {
+	l := newLineage()
+	next := l.rotation(1)
+	next.Operators[4].PeerAddress = "new:1"
+	l.succeed(next)
+	_, err := ParseGenesis([]byte(strings.Replace(string(must(l.MarshalJSON())), `"new:1"`, `"newer:1"`, 1)))
+	mustFail(t, err, "tidewater committee propose")
+}

@@ -98,7 +98,7 @@ func ParseGenesis(data []byte) (*Genesis, error) {
 		return nil, err
 	}
 	if err := g.Learn(file.Handovers...); err != nil {
-		return nil, fmt.Errorf("genesis: %w", err)
+		return nil, fmt.Errorf("genesis: %w; handovers are signed, so an address in one changes only by tidewater committee propose", err)
 	}
 	return g, nil
 }

@@ -259,3 +259,29 @@ func TestANetworkFromTheReleaseRotatesItsKeys(t *testing.T) {
 		t.Error("the client has not learned the new committee")
 	}
 }
+
+func TestTheCeremonyWorksInTheHaltThatLateAndLostKeysCause(t *testing.T) {
+	n := startNetworkOf(t, 5)
+	c, submitters, readers := n.ceremony(t), n.firstGenesis(t), n.firstGenesis(t)
+	const late, lost = 0, 4
+	c.card(filepath.Join(c.dir, "late.key"), n.Genesis.Operators[late])
+	n.Kill(lost)
+	must(t, os.Remove(c.key(lost)))
+	c.card(c.key(lost), n.Genesis.Operators[lost])
+	submit := append(c.approve(), "--force")
+	c.run(submit...)
+	for operator := range lost {
+		n.await(t, operator, "/v1/committees/2", http.StatusServiceUnavailable, "behind")
+	}
+	c.run(append(submit, "-g", submitters)...)
+	failWith(t, "there may be a committee after that of epoch 1", n.dir, "committee", "fetch", "-g", readers)
+	if readText(t, readers) != readText(t, submitters) {
+		t.Error("the handover that was fetched has not been saved")
+	}
+
+	must(t, os.Rename(filepath.Join(c.dir, "late.key"), c.key(late)+".next"))
+	n.await(t, late, "/health/ready", http.StatusOK, "")
+	n.restart(t, lost)
+	n.Kill(1)
+	c.run("submit", "after")
+}

@@ -11,6 +11,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"tidewater/client"
 	"tidewater/internal/config"
 	"tidewater/protocol"
 )
@@ -192,23 +193,36 @@ func (c *fetchCommand) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	known := g.Latest()
-	session, err := c.dial(ctx, g)
+	session, err := client.New(client.Config{Genesis: g, Relays: c.Via})
 	if err != nil {
 		return err
 	}
 	defer session.Close()
-	if c.Await == "" {
-		err = session.LearnCommittees(ctx)
-	} else {
-		var next protocol.Committee
-		if err = config.ReadJSON(c.Await, &next); err == nil {
-			err = awaitCommittee(ctx, session, g, &next)
-		}
-	}
-	if err != nil {
+	// What has been verified is kept in any case: an operator may need it to end the outage.
+	if err = c.learn(ctx, out, session, g); err != nil && g.Latest() == known {
 		return err
 	}
-	return pin(out, c.Genesis, g, known)
+	return errors.Join(pin(out, c.Genesis, g, known), err)
+}
+
+func (c *fetchCommand) learn(ctx context.Context, out *console, session *client.Client, g *protocol.Genesis) error {
+	if c.Await == "" {
+		if err := session.Wait(ctx); err != nil {
+			return err
+		}
+		if err := session.LearnCommittees(ctx); err != nil {
+			return fmt.Errorf("there may be a committee after that of epoch %d: %w", g.Latest().Epoch, err)
+		}
+		return nil
+	}
+	var next protocol.Committee
+	if err := config.ReadJSON(c.Await, &next); err != nil {
+		return err
+	}
+	if err := session.Wait(ctx); err != nil {
+		fmt.Fprintf(out.err, "Waiting on, although %v\n", err)
+	}
+	return awaitCommittee(ctx, session, g, &next)
 }
 
 // pin saves a genesis that has learned more than it knew, and prints its latest committee.

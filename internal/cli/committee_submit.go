@@ -22,11 +22,11 @@ type enactCommand struct {
 	proposalFlags
 	Approvals []string      `arg:"" name:"approval" help:"The approvals of at least a quorum."`
 	Timeout   time.Duration `default:"30s" help:"How long to wait for it to take effect."`
-	Force     bool          `help:"Go on although too few operators say that they are ready. Ordering then stops until enough have their new keys."`
+	Force     bool          `help:"Go on although a check fails. Ordering may then stop until enough operators have their new keys and addresses."`
 }
 
 func (*enactCommand) Help() string {
-	return "Anyone may run it. It first checks that at most f seats would be empty, the new operators' included.\n\n" +
+	return "Anyone may run it. It first checks that at most f seats would be empty, the new operators' included, and that no leaver takes history away.\n\n" +
 		examples("tidewater committee submit proposal.json approvals/*.json")
 }
 
@@ -47,11 +47,12 @@ func (c *enactCommand) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	defer session.Close()
-	if err := session.LearnCommittees(ctx); err != nil {
+	// While ordering has stopped no node can say that there is no later committee. One that knows any refuses the change.
+	if err := session.LearnCommittees(ctx); err != nil && protocol.CodeOf(err) != protocol.CodeBehind {
 		return err
 	}
 	if g.Latest().Epoch < next.Epoch {
-		if err := checkReady(ctx, g, next); err != nil && !c.Force {
+		if err := checkReady(ctx, g, next, statusTimeout); err != nil && !c.Force {
 			return err
 		}
 		if err := session.SubmitChange(ctx, change); err != nil {
@@ -81,25 +82,6 @@ func (c *enactCommand) gather(g *protocol.Genesis, next *protocol.Committee) (*p
 		}
 	}
 	return change, change.Verify(g)
-}
-
-// checkReady fails if the operators that could go on at once are too few to order.
-func checkReady(ctx context.Context, g *protocol.Genesis, next *protocol.Committee) error {
-	var absent []error
-	for seat, row := range askAll(ctx, g, statusTimeout) {
-		switch was, now := g.Latest().Operators[seat], next.Operators[seat]; {
-		case was.Name != now.Name:
-			absent = append(absent, fmt.Errorf("%s is new, and starts only afterwards", now.Name))
-		case row.Status == nil || !row.Status.Serving:
-			absent = append(absent, fmt.Errorf("%s is %s", was.Name, row.State))
-		case was.Key != now.Key && (row.Status.Node.NextKey == nil || *row.Status.Node.NextKey != now.Key):
-			absent = append(absent, fmt.Errorf("%s lacks its new key, which belongs beside its key file with .next added to the name", was.Name))
-		}
-	}
-	if len(absent) > g.F() {
-		return fmt.Errorf("nothing was submitted: %d seats would be empty, and ordering can spare %d\n%w", len(absent), g.F(), errors.Join(absent...))
-	}
-	return nil
 }
 
 // awaitCommittee returns once next has taken over. It fails if another has in its place.

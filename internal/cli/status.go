@@ -82,9 +82,13 @@ func (c *statusCommand) Run(ctx context.Context, out *console) error {
 	return nil
 }
 
+func statusClient() *http.Client {
+	return &http.Client{Transport: &http.Transport{Proxy: http.ProxyFromEnvironment}, CheckRedirect: refuseRedirect}
+}
+
 // askAll asks every operator of the latest committee that g knows.
 func askAll(ctx context.Context, g *protocol.Genesis, timeout time.Duration) []operatorStatus {
-	web := &http.Client{Transport: &http.Transport{Proxy: http.ProxyFromEnvironment}, CheckRedirect: refuseRedirect}
+	web := statusClient()
 	defer web.CloseIdleConnections()
 	ctx, cancel := context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no answer within %v", timeout))
 	defer cancel()

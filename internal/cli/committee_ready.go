@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"tidewater/protocol"
+)
+
+// checkReady fails if the operators that could go on at once are too few to order, or if history would be lost.
+func checkReady(ctx context.Context, g *protocol.Genesis, next *protocol.Committee, timeout time.Duration) error {
+	last := g.Latest()
+	members, rows, unmoved := next.Members(last), askAll(ctx, g, timeout), make([]error, g.N())
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var asking sync.WaitGroup
+	for seat, was := range last.Operators {
+		if was.Name == members[seat].Name {
+			asking.Go(func() { unmoved[seat] = checkMove(ctx, g, seat, members[seat]) })
+		}
+	}
+	asking.Wait()
+	var absent []error
+	var leavers, stayers []operatorStatus
+	for seat, row := range rows {
+		was, now := last.Operators[seat], members[seat]
+		if was.Name != now.Name {
+			absent, leavers = append(absent, fmt.Errorf("%s is new, and starts only afterwards", now.Name)), append(leavers, row)
+			continue
+		}
+		switch stayers = append(stayers, row); {
+		case row.Status == nil || !row.Status.Serving:
+			absent = append(absent, fmt.Errorf("%s is %s", was.Name, row.State))
+		case was.Key != now.Key && (row.Status.Node.NextKey == nil || *row.Status.Node.NextKey != now.Key):
+			absent = append(absent, fmt.Errorf("%s lacks its new key, which belongs beside its key file with .next added to the name", was.Name))
+		case unmoved[seat] != nil:
+			absent = append(absent, fmt.Errorf("%s does not answer at its new address yet: %w", was.Name, unmoved[seat]))
+		}
+	}
+	if len(absent) > g.F() {
+		return fmt.Errorf("nothing was submitted: %d seats would be empty, and ordering can spare %d\n%w", len(absent), g.F(), errors.Join(absent...))
+	}
+	return checkHistory(leavers, stayers)
+}
+
+// checkMove fails if an operator cannot be reached at an address that is new.
+func checkMove(ctx context.Context, g *protocol.Genesis, seat int, now protocol.Operator) error {
+	was := g.Latest().Operators[seat]
+	if now.ClientURL != was.ClientURL {
+		web := statusClient()
+		defer web.CloseIdleConnections()
+		if row := askStatus(ctx, web, g, seat, now); row.Status == nil {
+			return errors.New(printable(row.Error))
+		}
+	}
+	if now.PeerAddress == was.PeerAddress {
+		return nil
+	}
+	conn, err := new(net.Dialer).DialContext(ctx, "tcp", now.PeerAddress)
+	if err != nil {
+		return err
+	}
+	return conn.Close()
+}
+
+// checkHistory fails if a leaver may be the last to hold some. Its peers can fetch nothing from it after the seam.
+func checkHistory(leavers, stayers []operatorStatus) error {
+	for _, leaver := range leavers {
+		// Operators that prune differ a little in what they hold, and mean to lose it.
+		holds := func(row operatorStatus) bool {
+			return row.Status != nil && row.Status.Serving && row.State != "fetching" && (row.Status.First == 0 || leaver.Status.First > 0)
+		}
+		if leaver.Status != nil && !slices.ContainsFunc(stayers, holds) {
+			return fmt.Errorf("nothing was submitted: %s may hold history that those who stay are still fetching or have pruned; wait until one is ready with all of it", leaver.Name)
+		}
+	}
+	return nil
+}

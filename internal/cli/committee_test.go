@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater/internal/config"
+	"tidewater/protocol"
+)
+
+// nowhere is an address at which nothing can listen.
+const nowhere = "127.0.0.1:0"
+
+func TestAChangeIsCheckedForSeatsThatMoveAndHistoryThatLeaves(t *testing.T) {
+	const ready, fetching, pruning = `"ready":true`, `"ready":false`, `"ready":true,"first":7`
+	replace := func(next []protocol.Operator, _ *protocol.Genesis) { next[4].Name = "newcomer" }
+	for name, test := range map[string]struct {
+		stayers, last string
+		edit          func(next []protocol.Operator, g *protocol.Genesis)
+		want          string
+	}{
+		"one moves": {ready, ready, func(next []protocol.Operator, _ *protocol.Genesis) { next[0].PeerAddress = nowhere }, ""},
+		"two move": {ready, ready, func(next []protocol.Operator, _ *protocol.Genesis) {
+			next[0].PeerAddress, next[1].ClientURL = nowhere, "http://"+nowhere
+		}, "2 seats would be empty"},
+		"all listen at their new addresses": {ready, ready, func(next []protocol.Operator, g *protocol.Genesis) {
+			for seat, o := range g.Operators {
+				next[seat].PeerAddress, next[seat].ClientURL = strings.TrimPrefix(o.ClientURL, "http://"), o.ClientURL+"/"
+			}
+		}, ""},
+		"one leaves":                       {ready, ready, replace, ""},
+		"one leaves, and all prune":        {pruning, pruning, replace, ""},
+		"the others still fetch":           {fetching, ready, replace, "operator-04 may hold history"},
+		"the one that keeps it all leaves": {pruning, ready, replace, "operator-04 may hold history"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			draft := enterNetwork(t).Genesis
+			for seat, state := range []string{test.stayers, test.stayers, test.stayers, test.stayers, test.last} {
+				server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+					fmt.Fprintf(w, `{"network":"%s","serving":true,%s,"node":{"operator":%d}}`, draft.Network(), state, seat)
+				}))
+				defer server.Close()
+				draft.Operators[seat].ClientURL = server.URL
+			}
+			g := writeGenesis(t, *draft)
+			next := g.Successor()
+			test.edit(next.Operators, g)
+			if err := checkReady(t.Context(), g, &next, time.Minute); (err == nil) != (test.want == "") || !strings.Contains(fmt.Sprint(err), test.want) {
+				t.Errorf("got %v, want %q", err, test.want)
+			}
+		})
+	}
+}
+
+// interrupter is a user who gives up at the first words.
+type interrupter struct {
+	said   strings.Builder
+	cancel context.CancelFunc
+}
+
+func (i *interrupter) Write(p []byte) (int, error) {
+	i.cancel()
+	return i.said.Write(p)
+}
+
+func TestANewcomerWaitsOnWhileNoNodeAnswers(t *testing.T) {
+	g := enterNetwork(t).Genesis
+	if err := config.WriteJSON("proposal.json", g.Successor()); err != nil {
+		t.Fatal(err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	errs := &interrupter{cancel: cancel}
+	Run(ctx, []string{"committee", "fetch", "--await", "proposal.json", "--via", "http://" + nowhere}, nil, io.Discard, errs)
+	if !strings.HasPrefix(errs.said.String(), "Waiting on") {
+		t.Errorf("it said: %s", &errs.said)
+	}
+}
