@@ -29,13 +29,18 @@ type floors struct{ durable, pending floor }
 
 // SetFloor tells retention what the replica needs for a restart: the log from
 // loc on, bodies that it has not archived yet included, and the feed from
-// position on. It takes effect once all that is in the log now is durable.
+// position on. It takes effect once all that is in the log now is durable,
+// except for the first, which must follow from the log as it was opened: a full disk can sync nothing.
 // While a log has the replica's mark but no floor, nothing is pruned.
 func (a *Archive) SetFloor(loc wal.Loc, position uint64) {
 	a.writing.Lock()
 	defer a.writing.Unlock()
 	a.currentFloor()
-	a.floor.pending = floor{loc, position, a.log.End()}
+	from := a.log.End()
+	if a.floor.pending.from == 0 {
+		from = a.log.Synced()
+	}
+	a.floor.pending = floor{loc, position, from}
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.needed = position

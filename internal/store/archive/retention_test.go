@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"slices"
 	"testing"
 
 	"tidewater/internal/store/disk"
@@ -80,5 +81,40 @@ func TestNoIDThatWasNeverFetchedIsDenied(t *testing.T) {
 	for _, entry := range r.entries[:21] {
 		_, err := r.Lookup(entry.ID)
 		expectCode(t, err, protocol.CodePruned)
+	}
+}
+
+func TestAFullDiskIsPrunedThoughTheStartHasAppended(t *testing.T) {
+	fsys := disk.NewMemory(1)
+	r := newRig(t, fsys, Options{TableEntries: 10, RecentBytes: 1})
+	r.grow(slices.Repeat([]int{10}, 100)...)
+	mark := r.log.End()
+	r.log.SetMark(wal.OwnerReplica, mark)
+	r.options.RetainBytes = 64 << 10
+	r.restart()
+	fsys.SetCapacity(fsys.Used())
+	r.log.Append(wal.KindSegment, make([]byte, 1000)) // As the header of a new file would be.
+	r.SetFloor(mark, r.total())
+	check(t, r.Maintain())
+	r.sync()
+}
+
+// The first release took a missing file for pruning, and wrote that into its catalogs.
+func TestPositionsThatAnEarlierReleaseCalledPrunedAreWantedAgain(t *testing.T) {
+	for _, retain := range []int64{0, 1 << 20} {
+		r := newRig(t, disk.NewMemory(1), Options{RetainBytes: retain})
+		old := r.next(10)
+		catalog := appendUint64s([]byte{FormatVersion}, 0, 0, uint64(r.log.End()), 0)
+		catalog = appendBounds(appendBounds(catalog, bounds{top: 10}), bounds{})
+		r.log.SetMark(wal.OwnerArchive, r.log.Append(wal.KindCatalog, catalog, make([]byte, 4), old.Certificate.Append(nil)))
+		r.restart()
+		if missing := r.Missing(); !slices.Equal(missing, []Range{{0, 10}}) {
+			t.Fatalf("retaining %d it wants %v", retain, missing)
+		}
+		check(t, r.Import(old.Proven()))
+		r.restart()
+		if r.expectFeed(0, 10); len(r.LeftOut()) > 0 {
+			t.Errorf("it still calls %v pruned", r.LeftOut())
+		}
 	}
 }

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -11,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/knownbug"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/archive/feedtest"
 	"tidewater/internal/store/disk"
@@ -343,4 +345,15 @@ func TestAMissingOldestFileIsLostAndNotPruned(t *testing.T) {
 		}
 		w.restartAll(func(*keeper) {})
 	}
+}
+
+func TestAReceiptFromANewDiskNamesItsBlock(t *testing.T) {
+	w := newKeepers(t, 1, 0)
+	w.order(keeperFile, 1000, 0)
+	w.replace(0, 0)
+	receipt, err := w.all[0].archive.Receipt(w.entries[0].ID)
+	if check(t, err); receipt.Certificate.Result.Height != 1 {
+		err = fmt.Errorf("the receipt of a transaction in block 1 names block %d", receipt.Certificate.Result.Height)
+	}
+	knownbug.Always(t, err)
 }

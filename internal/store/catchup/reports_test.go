@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/store/disk"
 	"tidewater/internal/store/history"
 	"tidewater/internal/store/wal"
@@ -371,4 +372,24 @@ func FuzzExchange(f *testing.F) {
 			t.Errorf("%d bytes passed for a message", len(data))
 		}
 	})
+}
+
+func TestReportsAreDeletedOldestFirst(t *testing.T) {
+	const retain = 4 << 20
+	g, blocks := certifiedChain(t, 300, pool.MaxRun)
+	source, h := newHolder(t, g, 0, blocks), newHolder(t, g, retain, blocks[289:])
+	for to := uint64(290); to > 20; to -= 30 {
+		var data bytes.Buffer
+		out := history.NewCopier(&data)
+		check(t, errors.Join(source.Walk(to-29, to, out.Write), out.Close()))
+		importer := history.Importer{Genesis: g, From: to - 29, To: to, Store: func(bundle []byte) error { return h.store(t.Context(), bundle) }}
+		check(t, importer.Import(&data))
+		h.survey()
+	}
+	h.log.SetMark(wal.OwnerReplica, h.log.End())
+	h.survey()
+	check(t, h.log.Prune(h.log.End()-retain))
+	h.survey()
+	check(t, h.Lacks(30, 30))
+	knownbug.Always(t, h.Lacks(280, 280))
 }

@@ -81,7 +81,7 @@ type Scrubber struct {
 }
 
 // Open resumes from where the last run stopped. It first reads again the positions
-// that were then damaged, so call it before the node says that it holds them.
+// that were then damaged, and looks for files that are short or missing, so call it before the node says that it holds them.
 func Open(config Config) (*Scrubber, error) {
 	s := &Scrubber{config: config, path: filepath.Join(config.Dir, stateFile), limiter: rate.NewLimiter(minRate, burstBytes),
 		notices: rate.Sometimes{Interval: time.Minute}, savedAt: time.Now()}
@@ -98,7 +98,11 @@ func Open(config Config) (*Scrubber, error) {
 			return nil, err
 		}
 	}
-	return s, nil
+	gaps, err := config.Log.Gaps()
+	for i := 0; err == nil && i < len(gaps); i++ {
+		_, err = s.found(gaps[i])
+	}
+	return s, err
 }
 
 // Status reports progress.
@@ -154,7 +158,11 @@ func (s *Scrubber) step(ctx context.Context) error {
 		return s.limiter.WaitN(ctx, bytes)
 	})
 	if damage, ok := errors.AsType[*wal.DamageError](err); ok {
-		if err = s.found(damage); err != nil {
+		fresh, inspectErr := s.found(damage)
+		if s.config.OnDamage != nil {
+			s.config.OnDamage(damage, fresh)
+		}
+		if err = inspectErr; err != nil {
 			return err
 		}
 	}
@@ -164,17 +172,14 @@ func (s *Scrubber) step(ctx context.Context) error {
 	return err
 }
 
-func (s *Scrubber) found(damage *wal.DamageError) error {
+func (s *Scrubber) found(damage *wal.DamageError) (fresh bool, err error) {
 	s.mu.Lock()
-	fresh := s.state.note(Stretch{damage.At, damage.Resume})
+	fresh = s.state.note(Stretch{damage.At, damage.Resume})
 	s.mu.Unlock()
 	if fresh {
 		s.config.Logger.Error("the scrub found damage; check the disk", "error", damage, "bytes", damage.Resume-damage.At)
 	}
-	if s.config.OnDamage != nil {
-		s.config.OnDamage(damage, fresh)
-	}
-	return s.config.Archive.Inspect(damage.At, damage.Resume)
+	return fresh, s.config.Archive.Inspect(damage.At, damage.Resume)
 }
 
 // beginPass fixes the pass's end, since the log may grow faster than it is read.

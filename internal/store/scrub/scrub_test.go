@@ -21,6 +21,7 @@ type rig struct {
 	Config
 	memory *disk.Memory
 	feed   *feedtest.Feed
+	files  wal.Options
 }
 
 func newRig(t *testing.T) *rig {
@@ -38,7 +39,7 @@ func (r *rig) check(err error) {
 
 func (r *rig) start() {
 	var err error
-	r.Log, err = wal.Open(r.FS, r.Dir, wal.Options{})
+	r.Log, err = wal.Open(r.FS, r.Dir, r.files)
 	r.check(err)
 	r.Archive, err = archive.Open(r.Log, r.feed.Genesis, archive.Options{TableEntries: 10})
 	r.check(err)
@@ -129,6 +130,29 @@ func TestTheListOfDamageIsBounded(t *testing.T) {
 	for i := wal.Loc(2 * maxListed); i > 0; i-- {
 		if s.note(Stretch{10 * i, 10*i + 1}) || len(s.Damage) != maxListed {
 			t.Fatalf("stretch %d is not among the %d listed", i, len(s.Damage))
+		}
+	}
+}
+
+func TestAShortOrMissingFileIsKnownAtTheStart(t *testing.T) {
+	for _, missing := range []bool{false, true} {
+		r := newRig(t)
+		r.check(r.Log.Close())
+		r.files.FileBytes = 1 << 16
+		r.start()
+		for range 4 {
+			r.grow(1 << 16)
+		}
+		r.check(r.Log.Close())
+		if name := r.memory.Names()[1]; missing {
+			r.check(r.memory.Remove(name))
+		} else {
+			file, err := r.memory.Open(name)
+			r.check(err)
+			r.check(file.Truncate(100))
+		}
+		if r.start(); len(r.Damage()) != 1 || len(r.Archive.Missing()) == 0 {
+			t.Errorf("missing: %v; damage %v, holes %v", missing, r.Damage(), r.Archive.Missing())
 		}
 	}
 }

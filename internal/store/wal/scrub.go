@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"hash/crc32"
+	"io"
+	"io/fs"
+	"slices"
 
 	"tidewater/internal/store/disk"
 )
@@ -90,4 +93,27 @@ func (c *cursor) check(at Loc) (Loc, error) {
 		return 0, malformed{errChecksum}
 	}
 	return h.size(), nil
+}
+
+// Gaps returns the stretches that synced files lack at their ends, by their sizes alone.
+// A file that is missing shows as a gap in the one before.
+func (l *Log) Gaps() (gaps []*DamageError, err error) {
+	l.mu.Lock()
+	files, synced := slices.Clone(l.files), l.synced
+	l.mu.Unlock()
+	for i := 1; i < len(files) && files[i] <= synced; i++ {
+		var size int64
+		base, limit := files[i-1], files[i]
+		err := l.readers.use(base, func(file disk.File) (err error) {
+			size, err = file.Size()
+			return err
+		})
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		if end := base + Loc(size); end < limit {
+			gaps = append(gaps, &DamageError{File: l.path(base), At: end, Resume: limit, Cause: io.ErrUnexpectedEOF})
+		}
+	}
+	return gaps, nil
 }
