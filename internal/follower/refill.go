@@ -19,6 +19,8 @@ const (
 	// A hole of which nothing comes in holePatience gives way to the others. That is longer than
 	// a client takes to conclude that a position is pruned.
 	holePatience = time.Minute
+	// stepPositions is how much of a hole a follower with retention fetches before it looks whether it has enough.
+	stepPositions = 4096
 )
 
 var errStalled = errors.New("no node gives the position")
@@ -61,7 +63,7 @@ func (f *follower) refill(ctx context.Context) error {
 	kept := make([]uint64, len(holes))
 	for i, hole := range holes {
 		group.Go(func() (err error) {
-			if kept[i], err = f.fill(ctx, hole); errors.Is(err, errStalled) {
+			if kept[i], err = f.fillWanted(ctx, hole); errors.Is(err, errStalled) {
 				return nil
 			}
 			return err
@@ -76,6 +78,25 @@ func (f *follower) refill(ctx context.Context) error {
 	f.archive.Forgo(forgone)
 	f.forgone.Store(&forgone)
 	return err
+}
+
+// fillWanted is fill, but under retention it goes back in steps, and stops once the archive
+// holds its window: the hole may be all of a long history.
+func (f *follower) fillWanted(ctx context.Context, hole archive.Range) (uint64, error) {
+	if f.config.RetainBytes == 0 {
+		return f.fill(ctx, hole)
+	}
+	wanted := func(r archive.Range) bool { return r.From < hole.To && hole.To <= r.To }
+	for hole.From < hole.To && slices.ContainsFunc(f.archive.Missing(), wanted) {
+		step := archive.Range{From: hole.To - min(hole.To-hole.From, stepPositions), To: hole.To}
+		if kept, err := f.fill(ctx, step); kept > step.From {
+			return kept, err
+		} else if err != nil {
+			return hole.From, err
+		}
+		hole.To = step.From
+	}
+	return hole.From, nil
 }
 
 // fill fetches what upstream nodes keep of a hole, and returns the position below which they have pruned it.

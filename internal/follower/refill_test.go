@@ -29,3 +29,23 @@ func TestItFetchesWhatIsKeptOfAHoleWhoseStartIsPruned(t *testing.T) {
 		t.Errorf("what nobody keeps is %v", code)
 	}
 }
+
+func TestWithRetentionItFetchesAHoleOnlyAsFarBackAsItKeeps(t *testing.T) {
+	network, memory := doortest.Start(t, nil), disk.NewMemory(1)
+	txs := seal(network, stepPositions+100)
+	network.KeepSealing()
+	from := uint64(len(txs) - 1)
+	f := start(t, Config{Genesis: network.Genesis, FS: memory, From: from})
+	f.expectFeed(t, from, txs[from:])
+	f.mustStop(t)
+	if err := memory.Remove("data/" + fromFile); err != nil {
+		t.Fatal(err)
+	}
+
+	f = start(t, Config{Genesis: network.Genesis, FS: memory, RetainBytes: 64 << 10})
+	doortest.Eventually(t, "it has its window", func() bool { return f.call(t, http.MethodGet, "/health/ready", "") == 0 })
+	f.expectFeed(t, from-20, txs[from-20:])
+	if code := f.call(t, http.MethodGet, "/v1/positions/0", ""); code != protocol.CodePruned {
+		t.Errorf("what is far older than it keeps is %v", code)
+	}
+}

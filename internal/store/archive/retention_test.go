@@ -51,12 +51,12 @@ func TestDamageOlderThanTheWindowIsMended(t *testing.T) {
 	fsys := disk.NewMemory(1)
 	r := newRig(t, fsys, Options{RetainBytes: 256 << 10, TableEntries: 10, RecentBytes: 1})
 	r.feed.PayloadBytes = 4000
-	r.grow(10, 10, 10, 10, 10)
-	r.restart()
+	r.grow(slices.Repeat([]int{1}, 50)...)
+	r.sync()
 	fsys.Corrupt(fsys.Names()[0], 1000)
 	_, err := r.At(0)
 	expectCode(t, err, protocol.CodeNotHeld)
-	if missing := r.Missing(); r.due < 10 || len(missing) != 1 || missing[0] != (Range{0, 10}) || len(r.LeftOut()) > 0 {
+	if missing := r.Missing(); r.due < 10 || len(missing) != 1 || missing[0] != (Range{0, 1}) || len(r.LeftOut()) > 0 {
 		t.Fatalf("with positions due from %d it wants %v, and has left out %v", r.due, missing, r.LeftOut())
 	}
 	check(t, r.Import(r.blocks[0].Proven()))
