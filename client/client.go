@@ -105,7 +105,7 @@ type Client struct {
 	polled time.Time     // when nodes were last asked for their advice
 	skew   time.Duration // by which clock is ahead of what the nodes say
 
-	lastLoss  time.Time // when a link that was up last went down
+	sought    time.Time // when it last looked for handovers unprompted
 	connected int       // links that are up
 	regrouped bool      // all but f have been up since writes were last held
 	heldUntil time.Time // no link writes before then

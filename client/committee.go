@@ -7,9 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"time"
 
 	"tidewater/protocol"
 )
+
+// seekEvery is how often a client with work to do and too few operators asks for handovers.
+const seekEvery = 5 * time.Second
 
 // LearnCommittees has Config.Genesis learn every committee that the nodes can prove. A client
 // does that by itself as soon as a certificate needs it, so this is for saving a genesis.
@@ -22,6 +26,24 @@ func (c *Client) LearnCommittees(ctx context.Context) error {
 		} else if err != nil {
 			return err
 		}
+	}
+}
+
+// seekHandovers asks for them if more than f operators are gone. They may have moved, and those
+// that are left may send no certificate that says so. It needs c.mu.
+func (c *Client) seekHandovers(now time.Time) {
+	if c.connected == 0 || len(c.config.Relays) > 0 || c.closed || now.Sub(c.sought) < seekEvery {
+		return
+	}
+	gone := 0
+	for _, l := range c.links {
+		if !l.up && l.failure != nil {
+			gone++
+		}
+	}
+	if gone > c.genesis.F() {
+		c.sought = now
+		c.running.Go(func() { _ = c.LearnCommittees(c.ctx) }) // it fails at the first epoch that too few can deny
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"sync"
 	"time"
 
 	"tidewater/protocol"
@@ -26,13 +25,6 @@ const (
 // prunedPatience is how long the other nodes have to give a position that enough say is pruned.
 // The one that keeps it may be restarting.
 const prunedPatience = 30 * time.Second
-
-const (
-	// seatsInterval is how often a reader looks whether an operator has gone.
-	seatsInterval = time.Second
-	// Each counts once in lossEvery, or one that hangs up on purpose could turn all readers on the others.
-	lossEvery = time.Minute
-)
 
 // pagesAhead is how many pages are verified side by side, ahead of the handler.
 const pagesAhead = 4
@@ -60,12 +52,6 @@ func (c *Client) Follow(ctx context.Context, from uint64, handle func(*protocol.
 			cancel(err)
 		}
 	}
-	if len(c.config.Relays) == 0 {
-		var watching sync.WaitGroup
-		defer watching.Wait()
-		defer cancel(nil)
-		watching.Go(func() { c.watchSeats(ctx) })
-	}
 	for ctx.Err() == nil {
 		if f.gone() {
 			return fmt.Errorf("position %d: %w", f.next, protocol.CodePruned.Err())
@@ -83,20 +69,6 @@ func (c *Client) Follow(ctx context.Context, from uint64, handle func(*protocol.
 		f.blame(l, f.read(ctx, l))
 	}
 	return context.Cause(ctx)
-}
-
-// watchSeats asks for handovers whenever an operator has gone. An idle feed has no certificate
-// to tell of a change that moves the operators, and soon none may be left at its old address.
-func (c *Client) watchSeats(ctx context.Context) {
-	var seen time.Time
-	for ; ctx.Err() == nil; sleep(ctx, seatsInterval) {
-		c.mu.Lock()
-		lost, reachable := c.lastLoss, c.connected > 0
-		c.mu.Unlock()
-		if lost.After(seen) && reachable && c.LearnCommittees(ctx) == nil {
-			seen = lost
-		}
-	}
 }
 
 // feed is the state of one call to Follow.

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -132,22 +131,24 @@ func TestOneOperatorCannotSayThatThereIsNoReceipt(t *testing.T) {
 	}
 }
 
-func TestAnIdleReaderLearnsOfAHandoverWhenOperatorsGo(t *testing.T) {
-	network, way := doortest.Start(t, nil), new(line)
-	network.Seal(network.Sign(1, 8))
-	genesis := network.Genesis.Keeping(nil)
-	c, err := client.New(client.Config{Genesis: genesis, Dial: way.dial})
-	if err != nil {
-		t.Fatal(err)
-	}
-	var reading sync.WaitGroup
-	defer reading.Wait()
-	defer c.Close()
-	var read atomic.Bool
-	reading.Go(func() { _ = c.Follow(t.Context(), 0, func(*protocol.Proven) error { read.Store(true); return nil }) })
-	eventually(t, "it has the feed", read.Load)
+func TestAClientThatFindsFewOperatorsAsksThemForHandovers(t *testing.T) {
+	network := doortest.Start(t, nil)
+	first := network.Genesis.Keeping(nil)
+	network.Seal()
 	network.Rotate()
-	way.setDown(true)
-	way.setDown(false)
-	eventually(t, "it has the handover", func() bool { return genesis.Latest().Epoch == 1 })
+	for name, work := range map[string]func(*client.Client){
+		"reader": func(c *client.Client) { _ = c.Follow(t.Context(), 0, nil) },
+		"sender": func(c *client.Client) { _, _ = c.Submit(t.Context(), network.Sign(1, 8)) },
+	} {
+		genesis := first.Keeping(nil)
+		c, err := client.Dial(t.Context(), client.Config{Genesis: genesis, Dial: (&line{narrow: true}).dial})
+		if err != nil {
+			t.Fatal(err)
+		}
+		var working sync.WaitGroup
+		working.Go(func() { work(c) })
+		eventually(t, "the "+name+" has the handover", func() bool { return genesis.Latest().Epoch == 1 })
+		c.Close()
+		working.Wait()
+	}
 }

@@ -44,7 +44,6 @@ type link struct {
 	stream    *stream   // nil while it is down
 	door      string    // the URL of the last stream
 	lost      time.Time // when the last stream or dial ended
-	mourned   time.Time // when it last set client.lastLoss
 	mustProbe bool
 	lastTrip  time.Duration // of the last ping
 	patience  time.Duration // of the last probe
@@ -242,9 +241,6 @@ func (c *Client) linkDown(l *link, cause error) {
 			l.misses = 0
 		}
 		l.rewind()
-		if now.Sub(l.mourned) > lossEvery {
-			l.mourned, c.lastLoss = now, now
-		}
 		l.up, c.upset = false, now
 		c.regroup(-1, now)
 	}

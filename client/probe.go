@@ -70,6 +70,7 @@ func (l *link) hurry(now time.Time) {
 }
 
 func (c *Client) refresh(now time.Time) {
+	c.seekHandovers(now)
 	for _, l := range c.links {
 		l.refresh(now)
 	}
@@ -77,6 +78,7 @@ func (c *Client) refresh(now time.Time) {
 
 // attend renews whatever old word of a node's stands in a transaction's way.
 func (c *Client) attend(now time.Time) {
+	c.seekHandovers(now)
 	advised := false
 	for _, l := range c.links {
 		if !l.up || l.turnedAway || !l.head.Ready {

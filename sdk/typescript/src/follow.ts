@@ -18,15 +18,13 @@ const LEAST_PROGRESS = 500;
 const TRIALS_A_TURN = 4;
 /** How long the other nodes have to give a position that all but f say is pruned. The one that keeps it may be restarting. */
 const PRUNED_PATIENCE_MS = 30_000;
-/** How often a reader looks whether an operator has gone. */
-const SEATS_INTERVAL_MS = 1000;
-/** Each counts once in this time, or one that hangs up on purpose could turn all readers on the others. */
-const LOSS_EVERY_MS = 60_000;
+/** How often a reader counts the operators, and how often it asks for handovers if they are too few. */
+const COUNT_EVERY_MS = 1000, SEEK_EVERY_MS = 5000;
 
 /** Yields the feed from a position on, moving between nodes as they fail. The cursor only moves past what was verified. */
 export async function* follow(nodes: Nodes, cursor: number, outer?: AbortSignal): AsyncGenerator<Page, never, undefined> {
   const { signal, release } = nodes.scope(outer), feed = new Feed(nodes, cursor, signal);
-  if (!nodes.relayed) void watchSeats(nodes, signal);
+  if (!nodes.relayed) void seekHandovers(nodes, signal);
   try {
     for (;;) {
       signal.throwIfAborted();
@@ -39,27 +37,19 @@ export async function* follow(nodes: Nodes, cursor: number, outer?: AbortSignal)
   }
 }
 
-/**
- * Asks for handovers whenever an operator has gone. An idle feed has no certificate to tell of
- * a change that moves the operators, and soon none may be left at its old address.
- */
-async function watchSeats(nodes: Nodes, signal: AbortSignal): Promise<void> {
-  const { genesis, links } = nodes, lostAt = new Map<Link, number>();
-  for (let streams = links.map(({ stream }) => stream), owed = false; !signal.aborted;) {
-    await sleep(SEATS_INTERVAL_MS, signal);
-    for (const [seat, link] of links.entries()) {
-      if (!streams[seat] || streams[seat] === link.stream || performance.now() - (lostAt.get(link) ?? -Infinity) < LOSS_EVERY_MS) continue;
-      lostAt.set(link, performance.now());
-      owed = true;
-    }
-    streams = links.map(({ stream }) => stream);
-    if (!owed || streams.every((stream) => !stream)) continue;
-    const epoch = genesis.latest.epoch + 1;
-    owed = await lookUp(nodes, `/v1/committees/${epoch}`, async (handover) => {
+/** Asks for handovers while more than f operators are gone. They may have moved, and an idle feed has no certificate that says so. */
+async function seekHandovers(nodes: Nodes, signal: AbortSignal): Promise<void> {
+  const { genesis, links, faulty } = nodes;
+  for (let pauseMs = COUNT_EVERY_MS; !signal.aborted;) {
+    await sleep(pauseMs, signal);
+    const gone = links.filter(({ stream }) => !stream).length, epoch = genesis.latest.epoch + 1;
+    pauseMs = COUNT_EVERY_MS;
+    if (gone <= faulty || gone === links.length) continue;
+    pauseMs = await lookUp(nodes, `/v1/committees/${epoch}`, async (handover) => {
       await genesis.learn(handover);
       if (genesis.latest.epoch < epoch) throw new TidewaterError("bad_proof", "it is the handover of another epoch");
-      return true;
-    }, signal).catch(() => true) ?? false;
+      return 0;
+    }, signal).catch(() => undefined) ?? SEEK_EVERY_MS;
   }
 }
 

@@ -115,12 +115,12 @@ test("a slow lookup probes the doors", async (t) => {
   assert.equal(refresh.mock.callCount(), 1);
 });
 
-test("an idle reader asks for a handover when an operator goes", async (t) => {
+test("an idle reader asks for a handover when more than f operators have gone", async (t) => {
   const nodes = await answering(t, "{}"), learnt = new Promise((learn) => (nodes.genesis.learn = learn));
   for (const link of nodes.links) [link.stream, link.doors.connect] = [{ probe() {} }, () => new Promise(() => {})];
   nodes.links[1].doors.connectMs = -1;
   void follow(nodes, 0).next();
-  nodes.links[0].stream = undefined;
+  nodes.links[0].stream = nodes.links[2].stream = undefined;
   t.mock.timers.tick(1000);
   assert.deepEqual(await learnt, {});
   nodes.close();
