@@ -102,7 +102,7 @@ func (r *Replica) finalized(blocks []*consensus.Block, certificate *protocol.Cer
 		if s.final, s.finalAt = true, r.now.Since; i == len(blocks)-1 {
 			s.certificate = certificate
 		}
-		r.lanes.Finalize(b)
+		r.takeFinal(b)
 	}
 	r.handOver(blocks[len(blocks)-1], certificate)
 }

@@ -1,22 +1,53 @@
 package replica
 
-import "time"
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/core/consensus"
+)
 
 // rivalSilence is how long another process with this operator's key must have been
 // silent before this one takes over. Otherwise the two would displace each other in turn.
 const rivalSilence = 3 * time.Second
 
+// maxGaps bounds the restarts of the lane that are remembered.
+const maxGaps = 64
+
 // rival is what this process knows of another that signs with its key.
 type rival struct {
 	height  uint64 // the highest that the own lane has been final to, beyond what was signed here
 	waiting bool   // for it to stop, and then for the start-up exchange
+	// A process that wakes may restart its lane, above the other's heights, before it has seen a
+	// block that takes those. So it remembers the gaps, and the highest final tip in one.
+	gaps  []gap
+	inGap uint64
 }
 
-// noteRival stops all signing if a final block takes more of the own lane than this
-// process has signed. Another has then used the key, and has voted with it too.
+// gap is the heights between two that this process signed one after the other.
+type gap struct{ after, before uint64 }
+
+func (v *rival) skip(after, before uint64) {
+	v.gaps = append(v.gaps[max(len(v.gaps)+1-maxGaps, 0):], gap{after, before})
+}
+
+// takeFinal tells the lanes of a final block, and looks at its tip of the own lane.
+func (r *Replica) takeFinal(b *consensus.Block) {
+	r.lanes.Finalize(b)
+	height := b.Cut[r.Self].Height
+	if slices.ContainsFunc(r.rival.gaps, func(g gap) bool { return g.after < height && height < g.before }) {
+		r.rival.inGap = max(r.rival.inGap, height)
+	}
+}
+
+// noteRival stops all signing if a final block takes heights of the own lane that this
+// process has not signed. Another has then used the key, and has voted with it too.
 func (r *Replica) noteRival() {
 	height := r.lanes.Taken().Height
-	if r.SharesKey || r.seat.key == nil || height <= max(r.own.writer.Height(), r.rival.height, r.leastHeight()) {
+	if height <= r.own.writer.Height() {
+		height = r.rival.inGap
+	}
+	if r.SharesKey || r.seat.key == nil || height <= max(r.rival.height, r.leastHeight()) {
 		return
 	}
 	if r.rival.height = height; !r.rival.waiting {

@@ -16,6 +16,7 @@ import (
 type ownLane struct {
 	writer      *lane.Writer
 	mustRestart bool          // before the next segment
+	strandedAt  uint64        // the last height of a stranded chain, until the next begins
 	rejoined    bool          // the peers have confirmed that it is safe to sign
 	stale       bool          // they proved the disk stale, and it has no vote yet
 	lonely      int           // its pending references that f or fewer lanes list, as of the last block
@@ -97,8 +98,11 @@ func (r *Replica) sealLane() {
 		r.pulse()
 		return
 	}
-	if r.own.mustRestart || r.stranded() {
+	if stranded := !r.own.mustRestart && r.stranded(); stranded || r.own.mustRestart {
 		r.restartLane(r.dead())
+		if stranded { // after a stale disk, the heights that it skips may be its own
+			r.own.strandedAt = r.own.writer.Height()
+		}
 	}
 	if r.lanes.Full() || r.own.writer.Unsealed() == 0 && r.lanes.Resting() {
 		r.pulse()
@@ -112,6 +116,10 @@ func (r *Replica) sealLane() {
 func (r *Replica) publishSegment(s *lane.Segment) {
 	r.keep(s, true)
 	height := s.Height
+	if after := r.own.strandedAt; after > 0 {
+		r.rival.skip(after, height)
+		r.own.strandedAt = 0
+	}
 	r.Env.Synced(func() { r.own.synced.Store(height) })
 	r.tellWitness(s.Header)
 	pack := func(least pool.Form) []byte {

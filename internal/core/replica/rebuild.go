@@ -32,7 +32,7 @@ func (r *Replica) install(state ledgerState) {
 	r.chain = chain{orderer: state.orderer, base: state.checkpoint, epoch: r.chain.epoch + 1,
 		result: state.checkpoint.Result(), moved: r.now.Since, retained: r.chain.retained}
 	r.sealer.Store(state.sealer)
-	r.lanes.Finalize(state.checkpoint.Block)
+	r.takeFinal(state.checkpoint.Block)
 	r.noteRoom(state.checkpoint.Block, state.orderer.Room())
 }
 

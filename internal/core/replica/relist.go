@@ -70,7 +70,7 @@ func (r *Replica) restartLane(omit func(protocol.Ref) bool) {
 	})
 	r.relistOtherSignatures(runs, placed)
 	r.lanes.Abandon()
-	r.own.mustRestart = false
+	r.own.mustRestart, r.own.strandedAt = false, 0
 	r.counts.LaneRestarts++
 	r.Logger.Info("restarting the lane", "relisted", r.own.writer.Unsealed())
 }
