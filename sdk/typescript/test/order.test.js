@@ -209,6 +209,18 @@ test("an order that operators refused is not sent again behind its cancel", asyn
   for (const { received } of proxies) assert.equal(received.flatMap(noncesOf).filter((nonce) => nonce === 0).length, 1);
 });
 
+test("known bug: a cancel can pass an order that only some operators admitted, and the caller is then told", async (t) => {
+  const { client, proxies } = await connect(t), [order, cancel] = await numbered(client, 2);
+  for (const proxy of proxies.slice(0, 3)) {
+    proxy.toNode = (frame, { reply }) => (noncesOf(frame)[0] === 0 ? (reply(refusal(order.id, BUSY)), noncesOf(frame).length > 1 ? [behead(frame)] : []) : [frame]);
+  }
+  const [placed, cancelled] = await Promise.all([client.submit(order).catch((error) => error), client.submit(cancel)]);
+  const slipped = placed.entry?.position > cancelled.entry.position;
+  assert.ok(placed.entry ?? placed.overtaken, placed.message);
+  assert.equal(Boolean(placed.outOfOrder ?? cancelled.outOfOrder), slipped);
+  t.diagnostic(slipped ? "known bug, expected to fail: the cancel came first" : "the known bug did not show in this run");
+});
+
 test("an order that a relay refused does not go to the next behind its cancel", async (t) => {
   const { client, proxies } = await connect(t, 2), [order, cancel] = await numbered(client, 2);
   let first;
