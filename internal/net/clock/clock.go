@@ -14,6 +14,7 @@
 package clock
 
 import (
+	"cmp"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -31,6 +32,9 @@ const (
 	// maxGap is the longest time between two readings that is believed at once.
 	// No probe from before a longer one counts any more.
 	maxGap = maxAge
+
+	// startPatience is how long a start waits for more peers while its time is disputed.
+	startPatience = 2 * protocol.Second
 
 	// slewDivisor limits steering to 1% of the time that passes.
 	slewDivisor = 100
@@ -65,9 +69,10 @@ type Clock struct {
 	inStep   bool
 	started  bool // InStep has been true
 
-	mu        sync.Mutex
-	estimator *estimator
-	last      estimate
+	mu           sync.Mutex
+	estimator    *estimator
+	patientUntil protocol.Stamp // zero before the first estimate
+	last         estimate
 }
 
 // course is the clock's offset from monotonic time: it leaves from at the
@@ -186,7 +191,8 @@ func (c *Clock) steer() {
 	c.courseMu.Lock()
 	defer c.courseMu.Unlock()
 	r := c.readLocked()
-	if r.monotonic-asked > maxGap {
+	c.patientUntil = cmp.Or(c.patientUntil, asked+startPatience)
+	if r.monotonic-asked > maxGap || !c.started && e.disputed && asked < c.patientUntil {
 		return
 	}
 	offset := r.offset

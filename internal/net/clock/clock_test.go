@@ -32,12 +32,12 @@ type world struct {
 
 type node struct {
 	*Clock
-	wallError  time.Duration
-	born       time.Duration
-	drift      time.Duration // parts per million
-	cut        bool
-	unanswered bool // it still answers others
-	latest     protocol.Stamp
+	wallError time.Duration
+	born      time.Duration
+	drift     time.Duration // parts per million
+	cut       bool
+	hearsOnly *node // if set, no other's answers reach it
+	latest    protocol.Stamp
 }
 
 func newWorld(t *testing.T, jitter time.Duration, wallError func(i int) time.Duration) *world {
@@ -109,7 +109,7 @@ func (w *world) run(d time.Duration) {
 					w.lie(f.from, &answer)
 					reply = answer.encode()
 				}
-				if reply != nil && !w.nodes[f.from].unanswered {
+				if only := w.nodes[f.from].hearsOnly; reply != nil && (only == nil || only == w.nodes[f.to]) {
 					send(f.to, f.from, reply)
 				}
 			}
@@ -319,20 +319,27 @@ func TestAJumpOfBothClocksIsNeverTold(t *testing.T) {
 }
 
 func TestRestartsUnderABadTimeServerStepNobody(t *testing.T) {
-	w := newWorld(t, 2*ms, right)
-	w.run(5 * time.Second)
-	for i, n := range w.nodes {
-		if n.wallError = time.Hour; i <= liars {
-			w.boot(i, time.Hour)
-			w.nodes[i].unanswered = true
+	for _, restarts := range []int{liars + 1, operators - liars - 1} {
+		w := newWorld(t, 2*ms, right)
+		w.run(5 * time.Second)
+		for i, n := range w.nodes {
+			if n.wallError = time.Hour; i < restarts {
+				w.boot(i, time.Hour)
+				w.nodes[i].hearsOnly = w.nodes[restarts]
+			}
 		}
+		w.run(time.Second)
+		// They hear each other, and one of those that ran on, before the rest.
+		for i, n := range w.nodes {
+			n.hearsOnly, n.cut = nil, i > restarts
+		}
+		w.run(time.Second)
+		for _, n := range w.nodes {
+			n.cut = false
+		}
+		w.run(2 * time.Second)
+		w.expect(100*ms, 100*ms)
 	}
-	w.run(time.Second)
-	for _, n := range w.nodes {
-		n.unanswered = false
-	}
-	w.run(2 * time.Second)
-	w.expect(50*ms, 50*ms)
 }
 
 func TestLiarsAndAWrongWallClockStepNothing(t *testing.T) {

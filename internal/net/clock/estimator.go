@@ -50,6 +50,8 @@ type estimate struct {
 	median protocol.Stamp // of the peers' clocks
 	target protocol.Stamp // the middle of the peers' clocks, pulled towards UTC
 	doubt  protocol.Stamp // how wrong lopsided paths could make the median
+	// disputed says that a clock that has started is far from the median, and more answers may settle it.
+	disputed bool
 	// reached is the latest time that f+1 of the peers' clocks have reached.
 	reached protocol.Stamp
 	// These are the same for f+1 and for 2f+1 of those that have started. The rest only repeat a time server.
@@ -108,9 +110,17 @@ func (e *estimator) estimate(now protocol.Stamp) (estimate, bool) {
 		return estimate{peers: len(clocks)}, false
 	}
 	clock, utc := median(clocks), median(walls)
+	// Clocks that have started outweigh the rest, as far as f liars among them allow.
+	if len(started) > 2*e.faulty {
+		clock = median(started)
+	} else if len(started) > e.faulty {
+		clock = clamp(clock, reachedBy(e.faulty+1, started), reachedBy(len(started)-e.faulty, started))
+	}
+	disputed := len(started) <= 2*e.faulty && len(clocks) < len(e.peers)-1 &&
+		slices.ContainsFunc(started, func(other protocol.Stamp) bool { return distance(other, clock) > Tolerance })
 	centre := trimmedMean(clocks, e.faulty, clock)
 	target := clamp(centre+(utc-centre)/pullDivisor, utc-maxFromUTC, utc+maxFromUTC)
-	return estimate{peers: len(clocks), median: clock, target: target, doubt: median(doubts),
+	return estimate{peers: len(clocks), median: clock, target: target, doubt: median(doubts), disputed: disputed,
 		reached: reachedBy(e.faulty+1, clocks), provenBySome: reachedBy(e.faulty+1, started), provenByMost: reachedBy(2*e.faulty+1, started)}, true
 }
 
