@@ -60,8 +60,9 @@ type Options struct {
 	// that does. Otherwise it ends at the last.
 	ToHeight uint64
 	// Resume, if set, is asked for other reports, from a height on, when those in
-	// hand fail or end before ToHeight. Its error ends the audit.
-	Resume func(height uint64, cause error) (io.Reader, error)
+	// hand fail or end before ToHeight. No source so far has given the block lacking,
+	// which is later if those before it have no certificate. Its error ends the audit.
+	Resume func(height, lacking uint64, cause error) (io.Reader, error)
 	Feed   Feed
 	// FeedSize, if set, is a size that the feed is known to have reached. A checkpoint
 	// beyond it needs a certificate, or its positions might be awaited for ever.
@@ -152,7 +153,7 @@ func (a *auditor) readAndNote() error {
 
 // read takes the reports from as many sources as it needs.
 func (a *auditor) read() error {
-	for reports := a.Reports; ; {
+	for reports, lacking := a.Reports, uint64(0); ; {
 		err := history.Read(reports, a.Genesis, a.take)
 		if errors.Is(err, errCovered) {
 			return nil
@@ -164,8 +165,8 @@ func (a *auditor) read() error {
 			return err
 		}
 		// What no certificate vouches for may be the source's invention.
-		a.last, a.waiting = a.checked, nil
-		if reports, err = a.Resume(a.last.Height+1, err); err != nil {
+		a.last, a.waiting, lacking = a.checked, nil, max(lacking, a.last.Height+1)
+		if reports, err = a.Resume(a.last.Height+1, lacking, err); err != nil {
 			return err
 		}
 	}

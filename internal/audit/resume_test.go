@@ -22,7 +22,7 @@ func TestAnAuditGoesOnWhereverItsSourceFails(t *testing.T) {
 	for end := len(reports) / 4; end < len(reports); end += 211 {
 		var asked []uint64
 		report, err := Run(t.Context(), Options{Genesis: w.g, Feed: w.feed, Reports: bytes.NewReader(reports[:end]), ToHeight: w.last.Height,
-			Resume: func(height uint64, _ error) (io.Reader, error) {
+			Resume: func(height, _ uint64, _ error) (io.Reader, error) {
 				switch asked = append(asked, height); len(asked) {
 				case 1: // a source with a hole there
 					return bytes.NewReader(w.export(height + 1)), nil
@@ -52,7 +52,12 @@ func TestAnAuditPassesOnlyOnceItsLastBlockIsCertified(t *testing.T) {
 		t.Errorf("it passed with %d blocks of %d", report.Blocks, to)
 	}
 	options.Reports = bytes.NewReader(withheld)
-	options.Resume = func(height uint64, _ error) (io.Reader, error) { return bytes.NewReader(w.export(height)), nil }
+	options.Resume = func(height, lacking uint64, _ error) (io.Reader, error) {
+		if height != 2 || lacking != to+1 {
+			t.Errorf("it asks from block %d, and says that %d is lacking", height, lacking)
+		}
+		return bytes.NewReader(w.export(height)), nil
+	}
 	if report, err := Run(t.Context(), options); err != nil || report.Blocks != to+1 || report.Positions != 1 {
 		t.Errorf("with another source: %+v, %v", report, err)
 	}

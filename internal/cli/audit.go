@@ -175,7 +175,9 @@ func (r *auditRun) auditFrom(ctx context.Context, from, to uint64) (*audit.Repor
 	turns := &rotation{run: r, sources: r.sources()}
 	if !r.saved() {
 		r.options.ToHeight = to
-		r.options.Resume = func(height uint64, cause error) (io.Reader, error) { return turns.resume(ctx, height, cause) }
+		r.options.Resume = func(height, lacking uint64, cause error) (io.Reader, error) {
+			return turns.resume(ctx, height, lacking, cause)
+		}
 	}
 	for {
 		var failure error

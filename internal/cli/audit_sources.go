@@ -43,7 +43,7 @@ type rotation struct {
 	reports   io.ReadCloser
 }
 
-func (t *rotation) resume(ctx context.Context, height uint64, cause error) (io.Reader, error) {
+func (t *rotation) resume(ctx context.Context, height, lacking uint64, cause error) (io.Reader, error) {
 	t.close()
 	if errors.Is(cause, protocol.ErrUnknownCommittee) {
 		t.run.learn(ctx)
@@ -61,9 +61,9 @@ func (t *rotation) resume(ctx context.Context, height uint64, cause error) (io.R
 		t.note(cause)
 	}
 	if t.run.Reports != "" {
-		return nil, cmp.Or(ctx.Err(), fmt.Errorf("it does not give block %d: %w", height, cause))
+		return nil, cmp.Or(ctx.Err(), fmt.Errorf("it does not give block %d: %w", lacking, cause))
 	}
-	return nil, cmp.Or(ctx.Err(), fmt.Errorf("%w of block %d, as seen from here; %s: %w", errGap, height, t.sources[t.at], cause))
+	return nil, cmp.Or(ctx.Err(), fmt.Errorf("%w of block %d, as seen from here; %s: %w", errGap, lacking, t.sources[t.at], cause))
 }
 
 func (t *rotation) note(failure error) { t.hurried = t.hurried || errors.Is(failure, errTurnOver) }
