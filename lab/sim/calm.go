@@ -14,7 +14,7 @@ const (
 	// After the storm, receipts must resume within resumeWithin, and every honest
 	// operator be back within settleWithin.
 	resumeWithin = 5 * time.Second
-	settleWithin = 150 * time.Second // an old disk that forks its lane is out for a minute or two
+	settleWithin = 150 * time.Second // an old disk that forks its lane is out for a while, and longer if it does so again
 	// From then on a transaction is ordered everywhere within orderWithin.
 	orderWithin = 5 * time.Second
 	// drainWithin covers the time for which an operator keeps things for its peers.

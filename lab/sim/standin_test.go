@@ -127,5 +127,6 @@ func TestAnOperatorThatHasForkedItsLaneIsNotReady(t *testing.T) {
 				t.Fatalf("it is ready at %v", w.now)
 			}
 		}
+		w.awaitReady(t, w.machines[1]) // an accident costs it no more than any other fault
 	})
 }

@@ -72,7 +72,7 @@ func (l *Lanes) Accuse(f *Fork) bool {
 		return false
 	}
 	if c.fork, c.toldAt = f, l.now.Since; live {
-		l.standing.Charge(f.Low.Lane, standing.Lied)
+		l.standing.Charge(f.Low.Lane, standing.Forked)
 	}
 	return true
 }

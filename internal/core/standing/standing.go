@@ -34,7 +34,7 @@ type Offence struct {
 	first, longest time.Duration
 }
 
-// The offences. Clients or the network can make an honest operator commit any but Lied,
+// The offences. Clients or the network can make an honest operator commit any but Forked and Lied,
 // so no other costs it a grade for more than a minute.
 var (
 	// Deposed has lost its seat as leader, which costs only its next turns.
@@ -47,7 +47,9 @@ var (
 	Stalled = Offence{Slow, 250 * time.Millisecond, time.Minute}
 	// Burdened has a lane that costs too much: its bodies do not come, or it breaks up frames.
 	Burdened = Offence{Out, 15 * time.Second, time.Minute}
-	// Lied has signed what no honest operator would: a fork, or a list of forgeries.
+	// Forked has signed two versions of its lane. An old disk or a second process does that once, by accident.
+	Forked = Offence{Out, 15 * time.Second, 16 * time.Hour}
+	// Lied has signed what no honest operator would: a list of forgeries.
 	Lied = Offence{Out, time.Minute, 16 * time.Hour}
 )
 
