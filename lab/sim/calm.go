@@ -14,7 +14,7 @@ const (
 	// After the storm, receipts must resume within resumeWithin, and every honest
 	// operator be back within settleWithin.
 	resumeWithin = 5 * time.Second
-	settleWithin = 150 * time.Second // an old disk that forks its lane is out for a while, and longer if it does so again
+	settleWithin = 60 * time.Second
 	// From then on a transaction is ordered everywhere within orderWithin.
 	orderWithin = 5 * time.Second
 	// drainWithin covers the time for which an operator keeps things for its peers.
@@ -142,11 +142,13 @@ func (w *world) calm() {
 
 // probeOrdering sends one transaction to all, and another to one honest operator.
 func (w *world) probeOrdering() {
-	// A door whose clock is still being slewed may rightly refuse the expiry.
-	honest := slices.DeleteFunc(w.honest(), func(m *machine) bool { return m.wrongClock })
-	all, one := w.fresh(w.MaxExpiry*3/4), w.fresh(w.MaxExpiry*3/4)
+	honest := w.honest()
+	door := honest[w.random.IntN(len(honest))]
+	// Its clock may be in step and still being slewed, and it judges the expiry by that.
+	longest := w.MaxExpiry - (w.trueTime() - door.process.clock.Now()).Duration()
+	all, one := w.fresh(w.MaxExpiry*3/4), w.fresh(min(w.MaxExpiry*3/4, longest))
 	w.submit([]pool.Item{all}, w.random.Perm(len(w.machines)), 0, false)
-	w.submit([]pool.Item{one}, []int{honest[w.random.IntN(len(honest))].index}, 0, false)
+	w.submit([]pool.Item{one}, []int{door.index}, 0, false)
 	w.await(RuleBounded, orderWithin, func(m *machine) string {
 		for i, item := range []pool.Item{all, one} {
 			if _, err := m.process.archive.Lookup(item.ID); err != nil {

@@ -17,10 +17,7 @@ func TestTheOnlyBodyOfAPendingTransactionSurvivesJoins(t *testing.T) {
 			return (from == 1 || to == 1) && message[0] == replica.TagSupply
 		}
 		item := w.fresh(4 * second)
-		// The door sheds at random.
-		for listed := w.status(1).Counts.Listed; w.status(1).Counts.Listed == listed; w.runUntil(w.now + 10*ms) {
-			w.submit([]pool.Item{item}, []int{1}, 0, false)
-		}
+		w.admit(item, 1)
 		for w.status(1).Counts.Joins < 2 && w.now < 14*second {
 			w.submit([]pool.Item{w.fresh(4 * second)}, []int{0, 2, 3, 4}, 0, false)
 			w.runUntil(w.now + 500*ms)

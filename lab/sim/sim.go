@@ -152,7 +152,7 @@ func (w *world) runUntil(end time.Duration) {
 	for {
 		due, ok := w.agenda.Next()
 		if !ok || due > end {
-			w.now = end
+			w.now = max(w.now, end) // a story may outlast its storm
 			return
 		}
 		next, _ := w.agenda.Take(due)

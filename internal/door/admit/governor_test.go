@@ -35,7 +35,7 @@ func TestOverloadIsShedWhenAllAccountsShareAFrame(t *testing.T) {
 		n.makers.merges, n.makers.frame = true, int(load*capacity/200)
 		n.run(3*second, 0.8)
 		onset := n.run(8*second, load)
-		n.require(onset.used > 0.9, "the onset wastes little", onset)
+		n.require(onset.used > 0.95, "the onset wastes nothing", onset)
 		held := n.run(10*second, load)
 		n.require(held.used > 0.95 && held.worstLag < 1500*time.Millisecond && held.disputed < (held.wanted-held.refused)/10, "shedding is prompt and alike", held)
 	})
