@@ -21,7 +21,7 @@ type session struct {
 	site   int
 	member *crowd.Client
 	client *client.Client
-	conns  []atomic.Pointer[link.Conn] // the latest to each operator
+	conns  []atomic.Pointer[link.Conn] // the last that was written to, for each operator
 	// alone says that it stands for one trader, and so never merges transactions that are due at different times.
 	alone bool
 	// due is the frame that the dispatcher is filling.
@@ -43,6 +43,18 @@ func (g *Generator) addMember(number, site int) *session {
 	return &session{number: int(g.opened.Add(1)), site: site, member: g.crowd.Add(number, site)}
 }
 
+// noted is a connection that notes when it is the last one written to. A client also
+// makes calls beside its stream, so the last one dialled may carry no frame.
+type noted struct {
+	*link.Conn
+	last *atomic.Pointer[link.Conn]
+}
+
+func (c noted) Write(p []byte) (int, error) {
+	c.last.Store(c.Conn)
+	return c.Conn.Write(p)
+}
+
 var errStandIn = errors.New("a stand-in takes no clients")
 
 // openClient makes a session of package client, which can also read the feed and look receipts up.
@@ -62,8 +74,7 @@ func (g *Generator) openClient(site int) (*session, error) {
 			if err != nil {
 				return nil, err
 			}
-			s.conns[operator].Store(conn)
-			return conn, nil
+			return noted{conn, &s.conns[operator]}, nil
 		},
 	})
 	if err != nil {
