@@ -18,6 +18,7 @@ import (
 	"go.uber.org/goleak"
 
 	"tidewater/client"
+	"tidewater/internal/door"
 	"tidewater/internal/door/desk"
 	"tidewater/internal/door/doortest"
 	"tidewater/internal/store/committees"
@@ -147,7 +148,28 @@ func TestAChainOfFollowersServesFeedReceiptsAndForwarding(t *testing.T) {
 	}
 }
 
+// refuser gives every transaction a refusal that a follower has no cause to give by itself.
+type refuser struct{ desk.Backend }
+
+func (refuser) Draft(frames []desk.Frame) desk.Draft {
+	for _, frame := range frames {
+		for _, item := range frame.Items {
+			frame.Client.Refuse([]protocol.Refusal{{ID: item.ID, Code: protocol.CodeRateLimited}})
+		}
+	}
+	return nil
+}
+
 func TestTheOperatorsRefusalsArePassedBack(t *testing.T) {
+	network := doortest.Start(t, func(_ *door.Config, c *desk.Config) { c.Backend = refuser{c.Backend} })
+	network.KeepSealing()
+	f := start(t, Config{Genesis: network.Genesis})
+	if code := f.settled(t, http.MethodPost, "/v1/transactions", posted(network.Sign(1, 8))); code != protocol.CodeRateLimited {
+		t.Fatalf("got %v", code)
+	}
+}
+
+func TestWhatHasExpiredByTheOperatorsClockIsRefused(t *testing.T) {
 	network := doortest.Start(t, nil)
 	network.KeepSealing()
 	f := start(t, Config{Genesis: network.Genesis})

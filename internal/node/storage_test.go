@@ -2,6 +2,7 @@ package node
 
 import (
 	"encoding/json"
+	"fmt"
 	"io/fs"
 	"net/http"
 	"sync/atomic"
@@ -122,8 +123,14 @@ func TestWhatPeersPrunedIsLostToAnOperatorThatKeepsAll(t *testing.T) {
 		}
 	}
 	replace(0, 0)
-	n.until(func() bool { return n.firstStatus().Node.PrunedByPeers > 0 })
-	if s := n.firstStatus(); s.Node.Lost == 0 || s.Node.Lost != s.Node.PrunedByPeers || n.get(0, "/health/ready") == http.StatusOK || n.get(0, "/v1/positions/0") != http.StatusGone {
+	n.until(func() bool { s := n.firstStatus(); return s.Node.PrunedByPeers > 0 && s.Node.Missing == 0 })
+	var gone uint64
+	for position := range 12 {
+		if n.get(0, fmt.Sprint("/v1/positions/", position)) == http.StatusGone {
+			gone++
+		}
+	}
+	if s := n.firstStatus(); s.Node.Lost != gone || s.Node.PrunedByPeers != gone || n.get(0, "/health/ready") == http.StatusOK || n.get(0, "/v1/positions/0") != http.StatusGone {
 		t.Fatalf("an operator that is to keep everything says %+v", s)
 	}
 
@@ -132,7 +139,7 @@ func TestWhatPeersPrunedIsLostToAnOperatorThatKeepsAll(t *testing.T) {
 	n.configs[0].RetainBytes = 1 << 40
 	n.start(0)
 	n.awaitReady(0)
-	if s := n.firstStatus(); s.Node.Lost != 0 || s.Node.PrunedByPeers == 0 {
+	if s := n.firstStatus(); s.Node.Lost != 0 || s.Node.PrunedByPeers != gone {
 		t.Fatalf("an operator with retention says %+v", s)
 	}
 }

@@ -172,7 +172,7 @@ func TestField06NothingGrowsInALongRun(t *testing.T) {
 				c := takeCensus(m.process.replica)
 				for kind, count := range c.counts() {
 					if kind == "[]int16" {
-						count /= 16 // the order's index grows by a leaf of 16 columns at a time
+						count /= 16 // the order's index grows by a leaf of 16 columns at a time; see also below
 					}
 					// Agreement takes two minutes to fill its store of final blocks.
 					if minute < 3 {
@@ -181,6 +181,15 @@ func TestField06NothingGrowsInALongRun(t *testing.T) {
 						t.Fatalf("in minute %d: %d of %s after at most %d, and %d bytes on disk after %d", minute, count, kind, most[kind], m.disk.Used(), disk)
 					}
 				}
+			}
+		}
+		// The index's size at any moment is a matter of chance, but it empties whenever nothing is pending.
+		for end := w.now + 5*second; ; w.runUntil(w.now + s.Tick) {
+			cells := takeCensus(m.process.replica).counts()["[]int16"]
+			if cells == 0 {
+				break
+			} else if w.now >= end {
+				t.Fatalf("the order's index never empties, and has %d cells", cells)
 			}
 		}
 	})
@@ -294,8 +303,12 @@ func TestField19AnOperatorThatDivergesStops(t *testing.T) {
 func TestField20ACertifiedBlockLosesToATimeout(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(4) {
-		s := story(15*second, Fault{Kind: Coup, Who: []int{0}, At: 5 * second, For: 10 * second})
+		s := story(15*second, Fault{Kind: Coup, Who: []int{0}, At: 2 * second, For: 13 * second})
 		s.Seed = seed
+		mustPass(t, s)
+
+		// A coup rewinds only by chance, so this run first makes sure of it.
+		s.Faults = []Fault{{Kind: Coup, Who: []int{0}, At: 5 * second, For: 10 * second}}
 		mustSee(t, direct(t, s, func(w *world) {
 			w.runUntil(2 * second)
 			// Only the leader hears the prepares, and the others hear neither its certificates nor, if they are its heir, its blocks.

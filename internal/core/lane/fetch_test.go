@@ -106,6 +106,9 @@ func TestALeaderThatPrunedATipAboveTheWatermarkProposesNothingThatVotersRefuse(t
 	if w.lanes.Check(parent, early, 0) != consensus.Valid {
 		t.Error("the cut without its own segment is not valid for them")
 	}
+	if short != nil && w.lanes.Check(parent, short, 0) != consensus.Valid {
+		t.Error("the cut without the missing segment is not valid for them")
+	}
 }
 
 // The one holder was once asked only by hash, so blocks came one to a round trip.
