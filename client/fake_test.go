@@ -97,7 +97,7 @@ func newFakeNetwork(t testing.TB, n int) *fakeNetwork {
 	go func() {
 		for ctx.Err() == nil {
 			time.Sleep(5 * time.Millisecond)
-			f.seal()
+			f.order(nil)
 		}
 	}()
 	t.Cleanup(cancel)
@@ -158,20 +158,13 @@ func (f *fakeNetwork) ordered(id protocol.ID) bool {
 	return ok
 }
 
-// order appends txs as one page.
+// order appends what is waiting, and then txs, as one page, dated by the caller's clock.
 func (f *fakeNetwork) order(txs []protocol.Tx) {
-	f.mu.Lock()
-	f.waiting = append(f.waiting, txs...)
-	f.mu.Unlock()
-	f.seal()
-}
-
-func (f *fakeNetwork) seal() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	var page fakePage
 	now := protocol.StampOf(time.Now())
-	for _, tx := range f.waiting {
+	for _, tx := range append(f.waiting, txs...) {
 		id, ref := tx.Names(f.genesis.Network())
 		if _, repeat := f.positions[id]; !repeat {
 			position := uint64(len(f.positions))

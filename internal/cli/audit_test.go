@@ -20,6 +20,7 @@ import (
 	"tidewater/internal/audit"
 	"tidewater/internal/committeetest"
 	"tidewater/internal/config"
+	"tidewater/internal/door/doortest"
 	"tidewater/internal/localnet"
 	"tidewater/protocol"
 )
@@ -116,6 +117,12 @@ func TestAnAuditGoesOnAtAnotherSource(t *testing.T) {
 	g := startOperators(t)
 	submitWhenUp(t)
 	to := fmt.Sprint(submitWhenUp(t).Certificate.Result.Height)
+	for _, source := range g.Operators[:2] { // the receipt may have come from an operator that is ahead of these
+		doortest.Eventually(t, "each source has the last block", func() bool {
+			status, _ := runCommand(t, "audit", "--to", to, "--via", source.ClientURL)
+			return status == 0
+		})
+	}
 	t.Run("it breaks off", func(t *testing.T) {
 		auditPastABadSource(t, g, to, "going on from block", func(http.ResponseWriter, []byte) {})
 	})
