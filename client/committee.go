@@ -29,15 +29,15 @@ func (c *Client) LearnCommittees(ctx context.Context) error {
 	}
 }
 
-// seekHandovers asks for them if more than f operators are gone. They may have moved, and those
-// that are left may send no certificate that says so. It needs c.mu.
+// seekHandovers asks for them if more than f operators are gone or behind. They may have moved or left, and those
+// that answer may send no certificate that says so. It needs c.mu.
 func (c *Client) seekHandovers(now time.Time) {
 	if c.connected == 0 || len(c.config.Relays) > 0 || c.closed || now.Sub(c.sought) < seekEvery {
 		return
 	}
 	gone := 0
 	for _, l := range c.links {
-		if !l.up && l.failure != nil {
+		if !l.up && l.failure != nil || l.up && !l.head.Ready {
 			gone++
 		}
 	}

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"tidewater/client"
+	"tidewater/internal/door/desk"
 	"tidewater/internal/door/doortest"
 	"tidewater/protocol"
 )
@@ -151,4 +153,27 @@ func TestAClientThatFindsFewOperatorsAsksThemForHandovers(t *testing.T) {
 		c.Close()
 		working.Wait()
 	}
+}
+
+// Leavers answer that they are behind, and send no certificate of the committee that followed.
+func TestAClientThatFindsOnlyLeaversAsksThemForHandovers(t *testing.T) {
+	network := doortest.Start(t, nil)
+	genesis := network.Genesis.Keeping(nil)
+	network.Seal()
+	network.Rotate()
+	network.SetState(desk.State{Behind: "out of the committee"})
+	c, err := client.Dial(t.Context(), client.Config{Genesis: genesis})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer c.Close()
+	// The first calls may be refused before the client has heard that all are behind.
+	nonce := uint64(0)
+	eventually(t, "it has the handover", func() bool {
+		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+		defer cancel()
+		nonce++
+		_, _ = c.Submit(ctx, network.Sign(nonce, 8))
+		return genesis.Latest().Epoch == 1
+	})
 }
