@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"tidewater/internal/core/pool"
 	"tidewater/internal/core/replica"
+	"tidewater/internal/knownbug"
 )
 
 // overload slows the order, and has send deliver many frames, each with its reverse.
@@ -54,10 +56,8 @@ func (w *world) breakFrames(victim int) {
 // the leader, whose reports are never late, and succeeds on about five maps of eight. Every attempt is judged.
 func TestAClientCanGetAnHonestLanePutOutThroughTheDoors(t *testing.T) {
 	t.Parallel()
-	for s, out := story(24*second), false; !out; s.Seed++ {
-		if s.Seed > 16 {
-			t.Fatal("no map let it")
-		}
+	var seen error
+	for s := story(24 * second); seen == nil && s.Seed <= 16; s.Seed++ {
 		direct(t, s, func(w *world) {
 			victim, others := w.genesis.Leaders[0], w.genesis.Leaders[1:]
 			lag := func() time.Duration { return (w.trueTime() - w.judge.finalFrontier(victim)).Duration() }
@@ -67,12 +67,15 @@ func TestAClientCanGetAnHonestLanePutOutThroughTheDoors(t *testing.T) {
 				w.submit(frame, others, 0, false)
 			})
 			w.runUntil(8 * second)
-			out = lag() > 3*second && (w.trueTime()-w.judge.finalTime()).Duration() < second
+			if lag() > 3*second && (w.trueTime()-w.judge.finalTime()).Duration() < second {
+				seen = fmt.Errorf("seed %d: over 5 s after the flood, blocks leave an honest lane %v behind", s.Seed, lag())
+			}
 			if w.runUntil(23 * second); lag() > 2*second {
 				t.Errorf("seed %d: the lane is still %v late", s.Seed, lag())
 			}
 		})
 	}
+	knownbug.Always(t, seen)
 }
 
 func TestALaneThatOverloadsTheOrderIsLeftOutUntilItIsNeeded(t *testing.T) {

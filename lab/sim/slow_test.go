@@ -2,51 +2,98 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"tidewater/internal/core/pool"
 	"tidewater/internal/core/replica"
+	"tidewater/internal/knownbug"
+	"tidewater/protocol"
 )
 
-// With one operator dead, the watermark needs the lane of the one that has admitted the burst.
+const (
+	burstFrames, burstEach, burstPayload = 40, 64, 4096
+	burstSize                            = burstFrames * burstEach
+	slowByte                             = time.Microsecond
+	burstTransfer                        = burstSize * burstPayload * slowByte // 10 s
+)
+
+// withOneDead runs a script on links that take perByte, with operator 4 lost. The watermark then needs every other lane.
+func withOneDead(t *testing.T, perByte time.Duration, script func(*world)) {
+	t.Helper()
+	s := story(time.Minute)
+	s.MaxExpiry = 30 * second
+	w := newWorld(s, nil)
+	outcome := w.guard(func() {
+		w.begin()
+		w.clients.stopped, w.network.perByte = true, perByte
+		w.runUntil(2 * second)
+		w.machines[4].lose()
+		w.runUntil(4 * second)
+		script(w)
+	})
+	if outcome.Violation != nil {
+		t.Fatal(outcome.Violation)
+	}
+}
+
+func (w *world) burst(send func([]pool.Item)) {
+	for range burstFrames {
+		frame := make([]pool.Item, burstEach)
+		for i := range frame {
+			frame[i] = w.freshOf(29*second, burstPayload)
+		}
+		send(frame)
+		w.runUntil(w.now + 10*ms)
+	}
+}
+
 func TestABurstThatTheLinksNeedSecondsForHoldsUpNoLane(t *testing.T) {
 	t.Parallel()
-	const frames, each, payload, perByte = 40, 64, 4096, time.Microsecond
-	const transfer = frames * each * payload * perByte // 10 s
 	for _, cut := range []time.Duration{0, 4 * second} {
 		t.Run(fmt.Sprint("cut off for ", cut), func(t *testing.T) {
 			t.Parallel()
-			s := story(time.Minute)
-			s.MaxExpiry = 30 * second
-			w := newWorld(s, nil)
-			outcome := w.guard(func() {
-				w.begin()
-				w.clients.stopped, w.network.perByte = true, perByte
-				w.runUntil(2 * second)
-				w.machines[4].lose()
-				w.runUntil(4 * second)
+			withOneDead(t, slowByte, func(w *world) {
 				w.machines[3].cutOff(Fault{Kind: Partition, Who: []int{3}, For: cut})
-				for range frames {
-					frame, p := make([]pool.Item, each), w.machines[3].process
-					for i := range frame {
-						frame[i] = w.freshOf(29*second, payload)
-					}
+				w.burst(func(frame []pool.Item) {
+					p := w.machines[3].process
 					p.arrive(replica.Frame{Stamp: p.clock.Now(), Source: &p.sources[0], Forward: true, Items: frame})
-					w.runUntil(w.now + 10*ms)
-				}
+				})
 				w.runUntil(w.now + cut + second)
 				var worst time.Duration
-				for end := w.now + 2*transfer; w.judge.head.Result.Size < frames*each && w.now < end; w.runUntil(w.now + 100*ms) {
+				for end := w.now + 2*burstTransfer; w.judge.head.Result.Size < burstSize && w.now < end; w.runUntil(w.now + 100*ms) {
 					worst = max(worst, (w.trueTime() - w.status(0).Frontiers[3]).Duration())
 				}
-				if size := w.judge.head.Result.Size; size < frames*each || worst > 3*second {
-					t.Errorf("%d of %d were ordered, and the lane was up to %v late", size, frames*each, worst)
+				if size := w.judge.head.Result.Size; size < burstSize || worst > 3*second {
+					t.Errorf("%d of %d were ordered, and the lane was up to %v late", size, burstSize, worst)
 				}
 			})
-			if outcome.Violation != nil {
-				t.Error(outcome.Violation)
-			}
 		})
 	}
+}
+
+// The burst goes through the door, which may refuse it. The bystander's transactions are small, and go to every operator.
+func TestABurstOnSlowLinksKeepsNoBystanderWaiting(t *testing.T) {
+	t.Parallel()
+	delayed := func(perByte time.Duration) (seen error) {
+		withOneDead(t, perByte, func(w *world) {
+			account := byte(0)
+			w.burst(func(frame []pool.Item) {
+				w.machines[3].process.write(frame, 0, true)
+				account++ // each has a limit
+				w.clients.key = protocol.KeyFromSeed([32]byte{3, account})
+			})
+			const sent = 400
+			waits := w.waits(sent * 20 * ms)
+			if prompt, _ := slices.BinarySearch(waits, 5*second); prompt < sent {
+				seen = fmt.Errorf("%d of a bystander's %d transactions waited over 5 s", sent-prompt, sent)
+			}
+		})
+		return seen
+	}
+	if err := delayed(0); err != nil {
+		t.Fatal("on fast links:", err)
+	}
+	knownbug.Always(t, delayed(5*slowByte))
 }

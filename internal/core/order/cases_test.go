@@ -1,9 +1,11 @@
 package order
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -261,9 +263,9 @@ func TestField14PausedLaneNeitherStallsNorTilts(t *testing.T) {
 	}
 }
 
-// Lane i receives transaction x at x plus a sawtooth, so each is on a cycle with the next few.
-func TestEndlessChainOfCyclesStreamsInFlatMemory(t *testing.T) {
-	const lanes, count = 5, 60_000
+// chainOfCycles has lane i receive transaction x at x plus a sawtooth, so each is on a cycle with the next few.
+func chainOfCycles(count Stamp) *world {
+	const lanes = 5
 	w := newWorld(defaults(lanes), make([][]Stamp, count))
 	for tx := range w.stamps {
 		w.stamps[tx] = row(lanes, func(lane int) Stamp { return ms*Stamp(tx) + 25*ms*Stamp((tx+lane)%lanes) })
@@ -272,6 +274,31 @@ func TestEndlessChainOfCyclesStreamsInFlatMemory(t *testing.T) {
 	for at := 10 * ms; at < count*ms; at += 10 * ms {
 		w.cutAt(at)
 	}
+	return w
+}
+
+// No lane disputes the order of two transactions that are 100 ms apart, yet a batch lasts for as long as the cycles do.
+func TestABatchEndsThoughCyclesGoOn(t *testing.T) {
+	longest := func(count Stamp) (most int) {
+		w, size := chainOfCycles(count), 0
+		for _, p := range w.play(newIndexed(w.Params), nil) {
+			size++
+			if most = max(most, size); p.closes {
+				size = 0
+			}
+		}
+		return most
+	}
+	var seen error
+	if short, long := longest(5_000), longest(20_000); long > 2*short {
+		seen = fmt.Errorf("the longest batch has %d positions after 5 s of cycles, and %d after 20 s", short, long)
+	}
+	knownbug.Always(t, seen)
+}
+
+func TestEndlessChainOfCyclesStreamsInFlatMemory(t *testing.T) {
+	const count = 60_000
+	w := chainOfCycles(count)
 	x, silent, longestSilence := newIndexed(w.Params), 0, 0
 	out := w.play(x, func(out []placed) {
 		if silent++; len(out) > 0 {
