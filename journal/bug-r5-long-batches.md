@@ -6,6 +6,6 @@
 | How it showed | Up to 262,000 transactions shared a batch on one machine, and 20 million on real ones. Promise 3 says nothing within a batch. |
 | Cause | From reading: a batch closes only when nothing is owed, and while the valve is open every output makes owed all that f+1 lanes list. Under steady load something always is, so one batch lasts for as long as cycles keep the valve open. |
 | Fix | **None.** Positions are final in an open batch, and promises 6 and 7 hold within it. |
-| Test | `TestEndlessChainOfCyclesStreamsInFlatMemory` shows batches of hundreds and more, with positions still coming. None shows the valve as the cause. |
+| Test | `TestABatchEndsThoughCyclesGoOn`, expected to fail: 20 s of cycles make one batch of 19,887. `TestEndlessChainOfCyclesStreamsInFlatMemory` shows that positions still come. None shows the valve, or a fault, as the cause. |
 | Cost | None. |
 | Tried and failed | Nothing was built. To close a batch while a blocker is pending would break promise 3, and to find the true blockers is the work that the valve is there to bound. |

@@ -14,4 +14,4 @@ A model reviewer of the code raised these. Each was read again in today's code. 
 | A liar stalls voters every 2 s | Down to [once a minute](standing.md) | `TestAHoldIsBriefUnlessTheLaneKeepsStallingVoters` |
 | A liar breaks up every frame | Its lane is left out | `TestALaneThatOverloadsTheOrderIsLeftOutUntilItIsNeeded` |
 | A client fills honest lanes during a stall | Operators refuse, and no lane is barred | `TestTrustedClientsCannotGetAnHonestLaneBarred` |
-| A client floods one operator alone | **Confirmed, and open.** That lane is left out for up to a minute after the flood, and its operator refuses clients. No promise breaks | `TestAClientCanGetAnHonestLanePutOutThroughTheDoors`, `TestAnHonestLaneThatAClientGetsPutOutCostsNoPromise` |
+| A client floods one operator alone | **Confirmed, and open.** That lane is left out for up to a minute after the flood, and its operator refuses clients. No promise breaks | `TestAClientCanGetAnHonestLanePutOutThroughTheDoors` (expected to fail), `TestAnHonestLaneThatAClientGetsPutOutCostsNoPromise` |
