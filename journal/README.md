@@ -2,6 +2,17 @@
 
 Why Tidewater is as it is: for each key decision, the problem, the options with their numbers, and the wrong guesses.
 Figures and mechanisms here are those of the time, and some have since been replaced. [The manual](../README.md#manual) describes the present.
+Commits between 87afc58 and 42c9e56 are in the history only as the latter.
+
+## Bugs
+
+Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test and cost. The testers are models. Those that are open are the README's [known issues](../README.md#known-issues).
+
+| Entry | Subject |
+|---|---|
+| [The outside checks](outside-checks.md) | One script for each bug of release 87afc58, before and after the fixes. |
+| [Changed tests](changed-tests.md) | A second reading of every test that a fix changed. |
+| [What the fixes cost](cost-of-the-fixes.md) | Processor time and waits, beside the release and the rework. |
 
 ## The order
 
