@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net"
@@ -290,6 +291,9 @@ func TestSilentLinkIsDroppedAndMadeAgain(t *testing.T) {
 			for i := range members {
 				members[i] = n.start(i, func(c *Config) {
 					c.DeadAfter = 600 * time.Millisecond
+					if i == 1 { // if both dialled at once, a message could be lost with the spare connection
+						c.Dial = func(context.Context, int, string) (net.Conn, error) { return nil, errors.New("it only answers") }
+					}
 					c.Wrap = func(conn net.Conn, peer int) net.Conn {
 						if peer != 1-i {
 							return conn
