@@ -62,6 +62,7 @@ type fakeNetwork struct {
 	positions     map[protocol.ID]uint64
 	// firstFeed, if set, becomes the conduct of the first operator to be followed.
 	firstFeed *conduct
+	feeder    int // the operator that was followed last
 }
 
 type fakePage struct {
@@ -335,7 +336,7 @@ func (s *fakeSession) handle(frame protocol.Frame) {
 		s.watched, s.probed = append(s.watched, frame.IDs...), s.probed || len(frame.IDs) == 0
 		s.watches[s.operator] += min(len(frame.IDs), 1)
 	case *protocol.Follow:
-		if s.firstFeed != nil {
+		if s.feeder = s.operator; s.firstFeed != nil {
 			s.conduct[s.operator], s.firstFeed = *s.firstFeed, nil
 		}
 		if s.following, s.next = !s.conduct[s.operator].pruned, frame.From; !s.following {

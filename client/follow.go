@@ -150,8 +150,10 @@ func (f *feed) read(ctx context.Context, l *link) error {
 	for behind := time.Duration(0); ; {
 		target, roundTrip := f.target(l)
 		window, before := f.window+roundTrip, f.time
-		count, err := f.await(ctx, pages, window)
-		if errors.Is(err, io.EOF) {
+		count, err := f.await(ctx, l, pages, window)
+		if errors.Is(err, errLineEased) {
+			continue
+		} else if errors.Is(err, io.EOF) {
 			err = failure
 		}
 		// A feed that is behind must gain on the clock, or a node could drip it.
@@ -176,7 +178,7 @@ func (f *feed) read(ctx context.Context, l *link) error {
 }
 
 // await handles pages until it has waited so long for them, and counts them. It returns io.EOF if they end.
-func (f *feed) await(ctx context.Context, pages <-chan pendingPage, left time.Duration) (count int, err error) {
+func (f *feed) await(ctx context.Context, l *link, pages <-chan pendingPage, left time.Duration) (count int, err error) {
 	timer := time.NewTimer(left)
 	defer timer.Stop()
 	for ; left > 0 && ctx.Err() == nil; count++ {
@@ -187,7 +189,8 @@ func (f *feed) await(ctx context.Context, pages <-chan pendingPage, left time.Du
 			if !ok {
 				return count, io.EOF
 			}
-			left -= time.Since(began)
+			waited := time.Since(began)
+			left -= waited
 			if err := <-pending.verdict; err != nil {
 				return count, err
 			}
@@ -195,12 +198,32 @@ func (f *feed) await(ctx context.Context, pages <-chan pendingPage, left time.Du
 			f.handle(page)
 			f.next, f.time = page.End(), page.Entries[len(page.Entries)-1].Time
 			f.slow, f.pruned, f.doomed = set{}, set{}, time.Time{}
+			if f.ease(l, waited) {
+				return count, errLineEased
+			}
 		case <-timer.C:
 			return count, nil
 		case <-ctx.Done():
 		}
 	}
 	return count, ctx.Err()
+}
+
+var errLineEased = errors.New("the line is no longer so slow")
+
+// ease shortens a window that a slow line stretched, if the last page shows that it is not needed.
+// To wait it out would let a node that hangs stall the reader for as long.
+func (f *feed) ease(l *link, waited time.Duration) bool {
+	stretched := f.window
+	if stretched <= maxFeedWindow {
+		return false
+	}
+	if target, _ := f.target(l); f.next >= target {
+		f.window = maxFeedWindow
+	} else if waited < f.window/4 {
+		f.window = max(f.window/2, maxFeedWindow)
+	}
+	return f.window < stretched
 }
 
 // target returns a size that the feed has surely reached, and the round trip to allow l.

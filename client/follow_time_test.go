@@ -198,3 +198,30 @@ func TestASlowLookupProbesItsDoor(t *testing.T) {
 		}
 	})
 }
+
+func TestASlowSpellLeavesNoLongWaitForAnOperatorThatWithholds(t *testing.T) {
+	f := newFakeNetwork(t, 5)
+	f.order(f.sign(t, 60, 4096, time.Minute))
+	next := f.sign(t, 1, 8, time.Minute)
+	routes := map[int]route{}
+	for i := range 5 {
+		routes[i] = route{perByte: time.Second / 4_000} // a page takes a minute
+	}
+	f.simulate(t, routes, func(t *testing.T, c *client.Client) {
+		var current time.Time
+		err := c.Follow(t.Context(), 0, func(page *protocol.Proven) error {
+			if page.End() > 60 {
+				return errDone
+			}
+			current = time.Now()
+			f.mu.Lock()
+			f.conduct[f.feeder].withhold = true
+			f.mu.Unlock()
+			f.order(next)
+			return nil
+		})
+		if waited := time.Since(current); !errors.Is(err, errDone) || waited > 15*time.Second {
+			t.Errorf("the next position came after %v: %v", waited, err)
+		}
+	})
+}
