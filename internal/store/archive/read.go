@@ -24,6 +24,8 @@ type budget struct {
 	bytes  int
 	bodies bool
 	begun  bool
+	// single ends the answer with its first page or piece.
+	single bool
 }
 
 func (b *budget) take(bodyLength int) bool {
@@ -54,10 +56,20 @@ func (a *Archive) At(position uint64) (*protocol.Proven, error) {
 // and beyond that at most maxBytes, counted as protocol.MaxProvenBytes is. The
 // part may be shorter than both allow.
 func (a *Archive) Read(r Range, maxBytes int, bodies bool) (*protocol.Proven, error) {
+	return a.read(r, budget{bytes: maxBytes, bodies: bodies})
+}
+
+// ReadAsStored is Read, with bodies, for whoever will keep the answer and give receipts from it.
+// Read joins blocks under the last one's certificate. Here each entry has the one that it was stored with.
+func (a *Archive) ReadAsStored(r Range, maxBytes int) (*protocol.Proven, error) {
+	return a.read(r, budget{bytes: maxBytes, bodies: true, single: true})
+}
+
+func (a *Archive) read(r Range, b budget) (*protocol.Proven, error) {
 	if r.From >= r.To {
 		return nil, protocol.Errorf(protocol.CodeNotFound, "there is no position from %d up to %d", r.From, r.To)
 	}
-	b := budget{bytes: min(maxBytes, protocol.MaxProvenBytes), bodies: bodies}
+	b.bytes = min(b.bytes, protocol.MaxProvenBytes)
 	p := a.readRecent(r, b)
 	if p == nil {
 		var err error
@@ -65,7 +77,7 @@ func (a *Archive) Read(r Range, maxBytes int, bodies bool) (*protocol.Proven, er
 			return nil, err
 		}
 	}
-	if !bodies {
+	if !b.bodies {
 		p.Txs = nil
 	}
 	return p, nil
@@ -175,6 +187,9 @@ func (a *Archive) plan(r Range, b budget) (parts []part, end uint64, err error) 
 			first, _ := next.piece.group(start)
 			last, _ := next.piece.group(end - 1)
 			parts = append(parts, part{Range{first.From, last.To}, next.piece, next.table})
+		}
+		if b.single {
+			break
 		}
 	}
 	if len(parts) > 0 {

@@ -96,6 +96,9 @@ func (a *Archive) readRecent(r Range, b budget) *protocol.Proven {
 			p.Entries, p.Txs = append(p.Entries, entries...), append(p.Txs, txs...)
 		}
 		p.Certificate, last, lastFrom = page.Certificate, page.Span, at
+		if b.single {
+			break
+		}
 	}
 	if p != nil {
 		p.Proof = last.ProveRange(lastFrom, p.End())

@@ -221,11 +221,7 @@ func (a *Archive) move(due []extent, budget int64) (int64, error) {
 
 // readPiece returns a first part of r that lies in one piece, without addresses.
 func (a *Archive) readPiece(r Range) (*Page, error) {
-	found, err := a.locate(r.From)
-	if err != nil {
-		return nil, err
-	}
-	p, err := a.readDisk(Range{r.From, min(r.To, found.To)}, budget{bytes: FeedBytes, bodies: true})
+	p, err := a.readDisk(r, budget{bytes: FeedBytes, bodies: true, single: true})
 	if err != nil {
 		return nil, err
 	}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"tidewater/internal/store/archive"
-	"tidewater/protocol"
 )
 
 // maxBacklog is how much unsynced log makes backfill wait, as votes wait behind it.
@@ -23,7 +22,7 @@ type backfill struct {
 	archive    *archive.Archive
 	rate       int
 	budget     bucket
-	entryBytes int // Of an entry with its body, lately.
+	entryBytes int // The weight of an entry with its body and its share of a certificate, lately.
 	verdicts
 }
 
@@ -50,31 +49,39 @@ func (b *backfill) request(now time.Duration, id uint64, free span) (message, sp
 }
 
 func (b *backfill) check(asked span, answer message) (uint64, error) {
-	p, err := provenOf(asked, answer)
+	m, err := entriesOf(asked, answer)
 	if err != nil {
 		return 0, err
 	}
-	return p.End(), b.archive.Import(p)
+	for _, p := range m.pages {
+		if err := b.archive.Import(p); err != nil {
+			return 0, err
+		}
+	}
+	return m.span().To, nil
 }
 
 func (b *backfill) accept(now time.Duration, answer message) {
-	proven := answer.(*entries).proven
-	b.served(now, span{From: proven.Start(), To: proven.End()})
+	m := answer.(*entries)
+	got := m.span()
+	b.served(now, got)
 	b.archive.Forgo(b.pruned)
-	txs, total := proven.Txs, 0
-	for _, tx := range txs {
-		total += protocol.EntrySize + len(tx)
-	}
-	b.entryBytes = (b.entryBytes + total/len(txs)) / 2
+	b.entryBytes = (b.entryBytes + weigh(m.pages...)/int(got.To-got.From)) / 2
 }
 
 func lastPart(s span, most uint64) span { return span{From: s.To - min(most, s.To-s.From), To: s.To} }
 
-// provenOf returns an answer's entries, unverified, if they are a first part of what was asked.
-func provenOf(asked span, answer message) (*protocol.Proven, error) {
+// entriesOf returns an answer, unverified, if its pages are a first part of what was asked.
+func entriesOf(asked span, answer message) (*entries, error) {
 	m, ok := answer.(*entries)
-	if !ok || !m.proven.Contiguous() || m.proven.Start() != asked.From || m.proven.End() > asked.To {
+	if !ok {
 		return nil, errWrongAnswer
 	}
-	return m.proven, nil
+	for _, p := range m.pages {
+		if !p.Contiguous() || p.Start() != asked.From || p.End() > asked.To {
+			return nil, errWrongAnswer
+		}
+		asked.From = p.End()
+	}
+	return m, nil
 }

@@ -85,14 +85,15 @@ var lies = map[string]lie{
 	"slow": func(_ *network, m message) (message, time.Duration) { return m, 900 * time.Millisecond },
 	"scraps": func(w *network, m message) (message, time.Duration) {
 		if e, ok := m.(*entries); ok {
-			e.proven, _ = w.current.archive.Read(span{From: e.proven.Start(), To: e.proven.End()}, 0, e.proven.Txs != nil)
+			first, _ := w.current.archive.Read(e.span(), 0, e.pages[0].Txs != nil)
+			e.pages = []*protocol.Proven{first}
 		}
 		return m, 0
 	},
 	"refusals": func(_ *network, m message) (message, time.Duration) {
 		switch m := m.(type) {
 		case *entries:
-			return &refusal{m.id, protocol.CodeNotHeld, span{From: m.proven.Start(), To: m.proven.Start() + 1}}, 200 * time.Millisecond
+			return &refusal{m.id, protocol.CodeNotHeld, span{From: m.span().From, To: m.span().From + 1}}, 200 * time.Millisecond
 		case *chunk:
 			return &refusal{id: m.id, code: protocol.CodeBusy}, 200 * time.Millisecond
 		}
@@ -112,7 +113,8 @@ var lies = map[string]lie{
 	},
 	"bad entries": func(_ *network, m message) (message, time.Duration) {
 		if e, ok := m.(*entries); ok {
-			e.proven.Entries[len(e.proven.Entries)-1].ID[9]++
+			last := e.pages[len(e.pages)-1]
+			last.Entries[len(last.Entries)-1].ID[9]++
 		}
 		return m, 0
 	},
@@ -124,7 +126,7 @@ var lies = map[string]lie{
 	},
 	"own certificate": func(_ *network, m message) (message, time.Duration) {
 		if e, ok := m.(*entries); ok {
-			e.proven.Certificate.Votes = e.proven.Certificate.Votes[:5]
+			e.pages[0].Certificate.Votes = e.pages[0].Certificate.Votes[:5]
 		}
 		return m, 0
 	},

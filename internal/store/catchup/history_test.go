@@ -2,7 +2,6 @@ package catchup
 
 import (
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -12,7 +11,6 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/knownbug"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/archive/feedtest"
 	"tidewater/internal/store/disk"
@@ -350,10 +348,49 @@ func TestAMissingOldestFileIsLostAndNotPruned(t *testing.T) {
 func TestAReceiptFromANewDiskNamesItsBlock(t *testing.T) {
 	w := newKeepers(t, 1, 0)
 	w.order(keeperFile, 1000, 0)
-	w.replace(0, 0)
-	receipt, err := w.all[0].archive.Receipt(w.entries[0].ID)
-	if check(t, err); receipt.Certificate.Result.Height != 1 {
-		err = fmt.Errorf("the receipt of a transaction in block 1 names block %d", receipt.Certificate.Result.Height)
+	w.order(2*maxPages*8<<10, 5000, 0) // Blocks of one transaction.
+	var heights []uint64
+	for _, e := range w.entries {
+		receipt, err := w.all[0].archive.Receipt(e.ID)
+		check(t, err)
+		heights = append(heights, receipt.Certificate.Result.Height)
 	}
-	knownbug.Always(t, err)
+	// The last gets copies of copies.
+	for i := range w.all {
+		w.replace(i, 0)
+		for position, e := range w.entries[:len(heights)] {
+			receipt, err := w.all[i].archive.Receipt(e.ID)
+			if check(t, err); receipt.Certificate.Result.Height != heights[position] {
+				t.Fatalf("at operator %d the receipt of a transaction in block %d names block %d", i, heights[position], receipt.Certificate.Result.Height)
+			}
+		}
+	}
+}
+
+func TestSmallBlocksComeManyToAnAnswer(t *testing.T) {
+	for _, recentBytes := range []int{1, 64 << 20} {
+		feed := feedtest.New(5, 1)
+		n := newStore(t, feed.Genesis, archive.Options{RecentBytes: recentBytes})
+		for range 2 * maxPages {
+			b := feed.Next(1)
+			check(t, n.archive.Append(archive.Page{Certificate: b.Certificate, Entries: b.Entries, Txs: b.Txs, Locs: b.Log(n.log), Span: b.Span}))
+		}
+		asked := span{To: 2 * maxPages}
+		data := newServer(Config{Genesis: feed.Genesis, Archive: n.archive}).answer(0, 1, &getEntries{1, asked, true})
+		answer, err := decode(data)
+		check(t, err)
+		m, err := entriesOf(asked, answer)
+		if check(t, err); len(m.pages) != maxPages || len(data) < scrapBytes {
+			t.Fatalf("the answer has %d pages in %d bytes", len(m.pages), len(data))
+		}
+		for _, p := range m.pages {
+			if p.Certificate.Result.Height != p.Start()+1 {
+				t.Fatalf("position %d comes under block %d", p.Start(), p.Certificate.Result.Height)
+			}
+		}
+		m.pages = slices.Delete(m.pages, 1, 2)
+		if _, err := entriesOf(asked, m); err == nil {
+			t.Fatal("an answer with a gap was taken")
+		}
+	}
 }

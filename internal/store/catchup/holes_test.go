@@ -22,7 +22,7 @@ func lacking(t *testing.T, refuse func(peer int) protocol.Code) (w *network, old
 		w.nodes[peer].tamper = func(_ int, m message) (message, time.Duration) {
 			answer, ok := m.(*entries)
 			switch code := refuse(peer); {
-			case !ok || answer.proven.Start() >= old || code == 0:
+			case !ok || answer.span().From >= old || code == 0:
 				return m, 0
 			case code == protocol.CodeTimeout:
 				return nil, 0

@@ -15,8 +15,12 @@ const Version = 1
 const (
 	// chunkBytes is the unit in which a checkpoint travels.
 	chunkBytes = 256 << 10
-	// answerBytes bounds the entries and bodies of one answer.
+	// answerBytes is the weight at which an answer ends.
 	answerBytes = 1 << 20
+	// voteBytes is what a certificate weighs for each vote, which both ends must verify.
+	voteBytes = 512
+	// maxPages bounds the pages of one answer.
+	maxPages = 128
 	// maxOffers bounds the checkpoints that a peer offers at once.
 	maxOffers = 3
 	// maxChunks keeps the offers within one message. It is 32 GiB, more than an operator
@@ -73,9 +77,26 @@ type getEntries struct {
 	bodies bool
 }
 
+// entries answers with adjoining pages. Bodies are stored and receipts given from them, so they
+// come block by block, each under its own certificate. Entries without bodies come as one page.
 type entries struct {
-	id     uint64
-	proven *protocol.Proven
+	id    uint64
+	pages []*protocol.Proven
+}
+
+func (m *entries) span() span {
+	return span{From: m.pages[0].Start(), To: m.pages[len(m.pages)-1].End()}
+}
+
+// weigh returns what pages count for in the size of an answer and in backfill's rate.
+func weigh(pages ...*protocol.Proven) (bytes int) {
+	for _, p := range pages {
+		bytes += len(p.Certificate.Votes)*voteBytes + len(p.Entries)*protocol.EntrySize
+		for _, tx := range p.Txs {
+			bytes += len(tx)
+		}
+	}
+	return bytes
 }
 
 // refusal answers a request that was not served. Unless the peer is just busy,
@@ -128,7 +149,13 @@ func (m *getEntries) append(b []byte) []byte {
 	return protocol.AppendFlag(appendFields(b, kindGetEntries, m.id, m.From, m.To), m.bodies)
 }
 
-func (m *entries) append(b []byte) []byte { return m.proven.Append(appendFields(b, kindEntries, m.id)) }
+func (m *entries) append(b []byte) []byte {
+	b = binary.BigEndian.AppendUint32(appendFields(b, kindEntries, m.id), uint32(len(m.pages)))
+	for _, p := range m.pages {
+		b = p.Append(b)
+	}
+	return b
+}
 
 func (m *refusal) append(b []byte) []byte {
 	return append(appendFields(b, kindRefusal, m.id, m.lacks.From, m.lacks.To), byte(m.code))
@@ -156,7 +183,7 @@ func decode(b []byte) (m message, err error) {
 		}
 		m = &getEntries{id, span{From: from, To: to}, bodies == 1}
 	case kindEntries:
-		m = &entries{r.Uint64(), r.Proven()}
+		m = readEntries(r)
 	case kindRefusal:
 		m = &refusal{id: r.Uint64(), lacks: span{From: r.Uint64(), To: r.Uint64()}, code: protocol.Code(r.Uint8())}
 	default:
@@ -166,6 +193,17 @@ func decode(b []byte) (m message, err error) {
 		return nil, err
 	}
 	return m, nil
+}
+
+func readEntries(r *protocol.Reader) *entries {
+	m := &entries{r.Uint64(), make([]*protocol.Proven, r.Count(protocol.CommitSize, maxPages))}
+	if len(m.pages) == 0 {
+		r.Fail(errors.New("an answer has no entries"))
+	}
+	for i := range m.pages {
+		m.pages[i] = r.Proven()
+	}
+	return m
 }
 
 func readOffers(r *protocol.Reader) *offers {

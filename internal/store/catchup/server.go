@@ -94,6 +94,7 @@ func (s *server) offer(now time.Duration, certificate *protocol.Certificate, dat
 func (s *server) answer(now time.Duration, from int, request message) []byte {
 	admitted := s.admit(now, from)
 	var answer message
+	cost := requestCost
 	switch m := request.(type) {
 	case *ask:
 		if !admitted {
@@ -110,12 +111,15 @@ func (s *server) answer(now time.Duration, from int, request message) []byte {
 			return encode(&refusal{id: m.id, code: protocol.CodeBusy})
 		}
 		answer = s.entries(m)
+		if e, ok := answer.(*entries); ok {
+			cost += len(e.pages) * len(e.pages[0].Certificate.Votes) * voteBytes
+		}
 	}
 	data := encode(answer)
 	s.served.Add(uint64(len(data)))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.clients[from].tokens -= float64(len(data) + requestCost)
+	s.clients[from].tokens -= float64(len(data) + cost)
 	return data
 }
 
@@ -157,10 +161,27 @@ func (s *server) chunk(now time.Duration, m *getChunk) message {
 	return &refusal{m.id, protocol.CodePruned, span{To: math.MaxUint64}}
 }
 
+// pages returns a first part of what is asked, or nothing if the first position cannot be read.
+func (s *server) pages(m *getEntries) (pages []*protocol.Proven) {
+	if !m.bodies {
+		if p, err := s.archive.Read(m.span, answerBytes, false); err == nil {
+			pages = append(pages, p)
+		}
+		return pages
+	}
+	for rest, room := m.span, answerBytes; rest.From < rest.To && room > 0 && len(pages) < maxPages; {
+		p, err := s.archive.ReadAsStored(rest, room)
+		if err != nil {
+			break
+		}
+		pages, rest.From, room = append(pages, p), p.End(), room-weigh(p)
+	}
+	return pages
+}
+
 func (s *server) entries(m *getEntries) message {
-	proven, err := s.archive.Read(m.span, answerBytes, m.bodies)
-	if err == nil {
-		return &entries{m.id, proven}
+	if pages := s.pages(m); len(pages) > 0 {
+		return &entries{m.id, pages}
 	}
 	// Naming the whole hole saves the peer from asking for the rest of it.
 	asked := func(hole span) bool { return hole.From <= m.From && m.From < hole.To }

@@ -48,15 +48,18 @@ func (w *window) request(_ time.Duration, id uint64, free span) (message, span) 
 }
 
 func (w *window) check(asked span, answer message) (uint64, error) {
-	p, err := provenOf(asked, answer)
+	m, err := entriesOf(asked, answer)
 	if err != nil {
 		return 0, err
 	}
-	return p.End(), p.Verify(w.genesis)
+	if len(m.pages) > 1 {
+		return 0, errWrongAnswer
+	}
+	return m.span().To, m.pages[0].Verify(w.genesis)
 }
 
 func (w *window) accept(now time.Duration, answer message) {
-	run := answer.(*entries).proven.Entries
+	run := answer.(*entries).pages[0].Entries
 	got := spanOf(run)
 	for _, s := range w.unfetched {
 		if from, to := max(s.From, got.From), min(s.To, got.To); from < to {
