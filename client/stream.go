@@ -50,8 +50,12 @@ func (l *link) open(ctx context.Context, r route) (*stream, error) {
 	transport := l.transport(r.address)
 	defer transport.CloseIdleConnections()
 	options := &websocket.DialOptions{HTTPClient: httpClient(upgrader{transport, s}), HTTPHeader: l.headerFor(r.door)}
+	query := "?" + protocol.QuietParameter + "=1"
+	if l.client.config.ByBlock {
+		query += "&" + protocol.BlocksParameter + "=1"
+	}
 	//nolint:bodyclose // The library closes the body.
-	socket, response, err := websocket.Dial(ctx, r.door+protocol.StreamPath+"?"+protocol.QuietParameter+"=1", options)
+	socket, response, err := websocket.Dial(ctx, r.door+protocol.StreamPath+query, options)
 	if err != nil {
 		if response != nil && response.StatusCode != http.StatusSwitchingProtocols {
 			return nil, explain(response)

@@ -15,6 +15,10 @@ const StreamPath = "/v1/stream"
 // no Heads while it is idle, and skips frames of unknown kinds.
 const QuietParameter = "quiet"
 
+// BlocksParameter, set to 1 in the query of StreamPath, asks that no Page join
+// several blocks under the last one's certificate.
+const BlocksParameter = "blocks"
+
 // Limits of the stream.
 const (
 	// MaxClientFrame is the size of the largest frame that a node reads.

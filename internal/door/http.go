@@ -120,6 +120,10 @@ func (d *Door) getDoors(r *http.Request) (any, error) {
 
 func (d *Door) serveStream(w http.ResponseWriter, r *http.Request) {
 	quiet := r.URL.Query().Get(protocol.QuietParameter) == "1"
+	var follows seam.Flags
+	if r.URL.Query().Get(protocol.BlocksParameter) == "1" {
+		follows = seam.ByBlock
+	}
 	if !d.awaitDesk(r.Context()) {
 		answer.Error(w, errNoDesk)
 		return
@@ -130,6 +134,7 @@ func (d *Door) serveStream(w http.ResponseWriter, r *http.Request) {
 	}
 	err := d.sockets.Upgrade(w, r, func(c *socket.Conn) socket.Handler {
 		if s := d.Open(c, c.Addr(), c.Loop()%(len(d.trays)-1), quiet); s != nil {
+			s.follows = follows
 			return s
 		}
 		return closing{}

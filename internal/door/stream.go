@@ -44,6 +44,7 @@ type Stream struct {
 	address  uint32
 	flags    seam.Flags    // of all its frames
 	spoke    bool          // belongs to its loop
+	follows  seam.Flags    // likewise: those of its Follow frames
 	missed   int32         // likewise: see seam.Sample
 	cutback  float32       // likewise: the share to refuse of what passes the sieve
 	adjusted time.Duration // when that was set
@@ -122,7 +123,7 @@ func (s *Stream) Read(data []byte, read time.Duration) {
 		f.kind, f.ids, f.weight = seam.Watch, decoded.IDs, f.weight+int64(len(decoded.IDs)/8)
 		cost += itemCost * len(decoded.IDs)
 	case *protocol.Follow:
-		f.kind, f.from = seam.Follow, decoded.From
+		f.kind, f.from, f.flags = seam.Follow, decoded.From, s.follows
 		cost += followCost
 	case nil:
 		f.failure = answer.Coded(err)

@@ -148,6 +148,33 @@ func TestAChainOfFollowersServesFeedReceiptsAndForwarding(t *testing.T) {
 	}
 }
 
+func TestAFollowersReceiptNamesItsBlock(t *testing.T) {
+	network := doortest.Start(t, nil)
+	var txs []protocol.Tx
+	for _, count := range []int{1, 3, 600, 1, 1, 70} {
+		txs = append(txs, seal(network, count)...)
+	}
+	network.KeepSealing()
+	first := start(t, Config{Genesis: network.Genesis})
+	first.expectFeed(t, 0, txs)
+	second := start(t, Config{Genesis: network.Genesis, Upstreams: []string{first.url}})
+	second.expectFeed(t, 0, txs)
+	for _, position := range []int{0, 1, 3, 4, 300, 603, 604, 605, 606, 675} {
+		id := network.ID(txs[position])
+		want, err := network.Archive.Receipt(id)
+		if err != nil {
+			t.Fatal(err)
+		}
+		got, err := second.client.Receipt(t.Context(), id)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got.Certificate.Result != want.Certificate.Result {
+			t.Errorf("position %d is in block %d, and its receipt names block %d", position, want.Certificate.Result.Height, got.Certificate.Result.Height)
+		}
+	}
+}
+
 // refuser gives every transaction a refusal that a follower has no cause to give by itself.
 type refuser struct{ desk.Backend }
 

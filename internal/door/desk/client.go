@@ -35,6 +35,7 @@ type mail struct {
 	next    uint64 // the next position of the feed
 	follows int    // counts Follow frames, so that a page for an earlier one is dropped
 	stuck   int    // heartbeats for which next has been certified but not held
+	byBlock bool   // see pageStart
 	poked   bool   // next may be ready
 	listed  bool   // among the desk's followers
 }
@@ -85,11 +86,12 @@ func (c *Client) owe(positions []uint64) {
 	}
 }
 
-func (c *Client) follow(from uint64) {
+func (c *Client) follow(at pageStart) {
 	if !c.openMail() {
 		return
 	}
-	c.following, c.next, c.follows, c.stuck, c.poked = true, from, c.follows+1, 0, true
+	c.next, c.byBlock = at.from, at.byBlock
+	c.following, c.follows, c.stuck, c.poked = true, c.follows+1, 0, true
 	if d := c.line.desk; !c.listed {
 		c.listed, d.followers = true, append(d.followers, c)
 	}

@@ -81,9 +81,9 @@ type Desk struct {
 	mailBytes int
 	marks     int // unanswered, over all streams
 
-	// matching is held by whoever moves the cursor of the watches.
+	// matching is held by whoever moves the pageStart of the watches.
 	matching sync.Mutex
-	stuck    int // heartbeats for which that cursor has been at a hole
+	stuck    int // heartbeats for which that pageStart has been at a hole
 
 	admission   *admit.Controller
 	learnt      uint64 // the positions that admission has been told of
@@ -110,7 +110,7 @@ func New(config Config) *Desk {
 		admission:   admit.New(config.Admission),
 		shedNotices: rate.Sometimes{Interval: 2 * time.Second},
 		watches:     newWatchTable(config.Limits.Watches, config.Archive.Size()),
-		pages:       pageCache{limit: config.Limits.PageBytes, byFrom: map[uint64]*encodedPage{}},
+		pages:       pageCache{limit: config.Limits.PageBytes, byStart: map[pageStart]*encodedPage{}},
 	}
 	if began := time.Now(); config.Now == nil {
 		d.config.Now = func() time.Duration { return time.Since(began) }

@@ -23,7 +23,8 @@ func (d *Desk) held(position uint64) bool {
 }
 
 // feed returns a page with its transactions.
-func (d *Desk) feed(ctx context.Context, address uint32, from, count uint64) (*protocol.Proven, error) {
+func (d *Desk) feed(ctx context.Context, address uint32, at pageStart, count uint64) (*protocol.Proven, error) {
+	from := at.from
 	if from >= d.config.Archive.Size() {
 		return nil, protocol.Errorf(protocol.CodeNotFound, "the feed has not reached position %d", from)
 	}
@@ -36,7 +37,11 @@ func (d *Desk) feed(ctx context.Context, address uint32, from, count uint64) (*p
 		return nil, err
 	}
 	defer turn.end()
-	return d.config.Archive.Read(archive.Range{From: from, To: from + count}, pageBytes, true)
+	wanted := archive.Range{From: from, To: from + count}
+	if at.byBlock {
+		return d.config.Archive.ReadAsStored(wanted, pageBytes)
+	}
+	return d.config.Archive.Read(wanted, pageBytes, true)
 }
 
 // find returns the entry of id, perhaps with its transaction. hint is where to

@@ -144,7 +144,7 @@ func (d *Desk) getPosition(r *http.Request) (any, error) {
 		return nil, err
 	}
 	before := d.state()
-	found, err := d.feed(r.Context(), seam.AddressOf(r), position, 1)
+	found, err := d.feed(r.Context(), seam.AddressOf(r), pageStart{from: position}, 1)
 	if err != nil {
 		return nil, d.readFailure(before, err)
 	}
@@ -173,7 +173,7 @@ func (d *Desk) getFeed(r *http.Request) (any, error) {
 		return nil, protocol.Errorf(protocol.CodeMalformed, "limit must be at least 1")
 	}
 	before := d.state()
-	page, err := d.feed(r.Context(), seam.AddressOf(r), from, min(limit, maxFeedLimit))
+	page, err := d.feed(r.Context(), seam.AddressOf(r), pageStart{from: from}, min(limit, maxFeedLimit))
 	if err != nil {
 		return nil, d.readFailure(before, err)
 	}

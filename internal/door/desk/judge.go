@@ -78,7 +78,7 @@ func (j *judge) judge(now time.Duration, batch *seam.Batch) {
 			j.decline(event, ids[:event.Count], declined)
 			ids, declined = ids[event.Count:], declined[event.Count:]
 		case seam.Follow:
-			j.line.client(event).follow(event.From)
+			j.line.client(event).follow(pageStart{event.From, event.Flags&seam.ByBlock != 0})
 		case seam.Drained, seam.Closed:
 			if c := j.line.clients[event.Stream]; c != nil && event.Kind == seam.Closed {
 				c.forget()

@@ -6,10 +6,18 @@ import (
 	"tidewater/protocol"
 )
 
+// pageStart names a page of the feed.
+type pageStart struct {
+	from uint64
+	// byBlock ends the page with its first block, so that it has that block's certificate.
+	byBlock bool
+}
+
 // encodedPage is a Page frame that every reader at one position shares.
 type encodedPage struct {
 	once        sync.Once
-	from, end   uint64
+	start       pageStart
+	end         uint64
 	certificate *protocol.Certificate
 	frame       []byte
 	err         error
@@ -18,25 +26,25 @@ type encodedPage struct {
 // pageCache reads and encodes each page once, however many readers want it. It
 // keeps the newest limit bytes.
 type pageCache struct {
-	mu     sync.Mutex
-	byFrom map[uint64]*encodedPage
-	oldest []*encodedPage
-	bytes  int
-	limit  int
+	mu      sync.Mutex
+	byStart map[pageStart]*encodedPage
+	oldest  []*encodedPage
+	bytes   int
+	limit   int
 }
 
 // page returns a stream's page from a position on. Rebuilding old pages takes a
 // core longer than a burst takes to make them, so a replay reads ahead on others.
-func (d *Desk) page(address uint32, from uint64) *encodedPage {
-	read := func(from uint64) (*protocol.Proven, error) {
-		if d.isReplay(from) {
-			return d.feed(d.life, address, from, replayStride-from%replayStride)
+func (d *Desk) page(address uint32, at pageStart) *encodedPage {
+	read := func(at pageStart) (*protocol.Proven, error) {
+		if d.isReplay(at.from) {
+			return d.feed(d.life, address, at, replayStride-at.from%replayStride)
 		}
-		return d.feed(d.life, address, from, uint64(protocol.MaxProvenEntries))
+		return d.feed(d.life, address, at, uint64(protocol.MaxProvenEntries))
 	}
-	if from%replayStride == 0 && d.isReplay(from) {
+	if at.from%replayStride == 0 && d.isReplay(at.from) {
 		for ahead := range uint64(archiveReplays) {
-			if next := from + (1+ahead)*replayStride; !d.pages.has(next) {
+			if next := (pageStart{at.from + (1+ahead)*replayStride, at.byBlock}); !d.pages.has(next) {
 				d.readsAhead.TryGo(func() error {
 					d.pages.get(next, read) // a failure is not kept, so the reader meets it anew
 					return nil
@@ -44,7 +52,7 @@ func (d *Desk) page(address uint32, from uint64) *encodedPage {
 			}
 		}
 	}
-	return d.pages.get(from, read)
+	return d.pages.get(at, read)
 }
 
 func (d *Desk) isReplay(from uint64) bool {
@@ -52,26 +60,26 @@ func (d *Desk) isReplay(from uint64) bool {
 	return from < size && size-from > replayDistance
 }
 
-func (c *pageCache) has(from uint64) bool {
+func (c *pageCache) has(at pageStart) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.byFrom[from] != nil
+	return c.byStart[at] != nil
 }
 
 // pageOverhead stands for a page's certificate and its place in the cache.
 const pageOverhead = 2048
 
-func (c *pageCache) get(from uint64, read func(from uint64) (*protocol.Proven, error)) *encodedPage {
+func (c *pageCache) get(at pageStart, read func(at pageStart) (*protocol.Proven, error)) *encodedPage {
 	c.mu.Lock()
-	page := c.byFrom[from]
+	page := c.byStart[at]
 	if page == nil {
-		page = &encodedPage{from: from}
-		c.byFrom[from] = page
+		page = &encodedPage{start: at}
+		c.byStart[at] = page
 	}
 	c.mu.Unlock()
 	page.once.Do(func() {
 		var proven *protocol.Proven
-		if proven, page.err = read(from); page.err == nil {
+		if proven, page.err = read(at); page.err == nil {
 			page.certificate, page.end = proven.Certificate, proven.End()
 			page.frame = (&protocol.Page{Proven: *proven}).AppendFrame(nil)
 		}
@@ -84,7 +92,7 @@ func (c *pageCache) keep(page *encodedPage) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if page.err != nil {
-		delete(c.byFrom, page.from)
+		delete(c.byStart, page.start)
 		return
 	}
 	c.oldest, c.bytes = append(c.oldest, page), c.bytes+len(page.frame)+pageOverhead
@@ -92,6 +100,6 @@ func (c *pageCache) keep(page *encodedPage) {
 		gone := c.oldest[0]
 		c.oldest[0], c.oldest = nil, c.oldest[1:]
 		c.bytes -= len(gone.frame) + pageOverhead
-		delete(c.byFrom, gone.from)
+		delete(c.byStart, gone.start)
 	}
 }

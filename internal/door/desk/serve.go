@@ -116,12 +116,12 @@ func (c *Client) sendOld(out *outgoing, positions []uint64, lookups []lookup) {
 func (c *Client) sendPage(out *outgoing) {
 	d := c.line.desk
 	d.mu.Lock()
-	next, follows, stuck := c.next, c.follows, c.stuck > holePatience
+	next, byBlock, follows, stuck := c.next, c.byBlock, c.follows, c.stuck > holePatience
 	d.mu.Unlock()
 	if !stuck && !d.held(next) && next >= d.config.Archive.First() {
 		return
 	}
-	page := d.page(c.address, next)
+	page := d.page(c.address, pageStart{next, byBlock})
 	var failure *protocol.Error
 	if page.err != nil {
 		failure = d.readFailure(d.state(), page.err)

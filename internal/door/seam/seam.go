@@ -93,10 +93,10 @@ const (
 	Closed
 )
 
-// Flags qualify a Submit or a Decline.
+// Flags qualify a Submit, a Decline or a Follow.
 type Flags uint8
 
-// The flags of a Submit.
+// The flags of an event.
 const (
 	// Receipts and Forward are the client's own.
 	Receipts Flags = 1 << iota
@@ -104,6 +104,8 @@ const (
 	// Confirm asks for a Send with NoFrame once the frame has been judged, after its refusals.
 	// A frame with an expired transaction gets only that one's receipt or refusal, which may take longer.
 	Confirm
+	// ByBlock asks that no page of a Follow join several blocks under one certificate.
+	ByBlock
 )
 
 // Event is a client's frame, or news of its stream.
