@@ -81,9 +81,9 @@ type Desk struct {
 	mailBytes int
 	marks     int // unanswered, over all streams
 
-	// matching is held by whoever moves the pageStart of the watches.
+	// matching is held by whoever moves the cursor of the watches.
 	matching sync.Mutex
-	stuck    int // heartbeats for which that pageStart has been at a hole
+	stuck    int // heartbeats for which that cursor has been at a hole
 
 	admission   *admit.Controller
 	learnt      uint64 // the positions that admission has been told of
