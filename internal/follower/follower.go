@@ -198,28 +198,32 @@ var errReached = errors.New("the position is reached")
 // An archive without that would take what it has left out for something that is not final yet.
 func (f *follower) approach(ctx context.Context) error {
 	from := f.config.From
-	if f.archive.Size() >= from {
-		return nil
-	}
-	for v := f.verdict.Load(); !v.current && v.size <= from; v = f.verdict.Load() {
-		if !wait.Sleep(ctx, judgeInterval) {
-			return context.Cause(ctx)
+	for least := uint64(0); f.archive.Size() < from; {
+		v := f.verdict.Load()
+		if v.size > from {
+			break
 		}
-	}
-	size := f.verdict.Load().size
-	if size > from {
-		return nil
-	}
-	err := f.client.Follow(ctx, max(size, 1)-1, func(page *protocol.Proven) error {
-		if err := f.archive.Append(archive.Page{Certificate: page.Certificate}); err != nil || f.archive.Size() < from {
+		if !v.current || v.size < least {
+			if !wait.Sleep(ctx, judgeInterval) {
+				return context.Cause(ctx)
+			}
+			continue
+		}
+		err := f.client.Follow(ctx, max(v.size, 1)-1, func(page *protocol.Proven) error {
+			if err := f.archive.Append(archive.Page{Certificate: page.Certificate}); err != nil || f.archive.Size() < from {
+				return err
+			}
+			return errReached
+		})
+		if protocol.CodeOf(err) == protocol.CodePruned {
+			// Upstream nodes began late too. A certificate comes only with a page, so it takes a later one.
+			f.config.Logger.Info("waiting for the feed to reach a position that upstream nodes keep", "cause", err)
+			least = v.size + 1
+		} else if !errors.Is(err, errReached) {
 			return err
 		}
-		return errReached
-	})
-	if errors.Is(err, errReached) {
-		return nil
 	}
-	return err
+	return nil
 }
 
 func (f *follower) status() any {
