@@ -39,14 +39,17 @@ func (f *follower) forward(frame *desk.Frame) {
 			copies = f.copies.count(item.ID, f.now())
 		}
 		// Upstreams may be followers that send it back. The second copy goes to all of them,
-		// so that it gets out of any ring, and a third goes nowhere.
+		// so that it gets out of any ring, and a third goes nowhere. It shares the fate of the
+		// others: a refusal of its own would go back round the ring, to the one who sent the first.
 		switch copies {
 		case 1:
 			fresh = append(fresh, item.Body)
 		case 2:
 			repeated = append(repeated, item.Body)
 		default:
-			refusals = append(refusals, protocol.Refusal{ID: item.ID, Code: protocol.CodeBusy})
+			if code := f.copies.refusal(item.ID); code != 0 {
+				refusals = append(refusals, protocol.Refusal{ID: item.ID, Code: code})
+			}
 		}
 	}
 	if len(repeated) > 0 {
@@ -68,9 +71,12 @@ func (f *follower) send(sender *desk.Client, batch client.Batch) {
 		for i := range outcomes {
 			if outcome := &outcomes[i]; outcome.Err != nil {
 				refusals = append(refusals, protocol.Refusal{ID: outcome.ID, Code: cmp.Or(protocol.CodeOf(outcome.Err), protocol.CodeBehind)})
+			} else if outcome.Entry.Position < f.config.From { // which its feed will never bring
+				refusals = append(refusals, protocol.Refusal{ID: outcome.ID, Code: protocol.CodePruned})
 			}
 		}
 		if len(refusals) > 0 {
+			f.copies.refuse(refusals)
 			sender.Refuse(refusals)
 		}
 	}
@@ -80,6 +86,7 @@ func (f *follower) send(sender *desk.Client, batch client.Batch) {
 			refusals[i].ID, _ = tx.Names(f.config.Genesis.Network())
 			refusals[i].Code = protocol.CodeBusy
 		}
+		f.copies.refuse(refusals)
 		sender.Refuse(refusals)
 	}
 }

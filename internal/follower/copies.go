@@ -1,6 +1,7 @@
 package follower
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -15,7 +16,13 @@ const copyMemory = 500 * time.Millisecond
 type copies struct {
 	mu         sync.Mutex
 	period     time.Duration // the number of the present one
-	fresh, old map[protocol.ID]int
+	fresh, old map[protocol.ID]tally
+}
+
+// tally is what became of an ID's copies in one period.
+type tally struct {
+	count   int
+	refusal protocol.Code // the last, or zero
 }
 
 // count adds a copy, and returns how many there have been.
@@ -23,11 +30,37 @@ func (c *copies) count(id protocol.ID, now time.Duration) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if period := now / copyMemory; period > c.period || c.fresh == nil {
-		if c.fresh, c.old = map[protocol.ID]int{}, c.fresh; period > c.period+1 {
+		if c.fresh, c.old = map[protocol.ID]tally{}, c.fresh; period > c.period+1 {
 			c.old = nil
 		}
 		c.period = period
 	}
-	c.fresh[id]++
-	return c.fresh[id] + c.old[id]
+	t := c.fresh[id]
+	t.count++
+	c.fresh[id] = t
+	return t.count + c.old[id].count
+}
+
+// refuse notes the refusals of IDs that are still counted. A final one becomes busy, since
+// copies with one ID may differ in their signatures.
+func (c *copies) refuse(refusals []protocol.Refusal) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, refusal := range refusals {
+		if refusal.Code.Final() {
+			refusal.Code = protocol.CodeBusy
+		}
+		for _, tallies := range []map[protocol.ID]tally{c.fresh, c.old} {
+			if t, counted := tallies[refusal.ID]; counted {
+				tallies[refusal.ID] = tally{t.count, refusal.Code}
+			}
+		}
+	}
+}
+
+// refusal returns the last refusal of a copy, or zero.
+func (c *copies) refusal(id protocol.ID) protocol.Code {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return cmp.Or(c.fresh[id].refusal, c.old[id].refusal)
 }
