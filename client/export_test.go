@@ -43,3 +43,10 @@ func Refusers(c *Client) int {
 	defer c.mu.Unlock()
 	return c.queue.oldest.items[0].refusers.count()
 }
+
+// LastTrip returns the round trip by which a node's Heads are dated.
+func LastTrip(c *Client, number int) time.Duration {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.links[number].lastTrip
+}

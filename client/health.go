@@ -163,8 +163,9 @@ func (c *Client) onHead(l *link, head *protocol.Head) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l.head, l.heard = *head, time.Now()
-	if l.asked = l.probed; l.asked.IsZero() {
-		l.asked = l.heard.Add(-l.lastTrip)
+	// A Head that comes after a probe may be a heartbeat that was on its way already.
+	if l.asked = l.heard.Add(-l.lastTrip); !l.probed.IsZero() && l.probed.Before(l.asked) {
+		l.asked = l.probed
 	}
 	// A rewind visits every open flight, so a node may not cause them at will.
 	if l.turnedAway && head.Ready && l.heard.Sub(l.rewound) > quickRetry {
@@ -219,6 +220,9 @@ func (c *Client) Status() []NodeStatus {
 		nodes[i] = NodeStatus{URL: l.doors.homeURL(), Door: l.door, RoundTrip: l.roundTrip, Head: l.head, Heard: l.heard, Asked: l.asked, Healthy: l.healthy(now, v), Source: l == c.source}
 		if !l.up {
 			nodes[i].Err = cmp.Or(l.failure, errConnecting)
+		} else if l.heard.Sub(l.pinged) > pingEvery { // Asked needs the round trip as it is now
+			l.mustPing = true
+			signal(l.wake)
 		}
 	}
 	return nodes

@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// The round trip is measured again after pingWrites writes, and at most every pingEvery.
+	// The round trip is measured again after pingWrites writes or a call to Status, and at most every pingEvery.
 	pingWrites = 64
 	pingEvery  = 2 * time.Second
 	// The pause between two dials doubles up to idleBackoff. A client with work to do cuts it to busyBackoff.
@@ -45,6 +45,8 @@ type link struct {
 	door      string    // the URL of the last stream
 	lost      time.Time // when the last stream or dial ended
 	mustProbe bool
+	mustPing  bool
+	pinged    time.Time
 	lastTrip  time.Duration // of the last ping
 	patience  time.Duration // of the last probe
 	misses    int           // connections in a row that a probe ended
@@ -173,7 +175,7 @@ func (l *link) ping(ctx context.Context, s *stream) {
 // write sends what the queue has for l, until the connection ends.
 func (l *link) write(ctx context.Context, s *stream, helpers *sync.WaitGroup) {
 	var w load
-	writes, pinged := 0, s.heard
+	writes := 0
 	for c := l.client; ctx.Err() == nil; {
 		c.mu.Lock()
 		now, more := time.Now(), false
@@ -182,6 +184,11 @@ func (l *link) write(ctx context.Context, s *stream, helpers *sync.WaitGroup) {
 			more = l.cursor != nil || len(l.errands) > 0
 		}
 		l.noteWrite(&w, now)
+		writes++
+		ping := l.mustPing || writes > pingWrites && now.Sub(l.pinged) > pingEvery
+		if ping {
+			writes, l.pinged, l.mustPing = 0, now, false
+		}
 		c.mu.Unlock()
 		if w.doubtful != nil {
 			c.weed(w.doubtful, &w.ended)
@@ -195,8 +202,7 @@ func (l *link) write(ctx context.Context, s *stream, helpers *sync.WaitGroup) {
 		for _, written := range w.written {
 			written(l.number)
 		}
-		if writes++; writes > pingWrites && now.Sub(pinged) > pingEvery {
-			writes, pinged = 0, now
+		if ping {
 			helpers.Go(func() { l.ping(ctx, s) })
 		}
 		if w.pause > 0 {
@@ -218,7 +224,7 @@ func (c *Client) linkUp(l *link, s *stream) {
 	defer c.mu.Unlock()
 	l.up, l.failure, l.intact, l.roundTrip = true, nil, time.Now(), s.roundTrip
 	l.stream, l.door, l.head, l.heard = s, s.route.door, s.head, s.heard
-	l.asked, l.lastTrip = s.dialled, s.roundTrip
+	l.asked, l.lastTrip, l.pinged, l.mustPing = s.dialled, s.roundTrip, s.heard, false
 	l.spoke, l.probed, l.mustProbe, l.unanswered = s.heard, time.Time{}, false, 0
 	l.advice, l.roamed, c.upset = 0, 0, l.intact
 	l.cursor, l.replaying = c.queue.oldest, true

@@ -32,6 +32,7 @@ type claim struct {
 // upstream is what one node has claimed.
 type upstream struct {
 	offsets []protocol.Stamp // its clock less the stopwatch, or less if the Head was delayed
+	offset  protocol.Stamp   // the best reading of that difference
 	newest  claim
 	open    []claim // those that the follower has not reached, oldest first
 	reached *claim
@@ -51,8 +52,15 @@ type pace struct {
 func (p *pace) note(number int, s sighting) {
 	u := &p.upstreams[number]
 	u.offsets = append(u.offsets[max(len(u.offsets)+1-recentHeads, 0):], s.Clock-protocol.SpanOf(s.heard))
+	// On a line that slowly fills, all recent Heads are late. So a better reading is kept for
+	// as long as the round trip explains the difference; what it does not is a clock set back.
+	recent := slices.Max(u.offsets)
+	if len(u.offsets) == 1 {
+		u.offset = recent
+	}
+	u.offset = max(recent, min(u.offset, recent+protocol.SpanOf(s.heard-s.asked)))
 	// A Head that sat in a buffer, or that a door kept through a pause, has an old clock in it.
-	made := min(s.asked, (s.Clock - slices.Max(u.offsets)).Duration())
+	made := min(s.asked, (s.Clock - u.offset).Duration())
 	final := min(s.Time, s.Clock)
 	if lag := s.Clock - final; lag >= 0 && lag < protocol.SpanOf(time.Hour) {
 		u.newest = claim{size: s.Size, asOf: made - lag.Duration(), time: final}

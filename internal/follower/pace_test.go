@@ -113,6 +113,38 @@ func TestAnOldHeadDoesNotPassForANewOne(t *testing.T) {
 	}
 }
 
+func TestALineThatSlowlyFillsDoesNotPassForAShortOne(t *testing.T) {
+	const pingAge = 2 * time.Second
+	honest := operator(time.Hour)
+	for _, growth := range []time.Duration{2, 4, 20} { // the delay is this part of the time
+		m := newModel(1, honest)
+		for made := time.Duration(0); made < 2*time.Minute; made += protocol.Heartbeat {
+			heard := made + made/growth
+			m.pace.note(0, sighting{Head: honest(made), asked: heard - max(made-pingAge, 0)/growth, heard: heard})
+			if m.verdict.met = m.pace.reach(0); m.verdict.met.asOf > made-operatorLag {
+				t.Fatalf("a Head made at %v and heard at %v is dated %v", made, heard, m.verdict.met.asOf)
+			}
+		}
+	}
+}
+
+func TestAClockThatIsSetBackIsForgiven(t *testing.T) {
+	honest := operator(time.Hour)
+	m := newModel(1, func(now time.Duration) protocol.Head {
+		if now > 0 {
+			now -= time.Minute
+		}
+		return honest(now)
+	})
+	const end = recentHeads * probeEvery
+	for now := time.Duration(0); now <= end; now += probeEvery {
+		m.probe(now)
+	}
+	if !m.head(end).Ready {
+		t.Error("it is still behind")
+	}
+}
+
 func TestOneOperatorSetsNeitherAgeNorClock(t *testing.T) {
 	const cutAt = 10 * time.Second
 	honest := operator(cutAt)
