@@ -112,7 +112,7 @@ func (a *Archive) reach(room uint64) uint64 {
 // made or fetched, so any that are still due are first written again at the log's end.
 func (a *Archive) retain() error {
 	for budget := min(maxMovedBytes, a.options.RetainBytes/2); budget > 0; {
-		due, err := a.prune(false)
+		due, err := a.prune()
 		if err != nil || len(due) == 0 {
 			return err
 		}
@@ -125,8 +125,7 @@ func (a *Archive) retain() error {
 			bytes += e.table.weigh(e.Range)
 		}
 		if uint64(free) < bytes+bytes/4 {
-			_, err = a.prune(true)
-			return err
+			return nil // Peers' disks fill at the same time, so no other copy can be counted on.
 		}
 		if budget, err = a.move(due, budget); err != nil {
 			return fmt.Errorf("keep positions that are in a file due for deletion: %w", err)
@@ -136,8 +135,8 @@ func (a *Archive) retain() error {
 }
 
 // prune deletes what it may, and returns the due positions that keep it from deleting the
-// next file. If the disk is full, they go with it, provided that they are the oldest.
-func (a *Archive) prune(full bool) (due []extent, err error) {
+// next file.
+func (a *Archive) prune() (due []extent, err error) {
 	a.writing.Lock()
 	cut := a.chooseCut()
 	a.mu.Lock()
@@ -146,17 +145,12 @@ func (a *Archive) prune(full bool) (due []extent, err error) {
 		kept[0].From = max(kept[0].From, a.spared)
 	}
 	a.mu.Unlock()
-	next, _ := a.log.Limit(a.log.First()) // A closed log prunes nothing.
-	if full {
-		for cut = min(cut, next); len(kept) > 0 && kept[0].table.oldest < cut; {
-			kept = kept[1:]
-		}
-	}
 	allowed := cut
 	for _, e := range kept {
 		allowed = min(allowed, e.table.oldest)
 	}
-	if next, _ = a.log.Limit(allowed); allowed < cut && next <= cut {
+	// A closed log prunes nothing.
+	if next, _ := a.log.Limit(allowed); allowed < cut && next <= cut {
 		due = slices.DeleteFunc(kept, func(e extent) bool { return e.table.oldest >= next })
 	}
 	a.cut = max(a.cut, allowed)

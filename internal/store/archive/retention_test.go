@@ -10,7 +10,7 @@ import (
 )
 
 // The whole feed is small enough to be due, and there is no room to write any of it again.
-func TestAFullDiskGivesUpOnlyTheOldest(t *testing.T) {
+func TestAFullDiskGivesUpNothingThatIsDue(t *testing.T) {
 	for _, backfilled := range []bool{false, true} {
 		fsys := disk.NewMemory(1)
 		r := newRig(t, fsys, Options{TableEntries: 10, RecentBytes: 1})
@@ -31,17 +31,17 @@ func TestAFullDiskGivesUpOnlyTheOldest(t *testing.T) {
 		check(t, r.Maintain())
 		r.sync()
 		lacking := r.Holes(Range{To: r.total()})
-		if backfilled && len(lacking) > 0 || !backfilled && (len(lacking) != 1 || lacking[0].From != 0 || fsys.Used() >= full) {
+		if len(lacking) > 0 {
 			t.Fatalf("backfilled: %v; it lacks %v, and has %d bytes of %d", backfilled, lacking, fsys.Used(), full)
 		}
-		// With a little room it keeps the rest.
+		// With a little room it moves them, and deletes their files.
 		fsys.SetCapacity(full + 16<<10)
 		for range 5 {
 			check(t, r.Maintain())
 			r.sync()
 		}
 		r.restart()
-		if r.expectFeed(20, r.total()); fsys.Used() > 2*full/3 || r.damages > 0 {
+		if r.expectFeed(0, r.total()); fsys.Used() > 2*full/3 || r.damages > 0 {
 			t.Errorf("backfilled: %v; it has %d bytes of %d, and %d damages", backfilled, fsys.Used(), full, r.damages)
 		}
 	}
