@@ -23,6 +23,7 @@ Tests that only gained cases, or followed a new name or signature, are left out.
 | `TestALeaderFetchesWhatItOwes` | Demands the older cut where it demanded none. | As strict: the exact cut, and a valid one. |
 | `TestField19PruningSparesWhatIsNeeded` | Adds a filler block. | As strict. Of five planted faults it finds two (the floor's address, the open table). It missed the other three (the floor's position, its durability, no floor yet) on 42c9e56 too. |
 | `TestMissingRespectsRetention`, `TestOnlyHolesThatWillBeFilledInviteARetry` | Expect the weighed window, not the guessed one. | As strict: exact ranges and codes. |
+| The lies of `catchup_test.go` and `holes_test.go` | Follow an answer that now has many pages. | As strict: the same lies, limits and seeds. |
 | `FuzzRecords` | One encoding only for catalogs of the present version. | As strict for what is written. Older ones are only read. |
 | `TestItCanStartLateAndFillTheHoleLater` | Replaced by `TestALateStartIsKeptWithTheArchive`. | It asserted the bug. `refill_test.go` tests the filling of holes. |
 | Four tests of the 2 s that an outage kept, in Go, TypeScript and the crowd | Replaced: all is kept, and sent in order. | They asserted the bug. What expires unsent has its own test. |
