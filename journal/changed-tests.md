@@ -37,11 +37,12 @@ Tests that only gained cases, or followed a new name or signature, are left out.
 | `BenchmarkServing`, `BenchmarkCrowd`, `BenchmarkTenBillion`, the solo stand-ins | Follow the product. | They judge nothing, but for the count of answers in the first, which is now at least one. |
 | Check `operator-takes-other-networks-folder` | Does not wait for four of five at a first start. | It no longer shows that the other four run, which they cannot. Stricter on its subject: the refusal's cause, and that the folder still serves. |
 | Check `ts-follow-held-by-one-liar` | Signs each page with a new key. | The same demand. Its author found that the copy passes on 42c9e56 too, so it is no evidence of the fix; `follow.test.js` is. |
+| A tester's script, `full-disks-drop-the-window` | Frees the disks and restarts before it reads. | **Looser on availability, as the product is.** Operators on such full disks now stop, and the original counts that as loss. As strict on what survives. |
 
 ## Chance failures
 
 The new tests that use real time ran 10 to 20 times in several copies on two cores. Those of the client, doors, follower, command line and links also ran under the race detector, with their processes paused at random.
-Every `knownbug.Always` test gave the same words in each of four or more runs.
+Every `knownbug.Always` test on simulated time gave the same words in each of four or more runs. The follower's two use real time: neither failed in about 100 runs with pauses, and by reading neither depends on timing.
 
 | Test | Cause | Cure |
 |---|---|---|
