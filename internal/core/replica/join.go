@@ -164,5 +164,5 @@ func (r *Replica) jump(state ledgerState, certificate *protocol.Certificate) {
 	for _, old := range passed {
 		r.pool.Unpin(old.pending)
 	}
-	r.store(func() { r.recorder.Final(block, certificate) })
+	r.storeFinal(block, certificate)
 }

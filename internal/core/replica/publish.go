@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/store/archive"
@@ -64,10 +65,23 @@ func (r *Replica) publish(steps []*step) {
 			r.rebase(s.sealed.Checkpoint, s.certificate, s.pending)
 			r.beginSweep(s.unreported)
 		}
-		block, certificate := s.block, s.certificate
-		r.store(func() { r.recorder.Final(block, certificate) })
+		r.storeFinal(s.block, s.certificate)
 		s.work = work{}
 	}
+}
+
+// storeFinal records a block whose page is on its way to the archive. What lingers at
+// a checkpoint is told only then, since the rest must be in the archive to be found.
+func (r *Replica) storeFinal(block *consensus.Block, certificate *protocol.Certificate) {
+	var lingering *Lingering
+	if last := r.chain.retained[len(r.chain.retained)-1]; last.checkpoint.Block.Height == block.Height {
+		lingering = last.lingering()
+	}
+	r.store(func() {
+		if r.recorder.Final(block, certificate); lingering != nil {
+			r.lingering.Store(lingering)
+		}
+	})
 }
 
 func markDone(txs []*pool.Tx, output bool) {

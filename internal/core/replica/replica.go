@@ -148,6 +148,7 @@ type Replica struct {
 
 	unsent     atomic.Pointer[consensus.Block] // the last proposed, while it waits for the disk
 	sealer     atomic.Pointer[ledger.Sealer]
+	lingering  atomic.Pointer[Lingering]
 	counts     Counts
 	pastDamage wal.Loc // a restart that reads the log from below here finds it damaged
 	started    bool

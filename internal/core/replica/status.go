@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"tidewater/internal/core/consensus"
@@ -32,6 +33,8 @@ type Status struct {
 	Behind string
 	// Result is that of the last block published.
 	Result protocol.Result
+	// Lingering is never nil. Its Time is zero until a checkpoint has been stored since the start.
+	Lingering *Lingering
 	// Following says that blocks are becoming final, whether or not ordering keeps up.
 	Following bool
 	Consensus consensus.Status
@@ -46,8 +49,8 @@ type Status struct {
 // Status returns a snapshot. Call it between turns.
 func (r *Replica) Status() Status {
 	s := Status{Behind: r.behind(), Result: r.chain.result, Following: r.following(),
-		Consensus: r.machine.Status(),
-		Counts:    r.counts, Held: r.pool.Len(), Frontiers: make([]protocol.Stamp, r.Genesis.N())}
+		Consensus: r.machine.Status(), Lingering: cmp.Or(r.lingering.Load(), &Lingering{}),
+		Counts: r.counts, Held: r.pool.Len(), Frontiers: make([]protocol.Stamp, r.Genesis.N())}
 	s.Counts.Checked, s.Counts.Forged = r.checker.Checked.Load(), r.checker.Forged.Load()
 	for l := range s.Frontiers {
 		s.Frontiers[l] = r.lanes.Frontier(l)

@@ -53,6 +53,8 @@ type State struct {
 	// Final, unless zero, is a time up to which the archive has all that is final. A follower
 	// gives it in place of the lags, since its archive is sent no empty blocks.
 	Final protocol.Stamp
+	// Lingering is nil at a follower, which has no ledger.
+	Lingering *Lingering
 }
 
 // lag is how long a client waits for what is final.

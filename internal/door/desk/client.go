@@ -57,7 +57,7 @@ func (c *Client) Refuse(refusals []protocol.Refusal) {
 		}
 		// The backend forgets expired IDs, so only the archive can tell that it has no position.
 		d.mu.Lock()
-		c.lookUp(lookup{refusal.ID, NoPosition, refusal.Code}, false)
+		c.lookUp(lookup{id: refusal.ID, hint: NoPosition, orElse: refusal.Code}, false)
 		d.mu.Unlock()
 	}
 	out.refuse(c, plain)

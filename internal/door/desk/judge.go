@@ -165,7 +165,7 @@ func (j *judge) decline(event *seam.Event, ids []protocol.ID, positions []uint64
 		refusal = fate(protocol.CodeBehind)
 	}
 	for i, id := range ids {
-		j.turnDown(c, id, positions[i], cmp.Or(j.fateOf(id, positions[i], stamp), refusal), stamp, event.Flags&seam.Receipts != 0)
+		j.turnDown(c, id, hashStart{}, positions[i], cmp.Or(j.fateOf(id, positions[i], stamp), refusal), stamp, event.Flags&seam.Receipts != 0)
 	}
 	j.sendRefusals(c)
 }
@@ -184,7 +184,7 @@ func (j *judge) submit(event *seam.Event, sent time.Duration, start int) {
 		if fate == open && receipts {
 			j.await(c, item.ID, admitted, false)
 		}
-		listable = fate == open || j.turnDown(c, item.ID, j.positions[i], fate, stamp, receipts) || listable
+		listable = fate == open || j.turnDown(c, item.ID, hashStartOf(&item.Ref), j.positions[i], fate, stamp, receipts) || listable
 		confirm = confirm && fate != expired // its lookup will answer
 		if j.fates[i] = tooFar; fate == tooFar {
 			continue // no lane may list it
@@ -214,7 +214,7 @@ func (j *judge) submit(event *seam.Event, sent time.Duration, start int) {
 
 // turnDown answers for an item that is not admitted. It reports whether another
 // operator may yet list it.
-func (j *judge) turnDown(c *Client, id protocol.ID, position uint64, fate fate, stamp protocol.Stamp, receipts bool) (listable bool) {
+func (j *judge) turnDown(c *Client, id protocol.ID, ref hashStart, position uint64, fate fate, stamp protocol.Stamp, receipts bool) (listable bool) {
 	listable = fate != settled && fate != tooFar && stamp-id.Expiry() < refusedWatch
 	if listable && receipts {
 		j.await(c, id, stamp+refusedWatch, false)
@@ -222,11 +222,11 @@ func (j *judge) turnDown(c *Client, id protocol.ID, position uint64, fate fate, 
 	switch fate {
 	case settled:
 		if receipts {
-			j.lookUp(c, lookup{id, position, protocol.CodeNotHeld}, false)
+			j.lookUp(c, lookup{id: id, hint: position, orElse: protocol.CodeNotHeld}, false)
 		}
 	case expired:
 		// It may have been ordered long ago, or be on its way through the others.
-		j.lookUp(c, lookup{id, NoPosition, protocol.CodeExpired}, listable)
+		j.lookUp(c, lookup{id, NoPosition, protocol.CodeExpired, ref}, listable)
 	default:
 		j.refuse(id, protocol.Code(fate))
 	}
@@ -250,7 +250,7 @@ func (j *judge) watch(c *Client, ids []protocol.ID) {
 		case id.Expiry() > horizon:
 			j.refuse(id, protocol.CodeExpiryTooFar)
 		case lapsed(id, j.head.Time):
-			j.lookUp(c, lookup{id, NoPosition, protocol.CodeExpired}, false)
+			j.lookUp(c, lookup{id: id, hint: NoPosition, orElse: protocol.CodeExpired}, false)
 		default:
 			j.await(c, id, asked, id.Expiry() < j.head.Time || j.state.Behind != "")
 		}

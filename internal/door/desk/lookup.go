@@ -14,6 +14,7 @@ type lookup struct {
 	hint uint64
 	// orElse is the refusal to send if there is no receipt, or zero for none.
 	orElse protocol.Code
+	ref    hashStart
 }
 
 // lookUp posts a lookup. It needs the desk's lock.
@@ -40,13 +41,17 @@ func (c *Client) promptDue(most int) (count int) {
 	return count
 }
 
-// decidedBy returns the expiry below which an ID with no position is no longer on its way to one.
+// decidedBy returns the expiry below which an ID with no position is no longer on its way to one, unless it lingers.
 // A node that is not ready has nothing to wait for, since it will say only that.
 func (d *Desk) decidedBy(state State) protocol.Stamp {
 	if d.unready(state) != "" {
 		return protocol.MaxStamp
 	}
-	return cmp.Or(state.Final, state.Clock-protocol.SpanOf(state.lag())) - d.config.Genesis.Latest().Params.Deadline
+	decided := cmp.Or(state.Final, state.Clock-protocol.SpanOf(state.lag())) - d.config.Genesis.Latest().Params.Deadline
+	if state.Lingering != nil {
+		return min(decided, state.Lingering.Time)
+	}
+	return decided
 }
 
 // wakeDecided starts the lookups that were waiting for the feed to pass their expiry.
@@ -76,8 +81,12 @@ func (d *Desk) resolve(l lookup) (*protocol.Proven, protocol.Code) {
 	if failure := d.readFailure(before, err); failure.Code != protocol.CodeNotFound {
 		return nil, failure.Code
 	}
-	if l.orElse == protocol.CodeExpired && l.id.Expiry() >= d.decidedBy(before) {
+	switch {
+	case l.orElse != protocol.CodeExpired:
+	case l.id.Expiry() >= d.decidedBy(before):
 		return nil, protocol.CodeBehind
+	case before.Lingering != nil && before.Lingering.mayHold(l.id, l.ref):
+		return nil, protocol.CodeTimeout // it is ordered whenever its body turns up, so there is no end to wait for
 	}
 	return nil, l.orElse
 }

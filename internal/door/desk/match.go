@@ -134,7 +134,7 @@ func (d *Desk) skipTo(cursor uint64) {
 			if positions[i] < cursor {
 				d.watches.byID[id].each(func(c *Client, until protocol.Stamp) {
 					if d.watches.remove(c, id); until >= asked { // or else it has had its refusal
-						c.lookUp(lookup{id, positions[i], protocol.CodeNotHeld}, false)
+						c.lookUp(lookup{id: id, hint: positions[i], orElse: protocol.CodeNotHeld}, false)
 					}
 				})
 			}

@@ -153,7 +153,7 @@ func (d *Desk) sweep(clock, final protocol.Stamp) {
 			case lapsed(id, final) && c.roomForLookups(): // or else at a later sweep
 				d.watches.remove(c, id)
 				// Its position may lie in a part of the feed that this node skipped.
-				c.lookUp(lookup{id, NoPosition, protocol.CodeExpired}, false)
+				c.lookUp(lookup{id: id, hint: NoPosition, orElse: protocol.CodeExpired}, false)
 			}
 		})
 		if steps++; steps%lockedSteps == 0 {

@@ -1,0 +1,38 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"tidewater/protocol"
+)
+
+// Lingering is what a final checkpoint holds as pending though it has expired. Nothing
+// else that expired before Time can take a position after it. It never changes.
+type Lingering struct {
+	Time protocol.Stamp
+	// Names gives the IDs of those whose bodies the node holds, and the references of the rest, both sorted.
+	// It is nil while Time is zero.
+	Names func() ([]protocol.ID, []protocol.Ref)
+}
+
+func (k *retained) lingering() *Lingering {
+	var ids []protocol.ID
+	var bodiless []protocol.Ref
+	for _, tx := range k.pending {
+		switch {
+		case tx.Ref.Expiry() >= k.checkpoint.Time:
+		case tx.Body != nil:
+			ids = append(ids, tx.ID)
+		default:
+			bodiless = append(bodiless, tx.Ref)
+		}
+	}
+	// Whoever asks first sorts them, since liars can make them too many for any stage to wait for.
+	return &Lingering{k.checkpoint.Time, sync.OnceValues(func() ([]protocol.ID, []protocol.Ref) {
+		slices.SortFunc(ids, func(a, b protocol.ID) int { return bytes.Compare(a[:], b[:]) })
+		slices.SortFunc(bodiless, func(a, b protocol.Ref) int { return bytes.Compare(a[:], b[:]) })
+		return ids, bodiless
+	})}
+}
