@@ -145,3 +145,19 @@ func TestWatchesThatLapseTogetherAreAllAnswered(t *testing.T) {
 		t.Errorf("closed: %v, after %d refusals", w.closed, w.refused(protocol.CodeExpired))
 	}
 }
+
+// After a pause its clock is old until its peers confirm the gap.
+func TestANodeThatIsBehindDoesNotCallAnExpiryTooFar(t *testing.T) {
+	for reason, want := range map[string]protocol.Code{"": protocol.CodeExpiryTooFar, "checking its clock": protocol.CodeBehind} {
+		r := newRig(t, nil)
+		r.behind = reason
+		w, tx := r.dial(1), r.SignUntil(1, 8, r.clock()+60*protocol.Second)
+		w.submit(tx)
+		w.say(&protocol.Watch{IDs: []protocol.ID{r.ID(tx)}})
+		r.run()
+		r.wait(time.Second) // a second `behind` is held for the heartbeat
+		if w.refused(want) != 2 || len(r.drafted) > 0 {
+			t.Errorf("want %v twice and nothing to list, but it heard %v and %d frames were drafted", want, w.heard, len(r.drafted))
+		}
+	}
+}

@@ -227,6 +227,8 @@ func (j *judge) turnDown(c *Client, id protocol.ID, ref hashStart, position uint
 	case expired:
 		// It may have been ordered long ago, or be on its way through the others.
 		j.lookUp(c, lookup{id, NoPosition, protocol.CodeExpired, ref}, listable)
+	case tooFar:
+		j.refuseTooFar(id)
 	default:
 		j.refuse(id, protocol.Code(fate))
 	}
@@ -248,7 +250,7 @@ func (j *judge) watch(c *Client, ids []protocol.ID) {
 	for _, id := range ids {
 		switch {
 		case id.Expiry() > horizon:
-			j.refuse(id, protocol.CodeExpiryTooFar)
+			j.refuseTooFar(id)
 		case lapsed(id, j.head.Time):
 			j.lookUp(c, lookup{id: id, hint: NoPosition, orElse: protocol.CodeExpired}, false)
 		default:
@@ -293,6 +295,15 @@ func (j *judge) findFinal(cursor uint64) {
 
 func (j *judge) refuse(id protocol.ID, code protocol.Code) {
 	j.refusals = append(j.refusals, protocol.Refusal{ID: id, Code: code})
+}
+
+// refuseTooFar blames the expiry only if the node is in step, since its clock may otherwise be old.
+func (j *judge) refuseTooFar(id protocol.ID) {
+	code := protocol.CodeExpiryTooFar
+	if j.state.Behind != "" {
+		code = protocol.CodeBehind
+	}
+	j.refuse(id, code)
 }
 
 func (j *judge) sendRefusals(c *Client) {
