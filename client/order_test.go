@@ -267,8 +267,14 @@ func TestAnOrderIsNotSentAgainBehindItsCancel(t *testing.T) {
 
 func TestALateReceiptIsAwaitedThoughALaterOneHasCome(t *testing.T) {
 	t.Parallel()
+	t.Run("sent to all", func(t *testing.T) { awaitALateReceipt(t, client.Config{}) })
+	t.Run("forwarded", func(t *testing.T) { awaitALateReceipt(t, client.Config{Forward: true}) })
+}
+
+func awaitALateReceipt(t *testing.T, config client.Config) {
+	t.Parallel()
 	f := newFakeNetwork(t, 5)
-	c := f.dial(t, client.Config{})
+	c := f.dial(t, config)
 	txs := f.sign(t, 2, 8, 20*time.Second)
 	f.set(conduct{hide: txs[0].ID(f.genesis.Network())})
 	wait := send(t, c, client.Batch{Txs: txs})

@@ -124,8 +124,8 @@ func (c *Client) giveUp(f *flight, now time.Time, ended *reports) {
 			c.fail(it, err, ended)
 		case expired && it.id.Expiry() < cutoff:
 			c.fail(it, it.noReceipt(), ended)
-		// What all were sent and few refused was most likely ordered in its turn, and its receipt is only late.
-		case sought && it.overtaken() && (f.roaming || it.refusers.count() >= c.enough(f)):
+		// What too few refused was most likely admitted, and its receipt is only late.
+		case sought && it.overtaken() && it.refusers.count() >= c.quorum(f):
 			c.fail(it, ErrOvertaken, ended)
 		}
 	}

@@ -136,8 +136,8 @@ export class Sender implements Listener {
       for (const pending of flight.pending) {
         // Nodes that were not sent it may have its receipt.
         const unsent = (pending.refusals?.size ?? 0) > faulty || (shunned && sought()) ? behind : [];
-        // What all were sent and few refused was most likely ordered in its turn, and its receipt is only late.
-        const doubtful = waited > resendMs && (relayed || (pending.refusers?.size ?? 0) > faulty);
+        // What too few refused was most likely admitted, and its receipt is only late.
+        const doubtful = waited > resendMs && (pending.refusers?.size ?? 0) > (relayed ? 0 : faulty);
         if (now > pending.deadline) this.#giveUp(pending);
         else if (this.#judge(pending, unsent, age > DOUBT_MS)) continue;
         else if (doubtful && overtaken(pending) && sought()) this.#giveUp(pending);

@@ -296,3 +296,14 @@ test("a URL's password reaches the relay, and no error or status", async (t) => 
     await assert.rejects(Client.connect(genesis, { relays: [relay], connectTimeoutMs: 100 }), discreet);
   }
 });
+
+test("an order that a relay has not refused is awaited, though its cancel has a receipt", async (t) => {
+  const { client, proxies } = await connect(t, 1), [order, cancel] = await numbered(client, 2);
+  proxies[0].toNode = (frame) => (noncesOf(frame)[0] !== 0 ? [frame] : noncesOf(frame).length > 1 ? [behead(frame)] : []);
+  const outcome = client.submit(order).catch((error) => error);
+  await client.submit(cancel);
+  await sleep(5000); // in which one that had been refused would end
+  await (await connect(t)).client.submit(order); // as if the relay had been slow to pass it on
+  const placed = await outcome;
+  assert.ok(placed.outOfOrder, placed.message);
+});
