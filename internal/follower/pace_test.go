@@ -1,10 +1,12 @@
 package follower
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"tidewater/internal/door/admit"
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -176,4 +178,17 @@ func TestItIsBehindUntilItHasWhatMostClaim(t *testing.T) {
 	if m.verdict.met = m.pace.reach(7); !m.head(0).Ready {
 		t.Error("it has all, and is behind")
 	}
+}
+
+func TestAProbeThatWaitedOutAPauseLeavesTheClockRight(t *testing.T) {
+	const now, waited = 20 * time.Second, 2 * time.Second
+	m := newModel(1, operator(time.Hour))
+	m.probe(now - waited)
+	m.pace.note(0, sighting{Head: m.sources[0](now), asked: now - waited, heard: now})
+	m.verdict.met = m.pace.reach(0)
+	var seen error
+	if head := m.head(now); head.Clock > networkTime(now+waited/4) {
+		seen = fmt.Errorf("its clock is %v ahead; ready: %v", (head.Clock - networkTime(now)).Duration(), head.Ready)
+	}
+	knownbug.Always(t, seen)
 }
