@@ -7,7 +7,7 @@
 | Cause | The desk took a feed that was a deadline past the expiry as the end. But a pending reference never expires, and the deadline runs only from its key. |
 | Fix | At each final checkpoint the replica tells the desk what is pending though expired, once the archive has the feed up to there. Nothing else that expired before that checkpoint can be ordered later. The desk waits for such a checkpoint, and says `timeout` for what it holds. Both clients already take that for "cannot know". A reference with a body is matched by its ID. One without is matched by the bytes of a resend, or by its expiry alone if the desk has only an ID. |
 | Test | `TestWhatIsPendingIsNotCalledExpired` in `lab/sim`. On real processes, none of 18 tries was called expired and then ordered, where about half had been. |
-| Cost | `expired` comes up to 2 s later, for a fresh expiry or at an operator that has just started. Each checkpoint takes one more pass over what is pending. Neither was measured. |
+| Cost | `expired` comes up to 2 s later, for a fresh expiry or at an operator that has just started. A model tester measured up to 4.1 s after the expiry through the Go client, against 1.5 s before; by reading, its second question queues behind undecided ones. Each checkpoint takes one more pass over what is pending, which was not measured. |
 | What a liar can do | Its bodiless references turn `expired` into `timeout` for questions by ID alone that expire in the same millisecond: watches, frames that a door left unchecked, and the late refusal of what was admitted. It can cover every millisecond, up to the lonely references at which its lane is barred. That lasts until they are abandoned, within about 6.3 million further outputs, which has no bound in time on a quiet network. Receipts are untouched, and so is a resend, unless the liar has seen that transaction or guesses 32 bits of its hash. |
 | Still open: followers | A follower has no ledger, and says `expired` by its feed alone, for resends and watches. It would have to ask upstream. `TestWhatTheOperatorsHoldAsPendingIsNotCalledExpired` in `internal/follower`. |
 | Still open: another signature | A resend under another signature of the same ID gets `expired` from operators that lack the first one's body. Matching resends by expiry alone would close that, and let one liar take every `expired` away. `TestANewSignatureOfWhatIsPendingWithoutABodyIsNotCalledExpired`. |

@@ -11,3 +11,16 @@ Model testers wrote 110 checks against release 87afc58, one for each bug that th
 | Failed in set-up, which is no pass: 6 | `config-through-link-moves-data`, `receipt-names-later-block`, `reports-survive`, `retention-deletes-newest-after-new-disk`, `retention-off-never-refetches`, `ts-follow-held-by-one-liar` |
 
 Five of the failed set-ups met the guard against a mistyped data folder. In four of them it refused a folder whose data had been moved aside on purpose.
+
+## After the fixes (fbfc8a0)
+
+All 110 ran unchanged, on shared cores, and 104 held. These did not.
+
+| Check | Result |
+|---|---|
+| `receipt-names-later-block` | Showed the bug. It was fixed afterwards, and then held. |
+| `forwarded-burst-strands-lane` | Showed [a new bug](bug-admitted-call-given-up.md). It was fixed afterwards, and then held. |
+| `operator-takes-other-networks-folder` | Failed in set-up, since it waits for four of five at a first start. [An adapted copy](changed-tests.md) held. |
+| `byte-flood`, `cut-off-operator-drops-admitted`, `resigned-copy-loses-its-place` | Show bugs that are open. |
+
+Two that held prove little. `clock-jump-kills-lane` [no longer reaches the clock](bug-n14-sleep-and-jumps.md) that operators read, and `ts-follow-held-by-one-liar` also passes without its fix.
