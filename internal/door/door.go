@@ -93,8 +93,7 @@ type Door struct {
 func New(config Config) *Door {
 	config.Logger, config.Limits = cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), cmp.Or(config.Limits, defaultLimits())
 	d := &Door{config: config, network: config.Genesis.Network(), began: time.Now(), sockets: socket.New(socketLimits(config)),
-		reserved: map[protocol.PublicKey]bool{}, refusals: answer.NewRefusals(config.Metrics),
-		meters: newMeters()}
+		reserved: map[protocol.PublicKey]bool{}, refusals: answer.NewRefusals(config.Metrics)}
 	for _, account := range config.Reserved {
 		d.reserved[account] = true
 	}
@@ -103,7 +102,7 @@ func New(config Config) *Door {
 		d.config.Now = func() time.Duration { return time.Since(d.began) }
 		loops, outlets, secret = d.sockets.Loops(), min((tune.Cores()+3)/4, 8), rand.Uint64() //nolint:gosec // The runtime seeds it from the system.
 	}
-	d.sightings = newSightings(config.Limits.Sightings, secret)
+	d.sightings, d.meters = newSightings(config.Limits.Sightings, secret), newMeters(secret)
 	for range loops + 1 {
 		d.trays = append(d.trays, new(tray))
 	}

@@ -1,7 +1,8 @@
 package door
 
 import (
-	"hash/maphash"
+	"crypto/sha256"
+	"encoding/binary"
 	"net/netip"
 	"slices"
 	"sync"
@@ -15,8 +16,8 @@ import (
 // A stream always has a budget. An address has one only while all clients together are
 // over the door's, so that an idle door holds nobody back.
 type meters struct {
-	seed maphash.Seed
-	rate budget.Rate
+	secret uint64
+	rate   budget.Rate
 
 	mu        sync.Mutex
 	now       time.Duration // the latest given, since a meter would count a span twice
@@ -25,13 +26,15 @@ type meters struct {
 	debtors   []*Stream
 }
 
-func newMeters() *meters {
-	return &meters{seed: maphash.MakeSeed(), rate: doorRate(), addresses: make([]budget.Meter, addressSlots)}
+func newMeters(secret uint64) *meters {
+	return &meters{secret: secret, rate: doorRate(), addresses: make([]budget.Meter, addressSlots)}
 }
 
-// key stands for an address's source.
+// key stands for an address's source. It does without maphash, which a simulation cannot seed.
 func (m *meters) key(address netip.Addr) uint32 {
-	return uint32(maphash.Comparable(m.seed, budget.Source(address)))
+	source := budget.Source(address).As16()
+	sum := sha256.Sum256(binary.BigEndian.AppendUint64(source[:], m.secret))
+	return binary.BigEndian.Uint32(sum[:])
 }
 
 // charge spends own of a stream's budget, and shared of its address's. A stream in debt is not read.

@@ -1,6 +1,7 @@
 package door
 
 import (
+	"cmp"
 	"context"
 	"hash/maphash"
 	"slices"
@@ -138,9 +139,15 @@ func (o *outlet) closeAll(ended *session) {
 		}
 	}
 	o.mu.Unlock()
-	for _, s := range streams {
+	for _, s := range oldestFirst(streams) {
 		s.conn.Close(socket.TryLater, errNoDesk.Message)
 	}
+}
+
+// oldestFirst sorts streams that came from a map, so that a simulation does not depend on chance.
+func oldestFirst(streams []*Stream) []*Stream {
+	slices.SortFunc(streams, func(a, b *Stream) int { return cmp.Compare(a.id, b.id) })
+	return streams
 }
 
 // greet sends a new stream's first frames.
@@ -317,7 +324,7 @@ func (o *outlet) beatIdlers(beat int64) {
 	}
 	o.mu.Unlock()
 	crowded := o.door.loud.Load() > crowdedStreams
-	for _, s := range due {
+	for _, s := range oldestFirst(due) {
 		if s.told.beat = beat; crowded {
 			s.told.due = beat + int64(protocol.SlowHeartbeat/protocol.Heartbeat)
 		}

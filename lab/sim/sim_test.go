@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"maps"
+	"strings"
 	"testing"
 )
 
@@ -26,15 +27,17 @@ func TestSeeds(t *testing.T) {
 
 func TestField18OneSeedGivesOneHistory(t *testing.T) {
 	t.Parallel()
+	seeds := []uint64{0, 1, 2, 3, 4, 5, 1053, 1109, 1292} // the last three crowd a door
 	histories := map[uint64]bool{}
-	for seed := range uint64(6) {
-		first, second := Run(Draw(seed), nil), Run(Draw(seed), nil)
-		if first.History != second.History || !maps.Equal(first.Seen, second.Seen) {
+	for _, seed := range seeds {
+		var told, retold strings.Builder
+		first, second := Run(Draw(seed), &told), Run(Draw(seed), &retold)
+		if first.History != second.History || !maps.Equal(first.Seen, second.Seen) || told.String() != retold.String() {
 			t.Errorf("seed %d gave two histories", seed)
 		}
 		histories[first.History] = true
 	}
-	if len(histories) != 6 {
+	if len(histories) != len(seeds) {
 		t.Error("two seeds gave one history")
 	}
 }

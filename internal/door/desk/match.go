@@ -127,7 +127,7 @@ func (d *Desk) skipTo(cursor uint64) {
 	watched := slices.Collect(maps.Keys(d.watches.byID))
 	d.mu.Unlock()
 	var positions [lockedSteps]uint64
-	for ids := range slices.Chunk(watched, lockedSteps) {
+	for ids := range byExpiry(watched) {
 		d.config.Backend.Positions(ids, positions[:len(ids)])
 		d.mu.Lock()
 		for i, id := range ids {

@@ -1,6 +1,14 @@
 package desk
 
-import "tidewater/protocol"
+import (
+	"bytes"
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+
+	"tidewater/protocol"
+)
 
 // A watch lasts until a time on the node's clock if its transaction was refused.
 // Otherwise it lasts until its ID has lapsed, and one of these says how it began.
@@ -130,36 +138,58 @@ func (t *watchTable) match(entries []protocol.Entry, touched []*Client) []*Clien
 	return touched
 }
 
+// each goes in a fixed order, as does all that answers clients, so that a simulation does not depend on chance.
 func (w watchers) each(do func(c *Client, until protocol.Stamp)) {
 	if w.first != nil {
 		do(w.first, w.until)
 	}
-	for c, until := range w.others {
-		do(c, until)
+	if len(w.others) == 0 {
+		return
 	}
+	for _, c := range slices.SortedFunc(maps.Keys(w.others), func(a, b *Client) int { return cmp.Compare(a.stream, b.stream) }) {
+		do(c, w.others[c])
+	}
+}
+
+// byExpiry sorts ids, and cuts them into as many as are handled under the lock at once.
+func byExpiry(ids []protocol.ID) iter.Seq[[]protocol.ID] {
+	slices.SortFunc(ids, func(a, b protocol.ID) int { return bytes.Compare(a[:], b[:]) })
+	return slices.Chunk(ids, lockedSteps)
 }
 
 // sweep ends the watches of clients that have gone, those whose time is up, and
 // those of IDs long expired by the final time.
 func (d *Desk) sweep(clock, final protocol.Stamp) {
+	var overdue []protocol.ID
 	d.mu.Lock()
-	defer d.mu.Unlock()
 	steps := 0
 	for id, w := range d.watches.byID {
 		w.each(func(c *Client, until protocol.Stamp) {
-			switch {
-			case c.gone || until < clock:
+			if c.gone || until < clock {
 				d.watches.remove(c, id)
-			case lapsed(id, final) && c.roomForLookups(): // or else at a later sweep
-				d.watches.remove(c, id)
-				// Its position may lie in a part of the feed that this node skipped.
-				c.lookUp(lookup{id: id, hint: NoPosition, orElse: protocol.CodeExpired}, false)
 			}
 		})
+		if lapsed(id, final) {
+			overdue = append(overdue, id)
+		}
 		if steps++; steps%lockedSteps == 0 {
 			d.mu.Unlock()
 			d.mu.Lock() //nolint:staticcheck // The gap lets others in.
 		}
+	}
+	d.mu.Unlock()
+	for ids := range byExpiry(overdue) {
+		d.mu.Lock()
+		for _, id := range ids {
+			d.watches.byID[id].each(func(c *Client, _ protocol.Stamp) {
+				if c.roomForLookups() { // or else at a later sweep
+					d.watches.remove(c, id)
+					// Its position may lie in a part of the feed that this node skipped.
+					c.lookUp(lookup{id: id, hint: NoPosition, orElse: protocol.CodeExpired}, false)
+				}
+			})
+		}
+		d.mu.Unlock()
 	}
 }
 
