@@ -76,7 +76,7 @@ func (c *submitCommand) Run(ctx context.Context, out *console) error {
 }
 
 func (c *submitCommand) lifetime(g *protocol.Genesis) time.Duration {
-	if c.Expiry == nil {
+	if c.Expiry == nil || c.Signed {
 		return g.Params.UsualLifetime()
 	}
 	return *c.Expiry

@@ -1,7 +1,9 @@
 package cli
 
 import (
+	"bytes"
 	"context"
+	"encoding/hex"
 	"errors"
 	"io"
 	"os"
@@ -62,6 +64,15 @@ func TestSubmitSignsWhatItWasGiven(t *testing.T) {
 		if status, output := runCommand(t, "submit", "--sign-only", "--nonce", nonce, "x"); status != 2 || !strings.Contains(output, "not a decimal number") {
 			t.Errorf("the nonce %q gave status %d and: %s", nonce, status, output)
 		}
+	}
+}
+
+func TestWhatComesSignedKeepsItsOwnExpiry(t *testing.T) {
+	enterNetwork(t)
+	runCommand(t, "keygen", "account.key")
+	signed := signOnly(t, "x")
+	if again := signOnly(t, "--signed", "--expiry", "1h", hex.EncodeToString(signed)); !bytes.Equal(again, signed) {
+		t.Errorf("%x became %x", signed, again)
 	}
 }
 
