@@ -57,12 +57,12 @@ func (c *auditCommand) saved() bool { return c.Reports != "" && !strings.Contain
 // auditRun is one use of the command.
 type auditRun struct {
 	*auditCommand
-	session  *client.Client
-	console  *console
-	options  audit.Options
-	turn     time.Duration // how long a source is read before the next is
-	shown    time.Time     // when progress was last printed
-	advanced bool          // a block has matched its certificate
+	session   *client.Client
+	console   *console
+	options   audit.Options
+	doublings int       // of the time for which a source is read before the next is
+	shown     time.Time // when progress was last printed
+	advanced  bool      // a block has matched its certificate
 }
 
 func (c *auditCommand) Run(ctx context.Context, out *console) error {
@@ -75,7 +75,7 @@ func (c *auditCommand) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	defer session.Close()
-	r := &auditRun{auditCommand: c, session: session, console: out, turn: firstTurn, shown: time.Now(), options: audit.Options{
+	r := &auditRun{auditCommand: c, session: session, console: out, shown: time.Now(), options: audit.Options{
 		Genesis: g, Feed: session.Follow, Workers: runtime.GOMAXPROCS(0), SkipSignatures: c.SkipSignatures,
 	}}
 	r.learn(ctx)

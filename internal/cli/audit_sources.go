@@ -35,12 +35,11 @@ type rotation struct {
 	run     *auditRun
 	sources []string
 
-	at        int    // the source in use
-	height    uint64 // the block last asked for
-	asked     int    // the sources asked for it
-	hurried   bool   // one of them ran out of time
-	doublings int
-	reports   io.ReadCloser
+	at      int    // the source in use
+	height  uint64 // the block last asked for
+	asked   int    // the sources asked for it
+	hurried bool   // one of them ran out of time
+	reports io.ReadCloser
 }
 
 func (t *rotation) resume(ctx context.Context, height, lacking uint64, cause error) (io.Reader, error) {
@@ -70,10 +69,10 @@ func (t *rotation) note(failure error) { t.hurried = t.hurried || errors.Is(fail
 
 // lengthen begins another round with longer turns, if those of the last may have been too short.
 func (t *rotation) lengthen() bool {
-	if !t.hurried || t.doublings == maxTurnDoublings {
+	if !t.hurried || t.run.doublings == maxTurnDoublings {
 		return false
 	}
-	t.run.turn, t.doublings, t.asked, t.hurried = 2*t.run.turn, t.doublings+1, 0, false
+	t.run.doublings, t.asked, t.hurried = t.run.doublings+1, 0, false
 	return true
 }
 
@@ -117,7 +116,7 @@ func (r *auditRun) open(ctx context.Context, source string, from uint64) (io.Rea
 		cancel(fmt.Errorf("no reports came for %v", reportsPatience))
 	})}
 	if r.Reports == "" {
-		turn := time.AfterFunc(r.turn, func() { cancel(errTurnOver) })
+		turn := time.AfterFunc(firstTurn<<r.doublings, func() { cancel(errTurnOver) })
 		context.AfterFunc(ctx, func() { turn.Stop() })
 	}
 	// The audit finds any hole by itself, and stops at the first certificate that covers its range.

@@ -11,7 +11,7 @@ func TestAnAuditFollowsNoRedirect(t *testing.T) {
 	defer elsewhere.Close()
 	operator := httptest.NewServer(http.RedirectHandler(elsewhere.URL, http.StatusFound))
 	defer operator.Close()
-	run := &auditRun{turn: firstTurn, auditCommand: &auditCommand{}}
+	run := &auditRun{auditCommand: &auditCommand{}}
 	if _, err := run.open(t.Context(), operator.URL, 1); err == nil {
 		t.Error("a redirect passed for reports")
 	}

@@ -9,14 +9,8 @@ import (
 	"github.com/alecthomas/kong"
 )
 
-// The library's own readers take a number with leading zeros as octal, and replace
-// the bytes of a string that are not UTF-8. Either would change what gets signed.
-var (
-	asDecimal = kong.MapperFunc(readDecimal)
-	asGiven   = kong.MapperFunc(readString)
-)
-
-// readString takes an empty value, as of a variable that is set to nothing, for the default.
+// readString keeps bytes that are not UTF-8, which the library's own reader replaces.
+// It takes an empty value, as of a variable that is set to nothing, for the default.
 func readString(ctx *kong.DecodeContext, target reflect.Value) error {
 	token, err := ctx.Scan.PopValue("string")
 	if err == nil {
@@ -25,6 +19,7 @@ func readString(ctx *kong.DecodeContext, target reflect.Value) error {
 	return err
 }
 
+// readDecimal stands in for the library's own reader, which takes leading zeros for octal.
 func readDecimal(ctx *kong.DecodeContext, target reflect.Value) error {
 	token, err := ctx.Scan.PopValue("number")
 	if err != nil {

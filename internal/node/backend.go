@@ -24,10 +24,10 @@ func (b backend) State() desk.State {
 // StateOf describes an operator to its desk.
 func StateOf(status *replica.Status, feed *archive.Archive, own *clock.Clock) desk.State {
 	behind := status.Behind
-	if !own.InStep() { // after a pause, the status is as old as the time
+	now, inStep := own.Read()
+	if !inStep { // after a pause, the status is as old as the time
 		behind = cmp.Or(behind, "checking its clock against the other operators'")
 	}
-	now := own.Now()
 	var archived protocol.Stamp
 	if head := feed.Head(); head != nil {
 		archived = head.Result.Time

@@ -104,8 +104,14 @@ func New(config Config) *Clock {
 
 // Now returns the time. Successive calls may return the same stamp.
 func (c *Clock) Now() protocol.Stamp {
+	now, _ := c.Read()
+	return now
+}
+
+// Read returns Now and InStep, as of one instant.
+func (c *Clock) Read() (now protocol.Stamp, inStep bool) {
 	r := c.read()
-	return r.monotonic + r.offset
+	return r.monotonic + r.offset, r.inStep
 }
 
 // InStep reports whether the clock was within Tolerance of the median when
