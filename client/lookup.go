@@ -48,6 +48,33 @@ func (c *Client) Transaction(ctx context.Context, id protocol.ID) (protocol.Tx, 
 	return page.Txs[0], receipt, nil
 }
 
+// Certificate looks up a verified certificate of a feed that has at least size positions.
+func (c *Client) Certificate(ctx context.Context, size uint64) (*protocol.Certificate, error) {
+	return lookup(ctx, c, protocol.CertificatePath, func(l *link, certificate *protocol.Certificate) error {
+		if certificate.Result.Size < size {
+			return errors.New("it is an earlier certificate")
+		}
+		return l.verifyCertificate(certificate)
+	})
+}
+
+// Expiries asks one node, by its place in Status, what can no longer be ordered. Nothing proves the answer.
+func (c *Client) Expiries(ctx context.Context, node int) (*protocol.Expiries, error) {
+	if node < 0 || node >= len(c.links) {
+		return nil, fmt.Errorf("there is no node %d", node)
+	}
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	word := new(protocol.Expiries)
+	if err := c.links[node].get(ctx, protocol.ExpiriesPath, word); err != nil {
+		return nil, err
+	}
+	if err := word.Closed.Validate(); err != nil {
+		return nil, forgeryError{err}
+	}
+	return word, nil
+}
+
 func (l *link) verifyReceipt(receipt *protocol.Receipt, id protocol.ID) error {
 	if receipt.Entry.ID != id {
 		return errors.New("it is the receipt of another transaction")

@@ -141,6 +141,41 @@ paths:
             application/json:
               schema: {type: object, required: [doors], properties: {doors: {type: array, items: {type: string}}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/certificate:
+    get:
+      operationId: getCertificate
+      summary: Get this node's newest certificate
+      responses:
+        default: {$ref: "#/components/responses/Error"}
+        "200":
+          description: The certificate.
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Certificate"}
+  /v1/expiries:
+    get:
+      operationId: getExpiries
+      summary: Get this node's unsigned word on what can no longer be ordered
+      responses:
+        default: {$ref: "#/components/responses/Error"}
+        "200":
+          description: No transaction that expires in a closed period takes a position from size on.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [size, closed]
+                properties:
+                  size: {$ref: "#/components/schemas/Count"}
+                  closed:
+                    type: array
+                    maxItems: 1024
+                    items:
+                      type: object
+                      required: [from, to]
+                      properties:
+                        from: {$ref: "#/components/schemas/Stamp"}
+                        to: {$ref: "#/components/schemas/Stamp"}
   /v1/genesis:
     get:
       operationId: getGenesis

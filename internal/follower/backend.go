@@ -5,6 +5,7 @@ import (
 
 	"tidewater/client"
 	"tidewater/internal/door/desk"
+	"tidewater/internal/store/archive"
 	"tidewater/protocol"
 )
 
@@ -26,67 +27,81 @@ func (f *follower) Draft(frames []desk.Frame) desk.Draft {
 	return nil
 }
 
-// forward sends a frame on. Its receipts come back in the feed, so only refusals need passing back.
+// forward sends a frame on.
 func (f *follower) forward(frame *desk.Frame) {
-	var fresh, repeated []protocol.Tx
+	var txs [waits][]protocol.Tx
+	var refs [waits][]protocol.Ref
 	var refusals []protocol.Refusal
 	for i, item := range frame.Items {
 		if !frame.Admitted(i) {
 			continue
 		}
-		copies := 1
-		if len(f.config.Upstreams) > 1 {
-			copies = f.copies.count(item.ID, f.now())
+		way := toNearest
+		if len(f.config.Upstreams) > 1 { // a lone upstream that sent it back would leave both with no feed
+			way = f.copies.add(item.Ref, frame.Client)
 		}
-		// Upstreams may be followers that send it back. The second copy goes to all of them,
-		// so that it gets out of any ring, and a third goes nowhere. It shares the fate of the
-		// others: a refusal of its own would go back round the ring, to the one who sent the first.
-		switch copies {
-		case 1:
-			fresh = append(fresh, item.Body)
-		case 2:
-			repeated = append(repeated, item.Body)
-		default:
-			if code := f.copies.refusal(item.ID); code != 0 {
-				refusals = append(refusals, protocol.Refusal{ID: item.ID, Code: code})
-			}
+		switch way {
+		case toNearest, toAll:
+			txs[way], refs[way] = append(txs[way], item.Body), append(refs[way], item.Ref)
+		case noRoom:
+			refusals = append(refusals, protocol.Refusal{ID: item.ID, Code: protocol.CodeBusy})
+		case waits:
 		}
 	}
-	if len(repeated) > 0 {
-		all := make([]int, len(f.config.Upstreams))
-		for i := range all {
-			all[i] = i
-		}
-		f.send(frame.Client, client.Batch{Txs: repeated, To: all})
-	}
-	f.send(frame.Client, client.Batch{Txs: fresh})
-	if len(refusals) > 0 {
-		frame.Client.Refuse(refusals)
-	}
+	f.send(frame.Client, toAll, txs[toAll], refs[toAll])
+	f.send(frame.Client, toNearest, txs[toNearest], refs[toNearest])
+	frame.Client.Refuse(refusals)
 }
 
-func (f *follower) send(sender *desk.Client, batch client.Batch) {
-	batch.Done = func(outcomes []client.Outcome) {
-		var refusals []protocol.Refusal
+// send gives each outcome to all who await it.
+func (f *follower) send(sender *desk.Client, way route, txs []protocol.Tx, refs []protocol.Ref) {
+	batch := client.Batch{Txs: txs, Done: func(outcomes []client.Outcome) {
 		for i := range outcomes {
-			if outcome := &outcomes[i]; outcome.Err != nil {
-				refusals = append(refusals, protocol.Refusal{ID: outcome.ID, Code: cmp.Or(protocol.CodeOf(outcome.Err), protocol.CodeBehind)})
-			} else if outcome.Entry.Position < f.config.From { // which its feed will never bring
-				refusals = append(refusals, protocol.Refusal{ID: outcome.ID, Code: protocol.CodePruned})
+			for _, other := range f.copies.end(routed{refs[outcomes[i].Index], way}) {
+				f.passBack(other, outcomes[i:i+1])
 			}
 		}
-		if len(refusals) > 0 {
-			f.copies.refuse(refusals)
-			sender.Refuse(refusals)
+		f.passBack(sender, outcomes)
+	}}
+	if way == toAll {
+		for upstream := range f.config.Upstreams {
+			batch.To = append(batch.To, upstream)
 		}
 	}
 	if f.client.Send(batch) != nil {
-		refusals := make([]protocol.Refusal, len(batch.Txs))
-		for i, tx := range batch.Txs {
-			refusals[i].ID, _ = tx.Names(f.config.Genesis.Network())
-			refusals[i].Code = protocol.CodeBusy
+		outcomes := make([]client.Outcome, len(txs))
+		for i, tx := range txs {
+			outcomes[i] = client.Outcome{Index: i, ID: tx.ID(f.config.Genesis.Network()), Err: protocol.CodeBusy.Err()}
 		}
-		f.copies.refuse(refusals)
-		sender.Refuse(refusals)
+		batch.Done(outcomes)
 	}
+}
+
+// passBack tells a sender of the outcomes that the feed will not bring it.
+func (f *follower) passBack(sender *desk.Client, outcomes []client.Outcome) {
+	var refusals []protocol.Refusal
+	var receipts []*protocol.Proven
+	for i := range outcomes {
+		outcome := &outcomes[i]
+		if outcome.Err == nil && !f.skipped(outcome.Entry.Position) {
+			continue
+		}
+		var proven *protocol.Proven
+		receipt, err := outcome.Receipt()
+		if err == nil {
+			proven, err = receipt.Proven()
+		}
+		if err == nil {
+			receipts = append(receipts, proven)
+		} else {
+			refusals = append(refusals, protocol.Refusal{ID: outcome.ID, Code: cmp.Or(protocol.CodeOf(err), protocol.CodeBehind)})
+		}
+	}
+	sender.Prove(receipts)
+	sender.Refuse(refusals)
+}
+
+// skipped reports whether the archive has gone past a position that it lacks.
+func (f *follower) skipped(position uint64) bool {
+	return position < f.next.Load() && len(f.archive.Holes(archive.Range{From: position, To: position + 1})) > 0
 }

@@ -1,16 +1,15 @@
 package follower
 
 import (
-	"context"
 	"encoding/json"
 	"net/http"
+	"sync"
 	"testing"
 	"time"
 
 	"tidewater/internal/door"
 	"tidewater/internal/door/desk"
 	"tidewater/internal/door/doortest"
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -75,26 +74,90 @@ func TestAThirdCopyGetsTheRefusalOfTheOthers(t *testing.T) {
 	})
 }
 
-func TestAResendOfWhatLiesBeforeTheStartIsPruned(t *testing.T) {
+// lateRefuser admits transactions, and refuses them when it is told to.
+type lateRefuser struct {
+	mu   sync.Mutex
+	held map[*desk.Client][]protocol.Refusal
+}
+
+type refusingLate struct {
+	desk.Backend
+	*lateRefuser
+}
+
+func (r refusingLate) Draft(frames []desk.Frame) desk.Draft {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, frame := range frames {
+		for _, item := range frame.Items {
+			r.held[frame.Client] = append(r.held[frame.Client], protocol.Refusal{ID: item.ID, Code: protocol.CodeRateLimited})
+		}
+	}
+	return nil
+}
+
+func (r *lateRefuser) refuse() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for sender, refusals := range r.held {
+		sender.Refuse(refusals)
+	}
+	clear(r.held)
+}
+
+func TestEveryCopyGetsARefusalThatComesLater(t *testing.T) {
+	late := &lateRefuser{held: map[*desk.Client][]protocol.Refusal{}}
+	network := doortest.Start(t, func(_ *door.Config, c *desk.Config) { c.Backend = refusingLate{c.Backend, late} })
+	f, _ := twiceForwarded(t, network, "", 0)
+	f.awaitReady(t)
+	const count = 4
+	body, codes := posted(network.Sign(1, 8)), make(chan protocol.Code, count)
+	for range count {
+		go func() { codes <- f.settled(t, http.MethodPost, "/v1/transactions", body) }()
+	}
+	doortest.Eventually(t, "two copies are on their way", func() bool { return f.forwarding(t) >= 2 })
+	time.Sleep(100 * time.Millisecond) // so that the others most likely wait
+	doortest.Eventually(t, "every copy has an answer", func() bool { late.refuse(); return len(codes) == count })
+	for range count {
+		if code := <-codes; code != protocol.CodeRateLimited {
+			t.Errorf("a copy got %v", code)
+		}
+	}
+}
+
+func TestAResendOfWhatLiesBeforeTheStartGetsItsReceipt(t *testing.T) {
 	network := doortest.Start(t, nil)
 	txs := seal(network, 5)
 	network.KeepSealing()
-	f := start(t, Config{Genesis: network.Genesis, From: 5})
-	if code := f.settled(t, http.MethodPost, "/v1/transactions", posted(txs[4])); code != protocol.CodePruned {
-		t.Fatalf("got %v", code)
+	first := start(t, Config{Genesis: network.Genesis, From: 5})
+	second := start(t, Config{Genesis: network.Genesis, From: 5, Upstreams: []string{first.url}})
+	for _, f := range []*running{first, second} {
+		if code := f.settled(t, http.MethodPost, "/v1/transactions", posted(txs[4])); code != 0 {
+			t.Fatalf("got %v", code)
+		}
+		var receipt *protocol.Receipt
+		var err error
+		doortest.Eventually(t, "the follower is in step", func() bool {
+			receipt, err = f.client.Submit(t.Context(), txs[3])
+			return protocol.CodeOf(err) != protocol.CodeBehind
+		})
+		if err != nil || receipt.Entry.Position != 3 {
+			t.Fatalf("receipt %v: %v", receipt, err)
+		}
 	}
-	// The follower has seen the receipt, and cannot pass it on. A client waits for one until the expiry.
-	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
-	defer cancel()
-	_, err := f.client.Submit(ctx, txs[3])
-	knownbug.Always(t, err)
 }
 
-func TestAClientsRetryIsNotTakenForAnEcho(t *testing.T) {
+func TestOnlyCopiesOnTheirWayAreRemembered(t *testing.T) {
 	var c copies
-	for now := time.Duration(0); now < time.Minute; now += 2*copyMemory + time.Millisecond {
-		if first, echo := c.count(protocol.ID{1}, now), c.count(protocol.ID{1}, now); first != 1 || echo != 2 {
-			t.Fatalf("at %v it counted %d and %d", now, first, echo)
+	ref, third := protocol.Ref{1}, new(desk.Client)
+	for range 2 {
+		for _, want := range []route{toNearest, toAll, waits} {
+			if got := c.add(ref, third); got != want {
+				t.Fatalf("the route is %d, not %d", got, want)
+			}
+		}
+		if len(c.end(routed{ref, toNearest})) != 0 || len(c.end(routed{ref, toAll})) != 1 || len(c.senders)+c.waiting != 0 {
+			t.Fatalf("it keeps %v, and %d wait", c.senders, c.waiting)
 		}
 	}
 }

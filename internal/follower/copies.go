@@ -1,66 +1,71 @@
 package follower
 
 import (
-	"cmp"
 	"sync"
-	"time"
 
+	"tidewater/internal/door/desk"
 	"tidewater/protocol"
 )
 
-// copyMemory is how long an ID is counted at least. It is forgotten in twice that, which
-// is sooner than a client sends it again.
-const copyMemory = 500 * time.Millisecond
+// maxWaiting bounds the copies that wait for another's outcome. The client's MaxPending bounds the rest.
+const maxWaiting = 1 << 20
 
-// copies counts how often each ID has come lately. Admission bounds their number.
+// route is what becomes of a copy of a transaction.
+type route int
+
+// Upstreams may be followers that send a transaction back. So a copy that comes while one is on its
+// way goes to all of them, which gets it out of any ring, and further ones wait for that one's outcome.
+const (
+	toNearest route = iota
+	toAll
+	waits
+	noRoom
+)
+
+// copies knows who awaits each copy that is on its way. The zero value is ready.
 type copies struct {
-	mu         sync.Mutex
-	period     time.Duration // the number of the present one
-	fresh, old map[protocol.ID]tally
+	mu      sync.Mutex
+	senders map[routed][]*desk.Client
+	waiting int
 }
 
-// tally is what became of an ID's copies in one period.
-type tally struct {
-	count   int
-	refusal protocol.Code // the last, or zero
+// routed names a copy by its bytes, since another signature may fare differently.
+type routed struct {
+	ref   protocol.Ref
+	route route
 }
 
-// count adds a copy, and returns how many there have been.
-func (c *copies) count(id protocol.ID, now time.Duration) int {
+// add takes a copy, and returns its route.
+func (c *copies) add(ref protocol.Ref, sender *desk.Client) route {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if period := now / copyMemory; period > c.period || c.fresh == nil {
-		if c.fresh, c.old = map[protocol.ID]tally{}, c.fresh; period > c.period+1 {
-			c.old = nil
-		}
-		c.period = period
+	if c.senders == nil {
+		c.senders = map[routed][]*desk.Client{}
 	}
-	t := c.fresh[id]
-	t.count++
-	c.fresh[id] = t
-	return t.count + c.old[id].count
-}
-
-// refuse notes the refusals of IDs that are still counted. A final one becomes busy, since
-// copies with one ID may differ in their signatures.
-func (c *copies) refuse(refusals []protocol.Refusal) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	for _, refusal := range refusals {
-		if refusal.Code.Final() {
-			refusal.Code = protocol.CodeBusy
+	if key := (routed{ref, toAll}); c.senders[key] != nil {
+		if c.waiting == maxWaiting {
+			return noRoom
 		}
-		for _, tallies := range []map[protocol.ID]tally{c.fresh, c.old} {
-			if t, counted := tallies[refusal.ID]; counted {
-				tallies[refusal.ID] = tally{t.count, refusal.Code}
-			}
-		}
+		c.senders[key], c.waiting = append(c.senders[key], sender), c.waiting+1
+		return waits
 	}
+	key := routed{ref, toNearest}
+	if c.senders[key] != nil {
+		key.route = toAll
+	}
+	c.senders[key] = []*desk.Client{sender}
+	return key.route
 }
 
-// refusal returns the last refusal of a copy, or zero.
-func (c *copies) refusal(id protocol.ID) protocol.Code {
+// end forgets a copy that has its outcome, and returns who else awaited that.
+func (c *copies) end(key routed) []*desk.Client {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return cmp.Or(c.fresh[id].refusal, c.old[id].refusal)
+	senders := c.senders[key]
+	if senders == nil {
+		return nil
+	}
+	delete(c.senders, key)
+	c.waiting -= len(senders) - 1
+	return senders[1:]
 }

@@ -62,7 +62,7 @@ type Config struct {
 	Metrics     prometheus.Registerer
 	// FS replaces the real disk.
 	FS disk.FS
-	// Now replaces the stopwatch.
+	// Now replaces the stopwatch, which starts with Run.
 	Now func() time.Duration
 }
 
@@ -78,7 +78,8 @@ type follower struct {
 	now     func() time.Duration
 	verdict atomic.Pointer[verdict]
 	copies  copies
-	forgone atomic.Pointer[[]archive.Range] // the holes that upstream nodes have pruned
+	closed  []atomic.Pointer[protocol.Periods] // by upstream: see hearExpiries
+	forgone atomic.Pointer[[]archive.Range]    // the holes that upstream nodes have pruned
 	// reconsidered is when refill last asked for those.
 	reconsidered time.Duration
 }
@@ -121,6 +122,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		return err
 	}
 	defer f.client.Close()
+	f.closed = make([]atomic.Pointer[protocol.Periods], len(f.client.Status()))
 
 	config.Logger.Info("following", "from", f.next.Load(), "listen", listener.Addr().String())
 	if err = f.run(running, listener); ctx.Err() != nil && errors.Is(err, context.Cause(ctx)) {
@@ -144,6 +146,9 @@ func (f *follower) run(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { inner.Run(ctx); return nil })
 	group.Go(func() error { return f.follow(ctx) })
 	group.Go(func() error { f.scrubber.Run(ctx); return nil })
+	for upstream := range f.closed {
+		group.Go(func() error { f.hearExpiries(ctx, upstream); return nil })
+	}
 	every(syncInterval, f.sync)
 	every(judgeInterval, newJudge(f).judge)
 	last := f.next.Load()
@@ -192,35 +197,24 @@ func (f *follower) follow(ctx context.Context) error {
 	return err
 }
 
-var errReached = errors.New("the position is reached")
-
-// approach follows the feed, keeping only its certificate, until it reaches the archive's start.
-// An archive without that would take what it has left out for something that is not final yet.
+// approach keeps the feed's latest certificate, until the feed has a position that the archive is to keep.
+// An archive without one would take what it has left out for something that is not final yet.
 func (f *follower) approach(ctx context.Context) error {
-	from := f.config.From
-	for least := uint64(0); f.archive.Size() < from; {
+	for from := f.config.From; f.archive.Size() < from; {
 		v := f.verdict.Load()
 		if v.size > from {
 			break
 		}
-		if !v.current || v.size < least {
-			if !wait.Sleep(ctx, judgeInterval) {
-				return context.Cause(ctx)
+		if v.current && v.size > f.archive.Size() {
+			// If no node gives one, the judge reports that it is behind.
+			if certificate, err := f.client.Certificate(ctx, v.size); err == nil {
+				if err := f.archive.Append(archive.Page{Certificate: certificate}); err != nil {
+					return err
+				}
 			}
-			continue
 		}
-		err := f.client.Follow(ctx, max(v.size, 1)-1, func(page *protocol.Proven) error {
-			if err := f.archive.Append(archive.Page{Certificate: page.Certificate}); err != nil || f.archive.Size() < from {
-				return err
-			}
-			return errReached
-		})
-		if protocol.CodeOf(err) == protocol.CodePruned {
-			// Upstream nodes began late too. A certificate comes only with a page, so it takes a later one.
-			f.config.Logger.Info("waiting for the feed to reach a position that upstream nodes keep", "cause", err)
-			least = v.size + 1
-		} else if !errors.Is(err, errReached) {
-			return err
+		if !wait.Sleep(ctx, judgeInterval) {
+			return context.Cause(ctx)
 		}
 	}
 	return nil

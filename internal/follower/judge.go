@@ -25,6 +25,9 @@ type verdict struct {
 	// size is one that the feed has reached. current says that ready nodes give it as the present one.
 	size    uint64
 	current bool
+	// closed has the expiries of what can no longer be ordered. Questions about those from decided on wait.
+	closed  protocol.Periods
+	decided desk.Lingering
 }
 
 // State implements desk.Backend. It gives no lag: shedding is the operators' to do.
@@ -36,10 +39,10 @@ func (f *follower) State() desk.State {
 
 func (v *verdict) state(now time.Duration) desk.State {
 	if v.met == nil {
-		return desk.State{Clock: protocol.StampOf(time.Now()), Behind: v.reason}
+		return desk.State{Clock: protocol.StampOf(time.Now()), Behind: v.reason, Lingering: &v.decided}
 	}
 	age := now - v.met.asOf
-	state := desk.State{Clock: v.met.time + protocol.SpanOf(age), Final: v.met.time}
+	state := desk.State{Clock: v.met.time + protocol.SpanOf(age), Final: v.met.time, Lingering: &v.decided, Closed: v.closed}
 	if age > maxAge {
 		state.Behind = cmp.Or(v.reason, "its last word from the operators is too old")
 	}
@@ -56,7 +59,7 @@ type judge struct {
 }
 
 func newJudge(f *follower) *judge {
-	count := len(f.client.Status())
+	count := len(f.closed)
 	j := &judge{follower: f, heard: make([]time.Time, count), pace: pace{vouchers: 1, upstreams: make([]upstream, count)}}
 	if len(f.config.Upstreams) == 0 {
 		j.pace.vouchers += f.config.Genesis.F()
@@ -80,6 +83,11 @@ func (j *judge) judge() error {
 	}
 	next := min(j.next.Load(), j.archive.Size())
 	v := verdict{met: j.pace.reach(next)}
+	v.closed = j.vouchedClosed()
+	// At the start, the first words are still on their way.
+	if v.decided.Time = v.closed.End(); v.met != nil && now > wordPatience {
+		v.decided.Time = max(v.decided.Time, v.met.time-protocol.SpanOf(wordPatience))
+	}
 	switch v.size, v.current = j.pace.size(now); {
 	case !v.current:
 		slices.SortFunc(nodes, func(a, b client.NodeStatus) int { return cmp.Compare(b.Head.Size, a.Head.Size) })

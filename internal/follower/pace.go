@@ -61,9 +61,10 @@ func (p *pace) note(number int, s sighting) {
 	u.offset = max(recent, min(u.offset, recent+protocol.SpanOf(s.heard-s.asked)))
 	// A Head that sat in a buffer, or that a door kept through a pause, has an old clock in it.
 	made := min(s.asked, (s.Clock - u.offset).Duration())
-	final := min(s.Time, s.Clock)
-	if lag := s.Clock - final; lag >= 0 && lag < protocol.SpanOf(time.Hour) {
-		u.newest = claim{size: s.Size, asOf: made - lag.Duration(), time: final}
+	if lag := s.Clock - min(s.Time, s.Clock); lag >= 0 && lag < protocol.SpanOf(time.Hour) {
+		// The Head may be younger than it is dated, so the time is not the one in it: the clock runs on from here.
+		asOf := made - lag.Duration()
+		u.newest = claim{size: s.Size, asOf: asOf, time: protocol.SpanOf(asOf) + u.offset}
 		// One node cannot have the follower stop short of what most claim.
 		owed := u.newest
 		if size, known := p.size(s.heard); known {

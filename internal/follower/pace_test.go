@@ -1,12 +1,10 @@
 package follower
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"tidewater/internal/door/admit"
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -186,9 +184,7 @@ func TestAProbeThatWaitedOutAPauseLeavesTheClockRight(t *testing.T) {
 	m.probe(now - waited)
 	m.pace.note(0, sighting{Head: m.sources[0](now), asked: now - waited, heard: now})
 	m.verdict.met = m.pace.reach(0)
-	var seen error
-	if head := m.head(now); head.Clock > networkTime(now+waited/4) {
-		seen = fmt.Errorf("its clock is %v ahead; ready: %v", (head.Clock - networkTime(now)).Duration(), head.Ready)
+	if head := m.head(now); head.Clock != networkTime(now) || head.Time > networkTime(now-operatorLag) {
+		t.Errorf("its clock is %v ahead, and its final time %v", (head.Clock - networkTime(now)).Duration(), (head.Time - networkTime(now)).Duration())
 	}
-	knownbug.Always(t, seen)
 }

@@ -23,7 +23,10 @@ const (
 	stepPositions = 4096
 )
 
-var errStalled = errors.New("no node gives the position")
+var (
+	errStalled = errors.New("no node gives the position")
+	errReached = errors.New("the position is reached")
+)
 
 // holes returns what damage took from behind the cursor, but for what upstream nodes have pruned.
 func (f *follower) holes() (holes []archive.Range) {

@@ -53,8 +53,10 @@ type State struct {
 	// Final, unless zero, is a time up to which the archive has all that is final. A follower
 	// gives it in place of the lags, since its archive is sent no empty blocks.
 	Final protocol.Stamp
-	// Lingering is nil at a follower, which has no ledger.
+	// Lingering is nil only if nothing can be pending past its expiry, as in tests.
 	Lingering *Lingering
+	// Closed stands in for Lingering.Names at a follower: it has the expiries at which the operators hold nothing.
+	Closed protocol.Periods
 }
 
 // lag is how long a client waits for what is final.

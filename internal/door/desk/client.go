@@ -64,6 +64,21 @@ func (c *Client) Refuse(refusals []protocol.Refusal) {
 	out.flush()
 }
 
+// Prove sends the client receipts that the archive cannot give. It may be called as Refuse may.
+func (c *Client) Prove(receipts []*protocol.Proven) {
+	d, out := c.line.desk, outgoing{line: c.line}
+	for _, receipt := range receipts {
+		out.add(c, (&protocol.Receipts{Proven: *receipt}).AppendFrame(nil), receipt.Certificate)
+		d.mu.Lock()
+		d.watches.remove(c, receipt.Entries[0].ID)
+		d.mu.Unlock()
+		if out.bytes > pageBytes {
+			out.flush()
+		}
+	}
+	out.flush()
+}
+
 // The methods below need the desk's lock.
 
 func (c *Client) attend() {

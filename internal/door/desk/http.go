@@ -16,6 +16,8 @@ func (d *Desk) Handler() http.Handler {
 	mux.Handle("GET /v1/receipts/{id}", answer.Call(d.getReceipt))
 	mux.Handle("GET /v1/positions/{position}", answer.Call(d.getPosition))
 	mux.Handle("GET /v1/feed", d.feedCalls.Guard(answer.Call(d.getFeed)))
+	mux.Handle("GET "+protocol.CertificatePath, answer.Call(d.getCertificate))
+	mux.Handle("GET "+protocol.ExpiriesPath, answer.Call(d.getExpiries))
 	mux.Handle("GET /v1/genesis", answer.Call(func(*http.Request) (any, error) { return d.config.Genesis, nil }))
 	mux.Handle("GET "+protocol.CommitteesPath+"/{epoch}", answer.Call(d.getHandover))
 	mux.Handle("GET /v1/status", answer.Call(d.getStatus))
@@ -101,6 +103,14 @@ func (d *Desk) getReady(*http.Request) (any, error) {
 		return nil, &protocol.Error{Code: protocol.CodeBehind, Message: reason}
 	}
 	return map[string]bool{"ready": true}, nil
+}
+
+func (d *Desk) getCertificate(*http.Request) (any, error) {
+	before := d.state()
+	if head := d.config.Archive.Head(); head != nil {
+		return head, nil
+	}
+	return nil, d.readFailure(before, protocol.Errorf(protocol.CodeNotFound, "no block is final yet"))
 }
 
 // findInPath looks up the ID in r's path.

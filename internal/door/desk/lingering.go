@@ -12,7 +12,7 @@ import (
 type Lingering struct {
 	Time protocol.Stamp
 	// Names gives the IDs of those whose bodies the node holds, and the references of the rest, both sorted.
-	// It is nil while Time is zero.
+	// It is nil while Time is zero, and at a follower.
 	Names func() ([]protocol.ID, []protocol.Ref)
 }
 

@@ -47,6 +47,11 @@ func (d *Desk) decidedBy(state State) protocol.Stamp {
 	if d.unready(state) != "" {
 		return protocol.MaxStamp
 	}
+	return d.passedBy(state)
+}
+
+// passedBy is decidedBy, whether or not the node is ready.
+func (d *Desk) passedBy(state State) protocol.Stamp {
 	decided := cmp.Or(state.Final, state.Clock-protocol.SpanOf(state.lag())) - d.config.Genesis.Latest().Params.Deadline
 	if state.Lingering != nil {
 		return min(decided, state.Lingering.Time)
@@ -85,7 +90,8 @@ func (d *Desk) resolve(l lookup) (*protocol.Proven, protocol.Code) {
 	case l.orElse != protocol.CodeExpired:
 	case l.id.Expiry() >= d.decidedBy(before):
 		return nil, protocol.CodeBehind
-	case before.Lingering != nil && before.Lingering.mayHold(l.id, l.ref):
+	case before.Lingering == nil, before.Closed.Has(l.id.Expiry()):
+	case before.Lingering.Names == nil, before.Lingering.mayHold(l.id, l.ref):
 		return nil, protocol.CodeTimeout // it is ordered whenever its body turns up, so there is no end to wait for
 	}
 	return nil, l.orElse
