@@ -56,6 +56,7 @@ type fakeNetwork struct {
 	frames        [][]*protocol.Submit // by operator
 	read, written []int                // all frames, by operator
 	watches       []int                // Watch frames that ask for something, by operator
+	released      [][]protocol.ID      // by operator
 	waiting       []protocol.Tx
 	edge          protocol.Edge
 	pages         []fakePage
@@ -78,6 +79,7 @@ func newFakeNetwork(t testing.TB, n int) *fakeNetwork {
 		read:      make([]int, n),
 		written:   make([]int, n),
 		watches:   make([]int, n),
+		released:  make([][]protocol.ID, n),
 		positions: make(map[protocol.ID]uint64),
 	}
 	ctx, cancel := context.WithCancel(context.Background())
@@ -235,6 +237,7 @@ type fakeSession struct {
 	*fakeNetwork
 	operator  int
 	watched   []protocol.ID
+	inTurn    bool // the stream is ordered
 	following bool
 	dismissed bool
 	probed    bool
@@ -262,6 +265,7 @@ func (f *fakeNetwork) stream(ctx context.Context, operator int, w http.ResponseW
 	s := &fakeSession{fakeNetwork: f, operator: operator, probed: true, out: []protocol.Frame{
 		&protocol.Hello{Version: protocol.Version, Network: f.genesis.Network()}, &protocol.Unknown{Kind: 200, Fields: []byte("of a later version")},
 	}}
+	s.inTurn = r.URL.Query().Get(protocol.OrderedParameter) == "1"
 	if doors, ok := r.Context().Value(doorsKey{}).([]string); ok {
 		s.out = append(s.out, &protocol.Doors{URLs: doors})
 	}
@@ -335,6 +339,10 @@ func (s *fakeSession) handle(frame protocol.Frame) {
 	case *protocol.Watch:
 		s.watched, s.probed = append(s.watched, frame.IDs...), s.probed || len(frame.IDs) == 0
 		s.watches[s.operator] += min(len(frame.IDs), 1)
+	case *protocol.Release:
+		if s.inTurn {
+			s.released[s.operator] = append(s.released[s.operator], frame.IDs...)
+		}
 	case *protocol.Follow:
 		if s.feeder = s.operator; s.firstFeed != nil {
 			s.conduct[s.operator], s.firstFeed = *s.firstFeed, nil

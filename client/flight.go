@@ -78,8 +78,10 @@ type item struct {
 	ended bool
 	// unsure is the last answer of a node that could not tell whether it is ordered.
 	unsure protocol.Code
-	// refusers are the nodes that refused their last copy. It is contested if enough of them
-	// seem to have admitted a later call of its account, and passed once it is not to be sent again.
+	// holders are the nodes at which its refusal may keep later calls waiting.
+	holders set
+	// refusers are the nodes that refused their last copy. It is contested if one that was to forward it
+	// seems to have admitted a later call of its account, and passed once it is not to be sent again.
 	refusers          set
 	contested, passed bool
 }
@@ -179,6 +181,7 @@ func (c *Client) end(it *item, outcome Outcome, ended *reports) {
 	it.ended = true
 	c.open--
 	c.leaveTurn(it)
+	c.releaseHolders(it)
 	if outcome.Err != nil {
 		f.frame = submitFrame{}
 	}

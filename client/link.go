@@ -54,6 +54,7 @@ type link struct {
 	cursor    *flight       // the next to consider; nil at the end of the queue
 	roamed    uint64        // the roaming flights up to this call are for this connection
 	errands   []errand
+	released  []protocol.ID // that it is yet to be told of
 	// turnedAway means that the node was behind when it got a copy of a transaction
 	// that the caller still waits for. Nothing newer may reach it before another copy
 	// does, so it is sent nothing until it is ready.
@@ -247,7 +248,7 @@ func (c *Client) linkDown(l *link, cause error) {
 			l.misses = 0
 		}
 		l.rewind()
-		l.up, c.upset = false, now
+		l.up, l.released, c.upset = false, nil, now
 		c.regroup(-1, now)
 	}
 	l.up, l.failure, l.stream, l.lost = false, cause, nil, now

@@ -244,7 +244,7 @@ func TestAllThatAnOutageHeldIsSent(t *testing.T) {
 }
 
 func TestAnOrderIsNotSentAgainBehindItsCancel(t *testing.T) {
-	for name, stalled := range map[string]bool{"the cancel has its receipt": false, "the cancel is only admitted": true} {
+	for name, stalled := range map[string]bool{"the cancel has its receipt": false, "the cancel waits for it": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := newFakeNetwork(t, 5)
@@ -258,8 +258,10 @@ func TestAnOrderIsNotSentAgainBehindItsCancel(t *testing.T) {
 				eventually(t, "the frame arrives", func() bool { return len(f.received(operator)) > 0 })
 			}
 			f.set(conduct{})
-			if got := wait(); !errors.Is(got[0].Err, client.ErrOvertaken) || got[1].Err != nil || f.ordered(id) {
-				t.Errorf("the order got %v, and the cancel %v", got[0].Err, got[1].Err)
+			got := wait()
+			kept := got[0].Err == nil && got[0].Entry.Position < got[1].Entry.Position
+			if dropped := errors.Is(got[0].Err, client.ErrOvertaken) && !f.ordered(id); got[1].Err != nil || stalled && !kept || !stalled && !dropped {
+				t.Errorf("the order got %+v, and the cancel %+v", got[0], got[1])
 			}
 		})
 	}
@@ -307,7 +309,16 @@ func TestWhatARelayRefusedGoesToTheNextOnlyInItsTurn(t *testing.T) {
 func TestTheCallerIsToldOfPositionsOutOfOrder(t *testing.T) {
 	f := newFakeNetwork(t, 5)
 	f.set(conduct{swallow: true})
-	c := f.dial(t, client.Config{})
+	expectMarks(t, f, f.dial(t, client.Config{}))
+}
+
+func TestARelayWhoseClockIsAheadHidesNoPositionOutOfOrder(t *testing.T) {
+	f := newFakeNetwork(t, 5)
+	f.set(conduct{swallow: true, clock: 5 * protocol.Second})
+	expectMarks(t, f, f.dial(t, client.Config{Relays: []string{f.genesis.Operators[0].ClientURL}}))
+}
+
+func expectMarks(t *testing.T, f *fakeNetwork, c *client.Client) {
 	txs := f.sign(t, 4, 8, 20*time.Second)
 	wait := send(t, c, client.Batch{Txs: txs})
 	f.order([]protocol.Tx{txs[0], txs[2], txs[1], txs[3]})
@@ -328,5 +339,41 @@ func TestABacklogWaitsForOperatorsThatAreStartingButNotForEver(t *testing.T) {
 	line.setDown(false)
 	if err, waited := wait()[0].Err, (<-written).Sub(back); err != nil || waited < time.Second {
 		t.Errorf("it was written after %v, and got %v", waited, err)
+	}
+}
+
+func TestARefusedCallIsReleasedOnceItHasItsOutcomeAndNoSooner(t *testing.T) {
+	for name, refusers := range map[string][]int{"a receipt": {0, 1, 2}, "a refusal": {0, 1, 2, 3, 4}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFakeNetwork(t, 5)
+			c := f.dial(t, client.Config{})
+			order := f.tx(t)
+			id := order.ID(f.genesis.Network())
+			releasers := func() (operators []int) {
+				f.mu.Lock()
+				defer f.mu.Unlock()
+				for operator, ids := range f.released {
+					if slices.Contains(ids, id) {
+						operators = append(operators, operator)
+					}
+				}
+				return operators
+			}
+			f.set(conduct{swallow: true})
+			f.set(conduct{spurn: id, swallow: true}, refusers...)
+			wait := send(t, c, client.Batch{Txs: []protocol.Tx{order}})
+			if len(refusers) < 5 {
+				eventually(t, "the refusals are read", func() bool { return client.Refusers(c) == 3 })
+				send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}})
+				eventually(t, "the cancel arrives", func() bool { return len(f.nonces(0)) == 2 })
+				if early := releasers(); early != nil {
+					t.Fatalf("it is released at %v while it may be ordered", early)
+				}
+				f.order([]protocol.Tx{order})
+			}
+			wait()
+			send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}})
+			eventually(t, "it is released", func() bool { return slices.Equal(releasers(), refusers) })
+		})
 	}
 }

@@ -147,6 +147,7 @@ func (w *load) add(frame []byte) { w.frames, w.bytes = append(w.frames, frame), 
 
 // take fills w with what l is to write next.
 func (l *link) take(w *load, now time.Time) {
+	l.takeReleases(w)
 	for ; len(l.errands) > 0 && w.bytes < writeBytes; l.errands[0], l.errands = (errand{}), l.errands[1:] {
 		switch e := l.errands[0]; {
 		case e.flight.open == 0:
@@ -210,7 +211,7 @@ func (l *link) carry(f *flight, w *load, now time.Time) bool {
 		w.doubtful = f
 		return false
 	}
-	if !c.sift(f, l, now, &w.ended) {
+	if !c.sift(f, now, &w.ended) {
 		w.pause = sweepEvery
 		return false
 	}

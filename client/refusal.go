@@ -26,6 +26,9 @@ func (c *Client) onRefusals(from *link, refusals []protocol.Refusal) {
 			from.refresh(now)
 		}
 		newest := c.pending[refusal.ID]
+		if refusal.Code.HoldsBack() {
+			from.hold(newest, refusal.ID)
+		}
 		// Copies with one ID may differ in their signatures.
 		ambiguous := refusal.Code == protocol.CodeBadSignature && newest != nil && newest.twin != nil
 		for it := newest; it != nil && !ambiguous; it = it.twin {

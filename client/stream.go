@@ -50,7 +50,7 @@ func (l *link) open(ctx context.Context, r route) (*stream, error) {
 	transport := l.transport(r.address)
 	defer transport.CloseIdleConnections()
 	options := &websocket.DialOptions{HTTPClient: httpClient(upgrader{transport, s}), HTTPHeader: l.headerFor(r.door)}
-	query := "?" + protocol.QuietParameter + "=1"
+	query := "?" + protocol.QuietParameter + "=1&" + protocol.OrderedParameter + "=1"
 	if l.client.config.ByBlock {
 		query += "&" + protocol.BlocksParameter + "=1"
 	}

@@ -8,8 +8,8 @@ import (
 	"tidewater/protocol"
 )
 
-// Order on every connection is not yet order in the feed: nodes may refuse a transaction and admit the
-// next, or lie. Another copy of the first could then only put an order behind its own cancel, so none is
+// Order on every connection is not yet order in the feed: a relay may pass a transaction on before it knows
+// that the last is refused, and nodes may lie. Another copy of the first could then only put an order behind its own cancel, so none is
 // sent, and the caller is told. Accounts do not wait for each other, since a follower speaks for many.
 // All of this needs Client.mu.
 
@@ -55,7 +55,8 @@ func (c *Client) leaveTurn(it *item) {
 // place notes the position of an open item, and reports whether it keeps the order of its account's calls.
 func (c *Client) place(it *item, entry *protocol.Entry) bool {
 	a := it.account
-	if a == nil || entry.Time < it.flight.born-protocol.SpanOf(c.skew)-repeatSlack {
+	// A relay's clock may only make that rarer, or it could switch the marks off.
+	if a == nil || entry.Time < it.flight.born-protocol.SpanOf(max(c.skew, 0))-repeatSlack {
 		return true
 	}
 	for len(a.placed) > 1 && a.placed[1].turn < c.queue.oldest.call*protocol.MaxFrameItems {
@@ -88,7 +89,7 @@ func (c *Client) quorum(f *flight) int {
 func (c *Client) noteRefuser(it *item, from *link, now time.Time) {
 	f := it.flight
 	if it.account != nil && f.wrote != nil && f.wrote[from.number] != 0 && !it.refusers.has(from.number) {
-		if it.refusers.add(from.number); it.refusers.count() == c.quorum(f) {
+		if it.refusers.add(from.number); f.roaming && it.refusers.count() == 1 {
 			f.disputed = now
 		}
 	}
@@ -111,9 +112,9 @@ func (c *Client) noteCopy(f *flight, l *link) {
 }
 
 // sift takes out of f's frame what has lost its turn. It reports whether the rest may
-// be written to l now: it may not while the refusals of later calls may yet come.
-func (c *Client) sift(f *flight, l *link, now time.Time, ended *reports) bool {
-	again := !f.disputed.IsZero() && (f.roaming || l.replaying || f.wrote[l.number] != 0)
+// be written now: it may not while the refusals of later calls may yet come.
+func (c *Client) sift(f *flight, now time.Time, ended *reports) bool {
+	again := !f.disputed.IsZero()
 	switch {
 	case !again && f.call > c.lastOrdered:
 		return true
@@ -144,8 +145,12 @@ func (c *Client) pass(it *item, ended *reports) {
 	for number, copied := range f.wrote {
 		refused = refused && (copied == 0 || it.refusers.has(number))
 	}
-	if refused {
-		c.fail(it, c.refusal(it, commonest(c.refusalsOf(it))), ended)
+	if !refused {
+		return
+	}
+	// One node's word that it has expired, or that it cannot tell, is no outcome.
+	if code := commonest(c.refusalsOf(it)); code != protocol.CodeExpired && !cannotKnow(code) {
+		c.fail(it, c.refusal(it, code), ended)
 	}
 }
 
@@ -172,7 +177,7 @@ func (c *Client) review(now time.Time) {
 					passers++
 				}
 			}
-			it.contested = passers >= c.quorum(f)
+			it.contested = f.roaming && passers > 0
 		}
 	}
 }

@@ -107,6 +107,7 @@ paths:
       description: wire-format.md describes its frames.
       parameters:
         - {name: blocks, in: query, description: With 1 no page joins several blocks under one certificate., schema: {$ref: "#/components/schemas/Count"}}
+        - {name: ordered, in: query, description: With 1 a refusal keeps the later transactions of its account waiting., schema: {$ref: "#/components/schemas/Count"}}
         - {name: quiet, in: query, description: With 1 the node sends no Heads while the stream is idle., schema: {$ref: "#/components/schemas/Count"}}
       responses:
         "101": {description: The stream is open.}

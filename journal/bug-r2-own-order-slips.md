@@ -1,9 +1,17 @@
-# A client's own order slips round outages and overloads
+# A cancel passed an order that only some operators admitted
 
 | | |
 |---|---|
 | Found by | The witness, in runs by the model that wrote the rework. The manual was then changed to allow it. |
 | How it showed | A later call of one client got an earlier position, round outages and overloads, and under one liar. |
-| Cause | Resends went out of turn. Some operators refuse an order that others admit, and all admit its cancel. And, by reading, a liar that lists the cancel alone brings its relay forward. |
-| Fix | **In part.** [Resends keep their turn](bug-w1-resent-out-of-turn.md), which has the cost and what was tried, and a receipt that breaks the order of the calls is marked. The other two causes remain. |
-| Test | `TestAnOrderIsNotSentAgainBehindItsCancel` and `TestTheCallerIsToldOfPositionsOutOfOrder`. "known bug: a cancel can pass an order" in `order.test.js` shows the partial refusal. No test that is expected to fail shows the liar. |
+| Cause | [Resends went out of turn](bug-w1-resent-out-of-turn.md). And an operator that refused an order listed the cancel at once, and the order later, as a relay from one that had admitted it. |
+| Fix | On an ordered stream, a refusal keeps its account's later frames waiting at the desk until the refused one is admitted after all, expires, or is released by the client, which alone hears from all operators. So no honest lane has a call ahead of an earlier one that gets a receipt. **Still open:** a liar that lists the cancel alone has it relayed by those that refused the order. |
+| Test | `TestNoCallPassesAnEarlierOneThatSomeOperatorsRefused`: refusals by desks and lanes, cut connections, and an operator that lies about its refusals. 60 seeds passed; on plain streams 9 of 12 failed. Also `TestALiarBringsNoCancelAheadOfAnOrderThatWaitsForItsTurn`, `internal/door/sequence_test.go`, `TestARefusedCallIsReleasedOnceItHasItsOutcomeAndNoSooner` and `order.test.js`. What is open: `TestALiarBringsNoCallAheadOfOneThatSomeOperatorsRefused`. |
+| Cost | After a refusal, the account's next calls wait a round trip and up to 250 ms at that operator, or 1 s more if one operator is silent. A new client frame, and version 2 of the door link. Clients of 87afc58 are served as before. |
+
+## Tried and failed
+
+- **Waiting alone helped a liar.** While an order waited at every desk, one operator could list its cancel and have all relay it: 11 of 12 seeds. The replica now lists what waited earlier first.
+- **The same for refused orders**, on paper. An operator cannot tell the liar from an honest peer that got the client's Release sooner. It would list orders that all had refused, behind their cancels, with no liar at all.
+- **Not relaying the cancel on the word of few**, on paper. One honest operator that the client has not reached makes f+1 listers of five, and any client could stop an honest lane's line of relays.
+- **Refusing the later frames, as in go-back-N**, was not built. A maker would get in about one frame for each round trip, and its resends would hide load from admission.

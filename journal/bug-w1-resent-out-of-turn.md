@@ -11,4 +11,4 @@
 - **Cost.** A transaction that has lost its turn is not resent until its expiry, so its caller must decide. A resend may wait 500 ms for refusals that are on their way, and so does all behind it on that connection. Each call costs a look-up of its account. Not measured under load.
 - **Tried and mended.** At first every transaction ended 2 s after a later receipt had had all nodes asked. On starved cores that ended some which had been ordered in their turn, in 5 runs of 30 of the test of doors. Now only those end early that were refused or forwarded: `TestALateReceiptIsAwaitedThoughALaterOneHasCome`.
 - **Why by account.** A follower forwards for many. With one line for all, a node could drop one account's transaction for good by passing another's on.
-- **What stays.** Some operators refuse an order that others admit, and all admit a cancel that was already on its way. The cancel can then come first. The client marks the receipt, but cannot prevent it short of waiting for each receipt. The cure is a door that refuses a stream until its client has sent all again, which is a change to the wire format and was not built. "known bug: a cancel can pass an order" in `order.test.js` shows it on real operators.
+- **Since then** operators [keep the cancel waiting](bug-r2-own-order-slips.md), so only a relay's refusal, or a later position, costs a transaction its turn.

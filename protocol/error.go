@@ -64,6 +64,12 @@ func (c Code) String() string {
 // Retry reports whether the same request to the same node may succeed later.
 func (c Code) Retry() bool { return c.known() && codes[c].retry }
 
+// HoldsBack reports whether a refusal with c, on an ordered stream, keeps its account's later
+// transactions waiting until it is released. Other nodes may have admitted what gets one of these.
+func (c Code) HoldsBack() bool {
+	return c == CodeBusy || c == CodeRateLimited || c == CodeBehind || c == CodeExpiryTooFar
+}
+
 // Final reports whether every honest node gives this answer to the same bytes,
 // now and later. A code that depends on one node's load, clock or history is
 // not final: the transaction may still take a position through the others.

@@ -19,6 +19,10 @@ const QuietParameter = "quiet"
 // several blocks under the last one's certificate.
 const BlocksParameter = "blocks"
 
+// OrderedParameter, set to 1 in the query of StreamPath, asks the node to list no transaction while one of
+// the same account, which it has refused on this stream, may yet be ordered. The client must send Release.
+const OrderedParameter = "ordered"
+
 // Limits of the stream.
 const (
 	// MaxClientFrame is the size of the largest frame that a node reads.
@@ -39,6 +43,7 @@ const (
 	KindSubmit      FrameKind = 1
 	KindWatch       FrameKind = 2
 	KindFollow      FrameKind = 3
+	KindRelease     FrameKind = 4
 	KindHello       FrameKind = 128
 	KindCertificate FrameKind = 129
 	KindReceipts    FrameKind = 130
@@ -74,6 +79,10 @@ type Watch struct{ IDs []ID }
 
 // Follow asks for the feed from a position on. It replaces an earlier Follow.
 type Follow struct{ From uint64 }
+
+// Release says that the client has the outcomes of transactions which this node refused
+// on an ordered stream, so that later ones need not wait for them.
+type Release struct{ IDs []ID }
 
 // Hello is a node's first frame.
 type Hello struct {
@@ -169,10 +178,15 @@ func (s *Submit) AppendFrame(b []byte) []byte {
 }
 
 // AppendFrame implements Frame.
-func (w *Watch) AppendFrame(b []byte) []byte {
-	b = binary.BigEndian.AppendUint32(append(b, byte(KindWatch)), uint32(len(w.IDs)))
-	for i := range w.IDs {
-		b = append(b, w.IDs[i][:]...)
+func (w *Watch) AppendFrame(b []byte) []byte { return appendIDs(append(b, byte(KindWatch)), w.IDs) }
+
+// AppendFrame implements Frame.
+func (r *Release) AppendFrame(b []byte) []byte { return appendIDs(append(b, byte(KindRelease)), r.IDs) }
+
+func appendIDs(b []byte, ids []ID) []byte {
+	b = binary.BigEndian.AppendUint32(b, uint32(len(ids)))
+	for i := range ids {
+		b = append(b, ids[i][:]...)
 	}
 	return b
 }

@@ -17,17 +17,23 @@ func (r *Reader) clientFrame() Frame {
 		flags := r.flags(flagReceipts | flagForward)
 		return &Submit{Receipts: flags&flagReceipts != 0, Forward: flags&flagForward != 0, Txs: r.txs(MaxFrameItems)}
 	case KindWatch:
-		ids := make([]ID, r.Count(len(ID{}), MaxFrameItems))
-		for i := range ids {
-			ids[i] = ID(r.Hash())
-		}
-		return &Watch{IDs: ids}
+		return &Watch{IDs: r.ids()}
+	case KindRelease:
+		return &Release{IDs: r.ids()}
 	case KindFollow:
 		return &Follow{From: r.Uint64()}
 	default:
 		r.Fail(fmt.Errorf("a client cannot send kind %d", kind))
 		return nil
 	}
+}
+
+func (r *Reader) ids() []ID {
+	ids := make([]ID, r.Count(len(ID{}), MaxFrameItems))
+	for i := range ids {
+		ids[i] = ID(r.Hash())
+	}
+	return ids
 }
 
 func (r *Reader) flags(known byte) byte {

@@ -106,7 +106,7 @@ func makeVectors() *vectors {
 	v.addInvalidReceipts()
 	v.ClientFrames = frameVectors(
 		&Submit{Receipts: true, Txs: txs[:2]}, &Submit{Forward: true, Txs: txs[2:3]},
-		&Watch{[]ID{entries[0].ID, entries[1].ID}}, &Follow{From: 1<<40 + 2})
+		&Watch{[]ID{entries[0].ID, entries[1].ID}}, &Follow{From: 1<<40 + 2}, &Release{[]ID{entries[2].ID}})
 	v.ServerFrames = frameVectors(
 		&Hello{Version, v.Network}, &Head{9, 7, now, now + Second, true, false}, certificate, &Receipts{some},
 		&Page{Proven{certificate, entries[1:4], txs[1:4], span.ProveRange(1, 4)}},

@@ -101,7 +101,7 @@ func (d *Door) hand(b *Batch) {
 	b.out.Items = b.items[:0]
 	for i := range b.frames {
 		f, s := &b.frames[i], b.frames[i].stream
-		event := seam.Event{Stream: s.id, Address: s.address, Age: b.out.Sent - f.read, Kind: f.kind, Flags: f.flags, From: f.from, Sample: f.sample}
+		event := seam.Event{Stream: s.id, Address: s.address, Age: b.out.Sent - f.read, Kind: f.kind, Flags: f.flags | s.options, From: f.from, Sample: f.sample}
 		switch {
 		case s.session != session:
 		case f.kind == seam.Submit:

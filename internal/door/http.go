@@ -120,9 +120,12 @@ func (d *Door) getDoors(r *http.Request) (any, error) {
 
 func (d *Door) serveStream(w http.ResponseWriter, r *http.Request) {
 	quiet := r.URL.Query().Get(protocol.QuietParameter) == "1"
-	var follows seam.Flags
+	var options seam.Flags
 	if r.URL.Query().Get(protocol.BlocksParameter) == "1" {
-		follows = seam.ByBlock
+		options |= seam.ByBlock
+	}
+	if r.URL.Query().Get(protocol.OrderedParameter) == "1" {
+		options |= seam.Ordered
 	}
 	if !d.awaitDesk(r.Context()) {
 		answer.Error(w, errNoDesk)
@@ -134,7 +137,7 @@ func (d *Door) serveStream(w http.ResponseWriter, r *http.Request) {
 	}
 	err := d.sockets.Upgrade(w, r, func(c *socket.Conn) socket.Handler {
 		if s := d.Open(c, c.Addr(), c.Loop()%(len(d.trays)-1), quiet); s != nil {
-			s.follows = follows
+			s.SetOptions(options)
 			return s
 		}
 		return closing{}

@@ -43,8 +43,8 @@ type Stream struct {
 	id       seam.Stream
 	address  uint32
 	flags    seam.Flags    // of all its frames
+	options  seam.Flags    // those of its query
 	spoke    bool          // belongs to its loop
-	follows  seam.Flags    // likewise: those of its Follow frames
 	missed   int32         // likewise: see seam.Sample
 	cutback  float32       // likewise: the share to refuse of what passes the sieve
 	adjusted time.Duration // when that was set
@@ -97,6 +97,9 @@ func (d *Door) newStream(conn Conn, address netip.Addr, loop int) *Stream {
 	return s
 }
 
+// SetOptions gives a stream the flags that its query asks for, before its first frame.
+func (s *Stream) SetOptions(options seam.Flags) { s.options = options }
+
 // Message implements socket.Handler.
 func (s *Stream) Message(data []byte, read time.Time) { s.Read(data, read.Sub(s.session.door.began)) }
 
@@ -122,8 +125,11 @@ func (s *Stream) Read(data []byte, read time.Duration) {
 		}
 		f.kind, f.ids, f.weight = seam.Watch, decoded.IDs, f.weight+int64(len(decoded.IDs)/8)
 		cost += itemCost * len(decoded.IDs)
+	case *protocol.Release: // an overload causes these, so the address does not pay for their IDs
+		f.kind, f.ids, f.weight = seam.Release, decoded.IDs, f.weight+int64(len(decoded.IDs)/8)
+		d.meters.charge(s, read, siftCost*len(decoded.IDs), 0)
 	case *protocol.Follow:
-		f.kind, f.from, f.flags = seam.Follow, decoded.From, s.follows
+		f.kind, f.from = seam.Follow, decoded.From
 		cost += followCost
 	case nil:
 		f.failure = answer.Coded(err)
@@ -163,9 +169,9 @@ func (s *Stream) submit(f *frame, submit protocol.PackedSubmit) {
 		s.noteMissed(submit)
 		s.decline(f, submit)
 	case late:
-		s.miss(submit, &s.tray.shed)
+		s.miss(f, submit, &s.tray.shed)
 	case !s.session.spend(submit.Count, len(submit.Txs)):
-		s.miss(submit, &s.tray.uncredited)
+		s.miss(f, submit, &s.tray.uncredited)
 	default:
 		missed := min(s.missed, int32(seam.MaxMissed*submit.Count))
 		s.missed, f.sample.Missed = s.missed-missed, float32(missed)/float32(submit.Count)
@@ -188,26 +194,30 @@ func (s *Stream) adjust(read time.Duration, late bool) {
 // decline leaves the desk to answer a frame by its IDs, since some may be final, or admitted by other operators.
 // No account pays for that, so the stream does.
 func (s *Stream) decline(f *frame, submit protocol.PackedSubmit) {
-	d := s.session.door
-	if d.batches.weight() > maxWeight/2 {
-		s.shed(submit, &s.tray.shed)
+	if s.session.door.batches.weight() > maxWeight/2 {
+		s.shed(f, submit, &s.tray.shed)
 		return
 	}
+	s.tray.sifted.Add(uint64(submit.Count))
+	s.putIDs(f, submit)
+}
+
+func (s *Stream) putIDs(f *frame, submit protocol.PackedSubmit) {
+	d := s.session.door
 	f.kind, f.ids, f.weight = seam.Decline, make([]protocol.ID, submit.Count), 1+int64(submit.Count/8)
 	for i := range f.ids {
 		var tx protocol.Tx
 		tx, submit.Txs, _ = protocol.CutTx(submit.Txs)
 		f.ids[i] = tx.ID(d.network)
 	}
-	s.tray.sifted.Add(uint64(submit.Count))
 	d.meters.charge(s, f.read, siftCost*submit.Count, 0)
 	s.put(f, nil)
 }
 
 // miss sheds a frame that admission might have taken. The stream's next frames tell the desk of it.
-func (s *Stream) miss(submit protocol.PackedSubmit, count *atomic.Uint64) {
+func (s *Stream) miss(f *frame, submit protocol.PackedSubmit, count *atomic.Uint64) {
 	s.noteMissed(submit)
-	s.shed(submit, count)
+	s.shed(f, submit, count)
 }
 
 func (s *Stream) noteMissed(submit protocol.PackedSubmit) {
@@ -236,15 +246,23 @@ func (s *Stream) refuseStrangers(read time.Duration, submit protocol.PackedSubmi
 	return submit
 }
 
-// shed refuses a frame unchecked.
-func (s *Stream) shed(submit protocol.PackedSubmit, count *atomic.Uint64) {
-	d, refusals := s.session.door, make([]protocol.Refusal, submit.Count)
+// shed refuses a frame unchecked. On an ordered stream the desk must know of that, or else the stream must end.
+func (s *Stream) shed(f *frame, submit protocol.PackedSubmit, count *atomic.Uint64) {
+	d := s.session.door
+	if count.Add(uint64(submit.Count)); s.options&seam.Ordered != 0 {
+		if d.batches.weight() > maxWeight {
+			s.dismiss(errSwamped)
+		} else {
+			s.putIDs(f, submit)
+		}
+		return
+	}
+	refusals := make([]protocol.Refusal, submit.Count)
 	for i := range refusals {
 		var tx protocol.Tx
 		tx, submit.Txs, _ = protocol.CutTx(submit.Txs)
 		refusals[i] = protocol.Refusal{ID: tx.ID(d.network), Code: protocol.CodeBusy}
 	}
-	count.Add(uint64(len(refusals)))
 	s.refuse(refusals)
 }
 

@@ -24,6 +24,7 @@ type front struct {
 	wires    [probers + 1]*wire
 	allWires []*wire // by their streams' names, from 1
 	horizon  protocol.Stamp
+	refusing bool // its desk refuses all, while its replica goes on
 }
 
 func (p *process) openDoor() {
@@ -79,6 +80,9 @@ type backend struct{ *process }
 
 func (b backend) State() desk.State {
 	status := b.replica.Status()
+	if b.refusing {
+		status.Behind = "the scenario says so"
+	}
 	return node.StateOf(&status, b.archive, b.clock)
 }
 
@@ -109,7 +113,8 @@ func (b backend) Draft(frames []desk.Frame) desk.Draft {
 func (p *process) shed(f *desk.Frame) {
 	refused := make([]bool, len(f.Items))
 	for i, item := range f.Items {
-		if refused[i] = !f.Admitted(i); !refused[i] && p.oneIn(2) {
+		// Like a replica, it takes no later part of an ordered stream's frame.
+		if refused[i] = !f.Admitted(i); !refused[i] && (f.Recalled != nil || p.oneIn(2)) {
 			refused[i] = true
 			f.Client.Refuse([]protocol.Refusal{{ID: item.ID, Code: protocol.CodeBusy}})
 		}
@@ -142,10 +147,13 @@ func (d *draft) List(frame int, stamp protocol.Stamp) {
 // sent finds the connection of a frame that the desk has judged, and notes what it is owed.
 func (p *process) sent(f *desk.Frame) read {
 	w := p.allWires[f.Client.Stream()-1]
-	// The door may have refused earlier frames whole, and parts of this one.
-	number := w.drafted + 1 + slices.IndexFunc(w.frames[w.drafted:], func(frame []pool.Item) bool {
-		return slices.ContainsFunc(frame, func(item pool.Item) bool { return item.Ref == f.Items[0].Ref })
-	})
+	number := w.drafted + 1
+	// The door may have refused earlier frames whole, and parts of this one. One that has waited for its turn comes twice.
+	if f.Recalled == nil {
+		number += slices.IndexFunc(w.frames[w.drafted:], func(frame []pool.Item) bool {
+			return slices.ContainsFunc(frame, func(item pool.Item) bool { return item.Ref == f.Items[0].Ref })
+		})
+	}
 	if number == w.drafted {
 		p.violate(RuleStamps, "the door of %v hands a connection's frames over out of order", p.machine)
 	}
@@ -172,21 +180,35 @@ type wire struct {
 	drafted, listed int // frames count from 1
 	// waiting has what the door admitted and the operator has not answered since.
 	waiting map[protocol.ID]bool
+	hear    func(protocol.Refusal) // may be nil
+}
+
+func (p *process) dial(connection int) *wire {
+	w := &wire{process: p, receipts: connection%2 == 1, waiting: map[protocol.ID]bool{}}
+	w.stream = p.door.Open(w, netip.AddrFrom4([4]byte{10, 0, 0, byte(connection)}), 0, true)
+	p.allWires = append(p.allWires, w)
+	return w
 }
 
 // write sends a frame on a connection, which it opens if need be. Every second one asks for receipts.
 func (p *process) write(frame []pool.Item, connection int, forward bool) {
-	w := p.wires[connection]
-	if w == nil || w.closed {
-		w = &wire{process: p, receipts: connection%2 == 1, waiting: map[protocol.ID]bool{}}
-		w.stream = p.door.Open(w, netip.AddrFrom4([4]byte{10, 0, 0, byte(connection)}), 0, true)
-		p.wires[connection], p.allWires = w, append(p.allWires, w)
+	if w := p.wires[connection]; w == nil || w.closed {
+		p.wires[connection] = p.dial(connection)
 	}
+	p.wires[connection].submit(frame, forward)
+}
+
+func (w *wire) submit(frame []pool.Item, forward bool) {
 	submit := protocol.Submit{Receipts: w.receipts, Forward: forward}
 	for _, item := range frame {
 		submit.Txs = append(submit.Txs, item.Body)
 	}
-	w.frames, w.unread = append(w.frames, frame), append(w.unread, submit.AppendFrame(nil))
+	w.frames = append(w.frames, frame)
+	w.put(&submit)
+}
+
+func (w *wire) put(frame protocol.Frame) {
+	w.unread = append(w.unread, frame.AppendFrame(nil))
 	w.read()
 }
 
@@ -248,6 +270,9 @@ func (w *wire) refused(refusal protocol.Refusal) {
 	if w.see("refusals: " + refusal.Code.String()); w.waiting[refusal.ID] {
 		w.see("refusals of what was admitted")
 		delete(w.waiting, refusal.ID)
+	}
+	if w.hear != nil {
+		w.hear(refusal)
 	}
 	w.say("%v refuses %v: %v", w.machine, refusal.ID, refusal.Code)
 	// The last probes must get through a window that their neighbours have filled.

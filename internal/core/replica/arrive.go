@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"tidewater/internal/core/pool"
 	"tidewater/internal/store/history"
@@ -20,6 +21,10 @@ type Frame struct {
 	// be nil. All the others are well signed, and if Checked is set then so are these.
 	Refused []bool
 	Checked bool
+	// Waiting, unless nil, marks those of the refused that only wait for their turn, and will come again.
+	Waiting []bool
+	// Recalled, unless nil, becomes true if the frame must not be listed after all.
+	Recalled *atomic.Bool
 	// Client may be nil.
 	Client Client
 }
@@ -33,10 +38,12 @@ type Client interface{ Refuse([]protocol.Refusal) }
 type Arrival struct {
 	Stamp protocol.Stamp
 
-	run     *pool.Run // a draft
-	forward bool
-	refused []bool
-	client  Client
+	run      *pool.Run // a draft
+	forward  bool
+	refused  []bool
+	waiting  []bool
+	recalled *atomic.Bool
+	client   Client
 }
 
 // Len returns the number of its transactions.
@@ -61,7 +68,10 @@ func (r *Replica) Draft(frames []Frame) []Arrival {
 		f := &frames[i]
 		for from := 0; from < len(f.Items); from += pool.MaxRun {
 			to := min(from+pool.MaxRun, len(f.Items))
-			a := Arrival{Stamp: f.Stamp, run: slab.Draft(f.Items[from:to]), forward: f.Forward, client: f.Client}
+			a := Arrival{Stamp: f.Stamp, run: slab.Draft(f.Items[from:to]), forward: f.Forward, recalled: f.Recalled, client: f.Client}
+			if f.Waiting != nil {
+				a.waiting = f.Waiting[from:to]
+			}
 			if a.run.Source = f.Source; f.Refused != nil && slices.Contains(f.Refused[from:to], true) {
 				a.refused = f.Refused[from:to]
 			} else {
@@ -100,10 +110,13 @@ func (r *Replica) admit(a *Arrival) {
 	if run.Source == nil {
 		run.Source = source
 	}
+	if a.recalled != nil {
+		r.turns.note(a, source, run, r.now.Since)
+	}
 	switch few := run.Listers.Len() <= r.Genesis.F(); {
 	case run.Listed:
-	case !r.reporting() || few && r.crowded() && r.exclusive(a, source):
-		turnAway(a, run)
+	case !r.reporting() || few && r.crowded() && r.exclusive(a, source) || a.recalled != nil && a.recalled.Load():
+		r.turnAway(a, run)
 	default:
 		listed := r.list(run, a.Stamp, r.formFor(a, run, source), func(i int) bool { return !a.admitted(i) })
 		source.Credit = min(source.Credit+listed, maxCredit)
@@ -113,7 +126,7 @@ func (r *Replica) admit(a *Arrival) {
 
 // turnAway takes back the door's admission of a frame. The door learns a tick late that the
 // lane has no room, and frames may have waited longer than that.
-func turnAway(a *Arrival, run *pool.Run) {
+func (r *Replica) turnAway(a *Arrival, run *pool.Run) {
 	var refusals []protocol.Refusal
 	for i, tx := range run.Txs {
 		if a.admitted(i) && !tx.Listed && !tx.Done {
@@ -122,6 +135,7 @@ func turnAway(a *Arrival, run *pool.Run) {
 				a.refused = make([]bool, len(run.Txs))
 			}
 			a.refused[i] = true
+			r.turns.end(tx.ID)
 		}
 	}
 	if len(refusals) > 0 && a.client != nil {

@@ -48,17 +48,21 @@ func (r *Replica) crowded() bool { return r.own.lonely > ledger.MaxLonely(r.Gene
 // which count for nothing. Otherwise each transaction goes alone, by its own name.
 func (r *Replica) list(run *pool.Run, stamp protocol.Stamp, form pool.Form, skip func(int) bool) int {
 	var room [32]*pool.Tx
-	fresh, skipped := room[:0], false
+	fresh, skipped, alone := room[:0], false, true
 	for i, tx := range run.Txs {
 		switch {
 		case tx.Listed || tx.Done:
 		case skip(i):
 			skipped = true
 		default:
+			if before := len(fresh); r.turns.byID != nil {
+				fresh = r.listAhead(fresh, tx)
+				alone = alone && len(fresh) == before
+			}
 			tx.Listed, fresh = true, append(fresh, tx) // at once, since the run may have it again
 		}
 	}
-	if len(fresh) == len(run.Txs) || !skipped && 2*len(fresh) > len(run.Txs) && r.harmless(run) {
+	if alone && (len(fresh) == len(run.Txs) || !skipped && 2*len(fresh) > len(run.Txs) && r.harmless(run)) {
 		r.enter(run, stamp, form)
 	} else {
 		for _, tx := range fresh {

@@ -136,6 +136,7 @@ type Replica struct {
 	wants   wants
 	checks  checks
 	relay   relay
+	turns   turns
 	sweep   sweep
 	junk    junk
 	breaks  breaks
@@ -189,6 +190,7 @@ func TickInterval(g *protocol.Genesis) time.Duration { return g.Latest().Params.
 // Tick is the Event of time passing.
 func (r *Replica) Tick() {
 	r.pool.Tick(r.now.Since)
+	r.turns.forgetOld(r.now.Since)
 	r.letGo()
 	r.lanes.Tick()
 	r.chaseWaiting()

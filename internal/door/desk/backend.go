@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/door/admit"
@@ -21,7 +22,7 @@ type Backend interface {
 	// positions that are not final yet: the desk checks against the archive.
 	Positions(ids []protocol.ID, positions []uint64)
 	// Draft takes the judged frames of one batch, which are only lent. It may keep
-	// the bodies and Refused, and must not change them. A backend that has no lane deals with
+	// the bodies, Refused and Waiting, and must not change them. A backend that has no lane deals with
 	// the frames at once, and returns nil.
 	Draft(frames []Frame) Draft
 }
@@ -72,6 +73,11 @@ type Frame struct {
 	// Refused, unless nil, marks those that are final or expired, or were refused for load
 	// or because the node is behind. The node may hold them a moment, in case a peer lists them.
 	Refused []bool
+	// Waiting, unless nil, marks those of the refused that only wait for their turn. The frame comes again when they have it.
+	Waiting []bool
+	// Recalled is nil unless the stream is ordered. It becomes true if the frame must not be listed after all:
+	// the backend has refused an earlier one, or its wait has ended in vain.
+	Recalled *atomic.Bool
 }
 
 // Admitted reports whether the frame's i-th transaction was.

@@ -7,11 +7,12 @@ import (
 
 // Client is what the desk knows of one stream.
 type Client struct {
-	line    *Line
-	stream  seam.Stream
-	address uint32
-	source  Source
-	matched []uint64 // belongs to whoever is matching
+	line     *Line
+	stream   seam.Stream
+	address  uint32
+	source   Source
+	sequence *sequence // nil unless the stream is ordered
+	matched  []uint64  // belongs to whoever is matching
 
 	// The rest is under the desk's lock.
 	gone, attentive bool
@@ -40,7 +41,10 @@ type mail struct {
 	listed  bool   // among the desk's followers
 }
 
-var errSlowClient = protocol.Errorf(protocol.CodeLimit, "the client reads its answers too slowly").AppendFrame(nil)
+var (
+	errSlowClient = protocol.Errorf(protocol.CodeLimit, "the client reads its answers too slowly").AppendFrame(nil)
+	errUnreleased = protocol.Errorf(protocol.CodeLimit, "too many refusals on this stream have not been released").AppendFrame(nil)
+)
 
 // Stream returns the client's name at its door.
 func (c *Client) Stream() seam.Stream { return c.stream }
@@ -58,6 +62,11 @@ func (c *Client) Refuse(refusals []protocol.Refusal) {
 		// The backend forgets expired IDs, so only the archive can tell that it has no position.
 		d.mu.Lock()
 		c.lookUp(lookup{id: refusal.ID, hint: NoPosition, orElse: refusal.Code}, false)
+		d.mu.Unlock()
+	}
+	if c.sequence != nil {
+		d.mu.Lock()
+		c.recall(plain)
 		d.mu.Unlock()
 	}
 	out.refuse(c, plain)
@@ -113,10 +122,9 @@ func (c *Client) follow(at pageStart) {
 	c.posted()
 }
 
-// mailLimit is an eighth of the desk's, and less as that nears.
 func (c *Client) mailLimit() int {
 	d := c.line.desk
-	return max(leastMail, min(d.config.Limits.MailBytes/8, d.config.Limits.MailBytes-d.mailBytes))
+	return share(d.config.Limits.MailBytes, d.mailBytes)
 }
 
 // roomForLookups leaves a part of the limit for receipts.
@@ -124,18 +132,22 @@ func (c *Client) roomForLookups() bool { return c.mailBytes < c.mailLimit()/8*7 
 
 // posted sees to new mail.
 func (c *Client) posted() {
-	d := c.line.desk
 	c.weighMail()
 	if c.mailBytes > c.mailLimit() {
-		c.forget()
-		d.start(func() {
-			c.line.door.Deliver(&seam.Delivery{Frames: [][]byte{errSlowClient},
-				Sends: []seam.Send{{Stream: c.stream, Certificate: seam.NoFrame, Close: true}}})
-		})
+		c.dismiss(errSlowClient)
 		return
 	}
 	c.attend()
 	c.wake()
+}
+
+// dismiss ends the stream with an Error frame.
+func (c *Client) dismiss(cause []byte) {
+	c.forget()
+	c.line.desk.start(func() {
+		c.line.door.Deliver(&seam.Delivery{Frames: [][]byte{cause},
+			Sends: []seam.Send{{Stream: c.stream, Certificate: seam.NoFrame, Close: true}}})
+	})
 }
 
 func (c *Client) weighMail() {
@@ -150,6 +162,7 @@ func (c *Client) forget() {
 		c.positions, c.lookups, c.prompt = nil, nil, nil
 		c.weighMail()
 	}
+	c.dropSequence()
 	c.line.desk.marks -= c.marks
 	c.gone, c.following, c.marks = true, false, 0
 }

@@ -16,6 +16,7 @@ type fate protocol.Code
 const (
 	open    fate = 0 // and admitted, if it stays so
 	settled fate = 255
+	waiting fate = 254 // admitted, but its turn has not come
 	expired      = fate(protocol.CodeExpired)
 	tooFar       = fate(protocol.CodeExpiryTooFar)
 )
@@ -77,6 +78,9 @@ func (j *judge) judge(now time.Duration, batch *seam.Batch) {
 		case seam.Decline:
 			j.decline(event, ids[:event.Count], declined)
 			ids, declined = ids[event.Count:], declined[event.Count:]
+		case seam.Release:
+			j.release(j.line.client(event), ids[:event.Count], batch.Sent-event.Age)
+			ids = ids[event.Count:]
 		case seam.Follow:
 			j.line.client(event).follow(pageStart{event.From, event.Flags&seam.ByBlock != 0})
 		case seam.Drained, seam.Closed:
@@ -87,6 +91,9 @@ func (j *judge) judge(now time.Duration, batch *seam.Batch) {
 				c.drained()
 			}
 		}
+	}
+	if j.line.reviewDue(now) {
+		j.review(batch.Sent - batch.Pending)
 	}
 	d.mu.Unlock()
 	j.findFinal(cursor)
@@ -150,7 +157,7 @@ func (j *judge) locateDeclined(batch *seam.Batch) {
 		case seam.Decline:
 			j.ids = append(j.ids, ids[:event.Count]...)
 			fallthrough
-		case seam.Watch:
+		case seam.Watch, seam.Release:
 			ids = ids[event.Count:]
 		}
 	}
@@ -164,8 +171,13 @@ func (j *judge) decline(event *seam.Event, ids []protocol.ID, positions []uint64
 	if j.state.Behind != "" {
 		refusal = fate(protocol.CodeBehind)
 	}
+	var place *spot
 	for i, id := range ids {
-		j.turnDown(c, id, hashStart{}, positions[i], cmp.Or(j.fateOf(id, positions[i], stamp), refusal), stamp, event.Flags&seam.Receipts != 0)
+		fate := cmp.Or(j.fateOf(id, positions[i], stamp), refusal)
+		if c.sequence != nil && protocol.Code(fate).HoldsBack() {
+			place = c.stand(place, id, everyAccount)
+		}
+		j.turnDown(c, id, hashStart{}, positions[i], fate, stamp, event.Flags&seam.Receipts != 0)
 	}
 	j.sendRefusals(c)
 }
@@ -177,14 +189,20 @@ func (j *judge) decline(event *seam.Event, ids []protocol.ID, positions []uint64
 // each would have to fetch every other's version of the frame.
 func (j *judge) submit(event *seam.Event, sent time.Duration, start int) {
 	c, stamp, receipts := j.line.client(event), j.stamp(event), event.Flags&seam.Receipts != 0
+	frame := Frame{Client: c, Source: &c.source, Forward: event.Flags&seam.Forward != 0}
+	if end := start + int(event.Count); c.sequence != nil {
+		c.sequence.read = sent - event.Age
+		j.keepTurn(&frame, j.items[start:end], j.fates[start:end])
+	}
 	e := entry{read: sent - event.Age, frame: int32(len(j.frames))}
 	end, listable, whole, confirm := start, false, true, event.Flags&seam.Confirm != 0
 	for i := start; i < start+int(event.Count); i++ {
 		item, fate := &j.items[i], j.fates[i]
-		if fate == open && receipts {
+		taken := fate == open || fate == waiting
+		if taken && receipts {
 			j.await(c, item.ID, admitted, false)
 		}
-		listable = fate == open || j.turnDown(c, item.ID, hashStartOf(&item.Ref), j.positions[i], fate, stamp, receipts) || listable
+		listable = taken || j.turnDown(c, item.ID, hashStartOf(&item.Ref), j.positions[i], fate, stamp, receipts) || listable
 		confirm = confirm && fate != expired // its lookup will answer
 		if j.fates[i] = tooFar; fate == tooFar {
 			continue // no lane may list it
@@ -197,7 +215,7 @@ func (j *judge) submit(event *seam.Event, sent time.Duration, start int) {
 		end++
 	}
 	j.sendRefusals(c)
-	frame := Frame{Client: c, Source: &c.source, Forward: event.Flags&seam.Forward != 0, Items: j.items[start:end]}
+	frame.Items = j.items[start:end]
 	if event.Flags&seam.Confirm != 0 {
 		frame.Source = &j.line.http
 	}

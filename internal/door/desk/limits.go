@@ -19,6 +19,8 @@ type Limits struct {
 	Watches int
 	// MailBytes bounds what all clients have yet to be told.
 	MailBytes int
+	// SequenceBytes bounds the refusals that stand on all ordered streams, and the frames that wait behind them.
+	SequenceBytes int
 	// PageBytes is how much encoded feed is kept for the next reader.
 	PageBytes int
 }
@@ -28,19 +30,27 @@ type Limits struct {
 func limitsFor(memory int64) Limits {
 	bytes := uint64(min(cmp.Or(memory, math.MaxInt64), 4<<30))
 	return Limits{
-		FirstWindow: seam.Credit{Items: 1 << 15, Bytes: 16 << 20},
-		Window:      seam.Credit{Items: bytes >> 14, Bytes: bytes >> 6},
-		Watches:     int(bytes >> 12),
-		MailBytes:   int(bytes >> 5),
-		PageBytes:   int(bytes >> 7),
+		FirstWindow:   seam.Credit{Items: 1 << 15, Bytes: 16 << 20},
+		Window:        seam.Credit{Items: bytes >> 14, Bytes: bytes >> 6},
+		Watches:       int(bytes >> 12),
+		MailBytes:     int(bytes >> 5),
+		SequenceBytes: int(bytes >> 5),
+		PageBytes:     int(bytes >> 7),
 	}
 }
 
+// share returns one stream's part of a limit on bytes: an eighth, and less as the limit nears.
+func share(limit, used int) int { return max(leastShare, min(limit/8, limit-used)) }
+
 // Limits on one stream.
 const (
-	// leastWatches and leastMail are a stream's however full the tables are.
+	// leastWatches and leastShare are a stream's however full the tables are.
 	leastWatches = 8
-	leastMail    = 1 << 10
+	leastShare   = 1 << 10
+	// A sequence has at most maxSpots. Frames may wait while it is within half of its limits, and past them the stream ends.
+	maxSpots = 1 << 14
+	// These are the memory of a spot, of a refusal in it, and of a waiting transaction apart from its body.
+	spotBytes, refusalBytes, itemBytes = 96, 96, 96
 	// A send is marked after every markBytes. A stream gets no more pages or old
 	// receipts while it has pageMarks unanswered, and no new receipts at twice that.
 	markBytes = 64 << 10
@@ -90,6 +100,8 @@ const (
 	// refusedWatch is how long the receipt of a refused transaction is still
 	// watched for: other operators may have admitted it.
 	refusedWatch = 5 * protocol.Second
+	// maxTurnWait is how long a frame waits behind a refusal. It outlasts the second that a client gives a silent operator.
+	maxTurnWait = 2 * time.Second
 	// holePatience is how many heartbeats a hole at a cursor is waited for. A page
 	// that comes in parts leaves one for a moment.
 	holePatience = 4

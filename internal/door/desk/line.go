@@ -3,6 +3,7 @@ package desk
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/door/seam"
@@ -21,6 +22,10 @@ type Line struct {
 	closed    bool
 	clients   map[seam.Stream]*Client
 	attentive []*Client // all that await something, and some that did
+	sequenced []*Client // all whose sequences have spots, and some that had
+
+	reviewing atomic.Bool   // sequenced is not empty
+	reviewed  time.Duration // belongs to Hand
 }
 
 // Attach begins a session with a door.
@@ -59,7 +64,7 @@ func (l *Line) Close() {
 func (l *Line) Hand(batch *seam.Batch) {
 	d, j := l.desk, &l.judge
 	now := d.config.Now()
-	if len(batch.Events) == 0 {
+	if len(batch.Events) == 0 && !l.reviewDue(now) {
 		d.merge.add(&l.queue, now, batch, nil, seam.Credit{})
 		return
 	}
@@ -88,6 +93,9 @@ func (l *Line) client(event *seam.Event) *Client {
 	c := l.clients[event.Stream]
 	if c == nil {
 		c = &Client{line: l, stream: event.Stream, address: event.Address, gone: l.closed}
+		if event.Flags&seam.Ordered != 0 {
+			c.sequence = &sequence{recalled: new(atomic.Bool), broken: l.closed}
+		}
 		if !l.closed {
 			l.clients[event.Stream] = c
 		}

@@ -95,7 +95,7 @@ func (m *merge) add(q *queue, now time.Duration, batch *seam.Batch, entries []en
 		q.heard, q.listed = true, batch.Sent-seam.MaxTrail
 	}
 	q.sent, q.complete = batch.Sent, batch.Sent-batch.Pending
-	if spent.Items == 0 {
+	if spent.Items == 0 && len(entries) == 0 {
 		return credit, 0
 	}
 	for i := range entries {

@@ -69,7 +69,7 @@ type Batch struct {
 	// yet handed over, or zero if there is none.
 	Pending time.Duration
 	Events  []Event
-	// Items are the transactions of the Submit events, and IDs those of the Watch and Decline events, in turn.
+	// Items are the transactions of the Submit events, and IDs those of the Watch, Decline and Release events, in turn.
 	Items []Item
 	IDs   []protocol.ID
 }
@@ -83,8 +83,10 @@ const (
 	Submit Kind = iota + 1
 	// Watch takes the next Count of IDs.
 	Watch
-	// Decline takes the next Count of IDs: those of a frame that the Sieve caught. They may be forged.
+	// Decline takes the next Count of IDs: those of a frame that the door has left unchecked. They may be forged.
 	Decline
+	// Release takes the next Count of IDs.
+	Release
 	// Follow asks for the feed from position From.
 	Follow
 	// Drained answers one Send with Mark set.
@@ -93,7 +95,7 @@ const (
 	Closed
 )
 
-// Flags qualify a Submit, a Decline or a Follow.
+// Flags qualify a client's frame.
 type Flags uint8
 
 // The flags of an event.
@@ -106,6 +108,9 @@ const (
 	Confirm
 	// ByBlock asks that no page of a Follow join several blocks under one certificate.
 	ByBlock
+	// Ordered is on every frame of a stream with protocol.OrderedParameter. The door leaves
+	// it to the desk to refuse such a stream for load.
+	Ordered
 )
 
 // Event is a client's frame, or news of its stream.

@@ -18,7 +18,7 @@ import (
 )
 
 // Version is the version of the link's protocol. Both ends must speak the same.
-const Version = 1
+const Version = 2
 
 // Limits.
 const (

@@ -245,7 +245,7 @@ func (d *decoder) readBatch() (*seam.Batch, error) {
 		b.Items[i].ID, b.Items[i].Ref = protocol.ID(names), protocol.Ref(names[len(protocol.ID{}):])
 	}
 	size := r.Count(0, seam.MaxBodyBytes)
-	if taken[seam.Submit] != uint64(len(b.Items)) || taken[seam.Watch]+taken[seam.Decline] != uint64(len(b.IDs)) {
+	if taken[seam.Submit] != uint64(len(b.Items)) || taken[seam.Watch]+taken[seam.Decline]+taken[seam.Release] != uint64(len(b.IDs)) {
 		r.Fail(errors.New("a batch's events do not add up to its lists"))
 	}
 	if err := r.Finish(); err != nil {

@@ -25,11 +25,13 @@ export interface Pending {
   takers?: Set<Link>;
   /** The last answer of a node that could not tell whether it is ordered. */
   unsure?: ErrorCode;
+  /** The nodes at which its refusal may keep later calls waiting. */
+  holders?: Set<Link>;
   /** Unset if it keeps no turn. */
   account?: Account;
   /** The nodes that refused to admit their last copy. */
   refusers?: Set<Link>;
-  /** Enough of those seem to have admitted a later call of its account. */
+  /** A relay among those seems to have admitted a later call of its account. */
   contested?: boolean;
   /** Set once it has lost its turn and is sent no more, to the nodes that have had a copy. */
   passed?: Link[];
@@ -65,7 +67,7 @@ export class Flight {
   inquiry: { at: number; links: Set<Link> } | undefined;
   /** For each node that has had a copy, the number of the last among all copies. */
   readonly wrote = new Map<Link, number>();
-  /** When one of its transactions last came to have enough refusers to lose its turn. */
+  /** When a relay was last the first to refuse one of its transactions. */
   disputedAt: number | undefined;
   /** How many of them have been passed. */
   passed = 0;

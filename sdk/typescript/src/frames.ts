@@ -9,7 +9,7 @@ export const MAX_FRAME_ITEMS = 4096;
 export const MAX_FRAME_BYTES = (1 << 20) - 6;
 export const MAX_DOORS = 256;
 
-const SUBMIT = 1, WATCH = 2, FOLLOW = 3;
+const SUBMIT = 1, WATCH = 2, FOLLOW = 3, RELEASE = 4;
 const HELLO = 128, CERTIFICATE = 129, RECEIPTS = 130, PAGE = 131, REFUSALS = 132, HEAD = 133, ERROR = 134, ADVICE = 135, DOORS = 136;
 
 export type ClientFrame = Uint8Array<ArrayBuffer>;
@@ -48,6 +48,10 @@ export function submitFrame(transactions: readonly Uint8Array[], flags: { receip
 
 export function watchFrame(ids: readonly string[]): ClientFrame {
   return listFrame([WATCH], ids.map((id) => fromHex(id)));
+}
+
+export function releaseFrame(ids: readonly string[]): ClientFrame {
+  return listFrame([RELEASE], ids.map((id) => fromHex(id)));
 }
 
 export function followFrame(from: number): ClientFrame {

@@ -1,5 +1,5 @@
-// Order on every connection is not yet order in the feed: nodes may refuse a transaction and admit the next, or lie.
-// Another copy of the first could then only put an order behind its own cancel, so none is sent, and the caller is told.
+// Order on every connection is not yet order in the feed: a relay may pass a transaction on before it knows that the last is
+// refused, and nodes may lie. Another copy of the first could then only put an order behind its own cancel, so none is sent, and the caller is told.
 // Accounts do not wait for each other, since one client may speak for many.
 import { toHex } from "./bytes.js";
 import type { Flight, Pending } from "./flight.js";
@@ -30,8 +30,8 @@ export class Order {
   #copies = 0;
   #reviewedAt = -Infinity;
 
-  /** `flights` are in the order of the calls. Up to `faulty` refusers could all be liars. */
-  constructor(private readonly flights: ReadonlySet<Flight>, private readonly faulty: number) {}
+  /** `flights` are in the order of the calls. */
+  constructor(private readonly flights: ReadonlySet<Flight>, private readonly relayed: boolean) {}
 
   join(pending: Pending): void {
     if (pending.question) return;
@@ -59,7 +59,7 @@ export class Order {
   refused(pending: Pending, link: Link): void {
     const { flight } = pending;
     if (!flight.wrote.has(link) || pending.refusers?.has(link)) return;
-    if ((pending.refusers ??= new Set()).add(link).size === this.faulty + 1) flight.disputedAt = performance.now();
+    if ((pending.refusers ??= new Set()).add(link).size === 1 && this.relayed) flight.disputedAt = performance.now();
   }
 
   /** Notes that a node is being sent a copy. */
@@ -104,7 +104,7 @@ export class Order {
           if (!refusers?.has(link)) latest.set(link, Math.max(later, copy));
           else if (later >= copy) passers++;
         }
-        pending.contested = passers > this.faulty;
+        pending.contested = passers > 0;
       }
     }
   }

@@ -26,7 +26,7 @@ export class Outbox {
   #relay: Link | undefined;
 
   constructor(private readonly nodes: Nodes) {
-    this.order = new Order(this.flights, nodes.faulty);
+    this.order = new Order(this.flights, nodes.relayed);
   }
 
   add(flight: Flight): void {

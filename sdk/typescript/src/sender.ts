@@ -6,6 +6,7 @@ import { type Link, type Listener, type Nodes, STAMPS_PER_MS } from "./nodes.js"
 import { overtaken } from "./order.js";
 import { Outbox, SWEEP_MS, WATCHERS } from "./outbox.js";
 import { openReceipts, type Receipt } from "./proof.js";
+import { Releases } from "./releases.js";
 import { Throttle } from "./throttle.js";
 import type { Transaction } from "./transaction.js";
 import { cannotKnow, verdict } from "./verdict.js";
@@ -27,6 +28,7 @@ const REPEAT_SLACK_MS = 100;
 export class Sender implements Listener {
   readonly #pending = new Map<string, Pending>();
   readonly #outbox: Outbox;
+  readonly #releases = new Releases();
   readonly #throttle = new Throttle();
   #boarding: Flight | undefined;
   #lastFrameAt = -Infinity;
@@ -62,16 +64,22 @@ export class Sender implements Listener {
 
   async frame(link: Link, frame: NodeFrame): Promise<void> {
     if (frame.kind === "refusals") {
-      for (const { id, code } of frame.refusals) this.#refused(link, this.#pending.get(id), code);
+      for (const { id, code } of frame.refusals) {
+        const pending = this.#pending.get(id);
+        this.#releases.refused(link, id, code, pending);
+        this.#refused(link, pending, code);
+      }
     } else if (frame.kind === "receipts") {
       const open = () => openReceipts(this.nodes.genesis, frame.proven, (id) => this.#pending.has(id));
       const receipts = await this.nodes.verified(link, open), lead = Date.now() - performance.now() + this.nodes.offsetMs();
       for (const receipt of receipts) this.#deliver(link, receipt, lead);
     }
+    if (this.#pending.size > 0) this.#releases.flush();
   }
 
   lost(link: Link): void {
     this.#outbox.lost(link);
+    this.#releases.lost(link);
   }
 
   #board(transaction: Transaction): Pending {
@@ -99,6 +107,7 @@ export class Sender implements Listener {
     if (!this.limits.ignoreAdvice) this.#holdBack(flight);
     if (flight.pending.size === 0) return;
     this.#timer ??= setInterval(() => { this.#sweep(); }, SWEEP_MS);
+    this.#releases.flush();
     this.#outbox.add(flight);
     this.#outbox.flush();
     this.#lastFrameAt = performance.now();
@@ -152,6 +161,7 @@ export class Sender implements Listener {
     }
     // One timer serves all, so that no frame goes again without those before it. A new relay needs even the newest.
     if (due) outbox.retry(relayed ? now : now - DOUBT_MS);
+    this.#releases.flush();
     outbox.flush(true);
   }
 
@@ -223,6 +233,7 @@ export class Sender implements Listener {
     if (!pending.flight.pending.delete(pending)) return;
     this.#pending.delete(pending.transaction.id);
     this.#outbox.order.leave(pending);
+    this.#releases.ended(pending);
     if (pending.flight.pending.size === 0) this.#outbox.remove(pending.flight);
   }
 }

@@ -1,14 +1,16 @@
 // The order of a caller's transactions, on the wire and in the feed, and the secrecy of a URL's password.
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { after, before, test as nodeTest } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { inspect } from "node:util";
-import { Client, Genesis, Key } from "../dist/index.js";
+import { Client, Genesis, Key, Transaction } from "../dist/index.js";
 import { Flight } from "../dist/flight.js";
+import { watchFrame } from "../dist/frames.js";
 import { Outbox } from "../dist/outbox.js";
 import { eventually, HANG_MS, Localnet } from "./support/network.js";
 
-const SUBMIT = 1, WATCH = 2, REFUSALS = 132, HEAD = 133, BUSY = 8, BEHIND = 10;
+const SUBMIT = 1, WATCH = 2, RELEASE = 4, REFUSALS = 132, HEAD = 133, BUSY = 8, BEHIND = 10;
 const LONG = { lifetimeMs: 25_000 };
 
 const test = (name, body) => nodeTest(name, { timeout: HANG_MS }, body);
@@ -209,16 +211,48 @@ test("an order that operators refused is not sent again behind its cancel", asyn
   for (const { received } of proxies) assert.equal(received.flatMap(noncesOf).filter((nonce) => nonce === 0).length, 1);
 });
 
-test("known bug: a cancel can pass an order that only some operators admitted, and the caller is then told", async (t) => {
-  const { client, proxies } = await connect(t), [order, cancel] = await numbered(client, 2);
-  for (const proxy of proxies.slice(0, 3)) {
-    proxy.toNode = (frame, { reply }) => (noncesOf(frame)[0] === 0 ? (reply(refusal(order.id, BUSY)), noncesOf(frame).length > 1 ? [behead(frame)] : []) : [frame]);
+/**
+ * Has the operator behind a proxy refuse some frames of one transaction. It gets a stand-in of the same account
+ * that expires too late, and the proxy trades the two IDs in what either side says.
+ */
+async function overload(proxy, transactions, refuses) {
+  const standIns = await Promise.all(transactions.map(({ nonce }) => Transaction.sign(Genesis.parse(network.file), key, { payload: new Uint8Array(), nonce, expiry: Date.now() + 3_600_000 })));
+  const trade = (frame, from, to) => Buffer.from(from.reduce((hex, { id }, index) => hex.replaceAll(id, to[index].id), Buffer.from(frame).toString("hex")), "hex");
+  proxy.toClient = (frame) => [frame[0] === REFUSALS ? trade(frame, standIns, transactions) : frame];
+  proxy.toNode = (frame, connection) => {
+    if (frame[0] === RELEASE) return [trade(frame, transactions, standIns)];
+    if (frame[0] !== SUBMIT) return [frame];
+    const refused = (nonce) => (connection[nonce] ??= refuses(nonce));
+    const bodies = noncesOf(frame).map((nonce) => (refused(nonce) ? standIns : transactions)[nonce].bytes);
+    const watch = frame[1] & 1 ? [watchFrame(noncesOf(frame).map((nonce) => transactions[nonce].id))] : [];
+    return [...bodies.map((body) => Buffer.concat([frame.subarray(0, 2), Buffer.of(0, 0, 0, 1), body])), ...watch];
+  };
+}
+
+test("a cancel does not pass an order that only some operators admitted", async (t) => {
+  const { client, proxies } = await connect(t), transactions = await numbered(client, 2);
+  for (const proxy of proxies.slice(0, 3)) await overload(proxy, transactions, (nonce) => nonce === 0);
+  await assertInOrder(transactions.map((transaction) => client.submit(transaction)));
+});
+
+test("a cancel is not kept out by an order that all operators refused", async (t) => {
+  const { client, proxies } = await connect(t), transactions = await numbered(client, 2);
+  for (const proxy of proxies) await overload(proxy, transactions, (nonce) => nonce === 0);
+  await assert.rejects(client.submit(transactions[0]), { code: "expiry_too_far" });
+  await client.submit(transactions[1]);
+});
+
+test("receipts keep the order of the calls through refusals by lot and cut connections", async (t) => {
+  const { client, proxies } = await connect(t), transactions = await numbered(client, 60), outcomes = [];
+  const lot = (...seeds) => createHash("sha256").update(seeds.join()).digest()[0] / 256;
+  // Two operators refuse nothing, so every call is alive.
+  for (const [index, proxy] of proxies.slice(0, 3).entries()) await overload(proxy, transactions, (nonce) => lot(index, nonce) < 0.6);
+  for (const [nonce, transaction] of transactions.entries()) {
+    outcomes.push(client.submit(transaction));
+    if (lot("cut", nonce) < 0.05) proxies[nonce % 3].cut();
+    await sleep(5);
   }
-  const [placed, cancelled] = await Promise.all([client.submit(order).catch((error) => error), client.submit(cancel)]);
-  const slipped = placed.entry?.position > cancelled.entry.position;
-  assert.ok(placed.entry ?? placed.overtaken, placed.message);
-  assert.equal(Boolean(placed.outOfOrder ?? cancelled.outOfOrder), slipped);
-  t.diagnostic(slipped ? "known bug, expected to fail: the cancel came first" : "the known bug did not show in this run");
+  await assertInOrder(outcomes);
 });
 
 test("an order that a relay refused does not go to the next behind its cancel", async (t) => {

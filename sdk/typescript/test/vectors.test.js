@@ -3,7 +3,7 @@ import { test } from "node:test";
 import { concat, fromHex, Reader, toHex, unsigned } from "../dist/bytes.js";
 import { statement } from "../dist/certificate.js";
 import { nodeCode } from "../dist/errors.js";
-import { Decoder, followFrame, submitFrame, watchFrame } from "../dist/frames.js";
+import { Decoder, followFrame, releaseFrame, submitFrame, watchFrame } from "../dist/frames.js";
 import { Genesis, Key, TidewaterError, Transaction, verifyReceipt } from "../dist/index.js";
 import { openPage, openReceipts } from "../dist/proof.js";
 import { foldPath, foldProof, leafHash } from "../dist/tree.js";
@@ -123,6 +123,7 @@ test("a client's frames", () => {
   const encoders = {
     Submit: ({ Txs, Receipts, Forward }) => submitFrame(Txs.map((tx) => fromHex(tx)), { receipts: Receipts, forward: Forward }),
     Watch: ({ IDs }) => watchFrame(IDs),
+    Release: ({ IDs }) => releaseFrame(IDs),
     Follow: ({ From }) => followFrame(From),
   };
   for (const { kind, bytes, fields } of vectors.client_frames) assert.equal(toHex(encoders[kind](fields)), bytes);

@@ -1,0 +1,10 @@
+# A relay's clock switched off the marks on swapped calls
+
+| | |
+|---|---|
+| Found by | A model tester of records. |
+| How it showed | Through a follower whose clock was 0.3 s ahead, the Go client left 12 of 16 swapped pairs unmarked. |
+| Cause | A position from before the call is taken for a repeat, and is not compared. "Before" went by the relay's unsigned clock. |
+| Fix | It must be before the call by the client's own clock too. |
+| Test | `TestARelayWhoseClockIsAheadHidesNoPositionOutOfOrder` |
+| Cost | None. |

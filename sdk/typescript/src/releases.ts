@@ -1,0 +1,44 @@
+// A node that has refused a transaction lists none of its account's later ones, since other nodes may have admitted it.
+// Only the client hears from them all, so it releases the transaction once that has its outcome.
+import type { ErrorCode } from "./errors.js";
+import type { Pending } from "./flight.js";
+import { MAX_FRAME_ITEMS, releaseFrame } from "./frames.js";
+import type { Link } from "./nodes.js";
+
+const HOLDING: readonly ErrorCode[] = ["busy", "rate_limited", "behind", "expiry_too_far"];
+
+export class Releases {
+  /** What each node is yet to be told of. */
+  readonly #due = new Map<Link, string[]>();
+
+  /** `pending` is unset if the transaction has its outcome already. */
+  refused(link: Link, id: string, code: ErrorCode, pending: Pending | undefined): void {
+    if (!HOLDING.includes(code)) return;
+    if (pending) (pending.holders ??= new Set()).add(link);
+    else this.#release(link, id);
+  }
+
+  ended({ holders, transaction }: Pending): void {
+    for (const link of holders ?? []) this.#release(link, transaction.id);
+  }
+
+  lost(link: Link): void {
+    this.#due.delete(link);
+  }
+
+  /** Tells the nodes. That can wait for as long as nothing is pending. */
+  flush(): void {
+    for (const link of this.#due.keys()) this.#tell(link);
+  }
+
+  #release(link: Link, id: string): void {
+    const ids = this.#due.get(link) ?? [];
+    this.#due.set(link, ids);
+    if (ids.push(id) === MAX_FRAME_ITEMS) this.#tell(link);
+  }
+
+  #tell(link: Link): void {
+    link.send(releaseFrame(this.#due.get(link) ?? []));
+    this.#due.delete(link);
+  }
+}
