@@ -60,7 +60,7 @@ type Config struct {
 	// IgnoreAdvice sends all through an overload, and leaves refusing to the
 	// operators. That slows the network for everyone: it is for load tests.
 	IgnoreAdvice bool
-	// ByBlock asks for pages that each lie in one block, so that a receipt taken from a
+	// ByBlock asks for pages that each lie in one block, so that a receipt taken from an honest node's
 	// page names its block. Follow then checks a certificate for every block, and replays more slowly.
 	ByBlock bool
 	// Certificates lets clients of one network share certificate checks.

@@ -93,20 +93,40 @@ func (c *Client) learn(epoch uint64, h *protocol.Handover) error {
 func (l *link) verifyCertificate(certificate *protocol.Certificate) error {
 	c := l.client
 	for c.genesis.Latest().Term() < protocol.TermOfView(certificate.View) {
-		epoch, h := c.genesis.Latest().Epoch+1, new(protocol.Handover)
-		ctx, cancel := context.WithTimeout(c.ctx, lookupTimeout)
-		err := l.get(ctx, handoverPath(epoch), h)
-		if cancel(); err == nil {
-			err = c.learn(epoch, h)
-		}
-		if err != nil {
-			return fmt.Errorf("its certificate needs the handover to epoch %d: %v", epoch, err) //nolint:errorlint // The code is not about the caller's request.
+		if err := l.fetchHandover(); err != nil {
+			return fmt.Errorf("its certificate needs %v", err) //nolint:errorlint // The code is not about the caller's request.
 		}
 	}
 	if err := c.catchUp(); err != nil {
 		return err
 	}
 	return c.config.Certificates.Verify(certificate)
+}
+
+// onMoved gets handovers from a node that says that operators have moved. If it fails, the others say so too.
+func (l *link) onMoved(moved *protocol.Moved) {
+	for len(l.client.config.Relays) == 0 && l.client.genesis.Latest().Epoch < moved.Epoch {
+		if l.fetchHandover() != nil {
+			return
+		}
+	}
+	_ = l.client.catchUp() // the next certificate tries again
+}
+
+// fetchHandover learns the next one from l's node.
+func (l *link) fetchHandover() error {
+	c := l.client
+	epoch, h := c.genesis.Latest().Epoch+1, new(protocol.Handover)
+	ctx, cancel := context.WithTimeout(c.ctx, lookupTimeout)
+	defer cancel()
+	err := l.get(ctx, handoverPath(epoch), h)
+	if err == nil {
+		err = c.learn(epoch, h)
+	}
+	if err != nil {
+		return fmt.Errorf("the handover to epoch %d: %w", epoch, err)
+	}
+	return nil
 }
 
 // catchUp brings the cache and the links to the latest committee, whoever taught it to the genesis.

@@ -34,6 +34,7 @@ type conduct struct {
 	frozen    bool          // its present connections take frames, and do nothing
 	strict    bool          // closes a connection that carries a forgery
 	pruned    bool
+	moved     uint64                 // the epoch that it names in a Moved frame
 	advice    float32                // sent with each heartbeat
 	headLag   protocol.Stamp         // by which its heartbeats trail
 	clock     protocol.Stamp         // by which its clock is ahead of the client's
@@ -241,6 +242,7 @@ type fakeSession struct {
 	following bool
 	dismissed bool
 	probed    bool
+	moved     uint64
 	recent    []time.Time // when its last eight frames came
 	next      uint64
 	lastPage  time.Time
@@ -382,6 +384,9 @@ func (s *fakeSession) due(heartbeat bool) (out []protocol.Frame) {
 		s.probed = false
 		now := protocol.StampOf(time.Now()) + conduct.clock
 		out = append(out, &protocol.Head{Size: s.edge.Size(), Time: now - conduct.headLag, Clock: now, Ready: !conduct.starting}, &protocol.Advice{Rate: conduct.advice})
+	}
+	if s.moved != conduct.moved {
+		s.moved, out = conduct.moved, append(out, &protocol.Moved{Epoch: conduct.moved})
 	}
 	if conduct.withhold {
 		return out

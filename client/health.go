@@ -33,11 +33,13 @@ type health struct {
 	bias      time.Duration
 
 	head       protocol.Head
-	heard      time.Time // when head came
-	asked      time.Time // when it was asked for, or would have been
-	spoke      time.Time // when any frame last did
-	probed     time.Time // when it was sent a probe that it has not answered, or zero
-	unanswered int       // frames written since it spoke
+	heard      time.Time      // when head came
+	clock      protocol.Stamp // the node's, then
+	doubted    time.Time      // since when its Heads have seemed old, or zero
+	asked      time.Time      // when it was asked for, or would have been
+	spoke      time.Time      // when any frame last did
+	probed     time.Time      // when it was sent a probe that it has not answered, or zero
+	unanswered int            // frames written since it spoke
 	// advice is the rate that it last asked of each account, or zero.
 	advice float32
 
@@ -162,7 +164,7 @@ func (c *Client) chooseSource(now time.Time) {
 func (c *Client) onHead(l *link, head *protocol.Head) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	l.head, l.heard = *head, time.Now()
+	l.hear(head, time.Now())
 	// A Head that comes after a probe may be a heartbeat that was on its way already.
 	if l.asked = l.heard.Add(-l.lastTrip); !l.probed.IsZero() && l.probed.Before(l.asked) {
 		l.asked = l.probed

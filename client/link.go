@@ -148,6 +148,8 @@ func (l *link) serve(s *stream) error {
 			}
 		case *protocol.Doors:
 			l.learn(frame.URLs)
+		case *protocol.Moved:
+			l.onMoved(frame)
 		case *protocol.Receipts:
 			l.client.onReceipts(l, &frame.Proven)
 		case *protocol.Refusals:
@@ -224,7 +226,8 @@ func (c *Client) linkUp(l *link, s *stream) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	l.up, l.failure, l.intact, l.roundTrip = true, nil, time.Now(), s.roundTrip
-	l.stream, l.door, l.head, l.heard = s, s.route.door, s.head, s.heard
+	l.stream, l.door = s, s.route.door
+	l.hear(&s.head, s.heard)
 	l.asked, l.lastTrip, l.pinged, l.mustPing = s.dialled, s.roundTrip, s.heard, false
 	l.spoke, l.probed, l.mustProbe, l.unanswered = s.heard, time.Time{}, false, 0
 	l.advice, l.roamed, c.upset = 0, 0, l.intact

@@ -15,13 +15,12 @@ import (
 
 	"tidewater/client"
 	"tidewater/internal/committeetest"
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
-// moveAll has every operator serve the handover at its old address for a second, and then only at a new one.
-// The client does only what meanwhile does in that second, and then reads.
-func moveAll(t *testing.T, meanwhile func(*testing.T, *client.Client)) (failure error) {
+// Every operator serves the handover at its old address for a second, and then only at a new one.
+// The client does nothing until then.
+func TestAnIdleClientFindsOperatorsThatAllMoveAtOnce(t *testing.T) {
 	f := newFakeNetwork(t, 5)
 	f.order([]protocol.Tx{f.tx(t)})
 	last := f.genesis.Latest()
@@ -69,24 +68,12 @@ func moveAll(t *testing.T, meanwhile func(*testing.T, *client.Client)) (failure 
 		defer c.Close()
 		time.Sleep(10 * time.Second)
 		handedOver.Store(true)
-		meanwhile(t, c)
+		f.set(conduct{moved: 1}, 0, 1, 2, 3, 4)
 		time.Sleep(time.Second)
 		leave()
 		synctest.Wait()
 		if err := readTo(t, c, 1, time.Minute); err != nil {
-			failure = fmt.Errorf("it read nothing in the minute after the move: %w", err)
+			t.Error("it read nothing in the minute after the move:", err)
 		}
 	})
-	return failure
-}
-
-func TestAnIdleClientFindsOperatorsThatAllMoveAtOnce(t *testing.T) {
-	if err := moveAll(t, func(t *testing.T, c *client.Client) {
-		if err := c.LearnCommittees(t.Context()); err != nil {
-			t.Fatal(err)
-		}
-	}); err != nil {
-		t.Fatal("a client that asked for the handover in time:", err)
-	}
-	knownbug.Always(t, moveAll(t, func(*testing.T, *client.Client) {}))
 }

@@ -12,6 +12,7 @@
 
 ## What remains
 
+No command or client reports a height as proven: `verify` prints the entry alone, and `audit --explain` uses the height only to choose a range, and fails unless it meets both transactions there.
 A receipt's position, batch and time are proven whoever gave it, and its height is never below its block's. It can still be above:
 
 - A certificate gives the feed's size after its block, and not before. So a later one cannot be told from the block's own, and a lying source can plant it in a copy, from which other copies inherit it.

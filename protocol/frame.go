@@ -53,6 +53,7 @@ const (
 	KindError       FrameKind = 134
 	KindAdvice      FrameKind = 135
 	KindDoors       FrameKind = 136
+	KindMoved       FrameKind = 137
 )
 
 // Frame is one of *Submit, *Watch and *Follow from a client, or *Hello,
@@ -133,6 +134,10 @@ type Doors struct{ URLs []string }
 
 // MaxDoors is the most URLs in a Doors frame.
 const MaxDoors = 256
+
+// Moved names the latest epoch in which an operator's client URL changed. A client that
+// lacks its handover should fetch that now: later the old addresses may all be gone.
+type Moved struct{ Epoch uint64 }
 
 // Unknown is a node's frame of a kind that this version does not know. Skip it.
 type Unknown struct {
@@ -241,6 +246,11 @@ func (d *Doors) AppendFrame(b []byte) []byte {
 		b = append(binary.BigEndian.AppendUint32(b, uint32(len(url))), url...)
 	}
 	return b
+}
+
+// AppendFrame implements Frame.
+func (m *Moved) AppendFrame(b []byte) []byte {
+	return binary.BigEndian.AppendUint64(append(b, byte(KindMoved)), m.Epoch)
 }
 
 // AppendFrame implements Frame.

@@ -98,6 +98,8 @@ func (d *StreamDecoder) read(r *Reader) Frame {
 			urls[i] = string(r.Bytes(r.Count(1, MaxServerFrame)))
 		}
 		return &Doors{URLs: urls}
+	case KindMoved:
+		return &Moved{Epoch: r.Uint64()}
 	default:
 		if kind < KindHello {
 			r.Fail(fmt.Errorf("a node cannot send kind %d", kind))

@@ -50,6 +50,7 @@ type Genesis struct {
 	root     *Genesis
 	handover *Handover
 	keyTerms []int
+	moved    uint64
 }
 
 // genesisFields is Genesis without its methods.

@@ -127,7 +127,10 @@ func (g *Genesis) learn(h *Handover) error {
 	if err != nil {
 		return err
 	}
-	next.handover = h
+	next.handover, next.moved = h, last.moved
+	if !slices.EqualFunc(next.Operators, last.Operators, func(a, b Operator) bool { return a.ClientURL == b.ClientURL }) {
+		next.moved = next.Epoch
+	}
 	later := append(slices.Clone(g.later()), next)
 	g.chain.later.Store(&later)
 	return nil
@@ -160,6 +163,9 @@ func (g *Genesis) Latest() *Genesis {
 	}
 	return g.first()
 }
+
+// Moved returns the latest epoch in which an operator's client URL changed, or zero.
+func (g *Genesis) Moved() uint64 { return g.Latest().moved }
 
 // AtView is At for the term that a view belongs to.
 func (g *Genesis) AtView(view uint64) (*Genesis, error) { return g.At(TermOfView(view)) }

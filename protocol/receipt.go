@@ -11,7 +11,8 @@ import (
 type Receipt struct {
 	Entry Entry `json:"entry"`
 	// Path is the entry's RFC 6962 audit path, from the leaf up.
-	Path        []Hash       `json:"path"`
+	Path []Hash `json:"path"`
+	// Certificate is of the block that gave the position, or of any later one.
 	Certificate *Certificate `json:"certificate"`
 }
 

@@ -1,6 +1,7 @@
 package door_test
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -100,5 +101,27 @@ func TestAProbeWaitsForASilentDeskThatHasOtherDoors(t *testing.T) {
 		if r.wait(time.Second); silent != atOnce || silent+len(slowHeads(w)) != 1 {
 			t.Errorf("with %d doors, a probe had %d answers at once, and not one in all", doors, silent)
 		}
+	}
+}
+
+func TestAQuietStreamIsToldWhenOperatorsMove(t *testing.T) {
+	r := newRig(t, nil)
+	idle, loud := r.dial(1), r.dialAt(r.door, 2, false)
+	r.seal()
+	r.Rotate()
+	if r.wait(time.Second); idle.writes > 0 {
+		t.Fatalf("with no new address, it heard %v", idle.heard)
+	}
+	r.Move(0, "http://moved.invalid")
+	r.Rotate()
+	r.wait(time.Second)
+	want := protocol.Moved{Epoch: r.Genesis.Latest().Epoch - 1}
+	if moves := heard[*protocol.Moved](idle); len(moves) != 1 || *moves[0] != want || len(heard[*protocol.Moved](loud)) > 0 {
+		t.Errorf("an idle stream heard %v, and a loud one %v", idle.heard, loud.heard)
+	}
+	late := &wire{rig: r}
+	r.door.Open(late, netip.IPv6Loopback(), 0, true)
+	if moves := heard[*protocol.Moved](late); len(moves) != 1 || *moves[0] != want {
+		t.Errorf("a new stream heard %v", late.heard)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"hash/maphash"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,6 +20,7 @@ type letter struct {
 	to                 seam.Stream
 	frame, certificate []byte
 	// beat, unless zero, asks for that heartbeat. With all, it goes to those that expect one while idle.
+	// All with no beat tells every stream that operators have moved.
 	beat                     int64
 	all, mark, last, confirm bool
 	probed                   bool // a Head is due at once
@@ -160,8 +162,26 @@ func (o *outlet) greet(s *Stream, quiet bool) {
 	}
 	o.queue(s, (&protocol.Hello{Version: protocol.Version, Network: d.network}).AppendFrame(nil))
 	o.queueHead(s, false)
+	o.queueMoved(s)
 	o.write(s)
 	o.setIdler(s)
+}
+
+// tellMoved is all that an idle quiet stream is sent unasked. Its client would find nobody later, if all operators move.
+func (o *outlet) tellMoved() {
+	o.mu.Lock()
+	streams := slices.Collect(maps.Values(o.streams))
+	o.mu.Unlock()
+	for _, s := range oldestFirst(streams) {
+		o.queueMoved(s)
+		o.write(s)
+	}
+}
+
+func (o *outlet) queueMoved(s *Stream) {
+	if epoch := s.session.state.Load().moved; s.told.quiet && epoch > 0 {
+		o.queue(s, (&protocol.Moved{Epoch: epoch}).AppendFrame(nil))
+	}
 }
 
 func (o *outlet) setIdler(s *Stream) {
@@ -196,7 +216,10 @@ func (o *outlet) flush() {
 		l := &letters[i]
 		if l.all || s == nil || s.id != l.to {
 			o.write(s)
-			if s = nil; l.all {
+			if s = nil; l.all && l.beat == 0 {
+				o.tellMoved()
+				continue
+			} else if l.all {
 				o.beatIdlers(l.beat)
 				o.beatRefused()
 				continue

@@ -28,6 +28,7 @@ type state struct {
 	head    protocol.Head
 	advice  float32
 	sieve   seam.Sieve
+	moved   uint64
 	doors   []string
 	changes uint32 // of doors
 	several bool   // the desk has other doors, if only at the same URL
@@ -97,7 +98,7 @@ func (s *session) Deliver(delivery *seam.Delivery) {
 			mark: send.Mark, last: send.Close, confirm: send.Frame == seam.NoFrame}
 	})
 	if news := delivery.State; news != nil {
-		next := &state{head: news.Head, advice: news.Advice, sieve: news.Sieve, several: len(news.Doors) > 1, came: d.config.Now()}
+		next := &state{head: news.Head, advice: news.Advice, sieve: news.Sieve, moved: news.Moved, several: len(news.Doors) > 1, came: d.config.Now()}
 		if last := s.state.Load(); last != nil {
 			next.doors, next.changes = last.doors, last.changes
 			if !news.Beat {
@@ -113,7 +114,9 @@ func (s *session) Deliver(delivery *seam.Delivery) {
 		if !slices.Equal(next.doors, doors) {
 			next.doors, next.changes = doors, next.changes+1
 		}
-		s.state.Store(next)
+		if last := s.state.Swap(next); last != nil && last.moved != next.moved {
+			d.post(len(d.outlets), func(i int) letter { return letter{to: seam.Stream(i), all: true} })
+		}
 		if news.Beat && !s.over.Load() {
 			s.beat(news.Waiting)
 		}

@@ -201,6 +201,13 @@ func (s *Sequencer) Rotate() {
 	s.keys = committeetest.Rotate(s.t, s.Genesis, s.keys, s.Archive.Head().Result)
 }
 
+// Move gives a seat a new client URL, as of the last block that Seal made.
+func (s *Sequencer) Move(seat int, url string) {
+	next := s.Genesis.Latest().Successor()
+	next.Operators[seat].ClientURL = url
+	committeetest.HandOver(s.t, s.Genesis, s.keys, next, s.Archive.Head().Result)
+}
+
 func (s *Sequencer) order(txs []protocol.Tx, now protocol.Stamp) (page archive.Page) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

@@ -201,6 +201,8 @@ type State struct {
 	Sieve  Sieve
 	// Doors are the client URLs of the operator's live doors, if it has several. Doors may share one.
 	Doors []string
+	// Moved is protocol.Moved's epoch, or zero.
+	Moved uint64
 	// Beat is set on the regular ones, and Waiting then lists this door's streams
 	// that await a receipt or follow the feed.
 	Beat    bool

@@ -55,7 +55,7 @@ func batchOf(t testing.TB, genesis *protocol.Genesis, frames int) *seam.Batch {
 
 func deliveryOf(sizes ...int) *seam.Delivery {
 	d := &seam.Delivery{Credit: seam.Credit{Items: 5, Bytes: 1 << 50}, State: &seam.State{
-		Head: protocol.Head{Height: 1, Size: 2, Time: 3, Clock: 4, Ready: true}, Advice: 1.5, Doors: []string{"https://a", "https://b"}, Beat: true, Waiting: []seam.Stream{8, 9},
+		Head: protocol.Head{Height: 1, Size: 2, Time: 3, Clock: 4, Ready: true}, Advice: 1.5, Moved: 6, Doors: []string{"https://a", "https://b"}, Beat: true, Waiting: []seam.Stream{8, 9},
 		Sieve: seam.Sieve{Usual: 0.5, Rest: 0.25, Known: []byte{1, 2, 3}, Salt: 1 << 60, Spared: []uint32{3, 1 << 31}},
 	}, Sends: []seam.Send{{Stream: 7, Frame: seam.NoFrame, Certificate: seam.NoFrame, Close: true}}}
 	for i, size := range sizes {

@@ -10,7 +10,7 @@ export const MAX_FRAME_BYTES = (1 << 20) - 6;
 export const MAX_DOORS = 256;
 
 const SUBMIT = 1, WATCH = 2, FOLLOW = 3, RELEASE = 4;
-const HELLO = 128, CERTIFICATE = 129, RECEIPTS = 130, PAGE = 131, REFUSALS = 132, HEAD = 133, ERROR = 134, ADVICE = 135, DOORS = 136;
+const HELLO = 128, CERTIFICATE = 129, RECEIPTS = 130, PAGE = 131, REFUSALS = 132, HEAD = 133, ERROR = 134, ADVICE = 135, DOORS = 136, MOVED = 137;
 
 export type ClientFrame = Uint8Array<ArrayBuffer>;
 
@@ -34,6 +34,7 @@ export type NodeFrame =
   | { kind: "refusals"; refusals: { id: string; code: ErrorCode }[] }
   | { kind: "advice"; rate: number }
   | { kind: "doors"; urls: string[] }
+  | { kind: "moved"; epoch: number }
   /** Of a later version. */
   | { kind: "unknown" }
   | { kind: "error"; code: ErrorCode; message: string };
@@ -100,6 +101,8 @@ export class Decoder {
         if (urls.length > MAX_DOORS) throw new TidewaterError("malformed", `a node lists more than ${MAX_DOORS} doors`);
         return { kind: "doors", urls };
       }
+      case MOVED:
+        return { kind: "moved", epoch: reader.number(8) };
       default:
         if (kind < HELLO) throw new TidewaterError("malformed", `the frame kind ${kind} is a client's`);
         reader.bytes(reader.remaining);

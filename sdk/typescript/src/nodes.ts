@@ -24,6 +24,8 @@ const REST_MS = 250;
 /** Time for every node that is up to be dialled again and answer. */
 const REGROUP_MS = 1500;
 const HANDOVER_MS = 5000;
+/** Heads that put a node's clock back by over the first of these must go on doing so for the second, before they are believed. */
+const SET_BACK_MS = 1000, CLOCK_DOUBT_MS = 2000;
 export const STAMPS_PER_MS = 10_000;
 
 /** What the client knows of one node. */
@@ -44,6 +46,9 @@ export class Link {
   problem: string | undefined;
   #penaltyMs = FIRST_PENALTY_MS;
   #restUntil = 0;
+  /** The node's clock less the stopwatch, and since when its Heads have seemed old. */
+  #leadMs = 0;
+  #doubtedAt: number | undefined;
   /** The connections in a row that ended soon, with a probe unanswered. */
   #misses = 0;
   #pause: { since: number; over: AbortController } | undefined;
@@ -68,6 +73,19 @@ export class Link {
   /** The advice that is in force, or infinity. */
   get advised(): number {
     return this.speaking && performance.now() - this.heardAt < ADVICE_LIFE_MS ? this.advice : Infinity;
+  }
+
+  /**
+   * Notes a Head. One that waited out a pause of this program has an old clock in it, and may be the
+   * last that an idle client gets: by it, the client would sign what has expired.
+   */
+  hear(head: Head): void {
+    const now = (this.heardAt = performance.now()), leadMs = Number(head.clock) / STAMPS_PER_MS - now;
+    if (!this.head?.ready) this.readyAt = now;
+    this.#doubtedAt = this.head?.ready && leadMs < this.#leadMs - SET_BACK_MS ? (this.#doubtedAt ?? now) : undefined;
+    if (this.#doubtedAt === undefined || now - this.#doubtedAt >= CLOCK_DOUBT_MS) this.#leadMs = leadMs;
+    this.head = head;
+    this.clockOffsetMs = Math.floor(this.#leadMs + now) - Date.now();
   }
 
   /** Has a Head come soon, or a connection be tried soon. */
@@ -215,6 +233,16 @@ export class Nodes {
     if (this.genesis.latest.epoch < epoch) throw new TidewaterError("bad_proof", `the node does not prove the handover to epoch ${epoch}: ${cause}`);
   }
 
+  /** Gets handovers from a node that says that operators have moved. If it fails, the others say so too. */
+  async #moved(link: Link, epoch: number): Promise<void> {
+    try {
+      while (!this.relayed && this.genesis.latest.epoch < epoch) await this.#learn(link, this.genesis.latest.epoch + 1);
+    } catch {
+      link.avoid();
+    }
+    this.#followSeats();
+  }
+
   #followSeats(): void {
     const last = this.#committee, { latest } = this.genesis;
     if (last === latest || this.relayed) return;
@@ -335,10 +363,9 @@ export class Nodes {
       }));
       if (frame.kind === "head") {
         link.stream = stream;
-        link.heardAt = performance.now();
-        if (!link.head?.ready) link.readyAt = link.heardAt;
-        link.head = frame;
-        link.clockOffsetMs = Math.floor(Number(frame.clock) / STAMPS_PER_MS) - Date.now();
+        link.hear(frame);
+      } else if (frame.kind === "moved") {
+        await this.#moved(link, frame.epoch);
       } else if (frame.kind === "doors") {
         link.doors.learn(frame.urls);
       } else if (frame.kind === "advice") {

@@ -21,6 +21,7 @@ export interface Receipt {
   readonly version: 1;
   readonly entry: Entry;
   readonly path: readonly string[];
+  /** Of the block that gave the position, or of any later one. */
   readonly certificate: Certificate;
   /** `submit` sets it if the position breaks the order of its account's calls. The receipts without it are in that order. */
   readonly outOfOrder?: true;

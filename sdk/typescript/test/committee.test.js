@@ -47,7 +47,7 @@ test("a client trades and follows while every key rotates and a seat moves", { t
     t.after(() => client.close());
     return client;
   };
-  const client = await connect(), submit = async () => client.submit(await client.sign(key, "buy"));
+  const idle = await connect(), client = await connect(), submit = async () => client.submit(await client.sign(key, "buy"));
   const before = await submit(), { proxies } = await network.proxied(t);
   const save = async (name, ...args) => writeFile(join(network.dir, name), await network.command(...args)).then(() => name);
   const keyOf = ({ name }) => join(network.dir, "net", name, "operator.key"), { operators } = network.file;
@@ -65,6 +65,8 @@ test("a client trades and follows while every key rotates and a seat moves", { t
 
   const after = await submit();
   await eventually("the client is at the seat's new URL", () => client.status()[0].door === proxies[0].url && client.status()[0].connected);
+  // Neither makes a call: an operator that has left would have no certificate for it, and one that has moved no address.
+  for (const { genesis } of [idle, await connect()]) await eventually("an idle client is told of the move", () => genesis.latest.epoch === client.genesis.latest.epoch);
   await assert.rejects(verifyReceipt(Genesis.parse(network.file), after), { code: "unknown_committee" });
   await writeFile(network.genesisPath, JSON.stringify(client.genesis));
   for (const receipt of [before, after]) {
