@@ -36,7 +36,7 @@ Tests that only gained cases, or followed a new name or signature, are left out.
 | `TestSuspendedMachineStepsForward`, `TestAnAskerLearnsWhatItLacks`, `TestAMovedOperatorCalls…`, `TestAnAuditGoesOnAtAnotherSource`, `TestAnOperatorThatHasForkedItsLaneIsNotReady` | More cases and demands. | Stricter. |
 | `BenchmarkServing`, `BenchmarkCrowd`, `BenchmarkTenBillion`, the solo stand-ins | Follow the product. | They judge nothing, but for the count of answers in the first, which is now at least one. |
 | Check `operator-takes-other-networks-folder` | Does not wait for four of five at a first start. | It no longer shows that the other four run, which they cannot. Stricter on its subject: the refusal's cause, and that the folder still serves. |
-| Check `ts-follow-held-by-one-liar` | Signs each page with a new key. | The same demand. Its author found that the copy passes on 42c9e56 too, so it is no evidence of the fix; `follow.test.js` is. |
+| Check `ts-follow-held-by-one-liar` | Signs each page with a new key. | The same demand. Its author found that the copy passes on 42c9e56 too, so it is no evidence of the fix; `follow.test.js` is. A stricter copy, with a shorter pause and a slower reader, holds, and fails once each connection is given a new pace. |
 | A tester's script, `full-disks-drop-the-window` | Frees the disks and restarts before it reads. | **Looser on availability, as the product is.** Operators on such full disks now stop, and the original counts that as loss. As strict on what survives. |
 
 ## Chance failures

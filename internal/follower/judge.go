@@ -20,6 +20,8 @@ const (
 type verdict struct {
 	// met is the newest claim that the archive meets, or nil.
 	met *claim
+	// final is the latest time that a claim which was met has given.
+	final protocol.Stamp
 	// reason is why the follower is behind, once that claim is too old.
 	reason string
 	// size is one that the feed has reached. current says that ready nodes give it as the present one.
@@ -37,12 +39,25 @@ func (f *follower) State() desk.State {
 	return v.state(f.now())
 }
 
+// meeting starts the next verdict. Claims are dated by readings of a clock that differ a little, and
+// the final time does not fall for that. It does if the clock has been set back to before it.
+func (v *verdict) meeting(met *claim, now time.Duration) verdict {
+	next := verdict{met: met}
+	if met == nil {
+		return next
+	}
+	if next.final = met.time; v.final <= next.state(now).Clock {
+		next.final = max(next.final, v.final)
+	}
+	return next
+}
+
 func (v *verdict) state(now time.Duration) desk.State {
 	if v.met == nil {
 		return desk.State{Clock: protocol.StampOf(time.Now()), Behind: v.reason, Lingering: &v.decided}
 	}
 	age := now - v.met.asOf
-	state := desk.State{Clock: v.met.time + protocol.SpanOf(age), Final: v.met.time, Lingering: &v.decided, Closed: v.closed}
+	state := desk.State{Clock: v.met.time + protocol.SpanOf(age), Final: v.final, Lingering: &v.decided, Closed: v.closed}
 	if age > maxAge {
 		state.Behind = cmp.Or(v.reason, "its last word from the operators is too old")
 	}
@@ -82,11 +97,11 @@ func (j *judge) judge() error {
 		}
 	}
 	next := min(j.next.Load(), j.archive.Size())
-	v := verdict{met: j.pace.reach(next)}
+	v := j.verdict.Load().meeting(j.pace.reach(next), now)
 	v.closed = j.vouchedClosed()
 	// At the start, the first words are still on their way.
 	if v.decided.Time = v.closed.End(); v.met != nil && now > wordPatience {
-		v.decided.Time = max(v.decided.Time, v.met.time-protocol.SpanOf(wordPatience))
+		v.decided.Time = max(v.decided.Time, v.final-protocol.SpanOf(wordPatience))
 	}
 	switch v.size, v.current = j.pace.size(now); {
 	case !v.current:

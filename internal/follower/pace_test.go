@@ -47,7 +47,12 @@ func (m *model) probe(now time.Duration) {
 			m.pace.note(i, sighting{Head: head, asked: now - time.Millisecond, heard: now})
 		}
 	}
-	m.verdict = verdict{met: m.pace.reach(0), reason: "behind"}
+	m.reach(0, now)
+}
+
+func (m *model) reach(size uint64, now time.Duration) {
+	m.verdict = m.verdict.meeting(m.pace.reach(size), now)
+	m.verdict.reason = "behind"
 }
 
 func (m *model) head(now time.Duration) protocol.Head {
@@ -104,7 +109,7 @@ func TestAnOldHeadDoesNotPassForANewOne(t *testing.T) {
 			t.Fatal("a verdict does not age by itself")
 		}
 		m.pace.note(0, late)
-		if m.verdict.met = m.pace.reach(0); m.head(woke).Ready {
+		if m.reach(0, woke); m.head(woke).Ready {
 			t.Errorf("%s, and it was believed", name)
 		}
 		if m.probe(woke); !m.head(woke).Ready {
@@ -121,7 +126,7 @@ func TestALineThatSlowlyFillsDoesNotPassForAShortOne(t *testing.T) {
 		for made := time.Duration(0); made < 2*time.Minute; made += protocol.Heartbeat {
 			heard := made + made/growth
 			m.pace.note(0, sighting{Head: honest(made), asked: heard - max(made-pingAge, 0)/growth, heard: heard})
-			if m.verdict.met = m.pace.reach(0); m.verdict.met.asOf > made-operatorLag {
+			if m.reach(0, heard); m.verdict.met.asOf > made-operatorLag {
 				t.Fatalf("a Head made at %v and heard at %v is dated %v", made, heard, m.verdict.met.asOf)
 			}
 		}
@@ -173,7 +178,7 @@ func TestItIsBehindUntilItHasWhatMostClaim(t *testing.T) {
 	if m.probe(0); m.head(0).Ready {
 		t.Error("one relay's small size was believed")
 	}
-	if m.verdict.met = m.pace.reach(7); !m.head(0).Ready {
+	if m.reach(7, 0); !m.head(0).Ready {
 		t.Error("it has all, and is behind")
 	}
 }
@@ -183,8 +188,21 @@ func TestAProbeThatWaitedOutAPauseLeavesTheClockRight(t *testing.T) {
 	m := newModel(1, operator(time.Hour))
 	m.probe(now - waited)
 	m.pace.note(0, sighting{Head: m.sources[0](now), asked: now - waited, heard: now})
-	m.verdict.met = m.pace.reach(0)
+	m.reach(0, now)
 	if head := m.head(now); head.Clock != networkTime(now) || head.Time > networkTime(now-operatorLag) {
 		t.Errorf("its clock is %v ahead, and its final time %v", (head.Clock - networkTime(now)).Duration(), (head.Time - networkTime(now)).Duration())
+	}
+}
+
+func TestItsFinalTimeNeverFalls(t *testing.T) {
+	m := newModel(1, operator(0))
+	var last protocol.Stamp
+	for i, now := time.Duration(1), time.Duration(0); now < time.Second; i, now = i+1, now+probeEvery/4 {
+		m.pace.note(0, sighting{Head: m.sources[0](now), asked: now - i*time.Millisecond, heard: now})
+		m.reach(0, now)
+		if final := m.head(now).Time; final < last {
+			t.Fatalf("at %v it fell by %v", now, (last - final).Duration())
+		}
+		last = m.head(now).Time
 	}
 }
