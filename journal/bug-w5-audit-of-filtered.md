@@ -1,11 +1,12 @@
-# An audit cannot tell whether a filtered reference was invalid (open)
+# An audit passed though a quorum had called a valid transaction forged
 
 | | |
 |---|---|
 | Found by | A model's independent check. |
-| How it showed | A quorum that calls a valid transaction forged passes the audit, which only counts it. So does a fault in the sealer, whose code the audit shares. |
-| Cause | No operator keeps the body of a reference that took no position. |
-| Fix | None. It takes a quorum that lies or is broken, which is beyond f. The sender can prove it with its own bytes. The witness has code of its own for the proofs. |
-| Test | `TestAQuorumThatCallsAValidTransactionForgedIsCaught`, expected to fail. |
-| Cost | None. |
-| Tried and failed | Not attempted: it needs every forgery stored and exported, a new format that would let any client fill the disks. |
+| How it showed | The audit only counted what took no position. So it passed a quorum that dropped a valid transaction, and a fault in the sealer, whose code it shares. |
+| Cause | Honest operators did output references that took no position, as repeats of an ID, and nothing showed which ID a reference was of. |
+| Fix | The ledger [counts by ID](counting-by-id.md). An ID is output only if f+1 honest lanes listed a valid signature, so one with no position is a violation by itself. The audit also checks any signature that was passed over for a later one. |
+| Old blocks | They hold only references, so no audit can tell. It prints `NOT CHECKED`, and lists them for their senders to compare. It still exits 0, since honest releases wrote such blocks. |
+| Test | `TestAQuorumThatCallsAValidTransactionForgedIsCaught`, `TestTheChoiceOfASignatureIsChecked`, `TestWhatAnEarlierEditionFilteredIsNamedAsUnchecked` |
+| Cost | Reports take 96 bytes for each transaction, where they took 32. |
+| Tried and failed | Nothing. To store and export every forgery would let any client fill the disks. |

@@ -65,7 +65,7 @@ func SignTx(network Hash, key *PrivateKey, nonce uint64, expiry Stamp, payload [
 	tx = binary.BigEndian.AppendUint32(tx, uint32(milliseconds))
 	tx = binary.BigEndian.AppendUint32(tx, uint32(len(payload)))
 	tx = append(tx, payload...)
-	message := txMessage(network, ID(name(&tagID, network, tx, tx)))
+	message := txMessage(network, ID(name(&tagID, network, tx, tx[txExpiry:])))
 	signature := key.sign(message[:])
 	return append(tx, signature[:]...), nil
 }
@@ -106,14 +106,19 @@ func (tx Tx) Validate(network Hash) error {
 // Names returns the transaction's ID and Ref. It does not allocate.
 func (tx Tx) Names(network Hash) (ID, Ref) {
 	id := tx.ID(network)
-	return id, name(&tagRef, id, tx[len(tx)-len(Signature{}):], tx)
+	return id, id.Ref((*Signature)(tx.signatureBytes()))
 }
 
-// ID returns the first of its Names, at about half the cost of both.
-func (tx Tx) ID(network Hash) ID { return name(&tagID, network, tx[:len(tx)-len(Signature{})], tx) }
+// Ref returns the reference of the transaction with this ID and that signature.
+func (id ID) Ref(signature *Signature) Ref { return name(&tagRef, id, signature[:], id[:]) }
 
-// name returns tx's expiry followed by the start of SHA-256(purpose, scope, body).
-func name(purpose *tag, scope [32]byte, body []byte, tx Tx) (out [32]byte) {
+// ID returns the first of its Names, at about half the cost of both.
+func (tx Tx) ID(network Hash) ID {
+	return name(&tagID, network, tx[:len(tx)-len(Signature{})], tx[txExpiry:])
+}
+
+// name returns an expiry followed by the start of SHA-256(purpose, scope, body).
+func name(purpose *tag, scope [32]byte, body, expiry []byte) (out [32]byte) {
 	var scratch [512]byte // one call to Sum256 is faster than a stream, and most transactions fit
 	input := append(append(scratch[:0], purpose[:]...), scope[:]...)
 	var sum Hash
@@ -125,7 +130,7 @@ func name(purpose *tag, scope [32]byte, body []byte, tx Tx) (out [32]byte) {
 		digest.Write(body)
 		digest.Sum(sum[:0])
 	}
-	copy(out[:], tx[txExpiry:txLength])
+	copy(out[:], expiry[:expirySize])
 	copy(out[expirySize:], sum[:])
 	return out
 }

@@ -3,9 +3,9 @@
 //
 // It trusts only the genesis. The reports may come from anyone: each block must
 // chain to a certified one, and each segment to its block. The feed supplies the
-// transactions behind the references. A reference that the feed leaves out is
-// taken to be badly signed or a repeat, as the quorum certified; that is the one
-// thing that an audit cannot check, so it counts them.
+// transactions behind the references. Every ID that the order outputs must have
+// a position. Earlier editions ordered references, and of one that the feed leaves out
+// nothing else is known, so the report lists those as unchecked.
 package audit
 
 import (
@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -76,7 +77,7 @@ type Options struct {
 	// SkipSignatures leaves out the transactions' signatures, most of the cost.
 	SkipSignatures bool
 	// Explain, if set, names two ordered transactions to compare.
-	Explain *[2]protocol.Ref
+	Explain *[2]protocol.Entry
 	// Progress, if set, is called often.
 	Progress func(Progress)
 }
@@ -93,7 +94,7 @@ type auditor struct {
 	ctx       context.Context
 	report    Report
 	waiting   []history.Block
-	unchecked []*pool.Tx     // copies of placed transactions, without a verdict
+	unchecked []claim
 	checking  errgroup.Group // the batch before those
 	// Conduct costs nearly as much as all the rest but signatures, so it is kept on a
 	// goroutine of its own, which runs these in order.
@@ -244,14 +245,15 @@ func (a *auditor) start(c *ledger.Checkpoint) (err error) {
 		a.progress(c.Block.Height, from)
 		return a.feed.entries(to)
 	}
-	a.orderer, a.sealer, err = ledger.Restore(config, c, window, func(ref protocol.Ref) *pool.Tx {
-		a.conduct.markPartial(ref)
-		return &pool.Tx{Ref: ref}
-	})
-	if err == nil {
-		a.checked = c.Block
+	a.orderer, a.sealer, err = ledger.Restore(config, c, window, pool.Item.Tx)
+	if err != nil {
+		return err
 	}
-	return err
+	for name := range pendingNames(a.orderer) {
+		a.conduct.markPartial(name)
+	}
+	a.checked = c.Block
+	return nil
 }
 
 func (a *auditor) trace(rule *order.Order, cycle order.Cycle) {
@@ -268,32 +270,40 @@ func (a *auditor) progress(height, position uint64) {
 // replay recomputes one block. The feed is known to reach size.
 func (a *auditor) replay(b history.Block, size uint64) error {
 	ordered := a.orderer.Order(ledger.Input{Block: b.Block, Segments: b.Segments})
-	if err := a.judge(ordered.Txs, size); err != nil {
+	unplaced, err := a.judge(ordered, size)
+	if err != nil {
 		return err
 	}
 	sealed := a.sealer.Seal(ordered)
 	if b.Certificate != nil && sealed.Result != b.Certificate.Result {
 		return a.mismatch(sealed.Result, b.Certificate.Result)
 	}
-	origins, unplaced := make([]origin, len(sealed.Txs)), len(ordered.Txs)-len(sealed.Txs)
+	for _, tx := range unplaced {
+		if ordered.Naming.ByID(tx.Ref) {
+			// Either it is validly signed, or more than f operators listed a forgery.
+			return a.violation(fmt.Sprintf("most operators listed transaction %s, and the feed does not have it in its place", tx.ID))
+		}
+		a.report.noteUnchecked(tx.Ref)
+	}
+	origins, idle := make([]origin, len(sealed.Txs)), len(ordered.Txs)+len(ordered.Ignored)-len(sealed.Txs)
 	for i, tx := range sealed.Txs {
 		origins[i] = origin{tx.Body.Account(), len(tx.Body)}
 	}
 	a.note(func() {
 		a.conduct.noteHolders(b.Block)
 		a.conduct.noteForks(b.Forks)
-		a.conduct.noteReports(b.Segments, ordered.Skipped)
+		a.conduct.noteReports(b.Segments, ordered.Skipped, ordered.Naming)
 		a.explainer.note(a.conduct, sealed)
-		a.conduct.inquiry.noteUnplaced(unplaced)
+		a.conduct.inquiry.noteUnplaced(idle)
 		a.conduct.noteOutput(sealed, origins)
 	})
 	if c := sealed.Checkpoint; c != nil {
 		a.orderer.Forget(c)
 		a.sealer.Forget(c)
-		pending := pendingRefs(a.orderer)
+		pending := pendingNames(a.orderer)
 		a.note(func() { a.conduct.sweep(pending) })
 	}
-	a.report.count(b, ordered, sealed)
+	a.report.count(b, sealed)
 	a.progress(b.Block.Height, sealed.Result.Size)
 	return nil
 }
@@ -308,28 +318,50 @@ func (a *auditor) note(work func()) {
 	}
 }
 
-// judge takes a transaction to be valid if the feed has it next, and queues its
-// signature for a check.
-func (a *auditor) judge(txs []*pool.Tx, size uint64) error {
-	for _, tx := range txs {
+// judge gives a verdict to a block's output, and returns one copy of each transaction that the feed leaves out.
+func (a *auditor) judge(ordered *ledger.Ordered, size uint64) (unplaced []*pool.Tx, err error) {
+	for i := 0; i < len(ordered.Txs); {
+		copies := ordered.Contenders(i)
+		i += len(copies)
 		entry, body, err := a.feed.peek(size)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if entry == nil || entry.Ref != tx.Ref {
-			tx.Check.Settle(pool.Invalid)
-			continue
+		if winner := slices.IndexFunc(copies, func(tx *pool.Tx) bool { return entry != nil && tx.Ref == entry.Ref }); winner < 0 {
+			unplaced = append(unplaced, copies[0])
+		} else {
+			a.feed.next++
+			a.accept(copies[:winner], copies[winner], entry.ID, body)
 		}
-		a.feed.next++
-		tx.ID, tx.Body = entry.ID, body
-		if tx.Check.Settle(pool.Valid); !a.SkipSignatures {
-			a.unchecked = append(a.unchecked, &pool.Tx{Ref: tx.Ref, ID: tx.ID, Body: body})
+		for _, tx := range copies {
+			tx.Check.Settle(pool.Invalid) // unless it won
 		}
 	}
 	if len(a.unchecked) < signatureBatch {
-		return nil
+		return unplaced, nil
 	}
-	return a.checkSignatures()
+	return unplaced, a.checkSignatures()
+}
+
+// accept takes the feed's word that the winner is validly signed and the copies before it are not, and queues the checks.
+func (a *auditor) accept(passed []*pool.Tx, winner *pool.Tx, id protocol.ID, body protocol.Tx) {
+	if winner.Bare() { // or else the conduct may be reading its ID
+		winner.ID = id
+	}
+	winner.Body = body
+	if winner.Check.Settle(pool.Valid); a.SkipSignatures {
+		return
+	}
+	a.unchecked = append(a.unchecked, claim{&pool.Tx{ID: id, Body: body}, pool.Valid})
+	for _, tx := range passed {
+		a.unchecked = append(a.unchecked, claim{&pool.Tx{ID: id, Body: tx.BodyLike(body)}, pool.Invalid})
+	}
+}
+
+// claim is a transaction with no verdict yet, and the verdict that the feed implies.
+type claim struct {
+	tx      *pool.Tx
+	verdict pool.Verdict
 }
 
 // checkSignatures finishes the last batch and starts the next, which is checked
@@ -341,10 +373,18 @@ func (a *auditor) checkSignatures() error {
 	batch := a.unchecked
 	a.unchecked = nil
 	a.checking.Go(func() error {
-		a.checker.Settle(batch)
-		for _, tx := range batch {
-			if tx.Check.Verdict() != pool.Valid {
-				return fmt.Errorf("%w: transaction %s has a position and is not validly signed", ErrViolation, tx.ID)
+		txs := make([]*pool.Tx, len(batch))
+		for i, c := range batch {
+			txs[i] = c.tx
+		}
+		a.checker.Settle(txs)
+		for _, c := range batch {
+			switch {
+			case c.tx.Check.Verdict() == c.verdict:
+			case c.verdict == pool.Valid:
+				return fmt.Errorf("%w: transaction %s has a position and is not validly signed", ErrViolation, c.tx.ID)
+			default:
+				return fmt.Errorf("%w: a valid signature of transaction %s was passed over for another", ErrViolation, c.tx.ID)
 			}
 		}
 		return nil
@@ -357,6 +397,10 @@ func (a *auditor) mismatch(got, certified protocol.Result) error {
 	if entry, _, err := a.feed.peek(certified.Size); err == nil && entry != nil {
 		detail = fmt.Sprintf("the reports do not put transaction %s at position %d", entry.ID, entry.Position)
 	}
+	return a.violation(detail)
+}
+
+func (a *auditor) violation(detail string) error {
 	if a.report.StartUncertified {
 		return fmt.Errorf("%s; the starting checkpoint has no certificate and may be false, so start earlier", detail)
 	}

@@ -3,7 +3,6 @@ package audit
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"reflect"
 	"slices"
 	"strings"
@@ -14,7 +13,6 @@ import (
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -29,12 +27,21 @@ func printed(t *testing.T, report *Report) string {
 }
 
 func TestHonestHistoryPassesFromEveryStart(t *testing.T) {
-	w := newWorld(t)
+	t.Run("by reference", func(t *testing.T) { auditFromEveryStart(t, worldOf(t, false), 40) })
+	t.Run("by ID", func(t *testing.T) { auditFromEveryStart(t, newWorld(t), 0) })
+}
+
+func auditFromEveryStart(t *testing.T, w *world, filtered uint64) {
+	t.Helper()
 	first := w.send(1)
 	for i := range 40 {
 		w.send(10)
-		w.send(20, 300, 400) // pending across a block, and so across checkpoints
-		w.sendSpoilt(badSignature, pool.Invalid, 30)
+		slow := w.send(20, 300, 400) // pending across a block, and so across checkpoints
+		if w.byID {
+			w.list(w.forge(slow), never, never, never, never, 5)
+		} else {
+			w.sendSpoilt(badSignature, pool.Invalid, 30)
+		}
 		w.list(first, 40) // a replay, which only the window tells apart
 		w.uncertified = i%3 == 1
 		w.run(1)
@@ -52,8 +59,8 @@ func TestHonestHistoryPassesFromEveryStart(t *testing.T) {
 		if report.FirstHeight+report.Blocks != w.last.Height || report.FirstPosition+report.Positions != 81 || report.FirstHeight > from+8 {
 			t.Fatalf("from block %d: %+v", from, report)
 		}
-		if from == 1 && (report.Positions != 81 || report.Filtered != 40) {
-			t.Errorf("%d positions and %d filtered, want 81 and 40", report.Positions, report.Filtered)
+		if from == 1 && (report.Positions != 81 || report.Filtered != filtered) {
+			t.Errorf("%d positions and %d filtered, want 81 and %d", report.Positions, report.Filtered, filtered)
 		}
 		if report.StartUncertified {
 			uncertifiedStarts++
@@ -96,18 +103,47 @@ func TestCrookedQuorumIsCaught(t *testing.T) {
 	}
 }
 
-// No operator keeps the body of a reference that it found invalid, so an audit has nothing to check.
 func TestAQuorumThatCallsAValidTransactionForgedIsCaught(t *testing.T) {
 	w := newWorld(t)
 	w.sendSpoilt(func(protocol.Tx) {}, pool.Invalid, 1)
 	w.run(2)
-	report, err := w.audit(w.export(1))
-	var seen error
-	if !errors.Is(err, ErrViolation) {
-		must(t, err)
-		seen = fmt.Errorf("the audit passed, and only counted %d filtered", report.Filtered)
+	if _, err := w.audit(w.export(1)); !errors.Is(err, ErrViolation) {
+		t.Errorf("the audit gave %v", err)
 	}
-	knownbug.Always(t, seen)
+}
+
+// Nothing but its reference is kept of such a transaction.
+func TestWhatAnEarlierEditionFilteredIsNamedAsUnchecked(t *testing.T) {
+	w := worldOf(t, false)
+	tx := w.sendSpoilt(func(protocol.Tx) {}, pool.Invalid, 1)
+	w.run(2)
+	report, err := w.audit(w.export(1))
+	must(t, err)
+	if text := printed(t, report); !slices.Equal(report.Unchecked, []protocol.Ref{tx.Ref}) || !strings.Contains(text, "NOT CHECKED: 1 ") {
+		t.Errorf("it names %v, and says:\n%s", report.Unchecked, text)
+	}
+}
+
+// No signature has more than one lister, so the first valid one by reference takes the position.
+func TestTheChoiceOfASignatureIsChecked(t *testing.T) {
+	for _, crooked := range []bool{false, true} {
+		w := newWorld(t)
+		tx := w.send(never)
+		copies := []*pool.Tx{tx, w.resign(tx, 1), w.resign(tx, 2), w.resign(tx, 3), w.forge(tx)}
+		for lane, tx := range copies {
+			delays := slices.Repeat([]protocol.Stamp{never}, len(copies))
+			delays[lane] = 1
+			w.list(tx, delays...)
+		}
+		if crooked {
+			w.rig = func(o *ledger.Ordered) { slices.Reverse(o.Txs) }
+		}
+		w.run(1)
+		report, err := w.audit(w.export(1))
+		if crooked != errors.Is(err, ErrViolation) || !crooked && (err != nil || report.Positions != 1 || report.Operators[4].Listed != 1) {
+			t.Errorf("crooked %v: %+v, %v", crooked, report, err)
+		}
+	}
 }
 
 // A source may leave out a certificate, but must never change what is found or

@@ -48,9 +48,9 @@ func milliseconds(s protocol.Stamp) Milliseconds {
 	return Milliseconds(s) / Milliseconds(protocol.Millisecond)
 }
 
-// sighting is every lane's first stamp for one reference.
+// sighting is every lane's first stamp for one transaction.
 type sighting struct {
-	ref     protocol.Ref
+	ref     protocol.Ref     // its name in the ledger
 	stamps  []protocol.Stamp // order.Missing where a lane has none
 	partial bool             // it was pending at the start, so some stamps are unknown
 	placed  bool
@@ -74,6 +74,7 @@ type origin struct {
 type conduct struct {
 	genesis   *protocol.Genesis
 	committee *protocol.Genesis // of the last block
+	naming    ledger.Naming     // of the last block too
 	operators []Conduct
 	leavers   []Conduct
 	frontiers []protocol.Stamp
@@ -112,7 +113,8 @@ func (c *conduct) noteForks(forks []*lane.Fork) {
 }
 
 // noteReports records a block's stamps, but for those that the ledger skipped.
-func (c *conduct) noteReports(lanes [][]*lane.Segment, skipped []ledger.Skip) {
+func (c *conduct) noteReports(lanes [][]*lane.Segment, skipped []ledger.Skip, naming ledger.Naming) {
+	c.naming = naming
 	skips := map[ledger.Skip]int{}
 	for _, skip := range skipped {
 		skips[skip]++
@@ -125,7 +127,7 @@ func (c *conduct) noteReports(lanes [][]*lane.Segment, skipped []ledger.Skip) {
 				for j, tx := range entry.Run.Txs {
 					if skip := (ledger.Skip{Lane: i, Tx: tx}); len(skipped) > 0 && skips[skip] > 0 {
 						skips[skip]--
-					} else if s := c.sighting(tx.Ref); s.stamps[i] == order.Missing {
+					} else if s := c.sighting(*naming.Of(tx)); s.stamps[i] == order.Missing {
 						s.stamps[i] = entry.Stamp + protocol.Stamp(j)
 					}
 				}
@@ -136,7 +138,7 @@ func (c *conduct) noteReports(lanes [][]*lane.Segment, skipped []ledger.Skip) {
 
 func (c *conduct) noteOutput(sealed *ledger.Sealed, origins []origin) {
 	for i, entry := range sealed.Entries {
-		s := c.sighting(entry.Ref)
+		s := c.sighting(*c.naming.OfEntry(&entry))
 		s.placed, s.time = true, entry.Time
 		s.origin, s.id, s.position, s.batch = origins[i], entry.ID, entry.Position, entry.Batch
 		c.placed = append(c.placed, s)
@@ -148,10 +150,10 @@ func (c *conduct) noteOutput(sealed *ledger.Sealed, origins []origin) {
 	}
 }
 
-func pendingRefs(orderer *ledger.Orderer) map[protocol.Ref]bool {
+func pendingNames(orderer *ledger.Orderer) map[protocol.Ref]bool {
 	pending := map[protocol.Ref]bool{}
 	for tx := range orderer.Pending(0) {
-		pending[tx.Ref] = true
+		pending[*orderer.Naming().Of(tx)] = true
 	}
 	return pending
 }

@@ -66,7 +66,8 @@ type Cycle struct {
 }
 
 // Link is a transaction on a cycle. All operators but Dissenters had its blocker
-// ahead of it by Lead. No dissenters means an edge that is never broken.
+// ahead of it by Lead. No dissenters means an edge that is never broken. Ref and Blocker
+// are IDs, but references under an earlier edition.
 type Link struct {
 	Ref        protocol.Ref `json:"ref"`
 	Blocker    protocol.Ref `json:"blocker"`
@@ -74,32 +75,41 @@ type Link struct {
 	Dissenters int          `json:"dissenters"`
 }
 
-// explainer follows two references through an audit. A nil one does nothing.
+// explainer follows two transactions through an audit. A nil one does nothing.
 type explainer struct {
 	Explanation
 	genesis *protocol.Genesis
-	refs    [2]protocol.Ref // First's comes first, once it is placed
+	entries [2]protocol.Entry // First's comes first, once it is placed
 	placed  int
-	forced  map[protocol.Ref]bool
+	forced  map[protocol.ID]bool
 	// sightings go on filling in; counted is their stamps when First was placed.
 	sightings [2]*sighting
 	counted   [2][]protocol.Stamp
 }
 
-func newExplainer(g *protocol.Genesis, refs *[2]protocol.Ref) *explainer {
-	if refs == nil {
+func newExplainer(g *protocol.Genesis, entries *[2]protocol.Entry) *explainer {
+	if entries == nil {
 		return nil
 	}
-	return &explainer{genesis: g, refs: *refs, forced: map[protocol.Ref]bool{}}
+	return &explainer{genesis: g, entries: *entries, forced: map[protocol.ID]bool{}}
+}
+
+func names(name protocol.Ref, entry protocol.Entry) bool {
+	return name == entry.Ref || name == protocol.Ref(entry.ID)
+}
+
+// index returns which of the two has a name, or -1.
+func (e *explainer) index(name protocol.Ref) int {
+	return slices.IndexFunc(e.entries[:], func(entry protocol.Entry) bool { return names(name, entry) })
 }
 
 func (e *explainer) trace(rule *order.Order, cycle order.Cycle) {
 	if e == nil {
 		return
 	}
-	ours := func(m order.Member) bool { return slices.Contains(e.refs[:], rule.Ref(m.Slot)) }
+	ours := func(m order.Member) bool { return e.index(rule.Ref(m.Slot)) >= 0 }
 	if forced := cycle.Members[cycle.Forced]; ours(forced) {
-		e.forced[rule.Ref(forced.Slot)] = true
+		e.forced[e.entries[e.index(rule.Ref(forced.Slot))].ID] = true
 	} else if len(e.Cycles) >= maxCycles || !slices.ContainsFunc(cycle.Members, ours) {
 		return
 	}
@@ -120,20 +130,20 @@ func (e *explainer) note(c *conduct, sealed *ledger.Sealed) {
 		return
 	}
 	for _, entry := range sealed.Entries {
-		switch i := slices.Index(e.refs[:], entry.Ref); {
+		switch i := e.index(entry.Ref); {
 		case i < 0:
 			continue
 		case e.placed == 0:
-			e.refs[0], e.refs[1] = e.refs[i], e.refs[1-i]
+			e.entries[0], e.entries[1] = e.entries[i], e.entries[1-i]
 			e.genesis = c.committee // whose names the views have
 			e.First, e.Height, e.Floor = entry, sealed.Result.Height, milliseconds(sealed.Result.Floor)
-			for j, ref := range e.refs {
-				e.counted[j] = slices.Clone(c.sighting(ref).stamps)
+			for j := range e.entries {
+				e.counted[j] = slices.Clone(c.sighting(*c.naming.OfEntry(&e.entries[j])).stamps)
 			}
 		default:
 			e.Second = entry
 		}
-		e.sightings[e.placed] = c.sighting(entry.Ref)
+		e.sightings[e.placed] = c.sighting(*c.naming.OfEntry(&entry))
 		e.placed++
 	}
 }
@@ -160,7 +170,7 @@ func (e *explainer) finish() (*Explanation, error) {
 		e.Reason = EarlierKey
 	case e.ForFirst > f:
 		e.Reason = NoEdge
-	case e.forced[e.First.Ref]:
+	case e.forced[e.First.ID]:
 		e.Reason = Forced
 	default:
 		e.Reason = Valve

@@ -197,7 +197,7 @@ func (g *globe) inquire() Cycles {
 			sealed.Entries = append(sealed.Entries, protocol.Entry{Ref: waiting[0].ref, Position: position, Time: sealed.Result.Time})
 			origins = append(origins, waiting[0].origin)
 		}
-		c.noteReports(block, nil)
+		c.noteReports(block, nil, 0)
 		c.noteOutput(sealed, origins)
 	}
 	return c.inquiry.finish()

@@ -18,8 +18,10 @@ type Report struct {
 	Certificates  uint64 `json:"certificates"`
 	FirstPosition uint64 `json:"first_position"`
 	Positions     uint64 `json:"positions"`
-	// Filtered counts the references that were ordered and took no position.
-	Filtered uint64 `json:"filtered"`
+	// Filtered counts the references that an earlier edition ordered and that took no position. The
+	// audit cannot check why. Unchecked has the first maxUnchecked, for their senders to compare.
+	Filtered  uint64         `json:"filtered"`
+	Unchecked []protocol.Ref `json:"unchecked,omitempty"`
 	// Forced counts the references forced out of a cycle, and ValveBlocks the
 	// blocks in which the valve was open.
 	Forced      uint64 `json:"forced"`
@@ -34,10 +36,17 @@ type Report struct {
 	Explanation *Explanation `json:"explanation,omitempty"`
 }
 
-func (r *Report) count(b history.Block, ordered *ledger.Ordered, sealed *ledger.Sealed) {
+const maxUnchecked = 1 << 16
+
+func (r *Report) noteUnchecked(ref protocol.Ref) {
+	if r.Filtered++; len(r.Unchecked) < maxUnchecked {
+		r.Unchecked = append(r.Unchecked, ref)
+	}
+}
+
+func (r *Report) count(b history.Block, sealed *ledger.Sealed) {
 	r.Blocks++
 	r.Positions += uint64(len(sealed.Entries))
-	r.Filtered += uint64(len(ordered.Txs) - len(sealed.Entries))
 	if b.Certificate != nil {
 		r.Certificates++
 	}
@@ -55,12 +64,14 @@ func (r *Report) Print(w io.Writer) error {
 	if r.StartUncertified {
 		fmt.Fprintln(table, "The starting checkpoint has no certificate of its own; start earlier to check what was pending there.")
 	}
+	if r.Filtered > 0 {
+		fmt.Fprintf(table, "NOT CHECKED: %d references of an earlier edition took no position, as forgeries or repeats. --json lists them.\n", r.Filtered)
+	}
 	if r.Explanation != nil {
 		r.Explanation.print(table)
 		return table.Flush()
 	}
-	fmt.Fprintf(table, "%d references took no position, %d were forced out of cycles, and the valve was open in %d blocks.\n\n",
-		r.Filtered, r.Forced, r.ValveBlocks)
+	fmt.Fprintf(table, "%d were forced out of cycles, and the valve was open in %d blocks.\n\n", r.Forced, r.ValveBlocks)
 	fmt.Fprintln(table, "OPERATOR\tLISTED\tOMITTED\tABSENT\tDISSENT\tIN MINORITY\tMEAN/MAX GAP (ms)\tFROM MEDIAN (ms)\tLONELY\tFORKS")
 	for _, o := range r.Operators {
 		forks := "-"
@@ -114,10 +125,10 @@ func (e *Explanation) print(w io.Writer) {
 
 func (e *Explanation) printCycle(w io.Writer, c Cycle) {
 	name := func(ref protocol.Ref) string {
-		switch ref {
-		case e.First.Ref:
+		switch {
+		case names(ref, e.First):
 			return "A"
-		case e.Second.Ref:
+		case names(ref, e.Second):
 			return "B"
 		}
 		return fmt.Sprintf("%x", ref[6:12]) // the start of its hash

@@ -5,8 +5,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
@@ -41,6 +44,7 @@ type world struct {
 	nonce  uint64
 	pages  []*protocol.Proven
 
+	byID        bool                  // or else its segments are an earlier release's
 	stalled     int                   // a lane that stands still, or never
 	rig         func(*ledger.Ordered) // what a crooked quorum does to the order
 	uncertified bool                  // blocks become final through a descendant
@@ -53,8 +57,10 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func newWorld(t *testing.T) *world {
-	w := &world{t: t, now: start, last: consensus.GenesisBlock(5), coming: make([][]lane.Entry, 5), stalled: never}
+func newWorld(t *testing.T) *world { return worldOf(t, true) }
+
+func worldOf(t *testing.T, byID bool) *world {
+	w := &world{t: t, byID: byID, now: start, last: consensus.GenesisBlock(5), coming: make([][]lane.Entry, 5), stalled: never}
 	draft := protocol.Genesis{Name: "test"}
 	for i := range 5 {
 		w.keys = append(w.keys, protocol.KeyFromSeed([32]byte{byte(i)}))
@@ -85,11 +91,32 @@ func (w *world) sendSpoilt(spoil func(protocol.Tx), verdict pool.Verdict, delays
 	body, err := protocol.SignTx(w.g.Network(), w.keys[0], w.nonce, w.now+10*protocol.Second, nil)
 	must(w.t, err)
 	spoil(body)
+	tx := w.judged(body, verdict)
+	w.list(tx, delays...)
+	return tx
+}
+
+func (w *world) judged(body protocol.Tx, verdict pool.Verdict) *pool.Tx {
 	tx := &pool.Tx{Body: body}
 	tx.ID, tx.Ref = body.Names(w.g.Network())
 	tx.Check.Settle(verdict)
-	w.list(tx, delays...)
 	return tx
+}
+
+// forge returns a badly signed copy.
+func (w *world) forge(tx *pool.Tx) *pool.Tx {
+	body := slices.Clone(tx.Body)
+	badSignature(body)
+	return w.judged(body, pool.Invalid)
+}
+
+// resign returns a copy with another valid signature.
+func (w *world) resign(tx *pool.Tx, salt byte) *pool.Tx {
+	network := w.g.Network()
+	message := slices.Concat([]byte("tidewater1:tx\x00\x00\x00"), network[:], tx.ID[:])
+	signature, err := ed25519.PrivateKey(w.keys[0].Std()).Sign(rand.NewChaCha8([32]byte{salt}), message, &ed25519.Options{AddedRandomness: true})
+	must(w.t, err)
+	return w.judged(pool.Stub(tx.ID, protocol.Signature(signature)).Tx().BodyLike(tx.Body), pool.Valid)
 }
 
 func (w *world) list(tx *pool.Tx, delays ...protocol.Stamp) {
@@ -136,7 +163,7 @@ func (w *world) segment(i int) *lane.Segment {
 
 func (w *world) header(i int) lane.Header {
 	tip := w.last.Cut[i]
-	return lane.Header{Lane: i, Height: tip.Height + 1, Parent: tip.Hash, Frontier: w.now, Acks: make([]uint64, 5)}
+	return lane.Header{ByID: w.byID, Lane: i, Height: tip.Height + 1, Parent: tip.Hash, Frontier: w.now, Acks: make([]uint64, 5)}
 }
 
 func (w *world) publish(sealed *ledger.Sealed) {
@@ -177,7 +204,7 @@ func (w *world) feed(_ context.Context, from uint64, handle func(*protocol.Prove
 func (w *world) audit(reports []byte, explain ...*pool.Tx) (*Report, error) {
 	options := Options{Genesis: w.g, Reports: bytes.NewReader(reports), Feed: w.feed}
 	if len(explain) > 0 {
-		options.Explain = &[2]protocol.Ref{explain[0].Ref, explain[1].Ref}
+		options.Explain = &[2]protocol.Entry{{ID: explain[0].ID, Ref: explain[0].Ref}, {ID: explain[1].ID, Ref: explain[1].Ref}}
 	}
 	return Run(w.t.Context(), options)
 }

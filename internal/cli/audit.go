@@ -144,7 +144,7 @@ func (r *auditRun) head() protocol.Head {
 }
 
 func (r *auditRun) explain(ctx context.Context) (*audit.Report, error) {
-	var refs [2]protocol.Ref
+	var entries [2]protocol.Entry
 	var heights [2]uint64
 	for i, text := range r.IDs {
 		var id protocol.ID
@@ -155,12 +155,12 @@ func (r *auditRun) explain(ctx context.Context) (*audit.Report, error) {
 		if err != nil {
 			return nil, fmt.Errorf("transaction %s: %w", id, err)
 		}
-		refs[i], heights[i] = receipt.Entry.Ref, receipt.Certificate.Result.Height
+		entries[i], heights[i] = receipt.Entry, receipt.Certificate.Result.Height
 	}
-	if refs[0] == refs[1] {
+	if entries[0] == entries[1] {
 		return nil, errors.New("--explain needs two different transactions")
 	}
-	r.options.Explain = &refs
+	r.options.Explain = &entries
 	// Most reports of a transaction come within a second of its block.
 	first, second := min(heights[0], heights[1]), r.blocks(protocol.Second)
 	last := max(heights[0], heights[1])

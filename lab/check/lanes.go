@@ -146,7 +146,9 @@ func (l *laneReader) stamp(number int, entry lane.Entry, frontier protocol.Stamp
 		}
 		rows = make([]rowNumber, len(entry.Run.Txs))
 		for i, tx := range entry.Run.Txs {
-			rows[i] = l.byRef.find((*[32]byte)(&tx.Ref))
+			if rows[i] = l.byRef.find((*[32]byte)(&tx.Ref)); rows[i] == noRow && !tx.Bare() {
+				rows[i] = l.byID.find((*[32]byte)(&tx.ID)) // any signature reports it
+			}
 		}
 		l.known[entry.Run] = rows
 	}

@@ -12,6 +12,8 @@ import (
 	"tidewater/lab/workload"
 )
 
+const nonceOffset = 42 // in a transaction
+
 // flood fills the lane with transactions that no client sent, all badly signed: forgeries, whose bodies go with the
 // segment, and references, whose bodies are never given.
 func flood(l *Liar, fault workload.Fault) *lie {
@@ -21,9 +23,9 @@ func flood(l *Liar, fault workload.Fault) *lie {
 		if count++; count%pool.MaxRun == 1 {
 			template = l.trade(filler, 1)
 		}
-		// The low bytes of the signature's second half: it stays well formed, and costs a whole check to refute.
+		// With another nonce it is a new ID, stays well formed, and costs a whole check to refute.
 		tx := slices.Clone(template.Body)
-		binary.LittleEndian.PutUint64(tx[len(tx)-32:], count)
+		binary.BigEndian.PutUint64(tx[nonceOffset:], tx.Nonce()+count)
 		id, ref := tx.Names(l.g.Network())
 		return pool.Item{Body: tx, ID: id, Ref: ref}
 	}
@@ -39,7 +41,7 @@ func flood(l *Liar, fault workload.Fault) *lie {
 		inventors = append(inventors, inventor(each, pool.Bodies, junk))
 	}
 	if slices.Contains(fault.What, references) {
-		inventors = append(inventors, inventor(each, pool.Refs, junk))
+		inventors = append(inventors, inventor(each, pool.Stubs, junk))
 		told.send = func(m message, next func(message)) {
 			if !m.is(replica.TagSupply) {
 				next(m)

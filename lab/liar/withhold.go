@@ -47,8 +47,8 @@ func withhold(l *Liar, fault workload.Fault) *lie {
 		}
 	}}
 	if withholds(bodies) {
-		told.listed = func(run *pool.Run) { run.Form = min(run.Form, pool.Refs) }
-		told.invent = inventor(baitPerS, pool.Refs, func() pool.Item { return l.trade(filler, 1) })
+		told.listed = func(run *pool.Run) { run.Form = min(run.Form, pool.Stubs) }
+		told.invent = inventor(baitPerS, pool.Stubs, func() pool.Item { return l.trade(filler, 1) })
 	}
 	if withholds(receipts, receiptShares) {
 		told.hides = func(protocol.ID) bool { return true }

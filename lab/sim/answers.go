@@ -12,7 +12,7 @@ func (j *judge) unanswered(m *machine) string {
 		_, placed := j.positions[item.ID]
 		for _, w := range m.process.allWires {
 			if w.waiting[item.ID] && !w.closed && (!placed || w.receipts && !m.damaged) {
-				return fmt.Sprintf("has not answered for %s", j.describe(item.Ref, j.reports))
+				return fmt.Sprintf("has not answered for %s", j.describe(item.ID, j.reports))
 			}
 		}
 	}

@@ -75,7 +75,7 @@ func TestTrapPendingReferencesAndUncutEntriesCrossTheSeamInOrder(t *testing.T) {
 				t.Errorf("the blocks did not take lane %d with the stamps that it first signed", l)
 			}
 			for _, item := range sent[size:] {
-				if at := final[l][item.Ref]; at <= tip.Frontier {
+				if at := final[l][item.ID]; at <= tip.Frontier {
 					pending++
 				} else if at < w.judge.lastFrontier(l, 0) {
 					uncut++

@@ -95,11 +95,11 @@ func (b backend) Draft(frames []desk.Frame) desk.Draft {
 	d := &draft{process: b.process}
 	for i := range frames {
 		f, items := &frames[i], make([]pool.Item, len(frames[i].Items))
-		if b.now < b.Storm && b.oneIn(16) {
+		if b.now < b.Storm && b.oneIn(16) && !b.shedsNothing {
 			b.shed(f)
 		}
 		for at, item := range f.Items {
-			if items[at] = pool.Item(item); !b.judge.txs[item.Ref].valid {
+			if items[at] = (pool.Item{Body: item.Body, ID: item.ID, Ref: item.Ref}); !b.judge.txs[item.Ref].valid {
 				b.violate(RuleContent, "the door of %v passes a forgery", b.machine)
 			}
 		}

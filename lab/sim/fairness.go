@@ -12,11 +12,11 @@ import (
 	"tidewater/protocol"
 )
 
-// stamps is one lane's first stamp of each reference.
-type stamps = map[protocol.Ref]protocol.Stamp
+// stamps is one lane's first stamp of each ID, whatever the signature.
+type stamps = map[protocol.ID]protocol.Stamp
 
 // before reports whether a lane lists a, and lists b later or not at all.
-func before(lane stamps, a, b protocol.Ref) bool {
+func before(lane stamps, a, b protocol.ID) bool {
 	first, listed := lane[a]
 	second, both := lane[b]
 	return listed && (!both || first < second)
@@ -47,12 +47,12 @@ func (j *judge) unordered() string {
 	for _, item := range j.clients.sent {
 		received := 0
 		for operator, lane := range j.reports {
-			if at, listed := lane[item.Ref]; listed && at <= item.Ref.Expiry() && !j.everFaulty(operator) {
+			if at, listed := lane[item.ID]; listed && at <= item.Ref.Expiry() && !j.everFaulty(operator) {
 				received++
 			}
 		}
 		if _, placed := j.positions[item.ID]; !placed && j.txs[item.Ref].valid && received > j.genesis.F() {
-			return "has no position for " + j.describe(item.Ref, j.reports)
+			return "has no position for " + j.describe(item.ID, j.reports)
 		}
 	}
 	return ""
@@ -79,25 +79,25 @@ func (j *judge) checkBatches() {
 		if low.Batch > high.Batch {
 			j.violate(RuleSequence, "the batch falls from position %d to %d", low.Position, high.Position)
 		}
-		if low.Batch < high.Batch && !slices.ContainsFunc(honest, func(lane stamps) bool { return !before(lane, high.Ref, low.Ref) }) {
-			j.violate(RuleBatches, "position %d is %v\nposition %d is %v", low.Position, j.describe(low.Ref, j.reports), high.Position, j.describe(high.Ref, j.reports))
+		if low.Batch < high.Batch && !slices.ContainsFunc(honest, func(lane stamps) bool { return !before(lane, high.ID, low.ID) }) {
+			j.violate(RuleBatches, "position %d is %v\nposition %d is %v", low.Position, j.describe(low.ID, j.reports), high.Position, j.describe(high.ID, j.reports))
 		}
 	})
 }
 
 func (j *judge) checkPositions(final []stamps) {
 	j.eachPair(func(low, high protocol.Entry) {
-		if !slices.ContainsFunc(final, func(lane stamps) bool { return before(lane, low.Ref, high.Ref) }) {
-			j.violate(RulePosition, "position %d is %v\nposition %d is %v", low.Position, j.describe(low.Ref, final), high.Position, j.describe(high.Ref, final))
+		if !slices.ContainsFunc(final, func(lane stamps) bool { return before(lane, low.ID, high.ID) }) {
+			j.violate(RulePosition, "position %d is %v\nposition %d is %v", low.Position, j.describe(low.ID, final), high.Position, j.describe(high.ID, final))
 		}
 	})
 }
 
-func (j *judge) describe(ref protocol.Ref, lanes []stamps) string {
+func (j *judge) describe(id protocol.ID, lanes []stamps) string {
 	since := func(at protocol.Stamp) string { return fmt.Sprintf("%.4f", at.Time().Sub(epoch).Seconds()) }
-	text := fmt.Sprintf("%x, expiring at %s, stamped", ref[28:], since(ref.Expiry()))
+	text := fmt.Sprintf("%x, expiring at %s, stamped", id[28:], since(id.Expiry()))
 	for _, lane := range lanes {
-		if at, listed := lane[ref]; listed {
+		if at, listed := lane[id]; listed {
 			text += " " + since(at)
 		} else {
 			text += " never"
@@ -126,8 +126,8 @@ func (j *judge) readReports() (final []stamps, whole bool) {
 				for _, e := range s.Entries {
 					for i, tx := range e.Run.Txs {
 						at := e.Stamp + protocol.Stamp(i)
-						if _, listed := final[l][tx.Ref]; !listed && at > frontiers[l] && tx.Ref.Expiry() <= at+j.genesis.Params.MaxExpiry {
-							final[l][tx.Ref] = at
+						if _, listed := final[l][tx.ID]; !listed && s.ByID && at > frontiers[l] && tx.Ref.Expiry() <= at+j.genesis.Params.MaxExpiry {
+							final[l][tx.ID] = at
 						}
 					}
 				}

@@ -158,12 +158,12 @@ func TestADeadLeaderIsReplacedWhileAnOperatorThatTheQuorumNeedsIsJoining(t *test
 		leader, laggard := w.machines[w.genesis.Leaders[0]], w.machines[w.genesis.Leaders[4]]
 		w.runUntil(2 * second)
 		laggard.end(Kill, 10*second)
-		const tagCatchup = 10
+		const tagCatchup, kindAsk = 10, 1
 		fetching := func() bool {
 			return laggard.process != nil && w.status(laggard.index).Behind == "fetching a checkpoint"
 		}
 		w.network.loses = func(from, _ int, message []byte) bool {
-			return from == laggard.index && message[0] == tagCatchup && fetching()
+			return from == laggard.index && message[0] == tagCatchup && (message[2] != kindAsk || fetching())
 		}
 		w.runUntil(14 * second)
 		leader.lose()

@@ -45,8 +45,8 @@ type judge struct {
 	signers []signer // by operator
 	// unaware has the operators whose key a second honest process has used, so that they may sign conflicts.
 	unaware map[int]bool
-	// reports has each operator's first stamp of each reference, from the wire.
-	reports  []map[protocol.Ref]protocol.Stamp
+	// reports has each operator's first stamp of each ID, from the wire.
+	reports  []stamps
 	segments map[protocol.Hash]bool
 	blocks   map[protocol.Hash]*consensus.Block
 	commits  map[protocol.Commit]*set.Set
@@ -70,7 +70,7 @@ func (w *world) openJudge() {
 		sequence: map[uint64]protocol.Entry{}, positions: map[protocol.ID]uint64{}}
 	for range w.Operators {
 		w.judge.signers = append(w.judge.signers, signer{signed: newSigned(), pledges: map[uint64]consensus.Rank{}})
-		w.judge.reports = append(w.judge.reports, map[protocol.Ref]protocol.Stamp{})
+		w.judge.reports = append(w.judge.reports, stamps{})
 	}
 }
 
@@ -201,10 +201,10 @@ func (j *judge) finalFrontier(lane int) protocol.Stamp {
 // unfinished counts the references that may stay pending, because only faulty
 // operators ever listed them and the body may have gone with them.
 func (j *judge) unfinished() (count int) {
-	for ref := range j.txs {
+	for _, tx := range j.txs {
 		faulty, honest := j.Lying, false
 		for operator, reports := range j.reports {
-			if _, listed := reports[ref]; listed {
+			if _, listed := reports[tx.ID]; listed {
 				faulty, honest = faulty || j.everFaulty(operator), honest || !j.everFaulty(operator)
 			}
 		}

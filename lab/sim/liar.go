@@ -28,17 +28,29 @@ func (l *liar) tells(lie int) bool { return lie > 0 && l.oneIn(lie) }
 // List implements replica.Author.
 func (l *liar) List(w *lane.Writer, run *pool.Run, stamp protocol.Stamp) {
 	if l.tells(l.phantom) {
-		// Its short name clashes with the real one's, or does not.
-		ref := run.Txs[0].Ref
-		ref[pick(dice{l.random}, 20, 31)] ^= byte(1 + l.random.IntN(255))
 		l.judge.phantoms++
-		bodiless := pool.NewRun([]*pool.Tx{{Ref: ref}})
-		bodiless.Form = pool.Form(l.random.IntN(int(pool.Bodies)))
+		bodiless := pool.Draft(phantomOf(run.Txs[0], l.oneIn(2), byte(1+l.random.IntN(255))))
+		bodiless.Form = []pool.Form{pool.Short, pool.Named, bodiless.Spelling()}[l.random.IntN(3)]
 		w.List(bodiless, stamp)
 	}
 	if !l.tells(l.omit) {
 		w.List(run, stamp)
 	}
+}
+
+// phantomOf returns something like a transaction that nobody has the body of.
+func phantomOf(tx *pool.Tx, namesake bool, flip byte) pool.Item {
+	id, ref, signature := tx.ID, tx.Ref, tx.Signature()
+	switch {
+	case !namesake:
+		id[20] ^= flip
+	case flip%4 != 0:
+		signature[40] ^= flip
+	default: // Its short name clashes with the real one's. That takes a segment of the first version.
+		ref[20] ^= flip
+		return pool.Item{Ref: ref}
+	}
+	return pool.Stub(id, signature)
 }
 
 func (l *liar) oddStamp(near protocol.Stamp) protocol.Stamp {

@@ -1,13 +1,11 @@
 package sim
 
 import (
-	"errors"
 	"maps"
 	"testing"
 
 	"tidewater/internal/core/pool"
 	"tidewater/internal/core/replica"
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -66,7 +64,7 @@ func TestWhatIsPendingIsNotCalledExpired(t *testing.T) {
 		"a watch where the body is":         {func(w *world, item pool.Item) { w.machines[1].process.watch(item.ID) }, 0, 1},
 		"a new signature where the body is": {func(w *world, item pool.Item) { resend(w, 1, w.resign(item)) }, 0, 1},
 		"a resend of another of its expiry": {func(w *world, item pool.Item) { resend(w, 0, w.expiringWith(item)) }, 1, 0},
-		"a watch of another of its expiry":  {func(w *world, item pool.Item) { w.machines[0].process.watch(w.expiringWith(item).ID) }, 0, 1},
+		"a watch of another of its expiry":  {func(w *world, item pool.Item) { w.machines[0].process.watch(w.expiringWith(item).ID) }, 1, 0},
 		"a watch of another expiry":         {func(w *world, _ pool.Item) { w.machines[0].process.watch(w.fresh(-12 * second).ID) }, 1, 0},
 	} {
 		if expired, timeout := answersWhileLingering(t, c.ask); expired != c.expired || timeout != c.timeout {
@@ -80,12 +78,7 @@ func TestANewSignatureOfWhatIsPendingWithoutABodyIsNotCalledExpired(t *testing.T
 	expired, timeout := answersWhileLingering(t, func(w *world, item pool.Item) {
 		w.machines[0].process.write([]pool.Item{w.resign(item)}, 0, false)
 	})
-	if expired+timeout != 1 {
-		t.Fatalf("%d expired and %d timeout", expired, timeout)
+	if expired != 0 || timeout != 1 {
+		t.Errorf("%d expired and %d timeout, for an ID that was then ordered under the first signature", expired, timeout)
 	}
-	var seen error
-	if expired > 0 {
-		seen = errors.New("its ID was called expired, and then ordered under the first signature")
-	}
-	knownbug.Always(t, seen)
 }

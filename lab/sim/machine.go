@@ -122,7 +122,7 @@ func (p *process) open() (err error) {
 	if p.Witnessed {
 		config.Witness = p.machine
 	}
-	config.RoundTrip, config.MaxFiltered = p.clock.RoundTrip, p.maxFiltered
+	config.RoundTrip = p.clock.RoundTrip
 	p.replica, err = replica.Open(config)
 	return err
 }

@@ -27,7 +27,7 @@ func (w *world) expectOwnOrder(t *testing.T, calls []pool.Item) {
 			t.Fatalf("calls %d and %d have positions %d and %d", i, i+1, first, second)
 		}
 		for lane, report := range w.judge.reports {
-			if stamp, listed := report[b.Ref]; listed && stamp < report[a.Ref] {
+			if stamp, listed := report[b.ID]; listed && stamp < report[a.ID] {
 				t.Fatalf("lane %d lists call %d before call %d", lane, i+1, i)
 			}
 		}

@@ -29,8 +29,8 @@ func TestARestartedLaneKeepsItsOrderOfWhatExpiredWhilePending(t *testing.T) {
 		w.runUntil(w.now + 10*ms)
 		w.network.loses = nil
 		w.runUntil(w.Storm)
-		if final, _ := w.judge.readReports(); !before(final[1], early.Ref, late.Ref) {
-			t.Errorf("lane 1 reverses what it received:\n%s\n%s", w.judge.describe(early.Ref, final), w.judge.describe(late.Ref, final))
+		if final, _ := w.judge.readReports(); !before(final[1], early.ID, late.ID) {
+			t.Errorf("lane 1 reverses what it received:\n%s\n%s", w.judge.describe(early.ID, final), w.judge.describe(late.ID, final))
 		}
 	})
 }
@@ -70,8 +70,8 @@ func TestARestartedLaneKeepsASecondSignatureThatItsOldChainMayBringIn(t *testing
 		w.runUntil(w.now + second)
 		w.network.loses = nil
 		w.runUntil(w.Storm)
-		if final, _ := w.judge.readReports(); final[1][again.Ref] != w.judge.reports[1][again.Ref] {
-			t.Errorf("no block took the old chain's report: %s", w.judge.describe(again.Ref, final))
+		if final, _ := w.judge.readReports(); final[1][again.ID] != w.judge.reports[1][again.ID] {
+			t.Errorf("no block took the old chain's report: %s", w.judge.describe(again.ID, final))
 		}
 	})
 }

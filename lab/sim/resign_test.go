@@ -1,31 +1,49 @@
 package sim
 
 import (
-	"fmt"
+	"math"
 	"testing"
 
 	"tidewater/internal/core/pool"
-	"tidewater/internal/knownbug"
+	"tidewater/internal/store/history"
 )
 
-func TestFurtherSignaturesCannotGrowACheckpointWithoutEnd(t *testing.T) {
+// checkpointBytes is the size of an operator's last checkpoint.
+func (w *world) checkpointBytes(t *testing.T, operator int) int {
+	t.Helper()
+	p := w.machines[operator].process
+	_, loc, err := p.archive.Checkpoint(math.MaxUint64)
+	if err != nil {
+		t.Fatal(err)
+	}
+	c, err := history.ReadCheckpoint(p.log, w.genesis, loc)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return len(c.Ledger)
+}
+
+func TestFurtherSignaturesDoNotGrowACheckpoint(t *testing.T) {
 	t.Parallel()
-	const limit, perSecond = 50, 20
+	const perSecond = 20
 	for name, to := range map[string][]int{"sent to all": everyone, "sent to one": {0}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			s := story(20 * second)
 			s.MaxExpiry = 20 * second
 			direct(t, s, func(w *world) {
-				w.clients.stopped, w.maxFiltered = true, limit
+				w.clients.stopped = true
 				w.runUntil(2 * second)
 				item := w.fresh(16 * second)
+				w.admit(item, to...)
+				w.runUntil(5 * second)
+				before := w.checkpointBytes(t, 1)
 				for ; w.now < 16*second; w.runUntil(w.now + second/perSecond) {
 					w.admit(w.resign(item), to...)
 				}
-				// The limit is held against checkpoints, which are 2 s apart and take a moment to be final.
-				if status := w.status(1); status.Counts.Listed <= limit || status.Counts.Listed > limit+3*perSecond || status.Behind == "" {
-					t.Errorf("an operator listed %d, and is behind for the reason %q", status.Counts.Listed, status.Behind)
+				status, grown := w.status(1), w.checkpointBytes(t, 1)-before
+				if status.Counts.Listed < 5*perSecond || grown >= len(item.Ref) || status.Behind != "" {
+					t.Errorf("an operator listed %d, its checkpoint grew by %d bytes, and it is behind for the reason %q", status.Counts.Listed, grown, status.Behind)
 				}
 			})
 		})
@@ -70,41 +88,37 @@ func TestFurtherSignaturesAreWrittenToDiskOnce(t *testing.T) {
 		})
 		return bytes
 	}
-	var seen error
 	const references = 4 * count * 32
 	if plain, signedAnew := growth(false), growth(true); signedAnew-plain > 2*references {
-		seen = fmt.Errorf("in %v of silence the log grew by %d bytes, against %d, for %d bytes of further references", silence, signedAnew, plain, references)
+		t.Errorf("in %v of silence the log grew by %d bytes, against %d, for %d bytes of further references", silence, signedAnew, plain, references)
 	}
-	knownbug.Always(t, seen)
 }
 
-// The limit is shrunk. No operator gets two signatures of one ID.
+// No operator gets two signatures of one ID. Doors once closed while checkpoints had many of them.
 func TestFurtherSignaturesCloseNoDoorToOthers(t *testing.T) {
 	t.Parallel()
-	shutOut := func(anew bool) (seen error) {
-		s := story(2 * second)
-		s.MaxExpiry = 15 * second
-		direct(t, s, func(w *world) {
-			w.clients.stopped, w.maxFiltered = true, 50
-			w.runUntil(3 * second) // past the storm, in which doors shed
-			w.dealSignatures(20, anew)
-			w.runUntil(7 * second)
-			bystander := w.fresh(5 * second)
-			w.submit([]pool.Item{bystander}, everyone, 0, false)
-			w.runUntil(20 * second)
-			if _, ordered := w.judge.positions[bystander.ID]; !ordered {
-				seen = fmt.Errorf("4 s after the flood, %d operators refused a transaction as behind", w.outcome.Seen["refusals: behind"])
-			}
-		})
-		return seen
-	}
-	if err := shutOut(false); err != nil {
-		t.Fatal("with one signature for each ID:", err)
-	}
-	knownbug.Always(t, shutOut(true))
+	s := story(2 * second)
+	s.MaxExpiry = 15 * second
+	direct(t, s, func(w *world) {
+		w.clients.stopped = true
+		w.runUntil(3 * second) // past the storm, in which doors shed
+		before := w.checkpointBytes(t, 0)
+		w.dealSignatures(20, true)
+		w.runUntil(7 * second)
+		// The tree's edge now has two peaks.
+		if grown := w.checkpointBytes(t, 0) - before; len(w.judge.positions) != 20 || grown >= 3*32 {
+			t.Errorf("%d were ordered, and the checkpoint grew by %d bytes", len(w.judge.positions), grown)
+		}
+		bystander := w.fresh(5 * second)
+		w.submit([]pool.Item{bystander}, everyone, 0, false)
+		w.runUntil(20 * second)
+		if _, ordered := w.judge.positions[bystander.ID]; !ordered {
+			t.Errorf("4 s after the flood, %d operators refused a transaction as behind", w.outcome.Seen["refusals: behind"])
+		}
+	})
 }
 
-// Lanes list references, which cover the signature. So each operator's copy has one timely report, and four relays.
+// Each operator's copy has one timely report.
 func TestATransactionThatIsSignedAnewForEachOperatorKeepsItsPlace(t *testing.T) {
 	t.Parallel()
 	direct(t, story(4*second), func(w *world) {
@@ -120,10 +134,8 @@ func TestATransactionThatIsSignedAnewForEachOperatorKeepsItsPlace(t *testing.T) 
 		if len(w.judge.positions) != 2 {
 			t.Fatalf("%d were ordered", len(w.judge.positions))
 		}
-		var seen error
 		if at := w.judge.positions; at[early.ID] > at[late.ID] {
-			seen = fmt.Errorf("it has position %d, and one that every operator read later has %d", at[early.ID], at[late.ID])
+			t.Errorf("it has position %d, and one that every operator read later has %d", at[early.ID], at[late.ID])
 		}
-		knownbug.Always(t, seen)
 	})
 }

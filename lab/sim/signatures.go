@@ -123,8 +123,8 @@ func (j *judge) segment(p *lane.Packed) {
 	}
 	for _, e := range segment.Entries {
 		for i, tx := range e.Run.Txs {
-			if first, ok := reports[tx.Ref]; !ok || e.Stamp+protocol.Stamp(i) < first {
-				reports[tx.Ref] = e.Stamp + protocol.Stamp(i)
+			if first, ok := reports[tx.ID]; !ok || e.Stamp+protocol.Stamp(i) < first {
+				reports[tx.ID] = e.Stamp + protocol.Stamp(i)
 			}
 		}
 	}

@@ -55,7 +55,7 @@ type world struct {
 	later          map[protocol.PublicKey]*protocol.PrivateKey // the keys of later committees
 	random         *rand.Rand
 	trace          io.Writer // or nil
-	maxFiltered    int       // see replica.Config
+	shedsNothing   bool      // doors do not refuse at random in the storm
 
 	now    time.Duration
 	agenda agenda.Agenda[task]

@@ -51,6 +51,7 @@ func TestAnOperatorThatWakesAfterAStandInComesBackWhole(t *testing.T) {
 			w.runUntil(17*second + ms)
 
 			w.awaitReady(t, first)
+			w.shedsNothing = true
 			item := w.fresh(4 * second)
 			w.submit([]pool.Item{item}, []int{3}, 0, false)
 			w.runUntil(w.now + 2*second)

@@ -64,7 +64,8 @@ func (r *record) readReports(ctx context.Context, f *feed, from, to uint64) (*st
 			for i := range row {
 				row[i] = missing
 			}
-			s.entries, s.rows, reader.rows[e.Ref] = append(s.entries, e), append(s.rows, row), row
+			s.entries, s.rows = append(s.entries, e), append(s.rows, row)
+			reader.rows[e.ID], reader.rows[e.Ref] = row, row
 		}
 	}
 	honest := r.honestOperators()
@@ -151,7 +152,11 @@ func (r *reportReader) segment(s *lane.Segment) {
 		refs, known := r.tracked[e.Run]
 		if !known {
 			for i, tx := range e.Run.Txs {
-				if row := r.rows[hash(tx.Ref)]; row != nil {
+				name := hash(tx.ID) // any signature reports it
+				if tx.Bare() {
+					name = hash(tx.Ref)
+				}
+				if row := r.rows[name]; row != nil {
 					refs = append(refs, trackedRef{int64(i), hash(tx.Ref), row})
 				}
 			}

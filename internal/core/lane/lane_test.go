@@ -55,7 +55,7 @@ func (w *world) run(length int) *pool.Run {
 	items := make([]pool.Item, length)
 	for i := range items {
 		w.refs++
-		items[i].Ref = protocol.Ref{29: byte(w.refs >> 16), 30: byte(w.refs >> 8), 31: byte(w.refs)}
+		items[i] = pool.Stub(protocol.ID{29: byte(w.refs >> 16), 30: byte(w.refs >> 8), 31: byte(w.refs)}, protocol.Signature{})
 	}
 	return w.pool.Adopt(pool.Draft(items...))
 }
@@ -105,7 +105,11 @@ func TestASegmentSurvivesEveryForm(t *testing.T) {
 		w.writers[1].List(w.run(length), start)
 	}
 	s := w.writers[1].Seal(start+protocol.Millisecond, []uint64{0, 5, 1 << 61, 3, 4})
-	for form := range pool.Bodies {
+	bare := protocol.NewReader(s.Pack(nil, func(int) pool.Form { return pool.Refs }))
+	if ReadPacked(bare, w.g); bare.Err() == nil {
+		t.Error("a segment that promises stubs came with bare references")
+	}
+	for _, form := range []pool.Form{pool.Short, pool.Named, pool.Stubs} {
 		r := protocol.NewReader(s.Pack(nil, func(int) pool.Form { return form }))
 		p := ReadPacked(r, w.g)
 		if p.Guess(w.pool, nil); r.Finish() != nil || !p.Verify(w.g) || !p.Confirmed() {

@@ -24,7 +24,7 @@ type Packed struct {
 	Txs  int // how many transactions it lists
 
 	entries []Entry    // with the runs found so far, or drafted
-	keys    []pool.Key // of each entry, but zero if it has bodies
+	keys    []pool.Key // of each entry, but zero if it was drafted as it was read
 	drafts  []int      // the entries whose runs are drafts
 	named   []named    // the entries that have whole names, in order
 	namedAt []uint16   // each entry's place in named, from 1, or nil if none has
@@ -39,7 +39,7 @@ type Packed struct {
 type named struct {
 	digest protocol.Hash
 	entry  int
-	refs   []byte // of the message, if it spells them out, until the first look
+	stubs  []byte // of the message, if it spells them out, until the first look
 }
 
 // Pack appends s to b, mentioning each run in the form that the caller picks.
@@ -84,12 +84,15 @@ func ReadPacked(r *protocol.Reader, g *protocol.Genesis) *Packed {
 			p.keys[i], p.shorts = pool.ReadShort(r, length), p.shorts+1
 		case pool.Named:
 			p.setName(i, pool.ReadAfterTag(r, g, length, form).Name, nil, r.Len())
-		case pool.Refs:
-			if refs := r.Bytes(length * len(protocol.Ref{})); refs != nil {
-				p.setName(i, pool.NameOfRefs(refs), refs, r.Len())
+		case pool.Stubs:
+			if stubs := r.Bytes(length * pool.StubSize); stubs != nil {
+				p.setName(i, pool.NameOfStubs(stubs), stubs, r.Len())
 				p.bytes += (1 + length) * pool.RecordBytes
 			}
-		case pool.Bodies:
+		case pool.Refs, pool.Bodies:
+			if form < p.Spelling() {
+				r.Fail(errors.New("a segment has references without their stubs"))
+			}
 			p.entries[i].Run, p.drafts = pool.ReadAfterTag(r, g, length, form).Draft, append(p.drafts, i)
 			p.bytes += (1 + length) * pool.RecordBytes
 		}
@@ -99,26 +102,26 @@ func ReadPacked(r *protocol.Reader, g *protocol.Genesis) *Packed {
 }
 
 // setName gives an entry its whole name. The message has so many bytes left after it.
-func (p *Packed) setName(entry int, name pool.Name, refs []byte, left int) {
+func (p *Packed) setName(entry int, name pool.Name, stubs []byte, left int) {
 	if p.namedAt == nil {
 		later := len(p.entries) - entry - 1
 		most := min(max(left-later*(1+pool.ShortSize), 0)/(len(name.Digest)-pool.ShortSize), later)
 		p.namedAt, p.named = make([]uint16, len(p.entries)), make([]named, 0, 1+most)
 		p.bytes += 2*len(p.entries) + 2*len(name.Digest)*cap(p.named)
 	}
-	p.named, p.keys[entry] = append(p.named, named{name.Digest, entry, refs}), name.Key
+	p.named, p.keys[entry] = append(p.named, named{name.Digest, entry, stubs}), name.Key
 	p.namedAt[entry] = uint16(len(p.named))
 }
 
-// draftSpelled makes drafts of the references that were not found. Most are, since every
+// draftSpelled makes drafts of the stubs that were not found. Most are, since every
 // lane spells out the same new connections' frames.
 func (p *Packed) draftSpelled() {
 	for i := range p.named {
 		n := &p.named[i]
-		if n.refs != nil && !p.found(n.entry) {
-			p.entries[n.entry].Run, p.drafts = pool.DraftOfRefs(n.refs), append(p.drafts, n.entry)
+		if n.stubs != nil && !p.found(n.entry) {
+			p.entries[n.entry].Run, p.drafts = pool.DraftOfStubs(n.stubs), append(p.drafts, n.entry)
 		}
-		n.refs = nil
+		n.stubs = nil
 	}
 }
 
@@ -222,7 +225,7 @@ func (p *Packed) Lookup(find func(pool.Name) *pool.Run) bool {
 		p.looked = true
 	}
 	p.missing = slices.DeleteFunc(p.missing, func(i int) bool {
-		p.entries[i].Run = find(p.name(i))
+		p.entries[i].Run = p.Usable(find(p.name(i)))
 		return p.entries[i].Run != nil
 	})
 	return len(p.missing) == 0
@@ -237,7 +240,7 @@ func (p *Packed) Search(in *pool.Pool, all bool) bool {
 		for ; at > 0 && warmed < min(at+ahead, len(p.missing)); warmed++ {
 			in.Warm(p.keys[p.missing[warmed]])
 		}
-		if p.entries[i].Run = in.Find(p.name(i)); p.entries[i].Run != nil {
+		if p.entries[i].Run = p.Usable(in.Find(p.name(i))); p.entries[i].Run != nil {
 			continue
 		}
 		if !all {
@@ -252,6 +255,11 @@ func (p *Packed) Search(in *pool.Pool, all bool) bool {
 
 // Lacks counts the runs that the last look did not find.
 func (p *Packed) Lacks() int { return len(p.missing) }
+
+// Arriving reports whether the pool now has the first of them, if there is any.
+func (p *Packed) Arriving(in *pool.Pool) bool {
+	return len(p.missing) == 0 || p.Usable(in.Find(p.Lacking(0))) != nil
+}
 
 // Lacking returns the name of the nth of them.
 func (p *Packed) Lacking(nth int) pool.Name { return p.name(p.missing[nth]) }

@@ -27,8 +27,17 @@ const maxHeight = 1 << 62
 // a tip above it records in the agreed chain that its operator has upgraded.
 const EditionHeight = 1 << 49
 
+// The versions of a header.
+const (
+	byRefVersion = 1
+	byIDVersion  = 2
+)
+
 // Header is the signed part of a segment.
 type Header struct {
+	// ByID says that whoever stores the segment must have the stub of each transaction,
+	// so that the ledger knows its ID. Earlier releases wrote none such.
+	ByID   bool
 	Lane   int
 	Height uint64
 	// Parent is the hash of the segment at Height-1. It is zero where a lane
@@ -63,8 +72,28 @@ type Segment struct {
 // Restarts reports whether the segment starts its lane afresh.
 func (h *Header) Restarts() bool { return h.Parent == protocol.Hash{} }
 
+// Spelling returns the form that tells of a run all that the segment needs.
+func (h *Header) Spelling() pool.Form {
+	if h.ByID {
+		return pool.Stubs
+	}
+	return pool.Refs
+}
+
+// Usable returns run, or nil if it is nil or tells less than the segment needs.
+func (h *Header) Usable(run *pool.Run) *pool.Run {
+	if run != nil && h.ByID && run.Bare {
+		return nil
+	}
+	return run
+}
+
 func (h *Header) appendSigned(b []byte) []byte {
-	b = append(b, protocol.Version, byte(h.Lane))
+	version := byte(byRefVersion)
+	if h.ByID {
+		version = byIDVersion
+	}
+	b = append(b, version, byte(h.Lane))
 	b = binary.BigEndian.AppendUint64(b, h.Height)
 	b = append(b, h.Parent[:]...)
 	b = binary.BigEndian.AppendUint64(b, uint64(h.Frontier))
@@ -80,10 +109,11 @@ func (h *Header) Append(b []byte) []byte { return append(h.appendSigned(b), h.Si
 
 // ReadHeader reads what Append wrote. It does not check the signature.
 func ReadHeader(r *protocol.Reader, g *protocol.Genesis) Header {
-	if r.Uint8() != protocol.Version {
+	version := r.Uint8()
+	if version != byRefVersion && version != byIDVersion {
 		r.Fail(errors.New("unknown segment version"))
 	}
-	h := Header{Lane: int(r.Uint8()), Height: r.Uint64(), Parent: r.Hash(), Frontier: protocol.Stamp(r.Uint64())}
+	h := Header{ByID: version == byIDVersion, Lane: int(r.Uint8()), Height: r.Uint64(), Parent: r.Hash(), Frontier: protocol.Stamp(r.Uint64())}
 	h.Acks = make([]uint64, g.N())
 	for i := range h.Acks {
 		h.Acks[i] = min(h.Height+uint64(r.Varint()), maxHeight)

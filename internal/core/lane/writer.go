@@ -107,6 +107,9 @@ func (w *Writer) List(run *pool.Run, stamp protocol.Stamp) {
 // Unsealed returns how many transactions await a segment.
 func (w *Writer) Unsealed() int { return w.txs }
 
+// lacksStubs is true only of what an earlier release listed. Nobody could store a segment that promised them.
+func lacksStubs(e Entry) bool { return e.Run.Bare && slices.ContainsFunc(e.Run.Txs, (*pool.Tx).Bare) }
+
 // Seal signs the next segment. Nothing that arrived up to horizon may be
 // listed later. If Unsealed is not zero afterwards, the segment was full.
 func (w *Writer) Seal(horizon protocol.Stamp, acks []uint64) *Segment {
@@ -115,7 +118,7 @@ func (w *Writer) Seal(horizon protocol.Stamp, acks []uint64) *Segment {
 		txs += len(w.entries[count].Run.Txs)
 		count++
 	}
-	h := Header{Lane: w.self, Height: w.last.Height + 1, Parent: w.last.Hash, Acks: acks}
+	h := Header{ByID: !slices.ContainsFunc(w.entries[:count], lacksStubs), Lane: w.self, Height: w.last.Height + 1, Parent: w.last.Hash, Acks: acks}
 	if count < len(w.entries) {
 		h.Frontier = w.entries[count].Stamp - 1
 	} else {

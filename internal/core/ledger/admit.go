@@ -6,20 +6,21 @@ import (
 	"tidewater/protocol"
 )
 
-// lookup is what it takes to find a reference among the pending and the ordered.
+// lookup is what it takes to find a name among the pending and the ordered.
 type lookup struct {
+	name  *protocol.Ref
 	place place
 	hash  uint32
 }
 
-func (l *lookup) set(ref *protocol.Ref) {
-	l.place.set((*[32]byte)(ref))
-	l.hash = hashRef(ref, &l.place)
+func (l *lookup) set(name *protocol.Ref) {
+	l.place.set((*[32]byte)(name))
+	l.name, l.hash = name, hashRef(name, &l.place)
 }
 
 // admit applies the rules of admission to one entry of a lane. It returns the slot that the entry
-// reports, or NoSlot if it does not count. If capped, it makes no new reference pending. The
-// reference's lookup may be nil.
+// reports, or NoSlot if it does not count. If capped, it makes nothing new pending. The
+// transaction's lookup may be nil.
 func (o *Orderer) admit(lane int, tx *pool.Tx, at protocol.Stamp, l *lookup, capped bool, out *Ordered) order.Slot {
 	if tx.Ledger == o.era|done {
 		return order.NoSlot
@@ -34,11 +35,14 @@ func (o *Orderer) admit(lane int, tx *pool.Tx, at protocol.Stamp, l *lookup, cap
 	}
 	if l == nil {
 		l = new(lookup)
-		l.set(&tx.Ref)
+		l.set(o.naming.Of(tx))
 	}
-	slot, pending := o.pending.find(&tx.Ref, l.hash)
+	slot, pending := o.pending.find(l)
 	switch {
 	case pending:
+		if o.pending.held[slot].tx.Ref != tx.Ref {
+			o.claims = append(o.claims, claim{Copy{tx, 1, lane}, slot, at})
+		}
 	case expiry < o.rule.Watermark() || o.ordered.has(&l.place):
 		tx.Ledger = o.era | done
 		out.Ignored = append(out.Ignored, tx)
@@ -47,8 +51,8 @@ func (o *Orderer) admit(lane int, tx *pool.Tx, at protocol.Stamp, l *lookup, cap
 		out.Skipped = append(out.Skipped, Skip{lane, tx})
 		return order.NoSlot
 	default:
-		slot = o.rule.Add(tx.Ref)
-		o.hold(slot, tx, l)
+		slot = o.rule.Add(*l.name)
+		o.hold(slot, held{tx, lane, *l})
 	}
 	return slot
 }

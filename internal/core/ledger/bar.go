@@ -73,11 +73,7 @@ func (o *Orderer) enforceBars(segments [][]*lane.Segment, out *Ordered) [][]*lan
 				until := min(segment.Frontier+o.config.Genesis.Params.MaxExpiry, protocol.MaxStamp)
 				o.bars = o.bars.raise(len(segments), i, until)
 			}
-			for _, entry := range segment.Entries {
-				for _, tx := range entry.Run.Txs {
-					out.Skipped = append(out.Skipped, Skip{i, tx})
-				}
-			}
+			out.skip(i, segment)
 		}
 	}
 	return counted

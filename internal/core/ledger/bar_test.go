@@ -116,7 +116,7 @@ func TestABarOutlastsWhatItSkipped(t *testing.T) {
 		}
 	}
 	s.list(skipped, now+ms, 2, 3, 4)
-	if ordered, sealed := n.final(s.cut(now + 2*second)); ordered.Room[0] != 2 || sealed.Checkpoint.Bytes()[0] != checkpointVersion {
+	if ordered, sealed := n.final(s.cut(now + 2*second)); ordered.Room[0] != 2 || sealed.Checkpoint.Bytes()[0] != 1 {
 		t.Errorf("the bar was not lifted: room %v", ordered.Room)
 	}
 	n.wantFeed(append(crowd, skipped)...)

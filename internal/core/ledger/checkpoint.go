@@ -14,9 +14,11 @@ import (
 )
 
 const (
-	checkpointVersion = 1
-	barredVersion     = 2 // used only while a lane is barred, so that the first release agrees until then
-	checkpointTag     = "tidewater/checkpoint"
+	// A checkpoint's version is one more than the flags of the parts that it has.
+	hasBars   = 1
+	hasNaming = 2
+
+	checkpointTag = "tidewater/checkpoint"
 )
 
 // Checkpoint is the ledger's state after a block, less what the feed holds. Its
@@ -32,7 +34,8 @@ type Checkpoint struct {
 	horizon protocol.Stamp // no reference that expires before it will be output
 	sealState
 	orderState
-	snapshot []byte // the ordering rule's
+	signatures []byte // of the IDs in the snapshot
+	snapshot   []byte // the ordering rule's
 
 	bytes []byte
 }
@@ -42,7 +45,7 @@ func GenesisCheckpoint(g *protocol.Genesis) *Checkpoint {
 	c := &Checkpoint{
 		Block:      consensus.GenesisBlock(g.N()),
 		orderState: orderState{frontiers: make([]protocol.Stamp, g.N())},
-		snapshot:   order.New(Config{Genesis: g}.ruleParams()).AppendSnapshot(nil),
+		snapshot:   order.New(Config{Genesis: g}.ruleParams()).AppendSnapshot(nil, nil),
 	}
 	c.encode()
 	return c
@@ -63,7 +66,7 @@ func HashCheckpoint(data []byte) (sum protocol.Hash) {
 	return sum
 }
 
-// Filtered counts the unexpired references that were output and took no position.
+// Filtered counts the unexpired names that were output and took no position.
 func (c *Checkpoint) Filtered() int { return len(c.unplaced) }
 
 // Edge returns the edge of the feed's tree at Size.
@@ -79,9 +82,9 @@ func (c *Checkpoint) Result() protocol.Result {
 
 func (c *Checkpoint) encode() {
 	const headroom = 16 << 10
-	b := make([]byte, 0, headroom+len(c.unplaced)*len(protocol.Ref{})+len(c.snapshot))
-	if b = append(b, checkpointVersion); c.bars != nil {
-		b[0] = barredVersion
+	b := make([]byte, 0, headroom+len(c.unplaced)*len(protocol.Ref{})+len(c.signatures)+len(c.snapshot))
+	if b = append(b, 1); c.bars != nil {
+		b[0] += hasBars
 	}
 	b = protocol.AppendEdge(c.Block.Append(b), c.edge)
 	var open uint64
@@ -101,17 +104,23 @@ func (c *Checkpoint) encode() {
 	for i := range c.unplaced {
 		b = append(b, c.unplaced[i][:]...)
 	}
-	b = append(b, c.snapshot...)
-	c.bytes, c.snapshot = b, b[len(b)-len(c.snapshot):]
+	if c.naming != 0 {
+		b[0] += hasNaming
+		b = binary.BigEndian.AppendUint64(b, uint64(c.naming))
+		b = binary.BigEndian.AppendUint32(b, uint32(len(c.signatures)))
+	}
+	from := len(b)
+	b = append(append(b, c.signatures...), c.snapshot...)
+	c.bytes, c.signatures, c.snapshot = b, b[from:][:len(c.signatures)], b[from+len(c.signatures):]
 }
 
 // DecodeCheckpoint reads what Bytes returned, and keeps data. It is cheap: the
 // pending references, which are most of it, are left for Restore to read.
 func DecodeCheckpoint(data []byte) (*Checkpoint, error) {
 	r := protocol.NewReader(data)
-	version := r.Uint8()
-	if version != checkpointVersion && version != barredVersion {
-		r.Fail(fmt.Errorf("version %d is unknown", version))
+	parts := r.Uint8() - 1
+	if parts > hasBars|hasNaming {
+		r.Fail(fmt.Errorf("version %d is unknown", parts+1))
 	}
 	stamp := func() protocol.Stamp {
 		value := r.Uint64()
@@ -130,7 +139,7 @@ func DecodeCheckpoint(data []byte) (*Checkpoint, error) {
 	for range c.Block.Cut {
 		c.frontiers = append(c.frontiers, stamp())
 	}
-	if version == barredVersion {
+	if parts&hasBars != 0 {
 		for range c.Block.Cut {
 			c.bars = append(c.bars, stamp())
 		}
@@ -138,6 +147,10 @@ func DecodeCheckpoint(data []byte) (*Checkpoint, error) {
 	c.unplaced = make([]protocol.Ref, r.Count(len(protocol.Ref{}), math.MaxInt32))
 	for i := range c.unplaced {
 		c.unplaced[i] = protocol.Ref(r.Hash())
+	}
+	if parts&hasNaming != 0 {
+		c.naming = Naming(stamp())
+		c.signatures = r.Bytes(r.Count(1, math.MaxInt32))
 	}
 	c.snapshot = r.Bytes(r.Len())
 	if open > 1 || c.Window > c.Size || c.batches > c.Size || c.Size > c.outputs || c.markOutputs > c.outputs {

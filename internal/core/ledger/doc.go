@@ -2,8 +2,8 @@
 // operators sign.
 //
 // It has two stages, which may run on two goroutines. The Orderer decides which
-// reports count and runs the ordering rule over references. The Sealer drops
-// what is badly signed or repeats an ID, numbers the rest and extends the tree.
+// reports count and runs the ordering rule over IDs. The Sealer gives each the first
+// of its signatures that is valid, numbers them and extends the tree.
 // Neither reads a clock, a disk or the network, and their output is a function
 // of the blocks alone: it is the same whether a node ran straight through,
 // rewound, restarted or joined.
@@ -13,10 +13,10 @@
 // needs only the checkpoint. The stages forget nothing until Forget names a
 // checkpoint that is final.
 //
-// An ID never takes two positions. Every reference to it has its expiry; a
-// reference becomes pending only before the watermark passes that expiry; and an
-// ID is forgotten only once the watermark has passed its expiry and no pending
-// reference expires as early.
+// An ID never takes two positions, even where each of its references is ordered: see
+// Naming. All its names have its expiry; a name becomes pending only before the watermark
+// passes that expiry; and an ID is forgotten only once the watermark has passed its expiry
+// and no pending name expires as early.
 package ledger
 
 import (

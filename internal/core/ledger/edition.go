@@ -8,8 +8,8 @@ import (
 )
 
 // Edition is the latest edition of the rule. The second brought bars, and the third changed the
-// order's weights and valve.
-const Edition = 3
+// order's weights and valve. The fourth counts by ID, and begins at an expiry and not at a block: see Naming.
+const Edition = 4
 
 // secondEditionHeight is where the releases of the second edition started lanes.
 const secondEditionHeight = 1 << 48
@@ -17,7 +17,7 @@ const secondEditionHeight = 1 << 48
 // turn is the most of one lane's reports that the first edition reads in a row.
 const turn = 256
 
-// editionOf says by which edition a block is ordered. Each begins for good once n-f lanes have
+// editionOf says by which of the first three editions a block is ordered. Each begins for good once n-f lanes have
 // started under it, since a tip's height never falls.
 func editionOf(b *consensus.Block) int {
 	for i, start := range []uint64{secondEditionHeight, lane.EditionHeight} {
@@ -31,7 +31,7 @@ func editionOf(b *consensus.Block) int {
 			return i + 1
 		}
 	}
-	return Edition
+	return 3
 }
 
 // readFirstEdition replays a block of the first release, which had no bars and skipped new references

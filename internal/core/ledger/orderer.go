@@ -25,13 +25,16 @@ type Input struct {
 type Ordered struct {
 	Block     *consensus.Block
 	Watermark protocol.Stamp
-	// Txs is the block's output in order. Where several *pool.Tx share a Ref, it
-	// holds the one that made the reference pending.
+	Naming    Naming
+	// Txs is the block's output in order, with each ID's Contenders together. Where several
+	// *pool.Tx share a Ref, it holds the one that was read first.
 	Txs []*pool.Tx
 	// Ignored holds transactions that will never be output, because they are dead,
-	// were ordered before, or were abandoned for want of a body. Each is named
-	// once between restores, and none that Txs has named.
+	// were ordered before, lost to another copy, or were abandoned for want of a body.
+	// Each is named once between restores, and none that Txs has named.
 	Ignored []*pool.Tx
+	// Losers are some of those. It differs between operators.
+	Losers []Loser
 	// Skipped holds the reports that did not count although their reference may
 	// yet be ordered. The lane may list it again.
 	Skipped []Skip
@@ -50,10 +53,18 @@ type Ordered struct {
 }
 
 // Skip is a report that did not count: its stamp was not above the lane's
-// frontier, its expiry was too far ahead, or the lane had too many lonely references.
+// frontier, its expiry was too far ahead, its segment had no stubs, or the lane had too many lonely references.
 type Skip struct {
 	Lane int
 	Tx   *pool.Tx
+}
+
+func (o *Ordered) skip(lister int, segment *lane.Segment) {
+	for _, entry := range segment.Entries {
+		for _, tx := range entry.Run.Txs {
+			o.Skipped = append(o.Skipped, Skip{lister, tx})
+		}
+	}
 }
 
 // TakesCheckpoint reports whether sealing the block will yield a checkpoint.
@@ -76,7 +87,8 @@ type Orderer struct {
 	orderState
 
 	pending *pendingSet
-	ordered *table // unexpired references that were output, by their count
+	ordered *table // unexpired names that were output, by their count
+	copySet
 
 	reading
 	breaks breakWatch
@@ -86,11 +98,12 @@ type Orderer struct {
 // orderState is the Orderer's own part of a checkpoint.
 type orderState struct {
 	frontiers []protocol.Stamp
-	outputs   uint64 // references output so far
+	outputs   uint64 // names output so far
 	// A mark is a past watermark with the count of outputs then. See abandon.
 	markTime    protocol.Stamp
 	markOutputs uint64
 	bars        bars
+	naming      Naming
 }
 
 // Order runs one block, whose parent must be the block last ordered or restored.
@@ -102,13 +115,17 @@ func (o *Orderer) Order(in Input) *Ordered {
 	out := &Ordered{Block: in.Block}
 	before := o.rule.Watermark()
 	o.tendNotes(in.Block.Height)
+	if o.naming == 0 {
+		o.beginNaming(in)
+	}
 	edition := editionOf(in.Block)
 	if edition == 1 {
-		o.readFirstEdition(in.Segments, out)
+		o.readFirstEdition(o.skipNameless(in.Segments, out), out)
 	} else {
-		o.read(o.enforceBars(in.Segments, out), out)
+		o.read(o.skipNameless(o.enforceBars(in.Segments, out), out), out)
 	}
-	out.Breaks = o.countBreaks()
+	o.settleClaims()
+	out.Naming, out.Breaks = o.naming, o.countBreaks()
 
 	o.adoptWaits(in.Block)
 	o.rule.SetOldRule(edition < 3)
@@ -126,7 +143,7 @@ func (o *Orderer) Order(in Input) *Ordered {
 	return out
 }
 
-// emit moves references from pending to ordered.
+// emit moves names from pending to ordered.
 func (o *Orderer) emit(outputs []order.Output, out *Ordered) {
 	for _, output := range outputs {
 		simd.Touch(&o.pending.held[output.Slot])
@@ -140,21 +157,23 @@ func (o *Orderer) emit(outputs []order.Output, out *Ordered) {
 	for _, output := range outputs {
 		o.ordered.add(&o.pending.held[output.Slot].place, o.outputs)
 		o.outputs++
-		out.Txs, out.closes = append(out.Txs, o.release(output.Slot)), append(out.closes, output.Closes)
+		o.emitCopies(output, out)
 	}
 }
 
-// hold notes a pending reference. Only this one pointer caches the slot, since
+// hold notes a pending transaction. Only this one pointer caches the slot, since
 // release could not clear it from any other.
-func (o *Orderer) hold(slot order.Slot, tx *pool.Tx, l *lookup) {
-	o.pending.add(slot, tx, l)
-	tx.Ledger = o.era | uint64(slot)
+func (o *Orderer) hold(slot order.Slot, h held) {
+	o.pending.add(slot, h)
+	h.tx.Ledger = o.era | uint64(slot)
 }
 
-func (o *Orderer) release(slot order.Slot) *pool.Tx {
-	tx := o.pending.remove(slot)
-	tx.Ledger = o.era | done
-	return tx
+func (o *Orderer) release(slot order.Slot) {
+	o.pending.remove(slot).Ledger = o.era | done
+	for _, other := range o.others[slot] {
+		other.Tx.Ledger = o.era | done
+	}
+	delete(o.others, slot)
 }
 
 // abandon drops the lonely references that expired long ago. They block nothing
@@ -165,7 +184,10 @@ func (o *Orderer) abandon(out *Ordered) {
 	}
 	for i := range o.pending.held {
 		if slot := order.Slot(i); o.pending.held[i].tx != nil && o.rule.Ref(slot).Expiry() < o.markTime && o.rule.Drop(slot) {
-			out.Ignored = append(out.Ignored, o.release(slot))
+			for _, c := range o.copiesOf(slot, 0) {
+				out.Ignored = append(out.Ignored, c.Tx)
+			}
+			o.release(slot)
 		}
 	}
 	o.markTime, o.markOutputs = out.Watermark, o.outputs
@@ -174,8 +196,9 @@ func (o *Orderer) abandon(out *Ordered) {
 func (o *Orderer) beginCheckpoint(out *Ordered) *Checkpoint {
 	c := &Checkpoint{
 		Block: out.Block, Time: out.Watermark, floor: out.floor, horizon: out.Watermark,
-		orderState: o.orderState, snapshot: o.rule.AppendSnapshot(nil),
+		orderState: o.orderState,
 	}
+	c.snapshot, c.signatures = o.snapshot()
 	c.frontiers = slices.Clone(o.frontiers)
 	for slot := range o.pending.held {
 		if o.pending.held[slot].tx != nil { // the rule's copies lie together, and the transactions do not
@@ -188,7 +211,7 @@ func (o *Orderer) beginCheckpoint(out *Ordered) *Checkpoint {
 	return c
 }
 
-// Pending lists the pending transactions, and whether a lane has reported each.
+// Pending lists the pending transactions, each by one of its Copies, and whether a lane has reported each.
 func (o *Orderer) Pending(lane int) iter.Seq2[*pool.Tx, bool] {
 	return func(yield func(*pool.Tx, bool) bool) {
 		for slot := range o.pending.held {

@@ -4,10 +4,9 @@ import (
 	"tidewater/internal/core/order"
 	"tidewater/internal/core/order/simd"
 	"tidewater/internal/core/pool"
-	"tidewater/protocol"
 )
 
-// pendingSet finds pending transactions by slot and by reference. Its index is a
+// pendingSet finds pending transactions by slot and by name. Its index is a
 // quarter the size of a map's, and so mostly stays in the cache.
 type pendingSet struct {
 	held  []held // by slot
@@ -16,7 +15,8 @@ type pendingSet struct {
 }
 
 type held struct {
-	tx *pool.Tx // nil where a slot is free
+	tx   *pool.Tx // nil where a slot is free
+	lane int      // that made it pending, or unknownLane
 	lookup
 }
 
@@ -33,17 +33,17 @@ func (p *pendingSet) mask() uint32 { return uint32(len(p.cells) - 1) }
 
 func (p *pendingSet) warm(hash uint32) { simd.Touch(&p.cells[hash&p.mask()]) }
 
-func (p *pendingSet) find(ref *protocol.Ref, hash uint32) (order.Slot, bool) {
-	mask := p.mask()
+func (p *pendingSet) find(l *lookup) (order.Slot, bool) {
+	mask, hash := p.mask(), l.hash
 	for i := hash & mask; p.cells[i].place != 0; i = (i + 1) & mask {
-		if cell := p.cells[i]; cell.hash == hash && p.held[cell.place-1].tx.Ref == *ref {
+		if cell := p.cells[i]; cell.hash == hash && *p.held[cell.place-1].name == *l.name {
 			return order.Slot(cell.place - 1), true
 		}
 	}
 	return 0, false
 }
 
-func (p *pendingSet) add(slot order.Slot, tx *pool.Tx, l *lookup) {
+func (p *pendingSet) add(slot order.Slot, h held) {
 	for int(slot) >= len(p.held) {
 		p.held = append(p.held, held{})
 	}
@@ -56,8 +56,8 @@ func (p *pendingSet) add(slot order.Slot, tx *pool.Tx, l *lookup) {
 			}
 		}
 	}
-	p.held[slot].tx, p.held[slot].lookup = tx, *l
-	p.insert(pendingCell{l.hash, uint32(slot) + 1})
+	p.held[slot] = h
+	p.insert(pendingCell{h.hash, uint32(slot) + 1})
 }
 
 func (p *pendingSet) insert(cell pendingCell) {
@@ -81,7 +81,7 @@ func (p *pendingSet) remove(slot order.Slot) *pool.Tx {
 		}
 	}
 	tx := p.held[slot].tx
-	p.cells[hole], p.held[slot].tx = pendingCell{}, nil
+	p.cells[hole], p.held[slot] = pendingCell{}, held{}
 	p.count--
 	return tx
 }

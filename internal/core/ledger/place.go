@@ -63,7 +63,7 @@ func stir(x uint64) uint32 {
 
 func (p *fingerprint) hash() uint32 { return stir(uint64(p[0])<<32 | uint64(p[1])) }
 
-// hashRef covers the whole reference, unlike a fingerprint: a liar can list any number that share a key.
+// hashRef covers the whole name, unlike a fingerprint: a liar can list any number that share a key.
 func hashRef(ref *protocol.Ref, p *place) uint32 {
 	f := &factors[len(fingerprint{})]
 	rest := f[0] + f[1]*word(ref[0:]) + f[2]*word(ref[4:]) + f[3]*word(ref[24:]) + f[4]*word(ref[28:])

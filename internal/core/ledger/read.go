@@ -166,7 +166,7 @@ func (o *Orderer) warmStrangers() {
 			o.lookups = append(o.lookups, lookup{})
 			if tx.Ledger&^done != o.era {
 				l := &o.lookups[len(o.lookups)-1]
-				l.set(&tx.Ref)
+				l.set(o.naming.Of(tx))
 				o.pending.warm(l.hash)
 				o.ordered.warm(&l.place)
 			}

@@ -2,6 +2,8 @@ package ledger
 
 import (
 	"bytes"
+	"cmp"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -11,33 +13,45 @@ import (
 	"tidewater/protocol"
 )
 
-// reference states the ledger's rules with plain maps that forget nothing.
-func reference(config Config, s *script) (feed []protocol.Entry) {
+// reference states the ledger's rules with plain maps that forget nothing. IDs count from an expiry on, if it is not zero.
+func reference(config Config, s *script, idsFrom protocol.Stamp) (feed []protocol.Entry) {
 	rule := order.New(config.ruleParams())
 	slots, out, placed := map[protocol.Ref]order.Slot{}, map[protocol.Ref]bool{}, map[protocol.ID]bool{}
+	firsts := map[protocol.Ref]map[int]protocol.Ref{} // by name and lane
 	frontiers := make([]protocol.Stamp, config.Genesis.N())
+	byID := func(l listing) bool { return idsFrom != 0 && l.ref.Expiry() >= idsFrom }
 	var batch uint64
 	for _, step := range s.steps {
 		for lane, listings := range step.listings {
+			if !step.byID[lane] && slices.ContainsFunc(listings, byID) {
+				listings = nil
+			}
 			for _, l := range listings {
-				_, pending := slots[l.ref]
-				if out[l.ref] || l.at <= frontiers[lane] || l.ref.Expiry() > l.at+config.Genesis.Params.MaxExpiry ||
-					!pending && l.ref.Expiry() < rule.Watermark() {
+				name := l.ref
+				if byID(l) {
+					name = protocol.Ref(s.facts[l.ref].id)
+				}
+				_, pending := slots[name]
+				if out[name] || l.at <= frontiers[lane] || name.Expiry() > l.at+config.Genesis.Params.MaxExpiry ||
+					!pending && name.Expiry() < rule.Watermark() {
 					continue
 				}
 				if !pending {
-					slots[l.ref] = rule.Add(l.ref)
+					slots[name], firsts[name] = rule.Add(name), map[int]protocol.Ref{}
 				}
-				rule.Report(lane, slots[l.ref], l.at)
+				rule.Report(lane, slots[name], l.at)
+				firsts[name][lane] = cmp.Or(firsts[name][lane], l.ref)
 			}
 			frontiers[lane] = max(frontiers[lane], step.block.Cut[lane].Frontier)
 		}
 		for _, output := range rule.Advance(frontiers, nil) {
-			ref := rule.Ref(output.Slot)
-			out[ref] = true
-			if f := s.facts[ref]; f.verdict == pool.Valid && !placed[f.id] {
-				placed[f.id] = true
-				feed = append(feed, protocol.Entry{Position: uint64(len(feed)), Batch: batch, Time: rule.Watermark(), ID: f.id, Ref: ref})
+			name := rule.Ref(output.Slot)
+			out[name] = true
+			for _, ref := range contenders(firsts[name], config.Genesis.F()) {
+				if f := s.facts[ref]; f.verdict == pool.Valid && !placed[f.id] {
+					placed[f.id] = true
+					feed = append(feed, protocol.Entry{Position: uint64(len(feed)), Batch: batch, Time: rule.Watermark(), ID: f.id, Ref: ref})
+				}
 			}
 			if output.Closes && len(feed) > 0 {
 				batch = feed[len(feed)-1].Batch + 1
@@ -47,17 +61,40 @@ func reference(config Config, s *script) (feed []protocol.Entry) {
 	return feed
 }
 
+func contenders(firsts map[int]protocol.Ref, f int) []protocol.Ref {
+	listers := map[protocol.Ref]int{}
+	for _, ref := range firsts {
+		listers[ref]++
+	}
+	refs := slices.SortedFunc(maps.Keys(listers), func(a, b protocol.Ref) int {
+		return cmp.Or(listers[b]-listers[a], bytes.Compare(a[:], b[:]))
+	})
+	if listers[refs[0]] > f {
+		return refs[:1]
+	}
+	return refs
+}
+
+// stubsFrom has the seeds below old count by reference. The rest count by ID, from the start or from an upgrade.
+func stubsFrom(seed, old uint64) uint64 {
+	if seed < old {
+		return 0
+	}
+	return []uint64{1, 50}[seed%2]
+}
+
 func TestMatchesALedgerThatForgetsNothing(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range uint64(60) {
 		config := testConfig(t, 5+4*int(seed%3), 3*second)
 		s := newScript(config, seed)
+		s.stubsFrom = stubsFrom(seed, 30)
 		s.riot(start, 400)
 		n := newNode(t, config, s)
 		var last *Sealed
 		for _, step := range s.steps {
 			_, last = n.final(step)
 		}
-		if want := reference(config, s); len(want) < 500 || !slices.Equal(n.feed, want) {
+		if want := reference(config, s, protocol.Stamp(n.orderer.naming)); len(want) < 500 || !slices.Equal(n.feed, want) {
 			t.Fatalf("seed %d: a feed of %d differs from the reference's %d", seed, len(n.feed), len(want))
 		}
 		var tree protocol.Edge
@@ -69,13 +106,14 @@ func TestMatchesALedgerThatForgetsNothing(t *testing.T) {
 }
 
 func TestField19PruningChangesNothing(t *testing.T) {
-	for seed := range uint64(40) {
+	for seed := range uint64(70) {
 		config := testConfig(t, 5+4*int(seed%2), 3*second)
 		config.maxLonely, config.patience = 4+int(seed), 20+5*seed
 		if config.turn = 1 + int(seed%7); seed%3 == 0 {
 			config.maxLonely *= 10
 		}
 		s := newScript(config, seed)
+		s.stubsFrom = stubsFrom(seed, 40)
 		s.riot(start, 300)
 		runErratically(t, newNode(t, config, s), s, runStraight(t, config, s), seed)
 	}
@@ -147,10 +185,11 @@ func skips(o *Ordered) (count int) {
 
 func TestNotesOnRunsChangeNothing(t *testing.T) {
 	noted := map[bool]int{} // by whether the note says done
-	for seed := range uint64(20) {
+	for seed := range uint64(35) {
 		config := testConfig(t, 5+4*int(seed%3), 3*second)
 		config.maxLonely, config.patience, config.turn = 10<<(seed%5), 100, 1+int(seed%7)
 		s := newScript(config, seed)
+		s.stubsFrom = stubsFrom(seed, 20)
 		s.riot(start, 200)
 		noting := newNode(t, config, s)
 		config.plain = true
@@ -159,7 +198,7 @@ func TestNotesOnRunsChangeNothing(t *testing.T) {
 			got, _ := noting.run(step)
 			want, _ := plain.run(step)
 			if skips(got) != skips(want) || len(got.Ignored) != len(want.Ignored) ||
-				!bytes.Equal(noting.orderer.rule.AppendSnapshot(nil), plain.orderer.rule.AppendSnapshot(nil)) {
+				!bytes.Equal(noting.orderer.rule.AppendSnapshot(nil, nil), plain.orderer.rule.AppendSnapshot(nil, nil)) {
 				t.Fatalf("seed %d, block %d: the states differ", seed, i+1)
 			}
 		}
@@ -212,7 +251,8 @@ func TestRestoreRefusesABrokenWindow(t *testing.T) {
 func FuzzCheckpoint(f *testing.F) {
 	config := testConfig(f, 5, 3*second)
 	s := newScript(config, 1)
-	s.riot(start, 60)
+	s.stubsFrom = 10
+	s.riot(start, 120)
 	n := newNode(f, config, s)
 	for _, step := range s.steps {
 		if _, sealed := n.run(step); sealed.Checkpoint != nil {
@@ -228,8 +268,7 @@ func FuzzCheckpoint(f *testing.F) {
 		if c.encode(); !bytes.Equal(c.Bytes(), data) {
 			t.Fatal("a checkpoint does not encode to its own bytes")
 		}
-		resolve := func(ref protocol.Ref) *pool.Tx { return &pool.Tx{Ref: ref} }
-		if o, _, err := Restore(config, c, window, resolve); err == nil {
+		if o, _, err := Restore(config, c, window, pool.Item.Tx); err == nil {
 			o.Order(Input{Block: s.rival(c.Block).cut(start).block})
 		}
 	})

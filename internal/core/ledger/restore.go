@@ -20,19 +20,19 @@ const windowPage = 1 << 16
 type Window func(from, to uint64) ([]protocol.Entry, error)
 
 // Resolver returns the transaction, with or without its body, that stands for a
-// pending reference.
-type Resolver func(protocol.Ref) *pool.Tx
+// pending stub or bare reference.
+type Resolver func(pool.Item) *pool.Tx
 
 // Restore returns both stages as they were after a checkpoint's block. It calls
 // window only if the checkpoint's is not empty, and resolve once for each pending
-// reference, so the genesis checkpoint needs neither.
+// copy, so the genesis checkpoint needs neither.
 func Restore(config Config, c *Checkpoint, window Window, resolve Resolver) (*Orderer, *Sealer, error) {
 	config.maxLonely = cmp.Or(config.maxLonely, MaxLonely(config.Genesis))
 	config.patience = cmp.Or(config.patience, patience)
 	config.turn = cmp.Or(config.turn, turn)
 	o := &Orderer{config: config, ordered: newTable(), chain: checkpointChain{c.Block.Hash()}}
 	s := &Sealer{ids: newTable(), chain: checkpointChain{c.Block.Hash()}}
-	// Rewind removes references by their count, and must keep all of these.
+	// Rewind removes names by their count, and must keep all of these.
 	remember := func(ref *protocol.Ref) {
 		if ref.Expiry() >= c.Time {
 			place := placeOf((*[32]byte)(ref))
@@ -59,7 +59,7 @@ func Restore(config Config, c *Checkpoint, window Window, resolve Resolver) (*Or
 		})
 		filling.Go(func() {
 			for i := range entries {
-				remember(&entries[i].Ref)
+				remember(c.naming.OfEntry(&entries[i]))
 			}
 		})
 	}
@@ -76,8 +76,10 @@ func Restore(config Config, c *Checkpoint, window Window, resolve Resolver) (*Or
 
 // PendingAt returns what was pending at a checkpoint. Unlike Restore it needs no window.
 func PendingAt(config Config, c *Checkpoint, resolve Resolver) (pending []*pool.Tx, err error) {
-	_, err = order.Restore(config.ruleParams(), c.snapshot, func(ref protocol.Ref, _ order.Slot) {
-		pending = append(pending, resolve(ref))
+	_, err = c.restoreRule(config, resolve, func(_ order.Slot, copies []Copy) {
+		for _, each := range copies {
+			pending = append(pending, each.Tx)
+		}
 	})
 	return pending, err
 }
@@ -150,16 +152,19 @@ func (o *Orderer) load(c *Checkpoint, resolve Resolver) error {
 	if len(c.frontiers) != o.config.Genesis.N() {
 		return fmt.Errorf("the checkpoint has %d lanes and the network has %d", len(c.frontiers), o.config.Genesis.N())
 	}
-	type held struct {
-		ref  protocol.Ref
+	type slotted struct {
+		tx   *pool.Tx
 		slot order.Slot
 	}
-	var pending []held
-	rule, err := order.Restore(o.config.ruleParams(), c.snapshot, func(ref protocol.Ref, slot order.Slot) {
-		pending = append(pending, held{ref, slot})
+	var pending []slotted
+	others := map[order.Slot][]Copy{}
+	rule, err := c.restoreRule(o.config, resolve, func(slot order.Slot, copies []Copy) {
+		if pending = append(pending, slotted{copies[0].Tx, slot}); len(copies) > 1 {
+			others[slot] = slices.Clone(copies[1:])
+		}
 	})
 	if err != nil {
-		return fmt.Errorf("restore the order: %w", err)
+		return err
 	}
 	if trace := o.config.Trace; trace != nil {
 		rule.Trace = func(cycle order.Cycle) { trace(rule, cycle) }
@@ -167,13 +172,13 @@ func (o *Orderer) load(c *Checkpoint, resolve Resolver) error {
 	o.rule, o.head, o.orderState = rule, c.Block.Hash(), c.orderState
 	o.frontiers = slices.Clone(c.frontiers)
 	o.era = uint64(eras.Add(1)) << 32
-	o.pending = newPendingSet()
+	o.pending, o.others = newPendingSet(), others
 	o.dropNotes()
 	o.breaks = breakWatch{}
 	for _, p := range pending {
-		var l lookup
-		l.set(&p.ref)
-		o.hold(p.slot, resolve(p.ref), &l)
+		h := held{tx: p.tx, lane: unknownLane}
+		h.set(o.naming.Of(p.tx))
+		o.hold(p.slot, h)
 	}
 	return nil
 }

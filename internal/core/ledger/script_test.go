@@ -47,6 +47,7 @@ func randomName(random *rand.Rand, expiry protocol.Stamp) (name [32]byte) {
 type fact struct {
 	id      protocol.ID
 	verdict pool.Verdict
+	stub    pool.Item
 	leads   bool // it starts a run even if it follows another at once
 }
 
@@ -59,6 +60,7 @@ type listing struct {
 type step struct {
 	block    *consensus.Block
 	listings [][]listing
+	byID     []bool // by lane
 }
 
 // script writes a chain of blocks.
@@ -71,6 +73,8 @@ type script struct {
 	last   *consensus.Block
 	// Tips start at firstHeight, and pass lane.EditionHeight from the block of the upgrade on, if that is not zero.
 	firstHeight, upgrade uint64
+	// Segments have stubs from this block on, if it is not zero, but for some of the last lane's.
+	stubsFrom uint64
 }
 
 func newScript(config Config, seed uint64) *script {
@@ -83,7 +87,12 @@ func newScript(config Config, seed uint64) *script {
 
 func (s *script) newRef(id protocol.ID, verdict pool.Verdict) protocol.Ref {
 	ref := protocol.Ref(randomName(s.random, id.Expiry()))
-	s.facts[ref], s.refs = fact{id, verdict, s.random.IntN(12) == 0}, append(s.refs, ref)
+	stub := pool.Item{Ref: ref, ID: id}
+	if s.stubsFrom != 0 {
+		stub = pool.Stub(id, protocol.Signature(slices.Concat(ref[:], ref[:])))
+		ref = stub.Ref
+	}
+	s.facts[ref], s.refs = fact{id, verdict, stub, s.random.IntN(12) == 0}, append(s.refs, ref)
 	return ref
 }
 
@@ -118,6 +127,8 @@ func (s *script) cut(frontiers ...protocol.Stamp) step {
 			}
 		}
 		next.listings, s.coming[lane] = append(next.listings, coming[:count:count]), coming[count:]
+		height := next.block.Height
+		next.byID = append(next.byID, s.stubsFrom != 0 && height >= s.stubsFrom && (lane < len(s.coming)-1 || height%7 != 0))
 		next.block.Cut = append(next.block.Cut, consensus.Tip{Height: s.tipHeight(next.block), Frontier: frontier})
 	}
 	s.last, s.steps = next.block, append(s.steps, next)
@@ -133,7 +144,7 @@ func (s *script) tipHeight(b *consensus.Block) uint64 {
 
 // rival returns a script that goes on from the same block in a later view.
 func (s *script) rival(after *consensus.Block) *script {
-	return &script{random: s.random, facts: s.facts, refs: slices.Clone(s.refs), coming: make([][]listing, len(s.coming)), last: after, upgrade: s.upgrade}
+	return &script{random: s.random, facts: s.facts, refs: slices.Clone(s.refs), coming: make([][]listing, len(s.coming)), last: after, upgrade: s.upgrade, stubsFrom: s.stubsFrom}
 }
 
 // newFrame returns references that are mostly new. Their expiries are near each
@@ -165,6 +176,9 @@ func (s *script) listFrame(frame []protocol.Ref, at protocol.Stamp, lane int) {
 	whole := s.random.IntN(10) > 0
 	at -= at % (20 * ms)
 	for _, ref := range frame {
+		if s.stubsFrom != 0 && (ref[31]%16 == 0 || s.random.IntN(30) == 0) { // some are signed anew for each lane
+			ref = s.resign(ref, []pool.Verdict{pool.Valid, pool.Invalid}[s.random.IntN(3)/2])
+		}
 		if whole || s.random.IntN(3) > 0 {
 			s.list(ref, at, lane)
 		}
@@ -221,9 +235,10 @@ func newNode(tb testing.TB, config Config, s *script) *node {
 	return n
 }
 
-func (n *node) resolve(ref protocol.Ref) *pool.Tx {
+func (n *node) resolve(item pool.Item) *pool.Tx {
+	ref := item.Ref
 	if n.txs[ref] == nil || n.aliases != nil && n.aliases.IntN(3) == 0 {
-		n.txs[ref] = &pool.Tx{Ref: ref, ID: n.facts[ref].id}
+		n.txs[ref] = n.facts[ref].stub.Tx()
 		n.txs[ref].Check.Settle(n.facts[ref].verdict)
 	}
 	return n.txs[ref]
@@ -262,7 +277,7 @@ func (n *node) runOf(listings []listing) *pool.Run {
 	if run == nil || n.aliases != nil && n.aliases.IntN(8) == 0 {
 		run = &pool.Run{}
 		for _, l := range listings {
-			run.Txs = append(run.Txs, n.resolve(l.ref))
+			run.Txs = append(run.Txs, n.resolve(pool.Item{Ref: l.ref}))
 		}
 		n.runs[string(name)] = run
 	}
@@ -272,7 +287,7 @@ func (n *node) runOf(listings []listing) *pool.Run {
 func (n *node) input(s step) Input {
 	in := Input{Block: s.block}
 	for i, listings := range s.listings {
-		segment := &lane.Segment{Header: lane.Header{Lane: i, Frontier: s.block.Cut[i].Frontier}}
+		segment := &lane.Segment{Header: lane.Header{ByID: s.byID[i], Lane: i, Frontier: s.block.Cut[i].Frontier}}
 		for from, j := 0, 1; j <= len(listings); j++ {
 			if j == len(listings) || listings[j].at != listings[j-1].at+1 || n.facts[listings[j].ref].leads {
 				segment.Entries = append(segment.Entries, lane.Entry{Stamp: listings[from].at, Run: n.runOf(listings[from:j])})

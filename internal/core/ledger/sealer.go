@@ -42,8 +42,8 @@ type sealState struct {
 	edge    protocol.Edge
 	batches uint64 // batches begun
 	open    bool   // whether the next position joins the last batch
-	// unplaced lists the references that were output and took no position. The
-	// feed does not show them, and a restored Orderer must know that they are out.
+	// unplaced lists the names that were output and took no position. The feed does not show
+	// them, and a restored Orderer must know that they are out. With at most f faulty, none is an ID.
 	unplaced []protocol.Ref
 }
 
@@ -119,13 +119,17 @@ func (s *Sealer) number(in *Ordered, from, to int, out *Sealed) {
 			out.Entries = append(out.Entries, protocol.Entry{
 				Position: position, Batch: s.batches - 1, Time: in.Watermark, ID: tx.ID, Ref: tx.Ref,
 			})
-		} else {
-			s.unplaced = append(s.unplaced, tx.Ref)
+		} else if name := *in.Naming.Of(tx); len(in.Contenders(i)) == 1 && !out.endsWith(in.Naming, name) {
+			s.unplaced = append(s.unplaced, name)
 		}
 		if in.closes[i] {
 			s.open = false
 		}
 	}
+}
+
+func (s *Sealed) endsWith(naming Naming, name protocol.Ref) bool {
+	return len(s.Entries) > 0 && *naming.OfEntry(&s.Entries[len(s.Entries)-1]) == name
 }
 
 func (s *Sealer) finishCheckpoint(c Checkpoint) *Checkpoint {

@@ -55,8 +55,9 @@ const NoSlot Slot = -1
 
 // Output is one transaction taking the next position.
 type Output struct {
-	Slot   Slot
-	Closes bool // its batch closes after it
+	Slot    Slot
+	Closes  bool  // its batch closes after it
+	Listers uint8 // how many lanes listed it
 }
 
 // Stats counts work since New or Restore. It is for metrics, and no part of the agreed state.

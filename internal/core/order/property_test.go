@@ -91,7 +91,7 @@ func matchReference(w *world) error {
 			for lane := range w.Lanes {
 				got.lonely = append(got.lonely, x.Lonely(lane))
 			}
-			snapshot := x.AppendSnapshot(nil)
+			snapshot := x.AppendSnapshot(nil, nil)
 			if play == 0 {
 				snapshots = append(snapshots, snapshot)
 			}

@@ -178,7 +178,7 @@ func (o *Order) emit(id entryID, count int) {
 		head := e.head
 		e.head = o.entries[head].next
 		o.freeSlot(head)
-		o.out = append(o.out, Output{Slot: head, Closes: o.owed == 0})
+		o.out = append(o.out, Output{Slot: head, Closes: o.owed == 0, Listers: e.listings})
 	}
 	if e.length -= uint8(count); e.length > 0 {
 		e.key += Stamp(count)

@@ -33,7 +33,8 @@ const (
 
 // AppendSnapshot appends the state after the last Advance to b. The same blocks give the same
 // bytes, whatever the slots, and whether or not the Order was itself restored.
-func (o *Order) AppendSnapshot(b []byte) []byte {
+// It calls visit, unless that is nil, for each transaction that a lane lists, in the order in which Restore will.
+func (o *Order) AppendSnapshot(b []byte, visit func(Slot)) []byte {
 	o.catchUp()
 	// A stamp takes about three bytes.
 	b = slices.Grow(b, o.Pending()*(1+len(protocol.Ref{}))+(o.rowCount-o.freeRows.count)*o.n*3+4096)
@@ -64,7 +65,9 @@ func (o *Order) AppendSnapshot(b []byte) []byte {
 				if flags&flagFollows == 0 {
 					b = appendRow(b, row, written)
 				}
-				flags |= flagFollows
+				if flags |= flagFollows; visit != nil {
+					visit(s)
+				}
 			}
 			row, last, lastLength = last, row, Stamp(e.length)
 		}

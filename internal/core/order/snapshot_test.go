@@ -17,7 +17,7 @@ func busySnapshots() (snapshots [][]byte) {
 			x := newIndexed(w.Params)
 			var fullest []byte
 			w.play(x, func([]placed) {
-				if snapshot := x.AppendSnapshot(nil); len(snapshot) > len(fullest) {
+				if snapshot := x.AppendSnapshot(nil, nil); len(snapshot) > len(fullest) {
 					fullest = snapshot
 				}
 			})
@@ -56,8 +56,8 @@ func TestSnapshotKeepsWhatNoLaneLists(t *testing.T) {
 		one.Add(protocol.Ref{i})
 		other.Add(protocol.Ref{2 - i})
 	}
-	restored, err := Restore(defaults(5), one.AppendSnapshot(nil), nil)
-	if err != nil || restored.Pending() != 3 || !bytes.Equal(restored.AppendSnapshot(nil), other.AppendSnapshot(nil)) {
+	restored, err := Restore(defaults(5), one.AppendSnapshot(nil, nil), nil)
+	if err != nil || restored.Pending() != 3 || !bytes.Equal(restored.AppendSnapshot(nil, nil), other.AppendSnapshot(nil, nil)) {
 		t.Errorf("the states differ: %v", err)
 	}
 }
@@ -72,7 +72,7 @@ func FuzzRestore(f *testing.F) {
 		if err != nil {
 			return
 		}
-		again, err := Restore(defaults(5), o.AppendSnapshot(nil), nil)
+		again, err := Restore(defaults(5), o.AppendSnapshot(nil, nil), nil)
 		if err != nil || again.Pending() != visited {
 			t.Fatalf("its own snapshot does not restore: %v", err)
 		}

@@ -16,7 +16,8 @@ type Form uint8
 const (
 	Short  Form = iota // the last ShortSize bytes of the digest
 	Named              // the digest
-	Refs               // every reference
+	Refs               // every reference, bare
+	Stubs              // every stub
 	Bodies             // every body
 
 	formBits = 3
@@ -60,21 +61,6 @@ func (r *Run) Name() Name { return Name{r.Key(), r.Digest} }
 // Name returns the name of the run that has only t.
 func (t *Tx) Name() Name { return Name{t.key(), *t.name()} }
 
-// NameOfRefs returns the name of the run whose references are refs, end to end.
-func NameOfRefs(refs []byte) Name {
-	digest := digestOfRefs(refs)
-	return Name{keyOf(len(refs)/len(protocol.Ref{}), &digest), digest}
-}
-
-// DraftOfRefs returns a draft of that run.
-func DraftOfRefs(refs []byte) *Run {
-	items := make([]Item, len(refs)/len(protocol.Ref{}))
-	for i := range items {
-		copy(items[i].Ref[:], refs[i*len(protocol.Ref{}):])
-	}
-	return Draft(items...)
-}
-
 // Append appends the longest mention that n allows.
 func (n Name) Append(b []byte) []byte {
 	if n.Short() {
@@ -89,7 +75,15 @@ type Mention struct {
 	Draft *Run // nil in the Short and Named forms
 }
 
-// Append appends a mention of r. The Bodies form needs a whole run.
+// Spelling returns the longest form short of Bodies that r allows.
+func (r *Run) Spelling() Form {
+	if r.Bare {
+		return Refs
+	}
+	return Stubs
+}
+
+// Append appends a mention of r. The Stubs form needs a run that is not bare, and Bodies a whole one.
 func (r *Run) Append(b []byte, form Form) []byte {
 	b = appendTag(b, len(r.Txs), form)
 	switch form {
@@ -101,6 +95,10 @@ func (r *Run) Append(b []byte, form Form) []byte {
 		for _, tx := range r.Txs {
 			b = append(b, tx.Ref[:]...)
 		}
+	case Stubs:
+		for _, tx := range r.Txs {
+			b = tx.AppendStub(b)
+		}
 	case Bodies:
 		for _, tx := range r.Txs {
 			b = append(b, tx.Body...)
@@ -109,12 +107,15 @@ func (r *Run) Append(b []byte, form Form) []byte {
 	return b
 }
 
-// MentionBytes returns the length of what Append adds in the Refs or Bodies form.
+// MentionBytes returns the length of what Append adds in the Refs form or a longer one.
 func (r *Run) MentionBytes(form Form) int {
 	var room [binary.MaxVarintLen16]byte
 	tag := len(appendTag(room[:0], len(r.Txs), form))
-	if form == Bodies {
+	switch form {
+	case Bodies:
 		return tag + r.BodyBytes()
+	case Stubs:
+		return tag + len(r.Txs)*StubSize
 	}
 	return tag + len(r.Txs)*len(protocol.Ref{})
 }
@@ -167,7 +168,7 @@ func ReadAfterTag(r *protocol.Reader, g *protocol.Genesis, count int, form Form)
 	}
 	items := make([]Item, r.Fit(uint64(count), len(protocol.Ref{}), MaxRun))
 	for i := range items {
-		items[i] = ReadItem(r, g, form == Bodies)
+		items[i] = ReadItem(r, g, form)
 		// A body outlives its message, which a liar could pad to megabytes with repeats.
 		items[i].Body = bytes.Clone(items[i].Body)
 	}
@@ -178,10 +179,13 @@ func ReadAfterTag(r *protocol.Reader, g *protocol.Genesis, count int, form Form)
 	return Mention{draft.Name(), draft}
 }
 
-// ReadItem reads a body and names it, or reads a bare reference.
-func ReadItem(r *protocol.Reader, g *protocol.Genesis, body bool) (item Item) {
-	if !body {
+// ReadItem reads one transaction in the Refs form or a longer one, and names it. Only a body needs g.
+func ReadItem(r *protocol.Reader, g *protocol.Genesis, form Form) (item Item) {
+	switch form {
+	case Refs:
 		return Item{Ref: protocol.Ref(r.Hash())}
+	case Stubs:
+		return Stub(protocol.ID(r.Hash()), r.Signature())
 	}
 	if item.Body = r.Tx(); r.Err() != nil {
 		return Item{}

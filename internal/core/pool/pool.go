@@ -29,6 +29,7 @@ type Pool struct {
 
 	txs  table[Tx]
 	runs table[Run]
+	bare table[Run] // see tableOf
 
 	now             time.Duration
 	lingering       fifo.Queue[aging]
@@ -48,6 +49,7 @@ func New() *Pool {
 	p.txs.private = true
 	p.txs.init((*Tx).Name)
 	p.runs.init((*Run).Name)
+	p.bare.init((*Run).Name)
 	return p
 }
 
@@ -105,11 +107,14 @@ func (p *Pool) Find(name Name) *Run {
 	var tx *Tx
 	switch key, single := name.Key, name.Key.Count() == 1; {
 	case !name.Short():
-		if run = p.runs.find(name); run == nil && single {
+		if run = p.run(name); run == nil && single {
 			tx = p.txs.find(name)
 		}
 	case !p.Clashes(key):
-		if run, _ = p.runs.guess(key); run == nil && single {
+		if run, _ = p.runs.guess(key); run == nil {
+			run, _ = p.bare.guess(key)
+		}
+		if run == nil && single {
 			tx, _ = p.txs.guess(key)
 		}
 	}
@@ -119,9 +124,16 @@ func (p *Pool) Find(name Name) *Run {
 	return run
 }
 
+func (p *Pool) run(name Name) *Run {
+	if run := p.runs.find(name); run != nil || p.bare.count == 0 {
+		return run
+	}
+	return p.bare.find(name)
+}
+
 // Clashes reports whether a short name may mean several runs here.
 func (p *Pool) Clashes(key Key) bool {
-	return p.runs.clashed(key) || key.Count() == 1 && p.txs.clashed(key)
+	return p.runs.clashed(key) || p.bare.clashed(key) || key.Count() == 1 && p.txs.clashed(key)
 }
 
 // Warm starts the cache misses of a Find.
@@ -178,9 +190,12 @@ func (p *Pool) Expect(drafts ...*Run) {
 // Adopt takes in a draft, which the caller gives up. It returns the pool's run of that
 // name: the draft, or an earlier one that now knows all that the draft did.
 func (p *Pool) Adopt(draft *Run) *Run {
-	if run := p.runs.find(draft.Name()); run != nil {
+	if run := p.run(draft.Name()); run != nil {
 		for i, tx := range run.Txs {
 			p.merge(tx, draft.Txs[i])
+		}
+		if !draft.Bare {
+			p.Identify(run)
 		}
 		return run
 	}
@@ -199,7 +214,7 @@ func (p *Pool) Adopt(draft *Run) *Run {
 		draft.Txs[i].holds++
 	}
 	draft.holds = 1
-	p.runs.add(draft)
+	p.tableOf(draft).add(draft)
 	p.lingering.Push(aging{draft, p.now, size})
 	p.lingerBytes += size
 	p.changes++
@@ -208,8 +223,11 @@ func (p *Pool) Adopt(draft *Run) *Run {
 
 // merge gives tx what a namesake has and it lacks.
 func (p *Pool) merge(tx, namesake *Tx) {
+	if tx.Bare() && !namesake.Bare() {
+		tx.ID, tx.signature = namesake.ID, namesake.signature
+	}
 	if tx.Body == nil && namesake.Body != nil {
-		tx.ID, tx.Body = namesake.ID, namesake.Body
+		tx.Body = namesake.Body
 		tx.Record, tx.Loc, tx.Place = namesake.Record, namesake.Loc, namesake.Place
 		p.changes, p.bodies = p.changes+1, p.bodies+1
 	}
@@ -219,32 +237,34 @@ func (p *Pool) merge(tx, namesake *Tx) {
 
 // Tx returns the transaction with ref, which it makes if there is none.
 func (p *Pool) Tx(ref protocol.Ref) *Tx {
-	if tx := p.txs.find((&Tx{Ref: ref}).Name()); tx != nil {
-		return tx
-	}
-	return p.Adopt(Draft(Item{Ref: ref})).Txs[0]
+	return p.Best(&Tx{Ref: ref})
 }
 
 // Best returns tx if it has its body, and otherwise the namesake that the pool
 // would give the body to.
 func (p *Pool) Best(tx *Tx) *Tx {
-	if tx.Body == nil {
-		return p.Tx(tx.Ref)
+	if tx.Body != nil {
+		return tx
 	}
-	return tx
+	known := p.txs.find(tx.Name())
+	if known == nil || known.Bare() && !tx.Bare() {
+		return p.Adopt(Draft(tx.Stub())).Txs[0]
+	}
+	return known
 }
 
 // Single returns the run that has only tx.
 func (p *Pool) Single(tx *Tx) *Run {
-	if run := p.runs.find(tx.Name()); run != nil {
+	if run := p.run(tx.Name()); run != nil {
 		p.merge(run.Txs[0], tx)
+		p.Identify(run)
 		return run
 	}
 	single := &struct {
 		Run
 		list [1]*Tx
 	}{list: [1]*Tx{tx}}
-	single.Digest, single.Txs = *tx.name(), single.list[:]
+	single.Digest, single.Txs, single.Bare = *tx.name(), single.list[:], tx.Bare()
 	return p.Adopt(&single.Run)
 }
 
@@ -279,8 +299,8 @@ func (p *Pool) Revive(r *Run) *Run {
 		return r
 	}
 	draft := r // Adopt only reads it if there is a namesake
-	if p.runs.find(r.Name()) == nil {
-		draft = &Run{Digest: r.Digest, Txs: slices.Clone(r.Txs), Source: r.Source}
+	if p.run(r.Name()) == nil {
+		draft = &Run{Digest: r.Digest, Txs: slices.Clone(r.Txs), Source: r.Source, Bare: r.Bare}
 	}
 	run := p.Adopt(draft)
 	run.Listed, run.Form = run.Listed || r.Listed, r.Form
@@ -290,7 +310,7 @@ func (p *Pool) Revive(r *Run) *Run {
 // Hold keeps r and its transactions findable until the matching Release.
 func (p *Pool) Hold(r *Run) {
 	if r.holds++; r.holds == 1 {
-		p.runs.add(r)
+		p.tableOf(r).add(r)
 		p.Pin(r.Txs)
 	}
 }
@@ -317,7 +337,7 @@ func (p *Pool) Release(runs ...*Run) {
 		}
 		p.Unpin(txs)
 		for _, r := range part {
-			p.runs.remove(r)
+			p.tableOf(r).remove(r)
 		}
 		txs = txs[:0]
 	}

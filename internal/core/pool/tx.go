@@ -7,7 +7,7 @@
 //
 // Any goroutine may make a draft, which is a run that no pool has yet. A Pool
 // belongs to one goroutine, but for Guess. Others may read a run's Digest and
-// Txs and a Tx's Ref, and its ID, Body and Loc once they have been handed a Tx
+// Txs and a Tx's Ref, and its stub, Body and Loc once they have been handed a Tx
 // that has them.
 package pool
 
@@ -24,8 +24,8 @@ import (
 // MaxRun is the most transactions in a run. Longer frames are split.
 const MaxRun = 1024
 
-// RecordBytes is the most that a Tx or a Run takes: two cache lines.
-const RecordBytes = 128
+// RecordBytes is the most that a Tx or a Run takes.
+const RecordBytes = 136
 
 // Tx is a reference that some lane lists or some client sent. Two may exist
 // for one Ref, so only the Ref says which transaction it is.
@@ -43,7 +43,9 @@ type Tx struct {
 	Record, Loc wal.Loc
 
 	Body protocol.Tx // nil until held, and never changed after
-	ID   protocol.ID // zero until Body is held
+	ID   protocol.ID // zero while it is bare
+
+	signature *protocol.Signature // nil unless its stub came before its body
 }
 
 // Run is a list of transactions that arrived together. Every lane lists every run, so
@@ -58,6 +60,7 @@ type Run struct {
 	Listed  bool    // nothing in it is left for this operator's lane to list
 	Relay   uint8   // how far relaying it has come, in the relay's own flags
 	Form    Form    // how this operator's lane mentions it
+	Bare    bool    // it may have a bare transaction, and its record too
 	Loc     wal.Loc // of its record in the log; zero until logged
 	Oldest  wal.Loc // where a scan must start to rebuild it with its bodies
 	Ledger  RunNote // scratch space of the ledger's ordering goroutine
@@ -85,12 +88,17 @@ func (r *Run) BodyBytes() (size int) {
 	return size
 }
 
-// Item is a body with its names, or a bare reference.
+// Item is a body with its names, a stub, or a bare reference.
 type Item struct {
 	Body protocol.Tx
 	ID   protocol.ID
 	Ref  protocol.Ref
+
+	signature *protocol.Signature // of a stub
 }
+
+// Tx returns a transaction that belongs to no pool.
+func (i Item) Tx() *Tx { return &Tx{Ref: i.Ref, ID: i.ID, Body: i.Body, signature: i.signature} }
 
 // Source is what an operator has learnt about one client connection: whether
 // the other operators get the same transactions from it.
@@ -100,7 +108,9 @@ type Source struct {
 }
 
 // NewRun returns a run of txs that belongs to no pool.
-func NewRun(txs []*Tx) *Run { return &Run{Txs: txs, Digest: digestOf(txs)} }
+func NewRun(txs []*Tx) *Run {
+	return &Run{Txs: txs, Digest: digestOf(txs), Bare: slices.ContainsFunc(txs, (*Tx).Bare)}
+}
 
 func digestOf(txs []*Tx) protocol.Hash {
 	refs := make([]byte, 0, 1024)
@@ -141,6 +151,8 @@ func (s *Slab) Draft(items []Item) *Run {
 	for i := range items {
 		tx := &s.txs[i]
 		tx.Ref, tx.ID, tx.Body, run.Txs[i] = items[i].Ref, items[i].ID, items[i].Body, tx
+		tx.signature = items[i].signature
+		run.Bare = run.Bare || tx.Bare()
 	}
 	run.Digest = digestOf(run.Txs)
 	s.runs, s.txs, s.lists = s.runs[1:], s.txs[count:], s.lists[count:]

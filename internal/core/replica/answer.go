@@ -37,7 +37,6 @@ type admission struct {
 // overdue holds no body, since it may wait for as long as an expiry.
 type overdue struct {
 	ids    []protocol.ID
-	refs   []protocol.Ref
 	client Client
 }
 
@@ -67,10 +66,10 @@ func (r *Replica) answer() {
 		late := overdue{client: a.client}
 		for i, tx := range a.txs {
 			if (a.refused == nil || !a.refused[i]) && !tx.Output {
-				late.ids, late.refs = append(late.ids, tx.ID), append(late.refs, tx.Ref)
+				late.ids = append(late.ids, tx.ID)
 			}
 		}
-		if w.txs += len(late.ids) - len(a.txs); r.settle(&late, func(protocol.Ref) bool { return false }) {
+		if w.txs += len(late.ids) - len(a.txs); r.settle(&late, func(protocol.ID) bool { return false }) {
 			w.overdue = append(w.overdue, late)
 		}
 	}
@@ -87,7 +86,7 @@ func (r *Replica) answer() {
 }
 
 // settle drops what has a final position, refuses what is dead, and reports whether any is left.
-func (r *Replica) settle(late *overdue, dead func(protocol.Ref) bool) bool {
+func (r *Replica) settle(late *overdue, dead func(protocol.ID) bool) bool {
 	if len(late.ids) == 0 {
 		return false
 	}
@@ -96,10 +95,10 @@ func (r *Replica) settle(late *overdue, dead func(protocol.Ref) bool) bool {
 	for i, position := range r.Positions(nil, late.ids) {
 		switch {
 		case position < r.chain.result.Size:
-		case dead(late.refs[i]):
+		case dead(late.ids[i]):
 			refusals = append(refusals, protocol.Refusal{ID: late.ids[i], Code: protocol.CodeExpired})
 		default:
-			late.ids[kept], late.refs[kept] = late.ids[i], late.refs[i]
+			late.ids[kept] = late.ids[i]
 			kept++
 		}
 	}
@@ -109,6 +108,6 @@ func (r *Replica) settle(late *overdue, dead func(protocol.Ref) bool) bool {
 		r.store(func() { client.Refuse(refusals) })
 	}
 	r.awaited.txs -= len(late.ids) - kept
-	late.ids, late.refs = late.ids[:kept], late.refs[:kept]
+	late.ids = late.ids[:kept]
 	return kept > 0
 }

@@ -60,9 +60,9 @@ type work struct {
 	wantAt time.Duration
 }
 
-// detached stands for a pending reference away from the pool's goroutine.
+// detached stands for a pending transaction away from the pool's goroutine.
 // pool.Best later trades it for the one with the body.
-func detached(ref protocol.Ref) *pool.Tx { return &pool.Tx{Ref: ref} }
+func detached(item pool.Item) *pool.Tx { return item.Tx() }
 
 func (r *Replica) certified(b *consensus.Block) {
 	c := &r.chain
@@ -188,6 +188,7 @@ func (r *Replica) order(s *step) bool {
 
 func (r *Replica) noteOrdered(o *ledger.Ordered) {
 	r.chargeBreaks(o.Breaks, o.Watermark, r.chain.ordering-r.chain.ordered)
+	r.examine(o.Losers)
 	for _, skip := range o.Skipped {
 		if skip.Lane == r.Self {
 			skip.Tx.Listed = false
@@ -198,12 +199,14 @@ func (r *Replica) noteOrdered(o *ledger.Ordered) {
 // seal passes a step on once the bodies of its output are in the log.
 func (r *Replica) seal(s *step) bool {
 	txs := s.ordered.Txs
-	for ; s.whole < len(txs); s.whole++ {
+	for s.whole < len(txs) {
 		pool.WarmAhead(txs, s.whole)
-		if txs[s.whole] = r.pool.Best(txs[s.whole]); txs[s.whole].Body == nil {
+		contenders := s.ordered.Contenders(s.whole)
+		if !r.pool.Share(contenders) {
 			r.chaseBodies()
 			return false
 		}
+		s.whole += len(contenders)
 	}
 	r.recorder.Bodies(txs)
 	sealer, epoch, ordered := r.sealer.Load(), r.chain.epoch, s.ordered
@@ -239,7 +242,7 @@ func (r *Replica) guardCheckpoint() {
 }
 
 // chaseBodies wants what the oldest outputs that are not sealed still lack. At least f+1
-// honest operators hold each.
+// honest operators hold a copy of each.
 func (r *Replica) chaseBodies() {
 	c, txs := &r.chain, 0
 	for _, s := range c.steps[c.sealing:c.ordered] {

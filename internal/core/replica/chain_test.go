@@ -16,7 +16,7 @@ func TestLiarsThatSeemNearestDelayABlocksBodiesLittle(t *testing.T) {
 	for liar := 1; liar <= f; liar++ {
 		b.deliver(liar, b.segment(liar, false))
 	}
-	s := &step{work: work{ordered: &ledger.Ordered{Txs: []*pool.Tx{detached(protocol.Ref{1})}}}}
+	s := &step{work: work{ordered: &ledger.Ordered{Txs: []*pool.Tx{pool.Stub(protocol.ID{1}, protocol.Signature{}).Tx()}}}}
 	b.chain.steps, b.chain.ordered = []*step{s}, 1
 	for limit := b.now.Since + 500*time.Millisecond; b.now.Since <= limit; b.now.Since += 10 * time.Millisecond {
 		b.seal(s)

@@ -14,8 +14,9 @@ import (
 func madeUp(nth int) *pool.Run {
 	txs := make([]*pool.Tx, pool.MaxRun)
 	for i := range txs {
-		txs[i] = new(pool.Tx)
-		binary.BigEndian.PutUint64(txs[i].Ref[24:], uint64(nth*pool.MaxRun+i+1)*0x9e3779b97f4a7c15)
+		var id protocol.ID
+		binary.BigEndian.PutUint64(id[24:], uint64(nth*pool.MaxRun+i+1))
+		txs[i] = pool.Stub(id, protocol.Signature{}).Tx()
 	}
 	return pool.NewRun(txs)
 }
@@ -34,7 +35,7 @@ func short(int) pool.Form { return pool.Short }
 // A name costs a few bytes to send, so only a want may have one, and it may have nothing else.
 func TestWantsAndSuppliesInTheWrongFormAreRefused(t *testing.T) {
 	b := newBench(t)
-	for _, message := range [][]byte{madeUp(0).Append([]byte{TagSupply}, pool.Named), madeUp(0).Append([]byte{tagWant, 1}, pool.Refs)} {
+	for _, message := range [][]byte{madeUp(0).Append([]byte{TagSupply}, pool.Named), madeUp(0).Append([]byte{tagWant, 1}, pool.Stubs)} {
 		if _, err := b.Decode(1, message); err == nil {
 			t.Errorf("message %d was taken", message[0])
 		}
@@ -45,17 +46,17 @@ func TestASupplyThatNobodyAskedForIsDropped(t *testing.T) {
 	b := newBench(t)
 	b.deliver(1, b.segment(1, true)) // it waits for another run
 	b.now.Since += grace
-	if b.fetchAndRelay(); b.deliver(1, madeUp(0).Append([]byte{TagSupply}, pool.Refs)) {
+	if b.fetchAndRelay(); b.deliver(1, madeUp(0).Append([]byte{TagSupply}, pool.Stubs)) {
 		t.Error("more than was asked for got past the link")
 	}
-	if b.deliver(1, pool.NewRun(madeUp(0).Txs[:1]).Append([]byte{TagSupply}, pool.Refs)); b.pool.Len() > 0 {
+	if b.deliver(1, pool.NewRun(madeUp(0).Txs[:1]).Append([]byte{TagSupply}, pool.Stubs)); b.pool.Len() > 0 {
 		t.Errorf("the pool took %d references", b.pool.Len())
 	}
 }
 
 func TestReferencesThatContradictTheirHeaderAreRefused(t *testing.T) {
 	b := newBench(t)
-	if _, err := b.Decode(1, b.underHeader([]*pool.Run{madeUp(0)}, func(int) pool.Form { return pool.Refs })); err == nil {
+	if _, err := b.Decode(1, b.underHeader([]*pool.Run{madeUp(0)}, func(int) pool.Form { return pool.Stubs })); err == nil {
 		t.Error("the segment was taken")
 	}
 }
@@ -65,14 +66,14 @@ func TestAPeerCannotFillThePoolWithWhatNoHeaderConfirms(t *testing.T) {
 	const rounds = 1000
 	for name, send := range map[string]func(*bench, *pool.Run){
 		"in segments": func(b *bench, run *pool.Run) {
-			b.deliver(1, b.underHeader([]*pool.Run{run, madeUp(rounds)}, func(i int) pool.Form { return []pool.Form{pool.Refs, pool.Short}[i] }))
+			b.deliver(1, b.underHeader([]*pool.Run{run, madeUp(rounds)}, func(i int) pool.Form { return []pool.Form{pool.Stubs, pool.Short}[i] }))
 		},
 		"in supplies": func(b *bench, run *pool.Run) {
 			b.deliver(1, b.underHeader([]*pool.Run{run}, short))
 			b.now.Since += grace
 			b.fetchAndRelay()
 			b.now.Since -= grace
-			b.deliver(1, run.Append([]byte{TagSupply}, pool.Refs))
+			b.deliver(1, run.Append([]byte{TagSupply}, pool.Stubs))
 		},
 	} {
 		b := newBench(t)
@@ -96,7 +97,7 @@ func TestAnHonestPeerMaySupplyAsMuchAsItsLaneLists(t *testing.T) {
 		b.now.Since += grace
 		b.fetchAndRelay()
 		b.now.Since -= grace
-		b.deliver(1, run.Append([]byte{TagSupply}, pool.Refs))
+		b.deliver(1, run.Append([]byte{TagSupply}, pool.Stubs))
 		if b.retryWaiting(); b.lanes.Latest(1) == nil || b.lanes.Latest(1).Height != s.Height {
 			t.Fatalf("segment %d was not stored", round)
 		}

@@ -11,7 +11,7 @@ import (
 )
 
 // A run goes by its short name if the other operators are likely to have it too.
-// Otherwise its references or its bodies go with the segment, so that nobody's
+// Otherwise its stubs or its bodies go with the segment, so that nobody's
 // ack or vote waits for a fetch.
 const (
 	// A connection is taken on trust after this many transactions; after many
@@ -86,8 +86,8 @@ func (r *Replica) mayPush() bool {
 }
 
 func (r *Replica) refsWithin(ration *budget.Ration, run *pool.Run) pool.Form {
-	if ration.Take(refsRate, r.now.Since, len(run.Txs)*len(protocol.Ref{})) {
-		return pool.Refs
+	if ration.Take(refsRate, r.now.Since, len(run.Txs)*pool.StubSize) {
+		return pool.Stubs
 	}
 	return pool.Short
 }

@@ -101,6 +101,6 @@ func (h host) Rejoined(stale bool) {
 	if h.own.rejoined, h.own.stale = true, stale; stale {
 		h.warnOfStaleDisk()
 		// An old disk's reports are long ordered, and peers would have to fetch them.
-		h.restartLane(func(protocol.Ref) bool { return true })
+		h.restartLane(func(protocol.ID) bool { return true })
 	}
 }

@@ -93,6 +93,9 @@ func (r *Replica) keep(s *lane.Segment, bodies bool) {
 		if run := r.pool.Revive(e.Run); run != e.Run {
 			s.Entries[i].Run = run
 		}
+		if s.ByID { // the own lane may list a run that an earlier release left bare
+			r.pool.Identify(s.Entries[i].Run)
+		}
 	}
 	r.recorder.Segment(s, bodies)
 	r.lanes.Add(s)

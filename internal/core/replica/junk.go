@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/core/standing"
 	"tidewater/internal/net/budget"
@@ -36,6 +37,21 @@ func (r *Replica) blameForgers(run *pool.Run) {
 	for lane := range run.Listers.All() {
 		if count > 0 && r.blame(lane, count, standing.Lied, "it lists badly signed transactions") {
 			r.relay.allowed[lane].Fine(r.relayRate(), r.now.Since, forgeryCost*count)
+		}
+	}
+}
+
+// examine checks the copies that the ledger passed over. Each costs the order more than an honest
+// report, and may be done with before a relay would have asked for its body.
+func (r *Replica) examine(losers []ledger.Loser) {
+	for _, loser := range losers {
+		if r.checks.full() {
+			return
+		}
+		if pair := []*pool.Tx{loser.Tx, loser.Winner}; !r.out(loser.Lane) && r.pool.Share(pair) && pair[0].Check.Verdict() == pool.Unknown {
+			run := r.pool.Single(pair[0])
+			run.Listers.Add(loser.Lane)
+			r.check(run)
 		}
 	}
 }

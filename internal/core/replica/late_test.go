@@ -15,9 +15,9 @@ import (
 
 func singles(count int) (runs []*pool.Run) {
 	for i := range count {
-		var ref protocol.Ref
-		binary.BigEndian.PutUint32(ref[28:], uint32(i+1))
-		runs = append(runs, pool.Draft(pool.Item{Ref: ref}))
+		var id protocol.ID
+		binary.BigEndian.PutUint32(id[28:], uint32(i+1))
+		runs = append(runs, pool.Draft(pool.Stub(id, protocol.Signature{})))
 	}
 	return runs
 }

@@ -12,27 +12,27 @@ import (
 // else that expired before Time can take a position after it. It never changes.
 type Lingering struct {
 	Time protocol.Stamp
-	// Names gives the IDs of those whose bodies the node holds, and the references of the rest, both sorted.
+	// Names gives the IDs of those, and the references of any that an earlier release left bare, both sorted.
 	// It is nil while Time is zero.
 	Names func() ([]protocol.ID, []protocol.Ref)
 }
 
 func (k *retained) lingering() *Lingering {
 	var ids []protocol.ID
-	var bodiless []protocol.Ref
+	var bare []protocol.Ref
 	for _, tx := range k.pending {
 		switch {
 		case tx.Ref.Expiry() >= k.checkpoint.Time:
-		case tx.Body != nil:
+		case !tx.Bare():
 			ids = append(ids, tx.ID)
 		default:
-			bodiless = append(bodiless, tx.Ref)
+			bare = append(bare, tx.Ref)
 		}
 	}
 	// Whoever asks first sorts them, since liars can make them too many for any stage to wait for.
 	return &Lingering{k.checkpoint.Time, sync.OnceValues(func() ([]protocol.ID, []protocol.Ref) {
 		slices.SortFunc(ids, func(a, b protocol.ID) int { return bytes.Compare(a[:], b[:]) })
-		slices.SortFunc(bodiless, func(a, b protocol.Ref) int { return bytes.Compare(a[:], b[:]) })
-		return ids, bodiless
+		slices.SortFunc(bare, func(a, b protocol.Ref) int { return bytes.Compare(a[:], b[:]) })
+		return ids, bare
 	})}
 }

@@ -164,7 +164,7 @@ func (r *Replica) readSupplied(from int, in *protocol.Reader) (drafts []*pool.Ru
 	for owed := &r.wants.owed[from]; in.Len() > 0 && len(drafts) < maxMentions; {
 		switch count, form := pool.ReadTag(in); {
 		case form < pool.Refs:
-			in.Fail(errors.New("a supply must have only references or bodies"))
+			in.Fail(errors.New("a supply must have only references, stubs or bodies"))
 		case owed.Add(-int64(count)) < 0:
 			owed.Add(int64(count))
 			in.Bytes(in.Len())

@@ -27,7 +27,7 @@ type ownLane struct {
 }
 
 // reporting says whether the lane may grow.
-func (r *Replica) reporting() bool { return r.mayList() && r.own.room > r.reserve() && !r.clogged() }
+func (r *Replica) reporting() bool { return r.mayList() && r.own.room > r.reserve() }
 
 func (r *Replica) mayList() bool { return r.maySign() && !r.lanes.Full() }
 

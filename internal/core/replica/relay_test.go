@@ -80,7 +80,7 @@ func TestRelaysKeepTheirLanesOrder(t *testing.T) {
 	for name, skipped := range map[string]bool{"the order's body is late": false, "the order's segment is late": true} {
 		b := newBench(t).ready()
 		order, cancel := signedItem(t, b.Genesis, 2), signedItem(t, b.Genesis, 3)
-		first, second := b.sealed(1, pool.Refs, pool.Draft(order)), b.sealed(1, pool.Bodies, pool.Draft(cancel))
+		first, second := b.sealed(1, pool.Stubs, pool.Draft(order)), b.sealed(1, pool.Bodies, pool.Draft(cancel))
 		if !skipped {
 			b.turn(1, first)
 		}
@@ -99,7 +99,7 @@ func TestASecondListerDoesNotLetARelayPassOneThatAwaitsItsBody(t *testing.T) {
 	b := newBench(t).ready()
 	order, cancel := signedItem(t, b.Genesis, 2), signedItem(t, b.Genesis, 3)
 	for lister := 1; lister <= 2; lister++ {
-		b.hear(lister, pool.Refs, pool.Draft(order))
+		b.hear(lister, pool.Stubs, pool.Draft(order))
 		b.hear(lister, pool.Bodies, pool.Draft(cancel))
 	}
 	b.pass(2 * grace)
@@ -133,7 +133,7 @@ func TestWhatFPlusOneLanesListPassesAFloodInOrder(t *testing.T) {
 	order, cancel := signedItem(t, b.Genesis, 2), signedItem(t, b.Genesis, 3)
 	for lister := 1; lister <= b.Genesis.F()+1; lister++ {
 		b.hear(lister, pool.Bodies, pool.Draft(signedItem(t, b.Genesis, uint64(10+lister))))
-		b.hear(lister, pool.Refs, pool.Draft(order))
+		b.hear(lister, pool.Stubs, pool.Draft(order))
 		b.hear(lister, pool.Bodies, pool.Draft(cancel))
 	}
 	b.pass(2 * grace)
@@ -147,7 +147,7 @@ func TestARefusedFrameThatOthersListWaitsItsTurn(t *testing.T) {
 	b := newBench(t).ready()
 	order, cancel := signedItem(t, b.Genesis, 2), signedItem(t, b.Genesis, 3)
 	for lister := 1; lister <= b.Genesis.F()+1; lister++ {
-		b.hear(lister, pool.Refs, pool.Draft(order), pool.Draft(cancel))
+		b.hear(lister, pool.Stubs, pool.Draft(order), pool.Draft(cancel))
 	}
 	b.read(Frame{Items: []pool.Item{cancel}, Refused: []bool{true}, Checked: true})
 	b.pass(2 * grace)
@@ -160,7 +160,7 @@ func TestARefusedFrameThatOthersListWaitsItsTurn(t *testing.T) {
 func TestAWithheldBodyHoldsUpOnlyItsOwnLaneAndNotForLong(t *testing.T) {
 	b := newBench(t).ready()
 	shared, later := signedItem(t, b.Genesis, 2), signedItem(t, b.Genesis, 3)
-	b.hear(1, pool.Refs, pool.Draft(b.frame))
+	b.hear(1, pool.Stubs, pool.Draft(b.frame))
 	b.hear(1, pool.Bodies, pool.Draft(shared), pool.Draft(later))
 	if b.hear(2, pool.Bodies, pool.Draft(shared)); b.own.writer.Unsealed() != 1 {
 		t.Errorf("%d are relayed at once, and not the one that an honest lane lists", b.own.writer.Unsealed())
@@ -174,7 +174,7 @@ func TestWithheldBodiesHoldUpWhatTheOrderNeedsFor600MsAtMost(t *testing.T) {
 	b := newBench(t).ready()
 	needed := signedItem(t, b.Genesis, 2)
 	for lister := 1; lister <= b.Genesis.F()+1; lister++ {
-		b.hear(lister, pool.Refs, pool.Draft(signedItem(t, b.Genesis, uint64(10+lister))))
+		b.hear(lister, pool.Stubs, pool.Draft(signedItem(t, b.Genesis, uint64(10+lister))))
 		b.hear(lister, pool.Bodies, pool.Draft(needed))
 	}
 	if b.pass(2 * grace); b.own.writer.Unsealed() != 0 {
@@ -191,7 +191,7 @@ func withholding(t *testing.T, listers ...int) *bench {
 	b := newBench(t).ready()
 	for nth := range 2 * junkRate.Burst / pool.MaxRun {
 		for _, lister := range listers {
-			b.hear(lister, pool.Refs, madeUp(nth))
+			b.hear(lister, pool.Stubs, madeUp(nth))
 		}
 	}
 	return b
@@ -229,7 +229,7 @@ func TestAPeerThatOnlyHandsOnForgeriesIsNotChargedForThem(t *testing.T) {
 	const liar, honest = 1, 2
 	b := newBench(t).ready()
 	for nth := range 18 {
-		b.hear(liar, pool.Refs, pool.Draft(b.forgeries(nth, pool.MaxRun)...))
+		b.hear(liar, pool.Stubs, pool.Draft(b.forgeries(nth, pool.MaxRun)...))
 		b.wants.owed[honest].Add(pool.MaxRun)
 		b.turn(honest, pool.Draft(b.forgeries(nth, pool.MaxRun)...).Append([]byte{TagSupply}, pool.Bodies))
 	}

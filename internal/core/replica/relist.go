@@ -21,24 +21,29 @@ func (r *Replica) stranded() bool {
 	return r.lanes.Stranded(watermark - strandedAfter)
 }
 
-// dead returns a test for references that no block after the last final checkpoint
-// can order. Expiry alone does not tell, since a pending reference never expires.
-func (r *Replica) dead() func(protocol.Ref) bool {
+// dead returns a test for IDs that no block after the last final checkpoint
+// can order. Expiry alone does not tell, since what is pending never expires.
+func (r *Replica) dead() func(protocol.ID) bool {
 	last := r.chain.retained[len(r.chain.retained)-1]
-	expired := func(ref protocol.Ref) bool { return ref.Expiry() < last.checkpoint.Time }
-	pending := map[protocol.Ref]bool{}
+	pending, bare := map[protocol.ID]bool{}, map[protocol.Stamp]bool{}
 	for _, tx := range last.pending {
-		if expired(tx.Ref) {
-			pending[tx.Ref] = true
+		switch expiry := tx.Ref.Expiry(); {
+		case expiry >= last.checkpoint.Time:
+		case tx.Bare():
+			bare[expiry] = true
+		default:
+			pending[tx.ID] = true
 		}
 	}
-	return func(ref protocol.Ref) bool { return expired(ref) && !pending[ref] }
+	return func(id protocol.ID) bool {
+		return id.Expiry() < last.checkpoint.Time && !pending[id] && !bare[id.Expiry()]
+	}
 }
 
 // restartLane begins a new chain. What the old one listed and the ledger still
 // lacks is listed again first, in the same order and with the same stamps, so the
 // lane's testimony on every pending pair stands. That leaves out what omit picks.
-func (r *Replica) restartLane(omit func(protocol.Ref) bool) {
+func (r *Replica) restartLane(omit func(protocol.ID) bool) {
 	open, _ := r.lanes.Open()
 	for _, s := range open { // those of chains that were replaced before are not listed again
 		for _, e := range s.Entries {
@@ -55,7 +60,7 @@ func (r *Replica) restartLane(omit func(protocol.Ref) bool) {
 			tx.Listed, ids = false, append(ids, tx.ID)
 		}
 		positions = r.Positions(positions[:0], ids)
-		skip := func(i int) bool { return e.Run.Txs[i].Body == nil || omit(e.Run.Txs[i].Ref) }
+		skip := func(i int) bool { return e.Run.Txs[i].Body == nil || omit(e.Run.Txs[i].ID) }
 		// A position that is not final may be lost, and the testimony needed after all.
 		r.list(e.Run, e.Stamp, pool.Named, func(i int) bool { return positions[i] < r.chain.result.Size || skip(i) })
 		before := len(placed)
@@ -83,7 +88,7 @@ func markListed(run *pool.Run, listed bool) {
 }
 
 // relistOtherSignatures takes transactions whose IDs have final positions, and lists
-// those whose own references were not output. A block may yet take the old chain and
+// those that are known by references which were not output: see ledger.Naming. A block may yet take the old chain and
 // make them pending, and this may be the only copy of their bodies. After a join the
 // others are a whole backlog, and only the order's stage can tell which is which.
 func (r *Replica) relistOtherSignatures(runs []*pool.Run, placed []*pool.Tx) {

@@ -84,8 +84,6 @@ type Config struct {
 	LingerBytes int
 	// RetainTxs, unless zero, is the size of the pool past which less is kept for slow peers.
 	RetainTxs int
-	// MaxFiltered is zero outside tests, which shrink maxFiltered through it.
-	MaxFiltered int
 	// RoundTrip gives the least time in which a peer answers: see fetch.Config. It may be nil in tests.
 	RoundTrip func(peer int) time.Duration
 	// AwaitFrames, if set, is called by Decode for a segment that has outrun its frames. It may wait

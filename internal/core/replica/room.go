@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"cmp"
-
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/ledger"
 )
@@ -33,11 +31,3 @@ func (r *Replica) noteRoom(block *consensus.Block, room []int) {
 		r.own.room -= s.Txs
 	}
 }
-
-// maxFiltered is 128 MiB of a checkpoint, which takes about half the time between two to build.
-const maxFiltered = 1 << 22
-
-// clogged reports whether further signatures on IDs have filled the checkpoint. Each stays there until
-// it expires, and accounts are free, so they could grow it until every operator ran out of memory at once.
-// But nothing is output without f+1 honest lanes, so it stops growing when those list nothing new.
-func (r *Replica) clogged() bool { return r.chain.base.Filtered() > cmp.Or(r.MaxFiltered, maxFiltered) }

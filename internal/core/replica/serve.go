@@ -17,7 +17,7 @@ const (
 	// One request gets at most this much.
 	maxServedSegments = 256
 	maxServedTxs      = 4 * lane.MaxSegmentTxs
-	// Up to this many transactions go with their references, which saves the asker
+	// Up to this many transactions go with their stubs, which saves the asker
 	// a second round trip.
 	maxSpelledTxs = 1024
 )
@@ -36,7 +36,7 @@ func (r *Replica) serveSegments(q lane.Request) {
 			form = pool.Named
 		}
 		if txs += s.Txs; txs <= maxSpelledTxs {
-			form, cost = pool.Refs, s.Txs
+			form, cost = s.Spelling(), s.Txs*pool.StubSize/len(protocol.Ref{})
 		}
 		if !r.served[q.Peer].Take(serveRate, r.now.Since, 4096+cost*len(protocol.Ref{})) {
 			return

@@ -38,7 +38,7 @@ type need uint8
 
 const (
 	needRefs     need = iota
-	preferBodies      // but references will do, if the bodies would have to wait
+	preferBodies      // but stubs will do, if the bodies would have to wait
 	needBodies
 )
 
@@ -93,11 +93,11 @@ func (r *Replica) serveRuns(to int, wanted []pool.Name, need need) {
 				continue
 			}
 			switch r.asked(run, to); {
-			case o.renew(parcel{run, pool.Bodies}, r.now.Since), need != needBodies && o.renew(parcel{run, pool.Refs}, r.now.Since):
+			case o.renew(parcel{run, pool.Bodies}, r.now.Since), need != needBodies && o.renew(parcel{run, run.Spelling()}, r.now.Since):
 			case need != needRefs && run.Whole():
 				answer.add(parcel{run, pool.Bodies})
 			case need != needBodies:
-				answer.add(parcel{run, pool.Refs})
+				answer.add(parcel{run, run.Spelling()})
 			}
 		}
 	}
@@ -111,8 +111,8 @@ func (r *Replica) serveRuns(to int, wanted []pool.Name, need need) {
 	scant := need == preferBodies && (o.bodies.First() != nil || answer.bytes > r.windowLeft(to))
 	for _, p := range answer.parcels {
 		queue := &o.bodies
-		if scant || p.form == pool.Refs {
-			p.form, queue = pool.Refs, &o.refs
+		if scant || p.form != pool.Bodies {
+			p.form, queue = p.run.Spelling(), &o.refs
 		}
 		if !o.renew(p, r.now.Since) && len(o.asked) < maxOrdered {
 			o.asked[p] = r.now.Since
@@ -131,7 +131,7 @@ func (o *outlet) renew(p parcel, now time.Duration) bool {
 	return coming
 }
 
-// supply sends a peer what its window has room for. References go first, since segments wait for them.
+// supply sends a peer what its window has room for. Stubs go first, since segments wait for them.
 func (r *Replica) supply(to int) {
 	o := &r.outlets[to]
 	for o.unconfirmed.First() != nil && r.now.Since-o.unconfirmed.First().sent > confirmWithin {

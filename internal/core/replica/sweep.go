@@ -67,9 +67,18 @@ func sortSwept(txs []swept) {
 func (r *Replica) pendingOf(orderer *ledger.Orderer) (pending []*pool.Tx, unreported []swept) {
 	var stamps []order.Stamp
 	for tx, reported := range orderer.Pending(r.Self) {
-		if pending = append(pending, tx); !reported {
-			stamps = orderer.Stamps(tx, stamps[:0])
-			unreported = append(unreported, r.sweptOf(tx, stamps))
+		copies, f := orderer.Copies(tx), r.Genesis.F()
+		for _, c := range copies {
+			pending = append(pending, c.Tx)
+		}
+		if reported {
+			continue
+		}
+		stamps = orderer.Stamps(tx, stamps[:0])
+		s := r.sweptOf(tx, stamps)
+		for _, c := range ledger.Contenders(copies, f) {
+			s.tx, s.lonely = c.Tx, c.Listers <= f // an ID's listers vouch for no signature but their own
+			unreported = append(unreported, s)
 		}
 	}
 	sortSwept(unreported)
@@ -87,7 +96,7 @@ func (r *Replica) beginSweep(unreported []swept) {
 	var taken [protocol.MaxOperators]int
 	r.sweep = sweep{shares: shares.Len(), began: r.now.trueClock()}
 	for _, s := range unreported {
-		if taken[s.share]++; !s.lonely || !r.clogged() && taken[s.share]*r.sweep.shares <= maxSweptLonely {
+		if taken[s.share]++; !s.lonely || taken[s.share]*r.sweep.shares <= maxSweptLonely {
 			r.sweep.left = append(r.sweep.left, s)
 		}
 	}
@@ -116,7 +125,7 @@ func (r *Replica) moveSweep() {
 		case !r.mayRelay(tx, s.lonely):
 			continue
 		case len(kept) == 0 && r.own.room > 0 && r.mayList():
-			r.counts.Relayed += uint64(r.list(r.pool.Single(tx), r.now.Clock, pool.Refs, func(int) bool { return false }))
+			r.counts.Relayed += uint64(r.list(r.pool.Single(tx), r.now.Clock, pool.Stubs, func(int) bool { return false }))
 			continue
 		}
 		if patient {

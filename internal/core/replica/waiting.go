@@ -142,7 +142,7 @@ func (r *Replica) retry(from int, w *waiting) bool {
 		return false
 	}
 	// A node that has missed frames lacks them in every lane, which is too much for this goroutine to look up.
-	if !w.back && w.Lacks() > fewWants && r.pool.Find(w.Lacking(0)) != nil {
+	if !w.back && w.Lacks() > fewWants && w.Arriving(r.pool) {
 		r.sendAway(w)
 		return false
 	}
@@ -185,7 +185,7 @@ func (r *Replica) chaseWaiting() {
 		itsTurn := q.lane == in.ticks%r.Genesis.N()
 		in.sift(q, maxWaiting, func(w *waiting) bool {
 			switch {
-			case !w.away && in.spent() && (w.Lacks() == 0 || r.pool.Find(w.Lacking(0)) != nil):
+			case !w.away && in.spent() && w.Arriving(r.pool):
 				return false // the next turn goes on with it
 			case r.retry(q.from, w):
 				return true

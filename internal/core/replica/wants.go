@@ -17,7 +17,7 @@ type lack struct {
 	bodies bool
 }
 
-// A segment needs only references. Bodies are asked for with them, to save the relay a round
+// A segment needs only stubs. Bodies are asked for with them, to save the relay a round
 // trip, unless most of the peer's have lately been of no use: the frames were only late, or a client
 // sends each operator the same transactions in other frames.
 var wasteRate = budget.Rate{PerSecond: 1 << 11, Burst: 1 << 13}
@@ -45,7 +45,7 @@ func (r *Replica) lacks(l lack) bool {
 	if l.bodies {
 		return run != nil && !run.Whole()
 	}
-	return run == nil
+	return run == nil || run.Bare
 }
 
 // ask sends the requests that are due.

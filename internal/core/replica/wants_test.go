@@ -37,7 +37,7 @@ func TestAFloodOfMissingRunsIsNotFetchedManyTimesOver(t *testing.T) {
 	for _, c := range []struct {
 		form      pool.Form
 		nth, want int
-	}{{pool.Short, window - 1, 2}, {pool.Short, window, 0}, {pool.Refs, 69, 2}} {
+	}{{pool.Short, window - 1, 2}, {pool.Short, window, 0}, {pool.Stubs, 69, 2}} {
 		if asks := unanswered(t, c.form, c.nth); asks != c.want {
 			t.Errorf("in form %d run %d was asked for %d times, want %d", c.form, c.nth, asks, c.want)
 		}
@@ -48,11 +48,11 @@ func TestAFloodOfMissingRunsIsNotFetchedManyTimesOver(t *testing.T) {
 func TestALiarCannotBecomeTheOnlyOneAskedForAnOutputsBody(t *testing.T) {
 	const liar = 8
 	b := newBench(t) // it is not reporting, like any operator that is catching up
-	single := pool.Draft(pool.Item{Ref: b.frame.Ref})
-	b.hear(liar, pool.Refs, single)
+	single := pool.Draft(b.frame.Tx().Stub())
+	b.hear(liar, pool.Stubs, single)
 	want := func() { b.wants.Want(b.now.Since, lack{single.Name(), true}, 1, b.Self, set.Set{}) }
 	want()
-	b.hear(liar, pool.Refs, single)
+	b.hear(liar, pool.Stubs, single)
 	for range 300 {
 		want()
 		b.pass(100 * time.Millisecond)
@@ -69,9 +69,9 @@ func TestWhatTheOwnLaneListsCanAlwaysBeServed(t *testing.T) {
 	run, other := pool.Draft(b.frame), signedItem(t, b.Genesis, 2)
 	b.pool.Adopt(pool.Draft(b.frame)) // supplied earlier, or refused at the door: it only lingers
 	pass(1500 * time.Millisecond)
-	b.hear(liar, pool.Short, run, pool.Draft(other))                                                   // finds the run, and waits for the other
-	pass(600 * time.Millisecond)                                                                       // the run is let go
-	b.hear(2, pool.Refs, pool.Draft(pool.Item{Ref: b.frame.Ref}, pool.Item{Ref: protocol.Ref{31: 1}})) // a namesake of its transaction
+	b.hear(liar, pool.Short, run, pool.Draft(other))                                                            // finds the run, and waits for the other
+	pass(600 * time.Millisecond)                                                                                // the run is let go
+	b.hear(2, pool.Stubs, pool.Draft(b.frame.Tx().Stub(), pool.Stub(protocol.ID{31: 1}, protocol.Signature{}))) // a namesake of its transaction
 	b.turn(liar, pool.Draft(other).Append([]byte{TagSupply}, pool.Bodies))
 	pass(100 * time.Millisecond)
 	if found := b.pool.Find(run.Name()); found == nil || !found.Whole() {
@@ -91,7 +91,7 @@ func TestARunThatIsHeldIsFound(t *testing.T) {
 	pass(1500 * time.Millisecond)
 	b.hear(liar, pool.Short, run, pool.Draft(other))
 	pass(600 * time.Millisecond)
-	b.pool.Adopt(pool.Draft(pool.Item{Ref: b.frame.Ref})) // supplied again, for a segment that never completes
+	b.pool.Adopt(pool.Draft(b.frame.Tx().Stub())) // supplied again, for a segment that never completes
 	b.turn(liar, pool.Draft(other).Append([]byte{TagSupply}, pool.Bodies))
 	pass(2100 * time.Millisecond)
 	if listed := slices.Contains(b.listed(), b.frame.Ref); listed && b.pool.Find(run.Name()) == nil {
@@ -140,11 +140,11 @@ func TestBodiesThatAreHeldAreSoonNoLongerAskedFor(t *testing.T) {
 		items = append(items[1:], items[0])
 		b.hear(1, pool.Short, pool.Draft(items...))
 		b.pass(grace)
-		form := pool.Refs
+		form := pool.Stubs
 		if b.sent.last[1] == 1 {
 			form = pool.Bodies
 		}
-		if wasted := turn * pool.MaxRun; wasted < wasteRate.Burst && form != pool.Bodies || wasted > wasteRate.Burst+2*pool.MaxRun && form != pool.Refs {
+		if wasted := turn * pool.MaxRun; wasted < wasteRate.Burst && form != pool.Bodies || wasted > wasteRate.Burst+2*pool.MaxRun && form != pool.Stubs {
 			t.Fatalf("after %d needless bodies, form %d is asked for", wasted, form)
 		}
 		b.turn(1, pool.Draft(items...).Append([]byte{TagSupply}, form))
@@ -293,7 +293,7 @@ func TestASegmentWaitsForAsLongAsItsRunsKeepComing(t *testing.T) {
 	for _, run := range runs {
 		b.pass(time.Second)
 		b.pool.Tick(b.now.Since)
-		b.turn(1, run.Append([]byte{TagSupply}, pool.Refs))
+		b.turn(1, run.Append([]byte{TagSupply}, pool.Stubs))
 	}
 	if b.lanes.Latest(1) == nil {
 		t.Error("the segment was given up")

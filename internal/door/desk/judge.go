@@ -177,7 +177,7 @@ func (j *judge) decline(event *seam.Event, ids []protocol.ID, positions []uint64
 		if c.sequence != nil && protocol.Code(fate).HoldsBack() {
 			place = c.stand(place, id, everyAccount)
 		}
-		j.turnDown(c, id, hashStart{}, positions[i], fate, stamp, event.Flags&seam.Receipts != 0)
+		j.turnDown(c, id, positions[i], fate, stamp, event.Flags&seam.Receipts != 0)
 	}
 	j.sendRefusals(c)
 }
@@ -202,7 +202,7 @@ func (j *judge) submit(event *seam.Event, sent time.Duration, start int) {
 		if taken && receipts {
 			j.await(c, item.ID, admitted, false)
 		}
-		listable = taken || j.turnDown(c, item.ID, hashStartOf(&item.Ref), j.positions[i], fate, stamp, receipts) || listable
+		listable = taken || j.turnDown(c, item.ID, j.positions[i], fate, stamp, receipts) || listable
 		confirm = confirm && fate != expired // its lookup will answer
 		if j.fates[i] = tooFar; fate == tooFar {
 			continue // no lane may list it
@@ -232,7 +232,7 @@ func (j *judge) submit(event *seam.Event, sent time.Duration, start int) {
 
 // turnDown answers for an item that is not admitted. It reports whether another
 // operator may yet list it.
-func (j *judge) turnDown(c *Client, id protocol.ID, ref hashStart, position uint64, fate fate, stamp protocol.Stamp, receipts bool) (listable bool) {
+func (j *judge) turnDown(c *Client, id protocol.ID, position uint64, fate fate, stamp protocol.Stamp, receipts bool) (listable bool) {
 	listable = fate != settled && fate != tooFar && stamp-id.Expiry() < refusedWatch
 	if listable && receipts {
 		j.await(c, id, stamp+refusedWatch, false)
@@ -244,7 +244,7 @@ func (j *judge) turnDown(c *Client, id protocol.ID, ref hashStart, position uint
 		}
 	case expired:
 		// It may have been ordered long ago, or be on its way through the others.
-		j.lookUp(c, lookup{id, NoPosition, protocol.CodeExpired, ref}, listable)
+		j.lookUp(c, lookup{id, NoPosition, protocol.CodeExpired}, listable)
 	case tooFar:
 		j.refuseTooFar(id)
 	default:

@@ -14,7 +14,6 @@ type lookup struct {
 	hint uint64
 	// orElse is the refusal to send if there is no receipt, or zero for none.
 	orElse protocol.Code
-	ref    hashStart
 }
 
 // lookUp posts a lookup. It needs the desk's lock.
@@ -91,7 +90,7 @@ func (d *Desk) resolve(l lookup) (*protocol.Proven, protocol.Code) {
 	case l.id.Expiry() >= d.decidedBy(before):
 		return nil, protocol.CodeBehind
 	case before.Lingering == nil, before.Closed.Has(l.id.Expiry()):
-	case before.Lingering.Names == nil, before.Lingering.mayHold(l.id, l.ref):
+	case before.Lingering.Names == nil, before.Lingering.mayHold(l.id):
 		return nil, protocol.CodeTimeout // it is ordered whenever its body turns up, so there is no end to wait for
 	}
 	return nil, l.orElse

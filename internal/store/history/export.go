@@ -41,7 +41,7 @@ type Writer struct {
 	next    uint64 // the height that would follow with no hole
 	started bool   // a checkpoint has been sent since the last hole
 	forks   map[[2]uint64]bool
-	sent    map[*pool.Run]bool
+	sent    map[*pool.Run]pool.Form
 	sentTxs int
 	buffer  []byte
 }
@@ -49,7 +49,7 @@ type Writer struct {
 // NewWriter returns a Writer for auditors. Of the checkpoints it includes the
 // first, and the first after each hole.
 func NewWriter(w io.Writer) *Writer {
-	e := &Writer{w: bufio.NewWriterSize(w, 1<<18), forks: map[[2]uint64]bool{}, sent: map[*pool.Run]bool{}}
+	e := &Writer{w: bufio.NewWriterSize(w, 1<<18), forks: map[[2]uint64]bool{}, sent: map[*pool.Run]pool.Form{}}
 	_, _ = e.w.Write(append([]byte(magic), Version)) // a bufio.Writer's error is sticky
 	return e
 }
@@ -76,7 +76,7 @@ func (e *Writer) Write(b Block) error {
 	}
 	for _, segments := range b.Segments {
 		for _, s := range segments {
-			e.buffer = s.Pack(e.buffer[:0], func(i int) pool.Form { return e.form(s.Entries[i].Run) })
+			e.buffer = s.Pack(e.buffer[:0], func(i int) pool.Form { return e.form(s.Entries[i].Run, s.Spelling()) })
 			_ = e.frame(frameSegment, e.buffer)
 		}
 	}
@@ -108,13 +108,13 @@ func (e *Writer) frame(kind byte, data []byte) error {
 	return err
 }
 
-func (e *Writer) form(run *pool.Run) pool.Form {
-	if e.sent[run] {
+func (e *Writer) form(run *pool.Run, spelling pool.Form) pool.Form {
+	if e.sent[run] >= spelling {
 		return pool.Named
 	}
-	e.sent[run] = true
+	e.sent[run] = spelling
 	e.sentTxs += len(run.Txs)
-	return pool.Refs
+	return spelling
 }
 
 // Export writes the blocks with heights in [from, to] that the log's owner ordered

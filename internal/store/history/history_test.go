@@ -151,6 +151,26 @@ func TestASegmentOutlivesTwoRestartsWhenItsBodiesCameLate(t *testing.T) {
 	}
 }
 
+// An earlier release logged a run by its references, and a new segment lists it.
+func TestARunThatWasLoggedBareIsExportedWithItsStubs(t *testing.T) {
+	s := newStory(t)
+	items := s.items(2)
+	for _, listed := range [][]pool.Item{{{Ref: items[0].Ref}, {Ref: items[1].Ref}}, {items[0].Tx().Stub(), items[1].Tx().Stub()}} {
+		segment := s.seal(listed)
+		s.Segment(segment, false)
+		s.Final(s.next(segment), nil)
+	}
+	s.sync()
+	var ids []protocol.ID
+	s.must(Read(bytes.NewReader(s.export(0, 1, 2)), s.g, func(b Block) error {
+		ids = append(ids, b.Segments[0][0].Entries[0].Run.Txs[1].ID)
+		return nil
+	}))
+	if !slices.Equal(ids, []protocol.ID{{}, items[1].ID}) {
+		t.Errorf("the two segments have the IDs %v", ids)
+	}
+}
+
 func TestAnExportHoldsTheRangeAskedFor(t *testing.T) {
 	s := newStory(t)
 	s.block(true, false)

@@ -19,7 +19,7 @@ type Block struct {
 	Block *consensus.Block
 	// Parent is the block before. An export for auditors may leave it nil.
 	Parent *consensus.Block
-	// Segments are each lane's, oldest first. Their transactions have only a Ref.
+	// Segments are each lane's, oldest first. Their transactions have no bodies.
 	Segments [][]*lane.Segment
 	// Certificate is nil if the block became final through a descendant.
 	Certificate *protocol.Certificate
@@ -120,7 +120,9 @@ func (d *reader) segment(r *protocol.Reader) {
 		return
 	}
 	for draft := range packed.Drafts() {
-		d.runs[draft.Name()] = detach(draft)
+		if known := d.runs[draft.Name()]; known == nil || known.Bare {
+			d.runs[draft.Name()] = detach(draft)
+		}
 	}
 	if !packed.Lookup(func(name pool.Name) *pool.Run { return d.runs[name] }) {
 		r.Fail(errors.New("a segment names a run that was not sent"))

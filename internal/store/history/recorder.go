@@ -27,6 +27,7 @@ const (
 	// tagLogged is followed by where the body is: its record, as a difference from
 	// the last one named, and its place there.
 	tagLogged = 2
+	tagStub   = 3
 )
 
 // Recorder appends an operator's history to its log. It belongs to one goroutine, but for
@@ -96,7 +97,7 @@ func (r *Recorder) Bodies(txs []*pool.Tx) wal.Loc {
 }
 
 // run logs a list of transactions: each by its body the first time, by
-// that body's place after that, and by its reference while no body is held.
+// that body's place after that, and by its stub or bare reference while no body is held.
 func (r *Recorder) run(txs []*pool.Tx) (loc, oldest wal.Loc) {
 	b, offsets := r.buffer[:0], r.offsets[:0]
 	b = append(b, Version)
@@ -104,8 +105,10 @@ func (r *Recorder) run(txs []*pool.Tx) (loc, oldest wal.Loc) {
 	for _, tx := range txs {
 		offset := 0
 		switch {
-		case tx.Body == nil:
+		case tx.Bare():
 			b = append(append(b, tagRef), tx.Ref[:]...)
+		case tx.Body == nil:
+			b = tx.AppendStub(append(b, tagStub))
 		case tx.Record >= r.floor:
 			b = binary.AppendUvarint(binary.AppendVarint(append(b, tagLogged), int64(tx.Record-record)), uint64(tx.Place))
 			record = tx.Record

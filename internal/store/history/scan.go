@@ -166,13 +166,16 @@ func (s *Scanner) readRun(record wal.Record) (run loggedRun, err error) {
 			run.borrowed, buffer[count] = append(run.borrowed, borrowedItem{count, earlier, r.Uvarint()}), pool.Item{}
 			continue
 		}
-		if tag == tagBody {
-			offsets[count] = uint32(len(record.Data) - r.Len())
-		}
-		if tag == tagBody && s.outline {
+		switch {
+		case tag == tagBody && s.outline:
 			r.Tx()
-		} else {
-			buffer[count] = pool.ReadItem(r, s.Genesis, tag == tagBody)
+		case tag == tagBody:
+			offsets[count] = uint32(len(record.Data) - r.Len())
+			buffer[count] = pool.ReadItem(r, s.Genesis, pool.Bodies)
+		case tag == tagStub:
+			buffer[count] = pool.ReadItem(r, s.Genesis, pool.Stubs)
+		default:
+			buffer[count] = pool.ReadItem(r, s.Genesis, pool.Refs)
 		}
 	}
 	if r.Finish() != nil || count == 0 {
@@ -196,7 +199,7 @@ func (s *Scanner) run(logged loggedRun, loc wal.Loc) {
 		if run := s.runs[b.record]; run != nil && s.outline {
 			oldest = min(oldest, b.record)
 		} else if run != nil && b.place < uint64(len(run.Txs)) {
-			logged.items[b.index].Ref, oldest = run.Txs[b.place].Ref, min(oldest, b.record)
+			logged.items[b.index], oldest = run.Txs[b.place].Stub(), min(oldest, b.record)
 		} else {
 			oldest = 0 // Its record lies before the scan. The bodies here may still be needed.
 		}
@@ -209,7 +212,9 @@ func (s *Scanner) run(logged loggedRun, loc wal.Loc) {
 		logged.draft = pool.Draft(logged.items...)
 	}
 	run := s.Resolve(logged.draft)
-	run.Loc, run.Oldest = loc, oldest
+	if run.Bare == logged.draft.Bare { // or else later segments must go on naming the record that has its stubs
+		run.Loc, run.Oldest = loc, oldest
+	}
 	for i, tx := range run.Txs {
 		if offset := logged.offsets[i]; offset != 0 {
 			tx.Loc, tx.Record, tx.Place = loc+wal.Loc(offset), loc, uint16(i)

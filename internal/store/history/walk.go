@@ -57,11 +57,9 @@ func (w *Walker) Take(record wal.Record) error {
 	return w.err
 }
 
-// detach strips a draft to its references.
+// detach strips a draft of its bodies.
 func detach(draft *pool.Run) *pool.Run {
-	for _, tx := range draft.Txs {
-		tx.ID, tx.Body = protocol.ID{}, nil
-	}
+	draft.Strip()
 	return draft
 }
 

@@ -86,7 +86,7 @@ func (s *standIn) answerRequest(body []byte, now protocol.Stamp) error {
 			if !s.served.AllowN(time.Now(), held.txs*refSize) {
 				break
 			}
-			s.send(lanes, now, held.pack(s.leastForm(now)))
+			s.send(lanes, now, held.pack(s.leastForm(now), s.genesis.Network()))
 		}
 	}
 	return in.Err()
@@ -100,7 +100,7 @@ func (s *standIn) confirmSupply(body []byte, now protocol.Stamp) error {
 }
 
 func (s *standIn) answerWant(body []byte, now protocol.Stamp) error {
-	in, wanted := protocol.NewReader(body), refs
+	in, wanted := protocol.NewReader(body), stubs
 	if in.Uint8() > 0 {
 		wanted = bodies
 	}
@@ -109,7 +109,7 @@ func (s *standIn) answerWant(body []byte, now protocol.Stamp) error {
 		supply := []byte{tagSupply}
 		for in.Len() > 0 && in.Err() == nil && len(supply) < supplyBytes {
 			if r, found := s.traffic.find(readMention(in, s.genesis.Network())); found {
-				runs, supply = append(runs, r), appendMention(supply, r, wanted)
+				runs, supply = append(runs, r), appendMention(supply, r, wanted, s.genesis.Network())
 			}
 		}
 		if len(runs) == 0 || !s.served.AllowN(time.Now(), len(supply)) {

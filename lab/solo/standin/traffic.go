@@ -15,7 +15,7 @@ type frame struct {
 	sent    protocol.Stamp
 	client  int32 // numbered from 0 without gaps
 	site    uint8
-	spelled bool // it goes with its references
+	spelled bool // it goes with its stubs
 	forged  bool
 	count   int
 	digest  protocol.Hash
@@ -26,7 +26,7 @@ type frame struct {
 func (f *frame) form() form {
 	switch {
 	case f.spelled:
-		return refs
+		return stubs
 	case f.clashes.Load():
 		return named
 	}
@@ -143,7 +143,7 @@ func (t *traffic) add(f *frame) {
 		return
 	}
 	if t.sentBy[f.client] < probation && f.sent >= t.dryUntil {
-		if f.spelled = t.ration.AllowN(time.Now(), f.count*refSize); !f.spelled {
+		if f.spelled = t.ration.AllowN(time.Now(), f.count*stubSize); !f.spelled {
 			t.dryUntil = f.sent + drySpell
 		}
 	}

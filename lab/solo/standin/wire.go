@@ -26,9 +26,11 @@ const (
 )
 
 const (
-	maxRun    = 1024
-	refSize   = len(protocol.Ref{})
-	shortSize = 5
+	maxRun        = 1024
+	refSize       = len(protocol.Ref{})
+	signatureSize = len(protocol.Signature{})
+	stubSize      = len(protocol.ID{}) + signatureSize
+	shortSize     = 5
 )
 
 // form is how much of a run a mention spells out.
@@ -37,7 +39,8 @@ type form uint8
 const (
 	short form = iota
 	named
-	refs
+	_ // bare references, which only earlier releases list
+	stubs
 	bodies
 
 	formBits = 3
@@ -66,15 +69,20 @@ func appendShortName(b []byte, digest *protocol.Hash) []byte {
 	return append(b, digest[len(digest)-shortSize:]...)
 }
 
-func appendMention(b []byte, r run, f form) []byte {
+func appendMention(b []byte, r run, f form, network protocol.Hash) []byte {
 	b = binary.AppendUvarint(b, uint64(r.count())<<formBits|uint64(f))
 	switch f {
 	case short:
 		return appendShortName(b, r.digest())
 	case named:
 		return append(b, r.digest()[:]...)
-	case refs:
-		return append(b, r.refs()...)
+	case stubs:
+		for in := protocol.NewReader(r.bodies()); in.Len() > 0; {
+			body := in.Tx()
+			id := body.ID(network)
+			b = append(append(b, id[:]...), body[len(body)-signatureSize:]...)
+		}
+		return b
 	}
 	return append(b, r.bodies()...)
 }
@@ -103,8 +111,13 @@ func readMention(in *protocol.Reader, network protocol.Hash) mention {
 		return readShort(in, count)
 	case named:
 		digest = in.Hash()
-	case refs:
-		digest = digestOf(in.Bytes(count * refSize))
+	case stubs:
+		var references []byte
+		for range count {
+			ref := protocol.ID(in.Hash()).Ref(new(in.Signature()))
+			references = append(references, ref[:]...)
+		}
+		digest = digestOf(references)
 	case bodies:
 		var references []byte
 		for range count {
@@ -135,7 +148,7 @@ func sumEntries(entries []entry) (sum protocol.Hash) {
 }
 
 // pack returns a segment as a message, with no mention shorter than least.
-func (s *segment) pack(least form) []byte {
+func (s *segment) pack(least form, network protocol.Hash) []byte {
 	b := s.Append(append(make([]byte, 0, 512+9*len(s.entries)), tagSegment))
 	b = binary.AppendUvarint(b, uint64(len(s.entries)))
 	var next protocol.Stamp
@@ -145,7 +158,7 @@ func (s *segment) pack(least form) []byte {
 		if f := max(e.frame.form(), least); f == short && e.count() == 1 {
 			b = appendShortName(binary.AppendUvarint(b, gap|1), e.digest())
 		} else {
-			b = appendMention(binary.AppendUvarint(b, gap), e.run, f)
+			b = appendMention(binary.AppendUvarint(b, gap), e.run, f, network)
 		}
 		next = e.stamp + protocol.Stamp(e.count())
 	}

@@ -133,7 +133,7 @@ func (s *standIn) seal(now protocol.Stamp) {
 	for wanted := range slices.Chunk(takeDue(&w.overdue, now), maxWanted) {
 		want := protocol.AppendFlag([]byte{tagWant}, true)
 		for _, e := range wanted {
-			want = appendMention(want, e.run, short)
+			want = appendMention(want, e.run, short, s.genesis.Network())
 		}
 		s.send(lanes, now, want)
 	}
@@ -153,7 +153,7 @@ func (w *writer) fill(entries []entry, horizon protocol.Stamp) *segment {
 	}
 	w.height = cmp.Or(w.height, lane.EditionHeight+uint64(horizon/protocol.Millisecond)) + 1
 	sealed.entries = entries[:count]
-	sealed.Header = lane.Header{Height: w.height, Parent: w.parent, Frontier: w.stamp, Entries: sumEntries(sealed.entries)}
+	sealed.Header = lane.Header{ByID: true, Height: w.height, Parent: w.parent, Frontier: w.stamp, Entries: sumEntries(sealed.entries)}
 	return sealed
 }
 
@@ -161,7 +161,7 @@ func (s *standIn) publish(sealed *segment) {
 	sealed.hash = sealed.Sum()
 	sealed.Signature = s.genesis.Sign(s.key, protocol.PurposeSegment, sealed.hash[:])
 	s.writer.parent = sealed.hash
-	s.sendTwice(lanes, sealed.sent, s.tick, sealed.pack(s.leastForm(sealed.sent)))
+	s.sendTwice(lanes, sealed.sent, s.tick, sealed.pack(s.leastForm(sealed.sent), s.genesis.Network()))
 	s.chains.add(sealed)
 }
 

@@ -1,0 +1,160 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"tidewater/internal/core/order"
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+// A lane's first report of an ID gives its stamp, whatever the signature. The signatures of those
+// reports are the ID's copies, and one of them takes the position. An ID is output only once f+1 honest
+// lanes list it, so some copy is valid, and with its body anyone can check the others.
+
+// Copy is one signature of a pending transaction.
+type Copy struct {
+	Tx *pool.Tx
+	// Listers counts the lanes whose first report had it.
+	Listers int
+
+	lane int // one of them, or unknownLane
+}
+
+const unknownLane = -1
+
+// Loser is a copy that was passed over unchecked, since more than f lanes listed the winner.
+type Loser struct {
+	Lane       int
+	Tx, Winner *pool.Tx
+}
+
+// copySet has the copies other than those that pendingSet holds. Only a held one has a Ledger word, so
+// the shortcuts in reading pass no other, and it has the listers that the others do not.
+type copySet struct {
+	others   map[order.Slot][]Copy
+	claims   []claim // in the block that is being read
+	stamps   []order.Stamp
+	gathered []Copy
+}
+
+// claim is a report with another signature than the held one. It may not be its lane's first.
+type claim struct {
+	Copy
+	slot order.Slot
+	at   protocol.Stamp
+}
+
+// settleClaims counts the claims, once a block's reports are in.
+func (o *Orderer) settleClaims() {
+	for _, c := range o.claims {
+		if o.stamps = o.rule.Stamps(c.slot, o.stamps[:0]); o.stamps[c.lane] != c.at {
+			continue
+		}
+		others := o.others[c.slot]
+		if i := slices.IndexFunc(others, func(other Copy) bool { return other.Tx.Ref == c.Tx.Ref }); i >= 0 {
+			others[i].Listers++
+		} else {
+			o.others[c.slot] = append(others, c.Copy)
+		}
+	}
+	clear(o.claims)
+	o.claims = o.claims[:0]
+}
+
+// Copies returns those of a transaction that Pending gave: the most listed first, and then by
+// reference. The next call overwrites them.
+func (o *Orderer) Copies(tx *pool.Tx) []Copy {
+	slot := order.Slot(tx.Ledger & done)
+	return o.copiesOf(slot, o.rule.Listers(slot))
+}
+
+func (o *Orderer) copiesOf(slot order.Slot, listers int) []Copy {
+	held := &o.pending.held[slot]
+	copies := append(append(o.gathered[:0], Copy{held.tx, listers, held.lane}), o.others[slot]...)
+	for _, other := range copies[1:] {
+		copies[0].Listers -= other.Listers
+	}
+	slices.SortFunc(copies, func(a, b Copy) int {
+		return cmp.Or(b.Listers-a.Listers, bytes.Compare(a.Tx.Ref[:], b.Tx.Ref[:]))
+	})
+	o.gathered = copies
+	return copies
+}
+
+// Contenders returns the copies that may take the position. One that more than f lanes list
+// has been checked by an honest one, so no number of forgeries beside it costs a check.
+func Contenders(copies []Copy, f int) []Copy {
+	if copies[0].Listers > f {
+		return copies[:1]
+	}
+	return copies
+}
+
+// emitCopies outputs the contenders for a position.
+func (o *Orderer) emitCopies(output order.Output, out *Ordered) {
+	copies := o.copiesOf(output.Slot, int(output.Listers))
+	contenders := Contenders(copies, o.config.Genesis.F())
+	for i, c := range copies {
+		if i < len(contenders) {
+			out.Txs, out.closes = append(out.Txs, c.Tx), append(out.closes, output.Closes && i == len(contenders)-1)
+		} else if out.Ignored = append(out.Ignored, c.Tx); c.lane != unknownLane {
+			out.Losers = append(out.Losers, Loser{c.lane, c.Tx, copies[0].Tx})
+		}
+	}
+	o.release(output.Slot)
+}
+
+// Contenders returns Txs[i] and the copies of it that follow.
+func (o *Ordered) Contenders(i int) []*pool.Tx {
+	end := i + 1
+	for end < len(o.Txs) && *o.Naming.Of(o.Txs[end]) == *o.Naming.Of(o.Txs[i]) {
+		end++
+	}
+	return o.Txs[i:end]
+}
+
+// snapshot returns the rule's snapshot, and the copies of each ID in it.
+func (o *Orderer) snapshot() (snapshot, signatures []byte) {
+	snapshot = o.rule.AppendSnapshot(nil, func(slot order.Slot) {
+		if !o.naming.ByID(o.rule.Ref(slot)) {
+			return
+		}
+		copies := o.copiesOf(slot, o.rule.Listers(slot))
+		signatures = append(signatures, byte(len(copies)))
+		for _, c := range copies {
+			signature := c.Tx.Signature()
+			signatures = append(append(signatures, byte(c.Listers)), signature[:]...)
+		}
+	})
+	return snapshot, signatures
+}
+
+// restoreRule reads what snapshot wrote, and gives visit the copies of each pending transaction.
+func (c *Checkpoint) restoreRule(config Config, resolve Resolver, visit func(order.Slot, []Copy)) (*order.Order, error) {
+	r := protocol.NewReader(c.signatures)
+	var copies []Copy
+	rule, err := order.Restore(config.ruleParams(), c.snapshot, func(name protocol.Ref, slot order.Slot) {
+		if copies = copies[:0]; !c.naming.ByID(name) {
+			copies = append(copies, Copy{resolve(pool.Item{Ref: name}), 0, unknownLane})
+		} else {
+			for range r.Uint8() {
+				listers := int(r.Uint8())
+				copies = append(copies, Copy{resolve(pool.Stub(protocol.ID(name), r.Signature())), listers, unknownLane})
+			}
+		}
+		if len(copies) == 0 {
+			r.Fail(errors.New("a pending ID has no signature"))
+			return
+		}
+		visit(slot, copies)
+	})
+	if err = cmp.Or(err, r.Finish()); err != nil {
+		return nil, fmt.Errorf("restore the order: %w", err)
+	}
+	return rule, nil
+}

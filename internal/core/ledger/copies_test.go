@@ -1,0 +1,71 @@
+package ledger
+
+import (
+	"testing"
+
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+func setUpByID(t *testing.T) (*script, *node) {
+	config := testConfig(t, 5, 30*second)
+	s := newScript(config, 1)
+	s.stubsFrom = 1
+	n := newNode(t, config, s)
+	n.final(s.cut(start))
+	return s, n
+}
+
+func TestEverySignatureReportsItsID(t *testing.T) {
+	s, n := setUpByID(t)
+	early, late := s.newTx(start+9*second), s.newTx(start+9*second)
+	s.list(s.resign(early, pool.Invalid), start+ms, 0)
+	s.list(s.resign(early, pool.Valid), start+ms, 1)
+	_, sealed := n.final(s.cut(start + 2*second))
+	clear(n.txs)
+	n.restore(sealed.Checkpoint)
+	for lane := 2; lane < 5; lane++ {
+		s.list(s.resign(early, pool.Valid), start+2*second+ms, lane)
+	}
+	s.list(late, start+2*second+2*ms)
+	_, sealed = n.final(s.cut(start + 4*second))
+	if len(n.feed) != 2 || n.feed[0].ID != s.facts[early].id || s.facts[n.feed[0].Ref].verdict != pool.Valid || sealed.Checkpoint.Filtered() > 0 {
+		t.Errorf("the feed is %v, and %d are filtered", n.feed, sealed.Checkpoint.Filtered())
+	}
+}
+
+func TestALiarsForgeryBuysNoPlaceAndDisplacesNothing(t *testing.T) {
+	s, n := setUpByID(t)
+	victim, thief := s.newTx(start+second), s.newTx(start+second)
+	s.list(s.resign(thief, pool.Invalid), start+ms, 0)
+	s.list(s.resign(victim, pool.Invalid), start+2*ms, 0)
+	s.list(victim, start+3*ms)
+	s.list(thief, start+4*ms)
+	ordered, _ := n.final(s.cut(start + 10*ms))
+	if n.wantFeed(victim, thief); len(ordered.Txs) != 2 || len(ordered.Losers) != 2 || ordered.Losers[0].Lane != 0 {
+		t.Errorf("%d are to be checked, and the losers are %v", len(ordered.Txs), ordered.Losers)
+	}
+}
+
+func TestLiarsCanNeitherStartNorDelayCountingByID(t *testing.T) {
+	s, n := setUp(t, nil)
+	s.stubsFrom = 1
+	upgraded := func(lanes int, frontiers ...protocol.Stamp) Naming {
+		step := s.cut(frontiers...)
+		for lane := range step.byID {
+			step.byID[lane] = lane < lanes
+		}
+		ordered, _ := n.final(step)
+		return ordered.Naming
+	}
+	if upgraded(2, start+ms) != 0 {
+		t.Fatal("it began with 2f lanes")
+	}
+	far := s.newTx(start + 3600*second)
+	s.list(far, start+3599*second, 0)
+	upgraded(2, start+3599*second, start+2*ms, start+2*ms, start+2*ms, start+2*ms)
+	now := start + 3*ms
+	if naming := upgraded(3, start+3599*second, now, now, now, now); naming != Naming(now+32*second) || n.orderer.Lonely(0) != 0 {
+		t.Errorf("it begins at %d, and the liar has %d pending", naming, n.orderer.Lonely(0))
+	}
+}

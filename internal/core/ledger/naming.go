@@ -1,0 +1,85 @@
+package ledger
+
+import (
+	"slices"
+
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/order"
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+// Naming is the expiry from which transactions are known by their IDs, so that all signatures of one
+// are one thing to the order. Those that expire sooner, and all while it is zero, are known by their
+// references, as in earlier releases. It is set once, so no transaction ever has two names.
+type Naming protocol.Stamp
+
+// namingSlack is how far an honest lane may be ahead of most when the Naming is set.
+const namingSlack = 2 * protocol.Second
+
+// ByID reports whether a transaction is known by its ID. It takes either of its names.
+func (n Naming) ByID(name protocol.Ref) bool { return n != 0 && name.Expiry() >= protocol.Stamp(n) }
+
+// Of returns a transaction's name.
+func (n Naming) Of(tx *pool.Tx) *protocol.Ref { return n.pick(&tx.Ref, &tx.ID) }
+
+// OfEntry returns the name of the transaction at a position.
+func (n Naming) OfEntry(e *protocol.Entry) *protocol.Ref { return n.pick(&e.Ref, &e.ID) }
+
+func (n Naming) pick(ref *protocol.Ref, id *protocol.ID) *protocol.Ref {
+	if n.ByID(*ref) {
+		return (*protocol.Ref)(id)
+	}
+	return ref
+}
+
+// Naming returns that of the block last ordered or restored.
+func (o *Orderer) Naming() Naming { return o.naming }
+
+// beginNaming sets the Naming if a block is the first that can.
+func (o *Orderer) beginNaming(in Input) {
+	lanes, f := 0, o.config.Genesis.F()
+	for _, segments := range in.Segments {
+		if slices.ContainsFunc(segments, func(s *lane.Segment) bool { return s.ByID }) {
+			lanes++
+		}
+	}
+	switch {
+	case lanes > 0 && slices.Max(o.frontiers) == 0:
+		o.naming = 1
+	case lanes > 2*f:
+		// The (f+1)-th highest frontier lies between two that honest lanes have signed since the upgrade.
+		var frontiers []protocol.Stamp
+		for _, tip := range in.Block.Cut {
+			frontiers = append(frontiers, tip.Frontier)
+		}
+		slices.Sort(frontiers)
+		o.naming = Naming(min(frontiers[3*f]+namingSlack+o.config.Genesis.Params.MaxExpiry, protocol.MaxStamp))
+	default:
+		return
+	}
+	// Only a lane above that frontier can have listed these, so they are lonely. They may be listed again.
+	for i := range o.pending.held {
+		if slot, tx := order.Slot(i), o.pending.held[i].tx; tx != nil && o.naming.ByID(tx.Ref) && o.rule.Drop(slot) {
+			o.pending.remove(slot).Ledger = 0
+		}
+	}
+	o.dropNotes()
+}
+
+// skipNameless empties each segment that has no stubs and lists what is known by its ID.
+func (o *Orderer) skipNameless(all [][]*lane.Segment, out *Ordered) [][]*lane.Segment {
+	byID := func(tx *pool.Tx) bool { return o.naming.ByID(tx.Ref) }
+	needsStubs := func(e lane.Entry) bool { return slices.ContainsFunc(e.Run.Txs, byID) }
+	counted := slices.Clone(all)
+	for i, segments := range all {
+		for j, segment := range segments {
+			if !segment.ByID && slices.ContainsFunc(segment.Entries, needsStubs) {
+				out.skip(i, segment)
+				counted[i] = slices.Clone(counted[i])
+				counted[i][j] = &lane.Segment{Header: segment.Header}
+			}
+		}
+	}
+	return counted
+}

@@ -1,0 +1,111 @@
+package pool
+
+import (
+	"slices"
+
+	"tidewater/protocol"
+)
+
+// A transaction's stub is its ID and its signature, of which its reference is the hash. So a lane
+// that signs a reference has signed which ID it lists, and can prove that without the body.
+// A reference with no stub is bare. Only the segments of earlier releases may have those.
+
+// StubSize is the size of a stub's binary form.
+const StubSize = len(protocol.ID{}) + len(protocol.Signature{})
+
+// Stub returns the item that has only an ID and a signature.
+func Stub(id protocol.ID, signature protocol.Signature) Item {
+	return Item{ID: id, Ref: id.Ref(&signature), signature: &signature}
+}
+
+// Bare reports whether only t's reference is known.
+func (t *Tx) Bare() bool { return t.signature == nil && t.Body == nil }
+
+// Signature returns that of a transaction which is not bare. It does not read a body that may
+// be on its way, so any goroutine may call it.
+func (t *Tx) Signature() protocol.Signature {
+	if t.signature != nil {
+		return *t.signature
+	}
+	return t.Body.Signature()
+}
+
+// AppendStub appends the stub of a transaction which is not bare.
+func (t *Tx) AppendStub(b []byte) []byte {
+	signature := t.Signature()
+	return append(append(b, t.ID[:]...), signature[:]...)
+}
+
+// Stub returns all that is known of t but its body.
+func (t *Tx) Stub() Item {
+	if t.Bare() {
+		return Item{Ref: t.Ref}
+	}
+	return Item{ID: t.ID, Ref: t.Ref, signature: new(t.Signature())}
+}
+
+// Strip takes the bodies from a draft.
+func (r *Run) Strip() {
+	for _, tx := range r.Txs {
+		if tx.Body != nil {
+			tx.signature, tx.Body = new(tx.Signature()), nil
+		}
+	}
+}
+
+// NameOfStubs returns the name of the run whose stubs are these, end to end.
+func NameOfStubs(stubs []byte) Name {
+	count, refs := len(stubs)/StubSize, make([]byte, 0, 1024)
+	for stub := range slices.Chunk(stubs, StubSize) {
+		ref := protocol.ID(stub).Ref((*protocol.Signature)(stub[len(protocol.ID{}):]))
+		refs = append(refs, ref[:]...)
+	}
+	digest := digestOfRefs(refs)
+	return Name{keyOf(count, &digest), digest}
+}
+
+// DraftOfStubs returns a draft of that run.
+func DraftOfStubs(stubs []byte) *Run {
+	return ReadAfterTag(protocol.NewReader(stubs), nil, len(stubs)/StubSize, Stubs).Draft
+}
+
+// BodyLike makes t's body from another of its ID, which differs only in its signature.
+func (t *Tx) BodyLike(other protocol.Tx) protocol.Tx {
+	signature := t.Signature()
+	return slices.Concat(other[:len(other)-len(signature)], signature[:])
+}
+
+// Share trades transactions of one ID for the pool's. If any has its body then it gives
+// each of them one, and reports that it did.
+func (p *Pool) Share(copies []*Tx) bool {
+	var body protocol.Tx
+	for i, tx := range copies {
+		if copies[i] = p.Best(tx); copies[i].Body != nil {
+			body = copies[i].Body
+		}
+	}
+	for _, tx := range copies {
+		if body != nil && tx.Body == nil {
+			p.merge(tx, &Tx{ID: tx.ID, Body: tx.BodyLike(body)})
+		}
+	}
+	return body != nil
+}
+
+// tableOf keeps bare runs apart, so that Guess never gives one to a segment that needs stubs.
+func (p *Pool) tableOf(r *Run) *table[Run] {
+	if r.Bare {
+		return &p.bare
+	}
+	return &p.runs
+}
+
+// Identify notes that a run of the pool's is bare no longer, if that is so. It must then be logged again.
+func (p *Pool) Identify(r *Run) {
+	if r.Bare && !slices.ContainsFunc(r.Txs, (*Tx).Bare) {
+		p.bare.remove(r)
+		r.Bare, r.Oldest = false, 0
+		p.runs.add(r)
+		p.changes++
+	}
+}
