@@ -10,6 +10,13 @@ groups:
           summary: "The node or door does not answer."
           description: "Read the end of its log. A node stops itself when its disk is full or fails."
 
+      - alert: TidewaterRestarting
+        expr: changes(process_start_time_seconds[10m]) > 3 and up{job="tidewater"}
+        labels: {severity: page}
+        annotations:
+          summary: "The node or door has started more than three times in ten minutes."
+          description: "Read its log before each start. If that gives no cause, see whether the kernel ended it for want of memory."
+
       - alert: TidewaterNotInStep
         expr: tidewater_in_step == 0
         for: 2m

@@ -13,6 +13,18 @@ tests:
         eval_time: 10m
         exp_samples: [{labels: '{instance="ill"}', value: 1}]
 
+  - name: Restarting
+    interval: 30s
+    input_series:
+      - {series: 'process_start_time_seconds{instance="ill",job="tidewater"}', values: '1x10 2 stale 3 stale 4 stale 5x3'}
+      - {series: 'process_start_time_seconds{instance="well",job="tidewater"}', values: '1x10 2 stale 3 stale 4x5'}
+      - {series: 'up{instance="ill",job="tidewater"}', values: '1x11 0 1 0 1 0 1x3'}
+      - {series: 'up{instance="well",job="tidewater"}', values: '1x11 0 1 0 1x5'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidewaterRestarting",alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="ill"}', value: 1}]
+
   - name: NotInStep
     interval: 30s
     input_series:
