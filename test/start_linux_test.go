@@ -1,9 +1,11 @@
 package test
 
 import (
+	"fmt"
 	"net/http"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -17,6 +19,27 @@ func TestAnOperatorRunsWithItsDataLimited(t *testing.T) {
 	limited := startBackground(t, n.Dir(0), "sh", "-c", `ulimit -d 4194304 && exec "$0" start --memory 4GiB`, binary)
 	n.await(t, 0, "/health/ready", http.StatusOK, "")
 	limited.interrupt(t)
+}
+
+func TestAnOperatorLeavesAddressesForItsThreads(t *testing.T) {
+	n := startNetwork(t)
+	must(t, n.Stop(0))
+	limited := func(kib int, arguments string) *background {
+		return startBackground(t, n.Dir(0), "sh", "-c", fmt.Sprintf(`ulimit -v %d && GOMAXPROCS=2 exec "$0" start --memory 4GiB %s`, kib, arguments), binary)
+	}
+	cramped := limited(3_200_000, "--check")
+	if err := cramped.Wait(); err == nil || !strings.Contains(cramped.output(), "raise ulimit -v") {
+		t.Errorf("with no room for threads it gave %v", err)
+	}
+	const kib = 4_000_000
+	roomy := limited(kib, "")
+	n.await(t, 0, "/health/ready", http.StatusOK, "")
+	var pages int
+	_, err := fmt.Sscan(readText(t, fmt.Sprintf("/proc/%d/statm", roomy.Process.Pid)), &pages)
+	if left := kib<<10 - pages*os.Getpagesize(); err != nil || left < 720<<20 {
+		t.Errorf("%d MiB of addresses are left: %v", left>>20, err)
+	}
+	roomy.interrupt(t)
 }
 
 // A read that blocks in the kernel can freeze a start for a minute, too rarely to wait for: see tune.ParentPipe.

@@ -26,7 +26,11 @@ func parseMemory(text string, usual, least int64) (int64, error) {
 			return 0, fmt.Errorf(`memory: %q is not a size of at least %s, such as "%s"`, text, FormatSize(least), FormatSize(usual))
 		}
 	}
-	return min(size, tune.Available()), nil
+	available := tune.Available()
+	if available < least/2 {
+		return 0, fmt.Errorf("memory: the limits of this process leave it only %s; raise ulimit -v or -d, or its container's limit", FormatSize(available))
+	}
+	return min(size, available), nil
 }
 
 // FormatSize writes a size as a setting takes it, rounded down to a MiB.

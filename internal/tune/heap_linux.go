@@ -23,6 +23,12 @@ const (
 	faultStep    = 2 << 20
 	stepsPerTick = 16
 	roomTick     = 50 * time.Millisecond
+
+	// ulimit -v also counts the addresses that the runtime reserves at the start, and those of each
+	// thread's stack and C arena. There is a thread for each core, and spareThreads wait in the kernel.
+	runtimeAddresses = 1400 << 20
+	threadAddresses  = 72 << 20
+	spareThreads     = 20
 )
 
 // Available returns the memory of the machine, or what this process's container
@@ -35,17 +41,17 @@ func Available() int64 {
 	return int64(min(uint64(machine.Totalram)*uint64(machine.Unit), groupLimit(os.DirFS("/")), addressLimit()/2, math.MaxInt64)) //nolint:unconvert // 32 bits on some processors
 }
 
-// addressLimit returns the lower of ulimit -d and -v. These count addresses, of which
+// addressLimit returns what ulimit -d and -v leave for the heap. These count addresses, of which
 // the runtime takes many that it never uses, so only half can be spent on memory.
 func addressLimit() uint64 {
-	lowest := uint64(math.MaxUint64)
-	for _, resource := range []int{unix.RLIMIT_DATA, unix.RLIMIT_AS} {
-		var limit unix.Rlimit
-		if unix.Getrlimit(resource, &limit) == nil {
-			lowest = min(lowest, limit.Cur)
-		}
-	}
-	return lowest
+	all := softLimit(unix.RLIMIT_AS)
+	return min(softLimit(unix.RLIMIT_DATA), all-min(all, runtimeAddresses+threadAddresses*uint64(Cores()+spareThreads)))
+}
+
+func softLimit(resource int) uint64 {
+	limit := unix.Rlimit{Cur: math.MaxUint64}
+	_ = unix.Getrlimit(resource, &limit) // It fails only for an unknown resource.
+	return limit.Cur
 }
 
 // makeRoomy makes the heap fit for bursts.
