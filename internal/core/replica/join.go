@@ -144,12 +144,29 @@ func (r *Replica) restoreJoined(joined *catchup.Joined) {
 	})
 }
 
+// unpublished returns the pages of the sealed steps that have a certificate, their own or this one. The node
+// may have voted for them, and if all who did were to jump past them, one peer alone would have archived them.
+func (r *Replica) unpublished(joined *protocol.Certificate) (pages []archive.Page) {
+	c := &r.chain
+	for from, i := c.published, c.published; i < c.sealed; i++ {
+		s := c.steps[i]
+		certificate := s.certificate
+		if s.hash == joined.Block {
+			certificate = joined
+		}
+		if certificate != nil && certificate.Result == s.sealed.Result && s.block.Height <= joined.Result.Height {
+			pages, from = append(pages, pageOf(c.steps[from:i+1], certificate)), i+1
+		}
+	}
+	return pages
+}
+
 func (r *Replica) jump(state ledgerState, certificate *protocol.Certificate) {
 	block := state.checkpoint.Block
 	r.Logger.Info("joined from a checkpoint", "height", block.Height, "size", state.checkpoint.Size)
 	r.counts.Joins++
 	r.joining.yieldUntil, r.joining.yieldLimit = r.now.Since+settleFor, r.now.Since+maxYield
-	passed := r.chain.retained
+	pages, passed := append(r.unpublished(certificate), archive.Page{Certificate: certificate}), r.chain.retained
 	r.chain.retained = nil
 	r.install(state)
 	r.lanes.Prune(block)
@@ -159,7 +176,11 @@ func (r *Replica) jump(state ledgerState, certificate *protocol.Certificate) {
 	r.handOver(block, certificate)
 	r.rebase(state.checkpoint, certificate, state.pending)
 	// Only after rebase has moved the floor, or backfill would fetch down to the old one, whatever is to be retained.
-	r.store(func() { r.failOn(r.Archive.Append(archive.Page{Certificate: certificate})) })
+	r.store(func() {
+		for _, page := range pages {
+			r.failOn(r.Archive.Append(page))
+		}
+	})
 	// Only now that rebase has pinned what is still pending: this may be the only copy of a body.
 	for _, old := range passed {
 		r.pool.Unpin(old.pending)

@@ -42,6 +42,10 @@ func signedItem(t testing.TB, g *protocol.Genesis, nonce uint64) pool.Item {
 
 // firstCheckpoint is of one block, in which lane 0 alone lists lonely, and all list the rest.
 func firstCheckpoint(t *testing.T, g *protocol.Genesis, lonely pool.Item, rest ...pool.Item) *ledger.Checkpoint {
+	return firstSealed(t, g, lonely, rest...).Checkpoint
+}
+
+func firstSealed(t *testing.T, g *protocol.Genesis, lonely pool.Item, rest ...pool.Item) *ledger.Sealed {
 	orderer, sealer, err := ledger.Restore(ledger.Config{Genesis: g}, ledger.GenesisCheckpoint(g), nil, detached)
 	must(t, err)
 	p, in := pool.New(), ledger.Input{Block: &consensus.Block{Height: 1, Parent: consensus.GenesisBlock(g.N()).Hash()}}
@@ -57,7 +61,7 @@ func firstCheckpoint(t *testing.T, g *protocol.Genesis, lonely pool.Item, rest .
 		in.Segments = append(in.Segments, []*lane.Segment{s})
 		in.Block.Cut = append(in.Block.Cut, consensus.Tip{Height: s.Height, Hash: s.Hash, Frontier: s.Frontier})
 	}
-	return sealer.Seal(orderer.Order(in)).Checkpoint
+	return sealer.Seal(orderer.Order(in))
 }
 
 // A node once had no room until it had published a block, and dropped what its door admitted.

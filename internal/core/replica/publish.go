@@ -35,12 +35,11 @@ type retained struct {
 	logEnd     wal.Loc // when it became final
 }
 
-// publish puts final steps, of which the last has a certificate, in the archive.
-func (r *Replica) publish(steps []*step) {
-	c, last := &r.chain, steps[len(steps)-1]
-	page := archive.Page{Certificate: last.certificate, Before: steps[0].sealed.Before}
+// pageOf joins sealed steps under the last one's certificate.
+func pageOf(steps []*step, certificate *protocol.Certificate) archive.Page {
+	page := archive.Page{Certificate: certificate, Before: steps[0].sealed.Before}
 	if len(steps) == 1 {
-		page.Entries, page.Span = last.sealed.Entries, last.sealed.Span
+		page.Entries, page.Span = steps[0].sealed.Entries, steps[0].sealed.Span
 	}
 	for _, s := range steps {
 		if len(steps) > 1 {
@@ -51,6 +50,15 @@ func (r *Replica) publish(steps []*step) {
 			pool.WarmAhead(s.sealed.Txs, i)
 			page.Txs, page.Locs = append(page.Txs, tx.Body), append(page.Locs, tx.Loc)
 		}
+	}
+	return page
+}
+
+// publish puts final steps, of which the last has a certificate, in the archive.
+func (r *Replica) publish(steps []*step) {
+	c, last := &r.chain, steps[len(steps)-1]
+	page := pageOf(steps, last.certificate)
+	for _, s := range steps {
 		markDone(s.ordered.Txs, true)
 		markDone(s.ordered.Ignored, false)
 		r.trace(s)
