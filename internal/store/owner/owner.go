@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strings"
+	"syscall"
 
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/disk"
@@ -80,13 +81,25 @@ func CheckFeed(log *wal.Log, g *protocol.Genesis) error {
 
 // Claim marks dir as o's, and as used by this release. The caller must hold its lock.
 func (o Owner) Claim(fsys disk.FS, dir string) error {
-	if version, err := o.Check(fsys, dir); err != nil || version == Version {
+	version, err := o.Check(fsys, dir)
+	if err != nil || version == Version {
 		return err
 	}
-	return disk.Replace(fsys, filepath.Join(dir, wal.OwnerFile), func(w io.Writer) error {
+	name := filepath.Join(dir, wal.OwnerFile)
+	err = disk.Replace(fsys, name, func(w io.Writer) error {
 		_, err := fmt.Fprintf(w, header+remark, Version, o.Network, o.Operator)
 		return err
 	})
+	if version == 0 || !errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	// Retention cannot free a full disk before the claim. In place only the version's digit changes, which no crash can tear.
+	file, err := fsys.Open(name)
+	if err != nil {
+		return err
+	}
+	_, err = fmt.Fprintf(io.NewOffsetWriter(file, 0), header, Version, o.Network, o.Operator)
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 // Holds reports whether dir has o's data, of any version.

@@ -1,0 +1,27 @@
+package owner
+
+import (
+	"fmt"
+	"io"
+	"testing"
+
+	"tidewater/internal/store/disk"
+)
+
+func TestAnUpgradeClaimsAFullDisk(t *testing.T) {
+	fsys, o := disk.NewMemory(1), Owner{Operator: 3}
+	if err := disk.Replace(fsys, "data/owner", func(w io.Writer) error {
+		_, err := fmt.Fprintf(w, header, 1, o.Network, o.Operator)
+		return err
+	}); err != nil {
+		t.Fatal(err)
+	}
+	fsys.SetCapacity(fsys.Used())
+	if err := o.Claim(fsys, "data"); err != nil {
+		t.Fatal(err)
+	}
+	fsys.Crash()
+	if version, err := o.Check(fsys, "data"); version != Version || err != nil {
+		t.Fatalf("it has version %d: %v", version, err)
+	}
+}
