@@ -19,6 +19,9 @@ var ErrLocked = errors.New("another process is using this data directory")
 // ErrDetached means that an open file, or a directory above it, has been taken away.
 var ErrDetached = errors.New("it was deleted, replaced or unmounted while in use")
 
+// ErrTooLong means that ReadFile refused a file.
+var ErrTooLong = errors.New("is too long")
+
 // FS is a file system. It is safe for concurrent use. Errors about a missing
 // name match fs.ErrNotExist.
 type FS interface {
@@ -100,7 +103,7 @@ func ReadFile(fsys FS, name string, limit int64) ([]byte, error) {
 		return nil, err
 	}
 	if size > limit {
-		return nil, fmt.Errorf("%s has %d bytes, over the limit of %d", name, size, limit)
+		return nil, fmt.Errorf("%s %w: it has %d bytes, over the limit of %d", name, ErrTooLong, size, limit)
 	}
 	data := make([]byte, size)
 	_, err = io.ReadFull(io.NewSectionReader(file, 0, size), data)

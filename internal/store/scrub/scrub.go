@@ -9,6 +9,7 @@ package scrub
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"path/filepath"
 	"slices"
@@ -85,9 +86,11 @@ type Scrubber struct {
 func Open(config Config) (*Scrubber, error) {
 	s := &Scrubber{config: config, path: filepath.Join(config.Dir, stateFile), limiter: rate.NewLimiter(minRate, burstBytes),
 		notices: rate.Sometimes{Interval: time.Minute}, savedAt: time.Now()}
-	var err error
-	if s.state, err = load(config.FS, s.path); err != nil {
-		config.Logger.Warn("the scrub starts over, as its progress cannot be read", "error", err)
+	var damage, err error
+	if s.state, damage, err = load(config.FS, s.path); err != nil {
+		return nil, fmt.Errorf("read the scrub's progress: %w", err)
+	} else if damage != nil {
+		config.Logger.Warn("the scrub starts over, as the record of its progress is damaged", "error", damage)
 	}
 	if s.saved = s.state; s.state.Covered.IsZero() || s.state.Goal > config.Log.Synced() {
 		s.state.Covered = time.Now()

@@ -2,8 +2,10 @@ package scrub
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -155,4 +157,22 @@ func TestAShortOrMissingFileIsKnownAtTheStart(t *testing.T) {
 			t.Errorf("missing: %v; damage %v, holes %v", missing, r.Damage(), r.Archive.Missing())
 		}
 	}
+}
+
+func TestAReadErrorAtAStartForgetsNoDamage(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		_, loc := r.grow(0)
+		r.corrupt(loc)
+		r.grow(1 << 20)
+		r.run(5*time.Second, func() {})
+		flaky := r.Config
+		flaky.FS = feedtest.Flaky{FS: r.FS, Fails: func() bool { return true }}
+		if _, err := Open(flaky); !errors.Is(err, syscall.EIO) {
+			t.Fatalf("the start gave %v", err)
+		}
+		r.memory.Corrupt("data/"+stateFile, 0)
+		_, err := Open(r.Config)
+		r.check(err)
+	})
 }

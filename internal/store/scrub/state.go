@@ -35,16 +35,21 @@ type state struct {
 	Holes          []archive.Range
 }
 
-func load(fsys disk.FS, path string) (state, error) {
-	var s state
+// load returns the state, which is empty if the file is absent or, as damage says, spoilt.
+func load(fsys disk.FS, path string) (s state, damage, err error) {
 	data, err := disk.ReadFile(fsys, path, maxStateBytes)
-	if err == nil {
-		err = json.Unmarshal(data, &s)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return state{}, nil, nil
+	case errors.Is(err, disk.ErrTooLong):
+		return state{}, err, nil
+	case err != nil:
+		return state{}, nil, err
 	}
-	if err == nil || errors.Is(err, fs.ErrNotExist) {
-		return s, nil
+	if damage = json.Unmarshal(data, &s); damage != nil {
+		s = state{}
 	}
-	return state{}, err
+	return s, damage, nil
 }
 
 func (s *state) store(fsys disk.FS, path string) error {
