@@ -1,11 +1,11 @@
-# Raising `retain` together with the upgrade left every operator `lost` (open)
+# Raising `retain` together with the upgrade left every operator `lost`
 
 | | |
 |---|---|
 | Found by | A model tester of the fixes to storage. |
 | How it showed | Under release 87afc58 with `retain`, every disk had been replaced and none had deleted a file since. Upgraded with a larger `retain`, all five said `lost` for good. Ordering went on. |
 | Cause | That release did not record what a backfill left out on purpose, so once the window is wider it cannot be told from loss. |
-| Fix | None in the code: to take such a hole for pruned would be a guess again. The changelog says to raise `retain` after the first start, which the tester found to work. |
-| Test | `TestWhatAnEarlierReleaseLeftOutStaysSoIfRetentionRisesAtTheUpgrade`, expected to fail. |
-| Cost | None. |
-| Tried and failed | Nothing. |
+| Fix | The first start on an old catalog, under a size, records a hole at the start of the feed as left out if the positions above it fill seven eighths of the smallest window. It is still fetched if any peer has it. |
+| Test | `TestWhatAnEarlierReleaseLeftOutStaysSoIfRetentionRisesAtTheUpgrade` |
+| Cost | No rule can be exact: a start that was lost everywhere under a large setting leaves the same disk, and is now called pruned too. An old backfill that misjudged its sizes and stopped sooner still counts as lost. |
+| Tried and failed | Taking every such hole as left out was rejected: it would hide the loss of a short feed. |

@@ -14,11 +14,12 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"tidewater/internal/store/archive"
 	"tidewater/protocol"
 )
 
 // minRetain keeps a slip of the unit from deleting nearly all history.
-const minRetain = 256 << 20
+const minRetain = archive.LeastRetainBytes
 
 // Off is the client_listen of an operator that no client can reach but through its doors.
 const Off = "off"

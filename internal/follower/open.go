@@ -28,6 +28,7 @@ func (f *follower) openArchive(ctx context.Context, fsys disk.FS) error {
 		f.archive, err = archive.Open(f.log, c.Genesis, archive.Options{
 			RetainBytes: c.RetainBytes,
 			From:        from,
+			Reserve:     true,
 			OnDamage:    func(err error) { c.Logger.Error("archive is damaged; fetching that part again", "cause", err) },
 		})
 		return err

@@ -202,7 +202,10 @@ func (n *node) run(ctx context.Context) error {
 func (n *node) open() (err error) {
 	elapsed := func() time.Duration { return time.Since(n.began).Round(time.Millisecond) }
 	logOpen := elapsed()
-	n.archive, err = archive.Open(n.log, n.Genesis, archive.Options{RetainBytes: n.RetainBytes, RecentBytes: n.recentBytes(), OnDamage: func(err error) {
+	if err := n.openReports(); err != nil {
+		return err
+	}
+	n.archive, err = archive.Open(n.log, n.Genesis, archive.Options{RetainBytes: n.RetainBytes, RecentBytes: n.recentBytes(), Claims: n.reports.Claims, Reserve: true, OnDamage: func(err error) {
 		n.Logger.Error("stored data is damaged, and will be fetched from peers", "error", err)
 	}})
 	if err != nil {
@@ -212,7 +215,9 @@ func (n *node) open() (err error) {
 	if err != nil {
 		return err
 	}
-	n.openReports()
+	if err := n.recheckReports(); err != nil {
+		return err
+	}
 	archiveOpen := elapsed()
 	var world replica.Env = env{n}
 	if n.WrapEnv != nil {

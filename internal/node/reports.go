@@ -25,10 +25,20 @@ const (
 	surveyInterval = 50 * time.Millisecond
 )
 
-func (n *node) openReports() {
-	n.reports = catchup.OpenReports(n.log, n.Genesis, n.RetainBytes, func(from, to uint64) {
+func (n *node) openReports() (err error) {
+	n.reports, err = catchup.OpenReports(n.log, n.Genesis, n.RetainBytes, func(from, to uint64) {
 		n.Logger.Error("stored reports are damaged, and will be fetched from peers", "first_block", from, "last_block", to)
 	})
+	return err
+}
+
+// recheckReports makes holes of the reports in known damage, before the operator can say that it is ready.
+// A crash may have come between the scrub's finding and the index's record of it.
+func (n *node) recheckReports() error {
+	for _, damage := range n.scrubber.Damage() {
+		n.reports.Damaged(damage.From, damage.To)
+	}
+	return n.reports.Recheck()
 }
 
 func (n *node) openExchange() {
@@ -85,10 +95,6 @@ func (n *node) watchReports(ctx context.Context) {
 }
 
 func (n *node) runReports(ctx context.Context) {
-	// A crash may have come between the scrub's finding and the index's record of it.
-	for _, damage := range n.scrubber.Damage() {
-		n.reports.Damaged(damage.From, damage.To)
-	}
 	wait.Every(ctx, surveyInterval, func() {
 		var err error
 		for done := false; !done && err == nil && ctx.Err() == nil; {

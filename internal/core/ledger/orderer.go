@@ -106,6 +106,11 @@ type orderState struct {
 	naming      Naming
 }
 
+// TakesCheckpoint reports whether a block takes one, from its parent's watermark and its own.
+func TakesCheckpoint(before, after protocol.Stamp) bool {
+	return after/CheckpointInterval > before/CheckpointInterval
+}
+
 // Order runs one block, whose parent must be the block last ordered or restored.
 func (o *Orderer) Order(in Input) *Ordered {
 	if in.Block.Parent != o.head {
@@ -135,7 +140,7 @@ func (o *Orderer) Order(in Input) *Ordered {
 	for outputs := range slices.Chunk(o.output, warmSpan) {
 		o.emit(outputs, out)
 	}
-	if out.Watermark/CheckpointInterval > before/CheckpointInterval {
+	if TakesCheckpoint(before, out.Watermark) {
 		o.abandon(out)
 		out.checkpoint = o.beginCheckpoint(out)
 	}

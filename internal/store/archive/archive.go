@@ -33,6 +33,9 @@ import (
 // FormatVersion is the version of the archive's records.
 const FormatVersion = 1
 
+// LeastRetainBytes is the smallest retained size that a user may set.
+const LeastRetainBytes = 2 * wal.DefaultFileBytes
+
 const (
 	defaultRecentBytes = 64 << 20
 	defaultTableSpan   = 256 << 20
@@ -52,8 +55,14 @@ type Options struct {
 	TableEntries int
 	// CachedTables is how many tables' directories are kept once read. The default is 64.
 	CachedTables int
+	// Claims, if set, lists the other records that a retained size must keep, as far as they begin below an address.
+	Claims func(retain int64, below wal.Loc) ([]Claim, error)
 	// OnDamage, if set, is told of each damage found. It must not block.
 	OnDamage func(error)
+	// Reserve has Maintain set aside the space that pruning a full disk would need.
+	Reserve bool
+
+	leastRetain int64 // Replaces LeastRetainBytes in tests.
 }
 
 // Range is the positions from From up to, but not including, To.
@@ -84,7 +93,9 @@ type Archive struct {
 	directories  cache[wal.Loc, *directory]
 	certificates cache[protocol.Hash, struct{}] // Those that verified.
 
+	// maintaining orders calls of Maintain, and guards reserve.
 	maintaining sync.Mutex
+	reserve     reserve
 
 	// writing orders the writers, and guards the fields below.
 	writing    sync.Mutex
@@ -120,8 +131,12 @@ type Archive struct {
 func Open(log *wal.Log, genesis *protocol.Genesis, options Options) (*Archive, error) {
 	options.RecentBytes = cmp.Or(options.RecentBytes, defaultRecentBytes)
 	options.TableEntries = min(cmp.Or(options.TableEntries, maxTableEntries), maxTableEntries)
+	options.leastRetain = cmp.Or(options.leastRetain, LeastRetainBytes)
 	if options.OnDamage == nil {
 		options.OnDamage = func(error) {}
+	}
+	if options.Claims == nil {
+		options.Claims = func(int64, wal.Loc) ([]Claim, error) { return nil, nil }
 	}
 	a := &Archive{log: log, genesis: genesis, options: options, tableSpan: defaultTableSpan, needed: math.MaxUint64}
 	if options.RetainBytes > 0 {

@@ -27,6 +27,7 @@ type shelf struct {
 // catalog is a KindCatalog record: the newest shelf, and all else that a
 // restart needs besides the records from resume on.
 type catalog struct {
+	version    byte // As it was read.
 	shelf      *shelf
 	resume     wal.Loc
 	nextHeight uint64
@@ -79,7 +80,7 @@ func decodeCatalog(b []byte) (*catalog, error) {
 		r = newRecordReader(b)
 	}
 	s := &shelf{number: r.Uint64(), previous: wal.Loc(r.Uint64())}
-	c := &catalog{shelf: s, resume: wal.Loc(r.Uint64()), nextHeight: r.Uint64()}
+	c := &catalog{version: version, shelf: s, resume: wal.Loc(r.Uint64()), nextHeight: r.Uint64()}
 	if version == catalogVersion {
 		c.first, c.earlier, c.accounted = r.Uint64(), r.Uint64(), wal.Loc(r.Uint64())
 		c.leftOut = make([]Range, r.Count(16, maxLeftOut))

@@ -32,6 +32,13 @@ func (a *Archive) recover() error {
 	for _, e := range a.held.merged {
 		a.leftOut.set(e.Range, nil)
 	}
+	if len(catalogs) == 0 || catalogs[len(catalogs)-1].version == catalogVersion {
+		return nil
+	}
+	if err := a.upgrade(); err != nil {
+		return fmt.Errorf("upgrade the archive: %w", err)
+	}
+	a.weigh()
 	return nil
 }
 
@@ -135,9 +142,17 @@ func (a *Archive) replay(record wal.Record) func() error {
 			return err
 		}
 	}
+	put := a.readBack(record, func(Range) bool { return true })
+	return func() error {
+		return put(func(entries int) { a.sealIfFull(entries, a.options.TableEntries, record.Loc) })
+	}
+}
+
+// readBack reads a piece if it is wanted, and returns what indexes it, having made room.
+func (a *Archive) readBack(record wal.Record, wanted func(Range) bool) func(makeRoom func(entries int)) error {
 	piece, err := decodeRecord(record, wal.KindPiece, decodePiece)
-	if err != nil {
-		return func() error { return err }
+	if err != nil || !wanted(piece.Range) {
+		return func(func(int)) error { return err }
 	}
 	// The IDs come from the bodies. A damaged one would be indexed under a wrong
 	// key, so the tree is checked now. The signatures wait for a reader.
@@ -147,7 +162,7 @@ func (a *Archive) replay(record wal.Record) func() error {
 			err = damagef("positions %d to %d: %w", piece.From, piece.To-1, err)
 		}
 	}
-	return func() error {
+	return func(makeRoom func(int)) error {
 		if a.advance(piece.certificate); err != nil {
 			return err
 		}
@@ -155,7 +170,7 @@ func (a *Archive) replay(record wal.Record) func() error {
 		for _, s := range piece.slots {
 			oldest = min(oldest, s.loc)
 		}
-		a.sealIfFull(len(p.Entries), a.options.TableEntries, record.Loc)
+		makeRoom(len(p.Entries))
 		a.index(record.Loc, len(record.Data), p.Entries, p.Txs, oldest)
 		return nil
 	}

@@ -9,13 +9,6 @@ import (
 	"tidewater/internal/store/wal"
 )
 
-const (
-	// maxMovedBytes bounds what one call of Maintain writes again.
-	maxMovedBytes = 64 << 20
-	// moveBacklog is how much unsynced log makes that wait, as votes wait behind it.
-	moveBacklog = 4 << 20
-)
-
 // floor is the oldest that the replica needs.
 type floor struct {
 	loc      wal.Loc
@@ -65,7 +58,10 @@ func (a *Archive) Maintain() error {
 	a.writing.Lock()
 	a.sealIfOld()
 	a.writing.Unlock()
-	err := a.retain()
+	done, err := a.retain()
+	if done && a.options.Reserve {
+		err = a.keepReserve()
+	}
 	a.dateLastHole()
 
 	a.writing.Lock()
@@ -82,12 +78,17 @@ func (a *Archive) Maintain() error {
 
 // weigh raises due and spared. The caller holds mu.
 func (a *Archive) weigh() {
-	// The other half is left to reports and checkpoints. More is spared than is due, as a
-	// copy may weigh a little less than its original, here or at a peer.
+	// The other half is left to reports and checkpoints.
 	if a.unweighed = 0; a.options.RetainBytes > 0 {
-		half := uint64(a.options.RetainBytes) / 2
-		a.due, a.spared = max(a.due, a.reach(half)), max(a.spared, a.reach(half+half/8))
+		a.due, a.spared = max(a.due, a.reach(uint64(a.options.RetainBytes)/2)), max(a.spared, a.sparedBy(a.options.RetainBytes))
 	}
+}
+
+// sparedBy returns the position from which a retained size deletes none. More is spared than is due,
+// as a copy may weigh a little less than its original, here or at a peer. The caller holds mu.
+func (a *Archive) sparedBy(retain int64) uint64 {
+	half := uint64(retain) / 2
+	return a.reach(half + half/8)
 }
 
 // reach returns where the held positions, from the newest back, come to so many bytes, or 0.
@@ -108,50 +109,64 @@ func (a *Archive) reach(room uint64) uint64 {
 	return 0
 }
 
-// retain deletes the oldest files. Positions lie in them in the order in which they were
-// made or fetched, so any that are still due are first written again at the log's end.
-func (a *Archive) retain() error {
-	for budget := min(maxMovedBytes, a.options.RetainBytes/2); budget > 0; {
+// retain deletes the oldest files. Positions and reports lie in them in the order in which they
+// were made or fetched, so any that are still due are first written again at the log's end.
+// It reports whether nothing is left to move.
+func (a *Archive) retain() (done bool, err error) {
+	if a.options.RetainBytes <= 0 {
+		return true, nil
+	}
+	for stop := a.log.End() + wal.Loc(min(maxMovedBytes, a.options.RetainBytes/2)); a.log.End() < stop; {
 		due, err := a.prune()
 		if err != nil || len(due) == 0 {
-			return err
+			return err == nil, err
 		}
-		free, err := a.log.Free()
-		if err != nil {
-			return err
+		if i := slices.IndexFunc(due, func(c Claim) bool { return c.Move == nil }); i >= 0 {
+			// A full disk cannot wait.
+			if free, err := a.log.Free(); err != nil || due[i].Settle == nil || free > maxMovedBytes {
+				return false, err
+			} else if err := due[i].Settle(); err != nil {
+				return false, err
+			}
+			continue
 		}
-		var bytes uint64
-		for _, e := range due {
-			bytes += e.table.weigh(e.Range)
+		if ok, err := a.hasRoom(roomFor(due)); !ok {
+			return false, err // Peers' disks fill at the same time, so no other copy can be counted on.
 		}
-		if uint64(free) < bytes+bytes/4 {
-			return nil // Peers' disks fill at the same time, so no other copy can be counted on.
-		}
-		if budget, err = a.move(due, budget); err != nil {
-			return fmt.Errorf("keep positions that are in a file due for deletion: %w", err)
+		end := a.log.End()
+		if err := a.move(due, stop); err != nil {
+			return false, fmt.Errorf("keep what is in a file due for deletion: %w", err)
+		} else if a.log.End() == end {
+			break
 		}
 	}
-	return nil
+	return false, nil
 }
 
-// prune deletes what it may, and returns the due positions that keep it from deleting the
-// next file.
-func (a *Archive) prune() (due []extent, err error) {
+// prune deletes what it may, and returns the claims that keep it from deleting the next file.
+func (a *Archive) prune() (due []Claim, err error) {
 	a.writing.Lock()
 	cut := a.chooseCut()
-	a.mu.Lock()
-	kept := slices.Clone(a.held.tables[a.held.tables.after(a.spared):])
-	if len(kept) > 0 {
-		kept[0].From = max(kept[0].From, a.spared)
+	a.writing.Unlock()
+	// A closed log prunes nothing.
+	if next, _ := a.log.Limit(a.log.First()); next == 0 || next > cut {
+		return nil, nil
 	}
+	claims, err := a.options.Claims(a.options.RetainBytes, cut)
+	if err != nil {
+		return nil, err
+	}
+	a.writing.Lock()
+	cut = min(cut, a.chooseCut())
+	a.mu.Lock()
+	claims = append(claims, a.claims(a.spared, cut)...)
 	a.mu.Unlock()
 	allowed := cut
-	for _, e := range kept {
-		allowed = min(allowed, e.table.oldest)
+	for _, c := range claims {
+		allowed = min(allowed, c.Oldest)
 	}
-	// A closed log prunes nothing.
-	if next, _ := a.log.Limit(allowed); allowed < cut && next <= cut {
-		due = slices.DeleteFunc(kept, func(e extent) bool { return e.table.oldest >= next })
+	if next, _ := a.log.Limit(allowed); next <= cut {
+		due = slices.DeleteFunc(claims, func(c Claim) bool { return c.Oldest >= next })
 	}
 	a.cut = max(a.cut, allowed)
 	a.writing.Unlock()
@@ -175,52 +190,14 @@ func (a *Archive) chooseCut() wal.Loc {
 	cut := min(target, floor.loc, a.open.oldest, a.resume)
 	for _, s := range a.shelves {
 		for _, t := range s.tables {
-			if !t.gone.Load() && (t.directoryLoc >= target || t.top > floor.position) {
+			// A table goes whole. One that was sealed under a larger setting is too long to wait for.
+			recent := t.directoryLoc >= target && t.oldest+a.tableSpan+a.tableSpan/4 >= target
+			if !t.gone.Load() && (recent || t.top > floor.position) {
 				cut = min(cut, t.oldest)
 			}
 		}
 	}
 	return cut
-}
-
-// move writes positions again, durably and under the certificates that they have,
-// until a budget of bytes is spent. It returns what is left of that.
-func (a *Archive) move(due []extent, budget int64) (int64, error) {
-	for _, e := range due {
-		for e.From < e.To && budget > 0 {
-			page, err := a.readPiece(e.Range)
-			if undecided(err) {
-				return 0, err
-			} else if err != nil {
-				budget -= FeedBytes // It has become a hole, and the next round passes over that.
-				break
-			}
-			start, moved := a.log.End(), Range{e.From, e.From + uint64(len(page.Entries))}
-			a.logBodies(page, 0, len(page.Entries))
-			a.writing.Lock()
-			// Small tables would cost more in catalogs than the positions weigh.
-			a.store(page, []Range{moved}, maxTableEntries)
-			a.sealIfOld()
-			a.writing.Unlock()
-			if e.From, budget = moved.To, budget-int64(a.log.End()-start); a.Backlog() > moveBacklog {
-				if _, err := a.log.Sync(); err != nil {
-					return 0, err
-				}
-			}
-		}
-	}
-	_, err := a.log.Sync()
-	return budget, err
-}
-
-// readPiece returns a first part of r that lies in one piece, without addresses.
-func (a *Archive) readPiece(r Range) (*Page, error) {
-	p, err := a.readDisk(r, budget{bytes: FeedBytes, bodies: true, single: true})
-	if err != nil {
-		return nil, err
-	}
-	span, err := p.Span()
-	return &Page{Certificate: p.Certificate, Entries: p.Entries, Txs: p.Txs, Locs: make([]wal.Loc, len(p.Txs)), Span: span}, err
 }
 
 // dropPruned forgets the tables that lost part of their log. If retention took it, all

@@ -118,3 +118,63 @@ func TestPositionsThatAnEarlierReleaseCalledPrunedAreWantedAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestALogThatKeptAllShrinksToASmallRetentionAtOnce(t *testing.T) {
+	const retain = 64 << 10
+	fsys := disk.NewMemory(1)
+	r := newRig(t, fsys, Options{RecentBytes: 1})
+	r.grow(slices.Repeat([]int{10}, 200)...)
+	r.options.RetainBytes = retain
+	r.restart()
+	for range 5 {
+		check(t, r.Maintain())
+		r.sync()
+	}
+	if used := fsys.Used(); used > 3*retain {
+		t.Errorf("it takes %d bytes, and should retain %d", used, retain)
+	}
+	r.expectFeed(r.due, r.total())
+}
+
+func TestAWhollyFullDiskIsPrunedAndKeepsItsWindow(t *testing.T) {
+	const retain = 512 << 10
+	for _, quiet := range []bool{false, true} {
+		fsys := disk.NewMemory(1)
+		r := newRig(t, fsys, Options{TableEntries: 100, RecentBytes: 1, Reserve: true, leastRetain: retain})
+		if r.feed.PayloadBytes = 2000; quiet {
+			for range 30 {
+				r.grow(2)
+				r.log.Append(wal.KindSegment, make([]byte, 64<<10))
+			}
+		} else {
+			for range 100 {
+				r.next(10)
+			}
+			for _, b := range slices.Backward(r.blocks) {
+				r.add(b)
+			}
+		}
+		check(t, r.Maintain())
+		r.options.RetainBytes = retain
+		r.restart()
+		fsys.SetCapacity(fsys.Used())
+		due := r.due
+		for range 10 {
+			check(t, r.Maintain())
+			r.sync()
+		}
+		r.restart()
+		if r.expectFeed(due, r.total()); r.log.End()-r.log.First() > 2*retain || r.damages > 0 {
+			t.Errorf("quiet: %v; the log has %d bytes, and %d damages", quiet, r.log.End()-r.log.First(), r.damages)
+		}
+	}
+}
+
+func TestABusyLogThatIsInOrderNeedsNoReserve(t *testing.T) {
+	fsys := disk.NewMemory(1)
+	r := newRig(t, fsys, Options{TableEntries: 100, RecentBytes: 1, Reserve: true, leastRetain: 64 << 10})
+	r.grow(slices.Repeat([]int{10}, 200)...)
+	if check(t, r.Maintain()); r.reserve.bytes > 0 || !r.reserve.settled {
+		t.Errorf("its reserve is %+v", r.reserve)
+	}
+}

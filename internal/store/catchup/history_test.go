@@ -11,9 +11,11 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/core/pool"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/archive/feedtest"
 	"tidewater/internal/store/disk"
+	"tidewater/internal/store/history"
 	"tidewater/internal/store/wal"
 	"tidewater/protocol"
 )
@@ -29,7 +31,9 @@ type keeper struct {
 	fsys     *disk.Memory
 	log      *wal.Log
 	archive  *archive.Archive
+	reports  *Reports
 	retain   int64
+	height   uint64 // Of the last block whose reports it logged.
 }
 
 // keepers are five operators, each with a disk of its own, on links with no delay.
@@ -41,10 +45,22 @@ type keepers struct {
 	queue   []delivery
 	entries []protocol.Entry
 	costs   []int64 // At least the bytes that each position takes.
+	// If reporting is set, each block has reports.
+	reporting   bool
+	blocks      []history.Block
+	reportCosts []int64
 }
 
-func newKeepers(t *testing.T, seed uint64, retain int64) *keepers {
-	w := &keepers{T: t, feed: feedtest.New(5, seed)}
+func newKeepers(t *testing.T, retain int64) *keepers {
+	return startKeepers(t, 1, retain, false)
+}
+
+func newReportingKeepers(t *testing.T, seed uint64, retain int64) *keepers {
+	return startKeepers(t, seed, retain, true)
+}
+
+func startKeepers(t *testing.T, seed uint64, retain int64, reporting bool) *keepers {
+	w := &keepers{T: t, feed: feedtest.New(5, seed), reporting: reporting}
 	w.feed.Step = 10 * protocol.Second
 	for i := range 5 {
 		w.all = append(w.all, &keeper{fsys: disk.NewMemory(seed), retain: retain})
@@ -53,16 +69,24 @@ func newKeepers(t *testing.T, seed uint64, retain int64) *keepers {
 	return w
 }
 
-func (k *keeper) open(fsys disk.FS, g *protocol.Genesis) (err error) {
-	if k.log, err = wal.Open(fsys, "log", wal.Options{FileBytes: keeperFile}); err == nil {
-		k.archive, err = archive.Open(k.log, g, archive.Options{RetainBytes: k.retain, RecentBytes: 1, TableEntries: 100})
+func (w *keepers) open(k *keeper, fsys disk.FS) (err error) {
+	if k.log, err = wal.Open(fsys, "log", wal.Options{FileBytes: keeperFile}); err != nil {
+		return err
 	}
+	options := archive.Options{RetainBytes: k.retain, RecentBytes: 1, TableEntries: 100}
+	if w.reporting {
+		if k.reports, err = OpenReports(k.log, w.feed.Genesis, k.retain, func(_, _ uint64) {}); err != nil {
+			return err
+		}
+		k.reports.spacing, options.Claims = leastRetain/64, k.reports.Claims
+	}
+	k.archive, err = archive.Open(k.log, w.feed.Genesis, options)
 	return err
 }
 
 func (w *keepers) start(i int) {
 	k := w.all[i]
-	check(w, k.open(k.fsys, w.feed.Genesis))
+	check(w, w.open(k, k.fsys))
 	k.Service = New(Config{Genesis: w.feed.Genesis, Self: i, Archive: k.archive, BackfillRate: 2 << 20, Send: func(to int, data []byte) {
 		w.queue = append(w.queue, delivery{from: i, to: to, data: data})
 	}})
@@ -86,7 +110,10 @@ func (w *keepers) scrub(k *keeper) {
 		var err error
 		at, err = k.log.Scrub(at, k.log.Synced(), func(int) error { return nil })
 		if damage, ok := errors.AsType[*wal.DamageError](err); ok {
-			err = k.archive.Inspect(damage.At, damage.Resume)
+			if err = k.archive.Inspect(damage.At, damage.Resume); k.reports != nil {
+				k.reports.Damaged(damage.At, damage.Resume)
+				err = errors.Join(err, k.reports.Recheck())
+			}
 		}
 		check(w, err)
 	}
@@ -101,11 +128,25 @@ func (w *keepers) order(bytes, payload, reports int) {
 		}
 		w.entries = append(w.entries, b.Entries...)
 		for _, k := range w.up() {
-			k.log.Append(wal.KindSegment, make([]byte, reports))
-			check(w, k.archive.Append(archive.Page{Certificate: b.Certificate, Entries: b.Entries, Txs: b.Txs, Locs: b.Log(k.log), Span: b.Span}))
+			k.log.Append(wal.KindConsensus, make([]byte, reports))
+			check(w, k.archive.Append(archive.Page{Certificate: b.Certificate, Entries: b.Entries, Txs: b.Txs, Locs: logRun(k.log, b.Txs), Span: b.Span}))
 		}
+		w.report(reports, b.Txs)
 		w.tick()
 	}
+}
+
+// logRun logs bodies in a record that a survey can read.
+func logRun(log *wal.Log, bodies []protocol.Tx) (locs []wal.Loc) {
+	var txs []*pool.Tx
+	for _, body := range bodies {
+		txs = append(txs, &pool.Tx{Body: body})
+	}
+	history.NewRecorder(log).Bodies(txs)
+	for _, tx := range txs {
+		locs = append(locs, tx.Loc)
+	}
+	return locs
 }
 
 func (w *keepers) tick() {
@@ -119,6 +160,7 @@ func (w *keepers) tick() {
 		}
 	}
 	for _, k := range w.up() {
+		w.fetchReports(k)
 		_, err := k.log.Sync()
 		check(w, errors.Join(err, k.archive.Maintain()))
 		_, err = k.log.Sync()
@@ -129,12 +171,21 @@ func (w *keepers) tick() {
 // settle orders one block, so that all know the head, and waits until nobody fetches.
 func (w *keepers) settle() {
 	w.Helper()
-	w.order(1, 100, 0)
-	for start := w.now; slices.ContainsFunc(w.up(), func(k *keeper) bool { return k.Holes().Fetching > 0 }); w.tick() {
+	if w.order(1, 100, 0); w.reporting {
+		w.order(1, 100, 0) // The block at which one joined may have no certificate but its child's.
+	}
+	for start := w.now; slices.ContainsFunc(w.up(), func(k *keeper) bool { return k.Holes().Fetching > 0 || w.regains(k) || w.fetchReports(k) }); w.tick() {
 		if w.now > start+2*time.Minute {
 			w.Fatal("an operator is still fetching")
 		}
 	}
+}
+
+// regains reports whether a keeper wants what a peer holds. A restart may bring back what was pruned.
+func (w *keepers) regains(k *keeper) bool {
+	return slices.ContainsFunc(w.up(), func(peer *keeper) bool {
+		return len(without(k.archive.Missing(), peer.archive.Holes(span{To: k.archive.Size()}))) > 0
+	})
 }
 
 func (w *keepers) replace(i int, retain int64) {
@@ -145,10 +196,15 @@ func (w *keepers) replace(i int, retain int64) {
 }
 
 // promised returns the position from which the feed fits in half a retained size.
-func (w *keepers) promised(retain int64) (from int) {
-	room := retain / 2
-	for from = len(w.costs); from > 0 && (retain == 0 || room >= w.costs[from-1]); from-- {
-		room -= w.costs[from-1]
+func (w *keepers) promised(retain int64) int { return fitting(w.costs, retain/2) }
+
+// fitting returns the index from which costs fit in a room, of which 0 has no limit.
+func fitting(costs []int64, room int64) (from int) {
+	if room == 0 {
+		return 0
+	}
+	for from = len(costs); from > 0 && room >= costs[from-1]; from-- {
+		room -= costs[from-1]
 	}
 	return from
 }
@@ -175,6 +231,7 @@ func (w *keepers) judge(event string) {
 	for _, k := range w.all {
 		served = append(served, w.served(k))
 	}
+	w.judgeReports(event)
 	shared := w.promised(leastRetain)
 	for i, k := range w.all {
 		if holes := k.Holes(); holes.Fetching+holes.Lost > 0 {
@@ -209,7 +266,7 @@ func mistreat(t *testing.T, seed uint64) {
 	traffic := func(w *keepers) {
 		w.order(random.IntN(leastRetain), []int{40, 300, 4000}[random.IntN(3)], random.IntN(2)*20<<10)
 	}
-	w := newKeepers(t, seed, leastRetain)
+	w := newReportingKeepers(t, seed, leastRetain)
 	for round := range 25 {
 		i, retain := random.IntN(5), []int64{0, leastRetain, leastRetain, 2 * leastRetain}[random.IntN(4)]
 		k, event := w.all[i], []string{"a new disk", "a new setting", "an outage", "rot", "a missing file", "read errors", "a blackout"}[random.IntN(7)]
@@ -235,8 +292,8 @@ func mistreat(t *testing.T, seed uint64) {
 		case "read errors":
 			w.stop(i)
 			var reads atomic.Int64
-			good := random.Int64N(10)
-			err := k.open(feedtest.Flaky{FS: k.fsys, Fails: func() bool { return reads.Add(1) > good }}, w.feed.Genesis)
+			good := random.Int64N(40)
+			err := w.open(k, feedtest.Flaky{FS: k.fsys, Fails: func() bool { return reads.Add(1) > good }})
 			if reads.Load() > good && !errors.Is(err, syscall.EIO) {
 				t.Fatalf("a start with read errors gave %v", err)
 			}
@@ -263,7 +320,7 @@ func (w *keepers) restartAll(change func(*keeper)) {
 
 func TestANewDiskTakesHalfTheRetainedSizeWhateverThePayloads(t *testing.T) {
 	for _, payloads := range [][2]int{{40, 4000}, {4000, 40}} {
-		w := newKeepers(t, 1, 0)
+		w := newKeepers(t, 0)
 		w.order(32*leastRetain, payloads[0], 0)
 		w.order(leastRetain/8, payloads[1], 0)
 		w.replace(0, 6*leastRetain)
@@ -275,7 +332,7 @@ func TestANewDiskTakesHalfTheRetainedSizeWhateverThePayloads(t *testing.T) {
 }
 
 func TestRetentionDeletesTheOldestAfterABackfill(t *testing.T) {
-	w := newKeepers(t, 1, 0)
+	w := newKeepers(t, 0)
 	w.order(6*leastRetain, 1000, 0)
 	w.replace(0, 0)
 	w.stop(0)
@@ -298,7 +355,7 @@ func TestRetentionDeletesTheOldestAfterABackfill(t *testing.T) {
 }
 
 func TestARaisedRetentionFetchesAgain(t *testing.T) {
-	w := newKeepers(t, 1, leastRetain)
+	w := newKeepers(t, leastRetain)
 	w.replace(4, 0)
 	w.order(3*leastRetain, 1000, 0)
 	w.stop(0)
@@ -311,7 +368,7 @@ func TestARaisedRetentionFetchesAgain(t *testing.T) {
 }
 
 func TestPrunedStaysPrunedWhenAllHaveNewDisksAndRestart(t *testing.T) {
-	w := newKeepers(t, 1, leastRetain)
+	w := newKeepers(t, leastRetain)
 	w.order(2*leastRetain, 1000, 0)
 	for i := range w.all {
 		w.replace(i, 8*leastRetain)
@@ -324,7 +381,7 @@ func TestPrunedStaysPrunedWhenAllHaveNewDisksAndRestart(t *testing.T) {
 }
 
 func TestAnOperatorThatIsBehindNeverSaysPruned(t *testing.T) {
-	w := newKeepers(t, 1, 0)
+	w := newKeepers(t, 0)
 	w.order(1, 100, 0)
 	size := uint64(len(w.entries))
 	if m := w.all[0].server.entries(&getEntries{span: span{From: size, To: size + 1}}).(*refusal); m.code == protocol.CodePruned {
@@ -333,7 +390,7 @@ func TestAnOperatorThatIsBehindNeverSaysPruned(t *testing.T) {
 }
 
 func TestAMissingOldestFileIsLostAndNotPruned(t *testing.T) {
-	w := newKeepers(t, 1, 2*leastRetain)
+	w := newKeepers(t, 2*leastRetain)
 	w.order(3*leastRetain/2, 1000, 0)
 	w.restartAll(func(k *keeper) { check(t, k.fsys.Remove(k.files()[0])) })
 	for range 2 {
@@ -346,7 +403,7 @@ func TestAMissingOldestFileIsLostAndNotPruned(t *testing.T) {
 }
 
 func TestAReceiptFromANewDiskNamesItsBlock(t *testing.T) {
-	w := newKeepers(t, 1, 0)
+	w := newKeepers(t, 0)
 	w.order(keeperFile, 1000, 0)
 	w.order(2*maxPages*8<<10, 5000, 0) // Blocks of one transaction.
 	var heights []uint64

@@ -3,6 +3,7 @@ package catchup
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sort"
@@ -29,11 +30,12 @@ var errEnough = errors.New("enough was read")
 type place struct {
 	span
 	loc, end wal.Loc // Of a start: the mark, and the checkpoint's record.
+	bytes    int64   // Of a start: the weight of the replica's records since the start before.
 }
 
 // Reports knows which blocks' reports a log holds, and reads them. They are in the
 // replica's records if this operator ordered the block, and otherwise in a bundle
-// that came from a peer. Whatever a read fails to find becomes a hole.
+// that came from a peer or that retention made. Whatever a read fails to find becomes a hole.
 //
 // Like the archive it is a function of a prefix of the log, and never syncs. It is
 // safe for concurrent use.
@@ -42,6 +44,7 @@ type Reports struct {
 	genesis *protocol.Genesis
 	retain  int64
 	onLoss  func(blocks span)
+	spacing wal.Loc // Replaces startEvery in tests.
 
 	// surveying guards the fields below.
 	surveying sync.Mutex
@@ -50,12 +53,16 @@ type Reports struct {
 	opened    wal.Loc // The log's end when this process began to write.
 	first     wal.Loc // The log's, when last seen.
 	index     reportsIndex
+	newest    int64   // The weight of the replica's records since the last start.
+	weighed   wal.Loc // The last of those.
+	dueAt     wal.Loc // How far the log was surveyed when due was worked out.
 
 	// mu guards the fields below, and is never held across a disk read.
 	mu       sync.Mutex
 	current  bool   // The survey has reached the end of the log once.
 	top      uint64 // The last final block in the log.
 	floor    uint64 // The holes below it were made on purpose, here or by peers.
+	due      uint64 // Where the window begins. It only rises.
 	held     []span // Replaced, never changed.
 	forgone  []span // Holes that peers have pruned.
 	lost     bool   // held has shrunk, or floor risen, since the index was saved.
@@ -66,11 +73,14 @@ type Reports struct {
 
 // OpenReports loads the index. If that is absent or damaged, the survey starts at
 // the beginning of the log. onLoss is told of blocks that were held and are not.
-func OpenReports(log *wal.Log, g *protocol.Genesis, retainBytes int64, onLoss func(from, to uint64)) *Reports {
-	r := &Reports{log: log, genesis: g, retain: retainBytes, floor: 1, onLoss: func(s span) { onLoss(s.From, s.To-1) }}
-	r.load()
+func OpenReports(log *wal.Log, g *protocol.Genesis, retainBytes int64, onLoss func(from, to uint64)) (*Reports, error) {
+	r := &Reports{log: log, genesis: g, retain: retainBytes, floor: 1, spacing: startEvery, onLoss: func(s span) { onLoss(s.From, s.To-1) }}
+	if err := r.load(); err != nil && !errors.Is(err, wal.ErrDamaged) && !errors.Is(err, wal.ErrPruned) {
+		return nil, fmt.Errorf("read the index of reports: %w", err)
+	}
 	if r.surveyed = log.First(); len(r.starts) > 0 {
-		r.surveyed = max(r.surveyed, r.starts[len(r.starts)-1].loc)
+		last := r.starts[len(r.starts)-1]
+		r.surveyed, r.weighed = max(r.surveyed, last.loc), last.end
 	}
 	r.walker = history.NewWalker(g, r.top+1, true, func(b history.Block) error {
 		r.mu.Lock()
@@ -83,17 +93,17 @@ func OpenReports(log *wal.Log, g *protocol.Genesis, retainBytes int64, onLoss fu
 	r.walker.Checkpoint = func(c *history.Checkpoint, at wal.Loc) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
-		if n := len(r.starts); c.Mark >= log.First() && (n == 0 || c.Block.Height >= r.starts[n-1].From && c.Mark >= r.starts[n-1].loc+startEvery) {
-			start := place{span{From: c.Block.Height + 1}, c.Mark, at}
-			r.starts, r.index.unsaved = append(r.starts, start), append(r.index.unsaved, start)
+		if n := len(r.starts); c.Mark >= log.First() && (n == 0 || c.Block.Height >= r.starts[n-1].From && c.Mark >= r.starts[n-1].loc+r.spacing) {
+			start := place{span{From: c.Block.Height + 1}, c.Mark, at, r.newest}
+			r.starts, r.index.unsaved, r.newest = append(r.starts, start), append(r.index.unsaved, start), 0
 		}
 	}
-	return r
+	return r, nil
 }
 
 func (r *Reports) hold(s span) { r.held = add(r.held, s) }
 
-// shelve notes a bundle. Any that it overlaps was damaged.
+// shelve notes a bundle. Any that it overlaps was damaged, or has been moved.
 func (r *Reports) shelve(p place) {
 	i := r.bundleAbove(p.From)
 	j := i
@@ -131,13 +141,13 @@ func (r *Reports) Survey() (done bool, err error) {
 		if err == nil {
 			r.mu.Lock()
 			defer r.mu.Unlock()
-			bundle := place{span{From: from, To: to + 1}, record.Loc, record.Loc + wal.Loc(len(record.Data))}
+			bundle := place{span{From: from, To: to + 1}, record.Loc, record.Loc + wal.Loc(len(record.Data)), int64(len(record.Data))}
 			r.shelve(bundle)
 			r.hold(bundle.span)
 			r.index.unsaved = append(r.index.unsaved, bundle)
 		}
 		return err
-	}, r.Damaged)
+	}, r.weighRecord, r.Damaged)
 	if errors.Is(err, wal.ErrPruned) {
 		return false, nil // The next call goes on from what is left.
 	} else if err != nil {
@@ -147,15 +157,26 @@ func (r *Reports) Survey() (done bool, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.top, r.current = max(r.top, r.walker.Height()), r.current || done
-	r.dropPruned()
-	r.saveIfDue()
+	if r.dropPruned(); r.dueAt == 0 || int64(r.surveyed-r.dueAt) > r.retain/64 {
+		r.weigh()
+	}
+	if r.lost || r.surveyed >= r.index.covered+indexEvery*r.spacing {
+		r.save()
+	}
 	return done, nil
 }
 
+func (r *Reports) surveyAll() (err error) {
+	for done := false; !done && err == nil; {
+		done, err = r.Survey()
+	}
+	return err
+}
+
 // scan visits the records of reports until errEnough, and goes on past damage.
-func (r *Reports) scan(from wal.Loc, lowest, highest wal.Kind, visit func(wal.Record) error, damaged func(from, to wal.Loc)) error {
+func (r *Reports) scan(from wal.Loc, lowest, highest wal.Kind, visit func(wal.Record) error, passed func(wal.Kind, wal.Loc, int), damaged func(from, to wal.Loc)) error {
 	for {
-		err := r.log.ScanKinds(from, lowest, highest, visit)
+		err := r.log.Skim(from, lowest, highest, visit, passed)
 		if damage, ok := errors.AsType[*wal.DamageError](err); ok {
 			damaged(damage.At, damage.Resume)
 			from = damage.Resume
@@ -164,33 +185,6 @@ func (r *Reports) scan(from wal.Loc, lowest, highest wal.Kind, visit func(wal.Re
 		} else {
 			return err
 		}
-	}
-}
-
-// dropPruned forgets what has left the log. Unless retention took it, that makes holes.
-func (r *Reports) dropPruned() {
-	first := r.log.First()
-	if !r.log.Pruned() || first == r.first {
-		return
-	}
-	r.starts = slices.DeleteFunc(r.starts, func(p place) bool { return p.loc < first })
-	own := span{To: r.top + 1}
-	if len(r.starts) > 0 {
-		own.To, r.first = r.starts[0].From, first
-	}
-	r.held = subtract(r.held, own)
-	var kept []span
-	highest := own.To
-	r.bundles = slices.DeleteFunc(r.bundles, func(p place) bool {
-		if p.loc < first {
-			r.held, highest = subtract(r.held, p.span), max(highest, p.To)
-		} else {
-			kept = append(kept, p.span)
-		}
-		return p.loc < first
-	})
-	if r.held = common([][]span{r.held, kept}, 1); r.retain > 0 && first <= r.log.PrunedBelow() {
-		r.floor = max(r.floor, highest)
 	}
 }
 
@@ -266,22 +260,6 @@ func (r *Reports) missing() []span {
 	return nil
 }
 
-// wantedFrom leaves out what was pruned, and what lies beyond the newest bundles
-// that fill a quarter of the retained size. The fetched feed may take a half.
-func (r *Reports) wantedFrom() uint64 {
-	room, floor := r.retain/4, r.floor
-	// Retention never leaves less than the retained size, so the setting has risen.
-	if r.retain <= 0 || int64(r.log.End()-r.log.First()) < r.retain {
-		floor = 1
-	}
-	for i := len(r.bundles) - 1; r.retain > 0 && i >= 0; i-- {
-		if room -= int64(r.bundles[i].end - r.bundles[i].loc); room < 0 {
-			return max(floor, r.bundles[i].From)
-		}
-	}
-	return floor
-}
-
 // Lacks returns why the first block in [from, to] that is not held is not, or nil if all are.
 func (r *Reports) Lacks(from, to uint64) error {
 	_, err := r.lacks(from, to)
@@ -329,6 +307,10 @@ func (r *Reports) Walk(from, to uint64, visit func(history.Block) error) error {
 }
 
 func (r *Reports) walk(rest span, outline bool, visit func(history.Block) error) error {
+	advance := func(b history.Block) error {
+		rest.From = b.Block.Height + 1
+		return visit(b)
+	}
 	for rest.From < rest.To {
 		part, source := r.locate(rest)
 		if part.From >= part.To {
@@ -336,11 +318,14 @@ func (r *Reports) walk(rest span, outline bool, visit func(history.Block) error)
 		}
 		var err error
 		if source.To != 0 {
-			err = r.walkBundle(part, source, visit)
+			err = r.walkBundle(part, source, advance)
 		} else {
-			err = r.walkOwn(part, source.loc, outline, visit)
+			err = r.walkOwn(part, source.loc, outline, advance)
 		}
 		if errors.Is(err, wal.ErrPruned) {
+			if now, moved := r.locate(rest); now.From == max(rest.From, part.From) && moved != source {
+				continue
+			}
 			return protocol.Errorf(protocol.CodePruned, "this operator has deleted the reports of block %d", part.From)
 		} else if err != nil {
 			return err
@@ -371,18 +356,27 @@ func (r *Reports) locate(s span) (part span, source place) {
 	return part, place{}
 }
 
-func (r *Reports) walkBundle(part span, bundle place, visit func(history.Block) error) error {
+// readBundle makes a hole of a bundle that is damaged, and returns nil.
+func (r *Reports) readBundle(bundle place) ([]byte, error) {
 	record, err := r.log.Read(bundle.loc)
 	if errors.Is(err, wal.ErrDamaged) {
 		r.mu.Lock()
 		r.bundles = slices.DeleteFunc(r.bundles, func(p place) bool { return p == bundle })
 		r.mu.Unlock()
 		r.lose(bundle.span)
-		return nil
+		return nil, nil
 	} else if err != nil {
+		return nil, err
+	}
+	return record.Data, nil
+}
+
+func (r *Reports) walkBundle(part span, bundle place, visit func(history.Block) error) error {
+	data, err := r.readBundle(bundle)
+	if data == nil {
 		return err
 	}
-	return history.ReadBundle(record.Data, r.genesis, func(b history.Block) error {
+	return history.ReadBundle(data, r.genesis, func(b history.Block) error {
 		if b.Block.Height < part.From || b.Block.Height >= part.To {
 			return nil
 		}
@@ -405,7 +399,7 @@ func (r *Reports) walkOwn(part span, start wal.Loc, outline bool, visit func(his
 			return errEnough
 		}
 		return nil
-	}, func(_, _ wal.Loc) {})
+	}, func(wal.Kind, wal.Loc, int) {}, func(_, _ wal.Loc) {})
 	if err = cmp.Or(refusal, err); err == nil {
 		r.lose(part)
 	}

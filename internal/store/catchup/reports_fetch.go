@@ -35,6 +35,8 @@ type download struct {
 	blocks span
 	pieces chan piece
 	alive  chan struct{}
+	// lenient takes a copy that lacks checkpoints, and sparse says that one was refused.
+	lenient, sparse bool
 }
 
 // fetch asks one peer for the newest blocks that nobody else is being asked for.
@@ -54,6 +56,8 @@ func (x *Exchange) fetch(ctx context.Context, peer int) {
 		switch got, end := x.download(ctx, peer, d); {
 		case x.settle(peer, d, got, end):
 			penalty = firstPause
+		case d.sparse:
+			pause = giveUpAfter
 		case got.From < got.To && end.last:
 			pause = 2 * lookEvery
 		default:
@@ -79,7 +83,10 @@ func (x *Exchange) claim(peer int) *download {
 		return nil
 	}
 	x.lastID++
-	p.download = &download{x.lastID, lastPart(free[len(free)-1], copyBlocks), make(chan piece, copyWindow+1), make(chan struct{}, 1)}
+	blocks := lastPart(free[len(free)-1], copyBlocks)
+	// A liar can leave certificates out. Such a copy is taken only once the others have had their turn, and sent no better.
+	p.download = &download{id: x.lastID, blocks: blocks, pieces: make(chan piece, copyWindow+1), alive: make(chan struct{}, 1),
+		lenient: len(intersect(p.sparse, []span{blocks})) > 0}
 	return p.download
 }
 
@@ -91,7 +98,7 @@ func (x *Exchange) download(ctx context.Context, peer int, d *download) (got spa
 	defer x.Send(peer, copyMessage(kindCopyStop, d.id))
 	in := &receiver{Exchange: x, ctx: ctx, peer: peer, d: d}
 	var storeErr error
-	importer := history.Importer{Genesis: x.Reports.genesis, From: d.blocks.From, To: d.blocks.To - 1, Final: x.Reports.precedesHeld,
+	importer := history.Importer{Genesis: x.Reports.genesis, From: d.blocks.From, To: d.blocks.To - 1, Final: x.Reports.precedesHeld, Strict: !d.lenient,
 		Store: func(bundle []byte) error {
 			storeErr = x.Reports.store(ctx, bundle)
 			return storeErr
@@ -101,7 +108,7 @@ func (x *Exchange) download(ctx context.Context, peer int, d *download) (got spa
 		for in.err == nil && importer.From < d.blocks.To {
 			in.next()
 		}
-	} else if in.err == nil && storeErr == nil {
+	} else if d.sparse = errors.Is(err, history.ErrSparse); !d.sparse && in.err == nil && storeErr == nil {
 		x.OnFault(peer, err)
 	}
 	return span{From: d.blocks.From, To: importer.From}, in.piece
@@ -112,7 +119,13 @@ func (x *Exchange) settle(peer int, d *download, got span, end piece) bool {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	p := &x.partners[peer]
-	p.download = nil
+	if p.download = nil; d.sparse {
+		p.sparse = intersect(add(p.sparse, d.blocks), x.Reports.missing())
+	} else if got.From < got.To && !d.lenient {
+		for i := range x.partners {
+			x.partners[i].sparse = subtract(x.partners[i].sparse, d.blocks)
+		}
+	}
 	if got.From < got.To {
 		x.served(time.Since(x.began), got)
 		p.refused, p.pruned, p.failing = subtract(p.refused, got), subtract(p.pruned, got), false
@@ -120,6 +133,10 @@ func (x *Exchange) settle(peer int, d *download, got span, end piece) bool {
 	}
 	lacks := end.blocks
 	absent := end.code == protocol.CodeNotHeld || end.code == protocol.CodePruned || end.code == protocol.CodeNotFound
+	if d.sparse {
+		p.failing = false // It has the blocks, so they are not lost.
+		return false
+	}
 	if p.failing = !absent || got.From < lacks.From || got.From >= lacks.To; p.failing {
 		return false
 	}
@@ -175,17 +192,14 @@ func (r *receiver) next() {
 }
 
 // store logs a bundle, and returns once its blocks are held.
-func (r *Reports) store(ctx context.Context, bundle []byte) (err error) {
+func (r *Reports) store(ctx context.Context, bundle []byte) error {
 	for synced := r.log.Synced(); r.log.End()-synced > maxBacklog; synced = r.log.Synced() {
 		if !wait.Sleep(ctx, lookEvery/10) {
 			return ctx.Err()
 		}
 	}
 	r.log.Append(wal.KindReports, bundle)
-	for done := false; !done && err == nil; {
-		done, err = r.Survey()
-	}
-	return err
+	return r.surveyAll()
 }
 
 // precedesHeld reports whether b is the parent of a block that is held.

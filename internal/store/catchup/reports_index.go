@@ -5,16 +5,18 @@ import (
 	"errors"
 	"slices"
 
-	"tidewater/internal/store/history"
 	"tidewater/internal/store/wal"
 	"tidewater/protocol"
 )
 
 const (
-	// indexEvery bounds the log that is surveyed again after a restart.
-	indexEvery = 32 << 20
+	// indexVersion is that of the index's records. Those of version 1 have no weights.
+	indexVersion = 2
+	// indexEvery bounds the log that is surveyed again after a restart, in multiples of startEvery.
+	indexEvery = 8
 	// maxIndexItems is more than a record has room for.
 	maxIndexItems = wal.MaxRecordBytes / 16
+	unweighed     = -1
 )
 
 // reportsIndex is the state of the chain of records that spares a restart the
@@ -25,37 +27,34 @@ type reportsIndex struct {
 	unsaved []place
 }
 
-func (r *Reports) saveIfDue() {
+func (r *Reports) save() {
 	x := &r.index
-	if !r.lost && r.surveyed < x.covered+indexEvery {
-		return
-	}
-	b := appendFields(nil, history.Version, uint64(x.last), r.top, r.floor)
+	b := appendFields(nil, indexVersion, uint64(x.last), r.top, r.floor)
 	b = binary.BigEndian.AppendUint32(b, uint32(len(r.held)))
 	for _, s := range r.held {
 		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, s.From), s.To)
 	}
 	for _, p := range x.unsaved {
-		b = appendFields(b, 0, p.From, p.To, uint64(p.loc), uint64(p.end))
+		b = appendFields(b, 0, p.From, p.To, uint64(p.loc), uint64(p.end), uint64(p.bytes))
 	}
 	*x, r.lost = reportsIndex{last: r.log.Append(wal.KindReportsIndex, b), covered: r.surveyed}, false
 	r.log.SetMark(wal.OwnerReports, x.last)
 }
 
 // load takes in the whole chain, or nothing.
-func (r *Reports) load() {
+func (r *Reports) load() error {
 	var places [][]place
 	var top, floor uint64
 	var held []span
 	newest := r.log.Mark(wal.OwnerReports)
 	for loc := newest; loc >= r.log.First(); {
 		record, err := r.log.Read(loc)
-		if err != nil || record.Kind != wal.KindReportsIndex {
-			return
+		if err != nil {
+			return err
 		}
 		in := protocol.NewReader(record.Data)
 		version, previous, itsTop, itsFloor := in.Uint8(), wal.Loc(in.Uint64()), in.Uint64(), in.Uint64()
-		if version != history.Version || previous >= loc {
+		if record.Kind != wal.KindReportsIndex || version == 0 || version > indexVersion || previous >= loc {
 			in.Fail(errors.New("the index is malformed"))
 		}
 		spans := make([]span, in.Count(16, maxIndexItems))
@@ -65,10 +64,14 @@ func (r *Reports) load() {
 		var added []place
 		for in.Len() > 0 && in.Err() == nil {
 			in.Uint8()
-			added = append(added, place{span{From: in.Uint64(), To: in.Uint64()}, wal.Loc(in.Uint64()), wal.Loc(in.Uint64())})
+			p := place{span{From: in.Uint64(), To: in.Uint64()}, wal.Loc(in.Uint64()), wal.Loc(in.Uint64()), unweighed}
+			if version == indexVersion {
+				p.bytes = int64(in.Uint64())
+			}
+			added = append(added, p)
 		}
-		if in.Finish() != nil {
-			return
+		if err := in.Finish(); err != nil {
+			return errors.Join(wal.ErrDamaged, err)
 		}
 		if loc == newest {
 			top, floor, held = itsTop, itsFloor, spans
@@ -77,11 +80,18 @@ func (r *Reports) load() {
 	}
 	r.top, r.floor, r.held, r.index = top, max(floor, 1), held, reportsIndex{last: newest}
 	slices.Reverse(places)
+	previous := r.log.First()
 	for _, p := range slices.Concat(places...) {
 		if p.To != 0 {
+			p.bytes = int64(p.end - p.loc)
 			r.shelve(p)
-		} else {
-			r.starts = append(r.starts, p)
+			continue
 		}
+		if p.bytes == unweighed { // All the log since the start before is taken for runs.
+			p.bytes = max(int64(p.end-previous)/2, 0)
+		}
+		r.starts, previous = append(r.starts, p), p.end
 	}
+	r.dropUnheldBundles()
+	return nil
 }

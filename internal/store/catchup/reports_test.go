@@ -17,7 +17,6 @@ import (
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
-	"tidewater/internal/knownbug"
 	"tidewater/internal/store/disk"
 	"tidewater/internal/store/history"
 	"tidewater/internal/store/wal"
@@ -37,29 +36,61 @@ func certifiedChain(t testing.TB, length, txs int) (g *protocol.Genesis, blocks 
 	g, err := protocol.NewGenesis(draft)
 	check(t, err)
 	parent := consensus.GenesisBlock(5)
-	for height := uint64(1); height <= uint64(length); height++ {
-		items := make([]pool.Item, txs)
-		for i := range items {
-			copy(items[i].Ref[:], fmt.Sprint(height, " ", i))
-		}
-		s := lane.Sign(g, operatorKey(0), lane.Header{Height: height, Parent: parent.Cut[0].Hash, Frontier: protocol.Second, Acks: make([]uint64, 5)},
-			[]lane.Entry{{Stamp: 1, Run: pool.Draft(items...)}})
-		b := history.Block{Parent: parent, Block: &consensus.Block{Height: height, Parent: parent.Hash(), Cut: make([]consensus.Tip, 5)},
-			Segments: [][]*lane.Segment{{s}, nil, nil, nil, nil}}
-		b.Block.Cut[0] = consensus.Tip{Height: height, Hash: s.Hash}
-		if height%3 != 1 || height%10 == 0 {
-			b.Certificate = &protocol.Certificate{Commit: protocol.Commit{Block: b.Block.Hash(), Result: protocol.Result{Height: height}}}
-			if height%10 == 0 {
-				b.Checkpoint = fmt.Append(nil, "ledger ", height)
-				b.Certificate.Result.Checkpoint = ledger.HashCheckpoint(b.Checkpoint)
-			}
-			for i := range g.Quorum() {
-				b.Certificate.Votes = append(b.Certificate.Votes, protocol.Vote{Operator: i, Signature: g.Sign(operatorKey(i), protocol.PurposeCommit, b.Certificate.Message())})
-			}
-		}
+	for range length {
+		b := certifiedBlock(g, operatorKey, parent, txs)
 		blocks, parent = append(blocks, b), b.Block
 	}
 	return g, blocks
+}
+
+func certifiedBlock(g *protocol.Genesis, key func(int) *protocol.PrivateKey, parent *consensus.Block, txs int) history.Block {
+	height := parent.Height + 1
+	items := make([]pool.Item, txs)
+	for i := range items {
+		copy(items[i].Ref[:], fmt.Sprint(height, " ", i))
+	}
+	s := lane.Sign(g, key(0), lane.Header{Height: height, Parent: parent.Cut[0].Hash, Frontier: protocol.Second, Acks: make([]uint64, 5)},
+		[]lane.Entry{{Stamp: 1, Run: pool.Draft(items...)}})
+	b := history.Block{Parent: parent, Block: &consensus.Block{Height: height, Parent: parent.Hash(), Cut: make([]consensus.Tip, 5)},
+		Segments: [][]*lane.Segment{{s}, nil, nil, nil, nil}}
+	b.Block.Cut[0] = consensus.Tip{Height: height, Hash: s.Hash}
+	for i := range b.Block.Cut {
+		b.Block.Cut[i].Frontier = protocol.Stamp(height/10) * ledger.CheckpointInterval
+	}
+	if height%3 != 1 || height%10 == 0 {
+		b.Certificate = &protocol.Certificate{Commit: protocol.Commit{Block: b.Block.Hash(), Result: protocol.Result{Height: height}}}
+		if height%10 == 0 {
+			b.Checkpoint = fmt.Append(nil, "ledger ", height)
+			b.Certificate.Result.Checkpoint = ledger.HashCheckpoint(b.Checkpoint)
+		}
+		for i := range g.Quorum() {
+			b.Certificate.Votes = append(b.Certificate.Votes, protocol.Vote{Operator: i, Signature: g.Sign(key(i), protocol.PurposeCommit, b.Certificate.Message())})
+		}
+	}
+	return b
+}
+
+// logBlock logs a block as a replica does. One that it joins at comes without its segment.
+func logBlock(log *wal.Log, b history.Block, joins bool) {
+	recorder := history.NewRecorder(log)
+	if s := b.Segments[0][0]; !joins {
+		s.Entries[0].Run.Oldest = 0
+		recorder.Segment(s, false)
+	}
+	if b.Checkpoint != nil {
+		recorder.Checkpoint(&history.Checkpoint{Block: b.Block, Certificate: b.Certificate, Mark: log.End(), Ledger: b.Checkpoint})
+	}
+	recorder.Final(b.Block, b.Certificate)
+}
+
+// copyReports fetches some blocks as an Exchange does.
+func copyReports(t testing.TB, from, to *Reports, blocks span) {
+	var data bytes.Buffer
+	out := history.NewCopier(&data)
+	check(t, errors.Join(from.Walk(blocks.From, blocks.To-1, out.Write), out.Close()))
+	importer := history.Importer{Genesis: to.genesis, From: blocks.From, To: blocks.To - 1, Final: to.precedesHeld,
+		Store: func(bundle []byte) error { return to.store(t.Context(), bundle) }}
+	check(t, importer.Import(&data))
 }
 
 // holder is an operator's log and its reports.
@@ -80,20 +111,22 @@ func newHolder(t testing.TB, g *protocol.Genesis, retain int64, blocks []history
 	fsys := disk.NewMemory(1)
 	log, err := wal.Open(fsys, "log", wal.Options{FileBytes: 1 << 20})
 	check(t, err)
-	recorder, last := history.NewRecorder(log), uint64(0)
+	last := uint64(0)
 	for _, b := range blocks {
-		if s := b.Segments[0][0]; b.Block.Height == last+1 {
-			s.Entries[0].Run.Oldest = 0
-			recorder.Segment(s, false)
-		}
-		if last = b.Block.Height; b.Checkpoint != nil {
-			recorder.Checkpoint(&history.Checkpoint{Block: b.Block, Certificate: b.Certificate, Mark: log.End(), Ledger: b.Checkpoint})
-		}
-		recorder.Final(b.Block, b.Certificate)
+		logBlock(log, b, b.Block.Height != last+1)
+		last = b.Block.Height
 	}
-	h := &holder{TB: t, disk: fsys, Reports: OpenReports(log, g, retain, func(_, _ uint64) {})}
+	h := &holder{TB: t, disk: fsys}
+	h.Reports, err = OpenReports(log, g, retain, func(_, _ uint64) {})
+	check(t, err)
 	h.survey()
 	return h
+}
+
+func (h *holder) reopen(retain int64) {
+	var err error
+	h.Reports, err = OpenReports(h.log, h.genesis, retain, func(_, _ uint64) {})
+	check(h, err)
 }
 
 func (h *holder) survey() {
@@ -176,6 +209,33 @@ func TestReportsComeFromTheOneHonestPeerThatHasThem(t *testing.T) {
 					t.Error("the honest peer was blamed")
 				}
 			})
+		})
+	}
+}
+
+func TestACopyWithoutCheckpointsIsTakenOnlyIfNoPeerHasABetterOne(t *testing.T) {
+	g, blocks := certifiedChain(t, 60, 3)
+	stripped := slices.Clone(blocks)
+	for i := range stripped[:49] {
+		stripped[i].Certificate, stripped[i].Checkpoint = nil, nil
+	}
+	for _, better := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			joiner, honest := newHolder(t, g, 0, blocks[49:]), newHolder(t, g, 0, blocks)
+			holders := []*holder{joiner, honest}
+			for range 3 {
+				holders = append(holders, newHolder(t, g, 0, stripped))
+			}
+			honest.down.Store(true)
+			exchangeAmong(t, holders...)
+			time.Sleep(time.Second)
+			honest.down.Store(!better)
+			time.Sleep(time.Minute)
+			if better {
+				joiner.holds(blocks)
+			} else if joiner.holds(stripped); holders[2].faults.Load() > 0 {
+				t.Error("a peer was blamed for what it lacks")
+			}
 		})
 	}
 }
@@ -322,15 +382,11 @@ func TestReportsWithRetention(t *testing.T) {
 func TestARestartKnowsItsReportsWithoutReadingTheWholeLog(t *testing.T) {
 	g, blocks := certifiedChain(t, 500, pool.MaxRun)
 	h := newHolder(t, g, 0, slices.Concat(blocks[:5], blocks[29:]))
-	var data bytes.Buffer
-	out := history.NewCopier(&data)
-	check(t, errors.Join(newHolder(t, g, 0, blocks[:20]).Walk(6, 20, out.Write), out.Close()))
-	importer := history.Importer{Genesis: g, From: 6, To: 20, Store: func(bundle []byte) error { return h.store(t.Context(), bundle) }}
-	check(t, importer.Import(&data))
+	copyReports(t, newHolder(t, g, 0, blocks[:20]).Reports, h.Reports, span{From: 6, To: 21})
 	h.lose(span{From: 200, To: 201})
 	h.survey()
 
-	h.Reports = OpenReports(h.log, g, 0, func(_, _ uint64) {})
+	h.reopen(0)
 	if left := h.log.End() - h.surveyed; left > 2*startEvery {
 		t.Errorf("%d bytes are to be surveyed again", left)
 	}
@@ -372,24 +428,4 @@ func FuzzExchange(f *testing.F) {
 			t.Errorf("%d bytes passed for a message", len(data))
 		}
 	})
-}
-
-func TestReportsAreDeletedOldestFirst(t *testing.T) {
-	const retain = 4 << 20
-	g, blocks := certifiedChain(t, 300, pool.MaxRun)
-	source, h := newHolder(t, g, 0, blocks), newHolder(t, g, retain, blocks[289:])
-	for to := uint64(290); to > 20; to -= 30 {
-		var data bytes.Buffer
-		out := history.NewCopier(&data)
-		check(t, errors.Join(source.Walk(to-29, to, out.Write), out.Close()))
-		importer := history.Importer{Genesis: g, From: to - 29, To: to, Store: func(bundle []byte) error { return h.store(t.Context(), bundle) }}
-		check(t, importer.Import(&data))
-		h.survey()
-	}
-	h.log.SetMark(wal.OwnerReplica, h.log.End())
-	h.survey()
-	check(t, h.log.Prune(h.log.End()-retain))
-	h.survey()
-	check(t, h.Lacks(30, 30))
-	knownbug.Always(t, h.Lacks(280, 280))
 }

@@ -12,7 +12,7 @@ import (
 	"tidewater/protocol"
 )
 
-// A bundle is a record of blocks that came from a peer: the version, the first and
+// A bundle is a record of blocks that came from a peer, or that retention moved: the version, the first and
 // the last height, and a copy of those blocks.
 const (
 	bundleHeaderBytes = 1 + 8 + 8
@@ -20,7 +20,12 @@ const (
 	bundleBytes = 1 << 20
 	// MaxCopyBytes bounds what is read of one copy, and so any one block.
 	MaxCopyBytes = 192 << 20
+	// maxUncertified is how many checkpoints in a row a strict Importer takes without their certificates.
+	maxUncertified = 2
 )
+
+// ErrSparse means that a copy lacks so many checkpoints that no audit could start in it. Its sender may have no more.
+var ErrSparse = errors.New("the copy lacks the certificates of several checkpoints in a row")
 
 // BundleRange returns the heights of a bundle's first and last blocks.
 func BundleRange(bundle []byte) (from, to uint64, err error) {
@@ -37,6 +42,50 @@ func ReadBundle(bundle []byte, g *protocol.Genesis, visit func(Block) error) err
 	return Read(bytes.NewReader(bundle[bundleHeaderBytes:]), g, visit)
 }
 
+// newBundle takes a copy that has not been closed.
+func newBundle(from, to uint64, frames []byte) []byte {
+	bundle := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{Version}, from), to)
+	return append(append(bundle, frames...), frameEnd, 0, 0, 0, 0)
+}
+
+// Bundler makes bundles of blocks that are known to be final.
+type Bundler struct {
+	Store func(bundle []byte) error
+	// TooLarge is told of the blocks in [from, to] if no bundle has room for them.
+	TooLarge func(from, to uint64)
+
+	from, to uint64
+	buffer   bytes.Buffer
+	writer   *Writer
+}
+
+// Write adds a block, which must be above the last.
+func (m *Bundler) Write(b Block) error {
+	if b.Block.Height != m.to+1 || m.buffer.Len() >= bundleBytes {
+		if err := m.Flush(); err != nil {
+			return err
+		}
+	}
+	if m.to = b.Block.Height; m.writer == nil {
+		m.from, m.writer = m.to, NewCopier(&m.buffer)
+	}
+	return m.writer.Write(b)
+}
+
+// Flush stores the blocks that wait.
+func (m *Bundler) Flush() error {
+	if m.writer == nil {
+		return nil
+	}
+	defer m.buffer.Reset()
+	_ = m.writer.Flush() // writes to memory do not fail
+	if m.writer = nil; m.buffer.Len() > MaxCopyBytes {
+		m.TooLarge(m.from, m.to)
+		return nil
+	}
+	return m.Store(newBundle(m.from, m.to, m.buffer.Bytes()))
+}
+
 // Importer checks a peer's copy of the blocks [From, To], and makes bundles of them.
 // The copy may go on past To, to reach a certificate.
 type Importer struct {
@@ -47,6 +96,8 @@ type Importer struct {
 	// Final says whether a block is known to be final. It is asked of the last one, if
 	// the copy ends with no certificate.
 	Final func(*consensus.Block) bool
+	// Strict makes Import stop with ErrSparse.
+	Strict bool
 
 	last   *consensus.Block
 	buffer bytes.Buffer
@@ -54,6 +105,7 @@ type Importer struct {
 	// The blocks up to proven, which fill provenBytes of the buffer, are known to be final.
 	proven      uint64
 	provenBytes int
+	uncertified int // checkpoints in a row
 }
 
 // Import stores all that the copy proves, even if the rest is false or cut short.
@@ -76,6 +128,13 @@ func (m *Importer) take(b Block) error {
 	}
 	if err := b.CheckChain(m.Genesis, m.last); err != nil {
 		return err
+	}
+	if ledger.TakesCheckpoint(m.last.Watermark(), b.Block.Watermark()) {
+		if m.uncertified++; b.Certificate != nil {
+			m.uncertified = 0
+		} else if m.Strict && m.uncertified > maxUncertified {
+			return ErrSparse
+		}
 	}
 	if b.Certificate == nil {
 		b.Checkpoint = nil // nothing vouches for it
@@ -111,8 +170,7 @@ func (m *Importer) store() error {
 	if m.provenBytes == 0 {
 		return nil
 	}
-	bundle := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64([]byte{Version}, m.From), m.proven)
-	bundle = append(append(bundle, m.buffer.Bytes()[:m.provenBytes]...), frameEnd, 0, 0, 0, 0)
+	bundle := newBundle(m.From, m.proven, m.buffer.Bytes()[:m.provenBytes])
 	m.buffer.Reset()
 	m.From, m.writer, m.provenBytes = m.proven+1, nil, 0
 	return m.Store(bundle)

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"syscall"
 )
 
 // The witness file has two slots for the address below which Prune deletes. They are
@@ -45,7 +44,7 @@ func (l *Log) oldest(before Loc) (base, next Loc, ok bool) {
 }
 
 func (l *Log) remove(base, next Loc) error {
-	if err := errors.Join(l.recordCut(next), l.witness.Sync()); err != nil && !errors.Is(err, syscall.ENOSPC) {
+	if err := unlessFull(errors.Join(l.recordCut(next), l.witness.Sync())); err != nil {
 		return err
 	}
 	l.mu.Lock()
@@ -84,7 +83,7 @@ func (l *Log) loadCut() error {
 	}
 	l.cut = l.files[0]
 	for range cutSlots {
-		if err := l.recordCut(l.cut); err != nil && !errors.Is(err, syscall.ENOSPC) {
+		if err := unlessFull(l.recordCut(l.cut)); err != nil {
 			return err
 		}
 	}

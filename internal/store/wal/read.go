@@ -126,6 +126,11 @@ func (l *Log) Scan(from Loc, visit func(Record) error) error {
 // ScanKinds is Scan for the kinds from lowest to highest. It passes over other
 // payloads without reading or checking them.
 func (l *Log) ScanKinds(from Loc, lowest, highest Kind, visit func(Record) error) error {
+	return l.Skim(from, lowest, highest, visit, func(Kind, Loc, int) {})
+}
+
+// Skim is ScanKinds, and tells passed of every record that it has got past, of whatever kind.
+func (l *Log) Skim(from Loc, lowest, highest Kind, visit func(Record) error, passed func(kind Kind, loc Loc, length int)) error {
 	lowest = max(lowest, kindMarks+1)
 	if from == 0 {
 		from = l.First()
@@ -139,7 +144,7 @@ func (l *Log) ScanKinds(from Loc, lowest, highest Kind, visit func(Record) error
 			return err
 		}
 		limit = min(limit, end)
-		if err := l.scanFile(base, from, limit, lowest, highest, visit); err != nil {
+		if err := l.scanFile(base, from, limit, lowest, highest, visit, passed); err != nil {
 			return err
 		}
 		from = limit
@@ -184,7 +189,7 @@ func (l *Log) ScanAhead(from Loc, lowest, highest Kind, prepare func(Record) fun
 	return scanErr
 }
 
-func (l *Log) scanFile(base, from, limit Loc, lowest, highest Kind, visit func(Record) error) error {
+func (l *Log) scanFile(base, from, limit Loc, lowest, highest Kind, visit func(Record) error, passed func(Kind, Loc, int)) error {
 	c, err := newCursor(l.ReadAt, base, limit, scanBufferBytes)
 	if isDamage(err) {
 		return &DamageError{File: l.path(base), At: from, Resume: limit, Cause: err}
@@ -216,6 +221,7 @@ func (l *Log) scanFile(base, from, limit Loc, lowest, highest Kind, visit func(R
 		if err != nil {
 			return err
 		}
+		passed(h.kind, at+headerBytes, int(h.length))
 		at += h.size()
 	}
 	return nil

@@ -20,12 +20,12 @@ const Start = 1_800_000_000 * protocol.Second
 // Feed makes blocks, and remembers none of them.
 type Feed struct {
 	Genesis *protocol.Genesis
+	Keys    []*protocol.PrivateKey
 	// Step is the time between blocks.
 	Step protocol.Stamp
 	// PayloadBytes is the size of most payloads, at least 8. Some are longer.
 	PayloadBytes int
 
-	keys   []*protocol.PrivateKey
 	random *rand.Rand
 	edge   protocol.Edge
 	result protocol.Result
@@ -44,9 +44,9 @@ func New(n int, seed uint64) *Feed {
 	f := &Feed{Step: 10 * protocol.Millisecond, PayloadBytes: 8, random: rand.New(rand.NewPCG(seed, 1))}
 	draft := protocol.Genesis{Name: "feedtest"}
 	for i := range n {
-		f.keys = append(f.keys, protocol.KeyFromSeed([32]byte{1, byte(i)}))
+		f.Keys = append(f.Keys, protocol.KeyFromSeed([32]byte{1, byte(i)}))
 		draft.Operators = append(draft.Operators, protocol.Operator{
-			Name: fmt.Sprint("operator", i), Key: f.keys[i].Public(),
+			Name: fmt.Sprint("operator", i), Key: f.Keys[i].Public(),
 			PeerAddress: fmt.Sprint("127.0.0.1:", 1000+i), ClientURL: fmt.Sprint("http://127.0.0.1:", 2000+i),
 		})
 	}
@@ -68,7 +68,7 @@ func (f *Feed) Next(count int) Block {
 	var templates [2]protocol.Tx
 	for i := range min(count, len(templates)) {
 		expiry := result.Time + protocol.Stamp(1+f.random.IntN(29))*protocol.Second
-		templates[i] = must(protocol.SignTx(network, f.keys[0], f.random.Uint64(), expiry, make([]byte, f.PayloadBytes+5*i)))
+		templates[i] = must(protocol.SignTx(network, f.Keys[0], f.random.Uint64(), expiry, make([]byte, f.PayloadBytes+5*i)))
 	}
 	b := Block{Entries: make([]protocol.Entry, count), Txs: make([]protocol.Tx, count)}
 	for i := range count {
@@ -90,7 +90,7 @@ func (f *Feed) Next(count int) Block {
 func (f *Feed) Certify(result protocol.Result) *protocol.Certificate {
 	c := &protocol.Certificate{Commit: protocol.Commit{Result: result}}
 	for i := range f.Genesis.Quorum() {
-		c.Votes = append(c.Votes, protocol.Vote{Operator: i, Signature: f.Genesis.Sign(f.keys[i], protocol.PurposeCommit, c.Message())})
+		c.Votes = append(c.Votes, protocol.Vote{Operator: i, Signature: f.Genesis.Sign(f.Keys[i], protocol.PurposeCommit, c.Message())})
 	}
 	return c
 }

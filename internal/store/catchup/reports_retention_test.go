@@ -1,0 +1,225 @@
+package catchup
+
+import (
+	"errors"
+	"math"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/pool"
+	"tidewater/internal/store/archive/feedtest"
+	"tidewater/internal/store/history"
+	"tidewater/internal/store/wal"
+	"tidewater/protocol"
+)
+
+// report logs the next block's reports, beside which so many bytes were logged.
+func (w *keepers) report(beside int, bodies []protocol.Tx) {
+	if !w.reporting {
+		return
+	}
+	for _, body := range bodies {
+		beside += len(body)/2 + 1
+	}
+	const txs = 60
+	parent := consensus.GenesisBlock(5)
+	if n := len(w.blocks); n > 0 {
+		parent = w.blocks[n-1].Block
+	}
+	b := certifiedBlock(w.feed.Genesis, func(i int) *protocol.PrivateKey { return w.feed.Keys[i] }, parent, txs)
+	w.blocks, w.reportCosts = append(w.blocks, b), append(w.reportCosts, int64(beside+txs*33+2000))
+	for _, k := range w.up() {
+		logBlock(k.log, b, k.height != parent.Height)
+		k.height = b.Block.Height
+		k.archive.SetFloor(k.log.Mark(wal.OwnerReplica), math.MaxUint64)
+	}
+}
+
+// fetchReports copies the newest few that a keeper wants and a peer holds, and reports whether there were any.
+func (w *keepers) fetchReports(k *keeper) bool {
+	if !w.reporting {
+		return false
+	}
+	check(w, k.reports.surveyAll())
+	missing := k.reports.missing()
+	for _, peer := range w.up() {
+		check(w, peer.reports.surveyAll())
+		for _, offered := range slices.Backward(intersect(missing, peer.reports.held)) {
+			copyReports(w, peer.reports, k.reports, lastPart(offered, 5))
+			if !slices.Equal(k.reports.missing(), missing) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// reported reads all the reports that an operator has from its disk.
+func (w *keepers) reported(k *keeper) (blocks []span) {
+	check(w, k.reports.surveyAll())
+	check(w, k.reports.Walk(1, math.MaxUint64, func(b history.Block) error {
+		if blocks = add(blocks, span{From: b.Block.Height, To: b.Block.Height + 1}); b.Block.Hash() != w.blocks[b.Block.Height-1].Block.Hash() {
+			w.Fatalf("block %d is false", b.Block.Height)
+		}
+		return nil
+	}))
+	return blocks
+}
+
+func (w *keepers) reportsWindow(retain int64) []span {
+	return []span{{From: uint64(fitting(w.reportCosts, retain/windowParts)) + 1, To: uint64(len(w.blocks)) + 1}}
+}
+
+// judgeReports is judge for the reports.
+func (w *keepers) judgeReports(event string) {
+	if w.Helper(); !w.reporting {
+		return
+	}
+	all := [][]span{w.reportsWindow(leastRetain)}
+	for _, k := range w.all {
+		all = append(all, w.reported(k))
+	}
+	// A block with no certificate cannot be passed on without its child.
+	offered := common(all, 1)
+	for i, s := range offered {
+		if s.To <= uint64(len(w.blocks)) && w.blocks[s.To-2].Certificate == nil {
+			offered[i].To--
+		}
+	}
+	for i, k := range w.all {
+		if lacking := without(intersect(w.reportsWindow(k.retain), offered), all[i+1]); len(lacking) > 0 {
+			w.Fatalf("after %s, operator %d retains %d, and lacks the reports of %v of %d blocks", event, i, k.retain, lacking, len(w.blocks))
+		}
+	}
+}
+
+func TestReportsAreDeletedOldestFirst(t *testing.T) {
+	for _, backfilledUnder := range []int64{0, leastRetain} {
+		w := newReportingKeepers(t, 1, 0)
+		w.order(4*leastRetain, 1000, 0)
+		w.replace(0, backfilledUnder)
+		for i := range w.all {
+			w.stop(i) // It can fetch nothing back.
+		}
+		k := w.all[0]
+		k.retain = leastRetain
+		for range 30 {
+			w.start(0)
+			w.order(leastRetain/20, 1000, 0)
+			if held := w.reported(k); len(held) != 1 || len(without(w.reportsWindow(leastRetain), held)) > 0 {
+				t.Fatalf("backfilled under %d, it has the reports of %v of %d blocks", backfilledUnder, held, len(w.blocks))
+			} else if err := k.reports.Lacks(held[0].From-1, held[0].From); held[0].From > 1 && protocol.CodeOf(err) != protocol.CodePruned {
+				t.Fatalf("of the block before it says %v", err)
+			}
+			w.stop(0)
+		}
+		if used := k.fsys.Used(); used > leastRetain*9/8+2*keeperFile {
+			t.Errorf("it has %d bytes", used)
+		}
+	}
+}
+
+func TestReportsThatLieInOrderAreNotWrittenAgain(t *testing.T) {
+	for _, beside := range []int{4 << 10, 20 << 10} {
+		w := newReportingKeepers(t, 1, 4*leastRetain)
+		w.order(10*leastRetain, 1000, beside)
+		if r := w.all[0].reports; r.floor == 1 || len(r.bundles) > 0 {
+			t.Errorf("it keeps the blocks from %d, with %d bundles", r.floor, len(r.bundles))
+		}
+	}
+}
+
+func TestARaisedRetentionFetchesReportsAgain(t *testing.T) {
+	w := newReportingKeepers(t, 1, leastRetain)
+	w.replace(4, 0)
+	w.order(2*leastRetain, 1000, 0)
+	k := w.all[0]
+	if protocol.CodeOf(k.reports.Lacks(1, 1)) != protocol.CodePruned {
+		t.Fatal("nothing is pruned")
+	}
+	k.retain = 8 * leastRetain
+	for range 2 {
+		w.stop(0)
+		w.start(0)
+		w.settle()
+		if held := w.reported(k); count(held) != uint64(len(w.blocks)) {
+			t.Fatalf("it has the reports of %v of %d blocks", held, len(w.blocks))
+		}
+		w.stop(4) // A restart forgets none of them.
+	}
+}
+
+func TestReportsInAMissingOldestFileAreNotCalledPruned(t *testing.T) {
+	w := newReportingKeepers(t, 1, 2*leastRetain)
+	w.order(leastRetain, 1000, 0)
+	w.restartAll(func(k *keeper) { check(t, k.fsys.Remove(k.files()[0])) })
+	for range 2 {
+		w.tick()
+		if r := w.all[0].reports; protocol.CodeOf(r.Lacks(1, 1)) != protocol.CodeNotHeld || len(r.missing()) == 0 {
+			t.Fatalf("it says %v, and wants %v", r.Lacks(1, 1), r.missing())
+		}
+		w.restartAll(func(*keeper) {})
+	}
+}
+
+func TestReportsThatABackfillLeftOutStayPrunedIfRetentionRises(t *testing.T) {
+	w := newReportingKeepers(t, 1, 0)
+	w.order(2*leastRetain, 1000, 0)
+	for i := range w.all {
+		w.replace(i, leastRetain)
+	}
+	w.restartAll(func(k *keeper) { k.retain = 8 * leastRetain })
+	w.tick()
+	if err := w.all[0].reports.Lacks(1, 1); protocol.CodeOf(err) != protocol.CodePruned {
+		t.Errorf("it says %v", err)
+	}
+}
+
+func TestOperatorsThatAreBehindTurnNoLostReportsIntoPruned(t *testing.T) {
+	g, blocks := certifiedChain(t, 60, 3)
+	synctest.Test(t, func(t *testing.T) {
+		var holders []*holder
+		for _, held := range [][]history.Block{nil, nil, blocks[49:], blocks[49:], blocks[49:]} {
+			holders = append(holders, newHolder(t, g, 1<<30, held))
+		}
+		exchangeAmong(t, holders...)
+		time.Sleep(4 * giveUpAfter)
+		if h := holders[2].exchange.Holes(); h.Lost != 50 || h.Pruned > 0 {
+			t.Errorf("the holes are %+v", h)
+		}
+	})
+}
+
+func TestAReadErrorCostsNoReports(t *testing.T) {
+	g, blocks := certifiedChain(t, 40, pool.MaxRun)
+	h := newHolder(t, g, 0, blocks)
+	h.lose(span{From: 5, To: 6}) // Only the index knows of it.
+	h.survey()
+	h.survey()
+	check(t, h.log.Close())
+	for bad, failed := int64(1), true; failed; bad++ {
+		var reads atomic.Int64
+		reads.Store(math.MinInt64)
+		log, err := wal.Open(feedtest.Flaky{FS: h.disk, Fails: func() bool { return reads.Add(1) == bad }}, "log", wal.Options{})
+		check(t, err)
+		reads.Store(0)
+		r, err := OpenReports(log, g, 0, func(from, to uint64) { t.Errorf("it lost blocks %d to %d", from, to) })
+		if err == nil {
+			err = r.surveyAll()
+		}
+		if failed = reads.Load() >= bad; failed != errors.Is(err, syscall.EIO) {
+			t.Fatalf("with read %d of %d failing, the start gave %v", bad, reads.Load(), err)
+		}
+		if r != nil {
+			if check(t, r.surveyAll()); !slices.Equal(r.missing(), []span{{From: 5, To: 6}}) {
+				t.Fatalf("with read %d failing, it lacks %v", bad, r.missing())
+			}
+		}
+		check(t, log.Close())
+	}
+}

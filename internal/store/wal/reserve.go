@@ -1,0 +1,61 @@
+package wal
+
+import (
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"syscall"
+)
+
+const (
+	// reserveName is a file that only holds space.
+	reserveName = "reserve"
+	// reserveStep is how much of it is written between two syncs, as votes wait behind that.
+	reserveStep = 4 << 20
+)
+
+// Reserve makes the space that is set aside so many bytes, but adds no more than growth, nor
+// than fits. It returns the outcome. Giving space back needs none, and works on a failed log.
+func (l *Log) Reserve(bytes, growth int64) (size int64, err error) {
+	l.pruning.Lock()
+	defer l.pruning.Unlock()
+	if errors.Is(l.Err(), ErrClosed) {
+		return 0, nil
+	}
+	name := filepath.Join(l.dir, reserveName)
+	file, err := l.fsys.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		if min(bytes, growth) <= 0 {
+			return 0, nil
+		}
+		file, err = l.fsys.Create(name)
+	}
+	if err != nil {
+		return 0, unlessFull(err)
+	}
+	defer file.Close()
+	if size, err = file.Size(); err != nil {
+		return 0, err
+	} else if size > bytes {
+		return bytes, errors.Join(file.Truncate(bytes), file.Sync())
+	}
+	for goal := min(bytes, size+growth); size < goal; {
+		filling := make([]byte, min(goal-size, reserveStep))
+		_, _ = rand.Read(filling) // It never fails. A file system may compress zeros away.
+		if _, err := file.WriteAt(filling, size); err != nil {
+			return size, unlessFull(err)
+		} else if err := file.Sync(); err != nil {
+			return size, unlessFull(err)
+		}
+		size += int64(len(filling))
+	}
+	return size, nil
+}
+
+func unlessFull(err error) error {
+	if errors.Is(err, syscall.ENOSPC) {
+		return nil
+	}
+	return err
+}
