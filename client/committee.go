@@ -15,6 +15,9 @@ import (
 // seekEvery is how often a client with work to do and too few operators asks for handovers.
 const seekEvery = 5 * time.Second
 
+// changeGrace is how long the other operators get to take a change that an honest one has, and will pass on.
+const changeGrace = 500 * time.Millisecond
+
 // LearnCommittees has Config.Genesis learn every committee that the nodes can prove. A client
 // does that by itself as soon as a certificate needs it, so this is for saving a genesis.
 func (c *Client) LearnCommittees(ctx context.Context) error {
@@ -48,7 +51,7 @@ func (c *Client) seekHandovers(now time.Time) {
 }
 
 // SubmitChange hands an approved change to every operator, and fails if none takes it.
-// It does not wait for the change to take effect.
+// It does not wait for the change to take effect, nor long for the rest once more than f have taken it.
 func (c *Client) SubmitChange(ctx context.Context, change *protocol.Change) error {
 	body, err := json.Marshal(change)
 	if err != nil {
@@ -62,15 +65,17 @@ func (c *Client) SubmitChange(ctx context.Context, change *protocol.Change) erro
 			answers <- l.call(ctx, http.MethodPost, protocol.CommitteesPath, bytes.NewReader(body), new(any))
 		}()
 	}
-	taken := false
+	taken := 0
 	for range c.links {
 		if failure := <-answers; failure == nil {
-			taken = true
+			if taken++; taken == c.genesis.F()+1 {
+				time.AfterFunc(changeGrace, cancel)
+			}
 		} else if protocol.CodeOf(err) == 0 {
 			err = failure
 		}
 	}
-	if !taken {
+	if taken == 0 {
 		return fmt.Errorf("no operator took the change: %w", err)
 	}
 	return nil

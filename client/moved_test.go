@@ -77,3 +77,29 @@ func TestAnIdleClientFindsOperatorsThatAllMoveAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestOneHungOperatorDoesNotHoldUpAChange(t *testing.T) {
+	f := newFakeNetwork(t, 5)
+	synctest.Test(t, func(t *testing.T) {
+		c, err := client.New(client.Config{Genesis: f.genesis, Dial: func(_ context.Context, operator int, _ string) (net.Conn, error) {
+			near, far := net.Pipe()
+			context.AfterFunc(t.Context(), func() { _ = far.Close() })
+			server := http.Server{ReadHeaderTimeout: time.Hour, Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				if operator == 0 {
+					<-t.Context().Done()
+				}
+				_, _ = w.Write([]byte("{}"))
+			})}
+			_ = server.Serve(&loneListener{far})
+			return near, nil
+		}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { c.Close(); time.Sleep(time.Second) })
+		began := time.Now()
+		if err := c.SubmitChange(t.Context(), &protocol.Change{Committee: f.genesis.Successor()}); err != nil || time.Since(began) > time.Second {
+			t.Errorf("after %v: %v", time.Since(began), err)
+		}
+	})
+}
