@@ -16,6 +16,8 @@ import (
 const (
 	// copyBlocks is how many blocks one request asks for.
 	copyBlocks = 1024
+	// A copy is slow once it is copyPatience behind slowRate, in bytes stored a second.
+	slowRate = 256 << 10
 	// lookEvery is how often an idle fetcher looks for holes.
 	lookEvery = 100 * time.Millisecond
 )
@@ -35,8 +37,10 @@ type download struct {
 	blocks span
 	pieces chan piece
 	alive  chan struct{}
-	// lenient takes a copy that lacks checkpoints, and sparse says that one was refused.
-	lenient, sparse bool
+	// lenient takes a copy that lacks checkpoints, and patient one that is slow.
+	lenient, patient bool
+	due              time.Time // It is slow from then on. Each bundle puts that off.
+	slow, poor       bool      // It has been slow; it was refused for either flaw.
 }
 
 // fetch asks one peer for the newest blocks that nobody else is being asked for.
@@ -56,7 +60,7 @@ func (x *Exchange) fetch(ctx context.Context, peer int) {
 		switch got, end := x.download(ctx, peer, d); {
 		case x.settle(peer, d, got, end):
 			penalty = firstPause
-		case d.sparse:
+		case d.poor:
 			pause = giveUpAfter
 		case got.From < got.To && end.last:
 			pause = 2 * lookEvery
@@ -74,7 +78,11 @@ func (x *Exchange) claim(peer int) *download {
 	defer x.mu.Unlock()
 	p := &x.partners[peer]
 	free := without(x.Reports.missing(), p.asked)
+	slow := 0
 	for i := range x.partners {
+		if x.partners[i].slow {
+			slow++
+		}
 		if other := x.partners[i].download; other != nil {
 			free = subtract(free, other.blocks)
 		}
@@ -84,9 +92,11 @@ func (x *Exchange) claim(peer int) *download {
 	}
 	x.lastID++
 	blocks := lastPart(free[len(free)-1], copyBlocks)
-	// A liar can leave certificates out. Such a copy is taken only once the others have had their turn, and sent no better.
+	// A liar can leave certificates out, or dawdle. Such a copy is taken only once the others have had their
+	// turn, and sent no better. If more than f are slow, so is the work itself.
+	lenient := len(intersect(p.poor, []span{blocks})) > 0
 	p.download = &download{id: x.lastID, blocks: blocks, pieces: make(chan piece, copyWindow+1), alive: make(chan struct{}, 1),
-		lenient: len(intersect(p.sparse, []span{blocks})) > 0}
+		lenient: lenient, patient: lenient || slow > x.Reports.genesis.F(), due: time.Now().Add(copyPatience)}
 	return p.download
 }
 
@@ -100,6 +110,7 @@ func (x *Exchange) download(ctx context.Context, peer int, d *download) (got spa
 	var storeErr error
 	importer := history.Importer{Genesis: x.Reports.genesis, From: d.blocks.From, To: d.blocks.To - 1, Final: x.Reports.precedesHeld, Strict: !d.lenient,
 		Store: func(bundle []byte) error {
+			d.due = d.due.Add(time.Duration(len(bundle)) * time.Second / slowRate)
 			storeErr = x.Reports.store(ctx, bundle)
 			return storeErr
 		}}
@@ -108,7 +119,9 @@ func (x *Exchange) download(ctx context.Context, peer int, d *download) (got spa
 		for in.err == nil && importer.From < d.blocks.To {
 			in.next()
 		}
-	} else if d.sparse = errors.Is(err, history.ErrSparse); !d.sparse && in.err == nil && storeErr == nil {
+	} else if errors.Is(err, history.ErrSparse) {
+		d.poor = true
+	} else if in.err == nil && storeErr == nil {
 		x.OnFault(peer, err)
 	}
 	return span{From: d.blocks.From, To: importer.From}, in.piece
@@ -119,11 +132,11 @@ func (x *Exchange) settle(peer int, d *download, got span, end piece) bool {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	p := &x.partners[peer]
-	if p.download = nil; d.sparse {
-		p.sparse = intersect(add(p.sparse, d.blocks), x.Reports.missing())
+	if p.download, p.slow = nil, d.slow; d.poor {
+		p.poor = intersect(add(p.poor, d.blocks), x.Reports.missing())
 	} else if got.From < got.To && !d.lenient {
 		for i := range x.partners {
-			x.partners[i].sparse = subtract(x.partners[i].sparse, d.blocks)
+			x.partners[i].poor = subtract(x.partners[i].poor, d.blocks)
 		}
 	}
 	if got.From < got.To {
@@ -133,8 +146,8 @@ func (x *Exchange) settle(peer int, d *download, got span, end piece) bool {
 	}
 	lacks := end.blocks
 	absent := end.code == protocol.CodeNotHeld || end.code == protocol.CodePruned || end.code == protocol.CodeNotFound
-	if d.sparse {
-		p.failing = false // It has the blocks, so they are not lost.
+	if d.poor {
+		p.failing = false // It may have the blocks, so they are not lost.
 		return false
 	}
 	if p.failing = !absent || got.From < lacks.From || got.From >= lacks.To; p.failing {
@@ -171,6 +184,10 @@ func (r *receiver) Read(b []byte) (int, error) {
 }
 
 func (r *receiver) next() {
+	if r.d.slow = r.d.slow || time.Now().After(r.d.due); r.d.slow && !r.d.patient {
+		r.d.poor, r.err = true, errors.New("the peer is slow")
+		return
+	}
 	select {
 	case r.piece = <-r.d.pieces:
 		switch {

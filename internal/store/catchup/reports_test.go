@@ -240,6 +240,82 @@ func TestACopyWithoutCheckpointsIsTakenOnlyIfNoPeerHasABetterOne(t *testing.T) {
 	}
 }
 
+func TestAPeerThatOnlySaysItIsAtWorkHoldsNoBlocksForLong(t *testing.T) {
+	g, blocks := certifiedChain(t, 60, 3)
+	synctest.Test(t, func(t *testing.T) {
+		holders := []*holder{newHolder(t, g, 0, blocks[49:])}
+		for i := range 4 {
+			holders = append(holders, newHolder(t, g, 0, blocks))
+			holders[i+1].down.Store(i > 0)
+		}
+		holders[1].tamper = delayData(t.Context(), copyLimit)
+		exchangeAmong(t, holders...)
+		time.Sleep(time.Second)
+		holders[2].down.Store(false)
+		time.Sleep(2 * copyPatience)
+		holders[0].holds(blocks)
+	})
+}
+
+func TestASlowPeerIsWaitedForIfItAloneHasTheBlocks(t *testing.T) {
+	g, blocks := certifiedChain(t, 60, 3)
+	synctest.Test(t, func(t *testing.T) {
+		holders := []*holder{newHolder(t, g, 0, blocks[49:]), newHolder(t, g, 0, blocks)}
+		for range 3 {
+			holders = append(holders, newHolder(t, g, 0, blocks[49:]))
+			holders[len(holders)-1].down.Store(true)
+		}
+		holders[1].tamper = delayData(t.Context(), 8*time.Second)
+		exchangeAmong(t, holders...)
+		time.Sleep(copyLimit)
+		holders[0].holds(blocks)
+	})
+}
+
+// delayData holds back the pieces of a copy, and lets its heartbeats pass.
+func delayData(ctx context.Context, delay time.Duration) func([]byte) []byte {
+	return func(m []byte) []byte {
+		if m[1] == kindCopyData && len(m) > 10 {
+			wait.Sleep(ctx, delay)
+		}
+		return m
+	}
+}
+
+func TestACopyBringsNoFalseParentAndNoHeapOfForks(t *testing.T) {
+	g, blocks := certifiedChain(t, 60, pool.MaxRun)
+	var data bytes.Buffer
+	for i, b := range blocks {
+		if i > 0 {
+			b.Parent = blocks[0].Parent
+		}
+		for height := range uint64(10) {
+			sign := func(frontier protocol.Stamp) lane.Header {
+				return lane.Sign(g, operatorKey(1), lane.Header{Lane: 1, Height: 1 + 10*uint64(i) + height, Frontier: frontier, Acks: make([]uint64, 5)}, nil).Header
+			}
+			b.Forks = append(b.Forks, &lane.Fork{Low: sign(1), High: sign(2)})
+		}
+		// Each new copier names a parent.
+		var part bytes.Buffer
+		out := history.NewCopier(&part)
+		start := len("tidewater reports") + 1
+		if check(t, errors.Join(out.Write(b), out.Flush())); i == 0 {
+			start = 0
+		}
+		data.Write(part.Bytes()[start:])
+	}
+	forks := 0
+	importer := history.Importer{Genesis: g, From: 1, To: 60, Store: func(bundle []byte) error {
+		return history.ReadBundle(bundle, g, func(b history.Block) error {
+			forks += len(b.Forks)
+			return b.CheckChain(g, b.Parent)
+		})
+	}}
+	if check(t, importer.Import(&data)); forks == 0 || forks > 100 {
+		t.Errorf("it stored %d forks", forks)
+	}
+}
+
 // A connection that ends takes its queue with it, and the copy goes on over the next.
 func TestAPieceThatIsLostIsNotBlamedOnItsSender(t *testing.T) {
 	g, blocks := certifiedChain(t, 100, pool.MaxRun)

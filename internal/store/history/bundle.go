@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
 	"tidewater/protocol"
 )
@@ -22,6 +24,8 @@ const (
 	MaxCopyBytes = 192 << 20
 	// maxUncertified is how many checkpoints in a row a strict Importer takes without their certificates.
 	maxUncertified = 2
+	// maxForks bounds the evidence against one lane that is kept of a copy. A liar can make any amount against itself.
+	maxForks = 64
 )
 
 // ErrSparse means that a copy lacks so many checkpoints that no audit could start in it. Its sender may have no more.
@@ -106,6 +110,7 @@ type Importer struct {
 	proven      uint64
 	provenBytes int
 	uncertified int // checkpoints in a row
+	forks       [protocol.MaxOperators]int
 }
 
 // Import stores all that the copy proves, even if the rest is false or cut short.
@@ -141,7 +146,11 @@ func (m *Importer) take(b Block) error {
 	} else if b.lacksCheckpoint() || b.Checkpoint != nil && ledger.HashCheckpoint(b.Checkpoint) != b.Certificate.Result.Checkpoint {
 		return fmt.Errorf("the copy lacks the true checkpoint of block %d", b.Block.Height)
 	}
-	if m.last = b.Block; b.Block.Height <= m.To {
+	b.Forks = slices.DeleteFunc(b.Forks, func(f *lane.Fork) bool {
+		m.forks[f.Low.Lane]++
+		return m.forks[f.Low.Lane] > maxForks
+	})
+	if b.Parent, m.last = m.last, b.Block; b.Block.Height <= m.To {
 		if m.writer == nil {
 			m.writer = NewCopier(&m.buffer)
 		}
