@@ -8,7 +8,7 @@ import (
 )
 
 // Edition is the latest edition of the rule. The second brought bars, and the third changed the
-// order's weights and valve. The fourth counts by ID, and begins at an expiry and not at a block: see Naming.
+// order's weights and valve. The fourth counts by ID and closes batches under the open valve: see Naming.
 const Edition = 4
 
 // secondEditionHeight is where the releases of the second edition started lanes.

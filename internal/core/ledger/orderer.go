@@ -134,6 +134,7 @@ func (o *Orderer) Order(in Input) *Ordered {
 
 	o.adoptWaits(in.Block)
 	o.rule.SetOldRule(edition < 3)
+	o.rule.SetOwesAll(o.naming == 0)
 	o.output = o.rule.Advance(o.frontiers, o.output[:0])
 	out.Watermark, out.floor, out.Survey = o.rule.Watermark(), o.rule.Floor(), o.rule.Survey()
 	out.Txs, out.closes = make([]*pool.Tx, 0, len(o.output)), make([]bool, 0, len(o.output))

@@ -1,11 +1,9 @@
 package order
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -277,23 +275,62 @@ func chainOfCycles(count Stamp) *world {
 	return w
 }
 
-// No lane disputes the order of two transactions that are 100 ms apart, yet a batch lasts for as long as the cycles do.
-func TestABatchEndsThoughCyclesGoOn(t *testing.T) {
-	longest := func(count Stamp) (most int) {
-		w, size := chainOfCycles(count), 0
-		for _, p := range w.play(newIndexed(w.Params), nil) {
-			size++
-			if most = max(most, size); p.closes {
-				size = 0
+// Any lane may be the liar. So where only one disputes that A came before B, promise 3 puts A in no later
+// batch, and a cycle of such pairs is in one batch under any rule, however long it is.
+func TestABatchLastsOnlyAsLongAsPromise3Demands(t *testing.T) {
+	for _, count := range []Stamp{500, 2000} {
+		w := chainOfCycles(count)
+		w.finish()
+		_, batch := w.positions(w.play(newIndexed(w.Params), nil))
+		rule, middle := reference{Params: w.Params, f: 1}, int(count/2)
+		blocks := func(a, b int) bool {
+			return rule.blocks(&referenceTx{stamps: w.stamps[a]}, &referenceTx{stamps: w.stamps[b]})
+		}
+		noEarlier, noLater := reach(len(batch), middle, blocks), reach(len(batch), middle, func(a, b int) bool { return blocks(b, a) })
+		size := 0
+		for tx := range batch {
+			if shares := batch[tx] == batch[middle]; shares != (noEarlier[tx] && noLater[tx]) {
+				t.Fatalf("transaction %d shares the batch: %t", tx, shares)
+			} else if shares {
+				size++
 			}
 		}
-		return most
+		if size < int(count)*9/10 {
+			t.Errorf("the cycle has only %d of %d", size, count)
+		}
 	}
-	var seen error
-	if short, long := longest(5_000), longest(20_000); long > 2*short {
-		seen = fmt.Errorf("the longest batch has %d positions after 5 s of cycles, and %d after 20 s", short, long)
+}
+
+// reach marks the transactions to which edges lead from one.
+func reach(count, from int, edge func(a, b int) bool) []bool {
+	reached := make([]bool, count)
+	reached[from] = true
+	for queue := []int{from}; len(queue) > 0; queue = queue[1:] {
+		for next := range reached {
+			if !reached[next] && edge(queue[0], next) {
+				reached[next], queue = true, append(queue, next)
+			}
+		}
 	}
-	knownbug.Always(t, seen)
+	return reached
+}
+
+// Something is always pending, and nothing is overtaken.
+func TestAnOpenValveKeepsNoBatchOpen(t *testing.T) {
+	const count = 200
+	for oldBlocks, want := range map[int]int{0: count, count: 1} {
+		w := newWorld(defaults(5), make([][]Stamp, count))
+		for tx := range w.stamps {
+			w.stamps[tx] = row(5, func(lane int) Stamp { return ms*Stamp(tx+1) + 20*ms*Stamp(lane) })
+		}
+		for at := 10 * ms; at < 2*count*ms; at += 10 * ms {
+			w.cutAt(at)
+		}
+		w.oldBlocks, w.debts = oldBlocks, map[int]Stamp{0: maxDebt}
+		if _, batch := run(t, w); batch[count-1]+1 != want {
+			t.Errorf("old blocks %d: %d batches, want %d", oldBlocks, batch[count-1]+1, want)
+		}
+	}
 }
 
 func TestEndlessChainOfCyclesStreamsInFlatMemory(t *testing.T) {

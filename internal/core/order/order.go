@@ -80,6 +80,7 @@ type Order struct {
 
 	params  Params
 	oldRule bool
+	owesAll bool
 	n, f    int
 	kernel  simd.Kernel
 	tuning  tuning
@@ -180,3 +181,7 @@ func (o *Order) SetWaits(hold, deadline Stamp) { o.params.Hold, o.params.Deadlin
 // SetOldRule says whether the next blocks are ordered as releases up to 87afc58 did it, which is only
 // for replaying theirs. Every dissenter then weighs one, and the valve is charged for a long path all at once.
 func (o *Order) SetOldRule(old bool) { o.oldRule = old }
+
+// SetOwesAll says whether, in the next blocks, an output under the open valve makes everything owed and not only
+// its blockers. That too is only for replaying: it kept a batch open for as long as the valve was.
+func (o *Order) SetOwesAll(all bool) { o.owesAll = all }

@@ -16,6 +16,7 @@ type reference struct {
 	Params
 	f         int
 	oldRule   bool
+	owesAll   bool
 	pending   []*referenceTx
 	frontiers []Stamp
 	watermark Stamp
@@ -234,7 +235,7 @@ func (r *reference) output(x *referenceTx) {
 	r.pending = slices.DeleteFunc(r.pending, func(a *referenceTx) bool { return a == x })
 	closes := true
 	for _, a := range r.pending {
-		if r.blocks(a, x) || r.valve.floor > 0 && nthLowest(a.stamps, r.f+1) != Missing {
+		if r.blocks(a, x) || r.owesAll && r.valve.floor > 0 && nthLowest(a.stamps, r.f+1) != Missing {
 			a.owed = true
 		}
 		closes = closes && !a.owed

@@ -166,9 +166,10 @@ func (o *Order) emit(id entryID, count int) {
 	count = int(min(uint64(count), max(o.surveyor.next, o.stats.Output+1)-o.stats.Output))
 	o.stats.Output += uint64(count - 1)
 	if o.valve.floor > 0 {
-		// Its weak blockers are unknown, so the batch waits for all that could be one.
 		o.stats.Floored += uint64(count)
-		if !o.allOwed {
+		if !o.owesAll {
+			o.searcher.eachUnowedBlocker(id, o.owe) // the walk has ignored the weak ones
+		} else if !o.allOwed {
 			o.allOwed = true
 			o.searcher.eachUnowed(o.owe)
 		}

@@ -174,6 +174,7 @@ type subject interface {
 	report(lane int, ref protocol.Ref, at Stamp)
 	setDebt(Stamp)
 	SetOldRule(bool)
+	SetOwesAll(bool)
 	advance(frontiers []Stamp) []placed
 }
 
@@ -196,6 +197,7 @@ func (w *world) play(s subject, after func(out []placed)) (all []placed) {
 			s.setDebt(debt)
 		}
 		s.SetOldRule(block < w.oldBlocks)
+		s.SetOwesAll(block < 2*w.oldBlocks) // it was in force for longer
 		out := s.advance(cut)
 		for _, p := range out {
 			done[txOf(p.ref)] = true
@@ -210,6 +212,7 @@ func (w *world) play(s subject, after func(out []placed)) (all []placed) {
 func (r *reference) setDebt(debt Stamp) { r.valve.debt = debt }
 
 func (r *reference) SetOldRule(old bool) { r.oldRule = old }
+func (r *reference) SetOwesAll(all bool) { r.owesAll = all }
 
 func (r *reference) report(lane int, ref protocol.Ref, at Stamp) {
 	i := slices.IndexFunc(r.pending, func(x *referenceTx) bool { return x.ref == ref })

@@ -56,6 +56,7 @@ func TestLargeScenariosKeepTheirOutput(t *testing.T) {
 			for i, want := range want {
 				o := order.New(Params())
 				o.SetOldRule(i == 0)
+				o.SetOwesAll(true)
 				outcome := traffic.Run(o)()
 				sum := sha256.Sum256(fmt.Append(nil, outcome.Positions, outcome.Alone))
 				if got := hex.EncodeToString(sum[:8]); got != want {
