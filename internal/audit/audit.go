@@ -54,9 +54,10 @@ type Feed func(ctx context.Context, from uint64, handle func(*protocol.Proven) e
 // Options describe one audit.
 type Options struct {
 	Genesis *protocol.Genesis
-	// Reports is what /v1/reports returns. The audit starts at block 1, or else
-	// after the first checkpoint.
+	// Reports is one answer of /v1/reports, or several in order, which may overlap. The audit
+	// starts at block 1, or else after the first checkpoint, unless Whole forbids that.
 	Reports io.Reader
+	Whole   bool
 	// ToHeight, if set, must be covered, and the audit ends at the first certificate
 	// that does. Otherwise it ends at the last.
 	ToHeight uint64
@@ -187,6 +188,9 @@ func (a *auditor) take(b history.Block) error {
 			return err
 		}
 	}
+	if b.Block.Height <= a.last.Height {
+		return nil
+	}
 	if err := b.CheckChain(a.Genesis, a.last); err != nil {
 		return err
 	}
@@ -226,6 +230,9 @@ func (a *auditor) startAt(b history.Block) error {
 	}
 	if a.FromHeight > 0 && c.Block.Height >= a.FromHeight || a.FromTime > 0 && c.Time > a.FromTime {
 		return fmt.Errorf("%w: their first checkpoint is at block %d", ErrOutOfRange, c.Block.Height)
+	}
+	if a.Whole {
+		return fmt.Errorf("%w: their blocks before %d cannot be checked without earlier ones", ErrOutOfRange, c.Block.Height+1)
 	}
 	if b.Certificate == nil && a.FeedSize != nil && c.Size > *a.FeedSize {
 		return fmt.Errorf("%w: their first checkpoint has no certificate, and is beyond the feed", ErrOutOfRange)

@@ -81,6 +81,30 @@ func auditFromEveryStart(t *testing.T, w *world, filtered uint64) {
 	}
 }
 
+func TestSavedRangesPassOnlyIfAllOfThemIsChecked(t *testing.T) {
+	w := newWorld(t)
+	var exports [][]byte
+	for _, from := range []uint64{1, 14, 20} { // the second follows the first, and the third overlaps it
+		for range 12 {
+			w.send(10)
+			w.run(1)
+		}
+		exports = append(exports, w.export(from))
+	}
+	whole := func(exports ...[]byte) (*Report, error) {
+		return Run(t.Context(), Options{Genesis: w.g, Reports: bytes.NewReader(slices.Concat(exports...)), Feed: w.feed, Whole: true})
+	}
+	if report, err := whole(exports...); err != nil || report.Blocks != w.last.Height || report.Positions != 36 {
+		t.Errorf("all three: %+v, %v", report, err)
+	}
+	if _, err := whole(exports[1]); !errors.Is(err, ErrOutOfRange) {
+		t.Errorf("the second alone: %v", err)
+	}
+	if _, err := whole(exports[0], exports[2]); err == nil || errors.Is(err, ErrViolation) {
+		t.Errorf("with a gap: %v", err)
+	}
+}
+
 func TestCrookedQuorumIsCaught(t *testing.T) {
 	for name, crook := range map[string]func(*world){
 		"swaps two": func(w *world) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"testing"
 )
 
@@ -63,12 +64,18 @@ func TestAnAuditPassesOnlyOnceItsLastBlockIsCertified(t *testing.T) {
 	}
 }
 
-func TestExportsThatWereJoinedAreRefused(t *testing.T) {
+func TestNothingThatFollowsAnExportIsPassedOver(t *testing.T) {
 	w := newWorld(t)
 	first := w.export(1)
 	w.run(3)
-	if _, err := w.audit(append(first, w.export(2)...)); err == nil {
-		t.Error("the second was passed over")
+	second := w.export(2)
+	if report, err := w.audit(slices.Concat(first, second)); err != nil || report.Blocks != w.last.Height {
+		t.Errorf("the second was passed over: %+v, %v", report, err)
+	}
+	for _, rest := range [][]byte{second[:len(second)/2], {0}} {
+		if _, err := w.audit(slices.Concat(first, rest)); err == nil {
+			t.Errorf("%d further bytes were passed over", len(rest))
+		}
 	}
 }
 

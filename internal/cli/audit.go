@@ -29,7 +29,7 @@ type auditCommand struct {
 	From           uint64        `xor:"start" placeholder:"HEIGHT" help:"Audit from this block or a little before (default: the first)."`
 	Last           time.Duration `xor:"start" placeholder:"TIME" help:"Audit at least this much of the latest history, such as 30s."`
 	To             uint64        `xor:"end" placeholder:"HEIGHT" help:"Audit up to this block (default: the latest)."`
-	Reports        string        `placeholder:"URL|FILE" help:"Take the signed reports from this operator, or from a saved answer of /v1/reports (default: every operator in turn, nearest first)."`
+	Reports        string        `placeholder:"URL|FILE" help:"Take the signed reports from this operator, or from a file of saved answers of /v1/reports (default: every operator in turn, nearest first)."`
 	SkipSignatures bool          `help:"Do not check the transactions' own signatures, which is most of the work."`
 	JSON           bool          `help:"Print the report as JSON."`
 }
@@ -46,8 +46,8 @@ func (c *auditCommand) Validate() error {
 		return errors.New("--explain and two transaction IDs go together")
 	case c.To != 0 && c.To < c.From, c.Last < 0:
 		return errors.New("the range ends before it starts")
-	case c.saved() && (c.From != 0 || c.To != 0 || c.Last != 0):
-		return errors.New("a saved file of reports is audited whole, so it takes no range")
+	case c.saved() && (c.To != 0 || c.Last != 0):
+		return errors.New("a saved file of reports is audited whole, or from --from on")
 	}
 	return nil
 }
@@ -104,9 +104,21 @@ func (r *auditRun) blocks(span protocol.Stamp) uint64 {
 	return uint64(span/tick) + 1
 }
 
+func (r *auditRun) auditSaved(ctx context.Context) (*audit.Report, error) {
+	r.options.FromHeight, r.options.Whole = r.From, r.From == 0
+	report, err := r.auditFrom(ctx, 0, 0)
+	switch {
+	case errors.Is(err, audit.ErrOutOfRange):
+		return nil, fmt.Errorf("%w; join the export before them to the file's start, or begin later with --from", err)
+	case err == nil && report.FirstHeight+report.Blocks <= r.From:
+		return nil, fmt.Errorf("the certified reports end before block %d", r.From)
+	}
+	return report, err
+}
+
 func (r *auditRun) auditRange(ctx context.Context) (*audit.Report, error) {
 	if r.saved() {
-		return r.auditFrom(ctx, 0, 0)
+		return r.auditSaved(ctx)
 	}
 	head := r.head()
 	from, to := max(r.From, 1), cmp.Or(r.To, head.Height)

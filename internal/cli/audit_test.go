@@ -98,6 +98,8 @@ func TestAuditOfARunningNetwork(t *testing.T) {
 		{"--from 2 --json", 0, `"operators"`},
 		{"--explain " + b + " " + a, 0, "A came first: " + a},
 		{"--reports reports.bin", 0, "Blocks 1 to"},
+		{"--reports reports.bin --from 2", 0, "Blocks 1 to"},
+		{"--reports reports.bin --from 999999999", 1, "end before block 999999999"},
 		{"--reports " + truncated.URL, 1, "cut short"},
 		{"--from 999999999", 1, "no block 999999999 yet"},
 		{"--to 999999999", 1, "no block 999999999 yet"},

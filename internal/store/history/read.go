@@ -39,11 +39,22 @@ type reader struct {
 	next Block
 }
 
-// Read decodes what a Writer wrote, and calls visit for each block in order. It
+// Read decodes what one Writer or several in turn wrote, and calls visit for each block in order. It
 // checks that entries match their headers. Signatures, and that segments and
 // blocks chain, are for the caller to check.
 func Read(source io.Reader, g *protocol.Genesis, visit func(Block) error) error {
 	in := bufio.NewReaderSize(source, 1<<16)
+	for {
+		if err := readOne(in, g, visit); err != nil {
+			return err
+		}
+		if _, err := in.Peek(1); err != nil {
+			return nil //nolint:nilerr // The export was whole.
+		}
+	}
+}
+
+func readOne(in io.Reader, g *protocol.Genesis, visit func(Block) error) error {
 	start := make([]byte, len(magic)+1)
 	if _, err := io.ReadFull(in, start); err != nil || string(start) != magic+string(rune(Version)) {
 		return errors.Join(fmt.Errorf("not an export of reports of version %d", Version), err)
@@ -55,9 +66,6 @@ func Read(source io.Reader, g *protocol.Genesis, visit func(Block) error) error 
 			return err
 		}
 		if kind == frameEnd {
-			if _, err := in.ReadByte(); err == nil {
-				return errors.New("something follows the end of the reports; give one export at a time")
-			}
 			return nil
 		}
 		r := protocol.NewReader(data)
