@@ -5,7 +5,7 @@
 | Found by | The project's own measurements, after which release 87afc58 documented it. |
 | How it showed | After a partition, five liars that led in turn and proposed empty cuts kept output from being current for longer than the promised 5 s. |
 | Cause | The outage passed for load and left slack, which each liar could spend again. |
-| Fix | An outage is one gap, and a leader that fails spends the slack. The five share one renewal. [Patience](bug-n12-patience.md) that a congestion raised ends with it. |
-| Test | `TestFiveEmptyLeadersInARowAfterAnOutage` (4.3 to 4.6 s in simulation), `TestFiveEmptyLeadersInARowGainOneRenewalBetweenThem` |
-| Cost | Not measured. |
-| Left | Each liar costs about 0.8 s at the default tick, so more than five, or a longer tick, can still pass 5 s: `TestFEmptyLeadersInARowStopOutputForUnderFiveSecondsAtALongTick`. Shorter limits would replace honest leaders. |
+| Fix | An outage is one gap, and a leader that fails spends the slack. The five share one renewal. [Patience](bug-n12-patience.md) that a congestion raised ends with it. A new leader needs no tick to take what was waiting, so until it has, a long tick does not lengthen its limit. |
+| Test | `TestFiveEmptyLeadersInARowAfterAnOutage` (4.3 to 4.6 s in simulation), `TestFiveEmptyLeadersInARowGainOneRenewalBetweenThem`, `TestFEmptyLeadersInARowStopOutputForUnderFiveSecondsAtALongTick` (6.1 s before and 4.1 s after, at 100 ms), `TestAnHonestSuccessorKeepsItsSeatAtAnyTick` |
+| Cost | At a long tick, an honest successor that is slow to begin is replaced sooner. Not measured. |
+| Left | More than five liars, or a tick well over 100 ms, can still pass 5 s: `TestEightEmptyLeadersInARowStopOutputForUnderFiveSeconds`. A liar is known only once it has had its turn, any fixed order can begin with f of them, and a turn takes some round trips. So no fixed bound holds for every f. Leaders drawn by lot would make it unlikely, but need a lot that no leader can choose, and give up the central seat. |

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"tidewater/internal/knownbug"
 )
 
 // cutFromLeader cuts the leader's links to f of n operators, and fails if the view then changes.
@@ -47,8 +45,12 @@ func TestCutLinksBetweenTheLeaderAndUpToFOthersDeposeNobody(t *testing.T) {
 	}
 }
 
-// The round trip in which it fetches the lane takes its lag past the limit.
+// It fetches the lane, and its voters allow for that round trip.
 func TestACutLinkDeposesNoLeaderThatIsFarFromEveryPeer(t *testing.T) {
 	t.Parallel()
-	knownbug.Always(t, cutFromLeader(t, 5, 150*ms))
+	for _, delay := range []time.Duration{100 * ms, 150 * ms} {
+		if err := cutFromLeader(t, 5, delay); err != nil {
+			t.Errorf("%v apart: %v", delay, err)
+		}
+	}
 }

@@ -46,3 +46,27 @@ func TestABlackoutsLastTransactionsNeedNoCheckpoint(t *testing.T) {
 		})
 	}
 }
+
+// The other seven are just a quorum, and just enough lanes. The leader takes seconds longer to start.
+func TestDoorsOpenSoonAfterABlackoutWithAnEmptyAndAnOldDisk(t *testing.T) {
+	t.Parallel()
+	const at, down = 3 * second, 2 * second
+	s := story(9 * second)
+	s.Operators, s.Tick, s.Delay = 9, 20*ms, 10*ms
+	direct(t, s, func(w *world) {
+		w.schedule(Fault{Kind: EmptyDisk, Who: w.genesis.Leaders[:1], At: at, For: down + 3*second})
+		w.schedule(Fault{Kind: OldDisk, Who: w.genesis.Leaders[8:], At: at, For: down, Amount: 2 * second})
+		w.schedule(Fault{Kind: Kill, Who: w.genesis.Leaders[1:8], At: at, For: down})
+		var shut time.Duration
+		for w.runUntil(at + down); w.now < at+down+3*second; w.runUntil(w.now + 10*ms) {
+			for _, operator := range w.genesis.Leaders[1:8] {
+				if w.machines[operator].process.desk.Unready() != "" {
+					shut = w.now - at - down
+				}
+			}
+		}
+		if t.Logf("the last door opened after %v", shut); shut > 1300*ms {
+			t.Error("that is too long")
+		}
+	})
+}

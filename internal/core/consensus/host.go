@@ -33,6 +33,8 @@ type Host interface {
 	Supported() protocol.Stamp
 	// Delay returns how far Supported trails the clock.
 	Delay() time.Duration
+	// Nearest returns the round trip to the nearest peer.
+	Nearest() time.Duration
 	// Silent returns how long ago another operator's lane was last known here to be
 	// whole and alive, or how long ago this node started if it has not been.
 	Silent(operator int) time.Duration

@@ -229,6 +229,16 @@ func (n *node) Supported() protocol.Stamp         { return n.held().Watermark() 
 func (n *node) Delay() time.Duration              { return n.now - n.Supported().Duration() }
 func (n *node) Silent(operator int) time.Duration { return n.now - n.heardAt[operator] }
 
+func (n *node) Nearest() time.Duration {
+	nearest := time.Hour
+	for peer := range n.genesis.N() {
+		if peer != n.operator {
+			nearest = min(nearest, 2*n.delay(n.operator, peer))
+		}
+	}
+	return nearest
+}
+
 func (n *node) Store(record []byte) { n.unsynced = append(n.unsynced, record) }
 
 func (n *node) Send(to int, m Message) {

@@ -28,19 +28,12 @@ func TestAnOldDiskThatNoAnswerExposesSignsNoConflict(t *testing.T) {
 	knownbug.Always(t, seen)
 }
 
-// Each is known only by its lag, which takes a fixed time and some ticks to show.
-func TestFEmptyLeadersInARowStopOutputForUnderFiveSecondsAtALongTick(t *testing.T) {
+// Any f of the leaders may lie, each is known only once it has had time to lead, and that time is some round trips.
+func TestEightEmptyLeadersInARowStopOutputForUnderFiveSeconds(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, 100*ms, 0).startAll()
-	w.run(3 * time.Second)
-	for _, node := range w.nodes[:5] {
-		w.judge.liars[node.operator], node.cheat = true, slowBy(time.Hour)
-	}
-	began := w.now
-	w.run(10 * time.Second)
-	w.settle(0)
+	w := newNetwork(t, 1, 33, 100*ms).startAll()
 	var seen error
-	if pause := w.longestPause(began); pause > 5*time.Second {
+	if pause := w.pauseUnderEmptyLeaders(); pause > 5*time.Second {
 		seen = fmt.Errorf("output paused for %v", pause)
 	}
 	knownbug.Always(t, seen)

@@ -16,6 +16,9 @@ const (
 	baseSilence   = 250 * time.Millisecond
 	baseAllowance = 400 * time.Millisecond
 	patienceTicks = 5
+	// A new leader needs no tick to take what was waiting for it. Until it has, a long tick
+	// does not raise its allowance past openingAllowance, unless the lanes are that slow.
+	openingAllowance = 500 * time.Millisecond
 	// A leader whose connections have ended gets only hangUpGrace, which is time to
 	// hear of successors that stopped with it.
 	hangUpGrace = 50 * time.Millisecond
@@ -25,7 +28,7 @@ const (
 	// gap after gap, and an outage only one, so each gap can little more than double the slack.
 	maxSlack   = 2 * time.Second
 	slackDecay = 4 * time.Second
-	// bootGrace keeps the first leader in its seat when operators start unevenly.
+	// bootGrace keeps the leader in its seat when operators start unevenly.
 	bootGrace = 1500 * time.Millisecond
 
 	wishInterval = 100 * time.Millisecond
@@ -39,11 +42,13 @@ type pace struct {
 	// due is the watermark that the leader owes, and lag how far it trails that.
 	due protocol.Stamp
 	lag time.Duration
+	// inherited is the watermark that could have been reached when the leader took its seat.
+	inherited protocol.Stamp
 	// renewedAt is the watermark that could have been reached when a view was last renewed.
 	renewedAt protocol.Stamp
 	// Nothing that happened before excusedUntil is held against the leader.
 	excusedUntil time.Duration
-	// Nor is it blamed before graceUntil, though its silence counts meanwhile.
+	// Nor is it blamed before graceUntil, unless it is silent in a network that has run.
 	graceUntil  time.Duration
 	heardQuorum bool
 	// blaming is this tick's verdict on the leader, and blamed says that it has ever been too slow.
@@ -55,16 +60,24 @@ type pace struct {
 	backoff
 }
 
-func (m *Machine) patience(base time.Duration, doublings int) time.Duration {
-	return (base+patienceTicks*m.tick)<<doublings + m.pace.slack
+func (m *Machine) patience(least time.Duration, doublings int) time.Duration {
+	return least<<doublings + m.pace.slack
 }
 
 // silenceLimit is for lanes, so only their own delay can justify much more of it.
 func (m *Machine) silenceLimit() time.Duration {
-	return m.patience(baseSilence, min(m.doublings(), m.justified()))
+	return m.patience(baseSilence+patienceTicks*m.tick, min(m.doublings(), m.justified()))
 }
 
-func (m *Machine) allowance() time.Duration { return m.patience(baseAllowance, m.doublings()) }
+func (m *Machine) allowance() time.Duration {
+	least := m.leastAllowance()
+	if m.pace.inherited > 0 && m.chain.tip().Watermark() < m.pace.inherited {
+		return m.patience(min(least, max(openingAllowance, 2*max(m.pace.delay, m.tick))), m.doublings())
+	}
+	// A leader whose link to a lane is cut must fetch it, and so would any other. Liars can inflate their
+	// own distances, so this node's shortest stands for the leader's.
+	return m.patience(least, m.doublings()) + min(m.host.Nearest()*5/4, baseAllowance)
+}
 
 func (m *Machine) silence(operator int) time.Duration {
 	if operator == m.self {
@@ -96,7 +109,10 @@ func (m *Machine) judge() {
 	m.relax(elapsed)
 	m.noteAbsences()
 
-	p.blaming = m.now > max(p.excusedUntil, p.graceUntil) && m.leaderFails()
+	if p.blaming = m.now > p.excusedUntil && m.leaderFails(); m.now <= p.graceUntil {
+		// Receipts wait on a restart, and a leader may take seconds longer than the rest to read its disk.
+		p.blaming = p.blaming && m.hasRun() && m.leaderSilent()
+	}
 	// More patience would not have helped a leader whose connections ended.
 	p.blamed = p.blamed || p.blaming && !m.leaderHungUp()
 	if m.view.wish = 0; p.blaming && m.promises.timedOut <= m.view.number {
@@ -175,14 +191,17 @@ func (m *Machine) leaderHungUp() bool {
 	return at > m.pace.excusedUntil && m.now-at >= hangUpGrace
 }
 
+// leaderSilent heeds blocks too, since a slow disk holds up the leader's lane and not those.
+func (m *Machine) leaderSilent() bool {
+	return min(m.silence(m.leader()), m.now-m.view.topAt, m.now-m.pace.excusedUntil) > m.silenceLimit()
+}
+
 func (m *Machine) leaderFails() bool {
-	if m.leaderHungUp() || m.caught(m.leader()) || m.changeOverdue() {
+	if m.leaderHungUp() || m.leaderSilent() || m.caught(m.leader()) || m.changeOverdue() {
 		return true
 	}
-	// A slow disk holds up the leader's lane, but not its blocks.
-	silent := min(m.silence(m.leader()), m.now-m.view.topAt, m.now-m.pace.excusedUntil)
 	// Of f+1 dissenters one is honest, so the leader has proposed two blocks for one height.
-	if silent > m.silenceLimit() || m.pace.lag > m.allowance() || len(m.view.dissenters) > m.genesis.F() {
+	if m.pace.lag > m.allowance() || len(m.view.dissenters) > m.genesis.F() {
 		return true
 	}
 	i := slices.IndexFunc(m.chain.ordered, func(e *entry) bool { return e.committed && e.View == m.view.number })
@@ -207,7 +226,7 @@ func (m *Machine) depose() {
 		m.noteFailure()
 		p.slack, p.slackBefore = 0, 0 // it is spent, or each of f liars in a row could spend it again
 	}
-	p.due, p.blaming, p.blamed = 0, false, false
+	p.due, p.inherited, p.blaming, p.blamed = 0, m.host.Supported(), false, false
 }
 
 // fitToLead reports whether an operator is up.

@@ -22,6 +22,23 @@ func TestALeaderThatDoesNotStartIsBlamedAsTheGraceEnds(t *testing.T) {
 	}
 }
 
+func TestALeaderThatIsNotBackAfterABlackoutGetsNoGrace(t *testing.T) {
+	w := newNetwork(t, 1, 5, 20*ms).startAll()
+	w.run(3 * time.Second)
+	for _, node := range w.nodes {
+		node.crash()
+	}
+	w.run(2 * time.Second)
+	back := w.now
+	for _, node := range w.nodes[1:] {
+		node.start()
+	}
+	w.run(3 * time.Second)
+	if w.wantViewChanges(1); w.longestPause(back) > 750*ms {
+		t.Errorf("output took %v to resume", w.longestPause(back))
+	}
+}
+
 // It once took its own stalled lanes for load, and waited longer for blocks that nobody had.
 func TestALaggardWhoseLanesStandStillGivesUpOnTime(t *testing.T) {
 	w := running(t, 1, 5)

@@ -496,3 +496,42 @@ func TestFiveEmptyLeadersInARowGainOneRenewalBetweenThem(t *testing.T) {
 		t.Errorf("output paused for %v", pause)
 	}
 }
+
+// pauseUnderEmptyLeaders has the first f leaders propose empty cuts, and returns how long output stands still.
+func (w *network) pauseUnderEmptyLeaders() time.Duration {
+	w.run(3 * time.Second)
+	for _, node := range w.nodes[:w.genesis.F()] {
+		w.judge.liars[node.operator], node.cheat = true, slowBy(time.Hour)
+	}
+	began := w.now
+	w.run(10 * time.Second)
+	w.settle(0)
+	w.wantViewChanges(uint64(w.genesis.F()))
+	return w.longestPause(began)
+}
+
+func TestFEmptyLeadersInARowStopOutputForUnderFiveSecondsAtALongTick(t *testing.T) {
+	t.Parallel()
+	pause := newWorld(t, 100*ms, 0).startAll().pauseUnderEmptyLeaders()
+	if t.Logf("pause %v", pause); pause > 5*time.Second {
+		t.Errorf("output paused for %v", pause)
+	}
+}
+
+func TestAnHonestSuccessorKeepsItsSeatAtAnyTick(t *testing.T) {
+	t.Parallel()
+	for _, tick := range []time.Duration{50 * ms, 100 * ms, 250 * ms, time.Second} {
+		for _, delay := range []time.Duration{ms, 160 * ms} {
+			w := newNetwork(t, 1, 5, tick).startAll()
+			w.delay, w.jitter = func(int, int) time.Duration { return delay }, delay/4
+			w.run(5 * time.Second)
+			for _, node := range w.nodes {
+				node.maxStep = 2 * tick // so the backlog takes many blocks
+			}
+			w.nodes[0].crash()
+			w.run(5*time.Second + 30*tick)
+			w.wantViewChanges(1)
+			w.settle(0)
+		}
+	}
+}

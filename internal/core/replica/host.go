@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -45,6 +46,16 @@ func (h host) Check(parent, b *consensus.Block) consensus.Verdict {
 func (h host) Supported() protocol.Stamp { return h.lanes.Supported() }
 
 func (h host) Delay() time.Duration { return (h.now.Clock - h.lanes.Supported()).Duration() }
+
+func (h host) Nearest() time.Duration {
+	nearest := time.Duration(math.MaxInt64)
+	for operator := range h.Genesis.N() {
+		if operator != h.Self {
+			nearest = min(nearest, h.RoundTrip(operator))
+		}
+	}
+	return nearest
+}
 
 func (h host) Silent(operator int) time.Duration { return h.lanes.Silent(operator) }
 
