@@ -391,3 +391,15 @@ func FuzzRecords(f *testing.F) {
 		}, 0, 70, 0)
 	})
 }
+
+func TestAStartHashesOnlyTheLastSecondsOfAQuietFeed(t *testing.T) {
+	t.Parallel()
+	r := newRig(t, disk.NewMemory(1), Options{})
+	const blocks = 1100 // 22 s at the default tick
+	r.grow(slices.Repeat([]int{1}, blocks)...)
+	r.restart()
+	if hashed := r.open.entries; hashed > blocks/2 {
+		t.Errorf("the start hashed %d of %d positions again", hashed, blocks)
+	}
+	r.expectFeed(0, r.total())
+}

@@ -134,7 +134,7 @@ func readTable(r *protocol.Reader, weighed bool) *table {
 // Resume is where its successor's records start, or 0 for the log's end.
 func (a *Archive) sealIfFull(entries, most int, resume wal.Loc) {
 	t := a.open
-	if int(t.entries)+entries > most || max(len(t.directory.pieces), len(t.directory.notes)) >= maxTableItems {
+	if int(t.entries)+entries > most || len(t.directory.pieces) >= fullPieces || len(t.directory.notes) >= maxTableItems {
 		a.seal(resume)
 	}
 }

@@ -16,6 +16,9 @@ const (
 	maxTableEntries = 1 << ordinalBits
 	// maxTableItems bounds a directory's pieces, and its notes.
 	maxTableItems = 4096
+	// fullPieces is where a table is sealed. A start hashes all that the open one holds, while receipts
+	// may be waiting, so that is kept to ten seconds of blocks at the default tick.
+	fullPieces = 512
 	// tableRuns is how finely a table's span of the log is weighed.
 	tableRuns = 16
 )

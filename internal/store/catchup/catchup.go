@@ -221,6 +221,7 @@ func (s *Service) handleOffers(from int, m *offers) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	j.peers[from].offers = m.list
+	j.window.heard.Add(from)
 	return nil
 }
 

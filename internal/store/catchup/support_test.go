@@ -39,3 +39,19 @@ func TestAWindowThatDoesNotComeIsSoonLeftForANewerCheckpoint(t *testing.T) {
 		t.Errorf("it has tried only %v", tried)
 	}
 }
+
+func TestAJoinWaitsForNoDeadPeer(t *testing.T) {
+	w := newNetwork(t, small, 1, archive.Options{})
+	w.pass(12 * time.Second)
+	const dead = 1
+	w.nodes[0].tamper = func(to int, m message) (message, time.Duration) {
+		if to != dead {
+			return m, 0
+		}
+		if get, ok := m.(*getEntries); ok && !get.bodies {
+			t.Errorf("it asks a peer that it has never heard for %+v", get)
+		}
+		return m, time.Hour
+	}
+	w.join(10 * time.Second)
+}

@@ -5,6 +5,7 @@ import (
 	"sort"
 	"time"
 
+	"tidewater/internal/set"
 	"tidewater/internal/store/archive"
 	"tidewater/protocol"
 )
@@ -23,6 +24,7 @@ type window struct {
 	// unfetched is all positions less the runs, so it has few spans.
 	unfetched []span
 	progress  time.Duration // When entries last came.
+	heard     set.Set       // The peers that have answered this join. A dead one would be waited for.
 }
 
 func newWindow(config Config) *window {
@@ -40,7 +42,7 @@ func (w *window) wanted() (spans []span) {
 	return spans
 }
 
-func (w *window) offeredBy(int) bool { return true }
+func (w *window) offeredBy(peer int) bool { return w.heard.Has(peer) }
 
 func (w *window) request(_ time.Duration, id uint64, free span) (message, span) {
 	asked := lastPart(free, windowEntries)

@@ -77,12 +77,19 @@ func (c *cursor) header(at Loc) (header, error) {
 }
 
 // record reads the record whose header is at the given address.
-func (c *cursor) record(at Loc) (Record, header, error) {
+func (c *cursor) record(at Loc) (Record, header, error) { return c.recordIn(nil, at) }
+
+// recordIn is record, and puts the data in room if it fits.
+func (c *cursor) recordIn(room []byte, at Loc) (Record, header, error) {
 	h, err := c.header(at)
 	if err != nil {
 		return Record{}, h, err
 	}
-	record := Record{Kind: h.kind, Loc: at + headerBytes, Data: make([]byte, h.size()-headerBytes)}
+	size := int(h.size() - headerBytes)
+	if len(room) < size {
+		room = make([]byte, size)
+	}
+	record := Record{Kind: h.kind, Loc: at + headerBytes, Data: room[:size]}
 	buffered := copy(record.Data, c.buffer[record.Loc-c.bufferAt:])
 	if rest := record.Data[buffered:]; len(rest) > 0 {
 		if err := c.read(rest, record.Loc+Loc(buffered)); err != nil {

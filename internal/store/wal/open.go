@@ -164,8 +164,9 @@ func (l *Log) survey(base Loc) (survey, error) {
 	}
 	s.salt, s.intact = c.salt, base+fileHeaderBytes
 	var latest marks
+	room := make([]byte, min(scanBufferBytes, size))
 	for at := s.intact; at < s.size; {
-		record, h, err := c.record(at)
+		record, h, err := c.recordIn(room, at)
 		if isDamage(err) {
 			if at, err = c.search(at + 1); err != nil {
 				return s, err
