@@ -73,27 +73,43 @@ func TestABurstThatTheLinksNeedSecondsForHoldsUpNoLane(t *testing.T) {
 	}
 }
 
-// The burst goes through the door, which may refuse it. The bystander's transactions are small, and go to every operator.
+// delayedBy sends a burst through some operators' doors, which may refuse it, and then a
+// bystander's transactions, which are small and go to every operator.
+func delayedBy(t *testing.T, perByte time.Duration, operators ...int) (seen error) {
+	t.Helper()
+	withOneDead(t, perByte, func(w *world) {
+		account := byte(0)
+		w.burst(func(frame []pool.Item) {
+			for _, operator := range operators {
+				w.machines[operator].process.write(frame, 0, len(operators) == 1)
+			}
+			account++ // each has a limit
+			w.clients.key = protocol.KeyFromSeed([32]byte{3, account})
+		})
+		const sent = 400
+		waits := w.waits(sent * 20 * ms)
+		if prompt, _ := slices.BinarySearch(waits, 5*second); prompt < sent {
+			seen = fmt.Errorf("%d of a bystander's %d transactions waited over 5 s", sent-prompt, sent)
+		}
+	})
+	return seen
+}
+
 func TestABurstOnSlowLinksKeepsNoBystanderWaiting(t *testing.T) {
 	t.Parallel()
-	delayed := func(perByte time.Duration) (seen error) {
-		withOneDead(t, perByte, func(w *world) {
-			account := byte(0)
-			w.burst(func(frame []pool.Item) {
-				w.machines[3].process.write(frame, 0, true)
-				account++ // each has a limit
-				w.clients.key = protocol.KeyFromSeed([32]byte{3, account})
-			})
-			const sent = 400
-			waits := w.waits(sent * 20 * ms)
-			if prompt, _ := slices.BinarySearch(waits, 5*second); prompt < sent {
-				seen = fmt.Errorf("%d of a bystander's %d transactions waited over 5 s", sent-prompt, sent)
-			}
-		})
-		return seen
+	for _, perByte := range []time.Duration{0, 2 * slowByte, 5 * slowByte} {
+		if err := delayedBy(t, perByte, 3); err != nil {
+			t.Errorf("at %v a byte: %v", perByte, err)
+		}
 	}
-	if err := delayed(0); err != nil {
+}
+
+// Three lanes give it positions at once, and the quorum needs the fourth operator to sign for its
+// bodies. It is all admitted before any of the three can hear that the fourth lacks it.
+func TestABurstThatMissesANeededOperatorKeepsNoBystanderWaiting(t *testing.T) {
+	t.Parallel()
+	if err := delayedBy(t, 0, 1, 2, 3); err != nil {
 		t.Fatal("on fast links:", err)
 	}
-	knownbug.Always(t, delayed(5*slowByte))
+	knownbug.Always(t, delayedBy(t, 5*slowByte, 1, 2, 3))
 }

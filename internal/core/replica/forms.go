@@ -25,9 +25,10 @@ const (
 	maxCredit = 1 << 20
 	// maxAskedRuns bounds the runs whose askers are counted, at about 60 bytes each. Past it the count starts again.
 	maxAskedRuns = 1 << 14
-	// maxPushed bounds the bodies in own segments that are not yet acknowledged. More would
-	// hold the lane up on a slow link, or at a long tick make a segment too large to send.
+	// maxPushed bounds the bodies in own segments that are not yet acknowledged, and so does pushRooms times a link's
+	// room. More would hold the lane up on a slow link, or at a long tick make a segment too large to send.
 	maxPushed = 2 << 20
+	pushRooms = 8
 )
 
 // What the longer forms may cost, in bytes to each peer.
@@ -63,8 +64,8 @@ func (r *Replica) exclusive(a *Arrival, source *pool.Source) bool {
 func (r *Replica) formFor(a *Arrival, run *pool.Run, source *pool.Source) pool.Form {
 	f, now := &r.forms, r.now.Since
 	switch partial := now < source.PartialUntil; {
-	case a.forward && r.mayPush() && f.forward.Take(forwardRate, now, run.BodyBytes()),
-		partial && r.mayPush() && f.push.Take(pushRate, now, run.BodyBytes()):
+	case a.forward && r.mayPush(run) && f.forward.Take(forwardRate, now, run.BodyBytes()),
+		partial && r.mayPush(run) && f.push.Take(pushRate, now, run.BodyBytes()):
 		f.pushes.Push(push{r.own.writer.Height(), run.BodyBytes()})
 		f.pushed += run.BodyBytes()
 		return pool.Bodies
@@ -76,13 +77,19 @@ func (r *Replica) formFor(a *Arrival, run *pool.Run, source *pool.Source) pool.F
 	return pool.Short
 }
 
-// mayPush reports whether the links have taken nearly all the bodies that went with segments.
-func (r *Replica) mayPush() bool {
+// mayPush reports whether the slowest link has room for a run's bodies, after those that went with earlier segments.
+func (r *Replica) mayPush(run *pool.Run) bool {
 	f := &r.forms
 	for f.pushes.First() != nil && f.pushes.First().after < r.lanes.Backed() {
 		f.pushed -= f.pushes.Pop().bytes
 	}
-	return f.pushed < maxPushed
+	limit := maxPushed
+	for to := range r.Genesis.N() {
+		if to != r.Self && r.lanes.Silent(to) < maxLag.Duration() {
+			limit = min(limit, pushRooms*r.outlets[to].room())
+		}
+	}
+	return f.pushed+run.BodyBytes() <= limit
 }
 
 func (r *Replica) refsWithin(ration *budget.Ration, run *pool.Run) pool.Form {

@@ -16,17 +16,17 @@ import (
 // So a peer confirms each long supply, the unconfirmed keep within a window, and nothing goes twice at once.
 
 const (
-	// A supply is long past shortSupply bytes, and is ended past fullSupply.
+	// A supply is long past shortSupply bytes, and is ended once it is long and fills a quarter of the link's room.
 	shortSupply = 16 << 10
-	fullSupply  = 256 << 10
-	// The window is leastWindow, plus what the peer has confirmed in about a round trip and windowSlack.
-	leastWindow = 512 << 10
+	// The window is the link's room, plus what the peer has confirmed in about a round trip and windowSlack.
 	windowSlack = 100 * time.Millisecond
+	// The room is what the link has shown that it carries in roomTime, within these bounds.
+	leastRoom, mostRoom = 32 << 10, 512 << 10
+	roomTime            = 125 * time.Millisecond
 	// A supply that is not confirmed in confirmWithin is taken for lost.
 	confirmWithin = 10 * time.Second
-	// maxOrdered bounds the runs that wait for one peer's window. Each waits until orderLasts after it was last asked for.
+	// maxOrdered bounds the runs that wait for one peer's window.
 	maxOrdered = 2 * fetch.MaxWants
-	orderLasts = fetch.Patience / 2
 
 	// lookupCost is charged for each run that is asked for, held or not. They are looked up lookupSpan at a time.
 	lookupCost = 128
@@ -69,6 +69,19 @@ type outlet struct {
 	// confirmed is a sum of bytes that decays, as of confirmedAt.
 	confirmed   float64
 	confirmedAt time.Duration
+	// proven is the room, but for its bounds, as of measuredAt.
+	proven     int
+	measuredAt time.Duration
+}
+
+func (o *outlet) room() int { return min(max(o.proven, leastRoom), mostRoom) }
+
+// measure takes the confirmation of the oldest supply. The link spent no longer on it than it has been out,
+// nor than since the last was confirmed. So busy operators, who confirm late but in bunches, do not pass for a slow link.
+func (o *outlet) measure(now, roundTrip time.Duration) {
+	oldest := o.unconfirmed.First()
+	took := max(min(now-oldest.sent-roundTrip, now-o.measuredAt), time.Millisecond)
+	o.proven, o.measuredAt = min(max(int(time.Duration(oldest.bytes)*roomTime/took), o.room()/2), 4*o.room()), now
 }
 
 // windowLeft returns how many more bytes a peer may be sent now.
@@ -76,7 +89,7 @@ func (r *Replica) windowLeft(to int) int {
 	o := &r.outlets[to]
 	o.confirmed *= math.Exp(-float64(r.now.Since-o.confirmedAt) / float64(r.RoundTrip(to)+windowSlack))
 	o.confirmedAt = r.now.Since
-	return leastWindow + int(o.confirmed) - o.bytes
+	return o.room() + int(o.confirmed) - o.bytes
 }
 
 func (r *Replica) serveRuns(to int, wanted []pool.Name, need need) {
@@ -140,8 +153,8 @@ func (r *Replica) supply(to int) {
 	for _, queue := range []*fifo.Queue[parcel]{&o.refs, &o.bodies} {
 		for queue.First() != nil && r.windowLeft(to) > 0 && r.served[to].Left(r.now.Since) {
 			next := shipment{sent: r.now.Since}
-			for queue.First() != nil && next.bytes < fullSupply {
-				if p := queue.Pop(); r.now.Since-o.asked[p] <= orderLasts {
+			for queue.First() != nil && next.bytes <= max(o.room()/4, shortSupply) {
+				if p := queue.Pop(); r.now.Since-o.asked[p] <= fetch.Remembered {
 					next.add(p)
 				} else {
 					delete(o.asked, p)
@@ -167,6 +180,7 @@ func (r *Replica) confirm(to, bytes int) {
 // confirmed takes a peer's word that it has read the oldest long supply.
 func (r *Replica) confirmed(by int) {
 	if o := &r.outlets[by]; o.unconfirmed.First() != nil {
+		o.measure(r.now.Since, r.RoundTrip(by))
 		r.windowLeft(by) // brings the sum up to date
 		o.confirmed += float64(o.forgetOldest())
 		r.supply(by)

@@ -303,6 +303,9 @@ func TestASegmentWaitsForAsLongAsItsRunsKeepComing(t *testing.T) {
 // Their rations alone allow more, in the longest tick, than one message can carry.
 func TestASegmentCarriesOnlySoManyBodies(t *testing.T) {
 	b := newBench(t).ready()
+	for to := range b.outlets {
+		b.outlets[to].proven = mostRoom
+	}
 	for nth := range 20 {
 		frame := b.unsigned(nth, 240, 4096)
 		frame.Forward = true
@@ -315,5 +318,30 @@ func TestASegmentCarriesOnlySoManyBodies(t *testing.T) {
 	}
 	if size := len(b.sent.last); size < 1<<20 || size > 4<<20 {
 		t.Errorf("the segment has %d bytes", size)
+	}
+}
+
+func TestALinksRoomFollowsItsRateAndNotItsDelay(t *testing.T) {
+	roomAfter := func(perByte, delay time.Duration) int {
+		var o outlet
+		var now time.Duration
+		for range 4 {
+			sent := now
+			now += delay
+			for left := o.room(); left > 0; left -= shortSupply + 1 {
+				o.unconfirmed.Push(shipment{bytes: shortSupply + 1, sent: sent})
+			}
+			for ; o.unconfirmed.First() != nil; o.unconfirmed.Pop() {
+				now += perByte * shortSupply
+				o.measure(now, 0)
+			}
+		}
+		return o.room()
+	}
+	if room := roomAfter(5*time.Microsecond, 0); room != leastRoom {
+		t.Errorf("a slow link has room for %d bytes", room)
+	}
+	if room := roomAfter(10*time.Nanosecond, time.Second); room != mostRoom {
+		t.Errorf("a fast link to a busy operator has room for %d bytes", room)
 	}
 }

@@ -24,6 +24,8 @@ import (
 const (
 	// Patience is how long a want stands after it was last stated.
 	Patience = 2 * time.Second
+	// Remembered is how long a holder keeps a request that it has had no room to answer.
+	Remembered = Patience / 2
 	// MaxWants bounds the wants that stand on one operator's word, at about 200 bytes each.
 	// Past it a new one is not taken, and its caller states it again later.
 	MaxWants = 1 << 15
@@ -145,10 +147,15 @@ func (f *Fetcher[Name]) Answered(now time.Duration, name Name, peer int, satisfi
 		return false
 	}
 	if w.requests[i].answered = true; satisfied {
-		f.late[peer] += (max(now-w.requests[i].at-f.RoundTrip(peer), 0) - f.late[peer]) / 8
+		f.late[peer] += (f.lateness(now, w.requests[i]) - f.late[peer]) / 8
 		f.remove(w)
 	}
 	return true
+}
+
+// lateness stops at Remembered, since it is no use to wait longer for an answer.
+func (f *Fetcher[Name]) lateness(now time.Duration, q request) time.Duration {
+	return max(min(now-q.at, Remembered)-f.RoundTrip(q.peer), 0)
 }
 
 // AskedBefore returns the peers that were first asked for a name before a time, in vain.
@@ -251,7 +258,7 @@ func (f *Fetcher[Name]) mayHedge(now time.Duration, w *want[Name], peer int) boo
 func (f *Fetcher[Name]) noteOverdue(now time.Duration, w *want[Name]) {
 	for _, q := range w.requests {
 		if w.holders.Has(q.peer) {
-			f.late[q.peer] = max(f.late[q.peer], min(now-q.at, Patience/2)-f.RoundTrip(q.peer))
+			f.late[q.peer] = max(f.late[q.peer], f.lateness(now, q))
 		}
 	}
 }

@@ -150,3 +150,17 @@ func TestWantsThatAreDueTogetherAreAskedForInTheirOrder(t *testing.T) {
 func (w *world) Asked(name, peer int) bool {
 	return slices.ContainsFunc(w.wants[name].requests, func(q request) bool { return q.peer == peer && !q.answered })
 }
+
+func TestLateAnswersDoNotMakeAWantOutwaitItsHoldersMemory(t *testing.T) {
+	w := newWorld()
+	for name := range 64 {
+		w.Want(0, name, 1, 1, set.Of(1))
+	}
+	w.next()
+	for name := range 64 {
+		w.Answered(10*time.Second, name, 1, true)
+	}
+	if delay := w.Delay(1); delay > Remembered {
+		t.Errorf("it would wait %v for an answer", delay)
+	}
+}
