@@ -2,7 +2,7 @@
 //
 // There is one table of wants. A want goes first to the holder that is expected to answer
 // soonest, by measured round trips. A holder that comes to light later is asked too if it
-// would answer much sooner. When the answer is overdue, the want is hedged to f+1 holders,
+// would answer before the want is overdue. When it is, the want is hedged to f+1 holders,
 // of whom one is honest. In a flood answers are late because links are full, and hedges would
 // make them later. So lateness lengthens the expected round trips, and hedges have a budget,
 // past which a want goes to one holder at a time, slowly.
@@ -70,8 +70,9 @@ type want[Name comparable] struct {
 	requests            []request
 	first               [1]request // room for requests, since one is nearly always enough
 	askedAt, due, until time.Duration
-	// The best request that is out should be answered by expected, and is overdue at overdue.
-	expected, overdue time.Duration
+	// At overdue it goes to further holders. If awaited, that is when the best request of this round is late.
+	overdue time.Duration
+	awaited bool
 }
 
 type request struct {
@@ -122,7 +123,7 @@ func (f *Fetcher[Name]) Offer(now time.Duration, name Name, holders set.Set) {
 
 func (f *Fetcher[Name]) state(now time.Duration, w *want[Name], holders set.Set) {
 	for peer := range holders.Without(w.holders).All() {
-		if w.due > now && (w.expected == 0 || f.sooner(now, w, peer)) {
+		if w.due > now && (!w.awaited || f.sooner(now, w, peer)) {
 			f.queue.put(w, now)
 		}
 	}
@@ -130,9 +131,10 @@ func (f *Fetcher[Name]) state(now time.Duration, w *want[Name], holders set.Set)
 	w.holders, w.until = w.holders.Or(holders).Without(set.Of(f.Self)), now+Patience
 }
 
-// sooner reports whether a peer would answer well before those who have been asked.
+// sooner reports whether a peer would answer before those who have been asked are given up. When they
+// should answer is no guide: a liar chooses that, and could time it to keep an honest holder from being asked.
 func (f *Fetcher[Name]) sooner(now time.Duration, w *want[Name], peer int) bool {
-	return now+f.Delay(peer)+slack < w.expected
+	return now+f.Delay(peer)+slack < w.overdue
 }
 
 // Answered reports whether a peer owed an answer for a name, which it then no longer does.
@@ -220,7 +222,7 @@ func (f *Fetcher[Name]) Nearest() (peers []int) {
 // pick adds to picked, which is empty, whom to ask for a want that is due.
 func (f *Fetcher[Name]) pick(picked []int, now time.Duration, w *want[Name], peers []int) []int {
 	untried := func(peer int) bool { return !w.asked.Has(peer) && (w.holders.Has(peer) || w.anybody) }
-	if now < w.overdue && w.expected != 0 {
+	if now < w.overdue && w.awaited {
 		if i := slices.IndexFunc(peers, untried); i >= 0 && f.sooner(now, w, peers[i]) && f.mayHedge(now, w, peers[i]) {
 			picked = append(picked, peers[i])
 		}
@@ -228,7 +230,7 @@ func (f *Fetcher[Name]) pick(picked []int, now time.Duration, w *want[Name], pee
 	}
 	// Past the budget, a want goes on to one more holder, and not at once.
 	most, free := 1, len(w.requests) == 0 || w.anybody || now >= w.askedAt+Patience/4
-	if w.expected, w.overdue = 0, 0; len(w.requests) > 0 {
+	if w.awaited = false; len(w.requests) > 0 {
 		most = (f.Operators-1)/4 + 1
 		f.noteOverdue(now, w)
 	}
@@ -272,7 +274,8 @@ func (f *Fetcher[Name]) ask(now time.Duration, w *want[Name], peer int) {
 		w.requests = append(w.requests, request{peer: peer, at: now})
 	}
 	w.askedAt = now
-	if w.asked.Add(peer); w.overdue == 0 || now+delay < w.expected {
-		w.expected, w.overdue = now+delay, now+delay+delay/4+slack
+	w.asked.Add(peer)
+	if overdue := now + delay + delay/4 + slack; !w.awaited || overdue < w.overdue {
+		w.overdue, w.awaited = overdue, true
 	}
 }

@@ -164,3 +164,21 @@ func TestLateAnswersDoNotMakeAWantOutwaitItsHoldersMemory(t *testing.T) {
 		t.Errorf("it would wait %v for an answer", delay)
 	}
 }
+
+// A liar makes itself seem slow, and names a run early, so that its answer is due just as an honest holder comes to light.
+func TestASilentHolderDelaysAnotherByNoMoreThanItsRoundTrip(t *testing.T) {
+	const liar, honest = 9, 1
+	for at := ms; at < 1500*ms; at += 10 * ms {
+		w := newWorld()
+		w.late[liar] = Remembered
+		w.Want(0, 1, 1, liar, set.Of(liar))
+		for ; !w.Asked(1, honest); w.now += ms {
+			if w.now == at {
+				w.Offer(w.now, 1, set.Of(honest))
+			}
+			if w.Tick(w.now, func(int) bool { return true }); w.now > at+w.RoundTrip(honest)+slack {
+				t.Fatalf("a holder that is known from %v on is not asked at %v", at, w.now)
+			}
+		}
+	}
+}
