@@ -118,7 +118,8 @@ func TestAnOperatorThatHasForkedItsLaneIsNotReady(t *testing.T) {
 			}
 			return from == 0 && carries[*consensus.Answer](message) || message[0] == replica.TagSegment && int(message[2]) != from
 		}
-		for w.runUntil(3*second + 2*ms); len(w.status(1).Forked) == 0; w.runUntil(w.now + ms) {
+		// The simulator cuts the power again in one start of ten.
+		for w.runUntil(3*second + 2*ms); w.machines[1].process == nil || len(w.status(1).Forked) == 0; w.runUntil(w.now + ms) {
 			if w.now > 4*second {
 				t.Fatal("the lane was meant to fork")
 			}
