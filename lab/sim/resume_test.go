@@ -70,3 +70,24 @@ func TestDoorsOpenSoonAfterABlackoutWithAnEmptyAndAnOldDisk(t *testing.T) {
 		}
 	})
 }
+
+func TestOldDataWaitsWhileANetworkComesBack(t *testing.T) {
+	t.Parallel()
+	const at, back = 12 * second, 15 * second
+	s := story(back+13*second,
+		Fault{Kind: EmptyDisk, Who: []int{0}, At: at, For: back - at},
+		Fault{Kind: Kill, Who: []int{1, 2, 3}, At: at, For: back - at})
+	direct(t, s, func(w *world) {
+		w.runUntil(at)
+		w.machines[4].end(Kill, s.Storm-at) // the quorum needs it
+		w.runUntil(back + 4*second)
+		joiner := w.machines[0].process
+		if w.status(0).Counts.Joins == 0 || len(joiner.archive.Missing()) == 0 {
+			t.Errorf("it has joined %d times, and lacks %v", w.status(0).Counts.Joins, joiner.archive.Missing())
+		}
+		// The network is halted, and the feed must still be mended.
+		if w.runUntil(back + 12*second); len(joiner.archive.Missing()) > 0 {
+			t.Errorf("it still lacks %v", joiner.archive.Missing())
+		}
+	})
+}

@@ -22,6 +22,9 @@ const (
 	nearHead  = 400 * time.Millisecond
 	settleFor = time.Second
 	maxYield  = 20 * time.Second
+	// After a start, old data waits until the node is current, for up to startYield. After
+	// a blackout its peers need their processors too, and all receipts wait for them.
+	startYield = 10 * time.Second
 	// catchupTick is how often catch-up is driven.
 	catchupTick = 20 * time.Millisecond
 )
@@ -54,6 +57,16 @@ func (r *Replica) gaining() bool {
 // trailing reports whether the network goes on without this node.
 func (r *Replica) trailing() bool {
 	return r.following() && (r.joining.active() || r.waitingToExecute() > nearHead || r.gaining() && !r.current())
+}
+
+func (r *Replica) pause() catchup.Pause {
+	switch {
+	case r.now.Since < startYield && !r.current():
+		return catchup.PauseAll
+	case r.gaining() || r.trailing():
+		return catchup.PauseMost
+	}
+	return catchup.PauseNothing
 }
 
 func (r *Replica) openJoining() {
@@ -94,7 +107,7 @@ func (r *Replica) tickJoining() {
 	if waited > nearHead && r.gaining() {
 		j.yieldUntil = r.now.Since + settleFor
 	}
-	j.service.Yield(r.gaining() || r.trailing())
+	j.service.Yield(r.pause())
 	j.service.Tick(r.now.Since)
 	stuck, kept := stuckAfter, lateAfter
 	if r.gaining() { // the first block needs every lane's segments and frames since the checkpoint

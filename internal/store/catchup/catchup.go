@@ -63,9 +63,10 @@ type Status struct {
 
 // Service is one node's catch-up. Times are monotonic, from any origin.
 type Service struct {
-	config   Config
-	server   *server
-	yielding atomic.Bool
+	config Config
+	server *server
+	// Backfill waits while yielding is set, and copies of reports while copiesYield is.
+	yielding, copiesYield atomic.Bool
 
 	mu        sync.Mutex
 	scheduler *scheduler
@@ -102,13 +103,25 @@ func (s *Service) Join(now time.Duration, lowest uint64) {
 	s.advance(now)
 }
 
+// Pause says how much of the fetching of old data waits.
+type Pause uint8
+
+const (
+	// PauseNothing ends a pause.
+	PauseNothing Pause = iota
+	// PauseMost spares small holes in the feed, since clients may await receipts in them.
+	PauseMost
+	// PauseAll spares nothing.
+	PauseAll
+)
+
 // Yield pauses backfill and copies of reports, or ends the pause. A node that has just joined needs its
 // processor and its links to reach the head, before the peers let go of the way there.
-// Small holes are filled all the same, since clients may await receipts in them.
-func (s *Service) Yield(yielding bool) {
+func (s *Service) Yield(pause Pause) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.yielding.Store(yielding && count(s.backfill.wanted()) > smallHoles)
+	s.copiesYield.Store(pause != PauseNothing)
+	s.yielding.Store(pause == PauseAll || pause == PauseMost && count(s.backfill.wanted()) > smallHoles)
 }
 
 // Cancel ends a join that is no longer needed.

@@ -71,7 +71,7 @@ func (x *Exchange) fetch(ctx context.Context, peer int) {
 }
 
 func (x *Exchange) claim(peer int) *download {
-	if x.Backfill.yielding.Load() {
+	if x.Backfill.copiesYield.Load() {
 		return nil
 	}
 	x.mu.Lock()

@@ -349,11 +349,11 @@ func TestCopiesYieldWhileBackfillDoes(t *testing.T) {
 		for range 4 {
 			holders = append(holders, newHolder(t, g, 0, blocks))
 		}
-		joiner.backfill.yielding.Store(true)
+		joiner.backfill.copiesYield.Store(true)
 		exchangeAmong(t, holders...)
 		time.Sleep(time.Minute)
 		joiner.holds(blocks[50:])
-		joiner.backfill.yielding.Store(false)
+		joiner.backfill.copiesYield.Store(false)
 		time.Sleep(time.Minute)
 		joiner.holds(blocks)
 	})

@@ -55,3 +55,10 @@ func TestAJoinWaitsForNoDeadPeer(t *testing.T) {
 	}
 	w.join(10 * time.Second)
 }
+
+func TestCopiesYieldHoweverFewPositionsAreLacking(t *testing.T) {
+	s := newNetwork(t, small, 1, archive.Options{}).nodes[0]
+	if s.Yield(PauseMost); !s.copiesYield.Load() || s.yielding.Load() {
+		t.Errorf("copies yield: %t, and the backfill of small holes: %t", s.copiesYield.Load(), s.yielding.Load())
+	}
+}
