@@ -23,3 +23,6 @@ All by reading.
 
 A spelled-out run takes three times the bytes, on links, in exports and in copies of reports, so its ration covers a third as many. Frames that reach every operator still go by short names.
 A pending ID takes 66 bytes more in a checkpoint, and a transaction 8 more in the pool.
+
+In `BenchmarkLedger`, twice each on a busy machine, ordering frames took 392 and 454 ns a transaction against 326 and 375, and a checkpoint paused it for 7 ms against 1.8. Single transactions and sealing showed no change.
+Reading a spelled-out transaction takes a hash more: 205 ns against 32. Throughput on real processes was not measured.

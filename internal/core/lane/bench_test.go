@@ -14,7 +14,7 @@ import (
 func BenchmarkReport(b *testing.B) {
 	const txs = 3000
 	for _, length := range []int{1, 4, 30} {
-		for form, name := range []string{"short", "named", "refs"} {
+		for form, name := range map[pool.Form]string{pool.Short: "short", pool.Named: "named", pool.Stubs: "stubs"} {
 			b.Run(fmt.Sprintf("frames_of_%d/%s", length, name), func(b *testing.B) {
 				w, random := newWorld(b), rand.New(rand.NewPCG(1, 2))
 				stamp := start
@@ -22,7 +22,7 @@ func BenchmarkReport(b *testing.B) {
 					stamp += protocol.Stamp(random.ExpFloat64() * float64(20*protocol.Millisecond) * float64(length) / txs)
 					w.writers[1].List(w.run(length), stamp)
 				}
-				wire := w.writers[1].Seal(stamp, nothing).Pack(nil, func(int) pool.Form { return pool.Form(form) })
+				wire := w.writers[1].Seal(stamp, nothing).Pack(nil, func(int) pool.Form { return form })
 				for b.Loop() {
 					p := ReadPacked(protocol.NewReader(wire), w.g)
 					p.Guess(w.pool, nil)

@@ -7,7 +7,7 @@ import (
 	"tidewater/protocol"
 )
 
-// Memory is bounded by not counting a lane that has too many lonely references. To
+// Memory is bounded by not counting a lane that has too many lonely IDs. To
 // skip its entry for A and count a later one for B would make it a witness against
 // A, which its signed report is not. So a barred lane counts for nothing, until all
 // that it listed meanwhile is ordered or dead. An honest lane keeps within its Room.
@@ -36,7 +36,7 @@ func (b bars) raise(lanes, lane int, until protocol.Stamp) bars {
 	return raised
 }
 
-// MaxRoom is the most lonely references that a lane may have and not be barred.
+// MaxRoom is the most lonely IDs that a lane may have and not be barred.
 func MaxRoom(g *protocol.Genesis) int { return roomFactor * MaxLonely(g) }
 
 const roomFactor = 2

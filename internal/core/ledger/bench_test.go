@@ -43,7 +43,7 @@ func benchmarkLedger(b *testing.B, shape benchShape) {
 	if err != nil {
 		b.Fatal(err)
 	}
-	random := rand.New(rand.NewPCG(1, 2))
+	random, body := rand.New(rand.NewPCG(1, 2)), make(protocol.Tx, protocol.TxOverhead)
 	var recent [lanes/2 + 1][]*pool.Run
 	var ordering, sealing, orderPause, sealPause time.Duration
 	parent, now := consensus.GenesisBlock(lanes), start
@@ -58,6 +58,7 @@ func benchmarkLedger(b *testing.B, shape benchShape) {
 					expiry -= protocol.Stamp(random.Int64N(int64(9 * second)))
 				}
 				txs[i].Ref, txs[i].ID = randomName(random, expiry), randomName(random, expiry)
+				txs[i].Body = body
 				txs[i].Check.Settle(pool.Valid)
 				run.Txs = append(run.Txs, &txs[i])
 			}
@@ -65,7 +66,7 @@ func benchmarkLedger(b *testing.B, shape benchShape) {
 		}
 		in := Input{Block: &consensus.Block{Height: parent.Height + 1, Parent: parent.Hash(), Cut: parent.Cut}}
 		for i := range lanes {
-			segment := &lane.Segment{Header: lane.Header{Frontier: now + tick}}
+			segment := &lane.Segment{Header: lane.Header{ByID: true, Frontier: now + tick}}
 			for j, run := range recent[i/2] {
 				if shape.broken && i == 2 {
 					run = &pool.Run{Txs: slices.Clone(run.Txs)}

@@ -31,7 +31,7 @@ type Checkpoint struct {
 	Time protocol.Stamp
 
 	floor   protocol.Stamp
-	horizon protocol.Stamp // no reference that expires before it will be output
+	horizon protocol.Stamp // nothing that expires before it will be output
 	sealState
 	orderState
 	signatures []byte // of the IDs in the snapshot
@@ -115,7 +115,7 @@ func (c *Checkpoint) encode() {
 }
 
 // DecodeCheckpoint reads what Bytes returned, and keeps data. It is cheap: the
-// pending references, which are most of it, are left for Restore to read.
+// pending IDs, which are most of it, are left for Restore to read.
 func DecodeCheckpoint(data []byte) (*Checkpoint, error) {
 	r := protocol.NewReader(data)
 	parts := r.Uint8() - 1

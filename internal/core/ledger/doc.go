@@ -29,10 +29,10 @@ const (
 	// CheckpointInterval is the agreed time between checkpoints.
 	CheckpointInterval = 2 * protocol.Second
 
-	// patience is the least number of references that are ordered between the
-	// expiry of a lonely reference and its being abandoned. It counts references
+	// patience is the least number of IDs that are ordered between the
+	// expiry of a lonely ID and its being abandoned. It counts IDs
 	// and not time, so that no outage uses it up, and so that it bounds the
-	// memory that a liar can pin with a reference that has no body.
+	// memory that a liar can pin with an ID that has no body.
 	patience = 3 << 20
 )
 
@@ -40,7 +40,7 @@ const (
 // on, at a time. Misses that would stall the work one by one then overlap.
 const warmSpan = 128
 
-// MaxLonely is the measure of a lane's pending references that f or fewer lanes
+// MaxLonely is the measure of a lane's pending IDs that f or fewer lanes
 // list, which may have no body. A lane with over twice as many is barred; in blocks
 // of the first edition, one with this many has its new references skipped. It falls
 // on large networks, so that what f liars can add to a checkpoint does not grow.

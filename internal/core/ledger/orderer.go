@@ -35,7 +35,7 @@ type Ordered struct {
 	Ignored []*pool.Tx
 	// Losers are some of those. It differs between operators.
 	Losers []Loser
-	// Skipped holds the reports that did not count although their reference may
+	// Skipped holds the reports that did not count although their ID may
 	// yet be ordered. The lane may list it again.
 	Skipped []Skip
 	// Room is, for each lane, how many entries later blocks are sure to count. It
@@ -53,7 +53,7 @@ type Ordered struct {
 }
 
 // Skip is a report that did not count: its stamp was not above the lane's
-// frontier, its expiry was too far ahead, its segment had no stubs, or the lane had too many lonely references.
+// frontier, its expiry was too far ahead, its segment had no stubs, or the lane had too many lonely IDs.
 type Skip struct {
 	Lane int
 	Tx   *pool.Tx
@@ -182,7 +182,7 @@ func (o *Orderer) release(slot order.Slot) {
 	delete(o.others, slot)
 }
 
-// abandon drops the lonely references that expired long ago. They block nothing
+// abandon drops the lonely IDs that expired long ago. They block nothing
 // and may never get a body, yet each keeps every ID of later expiry remembered.
 func (o *Orderer) abandon(out *Ordered) {
 	if o.outputs-o.markOutputs < o.config.patience {
@@ -233,7 +233,7 @@ func (o *Orderer) Stamps(tx *pool.Tx, into []order.Stamp) []order.Stamp {
 	return o.rule.Stamps(order.Slot(tx.Ledger&done), into)
 }
 
-// Lonely counts a lane's pending references that f or fewer lanes list.
+// Lonely counts a lane's pending IDs that f or fewer lanes list.
 func (o *Orderer) Lonely(lane int) int { return o.rule.Lonely(lane) }
 
 // Watermark returns the watermark of the block last ordered.

@@ -33,7 +33,7 @@ var factors = func() (factors [len(fingerprint{}) + 1][keyBytes/4 + 1]uint64) {
 // place is what a table needs of a name.
 type place struct {
 	fingerprint fingerprint
-	high, low   uint32 // of the bucket; a uint64 would cost padding for each pending reference
+	high, low   uint32 // of the bucket; a uint64 would cost padding for each pending ID
 }
 
 func (p *place) bucket() uint64 { return uint64(p.high)<<8 | uint64(p.low) }

@@ -19,7 +19,7 @@ type ownLane struct {
 	strandedAt  uint64        // the last height of a stranded chain, until the next begins
 	rejoined    bool          // the peers have confirmed that it is safe to sign
 	stale       bool          // they proved the disk stale, and it has no vote yet
-	lonely      int           // its pending references that f or fewer lanes list, as of the last block
+	lonely      int           // its pending IDs that f or fewer lanes list, as of the last block
 	room        int           // how many more transactions it may list: see noteRoom
 	granted     int           // the room that the last final block left it
 	sealed      time.Duration // when the last segment was due
@@ -38,7 +38,7 @@ func (r *Replica) maySign() bool {
 	return r.seat.key != nil && r.own.rejoined && !r.own.stale && r.now.InStep && !r.joining.active()
 }
 
-// crowded reports whether the lane is so full of lonely references that it should
+// crowded reports whether the lane is so full of lonely IDs that it should
 // keep its room for what the other operators have too.
 func (r *Replica) crowded() bool { return r.own.lonely > ledger.MaxLonely(r.Genesis)/2 }
 

@@ -5,12 +5,12 @@ import (
 	"tidewater/internal/core/ledger"
 )
 
-// The ledger bars a lane with too many lonely references, and any entry may turn out
+// The ledger bars a lane with too many lonely IDs, and any entry may turn out
 // lonely: clients choose whom they send to, and a leader which lanes a block takes.
 // So the own lane lists no more than the last final block left it room for.
 
 // reserve is the room that only the sweep may use, so that lanes which are full can
-// still list each other's lonely references.
+// still list each other's lonely IDs.
 func (r *Replica) reserve() int { return ledger.MaxRoom(r.Genesis) / 32 }
 
 // Room returns how many entries may wait to be final before clients are refused, if
