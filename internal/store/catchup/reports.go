@@ -75,7 +75,9 @@ type Reports struct {
 // the beginning of the log. onLoss is told of blocks that were held and are not.
 func OpenReports(log *wal.Log, g *protocol.Genesis, retainBytes int64, onLoss func(from, to uint64)) (*Reports, error) {
 	r := &Reports{log: log, genesis: g, retain: retainBytes, floor: 1, spacing: startEvery, onLoss: func(s span) { onLoss(s.From, s.To-1) }}
-	if err := r.load(); err != nil && !errors.Is(err, wal.ErrDamaged) && !errors.Is(err, wal.ErrPruned) {
+	if err := r.load(); errors.Is(err, wal.ErrDamaged) || errors.Is(err, wal.ErrPruned) {
+		r.index.spoilt = true
+	} else if err != nil {
 		return nil, fmt.Errorf("read the index of reports: %w", err)
 	}
 	if r.surveyed = log.First(); len(r.starts) > 0 {

@@ -25,6 +25,7 @@ type reportsIndex struct {
 	last    wal.Loc // The newest record, or 0.
 	covered wal.Loc // How far the log was surveyed then.
 	unsaved []place
+	spoilt  bool // The chain was damaged at the start.
 }
 
 func (r *Reports) save() {
@@ -37,7 +38,7 @@ func (r *Reports) save() {
 	for _, p := range x.unsaved {
 		b = appendFields(b, 0, p.From, p.To, uint64(p.loc), uint64(p.end), uint64(p.bytes))
 	}
-	*x, r.lost = reportsIndex{last: r.log.Append(wal.KindReportsIndex, b), covered: r.surveyed}, false
+	*x, r.lost = reportsIndex{last: r.log.Append(wal.KindReportsIndex, b), covered: r.surveyed, spoilt: x.spoilt}, false
 	r.log.SetMark(wal.OwnerReports, x.last)
 }
 

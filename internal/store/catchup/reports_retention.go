@@ -163,7 +163,9 @@ func (r *Reports) Claims(retain int64, below wal.Loc) (claims []archive.Claim, e
 	defer r.surveying.Unlock()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.current {
+	if !r.current && len(r.bundles) == 0 && !r.index.spoilt {
+		return nil, nil // Without bundles, all lies in order.
+	} else if !r.current {
 		return []archive.Claim{{Oldest: r.log.First(), Settle: r.surveyAll}}, nil
 	}
 	room := retain / windowParts

@@ -223,3 +223,17 @@ func TestAReadErrorCostsNoReports(t *testing.T) {
 		check(t, log.Close())
 	}
 }
+
+// The first release kept no index of reports, and fetched none.
+func TestRetentionDoesNotWaitForTheFirstSurveyOfALogWithoutBundles(t *testing.T) {
+	g, _ := certifiedChain(t, 0, 0)
+	h := newHolder(t, g, 0, nil)
+	for range surveyBytes>>20 + 2 {
+		h.log.Append(wal.KindImported, make([]byte, 1<<20))
+		h.log.Append(wal.KindConsensus, nil)
+	}
+	h.reopen(leastRetain)
+	if claims, err := h.Claims(leastRetain, h.log.End()); err != nil || len(claims) > 0 || h.current {
+		t.Errorf("it claims %+v: %v", claims, err)
+	}
+}
