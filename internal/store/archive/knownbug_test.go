@@ -9,6 +9,14 @@ import (
 	"tidewater/internal/store/wal"
 )
 
+func TestWhatAnEarlierReleaseLeftOutStaysSoIfRetentionRisesAtTheUpgrade(t *testing.T) {
+	var seen error
+	if r := upgradeWithoutTheStart(t); len(r.LeftOut()) == 0 {
+		seen = fmt.Errorf("it lacks %v, and says that it left out nothing", r.Missing())
+	}
+	knownbug.Always(t, seen)
+}
+
 // On a quiet network every file holds part of the window, and a copy takes space.
 func TestADiskThatFilledWithoutAReserveIsPruned(t *testing.T) {
 	fsys := disk.NewMemory(1)

@@ -17,13 +17,6 @@ func (a *Archive) upgrade() error {
 			return err
 		}
 	}
-	// They do not record where a backfill stopped on purpose, nor the setting of that time. Under
-	// a size, the start of the feed counts as left out if it would be under the smallest one.
-	holes := a.held.holes(Range{To: a.Size()})
-	if a.options.RetainBytes > 0 && len(holes) > 0 && holes[0].From == 0 && len(a.damaged) == 0 && a.log.First() <= a.log.PrunedBelow() &&
-		a.reach(uint64(a.options.leastRetain)*7/16) >= holes[0].To {
-		a.leaveOut(holes[0])
-	}
 	a.unlogged = true // The next start finds a catalog of today's version.
 	return nil
 }

@@ -19,26 +19,20 @@ func (r *rig) logOldCatalog(head *protocol.Certificate) {
 	r.log.SetMark(wal.OwnerArchive, r.log.Append(wal.KindCatalog, catalog))
 }
 
-// Its catalog is that of a new disk whose backfill stopped short of the first ten positions.
-func TestWhatAnEarlierReleaseLeftOutStaysSoIfRetentionRisesAtTheUpgrade(t *testing.T) {
-	for _, c := range []struct {
-		retain  int64
-		blocks  int
-		leftOut []Range
-	}{
-		{1 << 20, 20, []Range{{0, 10}}},
-		{1 << 20, 2, nil}, // No setting would have stopped there.
-		{0, 20, nil},
-	} {
-		r := newRig(t, disk.NewMemory(1), Options{RetainBytes: c.retain, leastRetain: 64 << 10})
-		r.logOldCatalog(r.next(10).Certificate)
-		r.grow(slices.Repeat([]int{10}, c.blocks)...)
-		for range 2 {
-			r.restart()
-			if check(t, r.Maintain()); !slices.Equal(r.LeftOut(), c.leftOut) || !slices.Equal(r.Missing(), []Range{{0, 10}}) {
-				t.Errorf("%+v: it lacks %v, and says that it left out %v", c, r.Missing(), r.LeftOut())
-			}
-		}
+// upgradeWithoutTheStart upgrades a disk that lacks the first ten positions, under a size that has room for them.
+// A loss leaves such a disk, and so does a backfill under a smaller size.
+func upgradeWithoutTheStart(t *testing.T) *rig {
+	r := newRig(t, disk.NewMemory(1), Options{RetainBytes: 1 << 20, leastRetain: 64 << 10})
+	r.logOldCatalog(r.next(10).Certificate)
+	r.grow(slices.Repeat([]int{10}, 20)...)
+	r.restart()
+	check(t, r.Maintain())
+	return r
+}
+
+func TestAnUpgradeCallsNoLossPruned(t *testing.T) {
+	if r := upgradeWithoutTheStart(t); len(r.LeftOut()) > 0 || !slices.Equal(r.Missing(), []Range{{0, 10}}) {
+		t.Errorf("it lacks %v, and says that it left out %v", r.Missing(), r.LeftOut())
 	}
 }
 
