@@ -85,11 +85,13 @@ func (n *node) report(status replica.Status) {
 	}
 	n.mesh.Spare((n.clock.Now() - status.Result.Time).Duration() > peer.MaxCopyLag)
 	old := n.status.Swap(&status)
-	switch {
-	case status.Behind != old.Behind && status.Behind == "":
+	// The desk has the last word, as in the health calls: a replica that is cut off has no complaint of its own.
+	reason, served := n.desk.Unready(), n.served
+	switch n.served = reason == ""; {
+	case n.served && !served:
 		n.Logger.Info("in step with the network", "height", status.Result.Height, "size", status.Result.Size)
-	case status.Behind != old.Behind:
-		n.Logger.Info("not ready", "reason", status.Behind)
+	case !n.served && (served || status.Behind != old.Behind):
+		n.Logger.Info("not ready", "reason", reason)
 	}
 	if now, was := status.Consensus, old.Consensus; now.View != was.View {
 		n.Logger.Info("new view", "view", now.View, "leader", now.Leader, "lag", was.Lag, "allowance", was.Allowance)
