@@ -41,6 +41,13 @@ groups:
           summary: "More than f operators are out of reach."
           description: "Check this machine's network and firewall, then call the other operators."
 
+      - alert: TidewaterPeerLinkChurn
+        expr: increase(tidewater_peer_connections_total[1m]) > 30
+        labels: {severity: page}
+        annotations:
+          summary: "The link to operator {{ $labels.operator }} is made again and again."
+          description: "Two processes with one key do that, yours or theirs. The log gives the cause."
+
       - alert: TidewaterEquivocation
         expr: tidewater_forked_operators + tidewater_double_voting_operators > 0
         labels: {severity: page}

@@ -299,6 +299,16 @@ tests:
         eval_time: 10m
         exp_samples: [{labels: '{instance="ill"}', value: 1}]
 
+  - name: PeerLinkChurn
+    interval: 15s
+    input_series:
+      - {series: 'tidewater_peer_connections_total{instance="ill",operator="3"}', values: '0+140x20'}
+      - {series: 'tidewater_peer_connections_total{instance="well",operator="3"}', values: '0+3x20'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidewaterPeerLinkChurn",alertstate="firing"})
+        eval_time: 1m
+        exp_samples: [{labels: '{instance="ill"}', value: 1}]
+
   - name: DoorLinksChurn
     interval: 30s
     input_series:

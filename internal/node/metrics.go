@@ -174,7 +174,9 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 	for operator, frontier := range s.Frontiers {
 		name := strconv.Itoa(operator)
 		gauge("lane_lag_seconds", "How far an operator's reports trail the clock here.", (now - frontier).Duration().Seconds(), "operator", name)
-		if link := g.mesh.Stats(operator, peer.Urgent); link.Connected {
+		link := g.mesh.Stats(operator, peer.Urgent)
+		counter("peer_connections", "Times that the link to an operator was made.", link.Connections, "operator", name)
+		if link.Connected {
 			gauge("peer_rtt_seconds", "Round trip to a connected operator.", link.RTT.Seconds(), "operator", name)
 		}
 	}
