@@ -21,7 +21,7 @@ const (
 type enactCommand struct {
 	proposalFlags
 	Approvals []string      `arg:"" name:"approval" help:"The approvals of at least a quorum."`
-	Timeout   time.Duration `default:"30s" help:"How long to wait for it to take effect."`
+	Timeout   time.Duration `default:"30s" help:"How long to wait for it to take effect, once it is handed in."`
 	Force     bool          `help:"Go on although a check fails. Ordering may then stop until enough operators have their new keys and addresses."`
 }
 
@@ -40,8 +40,6 @@ func (c *enactCommand) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	known := g.Latest()
-	ctx, cancel := context.WithTimeoutCause(ctx, c.Timeout, fmt.Errorf("it has not taken effect after %v, but still may; see tidewater status", c.Timeout))
-	defer cancel()
 	session, err := client.Dial(ctx, client.Config{Genesis: g})
 	if err != nil {
 		return err
@@ -56,9 +54,12 @@ func (c *enactCommand) Run(ctx context.Context, out *console) error {
 			return err
 		}
 		if err := session.SubmitChange(ctx, change); err != nil {
-			return err
+			// An operator may have taken it and not answered, or have refused it for being in that epoch already.
+			fmt.Fprintf(out.err, "Waiting on, although %v\n", err)
 		}
 	}
+	ctx, cancel := context.WithTimeoutCause(ctx, c.Timeout, fmt.Errorf("no handover was seen within %v; the change may have taken effect, or may yet: see tidewater status", c.Timeout))
+	defer cancel()
 	if err := awaitCommittee(ctx, session, g, next); err != nil {
 		return err
 	}

@@ -2,15 +2,22 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"tidewater/internal/committeetest"
 	"tidewater/internal/config"
+	"tidewater/internal/door"
+	"tidewater/internal/door/desk"
+	"tidewater/internal/door/doortest"
 	"tidewater/protocol"
 )
 
@@ -55,6 +62,48 @@ func TestAChangeIsCheckedForSeatsThatMoveAndHistoryThatLeaves(t *testing.T) {
 				t.Errorf("got %v, want %q", err, test.want)
 			}
 		})
+	}
+}
+
+// submitChange runs the command against operators that give each change to take, with a function that makes it take effect.
+func submitChange(t *testing.T, timeout string, take func(w http.ResponseWriter, enact func())) (status int, output string) {
+	t.Chdir(t.TempDir())
+	enact := new(atomic.Pointer[func()])
+	s := doortest.Start(t, func(_ *door.Config, inner *desk.Config) {
+		inner.Change = http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { take(w, *enact.Load()) })
+	})
+	next, words := s.Genesis.Successor(), []string{"committee", "submit", "--force", "--timeout", timeout, "proposal.json"}
+	enact.Store(new(sync.OnceFunc(func() { committeetest.HandOver(t, s.Genesis, s.Keys(), next, protocol.Result{Height: 1}) })))
+	err := errors.Join(config.WriteJSON("genesis.json", s.Genesis), config.WriteJSON("proposal.json", next))
+	for seat, key := range s.Keys() {
+		vote, unsigned := next.Approve(s.Genesis, key)
+		words = append(words, fmt.Sprint(seat, ".json"))
+		err = errors.Join(err, unsigned, config.WriteJSON(words[len(words)-1], config.Approval{Committee: next.Hash(), Vote: vote}))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return runCommand(t, words...)
+}
+
+func TestAChangeThatTakesEffectSucceedsThoughNoOperatorSaidThatItTookIt(t *testing.T) {
+	status, output := submitChange(t, "5m", func(_ http.ResponseWriter, enact func()) {
+		enact()
+		panic(http.ErrAbortHandler)
+	})
+	if status != 0 {
+		t.Errorf("it failed with: %s", output)
+	}
+}
+
+func TestTheTimeoutOfAChangeBeginsOnceItIsHandedInAndClaimsNothing(t *testing.T) {
+	var taken atomic.Bool
+	status, output := submitChange(t, "1ns", func(w http.ResponseWriter, _ func()) {
+		taken.Store(true)
+		fmt.Fprint(w, "{}")
+	})
+	if status == 0 || !taken.Load() || !strings.Contains(output, "may have taken effect") {
+		t.Errorf("handed in: %t; it ended with %d: %s", taken.Load(), status, output)
 	}
 }
 
