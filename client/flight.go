@@ -24,6 +24,7 @@ type flight struct {
 	call         uint64 // its number in the queue; zero until it has joined
 	older, newer *flight
 	bytes        int
+	heaviest     share // zero until a replay needs it
 
 	frame       submitFrame // empty once an item has failed or been passed
 	items       []item

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewater/protocol"
+	"tidewater/protocol/advice"
 )
 
 // The open flights form one queue, in the order of the calls, and each connection
@@ -28,6 +29,10 @@ const (
 	// A write of a replay stops at what its pause pays for, once it has leastReplayBytes.
 	// Otherwise only the largest makers would be paced, and the rest of a crowd is a flood too.
 	leastReplayBytes = 4 << 10
+	// A replay slows, down to leastReplaySpeed, to keep each account to replayRate. Past its limit the
+	// backlog would be refused, and any slower new calls would wait too long behind it.
+	replayRate       = advice.AccountLimit * 3 / 4
+	leastReplaySpeed = 1.5
 	// The pace gives way where it would leave a transaction less than replayMargin to live.
 	replayMargin = time.Second
 )
@@ -141,6 +146,7 @@ type load struct {
 	doubtful *flight
 	ended    reports
 	pause    time.Duration // before the next write
+	weights  tally         // in a replay
 }
 
 func (w *load) add(frame []byte) { w.frames, w.bytes = append(w.frames, frame), w.bytes+len(frame) }
@@ -179,10 +185,14 @@ func (l *link) take(w *load, now time.Time) {
 		case !l.carry(f, w, now):
 			l.cursor = f
 			return
+		case l.replaying:
+			w.weights.add(f.heaviestShare())
 		}
 	}
 	if l.replaying = l.replaying && l.cursor != nil; l.paced() {
-		w.pause = min(l.cursor.created.Sub(first.created)/replaySpeed, maxReplayPause)
+		made := l.cursor.created.Sub(first.created)
+		limited := min(float64(w.weights.heaviest.weight)/replayRate*float64(time.Second), float64(made)/leastReplaySpeed)
+		w.pause = max(min(made/replaySpeed, maxReplayPause), time.Duration(limited))
 	}
 }
 

@@ -93,6 +93,49 @@ func TestThePaceOfAReplayLetsNothingExpire(t *testing.T) {
 	}
 }
 
+func TestAReplaySlowsToKeepEachAccountWithinItsLimit(t *testing.T) {
+	const calls, perCall = 40, 30
+	for name, story := range map[string]struct {
+		accounts    int
+		gap         time.Duration
+		least, most float64 // the speed
+	}{
+		"one account at half its limit": {1, 50 * time.Millisecond, 1.4, 1.7},
+		"one account at a third":        {1, 80 * time.Millisecond, 2, 2.8},
+		"one account over it":           {1, 10 * time.Millisecond, 1.4, 1.7},
+		"as much from several accounts": {5, 50 * time.Millisecond, 2, 2.2},
+	} {
+		now, c := time.Now(), unconnected(Config{Patience: time.Second, MaxPending: calls * perCall})
+		l := &link{client: c}
+		c.links = []*link{l}
+		for call := range calls {
+			var batch Batch
+			for i := range perCall {
+				key := protocol.KeyFromSeed([32]byte{byte(i % story.accounts)})
+				tx, err := protocol.SignTx(protocol.Hash{}, key, uint64(call*perCall+i), protocol.StampOf(now.Add(25*time.Second)), make([]byte, leastReplayBytes))
+				if err != nil {
+					t.Fatal(err)
+				}
+				batch.Txs = append(batch.Txs, tx)
+			}
+			if err := c.Send(batch); err != nil {
+				t.Fatal(err)
+			}
+			c.queue.newest.created = now.Add(time.Duration(call-calls) * story.gap)
+		}
+		l.up = true
+		var took time.Duration
+		for l.rewind(); l.cursor != nil; {
+			var w load
+			l.take(&w, now)
+			took += w.pause
+		}
+		if speed := float64(calls*story.gap) / float64(took); speed < story.least || speed > story.most {
+			t.Errorf("%s: the replay went at %.2f times the speed", name, speed)
+		}
+	}
+}
+
 // It may have been ordered through an earlier call.
 func TestWhatExpiredUnsentIsAskedForAndNotCalledExpired(t *testing.T) {
 	now := time.Now()

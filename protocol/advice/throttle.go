@@ -18,6 +18,8 @@ const (
 	// An account's usual rate is Headroom times its mean over about Memory.
 	Headroom = 1.25
 	Memory   = 15 * time.Second
+	// AccountLimit is the rate that one account may send, averaged over about a second.
+	AccountLimit = 20_000
 	// LightRate is the rate up to which accounts count as equally light.
 	LightRate = 8
 )

@@ -24,7 +24,7 @@ import (
 
 const (
 	// AccountLimit is the rate that one account may send, averaged over about a second.
-	AccountLimit = 20_000
+	AccountLimit = advice.AccountLimit
 	// lightRate is the least that operators advise.
 	lightRate = advice.LightRate
 	// usualShare is the most that usual rates take of what is admitted, unless nobody else wants it.

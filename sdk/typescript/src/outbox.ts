@@ -1,9 +1,11 @@
 // Decides which frame goes on which connection. One rule keeps the caller's order: a connection is sent a frame
 // only after every earlier one that is still pending. So a connection that is new or slow starts from the oldest.
+import { toHex } from "./bytes.js";
 import type { Flight } from "./flight.js";
 import { type ClientFrame, submitFrame, watchFrame } from "./frames.js";
 import type { Link, Nodes } from "./nodes.js";
 import { Order } from "./order.js";
+import { weigh } from "./throttle.js";
 
 /** How many operators are asked for the receipts at first. */
 export const WATCHERS = 2;
@@ -11,6 +13,8 @@ export const WATCHERS = 2;
 export const SWEEP_MS = 50;
 /** A backlog goes at twice the speed at which it was made, but at least so many bytes in a sweep. */
 const REPLAY_MS = 2 * SWEEP_MS, LEAST_REPLAY_BYTES = 8 << 10;
+/** It slows, down to `LEAST_REPLAY_SPEED`, to keep each account to so many transactions a millisecond: three quarters of its limit. */
+const REPLAY_RATE = 15, LEAST_REPLAY_SPEED = 1.5;
 /** The pace gives way where it would leave a transaction less than this to live. */
 const REPLAY_MARGIN_MS = 1000;
 
@@ -20,8 +24,8 @@ export class Outbox {
   readonly order: Order;
   /** The flights that each node does not carry, in that order. One that is missing is worked out again. */
   readonly #backlogs = new Map<Link, Set<Flight>>();
-  /** The nodes that have had their share of a backlog until the next sweep. */
-  readonly #paced = new Set<Link>();
+  /** How long each node has to wait for more of its backlog. What is less than a sweep is added to its next wait. */
+  readonly #pauses = new Map<Link, number>();
   /** All goes through one relay at a time, since two would race each other. */
   #relay: Link | undefined;
 
@@ -36,7 +40,7 @@ export class Outbox {
 
   remove(flight: Flight): void {
     this.flights.delete(flight);
-    if (this.flights.size === 0) this.#paced.clear();
+    if (this.flights.size === 0) this.#pauses.clear();
     for (const backlog of this.#backlogs.values()) backlog.delete(flight);
   }
 
@@ -77,16 +81,20 @@ export class Outbox {
 
   /** Sends each node as much of its backlog as its connection takes, and the pace allows. */
   flush(sweeping = false): void {
-    if (sweeping) this.#paced.clear();
+    if (sweeping) for (const [link, pause] of this.#pauses) this.#pauses.set(link, Math.max(pause - SWEEP_MS, 0));
     const open = this.#open(), { relayed } = this.nodes, clock = this.nodes.now(), frames = new Map<Flight, Frames>();
     if (relayed) this.#relay = open.find((link) => link === this.#relay) ?? open[0];
     for (const link of this.#relay ? [this.#relay] : open) {
-      const backlog = this.#backlog(link);
-      let first: Flight | undefined, rushed: number | undefined, bytes = 0;
+      const backlog = this.#backlog(link), sent: Flight[] = [], pause = this.#pauses.get(link) ?? 0;
+      if (pause >= SWEEP_MS) continue;
+      let rushed: number | undefined, bytes = 0;
       for (const flight of backlog) {
-        const ahead = first && bytes >= LEAST_REPLAY_BYTES && flight.madeAt - first.madeAt >= REPLAY_MS, lapsed = flight.lapsesAt < clock;
-        if (ahead && flight.madeAt > (rushed ??= lastPressed(backlog, flight, clock))) this.#paced.add(link);
-        if (!link.stream?.writable || this.#paced.has(link) || (!lapsed && !this.order.sift(flight))) break;
+        const made = flight.madeAt - (sent[0] ?? flight).madeAt, lapsed = flight.lapsesAt < clock;
+        if (bytes >= LEAST_REPLAY_BYTES && made >= REPLAY_MS && flight.madeAt > (rushed ??= lastPressed(backlog, flight, clock))) {
+          this.#pauses.set(link, pause + pauseAfter(sent, made));
+          break;
+        }
+        if (!link.stream?.writable || (!lapsed && !this.order.sift(flight))) break;
         if (flight.attempts === 0) this.#attempt(flight, open);
         if (relayed) flight.watchers.add(link);
         backlog.delete(flight);
@@ -94,7 +102,7 @@ export class Outbox {
         // What gets no copy may have been ordered through an earlier one.
         if ((lapsed || flight.passed > 0) && flight.watchers.has(link)) link.send(watchOf(flight));
         if (lapsed) continue;
-        first ??= flight;
+        sent.push(flight);
         bytes += flight.bytes;
         this.#copy(flight, link, frames, flight.watchers.has(link) || flight.asking.has(link) || flight.firstExpiry < clock);
       }
@@ -176,6 +184,18 @@ function framesOf(flight: Flight, forward: boolean): Frames | undefined {
 
 function watchOf(flight: Flight): ClientFrame {
   return watchFrame(Array.from(flight.pending, ({ transaction }) => transaction.id));
+}
+
+/** Returns how long a replay waits after some flights, which were made over so many milliseconds. */
+function pauseAfter(flights: Flight[], made: number): number {
+  const weights = new Map<string, number>();
+  let heaviest = 0;
+  for (const { transaction } of flights.flatMap(({ pending }) => [...pending])) {
+    const account = toHex(transaction.account), weight = (weights.get(account) ?? 0) + weigh(transaction);
+    weights.set(account, weight);
+    heaviest = Math.max(heaviest, weight);
+  }
+  return Math.max(SWEEP_MS, Math.min(heaviest / REPLAY_RATE, made / LEAST_REPLAY_SPEED, REPLAY_MARGIN_MS / 2));
 }
 
 /** Returns when the last flight was made that would expire for the pace, in a backlog that goes on with `next`. */

@@ -13,6 +13,11 @@ const HEADROOM = 1.25, MEMORY_MS = 15_000;
 /** The most accounts whose usual rates are learnt. */
 const MAX_ACCOUNTS = 16_384;
 
+/** Returns how many transactions one counts as. */
+export function weigh(transaction: Transaction): number {
+  return Math.max(transaction.bytes.length / UNIT_BYTES, 1);
+}
+
 /** Holds each account to its usual rate plus the nodes' advice. It learns usual rates from what passes while there is no advice. */
 export class Throttle {
   /** By when each account will have earned what it sent. */
@@ -32,7 +37,7 @@ export class Throttle {
       if (advice === Infinity) this.#fade(Math.exp(-elapsed / MEMORY_MS));
     }
     const account = toHex(transaction.account), sent = this.#sent.get(account) ?? 0;
-    const weight = Math.max(transaction.bytes.length / UNIT_BYTES, 1);
+    const weight = weigh(transaction);
     if (advice === Infinity) {
       if (sent > 0 || this.#sent.size < MAX_ACCOUNTS) this.#sent.set(account, sent + weight);
       return true;

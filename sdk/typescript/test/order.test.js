@@ -168,12 +168,12 @@ test("all that an outage held is sent, in order", async (t) => {
 });
 
 /** Returns an outbox with a call every 10 ms for each expiry, and what it sends. Its clock stands at 0. */
-function backlog(expiries) {
+function backlog(expiries, { length = 1000, accounts = 1 } = {}) {
   const sent = [], link = { stream: { writable: true }, send: (frame) => sent.push(frame) };
   const outbox = new Outbox({ writable: () => [link], regrouping: () => false, now: () => 0, faulty: 0 });
   for (const [index, expiry] of expiries.entries()) {
     const flight = Object.assign(new Flight(), { madeAt: 10 * index });
-    flight.add({ turn: index + 1, transaction: { id: "00".repeat(32), bytes: new Uint8Array(1000), expiry } });
+    flight.add({ turn: index + 1, transaction: { id: "00".repeat(32), account: Uint8Array.of(index % accounts), bytes: new Uint8Array(length), expiry } });
     outbox.add(flight);
   }
   return { outbox, sent };
@@ -186,6 +186,16 @@ test("a backlog is replayed over several sweeps", () => {
     outbox.flush();
     assert.equal(sent.length, 10 * sweeps);
   }
+});
+
+test("a replay slows to keep each account within its limit", () => {
+  const sweepsFor = (accounts) => { // 3 s of calls, which together come to half of one account's limit
+    const { outbox, sent } = backlog(Array(300).fill(20_000), { length: 25_600, accounts });
+    let sweeps = 0;
+    for (; sent.length < 300; sweeps++) outbox.flush(true);
+    return sweeps;
+  };
+  assert.deepEqual([sweepsFor(1), sweepsFor(5)], [39, 30]);
 });
 
 test("a replay only asks for what has expired, and its pace lets nothing else expire", () => {
