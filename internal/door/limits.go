@@ -32,8 +32,10 @@ func defaultLimits() Limits {
 // socketLimits shares out the memory that the process may use.
 func socketLimits(config Config) socket.Config {
 	const streamBytes = 16 << 10 // with TLS, and room for the collector
+	// A node needs files for its log and listeners, and for three links to each peer and their successors.
+	ownFiles := 96 + 6*config.Genesis.N()
 	memory := int(cmp.Or(config.Memory, 4<<30))
-	return socket.Config{TLS: config.TLS, Log: config.Logger, MaxMessage: protocol.MaxClientFrame, MaxBacklog: 16 << 20, Room: memory / streamBytes,
+	return socket.Config{TLS: config.TLS, Log: config.Logger, OwnFiles: ownFiles, MaxMessage: protocol.MaxClientFrame, MaxBacklog: 16 << 20, Room: memory / streamBytes,
 		MaxStreams: cmp.Or(config.MaxStreams, min(memory/streamBytes, 1<<17)), MaxBacklogTotal: min(memory/8, 256<<20), MaxUnfinishedTotal: min(memory/8, 256<<20)}
 }
 

@@ -88,12 +88,14 @@ const stopGrace = 250 * time.Millisecond
 
 func partOfCores(oneIn int) int { return (tune.Cores() + oneIn - 1) / oneIn }
 
+// clientsFiles leaves the process what it needs, since a node that cannot open its next log file stops.
+func (c *Config) clientsFiles(files int) int { return min(max(files-c.OwnFiles, files/4), files*3/4) }
+
 func (c *Config) fill() {
 	files := syscall.Rlimit{Cur: 1024}
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // on failure, assume the traditional limit
 	c.MaxStreams = cmp.Or(c.MaxStreams, defaultMaxStreams)
-	// A quarter of the files stay free, since a node that cannot open its next log file stops.
-	c.MaxConns = min(cmp.Or(c.MaxConns, c.MaxStreams+maxCallers), int(min(files.Cur, 1<<28))*3/4)
+	c.MaxConns = min(cmp.Or(c.MaxConns, c.MaxStreams+maxCallers), c.clientsFiles(int(min(files.Cur, 1<<28))))
 	c.MaxStreams = min(c.MaxStreams, c.MaxConns-max(1, min(c.MaxConns/callersShare, maxCallers)))
 	c.Room = cmp.Or(c.Room, c.MaxStreams+callerWeight*maxCallers)
 	c.MaxMessage = cmp.Or(c.MaxMessage, defaultMaxMessage)

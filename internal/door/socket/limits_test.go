@@ -259,6 +259,15 @@ func TestFilesAreLeftForTheRestOfTheNode(t *testing.T) {
 	}
 }
 
+func TestASmallLimitOnFilesGoesToTheNodeFirst(t *testing.T) {
+	config := Config{OwnFiles: 222}
+	for files, want := range map[int]int{64: 16, 512: 290, 1024: 768} {
+		if got := config.clientsFiles(files); got != want {
+			t.Errorf("clients get %d of %d files, not %d", got, files, want)
+		}
+	}
+}
+
 // A stream holds its file while it opens and while it ends, and each waits for its loop.
 func TestStreamsThatWaitForABusyLoopCountAgainstTheFiles(t *testing.T) {
 	f := serve(t, kind{}, Config{MaxConns: 16, MaxStreams: 10, Loops: 1})

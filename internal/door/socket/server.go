@@ -36,6 +36,8 @@ type Config struct {
 	// MaxConns bounds streams and callers together, and by default follows from
 	// MaxStreams. It is at most three quarters of the process's files.
 	MaxConns int
+	// OwnFiles is how many the rest of the process may need. They lower MaxConns, to as little as a quarter of the files.
+	OwnFiles int
 	// Room is how many streams the memory holds. Callers, which take more each, get what the streams leave.
 	Room int
 	// MaxMessage bounds a message from a client, in bytes.
