@@ -67,9 +67,9 @@ func TestAnOperatorThatIsCutOffLogsThatItIsNotReady(t *testing.T) {
 func TestEachNewLinkToAPeerIsCounted(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
-	n.openAdmin(0)
+	n.openAdmin(1)
 	count := func() (made int) {
-		_, rest, _ := strings.Cut(n.admin(0, "/metrics"), "\ntidewater_peer_connections_total{operator=\"4\"} ")
+		_, rest, _ := strings.Cut(n.admin(1, "/metrics"), "\ntidewater_peer_connections_total{operator=\"4\"} ")
 		_, err := fmt.Sscan(rest, &made)
 		n.must(err)
 		return made
