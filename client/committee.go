@@ -50,7 +50,7 @@ func (c *Client) seekHandovers(now time.Time) {
 	}
 }
 
-// SubmitChange hands an approved change to every operator, and fails if none takes it.
+// SubmitChange hands an approved change to every operator, and fails if none says that it took it.
 // It does not wait for the change to take effect, nor long for the rest once more than f have taken it.
 func (c *Client) SubmitChange(ctx context.Context, change *protocol.Change) error {
 	body, err := json.Marshal(change)
@@ -76,7 +76,7 @@ func (c *Client) SubmitChange(ctx context.Context, change *protocol.Change) erro
 		}
 	}
 	if taken == 0 {
-		return fmt.Errorf("no operator took the change: %w", err)
+		return fmt.Errorf("no operator said that it took the change: %w", err)
 	}
 	return nil
 }
