@@ -24,7 +24,7 @@ paths:
       parameters:
         - name: wait
           in: query
-          description: If false, answer 202 once the transaction is admitted or known to be final.
+          description: If false, answer 202 once 2f+1 operators hold the report of the transaction, or it is known to be final. A follower knows only the latter. After 3 s the answer is `timeout`.
           schema: {type: boolean, default: true}
         - name: timeout_ms
           in: query
@@ -46,7 +46,7 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Receipt"}
         "202":
-          description: Admitted. This is no promise; only a receipt is.
+          description: Accepted, and no longer lost if this node is cut off. Only a receipt is proof.
           content:
             application/json:
               schema:

@@ -197,3 +197,10 @@ func TestARequestThatCanBeReadInTwoWaysIsRefused(t *testing.T) {
 		expectFailure(t, http.MethodPost, network.URL()+"/v1/transactions?wait=false", body, protocol.CodeMalformed)
 	}
 }
+
+func TestAPostThatDoesNotWaitIsNotAcceptedWhileOnlyThisNodeHasIt(t *testing.T) {
+	t.Parallel()
+	network := doortest.Start(t, nil)
+	network.SetState(desk.State{Backed: network.State().Clock})
+	expectFailure(t, http.MethodPost, network.URL()+"/v1/transactions?wait=false", bodyOf(network.Sign(1, 8)), protocol.CodeTimeout)
+}

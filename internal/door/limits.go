@@ -123,6 +123,8 @@ const (
 	// defaultWait and maxWait bound an HTTP submission's wait for its receipt.
 	defaultWait = 30 * time.Second
 	maxWait     = 2 * time.Minute
+	// confirmWait bounds the wait of one that asks for none, until enough operators have it.
+	confirmWait = 3 * time.Second
 	// deskPatience is how long a new stream waits for a desk that has fallen silent.
 	deskPatience = 2 * time.Second
 	// jsonRoom is what a submission's body may have besides the longest transaction.

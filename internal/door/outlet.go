@@ -258,9 +258,9 @@ func (o *outlet) carryOut(s *Stream, l *letter) {
 	if l.mark {
 		s.told.marks.Add(1)
 	}
-	if c, call := s.conn.(*caller); call && l.confirm {
+	if c, call := s.conn.(Caller); call && l.confirm {
 		o.write(s)
-		c.confirm()
+		c.Confirm()
 	}
 	if l.last {
 		o.write(s)

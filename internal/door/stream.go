@@ -35,6 +35,12 @@ type Conn interface {
 	Close(code socket.Code, reason string)
 }
 
+// Caller is the Conn of one submission, which is told when that needs no more waiting for: see seam.Confirm.
+type Caller interface {
+	Conn
+	Confirm()
+}
+
 // Stream is one client's WebSocket, or one HTTP submission. It implements socket.Handler.
 type Stream struct {
 	// What every frame needs comes first, since an idle stream is in no cache.
@@ -88,7 +94,7 @@ func (d *Door) newStream(conn Conn, address netip.Addr, loop int) *Stream {
 		return nil
 	}
 	s := &Stream{session: session, tray: d.trays[loop], id: seam.Stream(d.lastStream.Add(1)), address: d.meters.key(address), conn: conn}
-	if _, call := conn.(*caller); call {
+	if _, call := conn.(Caller); call {
 		s.flags = seam.Confirm
 	}
 	if !d.outletOf(s.id).add(s) {

@@ -92,7 +92,7 @@ func (d *Door) postTransaction(r *http.Request) (any, error) {
 		d.refusals.Count([]protocol.Refusal{{Code: protocol.CodeOf(err)}})
 		return nil, err
 	}
-	read, c := d.config.Now(), &caller{judged: make(chan struct{}, 1), answered: make(chan struct{})}
+	read, c := d.config.Now(), &caller{confirmed: make(chan struct{}, 1), answered: make(chan struct{})}
 	s := d.newStream(c, addressOf(r), len(d.trays)-1)
 	if s == nil {
 		return nil, errNoDesk
@@ -101,17 +101,17 @@ func (d *Door) postTransaction(r *http.Request) (any, error) {
 	s.Read((&protocol.Submit{Receipts: sub.wait > 0, Forward: sub.forward, Txs: []protocol.Tx{sub.tx}}).AppendFrame(nil), read)
 	id, _ := sub.tx.Names(d.network)
 
-	judged := c.judged
+	confirmed := c.confirmed
 	if sub.wait > 0 {
-		judged = nil
+		confirmed = nil
 	}
 	// The request's context will not do: it ends when a caller shuts only its sending side.
 	select {
-	case <-judged:
+	case <-confirmed:
 	case <-c.answered:
 	case <-d.stopping:
 		return nil, errStopping
-	case <-time.After(cmp.Or(sub.wait, defaultWait)):
+	case <-time.After(cmp.Or(sub.wait, confirmWait)):
 		return nil, protocol.Errorf(protocol.CodeTimeout, "no receipt yet; it may still come: GET /v1/receipts/%s", id)
 	}
 	select {
@@ -129,11 +129,11 @@ func (d *Door) postTransaction(r *http.Request) (any, error) {
 
 // caller is the Conn of an HTTP submission. It keeps the first answer.
 type caller struct {
-	judged, answered chan struct{}
-	once             sync.Once
-	decoder          protocol.StreamDecoder
-	receipt          *protocol.Receipts
-	failure          *protocol.Error
+	confirmed, answered chan struct{}
+	once                sync.Once
+	decoder             protocol.StreamDecoder
+	receipt             *protocol.Receipts
+	failure             *protocol.Error
 }
 
 func (c *caller) Send(frames ...[]byte) int {
@@ -164,4 +164,4 @@ func (c *caller) Behind() time.Duration     { return 0 }
 func (c *caller) Pause()                    {}
 func (c *caller) Resume()                   {}
 
-func (c *caller) confirm() { wait.Wake(c.judged) }
+func (c *caller) Confirm() { wait.Wake(c.confirmed) }

@@ -1,15 +1,11 @@
 package sim
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"tidewater/internal/core/pool"
 	"tidewater/internal/core/replica"
-	"tidewater/internal/door/socket"
-	"tidewater/internal/knownbug"
-	"tidewater/protocol"
 )
 
 // Its door stays open for 2 s, and what it read then once expired without a word.
@@ -29,34 +25,25 @@ func TestWhatOnlyACutOffOperatorReadIsRefusedOnceItHasExpired(t *testing.T) {
 	}
 }
 
-// A POST with wait=false is one forwarded frame, on a stream that ends with a 202 once the desk has
-// admitted it. The simulator has no HTTP, so the test closes the stream then, as the handler does.
+// A POST with wait=false is one forwarded frame. The operator is cut off before it comes, at each stage of its way, or never.
 func TestWhatACutOffOperatorAcceptsWithoutWaitingIsOrdered(t *testing.T) {
 	t.Parallel()
-	dropped := func(cut time.Duration) error {
-		var id protocol.ID
-		var positions map[protocol.ID]uint64
-		var accepted bool
-		direct(t, story(2*second), func(w *world) {
+	for _, cutAfter := range []time.Duration{0, 60 * ms, 120 * ms, 200 * ms, 300 * ms, second} {
+		var ordered bool
+		outcome := direct(t, story(2*second), func(w *world) {
 			w.clients.stopped = true
 			w.runUntil(3 * second) // past the storm, in which doors shed
-			w.machines[1].cutOff(Fault{Kind: Partition, Who: []int{1}, For: cut})
-			item, p := w.fresh(4*second), w.machines[1].process
-			p.write([]pool.Item{item}, 0, true)
-			w.runUntil(w.now + 50*ms)
-			id, positions, accepted = item.ID, w.judge.positions, p.wires[0].waiting[item.ID]
-			p.wires[0].Close(socket.Normal, "")
-			w.runUntil(10 * second)
+			item := w.fresh(4 * second)
+			w.machines[1].process.dial(posters).submit([]pool.Item{item}, true)
+			w.runUntil(w.now + cutAfter)
+			w.machines[1].cutOff(Fault{Kind: Partition, Who: []int{1}, For: 6 * second})
+			w.runUntil(11 * second)
+			_, ordered = w.judge.positions[item.ID]
 		})
-		if _, ordered := positions[id]; ordered || !accepted && cut > 0 {
-			return nil
+		if accepted := outcome.Seen["posts accepted"] > 0; accepted && !ordered || cutAfter == second && !accepted {
+			t.Errorf("cut off after %v: accepted is %v, and ordered %v", cutAfter, accepted, ordered)
 		}
-		return errors.New("it was accepted 4 s before its expiry, and was neither ordered nor refused")
 	}
-	if err := dropped(0); err != nil {
-		t.Fatal("with no cut:", err)
-	}
-	knownbug.Always(t, dropped(6*second))
 }
 
 // The ledger forgets an expired ID, which must not be taken for one that has no position.

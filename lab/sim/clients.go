@@ -19,6 +19,7 @@ const (
 	connections = 3
 	forgers     = connections
 	probers     = connections + 1
+	posters     = connections + 2
 	// txTag starts what an account signs.
 	txTag = "tidewater1:tx\x00\x00\x00"
 )

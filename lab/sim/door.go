@@ -183,9 +183,21 @@ type wire struct {
 	hear    func(protocol.Refusal) // may be nil
 }
 
+// post is the connection of a POST with wait=false, which ends with its 202.
+type post struct{ *wire }
+
+func (p post) Confirm() {
+	p.see("posts accepted")
+	p.Close(socket.Normal, "")
+}
+
 func (p *process) dial(connection int) *wire {
 	w := &wire{process: p, receipts: connection%2 == 1, waiting: map[protocol.ID]bool{}}
-	w.stream = p.door.Open(w, netip.AddrFrom4([4]byte{10, 0, 0, byte(connection)}), 0, true)
+	var conn door.Conn = w
+	if connection == posters {
+		conn = post{w}
+	}
+	w.stream = p.door.Open(conn, netip.AddrFrom4([4]byte{10, 0, 0, byte(connection)}), 0, true)
 	p.allWires = append(p.allWires, w)
 	return w
 }

@@ -263,6 +263,15 @@ func (l *Lanes) Synced(height uint64) { l.synced = height }
 // Backed returns the height to which 2f+1 lanes have acknowledged the own one.
 func (l *Lanes) Backed() uint64 { return l.chains[l.self].backed }
 
+// BackedUntil returns the frontier of the own lane at that height, or as far as a final block has taken it.
+func (l *Lanes) BackedUntil() protocol.Stamp {
+	c := &l.chains[l.self]
+	if segments := from(c.segments, c.backed); len(segments) > 0 && segments[0].Height == c.backed {
+		return max(segments[0].Frontier, c.final.Frontier)
+	}
+	return c.final.Frontier
+}
+
 // Full reports whether the own lane must wait for a block before it grows.
 func (l *Lanes) Full() bool {
 	open, txs := l.Open()

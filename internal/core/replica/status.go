@@ -41,6 +41,8 @@ type Status struct {
 	Counts    Counts
 	// Held is the number of transactions in memory.
 	Held int
+	// Backed is how far 2f+1 lanes have acknowledged the own one.
+	Backed protocol.Stamp
 	// Frontiers says how far each lane is held, and Forked which have forked.
 	Frontiers []protocol.Stamp
 	Forked    []int
@@ -51,6 +53,7 @@ func (r *Replica) Status() Status {
 	s := Status{Behind: r.behind(), Result: r.chain.result, Following: r.following(),
 		Consensus: r.machine.Status(), Lingering: cmp.Or(r.lingering.Load(), &Lingering{}),
 		Counts: r.counts, Held: r.pool.Len(), Frontiers: make([]protocol.Stamp, r.Genesis.N())}
+	s.Backed = r.lanes.BackedUntil()
 	s.Counts.Checked, s.Counts.Forged = r.checker.Checked.Load(), r.checker.Forged.Load()
 	for l := range s.Frontiers {
 		s.Frontiers[l] = r.lanes.Frontier(l)

@@ -54,6 +54,9 @@ type State struct {
 	// Final, unless zero, is a time up to which the archive has all that is final. A follower
 	// gives it in place of the lags, since its archive is sent no empty blocks.
 	Final protocol.Stamp
+	// Backed is the time up to which so many peers hold the node's lane that blocks must take it.
+	// It is zero at a follower, which confirms a submission only with its receipt.
+	Backed protocol.Stamp
 	// Lingering is nil only if nothing can be pending past its expiry, as in tests.
 	Lingering *Lingering
 	// Closed stands in for Lingering.Names at a follower: it has the expiries at which the operators hold nothing.

@@ -76,7 +76,8 @@ type Desk struct {
 	doors         []string
 	watches       watchTable
 	followers     []*Client
-	undecided     []*Client      // those with prompt lookups
+	undecided     []*Client // those with prompt lookups
+	unconfirmed   []unconfirmed
 	decided       protocol.Stamp // see decidedBy
 	mailBytes     int
 	sequenceBytes int
@@ -154,6 +155,7 @@ func (d *Desk) Tick() {
 	const beat, second = int(protocol.Heartbeat / admit.Interval), int(time.Second / admit.Interval)
 	d.observeLoad()
 	d.wakeDecided()
+	d.confirmBacked()
 	if d.ticks++; d.ticks%beat == 0 {
 		d.outwaitHoles()
 	}

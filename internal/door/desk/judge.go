@@ -42,10 +42,11 @@ type judge struct {
 	watched   []watched
 
 	// These are the outcome. There is an entry for each frame.
-	frames  []Frame
-	entries []entry
-	spent   seam.Credit
-	out     outgoing
+	frames   []Frame
+	entries  []entry
+	accepted []unconfirmed
+	spent    seam.Credit
+	out      outgoing
 }
 
 // watched is a watch that this batch began.
@@ -199,7 +200,7 @@ func (j *judge) submit(event *seam.Event, sent time.Duration, start int) {
 	for i := start; i < start+int(event.Count); i++ {
 		item, fate := &j.items[i], j.fates[i]
 		taken := fate == open || fate == waiting
-		if taken && receipts {
+		if taken && (receipts || confirm) {
 			j.await(c, item.ID, admitted, false)
 		}
 		listable = taken || j.turnDown(c, item.ID, j.positions[i], fate, stamp, receipts) || listable
@@ -219,8 +220,10 @@ func (j *judge) submit(event *seam.Event, sent time.Duration, start int) {
 	if event.Flags&seam.Confirm != 0 {
 		frame.Source = &j.line.http
 	}
-	if confirm {
-		j.out.Sends = append(j.out.Sends, seam.Send{Stream: c.stream, Frame: seam.NoFrame, Certificate: seam.NoFrame})
+	if confirm && slices.Contains(j.fates[start:end], open) {
+		j.accepted = append(j.accepted, unconfirmed{client: c, expiry: j.items[start].ID.Expiry()})
+	} else if confirm {
+		j.out.confirm(c)
 	}
 	if !whole {
 		frame.Refused = j.refused[start:end]
@@ -337,6 +340,7 @@ func (j *judge) finish() {
 	if slices.ContainsFunc(j.frames, func(f Frame) bool { return f.Refused != nil }) {
 		j.refused = nil // the backend has kept it
 	}
+	j.accepted = empty(j.accepted)
 	j.items, j.frames, j.entries, j.watched, j.submits = empty(j.items), empty(j.frames), empty(j.entries), empty(j.watched), j.submits[:0]
 }
 

@@ -85,6 +85,7 @@ func (l *Line) Hand(batch *seam.Batch) {
 	var late int
 	j.out.Credit, late = d.merge.add(&l.queue, now, batch, j.entries, j.spent)
 	d.metrics.late.Add(float64(late))
+	d.awaitPeers(j.accepted)
 	j.finish()
 }
 

@@ -4,6 +4,7 @@
 package doortest
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -127,7 +128,7 @@ func (s *Sequencer) ID(tx protocol.Tx) protocol.ID {
 	return id
 }
 
-// SetState sets what State reports. Its Clock is an offset from the real time.
+// SetState sets what State reports. Its Clock is an offset from the real time, and its Backed is the clock unless set.
 func (s *Sequencer) SetState(state desk.State) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -140,6 +141,7 @@ func (s *Sequencer) State() desk.State {
 	defer s.mu.Unlock()
 	state := s.state
 	state.Clock += protocol.StampOf(time.Now())
+	state.Backed = cmp.Or(state.Backed, state.Clock)
 	return state
 }
 

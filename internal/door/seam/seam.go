@@ -103,8 +103,8 @@ const (
 	// Receipts and Forward are the client's own.
 	Receipts Flags = 1 << iota
 	Forward
-	// Confirm asks for a Send with NoFrame once the frame has been judged, after its refusals.
-	// A frame with an expired transaction gets only that one's receipt or refusal, which may take longer.
+	// Confirm, on a frame of one transaction, asks for a Send with NoFrame once that no longer depends on this node, or after
+	// its refusal. Its receipt may come first. One that has expired gets only its receipt or refusal, and so does any at a follower.
 	Confirm
 	// ByBlock asks that no page of a Follow join several blocks under one certificate.
 	ByBlock
