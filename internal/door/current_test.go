@@ -97,3 +97,13 @@ func TestEveryAnswerGoesByOneTestOfHealth(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeIsNotReadyOnceItsFeedIsTwoSecondsLate(t *testing.T) {
+	r := newRig(t, nil)
+	if r.lag = 2 * time.Second; r.desk.Unready() != "" {
+		t.Error(r.desk.Unready())
+	}
+	if r.lag += time.Millisecond; r.desk.Unready() == "" {
+		t.Error("it is still ready")
+	}
+}

@@ -80,6 +80,17 @@ func TestExpiredIsNotSaidWhileTheFeedMayStillOrderIt(t *testing.T) {
 	}
 }
 
+func TestAnExpiryThatTheFeedHasPassedIsAnsweredAheadOfOneThatItHasNot(t *testing.T) {
+	r := newRig(t, nil)
+	r.archiveLag = time.Second
+	w := r.dial(1)
+	w.submit(r.SignUntil(1, 8, r.clock()-protocol.Millisecond))
+	w.submit(r.SignUntil(2, 8, r.clock()-2*protocol.Second))
+	if r.run(); w.refused(protocol.CodeExpired) != 1 {
+		t.Errorf("it heard %v", w.heard)
+	}
+}
+
 func TestAPostThatDoesNotWaitKnowsWhatWasOrdered(t *testing.T) {
 	network := doortest.Start(t, nil)
 	tx := network.Sign(1, 8)

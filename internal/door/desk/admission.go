@@ -67,7 +67,7 @@ func (j *judge) admit() {
 		j.codes[i] = protocol.Code(fate)
 	}
 	j.desk.admission.Judge(j.now, j.items, j.submits, j.codes)
-	late := j.desk.unready(j.state) != ""
+	late := j.desk.lateness(j.state) > admit.MaxLag || j.desk.shut.Load()
 	for i, code := range j.codes {
 		switch {
 		case j.fates[i] != open:

@@ -30,7 +30,7 @@ type mail struct {
 	positions []uint64 // whose receipts it is owed
 	lookups   []lookup
 	// prompt is for what has only just expired. Each waits until it is decided, and then goes before the other lookups.
-	prompt    []lookup
+	prompt    soonest
 	undecided bool // it is among the desk's
 
 	next    uint64 // the next position of the feed
@@ -194,7 +194,7 @@ func (c *Client) roomForPages() bool {
 // due reports whether there is mail that the client has room for.
 func (c *Client) due() bool {
 	return c.mail != nil && !c.gone && (len(c.positions) > 0 && c.roomForReceipts() ||
-		(c.promptDue(1)+len(c.lookups) > 0 || c.following && c.poked) && c.roomForPages())
+		(c.promptDue() || len(c.lookups) > 0 || c.following && c.poked) && c.roomForPages())
 }
 
 func (c *Client) wake() {

@@ -3,12 +3,14 @@ package desk
 import (
 	"fmt"
 	"time"
-
-	"tidewater/internal/door/admit"
 )
 
-// maxLead is how far the feed's time may be ahead of the clock of a node that is in step.
-const maxLead = time.Second
+const (
+	// maxLead is how far the feed's time may be ahead of the clock of a node that is in step.
+	maxLead = time.Second
+	// readyLag is how late the feed of a ready node may be. It goes on admitting up to admit.MaxLag.
+	readyLag = 2 * time.Second
+)
 
 // state is the backend's. A node whose clock is behind the feed would stamp all that it admits past its expiry.
 func (d *Desk) state() State {
@@ -27,13 +29,13 @@ func (d *Desk) lateness(state State) time.Duration {
 }
 
 // Unready says why clients should not send to the node now, or nothing if they may.
-// Admission, Heads, the health calls, the status and the metrics all go by it.
+// Heads, the health calls, the status and the metrics all go by it.
 func (d *Desk) Unready() string { return d.unready(d.state()) }
 
 // unready says why a node should not be relied on, or nothing if it may be. Take
 // the state before reading the archive: a node may catch up in between.
 func (d *Desk) unready(state State) string {
-	if state.Behind == "" && d.lateness(state) > admit.MaxLag {
+	if state.Behind == "" && d.lateness(state) > readyLag {
 		return fmt.Sprintf("the feed trails the clock by %s", state.lag().Round(100*time.Millisecond))
 	}
 	// Admission sees the lag up to admit.Interval late.

@@ -2,6 +2,7 @@ package desk
 
 import (
 	"cmp"
+	"container/heap"
 	"slices"
 
 	"tidewater/protocol"
@@ -16,6 +17,22 @@ type lookup struct {
 	orElse protocol.Code
 }
 
+// soonest is a heap of lookups, since one that must wait for the feed may not hold up one that need not.
+type soonest []lookup
+
+func (h *soonest) Len() int           { return len(*h) }
+func (h *soonest) Less(a, b int) bool { return (*h)[a].id.Expiry() < (*h)[b].id.Expiry() }
+func (h *soonest) Swap(a, b int)      { (*h)[a], (*h)[b] = (*h)[b], (*h)[a] }
+func (h *soonest) Push(l any)         { *h = append(*h, l.(lookup)) }
+
+func (h *soonest) Pop() any {
+	last := (*h)[len(*h)-1]
+	if *h = (*h)[:len(*h)-1]; len(*h) == 0 {
+		*h = nil
+	}
+	return last
+}
+
 // lookUp posts a lookup. It needs the desk's lock.
 func (c *Client) lookUp(l lookup, prompt bool) {
 	if !c.openMail() {
@@ -23,7 +40,7 @@ func (c *Client) lookUp(l lookup, prompt bool) {
 	}
 	d := c.line.desk
 	if prompt || l.orElse == protocol.CodeExpired && l.id.Expiry() >= d.decided {
-		if c.prompt = append(c.prompt, l); !c.undecided {
+		if heap.Push(&c.prompt, l); !c.undecided {
 			c.undecided, d.undecided = true, append(d.undecided, c)
 		}
 	} else {
@@ -32,12 +49,17 @@ func (c *Client) lookUp(l lookup, prompt bool) {
 	c.posted()
 }
 
-// promptDue counts the prompt lookups, up to most, that need wait no longer. It needs the desk's lock.
-func (c *Client) promptDue(most int) (count int) {
-	for count < min(most, len(c.prompt)) && c.prompt[count].id.Expiry() < c.line.desk.decided {
-		count++
+// promptDue reports whether some prompt lookup need wait no longer. It needs the desk's lock.
+func (c *Client) promptDue() bool {
+	return len(c.prompt) > 0 && c.prompt[0].id.Expiry() < c.line.desk.decided
+}
+
+// takeLookups returns one turn's. It needs the desk's lock.
+func (c *Client) takeLookups() (lookups []lookup) {
+	for len(lookups) < lookupsPerTurn && c.promptDue() {
+		lookups = append(lookups, heap.Pop(&c.prompt).(lookup))
 	}
-	return count
+	return append(lookups, cut(&c.lookups, lookupsPerTurn-len(lookups))...)
 }
 
 // decidedBy returns the expiry below which an ID with no position is no longer on its way to one, unless it lingers.

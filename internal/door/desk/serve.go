@@ -22,9 +22,7 @@ func (c *Client) serve() {
 		var lookups []lookup
 		page := c.roomForPages() && c.following && c.poked
 		if c.roomForPages() {
-			lookups = cut(&c.prompt, c.promptDue(lookupsPerTurn))
-			lookups = append(lookups, cut(&c.lookups, lookupsPerTurn-len(lookups))...)
-			c.poked = false
+			lookups, c.poked = c.takeLookups(), false
 		}
 		c.weighMail()
 		d.mu.Unlock()
