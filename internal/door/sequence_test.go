@@ -152,6 +152,19 @@ func TestNothingWaitsLongForItsTurn(t *testing.T) {
 	r.expectAdmitted(calls[2])
 }
 
+func TestALateFeedShortensTheWaitForATurn(t *testing.T) {
+	r := newRig(t, nil)
+	w := r.dialOrdered()
+	r.lag = 1500 * time.Millisecond
+	w.submitInVain(r.call(1))
+	w.submit(r.call(2))
+	r.wait(1200 * time.Millisecond)
+	r.take()
+	if r.expectAdmitted(); w.refused(protocol.CodeBusy) != 1 {
+		t.Errorf("the client heard %v", w.heard)
+	}
+}
+
 func TestAStreamThatReleasesNothingIsClosed(t *testing.T) {
 	r := newRig(t, func(_ *door.Config, c *desk.Config) { c.Memory = 1 << 20 })
 	w := r.dialOrdered()

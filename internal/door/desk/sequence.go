@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/door/admit"
 	"tidewater/internal/door/seam"
 	"tidewater/protocol"
 )
@@ -275,6 +276,8 @@ func (j *judge) review(complete time.Duration) {
 // refused with it. Otherwise each frame in turn would wait out its time for the release of the one before.
 func (j *judge) giveUp(c *Client) {
 	q := c.sequence
+	// A wait counts as lag, or what was admitted might not be final in time.
+	patience := min(maxTurnWait, admit.MaxLag-j.desk.lateness(j.state))
 	var failed accounts
 	for _, s := range q.spots {
 		if s.standing > 0 && s.lapses < j.state.Clock {
@@ -285,7 +288,7 @@ func (j *judge) giveUp(c *Client) {
 			}
 		}
 		w := s.waiter
-		if w == nil || c.gone || j.now-w.since < maxTurnWait && w.accounts&failed == 0 {
+		if w == nil || c.gone || j.now-w.since < patience && w.accounts&failed == 0 {
 			continue
 		}
 		s.waiter, failed = nil, failed|w.accounts
