@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/door"
+	"tidewater/internal/door/admit"
 	"tidewater/internal/door/desk"
 	"tidewater/internal/door/seam"
 	"tidewater/protocol"
@@ -70,6 +71,17 @@ func TestACancelWaitsUntilItsRefusedOrderIsReleased(t *testing.T) {
 	plain := r.dial(2)
 	plain.submitInVain(order)
 	plain.submit(cancel)
+	r.expectAdmitted(cancel)
+}
+
+func TestACancelWaitsOnlyUntilItsRefusedOrderIsRelayed(t *testing.T) {
+	r := newRig(t, nil)
+	w, order, cancel := r.dialOrdered(), r.call(1), r.call(2)
+	w.submitInVain(order)
+	w.submit(cancel)
+	r.expectAdmitted()
+	r.desk.Relayed(r.ID(order))
+	r.wait(admit.Interval)
 	r.expectAdmitted(cancel)
 }
 

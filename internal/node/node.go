@@ -226,7 +226,7 @@ func (n *node) open() (err error) {
 	}
 	n.replica, err = replica.Open(replica.Config{Genesis: n.Genesis, Key: n.Key, FindKey: n.findKey, Witness: n.Witness, Self: n.self, Log: n.log, Archive: n.archive,
 		Env: world, LingerBytes: n.lingerBytes(), RetainTxs: n.retainTxs(), Author: n.Author, Logger: n.Logger, Workers: max(tune.Cores()/2, 1), Observe: n.metrics.observe,
-		RoundTrip: n.clock.RoundTrip, AwaitFrames: n.awaitFrames})
+		RoundTrip: n.clock.RoundTrip, AwaitFrames: n.awaitFrames, Relayed: func(id protocol.ID) { n.desk.Relayed(id) }})
 	if err != nil {
 		return err
 	}

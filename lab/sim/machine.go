@@ -123,6 +123,7 @@ func (p *process) open() (err error) {
 		config.Witness = p.machine
 	}
 	config.RoundTrip = p.clock.RoundTrip
+	config.Relayed = func(id protocol.ID) { p.desk.Relayed(id) }
 	p.replica, err = replica.Open(config)
 	return err
 }

@@ -232,6 +232,11 @@ func (r *Replica) listRelayed(run *pool.Run) progress {
 		form = r.refsWithin(&r.forms.refs, run)
 	}
 	r.counts.Relayed += uint64(r.list(run, r.now.Clock, form, skip))
+	for _, tx := range run.Txs {
+		if tx.Listed && r.Relayed != nil {
+			r.Relayed(tx.ID)
+		}
+	}
 	if !run.Listed {
 		return refused
 	}

@@ -93,6 +93,8 @@ type Config struct {
 	Nonce uint64
 	// Observe, if set, is told of each block as it is published. It must be quick.
 	Observe func(Trace)
+	// Relayed, if set, is told of each transaction that the own lane lists on a peer's word. It must be quick.
+	Relayed func(protocol.ID)
 	// Author is nil outside tests.
 	Author Author
 	// SharesKey is false outside tests. It keeps a replica signing although another process uses its key.

@@ -68,6 +68,7 @@ type Desk struct {
 	config  Config
 	metrics *metrics
 	merge   merge
+	relayed relayed
 	opened  protocol.Stamp // the archive's final time at the start
 
 	// mu is taken once for a batch, and never held across a call to a door or to Draft.
@@ -81,7 +82,8 @@ type Desk struct {
 	decided       protocol.Stamp // see decidedBy
 	mailBytes     int
 	sequenceBytes int
-	marks         int // unanswered, over all streams
+	refused       map[protocol.ID]*Client // the last ordered stream on which each refusal stands
+	marks         int                     // unanswered, over all streams
 
 	// matching is held by whoever moves the cursor of the watches.
 	matching sync.Mutex
@@ -156,6 +158,7 @@ func (d *Desk) Tick() {
 	d.observeLoad()
 	d.wakeDecided()
 	d.confirmBacked()
+	d.liftRelayed()
 	if d.ticks++; d.ticks%beat == 0 {
 		d.outwaitHoles()
 	}

@@ -50,7 +50,7 @@ const (
 	// A sequence has at most maxSpots. Frames may wait while it is within half of its limits, and past them the stream ends.
 	maxSpots = 1 << 14
 	// These are the memory of a spot, of a refusal in it, and of a waiting transaction apart from its body.
-	spotBytes, refusalBytes, itemBytes = 96, 96, 96
+	spotBytes, refusalBytes, itemBytes = 96, 160, 96
 	// A send is marked after every markBytes. A stream gets no more pages or old
 	// receipts while it has pageMarks unanswered, and no new receipts at twice that.
 	markBytes = 64 << 10

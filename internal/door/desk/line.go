@@ -23,8 +23,10 @@ type Line struct {
 	clients   map[seam.Stream]*Client
 	attentive []*Client // all that await something, and some that did
 	sequenced []*Client // all whose sequences have spots, and some that had
+	stirred   []*Client // those with a refusal that a relay has lifted
 
 	reviewing atomic.Bool   // sequenced is not empty
+	stirring  atomic.Bool   // nor is stirred
 	reviewed  time.Duration // belongs to Hand
 }
 

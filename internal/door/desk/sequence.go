@@ -12,7 +12,7 @@ import (
 
 // What this node refuses, another may admit, and this one then relays it. If it had listed the account's
 // next transaction meanwhile, a cancel would be ahead of its order. So on an ordered stream that one waits
-// until the refused one is sent again and admitted, is released by its client, or expires.
+// until the refused one is relayed, is sent again and admitted, is released by its client, or expires.
 // All of this needs the desk's lock.
 
 // accounts is a set of them, which may hold a few more than were put in.
@@ -24,13 +24,13 @@ func accountOf(tx protocol.Tx) accounts { return 1 << (tx.Account()[0] % 64) }
 
 // sequence is an ordered stream's frames that were refused or wait, in the order in which it sent them.
 type sequence struct {
-	spots    []*spot
-	refusals map[protocol.ID]*spot
-	held     accounts // those of all the spots
-	bytes    int
-	broken   bool          // it was dropped with a refusal standing, so nothing more is admitted
-	listed   bool          // among its line's
-	read     time.Duration // of the stream's last frame
+	spots           []*spot
+	refusals        map[protocol.ID]*spot
+	held            accounts // those of all the spots
+	bytes           int
+	broken          bool          // it was dropped with a refusal standing, so nothing more is admitted
+	listed, stirred bool          // among its line's sequenced, and stirred
+	read            time.Duration // of the stream's last frame
 	// recalled is shared by the frames that have been passed on since the backend last refused one.
 	recalled *atomic.Bool
 }
@@ -77,7 +77,7 @@ func (c *Client) newSpot(at int) *spot {
 
 // stand records a refusal in s, or in a new last spot if that is nil. One that stands already keeps its place.
 func (c *Client) stand(s *spot, id protocol.ID, of accounts) *spot {
-	q := c.sequence
+	q, d := c.sequence, c.line.desk
 	if c.gone || q.refusals[id] != nil {
 		return s
 	}
@@ -87,7 +87,11 @@ func (c *Client) stand(s *spot, id protocol.ID, of accounts) *spot {
 	if q.refusals == nil {
 		q.refusals = map[protocol.ID]*spot{}
 	}
-	q.refusals[id], q.held = s, q.held|of
+	if d.refused == nil {
+		d.refused = map[protocol.ID]*Client{}
+		d.relayed.wanted.Store(true)
+	}
+	q.refusals[id], d.refused[id], q.held = s, c, q.held|of
 	s.ids, s.standing, s.refused, s.lapses = append(s.ids, id), s.standing+1, s.refused|of, max(s.lapses, id.Expiry())
 	if c.charge(refusalBytes); !c.fits(0, 4) {
 		c.dismiss(errUnreleased)
@@ -95,9 +99,12 @@ func (c *Client) stand(s *spot, id protocol.ID, of accounts) *spot {
 	return s
 }
 
-func (q *sequence) lift(id protocol.ID) {
+func (c *Client) lift(id protocol.ID) {
+	q, d := c.sequence, c.line.desk
 	if s := q.refusals[id]; s != nil {
-		delete(q.refusals, id)
+		if delete(q.refusals, id); d.refused[id] == c {
+			delete(d.refused, id)
+		}
 		if s.standing--; s.standing == 0 {
 			s.refused = 0
 		}
@@ -123,7 +130,7 @@ func (c *Client) recall(refusals []protocol.Refusal) {
 			s = c.newSpot(at)
 			s.late = true
 		}
-		q.lift(refusal.ID) // a later copy may have been refused first
+		c.lift(refusal.ID) // a later copy may have been refused first
 		c.stand(s, refusal.ID, everyAccount)
 	}
 }
@@ -135,6 +142,9 @@ func (c *Client) dropSequence() {
 			if s.waiter != nil {
 				s.waiter.Recalled.Store(true)
 			}
+		}
+		for id := range q.refusals {
+			c.lift(id)
 		}
 		c.charge(-q.bytes)
 		q.spots, q.refusals, q.broken = nil, nil, q.broken || len(q.spots) > 0
@@ -172,7 +182,7 @@ func (j *judge) keepTurn(frame *Frame, items []seam.Item, fates []fate) {
 		if s = former; s != nil && s.waiter == nil {
 			for i := range items {
 				if fates[i] == open {
-					q.lift(items[i].ID)
+					c.lift(items[i].ID)
 				}
 			}
 			w.second = true
@@ -221,7 +231,7 @@ func (j *judge) release(c *Client, ids []protocol.ID, read time.Duration) {
 	if c.sequence != nil {
 		c.sequence.read = read
 		for _, id := range ids {
-			c.sequence.lift(id)
+			c.lift(id)
 		}
 		j.advance(c)
 	}
@@ -254,12 +264,20 @@ func (j *judge) advance(c *Client) {
 
 // reviewDue may be called without the desk's lock, by Hand.
 func (l *Line) reviewDue(now time.Duration) bool {
-	return l.reviewing.Load() && now >= l.reviewed+protocol.Heartbeat
+	return l.stirring.Load() || l.reviewing.Load() && now >= l.reviewed+protocol.Heartbeat
 }
 
-// review sees to what time has changed in a line's sequences. The door has handed over all that it read before complete.
+// review sees to what relays and time have changed in a line's sequences. The door has handed over all that it read before complete.
 func (j *judge) review(complete time.Duration) {
 	l := j.line
+	for _, c := range l.stirred {
+		c.sequence.read, c.sequence.stirred = max(c.sequence.read, complete), false
+		j.advance(c)
+	}
+	l.stirred = empty(l.stirred)
+	if l.stirring.Store(false); !l.reviewDue(j.now) {
+		return
+	}
 	l.reviewed = j.now
 	l.sequenced = slices.DeleteFunc(l.sequenced, func(c *Client) bool {
 		q := c.sequence
@@ -283,7 +301,7 @@ func (j *judge) giveUp(c *Client) {
 		if s.standing > 0 && s.lapses < j.state.Clock {
 			for _, id := range s.ids {
 				if q.refusals[id] == s {
-					q.lift(id)
+					c.lift(id)
 				}
 			}
 		}
