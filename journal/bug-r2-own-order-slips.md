@@ -5,9 +5,9 @@
 | Found by | The witness, in runs by the model that wrote the rework. The manual was then changed to allow it. |
 | How it showed | A later call of one client got an earlier position, round outages and overloads, and under one liar. |
 | Cause | [Resends went out of turn](bug-w1-resent-out-of-turn.md). And an operator that refused an order listed the cancel at once, and the order later, as a relay from one that had admitted it. |
-| Fix | On an ordered stream, a refusal keeps its account's later frames waiting at the desk until the refused one is admitted after all, expires, or is released by the client, which alone hears from all operators. So no honest lane has a call ahead of an earlier one that gets a receipt. **Still open:** a liar that lists the cancel alone has it relayed by those that refused the order. |
+| Fix | On an ordered stream, a refusal keeps its account's later frames waiting at the desk until the refused one is relayed, is admitted after all, expires, or is released by the client, which alone hears from all operators. So no honest lane has a call ahead of an earlier one that gets a receipt. **Still open:** a liar that lists the cancel alone has it relayed by those that refused the order. |
 | Test | `TestNoCallPassesAnEarlierOneThatSomeOperatorsRefused`: refusals by desks and lanes, cut connections, and an operator that lies about its refusals. 60 seeds passed; on plain streams 9 of 12 failed. Also `TestALiarBringsNoCancelAheadOfAnOrderThatWaitsForItsTurn`, `internal/door/sequence_test.go`, `TestARefusedCallIsReleasedOnceItHasItsOutcomeAndNoSooner` and `order.test.js`. What is open: `TestALiarBringsNoCallAheadOfOneThatSomeOperatorsRefused`. |
-| Cost | After a refusal, the account's next calls wait a round trip and up to 250 ms at that operator, or 1 s more if one operator is silent. A new client frame, and version 2 of the door link. Clients of 87afc58 are served as before. |
+| Cost | After a refusal, the account's next calls wait a round trip and up to 250 ms at that operator, or 1 s more if one operator is silent. With five operators on one core and 20 makers offering 15,000 or 30,000 tx/s, on a very busy machine: no receipt was out of order in seven runs, against 3,400 to 11,000 in each of three before. Receipts were 42,000 to 212,000, against 52,000 to 206,000, and the median wait 0.2 to 2.1 s, against 0.4 to 0.9. The runs are too noisy for more, but in each pair the new one carried less, by a fifth to over a half. Not measured at full size. A new client frame, and version 2 of the door link. Clients of 87afc58 are served as before. |
 
 ## Tried and failed
 
