@@ -7,6 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
+	"sync"
 	"time"
 
 	"tidewater/protocol"
@@ -14,6 +16,9 @@ import (
 
 // seekEvery is how often a client with work to do and too few operators asks for handovers.
 const seekEvery = 5 * time.Second
+
+// maxFormer bounds the addresses that a seat has left and that are remembered.
+const maxFormer = 8
 
 // changeGrace is how long the other operators get to take a change that an honest one has, and will pass on.
 const changeGrace = 500 * time.Millisecond
@@ -25,26 +30,46 @@ func (c *Client) LearnCommittees(ctx context.Context) error {
 		epoch := c.genesis.Latest().Epoch + 1
 		_, err := lookup(ctx, c, handoverPath(epoch), func(_ *link, h *protocol.Handover) error { return c.learn(epoch, h) })
 		if protocol.CodeOf(err) == protocol.CodeNotFound {
-			return nil
+			return c.catchUp()
 		} else if err != nil {
+			if c.askFormerDoors(ctx); c.genesis.Latest().Epoch < epoch {
+				return err
+			}
+		}
+		if err := c.catchUp(); err != nil {
 			return err
 		}
 	}
 }
 
+// askFormerDoors gets what handovers it can from the addresses that seats have left. The latest committee
+// that is known may be long past, and they may be back there. Handovers prove themselves, so anyone may give them.
+func (c *Client) askFormerDoors(ctx context.Context) {
+	var asking sync.WaitGroup
+	c.mu.Lock()
+	for _, l := range c.links {
+		for _, door := range l.former {
+			asking.Go(func() { _ = l.fetchHandovers(ctx, door, func(*protocol.Genesis) bool { return true }) })
+		}
+	}
+	c.mu.Unlock()
+	asking.Wait()
+}
+
 // seekHandovers asks for them if more than f operators are gone or behind. They may have moved or left, and those
 // that answer may send no certificate that says so. It needs c.mu.
 func (c *Client) seekHandovers(now time.Time) {
-	if c.connected == 0 || len(c.config.Relays) > 0 || c.closed || now.Sub(c.sought) < seekEvery {
+	if len(c.config.Relays) > 0 || c.closed || now.Sub(c.sought) < seekEvery {
 		return
 	}
-	gone := 0
+	gone, anyToAsk := 0, false
 	for _, l := range c.links {
+		anyToAsk = anyToAsk || l.up || len(l.former) > 0
 		if !l.up && l.failure != nil || l.up && !l.head.Ready {
 			gone++
 		}
 	}
-	if gone > c.genesis.F() {
+	if anyToAsk && gone > c.genesis.F() {
 		c.sought = now
 		c.running.Go(func() { _ = c.LearnCommittees(c.ctx) }) // it fails at the first epoch that too few can deny
 	}
@@ -88,17 +113,14 @@ func (c *Client) learn(epoch uint64, h *protocol.Handover) error {
 	if h.Committee.Epoch != epoch {
 		return errors.New("it is the handover of another epoch")
 	}
-	if err := c.genesis.Learn(h); err != nil {
-		return err
-	}
-	return c.catchUp()
+	return c.genesis.Learn(h)
 }
 
 // verifyCertificate first gets from the node that sent a certificate any handovers that it needs.
 func (l *link) verifyCertificate(certificate *protocol.Certificate) error {
 	c := l.client
-	for c.genesis.Latest().Term() < protocol.TermOfView(certificate.View) {
-		if err := l.fetchHandover(); err != nil {
+	if lacks := func(latest *protocol.Genesis) bool { return latest.Term() < protocol.TermOfView(certificate.View) }; lacks(c.genesis.Latest()) {
+		if err := l.fetchHandovers(c.ctx, l.lastDoor(), lacks); err != nil {
 			return fmt.Errorf("its certificate needs %v", err) //nolint:errorlint // The code is not about the caller's request.
 		}
 	}
@@ -109,27 +131,27 @@ func (l *link) verifyCertificate(certificate *protocol.Certificate) error {
 }
 
 // onMoved gets handovers from a node that says that operators have moved. If it fails, the others say so too.
-func (l *link) onMoved(moved *protocol.Moved) {
-	for len(l.client.config.Relays) == 0 && l.client.genesis.Latest().Epoch < moved.Epoch {
-		if l.fetchHandover() != nil {
-			return
-		}
+func (l *link) onMoved(door string, moved *protocol.Moved) {
+	if c := l.client; len(c.config.Relays) == 0 {
+		_ = l.fetchHandovers(c.ctx, door, func(latest *protocol.Genesis) bool { return latest.Epoch < moved.Epoch })
 	}
-	_ = l.client.catchUp() // the next certificate tries again
 }
 
-// fetchHandover learns the next one from l's node.
-func (l *link) fetchHandover() error {
+// fetchHandovers learns one after another from a door, while more are wanted. The links move only
+// afterwards, since the addresses of the committees in between may be gone.
+func (l *link) fetchHandovers(ctx context.Context, door string, wanted func(latest *protocol.Genesis) bool) error {
 	c := l.client
-	epoch, h := c.genesis.Latest().Epoch+1, new(protocol.Handover)
-	ctx, cancel := context.WithTimeout(c.ctx, lookupTimeout)
-	defer cancel()
-	err := l.get(ctx, handoverPath(epoch), h)
-	if err == nil {
-		err = c.learn(epoch, h)
-	}
-	if err != nil {
-		return fmt.Errorf("the handover to epoch %d: %w", epoch, err)
+	defer c.catchUp() //nolint:errcheck // The next certificate tries again.
+	for latest := c.genesis.Latest(); wanted(latest); latest = c.genesis.Latest() {
+		epoch, h := latest.Epoch+1, new(protocol.Handover)
+		asking, cancel := context.WithTimeout(ctx, lookupTimeout)
+		err := l.callDoor(asking, door, http.MethodGet, handoverPath(epoch), nil, h)
+		if cancel(); err == nil {
+			err = c.learn(epoch, h)
+		}
+		if err != nil {
+			return fmt.Errorf("the handover to epoch %d: %w", epoch, err)
+		}
 	}
 	return nil
 }
@@ -164,6 +186,8 @@ func (l *link) move(address string) {
 	if err != nil {
 		return // the seat is as good as down
 	}
+	l.former = append(l.former, l.door)
+	l.former = slices.DeleteFunc(l.former[max(len(l.former)-maxFormer, 0):], func(door string) bool { return door == moved.url })
 	l.doors.mu.Lock()
 	l.doors.home, l.doors.listed, l.doors.named = moved.url, nil, 0
 	l.doors.mu.Unlock()

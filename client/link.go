@@ -43,6 +43,7 @@ type link struct {
 	health
 	stream    *stream   // nil while it is down
 	door      string    // the URL of the last stream
+	former    []string  // those that it moved from, which are asked only for handovers
 	lost      time.Time // when the last stream or dial ended
 	mustProbe bool
 	mustPing  bool
@@ -149,7 +150,7 @@ func (l *link) serve(s *stream) error {
 		case *protocol.Doors:
 			l.learn(frame.URLs)
 		case *protocol.Moved:
-			l.onMoved(frame)
+			l.onMoved(s.route.door, frame)
 		case *protocol.Receipts:
 			l.client.onReceipts(l, &frame.Proven)
 		case *protocol.Refusals:

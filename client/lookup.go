@@ -159,10 +159,17 @@ func (l *link) get(ctx context.Context, path string, value any) error {
 	return l.call(ctx, http.MethodGet, path, nil, value)
 }
 
-func (l *link) call(ctx context.Context, method, path string, body io.Reader, value any) error {
+func (l *link) lastDoor() string {
 	l.client.mu.Lock()
-	door := l.door
-	l.client.mu.Unlock()
+	defer l.client.mu.Unlock()
+	return l.door
+}
+
+func (l *link) call(ctx context.Context, method, path string, body io.Reader, value any) error {
+	return l.callDoor(ctx, l.lastDoor(), method, path, body, value)
+}
+
+func (l *link) callDoor(ctx context.Context, door, method, path string, body io.Reader, value any) error {
 	request, err := http.NewRequestWithContext(ctx, method, door+path, body)
 	if err != nil {
 		return err

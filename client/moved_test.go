@@ -45,21 +45,12 @@ func TestAnIdleClientFindsOperatorsThatAllMoveAtOnce(t *testing.T) {
 			if site.Err() != nil {
 				return nil, errors.New("nobody listens there")
 			}
-			near, far := net.Pipe()
-			context.AfterFunc(site, func() { _ = far.Close() })
-			server := http.Server{ReadHeaderTimeout: time.Hour, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				switch {
-				case r.URL.Path == protocol.StreamPath:
-					f.stream(site, operator, w, r)
-				case r.URL.Path == protocol.CommitteesPath+"/1" && handedOver.Load():
-					_ = json.NewEncoder(w).Encode(h)
-				default:
-					w.WriteHeader(http.StatusNotFound)
-					_ = json.NewEncoder(w).Encode(map[string]any{"error": protocol.CodeNotFound.Err()})
+			return f.pipe(site, operator, func() []*protocol.Handover {
+				if handedOver.Load() {
+					return []*protocol.Handover{h}
 				}
-			})}
-			_ = server.Serve(&loneListener{far})
-			return near, nil
+				return nil
+			}), nil
 		}})
 		if err != nil {
 			t.Fatal(err)
@@ -76,6 +67,85 @@ func TestAnIdleClientFindsOperatorsThatAllMoveAtOnce(t *testing.T) {
 			t.Error("it read nothing in the minute after the move:", err)
 		}
 	})
+}
+
+// The operators moved away and back, and nothing listens where they were in between.
+func TestANewClientIsNotStrandedAtTheAddressesOfAPastEpoch(t *testing.T) {
+	learn := func(t *testing.T, c *client.Client) error { return c.LearnCommittees(t.Context()) }
+	read := func(t *testing.T, c *client.Client) error { return readTo(t, c, 1, time.Minute) }
+	for name, story := range map[string]struct {
+		told     uint64        // the epoch of the Moved frames
+		withheld time.Duration // for which the second handover is not given
+		then     func(*testing.T, *client.Client) error
+	}{
+		"it is told of the moves": {2, 0, func(t *testing.T, c *client.Client) error { return c.Wait(t.Context()) }},
+		"it asks for them":        {0, 0, learn},
+		"it got only the first":   {2, 2 * time.Second, read},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFakeNetwork(t, 5)
+			f.order([]protocol.Tx{f.tx(t)})
+			f.set(conduct{moved: story.told}, 0, 1, 2, 3, 4)
+			whole, away := f.genesis.Keeping(nil), f.genesis.Successor()
+			for seat := range away.Operators {
+				away.Operators[seat].ClientURL = fmt.Sprint("http://moved.invalid:", 7000+seat)
+			}
+			f.mu.Lock()
+			end := f.pages[0].Certificate.Result
+			f.mu.Unlock()
+			committeetest.HandOver(t, whole, f.keys, away, end)
+			back := whole.Latest().Successor()
+			copy(back.Operators, f.genesis.Operators)
+			end.Height++
+			committeetest.HandOver(t, whole, f.keys, back, end)
+
+			synctest.Test(t, func(t *testing.T) {
+				g, began := f.genesis.Keeping(nil), time.Now()
+				c, err := client.New(client.Config{Genesis: g, Dial: func(_ context.Context, operator int, address string) (net.Conn, error) {
+					if strings.HasPrefix(address, "moved.") {
+						return nil, errors.New("nobody listens there")
+					}
+					handovers := whole.Handovers()
+					return f.pipe(t.Context(), operator, func() []*protocol.Handover {
+						if time.Since(began) < story.withheld {
+							return handovers[:1]
+						}
+						return handovers
+					}), nil
+				}})
+				if err != nil {
+					t.Fatal(err)
+				}
+				t.Cleanup(func() { c.Close(); time.Sleep(time.Second) })
+				time.Sleep(time.Second)
+				if err := story.then(t, c); err != nil || g.Latest().Epoch != 2 {
+					t.Errorf("it came to epoch %d: %v", g.Latest().Epoch, err)
+				}
+			})
+		})
+	}
+}
+
+// pipe connects to an operator that serves its stream and some handovers, until site ends.
+func (f *fakeNetwork) pipe(site context.Context, operator int, handovers func() []*protocol.Handover) net.Conn {
+	near, far := net.Pipe()
+	context.AfterFunc(site, func() { _ = far.Close() })
+	server := http.Server{ReadHeaderTimeout: time.Hour, Handler: http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == protocol.StreamPath {
+			f.stream(site, operator, w, r)
+			return
+		}
+		for _, h := range handovers() {
+			if r.URL.Path == fmt.Sprint(protocol.CommitteesPath, "/", h.Committee.Epoch) {
+				_ = json.NewEncoder(w).Encode(h)
+				return
+			}
+		}
+		w.WriteHeader(http.StatusNotFound)
+		_ = json.NewEncoder(w).Encode(map[string]any{"error": protocol.CodeNotFound.Err()})
+	})}
+	_ = server.Serve(&loneListener{far})
+	return near
 }
 
 func TestOneHungOperatorDoesNotHoldUpAChange(t *testing.T) {
