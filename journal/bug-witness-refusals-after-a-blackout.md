@@ -8,4 +8,4 @@
 | Fix | Old data waits after a start until the node is current, and reports always yield to a join. A table is sealed at 512 blocks, and the log is checked in one buffer: the same folder opens in 0.23 s. In a network that has run, a silent leader has only the usual 350 ms. A joiner asks only peers that have answered it. |
 | Test | `TestDoorsOpenSoonAfterABlackoutWithAnEmptyAndAnOldDisk` (1.7 s before, 0.7 s after), `TestALeaderThatIsNotBackAfterABlackoutGetsNoGrace`, `TestAStartHashesOnlyTheLastSecondsOfAQuietFeed`, `TestAJoinWaitsForNoDeadPeer`, `TestOldDataWaitsWhileANetworkComesBack`, `TestCopiesYieldHoweverFewPositionsAreLacking` |
 | Cost | A new disk is ready a second or so later, and in a halted network fetches nothing old for 10 s. A leader that starts over 350 ms after a quorum loses its seat. A light load makes up to eight times as many tables, one in 10 s. |
-| Left | A start still needs processor time, so a machine that is starved enough misses any bound. |
+| Left | A start still needs processor time, so a machine that is starved enough misses any bound. With the fix, that seed's `open-door` held in two runs of two on five cores, but neither passed. With two networks there, a new disk took over 30 s to verify old reports, and 20 waits broke `bounded-time`: those printed were transactions with under 300 ms to live, and 7.5 s at paused doors. With nine operators alone, all shed load for a moment while two new disks verified reports, which broke `no-advice` and the Go client's checks. The three networks on eight cores were not run again. |
