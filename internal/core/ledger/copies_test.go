@@ -47,7 +47,7 @@ func TestALiarsForgeryBuysNoPlaceAndDisplacesNothing(t *testing.T) {
 	}
 }
 
-func TestLiarsCanNeitherStartNorDelayCountingByID(t *testing.T) {
+func TestLiarsCannotDelayCountingByID(t *testing.T) {
 	s, n := setUp(t, nil)
 	s.stubsFrom = 1
 	upgraded := func(lanes int, frontiers ...protocol.Stamp) Naming {
@@ -58,14 +58,13 @@ func TestLiarsCanNeitherStartNorDelayCountingByID(t *testing.T) {
 		ordered, _ := n.final(step)
 		return ordered.Naming
 	}
-	if upgraded(2, start+ms) != 0 {
-		t.Fatal("it began with 2f lanes")
+	far, now := s.newTx(start+3600*second), start+2*ms
+	s.list(far, start+3599*second, 4)
+	if upgraded(0, now, now, now, now, start+3599*second) != 0 || n.orderer.Lonely(4) != 1 {
+		t.Fatal("it began with no stubs, or the liar has nothing pending")
 	}
-	far := s.newTx(start + 3600*second)
-	s.list(far, start+3599*second, 0)
-	upgraded(2, start+3599*second, start+2*ms, start+2*ms, start+2*ms, start+2*ms)
-	now := start + 3*ms
-	if naming := upgraded(3, start+3599*second, now, now, now, now); naming != Naming(now+32*second) || n.orderer.Lonely(0) != 0 {
-		t.Errorf("it begins at %d, and the liar has %d pending", naming, n.orderer.Lonely(0))
+	// A leader may take one honest lane at a time.
+	if naming := upgraded(1, now+ms, now, now, now, start+3599*second); naming != Naming(now+40*second) || n.orderer.Lonely(4) != 0 {
+		t.Errorf("it begins at %d, and the liar has %d pending", naming, n.orderer.Lonely(4))
 	}
 }

@@ -14,8 +14,9 @@ import (
 // references, as in earlier releases. It is set once, so no transaction ever has two names.
 type Naming protocol.Stamp
 
-// namingSlack is how far an honest lane may be ahead of most when the Naming is set.
-const namingSlack = 2 * protocol.Second
+// namingSlack is well over the time by which an operator's feed may trail while it admits anything. So all
+// that honest lanes listed before the upgrade expires before the Naming, even if no block has taken it yet.
+const namingSlack = 10 * protocol.Second
 
 // ByID reports whether a transaction is known by its ID. It takes either of its names.
 func (n Naming) ByID(name protocol.Ref) bool { return n != 0 && name.Expiry() >= protocol.Stamp(n) }
@@ -36,27 +37,16 @@ func (n Naming) pick(ref *protocol.Ref, id *protocol.ID) *protocol.Ref {
 // Naming returns that of the block last ordered or restored.
 func (o *Orderer) Naming() Naming { return o.naming }
 
-// beginNaming sets the Naming if a block is the first that can.
+// beginNaming sets the Naming if a block has any segment with stubs. No earlier release takes such a
+// segment, and the watermark cannot go on without them, so liars can neither start nor delay it.
 func (o *Orderer) beginNaming(in Input) {
-	lanes, f := 0, o.config.Genesis.F()
-	for _, segments := range in.Segments {
-		if slices.ContainsFunc(segments, func(s *lane.Segment) bool { return s.ByID }) {
-			lanes++
-		}
-	}
-	switch {
-	case lanes > 0 && slices.Max(o.frontiers) == 0:
-		o.naming = 1
-	case lanes > 2*f:
-		// The (f+1)-th highest frontier lies between two that honest lanes have signed since the upgrade.
-		var frontiers []protocol.Stamp
-		for _, tip := range in.Block.Cut {
-			frontiers = append(frontiers, tip.Frontier)
-		}
-		slices.Sort(frontiers)
-		o.naming = Naming(min(frontiers[3*f]+namingSlack+o.config.Genesis.Params.MaxExpiry, protocol.MaxStamp))
-	default:
+	if !slices.ContainsFunc(slices.Concat(in.Segments...), func(s *lane.Segment) bool { return s.ByID }) {
 		return
+	}
+	// No liar can raise the (f+1)-th highest frontier. It is zero on a new network.
+	o.naming = 1
+	if frontier := slices.Sorted(slices.Values(o.frontiers))[3*o.config.Genesis.F()]; frontier > 0 {
+		o.naming = Naming(min(frontier+namingSlack+o.config.Genesis.Params.MaxExpiry, protocol.MaxStamp))
 	}
 	// Only a lane above that frontier can have listed these, so they are lonely. They may be listed again.
 	for i := range o.pending.held {

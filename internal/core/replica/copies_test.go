@@ -31,6 +31,26 @@ func TestASegmentWaitsForTheStubsOfARunThatIsHeldBare(t *testing.T) {
 	}
 }
 
+// Were it to end the want, a liar who is nearest could answer so for ever, and no other holder be asked.
+func TestABareAnswerEndsNoWant(t *testing.T) {
+	const liar, honest = 1, 2
+	for _, form := range []pool.Form{pool.Short, pool.Named} {
+		b := newBench(t)
+		segment := b.sealed(honest, form, madeUp(0))
+		b.turn(honest, segment)
+		b.now.Since += grace
+		b.turn(liar, segment)
+		b.fetchAndRelay()
+		if !slices.Equal(b.sent.to, []int{liar}) {
+			t.Fatalf("form %d: it has first asked %v", form, b.sent.to)
+		}
+		b.turn(liar, madeUp(0).Append([]byte{TagSupply}, pool.Refs))
+		if b.pass(waitAgain / 2); !slices.Contains(b.sent.to, honest) {
+			t.Errorf("form %d: it has asked %v", form, b.sent.to)
+		}
+	}
+}
+
 // forgeryOf returns the stub of a badly signed copy.
 func forgeryOf(item pool.Item, salt int) pool.Item {
 	signature := item.Body.Signature()

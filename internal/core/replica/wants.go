@@ -82,8 +82,9 @@ func (r *Replica) supplied(from int, drafts []*pool.Run) {
 			r.pool.Expect(drafts[i:min(i+expectSpan, len(drafts))]...)
 		}
 		name, bodies := draft.Name(), draft.Whole()
-		if r.wants.Answered(r.now.Since, lack{Name: pool.Name{Key: name.Key}}, from, true) ||
-			r.wants.Answered(r.now.Since, lack{Name: name}, from, true) ||
+		// A bare run ends no want, since most segments cannot use it.
+		if r.wants.Answered(r.now.Since, lack{Name: pool.Name{Key: name.Key}}, from, !draft.Bare) ||
+			r.wants.Answered(r.now.Since, lack{Name: name}, from, !draft.Bare) ||
 			r.wants.Answered(r.now.Since, lack{name, true}, from, bodies) || bodies && r.lacks(lack{name, true}) {
 			if run := r.pool.Adopt(draft); run.Listers.Len() > 0 {
 				r.prepare(run, r.now.Clock)
