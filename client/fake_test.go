@@ -32,6 +32,7 @@ type conduct struct {
 	down      bool          // closes connections
 	starting  bool          // its heartbeats say that it is not ready
 	frozen    bool          // its present connections take frames, and do nothing
+	mute      bool          // keeps its refusals for later
 	strict    bool          // closes a connection that carries a forgery
 	pruned    bool
 	moved     uint64                 // the epoch that it names in a Moved frame
@@ -378,7 +379,14 @@ func (s *fakeSession) due(heartbeat bool) (out []protocol.Frame) {
 		return nil
 	}
 	defer func() { s.written[s.operator] += len(out) }()
-	s.out = nil
+	if s.out = nil; conduct.mute {
+		for _, frame := range out {
+			if _, refusal := frame.(*protocol.Refusals); refusal {
+				s.out = append(s.out, frame)
+			}
+		}
+		out = slices.DeleteFunc(out, func(frame protocol.Frame) bool { return slices.Contains(s.out, frame) })
+	}
 	busy := len(s.recent) == 8 && time.Since(s.recent[0]) < time.Second
 	if s.probed || heartbeat && (busy || s.following || len(s.watched) > 0) {
 		s.probed = false

@@ -74,9 +74,10 @@ type item struct {
 	index   int32
 	refused uint8 // valid while flight.refusals is not nil
 	// taken means that an earlier attempt was probably admitted, so that the
-	// refusal of a later one says nothing.
-	taken bool
-	ended bool
+	// refusal of a later one says nothing. takers are the nodes whose connections ended with a copy unrefused.
+	taken  bool
+	takers set
+	ended  bool
 	// unsure is the last answer of a node that could not tell whether it is ordered.
 	unsure protocol.Code
 	// holders are the nodes at which its refusal may keep later calls waiting.

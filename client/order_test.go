@@ -377,3 +377,24 @@ func TestARefusedCallIsReleasedOnceItHasItsOutcomeAndNoSooner(t *testing.T) {
 		})
 	}
 }
+
+// The others' refusals are still on their way when it is sent the order again.
+func TestOneOperatorThatResetsItsConnectionKeepsNoRefusalFromCounting(t *testing.T) {
+	f, line := newFakeNetwork(t, 5), new(line)
+	c := f.dial(t, client.Config{Dial: line.dial})
+	f.set(conduct{refuse: protocol.CodeBusy, mute: true})
+	wait := send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}})
+	for operator := range 5 {
+		eventually(t, "the order arrives", func() bool { return len(f.received(operator)) > 0 })
+	}
+	line.mu.Lock()
+	_ = line.conns[0].Close()
+	line.mu.Unlock()
+	eventually(t, "a second copy arrives", func() bool {
+		return slices.ContainsFunc([]int{0, 1, 2, 3, 4}, func(operator int) bool { return len(f.received(operator)) > 1 })
+	})
+	f.set(conduct{refuse: protocol.CodeBusy})
+	if err := wait()[0].Err; protocol.CodeOf(err) != protocol.CodeBusy {
+		t.Errorf("it ended with %v", err)
+	}
+}

@@ -125,6 +125,9 @@ func (l *link) send(e errand) {
 // rewind has l carry every open flight anew.
 func (l *link) rewind() {
 	for f := l.client.queue.oldest; f != nil; f = f.newer {
+		if f.carried.has(l.number) {
+			l.client.noteTaker(f, l)
+		}
 		f.carried.remove(l.number)
 	}
 	l.cursor, l.errands, l.turnedAway = l.client.queue.oldest, nil, false

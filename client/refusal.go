@@ -110,9 +110,6 @@ func (c *Client) noteAttempt(f *flight, l *link, now time.Time) {
 	if !f.roaming && f.sent.Before(l.intact) && f.carried.count() < c.enough(f) {
 		f.sent = now // no receipt was to be expected so far
 	}
-	if f.reached.has(l.number) {
-		c.noteTaken(f)
-	}
 	c.noteCopy(f, l)
 	f.reached.add(l.number)
 	f.carried.add(l.number)
@@ -123,6 +120,16 @@ func (c *Client) noteAttempt(f *flight, l *link, now time.Time) {
 		if row := c.refusalsOf(&f.items[i]); row[l.number] != 0 {
 			row[l.number] = 0
 			f.items[i].refused--
+		}
+	}
+}
+
+// noteTaker is for a flight whose copy l's node may have admitted, and that is to get another.
+func (c *Client) noteTaker(f *flight, l *link) {
+	for i := range f.items {
+		if it := &f.items[i]; !f.roaming && (f.refusals == nil || c.refusalsOf(it)[l.number] == 0) {
+			it.takers.add(l.number)
+			it.taken = it.taken || it.takers.count() >= c.enough(f)
 		}
 	}
 }

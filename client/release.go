@@ -8,7 +8,8 @@ import (
 )
 
 // A node that has refused a transaction lists none of its account's later ones, since other nodes may have
-// admitted it. Only the client hears from them all, so it releases the transaction once that has its outcome.
+// admitted it. Only the client hears from them all, so it releases the transaction once that has its outcome,
+// or has lost its turn.
 // All of this needs Client.mu.
 
 // A connection with maxReleases waiting is not being read, and is replaced.
@@ -16,7 +17,7 @@ const maxReleases = 1 << 20
 
 // hold notes that l's node holds later calls back for id. it is the open item that has id, or nil.
 func (l *link) hold(it *item, id protocol.ID) {
-	if it != nil {
+	if it != nil && !it.passed {
 		it.holders.add(l.number)
 	} else {
 		l.release(id)
@@ -32,6 +33,7 @@ func (c *Client) releaseHolders(it *item) {
 			l.release(it.id)
 		}
 	}
+	it.holders = set{}
 }
 
 func (l *link) release(id protocol.ID) {

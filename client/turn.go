@@ -141,6 +141,7 @@ func (c *Client) sift(f *flight, now time.Time, ended *reports) bool {
 func (c *Client) pass(it *item, ended *reports) {
 	f := it.flight
 	it.passed, f.anyPassed, f.frame = true, true, submitFrame{}
+	c.releaseHolders(it)
 	refused := f.roaming && f.refusals != nil && it.refusers.count() > 0
 	for number, copied := range f.wrote {
 		refused = refused && (copied == 0 || it.refusers.has(number))

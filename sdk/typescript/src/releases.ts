@@ -1,5 +1,5 @@
 // A node that has refused a transaction lists none of its account's later ones, since other nodes may have admitted it.
-// Only the client hears from them all, so it releases the transaction once that has its outcome.
+// Only the client hears from them all, so it releases the transaction once that has its outcome, or has lost its turn.
 import type { ErrorCode } from "./errors.js";
 import type { Pending } from "./flight.js";
 import { MAX_FRAME_ITEMS, releaseFrame } from "./frames.js";
@@ -15,11 +15,12 @@ export class Releases {
   refused(link: Link, id: string, code: ErrorCode, pending: Pending | undefined): void {
     if (!HOLDING.includes(code)) return;
     if (pending) (pending.holders ??= new Set()).add(link);
-    else this.#release(link, id);
+    else this.#queue(link, id);
   }
 
-  ended({ holders, transaction }: Pending): void {
-    for (const link of holders ?? []) this.#release(link, transaction.id);
+  release({ holders, transaction }: Pending): void {
+    for (const link of holders ?? []) this.#queue(link, transaction.id);
+    holders?.clear();
   }
 
   lost(link: Link): void {
@@ -31,7 +32,7 @@ export class Releases {
     for (const link of this.#due.keys()) this.#tell(link);
   }
 
-  #release(link: Link, id: string): void {
+  #queue(link: Link, id: string): void {
     const ids = this.#due.get(link) ?? [];
     this.#due.set(link, ids);
     if (ids.push(id) === MAX_FRAME_ITEMS) this.#tell(link);

@@ -143,6 +143,7 @@ export class Sender implements Listener {
       const shunned = behind.length > faulty && (flight.attempts === 0 || age > DOUBT_MS);
       const sought = () => outbox.inquire(flight, writable) > INQUIRY_MS;
       for (const pending of flight.pending) {
+        if (pending.passed) this.#releases.release(pending);
         // Nodes that were not sent it may have its receipt.
         const unsent = (pending.refusals?.size ?? 0) > faulty || (shunned && sought()) ? behind : [];
         // What too few refused was most likely admitted, and its receipt is only late.
@@ -199,6 +200,8 @@ export class Sender implements Listener {
     }
     (pending.refusals ??= new Map()).set(link, code);
     flight.refused = true;
+    // A relay that was silent until the resend may only have kept it waiting.
+    if (code === "busy" && this.nodes.relayed) pending.takers?.delete(link);
     if (code !== "expired" && (cannotKnow(code) || pending.question)) pending.unsure = code;
     else if (code !== "expired") this.#outbox.order.refused(pending, link);
     if (code === "behind") {
@@ -233,7 +236,7 @@ export class Sender implements Listener {
     if (!pending.flight.pending.delete(pending)) return;
     this.#pending.delete(pending.transaction.id);
     this.#outbox.order.leave(pending);
-    this.#releases.ended(pending);
+    this.#releases.release(pending);
     if (pending.flight.pending.size === 0) this.#outbox.remove(pending.flight);
   }
 }

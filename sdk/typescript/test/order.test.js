@@ -276,6 +276,19 @@ test("an order that a relay refused does not go to the next behind its cancel", 
   assert.equal(proxies.flatMap(({ received }) => received.flatMap(noncesOf)).filter((nonce) => nonce === 0).length, 1);
 });
 
+test("a call that a relay kept waiting past a resend, and then refused, ends and is released", async (t) => {
+  const { client, proxies: [proxy] } = await connect(t, 1), [order, cancel] = await numbered(client, 2);
+  let copies = 0;
+  proxy.toNode = (frame, { reply }) => {
+    if (noncesOf(frame)[0] !== 0) return [frame];
+    if (++copies > 1) reply(refusal(order.id, BUSY));
+    return [];
+  };
+  await assert.rejects(client.submit(order), { code: "busy" });
+  await client.submit(cancel);
+  assert.ok(proxy.received.some((frame) => frame[0] === RELEASE && frame.toString("hex").endsWith(order.id)));
+});
+
 test("the caller is told of positions that are out of order", async (t) => {
   const { client, proxies } = await connect(t), { client: other } = await connect(t), transactions = await numbered(client, 4);
   for (const proxy of proxies) proxy.toNode = (frame) => [frame[0] === SUBMIT ? Buffer.concat([Buffer.of(WATCH, 0, 0, 0, 4), ...transactions.map(({ id }) => Buffer.from(id, "hex"))]) : frame];
