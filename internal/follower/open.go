@@ -51,6 +51,9 @@ func (f *follower) openArchive(ctx context.Context, fsys disk.FS) error {
 			return err
 		}
 	}
+	if err := f.archive.MakeRoom(); err != nil {
+		return err
+	}
 
 	from := min(stored, f.firstHeld())
 	if f.firstHeld() == math.MaxUint64 && c.From != 0 {

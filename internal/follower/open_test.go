@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/door/doortest"
 	"tidewater/internal/store/disk"
+	"tidewater/internal/store/wal"
 	"tidewater/protocol"
 )
 
@@ -81,4 +82,21 @@ func TestAChainCanBeginAtThePresent(t *testing.T) {
 	network.KeepSealing()
 	second.expectFeed(t, 5, txs)
 	second.awaitReady(t)
+}
+
+func TestAFollowerPrunesAFullDiskBeforeItWrites(t *testing.T) {
+	network, memory := doortest.Start(t, nil), disk.NewMemory(1)
+	log, err := wal.Open(memory, "data", wal.Options{FileBytes: 64 << 10})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for range 64 {
+		log.Append(wal.KindSegment, make([]byte, 32<<10))
+	}
+	if err := log.Close(); err != nil {
+		t.Fatal(err)
+	}
+	memory.SetCapacity(memory.Used())
+	txs := seal(network, 10)
+	start(t, Config{Genesis: network.Genesis, FS: memory, RetainBytes: 512 << 10}).expectFeed(t, 0, txs)
 }

@@ -103,6 +103,7 @@ type Archive struct {
 	nextHeight uint64  // Checkpoints below it are noted.
 	cut        wal.Loc // The log below it is pruned, or about to be.
 	accounted  wal.Loc // The tables that began below it are gone, and first and leftOut say so.
+	upgrading  bool    // The mark stays on an earlier release's catalog, so that a start which fails is made again whole.
 	floor      floors
 	scratch    []byte
 

@@ -162,8 +162,9 @@ func (a *Archive) seal(resume wal.Loc) {
 	if resume == 0 {
 		resume = a.log.End()
 	}
-	a.logCatalog(shelves, resume)
-	a.log.SetMark(wal.OwnerArchive, last.loc)
+	if a.logCatalog(shelves, resume); !a.upgrading {
+		a.log.SetMark(wal.OwnerArchive, last.loc)
+	}
 	a.resume = resume
 
 	next := newTable(a.seed)

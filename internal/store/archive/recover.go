@@ -32,7 +32,7 @@ func (a *Archive) recover() error {
 	for _, e := range a.held.merged {
 		a.leftOut.set(e.Range, nil)
 	}
-	if len(catalogs) == 0 || catalogs[len(catalogs)-1].version == catalogVersion {
+	if !a.upgrading {
 		return nil
 	}
 	if err := a.upgrade(); err != nil {
@@ -83,6 +83,7 @@ func (a *Archive) restore(catalogs []*catalog) {
 	}
 	newest := catalogs[len(catalogs)-1]
 	a.resume, a.nextHeight, a.first, a.accounted = max(a.resume, newest.resume), newest.nextHeight, newest.first, newest.accounted
+	a.upgrading = newest.version != catalogVersion
 	a.head.Store(newest.head)
 	for _, r := range newest.leftOut {
 		a.leftOut.set(r, anyTable)

@@ -55,9 +55,6 @@ func (a *Archive) currentFloor() floor {
 func (a *Archive) Maintain() error {
 	a.maintaining.Lock()
 	defer a.maintaining.Unlock()
-	a.writing.Lock()
-	a.sealIfOld()
-	a.writing.Unlock()
 	done, err := a.retain()
 	if done && a.options.Reserve {
 		err = a.keepReserve()
@@ -113,6 +110,9 @@ func (a *Archive) reach(room uint64) uint64 {
 // were made or fetched, so any that are still due are first written again at the log's end.
 // It reports whether nothing is left to move.
 func (a *Archive) retain() (done bool, err error) {
+	a.writing.Lock()
+	a.sealIfOld()
+	a.writing.Unlock()
 	if a.options.RetainBytes <= 0 {
 		return true, nil
 	}

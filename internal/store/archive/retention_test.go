@@ -170,6 +170,29 @@ func TestAWhollyFullDiskIsPrunedAndKeepsItsWindow(t *testing.T) {
 	}
 }
 
+// Catching up would take the room that a move still needs.
+func TestAStartOnAFullDiskFinishesPruningBeforeAllElse(t *testing.T) {
+	const retain = 512 << 10
+	fsys := disk.NewMemory(1)
+	r := newRig(t, fsys, Options{TableEntries: 100, RecentBytes: 1, Reserve: true, leastRetain: retain})
+	r.feed.PayloadBytes = 2000
+	for range 100 {
+		r.next(10)
+	}
+	for _, b := range slices.Backward(r.blocks) {
+		r.add(b)
+	}
+	check(t, r.Maintain())
+	r.options.RetainBytes = retain
+	r.restart()
+	fsys.SetCapacity(fsys.Used())
+	due := r.due
+	check(t, r.MakeRoom())
+	if r.expectFeed(due, r.total()); r.log.End()-r.log.First() > 2*retain {
+		t.Errorf("the log has %d bytes", r.log.End()-r.log.First())
+	}
+}
+
 func TestABusyLogThatIsInOrderNeedsNoReserve(t *testing.T) {
 	fsys := disk.NewMemory(1)
 	r := newRig(t, fsys, Options{TableEntries: 100, RecentBytes: 1, Reserve: true, leastRetain: 64 << 10})

@@ -17,7 +17,8 @@ func (a *Archive) upgrade() error {
 			return err
 		}
 	}
-	a.unlogged = true // The next start finds a catalog of today's version.
+	a.log.SetMark(wal.OwnerArchive, a.shelves[len(a.shelves)-1].loc)
+	a.upgrading, a.unlogged = false, true // The next start finds a catalog of today's version.
 	return nil
 }
 

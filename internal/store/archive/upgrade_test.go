@@ -2,8 +2,10 @@ package archive
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 
+	"tidewater/internal/store/archive/feedtest"
 	"tidewater/internal/store/disk"
 	"tidewater/internal/store/wal"
 	"tidewater/protocol"
@@ -54,5 +56,26 @@ func TestPositionsThatAnEarlierReleaseForgotAreFoundOnTheDisk(t *testing.T) {
 				t.Errorf("it found %d damages", r.damages)
 			}
 		}
+	}
+}
+
+func TestAReadErrorOnlyPutsOffTheSearchForThosePositions(t *testing.T) {
+	original := disk.NewMemory(1)
+	truth := newRig(t, original, Options{TableEntries: 25, RecentBytes: 1})
+	truth.grow(slices.Repeat([]int{10}, 20)...)
+	truth.logOldCatalog(nil)
+	check(t, truth.log.Close())
+	for first, failed := int64(1), true; failed; first += 3 {
+		var reads atomic.Int64
+		r, fsys := *truth, original.Copy()
+		log, err := wal.Open(feedtest.Flaky{FS: fsys, Fails: func() bool { return reads.Add(1) == first }}, r.dir, r.files)
+		if err == nil {
+			_, err = Open(log, r.feed.Genesis, truth.options)
+			check(t, log.Close()) // as a node does, which syncs
+		}
+		failed, r.fsys = err != nil, fsys
+		fsys.Kill()
+		check(t, r.start(truth.options))
+		r.expectFeed(0, r.total())
 	}
 }
