@@ -10,7 +10,6 @@ A signature that f+1 lanes list wins unchecked against the rest, so forged copie
 
 **The change of edition** is at an expiry and not at a block. Old checkpoints and segments have bare references, and a restored ledger must know by which name to remember each entry of the feed.
 With the expiry in both names, each transaction has one rule for its whole life. For `max_expiry_ms` and 10 s after the stop for an upgrade, the old bugs can therefore still show.
-At first the change waited for a block with new segments in 2f+1 lanes. A model tester saw that a lying leader could put that off by taking fewer at a time, so now any one begins it (`TestLiarsCannotDelayCountingByID`).
 
 ## Ruled out
 
