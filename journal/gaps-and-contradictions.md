@@ -37,4 +37,4 @@ A model listed where the manual of release 87afc58 promised less than the brief,
 | X10 | Six stale disks of 21 | They rejoin. A model tester ran three rounds, and all were ready within 2.3 s. |
 | X11 | Errors with no code | A bad handshake gets plain text, and [errors](../docs/errors.md) now says so. |
 | X12 | When `ErrNoReceipt` comes | `Config.Patience` after the expiry, as its comment now says. |
-| X13 | How many checkpoints peers keep | Three, and two more while they are read. Eight is how many may go by with no certificate. |
+| X13 | How many checkpoints peers keep | Both hold. A peer offers three, and two more while they are read. Its ledger keeps up to eight, until one has a certificate. |

@@ -20,12 +20,17 @@ import (
 )
 
 // release is a folder of data that released programs wrote. The make.sh in or above it says how.
-type release struct{ dir, workload string }
+type release struct {
+	dir, workload string
+	// early releases came before the third edition, and let forgeries reach the order.
+	early bool
+}
 
 var releases = []release{
-	{"06ef611", "06ef611/workload.json"},
-	{"87afc58/stopped", "87afc58/workload.json"},
-	{"87afc58/killed", "87afc58/workload.json"},
+	{"06ef611", "06ef611/workload.json", true},
+	{"87afc58/stopped", "workload.json", true},
+	{"87afc58/killed", "workload.json", true},
+	{"9cd0952/killed", "workload.json", false},
 }
 
 // start runs today's program on a copy of the released operators' data.
@@ -106,16 +111,20 @@ func (r release) opensWhole(t *testing.T) {
 		}
 
 		report := auditTo(t, n, i, 0)
-		if report.FirstHeight != 1 || report.Positions <= last.Size || report.Forced == 0 || report.Filtered == 0 {
+		if report.FirstHeight != 1 || report.Positions <= last.Size || report.Forced == 0 || (report.Filtered > 0) != r.early {
 			t.Errorf("the audit of operator %d's reports misses some of the history: %+v", i, report)
+		}
+
+		if claim := readText(t, n.data(i), "owner"); claim == readText(t, "testdata", r.dir, operator.Name, "owner") {
+			t.Errorf("the release would start again on what operator %d has now stored: its claim is still %q", i, claim)
 		}
 
 		log := readText(t, n.LogPath(i))
 		if mended := regexp.MustCompile(`.*(damaged|disk lacks|joined from a checkpoint).*`).FindString(log); mended != "" {
 			t.Errorf("operator %d did not take its data as it was: %s", i, mended)
 		}
-		if restarts := strings.Count(log, "restarting the lane"); restarts != 1 {
-			t.Errorf("operator %d restarted its lane %d times, want once to announce its edition", i, restarts)
+		if restarts := strings.Count(log, "restarting the lane"); restarts > 1 || (restarts == 1) != r.early {
+			t.Errorf("operator %d restarted its lane %d times, and only an early release needs one, to announce its edition", i, restarts)
 		}
 		began := regexp.MustCompile(`starting.*height\W+(\d+)`).FindStringSubmatch(log)
 		if began == nil {
@@ -126,7 +135,7 @@ func (r release) opensWhole(t *testing.T) {
 			t.Fatalf("operator %d began at height %d, and so did not order a receipted block again from a checkpoint", i, height)
 		}
 		// Were the forgeries in the stored lanes to take positions this time, the last receipt would move.
-		if auditTo(t, n, i, last.Height).Filtered == auditTo(t, n, i, height).Filtered {
+		if r.early && auditTo(t, n, i, last.Height).Filtered == auditTo(t, n, i, height).Filtered {
 			t.Errorf("operator %d left no forgery out of the receipted blocks that it ordered again", i)
 		}
 	}

@@ -1,19 +1,17 @@
 #!/bin/bash
-# This made the folders beside it, which TestReleasedDataOpensWhole reads:
+# This made the folders of 87afc58 and later, which TestReleasedDataOpensWhole reads:
 #
-#     make.sh FOLDER_WITH_THE_PROGRAMS_OF_87afc58 stopped
-#     make.sh FOLDER_WITH_THE_PROGRAMS_OF_87afc58 killed
+#     make.sh FOLDER_WITH_THE_PROGRAMS_OF_COMMIT COMMIT stopped|killed
 #
 # Five operators order cycles, relays and forgeries. Under that load, a second or so
 # after a checkpoint and just after the last receipt, all get SIGTERM or SIGKILL at once.
 # Their keys follow from the workload's seed.
-# Never run it with newer programs: give a later release a folder of its own.
 set -euo pipefail
 declare -A signals=([stopped]=TERM [killed]=KILL)
-bin=$(realpath "$1") signal=${signals[$2]} scratch=$(mktemp -d) start=$((($(date +%s) + 3) / 2 * 2))
+bin=$(realpath "$1") signal=${signals[$3]} scratch=$(mktemp -d) start=$((($(date +%s) + 3) / 2 * 2))
 cd "$(dirname "$0")"
-rm -rf "./$2" && mkdir "$2" && cd "$2"
-run=(../workload.json --network-tick 100ms --start "$start" --operators "$(seq -s, -f 127.0.0.1:%g 11500 4 11516)")
+mkdir -p "$2" && mkdir "$2/$3" && cd "$2/$3"
+run=(../../workload.json --network-tick 100ms --start "$start" --operators "$(seq -s, -f 127.0.0.1:%g 11500 4 11516)")
 operators=()
 for i in 0 1 2 3 4; do
 	"$bin/tidelab" operator "${run[@]}" --index $i --data operator-$i --out "$scratch/$i" 2>"$scratch/$i.log" &
