@@ -85,7 +85,7 @@ func (m *machine) boot() {
 	p := &process{machine: m, born: m.now}
 	m.process = p
 	m.say("%v starts", m)
-	if m.now < m.Storm-time.Second && m.now > time.Second && m.oneIn(10) {
+	if m.now < m.Storm-time.Second && m.now > time.Second && m.oneIn(10) && !m.startsSafely {
 		m.failSoon(4, m.upTo(500*time.Millisecond)) // in the middle of recovery
 	}
 	if err := p.open(); err != nil {

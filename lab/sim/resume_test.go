@@ -54,6 +54,7 @@ func TestDoorsOpenSoonAfterABlackoutWithAnEmptyAndAnOldDisk(t *testing.T) {
 	s := story(9 * second)
 	s.Operators, s.Tick, s.Delay = 9, 20*ms, 10*ms
 	direct(t, s, func(w *world) {
+		w.startsSafely = true
 		w.schedule(Fault{Kind: EmptyDisk, Who: w.genesis.Leaders[:1], At: at, For: down + 3*second})
 		w.schedule(Fault{Kind: OldDisk, Who: w.genesis.Leaders[8:], At: at, For: down, Amount: 2 * second})
 		w.schedule(Fault{Kind: Kill, Who: w.genesis.Leaders[1:8], At: at, For: down})

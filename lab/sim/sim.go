@@ -56,6 +56,7 @@ type world struct {
 	random         *rand.Rand
 	trace          io.Writer // or nil
 	shedsNothing   bool      // doors do not refuse at random in the storm
+	startsSafely   bool      // nor does the power fail at random in a start
 
 	now    time.Duration
 	agenda agenda.Agenda[task]

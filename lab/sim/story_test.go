@@ -211,7 +211,9 @@ func TestField07RestartsInDifferentViews(t *testing.T) {
 		offset := time.Duration(operator) * 900 * ms
 		faults = append(faults, Fault{Kind: PowerCut, Who: []int{operator}, At: 3*second + offset, For: 9*second - 2*offset})
 	}
-	mustSee(t, mustPass(t, story(12*second, faults...)), "view changes", 5)
+	mustSee(t, direct(t, story(12*second, faults...), func(w *world) {
+		w.schedule(Fault{Kind: Mute, Who: w.genesis.Leaders[:1], At: second, For: 2 * second}) // the tangle may spare it
+	}), "view changes", 5)
 }
 
 func TestField09WithheldBodiesStopNothing(t *testing.T) {
@@ -364,7 +366,7 @@ func TestALaggardThatCannotGetBodiesJoinsPromptly(t *testing.T) {
 		w.runUntil(2 * second)
 		w.clients.stopped = true
 		w.network.loses = func(_, to int, message []byte) bool { return to == 1 && message[0] == replica.TagSupply }
-		w.submit([]pool.Item{w.fresh(4 * second)}, []int{0, 2, 3, 4}, 0, false)
+		w.admit(w.fresh(4*second), 0, 2, 3, 4)
 		if w.runUntil(6 * second); w.status(1).Counts.Joins == 0 {
 			t.Error("after four seconds it has not joined")
 		}
