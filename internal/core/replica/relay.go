@@ -29,9 +29,10 @@ const (
 
 // The flags in a run's Relay.
 const (
-	queued = 1 << iota // it is among the retries
-	paid               // a lane has been charged for it, and its check has begun
-	sought             // its bodies have been wanted
+	queued  = 1 << iota // it is among the retries
+	paid                // a lane has been charged for it, and its check has begun
+	sought              // a try has found it without its bodies
+	renewed             // it has gained a lister since its last try
 )
 
 // relayRate bounds the transactions that one lane's word alone can bring
@@ -106,8 +107,12 @@ func (r *Replica) noteEntries(lister int, entries []lane.Entry) {
 		if line = append(line, next); before == f && run.Listers.Len() > f {
 			q.owed = append(q.owed, next)
 		}
-		if run.Relay&sought != 0 && !run.Whole() {
-			r.wants.Offer(r.now.Since, lack{run.Name(), true}, set.Of(lister))
+		// A liar may have listed it long before, to use up its tries and to have it wait on the liar's own budgets.
+		if before <= f && run.Listers.Len() > before && run.Relay&queued != 0 {
+			run.Relay |= renewed
+		}
+		if run.Relay&sought != 0 {
+			r.seek(run, lister, set.Of(lister))
 		}
 		if run.Relay&queued == 0 && q.queued[lister] < maxRelays && !r.joining.active() {
 			run.Relay |= queued
@@ -274,6 +279,18 @@ func (r *Replica) affordable(run *pool.Run) bool {
 	return run.Listers.Len() > r.Genesis.F()
 }
 
+// seek wants a run's bodies on one lane's word, and reports whether it is worth asking for them.
+func (r *Replica) seek(run *pool.Run, word int, holders set.Set) bool {
+	if run.Whole() {
+		return false
+	}
+	if run.Relay |= sought; !r.affordable(run) {
+		return false
+	}
+	r.wants.Want(r.now.Since, lack{run.Name(), true}, len(run.Txs), word, holders)
+	return true
+}
+
 func (r *Replica) chaseRelays() {
 	if r.relay.stirred = true; !r.current() && !r.resuming() || !r.reporting() {
 		return
@@ -283,17 +300,17 @@ func (r *Replica) chaseRelays() {
 			next := (*queue)[0]
 			(*queue)[0], *queue = retry{}, (*queue)[1:]
 			run := next.run
+			if run.Relay&renewed != 0 {
+				run.Relay, next.tries = run.Relay&^renewed, 0
+			}
 			if r.prepare(run, next.stamp) == done || next.tries == relayTries {
 				run.Relay &^= queued
 				r.relay.queued[next.lane]--
 				continue
 			}
-			if next.tries, next.due = next.tries+1, r.now.Since+relayRetry; !run.Whole() && r.affordable(run) {
-				run.Relay |= sought
-				r.wants.Want(r.now.Since, lack{run.Name(), true}, len(run.Txs), next.lane, run.Listers)
-				if next.tries%withheldAfter == 0 {
-					r.blameWithholders(run)
-				}
+			next.tries, next.due = next.tries+1, r.now.Since+relayRetry
+			if r.seek(run, next.lane, run.Listers) && next.tries%withheldAfter == 0 {
+				r.blameWithholders(run)
 			}
 			r.relay.again = append(r.relay.again, next)
 		}

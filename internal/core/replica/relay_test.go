@@ -170,6 +170,33 @@ func TestAWithheldBodyHoldsUpOnlyItsOwnLaneAndNotForLong(t *testing.T) {
 	}
 }
 
+// How long a relay takes is how far a client can stagger its sends, and so how much a liar can tilt the order.
+func TestALiarThatListsARunFirstDoesNotDelayItsRelay(t *testing.T) {
+	const liar, honest = 1, 3
+	for name, prepare := range map[string]func(b *bench){
+		"with budgets left": func(*bench) {},
+		"past its relays": func(b *bench) {
+			b.relay.allowed[liar].Fine(b.relayRate(), 0, b.relayRate().Burst)
+			b.relay.allowed[liar].Fine(b.relayRate(), 0, b.relayRate().Burst)
+		},
+	} {
+		for early := time.Duration(0); early < 2*time.Second; early += 35 * time.Millisecond {
+			b := newBench(t).ready()
+			prepare(b)
+			b.hear(liar, pool.Stubs, pool.Draft(b.frame))
+			b.pass(early)
+			b.hear(honest, pool.Stubs, pool.Draft(b.frame))
+			if b.pass(grace); !slices.Contains(b.sent.to, honest) {
+				t.Fatalf("%s and %v early, it keeps the honest lister from being asked", name, early)
+			}
+			b.pass(b.RoundTrip(honest))
+			if b.turn(honest, pool.Draft(b.frame).Append([]byte{TagSupply}, pool.Bodies)); !slices.Equal(b.listed(), []protocol.Ref{b.frame.Ref}) {
+				t.Fatalf("%s and %v early, it keeps the run from being relayed", name, early)
+			}
+		}
+	}
+}
+
 func TestWithheldBodiesHoldUpWhatTheOrderNeedsFor600MsAtMost(t *testing.T) {
 	b := newBench(t).ready()
 	needed := signedItem(t, b.Genesis, 2)

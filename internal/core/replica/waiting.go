@@ -209,7 +209,7 @@ func (r *Replica) chaseWaiting() {
 }
 
 func (r *Replica) seemsWanted(w *waiting) bool {
-	return r.wants.Stands(lack{Name: w.Lacking(0)}) || r.wants.Stands(lack{Name: w.Lacking(w.Lacks() / 2)})
+	return r.wants.Covered(r.now.Since, lack{Name: w.Lacking(0)}) || r.wants.Covered(r.now.Since, lack{Name: w.Lacking(w.Lacks() / 2)})
 }
 
 // wantRuns states what a segment lacks, and reports whether it is worth waiting for.

@@ -118,12 +118,12 @@ func TestALiarCannotFillMemoryWithLongBodies(t *testing.T) {
 	}
 }
 
-func TestALateFrameIsAskedOfTheNearestPeerThatNamesIt(t *testing.T) {
+func TestALateFrameIsAskedOfTheTwoNearestPeersThatNameIt(t *testing.T) {
 	b := newBench(t)
 	for _, author := range []int{7, 3, 5} {
 		b.hear(author, pool.Short, pool.Draft(b.frame))
 	}
-	if b.pass(grace); !slices.Equal(b.sent.to, []int{3}) {
+	if b.pass(grace); !slices.Equal(b.sent.to, []int{3, 5}) {
 		t.Errorf("asked %v", b.sent.to)
 	}
 	if b.turn(3, pool.Draft(b.frame).Append([]byte{TagSupply}, pool.Bodies)); b.lanes.Latest(7) == nil || b.wants.Len() > 0 {
@@ -225,11 +225,27 @@ func TestLateFramesAreNotWantedOnceForEveryLane(t *testing.T) {
 		}
 		return lanes
 	}
-	if b.pass(grace); stated() > 2 || b.wants.Len() != len(singles) || !slices.Equal(b.sent.to, []int{1}) {
-		t.Errorf("%d lanes stated %d wants in one tick, and %v were asked", stated(), b.wants.Len(), b.sent.to)
+	b.pass(grace)
+	if paired := int(b.counts.Wanted) - len(singles); stated() > 2 || b.wants.Len() != len(singles) || b.sent.to[0] != 1 || paired > len(singles)/2 {
+		t.Errorf("%d lanes stated %d wants in one tick, and %v were asked for %d", stated(), b.wants.Len(), b.sent.to, b.counts.Wanted)
 	}
 	if b.pass(50 * time.Millisecond); stated() != b.Genesis.N()-1 {
 		t.Errorf("only %d lanes have had their turn", stated())
+	}
+}
+
+func TestALiarThatNamesARunFirstDoesNotKeepALongSegmentWaiting(t *testing.T) {
+	const liar, honest = 1, 2
+	b := benchOf(t, 21)
+	var singles []*pool.Run
+	for _, tx := range madeUp(0).Txs[:fewWants+1] {
+		singles = append(singles, pool.NewRun([]*pool.Tx{tx}))
+	}
+	b.hear(liar, pool.Short, singles[0])
+	b.pass(grace)
+	b.hear(honest, pool.Short, singles...)
+	if b.pass(grace); !slices.Contains(b.sent.to, honest) {
+		t.Errorf("only %v were asked", b.sent.to)
 	}
 }
 

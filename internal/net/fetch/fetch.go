@@ -1,10 +1,10 @@
 // Package fetch decides whom to ask for what a node lacks, and when to ask again.
 //
-// There is one table of wants. A want goes first to the holder that is expected to answer
-// soonest, by measured round trips. A holder that comes to light later is asked too if it
-// would answer before the want is overdue. When it is, the want is hedged to f+1 holders,
-// of whom one is honest. In a flood answers are late because links are full, and hedges would
-// make them later. So lateness lengthens the expected round trips, and hedges have a budget,
+// There is one table of wants. A want goes at once to the two holders that are expected to answer
+// soonest, by measured round trips, whenever they come to light. So no one peer delays it, whatever
+// it claims or withholds. When the answer is overdue, the want is hedged to f+1 holders,
+// of whom one is honest. In a flood answers are late because links are full, and more requests would
+// make them later. So lateness lengthens the expected round trips, and both pairs and hedges have budgets,
 // past which a want goes to one holder at a time, slowly.
 //
 // A Fetcher is pure, and belongs to one goroutine.
@@ -31,12 +31,18 @@ const (
 	MaxWants = 1 << 15
 	// slack is how late an answer may be on a link with no delay.
 	slack = 20 * time.Millisecond
+	// pace is the time between a want's requests when there is no budget for more.
+	pace = Patience / 4
 
 	never = time.Duration(math.MaxInt64)
 )
 
-// hedging bounds the cost, to each peer, of all but the first request of each round.
-var hedging = budget.Rate{PerSecond: 1 << 11, Burst: 1 << 12}
+var (
+	// pairing bounds the cost of the further requests that are made before a want is overdue.
+	pairing = budget.Rate{PerSecond: 1 << 10, Burst: 1 << 11}
+	// hedging bounds the cost, to each peer, of those that are made afterwards, but for one at each pace.
+	hedging = budget.Rate{PerSecond: 1 << 11, Burst: 1 << 12}
+)
 
 // Config describes the network.
 type Config struct {
@@ -54,31 +60,39 @@ type Fetcher[Name comparable] struct {
 	queue  queue[Name]
 	counts []int           // of wants, by the operator on whose word they stand
 	late   []time.Duration // by peer: how much longer than its round trip it takes lately
-	hedges []budget.Meter  // by peer; those of wants with no known holder count as the node's own
+	pairs  budget.Ration
+	hedges []budget.Meter // by peer; those of wants with no known holder count as the node's own
 	ticked time.Duration
 	made   uint64 // how many wants there have been
 }
 
 type want[Name comparable] struct {
-	name                Name
-	number              uint64
-	cost                int
-	word                int
-	holders             set.Set
-	anybody             bool    // may have it, whoever else says so
-	asked               set.Set // in this pass over the holders
-	requests            []request
-	first               [1]request // room for requests, since one is nearly always enough
-	askedAt, due, until time.Duration
-	// At overdue it goes to further holders. If awaited, that is when the best request of this round is late.
-	overdue time.Duration
-	awaited bool
+	name       Name
+	number     uint64
+	cost       int
+	word       int
+	holders    set.Set
+	anybody    bool    // may have it, whoever else says so
+	asked      set.Set // in this pass over the holders
+	requests   []request
+	first      [1]request // room for requests, since one is nearly always enough
+	due, until time.Duration
+	// At overdue it goes to further holders. From turn on, one of those needs no budget.
+	overdue, turn time.Duration
 }
 
 type request struct {
 	peer     int
-	at       time.Duration // of the first to that peer
+	at       time.Duration // of the first to that peer, or when the peer then said that it has it
 	answered bool
+	blind    bool // repeated to a peer that may not have had it before, so the answer times nothing
+}
+
+func (w *want[Name]) requestTo(peer int) *request {
+	if i := slices.IndexFunc(w.requests, func(q request) bool { return q.peer == peer }); i >= 0 {
+		return &w.requests[i]
+	}
+	return nil
 }
 
 // New returns a Fetcher that wants nothing.
@@ -92,6 +106,11 @@ func (f *Fetcher[Name]) Len() int { return len(f.wants) }
 
 // Stands reports whether a name is wanted.
 func (f *Fetcher[Name]) Stands(name Name) bool { return f.wants[name] != nil }
+
+// Covered reports whether a name is wanted of more than one holder, or there is no budget to ask a second.
+func (f *Fetcher[Name]) Covered(now time.Duration, name Name) bool {
+	return f.Stands(name) && (f.wants[name].holders.Len() > 1 || !f.pairs.Take(pairing, now, 0))
+}
 
 // Delay returns how long a peer is expected to take.
 func (f *Fetcher[Name]) Delay(peer int) time.Duration { return f.RoundTrip(peer) + f.late[peer] }
@@ -114,27 +133,36 @@ func (f *Fetcher[Name]) Want(now time.Duration, name Name, cost, word int, holde
 	return true
 }
 
-// Offer states a want again, with more holders, if it stands.
-func (f *Fetcher[Name]) Offer(now time.Duration, name Name, holders set.Set) {
-	if w := f.wants[name]; w != nil {
-		f.state(now, w, holders)
+func (f *Fetcher[Name]) state(now time.Duration, w *want[Name], holders set.Set) {
+	for peer := range holders.Without(w.holders).Without(set.Of(f.Self)).All() {
+		if q := w.requestTo(peer); q != nil { // it was asked before it had it
+			q.at, q.blind, w.asked = now, false, w.asked.Without(set.Of(peer))
+		}
+		// Those who have been asked choose how slow they seem, so that must not be what another waits for.
+		w.overdue = min(w.overdue, overdueAt(now, f.Delay(peer)))
+		due := w.overdue
+		if !f.paired(w, peer) {
+			due = now
+		}
+		if due < w.due {
+			f.queue.put(w, due)
+		}
+		w.holders.Add(peer)
 	}
+	w.anybody, w.until = w.anybody || holders == set.Set{}, now+Patience
 }
 
-func (f *Fetcher[Name]) state(now time.Duration, w *want[Name], holders set.Set) {
-	for peer := range holders.Without(w.holders).All() {
-		if w.due > now && (!w.awaited || f.sooner(now, w, peer)) {
-			f.queue.put(w, now)
+func overdueAt(now, delay time.Duration) time.Duration { return now + delay + delay/4 + slack }
+
+// paired reports whether two holders have been asked that are no worse than a peer.
+func (f *Fetcher[Name]) paired(w *want[Name], peer int) bool {
+	count := 0
+	for other := range w.asked.All() {
+		if w.holders.Has(other) && f.Grade(other) <= f.Grade(peer) && f.Delay(other) <= f.Delay(peer) {
+			count++
 		}
 	}
-	w.anybody = w.anybody || holders == set.Set{}
-	w.holders, w.until = w.holders.Or(holders).Without(set.Of(f.Self)), now+Patience
-}
-
-// sooner reports whether a peer would answer before those who have been asked are given up. When they
-// should answer is no guide: a liar chooses that, and could time it to keep an honest holder from being asked.
-func (f *Fetcher[Name]) sooner(now time.Duration, w *want[Name], peer int) bool {
-	return now+f.Delay(peer)+slack < w.overdue
+	return count >= 2
 }
 
 // Answered reports whether a peer owed an answer for a name, which it then no longer does.
@@ -144,12 +172,14 @@ func (f *Fetcher[Name]) Answered(now time.Duration, name Name, peer int, satisfi
 	if w == nil {
 		return false
 	}
-	i := slices.IndexFunc(w.requests, func(q request) bool { return q.peer == peer && !q.answered })
-	if i < 0 {
+	q := w.requestTo(peer)
+	if q == nil || q.answered {
 		return false
 	}
-	if w.requests[i].answered = true; satisfied {
-		f.late[peer] += (f.lateness(now, w.requests[i]) - f.late[peer]) / 8
+	if q.answered = true; satisfied {
+		if !q.blind {
+			f.late[peer] += (f.lateness(now, *q) - f.late[peer]) / 8
+		}
 		f.remove(w)
 	}
 	return true
@@ -189,16 +219,21 @@ func (f *Fetcher[Name]) Tick(now time.Duration, lacks func(Name) bool) [][]Name 
 		return nil
 	}
 	asks, peers := make([][]Name, f.Operators), f.Nearest()
-	var picked []int
 	for _, w := range due {
 		if now > w.until || !lacks(w.name) {
 			f.remove(w)
 			continue
 		}
-		picked = f.pick(picked[:0], now, w, peers)
-		for _, peer := range picked {
+		ask := func(peer int) {
 			f.ask(now, w, peer)
 			asks[peer] = append(asks[peer], w.name)
+		}
+		early := now < w.overdue || len(w.requests) == 0
+		if now >= w.overdue {
+			f.round(now, w, peers, ask)
+		}
+		if early {
+			f.pair(now, w, peers, ask)
 		}
 		f.queue.put(w, w.overdue)
 	}
@@ -219,33 +254,48 @@ func (f *Fetcher[Name]) Nearest() (peers []int) {
 	return peers
 }
 
-// pick adds to picked, which is empty, whom to ask for a want that is due.
-func (f *Fetcher[Name]) pick(picked []int, now time.Duration, w *want[Name], peers []int) []int {
+// round asks for a want that is new or overdue.
+func (f *Fetcher[Name]) round(now time.Duration, w *want[Name], peers []int, ask func(peer int)) {
 	untried := func(peer int) bool { return !w.asked.Has(peer) && (w.holders.Has(peer) || w.anybody) }
-	if now < w.overdue && w.awaited {
-		if i := slices.IndexFunc(peers, untried); i >= 0 && f.sooner(now, w, peers[i]) && f.mayHedge(now, w, peers[i]) {
-			picked = append(picked, peers[i])
-		}
-		return picked
-	}
-	// Past the budget, a want goes on to one more holder, and not at once.
-	most, free := 1, len(w.requests) == 0 || w.anybody || now >= w.askedAt+Patience/4
-	if w.awaited = false; len(w.requests) > 0 {
+	most, free := 1, len(w.requests) == 0 || w.anybody || now >= w.turn
+	if len(w.requests) > 0 {
 		most = (f.Operators-1)/4 + 1
 		f.noteOverdue(now, w)
 	}
 	if !slices.ContainsFunc(peers, untried) {
 		w.asked = set.Set{}
 	}
+	w.overdue = never
 	for _, peer := range peers {
-		if len(picked) < most && untried(peer) && (len(picked) == 0 && free || f.mayHedge(now, w, peer)) {
-			picked = append(picked, peer)
+		switch {
+		case most == 0 || !untried(peer):
+			continue
+		case free || f.mayHedge(now, w, peer):
+		case len(w.requests) == 1 && w.requests[0].peer != peer && f.late[peer] <= slack:
+			// A liar can use up the budgets. If the second holder is prompt, links are not full, and it takes its turn early.
+			w.turn += pace
+		default:
+			continue
+		}
+		ask(peer)
+		most, free = most-1, false
+	}
+	if w.overdue == never {
+		w.overdue = w.turn
+	}
+}
+
+// pair asks the two best holders, if they have not been asked.
+func (f *Fetcher[Name]) pair(now time.Duration, w *want[Name], peers []int, ask func(peer int)) {
+	for _, peer := range peers {
+		switch {
+		case !w.holders.Has(peer) || w.asked.Has(peer):
+		case f.paired(w, peer) || !f.pairs.Take(pairing, now, w.cost):
+			return
+		default:
+			ask(peer)
 		}
 	}
-	if len(picked) == 0 {
-		w.overdue = w.askedAt + Patience/4
-	}
-	return picked
 }
 
 // mayHedge charges a hedge. What liars name and keep back thus uses up no honest holder's budget.
@@ -267,15 +317,12 @@ func (f *Fetcher[Name]) noteOverdue(now time.Duration, w *want[Name]) {
 
 func (f *Fetcher[Name]) ask(now time.Duration, w *want[Name], peer int) {
 	delay := f.Delay(peer)
-	if i := slices.IndexFunc(w.requests, func(q request) bool { return q.peer == peer }); i >= 0 {
+	if q := w.requestTo(peer); q != nil {
 		// The link is reliable, so a repeat is seldom of use. It waits as long again as the want has.
-		w.requests[i].answered, delay = false, max(delay, min(now-w.requests[i].at, Patience/4))
+		q.answered, q.blind, delay = false, !w.holders.Has(peer), max(delay, min(now-q.at, pace))
 	} else {
 		w.requests = append(w.requests, request{peer: peer, at: now})
 	}
-	w.askedAt = now
 	w.asked.Add(peer)
-	if overdue := now + delay + delay/4 + slack; !w.awaited || overdue < w.overdue {
-		w.overdue, w.awaited = overdue, true
-	}
+	w.overdue, w.turn = min(w.overdue, overdueAt(now, delay)), max(w.turn, now+pace)
 }

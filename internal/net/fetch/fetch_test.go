@@ -40,15 +40,15 @@ func (w *world) expect(t *testing.T, by time.Duration, peers ...int) {
 	}
 }
 
-func TestTheNearestHolderIsAskedAndThenFPlusOne(t *testing.T) {
+func TestTheTwoNearestHoldersAreAskedAndThenFPlusOne(t *testing.T) {
 	w := newWorld()
 	w.Want(0, 1, 1, 9, set.Of(2, 3, 4, 5, 6, 7, 8, 9, 20))
-	w.expect(t, ms, 2)
-	w.expect(t, 50*ms, 3, 4, 5, 6, 7, 8)
-	if !w.Asked(1, 8) || w.Asked(1, 9) || w.AskedBefore(1, 10*ms) != set.Of(2) {
+	w.expect(t, ms, 2, 3)
+	w.expect(t, 50*ms, 4, 5, 6, 7, 8, 9)
+	if !w.Asked(1, 8) || w.Asked(1, 20) || w.AskedBefore(1, 10*ms) != set.Of(2, 3) {
 		t.Fatal("the requests are not remembered")
 	}
-	if w.Answered(w.now, 1, 9, true); w.Len() != 1 {
+	if w.Answered(w.now, 1, 20, true); w.Len() != 1 {
 		t.Fatal("an answer that nobody asked for counted")
 	}
 	if w.Answered(w.now, 1, 8, false); w.Asked(1, 8) || w.Len() != 1 {
@@ -61,10 +61,10 @@ func TestTheNearestHolderIsAskedAndThenFPlusOne(t *testing.T) {
 
 func TestAHolderThatWouldAnswerSoonerIsAskedAtOnce(t *testing.T) {
 	w := newWorld()
-	w.Want(0, 1, 1, 20, set.Of(20))
-	w.expect(t, ms, 20)
-	w.Offer(w.now, 1, set.Of(19))
-	w.Offer(w.now, 1, set.Of(1))
+	w.Want(0, 1, 1, 20, set.Of(18, 19))
+	w.expect(t, ms, 18, 19)
+	w.Want(w.now, 1, 1, 20, set.Of(20))
+	w.Want(w.now, 1, 1, 1, set.Of(1))
 	w.expect(t, 2*ms, 1)
 }
 
@@ -75,13 +75,13 @@ func TestANearLiarLosesItsPlaceAndRegainsIt(t *testing.T) {
 		w.next()
 	}
 	w.Answered(w.now, 1, 1, true)
-	w.Want(w.now, 2, 1, 1, set.Of(1, 10))
-	w.expect(t, w.now+ms, 10)
+	w.Want(w.now, 2, 1, 1, set.Of(1, 10, 11))
+	w.expect(t, w.now+ms, 10, 11)
 	w.Answered(w.now, 2, 10, true)
 	w.next()
 	w.next()
-	w.Want(w.now, 3, 1, 1, set.Of(1, 10))
-	w.expect(t, w.now+ms, 1)
+	w.Want(w.now, 3, 1, 1, set.Of(1, 10, 11))
+	w.expect(t, w.now+ms, 1, 10)
 }
 
 func TestAWantWithNoKnownHolderTriesEveryPeerAndEnds(t *testing.T) {
@@ -165,20 +165,52 @@ func TestLateAnswersDoNotMakeAWantOutwaitItsHoldersMemory(t *testing.T) {
 	}
 }
 
-// A liar makes itself seem slow, and names a run early, so that its answer is due just as an honest holder comes to light.
-func TestASilentHolderDelaysAnotherByNoMoreThanItsRoundTrip(t *testing.T) {
-	const liar, honest = 9, 1
-	for at := ms; at < 1500*ms; at += 10 * ms {
+// A liar makes itself seem near or slow, and names a run at any time before an honest holder does.
+func TestASilentHolderDoesNotDelayAnother(t *testing.T) {
+	const honest = 5
+	for _, c := range []struct {
+		liar  int
+		late  time.Duration
+		spent bool // it has used up the budgets
+	}{{1, 0, false}, {9, Remembered, false}, {1, 0, true}, {9, Remembered, true}} {
+		for at := time.Duration(0); at < 1500*ms; at += 10 * ms {
+			w, limit := newWorld(), at
+			if w.late[c.liar] = c.late; c.spent {
+				w.pairs.Take(pairing, 0, 2*pairing.Burst)
+				w.pairs.Take(pairing, 0, 1)
+				limit = overdueAt(at, w.RoundTrip(honest)) + ms
+			}
+			w.Want(0, 1, 1, c.liar, set.Of(c.liar))
+			for ; !w.Asked(1, honest); w.now += ms {
+				if c.spent {
+					w.hedges[honest].Fine(hedging, w.now, hedging.Burst)
+				}
+				if w.now == at {
+					w.Want(w.now, 1, 1, honest, set.Of(honest))
+				}
+				if w.Tick(w.now, func(int) bool { return true }); w.now > limit {
+					t.Fatalf("%+v: a holder that is known from %v on is not asked at %v", c, at, limit)
+				}
+			}
+		}
+	}
+}
+
+// A liar lists a body and withholds it, so that every peer is asked in vain. Then it hands the body to one of them.
+func TestAPeerIsNotTakenForSlowOrTriedBecauseItWasAskedTooEarly(t *testing.T) {
+	const honest = 5
+	for _, saysSo := range []bool{false, true} {
 		w := newWorld()
-		w.late[liar] = Remembered
-		w.Want(0, 1, 1, liar, set.Of(liar))
-		for ; !w.Asked(1, honest); w.now += ms {
-			if w.now == at {
-				w.Offer(w.now, 1, set.Of(honest))
-			}
-			if w.Tick(w.now, func(int) bool { return true }); w.now > at+w.RoundTrip(honest)+slack {
-				t.Fatalf("a holder that is known from %v on is not asked at %v", at, w.now)
-			}
+		for w.now < 1500*ms {
+			w.Want(w.now, 1, 1, 0, set.Set{})
+			w.next()
+		}
+		if saysSo {
+			w.Want(w.now, 1, 1, honest, set.Of(honest))
+			w.expect(t, w.now+ms, honest)
+		}
+		if !w.Answered(w.now+40*ms, 1, honest, true) || w.Delay(honest) != w.RoundTrip(honest) {
+			t.Errorf("a prompt peer is expected to take %v", w.Delay(honest))
 		}
 	}
 }
