@@ -1,5 +1,6 @@
 // Command races sets searching adversaries on the product's order, in simulated lanes of 21 operators,
 // and prints how many races they win. Its adversaries know the future and time their sends exactly.
+// With the build tag five or nine there are so many operators, and each in turn is the one liar.
 package main
 
 import (
@@ -22,8 +23,14 @@ type setting struct {
 	lanesim.Scenario
 }
 
-func settings() (all []setting) {
-	for _, cartel := range []setting{
+func cartels() (all []setting) {
+	if n < 21 {
+		for lane := range n {
+			all = append(all, setting{fmt.Sprint("one-", lane), lanesim.Scenario{Cartel: []int{lane}}})
+		}
+		return all
+	}
+	return []setting{
 		{"clients", lanesim.Scenario{Cartel: []int{}}},
 		{"one-oregon", lanesim.Scenario{Cartel: []int{17}}},
 		{"one-frankfurt", lanesim.Scenario{Cartel: []int{7}}},
@@ -33,7 +40,11 @@ func settings() (all []setting) {
 		{"five-spread", lanesim.Scenario{Cartel: []int{2, 5, 8, 14, 17}}}, // as in workloads/cartel.json
 		{"five-europe", lanesim.Scenario{Cartel: []int{7, 8, 10, 11, 12}}},
 		{"five-asia", lanesim.Scenario{Cartel: []int{0, 1, 2, 3, 4}}},
-	} {
+	}
+}
+
+func settings() (all []setting) {
+	for _, cartel := range cartels() {
 		for _, network := range []setting{
 			{"calm", lanesim.Scenario{}},
 			{"far", lanesim.Scenario{Far: true}},
@@ -119,7 +130,7 @@ func (g game) report(match *regexp.Regexp, each bool) {
 	jobs := make([][]job, len(all))
 	for i, s := range all {
 		for _, a := range attacks {
-			if j := (job{a.name, make(chan result, 1)}); match.MatchString(s.name + "/" + a.name) {
+			if j := (job{a.name, make(chan result, 1)}); match.MatchString(s.name+"/"+a.name) && (!a.snake || n == 21) {
 				jobs[i] = append(jobs[i], j)
 				go func() {
 					cores <- struct{}{}

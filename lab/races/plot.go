@@ -15,7 +15,7 @@ type attack struct {
 	rings    bool // plant a ring round each victim
 	pump     bool // hold the valve open with the strongest rings there are, and tow each thief
 	scramble bool // move all other transactions by up to 200 ms
-	snake    bool // make the valve overshoot with a long path
+	snake    bool // make the valve overshoot with a long path, which is laid out for 21 lanes
 	sparse   bool // race seldom and in light traffic, so that the valve stays shut
 }
 

@@ -136,6 +136,32 @@ func climb(setting attack, seed uint64, steps int) *attack {
 
 func (a *attack) formula() Stamp { return a.spread * Stamp(a.liars) / Stamp(a.Lanes-a.liars) }
 
+// Whichever lane lies, one member of this ring led the next at all the others. Every order overturns one
+// of those leads, and the reports do not say which lane lied. So no rule holds one liar to zero.
+func TestARingOfSingleDissentsCostsOneLeadAndNoMore(t *testing.T) {
+	const lead = 2 * ms
+	for _, lanes := range []int{5, 9, 21} {
+		stamps := ring(lanes, 1, raceStart, lead)
+		position, _ := run(t, newWorld(defaults(lanes), stamps).finish())
+		winners := 0
+		for liar := range lanes {
+			victim := lanes - 1 - liar
+			thief := (victim + 1) % lanes
+			for lane := range lanes {
+				if got := stamps[thief][lane] - stamps[victim][lane]; lane != liar && got != lead {
+					t.Fatalf("if lane %d of %d lies, its victim leads by %v in lane %d", liar, lanes, got.Duration(), lane)
+				}
+			}
+			if position[thief] < position[victim] {
+				winners++
+			}
+		}
+		if winners != 1 {
+			t.Errorf("%d of %d lanes would gain by being the liar", winners, lanes)
+		}
+	}
+}
+
 func TestClimbEndsNearThePublishedTilt(t *testing.T) {
 	for _, c := range [][2]int{{5, 1}, {9, 1}, {9, 2}} {
 		setting := attack{Params: defaults(c[0]), liars: c[1], spread: 150 * ms}

@@ -14,9 +14,6 @@ import (
 	"tidewater/protocol"
 )
 
-// Lanes is the number of operators.
-const Lanes = 21
-
 // Round trips in milliseconds between Tokyo, Singapore, Sydney, Frankfurt, London, Virginia, Oregon
 // and São Paulo.
 var roundTrip = [8][8]float64{
@@ -43,10 +40,10 @@ var farTrip = [8][8]float64{
 	{155, 88, 178, 108, 115, 190, 240, 300},
 }
 
-var (
-	siteOf      = [Lanes]int{0, 0, 0, 1, 1, 1, 2, 3, 3, 3, 4, 4, 4, 5, 5, 5, 5, 6, 6, 6, 7}
-	clientShare = []float64{35, 12, 2, 12, 10, 20, 6, 3}
-)
+// Lanes is the number of operators. The build tags five and nine choose smaller networks, for lab/races.
+const Lanes = len(siteOf)
+
+var clientShare = []float64{35, 12, 2, 12, 10, 20, 6, 3}
 
 // Delay is how long a packet takes from a site to a lane's operator. Lanes past the 21st go round the sites again.
 func Delay(site, lane int) protocol.Stamp {
