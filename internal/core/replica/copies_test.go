@@ -33,15 +33,16 @@ func TestASegmentWaitsForTheStubsOfARunThatIsHeldBare(t *testing.T) {
 
 // Were it to end the want, a liar who is nearest could answer so for ever, and no other holder be asked.
 func TestABareAnswerEndsNoWant(t *testing.T) {
-	const liar, honest = 1, 2
+	const liar, silent, honest = 1, 2, 3
 	for _, form := range []pool.Form{pool.Short, pool.Named} {
 		b := newBench(t)
 		segment := b.sealed(honest, form, madeUp(0))
 		b.turn(honest, segment)
 		b.now.Since += grace
 		b.turn(liar, segment)
+		b.turn(silent, segment)
 		b.fetchAndRelay()
-		if !slices.Equal(b.sent.to, []int{liar}) {
+		if !slices.Equal(b.sent.to, []int{liar, silent}) {
 			t.Fatalf("form %d: it has first asked %v", form, b.sent.to)
 		}
 		b.turn(liar, madeUp(0).Append([]byte{TagSupply}, pool.Refs))
