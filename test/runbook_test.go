@@ -57,6 +57,12 @@ func (n *network) data(operator int) string { return filepath.Join(n.Dir(operato
 // rewrite changes bytes in place wherever an operator's data has them.
 func (n *network) rewrite(t *testing.T, operator int, from, to []byte) {
 	t.Helper()
+	n.rewriteFirst(t, operator, from, to, -1)
+}
+
+// rewriteFirst does so at the first count places in each file.
+func (n *network) rewriteFirst(t *testing.T, operator int, from, to []byte, count int) {
+	t.Helper()
 	files, err := os.ReadDir(n.data(operator))
 	must(t, err)
 	found := false
@@ -65,7 +71,7 @@ func (n *network) rewrite(t *testing.T, operator int, from, to []byte) {
 		content, err := os.ReadFile(path)
 		must(t, err)
 		if bytes.Contains(content, from) {
-			must(t, os.WriteFile(path, bytes.ReplaceAll(content, from, to), 0o600))
+			must(t, os.WriteFile(path, bytes.Replace(content, from, to, count), 0o600))
 			found = true
 		}
 	}
@@ -265,7 +271,7 @@ func TestReportsThatNoOperatorHoldsAreShownAsLost(t *testing.T) {
 	height, header := n.reportOf(t, 0, 0)
 	must(t, n.StopAll())
 	for operator := range n.Genesis.N() {
-		n.rewrite(t, operator, header, flipped(header))
+		n.rewriteFirst(t, operator, header, flipped(header), 1) // a later block's checkpoint may hold it too
 		must(t, n.Start(operator))
 	}
 	for operator := range n.Genesis.N() {
