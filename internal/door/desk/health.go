@@ -22,9 +22,10 @@ func (d *Desk) state() State {
 }
 
 // lateness is the lag, less what a tick of over plainTick adds to that of a healthy network.
+// With an operator down on long links, that is about four ticks.
 func (d *Desk) lateness(state State) time.Duration {
 	const plainTick = 250 * time.Millisecond
-	excused := max(d.config.Genesis.Latest().Params.Tick.Duration()-plainTick, 0) * 3 / 2
+	excused := max(d.config.Genesis.Latest().Params.Tick.Duration()-plainTick, 0) * 4
 	return max(state.lag()-excused, 0)
 }
 
