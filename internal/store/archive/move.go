@@ -48,16 +48,21 @@ func (a *Archive) move(due []Claim, stop wal.Loc) error {
 		if err := c.Move(); err != nil {
 			return err
 		}
-		if a.Backlog() > moveBacklog {
-			if _, err := a.log.Sync(); err != nil {
-				return err
-			}
+		if err := a.limitBacklog(); err != nil {
+			return err
 		}
 	}
 	a.writing.Lock()
 	a.sealIfFull(0, a.options.TableEntries, 0)
 	a.writing.Unlock()
 	_, err := a.log.Sync()
+	return err
+}
+
+func (a *Archive) limitBacklog() (err error) {
+	if a.Backlog() > moveBacklog {
+		_, err = a.log.Sync()
+	}
 	return err
 }
 

@@ -39,6 +39,9 @@ func (a *Archive) salvage() error {
 			}
 			put := a.readBack(record, func(r Range) bool { return len(a.Holes(Range{max(r.From, a.first), r.To})) > 0 })
 			return func() error {
+				if err := a.limitBacklog(); err != nil { // nothing else syncs during a start
+					return err
+				}
 				return put(func(entries int) {
 					if !sealed || record.Loc > a.open.oldest+a.tableSpan && a.open.entries > 0 {
 						a.seal(0)

@@ -79,3 +79,16 @@ func TestAReadErrorOnlyPutsOffTheSearchForThosePositions(t *testing.T) {
 		r.expectFeed(0, r.total())
 	}
 }
+
+// The tables of a long search would pass what a log lets wait for a sync.
+func TestTheSearchForThosePositionsSyncsAsItGoes(t *testing.T) {
+	r := newRig(t, disk.NewMemory(1), Options{TableEntries: 25, RecentBytes: 1})
+	r.grow(10, 10, 10)
+	r.logOldCatalog(nil)
+	r.sync()
+	r.log.Append(wal.KindSegment, make([]byte, moveBacklog))
+	reopened, err := Open(r.log, r.feed.Genesis, r.options)
+	if check(t, err); reopened.Backlog() > moveBacklog {
+		t.Errorf("%d bytes wait for a sync", reopened.Backlog())
+	}
+}
