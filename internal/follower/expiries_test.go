@@ -3,6 +3,7 @@ package follower
 import (
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -89,5 +90,16 @@ func TestItTakesEnoughWordsToCloseAnExpiry(t *testing.T) {
 	}
 	if got := vouched([]protocol.Periods{liar, silent}, 2); got != nil {
 		t.Errorf("a liar alone closed %v", got)
+	}
+}
+
+func TestOneOperatorClosesNoExpiry(t *testing.T) {
+	word := protocol.Periods{}.Add(0, 1000)
+	j := newJudge(&follower{config: Config{Genesis: doortest.Start(t, nil).Genesis}, closed: make([]atomic.Pointer[protocol.Periods], 5)})
+	if j.closed[0].Store(&word); j.vouchedClosed() != nil {
+		t.Error("one operator was believed")
+	}
+	if j.closed[3].Store(&word); !slices.Equal(j.vouchedClosed(), word) {
+		t.Errorf("two closed %v", j.vouchedClosed())
 	}
 }

@@ -13,15 +13,23 @@ import (
 	"tidewater/protocol"
 )
 
-// reference states the ledger's rules with plain maps that forget nothing. IDs count from an expiry on, if it is not zero.
-func reference(config Config, s *script, idsFrom protocol.Stamp) (feed []protocol.Entry) {
+// reference states the ledger's rules with plain maps that forget nothing.
+func reference(config Config, s *script) (feed []protocol.Entry) {
 	rule := order.New(config.ruleParams())
 	slots, out, placed := map[protocol.Ref]order.Slot{}, map[protocol.Ref]bool{}, map[protocol.ID]bool{}
 	firsts := map[protocol.Ref]map[int]protocol.Ref{} // by name and lane
 	frontiers := make([]protocol.Stamp, config.Genesis.N())
+	var idsFrom protocol.Stamp // IDs count from this expiry on, if it is not zero
 	byID := func(l listing) bool { return idsFrom != 0 && l.ref.Expiry() >= idsFrom }
 	var batch uint64
 	for _, step := range s.steps {
+		if idsFrom == 0 && slices.Contains(step.byID, true) {
+			idsFrom = 1
+			if frontier := slices.Sorted(slices.Values(frontiers))[len(frontiers)-1-config.Genesis.F()]; frontier > 0 {
+				idsFrom = frontier + 10*second + config.Genesis.Params.MaxExpiry
+			}
+		}
+		rule.SetOwesAll(idsFrom == 0)
 		for lane, listings := range step.listings {
 			if !step.byID[lane] && slices.ContainsFunc(listings, byID) {
 				listings = nil
@@ -94,7 +102,7 @@ func TestMatchesALedgerThatForgetsNothing(t *testing.T) {
 		for _, step := range s.steps {
 			_, last = n.final(step)
 		}
-		if want := reference(config, s, protocol.Stamp(n.orderer.naming)); len(want) < 500 || !slices.Equal(n.feed, want) {
+		if want := reference(config, s); len(want) < 500 || !slices.Equal(n.feed, want) {
 			t.Fatalf("seed %d: a feed of %d differs from the reference's %d", seed, len(n.feed), len(want))
 		}
 		var tree protocol.Edge

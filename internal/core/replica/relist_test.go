@@ -2,10 +2,13 @@ package replica
 
 import (
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
+	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
+	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
 	"tidewater/protocol"
 )
@@ -97,5 +100,33 @@ func TestABacklogKeepsItsStampsThroughRestartsOfTheLane(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// While references count, as they do just after an upgrade, the old chain may yet make a second signature pending.
+func TestARestartedLaneListsASecondSignatureAgainOnlyWhileReferencesCount(t *testing.T) {
+	for _, byID := range []bool{false, true} {
+		b := newBench(t).ready()
+		b.advance(100 * time.Millisecond)
+		frame := b.unsigned(0, 2, 0)
+		first, again := b.pool.Adopt(pool.Draft(frame.Items[0])), frame.Items[1]
+		first.Txs[0].Check.Settle(pool.Valid)
+		b.read(Frame{Stamp: frame.Stamp, Items: []pool.Item{again}})
+		b.sealLane()
+
+		in := ledger.Input{Block: &consensus.Block{Height: 1, Parent: b.chain.base.Block.Hash()}}
+		for author := range b.Genesis.N() {
+			header := lane.Header{ByID: byID, Lane: author, Frontier: protocol.Second}
+			in.Segments = append(in.Segments, []*lane.Segment{{Header: header, Entries: []lane.Entry{{Stamp: 1, Run: first}}}})
+			in.Block.Cut = append(in.Block.Cut, consensus.Tip{Frontier: header.Frontier})
+		}
+		if b.chain.result = b.sealer.Load().Seal(b.chain.orderer.Order(in)).Result; b.chain.result.Size != 1 {
+			t.Fatal("the first signature has no position")
+		}
+		b.restartLane(b.dead())
+		b.settleDown()
+		if listed := slices.Contains(b.listed(), again.Ref); listed == byID {
+			t.Errorf("by ID: %t; the second signature is listed again: %t", byID, listed)
+		}
 	}
 }

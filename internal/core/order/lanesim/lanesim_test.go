@@ -38,17 +38,17 @@ func TestValveStaysShutWithoutCycles(t *testing.T) {
 }
 
 // These are large enough for a deep index, rebuilds, long lists of suspects and an open valve.
-// A change of digest is a change of the rule, or of the traffic. The first of each pair is the old rule's,
-// which stored blocks need. With no cycle the two agree, so the weights favour no region.
+// A change of digest is a change of the rule, or of the traffic. The first two are those of earlier rules,
+// which stored blocks need. With no cycle they agree, so the weights favour no region.
 func TestLargeScenariosKeepTheirOutput(t *testing.T) {
-	for name, want := range map[string][2]string{
-		"healthy":                       {"cdd0fdd1df6510af", "cdd0fdd1df6510af"},
-		"skew-silent5":                  {"e146144c7d070b09", "55de911cc71f350d"},
-		"skew-scramble5":                {"8f8760cd1103910b", "0f34722dccef0a7f"},
-		"skew":                          {"498c2689917f5b13", "498c2689917f5b13"},
-		"scramble5-loss1":               {"732fac2d9ed749d1", "78c7733d84d7cda9"},
-		"liars1-ring1":                  {"899b619ae02710ee", "368f5475ed6afa9d"},
-		"silent5-loss0.1-frames10-400k": {"b1afa9e4e861e12c", "acdc9daebb131f67"},
+	for name, want := range map[string][3]string{
+		"healthy":                       {"cdd0fdd1df6510af", "cdd0fdd1df6510af", "cdd0fdd1df6510af"},
+		"skew-silent5":                  {"e146144c7d070b09", "55de911cc71f350d", "b1c7ca136bf70010"},
+		"skew-scramble5":                {"8f8760cd1103910b", "0f34722dccef0a7f", "caa3fdad2381f98b"},
+		"skew":                          {"498c2689917f5b13", "498c2689917f5b13", "498c2689917f5b13"},
+		"scramble5-loss1":               {"732fac2d9ed749d1", "78c7733d84d7cda9", "78c7733d84d7cda9"},
+		"liars1-ring1":                  {"899b619ae02710ee", "368f5475ed6afa9d", "368f5475ed6afa9d"},
+		"silent5-loss0.1-frames10-400k": {"b1afa9e4e861e12c", "acdc9daebb131f67", "09cb66eb8f4c6ed2"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -56,7 +56,7 @@ func TestLargeScenariosKeepTheirOutput(t *testing.T) {
 			for i, want := range want {
 				o := order.New(Params())
 				o.SetOldRule(i == 0)
-				o.SetOwesAll(true)
+				o.SetOwesAll(i < 2)
 				outcome := traffic.Run(o)()
 				sum := sha256.Sum256(fmt.Append(nil, outcome.Positions, outcome.Alone))
 				if got := hex.EncodeToString(sum[:8]); got != want {
