@@ -161,7 +161,7 @@ func (l *link) askForDoors(ctx context.Context) bool {
 
 // connect opens a stream at the best door that answers. It lasts until it is closed or ctx ends.
 func (l *link) connect(ctx context.Context) (*stream, error) {
-	first := l.doors.ranked()[0]
+	home, first := l.doors.homeURL(), l.doors.ranked()[0]
 	s, err := l.race(ctx, l.doors.ranked(), connectTimeout)
 	if protocol.CodeOf(err) == protocol.CodeLimit && l.askForDoors(ctx) {
 		first = l.doors.ranked()[0]
@@ -170,7 +170,9 @@ func (l *link) connect(ctx context.Context) (*stream, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.learn(s.doors)
+	if home == l.doors.homeURL() {
+		l.learn(s.doors)
+	}
 	// The list may name a better door. Nothing has been written yet, so moving is safe.
 	if best := l.doors.ranked()[:1]; best[0] != first && best[0].door != s.route.door {
 		if better, err := l.race(ctx, best, hedgeAfter+6*s.roundTrip); err == nil {
@@ -178,7 +180,7 @@ func (l *link) connect(ctx context.Context) (*stream, error) {
 			s = better
 		}
 	}
-	s.release = context.AfterFunc(ctx, s.cut)
+	s.home, s.release = home, context.AfterFunc(ctx, s.cut)
 	return s, nil
 }
 

@@ -129,7 +129,9 @@ func (l *link) serve(s *stream) error {
 		s.close()
 		helpers.Wait()
 	}()
-	l.client.linkUp(l, s)
+	if err := l.client.linkUp(l, s); err != nil {
+		return err
+	}
 	helpers.Go(func() { l.write(ctx, s, &helpers) })
 	var complaint error // the node's reason for closing, if it came last
 	for {
@@ -223,9 +225,13 @@ func (l *link) write(ctx context.Context, s *stream, helpers *sync.WaitGroup) {
 	}
 }
 
-func (c *Client) linkUp(l *link, s *stream) {
+// linkUp refuses a stream that was still opening when its seat moved, and so was not cut.
+func (c *Client) linkUp(l *link, s *stream) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if s.home != l.doors.homeURL() {
+		return errors.New("its seat has moved")
+	}
 	l.up, l.failure, l.intact, l.roundTrip = true, nil, time.Now(), s.roundTrip
 	l.stream, l.door = s, s.route.door
 	l.hear(&s.head, s.heard)
@@ -236,6 +242,7 @@ func (c *Client) linkUp(l *link, s *stream) {
 	c.regroup(+1, l.intact)
 	c.setClock()
 	c.chooseSource(l.intact)
+	return nil
 }
 
 func (c *Client) linkDown(l *link, cause error) {

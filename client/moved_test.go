@@ -76,11 +76,13 @@ func TestANewClientIsNotStrandedAtTheAddressesOfAPastEpoch(t *testing.T) {
 	for name, story := range map[string]struct {
 		told     uint64        // the epoch of the Moved frames
 		withheld time.Duration // for which the second handover is not given
+		dial     time.Duration // that it takes to reach all but operator 0
 		then     func(*testing.T, *client.Client) error
 	}{
-		"it is told of the moves": {2, 0, func(t *testing.T, c *client.Client) error { return c.Wait(t.Context()) }},
-		"it asks for them":        {0, 0, learn},
-		"it got only the first":   {2, 2 * time.Second, read},
+		"it is told of the moves": {2, 0, 0, func(t *testing.T, c *client.Client) error { return c.Wait(t.Context()) }},
+		"it asks for them":        {0, 0, 0, learn},
+		"it got only the first":   {2, 2 * time.Second, 0, read},
+		"it was still dialling":   {2, 2 * time.Second, 100 * time.Millisecond, read},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFakeNetwork(t, 5)
@@ -104,6 +106,9 @@ func TestANewClientIsNotStrandedAtTheAddressesOfAPastEpoch(t *testing.T) {
 				c, err := client.New(client.Config{Genesis: g, Dial: func(_ context.Context, operator int, address string) (net.Conn, error) {
 					if strings.HasPrefix(address, "moved.") {
 						return nil, errors.New("nobody listens there")
+					}
+					if operator > 0 {
+						time.Sleep(story.dial)
 					}
 					handovers := whole.Handovers()
 					return f.pipe(t.Context(), operator, func() []*protocol.Handover {

@@ -32,6 +32,7 @@ type stream struct {
 	release func() bool
 
 	route     route
+	home      string // the node's URL when it was dialled
 	dialled   time.Time
 	roundTrip time.Duration
 	// What the node said as the stream opened.
