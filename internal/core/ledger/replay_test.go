@@ -113,6 +113,37 @@ func TestMatchesALedgerThatForgetsNothing(t *testing.T) {
 	}
 }
 
+// Stored blocks need the batches that they were given.
+func TestAnOpenValveClosesBatchesByTheBlocksEdition(t *testing.T) {
+	for stubsFrom := range uint64(2) {
+		config := testConfig(t, 9, 3*second)
+		s := newScript(config, 1)
+		s.stubsFrom, s.upgrade = stubsFrom, 1
+		for at := start; at < start+2*second; at += 10 * ms {
+			count, spread := 200, 300*ms // cycles that open the valve, and then a trickle that is in order
+			if at >= start+300*ms {
+				count, spread = 1, 1
+			}
+			for range count {
+				ref := s.newTx(at + 2*second)
+				for lane := range s.coming {
+					s.list(ref, at+20*ms*protocol.Stamp(lane)+protocol.Stamp(s.random.Int64N(int64(spread))), lane)
+				}
+			}
+			s.cut(at - ms)
+		}
+		n := newNode(t, config, s)
+		var floor protocol.Stamp
+		for _, step := range s.steps {
+			ordered, _ := n.final(step)
+			floor = max(floor, ordered.floor)
+		}
+		if floor == 0 || !slices.Equal(n.feed, reference(config, s)) {
+			t.Errorf("stubs from %d: the valve's floor reached %d, or the feed differs from the reference's", stubsFrom, floor)
+		}
+	}
+}
+
 func TestField19PruningChangesNothing(t *testing.T) {
 	for seed := range uint64(70) {
 		config := testConfig(t, 5+4*int(seed%2), 3*second)
