@@ -1,8 +1,47 @@
 # Are the changed tests as strict as before?
 
-A model that had written none of the changes read every change, since 42c9e56, to a test, judge or outside check that existed then.
-It wrote the repairs named here, and nobody else has checked those. A verdict rests on reading unless it says that the product was broken on purpose.
+Twice, a model that had written none of the changes read every change to a test, judge or outside check that existed before.
+A verdict rests on reading unless it says that the product was broken on purpose, or the old test was run again.
 Tests that only gained cases, or followed a new name or signature, are left out.
+
+## Since 9cd0952
+
+The reader wrote the repairs named here, and nobody else has checked those. Each but the digests fails with the product broken on purpose.
+
+| Test, judge or check | Change | Verdict |
+|---|---|---|
+| `TestMatchesALedgerThatForgetsNothing` | Its reference also counts by ID. | **Was looser; repaired.** It took the start of that from the product, so a ledger that never began would pass. It works it out now. |
+| `TestLargeScenariosKeepTheirOutput` | Sets the earlier valve. | **Was looser; repaired.** It no longer judged today's rule. That has a third digest, taken from the product, and the check of promises 6 and 7. `TestAnOpenValveClosesBatchesByTheBlocksEdition` shows that the ledger picks the right valve, which no test of the ledger did. |
+| `TestARestartedLaneKeepsASecondSignature…` | Goes by ID. | **Was looser; repaired.** It no longer reaches the listing of a second signature. `TestARestartedLaneListsASecondSignatureAgain…` does. |
+| `TestRecordsKeepToTwoCacheLines` | A transaction's record may take 136 bytes, not 128. | **Looser, as the product is.** It is a cost of counting by ID. |
+| The simulator's phantoms; the lab's flood and bait | Stubs and forged copies, for bare references. | **Wider, but thinner in one lie, as the product is.** One phantom in eight has a clashing short name, where half had: only a bare reference can. |
+| The judges of the simulator, the witness and `lab/check` | Take stamps by ID. | Stricter: a new signature is no excuse. |
+| `TestField07RestartsInDifferentViews`, `TestALaggardThatCannotGetBodiesJoinsPromptly` | The leader is also muted; the item is listed directly. | As strict. Run again, the old ones break no rule and miss their set-up: no view changed, and the laggard had every position. |
+| `TestAnOperatorThatWakesAfterAStandIn…`, `TestADeadLeaderIsReplaced…`, `TestAnOperatorThatHasForkedItsLane…`, `TestDoorsOpenSoonAfterABlackout…` | Set-up no longer rests on a random refusal, a join's speed or a power cut in a start. | The same demands, seeds and limits. |
+| `TestABatchEndsThoughCyclesGoOn`, a known bug | Replaced by `TestABatchLastsOnlyAsLongAsPromise3Demands`. | Not a fix, but a sound proof that there is none. It demands that the batch is exactly the cycle. |
+| The other known bugs that became plain tests | | None is looser. `TestReportsAreDeletedOldestFirst` now goes through retention, and demands the whole window at 30 restarts. The idle client's stand-ins send the new frame, and a door's test shows that real ones do. Controls that went are no longer needed. |
+| `TestWhatAnEarlierReleaseLeftOutStaysSo…` | Has positions above the hole. | Still a known bug. A plain test beside it demands that no loss is called pruned. |
+| `TestFurtherSignaturesCannotGrowACheckpoint…` | Demands no growth and an open door, not a limit. | Stricter. |
+| `TestWhatIsPendingIsNotCalledExpired`, `TestAnOrderIsNotSentAgainBehindItsCancel`, `TestAResendOfWhatLiesBeforeTheStart…`, `TestExportsThatWereJoined…` | Demand `expired`, both receipts in order, a receipt and a whole audit, where they demanded a refusal. | As strict: exact outcomes, and better ones. Bytes after an export are still refused. |
+| `TestAClientsRetryIsNotTakenForAnEcho` | Replaced, as its timer is gone. | As strict: nothing is kept of a copy that has its outcome. |
+| The tests of fetching; `TestLateFramesAreNotWantedOnce…` | Two holders are asked, not one. | Exact lists, as before. **The last is looser, as the product is:** up to half of the runs may be asked for twice. |
+| The keepers of `history_test.go` | Add reports, wait for what a peer regains, and spread read errors over 40 reads. | Stricter. A start now reads more. |
+| `TestReportsThatNoOperatorHoldsAreShownAsLost` | Damages the first copy of a header, not all. | As strict: it still demands exactly one lost block. |
+| The tests of released data | Add 9cd0952, which has no forgeries in its order and needs no new chain. | The same demands on the earlier data, and one more. |
+| The five repairs below | | All sound, and none looser. The follower's fails with the refusals dropped. |
+| Check `ts-follow-held-by-one-liar-strict` | A shorter pause and a slower reader; the liar must be read twice. | Stricter. It held once, and failed with each connection given a new pace. One more run, on busy cores, missed its set-up: the liar was read only once. |
+| Check `cut-off-operator-drops-admitted` | A call may be told to try again, and not be accepted. | As strict: each of ten is ordered or told, and one before the cut must be accepted. |
+
+### New tests
+
+The fix was taken out for those of the follower, the clients' clocks, moves and replay, the 202, saved reports, and counting by ID in the ledger. Each failed.
+But no test showed that a follower needs the word of f+1 operators; `TestOneOperatorClosesNoExpiry` does.
+
+The new Go tests ran up to 10 times on one busy core, and again with `GOMAXPROCS=32`; the slow ones on simulated time ran fewer times.
+Those on real time also ran with their processes paused at random. The TypeScript ones ran 8 to 18 times on one busy core.
+One test failed by chance, for [a bug in the Go client](bug-link-opens-at-a-left-address.md).
+
+## From 42c9e56 to 9cd0952
 
 | Test, judge or check | Change | Verdict |
 |---|---|---|
@@ -39,7 +78,7 @@ Tests that only gained cases, or followed a new name or signature, are left out.
 | Check `ts-follow-held-by-one-liar` | Signs each page with a new key. | The same demand. Its author found that the copy passes on 42c9e56 too, so it is no evidence of the fix; `follow.test.js` is. A stricter copy, with a shorter pause and a slower reader, holds, and fails once each connection is given a new pace. |
 | A tester's script, `full-disks-drop-the-window` | Frees the disks and restarts before it reads. | **Looser on availability, as the product is.** Operators on such full disks now stop, and the original counts that as loss. As strict on what survives. |
 
-## Chance failures
+### Chance failures
 
 The new tests that use real time ran 10 to 20 times in several copies on two cores. Those of the client, doors, follower, command line and links also ran under the race detector, with their processes paused at random.
 Every `knownbug.Always` test on simulated time gave the same words in each of four or more runs. The follower's two use real time: neither failed in about 100 runs with pauses, and by reading neither depends on timing.
