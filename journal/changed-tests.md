@@ -41,6 +41,10 @@ The new Go tests ran up to 10 times on one busy core, and again with `GOMAXPROCS
 Those on real time also ran with their processes paused at random. The TypeScript ones ran 8 to 18 times on one busy core.
 One test failed by chance, for [a bug in the Go client](bug-link-opens-at-a-left-address.md).
 
+Twelve new or changed stories also ran with seeds 2 to 17, and none broke a judge's rule. Three rest on their own seed.
+`TestABurstOnSlowLinksKeepsNoBystanderWaiting` fails 5 of the 16 at 1.6 Mbit/s, and none at 4: it hides [a bug that is still open](bug-burst-delays-bystanders.md).
+`TestFurtherSignaturesDoNotGrowACheckpoint` lists too few for its set-up in 4, and `TestField07RestartsInDifferentViews` changes no view in one.
+
 ## From 42c9e56 to 9cd0952
 
 | Test, judge or check | Change | Verdict |
