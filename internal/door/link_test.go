@@ -20,6 +20,7 @@ type farDoor struct {
 	door           *door.Door
 	line           *desk.Line
 	lost, up, down time.Duration
+	onTheWay       func() // if set, happens while each batch travels
 }
 
 func newFarDoor(t *testing.T) *farDoor {
@@ -34,7 +35,9 @@ func newFarDoor(t *testing.T) *farDoor {
 func (f *farDoor) stopwatch() time.Duration { return f.now + time.Hour - f.lost }
 
 func (f *farDoor) Hand(batch *seam.Batch) {
-	f.now += f.up
+	if f.now += f.up; f.onTheWay != nil {
+		f.onTheWay()
+	}
 	f.line.SetDelay((f.up + f.down) / 2)
 	f.line.Hand(batch)
 }
@@ -111,5 +114,35 @@ func TestADoorThatIsCutOffTakesNoStreamAndAnswersNoProbeThoughItSharesItsURL(t *
 	}
 	if r.wait(time.Second); len(heard[*protocol.Head](w)) != 1 || len(heard[*protocol.Doors](w)) > 0 {
 		t.Errorf("once the desk spoke again, it heard %v", w.heard)
+	}
+}
+
+func TestWhatADoorReadInTimeIsListedOrRefusedAtOnce(t *testing.T) {
+	for name, test := range map[string]struct {
+		life, heldUp time.Duration
+		listed       bool
+		busy         int
+	}{
+		"the lane has waited":    {life: 30 * millisecond, heldUp: seam.MaxTrail - 10*millisecond, listed: true},
+		"the lane has passed it": {life: 30 * millisecond, heldUp: 3 * seam.MaxTrail, busy: 1},
+		"it was read too late":   {life: -30 * millisecond, heldUp: 3 * seam.MaxTrail},
+	} {
+		f := newFarDoor(t)
+		f.idle(time.Second)
+		w, tx := f.dialAt(f.door, 1, true), f.SignUntil(1, 8, f.clock()+protocol.SpanOf(test.life))
+		w.Read((&protocol.Submit{Txs: []protocol.Tx{tx}}).AppendFrame(nil), f.stopwatch())
+		batch, _ := f.door.Next()
+		f.onTheWay = func() {
+			f.now += test.heldUp
+			f.take()
+		}
+		f.door.Finish(batch)
+		f.onTheWay = nil
+		f.idle(seam.MaxTrail)
+		f.door.Flush()
+		listed := slices.Contains(f.admitted(), true) && f.listed[0].stamp <= f.ID(tx).Expiry()
+		if busy := w.refused(protocol.CodeBusy); listed != test.listed || busy != test.busy {
+			t.Errorf("%s: listed in time is %v, with %d refusals as busy", name, listed, busy)
+		}
 	}
 }

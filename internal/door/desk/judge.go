@@ -29,6 +29,8 @@ type judge struct {
 	now   time.Duration
 	state State
 	head  protocol.Result
+	// The batch took transit to come from its door, and the lane lists nothing more below horizon.
+	transit, horizon protocol.Stamp
 
 	items     []seam.Item
 	submits   []admit.Frame
@@ -60,6 +62,7 @@ func (j *judge) judge(now time.Duration, batch *seam.Batch) {
 	d := j.desk
 	j.now, j.state, j.spent = now, d.state(), seam.Credit{}
 	j.head = d.head(j.state)
+	j.transit, j.horizon = d.merge.transit(&j.line.queue, now, batch.Sent)
 	j.items, j.out.line = append(j.items, batch.Items...), j.line
 	j.locateDeclined(batch)
 	j.screen(batch.Events)
@@ -144,8 +147,11 @@ func (j *judge) fateOf(id protocol.ID, position uint64, stamp protocol.Stamp) fa
 		return settled
 	case expiry > stamp+j.desk.config.Genesis.Params.MaxExpiry:
 		return tooFar
-	case expiry < stamp:
+	case expiry < stamp-j.transit:
 		return expired
+	case expiry < min(j.horizon, j.state.Clock):
+		// It was read in time, and this node was too slow. Its client is told at once, whereas expired must wait for the feed.
+		return fate(protocol.CodeBusy)
 	}
 	return open
 }

@@ -79,6 +79,16 @@ func (m *merge) setDelay(q *queue, delay time.Duration) {
 	q.delay = delay
 }
 
+// transit returns how long a batch that came at now was on its way, which its stamps leave out, and the last horizon.
+func (m *merge) transit(q *queue, now, sent time.Duration) (transit, horizon protocol.Stamp) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if q.heard {
+		transit = protocol.SpanOf(max(now-sent-q.offset.value, 0))
+	}
+	return transit, m.horizon
+}
+
 // add queues the entries of a batch that came at now and spent some credit. It returns
 // any new credit, and how many frames came too late for their stamps.
 func (m *merge) add(q *queue, now time.Duration, batch *seam.Batch, entries []entry, spent seam.Credit) (credit seam.Credit, late int) {
