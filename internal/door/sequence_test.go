@@ -164,6 +164,20 @@ func TestNothingWaitsLongForItsTurn(t *testing.T) {
 	r.expectAdmitted(calls[2])
 }
 
+func TestOneRefusalDoesNotHoldAClientThatReleasesNothingForEver(t *testing.T) {
+	r := newRig(t, nil)
+	w := r.dialOrdered()
+	w.submitInVain(r.SignUntil(0, 8, r.clock()+5*protocol.Second))
+	for number := range uint64(32) {
+		w.submit(r.SignUntil(251*(1+number), 8, r.clock()+20*protocol.Second))
+		r.wait(protocol.Heartbeat)
+		r.admitted()
+	}
+	last := r.SignUntil(251*33, 8, r.clock()+20*protocol.Second)
+	w.submit(last)
+	r.expectAdmitted(last)
+}
+
 func TestALateFeedShortensTheWaitForATurn(t *testing.T) {
 	r := newRig(t, nil)
 	w := r.dialOrdered()

@@ -292,11 +292,13 @@ func (j *judge) review(complete time.Duration) {
 
 // giveUp lifts the refusals that have expired, and refuses what has waited too long. What waits behind that is
 // refused with it. Otherwise each frame in turn would wait out its time for the release of the one before.
+// Those refusals hardly outlast their cause, so a client that releases nothing is not held for ever.
 func (j *judge) giveUp(c *Client) {
 	q := c.sequence
 	// A wait counts as lag, or what was admitted might not be final in time.
 	patience := min(maxTurnWait, admit.MaxLag-j.desk.lateness(j.state))
 	var failed accounts
+	until := j.state.Clock + leastHold
 	for _, s := range q.spots {
 		if s.standing > 0 && s.lapses < j.state.Clock {
 			for _, id := range s.ids {
@@ -304,6 +306,9 @@ func (j *judge) giveUp(c *Client) {
 					c.lift(id)
 				}
 			}
+		}
+		if s.standing > 0 {
+			until = max(until, s.lapses)
 		}
 		w := s.waiter
 		if w == nil || c.gone || j.now-w.since < patience && w.accounts&failed == 0 {
@@ -318,6 +323,7 @@ func (j *judge) giveUp(c *Client) {
 				c.stand(s, item.ID, accountOf(item.Body))
 			}
 		}
+		s.lapses = min(s.lapses, until)
 	}
 	j.sendRefusals(c)
 }
