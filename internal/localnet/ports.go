@@ -22,7 +22,7 @@ var claims struct {
 // is exclusive and leaves the TCP port free.
 func FreePorts(count int) (first int, err error) {
 	for range 200 {
-		first = 10000 + rand.N(20000)
+		first = 10100 + rand.N(19900) // browsers and Node refuse to call port 10080
 		if err = claim(first, count); err == nil {
 			return first, nil
 		}

@@ -11,7 +11,8 @@ import { eventually, HANG_MS, Localnet, packageDir } from "./support/network.js"
 /** Waits until a door lists another, and returns that one's URL. */
 async function otherDoor(door) {
   let other;
-  await eventually("another door is listed", async () => (other = (await (await fetch(`${door}/v1/doors`)).json()).doors.find((url) => url !== door)));
+  const list = () => fetch(`${door}/v1/doors`).then((answer) => answer.json(), (error) => assert.fail(`${door}: ${error.cause}`));
+  await eventually("another door is listed", async () => (other = (await list()).doors.find((url) => url !== door)));
   return other;
 }
 
