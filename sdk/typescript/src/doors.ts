@@ -64,23 +64,32 @@ export class Doors {
 
   /** Opens a stream at the best door that answers. `signal` ends only the opening. */
   async connect(signal: AbortSignal): Promise<Stream> {
-    const doors = this.#ranked();
+    const doors = this.#ranked(), { home } = this;
     let stream = await this.#race(doors, CONNECT_MS, signal).catch(async (error: unknown) => {
       // A browser hides why a stream did not open.
       const maybeFull = [FULL, UNEXPLAINED].some((cause) => messageOf(error).includes(cause));
       if (!maybeFull || this.fixed || !(await this.#askForDoors(signal))) throw error;
       return this.#race(this.#ranked(), CONNECT_MS, signal);
     });
+    this.#dropIfMoved(stream, home);
     this.learn(stream.doors);
     // The list may name a better door. Nothing has been written yet, so moving is safe.
     const [best] = this.#ranked(), first = stream;
     if (best && best.door.url !== doors[0]?.door.url && best.door.url !== first.route.door.url) {
       stream = await this.#race([best], HEDGE_MS + 2 * first.connectMs, signal).catch(() => first);
       if (stream !== first) first.close();
+      this.#dropIfMoved(stream, home);
     }
     if (signal.aborted) stream.close();
     [this.current, this.connectMs] = [stream.route.door, stream.connectMs];
     return stream;
+  }
+
+  /** A move closes only a stream that is open already. */
+  #dropIfMoved(stream: Stream, home: Address): void {
+    if (this.home === home) return;
+    stream.close();
+    throw new Error("its seat has moved");
   }
 
   /** Reports whether a door that has no room for a stream lists any that are new. */

@@ -4,6 +4,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Address } from "../dist/address.js";
+import { Doors } from "../dist/doors.js";
 import * as app from "../dist/index.js";
 import { openPage } from "./support/browser.js";
 import { eventually, HANG_MS, Localnet, packageDir } from "./support/network.js";
@@ -53,6 +54,16 @@ for (const runtime of ["Node", "Chromium"]) {
     });
   }
 }
+
+test("a stream that opens at an address which its seat has left is dropped", { timeout: HANG_MS }, async (t) => {
+  const network = await Localnet.start(), { signal } = new AbortController();
+  t.after(() => network.remove());
+  const [old, moved] = network.file.operators.map(({ client_url }) => new Address(client_url, "home"));
+  const doors = new Doors(app.Genesis.parse(network.file), old, false), opening = doors.connect(signal);
+  doors.move(moved);
+  await assert.rejects(opening.then((stream) => stream.close()));
+  assert.equal(doors.current, moved);
+});
 
 test("a node cannot send its clients where they would not go", () => {
   const home = new Address("https://ann:pw@venue.example", "home");
