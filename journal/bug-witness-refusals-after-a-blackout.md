@@ -8,4 +8,29 @@
 | Fix | Old data waits after a start until the node is current, and reports always yield to a join. A table is sealed at 512 blocks, and the log is checked in one buffer: the same folder opens in 0.23 s. In a network that has run, a silent leader has only the usual 350 ms. A joiner asks only peers that have answered it. |
 | Test | `TestDoorsOpenSoonAfterABlackoutWithAnEmptyAndAnOldDisk` (1.7 s before, 0.7 s after), `TestALeaderThatIsNotBackAfterABlackoutGetsNoGrace`, `TestAStartHashesOnlyTheLastSecondsOfAQuietFeed`, `TestAJoinWaitsForNoDeadPeer`, `TestOldDataWaitsWhileANetworkComesBack`, `TestCopiesYieldHoweverFewPositionsAreLacking` |
 | Cost | A new disk is ready a second or so later, and in a halted network fetches nothing old for 10 s. A leader that starts over 350 ms after a quorum loses its seat. A light load makes up to eight times as many tables, one in 10 s. |
-| Left | A start still needs processor time, so a machine that is starved enough misses any bound. With the fix, that seed's `open-door` held in two runs of two on five cores, but neither passed. With two networks there, a new disk took over 30 s to verify old reports, and 20 waits broke `bounded-time`: those printed were transactions with under 300 ms to live, and 7.5 s at paused doors. With nine operators alone, all shed load for a moment while two new disks verified reports, which broke `no-advice` and the Go client's checks. The three networks on eight cores were not run again. |
+| Left | A start still needs processor time, so a machine that is starved enough misses any bound. **That seed has not passed since**, as below. |
+
+## Runs of that seed since
+
+All were on a busy machine of 32 cores. None was made at 9cd0952 to compare.
+
+| Networks, cores | Code | Broken |
+|---|---|---|
+| 5 and 9, five | Before d84d944 | `open-door`, `client-order`, `bounded-time` |
+| 5 and 9, five | d84d944 | `recovery`, `bounded-time` |
+| 9, five | d84d944 | `no-advice`, `client-order`, `client-outcomes` |
+| All three, eight, shared with tests at the end | b96212e | With five operators, `pairs` once and `bounded-time` twice. The nine never all started, since a door's port was taken. |
+| All three, eight, shared with a linter at the start | ae67d05 | `recovery`, where every disk is replaced. Its other verdicts are not recorded here. |
+
+The three networks fill eight cores by themselves. Over three minutes of the last run their threads ran for 1,348 s of the 1,447 s that there were, and waited 12,268 s for a core.
+
+## What broke
+
+| Check | What is known | State |
+|---|---|---|
+| `bounded-time`, short lives | [A fault of the desk](bug-expired-between-door-and-core.md). | Fixed |
+| `bounded-time`, 7.5 s | The wait spanned a pause and then a stop of every separate door. | Not traced |
+| `client-order` | In one run, four of nine lanes listed a call over 100 ms late just after shedding, and the next calls at once. Order through a refusal is kept for each account, but the witness compares calls of 512 accounts. The other run's case, 400 ms late in every lane that listed it, was not traced. | Open |
+| `no-advice`, `client-outcomes` | Work waited 147 to 752 ms at all nine operators at once, while each was 8 to 33% busy, so they shed. Two were fetching reports on the same cores. A copy yields only to its own operator's lag, and only before it begins. | Open |
+| `recovery` | Checking 3,900 blocks of five operators takes 0.6 s of processor time, which such waits for a core stretch tenfold. Checking the segments' signatures in batches was written and dropped: they are only 40% of that. | Open |
+| `pairs` | Four operators had read A before B was sent. Four lanes stamped A some 90 ms after the fifth, and two put B first. That fits separate doors that were silent for 100 ms, which the promises count among the f and the witness cannot see. The records do not tell whether the doors stalled, or their cores. | Open |
