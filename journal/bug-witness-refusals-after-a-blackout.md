@@ -20,7 +20,7 @@ All were on a busy machine of 32 cores. None was made at 9cd0952 to compare.
 | 5 and 9, five | d84d944 | `recovery`, `bounded-time` |
 | 9, five | d84d944 | `no-advice`, `client-order`, `client-outcomes` |
 | All three, eight, shared with tests at the end | b96212e | With five operators, `pairs` once and `bounded-time` twice. The nine never all started, since a door's port was taken. |
-| All three, eight, shared with a linter at the start | ae67d05 | `recovery`, where every disk is replaced. Its other verdicts are not recorded here. |
+| All three, eight, shared with a linter at the start | ae67d05 | `recovery` where every disk is replaced (old positions, 91% fetched), `client-outcomes` with five and nine operators, and `client-order` with nine. `bounded-time` held. |
 
 The three networks fill eight cores by themselves. Over three minutes of the last run their threads ran for 1,348 s of the 1,447 s that there were, and waited 12,268 s for a core.
 

@@ -1,6 +1,7 @@
 package door_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"tidewater/internal/door/admit"
 	"tidewater/internal/door/desk"
 	"tidewater/internal/door/seam"
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -40,6 +42,12 @@ func (w *wire) release(txs ...protocol.Tx) {
 // expectAdmitted fails unless just these have been admitted since the last call, in this order.
 func (r *rig) expectAdmitted(txs ...protocol.Tx) {
 	r.Helper()
+	if err := r.checkAdmitted(txs...); err != nil {
+		r.Fatal(err)
+	}
+}
+
+func (r *rig) checkAdmitted(txs ...protocol.Tx) error {
 	r.run()
 	r.take()
 	var got, want []uint64
@@ -54,8 +62,9 @@ func (r *rig) expectAdmitted(txs ...protocol.Tx) {
 		want = append(want, tx.Nonce())
 	}
 	if r.drafted = nil; !slices.Equal(got, want) {
-		r.Fatalf("nonces %v are admitted, want %v", got, want)
+		return fmt.Errorf("nonces %v are admitted, want %v", got, want)
 	}
+	return nil
 }
 
 func TestACancelWaitsUntilItsRefusedOrderIsReleased(t *testing.T) {
@@ -72,6 +81,16 @@ func TestACancelWaitsUntilItsRefusedOrderIsReleased(t *testing.T) {
 	plain.submitInVain(order)
 	plain.submit(cancel)
 	r.expectAdmitted(cancel)
+}
+
+func TestAnotherAccountPassesNoCallThatWaits(t *testing.T) {
+	r := newRig(t, nil)
+	w, order, cancel, stranger := r.dialOrdered(), r.call(1), r.call(2), r.Sign(1, 8)
+	w.submitInVain(order)
+	w.submit(cancel)
+	w.submit(stranger)
+	w.release(order)
+	knownbug.Always(t, r.checkAdmitted(cancel, stranger))
 }
 
 func TestACancelWaitsOnlyUntilItsRefusedOrderIsRelayed(t *testing.T) {
