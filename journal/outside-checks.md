@@ -24,3 +24,16 @@ All 110 ran unchanged, on shared cores, and 104 held. These did not.
 | `byte-flood`, `cut-off-operator-drops-admitted`, `resigned-copy-loses-its-place` | Show bugs that are open. |
 
 Two that held prove little. `clock-jump-kills-lane` [no longer reaches the clock](bug-n14-sleep-and-jumps.md) that operators read, and `ts-follow-held-by-one-liar` also passes without its fix.
+
+## After counting by ID and ordered streams (82aefb5 to 13cc30b)
+
+109 ran unchanged, on shared cores, and 105 held, `standard-faults` [on ten fresh seeds](independent-check-6.md). These did not.
+
+| Check | Result |
+|---|---|
+| `byte-flood` | Shows a bug that is open. |
+| `cut-off-operator-drops-admitted` | Failed in set-up, since it needs the 202s that are no longer given. A copy held that wants each POST ordered, or told to try again within 5 s. A model that did not write the copy read it, and found it as strict. |
+| `ts-bulk-resend-says-expired` | Failed in set-up: nine new operators were not ready in 30 s. Other programs drew ports from its range, but the logs are gone, so that cause is a guess. It held in a second run, and 30 such starts each took under 1 s. |
+| `ts-lookup-never-settles` | Failed in set-up on saturated cores, with an exception that was not kept. Its script catches no refusal. Six runs of a copy that prints the exception all settled, and one on a single core ran out of time. |
+
+`operator-takes-other-networks-folder` ran only as its adapted copy, which held. A stricter copy of `ts-follow-held-by-one-liar` holds, and fails without its fix.
