@@ -148,12 +148,16 @@ func TestEveryKeyRotatesUnderLoad(t *testing.T) {
 	failWith(t, "holds a retired key", n.dir, "start", "--check", "--config", n.ConfigPath(0))
 }
 
+func newcomer(t *testing.T) protocol.Operator {
+	port, err := localnet.FreePorts(2)
+	must(t, err)
+	return protocol.Operator{Name: "newcomer", PeerAddress: fmt.Sprint("127.0.0.1:", port), ClientURL: fmt.Sprint("http://127.0.0.1:", port+1)}
+}
+
 func TestANewcomerTakesASeatAndItsClients(t *testing.T) {
 	n := startNetworkOf(t, 5)
 	l, c, home := startLoad(t, n), n.ceremony(t), t.TempDir()
-	port, err := localnet.FreePorts(2)
-	must(t, err)
-	newcomer := protocol.Operator{Name: "newcomer", PeerAddress: fmt.Sprint("127.0.0.1:", port), ClientURL: fmt.Sprint("http://127.0.0.1:", port+1)}
+	newcomer := newcomer(t)
 	c.card(filepath.Join(home, "operator.key"), newcomer)
 	must(t, os.Rename(n.firstGenesis(t), localnet.GenesisPath(home)))
 	failWith(t, "--replace", n.dir, "committee", "propose", c.cards[0])
@@ -187,6 +191,27 @@ func TestANewcomerTakesASeatAndItsClients(t *testing.T) {
 	if rows := report.Operators; len(rows) != 6 || rows[0].Name != "newcomer" || rows[5].Name != "operator-00" || rows[0].Listed == 0 || rows[5].Listed == 0 {
 		t.Errorf("the audit's rows are %+v", rows)
 	}
+}
+
+func TestALeaverStartsAgainToPassOnTheHandover(t *testing.T) {
+	n := startNetworkOf(t, 5)
+	const leaver, sleeper = 3, 4
+	c, bare := n.ceremony(t), readText(t, localnet.GenesisPath(n.dir))
+	c.card(filepath.Join(c.dir, "newcomer.key"), newcomer(t))
+	submit := c.approve("--replace", n.Genesis.Operators[leaver].Name)
+	n.Kill(sleeper)
+	c.run(append(submit, "--force")...)
+	n.await(t, leaver, "/health/ready", http.StatusServiceUnavailable, "out of the committee")
+	for operator := range sleeper {
+		n.Kill(operator)
+	}
+
+	must(t, os.WriteFile(localnet.GenesisPath(n.dir), []byte(bare), 0o644))
+	for _, operator := range []int{leaver, sleeper} {
+		startBackground(t, n.dir, binary, "start", "--config", n.ConfigPath(operator))
+	}
+	n.await(t, sleeper, "/v1/committees/1", http.StatusOK, "newcomer")
+	n.await(t, leaver, "/health/ready", http.StatusServiceUnavailable, "out of the committee")
 }
 
 func TestAnOperatorAndADoorThatSleptThroughTwoRotationsReturn(t *testing.T) {

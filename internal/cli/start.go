@@ -34,8 +34,7 @@ func (c *startCommand) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	settings.PeerListen, settings.ClientListen, settings.Memory = o.PeerListen, cmp.Or(o.ClientListen, config.Off), config.FormatSize(o.Memory)
-	self := o.Genesis.Latest().Operators[o.Number]
-	setup := setup{settings: settings.TOML, logger: o.Logger, clientURL: self.ClientURL, certificate: o.TLS, warnings: []string{config.OddName(o.Genesis)}}
+	setup := setup{settings: settings.TOML, logger: o.Logger, clientURL: o.Self.ClientURL, certificate: o.TLS, warnings: []string{config.OddName(o.Genesis), o.Leaving()}}
 	volume, err := settings.CheckVolume()
 	if err != nil {
 		return err
@@ -46,7 +45,7 @@ func (c *startCommand) Run(ctx context.Context, out *console) error {
 		setup.warnings = append(setup.warnings, "data_dir: "+o.DataDir+" has none of this operator's data; unless the operator is new, it counts as a lost disk")
 	}
 	return c.run(ctx, out, setup, func(ctx context.Context) error {
-		o.Logger.Info("configured", "commit", release.Commit(), "name", self.Name, "genesis_hash", config.GenesisHash(o.Genesis), "data_dir", o.DataDir,
+		o.Logger.Info("configured", "commit", release.Commit(), "name", o.Self.Name, "genesis_hash", config.GenesisHash(o.Genesis), "data_dir", o.DataDir,
 			"peer_listen", o.PeerListen, "client_listen", settings.ClientListen, "door_listen", o.DoorListen, "admin_listen", o.AdminListen,
 			"tls", o.TLS != nil, "retain", settings.Retain, "memory", settings.Memory)
 		claimed := func() {

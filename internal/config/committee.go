@@ -42,7 +42,7 @@ func (k KeyFile) Promote(handovers []*protocol.Handover) error {
 	return disk.OS{}.SyncDir(filepath.Dir(string(k)))
 }
 
-// seat adds the stored committees to o's genesis, and finds its number.
+// seat adds the stored committees to o's genesis, and finds its number and its entry.
 func (s Settings) seat(o *Operator) (err error) {
 	for _, name := range []string{KeyFile(s.Key).handovers(), filepath.Join(s.DataDir, committees.File)} {
 		if o.Genesis, err = committees.Read(disk.OS{}, name, o.Genesis, o.Logger); err != nil {
@@ -55,15 +55,31 @@ func (s Settings) seat(o *Operator) (err error) {
 			s.Key, o.Key.Public(), s.Genesis)
 	}
 	latest := o.Genesis.Latest()
-	wanted := latest.Operators[o.Number].Key
+	o.Self = latest.Operators[o.Number]
+	wanted := o.Self.Key
 	next, err := KeyFile(s.Key).Read()
 	if err != nil {
 		return fmt.Errorf("the next key: %w", err)
 	}
-	if wanted != o.Key.Public() && (next == nil || wanted != next.Public()) {
-		return fmt.Errorf("key: %s holds a retired key; in epoch %d its seat has the key %s", s.Key, latest.Epoch, wanted)
+	if wanted == o.Key.Public() || next != nil && wanted == next.Public() {
+		return nil
 	}
-	return nil
+	// A leaver may be the only one that holds the last handover. Any earlier one has reached a quorum.
+	last, _ := o.Genesis.At(latest.Term() - 1)
+	if was := last.Operators[o.Number]; was.Key == o.Key.Public() && was.Name != o.Self.Name {
+		o.Self = was
+		return nil
+	}
+	return fmt.Errorf("key: %s holds a retired key; in epoch %d its seat has the key %s", s.Key, latest.Epoch, wanted)
+}
+
+// Leaving says what is left to do for an operator that has been replaced, and is empty for any other.
+func (o *Operator) Leaving() string {
+	latest := o.Genesis.Latest()
+	if holder := latest.Operators[o.Number].Name; holder != o.Self.Name {
+		return fmt.Sprintf("key: %s has had this operator's seat since epoch %d, so the node only passes on the handover; stop it once tidewater status shows the others ready", holder, latest.Epoch)
+	}
+	return ""
 }
 
 // Propose drafts the committee after g's latest. A card with a member's name gives it a new key or

@@ -29,6 +29,7 @@ type Operator struct {
 	Genesis       *protocol.Genesis
 	Key           *protocol.PrivateKey
 	Number        int
+	Self          protocol.Operator // its name and addresses
 	DataDir       string
 	PeerListen    string
 	ClientListen  string // empty if the operator's own door is off
@@ -68,14 +69,13 @@ func (s Settings) Resolve(logs io.Writer) (*Operator, error) {
 	if err := s.seat(o); err != nil {
 		return nil, err
 	}
-	self := o.Genesis.Latest().Operators[o.Number]
 	if o.PeerListen == "" {
-		o.PeerListen = listenFor(self.PeerAddress)
+		o.PeerListen = listenFor(o.Self.PeerAddress)
 	}
 	var err error
 	if s.ClientListen == Off {
 		o.ClientListen, o.TLS = "", nil
-	} else if o.ClientListen, err = clientListen(s.ClientListen, self.ClientURL, o.TLS != nil); err != nil {
+	} else if o.ClientListen, err = clientListen(s.ClientListen, o.Self.ClientURL, o.TLS != nil); err != nil {
 		return nil, err
 	}
 	return o, checkListeners([][2]string{

@@ -144,6 +144,33 @@ func TestTrapALeaverThatAloneHoldsTheHandoverPassesItOn(t *testing.T) {
 	mustSee(t, outcome, "newcomers", 1)
 }
 
+// Without the leaver, the rest commit the seam again if they are a quorum. If they are not, only it can end the halt.
+func TestABlackoutLeavesTheHandoverWithTheLeaverAlone(t *testing.T) {
+	t.Parallel()
+	for _, anotherDies := range []bool{false, true} {
+		direct(t, seamStory(20*second, Change{At: 3 * second, Rotate: everyone, Replace: []int{2}}), func(w *world) {
+			w.startsSafely = true
+			leaver := w.machines[2]
+			w.network.loses = func(_, to int, message []byte) bool { return to != 2 && w.commitOfSeam(message) != nil }
+			w.runUntil(2 * second)
+			w.runWhile(5*second, func() bool { return leaver.process.genesis.Latest().Term() == 0 })
+			leaver.process.noteCommittee()
+			for _, m := range w.machines {
+				m.end(PowerCut, 100*ms)
+			}
+			w.network.loses = nil
+			if leaver.bootAfter(8 * second); anotherDies {
+				w.machines[4].lose()
+			}
+			handedOver := func() bool { return w.machines[0].process.genesis.Latest().Term() == 1 }
+			if w.runUntil(leaver.downUntil - ms); handedOver() == anotherDies {
+				t.Errorf("another died: %t; the rest went on without the leaver: %t", anotherDies, handedOver())
+			}
+			w.runWhile(5*second, func() bool { return protocol.TermOfView(w.judge.head.View) == 0 })
+		})
+	}
+}
+
 func TestTrapAnOldDiskFromBeforeTheSeamDoesNotVoteTwiceAfterIt(t *testing.T) {
 	t.Parallel()
 	for _, rotate := range [][]int{nil, everyone} {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"flag"
 	"reflect"
 	"slices"
 	"strings"
@@ -22,8 +23,10 @@ const (
 
 var everyone = []int{0, 1, 2, 3, 4}
 
+var storySeed = flag.Uint64("story-seed", 1, "the seed of the stories, whose set-ups should hold for any")
+
 func story(storm time.Duration, faults ...Fault) Scenario {
-	return Scenario{Seed: 1, Operators: 5, Tick: 50 * ms, MaxExpiry: 5 * second, Delay: 60 * ms, Gap: 200 * ms, Storm: storm, Faults: faults}
+	return Scenario{Seed: *storySeed, Operators: 5, Tick: 50 * ms, MaxExpiry: 5 * second, Delay: 60 * ms, Gap: 200 * ms, Storm: storm, Faults: faults}
 }
 
 // direct runs a scenario with a script, which starts with the operators and may
