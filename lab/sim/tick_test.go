@@ -1,18 +1,35 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+	"time"
 
-// Such a feed trails by nearly 3 s with nothing wrong.
-func TestANetworkWithTheLongestTickStaysReadyOnLongLinksWithOneDown(t *testing.T) {
-	t.Parallel()
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/replica"
+)
+
+// atTheLongestTick runs a script from the tenth second on.
+func atTheLongestTick(t *testing.T, delay time.Duration, script func(*world)) {
+	t.Helper()
 	s := story(40 * second)
-	s.Tick, s.Delay, s.MaxExpiry = second, 150*ms, 30*second
+	s.Tick, s.Delay, s.MaxExpiry = second, delay, 30*second
 	w := newWorld(s, nil)
 	outcome := w.guard(func() {
 		w.begin()
 		w.runUntil(10 * second)
+		script(w)
+	})
+	if outcome.Violation != nil {
+		t.Error(outcome.Violation)
+	}
+}
+
+// Such a feed trails by nearly 3 s with nothing wrong.
+func TestANetworkWithTheLongestTickStaysReadyOnLongLinksWithOneDown(t *testing.T) {
+	t.Parallel()
+	atTheLongestTick(t, 150*ms, func(w *world) {
 		w.machines[4].lose()
-		for w.runUntil(25 * second); w.now < s.Storm; w.runUntil(w.now + 50*ms) {
+		for w.runUntil(25 * second); w.now < w.Storm; w.runUntil(w.now + 50*ms) {
 			for _, m := range w.machines[:4] {
 				if reason := m.process.desk.Unready(); reason != "" {
 					t.Errorf("at %v, %v is not ready: %s", w.now, m, reason)
@@ -21,7 +38,50 @@ func TestANetworkWithTheLongestTickStaysReadyOnLongLinksWithOneDown(t *testing.T
 			}
 		}
 	})
-	if outcome.Violation != nil {
-		t.Error(outcome.Violation)
+}
+
+func TestAtTheLongestTickAReadyOperatorHasAllThatWasFinalTwoSecondsBefore(t *testing.T) {
+	t.Parallel()
+	const laggard = 4
+	for name, fault := range map[string]func(*world){
+		"cut off": func(w *world) {
+			w.machines[laggard].cutOff(Fault{Kind: Partition, Who: []int{laggard}, For: time.Minute})
+		},
+		"hears no commit": func(w *world) {
+			w.network.loses = func(_, to int, message []byte) bool {
+				return to == laggard && (carries[*consensus.Commit](message) || carries[*consensus.Finalized](message))
+			}
+		},
+		"hears of blocks 2.5 s late": func(w *world) {
+			w.network.loses = func(from, to int, message []byte) bool {
+				late := to == laggard && message[0] == replica.TagConsensus
+				if late {
+					w.after(2500*ms, func() { w.deliver(from, to, message) })
+				}
+				return late
+			}
+		},
+		"stores late": func(w *world) { w.machines[laggard].slowStage[replica.Store] = spell{time.Hour, 4 * second} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			atTheLongestTick(t, 20*ms, func(w *world) {
+				fault(w)
+				p, sawBehind := w.machines[laggard].process, false
+				heights := make([]uint64, 43) // of the last 2.1 s
+				for ; w.now < 25*second; w.runUntil(w.now + 50*ms) {
+					heights = append(heights[1:], w.judge.head.Result.Height)
+					if held := p.archive.Head().Result.Height; held < heights[0] {
+						if sawBehind = true; p.desk.Unready() == "" {
+							t.Errorf("at %v it is ready with block %d, and block %d was final 2.1 s before", w.now, held, heights[0])
+							return
+						}
+					}
+				}
+				if !sawBehind {
+					t.Error("it never fell behind")
+				}
+			})
+		})
 	}
 }

@@ -78,6 +78,7 @@ type peerState struct {
 	// progress is the last that it sent, at progressAt.
 	progress   Progress
 	progressAt time.Duration
+	word       word
 
 	// hungUpAt is when it was Disconnected, or zero if it has not been since it Connected.
 	hungUpAt time.Duration

@@ -113,7 +113,11 @@ func (m *Machine) onAsk(from int, ask *Ask) {
 
 func (m *Machine) onAnswer(from int, answer *Answer) {
 	s := m.startup
-	if s == nil || answer.Nonce != m.nonce || !s.awaits(from) || !m.ofTerm(answer.High.View) || !m.ofTerm(m.view.number) {
+	if s == nil {
+		m.onPolled(from, answer)
+		return
+	}
+	if answer.Nonce != m.nonce || !s.awaits(from) || !m.ofTerm(answer.High.View) || !m.ofTerm(m.view.number) {
 		return
 	}
 	s.answers[from] = answer

@@ -156,6 +156,7 @@ type Replica struct {
 	grown      bool          // the lanes have changed since agreement last looked
 	lastWork   time.Duration // when any lane last listed something
 	proposed   time.Duration
+	polled     time.Duration
 	view       uint64 // as of the last tick
 	halt       halt
 }
@@ -202,6 +203,7 @@ func (r *Replica) Tick() {
 	r.sealLane()
 	r.chaseSegments()
 	r.machine.Tick(r.now.Since)
+	r.poll()
 	r.tickJoining()
 	r.answer()
 	status := r.machine.Status()

@@ -33,6 +33,7 @@ type Status struct {
 	Behind string
 	// Result is that of the last block published.
 	Result protocol.Result
+	Excuse Excuse
 	// Lingering is never nil. Its Time is zero until a checkpoint has been stored since the start.
 	Lingering *Lingering
 	// Following says that blocks are becoming final, whether or not ordering keeps up.
@@ -50,7 +51,7 @@ type Status struct {
 
 // Status returns a snapshot. Call it between turns.
 func (r *Replica) Status() Status {
-	s := Status{Behind: r.behind(), Result: r.chain.result, Following: r.following(),
+	s := Status{Behind: r.behind(), Result: r.chain.result, Excuse: r.excuse(), Following: r.following(),
 		Consensus: r.machine.Status(), Lingering: cmp.Or(r.lingering.Load(), &Lingering{}),
 		Counts: r.counts, Held: r.pool.Len(), Frontiers: make([]protocol.Stamp, r.Genesis.N())}
 	s.Backed = r.lanes.BackedUntil()

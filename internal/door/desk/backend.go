@@ -51,6 +51,8 @@ type State struct {
 	// ArchiveLag is the same for what the archive serves, which follows later. It
 	// is zero for a node whose Behind covers that.
 	ArchiveLag time.Duration
+	// Excused is the part of those lags that a long tick accounts for. It is zero unless the node knows that it is current.
+	Excused time.Duration
 	// Final, unless zero, is a time up to which the archive has all that is final. A follower
 	// gives it in place of the lags, since its archive is sent no empty blocks.
 	Final protocol.Stamp

@@ -21,13 +21,8 @@ func (d *Desk) state() State {
 	return state
 }
 
-// lateness is the lag, less what a tick of over plainTick adds to that of a healthy network.
-// With an operator down on long links, that is about four ticks.
-func (d *Desk) lateness(state State) time.Duration {
-	const plainTick = 250 * time.Millisecond
-	excused := max(d.config.Genesis.Latest().Params.Tick.Duration()-plainTick, 0) * 4
-	return max(state.lag()-excused, 0)
-}
+// lateness is the lag, less what a long tick adds to that of a healthy network.
+func (*Desk) lateness(state State) time.Duration { return max(state.lag()-state.Excused, 0) }
 
 // Unready says why clients should not send to the node now, or nothing if they may.
 // Heads, the health calls, the status and the metrics all go by it.
