@@ -26,36 +26,11 @@ func (a *Archive) upgrade() error {
 // may have been written after a failed read, and then lists none of what that hid.
 func (a *Archive) salvage() error {
 	var tables []*table
-	for _, s := range a.shelves {
-		tables = append(tables, s.tables...)
+	for _, shelf := range a.shelves {
+		tables = append(tables, shelf.tables...)
 	}
 	tables = slices.DeleteFunc(tables, func(t *table) bool { return t.gone.Load() })
-	resume, from, sealed := a.resume, a.log.First(), false
-	// What is salvaged gets tables of its own, since retention deletes a table whole.
-	search := func(to wal.Loc) error {
-		err := a.scan(from, wal.KindPiece, wal.KindPiece, func(record wal.Record) func() error {
-			if record.Loc >= to {
-				return func() error { return errListed }
-			}
-			put := a.readBack(record, func(r Range) bool { return len(a.Holes(Range{max(r.From, a.first), r.To})) > 0 })
-			return func() error {
-				if err := a.limitBacklog(); err != nil { // nothing else syncs during a start
-					return err
-				}
-				return put(func(entries int) {
-					if !sealed || record.Loc > a.open.oldest+a.tableSpan && a.open.entries > 0 {
-						a.seal(0)
-					}
-					sealed = true
-					a.sealIfFull(entries, a.options.TableEntries, 0)
-				})
-			}
-		})
-		if errors.Is(err, errListed) {
-			return nil
-		}
-		return err
-	}
+	s, resume, from := salvager{Archive: a}, a.resume, a.log.First()
 	for _, t := range tables {
 		if t.oldest > from {
 			// Bodies lie before their pieces, so the table begins later than it reaches back.
@@ -65,15 +40,56 @@ func (a *Archive) salvage() error {
 			} else if err == nil && len(d.pieces) > 0 {
 				to = d.pieces[0].loc
 			}
-			if err := search(min(to, t.directoryLoc)); err != nil {
+			if err := s.search(from, min(to, t.directoryLoc)); err != nil {
 				return err
 			}
 		}
 		from = max(from, t.indexLoc)
 	}
-	err := search(resume)
-	if err == nil && sealed {
+	err := s.search(from, resume)
+	if err == nil && s.found {
 		a.seal(0)
 	}
 	return err
+}
+
+// salvager gives what it finds tables of its own, since retention deletes a table whole.
+type salvager struct {
+	*Archive
+	found bool
+}
+
+func (s *salvager) search(from, to wal.Loc) error {
+	err := s.scan(from, wal.KindPiece, wal.KindPiece, func(record wal.Record) func() error {
+		if record.Loc >= to {
+			return func() error { return errListed }
+		}
+		put := s.readBack(record, func(r Range) bool { return len(s.Holes(Range{max(r.From, s.first), r.To})) > 0 })
+		return func() error { return s.take(record.Loc, put) }
+	})
+	if errors.Is(err, errListed) {
+		return nil
+	}
+	return err
+}
+
+// take indexes one piece. Nothing else syncs during a start, so it does, unless the disk is
+// short of space: retention, which comes next, frees that.
+func (s *salvager) take(loc wal.Loc, put func(makeRoom func(entries int)) error) error {
+	if backlog := s.Backlog(); backlog > moveBacklog {
+		free, err := s.log.Free()
+		if err == nil && (free > maxUnreserved || backlog > wal.MaxBacklogBytes-maxMovedBytes) {
+			_, err = s.log.Sync()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return put(func(entries int) {
+		if !s.found || loc > s.open.oldest+s.tableSpan && s.open.entries > 0 {
+			s.seal(0)
+		}
+		s.found = true
+		s.sealIfFull(entries, s.options.TableEntries, 0)
+	})
 }

@@ -92,3 +92,27 @@ func TestTheSearchForThosePositionsSyncsAsItGoes(t *testing.T) {
 		t.Errorf("%d bytes wait for a sync", reopened.Backlog())
 	}
 }
+
+// Retention is what frees such a disk, and it comes after the search.
+func TestALongSearchForThosePositionsNeedsNoFreeSpace(t *testing.T) {
+	fsys := disk.NewMemory(1)
+	r := newRig(t, fsys, Options{TableEntries: 25, RecentBytes: 1})
+	r.grow(slices.Repeat([]int{10}, 100)...)
+	for range 2 * moveBacklog >> 20 {
+		r.log.Append(wal.KindSegment, make([]byte, 1<<20))
+	}
+	r.feed.PayloadBytes = 4000
+	r.grow(slices.Repeat([]int{10}, 100)...)
+	r.logOldCatalog(nil)
+	r.sync()
+	fsys.SetCapacity(fsys.Used())
+	r.log.Append(wal.KindSegment, make([]byte, moveBacklog)) // As the tables of a million positions would be.
+	r.options.RetainBytes = 6 << 20
+	var err error
+	r.Archive, err = Open(r.log, r.feed.Genesis, r.options)
+	check(t, err)
+	due := r.due
+	check(t, r.MakeRoom())
+	r.restart()
+	r.expectFeed(due, r.total())
+}
