@@ -51,9 +51,6 @@ func (f *follower) openArchive(ctx context.Context, fsys disk.FS) error {
 			return err
 		}
 	}
-	if err := f.archive.MakeRoom(); err != nil {
-		return err
-	}
 
 	from := min(stored, f.firstHeld())
 	if f.firstHeld() == math.MaxUint64 && c.From != 0 {
@@ -62,12 +59,16 @@ func (f *follower) openArchive(ctx context.Context, fsys disk.FS) error {
 	if c.From != 0 && c.From != from {
 		c.Logger.Warn("--from is only for a new archive; this one keeps its start", "from", from)
 	}
-	if c.From = from; !known || from != stored {
-		err := disk.Replace(fsys, name, func(w io.Writer) error { _, err := fmt.Fprintln(w, from); return err })
-		if err == nil && from != stored {
-			err = open(from)
+	if c.From = from; from != stored {
+		if err := open(from); err != nil {
+			return err
 		}
-		if err != nil {
+	}
+	if err := f.archive.MakeRoom(); err != nil {
+		return err
+	}
+	if !known || from != stored {
+		if err := disk.Replace(fsys, name, func(w io.Writer) error { _, err := fmt.Fprintln(w, from); return err }); err != nil {
 			return err
 		}
 	}

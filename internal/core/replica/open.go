@@ -176,8 +176,5 @@ func (r *Replica) resumeRetention(last, offered *history.Checkpoint) error {
 	}
 	// Retention may have to free a full disk before anything can be written.
 	r.Archive.SetFloor(r.chain.retained[0].logEnd, r.chain.retained[0].window)
-	if err := r.Archive.MakeRoom(); err != nil {
-		return err
-	}
-	return r.Archive.Maintain()
+	return r.Archive.MakeRoom()
 }

@@ -69,18 +69,15 @@ func (a *Archive) roomToPrune() (room int64, known bool, err error) {
 	return room, true, nil
 }
 
-// MakeRoom applies retention for as long as the disk is short of space and it gets further. Call it at
-// a start, before anything else writes: that would take the room which the reserve gives up.
-func (a *Archive) MakeRoom() error {
-	a.maintaining.Lock()
-	defer a.maintaining.Unlock()
+// makeRoom is retain, repeated for as long as the disk is short of space and it gets further.
+func (a *Archive) makeRoom() (done bool, err error) {
 	for {
 		first, end := a.log.First(), a.log.End()
 		if done, err := a.retain(); done || err != nil || first == a.log.First() && end == a.log.End() {
-			return err
+			return done, err
 		}
 		if free, err := a.log.Free(); err != nil || free > maxUnreserved {
-			return err
+			return false, err
 		}
 	}
 }

@@ -52,10 +52,16 @@ func (a *Archive) currentFloor() floor {
 
 // Maintain applies retention, if it is on, records what is left out, and keeps restarts
 // quick. Call it about once a second. It may wait for the disk, but holds up no other call.
-func (a *Archive) Maintain() error {
+func (a *Archive) Maintain() error { return a.maintain(a.retain) }
+
+// MakeRoom is the Maintain of a start. It goes on pruning while the disk is short of space. Call it
+// before anything else writes: that would take the room which the reserve gives up.
+func (a *Archive) MakeRoom() error { return a.maintain(a.makeRoom) }
+
+func (a *Archive) maintain(retain func() (done bool, err error)) error {
 	a.maintaining.Lock()
 	defer a.maintaining.Unlock()
-	done, err := a.retain()
+	done, err := retain()
 	if done && a.options.Reserve {
 		err = a.keepReserve()
 	}

@@ -136,35 +136,42 @@ func TestALogThatKeptAllShrinksToASmallRetentionAtOnce(t *testing.T) {
 	r.expectFeed(r.due, r.total())
 }
 
-func TestAWhollyFullDiskIsPrunedAndKeepsItsWindow(t *testing.T) {
-	const retain = 512 << 10
-	for _, quiet := range []bool{false, true} {
-		fsys := disk.NewMemory(1)
-		r := newRig(t, fsys, Options{TableEntries: 100, RecentBytes: 1, Reserve: true, leastRetain: retain})
-		if r.feed.PayloadBytes = 2000; quiet {
-			for range 30 {
-				r.grow(2)
-				r.log.Append(wal.KindSegment, make([]byte, 64<<10))
-			}
-		} else {
-			for range 100 {
-				r.next(10)
-			}
-			for _, b := range slices.Backward(r.blocks) {
-				r.add(b)
-			}
+const fullRetain = 512 << 10
+
+// fillDisk returns an archive whose oldest files hold its window, started on a full disk with a lower setting.
+func fillDisk(t *testing.T, quiet bool) *rig {
+	fsys := disk.NewMemory(1)
+	r := newRig(t, fsys, Options{TableEntries: 100, RecentBytes: 1, Reserve: true, leastRetain: fullRetain})
+	if r.feed.PayloadBytes = 2000; quiet {
+		for range 30 {
+			r.grow(2)
+			r.log.Append(wal.KindSegment, make([]byte, 64<<10))
 		}
-		check(t, r.Maintain())
-		r.options.RetainBytes = retain
-		r.restart()
-		fsys.SetCapacity(fsys.Used())
+	} else {
+		for range 100 {
+			r.next(10)
+		}
+		for _, b := range slices.Backward(r.blocks) {
+			r.add(b)
+		}
+	}
+	check(t, r.Maintain())
+	r.options.RetainBytes = fullRetain
+	r.restart()
+	fsys.SetCapacity(fsys.Used())
+	return r
+}
+
+func TestAWhollyFullDiskIsPrunedAndKeepsItsWindow(t *testing.T) {
+	for _, quiet := range []bool{false, true} {
+		r := fillDisk(t, quiet)
 		due := r.due
 		for range 10 {
 			check(t, r.Maintain())
 			r.sync()
 		}
 		r.restart()
-		if r.expectFeed(due, r.total()); r.log.End()-r.log.First() > 2*retain || r.damages > 0 {
+		if r.expectFeed(due, r.total()); r.log.End()-r.log.First() > 2*fullRetain || r.damages > 0 {
 			t.Errorf("quiet: %v; the log has %d bytes, and %d damages", quiet, r.log.End()-r.log.First(), r.damages)
 		}
 	}
@@ -172,23 +179,10 @@ func TestAWhollyFullDiskIsPrunedAndKeepsItsWindow(t *testing.T) {
 
 // Catching up would take the room that a move still needs.
 func TestAStartOnAFullDiskFinishesPruningBeforeAllElse(t *testing.T) {
-	const retain = 512 << 10
-	fsys := disk.NewMemory(1)
-	r := newRig(t, fsys, Options{TableEntries: 100, RecentBytes: 1, Reserve: true, leastRetain: retain})
-	r.feed.PayloadBytes = 2000
-	for range 100 {
-		r.next(10)
-	}
-	for _, b := range slices.Backward(r.blocks) {
-		r.add(b)
-	}
-	check(t, r.Maintain())
-	r.options.RetainBytes = retain
-	r.restart()
-	fsys.SetCapacity(fsys.Used())
+	r := fillDisk(t, false)
 	due := r.due
 	check(t, r.MakeRoom())
-	if r.expectFeed(due, r.total()); r.log.End()-r.log.First() > 2*retain {
+	if r.expectFeed(due, r.total()); r.log.End()-r.log.First() > 2*fullRetain {
 		t.Errorf("the log has %d bytes", r.log.End()-r.log.First())
 	}
 }
