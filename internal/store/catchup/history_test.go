@@ -174,6 +174,9 @@ func (w *keepers) settle() {
 	if w.order(1, 100, 0); w.reporting {
 		w.order(1, 100, 0) // The block at which one joined may have no certificate but its child's.
 	}
+	if w.reporting && w.blocks[len(w.blocks)-1].Certificate == nil {
+		w.order(1, 100, 0) // Until it has a child, no peer can prove such a block.
+	}
 	for start := w.now; slices.ContainsFunc(w.up(), func(k *keeper) bool { return k.Holes().Fetching > 0 || w.regains(k) || w.fetchReports(k) }); w.tick() {
 		if w.now > start+2*time.Minute {
 			w.Fatal("an operator is still fetching")

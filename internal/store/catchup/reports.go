@@ -71,11 +71,11 @@ type Reports struct {
 	suspects []place // Damaged stretches of the log.
 }
 
-// OpenReports loads the index. If that is absent or damaged, the survey starts at
+// OpenReports loads the index. If that is absent, damaged or of version 1, the survey starts at
 // the beginning of the log. onLoss is told of blocks that were held and are not.
 func OpenReports(log *wal.Log, g *protocol.Genesis, retainBytes int64, onLoss func(from, to uint64)) (*Reports, error) {
 	r := &Reports{log: log, genesis: g, retain: retainBytes, floor: 1, spacing: startEvery, onLoss: func(s span) { onLoss(s.From, s.To-1) }}
-	if err := r.load(); errors.Is(err, wal.ErrDamaged) || errors.Is(err, wal.ErrPruned) {
+	if err := r.load(); errors.Is(err, wal.ErrDamaged) || errors.Is(err, wal.ErrPruned) || errors.Is(err, errUnweighed) {
 		r.index.spoilt = true
 	} else if err != nil {
 		return nil, fmt.Errorf("read the index of reports: %w", err)
@@ -162,7 +162,9 @@ func (r *Reports) Survey() (done bool, err error) {
 	if r.dropPruned(); r.dueAt == 0 || int64(r.surveyed-r.dueAt) > r.retain/64 {
 		r.weigh()
 	}
-	if r.lost || r.surveyed >= r.index.covered+indexEvery*r.spacing {
+	// After a restart, an index without bundles would say that the rest of the log has none either.
+	misleading := r.index.spoilt && !r.current && len(r.bundles) == 0
+	if !misleading && (r.lost || r.surveyed >= r.index.covered+indexEvery*r.spacing) {
 		r.save()
 	}
 	return done, nil

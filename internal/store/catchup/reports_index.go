@@ -16,8 +16,9 @@ const (
 	indexEvery = 8
 	// maxIndexItems is more than a record has room for.
 	maxIndexItems = wal.MaxRecordBytes / 16
-	unweighed     = -1
 )
+
+var errUnweighed = errors.New("the index has no weights")
 
 // reportsIndex is the state of the chain of records that spares a restart the
 // survey of the whole log. Each record says what is held, and adds some places.
@@ -25,7 +26,7 @@ type reportsIndex struct {
 	last    wal.Loc // The newest record, or 0.
 	covered wal.Loc // How far the log was surveyed then.
 	unsaved []place
-	spoilt  bool // The chain was damaged at the start.
+	spoilt  bool // The chain was of no use at the start.
 }
 
 func (r *Reports) save() {
@@ -42,7 +43,7 @@ func (r *Reports) save() {
 	r.log.SetMark(wal.OwnerReports, x.last)
 }
 
-// load takes in the whole chain, or nothing.
+// load takes in the whole chain, or nothing. Of one that lacks weights it keeps the floor, which no survey could tell.
 func (r *Reports) load() error {
 	var places [][]place
 	var top, floor uint64
@@ -58,6 +59,10 @@ func (r *Reports) load() error {
 		if record.Kind != wal.KindReportsIndex || version == 0 || version > indexVersion || previous >= loc {
 			in.Fail(errors.New("the index is malformed"))
 		}
+		if in.Err() == nil && version < indexVersion {
+			r.floor = max(floor, itsFloor, 1)
+			return errUnweighed
+		}
 		spans := make([]span, in.Count(16, maxIndexItems))
 		for i := range spans {
 			spans[i] = span{From: in.Uint64(), To: in.Uint64()}
@@ -65,11 +70,7 @@ func (r *Reports) load() error {
 		var added []place
 		for in.Len() > 0 && in.Err() == nil {
 			in.Uint8()
-			p := place{span{From: in.Uint64(), To: in.Uint64()}, wal.Loc(in.Uint64()), wal.Loc(in.Uint64()), unweighed}
-			if version == indexVersion {
-				p.bytes = int64(in.Uint64())
-			}
-			added = append(added, p)
+			added = append(added, place{span{From: in.Uint64(), To: in.Uint64()}, wal.Loc(in.Uint64()), wal.Loc(in.Uint64()), int64(in.Uint64())})
 		}
 		if err := in.Finish(); err != nil {
 			return errors.Join(wal.ErrDamaged, err)
@@ -81,17 +82,12 @@ func (r *Reports) load() error {
 	}
 	r.top, r.floor, r.held, r.index = top, max(floor, 1), held, reportsIndex{last: newest}
 	slices.Reverse(places)
-	previous := r.log.First()
 	for _, p := range slices.Concat(places...) {
 		if p.To != 0 {
-			p.bytes = int64(p.end - p.loc)
 			r.shelve(p)
-			continue
+		} else {
+			r.starts = append(r.starts, p)
 		}
-		if p.bytes == unweighed { // All the log since the start before is taken for runs.
-			p.bytes = max(int64(p.end-previous)/2, 0)
-		}
-		r.starts, previous = append(r.starts, p), p.end
 	}
 	r.dropUnheldBundles()
 	return nil

@@ -40,7 +40,8 @@ func (r *Reports) stretch(i int) place {
 	return p
 }
 
-// newestFirst lists the stretches and the bundles by their last blocks. The caller holds both locks.
+// newestFirst lists the stretches and the bundles by their first blocks. So a stretch in which the operator
+// was away comes after what it fetched of that time. The caller holds both locks.
 func (r *Reports) newestFirst() iter.Seq[place] {
 	return func(yield func(place) bool) {
 		bundles := r.bundles
@@ -49,7 +50,7 @@ func (r *Reports) newestFirst() iter.Seq[place] {
 			if i >= 0 {
 				p = r.stretch(i)
 			}
-			if n := len(bundles) - 1; n >= 0 && bundles[n].To > p.To {
+			if n := len(bundles) - 1; n >= 0 && bundles[n].From >= p.From {
 				p, bundles = bundles[n], bundles[:n]
 			} else {
 				i--
@@ -63,16 +64,13 @@ func (r *Reports) newestFirst() iter.Seq[place] {
 
 // reach returns where the blocks, from the newest back, come to so many bytes, or 0.
 // A hole weighs nothing. The caller holds both locks.
-func (r *Reports) reach(room int64) (height uint64) {
+func (r *Reports) reach(room int64) uint64 {
 	for p := range r.newestFirst() {
-		if room <= 0 {
-			return max(height, p.To)
-		}
 		if room -= p.bytes; room <= 0 {
-			height = p.From
+			return p.From
 		}
 	}
-	return height
+	return 0
 }
 
 // weigh raises due, and records as left out what no more bundles are fetched for. The caller holds both locks.
@@ -171,12 +169,9 @@ func (r *Reports) Claims(retain int64, below wal.Loc) (claims []archive.Claim, e
 	room := retain / windowParts
 	from := r.reach(room + room/8)
 	for p := range r.newestFirst() {
-		if p.To <= from {
-			break
-		}
 		claim := archive.Claim{Oldest: p.loc, Bytes: p.bytes}
 		switch {
-		case p.loc >= below || p.end == 0 && len(r.own(p.span)) == 0:
+		case p.To <= from || p.loc >= below || p.end == 0 && len(r.own(p.span)) == 0:
 			continue
 		case p.end != 0:
 			claim.Move = func() error { return r.moveBundle(p) }

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"encoding/binary"
 	"errors"
 	"math"
 	"slices"
@@ -235,5 +236,60 @@ func TestRetentionDoesNotWaitForTheFirstSurveyOfALogWithoutBundles(t *testing.T)
 	h.reopen(leastRetain)
 	if claims, err := h.Claims(leastRetain, h.log.End()); err != nil || len(claims) > 0 || h.current {
 		t.Errorf("it claims %+v: %v", claims, err)
+	}
+}
+
+// The blocks from before an outage share a stretch with those after it.
+func TestOlderReportsTakeNoRoomFromThoseOfAnOutage(t *testing.T) {
+	w := newReportingKeepers(t, 1, leastRetain)
+	w.order(9*28<<10, 1000, 20<<10)
+	w.stop(0)
+	w.order(39*8<<10, 1000, 0)
+	w.start(0)
+	w.settle() // Its second block ends the stretch.
+	w.judge("an outage")
+}
+
+// Version 1 has no weights, and a backfill lies between its starts.
+func TestAnIndexWithoutWeightsIsMadeAgain(t *testing.T) {
+	g, blocks := certifiedChain(t, 60, 3)
+	h := newHolder(t, g, 0, nil)
+	h.spacing = 1
+	for _, b := range blocks {
+		logBlock(h.log, b, false)
+		h.log.Append(wal.KindImported, make([]byte, 64<<10))
+	}
+	h.survey()
+	weighed := slices.Clone(h.starts)
+	index := appendFields(nil, 1, 0, h.top, 7)
+	index = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(append(index, 0, 0, 0, 1), 1), h.top+1)
+	for _, p := range h.starts {
+		index = appendFields(index, 0, p.From, p.To, uint64(p.loc), uint64(p.end))
+	}
+	h.log.SetMark(wal.OwnerReports, h.log.Append(wal.KindReportsIndex, index))
+	for range 2 {
+		h.reopen(0)
+		h.spacing = 1
+		if h.survey(); !slices.Equal(h.starts, weighed) || count(h.held) != 60 || h.floor != 7 {
+			t.Fatalf("it holds %v, has left out all below %d, and has the starts %v in place of %v", h.held, h.floor, h.starts, weighed)
+		}
+	}
+}
+
+func TestRetentionWaitsForANewSurveyThroughARestart(t *testing.T) {
+	g, blocks := certifiedChain(t, 20, 3)
+	h := newHolder(t, g, 0, nil)
+	for range 2*surveyBytes>>20 + 4 {
+		h.log.Append(wal.KindImported, make([]byte, 1<<20))
+		h.log.Append(wal.KindConsensus, nil)
+	}
+	h.survey()
+	copyReports(t, newHolder(t, g, 0, blocks).Reports, h.Reports, span{From: 1, To: 21})
+	h.log.SetMark(wal.OwnerReports, h.log.Append(wal.KindReportsIndex, nil)) // as good as damaged
+	for range 2 {
+		h.reopen(leastRetain)
+		if claims, err := h.Claims(leastRetain, h.log.End()); err != nil || len(claims) == 0 {
+			t.Fatalf("it claims nothing: %v", err)
+		}
 	}
 }
