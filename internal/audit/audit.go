@@ -46,6 +46,18 @@ var ErrOutOfRange = errors.New("the reports do not cover enough")
 
 var errCovered = errors.New("the range is covered")
 
+// FirstHeight returns that of the first block in some reports, or 0 if they have none.
+func FirstHeight(reports io.Reader, g *protocol.Genesis) (height uint64, err error) {
+	err = history.Read(reports, g, func(b history.Block) error {
+		height = b.Block.Height
+		return errCovered
+	})
+	if errors.Is(err, errCovered) {
+		err = nil
+	}
+	return height, err
+}
+
 // Feed calls handle with verified pages, transactions included, from a position
 // on, until handle fails. Client.Follow is one.
 type Feed func(ctx context.Context, from uint64, handle func(*protocol.Proven) error) error
@@ -54,9 +66,13 @@ type Feed func(ctx context.Context, from uint64, handle func(*protocol.Proven) e
 type Options struct {
 	Genesis *protocol.Genesis
 	// Reports is one answer of /v1/reports, or several in order, which may overlap. The audit
-	// starts at block 1, or else after the first checkpoint, unless Whole forbids that.
+	// starts at block 1, or else after the first checkpoint.
 	Reports io.Reader
-	Whole   bool
+	// Saved is the first block of Reports, if they were saved to be audited. The report then names
+	// those of their blocks, from FromHeight on, that could not be recomputed.
+	Saved uint64
+	// Lead, if set, supplies the blocks below Saved, and a certified checkpoint among them to start from.
+	Lead io.Reader
 	// ToHeight, if set, must be covered, and the audit ends at the first certificate
 	// that does. Otherwise it ends at the last.
 	ToHeight uint64
@@ -129,6 +145,7 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	if err := cmp.Or(a.checkSignatures(), a.checking.Wait()); err != nil {
 		return nil, err
 	}
+	a.noteLimits()
 	a.report.Operators = a.conduct.finish(a.orderer)
 	a.report.Cycles = a.conduct.inquiry.finish()
 	var err error
@@ -136,6 +153,19 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 		return nil, err
 	}
 	return &a.report, nil
+}
+
+// noteLimits records all that the audit did not check.
+func (a *auditor) noteLimits() {
+	r := &a.report
+	if from := max(a.Saved, a.FromHeight); a.Saved > 0 && from < r.FirstHeight {
+		r.PassedOver = append(r.PassedOver, Heights{from, r.FirstHeight - 1})
+	}
+	if a.Saved > 0 && len(a.waiting) > 0 {
+		r.PassedOver = append(r.PassedOver, Heights{a.checked.Height + 1, a.last.Height})
+	}
+	r.SignaturesSkipped = a.SkipSignatures
+	r.Complete = len(r.limits()) == 0
 }
 
 // readAndNote returns once every block that was recomputed is in the conduct.
@@ -154,6 +184,11 @@ func (a *auditor) readAndNote() error {
 
 // read takes the reports from as many sources as it needs.
 func (a *auditor) read() error {
+	if a.Lead != nil {
+		if err := history.Read(a.Lead, a.Genesis, a.takeLead); err != nil && !errors.Is(err, errCovered) {
+			return err
+		}
+	}
 	for reports, lacking := a.Reports, uint64(0); ; {
 		err := history.Read(reports, a.Genesis, a.take)
 		if errors.Is(err, errCovered) {
@@ -171,6 +206,18 @@ func (a *auditor) read() error {
 			return err
 		}
 	}
+}
+
+// takeLead leaves the saved blocks to the saved reports. It starts at no uncertified
+// checkpoint, by which its source could make those fail.
+func (a *auditor) takeLead(b history.Block) error {
+	if b.Block.Height >= a.Saved {
+		return errCovered
+	}
+	if b.Certificate == nil {
+		b.Checkpoint = nil
+	}
+	return a.take(b)
 }
 
 // take holds blocks back until a certificate vouches for them, so that nothing
@@ -229,9 +276,6 @@ func (a *auditor) startAt(b history.Block) error {
 	}
 	if a.FromHeight > 0 && c.Block.Height >= a.FromHeight || a.FromTime > 0 && c.Time > a.FromTime {
 		return fmt.Errorf("%w: their first checkpoint is at block %d", ErrOutOfRange, c.Block.Height)
-	}
-	if a.Whole {
-		return fmt.Errorf("%w: their blocks before %d cannot be checked without earlier ones", ErrOutOfRange, c.Block.Height+1)
 	}
 	if b.Certificate == nil && a.FeedSize != nil && c.Size > *a.FeedSize {
 		return fmt.Errorf("%w: their first checkpoint has no certificate, and is beyond the feed", ErrOutOfRange)

@@ -3,6 +3,8 @@ package audit
 import (
 	"bytes"
 	"errors"
+	"fmt"
+	"io"
 	"reflect"
 	"slices"
 	"strings"
@@ -81,7 +83,7 @@ func auditFromEveryStart(t *testing.T, w *world, filtered uint64) {
 	}
 }
 
-func TestSavedRangesPassOnlyIfAllOfThemIsChecked(t *testing.T) {
+func TestSavedRangesAreCompleteOnlyIfAllOfThemIsChecked(t *testing.T) {
 	w := newWorld(t)
 	var exports [][]byte
 	for _, from := range []uint64{1, 14, 20} { // the second follows the first, and the third overlaps it
@@ -91,17 +93,51 @@ func TestSavedRangesPassOnlyIfAllOfThemIsChecked(t *testing.T) {
 		}
 		exports = append(exports, w.export(from))
 	}
-	whole := func(exports ...[]byte) (*Report, error) {
-		return Run(t.Context(), Options{Genesis: w.g, Reports: bytes.NewReader(slices.Concat(exports...)), Feed: w.feed, Whole: true})
+	whole := func(lead io.Reader, from uint64, exports ...[]byte) (*Report, error) {
+		first, err := FirstHeight(bytes.NewReader(exports[0]), w.g)
+		must(t, err)
+		return Run(t.Context(), Options{Genesis: w.g, Reports: bytes.NewReader(slices.Concat(exports...)), Feed: w.feed, Saved: first, Lead: lead, FromHeight: from})
 	}
-	if report, err := whole(exports...); err != nil || report.Blocks != w.last.Height || report.Positions != 36 {
+	if report, err := whole(nil, 0, exports...); err != nil || report.Blocks != w.last.Height || report.Positions != 36 || !report.Complete {
 		t.Errorf("all three: %+v, %v", report, err)
 	}
-	if _, err := whole(exports[1]); !errors.Is(err, ErrOutOfRange) {
-		t.Errorf("the second alone: %v", err)
+	if _, err := whole(nil, 14, exports[1]); !errors.Is(err, ErrOutOfRange) {
+		t.Errorf("the second alone, from its start: %v", err)
 	}
-	if _, err := whole(exports[0], exports[2]); err == nil || errors.Is(err, ErrViolation) {
+	report, err := whole(nil, 0, exports[1])
+	if must(t, err); report.Complete || !strings.Contains(printed(t, report), fmt.Sprint("NOT CHECKED: the saved blocks 14 to ", report.FirstHeight-1)) {
+		t.Errorf("the second alone:\n%s", printed(t, report))
+	}
+	// The lead goes on past the saved blocks, and must not stand in for them.
+	report, err = whole(bytes.NewReader(w.export(2)), 14, exports[1])
+	if err != nil || !report.Complete || report.FirstHeight > 14 || report.FirstHeight+report.Blocks != 26 {
+		t.Errorf("the second with a lead: %+v, %v", report, err)
+	}
+	if _, err := whole(nil, 0, exports[0], exports[2]); err == nil || errors.Is(err, ErrViolation) {
 		t.Errorf("with a gap: %v", err)
+	}
+}
+
+func TestAnAuditIsCompleteOnlyIfItCheckedAll(t *testing.T) {
+	for limit, options := range map[string]Options{
+		"":                              {},
+		"the saved blocks 4 to 5":       {Saved: 1},
+		"the transactions' own":         {SkipSignatures: true},
+		"1 references in blocks 2 to 2": {},
+	} {
+		w := worldOf(t, false)
+		if w.send(1); strings.Contains(limit, "references") {
+			w.sendSpoilt(badSignature, pool.Invalid, 2)
+		}
+		w.run(2)
+		w.uncertified = true
+		w.run(2)
+		options.Genesis, options.Feed, options.Reports = w.g, w.feed, bytes.NewReader(w.export(1))
+		report, err := Run(t.Context(), options)
+		must(t, err)
+		if text := printed(t, report); report.Complete != (limit == "") || report.Complete == strings.Contains(text, "NOT CHECKED") || !strings.Contains(text, limit) {
+			t.Errorf("complete: %v; want %q in:\n%s", report.Complete, limit, text)
+		}
 	}
 }
 

@@ -26,7 +26,7 @@ func (a *auditor) replay(b history.Block, size uint64) error {
 			// Either it is validly signed, or more than f operators listed a forgery.
 			return a.violation(fmt.Sprintf("most operators listed transaction %s, and the feed does not have it in its place", tx.ID))
 		}
-		a.report.noteUnchecked(tx.Ref)
+		a.report.noteUnchecked(tx.Ref, b.Block.Height)
 	}
 	origins, idle := make([]origin, len(sealed.Txs)), len(ordered.Txs)+len(ordered.Ignored)-len(sealed.Txs)
 	for i, tx := range sealed.Txs {

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"strings"
@@ -18,10 +19,17 @@ type Report struct {
 	Certificates  uint64 `json:"certificates"`
 	FirstPosition uint64 `json:"first_position"`
 	Positions     uint64 `json:"positions"`
+	// Complete means that nothing was left unchecked. Otherwise PassedOver, Filtered,
+	// SignaturesSkipped or StartUncertified says what was.
+	Complete bool `json:"complete"`
+	// PassedOver lists the saved blocks that no checkpoint precedes, or no certificate follows.
+	PassedOver []Heights `json:"passed_over,omitempty"`
 	// Filtered counts the references that an earlier edition ordered and that took no position. The
 	// audit cannot check why. Unchecked has the first maxUnchecked, for their senders to compare.
-	Filtered  uint64         `json:"filtered"`
-	Unchecked []protocol.Ref `json:"unchecked,omitempty"`
+	Filtered          uint64         `json:"filtered"`
+	FilteredWithin    Heights        `json:"filtered_within,omitzero"`
+	Unchecked         []protocol.Ref `json:"unchecked,omitempty"`
+	SignaturesSkipped bool           `json:"signatures_skipped,omitempty"`
 	// Forced counts the references forced out of a cycle, and ValveBlocks the
 	// blocks in which the valve was open.
 	Forced      uint64 `json:"forced"`
@@ -36,9 +44,16 @@ type Report struct {
 	Explanation *Explanation `json:"explanation,omitempty"`
 }
 
+// Heights is some blocks in a row, both ends included.
+type Heights struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+}
+
 const maxUnchecked = 1 << 16
 
-func (r *Report) noteUnchecked(ref protocol.Ref) {
+func (r *Report) noteUnchecked(ref protocol.Ref, height uint64) {
+	r.FilteredWithin = Heights{cmp.Or(r.FilteredWithin.First, height), height}
 	if r.Filtered++; len(r.Unchecked) < maxUnchecked {
 		r.Unchecked = append(r.Unchecked, ref)
 	}
@@ -55,17 +70,36 @@ func (r *Report) count(b history.Block, sealed *ledger.Sealed) {
 	}
 }
 
+// limits says what was not checked.
+func (r *Report) limits() (limits []string) {
+	for _, h := range r.PassedOver {
+		why := "no certificate follows them. Join the next export to the file"
+		if h.Last < r.FirstHeight {
+			why = "no checkpoint before them was to be had. Join the export before to the file"
+		}
+		limits = append(limits, fmt.Sprintf("the saved blocks %d to %d, since %s.", h.First, h.Last, why))
+	}
+	if r.StartUncertified {
+		limits = append(limits, "what was pending at the start, whose checkpoint has no certificate of its own. Start earlier.")
+	}
+	if r.Filtered > 0 {
+		limits = append(limits, fmt.Sprintf("%d references in blocks %d to %d took no position. Their earlier edition kept only a hash of each, "+
+			"so nothing shows that they were forgeries or repeats. --json lists them.", r.Filtered, r.FilteredWithin.First, r.FilteredWithin.Last))
+	}
+	if r.SignaturesSkipped {
+		limits = append(limits, "the transactions' own signatures.")
+	}
+	return limits
+}
+
 // Print writes the report for people: the explanation if it has one, and else
 // the operators' conduct and who made cycles.
 func (r *Report) Print(w io.Writer) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "Blocks %d to %d match their %d certificates: %d positions recomputed, from position %d.\n",
 		r.FirstHeight, r.FirstHeight+r.Blocks-1, r.Certificates, r.Positions, r.FirstPosition)
-	if r.StartUncertified {
-		fmt.Fprintln(table, "The starting checkpoint has no certificate of its own; start earlier to check what was pending there.")
-	}
-	if r.Filtered > 0 {
-		fmt.Fprintf(table, "NOT CHECKED: %d references of an earlier edition took no position, as forgeries or repeats. --json lists them.\n", r.Filtered)
+	for _, limit := range r.limits() {
+		fmt.Fprintln(table, "NOT CHECKED:", limit)
 	}
 	if r.Explanation != nil {
 		r.Explanation.print(table)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"runtime"
 	"slices"
 	"strings"
@@ -62,7 +63,7 @@ type auditRun struct {
 	options   audit.Options
 	doublings int       // of the time for which a source is read before the next is
 	shown     time.Time // when progress was last printed
-	advanced  bool      // a block has matched its certificate
+	advanced  bool      // a block has matched its certificate, and not just one that leads up to a saved file
 }
 
 func (c *auditCommand) Run(ctx context.Context, out *console) error {
@@ -104,18 +105,6 @@ func (r *auditRun) blocks(span protocol.Stamp) uint64 {
 	return uint64(span/tick) + 1
 }
 
-func (r *auditRun) auditSaved(ctx context.Context) (*audit.Report, error) {
-	r.options.FromHeight, r.options.Whole = r.From, r.From == 0
-	report, err := r.auditFrom(ctx, 0, 0)
-	switch {
-	case errors.Is(err, audit.ErrOutOfRange):
-		return nil, fmt.Errorf("%w; join the export before them to the file's start, or begin later with --from", err)
-	case err == nil && report.FirstHeight+report.Blocks <= r.From:
-		return nil, fmt.Errorf("the certified reports end before block %d", r.From)
-	}
-	return report, err
-}
-
 func (r *auditRun) auditRange(ctx context.Context) (*audit.Report, error) {
 	if r.saved() {
 		return r.auditSaved(ctx)
@@ -133,7 +122,7 @@ func (r *auditRun) auditRange(ctx context.Context) (*audit.Report, error) {
 	} else {
 		r.options.FromHeight = from // an operator with a new disk starts later
 	}
-	report, err := r.auditFrom(ctx, from, to)
+	report, err := r.auditFrom(ctx, r.sources(), from, to)
 	if errors.Is(err, audit.ErrOutOfRange) && r.Reports == "" {
 		return nil, fmt.Errorf("no operator has the start of the range, so start later with --from or --last; %w", err)
 	}
@@ -173,44 +162,43 @@ func (r *auditRun) explain(ctx context.Context) (*audit.Report, error) {
 		return nil, errors.New("--explain needs two different transactions")
 	}
 	r.options.Explain = &entries
+	if r.saved() {
+		return r.auditFrom(ctx, r.sources(), 0, 0)
+	}
 	// Most reports of a transaction come within a second of its block.
 	first, second := min(heights[0], heights[1]), r.blocks(protocol.Second)
 	last := max(heights[0], heights[1])
-	return r.auditFrom(ctx, first-min(first, second), max(last, min(last+second, r.head().Height)))
+	return r.auditFrom(ctx, r.sources(), first-min(first, second), max(last, min(last+second, r.head().Height)))
 }
 
 // auditFrom tries every source for a start, since each may lack any block. It passes only if it
 // has checked block to, unless the reports are saved.
-func (r *auditRun) auditFrom(ctx context.Context, from, to uint64) (*audit.Report, error) {
+func (r *auditRun) auditFrom(ctx context.Context, sources []string, from, to uint64) (report *audit.Report, err error) {
 	r.options.Progress = func(p audit.Progress) { r.progress(p, to) }
 	r.options.FeedSize = new(r.head().Size)
-	turns := &rotation{run: r, sources: r.sources()}
-	if !r.saved() {
-		r.options.ToHeight = to
-		r.options.Resume = func(height, lacking uint64, cause error) (io.Reader, error) {
-			return turns.resume(ctx, height, lacking, cause)
+	starts := rotation{run: r, sources: sources, at: -1}
+	var failure error
+	for starts.next(err) {
+		if failure != nil {
+			fmt.Fprintf(r.console.err, "%v; trying %s\n", failure, starts.source())
 		}
-	}
-	for {
-		var failure error
-		for i, source := range turns.sources {
-			if failure != nil {
-				fmt.Fprintf(r.console.err, "%v; trying %s\n", failure, source)
+		later := &resumer{rotation: starts}
+		if !r.saved() {
+			r.options.ToHeight = to
+			r.options.Resume = func(height, lacking uint64, cause error) (io.Reader, error) {
+				return later.resume(ctx, height, lacking, cause)
 			}
-			r.advanced, turns.at, turns.height = false, i, 0
-			report, err := r.auditSource(ctx, source, from)
-			turns.close()
-			// A gap at the very start may follow from a false checkpoint.
-			if err == nil || errors.Is(err, audit.ErrViolation) || errors.Is(err, errGap) && r.advanced || ctx.Err() != nil {
-				return report, err
-			}
-			turns.note(err)
-			failure = fmt.Errorf("%s: %w", source, err)
 		}
-		if !turns.lengthen() {
-			return nil, failure
+		r.advanced = false
+		report, err = r.auditSource(ctx, starts.source(), from)
+		later.close()
+		// A gap at the very start may follow from a false checkpoint. No other source mends a saved file.
+		if err == nil || errors.Is(err, audit.ErrViolation) || r.advanced && (errors.Is(err, errGap) || r.saved()) || ctx.Err() != nil {
+			return report, err
 		}
+		failure = fmt.Errorf("%s: %w", starts.source(), err)
 	}
+	return nil, failure
 }
 
 // auditSource asks for ever earlier reports until they start at a checkpoint that
@@ -218,21 +206,37 @@ func (r *auditRun) auditFrom(ctx context.Context, from, to uint64) (*audit.Repor
 func (r *auditRun) auditSource(ctx context.Context, source string, from uint64) (*audit.Report, error) {
 	for margin := r.blocks(ledger.CheckpointInterval * 5 / 4); ; margin *= 2 {
 		start := max(from-min(from, margin), 1)
-		reports, err := r.open(ctx, source, start)
-		if err != nil {
-			return nil, err
-		}
-		r.options.Reports = reports
-		report, err := audit.Run(ctx, r.options)
-		reports.Close()
-		if !errors.Is(err, audit.ErrOutOfRange) || start == 1 || r.saved() || margin > r.blocks(maxLookBack) {
+		report, err := r.auditOnce(ctx, source, start)
+		if !errors.Is(err, audit.ErrOutOfRange) || start == 1 || margin > r.blocks(maxLookBack) {
 			return report, err
 		}
 	}
 }
 
+// auditOnce reads a source from a height on. With a saved file, any other source only leads up to that.
+func (r *auditRun) auditOnce(ctx context.Context, source string, start uint64) (*audit.Report, error) {
+	options := r.options
+	if !r.saved() || source != r.Reports {
+		reports, err := r.open(ctx, source, start)
+		if err != nil {
+			return nil, err
+		}
+		defer reports.Close()
+		options.Reports = reports
+	}
+	if r.saved() {
+		file, err := os.Open(r.Reports)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		options.Lead, options.Reports = options.Reports, file
+	}
+	return audit.Run(ctx, options)
+}
+
 func (r *auditRun) progress(p audit.Progress, to uint64) {
-	r.advanced = r.advanced || p.Position >= p.Start
+	r.advanced = r.advanced || p.Position >= p.Start && p.Height >= r.options.Saved
 	if time.Since(r.shown) < 2*time.Second {
 		return
 	}

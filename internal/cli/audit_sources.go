@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -30,53 +29,59 @@ var (
 	errTurnOver = errors.New("its turn is over")
 )
 
-// rotation goes on from where one source stopped, with each of the others in turn.
+// rotation asks each source in turn, and goes round again with longer turns if those may have been too short.
 type rotation struct {
 	run     *auditRun
 	sources []string
 
-	at      int    // the source in use
+	at      int  // the source in use
+	asked   int  // the sources asked in this round
+	hurried bool // one of them ran out of time
+}
+
+func (t *rotation) source() string { return t.sources[t.at] }
+
+// next moves on from a source that has failed so, and reports whether any is left.
+func (t *rotation) next(failure error) bool {
+	if t.hurried = t.hurried || errors.Is(failure, errTurnOver); t.asked == len(t.sources) {
+		if !t.hurried || t.run.doublings == maxTurnDoublings {
+			return false
+		}
+		t.run.doublings, t.asked, t.hurried = t.run.doublings+1, 0, false
+	}
+	t.at, t.asked = (t.at+1)%len(t.sources), t.asked+1
+	return true
+}
+
+// resumer goes on from where one source stopped, with each of the others in turn.
+type resumer struct {
+	rotation
 	height  uint64 // the block last asked for
-	asked   int    // the sources asked for it
-	hurried bool   // one of them ran out of time
 	reports io.ReadCloser
 }
 
-func (t *rotation) resume(ctx context.Context, height, lacking uint64, cause error) (io.Reader, error) {
+func (t *resumer) resume(ctx context.Context, height, lacking uint64, cause error) (io.Reader, error) {
 	t.close()
 	if errors.Is(cause, protocol.ErrUnknownCommittee) {
 		t.run.learn(ctx)
 	}
-	if t.note(cause); height != t.height {
-		t.height, t.asked, t.hurried = height, 0, false
+	failure := cause
+	if height != t.height { // A new round begins, and that source has done its part.
+		t.height, t.asked, t.hurried, failure = height, 0, false, nil
 	}
-	for (t.asked < len(t.sources) || t.lengthen()) && ctx.Err() == nil {
-		failed := t.sources[t.at]
-		t.at, t.asked = (t.at+1)%len(t.sources), t.asked+1
-		fmt.Fprintf(t.run.console.err, "%s: %v; going on from block %d at %s\n", failed, cause, height, t.sources[t.at])
-		if t.reports, cause = t.run.open(ctx, t.sources[t.at], height); cause == nil {
+	for failed := t.source(); ctx.Err() == nil && t.next(failure); failed, failure = t.source(), cause {
+		fmt.Fprintf(t.run.console.err, "%s: %v; going on from block %d at %s\n", failed, cause, height, t.source())
+		if t.reports, cause = t.run.open(ctx, t.source(), height); cause == nil {
 			return t.reports, nil
 		}
-		t.note(cause)
 	}
 	if t.run.Reports != "" {
 		return nil, cmp.Or(ctx.Err(), fmt.Errorf("it does not give block %d: %w", lacking, cause))
 	}
-	return nil, cmp.Or(ctx.Err(), fmt.Errorf("%w of block %d, as seen from here; %s: %w", errGap, lacking, t.sources[t.at], cause))
+	return nil, cmp.Or(ctx.Err(), fmt.Errorf("%w of block %d, as seen from here; %s: %w", errGap, lacking, t.source(), cause))
 }
 
-func (t *rotation) note(failure error) { t.hurried = t.hurried || errors.Is(failure, errTurnOver) }
-
-// lengthen begins another round with longer turns, if those of the last may have been too short.
-func (t *rotation) lengthen() bool {
-	if !t.hurried || t.run.doublings == maxTurnDoublings {
-		return false
-	}
-	t.run.doublings, t.asked, t.hurried = t.run.doublings+1, 0, false
-	return true
-}
-
-func (t *rotation) close() {
+func (t *resumer) close() {
 	if t.reports != nil {
 		t.reports.Close()
 		t.reports = nil
@@ -86,10 +91,15 @@ func (t *rotation) close() {
 // learn fetches the committees. If one is missed, the first block that needs it says so.
 func (r *auditRun) learn(ctx context.Context) { _ = r.session.LearnCommittees(ctx) }
 
-func (r *auditRun) sources() (urls []string) {
+func (r *auditRun) sources() []string {
 	if r.Reports != "" {
 		return []string{r.Reports}
 	}
+	return r.nodes()
+}
+
+// nodes returns the addresses of the network, nearest first.
+func (r *auditRun) nodes() (urls []string) {
 	distance := func(node client.NodeStatus) time.Duration {
 		if node.Err != nil {
 			return time.Hour
@@ -108,14 +118,11 @@ func (r *auditRun) sources() (urls []string) {
 }
 
 func (r *auditRun) open(ctx context.Context, source string, from uint64) (io.ReadCloser, error) {
-	if r.saved() {
-		return os.Open(source)
-	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	download := &download{cancel: cancel, timer: time.AfterFunc(reportsPatience, func() {
 		cancel(fmt.Errorf("no reports came for %v", reportsPatience))
 	})}
-	if r.Reports == "" {
+	if source != r.Reports {
 		turn := time.AfterFunc(firstTurn<<r.doublings, func() { cancel(errTurnOver) })
 		context.AfterFunc(ctx, func() { turn.Stop() })
 	}

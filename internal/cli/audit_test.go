@@ -114,6 +114,43 @@ func TestAuditOfARunningNetwork(t *testing.T) {
 	}
 }
 
+func TestASavedRangeIsAuditedFromItsFirstBlockOrSaysWhatItPassedOver(t *testing.T) {
+	g := startOperators(t)
+	submitWhenUp(t)
+	operator, err := url.Parse(g.Operators[0].ClientURL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	proxy := httputil.NewSingleHostReverseProxy(operator)
+	follower := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/v1/reports" {
+			http.NotFound(w, r)
+		} else {
+			proxy.ServeHTTP(w, r)
+		}
+	}))
+	defer follower.Close()
+	var output string
+	doortest.Eventually(t, "a file with a checkpoint passes, with only the feed to be had", func() bool {
+		export, status := httptest.NewRecorder(), 0
+		proxy.ServeHTTP(export, httptest.NewRequest(http.MethodGet, "/v1/reports?from=2", nil))
+		if os.WriteFile("reports.bin", export.Body.Bytes(), 0o600) != nil {
+			return false
+		}
+		status, output = runCommand(t, "audit", "--reports", "reports.bin", "--via", follower.URL)
+		return status == 0
+	})
+	if !strings.Contains(output, "NOT CHECKED: the saved blocks 2 to") {
+		t.Errorf("it says:\n%s", output)
+	}
+	if status, output := runCommand(t, "audit", "--reports", "reports.bin", "--via", follower.URL, "--from", "2"); status != 1 {
+		t.Errorf("with --from it says:\n%s", output)
+	}
+	if status, output := runCommand(t, "audit", "--reports", "reports.bin"); status != 0 || !strings.Contains(output, "Blocks 1 to") {
+		t.Errorf("with the operators it says:\n%s", output)
+	}
+}
+
 // Whichever source is asked first sends half of its reports, and has nothing when it is asked again.
 func TestAnAuditGoesOnAtAnotherSource(t *testing.T) {
 	g := startOperators(t)
