@@ -232,7 +232,7 @@ groups:
         labels: {severity: warn}
         annotations:
           summary: "Over 1% of frames reach the lane too late for the time at which they were read."
-          description: "For those frames this operator counts among the f. Look for a door that is overloaded, or far from the core."
+          description: "This operator refuses those frames. Look for a door that is overloaded, or far from the core."
 
       - alert: TidewaterCertificateExpiring
         expr: tidewater_certificate_expiry_timestamp_seconds - time() < 14 * 86400

@@ -117,6 +117,23 @@ func TestADoorThatIsCutOffTakesNoStreamAndAnswersNoProbeThoughItSharesItsURL(t *
 	}
 }
 
+func TestADoorThatItsCoreDoesNotHearAnswersNoProbe(t *testing.T) {
+	r := newRig(t, nil)
+	side := r.door.Join(&slowLink{rig: r, line: r.desk.Attach(door.New(r.config).Join(nil))})
+	tell := func(unheard time.Duration) {
+		side.Deliver(&seam.Delivery{State: &seam.State{Head: protocol.Head{Ready: true}, Doors: []string{"http://a", "http://a"}, Unheard: unheard}})
+	}
+	tell(0)
+	w := r.dial(1)
+	for _, unheard := range []time.Duration{seam.MaxTrail, protocol.Heartbeat} {
+		tell(unheard)
+		w.say(&protocol.Watch{})
+		if r.run(); len(w.heard) != 1 {
+			t.Errorf("unheard for %v, it has answered %d probes", unheard, len(w.heard))
+		}
+	}
+}
+
 func TestWhatADoorReadInTimeIsListedOrRefusedAtOnce(t *testing.T) {
 	for name, test := range map[string]struct {
 		life, heldUp time.Duration
@@ -124,7 +141,7 @@ func TestWhatADoorReadInTimeIsListedOrRefusedAtOnce(t *testing.T) {
 		busy         int
 	}{
 		"the lane has waited":    {life: 30 * millisecond, heldUp: seam.MaxTrail - 10*millisecond, listed: true},
-		"the lane has passed it": {life: 30 * millisecond, heldUp: 3 * seam.MaxTrail, busy: 1},
+		"the lane has passed it": {life: 30 * millisecond, heldUp: 2 * seam.MaxHold, busy: 1},
 		"it was read too late":   {life: -30 * millisecond, heldUp: 3 * seam.MaxTrail},
 	} {
 		f := newFarDoor(t)

@@ -32,7 +32,8 @@ type rig struct {
 
 	drafted []desk.Frame
 	listed  []listing
-	discard bool // for benchmarks
+	late    []protocol.ID // the first of each frame that was turned away
+	discard bool          // for benchmarks
 }
 
 type listing struct {
@@ -95,6 +96,12 @@ func (r *rig) Draft(frames []desk.Frame) desk.Draft {
 func (d rigDraft) List(frame int, stamp protocol.Stamp) {
 	if !d.discard {
 		d.listed = append(d.listed, listing{stamp, d.drafted[d.first+frame].Items})
+	}
+}
+
+func (d rigDraft) TurnAway(frame int, _ protocol.Stamp) {
+	if !d.discard {
+		d.late = append(d.late, d.drafted[d.first+frame].Items[0].ID)
 	}
 }
 

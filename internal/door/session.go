@@ -33,6 +33,7 @@ type state struct {
 	changes uint32 // of doors
 	several bool   // the desk has other doors, if only at the same URL
 	came    time.Duration
+	unheard time.Duration // see seam.State
 }
 
 // headAt returns the Head to send now. A desk that has fallen silent is not ready.
@@ -43,8 +44,10 @@ func (s *state) headAt(now time.Duration) protocol.Head {
 	return head
 }
 
-// cutOff reports whether the desk has fallen silent, and clients would do better at another of its doors.
-func (s *state) cutOff(now time.Duration) bool { return s.several && now-s.came >= protocol.Heartbeat }
+// cutOff reports whether the desk has fallen silent or does not hear the door, and clients would do better at another of its doors.
+func (s *state) cutOff(now time.Duration) bool {
+	return s.several && now-s.came+s.unheard >= protocol.Heartbeat
+}
 
 // live returns the session, if there is one and its desk has spoken.
 func (d *Door) live() *session {
@@ -98,7 +101,8 @@ func (s *session) Deliver(delivery *seam.Delivery) {
 			mark: send.Mark, last: send.Close, confirm: send.Frame == seam.NoFrame}
 	})
 	if news := delivery.State; news != nil {
-		next := &state{head: news.Head, advice: news.Advice, sieve: news.Sieve, moved: news.Moved, several: len(news.Doors) > 1, came: d.config.Now()}
+		next := &state{head: news.Head, advice: news.Advice, sieve: news.Sieve, moved: news.Moved, several: len(news.Doors) > 1,
+			came: d.config.Now(), unheard: news.Unheard}
 		if last := s.state.Load(); last != nil {
 			next.doors, next.changes = last.doors, last.changes
 			if !news.Beat {

@@ -106,7 +106,7 @@ func TestTrapASlowDoorCannotHoldTheLane(t *testing.T) {
 	r.now += millisecond
 	r.dial(2).submit(txs[1])
 	r.run()
-	r.now += seam.MaxTrail + millisecond
+	r.now += seam.MaxHold + millisecond
 	horizon := r.take()
 	if r.expectListed(txs[1]); horizon < r.clock()-protocol.SpanOf(seam.MaxTrail)-1 {
 		t.Fatalf("the lane trails by %v", (r.clock() - horizon).Duration())
@@ -114,8 +114,8 @@ func TestTrapASlowDoorCannotHoldTheLane(t *testing.T) {
 	batch, _ := other.Next()
 	other.Finish(batch)
 	r.take()
-	if r.expectListed(txs[1], txs[0]); r.listed[1].stamp != horizon+1 || counter(t, registry, "tidewater_late_frames_total") != 1 {
-		t.Errorf("the late frame has stamp %d after horizon %d, or was not counted", r.listed[1].stamp, horizon)
+	if r.expectListed(txs[1]); !slices.Equal(r.late, []protocol.ID{r.ID(txs[0])}) || counter(t, registry, "tidewater_late_frames_total") != 1 {
+		t.Error("the late frame was not turned away, or was not counted")
 	}
 }
 
@@ -461,11 +461,11 @@ func TestABurstIsShedOnceItsChecksWouldOutlastTheLanesWait(t *testing.T) {
 	}
 }
 
-// A starved process may not let its own door say anything for a while.
-func TestTheDesksOwnDoorIsWaitedForThoughItIsSilent(t *testing.T) {
+// A starved process may not let a door say anything for a while.
+func TestADoorIsWaitedForThoughItIsSilent(t *testing.T) {
 	r := newRig(t, nil)
 	own := door.New(r.config)
-	door.Beside(own, r.desk.Attach).SetOwn()
+	door.Beside(own, r.desk.Attach)
 	own.Pulse()
 	txs := signMany(r.sequencer, 0, 2, 8)
 	r.dialAt(own, 1, true).submit(txs[0])

@@ -32,6 +32,6 @@ func (n *node) openDoor() {
 	outer.Calls = n.desk.Handler()
 	n.door = door.New(outer)
 	if n.ClientListen != "" {
-		door.Beside(n.door, n.desk.Attach).SetOwn()
+		door.Beside(n.door, n.desk.Attach)
 	}
 }

@@ -55,9 +55,12 @@ func (in *Intake) Draft(frames []desk.Frame) desk.Draft {
 	return d
 }
 
-func (d *draft) List(frame int, stamp protocol.Stamp) {
+func (d *draft) List(frame int, stamp protocol.Stamp)     { d.arrive(frame, stamp, false) }
+func (d *draft) TurnAway(frame int, stamp protocol.Stamp) { d.arrive(frame, stamp, true) }
+
+func (d *draft) arrive(frame int, stamp protocol.Stamp, late bool) {
 	for _, a := range d.arrivals[d.starts[frame]:d.starts[frame+1]] {
-		a.Stamp = stamp
+		a.Stamp, a.Late = stamp, late
 		d.intake.Arrivals = append(d.intake.Arrivals, a)
 	}
 }

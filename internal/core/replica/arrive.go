@@ -37,6 +37,8 @@ type Client interface{ Refuse([]protocol.Refusal) }
 // Arrival is a frame, or a part of a long one, that is ready for Turn.
 type Arrival struct {
 	Stamp protocol.Stamp
+	// Late says that the lane has passed the time at which it was read, so it must not be listed.
+	Late bool
 
 	run      *pool.Run // a draft
 	forward  bool
@@ -115,7 +117,7 @@ func (r *Replica) admit(a *Arrival) {
 	}
 	switch few := run.Listers.Len() <= r.Genesis.F(); {
 	case run.Listed:
-	case !r.reporting() || few && r.crowded() && r.exclusive(a, source) || a.recalled != nil && a.recalled.Load():
+	case a.Late || !r.reporting() || few && r.crowded() && r.exclusive(a, source) || a.recalled != nil && a.recalled.Load():
 		r.turnAway(a, run)
 	default:
 		listed := r.list(run, a.Stamp, r.formFor(a, run, source), func(i int) bool { return !a.admitted(i) })

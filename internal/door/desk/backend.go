@@ -31,6 +31,9 @@ type Backend interface {
 type Draft interface {
 	// List is called by Desk.Take, once for each frame, in the order of the stamps.
 	List(frame int, stamp protocol.Stamp)
+	// TurnAway is called in place of List for a frame that came too late for its place. The backend
+	// refuses what was admitted of it, unless it has listed that on a peer's word.
+	TurnAway(frame int, stamp protocol.Stamp)
 }
 
 // Worker is a Backend that orders transactions itself.

@@ -34,7 +34,7 @@ type Line struct {
 func (d *Desk) Attach(door seam.Door) *Line {
 	l := &Line{desk: d, door: door, clients: map[seam.Stream]*Client{}}
 	l.judge.desk, l.judge.line = d, l
-	credit := d.merge.join(&l.queue, door, d.config.Limits)
+	credit := d.merge.join(&l.queue, d.config.Now(), door, d.config.Limits)
 	d.mu.Lock()
 	d.lines = append(d.lines, l)
 	d.mu.Unlock()
@@ -45,9 +45,6 @@ func (d *Desk) Attach(door seam.Door) *Line {
 
 // SetDelay gives half of the last round trip to the door, before the batches that came with it.
 func (l *Line) SetDelay(delay time.Duration) { l.desk.merge.setDelay(&l.queue, delay) }
-
-// SetOwn says that the door is in the desk's process, and so cannot die or be cut off alone.
-func (l *Line) SetOwn() { l.queue.alive.Add(1) }
 
 // Close ends the session. What the door has handed over is still listed.
 func (l *Line) Close() {
@@ -70,8 +67,6 @@ func (l *Line) Hand(batch *seam.Batch) {
 		d.merge.add(&l.queue, now, batch, nil, seam.Credit{})
 		return
 	}
-	l.queue.alive.Add(1)
-	defer l.queue.alive.Add(-1)
 	j.judge(now, batch)
 	var draft Draft
 	if len(j.frames) > 0 {

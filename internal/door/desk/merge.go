@@ -5,7 +5,6 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tidewater/internal/door/seam"
@@ -28,21 +27,19 @@ type merge struct {
 }
 
 // queue is one door's part of the merge. Its times are by the door's stopwatch, so one
-// connection's frames keep their order however the estimate of the offset moves.
+// connection's frames keep their order however the estimate of the offset moves. Until the door is heard, they are by the desk's.
 type queue struct {
 	door    seam.Door
 	entries []entry // by the time of reading
 	next    int     // the first that Take has not listed
 	left    bool
-	// alive is above zero while the door's silence is known not to be its death.
-	alive atomic.Int32
 
 	heard    bool
 	offset   offset
 	delay    time.Duration // half of the last round trip
 	sent     time.Duration // of the last batch
 	complete time.Duration // all that was read before it has come
-	listed   time.Duration // the lane has passed it
+	passed   time.Duration // by the desk's stopwatch: the lane has gone this far without waiting for the door
 
 	window window
 }
@@ -52,6 +49,7 @@ type entry struct {
 	read  time.Duration
 	draft Draft
 	frame int32
+	late  bool // the lane has passed its place
 	cost  struct{ items, bytes uint32 }
 }
 
@@ -60,10 +58,11 @@ type grant struct {
 	credit seam.Credit
 }
 
-func (m *merge) join(q *queue, door seam.Door, limits Limits) seam.Credit {
+func (m *merge) join(q *queue, now time.Duration, door seam.Door, limits Limits) seam.Credit {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	q.door, q.window.size, m.limits, m.queues = door, limits.FirstWindow, limits, append(m.queues, q)
+	q.sent, q.complete = now, now
 	return q.window.grant()
 }
 
@@ -90,7 +89,7 @@ func (m *merge) transit(q *queue, now, sent time.Duration) (transit, horizon pro
 }
 
 // add queues the entries of a batch that came at now and spent some credit. It returns
-// any new credit, and how many frames came too late for their stamps.
+// any new credit, and how many frames came too late for their places.
 func (m *merge) add(q *queue, now time.Duration, batch *seam.Batch, entries []entry, spent seam.Credit) (credit seam.Credit, late int) {
 	sortEntries(entries)
 	m.mu.Lock()
@@ -98,19 +97,14 @@ func (m *merge) add(q *queue, now time.Duration, batch *seam.Batch, entries []en
 	if q.left {
 		return credit, 0
 	}
-	before := q.offset.value
-	if q.offset.observe(batch.Sent, now-batch.Sent, q.delay, !q.heard); q.heard {
-		q.listed += before - q.offset.value // the lane is where it was
-	} else {
-		q.heard, q.listed = true, batch.Sent-seam.MaxTrail
-	}
-	q.sent, q.complete = batch.Sent, batch.Sent-batch.Pending
+	q.offset.observe(batch.Sent, now-batch.Sent, q.delay, !q.heard)
+	q.heard, q.sent, q.complete = true, batch.Sent, batch.Sent-batch.Pending
 	if spent.Items == 0 && len(entries) == 0 {
 		return credit, 0
 	}
 	for i := range entries {
 		spent.Items, spent.Bytes = spent.Items-uint64(entries[i].cost.items), spent.Bytes-uint64(entries[i].cost.bytes)
-		if entries[i].read < q.listed {
+		if entries[i].late = entries[i].read+q.offset.value < q.passed; entries[i].late {
 			late++
 		}
 	}
@@ -129,7 +123,8 @@ func sortEntries(entries []entry) {
 	}
 }
 
-// Take lists, in the order of their stamps, the frames that no other can now precede.
+// Take lists, in the order of their stamps, the frames that no other can now precede. It lists none out of its
+// turn: a frame that came after the lane had stopped waiting for it is turned away.
 // It returns the time up to which nothing more will be listed. One goroutine calls it.
 func (d *Desk) Take(clock func() protocol.Stamp) protocol.Stamp {
 	before, stamp, now := d.config.Now(), clock(), d.config.Now()
@@ -150,7 +145,7 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 	defer m.mu.Unlock()
 	until := now
 	for _, q := range m.queues {
-		if q.heard && !q.left {
+		if !q.left {
 			until = min(until, q.holds(now))
 		}
 	}
@@ -158,7 +153,11 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 	for q := m.earliest(until); q != nil; q = m.earliest(until) {
 		e := &q.entries[q.next]
 		floor = max(floor, clock-protocol.SpanOf(now-e.read-q.offset.value))
-		e.draft.List(int(e.frame), floor)
+		if e.late {
+			e.draft.TurnAway(int(e.frame), floor)
+		} else {
+			e.draft.List(int(e.frame), floor)
+		}
 		q.next++
 	}
 	m.horizon = max(floor, clock-protocol.SpanOf(now-until))
@@ -167,7 +166,9 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 		for _, e := range q.entries[:q.next] {
 			freed.Items, freed.Bytes = freed.Items+uint64(e.cost.items), freed.Bytes+uint64(e.cost.bytes)
 		}
-		q.entries, q.next, q.listed = slices.Delete(q.entries, 0, q.next), 0, max(q.listed, until-q.offset.value)
+		if q.entries, q.next = slices.Delete(q.entries, 0, q.next), 0; until > q.complete+q.offset.value {
+			q.passed = max(q.passed, until)
+		}
 		if credit := q.window.release(freed, m.limits, len(m.queues)); credit.Items > 0 && !q.left {
 			m.grants = append(m.grants, grant{q.door, credit})
 		}
@@ -176,11 +177,11 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 	return m.horizon
 }
 
-// holds returns the time at which a door keeps the lane. Clients can make every operator's
-// checks slow at once, so a door that is at work is waited for longer than one that is silent.
+// holds returns the time at which a door keeps the lane. One that has been silent for as long as
+// the lane will wait has most likely hung, and is left only the time that its first fresh frames need.
 func (q *queue) holds(now time.Duration) time.Duration {
 	patience := seam.MaxHold
-	if q.sent+q.offset.value < now-seam.MaxTrail && q.alive.Load() == 0 {
+	if q.sent+q.offset.value < now-seam.MaxHold {
 		patience = seam.MaxTrail
 	}
 	return max(q.complete+q.offset.value, now-patience)

@@ -26,6 +26,6 @@ func newMetrics(registerer prometheus.Registerer, d *Desk) *metrics {
 	gauge("account_allowance", "Transactions a second that an account with no history can get in now.", d.allowance)
 	gauge("account_advice", "Transactions a second that clients are asked to keep one account to.", d.advice)
 	return &metrics{refusals: answer.NewRefusals(registerer), late: factory.NewCounter(prometheus.CounterOpts{
-		Name: "tidewater_late_frames_total", Help: "Frames that reached the lane too late for the time at which they were read.",
+		Name: "tidewater_late_frames_total", Help: "Frames that were turned away, since the lane had passed the time at which they were read.",
 	})}
 }

@@ -33,11 +33,10 @@ type Door interface {
 type Stream uint64
 
 const (
-	// MaxTrail is the most that a silent or dead door can hold the lane behind the clock.
-	MaxTrail = 100 * time.Millisecond
-	// MaxHold is the same for a door that goes on saying what it has yet to hand over.
-	// A frame that is older when it reaches the desk is too late for its stamp.
+	// MaxHold is the most that a door can hold the lane behind the clock. A frame that the lane has passed is refused.
 	MaxHold = time.Second
+	// MaxTrail is the same once the door has been silent for MaxHold. A door that is well stays within it.
+	MaxTrail = 100 * time.Millisecond
 )
 
 // Limits of one batch, and of one delivery.
@@ -203,6 +202,8 @@ type State struct {
 	Doors []string
 	// Moved is protocol.Moved's epoch, or zero.
 	Moved uint64
+	// Unheard is how long it is since the desk's end of a link has heard from the door. The link sets it.
+	Unheard time.Duration
 	// Beat is set on the regular ones, and Waiting then lists this door's streams
 	// that await a receipt or follow the feed.
 	Beat    bool

@@ -204,16 +204,18 @@ func (c *Core) session(ctx context.Context, g *guest) {
 	var writing sync.WaitGroup
 	l.nudge()
 	writing.Go(func() { l.write(ctx, func() time.Duration { return quietAfter }, l.nudge) })
-	trips := newLeastTrip()
+	trips, leads := newLeastTrip(), leastLead{}
 	l.read(kindBatch, func(t times) {
 		if now := l.stopwatch(); t.echo != 0 {
 			trip := max(now-t.echo, 0)
 			g.trip.Store(int64(trips.add(now, trip)))
-			line.SetDelay(trip / 2)
+			if line.SetDelay(trip / 2); leads.frozen(now, now-t.now, trip) {
+				l.end(errFrozen)
+			}
 		}
 	}, func() error {
 		batch, err := l.decoder.readBatch()
-		if err == nil {
+		if err == nil && ctx.Err() == nil {
 			c.Frames.Add(uint64(len(batch.Events)))
 			c.Transactions.Add(uint64(len(batch.Items)))
 			line.Hand(batch)

@@ -14,11 +14,12 @@ import (
 	"fmt"
 	"time"
 
+	"tidewater/internal/door/seam"
 	"tidewater/protocol"
 )
 
 // Version is the version of the link's protocol. Both ends must speak the same.
-const Version = 2
+const Version = 3
 
 // Limits.
 const (
@@ -60,7 +61,7 @@ func pace(doors int) time.Duration {
 // pulse is how long a door may say nothing. The core's lane waits for the slowest
 // door, so this adds to every wait, and is kept small beside the tick.
 func pulse(genesis *protocol.Genesis, pace time.Duration) time.Duration {
-	return max(pace, min(genesis.Latest().Params.Tick.Duration()/5, protocol.Heartbeat))
+	return max(pace, min(genesis.Latest().Params.Tick.Duration()/5, seam.MaxTrail))
 }
 
 // The purposes of a connection.

@@ -118,6 +118,7 @@ type testDoor struct {
 	desk     seam.Desk
 	sessions int
 	frames   [][]byte
+	unheard  atomic.Int64 // by the last State
 	// frozen is held to stand for a process that is stopped.
 	frozen sync.RWMutex
 }
@@ -160,6 +161,9 @@ func (d *testDoor) Deliver(delivery *seam.Delivery) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.frames = append(d.frames, delivery.Frames...)
+	if delivery.State != nil {
+		d.unheard.Store(int64(delivery.State.Unheard))
+	}
 }
 
 func (d *testDoor) Backlog() int { return 0 }
@@ -316,6 +320,17 @@ func TestOnlyLiveDoorsThatAreOpenToAllAreOffered(t *testing.T) {
 	eventually(t, "the stopped one is withdrawn", core.offers("http://b", "http://b"))
 	door.frozen.Unlock()
 	eventually(t, "it is offered again", core.offers("http://a", "http://b", "http://b"))
+}
+
+func TestADoorIsToldHowLongItsCoreHasNotHeardIt(t *testing.T) {
+	core := startCore(t, nil)
+	door, line := startDoor(t, core), <-core.lines
+	eventually(t, "it is offered", core.offers("http://a"))
+	door.frozen.Lock()
+	eventually(t, "it is withdrawn", core.offers())
+	line.door.Deliver(&seam.Delivery{State: new(seam.State)})
+	door.frozen.Unlock()
+	eventually(t, "it is told", func() bool { return time.Duration(door.unheard.Load()) >= quietAfter })
 }
 
 func TestADoorThatTakesNothingLosesItsLinkAndHoldsNobodyUp(t *testing.T) {

@@ -233,6 +233,9 @@ func (l *link) Hand(batch *seam.Batch) {
 
 // Deliver makes a link a seam.Door.
 func (l *link) Deliver(delivery *seam.Delivery) {
+	if delivery.State != nil {
+		delivery.State.Unheard = l.silence()
+	}
 	l.put(func(b []byte) ([]byte, [][]byte) { return appendDelivery(b, l.follow[:0], delivery, &l.sent) })
 }
 

@@ -135,7 +135,7 @@ func appendDelivery(b []byte, follow [][]byte, d *seam.Delivery, sent *pages) ([
 	}
 	b = protocol.AppendFlag(b, d.State != nil)
 	if s := d.State; s != nil {
-		b = appendNumbers(appendNumbers(b, s.Moved, s.Head.Height, s.Head.Size), s.Head.Time, s.Head.Clock)
+		b = appendNumbers(appendNumbers(appendNumbers(b, s.Unheard), s.Moved, s.Head.Height, s.Head.Size), s.Head.Time, s.Head.Clock)
 		b = protocol.AppendFlag(protocol.AppendFlag(protocol.AppendFlag(b, s.Head.Ready), s.Head.Slow), s.Beat)
 		b = appendNumbers(appendFloat(appendFloat(b, s.Sieve.Usual), s.Sieve.Rest), s.Sieve.Salt)
 		b = appendCount(append(appendCount(b, len(s.Sieve.Known)), s.Sieve.Known...), len(s.Sieve.Spared))
@@ -328,7 +328,7 @@ func (d *decoder) readFrame(size int) ([]byte, error) {
 
 func (d *decoder) readState(r *protocol.Reader) *seam.State {
 	s := &d.state
-	s.Moved = r.Uint64()
+	s.Unheard, s.Moved = readTime(r), r.Uint64()
 	s.Head = protocol.Head{Height: r.Uint64(), Size: r.Uint64(), Time: protocol.Stamp(r.Uint64()), Clock: protocol.Stamp(r.Uint64()),
 		Ready: r.Flag(), Slow: r.Flag()}
 	s.Beat, s.Sieve = r.Flag(), seam.Sieve{Usual: readFloat(r, 1), Rest: readFloat(r, 1), Salt: r.Uint64()}

@@ -55,7 +55,7 @@ func batchOf(t testing.TB, genesis *protocol.Genesis, frames int) *seam.Batch {
 
 func deliveryOf(sizes ...int) *seam.Delivery {
 	d := &seam.Delivery{Credit: seam.Credit{Items: 5, Bytes: 1 << 50}, State: &seam.State{
-		Head: protocol.Head{Height: 1, Size: 2, Time: 3, Clock: 4, Ready: true}, Advice: 1.5, Moved: 6, Doors: []string{"https://a", "https://b"}, Beat: true, Waiting: []seam.Stream{8, 9},
+		Head: protocol.Head{Height: 1, Size: 2, Time: 3, Clock: 4, Ready: true}, Advice: 1.5, Moved: 6, Unheard: 7, Doors: []string{"https://a", "https://b"}, Beat: true, Waiting: []seam.Stream{8, 9},
 		Sieve: seam.Sieve{Usual: 0.5, Rest: 0.25, Known: []byte{1, 2, 3}, Salt: 1 << 60, Spared: []uint32{3, 1 << 31}},
 	}, Sends: []seam.Send{{Stream: 7, Frame: seam.NoFrame, Certificate: seam.NoFrame, Close: true}}}
 	for i, size := range sizes {
@@ -169,6 +169,24 @@ func TestALongerRouteIsNoticed(t *testing.T) {
 	} {
 		if least := trips.add(step.now, step.trip); least != step.least {
 			t.Errorf("after %+v the least is %v", step, least)
+		}
+	}
+}
+
+func TestAStopwatchThatStoodStillIsToldFromALinkThatWasHeldUp(t *testing.T) {
+	const ms, ahead = time.Millisecond, time.Hour
+	var leads leastLead
+	for i, c := range []struct {
+		now, lead, trip time.Duration
+		frozen          bool
+	}{
+		{now: 10 * ms, lead: ahead + ms, trip: 2 * ms},
+		{now: 900 * ms, lead: ahead + 800*ms, trip: 801 * ms}, // held up
+		{now: time.Hour, lead: ahead + time.Second, trip: ms}, // drifted
+		{now: time.Hour + time.Second, lead: ahead + 1200*ms, trip: ms, frozen: true},
+	} {
+		if leads.frozen(c.now, c.lead, c.trip) != c.frozen {
+			t.Errorf("reading %d is misjudged", i)
 		}
 	}
 }
