@@ -37,7 +37,7 @@ const (
 	// Processors that are over fullShare busy are a queue that no probe sees the length of.
 	// They seldom read as wholly busy, since interrupts and other processes take a part.
 	fullShare = 0.8
-	// minRate is a load that any operator can carry.
+	// minRate is a load that any operator can carry. A wait under it has some other cause, so it is never shed.
 	minRate = 1000
 )
 
@@ -110,7 +110,7 @@ func (g *governor) step(now time.Duration, load Load, in intake) (rate, aim floa
 		aim = min(aim, max(rate, leastShare*aim))
 	}
 	direct := func(rate float64) float64 { return max(rate-max(g.relaying, 0), leastShare*rate) }
-	return max(direct(min(rate, aim)), spared), direct(aim) * adviceShare
+	return max(direct(min(rate, aim)), spared, minRate), max(direct(aim)*adviceShare, minRate)
 }
 
 // spared returns the rate that stays open to usual rates in a flood, which is no fault of theirs. The feed has carried
@@ -222,13 +222,13 @@ func (g *governor) steady(latest sample) bool {
 }
 
 // sheds reports whether to go on shedding, or to begin. A pause is no overload, nor
-// is its backlog while that shrinks, nor is the narrow room after an outage.
+// is its backlog while that shrinks, nor is a backlog of a light load, nor the narrow room after an outage.
 func (g *governor) sheds(latest sample, cramped, held bool) bool {
 	steady := g.steady(latest)
 	if g.least = min(g.least, latest.backlog()); !steady || g.standing == 0 && latest.lag < calmLag {
 		g.least = latest.backlog()
 	}
-	losing := g.standing > 0 && latest.backlog() > max(g.capacity*calmLag.Seconds(), g.least+g.capacity*smoothing.Seconds())
+	losing := g.standing > 0 && latest.backlog() > max(g.capacity*calmLag.Seconds(), g.least+g.capacity*smoothing.Seconds(), minRate*latest.lag.Seconds())
 	switch reopening := g.reopening(latest); {
 	case reopening && g.stalled == latest.at && !g.full():
 		return false // what a feed carries between stalls says little of the capacity after them

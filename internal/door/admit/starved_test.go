@@ -3,6 +3,7 @@ package admit
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"tidewater/internal/knownbug"
 )
@@ -19,4 +20,22 @@ func TestOneAccountsLargePayloadsHoldNobodyUpOnStarvedMachines(t *testing.T) {
 		seen = fmt.Errorf("waits reached %v, and makers got %.0f%% in", flood.worstWait, 100*n.makers.share())
 	}
 	knownbug.Always(t, seen)
+}
+
+// Other programs have the processors, so the waits come and go whatever is offered.
+func TestALightLoadIsNotShedHoweverLongWorkWaits(t *testing.T) {
+	each(t, []float64{0.1 * minRate, 0.5 * minRate, 0.75 * minRate}, func(n *network, rate float64) {
+		n.makers.heeds, n.retail.heeds = true, true
+		n.run(7*second, rate/capacity)
+		for _, wait := range []time.Duration{200, 750, 300, 1200, 150, 700} {
+			n.floor = wait * time.Millisecond
+			for range 60 {
+				n.delay += min(max(900*time.Millisecond+n.floor-n.delay, -Interval/2), Interval/2)
+				during := n.run(Interval, rate/capacity)
+				if level, _ := n.operators[2].Level(); during.lost() > 0 || level.Sheds() {
+					n.Fatalf("at %v, with a wait of %v, the level is %+v: %+v", n.now, n.floor, level, during)
+				}
+			}
+		}
+	})
 }
