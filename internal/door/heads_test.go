@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/door"
+	"tidewater/internal/door/seam"
 	"tidewater/protocol"
 )
 
@@ -123,5 +124,19 @@ func TestAQuietStreamIsToldWhenOperatorsMove(t *testing.T) {
 	r.door.Open(late, netip.IPv6Loopback(), 0, true)
 	if moves := heard[*protocol.Moved](late); len(moves) != 1 || *moves[0] != want {
 		t.Errorf("a new stream heard %v", late.heard)
+	}
+}
+
+func TestAStateThatComesLateSetsNoClockBack(t *testing.T) {
+	r := newRig(t, nil)
+	side := r.door.Join(nil)
+	for i, c := range []struct{ age, behind time.Duration }{{0, 0}, {18 * millisecond, 0}, {18 * millisecond, 18 * millisecond}, {time.Hour, time.Hour}} {
+		r.now += 50 * millisecond
+		side.Deliver(&seam.Delivery{State: &seam.State{Head: protocol.Head{Clock: r.clock() - protocol.SpanOf(c.age)}}})
+		w := &wire{rig: r}
+		r.door.Open(w, netip.IPv6Loopback(), 0, true)
+		if behind := (r.clock() - heard[*protocol.Head](w)[0].Clock).Duration(); behind != c.behind {
+			t.Errorf("after state %d, the clock is %v behind", i, behind)
+		}
 	}
 }

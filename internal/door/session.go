@@ -33,13 +33,17 @@ type state struct {
 	changes uint32 // of doors
 	several bool   // the desk has other doors, if only at the same URL
 	came    time.Duration
-	unheard time.Duration // see seam.State
+	floor   protocol.Stamp // the clock that Heads had reached when it came
+	unheard time.Duration  // see seam.State
 }
 
 // headAt returns the Head to send now. A desk that has fallen silent is not ready.
 func (s *state) headAt(now time.Duration) protocol.Head {
 	head := s.head
-	head.Clock += protocol.SpanOf(now - s.came)
+	// States take different times to come. A longer step back is the node's own, as when it sets its clock at the start.
+	if head.Clock += protocol.SpanOf(now - s.came); s.floor-s.head.Clock < protocol.SpanOf(seam.MaxHold) {
+		head.Clock = max(head.Clock, s.floor)
+	}
 	head.Ready = head.Ready && now-s.came < 2*protocol.SlowHeartbeat
 	return head
 }
@@ -104,7 +108,7 @@ func (s *session) Deliver(delivery *seam.Delivery) {
 		next := &state{head: news.Head, advice: news.Advice, sieve: news.Sieve, moved: news.Moved, several: len(news.Doors) > 1,
 			came: d.config.Now(), unheard: news.Unheard}
 		if last := s.state.Load(); last != nil {
-			next.doors, next.changes = last.doors, last.changes
+			next.doors, next.changes, next.floor = last.doors, last.changes, last.headAt(next.came).Clock
 			if !news.Beat {
 				next.sieve.Known, next.sieve.Spared = last.sieve.Known, last.sieve.Spared
 			}
