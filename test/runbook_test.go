@@ -119,7 +119,7 @@ func TestPositionsThatNoOperatorHoldsAreShownAsLost(t *testing.T) {
 		}
 	}
 	for operator := range n.Genesis.N() {
-		n.await(t, operator, "/health/ready", http.StatusServiceUnavailable, "no peer offers 1 positions between 0 and 0")
+		n.await(t, operator, "/health/ready", http.StatusServiceUnavailable, "no peer offers 1 positions between 0 and 0; if retain was raised at the upgrade")
 		n.await(t, operator, "/health/serving", http.StatusOK, "")
 		n.awaitLog(t, operator, "ERROR", "final positions are lost")
 	}

@@ -29,6 +29,7 @@ func (f *follower) openArchive(ctx context.Context, fsys disk.FS) error {
 			RetainBytes: c.RetainBytes,
 			From:        from,
 			Reserve:     true,
+			Logger:      c.Logger,
 			OnDamage:    func(err error) { c.Logger.Error("archive is damaged; fetching that part again", "cause", err) },
 		})
 		return err

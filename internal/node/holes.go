@@ -3,8 +3,10 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
+	"tidewater/internal/store/archive"
 	"tidewater/internal/store/catchup"
 	"tidewater/internal/wait"
 )
@@ -30,7 +32,12 @@ func (n *node) incomplete() string {
 	case h.Lost > 0 && h.Lost == h.Pruned && n.RetainBytes == 0:
 		return fmt.Sprintf("retain is all, but its peers have pruned %d positions that it lacks, between %d and %d", h.Lost, h.LostWithin.From, h.LostWithin.To-1)
 	case h.Lost > 0:
-		return fmt.Sprintf("no peer offers %d positions between %d and %d", h.Lost, h.LostWithin.From, h.LostWithin.To-1)
+		reason := fmt.Sprintf("no peer offers %d positions between %d and %d", h.Lost, h.LostWithin.From, h.LostWithin.To-1)
+		// That release did not record the start that a backfill left out on purpose.
+		if start := (archive.Range{To: h.LostWithin.To}); slices.Equal(n.archive.Holes(start), []archive.Range{start}) {
+			reason += "; if retain was raised at the upgrade from release 87afc58, start once with the old size, which prunes to that size"
+		}
+		return reason
 	case n.scrubber.Status().Stuck:
 		return "it cannot read part of its data; its log says why"
 	case h.Fetching > 0:

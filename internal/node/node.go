@@ -206,7 +206,7 @@ func (n *node) open() (err error) {
 	if err := n.openReports(); err != nil {
 		return err
 	}
-	n.archive, err = archive.Open(n.log, n.Genesis, archive.Options{RetainBytes: n.RetainBytes, RecentBytes: n.recentBytes(), Claims: n.reports.Claims, Reserve: true, OnDamage: func(err error) {
+	n.archive, err = archive.Open(n.log, n.Genesis, archive.Options{RetainBytes: n.RetainBytes, RecentBytes: n.recentBytes(), Claims: n.reports.Claims, Reserve: true, Logger: n.Logger, OnDamage: func(err error) {
 		n.Logger.Error("stored data is damaged, and will be fetched from peers", "error", err)
 	}})
 	if err != nil {

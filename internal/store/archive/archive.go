@@ -21,6 +21,7 @@ package archive
 import (
 	"cmp"
 	"context"
+	"log/slog"
 	"math"
 	"math/rand/v2"
 	"sync"
@@ -59,6 +60,8 @@ type Options struct {
 	Claims func(retain int64, below wal.Loc) ([]Claim, error)
 	// OnDamage, if set, is told of each damage found. It must not block.
 	OnDamage func(error)
+	// Logger, if set, is told when retention stops for lack of space.
+	Logger *slog.Logger
 	// Reserve has Maintain set aside the space that pruning a full disk would need.
 	Reserve bool
 
@@ -93,9 +96,10 @@ type Archive struct {
 	directories  cache[wal.Loc, *directory]
 	certificates cache[protocol.Hash, struct{}] // Those that verified.
 
-	// maintaining orders calls of Maintain, and guards reserve.
+	// maintaining orders calls of Maintain, and guards the fields below.
 	maintaining sync.Mutex
 	reserve     reserve
+	short       bool // The last move found no room.
 
 	// writing orders the writers, and guards the fields below.
 	writing    sync.Mutex
@@ -133,6 +137,7 @@ func Open(log *wal.Log, genesis *protocol.Genesis, options Options) (*Archive, e
 	options.RecentBytes = cmp.Or(options.RecentBytes, defaultRecentBytes)
 	options.TableEntries = min(cmp.Or(options.TableEntries, maxTableEntries), maxTableEntries)
 	options.leastRetain = cmp.Or(options.leastRetain, LeastRetainBytes)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	if options.OnDamage == nil {
 		options.OnDamage = func(error) {}
 	}

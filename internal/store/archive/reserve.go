@@ -85,16 +85,23 @@ func (a *Archive) makeRoom() (done bool, err error) {
 // headroom is for the catalogs that a move writes, and for all else that is logged meanwhile.
 func (a *Archive) headroom() int64 { return a.options.leastRetain / 8 }
 
-// hasRoom reports whether so many bytes are free, if need be by giving up the reserve.
+// hasRoom reports whether so many bytes are free beyond what waits for a sync, if need be by giving up the reserve.
 func (a *Archive) hasRoom(bytes int64) (bool, error) {
+	bytes += a.Backlog()
 	free, err := a.log.Free()
-	if err != nil || free >= bytes+a.headroom() {
-		return err == nil, err
+	if err == nil && free < bytes+a.headroom() {
+		a.reserve = reserve{}
+		if _, err = a.log.Reserve(0, 0); err == nil {
+			free, err = a.log.Free()
+		}
 	}
-	a.reserve = reserve{}
-	if _, err := a.log.Reserve(0, 0); err != nil {
+	if err != nil {
 		return false, err
 	}
-	free, err = a.log.Free()
-	return free >= bytes, err
+	if free < bytes && !a.short {
+		a.options.Logger.Error("retention has no room to move what it must keep of the oldest files; free this much more on the disk",
+			"bytes", bytes+a.headroom()-free)
+	}
+	a.short = free < bytes
+	return !a.short, nil
 }

@@ -1,6 +1,10 @@
 package archive
 
 import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"log/slog"
 	"slices"
 	"testing"
 
@@ -184,6 +188,25 @@ func TestAStartOnAFullDiskFinishesPruningBeforeAllElse(t *testing.T) {
 	check(t, r.MakeRoom())
 	if r.expectFeed(due, r.total()); r.log.End()-r.log.First() > 2*fullRetain {
 		t.Errorf("the log has %d bytes", r.log.End()-r.log.First())
+	}
+}
+
+func TestADiskWithoutItsReserveSaysHowMuchToFree(t *testing.T) {
+	for _, quiet := range []bool{false, true} {
+		r := fillDisk(t, quiet)
+		fsys, due := r.fsys.(*disk.Memory), r.due
+		check(t, fsys.Remove("log/reserve"))
+		fsys.SetCapacity(fsys.Used())
+		var logged bytes.Buffer
+		r.options.Logger = slog.New(slog.NewJSONHandler(&logged, nil))
+		check(t, errors.Join(r.MakeRoom(), r.Maintain()))
+		var line struct{ Bytes int64 }
+		check(t, json.Unmarshal(logged.Bytes(), &line)) // There is only one.
+		fsys.SetCapacity(fsys.Used() + line.Bytes)
+		check(t, r.MakeRoom())
+		if r.expectFeed(due, r.total()); r.log.End()-r.log.First() > 2*fullRetain {
+			t.Errorf("quiet: %v; with %d bytes freed, the log has %d", quiet, line.Bytes, r.log.End()-r.log.First())
+		}
 	}
 }
 

@@ -38,6 +38,18 @@ func TestAnUpgradeCallsNoLossPruned(t *testing.T) {
 	}
 }
 
+func TestOneStartWithTheOldSizeRecordsWhatItLeftOut(t *testing.T) {
+	r := upgradeWithoutTheStart(t)
+	for _, retain := range []int64{r.options.leastRetain, r.options.RetainBytes} {
+		r.options.RetainBytes = retain
+		r.restart()
+		check(t, r.MakeRoom())
+	}
+	if left := r.LeftOut(); len(left) != 1 || !slices.Equal(left, r.Missing()) {
+		t.Errorf("it lacks %v, and says that it left out %v", r.Missing(), left)
+	}
+}
+
 // After a read error, the first release wrote a catalog that listed nothing.
 func TestPositionsThatAnEarlierReleaseForgotAreFoundOnTheDisk(t *testing.T) {
 	for _, later := range []int{0, 3} {
