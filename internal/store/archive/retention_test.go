@@ -191,6 +191,28 @@ func TestAStartOnAFullDiskFinishesPruningBeforeAllElse(t *testing.T) {
 	}
 }
 
+func TestAPowerCutWhileAFullDiskIsPrunedCostsNothingThatIsDue(t *testing.T) {
+	t.Parallel()
+	truth := fillDisk(t, false)
+	options, original := truth.options, truth.fsys.(*disk.Memory)
+	for step, failed := 1, true; failed; step += 17 {
+		r, fsys := *truth, original.Copy()
+		r.fsys = fsys
+		fsys.SetCapacity(fsys.Used())
+		check(t, r.start(options))
+		fsys.FailAt(step)
+		failed = r.MakeRoom() != nil
+		fsys.Crash()
+		if check(t, r.start(options)); len(r.Holes(Range{truth.due, r.total()})) > 0 {
+			t.Fatalf("after a cut at step %d it lacks %v", step, r.Holes(Range{truth.due, r.total()}))
+		}
+		if check(t, r.MakeRoom()); r.log.End()-r.log.First() > 2*fullRetain {
+			t.Fatalf("after a cut at step %d the log keeps %d bytes", step, r.log.End()-r.log.First())
+		}
+		r.expectFeed(truth.due, r.total())
+	}
+}
+
 func TestADiskWithoutItsReserveSaysHowMuchToFree(t *testing.T) {
 	for _, quiet := range []bool{false, true} {
 		r := fillDisk(t, quiet)

@@ -181,6 +181,19 @@ func TestReportsThatABackfillLeftOutStayPrunedIfRetentionRises(t *testing.T) {
 	}
 }
 
+// No file has been deleted, which would also record them.
+func TestReportsThatABackfillLeftOutAreRecordedAtOnce(t *testing.T) {
+	g, blocks := certifiedChain(t, 60, 100)
+	peer, h := newHolder(t, g, 0, blocks), newHolder(t, g, leastRetain, blocks[59:])
+	for missing := h.missing(); len(missing) > 0; missing = h.missing() {
+		copyReports(t, peer.Reports, h.Reports, lastPart(missing[len(missing)-1], 6))
+	}
+	h.reopen(8 * leastRetain)
+	if h.survey(); protocol.CodeOf(h.Lacks(1, 1)) != protocol.CodePruned || h.log.Pruned() {
+		t.Errorf("it says %v", h.Lacks(1, 1))
+	}
+}
+
 func TestOperatorsThatAreBehindTurnNoLostReportsIntoPruned(t *testing.T) {
 	g, blocks := certifiedChain(t, 60, 3)
 	synctest.Test(t, func(t *testing.T) {
