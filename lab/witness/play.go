@@ -24,6 +24,7 @@ type player struct {
 	out    io.Writer
 	all    []int
 	old    string // the release from which operators are upgraded
+	oldTop uint64 // the last block that it was heard to make
 }
 
 type episode struct {
@@ -295,7 +296,7 @@ func (g game) play(ctx context.Context, v *verdict, out io.Writer) (*evidence, e
 		_, err := c.run(ctx, "audit", "--skip-signatures")
 		v.require(checkAudit, err == nil, "%v", err)
 		if g.old != "" {
-			p.runOld(ctx, time.Hour, "audit", "--skip-signatures")
+			p.auditOld(ctx)
 		}
 	}
 	c.finish(syscall.SIGTERM, everything())

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"tidewater/internal/core/lane"
@@ -37,6 +38,7 @@ type reportReader struct {
 	tips      []protocol.Hash
 	parent    protocol.Hash
 	next      uint64
+	naming    int64 // the expiry from which transactions count by ID, as a stamp, or zero until a block sets it
 	forks     map[int]bool
 }
 
@@ -111,6 +113,9 @@ func (r *reportReader) block(b history.Block) error {
 			r.commits[cert.commit] = true
 		}
 	}
+	if r.naming == 0 && slices.ContainsFunc(slices.Concat(b.Segments...), func(s *lane.Segment) bool { return s.ByID }) {
+		r.beginNaming()
+	}
 	for operator, segments := range b.Segments {
 		for _, s := range segments {
 			linked := s.Restarts() || r.tips[operator] == protocol.Hash{} || s.Parent == r.tips[operator]
@@ -128,6 +133,15 @@ func (r *reportReader) block(b history.Block) error {
 	r.parent = name
 	r.next++
 	return nil
+}
+
+// beginNaming follows "Earlier editions" in docs/protocol.md. What the last release may have listed counts by reference.
+func (r *reportReader) beginNaming() {
+	const slackMs = 10_000
+	r.naming = 1
+	if frontier := slices.Sorted(slices.Values(r.frontiers))[3*r.g.f]; frontier > 0 {
+		r.naming = frontier + (r.g.maxExpiryMs()+slackMs)*stampsPerMs
+	}
 }
 
 // signed checks a sample of the signatures, since the hash chain ties every segment to a certified block.
@@ -152,9 +166,9 @@ func (r *reportReader) segment(s *lane.Segment) {
 		refs, known := r.tracked[e.Run]
 		if !known {
 			for i, tx := range e.Run.Txs {
-				name := hash(tx.ID) // any signature reports it
-				if tx.Bare() {
-					name = hash(tx.Ref)
+				name := hash(tx.Ref)
+				if !tx.Bare() && r.naming != 0 && name.expiry()*stampsPerMs >= r.naming {
+					name = hash(tx.ID) // any signature reports it
 				}
 				if row := r.rows[name]; row != nil {
 					refs = append(refs, trackedRef{int64(i), hash(tx.Ref), row})

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -37,6 +38,11 @@ func (p *player) upgrade(ctx context.Context, signal syscall.Signal) {
 	}
 	sleep(ctx, p.span(1, 2))
 	p.running = p.program
+	p.record.with(func() {
+		for _, h := range p.record.heads {
+			p.oldTop = max(p.oldTop, h.height)
+		}
+	})
 	p.restart(ctx, signal, p.all, p.span(.3, 1), nil)
 	ready := p.awaitReady(ctx, "the upgrade") &&
 		await(ctx, readyLimit, 50*time.Millisecond, func() bool { return call(ctx, "http://"+address+"/health/ready", nil, new(any)) == nil })
@@ -53,6 +59,13 @@ func (p *player) runOld(ctx context.Context, limit time.Duration, arguments ...s
 	defer cancel()
 	out, err := p.runProgram(ctx, p.old, arguments...)
 	return out, p.verdict.require(checkOldClients, err == nil, "%v", err)
+}
+
+// auditOld requires that the old release can still audit its own blocks. It cannot know the rule of later ones, and must not pass them.
+func (p *player) auditOld(ctx context.Context) {
+	p.runOld(ctx, time.Hour, "audit", "--skip-signatures", "--to", fmt.Sprint(p.oldTop))
+	_, err := p.runProgram(ctx, p.old, "audit", "--skip-signatures")
+	p.verdict.require(checkOldClients, err != nil && strings.Contains(err.Error(), "unknown segment version"), "its audit of the new blocks did not name their version: %v", err)
 }
 
 // submitOld submits and reads back with the old release. Its receipt is later held against the feed.
