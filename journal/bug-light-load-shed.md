@@ -8,3 +8,4 @@
 | Fix | Shedding begins only if the backlog was listed at over 1,000 a second. Neither the rate admitted nor the advice goes under that. |
 | Test | `TestALightLoadIsNotShedHoweverLongWorkWaits` |
 | Cost | A network that cannot carry 1,000 a second now runs up to the lag of 2.5 s at which it admits nothing. Not measured. |
+| Also | A copy of reports yielded to live ordering only before it began. It now slows down while its node trails: `TestACopyThatHasBegunYieldsToo`. |

@@ -41,7 +41,7 @@ type ExchangeConfig struct {
 	Connected func(peer int) bool
 	// OnFault is told when a peer's copy is false.
 	OnFault func(peer int, err error)
-	// Backfill fills the feed's holes. No copy begins while that yields.
+	// Backfill fills the feed's holes. While that yields, no copy begins, and those under way go slowly.
 	Backfill *Service
 }
 

@@ -20,6 +20,8 @@ const (
 	slowRate = 256 << 10
 	// lookEvery is how often an idle fetcher looks for holes.
 	lookEvery = 100 * time.Millisecond
+	// yieldPause is how long each piece of a copy may wait for the node to be current. Its sender waits for longer.
+	yieldPause = time.Second
 )
 
 // piece is a part of a copy, or its end.
@@ -168,6 +170,7 @@ type receiver struct {
 	d    *download
 	piece
 	received uint64 // Bytes.
+	yielded  time.Duration
 	err      error
 }
 
@@ -199,12 +202,20 @@ func (r *receiver) next() {
 		default:
 			r.received += uint64(len(r.data))
 			r.Send(r.peer, copyMessage(kindCopyMore, r.d.id))
+			r.yield()
 		}
 	case <-r.d.alive:
 	case <-r.ctx.Done():
 		r.err = r.ctx.Err()
 	case <-time.After(copyPatience):
 		r.err = errors.New("the peer is silent")
+	}
+}
+
+// yield slows a copy that began before the node fell behind, but never so that it fails.
+func (r *receiver) yield() {
+	for end := min(r.yielded+yieldPause, copyTurn); r.yielded < end && r.Backfill.copiesYield.Load() && wait.Sleep(r.ctx, lookEvery); {
+		r.yielded, r.d.due = r.yielded+lookEvery, r.d.due.Add(lookEvery)
 	}
 }
 

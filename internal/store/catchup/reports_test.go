@@ -359,6 +359,29 @@ func TestCopiesYieldWhileBackfillDoes(t *testing.T) {
 	})
 }
 
+func TestACopyThatHasBegunYieldsToo(t *testing.T) {
+	g, blocks := certifiedChain(t, 60, 3)
+	synctest.Test(t, func(t *testing.T) {
+		joiner := newHolder(t, g, 0, blocks[49:])
+		joiner.tamper = func(m []byte) []byte {
+			joiner.backfill.copiesYield.Store(true)
+			return m
+		}
+		holders := []*holder{joiner}
+		for range 4 {
+			holders = append(holders, newHolder(t, g, 0, blocks))
+		}
+		exchangeAmong(t, holders...)
+		time.Sleep(yieldPause - time.Millisecond)
+		if !joiner.backfill.copiesYield.Load() {
+			t.Fatal("no copy has begun")
+		}
+		joiner.holds(blocks[50:])
+		time.Sleep(copyTurn) // neither end gives it up
+		joiner.holds(blocks)
+	})
+}
+
 func TestNoChangedByteOfACopyGetsAFalseBlockStored(t *testing.T) {
 	g, blocks := certifiedChain(t, 10, 1)
 	encode := func(blocks ...history.Block) []byte {
