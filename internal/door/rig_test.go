@@ -125,6 +125,14 @@ func (r *rig) take() protocol.Stamp {
 	return r.desk.Take(r.clock)
 }
 
+// turns lets time pass while the replica goes on, and returns its last horizon.
+func (r *rig) turns(span time.Duration) (horizon protocol.Stamp) {
+	for end := r.now + span; r.now < end; horizon = r.take() {
+		r.now = min(r.now+admit.Interval, end)
+	}
+	return horizon
+}
+
 func (r *rig) wait(span time.Duration) {
 	for range span / admit.Interval {
 		r.now += admit.Interval

@@ -106,8 +106,7 @@ func TestTrapASlowDoorCannotHoldTheLane(t *testing.T) {
 	r.now += millisecond
 	r.dial(2).submit(txs[1])
 	r.run()
-	r.now += seam.MaxHold + millisecond
-	horizon := r.take()
+	horizon := r.turns(seam.MaxHold + millisecond)
 	if r.expectListed(txs[1]); horizon < r.clock()-protocol.SpanOf(seam.MaxTrail)-1 {
 		t.Fatalf("the lane trails by %v", (r.clock() - horizon).Duration())
 	}
@@ -435,8 +434,8 @@ func TestNoFrameIsPassedWhileItsDoorSaysThatItIsCheckingIt(t *testing.T) {
 
 	r.dial(3).submit(txs[2])
 	r.next()
-	r.now += 2 * seam.MaxHold
-	if trail := (r.clock() - r.take()).Duration(); trail > seam.MaxHold+millisecond {
+	horizon := r.turns(2 * seam.MaxHold)
+	if trail := (r.clock() - horizon).Duration(); trail > seam.MaxHold+millisecond {
 		t.Errorf("a check that never ends holds the lane for %v", trail)
 	}
 }

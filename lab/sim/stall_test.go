@@ -87,7 +87,7 @@ func TestNoStallOfADoorOrACoreLetsALaterTransactionPass(t *testing.T) {
 					pair[1].read(b)
 				}
 				w.runUntil(w.now + 4*second)
-				if c.stall < seam.MaxHold {
+				if c.core || c.stall < seam.MaxHold {
 					w.expectOwnOrder(t, []pool.Item{a, b})
 				} else {
 					for lane, pair := range doors {

@@ -15,6 +15,10 @@ import (
 // the gap between them shifts stamps.
 const pairing = 50 * time.Microsecond
 
+// A gap of stall between two turns is the core's own, since the longest tick has them closer together. Its doors
+// are not to blame, so the lane then passes none for catchUp, in which their links are read.
+const stall, catchUp = seam.MaxHold * 3 / 4, seam.MaxHold / 2
+
 // merge holds the doors' frames until no older one can come. It has a lock of its
 // own, so that the voting goroutine never waits for a batch to be judged.
 type merge struct {
@@ -22,6 +26,8 @@ type merge struct {
 	limits  Limits
 	queues  []*queue
 	horizon protocol.Stamp // the last given
+	taken   time.Duration  // when that was
+	awake   time.Duration  // when the core has caught up with its last stall
 
 	grants []grant // belongs to Take
 }
@@ -143,10 +149,13 @@ func (d *Desk) Take(clock func() protocol.Stamp) protocol.Stamp {
 func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if now-m.taken >= stall {
+		m.awake = now + catchUp
+	}
 	until := now
 	for _, q := range m.queues {
 		if !q.left {
-			until = min(until, q.holds(now))
+			until = min(until, q.holds(now, now >= m.awake))
 		}
 	}
 	floor := min(m.horizon, clock) // the clock may have been set back at start-up
@@ -160,7 +169,7 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 		}
 		q.next++
 	}
-	m.horizon = max(floor, clock-protocol.SpanOf(now-until))
+	m.taken, m.horizon = now, max(floor, clock-protocol.SpanOf(now-until))
 	for _, q := range m.queues {
 		var freed seam.Credit
 		for _, e := range q.entries[:q.next] {
@@ -179,7 +188,10 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 
 // holds returns the time at which a door keeps the lane. One that has been silent for as long as
 // the lane will wait has most likely hung, and is left only the time that its first fresh frames need.
-func (q *queue) holds(now time.Duration) time.Duration {
+func (q *queue) holds(now time.Duration, awake bool) time.Duration {
+	if !awake {
+		return q.complete + q.offset.value
+	}
 	patience := seam.MaxHold
 	if q.sent+q.offset.value < now-seam.MaxHold {
 		patience = seam.MaxTrail
