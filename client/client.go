@@ -101,6 +101,7 @@ type Client struct {
 	rushed  uint64    // the calls up to this are replayed with no pause
 
 	accounts    map[protocol.PublicKey]*account // those with open items
+	placed      []placing                       // calls and their positions, rising in both; of those before every open flight, only the last
 	lastOrdered uint64                          // the newest call to have had a receipt
 	copies      uint64                          // counts the frames written
 	reviewed    time.Time                       // when the items' contested marks were set

@@ -312,6 +312,24 @@ func TestTheCallerIsToldOfPositionsOutOfOrder(t *testing.T) {
 	expectMarks(t, f, f.dial(t, client.Config{}))
 }
 
+func TestTheCallerIsToldOfASwapBetweenAccounts(t *testing.T) {
+	f := newFakeNetwork(t, 5)
+	f.set(conduct{swallow: true})
+	c := f.dial(t, client.Config{})
+	first := f.tx(t)
+	f.account = protocol.KeyFromSeed([32]byte{0xfe})
+	second := f.tx(t)
+	earlier, later := send(t, c, client.Batch{Txs: []protocol.Tx{first}}), send(t, c, client.Batch{Txs: []protocol.Tx{second}})
+	f.order([]protocol.Tx{second})
+	if got := later()[0]; got.Err != nil || got.OutOfOrder {
+		t.Errorf("the later call got %+v", got)
+	}
+	f.order([]protocol.Tx{first})
+	if got := earlier()[0]; got.Err != nil || !got.OutOfOrder {
+		t.Errorf("the earlier call got %+v", got)
+	}
+}
+
 func TestARelayWhoseClockIsAheadHidesNoPositionOutOfOrder(t *testing.T) {
 	f := newFakeNetwork(t, 5)
 	f.set(conduct{swallow: true, clock: 5 * protocol.Second})

@@ -7,7 +7,7 @@ import (
 	"tidewater/protocol"
 )
 
-// A node that has refused a transaction lists none of its account's later ones, since other nodes may have
+// A node that has refused a transaction keeps the later ones waiting, since other nodes may have
 // admitted it. Only the client hears from them all, so it releases the transaction once that has its outcome,
 // or has lost its turn.
 // All of this needs Client.mu.

@@ -37,7 +37,7 @@ type Outcome struct {
 	// Entry is the verified position, and Certificate the one that proved it.
 	Entry       protocol.Entry
 	Certificate *protocol.Certificate
-	// OutOfOrder means that its position breaks the order of its account's calls. The positions
+	// OutOfOrder means that its position breaks the order of the client's calls, of whatever accounts. The positions
 	// without it are in that order. Batches that name their operators take no part.
 	OutOfOrder bool
 

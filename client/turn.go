@@ -10,7 +10,7 @@ import (
 
 // Order on every connection is not yet order in the feed: a relay may pass a transaction on before it knows
 // that the last is refused, and nodes may lie. Another copy of the first could then only put an order behind its own cancel, so none is
-// sent, and the caller is told. Accounts do not wait for each other, since a follower speaks for many.
+// sent, and the caller is told. Another account's call stops no copy, since a follower speaks for many, but any swap is marked.
 // All of this needs Client.mu.
 
 const (
@@ -22,9 +22,8 @@ const (
 
 // account is what the client keeps of one while it has open items.
 type account struct {
-	open int
-	// placed are its calls that have positions, rising in both. Of those before every open flight it keeps the last.
-	placed []placing
+	open   int
+	placed uint64 // the turn of its latest call that has a position
 }
 
 type placing struct{ turn, position uint64 }
@@ -49,33 +48,36 @@ func (c *Client) leaveTurn(it *item) {
 		if a.open--; a.open == 0 {
 			delete(c.accounts, it.tx.Account())
 		}
+		if len(c.accounts) == 0 {
+			c.placed = nil
+		}
 	}
 }
 
-// place notes the position of an open item, and reports whether it keeps the order of its account's calls.
+// place notes the position of an open item, and reports whether it keeps the order of the client's calls.
 func (c *Client) place(it *item, entry *protocol.Entry) bool {
 	a := it.account
 	// A relay's clock may only make that rarer, or it could switch the marks off.
 	if a == nil || entry.Time < it.flight.born-protocol.SpanOf(max(c.skew, 0))-repeatSlack {
 		return true
 	}
-	for len(a.placed) > 1 && a.placed[1].turn < c.queue.oldest.call*protocol.MaxFrameItems {
-		a.placed = a.placed[1:]
+	if a.open > 1 {
+		a.placed, c.lastOrdered = max(a.placed, it.turn()), max(c.lastOrdered, it.flight.call)
 	}
-	at, _ := slices.BinarySearchFunc(a.placed, it.turn(), func(p placing, turn uint64) int { return cmp.Compare(p.turn, turn) })
-	if at > 0 && a.placed[at-1].position > entry.Position || at < len(a.placed) && a.placed[at].position < entry.Position {
+	for len(c.placed) > 1 && c.placed[1].turn < c.queue.oldest.call*protocol.MaxFrameItems {
+		c.placed = c.placed[1:]
+	}
+	at, _ := slices.BinarySearchFunc(c.placed, it.turn(), func(p placing, turn uint64) int { return cmp.Compare(p.turn, turn) })
+	if at > 0 && c.placed[at-1].position > entry.Position || at < len(c.placed) && c.placed[at].position < entry.Position {
 		return false
 	}
-	if a.open > 1 {
-		a.placed, c.lastOrdered = slices.Insert(a.placed, at, placing{it.turn(), entry.Position}), max(c.lastOrdered, it.flight.call)
-	}
+	c.placed = slices.Insert(c.placed, at, placing{it.turn(), entry.Position})
 	return true
 }
 
 // overtaken reports whether a later call of its account has a position.
 func (it *item) overtaken() bool {
-	a := it.account
-	return a != nil && len(a.placed) > 0 && a.placed[len(a.placed)-1].turn > it.turn()
+	return it.account != nil && it.account.placed > it.turn()
 }
 
 // quorum is how many refusers can cost an item of f its turn. Fewer could all be liars.

@@ -1,11 +1,11 @@
-# Another account's call passes one that waits (open)
+# Another account's call passed one that waited
 
 | | |
 |---|---|
 | Found by | A model fixer, in the witness's `client-order`. |
-| How it showed | One client's calls of different accounts took positions out of order, though every operator admitted both. |
-| Cause | An [ordered stream](bug-r2-own-order-slips.md) holds back only the account that was refused, so that one account's limit stops no other. That breaks the promise on a stream's order, which knows no accounts. |
-| Fix | None yet. Holding the whole stream would mend it, and let one account delay the others on its connection by up to 2 s. |
-| Test | `TestAnotherAccountPassesNoCallThatWaits`, expected to fail. |
-| Cost | None. |
-| Tried and failed | Nothing. |
+| How it showed | One client's calls of different accounts took positions out of order, unmarked, though every operator admitted both. |
+| Cause | An [ordered stream](bug-r2-own-order-slips.md) held back only the account that was refused, so that one account's limit stopped no other. Both clients also compared positions only within an account. The promise on a stream's order knows no accounts. |
+| Fix | A refusal holds the whole stream, and nothing passes a frame that waits. Accounts count only when a wait runs out: the refused account gets `busy`, and the others go on. They also have room to wait that it cannot fill. Both clients mark any swap among all their calls. |
+| Test | `TestAnotherAccountPassesNoCallThatWaits`, `TestAStreamWaitsUntilItsRefusedOrderIsReleased`, `TestARefusalThatIsNotReleasedShutsOutOnlyItsOwnAccount`, `TestARefusedAccountLeavesOthersRoomToWait`, `TestNoCallPassesOneOfAnotherAccountOnItsStream` (simulated; all four seeds failed before), `TestTheCallerIsToldOfASwapBetweenAccounts`, and `order.test.js`. |
+| Cost | One Go client with an account at 1.4 times its limit and 50 light ones, five operators on two cores of a busy machine: the light calls' median wait rose from 52 to 250 ms. Unmarked swaps fell from 2,023 to none. |
+| Tried and failed | Holding the whole stream with no regard to accounts, on paper: one refusal that is never released, or a silent operator and a late feed, would get every light account of a gateway refused. |

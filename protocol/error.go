@@ -64,7 +64,7 @@ func (c Code) String() string {
 // Retry reports whether the same request to the same node may succeed later.
 func (c Code) Retry() bool { return c.known() && codes[c].retry }
 
-// HoldsBack reports whether a refusal with c, on an ordered stream, keeps its account's later
+// HoldsBack reports whether a refusal with c, on an ordered stream, keeps the later
 // transactions waiting until it is released. Other nodes may have admitted what gets one of these.
 func (c Code) HoldsBack() bool {
 	return c == CodeBusy || c == CodeRateLimited || c == CodeBehind || c == CodeExpiryTooFar

@@ -1,7 +1,6 @@
 package door_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"tidewater/internal/door/admit"
 	"tidewater/internal/door/desk"
 	"tidewater/internal/door/seam"
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -42,12 +40,6 @@ func (w *wire) release(txs ...protocol.Tx) {
 // expectAdmitted fails unless just these have been admitted since the last call, in this order.
 func (r *rig) expectAdmitted(txs ...protocol.Tx) {
 	r.Helper()
-	if err := r.checkAdmitted(txs...); err != nil {
-		r.Fatal(err)
-	}
-}
-
-func (r *rig) checkAdmitted(txs ...protocol.Tx) error {
 	r.run()
 	r.take()
 	var got, want []uint64
@@ -62,20 +54,33 @@ func (r *rig) checkAdmitted(txs ...protocol.Tx) error {
 		want = append(want, tx.Nonce())
 	}
 	if r.drafted = nil; !slices.Equal(got, want) {
-		return fmt.Errorf("nonces %v are admitted, want %v", got, want)
+		r.Fatalf("nonces %v are admitted, want %v", got, want)
 	}
-	return nil
 }
 
-func TestACancelWaitsUntilItsRefusedOrderIsReleased(t *testing.T) {
+// idle lets time pass, in which nothing may be admitted.
+func (r *rig) idle(span time.Duration) {
+	r.Helper()
+	for range span / protocol.Heartbeat {
+		r.wait(protocol.Heartbeat)
+		r.expectAdmitted()
+	}
+}
+
+func TestAStreamWaitsUntilItsRefusedOrderIsReleased(t *testing.T) {
 	r := newRig(t, nil)
-	w, order, cancel, stranger := r.dialOrdered(), r.call(1), r.call(2), r.Sign(1, 8)
+	w, order, cancel := r.dialOrdered(), r.call(1), r.call(2)
+	before, after, elsewhere := r.Sign(1, 8), r.Sign(2, 8), r.call(3)
+	other := r.dial(3)
+	other.SetOptions(seam.Ordered)
 	w.submitInVain(order)
+	w.submit(before)
 	w.submit(cancel)
-	w.submit(stranger)
-	r.expectAdmitted(stranger)
+	w.submit(after)
+	other.submit(elsewhere)
+	r.expectAdmitted(elsewhere)
 	w.release(order)
-	r.expectAdmitted(cancel)
+	r.expectAdmitted(before, cancel, after)
 
 	plain := r.dial(2)
 	plain.submitInVain(order)
@@ -90,7 +95,32 @@ func TestAnotherAccountPassesNoCallThatWaits(t *testing.T) {
 	w.submit(cancel)
 	w.submit(stranger)
 	w.release(order)
-	knownbug.Always(t, r.checkAdmitted(cancel, stranger))
+	r.expectAdmitted(cancel, stranger)
+}
+
+func TestARefusalThatIsNotReleasedShutsOutOnlyItsOwnAccount(t *testing.T) {
+	r := newRig(t, nil)
+	w, order := r.dialOrdered(), r.SignUntil(0, 8, r.clock()+20*protocol.Second)
+	light := []protocol.Tx{r.Sign(1, 8), r.Sign(2, 8), r.Sign(3, 8), r.Sign(4, 8)}
+	cancels := []protocol.Tx{r.call(1), r.call(2)}
+	w.submitInVain(order)
+	w.submit(light[0])
+	w.submit(cancels[0])
+	w.submit(light[1])
+	r.idle(1500 * time.Millisecond)
+	r.wait(time.Second)
+	r.expectAdmitted(light[:2]...)
+	w.submit(light[2])
+	r.expectAdmitted(light[2])
+
+	// Even now, nothing passes a call that waits.
+	w.submit(cancels[1])
+	w.submit(light[3])
+	r.idle(time.Second)
+	w.release(order, cancels[0])
+	if r.expectAdmitted(cancels[1], light[3]); w.refused(protocol.CodeBusy) != 1 {
+		t.Errorf("the client heard %v", w.heard)
+	}
 }
 
 func TestACancelWaitsOnlyUntilItsRefusedOrderIsRelayed(t *testing.T) {
@@ -116,13 +146,15 @@ func TestAnotherCopyOfARefusedOrderTakesItsPlace(t *testing.T) {
 	r.expectAdmitted(first, second, cancel)
 }
 
-func TestACancelWaitsForAnOrderInItsOwnFrame(t *testing.T) {
+func TestACallWaitsForARefusalInItsOwnFrame(t *testing.T) {
 	r := newRig(t, nil)
-	w, order, cancel := r.dialOrdered(), r.SignUntil(0, 8, r.clock()+60*protocol.Second), r.call(1)
-	w.submit(order, cancel)
-	r.expectAdmitted()
-	w.release(order)
-	r.expectAdmitted(cancel)
+	w, order := r.dialOrdered(), r.SignUntil(0, 8, r.clock()+60*protocol.Second)
+	for _, next := range []protocol.Tx{r.call(1), r.Sign(1, 8)} {
+		w.submit(order, next)
+		r.expectAdmitted()
+		w.release(order)
+		r.expectAdmitted(next)
+	}
 }
 
 func TestACancelWaitsForAnOrderThatTheDoorRefusedUnchecked(t *testing.T) {
@@ -162,23 +194,17 @@ func TestTheBackendsRefusalRecallsWhatIsOnItsWay(t *testing.T) {
 func TestNothingWaitsLongForItsTurn(t *testing.T) {
 	r := newRig(t, nil)
 	w, order := r.dialOrdered(), r.SignUntil(0, 8, r.clock()+4*protocol.Second)
-	idle := func(span time.Duration) {
-		for range span / protocol.Heartbeat {
-			r.wait(protocol.Heartbeat)
-			r.expectAdmitted()
-		}
-	}
 	calls := []protocol.Tx{r.call(1), r.call(2), r.call(3)}
 	w.submitInVain(order)
 	w.submit(calls[0])
-	idle(1500 * time.Millisecond)
+	r.idle(1500 * time.Millisecond)
 	w.submit(calls[1])
-	if idle(1250 * time.Millisecond); w.refused(protocol.CodeBusy) != 2 {
+	if r.idle(1250 * time.Millisecond); w.refused(protocol.CodeBusy) != 2 {
 		t.Fatalf("the client heard %v", w.heard)
 	}
 	w.release(calls[:2]...)
 	w.submit(calls[2])
-	idle(time.Second)
+	r.idle(time.Second)
 	r.wait(600 * time.Millisecond) // in which the order expires
 	r.expectAdmitted(calls[2])
 }
@@ -208,6 +234,21 @@ func TestALateFeedShortensTheWaitForATurn(t *testing.T) {
 	if r.expectAdmitted(); w.refused(protocol.CodeBusy) != 1 {
 		t.Errorf("the client heard %v", w.heard)
 	}
+}
+
+func TestARefusedAccountLeavesOthersRoomToWait(t *testing.T) {
+	r := newRig(t, func(_ *door.Config, c *desk.Config) { c.Memory = 2 << 20 })
+	w, light := r.dialOrdered(), r.Sign(1, 8)
+	heavy := []protocol.Tx{r.call(1)}
+	w.submitInVain(heavy[0])
+	for number := range uint64(14) { // the last two find no room
+		heavy = append(heavy, r.call(2+number))
+		w.submit(heavy[1+number])
+	}
+	w.submit(light)
+	r.expectAdmitted()
+	w.release(heavy...)
+	r.expectAdmitted(append(heavy[1:13], light)...)
 }
 
 func TestAStreamThatReleasesNothingIsClosed(t *testing.T) {

@@ -14,9 +14,10 @@ import (
 	"tidewater/protocol"
 )
 
-// maker sends one account's calls to every operator on ordered streams, as both clients do.
+// maker sends its calls to every operator on ordered streams, as both clients do.
 type maker struct {
 	*world
+	keys    []*protocol.PrivateKey // its accounts, if it has more than the usual one
 	calls   []*call
 	byID    map[protocol.ID]*call
 	lines   []*wire
@@ -86,10 +87,18 @@ func (m *maker) release(c *call, operators set.Set) {
 	}
 }
 
+func (m *maker) sign() pool.Item {
+	if len(m.keys) > 0 {
+		defer func(usual *protocol.PrivateKey) { m.clients.key = usual }(m.clients.key)
+		m.clients.key = m.keys[m.random.IntN(len(m.keys))]
+	}
+	return m.fresh(m.MaxExpiry - second)
+}
+
 func (m *maker) call(count int) {
 	frame := make([]*call, count)
 	for i := range frame {
-		frame[i] = &call{Item: m.fresh(m.MaxExpiry - second), frame: frame, made: m.now}
+		frame[i] = &call{Item: m.sign(), frame: frame, made: m.now}
 		m.byID[frame[i].ID] = frame[i]
 	}
 	m.calls = append(m.calls, frame...)
@@ -144,7 +153,7 @@ func (m *maker) trade(t *testing.T) error {
 	return nil
 }
 
-func tradeThroughRefusals(t *testing.T, seed uint64, liars set.Set) (err error) {
+func tradeThroughRefusals(t *testing.T, seed uint64, liars set.Set, keys ...*protocol.PrivateKey) (err error) {
 	t.Helper()
 	scenario := story(0)
 	scenario.Seed, scenario.Tick, scenario.MaxExpiry = seed, 20*ms, 12*second
@@ -156,7 +165,7 @@ func tradeThroughRefusals(t *testing.T, seed uint64, liars set.Set) (err error) 
 			w.Storm = w.now + second
 		}
 		m := w.newMaker(liars)
-		if seed%4 >= 2 {
+		if m.keys = keys; seed%4 >= 2 {
 			m.deniers = set.Of(0)
 		}
 		err = m.trade(t)
@@ -174,6 +183,19 @@ func TestNoCallPassesAnEarlierOneThatSomeOperatorsRefused(t *testing.T) {
 				t.Error(err)
 			}
 		})
+	}
+}
+
+func TestNoCallPassesOneOfAnotherAccountOnItsStream(t *testing.T) {
+	t.Parallel()
+	var keys []*protocol.PrivateKey
+	for i := range byte(16) {
+		keys = append(keys, protocol.KeyFromSeed([32]byte{0xaa, i}))
+	}
+	for seed := range uint64(4) {
+		if err := tradeThroughRefusals(t, seed, set.Set{}, keys...); err != nil {
+			t.Errorf("seed %d: %v", seed, err)
+		}
 	}
 }
 

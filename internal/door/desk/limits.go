@@ -47,7 +47,8 @@ const (
 	// leastWatches and leastShare are a stream's however full the tables are.
 	leastWatches = 8
 	leastShare   = 1 << 10
-	// A sequence has at most maxSpots. Frames may wait while it is within half of its limits, and past them the stream ends.
+	// A sequence has at most maxSpots. Frames may wait while it is within half of its limits, or five eighths
+	// if their accounts have no refusal. Past its limits the stream ends.
 	maxSpots = 1 << 14
 	// These are the memory of a spot, of a refusal in it, and of a waiting transaction apart from its body.
 	spotBytes, refusalBytes, itemBytes = 96, 160, 96

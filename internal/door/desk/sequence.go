@@ -10,9 +10,11 @@ import (
 	"tidewater/protocol"
 )
 
-// What this node refuses, another may admit, and this one then relays it. If it had listed the account's
-// next transaction meanwhile, a cancel would be ahead of its order. So on an ordered stream that one waits
+// What this node refuses, another may admit, and this one then relays it. If it had listed the stream's
+// next transaction meanwhile, a cancel would be ahead of its order. So on an ordered stream all later frames wait, in turn,
 // until the refused one is relayed, is sent again and admitted, is released by its client, or expires.
+// Accounts matter only when a wait runs out. A frame is then refused if it would pass a refusal of its own account,
+// and otherwise goes on, or one account could shut out all the others of a gateway.
 // All of this needs the desk's lock.
 
 // accounts is a set of them, which may hold a few more than were put in.
@@ -26,7 +28,8 @@ func accountOf(tx protocol.Tx) accounts { return 1 << (tx.Account()[0] % 64) }
 type sequence struct {
 	spots           []*spot
 	refusals        map[protocol.ID]*spot
-	held            accounts // those of all the spots
+	held            accounts // whose next frames must wait
+	refused         accounts // those of the refusals that stand
 	bytes           int
 	broken          bool          // it was dropped with a refusal standing, so nothing more is admitted
 	listed, stirred bool          // among its line's sequenced, and stirred
@@ -42,7 +45,31 @@ type spot struct {
 	refused  accounts
 	lapses   protocol.Stamp
 	late     bool // the backend refused them
-	waiter   *waiter
+	// outwaited means that a frame's wait for them has run out, so that they hold back only their own accounts.
+	outwaited bool
+	waiter    *waiter
+}
+
+// holds returns the accounts that its refusals keep waiting.
+func (s *spot) holds() accounts {
+	if s.standing > 0 && !s.outwaited {
+		return everyAccount
+	}
+	return s.refused
+}
+
+// blocked reports whether it has a frame that must go on waiting, given what the spots before it hold.
+func (s *spot) blocked(held accounts) bool {
+	w := s.waiter
+	return w != nil && (w.accounts&held != 0 || w.second && w.accounts&s.holds() != 0)
+}
+
+// behind returns the accounts that wait behind it, given what the spots before it hold.
+func (s *spot) behind(held accounts) accounts {
+	if s.blocked(held) {
+		return everyAccount
+	}
+	return held | s.holds()
 }
 
 // waiter is a frame that admission has passed, and that waits for its turn.
@@ -59,10 +86,10 @@ func (c *Client) charge(bytes int) {
 	c.line.desk.sequenceBytes += bytes
 }
 
-// fits reports whether the sequence would be within so many quarters of its limits with more bytes.
-func (c *Client) fits(more, quarters int) bool {
+// fits reports whether the sequence would be within so many eighths of its limits with more bytes.
+func (c *Client) fits(more, eighths int) bool {
 	q, d := c.sequence, c.line.desk
-	return len(q.spots) < maxSpots*quarters/4 && q.bytes+more <= share(d.config.Limits.SequenceBytes, d.sequenceBytes-q.bytes)*quarters/4
+	return len(q.spots) < maxSpots*eighths/8 && q.bytes+more <= share(d.config.Limits.SequenceBytes, d.sequenceBytes-q.bytes)*eighths/8
 }
 
 func (c *Client) newSpot(at int) *spot {
@@ -91,9 +118,9 @@ func (c *Client) stand(s *spot, id protocol.ID, of accounts) *spot {
 		d.refused = map[protocol.ID]*Client{}
 		d.relayed.wanted.Store(true)
 	}
-	q.refusals[id], d.refused[id], q.held = s, c, q.held|of
+	q.refusals[id], d.refused[id], q.held, q.refused = s, c, everyAccount, q.refused|of
 	s.ids, s.standing, s.refused, s.lapses = append(s.ids, id), s.standing+1, s.refused|of, max(s.lapses, id.Expiry())
-	if c.charge(refusalBytes); !c.fits(0, 4) {
+	if c.charge(refusalBytes); !c.fits(0, 8) {
 		c.dismiss(errUnreleased)
 	}
 	return s
@@ -155,27 +182,31 @@ func (c *Client) dropSequence() {
 func (j *judge) keepTurn(frame *Frame, items []seam.Item, fates []fate) {
 	c, q := frame.Client, frame.Client.sequence
 	frame.Recalled = q.recalled
-	var refused, admitted accounts
-	var second bool
+	var admitted accounts
+	var refused, second bool
 	var former *spot // of all that is admitted, if this is another copy of what was refused
 	bytes := 0
 	for i := range items {
 		bytes += len(items[i].Body) + itemBytes
-		switch account := accountOf(items[i].Body); {
+		switch {
 		case protocol.Code(fates[i]).HoldsBack():
-			refused |= account
+			refused = true
 		case fates[i] == open:
 			if s := q.refusals[items[i].ID]; admitted == 0 {
 				former = s
 			} else if s != former {
 				former = nil
 			}
-			admitted, second = admitted|account, second || refused&account != 0
+			admitted, second = admitted|accountOf(items[i].Body), refused
 		}
+	}
+	room := 4
+	if admitted&q.refused == 0 {
+		room++ // which a refused account cannot take from the others
 	}
 	var s *spot
 	switch waits := second || admitted&q.held != 0; {
-	case q.broken, waits && (c.gone || !c.fits(bytes, 2)):
+	case q.broken, waits && (c.gone || !c.fits(bytes, room)):
 		replace(fates, open, fate(protocol.CodeBusy))
 	case waits:
 		w := &waiter{Frame: copyFrame(*frame, items, fates), accounts: admitted, second: second, since: j.now, bytes: bytes}
@@ -192,7 +223,7 @@ func (j *judge) keepTurn(frame *Frame, items []seam.Item, fates []fate) {
 				frame.Waiting = append(frame.Waiting, w.Admitted(i))
 			}
 		}
-		s.waiter, q.held = w, q.held|admitted
+		s.waiter, q.held = w, everyAccount
 		c.charge(bytes)
 		replace(fates, open, waiting)
 	}
@@ -240,17 +271,15 @@ func (j *judge) release(c *Client, ids []protocol.ID, read time.Duration) {
 // advance passes on the frames whose turn has come.
 func (j *judge) advance(c *Client) {
 	q := c.sequence
-	q.held = 0
+	q.held, q.refused = 0, 0
 	q.spots = slices.DeleteFunc(q.spots, func(s *spot) bool {
-		if w := s.waiter; w != nil && w.accounts&q.held == 0 && (!w.second || w.accounts&s.refused == 0) {
+		if w := s.waiter; w != nil && !s.blocked(q.held) {
 			s.waiter, w.Recalled = nil, q.recalled
 			c.charge(-w.bytes)
 			j.entries = append(j.entries, entry{read: q.read, frame: int32(len(j.frames))})
 			j.frames = append(j.frames, w.Frame)
-		} else if w != nil {
-			q.held |= w.accounts
 		}
-		q.held |= s.refused
+		q.held, q.refused = s.behind(q.held), q.refused|s.refused
 		empty := s.standing == 0 && s.waiter == nil
 		if empty {
 			c.charge(-spotBytes - refusalBytes*len(s.ids))
@@ -290,14 +319,20 @@ func (j *judge) review(complete time.Duration) {
 	l.reviewing.Store(len(l.sequenced) > 0)
 }
 
-// giveUp lifts the refusals that have expired, and refuses what has waited too long. What waits behind that is
-// refused with it. Otherwise each frame in turn would wait out its time for the release of the one before.
+// giveUp lifts the refusals that have expired, and refuses what has waited too long and still cannot go. What its accounts
+// have waiting behind that is refused with it. Otherwise each frame in turn would wait out its time for the release of the one before.
 // Those refusals hardly outlast their cause, so a client that releases nothing is not held for ever.
 func (j *judge) giveUp(c *Client) {
 	q := c.sequence
 	// A wait counts as lag, or what was admitted might not be final in time.
 	patience := min(maxTurnWait, admit.MaxLag-j.desk.lateness(j.state))
-	var failed accounts
+	tired := func(s *spot) bool { return s.waiter != nil && j.now-s.waiter.since >= patience }
+	outwaited := false
+	for _, s := range slices.Backward(q.spots) {
+		outwaited = outwaited || tired(s)
+		s.outwaited = s.outwaited || outwaited
+	}
+	var held, failed accounts
 	until := j.state.Clock + leastHold
 	for _, s := range q.spots {
 		if s.standing > 0 && s.lapses < j.state.Clock {
@@ -310,20 +345,25 @@ func (j *judge) giveUp(c *Client) {
 		if s.standing > 0 {
 			until = max(until, s.lapses)
 		}
-		w := s.waiter
-		if w == nil || c.gone || j.now-w.since < patience && w.accounts&failed == 0 {
-			continue
+		if !c.gone && s.blocked(held) && (tired(s) || s.waiter.accounts&failed != 0) {
+			failed |= s.waiter.accounts
+			j.refuseWaiter(c, s)
+			s.lapses = min(s.lapses, until)
 		}
-		s.waiter, failed = nil, failed|w.accounts
-		w.Recalled.Store(true)
-		c.charge(-w.bytes)
-		for i, item := range w.Items {
-			if w.Admitted(i) {
-				j.refuse(item.ID, protocol.CodeBusy)
-				c.stand(s, item.ID, accountOf(item.Body))
-			}
-		}
-		s.lapses = min(s.lapses, until)
+		held = s.behind(held)
 	}
 	j.sendRefusals(c)
+}
+
+func (j *judge) refuseWaiter(c *Client, s *spot) {
+	w := s.waiter
+	s.waiter = nil
+	w.Recalled.Store(true)
+	c.charge(-w.bytes)
+	for i, item := range w.Items {
+		if w.Admitted(i) {
+			j.refuse(item.ID, protocol.CodeBusy)
+			c.stand(s, item.ID, accountOf(item.Body))
+		}
+	}
 }

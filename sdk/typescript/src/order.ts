@@ -1,6 +1,6 @@
 // Order on every connection is not yet order in the feed: a relay may pass a transaction on before it knows that the last is
 // refused, and nodes may lie. Another copy of the first could then only put an order behind its own cancel, so none is sent, and the caller is told.
-// Accounts do not wait for each other, since one client may speak for many.
+// Another account's call stops no copy, since one client may speak for many, but any swap is marked.
 import { toHex } from "./bytes.js";
 import type { Flight, Pending } from "./flight.js";
 import type { Link } from "./nodes.js";
@@ -14,17 +14,19 @@ const REVIEW_MS = 20;
 export interface Account {
   readonly name: string;
   pending: number;
-  /** Its calls that have positions, rising in both. Of those before all that is pending it keeps the last. */
-  readonly placed: { turn: number; position: number }[];
+  /** The turn of its latest call that has a position. */
+  placed: number;
 }
 
 /** A later call of its account has a position. */
 export function overtaken({ account, turn }: Pending): boolean {
-  return (account?.placed.at(-1)?.turn ?? 0) > turn;
+  return (account?.placed ?? 0) > turn;
 }
 
 export class Order {
   readonly #accounts = new Map<string, Account>();
+  /** The calls that have positions, rising in both. Of those before all that is pending it keeps the last. */
+  readonly #placed: { turn: number; position: number }[] = [];
   /** The newest call to have had a receipt. */
   #lastPlaced = 0;
   #copies = 0;
@@ -35,24 +37,26 @@ export class Order {
 
   join(pending: Pending): void {
     if (pending.question) return;
-    const name = toHex(pending.transaction.account), account = this.#accounts.get(name) ?? { name, pending: 0, placed: [] };
+    const name = toHex(pending.transaction.account), account = this.#accounts.get(name) ?? { name, pending: 0, placed: 0 };
     if (account.pending++ === 0) this.#accounts.set(name, account);
     pending.account = account;
   }
 
   leave({ account }: Pending): void {
     if (account && --account.pending === 0) this.#accounts.delete(account.name);
+    if (this.#accounts.size === 0) this.#placed.length = 0;
   }
 
-  /** Notes a position, and reports whether it keeps the order of its account's calls. */
+  /** Notes a position, and reports whether it keeps the order of the client's calls. */
   place({ account, turn }: Pending, position: number): boolean {
     if (!account) return true;
-    const { placed } = account, [oldest] = this.flights, bygone = placed.findIndex((other) => other.turn >= (oldest?.firstTurn ?? 0));
+    account.placed = Math.max(account.placed, turn);
+    this.#lastPlaced = Math.max(this.#lastPlaced, turn);
+    const placed = this.#placed, [oldest] = this.flights, bygone = placed.findIndex((other) => other.turn >= (oldest?.firstTurn ?? 0));
     placed.splice(0, (bygone < 0 ? placed.length : bygone) - 1);
     const at = placed.findLastIndex((other) => other.turn < turn) + 1;
     if ((placed[at - 1]?.position ?? -1) > position || (placed[at]?.position ?? Infinity) < position) return false;
     placed.splice(at, 0, { turn, position });
-    this.#lastPlaced = Math.max(this.#lastPlaced, turn);
     return true;
   }
 

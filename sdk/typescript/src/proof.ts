@@ -23,7 +23,7 @@ export interface Receipt {
   readonly path: readonly string[];
   /** Of the block that gave the position, or of any later one. */
   readonly certificate: Certificate;
-  /** `submit` sets it if the position breaks the order of its account's calls. The receipts without it are in that order. */
+  /** `submit` sets it if the position breaks the order of the client's calls, of whatever accounts. The receipts without it are in that order. */
   readonly outOfOrder?: true;
 }
 

@@ -1,4 +1,4 @@
-// A node that has refused a transaction lists none of its account's later ones, since other nodes may have admitted it.
+// A node that has refused a transaction keeps the later ones waiting, since other nodes may have admitted it.
 // Only the client hears from them all, so it releases the transaction once that has its outcome, or has lost its turn.
 import type { ErrorCode } from "./errors.js";
 import type { Pending } from "./flight.js";

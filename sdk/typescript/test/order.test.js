@@ -289,14 +289,17 @@ test("a call that a relay kept waiting past a resend, and then refused, ends and
   assert.ok(proxy.received.some((frame) => frame[0] === RELEASE && frame.toString("hex").endsWith(order.id)));
 });
 
-test("the caller is told of positions that are out of order", async (t) => {
-  const { client, proxies } = await connect(t), { client: other } = await connect(t), transactions = await numbered(client, 4);
-  for (const proxy of proxies) proxy.toNode = (frame) => [frame[0] === SUBMIT ? Buffer.concat([Buffer.of(WATCH, 0, 0, 0, 4), ...transactions.map(({ id }) => Buffer.from(id, "hex"))]) : frame];
-  const receipts = transactions.map((transaction) => client.submit(transaction));
-  await eventually("all were sent them", () => proxies.every(({ received }) => received.length > 0));
-  for (const index of [0, 2, 1, 3]) await Promise.all([other.submit(transactions[index]), receipts[index]]);
-  assert.deepEqual((await Promise.all(receipts)).map(({ outOfOrder }) => outOfOrder), [undefined, undefined, undefined, undefined].with(1, true));
-});
+for (const [whose, third] of Object.entries({ "one account": key, "two accounts": Key.fromSeed(new Uint8Array(32).fill(10)) })) {
+  test(`the caller is told of positions of ${whose} that are out of order`, async (t) => {
+    const { client, proxies } = await connect(t), { client: other } = await connect(t);
+    const transactions = (await numbered(client, 4, whose)).with(2, await client.sign(third, whose, LONG));
+    for (const proxy of proxies) proxy.toNode = (frame) => [frame[0] === SUBMIT ? Buffer.concat([Buffer.of(WATCH, 0, 0, 0, 4), ...transactions.map(({ id }) => Buffer.from(id, "hex"))]) : frame];
+    const receipts = transactions.map((transaction) => client.submit(transaction));
+    await eventually("all were sent them", () => proxies.every(({ received }) => received.length > 0));
+    for (const index of [0, 2, 1, 3]) await Promise.all([other.submit(transactions[index]), receipts[index]]);
+    assert.deepEqual((await Promise.all(receipts)).map(({ outOfOrder }) => outOfOrder), [undefined, undefined, undefined, undefined].with(1, true));
+  });
+}
 
 test("an operator that refused as behind is sent that transaction again before the next", async (t) => {
   const { client, proxies } = await connect(t), [order, cancel] = await numbered(client, 2), sent = [];
