@@ -202,6 +202,7 @@ func (c *Client) Wait(ctx context.Context) error {
 		var failure error
 		up, untried, overdue := 0, 0, false
 		c.mu.Lock()
+		committee := c.committee.Load()
 		for _, l := range c.links {
 			switch {
 			case !l.up && l.failure == nil:
@@ -218,7 +219,9 @@ func (c *Client) Wait(ctx context.Context) error {
 		case up > 0 && (untried == 0 || overdue):
 			return nil
 		case untried == 0:
-			return fmt.Errorf("none of %d nodes can be reached: %w", len(c.links), failure)
+			if c.askFormerDoors(ctx); c.committee.Load() == committee {
+				return fmt.Errorf("none of %d nodes can be reached: %w", len(c.links), failure)
+			}
 		}
 		select {
 		case <-poll.C:

@@ -14,7 +14,7 @@ import (
 	"tidewater/protocol"
 )
 
-// seekEvery is how often a client with work to do and too few operators asks for handovers.
+// seekEvery is how often a client with too few operators asks for handovers.
 const seekEvery = 5 * time.Second
 
 // maxFormer bounds the addresses that a seat has left and that are remembered.
@@ -191,7 +191,7 @@ func (l *link) move(address string) {
 	l.doors.mu.Lock()
 	l.doors.home, l.doors.listed, l.doors.named = moved.url, nil, 0
 	l.doors.mu.Unlock()
-	if l.door = moved.url; l.stream != nil {
+	if l.door, l.failure = moved.url, nil; l.stream != nil {
 		l.stream.cut()
 	}
 	signal(l.redial)

@@ -98,6 +98,7 @@ func (l *link) headerFor(door string) http.Header {
 func (l *link) run() {
 	backoff := minBackoff
 	for {
+		home := l.doors.homeURL()
 		s, err := l.connect(l.client.ctx)
 		if err == nil {
 			err = l.serve(s)
@@ -105,11 +106,11 @@ func (l *link) run() {
 				backoff = minBackoff
 			}
 		}
-		l.client.linkDown(l, err)
 		select {
 		case <-l.redial: // from before this failure
 		default:
 		}
+		l.client.linkDown(l, home, err)
 		select {
 		case <-time.After(backoff/2 + rand.N(backoff/2)):
 		case <-l.redial:
@@ -245,7 +246,8 @@ func (c *Client) linkUp(l *link, s *stream) error {
 	return nil
 }
 
-func (c *Client) linkDown(l *link, cause error) {
+// linkDown notes the end of a stream or a dial, which began when the seat was at home.
+func (c *Client) linkDown(l *link, home string, cause error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
@@ -265,6 +267,12 @@ func (c *Client) linkDown(l *link, cause error) {
 	l.up, l.failure, l.stream, l.lost = false, cause, nil, now
 	if errors.As(cause, new(forgeryError)) {
 		l.shun(now)
+	}
+	if home != l.doors.homeURL() {
+		l.failure = nil // its new address is yet to be tried
+		signal(l.redial)
+	} else if len(l.former) > 0 {
+		c.seekHandovers(now)
 	}
 	c.chooseSource(now)
 }

@@ -83,23 +83,15 @@ func TestANewClientIsNotStrandedAtTheAddressesOfAPastEpoch(t *testing.T) {
 		"it asks for them":        {0, 0, 0, learn},
 		"it got only the first":   {2, 2 * time.Second, 0, read},
 		"it was still dialling":   {2, 2 * time.Second, 100 * time.Millisecond, read},
+		"it has nothing to do": {2, 2 * time.Second, 0, func(t *testing.T, c *client.Client) error {
+			time.Sleep(20 * time.Second)
+			return c.Wait(t.Context())
+		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFakeNetwork(t, 5)
-			f.order([]protocol.Tx{f.tx(t)})
+			handovers := f.awayAndBack(t)
 			f.set(conduct{moved: story.told}, 0, 1, 2, 3, 4)
-			whole, away := f.genesis.Keeping(nil), f.genesis.Successor()
-			for seat := range away.Operators {
-				away.Operators[seat].ClientURL = fmt.Sprint("http://moved.invalid:", 7000+seat)
-			}
-			f.mu.Lock()
-			end := f.pages[0].Certificate.Result
-			f.mu.Unlock()
-			committeetest.HandOver(t, whole, f.keys, away, end)
-			back := whole.Latest().Successor()
-			copy(back.Operators, f.genesis.Operators)
-			end.Height++
-			committeetest.HandOver(t, whole, f.keys, back, end)
 
 			synctest.Test(t, func(t *testing.T) {
 				g, began := f.genesis.Keeping(nil), time.Now()
@@ -110,7 +102,6 @@ func TestANewClientIsNotStrandedAtTheAddressesOfAPastEpoch(t *testing.T) {
 					if operator > 0 {
 						time.Sleep(story.dial)
 					}
-					handovers := whole.Handovers()
 					return f.pipe(t.Context(), operator, func() []*protocol.Handover {
 						if time.Since(began) < story.withheld {
 							return handovers[:1]
@@ -129,6 +120,56 @@ func TestANewClientIsNotStrandedAtTheAddressesOfAPastEpoch(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Operator 0 is near, and its handover arrives while the others are still being dialled.
+func TestDialFollowsOperatorsThatMoveMeanwhile(t *testing.T) {
+	for name, story := range map[string]struct {
+		moves int
+		live  string
+	}{
+		"they are at the new addresses":                {1, "moved."},
+		"they are back, which the near one keeps back": {2, "127."},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFakeNetwork(t, 5)
+			handovers := f.awayAndBack(t)[:story.moves]
+			f.set(conduct{moved: uint64(story.moves)}, 0, 1, 2, 3, 4)
+			synctest.Test(t, func(t *testing.T) {
+				c, err := client.Dial(t.Context(), client.Config{Genesis: f.genesis.Keeping(nil), Dial: func(_ context.Context, operator int, address string) (net.Conn, error) {
+					if operator == 0 && strings.HasPrefix(address, "127.") {
+						return f.pipe(t.Context(), 0, func() []*protocol.Handover { return handovers[:1] }), nil
+					}
+					if time.Sleep(100 * time.Millisecond); !strings.HasPrefix(address, story.live) {
+						return nil, errors.New("nobody listens there")
+					}
+					return f.pipe(t.Context(), operator, func() []*protocol.Handover { return handovers }), nil
+				}})
+				if t.Cleanup(func() { time.Sleep(time.Second) }); err != nil {
+					t.Fatal(err)
+				}
+				c.Close()
+			})
+		})
+	}
+}
+
+// awayAndBack returns the handovers by which every operator moves to another address, and then returns.
+func (f *fakeNetwork) awayAndBack(t *testing.T) []*protocol.Handover {
+	f.order([]protocol.Tx{f.tx(t)})
+	whole, away := f.genesis.Keeping(nil), f.genesis.Successor()
+	for seat := range away.Operators {
+		away.Operators[seat].ClientURL = fmt.Sprint("http://moved.invalid:", 7000+seat)
+	}
+	f.mu.Lock()
+	end := f.pages[0].Certificate.Result
+	f.mu.Unlock()
+	committeetest.HandOver(t, whole, f.keys, away, end)
+	back := whole.Latest().Successor()
+	copy(back.Operators, f.genesis.Operators)
+	end.Height++
+	committeetest.HandOver(t, whole, f.keys, back, end)
+	return whole.Handovers()
 }
 
 // pipe connects to an operator that serves its stream and some handovers, until site ends.

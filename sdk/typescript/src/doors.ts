@@ -12,7 +12,7 @@ import { onAbort, sleep } from "./wait.js";
 /** A route that has not answered in this long, and the time that connecting last took, is raced by the next. */
 const HEDGE_MS = 300;
 const CONNECT_MS = 5000;
-const MAX_ROUTES = 1024;
+const MAX_ROUTES = 1024, MAX_FORMER = 8;
 /** How a refusal for want of room begins. */
 const FULL = "limit: ";
 
@@ -30,6 +30,8 @@ export class Doors {
   current: Address;
   /** How long connecting took, which stands in for distance. */
   connectMs = 0;
+  /** The doors that the seat has left, which are asked only for handovers. */
+  former: Address[] = [];
   #listed: Address[] = [];
   /** Home has been listed, so it is a door like the others. */
   #common = false;
@@ -49,6 +51,7 @@ export class Doors {
 
   /** Leads to the seat's new holder or address from now on. */
   move(home: Address): void {
+    this.former = [...this.former, this.current].slice(-MAX_FORMER).filter(({ url }) => url !== home.url);
     [this.home, this.current, this.#listed, this.#common, this.#homeAddresses] = [home, home, [], false, 1];
   }
 

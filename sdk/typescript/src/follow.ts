@@ -3,6 +3,7 @@ import { followFrame } from "./frames.js";
 import { lookUp } from "./lookup.js";
 import type { Link, Nodes } from "./nodes.js";
 import { openPage, type Page } from "./proof.js";
+import { SEEK_EVERY_MS } from "./seats.js";
 import type { Stream } from "./stream.js";
 import { onAbort, sleep } from "./wait.js";
 
@@ -18,8 +19,8 @@ const LEAST_PROGRESS = 500;
 const TRIALS_A_TURN = 4;
 /** How long the other nodes have to give a position that all but f say is pruned. The one that keeps it may be restarting. */
 const PRUNED_PATIENCE_MS = 30_000;
-/** How often a reader counts the operators, and how often it asks for handovers if they are too few. */
-const COUNT_EVERY_MS = 1000, SEEK_EVERY_MS = 5000;
+/** How often a reader counts the operators. */
+const COUNT_EVERY_MS = 1000;
 
 /** Yields the feed from a position on, moving between nodes as they fail. The cursor only moves past what was verified. */
 export async function* follow(nodes: Nodes, cursor: number, outer?: AbortSignal): AsyncGenerator<Page, never, undefined> {
@@ -113,7 +114,7 @@ class Feed {
           const frame = await stream.next(silenceMs), waitedMs = pace.count();
           if (frame.kind === "error") throw new TidewaterError(frame.code, frame.message, { hearsay: true });
           if (frame.kind === "page") {
-            const page = await nodes.verified(link, () => openPage(nodes.genesis, frame.proven, this.cursor));
+            const page = await nodes.seats.verified(link, () => openPage(nodes.genesis, frame.proven, this.cursor));
             signal.throwIfAborted();
             this.#advance(page, waitedMs);
             yield page;

@@ -17,7 +17,7 @@ export async function lookUp<T>(nodes: Nodes, path: string, verify: (answer: unk
   const ask = async (link: Link) => {
     try {
       const answer = await get(link.doors.current, path, signal);
-      return await nodes.verified(link, () => verify(answer));
+      return await nodes.seats.verified(link, () => verify(answer));
     } catch (error) {
       failures.push(error);
       // The last f operators need not be waited for to learn that there is nothing.

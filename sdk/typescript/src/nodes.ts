@@ -1,10 +1,9 @@
 import { Address } from "./address.js";
-import type { Committee } from "./committee.js";
 import { Doors } from "./doors.js";
 import { messageOf, TidewaterError } from "./errors.js";
 import type { ClientFrame, Head, NodeFrame } from "./frames.js";
 import type { Genesis } from "./genesis.js";
-import { get } from "./http.js";
+import { Seats } from "./seats.js";
 import type { Stream } from "./stream.js";
 import { onAbort, sleep } from "./wait.js";
 
@@ -23,7 +22,6 @@ const FIRST_PENALTY_MS = 5000, LAST_PENALTY_MS = 300_000;
 const REST_MS = 250;
 /** Time for every node that is up to be dialled again and answer. */
 const REGROUP_MS = 1500;
-const HANDOVER_MS = 5000;
 /** Heads that put a node's clock back by over the first of these must go on doing so for the second, before they are believed. */
 const SET_BACK_MS = 1000, CLOCK_DOUBT_MS = 2000;
 export const STAMPS_PER_MS = 10_000;
@@ -165,9 +163,8 @@ export class Nodes {
   readonly relayed: boolean;
   /** How many of them may lie. Nothing is known of relays, so each one's word counts. */
   readonly faulty: number;
+  readonly seats: Seats;
   readonly #closing = new AbortController();
-  /** The one that the links are for. */
-  #committee: Committee;
 
   constructor(readonly genesis: Genesis, relays: readonly string[] = []) {
     this.relayed = relays.length > 0;
@@ -175,7 +172,7 @@ export class Nodes {
     const homes = this.relayed
       ? relays.map((url, index) => new Address(url, `relays[${index}]`))
       : genesis.latest.operators.map(({ clientUrl }, index) => new Address(clientUrl, `operators[${index}].client_url`));
-    this.#committee = genesis.latest;
+    this.seats = new Seats(this);
     this.links = homes.map((home) => new Link(new Doors(genesis, home, this.relayed)));
   }
 
@@ -204,60 +201,6 @@ export class Nodes {
         abort();
       },
     };
-  }
-
-  /** Verifies what a node sent, after getting from that node any handovers that it needs. */
-  async verified<T>(link: Link, verify: () => Promise<T>): Promise<T> {
-    for (;;) {
-      const epoch = this.genesis.latest.epoch + 1;
-      try {
-        return await verify();
-      } catch (error) {
-        if (!(error instanceof TidewaterError) || error.code !== "unknown_committee") throw error;
-        await this.#learn(link, epoch);
-      } finally {
-        this.#followSeats();
-      }
-    }
-  }
-
-  async #learn(link: Link, epoch: number): Promise<void> {
-    const { signal, release } = this.scope(AbortSignal.timeout(HANDOVER_MS));
-    let cause = "it is of another epoch";
-    try {
-      await this.genesis.learn(await get(link.doors.current, `/v1/committees/${epoch}`, signal));
-    } catch (error) {
-      cause = messageOf(error);
-    }
-    release();
-    if (this.genesis.latest.epoch < epoch) throw new TidewaterError("bad_proof", `the node does not prove the handover to epoch ${epoch}: ${cause}`);
-  }
-
-  /** Gets handovers from a node that says that operators have moved. If it fails, the others say so too. */
-  async #moved(link: Link, epoch: number): Promise<void> {
-    try {
-      while (!this.relayed && this.genesis.latest.epoch < epoch) await this.#learn(link, this.genesis.latest.epoch + 1);
-    } catch {
-      link.avoid();
-    }
-    this.#followSeats();
-  }
-
-  #followSeats(): void {
-    const last = this.#committee, { latest } = this.genesis;
-    if (last === latest || this.relayed) return;
-    this.#committee = latest;
-    for (const [seat, { clientUrl }] of latest.operators.entries()) {
-      const link = this.links[seat];
-      if (!link || clientUrl === last.operators[seat]?.clientUrl) continue;
-      try {
-        link.doors.move(new Address(clientUrl, `the client URL of seat ${seat}`));
-        link.stream?.close();
-        link.hurry(0);
-      } catch (error) {
-        link.problem = messageOf(error);
-      }
-    }
   }
 
   /** All the nodes, with the best to ask first. */
@@ -336,7 +279,11 @@ export class Nodes {
     const { signal } = this.scope();
     for (let pause = FIRST_REDIAL_MS; !signal.aborted; pause = Math.min(2 * pause, IDLE_REDIAL_MS)) {
       try {
-        const stream = await link.doors.connect(signal), began = performance.now();
+        const stream = await link.doors.connect(signal).catch((error: unknown) => {
+          this.seats.askFormerDoors();
+          throw error;
+        });
+        const began = performance.now();
         const release = onAbort(signal, () => { stream.close(); });
         if (this.links.every((other) => !other.stream)) for (const other of this.links) other.hurry(0);
         await this.#read(link, stream, listener).finally(() => {
@@ -365,7 +312,7 @@ export class Nodes {
         link.stream = stream;
         link.hear(frame);
       } else if (frame.kind === "moved") {
-        await this.#moved(link, frame.epoch);
+        await this.seats.moved(link, frame.epoch);
       } else if (frame.kind === "doors") {
         link.doors.learn(frame.urls);
       } else if (frame.kind === "advice") {

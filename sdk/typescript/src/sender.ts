@@ -71,7 +71,9 @@ export class Sender implements Listener {
       }
     } else if (frame.kind === "receipts") {
       const open = () => openReceipts(this.nodes.genesis, frame.proven, (id) => this.#pending.has(id));
-      const receipts = await this.nodes.verified(link, open), lead = Date.now() - performance.now() + this.nodes.offsetMs();
+      const receipts = await this.nodes.seats.verified(link, open);
+      // A relay's clock may only make repeats rarer, or it could switch the marks off.
+      const lead = this.nodes.now() - Math.max(this.nodes.skewMs(), 0) - performance.now();
       for (const receipt of receipts) this.#deliver(link, receipt, lead);
     }
     if (this.#pending.size > 0) this.#releases.flush();

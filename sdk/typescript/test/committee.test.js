@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
-import { writeFile } from "node:fs/promises";
+import { existsSync } from "node:fs";
+import { rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { test } from "node:test";
 import { Client, Genesis, Key, verifyReceipt } from "../dist/index.js";
@@ -39,6 +40,20 @@ test("a changed handover is refused, in a file too", async () => {
   }
 });
 
+/** Has every operator approve a new key and the client URL that `urlOf` gives, and returns the command that submits the change. */
+async function approve(network, urlOf) {
+  const save = async (name, ...args) => writeFile(join(network.dir, name), await network.command(...args)).then(() => name);
+  const keyOf = ({ name }) => join(network.dir, "net", name, "operator.key"), { operators } = network.file;
+  const cards = await Promise.all(operators.map(async (operator, seat) => {
+    await network.command("keygen", `${keyOf(operator)}.next`);
+    return save(`${seat}.card`, "card", "--key", `${keyOf(operator)}.next`, "--network", network.file.name, "--name", operator.name,
+      "--peer-address", operator.peer_address, "--client-url", urlOf(operator, seat));
+  }));
+  await network.command("committee", "propose", ...cards);
+  const approvals = await Promise.all(operators.map((operator) => save(operator.name, "committee", "approve", "--key", keyOf(operator), "proposal.json")));
+  return ["committee", "submit", "--force", "proposal.json", ...approvals];
+}
+
 test("a client trades and follows while every key rotates and a seat moves", { timeout: HANG_MS }, async (t) => {
   const network = await Localnet.start(), key = Key.fromSeed(new Uint8Array(32).fill(7));
   t.after(() => network.remove());
@@ -49,17 +64,9 @@ test("a client trades and follows while every key rotates and a seat moves", { t
   };
   const idle = await connect(), client = await connect(), submit = async () => client.submit(await client.sign(key, "buy"));
   const before = await submit(), { proxies } = await network.proxied(t);
-  const save = async (name, ...args) => writeFile(join(network.dir, name), await network.command(...args)).then(() => name);
-  const keyOf = ({ name }) => join(network.dir, "net", name, "operator.key"), { operators } = network.file;
-  const cards = await Promise.all(operators.map(async (operator, seat) => {
-    await network.command("keygen", `${keyOf(operator)}.next`);
-    return save(`${seat}.card`, "card", "--key", `${keyOf(operator)}.next`, "--network", network.file.name, "--name", operator.name,
-      "--peer-address", operator.peer_address, "--client-url", seat === 0 ? proxies[0].url : operator.client_url);
-  }));
-  await network.command("committee", "propose", ...cards);
-  const approvals = await Promise.all(operators.map((operator) => save(operator.name, "committee", "approve", "--key", keyOf(operator), "proposal.json")));
+  const approved = await approve(network, (operator, seat) => (seat === 0 ? proxies[0].url : operator.client_url));
   let submitted = false;
-  const change = network.command("committee", "submit", "--force", "proposal.json", ...approvals).finally(() => (submitted = true));
+  const change = network.command(...approved).finally(() => (submitted = true));
   while (!submitted) await submit();
   await change;
 
@@ -75,4 +82,27 @@ test("a client trades and follows while every key rotates and a seat moves", { t
   }
   assert.deepEqual((await (await connect()).receipt(after.entry.id)).entry, after.entry);
   for await (const page of (await connect()).follow(0)) if (page.next > after.entry.position) break;
+});
+
+test("a client that was given only the first of two handovers is not stranded where the operators were in between", { timeout: HANG_MS }, async (t) => {
+  const network = await Localnet.start();
+  t.after(() => network.remove());
+  const first = await network.proxied(t), between = await network.proxied(t);
+  for (const { operators } of [between.file, network.file]) {
+    await network.command(...await approve(network, (_, seat) => operators[seat].client_url));
+    await eventually("every operator has moved its key", () => operators.every(({ name }) => !existsSync(join(network.dir, "net", name, "operator.key.next"))));
+    await network.command("committee", "fetch");
+    await rm(join(network.dir, "proposal.json"));
+  }
+  for (const proxy of between.proxies) proxy.down = true;
+  const genesis = Genesis.parse(first.file);
+  let withheld = true;
+  for (const proxy of first.proxies) proxy.answer = (status, body) => (withheld && body.committee?.epoch === genesis.epoch + 2 ? [500, {}] : [status, body]);
+  const connecting = Client.connect(genesis, { connectTimeoutMs: HANG_MS / 2 });
+  await eventually("the client has the first handover", () => genesis.latest.epoch > genesis.epoch);
+  await eventually("it has left the first addresses", () => first.proxies.every(({ sockets }) => sockets.clients.size === 0));
+  withheld = false;
+  const client = await connecting;
+  t.after(() => client.close());
+  await eventually("it is where the operators are", () => client.status().every(({ connected, url }, seat) => connected && url === network.file.operators[seat].client_url));
 });

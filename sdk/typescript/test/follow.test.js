@@ -26,7 +26,7 @@ async function timeToRead(t, conductOf, onPage) {
   const nodes = unconnected(Array(5).fill("http://127.0.0.1:1"));
   const pass = (ms) => t.mock.timers.tick(((now += ms), ms));
   nodes.size = () => SIZE;
-  nodes.verified = async () => ({ next: pageEnd });
+  nodes.seats.verified = async () => ({ next: pageEnd });
   for (const [index, link] of nodes.links.entries()) {
     link.doors.connect = async (signal) => {
       const { dialMs = 10, pageMs = 10, entries = 1000, bursts, refuses } = conductOf(index, now);

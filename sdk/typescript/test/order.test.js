@@ -7,10 +7,12 @@ import { inspect } from "node:util";
 import { Client, Genesis, Key, Transaction } from "../dist/index.js";
 import { Flight } from "../dist/flight.js";
 import { watchFrame } from "../dist/frames.js";
+import { STAMPS_PER_MS } from "../dist/nodes.js";
 import { Outbox } from "../dist/outbox.js";
 import { eventually, HANG_MS, Localnet } from "./support/network.js";
 
 const SUBMIT = 1, WATCH = 2, RELEASE = 4, REFUSALS = 132, HEAD = 133, BUSY = 8, BEHIND = 10;
+const CLOCK_AT = 25;
 const LONG = { lifetimeMs: 25_000 };
 
 const test = (name, body) => nodeTest(name, { timeout: HANG_MS }, body);
@@ -289,10 +291,20 @@ test("a call that a relay kept waiting past a resend, and then refused, ends and
   assert.ok(proxy.received.some((frame) => frame[0] === RELEASE && frame.toString("hex").endsWith(order.id)));
 });
 
-for (const [whose, third] of Object.entries({ "one account": key, "two accounts": Key.fromSeed(new Uint8Array(32).fill(10)) })) {
-  test(`the caller is told of positions of ${whose} that are out of order`, async (t) => {
-    const { client, proxies } = await connect(t), { client: other } = await connect(t);
+for (const [whose, { third = key, relays = 0, aheadMs = 0 }] of Object.entries({
+  "of one account": {},
+  "of two accounts": { third: Key.fromSeed(new Uint8Array(32).fill(10)) },
+  "through a relay with a clock ahead": { relays: 1, aheadMs: 60_000 },
+})) {
+  test(`the caller is told of positions ${whose} that are out of order`, async (t) => {
+    const { client, proxies } = await connect(t, relays), { client: other } = await connect(t);
     const transactions = (await numbered(client, 4, whose)).with(2, await client.sign(third, whose, LONG));
+    let heads = 0;
+    proxies[0].toClient = (frame) => {
+      if (frame[0] === HEAD && ++heads) frame.writeBigUint64BE(frame.readBigUint64BE(CLOCK_AT) + BigInt(aheadMs * STAMPS_PER_MS), CLOCK_AT);
+      return [frame];
+    };
+    await eventually("it has heard that clock", () => client.status() && heads > 1);
     for (const proxy of proxies) proxy.toNode = (frame) => [frame[0] === SUBMIT ? Buffer.concat([Buffer.of(WATCH, 0, 0, 0, 4), ...transactions.map(({ id }) => Buffer.from(id, "hex"))]) : frame];
     const receipts = transactions.map((transaction) => client.submit(transaction));
     await eventually("all were sent them", () => proxies.every(({ received }) => received.length > 0));

@@ -6,6 +6,7 @@ import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { createServer } from "node:http";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
+import { buffer } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
@@ -116,7 +117,7 @@ class Proxy {
       try {
         if (proxy.down) throw new Error("down");
         proxy.logins.add(request.headers.authorization);
-        const upstream = await fetch(target + request.url);
+        const upstream = await fetch(target + request.url, request.method === "POST" ? { method: "POST", body: await buffer(request) } : {});
         const [status, body] = await proxy.answer(upstream.status, await upstream.json());
         response.writeHead(status).end(JSON.stringify(body));
       } catch {

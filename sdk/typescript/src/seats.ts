@@ -1,0 +1,92 @@
+import { Address } from "./address.js";
+import type { Committee } from "./committee.js";
+import { messageOf, TidewaterError } from "./errors.js";
+import { get } from "./http.js";
+import type { Link, Nodes } from "./nodes.js";
+
+const HANDOVER_MS = 5000;
+/** How often a client with too few operators asks for handovers. */
+export const SEEK_EVERY_MS = 5000;
+
+/** Gets handovers from nodes, and keeps each link pointed at its seat's address in the latest committee. */
+export class Seats {
+  /** The one that the links are for. */
+  #committee: Committee;
+  #soughtAt = -Infinity;
+
+  constructor(private readonly nodes: Nodes) {
+    this.#committee = nodes.genesis.latest;
+  }
+
+  /** Verifies what a node sent, after getting from that node any handovers that it needs. */
+  async verified<T>(link: Link, verify: () => Promise<T>): Promise<T> {
+    try {
+      for (const door = link.doors.current; ;) {
+        const epoch = this.nodes.genesis.latest.epoch + 1;
+        try {
+          return await verify();
+        } catch (error) {
+          if (!(error instanceof TidewaterError) || error.code !== "unknown_committee") throw error;
+          await this.#learn(door, epoch);
+        }
+      }
+    } finally {
+      this.#follow();
+    }
+  }
+
+  /** Gets handovers from a node that says that operators have moved. If it fails, the others say so too. */
+  async moved(link: Link, epoch: number): Promise<void> {
+    if (!this.nodes.relayed) await this.#learnUpTo(link.doors.current, epoch).catch(() => { link.avoid(); });
+  }
+
+  /**
+   * Gets what handovers it can from the addresses that seats have left, if more than f operators are gone. The latest
+   * committee that is known may be long past, and they may be back there. Handovers prove themselves, so anyone may give them.
+   */
+  askFormerDoors(): void {
+    const { links, faulty } = this.nodes, former = links.flatMap(({ doors }) => doors.former), now = performance.now();
+    if (former.length === 0 || links.filter(({ stream }) => !stream).length <= faulty || now - this.#soughtAt < SEEK_EVERY_MS) return;
+    this.#soughtAt = now;
+    for (const door of former) this.#learnUpTo(door, Infinity).catch(() => undefined);
+  }
+
+  /** The links move only afterwards, since the addresses of the committees in between may be gone. */
+  async #learnUpTo(door: Address, epoch: number): Promise<void> {
+    const { genesis } = this.nodes;
+    try {
+      while (genesis.latest.epoch < epoch) await this.#learn(door, genesis.latest.epoch + 1);
+    } finally {
+      this.#follow();
+    }
+  }
+
+  async #learn(door: Address, epoch: number): Promise<void> {
+    const { genesis } = this.nodes, { signal, release } = this.nodes.scope(AbortSignal.timeout(HANDOVER_MS));
+    let cause = "it is of another epoch";
+    try {
+      await genesis.learn(await get(door, `/v1/committees/${epoch}`, signal));
+    } catch (error) {
+      cause = messageOf(error);
+    }
+    release();
+    if (genesis.latest.epoch < epoch) throw new TidewaterError("bad_proof", `the node does not prove the handover to epoch ${epoch}: ${cause}`);
+  }
+
+  #follow(): void {
+    const last = this.#committee, { genesis: { latest }, links, relayed } = this.nodes;
+    if (last === latest || relayed) return;
+    this.#committee = latest;
+    for (const [seat, { clientUrl }] of latest.operators.entries()) {
+      const link = links[seat];
+      if (!link || clientUrl === last.operators[seat]?.clientUrl) continue;
+      try {
+        link.doors.move(new Address(clientUrl, `the client URL of seat ${seat}`));
+        link.stream?.close();
+        link.hurry(0);
+      } catch (error) {
+        link.problem = messageOf(error);
+      }
+    }
+  }
+}
