@@ -113,3 +113,32 @@ func TestABurstThatMissesANeededOperatorKeepsNoBystanderWaiting(t *testing.T) {
 	}
 	knownbug.Always(t, delayedBy(t, 5*slowByte, 1, 2, 3))
 }
+
+// Late segments are asked for again and again. If each request is answered in full, the
+// answers make later segments late, and the links stay full long after the burst has gone.
+func TestSlowLinksRecoverOnceABurstHasPassed(t *testing.T) {
+	t.Parallel()
+	s := story(2 * time.Minute)
+	s.MaxExpiry = 30 * second
+	w := newWorld(s, nil)
+	outcome := w.guard(func() {
+		w.begin()
+		w.clients.stopped, w.network.perByte = true, 3*slowByte
+		w.runUntil(2 * second)
+		for end := w.now + 8*second; w.now < end; w.runUntil(w.now + 10*ms) {
+			frame := make([]pool.Item, 50)
+			for i := range frame {
+				frame[i] = w.freshOf(10*second, 8)
+			}
+			w.machines[3].process.write(frame, 0, true)
+		}
+		w.waits(12 * second)
+		const sent = 200
+		if prompt, _ := slices.BinarySearch(w.waits(sent*20*ms), second); prompt < sent {
+			t.Errorf("long after the burst, %d of %d transactions waited over a second", sent-prompt, sent)
+		}
+	})
+	if outcome.Violation != nil {
+		t.Fatal(outcome.Violation)
+	}
+}

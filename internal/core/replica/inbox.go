@@ -20,6 +20,7 @@ type sender struct {
 	waiting, bytes int
 	futile, pushed budget.Meter
 	unread         atomic.Int32 // segments that its link has decoded, and Turn has not taken
+	answered       uint64       // the number of its last answer that has been read
 }
 
 // receive takes a segment in which the link has found what it could.
@@ -135,6 +136,6 @@ func (r *Replica) chaseSegments() {
 			continue
 		}
 		r.counts.Requested++
-		r.Env.Send(request.Peer, peer.Lane, encodeRequest(request))
+		r.Env.Send(request.Peer, peer.Lane, encodeRequest(request, r.inbox.senders[request.Peer].answered))
 	}
 }

@@ -27,6 +27,7 @@ const (
 	TagLevel     = 11 // of admission; the node's own too
 	tagPulse     = 13 // in place of a segment
 	TagReports   = 14 // copies of old reports; the node's own
+	tagAnswered  = 15 // ends an answer of segments
 	tagHandover  = 20
 	tagTerm      = 21 // asks for the handover that follows it
 )
@@ -73,10 +74,14 @@ func (r *Replica) decode(from int, message []byte) (Event, error) {
 		event = func() { r.serveHandovers(from, term) }
 	case tagRequest:
 		request := lane.Request{Peer: from, Lane: int(in.Uint8()), From: in.Uint64(), To: in.Uint64(), Blocking: in.Uint8() == 1, Tip: in.Hash()}
+		read := in.Uint64()
 		if request.Lane >= r.Genesis.N() {
 			return nil, errors.New("a request names no lane")
 		}
-		event = func() { r.serveSegments(request) }
+		event = func() { r.outlets[from].answers.read(read); r.serveSegments(request) }
+	case tagAnswered:
+		number := in.Uint64()
+		event = func() { r.inbox.senders[from].answered = number }
 	case tagWant:
 		need, wanted := min(need(in.Uint8()), needBodies), r.readWanted(in)
 		event = func() { r.serveRuns(from, wanted, need) }
@@ -175,7 +180,8 @@ func (r *Replica) readSupplied(from int, in *protocol.Reader) (drafts []*pool.Ru
 	return drafts
 }
 
-func encodeRequest(q lane.Request) []byte {
+func encodeRequest(q lane.Request, answered uint64) []byte {
 	b := binary.BigEndian.AppendUint64([]byte{tagRequest, byte(q.Lane)}, q.From)
-	return append(protocol.AppendFlag(binary.BigEndian.AppendUint64(b, q.To), q.Blocking), q.Tip[:]...)
+	b = append(protocol.AppendFlag(binary.BigEndian.AppendUint64(b, q.To), q.Blocking), q.Tip[:]...)
+	return binary.BigEndian.AppendUint64(b, answered)
 }

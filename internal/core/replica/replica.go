@@ -224,7 +224,7 @@ func (r *Replica) Connected(operator int, class peer.Class) Event {
 		case peer.Bulk:
 			r.joining.service.Connected(operator)
 		case peer.Lane:
-			r.outlets[operator] = outlet{}
+			r.outlets[operator], r.inbox.senders[operator].answered = outlet{}, 0
 			for _, f := range r.lanes.Forks() {
 				r.Env.Send(operator, peer.Lane, f.Append([]byte{tagFork}))
 			}

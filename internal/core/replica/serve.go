@@ -1,8 +1,11 @@
 package replica
 
 import (
+	"encoding/binary"
+
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/fifo"
 	"tidewater/internal/net/budget"
 	"tidewater/internal/net/peer"
 	"tidewater/protocol"
@@ -20,15 +23,52 @@ const (
 	// Up to this many transactions go with their stubs, which saves the asker
 	// a second round trip.
 	maxSpelledTxs = 1024
+	// maxUnread bounds the segments on their way to one peer.
+	maxUnread = 16 * maxServedSegments
 )
+
+// answers are the segments that a peer has been served and may not have read. It asks again for whatever is late,
+// and on a slow link the repeats would make all else late for good. So each answer ends with its number,
+// a request states the last that was read, and nothing goes twice at once.
+type answers struct {
+	number uint64
+	order  fifo.Queue[protocol.Hash]
+	unread map[protocol.Hash]uint64 // by the number of the answer
+}
+
+// read forgets the answers up to a number.
+func (a *answers) read(number uint64) {
+	for a.order.First() != nil && a.unread[*a.order.First()] <= number {
+		delete(a.unread, a.order.Pop())
+	}
+}
+
+func (a *answers) add(hash protocol.Hash) {
+	if a.unread == nil {
+		a.unread = map[protocol.Hash]uint64{}
+	}
+	a.unread[hash] = a.number
+	a.order.Push(hash)
+}
+
+// endAnswer tells a peer the number of the answer that has just gone. A later one makes up for any that is lost.
+func (r *Replica) endAnswer(to int) {
+	if a := &r.outlets[to].answers; len(a.unread) > 0 {
+		message := binary.BigEndian.AppendUint64([]byte{tagAnswered}, a.number)
+		r.Env.Go(Serve, func() Event { r.Env.Send(to, peer.Lane, message); return nil })
+	}
+}
 
 func (r *Replica) serveSegments(q lane.Request) {
 	if q.Blocking {
 		r.lanes.Stalled(q.Lane, q.Peer)
 	}
+	a := &r.outlets[q.Peer].answers
+	a.number++
+	defer r.endAnswer(q.Peer)
 	segments, txs := 0, 0
 	for s := range r.lanes.Answer(q) {
-		if segments++; segments > maxServedSegments || txs > maxServedTxs {
+		if segments++; segments > maxServedSegments || txs > maxServedTxs || len(a.unread) >= maxUnread {
 			return
 		}
 		form, cost := pool.Short, len(s.Entries)
@@ -38,9 +78,13 @@ func (r *Replica) serveSegments(q lane.Request) {
 		if txs += s.Txs; txs <= maxSpelledTxs {
 			form, cost = s.Spelling(), s.Txs*pool.StubSize/len(protocol.Ref{})
 		}
+		if _, coming := a.unread[s.Hash]; coming {
+			continue
+		}
 		if !r.served[q.Peer].Take(serveRate, r.now.Since, 4096+cost*len(protocol.Ref{})) {
 			return
 		}
+		a.add(s.Hash)
 		r.Env.Go(Serve, func() Event {
 			message := s.Pack([]byte{TagSegment}, func(int) pool.Form { return form })
 			if q.Lane == r.Self {

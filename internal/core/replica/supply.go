@@ -59,8 +59,9 @@ func (s *shipment) add(p parcel) {
 	s.parcels, s.bytes = append(s.parcels, p), s.bytes+p.run.MentionBytes(p.form)
 }
 
-// outlet is the supplies to one peer.
+// outlet is the answers and supplies to one peer.
 type outlet struct {
+	answers      answers
 	refs, bodies fifo.Queue[parcel]
 	// asked has when the peer last asked for each parcel that is queued or unconfirmed.
 	asked       map[parcel]time.Duration
