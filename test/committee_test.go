@@ -193,6 +193,25 @@ func TestANewcomerTakesASeatAndItsClients(t *testing.T) {
 	}
 }
 
+func TestAnOperatorThatMovedComesBackAtItsNewAddressesOnAnEmptyDisk(t *testing.T) {
+	n := startNetworkOf(t, 5)
+	const mover = 4
+	c, bare, moved := n.ceremony(t), readText(t, localnet.GenesisPath(n.dir)), newcomer(t)
+	c.cards = []string{c.save("card", c.run("card", "--key", c.key(mover), "--network", n.Genesis.Name,
+		"--name", n.Genesis.Operators[mover].Name, "--peer-address", moved.PeerAddress, "--client-url", moved.ClientURL))}
+	c.enact()
+	eventually(t, "it has noted the move", func() bool { _, err := os.Stat(c.key(mover) + ".committees"); return err == nil })
+	n.Kill(mover)
+	must(t, os.WriteFile(localnet.GenesisPath(n.dir), []byte(bare), 0o644))
+	must(t, os.RemoveAll(n.data(mover)))
+	must(t, os.Mkdir(n.data(mover), 0o700))
+	startBackground(t, n.dir, binary, "start", "--config", n.ConfigPath(mover))
+	eventually(t, "it is ready at its new address", func() bool {
+		status, _ := fetch(moved.ClientURL + "/health/ready")
+		return status == http.StatusOK
+	})
+}
+
 func TestALeaverStartsAgainToPassOnTheHandover(t *testing.T) {
 	n := startNetworkOf(t, 5)
 	const leaver, sleeper = 3, 4

@@ -72,12 +72,16 @@ func checkMove(ctx context.Context, g *protocol.Genesis, seat int, now protocol.
 func checkHistory(leavers, stayers []operatorStatus) error {
 	for _, leaver := range leavers {
 		// Operators that prune differ a little in what they hold, and mean to lose it.
-		holds := func(row operatorStatus) bool {
-			return row.Status != nil && row.Status.Serving && row.State != "fetching" && (row.Status.First == 0 || leaver.Status.First > 0)
+		prunes := leaver.Status != nil && leaver.Status.First > 0
+		holds := func(row operatorStatus) bool { return row.State == "ready" && (row.Status.First == 0 || prunes) }
+		if slices.ContainsFunc(stayers, holds) {
+			continue
 		}
-		if leaver.Status != nil && !slices.ContainsFunc(stayers, holds) {
-			return fmt.Errorf("nothing was submitted: %s may hold history that those who stay are still fetching or have pruned; wait until one is ready with all of it", leaver.Name)
+		remedy := "wait until one is ready with all of it"
+		if leaver.Status == nil {
+			remedy = "start it, or pass --force if its data is gone"
 		}
+		return fmt.Errorf("nothing was submitted: %s may hold history that those who stay lack; %s", leaver.Name, remedy)
 	}
 	return nil
 }

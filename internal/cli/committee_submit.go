@@ -22,7 +22,7 @@ type enactCommand struct {
 	proposalFlags
 	Approvals []string      `arg:"" name:"approval" help:"The approvals of at least a quorum."`
 	Timeout   time.Duration `default:"30s" help:"How long to wait for it to take effect, once it is handed in."`
-	Force     bool          `help:"Go on although a check fails. Ordering may then stop until enough operators have their new keys and addresses."`
+	Force     bool          `help:"Go on although a check fails. Ordering may then stop until enough operators have their new keys and addresses, and history that only a leaver holds is lost."`
 }
 
 func (*enactCommand) Help() string {

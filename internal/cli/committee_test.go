@@ -26,6 +26,7 @@ const nowhere = "127.0.0.1:0"
 
 func TestAChangeIsCheckedForSeatsThatMoveAndHistoryThatLeaves(t *testing.T) {
 	const ready, fetching, pruning = `"ready":true`, `"ready":false`, `"ready":true,"first":7`
+	const down = "no answer"
 	replace := func(next []protocol.Operator, _ *protocol.Genesis) { next[4].Name = "newcomer" }
 	for name, test := range map[string]struct {
 		stayers, last string
@@ -45,6 +46,8 @@ func TestAChangeIsCheckedForSeatsThatMoveAndHistoryThatLeaves(t *testing.T) {
 		"one leaves, and all prune":        {pruning, pruning, replace, ""},
 		"the others still fetch":           {fetching, ready, replace, "operator-04 may hold history"},
 		"the one that keeps it all leaves": {pruning, ready, replace, "operator-04 may hold history"},
+		"one that is down leaves":          {ready, down, replace, ""},
+		"one that is down may keep it all": {pruning, down, replace, "operator-04 may hold history that those who stay lack; start it"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			draft := enterNetwork(t).Genesis

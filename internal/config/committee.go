@@ -30,12 +30,14 @@ func (k KeyFile) Read() (*protocol.PrivateKey, error) {
 
 func (k KeyFile) handovers() string { return string(k) + ".committees" }
 
-// Promote moves the next key over the last. The handovers that give it a seat go beside it,
-// so that the operator can still start with the first genesis file and an empty disk.
-func (k KeyFile) Promote(handovers []*protocol.Handover) error {
-	if err := committees.Write(disk.OS{}, k.handovers(), handovers); err != nil {
-		return err
-	}
+// Note puts handovers beside the key, so that the operator starts in its seat
+// and at its addresses even with the first genesis file and an empty disk.
+func (k KeyFile) Note(handovers []*protocol.Handover) error {
+	return committees.Write(disk.OS{}, k.handovers(), handovers)
+}
+
+// Promote moves the next key over the last.
+func (k KeyFile) Promote() error {
 	if err := (disk.OS{}).Rename(k.next(), string(k)); err != nil {
 		return err
 	}

@@ -20,8 +20,10 @@ const maxChangeJSON = 1 << 20
 type NextKey interface {
 	// Read returns nil if there is none.
 	Read() (*protocol.PrivateKey, error)
-	// Promote makes it the key that the operator starts with, and erases the last.
-	Promote([]*protocol.Handover) error
+	// Note keeps the handovers that give the operator its key and addresses, apart from its data.
+	Note([]*protocol.Handover) error
+	// Promote makes the next key the one that the operator starts with, and erases the last.
+	Promote() error
 }
 
 // findKey is replica.Config.FindKey. The handover is on disk by now, so the old key has nothing left to sign.
@@ -37,11 +39,38 @@ func (n *node) findKey(public protocol.PublicKey) *protocol.PrivateKey {
 		n.stop(err)
 	}
 	if keys[i] == next {
-		if err := n.NextKey.Promote(n.Genesis.Handovers()); err != nil {
+		if err = n.noteHandovers(); err == nil {
+			err = n.NextKey.Promote()
+		}
+		if err != nil {
 			n.Logger.Error("the retired key is still on disk; run tidewater committee fetch, and move the next key over it", "error", err)
 		}
 	}
 	return keys[i]
+}
+
+func (n *node) noteHandovers() error {
+	n.noting.Lock()
+	defer n.noting.Unlock()
+	return n.NextKey.Note(n.Genesis.Handovers())
+}
+
+// watchHandovers notes each beside the key, since a start listens where the handovers that it has say.
+func (n *node) watchHandovers(ctx context.Context) {
+	noted, atStart := 0, n.Genesis.Latest().Operators[n.self]
+	wait.Every(ctx, 250*time.Millisecond, func() {
+		latest := n.Genesis.Latest()
+		if n.NextKey == nil || latest.Term() == noted {
+			return
+		}
+		noted = latest.Term()
+		if err := n.noteHandovers(); err != nil {
+			n.Logger.Warn("the key's folder cannot be written, so run tidewater committee fetch before a start on a new disk", "error", err)
+		}
+		if now := latest.Operators[n.self]; now.Name == atStart.Name && (now.PeerAddress != atStart.PeerAddress || now.ClientURL != atStart.ClientURL) {
+			n.Logger.Warn("this operator has new addresses; restart the node, unless it listens there already", "peer_address", now.PeerAddress, "client_url", now.ClientURL)
+		}
+	})
 }
 
 func (n *node) readNextKey() (*protocol.PrivateKey, error) {

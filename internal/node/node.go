@@ -108,6 +108,7 @@ type node struct {
 	joinedSize   atomic.Uint64 // of the feed, at the last join from a checkpoint
 	joinedHeight atomic.Uint64
 	nextKey      atomic.Pointer[protocol.PublicKey]
+	noting       sync.Mutex // guards NextKey.Note
 	diskFull     atomic.Bool
 	complaints   rate.Sometimes
 }
@@ -256,7 +257,7 @@ func (n *node) serve(ctx context.Context) error {
 	}
 
 	var group sync.WaitGroup
-	for _, run := range []func(context.Context){n.runReplica, n.desk.Run, n.runSyncs, n.runRetention, n.runReports, n.exchange.Run, n.watchReports, n.scrubber.Run, n.watchHoles, n.watchSpace, n.watchNextKey} {
+	for _, run := range []func(context.Context){n.runReplica, n.desk.Run, n.runSyncs, n.runRetention, n.runReports, n.exchange.Run, n.watchReports, n.scrubber.Run, n.watchHoles, n.watchSpace, n.watchNextKey, n.watchHandovers} {
 		group.Go(func() { run(ctx) })
 	}
 	for stage := range n.stages {
