@@ -17,9 +17,10 @@ func TestASegmentIsServedAgainOnlyOnceItsAnswerHasBeenRead(t *testing.T) {
 		b.sent.all = nil
 		b.turn(asker, encodeRequest(lane.Request{Lane: author, From: 1, To: math.MaxUint64}, read))
 		for _, message := range b.sent.all {
-			if message[0] == TagSegment {
+			switch message[0] {
+			case TagSegment:
 				segments++
-			} else if message[0] == tagAnswered {
+			case tagAnswered:
 				number = binary.BigEndian.Uint64(message[1:])
 			}
 		}
