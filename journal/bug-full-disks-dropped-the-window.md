@@ -6,6 +6,6 @@
 | How it showed | After safe replacements, five equal disks filled, and each operator lowered `retain` as the runbook says. 29,600 of the 32,600 positions in the window were then at no operator, and all were `ready`. |
 | Cause | A disk too full to move due positions deleted their file anyway if they were its oldest, counting on a peer's copy. After a backfill that was nearly the whole window, and every peer did the same. |
 | Fix | Due positions are never deleted for lack of room. So that pruning still needs no free space, a node keeps the room for moving them in a file, `reserve`, and gives it up when the disk is short. |
-| Test | `TestAFullDiskGivesUpNothingThatIsDue`, `TestAWhollyFullDiskIsPrunedAndKeepsItsWindow`, `TestABusyLogThatIsInOrderNeedsNoReserve`; `TestADiskThatFilledWithoutAReserveIsPruned`, expected to fail |
-| Cost | Up to about 512 MiB of disk where the oldest files hold part of the window. A disk that filled under 87afc58, or before it had room for a reserve, has none, and may need that much freed: deleting any file would take part of the window, and copying it takes space. |
-| Tried and failed | Deleting later files first was rejected, as on a quiet network every file holds part of the window. So was punching holes, where one wrong address loses data. |
+| Test | `TestAFullDiskGivesUpNothingThatIsDue`, `TestAWhollyFullDiskIsPrunedAndKeepsItsWindow`, `TestABusyLogThatIsInOrderNeedsNoReserve` |
+| Cost | Up to about 512 MiB of disk where the oldest files hold part of the window. A disk that filled under 87afc58, or before it had room for a reserve, has none, and is [pruned in steps](bug-full-disk-without-a-reserve.md). |
+| Tried and failed | Deleting later files first was rejected, as on a quiet network every file holds part of the window. |

@@ -99,17 +99,18 @@ type Archive struct {
 	// maintaining orders calls of Maintain, and guards the fields below.
 	maintaining sync.Mutex
 	reserve     reserve
-	short       bool // The last move found no room.
+	lacking     int64 // The free space for want of which retention last stopped, or 0.
 
 	// writing orders the writers, and guards the fields below.
-	writing    sync.Mutex
-	resume     wal.Loc // Where the open table's records start.
-	nextHeight uint64  // Checkpoints below it are noted.
-	cut        wal.Loc // The log below it is pruned, or about to be.
-	accounted  wal.Loc // The tables that began below it are gone, and first and leftOut say so.
-	upgrading  bool    // The mark stays on an earlier release's catalog, so that a start which fails is made again whole.
-	floor      floors
-	scratch    []byte
+	writing     sync.Mutex
+	resume      wal.Loc // Where the open table's records start.
+	nextHeight  uint64  // Checkpoints below it are noted.
+	cut         wal.Loc // The log below it is pruned, or about to be.
+	accounted   wal.Loc // The tables that began below it are gone, and first and leftOut say so.
+	upgrading   bool    // The mark stays on an earlier release's catalog, so that a start which fails is made again whole.
+	anticipated wal.Loc // The files below it are due, whatever the log's size.
+	floor       floors
+	scratch     []byte
 
 	// mu guards the fields below, briefly. Changing open or shelves takes both locks.
 	mu        sync.Mutex

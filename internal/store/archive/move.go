@@ -11,8 +11,9 @@ const (
 
 // Claim is something in the log that retention must keep.
 type Claim struct {
-	// Oldest is the lowest address that it depends on.
-	Oldest wal.Loc
+	// Oldest is the lowest address that it depends on. One from Options.Claims that can move
+	// reads only the replica's records and bundles, from there up to End.
+	Oldest, End wal.Loc
 	// Bytes is about the size of a copy.
 	Bytes int64
 	// Move writes all or some of it again at the log's end. If it is nil, retention waits.
@@ -29,12 +30,20 @@ func roomFor(claims []Claim) (bytes int64) {
 	return bytes + bytes/4
 }
 
-// claims returns those of the held positions from one on, in tables that begin below an address. The caller holds mu.
-func (a *Archive) claims(from uint64, below wal.Loc) (claims []Claim) {
+// claimed returns the held positions from one on, in tables that begin below an address. The caller holds mu.
+func (a *Archive) claimed(from uint64, below wal.Loc) (claimed []extent) {
 	for _, e := range a.held.tables[a.held.tables.after(from):] {
 		if e.From = max(e.From, from); e.table.oldest < below {
-			claims = append(claims, Claim{Oldest: e.table.oldest, Bytes: int64(e.table.weigh(e.Range)), Move: func() error { return a.movePositions(e.Range) }})
+			claimed = append(claimed, e)
 		}
+	}
+	return claimed
+}
+
+// claims returns a claim for each of those. The caller holds mu.
+func (a *Archive) claims(from uint64, below wal.Loc) (claims []Claim) {
+	for _, e := range a.claimed(from, below) {
+		claims = append(claims, Claim{Oldest: e.table.oldest, Bytes: int64(e.table.weigh(e.Range)), Move: func() error { return a.movePositions(e.Range) }})
 	}
 	return claims
 }

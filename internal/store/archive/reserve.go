@@ -69,14 +69,17 @@ func (a *Archive) roomToPrune() (room int64, known bool, err error) {
 	return room, true, nil
 }
 
-// makeRoom is retain, repeated for as long as the disk is short of space and it gets further.
+// makeRoom is retain, repeated for as long as it gets further, and the disk is short of space or has hollow files.
 func (a *Archive) makeRoom() (done bool, err error) {
-	for {
-		first, end := a.log.First(), a.log.End()
-		if done, err := a.retain(); done || err != nil || first == a.log.First() && end == a.log.End() {
+	for h := (hollower{Archive: a}); ; {
+		first, end, searched := a.log.First(), a.log.End(), h.searched
+		if done, err = a.retain(); err == nil && a.lacking > 0 {
+			err = h.step()
+		}
+		if done || err != nil || first == a.log.First() && end == a.log.End() && searched == h.searched {
 			return done, err
 		}
-		if free, err := a.log.Free(); err != nil || free > maxUnreserved {
+		if free, err := a.log.Free(); err != nil || free > maxUnreserved && h.searched <= a.log.First() {
 			return false, err
 		}
 	}
@@ -98,10 +101,8 @@ func (a *Archive) hasRoom(bytes int64) (bool, error) {
 	if err != nil {
 		return false, err
 	}
-	if free < bytes && !a.short {
-		a.options.Logger.Error("retention has no room to move what it must keep of the oldest files; free this much more on the disk",
-			"bytes", bytes+a.headroom()-free)
+	if free < bytes {
+		a.lacking = bytes + a.headroom() - free
 	}
-	a.short = free < bytes
-	return !a.short, nil
+	return free >= bytes, nil
 }

@@ -61,7 +61,11 @@ func (a *Archive) MakeRoom() error { return a.maintain(a.makeRoom) }
 func (a *Archive) maintain(retain func() (done bool, err error)) error {
 	a.maintaining.Lock()
 	defer a.maintaining.Unlock()
+	lacked := a.lacking > 0
 	done, err := retain()
+	if a.lacking > 0 && !lacked {
+		a.options.Logger.Error("retention has no room to move what it must keep of the oldest files; free this much more on the disk", "bytes", a.lacking)
+	}
 	if done && a.options.Reserve {
 		err = a.keepReserve()
 	}
@@ -119,7 +123,7 @@ func (a *Archive) retain() (done bool, err error) {
 	a.writing.Lock()
 	a.sealIfOld()
 	a.writing.Unlock()
-	if a.options.RetainBytes <= 0 {
+	if a.lacking = 0; a.options.RetainBytes <= 0 {
 		return true, nil
 	}
 	for stop := a.log.End() + wal.Loc(min(maxMovedBytes, a.options.RetainBytes/2)); a.log.End() < stop; {
@@ -189,10 +193,11 @@ func (a *Archive) prune() (due []Claim, err error) {
 // chooseCut returns the address below which nothing is worth keeping but the positions that are due.
 func (a *Archive) chooseCut() wal.Loc {
 	retain, end := wal.Loc(a.options.RetainBytes), a.log.End()
-	if end-a.log.First() <= retain {
+	target := max(end-min(end, retain), a.anticipated)
+	if target <= a.log.First() {
 		return 0
 	}
-	target, floor := end-retain, a.currentFloor()
+	floor := a.currentFloor()
 	cut := min(target, floor.loc, a.open.oldest, a.resume)
 	for _, s := range a.shelves {
 		for _, t := range s.tables {

@@ -191,43 +191,81 @@ func TestAStartOnAFullDiskFinishesPruningBeforeAllElse(t *testing.T) {
 	}
 }
 
-func TestAPowerCutWhileAFullDiskIsPrunedCostsNothingThatIsDue(t *testing.T) {
-	t.Parallel()
-	truth := fillDisk(t, false)
-	options, original := truth.options, truth.fsys.(*disk.Memory)
-	for step, failed := 1, true; failed; step += 17 {
-		r, fsys := *truth, original.Copy()
-		r.fsys = fsys
-		fsys.SetCapacity(fsys.Used())
-		check(t, r.start(options))
-		fsys.FailAt(step)
-		failed = r.MakeRoom() != nil
-		fsys.Crash()
-		if check(t, r.start(options)); len(r.Holes(Range{truth.due, r.total()})) > 0 {
-			t.Fatalf("after a cut at step %d it lacks %v", step, r.Holes(Range{truth.due, r.total()}))
+// dropReserve leaves the disk wholly full, as it would be had it filled under the first release.
+func (r *rig) dropReserve() *disk.Memory {
+	fsys := r.fsys.(*disk.Memory)
+	check(r, fsys.Remove("log/reserve"))
+	fsys.SetCapacity(fsys.Used())
+	return fsys
+}
+
+// On a quiet network every file holds part of the window, and after a backfill the oldest hold nothing else.
+func TestADiskThatFilledWithoutAReserveIsPruned(t *testing.T) {
+	for _, quiet := range []bool{false, true} {
+		r := fillDisk(t, quiet)
+		r.dropReserve()
+		due := r.due
+		check(t, r.MakeRoom())
+		r.restart()
+		if r.expectFeed(due, r.total()); r.log.End()-r.log.First() > 2*fullRetain || r.damages > 0 {
+			t.Errorf("quiet: %v; the log has %d bytes, and %d damages", quiet, r.log.End()-r.log.First(), r.damages)
 		}
-		if check(t, r.MakeRoom()); r.log.End()-r.log.First() > 2*fullRetain {
-			t.Fatalf("after a cut at step %d the log keeps %d bytes", step, r.log.End()-r.log.First())
-		}
-		r.expectFeed(truth.due, r.total())
 	}
 }
 
-func TestADiskWithoutItsReserveSaysHowMuchToFree(t *testing.T) {
+func TestADiskIsPrunedThoughTheFilesThatAreDueHoldOnlyItsWindow(t *testing.T) {
+	r := fillDisk(t, false)
+	retain := int64(r.log.End()) - 400<<10
+	r.options.RetainBytes = retain
+	r.restart()
+	r.dropReserve()
+	due := r.due
+	check(t, r.MakeRoom())
+	r.restart()
+	if size := int64(r.log.End() - r.log.First()); !r.log.Pruned() || size < retain*7/8 || size > retain*9/8 || r.damages > 0 {
+		t.Errorf("the log has %d bytes from %d on, for a setting of %d, and %d damages", size, r.log.First(), retain, r.damages)
+	}
+	r.expectFeed(due, r.total())
+}
+
+func TestAPowerCutWhileAFullDiskIsPrunedCostsNothingThatIsDue(t *testing.T) {
+	t.Parallel()
+	for _, c := range []struct{ quiet, reserve bool }{{false, true}, {false, false}, {true, false}} {
+		truth := fillDisk(t, c.quiet)
+		if !c.reserve {
+			truth.dropReserve()
+		}
+		options, original := truth.options, truth.fsys.(*disk.Memory)
+		for step, failed := 1, true; failed; step += 17 {
+			r, fsys := *truth, original.Copy()
+			r.fsys = fsys
+			fsys.SetCapacity(fsys.Used())
+			check(t, r.start(options))
+			fsys.FailAt(step)
+			failed = r.MakeRoom() != nil
+			fsys.Crash()
+			check(t, r.start(options))
+			if check(t, r.MakeRoom()); r.log.End()-r.log.First() > 2*fullRetain {
+				t.Fatalf("%+v: after a cut at step %d the log keeps %d bytes", c, step, r.log.End()-r.log.First())
+			}
+			r.expectFeed(truth.due, r.total())
+		}
+	}
+}
+
+// Only a start frees parts of files.
+func TestARunningNodeSaysHowMuchRoomRetentionLacks(t *testing.T) {
 	for _, quiet := range []bool{false, true} {
 		r := fillDisk(t, quiet)
-		fsys, due := r.fsys.(*disk.Memory), r.due
-		check(t, fsys.Remove("log/reserve"))
-		fsys.SetCapacity(fsys.Used())
+		fsys := r.dropReserve()
 		var logged bytes.Buffer
 		r.options.Logger = slog.New(slog.NewJSONHandler(&logged, nil))
-		check(t, errors.Join(r.MakeRoom(), r.Maintain()))
+		check(t, errors.Join(r.Maintain(), r.Maintain()))
 		var line struct{ Bytes int64 }
 		check(t, json.Unmarshal(logged.Bytes(), &line)) // There is only one.
 		fsys.SetCapacity(fsys.Used() + line.Bytes)
-		check(t, r.MakeRoom())
-		if r.expectFeed(due, r.total()); r.log.End()-r.log.First() > 2*fullRetain {
-			t.Errorf("quiet: %v; with %d bytes freed, the log has %d", quiet, line.Bytes, r.log.End()-r.log.First())
+		if check(t, errors.Join(r.Maintain(), r.Maintain())); !r.log.Pruned() {
+			t.Errorf("quiet: %v; %d bytes were not enough", quiet, line.Bytes)
 		}
 	}
 }

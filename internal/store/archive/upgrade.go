@@ -8,7 +8,7 @@ import (
 	"tidewater/internal/store/wal"
 )
 
-var errListed = errors.New("the rest is in a table")
+var errBeyond = errors.New("the scan has passed its end")
 
 // upgrade makes up for what catalogs of FormatVersion do not say, or say wrongly.
 func (a *Archive) upgrade() error {
@@ -62,12 +62,12 @@ type salvager struct {
 func (s *salvager) search(from, to wal.Loc) error {
 	err := s.scan(from, wal.KindPiece, wal.KindPiece, func(record wal.Record) func() error {
 		if record.Loc >= to {
-			return func() error { return errListed }
+			return func() error { return errBeyond }
 		}
 		put := s.readBack(record, func(r Range) bool { return len(s.Holes(Range{max(r.From, s.first), r.To})) > 0 })
 		return func() error { return s.take(record.Loc, put) }
 	})
-	if errors.Is(err, errListed) {
+	if errors.Is(err, errBeyond) {
 		return nil
 	}
 	return err

@@ -3,6 +3,7 @@ package catchup
 import (
 	"iter"
 	"slices"
+	"sort"
 
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/history"
@@ -169,7 +170,7 @@ func (r *Reports) Claims(retain int64, below wal.Loc) (claims []archive.Claim, e
 	room := retain / windowParts
 	from := r.reach(room + room/8)
 	for p := range r.newestFirst() {
-		claim := archive.Claim{Oldest: p.loc, Bytes: p.bytes}
+		claim := archive.Claim{Oldest: p.loc, End: p.end, Bytes: p.bytes}
 		switch {
 		case p.To <= from || p.loc >= below || p.end == 0 && len(r.own(p.span)) == 0:
 			continue
@@ -177,11 +178,19 @@ func (r *Reports) Claims(retain int64, below wal.Loc) (claims []archive.Claim, e
 			claim.Move = func() error { return r.moveBundle(p) }
 		case len(r.starts) > 0 && p.From < r.starts[len(r.starts)-1].From: // The newest stretch is still growing.
 			own := r.own(p.span)
-			claim.Move = func() error { return r.moveOwn(own) }
+			claim.End, claim.Move = r.endOf(p), func() error { return r.moveOwn(own) }
 		}
 		claims = append(claims, claim)
 	}
 	return claims, nil
+}
+
+// endOf returns an address after the checkpoint that ends a stretch. The caller holds mu.
+func (r *Reports) endOf(stretch place) wal.Loc {
+	if i := sort.Search(len(r.starts), func(i int) bool { return r.starts[i].From > stretch.To }); i < len(r.starts) {
+		return r.starts[i].end
+	}
+	return r.log.End()
 }
 
 func (r *Reports) moveBundle(p place) error {

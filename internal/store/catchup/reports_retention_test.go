@@ -13,6 +13,7 @@ import (
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/store/archive"
 	"tidewater/internal/store/archive/feedtest"
 	"tidewater/internal/store/history"
 	"tidewater/internal/store/wal"
@@ -122,6 +123,51 @@ func TestReportsAreDeletedOldestFirst(t *testing.T) {
 		if used := k.fsys.Used(); used > leastRetain*9/8+2*keeperFile {
 			t.Errorf("it has %d bytes", used)
 		}
+	}
+}
+
+// Starts free parts of the oldest files, which hold both windows, and are cut short until one gets through.
+func TestAFullDiskWithoutAReserveKeepsBothWindows(t *testing.T) {
+	w := newReportingKeepers(t, 1, 0)
+	w.order(2*leastRetain, 1000, 0)
+	w.replace(0, 0)
+	for i := range w.all {
+		w.stop(i) // It can fetch nothing back.
+	}
+	k := w.all[0]
+	for range 2 { // The second time, the reports lie in the bundles that the first made.
+		k.retain = 0
+		w.start(0)
+		for range 16 {
+			k.log.Append(wal.KindImported, make([]byte, leastRetain/8))
+		}
+		w.order(10*8<<10, 1000, 0) // up to a checkpoint
+		w.stop(0)
+		k.retain = leastRetain
+		k.fsys.SetCapacity(k.fsys.Used())
+		check(t, w.open(k, k.fsys))
+		first := k.log.First()
+		claims, err := k.reports.Claims(leastRetain, k.log.End())
+		if check(t, err); slices.ContainsFunc(claims, func(c archive.Claim) bool { return c.Move != nil && c.End <= c.Oldest }) {
+			t.Fatalf("one of the claims has no end: %v", claims)
+		}
+		for cut, failed := 1, true; failed; cut *= 2 {
+			k.archive.SetFloor(k.log.Mark(wal.OwnerReplica), math.MaxUint64)
+			k.fsys.FailAt(cut)
+			failed = k.archive.MakeRoom() != nil
+			k.fsys.Crash()
+			check(t, w.open(k, k.fsys))
+			if held := w.reported(k); len(without(w.reportsWindow(leastRetain), held)) > 0 || k.reports.index.spoilt {
+				t.Fatalf("it has the reports of %v of %d blocks; their index is spoilt: %v", held, len(w.blocks), k.reports.index.spoilt)
+			}
+			_, err := k.archive.Entries(uint64(w.promised(leastRetain)), uint64(len(w.entries)))
+			check(t, err)
+		}
+		if k.log.First() == first {
+			t.Fatal("it deleted nothing")
+		}
+		k.fsys.SetCapacity(0)
+		w.stop(0)
 	}
 }
 

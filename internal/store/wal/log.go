@@ -51,7 +51,7 @@ type Log struct {
 	witness disk.File
 	evictor evictor
 
-	// pruning guards cutSlot, and orders calls of Prune and Reserve.
+	// pruning guards cutSlot, and orders calls of Prune, Hollow and Reserve.
 	pruning sync.Mutex
 	cutSlot int64 // Where the next cut is recorded.
 }

@@ -18,7 +18,7 @@ func (l *Log) Prune(before Loc) error {
 	l.pruning.Lock()
 	defer l.pruning.Unlock()
 	for {
-		base, next, ok := l.oldest(before)
+		base, next, ok := l.prunable(0, before)
 		if !ok {
 			return nil
 		}
@@ -28,8 +28,8 @@ func (l *Log) Prune(before Loc) error {
 	}
 }
 
-// oldest returns the bounds of the oldest file, if it may go.
-func (l *Log) oldest(before Loc) (base, next Loc, ok bool) {
+// prunable returns the bounds of the file that has so many older ones, if it may go.
+func (l *Log) prunable(older int, before Loc) (base, next Loc, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, mark := range l.syncedMarks {
@@ -37,10 +37,11 @@ func (l *Log) oldest(before Loc) (base, next Loc, ok bool) {
 			before = min(before, mark)
 		}
 	}
-	if len(l.files) < 2 || l.files[1] > before || l.files[1] >= l.synced || errors.Is(l.failure, ErrClosed) {
+	files := l.files[older:]
+	if len(files) < 2 || files[1] > before || files[1] >= l.synced || errors.Is(l.failure, ErrClosed) {
 		return 0, 0, false
 	}
-	return l.files[0], l.files[1], true
+	return files[0], files[1], true
 }
 
 func (l *Log) remove(base, next Loc) error {

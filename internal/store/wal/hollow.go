@@ -1,0 +1,63 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+)
+
+// Span is the log from one address up to another.
+type Span struct{ From, To Loc }
+
+// Extend appends a span, or joins it to the last if no more than a record's header lies between them.
+func Extend(spans []Span, s Span) []Span {
+	if n := len(spans) - 1; n >= 0 && spans[n].To <= s.From && s.From <= spans[n].To+headerBytes {
+		spans[n].To = s.To
+		return spans
+	}
+	return append(spans, s)
+}
+
+// Hollow gives back the space of the files that Prune(before) would delete, but for some spans and the
+// header of any record with which one begins. All else in those files may read as damage from then on.
+// Like Prune it needs no free space. It frees nothing on a file system that has no holes.
+func (l *Log) Hollow(before Loc, keep []Span) error {
+	l.pruning.Lock()
+	defer l.pruning.Unlock()
+	keep = slices.SortedFunc(slices.Values(keep), func(a, b Span) int { return cmp.Compare(a.From, b.From) })
+	for i, kept := 0, Loc(0); ; i++ {
+		base, next, ok := l.prunable(i, before)
+		if !ok {
+			return nil
+		}
+		var unwanted []Span
+		for kept = max(kept, base+fileHeaderBytes); len(keep) > 0 && keep[0].From < next+headerBytes; keep = keep[1:] {
+			unwanted = append(unwanted, Span{kept, max(keep[0].From, headerBytes) - headerBytes})
+			kept = max(kept, keep[0].To)
+		}
+		if err := l.punch(base, append(unwanted, Span{kept, next})); err != nil {
+			return fmt.Errorf("free a part of the log: %w", err)
+		}
+	}
+}
+
+func (l *Log) punch(base Loc, spans []Span) error {
+	file, err := l.fsys.Open(l.path(base))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	for _, s := range spans {
+		if s.From >= s.To {
+			continue
+		}
+		if err := unlessFull(file.Punch(int64(s.From-base), int64(s.To-base))); err != nil {
+			return err
+		}
+	}
+	return unlessFull(file.Sync()) // Until then the space may not count as free.
+}
