@@ -9,7 +9,7 @@ import (
 	"tidewater/internal/store/wal"
 )
 
-// hollowFiles is how many of the oldest files are hollowed first. It doubles while they give no room.
+// hollowFiles is how many of the oldest files are hollowed first. The number doubles while they give no room.
 const hollowFiles = 4
 
 // hollower moves claims on a disk that has no room for them all. Each step frees what no claim reads in the

@@ -5,12 +5,38 @@ import (
 	"testing"
 
 	"tidewater/internal/knownbug"
+	"tidewater/internal/store/disk"
 )
 
 func TestWhatAnEarlierReleaseLeftOutStaysSoIfRetentionRisesAtTheUpgrade(t *testing.T) {
 	var seen error
 	if r := upgradeWithoutTheStart(t); len(r.LeftOut()) == 0 {
 		seen = fmt.Errorf("it lacks %v, and says that it left out nothing", r.Missing())
+	}
+	knownbug.Always(t, seen)
+}
+
+// solid is a file system that has no holes.
+type solid struct{ disk.FS }
+
+type solidFile struct{ disk.File }
+
+func (s solid) Open(name string) (disk.File, error) {
+	file, err := s.FS.Open(name)
+	return solidFile{file}, err
+}
+
+func (solidFile) Punch(_, _ int64) error { return nil }
+
+func TestADiskThatFilledWithoutAReserveOrHolesIsPruned(t *testing.T) {
+	r := fillDisk(t, false)
+	fsys, due := r.dropReserve(), r.due
+	r.fsys = solid{fsys}
+	r.restart()
+	check(t, r.MakeRoom())
+	var seen error
+	if r.expectFeed(due, r.total()); !r.log.Pruned() {
+		seen = fmt.Errorf("it still takes %d bytes", fsys.Used())
 	}
 	knownbug.Always(t, seen)
 }

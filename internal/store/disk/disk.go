@@ -60,7 +60,7 @@ type File interface {
 	// is known about earlier writes, even if a later Sync succeeds.
 	Sync() error
 	// Punch frees the whole blocks from one offset up to another, which then read as zeros. It
-	// does nothing on a file system that cannot.
+	// does nothing on a file system that cannot, or to a file that has another name, which may be a backup.
 	Punch(from, to int64) error
 	// Evict asks that the synced bytes below an offset above 0 be dropped from the
 	// page cache. It changes no contents.

@@ -33,9 +33,12 @@ func (f osFile) Punch(from, to int64) error {
 	if from, to = (from+block-1)&^(block-1), to&^(block-1); from >= to {
 		return nil
 	}
-	var err error = unix.EINTR
-	for errors.Is(err, unix.EINTR) {
-		err = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, from, to-from)
+	var name unix.Stat_t
+	err := unix.Lstat(f.Name(), &name)
+	if err == nil && name.Mode&unix.S_IFMT == unix.S_IFREG && name.Nlink == 1 {
+		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+			err = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, from, to-from)
+		}
 	}
 	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		return &fs.PathError{Op: "fallocate", Path: f.Name(), Err: err}

@@ -129,5 +129,8 @@ func (c *cursor) search(from Loc) (Loc, error) {
 		if h, ok := decodeHeader(b, at, c.salt); ok && at+h.size() <= c.limit {
 			return at, nil
 		}
+		if [headerBytes]byte(b) == [headerBytes]byte{} {
+			at += headerBytes - 5 // In a hole. A header's fifth byte, its kind, is never zero.
+		}
 	}
 }

@@ -35,8 +35,23 @@ func TestHollowSparesWhatItIsToldToAndAllThatPruneWould(t *testing.T) {
 				t.Fatalf("record %d: %v", i, err)
 			}
 		}
+		if found := scanPastDamage(t, log); len(found) != len(records)-freed {
+			t.Errorf("a scan finds %d of the %d records that are left", len(found), len(records)-freed)
+		}
 		if check(t, log.Close()); dir == "log" && freed < 50 { // a real file system may have no holes
 			t.Errorf("only %d records were freed", freed)
 		}
+	}
+}
+
+func scanPastDamage(t *testing.T, log *Log) (found []Loc) {
+	for from := Loc(0); ; {
+		err := log.Scan(from, func(r Record) error { found = append(found, r.Loc); return nil })
+		damage, ok := errors.AsType[*DamageError](err)
+		if !ok {
+			check(t, err)
+			return found
+		}
+		from = damage.Resume
 	}
 }
