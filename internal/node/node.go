@@ -207,9 +207,11 @@ func (n *node) open() (err error) {
 	if err := n.openReports(); err != nil {
 		return err
 	}
-	n.archive, err = archive.Open(n.log, n.Genesis, archive.Options{RetainBytes: n.RetainBytes, RecentBytes: n.recentBytes(), Claims: n.reports.Claims, Reserve: true, Logger: n.Logger, OnDamage: func(err error) {
-		n.Logger.Error("stored data is damaged, and will be fetched from peers", "error", err)
-	}})
+	n.archive, err = archive.Open(n.log, n.Genesis, archive.Options{RetainBytes: n.RetainBytes, RecentBytes: n.recentBytes(), Reserve: true,
+		Claims: n.reports.Claims, Survey: n.reports.SurveyAll, Logger: n.Logger,
+		OnDamage: func(err error) {
+			n.Logger.Error("stored data is damaged, and will be fetched from peers", "error", err)
+		}})
 	if err != nil {
 		return err
 	}

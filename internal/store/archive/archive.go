@@ -58,6 +58,8 @@ type Options struct {
 	CachedTables int
 	// Claims, if set, lists the other records that a retained size must keep, as far as they begin below an address.
 	Claims func(retain int64, below wal.Loc) ([]Claim, error)
+	// Survey, if set, reads all that Claims would go on to read. Parts of files are freed only after it.
+	Survey func() error
 	// OnDamage, if set, is told of each damage found. It must not block.
 	OnDamage func(error)
 	// Logger, if set, is told when retention stops for lack of space.

@@ -25,6 +25,11 @@ type hollower struct {
 }
 
 func (h *hollower) step() error {
+	if h.options.Survey != nil {
+		if err := h.options.Survey(); err != nil {
+			return err
+		}
+	}
 	for files, tried := hollowFiles, h.log.First(); ; files *= 2 {
 		below := h.doomed(files)
 		if below == tried {

@@ -199,11 +199,16 @@ func (a *Archive) chooseCut() wal.Loc {
 	}
 	floor := a.currentFloor()
 	cut := min(target, floor.loc, a.open.oldest, a.resume)
+	a.mu.Lock()
+	claimed := floor.position >= a.spared
+	a.mu.Unlock()
 	for _, s := range a.shelves {
 		for _, t := range s.tables {
 			// A table goes whole. One that was sealed under a larger setting is too long to wait for.
 			recent := t.directoryLoc >= target && t.oldest+a.tableSpan+a.tableSpan/4 >= target
-			if !t.gone.Load() && (recent || t.top > floor.position) {
+			// A full disk cannot wait for the floor to rise, and what is claimed moves before its table goes.
+			needed := t.top > floor.position && (!claimed || t.oldest >= a.anticipated)
+			if !t.gone.Load() && (recent || needed) {
 				cut = min(cut, t.oldest)
 			}
 		}

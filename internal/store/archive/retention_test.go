@@ -228,6 +228,33 @@ func TestADiskIsPrunedThoughTheFilesThatAreDueHoldOnlyItsWindow(t *testing.T) {
 	r.expectFeed(due, r.total())
 }
 
+// The first release sealed few tables, so the one with the newest positions may reach back into the backfill.
+func TestADiskIsPrunedThoughItsLastTableBeginsInItsSecondFile(t *testing.T) {
+	fsys := disk.NewMemory(1)
+	r := newRig(t, fsys, Options{RecentBytes: 1, leastRetain: fullRetain})
+	r.feed.PayloadBytes, r.files.FileBytes = 2000, fullRetain/2
+	r.restart()
+	for range 60 {
+		r.next(10)
+	}
+	for i, b := range slices.Backward(r.blocks) {
+		if r.add(b); i == 38 {
+			r.seal(0)
+		}
+	}
+	r.grow(10)
+	r.options.RetainBytes = fullRetain
+	r.restart()
+	fsys.SetCapacity(fsys.Used())
+	due := r.due
+	r.SetFloor(r.log.End(), r.total()-10)
+	check(t, r.MakeRoom())
+	r.restart()
+	if r.expectFeed(due, r.total()); r.log.End()-r.log.First() > 2*fullRetain || r.damages > 0 {
+		t.Errorf("the log has %d bytes, and %d damages", r.log.End()-r.log.First(), r.damages)
+	}
+}
+
 func TestAPowerCutWhileAFullDiskIsPrunedCostsNothingThatIsDue(t *testing.T) {
 	t.Parallel()
 	for _, c := range []struct{ quiet, reserve bool }{{false, true}, {false, false}, {true, false}} {

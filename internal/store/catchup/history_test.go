@@ -78,7 +78,7 @@ func (w *keepers) open(k *keeper, fsys disk.FS) (err error) {
 		if k.reports, err = OpenReports(k.log, w.feed.Genesis, k.retain, func(_, _ uint64) {}); err != nil {
 			return err
 		}
-		k.reports.spacing, options.Claims = leastRetain/64, k.reports.Claims
+		k.reports.spacing, options.Claims, options.Survey = leastRetain/64, k.reports.Claims, k.reports.SurveyAll
 	}
 	k.archive, err = archive.Open(k.log, w.feed.Genesis, options)
 	return err

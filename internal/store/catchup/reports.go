@@ -170,7 +170,8 @@ func (r *Reports) Survey() (done bool, err error) {
 	return done, nil
 }
 
-func (r *Reports) surveyAll() (err error) {
+// SurveyAll surveys the log to its end.
+func (r *Reports) SurveyAll() (err error) {
 	for done := false; !done && err == nil; {
 		done, err = r.Survey()
 	}

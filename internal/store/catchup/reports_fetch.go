@@ -227,7 +227,7 @@ func (r *Reports) store(ctx context.Context, bundle []byte) error {
 		}
 	}
 	r.log.Append(wal.KindReports, bundle)
-	return r.surveyAll()
+	return r.SurveyAll()
 }
 
 // precedesHeld reports whether b is the parent of a block that is held.

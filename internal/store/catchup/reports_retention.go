@@ -165,7 +165,7 @@ func (r *Reports) Claims(retain int64, below wal.Loc) (claims []archive.Claim, e
 	if !r.current && len(r.bundles) == 0 && !r.index.spoilt {
 		return nil, nil // Without bundles, all lies in order.
 	} else if !r.current {
-		return []archive.Claim{{Oldest: r.log.First(), Settle: r.surveyAll}}, nil
+		return []archive.Claim{{Oldest: r.log.First(), Settle: r.SurveyAll}}, nil
 	}
 	room := retain / windowParts
 	from := r.reach(room + room/8)
@@ -215,7 +215,7 @@ func (r *Reports) moveOwn(blocks []span) error {
 // relog logs a bundle, and an index by which a restart knows that it has replaced another copy.
 func (r *Reports) relog(bundle []byte) error {
 	r.log.Append(wal.KindReports, bundle)
-	if err := r.surveyAll(); err != nil {
+	if err := r.SurveyAll(); err != nil {
 		return err
 	}
 	r.surveying.Lock()

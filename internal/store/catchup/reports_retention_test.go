@@ -47,10 +47,10 @@ func (w *keepers) fetchReports(k *keeper) bool {
 	if !w.reporting {
 		return false
 	}
-	check(w, k.reports.surveyAll())
+	check(w, k.reports.SurveyAll())
 	missing := k.reports.missing()
 	for _, peer := range w.up() {
-		check(w, peer.reports.surveyAll())
+		check(w, peer.reports.SurveyAll())
 		for _, offered := range slices.Backward(intersect(missing, peer.reports.held)) {
 			copyReports(w, peer.reports, k.reports, lastPart(offered, 5))
 			if !slices.Equal(k.reports.missing(), missing) {
@@ -63,7 +63,7 @@ func (w *keepers) fetchReports(k *keeper) bool {
 
 // reported reads all the reports that an operator has from its disk.
 func (w *keepers) reported(k *keeper) (blocks []span) {
-	check(w, k.reports.surveyAll())
+	check(w, k.reports.SurveyAll())
 	check(w, k.reports.Walk(1, math.MaxUint64, func(b history.Block) error {
 		if blocks = add(blocks, span{From: b.Block.Height, To: b.Block.Height + 1}); b.Block.Hash() != w.blocks[b.Block.Height-1].Block.Hash() {
 			w.Fatalf("block %d is false", b.Block.Height)
@@ -270,13 +270,13 @@ func TestAReadErrorCostsNoReports(t *testing.T) {
 		reads.Store(0)
 		r, err := OpenReports(log, g, 0, func(from, to uint64) { t.Errorf("it lost blocks %d to %d", from, to) })
 		if err == nil {
-			err = r.surveyAll()
+			err = r.SurveyAll()
 		}
 		if failed = reads.Load() >= bad; failed != errors.Is(err, syscall.EIO) {
 			t.Fatalf("with read %d of %d failing, the start gave %v", bad, reads.Load(), err)
 		}
 		if r != nil {
-			if check(t, r.surveyAll()); !slices.Equal(r.missing(), []span{{From: 5, To: 6}}) {
+			if check(t, r.SurveyAll()); !slices.Equal(r.missing(), []span{{From: 5, To: 6}}) {
 				t.Fatalf("with read %d failing, it lacks %v", bad, r.missing())
 			}
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"slices"
 )
 
@@ -20,13 +21,14 @@ func Extend(spans []Span, s Span) []Span {
 	return append(spans, s)
 }
 
-// Hollow gives back the space of the files that Prune(before) would delete, but for some spans and the
-// header of any record with which one begins. All else in those files may read as damage from then on.
+// Hollow gives back the space of the whole files that lie below before. It spares some spans, the header of any record
+// with which one begins, and all from the lowest durable mark on. All else in those files may read as damage from then on.
 // Like Prune it needs no free space. It frees nothing on a file system that has no holes.
 func (l *Log) Hollow(before Loc, keep []Span) error {
 	l.pruning.Lock()
 	defer l.pruning.Unlock()
-	keep = slices.SortedFunc(slices.Values(keep), func(a, b Span) int { return cmp.Compare(a.From, b.From) })
+	marked := []Span{{l.belowMarks(math.MaxUint64), math.MaxUint64}}
+	keep = slices.SortedFunc(slices.Values(slices.Concat(keep, marked)), func(a, b Span) int { return cmp.Compare(a.From, b.From) })
 	for i, kept := 0, Loc(0); ; i++ {
 		base, next, ok := l.prunable(i, before)
 		if !ok {

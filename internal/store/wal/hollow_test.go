@@ -9,7 +9,7 @@ import (
 	"tidewater/internal/store/disk"
 )
 
-func TestHollowSparesWhatItIsToldToAndAllThatPruneWould(t *testing.T) {
+func TestHollowSparesWhatItIsToldToAndAllFromTheMarkOn(t *testing.T) {
 	for dir, fsys := range map[string]disk.FS{"log": disk.NewMemory(1), t.TempDir(): disk.OS{}} {
 		log, err := Open(fsys, dir, Options{FileBytes: 64 << 10})
 		check(t, err)
@@ -18,6 +18,9 @@ func TestHollowSparesWhatItIsToldToAndAllThatPruneWould(t *testing.T) {
 		var keep []Span
 		for i := range 200 {
 			data := bytes.Repeat([]byte{byte(i + 1)}, 1+random.IntN(1<<random.IntN(15)))
+			if i == 169 {
+				data = bytes.Repeat(data[:1], 500)
+			}
 			if records = append(records, Record{Loc: log.Append(KindBody, data), Data: data}); i%7 == 0 {
 				keep = append(keep, Span{records[i].Loc, records[i].Loc + Loc(len(data))})
 			}
@@ -34,6 +37,9 @@ func TestHollowSparesWhatItIsToldToAndAllThatPruneWould(t *testing.T) {
 			} else if err != nil || !bytes.Equal(got.Data, want.Data) {
 				t.Fatalf("record %d: %v", i, err)
 			}
+		}
+		if _, err := log.Read(records[169].Loc); dir == "log" && err == nil {
+			t.Error("the file that has the mark was spared whole")
 		}
 		if found := scanPastDamage(t, log); len(found) != len(records)-freed {
 			t.Errorf("a scan finds %d of the %d records that are left", len(found), len(records)-freed)

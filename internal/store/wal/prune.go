@@ -18,7 +18,7 @@ func (l *Log) Prune(before Loc) error {
 	l.pruning.Lock()
 	defer l.pruning.Unlock()
 	for {
-		base, next, ok := l.prunable(0, before)
+		base, next, ok := l.prunable(0, l.belowMarks(before))
 		if !ok {
 			return nil
 		}
@@ -28,8 +28,8 @@ func (l *Log) Prune(before Loc) error {
 	}
 }
 
-// prunable returns the bounds of the file that has so many older ones, if it may go.
-func (l *Log) prunable(older int, before Loc) (base, next Loc, ok bool) {
+// belowMarks returns the lowest of an address and the durable marks.
+func (l *Log) belowMarks(before Loc) Loc {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, mark := range l.syncedMarks {
@@ -37,6 +37,13 @@ func (l *Log) prunable(older int, before Loc) (base, next Loc, ok bool) {
 			before = min(before, mark)
 		}
 	}
+	return before
+}
+
+// prunable returns the bounds of the file that has so many older ones, if it lies below an address and a later one is synced.
+func (l *Log) prunable(older int, before Loc) (base, next Loc, ok bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	files := l.files[older:]
 	if len(files) < 2 || files[1] > before || files[1] >= l.synced || errors.Is(l.failure, ErrClosed) {
 		return 0, 0, false
