@@ -7,7 +7,7 @@
 // its certificate first; what fails becomes a hole, which Missing lists for
 // refetching.
 //
-// Only Maintain syncs. The archive is a function of a prefix of the log, so it is
+// Only a start and Maintain sync. The archive is a function of a prefix of the log, so it is
 // consistent after any crash, and what its owner's next Sync covers is
 // durable. It starts no goroutine of its own that outlives a call. All methods
 // are safe for concurrent use, and no lock is held across a disk read. Values
