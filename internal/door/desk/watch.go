@@ -138,6 +138,13 @@ func (t *watchTable) match(entries []protocol.Entry, touched []*Client) []*Clien
 	return touched
 }
 
+// all goes in any order.
+func (w watchers) all(yield func(c *Client, until protocol.Stamp) bool) {
+	if w.first == nil || yield(w.first, w.until) {
+		maps.All(w.others)(yield)
+	}
+}
+
 // each goes in a fixed order, as does all that answers clients, so that a simulation does not depend on chance.
 func (w watchers) each(do func(c *Client, until protocol.Stamp)) {
 	if w.first != nil {
@@ -164,11 +171,11 @@ func (d *Desk) sweep(clock, final protocol.Stamp) {
 	d.mu.Lock()
 	steps := 0
 	for id, w := range d.watches.byID {
-		w.each(func(c *Client, until protocol.Stamp) {
+		for c, until := range w.all {
 			if c.gone || until < clock {
 				d.watches.remove(c, id)
 			}
-		})
+		}
 		if lapsed(id, final) {
 			overdue = append(overdue, id)
 		}
