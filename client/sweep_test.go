@@ -2,11 +2,14 @@ package client
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
+	"tidewater/protocol/advice"
 )
 
 func TestAReceiptForALaterFlightCutsTheBlindWaitShort(t *testing.T) {
@@ -93,8 +96,39 @@ func TestThePaceOfAReplayLetsNothingExpire(t *testing.T) {
 	}
 }
 
-func TestAReplaySlowsToKeepEachAccountWithinItsLimit(t *testing.T) {
+// replayed returns how many times faster than they were made calls of 30 long transactions are replayed, and at what weight a second.
+func replayed(t *testing.T, accounts int, gap time.Duration) (speed, rate float64) {
 	const calls, perCall = 40, 30
+	now, c := time.Now(), unconnected(Config{Patience: time.Second, MaxPending: calls * perCall})
+	l := &link{client: c}
+	c.links = []*link{l}
+	var weight float32
+	for call := range calls {
+		var batch Batch
+		for i := range perCall {
+			key := protocol.KeyFromSeed([32]byte{byte(i % accounts)})
+			tx, err := protocol.SignTx(protocol.Hash{}, key, uint64(call*perCall+i), protocol.StampOf(now.Add(25*time.Second)), make([]byte, leastReplayBytes))
+			if err != nil {
+				t.Fatal(err)
+			}
+			batch.Txs, weight = append(batch.Txs, tx), weight+advice.Weigh(tx)
+		}
+		if err := c.Send(batch); err != nil {
+			t.Fatal(err)
+		}
+		c.queue.newest.created = now.Add(time.Duration(call-calls) * gap)
+	}
+	l.up = true
+	var took time.Duration
+	for l.rewind(); l.cursor != nil; {
+		var w load
+		l.take(&w, now)
+		took += w.pause
+	}
+	return float64(calls*gap) / float64(took), float64(weight) / took.Seconds()
+}
+
+func TestAReplaySlowsToKeepEachAccountWithinItsLimit(t *testing.T) {
 	for name, story := range map[string]struct {
 		accounts    int
 		gap         time.Duration
@@ -105,35 +139,20 @@ func TestAReplaySlowsToKeepEachAccountWithinItsLimit(t *testing.T) {
 		"one account over it":           {1, 10 * time.Millisecond, 1.4, 1.7},
 		"as much from several accounts": {5, 50 * time.Millisecond, 2, 2.2},
 	} {
-		now, c := time.Now(), unconnected(Config{Patience: time.Second, MaxPending: calls * perCall})
-		l := &link{client: c}
-		c.links = []*link{l}
-		for call := range calls {
-			var batch Batch
-			for i := range perCall {
-				key := protocol.KeyFromSeed([32]byte{byte(i % story.accounts)})
-				tx, err := protocol.SignTx(protocol.Hash{}, key, uint64(call*perCall+i), protocol.StampOf(now.Add(25*time.Second)), make([]byte, leastReplayBytes))
-				if err != nil {
-					t.Fatal(err)
-				}
-				batch.Txs = append(batch.Txs, tx)
-			}
-			if err := c.Send(batch); err != nil {
-				t.Fatal(err)
-			}
-			c.queue.newest.created = now.Add(time.Duration(call-calls) * story.gap)
-		}
-		l.up = true
-		var took time.Duration
-		for l.rewind(); l.cursor != nil; {
-			var w load
-			l.take(&w, now)
-			took += w.pause
-		}
-		if speed := float64(calls*story.gap) / float64(took); speed < story.least || speed > story.most {
+		if speed, _ := replayed(t, story.accounts, story.gap); speed < story.least || speed > story.most {
 			t.Errorf("%s: the replay went at %.2f times the speed", name, speed)
 		}
 	}
+}
+
+func TestAReplayTakesNoAccountOverItsLimit(t *testing.T) {
+	var over error
+	if speed, rate := replayed(t, 1, 30*time.Millisecond); rate/speed > advice.AccountLimit {
+		t.Fatalf("the account sends %.0f a second by itself", rate/speed)
+	} else if rate > advice.AccountLimit {
+		over = fmt.Errorf("an account that sent %.0f a second is replayed at %.0f", rate/speed, rate)
+	}
+	knownbug.Always(t, over)
 }
 
 // It may have been ordered through an earlier call.
