@@ -39,6 +39,7 @@ type flight struct {
 	carried     set            // the targets whose present connection has carried it
 	weeding     sync.Once
 	anyPassed   bool
+	held        bool // some item has had holders
 	checked     bool // whether the signatures have been verified here
 	// refusals has a row for each item and a column for each link. It is nil
 	// until the first refusal.
@@ -74,7 +75,7 @@ type item struct {
 	index   int32
 	refused uint8 // valid while flight.refusals is not nil
 	// taken means that an earlier attempt was probably admitted, so that the
-	// refusal of a later one says nothing. takers are the nodes whose connections ended with a copy unrefused.
+	// refusal of a later one says little. takers are the nodes whose connections ended with a copy unrefused.
 	taken  bool
 	takers set
 	ended  bool

@@ -396,6 +396,74 @@ func TestARefusedCallIsReleasedOnceItHasItsOutcomeAndNoSooner(t *testing.T) {
 	}
 }
 
+// afterALostCopy returns the outcome of a call that every operator read before the line dropped, and that meets then from there on.
+func afterALostCopy(t *testing.T, f *fakeNetwork, tx protocol.Tx, then conduct) func() []client.Outcome {
+	line := new(line)
+	c := f.dial(t, client.Config{Dial: line.dial})
+	f.set(conduct{frozen: true})
+	written := make(chan int, 100)
+	wait := send(t, c, client.Batch{Txs: []protocol.Tx{tx}, Written: func(operator int) { written <- operator }})
+	for seen := map[int]bool{}; len(seen) < 5; {
+		seen[<-written] = true
+	}
+	line.setDown(true)
+	eventually(t, "the drop shows", func() bool { return source(c) < 0 })
+	f.set(then)
+	line.setDown(false)
+	return wait
+}
+
+func TestARefusalThatCoversALostCopyEndsTheCall(t *testing.T) {
+	for _, code := range []protocol.Code{protocol.CodeExpired, protocol.CodeExpiryTooFar} {
+		t.Run(code.String(), func(t *testing.T) {
+			t.Parallel()
+			f := newFakeNetwork(t, 5)
+			if err := afterALostCopy(t, f, f.tx(t), conduct{refuse: code})()[0].Err; protocol.CodeOf(err) != code {
+				t.Errorf("it ended with %v", err)
+			}
+		})
+	}
+}
+
+func (f *fakeNetwork) awaitRelease(t *testing.T, operator int, tx protocol.Tx) {
+	t.Helper()
+	eventually(t, "it is released", func() bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		return slices.Contains(f.released[operator], tx.ID(f.genesis.Network()))
+	})
+}
+
+func TestWhatAllRefuseAfterALostCopyIsReleased(t *testing.T) {
+	t.Parallel()
+	f := newFakeNetwork(t, 5)
+	tx := f.tx(t)
+	afterALostCopy(t, f, tx, conduct{refuse: protocol.CodeBusy})
+	for operator := range 5 {
+		f.awaitRelease(t, operator, tx)
+	}
+}
+
+func TestASpareRelayKeepsNoRefusalStanding(t *testing.T) {
+	for name, spare := range map[string]conduct{"dead": {down: true}, "silent": {swallow: true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFakeNetwork(t, 5)
+			f.set(conduct{down: spare.down}, 1)
+			c := f.dial(t, client.Config{Relays: []string{f.genesis.Operators[0].ClientURL, f.genesis.Operators[1].ClientURL}})
+			first, tx := client.HoldSource(c), f.tx(t)
+			f.set(conduct{refuse: protocol.CodeExpiryTooFar}, first)
+			f.set(spare, 1-first)
+			wait := send(t, c, client.Batch{Txs: []protocol.Tx{tx}})
+			if !spare.down {
+				f.awaitRelease(t, first, tx)
+			} else if err := wait()[0].Err; protocol.CodeOf(err) != protocol.CodeExpiryTooFar {
+				t.Errorf("it ended with %v", err)
+			}
+		})
+	}
+}
+
 // The others' refusals are still on their way when it is sent the order again.
 func TestOneOperatorThatResetsItsConnectionKeepsNoRefusalFromCounting(t *testing.T) {
 	f, line := newFakeNetwork(t, 5), new(line)

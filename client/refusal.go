@@ -92,6 +92,9 @@ func cannotKnow(code protocol.Code) bool {
 	return code == protocol.CodePruned || code == protocol.CodeNotHeld || code == protocol.CodeTimeout
 }
 
+// coversEveryCopy reports whether a node that answers so has nothing of an earlier copy either.
+func coversEveryCopy(code protocol.Code) bool { return code.Final() || aboutTheClock(code) }
+
 // question reports whether it had expired before the call, which then only asks what became of it.
 func (it *item) question() bool { return it.id.Expiry() < it.flight.born }
 
@@ -152,7 +155,7 @@ func (c *Client) refusalsOf(it *item) []protocol.Code {
 func (c *Client) noteRefusal(it *item, from *link, code protocol.Code) {
 	f := it.flight
 	switch {
-	case it.taken && !code.Final():
+	case it.taken && !coversEveryCopy(code):
 		return
 	case !f.addressed.has(from.number), f.roaming && !f.tried.has(from.number):
 		return
@@ -177,12 +180,16 @@ func (c *Client) enough(f *flight) int { return min(c.genesis.F()+1, len(f.targe
 // must have refused it, or all but f once it is late.
 func (c *Client) verdict(it *item, late bool) error {
 	f := it.flight
-	if f.refusals == nil || int(it.refused) < c.enough(f) {
+	if f.refusals == nil || it.refused == 0 {
 		return nil
 	}
 	row := c.refusalsOf(it)
-	awaited := !f.roaming && slices.ContainsFunc(f.targets, func(l *link) bool { return row[l.number] == 0 && l.up })
-	if awaited && (!late || int(it.refused) < len(f.targets)-c.genesis.F()) {
+	awaited := slices.ContainsFunc(f.targets, func(l *link) bool { return row[l.number] == 0 && l.up })
+	// Relays come with no bound on liars, so one that is down would add nothing.
+	if int(it.refused) < c.enough(f) && (awaited || len(c.config.Relays) == 0) {
+		return nil
+	}
+	if awaited && !f.roaming && (!late || int(it.refused) < len(f.targets)-c.genesis.F()) {
 		return nil
 	}
 	absent := 0

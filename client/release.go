@@ -9,7 +9,7 @@ import (
 
 // A node that has refused a transaction keeps the later ones waiting, since other nodes may have
 // admitted it. Only the client hears from them all, so it releases the transaction once that has its outcome,
-// or has lost its turn.
+// has lost its turn, or is at a standstill.
 // All of this needs Client.mu.
 
 // A connection with maxReleases waiting is not being read, and is replaced.
@@ -19,6 +19,7 @@ const maxReleases = 1 << 20
 func (l *link) hold(it *item, id protocol.ID) {
 	if it != nil && !it.passed {
 		it.holders.add(l.number)
+		it.flight.held = true
 	} else {
 		l.release(id)
 	}
@@ -34,6 +35,21 @@ func (c *Client) releaseHolders(it *item) {
 		}
 	}
 	it.holders = set{}
+}
+
+// releaseStalled releases what is refused as widely as a verdict takes, and yet has none: an earlier copy may
+// have been admitted, or a forwarder is silent. Nothing else would end the wait before it expires.
+func (c *Client) releaseStalled(f *flight) {
+	for i := range f.items {
+		it := &f.items[i]
+		if it.holders == (set{}) {
+			continue
+		}
+		awaited := slices.ContainsFunc(f.targets, func(l *link) bool { return l.up && !it.holders.has(l.number) })
+		if f.roaming || !awaited || it.holders.count() >= len(f.targets)-c.genesis.F() {
+			c.releaseHolders(it)
+		}
+	}
 }
 
 func (l *link) release(id protocol.ID) {

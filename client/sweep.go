@@ -74,6 +74,9 @@ func (c *Client) sweepOnce() bool {
 		if c.giveUp(f, now, &ended); f.open == 0 {
 			continue
 		}
+		if f.held && now.Sub(f.sent) > refusalGrace {
+			c.releaseStalled(f)
+		}
 		switch {
 		case c.swallowed(f, v, now):
 			f.carrier.shunAsCensor(now)

@@ -6,7 +6,7 @@ import { type Link, type Listener, type Nodes, STAMPS_PER_MS } from "./nodes.js"
 import { overtaken } from "./order.js";
 import { Outbox, SWEEP_MS, WATCHERS } from "./outbox.js";
 import { openReceipts, type Receipt } from "./proof.js";
-import { Releases } from "./releases.js";
+import { Releases, stalled } from "./releases.js";
 import { Throttle } from "./throttle.js";
 import type { Transaction } from "./transaction.js";
 import { cannotKnow, verdict } from "./verdict.js";
@@ -145,7 +145,7 @@ export class Sender implements Listener {
       const shunned = behind.length > faulty && (flight.attempts === 0 || age > DOUBT_MS);
       const sought = () => outbox.inquire(flight, writable) > INQUIRY_MS;
       for (const pending of flight.pending) {
-        if (pending.passed) this.#releases.release(pending);
+        if (pending.passed || (age > DOUBT_MS && stalled(this.nodes, pending))) this.#releases.release(pending);
         // Nodes that were not sent it may have its receipt.
         const unsent = (pending.refusals?.size ?? 0) > faulty || (shunned && sought()) ? behind : [];
         // What too few refused was most likely admitted, and its receipt is only late.

@@ -13,7 +13,7 @@ export const cannotKnow = (code: ErrorCode): boolean => code === "pruned" || cod
  */
 export function verdict(nodes: Nodes, pending: Pending, behind: Link[], late: boolean): { code: ErrorCode; message: string } | undefined {
   const { faulty, links, relayed } = nodes, { refusals, takers, flight } = pending;
-  if ((refusals?.size ?? 0) + behind.length <= faulty || (takers?.size ?? 0) > faulty) return undefined;
+  if ((refusals?.size ?? 0) + behind.length <= faulty) return undefined;
   const answer = (link: Link) => refusals?.get(link) ?? (behind.includes(link) && !flight.carriers.has(link) ? "behind" : undefined);
   const codes = links.map(answer).filter((code) => code !== undefined);
   // What has lost its turn goes to no other relay.
@@ -21,7 +21,11 @@ export function verdict(nodes: Nodes, pending: Pending, behind: Link[], late: bo
   const all = codes.length > faulty && awaited.every(answer);
   if (!all && !(late && codes.length >= links.length - faulty)) return undefined;
 
-  const count = (code: ErrorCode) => codes.filter((other) => other === code).length, absent = count("expired") > faulty;
+  const count = (code: ErrorCode) => codes.filter((other) => other === code).length;
+  // One relay's word is not enough if there are others to ask.
+  const absent = count("expired") >= Math.min(nodes.genesis.faulty + 1, links.length);
+  // Other refusals say nothing of an earlier copy.
+  if ((takers?.size ?? 0) > faulty && !absent && count("expiry_too_far") < codes.length) return undefined;
   const code = absent ? "expired" : codes.reduce((best, other) => (other !== best && count(other) > count(best) ? other : best));
   if (!absent && (code === "expired" || cannotKnow(code) || pending.question)) return undefined;
   const skew = code.startsWith("expir") ? Math.round(nodes.skewMs() / 1000) : 0;

@@ -9,9 +9,10 @@ import { Flight } from "../dist/flight.js";
 import { watchFrame } from "../dist/frames.js";
 import { STAMPS_PER_MS } from "../dist/nodes.js";
 import { Outbox } from "../dist/outbox.js";
+import { verdict } from "../dist/verdict.js";
 import { eventually, HANG_MS, Localnet } from "./support/network.js";
 
-const SUBMIT = 1, WATCH = 2, RELEASE = 4, REFUSALS = 132, HEAD = 133, BUSY = 8, BEHIND = 10;
+const SUBMIT = 1, WATCH = 2, RELEASE = 4, REFUSALS = 132, HEAD = 133, EXPIRED = 6, TOO_FAR = 7, BUSY = 8, BEHIND = 10;
 const CLOCK_AT = 25;
 const LONG = { lifetimeMs: 25_000 };
 
@@ -289,6 +290,40 @@ test("a call that a relay kept waiting past a resend, and then refused, ends and
   await assert.rejects(client.submit(order), { code: "busy" });
   await client.submit(cancel);
   assert.ok(proxy.received.some((frame) => frame[0] === RELEASE && frame.toString("hex").endsWith(order.id)));
+});
+
+/** Submits a call that every operator reads before the line drops, and refuses with `code` from then on. */
+async function afterALostCopy(t, code) {
+  const { client, proxies } = await connect(t), transaction = await client.sign(key, "lost", LONG), carried = swallow(proxies);
+  const outcome = client.submit(transaction).catch((error) => error);
+  await eventually("all were sent it", () => proxies.every(({ received }) => received.some((frame) => frame[0] === SUBMIT)) && carried.size >= 5);
+  for (const proxy of proxies) {
+    proxy.toNode = (frame, { reply }) => (frame[0] === SUBMIT ? (reply(refusal(transaction.id, code)), []) : [frame]);
+    proxy.cut();
+  }
+  return { proxies, outcome, id: transaction.id };
+}
+
+for (const [name, code] of Object.entries({ expired: EXPIRED, expiry_too_far: TOO_FAR })) {
+  test(`${name} ends a call though an earlier copy was lost`, async (t) => {
+    assert.equal((await (await afterALostCopy(t, code)).outcome).code, name);
+  });
+}
+
+test("what all refuse after a lost copy is released", async (t) => {
+  const { proxies, outcome, id } = await afterALostCopy(t, BUSY);
+  const released = eventually("it is released", () => proxies.every(({ received }) => received.some((frame) => frame[0] === RELEASE && frame.toString("hex").endsWith(id))));
+  assert.equal(await Promise.race([released.then(() => "released"), outcome]), "released");
+});
+
+test("one relay of two cannot say that a call has expired", () => {
+  const links = [{ stream: {} }, { stream: {} }], nodes = { faulty: 0, relayed: true, links, genesis: { faulty: 1 }, skewMs: () => 0 };
+  const pending = { refusals: new Map([[links[0], "expired"]]), passed: [links[0]], flight: new Flight() };
+  assert.equal(verdict(nodes, pending, [], true), undefined);
+  pending.refusals.set(links[1], "busy");
+  assert.notEqual(verdict(nodes, pending, [], true)?.code, "expired");
+  pending.refusals.set(links[1], "expired");
+  assert.equal(verdict(nodes, pending, [], true).code, "expired");
 });
 
 for (const [whose, { third = key, relays = 0, aheadMs = 0 }] of Object.entries({
