@@ -69,6 +69,8 @@ func (n *node) reportsIncomplete() string {
 		return "finding out which reports it holds"
 	} else if h := n.reportHoles(); h.Fetching > 0 {
 		return fmt.Sprintf("fetching the reports of %d old blocks", h.Fetching)
+	} else if n.exchange.Awaited() {
+		return "letting its peers find out which reports it holds"
 	}
 	return ""
 }

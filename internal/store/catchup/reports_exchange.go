@@ -59,6 +59,7 @@ type Exchange struct {
 	mu       sync.Mutex
 	partners []partner
 	lastID   uint64
+	putOff   time.Time // When a peer was last told that the survey is not done.
 	verdicts
 }
 
@@ -70,7 +71,7 @@ type partner struct {
 
 	// refused is what it has said that it lacks, and pruned the part left out on purpose.
 	refused, pruned []span
-	asked           []span // Refused since the last rest.
+	asked           []span // Refused, or tried in vain, since the last rest.
 	poor            []span // Asked for in a copy that was refused as sparse or slow, and sent by nobody since.
 	slow            bool   // Its last copy was slow.
 	failing         bool   // Its last copy brought nothing, and named no hole.

@@ -66,6 +66,8 @@ func (x *Exchange) fetch(ctx context.Context, peer int) {
 			pause = giveUpAfter
 		case got.From < got.To && end.last:
 			pause = 2 * lookEvery
+		case end.code == protocol.CodeBehind:
+			pause = firstPause // It is surveying, and counts on being asked as soon as that ends.
 		default:
 			pause, penalty = penalty, min(2*penalty, banFor)
 		}
@@ -113,7 +115,11 @@ func (x *Exchange) download(ctx context.Context, peer int, d *download) (got spa
 	importer := history.Importer{Genesis: x.Reports.genesis, From: d.blocks.From, To: d.blocks.To - 1, Final: x.Reports.precedesHeld, Strict: !d.lenient,
 		Store: func(bundle []byte) error {
 			d.due = d.due.Add(time.Duration(len(bundle)) * time.Second / slowRate)
-			storeErr = x.Reports.store(ctx, bundle)
+			if storeErr = x.Reports.store(ctx, bundle); storeErr == nil {
+				x.mu.Lock()
+				defer x.mu.Unlock()
+				x.served(time.Since(x.began), d.blocks)
+			}
 			return storeErr
 		}}
 	if err := importer.Import(in); err == nil {
@@ -142,7 +148,6 @@ func (x *Exchange) settle(peer int, d *download, got span, end piece) bool {
 		}
 	}
 	if got.From < got.To {
-		x.served(time.Since(x.began), got)
 		p.refused, p.pruned, p.failing = subtract(p.refused, got), subtract(p.pruned, got), false
 		return got == d.blocks
 	}
@@ -153,6 +158,9 @@ func (x *Exchange) settle(peer int, d *download, got span, end piece) bool {
 		return false
 	}
 	if p.failing = !absent || got.From < lacks.From || got.From >= lacks.To; p.failing {
+		if end.code != protocol.CodeBehind { // That block may be one that it can never copy.
+			p.asked = add(p.asked, span{From: got.From, To: got.From + 1})
+		}
 		return false
 	}
 	p.asked, p.refused, p.pruned = add(p.asked, lacks), add(p.refused, lacks), subtract(p.pruned, lacks)

@@ -60,10 +60,22 @@ func (x *Exchange) serve(ctx context.Context, peer int) {
 			code := protocol.CodeOf(refusal)
 			if code == 0 && err != nil {
 				code = protocol.CodeBusy
+			} else if code == protocol.CodeBehind {
+				x.mu.Lock()
+				x.putOff = time.Now()
+				x.mu.Unlock()
 			}
 			x.Send(peer, append(copyMessage(kindCopyEnd, u.id, lacks.From, lacks.To), byte(code)))
 		}
 	}
+}
+
+// Awaited reports whether a peer that asked during the survey may not know yet what this operator holds.
+// Such a peer can call reports lost, and be ready, though the only copy is here.
+func (x *Exchange) Awaited() bool {
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	return time.Since(x.putOff) < giveUpAfter
 }
 
 // copy sends the blocks asked for, up to the first hole, and on to a certificate.

@@ -104,6 +104,8 @@ type holder struct {
 	// tamper may change or drop what the holder sends.
 	tamper func([]byte) []byte
 	faults atomic.Int64
+	// surveysFrom is when the holder of an exchange begins to survey.
+	surveysFrom time.Time
 }
 
 // newHolder logs blocks as a replica does. It joins at the first block after a gap.
@@ -172,7 +174,10 @@ func exchangeAmong(t *testing.T, holders ...*holder) {
 	}
 	for _, h := range holders {
 		group.Go(func() { h.exchange.Run(ctx) })
-		group.Go(func() { wait.Every(ctx, time.Second, h.survey) })
+		group.Go(func() {
+			wait.Sleep(ctx, max(time.Until(h.surveysFrom), 0))
+			wait.Every(ctx, time.Second, h.survey)
+		})
 	}
 }
 
@@ -447,6 +452,51 @@ func TestReportsAreLostOnlyWhileTheirHolderIsAway(t *testing.T) {
 		time.Sleep(2 * giveUpAfter)
 		if holders[1].holds(blocks); holders[1].exchange.Holes() != (Holes{}) {
 			t.Errorf("the holes are %+v", holders[1].exchange.Holes())
+		}
+	})
+}
+
+// The others call the reports lost meanwhile, and are ready. Once all were, the one copy could be replaced.
+func TestAHolderThatWasSurveyingIsAwaitedUntilItsPeersFetch(t *testing.T) {
+	g, blocks := certifiedChain(t, 60, 3)
+	synctest.Test(t, func(t *testing.T) {
+		holders := []*holder{newHolder(t, g, 0, nil)}
+		for range 4 {
+			holders = append(holders, newHolder(t, g, 0, blocks[49:]))
+		}
+		h, surveyed := holders[0], time.Now().Add(200*time.Second)
+		for _, b := range blocks {
+			logBlock(h.log, b, false)
+		}
+		h.reopen(0)
+		h.surveysFrom = surveyed
+		exchangeAmong(t, holders...)
+		for time.Sleep(time.Until(surveyed)); holders[1].Lacks(1, 60) != nil; time.Sleep(lookEvery) {
+			if _, current := h.Top(); current && !h.exchange.Awaited() && holders[1].exchange.Holes().Fetching == 0 {
+				t.Fatalf("all are ready %v after the survey, and one has the holes %+v", time.Since(surveyed), holders[1].exchange.Holes())
+			}
+		}
+		if time.Sleep(giveUpAfter); h.exchange.Awaited() {
+			t.Error("it is still awaited")
+		}
+	})
+}
+
+// Nobody has block 32, without which block 31 cannot be proved.
+func TestABlockThatAPeerCannotCopyHidesNoOlderOnes(t *testing.T) {
+	g, blocks := certifiedChain(t, 60, 3)
+	synctest.Test(t, func(t *testing.T) {
+		holders := []*holder{newHolder(t, g, 0, slices.Concat(blocks[:31], blocks[49:]))}
+		for range 4 {
+			holders = append(holders, newHolder(t, g, 0, slices.Concat(blocks[9:30], blocks[49:])))
+		}
+		for _, h := range holders[2:] {
+			h.down.Store(true) // While one of them is asked for the newest, the first may by chance be asked for older ones.
+		}
+		exchangeAmong(t, holders...)
+		time.Sleep(4 * giveUpAfter)
+		if err := holders[1].Lacks(1, 30); err != nil {
+			t.Error(err)
 		}
 	})
 }
