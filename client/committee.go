@@ -119,15 +119,23 @@ func (c *Client) learn(epoch uint64, h *protocol.Handover) error {
 // verifyCertificate first gets from the node that sent a certificate any handovers that it needs.
 func (l *link) verifyCertificate(certificate *protocol.Certificate) error {
 	c := l.client
-	if lacks := func(latest *protocol.Genesis) bool { return latest.Term() < protocol.TermOfView(certificate.View) }; lacks(c.genesis.Latest()) {
-		if err := l.fetchHandovers(c.ctx, l.lastDoor(), lacks); err != nil {
-			return fmt.Errorf("its certificate needs %v", err) //nolint:errorlint // The code is not about the caller's request.
-		}
+	if err := l.fetchCommitteeOf(c.ctx, certificate); err != nil {
+		return err
 	}
 	if err := c.catchUp(); err != nil {
 		return err
 	}
 	return c.config.Certificates.Verify(certificate)
+}
+
+// fetchCommitteeOf gets the handovers up to the committee that a certificate claims to be signed by.
+func (l *link) fetchCommitteeOf(ctx context.Context, certificate *protocol.Certificate) error {
+	if lacks := func(latest *protocol.Genesis) bool { return latest.Term() < protocol.TermOfView(certificate.View) }; lacks(l.client.genesis.Latest()) {
+		if err := l.fetchHandovers(ctx, l.lastDoor(), lacks); err != nil {
+			return fmt.Errorf("its certificate needs %v", err) //nolint:errorlint // The code is not about the caller's request.
+		}
+	}
+	return nil
 }
 
 // onMoved gets handovers from a node that says that operators have moved. If it fails, the others say so too.
@@ -189,7 +197,7 @@ func (l *link) move(address string) {
 	l.former = append(l.former, l.door)
 	l.former = slices.DeleteFunc(l.former[max(len(l.former)-maxFormer, 0):], func(door string) bool { return door == moved.url })
 	l.doors.mu.Lock()
-	l.doors.home, l.doors.listed, l.doors.named = moved.url, nil, 0
+	l.doors.home, l.doors.listed, l.doors.common, l.doors.named = moved.url, nil, false, 0
 	l.doors.mu.Unlock()
 	if l.door, l.failure = moved.url, nil; l.stream != nil {
 		l.stream.cut()

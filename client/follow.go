@@ -111,11 +111,16 @@ func (f *feed) gone() bool {
 	if len(c.config.Relays) == 0 {
 		enough = len(c.links) - c.genesis.F()
 	}
-	if f.pruned.count() < enough {
-		return false
+	c.mu.Lock()
+	size := c.view().size
+	c.mu.Unlock()
+	// Nobody can give a position that the feed has yet to reach, so that time is not counted.
+	if f.pruned.count() >= enough && f.next < size {
+		f.doomed = cmp.Or(f.doomed, time.Now())
+	} else {
+		f.doomed = time.Time{}
 	}
-	f.doomed = cmp.Or(f.doomed, time.Now())
-	return f.pruned.count() == len(c.links) || time.Since(f.doomed) > prunedPatience
+	return f.pruned.count() == len(c.links) || !f.doomed.IsZero() && time.Since(f.doomed) > prunedPatience
 }
 
 // read follows one node until its turn ends. The feed has a connection of its own, so
@@ -138,9 +143,10 @@ func (f *feed) read(ctx context.Context, l *link) error {
 	var failure error
 	go func(next uint64, silence time.Duration) {
 		defer close(pages)
-		failure = readPages(s, next, silence, pages)
+		failure = readPages(ctx, s, next, silence, pages)
 	}(f.next, 2*max(f.window, maxFeedWindow))
 	defer func() {
+		cancel()
 		s.close()
 		for pending := range pages { // draining lets the reader end
 			<-pending.verdict //nolint:errcheck // The page is dropped; this only waits for its goroutine.
@@ -249,8 +255,9 @@ type pendingPage struct {
 	verdict chan error
 }
 
-// readPages asks for the feed and passes on pages that continue it exactly.
-func readPages(s *stream, next uint64, silence time.Duration, pages chan<- pendingPage) error {
+// readPages asks for the feed and passes on pages that continue it exactly. It gets the handovers that
+// a page needs first, so that the wait for them counts as a wait for the page.
+func readPages(ctx context.Context, s *stream, next uint64, silence time.Duration, pages chan<- pendingPage) error {
 	if err := s.write((&protocol.Follow{From: next}).AppendFrame(nil)); err != nil {
 		return err
 	}
@@ -269,6 +276,9 @@ func readPages(s *stream, next uint64, silence time.Duration, pages chan<- pendi
 			page := &frame.Proven
 			if !page.Contiguous() || page.Start() != next || len(page.Txs) != len(page.Entries) {
 				return forgeryError{fmt.Errorf("a page does not continue the feed at %d", next)}
+			}
+			if err := s.link.fetchCommitteeOf(ctx, page.Certificate); err != nil {
+				return forgeryError{err}
 			}
 			next = page.End()
 			verdict := make(chan error, 1)

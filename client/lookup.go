@@ -115,6 +115,8 @@ func lookup[T any](ctx context.Context, c *Client, path string, verify func(*lin
 					if err = verify(l, value); err != nil {
 						err = forgeryError{err}
 					}
+				} else if aboutTheClock(protocol.CodeOf(err)) {
+					err = forgeryError{err} // it would pass for a verdict on the caller's transaction
 				}
 				answers <- answer{value, err}
 			}(links[asked])
@@ -145,8 +147,8 @@ func lookup[T any](ctx context.Context, c *Client, path string, verify func(*lin
 		}
 		askUpTo(len(links))
 	}
-	// That there is nothing, or nothing any more, is taken only from an honest node.
-	if code := commonest(codes); (code == protocol.CodeNotFound || code == protocol.CodePruned) && counts[code] < c.vouchers() {
+	// A code is taken only from an honest node, but for a node's word that it is itself behind.
+	if code := commonest(codes); code != 0 && code != protocol.CodeBehind && counts[code] < c.vouchers() {
 		return nil, fmt.Errorf("too few of %d nodes could answer: %v", len(links), cmp.Or(failures[0], failures[code])) //nolint:errorlint // The code is unproven.
 	} else if code != 0 {
 		return nil, fmt.Errorf("no node that answered has it: %w", failures[code])

@@ -32,7 +32,7 @@ paths:
           schema: {type: integer, minimum: 0, default: 30000}
         - name: forward
           in: query
-          description: Set it to false only if you send the transaction to every operator yourself.
+          description: Set it to false only if you send the transaction to every operator yourself. A follower forwards it all the same, and says so in the header.
           schema: {type: boolean, default: true}
       requestBody:
         required: true

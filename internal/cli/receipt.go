@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 
@@ -59,7 +60,9 @@ func (c *verifyCommand) Run(out *console) error {
 	if err := json.Unmarshal(text, &receipt); err != nil {
 		return fmt.Errorf("%s is not a receipt: %w", c.File, config.ExplainJSON(text, err))
 	}
-	if err := receipt.Verify(g); err != nil {
+	if err := receipt.Verify(g); errors.Is(err, protocol.ErrUnknownCommittee) {
+		return fmt.Errorf("cannot tell whether %s is true or forged: %w", c.File, err)
+	} else if err != nil {
 		return fmt.Errorf("%s is NOT a valid receipt of network %s: %w", c.File, g.Name, err)
 	}
 	if c.Transaction != nil {

@@ -41,6 +41,8 @@ type Config struct {
 	TLS *tls.Config
 	// Reserved, unless empty, lists the only accounts whose transactions this door takes.
 	Reserved []protocol.PublicKey
+	// AlwaysForwards says that the desk has no lane, and passes on even what asks not to be forwarded.
+	AlwaysForwards bool
 	// DeskCopies says that no desk keeps the bodies that it is handed, as a link does not.
 	DeskCopies bool
 	// Memory is how many bytes the process may use. Zero stands for 4 GiB.

@@ -189,10 +189,11 @@ func TestACallerThatShutsItsSendingSideGetsItsReceipt(t *testing.T) {
 func TestARequestThatCanBeReadInTwoWaysIsRefused(t *testing.T) {
 	network := doortest.Start(t, nil)
 	network.Seal(signMany(network, 1, 9, 8)...)
-	for _, query := range []string{"from=%zz", "from=5;limit=1", "from=5&from=6"} {
+	for _, query := range []string{"from=%zz", "from=5;limit=1", "from=5&from=6", "from=", "limit="} {
 		expectFailure(t, http.MethodGet, network.URL()+"/v1/feed?"+query, "", protocol.CodeMalformed)
 	}
 	body := bodyOf(network.Sign(0, 8))
+	expectFailure(t, http.MethodPost, network.URL()+"/v1/transactions?wait=false&forward=", body, protocol.CodeMalformed)
 	for _, body := range []string{strings.Replace(body, "tr", "TR", 1), `{"transaction": "00", ` + body[1:]} {
 		expectFailure(t, http.MethodPost, network.URL()+"/v1/transactions?wait=false", body, protocol.CodeMalformed)
 	}

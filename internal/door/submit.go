@@ -78,7 +78,7 @@ func (d *Door) readTransaction(body io.Reader) (tx protocol.Tx, _ error) {
 // serveSubmission says in the answer what a forwarded transaction gives up. No default could
 // be fair: that takes sending to every operator, which only the caller can do.
 func (d *Door) serveSubmission(w http.ResponseWriter, r *http.Request) {
-	if forward, _ := answer.Boolean(r, "forward"); forward {
+	if forward, _ := answer.Boolean(r, "forward"); forward || d.config.AlwaysForwards {
 		w.Header().Set("Tidewater-Fairness", "none: this node saw the transaction first; for a fair position, send it to every operator at once with forward=false")
 		w.Header().Set("Access-Control-Expose-Headers", "Tidewater-Fairness")
 	}

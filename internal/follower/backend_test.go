@@ -1,8 +1,8 @@
 package follower
 
 import (
-	"encoding/json"
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -34,21 +34,23 @@ func twiceForwarded(t *testing.T, network *doortest.Sequencer, query string, wan
 }
 
 func (r *running) forwarding(t *testing.T) int {
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, r.url+"/v1/status", nil)
-	if err != nil {
-		t.Fatal(err)
-	}
-	request.Close = true
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer response.Body.Close()
 	var status struct{ Node struct{ Forwarding *int } }
-	if err := json.NewDecoder(response.Body).Decode(&status); err != nil || status.Node.Forwarding == nil {
-		t.Fatalf("no count in the status: %v", err)
+	if r.ask(t, http.MethodGet, "/v1/status", "", &status); status.Node.Forwarding == nil {
+		t.Fatal("no count in the status")
 	}
 	return *status.Node.Forwarding
+}
+
+func TestAFollowerAlwaysSaysThatItForwards(t *testing.T) {
+	network := doortest.Start(t, nil)
+	network.KeepSealing()
+	f := start(t, Config{Genesis: network.Genesis})
+	for _, query := range []string{"", "?forward=false"} {
+		header := f.ask(t, http.MethodPost, "/v1/transactions"+query, posted(network.Sign(1, 8)), new(any))
+		if got := header.Get("Tidewater-Fairness"); !strings.HasPrefix(got, "none") {
+			t.Errorf("with %q it says %q", query, got)
+		}
+	}
 }
 
 func TestATransactionThatKeepsComingBackIsNeitherSentOnNorRefused(t *testing.T) {

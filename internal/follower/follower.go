@@ -136,7 +136,7 @@ func (f *follower) run(ctx context.Context, listener net.Listener) error {
 	inner := desk.New(desk.Config{
 		Genesis: c.Genesis, Backend: f, Archive: f.archive, Logger: c.Logger, Metrics: c.Metrics, Status: f.status, Incomplete: f.incomplete,
 	})
-	server := door.New(door.Config{Genesis: c.Genesis, Calls: inner.Handler(), TLS: c.TLS, Logger: c.Logger, Metrics: c.Metrics})
+	server := door.New(door.Config{Genesis: c.Genesis, Calls: inner.Handler(), TLS: c.TLS, AlwaysForwards: true, Logger: c.Logger, Metrics: c.Metrics})
 	door.Beside(server, inner.Attach)
 	group, ctx := errgroup.WithContext(ctx)
 	every := func(interval time.Duration, do func() error) {

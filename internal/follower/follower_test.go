@@ -62,8 +62,8 @@ func (r *running) awaitReady(t testing.TB) {
 	doortest.Eventually(t, "the follower is ready", func() bool { return r.client.Status()[0].Head.Ready })
 }
 
-// call makes an HTTP call, and returns the code of its failure, or zero.
-func (r *running) call(t *testing.T, method, path, body string) protocol.Code {
+// ask makes an HTTP call, decodes its answer, and returns the answer's header.
+func (r *running) ask(t *testing.T, method, path, body string, answer any) http.Header {
 	t.Helper()
 	request, err := http.NewRequestWithContext(t.Context(), method, r.url+path, strings.NewReader(body))
 	if err != nil {
@@ -75,10 +75,17 @@ func (r *running) call(t *testing.T, method, path, body string) protocol.Code {
 		t.Fatal(err)
 	}
 	defer response.Body.Close()
-	var answer struct{ Error protocol.Error }
-	if err := json.NewDecoder(response.Body).Decode(&answer); err != nil {
+	if err := json.NewDecoder(response.Body).Decode(answer); err != nil {
 		t.Fatal(err)
 	}
+	return response.Header
+}
+
+// call makes an HTTP call, and returns the code of its failure, or zero.
+func (r *running) call(t *testing.T, method, path, body string) protocol.Code {
+	t.Helper()
+	var answer struct{ Error protocol.Error }
+	r.ask(t, method, path, body, &answer)
 	return answer.Error.Code
 }
 

@@ -95,11 +95,8 @@ func Status(code protocol.Code) int {
 	return http.StatusBadRequest
 }
 
-// Parse reads a parameter, which is fallback if it is absent.
-func Parse(name, text string, fallback uint64) (uint64, error) {
-	if text == "" {
-		return fallback, nil
-	}
+// Parse reads a parameter that is a whole number.
+func Parse(name, text string) (uint64, error) {
 	value, err := strconv.ParseUint(text, 10, 64)
 	if err != nil {
 		return 0, protocol.Errorf(protocol.CodeMalformed, "%s must be a whole number, not %.40q", name, text)
@@ -109,8 +106,9 @@ func Parse(name, text string, fallback uint64) (uint64, error) {
 
 // Boolean reads a query parameter, which is true if it is absent.
 func Boolean(r *http.Request, name string) (bool, error) {
-	text := r.URL.Query().Get(name)
-	if text != "" && text != "true" && text != "false" {
+	query := r.URL.Query()
+	text := query.Get(name)
+	if query.Has(name) && text != "true" && text != "false" {
 		return false, protocol.Errorf(protocol.CodeMalformed, "%s must be true or false, not %.40q", name, text)
 	}
 	return text != "false", nil
@@ -118,5 +116,8 @@ func Boolean(r *http.Request, name string) (bool, error) {
 
 // Number reads a query parameter that is a whole number, or absent.
 func Number(r *http.Request, name string, fallback uint64) (uint64, error) {
-	return Parse(name, r.URL.Query().Get(name), fallback)
+	if query := r.URL.Query(); query.Has(name) {
+		return Parse(name, query.Get(name))
+	}
+	return fallback, nil
 }

@@ -12,7 +12,7 @@ const maxChanges = 16
 
 // getHandover proves which committee took over in an epoch.
 func (d *Desk) getHandover(r *http.Request) (any, error) {
-	epoch, err := answer.Parse("the epoch", r.PathValue("epoch"), 0)
+	epoch, err := answer.Parse("the epoch", r.PathValue("epoch"))
 	if err != nil {
 		return nil, err
 	}

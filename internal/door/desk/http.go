@@ -149,7 +149,7 @@ func (d *Desk) getTransaction(r *http.Request) (any, error) {
 }
 
 func (d *Desk) getPosition(r *http.Request) (any, error) {
-	position, err := answer.Parse("position", r.PathValue("position"), 0)
+	position, err := answer.Parse("position", r.PathValue("position"))
 	if err != nil {
 		return nil, err
 	}

@@ -4,12 +4,11 @@ import { lookUp } from "./lookup.js";
 import type { Link, Nodes } from "./nodes.js";
 import { openPage, type Page } from "./proof.js";
 import { SEEK_EVERY_MS } from "./seats.js";
-import type { Stream } from "./stream.js";
 import { onAbort, sleep } from "./wait.js";
 
 /** The pause after every node has been tried in vain. */
 const ROUND_PAUSE_MS = 250;
-/** A node is judged each time that the reader has spent a trial waiting for it. It has two to connect, and as many to say anything unless it has another door. */
+/** A node is judged each time that the reader has spent a trial waiting for it. It has two to connect or to give handovers, and as many to say anything unless it has another door. */
 const TRIAL_MS = 1500;
 /** The trial doubles with each node that runs out of time: up to the first of these, or the second once an honest one has fallen silent. */
 const LONG_TRIAL_MS = 2 * TRIAL_MS, SLOW_LINE_TRIAL_MS = 128 * TRIAL_MS;
@@ -105,7 +104,8 @@ class Feed {
   async* #pages(link: Link): AsyncGenerator<Page, void, undefined> {
     const { nodes, signal } = this, pace = new Pace(nodes, this.cursor);
     for (;;) {
-      const from = this.cursor, stream = await this.#open(link), release = onAbort(signal, () => { stream.close(); });
+      const from = this.cursor, stream = await this.#inTime((limit) => link.doors.connect(limit));
+      const release = onAbort(signal, () => { stream.close(); });
       let silenceMs = Infinity;
       try {
         stream.send(followFrame(from));
@@ -114,8 +114,11 @@ class Feed {
           const frame = await stream.next(silenceMs), waitedMs = pace.count();
           if (frame.kind === "error") throw new TidewaterError(frame.code, frame.message, { hearsay: true });
           if (frame.kind === "page") {
-            const page = await nodes.seats.verified(link, () => openPage(nodes.genesis, frame.proven, this.cursor));
+            const { latest } = nodes.genesis, open = () => openPage(nodes.genesis, frame.proven, this.cursor);
+            const page = await this.#inTime((limit) => nodes.seats.verified(link, open, limit));
             signal.throwIfAborted();
+            // The wait for handovers is the node's time.
+            if (nodes.genesis.latest !== latest) pace.count();
             this.#advance(page, waitedMs);
             yield page;
             pace.skip();
@@ -134,14 +137,15 @@ class Feed {
     }
   }
 
-  async #open(link: Link): Promise<Stream> {
+  /** Gives a node two trials for a step. */
+  async #inTime<T>(step: (limit: AbortSignal) => Promise<T>): Promise<T> {
     const { signal, release } = this.nodes.scope(this.signal);
     const timer = setTimeout(() => {
       this.#allowMore();
       release();
     }, 2 * this.#trialMs);
     try {
-      return await link.doors.connect(signal);
+      return await step(signal);
     } finally {
       clearTimeout(timer);
       release();

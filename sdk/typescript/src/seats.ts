@@ -18,8 +18,8 @@ export class Seats {
     this.#committee = nodes.genesis.latest;
   }
 
-  /** Verifies what a node sent, after getting from that node any handovers that it needs. */
-  async verified<T>(link: Link, verify: () => Promise<T>): Promise<T> {
+  /** Verifies what a node sent, after getting from that node any handovers that it needs. `signal` ends only the getting. */
+  async verified<T>(link: Link, verify: () => Promise<T>, signal?: AbortSignal): Promise<T> {
     try {
       for (const door = link.doors.current; ;) {
         const epoch = this.nodes.genesis.latest.epoch + 1;
@@ -27,7 +27,7 @@ export class Seats {
           return await verify();
         } catch (error) {
           if (!(error instanceof TidewaterError) || error.code !== "unknown_committee") throw error;
-          await this.#learn(door, epoch);
+          await this.#learn(door, epoch, signal);
         }
       }
     } finally {
@@ -61,14 +61,15 @@ export class Seats {
     }
   }
 
-  async #learn(door: Address, epoch: number): Promise<void> {
-    const { genesis } = this.nodes, { signal, release } = this.nodes.scope(AbortSignal.timeout(HANDOVER_MS));
+  async #learn(door: Address, epoch: number, outer?: AbortSignal): Promise<void> {
+    const { genesis } = this.nodes, { signal, release } = this.nodes.scope(outer), timer = setTimeout(release, HANDOVER_MS);
     let cause = "it is of another epoch";
     try {
       await genesis.learn(await get(door, `/v1/committees/${epoch}`, signal));
     } catch (error) {
-      cause = messageOf(error);
+      cause = signal.aborted ? "no answer in time" : messageOf(error);
     }
+    clearTimeout(timer);
     release();
     if (genesis.latest.epoch < epoch) throw new TidewaterError("bad_proof", `the node does not prove the handover to epoch ${epoch}: ${cause}`);
   }

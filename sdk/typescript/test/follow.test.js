@@ -18,6 +18,7 @@ function unconnected(urls) {
 /**
  * Reads the feed to its end from five nodes, nearest first, and returns how long that took. Each takes `dialMs` to
  * connect, and `pageMs` for a page of `entries`. One that `bursts` overflows the stream after each page.
+ * With `handoverMs`, each page is of a new committee, which takes that long to get.
  */
 async function timeToRead(t, conductOf, onPage) {
   let now = 0, pageEnd;
@@ -26,7 +27,11 @@ async function timeToRead(t, conductOf, onPage) {
   const nodes = unconnected(Array(5).fill("http://127.0.0.1:1"));
   const pass = (ms) => t.mock.timers.tick(((now += ms), ms));
   nodes.size = () => SIZE;
-  nodes.seats.verified = async () => ({ next: pageEnd });
+  nodes.seats.verified = async (link) => {
+    const { handoverMs } = conductOf(nodes.links.indexOf(link), now);
+    if (handoverMs) (pass(handoverMs), (nodes.genesis.latest = { ...nodes.genesis.latest }));
+    return { next: pageEnd };
+  };
   for (const [index, link] of nodes.links.entries()) {
     link.doors.connect = async (signal) => {
       const { dialMs = 10, pageMs = 10, entries = 1000, bursts, refuses } = conductOf(index, now);
@@ -63,6 +68,7 @@ async function timeToRead(t, conductOf, onPage) {
 for (const [fault, conduct] of Object.entries({
   "passes its own bursts off as a slow reader": { dialMs: 2500, entries: 64, bursts: true },
   "gains slowly": { pageMs: 1000 },
+  "takes its time over a handover for each page": { handoverMs: 1000 },
   "never finishes its greeting": { dialMs: 3_600_000 },
 })) {
   test(`the feed leaves a node that ${fault}`, async (t) => {
@@ -113,6 +119,26 @@ test("a slow lookup probes the doors", async (t) => {
   t.mock.timers.tick(500);
   await lookup;
   assert.equal(refresh.mock.callCount(), 1);
+});
+
+test("the feed leaves a node that is slow to give a handover", async (t) => {
+  let asked;
+  const request = new Promise((resolve) => (asked = resolve)), server = createServer(asked);
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close().closeAllConnections());
+  t.mock.timers.enable({ apis: ["setTimeout"] });
+  const nodes = unconnected(Array(5).fill(`http://127.0.0.1:${server.address().port}`)), { seats } = nodes, { verified } = seats;
+  t.after(() => nodes.close());
+  for (const link of nodes.links) link.doors.connect = async () => ({ overdueMs: 0, send() {}, close() {}, next: async () => ({ kind: "page" }) });
+  nodes.genesis.latest.epoch = 0;
+  seats.verified = (link, _, signal) => verified.call(seats, link, async () => {
+    if (link === nodes.links[0]) throw new TidewaterError("unknown_committee", "");
+    return { next: 1 };
+  }, signal);
+  const page = follow(nodes, 0).next();
+  await request;
+  t.mock.timers.tick(3000);
+  assert.equal((await page).value.next, 1);
 });
 
 test("an idle reader asks for a handover when more than f operators have gone", async (t) => {
