@@ -191,6 +191,19 @@ func TestTheBackendsRefusalRecallsWhatIsOnItsWay(t *testing.T) {
 	r.expectAdmitted(cancel)
 }
 
+func TestTheBackendsRefusalRecallsWhatIsOnItsWayThoughTheStreamHasClosed(t *testing.T) {
+	r := newRig(t, nil)
+	w, order := r.dialOrdered(), r.call(1)
+	w.submit(order)
+	w.submit(r.call(2))
+	w.Closed(nil)
+	r.run()
+	r.drafted[0].Client.Refuse([]protocol.Refusal{{ID: r.ID(order), Code: protocol.CodeBehind}})
+	if !r.drafted[1].Recalled.Load() {
+		t.Error("the next frame may still be listed")
+	}
+}
+
 func TestNothingWaitsLongForItsTurn(t *testing.T) {
 	r := newRig(t, nil)
 	w, order := r.dialOrdered(), r.SignUntil(0, 8, r.clock()+4*protocol.Second)

@@ -144,8 +144,13 @@ func (c *Client) recall(refusals []protocol.Refusal) {
 	q := c.sequence
 	var s *spot
 	for _, refusal := range refusals {
-		if !refusal.Code.HoldsBack() || c.gone {
+		if !refusal.Code.HoldsBack() {
 			continue
+		}
+		if c.gone { // nothing can stand for it, so nothing more of its stream is listed
+			q.recalled.Store(true)
+			q.broken = true
+			return
 		}
 		if s == nil {
 			q.recalled.Store(true)
