@@ -8,7 +8,7 @@
 | Fix | Old data waits after a start until the node is current, and reports always yield to a join. A table is sealed at 512 blocks, and the log is checked in one buffer: the same folder opens in 0.23 s. In a network that has run, a silent leader has only the usual 350 ms. A joiner asks only peers that have answered it. |
 | Test | `TestDoorsOpenSoonAfterABlackoutWithAnEmptyAndAnOldDisk` (1.7 s before, 0.7 s after), `TestALeaderThatIsNotBackAfterABlackoutGetsNoGrace`, `TestAStartHashesOnlyTheLastSecondsOfAQuietFeed`, `TestAJoinWaitsForNoDeadPeer`, `TestOldDataWaitsWhileANetworkComesBack`, `TestCopiesYieldHoweverFewPositionsAreLacking` |
 | Cost | A new disk is ready a second or so later, and in a halted network fetches nothing old for 10 s. A leader that starts over 350 ms after a quorum loses its seat. A light load makes up to eight times as many tables, one in 10 s. |
-| Left | A start still needs processor time, so a machine that is starved enough misses any bound. **That seed has not passed since**, as below. |
+| Left | A start still needs processor time, so a machine that is starved enough misses any bound. That seed passes on 32 idle cores at c82f203, and **fails on a few busy ones**, as below. |
 
 ## Runs of that seed since
 
@@ -21,16 +21,21 @@ All were on a busy machine of 32 cores. None was made at 9cd0952 to compare.
 | 9, five | d84d944 | `no-advice`, `client-order`, `client-outcomes` |
 | All three, eight, shared with tests at the end | b96212e | With five operators, `pairs` once and `bounded-time` twice. The nine never all started, since a door's port was taken. |
 | All three, eight, shared with a linter at the start | ae67d05 | `recovery` where every disk is replaced (old positions, 91% fetched), `client-outcomes` with five and nine operators, and `client-order` with nine. `bounded-time` held. |
+| All three, seven, shared with tests | c82f203 | `pairs` once, and `recovery` twice. |
+| The same | d1b8670 | `recovery` twice, and `client-outcomes` while the ballast of large payloads was shed. |
+| All three, seven | 86a51d2 | `recovery` twice. With five operators, `client-order` and `client-outcomes` after all had restarted. |
+| The same | d6a6d35 | `recovery` where every disk is replaced (95% fetched). After all had restarted, `client-outcomes` with five and nine, and `open-door` with nine. |
 
-The three networks fill eight cores by themselves. Over three minutes of the last run their threads ran for 1,348 s of the 1,447 s that there were, and waited 12,268 s for a core.
+The three networks fill eight cores by themselves. Over three minutes of the run at ae67d05 their threads ran for 1,348 s of the 1,447 s that there were, and waited 12,268 s for a core.
 
 ## What broke
 
 | Check | What is known | State |
 |---|---|---|
+| `pairs` | [A stall of a door or a core](bug-a-stall-lists-out-of-turn.md). | Fixed |
 | `bounded-time`, short lives | [A fault of the desk](bug-expired-between-door-and-core.md). | Fixed |
-| `bounded-time`, 7.5 s | The wait spanned a pause and then a stop of every separate door. | Not traced |
-| `client-order` | In one run, four of nine lanes listed a call over 100 ms late just after shedding, and the next calls at once. Order through a refusal is kept for each account, but the witness compares calls of 512 accounts. The other run's case, 400 ms late in every lane that listed it, was not traced. | Open |
-| `no-advice`, `client-outcomes` | Work waited 147 to 752 ms at all nine operators at once, while each was 8 to 33% busy, so they shed. Two were fetching reports on the same cores. A copy yields only to its own operator's lag, and only before it begins. | Open |
-| `recovery` | Checking 3,900 blocks of five operators takes 0.6 s of processor time, which such waits for a core stretch tenfold. Checking the segments' signatures in batches was written and dropped: they are only 40% of that. | Open |
-| `pairs` | Four operators had read A before B was sent. Four lanes stamped A some 90 ms after the fifth, and two put B first. That fits separate doors that were silent for 100 ms, which the promises count among the f and the witness cannot see. The records do not tell whether the doors stalled, or their cores. | Open |
+| `bounded-time`, 7.5 s | The wait spanned a pause and then a stop of every separate door. It has not shown in six later runs. | Not traced |
+| `no-advice`, and `client-outcomes` from shedding | [A light load was shed](bug-light-load-shed.md). In the three runs since, only the ballast was. | Fixed |
+| `client-order` | The stamps fit a call that waited behind a refusal while other accounts passed it. It held in the one run since streams keep their order across accounts. | Fixed |
+| `open-door`, `client-outcomes` | Nothing was shed, and calls got `busy` 4 to 7 s after all operators were killed. An operator says that while its feed trails by over 2.5 s, or when a call has waited too long behind a refused one. The logs do not tell which. Every step from a start to a receipt waits for a processor: `TestReceiptsStopForUnderFiveSecondsOnSaturatedProcessors`. | Open |
+| `recovery` | The slower the machine, the longer the ballast takes to send, and the more blocks a new disk must fetch and check: 49,000 after nine minutes. Two that missed the limit had all their positions or reports after 36 and 38 s, and said until then that they were not ready. `TestANewDiskIsReadyInThirtySecondsOnSaturatedProcessors` shows the waits, though not the work. Checking the segments' signatures in batches was written and dropped: they are only 40% of the work. | Open |
