@@ -204,6 +204,31 @@ func TestTheBackendsRefusalRecallsWhatIsOnItsWayThoughTheStreamHasClosed(t *test
 	}
 }
 
+// A nearer operator may have read it in time.
+func TestACancelWaitsBrieflyForAnOrderThatHasOnlyJustExpired(t *testing.T) {
+	r := newRig(t, nil)
+	w := r.dialOrdered()
+	late := func(by protocol.Stamp) (order, cancel protocol.Tx) {
+		order, cancel = r.SignUntil(0, 8, r.clock()-by), r.call(uint64(by))
+		w.submit(order)
+		w.submit(cancel)
+		return order, cancel
+	}
+	order, cancel := late(20 * protocol.Millisecond)
+	r.expectAdmitted()
+	r.desk.Relayed(r.ID(order))
+	r.wait(admit.Interval)
+	r.expectAdmitted(cancel)
+
+	_, cancel = late(30 * protocol.Millisecond)
+	r.expectAdmitted()
+	r.wait(2 * protocol.Heartbeat)
+	r.expectAdmitted(cancel)
+
+	_, cancel = late(300 * protocol.Millisecond)
+	r.expectAdmitted(cancel)
+}
+
 func TestNothingWaitsLongForItsTurn(t *testing.T) {
 	r := newRig(t, nil)
 	w, order := r.dialOrdered(), r.SignUntil(0, 8, r.clock()+4*protocol.Second)

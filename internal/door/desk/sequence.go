@@ -119,7 +119,7 @@ func (c *Client) stand(s *spot, id protocol.ID, of accounts) *spot {
 		d.relayed.wanted.Store(true)
 	}
 	q.refusals[id], d.refused[id], q.held, q.refused = s, c, everyAccount, q.refused|of
-	s.ids, s.standing, s.refused, s.lapses = append(s.ids, id), s.standing+1, s.refused|of, max(s.lapses, id.Expiry())
+	s.ids, s.standing, s.refused, s.lapses = append(s.ids, id), s.standing+1, s.refused|of, max(s.lapses, id.Expiry()+relayTime)
 	if c.charge(refusalBytes); !c.fits(0, 8) {
 		c.dismiss(errUnreleased)
 	}
@@ -183,6 +183,11 @@ func (c *Client) dropSequence() {
 	}
 }
 
+// holdsBack reports whether another node may have admitted what has this fate here, and not have told this one yet.
+func (j *judge) holdsBack(id protocol.ID, fate fate) bool {
+	return protocol.Code(fate).HoldsBack() || fate == expired && id.Expiry()+relayTime >= j.state.Clock
+}
+
 // keepTurn records a frame's refusals, and changes the fate of the rest if that may not be listed yet.
 func (j *judge) keepTurn(frame *Frame, items []seam.Item, fates []fate) {
 	c, q := frame.Client, frame.Client.sequence
@@ -194,7 +199,7 @@ func (j *judge) keepTurn(frame *Frame, items []seam.Item, fates []fate) {
 	for i := range items {
 		bytes += len(items[i].Body) + itemBytes
 		switch {
-		case protocol.Code(fates[i]).HoldsBack():
+		case j.holdsBack(items[i].ID, fates[i]):
 			refused = true
 		case fates[i] == open:
 			if s := q.refusals[items[i].ID]; admitted == 0 {
@@ -233,7 +238,7 @@ func (j *judge) keepTurn(frame *Frame, items []seam.Item, fates []fate) {
 		replace(fates, open, waiting)
 	}
 	for i := range items {
-		if protocol.Code(fates[i]).HoldsBack() {
+		if j.holdsBack(items[i].ID, fates[i]) {
 			s = c.stand(s, items[i].ID, accountOf(items[i].Body))
 		}
 	}
