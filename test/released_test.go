@@ -24,13 +24,16 @@ type release struct {
 	dir, workload string
 	// early releases came before the third edition, and let forgeries reach the order.
 	early bool
+	// final is how many positions the stored blocks give, without the lanes that follow them.
+	final int
 }
 
 var releases = []release{
-	{"06ef611", "06ef611/workload.json", true},
-	{"87afc58/stopped", "workload.json", true},
-	{"87afc58/killed", "workload.json", true},
-	{"9cd0952/killed", "workload.json", false},
+	{"06ef611", "06ef611/workload.json", true, 330},
+	{"87afc58/stopped", "workload.json", true, 201},
+	{"87afc58/killed", "workload.json", true, 201},
+	{"9cd0952/killed", "workload.json", false, 201},
+	{"c82f203/killed", "workload.json", false, 201},
 }
 
 // start runs today's program on a copy of the released operators' data.
@@ -105,8 +108,8 @@ func (r release) opensWhole(t *testing.T) {
 			}
 		}
 
-		// These were sent before the stop, and only the stored lanes can have carried them over.
-		if !slices.ContainsFunc(feed, func(e protocol.Entry) bool { return e.ID.Expiry() < reopened && e.Time > reopened }) {
+		// It was sent before the stop, and only the stored lanes can have carried it over.
+		if !slices.ContainsFunc(feed[r.final:], func(e protocol.Entry) bool { return e.ID.Expiry() < reopened }) {
 			t.Errorf("operator %d ordered nothing that was in flight at the stop", i)
 		}
 
@@ -123,8 +126,8 @@ func (r release) opensWhole(t *testing.T) {
 		if mended := regexp.MustCompile(`.*(damaged|disk lacks|joined from a checkpoint).*`).FindString(log); mended != "" {
 			t.Errorf("operator %d did not take its data as it was: %s", i, mended)
 		}
-		if restarts := strings.Count(log, "restarting the lane"); restarts > 1 || (restarts == 1) != r.early {
-			t.Errorf("operator %d restarted its lane %d times, and only an early release needs one, to announce its edition", i, restarts)
+		if restarts := strings.Count(log, "restarting the lane"); restarts != 1 {
+			t.Errorf("operator %d restarted its lane %d times, and needs to once, to announce its edition", i, restarts)
 		}
 		began := regexp.MustCompile(`starting.*height\W+(\d+)`).FindStringSubmatch(log)
 		if began == nil {

@@ -147,6 +147,7 @@ func TestOneFetchServesAllTheBlocksOfALaneThatKeepsRestarting(t *testing.T) {
 			}
 		}
 	}
+	asker.pass(30 * time.Second) // no vote takes them before their time
 	for i, cut := range cuts[1:] {
 		if verdict := asker.lanes.Check(cuts[i], cut, 2); verdict != consensus.Valid {
 			t.Fatalf("block %d has the verdict %d", i+1, verdict)

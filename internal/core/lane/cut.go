@@ -182,6 +182,10 @@ func (l *Lanes) Check(parent, proposed []consensus.Tip, leader int) consensus.Ve
 		if cut[lane].tip != proposed[lane] {
 			return consensus.Invalid
 		}
+		// A seat's frontier never falls, whoever holds it later. Not Invalid: this node's clock may be the wrong one.
+		if proposed[lane].Frontier > max(parent[lane].Frontier, l.now.Clock+staleAfter) {
+			return consensus.Wait
+		}
 	}
 	// The leader may have pruned a tip that trails the watermark, so its acks cannot
 	// bind the cut. The n-f other tips still include 2f+1 honest ones.

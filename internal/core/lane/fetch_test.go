@@ -136,7 +136,7 @@ func TestEveryPeerAskedForABlocksSegmentsIsAskedForWhatFollows(t *testing.T) {
 func TestALaneThatGrowsOnAnotherBranchDoesNotPutOffWhatABlockNeeds(t *testing.T) {
 	holder, asker := newWorld(t), newWorld(t)
 	parent := tips(asker.round(nothing, all...))
-	holder.pass(time.Hour)
+	holder.pass(staleAfter.Duration() / 2)
 	cut := slices.Clone(parent)
 	cut[1] = tips(holder.round(nothing, 1))[1]
 	for asker.lanes.Check(parent, cut, 2) != consensus.Valid {

@@ -452,11 +452,28 @@ func TestALaneOfTheFirstReleaseRestartsAboveTheEditionHeight(t *testing.T) {
 
 // Between near operators a block takes each segment before the next is due.
 func TestALaneOfAnEarlierReleaseRestartsThoughAllOfItIsFinal(t *testing.T) {
-	for height, want := range map[uint64]bool{0: false, 7: true, 1<<48 + 7: true, EditionHeight: false} {
+	for height, want := range map[uint64]bool{0: false, 7: true, 1<<48 + 7: true, 1<<49 + 7: true, 1<<50 + 1<<49: true, EditionHeight: false, 1<<50 + EditionHeight: false} {
 		w := newWorld(t)
 		w.lanes.Finalize(&consensus.Block{Cut: slices.Repeat([]consensus.Tip{{Height: height, Frontier: start}}, 5)})
 		if got := w.lanes.Stranded(0); got != want {
 			t.Errorf("final at height %d, it restarts: %v", height, got)
 		}
+	}
+}
+
+func TestNoVoteTakesALaneFarIntoTheFuture(t *testing.T) {
+	w := newWorld(t)
+	cut := tips(w.round(nothing, all...))
+	future := w.writers[1].Seal(w.now.Clock+staleAfter+protocol.Second, nothing)
+	w.lanes.Add(future)
+	cut[1] = future.after(cut[1])
+	if verdict := w.lanes.Check(genesis, cut, 1); verdict != consensus.Wait {
+		t.Errorf("a cut with a frontier from the future gets the verdict %v", verdict)
+	}
+	if verdict := w.lanes.Check(cut, cut, 1); verdict != consensus.Valid {
+		t.Errorf("a cut that only keeps its parent's gets the verdict %v", verdict)
+	}
+	if w.pass(time.Second); w.lanes.Check(genesis, cut, 1) != consensus.Valid {
+		t.Error("the cut is refused though its time is near")
 	}
 }

@@ -245,7 +245,7 @@ func (l *Lanes) Open() ([]*Segment, int) {
 }
 
 // Stranded reports whether the own lane must restart: it has waited for a cut since
-// before limit, or it is below EditionHeight and there is little to list again.
+// before limit, or it is not Upgraded and there is little to list again.
 func (l *Lanes) Stranded(limit protocol.Stamp) bool {
 	top := l.chains[l.self].final.Height
 	if open, _ := l.Open(); len(open) > 0 {
@@ -254,7 +254,7 @@ func (l *Lanes) Stranded(limit protocol.Stamp) bool {
 		}
 		top = open[len(open)-1].Height
 	}
-	return top > 0 && top < EditionHeight && l.now.Clock-l.watermark < protocol.Second
+	return top > 0 && !Upgraded(top) && l.now.Clock-l.watermark < protocol.Second
 }
 
 // Synced tells how far the own lane is durable, and so has gone to the peers.

@@ -23,9 +23,11 @@ const MaxSegmentTxs = 16384
 // maxHeight leaves room for arithmetic on any height that a peer may sign.
 const maxHeight = 1 << 62
 
-// EditionHeight is where lanes start. Earlier releases started them far below, so
-// a tip above it records in the agreed chain that its operator has upgraded.
-const EditionHeight = 1 << 49
+// EditionHeight is where lanes start, in each term's band. Earlier releases started them far below.
+const EditionHeight = 3 << 48
+
+// Upgraded reports whether a tip of this height records, in the agreed chain, that its operator runs the latest edition.
+func Upgraded(height uint64) bool { return height%(1<<termHeightBits) >= EditionHeight }
 
 // The versions of a header.
 const (

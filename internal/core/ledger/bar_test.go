@@ -169,9 +169,9 @@ func TestBarsSurviveRestartsAndRewinds(t *testing.T) {
 func TestTheEditionsAgreeUntilALaneReachesTheCap(t *testing.T) {
 	config := testConfig(t, 9, 3*second)
 	var last [2][]byte
-	for upgrade := range last {
+	for upgrade, height := range []uint64{0, thirdEditionHeight} {
 		s := newScript(config, 1)
-		s.upgrade = uint64(upgrade)
+		s.firstHeight = height
 		s.riot(start, 300)
 		n := newNode(t, config, s)
 		for _, step := range s.steps {

@@ -29,11 +29,13 @@ const (
 	// CheckpointInterval is the agreed time between checkpoints.
 	CheckpointInterval = 2 * protocol.Second
 
-	// patience is the least number of IDs that are ordered between the
-	// expiry of a lonely ID and its being abandoned. It counts IDs
-	// and not time, so that no outage uses it up, and so that it bounds the
-	// memory that a liar can pin with an ID that has no body.
+	// patience is the least number of outputs between the expiry of a lonely ID and its being
+	// abandoned. It bounds the memory that an ID with no body can pin.
 	patience = 3 << 20
+	// Such an ID also pins the disk, and is in every checkpoint. So patienceTime of agreed time counts
+	// for as many outputs. A block counts for at most a tick or longestStep, so that no outage uses it up.
+	patienceTime = 120 * protocol.Second
+	longestStep  = 100 * protocol.Millisecond
 )
 
 // warmSpan is how many transactions are fetched into the cache, and then worked

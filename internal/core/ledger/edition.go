@@ -9,29 +9,36 @@ import (
 
 // Edition is the latest edition of the rule. The second brought bars, and the third changed the
 // order's weights and valve. The fourth counts by ID and closes batches under the open valve: see Naming.
-const Edition = 4
+// The fifth abandons lonely IDs on a quiet network too.
+const Edition = 5
 
-// secondEditionHeight is where the releases of the second edition started lanes.
-const secondEditionHeight = 1 << 48
+// The releases of earlier editions started lanes at these heights.
+const secondEditionHeight, thirdEditionHeight = 1 << 48, 1 << 49
 
 // turn is the most of one lane's reports that the first edition reads in a row.
 const turn = 256
 
-// editionOf says by which of the first three editions a block is ordered. Each begins for good once n-f lanes have
-// started under it, since a tip's height never falls.
+// editionOf says by which edition a block is ordered, but gives 3 for the fourth. Each begins for
+// good once n-f lanes have started under it, since a tip's height never falls.
 func editionOf(b *consensus.Block) int {
-	for i, start := range []uint64{secondEditionHeight, lane.EditionHeight} {
+	lacks := func(began func(height uint64) bool) bool {
 		below := 0
 		for _, tip := range b.Cut {
-			if tip.Height < start {
+			if !began(tip.Height) {
 				below++
 			}
 		}
-		if below > len(b.Cut)/4 {
+		return below > len(b.Cut)/4
+	}
+	for i, start := range []uint64{secondEditionHeight, thirdEditionHeight} {
+		if lacks(func(height uint64) bool { return height >= start }) {
 			return i + 1
 		}
 	}
-	return 3
+	if lacks(lane.Upgraded) {
+		return 3
+	}
+	return 5
 }
 
 // readFirstEdition replays a block of the first release, which had no bars and skipped new references

@@ -15,8 +15,11 @@ func TestLiarsCanNeitherStartNorDelayAnEdition(t *testing.T) {
 		before, after int
 	}{
 		{7, secondEditionHeight, 1, 2},
-		{7, lane.EditionHeight, 1, 3},
-		{secondEditionHeight, lane.EditionHeight, 2, 3},
+		{7, thirdEditionHeight, 1, 3},
+		{secondEditionHeight, thirdEditionHeight, 2, 3},
+		{7, lane.EditionHeight, 1, 5},
+		{thirdEditionHeight, lane.EditionHeight, 3, 5},
+		{1<<50 + thirdEditionHeight, 1<<50 + lane.EditionHeight, 3, 5},
 	} {
 		b := &consensus.Block{Cut: slices.Repeat([]consensus.Tip{{Height: c.from}}, 9)}
 		for upgraded := range b.Cut {

@@ -98,7 +98,7 @@ type Orderer struct {
 // orderState is the Orderer's own part of a checkpoint.
 type orderState struct {
 	frontiers []protocol.Stamp
-	outputs   uint64 // names output so far
+	outputs   uint64 // names output so far, and those that time has counted for
 	// A mark is a past watermark with the count of outputs then. See abandon.
 	markTime    protocol.Stamp
 	markOutputs uint64
@@ -132,7 +132,8 @@ func (o *Orderer) Order(in Input) *Ordered {
 	o.settleClaims()
 	out.Naming, out.Breaks = o.naming, o.countBreaks()
 
-	o.adoptWaits(in.Block)
+	params := o.paramsOf(in.Block)
+	o.rule.SetWaits(params.Hold, params.Deadline)
 	o.rule.SetOldRule(edition < 3)
 	o.rule.SetOwesAll(o.naming == 0)
 	o.output = o.rule.Advance(o.frontiers, o.output[:0])
@@ -140,6 +141,9 @@ func (o *Orderer) Order(in Input) *Ordered {
 	out.Txs, out.closes = make([]*pool.Tx, 0, len(o.output)), make([]bool, 0, len(o.output))
 	for outputs := range slices.Chunk(o.output, warmSpan) {
 		o.emit(outputs, out)
+	}
+	if edition >= 5 {
+		o.outputs += o.outputsFor(out.Watermark-before, params.Tick)
 	}
 	if TakesCheckpoint(before, out.Watermark) {
 		o.abandon(out)
@@ -180,6 +184,11 @@ func (o *Orderer) release(slot order.Slot) {
 		other.Tx.Ledger = o.era | done
 	}
 	delete(o.others, slot)
+}
+
+// outputsFor returns how many outputs a block's step of the watermark counts for.
+func (o *Orderer) outputsFor(step, tick protocol.Stamp) uint64 {
+	return o.config.patience * uint64(min(step, max(tick, longestStep))) / uint64(patienceTime)
 }
 
 // abandon drops the lonely IDs that expired long ago. They block nothing

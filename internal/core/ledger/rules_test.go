@@ -4,6 +4,7 @@ import (
 	"maps"
 	"testing"
 
+	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
 	"tidewater/protocol"
 )
@@ -156,4 +157,44 @@ func TestLargeBlockDoesNotReachTheLonelyCap(t *testing.T) {
 	if ordered, _ := n.final(s.cut(start + second)); len(ordered.Skipped) > 0 || len(n.feed) != 5*turn {
 		t.Errorf("%d skipped and %d ordered", len(ordered.Skipped), len(n.feed))
 	}
+}
+
+func TestALonelyIDIsAbandonedInMinutesOnAQuietNetwork(t *testing.T) {
+	for height, abandons := range map[uint64]bool{thirdEditionHeight: false, lane.EditionHeight: true} {
+		config := testConfig(t, 5, 30*second)
+		s := newScript(config, 1)
+		s.firstHeight = height
+		n := newNode(t, config, s)
+		n.final(s.cut(start))
+		lonely := s.newTx(start + second)
+		s.list(lonely, start+ms, 0)
+		s.list(s.newTx(start+2*second), start+2*ms)
+		var last *Checkpoint
+		for now := start + longestStep; now < start+2*patienceTime+10*second; now += longestStep {
+			if _, sealed := n.final(s.cut(now)); sealed.Checkpoint != nil {
+				last = sealed.Checkpoint
+				n.restore(last)
+			}
+			if now < lonely.Expiry()+patienceTime && n.orderer.Lonely(0) != 1 {
+				t.Fatalf("it is abandoned after %v", (now - start).Duration())
+			}
+		}
+		if (n.orderer.Lonely(0) == 0) != abandons || (last.Window == 1) != abandons {
+			t.Errorf("with tips at %d, %d IDs are lonely and the window begins at %d", height, n.orderer.Lonely(0), last.Window)
+		}
+	}
+}
+
+func TestOutagesDoNotUseUpALonelyIDsTime(t *testing.T) {
+	s, n := setUp(t, nil)
+	s.firstHeight = lane.EditionHeight
+	live, now := s.newTx(start+second), start
+	s.list(live, start+ms, 0)
+	for range 1000 {
+		now += 3600 * second
+		n.final(s.cut(now))
+	}
+	s.list(live, now+ms)
+	n.final(s.cut(now + 10*ms))
+	n.wantFeed(live)
 }

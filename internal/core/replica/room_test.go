@@ -43,3 +43,13 @@ func TestTrustedClientsCannotGetAnHonestLaneBarred(t *testing.T) {
 		t.Errorf("%d listed after a sweep, want %d", r.counts.Listed, room)
 	}
 }
+
+// A newcomer inherits its seat's bar.
+func TestAnOperatorWhoseLaneHasNoRoomIsNotReady(t *testing.T) {
+	r := newBench(t).ready()
+	for room, ready := range map[int]bool{-1: false, r.reserve(): false, r.reserve() + 1: true} {
+		if r.noteRoom(consensus.GenesisBlock(9), []int{room}); (r.behind() == "") != ready {
+			t.Errorf("with room for %d, it is behind for the reason %q", room, r.behind())
+		}
+	}
+}

@@ -88,6 +88,8 @@ func (r *Replica) behind() string {
 		return "waiting out a term for which its peers ignore its reports, since it signed two versions of them"
 	case r.lanes.Full() || r.backlogged() || r.lanes.Watermark()-r.lanes.Taken().Frontier > maxLag:
 		return "waiting for a block to take its reports"
+	case r.own.room <= r.reserve():
+		return "waiting for IDs that only its seat's lane lists to be ordered or abandoned"
 	case r.waitingToExecute() > maxLag.Duration() || r.trailing() && !r.current():
 		return "ordering blocks that are final already"
 	}

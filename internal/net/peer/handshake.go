@@ -15,7 +15,7 @@ import (
 )
 
 // Version is the version of the peer protocol. Both ends must speak the same.
-const Version = 3
+const Version = 4
 
 const (
 	greetingMagic = "TWPR"

@@ -20,7 +20,7 @@ import (
 
 // Version is that of a data folder as a whole. Raise it whenever a release stores
 // something that the one before would misread or pass over.
-const Version = 3
+const Version = 4
 
 // Every version of the file must begin with these lines.
 const header = "version %d\nnetwork %s\noperator %d\n"
