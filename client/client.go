@@ -85,6 +85,7 @@ type Client struct {
 	woken     chan struct{} // tells the sweeper that flights are open
 
 	offset atomic.Int64 // the operators' clocks less this machine's, as a Stamp
+	jumps  atomic.Int64 // what the wall clock had gained on the monotonic one when that was last settled
 
 	ctx     context.Context
 	cancel  context.CancelFunc
@@ -262,7 +263,11 @@ func (c *Client) Close() {
 // Sign makes a transaction for this network that expires after
 // Config.Lifetime, by the operators' clocks once 2f+1 have been ready, and with relays
 // by this machine's. The nonce only tells otherwise equal transactions apart.
+//
+// After this machine has slept or its clock was set, the next call first waits for the
+// operators' time: a round trip, and at most a second.
 func (c *Client) Sign(key *protocol.PrivateKey, nonce uint64, payload []byte) (protocol.Tx, error) {
+	c.settleJump()
 	return protocol.SignTx(c.genesis.Network(), key, nonce, c.clock(time.Now().Add(c.config.Lifetime)), payload)
 }
 

@@ -14,6 +14,9 @@ const maxSkew = time.Second
 // clockDoubt is how long Heads must go on saying that a node's clock has gone back, before that is believed.
 const clockDoubt = 2 * time.Second
 
+// jumpPatience is how long a call waits to hear the operators' clocks after this machine's has jumped.
+const jumpPatience = time.Second
+
 // hear notes a Head. One that waited out a pause of this program has an old clock in it, and may be the
 // last that an idle client gets: by it, the client would sign what has expired. It needs Client.mu.
 func (h *health) hear(head *protocol.Head, now time.Time) {
@@ -46,6 +49,35 @@ func (c *Client) setClock() {
 		c.offset.Store(int64(median))
 	}
 	c.skew = (protocol.Stamp(c.offset.Load()) - median).Duration()
+}
+
+// settleJump asks the operators for the time if the wall clock has jumped against the monotonic one. If the
+// machine has slept, the wall clock is right, and if it was set, the other is. Only they can tell which, and an idle
+// client hears nothing from them. If too few answer, the connections have most likely died in a sleep, and the wall clock stands.
+func (c *Client) settleJump() {
+	began := time.Now()
+	jumps := began.Round(0).Sub(c.began) - began.Sub(c.began)
+	unsettled := func() bool { return (jumps - time.Duration(c.jumps.Load())).Abs() > maxSkew }
+	if len(c.config.Relays) > 0 || !unsettled() {
+		return
+	}
+	for unsettled() && c.askTheTime(began) > c.genesis.F() && time.Since(began) < jumpPatience && c.ctx.Err() == nil {
+		sleep(c.ctx, 2*time.Millisecond)
+	}
+	c.jumps.Store(int64(jumps))
+}
+
+// askTheTime probes the nodes whose last Head came before a given time, and counts them.
+func (c *Client) askTheTime(since time.Time) (old int) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, l := range c.links {
+		if l.up && l.heard.Before(since) {
+			l.probe(time.Now())
+			old++
+		}
+	}
+	return old
 }
 
 // SetClock tells a client with relays the operators' time, by which it signs and gives up from

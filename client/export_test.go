@@ -4,6 +4,8 @@ import (
 	"context"
 	"net/netip"
 	"time"
+
+	"tidewater/protocol"
 )
 
 // HoldSource returns the number of c's source, which from now on ranks as the
@@ -35,6 +37,12 @@ func Sleep(c *Client, d time.Duration) {
 	for _, l := range c.links {
 		l.spoke = l.spoke.Round(0).Add(-d)
 	}
+}
+
+// JumpWallClock leaves c as if the wall clock had just jumped, and had put c's reading of the operators' clocks so far wrong.
+func JumpWallClock(c *Client, jump, wrong time.Duration) {
+	c.jumps.Add(-int64(jump))
+	c.offset.Add(int64(protocol.SpanOf(wrong)))
 }
 
 // Refusers returns how many nodes have refused the oldest open transaction.

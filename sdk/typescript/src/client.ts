@@ -4,6 +4,7 @@ import { follow } from "./follow.js";
 import type { Genesis } from "./genesis.js";
 import { get } from "./http.js";
 import * as json from "./json.js";
+import { Jumps } from "./jumps.js";
 import { Key, type Signer } from "./keys.js";
 import { lookUp } from "./lookup.js";
 import { type Link, Nodes } from "./nodes.js";
@@ -69,12 +70,14 @@ export interface NodeStatus {
 export class Client {
   readonly #nodes: Nodes;
   readonly #sender: Sender;
+  readonly #jumps: Jumps;
   readonly #submits = new Turns();
   readonly #keys = new Turns();
   readonly #accounts = new Turns();
 
   private constructor(readonly genesis: Genesis, options: ClientOptions) {
     this.#nodes = new Nodes(genesis, options.relays);
+    this.#jumps = new Jumps(this.#nodes);
     this.#sender = new Sender(this.#nodes, {
       maxPending: json.whole(options.maxPending ?? 100_000, "maxPending", 1),
       patienceMs: json.whole(options.patienceMs ?? 10_000, "patienceMs"),
@@ -107,15 +110,15 @@ export class Client {
   /**
    * Signs a payload, which may be text. Calls for one account resolve in the order in which they were made, and so do calls with `Key`s.
    * The expiry goes by the operators' clocks while 2f+1 are ready. Otherwise, and with relays, it goes by this machine's.
+   * After this machine has slept or its clock was set, it first waits for the operators' time: a round trip, and at most a second.
    */
   async sign(signer: Signer, payload: Uint8Array | string, options: SignOptions = {}): Promise<Transaction> {
     const { maxExpiryMs } = this.genesis;
     const lifetimeMs = json.whole(options.lifetimeMs ?? Math.min(LIFETIME_MS, maxExpiryMs >> 1), "lifetimeMs", 1, maxExpiryMs);
-    const account = toHex(signer.publicKey), signing = Transaction.sign(this.genesis, signer, {
-      payload: typeof payload === "string" ? utf8(payload) : payload,
-      nonce: options.nonce ?? nextNonce(),
-      expiry: this.#nodes.now() + lifetimeMs,
-    });
+    const account = toHex(signer.publicKey), nonce = options.nonce ?? nextNonce(), bytes = typeof payload === "string" ? utf8(payload) : payload;
+    const sign = (own: Uint8Array) => Transaction.sign(this.genesis, signer, { payload: own, nonce, expiry: this.#nodes.now() + lifetimeMs });
+    // The caller may reuse its bytes meanwhile.
+    const signing = this.#jumps.settling()?.then(sign.bind(undefined, structuredClone(bytes))) ?? sign(bytes);
     await this.#accounts.take(signer instanceof Key ? this.#keys.take(signing) : this.#atMost(lifetimeMs, signing), account);
     return signing;
   }

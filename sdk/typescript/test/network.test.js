@@ -218,6 +218,20 @@ test("a wrong clock on this machine does not matter", async (t) => {
   assert.ok(await submitOne(client));
 });
 
+test("the first call after this machine's clock is set goes by the operators'", async (t) => {
+  const client = await connect(t), now = Date.now;
+  // The client waits only a second for the time, which a busy machine may miss. So each try is a new step.
+  let hours = 0;
+  for (const direction of [1, -1]) {
+    await eventually("a first call has the right expiry", async () => {
+      const step = direction * ++hours * 3_600_000;
+      Date.now = () => now() + step;
+      const { expiry } = await client.sign(key, "buy").finally(() => (Date.now = now));
+      return Math.abs(expiry - now()) < HANG_MS;
+    });
+  }
+});
+
 test("connecting to another network, or to nothing, says why", async (t) => {
   await failsToConnect((connectTimeoutMs) => connect(t, { ...network.file, name: "other" }, { connectTimeoutMs }), /wrong_network/);
   const { proxies, file } = await network.proxied(t);
