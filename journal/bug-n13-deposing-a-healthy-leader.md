@@ -8,4 +8,4 @@
 | Fix | Renewals have [their own message and count](rejoin.md). A leader that cannot meet a cut's debts leaves out the segments that acknowledge what it lacks. A voter adds to the limit the time that it would itself need for a fetch from its nearest peer. |
 | Test | `TestLiarsCannotTurnARenewalIntoAChangeOfLeader`, `TestCutLinksBetweenTheLeaderAndUpToFOthersDeposeNobody`, `TestACutLinkDeposesNoLeaderThatIsFarFromEveryPeer` |
 | Cost | While the link is cut, blocks trail by a round trip more. In the simulator the lag peaked at 177 ms with all operators 20 ms apart, at 380 ms with 60 ms, and at 770 ms with 150 ms. Where no two operators are near, a slow leader may trail by up to 400 ms more. |
-| Left | A leader that alone is far from peers who are near each other is still replaced when it must fetch, by one that is faster. Allowing for the leader's own distance would let a liar choose its limit, by answering probes late. |
+| Left | A leader that alone is far from peers who are near each other is still replaced when it must fetch, by one that is faster. Allowing for the leader's own distance would let a liar choose its limit, by answering probes late. `TestACutLinkDeposesNoLeaderThatAloneIsFar` is expected to fail. |

@@ -4,10 +4,13 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"tidewater/internal/knownbug"
 )
 
 // cutFromLeader cuts the leader's links to f of n operators, and fails if the view then changes.
-func cutFromLeader(t *testing.T, n int, delay time.Duration) (deposed error) {
+// The leader is far from each peer, and they are delay from each other.
+func cutFromLeader(t *testing.T, n int, far, delay time.Duration) (deposed error) {
 	t.Helper()
 	s := story(8 * second)
 	s.Operators, s.Tick = n, 20*ms
@@ -17,8 +20,13 @@ func cutFromLeader(t *testing.T, n int, delay time.Duration) (deposed error) {
 				p.delay = delay
 			}
 		}
-		w.runUntil(3 * second)
 		leader, most := w.genesis.Leaders[0], time.Duration(0)
+		for _, p := range w.pairsOf(leader) {
+			p.delay = far
+		}
+		if w.runUntil(3 * second); w.status(leader).Consensus.ViewChanges > 0 {
+			t.Error("the view changed before the cut")
+		}
 		for _, other := range w.genesis.Leaders[n-w.genesis.F():] {
 			w.block(leader, other, 5*second)
 			w.block(other, leader, 5*second)
@@ -38,7 +46,7 @@ func TestCutLinksBetweenTheLeaderAndUpToFOthersDeposeNobody(t *testing.T) {
 	t.Parallel()
 	for _, n := range []int{5, 9} {
 		for _, delay := range []time.Duration{20 * ms, 60 * ms} {
-			if err := cutFromLeader(t, n, delay); err != nil {
+			if err := cutFromLeader(t, n, delay, delay); err != nil {
 				t.Errorf("%d operators %v apart: %v", n, delay, err)
 			}
 		}
@@ -49,8 +57,14 @@ func TestCutLinksBetweenTheLeaderAndUpToFOthersDeposeNobody(t *testing.T) {
 func TestACutLinkDeposesNoLeaderThatIsFarFromEveryPeer(t *testing.T) {
 	t.Parallel()
 	for _, delay := range []time.Duration{100 * ms, 150 * ms} {
-		if err := cutFromLeader(t, 5, delay); err != nil {
+		if err := cutFromLeader(t, 5, delay, delay); err != nil {
 			t.Errorf("%v apart: %v", delay, err)
 		}
 	}
+}
+
+// Voters allow only for the round trip that they would need themselves.
+func TestACutLinkDeposesNoLeaderThatAloneIsFar(t *testing.T) {
+	t.Parallel()
+	knownbug.Always(t, cutFromLeader(t, 5, 150*ms, 5*ms))
 }
