@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/store/disk"
 	"tidewater/internal/store/history"
 	"tidewater/internal/store/wal"
@@ -143,6 +144,13 @@ func (h *holder) survey() {
 // holds fails unless exactly these blocks can be read, with their checkpoints.
 func (h *holder) holds(want []history.Block) {
 	h.Helper()
+	if err := h.differs(want); err != nil {
+		h.Error(err)
+	}
+}
+
+func (h *holder) differs(want []history.Block) error {
+	h.Helper()
 	var got []history.Block
 	check(h, h.Walk(1, math.MaxUint64, func(b history.Block) error {
 		got = append(got, b)
@@ -151,8 +159,9 @@ func (h *holder) holds(want []history.Block) {
 	if !slices.EqualFunc(got, want, func(a, b history.Block) bool {
 		return a.Block.Hash() == b.Block.Hash() && bytes.Equal(a.Checkpoint, b.Checkpoint) && (a.Certificate == nil) == (b.Certificate == nil)
 	}) {
-		h.Errorf("it has %d blocks for %d, and lacks %v", len(got), len(want), h.missing())
+		return fmt.Errorf("it has %d blocks for %d, and lacks %v", len(got), len(want), h.missing())
 	}
+	return nil
 }
 
 // exchangeAmong runs the holders until the test ends. Call it in a synctest bubble.
@@ -238,9 +247,14 @@ func TestACopyWithoutCheckpointsIsTakenOnlyIfNoPeerHasABetterOne(t *testing.T) {
 			time.Sleep(time.Minute)
 			if better {
 				joiner.holds(blocks)
-			} else if joiner.holds(stripped); holders[2].faults.Load() > 0 {
+				return
+			}
+			if joiner.holds(stripped); holders[2].faults.Load() > 0 {
 				t.Error("a peer was blamed for what it lacks")
 			}
+			honest.down.Store(false)
+			time.Sleep(10 * time.Minute)
+			knownbug.Always(t, joiner.differs(blocks))
 		})
 	}
 }
