@@ -292,6 +292,11 @@ func (g game) play(ctx context.Context, v *verdict, out io.Writer) (*evidence, e
 	defer func() { c.finish(syscall.SIGKILL, everything()) }()
 	s := session{record: p.record, limits: g.limits, seed: g.seed, rate: g.rate, live: true, quiet: g.old == ""}
 	e, err := s.observe(ctx, func(ctx context.Context) { p.play(ctx, g.episodes) })
+	if err == nil && e.stamps != nil {
+		// The reports say when IDs count, and so which stamps are judged. They must not excuse themselves.
+		naming := e.stamps.naming
+		v.require(checkReports, naming == 1 || naming > 1 && g.old != "", "transactions count by ID late or never: the naming is %d", naming)
+	}
 	if err == nil {
 		_, err := c.run(ctx, "audit", "--skip-signatures")
 		v.require(checkAudit, err == nil, "%v", err)

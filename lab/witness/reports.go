@@ -27,6 +27,7 @@ const (
 type stamps struct {
 	entries []entry   // by position
 	rows    [][]int64 // by entry, then by lane
+	naming  int64     // see reportReader
 }
 
 type reportReader struct {
@@ -81,6 +82,7 @@ func (r *record) readReports(ctx context.Context, f *feed, from, to uint64) (*st
 			return nil, fmt.Errorf("no honest operator serves the reports of block %d: %w", began, errors.Join(failures...))
 		}
 	}
+	s.naming = reader.naming
 	r.verdict.note("reports: blocks %d to %d, with the stamps of %d of %d positions; forked lanes: %d", from, to, len(s.entries), len(f.entries), len(reader.forks))
 	return s, nil
 }

@@ -1,9 +1,11 @@
 package ledger
 
 import (
+	"fmt"
 	"testing"
 
 	"tidewater/internal/core/pool"
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -32,6 +34,33 @@ func TestEverySignatureReportsItsID(t *testing.T) {
 	if len(n.feed) != 2 || n.feed[0].ID != s.facts[early].id || s.facts[n.feed[0].Ref].verdict != pool.Valid || sealed.Checkpoint.Filtered() > 0 {
 		t.Errorf("the feed is %v, and %d are filtered", n.feed, sealed.Checkpoint.Filtered())
 	}
+}
+
+// Every operator has the first transaction before the second, under a signature of its own.
+func TestEverySignatureReportsItsIDJustAfterAnUpgrade(t *testing.T) {
+	passed := func(s *script, n *node) error {
+		early, late := s.newTx(start+9*second), s.newTx(start+9*second)
+		for lane := range 5 {
+			s.list(s.resign(early, pool.Valid), start+2*ms, lane)
+		}
+		s.list(late, start+3*ms)
+		s.list(early, start+300*ms) // relayed
+		if n.final(s.cut(start + 4*second)); len(n.feed) != 2 {
+			t.Fatalf("the feed is %v", n.feed)
+		} else if n.feed[0].ID != s.facts[early].id {
+			return fmt.Errorf("the first has batch %d, and the second %d", n.feed[1].Batch, n.feed[0].Batch)
+		}
+		return nil
+	}
+	if err := passed(setUpByID(t)); err != nil {
+		t.Fatal("on a new network,", err)
+	}
+	s, n := setUp(t, nil)
+	s.stubsFrom = 1
+	if ordered, _ := n.final(s.cut(start + ms)); ordered.Naming == 0 {
+		t.Fatal("the operators were not upgraded")
+	}
+	knownbug.Always(t, passed(s, n))
 }
 
 func TestALiarsForgeryBuysNoPlaceAndDisplacesNothing(t *testing.T) {
