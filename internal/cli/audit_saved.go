@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 
 	"tidewater/internal/audit"
@@ -17,6 +18,9 @@ func (r *auditRun) auditSaved(ctx context.Context) (*audit.Report, error) {
 		return nil, err
 	}
 	defer file.Close()
+	if _, err := file.Seek(0, io.SeekStart); err != nil {
+		return nil, fmt.Errorf("the reports are read more than once, so save them to a file first: %w", err)
+	}
 	if r.options.Saved, err = audit.FirstHeight(file, r.options.Genesis); err != nil {
 		return nil, fmt.Errorf("%s: %w", r.Reports, err)
 	}

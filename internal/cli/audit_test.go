@@ -149,6 +149,20 @@ func TestASavedRangeIsAuditedFromItsFirstBlockOrSaysWhatItPassedOver(t *testing.
 	if status, output := runCommand(t, "audit", "--reports", "reports.bin"); status != 0 || !strings.Contains(output, "Blocks 1 to") {
 		t.Errorf("with the operators it says:\n%s", output)
 	}
+
+	pipe, writer, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer pipe.Close()
+	go func() {
+		saved, _ := os.ReadFile("reports.bin")
+		_, _ = writer.Write(saved)
+		writer.Close()
+	}()
+	if status, output := runCommand(t, "audit", "--reports", fmt.Sprint("/dev/fd/", pipe.Fd())); status != 1 || !strings.Contains(output, "save them to a file") {
+		t.Errorf("of a pipe it says:\n%s", output)
+	}
 }
 
 // Whichever source is asked first sends half of its reports, and has nothing when it is asked again.
