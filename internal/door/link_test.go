@@ -141,6 +141,7 @@ func TestWhatADoorReadInTimeIsListedOrRefusedAtOnce(t *testing.T) {
 		busy         int
 	}{
 		"the lane has waited":    {life: 30 * millisecond, heldUp: seam.MaxTrail - 10*millisecond, listed: true},
+		"it has waited longer":   {life: 30 * millisecond, heldUp: 3 * seam.MaxTrail, listed: true},
 		"the lane has passed it": {life: 30 * millisecond, heldUp: 2 * seam.MaxHold, busy: 1},
 		"it was read too late":   {life: -30 * millisecond, heldUp: 3 * seam.MaxTrail},
 	} {

@@ -440,6 +440,20 @@ func TestNoFrameIsPassedWhileItsDoorSaysThatItIsCheckingIt(t *testing.T) {
 	}
 }
 
+func TestACoreThatWakesWaitsOnlyBrieflyForADoorThatHasHung(t *testing.T) {
+	r := newRig(t, nil)
+	hung := door.New(r.config)
+	door.Beside(hung, r.desk.Attach)
+	hung.Pulse()
+	r.take()
+	r.now += 2 * seam.MaxHold
+	r.take()
+	horizon := r.turns(seam.MaxHold / 2)
+	if trail := (r.clock() - horizon).Duration(); trail > seam.MaxTrail+millisecond {
+		t.Errorf("the lane trails by %v", trail)
+	}
+}
+
 func TestABurstIsShedOnceItsChecksWouldOutlastTheLanesWait(t *testing.T) {
 	r := newRig(t, nil)
 	frame := signMany(r.sequencer, 0, 1000, 8)
