@@ -32,9 +32,10 @@ func (r *rig) unreserved(count int) []protocol.Tx {
 	return slices.DeleteFunc(signMany(r.sequencer, 1, 2*count, 8), func(tx protocol.Tx) bool { return tx.Nonce()%251 == 0 })[:count]
 }
 
-// caught returns transactions whose frames the door does not check.
+// caught returns transactions whose frames the door does not check. That is half of them, by
+// lots that differ in each run, since an ID has its expiry.
 func (r *rig) caught(count int) (txs []protocol.Tx) {
-	for _, tx := range r.unreserved(100) {
+	for _, tx := range r.unreserved(100 + 3*count) {
 		w := r.dial(200)
 		w.submit(tx)
 		if r.run(); len(r.admitted()) == 0 && w.refused(protocol.CodeBusy) == 1 {
