@@ -104,7 +104,7 @@ func (l *Lanes) meetDebts(cut []stretch) (short int, met bool) {
 		for lane := range cut {
 			height, owed := l.owed(cut, lane, unknown, l.chains[lane].told()) // voters may know of no other
 			for ; owed && cut[lane].tip.Height < height && !cut[lane].full(); grown = true {
-				s := l.chains[lane].next(cut[lane].tip)
+				s := l.proposable(lane, cut[lane].tip)
 				if s == nil {
 					l.need(lane, cut[lane].tip.Height, height, protocol.Hash{}, l.self)
 					return lane, false
@@ -145,7 +145,7 @@ func (l *Lanes) extend(parent []consensus.Tip, horizon func(lane int) protocol.S
 		cut[lane] = l.stretchAt(lane, parent[lane])
 		t, limit := &cut[lane], l.offered(lane)
 		for !t.full() && t.tip.Frontier < horizon(lane) {
-			s := l.chains[lane].next(t.tip)
+			s := l.proposable(lane, t.tip)
 			if s == nil || s.Height > limit || s.Frontier > ceiling || acknowledgesMore(s, held) {
 				break
 			}
@@ -153,6 +153,22 @@ func (l *Lanes) extend(parent []consensus.Tip, horizon func(lane int) protocol.S
 		}
 	}
 	return cut
+}
+
+// proposable returns the segment that a leader may put after tip. A lying leader's block can have made it
+// fetch some from the future, for which no voter would vote. It passes over those, to a restart.
+func (l *Lanes) proposable(lane int, tip consensus.Tip) *Segment {
+	c, ceiling := &l.chains[lane], max(tip.Frontier, l.now.Clock+staleAfter-maxAhead)
+	s := c.next(tip)
+	if s == nil || lane == l.self || s.Frontier <= ceiling {
+		return s
+	}
+	for _, restart := range from(c.restarts, s.Height) {
+		if restart.Frontier <= ceiling {
+			return restart
+		}
+	}
+	return nil
 }
 
 func acknowledgesMore(s *Segment, held []uint64) bool {
