@@ -17,5 +17,9 @@ A verdict rests on reading unless it names a run. Tests that only gained cases, 
 | `TestAStreamWaitsUntilItsRefusedOrderIsReleased`, `TestACallWaitsForARefusalInItsOwnFrame`, `TestAnotherAccountPassesNoCallThatWaits` | Other accounts wait too. | Stricter. The first asserted the bug. |
 | `TestADoorIsWaitedForThoughItIsSilent`; TypeScript's test of marks | Any door; more accounts and a relay. | Stricter. |
 | The tests of a replay, the longest tick, full disks and past addresses | Share their set-up. | The same seeds and limits. |
+| `TestReleasedDataOpensWhole` | Knows what was in flight by its position, not its time. Every release restarts its lane. | As strict. Stored blocks always have old times, so the least count of those is no lower than theirs. |
+| `TestOneFetchServesAllTheBlocks…`, `TestALaneThatGrowsOnAnotherBranch…` | The clock reaches the segments before the verdict; the restart is 2 s ahead, not an hour. | The same demands on fetching, and the same limits. |
+| `TestTheEditionsAgreeUntilALaneReachesTheCap` | Compares with the third edition, not the latest. | As strict for that. The fifth counts time, so its checkpoints must differ. |
+| "Outlasts any outage", in the clients' manual | Now "can outlast". | **Weaker, as the product is.** An ID whose only holder is away for minutes while the rest go on is now abandoned on a quiet network too. It has no receipt. |
 | The four repairs of 9cd2d65 | | Sound, and none looser. The third digest comes from the product, so it only guards against change. |
 | The tests changed from 6d885d0 to c82f203 | Add cases. | None is looser. |
