@@ -229,6 +229,15 @@ func TestACancelWaitsBrieflyForAnOrderThatHasOnlyJustExpired(t *testing.T) {
 	r.expectAdmitted(cancel)
 }
 
+// A follower forwards for strangers, any of whom could otherwise keep its stream waiting.
+func TestAForwardedCallThatHasJustExpiredHoldsNothingBack(t *testing.T) {
+	r := newRig(t, nil)
+	w, next := r.dialOrdered(), r.call(1)
+	w.say(&protocol.Submit{Forward: true, Txs: []protocol.Tx{r.SignUntil(0, 8, r.clock()-20*protocol.Millisecond)}})
+	w.say(&protocol.Submit{Forward: true, Txs: []protocol.Tx{next}})
+	r.expectAdmitted(next)
+}
+
 func TestNothingWaitsLongForItsTurn(t *testing.T) {
 	r := newRig(t, nil)
 	w, order := r.dialOrdered(), r.SignUntil(0, 8, r.clock()+4*protocol.Second)

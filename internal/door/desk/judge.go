@@ -181,7 +181,7 @@ func (j *judge) decline(event *seam.Event, ids []protocol.ID, positions []uint64
 	var place *spot
 	for i, id := range ids {
 		fate := cmp.Or(j.fateOf(id, positions[i], stamp), refusal)
-		if c.sequence != nil && j.holdsBack(id, fate) {
+		if c.sequence != nil && j.holdsBack(id, fate, event.Flags&seam.Forward != 0) {
 			place = c.stand(place, id, everyAccount)
 		}
 		j.turnDown(c, id, positions[i], fate, stamp, event.Flags&seam.Receipts != 0)

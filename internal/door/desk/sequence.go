@@ -184,8 +184,9 @@ func (c *Client) dropSequence() {
 }
 
 // holdsBack reports whether another node may have admitted what has this fate here, and not have told this one yet.
-func (j *judge) holdsBack(id protocol.ID, fate fate) bool {
-	return protocol.Code(fate).HoldsBack() || fate == expired && id.Expiry()+relayTime >= j.state.Clock
+// What is forwarded goes to one node, so no nearer one has read it in time.
+func (j *judge) holdsBack(id protocol.ID, fate fate, forward bool) bool {
+	return protocol.Code(fate).HoldsBack() || fate == expired && !forward && id.Expiry()+relayTime >= j.state.Clock
 }
 
 // keepTurn records a frame's refusals, and changes the fate of the rest if that may not be listed yet.
@@ -199,7 +200,7 @@ func (j *judge) keepTurn(frame *Frame, items []seam.Item, fates []fate) {
 	for i := range items {
 		bytes += len(items[i].Body) + itemBytes
 		switch {
-		case j.holdsBack(items[i].ID, fates[i]):
+		case j.holdsBack(items[i].ID, fates[i], frame.Forward):
 			refused = true
 		case fates[i] == open:
 			if s := q.refusals[items[i].ID]; admitted == 0 {
@@ -238,7 +239,7 @@ func (j *judge) keepTurn(frame *Frame, items []seam.Item, fates []fate) {
 		replace(fates, open, waiting)
 	}
 	for i := range items {
-		if j.holdsBack(items[i].ID, fates[i]) {
+		if j.holdsBack(items[i].ID, fates[i], frame.Forward) {
 			s = c.stand(s, items[i].ID, accountOf(items[i].Body))
 		}
 	}
