@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewater/client"
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -394,6 +395,29 @@ func TestARefusedCallIsReleasedOnceItHasItsOutcomeAndNoSooner(t *testing.T) {
 			eventually(t, "it is released", func() bool { return slices.Equal(releasers(), refusers) })
 		})
 	}
+}
+
+// The silent operator may only be keeping it waiting, and would list it after the others have gone on.
+func TestACallThatEndsAsRefusedIsLeftWaitingAtNoOperator(t *testing.T) {
+	t.Parallel()
+	f := newFakeNetwork(t, 5)
+	c, order := f.dial(t, client.Config{}), f.tx(t)
+	id := order.ID(f.genesis.Network())
+	f.set(conduct{swallow: true})
+	f.set(conduct{spurn: id, swallow: true}, 0, 1, 2, 3)
+	if err := send(t, c, client.Batch{Txs: []protocol.Tx{order}})()[0].Err; protocol.CodeOf(err) != protocol.CodeBusy {
+		t.Fatalf("it ended with %v", err)
+	}
+	cancel := f.tx(t)
+	send(t, c, client.Batch{Txs: []protocol.Tx{cancel}})
+	eventually(t, "the cancel arrives", func() bool { return slices.Contains(f.nonces(4), cancel.Nonce()) })
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var left error
+	if !slices.Contains(f.released[4], id) {
+		left = errors.New("the operator that did not refuse it was told nothing before the cancel")
+	}
+	knownbug.Always(t, left)
 }
 
 // afterALostCopy returns the outcome of a call that every operator read before the line dropped, and that meets then from there on.
