@@ -5,7 +5,7 @@
 | Found by | A model tester of the fixes to storage. |
 | How it showed | Five operators of 87afc58 whose disks had been replaced, and then filled, stopped at every start with a lower `retain`. Each needed 214 MiB freed, and said only that the disk was full. |
 | Cause | The oldest file held part of the window. Deleting it first would lose that, and copying it first takes space. |
-| Fix | A start punches holes in the files that are due, wherever no claim reads, moves as much as then fits, and repeats. It takes nothing that deleting those files would not, so there is no new record: after a crash the holes are damage to what was going anyway, and the next start goes on. A node that still lacks room logs how much. |
-| Test | `TestADiskThatFilledWithoutAReserveIsPruned`, `TestADiskIsPrunedThoughTheFilesThatAreDueHoldOnlyItsWindow`, `TestADiskIsPrunedThoughItsLastTableBeginsInItsSecondFile`, `TestAPowerCutWhileAFullDiskIsPrunedCostsNothingThatIsDue`, `TestAFullDiskWithoutAReserveKeepsBothWindows`, `TestHollowSparesWhatItIsToldToAndAllFromTheMarkOn`, `TestARunningNodeSaysHowMuchRoomRetentionLacks` |
-| Cost | Such a start took up to 32 s for 506 MiB, with five on three busy cores. Full disks were tried on tmpfs only. Without holes it frees nothing: `TestADiskThatFilledWithoutAReserveOrHolesIsPruned` is expected to fail. It needs 16 MiB of whole blocks that no window reads: in logs of 87afc58 at 5, 100 and 1,000 tx/s, 76%, 32% and 13% of the blocks had nothing of the feed. |
-| Tried and failed | Freeing only the files that were due already: after a backfill the one such file was all window. Keeping every byte between the records of a stretch of reports: the first stretch spans the whole backfill. Sparing the file that has the last durable catalog, and the table with the newest positions: 87afc58 wrote one every 256 MiB, and three operators of ten stayed stuck. |
+| Fix | A start punches holes in the files that are due, wherever no claim reads, moves as much as then fits, and repeats. It takes nothing that deleting those files would not, so there is no new record: after a crash the holes are damage to what was going anyway, and the next start goes on if the files are due or the disk is full. A node that still lacks room logs how much. On a full disk no table holds a file back, if all that a restart needs of it is claimed. |
+| Test | `TestADiskThatFilledWithoutAReserveIsPruned`, `TestADiskIsPrunedThoughTheFilesThatAreDueHoldOnlyItsWindow`, `TestADiskIsPrunedWhereverItsTablesBegin`, `TestAFullDiskKeepsWhatARestartNeedsBeyondTheWindow`, `TestAPowerCutWhileAFullDiskIsPrunedCostsNothingThatIsDue`, `TestAFullDiskWithoutAReserveKeepsBothWindows`, `TestHollowSparesWhatItIsToldToAndAllFromTheMarkOn`, `TestARunningNodeSaysHowMuchRoomRetentionLacks` |
+| Cost | Such a start took up to 32 s for 506 MiB, with five on three busy cores. Full disks were tried on tmpfs only. Without holes it frees nothing: `TestADiskThatFilledWithoutAReserveOrHolesIsPruned` is expected to fail. So is `TestAFullDiskIsPrunedThoughLittleLiesBetweenItsWindowAndItsLastCatalog`: a restart reads all from that catalog on, so none of it is freed. Positions that are older than the window may go up to a table sooner. It needs 16 MiB of whole blocks that no window reads: in logs of 87afc58 at 5, 100 and 1,000 tx/s, 76%, 32% and 13% of the blocks had nothing of the feed. |
+| Tried and failed | Freeing only the files that were due already: after a backfill the one such file was all window. Keeping every byte between the records of a stretch of reports: the first stretch spans the whole backfill. Sparing the file that has the last durable catalog, and the table with the newest positions: 87afc58 wrote one every 256 MiB, and three operators of ten stayed stuck. Waiting for a table that began just before the retained size: a model tester found four of fifteen stuck. Waiting for the floor when nothing was due yet: a disk that filled just after its backfill stayed stuck, and logged no size. |

@@ -52,6 +52,19 @@ func (h *hollower) step() error {
 	}
 }
 
+// press makes due, once, the files that only a table holds back, if the disk is still full. It reports whether it did.
+func (h *hollower) press() bool {
+	retain := h.options.RetainBytes
+	if h.anticipated > 0 || retain <= 0 || h.log.End() <= wal.Loc(retain) {
+		return false
+	}
+	if free, err := h.log.Free(); err != nil || free >= h.headroom() {
+		return false
+	}
+	h.anticipate(nil)
+	return true
+}
+
 // anticipate makes due the files that will be once some claims have moved, and so lengthened the log.
 // After a backfill, those that are due already may hold nothing but the window.
 func (h *hollower) anticipate(claims []Claim) {

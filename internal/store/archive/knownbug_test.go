@@ -40,3 +40,15 @@ func TestADiskThatFilledWithoutAReserveOrHolesIsPruned(t *testing.T) {
 	}
 	knownbug.Always(t, seen)
 }
+
+// The first file is all window, and a restart reads the second from its last catalog on.
+func TestAFullDiskIsPrunedThoughLittleLiesBetweenItsWindowAndItsLastCatalog(t *testing.T) {
+	r := fillWithTwoTables(t, 35, 13, 10)
+	due := r.due
+	check(t, r.MakeRoom())
+	var seen error
+	if r.expectFeed(due, r.total()); !r.log.Pruned() {
+		seen = fmt.Errorf("it lacks %d bytes", r.lacking)
+	}
+	knownbug.Always(t, seen)
+}

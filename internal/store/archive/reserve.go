@@ -75,6 +75,8 @@ func (a *Archive) makeRoom() (done bool, err error) {
 		first, end, searched := a.log.First(), a.log.End(), h.searched
 		if done, err = a.retain(); err == nil && a.lacking > 0 {
 			err = h.step()
+		} else if done && h.press() {
+			continue
 		}
 		if done || err != nil || first == a.log.First() && end == a.log.End() && searched == h.searched {
 			return done, err

@@ -204,10 +204,11 @@ func (a *Archive) chooseCut() wal.Loc {
 	a.mu.Unlock()
 	for _, s := range a.shelves {
 		for _, t := range s.tables {
+			// A full disk cannot wait for the log to grow or the floor to rise, and what is claimed moves before its table goes.
+			pressed := t.oldest < a.anticipated
 			// A table goes whole. One that was sealed under a larger setting is too long to wait for.
-			recent := t.directoryLoc >= target && t.oldest+a.tableSpan+a.tableSpan/4 >= target
-			// A full disk cannot wait for the floor to rise, and what is claimed moves before its table goes.
-			needed := t.top > floor.position && (!claimed || t.oldest >= a.anticipated)
+			recent := !pressed && t.directoryLoc >= target && t.oldest+a.tableSpan+a.tableSpan/4 >= target
+			needed := t.top > floor.position && (!pressed || !claimed)
 			if !t.gone.Load() && (recent || needed) {
 				cut = min(cut, t.oldest)
 			}

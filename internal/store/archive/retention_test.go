@@ -228,17 +228,18 @@ func TestADiskIsPrunedThoughTheFilesThatAreDueHoldOnlyItsWindow(t *testing.T) {
 	r.expectFeed(due, r.total())
 }
 
-// The first release sealed few tables, so the one with the newest positions may reach back into the backfill.
-func TestADiskIsPrunedThoughItsLastTableBeginsInItsSecondFile(t *testing.T) {
+// fillWithTwoTables returns an archive on a full disk that was backfilled with so many blocks, the newest of them in a
+// table of their own. A file holds twelve. A restart needs the positions from floor on, counted back from the end.
+func fillWithTwoTables(t *testing.T, blocks, inFirstTable int, floor uint64) *rig {
 	fsys := disk.NewMemory(1)
 	r := newRig(t, fsys, Options{RecentBytes: 1, leastRetain: fullRetain})
 	r.feed.PayloadBytes, r.files.FileBytes = 2000, fullRetain/2
 	r.restart()
-	for range 60 {
+	for range blocks {
 		r.next(10)
 	}
 	for i, b := range slices.Backward(r.blocks) {
-		if r.add(b); i == 38 {
+		if r.add(b); i == blocks-inFirstTable {
 			r.seal(0)
 		}
 	}
@@ -246,13 +247,42 @@ func TestADiskIsPrunedThoughItsLastTableBeginsInItsSecondFile(t *testing.T) {
 	r.options.RetainBytes = fullRetain
 	r.restart()
 	fsys.SetCapacity(fsys.Used())
-	due := r.due
-	r.SetFloor(r.log.End(), r.total()-10)
-	check(t, r.MakeRoom())
-	r.restart()
-	if r.expectFeed(due, r.total()); r.log.End()-r.log.First() > 2*fullRetain || r.damages > 0 {
-		t.Errorf("the log has %d bytes, and %d damages", r.log.End()-r.log.First(), r.damages)
+	r.SetFloor(r.log.End(), r.total()-floor)
+	return r
+}
+
+// The first release sealed few tables, so those with the newest positions may reach back into the backfill.
+func TestADiskIsPrunedWhereverItsTablesBegin(t *testing.T) {
+	for name, c := range map[string]struct {
+		blocks, inFirstTable int
+		floor                uint64
+	}{
+		"the last begins in the second file":       {60, 22, 10},
+		"the last begins just before what is kept": {35, 23, 10},
+		"a restart needs some of the first":        {60, 22, 30},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := fillWithTwoTables(t, c.blocks, c.inFirstTable, c.floor)
+			due := r.due
+			check(t, r.MakeRoom())
+			r.restart()
+			if r.expectFeed(due, r.total()); !r.log.Pruned() || r.log.End()-r.log.First() > 2*fullRetain || r.damages > 0 {
+				t.Errorf("the log has %d bytes from %d on, and %d damages", r.log.End()-r.log.First(), r.log.First(), r.damages)
+			}
+		})
 	}
+}
+
+func TestAFullDiskKeepsWhatARestartNeedsBeyondTheWindow(t *testing.T) {
+	const floor = 300
+	r := fillWithTwoTables(t, 60, 22, floor)
+	if r.total()-floor >= r.spared {
+		t.Fatalf("the positions from %d on are spared anyway", r.spared)
+	}
+	check(t, r.MakeRoom())
+	r.fsys.(*disk.Memory).SetCapacity(1 << 30)
+	r.restart()
+	r.expectFeed(r.total()-floor, r.total())
 }
 
 func TestAPowerCutWhileAFullDiskIsPrunedCostsNothingThatIsDue(t *testing.T) {
