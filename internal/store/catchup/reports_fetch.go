@@ -68,6 +68,8 @@ func (x *Exchange) fetch(ctx context.Context, peer int) {
 			pause = 2 * lookEvery
 		case end.code == protocol.CodeBehind:
 			pause = firstPause // It is surveying, and counts on being asked as soon as that ends.
+		case end.code == protocol.CodeBusy && x.Holes().Lost > 0:
+			pause = firstPause // It may have the only copy, behind reads that fail for a while.
 		default:
 			pause, penalty = penalty, min(2*penalty, banFor)
 		}

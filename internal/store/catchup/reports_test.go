@@ -18,6 +18,7 @@ import (
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/knownbug"
+	"tidewater/internal/store/archive/feedtest"
 	"tidewater/internal/store/disk"
 	"tidewater/internal/store/history"
 	"tidewater/internal/store/wal"
@@ -492,6 +493,34 @@ func TestAHolderThatWasSurveyingIsAwaitedUntilItsPeersFetch(t *testing.T) {
 		}
 		if time.Sleep(giveUpAfter); h.exchange.Awaited() {
 			t.Error("it is still awaited")
+		}
+	})
+}
+
+// The others call the reports lost meanwhile, and a disk that had read errors is the next to be replaced.
+func TestAHolderIsAskedAsSoonAsItsReadsWorkAgain(t *testing.T) {
+	g, blocks := certifiedChain(t, 60, 3)
+	synctest.Test(t, func(t *testing.T) {
+		holders := []*holder{newHolder(t, g, 0, blocks)}
+		for range 4 {
+			holders = append(holders, newHolder(t, g, 0, blocks[49:]))
+		}
+		var failing atomic.Bool
+		h := holders[0]
+		err := h.log.Close()
+		check(t, err)
+		h.log, err = wal.Open(feedtest.Flaky{FS: h.disk, Fails: failing.Load}, "log", wal.Options{FileBytes: 1 << 20})
+		check(t, err)
+		h.reopen(0)
+		h.survey()
+		h.surveysFrom = time.Now().Add(time.Hour)
+		failing.Store(true)
+		exchangeAmong(t, holders...)
+		time.Sleep(75 * time.Second)
+		failing.Store(false)
+		time.Sleep(giveUpAfter)
+		for _, other := range holders[1:] {
+			check(t, other.Lacks(1, 60))
 		}
 	})
 }
