@@ -7,6 +7,6 @@
 | Cause | The lane stopped waiting for a separate door after 100 ms of silence, and listed its frames out of turn when they came. A core that had been paused took its own pause for its doors' silence. The promises excused the first case by counting the operator among the f. |
 | Fix | No frame is listed out of turn. The lane waits 1 s for any door, and refuses as `behind` what it has passed. A core that wakes from a longer pause first reads its links. A door whose core does not hear it answers no probe, so that its clients move before then. A door whose stopwatch has stood still loses its link, since its frames would seem older than they are. |
 | Test | `TestNoStallOfADoorOrACoreLetsALaterTransactionPass`, `TestTrapASlowDoorCannotHoldTheLane`, `TestADoorThatItsCoreDoesNotHearAnswersNoProbe`, `TestADoorIsToldHowLongItsCoreHasNotHeardIt`, `TestAStopwatchThatStoodStillIsToldFromALinkThatWasHeldUp` |
-| Cost | If doors hang at more than f operators, receipts stop once for up to 1 s, where they were 100 ms late. A killed door costs nothing. The door link is version 3. Not measured at scale. |
-| Left | A door on a machine that was suspended with its clocks cannot be told from a slow link until one round trip has passed. What it reads in that time can be stamped up to 1 s early, where it was 100 ms. |
+| Cost | If doors hang at more than f operators, receipts stop once for up to 1 s, where they were 100 ms late. A killed door costs nothing. Not measured at scale. |
+| Left | The longer wait let [a frozen door's frames pass others](bug-a-frozen-door-stamps-early.md), which is fixed too. |
 | Ruled out | Refusing after 100 ms. One lost packet on a link is 200 ms of silence, and a starved machine would refuse a light load at all its operators at once. |

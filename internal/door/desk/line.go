@@ -46,7 +46,11 @@ func (d *Desk) Attach(door seam.Door) *Line {
 // SetDelay gives half of the last round trip to the door, before the batches that came with it.
 func (l *Line) SetDelay(delay time.Duration) { l.desk.merge.setDelay(&l.queue, delay) }
 
-// Close ends the session. What the door has handed over is still listed.
+// Doubt says whether the door's stopwatch may have stood still, before the batches that this bears on. Their frames
+// would seem older than they are. So the lane waits as it does for a silent door, and turns them away if the doubt outlasts that.
+func (l *Line) Doubt(doubted bool) { l.desk.merge.doubt(&l.queue, doubted) }
+
+// Close ends the session. What the door has handed over is still listed, unless it is in doubt.
 func (l *Line) Close() {
 	d := l.desk
 	d.merge.leave(&l.queue)

@@ -41,6 +41,7 @@ type queue struct {
 	left    bool
 
 	heard    bool
+	doubted  bool // complete stands still, and nothing that was read after it may be listed
 	offset   offset
 	delay    time.Duration // half of the last round trip
 	sent     time.Duration // of the last batch
@@ -84,6 +85,12 @@ func (m *merge) setDelay(q *queue, delay time.Duration) {
 	q.delay = delay
 }
 
+func (m *merge) doubt(q *queue, doubted bool) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	q.doubted = doubted && q.heard // the first batch sets the offset, whatever was lost before
+}
+
 // transit returns how long a batch that came at now was on its way, which its stamps leave out, and the last horizon.
 func (m *merge) transit(q *queue, now, sent time.Duration) (transit, horizon protocol.Stamp) {
 	m.mu.Lock()
@@ -104,7 +111,9 @@ func (m *merge) add(q *queue, now time.Duration, batch *seam.Batch, entries []en
 		return credit, 0
 	}
 	q.offset.observe(batch.Sent, now-batch.Sent, q.delay, !q.heard)
-	q.heard, q.sent, q.complete = true, batch.Sent, batch.Sent-batch.Pending
+	if q.heard, q.sent = true, batch.Sent; !q.doubted {
+		q.complete = batch.Sent - batch.Pending
+	}
 	if spent.Items == 0 && len(entries) == 0 {
 		return credit, 0
 	}
@@ -130,7 +139,7 @@ func sortEntries(entries []entry) {
 }
 
 // Take lists, in the order of their stamps, the frames that no other can now precede. It lists none out of its
-// turn: a frame that came after the lane had stopped waiting for it is turned away.
+// turn: a frame that came after the lane had stopped waiting for it is turned away, as is one that is still in doubt then.
 // It returns the time up to which nothing more will be listed. One goroutine calls it.
 func (d *Desk) Take(clock func() protocol.Stamp) protocol.Stamp {
 	before, stamp, now := d.config.Now(), clock(), d.config.Now()
@@ -162,7 +171,7 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 	for q := m.earliest(until); q != nil; q = m.earliest(until) {
 		e := &q.entries[q.next]
 		floor = max(floor, clock-protocol.SpanOf(now-e.read-q.offset.value))
-		if e.late {
+		if e.late || q.doubted && e.read > q.complete {
 			e.draft.TurnAway(int(e.frame), floor)
 		} else {
 			e.draft.List(int(e.frame), floor)

@@ -30,6 +30,8 @@ type Line interface {
 	seam.Desk
 	// SetDelay gives half of each round trip, before the batches that came with it.
 	SetDelay(time.Duration)
+	// Doubt says, likewise, whether the door's stopwatch may have stood still.
+	Doubt(bool)
 	Close()
 }
 
@@ -204,13 +206,15 @@ func (c *Core) session(ctx context.Context, g *guest) {
 	var writing sync.WaitGroup
 	l.nudge()
 	writing.Go(func() { l.write(ctx, func() time.Duration { return quietAfter }, l.nudge) })
-	trips, leads := newLeastTrip(), leastLead{}
+	trips, keeper := newLeastTrip(), timekeeper{line: line}
 	l.read(kindBatch, func(t times) {
 		if now := l.stopwatch(); t.echo != 0 {
 			trip := max(now-t.echo, 0)
 			g.trip.Store(int64(trips.add(now, trip)))
-			if line.SetDelay(trip / 2); leads.frozen(now, now-t.now, trip) {
-				l.end(errFrozen)
+			if err := keeper.take(now, trip, t); err != nil {
+				l.end(err)
+			} else if keeper.owed > 0 {
+				l.nudge() // so that a round trip begins now
 			}
 		}
 	}, func() error {

@@ -45,3 +45,41 @@ func (l *leastLead) frozen(now, lead, trip time.Duration) bool {
 	l.at = now
 	return lead-trip > l.lead+seam.MaxTrail
 }
+
+// soundings is how many round trips in a row show that a door's stopwatch ran. The first may have queued behind what
+// the core wrote during a freeze, and so be slow enough to explain the delay.
+const soundings = 2
+
+// timekeeper tells a door's line how far to trust its stopwatch.
+//
+// Times that come late may have been held up, or be by a stopwatch that stood still. The door is then in doubt until some
+// come in time, which a stopwatch that has lost cannot feign, or until fresh round trips have shown the link to be that slow.
+type timekeeper struct {
+	line  Line
+	least leastLead
+	// slow is the lateness that the link is known to explain, and claimed that which is being sounded.
+	slow, claimed time.Duration
+	// owed is how many round trips that still needs. The next must begin at asked or later.
+	owed  int
+	asked time.Duration
+}
+
+// take takes a door's times that came at now, and their round trip. It returns an error if the link must end.
+func (k *timekeeper) take(now, trip time.Duration, t times) error {
+	if k.line.SetDelay(trip / 2); k.least.frozen(now, now-t.now, trip) {
+		k.line.Doubt(true)
+		return errFrozen
+	}
+	if k.owed > 0 && t.last >= k.asked {
+		if k.owed, k.asked = k.owed-1, now; k.owed == 0 {
+			k.slow = k.claimed
+		}
+	}
+	if late := now - t.now - k.least.lead; late <= k.slow+seam.MaxTrail {
+		k.slow, k.owed = min(k.slow, late), 0
+	} else if k.owed == 0 {
+		k.claimed, k.owed, k.asked = late, soundings, now
+	}
+	k.line.Doubt(k.owed > 0)
+	return nil
+}

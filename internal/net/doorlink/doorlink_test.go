@@ -75,6 +75,7 @@ func (l *testLine) Hand(b *seam.Batch) {
 	l.items.Add(int64(len(b.Items)))
 }
 func (l *testLine) SetDelay(d time.Duration) { l.delay.Store(int64(d)) }
+func (l *testLine) Doubt(bool)               {}
 func (l *testLine) Close()                   { l.closed.Store(true) }
 
 func startCore(t testing.TB, calls http.HandlerFunc) *testCore {

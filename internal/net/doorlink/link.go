@@ -37,9 +37,9 @@ type link struct {
 	ended atomic.Bool
 
 	pace atomic.Int64 // a time.Duration
-	// heard is the stopwatch at the other end's last times, and offset how far that
-	// end's stopwatch then seemed ahead.
-	heard, offset atomic.Int64
+	// heard is the stopwatch at the other end's last times, last that end's own, and offset
+	// how far that then seemed ahead.
+	heard, last, offset atomic.Int64
 
 	wake    chan struct{}
 	backlog atomic.Int64 // bytes queued or being written
@@ -116,6 +116,7 @@ func (l *link) readTimes() (times, error) {
 	t, err := l.decoder.readTimes()
 	now := l.stopwatch()
 	l.offset.Store(int64(t.now - now))
+	l.last.Store(int64(t.now)) // after offset, and read before it, so that no echo is older than its last
 	l.heard.Store(int64(now))
 	return t, errors.Join(err, l.socket.SetReadDeadline(l.began.Add(now+deadAfter)))
 }
@@ -182,6 +183,7 @@ func (l *link) write(ctx context.Context, patience func() time.Duration, idle fu
 		l.mutex.Unlock()
 		t := times{now: l.stopwatch(), pace: time.Duration(l.pace.Load())}
 		if l.heard.Load() != 0 {
+			t.last = time.Duration(l.last.Load())
 			t.echo = max(t.now+time.Duration(l.offset.Load()), 0)
 		}
 		head = t.append(head[:0])
