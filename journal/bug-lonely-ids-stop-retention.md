@@ -8,4 +8,4 @@
 | Fix | In the ledger's fifth edition two minutes of agreed time count for as much. A block counts for at most a tick or 100 ms, so no outage uses that up. An operator whose lane has no room is not ready. |
 | Test | `TestALonelyIDIsAbandonedInMinutesOnAQuietNetwork`, `TestOutagesDoNotUseUpALonelyIDsTime`, `TestAnOperatorWhoseLaneHasNoRoomIsNotReady` |
 | Cost | A new edition, peer protocol 4 and data folder 4; each lane restarts once. What f or fewer operators hold is given up sooner if they stay away while the rest go on. The harm is bounded and not gone: `retain` can still be overrun by about four minutes of traffic, and a liar's burst is in the checkpoints for as long. |
-| Tried and failed | Nothing. |
+| Tried and failed | A lane at first restarted for the edition only within 1 s of the clock. A second tester found that at a tick of 1 s it had not begun after four minutes. The bound now grows with the tick: `TestALaneOfAnEarlierReleaseRestartsThoughTheWatermarkTrailsBySomeTicks`. |

@@ -461,6 +461,15 @@ func TestALaneOfAnEarlierReleaseRestartsThoughAllOfItIsFinal(t *testing.T) {
 	}
 }
 
+// At a long tick a healthy watermark never comes within a second of the clock.
+func TestALaneOfAnEarlierReleaseRestartsThoughTheWatermarkTrailsBySomeTicks(t *testing.T) {
+	w := newWorld(t)
+	w.lanes.Finalize(&consensus.Block{Cut: slices.Repeat([]consensus.Tip{{Height: 7, Frontier: start}}, 5)})
+	if w.pass(time.Second + 3*w.lanes.g.Params.Tick.Duration()); !w.lanes.Stranded(0) {
+		t.Error("it does not restart")
+	}
+}
+
 func TestNoVoteTakesALaneFarIntoTheFuture(t *testing.T) {
 	w := newWorld(t)
 	cut := tips(w.round(nothing, all...))

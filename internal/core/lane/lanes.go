@@ -254,7 +254,7 @@ func (l *Lanes) Stranded(limit protocol.Stamp) bool {
 		}
 		top = open[len(open)-1].Height
 	}
-	return top > 0 && !Upgraded(top) && l.now.Clock-l.watermark < protocol.Second
+	return top > 0 && !Upgraded(top) && l.now.Clock-l.watermark < protocol.Second+4*l.g.Latest().Params.Tick
 }
 
 // Synced tells how far the own lane is durable, and so has gone to the peers.
