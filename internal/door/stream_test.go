@@ -261,6 +261,24 @@ func TestAHoleIsReportedAndPassed(t *testing.T) {
 	s.expectError(protocol.CodeNotHeld)
 }
 
+// Nothing would look again once the hole is filled, so its client must ask elsewhere.
+func TestAWatchOfAPositionThatIsYetToBeFetchedIsRefused(t *testing.T) {
+	source, network := doortest.Start(t, nil), doortest.Start(t, nil)
+	txs := signMany(source, 0, 3, 8)
+	source.Seal(txs...)
+	page, err := source.Archive.At(2)
+	if err != nil || network.Archive.Import(page) != nil {
+		t.Fatal("cannot copy the page", err)
+	}
+	for _, back := range network.Desks {
+		back.Match()
+	}
+	network.Join(source.ID(txs[0]), 0)
+	s := connect(t, network)
+	s.send(&protocol.Watch{IDs: []protocol.ID{source.ID(txs[0])}})
+	s.expectRefusal(txs[0], protocol.CodeNotHeld)
+}
+
 func TestARefusalForExpiryDoesNotWaitBehindLookups(t *testing.T) {
 	network := doortest.Start(t, nil)
 	old := signMany(network, 0, 1000, 8)

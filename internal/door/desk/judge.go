@@ -56,6 +56,8 @@ type watched struct {
 	client *Client
 	// forgotten says that the backend may not know the ID though the archive has it.
 	forgotten bool
+	// asked says that its client has had no refusal, and waits for an answer.
+	asked bool
 }
 
 func (j *judge) judge(now time.Duration, batch *seam.Batch) {
@@ -295,7 +297,7 @@ func (j *judge) await(c *Client, id protocol.ID, until protocol.Stamp, forgotten
 		j.refuse(id, protocol.CodeLimit)
 	}
 	c.attend()
-	j.ids, j.watched = append(j.ids, id), append(j.watched, watched{c, forgotten || j.replaying()})
+	j.ids, j.watched = append(j.ids, id), append(j.watched, watched{c, forgotten || j.replaying(), until >= asked})
 }
 
 // replaying reports whether the backend has yet to order again what the archive held at the start.
@@ -312,7 +314,11 @@ func (j *judge) findFinal(cursor uint64) {
 				j.desk.mu.Lock()
 				locked = true
 			}
-			j.watched[i].client.lookUp(lookup{id: j.ids[i], hint: position}, false)
+			l := lookup{id: j.ids[i], hint: position}
+			if position < cursor && j.watched[i].asked {
+				l.orElse = protocol.CodeNotHeld // the cursor will not come back for it
+			}
+			j.watched[i].client.lookUp(l, false)
 		}
 	}
 	if locked {

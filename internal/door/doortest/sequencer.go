@@ -159,6 +159,13 @@ func (s *Sequencer) Positions(ids []protocol.ID, positions []uint64) {
 	}
 }
 
+// Join tells it of a position that its archive need not hold, as a checkpoint does.
+func (s *Sequencer) Join(id protocol.ID, position uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.positions[id] = position
+}
+
 // Draft implements desk.Backend.
 func (s *Sequencer) Draft(frames []desk.Frame) desk.Draft {
 	s.mu.Lock()
