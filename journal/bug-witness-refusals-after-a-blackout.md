@@ -36,6 +36,6 @@ The three networks fill eight cores by themselves. Over three minutes of the run
 | `bounded-time`, short lives | [A fault of the desk](bug-expired-between-door-and-core.md). | Fixed |
 | `bounded-time`, 7.5 s | The wait spanned a pause and then a stop of every separate door. It has not shown in six later runs. | Not traced |
 | `no-advice`, and `client-outcomes` from shedding | [A light load was shed](bug-light-load-shed.md). In the three runs since, only the ballast was. | Fixed |
-| `client-order` | The stamps fit a call that waited behind a refusal while other accounts passed it. It held in the one run since streams keep their order across accounts. | Fixed |
+| `client-order` | The stamps fit a call that waited behind a refusal while other accounts passed it. That is fixed. Of two runs since, one held, and one had six breaches with nine operators, at a load average of 200. | Not traced |
 | `open-door`, `client-outcomes` | Nothing was shed, and calls got `busy` 4 to 7 s after all operators were killed. A build that logged the cause of each `busy`, at most four times a second, showed it with five and nine operators: 417 lines for a feed that trailed by over 2.5 s, 5 for an expiry that passed meanwhile, and 4 for a wait behind a refusal. The feed trailed by up to 9 s, and by 3.5 s with no core restarted, so the doors were right to shut. That run also broke `bounded-time`, `recovery` and `client-order` with nine, and was stopped after four minutes. `-n 5 -faults relapse` alone passes. Every step from a start to a receipt waits for a processor: `TestReceiptsStopForUnderFiveSecondsOnSaturatedProcessors`. | Open |
 | `recovery` | The slower the machine, the longer the ballast takes to send, and the more blocks a new disk must fetch and check: 49,000 after nine minutes. Two that missed the limit had all their positions or reports after 36 and 38 s, and said until then that they were not ready. `TestANewDiskIsReadyInThirtySecondsOnSaturatedProcessors` shows the waits, though not the work. Checking the segments' signatures in batches was written and dropped: they are only 40% of the work. | Open |

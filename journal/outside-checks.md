@@ -37,3 +37,14 @@ Two that held prove little. `clock-jump-kills-lane` [no longer reaches the clock
 | `ts-lookup-never-settles` | Failed in set-up on saturated cores, with an exception that was not kept. Its script catches no refusal. Six runs of a copy that prints the exception all settled, and one on a single core ran out of time. |
 
 `operator-takes-other-networks-folder` ran only as its adapted copy, which held. A stricter copy of `ts-follow-held-by-one-liar` holds, and fails without its fix.
+
+## After the fifth edition (b67cf00)
+
+All 110 ran unchanged, at load averages of 130 to 280 on 32 cores, and 104 held. These did not.
+
+| Check | Result |
+|---|---|
+| `byte-flood` | Shows a bug that is open. |
+| `cut-off-operator-drops-admitted`, `operator-takes-other-networks-folder` | Failed in set-up, as before. Their adapted copies were not run. |
+| `leaderless-halt` | Broke `bounded-time` and `answered`, while the checker itself stalled for up to 288 ms. It held in one more run, on cores of its own. |
+| `handover`, `standard-faults` (seed 948983458) | Broke `bounded-time` and `progress`, while the checker stalled for up to 632 and 321 ms. |

@@ -525,6 +525,29 @@ func TestAHolderIsAskedAsSoonAsItsReadsWorkAgain(t *testing.T) {
 	})
 }
 
+// Its links are up while it opens its archive, so its peers take it for a holder that fails them.
+func TestAHolderIsAskedAsSoonAsALongStartEnds(t *testing.T) {
+	g, blocks := certifiedChain(t, 60, 3)
+	synctest.Test(t, func(t *testing.T) {
+		holders := []*holder{newHolder(t, g, 0, blocks)}
+		for range 4 {
+			holders = append(holders, newHolder(t, g, 0, blocks[49:]))
+		}
+		started := time.Now().Add(3 * time.Minute)
+		holders[0].tamper = func(message []byte) []byte {
+			if time.Now().Before(started) {
+				return nil
+			}
+			return message
+		}
+		exchangeAmong(t, holders...)
+		time.Sleep(time.Until(started) + giveUpAfter)
+		knownbug.Always(t, holders[1].Lacks(1, 60))
+		time.Sleep(2 * banFor)
+		check(t, holders[1].Lacks(1, 60))
+	})
+}
+
 // Nobody has block 32, without which block 31 cannot be proved.
 func TestABlockThatAPeerCannotCopyHidesNoOlderOnes(t *testing.T) {
 	g, blocks := certifiedChain(t, 60, 3)
