@@ -21,5 +21,6 @@ A verdict rests on reading unless it names a run. Tests that only gained cases, 
 | `TestOneFetchServesAllTheBlocks…`, `TestALaneThatGrowsOnAnotherBranch…` | The clock reaches the segments before the verdict; the restart is 2 s ahead, not an hour. | The same demands on fetching, and the same limits. |
 | `TestTheEditionsAgreeUntilALaneReachesTheCap` | Compares with the third edition, not the latest. | As strict for that. The fifth counts time, so its checkpoints must differ. |
 | "Outlasts any outage", in the clients' manual | Now "can outlast". | **Weaker, as the product is.** An ID whose only holder is away for minutes while the rest go on is now abandoned on a quiet network too. It has no receipt. |
+| `TestADiskIsPrunedWhereverItsTablesBegin` | Replaces `TestADiskIsPrunedThoughItsLastTableBeginsInItsSecondFile`. | Stricter. The old case is its first. |
 | The four repairs of 9cd2d65 | | Sound, and none looser. The third digest comes from the product, so it only guards against change. |
 | The tests changed from 6d885d0 to c82f203 | Add cases. | None is looser. |
