@@ -31,4 +31,7 @@ Five operators, on one core each, are offered 3.8 million transactions, far more
 
 Each pair had 4 to 23% fewer receipts with ordered streams. A session has many accounts, and the report does not say how many of the swaps were within one.
 
+Holding a whole stream behind a refusal costs more. In the first 18 s of that workload, three runs each in turn, c82f203 gave 20,000 receipts a second (19,500 to 26,000) and 07a680f gave 14,500 (12,800 to 15,900).
+Other changes lie between the two. On the healthy load they did not differ: both had a p50 of about 134 ms and a p99 of about 184. No promise broke.
+
 A crowd, 21 operators, retention and recovery from a blackout were not measured again.

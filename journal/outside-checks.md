@@ -47,4 +47,4 @@ All 110 ran unchanged, at load averages of 130 to 280 on 32 cores, and 104 held.
 | `byte-flood` | Shows a bug that is open. |
 | `cut-off-operator-drops-admitted`, `operator-takes-other-networks-folder` | Failed in set-up, as before. Their adapted copies were not run. |
 | `leaderless-halt` | Broke `bounded-time` and `answered`, while the checker itself stalled for up to 288 ms. It held in one more run, on cores of its own. |
-| `handover`, `standard-faults` (seed 948983458) | Broke `bounded-time` and `progress`, while the checker stalled for up to 632 and 321 ms. |
+| `handover`, `standard-faults` (seed 948983458) | Broke `bounded-time` and `progress`, while the checker stalled for up to 632 and 321 ms. `handover` held in one more run, on less busy cores. |
