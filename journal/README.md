@@ -139,7 +139,8 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [The third independent check](independent-check-3.md) | Power cuts, lies and new keys under the crowd, on real machines. |
 | [The fourth independent check](independent-check-4.md) | The witness and two runs under load, after the last fixes. |
 | [The fifth independent check](independent-check-5.md) | Every promise under faults, after the fixes of the bugs. |
-| [The sixth independent check](independent-check-6.md) | Ten fresh seeds, and both clients at 5, 9 and 21 operators, after the last fixes. |
+| [The sixth independent check](independent-check-6.md) | Ten fresh seeds, and both clients at 5, 9 and 21 operators. |
+| [The seventh independent check](independent-check-7.md) | The same sizes, after the fifth edition and the fixes to stalled doors. |
 | [Promises of doors and epochs](promises-of-doors-and-epochs.md) | The lists that their first outside tests went by. |
 | [Tests that failed by chance](chance-failures.md) | Premises that tests never made sure of. |
 | [Every fault in one run](fault-runs-on-real-machines.md) | Real power cuts at load, and eleven runs, good and bad. |

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"tidewater/internal/core/pool"
 	"tidewater/internal/door/desk"
 	"tidewater/internal/door/seam"
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -100,4 +102,43 @@ func TestNoStallOfADoorOrACoreLetsALaterTransactionPass(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Every operator reads A, and then B at another door. All but the first are held up with A for longer than
+// the lane waits, and relay it behind B before their own copies come.
+func TestWhatIsRelayedWhileItsDoorStallsKeepsItsPlaceOrIsRefused(t *testing.T) {
+	t.Parallel()
+	direct(t, story(0), func(w *world) {
+		w.clients.stopped = true
+		w.runUntil(2 * second)
+		var doors [][2]*linkedDoor
+		for _, m := range w.machines {
+			doors = append(doors, [2]*linkedDoor{m.process.linkDoor(), m.process.linkDoor()})
+		}
+		w.runUntil(3 * second)
+		for _, pair := range doors[1:] {
+			pair[0].heldUntil = w.now + 2500*ms
+		}
+		w.runUntil(w.now + 1500*ms)
+		a, b := w.fresh(4*second), w.fresh(4*second)
+		for _, pair := range doors {
+			pair[0].read(a)
+		}
+		w.runUntil(w.now + ms)
+		for _, pair := range doors {
+			pair[1].read(b)
+		}
+		w.runUntil(w.now + 4*second)
+		first, firstOrdered := w.judge.positions[a.ID]
+		second, secondOrdered := w.judge.positions[b.ID]
+		if !firstOrdered || !secondOrdered {
+			t.Error("they are not both ordered")
+		}
+		var passed error
+		if _, refused := doors[1][0].refusals[a.ID]; !refused && second < first {
+			passed = errors.New("B passed A, which was not refused")
+		}
+		knownbug.Always(t, passed)
+		w.Storm = w.now
+	})
 }
