@@ -28,6 +28,8 @@ All were on a busy machine of 32 cores. None was made at 9cd0952 to compare.
 
 The three networks fill eight cores by themselves. Over three minutes of the run at ae67d05 their threads ran for 1,348 s of the 1,447 s that there were, and waited 12,268 s for a core.
 
+The seed passed its one run on 32 idle cores at c82f203, and its one run on 20 cores at 648ba2d.
+
 ## What broke
 
 | Check | What is known | State |
