@@ -2,7 +2,6 @@ package node
 
 import (
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"tidewater/internal/door/admit"
@@ -21,9 +20,7 @@ const (
 type queues struct {
 	replica, disk probe
 	blocks        atomic.Int64 // the replica's Backlog, as its last probe found it
-
-	used   time.Duration // of the processors, up to usedAt
-	usedAt time.Time
+	processors    tune.Usage
 }
 
 // probe times one queue, with at most one call in it.
@@ -62,16 +59,6 @@ func (b backend) Strain() admit.Strain {
 	})
 	disk := q.disk.wait(func(call func()) bool { env(b).Synced(call); return true })
 	blocks := time.Duration(q.blocks.Load())
-	return admit.Strain{Queueing: passes*(replica+max(disk-plainSync, 0)) + blocks, Busy: q.processors(),
+	return admit.Strain{Queueing: passes*(replica+max(disk-plainSync, 0)) + blocks, Busy: q.processors.Share(),
 		Room: b.replica.Room(), BytesPerSecond: b.bytesPerSecond(liveHeap()), Listed: b.status.Load().Counts.Listed}
-}
-
-// processors returns the share of its processors that the process has used since the last call.
-func (q *queues) processors() float64 {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // on failure the process looks idle, and its queues still tell
-	now, used := time.Now(), time.Duration(usage.Utime.Nano()+usage.Stime.Nano())
-	share := (used - q.used).Seconds() / max(now.Sub(q.usedAt), time.Millisecond).Seconds() / float64(tune.Cores())
-	q.used, q.usedAt = used, now
-	return share
 }

@@ -1,0 +1,58 @@
+package tune
+
+import (
+	"testing"
+	"time"
+)
+
+const mib = 1 << 20
+
+func TestTheHeapGetsRoomOnlyWhenBusyAndNeverThrashes(t *testing.T) {
+	for _, c := range []struct{ live, most, goal uint64 }{
+		{50, 3400, 100}, {400, 3400, 1600}, {900, 3400, 3400}, {3000, 3400, 4500}, {250, 100, 375}, {900, 500, 1350},
+	} {
+		r := room{most: c.most * mib}
+		r.look(c.live*mib, 0)
+		r.touched = r.wanted
+		if goal := r.goal() / mib; goal != c.goal {
+			t.Errorf("with %d MiB live and room for %d, the goal is %d, not %d", c.live, c.most, goal, c.goal)
+		}
+	}
+}
+
+func TestGarbageGetsOnlyMemoryThatHasBeenTouched(t *testing.T) {
+	r := room{most: 3400 * mib}
+	r.look(400*mib, 0)
+	for touched, want := range map[uint64]uint64{0: 600, 900: 800, 3600: 1600} {
+		r.touched = touched * mib
+		if goal := r.goal() / mib; goal != want {
+			t.Errorf("with %d MiB touched the goal is %d, not %d", touched, goal, want)
+		}
+	}
+}
+
+func TestTouchingMemoryTakesOnlyWhatTradingLeaves(t *testing.T) {
+	const ms = time.Millisecond
+	for _, c := range []struct {
+		share       float64
+		cores       int
+		spent, want time.Duration
+	}{{1, 1, 0, 5 * ms / 2}, {0.25, 1, 0, 25 * ms}, {0.75, 1, 25 * ms, 25 * ms}, {0.5, 8, 0, 50 * ms}, {1, 8, 20 * ms, 20 * ms}} {
+		if got := timeToTouch(c.share, c.spent, c.cores); got != c.want {
+			t.Errorf("%+v: it may take %v of a tick", c, got)
+		}
+	}
+}
+
+func TestWhatClientsLeaveUnreadDoesNotMakeTheHeapBusy(t *testing.T) {
+	var r room
+	for _, c := range []struct {
+		live, unread uint64
+		busy         bool
+	}{{50, 0, false}, {50, 256, false}, {250, 150, false}, {250, 0, false}, {60, 0, false}, {250, 10, true}} {
+		r.look(c.live*mib, c.unread*mib)
+		if r.busy != c.busy {
+			t.Errorf("wrong at %+v", c)
+		}
+	}
+}
