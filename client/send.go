@@ -40,6 +40,10 @@ type Outcome struct {
 	// OutOfOrder means that its position breaks the order of the client's calls, of whatever accounts. The positions
 	// without it are in that order. Batches that name their operators take no part.
 	OutOfOrder bool
+	// ReachedTooFew means that more than f operators could not be reached or refused it. Its position is final,
+	// but may not be fair: the rest saw it first, and could delay it. It is never set for a batch that is
+	// forwarded or names its operators.
+	ReachedTooFew bool
 
 	proof      *proof
 	proofIndex int
@@ -51,7 +55,12 @@ func (o *Outcome) Receipt() (*protocol.Receipt, error) {
 	if o.Err != nil {
 		return nil, o.Err
 	}
-	return o.proof.receipt(o.proofIndex)
+	receipt, err := o.proof.receipt(o.proofIndex)
+	if err != nil {
+		return nil, err
+	}
+	receipt.ReachedTooFew = o.ReachedTooFew
+	return receipt, nil
 }
 
 // Send sends a batch at once and returns without waiting. If it fails, nothing

@@ -234,7 +234,7 @@ func makeEpochVectors() epochVectors {
 	}
 	receipt := func(term int, height uint64) Receipt {
 		entry := Entry{ID: ID{byte(term)}}
-		return Receipt{entry, []Hash{}, l.certify(term, Commit{Result: Result{Height: height, Size: 1, Root: entry.Leaf()}})}
+		return Receipt{Entry: entry, Path: []Hash{}, Certificate: l.certify(term, Commit{Result: Result{Height: height, Size: 1, Root: entry.Leaf()}})}
 	}
 	v.Receipts, v.PastTheSeam = []Receipt{receipt(0, 100), receipt(1, 150), receipt(2, 250)}, receipt(0, 101)
 	return v

@@ -14,6 +14,9 @@ type Receipt struct {
 	Path []Hash `json:"path"`
 	// Certificate is of the block that gave the position, or of any later one.
 	Certificate *Certificate `json:"certificate"`
+	// ReachedTooFew is the submitting client's own note, and no part of the proof or its JSON: more than f
+	// operators did not get the transaction from it, so the position is final but may not be fair.
+	ReachedTooFew bool `json:"-"`
 }
 
 // Verify checks the path and the certificate.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -29,7 +30,8 @@ type statusCommand struct {
 }
 
 func (*statusCommand) Help() string {
-	return "The figures are each operator's own word. It fails if more than f are not ready, or if one says that positions are lost.\n\n" +
+	return "The figures are each operator's own word. It also opens a stream to each, as a client would. " +
+		"It fails if more than f are not ready or open none, or if one says that positions are lost.\n\n" +
 		examples("tidewater status", `tidewater status --json | jq '.[] | select(.state != "ready")'`)
 }
 
@@ -59,6 +61,9 @@ func (c *statusCommand) Run(ctx context.Context, out *console) error {
 	if known := g.Latest().Epoch; slices.ContainsFunc(rows, func(row operatorStatus) bool { return row.Status != nil && row.Status.Epoch > known }) {
 		fmt.Fprintf(out.err, "An operator says that epoch %d is over, so this list may be out of date. Run tidewater committee fetch.\n", known)
 	}
+	if err := checkStreams(ctx, g, rows, c.Timeout); err != nil {
+		return err
+	}
 	states := map[string]int{}
 	for _, row := range rows {
 		states[row.State]++
@@ -69,10 +74,12 @@ func (c *statusCommand) Run(ctx context.Context, out *console) error {
 	} else {
 		err = printStatus(out.out, g, rows, ready)
 	}
-	switch needed := g.N() - g.F(); {
+	switch usable, needed := ready+states["fetching"]+states["lost"], g.N()-g.F(); {
 	case err != nil:
 		return err
-	case ready+states["fetching"]+states["lost"] < needed:
+	case usable < needed && states[noStream] > 0:
+		return fmt.Errorf("clients here can use only %d operators, and a fair position needs %d; have each proxy on the way pass WebSockets", usable, needed)
+	case usable < needed:
 		return fmt.Errorf("%d operators are ready as seen from here, and ordering needs %d", ready, needed)
 	case states["lost"] > 0:
 		return fmt.Errorf("%d operators lack positions that no peer offers; keep every disk and copy that may hold them", states["lost"])
@@ -173,7 +180,7 @@ func printStatus(to io.Writer, g *protocol.Genesis, rows []operatorStatus, ready
 			continue
 		}
 		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%d\t%d ms\t%d/%d\t%+d ms\t%d ms\t%.7s\t%s\n", i, row.Name, row.State, s.Node.View,
-			s.Height, s.Size, s.LagMilliseconds, s.Node.Peers, g.N()-1, row.ClockAhead, row.RoundTrip, printable(s.Commit), s.notes(i))
+			s.Height, s.Size, s.LagMilliseconds, s.Node.Peers, g.N()-1, row.ClockAhead, row.RoundTrip, printable(s.Commit), cmp.Or(printable(row.Error), s.notes(i)))
 	}
 	fmt.Fprintf(table, "\n%s: %d of %d operators are ready; ordering needs %d.\n", g.Name, ready, g.N(), g.N()-g.F())
 	return table.Flush()

@@ -4,9 +4,16 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"tidewater/internal/config"
+	"tidewater/internal/door/doortest"
+	"tidewater/protocol"
 )
 
 func TestStatusTakesNoOtherNodeForAnOperator(t *testing.T) {
@@ -25,5 +32,42 @@ func TestStatusTakesNoOtherNodeForAnOperator(t *testing.T) {
 	}
 	if want := []string{"down", "ready", "ready", "ready", "down"}; !slices.Equal(states, want) {
 		t.Errorf("the states are %v, not %v", states, want)
+	}
+}
+
+// enterProxiedNetwork puts five ready operators behind proxies, of which the first few pass no WebSocket.
+func enterProxiedNetwork(t *testing.T, withoutStreams int) *protocol.Genesis {
+	operators := doortest.Start(t, nil)
+	operators.KeepSealing()
+	draft := protocol.Genesis{Name: operators.Genesis.Name, Operators: slices.Clone(operators.Genesis.Operators)}
+	for i, operator := range draft.Operators {
+		proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: strings.TrimPrefix(operator.ClientURL, "http://")})
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/v1/status" {
+				fmt.Fprintf(w, `{"network":"%s","ready":true,"node":{"operator":%d}}`, operators.Genesis.Network(), i)
+				return
+			}
+			if i < withoutStreams {
+				r.Header.Del("Upgrade")
+			}
+			proxy.ServeHTTP(w, r)
+		}))
+		t.Cleanup(server.Close)
+		draft.Operators[i].ClientURL = server.URL
+	}
+	t.Chdir(t.TempDir())
+	if err := config.WriteJSON("genesis.json", operators.Genesis); err != nil {
+		t.Fatal(err)
+	}
+	return writeGenesis(t, draft)
+}
+
+func TestStatusFailsIfMoreThanFOperatorsOpenNoStream(t *testing.T) {
+	for withoutStreams, want := range []int{0, 0, 1} {
+		enterProxiedNetwork(t, withoutStreams)
+		status, output := runCommand(t, "status", "--timeout", "1m")
+		if status != want || strings.Count(output, noStream) != withoutStreams || strings.Count(output, "opens no WebSocket") != withoutStreams {
+			t.Errorf("with %d that open no stream, the status is %d and the output:\n%s", withoutStreams, status, output)
+		}
 	}
 }

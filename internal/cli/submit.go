@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"io"
+	"strings"
 	"time"
 
 	"tidewater/client"
@@ -72,7 +73,22 @@ func (c *submitCommand) Run(ctx context.Context, out *console) error {
 		return fmt.Errorf("%w\nto learn the outcome later, run: tidewater receipt %s", err, id)
 	}
 	fmt.Fprintf(out.err, "%s, after %v\n", summarize(g, receipt), time.Since(began).Round(time.Millisecond))
+	if receipt.ReachedTooFew {
+		out.warn(tooFewWarning(g, session.Status()))
+	}
 	return out.printJSON(receipt)
+}
+
+// tooFewWarning is no error, since a caller who saw one might sign the ordered transaction again.
+func tooFewWarning(g *protocol.Genesis, nodes []client.NodeStatus) string {
+	lines := []string{fmt.Sprintf("the position is final, but may not be fair: fewer than %d of the %d operators took the transaction "+
+		"from this machine, so those saw it first and could delay it", g.N()-g.F(), g.N())}
+	for _, node := range nodes {
+		if node.Err != nil {
+			lines = append(lines, node.URL+": "+printable(node.Err.Error()))
+		}
+	}
+	return strings.Join(lines, "\n  ")
 }
 
 func (c *submitCommand) lifetime(g *protocol.Genesis) time.Duration {

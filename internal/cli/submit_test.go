@@ -124,3 +124,19 @@ func TestSubmitSignsByTheOperatorsClocks(t *testing.T) {
 		t.Errorf("got status %d and: %s", status, output)
 	}
 }
+
+func TestSubmitWarnsIfItReachedTooFewOperatorsUnlessItChoseARelay(t *testing.T) {
+	for _, test := range []struct {
+		missed        int
+		relay, warned bool
+	}{{missed: 1}, {missed: 4, warned: true}, {missed: 4, relay: true}} {
+		g, arguments := enterProxiedNetwork(t, test.missed), []string{"submit", "cancel 1"}
+		if test.relay {
+			arguments = append(arguments, "--via", g.Operators[4].ClientURL)
+		}
+		status, output := runCommand(t, arguments...)
+		if status != 0 || strings.Contains(output, "may not be fair") != test.warned || strings.Contains(output, g.Operators[0].ClientURL) != test.warned {
+			t.Errorf("%+v gave status %d and: %s", test, status, output)
+		}
+	}
+}

@@ -25,6 +25,17 @@ export interface Receipt {
   readonly certificate: Certificate;
   /** `submit` sets it if the position breaks the order of the client's calls, of whatever accounts. The receipts without it are in that order. */
   readonly outOfOrder?: true;
+  /**
+   * `submit` sets it if more than f operators could not be reached or refused the transaction. The position is final,
+   * but may not be fair: the rest saw it first, and could delay it. It is never set with `relays`.
+   */
+  readonly reachedTooFew?: true;
+}
+
+/** @internal Adds one of the client's own marks. They stay out of the JSON, where verifiers would refuse their keys. */
+export function marked(receipt: Receipt, mark: "outOfOrder" | "reachedTooFew"): Receipt {
+  const { version, entry, path, certificate } = receipt;
+  return Object.defineProperty({ ...receipt, [mark]: true }, "toJSON", { value: () => ({ version, entry, path, certificate }) });
 }
 
 export interface FeedEntry extends Entry {

@@ -5,7 +5,8 @@ import { MAX_FRAME_BYTES, MAX_FRAME_ITEMS, type NodeFrame } from "./frames.js";
 import { type Link, type Listener, type Nodes, STAMPS_PER_MS } from "./nodes.js";
 import { overtaken } from "./order.js";
 import { Outbox, SWEEP_MS, WATCHERS } from "./outbox.js";
-import { openReceipts, type Receipt } from "./proof.js";
+import { marked, openReceipts, type Receipt } from "./proof.js";
+import { reachedTooFew } from "./reach.js";
 import { Releases, stalled } from "./releases.js";
 import { Throttle } from "./throttle.js";
 import type { Transaction } from "./transaction.js";
@@ -185,7 +186,8 @@ export class Sender implements Listener {
     // A node that was asked later has beaten them. They may only have lost a race, but then it is as good a choice.
     if (!firstAsked.includes(link) && watchers.has(link)) for (const slow of firstAsked) slow.avoid();
     const repeat = Number(receipt.entry.time) / STAMPS_PER_MS < pending.flight.madeAt + leadMs - REPEAT_SLACK_MS;
-    if (!repeat && !this.#outbox.order.place(pending, receipt.entry.position)) receipt = { ...receipt, outOfOrder: true };
+    if (!repeat && !this.#outbox.order.place(pending, receipt.entry.position)) receipt = marked(receipt, "outOfOrder");
+    if (reachedTooFew(this.nodes, pending, link)) receipt = marked(receipt, "reachedTooFew");
     this.#forget(pending);
     for (const caller of pending.callers) caller.resolve(receipt);
   }

@@ -1,0 +1,83 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"tidewater/client"
+	"tidewater/protocol"
+)
+
+func reachedTooFew(t *testing.T, c *client.Client, tx protocol.Tx) bool {
+	t.Helper()
+	receipt, err := c.Submit(within(t), tx)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return receipt.ReachedTooFew
+}
+
+func TestACallerIsToldOnlyIfMoreThanFOperatorsAreMissed(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		down    []int
+		forward bool
+		told    bool
+	}{
+		"all are up":          {},
+		"f are down":          {down: []int{4}},
+		"f+1 are down":        {down: []int{3, 4}, told: true},
+		"one is up":           {down: []int{1, 2, 3, 4}, told: true},
+		"it chose to forward": {down: []int{1, 2, 3, 4}, forward: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFakeNetwork(t, 5)
+			for _, operator := range test.down {
+				f.set(conduct{down: true}, operator)
+			}
+			c, err := client.New(client.Config{Genesis: f.genesis, Forward: test.forward})
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer c.Close()
+			// The first call is made before any connection, and the last is a repeat, which is answered at once.
+			first := f.tx(t)
+			for i, tx := range []protocol.Tx{first, f.tx(t), first} {
+				if told := reachedTooFew(t, c, tx); told != test.told {
+					t.Errorf("call %d has ReachedTooFew %v", i, told)
+				}
+			}
+		})
+	}
+}
+
+func TestOperatorsThatRefuseATransactionAreNotReached(t *testing.T) {
+	t.Parallel()
+	f := newFakeNetwork(t, 5)
+	f.set(conduct{swallow: true})
+	f.set(conduct{refuse: protocol.CodeBusy}, 3, 4)
+	c, txs, outcomes := f.dial(t, client.Config{}), []protocol.Tx{f.tx(t)}, make(chan client.Outcome, 1)
+	if err := c.Send(client.Batch{Txs: txs, Done: func(done []client.Outcome) { outcomes <- done[0] }}); err != nil {
+		t.Fatal(err)
+	}
+	eventually(t, "both have refused", func() bool { return client.Refusers(c) == 2 })
+	f.order(txs)
+	if outcome := <-outcomes; outcome.Err != nil || !outcome.ReachedTooFew {
+		t.Errorf("the outcome is %+v", outcome)
+	}
+}
+
+func TestOperatorsThatAnswerNoProbeAreNotReached(t *testing.T) {
+	t.Parallel()
+	f := newFakeNetwork(t, 5)
+	c := f.dial(t, client.Config{})
+	source := client.HoldSource(c)
+	one, other := (source+1)%5, (source+2)%5
+	f.set(conduct{frozen: true}, one, other)
+	client.Sleep(c, time.Hour)
+	eventually(t, "both are overdue", func() bool { nodes := c.Status(); return !nodes[one].Healthy && !nodes[other].Healthy })
+	if !reachedTooFew(t, c, f.tx(t)) {
+		t.Error("the caller is not told")
+	}
+}

@@ -1,0 +1,18 @@
+// An operator that does not get a transaction from its client learns of it from the others, when they choose.
+// If more than f are missed, one of them is honest, and the promises on order no longer protect the caller.
+import type { Pending } from "./flight.js";
+import type { Link, Nodes } from "./nodes.js";
+
+/** Reports whether more than f operators had no copy, refused it or leave a probe unanswered, as `from` proves its position. */
+export function reachedTooFew({ relayed, links, faulty }: Nodes, { flight, refusers, takers }: Pending, from: Link): boolean {
+  if (relayed) return false;
+  // Once an earlier copy was probably admitted, the refusal of a later one says little.
+  const taken = (takers?.size ?? 0) > faulty;
+  let missed = 0;
+  for (const link of links) {
+    const silent = link.stream !== undefined && link !== from && !link.speaking;
+    const refused = !taken && refusers?.has(link) === true && !takers?.has(link);
+    if (!flight.wrote.has(link) || silent || refused) missed++;
+  }
+  return missed > faulty;
+}
