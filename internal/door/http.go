@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net/http"
 	"net/netip"
-	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -25,7 +24,7 @@ func (d *Door) routes() http.Handler {
 	mux.HandleFunc("GET "+protocol.StreamPath, d.serveStream)
 	mux.HandleFunc("POST /v1/transactions", d.serveSubmission)
 	mux.Handle("GET /v1/doors", answer.Call(d.getDoors))
-	mux.Handle("GET /health/live", answer.Call(func(*http.Request) (any, error) { return map[string]bool{"live": true}, nil }))
+	mux.Handle("/health/live", answer.Call(func(*http.Request) (any, error) { return map[string]bool{"live": true}, nil }))
 	mux.HandleFunc("/", d.passToDesk)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Every answer is public, and nothing rests on cookies.
@@ -35,10 +34,10 @@ func (d *Door) routes() http.Handler {
 			return
 		}
 		defer d.calls.RUnlock()
-		switch badQuery := checkQuery(r.URL.RawQuery); {
-		case r.Method == http.MethodOptions:
+		switch badQuery := checkQuery(r); {
+		case isPreflight(r):
 			w.Header().Set("Access-Control-Allow-Methods", "GET, POST")
-			w.Header().Set("Access-Control-Allow-Headers", "Content-Type")
+			w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
 			w.Header().Set("Access-Control-Max-Age", "86400")
 			w.WriteHeader(http.StatusNoContent)
 		case isRead(r) && !d.meters.call(d.meters.key(addressOf(r)), d.config.Now()):
@@ -51,18 +50,10 @@ func (d *Door) routes() http.Handler {
 	})
 }
 
-// checkQuery refuses what url.URL.Query would pass over, and so leave a parameter at its default.
-func checkQuery(query string) error {
-	values, err := url.ParseQuery(query)
-	if err != nil {
-		return protocol.Errorf(protocol.CodeMalformed, "the query: %.100v", err)
-	}
-	for name, given := range values {
-		if len(given) > 1 {
-			return protocol.Errorf(protocol.CodeMalformed, "the query gives %.40q more than once", name)
-		}
-	}
-	return nil
+// isPreflight reports whether a request only asks which calls are allowed. Balancers probe with
+// OPTIONS too, but without a browser's header, and must get the path's own answer.
+func isPreflight(r *http.Request) bool {
+	return r.Method == http.MethodOptions && (r.Header.Get("Access-Control-Request-Method") != "" || strings.HasPrefix(r.URL.Path, "/v1/"))
 }
 
 // isRead reports whether a call is charged to its address. Trading and health checks are not.
@@ -98,6 +89,7 @@ func (d *Door) passToDesk(w http.ResponseWriter, r *http.Request) {
 	}
 	r.Header.Set(seam.AddressHeader, strconv.FormatUint(uint64(d.meters.key(addressOf(r))), 10))
 	r.Header.Set(seam.StreamsHeader, strconv.FormatInt(d.open.Load(), 10))
+	r.Header.Set(seam.UnchunkedHeader, strconv.FormatBool(!r.ProtoAtLeast(1, 1)))
 	d.config.Calls.ServeHTTP(w, r)
 }
 

@@ -74,13 +74,13 @@ func (n *node) staffSummary() any {
 func serveAdmin(ctx context.Context, listener net.Listener, registry *prometheus.Registry, calls http.Handler, status func() any) error {
 	mux := http.NewServeMux()
 	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-	mux.Handle("GET /health/ready", calls)
-	mux.Handle("GET /health/serving", calls)
-	mux.Handle("GET /health/live", answer.Call(func(*http.Request) (any, error) { return map[string]bool{"live": true}, nil }))
+	mux.Handle("/health/ready", answer.WithoutQuery(calls))
+	mux.Handle("/health/serving", answer.WithoutQuery(calls))
+	mux.Handle("/health/live", answer.WithoutQuery(answer.Call(func(*http.Request) (any, error) { return map[string]bool{"live": true}, nil })))
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	mux.Handle("GET /status", answer.Call(func(*http.Request) (any, error) { return status(), nil }))
+	mux.Handle("GET /status", answer.WithoutQuery(answer.Call(func(*http.Request) (any, error) { return status(), nil })))
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, BaseContext: func(net.Listener) context.Context { return ctx }}
 	server.SetKeepAlivesEnabled(false) // or a scraper that leaks connections would use up the files that the log needs
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()

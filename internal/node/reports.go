@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"math"
 	"net/http"
 	"time"
@@ -133,9 +134,14 @@ func (n *node) serveReports(w http.ResponseWriter, r *http.Request) {
 		answer.Error(w, err)
 		return
 	}
+	export := func(body io.Writer) error { return n.export(body, from, to, partial != 0) }
+	if err := answer.StateLength(w, r, export); err != nil {
+		answer.Error(w, err)
+		return
+	}
 	w.Header().Set("Content-Type", "application/octet-stream")
 	body := &output{ResponseWriter: w}
-	if err := n.export(body, from, to, partial != 0); err != nil && !body.begun {
+	if err := export(body); err != nil && !body.begun {
 		answer.Error(w, err)
 	} else if err != nil {
 		n.Logger.Info("an export of reports was cut short", "error", err)
@@ -160,7 +166,7 @@ func (n *node) awaitBlock(ctx context.Context, height uint64) {
 	}
 }
 
-func (n *node) export(body *output, from, to uint64, partial bool) error {
+func (n *node) export(body io.Writer, from, to uint64, partial bool) error {
 	out, next := history.NewWriter(body), from
 	reach := func(height uint64) error {
 		if height == next || partial {

@@ -45,12 +45,18 @@ func Coded(err error) *protocol.Error {
 
 // JSON sends body.
 func JSON(w http.ResponseWriter, status int, body any) {
+	text, err := json.Marshal(body)
+	if err != nil {
+		Error(w, err)
+		return
+	}
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(Timeout))
 	w.Header().Set("Content-Type", "application/json")
 	// A cache may keep a 404 or a 410 unless told not to, and what is missing now may be there in a moment.
 	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("Content-Length", strconv.Itoa(len(text)+1))
 	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(body) // it fails only if the client has gone
+	_, _ = w.Write(append(text, '\n')) // it fails only if the client has gone
 }
 
 // ErrorBody is the JSON of a failure.

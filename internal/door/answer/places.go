@@ -110,8 +110,17 @@ func (p *place) Write(b []byte) (n int, err error) {
 	p.places.mu.Lock()
 	p.waited, p.writing = p.waited+time.Since(p.writing), time.Time{}
 	p.places.mu.Unlock()
-	if err == nil && p.places.Turn != nil {
-		p.endTurn, err = p.places.Turn(p.ctx, p.address)
+	if err == nil {
+		err = p.nextTurn()
 	}
 	return n, err
+}
+
+// nextTurn lets other answers work, and waits for leave to go on.
+func (p *place) nextTurn() (err error) {
+	p.rest()
+	if err = p.ctx.Err(); err == nil && p.places.Turn != nil {
+		p.endTurn, err = p.places.Turn(p.ctx, p.address)
+	}
+	return err
 }

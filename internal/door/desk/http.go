@@ -21,8 +21,8 @@ func (d *Desk) Handler() http.Handler {
 	mux.Handle("GET /v1/genesis", answer.Call(func(*http.Request) (any, error) { return d.config.Genesis, nil }))
 	mux.Handle("GET "+protocol.CommitteesPath+"/{epoch}", answer.Call(d.getHandover))
 	mux.Handle("GET /v1/status", answer.Call(d.getStatus))
-	mux.Handle("GET /health/ready", answer.Call(d.getReady))
-	mux.Handle("GET /health/serving", answer.Call(d.getServing))
+	mux.Handle("/health/ready", answer.Call(d.getReady))
+	mux.Handle("/health/serving", answer.Call(d.getServing))
 	mux.Handle("/", answer.Call(func(r *http.Request) (any, error) {
 		failure := protocol.Errorf(protocol.CodeMalformed, "there is no call %s %.100q; start with GET /v1/status", r.Method, r.URL.Path)
 		return answer.WithStatus{Status: http.StatusNotFound, Body: answer.ErrorBody(failure)}, nil

@@ -43,7 +43,10 @@ func (d *Dialer) Calls() *Calls {
 		Rewrite: func(r *httputil.ProxyRequest) {
 			r.Out.URL.Scheme, r.Out.URL.Host = "http", "core"
 			// The desk needs no other header, and a client could have had these dropped by naming them in Connection.
-			r.Out.Header = http.Header{seam.AddressHeader: r.In.Header[seam.AddressHeader], seam.StreamsHeader: r.In.Header[seam.StreamsHeader]}
+			r.Out.Header = http.Header{}
+			for _, name := range []string{seam.AddressHeader, seam.StreamsHeader, seam.UnchunkedHeader} {
+				r.Out.Header[name] = r.In.Header[name]
+			}
 		},
 		ErrorLog: slog.NewLogLogger(d.config.Logger.Handler(), slog.LevelDebug),
 		ErrorHandler: func(w http.ResponseWriter, _ *http.Request, err error) {

@@ -1,0 +1,35 @@
+package door
+
+import (
+	"net/http"
+
+	"tidewater/internal/door/answer"
+	"tidewater/protocol"
+)
+
+// adviceParameter asks for Advice frames, which every stream gets.
+const adviceParameter = "advice"
+
+// parameters lists, by path, the query parameters of every call that has any.
+var parameters = map[string][]string{
+	protocol.StreamPath: {protocol.QuietParameter, protocol.BlocksParameter, protocol.OrderedParameter, adviceParameter},
+	"/v1/transactions":  {"wait", "timeout_ms", "forward"},
+	"/v1/feed":          {"from", "limit"},
+	"/v1/reports":       {"from", "to", "partial"},
+}
+
+// checkQuery refuses a query of which the call would ignore a part.
+func checkQuery(r *http.Request) error {
+	if err := answer.CheckQuery(r, parameters[r.URL.Path]...); err != nil || r.URL.Path != protocol.StreamPath {
+		return err
+	}
+	for name, given := range r.URL.Query() {
+		if name == adviceParameter && given[0] != "1" {
+			return protocol.Errorf(protocol.CodeMalformed, "advice can only be 1: every stream gets it")
+		}
+		if given[0] != "0" && given[0] != "1" {
+			return protocol.Errorf(protocol.CodeMalformed, "%s must be 0 or 1, not %.40q", name, given[0])
+		}
+	}
+	return nil
+}

@@ -1,0 +1,65 @@
+package test
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+
+	"tidewater/internal/config"
+	"tidewater/internal/localnet"
+	"tidewater/internal/store/history"
+)
+
+// askAsAProxy makes a call in HTTP/1.0, as nginx and HAProxy's probes do by default.
+func askAsAProxy(t *testing.T, method, url, path string) (status int, length int64, body string) {
+	t.Helper()
+	conn, err := new(net.Dialer).DialContext(within(t), "tcp", strings.TrimPrefix(url, "http://"))
+	must(t, err)
+	defer conn.Close()
+	fmt.Fprintf(conn, "%s %s HTTP/1.0\r\n\r\n", method, path)
+	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+	must(t, err)
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	must(t, err)
+	return response.StatusCode, response.ContentLength, string(text)
+}
+
+func TestProxiesWithTheirDefaultsGetTrueAnswers(t *testing.T) {
+	t.Parallel()
+	n := startNetworkWith(t, localnet.Options{Operators: 5, Doors: 1}, func(*localnet.Network) {})
+	succeed(t, n.dir, "submit", "first")
+	core, err := config.Load(n.ConfigPath(0), config.Settings{})
+	must(t, err)
+	own, door := n.Genesis.Operators[0].ClientURL, doorSettings(t, n.Network, 0, 0)
+	probe := func(want int) {
+		for _, url := range []string{own, door.URL, core.AdminListen, door.AdminListen} {
+			eventually(t, fmt.Sprint(url, " answers OPTIONS with ", want), func() bool {
+				status, _, _ := askAsAProxy(t, http.MethodOptions, url, "/health/serving")
+				return status == want
+			})
+		}
+	}
+	probe(http.StatusOK)
+
+	// Without a length, the end of the connection would pass for the end of the answer.
+	n.await(t, 0, "/v1/feed", http.StatusOK, "")
+	for _, url := range []string{own, door.URL} {
+		for _, path := range []string{"/v1/reports", "/v1/reports?partial=1", "/v1/feed"} {
+			status, length, body := askAsAProxy(t, http.MethodGet, url, path)
+			if status != http.StatusOK || length != int64(len(body)) {
+				t.Errorf("%s%s: status %d, and a length of %d for %d bytes", url, path, status, length, len(body))
+			} else if path != "/v1/feed" {
+				must(t, history.Read(strings.NewReader(body), n.Genesis, func(history.Block) error { return nil }))
+			}
+		}
+	}
+
+	must(t, n.Stop(3))
+	must(t, n.Stop(4))
+	probe(http.StatusServiceUnavailable)
+}
