@@ -8,6 +8,7 @@ import (
 
 	"tidewater/client"
 	"tidewater/protocol"
+	"tidewater/protocol/advice"
 )
 
 // heldBack sends a batch and returns how many of it were refused unsent. The rest must be ordered.
@@ -117,5 +118,44 @@ func TestALoadTestCanIgnoreAdvice(t *testing.T) {
 	hear(c)
 	if count := heldBack(t, c, f.sign(t, 20, 8, 20*time.Second)); count != 0 {
 		t.Errorf("%d were held back", count)
+	}
+}
+
+// crowdWindow has the operators refuse a call as busy, and then fills the smallest window with calls that they keep.
+func crowdWindow(t *testing.T, f *fakeNetwork, c *client.Client) {
+	t.Helper()
+	txs := f.sign(t, advice.WindowFloor, 8, 20*time.Second)
+	f.set(conduct{swallow: true})
+	send(t, c, client.Batch{Txs: txs})
+	refused := f.tx(t)
+	f.set(conduct{swallow: true, spurn: refused.ID(f.genesis.Network())})
+	if _, err := c.Submit(within(t), refused); protocol.CodeOf(err) != protocol.CodeBusy || errors.Is(err, client.ErrNotSent) {
+		t.Fatalf("a refused call ended with %v", err)
+	}
+}
+
+func TestACallBeyondTheWindowEndsAsBusyAndIsNotSent(t *testing.T) {
+	f := newFakeNetwork(t, 5)
+	c, tx := f.dial(t, client.Config{}), f.tx(t)
+	crowdWindow(t, f, c)
+	_, err := c.Submit(within(t), tx)
+	if refused, ok := errors.AsType[*client.RefusedError](err); !ok || !errors.Is(err, client.ErrNotSent) || refused.Count != 0 || protocol.CodeOf(err) != protocol.CodeBusy {
+		t.Fatalf("it ended with %v", err)
+	}
+	hear(c)
+	for _, frame := range f.received(0) {
+		if slices.Equal(frame.Txs[0], tx) {
+			t.Error("it was sent")
+		}
+	}
+}
+
+func TestALoadTestHasNoWindow(t *testing.T) {
+	f := newFakeNetwork(t, 5)
+	c := f.dial(t, client.Config{IgnoreAdvice: true})
+	crowdWindow(t, f, c)
+	f.set(conduct{})
+	if _, err := c.Submit(within(t), f.tx(t)); err != nil {
+		t.Error(err)
 	}
 }

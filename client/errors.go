@@ -22,8 +22,11 @@ var (
 	// ErrOvertaken ends a transaction that has no receipt though a later call of its account
 	// has one. It was not sent again, since it could only come after that one. It wraps ErrNoReceipt.
 	ErrOvertaken = fmt.Errorf("not sent again, since a later call of its account is ordered: %w", ErrNoReceipt)
+	// ErrNotSent ends a call at once that the client held back in an overload: too many of its calls were
+	// open, or the account was over the operators' advice. This call sent nothing, though an earlier one
+	// may have sent the same bytes. It is a *RefusedError with the code busy and a Count of zero.
+	ErrNotSent error = &RefusedError{Code: protocol.CodeBusy}
 
-	errHeldBack   = &RefusedError{Code: protocol.CodeBusy}
 	errConnecting = errors.New("no answer yet")
 )
 
@@ -31,8 +34,7 @@ var (
 // receipt. It wraps the *protocol.Error that most of them gave.
 type RefusedError struct {
 	Code protocol.Code
-	// Count is how many nodes refused. It is zero if the client did not send the
-	// transaction: they had asked it to hold its account back.
+	// Count is how many nodes refused. It is zero in ErrNotSent.
 	Count int
 
 	skew time.Duration // by which the clock that Sign goes by is ahead of the nodes'
@@ -40,7 +42,7 @@ type RefusedError struct {
 
 func (e *RefusedError) Error() string {
 	if e.Count == 0 {
-		return fmt.Sprintf("not sent, on the operators' advice: %v", e.Code.Err())
+		return fmt.Sprintf("not sent: %v: the network is overloaded or stalled; try again later", e.Code)
 	}
 	if aboutTheClock(e.Code) && e.skew.Abs() > maxSkew {
 		return fmt.Sprintf("refused by %d of the nodes: %v (this machine's clock is off by %v from theirs)", e.Count, e.Code.Err(), e.skew.Round(time.Second))

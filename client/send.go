@@ -64,8 +64,8 @@ func (o *Outcome) Receipt() (*protocol.Receipt, error) {
 }
 
 // Send sends a batch at once and returns without waiting. If it fails, nothing
-// was sent and Done is never called. In an overload, what an account sends beyond
-// the operators' advice is left out of the frame, and ends with a RefusedError.
+// was sent and Done is never called. In an overload, a batch beyond the client's window ends with
+// ErrNotSent. So does what an account sends beyond the operators' advice, and the rest of its batch is sent.
 //
 // The batch follows those of earlier Send and Submit calls on every connection. While no
 // node can be reached it waits, until it expires.
@@ -96,11 +96,15 @@ func (c *Client) start(f *flight) error {
 		return ErrFull
 	}
 	f.created = time.Now()
-	f.born = c.clock(f.created)
+	f.awaited, f.born = f.created, c.clock(f.created)
 	c.attend(f.created)
 	c.open += len(f.items)
 	signal(c.woken)
-	if c.holdBack(f); f.open == 0 {
+	c.holdBack(f)
+	if f.open < len(f.items) {
+		signal(c.shed)
+	}
+	if f.open == 0 {
 		return nil
 	}
 	c.join(f)
@@ -168,7 +172,7 @@ func (c *Client) newFlight(batch Batch) (*flight, error) {
 	rest := f.frame.plain[protocol.SubmitOverhead:]
 	f.firstExpiry = protocol.MaxStamp
 	for i, tx := range batch.Txs {
-		id, _ := tx.Names(c.genesis.Network())
+		id := tx.ID(c.genesis.Network())
 		f.items[i] = item{flight: f, index: int32(i), id: id, tx: rest[:len(tx)]}
 		f.firstExpiry, f.lastExpiry = min(f.firstExpiry, id.Expiry()), max(f.lastExpiry, id.Expiry())
 		rest = rest[len(tx):]

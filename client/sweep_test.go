@@ -173,7 +173,7 @@ func TestWhatExpiredUnsentIsAskedForAndNotCalledExpired(t *testing.T) {
 }
 
 func TestABacklogForARelayIsNotHeldToThePaceOfRetries(t *testing.T) {
-	const calls = 3 * retriesPerSweep
+	const calls = 3 * resendCredit
 	c := unconnected(Config{Patience: time.Hour, MaxPending: calls, Forward: true, Relays: []string{"relay"}})
 	l := &link{client: c}
 	c.links = []*link{l}

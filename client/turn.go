@@ -54,11 +54,16 @@ func (c *Client) leaveTurn(it *item) {
 	}
 }
 
+// orderedBefore reports whether an entry was given for an earlier call than f. A relay's clock
+// may only make that rarer, or it could switch the marks off.
+func (c *Client) orderedBefore(f *flight, entry *protocol.Entry) bool {
+	return entry.Time < f.born-protocol.SpanOf(max(c.skew, 0))-repeatSlack
+}
+
 // place notes the position of an open item, and reports whether it keeps the order of the client's calls.
 func (c *Client) place(it *item, entry *protocol.Entry) bool {
 	a := it.account
-	// A relay's clock may only make that rarer, or it could switch the marks off.
-	if a == nil || entry.Time < it.flight.born-protocol.SpanOf(max(c.skew, 0))-repeatSlack {
+	if a == nil || c.orderedBefore(it.flight, entry) {
 		return true
 	}
 	if a.open > 1 {

@@ -61,6 +61,7 @@ func (c *checker) readTxs(ctx context.Context) error {
 }
 
 func (r *row) hear(tx *record.Tx) {
+	r.notSent = tx.NotSent
 	r.recorded, r.kind, r.outcome, r.site = true, tx.Kind, tx.Outcome, int16(tx.Site)
 	r.scheduled, r.sent, r.answered = tx.Scheduled, tx.Sent, tx.Answered
 	r.lateMicros, r.index = int32(min((tx.Sent-tx.Due).Microseconds(), math.MaxInt32)), uint16(tx.Index)

@@ -130,6 +130,9 @@ func countOutcome(f *report.Figures, r *row) {
 		f.ReceiptsVerified++
 	case record.Refused:
 		f.Refused++
+		if r.notSent {
+			f.NotSent++
+		}
 	case record.Unanswered:
 		f.Unanswered++
 	}

@@ -37,7 +37,7 @@ func waitsOf(s *story, wait func(*record.Tx) time.Duration) *report.Report {
 	for i := range s.txs {
 		tx := &s.txs[i]
 		if tx.Answered = tx.Scheduled + wait(tx); tx.Answered == tx.Scheduled {
-			tx.Outcome = record.Refused
+			tx.Outcome, tx.NotSent = record.Refused, tx.Frame%2 == 0
 		}
 	}
 	return s.judge()
@@ -50,8 +50,8 @@ func TestRefusalIsAnInfiniteWait(t *testing.T) {
 		}
 		return 400 * ms
 	})
-	if r.Refused != 10 || r.Latency != (report.Spread{P50: 400, P99: 400, Max: report.Infinite}) {
-		t.Errorf("%d refused, waits %+v", r.Refused, r.Latency)
+	if r.Refused != 10 || r.NotSent != 5 || r.Phases[1].NotSent != 5 || r.Latency != (report.Spread{P50: 400, P99: 400, Max: report.Infinite}) {
+		t.Errorf("%d refused, of which %d not sent; waits %+v", r.Refused, r.NotSent, r.Latency)
 	}
 	if r.Phases[0].Latency.Max != 400 || r.Phases[1].Latency.P99 != report.Infinite || r.Timeline[13].Missed != 10 {
 		t.Errorf("phases %+v and %+v", r.Phases[0].Latency, r.Phases[1].Latency)

@@ -42,7 +42,7 @@ type row struct {
 	site                      int16
 	kind                      record.Kind
 	outcome                   record.Outcome
-	recorded                  bool
+	recorded, notSent         bool
 }
 
 func (r *row) wellBehaved() bool { return r.recorded && r.kind.WellBehaved() }

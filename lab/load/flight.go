@@ -129,6 +129,7 @@ func (f *flight) settle(outcomes []client.Outcome, members []int) {
 		}
 		tx := f.txs[member]
 		f.chances[member]--
+		notSent, first := errors.Is(outcome.Err, client.ErrNotSent), members == nil && len(tx.Legs) <= 1
 		switch {
 		case outcome.Err == nil:
 			f.chances[member] = 0
@@ -142,9 +143,13 @@ func (f *flight) settle(outcomes []client.Outcome, members []int) {
 			}
 		case errors.Is(outcome.Err, crowd.ErrUnasked):
 			tx.Outcome = record.Unasked
+		case notSent && (tx.NotSent || first):
+			tx.Outcome, tx.Answered = record.Refused, now+g.relayHop(tx)
+		case notSent: // a retry that was held back says nothing of the attempts that left
 		case refusal(outcome.Err):
 			tx.Outcome, tx.Answered = record.Refused, now+g.relayHop(tx)
 		}
+		tx.NotSent = notSent && (tx.NotSent || first)
 		if f.chances[member] == 0 {
 			settled = append(settled, tx)
 		}

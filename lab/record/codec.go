@@ -121,6 +121,7 @@ func walkTx(c *codec, tx *Tx) {
 	c.names(&tx.ID, &tx.Ref)
 	number(c, &tx.Kind)
 	number(c, &tx.Outcome)
+	c.flag(&tx.NotSent)
 	c.flag(&tx.Relayed)
 	number(c, &tx.Site)
 	number(c, &tx.Account)

@@ -122,6 +122,7 @@ type Tx struct {
 	ID, Ref   [32]byte
 	Kind      Kind
 	Outcome   Outcome
+	NotSent   bool   // it was Refused by its own client, and no attempt left
 	Relayed   bool   // went through its site's relay
 	Site      int    // index into Workload.Sites
 	Account   uint64 // the lab's number for the account

@@ -91,6 +91,7 @@ type Figures struct {
 	Sent             uint64  `json:"sent"`
 	ReceiptsVerified uint64  `json:"receipts_verified"`
 	Refused          uint64  `json:"refused"`
+	NotSent          uint64  `json:"not_sent"` // those of Refused that their clients held back
 	Unanswered       uint64  `json:"unanswered"`
 	TxPerS           float64 `json:"tx_per_s"` // verified receipts
 	Latency          Spread  `json:"latency_ms"`

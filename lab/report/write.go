@@ -59,6 +59,9 @@ func (r *Report) Print(w io.Writer) {
 		r.OperatorCPU, r.OperatorBytesIn, r.OperatorPeakRSS, r.GeneratorLateP99)
 	say("frames", "%s stamped late; %s transactions ahead of an earlier one of their own client",
 		percent(r.LateStampShare), count(r.OwnOrderInversions))
+	if r.NotSent > 0 {
+		say("not sent", "%s of the %s refused were held back by their clients", count(r.NotSent), count(r.Refused))
+	}
 	if len(r.Races) > 0 {
 		say("races won", "%s", races(r.Races))
 	}
