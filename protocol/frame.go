@@ -54,6 +54,10 @@ const (
 	KindAdvice      FrameKind = 135
 	KindDoors       FrameKind = 136
 	KindMoved       FrameKind = 137
+
+	// No node sends these yet. See the package's doc.
+	KindBundleReceipts FrameKind = 138
+	KindBundlePage     FrameKind = 139
 )
 
 // Frame is one of *Submit, *Watch and *Follow from a client, or *Hello,

@@ -100,6 +100,10 @@ func (d *StreamDecoder) read(r *Reader) Frame {
 		return &Doors{URLs: urls}
 	case KindMoved:
 		return &Moved{Epoch: r.Uint64()}
+	case KindBundleReceipts:
+		return r.bundleReceipts(d.lastCertificate(r))
+	case KindBundlePage:
+		return r.bundlePage(d.lastCertificate(r))
 	default:
 		if kind < KindHello {
 			r.Fail(fmt.Errorf("a node cannot send kind %d", kind))
@@ -108,12 +112,17 @@ func (d *StreamDecoder) read(r *Reader) Frame {
 	}
 }
 
-func (d *StreamDecoder) proven(r *Reader) Proven {
+func (d *StreamDecoder) lastCertificate(r *Reader) *Certificate {
 	if d.certificate == nil {
 		r.Fail(errors.New("entries came before any certificate"))
 	}
+	return d.certificate
+}
+
+func (d *StreamDecoder) proven(r *Reader) Proven {
+	certificate := d.lastCertificate(r)
 	p := r.provenBody()
-	p.Certificate = d.certificate
+	p.Certificate = certificate
 	return p
 }
 

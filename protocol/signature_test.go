@@ -15,7 +15,7 @@ import (
 
 func standardAccepts(network Hash, tx Tx) bool {
 	id, _ := tx.Names(network)
-	message := txMessage(network, id)
+	message := accountMessage(&tagTx, network, id)
 	return standard.Verify(tx.accountBytes(), message[:], tx.signatureBytes())
 }
 
@@ -50,7 +50,7 @@ func TestSignaturesAgreeWithTheStandardLibrary(t *testing.T) {
 		key := KeyFromSeed(seed)
 		tx := must(SignTx(network, key, random.Uint64(), 1e9*Second, payload))
 		id, _ := tx.Names(network)
-		message := txMessage(network, id)
+		message := accountMessage(&tagTx, network, id)
 		if !slices.Equal(tx.signatureBytes(), standard.Sign(standard.NewKeyFromSeed(seed[:]), message[:])) || !verdict(t, network, tx) {
 			t.Fatalf("round %d: the signature is not the standard one", round)
 		}
@@ -92,7 +92,7 @@ func signatureCases(network Hash) []signatureCase {
 	withR := func(r [32]byte) Tx {
 		tx := slices.Clone(honest)
 		id, _ := tx.Names(network)
-		message, secret := txMessage(network, id), sha512.Sum512(seed[:])
+		message, secret := accountMessage(&tagTx, network, id), sha512.Sum512(seed[:])
 		secret[0], secret[31] = secret[0]&248, secret[31]&127|64
 		challenge := sha512.Sum512(slices.Concat(r[:], tx.accountBytes(), message[:]))
 		s := scalar.New().Mul(must(scalar.NewFromBytesModOrderWide(challenge[:])), must(scalar.NewFromBytesModOrder(secret[:32])))
@@ -134,7 +134,7 @@ func TestTheSignatureRuleHoldsForPointsOfMixedOrder(t *testing.T) {
 		tx := must(SignTx(network, KeyFromSeed([32]byte{}), 0, Second, nil))
 		copy(tx.accountBytes(), key)
 		id, _ := tx.Names(network)
-		message := txMessage(network, id)
+		message := accountMessage(&tagTx, network, id)
 		challenge := sha512.Sum512(slices.Concat(r, key, message[:]))
 		s := scalar.New().Mul(must(scalar.NewFromBytesModOrderWide(challenge[:])), secret)
 		copy(tx.signatureBytes(), slices.Concat(r, must(s.Add(s, nonce).MarshalBinary())))

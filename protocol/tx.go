@@ -65,7 +65,7 @@ func SignTx(network Hash, key *PrivateKey, nonce uint64, expiry Stamp, payload [
 	tx = binary.BigEndian.AppendUint32(tx, uint32(milliseconds))
 	tx = binary.BigEndian.AppendUint32(tx, uint32(len(payload)))
 	tx = append(tx, payload...)
-	message := txMessage(network, ID(name(&tagID, network, tx, tx[txExpiry:])))
+	message := accountMessage(&tagTx, network, ID(name(&tagID, network, tx, tx[txExpiry:])))
 	signature := key.sign(message[:])
 	return append(tx, signature[:]...), nil
 }
@@ -119,25 +119,28 @@ func (tx Tx) ID(network Hash) ID {
 
 // name returns an expiry followed by the start of SHA-256(purpose, scope, body).
 func name(purpose *tag, scope [32]byte, body, expiry []byte) (out [32]byte) {
-	var scratch [512]byte // one call to Sum256 is faster than a stream, and most transactions fit
-	input := append(append(scratch[:0], purpose[:]...), scope[:]...)
-	var sum Hash
-	if len(body) <= cap(input)-len(input) {
-		sum = sha256.Sum256(append(input, body...))
-	} else {
-		digest := sha256.New()
-		digest.Write(input)
-		digest.Write(body)
-		digest.Sum(sum[:0])
-	}
+	var scratch [512]byte // most transactions fit
+	sum := hashJoined(append(append(scratch[:0], purpose[:]...), scope[:]...), body)
 	copy(out[:], expiry[:expirySize])
 	copy(out[expirySize:], sum[:])
 	return out
 }
 
-// txMessage returns the bytes that an account signs.
-func txMessage(network Hash, id ID) (message [len(tag{}) + len(Hash{}) + len(ID{})]byte) {
-	n := copy(message[:], tagTx[:])
+// hashJoined returns SHA-256(head, body). It uses head's spare capacity if the body fits, since one call is faster than a stream.
+func hashJoined(head, body []byte) (sum Hash) {
+	if len(body) <= cap(head)-len(head) {
+		return sha256.Sum256(append(head, body...))
+	}
+	digest := sha256.New()
+	digest.Write(head)
+	digest.Write(body)
+	digest.Sum(sum[:0])
+	return sum
+}
+
+// accountMessage returns the bytes that an account signs.
+func accountMessage(purpose *tag, network Hash, id ID) (message [len(tag{}) + len(Hash{}) + len(ID{})]byte) {
+	n := copy(message[:], purpose[:])
 	n += copy(message[n:], network[:])
 	copy(message[n:], id[:])
 	return message
@@ -145,7 +148,7 @@ func txMessage(network Hash, id ID) (message [len(tag{}) + len(Hash{}) + len(ID{
 
 // Verify reports whether the account signed id, which must come from Names.
 func (tx Tx) Verify(network Hash, id ID) bool {
-	message := txMessage(network, id)
+	message := accountMessage(&tagTx, network, id)
 	return ed25519.VerifyWithOptions(tx.accountBytes(), message[:], tx.signatureBytes(), signatureRule)
 }
 

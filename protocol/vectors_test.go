@@ -11,7 +11,7 @@ import (
 	"testing"
 )
 
-var update = flag.Bool("update", false, "rewrite testdata/vectors.json")
+var update = flag.Bool("update", false, "rewrite the vectors in testdata")
 
 const vectorsPath = "testdata/vectors.json"
 
@@ -143,13 +143,19 @@ func frameVectors(frames ...Frame) (list []frameVector) {
 }
 
 func TestFormatsMatchTheVectors(t *testing.T) {
-	text := append(must(json.MarshalIndent(makeVectors(), "", " ")), '\n')
+	matchFile(t, vectorsPath, makeVectors())
+	matchFile(t, bundleVectorsPath, makeBundleVectors())
+}
+
+func matchFile(t *testing.T, path string, vectors any) {
+	t.Helper()
+	text := append(must(json.MarshalIndent(vectors, "", " ")), '\n')
 	if *update {
-		if err := os.WriteFile(vectorsPath, text, 0o644); err != nil {
+		if err := os.WriteFile(path, text, 0o644); err != nil {
 			t.Fatal(err)
 		}
 	}
-	if !bytes.Equal(text, must(os.ReadFile(vectorsPath))) {
+	if !bytes.Equal(text, must(os.ReadFile(path))) {
 		t.Fatal("a public format has changed: give it a new version, then run with -update")
 	}
 }

@@ -1,0 +1,205 @@
+package protocol
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
+)
+
+// Bundle is calls that were signed together, in their wire form. Header may be used once CutBundle has
+// accepted it, and the other accessors once Validate has.
+//
+// Anyone can put a true header before false calls or signatures. So a failure of Validate or Verify
+// blames whoever supplied that copy, and must never be remembered against the ID.
+type Bundle []byte
+
+// Call is one transaction of a bundle.
+type Call struct {
+	Account PublicKey
+	Nonce   uint64
+	Payload []byte
+}
+
+// Offsets of a call's fields.
+const (
+	callAccount = 0
+	callNonce   = callAccount + 2
+	callLength  = callNonce + 8
+)
+
+const (
+	// CallOverhead is what a call with an empty payload adds to a bundle.
+	CallOverhead = callLength + 4
+	// AccountOverhead is what each account adds: its key and its signature.
+	AccountOverhead = len(PublicKey{}) + len(Signature{})
+)
+
+// callLeafPrefix keeps a call's leaf apart from an entry's, which has 0, and from an inner node, which has 1.
+const callLeafPrefix = 2
+
+var (
+	errBundleCut      = Errorf(CodeMalformed, "the bundle is shorter than its header says")
+	errBundleTrailer  = Errorf(CodeMalformed, "bytes follow the bundle's last signature")
+	errBundleAccounts = Errorf(CodeMalformed, "a bundle must list the accounts of its calls, and no others, once each and in rising order")
+	errBundleLength   = Errorf(CodeMalformed, "the bundle's calls do not have the count and length that its header says")
+	errBundleRoot     = Errorf(CodeMalformed, "the calls do not lead to the root in the bundle's header")
+)
+
+// CutBundle splits the first bundle off b, without copying. It checks only the framing.
+func CutBundle(b []byte) (bundle Bundle, rest []byte, err error) {
+	if len(b) < BundleHeaderSize {
+		return nil, nil, errBundleCut
+	}
+	end := Bundle(b).Header().BundleSize()
+	if end > int64(len(b)) {
+		return nil, nil, errBundleCut
+	}
+	return b[:end:end], b[end:], nil
+}
+
+// Bundle reads one bundle without copying it. It checks only the framing.
+func (r *Reader) Bundle() Bundle {
+	bundle, _, err := CutBundle(r.data[r.at:])
+	if err != nil {
+		r.Fail(err)
+	}
+	return r.Bytes(len(bundle))
+}
+
+// Header returns b's header, without copying.
+func (b Bundle) Header() *BundleHeader { return (*BundleHeader)(b) }
+
+// Validate checks the header, and that the calls have its count, length and root. It leaves out the signatures,
+// the expiry and the network's own payload limit, which Genesis.ValidateBundle adds. It does not
+// allocate. Its errors are *Error.
+func (b Bundle) Validate(network Hash) error { return b.validate(network, MaxPayload) }
+
+// ValidateBundle is Bundle.Validate with this network's limit on each payload.
+func (g *Genesis) ValidateBundle(b Bundle) error { return b.validate(g.network, g.Params.MaxPayload) }
+
+func (b Bundle) validate(network Hash, maxPayload int) error {
+	_, rest, err := CutBundle(b)
+	if err != nil {
+		return err
+	}
+	if len(rest) > 0 {
+		return errBundleTrailer
+	}
+	header := b.Header()
+	if err := header.Validate(network); err != nil {
+		return err
+	}
+	if err := b.checkLayout(maxPayload); err != nil {
+		return err
+	}
+	if root, _ := b.subtree(b.packedCalls(), uint64(header.CallCount())); root != header.root() {
+		return errBundleRoot
+	}
+	return nil
+}
+
+// checkLayout accepts only one encoding of any list of calls, so that the root binds every byte but the signatures.
+func (b Bundle) checkLayout(maxPayload int) error {
+	accounts, packed := b.Header().AccountCount(), b.packedCalls()
+	for i := 1; i < accounts; i++ {
+		if bytes.Compare(b.account(i - 1)[:], b.account(i)[:]) >= 0 {
+			return errBundleAccounts
+		}
+	}
+	var used [MaxBundleCalls]bool
+	for range b.Header().CallCount() {
+		if len(packed) < CallOverhead {
+			return errBundleLength
+		}
+		account, length := int(binary.BigEndian.Uint16(packed[callAccount:])), int64(binary.BigEndian.Uint32(packed[callLength:]))
+		switch {
+		case length > int64(len(packed)-CallOverhead):
+			return errBundleLength
+		case length > int64(maxPayload):
+			return errTxSize
+		case account >= accounts:
+			return errBundleAccounts
+		}
+		used[account], packed = true, packed[CallOverhead+length:]
+	}
+	if len(packed) > 0 {
+		return errBundleLength
+	}
+	if slices.Contains(used[:accounts], false) {
+		return errBundleAccounts
+	}
+	return nil
+}
+
+// subtree returns the Merkle root of the first count calls in packed, and the calls that follow them.
+func (b Bundle) subtree(packed []byte, count uint64) (root Hash, rest []byte) {
+	if count == 1 {
+		call, rest := b.cutCall(packed)
+		return call.leaf(), rest
+	}
+	middle := split(0, count)
+	left, rest := b.subtree(packed, middle)
+	right, rest := b.subtree(rest, count-middle)
+	return join(&left, &right), rest
+}
+
+// leaf has the account's key in place of its number, so that a call can be checked without the list of accounts.
+func (c *Call) leaf() Hash {
+	var scratch [256]byte
+	head := append(append(scratch[:0], callLeafPrefix), c.Account[:]...)
+	return hashJoined(binary.BigEndian.AppendUint64(head, c.Nonce), c.Payload)
+}
+
+// Calls yields each call with its index, without copying the payloads.
+func (b Bundle) Calls() iter.Seq2[int, Call] {
+	return func(yield func(int, Call) bool) {
+		packed := b.packedCalls()
+		for index := range b.Header().CallCount() {
+			call, rest := b.cutCall(packed)
+			if !yield(index, call) {
+				return
+			}
+			packed = rest
+		}
+	}
+}
+
+func (b Bundle) cutCall(packed []byte) (call Call, rest []byte) {
+	end := CallOverhead + int(binary.BigEndian.Uint32(packed[callLength:]))
+	return Call{
+		Account: *b.account(int(binary.BigEndian.Uint16(packed[callAccount:]))),
+		Nonce:   binary.BigEndian.Uint64(packed[callNonce:]),
+		Payload: packed[CallOverhead:end:end],
+	}, packed[end:]
+}
+
+// Verify reports whether every account signed id, which must be the header's. TxVerifier checks many faster.
+func (b Bundle) Verify(network Hash, id ID) bool {
+	for i := range b.Header().AccountCount() {
+		if !signedBundle(network, id, b.account(i), b.signature(i)) {
+			return false
+		}
+	}
+	return true
+}
+
+func signedBundle(network Hash, id ID, account *PublicKey, signature *Signature) bool {
+	message := accountMessage(&tagBundle, network, id)
+	return ed25519.VerifyWithOptions(account[:], message[:], signature[:], signatureRule)
+}
+
+func (b Bundle) account(i int) *PublicKey {
+	return (*PublicKey)(b[BundleHeaderSize+i*len(PublicKey{}):])
+}
+
+func (b Bundle) signature(i int) *Signature {
+	return (*Signature)(b[len(b)-(b.Header().AccountCount()-i)*len(Signature{}):])
+}
+
+func (b Bundle) packedCalls() []byte {
+	header := b.Header()
+	return b[BundleHeaderSize+header.AccountCount()*len(PublicKey{}):][:header.length()]
+}

@@ -1,0 +1,164 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+)
+
+// BundlePage is a Page that can hold bundles, and format 1 transactions among them. It carries no entries, since
+// a reader must work them out from the bodies anyway. Its certificate is the last one sent on the stream.
+//
+// It may begin and end inside a bundle, but carries each one whole, so that whoever stores it can serve it.
+type BundlePage struct {
+	Certificate *Certificate
+	// It proves Count positions from Start, which is that of call number Skip of the first unit.
+	Start       uint64
+	Count, Skip int
+	// Units each have at least one of those positions. With PagedUnitOverhead for each, they fit in MaxProvenBytes.
+	Units []PagedUnit
+	// Proof is what Span.ProveRange gives for the positions.
+	Proof []Hash
+}
+
+// PagedUnit is a bundle or a format 1 transaction, with what its entries share.
+type PagedUnit struct {
+	Batch uint64
+	Time  Stamp
+	// One of these is nil.
+	Bundle Bundle
+	Tx     Tx
+}
+
+// PagedUnitOverhead is what a unit takes in a page besides its body.
+const PagedUnitOverhead = 2 * 8
+
+var (
+	errPageExtent = Errorf(CodeMalformed, "a page must prove 1 to %d positions, which begin in its first unit and end in its last", MaxProvenEntries)
+	errPageSize   = Errorf(CodeTooLarge, "a page's units have at most %d bytes", MaxProvenBytes)
+	errFormatBit  = Errorf(CodeMalformed, "a format 1 transaction may not have a bundle's format bit in its ID")
+)
+
+// Verify returns the page's entries, having checked all that is needed to store the page or to pass it on.
+// A bad signature is the fault of the page's source, and says nothing against the bundle or the quorum.
+// verifier must be empty, and is left so.
+func (p *BundlePage) Verify(g *Genesis, verifier *TxVerifier) (*Proven, error) {
+	proven, err := p.VerifyProof(g.Network())
+	if err != nil {
+		return nil, err
+	}
+	if err := p.Certificate.Verify(g); err != nil {
+		return nil, err
+	}
+	first := -p.Skip
+	for _, unit := range p.Units {
+		if unit.Bundle != nil {
+			verifier.AddBundle(unit.Bundle, ID(proven.Entries[max(first, 0)].Ref))
+		}
+		first += unit.positions()
+	}
+	if slices.Contains(verifier.Verify(), false) {
+		return nil, Errorf(CodeBadSignature, "the source of the page at position %d gave a badly signed copy of a bundle", p.Start)
+	}
+	return proven, nil
+}
+
+// VerifyProof returns the page's entries, having checked that its calls and transactions are in the certificate's tree.
+// The caller must also verify the certificate. That is enough to execute the page, but not to store
+// it, since no hash vouches for a bundle's signatures.
+func (p *BundlePage) VerifyProof(network Hash) (*Proven, error) {
+	for i, unit := range p.Units {
+		if err := unit.validate(network); err != nil {
+			return nil, fmt.Errorf("unit %d of the page at position %d: %w", i, p.Start, err)
+		}
+	}
+	if err := p.checkExtent(); err != nil {
+		return nil, err
+	}
+	entries, skip := make([]Entry, 0, p.Count), p.Skip
+	for _, unit := range p.Units {
+		position := p.Start + uint64(len(entries))
+		if unit.Bundle == nil {
+			id, ref := unit.Tx.Names(network)
+			entries = append(entries, Entry{Position: position, Batch: unit.Batch, Time: unit.Time, ID: id, Ref: ref})
+			continue
+		}
+		placement := Placement{Position: position - uint64(skip), Batch: unit.Batch, Time: unit.Time, Bundle: unit.Bundle.Header().ID()}
+		for index := skip; index < unit.positions() && len(entries) < p.Count; index++ {
+			entries = append(entries, placement.Entry(index))
+		}
+		skip = 0
+	}
+	return foldEntries(p.Certificate, entries, p.Proof)
+}
+
+func (p *BundlePage) checkExtent() error {
+	if len(p.Units) == 0 || p.Count < 1 || p.Count > MaxProvenEntries || p.Skip < 0 || p.Skip >= p.Units[0].positions() {
+		return errPageExtent
+	}
+	spare, size := -p.Skip-p.Count, 0
+	for _, unit := range p.Units {
+		spare += unit.positions()
+		size += PagedUnitOverhead + len(unit.Bundle) + len(unit.Tx)
+	}
+	if spare < 0 || spare >= p.Units[len(p.Units)-1].positions() {
+		return errPageExtent
+	}
+	if size > MaxProvenBytes {
+		return errPageSize
+	}
+	return nil
+}
+
+func (u *PagedUnit) positions() int {
+	if u.Bundle == nil {
+		return 1
+	}
+	return u.Bundle.Header().CallCount()
+}
+
+func (u *PagedUnit) validate(network Hash) error {
+	if u.Bundle != nil {
+		return u.Bundle.Validate(network)
+	}
+	if err := u.Tx.Validate(network); err != nil {
+		return err
+	}
+	if u.Tx[txExpiry]&formatBit != 0 {
+		return errFormatBit
+	}
+	return nil
+}
+
+// AppendFrame implements Frame. It leaves the certificate out.
+func (p *BundlePage) AppendFrame(b []byte) []byte {
+	b = binary.BigEndian.AppendUint64(append(b, byte(KindBundlePage)), p.Start)
+	b = binary.BigEndian.AppendUint32(b, uint32(p.Count))
+	b = binary.BigEndian.AppendUint16(b, uint16(p.Skip))
+	b = binary.BigEndian.AppendUint32(b, uint32(len(p.Units)))
+	for _, unit := range p.Units {
+		b = binary.BigEndian.AppendUint64(b, unit.Batch)
+		b = binary.BigEndian.AppendUint64(b, uint64(unit.Time))
+		b = append(append(b, unit.Bundle...), unit.Tx...)
+	}
+	return appendHashes(binary.BigEndian.AppendUint32(b, uint32(len(p.Proof))), p.Proof)
+}
+
+func (r *Reader) bundlePage(certificate *Certificate) *BundlePage {
+	p := &BundlePage{Certificate: certificate, Start: r.Uint64(), Count: int(r.Uint32()), Skip: int(r.Uint16())}
+	p.Units = make([]PagedUnit, r.Count(PagedUnitOverhead+TxOverhead, MaxProvenEntries))
+	for i := range p.Units {
+		unit := &p.Units[i]
+		unit.Batch, unit.Time = r.Uint64(), Stamp(r.Uint64())
+		if r.Len() > 0 && r.data[r.at] == BundleFormat {
+			unit.Bundle = r.Bundle()
+		} else {
+			unit.Tx = r.Tx()
+		}
+	}
+	p.Proof = r.hashes(r.Count(len(Hash{}), maxProofHashes))
+	if err := p.checkExtent(); err != nil {
+		r.Fail(err)
+	}
+	return p
+}

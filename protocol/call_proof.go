@@ -1,0 +1,104 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"math/bits"
+)
+
+// CallProof shows one call of a bundle without the others. With the call's receipt, it proves
+// what took that position, and that its account signed it.
+type CallProof struct {
+	Header BundleHeader
+	Index  int
+	Call   Call
+	// Signature is that of the call's account.
+	Signature Signature
+	// Path is the call's audit path to the header's root, from the leaf up.
+	Path []Hash
+}
+
+// ProveCall returns the proof of one call, which shares b's memory. It hashes the whole bundle.
+func (b Bundle) ProveCall(index int) (*CallProof, error) {
+	p := &CallProof{Header: *b.Header(), Index: index}
+	leaves := make([]Hash, p.Header.CallCount())
+	if index < 0 || index >= len(leaves) {
+		return nil, p.noSuchCall()
+	}
+	for i, call := range b.Calls() {
+		leaves[i] = call.leaf()
+		if i == index {
+			p.Call = call
+		}
+	}
+	for i := range p.Header.AccountCount() {
+		if *b.account(i) == p.Call.Account {
+			p.Signature = *b.signature(i)
+		}
+	}
+	p.Path = NewSpan(Edge{}, leaves).Path(uint64(index))
+	return p, nil
+}
+
+// Verify checks that p shows the call that entry names, and that its account signed it.
+// The caller must also verify the entry's receipt. Its errors are *Error.
+func (p *CallProof) Verify(network Hash, entry Entry) error {
+	if err := p.Header.Validate(network); err != nil {
+		return err
+	}
+	if p.Index < 0 || p.Index >= p.Header.CallCount() {
+		return p.noSuchCall()
+	}
+	id := p.Header.ID()
+	root, fits := p.subtree(0, uint64(p.Header.CallCount()), p.Path)
+	switch {
+	case !fits || root != p.Header.root():
+		return errBundleRoot
+	case entry.Ref != Ref(id) || entry.ID != id.Call(p.Index):
+		return Errorf(CodeMalformed, "the call is not the one at position %d", entry.Position)
+	case !signedBundle(network, id, &p.Call.Account, &p.Signature):
+		return CodeBadSignature.Err()
+	}
+	return nil
+}
+
+func (p *CallProof) noSuchCall() error {
+	return Errorf(CodeMalformed, "a bundle of %d calls has no call %d", p.Header.CallCount(), p.Index)
+}
+
+// subtree returns the hash of the calls [low, high), which hold p's, and whether path has the length for that.
+func (p *CallProof) subtree(low, high uint64, path []Hash) (hash Hash, fits bool) {
+	if high-low == 1 || len(path) == 0 {
+		return p.Call.leaf(), high-low == 1 && len(path) == 0
+	}
+	middle, sibling, below := split(low, high), &path[len(path)-1], path[:len(path)-1]
+	if uint64(p.Index) < middle {
+		hash, fits = p.subtree(low, middle, below)
+		return join(&hash, sibling), fits
+	}
+	hash, fits = p.subtree(middle, high, below)
+	return join(sibling, &hash), fits
+}
+
+// Append appends p's binary form to b.
+func (p *CallProof) Append(b []byte) []byte {
+	b = binary.BigEndian.AppendUint16(append(b, p.Header[:]...), uint16(p.Index))
+	b = binary.BigEndian.AppendUint64(append(b, p.Call.Account[:]...), p.Call.Nonce)
+	b = append(binary.BigEndian.AppendUint32(b, uint32(len(p.Call.Payload))), p.Call.Payload...)
+	b = append(b, p.Signature[:]...)
+	return appendHashes(binary.BigEndian.AppendUint32(b, uint32(len(p.Path))), p.Path)
+}
+
+// DecodeCallProof reads a CallProof that fills b, and keeps b. It verifies nothing.
+func DecodeCallProof(b []byte) (*CallProof, error) {
+	return decode(b, "proof of a call", (*Reader).callProof)
+}
+
+func (r *Reader) callProof() *CallProof {
+	p := new(CallProof)
+	copy(p.Header[:], r.Bytes(BundleHeaderSize))
+	p.Index = int(r.Uint16())
+	p.Call = Call{Account: PublicKey(r.Hash()), Nonce: r.Uint64(), Payload: r.Bytes(r.Count(1, MaxPayload))}
+	p.Signature = r.Signature()
+	p.Path = r.hashes(r.Count(len(Hash{}), bits.Len(MaxBundleCalls-1)))
+	return p
+}
