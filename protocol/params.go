@@ -34,6 +34,12 @@ func DefaultParams() Params {
 // UsualLifetime is how far ahead a signer that names no expiry sets it.
 func (p Params) UsualLifetime() time.Duration { return min(10*time.Second, p.MaxExpiry.Duration()/2) }
 
+// EarliestStamp returns the lowest stamp at which a report of a transaction with this expiry counts.
+func (p Params) EarliestStamp(expiry Stamp) Stamp { return expiry - p.MaxExpiry }
+
+// TooFar reports whether an expiry is too far ahead of a stamp. The ledger skips such a report, so no honest lane makes one.
+func (p Params) TooFar(expiry, stamp Stamp) bool { return stamp < p.EarliestStamp(expiry) }
+
 func (p Params) withDefaults() Params {
 	defaults := DefaultParams()
 	return Params{

@@ -25,7 +25,7 @@ type census struct {
 }
 
 // outside is what a replica points to and does not own.
-var outside = map[reflect.Type]bool{reflect.TypeFor[*protocol.Genesis](): true, reflect.TypeFor[*process](): true, reflect.TypeFor[*desk.Client](): true,
+var outside = map[reflect.Type]bool{reflect.TypeFor[*protocol.Genesis](): true, reflect.TypeFor[*process](): true, reflect.TypeFor[*machine](): true, reflect.TypeFor[*desk.Client](): true,
 	reflect.TypeFor[*pool.Source](): true, reflect.TypeFor[*disk.Memory](): true, reflect.TypeFor[disk.File](): true, reflect.TypeOf(replica.Config{}.Logger): true}
 
 func takeCensus(r *replica.Replica) *census {

@@ -67,7 +67,7 @@ func (w *world) trade() {
 func (w *world) nextItem() pool.Item {
 	sent := w.clients.sent
 	if len(sent) == 0 || !w.oneIn(4) {
-		return w.fresh(100*time.Millisecond + w.upTo(w.MaxExpiry))
+		return w.fresh(w.lifetime())
 	}
 	old := sent[len(sent)-1-min(w.random.IntN(len(sent)), w.random.IntN(20))]
 	switch w.random.IntN(3) {
@@ -79,6 +79,17 @@ func (w *world) nextItem() pool.Item {
 	body := slices.Clone(old.Body)
 	body[len(body)-ed25519.SignatureSize+w.random.IntN(ed25519.SignatureSize)] ^= 1
 	return w.newItem(body)
+}
+
+// lifetime is often so near a limit that only some of the operators read the transaction within it.
+func (w *world) lifetime() time.Duration {
+	switch w.random.IntN(16) {
+	case 0:
+		return w.upTo(w.Delay)
+	case 1, 2:
+		return w.MaxExpiry + w.upTo(w.Delay)
+	}
+	return 100*time.Millisecond + w.upTo(w.MaxExpiry)
 }
 
 // resign returns a transaction with another valid signature.

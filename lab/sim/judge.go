@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/set"
 	"tidewater/protocol"
@@ -21,6 +22,7 @@ const (
 	RuleAnswered = "what an operator admits is ordered, or refused by it"
 	RulePosition = "promise 6: an undisputed pair keeps its order"
 	RuleStamps   = "frames are listed as they were read"
+	RuleCounted  = "what an honest operator lists, the ledger counts"
 	RuleContent  = "only valid transactions, once each"
 	RuleConflict = "no conflicting signatures"
 	RuleStale    = "a stale disk is found out"
@@ -47,7 +49,8 @@ type judge struct {
 	unaware map[int]bool
 	// reports has each operator's first stamp of each ID, from the wire.
 	reports  []stamps
-	segments map[protocol.Hash]bool
+	skips    skips
+	segments map[protocol.Hash]*lane.Segment // nil for a liar's
 	blocks   map[protocol.Hash]*consensus.Block
 	commits  map[protocol.Commit]*set.Set
 
@@ -65,7 +68,7 @@ type transaction struct {
 
 func (w *world) openJudge() {
 	w.judge = judge{world: w, txs: map[protocol.Ref]*transaction{}, runs: pool.New(), unaware: map[int]bool{},
-		segments: map[protocol.Hash]bool{}, blocks: map[protocol.Hash]*consensus.Block{}, commits: map[protocol.Commit]*set.Set{},
+		skips: skips{counts: map[report]int{}}, segments: map[protocol.Hash]*lane.Segment{}, blocks: map[protocol.Hash]*consensus.Block{}, commits: map[protocol.Commit]*set.Set{},
 		chain: []protocol.Hash{consensus.GenesisBlock(w.Operators).Hash()}, results: map[uint64]protocol.Result{},
 		sequence: map[uint64]protocol.Entry{}, positions: map[protocol.ID]uint64{}}
 	for range w.Operators {

@@ -65,8 +65,7 @@ func (j *judge) sent(m *machine, message []byte) {
 	switch message[0] {
 	case replica.TagSegment:
 		in := protocol.NewReader(message[1:])
-		if packed := lane.ReadPacked(in, j.genesis); in.Err() == nil && !j.segments[packed.Hash] {
-			j.segments[packed.Hash] = true
+		if packed := lane.ReadPacked(in, j.genesis); in.Err() == nil {
 			j.segment(packed)
 		}
 	case replica.TagConsensus:
@@ -109,6 +108,10 @@ func (j *judge) unsent(m *machine, message []byte) {
 }
 
 func (j *judge) segment(p *lane.Packed) {
+	if _, known := j.segments[p.Hash]; known {
+		return
+	}
+	j.segments[p.Hash] = nil
 	reports := j.reports[p.Lane]
 	if j.machines[p.Lane].liar != nil {
 		return
@@ -121,6 +124,7 @@ func (j *judge) segment(p *lane.Packed) {
 	if err != nil {
 		j.violate(RuleContent, "lane %d: %v", p.Lane, err)
 	}
+	j.segments[p.Hash] = segment
 	for _, e := range segment.Entries {
 		for i, tx := range e.Run.Txs {
 			if first, ok := reports[tx.ID]; !ok || e.Stamp+protocol.Stamp(i) < first {

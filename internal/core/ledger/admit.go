@@ -26,7 +26,7 @@ func (o *Orderer) admit(lane int, tx *pool.Tx, at protocol.Stamp, l *lookup, cap
 		return order.NoSlot
 	}
 	expiry := tx.Ref.Expiry()
-	if at <= o.frontiers[lane] || expiry-o.config.Genesis.Params.MaxExpiry > at {
+	if at <= o.frontiers[lane] || o.config.Genesis.Params.TooFar(expiry, at) {
 		out.Skipped = append(out.Skipped, Skip{lane, tx})
 		return order.NoSlot
 	}

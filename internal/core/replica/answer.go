@@ -15,7 +15,7 @@ import (
 const (
 	// A frame is overdue once the feed is this far past its arrival.
 	overdueAfter = protocol.Second
-	// maxAwaited bounds the transactions followed. Further ones are answered at once.
+	// maxAwaited bounds the transactions followed. Further ones are refused before they are listed.
 	maxAwaited = 1 << 21
 )
 
@@ -40,19 +40,23 @@ type overdue struct {
 	client Client
 }
 
+// fits reports whether there is room to follow an arrival.
+func (w *awaited) fits(a *Arrival) bool { return a.client == nil || w.txs+a.Len() <= maxAwaited }
+
 func (r *Replica) await(a *Arrival, frame *pool.Run) {
 	if a.client == nil || a.refused != nil && !slices.Contains(a.refused, false) {
 		return
 	}
-	if w := &r.awaited; w.txs+len(frame.Txs) <= maxAwaited {
+	if w := &r.awaited; w.fits(a) {
 		w.recent.Push(admission{a.Stamp, frame.Txs, a.refused, a.client})
 		w.txs += len(frame.Txs)
 		return
 	}
+	// The lane had these already, so it is only the watch that is refused.
 	var refusals []protocol.Refusal
 	for i, tx := range frame.Txs {
 		if a.admitted(i) {
-			refusals = append(refusals, protocol.Refusal{ID: tx.ID, Code: protocol.CodeBusy})
+			refusals = append(refusals, protocol.Refusal{ID: tx.ID, Code: protocol.CodeLimit})
 		}
 	}
 	a.client.Refuse(refusals)

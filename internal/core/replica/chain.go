@@ -181,6 +181,7 @@ func (r *Replica) order(s *step) bool {
 			s.work, r.own.lonely = done, lonely
 			c.ordered++
 			r.noteOrdered(done.ordered)
+			r.forgetSkipped(done.ordered.Skipped, segments[r.Self])
 		})
 	})
 	return true
@@ -189,9 +190,22 @@ func (r *Replica) order(s *step) bool {
 func (r *Replica) noteOrdered(o *ledger.Ordered) {
 	r.chargeBreaks(o.Breaks, o.Watermark, r.chain.ordering-r.chain.ordered)
 	r.examine(o.Losers)
-	for _, skip := range o.Skipped {
+}
+
+// forgetSkipped lets a resend, a relay or the sweep list again what the ledger skipped in a block's own segments.
+func (r *Replica) forgetSkipped(skipped []ledger.Skip, own []*lane.Segment) {
+	found := false
+	for _, skip := range skipped {
 		if skip.Lane == r.Self {
-			skip.Tx.Listed = false
+			skip.Tx.Listed, found = false, true
+		}
+	}
+	if !found {
+		return
+	}
+	for _, s := range own {
+		for _, e := range s.Entries {
+			e.Run.Listed = !slices.ContainsFunc(e.Run.Txs, unlisted)
 		}
 	}
 }

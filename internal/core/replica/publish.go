@@ -62,6 +62,9 @@ func (r *Replica) publish(steps []*step) {
 		markDone(s.ordered.Txs, true)
 		markDone(s.ordered.Ignored, false)
 		r.trace(s)
+		if r.Skipped != nil {
+			r.Skipped(s.block, s.ordered.Skipped)
+		}
 	}
 	// The page goes first, so that no checkpoint in the log lacks its window.
 	r.store(func() { r.failOn(r.Archive.Append(page)) })

@@ -95,6 +95,8 @@ type Config struct {
 	Observe func(Trace)
 	// Relayed, if set, is told of each transaction that the own lane lists on a peer's word. It must be quick.
 	Relayed func(protocol.ID)
+	// Skipped, if set, is told of each block as it is published, and of the reports in it that did not count.
+	Skipped func(*consensus.Block, []ledger.Skip)
 	// Author is nil outside tests.
 	Author Author
 	// SharesKey is false outside tests. It keeps a replica signing although another process uses its key.

@@ -18,6 +18,9 @@ type Line struct {
 	queue queue      // under the merge's lock
 	turn  sync.Mutex // see flushInTurn
 
+	offset offset       // belongs to Hand
+	delay  atomic.Int64 // half of the last round trip
+
 	// These are under the desk's lock.
 	closed    bool
 	clients   map[seam.Stream]*Client
@@ -44,7 +47,7 @@ func (d *Desk) Attach(door seam.Door) *Line {
 }
 
 // SetDelay gives half of the last round trip to the door, before the batches that came with it.
-func (l *Line) SetDelay(delay time.Duration) { l.desk.merge.setDelay(&l.queue, delay) }
+func (l *Line) SetDelay(delay time.Duration) { l.delay.Store(int64(delay)) }
 
 // Doubt says whether the door's stopwatch may have stood still, before the batches that this bears on. Their frames
 // would seem older than they are. So the lane waits as it does for a silent door, and turns them away if the doubt outlasts that.
@@ -66,12 +69,12 @@ func (l *Line) Close() {
 // Hand implements seam.Desk.
 func (l *Line) Hand(batch *seam.Batch) {
 	d, j := l.desk, &l.judge
-	now := d.config.Now()
-	if len(batch.Events) == 0 && !l.reviewDue(now) {
-		d.merge.add(&l.queue, now, batch, nil, seam.Credit{})
+	if now := d.config.Now(); len(batch.Events) == 0 && !l.reviewDue(now) {
+		d.merge.add(&l.queue, l.measure(now, batch), batch, nil, seam.Credit{})
 		return
 	}
-	j.judge(now, batch)
+	now, state := paired(d.config.Now, d.state)
+	j.judge(now, state, batch)
 	var draft Draft
 	if len(j.frames) > 0 {
 		d.crowding.trading.Store(true)
@@ -81,13 +84,20 @@ func (l *Line) Hand(batch *seam.Batch) {
 		j.entries = j.entries[:0]
 	}
 	for i := range j.entries {
-		j.entries[i].draft = draft
+		e := &j.entries[i]
+		e.draft, e.stamp = draft, j.stampAt(e.read)
 	}
 	var late int
-	j.out.Credit, late = d.merge.add(&l.queue, now, batch, j.entries, j.spent)
+	j.out.Credit, late = d.merge.add(&l.queue, j.offset, batch, j.entries, j.spent)
 	d.metrics.late.Add(float64(late))
 	d.awaitPeers(j.accepted)
 	j.finish()
+}
+
+// measure takes a batch that came at now, and returns the door's offset.
+func (l *Line) measure(now time.Duration, batch *seam.Batch) time.Duration {
+	l.offset.observe(batch.Sent, now-batch.Sent, time.Duration(l.delay.Load()))
+	return l.offset.value
 }
 
 // client returns the stream's state, which it makes if need be. It needs the desk's lock.

@@ -15,6 +15,15 @@ import (
 // the gap between them shifts stamps.
 const pairing = 50 * time.Microsecond
 
+// paired reads the stopwatch together with something that holds the clock.
+func paired[T any](stopwatch func() time.Duration, read func() T) (time.Duration, T) {
+	before, value, now := stopwatch(), read(), stopwatch()
+	if now-before > pairing {
+		value, now = read(), stopwatch()
+	}
+	return now, value
+}
+
 // A gap of stall between two turns is the core's own, since the longest tick has them closer together. Its doors
 // are not to blame, so the lane then passes none for catchUp, in which their links are read.
 const stall, catchUp = seam.MaxHold * 3 / 4, seam.MaxHold / 2
@@ -41,9 +50,8 @@ type queue struct {
 	left    bool
 
 	heard    bool
-	doubted  bool // complete stands still, and nothing that was read after it may be listed
-	offset   offset
-	delay    time.Duration // half of the last round trip
+	doubted  bool          // complete stands still, and nothing that was read after it may be listed
+	offset   time.Duration // turns the door's stopwatch into the desk's
 	sent     time.Duration // of the last batch
 	complete time.Duration // all that was read before it has come
 	passed   time.Duration // by the desk's stopwatch: the lane has gone this far without waiting for the door
@@ -54,6 +62,7 @@ type queue struct {
 // entry is a frame that waits for its turn.
 type entry struct {
 	read  time.Duration
+	stamp protocol.Stamp // by which it was judged
 	draft Draft
 	frame int32
 	late  bool // the lane has passed its place
@@ -79,39 +88,29 @@ func (m *merge) leave(q *queue) {
 	q.left = true
 }
 
-func (m *merge) setDelay(q *queue, delay time.Duration) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	q.delay = delay
-}
-
 func (m *merge) doubt(q *queue, doubted bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	q.doubted = doubted && q.heard // the first batch sets the offset, whatever was lost before
 }
 
-// transit returns how long a batch that came at now was on its way, which its stamps leave out, and the last horizon.
-func (m *merge) transit(q *queue, now, sent time.Duration) (transit, horizon protocol.Stamp) {
+func (m *merge) lastHorizon() protocol.Stamp {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if q.heard {
-		transit = protocol.SpanOf(max(now-sent-q.offset.value, 0))
-	}
-	return transit, m.horizon
+	return m.horizon
 }
 
-// add queues the entries of a batch that came at now and spent some credit. It returns
+// add queues the entries of a batch that spent some credit. It returns
 // any new credit, and how many frames came too late for their places.
-func (m *merge) add(q *queue, now time.Duration, batch *seam.Batch, entries []entry, spent seam.Credit) (credit seam.Credit, late int) {
+func (m *merge) add(q *queue, offset time.Duration, batch *seam.Batch, entries []entry, spent seam.Credit) (credit seam.Credit, late int) {
 	sortEntries(entries)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if q.left {
 		return credit, 0
 	}
-	q.offset.observe(batch.Sent, now-batch.Sent, q.delay, !q.heard)
-	if q.heard, q.sent = true, batch.Sent; !q.doubted {
+	q.heard, q.sent, q.offset = true, batch.Sent, offset
+	if !q.doubted {
 		q.complete = batch.Sent - batch.Pending
 	}
 	if spent.Items == 0 && len(entries) == 0 {
@@ -119,7 +118,7 @@ func (m *merge) add(q *queue, now time.Duration, batch *seam.Batch, entries []en
 	}
 	for i := range entries {
 		spent.Items, spent.Bytes = spent.Items-uint64(entries[i].cost.items), spent.Bytes-uint64(entries[i].cost.bytes)
-		if entries[i].late = entries[i].read+q.offset.value < q.passed; entries[i].late {
+		if entries[i].late = entries[i].read+q.offset < q.passed; entries[i].late {
 			late++
 		}
 	}
@@ -142,10 +141,7 @@ func sortEntries(entries []entry) {
 // turn: a frame that came after the lane had stopped waiting for it is turned away, as is one that is still in doubt then.
 // It returns the time up to which nothing more will be listed. One goroutine calls it.
 func (d *Desk) Take(clock func() protocol.Stamp) protocol.Stamp {
-	before, stamp, now := d.config.Now(), clock(), d.config.Now()
-	if now-before > pairing {
-		stamp, now = clock(), d.config.Now()
-	}
+	now, stamp := paired(d.config.Now, clock)
 	m := &d.merge
 	horizon := m.take(now, stamp)
 	for _, g := range m.grants {
@@ -170,7 +166,7 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 	floor := min(m.horizon, clock) // the clock may have been set back at start-up
 	for q := m.earliest(until); q != nil; q = m.earliest(until) {
 		e := &q.entries[q.next]
-		floor = max(floor, clock-protocol.SpanOf(now-e.read-q.offset.value))
+		floor = max(floor, min(e.stamp, clock))
 		if e.late || q.doubted && e.read > q.complete {
 			e.draft.TurnAway(int(e.frame), floor)
 		} else {
@@ -184,7 +180,7 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 		for _, e := range q.entries[:q.next] {
 			freed.Items, freed.Bytes = freed.Items+uint64(e.cost.items), freed.Bytes+uint64(e.cost.bytes)
 		}
-		if q.entries, q.next = slices.Delete(q.entries, 0, q.next), 0; until > q.complete+q.offset.value {
+		if q.entries, q.next = slices.Delete(q.entries, 0, q.next), 0; until > q.complete+q.offset {
 			q.passed = max(q.passed, until)
 		}
 		if credit := q.window.release(freed, m.limits, len(m.queues)); credit.Items > 0 && !q.left {
@@ -199,20 +195,20 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 // the lane will wait has most likely hung, and is left only the time that its first fresh frames need.
 func (q *queue) holds(now time.Duration, awake bool) time.Duration {
 	if !awake {
-		return q.complete + q.offset.value
+		return q.complete + q.offset
 	}
 	patience := seam.MaxHold
-	if q.sent+q.offset.value < now-seam.MaxHold {
+	if q.sent+q.offset < now-seam.MaxHold {
 		patience = seam.MaxTrail
 	}
-	return max(q.complete+q.offset.value, now-patience)
+	return max(q.complete+q.offset, now-patience)
 }
 
 // earliest returns the queue with the oldest frame, if that was read by until.
 func (m *merge) earliest(until time.Duration) (first *queue) {
 	for _, q := range m.queues {
 		if q.next < len(q.entries) {
-			if read := q.entries[q.next].read + q.offset.value; read <= until {
+			if read := q.entries[q.next].read + q.offset; read <= until {
 				first, until = q, read
 			}
 		}

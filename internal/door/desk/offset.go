@@ -26,13 +26,14 @@ type offset struct {
 
 	// These are of the reading under way, which began at the door's time since.
 	since, lead, delay time.Duration
+	begun              bool
 	trusted            bool // value is from a whole reading
 }
 
 // observe takes a batch's Sent and lead, and half of the last round trip.
-func (o *offset) observe(sent, lead, delay time.Duration, first bool) {
-	if first {
-		o.since, o.lead, o.delay = sent, lead, delay
+func (o *offset) observe(sent, lead, delay time.Duration) {
+	if !o.begun {
+		o.since, o.lead, o.delay, o.begun = sent, lead, delay, true
 	}
 	o.lead, o.delay = min(o.lead, lead), min(o.delay, delay)
 	if lead < o.value { // it would have come before it left
