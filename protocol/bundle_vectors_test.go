@@ -150,13 +150,13 @@ func callProofVectors(single, five Bundle) []judgedBytes {
 		return p.Append(nil)
 	}
 	return append(list,
-		judged("another position of its bundle", "malformed", changed(func(*CallProof) {}), 2),
-		judged("the same index of another bundle", "malformed", changed(func(*CallProof) {}), 9),
-		judged("another index", "malformed", changed(func(p *CallProof) { p.Index = 3 }), 4),
-		judged("an index past the end", "malformed", changed(func(p *CallProof) { p.Index = 5 }), 3),
-		judged("another payload", "malformed", changed(func(p *CallProof) { p.Call.Payload = nil }), 3),
-		judged("a short path", "malformed", changed(func(p *CallProof) { p.Path = p.Path[1:] }), 3),
-		judged("a long path", "malformed", changed(func(p *CallProof) { p.Path = slices.Insert(p.Path, 0, Hash{}) }), 3),
+		judged("another position of its bundle", "bad_proof", changed(func(*CallProof) {}), 2),
+		judged("the same index of another bundle", "bad_proof", changed(func(*CallProof) {}), 9),
+		judged("another index", "bad_proof", changed(func(p *CallProof) { p.Index = 3 }), 4),
+		judged("an index past the end", "bad_proof", changed(func(p *CallProof) { p.Index = 5 }), 3),
+		judged("another payload", "bad_proof", changed(func(p *CallProof) { p.Call.Payload = nil }), 3),
+		judged("a short path", "bad_proof", changed(func(p *CallProof) { p.Path = p.Path[1:] }), 3),
+		judged("a long path", "bad_proof", changed(func(p *CallProof) { p.Path = slices.Insert(p.Path, 0, Hash{}) }), 3),
 		judged("a bad signature", "bad_signature", changed(func(p *CallProof) { p.Signature[0] ^= 1 }), 3))
 }
 

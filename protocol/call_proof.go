@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/binary"
+	"fmt"
 	"math/bits"
 )
 
@@ -40,29 +41,27 @@ func (b Bundle) ProveCall(index int) (*CallProof, error) {
 }
 
 // Verify checks that p shows the call that entry names, and that its account signed it.
-// The caller must also verify the entry's receipt. Its errors are *Error.
+// The caller must also verify the entry's receipt.
 func (p *CallProof) Verify(network Hash, entry Entry) error {
 	if err := p.Header.Validate(network); err != nil {
 		return err
 	}
 	if p.Index < 0 || p.Index >= p.Header.CallCount() {
-		return p.noSuchCall()
+		return fmt.Errorf("%w: %w", p.noSuchCall(), errProof)
 	}
 	id := p.Header.ID()
 	root, fits := p.subtree(0, uint64(p.Header.CallCount()), p.Path)
-	switch {
-	case !fits || root != p.Header.root():
-		return errBundleRoot
-	case entry.Ref != Ref(id) || entry.ID != id.Call(p.Index):
-		return Errorf(CodeMalformed, "the call is not the one at position %d", entry.Position)
-	case !signedBundle(network, id, &p.Call.Account, &p.Signature):
+	if !fits || root != p.Header.root() || entry.Ref != Ref(id) || entry.ID != id.Call(p.Index) {
+		return fmt.Errorf("the call is not the one at position %d: %w", entry.Position, errProof)
+	}
+	if !signedBundle(network, id, &p.Call.Account, &p.Signature) {
 		return CodeBadSignature.Err()
 	}
 	return nil
 }
 
 func (p *CallProof) noSuchCall() error {
-	return Errorf(CodeMalformed, "a bundle of %d calls has no call %d", p.Header.CallCount(), p.Index)
+	return fmt.Errorf("a bundle of %d calls has no call %d", p.Header.CallCount(), p.Index)
 }
 
 // subtree returns the hash of the calls [low, high), which hold p's, and whether path has the length for that.

@@ -1,3 +1,4 @@
+import { type BundlePage, readBundlePage, readBundleReceipts } from "./bundle/frames.js";
 import { concat, fromHex, Reader, toHex, unsigned } from "./bytes.js";
 import { type Certificate, readCertificate } from "./certificate.js";
 import { type ErrorCode, nodeCode, TidewaterError } from "./errors.js";
@@ -11,6 +12,8 @@ export const MAX_DOORS = 256;
 
 const SUBMIT = 1, WATCH = 2, FOLLOW = 3, RELEASE = 4;
 const HELLO = 128, CERTIFICATE = 129, RECEIPTS = 130, PAGE = 131, REFUSALS = 132, HEAD = 133, ERROR = 134, ADVICE = 135, DOORS = 136, MOVED = 137;
+/** No node sends these yet. */
+const BUNDLE_RECEIPTS = 138, BUNDLE_PAGE = 139;
 
 export type ClientFrame = Uint8Array<ArrayBuffer>;
 
@@ -31,6 +34,7 @@ export type NodeFrame =
   | { kind: "hello"; version: number; network: string }
   | { kind: "certificate"; certificate: Certificate }
   | { kind: "receipts" | "page"; proven: Proven }
+  | { kind: "bundlePage"; page: BundlePage }
   | { kind: "refusals"; refusals: { id: string; code: ErrorCode }[] }
   | { kind: "advice"; rate: number }
   | { kind: "doors"; urls: string[] }
@@ -72,6 +76,11 @@ export class Decoder {
     return frame;
   }
 
+  #lastCertificate(): Certificate {
+    if (!this.#certificate) throw new TidewaterError("malformed", "entries came before any certificate");
+    return this.#certificate;
+  }
+
   #read(reader: Reader): NodeFrame {
     const kind = reader.number(1);
     switch (kind) {
@@ -81,8 +90,11 @@ export class Decoder {
         return { kind: "certificate", certificate: (this.#certificate = readCertificate(reader)) };
       case RECEIPTS:
       case PAGE:
-        if (!this.#certificate) throw new TidewaterError("malformed", "entries came before any certificate");
-        return { kind: kind === PAGE ? "page" : "receipts", proven: readProven(this.genesis, this.#certificate, reader) };
+        return { kind: kind === PAGE ? "page" : "receipts", proven: readProven(this.genesis, this.#lastCertificate(), reader) };
+      case BUNDLE_RECEIPTS:
+        return { kind: "receipts", proven: readBundleReceipts(this.#lastCertificate(), reader) };
+      case BUNDLE_PAGE:
+        return { kind: "bundlePage", page: readBundlePage(this.genesis, this.#lastCertificate(), reader) };
       case REFUSALS:
         return { kind: "refusals", refusals: reader.list(() => ({ id: toHex(reader.bytes(32)), code: nodeCode(reader.number(1)) })) };
       case HEAD: {

@@ -72,6 +72,11 @@ export function readProven(genesis: Genesis, certificate: Certificate, reader: R
   };
 }
 
+/** @internal */
+export function encodeEntry({ position, batch, time, id, ref }: Entry): Uint8Array {
+  return concat(unsigned(position, 8), unsigned(batch, 8), unsigned(BigInt(time), 8), fromHex(id), fromHex(ref));
+}
+
 function decodeEntry(bytes: Uint8Array): Entry {
   return {
     position: numberAt(bytes, 0, 8),
@@ -90,6 +95,11 @@ async function verifyRoot(genesis: Genesis, certificate: Certificate, root: Uint
   if (toHex(root) !== certificate.result.root) throw new TidewaterError("bad_proof", "the proof does not lead to the certified root");
   await genesis.settle();
   await verifyCertificate(genesis, certificate);
+}
+
+/** @internal Checks the certificate, and that the entries are in its tree. */
+export async function verifyEntries(genesis: Genesis, { certificate, entries, proof }: Omit<Proven, "transactions">): Promise<void> {
+  await verifyRoot(genesis, certificate, foldProof(entries.map((bytes) => leafOf(bytes)), certificate.result.size, proof));
 }
 
 /** @internal */
@@ -117,9 +127,7 @@ export async function verifyReceipt(genesis: Genesis, receipt: unknown, id?: str
   const path = json.array(fields.path, "path", MAX_PATH).map((hash) => json.hex(hash, "a hash of the path", 32));
   const certificate = parseCertificate(fields.certificate);
   if (id !== undefined && json.hex(id, "the ID", 32) !== entry.id) throw new TidewaterError("bad_proof", "the receipt is for another transaction");
-  const leaf = leafOf(concat(
-    unsigned(entry.position, 8), unsigned(entry.batch, 8), unsigned(BigInt(entry.time), 8), fromHex(entry.id), fromHex(entry.ref),
-  ));
+  const leaf = leafOf(encodeEntry(entry));
   await verifyRoot(genesis, certificate, foldPath(leaf, certificate.result.size, path.map((hash) => fromHex(hash))));
   return { version: 1, entry, path, certificate };
 }
@@ -146,6 +154,6 @@ export async function openPage(genesis: Genesis, proven: Proven, from: number): 
     return Object.assign(entry, { transaction: checkBody(entry, proven.transactions[index]) });
   });
   if (proven.transactions.length > entries.length) throw new TidewaterError("bad_proof", "the page has more transactions than entries");
-  await verifyRoot(genesis, certificate, foldProof(proven.entries.map((bytes) => leafOf(bytes)), certificate.result.size, proven.proof));
+  await verifyEntries(genesis, proven);
   return { entries, next: from + entries.length, certificate };
 }

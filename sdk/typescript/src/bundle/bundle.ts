@@ -1,0 +1,105 @@
+import { concat, fromHex, hash, holds, Reader, toHex, unsigned } from "../bytes.js";
+import { TidewaterError } from "../errors.js";
+import type { Genesis } from "../genesis.js";
+import * as json from "../json.js";
+import {
+  checkSignature, checkSize, checkUnsigned, EXPIRY_SIZE, KEY_SIZE, preamble, SIGNATURE_SIZE, signChecked, type UnsignedCall,
+} from "../signing.js";
+import { foldProof } from "../tree.js";
+import { BUNDLE_FORMAT, EXPIRY_LIMIT, Header, MAX_BUNDLE_CALLS, peekSize, tooLarge } from "./header.js";
+
+/** Keeps a call's leaf apart from an entry's, which has 0, and from an inner node, which has 1. */
+const LEAF = Uint8Array.of(2);
+
+export interface Call {
+  readonly account: Uint8Array;
+  readonly nonce: bigint;
+  readonly payload: Uint8Array;
+}
+
+export interface BundleFields {
+  calls: readonly UnsignedCall[];
+  /** Unix milliseconds. */
+  expiry: number;
+  /** The ID of the bundle that this one comes after, in hex. */
+  after?: string;
+}
+
+/**
+ * Calls that were signed together. Its fields are views of `bytes`, which must not be changed.
+ * Anyone can put a true header before false calls or signatures, so a failed check blames that copy, and never the ID.
+ */
+export class Bundle {
+  readonly header: Header;
+  readonly calls: readonly Call[];
+  readonly #signatures: { account: Uint8Array; signature: Uint8Array }[];
+
+  /** It accepts only one encoding of any list of calls, so that the root binds every byte but the signatures. */
+  private constructor(genesis: Genesis, readonly bytes: Uint8Array) {
+    const reader = new Reader(bytes), header = (this.header = Header.read(genesis, reader));
+    const accounts = Array.from({ length: header.accountCount }, () => reader.bytes(KEY_SIZE));
+    const packed = new Reader(reader.bytes(header.length));
+    this.calls = Array.from({ length: header.callCount }, () => readCall(genesis, accounts[packed.number(2)] ?? badAccounts(), packed));
+    packed.finish();
+    const rising = accounts.map((account) => toHex(account)).every((name, index, names) => name > (names[index - 1] ?? ""));
+    if (!rising || new Set(this.calls.map(({ account }) => account)).size < accounts.length) badAccounts();
+    if (!holds(header.root, 0, rootOf(this.calls))) throw new TidewaterError("malformed", "the calls do not lead to the root in the bundle's header");
+    this.#signatures = accounts.map((account) => ({ account, signature: reader.bytes(SIGNATURE_SIZE) }));
+  }
+
+  /** It takes every signer at once, because the last account to sign could hold the others' calls back as an option. */
+  static async sign(genesis: Genesis, { calls, expiry, after }: BundleFields): Promise<Bundle> {
+    json.whole(expiry, "the expiry", 0, EXPIRY_LIMIT - 1);
+    if (calls.length === 0) json.refuse("a bundle", "of one call or more");
+    if (calls.length > MAX_BUNDLE_CALLS) throw tooLarge();
+    for (const call of calls) checkUnsigned(genesis, call);
+    const signers = [...new Map(calls.map(({ signer }) => [toHex(signer.publicKey), signer]))].sort(([a], [b]) => (a < b ? -1 : 1));
+    const names = signers.map(([name]) => name);
+    const packed = concat(...calls.flatMap(({ signer, nonce, payload }) => [
+      unsigned(names.indexOf(toHex(signer.publicKey)), 2), unsigned(nonce, 8), unsigned(payload.length, 4), payload,
+    ]));
+    const header = new Header(genesis, concat(
+      preamble(genesis, BUNDLE_FORMAT), unsigned(expiry, EXPIRY_SIZE), unsigned(calls.length, 2), unsigned(signers.length, 2), unsigned(packed.length, 4),
+      rootOf(calls.map(({ signer, nonce, payload }) => ({ account: signer.publicKey, nonce: BigInt(nonce), payload }))),
+      after === undefined ? new Uint8Array(32) : fromHex(json.hex(after, "after", 32)),
+    ));
+    const signatures = await Promise.all(signers.map(([, signer]) => signChecked(signer, signer.publicKey, header.statement())));
+    return new Bundle(genesis, concat(header.bytes, fromHex(names.join("")), packed, ...signatures));
+  }
+
+  /** Copies a bundle, and checks all of it but its signatures and its expiry. */
+  static parse(genesis: Genesis, bytes: Uint8Array): Bundle {
+    const reader = new Reader(new Uint8Array(bytes)), bundle = Bundle.read(genesis, reader);
+    reader.finish();
+    return bundle;
+  }
+
+  static read(genesis: Genesis, reader: Reader): Bundle {
+    return new Bundle(genesis, reader.bytes(peekSize(reader)));
+  }
+
+  /** Rejects with `bad_signature` unless every account signed. No hash vouches for that, so check before passing a bundle on. */
+  async verify(): Promise<void> {
+    const statement = this.header.statement();
+    await Promise.all(this.#signatures.map(({ account, signature }) => checkSignature(account, signature, statement)));
+  }
+}
+
+/** Reads the nonce and payload of an account's call. */
+export function readCall(genesis: Genesis, account: Uint8Array, reader: Reader): Call {
+  const nonce = reader.stamp(), payload = reader.bytes(reader.number(4));
+  checkSize(genesis, payload.length);
+  return { account, nonce, payload };
+}
+
+export function callLeaf({ account, nonce, payload }: Call): Uint8Array {
+  return hash(LEAF, account, unsigned(nonce, 8), payload);
+}
+
+function rootOf(calls: readonly Call[]): Uint8Array {
+  return foldProof(calls.map((call, position) => ({ position, hash: callLeaf(call) })), calls.length, []);
+}
+
+function badAccounts(): never {
+  throw new TidewaterError("malformed", "a bundle must list the accounts of its calls, and no others, once each and in rising order");
+}

@@ -1,0 +1,84 @@
+// Receipts and pages that hold bundles. They carry no entries, since a reader can work those out.
+import { concat, type Reader, toHex, unsigned } from "../bytes.js";
+import type { Certificate } from "../certificate.js";
+import { TidewaterError } from "../errors.js";
+import type { Genesis } from "../genesis.js";
+import { encodeEntry, type Entry, type Proven, verifyEntries } from "../proof.js";
+import { Transaction } from "../transaction.js";
+import { Bundle, type Call } from "./bundle.js";
+import { BUNDLE_FORMAT, callId, EXPIRY_LIMIT, inBundle, MAX_BUNDLE_CALLS } from "./header.js";
+
+const MAX_PAGE_BYTES = 4 << 20, MAX_ENTRIES = 47_662;
+
+interface Unit {
+  readonly batch: number;
+  readonly time: string;
+  readonly body: Bundle | Transaction;
+}
+
+/** A page as a stream carries it, not verified yet. It has `count` positions from `start`, which is call number `skip` of the first unit. */
+export interface BundlePage {
+  readonly certificate: Certificate;
+  readonly start: number;
+  readonly count: number;
+  readonly skip: number;
+  readonly units: readonly Unit[];
+  readonly proof: Uint8Array[];
+}
+
+export interface CallEntry extends Entry {
+  readonly call: Call;
+  /** The bundle that holds the call, whose signatures are not checked yet, or the transaction that it is. */
+  readonly body: Bundle | Transaction;
+}
+
+export function readBundleReceipts(certificate: Certificate, reader: Reader): Proven {
+  const placements = reader.list(() => ({ position: reader.number(8), batchAndTime: reader.bytes(16), id: reader.bytes(32), calls: reader.number(2) }));
+  if (placements.some(({ id, calls }) => !inBundle(id) || calls < 1 || calls > MAX_BUNDLE_CALLS)) {
+    throw new TidewaterError("malformed", `a placement needs a bundle's ID, and 1 to ${MAX_BUNDLE_CALLS} calls`);
+  }
+  checkCount(placements.reduce((sum, { calls }) => sum + calls, 0));
+  const entries = placements.flatMap(({ position, batchAndTime, id, calls }) => (
+    Array.from({ length: calls }, (_, index) => concat(unsigned(position + index, 8), batchAndTime, callId(id, index), id))
+  ));
+  return { certificate, entries, proof: reader.list(() => reader.bytes(32)), transactions: [] };
+}
+
+export function readBundlePage(genesis: Genesis, certificate: Certificate, reader: Reader): BundlePage {
+  const start = reader.number(8), count = reader.number(4), skip = reader.number(2), unread = reader.remaining - 4;
+  const units = reader.list(() => ({ batch: reader.number(8), time: reader.stamp().toString(), body: readBody(genesis, reader) }));
+  if (unread - reader.remaining > MAX_PAGE_BYTES) throw new TidewaterError("too_large", `a page's units have at most ${MAX_PAGE_BYTES} bytes`);
+  checkCount(count);
+  const sizes = units.map(({ body }) => (body instanceof Bundle ? body.calls.length : 1));
+  const spare = sizes.reduce((sum, size) => sum + size, -skip - count);
+  if (skip >= (sizes[0] ?? 0) || spare < 0 || spare >= (sizes.at(-1) ?? 0)) {
+    throw new TidewaterError("malformed", "a page's positions must begin in its first unit and end in its last");
+  }
+  return { certificate, start, count, skip, units, proof: reader.list(() => reader.bytes(32)) };
+}
+
+/** Verifies a page that must start at `from`. That is enough to execute it. Before a bundle is stored or passed on, it needs `verify` too. */
+export async function openBundlePage(genesis: Genesis, page: BundlePage, from: number): Promise<CallEntry[]> {
+  const { certificate, start, count, skip, units, proof } = page;
+  if (start !== from) throw new TidewaterError("bad_proof", `position ${start} came in place of ${from}`);
+  const entries = units.flatMap(unplacedEntries).slice(skip, skip + count).map((entry, index) => ({ position: start + index, ...entry }));
+  await verifyEntries(genesis, { certificate, entries: entries.map(encodeEntry), proof });
+  return entries;
+}
+
+function unplacedEntries({ batch, time, body }: Unit): Omit<CallEntry, "position">[] {
+  if (body instanceof Transaction) return [{ batch, time, id: body.id, ref: body.ref, call: body, body }];
+  const { id } = body.header, ref = toHex(id);
+  return body.calls.map((call, index) => ({ batch, time, id: toHex(callId(id, index)), ref, call, body }));
+}
+
+function readBody(genesis: Genesis, reader: Reader): Bundle | Transaction {
+  if (reader.peek(0, 1) === BUNDLE_FORMAT) return Bundle.read(genesis, reader);
+  const transaction = Transaction.read(genesis, reader);
+  if (transaction.expiry >= EXPIRY_LIMIT) throw new TidewaterError("malformed", "a format 1 transaction may not have a bundle's format bit in its ID");
+  return transaction;
+}
+
+function checkCount(count: number): void {
+  if (count < 1 || count > MAX_ENTRIES) throw new TidewaterError("malformed", `a frame proves ${count} positions, not 1 to ${MAX_ENTRIES}`);
+}
