@@ -421,7 +421,7 @@ func TestACallThatEndsAsRefusedIsLeftWaitingAtNoOperator(t *testing.T) {
 }
 
 // afterALostCopy returns the outcome of a call that every operator read before the line dropped, and that meets then from there on.
-func afterALostCopy(t *testing.T, f *fakeNetwork, tx protocol.Tx, then conduct) func() []client.Outcome {
+func afterALostCopy(t *testing.T, f *fakeNetwork, tx protocol.Tx, then conduct) (*client.Client, func() []client.Outcome) {
 	line := new(line)
 	c := f.dial(t, client.Config{Dial: line.dial})
 	f.set(conduct{frozen: true})
@@ -434,7 +434,7 @@ func afterALostCopy(t *testing.T, f *fakeNetwork, tx protocol.Tx, then conduct) 
 	eventually(t, "the drop shows", func() bool { return source(c) < 0 })
 	f.set(then)
 	line.setDown(false)
-	return wait
+	return c, wait
 }
 
 func TestARefusalThatCoversALostCopyEndsTheCall(t *testing.T) {
@@ -442,7 +442,8 @@ func TestARefusalThatCoversALostCopyEndsTheCall(t *testing.T) {
 		t.Run(code.String(), func(t *testing.T) {
 			t.Parallel()
 			f := newFakeNetwork(t, 5)
-			if err := afterALostCopy(t, f, f.tx(t), conduct{refuse: code})()[0].Err; protocol.CodeOf(err) != code {
+			_, wait := afterALostCopy(t, f, f.tx(t), conduct{refuse: code})
+			if err := wait()[0].Err; protocol.CodeOf(err) != code {
 				t.Errorf("it ended with %v", err)
 			}
 		})
@@ -458,13 +459,55 @@ func (f *fakeNetwork) awaitRelease(t *testing.T, operator int, tx protocol.Tx) {
 	})
 }
 
-func TestWhatAllRefuseAfterALostCopyIsReleased(t *testing.T) {
+// An operator may have the lost copy in its log. If the others let later calls go on, it would be ordered behind them.
+func TestWhatAllRefuseAfterALostCopyIsSentAgainAndNotReleased(t *testing.T) {
 	t.Parallel()
 	f := newFakeNetwork(t, 5)
 	tx := f.tx(t)
-	afterALostCopy(t, f, tx, conduct{refuse: protocol.CodeBusy})
+	c, wait := afterALostCopy(t, f, tx, conduct{refuse: protocol.CodeBusy})
+	for operator := range 5 {
+		eventually(t, "the replay is repeated", func() bool { return len(f.received(operator)) > 1 })
+	}
+	f.mu.Lock()
+	if released := slices.Concat(f.released...); len(released) > 0 {
+		t.Errorf("it was released %d times while it was open", len(released))
+	}
+	f.mu.Unlock()
+	f.set(conduct{})
+	if err := wait()[0].Err; err != nil {
+		t.Fatal(err)
+	}
+	send(t, c, client.Batch{Txs: []protocol.Tx{f.tx(t)}})
 	for operator := range 5 {
 		f.awaitRelease(t, operator, tx)
+	}
+}
+
+// Only the call that was written can be in an operator's log.
+func TestACallThatExpiredInAnOutageKeepsItsPlaceIfItWasWritten(t *testing.T) {
+	t.Parallel()
+	f, line := newFakeNetwork(t, 5), new(line)
+	c := f.dial(t, client.Config{Dial: line.dial})
+	f.set(conduct{swallow: true})
+	short, cancel := f.sign(t, 2, 8, 10*time.Second), f.sign(t, 1, 8, 29*time.Second)
+	send(t, c, client.Batch{Txs: short[:1]})
+	for operator := range 5 {
+		eventually(t, "the order arrives", func() bool { return len(f.received(operator)) > 0 })
+	}
+	line.setDown(true)
+	eventually(t, "the drop shows", func() bool { return source(c) < 0 })
+	send(t, c, client.Batch{Txs: short[1:]})
+	send(t, c, client.Batch{Txs: cancel})
+	f.mu.Lock()
+	clear(f.frames)
+	f.mu.Unlock()
+	f.set(conduct{swallow: true, clock: 11 * protocol.Second})
+	line.setDown(false)
+	for operator := range 5 {
+		eventually(t, "the cancel arrives", func() bool { return slices.Contains(f.nonces(operator), cancel[0].Nonce()) })
+		if got, want := f.nonces(operator), []uint64{short[0].Nonce(), cancel[0].Nonce()}; !slices.Equal(got, want) {
+			t.Errorf("operator %d was sent the calls %v, and not %v", operator, got, want)
+		}
 	}
 }
 

@@ -173,7 +173,7 @@ func (l *link) take(w *load, now time.Time) {
 			break
 		}
 		switch l.cursor = f.newer; {
-		case f.lapsed(c.clock(now)):
+		case f.lapsed(c.clock(now)) && (!f.keepsPlace() || l.turnedAway):
 			if l == f.carrier && !f.carried.has(l.number) {
 				w.add(f.watchFrame()) // its copy was to ask, and an earlier one may have been ordered
 			}

@@ -8,8 +8,8 @@ import (
 )
 
 // A node that has refused a transaction keeps the later ones waiting, since other nodes may have
-// admitted it. Only the client hears from them all, so it releases the transaction once that has its outcome,
-// has lost its turn, or is at a standstill.
+// admitted it. Only the client hears from them all, so it releases the transaction once that has its outcome or
+// has lost its turn. Any sooner, and a node that has it could still have it ordered behind the later ones.
 // All of this needs Client.mu.
 
 // A connection with maxReleases waiting is not being read, and is replaced.
@@ -37,19 +37,28 @@ func (c *Client) releaseHolders(it *item) {
 	it.holders = set{}
 }
 
-// releaseStalled releases what is refused as widely as a verdict takes, and yet has none: an earlier copy may
-// have been admitted, or a forwarder is silent. Nothing else would end the wait before it expires.
+// widely reports whether refusers are as many as a verdict on f takes.
+func (c *Client) widely(f *flight, refusers set) bool {
+	awaited := func(l *link) bool { return l.up && !refusers.has(l.number) }
+	return refusers != (set{}) && (refusers.count() >= len(f.targets)-c.genesis.F() || !slices.ContainsFunc(f.targets, awaited))
+}
+
+// releaseStalled is for a flight that is forwarded or names its operators, and so has no promise of order. It releases
+// what is widely refused and yet has no verdict: an earlier copy may have been admitted, or a forwarder is silent.
 func (c *Client) releaseStalled(f *flight) {
 	for i := range f.items {
-		it := &f.items[i]
-		if it.holders == (set{}) {
-			continue
-		}
-		awaited := slices.ContainsFunc(f.targets, func(l *link) bool { return l.up && !it.holders.has(l.number) })
-		if f.roaming || !awaited || it.holders.count() >= len(f.targets)-c.genesis.F() {
+		if it := &f.items[i]; f.roaming || c.widely(f, it.holders) {
 			c.releaseHolders(it)
 		}
 	}
+}
+
+// stalled reports whether only another copy of f can end the wait behind it. Its replay is
+// widely refused, and nobody can say what became of the copy on the connections that ended.
+func (c *Client) stalled(f *flight) bool {
+	return f.held && !f.forward && !f.named && slices.ContainsFunc(f.items, func(it item) bool {
+		return !it.ended && !it.passed && it.takers.count() >= c.enough(f) && c.widely(f, it.refusers)
+	})
 }
 
 func (l *link) release(id protocol.ID) {
