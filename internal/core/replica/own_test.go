@@ -12,6 +12,7 @@ import (
 type refusals []protocol.Refusal
 
 func (r *refusals) Refuse(more []protocol.Refusal) { *r = append(*r, more...) }
+func (*refusals) Confirm()                         {}
 
 func TestAnAdmittedTransactionIsListedOrRefused(t *testing.T) {
 	for name, hinder := range map[string]func(*Replica){

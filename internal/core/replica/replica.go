@@ -149,6 +149,8 @@ type Replica struct {
 	// down says which links to each peer have ended, and not come back.
 	down [protocol.MaxOperators][peer.Classes]bool
 
+	confirmations []confirmation
+
 	unsent     atomic.Pointer[consensus.Block] // the last proposed, while it waits for the disk
 	sealer     atomic.Pointer[ledger.Sealer]
 	lingering  atomic.Pointer[Lingering]
@@ -208,6 +210,7 @@ func (r *Replica) Tick() {
 	r.poll()
 	r.tickJoining()
 	r.answer()
+	r.confirmListed()
 	status := r.machine.Status()
 	r.own.stale, r.view = status.Stale, status.View
 	r.noteHalt(status)

@@ -16,6 +16,13 @@ type unconfirmed struct {
 	listed, expiry protocol.Stamp
 }
 
+// Confirm tells a caller that its transaction is sure to be ordered: see Frame.Confirm. It may be called as Refuse may.
+func (c *Client) Confirm() {
+	out := outgoing{line: c.line}
+	out.confirm(c)
+	out.flush()
+}
+
 func (o *outgoing) confirm(c *Client) {
 	o.Sends = append(o.Sends, seam.Send{Stream: c.stream, Frame: seam.NoFrame, Certificate: seam.NoFrame})
 }
