@@ -53,6 +53,8 @@ Examples:
 type console struct {
 	in       io.Reader
 	out, err io.Writer
+	// unread names the variables that are set, and that only other commands read.
+	unread []string
 }
 
 // printJSON writes value, indented, to standard output.
@@ -76,7 +78,7 @@ func (c *console) warn(warnings ...string) {
 func Run(ctx context.Context, arguments []string, in io.Reader, out, errs io.Writer) int {
 	errs = discreetWriter{errs}
 	helped := false
-	streams := &console{in, out, errs}
+	streams := &console{in: in, out: out, err: errs}
 	parser := kong.Must(&commands{},
 		kong.Name("tidewater"),
 		kong.Description(description),
@@ -96,6 +98,9 @@ func Run(ctx context.Context, arguments []string, in io.Reader, out, errs io.Wri
 	parsed, err := parser.Parse(arguments)
 	if helped {
 		return 0
+	}
+	if err == nil {
+		streams.unread, err = checkEnvironment(parsed)
 	}
 	if err != nil {
 		fmt.Fprintf(errs, "tidewater: %v (see --help)\n", err)

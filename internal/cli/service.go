@@ -54,6 +54,9 @@ func (s setup) check(out *console) error {
 // run only checks the setup if it is asked to, and otherwise calls serve. An expired
 // certificate fails the check but not a start, since an operator's votes do not need it.
 func (s service) run(ctx context.Context, out *console, setup setup, serve func(context.Context) error) error {
+	for _, name := range out.unread {
+		setup.warnings = append(setup.warnings, name+" is set, but is not a setting of this command")
+	}
 	if s.Check {
 		return setup.check(out)
 	}
