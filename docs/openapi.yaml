@@ -4,6 +4,7 @@ info:
   version: "1"
   description: |
     The HTTP calls of an operator or a follower. Any web page may call them.
+    A query parameter that a call does not take is `malformed`. The health paths answer every method alike, but for a browser's preflight.
     Verify receipts and pages against the genesis file, as wire-format.md says; no other answer is signed.
     errors.md describes the error codes and the limits.
   license: {name: Apache-2.0, identifier: Apache-2.0}

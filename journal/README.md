@@ -13,6 +13,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [The outside checks](outside-checks.md) | One script for each bug of release 87afc58, before and after the fixes. |
 | [Gaps and contradictions](gaps-and-contradictions.md) | What became of each caveat in the manual of release 87afc58. |
 | Changed tests, [first](changed-tests.md) and [second](changed-tests-2.md) part | A second reading of every test that a fix changed. |
+| [Exports behind a proxy](exports-behind-proxies.md) | Making a download that was cut short fail in HTTP/1.0. |
 | [What the fixes cost](cost-of-the-fixes.md) | Processor time and waits, beside the release and the rework. |
 
 ## The order
@@ -46,6 +47,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [Leaders and timeouts](leaders-and-timeouts.md) | Replacing a dead or slow leader quickly, and no other. |
 | [One standing](standing.md) | One table of offences in place of six penalty clocks. |
 | [Rejoining](rejoin.md) | Voting again safely from an old or empty disk. |
+| [Who may make a first block](first-block.md) | A marker for keys that never ran, so that no restore begins a second history. |
 | [Slow and returning operators](slow-and-returning-operators.md) | A slow disk, a slow machine, and f that return as f others die. |
 | [Changing the committee](epochs.md) | Rotating keys on a running network, and promise 3 across the seam. |
 | [Certificates](certificates.md) | Ed25519 lists against BLS aggregates. |

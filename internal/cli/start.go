@@ -3,6 +3,8 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 
 	"tidewater/internal/config"
 	"tidewater/internal/node"
@@ -14,6 +16,8 @@ import (
 type startCommand struct {
 	Config string `short:"c" env:"TIDEWATER_CONFIG" placeholder:"FILE" help:"The config file (default: tidewater.toml, if there is one)."`
 	config.Settings
+	// It starts nothing and is no setting, so that it cannot stay in a unit or a config file.
+	MarkNewKey bool `help:"Declare that the key has never run, and exit. A new network needs this once, by hand, from each operator whose key has no KEY.new that the node can remove. Never use it for a restore."`
 	service
 }
 
@@ -21,6 +25,13 @@ func (*startCommand) Help() string {
 	return settingsHelp +
 		examples("tidewater start --config /etc/tidewater/tidewater.toml", "tidewater start --check",
 			"TIDEWATER_LOG_LEVEL=debug tidewater start --data-dir /srv/tidewater")
+}
+
+func (c *startCommand) Validate() error {
+	if c.Check && c.MarkNewKey {
+		return errors.New("--check changes nothing, so it cannot go with --mark-new-key")
+	}
+	return nil
 }
 
 func (c *startCommand) Run(ctx context.Context, out *console) error {
@@ -39,10 +50,20 @@ func (c *startCommand) Run(ctx context.Context, out *console) error {
 	if err != nil {
 		return err
 	}
-	if empty, err := o.CheckData(config.UsualDataDir(file), volume.LastDir()); err != nil {
+	empty, err := o.CheckData(config.UsualDataDir(file), volume.LastDir())
+	if err != nil {
 		return err
-	} else if empty {
+	}
+	if c.MarkNewKey {
+		return markNewKey(out, settings, o.Key.Public())
+	}
+	markers, warnings := settings.FindMarkers(o.Key.Public())
+	setup.warnings = append(setup.warnings, warnings...)
+	if empty {
 		setup.warnings = append(setup.warnings, "data_dir: "+o.DataDir+" has none of this operator's data; unless the operator is new, it counts as a lost disk")
+	}
+	if empty && !markers.NeverRan() {
+		setup.warnings = append(setup.warnings, "key: "+settings.Key+" is not marked as new, so it can join a history but not begin one; see --mark-new-key")
 	}
 	return c.run(ctx, out, setup, func(ctx context.Context) error {
 		o.Logger.Info("configured", "commit", release.Commit(), "name", o.Self.Name, "genesis_hash", config.GenesisHash(o.Genesis), "data_dir", o.DataDir,
@@ -53,7 +74,7 @@ func (c *startCommand) Run(ctx context.Context, out *console) error {
 				o.Logger.Warn("the key's folder cannot be written, so a later start will not notice if data_dir is mistyped or its volume is not mounted", "error", err)
 			}
 		}
-		witness, err := settings.OpenWitness(o.Logger)
+		witness, err := settings.OpenWitness(markers, o.Logger)
 		if err != nil {
 			return err
 		}
@@ -66,4 +87,12 @@ func (c *startCommand) Run(ctx context.Context, out *console) error {
 			DoorKeys: func() ([]protocol.PublicKey, error) { return config.ReadPublicKeys(o.DoorKeys) },
 		})
 	})
+}
+
+func markNewKey(out *console, settings config.Settings, key protocol.PublicKey) error {
+	marker, err := settings.MarkNewKey(key)
+	if err == nil {
+		fmt.Fprintf(out.err, "Wrote %s. Now start the node, or restart it, without --mark-new-key.\n", marker)
+	}
+	return err
 }

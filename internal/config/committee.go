@@ -3,7 +3,6 @@ package config
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -33,15 +32,33 @@ func (k KeyFile) handovers() string { return string(k) + ".committees" }
 // Note puts handovers beside the key, so that the operator starts in its seat
 // and at its addresses even with the first genesis file and an empty disk.
 func (k KeyFile) Note(handovers []*protocol.Handover) error {
-	return committees.Write(disk.OS{}, k.handovers(), handovers)
+	return committees.Write(disk.OS{}, behindLinks(k.handovers()), handovers)
 }
 
-// Promote moves the next key over the last.
+// Promote moves the next key over the last, and so erases that. If either path is a link, it is the
+// file behind it that moves or is replaced. Other hard links to the last key are left empty.
 func (k KeyFile) Promote() error {
-	if err := (disk.OS{}).Rename(k.next(), string(k)); err != nil {
+	last, next := behindLinks(string(k)), behindLinks(k.next())
+	lastKey, _ := ReadKey(last) // nil if it has been removed
+	nextKey, err := ReadKey(next)
+	if err != nil || last == next { // one path may lead through the other
 		return err
 	}
-	return disk.OS{}.SyncDir(filepath.Dir(string(k)))
+	var retired *os.File
+	var eraseErr error
+	if lastKey != nil && lastKey.Public() != nextKey.Public() {
+		retired, eraseErr = openIfHardLinked(last)
+	}
+	if retired != nil {
+		defer retired.Close()
+	}
+	if err := moveFile(next, last); err != nil {
+		return err
+	}
+	if retired != nil {
+		eraseErr = errors.Join(retired.Truncate(0), retired.Sync())
+	}
+	return errors.Join(eraseErr, removeFile(k.next()), removeFile(k.next()+markerSuffix), removeFile(next+markerSuffix))
 }
 
 // seat adds the stored committees to o's genesis, and finds its number and its entry.
@@ -164,10 +181,7 @@ func ReplaceGenesis(path string, g *protocol.Genesis) error {
 	if err != nil {
 		return err
 	}
-	if err := disk.Replace(disk.OS{}, path, func(w io.Writer) error {
-		_, err := w.Write(text)
-		return err
-	}); err != nil {
+	if err := replaceFile(path, text); err != nil {
 		return err
 	}
 	return os.Chmod(path, 0o644)

@@ -2,7 +2,6 @@ package config
 
 import (
 	"bytes"
-	"cmp"
 	"crypto/ed25519"
 	"crypto/x509"
 	"encoding"
@@ -115,13 +114,20 @@ func ExplainJSON(text []byte, err error) error {
 	return err
 }
 
-// WriteKey saves key as PKCS #8 PEM that only its owner can read.
+// WriteKey saves key as PKCS #8 PEM that only its owner can read, and marks it as one that has never run.
 func WriteKey(path string, key *protocol.PrivateKey) error {
 	der, err := x509.MarshalPKCS8PrivateKey(key.Std())
 	if err != nil {
 		return err
 	}
-	return WriteNew(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600)
+	marker := path + markerSuffix
+	if _, err := readMarker(marker); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w; move it away or choose another name", err)
+	}
+	if err := WriteNew(path, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: der}), 0o600); err != nil {
+		return err
+	}
+	return writeMarker(marker, key.Public())
 }
 
 // ReadKey reads what WriteKey wrote. It refuses a file that others can reach,
@@ -136,33 +142,6 @@ func ReadKey(path string) (*protocol.PrivateKey, error) {
 		return nil, fmt.Errorf("%s is not an Ed25519 private key in PKCS #8 PEM, as tidewater keygen writes it", path)
 	}
 	return key, nil
-}
-
-// ReadPublicKeys reads a file with a public key on each line, as tidewater keygen
-// prints it. The rest of a line is a remark, as is a line that starts with #.
-//
-// A bad line or a missing file is an error, but the keys that are left come with it:
-// a slip must not keep a stolen key in force. They are nil only if the read failed.
-func ReadPublicKeys(path string) ([]protocol.PublicKey, error) {
-	text, err := ReadText(path)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	}
-	keys := []protocol.PublicKey{}
-	for i, line := range bytes.Split(text, []byte("\n")) {
-		words := bytes.Fields(line)
-		if len(words) == 0 || words[0][0] == '#' {
-			continue
-		}
-		var key protocol.PublicKey
-		if key.UnmarshalText(words[0]) != nil {
-			// The line is not quoted, since a private key may have been put there by mistake.
-			err = cmp.Or(err, fmt.Errorf("%s: line %d does not start with a public key of 64 hex digits", path, i+1))
-			continue
-		}
-		keys = append(keys, key)
-	}
-	return keys, err
 }
 
 func parseKey(text []byte) *protocol.PrivateKey {

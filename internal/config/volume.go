@@ -54,7 +54,7 @@ func (v Volume) Note() error {
 	if old, _ := os.ReadFile(v.note); string(old) == text {
 		return nil
 	}
-	return writeNote(v.note, []byte(text))
+	return replaceFile(v.note, []byte(text))
 }
 
 // mountOf returns the highest folder above dir on the same device. dir need not exist.

@@ -3,7 +3,6 @@ package config
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"log/slog"
 	"time"
@@ -19,6 +18,7 @@ const (
 // Witness keeps the last report that an operator signed in a file beside its key, where it
 // is found whatever has become of the data. It is a replica.Witness.
 type Witness struct {
+	Markers
 	name       string
 	logger     *slog.Logger
 	last       []byte
@@ -27,8 +27,8 @@ type Witness struct {
 }
 
 // OpenWitness reads the file, and writes it once a second until Close.
-func (s Settings) OpenWitness(logger *slog.Logger) (*Witness, error) {
-	w := &Witness{name: s.Key + ".signed", logger: logger, next: make(chan []byte, 1), stop: make(chan struct{}), done: make(chan struct{})}
+func (s Settings) OpenWitness(markers Markers, logger *slog.Logger) (*Witness, error) {
+	w := &Witness{Markers: markers, name: s.Key + ".signed", logger: logger, next: make(chan []byte, 1), stop: make(chan struct{}), done: make(chan struct{})}
 	var err error
 	if w.last, err = disk.ReadFile(disk.OS{}, w.name, maxWitnessBytes); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("key: %w", err)
@@ -67,7 +67,7 @@ func (w *Witness) run() {
 			}
 			continue
 		}
-		err := writeNote(w.name, header)
+		err := replaceFile(w.name, header)
 		if err != nil && !failed {
 			w.logger.Warn("the key's folder cannot be written, so only its peers can tell a later start that its disk is empty or old", "error", err)
 		}
@@ -77,11 +77,4 @@ func (w *Witness) run() {
 		case <-w.stop:
 		}
 	}
-}
-
-func writeNote(name string, text []byte) error {
-	return disk.Replace(disk.OS{}, name, func(w io.Writer) error {
-		_, err := w.Write(text)
-		return err
-	})
 }

@@ -60,6 +60,9 @@ func (n *node) runSyncs(ctx context.Context) {
 				}
 				n.metrics.syncTime.Observe(time.Since(began).Seconds())
 			}
+			if ctx.Err() != nil { // an earlier call may have failed, and later ones count on it
+				return
+			}
 			d.call()
 		}
 	})

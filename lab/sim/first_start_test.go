@@ -113,6 +113,64 @@ func TestNoSecondHistoryBeginsWhenEveryDiskIsEmptyOrOld(t *testing.T) {
 	}
 }
 
+// A backup has the key and the genesis, and none of the notes beside the key.
+func TestKeysFromABackupBeginNoSecondHistory(t *testing.T) {
+	t.Parallel()
+	for name, unmarked := range map[string][]int{"no backup has the marker": everyone, "all but one have it": {2}} {
+		t.Run(name, func(t *testing.T) {
+			s := story(10 * second)
+			s.Witnessed = true
+			direct(t, s, func(w *world) {
+				w.runUntil(3 * second)
+				disks := w.stopAll()
+				for _, m := range w.machines {
+					m.stale, m.witness = true, witness{hasRun: m.witness.hasRun && slices.Contains(unmarked, m.index)}
+					m.startAgain(disk.NewMemory(1))
+				}
+				w.runUntil(8 * second)
+				w.mustSay(t, w.machines, 0, "waiting for")
+				w.mustSay(t, w.machines[2:3], 0, "its key has no marker")
+				for _, m := range w.machines {
+					m.startAgain(disks[m.index])
+				}
+			})
+		})
+	}
+}
+
+func TestAFirstStartWaitsForAKeyToBeMarkedNew(t *testing.T) {
+	t.Parallel()
+	s := story(5 * second)
+	s.Witnessed = true
+	direct(t, s, func(w *world) {
+		unmarked := w.machines[3]
+		unmarked.witness.hasRun = true
+		unmarked.startAgain(unmarked.disk)
+		w.runUntil(3 * second)
+		w.mustSay(t, w.machines[:3], 0, "waiting for operators [3]")
+		w.mustSay(t, w.machines[3:4], 0, "--mark-new-key")
+		unmarked.witness.hasRun = false
+		unmarked.startAgain(unmarked.disk)
+	})
+}
+
+func TestAFirstStartSurvivesABlackoutJustAsMarkersGo(t *testing.T) {
+	t.Parallel()
+	for operator := range 5 {
+		s := story(3 * second)
+		s.Witnessed = true
+		direct(t, s, func(w *world) {
+			for w.machines[operator].NeverRan() && w.now < 2*second {
+				w.runUntil(w.now + ms/10)
+			}
+			w.mustSay(t, w.machines[operator:][:1], 0, "")
+			for _, m := range w.machines {
+				m.end(PowerCut, 100*ms)
+			}
+		})
+	}
+}
+
 // The peers that have had new disks since it stopped hold no header of its lane.
 func TestAnOldDiskIsFoundOutAfterEveryPeerHasHadANewOne(t *testing.T) {
 	t.Parallel()

@@ -103,6 +103,8 @@ type Status struct {
 	Voting bool
 	// Behind means that a certificate is known whose chain cannot be fetched.
 	Behind bool
+	// KeyNotNew holds while an empty disk waits to be shown a history, since its key may not begin one.
+	KeyNotNew bool
 	// Awaited lists the operators without whose answer an empty disk may not begin a history.
 	Awaited []int
 	// Deadlocked lists the operators that say their disks are stale, if they are too many

@@ -46,6 +46,7 @@ type Machine struct {
 
 	onlyCheckpoints bool // see CommitOnlyCheckpoints
 	knownToHaveRun  bool // see MarkHasRun
+	keyHasRun       bool // see MarkKeyHasRun
 
 	renewableAt time.Duration // when few enough disks were last stale
 	viewChanges uint64
@@ -284,6 +285,7 @@ func (m *Machine) Status() Status {
 		WasStale:    m.promises.amnesia > 0,
 		Voting:      m.mayVote(),
 		Behind:      m.repair.behind,
+		KeyNotNew:   m.awaitsHistory(),
 		Awaited:     m.awaited(),
 		Deadlocked:  m.deadlocked(),
 		Lag:         m.pace.lag,

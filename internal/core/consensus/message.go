@@ -103,8 +103,9 @@ type Progress struct {
 	View  uint64
 	High  Rank
 	Final uint64
-	// As in an Answer.
-	Past   Past
+	// Past is as in an Answer.
+	Past Past
+	// HasRun says that the sender knows the network to have certified a block.
 	HasRun bool
 }
 
@@ -137,7 +138,8 @@ type Answer struct {
 
 	// Past is the sender's own. Unless it is Known, the lack of evidence means nothing.
 	Past Past
-	// HasRun says that the sender knows the network to have certified a block.
+	// HasRun says that the sender knows the network to have certified a block, or that its
+	// disk is blank and its key is not new. Either forbids a first block.
 	HasRun bool
 	// Taken is the height to which the sender's last final block takes the asker's lane.
 	Taken uint64

@@ -67,6 +67,13 @@ func (m *Machine) MarkStale() {
 // MarkHasRun says that the network has certified a block, whatever the disks of today may hold.
 func (m *Machine) MarkHasRun() { m.knownToHaveRun = true }
 
+// MarkKeyHasRun says that this operator's key may have signed before. Call it before the first Step.
+func (m *Machine) MarkKeyHasRun() { m.keyHasRun = true }
+
+// awaitsHistory reports whether the disk is blank though the key is not new, and no peer has shown
+// a certificate yet. Every operator may be in that state, so a first block could be a second one.
+func (m *Machine) awaitsHistory() bool { return m.keyHasRun && m.founding() }
+
 func (m *Machine) hasRun() bool { return m.knownToHaveRun || m.high.Height > 0 }
 
 // Displaced says that another process has signed with this operator's key since Start.
@@ -102,7 +109,7 @@ func (m *Machine) onAsk(from int, ask *Ask) {
 	}
 	peer := &m.peers[from]
 	answer := &Answer{
-		Nonce: ask.Nonce, Past: m.past(), HasRun: m.hasRun(), TimedOut: m.promises.timedOut, High: m.high, Taken: m.chain.final().Cut[from].Height,
+		Nonce: ask.Nonce, Past: m.past(), HasRun: m.hasRun() || m.awaitsHistory(), TimedOut: m.promises.timedOut, High: m.high, Taken: m.chain.final().Cut[from].Height,
 		Prepare: peer.prepare, Commit: peer.commit, Pledge: peer.pledge, Lane: m.host.Latest(from),
 	}
 	if m.view.number > m.high.View {
@@ -128,6 +135,10 @@ func (m *Machine) onAnswer(from int, answer *Answer) {
 	m.adoptHigh(answer.High)
 	if answer.Opening != nil {
 		m.onOpening(from, answer.Opening)
+	}
+	if m.awaitsHistory() {
+		s.answers[from] = nil // so that it is asked again
+		return
 	}
 	if founds := m.founding() && m.awaited() == nil; !founds && !m.vouchedFor() {
 		return

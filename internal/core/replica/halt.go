@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"context"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"tidewater/internal/core/consensus"
@@ -10,6 +12,10 @@ import (
 
 // A first start that waits for an operator says so each awaitedInterval.
 const awaitedInterval = 5 * time.Second
+
+const keyNotNew = "waiting for a peer that has the history: its own disk is empty, and its key has no marker to say that it never ran. " +
+	"If the network has run, bring back the operators' data, or make a genesis under a new name. " +
+	"Only if it never has, run tidewater start --mark-new-key once, and restart the node"
 
 // halt is what keeps the network from ordering until a person acts.
 type halt struct {
@@ -35,14 +41,22 @@ func (r *Replica) noteHalt(status consensus.Status) {
 		if deadlock != h.deadlock {
 			r.Logger.Error(deadlock)
 		}
+	case status.KeyNotNew:
+		r.awaitFirstBlock(slog.LevelWarn, keyNotNew)
 	case status.Awaited != nil:
-		h.reason = fmt.Sprintf("waiting for operators %v: it has no history, and a new one begins only once every operator has answered that it has none", status.Awaited)
-		if r.now.Since-h.awaitedAt >= awaitedInterval {
-			h.awaitedAt = r.now.Since
-			r.Logger.Info(h.reason)
-		}
+		r.awaitFirstBlock(slog.LevelInfo, fmt.Sprintf(
+			"waiting for operators %v: it has no history, and a new one begins only once every operator has answered that it has none and that its key is new", status.Awaited))
 	}
 	h.deadlock = deadlock
+}
+
+func (r *Replica) awaitFirstBlock(level slog.Level, reason string) {
+	h := &r.halt
+	h.reason = reason
+	if r.now.Since-h.awaitedAt >= awaitedInterval {
+		h.awaitedAt = r.now.Since
+		r.Logger.Log(context.Background(), level, reason)
+	}
 }
 
 // checkHistory fails for a certified checkpoint that plainly does not continue what is final here.

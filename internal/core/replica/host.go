@@ -108,6 +108,7 @@ func (h host) Unsigned(height uint64) bool {
 }
 
 func (h host) Rejoined(stale bool) {
+	h.markKeyRun()
 	h.rival.waiting = false
 	if h.own.rejoined, h.own.stale = true, stale; stale {
 		h.warnOfStaleDisk()

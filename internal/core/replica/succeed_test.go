@@ -70,6 +70,8 @@ type keptHeader []byte
 
 func (h keptHeader) Last() []byte { return h }
 func (keptHeader) Keep([]byte)    {}
+func (keptHeader) NeverRan() bool { return false }
+func (keptHeader) MarkRun() error { return nil }
 
 // The note beside the key may be a second old, and so be the retired key's.
 func TestTheRetiredKeysLastHeaderExposesAnEmptyDisk(t *testing.T) {

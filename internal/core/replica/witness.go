@@ -10,13 +10,31 @@ type Witness interface {
 	// Keep is given each header that follows the network's first certificate, once the log holds
 	// it durably. It is called as Env.Synced calls, must not block, and may pass over some.
 	Keep(header []byte)
+	// NeverRan reports whether the key was known, when the process began, never to have signed in a node.
+	NeverRan() bool
+	// MarkRun durably ends that. It is called as Env.Synced calls, before anything signed leaves.
+	MarkRun() error
 }
 
 // askWitness heeds a retired key's header too, since the new key may have signed before the next was kept.
 func (r *Replica) askWitness() {
-	if r.Witness != nil && (host{r}).forgot(r.Witness.Last(), 0) {
+	if r.Witness == nil {
+		return
+	}
+	if !r.Witness.NeverRan() {
+		r.machine.MarkKeyHasRun()
+	}
+	if (host{r}).forgot(r.Witness.Last(), 0) {
 		r.machine.MarkStale()
 		r.machine.MarkHasRun()
+	}
+}
+
+// markKeyRun waits for the log to hold the end of the start-up exchange. So whenever a first start
+// crashes, either the key is still new or the disk is no longer blank, and it can go on.
+func (r *Replica) markKeyRun() {
+	if r.Witness != nil && r.Witness.NeverRan() {
+		r.Env.Synced(func() { r.failOn(r.Witness.MarkRun()) })
 	}
 }
 

@@ -1,0 +1,68 @@
+package config
+
+import (
+	"os"
+	"strings"
+	"testing"
+)
+
+func TestOnlyItsOwnMarkerCallsAKeyNew(t *testing.T) {
+	settings := Settings{Key: "key", DataDir: "data"}
+	for name, test := range map[string]struct {
+		arrange  func(*testing.T)
+		neverRan bool
+		warning  string
+	}{
+		"as made":      {func(*testing.T) {}, true, ""},
+		"empty marker": {func(t *testing.T) { must(t, os.Truncate("key.new", 0)) }, true, ""},
+		"behind a link": {func(t *testing.T) {
+			must(t, os.Rename("key.new", "secret.new"))
+			linkTo(t, "key", "secret")
+		}, true, ""},
+		"from a backup, and keygen is tried again": {func(t *testing.T) {
+			must(t, os.Remove("key.new"))
+			wantError(t, WriteKey("key", testKey(1)), "already exists")
+		}, false, ""},
+		"marked by hand": {func(t *testing.T) {
+			must(t, os.Remove("key.new"))
+			_, err := settings.MarkNewKey(testKey(1).Public())
+			must(t, err)
+		}, true, ""},
+		"restored over a fresh key": {func(t *testing.T) { must(t, writeMarker("key.new", testKey(2).Public())) }, false, "another key"},
+		"a private key has the marker's name": {func(t *testing.T) {
+			must(t, os.Rename("key", "key.new"))
+			wantError(t, WriteKey("key", testKey(2)), "move it away")
+		}, false, "not the marker"},
+		"read-only": {func(t *testing.T) {
+			if os.Getuid() == 0 {
+				t.Skip("root can write any folder")
+			}
+			must(t, os.Chmod(".", 0o500))
+			t.Cleanup(func() { must(t, os.Chmod(".", 0o700)) })
+		}, false, "could not remove"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Chdir(t.TempDir())
+			must(t, WriteKey("key", testKey(1)))
+			test.arrange(t)
+			markers, warnings := settings.FindMarkers(testKey(1).Public())
+			if said := strings.Join(warnings, ""); markers.NeverRan() != test.neverRan || !strings.Contains(said, test.warning) || test.warning == "" && said != "" {
+				t.Errorf("found %q, with warnings %q", markers, warnings)
+			}
+			must(t, markers.MarkRun())
+			if left, _ := settings.FindMarkers(testKey(1).Public()); left.NeverRan() {
+				t.Errorf("a run left %q", left)
+			}
+		})
+	}
+}
+
+func TestTheUnitMakesNoDataFolder(t *testing.T) {
+	settings, err := Load("../../deploy/tidewater.toml", Settings{})
+	must(t, err)
+	unit, err := ReadText("../../deploy/tidewater.service")
+	must(t, err)
+	if strings.Contains(string(unit), "StateDirectory=") || !strings.Contains(string(unit), "\nReadWritePaths=-"+settings.DataDir+"\n") {
+		t.Errorf("the unit must let the node write %s, and not make it", settings.DataDir)
+	}
+}
