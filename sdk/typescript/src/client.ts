@@ -37,7 +37,7 @@ export interface ClientOptions extends CallOptions {
   patienceMs?: number;
   /** How many transactions may await receipts at once. The default is 100,000. */
   maxPending?: number;
-  /** Sends everything through an overload. It is for accounts with a reserved rate, which the client cannot know of. */
+  /** Sends everything through an overload, with no window. It is for accounts with a reserved rate, which the client cannot know of. */
   ignoreAdvice?: boolean;
 }
 
@@ -134,7 +134,7 @@ export class Client {
    * Every connection carries the transactions in the order of the calls, through resends and reconnections.
    * Nothing is sent again behind a later call of its account: see the error's `overtaken`, and the receipt's `outOfOrder`.
    * Submitting the same transaction again is always safe. After an error that is not `final` it may still be ordered.
-   * In an overload, what an account sends beyond the operators' advice is left out of the frame, and rejects with `busy`.
+   * In an overload, a call beyond the client's window or the operators' advice rejects at once with `busy` and `notSent`.
    */
   async submit(transaction: Transaction | Uint8Array, options: CallOptions = {}): Promise<Receipt> {
     if (transaction instanceof Uint8Array) transaction = Transaction.parse(this.genesis, transaction);

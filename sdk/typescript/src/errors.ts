@@ -32,12 +32,15 @@ export class TidewaterError extends Error {
   readonly final: boolean;
   /** With `no_receipt`: a later call of its account has a position, so the transaction was not sent again. */
   readonly overtaken: boolean;
+  /** With `busy`: the client held the call back in an overload. This call sent nothing, though an earlier one may have sent the same bytes. */
+  readonly notSent: boolean;
 
-  constructor(readonly code: ErrorCode, message: string, options: { hearsay?: boolean; overtaken?: boolean } = {}) {
+  constructor(readonly code: ErrorCode, message: string, options: { hearsay?: boolean; overtaken?: boolean; notSent?: boolean } = {}) {
     super(`${code}: ${message}`);
     this.retry = !NO_RETRY.includes(code);
     this.final = FINAL.includes(code) && !options.hearsay;
     this.overtaken = options.overtaken ?? false;
+    this.notSent = options.notSent ?? false;
   }
 }
 

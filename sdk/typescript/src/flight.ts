@@ -41,6 +41,8 @@ export interface Pending {
 export class Flight {
   readonly pending = new Set<Pending>();
   readonly madeAt = performance.now();
+  /** Since when its receipts are expected: it may have waited out an outage. */
+  awaitedAt = this.madeAt;
   firstTurn = 0;
   bytes = 0;
   firstExpiry = Infinity;
@@ -59,6 +61,8 @@ export class Flight {
   /** The nodes that were asked for the receipts with the frame, and all that owe them now. */
   firstAsked: Link[] = [];
   watchers = new Set<Link>();
+  /** How many were asked at the budget's cost. */
+  paidWatches = 0;
   /** A node may say that a transaction has expired without looking for it, unless it is asked for the receipt. These must be. */
   readonly asking = new Set<Link>();
   /** These were, with their last copy. */

@@ -33,6 +33,8 @@ export class Genesis {
   readonly maxExpiryMs: number;
   readonly maxPayload: number;
   /** @internal */
+  readonly tickMs: number;
+  /** @internal */
   readonly networkBytes: Uint8Array;
   /** @internal By term. */
   readonly committees: Committee[] = [];
@@ -55,6 +57,7 @@ export class Genesis {
     const params = readParams(file.params ?? {});
     this.maxExpiryMs = params.maxExpiry;
     this.maxPayload = params.maxPayload;
+    this.tickMs = params.tick;
     this.networkBytes = hash(
       tag("net"), counted(this.name), unsigned(this.epoch, 8), unsigned(count, 1),
       ...this.operators.flatMap(({ name, key }) => [counted(name), fromHex(key)]),

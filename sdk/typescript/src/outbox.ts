@@ -57,18 +57,20 @@ export class Outbox {
     }
   }
 
-  /** Starts a new attempt, through the next relay if there are any, for the flights made before a time. */
-  retry(madeBefore: number): void {
-    const open = this.#open();
+  /** Starts a new attempt for the flights that are due, in order, until `pay` refuses one. If there is another relay, all flights move to it. */
+  retry(due: Flight[], pay: (flight: Flight) => boolean): void {
+    const open = this.#open(), relay = this.#relay;
     if (open.length === 0) return;
-    for (const flight of this.flights) {
-      if (flight.madeAt > madeBefore) break;
+    if (relay) {
+      const { links } = this.nodes, at = links.indexOf(relay) + 1;
+      this.#relay = [...links.slice(at), ...links.slice(0, at)].find((link) => open.includes(link));
+    }
+    const moved = this.#relay !== relay;
+    for (const flight of moved ? this.flights : due) {
+      if (!moved && !pay(flight)) break;
       for (const link of flight.carriers) this.#recall(flight, link);
       this.#attempt(flight, open);
     }
-    if (!this.#relay) return;
-    const { links } = this.nodes, at = links.indexOf(this.#relay) + 1;
-    this.#relay = [...links.slice(at), ...links.slice(0, at)].find((link) => open.includes(link));
   }
 
   /** Moves to a relay that has not had a flight, if the present one has refused all of it. */
@@ -95,6 +97,8 @@ export class Outbox {
           break;
         }
         if (!link.stream?.writable || (!lapsed && !this.order.sift(flight))) break;
+        const replayed = link.readyAt > flight.attemptAt && flight.carriers.size <= this.nodes.faulty;
+        if (flight.attempts === 0 || replayed) flight.awaitedAt = performance.now();
         if (flight.attempts === 0) this.#attempt(flight, open);
         if (relayed) flight.watchers.add(link);
         backlog.delete(flight);
@@ -109,12 +113,14 @@ export class Outbox {
     }
   }
 
-  /** Asks more of `links` for the receipts, until `count` owe them. */
-  watch(flight: Flight, links: Link[], count: number): void {
+  /** Asks more of `links` for the receipts, until `count` owe them. Unless `pay` takes their number, it asks only enough that one does. */
+  watch(flight: Flight, links: Link[], count: number, pay: (nodes: number) => boolean): void {
     const more = links.filter((link) => !flight.watchers.has(link)).slice(0, Math.max(count - flight.watchers.size, 0));
-    if (more.length === 0) return;
+    const free = flight.watchers.size === 0 ? 1 : 0;
+    const asked = more.length > free && pay(more.length - free) ? more : more.slice(0, free);
+    if (asked.length === 0) return;
     const frame = watchOf(flight);
-    for (const link of more) {
+    for (const link of asked) {
       flight.watchers.add(link);
       link.send(frame);
     }

@@ -8,7 +8,7 @@ import { Outbox, SWEEP_MS, WATCHERS } from "./outbox.js";
 import { marked, openReceipts, type Receipt } from "./proof.js";
 import { reachedTooFew } from "./reach.js";
 import { Releases, stalled } from "./releases.js";
-import { Throttle } from "./throttle.js";
+import { Restraint } from "./restraint.js";
 import type { Transaction } from "./transaction.js";
 import { cannotKnow, verdict } from "./verdict.js";
 import { onAbort } from "./wait.js";
@@ -30,7 +30,7 @@ export class Sender implements Listener {
   readonly #pending = new Map<string, Pending>();
   readonly #outbox: Outbox;
   readonly #releases = new Releases();
-  readonly #throttle = new Throttle();
+  readonly #restraint: Restraint;
   #boarding: Flight | undefined;
   #lastFrameAt = -Infinity;
   #turns = 0;
@@ -39,6 +39,7 @@ export class Sender implements Listener {
 
   constructor(private readonly nodes: Nodes, private readonly limits: { maxPending: number; patienceMs: number; ignoreAdvice: boolean }) {
     this.#outbox = new Outbox(nodes);
+    this.#restraint = new Restraint(nodes, this.#outbox.flights);
   }
 
   submit(transaction: Transaction, signal?: AbortSignal): Promise<Receipt> {
@@ -116,15 +117,14 @@ export class Sender implements Listener {
     this.#lastFrameAt = performance.now();
   }
 
-  /** Ends the transactions of a new flight whose accounts are over their usual rates plus the advice. */
+  /** Ends the transactions of a new flight that an overload leaves no room for. */
   #holdBack(flight: Flight): void {
-    const advice = this.nodes.advice(), now = Math.floor(performance.now());
-    const held = [...flight.pending].filter(({ transaction }) => !this.#throttle.pass(now, advice, transaction));
+    const held = this.#restraint.holdBack(flight, this.#pending.size - flight.pending.size);
     if (held.length === 0) return;
     for (const pending of held) this.#forget(pending);
     // The event loop turns first. A caller that retries at once would otherwise starve it, and never hear the advice lifted.
     setTimeout(() => {
-      const error = new TidewaterError("busy", "not sent, on the operators' advice");
+      const error = new TidewaterError("busy", "not sent: the network is overloaded or stalled; try again later", { notSent: true });
       for (const { callers } of held) for (const caller of callers) caller.reject(error);
     });
   }
@@ -140,7 +140,7 @@ export class Sender implements Listener {
     const { faulty, relayed, links } = this.nodes, now = performance.now(), clock = this.nodes.now();
     const writable = this.nodes.writable(), behind = links.filter((link) => link.refusing);
     const resendMs = relayed ? RELAY_RESEND_MS : RESEND_MS;
-    let due = false;
+    const due = new Set<Flight>();
     for (const flight of outbox.flights) {
       const age = now - flight.attemptAt, waited = now - flight.madeAt, lapsed = flight.lapsesAt < clock;
       const shunned = behind.length > faulty && (flight.attempts === 0 || age > DOUBT_MS);
@@ -154,17 +154,17 @@ export class Sender implements Listener {
         if (now > pending.deadline) this.#giveUp(pending);
         else if (this.#judge(pending, unsent, age > DOUBT_MS)) continue;
         else if (doubtful && overtaken(pending) && sought()) this.#giveUp(pending);
-        else due ||= flight.attempts > 0 && age > resendMs && (pending.unsure !== undefined || pending.transaction.expiry > clock);
+        else if (flight.attempts > 0 && age > resendMs && (pending.unsure !== undefined || pending.transaction.expiry > clock)) due.add(flight);
       }
       if (flight.pending.size === 0 || (flight.attempts === 0 && !lapsed)) continue;
       // No more copies will ask, and a node that refused the last one watches only for a while.
       if (lapsed && !flight.rewatched) [flight.rewatched, flight.watchers] = [true, new Set()];
       outbox.reroute(flight);
       this.#raiseAlarm(flight, age);
-      outbox.watch(flight, writable, age > RESEND_MS ? links.length : flight.late ? WATCHERS + faulty : 1);
+      const watchers = age > RESEND_MS ? links.length : flight.late ? WATCHERS + faulty : 1;
+      outbox.watch(flight, writable, watchers, (more) => this.#restraint.payWatches(flight, more, this.#pending.size));
     }
-    // One timer serves all, so that no frame goes again without those before it. A new relay needs even the newest.
-    if (due) outbox.retry(relayed ? now : now - DOUBT_MS);
+    if (due.size > 0) outbox.retry([...due], (flight) => this.#restraint.payResend(flight));
     this.#releases.flush();
     outbox.flush(true);
   }
@@ -186,6 +186,7 @@ export class Sender implements Listener {
     // A node that was asked later has beaten them. They may only have lost a race, but then it is as good a choice.
     if (!firstAsked.includes(link) && watchers.has(link)) for (const slow of firstAsked) slow.avoid();
     const repeat = Number(receipt.entry.time) / STAMPS_PER_MS < pending.flight.madeAt + leadMs - REPEAT_SLACK_MS;
+    if (!repeat) this.#restraint.receipt(pending.flight, link);
     if (!repeat && !this.#outbox.order.place(pending, receipt.entry.position)) receipt = marked(receipt, "outOfOrder");
     if (reachedTooFew(this.nodes, pending, link)) receipt = marked(receipt, "reachedTooFew");
     this.#forget(pending);
@@ -204,6 +205,7 @@ export class Sender implements Listener {
     }
     (pending.refusals ??= new Map()).set(link, code);
     flight.refused = true;
+    if (code === "busy") this.#restraint.busy(pending);
     // A relay that was silent until the resend may only have kept it waiting.
     if (code === "busy" && this.nodes.relayed) pending.takers?.delete(link);
     if (code !== "expired" && (cannotKnow(code) || pending.question)) pending.unsure = code;

@@ -98,8 +98,8 @@ const hear = (client, rates) => eventually("the advice is heard", () => rates.ev
 /** Submits one frame's worth while the client hears `rates`, and returns those that were not held back. They must be ordered. */
 async function passed(client, rates, transactions) {
   await hear(client, rates);
-  const receipts = await Promise.all(transactions.map((transaction) => client.submit(transaction).catch(({ code, retry, final, message }) => {
-    assert.deepEqual([code, retry, final, message], ["busy", true, false, "busy: not sent, on the operators' advice"]);
+  const receipts = await Promise.all(transactions.map((transaction) => client.submit(transaction).catch(({ code, retry, final, notSent }) => {
+    assert.deepEqual([code, retry, final, notSent], ["busy", true, false, true]);
   })));
   return transactions.filter((_, index) => receipts[index]);
 }

@@ -10,7 +10,7 @@ import { watchFrame } from "../dist/frames.js";
 import { STAMPS_PER_MS } from "../dist/nodes.js";
 import { Outbox } from "../dist/outbox.js";
 import { verdict } from "../dist/verdict.js";
-import { eventually, HANG_MS, Localnet } from "./support/network.js";
+import { eventually, HANG_MS, Localnet, refusal } from "./support/network.js";
 
 const SUBMIT = 1, WATCH = 2, RELEASE = 4, REFUSALS = 132, HEAD = 133, EXPIRED = 6, TOO_FAR = 7, BUSY = 8, BEHIND = 10;
 const CLOCK_AT = 25;
@@ -33,7 +33,6 @@ async function connect(t, relays = 0) {
 
 const numbered = (client, count, payload = "quote") => Promise.all(Array.from({ length: count }, (_, nonce) => client.sign(key, payload, { ...LONG, nonce })));
 const upTo = (count) => Array.from({ length: count }, (_, index) => index);
-const refusal = (id, code) => Buffer.concat([Buffer.of(REFUSALS, 0, 0, 0, 1), Buffer.from(id, "hex"), Buffer.of(code)]);
 
 function noncesOf(frame) {
   const nonces = [];

@@ -59,7 +59,7 @@ test("trap: advice still needs f+1 sources", async (t) => {
   };
   const held = async () => {
     await sleep(400); // too seldom to get Heads from all
-    return submit().then(() => false, ({ message }) => (assert.match(message, /advice/), true));
+    return submit().then(() => false, ({ notSent }) => (assert.ok(notSent), true));
   };
   await held();
   advise(asked(proxies).slice(0, 2), 1e-30);

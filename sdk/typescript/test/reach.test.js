@@ -2,9 +2,9 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { Client, Genesis, Key, verifyReceipt } from "../dist/index.js";
-import { eventually, HANG_MS, Localnet } from "./support/network.js";
+import { eventually, HANG_MS, Localnet, refusal } from "./support/network.js";
 
-const SUBMIT = 1, REFUSALS = 132, BUSY = 8;
+const SUBMIT = 1, BUSY = 8;
 const key = Key.generate();
 let network;
 before(async () => (network = await Localnet.start()));
@@ -34,19 +34,12 @@ for (const [name, options, told] of [
 
 test("operators that refuse a transaction are not reached", { timeout: HANG_MS }, async (t) => {
   const { client, proxies } = await connect(t, {}), transaction = await client.sign(key, "refused by two");
-  const refusal = Buffer.concat([Buffer.of(REFUSALS, 0, 0, 0, 1), Buffer.from(transaction.id, "hex"), Buffer.of(BUSY)]);
-  const heard = new Set();
-  for (const [index, proxy] of proxies.entries()) {
-    proxy.toNode = (frame, { reply, socket }) => {
-      if (frame[0] !== SUBMIT) return [frame];
-      if (index < 3) return [];
-      reply(refusal);
-      socket.once("pong", () => heard.add(index)).ping();
-      return [];
-    };
-  }
+  for (const proxy of proxies) proxy.toNode = (frame) => (frame[0] === SUBMIT ? [] : [frame]);
   const receipt = client.submit(transaction);
-  await eventually("the client has both refusals", () => heard.size === 2);
+  await eventually("all were sent it", () => proxies.every(({ received }) => received.length > 0));
+  await Promise.all(proxies.slice(3).map((proxy) => proxy.tell(refusal(transaction.id, BUSY))));
+  // Any later copy is refused too.
+  for (const proxy of proxies.slice(3)) proxy.toNode = (_, { reply }) => (reply(refusal(transaction.id, BUSY)), []);
   await network.command("submit", "--signed", Buffer.from(transaction.bytes).toString("hex"));
   assert.equal((await receipt).reachedTooFew, true);
 });

@@ -18,7 +18,9 @@ export const packageDir = fileURLToPath(new URL("../..", import.meta.url));
 /** A wait that only a broken system outlasts. */
 export const HANG_MS = 120_000;
 
-const PROBE = Buffer.of(2, 0, 0, 0, 0);
+const PROBE = Buffer.of(2, 0, 0, 0, 0), REFUSALS = 132;
+
+export const refusal = (id, code) => Buffer.concat([Buffer.of(REFUSALS, 0, 0, 0, 1), Buffer.from(id, "hex"), Buffer.of(code)]);
 
 export async function eventually(what, done) {
   for (const began = Date.now(); !(await done()); await sleep(20)) {
@@ -150,6 +152,15 @@ class Proxy {
       client.on(event, () => node.terminate());
       node.on(event, () => client.terminate());
     }
+  }
+
+  /** Sends every client a frame, and resolves once they have read it. */
+  async tell(frame) {
+    await Promise.all([...this.sockets.clients].map((client) => {
+      client.send(frame);
+      client.ping();
+      return once(client, "pong");
+    }));
   }
 
   cut() {
