@@ -29,4 +29,4 @@ None of these touches a running network's path, so they were judged by their fai
 
 ## What is left
 
-Snapshots of whole machines take markers and notes back too. That remains a known issue.
+Old copies of the data are another matter: a quorum that restores them, with no newer `operator.key.signed`, still continues from the copies. That remains a known issue.

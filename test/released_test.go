@@ -26,14 +26,17 @@ type release struct {
 	early bool
 	// final is how many positions the stored blocks give, without the lanes that follow them.
 	final int
+	// sameVersion releases wrote today's version of a data folder, and sameEdition ones had today's edition.
+	sameVersion, sameEdition bool
 }
 
 var releases = []release{
-	{"06ef611", "06ef611/workload.json", true, 330},
-	{"87afc58/stopped", "workload.json", true, 201},
-	{"87afc58/killed", "workload.json", true, 201},
-	{"9cd0952/killed", "workload.json", false, 201},
-	{"c82f203/killed", "workload.json", false, 201},
+	{dir: "06ef611", workload: "06ef611/workload.json", early: true, final: 330},
+	{dir: "87afc58/stopped", workload: "workload.json", early: true, final: 201},
+	{dir: "87afc58/killed", workload: "workload.json", early: true, final: 201},
+	{dir: "9cd0952/killed", workload: "workload.json", final: 201},
+	{dir: "c82f203/killed", workload: "workload.json", final: 201},
+	{dir: "5c5849b/killed", workload: "workload.json", final: 206, sameVersion: true, sameEdition: true},
 }
 
 // start runs today's program on a copy of the released operators' data.
@@ -118,7 +121,7 @@ func (r release) opensWhole(t *testing.T) {
 			t.Errorf("the audit of operator %d's reports misses some of the history: %+v", i, report)
 		}
 
-		if claim := readText(t, n.data(i), "owner"); claim == readText(t, "testdata", r.dir, operator.Name, "owner") {
+		if claim := readText(t, n.data(i), "owner"); !r.sameVersion && claim == readText(t, "testdata", r.dir, operator.Name, "owner") {
 			t.Errorf("the release would start again on what operator %d has now stored: its claim is still %q", i, claim)
 		}
 
@@ -126,7 +129,9 @@ func (r release) opensWhole(t *testing.T) {
 		if mended := regexp.MustCompile(`.*(damaged|disk lacks|joined from a checkpoint).*`).FindString(log); mended != "" {
 			t.Errorf("operator %d did not take its data as it was: %s", i, mended)
 		}
-		if restarts := strings.Count(log, "restarting the lane"); restarts != 1 {
+		if restarts := strings.Count(log, "restarting the lane"); r.sameEdition && restarts != 0 {
+			t.Errorf("operator %d restarted its lane %d times, with no edition to announce", i, restarts)
+		} else if !r.sameEdition && restarts != 1 {
 			t.Errorf("operator %d restarted its lane %d times, and needs to once, to announce its edition", i, restarts)
 		}
 		began := regexp.MustCompile(`starting.*height\W+(\d+)`).FindStringSubmatch(log)
