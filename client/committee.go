@@ -64,8 +64,9 @@ func (c *Client) seekHandovers(now time.Time) {
 	}
 	gone, anyToAsk := 0, false
 	for _, l := range c.links {
-		anyToAsk = anyToAsk || l.up || len(l.former) > 0
-		if !l.up && l.failure != nil || l.up && !l.head.Ready {
+		node := c.sender.Node(l.number)
+		anyToAsk = anyToAsk || node.Up || len(l.former) > 0
+		if !node.Up && l.failure != nil || node.Up && !node.Head.Ready {
 			gone++
 		}
 	}

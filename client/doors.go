@@ -187,7 +187,7 @@ func (l *link) connect(ctx context.Context) (*stream, error) {
 // race tries the doors in turn, without waiting long for any, and keeps the first stream that opens.
 func (l *link) race(ctx context.Context, doors []route, timeout time.Duration) (*stream, error) {
 	l.client.mu.Lock()
-	hedge := hedgeAfter + 4*l.roundTrip
+	hedge := hedgeAfter + 4*l.client.sender.Node(l.number).RoundTrip
 	l.client.mu.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()

@@ -134,7 +134,7 @@ func TestTheClientImportsOnlyTheProtocol(t *testing.T) {
 		t.Fatal(err)
 	}
 	for name := range strings.FieldsSeq(string(out)) {
-		if strings.HasPrefix(name, "tidewater/") && name != "tidewater/client" && !strings.HasPrefix(name, "tidewater/protocol") {
+		if strings.HasPrefix(name, "tidewater/") && name != "tidewater/client" && name != "tidewater/client/sender" && !strings.HasPrefix(name, "tidewater/protocol") {
 			t.Error("it imports", name)
 		}
 	}

@@ -3,9 +3,8 @@ package client
 import (
 	"context"
 	"net/netip"
+	"slices"
 	"time"
-
-	"tidewater/protocol"
 )
 
 // HoldSource returns the number of c's source, which from now on ranks as the
@@ -13,15 +12,16 @@ import (
 func HoldSource(c *Client) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.source.bias = -time.Hour
-	return c.source.number
+	source := slices.IndexFunc(c.links, func(l *link) bool { return c.sender.Node(l.number).Source })
+	c.sender.SetBias(source, -time.Hour)
+	return source
 }
 
 // TakenForCensor reports whether c has shunned a node for more than being slow.
 func TakenForCensor(c *Client, number int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.links[number].strikes > censorDoublings
+	return c.sender.Node(number).Censor
 }
 
 // Resolving returns config, with every host name standing for addresses.
@@ -35,26 +35,30 @@ func Sleep(c *Client, d time.Duration) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, l := range c.links {
-		l.spoke = l.spoke.Round(0).Add(-d)
+		c.sender.Spoke(l.number, time.Now().Round(0).Add(-d))
 	}
 }
 
 // JumpWallClock leaves c as if the wall clock had just jumped, and had put c's reading of the operators' clocks so far wrong.
 func JumpWallClock(c *Client, jump, wrong time.Duration) {
 	c.jumps.Add(-int64(jump))
-	c.offset.Add(int64(protocol.SpanOf(wrong)))
+	now := time.Now()
+	c.sender.SetClock(c.sender.Clock(now.Add(wrong)), now)
 }
 
-// Refusers returns how many nodes have refused the oldest open transaction.
-func Refusers(c *Client) int {
+// Refusers returns how many nodes have sent a refusal.
+func Refusers(c *Client) (count int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.queue.oldest.items[0].refusers.count()
+	for number := range c.links {
+		count += min(c.sender.Node(number).Refusals, 1)
+	}
+	return count
 }
 
 // LastTrip returns the round trip by which a node's Heads are dated.
 func LastTrip(c *Client, number int) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.links[number].lastTrip
+	return c.sender.Node(number).LastTrip
 }

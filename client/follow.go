@@ -46,7 +46,7 @@ func (c *Client) Follow(ctx context.Context, from uint64, handle func(*protocol.
 	defer cancel(nil)
 	defer context.AfterFunc(c.ctx, func() { cancel(ErrClosed) })()
 
-	f := feed{client: c, next: from, window: minFeedWindow}
+	f := feed{client: c, next: from, window: minFeedWindow, tried: nodeSet{}, slow: nodeSet{}, pruned: nodeSet{}}
 	f.handle = func(page *protocol.Proven) {
 		if err := handle(page); err != nil {
 			cancel(err)
@@ -56,13 +56,9 @@ func (c *Client) Follow(ctx context.Context, from uint64, handle func(*protocol.
 		if f.gone() {
 			return fmt.Errorf("position %d: %w", f.next, protocol.CodePruned.Err())
 		}
-		c.mu.Lock()
-		now := time.Now()
-		c.refresh(now)
-		l := best(c.ranked(now, c.view()), f.tried)
-		c.mu.Unlock()
+		l := f.choose()
 		if l == nil {
-			f.tried = set{}
+			f.tried = nodeSet{}
 			sleep(ctx, 100*time.Millisecond)
 			continue
 		}
@@ -71,6 +67,8 @@ func (c *Client) Follow(ctx context.Context, from uint64, handle func(*protocol.
 	return context.Cause(ctx)
 }
 
+type nodeSet map[int]bool
+
 // feed is the state of one call to Follow.
 type feed struct {
 	client *Client
@@ -78,30 +76,44 @@ type feed struct {
 	next   uint64
 	time   protocol.Stamp // of the last entry handled
 	window time.Duration
-	tried  set // nodes that have had their turn since the feed was last seen to be current
+	tried  nodeSet // nodes that have had their turn since the feed was last seen to be current
 	// Of the next position: the nodes that ran out of time with it, those that have
 	// pruned it, and since when those are enough.
-	slow, pruned set
+	slow, pruned nodeSet
 	doomed       time.Time
+}
+
+// choose returns the best node that is up and has not had its turn, or nil.
+func (f *feed) choose() *link {
+	c, now := f.client, time.Now()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.sender.Refresh(now)
+	for _, number := range c.sender.Ranked(now) {
+		if c.sender.Node(number).Up && !f.tried[number] {
+			return c.links[number]
+		}
+	}
+	return nil
 }
 
 // blame notes why a node's turn ended.
 func (f *feed) blame(l *link, err error) {
-	f.tried.add(l.number)
+	f.tried[l.number] = true
 	switch {
 	case protocol.CodeOf(err) == protocol.CodePruned:
-		f.pruned.add(l.number)
+		f.pruned[l.number] = true
 	case errors.Is(err, errSlowPage):
-		f.slow.add(l.number)
+		f.slow[l.number] = true
 		limit := max(f.window, maxFeedWindow)
-		if f.slow.count() >= f.client.vouchers() {
+		if len(f.slow) >= f.client.sender.Vouchers() {
 			limit = slowLineWindow
 		}
 		f.window = min(2*f.window, limit)
 	case errors.Is(err, errFeedLags):
 		f.window = min(2*f.window, maxFeedWindow)
-	case errors.Is(err, errTurnOver) && f.tried.count() >= max(f.client.vouchers(), 2):
-		f.tried = set{} // the nearest that include an honest one take turns
+	case errors.Is(err, errTurnOver) && len(f.tried) >= max(f.client.sender.Vouchers(), 2):
+		f.tried = nodeSet{} // the nearest that include an honest one take turns
 	}
 }
 
@@ -112,15 +124,15 @@ func (f *feed) gone() bool {
 		enough = len(c.links) - c.genesis.F()
 	}
 	c.mu.Lock()
-	size := c.view().size
+	size := c.sender.FeedSize()
 	c.mu.Unlock()
 	// Nobody can give a position that the feed has yet to reach, so that time is not counted.
-	if f.pruned.count() >= enough && f.next < size {
+	if len(f.pruned) >= enough && f.next < size {
 		f.doomed = cmp.Or(f.doomed, time.Now())
 	} else {
 		f.doomed = time.Time{}
 	}
-	return f.pruned.count() == len(c.links) || !f.doomed.IsZero() && time.Since(f.doomed) > prunedPatience
+	return len(f.pruned) == len(c.links) || !f.doomed.IsZero() && time.Since(f.doomed) > prunedPatience
 }
 
 // read follows one node until its turn ends. The feed has a connection of its own, so
@@ -172,7 +184,7 @@ func (f *feed) read(ctx context.Context, l *link) error {
 			return err
 		}
 		if f.next >= target {
-			behind, f.tried = 0, set{}
+			behind, f.tried = 0, nodeSet{}
 		} else if behind += window; behind >= max(4*window, maxFeedWindow) && len(f.client.links) > 1 {
 			return errTurnOver // there is no telling a node that gains slowly on purpose
 		}
@@ -203,7 +215,7 @@ func (f *feed) await(ctx context.Context, l *link, pages <-chan pendingPage, lef
 			page := pending.page
 			f.handle(page)
 			f.next, f.time = page.End(), page.Entries[len(page.Entries)-1].Time
-			f.slow, f.pruned, f.doomed = set{}, set{}, time.Time{}
+			f.slow, f.pruned, f.doomed = nodeSet{}, nodeSet{}, time.Time{}
 			if f.ease(l, waited) {
 				return count, errLineEased
 			}
@@ -238,15 +250,16 @@ func (f *feed) target(l *link) (uint64, time.Duration) {
 	c := f.client
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.refresh(time.Now())
-	trips := []time.Duration{l.roundTrip}
-	for _, other := range c.links {
-		if other.up && other != l {
-			trips = append(trips, other.roundTrip)
+	c.sender.Refresh(time.Now())
+	own := c.sender.Node(l.number).RoundTrip
+	trips := []time.Duration{own}
+	for number := range c.links {
+		if other := c.sender.Node(number); other.Up && number != l.number {
+			trips = append(trips, other.RoundTrip)
 		}
 	}
 	slices.Sort(trips)
-	return c.view().size, min(l.roundTrip, trips[(len(trips)-1)/2])
+	return c.sender.FeedSize(), min(own, trips[(len(trips)-1)/2])
 }
 
 // pendingPage is a page that may be used once its verdict has come, and is nil.

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"time"
 
+	"tidewater/client/sender"
 	"tidewater/protocol"
 )
 
@@ -88,9 +89,8 @@ func (l *link) verifyReceipt(receipt *protocol.Receipt, id protocol.ID) error {
 // lookup returns the first answer to a GET of path that passes verify.
 func lookup[T any](ctx context.Context, c *Client, path string, verify func(*link, *T) error) (*T, error) {
 	c.mu.Lock()
-	now := time.Now()
-	links := c.ranked(now, c.view())
-	hedge := time.NewTimer(lookupHedge + 2*links[0].roundTrip)
+	nodes := c.sender.Ranked(time.Now())
+	hedge := time.NewTimer(lookupHedge + 2*c.sender.Node(nodes[0]).RoundTrip)
 	closed := c.closed
 	c.mu.Unlock()
 	defer hedge.Stop()
@@ -102,7 +102,7 @@ func lookup[T any](ctx context.Context, c *Client, path string, verify func(*lin
 		value *T
 		err   error
 	}
-	answers := make(chan answer, len(links))
+	answers := make(chan answer, len(nodes))
 	asking, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	asked := 0
@@ -115,11 +115,11 @@ func lookup[T any](ctx context.Context, c *Client, path string, verify func(*lin
 					if err = verify(l, value); err != nil {
 						err = forgeryError{err}
 					}
-				} else if aboutTheClock(protocol.CodeOf(err)) {
+				} else if sender.AboutTheClock(protocol.CodeOf(err)) {
 					err = forgeryError{err} // it would pass for a verdict on the caller's transaction
 				}
 				answers <- answer{value, err}
-			}(links[asked])
+			}(c.links[nodes[asked]])
 		}
 	}
 
@@ -128,7 +128,7 @@ func lookup[T any](ctx context.Context, c *Client, path string, verify func(*lin
 	counts := map[protocol.Code]int{}
 	askUpTo(1)
 	// The last f operators need not be waited for to learn that there is nothing.
-	for len(codes) < len(links) && counts[protocol.CodeNotFound] <= len(links)-c.vouchers() {
+	for len(codes) < len(nodes) && counts[protocol.CodeNotFound] <= len(nodes)-c.sender.Vouchers() {
 		select {
 		case a := <-answers:
 			if a.err == nil {
@@ -140,20 +140,20 @@ func lookup[T any](ctx context.Context, c *Client, path string, verify func(*lin
 		case <-hedge.C:
 			// An idle client finds out only by a probe that its door hangs, and moves.
 			c.mu.Lock()
-			c.refresh(time.Now())
+			c.sender.Refresh(time.Now())
 			c.mu.Unlock()
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-		askUpTo(len(links))
+		askUpTo(len(nodes))
 	}
 	// A code is taken only from an honest node, but for a node's word that it is itself behind.
-	if code := commonest(codes); code != 0 && code != protocol.CodeBehind && counts[code] < c.vouchers() {
-		return nil, fmt.Errorf("too few of %d nodes could answer: %v", len(links), cmp.Or(failures[0], failures[code])) //nolint:errorlint // The code is unproven.
+	if code := sender.Commonest(codes); code != 0 && code != protocol.CodeBehind && counts[code] < c.sender.Vouchers() {
+		return nil, fmt.Errorf("too few of %d nodes could answer: %v", len(nodes), cmp.Or(failures[0], failures[code])) //nolint:errorlint // The code is unproven.
 	} else if code != 0 {
 		return nil, fmt.Errorf("no node that answered has it: %w", failures[code])
 	}
-	return nil, fmt.Errorf("none of %d nodes answered: %w", len(links), failures[0])
+	return nil, fmt.Errorf("none of %d nodes answered: %w", len(nodes), failures[0])
 }
 
 // get decodes the JSON answer to a GET into value.

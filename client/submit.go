@@ -97,7 +97,7 @@ func (c *Client) sendGroup() {
 	for _, s := range group {
 		batch.Txs = append(batch.Txs, s.tx)
 	}
-	f, err := c.newFlight(batch)
+	f, err := c.prepare(batch)
 	if err == nil {
 		err = c.start(f)
 	}

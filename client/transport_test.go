@@ -13,13 +13,16 @@ import (
 
 	"github.com/coder/websocket"
 
+	"tidewater/client/sender"
 	"tidewater/protocol"
 )
 
 func loneLink(t *testing.T, url string, config Config) *link {
 	t.Helper()
 	config.resolve = net.DefaultResolver.LookupNetIP
-	l, err := newLink(&Client{genesis: &protocol.Genesis{}, config: config}, 0, url)
+	c := &Client{genesis: &protocol.Genesis{}, config: config}
+	c.sender = sender.New(sender.Config{Genesis: c.genesis, Nodes: 1}, connections{c}, time.Now())
+	l, err := newLink(c, 0, url)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,27 +1,17 @@
 package crowd
 
 import (
-	"errors"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"tidewater/client"
+	"tidewater/client/sender"
 	"tidewater/lab/link"
 	"tidewater/protocol"
 )
 
-// ErrUnasked ends a transaction whose receipt was not asked for, and that nobody refused.
-var ErrUnasked = errors.New("no receipt was asked for")
-
-var (
-	errRefused  = errors.New("the operators refused the transaction")
-	errUnsent   = errors.New("the operators could not be reached in time")
-	errHeldBack = errors.New("the account is over the rate that the operators advise")
-)
-
-// Batch is transactions that travel as one frame. The client keeps its slices, and calls its functions on its loop.
+// Batch is transactions that travel as one frame. The client calls its functions on its loop.
 type Batch struct {
 	// At is when to send it, by the scene's clock. A client sends its batches in the order of At, and then of Send.
 	At  time.Duration
@@ -32,7 +22,7 @@ type Batch struct {
 	Unasked bool
 	// Handed is set, by operator, when a socket first has the frame.
 	Handed []link.Moment
-	// Sent is told when the batch left. After that, Done gets each outcome once, in a slice that it may not keep.
+	// Sent is told when the batch left. After that, Done gets each outcome once.
 	Sent func(time.Duration)
 	Done func([]client.Outcome)
 }
@@ -43,26 +33,41 @@ type Client struct {
 	number int
 	site   *site
 	links  []operatorLink
-	// preferred is the operator to ask for receipts, if it is connected.
-	preferred int
-	flights   []*flight // in the order of At; the first is open
+	sender *sender.Sender
 
-	advised bool // some operator may be advising a rate
-	left    bool
-	// A client that is regrouping writes to nobody. It is whole once it has had all but f operators ready since.
-	regrouping, whole bool
-	regroupings       int
-	released          time.Duration // when it last stopped regrouping
-	resendsPaid       time.Duration // by when the pace allows for the copies sent so far
+	planned  []*plan // that are not yet due
+	sweeping bool    // a sweep is on the loop's agenda
+	left     bool
 
 	up, pending atomic.Int64
 }
 
-// Send fails only with client.ErrClosed, and then calls none of the batch's functions.
+// plan is a Batch until it is due.
+type plan struct {
+	at     time.Duration
+	flight *sender.Flight
+	ids    []protocol.ID
+	sent   func(time.Duration)
+	done   func([]client.Outcome)
+}
+
+// Send calls none of the batch's functions if it fails.
 func (c *Client) Send(batch Batch) error {
-	f := &flight{Batch: batch, client: c, items: make([]item, len(batch.Txs)), open: len(batch.Txs)}
-	c.pending.Add(int64(f.open))
-	if !c.loop.post(f.enter) {
+	handed, done := batch.Handed, batch.Done
+	p := &plan{at: batch.At, ids: batch.IDs, sent: batch.Sent, done: func(outcomes []client.Outcome) {
+		done(outcomes)
+		c.pending.Add(-int64(len(outcomes)))
+	}}
+	var err error
+	p.flight, err = c.sender.Prepare(sender.Call{
+		Txs: batch.Txs, IDs: batch.IDs, To: batch.To, Unasked: batch.Unasked, Done: p.done,
+		Written: func(operator int) { handed[operator].Set(c.loop.now) },
+	})
+	if err != nil {
+		return err
+	}
+	c.pending.Add(int64(len(p.ids)))
+	if !c.loop.post(func() { c.schedule(p) }) {
 		return client.ErrClosed
 	}
 	return nil
@@ -80,6 +85,45 @@ func (c *Client) Drop() { c.loop.post(c.drop) }
 // Close ends the client, and all that it awaits, in the background.
 func (c *Client) Close() { c.loop.post(c.leave) }
 
+func (c *Client) schedule(p *plan) {
+	if c.left {
+		c.abandon(p)
+		return
+	}
+	c.planned = append(c.planned, p)
+	c.loop.timers.Add(p.at, func() { c.launch(p) })
+}
+
+func (c *Client) launch(p *plan) {
+	if c.left {
+		return
+	}
+	// It is nearly always the first, and the order of the rest does not matter.
+	c.planned[slices.Index(c.planned, p)] = c.planned[0]
+	c.planned[0], c.planned = nil, c.planned[1:]
+	p.sent(c.loop.now)
+	if _, err := c.sender.Start(p.flight, c.loop.wall()); err != nil {
+		p.fail(err)
+	}
+	if !c.sweeping {
+		c.sweepLater()
+	}
+	c.settle()
+}
+
+func (c *Client) abandon(p *plan) {
+	p.sent(max(p.at, c.loop.now))
+	p.fail(client.ErrClosed)
+}
+
+func (p *plan) fail(err error) {
+	outcomes := make([]client.Outcome, len(p.ids))
+	for i, id := range p.ids {
+		outcomes[i] = client.Outcome{Index: i, ID: id, Err: err}
+	}
+	p.done(outcomes)
+}
+
 func (c *Client) drop() {
 	for operator := range c.links {
 		if conn := c.links[operator].conn; conn != nil {
@@ -93,151 +137,12 @@ func (c *Client) leave() {
 		return
 	}
 	c.left = true
+	c.sender.Abandon(client.ErrClosed)
 	c.drop()
-	for _, f := range slices.Clone(c.flights) {
-		f.abandon()
+	c.settle()
+	for _, p := range c.planned {
+		c.abandon(p)
 	}
 	c.loop.down.Add(-int64(len(c.links)))
 	delete(c.loop.clients, c)
-}
-
-// best returns the connected operator to ask next, or -1.
-func (c *Client) best(asked set) int {
-	if c.links[c.preferred].conn != nil && !asked.has(c.preferred) {
-		return c.preferred
-	}
-	for _, operator := range c.site.nearest {
-		if c.links[operator].conn != nil && !asked.has(operator) {
-			return operator
-		}
-	}
-	return -1
-}
-
-// shun has the client ask the next operator in place of one that gave a false answer.
-func (c *Client) shun(operator int) {
-	if nearest := c.site.nearest; c.preferred == operator {
-		c.preferred = nearest[(slices.Index(nearest, operator)+1)%len(nearest)]
-	}
-}
-
-// regroupWait is the longest that a client keeps its backlog from the first operators that it has found again.
-const regroupWait = time.Second
-
-// gain gives a new connection all that the client still awaits, since the last may have lost any of it. After an
-// outage it first waits for all but f, as package client does: the others would learn of the backlog from the first,
-// and not in the client's order.
-func (c *Client) gain(operator int) {
-	if c.Connections() == 1 && len(c.links) > 1 {
-		for other := range c.links {
-			c.links[other].hurry(0)
-		}
-		c.regroup()
-	}
-	c.links[operator].conn.rewind()
-	c.rally()
-}
-
-// rally ends the wait once all but f operators are ready.
-func (c *Client) rally() {
-	ready := 0
-	for i := range c.links {
-		if conn := c.links[i].conn; conn != nil && !conn.unready {
-			ready++
-		}
-	}
-	if ready >= len(c.links)-c.loop.Scene.Genesis.F() {
-		if c.whole = true; c.regrouping {
-			c.release()
-		}
-	}
-}
-
-func (c *Client) regroup() {
-	c.regrouping, c.whole = true, false
-	c.regroupings++
-	turn := c.regroupings
-	c.loop.timers.Add(c.loop.now+regroupWait, func() {
-		if c.regrouping && c.regroupings == turn {
-			c.release()
-		}
-	})
-}
-
-func (c *Client) release() {
-	c.regrouping, c.released = false, c.loop.now
-	for _, operator := range c.site.nearest {
-		if conn := c.links[operator].conn; conn != nil {
-			conn.rewind()
-		}
-	}
-}
-
-// lose asks another operator for the receipts that were to come over a connection that has failed.
-func (c *Client) lose(operator int) {
-	if c.whole && len(c.links) > 1 && c.Connections() <= 2*c.loop.Scene.Genesis.F() {
-		c.regroup()
-	}
-	for _, f := range c.flights {
-		if f.open > 0 && f.watchers.has(operator) {
-			f.watchers.remove(operator)
-			f.ask(1)
-		}
-	}
-}
-
-// adviceLife is how long advice outlasts the last word on its connection. Nobody tells an idle client that it is lifted.
-const adviceLife = 3 * time.Second
-
-// advice is how many transactions a second each account should keep to. It takes f+1 operators to lower it.
-func (c *Client) advice() float64 {
-	var space [protocol.MaxOperators]float64
-	rates := space[:0]
-	for i := 0; c.advised && i < len(c.links); i++ {
-		if conn := c.links[i].conn; conn != nil && conn.advice > 0 && c.loop.now-conn.heard < adviceLife {
-			rates = append(rates, float64(conn.advice))
-		}
-	}
-	c.advised = len(rates) > 0
-	if needed := c.loop.enough(len(c.links)); len(rates) >= needed {
-		slices.Sort(rates)
-		return rates[needed-1]
-	}
-	return math.Inf(1)
-}
-
-// enough is how many of some operators include an honest one, if any number does.
-func (c *Crowd) enough(operators int) int { return min(c.Scene.Genesis.F()+1, operators) }
-
-func (c *Client) onReceipts(operator int, entries []protocol.Entry, certificate *protocol.Certificate) {
-	l := c.loop
-	for i := range entries {
-		for it := l.awaited[entries[i].ID]; it != nil; it = it.twin {
-			if f := it.flight; f.client == c {
-				if f.overdue {
-					c.preferred = operator
-				}
-				l.end(it, client.Outcome{Entry: entries[i], Certificate: certificate})
-			}
-		}
-	}
-	l.report()
-}
-
-func (c *Client) onRefusals(operator int, refusals []protocol.Refusal) {
-	l := c.loop
-	for _, refusal := range refusals {
-		for it := l.awaited[refusal.ID]; it != nil; it = it.twin {
-			switch f := it.flight; {
-			case f.client != c:
-			case refusal.Code == protocol.CodeLimit: // it refuses the watch, not the transaction
-				f.watchers.remove(operator)
-			case it.taken && refusal.Code == protocol.CodeBehind && c.links[operator].conn != nil:
-				c.links[operator].conn.turnedAway = true
-			default:
-				it.refuse(operator)
-			}
-		}
-	}
-	l.report()
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/gobwas/ws"
 	"golang.org/x/sys/unix"
 
-	"tidewater/lab/link"
+	"tidewater/client/sender"
 	"tidewater/lab/scene"
 	"tidewater/protocol"
 	"tidewater/protocol/tcp"
@@ -38,32 +38,25 @@ type conn struct {
 	// lastOut and lastIn are when the latest bytes each way arrive. None may overtake them.
 	lastOut, lastIn time.Duration
 
-	queue              []*flight // that it has yet to carry
-	pumping, replaying bool
-	pumpDue            time.Duration
-	// turnedAway means that the operator was behind when it got a copy of a transaction that is still awaited.
-	// It is sent nothing until it is ready, and counts as refusing.
-	turnedAway bool
-	unready    bool // by its last Head
+	// While it is pausing, it takes nothing from its sender until resumes. That is zero once it has taken all.
+	pausing   bool
+	resumes   time.Duration
+	deadlines int // counts those that were set or lifted
 
 	backlog      []piece
 	backlogBytes int
 	progressed   time.Duration // when the socket last took some of the backlog
 
-	sealed     []byte // what TLS has yet to take
-	unread     []byte // the start of a WebSocket frame
-	fragments  []byte // the start of a message
-	decoder    protocol.StreamDecoder
-	advice     float32
-	heard      time.Duration // when the latest message was read
-	unanswered int           // frames sent since
-	probed     bool          // since
+	sealed    []byte // what TLS has yet to take
+	unread    []byte // the start of a WebSocket frame
+	fragments []byte // the start of a message
+	decoder   protocol.StreamDecoder
 }
 
 // piece is the rest of a frame for which the socket had no room.
 type piece struct {
 	bytes  []byte
-	handed *link.Moment
+	handed func(operator int)
 }
 
 // wrap makes a masked WebSocket frame, which any number of connections can send.
@@ -78,11 +71,6 @@ func (l *loop) wrap(kind ws.OpCode, payload []byte) []byte {
 	return out.Bytes()
 }
 
-func (l *loop) encode(frame protocol.Frame) []byte {
-	l.written = frame.AppendFrame(l.written[:0])
-	return l.wrap(ws.OpBinary, l.written)
-}
-
 // cross calls do when size bytes that leave now have crossed the map, after those before them.
 func (c *conn) cross(last *time.Duration, size int, do func()) {
 	l := c.loop
@@ -90,16 +78,13 @@ func (c *conn) cross(last *time.Duration, size int, do func()) {
 	l.timers.Add(*last, do)
 }
 
-// send sets handed, unless that is nil, once the socket has the whole frame.
-func (c *conn) send(frame []byte, handed *link.Moment) {
+// send calls handed, unless that is nil, once the socket has the whole frame.
+func (c *conn) send(frame []byte, handed func(operator int)) {
 	c.cross(&c.lastOut, len(frame), func() { c.write(frame, handed) })
-	if c.unanswered++; c.unanswered >= probeFrames {
-		c.probe()
-	}
 }
 
 // write makes a system call for each frame, even when the loop is behind: merging them would spare the operator.
-func (c *conn) write(frame []byte, handed *link.Moment) {
+func (c *conn) write(frame []byte, handed func(operator int)) {
 	l := c.loop
 	if c.closed {
 		return
@@ -126,7 +111,7 @@ func (c *conn) write(frame []byte, handed *link.Moment) {
 }
 
 // put returns what is still to be written.
-func (c *conn) put(p []byte, handed *link.Moment) []byte {
+func (c *conn) put(p []byte, handed func(operator int)) []byte {
 	c.flow.Sending(c.fd, len(p))
 	n, err := unix.Write(c.fd, p)
 	switch {
@@ -136,7 +121,7 @@ func (c *conn) put(p []byte, handed *link.Moment) []byte {
 		c.drop()
 		return nil
 	case n == len(p) && handed != nil:
-		handed.Set(c.loop.now)
+		handed(c.link.operator)
 	}
 	return p[n:]
 }
@@ -229,7 +214,7 @@ func (c *conn) cut(data []byte) ([]byte, error) {
 				payload, c.fragments = append(c.fragments, payload...), nil
 			}
 			if err := c.handle(payload); err != nil {
-				c.link.client.shun(c.link.operator)
+				c.close(sender.Forged)
 				return nil, err
 			}
 		}
@@ -239,38 +224,28 @@ func (c *conn) cut(data []byte) ([]byte, error) {
 
 // handle verifies a frame at once, and acts on it when it has crossed the map.
 func (c *conn) handle(message []byte) error {
-	l, member, operator := c.loop, c.link.client, c.link.operator
-	c.heard, c.unanswered, c.probed = l.now, 0, false
+	l, k := c.loop, c.link
 	if len(message) > 0 && protocol.FrameKind(message[0]) == protocol.KindCertificate {
 		return c.certify(message)
 	}
 	frame, err := c.decoder.Decode(message)
-	switch frame := frame.(type) {
-	case *protocol.Receipts:
-		if err := frame.VerifyProof(l.Scene.Genesis.Network()); err != nil {
-			return err
-		}
-		entries, certificate := frame.Entries, frame.Certificate
-		c.cross(&c.lastIn, len(message), func() { member.onReceipts(operator, entries, certificate) })
-	case *protocol.Refusals:
-		c.cross(&c.lastIn, len(message), func() { member.onRefusals(operator, frame.Items) })
-	case *protocol.Head:
-		if !frame.Ready {
-			c.unready = true
-		} else if c.unready || c.turnedAway {
-			c.cross(&c.lastIn, len(message), func() {
-				if c.unready = false; c.turnedAway {
-					c.rewind()
-				}
-				member.rally()
-			})
-		}
-	case *protocol.Advice:
-		if !l.IgnoreAdvice {
-			c.cross(&c.lastIn, len(message), func() { c.advice, member.advised = frame.Rate, member.advised || frame.Rate > 0 })
-		}
+	if receipts, ok := frame.(*protocol.Receipts); ok {
+		err = receipts.VerifyProof(l.Scene.Genesis.Network())
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	c.cross(&c.lastIn, len(message), func() {
+		// A receipt holds, though its connection ended while it crossed.
+		if _, proven := frame.(*protocol.Receipts); proven || !c.closed {
+			k.client.sender.Hear(k.operator, frame, l.wall())
+		}
+		if !c.closed {
+			k.client.sender.Spoke(k.operator, l.wall())
+		}
+		k.client.settle()
+	})
+	return nil
 }
 
 // certify gives the decoder a verified certificate. Thousands of clients get the same bytes, which are read once.
@@ -298,8 +273,10 @@ func (c *conn) certify(message []byte) error {
 	return nil
 }
 
-// drop closes the socket, and loses what was on its way out.
-func (c *conn) drop() {
+func (c *conn) drop() { c.close(sender.Broken) }
+
+// close closes the socket, and loses what was on its way out.
+func (c *conn) close(cause sender.Cause) {
 	l, k := c.loop, c.link
 	if c.closed {
 		return
@@ -309,12 +286,14 @@ func (c *conn) drop() {
 	delete(l.conns, c.fd)
 	c.closed, k.conn = true, nil
 	l.down.Add(1)
-	if k.client.up.Add(-1); k.client.left {
+	k.client.up.Add(-1)
+	if k.client.left {
 		return
 	}
 	if l.now-c.opened > maxBackoff {
 		k.backoff = 0
 	}
 	k.redial()
-	k.client.lose(k.operator)
+	k.client.sender.Down(k.operator, cause, l.wall())
+	k.client.settle()
 }

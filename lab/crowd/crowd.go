@@ -1,8 +1,7 @@
 // Package crowd plays many thousands of clients, each with connections of its own, on a few goroutines.
 //
-// A client sends every frame to all operators and asks one for the receipts. When they are overdue it asks f+1. While
-// it awaits nothing it sends nothing and expects nothing. When a door fails it moves to the operator's next, and sends
-// again, in order, all that it still awaits. Every receipt is verified. Clients share only the verdicts on certificates.
+// Each has the sender of package client, with the options that users get. When a door fails it moves to the
+// operator's next. Every receipt is verified. Clients share only the verdicts on certificates.
 //
 // Each client belongs to one loop, which reads its sockets and keeps its timers. In a shaped scene the loop delays both
 // directions, so an operator does no work for the lab.
@@ -18,6 +17,7 @@ import (
 	"time"
 
 	"tidewater/client"
+	"tidewater/client/sender"
 	"tidewater/lab/link"
 	"tidewater/lab/scene"
 )
@@ -29,6 +29,7 @@ type Config struct {
 	Operators    int
 	Loops        int
 	Certificates *client.CertificateCache
+	MaxPending   int
 	IgnoreAdvice bool
 }
 
@@ -38,9 +39,7 @@ type Crowd struct {
 	clock *scene.Clock
 	trust *tls.Config
 	sites []site
-	// overdue is how long a client waits for a receipt before it asks more operators.
-	overdue time.Duration
-	loops   []*loop
+	loops []*loop
 
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -53,34 +52,24 @@ type Crowd struct {
 
 // site is the view from one place on the map.
 type site struct {
-	nearest []int // operators
-	ties    int   // how many are as near as the first
-	paths   []link.Path
+	roundTrips []time.Duration // by operator
+	paths      []link.Path
 }
 
 // New starts a crowd with no clients. Close ends it.
 func New(config Config) (*Crowd, error) {
 	s, w := config.Scene, config.Scene.Workload
 	c := &Crowd{Config: config, clock: &s.Clock, trust: scene.ClientTLS(w), sites: make([]site, len(w.Sites))}
-	var longest time.Duration
 	for number := range c.sites {
-		here := &c.sites[number]
-		here.paths = make([]link.Path, c.Operators)
-		for _, operator := range w.Nearest(number) {
-			roundTrip := w.RoundTrip(number, w.SiteOf(operator))
-			if longest = max(longest, roundTrip); operator >= c.Operators {
-				continue
-			}
-			if here.nearest = append(here.nearest, operator); roundTrip == w.RoundTrip(number, w.SiteOf(here.nearest[0])) {
-				here.ties++
-			}
+		here := site{roundTrips: make([]time.Duration, c.Operators), paths: make([]link.Path, c.Operators)}
+		for operator := range c.Operators {
+			here.roundTrips[operator] = w.RoundTrip(number, w.SiteOf(operator))
 			if s.Shaped {
 				here.paths[operator] = link.ClientPath(w, number, operator)
 			}
 		}
+		c.sites[number] = here
 	}
-	// A receipt takes four or five crossings of the map, none of them the longest.
-	c.overdue = 2*longest + 250*time.Millisecond
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	for range max(config.Loops, 1) {
 		l, err := newLoop(c)
@@ -99,10 +88,12 @@ func New(config Config) (*Crowd, error) {
 func (c *Crowd) Add(number, site int) *Client {
 	l := c.loops[int(c.added.Add(1))%len(c.loops)]
 	member := &Client{loop: l, number: number, site: &c.sites[site], links: make([]operatorLink, c.Operators)}
-	member.preferred = member.site.nearest[number%member.site.ties]
+	config := sender.Config{Genesis: c.Scene.Genesis, Nodes: c.Operators, MaxPending: c.MaxPending, IgnoreAdvice: c.IgnoreAdvice}
+	member.sender = sender.New(config, transport{member}, time.Now())
 	// As in package client, its door at one operator says nothing of its door at the next.
-	doors := c.Scene.Random("doors", uint64(number))
+	doors, biases := c.Scene.Random("doors", uint64(number)), c.Scene.Random("biases", uint64(number))
 	for operator := range member.links {
+		member.sender.SetBias(operator, time.Duration(biases.Int64N(int64(sender.MaxBias))))
 		member.links[operator] = operatorLink{client: member, operator: operator, door: doors.IntN(len(c.Scene.Doors[operator]))}
 	}
 	c.down.Add(int64(c.Operators))

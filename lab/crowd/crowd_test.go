@@ -1,6 +1,7 @@
 package crowd
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -41,13 +42,13 @@ type stream struct {
 func newStage(t *testing.T, shaped bool, upgrader ws.Upgrader) *stage {
 	w, err := workload.Parse([]byte(`{"name": "x", "seed": 1, "operators": 5, "accounts": 1, "payload_bytes": [[32, 1]],
 		"phases": [{"seconds": 1, "tx_per_s": 1}], "crowd": {"retail_clients": 1, "tls": true},
-		"sites": {"near": 1, "far": 4}, "rtt_ms": {"near-near": 40, "near-far": 100}}`))
+		"sites": {"near": 1, "next": 1, "far": 3}, "rtt_ms": {"near-near": 40, "near-next": 90, "near-far": 100, "next-far": 10}}`))
 	check(t, err)
 	var addresses []scene.Address
 	for i := range 5 {
 		addresses = append(addresses, scene.Address{Host: "127.0.0.1", Port: 1 + scene.Ports*i}) // replaced below
 	}
-	s := &stage{T: t, outcomes: make(chan client.Outcome, 1000)}
+	s := &stage{T: t, outcomes: make(chan client.Outcome, 2000)}
 	s.scene, err = scene.New(w, addresses, shaped)
 	check(t, err)
 	s.scene.Clock.SetStart(time.Now())
@@ -86,9 +87,14 @@ func (s *stage) accept(listener net.Listener, upgrader ws.Upgrader, operator, do
 		}
 		context.AfterFunc(s.Context(), func() { conn.Close() })
 		opened := &stream{conn, door}
-		opened.say(&protocol.Hello{Version: protocol.Version, Network: s.scene.Genesis.Network()})
+		opened.say(&protocol.Hello{Version: protocol.Version, Network: s.scene.Genesis.Network()}, head())
 		s.streams[operator] <- opened
 	}
+}
+
+func head() *protocol.Head {
+	now := protocol.StampOf(time.Now())
+	return &protocol.Head{Ready: true, Time: now, Clock: now}
 }
 
 func (c *stream) say(frames ...protocol.Frame) {
@@ -272,9 +278,9 @@ func TestAClientLeavesADoorThatHangs(t *testing.T) {
 func TestAFullSocketLosesAndReordersNothing(t *testing.T) {
 	s := newStage(t, false, ws.Upgrader{})
 	member, streams := s.join(0)
-	const frames = 100 // more than the kernel holds, and under maxBacklog even if all are sent again
+	const frames = 1600 // more than the kernel holds, and under maxBacklog even if all are sent again
 	for nonce := range uint64(frames) {
-		s.send(member, nonce, protocol.MaxPayload)
+		s.send(member, nonce, s.scene.Genesis.Params.MaxPayload)
 	}
 	for nonce := range uint64(frames) {
 		if got := s.hearSubmit(streams[3]).Txs[0].Nonce(); got != nonce {
@@ -297,10 +303,35 @@ func TestARefusalNeedsAllButTheFaulty(t *testing.T) {
 				s.hear(streams[1]) // it is overdue, and has not given up
 				streams[1].say(s.receipt(batch.IDs[0], 1))
 			}
-			if outcome := take(s, s.outcomes); errors.Is(outcome.Err, errRefused) != refused {
+			if outcome := take(s, s.outcomes); (protocol.CodeOf(outcome.Err) == protocol.CodeBusy) != refused {
 				t.Fatalf("%+v", outcome)
 			}
 		})
+	}
+}
+
+func TestAClientsStreamsAreOrderedAndItReleasesWhatIsRefused(t *testing.T) {
+	s := newStage(t, false, ws.Upgrader{OnRequest: func(uri []byte) error {
+		if !bytes.Contains(uri, []byte("ordered=1")) {
+			t.Errorf("a stream was opened at %s", uri)
+		}
+		return nil
+	}})
+	member, streams := s.join(0)
+	refused := s.send(member, 1, 10)
+	s.send(member, 2, 10)
+	for _, c := range streams {
+		s.hearSubmit(c)
+		c.say(&protocol.Refusals{Items: []protocol.Refusal{{ID: refused.IDs[0], Code: protocol.CodeBusy}}})
+	}
+	for operator, c := range streams {
+		var release *protocol.Release
+		for release == nil {
+			release, _ = s.hear(c).(*protocol.Release)
+		}
+		if !slices.Equal(release.IDs, refused.IDs) {
+			t.Errorf("operator %d got %+v", operator, release)
+		}
 	}
 }
 
@@ -321,7 +352,7 @@ func TestAdviceNeedsOneMoreThanCanLie(t *testing.T) {
 		nonce++
 		s.send(member, nonce, 10)
 	}
-	if outcome := take(s, s.outcomes); !errors.Is(outcome.Err, errHeldBack) {
+	if outcome := take(s, s.outcomes); !errors.Is(outcome.Err, client.ErrNotSent) {
 		t.Fatalf("%+v", outcome)
 	}
 	s.crowd.Close()

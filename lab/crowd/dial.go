@@ -15,6 +15,7 @@ import (
 	"github.com/gobwas/ws"
 	"golang.org/x/sys/unix"
 
+	"tidewater/client/sender"
 	"tidewater/protocol"
 	"tidewater/protocol/tcp"
 )
@@ -39,11 +40,9 @@ type operatorLink struct {
 	door     int   // counts on past the operator's last
 	conn     *conn // nil while down
 	backoff  time.Duration
-	// While it is resting between two dials, rests counts the pauses and lost is when this one began.
+	// While it is resting between two dials, rests counts the pauses.
 	resting bool
 	rests   int
-	lost    time.Duration
-	misses  int // probes in a row that had no answer
 }
 
 // startDials gives each handshake a goroutine, since TLS cannot pause in one. The loop takes the socket over after it.
@@ -67,15 +66,26 @@ func (l *loop) startDials() {
 		l.dialling.Add(1)
 		l.running.Go(func() {
 			defer l.dialling.Add(-1)
-			c, err := l.dial(door, k.client.number, roundTrip)
+			c, greeting, err := l.dial(door, k.client.number, roundTrip)
 			if err != nil {
 				l.failure.Store(new(fmt.Errorf("operator %d at %s: %w", k.operator, door, err)))
-				l.post(k.redial)
-			} else if !l.post(func() { k.adopt(c) }) {
+				l.post(k.fail)
+			} else if !l.post(func() { k.adopt(c, greeting) }) {
 				unix.Close(c.fd)
 			}
 		})
 	}
+}
+
+func (k *operatorLink) roundTrip() time.Duration {
+	l, path := k.client.loop, &k.client.site.paths[k.operator]
+	return path.Arrival(path.Arrival(l.now, 1, l.random), 1, l.random) - l.now
+}
+
+// fail notes a dial that came to nothing.
+func (k *operatorLink) fail() {
+	k.redial()
+	k.client.sender.Down(k.operator, sender.Broken, k.client.loop.wall())
 }
 
 // redial tries the next door: at once if this is the first failure, and then ever more slowly.
@@ -83,40 +93,42 @@ func (k *operatorLink) redial() {
 	l := k.client.loop
 	k.door++
 	k.rests++
-	k.resting, k.lost = true, l.now
+	k.resting = true
 	rest := k.rests
 	l.timers.Add(l.now+k.backoff/2+time.Duration(l.random.Int64N(int64(k.backoff/2)+1)), func() {
 		if k.rests == rest {
-			k.hurry(0)
+			k.hurry()
 		}
 	})
 	k.backoff = min(max(2*k.backoff, minBackoff), maxBackoff)
 }
 
-// hurry ends the pause between two dials, if it has lasted so long.
-func (k *operatorLink) hurry(after time.Duration) {
-	if l := k.client.loop; k.resting && l.now-k.lost >= after {
+// hurry ends the pause between two dials.
+func (k *operatorLink) hurry() {
+	if l := k.client.loop; k.resting {
 		k.resting, l.undialled = false, append(l.undialled, k)
 	}
 }
 
-func (k *operatorLink) adopt(c *conn) {
+func (k *operatorLink) adopt(c *conn, greeting sender.Greeting) {
 	l := k.client.loop
 	if k.client.left || l.poller.add(c.fd) != nil {
 		unix.Close(c.fd)
-		k.redial()
+		k.fail()
 		return
 	}
-	c.link, c.loop, c.opened, c.heard, k.conn, l.conns[c.fd] = k, l, l.now, l.now, c, c
+	c.link, c.loop, c.opened, k.conn, l.conns[c.fd] = k, l, l.now, c, c
 	l.down.Add(-1)
 	k.client.up.Add(1)
-	if c.digest(nil); !c.closed { // what came with the hello
-		k.client.gain(k.operator)
-	}
+	greeting.RoundTrip = k.client.site.roundTrips[k.operator]
+	k.client.sender.Up(k.operator, greeting, l.wall())
+	k.client.settle()
+	c.digest(nil) // what came with the greeting
 }
 
-// dial opens a stream and reads its hello. Each exchange first waits for a round trip.
-func (c *Crowd) dial(door string, number int, roundTrip time.Duration) (*conn, error) {
+// dial opens a stream and reads its greeting. Each exchange first waits for a round trip.
+func (c *Crowd) dial(door string, number int, roundTrip time.Duration) (*conn, sender.Greeting, error) {
+	greeting := sender.Greeting{Dialled: time.Now()}
 	ctx, cancel := context.WithTimeout(c.ctx, dialTimeout)
 	defer cancel()
 	wait := func() { c.clock.SleepUntil(ctx, c.clock.Now()+roundTrip) }
@@ -127,7 +139,7 @@ func (c *Crowd) dial(door string, number int, roundTrip time.Duration) (*conn, e
 	}
 	dialed, err := dialer.DialContext(ctx, "tcp", door)
 	if err != nil {
-		return nil, err
+		return nil, greeting, err
 	}
 	defer dialed.Close()
 	defer context.AfterFunc(ctx, func() { dialed.Close() })()
@@ -142,32 +154,55 @@ func (c *Crowd) dial(door string, number int, roundTrip time.Duration) (*conn, e
 	if roundTrip > 0 {
 		bare.beforeRead = wait
 	}
-	if opened.unread, err = c.greet(stream, door); err != nil {
+	head, rest, err := c.greet(stream, door)
+	if err != nil {
 		if _, refused := errors.AsType[ws.StatusError](err); refused || errors.Is(err, io.EOF) || errors.Is(err, syscall.ECONNRESET) {
 			err = fmt.Errorf("%w: %w", ErrTurnedAway, err)
 		}
-		return nil, err
+		return nil, greeting, err
 	}
+	greeting.Head, greeting.Heard, opened.unread = *head, time.Now(), rest
 	bare.Conn, bare.beforeRead = nil, nil
 	opened.fd, err = detach(dialed.(*net.TCPConn))
-	return opened, err
+	return opened, greeting, err
 }
 
-// greet returns the bytes that it read past the hello.
-func (c *Crowd) greet(stream io.ReadWriter, door string) ([]byte, error) {
-	address := &url.URL{Scheme: "ws", Host: door, Path: protocol.StreamPath, RawQuery: protocol.QuietParameter + "=1"}
+// greet returns the first Head, and the bytes that it read past that.
+func (c *Crowd) greet(stream io.ReadWriter, door string) (head *protocol.Head, rest []byte, err error) {
+	address := &url.URL{Scheme: "ws", Host: door, Path: protocol.StreamPath, RawQuery: sender.StreamQuery}
 	reader, _, err := ws.Dialer{}.Upgrade(stream, address)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if reader == nil {
 		reader = bufio.NewReaderSize(stream, maxHelloBytes)
 	}
+	frame, err := readFrame(reader)
+	if err != nil {
+		return nil, nil, err
+	}
+	if hello, ok := frame.(*protocol.Hello); !ok || hello.Version != protocol.Version || hello.Network != c.Scene.Genesis.Network() {
+		return nil, nil, errors.New("it did not say hello for this version and network")
+	}
+	for head == nil {
+		frame, err = readFrame(reader)
+		if err != nil {
+			return nil, nil, err
+		}
+		head, _ = frame.(*protocol.Head)
+	}
+	rest = make([]byte, reader.Buffered())
+	_, err = io.ReadFull(reader, rest)
+	return head, rest, err
+}
+
+// readFrame reads one frame of a greeting.
+func readFrame(reader io.Reader) (protocol.Frame, error) {
 	header, err := ws.ReadHeader(reader)
 	if err != nil {
 		return nil, err
 	}
-	message := make([]byte, min(header.Length, maxHelloBytes))
+	message := make([]byte, min(header.Length, protocol.MaxServerFrame))
 	if _, err := io.ReadFull(reader, message); err != nil {
 		return nil, err
 	}
@@ -175,12 +210,7 @@ func (c *Crowd) greet(stream io.ReadWriter, door string) ([]byte, error) {
 	if refusal, ok := frame.(*protocol.Error); ok {
 		return nil, fmt.Errorf("%w: %w", ErrTurnedAway, refusal)
 	}
-	if hello, ok := frame.(*protocol.Hello); !ok || hello.Version != protocol.Version || hello.Network != c.Scene.Genesis.Network() {
-		return nil, errors.Join(errors.New("it did not say hello for this version and network"), err)
-	}
-	rest := make([]byte, reader.Buffered())
-	_, err = io.ReadFull(reader, rest)
-	return rest, err
+	return frame, err
 }
 
 // detach returns a second descriptor for a socket, which the runtime's own poller does not watch.

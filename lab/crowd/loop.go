@@ -5,10 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/client"
+	"tidewater/client/sender"
 	"tidewater/lab/agenda"
 	"tidewater/protocol"
-	"tidewater/protocol/advice"
 )
 
 const (
@@ -33,15 +32,12 @@ type loop struct {
 	conns   map[int]*conn // by file descriptor
 	// undialled are the links that wait for their turn to dial.
 	undialled []*operatorLink
-	// awaited holds the newest open item of each ID.
-	awaited map[protocol.ID]*item
+	// woken are the links for which the client that is being served has something to write.
+	woken  []*operatorLink
+	sweeps []sweep // in the order in which they are due
 	// decoders holds, for each verified certificate frame, a decoder that has just read it.
 	decoders map[string]protocol.StreamDecoder
-	throttle advice.Throttle
 	scratch
-	// outcomes are those of reporting that it has yet to be told.
-	reporting *flight
-	outcomes  []client.Outcome
 
 	mu     sync.Mutex
 	inbox  []func()
@@ -51,17 +47,15 @@ type loop struct {
 // scratch is memory that all of a loop's connections use in turn.
 type scratch struct {
 	read, plain, written []byte
-	// plainFrame is what was made of framed at framedAt, for the operators that are not asked for receipts.
-	framed     *flight
-	framedAt   time.Duration
-	plainFrame []byte
+	load                 sender.Load
+	wrapped              [2]wrapped // the latest first
 }
 
 func newLoop(c *Crowd) (*loop, error) {
 	p, err := newPoller()
 	return &loop{
 		Crowd: c, poller: p, random: c.Scene.Random("crowd", uint64(len(c.loops))),
-		clients: map[*Client]bool{}, conns: map[int]*conn{}, awaited: map[protocol.ID]*item{}, decoders: map[string]protocol.StreamDecoder{},
+		clients: map[*Client]bool{}, conns: map[int]*conn{}, decoders: map[string]protocol.StreamDecoder{},
 		scratch: scratch{read: make([]byte, readBytes)},
 	}, err
 }
@@ -75,6 +69,9 @@ func (l *loop) post(do func()) bool {
 	}
 	return !l.closed
 }
+
+// wall is now, as a sender takes it.
+func (l *loop) wall() time.Time { return l.clock.Wall(l.now) }
 
 func (l *loop) run() {
 	var mail []func()
@@ -94,6 +91,7 @@ func (l *loop) run() {
 				c.receive()
 			}
 		})
+		l.runSweeps()
 		l.startDials()
 		if next, planned := l.timers.Next(); !planned || next > l.now {
 			sleep(nap)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/client"
+	"tidewater/client/sender"
 	"tidewater/lab/crowd"
 	"tidewater/lab/record"
 	"tidewater/lab/scene"
@@ -141,7 +142,7 @@ func (f *flight) settle(outcomes []client.Outcome, members []int) {
 				certificate = outcome.Certificate
 				g.book.certificate(certificate, now)
 			}
-		case errors.Is(outcome.Err, crowd.ErrUnasked):
+		case errors.Is(outcome.Err, sender.ErrUnasked):
 			tx.Outcome = record.Unasked
 		case notSent && (tx.NotSent || first):
 			tx.Outcome, tx.Answered = record.Refused, now+g.relayHop(tx)

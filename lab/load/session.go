@@ -15,6 +15,9 @@ import (
 	"tidewater/lab/traffic"
 )
 
+// maxPending is more than a session has open in any workload, so that ErrFull hides no overload.
+const maxPending = 8 << 20
+
 // session is one client at a site: a member of the crowd, or else a client.Client and the sockets under it.
 type session struct {
 	number int // from 1
@@ -62,7 +65,7 @@ func (g *Generator) openClient(site int) (*session, error) {
 	s := &session{number: int(g.opened.Add(1)), site: site, conns: make([]atomic.Pointer[link.Conn], g.w.Operators)}
 	var err error
 	s.client, err = client.New(client.Config{
-		Genesis: g.Scene.Genesis, Certificates: g.certificates, MaxPending: 8 << 20, IgnoreAdvice: g.IgnoreAdvice, TLS: g.trust,
+		Genesis: g.Scene.Genesis, Certificates: g.certificates, MaxPending: maxPending, IgnoreAdvice: g.IgnoreAdvice, TLS: g.trust,
 		Dial: func(ctx context.Context, operator int, _ string) (net.Conn, error) {
 			if g.Solo != nil {
 				if operator > 0 {

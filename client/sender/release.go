@@ -1,8 +1,7 @@
-package client
+package sender
 
 import (
 	"slices"
-	"time"
 
 	"tidewater/protocol"
 )
@@ -10,7 +9,6 @@ import (
 // A node that has refused a transaction keeps the later ones waiting, since other nodes may have
 // admitted it. Only the client hears from them all, so it releases the transaction once that has its outcome or
 // has lost its turn. Any sooner, and a node that has it could still have it ordered behind the later ones.
-// All of this needs Client.mu.
 
 // A connection with maxReleases waiting is not being read, and is replaced.
 const maxReleases = 1 << 20
@@ -25,11 +23,11 @@ func (l *link) hold(it *item, id protocol.ID) {
 	}
 }
 
-func (c *Client) releaseHolders(it *item) {
+func (s *Sender) releaseHolders(it *item) {
 	if it.holders == (set{}) {
 		return
 	}
-	for _, l := range c.links {
+	for _, l := range s.links {
 		if it.holders.has(l.number) {
 			l.release(it.id)
 		}
@@ -38,45 +36,47 @@ func (c *Client) releaseHolders(it *item) {
 }
 
 // widely reports whether refusers are as many as a verdict on f takes.
-func (c *Client) widely(f *flight, refusers set) bool {
-	awaited := func(l *link) bool { return l.up && !refusers.has(l.number) }
-	return refusers != (set{}) && (refusers.count() >= len(f.targets)-c.genesis.F() || !slices.ContainsFunc(f.targets, awaited))
+func (s *Sender) widely(f *Flight, refusers set) bool {
+	return refusers != (set{}) && (refusers.count() >= len(f.targets)-s.genesis.F() || !s.awaits(f, refusers))
 }
 
 // releaseStalled is for a flight that is forwarded or names its operators, and so has no promise of order. It releases
 // what is widely refused and yet has no verdict: an earlier copy may have been admitted, or a forwarder is silent.
-func (c *Client) releaseStalled(f *flight) {
+func (s *Sender) releaseStalled(f *Flight) {
 	for i := range f.items {
-		if it := &f.items[i]; f.roaming || c.widely(f, it.holders) {
-			c.releaseHolders(it)
+		if it := &f.items[i]; f.roaming || s.widely(f, it.holders) {
+			s.releaseHolders(it)
 		}
 	}
 }
 
 // stalled reports whether only another copy of f can end the wait behind it. Its replay is
 // widely refused, and nobody can say what became of the copy on the connections that ended.
-func (c *Client) stalled(f *flight) bool {
+func (s *Sender) stalled(f *Flight) bool {
 	return f.held && !f.forward && !f.named && slices.ContainsFunc(f.items, func(it item) bool {
-		return !it.ended && !it.passed && it.takers.count() >= c.enough(f) && c.widely(f, it.refusers)
+		return !it.ended && !it.passed && it.takers.count() >= s.enough(f) && s.widely(f, it.refusers)
 	})
 }
 
 func (l *link) release(id protocol.ID) {
 	if l.up && len(l.released) < maxReleases {
 		l.released = append(l.released, id)
-		signal(l.wake)
+		l.wake()
 	} else if l.up {
-		_ = l.stream.conn.SetWriteDeadline(time.Now())
+		l.sender.transport.Cut(l.number)
 	}
 }
 
 // takeReleases leaves a few for the next call if none is open, since nothing then waits for them.
-func (l *link) takeReleases(w *load) {
-	if l.client.queue.oldest == nil && len(l.released) < protocol.MaxFrameItems {
+func (l *link) takeReleases(w *Load) {
+	if l.sender.queue.oldest == nil && len(l.released) < protocol.MaxFrameItems {
 		return
 	}
 	for ids := range slices.Chunk(l.released, protocol.MaxFrameItems) {
-		w.add((&protocol.Release{IDs: ids}).AppendFrame(nil))
+		w.add((&protocol.Release{IDs: ids}).AppendFrame(make([]byte, 0, (len(ids)+1)*len(protocol.ID{}))))
 	}
-	l.released = nil
+	l.released = l.released[:0]
+	if cap(l.released) > protocol.MaxFrameItems {
+		l.released = nil
+	}
 }

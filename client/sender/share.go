@@ -1,4 +1,4 @@
-package client
+package sender
 
 import (
 	"tidewater/protocol"
@@ -27,8 +27,8 @@ func (t *tally) add(s share) {
 	}
 }
 
-// heaviestShare is worked out once, since every link replays the same flights. It needs Client.mu.
-func (f *flight) heaviestShare() share {
+// heaviestShare is worked out once, since every link replays the same flights.
+func (f *Flight) heaviestShare() share {
 	if f.heaviest.weight == 0 {
 		var t tally
 		for i := range f.items {

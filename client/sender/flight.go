@@ -1,21 +1,21 @@
-package client
+package sender
 
 import (
-	"math"
 	"sync"
 	"time"
 
 	"tidewater/protocol"
 )
 
-// flight is a Batch that awaits outcomes. All of it is guarded by Client.mu.
-type flight struct {
+// Flight is a Call that awaits outcomes.
+type Flight struct {
 	done      func([]Outcome)
 	written   func(operator int)
 	targets   []*link
 	addressed set  // the targets' numbers
 	named     bool // the caller chose them
 	forward   bool
+	unasked   bool
 	// A roaming flight goes to one target at a time: now carrier, so far tried.
 	// Any flight's frame asks its carrier for the receipts.
 	roaming bool
@@ -23,7 +23,7 @@ type flight struct {
 	tried   set
 
 	call         uint64 // its number in the queue; zero until it has joined
-	older, newer *flight
+	older, newer *Flight
 	bytes        int
 	heaviest     share // zero until a replay needs it
 
@@ -39,17 +39,18 @@ type flight struct {
 	sent        time.Time      // the latest attempt
 	reached     set            // the targets that it has been written to since the last retry
 	carried     set            // the targets whose present connection has carried it
-	weeding     sync.Once
 	anyPassed   bool
 	held        bool // some item has had holders
-	checked     bool // whether the signatures have been verified here
+	verifying   sync.Once
+	valid       []bool // for each signature, once verified here
+	checked     bool   // the items with bad ones have ended
 	// refusals has a row for each item and a column for each link. It is nil
 	// until the first refusal.
 	refusals []protocol.Code
 	// A node says that a transaction has expired without looking for it, unless it is asked for
 	// the receipt. asking is those that must be, and looked those that were with their last copy.
 	asking, looked set
-	// wrote has, for each link, Client.copies as of its last copy. It is nil until the first.
+	// wrote has, for each link, Sender.copies as of its last copy. It is nil until the first.
 	wrote    []uint64
 	disputed time.Time // when an item last came to have enough refusers to lose its turn
 	inquired time.Time // when all were last asked for the receipts
@@ -70,13 +71,15 @@ type flight struct {
 
 // item is one transaction of a flight.
 type item struct {
-	flight  *flight
+	flight  *Flight
 	twin    *item    // an older open item with the same ID
 	account *account // nil if it keeps no turn
 	tx      protocol.Tx
 	id      protocol.ID
 	index   int32
-	refused uint8 // valid while flight.refusals is not nil
+	newest  bool // no newer open item has its ID
+	// answers are the nodes with a code in its row of flight.refusals. It is valid while that is not nil.
+	answers set
 	// taken means that an earlier attempt was probably admitted, so that the
 	// refusal of a later one says little. takers are the nodes whose connections ended with a copy unrefused.
 	taken  bool
@@ -92,18 +95,18 @@ type item struct {
 	contested, passed bool
 }
 
-func (f *flight) watchAt(l *link, now time.Time) {
+func (f *Flight) watchAt(l *link, now time.Time) {
 	f.watcher, f.asked = l, now
 	f.watchers.add(l.number)
 }
 
 // ask asks l for the receipts that are still missing.
-func (f *flight) ask(l *link, now time.Time) {
+func (f *Flight) ask(l *link, now time.Time) {
 	l.send(errand{flight: f, watch: true})
 	f.watchAt(l, now)
 }
 
-func (f *flight) watchFrame() []byte {
+func (f *Flight) watchFrame() []byte {
 	watch := protocol.Watch{IDs: make([]protocol.ID, 0, f.open)}
 	for i := range f.items {
 		if !f.items[i].ended {
@@ -115,7 +118,7 @@ func (f *flight) watchFrame() []byte {
 
 // submitFrame leaves out what has failed or been passed. Receipts alone do not change it, because
 // operators save work on a frame that they all got alike.
-func (f *flight) submitFrame() submitFrame {
+func (f *Flight) submitFrame() submitFrame {
 	if f.frame.plain == nil {
 		txs := make([]protocol.Tx, 0, f.open)
 		for i := range f.items {
@@ -130,148 +133,79 @@ func (f *flight) submitFrame() submitFrame {
 
 // lapsed reports whether all of f has expired while it waited. A flight that was
 // made of expired transactions is a question about them, and is sent.
-func (f *flight) lapsed(clock protocol.Stamp) bool {
+func (f *Flight) lapsed(clock protocol.Stamp) bool {
 	return f.lastExpiry < clock && f.lastExpiry >= f.born
 }
 
 // keepsPlace reports whether every connection must carry f even once it has lapsed. A node that read
 // it in time may yet have it ordered, and the others keep later calls waiting only if they have seen it.
-func (f *flight) keepsPlace() bool { return f.wrote != nil && !f.forward && !f.named }
+func (f *Flight) keepsPlace() bool { return f.wrote != nil && !f.forward && !f.named }
 
-// proof is a verified frame of receipts, from which single ones are cut on demand.
-type proof struct {
-	proven   *protocol.Proven
-	once     sync.Once
-	receipts []protocol.Receipt
-	err      error
-}
-
-func (p *proof) receipt(i int) (*protocol.Receipt, error) {
-	p.once.Do(func() { p.receipts, p.err = p.proven.Receipts() })
-	if p.err != nil {
-		return nil, p.err
+// count adds to the number of open items.
+func (s *Sender) count(f *Flight, change int) {
+	s.open += change
+	if f.unasked {
+		s.unasked += change
 	}
-	receipt := p.receipts[i]
-	return &receipt, nil
 }
 
-// reports gathers outcomes under Client.mu, to be delivered outside it.
-type reports struct {
-	outcomes []Outcome
-	runs     []reportRun
-}
-
-// reportRun is the consecutive outcomes of one flight that end before end.
-type reportRun struct {
-	flight *flight
-	end    int
-}
-
-func (r *reports) add(it *item, outcome Outcome) {
-	outcome.Index, outcome.ID = int(it.index), it.id
-	r.outcomes = append(r.outcomes, outcome)
-	if len(r.runs) == 0 || r.runs[len(r.runs)-1].flight != it.flight {
-		r.runs = append(r.runs, reportRun{flight: it.flight})
+// await makes it the newest open item of its ID.
+func (s *Sender) await(it *item) {
+	it.twin, it.newest = s.pending[it.id], true
+	if it.twin != nil {
+		it.twin.newest = false
 	}
-	r.runs[len(r.runs)-1].end = len(r.outcomes)
+	s.pending[it.id] = it
 }
 
-func (r *reports) deliver() {
-	start := 0
-	for _, run := range r.runs {
-		if run.flight.done != nil {
-			run.flight.done(r.outcomes[start:run.end:run.end])
+// find returns the newest open item of an ID, or nil. Answers mostly come in the
+// order of their frame, so it first tries the item after last, which may be nil.
+func (s *Sender) find(id *protocol.ID, last *item) *item {
+	if last != nil && int(last.index)+1 < len(last.flight.items) {
+		if next := &last.flight.items[last.index+1]; next.newest && next.id == *id {
+			return next
 		}
-		start = run.end
 	}
+	return s.pending[*id]
 }
 
-func (c *Client) end(it *item, outcome Outcome, ended *reports) {
+func (s *Sender) end(it *item, outcome Outcome) {
 	f := it.flight
-	it.ended = true
-	c.open--
-	c.leaveTurn(it)
-	c.releaseHolders(it)
+	it.ended, it.newest = true, false
+	s.count(f, -1)
+	s.leaveTurn(it)
+	s.releaseHolders(it)
 	if outcome.Err != nil {
 		f.frame = submitFrame{}
 	}
 	if f.open--; f.open == 0 && f.call != 0 {
-		c.leave(f)
+		s.leave(f)
 	}
-	ended.add(it, outcome)
+	s.ended.add(it, outcome)
+}
+
+func (s *Sender) failAll(f *Flight, err error) {
+	for i := range f.items {
+		s.fail(&f.items[i], err)
+	}
 }
 
 // fail ends it with err, unless it has ended. Its twins go on.
-func (c *Client) fail(it *item, err error, ended *reports) {
+func (s *Sender) fail(it *item, err error) {
 	if it.ended {
 		return
 	}
-	switch newest := c.pending[it.id]; {
-	case newest != it:
-		for newest.twin != it {
-			newest = newest.twin
+	switch {
+	case !it.newest:
+		newer := s.pending[it.id]
+		for newer.twin != it {
+			newer = newer.twin
 		}
-		newest.twin = it.twin
+		newer.twin = it.twin
 	case it.twin != nil:
-		c.pending[it.id] = it.twin
+		s.pending[it.id], it.twin.newest = it.twin, true
 	default:
-		delete(c.pending, it.id)
+		delete(s.pending, it.id)
 	}
-	c.end(it, Outcome{Err: err}, ended)
-}
-
-func (c *Client) onReceipts(from *link, proven *protocol.Proven) {
-	shared := &proof{proven: proven}
-	ended := reports{outcomes: make([]Outcome, 0, len(proven.Entries))}
-	c.mu.Lock()
-	var last *flight
-	var audience set
-	now, fresh, quickest := time.Now(), 0, time.Duration(math.MaxInt64)
-	for i := range proven.Entries {
-		entry := &proven.Entries[i]
-		it := c.pending[entry.ID]
-		if it == nil {
-			continue
-		}
-		delete(c.pending, entry.ID)
-		// A repeat may be answered from long ago, and then says nothing of the frames before it.
-		if f := it.flight; entry.Time >= from.agreed && it.twin == nil && f.created.After(from.answered) {
-			from.answered, from.agreed = f.created, entry.Time
-		}
-		// The suspect is to blame only if the position was already final when
-		// the doubt arose. Otherwise it merely lost a race.
-		if f := it.flight; f.suspect != nil && f.suspect != from && entry.Time <= f.doubted {
-			if f.skipped {
-				f.suspect.shunAsCensor(now)
-			}
-			f.suspect.shun(now)
-			f.suspect = nil
-			c.chooseSource(now)
-		}
-		first := it
-		for first.twin != nil {
-			first = first.twin
-		}
-		if f := first.flight; !c.orderedBefore(f, entry) {
-			fresh, quickest = fresh+1, min(quickest, now.Sub(f.created))
-		}
-		if it.flight.charged && it.flight.carrier != from {
-			c.watches.Repay(1)
-		}
-		outcome := Outcome{Entry: *entry, Certificate: proven.Certificate, OutOfOrder: !c.place(first, entry), proof: shared, proofIndex: i}
-		for ; it != nil; it = it.twin {
-			if it.flight != last {
-				last, audience = it.flight, c.audience(it.flight, from, now)
-			}
-			outcome.ReachedTooFew = c.reachedTooFew(it, audience)
-			c.end(it, outcome, &ended)
-		}
-	}
-	if fresh > 0 {
-		c.window.Receipts(now.Sub(c.began), fresh, quickest)
-		c.resends.Earn(fresh)
-		c.watches.Earn(fresh)
-	}
-	c.mu.Unlock()
-	ended.deliver()
+	s.end(it, Outcome{Err: err})
 }

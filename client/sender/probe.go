@@ -1,4 +1,4 @@
-package client
+package sender
 
 import (
 	"time"
@@ -9,7 +9,7 @@ import (
 // A quiet stream says nothing unless it owes a receipt, so silence alone means nothing.
 // A probe is a frame that the door answers at once with a Head. It shows that the door
 // has read all before it, which the kernel's acknowledgements do not: those go on while
-// a door is paused. An idle client sends none. All of this needs Client.mu.
+// a door is paused. An idle client sends none.
 
 const (
 	// A probe goes with a write if that is the probeFrames-th with no word from the
@@ -25,6 +25,8 @@ const (
 	// Advice holds for adviceLife after the node last spoke, or one that was lifted
 	// unheard could hold a client back for ever.
 	adviceLife = 3 * time.Second
+	// A client with work to do pauses for no more than busyBackoff between two dials.
+	busyBackoff = 400 * time.Millisecond
 )
 
 var probeFrame = new(protocol.Watch).AppendFrame(nil)
@@ -43,14 +45,14 @@ func (l *link) probe(now time.Time) {
 		return
 	}
 	limit := deadAfter
-	if l.doors.several() {
+	if l.sender.transport.HasOtherDoor(l.number) {
 		limit = moveAfter
 	}
 	l.probed, l.mustProbe = now, true
 	// A probe waits behind large frames on a thin line, so each miss in a row doubles its time.
 	l.patience = (limit + 2*l.roundTrip) << min(l.misses, maxDoublings)
-	_ = l.stream.conn.SetReadDeadline(now.Add(l.patience)) // the reader finds a closed connection itself
-	signal(l.wake)
+	l.sender.transport.Expect(l.number, now.Add(l.patience))
+	l.wake()
 }
 
 // refresh has a Head come soon, or a connection be tried soon.
@@ -65,32 +67,39 @@ func (l *link) refresh(now time.Time) {
 // hurry ends the long pause that an idle client makes between two dials.
 func (l *link) hurry(now time.Time) {
 	if now.Sub(l.lost) > busyBackoff {
-		signal(l.redial)
+		l.sender.transport.Redial(l.number)
 	}
 }
 
-func (c *Client) refresh(now time.Time) {
-	c.seekHandovers(now)
-	for _, l := range c.links {
+// Refresh asks for the Heads that are old, and hurries the dials of the nodes that are down.
+func (s *Sender) Refresh(now time.Time) {
+	s.noteDesertion(now)
+	for _, l := range s.links {
 		l.refresh(now)
 	}
 }
 
+func (s *Sender) noteDesertion(now time.Time) {
+	if len(s.links)-s.view.ready > s.genesis.F() {
+		s.transport.Deserted(now)
+	}
+}
+
 // attend renews whatever old word of a node's stands in a transaction's way.
-func (c *Client) attend(now time.Time) {
-	c.seekHandovers(now)
+func (s *Sender) attend(now time.Time) {
+	s.noteDesertion(now)
 	advised := false
-	for _, l := range c.links {
+	for _, l := range s.links {
 		if !l.up || l.turnedAway || !l.head.Ready {
 			l.refresh(now)
 		}
 		advised = advised || l.up && l.advising(now)
 	}
 	// It takes f+1 to advise, and only one or two speak unasked.
-	if advised && now.Sub(c.polled) > protocol.Heartbeat {
-		c.polled = now
-		for i, l := range c.ranked(now, c.view()) {
-			if i <= 2*c.genesis.F() || l.advising(now) {
+	if advised && now.Sub(s.polled) > protocol.Heartbeat {
+		s.polled = now
+		for i, number := range s.Ranked(now) {
+			if l := s.links[number]; i <= 2*s.genesis.F() || l.advising(now) {
 				l.refresh(now)
 			}
 		}
@@ -98,9 +107,9 @@ func (c *Client) attend(now time.Time) {
 }
 
 // noteWrite adds a probe to a write that needs one.
-func (l *link) noteWrite(w *load, now time.Time) {
-	if len(w.frames) > 0 {
-		l.unanswered += len(w.frames)
+func (l *link) noteWrite(w *Load, now time.Time) {
+	if len(w.Frames) > 0 {
+		l.unanswered += len(w.Frames)
 		if silence := l.silence(now); l.unanswered >= probeFrames && silence > protocol.Heartbeat+lateAfter || silence > probeAfter {
 			l.probe(now)
 		}
@@ -111,13 +120,12 @@ func (l *link) noteWrite(w *load, now time.Time) {
 	}
 }
 
-// listen notes that l's node has spoken. It comes after a frame's callbacks, so that
-// their time is not held against the node.
-func (c *Client) listen(l *link) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+// Spoke notes that a node that is up has sent a frame of any kind. Call it after the frame's
+// outcomes are delivered, so that their time is not held against the node.
+func (s *Sender) Spoke(node int, now time.Time) {
+	l := s.links[node]
 	if !l.probed.IsZero() {
-		_ = l.stream.conn.SetReadDeadline(time.Time{})
+		s.transport.Expect(node, time.Time{})
 	}
-	l.spoke, l.probed, l.unanswered = time.Now(), time.Time{}, 0
+	l.spoke, l.probed, l.unanswered = now, time.Time{}, 0
 }

@@ -1,4 +1,4 @@
-package client
+package sender
 
 import (
 	"time"
@@ -11,7 +11,6 @@ import (
 // has a cursor into it that starts at the oldest. So a transaction is never written
 // to a connection before an earlier one that is open and meant for the same node,
 // and a slow node needs no queue of its own: it skips what has ended meanwhile.
-// All of this needs Client.mu.
 
 const (
 	// maxQueueBytes bounds the frames of the open flights.
@@ -39,7 +38,7 @@ const (
 
 // queue is a list, because flights end in any order.
 type queue struct {
-	oldest, newest *flight
+	oldest, newest *Flight
 	calls          uint64 // how many flights have joined
 	bytes          int
 }
@@ -47,16 +46,17 @@ type queue struct {
 // errand is a frame that may leave out of turn: a request for a flight's receipts,
 // or another copy of a flight that the connection has carried.
 type errand struct {
-	flight *flight
+	flight *Flight
 	watch  bool
 }
 
 // join puts f at the end of the queue.
-func (c *Client) join(f *flight) {
-	q := &c.queue
+func (s *Sender) join(f *Flight) {
+	q := &s.queue
 	q.calls++
 	q.bytes += f.bytes
-	if f.call, f.older = q.calls, q.newest; f.older == nil {
+	f.call, f.older = q.calls, q.newest
+	if f.older == nil {
 		q.oldest = f
 	} else {
 		f.older.newer = f
@@ -65,8 +65,8 @@ func (c *Client) join(f *flight) {
 }
 
 // leave takes f out of the queue.
-func (c *Client) leave(f *flight) {
-	q := &c.queue
+func (s *Sender) leave(f *Flight) {
+	q := &s.queue
 	q.bytes -= f.bytes
 	if f.older == nil {
 		q.oldest = f.newer
@@ -78,7 +78,7 @@ func (c *Client) leave(f *flight) {
 	} else {
 		f.newer.older = f.older
 	}
-	for _, l := range c.links {
+	for _, l := range s.links {
 		if l.cursor == f {
 			l.cursor = f.newer
 		}
@@ -88,7 +88,7 @@ func (c *Client) leave(f *flight) {
 
 // offer has l's connection carry f, again if it has already. A roaming flight takes
 // all older ones along, since their own carriers may be slower or may have lost them.
-func (l *link) offer(f *flight, now time.Time) {
+func (l *link) offer(f *Flight, now time.Time) {
 	switch {
 	case !l.up:
 	case f.carried.has(l.number):
@@ -109,53 +109,39 @@ func (l *link) offer(f *flight, now time.Time) {
 		if l.cursor == nil || first.call < l.cursor.call {
 			l.cursor = first
 		}
-		signal(l.wake)
+		l.wake()
 	}
 }
 
 func (l *link) send(e errand) {
 	if l.up && len(l.errands) < maxErrands {
 		l.errands = append(l.errands, e)
-		signal(l.wake)
+		l.wake()
 	} else if l.up {
-		_ = l.stream.conn.SetWriteDeadline(time.Now())
+		l.sender.transport.Cut(l.number)
 	}
 }
 
 // rewind has l carry every open flight anew.
 func (l *link) rewind() {
-	for f := l.client.queue.oldest; f != nil; f = f.newer {
+	for f := l.sender.queue.oldest; f != nil; f = f.newer {
 		if f.carried.has(l.number) {
-			l.client.noteTaker(f, l)
+			l.sender.noteTaker(f, l)
 		}
 		f.carried.remove(l.number)
 	}
-	l.cursor, l.errands, l.turnedAway = l.client.queue.oldest, nil, false
+	l.cursor, l.errands, l.turnedAway = l.sender.queue.oldest, nil, false
 	l.replaying = true
-	signal(l.wake)
+	l.wake()
 }
 
 // owes reports whether f is still to be written to l's connection.
-func (l *link) owes(f *flight) bool {
+func (l *link) owes(f *Flight) bool {
 	return f.addressed.has(l.number) && !f.carried.has(l.number) && (!f.roaming || f.call <= l.roamed)
 }
 
-// load is one write to a connection.
-type load struct {
-	frames  [][]byte
-	bytes   int
-	written []func(operator int)
-	// doubtful, if set, comes next, once its signatures are checked.
-	doubtful *flight
-	ended    reports
-	pause    time.Duration // before the next write
-	weights  tally         // in a replay
-}
-
-func (w *load) add(frame []byte) { w.frames, w.bytes = append(w.frames, frame), w.bytes+len(frame) }
-
 // take fills w with what l is to write next.
-func (l *link) take(w *load, now time.Time) {
+func (l *link) take(w *Load, now time.Time) {
 	l.takeReleases(w)
 	for ; len(l.errands) > 0 && w.bytes < writeBytes; l.errands[0], l.errands = (errand{}), l.errands[1:] {
 		switch e := l.errands[0]; {
@@ -166,14 +152,15 @@ func (l *link) take(w *load, now time.Time) {
 			return
 		}
 	}
-	c, first := l.client, l.cursor
+	s, first := l.sender, l.cursor
 	for l.cursor != nil && w.bytes < writeBytes {
 		f := l.cursor
 		if l.paced() && w.bytes >= leastReplayBytes && f.created.Sub(first.created) >= replaySpeed*maxReplayPause {
 			break
 		}
-		switch l.cursor = f.newer; {
-		case f.lapsed(c.clock(now)) && (!f.keepsPlace() || l.turnedAway):
+		l.cursor = f.newer
+		switch {
+		case f.lapsed(s.Clock(now)) && (!f.keepsPlace() || l.turnedAway):
 			if l == f.carrier && !f.carried.has(l.number) {
 				w.add(f.watchFrame()) // its copy was to ask, and an earlier one may have been ordered
 			}
@@ -182,7 +169,7 @@ func (l *link) take(w *load, now time.Time) {
 			}
 		case !l.owes(f):
 		case l.turnedAway:
-			if c.refuseUnsent(f, l); l == f.carrier {
+			if s.refuseUnsent(f, l); l == f.carrier {
 				w.add(f.watchFrame())
 			}
 		case !l.carry(f, w, now):
@@ -192,46 +179,47 @@ func (l *link) take(w *load, now time.Time) {
 			w.weights.add(f.heaviestShare())
 		}
 	}
-	if l.replaying = l.replaying && l.cursor != nil; l.paced() {
+	l.replaying = l.replaying && l.cursor != nil
+	if l.paced() {
 		made := l.cursor.created.Sub(first.created)
 		limited := min(float64(w.weights.heaviest.weight)/replayRate*float64(time.Second), float64(made)/leastReplaySpeed)
-		w.pause = max(min(made/replaySpeed, maxReplayPause), time.Duration(limited))
+		w.Pause = max(min(made/replaySpeed, maxReplayPause), time.Duration(limited))
 	}
 }
 
-func (l *link) paced() bool { return l.replaying && l.cursor.call > l.client.rushed }
+func (l *link) paced() bool { return l.replaying && l.cursor.call > l.sender.rushed }
 
 // rush lifts the pace of replays as far as the last flight that would expire for it.
-func (c *Client) rush(now time.Time) {
-	var next *flight
-	for _, l := range c.links {
+func (s *Sender) rush(now time.Time) {
+	var next *Flight
+	for _, l := range s.links {
 		if l.up && l.replaying && l.cursor != nil && (next == nil || l.cursor.call < next.call) {
 			next = l.cursor
 		}
 	}
-	clock := c.clock(now)
+	clock := s.Clock(now)
 	for f := next; f != nil; f = f.newer {
-		if f.firstExpiry >= clock && f.firstExpiry < c.clock(now.Add(f.created.Sub(next.created)/replaySpeed+replayMargin)) {
-			c.rushed = max(c.rushed, f.call)
+		if f.firstExpiry >= clock && f.firstExpiry < s.Clock(now.Add(f.created.Sub(next.created)/replaySpeed+replayMargin)) {
+			s.rushed = max(s.rushed, f.call)
 		}
 	}
 }
 
 // carry adds f to w, unless f may be what cost l its last connection, or may be out of turn.
-func (l *link) carry(f *flight, w *load, now time.Time) bool {
-	c := l.client
+func (l *link) carry(f *Flight, w *Load, now time.Time) bool {
+	s := l.sender
 	if !f.checked && l.accused.After(f.created) {
-		w.doubtful = f
+		w.Doubtful = f
 		return false
 	}
-	if !c.sift(f, now, &w.ended) {
-		w.pause = sweepEvery
+	if !s.sift(f, now) {
+		w.Pause = SweepEvery
 		return false
 	}
 	if f.open == 0 {
 		return true
 	}
-	frame, asks := f.submitFrame(), l == f.carrier || f.asking.has(l.number) || f.firstExpiry < c.clock(now)
+	frame, asks := f.submitFrame(), l == f.carrier || f.asking.has(l.number) || f.firstExpiry < s.Clock(now)
 	if asks && f.anyPassed {
 		w.add(f.watchFrame())
 	}
@@ -239,15 +227,13 @@ func (l *link) carry(f *flight, w *load, now time.Time) bool {
 		f.carried.add(l.number)
 		return true
 	}
-	if c.noteAttempt(f, l, now); asks {
+	s.noteAttempt(f, l, now)
+	if asks {
 		f.looked.add(l.number)
-		w.add(frame.asking)
+		w.addCall(frame.asking, f.written)
 	} else {
 		f.looked.remove(l.number)
-		w.add(frame.plain)
-	}
-	if f.written != nil {
-		w.written = append(w.written, f.written)
+		w.addCall(frame.plain, f.written)
 	}
 	return true
 }

@@ -1,7 +1,6 @@
-package client
+package sender
 
 import (
-	"errors"
 	"time"
 )
 
@@ -10,9 +9,9 @@ import (
 
 // audience returns the operators that f went to, as far as the client can tell when from proves its position.
 // A standing connection counts though its copy is still to be written, since a repeat is answered at once.
-// One that leaves a probe unanswered does not. It needs c.mu.
-func (c *Client) audience(f *flight, from *link, now time.Time) (reached set) {
-	for _, l := range c.links {
+// One that leaves a probe unanswered does not.
+func (s *Sender) audience(f *Flight, from *link, now time.Time) (reached set) {
+	for _, l := range s.links {
 		copied := f.wrote != nil && f.wrote[l.number] != 0
 		silent := l.up && l != from && !l.speaking(now)
 		if (copied || l.carried(f.sent)) && !silent {
@@ -23,18 +22,13 @@ func (c *Client) audience(f *flight, from *link, now time.Time) (reached set) {
 }
 
 // reachedTooFew reports whether more than f operators are outside its audience or refused it,
-// though its caller meant it for all. It needs c.mu.
-func (c *Client) reachedTooFew(it *item, audience set) bool {
+// though its caller meant it for all.
+func (s *Sender) reachedTooFew(it *item, audience set) bool {
 	if it.flight.forward || it.flight.named {
 		return false
 	}
 	if !it.taken {
 		audience = audience.without(it.refusers.without(it.takers))
 	}
-	return len(c.links)-audience.count() > c.genesis.F()
+	return len(s.links)-audience.count() > s.genesis.F()
 }
-
-func (s set) without(other set) set { return set{s[0] &^ other[0], s[1] &^ other[1]} }
-
-// Connecting reports whether the first attempt to reach the node is still under way.
-func (s NodeStatus) Connecting() bool { return errors.Is(s.Err, errConnecting) }

@@ -1,4 +1,4 @@
-package client
+package sender
 
 import (
 	"errors"
@@ -13,26 +13,19 @@ import (
 )
 
 func TestAReceiptForALaterFlightCutsTheBlindWaitShort(t *testing.T) {
-	draft := protocol.Genesis{Name: "fake"}
-	for i := range 5 {
-		draft.Operators = append(draft.Operators, protocol.Operator{Name: string(rune('a' + i)), Key: protocol.KeyFromSeed([32]byte{byte(i)}).Public()})
-	}
-	genesis, err := protocol.NewGenesis(draft)
-	if err != nil {
-		t.Fatal(err)
-	}
+	genesis := committee(t, 5)
 	sent := time.Unix(100, 0)
 	for _, c := range []struct {
 		answered, after time.Duration // since the flight was sent
 		asks            bool
 	}{{time.Millisecond, doubtBackoff, true}, {-time.Millisecond, doubtBackoff, false}, {-time.Millisecond, blindWait, true}} {
-		source := &link{health: health{up: true, answered: sent.Add(c.answered)}}
-		other := &link{number: 1, health: health{up: true}}
-		f := &flight{sent: sent, lastExpiry: protocol.MaxStamp}
+		client := New(Config{Genesis: genesis, Nodes: 2}, nowhere{}, sent)
+		source, other := client.links[0], client.links[1]
+		client.source, source.up, source.answered, other.up = source, true, sent.Add(c.answered), true
+		f := &Flight{sent: sent, lastExpiry: protocol.MaxStamp}
 		f.watchAt(source, sent)
-		client := &Client{genesis: genesis, source: source}
 		// In the empty view, the heartbeats show no receipt to be due.
-		if client.chase(f, []*link{source, other}, view{}, sent.Add(c.after)); (f.watcher == other) != c.asks {
+		if client.chase(f, sent.Add(c.after)); (f.watcher == other) != c.asks {
 			t.Errorf("%+v is not so", c)
 		}
 	}
@@ -45,28 +38,26 @@ func TestAFarExpiryDoesNotPutOffTheOutcome(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if err := c.Send(Batch{Txs: []protocol.Tx{tx}}); err != nil {
+	if err := c.send(Call{Txs: []protocol.Tx{tx}}); err != nil {
 		t.Fatal(err)
 	}
-	var ended reports
 	f := c.queue.oldest
-	if c.giveUp(f, f.created.Add(31*time.Second), &ended); f.open == 0 {
+	if c.giveUp(f, f.created.Add(31*time.Second)); f.open == 0 {
 		t.Fatal("it ended early")
 	}
-	if c.giveUp(f, f.created.Add(32*time.Second), &ended); f.open > 0 || !errors.Is(ended.outcomes[0].Err, ErrNoReceipt) || c.queue.bytes > 0 {
-		t.Errorf("it got %+v", ended.outcomes)
+	if c.giveUp(f, f.created.Add(32*time.Second)); f.open > 0 || !errors.Is(c.ended.outcomes[0].Err, ErrNoReceipt) || c.queue.bytes > 0 {
+		t.Errorf("it got %+v", c.ended.outcomes)
 	}
 }
 
 // backlog returns a client with a call for each lifetime, a second apart and up to now, and a connection that is to replay them.
-func backlog(t *testing.T, now time.Time, lifetimes ...time.Duration) (*Client, *link) {
+func backlog(t *testing.T, now time.Time, lifetimes ...time.Duration) (*Sender, *link) {
 	c := unconnected(Config{Patience: time.Second, MaxPending: len(lifetimes)})
-	l := &link{client: c}
-	c.links = []*link{l}
+	l := c.links[0]
 	for i, lifetime := range lifetimes {
 		created := now.Add(time.Duration(i+1-len(lifetimes)) * time.Second)
 		tx, err := protocol.SignTx(protocol.Hash{}, protocol.KeyFromSeed([32]byte{}), uint64(i), protocol.StampOf(created.Add(lifetime)), make([]byte, leastReplayBytes))
-		if err = errors.Join(err, c.Send(Batch{Txs: []protocol.Tx{tx}})); err != nil {
+		if err = errors.Join(err, c.send(Call{Txs: []protocol.Tx{tx}})); err != nil {
 			t.Fatal(err)
 		}
 		f := c.queue.newest
@@ -88,10 +79,10 @@ func TestThePaceOfAReplayLetsNothingExpire(t *testing.T) {
 	} {
 		now := time.Now()
 		c, l := backlog(t, now, story.lifetimes...)
-		var w load
+		var w Load
 		c.rush(now)
-		if l.take(&w, now); len(w.frames) != story.written {
-			t.Errorf("%s: %d frames went at once", name, len(w.frames))
+		if l.take(&w, now); len(w.Frames) != story.written {
+			t.Errorf("%s: %d frames went at once", name, len(w.Frames))
 		}
 	}
 }
@@ -100,11 +91,10 @@ func TestThePaceOfAReplayLetsNothingExpire(t *testing.T) {
 func replayed(t *testing.T, accounts int, gap time.Duration) (speed, rate float64) {
 	const calls, perCall = 40, 30
 	now, c := time.Now(), unconnected(Config{Patience: time.Second, MaxPending: calls * perCall})
-	l := &link{client: c}
-	c.links = []*link{l}
+	l := c.links[0]
 	var weight float32
 	for call := range calls {
-		var batch Batch
+		var batch Call
 		for i := range perCall {
 			key := protocol.KeyFromSeed([32]byte{byte(i % accounts)})
 			tx, err := protocol.SignTx(protocol.Hash{}, key, uint64(call*perCall+i), protocol.StampOf(now.Add(25*time.Second)), make([]byte, leastReplayBytes))
@@ -113,7 +103,7 @@ func replayed(t *testing.T, accounts int, gap time.Duration) (speed, rate float6
 			}
 			batch.Txs, weight = append(batch.Txs, tx), weight+advice.Weigh(tx)
 		}
-		if err := c.Send(batch); err != nil {
+		if err := c.send(batch); err != nil {
 			t.Fatal(err)
 		}
 		c.queue.newest.created = now.Add(time.Duration(call-calls) * gap)
@@ -121,9 +111,9 @@ func replayed(t *testing.T, accounts int, gap time.Duration) (speed, rate float6
 	l.up = true
 	var took time.Duration
 	for l.rewind(); l.cursor != nil; {
-		var w load
+		var w Load
 		l.take(&w, now)
-		took += w.pause
+		took += w.Pause
 	}
 	return float64(calls*gap) / float64(took), float64(weight) / took.Seconds()
 }
@@ -159,39 +149,39 @@ func TestAReplayTakesNoAccountOverItsLimit(t *testing.T) {
 func TestWhatExpiredUnsentIsAskedForAndNotCalledExpired(t *testing.T) {
 	now := time.Now()
 	c, l := backlog(t, now, 500*time.Millisecond, time.Minute)
-	var w load
+	var w Load
 	f := c.queue.oldest
-	if c.giveUp(f, now, &w.ended); f.open == 0 {
-		t.Fatalf("it ended with %v", w.ended.outcomes[0].Err)
+	if c.giveUp(f, now); f.open == 0 {
+		t.Fatalf("it ended with %v", c.ended.outcomes[0].Err)
 	}
-	if l.take(&w, now); len(w.frames) != 2 || !slices.Equal(w.frames[0], f.watchFrame()) {
-		t.Errorf("%d frames were written", len(w.frames))
+	if l.take(&w, now); len(w.Frames) != 2 || !slices.Equal(w.Frames[0], f.watchFrame()) {
+		t.Errorf("%d frames were written", len(w.Frames))
 	}
-	if c.giveUp(f, now.Add(time.Second), &w.ended); f.open > 0 || !errors.Is(w.ended.outcomes[0].Err, ErrNoReceipt) {
-		t.Errorf("it got %+v", w.ended.outcomes)
+	if c.giveUp(f, now.Add(time.Second)); f.open > 0 || !errors.Is(c.ended.outcomes[0].Err, ErrNoReceipt) {
+		t.Errorf("it got %+v", c.ended.outcomes)
 	}
 }
 
 func TestABacklogForARelayIsNotHeldToThePaceOfRetries(t *testing.T) {
 	const calls = 3 * resendCredit
-	c := unconnected(Config{Patience: time.Hour, MaxPending: calls, Forward: true, Relays: []string{"relay"}})
-	l := &link{client: c}
-	c.links = []*link{l}
+	c := unconnected(Config{Patience: time.Hour, MaxPending: calls, Forward: true, Relayed: true})
+	l := c.links[0]
 	for nonce := range uint64(calls) {
 		tx, err := protocol.SignTx(protocol.Hash{}, protocol.KeyFromSeed([32]byte{}), nonce, protocol.StampOf(time.Now().Add(time.Hour)), nil)
-		if err = errors.Join(err, c.Send(Batch{Txs: []protocol.Tx{tx}})); err != nil {
+		if err = errors.Join(err, c.send(Call{Txs: []protocol.Tx{tx}})); err != nil {
 			t.Fatal(err)
 		}
 		c.queue.newest.sent = time.Now().Add(-quickRetry)
 	}
-	l.up, l.probed = true, time.Now() // so that it is sent no probe
-	if c.sweepOnce(); l.roamed != calls {
+	c.Up(0, Greeting{Heard: time.Now()}, time.Now())
+	if c.Sweep(time.Now()); l.roamed != calls {
 		t.Errorf("%d calls were handed to the relay", l.roamed)
 	}
 }
 
-func unconnected(config Config) *Client {
-	c := &Client{genesis: &protocol.Genesis{}, config: config, pending: map[protocol.ID]*item{}, accounts: map[protocol.PublicKey]*account{}}
+func unconnected(config Config) *Sender {
+	config.Genesis, config.Nodes = &protocol.Genesis{}, 1
+	c := New(config, nowhere{}, time.Now())
 	c.genesis.Params.MaxExpiry, c.genesis.Params.MaxPayload = 30*protocol.Second, leastReplayBytes
 	return c
 }
@@ -206,7 +196,7 @@ func TestWhatExpiresIsWatchedAnew(t *testing.T) {
 		after   time.Duration
 		watches int
 	}{{0, 0}, {1100 * time.Millisecond, 1}, {1200 * time.Millisecond, 1}} {
-		if c.chase(f, c.links, view{}, now.Add(step.after)); len(l.errands) != step.watches {
+		if c.chase(f, now.Add(step.after)); len(l.errands) != step.watches {
 			t.Errorf("after %v it has asked %d times", step.after, len(l.errands))
 		}
 	}

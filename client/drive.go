@@ -1,0 +1,58 @@
+package client
+
+import (
+	"time"
+
+	"tidewater/client/sender"
+)
+
+// drive runs step on the sender, and then delivers the outcomes without the lock, so that callbacks may send.
+func (c *Client) drive(step func(now time.Time)) {
+	c.mu.Lock()
+	step(time.Now())
+	ended := c.sender.Ended()
+	c.mu.Unlock()
+	ended.Deliver()
+}
+
+// sweep keeps the sender's time while flights are open, and delivers what it holds back.
+func (c *Client) sweep() {
+	var due <-chan time.Time // nil while no flight is open
+	for {
+		woken := c.woken
+		if due != nil {
+			woken = nil
+		}
+		select {
+		case <-woken:
+			due = time.After(sender.SweepEvery)
+		case <-due:
+			due = nil
+			c.drive(func(now time.Time) {
+				if c.sender.Sweep(now) {
+					due = time.After(sender.SweepEvery)
+				}
+			})
+		case <-c.shed:
+			c.drive(func(time.Time) {})
+		case <-c.ctx.Done():
+			return
+		}
+	}
+}
+
+// connections is a Client as its sender's Transport. Its methods are called under Client.mu.
+type connections struct{ *Client }
+
+func (c connections) Wake(node int)              { signal(c.links[node].wake) }
+func (c connections) Redial(node int)            { signal(c.links[node].redial) }
+func (c connections) HasOtherDoor(node int) bool { return c.links[node].doors.several() }
+func (c connections) Deserted(now time.Time)     { c.seekHandovers(now) }
+
+func (c connections) Cut(node int) {
+	_ = c.links[node].stream.conn.SetWriteDeadline(time.Now()) // the reader finds a closed connection itself
+}
+
+func (c connections) Expect(node int, deadline time.Time) {
+	_ = c.links[node].stream.conn.SetReadDeadline(deadline) // likewise
+}

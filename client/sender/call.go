@@ -1,0 +1,139 @@
+package sender
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater/protocol"
+)
+
+// Call is transactions that travel together, as one frame. Those fields that client.Batch has too mean the same.
+type Call struct {
+	Txs     []protocol.Tx
+	Done    func([]Outcome)
+	To      []int
+	Forward bool
+	Written func(node int)
+
+	// IDs, if not nil, are those of Txs, which are then not hashed again.
+	IDs []protocol.ID
+	// Unasked asks nobody for the receipts. What is not refused soon ends with ErrUnasked.
+	Unasked bool
+}
+
+// Prepare checks and copies a call, which is most of the work of sending it. It is safe for concurrent use.
+func (s *Sender) Prepare(call Call) (*Flight, error) {
+	size := protocol.SubmitOverhead
+	for i, tx := range call.Txs {
+		if err := s.genesis.ValidateTx(tx); err != nil {
+			return nil, fmt.Errorf("transaction %d of the batch: %w", i, err)
+		}
+		size += len(tx)
+	}
+	if len(call.Txs) > protocol.MaxFrameItems || size > protocol.MaxClientFrame {
+		return nil, fmt.Errorf("a batch of %d transactions in %d bytes is over the limit of %d in %d",
+			len(call.Txs), size, protocol.MaxFrameItems, protocol.MaxClientFrame)
+	}
+	f := &Flight{
+		done:    call.Done,
+		written: call.Written,
+		forward: call.Forward || s.config.Forward,
+		unasked: call.Unasked,
+		targets: s.links,
+		items:   make([]item, len(call.Txs)),
+		open:    len(call.Txs),
+	}
+	f.roaming = f.forward && len(call.To) == 0
+	if len(call.To) > 0 {
+		f.targets, f.named = nil, true
+		for _, number := range call.To {
+			if number < 0 || number >= len(s.links) {
+				return nil, fmt.Errorf("there is no operator %d: they are numbered from 0 to %d", number, len(s.links)-1)
+			}
+			if !slices.Contains(f.targets, s.links[number]) {
+				f.targets = append(f.targets, s.links[number])
+			}
+		}
+	}
+	for _, l := range f.targets {
+		f.addressed.add(l.number)
+	}
+	f.frame, f.bytes = encodeSubmit(call.Txs, f.forward), size
+	rest := f.frame.plain[protocol.SubmitOverhead:]
+	f.firstExpiry = protocol.MaxStamp
+	for i, tx := range call.Txs {
+		it := &f.items[i]
+		*it = item{flight: f, index: int32(i), tx: rest[:len(tx)]}
+		if call.IDs != nil {
+			it.id = call.IDs[i]
+		} else {
+			it.id = tx.ID(s.genesis.Network())
+		}
+		f.firstExpiry, f.lastExpiry = min(f.firstExpiry, it.id.Expiry()), max(f.lastExpiry, it.id.Expiry())
+		rest = rest[len(tx):]
+	}
+	return f, nil
+}
+
+// Start gives a prepared flight its place in the order of the calls, or fails with ErrFull.
+// It reports whether it held any of it back, in which case Ended has outcomes.
+func (s *Sender) Start(f *Flight, now time.Time) (heldBack bool, err error) {
+	if s.open+len(s.ended.outcomes)+len(f.items) > s.config.MaxPending || s.queue.bytes+f.bytes > maxQueueBytes {
+		return false, ErrFull
+	}
+	f.created, f.awaited, f.born = now, now, s.Clock(now)
+	s.attend(now)
+	room := s.withinWindow(now)
+	s.count(f, len(f.items))
+	s.holdBack(f, room)
+	if f.open == 0 {
+		return true, nil
+	}
+	s.join(f)
+	s.launch(f, s.source, now)
+	for i := range f.items {
+		if it := &f.items[i]; !it.ended {
+			s.await(it)
+			s.takeTurn(it)
+		}
+	}
+	return f.open < len(f.items), nil
+}
+
+// submitFrame is one Submit frame in its two forms, which differ in one flag.
+type submitFrame struct{ plain, asking []byte }
+
+func encodeSubmit(txs []protocol.Tx, forward bool) submitFrame {
+	size := protocol.SubmitOverhead
+	for _, tx := range txs {
+		size += len(tx)
+	}
+	return submitFrame{
+		plain:  (&protocol.Submit{Forward: forward, Txs: txs}).AppendFrame(make([]byte, 0, size)),
+		asking: (&protocol.Submit{Forward: forward, Receipts: true, Txs: txs}).AppendFrame(make([]byte, 0, size)),
+	}
+}
+
+// launch offers f to its targets and asks source, which may be nil, for the
+// receipts. A roaming flight goes to source alone.
+func (s *Sender) launch(f *Flight, source *link, now time.Time) {
+	f.sent, f.reached, f.carrier, f.late = now, set{}, nil, false
+	if !f.roaming {
+		f.refusals = nil
+	}
+	switch {
+	case source == nil, f.unasked:
+	case f.addressed.has(source.number):
+		f.carrier = source
+		f.tried.add(source.number)
+		f.watchAt(source, now)
+	default:
+		f.ask(source, now)
+	}
+	for _, l := range f.targets {
+		if l == source || !f.roaming {
+			l.offer(f, now)
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package sender
+
+import (
+	"time"
+
+	"tidewater/protocol"
+	"tidewater/protocol/advice"
+)
+
+const (
+	// A receipt is overdue once the agreed time is orderingSlack past its
+	// transaction's arrival, or after blindWait whatever the heartbeats say.
+	orderingSlack = 30 * protocol.Millisecond
+	blindWait     = 2 * time.Second
+	doubtBackoff  = 50 * time.Millisecond
+	// A client that hears from one node alone asks f+1 after alarmAfter, whatever that one says.
+	alarmAfter = time.Second
+)
+
+// askAnother asks one more node for f's receipts, if the budget allows. Its credit
+// covers all that is open once, as when the source of receipts hangs.
+func (s *Sender) askAnother(f *Flight, l *link, now time.Time) bool {
+	if f != s.queue.oldest {
+		if !s.watches.Take(now.Sub(s.began), f.open, max(s.open, advice.WindowFloor)) {
+			return false
+		}
+		f.charged = true
+	}
+	f.ask(l, now)
+	return true
+}
+
+// raiseAlarm acts on a late flight of a client that sends too seldom to get Heads from
+// all. Its only witness is the node that it asked, which may lie, and it has no word that
+// the others read the frame. So it probes them, once, and asks enough that one is honest.
+func (s *Sender) raiseAlarm(f *Flight, now time.Time) {
+	w := f.watcher
+	if w == nil || !w.carried(f.asked) {
+		return
+	}
+	if min(now.Sub(w.spoke), now.Sub(f.asked)-w.roundTrip) > w.head.Period()+lateAfter {
+		w.probe(now)
+	}
+	passed := w.head.Time > protocol.StampOf(f.sent)+s.view.reach+forwardingSlack
+	if f.late || w.speaking(now) && !passed && now.Sub(f.sent) < alarmAfter {
+		return
+	}
+	f.late = true
+	s.Refresh(now)
+	// The oldest stands for all, or a stall would have a busy client ask for everything f+1 times.
+	if f != s.queue.oldest {
+		return
+	}
+	f.suspect, f.doubted = w, max(s.view.time, w.head.Time)
+	for other := s.best(now, f.watchers); other != nil && f.watchers.count() < s.Vouchers(); other = s.best(now, f.watchers) {
+		f.doubts++
+		f.ask(other, now)
+	}
+}
+
+// chase asks another node for f's receipts if the one that was asked is gone,
+// unhealthy or late. Asking twice is cheap, so it asks on suspicion.
+func (s *Sender) chase(f *Flight, now time.Time) {
+	switch {
+	case s.source == nil:
+		return
+	case f.watcher == nil || !f.watcher.carried(f.asked):
+		f.ask(s.source, now)
+		return
+	case !f.rewatched && f.lapsed(s.Clock(now)):
+		// No more copies will ask, and a node that refused the last one watches only for a while.
+		f.rewatched = s.askAnother(f, s.source, now)
+		return
+	case !f.watchers.has(s.source.number) && !f.watcher.healthy(now, s.view) && s.source.healthy(now, s.view):
+		s.askAnother(f, s.source, now)
+		return
+	}
+	// Frames are ordered as they were sent, so a receipt for a later one tells sooner than the heartbeats.
+	skipped := !f.roaming && f.doubts == 0 && f.sent.Before(f.watcher.answered)
+	overdue := skipped || s.view.time > protocol.StampOf(f.sent)+s.view.reach+orderingSlack
+	waited := now.Sub(f.asked)
+	if f.doubts > s.genesis.F() || waited < f.watcher.roundTrip+doubtBackoff<<min(f.doubts, maxDoublings) || (!overdue && waited < blindWait) {
+		return
+	}
+	if last, other := f.watcher, s.best(now, f.watchers); other != nil && s.askAnother(f, other, now) {
+		f.doubts++
+		if f.suspect == nil || last == s.source {
+			f.suspect, f.doubted, f.skipped = last, max(s.view.time, last.agreed), skipped
+		}
+	}
+}

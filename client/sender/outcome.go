@@ -1,0 +1,92 @@
+package sender
+
+import (
+	"sync"
+
+	"tidewater/protocol"
+)
+
+// Outcome is what became of one transaction.
+type Outcome struct {
+	// Index is the transaction's place in Batch.Txs.
+	Index int
+	ID    protocol.ID
+	// Err is nil if the transaction has a position. See client.Final for what an error proves.
+	Err error
+	// Entry is the verified position, and Certificate the one that proved it.
+	Entry       protocol.Entry
+	Certificate *protocol.Certificate
+	// OutOfOrder means that its position breaks the order of the client's calls, of whatever accounts. The positions
+	// without it are in that order. Batches that name their operators take no part.
+	OutOfOrder bool
+	// ReachedTooFew means that more than f operators could not be reached or refused it. Its position is final,
+	// but may not be fair: the rest saw it first, and could delay it. It is never set for a batch that is
+	// forwarded or names its operators.
+	ReachedTooFew bool
+
+	proof      *proof
+	proofIndex int
+}
+
+// Receipt returns the proof of the outcome in the form that others can check,
+// or the outcome's error. Building it costs more than all the rest of a send.
+func (o *Outcome) Receipt() (*protocol.Receipt, error) {
+	if o.Err != nil {
+		return nil, o.Err
+	}
+	receipt, err := o.proof.receipt(o.proofIndex)
+	if err != nil {
+		return nil, err
+	}
+	receipt.ReachedTooFew = o.ReachedTooFew
+	return receipt, nil
+}
+
+// proof is a verified frame of receipts, from which single ones are cut on demand.
+type proof struct {
+	proven   *protocol.Proven
+	once     sync.Once
+	receipts []protocol.Receipt
+	err      error
+}
+
+func (p *proof) receipt(i int) (*protocol.Receipt, error) {
+	p.once.Do(func() { p.receipts, p.err = p.proven.Receipts() })
+	if p.err != nil {
+		return nil, p.err
+	}
+	receipt := p.receipts[i]
+	return &receipt, nil
+}
+
+// Reports are outcomes that their callers have yet to be told.
+type Reports struct {
+	outcomes []Outcome
+	runs     []reportRun
+}
+
+// reportRun is the consecutive outcomes of one flight that end before end.
+type reportRun struct {
+	flight *Flight
+	end    int
+}
+
+func (r *Reports) add(it *item, outcome Outcome) {
+	outcome.Index, outcome.ID = int(it.index), it.id
+	r.outcomes = append(r.outcomes, outcome)
+	if len(r.runs) == 0 || r.runs[len(r.runs)-1].flight != it.flight {
+		r.runs = append(r.runs, reportRun{flight: it.flight})
+	}
+	r.runs[len(r.runs)-1].end = len(r.outcomes)
+}
+
+// Deliver calls each Call's Done. It does not use the Sender, so no lock need be held.
+func (r *Reports) Deliver() {
+	start := 0
+	for _, run := range r.runs {
+		if run.flight.done != nil {
+			run.flight.done(r.outcomes[start:run.end:run.end])
+		}
+		start = run.end
+	}
+}

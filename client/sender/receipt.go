@@ -1,0 +1,65 @@
+package sender
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"tidewater/protocol"
+)
+
+func (s *Sender) onReceipts(from *link, proven *protocol.Proven, now time.Time) {
+	shared := &proof{proven: proven}
+	s.ended.outcomes = slices.Grow(s.ended.outcomes, len(proven.Entries))
+	var last *Flight
+	var audience set
+	fresh, quickest := 0, time.Duration(math.MaxInt64)
+	for i := range proven.Entries {
+		entry := &proven.Entries[i]
+		it := s.pending[entry.ID]
+		if it == nil {
+			continue
+		}
+		delete(s.pending, entry.ID)
+		// A repeat may be answered from long ago, and then says nothing of the frames before it.
+		if f := it.flight; entry.Time >= from.agreed && it.twin == nil && f.created.After(from.answered) {
+			from.answered, from.agreed = f.created, entry.Time
+			if f.created.After(s.answered) {
+				s.answered = f.created
+			}
+		}
+		// The suspect is to blame only if the position was already final when
+		// the doubt arose. Otherwise it merely lost a race.
+		if f := it.flight; f.suspect != nil && f.suspect != from && entry.Time <= f.doubted {
+			if f.skipped {
+				f.suspect.shunAsCensor(now)
+			}
+			f.suspect.shun(now)
+			f.suspect = nil
+			s.chooseSource(now)
+		}
+		first := it
+		for first.twin != nil {
+			first = first.twin
+		}
+		if f := first.flight; !s.orderedBefore(f, entry) {
+			fresh, quickest = fresh+1, min(quickest, now.Sub(f.created))
+		}
+		if it.flight.charged && it.flight.carrier != from {
+			s.watches.Repay(1)
+		}
+		outcome := Outcome{Entry: *entry, Certificate: proven.Certificate, OutOfOrder: !s.place(first, entry), proof: shared, proofIndex: i}
+		for ; it != nil; it = it.twin {
+			if it.flight != last {
+				last, audience = it.flight, s.audience(it.flight, from, now)
+			}
+			outcome.ReachedTooFew = s.reachedTooFew(it, audience)
+			s.end(it, outcome)
+		}
+	}
+	if fresh > 0 {
+		s.window.Receipts(now.Sub(s.began), fresh, quickest)
+		s.resends.Earn(fresh)
+		s.watches.Earn(fresh)
+	}
+}

@@ -1,0 +1,77 @@
+package sender
+
+import (
+	"time"
+
+	"tidewater/protocol"
+)
+
+const (
+	// A forwarded frame that was refused or lost goes to another node after quickRetry.
+	// One that all were sent is sent again after slowRetry, in case they
+	// lost it; any sooner would double the load on a network that is merely slow.
+	quickRetry = 50 * time.Millisecond
+	slowRetry  = 3 * time.Second
+	// resendCredit is how many transactions may be sent again before the budget has earned them. It is
+	// small, so that a stalled network is not sent its whole backlog twice.
+	resendCredit = 100
+	// A relay that brings no receipt in relayRetry is passed over.
+	relayRetry = 1500 * time.Millisecond
+)
+
+// swallowed reports whether the network has gone well past a frame that an
+// operator took to forward, did not refuse, and has given no receipt for.
+func (s *Sender) swallowed(f *Flight, now time.Time) bool {
+	return f.roaming && !s.config.Relayed && f.lastExpiry > s.Clock(now) && f.refusals == nil && f.doubts > 0 && s.source != nil &&
+		f.carrier != nil && f.carrier.carried(f.sent) && now.Sub(f.sent) > quickRetry &&
+		s.view.time > protocol.StampOf(f.sent)+s.view.reach+forwardingSlack
+}
+
+func (s *Sender) retryDue(f *Flight, now time.Time) bool {
+	waited := now.Sub(f.sent)
+	if waited < quickRetry || f.lapsed(s.Clock(now)) || s.source == nil {
+		return false
+	}
+	if f.roaming {
+		return f.stranded() || waited > relayRetry || s.refusedBy(f, f.carrier)
+	}
+	return waited > slowRetry || waited > refusalGrace && s.stalled(f)
+}
+
+// stranded reports whether f is to be forwarded, and is on no connection.
+func (f *Flight) stranded() bool {
+	return f.roaming && (f.carrier == nil || !f.carrier.carried(f.sent))
+}
+
+// refusedBy reports whether l has refused an open item of f, and another node
+// is left to try.
+func (s *Sender) refusedBy(f *Flight, l *link) bool {
+	if f.refusals == nil || s.up.without(f.tried) == (set{}) {
+		return false
+	}
+	for i := range f.items {
+		if it := &f.items[i]; !it.ended && s.refusalsOf(it)[l.number] != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// mayResend draws on the budget. The oldest flight goes free, so that the client always
+// gets on, and so does one that is on no connection or that holds up the rest.
+func (s *Sender) mayResend(f *Flight, now time.Time) bool {
+	return f == s.queue.oldest || f.stranded() || s.stalled(f) || s.resends.Take(now.Sub(s.began), f.open, resendCredit)
+}
+
+// retry sends f again.
+func (s *Sender) retry(f *Flight, now time.Time) {
+	s.noteTaken(f)
+	s.inquire(f, now)
+	source := s.source
+	if f.roaming {
+		if source = s.best(now, f.tried); source == nil {
+			source, f.tried = s.source, set{}
+		}
+	}
+	s.launch(f, source, now)
+}

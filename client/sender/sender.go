@@ -1,0 +1,131 @@
+// Package sender is all that a client decides about its transactions: what to write to which node, whom to ask
+// for receipts, what to hold back, and when a call has its outcome. Programs use package client, which gives a
+// Sender its connections.
+//
+// A Sender does no I/O, starts no goroutine and reads no clock. Its owner tells it what happens, writes what Take
+// returns, calls Sweep while calls are open, and delivers what Ended returns. Unless a method says otherwise,
+// only one goroutine may use a Sender at a time.
+package sender
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"tidewater/protocol"
+	"tidewater/protocol/advice"
+)
+
+// Config describes a Sender. Those fields that client.Config has too mean the same.
+type Config struct {
+	Genesis *protocol.Genesis
+	// Nodes is how many nodes it sends to. They are operators, or relays if Relayed.
+	Nodes   int
+	Relayed bool
+
+	Forward      bool
+	Patience     time.Duration
+	MaxPending   int
+	IgnoreAdvice bool
+}
+
+const (
+	defaultPatience   = 10 * time.Second
+	defaultMaxPending = 1_000_000
+)
+
+// StreamQuery has the options with which a Sender's streams must be opened.
+const StreamQuery = protocol.QuietParameter + "=1&" + protocol.OrderedParameter + "=1"
+
+// Transport is what a Sender asks of its connections, each by its node's number. No method may block or change the Sender.
+type Transport interface {
+	// Wake says that Take has something for the node. It is not repeated before that call.
+	Wake(node int)
+	// Redial ends the pause before the next dial of a node that is down.
+	Redial(node int)
+	// Cut gives up a connection that is not being read.
+	Cut(node int)
+	// Expect gives up a connection, as Silent, unless the node speaks by the deadline. The zero time lifts that.
+	Expect(node int, deadline time.Time)
+	// HasOtherDoor reports whether there is another way to the node than the one in use.
+	HasOtherDoor(node int) bool
+	// Deserted says that more than f nodes are down or not ready. They may have moved.
+	Deserted(now time.Time)
+}
+
+// Sender is one client's open calls, and what it knows of each node.
+type Sender struct {
+	config    Config
+	genesis   *protocol.Genesis
+	transport Transport
+	began     time.Time
+
+	links  []*link
+	up     set   // the links that have a connection
+	source *link // where receipts are asked for; nil with no link up
+	view   view
+
+	queue    queue
+	pending  map[protocol.ID]*item // the newest open item of each ID
+	open     int                   // items without an outcome
+	unasked  int                   // those of them that await no receipt
+	ended    Reports
+	upset    time.Time // when something last happened that any open flight may have to act on
+	answered time.Time // when the newest flight with a receipt was made
+	rushed   uint64    // the calls up to this are replayed with no pause
+
+	accounts    map[protocol.PublicKey]*account // those with open items
+	placed      []placing                       // calls and their positions, rising in both; of those before every open flight, only the last
+	lastOrdered uint64                          // the newest call to have had a receipt
+	copies      uint64                          // counts the frames written
+	reviewed    time.Time                       // when the items' contested marks were set
+
+	offset atomic.Int64  // the operators' clocks less this machine's, as a Stamp
+	skew   time.Duration // by which Clock is ahead of what the nodes say
+
+	regrouped bool      // all but f have been up since writes were last held
+	heldUntil time.Time // no link writes before then
+
+	polled   time.Time // when nodes were last asked for their advice
+	throttle advice.Throttle
+	window   advice.Window
+	// resends pays for further copies, and watches for asking further nodes for receipts.
+	resends, watches advice.Budget
+}
+
+// New returns a Sender whose nodes are all down.
+func New(config Config, transport Transport, now time.Time) *Sender {
+	config.Patience = cmp.Or(config.Patience, defaultPatience)
+	config.MaxPending = cmp.Or(config.MaxPending, defaultMaxPending)
+	config.Forward = config.Forward || config.Relayed
+	s := &Sender{
+		config: config, genesis: config.Genesis, transport: transport, began: now,
+		links:    make([]*link, config.Nodes),
+		pending:  map[protocol.ID]*item{},
+		accounts: map[protocol.PublicKey]*account{},
+		window:   advice.NewWindow(0, config.Genesis.Params.Tick.Duration()),
+	}
+	links := make([]link, config.Nodes)
+	for number := range links {
+		links[number] = link{sender: s, number: number}
+		s.links[number] = &links[number]
+	}
+	return s
+}
+
+// Pending returns how many transactions await an outcome.
+func (s *Sender) Pending() int { return s.open }
+
+// Ended hands over the outcomes that have come about since it was last called.
+func (s *Sender) Ended() Reports {
+	ended := s.ended
+	s.ended = Reports{}
+	return ended
+}
+
+// Abandon ends every open transaction with err.
+func (s *Sender) Abandon(err error) {
+	for s.queue.oldest != nil {
+		s.failAll(s.queue.oldest, err)
+	}
+}

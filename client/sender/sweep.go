@@ -1,0 +1,123 @@
+package sender
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"tidewater/protocol"
+)
+
+const (
+	// SweepEvery is the time between two calls to Sweep.
+	SweepEvery = 20 * time.Millisecond
+	// refusalGrace is how long the last f operators get to admit a transaction
+	// that the others refused.
+	refusalGrace = time.Second
+	// A node that forwards gets forwardingSlack more, before it is taken to have dropped the frame.
+	forwardingSlack = 250 * protocol.Millisecond
+)
+
+// Sweep looks after open flights: it asks other nodes for missing receipts, sends again what may be lost,
+// and gives up on what has expired. It reports whether any is still open, and so whether another sweep is due.
+func (s *Sender) Sweep(now time.Time) bool {
+	s.resumeWrites(now)
+	if s.queue.oldest == nil || s.untroubled(s.queue.oldest, now) {
+		return s.queue.oldest != nil
+	}
+	if s.source != nil && !s.source.healthy(now, s.view) {
+		s.chooseSource(now)
+	}
+	s.attend(now)
+	s.rush(now)
+	for next := s.queue.oldest; next != nil && !s.untroubled(next, now); {
+		f := next
+		next = f.newer
+		s.giveUp(f, now)
+		switch {
+		case f.open == 0:
+		case !f.unasked:
+			s.pursue(f, now)
+		case now.Sub(f.sent) > refusalGrace:
+			s.failAll(f, ErrUnasked)
+		}
+	}
+	return s.queue.oldest != nil
+}
+
+// pursue does what is due to get the receipts of f.
+func (s *Sender) pursue(f *Flight, now time.Time) {
+	if f.held && (f.forward || f.named) && now.Sub(f.sent) > refusalGrace {
+		s.releaseStalled(f)
+	}
+	switch {
+	case s.swallowed(f, now):
+		f.carrier.shunAsCensor(now)
+		s.chooseSource(now)
+		s.retry(f, now)
+	case s.retryDue(f, now) && s.mayResend(f, now):
+		s.retry(f, now)
+	}
+	s.raiseAlarm(f, now)
+	s.chase(f, now)
+}
+
+// untroubled reports whether f is too new to need anything, and so all newer flights are too.
+func (s *Sender) untroubled(f *Flight, now time.Time) bool {
+	return f.created.After(s.upset) && f.created.After(s.answered) &&
+		now.Sub(f.created) < min(protocol.Heartbeat, s.config.Patience) &&
+		s.view.time <= protocol.StampOf(f.created)+s.view.reach+orderingSlack
+}
+
+// giveUp ends the items of f that are long expired, widely refused or overtaken.
+func (s *Sender) giveUp(f *Flight, now time.Time) {
+	cutoff, waited := s.Clock(now.Add(-s.config.Patience)), now.Sub(f.created)
+	// No wait outlasts the longest life that operators accept, whatever the expiry or the wall clock says.
+	if waited > s.genesis.Params.MaxExpiry.Duration()+s.config.Patience {
+		cutoff = math.MaxInt64
+	}
+	// Even a transaction that was sent expired is given time for an answer.
+	expired := f.firstExpiry < cutoff && waited > s.config.Patience
+	refused := f.refusals != nil && now.Sub(f.sent) > refusalGrace
+	sought := s.inquiring(f) && now.Sub(f.inquired) > blindWait
+	if !expired && !refused && !sought {
+		return
+	}
+	for i := range f.items {
+		it := &f.items[i]
+		if it.ended {
+			continue
+		}
+		switch err := s.verdict(it, refused); {
+		case refused && err != nil:
+			s.fail(it, err)
+		case expired && it.id.Expiry() < cutoff:
+			s.fail(it, it.noReceipt())
+		// What too few refused was most likely admitted, and its receipt is only late.
+		case sought && it.overtaken() && it.refusers.count() >= s.quorum(f):
+			s.fail(it, ErrOvertaken)
+		}
+	}
+}
+
+// inquire asks every node for the receipts of f, if one of its items is overtaken or a node could not tell.
+func (s *Sender) inquire(f *Flight, now time.Time) {
+	if s.inquiring(f) || !slices.ContainsFunc(f.items, func(it item) bool { return !it.ended && (it.unsure != 0 || it.overtaken()) }) {
+		return
+	}
+	f.inquired = now
+	for _, l := range s.links {
+		l.send(errand{flight: f, watch: true})
+	}
+}
+
+// inquiring reports whether an honest node is among those that still have the last inquiry.
+func (s *Sender) inquiring(f *Flight) bool {
+	asked := 0
+	for _, l := range s.links {
+		if l.carried(f.inquired) {
+			asked++
+		}
+	}
+	return asked >= s.Vouchers()
+}

@@ -1,0 +1,58 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"tidewater/protocol"
+)
+
+// NodeStatus is one node's unsigned account of itself, and the state of the
+// connection to it.
+type NodeStatus struct {
+	// URL has no user or password.
+	URL string
+	// Door is the URL of the door that is in use, or was last.
+	Door string
+	// Err says why there is no connection. It is nil while there is one.
+	Err       error
+	RoundTrip time.Duration
+	// Head is the last heartbeat, which came at Heard. Heard is zero if none has.
+	Head  protocol.Head
+	Heard time.Time
+	// Asked is a round trip earlier. What Head says is no older, if the node's word was current.
+	Asked time.Time
+	// Healthy means connected, ready, in step with the others and not avoided.
+	Healthy bool
+	// Source marks the node that is asked for receipts.
+	Source bool
+}
+
+// Connecting reports whether the first attempt to reach the node is still under way.
+func (s NodeStatus) Connecting() bool { return errors.Is(s.Err, errConnecting) }
+
+// Status returns the state of each node, in the order of the genesis. An idle
+// client hears nothing unasked, so a call also asks for the Heads that are old, and a
+// later call has the answers.
+func (c *Client) Status() []NodeStatus {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	c.sender.Refresh(now)
+	nodes := make([]NodeStatus, len(c.links))
+	for i, l := range c.links {
+		node := c.sender.Node(i)
+		nodes[i] = NodeStatus{
+			URL: l.doors.homeURL(), Door: l.door, RoundTrip: node.RoundTrip, Head: node.Head, Heard: node.Heard, Asked: node.Asked,
+			Healthy: c.sender.Healthy(i, now), Source: node.Source,
+		}
+		if !node.Up {
+			nodes[i].Err = cmp.Or(l.failure, errConnecting)
+		} else if node.Heard.Sub(l.pinged) > pingEvery { // Asked needs the round trip as it is now
+			l.mustPing = true
+			signal(l.wake)
+		}
+	}
+	return nodes
+}

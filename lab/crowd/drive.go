@@ -1,0 +1,124 @@
+package crowd
+
+import (
+	"time"
+
+	"github.com/gobwas/ws"
+
+	"tidewater/client/sender"
+)
+
+// A connection takes no more from its sender while fullBytes wait for its socket.
+const fullBytes = 256 << 10
+
+// settle follows each call to the sender. It writes what that has for the connections, and delivers its outcomes.
+func (c *Client) settle() {
+	l := c.loop
+	for i := 0; i < len(l.woken); i++ { // a write may wake more
+		if conn := l.woken[i].conn; conn != nil && !conn.pausing {
+			conn.pump()
+		}
+	}
+	l.woken = l.woken[:0]
+	ended := c.sender.Ended()
+	ended.Deliver()
+}
+
+// pump makes one write's worth of frames, and plans the next.
+func (c *conn) pump() {
+	l, k := c.loop, c.link
+	pause := nap
+	if c.backlogBytes < fullBytes {
+		w := &l.load
+		k.client.sender.Take(k.operator, w, l.wall())
+		for i, frame := range w.Frames {
+			c.send(l.wrapOnce(frame), w.Written[i])
+		}
+		if w.Doubtful != nil {
+			k.client.sender.Weed(w.Doubtful)
+		}
+		if !w.More {
+			c.resumes = 0
+			return
+		}
+		pause = max(pause, w.Pause)
+	}
+	// A loop that is late makes up for it, since a real client would have had a processor of its own.
+	if c.resumes == 0 || pause == nap {
+		c.resumes = l.now
+	}
+	c.pausing, c.resumes = true, c.resumes+pause
+	l.timers.Add(c.resumes, c.resume)
+}
+
+func (c *conn) resume() {
+	c.pausing = false
+	if !c.closed {
+		c.pump()
+		c.link.client.settle()
+	}
+}
+
+// wrapOnce is wrap for a frame that is likely to be the same slice as one of the last two.
+func (l *loop) wrapOnce(frame []byte) []byte {
+	if l.wrapped[0].of != &frame[0] {
+		l.wrapped[0], l.wrapped[1] = l.wrapped[1], l.wrapped[0]
+	}
+	if l.wrapped[0].of != &frame[0] {
+		l.wrapped[0] = wrapped{&frame[0], l.wrap(ws.OpBinary, frame)}
+	}
+	return l.wrapped[0].bytes
+}
+
+// wrapped is the WebSocket frame of the message that starts at of.
+type wrapped struct {
+	of    *byte
+	bytes []byte
+}
+
+// sweep is a client's next call to its sender's Sweep.
+type sweep struct {
+	due    time.Duration
+	client *Client
+}
+
+func (c *Client) sweepLater() {
+	c.sweeping, c.loop.sweeps = true, append(c.loop.sweeps, sweep{c.loop.now + sender.SweepEvery, c})
+}
+
+func (l *loop) runSweeps() {
+	for len(l.sweeps) > 0 && l.sweeps[0].due <= l.now {
+		c := l.sweeps[0].client
+		c.sweeping, l.sweeps = false, l.sweeps[1:]
+		if c.sender.Sweep(l.wall()) {
+			c.sweepLater()
+		}
+		c.settle()
+	}
+}
+
+// transport is a Client as its sender's Transport.
+type transport struct{ *Client }
+
+func (t transport) Wake(operator int)   { t.loop.woken = append(t.loop.woken, &t.links[operator]) }
+func (t transport) Redial(operator int) { t.links[operator].hurry() }
+func (t transport) Cut(operator int)    { t.loop.timers.Add(t.loop.now, t.links[operator].conn.drop) }
+
+func (t transport) HasOtherDoor(int) bool { return t.loop.Scene.Workload.Doors > 1 }
+
+// Deserted has nothing to do, since the scene has every door's address.
+func (transport) Deserted(time.Time) {}
+
+func (t transport) Expect(operator int, deadline time.Time) {
+	l, c := t.loop, t.links[operator].conn
+	c.deadlines++
+	if deadline.IsZero() {
+		return
+	}
+	this := c.deadlines
+	l.timers.Add(l.now+deadline.Sub(l.wall()), func() {
+		if c.deadlines == this {
+			c.close(sender.Silent)
+		}
+	})
+}
