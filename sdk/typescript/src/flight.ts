@@ -51,6 +51,8 @@ export class Flight {
   /** It has been watched anew since it lapsed. */
   rewatched = false;
   attempts = 0;
+  /** A connection that carried it has ended. */
+  cutOff = false;
   /** Some node has refused some of it. */
   refused = false;
   attemptAt = this.madeAt;

@@ -51,6 +51,7 @@ export class Outbox {
 
   lost(link: Link): void {
     for (const flight of this.flights) {
+      flight.cutOff ||= flight.carriers.has(link);
       this.#recall(flight, link);
       flight.watchers.delete(link);
       flight.inquiry?.links.delete(link);
@@ -91,7 +92,9 @@ export class Outbox {
       if (pause >= SWEEP_MS) continue;
       let rushed: number | undefined, bytes = 0;
       for (const flight of backlog) {
-        const made = flight.madeAt - (sent[0] ?? flight).madeAt, lapsed = flight.lapsesAt < clock;
+        // An operator that read it in time may yet have it ordered, and the others keep later calls waiting only if they have seen it.
+        const keepsPlace = !relayed && flight.wrote.size > 0;
+        const made = flight.madeAt - (sent[0] ?? flight).madeAt, lapsed = flight.lapsesAt < clock && !keepsPlace;
         if (bytes >= LEAST_REPLAY_BYTES && made >= REPLAY_MS && flight.madeAt > (rushed ??= lastPressed(backlog, flight, clock))) {
           this.#pauses.set(link, pause + pauseAfter(sent, made));
           break;
@@ -100,6 +103,7 @@ export class Outbox {
         const replayed = link.readyAt > flight.attemptAt && flight.carriers.size <= this.nodes.faulty;
         if (flight.attempts === 0 || replayed) flight.awaitedAt = performance.now();
         if (flight.attempts === 0) this.#attempt(flight, open);
+        else if (replayed && !relayed) flight.attemptAt = performance.now(); // The last f operators get their time to answer.
         if (relayed) flight.watchers.add(link);
         backlog.delete(flight);
         flight.carriers.add(link);

@@ -1,5 +1,6 @@
 // A node that has refused a transaction keeps the later ones waiting, since other nodes may have admitted it.
-// Only the client hears from them all, so it releases the transaction once that has its outcome, has lost its turn, or is at a standstill.
+// Only the client hears from them all, so it releases the transaction once that has its outcome or has lost its turn.
+// Any sooner, and a node that has it could still have it ordered behind the later ones.
 import type { ErrorCode } from "./errors.js";
 import type { Pending } from "./flight.js";
 import { MAX_FRAME_ITEMS, releaseFrame } from "./frames.js";
@@ -7,13 +8,10 @@ import type { Link, Nodes } from "./nodes.js";
 
 const HOLDING: readonly ErrorCode[] = ["busy", "rate_limited", "behind", "expiry_too_far"];
 
-/**
- * It is refused as widely as a verdict takes. If it has none, an earlier copy may have been admitted, or a relay is silent,
- * and nothing else would end the wait before it expires.
- */
-export function stalled({ relayed, links, faulty }: Nodes, { holders }: Pending): boolean {
-  if (!holders?.size) return false;
-  return relayed || holders.size >= links.length - faulty || links.every((link) => !link.stream || holders.has(link));
+/** Only another copy can end the wait behind it. Its replay is widely refused, and nobody can say what became of the copy on the connections that ended. */
+export function stalled({ relayed, links, faulty }: Nodes, { flight, passed, refusers, takers }: Pending): boolean {
+  if (relayed || passed || !flight.cutOff || !refusers?.size || (takers?.size ?? 0) <= faulty) return false;
+  return refusers.size >= links.length - faulty || links.every((link) => !link.stream || refusers.has(link));
 }
 
 export class Releases {

@@ -140,13 +140,14 @@ export class Sender implements Listener {
     const { faulty, relayed, links } = this.nodes, now = performance.now(), clock = this.nodes.now();
     const writable = this.nodes.writable(), behind = links.filter((link) => link.refusing);
     const resendMs = relayed ? RELAY_RESEND_MS : RESEND_MS;
-    const due = new Set<Flight>();
+    const due = new Set<Flight>(), blocking = new Set<Flight>();
     for (const flight of outbox.flights) {
       const age = now - flight.attemptAt, waited = now - flight.madeAt, lapsed = flight.lapsesAt < clock;
       const shunned = behind.length > faulty && (flight.attempts === 0 || age > DOUBT_MS);
       const sought = () => outbox.inquire(flight, writable) > INQUIRY_MS;
       for (const pending of flight.pending) {
-        if (pending.passed || (age > DOUBT_MS && stalled(this.nodes, pending))) this.#releases.release(pending);
+        // A relay may stay silent, and gives no promise of order.
+        if (pending.passed || (relayed && age > DOUBT_MS)) this.#releases.release(pending);
         // Nodes that were not sent it may have its receipt.
         const unsent = (pending.refusals?.size ?? 0) > faulty || (shunned && sought()) ? behind : [];
         // What too few refused was most likely admitted, and its receipt is only late.
@@ -154,6 +155,7 @@ export class Sender implements Listener {
         if (now > pending.deadline) this.#giveUp(pending);
         else if (this.#judge(pending, unsent, age > DOUBT_MS)) continue;
         else if (doubtful && overtaken(pending) && sought()) this.#giveUp(pending);
+        else if (age > DOUBT_MS && !lapsed && stalled(this.nodes, pending)) blocking.add(flight);
         else if (flight.attempts > 0 && age > resendMs && (pending.unsure !== undefined || pending.transaction.expiry > clock)) due.add(flight);
       }
       if (flight.pending.size === 0 || (flight.attempts === 0 && !lapsed)) continue;
@@ -164,6 +166,7 @@ export class Sender implements Listener {
       const watchers = age > RESEND_MS ? links.length : flight.late ? WATCHERS + faulty : 1;
       outbox.watch(flight, writable, watchers, (more) => this.#restraint.payWatches(flight, more, this.#pending.size));
     }
+    if (blocking.size > 0) outbox.retry([...blocking], () => true);
     if (due.size > 0) outbox.retry([...due], (flight) => this.#restraint.payResend(flight));
     this.#releases.flush();
     outbox.flush(true);

@@ -300,7 +300,7 @@ async function afterALostCopy(t, code) {
     proxy.toNode = (frame, { reply }) => (frame[0] === SUBMIT ? (reply(refusal(transaction.id, code)), []) : [frame]);
     proxy.cut();
   }
-  return { proxies, outcome, id: transaction.id };
+  return { client, proxies, outcome, id: transaction.id };
 }
 
 for (const [name, code] of Object.entries({ expired: EXPIRED, expiry_too_far: TOO_FAR })) {
@@ -309,10 +309,23 @@ for (const [name, code] of Object.entries({ expired: EXPIRED, expiry_too_far: TO
   });
 }
 
-test("what all refuse after a lost copy is released", async (t) => {
-  const { proxies, outcome, id } = await afterALostCopy(t, BUSY);
-  const released = eventually("it is released", () => proxies.every(({ received }) => received.some((frame) => frame[0] === RELEASE && frame.toString("hex").endsWith(id))));
-  assert.equal(await Promise.race([released.then(() => "released"), outcome]), "released");
+test("what all refuse after a lost copy is sent again, and not released", async (t) => {
+  const { client, proxies, outcome, id } = await afterALostCopy(t, BUSY);
+  const released = ({ received }) => received.some((frame) => frame[0] === RELEASE && frame.toString("hex").endsWith(id));
+  await eventually("the replay is repeated", () => proxies.every(({ received }) => received.filter((frame) => frame[0] === SUBMIT).length > 2));
+  assert.ok(!proxies.some(released));
+  for (const proxy of proxies) proxy.toNode = (frame) => [frame];
+  assert.equal((await outcome).entry.id, id);
+  await client.submit(await client.sign(key, "next", LONG));
+  await eventually("it is released", () => proxies.every(released));
+});
+
+test("a call that expired in an outage keeps its place if it was written", () => {
+  const { outbox, sent } = backlog([-1, -1, 20_000]), [written, unwritten, cancel] = outbox.flights;
+  written.wrote.set({}, 1);
+  outbox.flush();
+  assert.equal(sent.filter((frame) => frame[0] === SUBMIT).length, 2);
+  assert.deepEqual([written, unwritten, cancel].map(({ wrote }) => wrote.size), [2, 0, 1]);
 });
 
 test("one relay of two cannot say that a call has expired", () => {
