@@ -9,6 +9,7 @@ import (
 	"sort"
 	"sync"
 
+	"tidewater/internal/set"
 	"tidewater/internal/store/history"
 	"tidewater/internal/store/wal"
 	"tidewater/protocol"
@@ -31,6 +32,7 @@ type place struct {
 	span
 	loc, end wal.Loc // Of a start: the mark, and the checkpoint's record.
 	bytes    int64   // Of a start: the weight of the replica's records since the start before.
+	sparse   bool    // Of a bundle: it lacks a checkpoint that some peer may have.
 }
 
 // Reports knows which blocks' reports a log holds, and reads them. They are in the
@@ -67,14 +69,16 @@ type Reports struct {
 	forgone  []span // Holes that peers have pruned.
 	lost     bool   // held has shrunk, or floor risen, since the index was saved.
 	starts   []place
-	bundles  []place // Sorted and disjoint.
-	suspects []place // Damaged stretches of the log.
+	bundles  []place           // Sorted and disjoint.
+	sparse   map[place]set.Set // The sparse bundles, each with the peers that have answered for it.
+	suspects []place           // Damaged stretches of the log.
 }
 
 // OpenReports loads the index. If that is absent, damaged or of version 1, the survey starts at
 // the beginning of the log. onLoss is told of blocks that were held and are not.
 func OpenReports(log *wal.Log, g *protocol.Genesis, retainBytes int64, onLoss func(from, to uint64)) (*Reports, error) {
-	r := &Reports{log: log, genesis: g, retain: retainBytes, floor: 1, spacing: startEvery, onLoss: func(s span) { onLoss(s.From, s.To-1) }}
+	r := &Reports{log: log, genesis: g, retain: retainBytes, floor: 1, spacing: startEvery, sparse: map[place]set.Set{},
+		onLoss: func(s span) { onLoss(s.From, s.To-1) }}
 	if err := r.load(); errors.Is(err, wal.ErrDamaged) || errors.Is(err, wal.ErrPruned) || errors.Is(err, errUnweighed) {
 		r.index.spoilt = true
 	} else if err != nil {
@@ -96,7 +100,7 @@ func OpenReports(log *wal.Log, g *protocol.Genesis, retainBytes int64, onLoss fu
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		if n := len(r.starts); c.Mark >= log.First() && (n == 0 || c.Block.Height >= r.starts[n-1].From && c.Mark >= r.starts[n-1].loc+r.spacing) {
-			start := place{span{From: c.Block.Height + 1}, c.Mark, at, r.newest}
+			start := place{span: span{From: c.Block.Height + 1}, loc: c.Mark, end: at, bytes: r.newest}
 			r.starts, r.index.unsaved, r.newest = append(r.starts, start), append(r.index.unsaved, start), 0
 		}
 	}
@@ -113,6 +117,9 @@ func (r *Reports) shelve(p place) {
 		j++
 	}
 	r.bundles = slices.Replace(r.bundles, i, j, p)
+	if p.sparse {
+		r.sparse[p] = set.Set{}
+	}
 }
 
 // bundleAbove returns the index of the first bundle that ends above a height.
@@ -143,7 +150,7 @@ func (r *Reports) Survey() (done bool, err error) {
 		if err == nil {
 			r.mu.Lock()
 			defer r.mu.Unlock()
-			bundle := place{span{From: from, To: to + 1}, record.Loc, record.Loc + wal.Loc(len(record.Data)), int64(len(record.Data))}
+			bundle := place{span{From: from, To: to + 1}, record.Loc, record.Loc + wal.Loc(len(record.Data)), int64(len(record.Data)), history.Sparse(record.Data)}
 			r.shelve(bundle)
 			r.hold(bundle.span)
 			r.index.unsaved = append(r.index.unsaved, bundle)

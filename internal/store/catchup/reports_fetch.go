@@ -33,12 +33,22 @@ type piece struct {
 	code   protocol.Code
 }
 
+// absent reports whether the peer says that it does not hold the blocks.
+func (p piece) absent() bool {
+	return p.code == protocol.CodeNotHeld || p.code == protocol.CodePruned || p.code == protocol.CodeNotFound
+}
+
 // download is a copy that was asked of a peer. No other is asked for those blocks meanwhile.
 type download struct {
 	id     uint64
 	blocks span
 	pieces chan piece
 	alive  chan struct{}
+	// mends is the sparse bundle that has the blocks, if they are no hole.
+	mends place
+	// silence is how long the peer may say nothing.
+	silence time.Duration
+	heard   bool // It has said something.
 	// lenient takes a copy that lacks checkpoints, and patient one that is slow.
 	lenient, patient bool
 	due              time.Time // It is slow from then on. Each bundle puts that off.
@@ -60,6 +70,9 @@ func (x *Exchange) fetch(ctx context.Context, peer int) {
 		}
 		// A peer that leaves work undone rests, so that another takes it over.
 		switch got, end := x.download(ctx, peer, d); {
+		case d.mends.sparse:
+			x.settleMending(peer, d, got, end)
+			pause = giveUpAfter // There is no hurry.
 		case x.settle(peer, d, got, end):
 			penalty = firstPause
 		case d.poor:
@@ -68,8 +81,8 @@ func (x *Exchange) fetch(ctx context.Context, peer int) {
 			pause = 2 * lookEvery
 		case end.code == protocol.CodeBehind:
 			pause = firstPause // It is surveying, and counts on being asked as soon as that ends.
-		case end.code == protocol.CodeBusy && x.Holes().Lost > 0:
-			pause = firstPause // It may have the only copy, behind reads that fail for a while.
+		case (end.code == protocol.CodeBusy || !d.heard) && x.Holes().Lost > 0:
+			pause = firstPause // It may have the only copy, behind a long start or reads that fail for a while.
 		default:
 			pause, penalty = penalty, min(2*penalty, banFor)
 		}
@@ -83,27 +96,41 @@ func (x *Exchange) claim(peer int) *download {
 	x.mu.Lock()
 	defer x.mu.Unlock()
 	p := &x.partners[peer]
-	free := without(x.Reports.missing(), p.asked)
+	var busy []span
 	slow := 0
 	for i := range x.partners {
 		if x.partners[i].slow {
 			slow++
 		}
 		if other := x.partners[i].download; other != nil {
-			free = subtract(free, other.blocks)
+			busy = add(busy, other.blocks)
 		}
 	}
-	if len(free) == 0 || !x.Connected(peer) {
+	if !x.Connected(peer) {
 		return nil
 	}
-	x.lastID++
-	blocks := lastPart(free[len(free)-1], copyBlocks)
+	d := &download{silence: copyPatience, due: time.Now().Add(copyPatience)}
+	if free := without(without(x.Reports.missing(), p.asked), busy); len(free) > 0 {
+		d.blocks = lastPart(free[len(free)-1], copyBlocks)
+	} else {
+		d.mends = x.Reports.nextSparse(peer, func(s span) bool { return len(intersect(busy, []span{s})) > 0 })
+		d.blocks = d.mends.span
+	}
+	if d.blocks == (span{}) {
+		return nil
+	}
 	// A liar can leave certificates out, or dawdle. Such a copy is taken only once the others have had their
 	// turn, and sent no better. If more than f are slow, so is the work itself.
-	lenient := len(intersect(p.poor, []span{blocks})) > 0
-	p.download = &download{id: x.lastID, blocks: blocks, pieces: make(chan piece, copyWindow+1), alive: make(chan struct{}, 1),
-		lenient: lenient, patient: lenient || slow > x.Reports.genesis.F(), due: time.Now().Add(copyPatience)}
-	return p.download
+	retried := len(intersect(p.poor, []span{d.blocks})) > 0
+	d.lenient, d.patient = retried || d.mends.sparse, retried || slow > x.Reports.genesis.F()
+	// A peer that is starting must be asked again before it can say that it is ready: see Awaited.
+	if p.failing && len(x.lost) > 0 {
+		d.silence = giveUpAfter / 2
+	}
+	x.lastID++
+	d.id, d.pieces, d.alive = x.lastID, make(chan piece, copyWindow+1), make(chan struct{}, 1)
+	p.download = d
+	return d
 }
 
 // download returns the blocks that it has stored, and the peer's last word if it came.
@@ -117,6 +144,10 @@ func (x *Exchange) download(ctx context.Context, peer int, d *download) (got spa
 	importer := history.Importer{Genesis: x.Reports.genesis, From: d.blocks.From, To: d.blocks.To - 1, Final: x.Reports.precedesHeld, Strict: !d.lenient,
 		Store: func(bundle []byte) error {
 			d.due = d.due.Add(time.Duration(len(bundle)) * time.Second / slowRate)
+			if d.mends.sparse {
+				storeErr = x.Reports.mend(bundle)
+				return storeErr
+			}
 			if storeErr = x.Reports.store(ctx, bundle); storeErr == nil {
 				x.mu.Lock()
 				defer x.mu.Unlock()
@@ -154,12 +185,11 @@ func (x *Exchange) settle(peer int, d *download, got span, end piece) bool {
 		return got == d.blocks
 	}
 	lacks := end.blocks
-	absent := end.code == protocol.CodeNotHeld || end.code == protocol.CodePruned || end.code == protocol.CodeNotFound
 	if d.poor {
 		p.failing = false // It may have the blocks, so they are not lost.
 		return false
 	}
-	if p.failing = !absent || got.From < lacks.From || got.From >= lacks.To; p.failing {
+	if p.failing = !end.absent() || got.From < lacks.From || got.From >= lacks.To; p.failing {
 		if end.code != protocol.CodeBehind { // That block may be one that it can never copy.
 			p.asked = add(p.asked, span{From: got.From, To: got.From + 1})
 		}
@@ -170,6 +200,16 @@ func (x *Exchange) settle(peer int, d *download, got span, end piece) bool {
 		p.pruned = add(p.pruned, lacks)
 	}
 	return true
+}
+
+// settleMending notes how a request for a sparse bundle ended. The peer then rests, and may be asked for any hole again.
+func (x *Exchange) settleMending(peer int, d *download, got span, end piece) {
+	if got == d.blocks || end.last && (end.code == 0 || end.absent()) {
+		x.Reports.answered(d.mends, peer)
+	}
+	x.mu.Lock()
+	defer x.mu.Unlock()
+	x.partners[peer].download, x.partners[peer].asked = nil, nil
 }
 
 // receiver reads a copy as it arrives.
@@ -217,9 +257,11 @@ func (r *receiver) next() {
 	case <-r.d.alive:
 	case <-r.ctx.Done():
 		r.err = r.ctx.Err()
-	case <-time.After(copyPatience):
+	case <-time.After(r.d.silence):
 		r.err = errors.New("the peer is silent")
+		return
 	}
+	r.d.heard, r.d.silence = true, copyPatience
 }
 
 // yield slows a copy that began before the node fell behind, but never so that it fails.

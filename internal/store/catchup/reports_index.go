@@ -12,6 +12,8 @@ import (
 const (
 	// indexVersion is that of the index's records. Those of version 1 have no weights.
 	indexVersion = 2
+	// sparseFlag is in the byte before a place, which earlier releases left 0 and ignore.
+	sparseFlag = 1
 	// indexEvery bounds the log that is surveyed again after a restart, in multiples of startEvery.
 	indexEvery = 8
 	// maxIndexItems is more than a record has room for.
@@ -37,7 +39,11 @@ func (r *Reports) save() {
 		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, s.From), s.To)
 	}
 	for _, p := range x.unsaved {
-		b = appendFields(b, 0, p.From, p.To, uint64(p.loc), uint64(p.end), uint64(p.bytes))
+		var flags byte
+		if p.sparse {
+			flags = sparseFlag
+		}
+		b = appendFields(b, flags, p.From, p.To, uint64(p.loc), uint64(p.end), uint64(p.bytes))
 	}
 	*x, r.lost = reportsIndex{last: r.log.Append(wal.KindReportsIndex, b), covered: r.surveyed, spoilt: x.spoilt}, false
 	r.log.SetMark(wal.OwnerReports, x.last)
@@ -69,8 +75,8 @@ func (r *Reports) load() error {
 		}
 		var added []place
 		for in.Len() > 0 && in.Err() == nil {
-			in.Uint8()
-			added = append(added, place{span{From: in.Uint64(), To: in.Uint64()}, wal.Loc(in.Uint64()), wal.Loc(in.Uint64()), int64(in.Uint64())})
+			sparse := in.Uint8()&sparseFlag != 0
+			added = append(added, place{span{From: in.Uint64(), To: in.Uint64()}, wal.Loc(in.Uint64()), wal.Loc(in.Uint64()), int64(in.Uint64()), sparse})
 		}
 		if err := in.Finish(); err != nil {
 			return errors.Join(wal.ErrDamaged, err)

@@ -17,7 +17,6 @@ import (
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
-	"tidewater/internal/knownbug"
 	"tidewater/internal/store/archive/feedtest"
 	"tidewater/internal/store/disk"
 	"tidewater/internal/store/history"
@@ -255,7 +254,7 @@ func TestACopyWithoutCheckpointsIsTakenOnlyIfNoPeerHasABetterOne(t *testing.T) {
 			}
 			honest.down.Store(false)
 			time.Sleep(10 * time.Minute)
-			knownbug.Always(t, joiner.differs(blocks))
+			joiner.holds(blocks)
 		})
 	}
 }
@@ -528,23 +527,96 @@ func TestAHolderIsAskedAsSoonAsItsReadsWorkAgain(t *testing.T) {
 // Its links are up while it opens its archive, so its peers take it for a holder that fails them.
 func TestAHolderIsAskedAsSoonAsALongStartEnds(t *testing.T) {
 	g, blocks := certifiedChain(t, 60, 3)
-	synctest.Test(t, func(t *testing.T) {
-		holders := []*holder{newHolder(t, g, 0, blocks)}
-		for range 4 {
-			holders = append(holders, newHolder(t, g, 0, blocks[49:]))
-		}
-		started := time.Now().Add(3 * time.Minute)
-		holders[0].tamper = func(message []byte) []byte {
-			if time.Now().Before(started) {
-				return nil
+	for extra := time.Duration(0); extra < 6*time.Second; extra += 1300 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			holders := []*holder{newHolder(t, g, 0, blocks)}
+			for range 4 {
+				holders = append(holders, newHolder(t, g, 0, blocks[49:]))
 			}
-			return message
+			started := time.Now().Add(3*time.Minute + extra)
+			holders[0].tamper = func(message []byte) []byte {
+				if time.Now().Before(started) {
+					return nil
+				}
+				return message
+			}
+			exchangeAmong(t, holders...)
+			time.Sleep(time.Until(started) + giveUpAfter)
+			check(t, holders[1].Lacks(1, 60))
+		})
+	}
+}
+
+// withoutCheckpoints strips the blocks of some heights.
+func withoutCheckpoints(blocks []history.Block, heights ...int) []history.Block {
+	blocks = slices.Clone(blocks)
+	for _, height := range heights {
+		blocks[height-1].Certificate, blocks[height-1].Checkpoint = nil, nil
+	}
+	return blocks
+}
+
+// restartPastItsBundles leaves a holder with only its index to know them by.
+func (h *holder) restartPastItsBundles() {
+	h.save()
+	h.reopen(0)
+	h.surveyed = h.log.End()
+}
+
+func TestCheckpointsAreGatheredFromPeersThatEachLackOthers(t *testing.T) {
+	g, blocks := certifiedChain(t, 60, 3)
+	synctest.Test(t, func(t *testing.T) {
+		joiner := newHolder(t, g, 0, blocks[49:])
+		holders := []*holder{joiner}
+		for _, lacked := range [][]int{{10, 20, 30}, {20, 30, 40}, {10, 30, 40}, {10, 20, 40}} {
+			holders = append(holders, newHolder(t, g, 0, withoutCheckpoints(blocks, lacked...)))
 		}
+		copyReports(t, holders[1].Reports, joiner.Reports, span{From: 1, To: 51})
+		joiner.restartPastItsBundles()
 		exchangeAmong(t, holders...)
-		time.Sleep(time.Until(started) + giveUpAfter)
-		knownbug.Always(t, holders[1].Lacks(1, 60))
-		time.Sleep(2 * banFor)
-		check(t, holders[1].Lacks(1, 60))
+		time.Sleep(time.Minute)
+		joiner.holds(blocks)
+	})
+}
+
+func TestEachPeerIsAskedOnceForACheckpointThatNoneHas(t *testing.T) {
+	g, blocks := certifiedChain(t, 60, 3)
+	blocks = withoutCheckpoints(blocks, 20)
+	holders := []*holder{newHolder(t, g, 0, blocks[49:])}
+	for range 4 {
+		holders = append(holders, newHolder(t, g, 0, blocks))
+	}
+	copyReports(t, holders[1].Reports, holders[0].Reports, span{From: 1, To: 51})
+	var requests atomic.Int64
+	holders[0].tamper = func(message []byte) []byte {
+		if message[1] == kindGetCopy {
+			requests.Add(1)
+		}
+		return message
+	}
+	for start := range 2 {
+		synctest.Test(t, func(t *testing.T) {
+			exchangeAmong(t, holders...)
+			time.Sleep(time.Minute)
+		})
+		if requests.Load() != 4 {
+			t.Errorf("by the end of start %d it has made %d requests", start, requests.Load())
+		}
+		holders[0].restartPastItsBundles()
+	}
+}
+
+func FuzzSparse(f *testing.F) {
+	_, blocks := certifiedChain(f, 12, 1)
+	bundler := history.Bundler{Store: func(bundle []byte) error { f.Add(bundle); return nil }}
+	for _, b := range slices.Concat(blocks[8:], withoutCheckpoints(blocks, 10)[8:]) {
+		check(f, bundler.Write(b))
+	}
+	check(f, bundler.Flush())
+	f.Fuzz(func(t *testing.T, bundle []byte) {
+		if history.Sparse(bundle[:len(bundle)/2]) && !history.Sparse(bundle) {
+			t.Error("a bundle is whole though its first half is sparse")
+		}
 	})
 }
 

@@ -1,0 +1,68 @@
+package history
+
+import (
+	"bytes"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/ledger"
+	"tidewater/protocol"
+)
+
+// Sparse reports whether a bundle that BundleRange has accepted lacks the certificate
+// of a block that took a checkpoint, and so that checkpoint. It decodes no segment.
+func Sparse(bundle []byte) bool {
+	r := protocol.NewReader(bundle)
+	r.Bytes(bundleHeaderBytes + len(magic) + 1)
+	var before protocol.Stamp
+	for r.Err() == nil && r.Len() > 0 {
+		kind := r.Uint8()
+		frame := protocol.NewReader(r.Bytes(int(r.Uint32())))
+		var block *consensus.Block
+		var certificate *protocol.Certificate
+		switch kind {
+		case frameParent:
+			block = consensus.ReadBlock(frame)
+		case frameBlock:
+			block, certificate = readFinal(frame)
+		default:
+			continue
+		}
+		if frame.Err() != nil || len(block.Cut) == 0 {
+			return false
+		}
+		if kind == frameBlock && certificate == nil && ledger.TakesCheckpoint(before, block.Watermark()) {
+			return true
+		}
+		before = block.Watermark()
+	}
+	return false
+}
+
+// Mend returns a bundle with the certificates and checkpoints that only donor has, or nil if there are none. It takes
+// nothing else from donor, which an Importer has checked, so a liar can only add to what is held.
+func Mend(bundle, donor []byte, g *protocol.Genesis) ([]byte, error) {
+	given := map[protocol.Hash]Block{}
+	err := ReadBundle(donor, g, func(b Block) error {
+		if b.Certificate != nil {
+			given[b.Block.Hash()] = Block{Certificate: b.Certificate, Checkpoint: b.Checkpoint}
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	var frames bytes.Buffer
+	out, gained := NewCopier(&frames), false
+	err = ReadBundle(bundle, g, func(b Block) error {
+		if gift, found := given[b.Block.Hash()]; found && b.Certificate == nil {
+			b.Certificate, b.Checkpoint, gained = gift.Certificate, gift.Checkpoint, true
+		}
+		return out.Write(b)
+	})
+	_ = out.Flush() // writes to memory do not fail
+	if err != nil || !gained || frames.Len() > MaxCopyBytes {
+		return nil, err
+	}
+	from, to, err := BundleRange(bundle)
+	return newBundle(from, to, frames.Bytes()), err
+}
