@@ -34,8 +34,8 @@ func TestAdviceGoesToStreamsThatGetHeadsAndWithRefusals(t *testing.T) {
 	if len(advice) != 1 || advice[0].Rate <= 0 || advice[0].Rate >= admit.AccountLimit || len(quiet.heard) > 0 {
 		t.Fatalf("the idle stream was advised %v, and the quiet one heard %v", advice, quiet.heard)
 	}
-	quiet.submit(r.SignUntil(1, 8, r.clock()-2*protocol.Second))
-	if r.run(); len(quiet.heard) != 2 || quiet.refused(protocol.CodeExpired) != 1 {
+	quiet.say(&protocol.Watch{IDs: []protocol.ID{r.ID(r.SignUntil(1, 8, r.clock()+3600*protocol.Second))}}) // which no lot decides
+	if r.run(); len(quiet.heard) != 2 || quiet.refused(protocol.CodeExpiryTooFar) != 1 {
 		t.Fatalf("the quiet stream heard %v", quiet.heard)
 	}
 	if first, ok := quiet.heard[0].(*protocol.Advice); !ok || *first != *advice[0] {

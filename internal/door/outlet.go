@@ -38,8 +38,9 @@ type told struct {
 	probing     bool // it awaits the answer to a probe
 	outbox      Outbox
 	// refused says that it has had a refusal for load since the last heartbeat, and held has those that followed.
-	refused bool
-	held    [][]byte
+	refused   bool
+	held      [][]byte
+	heldBytes int
 }
 
 // outlet writes to a share of the streams, so that neither the loops nor the desk spend their time in system calls.
@@ -268,12 +269,16 @@ func (o *outlet) carryOut(s *Stream, l *letter) {
 	}
 }
 
-// refuse sends a stream's first refusal for load at once. Those that follow wait for its next write, or for the
-// heartbeat: a write costs more than all else in a refusal, and with one for each frame an overload would feed itself.
+// worthAWrite is how many bytes of refusals cost more to make than to write.
+const worthAWrite = 4 << 10
+
+// refuse sends a stream's first refusal for load at once. Those that follow wait for its next write, for enough
+// others, or for the heartbeat: a write costs more than all else in a refusal, and with one for each frame an overload would feed itself.
 func (o *outlet) refuse(s *Stream, frame []byte) {
 	code := protocol.Code(frame[len(frame)-1]) // of the last item
 	load := code == protocol.CodeBusy || code == protocol.CodeRateLimited || code == protocol.CodeBehind
-	if load && s.told.refused && o.heldBytes < maxPosted {
+	if load && s.told.refused && s.told.heldBytes+len(frame) < worthAWrite && o.heldBytes < maxPosted {
+		s.told.heldBytes += len(frame)
 		// Spent does not wait for what is held, so a link may use the frame's room again.
 		s.told.held, o.heldBytes = append(s.told.held, slices.Clone(frame)), o.heldBytes+len(frame)+letterBytes
 		return
@@ -306,7 +311,8 @@ func (o *outlet) release(s *Stream) {
 	if len(held) == 0 {
 		return
 	}
-	if s.told.held = held[len(held):]; s.told.quiet {
+	s.told.held, s.told.heldBytes = held[len(held):], 0
+	if s.told.quiet {
 		o.explain(s)
 	}
 	for _, frame := range held {

@@ -6,106 +6,141 @@ import (
 	"time"
 
 	"tidewater/internal/core/pool"
-	"tidewater/internal/fifo"
-	"tidewater/protocol"
 )
 
-// The desk keeps a stream's transactions waiting behind one that it has refused. A liar could meanwhile
-// list one of those alone, or send it here on another stream, and so put it ahead of the rest.
-// So whatever has the own lane list one, the lane first lists those of its account that waited before it.
+// The desk keeps a stream's frames waiting behind one that it has refused. A liar could meanwhile list
+// one of their transactions alone, or send it here on another stream, and so put it ahead of the rest.
+// So whatever has the own lane list one, the lane first lists what its accounts had waiting before it.
 
 const (
 	// turnLife outlasts the desk's longest wait.
 	turnLife = 3 * time.Second
-	// maxTurns take about 64 MiB. Past them a transaction has only the desk to keep its turn.
+	// maxTurns take about 32 MiB. Past them a frame has only the desk to keep its turn.
 	maxTurns = 1 << 18
 )
 
-// turns holds the transactions that wait at the desk, and those that it has refused behind them.
+// turns holds the frames that wait at the desk, and those that it has refused behind them.
 type turns struct {
-	byID   map[protocol.ID]*turn
-	newest map[caller]*turn
-	all    fifo.Queue[*turn] // oldest first
-	count  int
-}
-
-// caller is one account on one stream.
-type caller struct {
-	source  *pool.Source
-	account protocol.PublicKey
+	all    []*turn // oldest first
+	first  int     // the number of all[0]
+	newest map[*pool.Source]*turn
 }
 
 type turn struct {
-	caller
-	tx       *pool.Tx
+	run      *pool.Run
+	waiting  []bool // or nil, if all of it is refused
+	next     int    // its transactions before this one have had their turn
+	accounts uint64
+	source   *pool.Source
 	previous *turn
 	since    time.Duration
 	recalled *atomic.Bool
-	over     bool // it has been listed or refused
 }
 
-func (t *turn) waits() bool { return t != nil && !t.over && !t.recalled.Load() }
+func (t *turn) waits() bool { return t != nil && t.next < len(t.run.Txs) && !t.recalled.Load() }
+
+// before returns the last of its stream's earlier frames that still waits, or nil.
+func (t *turn) before() *turn {
+	for t.previous != nil && !t.previous.waits() {
+		t.previous = t.previous.previous
+	}
+	return t.previous
+}
+
+// of returns the turn that tx was last given, if that has not ended.
+func (ts *turns) of(tx *pool.Tx) *turn {
+	if at := tx.Turn.Since(ts.first); at < len(ts.all) && ts.all[at].waits() {
+		return ts.all[at]
+	}
+	return nil
+}
 
 // note takes an arrival from an ordered stream. run is the pool's.
 func (ts *turns) note(a *Arrival, source *pool.Source, run *pool.Run, now time.Duration) {
-	if ts.byID == nil && a.waiting != nil {
-		ts.byID, ts.newest = map[protocol.ID]*turn{}, map[caller]*turn{}
-	}
-	if ts.byID == nil || a.refused == nil {
+	if a.refused == nil || run.Listed || len(ts.all) == maxTurns {
 		return
 	}
-	for i, tx := range run.Txs {
-		who, waiting := caller{source, tx.Body.Account()}, a.waiting != nil && a.waiting[i]
-		if a.admitted(i) || tx.Listed || ts.byID[tx.ID].waits() || !waiting && !ts.newest[who].waits() || ts.count == maxTurns {
-			continue
-		}
-		t := &turn{caller: who, tx: tx, previous: ts.newest[who], since: now, recalled: a.recalled}
-		if ts.byID[tx.ID] = t; waiting {
-			ts.newest[who] = t
-		}
-		ts.all.Push(t)
-		ts.count++
+	t := &turn{run: run, waiting: a.waiting, accounts: a.accounts, source: source, previous: ts.newest[source], since: now, recalled: a.recalled}
+	if a.waiting == nil && t.before() == nil {
+		return
 	}
+	if ts.newest == nil {
+		ts.newest = map[*pool.Source]*turn{}
+	}
+	if a.waiting != nil {
+		ts.newest[source] = t
+	}
+	number := pool.TurnOf(ts.first + len(ts.all))
+	for _, tx := range run.Txs {
+		if ts.of(tx) == nil {
+			tx.Turn = number
+		}
+	}
+	ts.all = append(ts.all, t)
 }
 
-// end notes that a transaction waits no more, and returns its turn if it did.
-func (ts *turns) end(id protocol.ID) *turn {
-	t := ts.byID[id]
-	if !t.waits() {
-		return nil
+// end notes that a transaction has been refused after all, and so has the rest of its frame.
+func (ts *turns) end(tx *pool.Tx) {
+	if t := ts.of(tx); t != nil {
+		t.next = len(t.run.Txs)
 	}
-	t.over = true
-	return t
 }
 
 func (ts *turns) forgetOld(now time.Duration) {
-	for first := ts.all.First(); first != nil && now-(*first).since > turnLife; first = ts.all.First() {
-		t := ts.all.Pop()
-		ts.count--
-		if t.over, t.previous = true, nil; ts.byID[t.tx.ID] == t {
-			delete(ts.byID, t.tx.ID)
-		}
-		if ts.newest[t.caller] == t {
-			delete(ts.newest, t.caller)
+	for len(ts.all) > 0 && (!ts.all[0].waits() || now-ts.all[0].since > turnLife) {
+		t := ts.all[0]
+		ts.all[0], ts.all, ts.first = nil, ts.all[1:], ts.first+1
+		t.next, t.previous = len(t.run.Txs), nil
+		if ts.newest[t.source] == t {
+			delete(ts.newest, t.source)
 		}
 	}
-	if ts.count == 0 {
-		ts.byID, ts.newest = nil, nil
+	if len(ts.all) == 0 {
+		ts.all, ts.newest = nil, nil
 	}
 }
 
-// listAhead marks as listed what must go before tx, as far as the lane has room, and appends it to fresh.
-func (r *Replica) listAhead(fresh []*pool.Tx, tx *pool.Tx) []*pool.Tx {
-	own, from := r.turns.end(tx.ID), len(fresh)
+// part is some transactions of a run, in its order.
+type part struct {
+	run *pool.Run
+	txs []*pool.Tx
+}
+
+// ahead returns what must be listed before tx, oldest first, as far as there is room. It marks that as listed.
+func (ts *turns) ahead(tx *pool.Tx, room int) (parts []part) {
+	own := ts.of(tx)
 	if own == nil {
-		return fresh
+		return nil
 	}
-	for t := own.previous; t.waits() && len(fresh) < r.own.room-r.reserve(); t = t.previous {
-		t.over = true
-		if ahead := r.pool.Single(t.tx).Txs[0]; !ahead.Listed && !ahead.Done {
-			ahead.Listed, fresh = true, append(fresh, ahead)
+	passed := slices.Index(own.run.Txs[own.next:], tx)
+	if passed < 0 || passed > room {
+		return nil
+	}
+	var earlier []*turn
+	accounts, room := own.accounts, room-passed
+	for t := own.before(); own.next == 0 && t != nil && len(t.run.Txs) <= room; t = t.before() {
+		if t.accounts&accounts != 0 {
+			earlier, accounts, room = append(earlier, t), accounts|t.accounts, room-len(t.run.Txs)
 		}
 	}
-	slices.Reverse(fresh[from:])
-	return fresh
+	for _, t := range slices.Backward(earlier) {
+		parts = t.take(parts, len(t.run.Txs))
+	}
+	parts = own.take(parts, own.next+passed)
+	own.next++
+	return parts
+}
+
+// take appends what still waits of t's transactions before end, and marks that as listed.
+func (t *turn) take(parts []part, end int) []part {
+	p := part{run: t.run}
+	for ; t.next < end; t.next++ {
+		if tx := t.run.Txs[t.next]; t.waiting != nil && t.waiting[t.next] && !tx.Listed && !tx.Done {
+			tx.Listed, p.txs = true, append(p.txs, tx)
+		}
+	}
+	if len(p.txs) == 0 {
+		return parts
+	}
+	return append(parts, p)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/door/admit"
+	"tidewater/internal/door/inorder"
 	"tidewater/internal/door/seam"
 	"tidewater/protocol"
 )
@@ -83,6 +84,8 @@ type Frame struct {
 	Refused []bool
 	// Waiting, unless nil, marks those of the refused that only wait for their turn. The frame comes again when they have it.
 	Waiting []bool
+	// Accounts has those of all its transactions, if the stream is ordered.
+	Accounts inorder.Accounts
 	// Recalled is nil unless the stream is ordered. It becomes true if the frame must not be listed after all:
 	// the backend has refused an earlier one, or its wait has ended in vain.
 	Recalled *atomic.Bool

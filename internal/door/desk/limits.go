@@ -19,8 +19,8 @@ type Limits struct {
 	Watches int
 	// MailBytes bounds what all clients have yet to be told.
 	MailBytes int
-	// SequenceBytes bounds the refusals that stand on all ordered streams, and the frames that wait behind them.
-	SequenceBytes int
+	// QueueBytes bounds the refusals that stand on all ordered streams, and the frames that wait behind them.
+	QueueBytes int
 	// PageBytes is how much encoded feed is kept for the next reader.
 	PageBytes int
 }
@@ -30,12 +30,12 @@ type Limits struct {
 func limitsFor(memory int64) Limits {
 	bytes := uint64(min(cmp.Or(memory, math.MaxInt64), 4<<30))
 	return Limits{
-		FirstWindow:   seam.Credit{Items: 1 << 15, Bytes: 16 << 20},
-		Window:        seam.Credit{Items: bytes >> 14, Bytes: bytes >> 6},
-		Watches:       int(bytes >> 12),
-		MailBytes:     int(bytes >> 5),
-		SequenceBytes: int(bytes >> 5),
-		PageBytes:     int(bytes >> 7),
+		FirstWindow: seam.Credit{Items: 1 << 15, Bytes: 16 << 20},
+		Window:      seam.Credit{Items: bytes >> 14, Bytes: bytes >> 6},
+		Watches:     int(bytes >> 12),
+		MailBytes:   int(bytes >> 5),
+		QueueBytes:  int(bytes >> 5),
+		PageBytes:   int(bytes >> 7),
 	}
 }
 
@@ -47,11 +47,11 @@ const (
 	// leastWatches and leastShare are a stream's however full the tables are.
 	leastWatches = 8
 	leastShare   = 1 << 10
-	// A sequence has at most maxSpots. Frames may wait while it is within half of its limits, or five eighths
+	// An ordered stream's queue has at most maxPlaces. Frames may wait while it is within half of its limits, or five eighths
 	// if their accounts have no refusal. Past its limits the stream ends.
-	maxSpots = 1 << 14
-	// These are the memory of a spot, of a refusal in it, and of a waiting transaction apart from its body.
-	spotBytes, refusalBytes, itemBytes = 96, 160, 96
+	maxPlaces = 1 << 14
+	// itemBytes is the memory of a waiting transaction, apart from its body.
+	itemBytes = 96
 	// A send is marked after every markBytes. A stream gets no more pages or old
 	// receipts while it has pageMarks unanswered, and no new receipts at twice that.
 	markBytes = 64 << 10

@@ -25,10 +25,10 @@ type Line struct {
 	closed    bool
 	clients   map[seam.Stream]*Client
 	attentive []*Client // all that await something, and some that did
-	sequenced []*Client // all whose sequences have spots, and some that had
-	stirred   []*Client // those with a refusal that a relay has lifted
+	queueing  []*Client // all whose queues are not empty, and some that have emptied
+	stirred   []*Client // those whose queues may be able to move
 
-	reviewing atomic.Bool   // sequenced is not empty
+	reviewing atomic.Bool   // queueing is not empty
 	stirring  atomic.Bool   // nor is stirred
 	reviewed  time.Duration // belongs to Hand
 }
@@ -106,7 +106,7 @@ func (l *Line) client(event *seam.Event) *Client {
 	if c == nil {
 		c = &Client{line: l, stream: event.Stream, address: event.Address, gone: l.closed}
 		if event.Flags&seam.Ordered != 0 {
-			c.sequence = &sequence{recalled: new(atomic.Bool), broken: l.closed}
+			c.keepOrder()
 		}
 		if !l.closed {
 			l.clients[event.Stream] = c

@@ -30,7 +30,7 @@ func (d *Desk) Match() {
 func (d *Desk) cursor(size uint64) uint64 {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if len(d.watches.byID) == 0 && d.watches.cursor < size {
+	if d.watches.empty() && d.watches.cursor < size {
 		if holes := d.config.Archive.Holes(archive.Range{From: d.watches.cursor, To: size}); len(holes) > 0 && holes[len(holes)-1].To == size {
 			size = holes[len(holes)-1].From
 		}

@@ -8,8 +8,8 @@ import (
 )
 
 type metrics struct {
-	late     prometheus.Counter
-	refusals *answer.Refusals
+	late, queued, outwaited prometheus.Counter
+	refusals                *answer.Refusals
 }
 
 // newMetrics registers nothing if registerer is nil.
@@ -25,7 +25,13 @@ func newMetrics(registerer prometheus.Registerer, d *Desk) *metrics {
 	})
 	gauge("account_allowance", "Transactions a second that an account with no history can get in now.", d.allowance)
 	gauge("account_advice", "Transactions a second that clients are asked to keep one account to.", d.advice)
-	return &metrics{refusals: answer.NewRefusals(registerer), late: factory.NewCounter(prometheus.CounterOpts{
-		Name: "tidewater_late_frames_total", Help: "Frames that were turned away, since the lane had passed the time at which they were read.",
-	})}
+	counter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: "tidewater_" + name + "_total", Help: help})
+	}
+	return &metrics{
+		refusals:  answer.NewRefusals(registerer),
+		late:      counter("late_frames", "Frames that were turned away, since the lane had passed the time at which they were read."),
+		queued:    counter("gateway_queued", "Transactions that waited on an ordered stream, behind one that was refused."),
+		outwaited: counter("gateway_outwaited", "Those of them that were refused, since their turn did not come in time."),
+	}
 }

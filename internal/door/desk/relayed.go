@@ -40,18 +40,6 @@ func (d *Desk) liftRelayed() {
 
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	for _, id := range ids {
-		c := d.refused[id]
-		if c == nil {
-			continue
-		}
-		if c.lift(id); !c.sequence.stirred {
-			c.sequence.stirred, c.line.stirred = true, append(c.line.stirred, c)
-			c.line.stirring.Store(true)
-		}
-	}
-	if len(d.refused) == 0 {
-		d.refused = nil
-		d.relayed.wanted.Store(false)
-	}
+	d.queues.Lift(ids)
+	d.relayed.wanted.Store(d.queues.Bytes() > 0)
 }

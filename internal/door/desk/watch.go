@@ -24,6 +24,13 @@ type watchers struct {
 	others map[*Client]protocol.Stamp
 }
 
+// refusedFrame is one watch for all of a refused frame. Its IDs get their own only if the first is ordered after all.
+type refusedFrame struct {
+	client *Client
+	ids    []protocol.ID
+	until  protocol.Stamp
+}
+
 // watchTable matches new positions with the clients that wait for them. It is under the desk's lock.
 //
 // It has two parts of equal size. One is for the first stream to have an ID admitted,
@@ -32,6 +39,7 @@ type watchers struct {
 // multiple of what is still free.
 type watchTable struct {
 	byID             map[protocol.ID]watchers
+	refused          map[protocol.ID]refusedFrame // by their first IDs
 	limit            int
 	admitted, shared int
 	byAddress        map[uint32]int // of the shared part
@@ -40,7 +48,7 @@ type watchTable struct {
 }
 
 func newWatchTable(limit int, cursor uint64) watchTable {
-	return watchTable{byID: map[protocol.ID]watchers{}, byAddress: map[uint32]int{}, limit: limit, cursor: cursor}
+	return watchTable{byID: map[protocol.ID]watchers{}, refused: map[protocol.ID]refusedFrame{}, byAddress: map[uint32]int{}, limit: limit, cursor: cursor}
 }
 
 // add starts a watch, which will see every position from the cursor on. It reports whether there was room.
@@ -74,6 +82,26 @@ func (t *watchTable) add(c *Client, id protocol.ID, until protocol.Stamp) bool {
 	t.byID[id] = w
 	return true
 }
+
+// addRefused starts the watch of a refused frame, if there is room and no other stream has it.
+func (t *watchTable) addRefused(c *Client, ids []protocol.ID, until protocol.Stamp) {
+	earlier, known := t.refused[ids[0]]
+	if known && earlier.client != c && !earlier.client.gone || !t.fits(c, until) {
+		return
+	}
+	if known {
+		t.removeRefused(earlier)
+	}
+	t.refused[ids[0]] = refusedFrame{c, slices.Clone(ids), until}
+	t.count(c, until, len(ids))
+}
+
+func (t *watchTable) removeRefused(f refusedFrame) {
+	delete(t.refused, f.ids[0])
+	t.count(f.client, f.until, -len(f.ids))
+}
+
+func (t *watchTable) empty() bool { return len(t.byID)+len(t.refused) == 0 }
 
 func (t *watchTable) fits(c *Client, until protocol.Stamp) bool {
 	free := t.limit - t.shared
@@ -121,6 +149,12 @@ func (t *watchTable) remove(c *Client, id protocol.ID) {
 // in its clients, and appends those that had none to touched.
 func (t *watchTable) match(entries []protocol.Entry, touched []*Client) []*Client {
 	for i := range entries {
+		if f, refused := t.refused[entries[i].ID]; refused {
+			t.removeRefused(f)
+			for _, id := range f.ids {
+				t.add(f.client, id, f.until)
+			}
+		}
 		w, watched := t.byID[entries[i].ID]
 		if !watched {
 			continue
@@ -170,6 +204,19 @@ func (d *Desk) sweep(clock, final protocol.Stamp) {
 	var overdue []protocol.ID
 	d.mu.Lock()
 	steps := 0
+	step := func() {
+		steps++
+		if steps%lockedSteps == 0 {
+			d.mu.Unlock()
+			d.mu.Lock() //nolint:staticcheck // The gap lets others in.
+		}
+	}
+	for _, f := range d.watches.refused {
+		if f.client.gone || f.until < clock {
+			d.watches.removeRefused(f)
+		}
+		step()
+	}
 	for id, w := range d.watches.byID {
 		for c, until := range w.all {
 			if c.gone || until < clock {
@@ -179,10 +226,7 @@ func (d *Desk) sweep(clock, final protocol.Stamp) {
 		if lapsed(id, final) {
 			overdue = append(overdue, id)
 		}
-		if steps++; steps%lockedSteps == 0 {
-			d.mu.Unlock()
-			d.mu.Lock() //nolint:staticcheck // The gap lets others in.
-		}
+		step()
 	}
 	d.mu.Unlock()
 	for ids := range byExpiry(overdue) {

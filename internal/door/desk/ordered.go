@@ -1,0 +1,276 @@
+package desk
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/door/admit"
+	"tidewater/internal/door/inorder"
+	"tidewater/internal/door/seam"
+	"tidewater/protocol"
+)
+
+// On an ordered stream, frames wait behind a refused one until that is relayed, is sent again and admitted,
+// is released by its client, or expires: see package inorder. All of this needs the desk's lock.
+
+// ordered is what the desk keeps of an ordered stream.
+type ordered struct {
+	*inorder.Queue[*Frame]
+	broken          bool          // it was dropped with a refusal standing, so nothing more is admitted
+	listed, stirred bool          // among its line's queueing, and stirred
+	read            time.Duration // of the stream's last frame
+	// recalled is shared by the frames that have been passed on since the backend last refused one.
+	recalled *atomic.Bool
+}
+
+func (c *Client) keepOrder() {
+	c.ordered = &ordered{Queue: inorder.New[*Frame](&c.line.desk.queues, c.stir), recalled: new(atomic.Bool), broken: c.gone}
+}
+
+// stir has the line's next batch pass on what may now go.
+func (c *Client) stir() {
+	if !c.ordered.stirred {
+		c.ordered.stirred, c.line.stirred = true, append(c.line.stirred, c)
+		c.line.stirring.Store(true)
+	}
+}
+
+// fits reports whether the queue would be within so many eighths of its limits with more bytes.
+func (c *Client) fits(more, eighths int) bool {
+	q, d := c.ordered, c.line.desk
+	return q.Len() < maxPlaces*eighths/8 && q.Bytes()+more <= share(d.config.Limits.QueueBytes, d.queues.Bytes()-q.Bytes())*eighths/8
+}
+
+// marked sees to a queue that has gained a mark.
+func (c *Client) marked() {
+	if !c.fits(0, 8) {
+		c.dismiss(errUnreleased)
+		return
+	}
+	c.line.desk.relayed.wanted.Store(true)
+	if !c.ordered.listed {
+		c.ordered.listed, c.line.queueing = true, append(c.line.queueing, c)
+		c.line.reviewing.Store(true)
+	}
+}
+
+// mark keeps the stream's later frames waiting for ids, which are of one frame.
+func (c *Client) mark(ids []protocol.ID, of inorder.Accounts) {
+	if len(ids) > 0 && c.ordered != nil && !c.gone {
+		c.ordered.Mark(refusalOf(ids, of))
+		c.marked()
+	}
+}
+
+func refusalOf(ids []protocol.ID, of inorder.Accounts) inorder.Refusal {
+	var last protocol.Stamp
+	for i := range ids {
+		last = max(last, ids[i].Expiry())
+	}
+	return inorder.Refusal{IDs: ids, Accounts: of, Lapses: last + relayTime}
+}
+
+// recall records the backend's refusal of what had been passed on. The backend must refuse the frames that are on their way to it too.
+func (c *Client) recall(refusals []protocol.Refusal) {
+	var ids []protocol.ID
+	for _, refusal := range refusals {
+		if refusal.Code.HoldsBack() {
+			ids = append(ids, refusal.ID)
+		}
+	}
+	if len(ids) == 0 {
+		return
+	}
+	q := c.ordered
+	q.recalled.Store(true)
+	if c.gone { // nothing can stand for it, so nothing more of its stream is listed
+		q.broken = true
+		return
+	}
+	q.recalled = new(atomic.Bool)
+	q.MarkPassed(refusalOf(ids, inorder.EveryAccount))
+	c.marked()
+}
+
+// dropQueue is for a client that has gone.
+func (c *Client) dropQueue() {
+	if q := c.ordered; q != nil && q.Len() > 0 {
+		q.broken = true
+		q.Empty(func(f *Frame) { f.Recalled.Store(true) })
+	}
+}
+
+// holdsBack reports whether another node may have admitted what has this fate here, and not have told this one yet.
+// What is forwarded goes to one node, so no nearer one has read it in time.
+func (j *judge) holdsBack(id protocol.ID, fate fate, forward bool) bool {
+	return protocol.Code(fate).HoldsBack() || fate == expired && !forward && id.Expiry()+relayTime >= j.state.Clock
+}
+
+// keepTurn marks what is refused of a frame, and changes the fate of the rest if that may not be listed yet.
+func (j *judge) keepTurn(frame *Frame, items []seam.Item, fates []fate) {
+	c, q := frame.Client, frame.Client.ordered
+	var admitted inorder.Accounts
+	var refused, second bool // second means that something admitted follows a refusal
+	bytes := 0
+	for i := range items {
+		account := inorder.AccountOf(items[i].Body)
+		bytes, frame.Accounts = bytes+len(items[i].Body)+itemBytes, frame.Accounts|account
+		if fates[i] == open {
+			admitted, second = admitted|account, refused
+		} else if j.holdsBack(items[i].ID, fates[i], frame.Forward) {
+			refused = true
+		}
+	}
+	frame.Recalled = q.recalled
+	room := 4
+	if admitted&q.Refused() == 0 {
+		room++ // which a refused account cannot take from the others
+	}
+	waits := admitted != 0 && (second || q.Holds(admitted))
+	if q.broken || waits && (c.gone || !c.fits(bytes, room)) {
+		replace(fates, open, fate(protocol.CodeBusy))
+		waits, refused = false, true
+	}
+	if second {
+		j.markRefused(frame, items, fates)
+	}
+	if waits && !c.gone {
+		j.wait(frame, inorder.Waiter[*Frame]{Frame: copyFrame(*frame, items, fates), Accounts: admitted, Since: j.now, Bytes: bytes})
+	}
+	if waits {
+		replace(fates, open, waiting)
+	}
+	if refused && !second {
+		j.markRefused(frame, items, fates)
+	}
+}
+
+func (j *judge) markRefused(frame *Frame, items []seam.Item, fates []fate) {
+	var accounts inorder.Accounts
+	j.part = j.part[:0]
+	for i := range items {
+		if j.holdsBack(items[i].ID, fates[i], frame.Forward) {
+			j.part, accounts = append(j.part, items[i].ID), accounts|inorder.AccountOf(items[i].Body)
+		}
+	}
+	frame.Client.mark(j.part, accounts)
+}
+
+// wait queues w, which is a copy of frame. Meanwhile frame goes to the backend, to be held.
+func (j *judge) wait(frame *Frame, w inorder.Waiter[*Frame]) {
+	c := frame.Client
+	j.desk.metrics.queued.Add(float64(len(w.Frame.Items)))
+	if !j.resume(c.ordered, w) {
+		c.ordered.Wait(w)
+		frame.Recalled, frame.Waiting = w.Frame.Recalled, make([]bool, len(w.Frame.Items))
+		for i := range frame.Waiting {
+			frame.Waiting[i] = w.Frame.Admitted(i)
+		}
+	}
+	c.stir()
+}
+
+// resume gives w the place of a refused frame, and reports whether it is another copy of one.
+func (j *judge) resume(q *ordered, w inorder.Waiter[*Frame]) bool {
+	items := w.Frame.Items
+	for i := range slices.Index(w.Frame.Refused, false) + 1 {
+		if q.Awaits(items[i].ID) {
+			admitted, _ := j.admittedOf(w.Frame)
+			return q.Replace(w, items[i].ID, admitted)
+		}
+	}
+	return false
+}
+
+func (j *judge) admittedOf(f *Frame) (ids []protocol.ID, accounts inorder.Accounts) {
+	j.part = j.part[:0]
+	for i := range f.Items {
+		if f.Admitted(i) {
+			j.part, accounts = append(j.part, f.Items[i].ID), accounts|inorder.AccountOf(f.Items[i].Body)
+		}
+	}
+	return j.part, accounts
+}
+
+func replace(fates []fate, old, next fate) {
+	for i := range fates {
+		if fates[i] == old {
+			fates[i] = next
+		}
+	}
+}
+
+// copyFrame returns what submit would pass on. Of the batch's memory it keeps only the bodies that are admitted.
+func copyFrame(frame Frame, items []seam.Item, fates []fate) *Frame {
+	frame.Recalled, frame.Items, frame.Refused = new(atomic.Bool), make([]seam.Item, 0, len(items)), make([]bool, 0, len(items))
+	for i, item := range items {
+		if fates[i] == tooFar {
+			continue
+		}
+		if fates[i] != open {
+			item.Body = slices.Clone(item.Body)
+		}
+		frame.Items, frame.Refused = append(frame.Items, item), append(frame.Refused, fates[i] != open)
+	}
+	return &frame
+}
+
+// release answers a Release frame.
+func (j *judge) release(c *Client, ids []protocol.ID, read time.Duration) {
+	if q := c.ordered; q != nil {
+		q.read = read
+		q.Lift(ids)
+		q.Advance(j.pass)
+	}
+}
+
+// pass takes a frame whose turn has come.
+func (j *judge) pass(f *Frame) {
+	q := f.Client.ordered
+	f.Recalled = q.recalled
+	j.entries = append(j.entries, entry{read: q.read, frame: int32(len(j.frames))})
+	j.frames = append(j.frames, *f)
+}
+
+// giveUp refuses a frame that has waited in vain.
+func (j *judge) giveUp(f *Frame) inorder.Refusal {
+	f.Recalled.Store(true)
+	ids, accounts := j.admittedOf(f)
+	j.refuseAll(ids, protocol.CodeBusy)
+	j.desk.metrics.outwaited.Add(float64(len(ids)))
+	return refusalOf(ids, accounts)
+}
+
+// reviewDue may be called without the desk's lock, by Hand.
+func (l *Line) reviewDue(now time.Duration) bool {
+	return l.stirring.Load() || l.reviewing.Load() && now >= l.reviewed+protocol.Heartbeat
+}
+
+// review sees to what relays and time have changed in a line's queues. The door has handed over all that it read before complete.
+func (j *judge) review(complete time.Duration) {
+	l := j.line
+	if j.now >= l.reviewed+protocol.Heartbeat {
+		l.reviewed = j.now
+		l.queueing = slices.DeleteFunc(l.queueing, func(c *Client) bool {
+			j.reviewQueue(c, complete)
+			c.ordered.listed = c.ordered.Len() > 0
+			return !c.ordered.listed
+		})
+		l.reviewing.Store(len(l.queueing) > 0)
+	}
+	for _, c := range l.stirred {
+		c.ordered.read, c.ordered.stirred = max(c.ordered.read, complete), false
+		c.ordered.Advance(j.pass)
+	}
+	l.stirred = empty(l.stirred)
+	l.stirring.Store(false)
+}
+
+func (j *judge) reviewQueue(c *Client, complete time.Duration) {
+	// A wait counts as lag, or what was admitted might not be final in time.
+	patience := min(maxTurnWait, admit.MaxLag-j.desk.lateness(j.state))
+	c.ordered.read = max(c.ordered.read, complete)
+	c.ordered.Review(inorder.Review[*Frame]{Clock: j.state.Clock, Stale: j.now - patience, LeastHold: leastHold, Pass: j.pass, Refuse: j.giveUp})
+	j.sendRefusals(c)
+}

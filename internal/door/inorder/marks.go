@@ -1,0 +1,193 @@
+package inorder
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"tidewater/protocol"
+)
+
+// Refusal is the part of one frame that was refused.
+type Refusal struct {
+	// IDs are in the frame's order, and only lent. There is at least one.
+	IDs      []protocol.ID
+	Accounts Accounts
+	// Lapses is when no other node can admit them any more.
+	Lapses protocol.Stamp
+}
+
+// key stands for an ID, whose end is a hash.
+type key uint64
+
+func keyOf(id *protocol.ID) key { return key(binary.LittleEndian.Uint64(id[len(id)-keyBytes:])) }
+
+const (
+	// These are the memory of a mark with its entries in the tables, and of each of its keys.
+	markBytes, keyBytes = 152, 8
+	// A queue remembers at most maxEarly IDs that were lifted out of order, at earlyBytes each.
+	maxEarly, earlyBytes = 1 << 14, 32
+)
+
+// mark stands for a refused frame until each of its IDs has been lifted. They nearly always are in the
+// frame's order, and together. So a mark awaits only the first that is left, and no other is in any table.
+type mark struct {
+	keys      []key // that are left
+	twin      *mark // another that awaits the same ID
+	number    uint64
+	bytes     int
+	accounts  Accounts
+	lapses    protocol.Stamp
+	outwaited bool
+}
+
+func (m *mark) stands() bool { return m != nil && len(m.keys) > 0 }
+
+// keysAfter reports whether m has all of ids in that order, and how many keys follow the last.
+func (m *mark) keysAfter(ids []protocol.ID) (count int, found bool) {
+	keys := m.keys
+	for i := range ids {
+		at := slices.Index(keys, keyOf(&ids[i]))
+		if at < 0 {
+			return 0, false
+		}
+		keys = keys[at+1:]
+	}
+	return len(keys), true
+}
+
+// marks finds one queue's marks by the IDs that lift them.
+type marks struct {
+	group    *Group
+	stir     func()
+	awaiting map[key]*mark
+	// early has the IDs that were lifted while no mark awaited them, each with the number of marks made by then.
+	early    map[key]uint64
+	made     uint64
+	bytes    int
+	unbarred bool // an outwaited mark has been lifted
+}
+
+func (ms *marks) charge(bytes int) {
+	ms.bytes += bytes
+	ms.group.bytes += bytes
+}
+
+func (ms *marks) newMark(r Refusal) *mark {
+	ms.made++
+	m := &mark{keys: make([]key, len(r.IDs)), number: ms.made, accounts: r.Accounts, lapses: r.Lapses}
+	for i := range r.IDs {
+		m.keys[i] = keyOf(&r.IDs[i])
+	}
+	m.bytes = markBytes + keyBytes*len(m.keys)
+	ms.charge(m.bytes)
+	ms.await(m)
+	return m
+}
+
+func (ms *marks) await(m *mark) {
+	if ms.awaiting == nil {
+		ms.awaiting = map[key]*mark{}
+	}
+	if ms.group.awaiting == nil {
+		ms.group.awaiting = map[key]*marks{}
+	}
+	first := m.keys[0]
+	m.twin, ms.awaiting[first], ms.group.awaiting[first] = ms.awaiting[first], m, ms
+}
+
+// Awaits reports whether id is the first that is left of some mark.
+func (ms *marks) Awaits(id protocol.ID) bool { return ms.awaiting[keyOf(&id)] != nil }
+
+func (ms *marks) unawait(first key) {
+	delete(ms.awaiting, first)
+	if ms.group.awaiting[first] == ms {
+		delete(ms.group.awaiting, first)
+	}
+}
+
+// Lift notes that nothing need wait for ids.
+func (ms *marks) Lift(ids []protocol.ID) {
+	used := 0 // the IDs before this one were some mark's
+	for i := 0; i < len(ids) && len(ms.awaiting) > 0; i++ {
+		k := keyOf(&ids[i])
+		switch {
+		case ms.awaiting[k] != nil:
+			used = max(used, i+1+ms.lift(k, ids[i+1:]))
+		case i >= used:
+			ms.noteEarly(k)
+		}
+	}
+}
+
+// Lift does the same for whichever queues await ids.
+func (g *Group) Lift(ids []protocol.ID) {
+	for i := range ids {
+		k := keyOf(&ids[i])
+		if ms := g.awaiting[k]; ms != nil {
+			ms.lift(k, ids[i+1:])
+		}
+	}
+	if len(g.awaiting) == 0 {
+		g.awaiting = nil // a map never shrinks
+	}
+}
+
+// lift moves on the marks that await first, and returns the most that any of them had of the IDs that follow it.
+func (ms *marks) lift(first key, following []protocol.ID) (used int) {
+	next := ms.awaiting[first]
+	ms.unawait(first)
+	for next != nil {
+		m, count := next, 0
+		next, m.twin = m.twin, nil
+		for m.keys = m.keys[1:]; len(m.keys) > 0; m.keys = m.keys[1:] {
+			if count < len(following) && keyOf(&following[count]) == m.keys[0] {
+				count++
+			} else if ms.early[m.keys[0]] < m.number {
+				break
+			}
+		}
+		used = max(used, count)
+		if m.stands() {
+			ms.await(m)
+		} else {
+			ms.end(m)
+		}
+	}
+	return used
+}
+
+func (ms *marks) end(m *mark) {
+	m.keys, ms.unbarred = nil, ms.unbarred || m.outwaited
+	ms.charge(-m.bytes)
+	ms.stir()
+}
+
+// lapse ends the marks that lapse before a time.
+func (ms *marks) lapse(clock protocol.Stamp) {
+	for first, newest := range ms.awaiting {
+		for link := &newest; *link != nil; {
+			if m := *link; m.lapses < clock {
+				*link = m.twin
+				ms.end(m)
+			} else {
+				link = &m.twin
+			}
+		}
+		ms.awaiting[first] = newest
+		if newest == nil {
+			ms.unawait(first)
+		}
+	}
+}
+
+func (ms *marks) noteEarly(k key) {
+	before := len(ms.early)
+	if before == maxEarly {
+		return
+	}
+	if ms.early == nil {
+		ms.early = map[key]uint64{}
+	}
+	ms.early[k] = ms.made
+	ms.charge((len(ms.early) - before) * earlyBytes)
+}

@@ -1,0 +1,157 @@
+package door_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/door"
+	"tidewater/internal/door/desk"
+	"tidewater/protocol"
+)
+
+// counting is a backend that counts the IDs that it is asked about.
+type counting struct {
+	desk.Backend
+	asked int
+}
+
+func (c *counting) Positions(ids []protocol.ID, positions []uint64) {
+	c.asked += len(ids)
+	c.Backend.Positions(ids, positions)
+}
+
+func TestAnUncheckedFrameIsRefusedWholeAndNothingOfItIsLookedUp(t *testing.T) {
+	backend, reads := new(counting), 0
+	r := newRig(t, func(outer *door.Config, c *desk.Config) {
+		halving(outer, c)
+		backend.Backend, c.Backend, c.Go = c.Backend, backend, func(func()) { reads++ }
+	})
+	r.wait(5 * time.Second)
+	frame := append(r.caught(1), r.SignUntil(1, 8, r.clock()-protocol.Second), r.SignUntil(2, 8, r.clock()-60*protocol.Second), r.Sign(1000, 8))
+	w := r.dialOrdered()
+	backend.asked = 0
+	w.ask(frame...)
+	r.wait(2 * time.Second)
+	if w.refused(protocol.CodeBusy) != len(frame) || backend.asked != 1 || reads > 0 || len(r.admitted()) > 0 {
+		t.Errorf("%d IDs were looked for, the archive was read %d times, and the client heard %v", backend.asked, reads, w.heard)
+	}
+}
+
+func TestARefusedFrameThatOthersAdmitGetsAllItsReceipts(t *testing.T) {
+	r := overloaded(t)
+	frame, w := append(r.caught(1), signMany(r.sequencer, 1010, 9, 8)...), r.dial(1)
+	w.ask(frame...)
+	r.run()
+	r.seal(frame[:4]...)
+	r.seal(frame[4:]...)
+	receipts := 0
+	for _, proven := range heard[*protocol.Receipts](w) {
+		receipts += len(proven.Entries)
+	}
+	if receipts != len(frame) || w.refused(protocol.CodeBusy) != len(frame) {
+		t.Errorf("the client got %d receipts and %d refusals", receipts, w.refused(protocol.CodeBusy))
+	}
+}
+
+func TestManyRefusalsDoNotWaitForTheHeartbeat(t *testing.T) {
+	r := overloaded(t)
+	w, rest := r.dial(1), signMany(r.sequencer, 1010, 199, 8)
+	for _, first := range r.caught(3) {
+		w.submit(slices.Insert(slices.Clone(rest), 0, first)...)
+		r.run()
+	}
+	if w.refused(protocol.CodeBusy) != 600 {
+		t.Errorf("the client has heard of %d refusals", w.refused(protocol.CodeBusy))
+	}
+}
+
+// Each relay takes as long as ten frames do. An operator that refused what is out of turn would never catch up.
+func TestTrapOneRefusalDoesNotLeaveAStreamToBeFetchedForEver(t *testing.T) {
+	r := newRig(t, nil)
+	w := r.dialOrdered()
+	calls := []protocol.Tx{r.call(0)}
+	w.submitInVain(calls[0])
+	for number := 1; number < 100; number++ {
+		calls = append(calls, r.call(uint64(number)))
+		w.submit(calls[number])
+		if number >= 10 {
+			r.desk.Relayed(r.ID(calls[number-10]))
+		}
+		r.wait(50 * time.Millisecond)
+	}
+	r.expectAdmitted(calls[1:]...)
+}
+
+// BenchmarkRefusal times frames of an ordered stream that asks for receipts, from the socket to the backend, when half
+// are refused. A refusal includes its answer and its Release. An admission leaves out the lane, the order and the receipt.
+func BenchmarkRefusal(b *testing.B) {
+	const round = 2048
+	for _, size := range []int{1, 16, 256} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			r := newRig(b, halving)
+			r.discard = true
+			r.wait(5 * time.Second)
+			scout := newRigOn(r.sequencer, b, halving)
+			scout.wait(5 * time.Second)
+			w := r.dialOrdered()
+			var admissions, refusals timed
+			for i := 0; b.Loop(); i++ {
+				admitted, refused, releases := scout.sort(size, round, func(at int) protocol.Tx {
+					return r.SignUntil(uint64(251*(i*round+at)+1+at%250), 72, r.clock()+10*protocol.Second)
+				})
+				admissions.read(w, admitted, size*len(admitted))
+				refusals.read(w, refused, size*len(refused))
+				refusals.read(w, [][]byte{releases.AppendFrame(nil)}, 0)
+				r.wait(50 * time.Millisecond)
+				scout.wait(50 * time.Millisecond)
+			}
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(admissions.each(), "ns/admission")
+			b.ReportMetric(refusals.each(), "ns/refusal")
+			b.ReportMetric(refusals.each()/admissions.each(), "refusal/admission")
+		})
+	}
+}
+
+// sort makes frames of count transactions in all, and finds out which are refused.
+func (r *rig) sort(size, count int, sign func(at int) protocol.Tx) (admitted, refused [][]byte, release protocol.Release) {
+	w := r.dial(1)
+	defer w.Closed(nil)
+	for at := 0; at < count; at += size {
+		submit := protocol.Submit{Receipts: true}
+		for i := range size {
+			submit.Txs = append(submit.Txs, sign(at+i))
+		}
+		w.submit(submit.Txs...)
+		r.run()
+		if slices.Contains(r.admitted(), true) {
+			admitted = append(admitted, submit.AppendFrame(nil))
+			continue
+		}
+		refused = append(refused, submit.AppendFrame(nil))
+		for _, tx := range submit.Txs {
+			release.IDs = append(release.IDs, r.ID(tx))
+		}
+	}
+	r.listed = nil
+	return admitted, refused, release
+}
+
+type timed struct {
+	took time.Duration
+	txs  int
+}
+
+func (t *timed) read(w *wire, frames [][]byte, txs int) {
+	began := time.Now()
+	for _, frame := range frames {
+		w.Read(frame, w.now)
+	}
+	w.run()
+	w.take()
+	t.took, t.txs = t.took+time.Since(began), t.txs+txs
+}
+
+func (t *timed) each() float64 { return float64(t.took) / float64(t.txs) }
