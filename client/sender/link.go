@@ -18,6 +18,8 @@ type link struct {
 	patience  time.Duration // of the last probe
 	misses    int           // connections in a row that a probe ended
 	replaying bool          // the cursor has not reached the end since it was put back
+	weighed   bool          // modest is known for this replay
+	modest    bool          // see Sender.modest
 	cursor    *Flight       // the next to consider; nil at the end of the queue
 	roamed    uint64        // the roaming flights up to this call are for this connection
 	errands   []errand
@@ -52,8 +54,8 @@ func (s *Sender) Up(node int, greeting Greeting, now time.Time) {
 	l.hear(&greeting.Head, greeting.Heard)
 	l.asked, l.spoke, l.probed, l.mustProbe, l.unanswered = greeting.Dialled, greeting.Heard, time.Time{}, false, 0
 	l.advice, l.roamed, s.upset = 0, 0, now
-	l.cursor, l.replaying, l.woken = s.queue.oldest, true, false
-	l.wake()
+	l.woken = false
+	l.replay()
 	s.survey(now)
 	s.regroup(+1, now)
 }

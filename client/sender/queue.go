@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"tidewater/protocol"
-	"tidewater/protocol/advice"
 )
 
 // The open flights form one queue, in the order of the calls, and each connection
@@ -20,20 +19,6 @@ const (
 	writeBytes = 256 << 10
 	// A connection with maxErrands waiting is not being read, and is replaced.
 	maxErrands = 1 << 16
-	// A backlog is replayed at replaySpeed times the speed at which it was made. Any fixed
-	// rate would be a flood from one client, and never let another catch up. After an outage
-	// all clients replay together, into operators that admit little at first.
-	replaySpeed    = 2
-	maxReplayPause = 25 * time.Millisecond
-	// A write of a replay stops at what its pause pays for, once it has leastReplayBytes.
-	// Otherwise only the largest makers would be paced, and the rest of a crowd is a flood too.
-	leastReplayBytes = 4 << 10
-	// A replay slows, down to leastReplaySpeed, to keep each account to replayRate. Past its limit the
-	// backlog would be refused, and any slower new calls would wait too long behind it.
-	replayRate       = advice.AccountLimit * 3 / 4
-	leastReplaySpeed = 1.5
-	// The pace gives way where it would leave a transaction less than replayMargin to live.
-	replayMargin = time.Second
 )
 
 // queue is a list, because flights end in any order.
@@ -130,9 +115,8 @@ func (l *link) rewind() {
 		}
 		f.carried.remove(l.number)
 	}
-	l.cursor, l.errands, l.turnedAway = l.sender.queue.oldest, nil, false
-	l.replaying = true
-	l.wake()
+	l.errands, l.turnedAway = nil, false
+	l.replay()
 }
 
 // owes reports whether f is still to be written to l's connection.
@@ -181,27 +165,7 @@ func (l *link) take(w *Load, now time.Time) {
 	}
 	l.replaying = l.replaying && l.cursor != nil
 	if l.paced() {
-		made := l.cursor.created.Sub(first.created)
-		limited := min(float64(w.weights.heaviest.weight)/replayRate*float64(time.Second), float64(made)/leastReplaySpeed)
-		w.Pause = max(min(made/replaySpeed, maxReplayPause), time.Duration(limited))
-	}
-}
-
-func (l *link) paced() bool { return l.replaying && l.cursor.call > l.sender.rushed }
-
-// rush lifts the pace of replays as far as the last flight that would expire for it.
-func (s *Sender) rush(now time.Time) {
-	var next *Flight
-	for _, l := range s.links {
-		if l.up && l.replaying && l.cursor != nil && (next == nil || l.cursor.call < next.call) {
-			next = l.cursor
-		}
-	}
-	clock := s.Clock(now)
-	for f := next; f != nil; f = f.newer {
-		if f.firstExpiry >= clock && f.firstExpiry < s.Clock(now.Add(f.created.Sub(next.created)/replaySpeed+replayMargin)) {
-			s.rushed = max(s.rushed, f.call)
-		}
+		w.Pause = l.pause(w.weights.heaviest.weight, l.cursor.created.Sub(first.created))
 	}
 }
 

@@ -2,12 +2,10 @@ package sender
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 	"tidewater/protocol/advice"
 )
@@ -136,13 +134,13 @@ func TestAReplaySlowsToKeepEachAccountWithinItsLimit(t *testing.T) {
 }
 
 func TestAReplayTakesNoAccountOverItsLimit(t *testing.T) {
-	var over error
-	if speed, rate := replayed(t, 1, 30*time.Millisecond); rate/speed > advice.AccountLimit {
+	speed, rate := replayed(t, 1, 30*time.Millisecond)
+	if rate/speed > advice.AccountLimit {
 		t.Fatalf("the account sends %.0f a second by itself", rate/speed)
-	} else if rate > advice.AccountLimit {
-		over = fmt.Errorf("an account that sent %.0f a second is replayed at %.0f", rate/speed, rate)
 	}
-	knownbug.Always(t, over)
+	if rate > advice.AccountLimit || speed < 1.1 {
+		t.Errorf("an account that sent %.0f a second is replayed at %.0f", rate/speed, rate)
+	}
 }
 
 // It may have been ordered through an earlier call.
