@@ -2,9 +2,12 @@ package client
 
 import (
 	"context"
+	"math"
 	"net/netip"
 	"slices"
 	"time"
+
+	"tidewater/protocol/advice"
 )
 
 // HoldSource returns the number of c's source, which from now on ranks as the
@@ -61,4 +64,11 @@ func LastTrip(c *Client, number int) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.sender.Node(number).LastTrip
+}
+
+// SpendLookups uses up an hour of c's budget for lookups.
+func SpendLookups(c *Client) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.lookups.Take(time.Since(c.began), 3600*advice.BudgetRate, math.MaxInt)
 }

@@ -59,6 +59,7 @@ type fakeNetwork struct {
 	read, written []int                // all frames, by operator
 	watches       []int                // Watch frames that ask for something, by operator
 	released      [][]protocol.ID      // by operator
+	lookups       int
 	waiting       []protocol.Tx
 	edge          protocol.Edge
 	pages         []fakePage
@@ -222,6 +223,12 @@ func (f *fakeNetwork) pageOf(position uint64) *fakePage {
 func (f *fakeNetwork) receipt(operator int, w http.ResponseWriter, r *http.Request) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.lookups++
+	if f.conduct[operator].refuse == protocol.CodeBusy {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		_ = json.NewEncoder(w).Encode(map[string]any{"error": protocol.CodeBusy.Err()})
+		return
+	}
 	var id protocol.ID
 	_ = id.UnmarshalText([]byte(r.PathValue("id")))
 	position, ok := f.positions[id]

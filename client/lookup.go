@@ -12,6 +12,7 @@ import (
 
 	"tidewater/client/sender"
 	"tidewater/protocol"
+	"tidewater/protocol/advice"
 )
 
 const (
@@ -19,7 +20,10 @@ const (
 	// fails or takes lookupHedge longer than its round trips should.
 	lookupHedge   = 200 * time.Millisecond
 	lookupTimeout = 5 * time.Second
-	maxAnswer     = 1 << 20
+	// Asking them all draws on a budget, in which a lookup counts as lookupCost transactions.
+	// Once that is spent, each failure or wait only doubles the nodes that are asked.
+	lookupCost = 10
+	maxAnswer  = 1 << 20
 )
 
 // Receipt looks up the verified receipt of a transaction. CodeNotFound means
@@ -90,7 +94,7 @@ func (l *link) verifyReceipt(receipt *protocol.Receipt, id protocol.ID) error {
 func lookup[T any](ctx context.Context, c *Client, path string, verify func(*link, *T) error) (*T, error) {
 	c.mu.Lock()
 	nodes := c.sender.Ranked(time.Now())
-	hedge := time.NewTimer(lookupHedge + 2*c.sender.Node(nodes[0]).RoundTrip)
+	hedge := time.NewTicker(lookupHedge + 2*c.sender.Node(nodes[0]).RoundTrip)
 	closed := c.closed
 	c.mu.Unlock()
 	defer hedge.Stop()
@@ -129,12 +133,13 @@ func lookup[T any](ctx context.Context, c *Client, path string, verify func(*lin
 	askUpTo(1)
 	// The last f operators need not be waited for to learn that there is nothing.
 	for len(codes) < len(nodes) && counts[protocol.CodeNotFound] <= len(nodes)-c.sender.Vouchers() {
+		var code protocol.Code
 		select {
 		case a := <-answers:
 			if a.err == nil {
 				return a.value, nil
 			}
-			code := protocol.CodeOf(a.err)
+			code = protocol.CodeOf(a.err)
 			counts[code]++
 			codes, failures[code] = append(codes, code), cmp.Or(failures[code], a.err)
 		case <-hedge.C:
@@ -145,7 +150,13 @@ func lookup[T any](ctx context.Context, c *Client, path string, verify func(*lin
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
-		askUpTo(len(nodes))
+		switch {
+		case asked == len(nodes):
+		case code != 0 && code != protocol.CodeBusy, c.maySpread(len(nodes) - asked):
+			askUpTo(len(nodes))
+		default:
+			askUpTo(min(2*asked, len(nodes)))
+		}
 	}
 	// A code is taken only from an honest node, but for a node's word that it is itself behind.
 	if code := sender.Commonest(codes); code != 0 && code != protocol.CodeBehind && counts[code] < c.sender.Vouchers() {
@@ -154,6 +165,13 @@ func lookup[T any](ctx context.Context, c *Client, path string, verify func(*lin
 		return nil, fmt.Errorf("no node that answered has it: %w", failures[code])
 	}
 	return nil, fmt.Errorf("none of %d nodes answered: %w", len(nodes), failures[0])
+}
+
+// maySpread draws on the budget, for asking so many more nodes because one is slow, down or busy.
+func (c *Client) maySpread(nodes int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.lookups.Take(time.Since(c.began), lookupCost*nodes, advice.BudgetRate)
 }
 
 // get decodes the JSON answer to a GET into value.

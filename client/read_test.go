@@ -112,3 +112,22 @@ func TestAReaderIsNotHeldByAnOperatorThatIsSlowWithHandovers(t *testing.T) {
 		})
 	}
 }
+
+func TestLookupsAtABusyNodeDoNotAllSpreadToEveryNode(t *testing.T) {
+	const nodes, lookups = 21, 40
+	f := newFakeNetwork(t, nodes)
+	c, tx := f.dial(t, client.Config{}), f.tx(t)
+	f.order([]protocol.Tx{tx})
+	f.set(conduct{refuse: protocol.CodeBusy}, client.HoldSource(c))
+	client.SpendLookups(c)
+	for range lookups {
+		if _, err := c.Receipt(within(t), tx.ID(f.genesis.Network())); err != nil {
+			t.Fatal(err)
+		}
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.lookups > 4*lookups {
+		t.Errorf("%d lookups made %d requests", lookups, f.lookups)
+	}
+}
