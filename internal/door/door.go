@@ -6,7 +6,7 @@
 // idle stream has no goroutine, timer or buffer. limits.go states every limit.
 //
 // Serve gives a door its goroutines and sockets. A simulation calls Open, Stream.Read,
-// Next, Finish and Flush in its place, and sets Config.Now.
+// Next, Finish, Tick and Flush in its place, and sets Config.Now.
 package door
 
 import (
@@ -28,6 +28,7 @@ import (
 	"tidewater/internal/door/seam"
 	"tidewater/internal/door/socket"
 	"tidewater/internal/tune"
+	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
 
@@ -132,6 +133,7 @@ func (d *Door) Serve(ctx context.Context, listener net.Listener) error {
 	for _, o := range d.outlets {
 		workers.Go(func() { o.run(working) })
 	}
+	workers.Go(func() { wait.Every(working, TickInterval, d.Tick) })
 	err := d.sockets.Serve(ctx, listener, &http.Server{
 		Handler:        d.routes(),
 		BaseContext:    func(net.Listener) context.Context { return working },
@@ -150,14 +152,15 @@ func (d *Door) Serve(ctx context.Context, listener net.Listener) error {
 // The door calls desk only once it has been given a State.
 func (d *Door) Join(desk seam.Desk) seam.Door {
 	d.Leave()
-	s := &session{door: d, desk: desk}
+	s := d.newSession()
+	s.desk = desk
 	d.session.Store(s)
 	return s
 }
 
 // Beside joins the door to a desk in the same process. attach is desk.Desk.Attach.
 func Beside[Line seam.Desk](d *Door, attach func(seam.Door) Line) Line {
-	s := &session{door: d}
+	s := d.newSession()
 	line := attach(s)
 	s.desk = line
 	d.session.Store(s)

@@ -122,6 +122,7 @@ func (d *Door) hand(b *Batch) {
 		if len(b.out.Items) < len(b.items) {
 			seam.Repack(b.out.Items, b.bytes, func(int) bool { return true })
 		}
+		d.refuseLost(session.lease.note(&b.out))
 		session.desk.Hand(&b.out)
 	}
 	d.post(len(b.replies), func(i int) letter { return b.replies[i] })

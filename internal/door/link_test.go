@@ -138,11 +138,11 @@ func TestWhatADoorReadInTimeIsListedOrRefusedAtOnce(t *testing.T) {
 	for name, test := range map[string]struct {
 		life, heldUp time.Duration
 		listed       bool
-		busy         int
+		refused      int
 	}{
 		"the lane has waited":    {life: 30 * millisecond, heldUp: seam.MaxTrail - 10*millisecond, listed: true},
 		"it has waited longer":   {life: 30 * millisecond, heldUp: 3 * seam.MaxTrail, listed: true},
-		"the lane has passed it": {life: 30 * millisecond, heldUp: 2 * seam.MaxHold, busy: 1},
+		"the lane has passed it": {life: 30 * millisecond, heldUp: 2 * seam.MaxHold, refused: 1},
 		"it was read too late":   {life: -30 * millisecond, heldUp: 3 * seam.MaxTrail},
 	} {
 		f := newFarDoor(t)
@@ -156,8 +156,8 @@ func TestWhatADoorReadInTimeIsListedOrRefusedAtOnce(t *testing.T) {
 		f.idle(seam.MaxTrail)
 		f.door.Flush()
 		listed := slices.Contains(f.admitted(), true) && f.listed[0].stamp <= f.ID(tx).Expiry()
-		if busy := w.refused(protocol.CodeBusy); listed != test.listed || busy != test.busy {
-			t.Errorf("%s: listed in time is %v, with %d refusals as busy", name, listed, busy)
+		if refused := w.refused(protocol.CodeBusy) + w.refused(protocol.CodeBehind); listed != test.listed || refused != test.refused {
+			t.Errorf("%s: listed in time is %v, with %d refusals", name, listed, refused)
 		}
 	}
 }

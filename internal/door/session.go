@@ -16,9 +16,16 @@ type session struct {
 	over  atomic.Bool
 	state atomic.Pointer[state] // nil until the desk has spoken
 	beats atomic.Int64
+	lease lease
 
 	// The credit is spent as frames are read, and what the checks drop is given back.
 	items, bytes account
+}
+
+func (d *Door) newSession() *session {
+	s := &session{door: d}
+	s.lease.Heard, s.lease.ticked = d.config.Now(), d.config.Now()
+	return s
 }
 
 type account struct{ granted, spent atomic.Int64 }
@@ -107,6 +114,7 @@ func (s *session) Deliver(delivery *seam.Delivery) {
 	if news := delivery.State; news != nil {
 		next := &state{head: news.Head, advice: news.Advice, sieve: news.Sieve, moved: news.Moved, several: len(news.Doors) > 1,
 			came: d.config.Now(), unheard: news.Unheard}
+		next.head.Ready = next.head.Ready && !s.lease.lapsed.Load()
 		if last := s.state.Load(); last != nil {
 			next.doors, next.changes, next.floor = last.doors, last.changes, last.headAt(next.came).Clock
 			if !news.Beat {

@@ -7,10 +7,15 @@ const blockSize = 512
 // Queue gives values back in the order in which they came. The zero value is empty.
 type Queue[T any] struct {
 	blocks [][]T // none is empty
+	count  int
 }
+
+// Len returns the number of values.
+func (q *Queue[T]) Len() int { return q.count }
 
 // Push adds a value at the end.
 func (q *Queue[T]) Push(value T) {
+	q.count++
 	last := len(q.blocks) - 1
 	if last < 0 || len(q.blocks[last]) == cap(q.blocks[last]) {
 		q.blocks, last = append(q.blocks, make([]T, 0, blockSize)), last+1
@@ -28,6 +33,7 @@ func (q *Queue[T]) First() *T {
 
 // Pop removes the oldest value, and returns it. There must be one.
 func (q *Queue[T]) Pop() (value T) {
+	q.count--
 	block := q.blocks[0]
 	value, block[0] = block[0], value
 	if q.blocks[0] = block[1:]; len(block) == 1 {

@@ -19,6 +19,7 @@ import (
 type front struct {
 	door   *door.Door
 	desk   *desk.Desk
+	uplink *doorLink
 	intake node.Intake
 	// wires has the open connections.
 	wires    [probers + 1]*wire
@@ -27,18 +28,25 @@ type front struct {
 	refusing bool // its desk refuses all, while its replica goes on
 }
 
+func (p *process) doorConfig() door.Config {
+	limits := door.Limits{Checkers: 4, Batch: 2048, SmallBatch: 256, InHand: 4096, Sightings: 256}
+	if p.Cramped {
+		limits = door.Limits{Checkers: 2, Batch: 4, SmallBatch: 2, InHand: 4, Sightings: 16}
+	}
+	return door.Config{Genesis: p.genesis, Now: p.since, Limits: limits}
+}
+
 func (p *process) openDoor() {
-	outer := door.Config{Genesis: p.genesis, Now: p.since, Limits: door.Limits{Checkers: 4, Batch: 2048, SmallBatch: 256, InHand: 4096, Sightings: 256}}
 	inner := desk.Config{Genesis: p.genesis, Backend: backend{p}, Archive: p.archive, Now: p.since, Admission: admit.Config{Seed: p.Seed | 1},
 		Go: func(work func()) { p.after(0, func() { work(); p.door.Flush() }) }}
 	if p.Cramped {
-		outer.Limits = door.Limits{Checkers: 2, Batch: 4, SmallBatch: 2, InHand: 4, Sightings: 16}
 		inner.Limits = desk.Limits{FirstWindow: seam.Credit{Items: 3, Bytes: 600}, Window: seam.Credit{Items: 8, Bytes: 1500}, Watches: 4, MailBytes: 1 << 10}
 	}
-	p.intake.Replica, p.desk, p.door = p.replica, desk.New(inner), door.New(outer)
-	door.Beside(p.door, p.desk.Attach)
+	p.intake.Replica, p.desk, p.door = p.replica, desk.New(inner), door.New(p.doorConfig())
+	p.uplink = p.link(p.door)
 	p.every(admit.Interval, func() {
 		p.desk.Tick()
+		p.door.Tick()
 		p.door.Flush()
 	})
 }
@@ -207,6 +215,7 @@ func (p *process) write(frame []pool.Item, connection int, forward bool) {
 	if w := p.wires[connection]; w == nil || w.closed {
 		p.wires[connection] = p.dial(connection)
 	}
+	p.holdLink()
 	p.wires[connection].submit(frame, forward)
 }
 

@@ -15,6 +15,7 @@ import (
 type hungDoor struct{}
 
 func (hungDoor) Deliver(*seam.Delivery) {}
+func (hungDoor) Renew(seam.Lease)       {}
 func (hungDoor) Backlog() int           { return 0 }
 
 // expectOwnOrder demands that every call has a position, and that no lane has two the wrong way round.

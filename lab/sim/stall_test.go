@@ -1,61 +1,46 @@
 package sim
 
 import (
-	"errors"
 	"fmt"
+	"net/netip"
 	"testing"
 	"time"
 
 	"tidewater/internal/core/pool"
-	"tidewater/internal/door/desk"
+	"tidewater/internal/door"
 	"tidewater/internal/door/seam"
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
 // linkedDoor stands for a separate door with one client. It goes on reading while its core takes nothing from its link.
 type linkedDoor struct {
-	client    *wire
-	stream    seam.Stream
-	line      *desk.Line
-	heldUntil time.Duration
-	onTheWay  []*seam.Batch
-	refusals  map[protocol.ID]protocol.Code
+	*doorLink
+	door     *door.Door
+	client   *wire
+	refusals map[protocol.ID]protocol.Code
 }
 
 func (p *process) linkDoor() *linkedDoor {
-	d := &linkedDoor{client: p.dial(0), refusals: map[protocol.ID]protocol.Code{}}
+	d := &linkedDoor{door: door.New(p.doorConfig()), client: p.dial(0), refusals: map[protocol.ID]protocol.Code{}}
 	d.client.hear = func(refusal protocol.Refusal) { d.refusals[refusal.ID] = refusal.Code }
-	d.stream, d.line = seam.Stream(len(p.allWires)), p.desk.Attach(d)
-	var pulse func()
-	pulse = func() {
-		d.hand(&seam.Batch{})
-		p.world.after(5*ms, pulse)
+	d.doorLink = p.link(d.door)
+	for range p.allWires { // the last has the name by which the process finds its wire
+		d.client.stream = d.door.Open(d.client, netip.IPv6Loopback(), 0, true)
 	}
-	pulse()
+	var tick func()
+	tick = func() {
+		d.door.Tick()
+		d.door.Flush()
+		p.world.after(5*ms, tick)
+	}
+	tick()
 	return d
 }
 
-func (d *linkedDoor) hand(batch *seam.Batch) {
-	batch.Sent = d.client.since()
-	if d.onTheWay = append(d.onTheWay, batch); d.client.now >= d.heldUntil {
-		for _, batch := range d.onTheWay {
-			d.line.Hand(batch)
-		}
-		d.onTheWay = nil
-	}
-}
-
 func (d *linkedDoor) read(item pool.Item) {
-	d.client.frames = append(d.client.frames, []pool.Item{item})
-	d.hand(&seam.Batch{Events: []seam.Event{{Stream: d.stream, Kind: seam.Submit, Count: 1}}, Items: []seam.Item{{Body: item.Body, ID: item.ID, Ref: item.Ref}}})
-}
-
-func (d *linkedDoor) Backlog() int { return 0 }
-
-func (d *linkedDoor) Deliver(delivery *seam.Delivery) {
-	for _, send := range delivery.Sends {
-		d.client.Send(delivery.Frames[send.Frame])
+	d.client.submit([]pool.Item{item}, false)
+	if batch, _ := d.door.Next(); batch != nil {
+		d.door.Finish(batch)
 	}
 }
 
@@ -134,11 +119,11 @@ func TestWhatIsRelayedWhileItsDoorStallsKeepsItsPlaceOrIsRefused(t *testing.T) {
 		if !firstOrdered || !secondOrdered {
 			t.Error("they are not both ordered")
 		}
-		var passed error
-		if _, refused := doors[1][0].refusals[a.ID]; !refused && second < first {
-			passed = errors.New("B passed A, which was not refused")
+		for i, pair := range doors[1:] {
+			if _, refused := pair[0].refusals[a.ID]; !refused && second < first {
+				t.Errorf("B passed A, which operator %d did not refuse", i+1)
+			}
 		}
-		knownbug.Always(t, passed)
 		w.Storm = w.now
 	})
 }

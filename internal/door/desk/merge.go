@@ -54,7 +54,7 @@ type queue struct {
 	offset   time.Duration // turns the door's stopwatch into the desk's
 	sent     time.Duration // of the last batch
 	complete time.Duration // all that was read before it has come
-	passed   time.Duration // by the desk's stopwatch: the lane has gone this far without waiting for the door
+	passed   time.Duration // the lane has gone this far without waiting for the door
 
 	window window
 }
@@ -100,25 +100,35 @@ func (m *merge) lastHorizon() protocol.Stamp {
 	return m.horizon
 }
 
-// add queues the entries of a batch that spent some credit. It returns
+// add queues the entries of a batch that spent some credit, and renews the door's lease. It returns
 // any new credit, and how many frames came too late for their places.
-func (m *merge) add(q *queue, offset time.Duration, batch *seam.Batch, entries []entry, spent seam.Credit) (credit seam.Credit, late int) {
+func (m *merge) add(q *queue, offset time.Duration, batch *seam.Batch, entries []entry, spent seam.Credit) (seam.Credit, int) {
 	sortEntries(entries)
+	lease, credit, late := m.enqueue(q, offset, batch, entries, spent)
+	q.door.Renew(lease)
+	return credit, late
+}
+
+func (m *merge) enqueue(q *queue, offset time.Duration, batch *seam.Batch, entries []entry, spent seam.Credit) (lease seam.Lease, credit seam.Credit, late int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if q.left {
-		return credit, 0
+		return lease, credit, 0
+	}
+	if !q.heard && q.passed > 0 {
+		q.passed = max(q.passed-offset, 0)
 	}
 	q.heard, q.sent, q.offset = true, batch.Sent, offset
 	if !q.doubted {
 		q.complete = batch.Sent - batch.Pending
 	}
+	lease = seam.Lease{Heard: max(q.complete, 0), Passed: q.passed}
 	if spent.Items == 0 && len(entries) == 0 {
-		return credit, 0
+		return lease, credit, 0
 	}
 	for i := range entries {
 		spent.Items, spent.Bytes = spent.Items-uint64(entries[i].cost.items), spent.Bytes-uint64(entries[i].cost.bytes)
-		if entries[i].late = entries[i].read+q.offset < q.passed; entries[i].late {
+		if entries[i].late = entries[i].read < q.passed; entries[i].late {
 			late++
 		}
 	}
@@ -127,7 +137,7 @@ func (m *merge) add(q *queue, offset time.Duration, batch *seam.Batch, entries [
 		q.entries = append(q.entries, entries...)
 		sortEntries(q.entries[from:])
 	}
-	return q.window.release(spent, m.limits, len(m.queues)), late
+	return lease, q.window.release(spent, m.limits, len(m.queues)), late
 }
 
 func sortEntries(entries []entry) {
@@ -181,7 +191,7 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 			freed.Items, freed.Bytes = freed.Items+uint64(e.cost.items), freed.Bytes+uint64(e.cost.bytes)
 		}
 		if q.entries, q.next = slices.Delete(q.entries, 0, q.next), 0; until > q.complete+q.offset {
-			q.passed = max(q.passed, until)
+			q.passed = max(q.passed, until-q.offset)
 		}
 		if credit := q.window.release(freed, m.limits, len(m.queues)); credit.Items > 0 && !q.left {
 			m.grants = append(m.grants, grant{q.door, credit})

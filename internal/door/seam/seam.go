@@ -25,6 +25,8 @@ type Door interface {
 	// Deliver passes on a delivery. Calls may overlap, and never wait for a client.
 	// The delivery is only lent, but the door may keep its frames, which nobody changes.
 	Deliver(*Delivery)
+	// Renew acknowledges a batch. Calls do not overlap, and a link passes on only the last before each write.
+	Renew(Lease)
 	// Backlog returns the bytes delivered that are still on their way to the door.
 	Backlog() int
 }
@@ -110,6 +112,8 @@ const (
 	// Ordered is on every frame of a stream with protocol.OrderedParameter. The door leaves
 	// it to the desk to refuse such a stream for load.
 	Ordered
+	// Answered is on a Decline that the door has refused itself. It only holds back what follows it on the stream.
+	Answered
 )
 
 // Event is a client's frame, or news of its stream.

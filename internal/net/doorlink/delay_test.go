@@ -43,6 +43,7 @@ type scene struct {
 func (s *scene) clock() protocol.Stamp { return protocol.SpanOf(time.Hour + s.now) }
 func (s *scene) State() desk.State     { return desk.State{Clock: s.clock()} }
 func (*scene) Deliver(*seam.Delivery)  {}
+func (*scene) Renew(seam.Lease)        {}
 func (*scene) Backlog() int            { return 0 }
 
 func (s *scene) Draft(frames []desk.Frame) desk.Draft {

@@ -161,7 +161,12 @@ func (d *Dialer) session(ctx context.Context, door Door) (joined bool, _ error) 
 	writing.Go(func() {
 		l.write(linked, func() time.Duration { return pulse(d.config.Genesis, time.Duration(l.pace.Load())) }, door.Pulse)
 	})
-	l.read(kindDelivery, func(t times) { l.pace.Store(int64(min(t.pace, pace(MaxDoors)))) }, func() error {
+	l.read(kindDelivery, func(t times) {
+		l.pace.Store(int64(min(t.pace, pace(MaxDoors))))
+		if t.lease != (seam.Lease{}) {
+			side.Renew(t.lease)
+		}
+	}, func() error {
 		delivery, err := l.decoder.readDelivery()
 		if err == nil {
 			side.Deliver(delivery)

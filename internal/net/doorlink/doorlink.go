@@ -19,7 +19,7 @@ import (
 )
 
 // Version is the version of the link's protocol. Both ends must speak the same.
-const Version = 4
+const Version = 5
 
 // Limits.
 const (

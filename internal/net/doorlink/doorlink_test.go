@@ -120,6 +120,7 @@ type testDoor struct {
 	sessions int
 	frames   [][]byte
 	unheard  atomic.Int64 // by the last State
+	lease    atomic.Value
 	// frozen is held to stand for a process that is stopped.
 	frozen sync.RWMutex
 }
@@ -166,6 +167,8 @@ func (d *testDoor) Deliver(delivery *seam.Delivery) {
 		d.unheard.Store(int64(delivery.State.Unheard))
 	}
 }
+
+func (d *testDoor) Renew(lease seam.Lease) { d.lease.Store(lease) }
 
 func (d *testDoor) Backlog() int { return 0 }
 
@@ -220,6 +223,16 @@ func TestASessionKeepsItsOrderInFewWrites(t *testing.T) {
 	if most := uint64(time.Since(began)/pace(1)) + 1; max(core.Writes.Load(), door.Writes.Load()) > most {
 		t.Errorf("the core made %d writes and the door %d, where the pace allows %d", core.Writes.Load(), door.Writes.Load(), most)
 	}
+}
+
+func TestTheLastLeaseGoesWithTheNextWrite(t *testing.T) {
+	core := startCore(t, nil)
+	door, line := startDoor(t, core), <-core.lines
+	last := seam.Lease{Heard: time.Hour, Passed: time.Minute}
+	line.door.Renew(seam.Lease{Heard: time.Second})
+	line.door.Renew(last)
+	line.door.Deliver(&seam.Delivery{})
+	eventually(t, "the door has the lease", func() bool { return door.lease.Load() == last })
 }
 
 func TestAPageCrossesOnceForAllItsReaders(t *testing.T) {

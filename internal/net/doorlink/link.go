@@ -46,6 +46,7 @@ type link struct {
 	mutex   sync.Mutex
 	queued  queue
 	sent    pages
+	lease   seam.Lease
 	follow  [][]byte // scratch
 }
 
@@ -178,10 +179,10 @@ func (l *link) write(ctx context.Context, patience func() time.Duration, idle fu
 		default:
 		}
 		l.mutex.Lock()
-		taken := l.queued
+		taken, lease := l.queued, l.lease
 		l.queued = spare
 		l.mutex.Unlock()
-		t := times{now: l.stopwatch(), pace: time.Duration(l.pace.Load())}
+		t := times{now: l.stopwatch(), pace: time.Duration(l.pace.Load()), lease: lease}
 		if l.heard.Load() != 0 {
 			t.last = time.Duration(l.last.Load())
 			t.echo = max(t.now+time.Duration(l.offset.Load()), 0)
@@ -239,6 +240,13 @@ func (l *link) Deliver(delivery *seam.Delivery) {
 		delivery.State.Unheard = l.silence()
 	}
 	l.put(func(b []byte) ([]byte, [][]byte) { return appendDelivery(b, l.follow[:0], delivery, &l.sent) })
+}
+
+// Renew leaves the lease for the next write, which is at the latest that of the desk's next State.
+func (l *link) Renew(lease seam.Lease) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.lease = lease
 }
 
 // Backlog returns the bytes that wait to be written. None do once the link has ended, so nobody waits for room on it.

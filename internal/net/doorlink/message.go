@@ -38,7 +38,7 @@ const (
 // maxFields gives the longest fields of each kind.
 var maxFields = [...]int{
 	kindHello:    1 + 4 + MaxURL,
-	kindTimes:    4 * 8,
+	kindTimes:    6 * 8,
 	kindBatch:    64 + seam.MaxEvents*eventSize + seam.MaxItems*namesSize + seam.MaxIDs*len(protocol.ID{}),
 	kindDelivery: 170 + seam.MaxKnown + seam.MaxSpared*4 + maxFrames*4 + seam.MaxSends*sendSize + seam.MaxWaiting*8 + protocol.MaxDoors*(4+MaxURL),
 }
@@ -51,13 +51,15 @@ type hello struct {
 	reserved bool
 }
 
-// times let the core measure the link's round trip with no packets of their own.
+// times let the core measure the link's round trip, and renew the door's lease, with no packets of their own.
 type times struct {
 	// now is the writer's stopwatch, and last the last now that it read. echo is that plus
 	// the time since then. Both are zero until it has read one.
 	now, last, echo time.Duration
 	// pace is the writer's own, which a door takes from its core.
 	pace time.Duration
+	// lease is the last that the desk gave. A door writes zero.
+	lease seam.Lease
 }
 
 // begin starts a message, and end fills in its length.
@@ -86,7 +88,7 @@ func (h hello) encode() []byte {
 
 func (t times) append(b []byte) []byte {
 	b, start := begin(b, kindTimes)
-	return end(appendNumbers(b, t.now, t.last, t.echo, t.pace), start)
+	return end(appendNumbers(b, t.now, t.last, t.echo, t.pace, t.lease.Heard, t.lease.Passed), start)
 }
 
 func appendBatch(b []byte, batch *seam.Batch) []byte {
@@ -212,7 +214,7 @@ func (d *decoder) readHello() (hello, error) {
 
 func (d *decoder) readTimes() (times, error) {
 	r := protocol.NewReader(d.fields)
-	t := times{now: readTime(r), last: readTime(r), echo: readTime(r), pace: readTime(r)}
+	t := times{now: readTime(r), last: readTime(r), echo: readTime(r), pace: readTime(r), lease: seam.Lease{Heard: readTime(r), Passed: readTime(r)}}
 	return t, r.Finish()
 }
 

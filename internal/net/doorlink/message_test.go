@@ -100,7 +100,7 @@ func decodeOne(genesis *protocol.Genesis, b []byte) (any, []byte, error) {
 
 func TestEveryValueArrivesAsItLeft(t *testing.T) {
 	genesis := genesisOf(t, "test")
-	h, ts, batch, delivery := hello{"https://door", true}, times{1, 2, 3, 4}, batchOf(t, genesis, 2), deliveryOf(1, 100)
+	h, ts, batch, delivery := hello{"https://door", true}, times{1, 2, 3, 4, seam.Lease{Heard: 5, Passed: 6}}, batchOf(t, genesis, 2), deliveryOf(1, 100)
 	for _, c := range []struct {
 		value   any
 		encoded []byte
@@ -151,7 +151,7 @@ func TestWhatBreaksTheSeamsRulesIsRefused(t *testing.T) {
 
 func FuzzDecoder(f *testing.F) {
 	genesis := genesisOf(f, "test")
-	for _, seed := range [][]byte{hello{"https://door", true}.encode(), times{1, 2, 3, 4}.append(nil),
+	for _, seed := range [][]byte{hello{"https://door", true}.encode(), times{1, 2, 3, 4, seam.Lease{Heard: 5, Passed: 6}}.append(nil),
 		appendBatch(nil, batchOf(f, genesis, 1)), encodeDelivery(deliveryOf(1, 20))} {
 		f.Add(seed)
 	}

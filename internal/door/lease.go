@@ -1,0 +1,174 @@
+package door
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/door/seam"
+	"tidewater/internal/fifo"
+	"tidewater/protocol"
+)
+
+// The lane waits only seam.MaxHold for a door. After that it may list later frames, and relay from a peer what
+// the door has read, out of its place. A core that does not hear the door cannot refuse that, so the door does:
+// once its lease lapses, it answers behind for all that the desk has not acknowledged, and for all that it reads.
+
+const (
+	// TickInterval is how often a door needs Tick. A lapse is then noticed before the lane stops waiting.
+	TickInterval = (seam.MaxHold - seam.LeaseTerm) / 2
+	// maxUnheard bounds the transactions that await acknowledgement, in at most 72 MiB. Past it the lease lapses early.
+	maxUnheard = 1 << 20
+	// A gap of ownStall between two ticks is the door's own, and no sign that its core is out of reach.
+	ownStall = seam.MaxHold / 2
+)
+
+// lease is what a session knows of the lane's patience.
+type lease struct {
+	lapsed atomic.Bool
+
+	mu sync.Mutex
+	seam.Lease
+	unheard fifo.Queue[unheard] // in the order of handing over
+	txs     int                 // in those
+	lost    time.Duration       // what was read before it and is not acknowledged may have lost its place
+	ticked  time.Duration
+	awake   time.Duration // when the door has had time to hear from its desk, after a stall of its own
+	refused bool          // since the last tick
+}
+
+// unheard is a frame that has been handed over, and neither acknowledged nor refused.
+type unheard struct {
+	ids    []protocol.ID
+	stream seam.Stream
+	read   time.Duration
+}
+
+func (l *lease) push(u unheard) {
+	l.unheard.Push(u)
+	l.txs += len(u.ids)
+}
+
+func (l *lease) pop() unheard {
+	u := l.unheard.Pop()
+	l.txs -= len(u.ids)
+	return u
+}
+
+// Renew implements seam.Door.
+func (s *session) Renew(next seam.Lease) {
+	l := &s.lease
+	l.mu.Lock()
+	var lost []unheard
+	if next.Passed > l.lost { // the door was in no state to notice
+		lost = l.lose(next.Passed)
+	}
+	l.Lease = next
+	for first := l.unheard.First(); first != nil && first.read < l.Heard; first = l.unheard.First() {
+		l.pop()
+	}
+	// A lease with next to nothing left would only lapse again.
+	if l.lapsed.Load() && s.door.config.Now() < l.Heard+seam.LeaseTerm-seam.MaxTrail {
+		l.lapsed.Store(false)
+	}
+	l.mu.Unlock()
+	s.door.refuseLost(lost)
+}
+
+// lose gives up what was read before a time and is not acknowledged, and returns it.
+func (l *lease) lose(before time.Duration) (lost []unheard) {
+	l.lost, l.refused = before, true
+	for range l.unheard.Len() {
+		switch u := l.pop(); {
+		case u.read >= before:
+			l.push(u)
+		case u.read >= l.Heard:
+			lost = append(lost, u)
+		}
+	}
+	return lost
+}
+
+// note takes a batch that is about to be handed over. It returns what has lost its place while it was being checked.
+func (l *lease) note(batch *seam.Batch) (lost []unheard) {
+	submitted, others := make([]protocol.ID, len(batch.Items)), slices.Clone(batch.IDs)
+	for i := range batch.Items {
+		submitted[i] = batch.Items[i].ID
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for i := range batch.Events {
+		event := &batch.Events[i]
+		u := unheard{stream: event.Stream, read: batch.Sent - event.Age}
+		if event.Kind == seam.Submit {
+			u.ids, submitted = submitted[:event.Count], submitted[event.Count:]
+		} else {
+			u.ids, others = others[:event.Count], others[event.Count:]
+		}
+		switch {
+		case event.Kind != seam.Submit && event.Kind != seam.Decline, event.Flags&seam.Answered != 0:
+		case u.read < l.lost || l.lapsed.Load():
+			lost, l.refused = append(lost, u), true
+		default:
+			l.push(u)
+		}
+	}
+	if l.txs > maxUnheard {
+		lost = append(lost, l.lapse(batch.Sent)...)
+	}
+	return lost
+}
+
+func (l *lease) lapse(now time.Duration) (lost []unheard) {
+	l.lapsed.Store(true)
+	return l.lose(now)
+}
+
+// tick lets the lease lapse if it is due. It returns what that loses, and whether anything has been refused of late.
+func (l *lease) tick(now time.Duration) (lost []unheard, refused bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if now-l.ticked >= ownStall {
+		l.awake = now + seam.MaxTrail
+	}
+	l.ticked = now
+	if now >= max(l.Heard+seam.LeaseTerm, l.awake) {
+		lost = l.lapse(now)
+	}
+	refused, l.refused = l.refused, l.lapsed.Load()
+	return lost, refused
+}
+
+// Tick keeps the lease. One goroutine must call it every TickInterval.
+func (d *Door) Tick() {
+	s := d.live()
+	if s == nil {
+		return
+	}
+	d.Pulse() // nothing else renews it at an idle follower, or beside a busy core
+	lost, refused := s.lease.tick(d.config.Now())
+	d.refuseLost(lost)
+	if refused {
+		// Refusals wait for the desk's heartbeat, which may not be coming.
+		for _, o := range d.outlets {
+			o.sendHeld()
+		}
+	}
+}
+
+func (o *outlet) sendHeld() {
+	o.flush()
+	o.writing.Lock()
+	defer o.writing.Unlock()
+	o.beatRefused()
+}
+
+// refuseLost answers behind. The desk still gets these frames, and lists those whose places it has kept.
+func (d *Door) refuseLost(lost []unheard) {
+	letters := make([]letter, len(lost))
+	for i, u := range lost {
+		letters[i] = letter{to: u.stream, frame: d.refusalFrame(refusalsOf(u.ids, protocol.CodeBehind))}
+	}
+	d.post(len(letters), func(i int) letter { return letters[i] })
+}

@@ -1,0 +1,32 @@
+package door
+
+import (
+	"testing"
+	"time"
+
+	"tidewater/internal/door/seam"
+	"tidewater/protocol"
+)
+
+func declined(count int) *seam.Batch {
+	return &seam.Batch{Sent: time.Second, Events: []seam.Event{{Kind: seam.Decline, Age: 1, Count: uint32(count)}}, IDs: make([]protocol.ID, count)}
+}
+
+func TestALeaseLapsesOnceTooMuchAwaitsAcknowledgement(t *testing.T) {
+	var l lease
+	if lost := l.note(declined(maxUnheard)); len(lost) > 0 {
+		t.Fatalf("at the limit, %d frames are refused", len(lost))
+	}
+	if lost := l.note(declined(1)); len(lost) != 2 || !l.lapsed.Load() || l.unheard.Len() > 0 {
+		t.Errorf("past it, %d frames are refused and %d kept", len(lost), l.unheard.Len())
+	}
+}
+
+// BenchmarkLease notes and acknowledges batches of 1,000 transactions.
+func BenchmarkLease(b *testing.B) {
+	s, batch := &session{door: new(Door)}, declined(1000)
+	for b.Loop() {
+		s.lease.note(batch)
+		s.Renew(seam.Lease{Heard: batch.Sent})
+	}
+}

@@ -1,0 +1,141 @@
+package door_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/door"
+	"tidewater/internal/door/desk"
+	"tidewater/internal/door/seam"
+	"tidewater/protocol"
+)
+
+// cutLink joins a second door to the rig's desk. Either direction can stall, and then clears at once.
+type cutLink struct {
+	*rig
+	seam.Door
+	far              *door.Door
+	line             *desk.Line
+	upCut, downCut   bool
+	upward, downward []func()
+}
+
+func newCutLink(t *testing.T) *cutLink {
+	l := &cutLink{rig: newRig(t, nil)}
+	l.far = door.New(l.config)
+	l.Door = l.far.Join(l)
+	l.line = l.desk.Attach(l)
+	l.pass(time.Second)
+	return l
+}
+
+func (l *cutLink) Hand(b *seam.Batch) {
+	kept := &seam.Batch{Sent: b.Sent, Pending: b.Pending, Events: slices.Clone(b.Events), Items: slices.Clone(b.Items), IDs: slices.Clone(b.IDs)}
+	l.upward = append(l.upward, func() { l.line.Hand(kept) })
+}
+
+func (l *cutLink) Deliver(d *seam.Delivery) {
+	kept := &seam.Delivery{Frames: slices.Clone(d.Frames), Sends: slices.Clone(d.Sends), Credit: d.Credit, State: d.State}
+	l.downward = append(l.downward, func() { l.Door.Deliver(kept) })
+}
+
+func (l *cutLink) Renew(lease seam.Lease) {
+	l.downward = append(l.downward, func() { l.Door.Renew(lease) })
+}
+
+func carry(messages *[]func(), cut bool) {
+	for ; !cut && len(*messages) > 0; *messages = (*messages)[1:] {
+		(*messages)[0]()
+	}
+}
+
+// pass lets time pass for the door and for its core.
+func (l *cutLink) pass(span time.Duration) {
+	for range span / door.TickInterval {
+		l.wait(door.TickInterval)
+		for batch, _ := l.far.Next(); batch != nil; batch, _ = l.far.Next() {
+			l.far.Finish(batch)
+		}
+		l.far.Tick()
+		carry(&l.upward, l.upCut)
+		carry(&l.downward, l.downCut)
+		l.take()
+		l.far.Flush()
+	}
+}
+
+func (w *wire) expectBehind(when string, count int) {
+	w.Helper()
+	if got := w.refused(protocol.CodeBehind); got != count {
+		w.Fatalf("%s, %d are refused as behind, and not %d", when, got, count)
+	}
+}
+
+func TestADoorWithoutALeaseRefuses(t *testing.T) {
+	for _, downCut := range []bool{false, true} {
+		l := newCutLink(t)
+		w, txs := l.dialAt(l.far, 1, true), signMany(l.sequencer, 0, 5, 8)
+		w.submit(txs[0])
+		l.pass(seam.MaxTrail)
+		l.upCut, l.downCut = true, downCut
+		read := l.clock()
+		w.submit(txs[1])
+		l.pass(seam.LeaseTerm - door.TickInterval)
+		w.expectBehind("while the lease runs", 0)
+		l.pass(door.TickInterval)
+		w.expectBehind("when it lapses", 1)
+		if l.take() >= read {
+			t.Error("the lane passed the frame before the door refused it")
+		}
+		w.submit(txs[2])
+		w.submit(txs[3])
+		l.pass(door.TickInterval)
+		w.expectBehind("without a lease", 3)
+
+		l.pass(time.Second)
+		l.upCut, l.downCut = false, false
+		l.pass(seam.MaxTrail)
+		w.submit(txs[4])
+		l.pass(seam.MaxTrail)
+		w.expectBehind("with a new lease", 3)
+		l.expectListed(txs[0], txs[4])
+	}
+}
+
+func TestADoorThatWasPausedRefusesOnlyWhatTheLaneHasPassed(t *testing.T) {
+	for corePaused, refused := range map[bool]int{false: 1, true: 0} {
+		l := newCutLink(t)
+		w, txs := l.dialAt(l.far, 1, true), signMany(l.sequencer, 0, 2, 8)
+		w.submit(txs[0])
+		if corePaused {
+			l.now += 2 * seam.MaxHold
+		} else {
+			l.turns(2 * seam.MaxHold)
+		}
+		w.submit(txs[1])
+		l.pass(time.Second)
+		w.expectBehind("after the pause", refused)
+		l.expectListed(txs[refused:]...)
+	}
+}
+
+// The desk hears all, and only the door knows of the lapse.
+func TestALapsedLeaseKeepsAStreamsOwnOrder(t *testing.T) {
+	l := newCutLink(t)
+	w, txs := l.dialAt(l.far, 1, true), signMany(l.sequencer, 0, 2, 8)
+	w.SetOptions(seam.Ordered)
+	l.downCut = true
+	l.pass(seam.MaxHold)
+	w.submit(txs[0])
+	l.downCut = false
+	l.pass(seam.MaxTrail)
+	w.submit(txs[1])
+	l.pass(2 * protocol.Heartbeat)
+	w.expectBehind("after the lapse", 1)
+	l.expectAdmitted()
+
+	w.submit(txs[0])
+	l.pass(seam.MaxTrail)
+	l.expectAdmitted(txs...)
+}

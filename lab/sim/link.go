@@ -1,0 +1,49 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/door"
+	"tidewater/internal/door/desk"
+	"tidewater/internal/door/seam"
+)
+
+// doorLink carries a door's batches to its desk, at once unless it is held.
+type doorLink struct {
+	process   *process
+	line      *desk.Line
+	heldUntil time.Duration
+	onTheWay  []*seam.Batch
+}
+
+func (p *process) link(d *door.Door) *doorLink {
+	return door.Beside(d, func(side seam.Door) *doorLink { return &doorLink{process: p, line: p.desk.Attach(side)} })
+}
+
+// Hand implements seam.Desk.
+func (l *doorLink) Hand(batch *seam.Batch) {
+	if l.process.now < l.heldUntil {
+		l.onTheWay = append(l.onTheWay, &seam.Batch{Sent: batch.Sent, Pending: batch.Pending,
+			Events: slices.Clone(batch.Events), Items: slices.Clone(batch.Items), IDs: slices.Clone(batch.IDs)})
+		return
+	}
+	for _, held := range l.onTheWay {
+		l.line.Hand(held)
+	}
+	l.onTheWay = nil
+	l.line.Hand(batch)
+}
+
+// holdLink now and then keeps a storm's frames on their way to the desk, mostly for a moment.
+func (p *process) holdLink() {
+	if !p.Cramped || p.now >= p.Storm || !p.oneIn(4) {
+		return
+	}
+	length := p.upTo(seam.MaxTrail)
+	if p.oneIn(16) {
+		p.see("stalls of a door's link")
+		length = p.upTo(2 * seam.MaxHold)
+	}
+	p.uplink.heldUntil = max(p.uplink.heldUntil, min(p.now+length, p.Storm))
+}
