@@ -71,6 +71,7 @@ func (r *Replica) publish(steps []*step) {
 	c.published += len(steps)
 	c.result = last.sealed.Result
 	r.noteRoom(last.block, last.ordered.Room)
+	r.awaitRelays(last.block)
 	for _, s := range slices.Clone(steps) {
 		if s.sealed.Checkpoint != nil {
 			r.rebase(s.sealed.Checkpoint, s.certificate, s.pending)

@@ -138,6 +138,7 @@ type Replica struct {
 	wants   wants
 	checks  checks
 	relay   relay
+	relayed relayed
 	turns   turns
 	sweep   sweep
 	junk    junk
@@ -200,6 +201,7 @@ func (r *Replica) Tick() {
 	r.lanes.Tick()
 	r.chaseWaiting()
 	r.chaseRelays()
+	r.noteRelayed()
 	r.ask()
 	for to := range r.Genesis.N() {
 		r.supply(to)

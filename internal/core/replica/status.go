@@ -44,6 +44,8 @@ type Status struct {
 	Held int
 	// Backed is how far 2f+1 lanes have acknowledged the own one.
 	Backed protocol.Stamp
+	// RelayedUntil is a time such that whatever expires before it is in the own lane, or cannot be ordered any more.
+	RelayedUntil protocol.Stamp
 	// Frontiers says how far each lane is held, and Forked which have forked.
 	Frontiers []protocol.Stamp
 	Forked    []int
@@ -55,6 +57,7 @@ func (r *Replica) Status() Status {
 		Consensus: r.machine.Status(), Lingering: cmp.Or(r.lingering.Load(), &Lingering{}),
 		Counts: r.counts, Held: r.pool.Len(), Frontiers: make([]protocol.Stamp, r.Genesis.N())}
 	s.Backed = r.lanes.BackedUntil()
+	s.RelayedUntil = r.relayed.until
 	s.Counts.Checked, s.Counts.Forged = r.checker.Checked.Load(), r.checker.Forged.Load()
 	for l := range s.Frontiers {
 		s.Frontiers[l] = r.lanes.Frontier(l)
