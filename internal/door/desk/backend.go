@@ -84,7 +84,8 @@ type Frame struct {
 	Refused []bool
 	// Waiting, unless nil, marks those of the refused that only wait for their turn. The frame comes again when they have it.
 	Waiting []bool
-	// Accounts has those of all its transactions, if the stream is ordered.
+	// Accounts has those of all its transactions, if the stream is ordered. It is empty for
+	// another copy of a refused frame, since what waits was not sent before that.
 	Accounts inorder.Accounts
 	// Recalled is nil unless the stream is ordered. It becomes true if the frame must not be listed after all:
 	// the backend has refused an earlier one, or its wait has ended in vain.

@@ -123,6 +123,10 @@ func (j *judge) keepTurn(frame *Frame, items []seam.Item, fates []fate) {
 		}
 	}
 	frame.Recalled = q.recalled
+	resent := q.firstMarked(items)
+	if resent != nil {
+		frame.Accounts = 0
+	}
 	room := 4
 	if admitted&q.Refused() == 0 {
 		room++ // which a refused account cannot take from the others
@@ -136,7 +140,7 @@ func (j *judge) keepTurn(frame *Frame, items []seam.Item, fates []fate) {
 		j.markRefused(frame, items, fates)
 	}
 	if waits && !c.gone {
-		j.wait(frame, inorder.Waiter[*Frame]{Frame: copyFrame(*frame, items, fates), Accounts: admitted, Since: j.now, Bytes: bytes})
+		j.wait(frame, resent, inorder.Waiter[*Frame]{Frame: copyFrame(*frame, items, fates), Accounts: admitted, Since: j.now, Bytes: bytes})
 	}
 	if waits {
 		replace(fates, open, waiting)
@@ -158,10 +162,11 @@ func (j *judge) markRefused(frame *Frame, items []seam.Item, fates []fate) {
 }
 
 // wait queues w, which is a copy of frame. Meanwhile frame goes to the backend, to be held.
-func (j *judge) wait(frame *Frame, w inorder.Waiter[*Frame]) {
+func (j *judge) wait(frame *Frame, resent *protocol.ID, w inorder.Waiter[*Frame]) {
 	c := frame.Client
 	j.desk.metrics.queued.Add(float64(len(w.Frame.Items)))
-	if !j.resume(c.ordered, w) {
+	resumed := resent != nil && j.resume(c.ordered, *resent, w)
+	if !resumed {
 		c.ordered.Wait(w)
 		frame.Recalled, frame.Waiting = w.Frame.Recalled, make([]bool, len(w.Frame.Items))
 		for i := range frame.Waiting {
@@ -171,16 +176,20 @@ func (j *judge) wait(frame *Frame, w inorder.Waiter[*Frame]) {
 	c.stir()
 }
 
-// resume gives w the place of a refused frame, and reports whether it is another copy of one.
-func (j *judge) resume(q *ordered, w inorder.Waiter[*Frame]) bool {
-	items := w.Frame.Items
-	for i := range slices.Index(w.Frame.Refused, false) + 1 {
+// firstMarked returns the first of a frame's IDs for which a mark stands, or nil. Only a frame that is sent again has one.
+func (q *ordered) firstMarked(items []seam.Item) *protocol.ID {
+	for i := 0; i < len(items) && q.Len() > 0; i++ {
 		if q.Awaits(items[i].ID) {
-			admitted, _ := j.admittedOf(w.Frame)
-			return q.Replace(w, items[i].ID, admitted)
+			return &items[i].ID
 		}
 	}
-	return false
+	return nil
+}
+
+// resume gives w the place of its refused copy, and reports whether it has nothing new that rules that out.
+func (j *judge) resume(q *ordered, first protocol.ID, w inorder.Waiter[*Frame]) bool {
+	admitted, _ := j.admittedOf(w.Frame)
+	return q.Replace(w, first, admitted)
 }
 
 func (j *judge) admittedOf(f *Frame) (ids []protocol.ID, accounts inorder.Accounts) {
