@@ -52,19 +52,49 @@ func TestACallerIsToldOnlyIfMoreThanFOperatorsAreMissed(t *testing.T) {
 	}
 }
 
+// sendUnordered sends a transaction to operators that swallow it. The result orders it, and returns its mark.
+func sendUnordered(t *testing.T, f *fakeNetwork, c *client.Client) func() (tooFew bool) {
+	t.Helper()
+	txs, outcomes := []protocol.Tx{f.tx(t)}, make(chan client.Outcome, 1)
+	if err := c.Send(client.Batch{Txs: txs, Done: func(done []client.Outcome) { outcomes <- done[0] }}); err != nil {
+		t.Fatal(err)
+	}
+	return func() bool {
+		f.order(txs)
+		outcome := <-outcomes
+		if outcome.Err != nil {
+			t.Fatal(outcome.Err)
+		}
+		return outcome.ReachedTooFew
+	}
+}
+
 func TestOperatorsThatRefuseATransactionAreNotReached(t *testing.T) {
 	t.Parallel()
 	f := newFakeNetwork(t, 5)
 	f.set(conduct{swallow: true})
 	f.set(conduct{refuse: protocol.CodeBusy}, 3, 4)
-	c, txs, outcomes := f.dial(t, client.Config{}), []protocol.Tx{f.tx(t)}, make(chan client.Outcome, 1)
-	if err := c.Send(client.Batch{Txs: txs, Done: func(done []client.Outcome) { outcomes <- done[0] }}); err != nil {
-		t.Fatal(err)
-	}
+	c := f.dial(t, client.Config{})
+	order := sendUnordered(t, f, c)
 	eventually(t, "both have refused", func() bool { return client.Refusers(c) == 2 })
-	f.order(txs)
-	if outcome := <-outcomes; outcome.Err != nil || !outcome.ReachedTooFew {
-		t.Errorf("the outcome is %+v", outcome)
+	if !order() {
+		t.Error("the caller is not told")
+	}
+}
+
+func TestAStallAfterTheCallRaisesNoFalseAlarm(t *testing.T) {
+	t.Parallel()
+	f := newFakeNetwork(t, 5)
+	f.set(conduct{swallow: true})
+	c := f.dial(t, client.Config{})
+	source, order := client.HoldSource(c), sendUnordered(t, f, c)
+	one, other := (source+1)%5, (source+2)%5
+	eventually(t, "both have it", func() bool { return len(f.received(one)) > 0 && len(f.received(other)) > 0 })
+	f.set(conduct{frozen: true}, one, other)
+	time.Sleep(protocol.Heartbeat) // Status probes them
+	eventually(t, "both are overdue", func() bool { nodes := c.Status(); return !nodes[one].Healthy && !nodes[other].Healthy })
+	if order() {
+		t.Error("the caller is told that they were not reached")
 	}
 }
 

@@ -9,11 +9,12 @@ import (
 
 // audience returns the operators that f went to, as far as the client can tell when from proves its position.
 // A standing connection counts though its copy is still to be written, since a repeat is answered at once.
-// One that leaves a probe unanswered does not.
+// One that has left a probe unanswered since the call does not. A later probe proves nothing: after a
+// stall of the client's own line, its answer races the receipt.
 func (s *Sender) audience(f *Flight, from *link, now time.Time) (reached set) {
 	for _, l := range s.links {
 		copied := f.wrote != nil && f.wrote[l.number] != 0
-		silent := l.up && l != from && !l.speaking(now)
+		silent := l.up && l != from && !l.speaking(now) && l.probed.Sub(f.created) < lateAfter
 		if (copied || l.carried(f.sent)) && !silent {
 			reached.add(l.number)
 		}

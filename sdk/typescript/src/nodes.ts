@@ -63,6 +63,11 @@ export class Link {
     return this.stream !== undefined && this.stream.overdueMs <= LATE_MS + this.doors.connectMs;
   }
 
+  /** It is late with an answer that it has owed since about that time, or longer. */
+  silentSince(time: number): boolean {
+    return this.stream !== undefined && !this.speaking && this.stream.probedAt - time < LATE_MS;
+  }
+
   /** Its last Head is too old to act on. A quiet stream gets none unless it awaits a receipt. */
   get stale(): boolean {
     return performance.now() - this.heardAt > HEARTBEAT_MS + LATE_MS || (this.stream?.silenceMs ?? 0) > PROBE_AFTER_MS;

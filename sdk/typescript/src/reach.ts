@@ -3,14 +3,17 @@
 import type { Pending } from "./flight.js";
 import type { Link, Nodes } from "./nodes.js";
 
-/** Reports whether more than f operators had no copy, refused it or leave a probe unanswered, as `from` proves its position. */
+/**
+ * Reports whether, as `from` proves its position, more than f operators had no copy, refused it or have left a probe unanswered
+ * since the call. A later probe proves nothing: after a stall of the client's own line, its answer races the receipt.
+ */
 export function reachedTooFew({ relayed, links, faulty }: Nodes, { flight, refusers, takers }: Pending, from: Link): boolean {
   if (relayed) return false;
   // Once an earlier copy was probably admitted, the refusal of a later one says little.
   const taken = (takers?.size ?? 0) > faulty;
   let missed = 0;
   for (const link of links) {
-    const silent = link.stream !== undefined && link !== from && !link.speaking;
+    const silent = link !== from && link.silentSince(flight.madeAt);
     const refused = !taken && refusers?.has(link) === true && !takers?.has(link);
     if (!flight.wrote.has(link) || silent || refused) missed++;
   }

@@ -20,6 +20,8 @@ export class Stream {
   connectMs = 0;
   /** The frames written since the node last spoke. */
   unanswered = 0;
+  /** When the last probe was sent. */
+  probedAt = 0;
   readonly #socket: Socket;
   readonly #decoder: Decoder;
   readonly #unread: Uint8Array[] = [];
@@ -79,6 +81,7 @@ export class Stream {
   /** Asks for a Head, unless a word is owed already. The answer shows that the door has read all that was sent before. */
   probe(limitMs: number): void {
     if (this.#timer !== undefined) return;
+    this.probedAt = performance.now();
     this.#expect(limitMs);
     this.send(watchFrame([]));
   }

@@ -2,6 +2,8 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
 import { Client, Genesis, Key, verifyReceipt } from "../dist/index.js";
+import { Link } from "../dist/nodes.js";
+import { reachedTooFew } from "../dist/reach.js";
 import { eventually, HANG_MS, Localnet, refusal } from "./support/network.js";
 
 const SUBMIT = 1, BUSY = 8;
@@ -42,4 +44,13 @@ test("operators that refuse a transaction are not reached", { timeout: HANG_MS }
   for (const proxy of proxies.slice(3)) proxy.toNode = (_, { reply }) => (reply(refusal(transaction.id, BUSY)), []);
   await network.command("submit", "--signed", Buffer.from(transaction.bytes).toString("hex"));
   assert.equal((await receipt).reachedTooFew, true);
+});
+
+test("an unanswered probe counts only if it was sent by the time of the call", () => {
+  const told = (probedAt) => {
+    const links = [0, 0, 0, 500, 500].map((overdueMs) => Object.assign(new Link({ connectMs: 1 }), { stream: { overdueMs, probedAt } }));
+    const flight = { madeAt: 1000, wrote: new Map(links.map((link, copy) => [link, copy])) };
+    return reachedTooFew({ relayed: false, links, faulty: 1 }, { flight }, links[0]);
+  };
+  assert.deepEqual([told(0), told(1001), told(1300)], [true, true, false]);
 });
