@@ -83,6 +83,8 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [The Go client](client.md) | One frame to all, receipts from one, and which errors are final. |
 | [The TypeScript client](typescript-client.md) | Web Crypto's speed under the network's signature rule. |
 | [Quiet clients](quiet-clients.md) | Finding a dead connection with no heartbeats. |
+| [Too few operators](too-few-operators.md) | Telling a caller that its position may not be fair, with no acknowledgements and no false alarms. |
+| [The bytes of a bundle](bundle-bytes.md) | Transaction format 2: each choice, and its bytes, hash blocks and signatures for a call. |
 | [A cancel that overtook its order](own-order.md) | Keeping a caller's order in the Go client. |
 | [The same in TypeScript](typescript-call-order.md) | Four causes, from Web Crypto to relays. |
 | [Overload](overload.md) | Refusing the same transactions at every operator. |
