@@ -31,6 +31,7 @@ type batches struct {
 	// handing is held across every call to the desk.
 	handing sync.Mutex
 	pulse   seam.Batch
+	flow    seam.Flow    // all that the desk has been told of
 	told    atomic.Int64 // the time up to which the desk has heard of all
 	// spent is how much of trickleWeight the frames of late have used up, in the time that it takes to come back.
 	spent atomic.Int64
@@ -89,22 +90,28 @@ func (q *queue) noteOldest() {
 	q.oldest.Store(int64(oldest))
 }
 
-// sheds reports whether to refuse a stream's next frame. The longer frames wait, the less a
-// stream may have in hand, so the heaviest are refused first. A wait counts only if there
-// is the work to explain it: after a stall the door soon catches up. A trickle is never
-// refused, however slow the machine: that would spare it nothing, and let later calls pass.
-func (b *batches) sheds(s *Stream, now time.Duration) bool {
+// keeps returns the share of a stream's frames that the door has time to check. It takes those with the best
+// lots, as other late doors do, since every operator must fetch whatever one admits.
+//
+// A wait counts only if there is the work to explain it: after a stall the door soon catches up. It counts
+// less for streams with little in hand, so those lose last. A trickle is never refused, however slow the
+// machine: that would spare it nothing, and let later calls pass.
+func (b *batches) keeps(s *Stream, now time.Duration, overload bool) float32 {
 	q := &b.classes[b.classify(s)]
 	work := time.Duration(q.weight.Load() * q.cost.Load())
+	if b.weight()+b.spent.Load()/int64(trickleGap) < trickleWeight {
+		work = 0
+	}
+	if work > maxWork {
+		return 0
+	}
 	wait := min(now-min(time.Duration(q.oldest.Load()), s.tray.oldest(), now), work)
-	if work > maxWork { // a burst that has only just come
-		wait = work
+	heavy := min(4*float32(s.inHand.Load())/float32(q.inHand.Load()), 1)
+	late := float32(wait) * (2 + heavy) / 3
+	if overload { // otherwise a backlog in the socket only slows its client
+		late = max(late, float32(s.conn.Behind()/unreadRatio))
 	}
-	if wait <= shedFrom || b.weight()+b.spent.Load()/int64(trickleGap) < trickleWeight {
-		return false
-	}
-	left := float64(shedAll-wait) / float64(shedAll-shedFrom)
-	return float64(s.inHand.Load()) >= float64(q.inHand.Load())*left*left*left
+	return min(max((float32(lateAll)-late)/float32(lateAll-lateFrom), seam.LeastMesh), 1)
 }
 
 func (d *Door) runChecker(ctx context.Context) {

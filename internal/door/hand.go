@@ -23,12 +23,25 @@ func (d *Door) handNext() bool {
 		return false
 	}
 	batch.out.Sent, batch.out.Pending = sent, pending
+	batch.out.Flow = d.flow()
 	d.hand(batch)
 	batch.reset()
 	b.mu.Lock()
 	b.free = append(b.free, batch)
 	b.mu.Unlock()
 	return true
+}
+
+// flow returns what has been read since the last call. It needs handing.
+func (d *Door) flow() seam.Flow {
+	var all seam.Flow
+	for _, t := range d.trays {
+		all.Missed += t.missed.Load()
+		all.Read += t.received.Load()
+	}
+	last := d.batches.flow
+	d.batches.flow = all
+	return seam.Flow{Read: all.Read - last.Read, Missed: all.Missed - last.Missed}
 }
 
 // horizon returns a time before which all that was read has reached a tray.
@@ -101,7 +114,7 @@ func (d *Door) hand(b *Batch) {
 	b.out.Items = b.items[:0]
 	for i := range b.frames {
 		f, s := &b.frames[i], b.frames[i].stream
-		event := seam.Event{Stream: s.id, Address: s.address, Age: b.out.Sent - f.read, Kind: f.kind, Flags: f.flags | s.options, From: f.from, Sample: f.sample}
+		event := seam.Event{Stream: s.id, Address: s.address, Age: b.out.Sent - f.read, Kind: f.kind, Flags: f.flags | s.options, From: f.from, Sifted: f.sifted}
 		switch {
 		case s.session != session:
 		case f.kind == seam.Submit:

@@ -48,20 +48,17 @@ const (
 	// maxWeight bounds them all. Credit runs out long before, so only other frames than Submit can reach it.
 	maxWeight  = 1 << 19
 	inHandTime = 15 * time.Millisecond
-	// From shedFrom the heaviest streams are refused, and at shedAll all are, since the lane waits as long.
-	shedFrom = seam.MaxTrail * 4 / 10
-	shedAll  = seam.MaxTrail * 9 / 10
-	// All are refused too while checking what is in hand would take maxWork, so that the lane's patience covers it.
+	// All frames are refused while checking what is in hand would take maxWork, so that the lane's patience covers it.
 	maxWork = seam.MaxHold / 2
-	// A stream's cutback would go all the way up in cutbackRise, and down in cutbackFall. It stops where the desk could not be told of more.
-	cutbackRise = 2 * seam.MaxTrail
-	cutbackFall = 5 * cutbackRise
-	maxCutback  = seam.MaxMissed / (1.0 + seam.MaxMissed)
+	// A heavy stream's frames are thinned out from a wait of lateFrom, and at lateAll only seam.LeastMesh
+	// is left. That gives the operators time to agree on a level first.
+	lateFrom = maxWork * 2 / 5
+	lateAll  = maxWork * 3 / 5
+	// A socket's backlog has lasted about unreadRatio times as long as its frames have waited.
+	unreadRatio = 5
 	// A trickle is a transaction every trickleGap, with up to trickleWeight at once.
 	trickleGap    = time.Millisecond
 	trickleWeight = 2048
-	// maxMissed bounds the transactions of one stream that were refused so, and that the desk has yet to hear of.
-	maxMissed = 1 << 14
 	// Frames wait up to maxLinger for a fuller batch, in proportion to the rate up to lingerRate a second.
 	// They wait only for fullBatch transactions, past which a check gets little cheaper.
 	maxLinger  = 6 * time.Millisecond

@@ -283,25 +283,39 @@ func TestEmptyFramesAreChargedToTheirAddress(t *testing.T) {
 
 func TestTrapAFloodIsShedBeforeLightClientsAndBeforeStampsGoStale(t *testing.T) {
 	r := newRig(t, nil)
-	flood, light, frame := []*wire{r.dial(1), r.dial(1), r.dial(1), r.dial(1)}, r.dial(2), signMany(r.sequencer, 0, 512, 8)
-	r.prove(append(flood, light)...)
-	flood[0].submit(frame...)
+	flood, frame := r.dial(1), signMany(r.sequencer, 0, 512, 8)
+	light := make([]*wire, 200)
+	for i := range light {
+		light[i] = r.dial(2)
+	}
+	r.prove(append(light, flood)...)
+	flood.submit(frame...)
 	slow := r.next()
 	r.now += 200 * millisecond
-	r.door.Finish(slow) // so the door knows that it is slow
-	for _, w := range flood {
-		w.submit(frame...)
+	r.door.Finish(slow) // so the door knows that such a frame adds 50 ms
+	for range 8 {
+		flood.submit(frame...)
 	}
-	r.now += 60 * millisecond
-	flood[0].submit(frame...)
-	light.submit(r.Sign(1000, 8))
-	if r.door.Flush(); flood[0].refused(protocol.CodeBusy) != len(frame) || len(light.heard) > 0 {
-		t.Fatalf("%d of the flood were refused, and the light client heard %v", flood[0].refused(protocol.CodeBusy), light.heard)
+	txs := signMany(r.sequencer, 1000, 300, 8)
+	r.now += 295 * millisecond
+	for i, w := range light[:100] {
+		flood.submit(txs[i])
+		w.submit(txs[100+i])
 	}
-	r.now += seam.MaxTrail - 61*millisecond
-	light.submit(r.Sign(1001, 8))
-	if r.door.Flush(); light.refused(protocol.CodeBusy) != 1 {
-		t.Error("a frame was taken that can only be late")
+	r.now += 200 * millisecond
+	for i, w := range light[100:] {
+		w.submit(txs[200+i])
+	}
+	r.wait(2 * protocol.Heartbeat)
+	var ofLight [2]int
+	for i, w := range light {
+		ofLight[i/100] += w.refused(protocol.CodeBusy)
+	}
+	if flood.refused(protocol.CodeBusy) < 75 || ofLight[0] > 0 {
+		t.Errorf("%d%% of the flood was refused, and %d%% of the light clients", flood.refused(protocol.CodeBusy), ofLight[0])
+	}
+	if ofLight[1] < 50 {
+		t.Errorf("only %d%% were refused, with half of the lane's patience gone", ofLight[1])
 	}
 }
 
@@ -405,9 +419,9 @@ func TestAStarvedDoorStillShedsWhatIsNoTrickle(t *testing.T) {
 	w := r.dial(1)
 	r.dial(2).submit(signMany(r.sequencer, 0, 2048, 8)...)
 	slow := r.next()
-	r.now += 200 * millisecond
+	r.now += 800 * millisecond
 	r.door.Finish(slow)
-	w.submit(signMany(r.sequencer, 3000, 1500, 8)...)
+	w.submit(signMany(r.sequencer, 6000, 3000, 8)...)
 	r.now += seam.MaxTrail
 	w.submit(r.Sign(5000, 8))
 	if r.door.Flush(); w.refused(protocol.CodeBusy) != 1 {

@@ -21,7 +21,7 @@ type frame struct {
 	charged class     // which class its weight counts in
 	kind    seam.Kind // zero if it has a failure
 	flags   seam.Flags
-	sample  seam.Sample
+	sifted  float32 // see seam.Event
 
 	count, size int    // of a Submit's transactions
 	txs         []byte // once it is in a batch
@@ -33,6 +33,7 @@ type frame struct {
 // tray holds what one loop has read since the last cut. Its lock is shared with nothing but the cut.
 type tray struct {
 	count, bytes, received, sifted, shed, uncredited atomic.Uint64 // for the metrics
+	missed                                           atomic.Uint64 // see seam.Flow
 	first                                            atomic.Int64  // one more than when the oldest frame was read, or zero
 
 	mu     sync.Mutex

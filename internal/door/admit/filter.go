@@ -2,23 +2,29 @@ package admit
 
 import (
 	"encoding/binary"
+	"math"
 
 	"tidewater/internal/door/seam"
 	"tidewater/protocol"
 )
 
-// filter is a set of accounts that may hold others too: a hasher, and then a bit for each of some marks.
-// The hasher is secret, so a flood cannot search for keys that seem to belong.
+// filter tells a door how much of each account's flow is within its usual rate. It errs only upwards.
+//
+// It has a hasher, then the usual parts of the accounts that are over their rates, and then a bit for each
+// account that has a usual rate. The hasher is secret, so a flood cannot search for keys that seem to belong.
 type filter []byte
 
 const (
 	hasherBytes = 8 * len(hasher{})
+	// A part takes four bytes: three of its account's mark, and its size in 255ths.
+	partBytes = 4
+	bitsFrom  = hasherBytes + surgeBuckets*ways*partBytes
 	// bytesPerMark lets one stranger in 32 through, until the filter is as large as it may be.
 	bytesPerMark = 4
 )
 
 func newFilter(h hasher, marks []uint32) filter {
-	f := make(filter, min(hasherBytes+1+bytesPerMark*len(marks), seam.MaxKnown))
+	f := make(filter, min(bitsFrom+1+bytesPerMark*len(marks), seam.MaxKnown))
 	for i, word := range h {
 		binary.LittleEndian.PutUint64(f[8*i:], word)
 	}
@@ -30,20 +36,38 @@ func newFilter(h hasher, marks []uint32) filter {
 }
 
 func (f filter) place(mark uint32) (cell *byte, bit byte) {
-	bits := f[hasherBytes:]
+	bits := f[bitsFrom:]
 	return &bits[mark/8%uint32(len(bits))], 1 << (mark % 8)
 }
 
-// has is true of every account if there is no filter.
-func (f filter) has(account protocol.PublicKey) bool {
-	if len(f) <= hasherBytes {
-		return true
+// parts returns an account's bucket of parts, and the name of its own there, which is never zero.
+func (f filter) parts(hash uint64) (bucket []byte, name uint32) {
+	return f[hasherBytes+int(hash%surgeBuckets)*ways*partBytes:][:ways*partBytes], uint32(hash>>40) | 1
+}
+
+// setPart records the usual part of an account, in one way of its bucket.
+func (f filter) setPart(hash uint64, way int, part float32) {
+	bucket, name := f.parts(hash)
+	binary.LittleEndian.PutUint32(bucket[way*partBytes:], name<<8|uint32(math.Ceil(float64(part)*math.MaxUint8)))
+}
+
+// usualPart is 1 for every account if there is no filter.
+func (f filter) usualPart(account protocol.PublicKey) float32 {
+	if len(f) <= bitsFrom {
+		return 1
 	}
 	var h hasher
 	for i := range h {
 		h[i] = binary.LittleEndian.Uint64(f[8*i:])
 	}
 	hash := h.hash((*[32]byte)(&account))
-	cell, bit := f.place(markOf(hash, tagOf(hash)))
-	return *cell&bit != 0
+	for bucket, name := f.parts(hash); len(bucket) > 0; bucket = bucket[partBytes:] {
+		if part := binary.LittleEndian.Uint32(bucket); part>>8 == name {
+			return float32(uint8(part)) / math.MaxUint8
+		}
+	}
+	if cell, bit := f.place(markOf(hash, tagOf(hash))); *cell&bit == 0 {
+		return 0
+	}
+	return 1
 }

@@ -239,6 +239,7 @@ func (n *network) judge() {
 		if at := len(n.arriving) - 1 - apart*i; at >= 0 {
 			b := n.arriving[at]
 			b.codes[i] = make([]protocol.Code, len(b.items))
+			o.Count(seam.Flow{Read: uint64(len(b.items))})
 			o.Judge(n.now, b.items, b.sift(o.Sieve(), b.codes[i]), b.codes[i])
 			for _, code := range b.codes[i] {
 				if code == 0 {

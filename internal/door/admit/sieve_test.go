@@ -41,18 +41,20 @@ func TestTheSieveCatchesOnlyWhatJudgeRefuses(t *testing.T) {
 	}
 }
 
-func TestTheOfferIsMeasuredFromWhatDoorsCheck(t *testing.T) {
-	for _, sample := range []seam.Sample{{}, {Sifted: 0.5}, {Missed: 1}, {Sifted: 0.5, Missed: 1}} {
-		b, stands := newBench(open), (1+sample.Missed)/(1-sample.Sifted)
+func TestTheOfferIncludesAllThatDoorsRefuse(t *testing.T) {
+	for _, c := range []struct{ sifted, missed float32 }{{0, 0}, {0.5, 0}, {0, 0.5}, {0.5, 0.5}, {0.5, 0.98}} {
+		b := newBench(open)
 		for ; b.now < 5*second; b.now += Interval {
-			items := b.frame(int(400/stands), body(1, 200))
-			b.Judge(b.now, items, []Frame{{len(items), sample}}, make([]protocol.Code, len(items)))
+			flow := seam.Flow{Read: 400, Missed: uint64(400 * c.missed)}
+			items := b.frame(int(float32(flow.Read-flow.Missed)*(1-c.sifted)), body(1, 200))
+			b.Count(flow)
+			b.Judge(b.now, items, []Frame{{End: len(items), Sifted: c.sifted}}, make([]protocol.Code, len(items)))
 			b.Observe(b.now, Load{})
 		}
 		// An account is never charged for what was missed, since a forger chooses how much that is.
-		charged := b.accounts.find(b.hashAccount(body(1, 200))).offered * b.accounts.sending.perUnit * (1 + sample.Missed)
+		charged := b.accounts.find(b.hashAccount(body(1, 200))).offered * b.accounts.sending.perUnit / (1 - c.missed)
 		if math.Abs(b.offer.all-8000) > 400 || math.Abs(float64(charged)-8000) > 400 {
-			t.Errorf("%+v: the offer is %.0f, and the account's rate %.0f", sample, b.offer.all, charged)
+			t.Errorf("%+v: the offer is %.0f, and the account's rate %.0f", c, b.offer.all, charged)
 		}
 	}
 }
@@ -84,5 +86,37 @@ func TestAFloodOfFreshKeysIsCheckedNoMoreThanItIsAdmitted(t *testing.T) {
 	}
 	if checked > 200 {
 		t.Errorf("%d of the flood's 1,000 frames were checked, where a tenth is admitted", checked)
+	}
+}
+
+// When all makers send five times as much, doors must not check them as if they kept to their usual rates.
+func TestASurgeOfKnownAccountsIsCheckedLittleMoreThanItIsAdmitted(t *testing.T) {
+	b, level := newBench(open), open
+	b.Controller = New(Config{Seed: 1, Agree: func(Level) Level { return level }})
+	checked, admitted := 0, 0
+	for ; b.now < 15*second; b.now += Interval {
+		frames := 2
+		if b.now > 5*second {
+			frames, level = 10, Level{Usual: 0.8, Rest: 0.02}
+		}
+		b.Observe(b.now, Load{})
+		sieve := b.Sieve()
+		for i := range 50 * frames {
+			items := b.frame(1, body(uint64(i%50), 200))
+			caught, sifted := catches(&sieve, items)
+			if caught {
+				continue
+			}
+			codes := []protocol.Code{0}
+			b.Judge(b.now, items, []Frame{{End: 1, Sifted: sifted}}, codes)
+			b.Ordered([]protocol.Tx{items[0].Body})
+			if b.now > 10*second {
+				checked++
+				admitted += 1 - min(int(codes[0]), 1)
+			}
+		}
+	}
+	if admitted < 5000 || checked > admitted*13/10 {
+		t.Errorf("of 50,000 frames, %d were checked and %d admitted", checked, admitted)
 	}
 }

@@ -74,6 +74,7 @@ func (l *Line) Hand(batch *seam.Batch) {
 		return
 	}
 	now, state := paired(d.config.Now, d.state)
+	d.admission.Count(batch.Flow)
 	j.judge(now, state, batch)
 	var draft Draft
 	if len(j.frames) > 0 {

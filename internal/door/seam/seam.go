@@ -56,8 +56,6 @@ const (
 	// MaxSpared bounds Sieve.Spared, and MaxKnown Sieve.Known.
 	MaxSpared = 1 << 14
 	MaxKnown  = 1 << 17
-	// MaxMissed bounds Sample.Missed, so that what nobody has checked counts for little by itself.
-	MaxMissed = 3
 )
 
 // Batch is what a door has read and checked. One with no events only tells of
@@ -69,6 +67,7 @@ type Batch struct {
 	// Pending is the age at Sent of the oldest frame that the door has read and not
 	// yet handed over, or zero if there is none.
 	Pending time.Duration
+	Flow    Flow
 	Events  []Event
 	// Items are the transactions of the Submit events, and IDs those of the Watch, Decline and Release events, in turn.
 	Items []Item
@@ -125,18 +124,16 @@ type Event struct {
 	Count uint32
 	// Address stands for the client's network address, so that its streams share a budget.
 	Address uint32
-	Sample  Sample
-	Kind    Kind
-	Flags   Flags
+	// Sifted is the share of such Submits that the door leaves unchecked, by their lots.
+	Sifted float32
+	Kind   Kind
+	Flags  Flags
 }
 
-// Sample says what else a Submit stands for, since the desk must know all that is offered.
-type Sample struct {
-	// Sifted is the share of such frames that the Sieve catches.
-	Sifted float32
-	// Missed is how many of the stream's transactions passed the Sieve and were refused
-	// unchecked all the same, for each of this frame's.
-	Missed float32
+// Flow counts the transactions that a door has read since it last said, so that the desk knows all that is offered.
+type Flow struct {
+	// Read is all of them, and Missed about how many no Submit stands for, since time or credit had run out.
+	Read, Missed uint64
 }
 
 // LeastMesh is the share of frames that is checked even when none is admitted. The

@@ -26,7 +26,7 @@ const (
 
 const (
 	headerSize = 1 + 4
-	eventSize  = 8 + 8 + 8 + 4 + 4 + 4 + 4 + 1 + 1
+	eventSize  = 8 + 8 + 8 + 4 + 4 + 4 + 1 + 1
 	namesSize  = len(protocol.ID{}) + len(protocol.Ref{})
 	sendSize   = 8 + 4 + 4 + 1 + 1
 	// Each send names a frame and a certificate at most.
@@ -93,12 +93,13 @@ func (t times) append(b []byte) []byte {
 
 func appendBatch(b []byte, batch *seam.Batch) []byte {
 	b, start := begin(b, kindBatch)
+	b = appendNumbers(b, batch.Flow.Read, batch.Flow.Missed)
 	b = appendCount(appendNumbers(b, batch.Sent, batch.Pending), len(batch.Events))
 	for i := range batch.Events {
 		e := &batch.Events[i]
 		b = appendNumbers(b, uint64(e.Stream), uint64(e.Age), e.From)
 		b = wire.AppendUint32(wire.AppendUint32(b, e.Count), e.Address)
-		b = append(appendFloat(appendFloat(b, e.Sample.Sifted), e.Sample.Missed), byte(e.Kind), byte(e.Flags))
+		b = append(appendFloat(b, e.Sifted), byte(e.Kind), byte(e.Flags))
 	}
 	b = appendCount(b, len(batch.IDs))
 	for i := range batch.IDs {
@@ -221,6 +222,7 @@ func (d *decoder) readTimes() (times, error) {
 func (d *decoder) readBatch() (*seam.Batch, error) {
 	r, b := protocol.NewReader(d.fields), &d.batch
 	before := b.Sent
+	b.Flow = seam.Flow{Read: r.Uint64(), Missed: r.Uint64()}
 	if b.Sent, b.Pending = readTime(r), readTime(r); b.Sent < before {
 		r.Fail(errors.New("the door's stopwatch ran backwards"))
 	}
@@ -228,7 +230,7 @@ func (d *decoder) readBatch() (*seam.Batch, error) {
 	var taken [seam.Closed + 1]uint64
 	for i := range b.Events {
 		e := seam.Event{Stream: seam.Stream(r.Uint64()), Age: readTime(r), From: r.Uint64(), Count: r.Uint32(), Address: r.Uint32(),
-			Sample: seam.Sample{Sifted: readFloat(r, 1-seam.LeastMesh), Missed: readFloat(r, seam.MaxMissed)}, Kind: seam.Kind(r.Uint8()), Flags: seam.Flags(r.Uint8())}
+			Sifted: readFloat(r, 1-seam.LeastMesh), Kind: seam.Kind(r.Uint8()), Flags: seam.Flags(r.Uint8())}
 		if e.Kind < seam.Submit || e.Kind > seam.Closed {
 			r.Fail(fmt.Errorf("no event has kind %d", e.Kind))
 			break

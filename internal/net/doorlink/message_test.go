@@ -34,13 +34,13 @@ func genesisOf(t testing.TB, name string) *protocol.Genesis {
 // batchOf has one event of each kind, and then frames of three transactions of the usual size.
 func batchOf(t testing.TB, genesis *protocol.Genesis, frames int) *seam.Batch {
 	t.Helper()
-	b := &seam.Batch{Sent: time.Hour, Pending: 7, IDs: []protocol.ID{{1}, {2}}, Events: []seam.Event{
+	b := &seam.Batch{Sent: time.Hour, Pending: 7, Flow: seam.Flow{Read: 9, Missed: 2}, IDs: []protocol.ID{{1}, {2}}, Events: []seam.Event{
 		{Stream: 1, Kind: seam.Watch, Count: 1, Address: 9}, {Stream: 2, Kind: seam.Follow, From: 1 << 40}, {Stream: 3, Kind: seam.Drained}, {Stream: 4, Kind: seam.Closed},
 	}}
 	for i := range 3 * frames {
 		if i%3 == 0 {
 			b.Events = append(b.Events, seam.Event{Stream: seam.Stream(i), Age: time.Duration(i), Count: 3, Kind: seam.Submit, Flags: seam.Receipts | seam.Confirm,
-				Sample: seam.Sample{Sifted: 0.5, Missed: 2}})
+				Sifted: 0.5})
 		}
 		tx, err := protocol.SignTx(genesis.Network(), keyOf(9), uint64(i), protocol.Second, make([]byte, 87))
 		if err != nil {
@@ -133,7 +133,7 @@ func TestWhatBreaksTheSeamsRulesIsRefused(t *testing.T) {
 		"to its lists":   batch(func(b *seam.Batch) { b.IDs = b.IDs[:1] }),
 		"no event has":   batch(func(b *seam.Batch) { b.Events[0].Kind = 0 }),
 		"out of range":   batch(func(b *seam.Batch) { b.Events[4].Age = -1 }),
-		"a share is":     batch(func(b *seam.Batch) { b.Events[4].Sample.Sifted = 1 }),
+		"a share is":     batch(func(b *seam.Batch) { b.Events[4].Sifted = 1 }),
 		"shorter than":   batch(func(b *seam.Batch) { b.Items[2].Body = b.Items[2].Body[:130] }),
 		"more bodies":    batch(func(b *seam.Batch) { b.Items[2].Body = slices.Repeat(b.Items[2].Body, 2) }),
 		"network":        appendBatch(nil, batchOf(t, genesisOf(t, "other"), 1)),
