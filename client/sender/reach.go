@@ -28,8 +28,7 @@ func (s *Sender) reachedTooFew(it *item, audience set) bool {
 	if it.flight.forward || it.flight.named {
 		return false
 	}
-	if !it.taken {
-		audience = audience.without(it.refusers.without(it.takers))
-	}
+	// The refusal of a later copy says nothing if the operator took an earlier one.
+	audience = audience.without(it.refusers.without(it.takers))
 	return len(s.links)-audience.count() > s.genesis.F()
 }

@@ -1,22 +1,13 @@
 // Decides which frame goes on which connection. One rule keeps the caller's order: a connection is sent a frame
 // only after every earlier one that is still pending. So a connection that is new or slow starts from the oldest.
-import { toHex } from "./bytes.js";
 import type { Flight } from "./flight.js";
 import { type ClientFrame, submitFrame, watchFrame } from "./frames.js";
 import type { Link, Nodes } from "./nodes.js";
 import { Order } from "./order.js";
-import { weigh } from "./throttle.js";
+import { isModest, lastPressed, LEAST_REPLAY_BYTES, pauseAfter, REPLAY_MS, SWEEP_MS } from "./replay.js";
 
 /** How many operators are asked for the receipts at first. */
 export const WATCHERS = 2;
-/** How often `flush` is called while anything is pending. */
-export const SWEEP_MS = 50;
-/** A backlog goes at twice the speed at which it was made, but at least so many bytes in a sweep. */
-const REPLAY_MS = 2 * SWEEP_MS, LEAST_REPLAY_BYTES = 8 << 10;
-/** It slows, down to `LEAST_REPLAY_SPEED`, to keep each account to so many transactions a millisecond: three quarters of its limit. */
-const REPLAY_RATE = 15, LEAST_REPLAY_SPEED = 1.5;
-/** The pace gives way where it would leave a transaction less than this to live. */
-const REPLAY_MARGIN_MS = 1000;
 
 export class Outbox {
   /** In the order of the calls. */
@@ -26,6 +17,8 @@ export class Outbox {
   readonly #backlogs = new Map<Link, Set<Flight>>();
   /** How long each node has to wait for more of its backlog. What is less than a sweep is added to its next wait. */
   readonly #pauses = new Map<Link, number>();
+  /** What `isModest` said of the flights, since a backlog was last worked out. */
+  #modest: boolean | undefined;
   /** All goes through one relay at a time, since two would race each other. */
   #relay: Link | undefined;
 
@@ -40,7 +33,10 @@ export class Outbox {
 
   remove(flight: Flight): void {
     this.flights.delete(flight);
-    if (this.flights.size === 0) this.#pauses.clear();
+    if (this.flights.size === 0) {
+      this.#pauses.clear();
+      this.#modest = undefined;
+    }
     for (const backlog of this.#backlogs.values()) backlog.delete(flight);
   }
 
@@ -96,7 +92,8 @@ export class Outbox {
         const keepsPlace = !relayed && flight.wrote.size > 0;
         const made = flight.madeAt - (sent[0] ?? flight).madeAt, lapsed = flight.lapsesAt < clock && !keepsPlace;
         if (bytes >= LEAST_REPLAY_BYTES && made >= REPLAY_MS && flight.madeAt > (rushed ??= lastPressed(backlog, flight, clock))) {
-          this.#pauses.set(link, pause + pauseAfter(sent, made));
+          this.#modest ??= isModest([...this.flights]);
+          this.#pauses.set(link, pause + pauseAfter(sent, made, this.#modest));
           break;
         }
         if (!link.stream?.writable || (!lapsed && !this.order.sift(flight))) break;
@@ -156,6 +153,7 @@ export class Outbox {
   }
 
   #backlog(link: Link): Set<Flight> {
+    if (!this.#backlogs.has(link)) this.#modest = undefined;
     const backlog = this.#backlogs.get(link) ?? new Set([...this.flights].filter(({ carriers }) => !carriers.has(link)));
     this.#backlogs.set(link, backlog);
     return backlog;
@@ -174,7 +172,7 @@ export class Outbox {
     if (!flight.carriers.has(link)) return;
     this.rewind(flight, link);
     for (const pending of flight.pending) {
-      if (!pending.passed && !pending.refusals?.has(link) && (pending.takers ??= new Set()).size <= this.nodes.faulty) pending.takers.add(link);
+      if (!pending.passed && !pending.refusals?.has(link)) (pending.takers ??= new Set()).add(link);
     }
   }
 }
@@ -194,25 +192,4 @@ function framesOf(flight: Flight, forward: boolean): Frames | undefined {
 
 function watchOf(flight: Flight): ClientFrame {
   return watchFrame(Array.from(flight.pending, ({ transaction }) => transaction.id));
-}
-
-/** Returns how long a replay waits after some flights, which were made over so many milliseconds. */
-function pauseAfter(flights: Flight[], made: number): number {
-  const weights = new Map<string, number>();
-  let heaviest = 0;
-  for (const { transaction } of flights.flatMap(({ pending }) => [...pending])) {
-    const account = toHex(transaction.account), weight = (weights.get(account) ?? 0) + weigh(transaction);
-    weights.set(account, weight);
-    heaviest = Math.max(heaviest, weight);
-  }
-  return Math.max(SWEEP_MS, Math.min(heaviest / REPLAY_RATE, made / LEAST_REPLAY_SPEED, REPLAY_MARGIN_MS / 2));
-}
-
-/** Returns when the last flight was made that would expire for the pace, in a backlog that goes on with `next`. */
-function lastPressed(backlog: Iterable<Flight>, next: Flight, clock: number): number {
-  let last = -Infinity;
-  for (const { firstExpiry, madeAt } of backlog) {
-    if (firstExpiry >= clock && firstExpiry < clock + (madeAt - next.madeAt) * SWEEP_MS / REPLAY_MS + REPLAY_MARGIN_MS) last = madeAt;
-  }
-  return last;
 }

@@ -9,12 +9,11 @@ import type { Link, Nodes } from "./nodes.js";
  */
 export function reachedTooFew({ relayed, links, faulty }: Nodes, { flight, refusers, takers }: Pending, from: Link): boolean {
   if (relayed) return false;
-  // Once an earlier copy was probably admitted, the refusal of a later one says little.
-  const taken = (takers?.size ?? 0) > faulty;
   let missed = 0;
   for (const link of links) {
     const silent = link !== from && link.silentSince(flight.madeAt);
-    const refused = !taken && refusers?.has(link) === true && !takers?.has(link);
+    // The refusal of a later copy says nothing if the operator took an earlier one.
+    const refused = refusers?.has(link) === true && !takers?.has(link);
     if (!flight.wrote.has(link) || silent || refused) missed++;
   }
   return missed > faulty;

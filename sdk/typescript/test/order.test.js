@@ -200,6 +200,17 @@ test("a replay slows to keep each account within its limit", () => {
   assert.deepEqual([sweepsFor(1), sweepsFor(5)], [39, 30]);
 });
 
+test("a replay takes no account over its limit that kept to it, and lets a faster one catch up", () => {
+  const replayed = (rate) => { // of one account, for 3 s
+    const { outbox, sent } = backlog(Array(300).fill(20_000), { length: 256 * rate / 100, accounts: 1 });
+    let sweeps = 0;
+    for (; sent.length < 300; sweeps++) outbox.flush(true);
+    return 3 * rate / (sweeps / 20);
+  };
+  const modest = replayed(16_000), reserved = replayed(40_000);
+  assert.ok(modest > 17_000 && modest < 20_000 && reserved > 55_000, `they are replayed at ${modest} and ${reserved} a second`);
+});
+
 test("a replay only asks for what has expired, and its pace lets nothing else expire", () => {
   const { outbox, sent } = backlog(Array(100).fill(20_000).fill(-1, 0, 30).with(69, 100));
   outbox.flush(true);

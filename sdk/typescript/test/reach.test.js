@@ -34,14 +34,18 @@ for (const [name, options, told] of [
   });
 }
 
-test("operators that refuse a transaction are not reached", { timeout: HANG_MS }, async (t) => {
-  const { client, proxies } = await connect(t, {}), transaction = await client.sign(key, "refused by two");
-  for (const proxy of proxies) proxy.toNode = (frame) => (frame[0] === SUBMIT ? [] : [frame]);
+test("operators that refuse a transaction are not reached, though the rest seem to have taken it", { timeout: HANG_MS }, async (t) => {
+  const { client, proxies } = await connect(t, {}), transaction = await client.sign(key, "refused by two", { lifetimeMs: 25_000 });
+  for (const [index, proxy] of proxies.entries()) {
+    proxy.toNode = (frame, { reply }) => {
+      if (frame[0] !== SUBMIT) return [frame];
+      if (index >= 3) reply(refusal(transaction.id, BUSY));
+      return [];
+    };
+  }
   const receipt = client.submit(transaction);
-  await eventually("all were sent it", () => proxies.every(({ received }) => received.length > 0));
+  await eventually("all were sent it twice", () => proxies.every(({ received }) => received.filter(([kind]) => kind === SUBMIT).length > 1));
   await Promise.all(proxies.slice(3).map((proxy) => proxy.tell(refusal(transaction.id, BUSY))));
-  // Any later copy is refused too.
-  for (const proxy of proxies.slice(3)) proxy.toNode = (_, { reply }) => (reply(refusal(transaction.id, BUSY)), []);
   await network.command("submit", "--signed", Buffer.from(transaction.bytes).toString("hex"));
   assert.equal((await receipt).reachedTooFew, true);
 });

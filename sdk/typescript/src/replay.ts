@@ -1,0 +1,47 @@
+// The pace at which a connection is sent its backlog.
+import { toHex } from "./bytes.js";
+import type { Flight } from "./flight.js";
+import { weigh } from "./throttle.js";
+
+/** How often the outbox is flushed while anything is pending. */
+export const SWEEP_MS = 50;
+/** A backlog goes at twice the speed at which it was made, but at least so many bytes in a sweep. */
+export const REPLAY_MS = 2 * SWEEP_MS, LEAST_REPLAY_BYTES = 8 << 10;
+/** It slows, down to `LEAST_REPLAY_SPEED`, to keep each account to so many transactions a millisecond: three quarters of its limit. */
+const REPLAY_RATE = 15, LEAST_REPLAY_SPEED = 1.5;
+/** It slows further, to nine tenths, if no account of the backlog was made faster. One that was may have a larger reserved rate, and would never catch up. */
+const MOST_REPLAY_RATE = 18;
+/** The pace gives way where it would leave a transaction less than this to live. */
+const REPLAY_MARGIN_MS = 1000;
+
+/** Returns how long a replay waits after some flights, which were made over so many milliseconds. */
+export function pauseAfter(flights: Flight[], made: number, modest: boolean): number {
+  const weight = heaviestWeight(flights);
+  const pause = Math.max(Math.min(weight / REPLAY_RATE, made / LEAST_REPLAY_SPEED), modest ? weight / MOST_REPLAY_RATE : 0);
+  return Math.max(SWEEP_MS, Math.min(pause, REPLAY_MARGIN_MS / 2));
+}
+
+/** Reports whether each account's calls were made at under `MOST_REPLAY_RATE`. */
+export function isModest(flights: Flight[]): boolean {
+  return heaviestWeight(flights) / MOST_REPLAY_RATE < (flights.at(-1)?.madeAt ?? 0) - (flights[0]?.madeAt ?? 0);
+}
+
+function heaviestWeight(flights: Flight[]): number {
+  const weights = new Map<string, number>();
+  let heaviest = 0;
+  for (const { transaction } of flights.flatMap(({ pending }) => [...pending])) {
+    const account = toHex(transaction.account), weight = (weights.get(account) ?? 0) + weigh(transaction);
+    weights.set(account, weight);
+    heaviest = Math.max(heaviest, weight);
+  }
+  return heaviest;
+}
+
+/** Returns when the last flight was made that would expire for the pace, in a backlog that goes on with `next`. */
+export function lastPressed(backlog: Iterable<Flight>, next: Flight, clock: number): number {
+  let last = -Infinity;
+  for (const { firstExpiry, madeAt } of backlog) {
+    if (firstExpiry >= clock && firstExpiry < clock + (madeAt - next.madeAt) * SWEEP_MS / REPLAY_MS + REPLAY_MARGIN_MS) last = madeAt;
+  }
+  return last;
+}
