@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/door/seam"
+	"tidewater/internal/door/socket"
 	"tidewater/internal/fifo"
 	"tidewater/protocol"
 )
@@ -147,21 +148,30 @@ func (d *Door) Tick() {
 		return
 	}
 	d.Pulse() // nothing else renews it at an idle follower, or beside a busy core
-	lost, refused := s.lease.tick(d.config.Now())
+	now := d.config.Now()
+	lost, refused := s.lease.tick(now)
 	d.refuseLost(lost)
 	if refused {
-		// Refusals wait for the desk's heartbeat, which may not be coming.
+		cutOff := s.lease.lapsed.Load() && s.state.Load().cutOff(now)
 		for _, o := range d.outlets {
-			o.sendHeld()
+			o.finishRefusals(cutOff)
 		}
 	}
 }
 
-func (o *outlet) sendHeld() {
+// finishRefusals sends those that wait for the desk's heartbeat, which may not be coming. A door that is cut off
+// then closes their streams, or the clients would take the refusals for signs of life, and not move to another door.
+func (o *outlet) finishRefusals(cutOff bool) {
 	o.flush()
 	o.writing.Lock()
 	defer o.writing.Unlock()
+	refused := slices.Clone(o.refused)
 	o.beatRefused()
+	if cutOff {
+		for _, s := range refused {
+			s.conn.Close(socket.TryLater, errNoDesk.Message)
+		}
+	}
 }
 
 // refuseLost answers behind. The desk still gets these frames, and lists those whose places it has kept.

@@ -103,6 +103,22 @@ func TestADoorWithoutALeaseRefuses(t *testing.T) {
 	}
 }
 
+func TestADoorWithoutALeaseSendsItsClientsAwayOnlyIfThereIsAnother(t *testing.T) {
+	for _, doors := range [][]string{{"http://a"}, {"http://a", "http://b"}} {
+		l := newCutLink(t)
+		l.desk.SetDoors(doors)
+		l.pass(seam.MaxTrail)
+		trader, idler := l.dialAt(l.far, 1, true), l.dialAt(l.far, 2, true)
+		l.upCut, l.downCut = true, true
+		trader.submit(l.Sign(1, 8))
+		l.pass(seam.MaxHold)
+		trader.expectBehind("after the lapse", 1)
+		if trader.closed != (len(doors) > 1) || idler.closed {
+			t.Errorf("with %d doors, the trader's stream is closed: %v, and the idle one: %v", len(doors), trader.closed, idler.closed)
+		}
+	}
+}
+
 func TestADoorThatWasPausedRefusesOnlyWhatTheLaneHasPassed(t *testing.T) {
 	for corePaused, refused := range map[bool]int{false: 1, true: 0} {
 		l := newCutLink(t)
