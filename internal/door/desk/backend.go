@@ -63,11 +63,17 @@ type State struct {
 	// Backed is the time up to which so many peers hold the node's lane that blocks must take it.
 	// It is zero at a follower, which confirms a submission only with its receipt.
 	Backed protocol.Stamp
+	// RelayLag is how long ago a transaction can have expired, and yet be on its way here from
+	// another operator's lane. It is zero at a follower.
+	RelayLag protocol.Stamp
 	// Lingering is nil only if nothing can be pending past its expiry, as in tests.
 	Lingering *Lingering
 	// Closed stands in for Lingering.Names at a follower: it has the expiries at which the operators hold nothing.
 	Closed protocol.Periods
 }
+
+// lapsed is the expiry below which nothing need wait for a refused transaction.
+func (s State) lapsed() protocol.Stamp { return s.Clock - s.RelayLag }
 
 // lag is how long a client waits for what is final.
 func (s State) lag() time.Duration { return max(s.Lag, s.ArchiveLag) }
