@@ -1,0 +1,25 @@
+package hashes
+
+import (
+	"crypto/sha256"
+	"math/rand/v2"
+	"testing"
+)
+
+func TestEveryLengthAndCountGivesTheLibrarysSums(t *testing.T) {
+	source := rand.NewChaCha8([32]byte{1})
+	lengths := rand.New(source).Perm(1000)
+	for _, count := range []int{0, 1, 7, 8, 9, 15, 16, 17, 33, len(lengths)} {
+		inputs, sums := make([][]byte, count), make([][sha256.Size]byte, count)
+		for i := range inputs {
+			inputs[i] = make([]byte, lengths[i])
+			_, _ = source.Read(inputs[i]) // it never fails
+		}
+		Sum(count, func(b []byte, i int) []byte { return append(b, inputs[i]...) }, func(i int, sum [sha256.Size]byte) { sums[i] = sum })
+		for i, input := range inputs {
+			if sums[i] != sha256.Sum256(input) {
+				t.Fatalf("input %d of %d, with %d bytes, has the sum %x", i, count, len(input), sums[i])
+			}
+		}
+	}
+}

@@ -1,0 +1,98 @@
+package hashes
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"sync"
+
+	"golang.org/x/sys/cpu"
+)
+
+const (
+	laneCount = 16
+	// With fewer than leastInputs the lanes are slower than hashing one at a time. So is an input
+	// that does not fit into laneBytes with its padding, since the other lanes may idle beside it.
+	leastInputs = 8
+	laneBytes   = 12 * sha256.BlockSize
+	// The padding is the byte 0x80, zeros, and the length in bits as eight bytes.
+	leastPadding = 9
+)
+
+// lanes hashes one input in each. A lane takes the next as soon as it has finished one.
+type lanes struct {
+	state [8][laneCount]uint32
+	bytes [laneCount][laneBytes]byte
+	lane  [laneCount]struct{ input, done, padded int } // done and padded are lengths
+}
+
+var spareLanes = sync.Pool{New: func() any { return new(lanes) }}
+
+//go:noescape
+func compress(state *[8][laneCount]uint32, blocks *[laneCount]*[sha256.BlockSize]byte, constants *[64]uint32)
+
+func sumAll(count int, input Input, output Output) {
+	if count < leastInputs || !cpu.X86.HasAVX512F || !cpu.X86.HasAVX512BW {
+		sumEach(count, input, output)
+		return
+	}
+	ls, next, active := spareLanes.Get().(*lanes), 0, 0
+	var blocks [laneCount]*[sha256.BlockSize]byte
+	for next < count || active > 0 {
+		for at := range ls.lane {
+			l := &ls.lane[at]
+			for ; l.padded == 0 && next < count; next++ {
+				b := input(ls.bytes[at][:0], next)
+				if len(b)+leastPadding > laneBytes {
+					output(next, sha256.Sum256(b))
+					continue
+				}
+				l.input, l.padded = next, ls.begin(at, len(b))
+				active++
+			}
+			blocks[at] = (*[sha256.BlockSize]byte)(ls.bytes[at][l.done:])
+		}
+		compress(&ls.state, &blocks, &roundConstants)
+		for at := range ls.lane {
+			l := &ls.lane[at]
+			l.done = min(l.done+sha256.BlockSize, l.padded)
+			if l.padded > 0 && l.done == l.padded {
+				output(l.input, ls.sum(at))
+				l.done, l.padded, active = 0, 0, active-1
+			}
+		}
+	}
+	spareLanes.Put(ls)
+}
+
+// begin pads a lane's input, and returns its new length.
+func (ls *lanes) begin(lane, length int) (padded int) {
+	padded = (length + leastPadding + sha256.BlockSize - 1) &^ (sha256.BlockSize - 1)
+	padding := ls.bytes[lane][length:padded]
+	clear(padding)
+	padding[0] = 0x80
+	binary.BigEndian.PutUint64(padding[len(padding)-8:], 8*uint64(length))
+	for i := range ls.state {
+		ls.state[i][lane] = firstState[i]
+	}
+	return padded
+}
+
+func (ls *lanes) sum(lane int) (sum [sha256.Size]byte) {
+	for i := range ls.state {
+		binary.BigEndian.PutUint32(sum[4*i:], ls.state[i][lane])
+	}
+	return sum
+}
+
+var firstState = [8]uint32{0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19}
+
+var roundConstants = [64]uint32{
+	0x428a2f98, 0x71374491, 0xb5c0fbcf, 0xe9b5dba5, 0x3956c25b, 0x59f111f1, 0x923f82a4, 0xab1c5ed5,
+	0xd807aa98, 0x12835b01, 0x243185be, 0x550c7dc3, 0x72be5d74, 0x80deb1fe, 0x9bdc06a7, 0xc19bf174,
+	0xe49b69c1, 0xefbe4786, 0x0fc19dc6, 0x240ca1cc, 0x2de92c6f, 0x4a7484aa, 0x5cb0a9dc, 0x76f988da,
+	0x983e5152, 0xa831c66d, 0xb00327c8, 0xbf597fc7, 0xc6e00bf3, 0xd5a79147, 0x06ca6351, 0x14292967,
+	0x27b70a85, 0x2e1b2138, 0x4d2c6dfc, 0x53380d13, 0x650a7354, 0x766a0abb, 0x81c2c92e, 0x92722c85,
+	0xa2bfe8a1, 0xa81a664b, 0xc24b8b70, 0xc76c51a3, 0xd192e819, 0xd6990624, 0xf40e3585, 0x106aa070,
+	0x19a4c116, 0x1e376c08, 0x2748774c, 0x34b0bcb5, 0x391c0cb3, 0x4ed8aa4a, 0x5b9cca4f, 0x682e6ff3,
+	0x748f82ee, 0x78a5636f, 0x84c87814, 0x8cc70208, 0x90befffa, 0xa4506ceb, 0xbef9a3f7, 0xc67178f2,
+}
