@@ -32,6 +32,10 @@ func (j *judge) decline(event *seam.Event, ids []protocol.ID, position uint64) {
 	if j.state.Behind != "" {
 		code = protocol.CodeBehind
 	}
+	if event.Flags&seam.Answered != 0 {
+		c.mark(ids, inorder.EveryAccount)
+		return
+	}
 	if position < j.head.Size {
 		ids = j.answerFinal(c, event, ids)
 	}
