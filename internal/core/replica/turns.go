@@ -57,22 +57,27 @@ func (ts *turns) of(tx *pool.Tx) *turn {
 
 // note takes an arrival from an ordered stream. run is the pool's.
 func (ts *turns) note(a *Arrival, source *pool.Source, run *pool.Run, now time.Duration) {
-	if a.refused == nil || a.accounts == 0 || run.Listed || len(ts.all) == maxTurns {
+	if a.refused == nil || run.Listed || len(ts.all) == maxTurns {
 		return
 	}
 	t := &turn{run: run, waiting: a.waiting, accounts: a.accounts, source: source, previous: ts.newest[source], since: now, recalled: a.recalled}
-	if a.waiting == nil && t.before() == nil {
+	// A copy that is sent again has no accounts, so nothing goes ahead of it. It still needs a
+	// turn while it waits, or yet another copy would be given one behind the calls that followed it.
+	resent := a.accounts == 0
+	if resent {
+		t.waiting, t.recalled = nil, new(atomic.Bool)
+	} else if a.waiting == nil && t.before() == nil {
 		return
 	}
 	if ts.newest == nil {
 		ts.newest = map[*pool.Source]*turn{}
 	}
-	if a.waiting != nil {
+	if t.waiting != nil {
 		ts.newest[source] = t
 	}
 	number := pool.TurnOf(ts.first + len(ts.all))
 	for _, tx := range run.Txs {
-		if ts.of(tx) == nil {
+		if resent || ts.of(tx) == nil {
 			tx.Turn = number
 		}
 	}
