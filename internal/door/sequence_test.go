@@ -260,14 +260,44 @@ func TestOneRefusalDoesNotHoldAClientThatReleasesNothingForEver(t *testing.T) {
 	r := newRig(t, nil)
 	w := r.dialOrdered()
 	w.submitInVain(r.SignUntil(0, 8, r.clock()+5*protocol.Second))
-	for number := range uint64(32) {
-		w.submit(r.SignUntil(251*(1+number), 8, r.clock()+20*protocol.Second))
+	number := uint64(1)
+	for end := r.clock() + r.Genesis.Params.MaxExpiry + 3*protocol.Second; r.clock() < end && !w.closed; number++ {
+		w.submit(r.SignUntil(251*number, 8, r.clock()+20*protocol.Second))
 		r.wait(protocol.Heartbeat)
 		r.admitted()
 	}
-	last := r.SignUntil(251*33, 8, r.clock()+20*protocol.Second)
-	w.submit(last)
+	if !w.closed {
+		t.Fatal("its stream has not been ended")
+	}
+	last := r.SignUntil(251*number, 8, r.clock()+20*protocol.Second)
+	r.dialOrdered().submit(last)
 	r.expectAdmitted(last)
+}
+
+// Its client may still send it again.
+func TestACallThatHasWaitedInVainKeepsItsPlaceAfterItsCauseExpires(t *testing.T) {
+	r := newRig(t, nil)
+	w, order, cancel := r.dialOrdered(), r.call(1), r.call(2)
+	w.submitInVain(r.SignUntil(0, 8, r.clock()+3*protocol.Second))
+	w.submit(order)
+	r.idle(5 * time.Second)
+	w.submit(cancel)
+	r.expectAdmitted()
+	w.submit(order)
+	r.expectAdmitted(order, cancel)
+}
+
+func TestAnExpiredCallHoldsItsStreamForAsLongAsItMayBeRelayed(t *testing.T) {
+	r := newRig(t, nil)
+	w, cancel := r.dialOrdered(), r.call(1)
+	r.lag = time.Second
+	w.submit(r.SignUntil(0, 8, r.clock()-500*protocol.Millisecond))
+	w.submit(cancel)
+	r.wait(2 * protocol.Heartbeat)
+	r.expectAdmitted()
+	r.lag = 0
+	r.wait(protocol.Heartbeat)
+	r.expectAdmitted(cancel)
 }
 
 func TestALateFeedShortensTheWaitForATurn(t *testing.T) {

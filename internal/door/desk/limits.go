@@ -101,13 +101,8 @@ const (
 	// refusedWatch is how long the receipt of a refused transaction is still
 	// watched for: other operators may have admitted it.
 	refusedWatch = 5 * protocol.Second
-	// relayTime is how long past its expiry a refusal stands: a nearer node may have admitted it at the last moment.
-	relayTime = 250 * protocol.Millisecond
 	// maxTurnWait is how long a frame waits behind a refusal. It outlasts the second that a client gives a silent operator.
 	maxTurnWait = 2 * time.Second
-	// leastHold is how long the refusal of such a frame stands once its cause has expired. It is
-	// more than a heartbeat short of maxTurnWait, so that the next frame outlasts it.
-	leastHold = 1500 * protocol.Millisecond
 	// holePatience is how many heartbeats a hole at a cursor is waited for. A page
 	// that comes in parts leaves one for a moment.
 	holePatience = 4

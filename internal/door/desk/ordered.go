@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -12,7 +13,7 @@ import (
 )
 
 // On an ordered stream, frames wait behind a refused one until that is relayed, is sent again and admitted,
-// is released by its client, or expires: see package inorder. All of this needs the desk's lock.
+// is released by its client, or can no longer be ordered: see package inorder. All of this needs the desk's lock.
 
 // ordered is what the desk keeps of an ordered stream.
 type ordered struct {
@@ -20,6 +21,8 @@ type ordered struct {
 	broken          bool          // it was dropped with a refusal standing, so nothing more is admitted
 	listed, stirred bool          // among its line's queueing, and stirred
 	read            time.Duration // of the stream's last frame
+	// outwaited is when a frame first waited in vain since the last Release, or zero.
+	outwaited protocol.Stamp
 	// recalled is shared by the frames that have been passed on since the backend last refused one.
 	recalled *atomic.Bool
 }
@@ -68,7 +71,7 @@ func refusalOf(ids []protocol.ID, of inorder.Accounts) inorder.Refusal {
 	for i := range ids {
 		last = max(last, ids[i].Expiry())
 	}
-	return inorder.Refusal{IDs: ids, Accounts: of, Lapses: last + relayTime}
+	return inorder.Refusal{IDs: ids, Accounts: of, Lapses: last}
 }
 
 // recall records the backend's refusal of what had been passed on. The backend must refuse the frames that are on their way to it too.
@@ -104,7 +107,7 @@ func (c *Client) dropQueue() {
 // holdsBack reports whether another node may have admitted what has this fate here, and not have told this one yet.
 // What is forwarded goes to one node, so no nearer one has read it in time.
 func (j *judge) holdsBack(id protocol.ID, fate fate, forward bool) bool {
-	return protocol.Code(fate).HoldsBack() || fate == expired && !forward && id.Expiry()+relayTime >= j.state.Clock
+	return protocol.Code(fate).HoldsBack() || fate == expired && !forward && id.Expiry() >= j.state.lapsed()
 }
 
 // keepTurn marks what is refused of a frame, and changes the fate of the rest if that may not be listed yet.
@@ -228,7 +231,7 @@ func copyFrame(frame Frame, items []seam.Item, fates []fate) *Frame {
 // release answers a Release frame.
 func (j *judge) release(c *Client, ids []protocol.ID, read time.Duration) {
 	if q := c.ordered; q != nil {
-		q.read = read
+		q.read, q.outwaited = read, 0
 		q.Lift(ids)
 		q.Advance(j.pass)
 	}
@@ -245,6 +248,8 @@ func (j *judge) pass(f *Frame) {
 // giveUp refuses a frame that has waited in vain.
 func (j *judge) giveUp(f *Frame) inorder.Refusal {
 	f.Recalled.Store(true)
+	q := f.Client.ordered
+	q.outwaited = cmp.Or(q.outwaited, j.state.Clock)
 	ids, accounts := j.admittedOf(f)
 	j.refuseAll(ids, protocol.CodeBusy)
 	j.desk.metrics.outwaited.Add(float64(len(ids)))
@@ -280,6 +285,13 @@ func (j *judge) reviewQueue(c *Client, complete time.Duration) {
 	// A wait counts as lag, or what was admitted might not be final in time.
 	patience := min(maxTurnWait, admit.MaxLag-j.desk.lateness(j.state))
 	c.ordered.read = max(c.ordered.read, complete)
-	c.ordered.Review(inorder.Review[*Frame]{Clock: j.state.Clock, Stale: j.now - patience, LeastHold: leastHold, Pass: j.pass, Refuse: j.giveUp})
+	c.ordered.Review(inorder.Review[*Frame]{Lapsed: j.state.lapsed(), Stale: j.now - patience, Pass: j.pass, Refuse: j.giveUp})
 	j.sendRefusals(c)
+	// Each frame that waits in vain holds up the next, so a client that releases nothing would be refused for ever.
+	switch q := c.ordered; {
+	case q.Len() == 0:
+		q.outwaited = 0
+	case q.outwaited != 0 && j.state.lapsed()-q.outwaited > j.desk.config.Genesis.Params.MaxExpiry:
+		c.dismiss(errUnreleased)
+	}
 }

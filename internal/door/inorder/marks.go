@@ -12,7 +12,7 @@ type Refusal struct {
 	// IDs are in the frame's order, and only lent. There is at least one.
 	IDs      []protocol.ID
 	Accounts Accounts
-	// Lapses is when no other node can admit them any more.
+	// Lapses is the last of their expiries.
 	Lapses protocol.Stamp
 }
 

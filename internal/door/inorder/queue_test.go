@@ -48,7 +48,7 @@ func (r *rig) pass(frame int) { r.passed = append(r.passed, frame) }
 
 // review ends the waits up to that of a frame.
 func (r *rig) review(clock protocol.Stamp, stale int) {
-	r.Review(Review[int]{Clock: clock, Stale: time.Duration(stale), LeastHold: protocol.Second, Pass: r.pass, Refuse: func(frame int) Refusal {
+	r.Review(Review[int]{Lapsed: clock, Stale: time.Duration(stale), Pass: r.pass, Refuse: func(frame int) Refusal {
 		r.refused = append(r.refused, frame)
 		return Refusal{IDs: idsOf(frame), Accounts: 1, Lapses: 2 * lifetime}
 	}})
@@ -206,7 +206,9 @@ func TestAWaitThatRunsOutRefusesOnlyTheMarkedAccount(t *testing.T) {
 	if !slices.Equal(r.refused, []int{2, 4}) || r.Bytes() != 4*placeBytes+3*(markBytes+keyBytes)+100 {
 		t.Fatalf("frames %v were refused, and %d bytes are held", r.refused, r.Bytes())
 	}
-	r.review(lifetime+1, 3) // their own refusals do not outlast the cause
+	r.review(lifetime+1, 3) // their own refusals outlast the cause
+	r.expect()
+	r.review(2*lifetime+1, 3)
 	r.expect(5)
 	r.expectEmpty()
 }

@@ -10,22 +10,19 @@ import (
 
 // Review is what time does to a queue.
 type Review[F any] struct {
-	// Clock lifts the marks that lapse before it.
-	Clock protocol.Stamp
+	// Lapsed lifts the marks that expire before it.
+	Lapsed protocol.Stamp
 	// Stale ends the wait of the frames that came by then.
 	Stale time.Duration
 	// Pass takes a frame that goes on. Refuse takes one that cannot, and returns what must stand in its place.
 	Pass   func(F)
 	Refuse func(F) Refusal
-	// Such a refusal stands no longer than the marks before it, or LeastHold if that is longer.
-	// So a client that lifts nothing is not held for ever.
-	LeastHold protocol.Stamp
 }
 
 // Review lifts the marks that have lapsed, and ends the waits that have run out. Such a frame
 // is refused if it would pass a mark of one of its accounts, and otherwise goes on.
 func (q *Queue[F]) Review(r Review[F]) {
-	q.lapse(r.Clock)
+	q.lapse(r.Lapsed)
 	q.Advance(r.Pass)
 	q.endWaits(r)
 	q.tidy()
@@ -56,22 +53,14 @@ func (q *Queue[F]) endWaits(r Review[F]) {
 	if stale == 0 {
 		return
 	}
-	until := r.Clock + r.LeastHold
-	for _, m := range q.outwaited {
-		until = max(until, m.lapses)
-	}
 	barred, failed := q.barred, Accounts(0)
 	for at := range q.places {
 		p := &q.places[at]
 		if p.Accounts&failed != 0 || at < stale && p.Accounts&barred != 0 {
 			failed |= p.Accounts
 			refusal := r.Refuse(p.Frame)
-			refusal.Lapses = min(refusal.Lapses, until)
 			q.charge(-p.Bytes)
 			*p = place[F]{mark: q.newMark(refusal)}
-		}
-		if p.mark.stands() {
-			until = max(until, p.mark.lapses)
 		}
 		if p.mark.stands() && at < stale {
 			p.mark.outwaited, barred = true, barred|p.mark.accounts
