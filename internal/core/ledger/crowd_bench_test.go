@@ -15,6 +15,7 @@ import (
 
 var crowds = []crowd{
 	{name: "healthy"},
+	{name: "healthy-1M", rate: 1e6},
 	{name: "loss0.01", loss: 0.0001},
 	{name: "loss0.1", loss: 0.001},
 	{name: "dead5", faulty: 5},
@@ -84,6 +85,9 @@ func benchmarkCrowd(b *testing.B, c crowd) {
 					b.Logf("checkpoint of %d bytes: %s", len(sealed.Checkpoint.Bytes()), sealed.Result.Checkpoint)
 				}
 			}
+		}
+		if ordered.Naming != 1 || editionOf(ordered.Block) != 5 {
+			b.Fatalf("the blocks are of edition %d with naming %d, which no new network makes", editionOf(ordered.Block), ordered.Naming)
 		}
 		stats := orderer.rule.Stats()
 		b.ReportMetric(float64(stats.Searches)/float64(stats.Output), "searches/tx")

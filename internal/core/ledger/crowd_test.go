@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"math"
 	"math/rand/v2"
@@ -104,6 +105,7 @@ func (c crowd) frames(length protocol.Stamp) (frames []crowdFrame) {
 
 // draft gives each frame its run, and returns a run of one for each transaction, which liars list.
 func (c crowd) draft(frames []crowdFrame) (singles [][]pool.Run) {
+	const bodyBytes = 218
 	random := rand.New(rand.NewPCG(3, 4))
 	for batch := range slices.Chunk(frames, 128) {
 		count := 0
@@ -111,12 +113,14 @@ func (c crowd) draft(frames []crowdFrame) (singles [][]pool.Run) {
 			count += frame.size
 		}
 		runs, txs, lists := make([]pool.Run, len(batch)), make([]pool.Tx, count), make([]*pool.Tx, count)
+		bodies := bytes.Repeat([]byte{1}, bodyBytes*count) // a checkpoint copies the signature of each that is pending
 		for i := range batch {
 			frame := &batch[i]
 			frame.run, runs[i].Txs = &runs[i], lists[:frame.size:frame.size]
 			for j := range frame.size {
 				tx := &txs[j]
 				tx.Ref, tx.ID, lists[j] = randomName(random, frame.sent+10*second), randomName(random, frame.sent+10*second), tx
+				tx.Body, bodies = bodies[:bodyBytes], bodies[bodyBytes:]
 				tx.Check.Settle(pool.Valid)
 			}
 			txs, lists = txs[frame.size:], lists[frame.size:]
@@ -195,7 +199,7 @@ func (c crowd) blocks(length protocol.Stamp) (blocks []Input, frameCount int) {
 	for now := start - 200*ms; now < start+length; now += crowdTick {
 		in := Input{Block: &consensus.Block{Height: parent.Height + 1, Parent: parent.Hash()}, Segments: make([][]*lane.Segment, c.lanes)}
 		for number, entries := range lanes {
-			segment := &lane.Segment{}
+			segment := &lane.Segment{Header: lane.Header{ByID: true}}
 			if !dead(number) {
 				segment.Frontier = now - lanesim.Delay(leaderSite, number) - crowdTick*protocol.Stamp(number*8%21)/21
 				count := 0
