@@ -94,7 +94,7 @@ func (n *node) report(status replica.Status) {
 		n.Logger.Info("not ready", "reason", reason)
 	}
 	if now, was := status.Consensus, old.Consensus; now.View != was.View {
-		n.Logger.Info("new view", "view", now.View, "leader", now.Leader, "lag", was.Lag, "allowance", was.Allowance)
+		n.Logger.Info("new view", "view", now.View, "leader", now.Leader, "lag", was.Lag, "allowance", was.Allowance, "blame", was.Blame)
 	}
 }
 

@@ -13,12 +13,12 @@ func TestALeaderIsBlamedOnceFPlusOneHavePreparedAnotherBlock(t *testing.T) {
 	m := w.nodes[8].machine
 	other := Name{Rank{m.view.number, m.view.top}, protocol.Hash{1}}
 	for voter := 1; voter <= w.genesis.F()+1; voter++ {
-		if m.leaderFails() {
+		if m.badBlocks() != blameNone {
 			t.Fatalf("%d votes, which could all be lies, were enough", voter-1)
 		}
 		m.onPrepare(voter, &Prepare{other, w.genesis.Sign(w.keys[voter], protocol.PurposePrepare, other.Message())})
 	}
-	if !m.leaderFails() {
+	if m.badBlocks() != blameTwoBlocks {
 		t.Fatal("the leader is given its whole allowance")
 	}
 }

@@ -31,6 +31,8 @@ type Host interface {
 	Check(parent, b *Block) Verdict
 	// Supported returns the watermark of this node's own copies of the lanes.
 	Supported() protocol.Stamp
+	// Certifiable returns the watermark of the lanes as far as a quorum says that it holds them.
+	Certifiable() protocol.Stamp
 	// Delay returns how far Supported trails the clock.
 	Delay() time.Duration
 	// Nearest returns the round trip to the nearest peer.
@@ -112,6 +114,8 @@ type Status struct {
 	Deadlocked []int
 	// Lag is how far the leader trails, and Allowance how far it may.
 	Lag, Allowance time.Duration
+	// Blame is why this operator would replace the leader, by its own judgement.
+	Blame Blame
 	// ViewChanges counts the views entered since Start.
 	ViewChanges uint64
 	// Conflicts has the first proof of double voting seen from each operator.

@@ -34,7 +34,9 @@ type node struct {
 	disk     disk
 
 	syncTime, executeTime time.Duration
-	pausedUntil           time.Duration
+	// intakeTime is how long it takes to store what another lane has sent.
+	intakeTime  time.Duration
+	pausedUntil time.Duration
 	// maxStep, if set, caps how far one block moves a lane.
 	maxStep time.Duration
 	// keep, if set, is how many final blocks the machine keeps for its peers.
@@ -52,6 +54,7 @@ type node struct {
 	syncing   bool
 	reporting bool
 	heardAt   []time.Duration
+	acked     [protocol.MaxOperators]protocol.Stamp // the watermark that each peer says it holds
 	busyUntil time.Duration
 	fetching  bool
 
@@ -124,10 +127,11 @@ func (n *node) onTick() {
 	if n.reporting && (!n.muteWhileStale || !n.machine.Status().Stale) {
 		frontier := protocol.SpanOf(n.now)
 		n.disk.frontiers[n.operator] = frontier
+		supported := n.Supported()
 		n.whenDurable(func() {
 			for peer := range n.genesis.N() {
 				if peer != n.operator {
-					n.carry(n, peer, nil, func(to *node) { to.onFrontier(n.operator, frontier) })
+					n.carry(n, peer, nil, func(to *node) { to.takeIn(func() { to.onFrontier(n.operator, frontier, supported) }) })
 				}
 			}
 		})
@@ -143,10 +147,19 @@ func (n *node) onTick() {
 	n.after(n.tick, n.onTick)
 }
 
-func (n *node) onFrontier(lane int, frontier protocol.Stamp) {
+func (n *node) takeIn(store func()) {
+	if n.intakeTime == 0 {
+		store()
+	} else {
+		n.after(n.intakeTime, store)
+	}
+}
+
+func (n *node) onFrontier(lane int, frontier, acked protocol.Stamp) {
+	n.acked[lane] = max(n.acked[lane], acked)
 	if frontier > n.disk.frontiers[lane] {
 		n.disk.frontiers[lane], n.heardAt[lane] = frontier, n.now
-		if n.fetching {
+		if n.fetching || n.intakeTime > 0 {
 			n.machine.Retry(n.now)
 		}
 	}
@@ -209,7 +222,7 @@ func (n *node) Check(parent, b *Block) Verdict {
 			verdict = Wait
 		}
 	}
-	if verdict == Wait && !n.fetching {
+	if verdict == Wait && !n.fetching && n.intakeTime == 0 {
 		n.fetching = true
 		n.after(2*n.delay(n.operator, Leader(n.genesis, b.View))+n.tick, func() {
 			held := n.nodes[Leader(n.genesis, b.View)].disk.frontiers
@@ -228,6 +241,11 @@ func (n *node) Check(parent, b *Block) Verdict {
 func (n *node) Supported() protocol.Stamp         { return n.held().Watermark() }
 func (n *node) Delay() time.Duration              { return n.now - n.Supported().Duration() }
 func (n *node) Silent(operator int) time.Duration { return n.now - n.heardAt[operator] }
+
+func (n *node) Certifiable() protocol.Stamp {
+	n.acked[n.operator] = n.Supported()
+	return slices.Sorted(slices.Values(n.acked[:n.genesis.N()]))[n.genesis.N()-n.genesis.Quorum()]
+}
 
 func (n *node) Nearest() time.Duration {
 	nearest := time.Hour

@@ -290,6 +290,7 @@ func (m *Machine) Status() Status {
 		Deadlocked:  m.deadlocked(),
 		Lag:         m.pace.lag,
 		Allowance:   m.allowance(),
+		Blame:       m.pace.blame,
 		ViewChanges: m.viewChanges,
 		Conflicts:   m.conflicts[:len(m.conflicts):len(m.conflicts)],
 		Err:         m.err,

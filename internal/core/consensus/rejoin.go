@@ -50,7 +50,7 @@ func (m *Machine) heardLeaving() (count int) {
 // leader stays, so a liar gains no seat by asking.
 func (m *Machine) onRejoin(from int, request *Rejoin) {
 	peer := &m.peers[from]
-	if request.View != m.view.number || m.pace.blaming {
+	if request.View != m.view.number || m.pace.blame != blameNone {
 		return
 	}
 	if peer.renewing != m.view.number+1 && m.canOrder() {

@@ -138,7 +138,7 @@ func (m *Machine) timeOutIfWanted() {
 		own.wish, own.wishedAt = next, m.now
 		m.host.Broadcast(&Wish{next})
 	}
-	granted := m.now < m.view.renewUntil && !m.pace.blaming && left == m.view.number
+	granted := m.now < m.view.renewUntil && m.pace.blame == blameNone && left == m.view.number
 	if next := m.renewal(); (granted || m.renewers() > f) && next > left && (next != own.renewal || m.now-own.renewalAt >= wishInterval) {
 		own.renewal, own.renewalAt = next, m.now
 		m.host.Broadcast(&Renew{m.view.number})

@@ -265,11 +265,20 @@ func (l *Lanes) Backed() uint64 { return l.chains[l.self].backed }
 
 // BackedUntil returns the frontier of the own lane at that height, or as far as a final block has taken it.
 func (l *Lanes) BackedUntil() protocol.Stamp {
-	c := &l.chains[l.self]
-	if segments := from(c.segments, c.backed); len(segments) > 0 && segments[0].Height == c.backed {
-		return max(segments[0].Frontier, c.final.Frontier)
+	return max(l.frontierAt(l.self, l.Backed()), l.Taken().Frontier)
+}
+
+// frontierAt returns a lane's frontier at a height, or zero if that is not held.
+func (l *Lanes) frontierAt(lane int, height uint64) protocol.Stamp {
+	if segments := l.chains[lane].at(height); len(segments) > 0 {
+		return segments[0].Frontier
 	}
-	return c.final.Frontier
+	return 0
+}
+
+// ReadUntil returns the frontier of the own lane as far as a peer acknowledges it, or zero if that is long ago.
+func (l *Lanes) ReadUntil(peer int) protocol.Stamp {
+	return l.frontierAt(l.self, l.ackOf(peer, l.self))
 }
 
 // Full reports whether the own lane must wait for a block before it grows.
@@ -325,6 +334,13 @@ func (l *Lanes) reach() protocol.Stamp {
 			return c.final.Frontier
 		}
 		return l.chains[lane].acked.Frontier
+	})
+}
+
+// Certifiable returns the watermark of the lanes as far as a quorum acknowledges each.
+func (l *Lanes) Certifiable() protocol.Stamp {
+	return highest(l.g.N()-l.g.F(), l.g.N(), func(lane int) protocol.Stamp {
+		return l.frontierAt(lane, min(l.ackedBy(lane, l.g.Quorum()), l.chains[lane].have.Height))
 	})
 }
 

@@ -69,9 +69,10 @@ func (l *Lanes) review() {
 		}
 		return l.chains[lane].acked.Frontier
 	})
-	// The clock stands in for a lane that is not stored. By what it claims, a flood would be
-	// let back in whenever it had made one honest lane late, and so would keep itself in.
-	limit := max(reach, l.now.Clock-protocol.SpanOf(ackPatience)) - neededSlack
+	// The middle lane stands in for one that is not stored. By its own claims, a flood would be let back in
+	// whenever it had made one honest lane late. By the clock, it would be whenever this node was overloaded.
+	middle := highest(2*l.g.F()+1, l.g.N(), l.Frontier)
+	limit := max(reach, middle-protocol.SpanOf(ackPatience)) - neededSlack
 	l.standing.Review(func(lane int) bool { return l.chains[lane].acked.Frontier >= limit })
 }
 
@@ -81,10 +82,10 @@ func (l *Lanes) offered(lane int) uint64 {
 	if lane == l.self {
 		acked = l.synced // voters would wait for the rest
 	}
-	switch l.standing.Grade(lane) {
-	case standing.Out:
+	switch grade := l.standing.Grade(lane); {
+	case grade == standing.Out:
 		return 0
-	case standing.Slow:
+	case grade == standing.Slow && l.outage.reach == 0: // in an outage every lane goes unacknowledged
 		return min(acked, l.ackedBy(lane, l.g.Quorum()))
 	default:
 		return acked

@@ -114,3 +114,31 @@ func TestALeaderTakesItsOwnLaneOnlyAsFarAsItIsSynced(t *testing.T) {
 		t.Errorf("the cut takes its own lane to %d and a peer's to %d, want %d and %d", cut[0].Height, cut[1].Height, sent[0].Height, unsent[1].Height)
 	}
 }
+
+// An operator that is overloaded has every lane late, and the liars' would add to its load.
+func TestALaneThatIsOutIsNotLetOffBecauseAllAreLate(t *testing.T) {
+	w := newWorld(t)
+	w.rounds(time.Second, w.round(nothing, all...))
+	w.lanes.standing.Charge(4, standing.Burdened)
+	w.pass(5 * time.Second)
+	if !w.lanes.out(4) {
+		t.Error("it is let off, though the watermark would gain nothing")
+	}
+}
+
+func TestWhatIsCertifiableIsWhatAQuorumAcknowledges(t *testing.T) {
+	w := newWorld(t)
+	first := w.round(nothing, all...)
+	second := w.round(heights(first), all...)
+	w.pass(time.Second)
+	for acknowledging, writer := range w.writers {
+		want := first[0].Frontier
+		if acknowledging >= w.g.Quorum() {
+			want = second[0].Frontier
+		}
+		if got := w.lanes.Certifiable(); got != want {
+			t.Errorf("with %d acks of the second round it is %v, want %v", acknowledging, got, want)
+		}
+		w.lanes.Add(writer.Seal(w.now.Clock, heights(second)))
+	}
+}

@@ -45,6 +45,8 @@ func (h host) Check(parent, b *consensus.Block) consensus.Verdict {
 
 func (h host) Supported() protocol.Stamp { return h.lanes.Supported() }
 
+func (h host) Certifiable() protocol.Stamp { return h.lanes.Certifiable() }
+
 func (h host) Delay() time.Duration { return (h.now.Clock - h.lanes.Supported()).Duration() }
 
 func (h host) Nearest() time.Duration {

@@ -86,3 +86,21 @@ func TestADeposedLeaderLosesItsTurnsAndNothingElse(t *testing.T) {
 		t.Errorf("it has grade %v, and is passed over for %v", table.Grade(0), table.PassedOver(0))
 	}
 }
+
+func TestOnlyTheLatestOffendersAreKeptFromLeading(t *testing.T) {
+	table := New(5)
+	for operator := range 4 {
+		table.Charge(operator, Burdened)
+		table.SetTime(table.now + time.Minute)
+	}
+	for operator := range 5 {
+		disqualified, passedOver := table.Disqualified(operator), table.PassedOver(operator) > 0
+		if disqualified != (operator == 3) || passedOver != (operator == 2 || operator == 3) {
+			t.Errorf("operator %d: disqualified %v, passed over %v", operator, disqualified, passedOver)
+		}
+	}
+	table.SetTime(table.now + Deposed.longest)
+	if table.Disqualified(3) || table.PassedOver(3) > 0 {
+		t.Error("an offence is never forgiven")
+	}
+}

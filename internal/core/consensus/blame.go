@@ -1,0 +1,116 @@
+package consensus
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Blame says why a leader should be replaced, or is empty.
+type Blame string
+
+const (
+	blameNone         Blame = ""
+	blameHungUp       Blame = "its connections ended"
+	blameSilent       Blame = "it is silent"
+	blameCaught       Blame = "it is caught offending"
+	blameDisqualified Blame = "its lane was put out"
+	blameChange       Blame = "it holds back a change of committee"
+	blameLag          Blame = "its blocks trail the lanes"
+	blameTwoBlocks    Blame = "it proposed two blocks for one height"
+	blameStarving     Blame = "finality waits for operators that it starves"
+	blameStuck        Blame = "nothing becomes final"
+)
+
+// Disconnected says that the connections which carry a peer's votes and its lane have
+// both ended. A process that stops is so known long before its silence would tell.
+func (m *Machine) Disconnected(now time.Duration, peer int) { m.peers[peer].hungUpAt = now }
+
+// leaderHungUp ignores connections that were lost in an outage, which may just be slow to come back.
+func (m *Machine) leaderHungUp() bool {
+	at := m.peers[m.leader()].hungUpAt
+	return at > m.pace.excusedUntil && m.now-at >= hangUpGrace
+}
+
+// leaderSilent heeds blocks too, since a slow disk holds up the leader's lane and not those.
+func (m *Machine) leaderSilent() bool {
+	return min(m.silence(m.leader()), m.now-m.view.topAt, m.now-m.pace.excusedUntil) > m.silenceLimit()
+}
+
+func (m *Machine) findBlame() Blame {
+	switch p := &m.pace; {
+	case m.now <= p.graceUntil:
+		// Receipts wait on a restart, and a leader may take seconds longer than the rest to read its disk.
+		if m.now <= p.excusedUntil || !m.hasRun() || !m.leaderSilent() {
+			return blameNone
+		}
+	case m.now <= p.excusedUntil:
+		return m.offence() // which may be the very cause of this node's trouble
+	}
+	return cmp.Or(m.absence(), m.offence(), m.badBlocks(), m.lateFinality())
+}
+
+func (m *Machine) absence() Blame {
+	switch {
+	case m.leaderHungUp():
+		return blameHungUp
+	case m.leaderSilent():
+		return blameSilent
+	}
+	return blameNone
+}
+
+// offence overlooks a past one while finality is late. Opinions differ,
+// so with one honest operator after another liars might otherwise depose every leader.
+func (m *Machine) offence() Blame {
+	switch leader := m.leader(); {
+	case leader == m.self:
+	case m.standing.Caught(leader):
+		return blameCaught
+	case m.standing.Disqualified(leader) && (m.host.Supported()-m.chain.final().Watermark()).Duration() < maxSlack:
+		return blameDisqualified
+	}
+	return blameNone
+}
+
+func (m *Machine) badBlocks() Blame {
+	switch {
+	case m.changeOverdue():
+		return blameChange
+	case len(m.view.dissenters) > m.genesis.F(): // one of them is honest
+		return blameTwoBlocks
+	case m.pace.lag > m.allowance():
+		return blameLag
+	}
+	return blameNone
+}
+
+// lateFinality judges the wait of the blocks that this node has committed. A leader that starves a few honest
+// nodes leaves finality to the liars, and those nodes wish to leave. Otherwise commits are late
+// because others are still executing, and a new leader would not help.
+func (m *Machine) lateFinality() Blame {
+	i := slices.IndexFunc(m.chain.ordered, func(e *entry) bool { return e.committed && e.View == m.view.number })
+	if i < 0 {
+		return blameNone
+	}
+	oldest := m.chain.ordered[i]
+	switch waited := m.now - max(oldest.committedAt, m.pace.excusedUntil, m.pace.graceUntil); {
+	case m.pace.lag+waited > m.allowance()+baseSilence && m.othersWantOut() && m.stillExecuting(oldest) <= m.genesis.F():
+		return blameStarving
+	case min(waited, m.now-m.repair.finalAt) > stuckFinality*m.allowance():
+		return blameStuck
+	}
+	return blameNone
+}
+
+// stillExecuting counts the operators that are heard, have not committed a block, and do not wish to leave.
+func (m *Machine) stillExecuting(e *entry) (count int) {
+	for operator := range m.peers {
+		last := m.peers[operator].commit
+		committed := last != nil && !e.Rank().Above(last.rank())
+		if !committed && m.silence(operator) <= m.silenceLimit() && m.wants(operator) <= m.view.number {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,104 @@
+package consensus
+
+import (
+	"testing"
+	"time"
+
+	"tidewater/internal/core/standing"
+)
+
+// lagIntake lets a backlog of 1.5 s build up at some nodes, as in a surge.
+func (w *network) lagIntake(nodes []*node) {
+	for range 60 {
+		for _, node := range nodes {
+			node.intakeTime += 25 * ms
+		}
+		w.run(50 * ms)
+	}
+}
+
+// Three of nine are enough to hold up every quorum, and the other six see blocks certified late.
+func TestVotersThatLagDeposeNoLeader(t *testing.T) {
+	w := running(t, 1, 9)
+	w.lagIntake(w.nodes[6:])
+	w.run(5 * time.Second)
+	w.wantViewChanges(0)
+}
+
+func TestALeaderThatStallsIsReplacedThoughVotersLag(t *testing.T) {
+	w := running(t, 1, 9)
+	w.lagIntake(w.nodes[6:])
+	w.nodes[0].cheat = slowBy(time.Hour)
+	w.run(6 * time.Second)
+	if pause := w.longestPause(w.now - 6*time.Second); w.leader().operator != 1 || pause > 4*time.Second {
+		t.Errorf("operator %d leads, after a pause of %v", w.leader().operator, pause)
+	}
+}
+
+func TestExecutionThatLagsDeposesNoLeaderThoughALiarWishesIt(t *testing.T) {
+	w := running(t, 1, 9)
+	for _, node := range w.nodes[6:] {
+		node.executeTime = 2 * w.tick
+	}
+	for range 100 {
+		w.nodes[1].Broadcast(&Wish{1})
+		w.run(100 * ms)
+	}
+	w.wantViewChanges(0)
+}
+
+// convict has all but the liar put its lane out, and waits until that term is over.
+func (w *network) convict(liar int) {
+	for _, node := range w.nodes {
+		if node.operator != liar {
+			node.standing.Charge(liar, standing.Burdened)
+		}
+	}
+	w.run(20 * time.Second)
+}
+
+func TestALiarThatWasPutOutDoesNotLeadHoweverManyLeadersFail(t *testing.T) {
+	w := running(t, 1, 5)
+	w.convict(0)
+	for range 12 {
+		failing := w.leader()
+		failing.cheat = slowBy(time.Hour)
+		for w.leader() == failing && failing.operator != 0 {
+			w.run(time.Second)
+		}
+		failing.cheat = nil
+		w.run(time.Second)
+		if w.leader().operator == 0 {
+			t.Fatalf("the liar leads after operator %d", failing.operator)
+		}
+	}
+}
+
+// Liars can name the next leader whenever one honest operator wishes to leave.
+func TestALiarThatWasPutOutLosesASeatThatItTakes(t *testing.T) {
+	w := running(t, 1, 5)
+	w.convict(1)
+	w.nodes[1].Broadcast(&Wish{1})
+	w.nodes[4].Broadcast(&Wish{2})
+	w.run(time.Second)
+	if status := w.nodes[3].machine.Status(); status.Leader != 2 {
+		t.Errorf("operator %d leads, after %d changes", status.Leader, status.ViewChanges)
+	}
+}
+
+// Each honest operator has wrongly put out another, so with the liar there are f+1 against each.
+func TestDifferentOpinionsOfThePastDoNotStopFinality(t *testing.T) {
+	w := running(t, 1, 5)
+	for operator, node := range w.nodes[:4] {
+		node.standing.Charge((operator+1)%4, standing.Burdened)
+	}
+	w.nodes[4].cheat = slowBy(time.Hour)
+	began := w.now
+	for range 2000 {
+		w.nodes[4].Broadcast(&Wish{w.nodes[4].machine.Status().View + 1})
+		w.run(10 * ms)
+	}
+	if pause := w.longestPause(began); pause > 5*time.Second {
+		t.Errorf("nothing became final for %v", pause)
+	}
+}
