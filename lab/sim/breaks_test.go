@@ -1,14 +1,14 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/core/replica"
-	"tidewater/internal/knownbug"
+	"tidewater/protocol"
 )
 
 // overload slows the order, and has send deliver many frames, each with its reverse.
@@ -21,98 +21,166 @@ func (w *world) overload(send func(frame, backwards []pool.Item)) {
 		for i := range frame {
 			frame[i] = w.fresh(4 * second)
 		}
-		backwards := slices.Clone(frame)
-		slices.Reverse(backwards)
-		send(frame, backwards)
+		send(frame, backwardsOf(frame))
 		w.runUntil(w.now + 2*ms)
 	}
 }
 
-// breakFrames overloads the order. One operator gets every frame back to front, and so lists it as a liar would.
-func (w *world) breakFrames(victim int) {
-	// Reports cost the order nothing once their transactions are out, and peers must fetch the victim's frames first.
-	// So it is near them all.
+func backwardsOf[T any](frame []T) []T {
+	backwards := slices.Clone(frame)
+	slices.Reverse(backwards)
+	return backwards
+}
+
+// breaker is an author that breaks up frames, into single transactions or by listing each backwards.
+type breaker struct {
+	replica.Faithful
+	singly bool
+}
+
+func (b breaker) List(w *lane.Writer, run *pool.Run, stamp protocol.Stamp) {
+	txs, length := backwardsOf(run.Txs), len(run.Txs)
+	if b.singly {
+		length = 1
+	}
+	for part := range slices.Chunk(txs, length) {
+		w.List(pool.NewRun(part), stamp)
+	}
+}
+
+// flood hands the replicas 40,000 transactions a second, past the doors, which would shed some. Each gets what framed makes of a frame.
+func (w *world) flood(length time.Duration, framed func(operator int, frame []pool.Item) [][]pool.Item) {
+	for end := w.now + length; w.now < end; w.runUntil(w.now + 10*ms) {
+		frame := make([]pool.Item, 400)
+		for i := range frame {
+			frame[i] = w.freshOf(4*second, 1)
+		}
+		for _, m := range w.machines {
+			for _, items := range framed(m.operator, frame) {
+				if p := m.process; p != nil {
+					p.arrive(replica.Frame{Stamp: p.clock.Now(), Source: &p.sources[0], Items: items})
+				}
+			}
+		}
+	}
+}
+
+// breakFrames has an operator break up a flood's frames for as long as it takes to be put out.
+func (w *world) breakFrames(liar int, singly bool) {
+	// Reports cost the order nothing once their transactions are out, and peers must fetch a backward frame first.
+	// So the liar is near them all.
+	w.centreOn(liar)
+	r, length := w.machines[liar].process.replica, 4*second
+	if singly {
+		length = 1200 * ms
+	}
+	r.Author = breaker{singly: singly}
+	w.flood(length, func(_ int, frame []pool.Item) [][]pool.Item {
+		w.judge.framed(backwardsOf(frame))
+		return [][]pool.Item{frame}
+	})
+	r.Author = replica.Faithful{}
+}
+
+func (w *world) centreOn(centre int) {
 	for operator := range w.Operators {
 		for _, p := range w.pairsOf(operator) {
-			if p.delay = 2 * w.Tick; slices.Contains(p.operators[:], victim) {
+			if p.delay = 2 * w.Tick; slices.Contains(p.operators[:], centre) {
 				p.delay = ms
 			}
 		}
 	}
-	w.overload(func(frame, backwards []pool.Item) {
-		// Past the doors, which would shed a third and leave the lane near its limit.
-		for index, m := range w.machines {
-			if p, items := m.process, frame; p != nil {
-				if index == victim {
-					items = backwards
-				}
-				p.arrive(replica.Frame{Stamp: p.clock.Now(), Source: &p.sources[0], Items: items})
-			}
-		}
-	})
 }
 
-// The other stories are arranged. Here a client has only the doors, and the map that the seed deals. It picks on
-// the leader, whose reports are never late, and succeeds on about five maps of eight. Every attempt is judged.
-func TestAClientCanGetAnHonestLanePutOutThroughTheDoors(t *testing.T) {
+// lagOf returns how far final blocks leave a lane behind their watermark.
+func (w *world) lagOf(lane int) time.Duration {
+	return (w.judge.finalTime() - w.judge.finalFrontier(lane)).Duration()
+}
+
+// A client has only the doors, and the map that the seed deals. It picks on the leader, whose reports are never late.
+func TestAClientCannotGetAnHonestLanePutOutThroughTheDoors(t *testing.T) {
 	t.Parallel()
-	var seen error
-	for s := story(24 * second); seen == nil && s.Seed <= 16; s.Seed++ {
+	for s := story(8 * second); s.Seed < *storySeed+2; s.Seed++ {
 		direct(t, s, func(w *world) {
 			victim, others := w.genesis.Leaders[0], w.genesis.Leaders[1:]
-			lag := func() time.Duration { return (w.trueTime() - w.judge.finalFrontier(victim)).Duration() }
 			w.runUntil(2 * second)
 			w.overload(func(frame, backwards []pool.Item) {
 				w.submit(backwards, []int{victim}, 0, false)
 				w.submit(frame, others, 0, false)
 			})
-			w.runUntil(8 * second)
-			if lag() > 3*second && (w.trueTime()-w.judge.finalTime()).Duration() < second {
-				seen = fmt.Errorf("seed %d: over 5 s after the flood, blocks leave an honest lane %v behind", s.Seed, lag())
-			}
-			if w.runUntil(23 * second); lag() > 2*second {
-				t.Errorf("seed %d: the lane is still %v late", s.Seed, lag())
+			w.runUntil(8*second - ms)
+			if lag := w.lagOf(victim); lag > second {
+				t.Errorf("seed %d: over 5 s after the flood, blocks leave an honest lane %v behind", s.Seed, lag)
 			}
 		})
 	}
-	knownbug.Always(t, seen)
 }
 
-func TestALaneThatOverloadsTheOrderIsLeftOutUntilItIsNeeded(t *testing.T) {
+func TestAClientThatKeepsFramingOtherwiseForOneOperatorGetsNoLanePutOut(t *testing.T) {
 	t.Parallel()
-	direct(t, story(8*second), func(w *world) {
-		w.clients.stopped = true
-		w.runUntil(2 * second)
-		w.breakFrames(3)
-		w.runUntil(5 * second)
-		if lag := (w.trueTime() - w.judge.finalFrontier(3)).Duration(); lag < second {
-			t.Fatalf("blocks still take the lane, %v late", lag)
-		}
-		w.machines[2].end(Kill, 3*second)
-		w.runUntil(8*second - ms)
-		if lag := (w.trueTime() - w.judge.finalTime()).Duration(); lag > 2*second {
-			t.Fatalf("after a crash the feed trails by %v", lag)
-		}
-	})
+	for _, c := range []struct {
+		frameLength int
+		length      time.Duration
+	}{{1, 1500 * ms}, {pool.MaxRun, 4 * second}} {
+		direct(t, story(c.length+5*second), func(w *world) {
+			victim := w.genesis.Leaders[0]
+			w.runUntil(2 * second)
+			w.centreOn(victim)
+			w.flood(c.length, func(operator int, frame []pool.Item) [][]pool.Item {
+				if operator != victim {
+					return [][]pool.Item{frame}
+				}
+				return slices.Collect(slices.Chunk(backwardsOf(frame), c.frameLength))
+			})
+			w.runUntil(w.now + 2*second)
+			if lag, leader := w.lagOf(victim), w.status(victim).Consensus.Leader; lag > second || leader != victim {
+				t.Errorf("with frames of %d the lane of leader %d is %v behind, and operator %d leads", c.frameLength, victim, lag, leader)
+			}
+		})
+	}
 }
 
-// A client gets honest operator 3 put out, while in most runs operator 4 runs twice and lies. The
-// judge holds the run to every promise, and the honest lane is back within its first term.
-func TestAnHonestLaneThatAClientGetsPutOutCostsNoPromise(t *testing.T) {
+func TestALeaderThatBreaksUpFramesIsDeposedAndItsLaneLeftOutUntilItIsNeeded(t *testing.T) {
+	t.Parallel()
+	for _, singly := range []bool{true, false} {
+		direct(t, story(13*second), func(w *world) {
+			liar, last := w.genesis.Leaders[0], w.genesis.Leaders[4]
+			w.clients.stopped = true
+			w.runUntil(2 * second)
+			w.breakFrames(liar, singly)
+			w.runUntil(w.now + 2*second)
+			if lag, leader := w.lagOf(liar), w.status(last).Consensus.Leader; lag < second || leader == liar {
+				t.Fatalf("singly %v: blocks take the lane of operator %d, %v behind, and operator %d leads", singly, liar, lag, leader)
+			}
+			w.machines[last].end(Kill, 3*second)
+			w.runUntil(w.now + 3*second - ms)
+			if lag := (w.trueTime() - w.judge.finalTime()).Duration(); lag > 2*second {
+				t.Fatalf("singly %v: after a crash the feed trails by %v", singly, lag)
+			}
+		})
+	}
+}
+
+// Operator 3 is put out and then behaves, while in most runs operator 4 runs twice and lies. The
+// judge holds the run to every promise, and the lane is back after its first term.
+func TestALaneThatIsPutOutBesideALiarCostsNoPromise(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(3) {
-		s := story(24 * second)
+		s := story(30 * second)
 		if s.Lying = seed > 0; s.Lying {
 			s.Seed, s.Twins = seed, []int{4}
 		}
 		direct(t, s, func(w *world) {
+			// Single transactions are no offence while they are usual.
 			w.runUntil(2 * second)
-			w.breakFrames(3)
+			w.flood(100*ms, func(_ int, frame []pool.Item) [][]pool.Item { return [][]pool.Item{frame} })
 			w.runUntil(8 * second)
+			w.breakFrames(3, true)
+			w.runUntil(14 * second)
 			if lag := (w.trueTime() - w.judge.finalFrontier(3)).Duration(); !s.Lying && lag < second {
 				t.Fatalf("the lane was not put out, and is %v late", lag)
 			}
-			w.runUntil(23 * second)
+			w.runUntil(29 * second)
 			if lag := (w.trueTime() - w.judge.finalFrontier(3)).Duration(); lag > 2*second {
 				t.Errorf("seed %d: the lane is still %v late", seed, lag)
 			}

@@ -8,32 +8,83 @@ import (
 	"tidewater/protocol"
 )
 
-// strainedBlocks is how many blocks wait for the order when it is not keeping up.
-const strainedBlocks = 2
+// A lane can break up frames with no more entries than any other, as by listing each backwards, and
+// that triples the order's work. A client can make an honest lane do the same, by framing what it sends
+// there otherwise. Only the ledger shows it, and too late to prevent it. So an operator that finds its
+// own lane at it refuses clients for a while, and a lane is put out only if it goes on for longer than that takes.
+//
+// All times here are watermarks, or an operator that catches up would find every rate too high.
 
-type breaks [protocol.MaxOperators]budget.Meter
+// breakQuiet is how long a lane must keep within its rate for a spell of breaks to be over.
+const breakQuiet = maxLag
 
-// breakRate bounds the breaks in frames that one lane may make beyond the others. Any f lanes share
-// 50,000 a second, which add a third to the order's work in a burst.
-func (r *Replica) breakRate() budget.Rate {
-	perSecond := 50_000 / max(r.Genesis.F(), 3)
-	return budget.Rate{PerSecond: perSecond, Burst: perSecond}
+// breaks has two accounts for each lane. The ledger only estimates breaks, and each
+// operator's differently, so an operator stops at half of the rate for which its peers charge.
+type breaks [protocol.MaxOperators]struct{ half, full breakAccount }
+
+// breakAccount has the first and last times at which a lane was over a rate, in its latest spell.
+type breakAccount struct {
+	meter       budget.Meter
+	first, last protocol.Stamp
 }
 
-// chargeBreaks puts out the lanes that overload the order by breaking up frames: one such lane triples
-// its work. Clients can make an honest lane do that, by framing what they send it otherwise. So
-// nothing is charged while the order keeps up, nor for what more than f lanes do.
-func (r *Replica) chargeBreaks(breaks []int, watermark protocol.Stamp, waiting int) {
-	if breaks == nil || waiting < strainedBlocks {
+func (a *breakAccount) inSpell(now protocol.Stamp) bool {
+	return a.last > 0 && now-a.last <= breakQuiet
+}
+
+func (a *breakAccount) charge(perSecond int, now protocol.Stamp, count int) {
+	a.meter.Fine(budget.Rate{PerSecond: perSecond, Burst: perSecond}, now.Duration(), count)
+	if a.meter.Left(now.Duration()) {
 		return
 	}
-	now := watermark.Duration() // or an operator that catches up would find every rate too high
-	usual := slices.Sorted(slices.Values(breaks))[len(breaks)-1-r.Genesis.F()]
-	for lane, count := range breaks {
-		if excess := count - 2*usual; excess > 0 && lane != r.Self {
-			if r.breaks[lane].Fine(r.breakRate(), now, excess); !r.breaks[lane].Left(now) {
-				r.putOut(lane, standing.Burdened, "it breaks up frames, and the order cannot keep up")
-			}
+	if !a.inSpell(now) {
+		a.first = now
+	}
+	a.last = now
+}
+
+// breakRate bounds the breaks a second that one lane may make beyond the others. Any f
+// lanes share 50,000, which add a third to the order's work in a burst.
+func (r *Replica) breakRate() int { return 50_000 / max(r.Genesis.F(), 3) }
+
+// breakers counts the lanes that are in a spell at half the rate.
+func (r *Replica) breakers(now protocol.Stamp) (count int) {
+	for lane := range r.Genesis.N() {
+		if r.breaks[lane].half.inSpell(now) {
+			count++
 		}
 	}
+	return count
+}
+
+// chargeBreaks takes the ledger's count for a block. What more than f lanes do is a client's doing.
+func (r *Replica) chargeBreaks(counts []int, watermark protocol.Stamp) {
+	if counts == nil {
+		return
+	}
+	// An operator lists nothing from clients once its ledger trails by maxLag, and
+	// the order counts a break by the deadline.
+	patience := maxLag + r.seat.committee.Params.Deadline
+	usual := slices.Sorted(slices.Values(counts))[len(counts)-1-r.Genesis.F()]
+	for lane, count := range counts {
+		excess, b := count-2*usual, &r.breaks[lane]
+		if excess <= 0 {
+			continue
+		}
+		b.half.charge(r.breakRate()/2, watermark, excess)
+		b.full.charge(r.breakRate(), watermark, excess)
+		switch {
+		case r.breakers(watermark) > r.Genesis.F():
+			b.full.first = watermark
+		case lane != r.Self && b.full.last == watermark && watermark-b.full.first > patience:
+			r.putOut(lane, standing.Burdened, "it goes on breaking up frames")
+		}
+	}
+}
+
+// breaking reports whether the own lane must list nothing from clients, and only relay. A
+// client that picks on one operator after another cannot make more than 2f do that at once.
+func (r *Replica) breaking() bool {
+	now := r.chain.result.Time
+	return r.breaks[r.Self].half.inSpell(now) && r.breakers(now) <= 2*r.Genesis.F()
 }

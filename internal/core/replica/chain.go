@@ -188,7 +188,7 @@ func (r *Replica) order(s *step) bool {
 }
 
 func (r *Replica) noteOrdered(o *ledger.Ordered) {
-	r.chargeBreaks(o.Breaks, o.Watermark, r.chain.ordering-r.chain.ordered)
+	r.chargeBreaks(o.Breaks, o.Watermark)
 	r.examine(o.Losers)
 }
 

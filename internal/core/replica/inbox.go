@@ -30,7 +30,14 @@ func (r *Replica) receive(from int, p *lane.Packed) {
 	}
 	r.lanes.Note(&p.Header)
 	in := &r.inbox.senders[from]
-	if !r.lanes.Wanted(&p.Header, p.Hash) || !p.Confirmed() && !in.futile.Left(r.now.Since) {
+	if !r.lanes.Wanted(&p.Header, p.Hash) {
+		// So a lane stays out while it goes on. Only its author's link vouches for entries that are not checked.
+		if from == p.Lane && r.out(from) {
+			r.chargeEntries(&p.Header, p.Len(), p.Txs)
+		}
+		return
+	}
+	if !p.Confirmed() && !in.futile.Left(r.now.Since) {
 		return
 	}
 	if pushed := p.BodyBytes(); pushed > 0 && !in.pushed.Take(pushedRate, r.now.Since, pushed) {
@@ -100,6 +107,7 @@ func (r *Replica) keep(s *lane.Segment, bodies bool) {
 	}
 	r.recorder.Segment(s, bodies)
 	r.lanes.Add(s)
+	r.chargeEntries(&s.Header, len(s.Entries), s.Txs)
 	r.grown = true
 }
 

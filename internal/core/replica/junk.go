@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/core/standing"
@@ -18,13 +20,19 @@ const (
 	// Every so many tries to relay a run, whoever was asked for its bodies before
 	// the last but one of them is withholding them.
 	withheldAfter = 6
+	withheldFor   = (withheldAfter - 2) * relayRetry
 )
 
 // Past junkRate a lane is put out. An honest lane lists no forgery and has every
 // body, but its bodies can be late.
 var junkRate = budget.Rate{PerSecond: 100, Burst: 1 << 14}
 
-type junk [protocol.MaxOperators]budget.Meter
+type junk [protocol.MaxOperators]struct {
+	meter budget.Meter
+	// overdue counts the charges for late bodies that were put off, less those that it has made up for.
+	overdue       int
+	supplyingTill time.Duration
+}
 
 // blameForgers charges a run's listers for what its check has found.
 func (r *Replica) blameForgers(run *pool.Run) {
@@ -61,16 +69,35 @@ func (r *Replica) blameWithholders(run *pool.Run) {
 	if run.Listers.Len() > r.Genesis.F() || r.resuming() { // after an outage the lister may not be up yet
 		return
 	}
-	for lane := range r.wants.AskedBefore(lack{run.Name(), true}, r.now.Since-(withheldAfter-2)*relayRetry).All() {
-		if run.Listers.Has(lane) {
+	for lane := range r.wants.AskedBefore(lack{run.Name(), true}, r.now.Since-withheldFor).All() {
+		switch {
+		case !run.Listers.Has(lane):
+		case r.mayBeBusy(lane):
+			r.junk[lane].overdue += len(run.Txs)
+		default:
 			r.blame(lane, len(run.Txs), standing.Burdened, "it lists transactions and does not give their bodies")
 		}
 	}
 }
 
+// mayBeBusy reports whether load can account for a peer's late bodies: it is giving others, or is not known
+// to have read the request, as when either end lags. An honest lane is owed for no more than it has room for.
+func (r *Replica) mayBeBusy(lane int) bool {
+	j := &r.junk[lane]
+	unread := r.lanes.ReadUntil(lane) < r.now.Clock-protocol.SpanOf(withheldFor)
+	return (unread || r.now.Since < j.supplyingTill) && j.overdue < ledger.MaxRoom(r.Genesis)
+}
+
+// creditBodies notes that a peer has given so many bodies that this node lacked.
+func (r *Replica) creditBodies(lane, txs int) {
+	if j := &r.junk[lane]; txs > 0 {
+		j.overdue, j.supplyingTill = max(j.overdue-txs*relayTries/withheldAfter, 0), r.now.Since+withheldFor
+	}
+}
+
 // blame charges a lane for junk, and reports whether it is past junkRate.
 func (r *Replica) blame(lane, txs int, offence standing.Offence, reason string) bool {
-	if r.junk[lane].Take(junkRate, r.now.Since, txs) {
+	if r.junk[lane].meter.Take(junkRate, r.now.Since, txs) {
 		return false
 	}
 	r.putOut(lane, offence, reason)

@@ -64,7 +64,7 @@ func TestForgeriesUseUpALanesRelaysLongBeforeGoodTransactionsWould(t *testing.T)
 		for _, tx := range run.Txs {
 			tx.Check.Settle(verdict)
 		}
-		b.junk[lister].Fine(junkRate, 0, junkRate.Burst)
+		b.junk[lister].meter.Fine(junkRate, 0, junkRate.Burst)
 		for ; b.relay.allowed[lister].Take(b.relayRate(), 0, len(run.Txs)); txs += len(run.Txs) {
 			b.blameForgers(run)
 		}

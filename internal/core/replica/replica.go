@@ -142,6 +142,7 @@ type Replica struct {
 	turns   turns
 	sweep   sweep
 	junk    junk
+	entries entries
 	breaks  breaks
 	chain   chain
 	joining joining

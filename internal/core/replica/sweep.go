@@ -124,7 +124,7 @@ func (r *Replica) moveSweep() {
 			}
 		case !r.mayRelay(tx, s.lonely):
 			continue
-		case len(kept) == 0 && r.own.room > 0 && r.mayList():
+		case len(kept) == 0 && r.own.room > 0 && r.mayList() && r.affordsEntry(1):
 			r.counts.Relayed += uint64(r.list(r.pool.Single(tx), r.now.Clock, pool.Stubs, func(int) bool { return false }))
 			continue
 		}

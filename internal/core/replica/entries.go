@@ -1,0 +1,118 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/pool"
+	"tidewater/internal/core/standing"
+	"tidewater/protocol"
+)
+
+// The voter and the order pay for each entry of each lane, so a lane that lists frames as single
+// transactions can cost more than all the rest. A lane may have entryFactor times the middle lane's entries
+// for each transaction. Any more are a debt, which time repays. Neither load nor lag changes that share.
+// An honest lane keeps its own debt low, and so is never put out for it.
+const (
+	entryFactor = 2
+	// A lane is put out at maxEntryDebt, which takes the voter about a tick.
+	maxEntryDebt = 1 << 15
+	ownEntryDebt = maxEntryDebt * 3 / 4
+	// entryRepayment is how much of a debt each second repays.
+	entryRepayment = 5000
+	// A lane's share is a mean over about shareTxs transactions. So when
+	// traffic changes, the middle lane follows before the first has much debt.
+	shareTxs = maxEntryDebt / 8
+)
+
+// entries accounts for every lane's entries.
+type entries struct {
+	lanes [protocol.MaxOperators]entryAccount
+	// usual is the middle lane's share, or zero until most have listed something.
+	usual float64
+	// peaks has the highest usual share in this period of maxLag, and in the one before.
+	// A peer's lane is judged by those, since it may be that much later than the middle one.
+	peaks  [2]float64
+	peakAt time.Duration
+}
+
+type entryAccount struct {
+	share float64 // entries for each transaction
+	txs   int     // that the share is of
+	debt  float64
+	// repaid is by the lane's own stamps, so segments that a link held up are no burst.
+	repaid protocol.Stamp
+}
+
+func (a *entryAccount) debtAt(now protocol.Stamp) float64 {
+	return max(a.debt-entryRepayment*max(now-a.repaid, 0).Duration().Seconds(), 0)
+}
+
+func (a *entryAccount) charge(now protocol.Stamp, excess float64) {
+	a.debt, a.repaid = min(max(a.debtAt(now)+excess, 0), maxEntryDebt), max(a.repaid, now)
+}
+
+// excessOf returns the entries beyond what a usual share allows, which may be negative.
+func excessOf(entries, txs int, usual float64) float64 {
+	if usual == 0 {
+		return 0
+	}
+	return float64(entries) - entryFactor*usual*float64(txs)
+}
+
+// chargeEntries takes each segment once: as it is stored, or as it is passed over because its lane is out.
+func (r *Replica) chargeEntries(h *lane.Header, entries, txs int) {
+	if txs == 0 {
+		return
+	}
+	e := &r.entries
+	a := &e.lanes[h.Lane]
+	a.share += (float64(entries) - a.share*float64(txs)) / float64(a.txs+txs)
+	a.txs = min(a.txs+txs, shareTxs)
+	e.findUsual(r.Genesis.N(), r.now.Since)
+	if h.Lane == r.Self {
+		return // see chargeOwnEntry
+	}
+	a.charge(min(h.Frontier, r.now.trueClock()), excessOf(entries, txs, max(e.peaks[0], e.peaks[1])))
+	if a.debt == maxEntryDebt {
+		r.putOut(h.Lane, standing.Burdened, "it lists frames in far more entries than most lanes")
+	}
+}
+
+func (e *entries) findUsual(n int, now time.Duration) {
+	var room [protocol.MaxOperators]float64
+	shares := room[:n]
+	for i := range shares {
+		shares[i] = e.lanes[i].share
+	}
+	slices.Sort(shares)
+	if now-e.peakAt > maxLag.Duration() {
+		e.peaks, e.peakAt = [2]float64{0, e.peaks[0]}, now
+	}
+	e.usual = shares[n/2]
+	e.peaks[0] = max(e.peaks[0], e.usual)
+}
+
+func (r *Replica) chargeOwnEntry(run *pool.Run) {
+	r.entries.lanes[r.Self].charge(r.now.Clock, excessOf(1, len(run.Txs), r.entries.usual))
+}
+
+// affordsEntry reports whether the own lane may have another entry of so many transactions.
+func (r *Replica) affordsEntry(txs int) bool {
+	return r.entries.lanes[r.Self].debtAt(r.now.Clock) < ownEntryDebt || excessOf(1, txs, r.entries.usual) <= 0
+}
+
+// affordsRun is affordsEntry for what list would make of a run.
+func (r *Replica) affordsRun(run *pool.Run, skip func(int) bool) bool {
+	if r.affordsEntry(1) {
+		return true
+	}
+	fresh := 0
+	for i, tx := range run.Txs {
+		if !tx.Listed && !tx.Done && !skip(i) {
+			fresh++
+		}
+	}
+	return fresh == 0 || fresh == len(run.Txs) && r.affordsEntry(fresh)
+}

@@ -1,0 +1,108 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+const segmentEvery = 20 * time.Millisecond
+
+// listAll has every lane list so many transactions in each segment for a while, in the entries that count gives.
+func (b *bench) listAll(length time.Duration, txs int, count func(lane int) int) {
+	for end := b.now.Since + length; b.now.Since < end; {
+		b.now.Since, b.now.Clock = b.now.Since+segmentEvery, b.now.Clock+protocol.SpanOf(segmentEvery)
+		b.lanes.SetTime(b.now.Time)
+		for l := range b.Genesis.N() {
+			b.chargeEntries(&lane.Header{Lane: l, Frontier: b.now.Clock}, count(l), txs)
+		}
+	}
+}
+
+// singly gives some lanes an entry for each transaction, and the others one for four.
+func singly(txs int, lanes ...int) func(int) int {
+	return func(lane int) int {
+		if slices.Contains(lanes, lane) {
+			return txs
+		}
+		return txs / 4
+	}
+}
+
+func (b *bench) lanesOut() (out []int) {
+	for lane := range b.Genesis.N() {
+		if b.out(lane) {
+			out = append(out, lane)
+		}
+	}
+	return out
+}
+
+func TestLanesThatListSinglyArePutOutBeforeAnyBacklog(t *testing.T) {
+	for name, c := range map[string]struct {
+		txs         int
+		length      time.Duration
+		singly, out []int
+	}{
+		"f liars at 150,000 tx/s":   {3000, 500 * time.Millisecond, []int{3, 7}, []int{3, 7}},
+		"a light load":              {160, time.Minute, []int{3, 7}, nil},
+		"clients that send singles": {8000, time.Minute, []int{0, 1, 2, 3, 4, 5, 6, 7, 8}, nil},
+	} {
+		b := newBench(t)
+		b.listAll(5*time.Second, 100, singly(100))
+		b.listAll(c.length, c.txs, singly(c.txs, c.singly...))
+		if out := b.lanesOut(); !slices.Equal(out, c.out) {
+			t.Errorf("%s: out %v, want %v", name, out, c.out)
+		}
+	}
+}
+
+func TestALaneThatIsLateWithWhatAllListedSinglyIsNotPutOut(t *testing.T) {
+	b := newBench(t)
+	b.listAll(3*time.Second, 8000, singly(8000, 0, 1, 2, 3, 4, 5, 6, 7))
+	b.listAll(maxLag.Duration(), 8000, singly(8000, 8))
+	if b.out(8) {
+		t.Error("it is out")
+	}
+}
+
+func TestALaneStaysOutWhileItGoesOnListingSingly(t *testing.T) {
+	b := newBench(t)
+	b.listAll(time.Second, 3000, singly(3000, 3))
+	var singles []*pool.Run
+	for _, tx := range madeUp(0).Txs {
+		singles = append(singles, pool.NewRun([]*pool.Tx{tx}))
+	}
+	for range 300 {
+		b.listAll(4*segmentEvery, 0, singly(0))
+		b.hear(3, pool.Short, singles...)
+	}
+	if !b.out(3) || b.lanes.Latest(3) != nil || len(b.inbox.queues) > 0 {
+		t.Fatalf("after %v it is out: %v, with %d queues", b.now.Since, b.out(3), len(b.inbox.queues))
+	}
+	b.listAll(15*time.Second, 3000, singly(3000))
+	if b.out(3) {
+		t.Error("it is out long after it stopped")
+	}
+}
+
+func TestAnOperatorRefusesSinglesBeforeItsPeersWouldPutItOut(t *testing.T) {
+	b := newBench(t).ready()
+	b.listAll(time.Second, 3000, singly(3000))
+	b.entries.lanes[b.Self].charge(b.now.Clock, ownEntryDebt)
+	frame := []pool.Item{signedItem(t, b.Genesis, 2), signedItem(t, b.Genesis, 3), signedItem(t, b.Genesis, 4)}
+	b.read(Frame{Items: []pool.Item{b.frame}})
+	b.read(Frame{Items: frame, Refused: []bool{true, false, false}})
+	b.hear(1, pool.Bodies, pool.Draft(signedItem(t, b.Genesis, 5)))
+	if listed := b.own.writer.Unsealed(); listed > 0 {
+		t.Fatalf("it listed %d singly", listed)
+	}
+	b.read(Frame{Items: frame})
+	if listed := b.own.writer.Unsealed(); listed != len(frame) {
+		t.Errorf("it listed %d of a whole frame", listed)
+	}
+}

@@ -1,0 +1,30 @@
+package replica
+
+import (
+	"testing"
+
+	"tidewater/internal/core/ledger"
+	"tidewater/protocol"
+)
+
+func TestALaneWhoseBodiesMayBeLateFromLoadIsNotPutOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		load func(*bench)
+		out  bool
+	}{
+		"it has not read the request": {func(b *bench) { b.now.Clock = protocol.Second }, false},
+		"it is giving others":         {func(b *bench) { b.creditBodies(1, 1) }, false},
+		"it owes more than it has room for": {func(b *bench) {
+			b.now.Clock, b.junk[1].overdue = protocol.Second, ledger.MaxRoom(b.Genesis)
+		}, true},
+	} {
+		b := withholding(t, 1)
+		for range relayTries + 1 {
+			c.load(b)
+			b.pass(relayRetry)
+		}
+		if b.out(1) != c.out {
+			t.Errorf("%s: out %v", name, b.out(1))
+		}
+	}
+}
