@@ -181,10 +181,10 @@ func (c *runCommand) playAndJudge(ctx context.Context, s *scene.Scene, operators
 		}
 	}
 	// One that was restarted just before the end must first catch up. One that was caught
-	// lying is left out of blocks for a minute or more, and rightly says that it is not ready.
+	// lying is left out of blocks for 15 s or more, and rightly says that it is not ready.
 	var caught []int
 	for _, fault := range s.Workload.Faults {
-		if fault.Kind == workload.Equivocate || fault.Kind == workload.Flood {
+		if fault.Lying() && fault.Kind != workload.Withhold {
 			caught = append(caught, fault.Operators...)
 		}
 	}
