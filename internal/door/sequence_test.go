@@ -303,9 +303,9 @@ func TestAnExpiredCallHoldsItsStreamForAsLongAsItMayBeRelayed(t *testing.T) {
 func TestALateFeedShortensTheWaitForATurn(t *testing.T) {
 	r := newRig(t, nil)
 	w := r.dialOrdered()
-	r.lag = 1500 * time.Millisecond
 	w.submitInVain(r.call(1))
 	w.submit(r.call(2))
+	r.lag = 3 * time.Second
 	r.wait(1200 * time.Millisecond)
 	r.take()
 	if r.expectAdmitted(); w.refused(protocol.CodeBusy) != 1 {
@@ -338,4 +338,15 @@ func TestAStreamThatReleasesNothingIsClosed(t *testing.T) {
 	if r.expectAdmitted(); !w.closed {
 		t.Error("it is still open")
 	}
+}
+
+func TestAReadyNodeCutsNoWaitShort(t *testing.T) {
+	r := newRig(t, nil)
+	w, order, cancel := r.dialOrdered(), r.call(1), r.call(2)
+	r.lag = 1900 * time.Millisecond
+	w.submitInVain(order)
+	w.submit(cancel)
+	r.idle(1500 * time.Millisecond)
+	w.release(order)
+	r.expectAdmitted(cancel)
 }

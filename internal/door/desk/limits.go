@@ -103,6 +103,8 @@ const (
 	refusedWatch = 5 * protocol.Second
 	// maxTurnWait is how long a frame waits behind a refusal. It outlasts the second that a client gives a silent operator.
 	maxTurnWait = 2 * time.Second
+	// maxTurnLag bounds that wait and the feed's lag together. A ready node cuts no wait short, since that would waste an admission.
+	maxTurnLag = maxTurnWait + readyLag
 	// holePatience is how many heartbeats a hole at a cursor is waited for. A page
 	// that comes in parts leaves one for a moment.
 	holePatience = 4

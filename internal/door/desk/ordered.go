@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/door/admit"
 	"tidewater/internal/door/inorder"
 	"tidewater/internal/door/seam"
 	"tidewater/protocol"
@@ -283,7 +282,7 @@ func (j *judge) review(complete time.Duration) {
 
 func (j *judge) reviewQueue(c *Client, complete time.Duration) {
 	// A wait counts as lag, or what was admitted might not be final in time.
-	patience := min(maxTurnWait, admit.MaxLag-j.desk.lateness(j.state))
+	patience := min(maxTurnWait, maxTurnLag-j.desk.lateness(j.state))
 	c.ordered.read = max(c.ordered.read, complete)
 	c.ordered.Review(inorder.Review[*Frame]{Lapsed: j.state.lapsed(), Stale: j.now - patience, Pass: j.pass, Refuse: j.giveUp})
 	j.sendRefusals(c)

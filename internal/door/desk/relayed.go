@@ -10,7 +10,7 @@ import (
 // Once the lane has a refused transaction from a peer, nothing need wait for it. The client's
 // Release comes only after the receipt, which in an overload is several times later.
 
-// maxRelayed bounds what is noted between two ticks. The rest is left to the clients.
+// maxRelayed bounds what is noted between two batches or ticks. The rest is left to the clients.
 const maxRelayed = 1 << 15
 
 // relayed has a lock of its own, so that the voting goroutine never waits for a batch to be judged.
@@ -31,15 +31,13 @@ func (d *Desk) Relayed(id protocol.ID) {
 	}
 }
 
-// liftRelayed leaves it to each line's next batch to pass on what may now go.
+// liftRelayed leaves it to each line's next batch to pass on what may now go. It needs the desk's lock.
 func (d *Desk) liftRelayed() {
 	d.relayed.mu.Lock()
 	ids := d.relayed.ids
 	d.relayed.ids = nil
 	d.relayed.mu.Unlock()
 
-	d.mu.Lock()
-	defer d.mu.Unlock()
 	d.queues.Lift(ids)
 	d.relayed.wanted.Store(d.queues.Bytes() > 0)
 }
