@@ -21,6 +21,7 @@ const (
 	PurposeTimeout Purpose = 4
 	PurposeRejoin  Purpose = 5
 	PurposeApprove Purpose = 6
+	PurposeEdition Purpose = 7
 )
 
 // Vote is one operator's signature.

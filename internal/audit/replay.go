@@ -6,12 +6,16 @@ import (
 
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/core/rules"
 	"tidewater/internal/store/history"
 	"tidewater/protocol"
 )
 
 // replay recomputes one block. The feed is known to reach size.
 func (a *auditor) replay(b history.Block, size uint64) error {
+	if err := rules.Known.Check(b.Block); err != nil {
+		return err
+	}
 	ordered := a.orderer.Order(ledger.Input{Block: b.Block, Segments: b.Segments})
 	unplaced, err := a.judge(ordered, size)
 	if err != nil {

@@ -6,7 +6,7 @@ import (
 	"strings"
 
 	"tidewater/internal/config"
-	"tidewater/internal/core/ledger"
+	"tidewater/internal/core/rules"
 	"tidewater/internal/net/doorlink"
 	"tidewater/internal/net/peer"
 	"tidewater/internal/release"
@@ -23,6 +23,6 @@ func (*versionCommand) Run(out *console) error {
 	commit := strings.NewReplacer("unknown", "unknown (build in a git checkout, with -buildvcs=true)", "+changes", " with uncommitted changes").Replace(release.Commit())
 	fmt.Fprintf(out.out, "commit   %s\nbuilt    %s %s/%s\n", commit, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 	fmt.Fprintf(out.out, "formats  protocol %d, peer %d, ledger %d, log %d, archive %d, reports %d, card %d, door link %d, data %d\n",
-		protocol.Version, peer.Version, ledger.Edition, wal.FormatVersion, archive.FormatVersion, history.Version, config.CardVersion, doorlink.Version, owner.Version)
+		protocol.Version, peer.Version, rules.Known.Newest(), wal.FormatVersion, archive.FormatVersion, history.Version, config.CardVersion, doorlink.Version, owner.Version)
 	return nil
 }

@@ -32,6 +32,9 @@ type Tip struct {
 type Block struct {
 	View, Height uint64
 	Parent       protocol.Hash
+	// Edition says by which rules the block is ordered. It is zero on a network that
+	// began before blocks named them, until its operators approve one.
+	Edition protocol.Edition
 	// Cut has one tip for each operator.
 	Cut []Tip
 	// Next is nil unless the block is a seam, or the echo of one.
@@ -70,6 +73,9 @@ func (b *Block) Rank() Rank { return Rank{b.View, b.Height} }
 
 func (b *Block) size() int {
 	size := blockHeaderSize + len(b.Cut)*tipSize
+	if b.Edition != 0 {
+		size += 2
+	}
 	if b.Next != nil {
 		size += len(b.Next.Append(nil))
 	}
@@ -78,7 +84,7 @@ func (b *Block) size() int {
 
 // Append appends the block's binary form to out.
 func (b *Block) Append(out []byte) []byte {
-	out = append(append(b.Rank().append(out), b.Parent[:]...), byte(len(b.Cut)))
+	out = append(b.Edition.Append(append(b.Rank().append(out), b.Parent[:]...)), byte(len(b.Cut)))
 	count := len(out) - 1
 	for i := range b.Cut {
 		tip := &b.Cut[i]
@@ -94,7 +100,7 @@ func (b *Block) Append(out []byte) []byte {
 
 // ReadBlock reads what Block.Append wrote. The caller checks r for errors.
 func ReadBlock(r *protocol.Reader) *Block {
-	b := &Block{View: r.Uint64(), Height: r.Uint64(), Parent: r.Hash()}
+	b := &Block{View: r.Uint64(), Height: r.Uint64(), Parent: r.Hash(), Edition: r.Edition()}
 	count := r.Uint8()
 	b.Cut = make([]Tip, r.Fit(uint64(count&^nextFlag), tipSize, protocol.MaxOperators))
 	if len(b.Cut) < protocol.MinOperators {

@@ -34,6 +34,14 @@ func (b *Block) Handover(c *protocol.Certificate) *protocol.Handover {
 	return &protocol.Handover{Committee: b.Next.Committee, Block: b.sum(), Certificate: c}
 }
 
+// NextEdition returns the Edition of the blocks that are ordered after b. It never falls.
+func (b *Block) NextEdition() protocol.Edition {
+	if b.Next == nil {
+		return b.Edition
+	}
+	return max(b.Edition, b.Next.Edition)
+}
+
 // ends reports whether b leaves a view nothing to add but an echo.
 func (b *Block) ends(view uint64) bool {
 	return b.Next != nil && protocol.TermOfView(b.View) == protocol.TermOfView(view)

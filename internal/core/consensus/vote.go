@@ -160,6 +160,8 @@ func (m *Machine) check(parent, b *Block) Verdict {
 	switch {
 	case !m.ofTerm(parent.View) && b.Parent != startOf(m.committee).Block:
 		return Invalid // or a leader could begin its term on an echo
+	case b.Edition != parent.Edition:
+		return Invalid
 	case !parent.ends(b.View):
 		return m.host.Check(parent, b)
 	case b.echoes(parent):

@@ -11,6 +11,9 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"tidewater/internal/core/rules"
+	"tidewater/protocol"
 )
 
 var crowds = []crowd{
@@ -86,8 +89,8 @@ func benchmarkCrowd(b *testing.B, c crowd) {
 				}
 			}
 		}
-		if ordered.Naming != 1 || editionOf(ordered.Block) != 5 {
-			b.Fatalf("the blocks are of edition %d with naming %d, which no new network makes", editionOf(ordered.Block), ordered.Naming)
+		if ordered.Naming != 1 || ordered.Rules != rules.Known[protocol.BaseEdition-1] {
+			b.Fatalf("the blocks have the rules %+v with naming %d, which no new network makes", ordered.Rules, ordered.Naming)
 		}
 		stats := orderer.rule.Stats()
 		b.ReportMetric(float64(stats.Searches)/float64(stats.Output), "searches/tx")

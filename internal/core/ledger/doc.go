@@ -21,6 +21,7 @@ package ledger
 
 import (
 	"tidewater/internal/core/order"
+	"tidewater/internal/core/rules"
 	"tidewater/protocol"
 )
 
@@ -51,6 +52,8 @@ func MaxLonely(g *protocol.Genesis) int { return 5 << 18 / max(g.F(), 5) }
 // Config is what both stages are built from.
 type Config struct {
 	Genesis *protocol.Genesis
+	// Rules is nil outside tests. Every block must have passed its Check.
+	Rules rules.Book
 	// Trace, if set, is told of each cycle that the rule breaks. It may only read.
 	Trace func(*order.Order, order.Cycle)
 

@@ -1,45 +1,13 @@
 package ledger
 
 import (
-	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/order"
 	"tidewater/protocol"
 )
 
-// Edition is the latest edition of the rule. The second brought bars, and the third changed the
-// order's weights and valve. The fourth counts by ID and closes batches under the open valve: see Naming.
-// The fifth abandons lonely IDs on a quiet network too.
-const Edition = 5
-
-// The releases of earlier editions started lanes at these heights.
-const secondEditionHeight, thirdEditionHeight = 1 << 48, 1 << 49
-
 // turn is the most of one lane's reports that the first edition reads in a row.
 const turn = 256
-
-// editionOf says by which edition a block is ordered, but gives 3 for the fourth. Each begins for
-// good once n-f lanes have started under it, since a tip's height never falls.
-func editionOf(b *consensus.Block) int {
-	lacks := func(began func(height uint64) bool) bool {
-		below := 0
-		for _, tip := range b.Cut {
-			if !began(tip.Height) {
-				below++
-			}
-		}
-		return below > len(b.Cut)/4
-	}
-	for i, start := range []uint64{secondEditionHeight, thirdEditionHeight} {
-		if lacks(func(height uint64) bool { return height >= start }) {
-			return i + 1
-		}
-	}
-	if lacks(lane.Upgraded) {
-		return 3
-	}
-	return 5
-}
 
 // readFirstEdition replays a block of the first release, which had no bars and skipped new references
 // at a cap. It reports the entries one by one, since who meets the cap depends on the turns.

@@ -4,36 +4,11 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater/internal/core/consensus"
-	"tidewater/internal/core/lane"
 	"tidewater/protocol"
 )
 
-func TestLiarsCanNeitherStartNorDelayAnEdition(t *testing.T) {
-	for _, c := range []struct {
-		from, to      uint64
-		before, after int
-	}{
-		{7, secondEditionHeight, 1, 2},
-		{7, thirdEditionHeight, 1, 3},
-		{secondEditionHeight, thirdEditionHeight, 2, 3},
-		{7, lane.EditionHeight, 1, 5},
-		{thirdEditionHeight, lane.EditionHeight, 3, 5},
-		{1<<50 + thirdEditionHeight, 1<<50 + lane.EditionHeight, 3, 5},
-	} {
-		b := &consensus.Block{Cut: slices.Repeat([]consensus.Tip{{Height: c.from}}, 9)}
-		for upgraded := range b.Cut {
-			want := c.before
-			if upgraded >= 7 {
-				want = c.after
-			}
-			if got := editionOf(b); got != want {
-				t.Errorf("with %d of 9 lanes moved from %d to %d, the edition is %d", upgraded, c.from, c.to, got)
-			}
-			b.Cut[upgraded].Height = c.to
-		}
-	}
-}
+// The releases of earlier editions started lanes at these heights.
+const secondEditionHeight, thirdEditionHeight = 1 << 48, 1 << 49
 
 // The same cycle is planted before and after the upgrade. Lane 0 lies against a victim who leads by 3 ms,
 // and four lanes dissent from each other edge, which has a lead of 16 ms.

@@ -37,12 +37,19 @@ func (n Naming) pick(ref *protocol.Ref, id *protocol.ID) *protocol.Ref {
 // Naming returns that of the block last ordered or restored.
 func (o *Orderer) Naming() Naming { return o.naming }
 
-// beginNaming sets the Naming if a block has any segment with stubs. No earlier release takes such a
-// segment, and the watermark cannot go on without them, so liars can neither start nor delay it.
-func (o *Orderer) beginNaming(in Input) {
-	if !slices.ContainsFunc(slices.Concat(in.Segments...), func(s *lane.Segment) bool { return s.ByID }) {
-		return
-	}
+// hasStubs reports whether a block has any segment with stubs. No release before the Naming takes such
+// a segment, and the watermark cannot go on without them, so liars can neither start nor delay it.
+func (in Input) hasStubs() bool {
+	return slices.ContainsFunc(slices.Concat(in.Segments...), func(s *lane.Segment) bool { return s.ByID })
+}
+
+// PastReferences reports whether nothing that is known by its reference is pending or unexpired.
+// It then holds at every later checkpoint too.
+func (c *Checkpoint) PastReferences() bool {
+	return c.naming != 0 && c.horizon >= protocol.Stamp(c.naming)
+}
+
+func (o *Orderer) beginNaming() {
 	// No liar can raise the (f+1)-th highest frontier. It is zero on a new network.
 	o.naming = 1
 	if frontier := slices.Sorted(slices.Values(o.frontiers))[3*o.config.Genesis.F()]; frontier > 0 {

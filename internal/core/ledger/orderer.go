@@ -11,6 +11,7 @@ import (
 	"tidewater/internal/core/order"
 	"tidewater/internal/core/order/simd"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/core/rules"
 	"tidewater/protocol"
 )
 
@@ -24,6 +25,7 @@ type Input struct {
 // Ordered is what the ordering rule made of one block.
 type Ordered struct {
 	Block     *consensus.Block
+	Rules     rules.Rules
 	Watermark protocol.Stamp
 	Naming    Naming
 	// Txs is the block's output in order, with each ID's Contenders together. Where several
@@ -117,32 +119,31 @@ func (o *Orderer) Order(in Input) *Ordered {
 		panic(fmt.Sprintf("ledger: block %d does not extend the block last ordered", in.Block.Height))
 	}
 	o.head = in.Block.Hash()
-	out := &Ordered{Block: in.Block}
+	out := &Ordered{Block: in.Block, Rules: o.config.Rules.Of(in.Block, o.naming != 0 || in.hasStubs())}
 	before := o.rule.Watermark()
 	o.tendNotes(in.Block.Height)
-	if o.naming == 0 {
-		o.beginNaming(in)
+	if out.Rules.ByID && o.naming == 0 {
+		o.beginNaming()
 	}
-	edition := editionOf(in.Block)
-	if edition == 1 {
-		o.readFirstEdition(o.skipNameless(in.Segments, out), out)
-	} else {
+	if out.Rules.Bars {
 		o.read(o.skipNameless(o.enforceBars(in.Segments, out), out), out)
+	} else {
+		o.readFirstEdition(o.skipNameless(in.Segments, out), out)
 	}
 	o.settleClaims()
 	out.Naming, out.Breaks = o.naming, o.countBreaks()
 
 	params := o.paramsOf(in.Block)
 	o.rule.SetWaits(params.Hold, params.Deadline)
-	o.rule.SetOldRule(edition < 3)
-	o.rule.SetOwesAll(o.naming == 0)
+	o.rule.SetOldRule(!out.Rules.WeighsSites)
+	o.rule.SetOwesAll(!out.Rules.ByID)
 	o.output = o.rule.Advance(o.frontiers, o.output[:0])
 	out.Watermark, out.floor, out.Survey = o.rule.Watermark(), o.rule.Floor(), o.rule.Survey()
 	out.Txs, out.closes = make([]*pool.Tx, 0, len(o.output)), make([]bool, 0, len(o.output))
 	for outputs := range slices.Chunk(o.output, warmSpan) {
 		o.emit(outputs, out)
 	}
-	if edition >= 5 {
+	if out.Rules.CountsTime {
 		o.outputs += o.outputsFor(out.Watermark-before, params.Tick)
 	}
 	if TakesCheckpoint(before, out.Watermark) {

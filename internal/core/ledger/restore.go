@@ -27,6 +27,9 @@ type Resolver func(pool.Item) *pool.Tx
 // window only if the checkpoint's is not empty, and resolve once for each pending
 // copy, so the genesis checkpoint needs neither.
 func Restore(config Config, c *Checkpoint, window Window, resolve Resolver) (*Orderer, *Sealer, error) {
+	if err := config.Rules.Check(c.Block); err != nil {
+		return nil, nil, err
+	}
 	config.maxLonely = cmp.Or(config.maxLonely, MaxLonely(config.Genesis))
 	config.patience = cmp.Or(config.patience, patience)
 	config.turn = cmp.Or(config.turn, turn)

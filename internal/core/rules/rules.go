@@ -1,0 +1,85 @@
+// Package rules says by which rules each block is ordered. Other packages read
+// the switches of Rules, and never compare editions.
+//
+// To add an edition, add its switches to Rules and its row to Known.
+package rules
+
+import (
+	"fmt"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/protocol"
+)
+
+// Rules are the switches of one edition.
+type Rules struct {
+	// Bars stop the count of a lane that lists too many lonely IDs. Without them its new references are skipped.
+	Bars bool
+	// WeighsSites gives the order its weights for dissenters, and charges its valve for depth.
+	WeighsSites bool
+	// ByID sets the ledger's Naming, and lets batches close under the open valve.
+	ByID bool
+	// CountsTime abandons lonely IDs on a quiet network too.
+	CountsTime bool
+
+	// DataVersion is the least version of a data folder that holds a block which names the edition.
+	DataVersion int
+}
+
+// Book holds the rules of each edition, from the first. A nil Book stands for Known.
+type Book []Rules
+
+// Known is this release's book. A released row never changes.
+var Known = Book{
+	{},
+	{Bars: true},
+	{Bars: true, WeighsSites: true},
+	{Bars: true, WeighsSites: true, ByID: true},
+	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, DataVersion: 5},
+}
+
+func (k Book) rows() Book {
+	if k == nil {
+		return Known
+	}
+	return k
+}
+
+// Newest returns the edition on which a new network starts.
+func (k Book) Newest() protocol.Edition { return protocol.Edition(len(k.rows())) }
+
+// Newer reports whether the book has an edition after this one.
+func (k Book) Newer(than protocol.Edition) bool { return k.Newest() > than }
+
+// Of returns the rules of a block that has passed Check. If the block names no edition,
+// they depend on stubs: whether it or an earlier block has a segment with stubs.
+func (k Book) Of(b *consensus.Block, stubs bool) Rules {
+	if b.Edition != 0 {
+		return k.rows()[b.Edition-1]
+	}
+	rules := k.rows()[editionOfCut(b.Cut)-1]
+	rules.ByID = stubs
+	return rules
+}
+
+// Check fails if a block is ordered by an edition that the book lacks, or is the seam to one.
+func (k Book) Check(b *consensus.Block) error { return Knows(k.Newest(), b.NextEdition()) }
+
+// Knows fails if an edition is too new for a release whose book ends at newest.
+func Knows(newest, edition protocol.Edition) error {
+	if edition > newest {
+		return fmt.Errorf("edition %d of the rules needs a later release of tidewater: this one knows them up to edition %d", edition, newest)
+	}
+	return nil
+}
+
+// DataVersion returns the least version of a data folder that holds a block, or zero if any will do.
+func (k Book) DataVersion(b *consensus.Block) int {
+	if b.NextEdition() == 0 {
+		return 0
+	}
+	return k.rows()[min(b.NextEdition(), k.Newest())-1].DataVersion
+}
+
+// After returns the edition that a network has after a block, or reaches with no approval.
+func After(b *consensus.Block) protocol.Edition { return max(b.NextEdition(), protocol.BaseEdition) }
