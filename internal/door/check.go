@@ -36,6 +36,9 @@ type Batch struct {
 // unchecked is the code of an item that follows a forgery. It gets no answer.
 const unchecked = protocol.Code(255)
 
+// Len returns the number of transactions to be checked.
+func (b *Batch) Len() int { return b.count }
+
 // full leaves room for one more frame of any size within the seam's limits.
 func (b *Batch) full(size int) bool {
 	return b.count >= size || len(b.frames) >= seam.MaxEvents || b.ids > seam.MaxIDs-protocol.MaxFrameItems ||

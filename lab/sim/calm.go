@@ -136,6 +136,9 @@ func (w *world) calm() {
 		return ""
 	})
 	w.outcome.Settled = w.outcome.Resumed + w.await(RuleRecovery, settleWithin, (*machine).trouble)
+	if w.crowd != nil {
+		w.crowd.demandRecovery()
+	}
 	w.clients.stopped, w.clients.probing = true, true
 	w.probeOrdering()
 }

@@ -74,6 +74,9 @@ func (w *world) nextItem() pool.Item {
 	case 0:
 		return old
 	case 1:
+		if old.Body.Account() != w.clients.key.Public() {
+			return old // only a trader of the crowd could sign it again
+		}
 		return w.resign(old)
 	}
 	body := slices.Clone(old.Body)
@@ -104,9 +107,13 @@ func (w *world) resign(old pool.Item) pool.Item {
 func (w *world) fresh(life time.Duration) pool.Item { return w.freshOf(life, 1+w.random.IntN(200)) }
 
 func (w *world) freshOf(life time.Duration, payload int) pool.Item {
+	return w.signed(w.clients.key, life, payload)
+}
+
+func (w *world) signed(key *protocol.PrivateKey, life time.Duration, payload int) pool.Item {
 	w.clients.nonce++
 	expiry := (w.trueTime() + protocol.SpanOf(life)) / protocol.Millisecond * protocol.Millisecond
-	body, err := protocol.SignTx(w.genesis.Network(), w.clients.key, w.clients.nonce, expiry, make([]byte, payload))
+	body, err := protocol.SignTx(w.genesis.Network(), key, w.clients.nonce, expiry, make([]byte, payload))
 	if err != nil {
 		panic(err)
 	}

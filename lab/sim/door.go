@@ -21,6 +21,7 @@ type front struct {
 	desk   *desk.Desk
 	uplink *doorLink
 	intake node.Intake
+	poll   *admit.Poll
 	// wires has the open connections.
 	wires    [probers + 1]*wire
 	allWires []*wire // by their streams' names, from 1
@@ -42,6 +43,10 @@ func (p *process) openDoor() {
 	if p.Cramped {
 		inner.Limits = desk.Limits{FirstWindow: seam.Credit{Items: 3, Bytes: 600}, Window: seam.Credit{Items: 8, Bytes: 1500}, Watches: 4, MailBytes: 1 << 10}
 	}
+	p.poll = admit.NewPoll(p.Operators, p.operator)
+	if p.Slowness > 0 {
+		inner.Backend, inner.Admission.Agree = &strained{backend: backend{p}, at: p.now}, p.agree
+	}
 	p.intake.Replica, p.desk, p.door = p.replica, desk.New(inner), door.New(p.doorConfig())
 	p.uplink = p.link(p.door)
 	p.every(admit.Interval, func() {
@@ -61,8 +66,10 @@ func (p *process) check() {
 			took = p.upTo(2 * seam.MaxTrail)
 		}
 		p.after(took, func() {
-			p.door.Finish(own)
-			p.check()
+			p.work(checker, costOfCheck*time.Duration(own.Len()), func() {
+				p.door.Finish(own)
+				p.check()
+			})
 		})
 	}
 	if linger > 0 {
@@ -183,6 +190,8 @@ type wire struct {
 	unread   [][]byte
 	stopped  bool // the door does not read it
 	closed   bool
+	// coming has when each frame came that the reader has yet to get to.
+	coming []time.Duration
 
 	frames          [][]pool.Item
 	drafted, listed int // frames count from 1
@@ -229,8 +238,12 @@ func (w *wire) submit(frame []pool.Item, forward bool) {
 }
 
 func (w *wire) put(frame protocol.Frame) {
-	w.unread = append(w.unread, frame.AppendFrame(nil))
-	w.read()
+	data := frame.AppendFrame(nil)
+	w.coming = append(w.coming, w.now)
+	w.work(reader, costOfFrame+costOfByte*time.Duration(len(data)), func() {
+		w.coming, w.unread = w.coming[1:], append(w.unread, data)
+		w.read()
+	})
 }
 
 func (w *wire) read() {
@@ -242,7 +255,12 @@ func (w *wire) read() {
 
 func (w *wire) Backlog() int { return 0 }
 
-func (w *wire) Behind() time.Duration { return 0 }
+func (w *wire) Behind() time.Duration {
+	if len(w.coming) == 0 {
+		return 0
+	}
+	return w.now - w.coming[0]
+}
 
 func (w *wire) Pause() {
 	w.see("streams paused")
@@ -267,6 +285,7 @@ func (w *wire) Close(socket.Code, string) {
 
 func (w *wire) Send(frames ...[]byte) int {
 	for _, encoded := range frames {
+		w.spend(costOfByte * time.Duration(len(encoded)))
 		frame, err := w.decoder.Decode(encoded)
 		switch frame := frame.(type) {
 		case *protocol.Receipts:

@@ -87,6 +87,8 @@ func (m *machine) suffer(f Fault, old *backup) {
 		m.slowDisk = slow
 	case SlowStage:
 		m.slowStage[m.random.IntN(replica.Stages)] = slow
+	case Surge:
+		m.crowd.surgeUntil = m.now + f.For
 	case FullDisk:
 		m.fill(f.For)
 	case WrongClock:

@@ -33,6 +33,7 @@ const (
 	RuleMessage  = "no honest message is refused"
 	RuleProgress = "receipts resume"
 	RuleRecovery = "every operator comes back"
+	RuleLoad     = "the usual load is carried again"
 	RuleExport   = "reports read back"
 	RuleMemory   = "memory is flat"
 )

@@ -25,12 +25,15 @@ type process struct {
 	replica *replica.Replica
 	sources [1]pool.Source // of what arrives with no door
 	front
+	processor processor
 
 	dead, paused bool
 	frozen       []func() // what fell due during a pause
 
 	events  []replica.Event
 	turnDue bool
+	// turnAsked is when the voter was last woken, and turnWait how long it took to run before that.
+	turnAsked, turnWait time.Duration
 
 	unsynced []durable
 	syncing  bool
@@ -94,8 +97,8 @@ func (p *process) post(event replica.Event) {
 		return
 	}
 	if p.events = append(p.events, event); !p.turnDue {
-		p.turnDue = true
-		p.after(p.upTo(p.Tick/10), p.turn)
+		p.turnDue, p.turnAsked = true, p.now+p.upTo(p.Tick/10)
+		p.after(p.turnAsked-p.now, func() { p.work(voter, 0, p.turn) })
 	}
 }
 
@@ -104,7 +107,10 @@ func (p *process) turn() {
 	horizon := p.take()
 	events, arrivals := p.events, p.intake.Arrivals
 	p.events, p.intake.Arrivals, p.turnDue = nil, nil, false
+	p.turnWait = p.now - p.turnAsked
+	before := p.replica.Counts()
 	p.replica.Turn(replica.Moment{Time: lane.Time{Since: p.since(), Clock: horizon}, Trail: p.clock.Now() - horizon, InStep: p.clock.InStep()}, arrivals, events)
+	p.spend(costOfTurn(arrivals, before, p.replica.Counts()))
 	p.door.Flush()
 	if p.rejoining && !p.dead {
 		if status := p.replica.Status().Consensus; !status.Starting {
@@ -115,14 +121,28 @@ func (p *process) turn() {
 }
 
 func (p *process) receive(from *process, class peer.Class, message []byte) {
+	// Each class has links of its own, so a vote or a probe does not wait behind bodies.
+	cost := costOfMessage + costOfByte*time.Duration(len(message))
+	if class == peer.Urgent {
+		p.spend(cost)
+		p.decode(from, class, message)
+	} else {
+		p.work(decoder, cost, func() { p.decode(from, class, message) })
+	}
+}
+
+func (p *process) decode(from *process, class peer.Class, message []byte) {
 	var event replica.Event
 	var err error
-	if message[0] == replica.TagClock {
+	switch message[0] {
+	case replica.TagClock:
 		var reply []byte
 		if reply, err = p.clock.Handle(from.operator, message[1:]); reply != nil {
 			p.probe(from.operator, reply)
 		}
-	} else {
+	case replica.TagLevel:
+		err = p.poll.Hear(p.since(), from.operator, message[1:])
+	default:
 		event, err = p.replica.Decode(from.operator, message)
 	}
 	if err != nil && !p.dead && !from.twin && !p.twin && p.log.Err() == nil {
@@ -203,13 +223,23 @@ func (p *process) synced(waiting []durable) {
 func (p *process) Go(stage replica.Stage, work func() replica.Event) {
 	p.stageDue[stage] = max(p.stageDue[stage], p.now+p.upTo(time.Millisecond)+p.extra(p.slowStage[stage]))
 	p.after(p.stageDue[stage]-p.now, func() {
-		if p.post(work()); stage == replica.Store && !p.dead {
-			p.judge.published(p)
-			p.desk.Match()
-			p.door.Flush()
-			p.relapse()
-		}
+		p.work(firstStage+worker(stage), 0, func() { p.runStage(stage, work) })
 	})
+}
+
+func (p *process) runStage(stage replica.Stage, work func() replica.Event) {
+	before := p.archive.Size()
+	p.post(work())
+	if stage != replica.Store || p.dead {
+		return
+	}
+	if _, made := p.archive.Recent(before); made { // and not passed over by a join
+		p.spend(costOfPosition * time.Duration(p.archive.Size()-before))
+	}
+	p.judge.published(p)
+	p.desk.Match()
+	p.door.Flush()
+	p.relapse()
 }
 
 // Fail implements replica.Env. Only a failed disk excuses it.

@@ -19,6 +19,8 @@ type Scenario struct {
 	Delay time.Duration
 	// Gap is the mean time between client frames.
 	Gap time.Duration
+	// Slowness is how many times slower than a real core each machine is. With zero, work takes no time.
+	Slowness int
 	// RetainBytes, unless zero, turns retention on.
 	RetainBytes int64
 	// Cramped gives the doors and desks limits that a few transactions reach, and slow checks.
@@ -59,6 +61,7 @@ const (
 	SlowDisk  Kind = "slow disk"
 	SlowStage Kind = "slow stage"
 	FullDisk  Kind = "full disk"
+	Surge     Kind = "surge" // a crowd offers twice what the network carries
 
 	WrongClock Kind = "wrong clock" // restarts with its wall clock off by Amount, for good
 	Suspend    Kind = "suspend"     // a pause in which the monotonic clock stands still
@@ -86,8 +89,8 @@ func (f Fault) String() string {
 
 func (s Scenario) String() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "seed %d: %d operators, twins %v (lying %t), %d lost, tick %v, expiry %v, delay %v, a frame every %v, retain %d, cramped %t, witnessed %t, storm of %v",
-		s.Seed, s.Operators, s.Twins, s.Lying, s.Lost, s.Tick, s.MaxExpiry, s.Delay, s.Gap, s.RetainBytes, s.Cramped, s.Witnessed, s.Storm)
+	fmt.Fprintf(&b, "seed %d: %d operators, twins %v (lying %t), %d lost, tick %v, expiry %v, delay %v, a frame every %v, retain %d, cramped %t, witnessed %t, slowness %d, storm of %v",
+		s.Seed, s.Operators, s.Twins, s.Lying, s.Lost, s.Tick, s.MaxExpiry, s.Delay, s.Gap, s.RetainBytes, s.Cramped, s.Witnessed, s.Slowness, s.Storm)
 	for _, f := range s.Faults {
 		fmt.Fprintf(&b, "\n  %v", f)
 	}
@@ -152,6 +155,7 @@ func Draw(seed uint64) Scenario {
 			Fault{Kind: PowerCut, Who: everyone[:1+d.IntN(s.Operators)], At: s.Storm - d.millis(1, 3000), For: d.millis(1, 3000)})
 	}
 	s.Cramped, s.Witnessed = d.IntN(2) == 0, d.IntN(2) == 0
+	s.Slowness = pick(d, 1, 10, crowdSlowness)
 	slices.SortStableFunc(s.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
 	return s
 }

@@ -15,6 +15,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"tidewater/lab/agenda"
@@ -64,6 +65,7 @@ type world struct {
 	machines []*machine // one for each operator, and then the twins
 	network  network
 	clients  clients
+	crowd    *crowd // nil unless there is a surge
 	judge    judge
 	outcome  Outcome
 }
@@ -140,6 +142,9 @@ func (w *world) begin() {
 	w.openNetwork()
 	w.openJudge()
 	w.openClients()
+	if slices.ContainsFunc(w.Faults, func(f Fault) bool { return f.Kind == Surge }) {
+		w.openCrowd()
+	}
 	for _, m := range w.machines {
 		m.bootAfter(w.upTo(300 * time.Millisecond))
 	}

@@ -27,6 +27,9 @@ type Counts struct {
 	Rewinds, Joins, LaneRestarts uint64
 }
 
+// Counts returns the counts of Status.
+func (r *Replica) Counts() Counts { return r.counts }
+
 // Status is a snapshot for monitoring and for the door.
 type Status struct {
 	// Behind says why the node is not in step with the network, or is empty.

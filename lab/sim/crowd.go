@@ -1,0 +1,176 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater/internal/core/pool"
+	"tidewater/internal/door/seam"
+	"tidewater/internal/set"
+	"tidewater/protocol"
+)
+
+const (
+	// crowdSlowness lets a network carry about 2,500 transactions a second, which is few enough to simulate.
+	crowdSlowness = 40
+	// A crowd sends usualRate a second, and surgeRate in a surge.
+	usualRate, surgeRate = 1200, 5000
+	traders, callsEach   = 8, 10
+	// All that it sends from recoverWithin after the network is back must be ordered, each within usualWait.
+	recoverWithin = 3 * time.Second
+	usualWait     = 1500 * time.Millisecond
+)
+
+// crowd is traders on ordered streams. They have no window and heed no advice, but release their refusals.
+type crowd struct {
+	*world
+	traders    []*trader
+	surgeUntil time.Duration
+	sent       []*order
+	stopped    bool
+}
+
+// trader has one account, and a stream to each machine.
+type trader struct {
+	*world
+	key   *protocol.PrivateKey
+	lines []*wire
+	lags  []time.Duration
+	open  []*order
+	byID  map[protocol.ID]*order // by its first transaction
+}
+
+// order is one frame of a trader's.
+type order struct {
+	items    []pool.Item
+	sent     time.Duration
+	wait     time.Duration // for its position, if it got one while it was open
+	refusers set.Set
+	ended    bool
+}
+
+func (w *world) openCrowd() {
+	w.crowd, w.shedsNothing = &crowd{world: w}, true // it brings real refusals
+	for i := range traders {
+		t := &trader{world: w, key: protocol.KeyFromSeed([32]byte{3, byte(i)}), lines: make([]*wire, w.Operators), byID: map[protocol.ID]*order{}}
+		for range w.Operators {
+			t.lags = append(t.lags, w.upTo(w.Delay))
+		}
+		w.crowd.traders = append(w.crowd.traders, t)
+	}
+	w.after(time.Second, w.crowd.trade)
+}
+
+func (c *crowd) trade() {
+	rate := usualRate
+	if c.now < c.surgeUntil {
+		rate = surgeRate
+	}
+	c.after(c.upTo(2*callsEach*time.Second/time.Duration(rate)), c.trade)
+	for _, t := range c.traders {
+		t.settle()
+	}
+	if !c.stopped {
+		c.sent = append(c.sent, c.traders[c.random.IntN(1+c.random.IntN(traders))].call())
+	}
+}
+
+func (t *trader) call() *order {
+	o := &order{sent: t.now}
+	for range callsEach {
+		o.items = append(o.items, t.signed(t.key, t.MaxExpiry*3/4, 64))
+	}
+	t.open, t.byID[o.items[0].ID] = append(t.open, o), o
+	for operator := range t.lines {
+		if line := t.line(operator); line != nil {
+			line.after(t.lags[operator], func() { line.submit(o.items, false) })
+		} else {
+			o.refusers.Add(operator)
+		}
+	}
+	return o
+}
+
+// line returns the stream to an operator, which it opens if need be, or nil if that is down.
+func (t *trader) line(operator int) *wire {
+	p, line := t.machines[operator].process, t.lines[operator]
+	if p == nil {
+		return nil
+	}
+	if line == nil || line.process != p || line.closed {
+		line = p.dial(0)
+		line.stream.SetOptions(seam.Ordered)
+		line.hear = func(refusal protocol.Refusal) {
+			if o := t.byID[refusal.ID]; o != nil {
+				t.after(t.lags[operator], func() { t.refused(o, operator) })
+			}
+		}
+		t.lines[operator] = line
+	}
+	return line
+}
+
+func (t *trader) refused(o *order, operator int) {
+	o.refusers.Add(operator)
+	if o.ended {
+		t.release(o, operator)
+	}
+}
+
+// settle ends the orders that have a position, or that all have refused.
+func (t *trader) settle() {
+	t.open = slices.DeleteFunc(t.open, func(o *order) bool {
+		_, placed := t.judge.positions[o.items[0].ID]
+		if placed {
+			o.wait = t.now - o.sent
+		}
+		o.ended = placed || o.refusers.Len() == t.Operators || t.now > o.sent+t.MaxExpiry
+		if o.ended {
+			for operator := range o.refusers.All() {
+				t.release(o, operator)
+			}
+		}
+		return o.ended
+	})
+}
+
+func (t *trader) release(o *order, operator int) {
+	var frame protocol.Release
+	for _, item := range o.items {
+		frame.IDs = append(frame.IDs, item.ID)
+	}
+	if line := t.lines[operator]; line != nil {
+		line.after(t.lags[operator], func() { line.put(&frame) })
+	}
+}
+
+// served returns how many frames were sent between two times, and how many of those were ordered within a limit.
+func (c *crowd) served(from, to, limit time.Duration) (sent, ordered int) {
+	for _, o := range c.sent {
+		if o.sent < from || o.sent >= to {
+			continue
+		}
+		sent++
+		if o.wait > 0 && o.wait <= limit {
+			ordered++
+		}
+	}
+	return sent, ordered
+}
+
+// demandRecovery runs the usual load on a network that is back, and then stops the crowd.
+func (c *crowd) demandRecovery() {
+	from := c.now + recoverWithin
+	to := from + time.Second
+	c.runUntil(to + usualWait)
+	c.stopped = true
+	if sent, ordered := c.served(from, to, usualWait); ordered < sent {
+		text := ""
+		for at := max(from-10*time.Second, 0); at < to; at += time.Second {
+			sent, ordered := c.served(at, at+time.Second, usualWait)
+			text += fmt.Sprintf(" %d/%d", ordered, sent)
+		}
+		c.violate(RuleLoad, "frames ordered within %v, second by second:%s", usualWait, text)
+	}
+}

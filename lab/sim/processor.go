@@ -1,0 +1,109 @@
+package sim
+
+import (
+	"time"
+
+	"tidewater/internal/core/replica"
+)
+
+// What work costs a real core, from profiles of an operator. Scenario.Slowness multiplies these.
+// They count only what crosses an interface, so the work inside a package is not seen.
+const (
+	costOfFrame    = 5 * time.Microsecond   // reading a client's frame
+	costOfMessage  = 5 * time.Microsecond   // decoding a peer's message
+	costOfByte     = 4 * time.Nanosecond    // read or written: TLS, copying and hashing
+	costOfCheck    = 3500 * time.Nanosecond // a signature, and judging its transaction
+	costOfRun      = 4 * time.Microsecond   // the voter's, for a frame that arrives or is wanted
+	costOfListing  = 600 * time.Nanosecond  // the voter's, for each transaction in that
+	costOfRelay    = 4 * time.Microsecond   // the voter's, for a transaction listed on a peer's word
+	costOfPosition = 3 * time.Microsecond   // ordering, sealing and storing
+)
+
+// worker stands for one of a node's goroutines.
+type worker int
+
+const (
+	reader worker = iota
+	checker
+	decoder
+	voter
+	firstStage
+	workers = firstStage + replica.Stages
+)
+
+// weight is a worker's claim on the core. The reader has a thread of its own, and the rest share one.
+func (w worker) weight() time.Duration {
+	if w == reader {
+		return time.Duration(workers - 1)
+	}
+	return 1
+}
+
+// processor is a process's one core. The worker that has had least of it goes next.
+type processor struct {
+	jobs    [workers][]job
+	had     [workers]time.Duration
+	least   time.Duration // what the last worker to go had had
+	running bool
+	owed    time.Duration // by the job that is running
+	used    time.Duration
+}
+
+type job struct {
+	cost time.Duration
+	do   func()
+}
+
+// work has a worker do something, once the processor has spent cost on it.
+func (p *process) work(w worker, cost time.Duration, do func()) {
+	if p.Slowness == 0 {
+		do()
+		return
+	}
+	c := &p.processor
+	c.had[w] = max(c.had[w], c.least) // idle time is not saved up
+	c.jobs[w] = append(c.jobs[w], job{cost, do})
+	if !c.running {
+		p.nextJob()
+	}
+}
+
+// spend charges for work whose cost is known only afterwards. The next job waits for it.
+func (p *process) spend(cost time.Duration) { p.processor.owed += cost }
+
+func (p *process) nextJob() {
+	c, next := &p.processor, workers
+	for w := range workers {
+		if len(c.jobs[w]) > 0 && (next == workers || c.had[w] < c.had[next]) {
+			next = w
+		}
+	}
+	c.running = next != workers || c.owed > 0
+	if !c.running {
+		return
+	}
+	j := job{do: func() {}}
+	if next != workers {
+		j, c.jobs[next], c.least = c.jobs[next][0], c.jobs[next][1:], c.had[next]
+	}
+	took := (c.owed + j.cost) * time.Duration(p.Slowness)
+	c.owed = 0
+	p.after(took, func() {
+		c.used += took
+		j.do()
+		if next != workers {
+			c.had[next] += (j.cost + c.owed) / next.weight()
+		}
+		p.nextJob()
+	})
+}
+
+// costOfTurn returns what the voter spent on some arrivals, and on getting from one count to the other.
+func costOfTurn(arrivals []replica.Arrival, before, after replica.Counts) time.Duration {
+	cost := costOfRun*time.Duration(after.Wanted-before.Wanted) + costOfRelay*time.Duration(after.Relayed-before.Relayed) +
+		costOfCheck*time.Duration(after.Checked-before.Checked)
+	for i := range arrivals {
+		cost += costOfRun + costOfListing*time.Duration(arrivals[i].Len())
+	}
+	return cost
+}
