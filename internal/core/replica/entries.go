@@ -16,18 +16,23 @@ import (
 // An honest lane keeps its own debt low, and so is never put out for it.
 const (
 	entryFactor = 2
-	// A lane is put out at maxEntryDebt, which takes the voter about a tick.
-	maxEntryDebt = 1 << 15
-	ownEntryDebt = maxEntryDebt * 3 / 4
 	// entryRepayment is how much of a debt each second repays.
 	entryRepayment = 5000
-	// A lane's share is a mean over about shareTxs transactions. So when
+	// An operator stops at ownDebt of a limit.
+	ownDebt = 0.75
+	// A lane's share is a mean over shareSpan of a limit, in transactions. So when
 	// traffic changes, the middle lane follows before the first has much debt.
-	shareTxs = maxEntryDebt / 8
+	shareSpan = 0.125
 )
 
-// entries accounts for every lane's entries.
-type entries struct {
+// A lane is put out when its debt reaches a limit. The first takes the voter about a tick. But a few
+// thousand singles from a client raise all shares by that account, so there is a second that they do not move.
+var entryLimits = [...]float64{1 << 15, 1 << 19}
+
+// entries has a book for each limit.
+type entries [len(entryLimits)]entryBook
+
+type entryBook struct {
 	lanes [protocol.MaxOperators]entryAccount
 	// usual is the middle lane's share, or zero until most have listed something.
 	usual float64
@@ -39,7 +44,7 @@ type entries struct {
 
 type entryAccount struct {
 	share float64 // entries for each transaction
-	txs   int     // that the share is of
+	txs   float64 // that the share is of
 	debt  float64
 	// repaid is by the lane's own stamps, so segments that a link held up are no burst.
 	repaid protocol.Stamp
@@ -49,8 +54,8 @@ func (a *entryAccount) debtAt(now protocol.Stamp) float64 {
 	return max(a.debt-entryRepayment*max(now-a.repaid, 0).Duration().Seconds(), 0)
 }
 
-func (a *entryAccount) charge(now protocol.Stamp, excess float64) {
-	a.debt, a.repaid = min(max(a.debtAt(now)+excess, 0), maxEntryDebt), max(a.repaid, now)
+func (a *entryAccount) charge(now protocol.Stamp, excess, limit float64) {
+	a.debt, a.repaid = min(max(a.debtAt(now)+excess, 0), limit), max(a.repaid, now)
 }
 
 // excessOf returns the entries beyond what a usual share allows, which may be negative.
@@ -66,41 +71,52 @@ func (r *Replica) chargeEntries(h *lane.Header, entries, txs int) {
 	if txs == 0 {
 		return
 	}
-	e := &r.entries
-	a := &e.lanes[h.Lane]
-	a.share += (float64(entries) - a.share*float64(txs)) / float64(a.txs+txs)
-	a.txs = min(a.txs+txs, shareTxs)
-	e.findUsual(r.Genesis.N(), r.now.Since)
-	if h.Lane == r.Self {
-		return // see chargeOwnEntry
-	}
-	a.charge(min(h.Frontier, r.now.trueClock()), excessOf(entries, txs, max(e.peaks[0], e.peaks[1])))
-	if a.debt == maxEntryDebt {
-		r.putOut(h.Lane, standing.Burdened, "it lists frames in far more entries than most lanes")
+	for i, limit := range entryLimits {
+		book := &r.entries[i]
+		a := &book.lanes[h.Lane]
+		a.share += (float64(entries) - a.share*float64(txs)) / (a.txs + float64(txs))
+		a.txs = min(a.txs+float64(txs), shareSpan*limit)
+		book.findUsual(r.Genesis.N(), r.now.Since)
+		if h.Lane == r.Self {
+			continue // see chargeOwnEntry
+		}
+		a.charge(min(h.Frontier, r.now.trueClock()), excessOf(entries, txs, max(book.peaks[0], book.peaks[1])), limit)
+		if a.debt == limit {
+			r.putOut(h.Lane, standing.Burdened, "it lists frames in far more entries than most lanes")
+		}
 	}
 }
 
-func (e *entries) findUsual(n int, now time.Duration) {
+func (b *entryBook) findUsual(n int, now time.Duration) {
 	var room [protocol.MaxOperators]float64
 	shares := room[:n]
 	for i := range shares {
-		shares[i] = e.lanes[i].share
+		shares[i] = b.lanes[i].share
 	}
 	slices.Sort(shares)
-	if now-e.peakAt > maxLag.Duration() {
-		e.peaks, e.peakAt = [2]float64{0, e.peaks[0]}, now
+	if now-b.peakAt > maxLag.Duration() {
+		b.peaks, b.peakAt = [2]float64{0, b.peaks[0]}, now
 	}
-	e.usual = shares[n/2]
-	e.peaks[0] = max(e.peaks[0], e.usual)
+	b.usual = shares[n/2]
+	b.peaks[0] = max(b.peaks[0], b.usual)
 }
 
 func (r *Replica) chargeOwnEntry(run *pool.Run) {
-	r.entries.lanes[r.Self].charge(r.now.Clock, excessOf(1, len(run.Txs), r.entries.usual))
+	for i, limit := range entryLimits {
+		book := &r.entries[i]
+		book.lanes[r.Self].charge(r.now.Clock, excessOf(1, len(run.Txs), book.usual), limit)
+	}
 }
 
 // affordsEntry reports whether the own lane may have another entry of so many transactions.
 func (r *Replica) affordsEntry(txs int) bool {
-	return r.entries.lanes[r.Self].debtAt(r.now.Clock) < ownEntryDebt || excessOf(1, txs, r.entries.usual) <= 0
+	for i, limit := range entryLimits {
+		book := &r.entries[i]
+		if excessOf(1, txs, book.usual) > 0 && book.lanes[r.Self].debtAt(r.now.Clock) >= ownDebt*limit {
+			return false
+		}
+	}
+	return true
 }
 
 // affordsRun is affordsEntry for what list would make of a run.

@@ -70,13 +70,21 @@ func TestALaneThatIsLateWithWhatAllListedSinglyIsNotPutOut(t *testing.T) {
 	}
 }
 
+func TestTrapAFewSinglesFromAClientDoNotShieldALiar(t *testing.T) {
+	b := newBench(t)
+	for range 20 {
+		b.listAll(2*segmentEvery, 3000, func(int) int { return 3000 })
+		b.listAll(time.Second, 3000, singly(3000, 3))
+	}
+	if out := b.lanesOut(); !slices.Equal(out, []int{3}) {
+		t.Errorf("out %v", out)
+	}
+}
+
 func TestALaneStaysOutWhileItGoesOnListingSingly(t *testing.T) {
 	b := newBench(t)
 	b.listAll(time.Second, 3000, singly(3000, 3))
-	var singles []*pool.Run
-	for _, tx := range madeUp(0).Txs {
-		singles = append(singles, pool.NewRun([]*pool.Tx{tx}))
-	}
+	singles := singlesOf(madeUp(0))
 	for range 300 {
 		b.listAll(4*segmentEvery, 0, singly(0))
 		b.hear(3, pool.Short, singles...)
@@ -93,7 +101,11 @@ func TestALaneStaysOutWhileItGoesOnListingSingly(t *testing.T) {
 func TestAnOperatorRefusesSinglesBeforeItsPeersWouldPutItOut(t *testing.T) {
 	b := newBench(t).ready()
 	b.listAll(time.Second, 3000, singly(3000))
-	b.entries.lanes[b.Self].charge(b.now.Clock, ownEntryDebt)
+	single := pool.NewRun(madeUp(0).Txs[:1])
+	for range int(2 * ownDebt * entryLimits[0]) { // each costs half, at the usual share of a quarter
+		b.enter(single, b.now.Clock, pool.Short)
+	}
+	b.listed()
 	frame := []pool.Item{signedItem(t, b.Genesis, 2), signedItem(t, b.Genesis, 3), signedItem(t, b.Genesis, 4)}
 	b.read(Frame{Items: []pool.Item{b.frame}})
 	b.read(Frame{Items: frame, Refused: []bool{true, false, false}})
@@ -105,4 +117,28 @@ func TestAnOperatorRefusesSinglesBeforeItsPeersWouldPutItOut(t *testing.T) {
 	if listed := b.own.writer.Unsealed(); listed != len(frame) {
 		t.Errorf("it listed %d of a whole frame", listed)
 	}
+}
+
+// BenchmarkALaneThatIsOut times a segment of singles on its link, and on the voter.
+func BenchmarkALaneThatIsOut(t *testing.B) {
+	b := newBench(t)
+	b.listAll(time.Second, 3000, singly(3000, 3))
+	message := b.sealed(3, pool.Short, singlesOf(madeUp(0))...)
+	var voter time.Duration
+	for t.Loop() {
+		event, err := b.Decode(3, message)
+		must(t, err)
+		began := time.Now()
+		event()
+		voter += time.Since(began)
+	}
+	t.ReportMetric(float64(voter)/float64(t.N), "voter-ns/segment")
+	t.ReportMetric(float64(t.Elapsed()-voter)/float64(t.N*pool.MaxRun), "link-ns/entry")
+}
+
+func singlesOf(run *pool.Run) (singles []*pool.Run) {
+	for part := range slices.Chunk(run.Txs, 1) {
+		singles = append(singles, pool.NewRun(part))
+	}
+	return singles
 }

@@ -141,6 +141,9 @@ func (r *Replica) retry(from int, w *waiting) bool {
 	if w.away {
 		return false
 	}
+	if r.out(w.Lane) && r.superseded(from, w) {
+		return true
+	}
 	// A node that has missed frames lacks them in every lane, which is too much for this goroutine to look up.
 	if !w.back && w.Lacks() > fewWants && w.Arriving(r.pool) {
 		r.sendAway(w)
