@@ -199,9 +199,13 @@ func TestARequestThatCanBeReadInTwoWaysIsRefused(t *testing.T) {
 	}
 }
 
+// cutOff is a backend whose peers list nothing.
+type cutOff struct{ desk.Backend }
+
+func (cutOff) Draft([]desk.Frame) desk.Draft { return nil }
+
 func TestAPostThatDoesNotWaitIsNotAcceptedWhileOnlyThisNodeHasIt(t *testing.T) {
 	t.Parallel()
-	network := doortest.Start(t, nil)
-	network.SetState(desk.State{Backed: network.State().Clock})
+	network := doortest.Start(t, func(_ *door.Config, c *desk.Config) { c.Backend = cutOff{c.Backend} })
 	expectFailure(t, http.MethodPost, network.URL()+"/v1/transactions?wait=false", bodyOf(network.Sign(1, 8)), protocol.CodeTimeout)
 }

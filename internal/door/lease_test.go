@@ -149,6 +149,9 @@ func TestALapsedLeaseKeepsAStreamsOwnOrder(t *testing.T) {
 	w.submit(txs[1])
 	l.pass(2 * protocol.Heartbeat)
 	w.expectBehind("after the lapse", 1)
+	if w.refused(protocol.CodeBusy) > 0 {
+		t.Error("the desk refused it again")
+	}
 	l.expectAdmitted()
 
 	w.submit(txs[0])

@@ -45,7 +45,7 @@ func (in *Intake) Draft(frames []desk.Frame) desk.Draft {
 		if f.Source.Attachment == nil {
 			f.Source.Attachment = new(pool.Source)
 		}
-		s.frames = append(s.frames, replica.Frame{Source: f.Source.Attachment.(*pool.Source), Forward: f.Forward,
+		s.frames = append(s.frames, replica.Frame{Source: f.Source.Attachment.(*pool.Source), Forward: f.Forward, Confirm: f.Confirm,
 			Items: s.items[from:], Refused: f.Refused, Waiting: f.Waiting, Accounts: uint64(f.Accounts), Recalled: f.Recalled, Checked: true, Client: f.Client})
 		d.starts[i+1] = d.starts[i] + int32((len(f.Items)+pool.MaxRun-1)/pool.MaxRun)
 	}

@@ -46,6 +46,34 @@ func TestWhatACutOffOperatorAcceptsWithoutWaitingIsOrdered(t *testing.T) {
 	}
 }
 
+// Without forwarding, the operator's report has only a stub. It is lost for good at the 202, with all that it was sending.
+func TestA202OutlivesItsOperatorsDisk(t *testing.T) {
+	t.Parallel()
+	for _, withheld := range []time.Duration{0, 600 * ms} {
+		direct(t, story(0), func(w *world) {
+			w.clients.stopped = true
+			w.runUntil(3 * second)
+			item, posted := w.fresh(4*second), w.now
+			w.network.loses = func(from, _ int, message []byte) bool {
+				return from == 1 && message[0] == replica.TagSupply && w.now < posted+withheld
+			}
+			w.machines[1].process.dial(posters).submit([]pool.Item{item}, false)
+			for w.outcome.Seen["posts accepted"] == 0 {
+				if w.now > posted+2*second {
+					t.Fatalf("with the body withheld for %v, it is not accepted", withheld)
+				}
+				w.runUntil(w.now + ms)
+			}
+			w.machines[1].lose()
+			w.runUntil(w.now + orderWithin)
+			if _, ordered := w.judge.positions[item.ID]; !ordered {
+				t.Errorf("with the body withheld for %v, it was accepted and lost", withheld)
+			}
+			w.Storm = w.now
+		})
+	}
+}
+
 // The ledger forgets an expired ID, which must not be taken for one that has no position.
 func TestWhatIsOrderedJustBeforeItExpiresIsNotRefused(t *testing.T) {
 	t.Parallel()

@@ -60,9 +60,6 @@ type State struct {
 	// Final, unless zero, is a time up to which the archive has all that is final. A follower
 	// gives it in place of the lags, since its archive is sent no empty blocks.
 	Final protocol.Stamp
-	// Backed is the time up to which so many peers hold the node's lane that blocks must take it.
-	// It is zero at a follower, which confirms a submission only with its receipt.
-	Backed protocol.Stamp
 	// RelayLag is how long ago a transaction can have expired, and yet be on its way here from
 	// another operator's lane. It is zero at a follower.
 	RelayLag protocol.Stamp
@@ -84,6 +81,9 @@ type Frame struct {
 	Source *Source
 	// Forward is set when the client did not send them to the other operators.
 	Forward bool
+	// Confirm asks for Client.Confirm once the frame's one transaction is sure to be ordered.
+	// A backend that cannot tell, as a follower cannot, leaves the caller to get its receipt.
+	Confirm bool
 	Items   []seam.Item
 	// Refused, unless nil, marks those that are final or expired, or were refused for load
 	// or because the node is behind. The node may hold them a moment, in case a peer lists them.

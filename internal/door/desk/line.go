@@ -91,7 +91,6 @@ func (l *Line) Hand(batch *seam.Batch) {
 	var late int
 	j.out.Credit, late = d.merge.add(&l.queue, j.offset, batch, j.entries, j.spent)
 	d.metrics.late.Add(float64(late))
-	d.awaitPeers(j.accepted)
 	j.finish()
 }
 

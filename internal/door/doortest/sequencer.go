@@ -4,7 +4,6 @@
 package doortest
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"net"
@@ -128,7 +127,7 @@ func (s *Sequencer) ID(tx protocol.Tx) protocol.ID {
 	return id
 }
 
-// SetState sets what State reports. Its Clock is an offset from the real time, and its Backed is the clock unless set.
+// SetState sets what State reports. Its Clock is an offset from the real time.
 func (s *Sequencer) SetState(state desk.State) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -141,7 +140,6 @@ func (s *Sequencer) State() desk.State {
 	defer s.mu.Unlock()
 	state := s.state
 	state.Clock += protocol.StampOf(time.Now())
-	state.Backed = cmp.Or(state.Backed, state.Clock)
 	return state
 }
 
@@ -175,6 +173,9 @@ func (s *Sequencer) Draft(frames []desk.Frame) desk.Draft {
 			if frame.Admitted(i) {
 				s.pending = append(s.pending, item)
 			}
+		}
+		if frame.Confirm {
+			frame.Client.Confirm()
 		}
 	}
 	return nil
