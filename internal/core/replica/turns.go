@@ -55,17 +55,17 @@ func (ts *turns) of(tx *pool.Tx) *turn {
 	return nil
 }
 
-// note takes an arrival from an ordered stream. run is the pool's.
+// note takes an arrival from an ordered stream. run is the pool's, with the Source of its last copy.
 func (ts *turns) note(a *Arrival, source *pool.Source, run *pool.Run, now time.Duration) {
 	if a.refused == nil || run.Listed || len(ts.all) == maxTurns {
 		return
 	}
 	t := &turn{run: run, waiting: a.waiting, accounts: a.accounts, source: source, previous: ts.newest[source], since: now, recalled: a.recalled}
-	// A copy that is sent again has no accounts, so nothing goes ahead of it. It still needs a
-	// turn while it waits, or yet another copy would be given one behind the calls that followed it.
-	resent := a.accounts == 0
+	// Nothing goes ahead of a copy that is sent again. The desk knows one by its mark, and gives it no
+	// accounts. It still needs a turn while it waits, or yet another copy would be given one behind later calls.
+	resent := a.accounts == 0 || run != a.run && run.Source == source
 	if resent {
-		t.waiting, t.recalled = nil, new(atomic.Bool)
+		t.accounts, t.waiting, t.recalled = 0, nil, new(atomic.Bool)
 	} else if a.waiting == nil && t.before() == nil {
 		return
 	}
