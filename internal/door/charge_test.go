@@ -69,3 +69,18 @@ func TestFurtherSignaturesOnOneIDCountAgainstTheAccount(t *testing.T) {
 		t.Errorf("%d of %d were admitted in a tenth of a second", admitted, len(txs))
 	}
 }
+
+func TestARetryIsNotVerifiedAgainUnlessItsSignatureDiffers(t *testing.T) {
+	r := newRig(t, nil)
+	w, tx := r.dial(1), r.Sign(1, 8)
+	w.submit(tx)
+	r.run()
+	w.submit(tx)
+	if r.door.Verifies(r.next()) {
+		t.Error("the same bytes were verified again")
+	}
+	w.submit(flipped(tx, -10))
+	if !r.door.Spoilt(r.next()) {
+		t.Error("a forgery of a good ID passed")
+	}
+}

@@ -36,6 +36,9 @@ type Batch struct {
 // unchecked is the code of an item that follows a forgery. It gets no answer.
 const unchecked = protocol.Code(255)
 
+// checkedBefore is the code of a good repeat, until verify has passed over it.
+const checkedBefore = protocol.Code(254)
+
 // Len returns the number of transactions to be checked.
 func (b *Batch) Len() int { return b.count }
 
@@ -90,6 +93,7 @@ func (d *Door) check(b *Batch) {
 	}
 	d.chargeRepeats(b)
 	d.verify(b)
+	d.sightings.noteGood(b.items, b.codes)
 }
 
 // chargeRepeats makes connections pay for what no account will, and knows old forgeries without a check.
@@ -110,6 +114,8 @@ func (d *Door) chargeRepeats(b *Batch) {
 				}
 				if d.sightings.forged.Contains(*ref) {
 					b.codes[i] = protocol.CodeBadSignature
+				} else if d.sightings.isGood(ref) {
+					b.codes[i] = checkedBefore
 				}
 			}
 		}
@@ -126,9 +132,11 @@ func (d *Door) chargeRepeats(b *Batch) {
 func (d *Door) verify(b *Batch) {
 	for i := range b.items {
 		switch {
-		case b.codes[i] != 0:
+		case b.codes[i] != 0 && b.codes[i] != checkedBefore:
 		case b.owners[i].dropped.Load() || b.forgers[b.owners[i]]:
 			b.codes[i] = unchecked
+		case b.codes[i] == checkedBefore:
+			b.codes[i] = 0
 		default:
 			b.verifier.Add(b.items[i].Body, b.items[i].ID)
 			if b.waiting = append(b.waiting, i); b.class == unproven && len(b.waiting) >= d.config.Limits.SmallBatch {

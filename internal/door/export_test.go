@@ -18,3 +18,10 @@ func (d *Door) Spoilt(b *Batch) bool {
 	d.check(b)
 	return b.spoilt
 }
+
+// Verifies reports whether the verifier is needed for a batch, which it checks.
+func (d *Door) Verifies(b *Batch) bool {
+	b.waiting = nil
+	d.check(b)
+	return b.waiting != nil
+}

@@ -2,6 +2,7 @@ package door
 
 import (
 	"encoding/binary"
+	"sync"
 	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -10,17 +11,20 @@ import (
 	"tidewater/protocol"
 )
 
-// sightings remembers references. It may forget any, and only a forgery's is kept whole,
-// so nothing but a charge rests on the others. Every repeat still goes to the desk.
+// sightings remembers references. It may forget any. A cell holds only a part of one, so nothing
+// but a charge rests on that: a verdict needs the whole. Every repeat still goes to the desk.
 type sightings struct {
 	cells  []atomic.Uint32
 	secret uint64
 	forged *lru.Cache[protocol.Ref, struct{}]
+
+	mu   sync.Mutex
+	good []protocol.Ref // those that passed their check, since clients retry most when time is shortest
 }
 
 func newSightings(cells int, secret uint64) *sightings {
 	forged, _ := lru.New[protocol.Ref, struct{}](badVerdicts) // fails only for a size below one
-	return &sightings{cells: make([]atomic.Uint32, cells), secret: secret | 1, forged: forged}
+	return &sightings{cells: make([]atomic.Uint32, cells), secret: secret | 1, forged: forged, good: make([]protocol.Ref, cells/4)}
 }
 
 // cell mixes a secret into the hash that ends ref, so that nobody can choose whom to collide with.
@@ -41,4 +45,26 @@ func (s *sightings) warm(items []seam.Item) {
 func (s *sightings) note(ref *protocol.Ref, scope uint64) bool {
 	cell, mark := s.cell(ref, scope)
 	return cell.Swap(mark) == mark
+}
+
+func (s *sightings) slot(ref *protocol.Ref) *protocol.Ref {
+	return &s.good[binary.LittleEndian.Uint64(ref[24:])*s.secret>>32&uint64(len(s.good)-1)]
+}
+
+// noteGood records the items that have no code.
+func (s *sightings) noteGood(items []seam.Item, codes []protocol.Code) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for i := range items {
+		if codes[i] == 0 {
+			*s.slot(&items[i].Ref) = items[i].Ref
+		}
+	}
+}
+
+// isGood reports whether these very bytes have passed a check.
+func (s *sightings) isGood(ref *protocol.Ref) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return *s.slot(ref) == *ref
 }
