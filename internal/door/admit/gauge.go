@@ -5,10 +5,13 @@ import "time"
 // trust is how far the doors' count may move the offer from what the checked frames show. What it counts may be forged.
 const trust = 1.4
 
+// largeSurge is a multiple of the capacity.
+const largeSurge = 3
+
 // sums is what has come from the doors in one interval, or the rates of that.
 type sums struct {
-	// offer is estimated from the frames that were checked.
-	offer offer
+	// offer is estimated from the frames that were checked, and backlogged is its part from sockets that hold more.
+	offer, backlogged offer
 	// read and missed are those of seam.Flow.
 	read, missed float64
 	// checked is a weight, and waited the seconds that each part of it spent at its door.
@@ -17,11 +20,12 @@ type sums struct {
 
 // blend moves rates towards the sums of the time that has elapsed. They remember about a span.
 func (s *sums) blend(latest sums, elapsed, span time.Duration) {
-	move := func(rate *float64, sum float64) { followOver(rate, sum/elapsed.Seconds(), elapsed, span) }
-	move(&s.offer.all, latest.offer.all)
-	move(&s.offer.reserved, latest.offer.reserved)
-	move(&s.offer.usual, latest.offer.usual)
-	move(&s.offer.unheeding, latest.offer.unheeding)
+	var step float64
+	followOver(&step, 1, elapsed, span)
+	gain := step / elapsed.Seconds()
+	s.offer = s.offer.plus(s.offer, -step).plus(latest.offer, gain)
+	s.backlogged = s.backlogged.plus(s.backlogged, -step).plus(latest.backlogged, gain)
+	move := func(rate *float64, sum float64) { *rate += sum*gain - *rate*step }
 	move(&s.read, latest.read)
 	move(&s.missed, latest.missed)
 	move(&s.checked, latest.checked)
@@ -47,13 +51,19 @@ func (g *gauge) wait() time.Duration {
 
 // offer returns the rates that are offered. Few frames are checked in a flood, and a level that followed their luck
 // would swing. So the doors' count gives the rate, and the checked frames say what it consists of.
-func (g *gauge) offer() offer {
-	s := &g.recent
-	if g.wait() > doorWait && g.quick.read > s.read { // a surge has just begun
-		s = &g.quick
-	}
-	o := s.offer
+func (g *gauge) offer() offer { return g.offerOf(&g.recent) }
+
+func (g *gauge) offerOf(s *sums) offer {
 	counted := s.drawn() * g.long.offer.all / g.long.drawn()
-	factor := min(max(counted/max(o.all, 1), 1/trust), trust) * max(s.read/s.drawn(), 1)
-	return offer{o.all * factor, o.reserved * factor, o.usual * factor, o.unheeding * factor}
+	return offer{}.plus(s.offer, min(max(counted/max(s.offer.all, 1), 1/trust), trust)*max(s.read/s.drawn(), 1))
+}
+
+// suddenOffer is offer for doors that are overrun. They read no faster than they check, so the size of a surge
+// shows only once enough of it is refused. Until then it is taken to be large.
+func (g *gauge) suddenOffer(capacity float64) offer {
+	o, more := g.offer(), g.quick.backlogged
+	if g.quick.read > g.recent.read {
+		o = g.offerOf(&g.quick)
+	}
+	return o.plus(more, min(max(largeSurge*capacity-o.all, 0)/max(more.all, 1), largeSurge))
 }

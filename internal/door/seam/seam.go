@@ -113,6 +113,8 @@ const (
 	Ordered
 	// Answered is on a Decline that the door has refused itself. It only holds back what follows it on the stream.
 	Answered
+	// Backlogged is on a Submit whose socket has not been emptied for MaxTrail, so that more is offered than is read.
+	Backlogged
 )
 
 // Event is a client's frame, or news of its stream.
