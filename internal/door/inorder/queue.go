@@ -45,7 +45,7 @@ type Queue[F any] struct {
 	// accounts, or one account could shut out all the others of a gateway.
 	outwaited []*mark
 	barred    Accounts // those of outwaited
-	refused   Accounts // those of all marks
+	bounds
 }
 
 // place has a mark, or else a frame.
@@ -65,7 +65,7 @@ type Waiter[F any] struct {
 
 // New returns an empty queue. stir is called whenever a mark has been lifted, so that Advance may be due.
 func New[F any](group *Group, stir func()) *Queue[F] {
-	return &Queue[F]{marks: marks{group: group, stir: stir}}
+	return &Queue[F]{marks: marks{group: group, stir: stir}, bounds: noBounds}
 }
 
 // Len returns the number of its marks and frames.
@@ -77,7 +77,7 @@ func (q *Queue[F]) Bytes() int { return q.bytes }
 // Holds reports whether a new frame of these accounts would have to wait.
 func (q *Queue[F]) Holds(accounts Accounts) bool { return len(q.places) > 0 || accounts&q.barred != 0 }
 
-// Refused returns the accounts that have had a mark since the last Review.
+// Refused returns the accounts that have a mark, or lately had one.
 func (q *Queue[F]) Refused() Accounts { return q.refused }
 
 // Mark puts a refusal at the end.
@@ -129,9 +129,7 @@ func (q *Queue[F]) requeue(from int) {
 }
 
 func (q *Queue[F]) insert(at int, p place[F]) {
-	if p.mark != nil {
-		q.refused |= p.mark.accounts
-	}
+	q.include(p.mark, p.Since)
 	q.places = slices.Insert(q.places, at, p)
 	q.charge(placeBytes + p.Bytes)
 }
@@ -158,7 +156,7 @@ func (q *Queue[F]) Advance(pass func(F)) {
 		}
 	}
 	if q.Len() == 0 { // an idle connection keeps no memory
-		q.places, q.outwaited, q.awaiting, q.early, q.refused = nil, nil, nil, nil, 0
+		q.places, q.outwaited, q.awaiting, q.early, q.bounds = nil, nil, nil, nil, noBounds
 		q.charge(-q.bytes)
 	}
 }

@@ -2,6 +2,7 @@ package inorder
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -19,9 +20,16 @@ type Review[F any] struct {
 	Refuse func(F) Refusal
 }
 
+// leastUntidy is how many entries a queue may gain before it is worth tidying.
+const leastUntidy = 16
+
 // Review lifts the marks that have lapsed, and ends the waits that have run out. Such a frame
 // is refused if it would pass a mark of one of its accounts, and otherwise goes on.
+// It costs nearly nothing unless one of those may be due, or the queue has doubled.
 func (q *Queue[F]) Review(r Review[F]) {
+	if r.Lapsed <= q.firstLapse && r.Stale < q.firstSince && q.Len()+len(q.early) <= 2*q.tidied+leastUntidy {
+		return
+	}
 	q.lapse(r.Lapsed)
 	q.Advance(r.Pass)
 	q.endWaits(r)
@@ -73,10 +81,34 @@ func (q *Queue[F]) tidy() {
 	places, early := len(q.places), len(q.early)
 	q.places = slices.DeleteFunc(q.places, func(p place[F]) bool { return p.mark != nil && !p.mark.stands() })
 	oldest := q.made + 1
-	q.refused = 0
+	q.bounds = noBounds
+	for i := range q.places {
+		q.include(q.places[i].mark, q.places[i].Since)
+	}
 	for m := range q.standing {
-		oldest, q.refused = min(oldest, m.number), q.refused|m.accounts
+		oldest = min(oldest, m.number)
+		q.include(m, 0)
 	}
 	maps.DeleteFunc(q.early, func(_ key, made uint64) bool { return made < oldest })
 	q.charge((len(q.places)-places)*placeBytes + (len(q.early)-early)*earlyBytes)
+	q.tidied = q.Len() + len(q.early)
+}
+
+// bounds covers all that a queue has held since it was last tidied.
+type bounds struct {
+	refused    Accounts // of the marks
+	firstLapse protocol.Stamp
+	firstSince time.Duration
+	tidied     int // the entries that were left then
+}
+
+var noBounds = bounds{firstLapse: protocol.MaxStamp, firstSince: math.MaxInt64}
+
+// include takes a mark, or if that is nil, a frame's Since.
+func (b *bounds) include(m *mark, since time.Duration) {
+	if m == nil {
+		b.firstSince = min(b.firstSince, since)
+	} else {
+		b.refused, b.firstLapse = b.refused|m.accounts, min(b.firstLapse, m.lapses)
+	}
 }
