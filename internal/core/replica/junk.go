@@ -81,17 +81,19 @@ func (r *Replica) blameWithholders(run *pool.Run) {
 }
 
 // mayBeBusy reports whether load can account for a peer's late bodies: it is giving others, or is not known
-// to have read the request, as when either end lags. An honest lane is owed for no more than it has room for.
+// to have read the request, as when either end lags. The excuse ends at twice what a crowded lane has of lonely IDs.
 func (r *Replica) mayBeBusy(lane int) bool {
 	j := &r.junk[lane]
 	unread := r.lanes.ReadUntil(lane) < r.now.Clock-protocol.SpanOf(withheldFor)
 	return (unread || r.now.Since < j.supplyingTill) && j.overdue < ledger.MaxRoom(r.Genesis)
 }
 
-// creditBodies notes that a peer has given so many bodies that this node lacked.
-func (r *Replica) creditBodies(lane, txs int) {
-	if j := &r.junk[lane]; txs > 0 {
-		j.overdue, j.supplyingTill = max(j.overdue-txs*relayTries/withheldAfter, 0), r.now.Since+withheldFor
+// creditBodies notes that a peer has given so many bodies that this node lacked, in a supply of so many bytes.
+func (r *Replica) creditBodies(lane, txs, bytes int) {
+	j := &r.junk[lane]
+	j.overdue = max(j.overdue-txs*relayTries/withheldAfter, 0)
+	if txs > 0 && bytes > shortSupply { // as every supply is while more wait
+		j.supplyingTill = r.now.Since + withheldFor
 	}
 }
 

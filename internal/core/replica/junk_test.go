@@ -13,8 +13,9 @@ func TestALaneWhoseBodiesMayBeLateFromLoadIsNotPutOut(t *testing.T) {
 		out  bool
 	}{
 		"it has not read the request": {func(b *bench) { b.now.Clock = protocol.Second }, false},
-		"it is giving others":         {func(b *bench) { b.creditBodies(1, 1) }, false},
-		"it owes more than it has room for": {func(b *bench) {
+		"it is giving others":         {func(b *bench) { b.creditBodies(1, 1, 2*shortSupply) }, false},
+		"it gives a trickle":          {func(b *bench) { b.creditBodies(1, 1, usualBytes) }, true},
+		"it owes too many": {func(b *bench) {
 			b.now.Clock, b.junk[1].overdue = protocol.Second, ledger.MaxRoom(b.Genesis)
 		}, true},
 	} {
