@@ -149,10 +149,15 @@ func (d *Door) Tick() {
 	}
 	d.Pulse() // nothing else renews it at an idle follower, or beside a busy core
 	now := d.config.Now()
+	held := !s.lease.lapsed.Load()
 	lost, refused := s.lease.tick(now)
+	lapsed := s.lease.lapsed.Load()
+	if held && lapsed {
+		d.config.Logger.Warn("the door refuses transactions until its core acknowledges what it has read", "waited", seam.LeaseTerm)
+	}
 	d.refuseLost(lost)
 	if refused {
-		cutOff := s.lease.lapsed.Load() && s.state.Load().cutOff(now)
+		cutOff := lapsed && s.state.Load().cutOff(now)
 		for _, o := range d.outlets {
 			o.finishRefusals(cutOff)
 		}

@@ -263,11 +263,6 @@ func (l *Lanes) Synced(height uint64) { l.synced = height }
 // Backed returns the height to which 2f+1 lanes have acknowledged the own one.
 func (l *Lanes) Backed() uint64 { return l.chains[l.self].backed }
 
-// BackedUntil returns the frontier of the own lane at that height, or as far as a final block has taken it.
-func (l *Lanes) BackedUntil() protocol.Stamp {
-	return max(l.frontierAt(l.self, l.Backed()), l.Taken().Frontier)
-}
-
 // frontierAt returns a lane's frontier at a height, or zero if that is not held.
 func (l *Lanes) frontierAt(lane int, height uint64) protocol.Stamp {
 	if segments := l.chains[lane].at(height); len(segments) > 0 {

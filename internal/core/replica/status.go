@@ -45,8 +45,6 @@ type Status struct {
 	Counts    Counts
 	// Held is the number of transactions in memory.
 	Held int
-	// Backed is how far 2f+1 lanes have acknowledged the own one.
-	Backed protocol.Stamp
 	// RelayedUntil is a time such that whatever expires before it is in the own lane, or cannot be ordered any more.
 	RelayedUntil protocol.Stamp
 	// Frontiers says how far each lane is held, and Forked which have forked.
@@ -59,7 +57,6 @@ func (r *Replica) Status() Status {
 	s := Status{Behind: r.behind(), Result: r.chain.result, Excuse: r.excuse(), Following: r.following(),
 		Consensus: r.machine.Status(), Lingering: cmp.Or(r.lingering.Load(), &Lingering{}),
 		Counts: r.counts, Held: r.pool.Len(), Frontiers: make([]protocol.Stamp, r.Genesis.N())}
-	s.Backed = r.lanes.BackedUntil()
 	s.RelayedUntil = r.relayed.until
 	s.Counts.Checked, s.Counts.Forged = r.checker.Checked.Load(), r.checker.Forged.Load()
 	for l := range s.Frontiers {
