@@ -25,7 +25,7 @@ paths:
       parameters:
         - name: wait
           in: query
-          description: If false, answer 202 once 2f+1 operators hold the report of the transaction, or it is known to be final. A follower knows only the latter. After 3 s the answer is `timeout`.
+          description: If false, answer 202 once 2f+1 operators have listed the transaction in time, or it is known to be final. A follower knows only the latter. After 3 s the answer is `timeout`.
           schema: {type: boolean, default: true}
         - name: timeout_ms
           in: query
@@ -47,7 +47,7 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Receipt"}
         "202":
-          description: Accepted, and no longer lost if this node is cut off. Only a receipt is proof.
+          description: Accepted. It will be ordered even if this node and its disk are lost. Only a receipt is proof.
           content:
             application/json:
               schema:
