@@ -42,7 +42,7 @@ func build() (err error) {
 		return err
 	}
 	binary = filepath.Join(binDir, "tidewater")
-	command := exec.Command("go", "build", "-o", binDir, "tidewater/cmd/tidewater", "tidewater/examples/orderbook")
+	command := exec.Command("go", "build", "-o", binDir, "tidewater/cmd/tidewater", "tidewater/examples/orderbook", "tidewater/test/later")
 	command.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := command.CombinedOutput(); err != nil {
 		return errors.Join(fmt.Errorf("%w\n%s", err, output), os.RemoveAll(binDir))
@@ -95,6 +95,12 @@ func startNetworkWith(t testing.TB, options localnet.Options, edit func(*localne
 	local, err := localnet.Create(binary, dir, options)
 	must(t, err)
 	edit(local)
+	stopAtEnd(t, local)
+	must(t, local.StartAll(within(t)))
+	return &network{local, dir}
+}
+
+func stopAtEnd(t testing.TB, local *localnet.Network) {
 	t.Cleanup(func() {
 		select {
 		case err := <-local.Failures():
@@ -109,8 +115,6 @@ func startNetworkWith(t testing.TB, options localnet.Options, edit func(*localne
 			t.Logf("operator %d logged:\n%s", operator, logs[max(0, len(logs)-3000):])
 		}
 	})
-	must(t, local.StartAll(within(t)))
-	return &network{local, dir}
 }
 
 func (n *network) restart(t testing.TB, operator int) {
@@ -157,8 +161,12 @@ func readFeed(t testing.TB, c *client.Client, size uint64) []protocol.Entry {
 // run runs tidewater in dir, and returns its standard output, or an error with
 // its standard error.
 func run(t testing.TB, dir string, arguments ...string) (string, error) {
+	return runProgram(t, binary, dir, arguments...)
+}
+
+func runProgram(t testing.TB, program, dir string, arguments ...string) (string, error) {
 	var out, errs bytes.Buffer
-	command := exec.CommandContext(within(t), binary, arguments...)
+	command := exec.CommandContext(within(t), program, arguments...)
 	command.Dir, command.Stdout, command.Stderr = dir, &out, &errs
 	if err := command.Run(); err != nil {
 		return out.String(), fmt.Errorf("tidewater %s: %w: %s", arguments[0], err, &errs)

@@ -42,6 +42,11 @@ var releases = []release{
 // start runs today's program on a copy of the released operators' data.
 func (r release) start(t *testing.T) *network {
 	t.Helper()
+	receipts := r.receipts(t)
+	last := receipts[len(receipts)-1].Certificate.Result
+	if time.Now().Before(last.Time.Time()) {
+		t.Skipf("this machine's clock is before %v, when the data was written", last.Time.Time())
+	}
 	releasedDir := filepath.Join("testdata", r.dir)
 	n := startNetworkOf(t, 5)
 	g, err := config.ReadGenesis(filepath.Join(releasedDir, "genesis.json"))
@@ -86,9 +91,6 @@ func TestReleasedDataOpensWhole(t *testing.T) {
 func (r release) opensWhole(t *testing.T) {
 	receipts := r.receipts(t)
 	last := receipts[len(receipts)-1].Certificate.Result
-	if time.Now().Before(last.Time.Time()) {
-		t.Skipf("this machine's clock is before %v, when the data was written", last.Time.Time())
-	}
 	reopened := protocol.StampOf(time.Now())
 	n := r.start(t)
 	l := startLoad(t, n)
@@ -123,6 +125,8 @@ func (r release) opensWhole(t *testing.T) {
 
 		if claim := readText(t, n.data(i), "owner"); !r.sameVersion && claim == readText(t, "testdata", r.dir, operator.Name, "owner") {
 			t.Errorf("the release would start again on what operator %d has now stored: its claim is still %q", i, claim)
+		} else if r.sameVersion && claim != readText(t, "testdata", r.dir, operator.Name, "owner") {
+			t.Errorf("operator %d has stored nothing new, and its claim is now %q", i, claim)
 		}
 
 		log := readText(t, n.LogPath(i))

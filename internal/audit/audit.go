@@ -125,6 +125,8 @@ type auditor struct {
 	checker   *pool.Checker
 	conduct   *conduct
 	explainer *explainer
+
+	pastReferences bool // of the last checkpoint
 }
 
 // Run audits the reports.
@@ -252,8 +254,10 @@ func (a *auditor) take(b history.Block) error {
 			a.broken = true
 			return fmt.Errorf("block %d: %w", next.Block.Height, err)
 		}
+		a.checked = next.Block
 	}
-	if a.checked, a.waiting = b.Block, nil; a.ToHeight > 0 && b.Block.Height >= a.ToHeight {
+	a.waiting = nil
+	if a.ToHeight > 0 && b.Block.Height >= a.ToHeight {
 		return errCovered
 	}
 	return nil
@@ -302,7 +306,7 @@ func (a *auditor) start(c *ledger.Checkpoint) (err error) {
 	for name := range pendingNames(a.orderer) {
 		a.conduct.markPartial(name)
 	}
-	a.checked = c.Block
+	a.checked, a.pastReferences = c.Block, c.PastReferences()
 	return nil
 }
 

@@ -6,14 +6,13 @@ import (
 
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
-	"tidewater/internal/core/rules"
 	"tidewater/internal/store/history"
 	"tidewater/protocol"
 )
 
 // replay recomputes one block. The feed is known to reach size.
 func (a *auditor) replay(b history.Block, size uint64) error {
-	if err := rules.Known.Check(b.Block); err != nil {
+	if err := a.checkEdition(b.Block); err != nil {
 		return err
 	}
 	ordered := a.orderer.Order(ledger.Input{Block: b.Block, Segments: b.Segments})
@@ -47,6 +46,7 @@ func (a *auditor) replay(b history.Block, size uint64) error {
 	if c := sealed.Checkpoint; c != nil {
 		a.orderer.Forget(c)
 		a.sealer.Forget(c)
+		a.pastReferences = c.PastReferences()
 		pending := pendingNames(a.orderer)
 		a.note(func() { a.conduct.sweep(pending) })
 	}

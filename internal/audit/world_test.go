@@ -47,7 +47,8 @@ type world struct {
 	byID        bool                  // or else its segments are an earlier release's
 	stalled     int                   // a lane that stands still, or never
 	rig         func(*ledger.Ordered) // what a crooked quorum does to the order
-	uncertified bool                  // blocks become final through a descendant
+	rigBlock    func(*world, *consensus.Block)
+	uncertified bool // blocks become final through a descendant
 }
 
 func must(t *testing.T, err error) {
@@ -138,6 +139,9 @@ func (w *world) run(blocks int) {
 				s := w.segment(i)
 				segments[i], b.Cut[i] = []*lane.Segment{s}, consensus.Tip{Height: s.Height, Hash: s.Hash, Frontier: s.Frontier}
 			}
+		}
+		if w.rigBlock != nil {
+			w.rigBlock(w, b)
 		}
 		ordered := w.orderer.Order(ledger.Input{Block: b, Segments: segments})
 		if w.rig != nil {

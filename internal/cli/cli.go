@@ -33,6 +33,7 @@ type commands struct {
 	Card      cardCommand      `cmd:"" group:"Run a node" help:"Make an operator's public, self-signed card."`
 	Genesis   genesisCommand   `cmd:"" group:"Run a node" help:"Assemble cards into a genesis file, or inspect one."`
 	Committee committeeCommand `cmd:"" group:"Run a node" help:"Rotate keys, replace operators or change parameters on a running network."`
+	Rules     rulesCommand     `cmd:"" group:"Run a node" help:"Move a running network to this release's rules."`
 	Start     startCommand     `cmd:"" group:"Run a node" help:"Run an operator."`
 	Door      doorCommand      `cmd:"" group:"Run a node" help:"Run one more door for an operator's clients, on any machine."`
 	Follow    followCommand    `cmd:"" group:"Run a node" help:"Run a keyless node that archives the feed and serves clients."`
@@ -83,6 +84,7 @@ func Run(ctx context.Context, arguments []string, in io.Reader, out, errs io.Wri
 		kong.Name("tidewater"),
 		kong.Description(description),
 		paramDefaults(),
+		kong.PostBuild(hideRules),
 		kong.KindMapper(reflect.String, kong.MapperFunc(readString)),
 		kong.KindMapper(reflect.Int, kong.MapperFunc(readDecimal)),
 		kong.KindMapper(reflect.Uint64, kong.MapperFunc(readDecimal)),

@@ -113,9 +113,26 @@ func (c *inspectCommand) Run(out *console) error {
 	return describeChange(out.out, g, next)
 }
 
+type approverFlag struct {
+	Key string `default:"operator.key" env:"TIDEWATER_OPERATOR_KEY" placeholder:"FILE" help:"The operator's key in the committee of today (default ${default})."`
+}
+
+// approve prints the operator's approval of a change.
+func (f approverFlag) approve(out *console, g *protocol.Genesis, change *protocol.Change) error {
+	key, err := config.ReadKey(f.Key)
+	if err != nil {
+		return err
+	}
+	vote, err := change.Approve(g, key)
+	if err != nil {
+		return err
+	}
+	return out.printJSON(config.Approval{Committee: change.Committee.Hash(), Edition: change.Edition, Vote: vote})
+}
+
 type approveCommand struct {
 	proposalFlags
-	Key string `default:"operator.key" env:"TIDEWATER_OPERATOR_KEY" placeholder:"FILE" help:"The operator's key in the committee of today (default ${default})."`
+	approverFlag
 }
 
 func (*approveCommand) Help() string {
@@ -128,15 +145,10 @@ func (c *approveCommand) Run(out *console) error {
 	if err != nil {
 		return err
 	}
-	key, err := config.ReadKey(c.Key)
-	if err != nil {
+	if err := c.approve(out, g, &protocol.Change{Committee: *next}); err != nil {
 		return err
 	}
-	vote, err := next.Approve(g, key)
-	if err != nil {
-		return err
-	}
-	return errors.Join(describeChange(out.err, g, next), out.printJSON(config.Approval{Committee: next.Hash(), Vote: vote}))
+	return describeChange(out.err, g, next)
 }
 
 // predecessor returns the committee that a valid one follows.

@@ -35,20 +35,16 @@ func (c *enactCommand) Run(ctx context.Context, out *console) error {
 	if err != nil {
 		return err
 	}
-	change, err := c.gather(g, next)
-	if err != nil {
+	change := &protocol.Change{Committee: *next}
+	if err := gather(g, change, c.Proposal, c.Approvals); err != nil {
 		return err
 	}
 	known := g.Latest()
-	session, err := client.Dial(ctx, client.Config{Genesis: g})
+	session, err := dialLatest(ctx, g)
 	if err != nil {
 		return err
 	}
 	defer session.Close()
-	// While ordering has stopped no node can say that there is no later committee. One that knows any refuses the change.
-	if err := session.LearnCommittees(ctx); err != nil && protocol.CodeOf(err) != protocol.CodeBehind {
-		return err
-	}
 	if g.Latest().Epoch < next.Epoch {
 		if err := checkReady(ctx, g, next, statusTimeout); err != nil && !c.Force {
 			return err
@@ -58,7 +54,7 @@ func (c *enactCommand) Run(ctx context.Context, out *console) error {
 			fmt.Fprintf(out.err, "Waiting on, although %v\n", err)
 		}
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, c.Timeout, fmt.Errorf("no handover was seen within %v; the change may have taken effect, or may yet: see tidewater status", c.Timeout))
+	ctx, cancel := handoverTimeout(ctx, c.Timeout)
 	defer cancel()
 	if err := awaitCommittee(ctx, session, g, next); err != nil {
 		return err
@@ -66,23 +62,50 @@ func (c *enactCommand) Run(ctx context.Context, out *console) error {
 	return pin(out, c.Genesis, g, known)
 }
 
-func (c *enactCommand) gather(g *protocol.Genesis, next *protocol.Committee) (*protocol.Change, error) {
-	change := &protocol.Change{Committee: *next}
-	for _, path := range c.Approvals {
+// dialLatest returns a client that has taught g every committee.
+func dialLatest(ctx context.Context, g *protocol.Genesis) (*client.Client, error) {
+	session, err := client.Dial(ctx, client.Config{Genesis: g})
+	if err != nil {
+		return nil, err
+	}
+	// While ordering has stopped no node can say that there is no later committee. One that knows any refuses a change.
+	if err := session.LearnCommittees(ctx); err != nil && protocol.CodeOf(err) != protocol.CodeBehind {
+		session.Close()
+		return nil, err
+	}
+	return session, nil
+}
+
+func handoverTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
+	return context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no handover was seen within %v; the change may have taken effect, or may yet: see tidewater status", timeout))
+}
+
+// gather adds the approvals in some files to a change, whose committee has a name for messages, and verifies it.
+func gather(g *protocol.Genesis, change *protocol.Change, name string, paths []string) error {
+	for _, path := range paths {
 		var approval config.Approval
 		if err := config.ReadJSON(path, &approval); err != nil {
-			return nil, err
+			return err
 		}
-		switch {
-		case approval.Committee != next.Hash():
-			return nil, fmt.Errorf("%s approves the committee %s, and %s is %s", path, approval.Committee, c.Proposal, next.Hash())
-		case !next.ApprovedBy(g, approval.Vote):
-			return nil, fmt.Errorf("%s is not signed by operator %d", path, approval.Operator)
+		switch hash := change.Committee.Hash(); {
+		case approval.Edition != change.Edition:
+			return fmt.Errorf("%s approves %s, and not %s", path, subjectOf(approval.Edition), subjectOf(change.Edition))
+		case approval.Committee != hash:
+			return fmt.Errorf("%s approves the committee %s, and %s is %s", path, approval.Committee, name, hash)
+		case !change.ApprovedBy(g, approval.Vote):
+			return fmt.Errorf("%s is not signed by operator %d", path, approval.Operator)
 		case !slices.ContainsFunc(change.Approvals, func(v protocol.Vote) bool { return v.Operator == approval.Operator }):
 			change.Approvals = append(change.Approvals, approval.Vote)
 		}
 	}
-	return change, change.Verify(g)
+	return change.Verify(g)
+}
+
+func subjectOf(edition protocol.Edition) string {
+	if edition == 0 {
+		return "a change of committee"
+	}
+	return fmt.Sprintf("edition %d of the rules", edition)
 }
 
 // awaitCommittee returns once next has taken over. It fails if another has in its place.

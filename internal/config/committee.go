@@ -159,7 +159,8 @@ func putFirst(operators []protocol.Operator, names []string, rest []int) (leader
 
 // Approval is the file in which one operator approves a committee.
 type Approval struct {
-	Committee protocol.Hash `json:"committee"`
+	Committee protocol.Hash    `json:"committee"`
+	Edition   protocol.Edition `json:"edition,omitempty"`
 	protocol.Vote
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"tidewater/internal/core/rules"
 	"tidewater/internal/door/answer"
 	"tidewater/internal/net/doorlink"
 	"tidewater/internal/net/peer"
@@ -25,6 +26,9 @@ type Summary struct {
 	Voting   bool   `json:"voting"`
 	// NextKey is the key that it is ready to take in a new committee.
 	NextKey *protocol.PublicKey `json:"next_key,omitempty"`
+	// Edition is that of the network's rules, and NewestEdition the last that this release knows.
+	Edition       protocol.Edition `json:"edition"`
+	NewestEdition protocol.Edition `json:"newest_edition"`
 	// Peers counts the operators connected.
 	Peers int `json:"peers"`
 	// Doors counts its live doors in other processes.
@@ -48,6 +52,7 @@ type Summary struct {
 func (n *node) summary() Summary {
 	status, now := n.status.Load(), n.clock.Now()
 	s := Summary{Operator: n.self, View: status.Consensus.View, Leader: status.Consensus.Leader, Voting: status.Consensus.Voting,
+		Edition: rules.Reached(status.Consensus.Edition), NewestEdition: rules.Known.Newest(),
 		NextKey: n.nextKey.Load(), Forked: status.Forked, Doors: n.liveDoors()}
 	for operator, frontier := range status.Frontiers {
 		s.LaneLagMs = append(s.LaneLagMs, (now - frontier).Duration().Milliseconds())

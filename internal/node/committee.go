@@ -121,6 +121,9 @@ func (n *node) postChange(r *http.Request) (any, error) {
 	case change.Committee.Epoch <= latest:
 		return nil, protocol.Errorf(protocol.CodeExpired, "the network is in epoch %d already", latest)
 	}
+	if err := n.replica.CheckChange(&change); err != nil {
+		return nil, err
+	}
 	n.post(r.Context(), n.replica.Offer(&change))
 	return answer.WithStatus{Status: http.StatusAccepted, Body: map[string]protocol.Hash{"committee": change.Committee.Hash()}}, nil
 }

@@ -140,7 +140,7 @@ func Run(ctx context.Context, config Config) (err error) {
 		n.stages[stage] = newQueue[func() replica.Event]()
 	}
 	// Opening the log repairs it, which only a release that understands it may do.
-	claimant := owner.Owner{Network: n.Genesis.Network(), Operator: self}
+	claimant := n.owner()
 	version, err := claimant.Check(n.FS, n.DataDir)
 	if err != nil {
 		return err
@@ -229,7 +229,8 @@ func (n *node) open() (err error) {
 	}
 	n.replica, err = replica.Open(replica.Config{Genesis: n.Genesis, Key: n.Key, FindKey: n.findKey, Witness: n.Witness, Self: n.self, Log: n.log, Archive: n.archive,
 		Env: world, LingerBytes: n.lingerBytes(), RetainTxs: n.retainTxs(), Author: n.Author, Logger: n.Logger, Workers: max(tune.Cores()/2, 1), Observe: n.metrics.observe,
-		RoundTrip: n.clock.RoundTrip, AwaitFrames: n.awaitFrames, Relayed: func(id protocol.ID) { n.desk.Relayed(id) }})
+		MarkFolder: func(version int) error { return n.owner().Mark(n.FS, n.DataDir, version) },
+		RoundTrip:  n.clock.RoundTrip, AwaitFrames: n.awaitFrames, Relayed: func(id protocol.ID) { n.desk.Relayed(id) }})
 	if err != nil {
 		return err
 	}
@@ -277,4 +278,8 @@ func (n *node) serve(ctx context.Context) error {
 	n.lobby.open()
 	group.Wait()
 	return nil
+}
+
+func (n *node) owner() owner.Owner {
+	return owner.Owner{Network: n.Genesis.Network(), Operator: n.self}
 }

@@ -124,7 +124,7 @@ func (t *twins) proposal(m message, b *consensus.Block) message {
 	hash := b.Hash()
 	if t.messages[hash] == nil && len(t.parents) > 0 {
 		// The parent's cut is the last that the block has gone past, or else the block's own.
-		twin := &consensus.Block{View: b.View, Height: b.Height, Parent: t.parent(b.Parent), Cut: t.parents[len(t.parents)-1]}
+		twin := &consensus.Block{View: b.View, Height: b.Height, Parent: t.parent(b.Parent), Edition: b.Edition, Cut: t.parents[len(t.parents)-1]}
 		if i := slices.IndexFunc(t.parents, func(cut []consensus.Tip) bool { return slices.Equal(cut, b.Cut) }); i >= 0 {
 			twin.Cut = t.parents[max(i-1, 0)]
 		}

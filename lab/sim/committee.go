@@ -22,10 +22,12 @@ type Change struct {
 	Rotate, Replace []int
 	// Rules draws new leaders, a new hold and deadline, and a new tick.
 	Rules bool
+	// Edition, unless zero, is approved with it.
+	Edition protocol.Edition
 }
 
 func (c Change) String() string {
-	return fmt.Sprintf("a committee at %v that rotates %v and replaces %v (new rules %t)", c.At, c.Rotate, c.Replace, c.Rules)
+	return fmt.Sprintf("a committee at %v that rotates %v and replaces %v (new parameters %t, edition %d)", c.At, c.Rotate, c.Replace, c.Rules, c.Edition)
 }
 
 // DrawSeams is Draw with changes of committee, which mostly fall next to a fault.
@@ -70,7 +72,7 @@ func (w *world) change(index int) {
 func (w *world) approve(c Change) *protocol.Change {
 	w.say("%v is approved", c)
 	last := w.genesis.Latest()
-	change := &protocol.Change{Committee: last.Successor()}
+	change := &protocol.Change{Committee: last.Successor(), Edition: c.Edition}
 	next := &change.Committee
 	for seat, m := range w.machines[:w.Operators] {
 		if m.leaving {
@@ -93,8 +95,8 @@ func (w *world) approve(c Change) *protocol.Change {
 		next.Params.Hold = protocol.SpanOf(d.millis(50, 400))
 		next.Params.Deadline = next.Params.Hold + protocol.SpanOf(d.millis(0, 200))
 	}
-	for _, seat := range w.random.Perm(w.Operators)[:last.Quorum()] {
-		vote, err := next.Approve(w.genesis, w.keyOf(last, seat))
+	for _, seat := range w.random.Perm(w.Operators)[:change.Needs(last)] {
+		vote, err := change.Approve(w.genesis, w.keyOf(last, seat))
 		if err != nil {
 			panic(err)
 		}

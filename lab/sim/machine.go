@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/core/replica"
+	"tidewater/internal/core/rules"
 	"tidewater/internal/net/clock"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/disk"
@@ -23,6 +24,7 @@ type machine struct {
 	liar            *liar                  // or nil
 	ring            []*protocol.PrivateKey // its first key, and those it has been given since
 	leaving         bool                   // a newcomer is to take its seat
+	book            rules.Book             // the rules that its next process knows, or nil for the release's
 	relapses        int
 	disk            *disk.Memory
 	process         *process // nil while it is down
@@ -115,7 +117,7 @@ func (p *process) open() (err error) {
 		return err
 	}
 	config := replica.Config{Genesis: p.genesis, Key: p.ring[0], FindKey: p.findKey, Self: p.operator, Log: p.log,
-		Archive: p.archive, Env: p, Logger: logger, Nonce: p.random.Uint64() | 1, SharesKey: p.twin, Skipped: p.judge.skipped}
+		Archive: p.archive, Env: p, Logger: logger, Nonce: p.random.Uint64() | 1, SharesKey: p.twin, Skipped: p.judge.skipped, Rules: p.book}
 	if p.liar != nil {
 		config.Author = p.liar
 	}

@@ -128,6 +128,7 @@ func FuzzMessage(f *testing.F) {
 }
 
 func FuzzBlock(f *testing.F) {
+	f.Add((&Block{Edition: 5, Cut: origin.Cut, Next: &protocol.Change{Edition: 6}}).Append(nil))
 	f.Add(child(origin, 1, 2).Append(nil))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		r := protocol.NewReader(data)

@@ -29,6 +29,8 @@ type Host interface {
 	// Check judges a block of the right shape. Its parent is Valid or certified.
 	// Blocks are checked in order, so a Wait should fetch beyond this one.
 	Check(parent, b *Block) Verdict
+	// Takes reports whether Check would now let a block name an approved change. Once true, it stays so.
+	Takes(c *protocol.Change) bool
 	// Supported returns the watermark of this node's own copies of the lanes.
 	Supported() protocol.Stamp
 	// Certifiable returns the watermark of the lanes as far as a quorum says that it holds them.
@@ -80,6 +82,8 @@ type Config struct {
 	Genesis *protocol.Genesis
 	Self    int
 	Key     *protocol.PrivateKey
+	// FirstEdition is that of block 1, unless another block 1 has been certified.
+	FirstEdition protocol.Edition
 	// Standing is shared with the host, which keeps its time.
 	Standing *standing.Table
 	// Nonce tells answers to this start from those to an earlier one, so it must
@@ -95,6 +99,8 @@ type Status struct {
 	Certified Rank
 	// Executed and Final are heights.
 	Executed, Final uint64
+	// Edition is the NextEdition of the last final block.
+	Edition protocol.Edition
 	// Starting holds until the start-up exchange is over.
 	Starting bool
 	// Stale holds from the discovery of a stale disk until the node may vote again.

@@ -209,6 +209,8 @@ func (n *node) Propose(parent *Block) ([]Tip, bool) {
 	return cut, true
 }
 
+func (*node) Takes(*protocol.Change) bool { return true }
+
 func (n *node) Check(parent, b *Block) Verdict {
 	if !follows(b, parent, parent.Hash()) {
 		n.t.Fatalf("asked to check a block against one that is not its parent")

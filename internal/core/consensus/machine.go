@@ -26,6 +26,8 @@ type Machine struct {
 	change   *protocol.Change
 	changeAt time.Duration
 
+	firstEdition protocol.Edition
+
 	// Durable state, with the blocks and commit certificates of the chain.
 	promises promises
 	promised bool // they have been stored, so the disk is not Blank
@@ -105,6 +107,7 @@ func New(config Config, host Host) *Machine {
 	if config.Nonce == 0 {
 		m.nonce = rand.Uint64()
 	}
+	m.firstEdition = config.FirstEdition
 	m.begin(0)
 	m.chain = newChain(m.tick)
 	m.repair.wanted = map[protocol.Hash]bool{}
@@ -280,6 +283,7 @@ func (m *Machine) Status() Status {
 		Certified:   m.high.Rank,
 		Executed:    m.chain.executed,
 		Final:       m.chain.finalHeight(),
+		Edition:     m.finalEdition(),
 		Starting:    m.startup != nil,
 		Stale:       m.past() == Lost,
 		WasStale:    m.promises.amnesia > 0,

@@ -21,6 +21,15 @@ func blockRecord(b *Block) []byte {
 	return b.Append(append(make([]byte, 0, 2+b.size()), version, byte(kindBlock)))
 }
 
+// StoredBlock returns the block in a record that Host.Store was given, or nil if it holds something else.
+func StoredBlock(record []byte) *Block {
+	r := protocol.NewReader(record)
+	if readKind(r) != kindBlock {
+		return nil
+	}
+	return ReadBlock(r)
+}
+
 func (p *promises) record() []byte {
 	b := p.prepared.append(append(make([]byte, 0, 80), version, byte(kindPromises)))
 	return protocol.AppendFlag(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, p.timedOut), p.amnesia), p.stale)

@@ -42,6 +42,24 @@ func (b *Block) NextEdition() protocol.Edition {
 	return max(b.Edition, b.Next.Edition)
 }
 
+// editionAfter returns the Edition that a block must have, from its parent and its view.
+func (m *Machine) editionAfter(parent *Block, view uint64) protocol.Edition {
+	switch {
+	case parent.Height == 0:
+		return m.firstEdition
+	case parent.ends(view):
+		return parent.Edition
+	}
+	return parent.NextEdition()
+}
+
+func (m *Machine) finalEdition() protocol.Edition {
+	if m.chain.finalHeight() == 0 {
+		return 0
+	}
+	return m.chain.final().NextEdition()
+}
+
 // ends reports whether b leaves a view nothing to add but an echo.
 func (b *Block) ends(view uint64) bool {
 	return b.Next != nil && protocol.TermOfView(b.View) == protocol.TermOfView(view)
@@ -74,9 +92,9 @@ func startOf(committee *protocol.Genesis) Name {
 	return GenesisBlock(committee.N()).Name()
 }
 
-// Offer takes a change that has passed Verify. The first for the next epoch is passed on and proposed.
+// Offer takes a change that has passed Verify. The first for the next epoch that the host Takes is passed on and proposed.
 func (m *Machine) Offer(now time.Duration, c *protocol.Change) {
-	if m.change == nil && c.Committee.Epoch == m.committee.Epoch+1 {
+	if m.change == nil && c.Committee.Epoch == m.committee.Epoch+1 && m.host.Takes(c) {
 		m.change, m.changeAt = c, now
 		m.host.Broadcast(&Change{c})
 	}

@@ -141,3 +141,47 @@ func TestNoSignatureCrossesASeam(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderCannotChooseTheEditionOfBlockOne(t *testing.T) {
+	for _, edition := range []protocol.Edition{0, 5, 6, 200} {
+		s := newScript(t)
+		s.node.machine.firstEdition = 6
+		b := child(origin, 0, 1)
+		b.Edition = edition
+		s.propose(b)
+		if edition == 6 {
+			s.want(kindPrepare)
+			continue
+		}
+		s.want()
+		// An earlier release may have certified it, and a client may hold its receipt.
+		s.step(1, s.certify(b))
+		s.want(kindCommit)
+	}
+}
+
+func TestTheEditionChangesOnlyAfterItsSeam(t *testing.T) {
+	for _, edition := range []protocol.Edition{0, 6, 7} {
+		s := newScript(t)
+		seam := s.seamOn(origin, 0)
+		hash := seam.Next.Committee.Hash()
+		seam.Next.Edition, seam.Next.Approvals = 6, s.votes(protocol.PurposeEdition, append(hash[:], 6))
+		s.propose(seam)
+		s.want(kindPrepare)
+		committee := s.succeed(seam)
+		first := child(seam, committee.FirstView(), 2)
+		first.Edition, s.sent = edition, nil
+		s.proposeIn(committee, first)
+		if edition == 6 {
+			s.want(kindPrepare)
+		} else {
+			s.want()
+		}
+	}
+}
+
+func TestOldApprovalsCannotLowerTheEdition(t *testing.T) {
+	if got := (&Block{Edition: 7, Next: &protocol.Change{Edition: 6}}).NextEdition(); got != 7 {
+		t.Errorf("the edition falls to %d", got)
+	}
+}

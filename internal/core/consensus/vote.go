@@ -160,7 +160,7 @@ func (m *Machine) check(parent, b *Block) Verdict {
 	switch {
 	case !m.ofTerm(parent.View) && b.Parent != startOf(m.committee).Block:
 		return Invalid // or a leader could begin its term on an echo
-	case b.Edition != parent.Edition:
+	case b.Edition != m.editionAfter(parent, b.View):
 		return Invalid
 	case !parent.ends(b.View):
 		return m.host.Check(parent, b)
@@ -186,6 +186,7 @@ func (m *Machine) propose() {
 	}
 	m.view.mayPropose = false
 	b, ok := &Block{View: m.view.number, Height: parent.Height + 1, Parent: parent.hash, Next: m.change}, false
+	b.Edition = m.editionAfter(parent.Block, b.View)
 	if parent.ends(b.View) {
 		b.Cut, b.Next, ok = parent.Cut, parent.Next, parent.View < b.View
 	} else {

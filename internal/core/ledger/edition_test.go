@@ -45,3 +45,32 @@ func TestEachBlockIsOrderedByItsOwnEdition(t *testing.T) {
 			position(victims[0]), position(victims[1]), position(thieves[0]), position(thieves[1]))
 	}
 }
+
+func TestACheckpointIsPastReferencesOnlyOnceNoneIsPendingOrUnexpired(t *testing.T) {
+	for _, lonely := range []bool{false, true} {
+		config := testConfig(t, 5, 3*second)
+		s := newScript(config, 1)
+		if lonely {
+			s.list(s.newTx(start+second), start, 0)
+		}
+		s.cut(start + ms)
+		s.stubsFrom = 2
+		s.cut(start + namingSlack)
+		s.cut(start + namingSlack + 4*second)
+		n := newNode(t, config, s)
+		for i, want := range []bool{false, false, !lonely} {
+			if _, sealed := n.final(s.steps[i]); sealed.Checkpoint.PastReferences() != want {
+				t.Errorf("lonely %t: block %d should give %t", lonely, i+1, want)
+			}
+		}
+	}
+}
+
+func TestACheckpointOfUnknownRulesIsNotRestored(t *testing.T) {
+	config := testConfig(t, 5, 3*second)
+	c := GenesisCheckpoint(config.Genesis)
+	c.Block.Edition = config.Rules.Newest() + 1
+	if _, _, err := Restore(config, c, nil, nil); err == nil {
+		t.Error("it was restored")
+	}
+}

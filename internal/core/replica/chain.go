@@ -65,6 +65,7 @@ type work struct {
 func detached(item pool.Item) *pool.Tx { return item.Tx() }
 
 func (r *Replica) certified(b *consensus.Block) {
+	r.requireRules(b)
 	c := &r.chain
 	if keep := int(b.Height - c.base.Block.Height - 1); keep < len(c.steps) {
 		if c.steps = slices.Delete(c.steps, keep, len(c.steps)); keep < c.ordering {
@@ -109,7 +110,7 @@ func (r *Replica) finalized(blocks []*consensus.Block, certificate *protocol.Cer
 
 // execute moves every step as far as it can go.
 func (r *Replica) execute() {
-	if r.joining.active() {
+	if r.joining.active() || r.edition.outdated {
 		return
 	}
 	c := &r.chain

@@ -15,6 +15,9 @@ import (
 type host struct{ *Replica }
 
 func (h host) Propose(parent *consensus.Block) ([]consensus.Tip, bool) {
+	if !h.requireRules(parent) {
+		return nil, false
+	}
 	backlog := h.lanes.Supported()-parent.Watermark() > 2*protocol.SpanOf(idleTick)
 	if h.joining.active() || h.futile(parent, h.view) || h.idle() && !backlog && h.now.Since-h.proposed < idleTick {
 		return nil, false
@@ -36,12 +39,17 @@ func (h host) futile(parent *consensus.Block, view uint64) bool {
 }
 
 func (h host) Check(parent, b *consensus.Block) consensus.Verdict {
+	if !h.requireRules(b) || b.Next != nil && !h.Takes(b.Next) {
+		return consensus.Wait
+	}
 	verdict := h.lanes.Check(parent.Cut, b.Cut, consensus.Leader(h.Genesis, b.View))
 	if verdict == consensus.Valid && b.Watermark() <= parent.Watermark() && h.futile(parent, b.View) {
 		return consensus.Wait // for lanes that would give the leader a reason
 	}
 	return verdict
 }
+
+func (h host) Takes(c *protocol.Change) bool { return h.CheckChange(c) == nil }
 
 func (h host) Supported() protocol.Stamp { return h.lanes.Supported() }
 
@@ -61,7 +69,12 @@ func (h host) Nearest() time.Duration {
 
 func (h host) Silent(operator int) time.Duration { return h.lanes.Silent(operator) }
 
-func (h host) Store(record []byte) { h.recorder.Consensus(record) }
+func (h host) Store(record []byte) {
+	if b := consensus.StoredBlock(record); b != nil {
+		h.markFolder(b)
+	}
+	h.recorder.Consensus(record)
+}
 
 func (h host) Send(to int, m consensus.Message) {
 	h.sendSynced(to, peer.Urgent, consensus.Encode([]byte{TagConsensus}, m))

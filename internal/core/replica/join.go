@@ -70,7 +70,7 @@ func (r *Replica) pause() catchup.Pause {
 }
 
 func (r *Replica) openJoining() {
-	r.joining.service = catchup.New(catchup.Config{Genesis: r.Genesis, Self: r.Self, Archive: r.Archive,
+	r.joining.service = catchup.New(catchup.Config{Genesis: r.Genesis, Self: r.Self, Archive: r.Archive, Fail: func(err error) { r.Env.Fail(err) },
 		Send: func(to int, message []byte) { r.Env.Send(to, peer.Bulk, append([]byte{tagCatchup}, message...)) }})
 }
 
@@ -138,6 +138,9 @@ func (r *Replica) tickJoining() {
 }
 
 func (r *Replica) restoreJoined(joined *catchup.Joined) {
+	if !r.requireRules(joined.Checkpoint.Block) {
+		return
+	}
 	if err := r.checkHistory(joined.Checkpoint.Block, joined.Certificate.Result); err != nil {
 		r.Env.Fail(err)
 		return
@@ -178,6 +181,7 @@ func (r *Replica) jump(state ledgerState, certificate *protocol.Certificate) {
 	block := state.checkpoint.Block
 	r.Logger.Info("joined from a checkpoint", "height", block.Height, "size", state.checkpoint.Size)
 	r.counts.Joins++
+	r.markFolder(block)
 	r.joining.yieldUntil, r.joining.yieldLimit = r.now.Since+settleFor, r.now.Since+maxYield
 	pages, passed := append(r.unpublished(certificate), archive.Page{Certificate: certificate}), r.chain.retained
 	r.chain.retained = nil

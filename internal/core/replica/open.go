@@ -37,7 +37,8 @@ func Open(config Config) (*Replica, error) {
 	r.own = ownLane{writer: lane.NewWriter(r.Genesis, r.Self, r.Key)}
 	r.inbox.senders = make([]sender, n)
 	r.wants.Fetcher = fetch.New[lack](fetch.Config{Operators: n, Self: r.Self, RoundTrip: r.RoundTrip, Grade: r.standing.Grade})
-	r.machine = consensus.New(consensus.Config{Genesis: r.Genesis, Self: r.Self, Key: r.seat.key, Standing: r.standing, Nonce: r.Nonce}, host{r})
+	r.machine = consensus.New(consensus.Config{Genesis: r.Genesis, Self: r.Self, Key: r.seat.key, Standing: r.standing, Nonce: r.Nonce,
+		FirstEdition: r.Rules.Newest()}, host{r})
 	r.openJoining()
 	// The ledger takes as long to rebuild as the log to read, so do both at once.
 	var guess ledgerState

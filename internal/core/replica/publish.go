@@ -162,6 +162,7 @@ func (r *Replica) pin(txs []*pool.Tx) {
 func (r *Replica) retain(checkpoint *ledger.Checkpoint, certified bool, pending []*pool.Tx) {
 	c := &r.chain
 	r.pin(pending)
+	r.edition.pastReferences.Store(checkpoint.PastReferences())
 	c.retained = append(c.retained, retained{checkpoint, pending, certified, checkpoint.Window, r.now.Since, r.Log.End()})
 	r.letGo()
 }

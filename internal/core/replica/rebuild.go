@@ -21,7 +21,7 @@ type ledgerState struct {
 // rebuild touches nothing in r, so it may run on any goroutine.
 func (r *Replica) rebuild(checkpoint *ledger.Checkpoint, window ledger.Window) (state ledgerState, err error) {
 	state.checkpoint = checkpoint
-	state.orderer, state.sealer, err = ledger.Restore(ledger.Config{Genesis: r.Genesis}, checkpoint, window, detached)
+	state.orderer, state.sealer, err = ledger.Restore(ledger.Config{Genesis: r.Genesis, Rules: r.Rules}, checkpoint, window, detached)
 	if err == nil {
 		state.pending, _ = r.pendingOf(state.orderer)
 	}

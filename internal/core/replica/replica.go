@@ -18,6 +18,7 @@ import (
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/core/rules"
 	"tidewater/internal/core/standing"
 	"tidewater/internal/net/budget"
 	"tidewater/internal/net/peer"
@@ -97,6 +98,10 @@ type Config struct {
 	Relayed func(protocol.ID)
 	// Skipped, if set, is told of each block as it is published, and of the reports in it that did not count.
 	Skipped func(*consensus.Block, []ledger.Skip)
+	// MarkFolder, if set, durably raises the data folder's version.
+	MarkFolder func(version int) error
+	// Rules is nil outside tests.
+	Rules rules.Book
 	// Author is nil outside tests.
 	Author Author
 	// SharesKey is false outside tests. It keeps a replica signing although another process uses its key.
@@ -130,6 +135,7 @@ type Replica struct {
 	checker *pool.Checker
 
 	seat    seat
+	edition editionState
 	own     ownLane
 	rival   rival
 	awaited awaited
@@ -259,7 +265,9 @@ func (r *Replica) Positions(positions []uint64, ids []protocol.ID) []uint64 {
 
 // sendSynced sends something signed, which must not be forgotten once it is out.
 func (r *Replica) sendSynced(to int, class peer.Class, message []byte) {
-	r.Env.Synced(func() { r.Env.Send(to, class, message) })
+	if !r.edition.outdated {
+		r.Env.Synced(func() { r.Env.Send(to, class, message) })
+	}
 }
 
 // maxLag is how far the final watermark may trail the clock before the node

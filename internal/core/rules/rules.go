@@ -63,12 +63,12 @@ func (k Book) Of(b *consensus.Block, stubs bool) Rules {
 }
 
 // Check fails if a block is ordered by an edition that the book lacks, or is the seam to one.
-func (k Book) Check(b *consensus.Block) error { return Knows(k.Newest(), b.NextEdition()) }
+func (k Book) Check(b *consensus.Block) error { return k.CheckEdition(b.NextEdition()) }
 
-// Knows fails if an edition is too new for a release whose book ends at newest.
-func Knows(newest, edition protocol.Edition) error {
-	if edition > newest {
-		return fmt.Errorf("edition %d of the rules needs a later release of tidewater: this one knows them up to edition %d", edition, newest)
+// CheckEdition fails if the book lacks an edition.
+func (k Book) CheckEdition(edition protocol.Edition) error {
+	if edition > k.Newest() {
+		return fmt.Errorf("edition %d of the rules needs a later release of tidewater: this one knows them up to edition %d", edition, k.Newest())
 	}
 	return nil
 }
@@ -81,5 +81,6 @@ func (k Book) DataVersion(b *consensus.Block) int {
 	return k.rows()[min(b.NextEdition(), k.Newest())-1].DataVersion
 }
 
-// After returns the edition that a network has after a block, or reaches with no approval.
-func After(b *consensus.Block) protocol.Edition { return max(b.NextEdition(), protocol.BaseEdition) }
+// Reached returns the edition of a network whose blocks name this one. If they
+// name none, it is the edition that the network has, or will have, with no approval.
+func Reached(named protocol.Edition) protocol.Edition { return max(named, protocol.BaseEdition) }

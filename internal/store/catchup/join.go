@@ -274,6 +274,9 @@ func (j *join) assemble(now time.Duration) bool {
 	}
 	decoded, err := j.config.decode(data)
 	if err != nil {
+		if j.config.Fail != nil {
+			j.config.Fail(fmt.Errorf("the network's checkpoint needs a later release of tidewater: %w", err))
+		}
 		return false
 	}
 	j.decoded = decoded

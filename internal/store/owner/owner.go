@@ -18,9 +18,13 @@ import (
 	"tidewater/protocol"
 )
 
-// Version is that of a data folder as a whole. Raise it whenever a release stores
-// something that the one before would misread or pass over.
-const Version = 4
+// Version is the latest of a data folder as a whole. Raise it whenever a release can store something that the
+// one before would misread or pass over, and Mark a folder only when that is about to be written to it.
+// In version 5, blocks name their edition.
+const Version = 5
+
+// leastVersion is that of what this release writes in any case.
+const leastVersion = 4
 
 // Every version of the file must begin with these lines.
 const header = "version %d\nnetwork %s\noperator %d\n"
@@ -80,14 +84,17 @@ func CheckFeed(log *wal.Log, g *protocol.Genesis) error {
 }
 
 // Claim marks dir as o's, and as used by this release. The caller must hold its lock.
-func (o Owner) Claim(fsys disk.FS, dir string) error {
+func (o Owner) Claim(fsys disk.FS, dir string) error { return o.Mark(fsys, dir, leastVersion) }
+
+// Mark is Claim for at least the given version.
+func (o Owner) Mark(fsys disk.FS, dir string, least int) error {
 	version, err := o.Check(fsys, dir)
-	if err != nil || version == Version {
+	if err != nil || version >= least {
 		return err
 	}
 	name := filepath.Join(dir, wal.OwnerFile)
 	err = disk.Replace(fsys, name, func(w io.Writer) error {
-		_, err := fmt.Fprintf(w, header+remark, Version, o.Network, o.Operator)
+		_, err := fmt.Fprintf(w, header+remark, least, o.Network, o.Operator)
 		return err
 	})
 	if version == 0 || !errors.Is(err, syscall.ENOSPC) {
@@ -98,7 +105,7 @@ func (o Owner) Claim(fsys disk.FS, dir string) error {
 	if err != nil {
 		return err
 	}
-	_, err = fmt.Fprintf(io.NewOffsetWriter(file, 0), header, Version, o.Network, o.Operator)
+	_, err = fmt.Fprintf(io.NewOffsetWriter(file, 0), header, least, o.Network, o.Operator)
 	return errors.Join(err, file.Sync(), file.Close())
 }
 

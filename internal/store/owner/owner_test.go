@@ -1,10 +1,12 @@
 package owner
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"testing"
 
+	"tidewater/internal/core/rules"
 	"tidewater/internal/store/disk"
 )
 
@@ -21,7 +23,17 @@ func TestAnUpgradeClaimsAFullDisk(t *testing.T) {
 		t.Fatal(err)
 	}
 	fsys.Crash()
-	if version, err := o.Check(fsys, "data"); version != Version || err != nil {
+	if version, err := o.Check(fsys, "data"); version != leastVersion || err != nil {
+		t.Fatalf("it has version %d: %v", version, err)
+	}
+}
+
+func TestAFolderKeepsTheMarkOfTheNewestRulesWhenItIsClaimedAgain(t *testing.T) {
+	fsys, o, marked := disk.NewMemory(1), Owner{}, rules.Known[len(rules.Known)-1].DataVersion
+	if err := errors.Join(o.Claim(fsys, "data"), o.Mark(fsys, "data", marked), o.Claim(fsys, "data")); err != nil {
+		t.Fatal(err)
+	}
+	if version, err := o.Check(fsys, "data"); version != marked || err != nil {
 		t.Fatalf("it has version %d: %v", version, err)
 	}
 }

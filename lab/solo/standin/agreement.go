@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/rules"
 	"tidewater/protocol"
 )
 
@@ -48,7 +49,7 @@ func (s *standIn) propose(now protocol.Stamp) {
 	if a.parent.Height >= uint64(a.committed.Load())+maxUnfinal {
 		return
 	}
-	block := &consensus.Block{Height: a.parent.Height + 1, Parent: a.parent.Block, Cut: s.chains.cut(a.stretches, s.self, now)}
+	block := &consensus.Block{Height: a.parent.Height + 1, Parent: a.parent.Block, Edition: rules.Known.Newest(), Cut: s.chains.cut(a.stretches, s.self, now)}
 	a.parent = block.Name()
 	signature := s.genesis.Sign(s.key, protocol.PurposePrepare, a.parent.Message())
 	a.open(block, now+syncTime)

@@ -1,0 +1,64 @@
+package replica
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/ledger"
+	"tidewater/internal/core/rules/rulestest"
+	"tidewater/internal/store/catchup"
+	"tidewater/protocol"
+)
+
+// stoppable is an outbox that notes why the node should stop, and lets it run on.
+type stoppable struct {
+	*outbox
+	cause error
+}
+
+func (s *stoppable) Fail(err error) { s.cause = err }
+
+func (b *bench) seamToLaterRules() *consensus.Block {
+	parent := b.chain.base.Block
+	return &consensus.Block{View: 1, Height: 1, Parent: parent.Hash(), Cut: parent.Cut,
+		Next: &protocol.Change{Committee: b.Genesis.Successor(), Edition: rulestest.Later().Newest()}}
+}
+
+func TestAnOperatorThatMeetsUnknownRulesStopsAndSignsNothing(t *testing.T) {
+	for name, meet := range map[string]func(host, *consensus.Block){
+		"proposed":  func(h host, seam *consensus.Block) { h.Check(h.chain.base.Block, seam) },
+		"certified": host.Certified,
+		"as leader": func(h host, seam *consensus.Block) { h.Propose(seam) },
+		"joining": func(h host, seam *consensus.Block) {
+			h.restoreJoined(&catchup.Joined{Checkpoint: &ledger.Checkpoint{Block: seam}})
+		},
+	} {
+		b := newBench(t)
+		env, h := &stoppable{outbox: b.sent}, host{b.Replica}
+		b.Env = env
+		meet(h, b.seamToLaterRules())
+		b.execute()
+		h.Broadcast(&consensus.Prepare{})
+		if !strings.Contains(fmt.Sprint(env.cause), "needs a later release") || len(env.work)+len(env.unsynced) > 0 {
+			t.Errorf("%s: it stops with %v, and has %d jobs and %d messages on their way", name, env.cause, len(env.work), len(env.unsynced))
+		}
+	}
+}
+
+func TestNewRulesWaitUntilNothingCountsByReference(t *testing.T) {
+	b := newBench(t)
+	b.Rules = rulestest.Later()
+	h, seam := host{b.Replica}, b.seamToLaterRules()
+	if err := b.CheckChange(seam.Next); protocol.CodeOf(err) != protocol.CodeBehind || h.Check(b.chain.base.Block, seam) != consensus.Wait {
+		t.Errorf("before the naming it does not wait, and says: %v", err)
+	}
+	if !h.Takes(&protocol.Change{Committee: seam.Next.Committee}) {
+		t.Error("a change of committee waits too")
+	}
+	b.edition.pastReferences.Store(true)
+	if h.Check(b.chain.base.Block, seam) != consensus.Valid {
+		t.Error("it still waits")
+	}
+}
