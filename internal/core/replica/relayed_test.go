@@ -65,3 +65,26 @@ func TestARelayKeepsItsTurnUntilTheFirstBlockAfterAnOutage(t *testing.T) {
 		t.Errorf("relayed %v", got)
 	}
 }
+
+// After an outage the lines stand still behind what one lane lists alone, and segments come in any order.
+func TestWhatFPlusOneLanesListKeepsItsOrderThoughASegmentIsLate(t *testing.T) {
+	for late := 1; late <= 2; late++ {
+		b := benchOf(t, 5).ready()
+		order, cancel := signedItem(t, b.Genesis, 2), signedItem(t, b.Genesis, 3)
+		b.now.Clock, b.relay.resumeUntil = maxLag+1, 1
+		var missing []byte
+		for lister := 1; lister <= 2; lister++ {
+			b.hear(lister, pool.Bodies, pool.Draft(signedItem(t, b.Genesis, uint64(10+lister))))
+			if lister == late {
+				missing = b.sealed(lister, pool.Bodies, pool.Draft(order))
+			} else {
+				b.hear(lister, pool.Bodies, pool.Draft(order))
+			}
+			b.hear(lister, pool.Bodies, pool.Draft(cancel))
+		}
+		b.turn(late, missing)
+		if got := b.listed(); !slices.Equal(got, []protocol.Ref{order.Ref, cancel.Ref}) {
+			t.Errorf("with lane %d late it relayed %v", late, got)
+		}
+	}
+}
