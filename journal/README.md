@@ -50,6 +50,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [Who may make a first block](first-block.md) | A marker for keys that never ran, so that no restore begins a second history. |
 | [Slow and returning operators](slow-and-returning-operators.md) | A slow disk, a slow machine, and f that return as f others die. |
 | [Changing the committee](epochs.md) | Rotating keys on a running network, and promise 3 across the seam. |
+| [Editions of the rules](editions.md) | Blocks name their rules, which change at a seam that n-f operators approve. |
 | [Certificates](certificates.md) | Ed25519 lists against BLS aggregates. |
 | [Signature checks](signature-checks.md) | Everyone checks everything, against f+1 sharing the work. |
 | [The vector verifier](vector-verifier.md) | Checking 400,000 signatures a second in eight lanes. |
