@@ -23,7 +23,15 @@ func TestPatienceEndsWithTheCongestionThatRaisedIt(t *testing.T) {
 				w := newNetwork(t, 1, n, 50*ms).startAll()
 				w.run(3 * time.Second)
 				w.delay = func(int, int) time.Duration { return 1500 * ms }
-				w.run(45 * time.Second)
+				// Congestion alone deposes too few, so for a while each leader also fails.
+				for _, node := range w.nodes {
+					node.cheat = slowBy(time.Hour)
+				}
+				w.run(30 * time.Second)
+				for _, node := range w.nodes {
+					node.cheat = nil
+				}
+				w.run(15 * time.Second)
 				if allowance := w.nodes[0].machine.Status().Allowance; allowance < 2500*ms {
 					t.Fatalf("the congestion left an allowance of only %v", allowance)
 				}

@@ -79,10 +79,22 @@ func (m *Machine) badBlocks() Blame {
 		return blameChange
 	case len(m.view.dissenters) > m.genesis.F(): // one of them is honest
 		return blameTwoBlocks
-	case m.pace.lag > m.allowance():
+	case m.pace.lag > m.allowance() && m.leader() != m.self && !m.votersLag():
 		return blameLag
 	}
 	return blameNone
+}
+
+// votersLag reports whether the leader has done its part while a quorum's acks are late: this node has prepared timely blocks,
+// and the first that is not certified waits for voters that have no complaint. A vote needs every lane, so it is later than most acks.
+func (m *Machine) votersLag() bool {
+	next, last := m.nextProposal(m.chain.tip().Height), m.chain.find(m.promises.prepared.Block)
+	if next == nil || last == nil || next.Rank().Above(last.Rank()) || m.attainable() >= m.host.Supported() {
+		return false
+	}
+	timely := (m.pace.due - last.Watermark()).Duration() <= m.allowance()/2
+	stuck := (m.host.Supported() - next.Watermark()).Duration() > stuckFinality*m.leastAllowance()
+	return timely && !stuck && m.stillWorking(next, (*peerState).prepared)
 }
 
 // lateFinality judges the wait of the blocks that this node has committed. A leader that starves a few honest
@@ -95,7 +107,7 @@ func (m *Machine) lateFinality() Blame {
 	}
 	oldest := m.chain.ordered[i]
 	switch waited := m.now - max(oldest.committedAt, m.pace.excusedUntil, m.pace.graceUntil); {
-	case m.pace.lag+waited > m.allowance()+baseSilence && m.othersWantOut() && m.stillExecuting(oldest) <= m.genesis.F():
+	case m.pace.lag+waited > m.allowance()+baseSilence && m.othersWantOut() && !m.stillWorking(oldest, (*peerState).committed):
 		return blameStarving
 	case min(waited, m.now-m.repair.finalAt) > stuckFinality*m.allowance():
 		return blameStuck
@@ -103,14 +115,17 @@ func (m *Machine) lateFinality() Blame {
 	return blameNone
 }
 
-// stillExecuting counts the operators that are heard, have not committed a block, and do not wish to leave.
-func (m *Machine) stillExecuting(e *entry) (count int) {
+// stillWorking reports whether more than f operators have neither voted for a block nor wished
+// to leave. One of them is honest, and would have wished if the leader were starving it.
+func (m *Machine) stillWorking(e *entry, voted func(*peerState, Rank) bool) bool {
+	count := 0
 	for operator := range m.peers {
-		last := m.peers[operator].commit
-		committed := last != nil && !e.Rank().Above(last.rank())
-		if !committed && m.silence(operator) <= m.silenceLimit() && m.wants(operator) <= m.view.number {
+		if !voted(&m.peers[operator], e.Rank()) && m.wants(operator) <= m.view.number {
 			count++
 		}
 	}
-	return count
+	return count > m.genesis.F()
 }
+
+func (p *peerState) prepared(r Rank) bool  { return p.prepare != nil && !r.Above(p.prepare.Rank) }
+func (p *peerState) committed(r Rank) bool { return p.commit != nil && !r.Above(p.commit.rank()) }

@@ -25,6 +25,32 @@ func TestVotersThatLagDeposeNoLeader(t *testing.T) {
 	w.wantViewChanges(0)
 }
 
+// A voter needs every lane of a block, so its vote can be far later than its acks of most lanes.
+func TestVotesThatLagBehindAcksDeposeNoLeader(t *testing.T) {
+	w := running(t, 1, 9)
+	w.lagIntake(w.nodes[6:])
+	w.drop = func(from, to *node, m Message) bool {
+		slow := from.operator >= 6 && m.kind() == kindPrepare
+		if slow {
+			to.after(time.Second, func() { to.machine.Step(w.now, from.operator, m) })
+		}
+		return slow
+	}
+	w.run(8 * time.Second)
+	w.wantViewChanges(0)
+}
+
+func TestTrapALeaderThatStarvesFVotersHasNoExcuse(t *testing.T) {
+	w := running(t, 1, 9)
+	w.drop = func(from, to *node, m Message) bool {
+		return from.operator == 1 || from.operator == 0 && (to.operator >= 7 || m.kind() != kindProposal)
+	}
+	w.run(time.Second)
+	if w.nodes[2].machine.Status().Leader == 0 {
+		t.Error("it still leads")
+	}
+}
+
 func TestALeaderThatStallsIsReplacedThoughVotersLag(t *testing.T) {
 	w := running(t, 1, 9)
 	w.lagIntake(w.nodes[6:])
