@@ -11,13 +11,17 @@ const (
 	// lagLimit and two ticks are how much longer than usual a receipt may take. The deaths of
 	// f operators can add 300 ms, and that is no overload.
 	lagLimit = 500 * time.Millisecond
+	// A window tightens once there are more than fewRefusals for each receipt.
+	fewRefusals = 0.05
 )
 
 // Window bounds a client's open calls in an overload, to as many as lately got receipts in one
 // horizon: its usual wait and a limit on lag. More would only wait in some queue, or be refused.
 //
-// It holds nothing back until operators say busy, or calls have been too many for two horizons and the
-// oldest is late. So bursts, distance and short stalls cost nothing. journal/client-window.md has the measurements.
+// That holds once operators refuse more than a few of its calls as busy. A client that they do not refuse is within
+// its share, whoever else floods them. It gets twice the room, and loses nothing until its calls have been too many
+// for a horizon and the oldest has waited for two. So bursts, distance and short stalls cost nothing.
+// journal/client-window.md has the measurements.
 //
 // Times are on one monotonic clock. A Window is for one goroutine at a time.
 type Window struct {
@@ -26,10 +30,11 @@ type Window struct {
 	// least is the shortest wait since sampled.
 	least, sampled time.Duration
 
-	rate     float64       // receipts a second
-	answered time.Duration // when the last receipt or busy came
+	rate, refused float64       // receipts a second, and refusals as busy
+	answered      time.Duration // when the last receipt or busy came
 
-	engaged bool
+	// An engaged window holds back what it has no room for. A tight one has room for one horizon, and not two.
+	engaged, tight bool
 	// When there was last room for a call, when there was none, and when the network last showed a queue.
 	roomy, full, queued time.Duration
 }
@@ -40,24 +45,32 @@ func NewWindow(now, tick time.Duration) Window {
 	return Window{lag: lag, usual: 2 * lag, least: math.MaxInt64, sampled: now, answered: now, roomy: now}
 }
 
-// Horizon is the wait beyond which a call is late.
-func (w *Window) Horizon() time.Duration { return w.usual + w.lag }
+// horizon is the wait beyond which a call is late.
+func (w *Window) horizon() time.Duration { return w.usual + w.lag }
+
+// reach is the wait for which the window has room.
+func (w *Window) reach() time.Duration {
+	if w.tight {
+		return w.horizon()
+	}
+	return 2 * w.horizon()
+}
 
 // Admit reports whether to send a frame, while open calls await an outcome and the oldest has waited so long.
 func (w *Window) Admit(now time.Duration, open int, oldest time.Duration) bool {
-	horizon := w.Horizon()
+	horizon := w.horizon()
 	if oldest > w.usual+w.lag/2 {
 		w.queued = now
 	}
 	if now-min(w.full, w.queued) > horizon {
-		w.engaged = false
+		w.engaged, w.tight = false, false
 	}
-	if float64(open) < max(w.rate*horizon.Seconds(), WindowFloor) {
+	if float64(open) < max(w.rate*w.reach().Seconds(), WindowFloor) {
 		w.roomy = now
 		return true
 	}
 	w.full = now
-	if oldest > horizon && now-w.roomy > 2*horizon {
+	if oldest > w.reach() && now-w.roomy > horizon {
 		w.engaged = true
 	}
 	return !w.engaged
@@ -65,14 +78,14 @@ func (w *Window) Admit(now time.Duration, open int, oldest time.Duration) bool {
 
 // Receipts notes that count calls got their receipts, the quickest after wait.
 func (w *Window) Receipts(now time.Duration, count int, wait time.Duration) {
-	w.count(now, count)
+	w.count(now, count, 0)
 	w.least, w.usual = min(w.least, wait), min(w.usual, wait)
-	if now-w.sampled < 4*w.Horizon() {
+	if now-w.sampled < 4*w.horizon() {
 		return
 	}
-	// An engaged window keeps waits near the horizon, which must not pass for usual. If all are
+	// An engaged window keeps waits near its reach, which must not pass for usual. If all are
 	// beyond it, holding back has not helped: the way has grown longer.
-	if !w.engaged || w.least > w.Horizon() {
+	if !w.engaged || w.least > w.reach() {
 		w.usual = w.least
 	}
 	w.least, w.sampled = math.MaxInt64, now
@@ -80,14 +93,17 @@ func (w *Window) Receipts(now time.Duration, count int, wait time.Duration) {
 
 // Busy notes that more operators than can lie refused a call as busy.
 func (w *Window) Busy(now time.Duration) {
-	w.count(now, 0)
-	w.engaged, w.full, w.queued = true, now, now
+	w.count(now, 0, 1)
+	if w.tight || w.refused > fewRefusals*w.rate {
+		w.engaged, w.tight, w.full, w.queued = true, true, now, now
+	}
 }
 
-// count averages the receipts over about a horizon. A long silence counts as a short one: it shows a
+// count averages the answers over about a horizon. A long silence counts as a short one: it shows a
 // stall or an idle client, and not what the network carries.
-func (w *Window) count(now time.Duration, receipts int) {
-	memory := w.Horizon().Seconds()
-	w.rate = w.rate*math.Exp(-min(now-w.answered, w.lag/2).Seconds()/memory) + float64(receipts)/memory
+func (w *Window) count(now time.Duration, receipts, refusals int) {
+	memory := w.horizon().Seconds()
+	kept := math.Exp(-min(now-w.answered, w.lag/2).Seconds() / memory)
+	w.rate, w.refused = w.rate*kept+float64(receipts)/memory, w.refused*kept+float64(refusals)/memory
 	w.answered = now
 }

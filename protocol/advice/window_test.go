@@ -33,11 +33,11 @@ type windowScenario struct {
 
 // weather is what a client meets in one step.
 type weather struct {
-	At       int  `json:"at_ms"`
-	Offered  int  `json:"offered"`
-	Capacity int  `json:"capacity"`
-	Trip     int  `json:"trip_ms"` // the wait with no queue
-	Busy     bool `json:"busy"`
+	At       int `json:"at_ms"`
+	Offered  int `json:"offered"`
+	Capacity int `json:"capacity"`
+	Trip     int `json:"trip_ms"` // the wait with no queue
+	Busy     int `json:"busy"`    // refusals that it hears of
 }
 
 // expectation is of the seconds [From, To): the calls held back in all, and limits for each second.
@@ -100,7 +100,7 @@ func (s *windowScenario) play(changes map[time.Duration]weather) []tally {
 			sky = changed
 		}
 		second := &tallies[now/time.Second]
-		if sky.Busy {
+		for range sky.Busy {
 			w.Busy(now)
 		}
 		for range sky.Offered {

@@ -15,7 +15,7 @@ function play({ seconds, tick_ms, weather }) {
   let ended = 0, served = 0;
   for (let now = 0; now < seconds * 1000; now += STEP_MS) {
     Object.assign(sky, weather.find(({ at_ms }) => at_ms === now));
-    if (sky.busy) window.busy(now);
+    for (let i = 0; i < (sky.busy ?? 0); i++) window.busy(now);
     for (let i = 0; i < sky.offered; i++) {
       if (window.admit(now, calls.length - ended, now - (calls[ended]?.sent ?? now))) calls.push({ sent: now, due: 0 });
       else tallyAt(now).held++;
