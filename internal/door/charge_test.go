@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
@@ -82,5 +83,25 @@ func TestARetryIsNotVerifiedAgainUnlessItsSignatureDiffers(t *testing.T) {
 	w.submit(flipped(tx, -10))
 	if !r.door.Spoilt(r.next()) {
 		t.Error("a forgery of a good ID passed")
+	}
+}
+
+func TestAStreamPaysForTheLargePayloadsThatItsAccountMayNotSend(t *testing.T) {
+	r := newRig(t, nil)
+	w, sent := r.dial(1), 0
+	for ; !w.paused; sent += 100 {
+		if sent > 7000 {
+			t.Fatal("28 MB are read in an instant, though the account's limit is 5 MB a second")
+		}
+		var frame []protocol.Tx
+		for i := range 100 {
+			frame = append(frame, r.Sign(251*uint64(sent+i), 4096))
+		}
+		w.submit(frame...)
+		r.run()
+		r.take()
+	}
+	if r.wait(time.Second); w.paused || sent < 5000 {
+		t.Errorf("it was paused after %d, and still is: %v", sent, w.paused)
 	}
 }

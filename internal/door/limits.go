@@ -84,6 +84,8 @@ const (
 	itemCost   = 2  // of a repeat, an invalid transaction, an ID to watch, or a kilobyte of nonsense
 	siftCost   = 1  // of a transaction that the sieve catches
 	followCost = 200
+	// wastedBytes of refused bulk cost 1. So a stream wastes less in a second than an account may send.
+	wastedBytes = 16
 	// forgeryCost is for each transaction of the batch that was spoilt.
 	forgeryCost = 40
 	// addressSlots is how many meters all addresses share, by a secret hash.

@@ -22,6 +22,7 @@ type letter struct {
 	// beat, unless zero, asks for that heartbeat. With all, it goes to those that expect one while idle.
 	// All with no beat tells every stream that operators have moved.
 	beat                     int64
+	wasted                   uint32 // see seam.Send
 	all, mark, last, confirm bool
 	probed                   bool // a Head is due at once
 }
@@ -238,6 +239,9 @@ func (o *outlet) flush() {
 }
 
 func (o *outlet) carryOut(s *Stream, l *letter) {
+	if l.wasted > 0 {
+		o.door.meters.charge(s, o.door.config.Now(), int(l.wasted/wastedBytes), 0)
+	}
 	if l.beat > s.told.beat {
 		s.told.beat, s.told.due = l.beat, 0
 		o.queueHead(s, false)

@@ -109,7 +109,7 @@ func (s *session) Deliver(delivery *seam.Delivery) {
 	d.post(len(delivery.Sends), func(i int) letter {
 		send := &delivery.Sends[i]
 		return letter{to: send.Stream, frame: frame(send.Frame), certificate: frame(send.Certificate),
-			mark: send.Mark, last: send.Close, confirm: send.Frame == seam.NoFrame}
+			wasted: send.Wasted, mark: send.Mark, last: send.Close, confirm: send.Frame == seam.NoFrame}
 	})
 	if news := delivery.State; news != nil {
 		next := &state{head: news.Head, advice: news.Advice, sieve: news.Sieve, moved: news.Moved, several: len(news.Doors) > 1,

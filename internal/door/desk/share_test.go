@@ -37,18 +37,19 @@ func TestAddressesTakeTurnsHoweverManyCallersEachHas(t *testing.T) {
 
 func TestReadingRestsOnlyWhileTradersAreShortOfProcessors(t *testing.T) {
 	for _, c := range []struct {
-		trading bool
-		busy    float64
-		late    time.Duration
-		rests   bool
-	}{{true, 0.5, 0, false}, {false, 1, 0, false}, {true, 1, 0, true}, {true, 0.1, 5 * time.Millisecond, true}} {
+		trading  bool
+		busy     float64
+		late     time.Duration
+		shedding bool
+		want     time.Duration // in ms
+	}{{true, 0.5, 0, false, 2}, {false, 1, 0, false, 2}, {true, 1, 0, false, 5}, {true, 0.1, 5 * time.Millisecond, false, 5}, {true, 0.5, 0, true, 17}} {
 		synctest.Test(t, func(t *testing.T) {
 			crowd := &crowding{real: true}
 			for look := range time.Duration(20) {
 				crowd.trading.Store(c.trading)
-				crowd.observe((look+1)*(admit.Interval+c.late), c.busy)
+				crowd.observe((look+1)*(admit.Interval+c.late), c.busy, c.shedding)
 			}
-			turns := newTurns(1, crowd)
+			turns := newSpareTurns(1, crowd)
 			turns.rest = 3
 			began := time.Now()
 			for range 2 {
@@ -56,7 +57,7 @@ func TestReadingRestsOnlyWhileTradersAreShortOfProcessors(t *testing.T) {
 				time.Sleep(time.Millisecond)
 				turn.end()
 			}
-			if took := time.Since(began); took != map[bool]time.Duration{false: 2, true: 5}[c.rests]*time.Millisecond {
+			if took := time.Since(began); took != c.want*time.Millisecond {
 				t.Errorf("%+v: two reads of 1 ms took %v", c, took)
 			}
 		})

@@ -13,29 +13,39 @@ import (
 
 // crowding tells whether reading the archive would take processors from traders.
 type crowding struct {
-	real    bool        // a simulation has no processors to crowd
-	trading atomic.Bool // a frame has come since the last look
-	crowded atomic.Bool
+	real       bool        // a simulation has no processors to crowd
+	trading    atomic.Bool // a frame has come since the last look
+	crowded    atomic.Bool
+	overloaded atomic.Bool // traders are being refused, too
 
+	busy         float64 // the share of the processors in use, lately
 	last, traded time.Duration
 	lateness     time.Duration // of recent looks, which shows other processes' load too
 }
 
-func (c *crowding) observe(now time.Duration, busy float64) {
+func (c *crowding) observe(now time.Duration, busy float64, shedding bool) {
 	const late, full = 2 * time.Millisecond, 0.8
 	c.lateness += (min((now-c.last-admit.Interval).Abs(), 4*late) - c.lateness) / 8
-	if c.last = now; c.trading.Swap(false) {
+	c.busy += (min(busy, 1) - c.busy) / 4
+	c.last = now
+	if c.trading.Swap(false) {
 		c.traded = now
 	}
-	c.crowded.Store(c.real && c.traded > 0 && now-c.traded < time.Second && (c.lateness > late || busy > full))
+	trading := c.real && c.traded > 0 && now-c.traded < time.Second
+	c.crowded.Store(trading && (shedding || c.lateness > late || c.busy > full))
+	c.overloaded.Store(trading && shedding)
 }
+
+// Crowded reports whether work that can wait would take processors from traders.
+func (d *Desk) Crowded() bool { return d.crowding.crowded.Load() }
 
 // turns shares out one kind of reading. Addresses take turns, and so do the callers at
 // each; a stream waits for one turn at a time. While the processors are crowded, it
-// keeps to an eighth of them.
+// keeps to an eighth of them. What can wait keeps to a quarter of that while traders are refused.
 type turns struct {
 	crowding *crowding
 	rest     float64 // how long a slot then rests, for the time that it worked
+	canWait  bool
 
 	mu        sync.Mutex
 	free      int
@@ -53,6 +63,13 @@ var errStopping = protocol.Errorf(protocol.CodeBehind, "this node is stopping")
 
 func newTurns(slots int, c *crowding) *turns {
 	return &turns{crowding: c, free: slots, rest: float64(8*slots)/float64(tune.Cores()) - 1, waiting: map[uint32][]chan struct{}{}}
+}
+
+// newSpareTurns is newTurns for readers of the past.
+func newSpareTurns(slots int, c *crowding) *turns {
+	t := newTurns(slots, c)
+	t.canWait = true
+	return t
 }
 
 // await fails only if ctx ends. The doors' limits on connections bound how many wait.
@@ -87,8 +104,12 @@ func (t *turns) hold(ctx context.Context, address uint32) (end func(), _ error) 
 }
 
 func (t turn) end() {
-	if t.rest > 0 && t.crowding.crowded.Load() {
-		time.AfterFunc(min(time.Duration(float64(time.Since(t.began))*t.rest), time.Second), t.pass)
+	rest := t.rest
+	if t.canWait && t.crowding.overloaded.Load() {
+		rest = 4*(1+rest) - 1
+	}
+	if rest > 0 && t.crowding.crowded.Load() {
+		time.AfterFunc(min(time.Duration(float64(time.Since(t.began))*rest), time.Second), t.pass)
 	} else {
 		t.pass()
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewater/protocol"
+	"tidewater/protocol/advice"
 )
 
 // Desk is a desk as one door sees it.
@@ -140,7 +141,7 @@ type Flow struct {
 
 // LeastMesh is the share of frames that is checked even when none is admitted. The
 // offer is measured from them, and they find forgers out.
-const LeastMesh = 1.0 / 16
+const LeastMesh = 1.0 / 32
 
 // Sieve tells a door which frames are not worth checking: see admit.Sift. One whose Rest is zero passes all.
 type Sieve struct {
@@ -183,11 +184,16 @@ type Send struct {
 	// Certificate is the index of the Certificate frame that Frame rests on, or
 	// NoFrame. The door writes it first, unless it is the stream's certificate already.
 	Certificate int32
+	// Wasted is the Bulk of what Frame refuses as over an account's limit. No account pays for that, so the stream does.
+	Wasted uint32
 	// Mark asks for a Drained event once the client has taken all up to here.
 	Mark bool
 	// Close ends the stream after Frame, which is an Error.
 	Close bool
 }
+
+// Bulk returns how many more bytes some transactions have than those of a trader would.
+func Bulk(count, bytes int) int { return max(bytes-count*2*advice.UnitBytes, 0) }
 
 // Credit is how much a door may have submitted since the session began. It only
 // grows, so the door keeps the most that it has seen. A door that has any left of

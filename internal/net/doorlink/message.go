@@ -28,7 +28,7 @@ const (
 	headerSize = 1 + 4
 	eventSize  = 8 + 8 + 8 + 4 + 4 + 4 + 1 + 1
 	namesSize  = len(protocol.ID{}) + len(protocol.Ref{})
-	sendSize   = 8 + 4 + 4 + 1 + 1
+	sendSize   = 8 + 4 + 4 + 4 + 1 + 1
 	// Each send names a frame and a certificate at most.
 	maxFrames = 2 * seam.MaxSends
 	// maxTime keeps sums of times far from overflowing.
@@ -134,6 +134,7 @@ func appendDelivery(b []byte, follow [][]byte, d *seam.Delivery, sent *pages) ([
 	b = appendCount(b, len(d.Sends))
 	for _, send := range d.Sends {
 		b = wire.AppendUint32(wire.AppendUint32(appendNumbers(b, send.Stream), uint32(send.Frame)), uint32(send.Certificate))
+		b = wire.AppendUint32(b, send.Wasted)
 		b = protocol.AppendFlag(protocol.AppendFlag(b, send.Mark), send.Close)
 	}
 	b = protocol.AppendFlag(b, d.State != nil)
@@ -296,7 +297,7 @@ func (d *decoder) readDelivery() (*seam.Delivery, error) {
 	}
 	v.Sends = resize(v.Sends, r.Count(sendSize, seam.MaxSends))
 	for i := range v.Sends {
-		v.Sends[i] = seam.Send{Stream: seam.Stream(r.Uint64()), Frame: index(), Certificate: index(), Mark: r.Flag(), Close: r.Flag()}
+		v.Sends[i] = seam.Send{Stream: seam.Stream(r.Uint64()), Frame: index(), Certificate: index(), Wasted: r.Uint32(), Mark: r.Flag(), Close: r.Flag()}
 	}
 	if v.State = nil; r.Flag() {
 		v.State = d.readState(r)

@@ -61,7 +61,7 @@ func deliveryOf(sizes ...int) *seam.Delivery {
 	for i, size := range sizes {
 		frame := make([]byte, size)
 		_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(frame)
-		d.Frames, d.Sends = append(d.Frames, frame), append(d.Sends, seam.Send{Stream: seam.Stream(i), Frame: int32(i), Mark: i == 1})
+		d.Frames, d.Sends = append(d.Frames, frame), append(d.Sends, seam.Send{Stream: seam.Stream(i), Frame: int32(i), Wasted: uint32(i), Mark: i == 1})
 	}
 	return d
 }

@@ -454,3 +454,24 @@ func TestSmallBlocksComeManyToAnAnswer(t *testing.T) {
 		}
 	}
 }
+
+func TestHistoryIsServedSlowlyWhileTradersNeedTheProcessors(t *testing.T) {
+	feed := feedtest.New(5, 1)
+	n := newStore(t, feed.Genesis, archive.Options{})
+	b := feed.Next(1)
+	check(t, n.archive.Append(archive.Page{Certificate: b.Certificate, Entries: b.Entries, Txs: b.Txs, Locs: b.Log(n.log), Span: b.Span}))
+	served := func(crowded, bodies bool) uint64 {
+		s := newServer(Config{Genesis: feed.Genesis, Archive: n.archive, ServeRate: 100 * requestCost})
+		s.crowded.Store(crowded)
+		for now := time.Duration(0); now < 10*time.Second; now += 5 * time.Millisecond {
+			s.answer(now, 1, &getEntries{1, span{To: 1}, bodies})
+		}
+		return s.served.Load()
+	}
+	if slow, fast := served(true, true), served(false, true); slow < fast/5 || slow > fast/3 {
+		t.Errorf("it served %d bytes while crowded, and %d otherwise", slow, fast)
+	}
+	if served(true, false) != served(false, false) {
+		t.Error("a peer that is joining was slowed too")
+	}
+}

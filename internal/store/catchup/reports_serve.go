@@ -107,6 +107,15 @@ func (x *Exchange) copy(peer int, u *upload) error {
 	return out.Close()
 }
 
+// SetCrowded says whether traders need the processors. Copies are then sent slowly.
+func (x *Exchange) SetCrowded(crowded bool) {
+	if crowded {
+		x.limiter.SetLimit(copyRate / crowdedCost)
+	} else {
+		x.limiter.SetLimit(copyRate)
+	}
+}
+
 // sender writes to a peer as fast as that reads.
 type sender struct {
 	*Exchange

@@ -15,6 +15,8 @@ import (
 const (
 	// requestCost is charged on top of an answer's bytes, for the work of finding them.
 	requestCost = 32 << 10
+	// While traders need the processors, history counts crowdedCost times against the rate.
+	crowdedCost = 4
 	// activeFor is how long after its last request a peer takes a share of the rate.
 	activeFor = time.Second
 	// A checkpoint that is no longer offered stays while it is being read, but
@@ -43,6 +45,7 @@ type server struct {
 	archive *archive.Archive
 	rate    int
 	served  atomic.Uint64
+	crowded atomic.Bool
 
 	mu      sync.Mutex
 	clients []client
@@ -119,9 +122,17 @@ func (s *server) answer(now time.Duration, from int, request message) []byte {
 	s.served.Add(uint64(len(data)))
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.clients[from].tokens -= float64(len(data) + cost)
+	cost += len(data)
+	if m, ok := request.(*getEntries); ok && m.bodies && s.crowded.Load() {
+		cost *= crowdedCost
+	}
+	s.clients[from].tokens -= float64(cost)
 	return data
 }
+
+// SetCrowded says whether traders need the processors. Old transactions are then
+// served slowly. What a peer needs in order to vote again is not.
+func (s *Service) SetCrowded(crowded bool) { s.server.crowded.Store(crowded) }
 
 // admit gives each active peer an equal share, so that none can starve another.
 func (s *server) admit(now time.Duration, from int) bool {
