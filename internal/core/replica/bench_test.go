@@ -26,7 +26,7 @@ func BenchmarkLanes(b *testing.B) {
 func benchmarkLanes(b *testing.B, n, frames, length int) {
 	const tick, held, farthest = 10 * time.Millisecond, 500, 20
 	r, random, source := benchOf(b, n).ready(), rand.New(rand.NewPCG(1, 1)), &pool.Source{Credit: maxCredit}
-	r.own.writer = lane.NewWriter(r.Genesis, 0, keyOf(0))
+	r.listing.own.writer = lane.NewWriter(r.Genesis, 0, keyOf(0))
 	var door, links, voter time.Duration
 	timed := func(total *time.Duration, work func()) {
 		began := time.Now()
@@ -48,11 +48,11 @@ func benchmarkLanes(b *testing.B, n, frames, length int) {
 		}
 		var arrivals []Arrival
 		timed(&door, func() { arrivals = r.Draft(batch) })
-		r.now.Since, r.now.Clock, r.own.room = r.now.Since+tick, r.now.Clock+protocol.SpanOf(tick), 1<<20
+		r.now.Since, r.now.Clock, r.listing.own.room = r.now.Since+tick, r.now.Clock+protocol.SpanOf(tick), 1<<20
 		r.lanes.SetTime(r.now.Time)
 		timed(&voter, func() {
-			r.arrive(arrivals)
-			r.publishSegment(r.own.writer.Seal(r.now.Clock, r.lanes.Acks()))
+			r.listing.arrive(arrivals)
+			r.listing.publishSegment(r.listing.own.writer.Seal(r.now.Clock, r.lanes.Acks()))
 		})
 		ticks = append(ticks[max(len(ticks)-farthest, 0):], runs)
 		cut := &consensus.Block{Cut: make([]consensus.Tip, n)}

@@ -98,7 +98,7 @@ func TestAnHonestPeerMaySupplyAsMuchAsItsLaneLists(t *testing.T) {
 		b.fetchAndRelay()
 		b.now.Since -= grace
 		b.deliver(1, run.Append([]byte{TagSupply}, pool.Stubs))
-		if b.retryWaiting(); b.lanes.Latest(1) == nil || b.lanes.Latest(1).Height != s.Height {
+		if b.exchange.retryWaiting(); b.lanes.Latest(1) == nil || b.lanes.Latest(1).Height != s.Height {
 			t.Fatalf("segment %d was not stored", round)
 		}
 	}
@@ -107,7 +107,7 @@ func TestAnHonestPeerMaySupplyAsMuchAsItsLaneLists(t *testing.T) {
 func TestCopiesInOneFrameAreListedOnce(t *testing.T) {
 	b := newBench(t).ready()
 	items := append(slices.Repeat([]pool.Item{signedItem(t, b.Genesis, 1)}, pool.MaxRun-1), signedItem(t, b.Genesis, 2))
-	if b.read(Frame{Items: items}); b.own.writer.Unsealed() != 2 {
-		t.Errorf("the lane lists %d", b.own.writer.Unsealed())
+	if b.read(Frame{Items: items}); b.listing.own.writer.Unsealed() != 2 {
+		t.Errorf("the lane lists %d", b.listing.own.writer.Unsealed())
 	}
 }

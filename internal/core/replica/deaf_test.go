@@ -35,8 +35,8 @@ const deafTick = 10 * time.Millisecond
 
 func newDeaf(t testing.TB, frames int) *deaf {
 	d := &deaf{bench: benchOf(t, 21).ready(), frames: frames, held: map[pool.Key]*pool.Run{}, mail: map[int][]letter{}}
-	d.own.writer = lane.NewWriter(d.Genesis, 0, keyOf(0))
-	d.own.lonely = math.MaxInt32 // so it relays on f+1 lanes' word, and the frames need no signing
+	d.listing.own.writer = lane.NewWriter(d.Genesis, 0, keyOf(0))
+	d.listing.own.lonely = math.MaxInt32 // so it relays on f+1 lanes' word, and the frames need no signing
 	return d
 }
 
@@ -62,7 +62,7 @@ func (d *deaf) step(until int) {
 		}
 	}
 	delete(d.mail, now)
-	d.own.room = math.MaxInt32
+	d.listing.own.room = math.MaxInt32
 	d.turnAfter(deafTick, append(events, func() { d.pool.Tick(d.now.Since); d.fetchAndRelay() }))
 	d.answer(now)
 }
@@ -84,7 +84,7 @@ func (d *deaf) answer(now int) {
 	for i, message := range d.sent.all {
 		if to := d.sent.to[i]; message[0] == tagWant {
 			supply, at := []byte{TagSupply}, now+int(d.RoundTrip(to)/deafTick)
-			for _, name := range d.readWanted(protocol.NewReader(message[2:])) {
+			for _, name := range d.exchange.readWanted(protocol.NewReader(message[2:])) {
 				if run := d.held[name.Key]; d.served[to].Take(serveRate, d.now.Since, lookupCost+run.BodyBytes()) {
 					supply, d.answers = run.Append(supply, pool.Bodies), d.answers+1
 				}
@@ -136,11 +136,11 @@ func BenchmarkServing(b *testing.B) {
 	}
 	for tick := 0; b.Loop(); tick++ {
 		r.now.Since, r.sent.work = r.now.Since+deafTick, nil
-		if r.serveRuns(1, wants[tick%ticks], needBodies); len(r.sent.work) == 0 {
+		if r.exchange.serveRuns(1, wants[tick%ticks], needBodies); len(r.sent.work) == 0 {
 			b.Fatal("no answer")
 		}
 		for range r.sent.work {
-			r.confirmed(1)
+			r.exchange.confirmed(1)
 		}
 	}
 	b.ReportMetric(float64(b.Elapsed().Microseconds())/float64(b.N*frames), "voter-us/frame")

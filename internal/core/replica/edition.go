@@ -1,11 +1,6 @@
 package replica
 
-import (
-	"sync/atomic"
-
-	"tidewater/internal/core/consensus"
-	"tidewater/protocol"
-)
+import "tidewater/internal/core/consensus"
 
 // editionState is what follows from the editions that blocks name.
 type editionState struct {
@@ -13,35 +8,22 @@ type editionState struct {
 	outdated bool
 	// marked is the version that this process has given the data folder.
 	marked int
-	// pastReferences is that of the last final checkpoint.
-	pastReferences atomic.Bool
 }
 
 // requireRules stops the node if it lacks the rules of a block, and reports whether it may go on. The
 // block's edition must be certified, approved or inherited, or one liar could stop every operator.
-func (r *Replica) requireRules(b *consensus.Block) bool {
-	if err := r.Rules.Check(b); err != nil {
-		r.edition.outdated = true
-		r.Env.Fail(err)
+func (c *common) requireRules(b *consensus.Block) bool {
+	if err := c.Rules.Check(b); err != nil {
+		c.edition.outdated = true
+		c.Env.Fail(err)
 	}
-	return !r.edition.outdated
-}
-
-// CheckChange says why the replica would not yet take a change that has passed Verify. It is safe from any goroutine.
-func (r *Replica) CheckChange(change *protocol.Change) error {
-	if err := r.Rules.CheckEdition(change.Edition); err != nil {
-		return protocol.Errorf(protocol.CodeUnsupportedVersion, "%v", err)
-	}
-	if change.Edition != 0 && !r.edition.pastReferences.Load() {
-		return protocol.Errorf(protocol.CodeBehind, "new rules cannot begin while transactions that count by reference may be pending or unexpired; try again in a few minutes")
-	}
-	return nil
+	return !c.edition.outdated
 }
 
 // markFolder keeps a release that could not read a block from opening the data folder. Call it before the block is logged.
-func (r *Replica) markFolder(b *consensus.Block) {
-	if version := r.Rules.DataVersion(b); version > r.edition.marked && r.MarkFolder != nil {
-		r.edition.marked = version
-		r.failOn(r.MarkFolder(version))
+func (c *common) markFolder(b *consensus.Block) {
+	if version := c.Rules.DataVersion(b); version > c.edition.marked && c.MarkFolder != nil {
+		c.edition.marked = version
+		c.failOn(c.MarkFolder(version))
 	}
 }

@@ -21,25 +21,25 @@ type stoppable struct {
 func (s *stoppable) Fail(err error) { s.cause = err }
 
 func (b *bench) seamToLaterRules() *consensus.Block {
-	parent := b.chain.base.Block
+	parent := b.execution.chain.base.Block
 	return &consensus.Block{View: 1, Height: 1, Parent: parent.Hash(), Cut: parent.Cut,
 		Next: &protocol.Change{Committee: b.Genesis.Successor(), Edition: rulestest.Later().Newest()}}
 }
 
 func TestAnOperatorThatMeetsUnknownRulesStopsAndSignsNothing(t *testing.T) {
 	for name, meet := range map[string]func(host, *consensus.Block){
-		"proposed":  func(h host, seam *consensus.Block) { h.Check(h.chain.base.Block, seam) },
+		"proposed":  func(h host, seam *consensus.Block) { h.Check(h.execution.chain.base.Block, seam) },
 		"certified": host.Certified,
 		"as leader": func(h host, seam *consensus.Block) { h.Propose(seam) },
 		"joining": func(h host, seam *consensus.Block) {
-			h.restoreJoined(&catchup.Joined{Checkpoint: &ledger.Checkpoint{Block: seam}})
+			h.execution.restoreJoined(&catchup.Joined{Checkpoint: &ledger.Checkpoint{Block: seam}})
 		},
 	} {
 		b := newBench(t)
 		env, h := &stoppable{outbox: b.sent}, host{b.Replica}
 		b.Env = env
 		meet(h, b.seamToLaterRules())
-		b.execute()
+		b.execution.execute()
 		h.Broadcast(&consensus.Prepare{})
 		if !strings.Contains(fmt.Sprint(env.cause), "needs a later release") || len(env.work)+len(env.unsynced) > 0 {
 			t.Errorf("%s: it stops with %v, and has %d jobs and %d messages on their way", name, env.cause, len(env.work), len(env.unsynced))
@@ -51,14 +51,14 @@ func TestNewRulesWaitUntilNothingCountsByReference(t *testing.T) {
 	b := newBench(t)
 	b.Rules = rulestest.Later()
 	h, seam := host{b.Replica}, b.seamToLaterRules()
-	if err := b.CheckChange(seam.Next); protocol.CodeOf(err) != protocol.CodeBehind || h.Check(b.chain.base.Block, seam) != consensus.Wait {
+	if err := b.CheckChange(seam.Next); protocol.CodeOf(err) != protocol.CodeBehind || h.Check(b.execution.chain.base.Block, seam) != consensus.Wait {
 		t.Errorf("before the naming it does not wait, and says: %v", err)
 	}
 	if !h.Takes(&protocol.Change{Committee: seam.Next.Committee}) {
 		t.Error("a change of committee waits too")
 	}
-	b.edition.pastReferences.Store(true)
-	if h.Check(b.chain.base.Block, seam) != consensus.Valid {
+	b.execution.pastReferences.Store(true)
+	if h.Check(b.execution.chain.base.Block, seam) != consensus.Valid {
 		t.Error("it still waits")
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"tidewater/internal/core/consensus"
-	"tidewater/protocol"
 )
 
 // A first start that waits for an operator says so each awaitedInterval.
@@ -28,7 +27,7 @@ type halt struct {
 // noteHalt says so if too many stale disks have halted the network, or its first start waits for an operator.
 func (r *Replica) noteHalt(status consensus.Status) {
 	h, deadlock := &r.halt, ""
-	if h.warned = h.warned && status.Stale; status.Stale && status.Starting && !r.rival.waiting {
+	if h.warned = h.warned && status.Stale; status.Stale && status.Starting && !r.listing.status().displaced {
 		r.warnOfStaleDisk()
 	}
 	switch h.reason = ""; {
@@ -57,16 +56,6 @@ func (r *Replica) awaitFirstBlock(level slog.Level, reason string) {
 		h.awaitedAt = r.now.Since
 		r.Logger.Log(context.Background(), level, reason)
 	}
-}
-
-// checkHistory fails for a certified checkpoint that plainly does not continue what is final here.
-// A quorum has then gone back, and this disk may be the last that holds what they signed before.
-func (r *Replica) checkHistory(block *consensus.Block, theirs protocol.Result) error {
-	own := r.chain.result
-	if r.machine.Contradicts(block) || theirs.Height > own.Height && (theirs.Size < own.Size || theirs.Size == own.Size && own.Size > 0 && theirs.Root != own.Root) {
-		return fmt.Errorf("the other operators' block %d does not continue this one's history, which has %d positions; keep this disk, since theirs are empty or old", block.Height, own.Size)
-	}
-	return nil
 }
 
 func (r *Replica) warnOfStaleDisk() {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tidewater/internal/core/consensus"
-	"tidewater/internal/core/lane"
 	"tidewater/internal/net/peer"
 	"tidewater/protocol"
 )
@@ -19,10 +18,10 @@ func (h host) Propose(parent *consensus.Block) ([]consensus.Tip, bool) {
 		return nil, false
 	}
 	backlog := h.lanes.Supported()-parent.Watermark() > 2*protocol.SpanOf(idleTick)
-	if h.joining.active() || h.futile(parent, h.view) || h.idle() && !backlog && h.now.Since-h.proposed < idleTick {
+	if h.execution.isJoining() || h.futile(parent, h.view) || h.idle() && !backlog && h.now.Since-h.proposed < idleTick {
 		return nil, false
 	}
-	h.lanes.Synced(h.own.synced.Load())
+	h.lanes.Synced(h.listing.syncedHeight())
 	cut, ok := h.Author.Propose(h.lanes, parent.Cut)
 	if ok {
 		h.proposed = h.now.Since
@@ -92,11 +91,15 @@ func (h host) Broadcast(m consensus.Message) {
 	h.Send(Everyone, m)
 }
 
-func (h host) Certified(b *consensus.Block) { h.certified(b) }
+func (h host) Certified(b *consensus.Block) { h.execution.certified(b) }
 
-func (h host) Final(blocks []*consensus.Block, c *protocol.Certificate) { h.finalized(blocks, c) }
+func (h host) Final(blocks []*consensus.Block, c *protocol.Certificate) {
+	h.execution.finalized(blocks, c)
+}
 
-func (h host) Behind(*protocol.Certificate) { h.startJoining("the peers no longer hold the blocks") }
+func (h host) Behind(*protocol.Certificate) {
+	h.execution.startJoining("the peers no longer hold the blocks")
+}
 
 func (h host) Latest(operator int) []byte {
 	if header := h.lanes.Latest(operator); header != nil {
@@ -106,28 +109,14 @@ func (h host) Latest(operator int) []byte {
 }
 
 // Forgot takes no peer's word for a retired key, which a thief may have.
-func (h host) Forgot(evidence []byte) bool { return h.forgot(evidence, h.leastHeight()) }
+func (h host) Forgot(evidence []byte) bool { return h.listing.forgot(evidence, h.leastHeight()) }
 
-func (h host) forgot(evidence []byte, least uint64) bool {
-	in := protocol.NewReader(evidence)
-	header := lane.ReadHeader(in, h.Genesis)
-	if in.Finish() != nil || header.Lane != h.Self || header.Height < least || !h.own.writer.Forgot(&header) || !header.Verify(h.Genesis) {
-		return false
-	}
-	h.own.writer.Resume(&header)
-	return true
-}
-
-func (h host) Unsigned(height uint64) bool {
-	return height > max(h.own.writer.Height(), h.leastHeight())
-}
+func (h host) Unsigned(height uint64) bool { return h.listing.unsigned(height) }
 
 func (h host) Rejoined(stale bool) {
 	h.markKeyRun()
-	h.rival.waiting = false
-	if h.own.rejoined, h.own.stale = true, stale; stale {
+	if stale {
 		h.warnOfStaleDisk()
-		// An old disk's reports are long ordered, and peers would have to fetch them.
-		h.restartLane(func(protocol.ID) bool { return true })
 	}
+	h.listing.rejoin(stale)
 }

@@ -22,8 +22,8 @@ func TestALeaderProposesItsOwnSegmentOnlyOnceItsLogIsSynced(t *testing.T) {
 	b := newBench(t).ready()
 	b.lanes.SetTime(b.now.Time)
 	b.read(Frame{Items: []pool.Item{b.frame}, Stamp: b.now.Clock, Checked: true})
-	segment := b.own.writer.Seal(b.now.Clock, b.lanes.Acks())
-	b.publishSegment(segment)
+	segment := b.listing.own.writer.Seal(b.now.Clock, b.lanes.Acks())
+	b.listing.publishSegment(segment)
 	proposed := func() uint64 {
 		b.now.Since += idleTick
 		cut, ok := host{b.Replica}.Propose(consensus.GenesisBlock(b.Genesis.N()))

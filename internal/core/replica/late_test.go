@@ -66,11 +66,11 @@ func TestAFullPoolIsKeptForSlowPeersLessLong(t *testing.T) {
 		b := newBench(t)
 		b.RetainTxs = 100
 		b.adopt(singles(held))
-		b.retain(b.chain.base, true, nil)
+		b.execution.retain(b.execution.chain.base, true, nil)
 		for _, after := range []time.Duration{want, want + 1} {
 			b.now.Since = after
-			if b.letGo(); (len(b.chain.retained) == 1) != (after > want) {
-				t.Errorf("with %d held, %d checkpoints are retained after %v", held, len(b.chain.retained), after)
+			if b.execution.letGo(); (len(b.execution.chain.retained) == 1) != (after > want) {
+				t.Errorf("with %d held, %d checkpoints are retained after %v", held, len(b.execution.chain.retained), after)
 			}
 		}
 	}
@@ -80,8 +80,8 @@ func TestFramesThatComeLongAfterTheirSegmentAreLookedUpApart(t *testing.T) {
 	b, runs := newBench(t), singles(1000)
 	b.deliver(1, b.sealed(1, pool.Short, runs...))
 	b.adopt(runs)
-	w := b.inbox.queueOf(1, 1).waiting[0]
-	if b.retry(1, w) || !w.away {
+	w := b.exchange.inbox.queueOf(1, 1).waiting[0]
+	if b.exchange.retry(1, w) || !w.away {
 		t.Fatal("the lookups were left to Turn")
 	}
 	if b.settleDown(); b.lanes.Latest(1) == nil || !w.Confirmed() {
@@ -93,10 +93,10 @@ func TestASpentTurnLeavesAloneWhatTheFindStageHas(t *testing.T) {
 	b, runs := newBench(t), singles(1000)
 	b.deliver(1, b.sealed(1, pool.Short, runs...))
 	b.adopt(runs)
-	w := b.inbox.queueOf(1, 1).waiting[0]
-	b.retry(1, w)
-	b.inbox.resumed = maxResumed
-	if b.chaseWaiting(); !w.away || w.Lacks() != len(runs) {
+	w := b.exchange.inbox.queueOf(1, 1).waiting[0]
+	b.exchange.retry(1, w)
+	b.exchange.inbox.resumed = maxResumed
+	if b.exchange.chaseWaiting(); !w.away || w.Lacks() != len(runs) {
 		t.Errorf("Turn looked up %d entries of a segment that was away", len(runs)-w.Lacks())
 	}
 }
@@ -104,7 +104,7 @@ func TestASpentTurnLeavesAloneWhatTheFindStageHas(t *testing.T) {
 func TestAJoinLeavesTheLinkToTheCheckpointAndThenFetchesOnlyWhatFollowsIt(t *testing.T) {
 	b, writer := newBench(t), 1
 	b.writers[writer] = lane.NewWriter(b.Genesis, writer, keyOf(writer))
-	b.joining.fetching = true
+	b.execution.joining.fetching = true
 	for nth := range 3 {
 		b.writers[writer].List(madeUp(nth), protocol.Stamp(nth)*protocol.Second)
 		b.hear(writer, pool.Short)
@@ -112,11 +112,11 @@ func TestAJoinLeavesTheLinkToTheCheckpointAndThenFetchesOnlyWhatFollowsIt(t *tes
 	if b.pass(2 * fetch.Patience); b.counts.Wanted > 0 {
 		t.Errorf("%d runs were wanted beside the checkpoint", b.counts.Wanted)
 	}
-	b.joining.fetching = false
+	b.execution.joining.fetching = false
 	certificate := new(protocol.Certificate)
 	certificate.Result.Time = 2 * protocol.Second
 	b.Start()
-	b.restoreJoined(&catchup.Joined{Checkpoint: b.chain.base, Certificate: certificate})
+	b.execution.restoreJoined(&catchup.Joined{Checkpoint: b.execution.chain.base, Certificate: certificate})
 	if b.fetchAndRelay(); b.counts.Wanted != 1 || !bytes.Contains(b.sent.last, madeUp(2).Key().AppendShort(nil)) {
 		t.Errorf("%d runs were wanted, the last by %x", b.counts.Wanted, b.sent.last)
 	}

@@ -69,14 +69,14 @@ func TestALaneHasItsRoomFromTheCheckpointOn(t *testing.T) {
 	r, err := Open(emptyDisk(t))
 	must(t, err)
 	g := r.Genesis
-	r.own.rejoined, r.now.InStep = true, true
-	if r.arrive(r.Draft([]Frame{{Source: new(pool.Source), Items: []pool.Item{signedItem(t, g, 1)}}})); r.counts.Listed != 1 {
+	r.listing.own.rejoined, r.now.InStep = true, true
+	if r.listing.arrive(r.Draft([]Frame{{Source: new(pool.Source), Items: []pool.Item{signedItem(t, g, 1)}}})); r.counts.Listed != 1 {
 		t.Errorf("it listed nothing after a start, and is behind for the reason %q", r.behind())
 	}
-	joined, err := r.rebuild(firstCheckpoint(t, g, signedItem(t, g, 2)), nil)
+	joined, err := r.execution.rebuild(firstCheckpoint(t, g, signedItem(t, g, 2)), nil)
 	must(t, err)
-	if r.install(joined); r.own.room != ledger.MaxRoom(g)-2 {
-		t.Errorf("after a join with one lonely and one unsealed, the room is %d of %d", r.own.room, ledger.MaxRoom(g))
+	if r.execution.install(joined); r.listing.own.room != ledger.MaxRoom(g)-2 {
+		t.Errorf("after a join with one lonely and one unsealed, the room is %d of %d", r.listing.own.room, ledger.MaxRoom(g))
 	}
 }
 
@@ -89,8 +89,8 @@ func TestWhatWasPendingAtTheCheckpointOnOfferNeedsNoWindow(t *testing.T) {
 	if offered.Window == offered.Size {
 		t.Fatal("the window is empty")
 	}
-	must(t, r.resumeRetention(new(history.Checkpoint), &history.Checkpoint{Ledger: offered.Bytes()}))
-	if kept := r.chain.retained[0].pending; len(kept) != 1 || kept[0].Ref != lonely.Ref {
+	must(t, r.execution.resumeRetention(new(history.Checkpoint), &history.Checkpoint{Ledger: offered.Bytes()}))
+	if kept := r.execution.chain.retained[0].pending; len(kept) != 1 || kept[0].Ref != lonely.Ref {
 		t.Errorf("%d transactions are kept, want the pending one", len(kept))
 	}
 }

@@ -7,6 +7,14 @@
 // Everything comes in through Turn, on one goroutine, and goes out through an
 // Env. A node supplies goroutines and sockets as that Env; a simulator supplies
 // a seeded schedule.
+//
+// Three parts do the work, each with its own state and the files that bear its name:
+//
+//	listing    what the own lane lists: arrivals, relays, the sweep and restarts
+//	exchange   segments and runs, to and from peers
+//	execution  certified blocks through the ledger to the archive, and checkpoints
+//
+// They stand on common.go, and know of each other only what is in contracts.go.
 package replica
 
 import (
@@ -17,13 +25,10 @@ import (
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
-	"tidewater/internal/core/pool"
 	"tidewater/internal/core/rules"
-	"tidewater/internal/core/standing"
-	"tidewater/internal/net/budget"
 	"tidewater/internal/net/peer"
 	"tidewater/internal/store/archive"
-	"tidewater/internal/store/history"
+	"tidewater/internal/store/catchup"
 	"tidewater/internal/store/wal"
 	"tidewater/protocol"
 )
@@ -121,52 +126,20 @@ type Moment struct {
 
 func (m Moment) trueClock() protocol.Stamp { return m.Clock + m.Trail }
 
-// Replica is one operator's state.
+// Replica is one operator's state. It drives the three parts and agreement, and moves them to each new committee.
 type Replica struct {
-	Config
-	now      Moment
-	pool     *pool.Pool
-	lanes    *lane.Lanes
-	standing *standing.Table
-	machine  *consensus.Machine
-	recorder *history.Recorder
-	// drafter is Draft's spare. A sync.Pool would keep a finished simulation's replica alive.
-	drafter atomic.Pointer[history.Recorder]
-	checker *pool.Checker
+	common
+	listing   listing
+	exchange  exchange
+	execution execution
+	machine   *consensus.Machine
 
-	seat    seat
-	edition editionState
-	own     ownLane
-	rival   rival
-	awaited awaited
-	inbox   inbox
-	forms   forms
-	wants   wants
-	checks  checks
-	relay   relay
-	relayed relayed
-	turns   turns
-	sweep   sweep
-	junk    junk
-	entries entries
-	breaks  breaks
-	chain   chain
-	joining joining
-	served  [protocol.MaxOperators]budget.Meter
-	outlets [protocol.MaxOperators]outlet
 	// down says which links to each peer have ended, and not come back.
 	down [protocol.MaxOperators][peer.Classes]bool
 
-	confirmations []confirmation
-
 	unsent     atomic.Pointer[consensus.Block] // the last proposed, while it waits for the disk
-	sealer     atomic.Pointer[ledger.Sealer]
-	lingering  atomic.Pointer[Lingering]
-	counts     Counts
-	pastDamage wal.Loc // a restart that reads the log from below here finds it damaged
+	pastDamage wal.Loc                         // a restart that reads the log from below here finds it damaged
 	started    bool
-	grown      bool          // the lanes have changed since agreement last looked
-	lastWork   time.Duration // when any lane last listed something
 	proposed   time.Duration
 	polled     time.Duration
 	view       uint64 // as of the last tick
@@ -176,25 +149,26 @@ type Replica struct {
 // Turn takes in what has happened since the last one: the client frames in order
 // of arrival, then the other events.
 func (r *Replica) Turn(now Moment, arrivals []Arrival, events []Event) {
-	r.now, r.inbox.resumed = now, 0
+	r.now = now
+	r.exchange.beginTurn()
 	r.lanes.SetTime(now.Time)
 	if r.started {
 		r.succeed()
 	}
-	r.arrive(arrivals)
+	r.listing.arrive(arrivals)
 	for _, event := range events {
 		event()
 	}
-	r.noteRival()
-	r.retryWaiting()
-	r.moveSweep()
-	r.moveLines()
+	r.listing.noteRival()
+	r.exchange.retryWaiting()
+	r.listing.moveSweep()
+	r.listing.moveLines()
 	if r.grown {
 		r.grown = false
 		r.machine.Retry(now.Since)
 	}
-	r.execute()
-	r.startChecks()
+	r.execution.execute()
+	r.listing.startChecks()
 }
 
 // TickInterval is how often a network's replicas need Tick.
@@ -203,25 +177,24 @@ func TickInterval(g *protocol.Genesis) time.Duration { return g.Latest().Params.
 // Tick is the Event of time passing.
 func (r *Replica) Tick() {
 	r.pool.Tick(r.now.Since)
-	r.turns.forgetOld(r.now.Since)
-	r.letGo()
+	r.listing.forgetOldTurns()
+	r.execution.letGo()
 	r.lanes.Tick()
-	r.chaseWaiting()
-	r.chaseRelays()
-	r.noteRelayed()
-	r.ask()
-	for to := range r.Genesis.N() {
-		r.supply(to)
-	}
-	r.sealLane()
-	r.chaseSegments()
+	r.exchange.chaseWaiting()
+	r.listing.chaseRelays()
+	r.listing.noteRelayed()
+	r.exchange.ask()
+	r.exchange.supplyAll()
+	r.listing.sealLane()
+	r.exchange.chaseSegments()
 	r.machine.Tick(r.now.Since)
 	r.poll()
-	r.tickJoining()
-	r.answer()
-	r.confirmListed()
+	r.execution.tickJoining()
+	r.listing.answer()
+	r.listing.confirmListed()
 	status := r.machine.Status()
-	r.own.stale, r.view = status.Stale, status.View
+	r.view = status.View
+	r.listing.noteStale(status.Stale)
 	r.noteHalt(status)
 	r.Author.Observe(status)
 	r.failOn(status.Err)
@@ -236,13 +209,12 @@ func (r *Replica) Connected(operator int, class peer.Class) Event {
 			r.sendHandover(operator, r.seat.committee.Term())
 			r.machine.Connected(operator)
 		case peer.Bulk:
-			r.joining.service.Connected(operator)
+			r.Catchup().Connected(operator)
 		case peer.Lane:
-			r.outlets[operator], r.inbox.senders[operator].answered = outlet{}, 0
-			for _, f := range r.lanes.Forks() {
-				r.Env.Send(operator, peer.Lane, f.Append([]byte{tagFork}))
+			r.exchange.connected(operator)
+			if r.listing.resuming() {
+				r.exchange.resendOpen(operator)
 			}
-			r.resendOpen(operator)
 		}
 	}
 }
@@ -260,34 +232,16 @@ func (r *Replica) Disconnected(operator int, class peer.Class) Event {
 
 // Positions is ledger.Sealer.Positions, and like it safe from any goroutine.
 func (r *Replica) Positions(positions []uint64, ids []protocol.ID) []uint64 {
-	return r.sealer.Load().Positions(positions, ids)
+	return r.execution.positions(positions, ids)
 }
 
-// sendSynced sends something signed, which must not be forgotten once it is out.
-func (r *Replica) sendSynced(to int, class peer.Class, message []byte) {
-	if !r.edition.outdated {
-		r.Env.Synced(func() { r.Env.Send(to, class, message) })
-	}
-}
+// Draft does all of the work on frames that needs no state: it names them, and logs the bodies
+// of those that are admitted. It is safe from any goroutine, and keeps only the bodies and Refused.
+func (r *Replica) Draft(frames []Frame) []Arrival { return r.listing.draft(frames) }
 
-// maxLag is how far the final watermark may trail the clock before the node
-// stops listing what it does not have to.
-const maxLag = 2 * protocol.Second
+// Room returns how many entries may wait to be final before clients are refused, if
+// none is lonely. It is safe from any goroutine.
+func (r *Replica) Room() int { return r.listing.fullRoom() }
 
-// lag is how far the last published block trails the clock.
-func (r *Replica) lag() protocol.Stamp { return r.now.Clock - r.chain.result.Time }
-
-// current reports whether the node has ordered nearly all that it has seen.
-func (r *Replica) current() bool { return r.lag() <= maxLag }
-
-// following reports whether the network is making blocks final and this node
-// hears of them, though its own ordering may trail.
-func (r *Replica) following() bool { return r.now.Clock-r.lanes.Watermark() <= maxLag }
-
-// An idle network reports and proposes at idleTick, to spare disks and processors.
-const (
-	idleTick  = 100 * time.Millisecond
-	idleAfter = 2 * time.Second
-)
-
-func (r *Replica) idle() bool { return r.now.Since-r.lastWork > idleAfter }
+// Catchup is what fills the archive's holes. Any goroutine may use it.
+func (r *Replica) Catchup() *catchup.Service { return r.execution.catchup() }

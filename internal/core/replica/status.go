@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"time"
 
 	"tidewater/internal/core/consensus"
@@ -54,10 +53,10 @@ type Status struct {
 
 // Status returns a snapshot. Call it between turns.
 func (r *Replica) Status() Status {
-	s := Status{Behind: r.behind(), Result: r.chain.result, Excuse: r.excuse(), Following: r.following(),
-		Consensus: r.machine.Status(), Lingering: cmp.Or(r.lingering.Load(), &Lingering{}),
+	s := Status{Behind: r.behind(), Result: r.execution.result(), Excuse: r.excuse(), Following: r.following(),
+		Consensus: r.machine.Status(), Lingering: r.execution.lastLingering(),
 		Counts: r.counts, Held: r.pool.Len(), Frontiers: make([]protocol.Stamp, r.Genesis.N())}
-	s.RelayedUntil = r.relayed.until
+	s.RelayedUntil = r.listing.status().relayedUntil
 	s.Counts.Checked, s.Counts.Forged = r.checker.Checked.Load(), r.checker.Forged.Load()
 	for l := range s.Frontiers {
 		s.Frontiers[l] = r.lanes.Frontier(l)
@@ -69,42 +68,35 @@ func (r *Replica) Status() Status {
 }
 
 func (r *Replica) behind() string {
+	own := r.listing.status()
 	switch {
 	case r.seat.key == nil:
 		return "out of the committee, since it lacks the key that its seat has now"
 	case r.halt.reason != "":
 		return r.halt.reason
-	case r.rival.waiting:
+	case own.displaced:
 		return "waiting because another process has used its key: that one must stop, and a quorum of other operators answer"
-	case !r.own.rejoined:
+	case !own.rejoined:
 		return "waiting to hear from a quorum of operators"
 	case !r.now.InStep:
 		return "setting its clock by the other operators'"
-	case r.joining.active() || r.machine.Status().Behind:
+	case r.execution.isJoining() || r.machine.Status().Behind:
 		return "fetching a checkpoint"
-	case r.machine.Status().Stale || r.own.stale:
+	case r.machine.Status().Stale || own.stale:
 		return "waiting for a view in which it may vote again"
 	case r.Log.Mark(wal.OwnerReplica) < r.pastDamage:
 		// Until then another restart would leave it stale again.
 		return "waiting for a checkpoint that does not need the damaged part of its log"
 	case r.standing.Earned(r.Self) == standing.Out:
 		return "waiting out a term for which its peers ignore its reports, since it signed two versions of them"
-	case r.lanes.Full() || r.backlogged() || r.lanes.Watermark()-r.lanes.Taken().Frontier > maxLag:
+	case r.lanes.Full() || own.backlogged || r.lanes.Watermark()-r.lanes.Taken().Frontier > maxLag:
 		return "waiting for a block to take its reports"
-	case r.own.room <= r.reserve():
+	case own.noRoom:
 		return "waiting for IDs that only its seat's lane lists to be ordered or abandoned"
-	case r.waitingToExecute() > maxLag.Duration() || r.trailing() && !r.current():
+	case r.execution.waitingToExecute() > maxLag.Duration() || r.execution.trailing() && !r.execution.current():
 		return "ordering blocks that are final already"
 	}
 	return ""
-}
-
-// waitingToExecute is how long the oldest unpublished block has been final.
-func (r *Replica) waitingToExecute() time.Duration {
-	if c := &r.chain; c.published < len(c.steps) && c.steps[c.published].final {
-		return r.now.Since - c.steps[c.published].finalAt
-	}
-	return 0
 }
 
 // Trace is the life of one block here. Each length runs from the block's
@@ -116,11 +108,7 @@ type Trace struct {
 	ValveOpen                      bool
 }
 
-func (r *Replica) trace(s *step) {
-	if r.Observe == nil || !r.current() {
-		return
-	}
-	since := func(at protocol.Stamp) time.Duration { return (at - s.sealed.Result.Time).Duration() }
-	r.Observe(Trace{Certified: since(s.certifiedAt), Executed: since(s.executedAt), Published: since(r.now.Clock),
-		Entries: s.sealed.Entries, Survey: s.ordered.Survey, ValveOpen: s.sealed.Result.Floor > 0})
-}
+// Backlog returns how long ago the oldest block that is now being ordered or
+// sealed was certified, or zero if there is none. A block that waits for a peer
+// does not count. Call it from an Event.
+func (r *Replica) Backlog() time.Duration { return r.execution.backlog() }

@@ -5,18 +5,9 @@ import (
 	"errors"
 
 	"tidewater/internal/core/consensus"
-	"tidewater/internal/core/lane"
 	"tidewater/internal/net/peer"
 	"tidewater/protocol"
 )
-
-// seat is this operator's place in the committee that the replica has moved to.
-type seat struct {
-	committee *protocol.Genesis
-	key       *protocol.PrivateKey // nil if the committee has none of its keys
-	// rekey holds until the lane has moved to key. If unbroken, this process was writing it at the seam.
-	rekey, unbroken bool
-}
 
 // Offer returns the Event of a change, which has passed Verify, being handed in.
 func (r *Replica) Offer(change *protocol.Change) Event {
@@ -68,14 +59,17 @@ func (r *Replica) succeed() {
 		return
 	}
 	old, key := r.seat, r.keyIn(committee)
-	if r.seat.committee, r.seat.key = committee, key; key == nil || old.key == nil || key.Public() != old.key.Public() {
-		r.seat.rekey, r.seat.unbroken = true, old.key != nil && !old.rekey && r.own.rejoined && !r.own.stale
+	r.seat = seat{committee, key}
+	if key == nil || old.key == nil || key.Public() != old.key.Public() {
+		r.listing.noteNewKey(old.key != nil)
 	}
 	r.Logger.Info("a new committee has taken over", "epoch", committee.Epoch, "height", committee.Seam().Result.Height, "member", key != nil)
 	r.sendHandover(Everyone, committee.Term())
 	r.lanes.Succeed(committee)
 	r.machine.Succeed(r.now.Since, committee, key)
-	r.own.rejoined = r.own.rejoined && !r.machine.Status().Starting
+	if r.machine.Status().Starting {
+		r.listing.suspend()
+	}
 	r.grown = true
 }
 
@@ -86,35 +80,11 @@ func (r *Replica) SeekKey() {
 	}
 	if r.seat.key = r.keyIn(r.seat.committee); r.seat.key != nil {
 		r.Logger.Info("this operator now has its seat's key", "epoch", r.seat.committee.Epoch)
-		r.seat.rekey, r.seat.unbroken, r.own.rejoined = true, false, false
+		r.listing.noteNewKey(false)
+		r.listing.suspend()
 		r.machine.Seat(r.now.Since, r.seat.key)
 	}
 }
-
-// rekeyLane moves the own lane to a new key, and reports whether it may be sealed. It waits
-// for the seam, whose cut is the last to take the old key's segments. The rest are signed
-// again as they were, so that the ledger reads what it would have read with no change.
-func (r *Replica) rekeyLane() bool {
-	if !r.seat.rekey {
-		return true
-	}
-	moves := r.own.writer.Height() < r.leastHeight()
-	if moves && r.machine.Status().Final < r.seat.committee.Seam().Result.Height {
-		return false
-	}
-	if moves && (!r.seat.unbroken || r.own.mustRestart) {
-		r.restartLane(r.dead())
-	}
-	open, _ := r.lanes.Open()
-	if r.own.writer.Rekey(r.seat.key, r.leastHeight(), open); moves {
-		r.lanes.Abandon()
-	}
-	r.seat.rekey = false
-	return true
-}
-
-// leastHeight is where the own lane's heights begin under the current key.
-func (r *Replica) leastHeight() uint64 { return lane.LeastHeight(r.seat.committee, r.Self) }
 
 // sendHandover sends the handover that began a term, if there is one.
 func (r *Replica) sendHandover(to, term int) {
@@ -140,8 +110,19 @@ func (r *Replica) decodeHandover(from int, in *protocol.Reader) (Event, error) {
 // serveHandovers answers a peer that is at a term with the next handover. The latest
 // follows, which makes it ask again if it still lacks any.
 func (r *Replica) serveHandovers(to, term int) {
-	if r.served[to].Take(serveRate, r.now.Since, 2*protocol.MaxChangeBytes) {
+	if r.exchange.chargeAnswer(to, 2*protocol.MaxChangeBytes) {
 		r.sendHandover(to, term+1)
 		r.sendHandover(to, r.seat.committee.Term())
 	}
+}
+
+// CheckChange says why the replica would not yet take a change that has passed Verify. It is safe from any goroutine.
+func (r *Replica) CheckChange(change *protocol.Change) error {
+	if err := r.Rules.CheckEdition(change.Edition); err != nil {
+		return protocol.Errorf(protocol.CodeUnsupportedVersion, "%v", err)
+	}
+	if change.Edition != 0 && !r.execution.mayChangeRules() {
+		return protocol.Errorf(protocol.CodeBehind, "new rules cannot begin while transactions that count by reference may be pending or unexpired; try again in a few minutes")
+	}
+	return nil
 }

@@ -36,8 +36,8 @@ func TestABacklogKeepsItsStampsThroughACrashAtARotation(t *testing.T) {
 		"as the handover is stored": (*bench).started,
 		"after the new key's first segment": func(b *bench) *bench {
 			b.succeed()
-			b.rekeyLane()
-			b.publishSegment(b.own.writer.Seal(b.now.Clock, b.lanes.Acks()))
+			b.listing.rekeyLane()
+			b.listing.publishSegment(b.listing.own.writer.Seal(b.now.Clock, b.lanes.Acks()))
 			return b.started()
 		},
 	} {
@@ -46,16 +46,16 @@ func TestABacklogKeepsItsStampsThroughACrashAtARotation(t *testing.T) {
 			for nth := range lane.MaxSegmentTxs/pool.MaxRun + 2 {
 				b.advance(100 * time.Millisecond)
 				b.read(b.unsigned(nth, pool.MaxRun, 0))
-				b.sealLane()
+				b.listing.sealLane()
 			}
 			first, count := b.lastChain()
 			b.advance(time.Minute)
 			b.rotate()
 			b = fault(b)
-			b.sealLane()
+			b.listing.sealLane()
 			again, txs := b.lastChain()
-			if txs != count || lane.TermOf(b.own.writer.Height()) != 1 {
-				t.Fatalf("the key of term %d lists %d of %d", lane.TermOf(b.own.writer.Height()), txs, count)
+			if txs != count || lane.TermOf(b.listing.own.writer.Height()) != 1 {
+				t.Fatalf("the key of term %d lists %d of %d", lane.TermOf(b.listing.own.writer.Height()), txs, count)
 			}
 			for ref, stamp := range first {
 				if again[ref] != stamp {
@@ -78,7 +78,7 @@ func TestTheRetiredKeysLastHeaderExposesAnEmptyDisk(t *testing.T) {
 	b := newBench(t).started()
 	b.advance(time.Second)
 	b.read(b.unsigned(0, 1, 0))
-	b.sealLane()
+	b.listing.sealLane()
 	b.Witness = keptHeader(host{b.Replica}.Latest(b.Self))
 	b.rotate()
 	if b.started().machine.Status().Stale {

@@ -65,19 +65,19 @@ func benchOf(t testing.TB, n int) *bench {
 
 // ready lets the own lane grow.
 func (b *bench) ready() *bench {
-	b.own.rejoined, b.now.InStep = true, true
+	b.listing.own.rejoined, b.now.InStep = true, true
 	return b
 }
 
 // read has a door hand over a frame.
 func (b *bench) read(frame Frame) {
 	frame.Source = cmp.Or(frame.Source, new(pool.Source))
-	b.arrive(b.Draft([]Frame{frame}))
+	b.listing.arrive(b.Draft([]Frame{frame}))
 }
 
 // listed empties the own lane, and returns what it had.
 func (b *bench) listed() (refs []protocol.Ref) {
-	for _, e := range b.own.writer.Restart() {
+	for _, e := range b.listing.own.writer.Restart() {
 		for _, tx := range e.Run.Txs {
 			refs = append(refs, tx.Ref)
 		}
@@ -128,10 +128,10 @@ func (b *bench) hear(author int, form pool.Form, runs ...*pool.Run) {
 
 func (b *bench) settleDown() {
 	for again := true; again; {
-		b.retryWaiting()
-		b.moveSweep()
-		b.moveLines()
-		b.startChecks()
+		b.exchange.retryWaiting()
+		b.listing.moveSweep()
+		b.listing.moveLines()
+		b.listing.startChecks()
 		work := b.sent.work
 		b.sent.work, again = nil, len(work) > 0
 		for _, do := range work {
@@ -144,9 +144,9 @@ func (b *bench) settleDown() {
 
 // fetchAndRelay is the part of a tick that fetches and relays.
 func (b *bench) fetchAndRelay() {
-	b.chaseWaiting()
-	b.chaseRelays()
-	b.ask()
+	b.exchange.chaseWaiting()
+	b.listing.chaseRelays()
+	b.exchange.ask()
 }
 
 func (b *bench) pass(length time.Duration) {

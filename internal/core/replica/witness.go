@@ -1,7 +1,5 @@
 package replica
 
-import "tidewater/internal/core/lane"
-
 // Witness keeps a recent header of the own lane apart from the log. So an empty or old disk
 // is found out although no peer remembers more, as when all operators have one.
 type Witness interface {
@@ -24,7 +22,7 @@ func (r *Replica) askWitness() {
 	if !r.Witness.NeverRan() {
 		r.machine.MarkKeyHasRun()
 	}
-	if (host{r}).forgot(r.Witness.Last(), 0) {
+	if r.listing.forgot(r.Witness.Last(), 0) {
 		r.machine.MarkStale()
 		r.machine.MarkHasRun()
 	}
@@ -35,11 +33,5 @@ func (r *Replica) askWitness() {
 func (r *Replica) markKeyRun() {
 	if r.Witness != nil && r.Witness.NeverRan() {
 		r.Env.Synced(func() { r.failOn(r.Witness.MarkRun()) })
-	}
-}
-
-func (r *Replica) tellWitness(h lane.Header) {
-	if r.Witness != nil && r.machine.Status().Certified.Height > 0 {
-		r.Env.Synced(func() { r.Witness.Keep(h.Append(nil)) })
 	}
 }

@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"time"
+
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/pool"
+	"tidewater/internal/core/standing"
+	"tidewater/internal/net/peer"
+	"tidewater/internal/store/history"
+	"tidewater/protocol"
+)
+
+// common is what lies under all three parts: the settings, the time, and the stores
+// that each of them reads and writes. It leads to no part, and not to agreement.
+type common struct {
+	Config
+	// Only the Replica sets now and seat.
+	now  Moment
+	seat seat
+
+	pool     *pool.Pool
+	checker  *pool.Checker
+	lanes    *lane.Lanes
+	standing *standing.Table
+	recorder *history.Recorder
+
+	edition  editionState
+	counts   Counts
+	grown    bool          // the lanes have changed since agreement last looked
+	lastWork time.Duration // when any lane last listed something
+}
+
+// seat is this operator's place in the committee that the replica has moved to.
+type seat struct {
+	committee *protocol.Genesis
+	key       *protocol.PrivateKey // nil if the committee has none of its keys
+}
+
+func newCommon(config Config) common {
+	c := common{Config: config, seat: seat{committee: config.Genesis}, pool: pool.New(), recorder: history.NewRecorder(config.Log)}
+	if c.Author == nil {
+		c.Author = Faithful{}
+	}
+	if c.RoundTrip == nil {
+		c.RoundTrip = func(int) time.Duration { return 0 }
+	}
+	if c.Key.Public() == c.Genesis.Operators[c.Self].Key {
+		c.seat.key = c.Key
+	}
+	c.pool.MaxLingerBytes = c.LingerBytes
+	c.checker = pool.NewChecker(c.Genesis, c.Workers)
+	c.standing = standing.New(c.Genesis.N())
+	c.lanes = lane.New(c.Genesis, c.Self, c.pool, c.standing)
+	return c
+}
+
+// maxLag is how far the final watermark may trail the clock before the node
+// stops listing what it does not have to.
+const maxLag = 2 * protocol.Second
+
+// following reports whether the network is making blocks final and this node
+// hears of them, though its own ordering may trail.
+func (c *common) following() bool { return c.now.Clock-c.lanes.Watermark() <= maxLag }
+
+// An idle network reports and proposes at idleTick, to spare disks and processors.
+const (
+	idleTick  = 100 * time.Millisecond
+	idleAfter = 2 * time.Second
+)
+
+func (c *common) idle() bool { return c.now.Since-c.lastWork > idleAfter }
+
+// sendSynced sends something signed, which must not be forgotten once it is out.
+func (c *common) sendSynced(to int, class peer.Class, message []byte) {
+	if !c.edition.outdated {
+		c.Env.Synced(func() { c.Env.Send(to, class, message) })
+	}
+}
+
+// store runs f on the Store stage once the log is durable as it now stands. A
+// certificate may hold this operator's vote, which must not get out before that.
+func (c *common) store(f func()) {
+	c.Env.Synced(func() { c.Env.Go(Store, func() Event { f(); return nil }) })
+}
+
+func (c *common) failOn(err error) Event {
+	if err != nil {
+		c.Env.Fail(err)
+	}
+	return nil
+}
+
+// leastHeight is where the own lane's heights begin under the current key.
+func (c *common) leastHeight() uint64 { return lane.LeastHeight(c.seat.committee, c.Self) }
+
+// keep logs a segment and adds it to its lane. See history.Recorder.Segment for bodies.
+func (c *common) keep(s *lane.Segment, bodies bool) {
+	for i, e := range s.Entries {
+		s.WarmAhead(i)
+		if run := c.pool.Revive(e.Run); run != e.Run {
+			s.Entries[i].Run = run
+		}
+		if s.ByID { // the own lane may list a run that an earlier release left bare
+			c.pool.Identify(s.Entries[i].Run)
+		}
+	}
+	c.recorder.Segment(s, bodies)
+	c.lanes.Add(s)
+	c.grown = true
+}
+
+func (c *common) out(lane int) bool { return c.standing.Grade(lane) == standing.Out }
+
+func (c *common) putOut(lane int, offence standing.Offence, reason string) {
+	if c.standing.Charge(lane, offence) {
+		c.Logger.Warn("ignoring an operator's lane for a while", "operator", lane, "reason", reason)
+	}
+}

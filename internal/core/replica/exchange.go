@@ -1,0 +1,63 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/pool"
+	"tidewater/internal/net/budget"
+	"tidewater/internal/net/fetch"
+	"tidewater/internal/net/peer"
+	"tidewater/protocol"
+)
+
+// exchange moves segments and runs between operators. It stores peers' segments
+// once it has the runs that they name, fetches what is lacking, and serves what peers lack.
+type exchange struct {
+	*common
+	listing   listingForExchange
+	execution executionForExchange
+
+	inbox   inbox
+	wants   wants
+	served  [protocol.MaxOperators]budget.Meter
+	outlets [protocol.MaxOperators]outlet
+	// namedUntil is how long each peer gets whole names, since short ones have misled it.
+	namedUntil [protocol.MaxOperators]time.Duration
+}
+
+func (xc *exchange) open(c *common, listing listingForExchange, execution executionForExchange) {
+	xc.common, xc.listing, xc.execution = c, listing, execution
+	xc.inbox.senders = make([]sender, c.Genesis.N())
+	xc.wants.Fetcher = fetch.New[lack](fetch.Config{Operators: c.Genesis.N(), Self: c.Self, RoundTrip: c.RoundTrip, Grade: c.standing.Grade})
+}
+
+// connected starts afresh with a peer whose link for lanes has come up.
+func (xc *exchange) connected(operator int) {
+	xc.outlets[operator], xc.inbox.senders[operator].answered = outlet{}, 0
+	for _, f := range xc.lanes.Forks() {
+		xc.Env.Send(operator, peer.Lane, f.Append([]byte{tagFork}))
+	}
+}
+
+func (xc *exchange) broadcast(s *lane.Segment) {
+	pack := func(least pool.Form) []byte {
+		b := append(make([]byte, 0, 320+10*len(s.Entries)), TagSegment)
+		return s.Pack(b, func(i int) pool.Form { return max(s.Entries[i].Run.Form, least) })
+	}
+	short, namedUntil := pack(pool.Short), xc.namedUntil[:xc.Genesis.N()]
+	misled := func(until time.Duration) bool { return xc.now.Since < until }
+	if !slices.ContainsFunc(namedUntil, misled) {
+		xc.sendSynced(Everyone, peer.Lane, short)
+	} else {
+		named := pack(pool.Named)
+		for to, until := range namedUntil {
+			if misled(until) {
+				xc.sendSynced(to, peer.Lane, named)
+			} else if to != xc.Self {
+				xc.sendSynced(to, peer.Lane, short)
+			}
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package replica
+
+import (
+	"sync/atomic"
+
+	"tidewater/internal/core/lane"
+	"tidewater/internal/net/budget"
+	"tidewater/internal/net/peer"
+)
+
+// futileRate bounds the entries that a peer has this node look up, and the transactions that it has it
+// fetch, for segments that come to nothing. Those that are stored are bounded by the limits on lanes.
+var futileRate = budget.Rate{PerSecond: 1 << 17, Burst: 1 << 18}
+
+// pushedRate bounds the bytes of the bodies that come in a peer's segments, at twice what an honest one may send.
+var pushedRate = budget.Rate{PerSecond: 2 * (pushRate.PerSecond + forwardRate.PerSecond), Burst: 32 << 20}
+
+// sender is what one peer's segments cost.
+type sender struct {
+	waiting, bytes int
+	futile, pushed budget.Meter
+	unread         atomic.Int32 // segments that its link has decoded, and Turn has not taken
+	answered       uint64       // the number of its last answer that has been read
+}
+
+// receive takes a segment in which the link has found what it could.
+func (xc *exchange) receive(from int, p *lane.Packed) {
+	if fork := xc.lanes.Conflict(&p.Header, p.Hash); fork != nil {
+		xc.accuse(fork)
+	}
+	xc.lanes.Note(&p.Header)
+	in := &xc.inbox.senders[from]
+	if !xc.lanes.Wanted(&p.Header, p.Hash) {
+		// So a lane stays out while it goes on. Only its author's link vouches for entries that are not checked.
+		if from == p.Lane && xc.out(from) {
+			xc.listing.chargeEntries(&p.Header, p.Len(), p.Txs)
+		}
+		return
+	}
+	if !p.Confirmed() && !in.futile.Left(xc.now.Since) {
+		return
+	}
+	if pushed := p.BodyBytes(); pushed > 0 && !in.pushed.Take(pushedRate, xc.now.Since, pushed) {
+		return // it is fetched again, without them
+	}
+	if w := (&waiting{Packed: p, since: xc.now.Since}); p.Search(xc.pool, false) && !p.Unchecked() {
+		xc.accept(from, w)
+	} else {
+		xc.hold(from, w)
+	}
+}
+
+// charge blames a peer for work that came to nothing, unless this node is the one that cannot keep up.
+func (xc *exchange) charge(from, futile int) {
+	if !xc.execution.trailing() {
+		xc.inbox.senders[from].futile.Fine(futileRate, xc.now.Since, futile)
+	}
+}
+
+// superseded reports whether a segment has come by another route, or is no longer of use.
+func (xc *exchange) superseded(from int, w *waiting) bool {
+	if xc.lanes.Wanted(&w.Header, w.Hash) {
+		return false
+	}
+	if !w.Check() {
+		xc.charge(from, w.wanted)
+	}
+	return true
+}
+
+// misled drops a segment, and tells its sender to use whole names for a while.
+// This node's lag is never the cause, so the sender is fined even while it trails.
+func (xc *exchange) misled(from int, w *waiting) {
+	xc.inbox.senders[from].futile.Fine(futileRate, xc.now.Since, w.Len()+w.wanted)
+	xc.counts.Misled++
+	xc.Env.Send(from, peer.Lane, []byte{tagUnclear})
+}
+
+func (xc *exchange) accept(from int, w *waiting) {
+	s, err := w.Unpack(xc.pool.Adopt)
+	if err != nil {
+		xc.misled(from, w)
+		return
+	}
+	if fork := xc.lanes.Conflict(&s.Header, s.Hash); fork != nil {
+		xc.accuse(fork)
+	}
+	xc.keep(s, false)
+	xc.listing.chargeEntries(&s.Header, len(s.Entries), s.Txs)
+	if s.Txs > 0 {
+		xc.lastWork = xc.now.Since
+	}
+	// What the others make final without this node needs no relay. The sweep takes what is left.
+	if s.Lane != xc.Self && !xc.execution.trailing() {
+		xc.listing.noteEntries(s.Lane, s.Entries)
+	}
+}
+
+func (xc *exchange) accuse(f *lane.Fork) {
+	if !xc.lanes.Accuse(f) {
+		return
+	}
+	xc.Logger.Warn("an operator signed two versions of its lane", "operator", f.Low.Lane, "height", f.Low.Height)
+	xc.recorder.Fork(f)
+	xc.Env.Send(Everyone, peer.Lane, f.Append([]byte{tagFork}))
+	xc.grown = true
+}
+
+// chaseSegments asks for the segments that the lanes lack, unless they are here and only wait their turn.
+func (xc *exchange) chaseSegments() {
+	if xc.execution.isJoining() {
+		return
+	}
+	waited, late := xc.waitedFor(), 0
+	for l := range xc.Genesis.N() {
+		if waited[l] > grace || xc.inbox.senders[l].unread.Load() > 1 {
+			late++
+		}
+	}
+	for _, request := range xc.lanes.Requests() {
+		l := request.Lane
+		// Another copy would lack the same runs. Yet its sender may be lying about them, and a block must not wait for that.
+		if waited[l] > 0 && waited[l] < waitAgain && !request.Blocking {
+			continue
+		}
+		// If most lanes are late, so is this operator, and more copies would keep it so. Liars' lanes would fall behind the rest.
+		coming := waited[l] > 0 || xc.inbox.senders[l].unread.Load() > 0 && xc.lanes.Unbroken(l)
+		if coming && late > 2*xc.Genesis.F() && (xc.lanes.Supported()-xc.lanes.Frontier(l)).Duration() < waitAgain {
+			continue
+		}
+		xc.counts.Requested++
+		xc.Env.Send(request.Peer, peer.Lane, encodeRequest(request, xc.inbox.senders[request.Peer].answered))
+	}
+}

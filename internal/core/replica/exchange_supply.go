@@ -1,0 +1,223 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"tidewater/internal/core/pool"
+	"tidewater/internal/fifo"
+	"tidewater/internal/net/fetch"
+	"tidewater/internal/net/peer"
+)
+
+// Supplies share a link with segments, and a peer asks again for whatever is late. Sent as they
+// are asked for, they would fill a slow link with repeats, and keep out a lane that the watermark needs.
+// So a peer confirms each long supply, the unconfirmed keep within a window, and nothing goes twice at once.
+
+const (
+	// The window is the link's room, plus what the peer has confirmed in about a round trip and windowSlack.
+	windowSlack = 100 * time.Millisecond
+	// The room is what the link has shown that it carries in roomTime, within these bounds.
+	leastRoom, mostRoom = 32 << 10, 512 << 10
+	roomTime            = 125 * time.Millisecond
+	// A supply that is not confirmed in confirmWithin is taken for lost.
+	confirmWithin = 10 * time.Second
+	// maxOrdered bounds the runs that wait for one peer's window.
+	maxOrdered = 2 * fetch.MaxWants
+
+	// lookupCost is charged for each run that is asked for, held or not. They are looked up lookupSpan at a time.
+	lookupCost = 128
+	lookupSpan = 64
+)
+
+// need is what a want asks for.
+type need uint8
+
+const (
+	needRefs     need = iota
+	preferBodies      // but stubs will do, if the bodies would have to wait
+	needBodies
+)
+
+// parcel is a run in the form in which it is to be supplied.
+type parcel struct {
+	run  *pool.Run
+	form pool.Form
+}
+
+// shipment is one supply.
+type shipment struct {
+	parcels []parcel
+	bytes   int
+	sent    time.Duration
+}
+
+func (s *shipment) add(p parcel) {
+	s.parcels, s.bytes = append(s.parcels, p), s.bytes+p.run.MentionBytes(p.form)
+}
+
+// outlet is the answers and supplies to one peer.
+type outlet struct {
+	answers      answers
+	refs, bodies fifo.Queue[parcel]
+	// asked has when the peer last asked for each parcel that is queued or unconfirmed.
+	asked       map[parcel]time.Duration
+	unconfirmed fifo.Queue[shipment]
+	bytes       int // in unconfirmed
+	// confirmed is a sum of bytes that decays, as of confirmedAt.
+	confirmed   float64
+	confirmedAt time.Duration
+	// proven is the room, but for its bounds, as of measuredAt.
+	proven     int
+	measuredAt time.Duration
+}
+
+func (o *outlet) room() int { return min(max(o.proven, leastRoom), mostRoom) }
+
+func (xc *exchange) linkRoom(peer int) int { return xc.outlets[peer].room() }
+
+// measure takes the confirmation of the oldest supply. The link spent no longer on it than it has been out,
+// nor than since the last was confirmed. So busy operators, who confirm late but in bunches, do not pass for a slow link.
+func (o *outlet) measure(now, roundTrip time.Duration) {
+	oldest := o.unconfirmed.First()
+	took := max(min(now-oldest.sent-roundTrip, now-o.measuredAt), time.Millisecond)
+	o.proven, o.measuredAt = min(max(int(time.Duration(oldest.bytes)*roomTime/took), o.room()/2), 4*o.room()), now
+}
+
+// windowLeft returns how many more bytes a peer may be sent now.
+func (xc *exchange) windowLeft(to int) int {
+	o := &xc.outlets[to]
+	o.confirmed *= math.Exp(-float64(xc.now.Since-o.confirmedAt) / float64(xc.RoundTrip(to)+windowSlack))
+	o.confirmedAt = xc.now.Since
+	return o.room() + int(o.confirmed) - o.bytes
+}
+
+func (xc *exchange) serveRuns(to int, wanted []pool.Name, need need) {
+	o := &xc.outlets[to]
+	var answer shipment
+	for part := range slices.Chunk(wanted, lookupSpan) {
+		if !xc.chargeAnswer(to, lookupCost*len(part)) {
+			break
+		}
+		xc.pool.WarmBodies(part)
+		for _, name := range part {
+			run := xc.pool.Find(name)
+			if run == nil {
+				continue
+			}
+			switch xc.listing.asked(run, to); {
+			case o.renew(parcel{run, pool.Bodies}, xc.now.Since), need != needBodies && o.renew(parcel{run, run.Spelling()}, xc.now.Since):
+			case need != needRefs && run.Whole():
+				answer.add(parcel{run, pool.Bodies})
+			case need != needBodies:
+				answer.add(parcel{run, run.Spelling()})
+			}
+		}
+	}
+	if answer.bytes <= shortSupply {
+		xc.ship(to, answer)
+		return
+	}
+	if o.asked == nil {
+		o.asked = map[parcel]time.Duration{}
+	}
+	scant := need == preferBodies && (o.bodies.First() != nil || answer.bytes > xc.windowLeft(to))
+	for _, p := range answer.parcels {
+		queue := &o.bodies
+		if scant || p.form != pool.Bodies {
+			p.form, queue = p.run.Spelling(), &o.refs
+		}
+		if !o.renew(p, xc.now.Since) && len(o.asked) < maxOrdered {
+			o.asked[p] = xc.now.Since
+			queue.Push(p)
+		}
+	}
+	xc.supply(to)
+}
+
+// renew reports whether a parcel is queued or unconfirmed, and notes that it is still wanted.
+func (o *outlet) renew(p parcel, now time.Duration) bool {
+	_, coming := o.asked[p]
+	if coming {
+		o.asked[p] = now
+	}
+	return coming
+}
+
+func (xc *exchange) supplyAll() {
+	for to := range xc.Genesis.N() {
+		xc.supply(to)
+	}
+}
+
+// supply sends a peer what its window has room for. Stubs go first, since segments wait for them.
+func (xc *exchange) supply(to int) {
+	o := &xc.outlets[to]
+	for o.unconfirmed.First() != nil && xc.now.Since-o.unconfirmed.First().sent > confirmWithin {
+		o.forgetOldest()
+	}
+	for _, queue := range []*fifo.Queue[parcel]{&o.refs, &o.bodies} {
+		for queue.First() != nil && xc.windowLeft(to) > 0 && xc.served[to].Left(xc.now.Since) {
+			next := shipment{sent: xc.now.Since}
+			for queue.First() != nil && next.bytes <= max(o.room()/4, shortSupply) {
+				if p := queue.Pop(); xc.now.Since-o.asked[p] <= fetch.Remembered {
+					next.add(p)
+				} else {
+					delete(o.asked, p)
+				}
+			}
+			if xc.ship(to, next); next.bytes <= shortSupply {
+				o.forget(next)
+			} else {
+				o.unconfirmed.Push(next)
+				o.bytes += next.bytes
+			}
+		}
+	}
+}
+
+// confirm tells a peer that a supply of so many bytes has been read, if that is long. It is safe from any goroutine.
+func (xc *exchange) confirm(to, bytes int) {
+	if bytes > shortSupply {
+		xc.Env.Send(to, peer.Lane, []byte{tagConfirm})
+	}
+}
+
+// confirmed takes a peer's word that it has read the oldest long supply.
+func (xc *exchange) confirmed(by int) {
+	if o := &xc.outlets[by]; o.unconfirmed.First() != nil {
+		o.measure(xc.now.Since, xc.RoundTrip(by))
+		xc.windowLeft(by) // brings the sum up to date
+		o.confirmed += float64(o.forgetOldest())
+		xc.supply(by)
+	}
+}
+
+func (o *outlet) forgetOldest() (bytes int) {
+	oldest := o.unconfirmed.Pop()
+	o.forget(oldest)
+	o.bytes -= oldest.bytes
+	return oldest.bytes
+}
+
+func (o *outlet) forget(s shipment) {
+	for _, p := range s.parcels {
+		delete(o.asked, p)
+	}
+}
+
+func (xc *exchange) ship(to int, s shipment) {
+	if len(s.parcels) == 0 {
+		return
+	}
+	xc.served[to].Fine(serveRate, xc.now.Since, s.bytes)
+	xc.Env.Go(Serve, func() Event {
+		message := append(make([]byte, 0, 1+s.bytes), TagSupply)
+		for _, p := range s.parcels {
+			message = p.run.Append(message, p.form)
+		}
+		xc.Env.Send(to, peer.Lane, message)
+		return nil
+	})
+}

@@ -1,0 +1,55 @@
+package replica
+
+import (
+	"cmp"
+	"sync/atomic"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/ledger"
+	"tidewater/protocol"
+)
+
+// execution takes certified blocks through the ledger to the archive. It keeps the checkpoints,
+// and goes back to its own after a restart, or on to a peer's when it is too far behind.
+type execution struct {
+	*common
+	listing  listingForExecution
+	exchange exchangeForExecution
+	machine  agreementForExecution
+	// handOver is given the latest final block, in case it is a seam. It acts only in a later Event.
+	handOver func(*consensus.Block, *protocol.Certificate)
+
+	chain   chain
+	joining joining
+
+	// Other goroutines use these.
+	sealer    atomic.Pointer[ledger.Sealer]
+	lingering atomic.Pointer[Lingering]
+	// pastReferences is that of the last final checkpoint.
+	pastReferences atomic.Bool
+}
+
+// open must be followed by restore.
+func (ex *execution) open(c *common, listing listingForExecution, exchange exchangeForExecution, machine agreementForExecution,
+	handOver func(*consensus.Block, *protocol.Certificate)) {
+	ex.common, ex.listing, ex.exchange, ex.machine, ex.handOver = c, listing, exchange, machine, handOver
+	ex.openJoining()
+}
+
+func (ex *execution) result() protocol.Result { return ex.chain.result }
+
+func (ex *execution) checkpointHeight() uint64 { return ex.chain.base.Block.Height }
+
+// current reports whether the node has ordered nearly all that it has seen.
+func (ex *execution) current() bool { return ex.now.Clock-ex.chain.result.Time <= maxLag }
+
+// positions is safe from any goroutine.
+func (ex *execution) positions(positions []uint64, ids []protocol.ID) []uint64 {
+	return ex.sealer.Load().Positions(positions, ids)
+}
+
+// mayChangeRules reports whether nothing that counts by reference can be pending or unexpired. It is safe from any goroutine.
+func (ex *execution) mayChangeRules() bool { return ex.pastReferences.Load() }
+
+// lastLingering is Status.Lingering.
+func (ex *execution) lastLingering() *Lingering { return cmp.Or(ex.lingering.Load(), &Lingering{}) }

@@ -1,0 +1,218 @@
+package replica
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/net/peer"
+	"tidewater/internal/store/archive"
+	"tidewater/internal/store/catchup"
+	"tidewater/protocol"
+)
+
+const (
+	// A node gives up ordering the blocks that it missed, and takes a checkpoint
+	// instead, if a final one has been stuck for stuckAfter or is lateAfter old.
+	stuckAfter = 1500 * time.Millisecond
+	lateAfter  = 6 * time.Second
+	// joinBuffer is how much of the lanes is kept while a checkpoint is fetched.
+	joinBuffer = 8 * protocol.Second
+	// After a join, old data waits until no final block has been nearHead old for
+	// settleFor, but for no more than maxYield.
+	nearHead  = 400 * time.Millisecond
+	settleFor = time.Second
+	maxYield  = 20 * time.Second
+	// After a start, old data waits until the node is current, for up to startYield. After
+	// a blackout its peers need their processors too, and all receipts wait for them.
+	startYield = 10 * time.Second
+	// catchupTick is how often catch-up is driven.
+	catchupTick = 20 * time.Millisecond
+)
+
+// joining is the way back for a node that is too far behind to replay.
+//
+// Until a peer proves that it has a later checkpoint, the node carries on as
+// usual: the network may be waiting for its vote to make one.
+type joining struct {
+	service *catchup.Service
+	now     atomic.Int64 // the replica's time, for other goroutines
+	ticked  time.Duration
+
+	searching bool // for a checkpoint above height
+	height    uint64
+	fetching  bool // one has been found
+	restoring bool // the ledger is being rebuilt from it
+
+	yieldUntil, yieldLimit time.Duration
+}
+
+func (ex *execution) isJoining() bool { return ex.joining.fetching || ex.joining.restoring }
+
+func (ex *execution) fetchingCheckpoint() bool { return ex.joining.fetching }
+
+// gaining reports whether the node has joined and not yet settled at the head.
+func (ex *execution) gaining() bool {
+	j := &ex.joining
+	return ex.isJoining() || ex.now.Since < min(j.yieldUntil, j.yieldLimit)
+}
+
+// trailing reports whether the network goes on without this node.
+func (ex *execution) trailing() bool {
+	return ex.following() && (ex.isJoining() || ex.waitingToExecute() > nearHead || ex.gaining() && !ex.current())
+}
+
+func (ex *execution) pause() catchup.Pause {
+	switch {
+	case ex.now.Since < startYield && !ex.current():
+		return catchup.PauseAll
+	case ex.gaining() || ex.trailing():
+		return catchup.PauseMost
+	}
+	return catchup.PauseNothing
+}
+
+func (ex *execution) openJoining() {
+	ex.joining.service = catchup.New(catchup.Config{Genesis: ex.Genesis, Self: ex.Self, Archive: ex.Archive, Fail: func(err error) { ex.Env.Fail(err) },
+		Send: func(to int, message []byte) { ex.Env.Send(to, peer.Bulk, append([]byte{tagCatchup}, message...)) }})
+}
+
+func (ex *execution) catchup() *catchup.Service { return ex.joining.service }
+
+func (ex *execution) decodeCatchup(from int, message []byte) error {
+	return ex.joining.service.Handle(time.Duration(ex.joining.now.Load()), from, message)
+}
+
+// offer lets peers join from a checkpoint, if its own block has a certificate.
+func (ex *execution) offer(checkpoint []byte, certificate *protocol.Certificate) {
+	if certificate != nil {
+		ex.joining.service.Offer(time.Duration(ex.joining.now.Load()), certificate, checkpoint)
+	}
+}
+
+func (ex *execution) startJoining(why string) {
+	if j := &ex.joining; !j.searching && !j.restoring {
+		ex.Logger.Info("looking for a checkpoint", "reason", why)
+		j.searching, j.height = true, ex.chain.result.Height
+		j.service.Join(ex.now.Since, j.height+1)
+	}
+}
+
+func (ex *execution) tickJoining() {
+	j := &ex.joining
+	if ex.now.Since-j.ticked < catchupTick {
+		return
+	}
+	j.ticked = ex.now.Since
+	j.now.Store(int64(ex.now.Since))
+	waited, status := ex.waitingToExecute(), ex.machine.Status()
+	if waited > nearHead && ex.gaining() {
+		j.yieldUntil = ex.now.Since + settleFor
+	}
+	j.service.Yield(ex.pause())
+	j.service.Tick(ex.now.Since)
+	stuck, kept := stuckAfter, lateAfter
+	if ex.gaining() { // the first block needs every lane's segments and frames since the checkpoint
+		stuck *= 2
+	} else if ex.chain.starved { // what it lacks is sure to be kept for no longer
+		kept = retainFor
+	}
+	switch {
+	case status.Certified.Height > status.Executed+uint64(kept/ex.seat.committee.Params.Tick.Duration()):
+		ex.startJoining("it has missed more blocks than the peers keep the segments of")
+	case waited > lateAfter:
+		ex.startJoining("ordering cannot keep up")
+	case waited > stuck && ex.now.Since-ex.chain.moved > stuck:
+		ex.startJoining("the peers no longer supply what a block needs")
+	case j.searching && !j.fetching && ex.chain.result.Height > j.height && !status.Behind:
+		j.searching = false
+		j.service.Cancel()
+	}
+	if !j.searching {
+		return
+	}
+	if joined := j.service.Joined(); joined != nil {
+		j.searching, j.fetching = false, false
+		ex.restoreJoined(joined)
+	} else if j.fetching = j.service.Status().Vouched; j.fetching {
+		ex.lanes.PruneArrivals(ex.now.Clock - joinBuffer)
+	}
+}
+
+func (ex *execution) restoreJoined(joined *catchup.Joined) {
+	if !ex.requireRules(joined.Checkpoint.Block) {
+		return
+	}
+	if err := ex.checkHistory(joined.Checkpoint.Block, joined.Certificate.Result); err != nil {
+		ex.Env.Fail(err)
+		return
+	}
+	ex.joining.restoring = true
+	ex.exchange.dropWaitingBefore(joined.Certificate.Result.Time) // so the runs that follow it are fetched meanwhile
+	ex.Env.Go(Order, func() Event {
+		state, err := ex.rebuild(joined.Checkpoint, joined.Window)
+		return func() {
+			ex.joining.restoring = false
+			if err != nil {
+				ex.startJoining(err.Error())
+			} else if state.checkpoint.Block.Height > ex.chain.result.Height {
+				ex.jump(state, joined.Certificate)
+			}
+		}
+	})
+}
+
+// unpublished returns the pages of the sealed steps that have a certificate, their own or this one. The node
+// may have voted for them, and if all who did were to jump past them, one peer alone would have archived them.
+func (ex *execution) unpublished(joined *protocol.Certificate) (pages []archive.Page) {
+	c := &ex.chain
+	for from, i := c.published, c.published; i < c.sealed; i++ {
+		s := c.steps[i]
+		certificate := s.certificate
+		if s.hash == joined.Block {
+			certificate = joined
+		}
+		if certificate != nil && certificate.Result == s.sealed.Result && s.block.Height <= joined.Result.Height {
+			pages, from = append(pages, pageOf(c.steps[from:i+1], certificate)), i+1
+		}
+	}
+	return pages
+}
+
+func (ex *execution) jump(state ledgerState, certificate *protocol.Certificate) {
+	block := state.checkpoint.Block
+	ex.Logger.Info("joined from a checkpoint", "height", block.Height, "size", state.checkpoint.Size)
+	ex.counts.Joins++
+	ex.markFolder(block)
+	ex.joining.yieldUntil, ex.joining.yieldLimit = ex.now.Since+settleFor, ex.now.Since+maxYield
+	pages, passed := append(ex.unpublished(certificate), archive.Page{Certificate: certificate}), ex.chain.retained
+	ex.chain.retained = nil
+	ex.install(state)
+	ex.lanes.Prune(block)
+	ex.listing.forgetRelays()
+	ex.machine.Jump(ex.now.Since, block, certificate)
+	ex.handOver(block, certificate)
+	ex.rebase(state.checkpoint, certificate, state.pending)
+	// Only after rebase has moved the floor, or backfill would fetch down to the old one, whatever is to be retained.
+	ex.store(func() {
+		for _, page := range pages {
+			ex.failOn(ex.Archive.Append(page))
+		}
+	})
+	// Only now that rebase has pinned what is still pending: this may be the only copy of a body.
+	for _, old := range passed {
+		ex.pool.Unpin(old.pending)
+	}
+	ex.storeFinal(block, certificate)
+}
+
+// checkHistory fails for a certified checkpoint that plainly does not continue what is final here.
+// A quorum has then gone back, and this disk may be the last that holds what they signed before.
+func (ex *execution) checkHistory(block *consensus.Block, theirs protocol.Result) error {
+	own := ex.chain.result
+	if ex.machine.Contradicts(block) || theirs.Height > own.Height && (theirs.Size < own.Size || theirs.Size == own.Size && own.Size > 0 && theirs.Root != own.Root) {
+		return fmt.Errorf("the other operators' block %d does not continue this one's history, which has %d positions; keep this disk, since theirs are empty or old", block.Height, own.Size)
+	}
+	return nil
+}

@@ -1,0 +1,31 @@
+package replica
+
+import (
+	"testing"
+
+	"tidewater/internal/core/ledger"
+	"tidewater/protocol"
+)
+
+// Its vote may be in the certificate, and nobody else may have the bodies.
+func TestAJoinArchivesWhatTheNodeHadSealed(t *testing.T) {
+	b := newBench(t)
+	item := signedItem(t, b.Genesis, 2)
+	sealed := firstSealed(t, b.Genesis, b.frame, item)
+	b.recorder.Bodies(sealed.Txs)
+	s := &step{block: sealed.Block, hash: sealed.Block.Hash(), work: work{ordered: new(ledger.Ordered), sealed: sealed}}
+	b.execution.chain.steps, b.execution.chain.ordering, b.execution.chain.ordered, b.execution.chain.sealing, b.execution.chain.sealed = []*step{s}, 1, 1, 1, 1
+
+	state, err := b.execution.rebuild(sealed.Checkpoint, func(from, to uint64) ([]protocol.Entry, error) { return sealed.Entries[from:to], nil })
+	must(t, err)
+	b.execution.jump(state, &protocol.Certificate{Commit: protocol.Commit{Block: s.hash, Result: sealed.Result}})
+	for _, release := range b.sent.unsynced {
+		release()
+	}
+	for _, work := range b.sent.work {
+		work()
+	}
+	if p, err := b.Archive.At(0); err != nil || p.Entries[0].ID != item.ID {
+		t.Errorf("the archive has %v: %v", p, err)
+	}
+}

@@ -1,0 +1,83 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+
+	"tidewater/internal/core/ledger"
+	"tidewater/internal/core/order"
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+// pendingOf returns all that is pending, and what the own lane lacks of that. It runs on the orderer's stage.
+func (ex *execution) pendingOf(orderer *ledger.Orderer) (pending []*pool.Tx, unreported []swept) {
+	var stamps []order.Stamp
+	for tx, reported := range orderer.Pending(ex.Self) {
+		copies, f := orderer.Copies(tx), ex.Genesis.F()
+		for _, c := range copies {
+			pending = append(pending, c.Tx)
+		}
+		if reported {
+			continue
+		}
+		stamps = orderer.Stamps(tx, stamps[:0])
+		s := ex.sweptOf(tx, stamps)
+		for _, c := range ledger.Contenders(copies, f) {
+			s.tx, s.lonely = c.Tx, c.Listers <= f // an ID's listers vouch for no signature but their own
+			unreported = append(unreported, s)
+		}
+	}
+	sortSwept(unreported)
+	return pending, unreported
+}
+
+// sweptOf takes each lane's stamp of a transaction, which it reorders.
+func (ex *execution) sweptOf(tx *pool.Tx, stamps []order.Stamp) swept {
+	first := slices.Index(stamps, slices.Min(stamps))
+	slices.Sort(stamps)
+	if stamp := stamps[ex.Genesis.F()]; stamp != order.Missing {
+		return swept{tx: tx, stamp: stamp, share: ex.Self}
+	}
+	return swept{tx: tx, stamp: stamps[0], share: first, lonely: true}
+}
+
+// sortSwept puts A before B if every lane that lists B lists A earlier.
+func sortSwept(txs []swept) {
+	slices.SortFunc(txs, func(a, b swept) int {
+		switch {
+		case a.lonely == b.lonely:
+			return cmp.Compare(a.stamp, b.stamp)
+		case a.lonely:
+			return 1
+		}
+		return -1
+	})
+}
+
+// dead returns a test for IDs that no block after the last final checkpoint
+// can order. Expiry alone does not tell, since what is pending never expires.
+func (ex *execution) dead() func(protocol.ID) bool {
+	last := ex.chain.retained[len(ex.chain.retained)-1]
+	pending, bare := map[protocol.ID]bool{}, map[protocol.Stamp]bool{}
+	for _, tx := range last.pending {
+		switch expiry := tx.Ref.Expiry(); {
+		case expiry >= last.checkpoint.Time:
+		case tx.Bare():
+			bare[expiry] = true
+		default:
+			pending[tx.ID] = true
+		}
+	}
+	return func(id protocol.ID) bool {
+		return id.Expiry() < last.checkpoint.Time && !pending[id] && !bare[id.Expiry()]
+	}
+}
+
+func (ex *execution) findUnordered(txs []*pool.Tx, done func(map[protocol.Ref]bool)) {
+	orderer := ex.chain.orderer
+	ex.Env.Go(Order, func() Event {
+		unordered := orderer.Unordered(txs)
+		return func() { done(unordered) }
+	})
+}

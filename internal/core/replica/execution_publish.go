@@ -1,0 +1,185 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/ledger"
+	"tidewater/internal/core/pool"
+	"tidewater/internal/store/archive"
+	"tidewater/internal/store/history"
+	"tidewater/internal/store/wal"
+	"tidewater/protocol"
+)
+
+// retainFor is how long after a checkpoint is final that the segments and bodies
+// beyond it stay in memory, for peers that are a little behind. It is leastRetainFor
+// while the pool holds more than Config.RetainTxs.
+const (
+	retainFor      = 3 * time.Second
+	leastRetainFor = 750 * time.Millisecond
+)
+
+// A checkpoint that became final through a descendant has no certificate, so no
+// peer can join from it. All since the last that has one stays, up to maxRetained.
+const maxRetained = 8
+
+// retained is a final checkpoint that slower peers may still be working from.
+type retained struct {
+	checkpoint *ledger.Checkpoint
+	pending    []*pool.Tx // pinned in the pool
+	certified  bool
+	window     uint64 // retention spares the feed from here, which a peer needs to join
+	since      time.Duration
+	logEnd     wal.Loc // when it became final
+}
+
+// pageOf joins sealed steps under the last one's certificate.
+func pageOf(steps []*step, certificate *protocol.Certificate) archive.Page {
+	page := archive.Page{Certificate: certificate, Before: steps[0].sealed.Before}
+	if len(steps) == 1 {
+		page.Entries, page.Span = steps[0].sealed.Entries, steps[0].sealed.Span
+	}
+	for _, s := range steps {
+		if len(steps) > 1 {
+			page.Entries = append(page.Entries, s.sealed.Entries...)
+		}
+		page.Txs, page.Locs = slices.Grow(page.Txs, len(s.sealed.Txs)), slices.Grow(page.Locs, len(s.sealed.Txs))
+		for i, tx := range s.sealed.Txs {
+			pool.WarmAhead(s.sealed.Txs, i)
+			page.Txs, page.Locs = append(page.Txs, tx.Body), append(page.Locs, tx.Loc)
+		}
+	}
+	return page
+}
+
+// publish puts final steps, of which the last has a certificate, in the archive.
+func (ex *execution) publish(steps []*step) {
+	c, last := &ex.chain, steps[len(steps)-1]
+	page := pageOf(steps, last.certificate)
+	for _, s := range steps {
+		markDone(s.ordered.Txs, true)
+		markDone(s.ordered.Ignored, false)
+		ex.trace(s)
+		if ex.Skipped != nil {
+			ex.Skipped(s.block, s.ordered.Skipped)
+		}
+	}
+	// The page goes first, so that no checkpoint in the log lacks its window.
+	ex.store(func() { ex.failOn(ex.Archive.Append(page)) })
+	c.published += len(steps)
+	c.result = last.sealed.Result
+	ex.listing.noteRoom(last.block, last.ordered.Room)
+	ex.listing.awaitRelays(last.block)
+	for _, s := range slices.Clone(steps) {
+		if s.sealed.Checkpoint != nil {
+			ex.rebase(s.sealed.Checkpoint, s.certificate, s.pending)
+			ex.listing.beginSweep(s.unreported)
+		}
+		ex.storeFinal(s.block, s.certificate)
+		s.work = work{}
+	}
+}
+
+// storeFinal records a block whose page is on its way to the archive. What lingers at
+// a checkpoint is told only then, since the rest must be in the archive to be found.
+func (ex *execution) storeFinal(block *consensus.Block, certificate *protocol.Certificate) {
+	var lingering *Lingering
+	if last := ex.chain.retained[len(ex.chain.retained)-1]; last.checkpoint.Block.Height == block.Height {
+		lingering = last.lingering()
+	}
+	ex.store(func() {
+		if ex.recorder.Final(block, certificate); lingering != nil {
+			ex.lingering.Store(lingering)
+		}
+	})
+}
+
+func markDone(txs []*pool.Tx, output bool) {
+	for _, tx := range txs {
+		tx.Done, tx.Output = true, output
+	}
+}
+
+// rebase makes a final checkpoint the point to which a rewind or a restart goes
+// back, and lets go of what is older than any peer can need.
+func (ex *execution) rebase(checkpoint *ledger.Checkpoint, certificate *protocol.Certificate, pending []*pool.Tx) {
+	c := &ex.chain
+	passed := min(int(checkpoint.Block.Height-c.base.Block.Height), len(c.steps))
+	c.steps, c.base = slices.Delete(c.steps, 0, passed), checkpoint
+	for _, cursor := range []*int{&c.ordering, &c.ordered, &c.sealing, &c.sealed, &c.published} {
+		*cursor -= passed
+	}
+	orderer, sealer := c.orderer, ex.sealer.Load()
+	ex.Env.Go(Order, func() Event { orderer.Forget(checkpoint); return nil })
+	ex.Env.Go(Seal, func() Event { sealer.Forget(checkpoint); return nil })
+
+	ex.retain(checkpoint, certificate != nil, pending)
+	oldest := c.retained[0]
+	record := &history.Checkpoint{Block: checkpoint.Block, Certificate: certificate, Mark: oldest.logEnd,
+		Forks: ex.lanes.Forks(), Ledger: checkpoint.Bytes()}
+	for s := range ex.lanes.All() {
+		record.Mark = min(record.Mark, s.Oldest)
+	}
+	for l := range ex.Genesis.N() {
+		if h := ex.lanes.Latest(l); h != nil {
+			record.Latest = append(record.Latest, h)
+		}
+	}
+	ex.recorder.Raise(record.Mark)
+	ex.recorder.Bodies(pending)
+	if certificate == nil {
+		// Peers must join from an older one, so what was pending then has to outlive a restart too.
+		for _, kept := range c.retained {
+			ex.recorder.Bodies(kept.pending)
+		}
+	}
+	for _, data := range ex.machine.Records(oldest.checkpoint.Block.Height) {
+		ex.recorder.Consensus(data)
+	}
+	ex.store(func() {
+		ex.Archive.NoteCheckpoint(checkpoint.Block.Height, ex.recorder.Checkpoint(record))
+		ex.Archive.SetFloor(record.Mark, oldest.window)
+		ex.offer(record.Ledger, certificate)
+	})
+}
+
+// pin trades each transaction for the pool's, and keeps it there.
+func (ex *execution) pin(txs []*pool.Tx) {
+	for i, tx := range txs {
+		txs[i] = ex.pool.Best(tx)
+	}
+	ex.pool.Pin(txs)
+}
+
+func (ex *execution) retain(checkpoint *ledger.Checkpoint, certified bool, pending []*pool.Tx) {
+	c := &ex.chain
+	ex.pin(pending)
+	ex.pastReferences.Store(checkpoint.PastReferences())
+	c.retained = append(c.retained, retained{checkpoint, pending, certified, checkpoint.Window, ex.now.Since, ex.Log.End()})
+	ex.letGo()
+}
+
+// letGo drops the checkpoints that have been retained for long enough.
+func (ex *execution) letGo() {
+	c, period := &ex.chain, retainFor
+	if ex.RetainTxs > 0 && ex.pool.Len() > ex.RetainTxs {
+		period = leastRetainFor
+	}
+	suffices := func(later retained) bool { return later.certified && ex.now.Since-later.since > period }
+	for slices.ContainsFunc(c.retained[1:], suffices) || len(c.retained) > maxRetained && ex.now.Since-c.retained[1].since > retainFor {
+		ex.pool.Unpin(c.retained[0].pending)
+		c.retained = slices.Delete(c.retained, 0, 1)
+		ex.lanes.Prune(c.retained[0].checkpoint.Block)
+	}
+}
+
+func (ex *execution) trace(s *step) {
+	if ex.Observe == nil || !ex.current() {
+		return
+	}
+	since := func(at protocol.Stamp) time.Duration { return (at - s.sealed.Result.Time).Duration() }
+	ex.Observe(Trace{Certified: since(s.certifiedAt), Executed: since(s.executedAt), Published: since(ex.now.Clock),
+		Entries: s.sealed.Entries, Survey: s.ordered.Survey, ValveOpen: s.sealed.Result.Floor > 0})
+}

@@ -1,0 +1,75 @@
+package replica
+
+import (
+	"fmt"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/ledger"
+	"tidewater/internal/core/pool"
+	"tidewater/internal/store/history"
+	"tidewater/internal/store/wal"
+	"tidewater/protocol"
+)
+
+// restore brings the ledger back to the last checkpoint. The blocks above it are
+// then ordered again. It uses state if that is of the same checkpoint.
+func (ex *execution) restore(last *history.Checkpoint, state ledgerState) error {
+	checkpoint := ledger.GenesisCheckpoint(ex.Genesis)
+	if last != nil {
+		var err error
+		if checkpoint, err = ledger.DecodeCheckpoint(last.Ledger); err != nil {
+			return fmt.Errorf("cannot read the last checkpoint: %w", err)
+		}
+	}
+	var err error
+	if state.orderer == nil || state.checkpoint.Block.Height != checkpoint.Block.Height {
+		state, err = ex.rebuildHeld(checkpoint)
+	}
+	if protocol.CodeOf(err) != 0 {
+		// The node had joined, and stopped before it had the feed's recent past.
+		// Starting from nothing, it finds itself behind and joins again.
+		state, err = ex.rebuild(ledger.GenesisCheckpoint(ex.Genesis), nil)
+	}
+	if err != nil {
+		return fmt.Errorf("cannot restore the last checkpoint: %w", err)
+	}
+	ex.install(state)
+	// The blocks above the checkpoint are ordered again, but need no signature checked twice.
+	for i := range state.later {
+		tx := ex.pool.Tx(state.later[i].Ref)
+		tx.Check.Settle(pool.Valid)
+		tx.Done = true
+	}
+	ex.retain(state.checkpoint, false, state.pending)
+	// Nothing that was read may be forgotten before a newer checkpoint is final.
+	ex.chain.retained[0].logEnd = max(ex.Log.Mark(wal.OwnerReplica), ex.Log.First())
+	ex.chain.retained[0].window = checkpoint.Window
+	return nil
+}
+
+// resumeRetention prunes, sparing what a peer needs to join from the checkpoint offered.
+func (ex *execution) resumeRetention(last, offered *history.Checkpoint) error {
+	if offered != nil && offered != last {
+		older, err := ledger.DecodeCheckpoint(offered.Ledger)
+		if err != nil {
+			return fmt.Errorf("cannot read the last certified checkpoint: %w", err)
+		}
+		// Whoever joins from it needs what was pending then.
+		pending, err := ledger.PendingAt(ledger.Config{Genesis: ex.Genesis}, older, detached)
+		if err != nil {
+			return fmt.Errorf("cannot read the last certified checkpoint: %w", err)
+		}
+		ex.pin(pending)
+		kept := &ex.chain.retained[0]
+		kept.window, kept.pending = older.Window, append(kept.pending, pending...)
+	}
+	// Retention may have to free a full disk before anything can be written.
+	ex.Archive.SetFloor(ex.chain.retained[0].logEnd, ex.chain.retained[0].window)
+	return ex.Archive.MakeRoom()
+}
+
+// start returns the block of the checkpoint that was restored, and what is kept as pending with it.
+func (ex *execution) start() (*consensus.Block, []*pool.Tx) {
+	ex.chain.moved = ex.now.Since
+	return ex.chain.base.Block, ex.chain.retained[0].pending
+}

@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"sync/atomic"
+
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/ledger"
+	"tidewater/internal/store/history"
+)
+
+// listing decides what goes into the own lane, and signs it: clients' frames, relays of what
+// other lanes list, and the sweep. It also meters what each lane's entries cost.
+type listing struct {
+	*common
+	exchange  exchangeForListing
+	execution executionForListing
+	machine   agreementForListing
+
+	// drafter is draft's spare. A sync.Pool would keep a finished simulation's replica alive.
+	drafter atomic.Pointer[history.Recorder]
+
+	own   ownLane
+	rival rival
+	forms forms
+
+	turns         turns
+	awaited       awaited
+	confirmations []confirmation
+
+	relay   relay
+	relayed relayed
+	sweep   sweep
+	checks  checks
+
+	junk    junk
+	entries entries
+	breaks  breaks
+}
+
+func (ls *listing) open(c *common, exchange exchangeForListing, execution executionForListing, machine agreementForListing) {
+	ls.common, ls.exchange, ls.execution, ls.machine = c, exchange, execution, machine
+	ls.own.writer = lane.NewWriter(c.Genesis, c.Self, c.Key)
+}
+
+func (ls *listing) status() ownStatus {
+	return ownStatus{rejoined: ls.own.rejoined, stale: ls.own.stale, displaced: ls.rival.waiting,
+		backlogged: ls.backlogged(), noRoom: ls.own.room <= ls.reserve(), relayedUntil: ls.relayed.until}
+}
+
+func (ls *listing) noteOrdered(o *ledger.Ordered, own []*lane.Segment, lonely int) {
+	ls.own.lonely = lonely
+	ls.chargeBreaks(o.Breaks, o.Watermark)
+	ls.examine(o.Losers)
+	ls.forgetSkipped(o.Skipped, own)
+}
+
+func (ls *listing) forgetRelays() {
+	ls.relay.forget()
+	ls.sweep = sweep{}
+}

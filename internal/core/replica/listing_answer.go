@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"slices"
+
+	"tidewater/internal/core/pool"
+	"tidewater/internal/fifo"
+	"tidewater/protocol"
+)
+
+// A listed transaction can still come to nothing: its lane may be cut off until it has
+// expired, restart without it, or lose to another process. So the replica follows all
+// that the door admitted until it has a position, and tells the client if it never can.
+
+const (
+	// A frame is overdue once the feed is this far past its arrival.
+	overdueAfter = protocol.Second
+	// maxAwaited bounds the transactions followed. Further ones are refused before they are listed.
+	maxAwaited = 1 << 21
+)
+
+// awaited is the admitted transactions whose fate is not known.
+type awaited struct {
+	recent  fifo.Queue[admission]
+	overdue []overdue
+	txs     int    // in both
+	judged  uint64 // the height of the checkpoint that overdue was last held against
+}
+
+type admission struct {
+	stamp   protocol.Stamp
+	txs     []*pool.Tx
+	refused []bool // or nil
+	client  Client
+}
+
+// overdue holds no body, since it may wait for as long as an expiry.
+type overdue struct {
+	ids    []protocol.ID
+	client Client
+}
+
+// fits reports whether there is room to follow an arrival.
+func (w *awaited) fits(a *Arrival) bool { return a.client == nil || w.txs+a.Len() <= maxAwaited }
+
+func (ls *listing) await(a *Arrival, frame *pool.Run) {
+	if a.client == nil || a.refused != nil && !slices.Contains(a.refused, false) {
+		return
+	}
+	if w := &ls.awaited; w.fits(a) {
+		w.recent.Push(admission{a.Stamp, frame.Txs, a.refused, a.client})
+		w.txs += len(frame.Txs)
+		return
+	}
+	// The lane had these already, so it is only the watch that is refused.
+	var refusals []protocol.Refusal
+	for i, tx := range frame.Txs {
+		if a.admitted(i) {
+			refusals = append(refusals, protocol.Refusal{ID: tx.ID, Code: protocol.CodeLimit})
+		}
+	}
+	a.client.Refuse(refusals)
+}
+
+// answer lets go of what has a final position, and refuses what can have none.
+func (ls *listing) answer() {
+	w, now := &ls.awaited, ls.execution.result().Time
+	for w.recent.First() != nil && w.recent.First().stamp+overdueAfter < now {
+		a := w.recent.Pop()
+		late := overdue{client: a.client}
+		for i, tx := range a.txs {
+			if (a.refused == nil || !a.refused[i]) && !tx.Output {
+				late.ids = append(late.ids, tx.ID)
+			}
+		}
+		if w.txs += len(late.ids) - len(a.txs); ls.settle(&late, func(protocol.ID) bool { return false }) {
+			w.overdue = append(w.overdue, late)
+		}
+	}
+	if height := ls.execution.checkpointHeight(); height != w.judged && len(w.overdue) > 0 {
+		dead, kept := ls.execution.dead(), w.overdue[:0]
+		for _, late := range w.overdue {
+			if ls.settle(&late, dead) {
+				kept = append(kept, late)
+			}
+		}
+		clear(w.overdue[len(kept):])
+		w.overdue, w.judged = kept, height
+	}
+}
+
+// settle drops what has a final position, refuses what is dead, and reports whether any is left.
+func (ls *listing) settle(late *overdue, dead func(protocol.ID) bool) bool {
+	if len(late.ids) == 0 {
+		return false
+	}
+	var refusals []protocol.Refusal
+	kept, final := 0, ls.execution.result().Size
+	for i, position := range ls.execution.positions(nil, late.ids) {
+		switch {
+		case position < final:
+		case dead(late.ids[i]):
+			refusals = append(refusals, protocol.Refusal{ID: late.ids[i], Code: protocol.CodeExpired})
+		default:
+			late.ids[kept] = late.ids[i]
+			kept++
+		}
+	}
+	if client := late.client; len(refusals) > 0 {
+		// The ledger may forget an ID in the very block that orders it. The client then
+		// looks in the archive, so that must first have all that is published.
+		ls.store(func() { client.Refuse(refusals) })
+	}
+	ls.awaited.txs -= len(late.ids) - kept
+	late.ids = late.ids[:kept]
+	return kept > 0
+}

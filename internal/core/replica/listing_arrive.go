@@ -1,0 +1,172 @@
+package replica
+
+import (
+	"slices"
+	"sync/atomic"
+
+	"tidewater/internal/core/pool"
+	"tidewater/internal/store/history"
+	"tidewater/protocol"
+)
+
+// Frame is what a door read from a client at one time.
+type Frame struct {
+	Stamp  protocol.Stamp
+	Source *pool.Source
+	// Forward says that the client did not send it to the other operators.
+	Forward bool
+	// Confirm, on a frame of one transaction, asks for Client.Confirm.
+	Confirm bool
+	// Items have their bodies, which are kept and must not change.
+	Items []pool.Item
+	// Refused marks the transactions that are only held, in case a peer lists them. It may
+	// be nil. All the others are well signed, and if Checked is set then so are these.
+	Refused []bool
+	Checked bool
+	// Waiting, unless nil, marks those of the refused that only wait for their turn, and will come again.
+	Waiting []bool
+	// Accounts has a bit for each account in an ordered stream's frame. Accounts may share a bit.
+	Accounts uint64
+	// Recalled, unless nil, becomes true if the frame must not be listed after all.
+	Recalled *atomic.Bool
+	// Client may be nil.
+	Client Client
+}
+
+// Client is whoever sent a frame. Its methods must not block, and are called from any goroutine.
+type Client interface {
+	// Refuse tells of the transactions that the door admitted and the lane could not
+	// take, or that expired with no position that the ledger remembers.
+	Refuse([]protocol.Refusal)
+	// Confirm says that promise 4 applies to its transaction.
+	Confirm()
+}
+
+// Arrival is a frame, or a part of a long one, that is ready for Turn.
+type Arrival struct {
+	Stamp protocol.Stamp
+	// Late says that the lane has passed the time at which it was read, so it must not be listed.
+	Late bool
+
+	run      *pool.Run // a draft
+	forward  bool
+	confirm  bool
+	refused  []bool
+	waiting  []bool
+	accounts uint64
+	recalled *atomic.Bool
+	client   Client
+}
+
+// Len returns the number of its transactions.
+func (a *Arrival) Len() int { return len(a.run.Txs) }
+
+func (a *Arrival) admitted(i int) bool { return a.refused == nil || !a.refused[i] }
+
+// draft is Replica.Draft, and so must be safe from any goroutine.
+func (ls *listing) draft(frames []Frame) []Arrival {
+	runs, txs := 0, 0
+	for i := range frames {
+		runs, txs = runs+(len(frames[i].Items)+pool.MaxRun-1)/pool.MaxRun, txs+len(frames[i].Items)
+	}
+	slab, arrivals := pool.NewSlab(runs, txs), make([]Arrival, 0, runs)
+	recorder := ls.drafter.Swap(nil)
+	if recorder == nil {
+		recorder = history.NewRecorder(ls.Log)
+	}
+	defer ls.drafter.Store(recorder)
+	for i := range frames {
+		f := &frames[i]
+		for from := 0; from < len(f.Items); from += pool.MaxRun {
+			to := min(from+pool.MaxRun, len(f.Items))
+			a := Arrival{Stamp: f.Stamp, run: slab.Draft(f.Items[from:to]), forward: f.Forward, accounts: f.Accounts, confirm: f.Confirm, recalled: f.Recalled, client: f.Client}
+			if f.Waiting != nil {
+				a.waiting = f.Waiting[from:to]
+			}
+			if a.run.Source = f.Source; f.Refused != nil && slices.Contains(f.Refused[from:to], true) {
+				a.refused = f.Refused[from:to]
+			} else {
+				recorder.Run(a.run)
+			}
+			for i, tx := range a.run.Txs {
+				if f.Checked || a.admitted(i) {
+					tx.Check.Settle(pool.Valid)
+				}
+			}
+			arrivals = append(arrivals, a)
+		}
+	}
+	return arrivals
+}
+
+// arrive lists a turn's arrivals.
+func (ls *listing) arrive(arrivals []Arrival) {
+	var drafts [expectSpan]*pool.Run
+	for part := range slices.Chunk(arrivals, len(drafts)) {
+		for i := range part {
+			drafts[i] = part[i].run
+		}
+		ls.pool.Expect(drafts[:len(part)]...)
+		for i := range part {
+			ls.admit(&part[i])
+		}
+	}
+}
+
+func (ls *listing) admit(a *Arrival) {
+	source, run := a.run.Source, ls.pool.Adopt(a.run)
+	ordered := a.recalled != nil
+	if ordered {
+		ls.turns.note(a, source, run, ls.now.Since)
+	}
+	if run.Source == nil || ordered && !run.Listed {
+		run.Source = source
+	}
+	skip := func(i int) bool { return !a.admitted(i) }
+	switch few := run.Listers.Len() <= ls.Genesis.F(); {
+	case run.Listed && !slices.ContainsFunc(run.Txs, unlisted):
+	case !ls.awaited.fits(a) || !ls.affordsRun(run, skip) || few && ls.breaking():
+		ls.turnAway(a, run, protocol.CodeBusy)
+	case a.Late || ls.tooFar(a, run) || !ls.reporting() || few && ls.crowded() && ls.exclusive(a, source) || a.recalled != nil && a.recalled.Load():
+		ls.turnAway(a, run, protocol.CodeBehind)
+	default:
+		listed := ls.list(run, a.Stamp, ls.formFor(a, run, source), skip)
+		source.Credit = min(source.Credit+listed, maxCredit)
+	}
+	ls.await(a, run)
+	if a.confirm {
+		ls.awaitListers(a, run)
+	}
+}
+
+// unlisted reports whether the own lane has yet to list tx. That can become true again: see forgetSkipped.
+func unlisted(tx *pool.Tx) bool { return !tx.Listed && !tx.Done }
+
+// tooFar reports whether the ledger would skip something that the door admitted, as when the clock has been set back since.
+func (ls *listing) tooFar(a *Arrival, run *pool.Run) bool {
+	for i, tx := range run.Txs {
+		if a.admitted(i) && ls.Genesis.Params.TooFar(tx.Ref.Expiry(), a.Stamp) {
+			return true
+		}
+	}
+	return false
+}
+
+// turnAway takes back the door's admission of a frame. The door learns a tick late that the
+// lane has no room, and frames may have waited longer than that.
+func (ls *listing) turnAway(a *Arrival, run *pool.Run, code protocol.Code) {
+	var refusals []protocol.Refusal
+	for i, tx := range run.Txs {
+		if a.admitted(i) && unlisted(tx) {
+			refusals = append(slices.Grow(refusals, len(run.Txs)-i), protocol.Refusal{ID: tx.ID, Code: code})
+			if a.refused == nil {
+				a.refused = make([]bool, len(run.Txs))
+			}
+			a.refused[i] = true
+			ls.turns.end(tx)
+		}
+	}
+	if len(refusals) > 0 && a.client != nil {
+		a.client.Refuse(refusals)
+	}
+}

@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/core/consensus"
+)
+
+// rivalSilence is how long another process with this operator's key must have been
+// silent before this one takes over. Otherwise the two would displace each other in turn.
+const rivalSilence = 3 * time.Second
+
+// maxGaps bounds the restarts of the lane that are remembered.
+const maxGaps = 64
+
+// rival is what this process knows of another that signs with its key.
+type rival struct {
+	height  uint64 // the highest that the own lane has been final to, beyond what was signed here
+	waiting bool   // for it to stop, and then for the start-up exchange
+	// A process that wakes may restart its lane, above the other's heights, before it has seen a
+	// block that takes those. So it remembers the gaps, and the highest final tip in one.
+	gaps  []gap
+	inGap uint64
+}
+
+// gap is the heights between two that this process signed one after the other.
+type gap struct{ after, before uint64 }
+
+func (v *rival) skip(after, before uint64) {
+	v.gaps = append(v.gaps[max(len(v.gaps)+1-maxGaps, 0):], gap{after, before})
+}
+
+// noteFinal looks at a final block's tip of the own lane.
+func (ls *listing) noteFinal(b *consensus.Block) {
+	height := b.Cut[ls.Self].Height
+	if slices.ContainsFunc(ls.rival.gaps, func(g gap) bool { return g.after < height && height < g.before }) {
+		ls.rival.inGap = max(ls.rival.inGap, height)
+	}
+}
+
+// noteRival stops all signing if a final block takes heights of the own lane that this
+// process has not signed. Another has then used the key, and has voted with it too.
+func (ls *listing) noteRival() {
+	height := ls.lanes.Taken().Height
+	if height <= ls.own.writer.Height() {
+		height = ls.rival.inGap
+	}
+	if ls.SharesKey || ls.seat.key == nil || height <= max(ls.rival.height, ls.leastHeight()) {
+		return
+	}
+	if ls.rival.height = height; !ls.rival.waiting {
+		if !ls.own.rejoined || ls.own.stale {
+			return // a stale disk explains it, and is being dealt with
+		}
+		ls.Logger.Error("another process has signed with this operator's key; this one signs nothing until that one stops")
+	}
+	ls.rival.waiting, ls.own.rejoined = true, false
+	ls.machine.Displaced(ls.now.Since + rivalSilence)
+}

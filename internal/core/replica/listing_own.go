@@ -1,0 +1,144 @@
+package replica
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/ledger"
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+// ownLane is the state of this operator's reports.
+type ownLane struct {
+	writer      *lane.Writer
+	mustRestart bool          // before the next segment
+	strandedAt  uint64        // the last height of a stranded chain, until the next begins
+	rejoined    bool          // the peers have confirmed that it is safe to sign
+	stale       bool          // they proved the disk stale, and it has no vote yet
+	lonely      int           // its pending IDs that f or fewer lanes list, as of the last block
+	room        int           // how many more transactions it may list: see noteRoom
+	granted     int           // the room that the last final block left it
+	sealed      time.Duration // when the last segment was due
+	synced      atomic.Uint64 // the height of the last that is durable, and so has been sent
+	// rekey holds until the lane has moved to the seat's key. If unbroken, this process was writing it at the seam.
+	rekey, unbroken bool
+}
+
+// reporting says whether the lane may grow.
+func (ls *listing) reporting() bool { return ls.mayList() && ls.own.room > ls.reserve() }
+
+func (ls *listing) mayList() bool { return ls.maySign() && !ls.lanes.Full() }
+
+// maySign says whether the lane may have another segment. A stale node waits until
+// it may vote again: if it was started on the wrong disk by mistake, the right one
+// then still holds all that it has signed.
+func (ls *listing) maySign() bool {
+	return ls.seat.key != nil && ls.own.rejoined && !ls.own.stale && ls.now.InStep && !ls.execution.isJoining()
+}
+
+// crowded reports whether the lane is so full of lonely IDs that it should
+// keep its room for what the other operators have too.
+func (ls *listing) crowded() bool { return ls.own.lonely > ledger.MaxLonely(ls.Genesis)/2 }
+
+// list stamps what is new in a run, but for what skip picks, and returns how many that is.
+//
+// Every operator knows the run by one name, so it is listed whole even with a few repeats,
+// which count for nothing. Otherwise each transaction goes alone, by its own name.
+func (ls *listing) list(run *pool.Run, stamp protocol.Stamp, form pool.Form, skip func(int) bool) int {
+	var room [32]*pool.Tx
+	fresh, count, skipped, reserve := room[:0], 0, false, ls.reserve()
+	for i, tx := range run.Txs {
+		switch {
+		case tx.Listed || tx.Done:
+		case skip(i):
+			skipped = true
+		default:
+			tx.Listed = true // at once, since the run may have it again
+			for _, ahead := range ls.turns.ahead(tx, ls.own.room-reserve-len(fresh)) {
+				ls.enterPart(run, fresh, stamp, form)
+				ls.enterPart(ls.pool.Revive(ahead.run), ahead.txs, stamp, form)
+				fresh, count = fresh[:0], count+len(fresh)+len(ahead.txs)
+			}
+			fresh = append(fresh, tx)
+		}
+	}
+	if !skipped && len(fresh) < len(run.Txs) && 2*len(fresh) > len(run.Txs) && ls.harmless(run) {
+		ls.enter(run, stamp, form)
+	} else {
+		ls.enterPart(run, fresh, stamp, form)
+	}
+	run.Listed = !skipped
+	ls.counts.Listed += uint64(count + len(fresh))
+	return count + len(fresh)
+}
+
+// enterPart enters some of a run's transactions.
+func (ls *listing) enterPart(run *pool.Run, txs []*pool.Tx, stamp protocol.Stamp, form pool.Form) {
+	if len(txs) == len(run.Txs) {
+		ls.enter(run, stamp, form)
+		return
+	}
+	for _, tx := range txs {
+		ls.enter(ls.pool.Single(tx), stamp, form)
+	}
+}
+
+// harmless reports whether this operator can answer for all of a run, even what it need not list.
+func (ls *listing) harmless(run *pool.Run) bool {
+	return !slices.ContainsFunc(run.Txs, func(tx *pool.Tx) bool { return tx.Body == nil || tx.Check.Verdict() != pool.Valid })
+}
+
+func (ls *listing) enter(run *pool.Run, stamp protocol.Stamp, form pool.Form) {
+	if form == pool.Short && ls.pool.Clashes(run.Key()) {
+		form = pool.Named
+	}
+	run.Listed, run.Form, ls.lastWork = true, form, ls.now.Since
+	ls.own.room -= len(run.Txs)
+	ls.chargeOwnEntry(run)
+	ls.Author.List(ls.own.writer, run, stamp)
+}
+
+func (ls *listing) sealLane() {
+	interval := ls.seat.committee.Params.Tick.Duration()
+	if ls.idle() {
+		interval = max(interval, idleTick)
+	}
+	// Ticks come twice as often as segments, and each a little early or late.
+	slack := TickInterval(ls.Genesis) / 2
+	if ls.now.Since+slack < ls.own.sealed+interval || !ls.execution.isJoining() && (!ls.maySign() || !ls.rekeyLane()) {
+		return
+	}
+	if ls.own.sealed = max(ls.own.sealed+interval, ls.now.Since-slack); ls.execution.isJoining() {
+		ls.pulse()
+		return
+	}
+	if stranded := !ls.own.mustRestart && ls.stranded(); stranded || ls.own.mustRestart {
+		ls.restartLane(ls.execution.dead())
+		if stranded { // after a stale disk, the heights that it skips may be its own
+			ls.own.strandedAt = ls.own.writer.Height()
+		}
+	}
+	if ls.lanes.Full() || ls.own.writer.Unsealed() == 0 && ls.lanes.Resting() {
+		ls.pulse()
+		return
+	}
+	for more := true; more; more = ls.own.writer.Unsealed() > 0 && !ls.lanes.Full() {
+		ls.publishSegment(ls.Author.Seal(ls.own.writer, ls.now.Clock, ls.lanes.Acks()))
+	}
+}
+
+func (ls *listing) publishSegment(s *lane.Segment) {
+	ls.keep(s, true)
+	ls.chargeEntries(&s.Header, len(s.Entries), s.Txs)
+	height := s.Height
+	if after := ls.own.strandedAt; after > 0 {
+		ls.rival.skip(after, height)
+		ls.own.strandedAt = 0
+	}
+	ls.Env.Synced(func() { ls.own.synced.Store(height) })
+	ls.tellWitness(s.Header)
+	ls.exchange.broadcast(s)
+}

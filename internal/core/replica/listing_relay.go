@@ -1,0 +1,382 @@
+package replica
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/pool"
+	"tidewater/internal/net/budget"
+	"tidewater/internal/set"
+	"tidewater/protocol"
+)
+
+const (
+	// A run is prepared again whenever more is known of it, and every relayRetry until
+	// relayTries have failed. For that long it holds back what its lanes list after it.
+	relayRetry = 150 * time.Millisecond
+	relayTries = 12
+	// maxTurnWait is how long a run that the order needs waits for one that it does not.
+	maxTurnWait = 4 * relayRetry
+	// Each relayBytes of a body cost as much to relay as one more transaction.
+	relayBytes = 512
+	// maxRelays bounds the runs that wait on account of one lane. The sweep takes the rest.
+	maxRelays = 1 << 16
+	// warmAhead is how far ahead of a pass over runs their loading begins.
+	warmAhead = 8
+)
+
+// The flags in a run's Relay.
+const (
+	queued     = 1 << iota // it is among the retries
+	paid                   // a lane has been charged for it, and its check has begun
+	sought                 // a try has found it without its bodies
+	renewed                // it has gained a lister since its last try
+	confirming             // a caller waits for its listers, so they are counted though the own lane has it
+)
+
+// relayRate bounds the transactions that one lane's word alone can bring
+// into this one, past every limit at the door. Any f lanes share 100,000 a second.
+func (ls *listing) relayRate() budget.Rate {
+	perSecond := 100_000 / max(ls.Genesis.F(), 3)
+	return budget.Rate{PerSecond: perSecond, Burst: 2 * perSecond}
+}
+
+// relay gets into the own lane whatever another lane lists: one honest receiver
+// is then enough for a transaction to be ordered.
+//
+// Bodies are fetched and checked side by side, but a run is listed only at the head of a line. If
+// every lane that has a cancel has its order before it, then so does this one. A liar that
+// lists the cancel alone still brings it forward: to wait for every lister would let it delay any relay.
+type relay struct {
+	lines [protocol.MaxOperators][]inLine // by lane, in its order
+	// owed has the runs that f+1 lanes list, as they came to that, which an order does before
+	// its cancel. It takes them past the lonely runs that a flood can put at the head of every line.
+	owed []inLine
+	// uncounted has each lane's listings that do not count towards that yet, since an earlier segment is missing.
+	uncounted    [protocol.MaxOperators][]inLine
+	early        map[*pool.Run]int // how many of those each run has
+	stirred      bool              // a line may be able to move
+	first, again []retry           // each in order of due time
+	queued       [protocol.MaxOperators]int
+	allowed      [protocol.MaxOperators]budget.Meter
+	// resumeUntil is the certified height up to which the node is resuming.
+	resumeUntil uint64
+}
+
+// sighting is a run in another lane.
+type sighting struct {
+	run   *pool.Run
+	lane  int
+	stamp protocol.Stamp
+}
+
+type inLine struct {
+	sighting
+	heard protocol.Stamp
+}
+
+type retry struct {
+	sighting
+	tries int
+	due   time.Duration
+}
+
+// forget empties the queues.
+func (q *relay) forget() {
+	for _, waiting := range slices.Concat(q.first, q.again) {
+		waiting.run.Relay &^= queued
+	}
+	q.first, q.again, q.owed = nil, nil, nil
+	clear(q.queued[:])
+	clear(q.lines[:])
+	clear(q.uncounted[:])
+	clear(q.early)
+}
+
+// noteEntries takes another lane's listing, in one segment, of runs that the own lane may lack. An operator
+// that hears no client comes here n times for each frame, so only the run's first listers look inside it.
+func (ls *listing) noteEntries(lister int, entries []lane.Entry) {
+	q, f, heard := &ls.relay, ls.Genesis.F(), ls.now.trueClock()
+	line, uncounted, frontier := q.lines[lister], q.uncounted[lister], ls.lanes.Frontier(lister)
+	for _, e := range entries {
+		run := e.Run
+		if run.Listed {
+			if run.Relay&confirming != 0 {
+				run.Listers.Add(lister)
+			}
+			continue
+		}
+		before := run.Listers.Len()
+		if run.Listers.Add(lister); before < f && run.Relay&paid == 0 && ls.prepare(run, e.Stamp) == done {
+			continue
+		}
+		next := inLine{sighting{run, lister, e.Stamp}, heard}
+		line = append(line, next)
+		switch {
+		case run.Listers.Len() == before || before-q.early[run] > f:
+		case e.Stamp > frontier || len(uncounted) > 0:
+			if q.early == nil {
+				q.early = map[*pool.Run]int{}
+			}
+			q.early[run]++
+			uncounted = append(uncounted, next)
+		default:
+			q.count(next, f)
+		}
+		// A liar may have listed it long before, to use up its tries and to have it wait on the liar's own budgets.
+		if before <= f && run.Listers.Len() > before && run.Relay&queued != 0 {
+			run.Relay |= renewed
+		}
+		if run.Relay&sought != 0 {
+			ls.seek(run, lister, set.Of(lister))
+		}
+		if run.Relay&queued == 0 && q.queued[lister] < maxRelays && !ls.execution.isJoining() {
+			run.Relay |= queued
+			q.queued[lister]++
+			q.first = append(q.first, retry{sighting: next.sighting, due: ls.now.Since + grace})
+		}
+	}
+	q.stirred = q.stirred || len(line) > len(q.lines[lister])
+	q.lines[lister] = newest(inStampOrder(line, len(q.lines[lister])))
+	q.uncounted[lister] = inStampOrder(uncounted, len(q.uncounted[lister]))
+	ls.countListings(lister)
+}
+
+// inStampOrder moves what one segment has added to a line, from old on, to its place. Segments may be stored out of order.
+func inStampOrder(line []inLine, old int) []inLine {
+	if len(line) == old {
+		return line
+	}
+	if at := sort.Search(old, func(i int) bool { return line[i].stamp > line[old].stamp }); at < old {
+		line = slices.Insert(line[:old], at, slices.Clone(line[old:])...)
+	}
+	return line
+}
+
+// countListings counts a lane's listings as far as none of its segments is missing, and any past maxRelays.
+func (ls *listing) countListings(lister int) {
+	q, frontier := &ls.relay, ls.lanes.Frontier(lister)
+	waiting, counted := q.uncounted[lister], 0
+	for ; counted < len(waiting) && (waiting[counted].stamp <= frontier || len(waiting)-counted > maxRelays); counted++ {
+		next := waiting[counted]
+		q.early[next.run]--
+		if q.early[next.run] == 0 {
+			delete(q.early, next.run)
+		}
+		q.count(next, ls.Genesis.F())
+	}
+	clear(waiting[:counted])
+	q.uncounted[lister], q.owed = waiting[counted:], newest(q.owed)
+}
+
+// count makes a run owed if this listing is the (f+1)-th to count.
+func (q *relay) count(next inLine, f int) {
+	if next.run.Listers.Len()-q.early[next.run] == f+1 {
+		q.owed, q.stirred = append(q.owed, next), true
+	}
+}
+
+// newest cuts a line to maxRelays. The oldest are the likeliest to have been ordered or swept.
+func newest(line []inLine) []inLine {
+	over := max(len(line)-maxRelays, 0)
+	clear(line[:over])
+	return line[over:]
+}
+
+// moveLines relays the runs whose turn has come.
+func (ls *listing) moveLines() {
+	q := &ls.relay
+	if !q.stirred || !ls.reporting() {
+		return
+	}
+	q.stirred = false
+	// A run's own lanes go first, since they keep a client's order even if they frame it differently.
+	patience := protocol.SpanOf(maxTurnWait)
+	for l := range ls.Genesis.N() {
+		if ls.move(&q.lines[l], 0) == refused {
+			patience = 0
+		}
+	}
+	ls.move(&q.owed, patience)
+}
+
+// move lists runs from the head of a line, each no sooner than wait after it was heard of. It returns what stopped it.
+func (ls *listing) move(line *[]inLine, wait protocol.Stamp) progress {
+	for ; len(*line) > 0; (*line)[0], *line = (inLine{}), (*line)[1:] {
+		head := (*line)[0]
+		(*line)[min(warmAhead, len(*line)-1)].run.Warm()
+		run, patient := head.run, head.run.Relay&queued != 0
+		switch {
+		case run.Listed:
+			continue
+		case ls.now.Clock < head.heard+wait: // the doors may still hold frames that were read before then
+			ls.relay.stirred = ls.relay.stirred || wait == 0
+			return underway
+		case patient && head.stamp > ls.lanes.Frontier(head.lane): // an earlier segment is missing
+			return underway
+		}
+		state := ls.prepare(run, head.stamp)
+		if state == prepared {
+			state = ls.listRelayed(run)
+		}
+		if state != done && patient {
+			return state
+		}
+	}
+	return done
+}
+
+// progress is how far the relay of a run has come.
+type progress int
+
+const (
+	done     progress = iota // nothing of it is left to list
+	prepared                 // it awaits only its turn
+	underway                 // it awaits its bodies or its check
+	refused                  // for now
+)
+
+// prepare takes a run as far as it can go out of turn.
+func (ls *listing) prepare(run *pool.Run, stamp protocol.Stamp) progress {
+	if run.Listed {
+		return done
+	}
+	if !ls.reporting() {
+		return refused
+	}
+	// An old run waits until the node is current, since it is most likely ordered, unless
+	// the node has missed nothing. Then what an honest lane lists cannot wait for a block.
+	few := run.Listers.Len() <= ls.Genesis.F()
+	timely := ls.execution.current() || ls.now.Clock-stamp <= maxLag || ls.resuming()
+	needed := ls.following() || ls.resuming() && !few
+	if !timely || !needed {
+		return refused
+	}
+	open, unchecked := 0, false
+	for _, tx := range run.Txs {
+		if tx.Listed || tx.Done {
+			continue
+		}
+		if open, unchecked = open+1+len(tx.Body)/relayBytes, unchecked || tx.Check.Verdict() == pool.Unknown; tx.Body == nil {
+			return underway
+		}
+	}
+	if open == 0 {
+		run.Listed = true
+		return done
+	}
+	// One of f+1 listers is honest, and has checked it. Should it be a forgery all the same,
+	// as in a lane that an earlier release wrote, it blocks others until it is ordered.
+	switch {
+	case few && (ls.crowded() || ls.breaking() || !ls.pay(run, open, unchecked)):
+		return refused
+	case few && unchecked:
+		return underway
+	}
+	return prepared
+}
+
+func (ls *listing) listRelayed(run *pool.Run) progress {
+	form, few := pool.Short, run.Listers.Len() <= ls.Genesis.F()
+	skip := func(i int) bool { return !ls.mayRelay(run.Txs[i], few) }
+	if !ls.affordsRun(run, skip) {
+		return refused
+	}
+	// What is left of a run with a forgery is tried at every turn, and must not use up the ration.
+	if few && slices.ContainsFunc(run.Txs, func(tx *pool.Tx) bool { return !tx.Listed && !tx.Done && ls.mayRelay(tx, few) }) {
+		form = ls.refsWithin(&ls.forms.refs, run)
+	}
+	ls.counts.Relayed += uint64(ls.list(run, ls.now.Clock, form, skip))
+	for _, tx := range run.Txs {
+		if tx.Listed && ls.Relayed != nil {
+			ls.Relayed(tx.ID)
+		}
+	}
+	if !run.Listed {
+		return refused
+	}
+	return done
+}
+
+// mayRelay reports whether the own lane may list a transaction that few or many others do.
+func (ls *listing) mayRelay(tx *pool.Tx, few bool) bool {
+	return !ls.Genesis.Params.TooFar(tx.Ref.Expiry(), ls.now.Clock) && (!few || tx.Check.Verdict() == pool.Valid)
+}
+
+// pay charges one of a run's listers for it, once, and then has it checked if need be.
+func (ls *listing) pay(run *pool.Run, txs int, unchecked bool) bool {
+	for l := range run.Listers.All() {
+		if run.Relay&paid != 0 || unchecked && ls.checks.full() {
+			break
+		}
+		if !ls.out(l) && ls.relay.allowed[l].Take(ls.relayRate(), ls.now.Since, txs) {
+			if run.Relay |= paid; unchecked {
+				ls.check(run)
+			}
+		}
+	}
+	return run.Relay&paid != 0
+}
+
+// affordable reports whether a run could be relayed if its bodies came. If not, they would only take up memory.
+func (ls *listing) affordable(run *pool.Run) bool {
+	for l := range run.Listers.All() {
+		if ls.relay.allowed[l].Left(ls.now.Since) {
+			return true
+		}
+	}
+	return run.Listers.Len() > ls.Genesis.F()
+}
+
+// seek wants a run's bodies on one lane's word, and reports whether it is worth asking for them.
+func (ls *listing) seek(run *pool.Run, word int, holders set.Set) bool {
+	if run.Whole() {
+		return false
+	}
+	if run.Relay |= sought; !ls.affordable(run) {
+		return false
+	}
+	ls.exchange.wantBodies(run.Name(), len(run.Txs), word, holders)
+	return true
+}
+
+func (ls *listing) noteSupplied(run *pool.Run) {
+	if run.Listers.Len() > 0 {
+		ls.prepare(run, ls.now.Clock)
+		ls.relay.stirred = true
+	}
+}
+
+func (ls *listing) chaseRelays() {
+	if ls.relay.stirred = true; !ls.execution.current() && !ls.resuming() || !ls.reporting() {
+		return
+	}
+	for l := range ls.Genesis.N() {
+		ls.countListings(l)
+	}
+	for _, queue := range []*[]retry{&ls.relay.first, &ls.relay.again} {
+		for len(*queue) > 0 && (*queue)[0].due <= ls.now.Since {
+			next := (*queue)[0]
+			(*queue)[0], *queue = retry{}, (*queue)[1:]
+			run := next.run
+			if run.Relay&renewed != 0 {
+				run.Relay, next.tries = run.Relay&^renewed, 0
+			}
+			if ls.prepare(run, next.stamp) == done || next.tries == relayTries {
+				run.Relay &^= queued
+				ls.relay.queued[next.lane]--
+				continue
+			}
+			next.due = ls.now.Since + relayRetry
+			if ls.following() || !run.Whole() { // or it awaits only the first block after an outage
+				next.tries++
+			}
+			if ls.seek(run, next.lane, run.Listers) && next.tries%withheldAfter == 0 {
+				ls.blameWithholders(run)
+			}
+			ls.relay.again = append(ls.relay.again, next)
+		}
+	}
+}

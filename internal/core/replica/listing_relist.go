@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"slices"
+
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/ledger"
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+// strandedAfter is how far the final watermark may pass an own segment that no
+// cut has taken before the lane restarts without it.
+const strandedAfter = 3 * protocol.Second
+
+// stranded reports whether the final blocks have long passed the lane by. The ledger
+// tells what need not be listed again, so it catches up first. But peers take no more
+// of such a lane, so a short one does not wait while the watermark stands still.
+func (ls *listing) stranded() bool {
+	watermark := ls.execution.result().Time
+	if _, txs := ls.lanes.Open(); txs <= lane.MaxSegmentTxs && !ls.following() {
+		watermark = ls.lanes.Watermark()
+	}
+	return ls.lanes.Stranded(watermark - strandedAfter)
+}
+
+// restartLane begins a new chain. What the old one listed and the ledger still
+// lacks is listed again first, in the same order and with the same stamps, so the
+// lane's testimony on every pending pair stands. That leaves out what omit picks.
+func (ls *listing) restartLane(omit func(protocol.ID) bool) {
+	open, _ := ls.lanes.Open()
+	for _, s := range open { // those of chains that were replaced before are not listed again
+		for _, e := range s.Entries {
+			markListed(e.Run, false)
+		}
+	}
+	var ids []protocol.ID
+	var positions []uint64
+	var runs []*pool.Run
+	var placed []*pool.Tx
+	final := ls.execution.result().Size
+	ls.own.writer.Relist(open, ls.lanes.Watermark(), ls.lanes.Taken().Frontier, func(e lane.Entry) {
+		ids = ids[:0]
+		for _, tx := range e.Run.Txs {
+			tx.Listed, ids = false, append(ids, tx.ID)
+		}
+		positions = ls.execution.positions(positions[:0], ids)
+		skip := func(i int) bool { return e.Run.Txs[i].Body == nil || omit(e.Run.Txs[i].ID) }
+		// A position that is not final may be lost, and the testimony needed after all.
+		ls.list(e.Run, e.Stamp, pool.Named, func(i int) bool { return positions[i] < final || skip(i) })
+		before := len(placed)
+		for i, tx := range e.Run.Txs {
+			if !tx.Listed && !tx.Done && !skip(i) {
+				placed = append(placed, tx)
+			}
+		}
+		if len(placed) > before {
+			runs = append(runs, e.Run)
+		}
+	})
+	ls.relistOtherSignatures(runs, placed)
+	ls.lanes.Abandon()
+	ls.own.mustRestart, ls.own.strandedAt = false, 0
+	ls.counts.LaneRestarts++
+	ls.Logger.Info("restarting the lane", "relisted", ls.own.writer.Unsealed())
+}
+
+func markListed(run *pool.Run, listed bool) {
+	run.Listed = listed
+	for _, tx := range run.Txs {
+		tx.Listed = listed
+	}
+}
+
+// relistOtherSignatures takes transactions whose IDs have final positions, and lists
+// those that are known by references which were not output: see ledger.Naming. A block may yet take the old chain and
+// make them pending, and this may be the only copy of their bodies. After a join the
+// others are a whole backlog, and only the order's stage can tell which is which.
+func (ls *listing) relistOtherSignatures(runs []*pool.Run, placed []*pool.Tx) {
+	if len(placed) == 0 {
+		return
+	}
+	for _, run := range runs {
+		ls.pool.Hold(run)
+	}
+	ls.execution.findUnordered(placed, func(unordered map[protocol.Ref]bool) {
+		for _, run := range runs {
+			if len(unordered) > 0 {
+				ls.list(run, ls.now.Clock, pool.Named, func(i int) bool { return !unordered[run.Txs[i].Ref] })
+			}
+			ls.pool.Release(run)
+		}
+	})
+}
+
+// forgetSkipped lets a resend, a relay or the sweep list again what the ledger skipped in a block's own segments.
+func (ls *listing) forgetSkipped(skipped []ledger.Skip, own []*lane.Segment) {
+	found := false
+	for _, skip := range skipped {
+		if skip.Lane == ls.Self {
+			skip.Tx.Listed, found = false, true
+		}
+	}
+	if !found {
+		return
+	}
+	for _, s := range own {
+		for _, e := range s.Entries {
+			e.Run.Listed = !slices.ContainsFunc(e.Run.Txs, unlisted)
+		}
+	}
+}

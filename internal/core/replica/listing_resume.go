@@ -1,0 +1,71 @@
+package replica
+
+import (
+	"slices"
+
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+// When every operator stops at once, each comes back with reports that the others
+// lack, and with transactions that too few lanes list. This file gets those moving
+// before the first new block, which is when the usual means would begin.
+
+// maxPrechecked bounds the signatures that are checked while the peers are awaited.
+const maxPrechecked = 1 << 16
+
+// replayOwn takes an own segment from the log.
+func (ls *listing) replayOwn(s *lane.Segment) {
+	ls.noteSigned(&s.Header)
+	for _, e := range s.Entries {
+		markListed(e.Run, true)
+	}
+}
+
+// resume queues for relay what the other lanes in the log list and the own lane lacks,
+// and finishes a restart of the lane that a crash cut short. It takes the restored checkpoint's block, and what was pending then.
+func (ls *listing) resume(base *consensus.Block, wasPending []*pool.Tx) {
+	own := ls.lanes.From(ls.Self, base.Cut[ls.Self].Height+1)
+	ls.own.writer.Recover(own)
+	ls.relay.resumeUntil = ls.machine.Status().Certified.Height + uint64(maxLag/ls.seat.committee.Params.Tick)
+	pending := map[protocol.Ref]bool{}
+	for _, tx := range wasPending {
+		if !tx.Listed && !tx.Done {
+			pending[tx.Ref] = true
+		}
+	}
+	unlisted := func(tx *pool.Tx) bool { return !tx.Listed && pending[tx.Ref] }
+	for s := range ls.lanes.All() {
+		// Of what the checkpoint's cut took, all that is not pending is done with.
+		beyond := s.Height > base.Cut[s.Lane].Height
+		ls.noteEntries(s.Lane, slices.DeleteFunc(slices.Clone(s.Entries), func(e lane.Entry) bool {
+			return s.Lane == ls.Self || e.Run.Listed || !beyond && !slices.ContainsFunc(e.Run.Txs, unlisted)
+		}))
+	}
+	ls.precheck(own)
+}
+
+// resuming reports whether the network is still about where this node left it.
+func (ls *listing) resuming() bool {
+	return ls.machine.Status().Certified.Height < ls.relay.resumeUntil
+}
+
+// precheck verifies what the own lane lists and the feed lacks. The verdicts on
+// it are gone, so the first blocks would wait for every signature.
+func (ls *listing) precheck(own []*lane.Segment) {
+	var unchecked []*pool.Tx
+	for _, s := range own {
+		for _, e := range s.Entries {
+			for _, tx := range e.Run.Txs {
+				if tx.Body != nil && tx.Check.Verdict() == pool.Unknown && len(unchecked) < maxPrechecked {
+					unchecked = append(unchecked, tx)
+				}
+			}
+		}
+	}
+	if len(unchecked) > 0 {
+		ls.Env.Go(Seal, func() Event { ls.checker.Settle(unchecked); return nil })
+	}
+}

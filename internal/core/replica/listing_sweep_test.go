@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+
+	"tidewater/internal/core/order"
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+// pendingIn returns a transaction that some lanes list at a stamp.
+func (b *bench) pendingIn(tx *pool.Tx, stamp protocol.Stamp, lanes ...int) swept {
+	stamps := slices.Repeat([]order.Stamp{order.Missing}, b.Genesis.N())
+	for _, l := range lanes {
+		stamps[l] = stamp
+	}
+	return b.execution.sweptOf(tx, stamps)
+}
+
+func (b *bench) sweepUp(pending ...swept) {
+	sortSwept(pending)
+	b.listing.beginSweep(pending)
+	b.settleDown()
+}
+
+func TestASweepKeepsTheOtherLanesOrder(t *testing.T) {
+	b := newBench(t).ready()
+	var items []pool.Item
+	var want []protocol.Ref
+	for nonce := range uint64(4) {
+		items = append(items, signedItem(t, b.Genesis, nonce))
+		want = append(want, items[nonce].Ref)
+	}
+	held := func(i int) *pool.Tx { return b.pool.Adopt(pool.Draft(items[i])).Txs[0] }
+	// The first lacks its body, and the third its check.
+	held(3).Check.Settle(pool.Valid)
+	b.sweepUp(b.pendingIn(held(3), 4, 2), b.pendingIn(held(1), 2, 1, 2, 3), b.pendingIn(held(2), 3, 2, 3), b.pendingIn(b.pool.Tx(want[0]), 1, 1, 2, 3))
+	b.pass(2 * relayRetry)
+	held(0)
+	if b.pass(relayRetry); !slices.Equal(b.listed(), want) {
+		t.Error("they are not all listed, in order")
+	}
+}
+
+func TestALanesJunkKeepsNothingOutOfASweep(t *testing.T) {
+	b := newBench(t).ready()
+	pending := []swept{b.pendingIn(b.pool.Tx(b.frame.Ref), 2, 2)}
+	for nth := range maxSweptLonely/pool.MaxRun + 1 {
+		for _, tx := range b.pool.Adopt(madeUp(nth)).Txs {
+			pending = append(pending, b.pendingIn(tx, 1, 1))
+		}
+	}
+	if b.sweepUp(pending...); !b.exchange.wants.Stands(lack{b.pool.Tx(b.frame.Ref).Name(), true}) {
+		t.Fatal("the honest lane's body is not wanted")
+	}
+	b.pool.Adopt(pool.Draft(b.frame))
+	if b.pass(maxTurnWait); !slices.Equal(b.listed(), []protocol.Ref{b.frame.Ref}) {
+		t.Error("it is not listed")
+	}
+}
+
+func TestASweepIsNotStampedEarlyWhileADoorHangs(t *testing.T) {
+	b := newBench(t).ready()
+	b.now.Trail = protocol.Millisecond
+	if b.sweepUp(b.pendingIn(b.pool.Adopt(pool.Draft(b.frame)).Txs[0], 1, 1, 2, 3)); len(b.listed()) != 0 {
+		t.Fatal("it was stamped before the checkpoint")
+	}
+	b.now.Clock += b.now.Trail
+	if b.settleDown(); len(b.listed()) != 1 {
+		t.Error("it was not listed")
+	}
+}
