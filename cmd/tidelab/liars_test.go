@@ -40,7 +40,7 @@ func TestALieThatIsNotPlayedFailsTheRun(t *testing.T) {
 
 func TestNoLabCodeIsLinkedIntoTheProduct(t *testing.T) {
 	output, err := exec.CommandContext(t.Context(), "go", "list", "-deps", "tidewater/cmd/tidewater").Output()
-	if err != nil || !strings.Contains(string(output), "tidewater/internal/core/replica") {
+	if err != nil || !strings.Contains(string(output), "tidewater/internal/replica") {
 		t.Fatalf("%v\n%s", err, output)
 	}
 	for _, path := range strings.Fields(string(output)) {

@@ -7,7 +7,7 @@ import (
 
 	"tidewater/internal/config"
 	"tidewater/internal/core/rules"
-	"tidewater/internal/net/doorlink"
+	"tidewater/internal/door/doorlink"
 	"tidewater/internal/net/peer"
 	"tidewater/internal/release"
 	"tidewater/internal/store/archive"

@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"tidewater/internal/config"
-	"tidewater/internal/net/doorlink"
+	"tidewater/internal/door/doorlink"
 	"tidewater/protocol"
 )
 

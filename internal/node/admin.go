@@ -13,7 +13,7 @@ import (
 
 	"tidewater/internal/core/rules"
 	"tidewater/internal/door/answer"
-	"tidewater/internal/net/doorlink"
+	"tidewater/internal/door/doorlink"
 	"tidewater/internal/net/peer"
 	"tidewater/protocol"
 )

@@ -3,9 +3,9 @@ package node
 import (
 	"cmp"
 
-	"tidewater/internal/core/replica"
 	"tidewater/internal/door/desk"
 	"tidewater/internal/net/clock"
+	"tidewater/internal/replica"
 	"tidewater/internal/store/archive"
 	"tidewater/protocol"
 )

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"tidewater/internal/core/replica"
 	"tidewater/internal/net/peer"
+	"tidewater/internal/replica"
 )
 
 func TestALinkWaitsForTheReplicaAndHoldsUpNoOther(t *testing.T) {

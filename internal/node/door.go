@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/door"
-	"tidewater/internal/net/doorlink"
+	"tidewater/internal/door/doorlink"
 	"tidewater/internal/release"
 	"tidewater/protocol"
 )

@@ -8,8 +8,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"tidewater/internal/door/doorlink"
 	"tidewater/internal/door/seam"
-	"tidewater/internal/net/doorlink"
 )
 
 // openDoorLinks makes the core's end of the links to its separate doors, whether or not any may come.

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"tidewater/internal/core/consensus"
-	"tidewater/internal/core/replica"
 	"tidewater/internal/net/peer"
+	"tidewater/internal/replica"
 	"tidewater/internal/store/wal"
 )
 

@@ -5,8 +5,8 @@ import (
 	"sync"
 
 	"tidewater/internal/core/pool"
-	"tidewater/internal/core/replica"
 	"tidewater/internal/door/desk"
+	"tidewater/internal/replica"
 	"tidewater/protocol"
 )
 

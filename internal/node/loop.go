@@ -5,10 +5,10 @@ import (
 	"time"
 
 	"tidewater/internal/core/lane"
-	"tidewater/internal/core/replica"
 	"tidewater/internal/door/seam"
 	"tidewater/internal/net/clock"
 	"tidewater/internal/net/peer"
+	"tidewater/internal/replica"
 	"tidewater/internal/wait"
 	"tidewater/protocol"
 )

@@ -4,7 +4,7 @@ import (
 	"context"
 	"testing"
 
-	"tidewater/internal/core/replica"
+	"tidewater/internal/replica"
 )
 
 // A stage's result once overtook one that the stop had dropped, and the replica panicked.

@@ -15,13 +15,13 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"tidewater/internal/core/replica"
 	"tidewater/internal/door"
 	"tidewater/internal/door/admit"
 	"tidewater/internal/door/desk"
+	"tidewater/internal/door/doorlink"
 	"tidewater/internal/net/clock"
-	"tidewater/internal/net/doorlink"
 	"tidewater/internal/net/peer"
+	"tidewater/internal/replica"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/catchup"
 	"tidewater/internal/store/committees"

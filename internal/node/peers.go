@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"tidewater/internal/core/replica"
 	"tidewater/internal/door/admit"
 	"tidewater/internal/net/peer"
+	"tidewater/internal/replica"
 )
 
 // handle runs on a link's own goroutine, which so does that peer's hashing and

@@ -9,9 +9,9 @@ import (
 	"net/http"
 	"time"
 
-	"tidewater/internal/core/replica"
 	"tidewater/internal/door/answer"
 	"tidewater/internal/net/peer"
+	"tidewater/internal/replica"
 	"tidewater/internal/store/catchup"
 	"tidewater/internal/store/history"
 	"tidewater/internal/wait"

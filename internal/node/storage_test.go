@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tidewater/internal/core/replica"
+	"tidewater/internal/replica"
 	"tidewater/internal/store/disk"
 	"tidewater/protocol"
 )

@@ -5,7 +5,7 @@ import (
 	"sync"
 
 	"tidewater/internal/core/pool"
-	"tidewater/internal/core/replica"
+	"tidewater/internal/replica"
 	"tidewater/lab/workload"
 	"tidewater/protocol"
 )

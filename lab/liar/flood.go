@@ -8,7 +8,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tidewater/internal/core/pool"
-	"tidewater/internal/core/replica"
+	"tidewater/internal/replica"
 	"tidewater/lab/workload"
 )
 

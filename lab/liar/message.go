@@ -2,8 +2,8 @@ package liar
 
 import (
 	"tidewater/internal/core/consensus"
-	"tidewater/internal/core/replica"
 	"tidewater/internal/net/peer"
+	"tidewater/internal/replica"
 )
 
 // message is what the node says to one peer.

@@ -11,7 +11,7 @@ import (
 	"tidewater/client"
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
-	"tidewater/internal/core/replica"
+	"tidewater/internal/replica"
 	"tidewater/lab/record"
 	"tidewater/lab/scene"
 	"tidewater/lab/traffic"

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/core/pool"
-	"tidewater/internal/core/replica"
+	"tidewater/internal/replica"
 )
 
 // Its door stays open for 2 s, and what it read then once expired without a word.

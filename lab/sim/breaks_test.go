@@ -7,7 +7,7 @@ import (
 
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
-	"tidewater/internal/core/replica"
+	"tidewater/internal/replica"
 	"tidewater/protocol"
 )
 

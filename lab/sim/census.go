@@ -7,8 +7,8 @@ import (
 
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
-	"tidewater/internal/core/replica"
 	"tidewater/internal/door/desk"
+	"tidewater/internal/replica"
 	"tidewater/internal/store/disk"
 	"tidewater/protocol"
 )

@@ -6,8 +6,8 @@ import (
 	"syscall"
 	"time"
 
-	"tidewater/internal/core/replica"
 	"tidewater/internal/net/peer"
+	"tidewater/internal/replica"
 	"tidewater/internal/store/disk"
 	"tidewater/protocol"
 )

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"tidewater/internal/core/lane"
-	"tidewater/internal/core/replica"
+	"tidewater/internal/replica"
 	"tidewater/protocol"
 )
 

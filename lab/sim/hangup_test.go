@@ -3,8 +3,8 @@ package sim
 import (
 	"testing"
 
-	"tidewater/internal/core/replica"
 	"tidewater/internal/net/peer"
+	"tidewater/internal/replica"
 )
 
 // The operators are only told of the links. Messages still arrive, so no other sign can depose the leader.

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"tidewater/internal/core/pool"
-	"tidewater/internal/core/replica"
+	"tidewater/internal/replica"
 )
 
 // A join once let go of the old checkpoint's pending bodies before it held the new one's.

@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"tidewater/internal/core/pool"
-	"tidewater/internal/core/replica"
+	"tidewater/internal/replica"
 	"tidewater/protocol"
 )
 

@@ -5,9 +5,9 @@ import (
 	"log/slog"
 	"time"
 
-	"tidewater/internal/core/replica"
 	"tidewater/internal/core/rules"
 	"tidewater/internal/net/clock"
+	"tidewater/internal/replica"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/disk"
 	"tidewater/internal/store/wal"

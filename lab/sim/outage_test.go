@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/core/pool"
-	"tidewater/internal/core/replica"
+	"tidewater/internal/replica"
 )
 
 // outage halts a network for a while under traffic, which stops in the middle to spare

@@ -5,9 +5,9 @@ import (
 
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
-	"tidewater/internal/core/replica"
 	"tidewater/internal/net/clock"
 	"tidewater/internal/net/peer"
+	"tidewater/internal/replica"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/wal"
 	"tidewater/protocol"

@@ -3,7 +3,7 @@ package sim
 import (
 	"time"
 
-	"tidewater/internal/core/replica"
+	"tidewater/internal/replica"
 )
 
 // What work costs a real core, from profiles of an operator. Scenario.Slowness multiplies these.

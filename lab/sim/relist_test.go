@@ -6,7 +6,7 @@ import (
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/pool"
-	"tidewater/internal/core/replica"
+	"tidewater/internal/replica"
 	"tidewater/protocol"
 )
 

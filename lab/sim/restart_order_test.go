@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"tidewater/internal/core/pool"
-	"tidewater/internal/core/replica"
+	"tidewater/internal/replica"
 	"tidewater/internal/set"
 )
 

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/core/pool"
-	"tidewater/internal/core/replica"
+	"tidewater/internal/replica"
 )
 
 // Only f+1 lanes list a transaction when the power goes, so it needs a relay. That

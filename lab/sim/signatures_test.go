@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"tidewater/internal/core/consensus"
-	"tidewater/internal/core/replica"
 	"tidewater/internal/net/peer"
+	"tidewater/internal/replica"
 	"tidewater/protocol"
 )
 

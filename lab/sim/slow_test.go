@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"tidewater/internal/core/pool"
-	"tidewater/internal/core/replica"
 	"tidewater/internal/knownbug"
+	"tidewater/internal/replica"
 	"tidewater/protocol"
 )
 

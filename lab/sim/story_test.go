@@ -11,8 +11,8 @@ import (
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/pool"
-	"tidewater/internal/core/replica"
 	"tidewater/internal/net/peer"
+	"tidewater/internal/replica"
 	"tidewater/protocol"
 )
 

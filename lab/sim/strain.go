@@ -3,9 +3,9 @@ package sim
 import (
 	"time"
 
-	"tidewater/internal/core/replica"
 	"tidewater/internal/door/admit"
 	"tidewater/internal/net/peer"
+	"tidewater/internal/replica"
 )
 
 // strained is the backend of a process with a processor, which admission can therefore measure.

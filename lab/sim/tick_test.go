@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/core/consensus"
-	"tidewater/internal/core/replica"
+	"tidewater/internal/replica"
 )
 
 // atTheLongestTick runs a script from the tenth second on.

@@ -9,8 +9,8 @@ import (
 
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
-	"tidewater/internal/core/replica"
 	"tidewater/internal/net/peer"
+	"tidewater/internal/replica"
 	"tidewater/lab/workload"
 	"tidewater/protocol"
 )

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/net/doorlink"
+	"tidewater/internal/door/doorlink"
 )
 
 // Limits on what a file may ask for.

@@ -13,7 +13,7 @@ import (
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/pool"
-	"tidewater/internal/store/wal"
+	"tidewater/internal/logaddr"
 	"tidewater/protocol"
 )
 
@@ -65,8 +65,8 @@ type Segment struct {
 	Header
 	Hash    protocol.Hash
 	Entries []Entry
-	Txs     int     // how many transactions the entries list
-	Oldest  wal.Loc // where a scan of this node's log must start to rebuild it
+	Txs     int         // how many transactions the entries list
+	Oldest  logaddr.Loc // where a scan of this node's log must start to rebuild it
 
 	arrived protocol.Stamp
 }

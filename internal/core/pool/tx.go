@@ -16,8 +16,8 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/logaddr"
 	"tidewater/internal/set"
-	"tidewater/internal/store/wal"
 	"tidewater/protocol"
 )
 
@@ -41,7 +41,7 @@ type Tx struct {
 	Turn   Turn   // of the frame in which it waits at the desk
 	// Record is the address in the log of the record that holds Body, where a scan can
 	// start, and Loc that of Body itself. Both are zero until it is logged.
-	Record, Loc wal.Loc
+	Record, Loc logaddr.Loc
 
 	Body protocol.Tx // nil until held, and never changed after
 	ID   protocol.ID // zero while it is bare
@@ -58,14 +58,14 @@ type Run struct {
 	Source *Source // the connection that brought it, if a client did
 
 	holds   int32
-	Listed  bool    // nothing in it is left for this operator's lane to list
-	Relay   uint8   // how far relaying it has come, in the relay's own flags
-	Form    Form    // how this operator's lane mentions it
-	Bare    bool    // it may have a bare transaction, and its record too
-	Loc     wal.Loc // of its record in the log; zero until logged
-	Oldest  wal.Loc // where a scan must start to rebuild it with its bodies
-	Ledger  RunNote // scratch space of the ledger's ordering goroutine
-	Listers set.Set // the other lanes that list it, while this operator's does not
+	Listed  bool        // nothing in it is left for this operator's lane to list
+	Relay   uint8       // how far relaying it has come, in the relay's own flags
+	Form    Form        // how this operator's lane mentions it
+	Bare    bool        // it may have a bare transaction, and its record too
+	Loc     logaddr.Loc // of its record in the log; zero until logged
+	Oldest  logaddr.Loc // where a scan must start to rebuild it with its bodies
+	Ledger  RunNote     // scratch space of the ledger's ordering goroutine
+	Listers set.Set     // the other lanes that list it, while this operator's does not
 }
 
 // RunNote is what the ledger remembers of a run, so that it need not look at

@@ -19,11 +19,12 @@ package wal
 import (
 	"errors"
 	"fmt"
+
+	"tidewater/internal/logaddr"
 )
 
-// Loc is the address of a byte in the log. It is never 0 and only grows. Byte
-// i of a record's payload is at the record's Loc plus i.
-type Loc uint64
+// Loc is the address of a byte in the log.
+type Loc = logaddr.Loc
 
 // Kind says who wrote a record and what it holds. The values are on disk.
 type Kind uint8
