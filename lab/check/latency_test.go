@@ -169,4 +169,8 @@ func TestOwnOrderIsJudgedByClient(t *testing.T) {
 	if r := s.publish().judge(); r.OwnOrderInversions != 3 || r.Phases[0].OwnOrderInversions != 1 || r.Phases[1].OwnOrderInversions != 2 {
 		t.Errorf("%d inversions, %d in the first phase", r.OwnOrderInversions, r.Phases[0].OwnOrderInversions)
 	}
+	s.txs[1001].Outcome = record.Refused
+	if r := s.judge(); r.OwnOrderInversions != 3 || r.OwnOrderReceipted != 2 {
+		t.Errorf("with one refused, %d of %d inversions had receipts for both", r.OwnOrderReceipted, r.OwnOrderInversions)
+	}
 }

@@ -19,7 +19,7 @@ func (c *checker) measureOwnOrder(ctx context.Context) error {
 			}
 			return nil
 		})
-		highest := map[int32]rowNumber{} // by client
+		highest := map[int32]struct{ any, receipted rowNumber }{} // by client
 		var members []rowNumber
 		for frame, client := range clients {
 			members = members[:0]
@@ -31,10 +31,14 @@ func (c *checker) measureOwnOrder(ctx context.Context) error {
 			slices.SortFunc(members, func(a, b rowNumber) int { return cmp.Compare(c.rows[a].index, c.rows[b].index) })
 			top := highest[client]
 			for _, position := range members {
-				if position < top {
-					c.countOwnInversion(c.rows[position].scheduled)
+				receipted := c.rows[position].outcome == record.Receipted
+				if position < top.any {
+					c.countOwnInversion(c.rows[position].scheduled, receipted && position < top.receipted)
 				}
-				top = max(top, position)
+				top.any = max(top.any, position)
+				if receipted {
+					top.receipted = max(top.receipted, position)
+				}
 			}
 			highest[client] = top
 		}
@@ -42,10 +46,13 @@ func (c *checker) measureOwnOrder(ctx context.Context) error {
 	})
 }
 
-func (c *checker) countOwnInversion(scheduled record.Time) {
+func (c *checker) countOwnInversion(scheduled record.Time, bothReceipted bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, f := range c.figures(scheduled) {
 		f.OwnOrderInversions++
+		if bothReceipted {
+			f.OwnOrderReceipted++
+		}
 	}
 }

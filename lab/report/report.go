@@ -102,8 +102,10 @@ type Figures struct {
 	Inversions Inversions `json:"inversions"`
 	// OwnOrderInversions counts transactions placed ahead of one that the same client submitted earlier.
 	OwnOrderInversions uint64 `json:"own_order_inversions"`
-	Races              []Race `json:"races"`
-	Probes             []Race `json:"probes"`
+	// OwnOrderReceipted counts those for which both got receipts, so that neither call ended in an error.
+	OwnOrderReceipted uint64 `json:"own_order_inversions_receipted"`
+	Races             []Race `json:"races"`
+	Probes            []Race `json:"probes"`
 	// Spread runs from a transaction's first honest stamp to its last. HostileSpread
 	// is that of the liars' own transactions and of the client faults'.
 	Spread        Spread `json:"spread_ms"`

@@ -57,8 +57,8 @@ func (r *Report) Print(w io.Writer) {
 		stage(r.Stages.SendToKey), stage(r.Stages.KeyToBlock), stage(r.Stages.BlockToReceipt))
 	say("operator", "%.1f us of CPU and %.0f bytes in per transaction, %.0f MB at peak; generator late by %v at p99",
 		r.OperatorCPU, r.OperatorBytesIn, r.OperatorPeakRSS, r.GeneratorLateP99)
-	say("frames", "%s stamped late; %s transactions ahead of an earlier one of their own client",
-		percent(r.LateStampShare), count(r.OwnOrderInversions))
+	say("frames", "%s stamped late; %s transactions ahead of an earlier one of their own client (%s with receipts for both)",
+		percent(r.LateStampShare), count(r.OwnOrderInversions), count(r.OwnOrderReceipted))
 	if r.NotSent > 0 {
 		say("not sent", "%s of the %s refused were held back by their clients", count(r.NotSent), count(r.Refused))
 	}
