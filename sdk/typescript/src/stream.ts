@@ -9,7 +9,8 @@ import { MAX_NODE_FRAME, type Socket } from "./platform/socket.js";
 const BEAT_MS = 50;
 // A browser cannot stop reading a WebSocket. Past this much unread, the connection is closed and what came is kept.
 const MAX_UNREAD_BYTES = 16 << 20, MAX_UNREAD_FRAMES = 16_384;
-const MAX_UNSENT_BYTES = 16 << 20;
+/** What waits in a socket cannot be taken back. The rest stays with the sender, which skips what has ended meanwhile. */
+const MAX_UNSENT_BYTES = 1 << 20;
 
 /** One connection to a node. */
 export class Stream {
