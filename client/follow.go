@@ -30,9 +30,9 @@ const prunedPatience = 30 * time.Second
 const pagesAhead = 4
 
 var (
-	errFeedLags = errors.New("the feed lags behind the network")
-	errSlowPage = errors.New("a page did not arrive in time")
-	errTurnOver = errors.New("another node may be quicker")
+	errFeedLags  = errors.New("the feed lags behind the network")
+	errSlowPage  = errors.New("a page did not arrive in time")
+	errStintOver = errors.New("another node may be quicker")
 )
 
 // Follow calls handle with every position from the given one on, in order and
@@ -76,14 +76,14 @@ type feed struct {
 	next   uint64
 	time   protocol.Stamp // of the last entry handled
 	window time.Duration
-	tried  nodeSet // nodes that have had their turn since the feed was last seen to be current
+	tried  nodeSet // nodes that have had their stint since the feed was last seen to be current
 	// Of the next position: the nodes that ran out of time with it, those that have
 	// pruned it, and since when those are enough.
 	slow, pruned nodeSet
 	doomed       time.Time
 }
 
-// choose returns the best node that is up and has not had its turn, or nil.
+// choose returns the best node that is up and has not had its stint, or nil.
 func (f *feed) choose() *link {
 	c, now := f.client, time.Now()
 	c.mu.Lock()
@@ -97,7 +97,7 @@ func (f *feed) choose() *link {
 	return nil
 }
 
-// blame notes why a node's turn ended.
+// blame notes why a node's stint ended.
 func (f *feed) blame(l *link, err error) {
 	f.tried[l.number] = true
 	switch {
@@ -112,7 +112,7 @@ func (f *feed) blame(l *link, err error) {
 		f.window = min(2*f.window, limit)
 	case errors.Is(err, errFeedLags):
 		f.window = min(2*f.window, maxFeedWindow)
-	case errors.Is(err, errTurnOver) && len(f.tried) >= max(f.client.sender.Vouchers(), 2):
+	case errors.Is(err, errStintOver) && len(f.tried) >= max(f.client.sender.Vouchers(), 2):
 		f.tried = nodeSet{} // the nearest that include an honest one take turns
 	}
 }
@@ -135,7 +135,7 @@ func (f *feed) gone() bool {
 	return len(f.pruned) == len(c.links) || !f.doomed.IsZero() && time.Since(f.doomed) > prunedPatience
 }
 
-// read follows one node until its turn ends. The feed has a connection of its own, so
+// read follows one node until its stint ends. The feed has a connection of its own, so
 // that a slow handler holds up neither receipts nor heartbeats.
 func (f *feed) read(ctx context.Context, l *link) error {
 	ctx, cancel := context.WithCancel(ctx)
@@ -186,7 +186,7 @@ func (f *feed) read(ctx context.Context, l *link) error {
 		if f.next >= target {
 			behind, f.tried = 0, nodeSet{}
 		} else if behind += window; behind >= max(4*window, maxFeedWindow) && len(f.client.links) > 1 {
-			return errTurnOver // there is no telling a node that gains slowly on purpose
+			return errStintOver // there is no telling a node that gains slowly on purpose
 		}
 		// A line that carries few pages in a window would carry none in less.
 		if target > 0 && f.next >= target || count >= 4 {

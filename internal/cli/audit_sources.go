@@ -18,18 +18,18 @@ import (
 // reportsPatience is how long a source of reports may send nothing.
 const reportsPatience = time.Minute
 
-// Sources are read in turns, so that none can hold up an audit by sending slowly or without end.
-// Turns double, up to maxTurnDoublings times, when a round was too short for any to give a block.
-var firstTurn = time.Minute // a test shortens it
+// Sources are read in stints, so that none can hold up an audit by sending slowly or without end.
+// Stints double, up to maxStintDoublings times, when a round was too short for any to give a block.
+var firstStint = time.Minute // a test shortens it
 
-const maxTurnDoublings = 4
+const maxStintDoublings = 4
 
 var (
-	errGap      = errors.New("no operator has the reports")
-	errTurnOver = errors.New("its turn is over")
+	errGap       = errors.New("no operator has the reports")
+	errStintOver = errors.New("its stint is over")
 )
 
-// rotation asks each source in turn, and goes round again with longer turns if those may have been too short.
+// rotation asks each source in turn, and goes round again with longer stints if those may have been too short.
 type rotation struct {
 	run     *auditRun
 	sources []string
@@ -43,8 +43,8 @@ func (t *rotation) source() string { return t.sources[t.at] }
 
 // next moves on from a source that has failed so, and reports whether any is left.
 func (t *rotation) next(failure error) bool {
-	if t.hurried = t.hurried || errors.Is(failure, errTurnOver); t.asked == len(t.sources) {
-		if !t.hurried || t.run.doublings == maxTurnDoublings {
+	if t.hurried = t.hurried || errors.Is(failure, errStintOver); t.asked == len(t.sources) {
+		if !t.hurried || t.run.doublings == maxStintDoublings {
 			return false
 		}
 		t.run.doublings, t.asked, t.hurried = t.run.doublings+1, 0, false
@@ -123,8 +123,8 @@ func (r *auditRun) open(ctx context.Context, source string, from uint64) (io.Rea
 		cancel(fmt.Errorf("no reports came for %v", reportsPatience))
 	})}
 	if source != r.Reports {
-		turn := time.AfterFunc(firstTurn<<r.doublings, func() { cancel(errTurnOver) })
-		context.AfterFunc(ctx, func() { turn.Stop() })
+		stint := time.AfterFunc(firstStint<<r.doublings, func() { cancel(errStintOver) })
+		context.AfterFunc(ctx, func() { stint.Stop() })
 	}
 	// The audit finds any hole by itself, and stops at the first certificate that covers its range.
 	url := fmt.Sprintf("%s/v1/reports?from=%d&partial=1", strings.TrimSuffix(source, "/"), from)

@@ -180,10 +180,10 @@ func TestAnAuditGoesOnAtAnotherSource(t *testing.T) {
 		auditPastABadSource(t, g, to, "going on from block", func(http.ResponseWriter, []byte) {})
 	})
 	t.Run("it trickles", func(t *testing.T) {
-		usual := firstTurn
-		firstTurn = 2 * time.Second
-		defer func() { firstTurn = usual }()
-		auditPastABadSource(t, g, to, errTurnOver.Error(), func(w http.ResponseWriter, rest []byte) {
+		usual := firstStint
+		firstStint = 2 * time.Second
+		defer func() { firstStint = usual }()
+		auditPastABadSource(t, g, to, errStintOver.Error(), func(w http.ResponseWriter, rest []byte) {
 			for i := 0; i < len(rest) && http.NewResponseController(w).Flush() == nil; i++ {
 				time.Sleep(100 * time.Millisecond)
 				_, _ = w.Write(rest[i : i+1])

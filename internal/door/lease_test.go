@@ -127,7 +127,7 @@ func TestADoorThatWasPausedRefusesOnlyWhatTheLaneHasPassed(t *testing.T) {
 		if corePaused {
 			l.now += 2 * seam.MaxHold
 		} else {
-			l.turns(2 * seam.MaxHold)
+			l.passes(2 * seam.MaxHold)
 		}
 		w.submit(txs[1])
 		l.pass(time.Second)

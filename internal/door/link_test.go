@@ -150,7 +150,7 @@ func TestWhatADoorReadInTimeIsListedOrRefusedAtOnce(t *testing.T) {
 		w, tx := f.dialAt(f.door, 1, true), f.SignUntil(1, 8, f.clock()+protocol.SpanOf(test.life))
 		w.Read((&protocol.Submit{Txs: []protocol.Tx{tx}}).AppendFrame(nil), f.stopwatch())
 		batch, _ := f.door.Next()
-		f.onTheWay = func() { f.turns(test.heldUp) }
+		f.onTheWay = func() { f.passes(test.heldUp) }
 		f.door.Finish(batch)
 		f.onTheWay = nil
 		f.idle(seam.MaxTrail)

@@ -119,14 +119,14 @@ func (r *rig) run() {
 	}
 }
 
-// take is a turn of the replica.
+// take is a pass of the replica.
 func (r *rig) take() protocol.Stamp {
 	r.door.Pulse()
 	return r.desk.Take(r.clock)
 }
 
-// turns lets time pass while the replica goes on, and returns its last horizon.
-func (r *rig) turns(span time.Duration) (horizon protocol.Stamp) {
+// passes lets time go by while the replica goes on, and returns its last horizon.
+func (r *rig) passes(span time.Duration) (horizon protocol.Stamp) {
 	for end := r.now + span; r.now < end; horizon = r.take() {
 		r.now = min(r.now+admit.Interval, end)
 	}

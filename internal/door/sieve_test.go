@@ -146,7 +146,7 @@ func TestTheDeskHearsOfWhatADoorMissed(t *testing.T) {
 	for i, frame := range slices.Collect(slices.Chunk(txs, 10)) {
 		if w.submit(frame...); i >= 4 {
 			r.run()
-			r.turns(2 * seam.MaxHold)
+			r.passes(2 * seam.MaxHold)
 		}
 	}
 	r.wait(protocol.Heartbeat)

@@ -106,7 +106,7 @@ func TestTrapASlowDoorCannotHoldTheLane(t *testing.T) {
 	r.now += millisecond
 	r.dial(2).submit(txs[1])
 	r.run()
-	horizon := r.turns(seam.MaxHold + millisecond)
+	horizon := r.passes(seam.MaxHold + millisecond)
 	if r.expectListed(txs[1]); horizon < r.clock()-protocol.SpanOf(seam.MaxTrail)-1 {
 		t.Fatalf("the lane trails by %v", (r.clock() - horizon).Duration())
 	}
@@ -448,7 +448,7 @@ func TestNoFrameIsPassedWhileItsDoorSaysThatItIsCheckingIt(t *testing.T) {
 
 	r.dial(3).submit(txs[2])
 	r.next()
-	horizon := r.turns(2 * seam.MaxHold)
+	horizon := r.passes(2 * seam.MaxHold)
 	if trail := (r.clock() - horizon).Duration(); trail > seam.MaxHold+millisecond {
 		t.Errorf("a check that never ends holds the lane for %v", trail)
 	}
@@ -462,7 +462,7 @@ func TestACoreThatWakesWaitsOnlyBrieflyForADoorThatHasHung(t *testing.T) {
 	r.take()
 	r.now += 2 * seam.MaxHold
 	r.take()
-	horizon := r.turns(seam.MaxHold / 2)
+	horizon := r.passes(seam.MaxHold / 2)
 	if trail := (r.clock() - horizon).Duration(); trail > seam.MaxTrail+millisecond {
 		t.Errorf("the lane trails by %v", trail)
 	}

@@ -17,18 +17,18 @@ import (
 // maxLinkBacklog bounds their bytes.
 const maxEvents = 4096
 
-// lanesPerTurn bounds the messages from the lanes' links that one turn takes. They are most of the work,
+// lanesPerPass bounds the messages from the lanes' links that one pass takes. They are most of the work,
 // and have a queue of their own: behind it, votes and the stages' results would hold up every block.
-const lanesPerTurn = 64
+const lanesPerPass = 64
 
 // runReplica is the replica's goroutine. Client frames do not wake it: they are
-// stamped already, and every turn takes those that are ready.
+// stamped already, and every pass takes those that are ready.
 func (n *node) runReplica(ctx context.Context) {
 	interval := replica.TickInterval(n.Genesis)
 	ticker := time.NewTicker(interval)
 	defer ticker.Stop()
 	defer n.taken.reach(protocol.MaxStamp)
-	// A turn's first event follows its frames, and lets the links go on while the others run.
+	// A pass's first event follows its frames, and lets the links go on while the others run.
 	var now replica.Moment
 	// Votes do not wait as long as the lane may, or a burst at one door would unseat a leader.
 	taken := func() { n.taken.reach(now.Clock + max(now.Trail-protocol.SpanOf(seam.MaxTrail), 0)) }
@@ -48,7 +48,7 @@ func (n *node) runReplica(ctx context.Context) {
 		for range len(n.events) {
 			events = append(events, <-n.events)
 		}
-		for range min(len(n.laneEvents), lanesPerTurn) {
+		for range min(len(n.laneEvents), lanesPerPass) {
 			events = append(events, <-n.laneEvents)
 		}
 		select {
@@ -64,8 +64,8 @@ func (n *node) runReplica(ctx context.Context) {
 		now.Clock = n.desk.Take(n.clock.Now)
 		now.Trail = n.clock.Now() - now.Clock
 		arrivals := n.intake.Arrivals
-		n.replica.Turn(now, arrivals, events)
-		n.metrics.turnTime.Observe((time.Since(began) - now.Since).Seconds())
+		n.replica.Pass(now, arrivals, events)
+		n.metrics.passTime.Observe((time.Since(began) - now.Since).Seconds())
 		clear(arrivals)
 		clear(events)
 		if n.intake.Arrivals, events = arrivals[:0], append(events[:0], taken); tick {

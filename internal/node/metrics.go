@@ -19,7 +19,7 @@ import (
 type metrics struct {
 	registry *prometheus.Registry
 
-	turnTime, syncTime             prometheus.Observer
+	passTime, syncTime             prometheus.Observer
 	stageTime                      [replica.Stages]prometheus.Observer
 	certified, executed, published prometheus.Observer
 	batchSize                      prometheus.Observer
@@ -45,7 +45,7 @@ func newMetrics(n *node) *metrics {
 	with := promauto.With(m.registry)
 	work := with.NewHistogramVec(prometheus.HistogramOpts{Name: "tidewater_work_seconds",
 		Help: "Time that one piece of work takes, by stage.", Buckets: prometheus.ExponentialBuckets(0.000125, 2, 15)}, []string{"stage"})
-	m.turnTime, m.syncTime = work.WithLabelValues("turn"), work.WithLabelValues("sync")
+	m.passTime, m.syncTime = work.WithLabelValues("turn"), work.WithLabelValues("sync")
 	for stage, name := range [replica.Stages]string{"order", "seal", "store", "check", "serve", "find"} {
 		m.stageTime[stage] = work.WithLabelValues(name)
 	}

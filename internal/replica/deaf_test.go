@@ -63,15 +63,15 @@ func (d *deaf) step(until int) {
 	}
 	delete(d.mail, now)
 	d.listing.own.room = math.MaxInt32
-	d.turnAfter(deafTick, append(events, func() { d.pool.Tick(d.now.Since); d.fetchAndRelay() }))
+	d.passAfter(deafTick, append(events, func() { d.pool.Tick(d.now.Since); d.fetchAndRelay() }))
 	d.answer(now)
 }
 
-func (d *deaf) turnAfter(pause time.Duration, events []Event) {
+func (d *deaf) passAfter(pause time.Duration, events []Event) {
 	for now := d.now; len(events) > 0; {
 		now.Since, pause = now.Since+pause, 0
 		began := time.Now()
-		d.Turn(now, nil, events)
+		d.Pass(now, nil, events)
 		d.voter, events = d.voter+time.Since(began), nil
 		for _, do := range d.sent.work {
 			events = append(events, do())

@@ -19,7 +19,7 @@ var pushedRate = budget.Rate{PerSecond: 2 * (pushRate.PerSecond + forwardRate.Pe
 type sender struct {
 	waiting, bytes int
 	futile, pushed budget.Meter
-	unread         atomic.Int32 // segments that its link has decoded, and Turn has not taken
+	unread         atomic.Int32 // segments that its link has decoded, and Pass has not taken
 	answered       uint64       // the number of its last answer that has been read
 }
 
@@ -106,7 +106,7 @@ func (xc *exchange) accuse(f *lane.Fork) {
 	xc.grown = true
 }
 
-// chaseSegments asks for the segments that the lanes lack, unless they are here and only wait their turn.
+// chaseSegments asks for the segments that the lanes lack, unless they are here and only wait to be worked on.
 func (xc *exchange) chaseSegments() {
 	if xc.execution.isJoining() {
 		return

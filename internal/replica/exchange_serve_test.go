@@ -15,7 +15,7 @@ func TestASegmentIsServedAgainOnlyOnceItsAnswerHasBeenRead(t *testing.T) {
 	// ask returns how many segments come, and the number that ends them.
 	ask := func(read uint64) (segments int, number uint64) {
 		b.sent.all = nil
-		b.turn(asker, encodeRequest(lane.Request{Lane: author, From: 1, To: math.MaxUint64}, read))
+		b.take(asker, encodeRequest(lane.Request{Lane: author, From: 1, To: math.MaxUint64}, read))
 		for _, message := range b.sent.all {
 			switch message[0] {
 			case TagSegment:

@@ -24,10 +24,10 @@ const (
 	retryDepth = 2
 	// When this operator's frames are late, every lane lacks the same runs, and to want each n times
 	// would fill the goroutine. So a segment that lacks more than fewWants is passed over if they seem to
-	// be wanted already, or the tick has stated maxStated. That spares one lane, whose turn it is.
+	// be wanted already, or the tick has stated maxStated. That spares one lane, another at each tick.
 	maxStated = 4096
 	fewWants  = 64
-	// A turn accepts waiting segments until they have had maxResumed entries, which take about 10 ms.
+	// A pass accepts waiting segments until they have had maxResumed entries, which take about 10 ms.
 	// One that took a whole backlog would keep out the frames that the next segments name.
 	maxResumed = 1 << 16
 )
@@ -38,7 +38,7 @@ type inbox struct {
 	queues  []*queue
 	changes uint64 // of the pool, at the last retry
 	ticks   int
-	resumed int // entries, in this turn
+	resumed int // entries, in this pass
 	stalls  [protocol.MaxOperators]stall
 }
 
@@ -113,8 +113,8 @@ func (xc *exchange) dropWaitingBefore(frontier protocol.Stamp) {
 	}
 }
 
-// beginTurn allows another maxResumed entries.
-func (xc *exchange) beginTurn() { xc.inbox.resumed = 0 }
+// beginPass allows another maxResumed entries.
+func (xc *exchange) beginPass() { xc.inbox.resumed = 0 }
 
 func (in *inbox) spent() bool { return in.resumed >= maxResumed }
 
@@ -129,7 +129,7 @@ func (xc *exchange) retryWaiting() {
 		in.sift(q, retryDepth, func(w *waiting) bool { return !in.spent() && xc.retry(q.from, w) })
 	}
 	if in.spent() {
-		in.changes-- // so the next turn goes on
+		in.changes-- // so the next pass goes on
 	}
 }
 
@@ -166,7 +166,7 @@ func (xc *exchange) sendAway(w *waiting) {
 		w.GuessAgain(xc.pool)
 		return func() {
 			w.away, w.back = false, true
-			xc.inbox.changes-- // so this turn retries
+			xc.inbox.changes-- // so this pass retries
 		}
 	})
 }
@@ -182,11 +182,11 @@ func (xc *exchange) chaseWaiting() {
 	slices.SortStableFunc(in.queues, func(a, b *queue) int { return cmp.Compare(rank[a.from], rank[b.from]) })
 	stated := 0
 	for _, q := range in.queues {
-		itsTurn := q.lane == in.ticks%xc.Genesis.N()
+		spared := q.lane == in.ticks%xc.Genesis.N()
 		in.sift(q, maxWaiting, func(w *waiting) bool {
 			switch {
 			case !w.away && in.spent() && w.Arriving(xc.pool):
-				return false // the next turn goes on with it
+				return false // the next pass goes on with it
 			case xc.retry(q.from, w):
 				return true
 			case w.away, xc.now.Since < w.wantAt:
@@ -198,10 +198,10 @@ func (xc *exchange) chaseWaiting() {
 				return true
 			case xc.execution.fetchingCheckpoint():
 				return false // the checkpoint needs the link, and will cover most of them
-			case w.Lacks() > fewWants && (!xc.wants.asked[q.from].Left(xc.now.Since) || !itsTurn && (stated >= maxStated || xc.seemsWanted(w))):
+			case w.Lacks() > fewWants && (!xc.wants.asked[q.from].Left(xc.now.Since) || !spared && (stated >= maxStated || xc.seemsWanted(w))):
 				return false
 			}
-			stated, itsTurn = stated+w.Lacks(), false
+			stated, spared = stated+w.Lacks(), false
 			return !xc.wantRuns(q.from, w)
 		})
 	}

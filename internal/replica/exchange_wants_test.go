@@ -72,7 +72,7 @@ func TestWhatTheOwnLaneListsCanAlwaysBeServed(t *testing.T) {
 	b.hear(liar, pool.Short, run, pool.Draft(other))                                                            // finds the run, and waits for the other
 	pass(600 * time.Millisecond)                                                                                // the run is let go
 	b.hear(2, pool.Stubs, pool.Draft(b.frame.Tx().Stub(), pool.Stub(protocol.ID{31: 1}, protocol.Signature{}))) // a namesake of its transaction
-	b.turn(liar, pool.Draft(other).Append([]byte{TagSupply}, pool.Bodies))
+	b.take(liar, pool.Draft(other).Append([]byte{TagSupply}, pool.Bodies))
 	pass(100 * time.Millisecond)
 	if found := b.pool.Find(run.Name()); found == nil || !found.Whole() {
 		t.Errorf("a run that the own lane lists is found as %v", found)
@@ -92,7 +92,7 @@ func TestARunThatIsHeldIsFound(t *testing.T) {
 	b.hear(liar, pool.Short, run, pool.Draft(other))
 	pass(600 * time.Millisecond)
 	b.pool.Adopt(pool.Draft(b.frame.Tx().Stub())) // supplied again, for a segment that never completes
-	b.turn(liar, pool.Draft(other).Append([]byte{TagSupply}, pool.Bodies))
+	b.take(liar, pool.Draft(other).Append([]byte{TagSupply}, pool.Bodies))
 	pass(2100 * time.Millisecond)
 	if listed := slices.Contains(b.listed(), b.frame.Ref); listed && b.pool.Find(run.Name()) == nil {
 		t.Error("the own lane lists a run that serveRuns cannot find")
@@ -126,7 +126,7 @@ func TestALateFrameIsAskedOfTheTwoNearestPeersThatNameIt(t *testing.T) {
 	if b.pass(grace); !slices.Equal(b.sent.to, []int{3, 5}) {
 		t.Errorf("asked %v", b.sent.to)
 	}
-	if b.turn(3, pool.Draft(b.frame).Append([]byte{TagSupply}, pool.Bodies)); b.lanes.Latest(7) == nil || b.exchange.wants.Len() > 0 {
+	if b.take(3, pool.Draft(b.frame).Append([]byte{TagSupply}, pool.Bodies)); b.lanes.Latest(7) == nil || b.exchange.wants.Len() > 0 {
 		t.Error("the answer did not serve every lane")
 	}
 }
@@ -136,7 +136,7 @@ func TestBodiesThatAreHeldAreSoonNoLongerAskedFor(t *testing.T) {
 	b := newBench(t)
 	items := b.forgeries(0, pool.MaxRun)
 	b.pool.Adopt(pool.Draft(items...))
-	for turn := range 2 * wasteRate.Burst / pool.MaxRun {
+	for attempt := range 2 * wasteRate.Burst / pool.MaxRun {
 		items = append(items[1:], items[0])
 		b.hear(1, pool.Short, pool.Draft(items...))
 		b.pass(grace)
@@ -144,10 +144,10 @@ func TestBodiesThatAreHeldAreSoonNoLongerAskedFor(t *testing.T) {
 		if b.sent.last[1] == 1 {
 			form = pool.Bodies
 		}
-		if wasted := turn * pool.MaxRun; wasted < wasteRate.Burst && form != pool.Bodies || wasted > wasteRate.Burst+2*pool.MaxRun && form != pool.Stubs {
+		if wasted := attempt * pool.MaxRun; wasted < wasteRate.Burst && form != pool.Bodies || wasted > wasteRate.Burst+2*pool.MaxRun && form != pool.Stubs {
 			t.Fatalf("after %d needless bodies, form %d is asked for", wasted, form)
 		}
-		b.turn(1, pool.Draft(items...).Append([]byte{TagSupply}, form))
+		b.take(1, pool.Draft(items...).Append([]byte{TagSupply}, form))
 	}
 }
 
@@ -183,8 +183,8 @@ func TestAPeerIsNotChargedForASegmentThatCameTwice(t *testing.T) {
 	b := newBench(t)
 	for nth := range 2 * futileRate.Burst / pool.MaxRun {
 		segment := b.sealed(1, pool.Short, madeUp(nth))
-		b.turn(1, segment)
-		b.turn(1, segment)
+		b.take(1, segment)
+		b.take(1, segment)
 		b.pool.Adopt(madeUp(nth))
 		if b.settleDown(); b.exchange.inbox.senders[1].waiting > 0 || !b.exchange.inbox.senders[1].futile.Left(0) {
 			t.Fatalf("after %d segments one waits, or the peer's budget is spent", nth)
@@ -230,7 +230,7 @@ func TestLateFramesAreNotWantedOnceForEveryLane(t *testing.T) {
 		t.Errorf("%d lanes stated %d wants in one tick, and %v were asked for %d", stated(), b.exchange.wants.Len(), b.sent.to, b.counts.Wanted)
 	}
 	if b.pass(50 * time.Millisecond); stated() != b.Genesis.N()-1 {
-		t.Errorf("only %d lanes have had their turn", stated())
+		t.Errorf("only %d lanes have been spared", stated())
 	}
 }
 
@@ -292,7 +292,7 @@ func TestFalseCopiesDoNotKeepSegmentsFromBeingFetched(t *testing.T) {
 		if b.now.Since%(waitAgain/2) == 0 {
 			b.exchange.inbox.queues, b.exchange.inbox.senders[liar].waiting = nil, 0 // as if the liar had them refuted
 			for _, message := range copies {
-				b.turn(liar, message)
+				b.take(liar, message)
 			}
 			b.pass(grace)
 		}
@@ -309,7 +309,7 @@ func TestASegmentWaitsForAsLongAsItsRunsKeepComing(t *testing.T) {
 	for _, run := range runs {
 		b.pass(time.Second)
 		b.pool.Tick(b.now.Since)
-		b.turn(1, run.Append([]byte{TagSupply}, pool.Stubs))
+		b.take(1, run.Append([]byte{TagSupply}, pool.Stubs))
 	}
 	if b.lanes.Latest(1) == nil {
 		t.Error("the segment was given up")

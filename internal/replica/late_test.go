@@ -33,24 +33,24 @@ func TestALinkLooksUpASegmentThatOutranItsFrames(t *testing.T) {
 	b.AwaitFrames = func(int, protocol.Stamp) { b.adopt(runs) }
 	event, err := b.Decode(1, b.sealed(1, pool.Short, runs...))
 	must(t, err)
-	b.pool.Tick(time.Minute) // so Turn could find none
+	b.pool.Tick(time.Minute) // so Pass could find none
 	if event(); b.lanes.Latest(1) == nil {
-		t.Error("the segment's lookups were left to Turn")
+		t.Error("the segment's lookups were left to Pass")
 	}
 }
 
-func TestABacklogOfSegmentsIsSpreadOverTurns(t *testing.T) {
+func TestABacklogOfSegmentsIsSpreadOverPasses(t *testing.T) {
 	b, runs := newBench(t), singles(maxResumed/4)
 	for author := 1; author <= 8; author++ {
 		b.deliver(author, b.sealed(author, pool.Short, runs...))
 	}
 	b.adopt(runs)
-	b.Turn(b.now, nil, nil)
+	b.Pass(b.now, nil, nil)
 	for _, find := range b.sent.work {
 		find()()
 	}
 	for _, want := range []int{4, 8} {
-		b.Turn(b.now, nil, nil)
+		b.Pass(b.now, nil, nil)
 		stored := 0
 		for range b.lanes.All() {
 			stored++
@@ -82,14 +82,14 @@ func TestFramesThatComeLongAfterTheirSegmentAreLookedUpApart(t *testing.T) {
 	b.adopt(runs)
 	w := b.exchange.inbox.queueOf(1, 1).waiting[0]
 	if b.exchange.retry(1, w) || !w.away {
-		t.Fatal("the lookups were left to Turn")
+		t.Fatal("the lookups were left to Pass")
 	}
 	if b.settleDown(); b.lanes.Latest(1) == nil || !w.Confirmed() {
 		t.Error("the segment was not stored")
 	}
 }
 
-func TestASpentTurnLeavesAloneWhatTheFindStageHas(t *testing.T) {
+func TestASpentPassLeavesAloneWhatTheFindStageHas(t *testing.T) {
 	b, runs := newBench(t), singles(1000)
 	b.deliver(1, b.sealed(1, pool.Short, runs...))
 	b.adopt(runs)
@@ -97,7 +97,7 @@ func TestASpentTurnLeavesAloneWhatTheFindStageHas(t *testing.T) {
 	b.exchange.retry(1, w)
 	b.exchange.inbox.resumed = maxResumed
 	if b.exchange.chaseWaiting(); !w.away || w.Lacks() != len(runs) {
-		t.Errorf("Turn looked up %d entries of a segment that was away", len(runs)-w.Lacks())
+		t.Errorf("Pass looked up %d entries of a segment that was away", len(runs)-w.Lacks())
 	}
 }
 

@@ -42,7 +42,7 @@ type Client interface {
 	Confirm()
 }
 
-// Arrival is a frame, or a part of a long one, that is ready for Turn.
+// Arrival is a frame, or a part of a long one, that is ready for Pass.
 type Arrival struct {
 	Stamp protocol.Stamp
 	// Late says that the lane has passed the time at which it was read, so it must not be listed.
@@ -99,7 +99,7 @@ func (ls *listing) draft(frames []Frame) []Arrival {
 	return arrivals
 }
 
-// arrive lists a turn's arrivals.
+// arrive lists a pass's arrivals.
 func (ls *listing) arrive(arrivals []Arrival) {
 	var drafts [expectSpan]*pool.Run
 	for part := range slices.Chunk(arrivals, len(drafts)) {

@@ -26,7 +26,7 @@ func (ls *listing) check(run *pool.Run) {
 	ls.checks.runs = append(ls.checks.runs, run)
 }
 
-// startChecks hands the Check stage all that a turn has gathered, as one batch.
+// startChecks hands the Check stage all that a pass has gathered, as one batch.
 func (ls *listing) startChecks() {
 	batch := ls.checks
 	if len(batch.runs)+len(batch.txs) == 0 {

@@ -25,7 +25,7 @@ func TestASegmentWaitsForTheStubsOfARunThatIsHeldBare(t *testing.T) {
 		if b.pass(100 * time.Millisecond); b.lanes.Frontier(1) != 0 || !b.exchange.wants.Stands(lack{Name: runs[0].Name()}) {
 			t.Fatal("it is stored, or the stubs are not wanted")
 		}
-		if b.turn(1, append([]byte{TagSupply}, supply...)); b.lanes.Frontier(1) == 0 {
+		if b.take(1, append([]byte{TagSupply}, supply...)); b.lanes.Frontier(1) == 0 {
 			t.Error("it is not stored once they have come")
 		}
 	}
@@ -37,15 +37,15 @@ func TestABareAnswerEndsNoWant(t *testing.T) {
 	for _, form := range []pool.Form{pool.Short, pool.Named} {
 		b := newBench(t)
 		segment := b.sealed(honest, form, madeUp(0))
-		b.turn(honest, segment)
+		b.take(honest, segment)
 		b.now.Since += grace
-		b.turn(liar, segment)
-		b.turn(silent, segment)
+		b.take(liar, segment)
+		b.take(silent, segment)
 		b.fetchAndRelay()
 		if !slices.Equal(b.sent.to, []int{liar, silent}) {
 			t.Fatalf("form %d: it has first asked %v", form, b.sent.to)
 		}
-		b.turn(liar, madeUp(0).Append([]byte{TagSupply}, pool.Refs))
+		b.take(liar, madeUp(0).Append([]byte{TagSupply}, pool.Refs))
 		if b.pass(waitAgain / 2); !slices.Contains(b.sent.to, honest) {
 			t.Errorf("form %d: it has asked %v", form, b.sent.to)
 		}

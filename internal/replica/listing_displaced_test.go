@@ -26,7 +26,7 @@ func TestAStandInIsFoundOutThoughTheLaneHasRestartedAboveIt(t *testing.T) {
 		if b.listing.sealLane(); b.counts.LaneRestarts != 1 {
 			t.Fatal("the lane did not restart")
 		}
-		// Both blocks become final in one turn, and the second takes the new chain.
+		// Both blocks become final in one pass, and the second takes the new chain.
 		var blocks []*consensus.Block
 		for i, height := range []uint64{old + c.above, b.listing.own.writer.Height()} {
 			block := &consensus.Block{Height: uint64(i + 1), Cut: make([]consensus.Tip, b.Genesis.N())}

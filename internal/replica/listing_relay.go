@@ -284,7 +284,7 @@ func (ls *listing) listRelayed(run *pool.Run) progress {
 	if !ls.affordsRun(run, skip) {
 		return refused
 	}
-	// What is left of a run with a forgery is tried at every turn, and must not use up the ration.
+	// What is left of a run with a forgery is tried at every pass, and must not use up the ration.
 	if few && slices.ContainsFunc(run.Txs, func(tx *pool.Tx) bool { return !tx.Listed && !tx.Done && ls.mayRelay(tx, few) }) {
 		form = ls.refsWithin(&ls.forms.refs, run)
 	}

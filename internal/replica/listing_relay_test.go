@@ -82,13 +82,13 @@ func TestRelaysKeepTheirLanesOrder(t *testing.T) {
 		order, cancel := signedItem(t, b.Genesis, 2), signedItem(t, b.Genesis, 3)
 		first, second := b.sealed(1, pool.Stubs, pool.Draft(order)), b.sealed(1, pool.Bodies, pool.Draft(cancel))
 		if !skipped {
-			b.turn(1, first)
+			b.take(1, first)
 		}
-		b.turn(1, second)
+		b.take(1, second)
 		b.pass((relayTries - 2) * relayRetry)
-		b.turn(1, first)
+		b.take(1, first)
 		b.pass(2 * grace)
-		b.turn(1, pool.Draft(order).Append([]byte{TagSupply}, pool.Bodies))
+		b.take(1, pool.Draft(order).Append([]byte{TagSupply}, pool.Bodies))
 		if got := b.listed(); !slices.Equal(got, []protocol.Ref{order.Ref, cancel.Ref}) {
 			t.Errorf("%s: relayed %v", name, got)
 		}
@@ -103,7 +103,7 @@ func TestASecondListerDoesNotLetARelayPassOneThatAwaitsItsBody(t *testing.T) {
 		b.hear(lister, pool.Bodies, pool.Draft(cancel))
 	}
 	b.pass(2 * grace)
-	b.turn(1, pool.Draft(order).Append([]byte{TagSupply}, pool.Bodies))
+	b.take(1, pool.Draft(order).Append([]byte{TagSupply}, pool.Bodies))
 	if got := b.listed(); !slices.Equal(got, []protocol.Ref{order.Ref, cancel.Ref}) {
 		t.Errorf("relayed %v", got)
 	}
@@ -137,7 +137,7 @@ func TestWhatFPlusOneLanesListPassesAFloodInOrder(t *testing.T) {
 		b.hear(lister, pool.Bodies, pool.Draft(cancel))
 	}
 	b.pass(2 * grace)
-	b.turn(1, pool.Draft(order).Append([]byte{TagSupply}, pool.Bodies))
+	b.take(1, pool.Draft(order).Append([]byte{TagSupply}, pool.Bodies))
 	if got := b.listed(); !slices.Equal(got, []protocol.Ref{order.Ref, cancel.Ref}) {
 		t.Errorf("relayed %v", got)
 	}
@@ -151,7 +151,7 @@ func TestARefusedFrameThatOthersListWaitsItsTurn(t *testing.T) {
 	}
 	b.read(Frame{Items: []pool.Item{cancel}, Refused: []bool{true}, Checked: true})
 	b.pass(2 * grace)
-	b.turn(1, pool.Draft(order).Append([]byte{TagSupply}, pool.Bodies))
+	b.take(1, pool.Draft(order).Append([]byte{TagSupply}, pool.Bodies))
 	if got := b.listed(); !slices.Equal(got, []protocol.Ref{order.Ref, cancel.Ref}) {
 		t.Errorf("relayed %v", got)
 	}
@@ -190,7 +190,7 @@ func TestALiarThatListsARunFirstDoesNotDelayItsRelay(t *testing.T) {
 				t.Fatalf("%s and %v early, it keeps the honest lister from being asked", name, early)
 			}
 			b.pass(b.RoundTrip(honest))
-			if b.turn(honest, pool.Draft(b.frame).Append([]byte{TagSupply}, pool.Bodies)); !slices.Equal(b.listed(), []protocol.Ref{b.frame.Ref}) {
+			if b.take(honest, pool.Draft(b.frame).Append([]byte{TagSupply}, pool.Bodies)); !slices.Equal(b.listed(), []protocol.Ref{b.frame.Ref}) {
 				t.Fatalf("%s and %v early, it keeps the run from being relayed", name, early)
 			}
 		}
@@ -258,7 +258,7 @@ func TestAPeerThatOnlyHandsOnForgeriesIsNotChargedForThem(t *testing.T) {
 	for nth := range 18 {
 		b.hear(liar, pool.Stubs, pool.Draft(b.forgeries(nth, pool.MaxRun)...))
 		b.exchange.wants.owed[honest].Add(pool.MaxRun)
-		b.turn(honest, pool.Draft(b.forgeries(nth, pool.MaxRun)...).Append([]byte{TagSupply}, pool.Bodies))
+		b.take(honest, pool.Draft(b.forgeries(nth, pool.MaxRun)...).Append([]byte{TagSupply}, pool.Bodies))
 	}
 	if b.standing.Caught(honest) || !b.standing.Caught(liar) {
 		t.Errorf("caught: the honest peer %v, the liar %v", b.standing.Caught(honest), b.standing.Caught(liar))

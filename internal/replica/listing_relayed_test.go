@@ -21,7 +21,7 @@ func (b *bench) relayedUntil() protocol.Stamp {
 
 func TestRelayedUntilWaitsForWhatABlockTookOfOtherLanes(t *testing.T) {
 	for name, end := range map[string]func(*bench){
-		"the body comes":       func(b *bench) { b.turn(1, pool.Draft(b.frame).Append([]byte{TagSupply}, pool.Bodies)) },
+		"the body comes":       func(b *bench) { b.take(1, pool.Draft(b.frame).Append([]byte{TagSupply}, pool.Bodies)) },
 		"the body is withheld": func(b *bench) { b.pass(relayRetry) },
 	} {
 		b := newBench(t).ready()
@@ -82,7 +82,7 @@ func TestWhatFPlusOneLanesListKeepsItsOrderThoughASegmentIsLate(t *testing.T) {
 			}
 			b.hear(lister, pool.Bodies, pool.Draft(cancel))
 		}
-		b.turn(late, missing)
+		b.take(late, missing)
 		if got := b.listed(); !slices.Equal(got, []protocol.Ref{order.Ref, cancel.Ref}) {
 			t.Errorf("with lane %d late it relayed %v", late, got)
 		}

@@ -10,7 +10,7 @@ import (
 	"tidewater/internal/store/wal"
 )
 
-// Open rebuilds a replica from its log. Give Start to its first Turn.
+// Open rebuilds a replica from its log. Give Start to its first Pass.
 func Open(config Config) (*Replica, error) {
 	r := &Replica{common: newCommon(config)}
 	r.machine = consensus.New(consensus.Config{Genesis: r.Genesis, Self: r.Self, Key: r.seat.key, Standing: r.standing, Nonce: r.Nonce,

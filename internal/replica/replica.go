@@ -4,7 +4,7 @@
 //	client frames -> own lane --+
 //	peers' segments -> lanes ---+-> block -> order -> bodies -> seal -> vote -> archive
 //
-// Everything comes in through Turn, on one goroutine, and goes out through an
+// Everything comes in through Pass, on one goroutine, and goes out through an
 // Env. A node supplies goroutines and sockets as that Env; a simulator supplies
 // a seeded schedule.
 //
@@ -52,7 +52,7 @@ const (
 	Stages = 6 // how many there are
 )
 
-// Event is something for the replica to do on its own goroutine: see Turn.
+// Event is something for the replica to do on its own goroutine: see Pass.
 type Event func()
 
 // Env is the world around a replica. Its methods never block or call back, and
@@ -64,7 +64,7 @@ type Env interface {
 	// durable. Calls are made in the order in which they were asked for.
 	Synced(f func())
 	// Go runs work after all earlier work of its stage, and gives the Event that
-	// it returns, unless that is nil, to Turn.
+	// it returns, unless that is nil, to Pass.
 	Go(stage Stage, work func() Event)
 	// Fail stops the node: going on could give a wrong answer.
 	Fail(err error)
@@ -93,7 +93,7 @@ type Config struct {
 	// RoundTrip gives the least time in which a peer answers: see fetch.Config. It may be nil in tests.
 	RoundTrip func(peer int) time.Duration
 	// AwaitFrames, if set, is called by Decode for a segment that has outrun its frames. It may wait
-	// until Turn has taken those that the peer had by frontier, so that Turn need not look them up.
+	// until Pass has taken those that the peer had by frontier, so that Pass need not look them up.
 	AwaitFrames func(peer int, frontier protocol.Stamp)
 	// Nonce must differ at every start. Zero draws a random one.
 	Nonce uint64
@@ -113,10 +113,10 @@ type Config struct {
 	SharesKey bool
 }
 
-// Moment is when a turn happens.
+// Moment is when a pass happens.
 type Moment struct {
 	// Since counts from the start of the process. No client frame that arrived at
-	// or before Clock comes in a later turn.
+	// or before Clock comes in a later pass.
 	lane.Time
 	// Trail is how far a slow door holds Clock behind the true time.
 	Trail protocol.Stamp
@@ -146,11 +146,11 @@ type Replica struct {
 	halt       halt
 }
 
-// Turn takes in what has happened since the last one: the client frames in order
+// Pass takes in what has happened since the last one: the client frames in order
 // of arrival, then the other events.
-func (r *Replica) Turn(now Moment, arrivals []Arrival, events []Event) {
+func (r *Replica) Pass(now Moment, arrivals []Arrival, events []Event) {
 	r.now = now
-	r.exchange.beginTurn()
+	r.exchange.beginPass()
 	r.lanes.SetTime(now.Time)
 	if r.started {
 		r.succeed()

@@ -51,7 +51,7 @@ type Status struct {
 	Forked    []int
 }
 
-// Status returns a snapshot. Call it between turns.
+// Status returns a snapshot. Call it between passes.
 func (r *Replica) Status() Status {
 	s := Status{Behind: r.behind(), Result: r.execution.result(), Excuse: r.excuse(), Following: r.following(),
 		Consensus: r.machine.Status(), Lingering: r.execution.lastLingering(),

@@ -116,14 +116,14 @@ func (b *bench) deliver(from int, message []byte) bool {
 	return event != nil
 }
 
-// turn delivers a message, and lets all that follows from it happen.
-func (b *bench) turn(from int, message []byte) {
+// take delivers a message, and lets all that follows from it happen.
+func (b *bench) take(from int, message []byte) {
 	b.deliver(from, message)
 	b.settleDown()
 }
 
 func (b *bench) hear(author int, form pool.Form, runs ...*pool.Run) {
-	b.turn(author, b.sealed(author, form, runs...))
+	b.take(author, b.sealed(author, form, runs...))
 }
 
 func (b *bench) settleDown() {

@@ -65,11 +65,11 @@ func (c *checker) newest() (newest protocol.Head) {
 // last cause if that is short of to.
 func (c *checker) gather(ctx context.Context, first int, from, to uint64, ask func(operator int, from uint64) (uint64, error)) (uint64, error) {
 	cause := errors.New("no honest operator answers")
-	for turn, failed := first, 0; from < to && failed < 2*len(c.witnesses) && ctx.Err() == nil; turn++ {
+	for attempt, failed := first, 0; from < to && failed < 2*len(c.witnesses) && ctx.Err() == nil; attempt++ {
 		if failed == len(c.witnesses) {
 			time.Sleep(retryPause)
 		}
-		operator := c.witnesses[turn%len(c.witnesses)]
+		operator := c.witnesses[attempt%len(c.witnesses)]
 		reached, err := ask(operator, from)
 		if failed++; reached > from {
 			from, failed = reached, 0

@@ -11,12 +11,12 @@ import (
 )
 
 const (
-	// nap is the pause between turns. Sockets are only polled, so that no operator pays for waking a client.
+	// nap is the pause between passes. Sockets are only polled, so that no operator pays for waking a client.
 	nap = 400 * time.Microsecond
-	// readBytes is the most that one socket gives in one turn.
+	// readBytes is the most that one socket gives in one pass.
 	readBytes = 256 << 10
-	// timersPerTurn keeps a loop that is behind from leaving its sockets unread.
-	timersPerTurn = 4096
+	// timersPerPass keeps a loop that is behind from leaving its sockets unread.
+	timersPerPass = 4096
 	// maxCertificates bounds a loop's memory of verified certificates.
 	maxCertificates = 4096
 )
@@ -30,7 +30,7 @@ type loop struct {
 	timers  agenda.Agenda[func()]
 	clients map[*Client]bool
 	conns   map[int]*conn // by file descriptor
-	// undialled are the links that wait for their turn to dial.
+	// undialled are the links that wait to be dialled.
 	undialled []*operatorLink
 	// woken are the links for which the client that is being served has something to write.
 	woken  []*operatorLink
@@ -104,7 +104,7 @@ func (l *loop) run() {
 }
 
 func (l *loop) runTimers() {
-	for range timersPerTurn {
+	for range timersPerPass {
 		l.now = l.clock.Now()
 		do, due := l.timers.Take(l.now)
 		if !due {

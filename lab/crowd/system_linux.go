@@ -29,7 +29,7 @@ func (p *poller) remove(fd int) { _ = unix.EpollCtl(p.fd, unix.EPOLL_CTL_DEL, fd
 
 // poll does not wait.
 func (p *poller) poll(visit func(fd int)) {
-	count, _ := unix.EpollWait(p.fd, p.events[:], 0) // an interrupted call is made again in the next turn
+	count, _ := unix.EpollWait(p.fd, p.events[:], 0) // an interrupted call is made again in the next pass
 	for i := range count {
 		visit(int(p.events[i].Fd))
 	}

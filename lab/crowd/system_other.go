@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// poller asks about every socket in every turn, so it suits only a small crowd.
+// poller asks about every socket in every pass, so it suits only a small crowd.
 type poller struct{ sockets []unix.PollFd }
 
 func newPoller() (*poller, error) { return new(poller), nil }

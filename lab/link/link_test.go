@@ -125,7 +125,7 @@ func TestBytesAreNeverEarlyEitherWay(t *testing.T) {
 		if arrived-sent < 30*ms {
 			t.Fatalf("crossed in %v", arrived-sent)
 		}
-		dialled.Mark(new(Moment)) // waits for the pacer to finish its turn
+		dialled.Mark(new(Moment)) // waits for the pacer to finish its pass
 		if at, ok := handed.Get(); !ok || at > arrived || ends[0] == dialled && at < sent+30*ms {
 			t.Fatalf("sent at %v, handed over at %v, read at %v", sent, at, arrived)
 		}

@@ -114,7 +114,7 @@ const (
 type storm struct {
 	mu     sync.Mutex
 	bySite map[int][]*session
-	turn   int
+	picked int
 }
 
 // carrier picks a new session for a transaction, or nil if it is not theirs to carry.
@@ -128,8 +128,8 @@ func (s *storm) carrier(tx *traffic.Tx) *session {
 	if len(sessions) == 0 {
 		return nil
 	}
-	s.turn++
-	return sessions[s.turn%len(sessions)]
+	s.picked++
+	return sessions[s.picked%len(sessions)]
 }
 
 func (s *storm) join(member *session) {

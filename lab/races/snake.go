@@ -12,9 +12,9 @@ const (
 func snake(length int) (all []times) {
 	// Five transactions each block the next, since another fifth of the lanes dissents on each edge.
 	var ring [5]times
-	for turn := range ring {
+	for shift := range ring {
 		for lane := range n {
-			ring[turn][lane] = 6 * float64((min(lane/4, 4)+turn)%len(ring))
+			ring[shift][lane] = 6 * float64((min(lane/4, 4)+shift)%len(ring))
 		}
 	}
 	// The burst stands in for the first. Five lanes dissent between neighbours, and six between any others.

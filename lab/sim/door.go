@@ -78,7 +78,7 @@ func (p *process) check() {
 	p.door.Flush()
 }
 
-// take returns the time up to which the turn's arrivals are complete.
+// take returns the time up to which the pass's arrivals are complete.
 func (p *process) take() protocol.Stamp {
 	p.door.Pulse()
 	p.horizon = min(p.horizon, p.clock.Now()-1) // the clock may be set back at start-up

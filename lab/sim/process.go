@@ -18,7 +18,7 @@ type process struct {
 	*machine
 	born    time.Duration
 	genesis *protocol.Genesis // with the committees that this process knows
-	term    int               // as of its last turn
+	term    int               // as of its last pass
 	clock   *clock.Clock
 	log     *wal.Log
 	archive *archive.Archive
@@ -31,9 +31,9 @@ type process struct {
 	frozen       []func() // what fell due during a pause
 
 	events  []replica.Event
-	turnDue bool
-	// turnAsked is when the voter was last woken, and turnWait how long it took to run before that.
-	turnAsked, turnWait time.Duration
+	passDue bool
+	// passAsked is when the voter was last woken, and passWait how long it took to run before that.
+	passAsked, passWait time.Duration
 
 	unsynced []durable
 	syncing  bool
@@ -96,21 +96,21 @@ func (p *process) post(event replica.Event) {
 	if event == nil {
 		return
 	}
-	if p.events = append(p.events, event); !p.turnDue {
-		p.turnDue, p.turnAsked = true, p.now+p.upTo(p.Tick/10)
-		p.after(p.turnAsked-p.now, func() { p.work(voter, 0, p.turn) })
+	if p.events = append(p.events, event); !p.passDue {
+		p.passDue, p.passAsked = true, p.now+p.upTo(p.Tick/10)
+		p.after(p.passAsked-p.now, func() { p.work(voter, 0, p.pass) })
 	}
 }
 
-func (p *process) turn() {
+func (p *process) pass() {
 	p.noteCommittee()
 	horizon := p.take()
 	events, arrivals := p.events, p.intake.Arrivals
-	p.events, p.intake.Arrivals, p.turnDue = nil, nil, false
-	p.turnWait = p.now - p.turnAsked
+	p.events, p.intake.Arrivals, p.passDue = nil, nil, false
+	p.passWait = p.now - p.passAsked
 	before := p.replica.Counts()
-	p.replica.Turn(replica.Moment{Time: lane.Time{Since: p.since(), Clock: horizon}, Trail: p.clock.Now() - horizon, InStep: p.clock.InStep()}, arrivals, events)
-	p.spend(costOfTurn(arrivals, before, p.replica.Counts()))
+	p.replica.Pass(replica.Moment{Time: lane.Time{Since: p.since(), Clock: horizon}, Trail: p.clock.Now() - horizon, InStep: p.clock.InStep()}, arrivals, events)
+	p.spend(costOfPass(arrivals, before, p.replica.Counts()))
 	p.door.Flush()
 	if p.rejoining && !p.dead {
 		if status := p.replica.Status().Consensus; !status.Starting {

@@ -98,8 +98,8 @@ func (p *process) nextJob() {
 	})
 }
 
-// costOfTurn returns what the voter spent on some arrivals, and on getting from one count to the other.
-func costOfTurn(arrivals []replica.Arrival, before, after replica.Counts) time.Duration {
+// costOfPass returns what the voter spent on some arrivals, and on getting from one count to the other.
+func costOfPass(arrivals []replica.Arrival, before, after replica.Counts) time.Duration {
 	cost := costOfRun*time.Duration(after.Wanted-before.Wanted) + costOfRelay*time.Duration(after.Relayed-before.Relayed) +
 		costOfCheck*time.Duration(after.Checked-before.Checked)
 	for i := range arrivals {

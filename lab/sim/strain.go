@@ -17,9 +17,9 @@ type strained struct {
 // Strain implements desk.Worker.
 func (s *strained) Strain() admit.Strain {
 	const passes = 3 // a transaction waits for the voter with its segment, its prepare and its commit
-	wait := s.turnWait
-	if s.turnDue {
-		wait = max(wait, s.now-s.turnAsked)
+	wait := s.passWait
+	if s.passDue {
+		wait = max(wait, s.now-s.passAsked)
 	}
 	busy := float64(s.processor.used-s.used) / float64(max(s.now-s.at, 1))
 	s.used, s.at = s.processor.used, s.now

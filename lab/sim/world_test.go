@@ -106,9 +106,9 @@ func (w *world) equivocate(liars []int) {
 // tease has some operators keep their lanes from all but the leader for 300 ms in every period, in turn.
 func (w *world) tease(liars []int, period time.Duration) {
 	w.network.loses = func(from, to int, message []byte) bool {
-		turn := slices.Index(liars, from)
-		phase := (w.now + time.Duration(turn)*period/time.Duration(len(liars))) % period
-		return turn >= 0 && message[0] == replica.TagSegment && to != w.genesis.Leaders[0] && phase < 300*ms
+		shift := slices.Index(liars, from)
+		phase := (w.now + time.Duration(shift)*period/time.Duration(len(liars))) % period
+		return shift >= 0 && message[0] == replica.TagSegment && to != w.genesis.Leaders[0] && phase < 300*ms
 	}
 }
 

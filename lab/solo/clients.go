@@ -10,8 +10,8 @@ import (
 	"tidewater/protocol"
 )
 
-// askingTurn is how long a client stays with one operator for its receipts.
-const askingTurn = 250 * time.Millisecond
+// askingStint is how long a client stays with one operator for its receipts.
+const askingStint = 250 * time.Millisecond
 
 // Clients fits a generator to a solo run. sessions is how many it has at each site for merged traffic.
 func Clients(s *scene.Scene, sessions int, tap *standin.Tap) *load.Solo {
@@ -30,7 +30,7 @@ func Clients(s *scene.Scene, sessions int, tap *standin.Tap) *load.Solo {
 		// Clients take turns, so that operator 0 serves one in n of them at any moment, and gives one receipt
 		// in n however much the busiest sends.
 		Asks: func(first *traffic.Tx) bool {
-			return (first.Site+connection(first)+int(first.Due/askingTurn))%w.Operators == 0
+			return (first.Site+connection(first)+int(first.Due/askingStint))%w.Operators == 0
 		},
 		Tap: func(txs []*traffic.Tx) {
 			last := txs[len(txs)-1]

@@ -53,12 +53,12 @@ func (r *record) readFeeds(ctx context.Context, from, to uint64) (*feed, error) 
 	r.verdict.note("feed: positions %d to %d, each from %d of %d honest operators; 1 signature in %d checked", from, to, copies, len(honest), stride)
 	locks := make([]sync.Mutex, len(f.entries)/chunk+1)
 	var group sync.WaitGroup
-	for turn, operator := range honest {
+	for shift, operator := range honest {
 		group.Go(func() {
 			for c := range locks {
 				next := from + uint64(c)*chunk
 				end := min(to, next+chunk)
-				if next >= end || (c+turn)%len(honest) >= copies {
+				if next >= end || (c+shift)%len(honest) >= copies {
 					continue
 				}
 				var err error
@@ -105,13 +105,13 @@ func (r *record) lookUpReceipts(ctx context.Context, seed uint64) {
 	receipted, honest := slices.Clone(r.receipted), r.honestOperators()
 	const callers = 4
 	var group sync.WaitGroup
-	for turn, operator := range honest {
+	for shift, operator := range honest {
 		var failed atomic.Bool
 		for caller := range callers {
 			d := dice(seed, uint64(1000+operator*callers+caller))
 			group.Go(func() {
 				for i := caller; i < len(receipted) && !failed.Load(); i += callers {
-					if i%len(honest) != turn && d.IntN(len(receipted)) >= lookupBudget {
+					if i%len(honest) != shift && d.IntN(len(receipted)) >= lookupBudget {
 						continue
 					}
 					tx, w := receipted[i], way(d.IntN(int(ways)))

@@ -73,8 +73,8 @@ func (r *record) readReports(ctx context.Context, f *feed, from, to uint64) (*st
 	}
 	honest := r.honestOperators()
 	var failures []error
-	for turn := 0; reader.next <= to; turn++ {
-		operator, began := honest[turn%len(honest)], reader.next
+	for attempt := 0; reader.next <= to; attempt++ {
+		operator, began := honest[attempt%len(honest)], reader.next
 		err := reader.read(ctx, operator, to)
 		if failures = append(failures, fmt.Errorf("operator %d: %w", operator, err)); reader.next > began {
 			failures = nil

@@ -67,15 +67,15 @@ func TestTheSameLeadersFailingAgainAndAgainRaiseNoPatience(t *testing.T) {
 	for _, liar := range w.nodes[:2] {
 		liar.cheat = slowBy(time.Hour)
 	}
-	for turn := range uint64(12) {
+	for stint := range uint64(12) {
 		// However they come by the seat.
 		for view := w.nodes[2].machine.view.number; w.leader().cheat == nil; w.run(10 * ms) {
 			for _, node := range w.nodes {
-				node.machine.signTimeout(view - view%9 + 9 + turn%2*min(view%9, 1))
+				node.machine.signTimeout(view - view%9 + 9 + stint%2*min(view%9, 1))
 			}
 		}
 		if kept := w.runUntilReplaced(); kept > time.Second {
-			t.Fatalf("in turn %d a liar kept its seat for %v", turn, kept)
+			t.Fatalf("in stint %d a liar kept its seat for %v", stint, kept)
 		}
 	}
 }

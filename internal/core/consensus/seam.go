@@ -126,7 +126,7 @@ func (m *Machine) Succeed(now time.Duration, committee *protocol.Genesis, key *p
 	m.chain.setTick(m.tick)
 	m.adoptFinal(committee.Seam())
 	m.adoptHigh(&Prepared{Name: start})
-	m.standing.RestoreTurns()
+	m.standing.RestoreStints()
 	m.pace.due, m.changed = 0, true
 	m.advance()
 	m.ask()

@@ -21,7 +21,7 @@ const (
 	longPatience = 250 * time.Millisecond
 	// needLasts is how long a need stands unless it is stated again.
 	needLasts = time.Second
-	// blockFirst is how many turns a lane's gap yields to what a block needs.
+	// blockFirst is how many attempts a lane's gap yields to what a block needs.
 	blockFirst = 4
 )
 
@@ -122,7 +122,7 @@ func (l *Lanes) Requests() (requests []Request) {
 		if l.due(&c.fetch, want) {
 			peers, ahead := l.holders(want, &c.fetch), want
 			// Heights do not tell branches apart, and those of other branches can fill an answer.
-			if f := &c.fetch; want.Blocking && f.missing != (protocol.Hash{}) && (c.forked() || l.turn(want, f)%2 == 1) {
+			if f := &c.fetch; want.Blocking && f.missing != (protocol.Hash{}) && (c.forked() || l.attempt(want, f)%2 == 1) {
 				want.From, want.To, want.Tip = f.base+1, f.needed, f.missing
 			}
 			for _, peer := range peers {
@@ -176,9 +176,9 @@ func (l *Lanes) due(f *fetch, want Request) bool {
 	return true
 }
 
-// turn counts the requests before this one that did not help. A lane that grows on another
+// attempt counts the requests before this one that did not help. A lane that grows on another
 // branch makes each seem to, so a block's wait counts too.
-func (l *Lanes) turn(want Request, f *fetch) int {
+func (l *Lanes) attempt(want Request, f *fetch) int {
 	if !want.Blocking {
 		return f.tries - 1
 	}
@@ -192,13 +192,13 @@ func (l *Lanes) holders(want Request, f *fetch) []int {
 		return peer != want.Lane && l.ackOf(peer, want.Lane) < want.From
 	})
 	var picked []int
-	turn := l.turn(want, f)
+	attempt := l.attempt(want, f)
 	for i := range min(2, len(peers)) {
-		picked = append(picked, peers[(2*turn+i)%len(peers)])
+		picked = append(picked, peers[(2*attempt+i)%len(peers)])
 	}
 	if want.Blocking {
 		// A block's voters all hold it, whatever their acks say.
-		holder := (f.holder + turn) % len(l.chains)
+		holder := (f.holder + attempt) % len(l.chains)
 		if holder != l.self && !slices.Contains(picked, holder) {
 			picked = append(picked, holder)
 		}

@@ -57,10 +57,10 @@ type Config struct {
 	// Trace, if set, is told of each cycle that the rule breaks. It may only read.
 	Trace func(*order.Order, order.Cycle)
 
-	// Tests shrink MaxLonely, patience and turn through these, and with plain
+	// Tests shrink MaxLonely, patience and quantum through these, and with plain
 	// take none of the shortcuts in reading.
 	plain     bool
-	turn      int
+	quantum   int
 	maxLonely int
 	patience  uint64
 }

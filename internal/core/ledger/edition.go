@@ -6,19 +6,19 @@ import (
 	"tidewater/protocol"
 )
 
-// turn is the most of one lane's reports that the first edition reads in a row.
-const turn = 256
+// quantum is the most of one lane's reports that the first edition reads in a row.
+const quantum = 256
 
 // readFirstEdition replays a block of the first release, which had no bars and skipped new references
-// at a cap. It reports the entries one by one, since who meets the cap depends on the turns.
+// at a cap. It reports the entries one by one, since who meets the cap depends on the quanta.
 func (o *Orderer) readFirstEdition(segments [][]*lane.Segment, out *Ordered) {
 	if !o.config.plain && !o.mayReachCap(segments) {
 		o.read(segments, out)
 		return
 	}
-	o.takeTurns(segments, func(lane int, c *cursor) {
+	o.interleave(segments, func(lane int, c *cursor) {
 		entries := c.segments[0].Entries
-		for left := o.config.turn; left > 0 && c.entry < len(entries); {
+		for left := o.config.quantum; left > 0 && c.entry < len(entries); {
 			entry := entries[c.entry]
 			if c.tx == len(entry.Run.Txs) {
 				c.entry, c.tx = c.entry+1, 0

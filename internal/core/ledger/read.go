@@ -43,15 +43,15 @@ func (c *cursor) stamp() protocol.Stamp {
 
 // read reports a block's entries.
 func (o *Orderer) read(segments [][]*lane.Segment, out *Ordered) {
-	o.takeTurns(segments, func(lane int, c *cursor) {
+	o.interleave(segments, func(lane int, c *cursor) {
 		c.entry += o.readBatch(lane, c.segments[0].Entries[c.entry:], out)
 	})
 }
 
-// takeTurns lets the lane whose next stamp is lowest read on, until all are read. Lanes at one site
-// then meet the same runs while those are in the cache. A turn stops at the end of a segment, so
+// interleave lets the lane whose next stamp is lowest read on, until all are read. Lanes at one site
+// then meet the same runs while those are in the cache. A quantum stops at the end of a segment, so
 // that the lane's frontier is the same for the whole of it.
-func (o *Orderer) takeTurns(segments [][]*lane.Segment, take func(lane int, c *cursor)) {
+func (o *Orderer) interleave(segments [][]*lane.Segment, take func(lane int, c *cursor)) {
 	cursors, stamps := make([]cursor, len(segments)), slices.Repeat([]protocol.Stamp{finished}, len(o.frontiers))
 	for i := range cursors {
 		cursors[i].segments = segments[i]

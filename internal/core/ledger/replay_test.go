@@ -148,7 +148,7 @@ func TestField19PruningChangesNothing(t *testing.T) {
 	for seed := range uint64(70) {
 		config := testConfig(t, 5+4*int(seed%2), 3*second)
 		config.maxLonely, config.patience = 4+int(seed), 20+5*seed
-		if config.turn = 1 + int(seed%7); seed%3 == 0 {
+		if config.quantum = 1 + int(seed%7); seed%3 == 0 {
 			config.maxLonely *= 10
 		}
 		s := newScript(config, seed)
@@ -226,7 +226,7 @@ func TestNotesOnRunsChangeNothing(t *testing.T) {
 	noted := map[bool]int{} // by whether the note says done
 	for seed := range uint64(35) {
 		config := testConfig(t, 5+4*int(seed%3), 3*second)
-		config.maxLonely, config.patience, config.turn = 10<<(seed%5), 100, 1+int(seed%7)
+		config.maxLonely, config.patience, config.quantum = 10<<(seed%5), 100, 1+int(seed%7)
 		s := newScript(config, seed)
 		s.stubsFrom = stubsFrom(seed, 20)
 		s.riot(start, 200)

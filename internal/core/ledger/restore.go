@@ -32,7 +32,7 @@ func Restore(config Config, c *Checkpoint, window Window, resolve Resolver) (*Or
 	}
 	config.maxLonely = cmp.Or(config.maxLonely, MaxLonely(config.Genesis))
 	config.patience = cmp.Or(config.patience, patience)
-	config.turn = cmp.Or(config.turn, turn)
+	config.quantum = cmp.Or(config.quantum, quantum)
 	o := &Orderer{config: config, ordered: newTable(), chain: checkpointChain{c.Block.Hash()}}
 	s := &Sealer{ids: newTable(), chain: checkpointChain{c.Block.Hash()}}
 	// Rewind removes names by their count, and must keep all of these.

@@ -150,11 +150,11 @@ func TestField09LonelyReferencesAreCapped(t *testing.T) {
 }
 
 func TestLargeBlockDoesNotReachTheLonelyCap(t *testing.T) {
-	s, n := setUp(t, func(c *Config) { c.maxLonely = 2 * turn })
-	for i := range protocol.Stamp(5 * turn) {
+	s, n := setUp(t, func(c *Config) { c.maxLonely = 2 * quantum })
+	for i := range protocol.Stamp(5 * quantum) {
 		s.list(s.newTx(start+second), start+1+i*7)
 	}
-	if ordered, _ := n.final(s.cut(start + second)); len(ordered.Skipped) > 0 || len(n.feed) != 5*turn {
+	if ordered, _ := n.final(s.cut(start + second)); len(ordered.Skipped) > 0 || len(n.feed) != 5*quantum {
 		t.Errorf("%d skipped and %d ordered", len(ordered.Skipped), len(n.feed))
 	}
 }

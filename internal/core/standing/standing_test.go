@@ -78,7 +78,7 @@ func TestTheLeastOffendersAreLetOffAsTheWatermarkNeedsThem(t *testing.T) {
 	}
 }
 
-func TestADeposedLeaderLosesItsTurnsAndNothingElse(t *testing.T) {
+func TestADeposedLeaderLosesItsStintsAndNothingElse(t *testing.T) {
 	table := New(5)
 	table.Charge(0, Deposed)
 	table.Charge(1, Stalled)

@@ -16,7 +16,7 @@ func StateLength(w http.ResponseWriter, r *http.Request, write func(io.Writer) e
 	}
 	trial := counter{pause: r.Context().Err}
 	if own, guarded := w.(*place); guarded {
-		trial.pause = own.nextTurn
+		trial.pause = own.nextPermit
 	}
 	if err := write(&trial); err != nil {
 		return err

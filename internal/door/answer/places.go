@@ -20,8 +20,8 @@ type Places struct {
 	Limit int
 	// What names the answers, in the plural.
 	What string
-	// Turn, unless nil, waits for leave to work, which an answer holds whenever it is not waiting for its reader.
-	Turn func(ctx context.Context, address uint32) (end func(), _ error)
+	// Permit, unless nil, waits for leave to work, which an answer holds whenever it is not waiting for its reader.
+	Permit func(ctx context.Context, address uint32) (end func(), _ error)
 
 	mu    sync.Mutex
 	taken []*place
@@ -30,11 +30,11 @@ type Places struct {
 // place is the writer of one answer.
 type place struct {
 	http.ResponseWriter
-	places  *Places
-	address uint32
-	ctx     context.Context //nolint:containedctx // Write has no other way to get it.
-	oust    context.CancelFunc
-	endTurn func()
+	places    *Places
+	address   uint32
+	ctx       context.Context //nolint:containedctx // Write has no other way to get it.
+	oust      context.CancelFunc
+	endPermit func()
 
 	// These are under the lock.
 	waited  time.Duration
@@ -90,9 +90,9 @@ func (p *place) slow() bool {
 }
 
 func (p *place) rest() {
-	if p.endTurn != nil {
-		p.endTurn()
-		p.endTurn = nil
+	if p.endPermit != nil {
+		p.endPermit()
+		p.endPermit = nil
 	}
 }
 
@@ -111,16 +111,16 @@ func (p *place) Write(b []byte) (n int, err error) {
 	p.waited, p.writing = p.waited+time.Since(p.writing), time.Time{}
 	p.places.mu.Unlock()
 	if err == nil {
-		err = p.nextTurn()
+		err = p.nextPermit()
 	}
 	return n, err
 }
 
-// nextTurn lets other answers work, and waits for leave to go on.
-func (p *place) nextTurn() (err error) {
+// nextPermit lets other answers work, and waits for leave to go on.
+func (p *place) nextPermit() (err error) {
 	p.rest()
-	if err = p.ctx.Err(); err == nil && p.places.Turn != nil {
-		p.endTurn, err = p.places.Turn(p.ctx, p.address)
+	if err = p.ctx.Err(); err == nil && p.places.Permit != nil {
+		p.endPermit, err = p.places.Permit(p.ctx, p.address)
 	}
 	return err
 }

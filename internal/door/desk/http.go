@@ -120,11 +120,11 @@ func (d *Desk) findInPath(r *http.Request) (*protocol.Proven, error) {
 		return nil, protocol.Errorf(protocol.CodeMalformed, "%v", err)
 	}
 	before := d.state()
-	turn, err := d.readers.await(r.Context(), seam.AddressOf(r))
+	permit, err := d.readers.await(r.Context(), seam.AddressOf(r))
 	if err != nil {
 		return nil, err
 	}
-	defer turn.end()
+	defer permit.end()
 	found, err := d.find(id, NoPosition)
 	if err != nil {
 		return nil, d.readFailure(before, err)

@@ -78,8 +78,8 @@ const (
 	pageBytes = 256 << 10
 	// receiptsPerFrame keeps a frame of scattered receipts under MaxServerFrame.
 	receiptsPerFrame = 1024
-	// lookupsPerTurn keeps one stream's old receipts, which may be on disk, from holding up others'.
-	lookupsPerTurn = 64
+	// lookupsPerPermit keeps one stream's old receipts, which may be on disk, from holding up others'.
+	lookupsPerPermit = 64
 	// lockedSteps is how many watches are handled between chances for a batch to take the lock.
 	lockedSteps = 512
 	// archiveReaders is how many lookups of old receipts run at once, and how many reads

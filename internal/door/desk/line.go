@@ -11,12 +11,12 @@ import (
 
 // Line is the desk's session with one door.
 type Line struct {
-	desk  *Desk
-	door  seam.Door
-	judge judge      // belongs to Hand
-	http  Source     // of all its HTTP submissions
-	queue queue      // under the merge's lock
-	turn  sync.Mutex // see flushInTurn
+	desk     *Desk
+	door     seam.Door
+	judge    judge      // belongs to Hand
+	http     Source     // of all its HTTP submissions
+	queue    queue      // under the merge's lock
+	flushing sync.Mutex // see flushInTurn
 
 	offset offset       // belongs to Hand
 	delay  atomic.Int64 // half of the last round trip

@@ -54,12 +54,12 @@ func (c *Client) promptDue() bool {
 	return len(c.prompt) > 0 && c.prompt[0].id.Expiry() < c.line.desk.decided
 }
 
-// takeLookups returns one turn's. It needs the desk's lock.
+// takeLookups returns one permit's. It needs the desk's lock.
 func (c *Client) takeLookups() (lookups []lookup) {
-	for len(lookups) < lookupsPerTurn && c.promptDue() {
+	for len(lookups) < lookupsPerPermit && c.promptDue() {
 		lookups = append(lookups, heap.Pop(&c.prompt).(lookup))
 	}
-	return append(lookups, cut(&c.lookups, lookupsPerTurn-len(lookups))...)
+	return append(lookups, cut(&c.lookups, lookupsPerPermit-len(lookups))...)
 }
 
 // decidedBy returns the expiry below which an ID with no position is no longer on its way to one, unless it lingers.

@@ -24,7 +24,7 @@ func paired[T any](stopwatch func() time.Duration, read func() T) (time.Duration
 	return now, value
 }
 
-// A gap of stall between two turns is the core's own, since the longest tick has them closer together. Its doors
+// A gap of stall between two passes is the core's own, since the longest tick has them closer together. Its doors
 // are not to blame, so the lane then passes none for catchUp, in which their links are read.
 const stall, catchUp = seam.MaxHold * 3 / 4, seam.MaxHold / 2
 
@@ -59,7 +59,7 @@ type queue struct {
 	window window
 }
 
-// entry is a frame that waits for its turn.
+// entry is a frame that waits to be merged.
 type entry struct {
 	read  time.Duration
 	stamp protocol.Stamp // by which it was judged

@@ -46,8 +46,8 @@ func (l *Line) awaitRoom() {
 // room before they read, and together they would send more than a link holds.
 func (o *outgoing) flushInTurn() {
 	if o.line.door.Backlog() > 0 {
-		o.line.turn.Lock()
-		defer o.line.turn.Unlock()
+		o.line.flushing.Lock()
+		defer o.line.flushing.Unlock()
 		o.line.awaitRoom()
 	}
 	o.flush()
@@ -66,7 +66,7 @@ func cut[T any](list *[]T, count int) []T {
 // sendOld sends receipts that may have to be read from the disk.
 func (c *Client) sendOld(out *outgoing, positions []uint64, lookups []lookup) {
 	d := c.line.desk
-	turn, err := d.readers.await(d.life, c.address)
+	permit, err := d.readers.await(d.life, c.address)
 	if err != nil {
 		return // the desk has stopped
 	}
@@ -97,7 +97,7 @@ func (c *Client) sendOld(out *outgoing, positions []uint64, lookups []lookup) {
 			refusals = append(refusals, protocol.Refusal{ID: l.id, Code: code})
 		}
 	}
-	turn.end()
+	permit.end()
 	out.refuse(c, refusals)
 
 	d.mu.Lock()

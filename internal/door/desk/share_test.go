@@ -17,20 +17,20 @@ import (
 
 func TestAddressesTakeTurnsHoweverManyCallersEachHas(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		turns := newTurns(1, new(crowding))
-		first, _ := turns.await(t.Context(), 1)
+		permits := newPermits(1, new(crowding))
+		first, _ := permits.await(t.Context(), 1)
 		var order []uint32
 		for _, address := range []uint32{1, 1, 1, 1, 2, 3, 2} {
 			go func() {
-				turn, _ := turns.await(t.Context(), address)
+				permit, _ := permits.await(t.Context(), address)
 				order = append(order, address)
-				turn.end()
+				permit.end()
 			}()
 			synctest.Wait()
 		}
 		first.end()
 		if synctest.Wait(); !slices.Equal(order, []uint32{1, 2, 3, 1, 2, 1, 1}) {
-			t.Errorf("the turns went to %v", order)
+			t.Errorf("the permits went to %v", order)
 		}
 	})
 }
@@ -49,13 +49,13 @@ func TestReadingRestsOnlyWhileTradersAreShortOfProcessors(t *testing.T) {
 				crowd.trading.Store(c.trading)
 				crowd.observe((look+1)*(admit.Interval+c.late), c.busy, c.shedding)
 			}
-			turns := newSpareTurns(1, crowd)
-			turns.rest = 3
+			permits := newSparePermits(1, crowd)
+			permits.rest = 3
 			began := time.Now()
 			for range 2 {
-				turn, _ := turns.await(t.Context(), 1)
+				permit, _ := permits.await(t.Context(), 1)
 				time.Sleep(time.Millisecond)
-				turn.end()
+				permit.end()
 			}
 			if took := time.Since(began); took != c.want*time.Millisecond {
 				t.Errorf("%+v: two reads of 1 ms took %v", c, took)
@@ -86,7 +86,7 @@ func (r *reader) Write(b []byte) (int, error) {
 
 func TestSlowReadersCannotBlockAnExport(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		exports := (&answer.Places{Limit: maxExports, Turn: newTurns(archiveReplays, new(crowding)).hold}).Guard(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		exports := (&answer.Places{Limit: maxExports, Permit: newPermits(archiveReplays, new(crowding)).hold}).Guard(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 			for range 3 {
 				if _, err := w.Write([]byte{1}); err != nil {
 					return

@@ -61,7 +61,7 @@ func innermost(conn net.Conn) net.Conn {
 }
 
 func (s *Server) shakeHands(present context.Context, t *transport, callers *handover) {
-	h := &handshake{turns: s.turns, line: s.turns.lineOf(t.address), present: present, deadline: time.Now().Add(s.patience.handshake)}
+	h := &handshake{permits: s.permits, line: s.permits.lineOf(t.address), present: present, deadline: time.Now().Add(s.patience.handshake)}
 	t.caller.handshake = h
 	conn := tls.Server(t, s.config.TLS)
 	err := conn.Handshake()
@@ -75,40 +75,40 @@ func (s *Server) shakeHands(present context.Context, t *transport, callers *hand
 	}
 }
 
-// turns bounds the handshakes that compute at once. One that waits for its client
-// holds no turn. Each address queues in one of many lines first, so a flood from one
+// permits bounds the handshakes that compute at once. One that waits for its client
+// holds no permit. Each address queues in one of many lines first, so a flood from one
 // address is only a few places ahead of the others.
-type turns struct {
+type permits struct {
 	all   chan struct{}
 	lines [256]chan struct{}
 	seed  maphash.Seed
 }
 
-func newTurns(n int) *turns {
-	t := &turns{all: make(chan struct{}, n), seed: maphash.MakeSeed()}
+func newPermits(n int) *permits {
+	t := &permits{all: make(chan struct{}, n), seed: maphash.MakeSeed()}
 	for i := range t.lines {
 		t.lines[i] = make(chan struct{}, n)
 	}
 	return t
 }
 
-func (t *turns) lineOf(address netip.Addr) chan struct{} {
+func (t *permits) lineOf(address netip.Addr) chan struct{} {
 	return t.lines[maphash.Comparable(t.seed, budget.Source(address))%uint64(len(t.lines))]
 }
 
 // handshake is a TLS handshake under way. It belongs to one goroutine.
 type handshake struct {
-	turns    *turns
-	line     chan struct{}
-	present  context.Context // ends when the connection is closed
-	deadline time.Time
-	bytes    int
-	hasTurn  bool
+	permits   *permits
+	line      chan struct{}
+	present   context.Context // ends when the connection is closed
+	deadline  time.Time
+	bytes     int
+	hasPermit bool
 }
 
 var errLongHandshake = errors.New("the TLS handshake is too long")
 
-// read waits for the client, and then for a turn.
+// read waits for the client, and then for a permit.
 func (h *handshake) read(socket net.Conn, p []byte) (int, error) {
 	h.yield()
 	_ = socket.SetDeadline(h.deadline) // the read reports a closed socket
@@ -125,17 +125,17 @@ func (h *handshake) read(socket net.Conn, p []byte) (int, error) {
 	case <-h.present.Done():
 		return 0, net.ErrClosed
 	}
-	h.turns.all <- struct{}{}
-	h.hasTurn = true
+	h.permits.all <- struct{}{}
+	h.hasPermit = true
 	// Our own delay is not the client's fault. Counting it would waste half-done work just when time is short.
 	h.deadline = h.deadline.Add(time.Since(queued))
 	return n, socket.SetDeadline(h.deadline)
 }
 
 func (h *handshake) yield() {
-	if h.hasTurn {
-		h.hasTurn = false
-		<-h.turns.all
+	if h.hasPermit {
+		h.hasPermit = false
+		<-h.permits.all
 		<-h.line
 	}
 }

@@ -6,7 +6,7 @@ import (
 )
 
 // blockingWire is the wire for any net.Conn, on any system. It reads on a goroutine
-// of its own, which becomes the loop for each turn.
+// of its own, which becomes the loop for each read.
 type blockingWire struct {
 	conn   *Conn
 	socket net.Conn
@@ -53,7 +53,7 @@ func (w *blockingWire) read() {
 			return
 		}
 		c.loop.mu.Lock()
-		c.turn(room[:n], n == min(len(room), quantum), err)
+		c.handleRead(room[:n], n == min(len(room), quantum), err)
 		quantum = c.quantum
 		c.loop.mu.Unlock()
 		if err != nil {

@@ -38,12 +38,12 @@ const (
 
 // Sizes of the work done at a time.
 const (
-	// A stream's quantum is the most that is read from it in its turn. It follows
-	// the time that its turns take, since some bytes cost far more than others.
+	// A stream's quantum is the most that is read from it at once. It follows
+	// the time that its reads take, since some bytes cost far more than others.
 	leastQuantum = 1 << 10
 	firstQuantum = 16 << 10
 	maxQuantum   = 64 << 10
-	longTurn     = 200 * time.Microsecond
+	longRead     = 200 * time.Microsecond
 	// passBytes is shared by the streams that are ready together, down to leastShare each.
 	// As much again is spare, and a stream may take one of spareParts of what is left of that.
 	passBytes  = 256 << 10

@@ -92,7 +92,7 @@ func TestHandshakesTakeTurnsAndStreamsDoNotWaitForThem(t *testing.T) {
 	var computing, most atomic.Int32
 	var gate sync.RWMutex
 	f := serve(t, kind{secure: true}, Config{}, func(f *fixture) {
-		f.turns = newTurns(2)
+		f.permits = newPermits(2)
 		f.config.TLS.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
 			most.Store(max(most.Load(), computing.Add(1)))
 			defer computing.Add(-1)
@@ -101,7 +101,7 @@ func TestHandshakesTakeTurnsAndStreamsDoNotWaitForThem(t *testing.T) {
 			return nil, nil
 		}
 	})
-	// Those that wait for their clients hold no turn.
+	// Those that wait for their clients hold no permit.
 	for range 10 {
 		must(f.connect(1).Write([]byte{22, 3, 1}))
 	}
@@ -111,7 +111,7 @@ func TestHandshakesTakeTurnsAndStreamsDoNotWaitForThem(t *testing.T) {
 	for range 20 {
 		wg.Go(func() { f.checkHealth(f.web(1)) })
 	}
-	eventually(t, "the turns are taken", func() bool { return computing.Load() >= 2 && f.Stats().Callers == 30 })
+	eventually(t, "the permits are taken", func() bool { return computing.Load() >= 2 && f.Stats().Callers == 30 })
 	for range 100 {
 		checkEcho(t, stream)
 	}

@@ -45,7 +45,7 @@ type share struct {
 	wires []*polledWire // by descriptor, under the loop's lock
 }
 
-// pass is one turn for each ready socket. An event's Pad is the number of its loop.
+// pass is one read for each ready socket. An event's Pad is the number of its loop.
 type pass struct {
 	events []unix.EpollEvent
 	spare  atomic.Int64 // bytes, for the streams that need more than their share
@@ -191,11 +191,11 @@ func (s *share) handle(event unix.EpollEvent, in *pass) {
 	switch {
 	case errno == unix.EAGAIN:
 	case errno != 0:
-		c.turn(nil, false, os.NewSyscallError("read", errno))
+		c.handleRead(nil, false, os.NewSyscallError("read", errno))
 	case n == 0:
-		c.turn(nil, false, io.EOF)
+		c.handleRead(nil, false, io.EOF)
 	default:
-		c.turn(room[:n], n == len(room), nil)
+		c.handleRead(room[:n], n == len(room), nil)
 	}
 }
 

@@ -37,7 +37,7 @@ func TestAFloodIsReadInTurnWithTheOthers(t *testing.T) {
 	f, flood, before := serveFlood(t)
 	flooder, flooding := f.raw(1)
 	victim, waiting := f.raw(1)
-	// The loop is held until both have bytes waiting. The flood then has two turns, the second twice as long.
+	// The loop is held until both have bytes waiting. The flood then has two reads, the second twice as long.
 	f.loops[0].mu.Lock()
 	go func() { _, _ = flooder.Write(bytes.Repeat(flood, 20_000)) }()
 	eventually(t, "the flood is in the kernel", func() bool { return unread(flooding) > 3*firstQuantum+1000 })
@@ -81,11 +81,11 @@ func TestALongPassIsSpreadOverTheLoops(t *testing.T) {
 	})
 }
 
-func TestCostlyBytesShortenAStreamsTurn(t *testing.T) {
+func TestCostlyBytesShortenAStreamsQuantum(t *testing.T) {
 	quanta := make(chan int, 1000)
 	f := serve(t, kind{}, Config{}, func(f *fixture) {
 		f.onMessage = func(p *peer, _ []byte, _ time.Time) {
-			time.Sleep(longTurn)
+			time.Sleep(longRead)
 			quanta <- p.quantum
 		}
 	})
@@ -140,7 +140,7 @@ func TestAnIdleStreamHasNoGoroutineAndRareKeepAlives(t *testing.T) {
 	}
 }
 
-// A caller is not read while it waits for a handshake's turn or for a receipt, and nobody is charged for what the kernel holds.
+// A caller is not read while it waits for a handshake's permit or for a receipt, and nobody is charged for what the kernel holds.
 func TestOnlyAStreamGetsAWideWindow(t *testing.T) {
 	room := func(conn net.Conn) (bytes int) {
 		_ = must(conn.(*net.TCPConn).SyscallConn()).Control(func(fd uintptr) {

@@ -15,7 +15,7 @@ import (
 type loop struct {
 	index   int
 	leaving sync.Mutex
-	// reading is when the turn in hand began, since the epoch, or zero between turns.
+	// reading is when the read in hand began, since the epoch, or zero between reads.
 	reading atomic.Int64
 
 	mu      sync.Mutex
@@ -26,11 +26,11 @@ type loop struct {
 
 func newLoop(index int) *loop { return &loop{index: index, plain: make([]byte, 16<<10)} }
 
-// begin must come before the clock is read for a turn's messages. See Horizon.
+// begin must come before the clock is read to stamp messages. See Horizon.
 func (l *loop) begin() { l.reading.Store(int64(time.Since(epoch))) }
 
-// turn handles one read from the wire, which the loop has just made. filled says that it took all the room that it had.
-func (c *Conn) turn(data []byte, filled bool, err error) {
+// handleRead takes one read from the wire, which the loop has just made. filled says that it took all the room that it had.
+func (c *Conn) handleRead(data []byte, filled bool, err error) {
 	l := c.loop
 	l.begin()
 	now := time.Now()
@@ -47,9 +47,9 @@ func (c *Conn) turn(data []byte, filled bool, err error) {
 		c.end(err)
 	}
 	if len(data) >= leastQuantum {
-		if took := time.Since(now); took > longTurn {
+		if took := time.Since(now); took > longRead {
 			c.quantum = max(c.quantum/2, leastQuantum)
-		} else if took < longTurn/2 && len(data) == c.quantum {
+		} else if took < longRead/2 && len(data) == c.quantum {
 			c.quantum = min(c.quantum*2, maxQuantum)
 		}
 	}

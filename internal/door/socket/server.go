@@ -83,7 +83,7 @@ type Server struct {
 	config     Config
 	patience   patience
 	table      table
-	turns      *turns
+	permits    *permits
 	loops      []*loop
 	poller     poller
 	writers    atomic.Int64 // goroutines that drain a backlog
@@ -102,7 +102,7 @@ func New(config Config) *Server {
 	config.fill()
 	s := &Server{config: config, patience: defaultPatience, overdrawn: make(chan struct{}, 1)}
 	s.table.maxConns, s.table.maxStreams, s.table.room = config.MaxConns, config.MaxStreams, config.Room
-	s.turns = newTurns(partOfCores(coresPerHandshake))
+	s.permits = newPermits(partOfCores(coresPerHandshake))
 	s.backlog.limit, s.backlog.overdrawn, s.backlog.process = int64(config.MaxBacklogTotal), s.overdrawn, &tune.Unread
 	s.unfinished.limit, s.unfinished.overdrawn = int64(config.MaxUnfinishedTotal), s.overdrawn
 	for i := range config.Loops {

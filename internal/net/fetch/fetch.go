@@ -77,8 +77,8 @@ type want[Name comparable] struct {
 	requests   []request
 	first      [1]request // room for requests, since one is nearly always enough
 	due, until time.Duration
-	// At overdue it goes to further holders. From turn on, one of those needs no budget.
-	overdue, turn time.Duration
+	// At overdue it goes to further holders. From freeAt on, one of those needs no budget.
+	overdue, freeAt time.Duration
 }
 
 type request struct {
@@ -257,7 +257,7 @@ func (f *Fetcher[Name]) Nearest() (peers []int) {
 // round asks for a want that is new or overdue.
 func (f *Fetcher[Name]) round(now time.Duration, w *want[Name], peers []int, ask func(peer int)) {
 	untried := func(peer int) bool { return !w.asked.Has(peer) && (w.holders.Has(peer) || w.anybody) }
-	most, free := 1, len(w.requests) == 0 || w.anybody || now >= w.turn
+	most, free := 1, len(w.requests) == 0 || w.anybody || now >= w.freeAt
 	if len(w.requests) > 0 {
 		most = (f.Operators-1)/4 + 1
 		f.noteOverdue(now, w)
@@ -272,8 +272,8 @@ func (f *Fetcher[Name]) round(now time.Duration, w *want[Name], peers []int, ask
 			continue
 		case free || f.mayHedge(now, w, peer):
 		case len(w.requests) == 1 && w.requests[0].peer != peer && f.late[peer] <= slack:
-			// A liar can use up the budgets. If the second holder is prompt, links are not full, and it takes its turn early.
-			w.turn += pace
+			// A liar can use up the budgets. If the second holder is prompt, links are not full, and it is asked early.
+			w.freeAt += pace
 		default:
 			continue
 		}
@@ -281,7 +281,7 @@ func (f *Fetcher[Name]) round(now time.Duration, w *want[Name], peers []int, ask
 		most, free = most-1, false
 	}
 	if w.overdue == never {
-		w.overdue = w.turn
+		w.overdue = w.freeAt
 	}
 }
 
@@ -324,5 +324,5 @@ func (f *Fetcher[Name]) ask(now time.Duration, w *want[Name], peer int) {
 		w.requests = append(w.requests, request{peer: peer, at: now})
 	}
 	w.asked.Add(peer)
-	w.overdue, w.turn = min(w.overdue, overdueAt(now, delay)), max(w.turn, now+pace)
+	w.overdue, w.freeAt = min(w.overdue, overdueAt(now, delay)), max(w.freeAt, now+pace)
 }

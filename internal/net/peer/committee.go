@@ -70,7 +70,7 @@ func (l *link) askHandovers(ctx context.Context) {
 	}
 }
 
-// retire has a session replaced, in its turn, if either end has a new key, and ends it if
+// retire has a session replaced, when that is due, if either end has a new key, and ends it if
 // that fails and the retired key is the other end's. Meanwhile a thief could still answer
 // for the seat, but not vote or report.
 func (s *session) retire() {
@@ -86,8 +86,8 @@ func (s *session) retire() {
 	}
 	now := time.Now()
 	if s.retireAt.IsZero() {
-		turn, limit := grace(latest, seat, s.link.class)
-		s.renewAt, s.retireAt = now.Add(turn), now.Add(limit)
+		renew, limit := grace(latest, seat, s.link.class)
+		s.renewAt, s.retireAt = now.Add(renew), now.Add(limit)
 	}
 	if retired && !now.Before(s.retireAt) {
 		s.fail(errRetired)
@@ -109,7 +109,7 @@ func (s *session) renew() (began bool) {
 
 // grace returns when to replace a connection and when to end it. Both are zero for a
 // leaver, whose successor waits for the link.
-func grace(committee *protocol.Genesis, seat int, class Class) (turn, limit time.Duration) {
+func grace(committee *protocol.Genesis, seat int, class Class) (renew, limit time.Duration) {
 	if last, _ := committee.At(committee.Term() - 1); last.Operators[seat].Name != committee.Operators[seat].Name {
 		return 0, 0
 	}

@@ -46,7 +46,7 @@ func TestALinkWorksWhileItsConnectionIsMadeAgainForANewKey(t *testing.T) {
 
 		slow.Store(true)
 		old := ends[0].link(1, Urgent).session.Load()
-		old.retireAt = time.Now().Add(time.Hour) // and its turn has come
+		old.retireAt = time.Now().Add(time.Hour) // and its renewal is due
 		old.retire()
 		eventually(t, "it dials", func() bool { return len(dialling) > 0 })
 		sent := ends[0].Send(1, Urgent, []byte{1})

@@ -87,8 +87,8 @@ func (s *session) deliverEarly(copies [][]byte) {
 
 // inlet merges a connection's messages with the copies of them that come first.
 type inlet struct {
-	turn    sync.Mutex // held while messages are delivered, and taken before mu
-	helpers sync.WaitGroup
+	delivery sync.Mutex // held while messages are delivered, and taken before mu
+	helpers  sync.WaitGroup
 
 	mu         sync.Mutex
 	opened     bool
@@ -120,7 +120,7 @@ func (in *inlet) awaits(number uint64) bool {
 	return number == in.next
 }
 
-// offer keeps a copy if it is the next, and sees that deliver will run with the turn held.
+// offer keeps a copy if it is the next, and sees that deliver will run with delivery held.
 func (in *inlet) offer(number uint64, message []byte, deliver func()) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -132,8 +132,8 @@ func (in *inlet) offer(number uint64, message []byte, deliver func()) {
 	if !in.helped {
 		in.helped = true
 		in.helpers.Go(func() {
-			in.turn.Lock()
-			defer in.turn.Unlock()
+			in.delivery.Lock()
+			defer in.delivery.Unlock()
 			in.mu.Lock()
 			in.helped = false
 			in.mu.Unlock()
@@ -143,7 +143,7 @@ func (in *inlet) offer(number uint64, message []byte, deliver func()) {
 }
 
 // take returns the copies that wait, and whether a message that follows them is
-// new. Only an original has a number. The caller holds the turn.
+// new. Only an original has a number. The caller holds delivery.
 func (in *inlet) take(number *uint64) (early [][]byte, fresh bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()

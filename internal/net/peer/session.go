@@ -157,8 +157,8 @@ func (s *session) readMessage(size int, number *uint64) error {
 	if err != nil {
 		return err
 	}
-	s.inlet.turn.Lock()
-	defer s.inlet.turn.Unlock()
+	s.inlet.delivery.Lock()
+	defer s.inlet.delivery.Unlock()
 	early, fresh := s.inlet.take(number)
 	if s.deliverEarly(early); fresh {
 		s.deliver(body)

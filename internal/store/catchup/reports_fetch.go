@@ -266,7 +266,7 @@ func (r *receiver) next() {
 
 // yield slows a copy that began before the node fell behind, but never so that it fails.
 func (r *receiver) yield() {
-	for end := min(r.yielded+yieldPause, copyTurn); r.yielded < end && r.Backfill.copiesYield.Load() && wait.Sleep(r.ctx, lookEvery); {
+	for end := min(r.yielded+yieldPause, copyStint); r.yielded < end && r.Backfill.copiesYield.Load() && wait.Sleep(r.ctx, lookEvery); {
 		r.yielded, r.d.due = r.yielded+lookEvery, r.d.due.Add(lookEvery)
 	}
 }

@@ -13,9 +13,9 @@ import (
 	"tidewater/protocol"
 )
 
-// copyTurn is how long a copy keeps its slot. It then ends at the next certificate,
+// copyStint is how long a copy keeps its slot. It then ends at the next certificate,
 // and the peer asks for the rest.
-const copyTurn = 15 * time.Second
+const copyStint = 15 * time.Second
 
 // upload is a copy that a peer has asked for. Each peer has one at a time.
 type upload struct {
@@ -96,7 +96,7 @@ func (x *Exchange) copy(peer int, u *upload) error {
 		if err := errors.Join(out.Write(b), u.ctx.Err()); err != nil {
 			return err
 		}
-		if next++; b.Certificate != nil && (next >= u.blocks.To || time.Since(began) > copyTurn) {
+		if next++; b.Certificate != nil && (next >= u.blocks.To || time.Since(began) > copyStint) {
 			return errEnough
 		}
 		return nil

@@ -396,7 +396,7 @@ func TestACopyThatHasBegunYieldsToo(t *testing.T) {
 			t.Fatal("no copy has begun")
 		}
 		joiner.holds(blocks[50:])
-		time.Sleep(copyTurn) // neither end gives it up
+		time.Sleep(copyStint) // neither end gives it up
 		joiner.holds(blocks)
 	})
 }

@@ -14,8 +14,8 @@ const TRIAL_MS = 1500;
 const LONG_TRIAL_MS = 2 * TRIAL_MS, SLOW_LINE_TRIAL_MS = 128 * TRIAL_MS;
 /** A node that is still behind after a trial must have given this many entries, and be gaining. */
 const LEAST_PROGRESS = 500;
-/** One that gains slowly on purpose looks like any other, so after so many trials behind, another node has a turn. */
-const TRIALS_A_TURN = 4;
+/** One that gains slowly on purpose looks like any other, so after so many trials behind, another node has a stint. */
+const TRIALS_A_STINT = 4;
 /** How long the other nodes have to give a position that all but f say is pruned. The one that keeps it may be restarting. */
 const PRUNED_PATIENCE_MS = 30_000;
 /** How often a reader counts the operators. */
@@ -56,7 +56,7 @@ async function seekHandovers(nodes: Nodes, signal: AbortSignal): Promise<void> {
 /** The state of one call to `follow`. */
 class Feed {
   #trialMs = TRIAL_MS;
-  /** The nodes that have had their turn since the feed was last seen to be current. */
+  /** The nodes that have had their stint since the feed was last seen to be current. */
   readonly #tried = new Set<Link>();
   /** Of the next position: the nodes that fell silent, those that have pruned it, and since when those are enough. */
   readonly #silent = new Set<Link>();
@@ -76,7 +76,7 @@ class Feed {
     return link;
   }
 
-  /** Reads from one node until its turn ends. What the caller throws in is not taken for the node's fault. */
+  /** Reads from one node until its stint ends. What the caller throws in is not taken for the node's fault. */
   async* read(link: Link): AsyncGenerator<Page, void, undefined> {
     const pages = this.#pages(link);
     try {
@@ -100,7 +100,7 @@ class Feed {
     this.#trialMs = Math.min(2 * this.#trialMs, Math.max(this.#trialMs, limitMs));
   }
 
-  /** The feed has a stream of its own, so that pages never hold up receipts. One pace covers all of a turn's streams, and their opening. */
+  /** The feed has a stream of its own, so that pages never hold up receipts. One pace covers all of a stint's streams, and their opening. */
   async* #pages(link: Link): AsyncGenerator<Page, void, undefined> {
     const { nodes, signal } = this, pace = new Pace(nodes, this.cursor);
     for (;;) {
@@ -123,7 +123,7 @@ class Feed {
             yield page;
             pace.skip();
           }
-          if (this.#turnIsOver(link, pace)) return;
+          if (this.#stintIsOver(link, pace)) return;
         }
       } catch (error) {
         // A page on a slow line is silence until all of it has come.
@@ -160,7 +160,7 @@ class Feed {
   }
 
   /** Throws if the node has failed its trial. */
-  #turnIsOver(link: Link, pace: Pace): boolean {
+  #stintIsOver(link: Link, pace: Pace): boolean {
     const { links, faulty } = this.nodes;
     switch (pace.judge(this.cursor, this.#trialMs)) {
       case "current":
@@ -171,7 +171,7 @@ class Feed {
         this.#allowMore();
         throw new TidewaterError("behind", `the node gave the feed up to ${this.cursor} of ${this.nodes.size()}`);
       case "gaining":
-        if (pace.trialsBehind < TRIALS_A_TURN || links.length === 1) return false;
+        if (pace.trialsBehind < TRIALS_A_STINT || links.length === 1) return false;
         // The nearest that include an honest one take turns.
         if (this.#tried.add(link).size > Math.max(faulty, 1)) this.#tried.clear();
         return true;

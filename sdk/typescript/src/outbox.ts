@@ -161,9 +161,9 @@ export class Outbox {
 
   #attempt(flight: Flight, open: Link[]): void {
     // Each attempt asks other operators for the receipts. A relay is always asked.
-    const turn = (flight.attempts++ * WATCHERS) % open.length, { relayed } = this.nodes;
+    const shift = (flight.attempts++ * WATCHERS) % open.length, { relayed } = this.nodes;
     [flight.attemptAt, flight.late] = [performance.now(), false];
-    flight.firstAsked = relayed ? [] : [...open.slice(turn), ...open.slice(0, turn)].slice(0, WATCHERS);
+    flight.firstAsked = relayed ? [] : [...open.slice(shift), ...open.slice(0, shift)].slice(0, WATCHERS);
     flight.watchers = new Set(flight.firstAsked);
   }
 

@@ -39,10 +39,10 @@ func (c *crowding) observe(now time.Duration, busy float64, shedding bool) {
 // Crowded reports whether work that can wait would take processors from traders.
 func (d *Desk) Crowded() bool { return d.crowding.crowded.Load() }
 
-// turns shares out one kind of reading. Addresses take turns, and so do the callers at
-// each; a stream waits for one turn at a time. While the processors are crowded, it
+// permits shares out one kind of reading. Addresses take turns, and so do the callers at
+// each; a stream waits for one permit at a time. While the processors are crowded, it
 // keeps to an eighth of them. What can wait keeps to a quarter of that while traders are refused.
-type turns struct {
+type permits struct {
 	crowding *crowding
 	rest     float64 // how long a slot then rests, for the time that it worked
 	canWait  bool
@@ -53,32 +53,32 @@ type turns struct {
 	addresses []uint32 // those that wait, the next first
 }
 
-// turn is leave to read.
-type turn struct {
-	*turns
+// permit is leave to read.
+type permit struct {
+	*permits
 	began time.Time
 }
 
 var errStopping = protocol.Errorf(protocol.CodeBehind, "this node is stopping")
 
-func newTurns(slots int, c *crowding) *turns {
-	return &turns{crowding: c, free: slots, rest: float64(8*slots)/float64(tune.Cores()) - 1, waiting: map[uint32][]chan struct{}{}}
+func newPermits(slots int, c *crowding) *permits {
+	return &permits{crowding: c, free: slots, rest: float64(8*slots)/float64(tune.Cores()) - 1, waiting: map[uint32][]chan struct{}{}}
 }
 
-// newSpareTurns is newTurns for readers of the past.
-func newSpareTurns(slots int, c *crowding) *turns {
-	t := newTurns(slots, c)
+// newSparePermits is newPermits for readers of the past.
+func newSparePermits(slots int, c *crowding) *permits {
+	t := newPermits(slots, c)
 	t.canWait = true
 	return t
 }
 
 // await fails only if ctx ends. The doors' limits on connections bound how many wait.
-func (t *turns) await(ctx context.Context, address uint32) (turn, error) {
+func (t *permits) await(ctx context.Context, address uint32) (permit, error) {
 	t.mu.Lock()
 	if t.free > 0 {
 		t.free--
 		t.mu.Unlock()
-		return turn{t, time.Now()}, nil
+		return permit{t, time.Now()}, nil
 	}
 	if len(t.waiting[address]) == 0 {
 		t.addresses = append(t.addresses, address)
@@ -89,21 +89,21 @@ func (t *turns) await(ctx context.Context, address uint32) (turn, error) {
 	// A caller that has gone keeps its place, and its connection, so that hanging up makes no room for more.
 	if <-granted; ctx.Err() != nil {
 		t.pass()
-		return turn{}, errStopping
+		return permit{}, errStopping
 	}
-	return turn{t, time.Now()}, nil
+	return permit{t, time.Now()}, nil
 }
 
 // hold is await as answer.Places takes it.
-func (t *turns) hold(ctx context.Context, address uint32) (end func(), _ error) {
-	turn, err := t.await(ctx, address)
+func (t *permits) hold(ctx context.Context, address uint32) (end func(), _ error) {
+	permit, err := t.await(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	return turn.end, nil
+	return permit.end, nil
 }
 
-func (t turn) end() {
+func (t permit) end() {
 	rest := t.rest
 	if t.canWait && t.crowding.overloaded.Load() {
 		rest = 4*(1+rest) - 1
@@ -115,7 +115,7 @@ func (t turn) end() {
 	}
 }
 
-func (t *turns) pass() {
+func (t *permits) pass() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if len(t.addresses) == 0 {
