@@ -48,7 +48,7 @@ func TestANetworkThatHasRunDoesNotBeginAgainOnEmptyDisks(t *testing.T) {
 	n := startNetwork(t)
 	succeed(t, n.dir, "submit", "first")
 	for operator := range 5 {
-		eventually(t, "the key has a witness", func() bool {
+		eventually(t, "the key has a note", func() bool {
 			_, err := os.Stat(filepath.Join(n.Dir(operator), "operator.key.signed"))
 			return err == nil
 		})

@@ -31,7 +31,7 @@ func (s *Sender) askAnother(f *Flight, l *link, now time.Time) bool {
 }
 
 // raiseAlarm acts on a late flight of a client that sends too seldom to get Heads from
-// all. Its only witness is the node that it asked, which may lie, and it has no word that
+// all. It hears only from the node that it asked, which may lie, and it has no word that
 // the others read the frame. So it probes them, once, and asks enough that one is honest.
 func (s *Sender) raiseAlarm(f *Flight, now time.Time) {
 	w := f.watcher

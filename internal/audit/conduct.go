@@ -200,7 +200,7 @@ func key(stamps []protocol.Stamp) protocol.Stamp {
 }
 
 func (c *conduct) judgePair(first, second []protocol.Stamp) {
-	minority := witnesses(second, first) <= c.genesis.F()
+	minority := lanesFor(second, first) <= c.genesis.F()
 	for i := range c.operators {
 		if first[i] == order.Missing || second[i] == order.Missing {
 			continue
@@ -219,8 +219,8 @@ func (c *conduct) judgePair(first, second []protocol.Stamp) {
 	}
 }
 
-// witnesses counts the lanes that list a, and list b later or not at all.
-func witnesses(a, b []protocol.Stamp) (count int) {
+// lanesFor counts the lanes that list a, and list b later or not at all.
+func lanesFor(a, b []protocol.Stamp) (count int) {
 	for i := range a {
 		if a[i] < b[i] {
 			count++

@@ -162,7 +162,7 @@ func (e *explainer) finish() (*Explanation, error) {
 			Late: first != e.counted[0][i] || second != e.counted[1][i],
 		})
 	}
-	e.ForFirst, e.ForSecond = witnesses(e.counted[0], e.counted[1]), witnesses(e.counted[1], e.counted[0])
+	e.ForFirst, e.ForSecond = lanesFor(e.counted[0], e.counted[1]), lanesFor(e.counted[1], e.counted[0])
 	switch f := e.genesis.F(); {
 	case e.ForSecond <= f:
 		e.Reason = Blocked

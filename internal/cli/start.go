@@ -74,16 +74,16 @@ func (c *startCommand) Run(ctx context.Context, out *console) error {
 				o.Logger.Warn("the key's folder cannot be written, so a later start will not notice if data_dir is mistyped or its volume is not mounted", "error", err)
 			}
 		}
-		witness, err := settings.OpenWitness(markers, o.Logger)
+		keyNote, err := settings.OpenKeyNote(markers, o.Logger)
 		if err != nil {
 			return err
 		}
-		defer witness.Close()
+		defer keyNote.Close()
 		tune.Heap(o.Memory)
 		return node.Run(ctx, node.Config{
 			Genesis: o.Genesis, Key: o.Key, NextKey: config.KeyFile(settings.Key), DataDir: o.DataDir, TLS: o.TLS.Config(), RetainBytes: o.RetainBytes, Memory: o.Memory, Logger: o.Logger,
 			PeerListen: o.PeerListen, ClientListen: o.ClientListen, DoorListen: o.DoorListen, AdminListen: o.AdminListen,
-			ReservedRates: o.ReservedRates, Witness: witness, Claimed: claimed,
+			ReservedRates: o.ReservedRates, KeyNote: keyNote, Claimed: claimed,
 			DoorKeys: func() ([]protocol.PublicKey, error) { return config.ReadPublicKeys(o.DoorKeys) },
 		})
 	})

@@ -39,8 +39,8 @@ type Config struct {
 	Key     *protocol.PrivateKey
 	// NextKey may be nil, if the operator is never to rotate its key.
 	NextKey NextKey
-	// Witness may be nil: see replica.Witness.
-	Witness replica.Witness
+	// KeyNote may be nil: see replica.KeyNote.
+	KeyNote replica.KeyNote
 	DataDir string
 	// Claimed, if set, is called once DataDir has proved to be this operator's.
 	Claimed func()
@@ -227,7 +227,7 @@ func (n *node) open() (err error) {
 	if n.WrapEnv != nil {
 		world = n.WrapEnv(world)
 	}
-	n.replica, err = replica.Open(replica.Config{Genesis: n.Genesis, Key: n.Key, FindKey: n.findKey, Witness: n.Witness, Self: n.self, Log: n.log, Archive: n.archive,
+	n.replica, err = replica.Open(replica.Config{Genesis: n.Genesis, Key: n.Key, FindKey: n.findKey, KeyNote: n.KeyNote, Self: n.self, Log: n.log, Archive: n.archive,
 		Env: world, LingerBytes: n.lingerBytes(), RetainTxs: n.retainTxs(), Author: n.Author, Logger: n.Logger, Workers: max(tune.Cores()/2, 1), Observe: n.metrics.observe,
 		MarkFolder: func(version int) error { return n.owner().Mark(n.FS, n.DataDir, version) },
 		RoundTrip:  n.clock.RoundTrip, AwaitFrames: n.awaitFrames, Relayed: func(id protocol.ID) { n.desk.Relayed(id) }})

@@ -139,6 +139,6 @@ func (ls *listing) publishSegment(s *lane.Segment) {
 		ls.own.strandedAt = 0
 	}
 	ls.Env.Synced(func() { ls.own.synced.Store(height) })
-	ls.tellWitness(s.Header)
+	ls.tellKeyNote(s.Header)
 	ls.exchange.broadcast(s)
 }

@@ -76,8 +76,8 @@ func (ls *listing) rekeyLane() bool {
 	return true
 }
 
-func (ls *listing) tellWitness(h lane.Header) {
-	if ls.Witness != nil && ls.machine.Status().Certified.Height > 0 {
-		ls.Env.Synced(func() { ls.Witness.Keep(h.Append(nil)) })
+func (ls *listing) tellKeyNote(h lane.Header) {
+	if ls.KeyNote != nil && ls.machine.Status().Certified.Height > 0 {
+		ls.Env.Synced(func() { ls.KeyNote.Keep(h.Append(nil)) })
 	}
 }

@@ -52,7 +52,7 @@ func (r *Replica) Start() {
 	r.machine.Start(r.now.Since, base)
 	r.started = true
 	r.succeed()
-	r.askWitness()
+	r.askKeyNote()
 	r.listing.resume(base, pending)
 }
 

@@ -81,8 +81,8 @@ type Config struct {
 	Logger  *slog.Logger
 	// FindKey returns the private half of this seat's key in a later committee, or nil. It may be nil.
 	FindKey func(protocol.PublicKey) *protocol.PrivateKey
-	// Witness may be nil.
-	Witness Witness
+	// KeyNote may be nil.
+	KeyNote KeyNote
 	// Workers is how many goroutines may check signatures. With zero the
 	// replica starts none.
 	Workers int

@@ -79,7 +79,7 @@ func TestTheRetiredKeysLastHeaderExposesAnEmptyDisk(t *testing.T) {
 	b.advance(time.Second)
 	b.read(b.unsigned(0, 1, 0))
 	b.listing.sealLane()
-	b.Witness = keptHeader(host{b.Replica}.Latest(b.Self))
+	b.KeyNote = keptHeader(host{b.Replica}.Latest(b.Self))
 	b.rotate()
 	if b.started().machine.Status().Stale {
 		t.Error("the current disk counts as stale")

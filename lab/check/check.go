@@ -69,7 +69,7 @@ type checker struct {
 	generators []record.Generator
 	ended      record.Time // when the last generator stopped waiting
 	heads      []*protocol.Head
-	witnesses  []int // the operators that answer and never lied
+	sources    []int // the operators that answer and never lied
 
 	table
 	feeds        [][]arrival // the pages of each feed reader

@@ -25,7 +25,7 @@ type stretch struct {
 
 // judgeOrder checks promises 3, 6 and 7, and counts inversions.
 //
-// A leads B if no honest lane is a witness for B: none lists B and lists A later
+// A leads B if no honest lane speaks for B: none lists B and lists A later
 // or not at all. Every breach of the three promises is a B with a leader at a
 // higher position, so all such pairs are found and then sorted by kind.
 func (c *checker) judgeOrder() {

@@ -40,7 +40,7 @@ func (c *checker) readHeads(ctx context.Context) error {
 	group.Wait()
 	for operator, head := range c.heads {
 		if head != nil && !c.inFault(operator, func(w record.Window) bool { return w.Lying }) {
-			c.witnesses = append(c.witnesses, operator)
+			c.sources = append(c.sources, operator)
 		}
 	}
 	return nil
@@ -50,9 +50,9 @@ func (c *checker) inFault(operator int, matches func(record.Window) bool) bool {
 	return slices.ContainsFunc(c.run.Faults, func(w record.Window) bool { return slices.Contains(w.Operators, operator) && matches(w) })
 }
 
-// newest returns the head of the witness that is furthest on.
+// newest returns the head of the source that is furthest on.
 func (c *checker) newest() (newest protocol.Head) {
-	for _, operator := range c.witnesses {
+	for _, operator := range c.sources {
 		if c.heads[operator].Height > newest.Height {
 			newest = *c.heads[operator]
 		}
@@ -60,16 +60,16 @@ func (c *checker) newest() (newest protocol.Head) {
 	return newest
 }
 
-// gather gets from..to-1 of something from the witnesses in turn, starting with
+// gather gets from..to-1 of something from the sources in turn, starting with
 // the first-th. ask returns how far it got. gather returns the same, and the
 // last cause if that is short of to.
 func (c *checker) gather(ctx context.Context, first int, from, to uint64, ask func(operator int, from uint64) (uint64, error)) (uint64, error) {
 	cause := errors.New("no honest operator answers")
-	for attempt, failed := first, 0; from < to && failed < 2*len(c.witnesses) && ctx.Err() == nil; attempt++ {
-		if failed == len(c.witnesses) {
+	for attempt, failed := first, 0; from < to && failed < 2*len(c.sources) && ctx.Err() == nil; attempt++ {
+		if failed == len(c.sources) {
 			time.Sleep(retryPause)
 		}
-		operator := c.witnesses[attempt%len(c.witnesses)]
+		operator := c.sources[attempt%len(c.sources)]
 		reached, err := ask(operator, from)
 		if failed++; reached > from {
 			from, failed = reached, 0
@@ -84,10 +84,10 @@ func (c *checker) gather(ctx context.Context, first int, from, to uint64, ask fu
 	return from, cause
 }
 
-// share splits from..to-1 among the witnesses, so that each one's data is
+// share splits from..to-1 among the sources, so that each one's data is
 // judged and none has to serve it all.
 func (c *checker) share(from, to uint64, take func(first int, from, to uint64)) {
-	parts := uint64(max(len(c.witnesses), 1))
+	parts := uint64(max(len(c.sources), 1))
 	_ = each(int(parts), func(i int) error {
 		take(i, from+(to-from)*uint64(i)/parts, from+(to-from)*uint64(i+1)/parts)
 		return nil
@@ -144,8 +144,8 @@ func (c *checker) readBodies(ctx context.Context) error {
 	})
 	c.report.Checked.Bodies = bodies.Load()
 
-	return each(len(c.witnesses), func(i int) error {
-		operator := c.witnesses[i]
+	return each(len(c.sources), func(i int) error {
+		operator := c.sources[i]
 		size := min(c.heads[operator].Size, uint64(c.placed))
 		if size < uint64(c.placed) {
 			c.note("operator %d was %d positions behind after the run", operator, uint64(c.placed)-size)

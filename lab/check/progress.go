@@ -104,7 +104,7 @@ func (c *checker) judgeWaits() {
 		}
 	})
 	// What a halted network has received is in no final block, so no row shows it.
-	if stopped := c.at(c.newest().Time); len(c.witnesses) > 0 && due(max(stopped, 0), outages) < c.ended {
+	if stopped := c.at(c.newest().Time); len(c.sources) > 0 && due(max(stopped, 0), outages) < c.ended {
 		c.violate(promiseTime, 1, "no block became final after %v, though the run lasted until %v", brief(max(stopped, 0)), brief(c.ended))
 	}
 }

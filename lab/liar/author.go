@@ -15,7 +15,7 @@ const (
 	// earliest stands for the lowest stamp that the lane still allows, and never for leaving a transaction out.
 	earliest protocol.Stamp = 0
 	never                   = protocol.MaxStamp
-	// tooLate is a delay after which a report can no longer count. Until then the lane is a witness for everything
+	// tooLate is a delay after which a report can no longer count. Until then the lane speaks for everything
 	// else that it lists, by an infinite lead, and against no edge that ends at the transaction.
 	tooLate = protocol.Second
 )

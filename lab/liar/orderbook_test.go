@@ -109,9 +109,9 @@ func raceTheCartel(ctx context.Context, t *testing.T) bool {
 
 	raced := false
 	await(ctx, t, "five signed lanes put the taker first", func() bool {
-		witnesses := witnesses(ctx, s, take, cancel)
-		t.Log("operators whose signed reports put the taker first:", witnesses)
-		raced = slices.Equal(witnesses, w.Faults[0].Operators)
+		lanes := lanesFor(ctx, s, take, cancel)
+		t.Log("operators whose signed reports put the taker first:", lanes)
+		raced = slices.Equal(lanes, w.Faults[0].Operators)
 		return raced || shed(ctx, s)
 	})
 	if !raced {
@@ -146,8 +146,8 @@ func shed(ctx context.Context, s *scene.Scene) bool {
 	})
 }
 
-// witnesses lists the final lanes that have b, and a later or not at all.
-func witnesses(ctx context.Context, s *scene.Scene, b, a protocol.Tx) (lanes []int) {
+// lanesFor lists the final lanes that have b, and a later or not at all.
+func lanesFor(ctx context.Context, s *scene.Scene, b, a protocol.Tx) (lanes []int) {
 	_, first := b.Names(s.Genesis.Network())
 	_, second := a.Names(s.Genesis.Network())
 	request, _ := http.NewRequestWithContext(ctx, http.MethodGet, s.Genesis.Operators[1].ClientURL+"/v1/reports", nil)

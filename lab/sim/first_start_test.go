@@ -76,8 +76,8 @@ func TestEmptyDisksBeginNoSecondHistoryWhileItsHolderIsAway(t *testing.T) {
 func TestNoSecondHistoryBeginsWhenEveryDiskIsEmptyOrOld(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {
-		old       bool
-		witnesses []int
+		old      bool
+		keyNotes []int
 	}{
 		"empty":                         {false, everyone},
 		"empty, and one operator knows": {false, []int{2}},
@@ -85,7 +85,7 @@ func TestNoSecondHistoryBeginsWhenEveryDiskIsEmptyOrOld(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := story(15 * second)
-			s.Witnessed = true
+			s.KeyNotes = true
 			direct(t, s, func(w *world) {
 				w.runUntil(2 * second)
 				var wrong []*disk.Memory
@@ -98,8 +98,8 @@ func TestNoSecondHistoryBeginsWhenEveryDiskIsEmptyOrOld(t *testing.T) {
 				w.runUntil(5 * second)
 				disks := w.stopAll()
 				for _, m := range w.machines {
-					if m.stale = true; !slices.Contains(test.witnesses, m.index) {
-						m.witness = witness{}
+					if m.stale = true; !slices.Contains(test.keyNotes, m.index) {
+						m.keyNote = keyNote{}
 					}
 					m.startAgain(wrong[m.index])
 				}
@@ -119,12 +119,12 @@ func TestKeysFromABackupBeginNoSecondHistory(t *testing.T) {
 	for name, unmarked := range map[string][]int{"no backup has the marker": everyone, "all but one have it": {2}} {
 		t.Run(name, func(t *testing.T) {
 			s := story(10 * second)
-			s.Witnessed = true
+			s.KeyNotes = true
 			direct(t, s, func(w *world) {
 				w.runUntil(3 * second)
 				disks := w.stopAll()
 				for _, m := range w.machines {
-					m.stale, m.witness = true, witness{hasRun: m.witness.hasRun && slices.Contains(unmarked, m.index)}
+					m.stale, m.keyNote = true, keyNote{hasRun: m.keyNote.hasRun && slices.Contains(unmarked, m.index)}
 					m.startAgain(disk.NewMemory(1))
 				}
 				w.runUntil(8 * second)
@@ -141,15 +141,15 @@ func TestKeysFromABackupBeginNoSecondHistory(t *testing.T) {
 func TestAFirstStartWaitsForAKeyToBeMarkedNew(t *testing.T) {
 	t.Parallel()
 	s := story(5 * second)
-	s.Witnessed = true
+	s.KeyNotes = true
 	direct(t, s, func(w *world) {
 		unmarked := w.machines[3]
-		unmarked.witness.hasRun = true
+		unmarked.keyNote.hasRun = true
 		unmarked.startAgain(unmarked.disk)
 		w.runUntil(3 * second)
 		w.mustSay(t, w.machines[:3], 0, "waiting for operators [3]")
 		w.mustSay(t, w.machines[3:4], 0, "--mark-new-key")
-		unmarked.witness.hasRun = false
+		unmarked.keyNote.hasRun = false
 		unmarked.startAgain(unmarked.disk)
 	})
 }
@@ -158,7 +158,7 @@ func TestAFirstStartSurvivesABlackoutJustAsMarkersGo(t *testing.T) {
 	t.Parallel()
 	for operator := range 5 {
 		s := story(3 * second)
-		s.Witnessed = true
+		s.KeyNotes = true
 		direct(t, s, func(w *world) {
 			for w.machines[operator].NeverRan() && w.now < 2*second {
 				w.runUntil(w.now + ms/10)

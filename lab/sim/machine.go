@@ -28,7 +28,7 @@ type machine struct {
 	relapses        int
 	disk            *disk.Memory
 	process         *process // nil while it is down
-	witness         witness
+	keyNote         keyNote
 	downUntil       time.Duration
 
 	wallAhead time.Duration
@@ -121,8 +121,8 @@ func (p *process) open() (err error) {
 	if p.liar != nil {
 		config.Author = p.liar
 	}
-	if p.Witnessed {
-		config.Witness = p.machine
+	if p.KeyNotes {
+		config.KeyNote = p.machine
 	}
 	config.RoundTrip = p.clock.RoundTrip
 	config.Relayed = func(id protocol.ID) { p.desk.Relayed(id) }

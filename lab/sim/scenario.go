@@ -25,8 +25,8 @@ type Scenario struct {
 	RetainBytes int64
 	// Cramped gives the doors and desks limits that a few transactions reach, and slow checks.
 	Cramped bool
-	// Witnessed lets the operators write beside their keys: see replica.Witness.
-	Witnessed bool
+	// KeyNotes lets the operators write beside their keys: see replica.KeyNote.
+	KeyNotes bool
 	// Twins are the operators whose key runs on two machines.
 	Twins []int
 	// Lying makes the twins sign nonsense too.
@@ -89,8 +89,8 @@ func (f Fault) String() string {
 
 func (s Scenario) String() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "seed %d: %d operators, twins %v (lying %t), %d lost, tick %v, expiry %v, delay %v, a frame every %v, retain %d, cramped %t, witnessed %t, slowness %d, storm of %v",
-		s.Seed, s.Operators, s.Twins, s.Lying, s.Lost, s.Tick, s.MaxExpiry, s.Delay, s.Gap, s.RetainBytes, s.Cramped, s.Witnessed, s.Slowness, s.Storm)
+	fmt.Fprintf(&b, "seed %d: %d operators, twins %v (lying %t), %d lost, tick %v, expiry %v, delay %v, a frame every %v, retain %d, cramped %t, key notes %t, slowness %d, storm of %v",
+		s.Seed, s.Operators, s.Twins, s.Lying, s.Lost, s.Tick, s.MaxExpiry, s.Delay, s.Gap, s.RetainBytes, s.Cramped, s.KeyNotes, s.Slowness, s.Storm)
 	for _, f := range s.Faults {
 		fmt.Fprintf(&b, "\n  %v", f)
 	}
@@ -154,7 +154,7 @@ func Draw(seed uint64) Scenario {
 		s.Lost, s.Faults = 2, append(s.Faults, Fault{Kind: Kill, Who: everyone[:1], At: d.millis(0, 3000), For: s.Storm},
 			Fault{Kind: PowerCut, Who: everyone[:1+d.IntN(s.Operators)], At: s.Storm - d.millis(1, 3000), For: d.millis(1, 3000)})
 	}
-	s.Cramped, s.Witnessed = d.IntN(2) == 0, d.IntN(2) == 0
+	s.Cramped, s.KeyNotes = d.IntN(2) == 0, d.IntN(2) == 0
 	s.Slowness = pick(d, 1, 10, crowdSlowness)
 	slices.SortStableFunc(s.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
 	return s

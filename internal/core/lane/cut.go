@@ -81,7 +81,7 @@ func (l *Lanes) ProposeUpTo(parent []consensus.Tip, horizon func(lane int) proto
 }
 
 // level is extend, but through a backlog all lanes go up to the same time: a lane that
-// trailed would be a witness for the wrong order.
+// trailed would speak for the wrong order.
 func (l *Lanes) level(parent []consensus.Tip, horizon func(lane int) protocol.Stamp, held []uint64) []stretch {
 	cut := l.extend(parent, horizon, protocol.MaxStamp, held)
 	if slices.ContainsFunc(cut, func(t stretch) bool { return t.full() }) {

@@ -8,7 +8,7 @@ import (
 )
 
 // Memory is bounded by not counting a lane that has too many lonely IDs. To
-// skip its entry for A and count a later one for B would make it a witness against
+// skip its entry for A and count a later one for B would make it speak against
 // A, which its signed report is not. So a barred lane counts for nothing, until all
 // that it listed meanwhile is ordered or dead. An honest lane keeps within its Room.
 

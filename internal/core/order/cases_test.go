@@ -84,7 +84,7 @@ func TestThemisBlockIsNotABatch(t *testing.T) {
 }
 
 // Two reimplementations of Themis got both halves of this wrong.
-func TestLaneWithOneOfTwoIsAWitnessAndWithNeitherIsNot(t *testing.T) {
+func TestLaneWithOneOfTwoIsADissenterAndWithNeitherIsNot(t *testing.T) {
 	const a, b = 0, 1
 	for _, c := range []struct {
 		stamps [][]Stamp

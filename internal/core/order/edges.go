@@ -10,7 +10,7 @@ func (s *searcher) setTarget(id entryID) {
 	s.row, s.hasTarget, s.early = s.o.stamps(id), false, -1
 }
 
-// aim makes a lane a witness against an entry unless it leads the target there by more than lead.
+// aim makes a lane a dissenter against an entry unless it leads the target there by more than lead.
 func (s *searcher) aim(lead Stamp) {
 	s.aims++
 	s.lead, s.encoded = lead, false

@@ -29,7 +29,7 @@ type level struct {
 }
 
 // index is a tree over the entries that f+1 lanes list. An inner column holds, as 32-bit codes,
-// the lane-wise minima of the stamps below it, so a column with too many witnesses against it has
+// the lane-wise minima of the stamps below it, so a column with too many dissenters against it has
 // no blocker below it. A leaf column holds one entry's stamps in 16 bits each, since searches spend
 // most of their time loading leaves. They count from origins that fan leaves share.
 //

@@ -51,13 +51,13 @@ func (r *reference) byKey(a, b *referenceTx) int {
 }
 
 func (r *reference) blocks(a, b *referenceTx) bool {
-	witnesses := 0
+	dissenters := 0
 	for lane := range r.Lanes {
 		if b.stamps[lane] != Missing && a.stamps[lane] > b.stamps[lane] {
-			witnesses++
+			dissenters++
 		}
 	}
-	return a != b && witnesses <= r.f
+	return a != b && dissenters <= r.f
 }
 
 // leads holds the lead of a over b with d dissenters at index d.

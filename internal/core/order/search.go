@@ -49,7 +49,7 @@ func (s *searcher) nth(stamps []Stamp, k int) Stamp {
 	return s.o.kernel.Nth(s.leads, k)
 }
 
-// search calls found for every entry with at most most witnesses against it, and perhaps for others.
+// search calls found for every entry with at most most dissenters against it, and perhaps for others.
 func (s *searcher) search(among maskKind, most int, found func(entryID)) {
 	s.searches++
 	s.among, s.most, s.stopped = among, most, false

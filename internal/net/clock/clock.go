@@ -9,7 +9,7 @@
 // Until InStep first reports true the time may jump either way, and must not
 // enter a lane. From then on it never goes back.
 //
-// A step forward cannot be undone, so it takes witnesses. That goes for a long
+// A step forward cannot be undone, so peers must confirm it. That goes for a long
 // gap in the monotonic clock too, which may be a pause or a fault of the machine.
 package clock
 

@@ -110,7 +110,7 @@ func TestField01TornTailAtEveryByte(t *testing.T) {
 	check(t, err)
 	for cut := int(synced - firstBase); cut <= len(whole); cut++ {
 		check(t, os.WriteFile(l.path(firstBase), whole[:cut], 0o600))
-		check(t, os.WriteFile(dir+"/"+witnessName, encodeWitness(synced), 0o600))
+		check(t, os.WriteFile(dir+"/"+syncMarkerName, encodeSyncMarker(synced), 0o600))
 		l, err := Open(disk.OS{}, dir, Options{})
 		check(t, err)
 		want := slices.DeleteFunc(slices.Clone(records), func(r Record) bool { return int(r.Loc-firstBase)+max(1, len(r.Data)) > cut })
@@ -196,7 +196,7 @@ func TestAMarkInAMissingFileIsDamage(t *testing.T) {
 	}
 }
 
-func TestLaterRecordsProveDamageWhenTheWitnessIsLost(t *testing.T) {
+func TestLaterRecordsProveDamageWhenTheSyncMarkerIsLost(t *testing.T) {
 	original := disk.NewMemory(1)
 	l := open(t, original, 0)
 	records := fill(l, 1, 3, 30)
@@ -206,9 +206,9 @@ func TestLaterRecordsProveDamageWhenTheWitnessIsLost(t *testing.T) {
 	mustSync(t, l)
 	for offset := range int64(synced - firstBase) {
 		fsys := original.Copy()
-		check(t, fsys.Remove(dir+"/"+witnessName))
+		check(t, fsys.Remove(dir+"/"+syncMarkerName))
 		fsys.Corrupt(l.path(firstBase), offset)
-		expectDamageReported(t, fsys, records, l.End(), "flipped with no witness")
+		expectDamageReported(t, fsys, records, l.End(), "flipped with no sync marker")
 	}
 }
 

@@ -20,9 +20,9 @@ const (
 	// unknownLag fills a header's 24-bit lag when the true one does not fit.
 	unknownLag = 1<<24 - 1
 
-	// witnessName is a file that holds the end of the last sync, and what was pruned.
-	witnessName  = "synced"
-	witnessBytes = 13
+	// syncMarkerName is a file that holds the end of the last sync, and what was pruned.
+	syncMarkerName  = "synced"
+	syncMarkerBytes = 13
 )
 
 var (
@@ -121,13 +121,13 @@ func decodeMarks(b []byte) (m marks) {
 	return m
 }
 
-func encodeWitness(synced Loc) []byte {
+func encodeSyncMarker(synced Loc) []byte {
 	return appendChecksum(binary.BigEndian.AppendUint64([]byte{FormatVersion}, uint64(synced)))
 }
 
-// decodeWitness returns 0 for a torn witness, which proves nothing.
-func decodeWitness(b []byte) Loc {
-	if len(b) != witnessBytes || !endsInChecksum(b) || b[0] != FormatVersion || b[1] >= 0x40 {
+// decodeSyncMarker returns 0 for a torn sync marker, which proves nothing.
+func decodeSyncMarker(b []byte) Loc {
+	if len(b) != syncMarkerBytes || !endsInChecksum(b) || b[0] != FormatVersion || b[1] >= 0x40 {
 		return 0
 	}
 	return Loc(binary.BigEndian.Uint64(b[1:]))

@@ -46,10 +46,10 @@ type Log struct {
 	scratch     [headerBytes]byte
 
 	// writing guards the fields below, and orders Sync and Close.
-	writing sync.Mutex
-	tail    tail
-	witness disk.File
-	evictor evictor
+	writing    sync.Mutex
+	tail       tail
+	syncMarker disk.File
+	evictor    evictor
 
 	// pruning guards cutSlot, and orders calls of Prune, Hollow and Reserve.
 	pruning sync.Mutex

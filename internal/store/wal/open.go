@@ -36,7 +36,7 @@ func Open(fsys disk.FS, dir string, options Options) (*Log, error) {
 }
 
 func (l *Log) recover() error {
-	witnessed, err := l.openWitness()
+	marked, err := l.openSyncMarker()
 	if err != nil {
 		return err
 	}
@@ -49,17 +49,17 @@ func (l *Log) recover() error {
 			l.files = append(l.files, base)
 		}
 	}
-	if len(l.files) == 0 && witnessed > firstBase {
+	if len(l.files) == 0 && marked > firstBase {
 		// The files are gone. An empty one in their place makes Scan say so.
 		if err := disk.Replace(l.fsys, l.path(firstBase), func(io.Writer) error { return nil }); err != nil {
 			return err
 		}
 		l.files = []Loc{firstBase}
 	}
-	l.end = max(witnessed, firstBase)
+	l.end = max(marked, firstBase)
 	usable := false
 	if len(l.files) > 0 {
-		if usable, err = l.recoverTail(witnessed); err != nil {
+		if usable, err = l.recoverTail(marked); err != nil {
 			return err
 		}
 	}
@@ -74,8 +74,8 @@ func (l *Log) recover() error {
 	return l.fsys.SyncDir(l.dir)
 }
 
-func (l *Log) openWitness() (Loc, error) {
-	name := filepath.Join(l.dir, witnessName)
+func (l *Log) openSyncMarker() (Loc, error) {
+	name := filepath.Join(l.dir, syncMarkerName)
 	file, err := l.fsys.Open(name)
 	if errors.Is(err, fs.ErrNotExist) {
 		file, err = l.fsys.Create(name)
@@ -83,8 +83,8 @@ func (l *Log) openWitness() (Loc, error) {
 	if err != nil {
 		return 0, err
 	}
-	l.witness = file
-	return l.readWitness(0)
+	l.syncMarker = file
+	return l.readSyncMarker(0)
 }
 
 // survey is what reading one file found.
@@ -99,7 +99,7 @@ type survey struct {
 
 // recoverTail sets the end and the marks from the newest file, and reports
 // whether appending can go on in that file.
-func (l *Log) recoverTail(witnessed Loc) (usable bool, err error) {
+func (l *Log) recoverTail(marked Loc) (usable bool, err error) {
 	last := len(l.files) - 1
 	base := l.files[last]
 	s, err := l.survey(base)
@@ -115,7 +115,7 @@ func (l *Log) recoverTail(witnessed Loc) (usable bool, err error) {
 		l.marks = previous.marks
 	}
 
-	if synced := max(witnessed, s.proven); synced > s.intact {
+	if synced := max(marked, s.proven); synced > s.intact {
 		// No address is used twice, so nothing that pointed into the damage finds other bytes.
 		l.end = max(synced, s.size)
 		if s.size == base {
@@ -129,7 +129,7 @@ func (l *Log) recoverTail(witnessed Loc) (usable bool, err error) {
 		return false, l.fsys.Remove(l.path(base))
 	}
 	l.end, l.salt = s.intact, s.salt
-	return true, l.settle(base, max(witnessed, s.proven, base), s.intact)
+	return true, l.settle(base, max(marked, s.proven, base), s.intact)
 }
 
 func (l *Log) survey(base Loc) (survey, error) {

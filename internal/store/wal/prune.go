@@ -7,7 +7,7 @@ import (
 	"io/fs"
 )
 
-// The witness file has two slots for the address below which Prune deletes. They are
+// The sync marker has two slots for the address below which Prune deletes. They are
 // written in place, which takes no free space, and in turn, so that a crash tears only one.
 const cutSlots, cutSlotBytes = 2, 16
 
@@ -52,7 +52,7 @@ func (l *Log) prunable(older int, before Loc) (base, next Loc, ok bool) {
 }
 
 func (l *Log) remove(base, next Loc) error {
-	if err := unlessFull(errors.Join(l.recordCut(next), l.witness.Sync())); err != nil {
+	if err := unlessFull(errors.Join(l.recordCut(next), l.syncMarker.Sync())); err != nil {
 		return err
 	}
 	l.mu.Lock()
@@ -70,7 +70,7 @@ func (l *Log) remove(base, next Loc) error {
 // recordCut fails for lack of space only where a file system copies on write. The file
 // must go all the same, and a restart may then take its absence for damage.
 func (l *Log) recordCut(cut Loc) error {
-	_, err := l.witness.WriteAt(encodeWitness(cut), cutSlotBytes*(1+l.cutSlot))
+	_, err := l.syncMarker.WriteAt(encodeSyncMarker(cut), cutSlotBytes*(1+l.cutSlot))
 	l.cutSlot = (l.cutSlot + 1) % cutSlots
 	return err
 }
@@ -78,7 +78,7 @@ func (l *Log) recordCut(cut Loc) error {
 // loadCut reads the record. A log that has none is older than it, and is taken as it is.
 func (l *Log) loadCut() error {
 	for slot := range int64(cutSlots) {
-		cut, err := l.readWitness(cutSlotBytes * (1 + slot))
+		cut, err := l.readSyncMarker(cutSlotBytes * (1 + slot))
 		if err != nil {
 			return err
 		}
@@ -98,13 +98,13 @@ func (l *Log) loadCut() error {
 	return nil
 }
 
-func (l *Log) readWitness(offset int64) (Loc, error) {
-	b := make([]byte, witnessBytes)
-	n, err := l.witness.ReadAt(b, offset)
+func (l *Log) readSyncMarker(offset int64) (Loc, error) {
+	b := make([]byte, syncMarkerBytes)
+	n, err := l.syncMarker.ReadAt(b, offset)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return 0, err
 	}
-	return decodeWitness(b[:n]), nil
+	return decodeSyncMarker(b[:n]), nil
 }
 
 // Pruned reports whether the log has lost its oldest file, on purpose or not.

@@ -36,8 +36,8 @@ func (l *Log) sync() (Loc, error) {
 
 	err = l.write(group, synced)
 	if err == nil {
-		// The witness is not synced: a stale one only claims too little.
-		_, err = l.witness.WriteAt(encodeWitness(end), 0)
+		// The sync marker is not synced: a stale one only claims too little.
+		_, err = l.syncMarker.WriteAt(encodeSyncMarker(end), 0)
 		l.evict(synced, end)
 	}
 
@@ -90,8 +90,8 @@ func (l *Log) write(group []chunk, from Loc) error {
 		return err
 	}
 	// A new tail may have been made in another directory of the same name. The
-	// witness has been open since the start, so it stands for the directory.
-	return l.witness.CheckName()
+	// syncMarker has been open since the start, so it stands for the directory.
+	return l.syncMarker.CheckName()
 }
 
 // checkSize finds a file that was cut or copied over, which keeps its identity.
@@ -139,7 +139,7 @@ func (l *Log) Close() error {
 		return nil
 	}
 	if err == nil {
-		err = l.witness.Sync()
+		err = l.syncMarker.Sync()
 	}
 	return errors.Join(err, l.release())
 }
@@ -149,7 +149,7 @@ func (l *Log) release() (err error) {
 	l.failure, l.chunks, l.spare = ErrClosed, nil, nil
 	l.mu.Unlock()
 	l.readers.close()
-	for _, file := range []disk.File{l.tail.file, l.witness} {
+	for _, file := range []disk.File{l.tail.file, l.syncMarker} {
 		if file != nil {
 			err = errors.Join(err, file.Close())
 		}

@@ -257,12 +257,12 @@ func FuzzOpen(f *testing.F) {
 	l.SetMark(OwnerReplica, l.End())
 	mustSync(f, l)
 	file, _ := disk.ReadFile(fsys, l.path(firstBase), 1<<20)
-	f.Add(file, encodeWitness(l.End()))
+	f.Add(file, encodeSyncMarker(l.End()))
 	f.Add(file[:70], []byte{})
-	f.Fuzz(func(t *testing.T, file, witness []byte) {
+	f.Fuzz(func(t *testing.T, file, syncMarker []byte) {
 		fsys := disk.NewMemory(1)
 		put(t, fsys, l.path(firstBase), file)
-		put(t, fsys, dir+"/"+witnessName, witness)
+		put(t, fsys, dir+"/"+syncMarkerName, syncMarker)
 		l, err := Open(fsys, dir, Options{})
 		if errors.Is(err, errVersion) {
 			return

@@ -30,7 +30,7 @@
 	ANDL    AX, DX
 
 // Adds one to each column of count in which the tile exceeds the query. Z4 is all ones.
-#define WITNESS512(lane, mask, count) \
+#define DISSENT512(lane, mask, count) \
 	VPBROADCASTD (4*lane)(BX), Z6            \
 	VPCMPD       $1, (64*lane)(AX), Z6, mask \
 	VPSUBD       Z4, count, mask, count
@@ -48,15 +48,15 @@ tile:
 	VPXORD Z1, Z1, Z1
 	VPXORD Z2, Z2, Z2
 	VPXORD Z3, Z3, Z3
-	WITNESS512(0, K1, Z0)
+	DISSENT512(0, K1, Z0)
 	ADDQ   $64, AX
 	ADDQ   $4, BX
 
 lanes:
-	WITNESS512(0, K1, Z1)
-	WITNESS512(1, K2, Z2)
-	WITNESS512(2, K3, Z3)
-	WITNESS512(3, K4, Z0)
+	DISSENT512(0, K1, Z1)
+	DISSENT512(1, K2, Z2)
+	DISSENT512(2, K3, Z3)
+	DISSENT512(3, K4, Z0)
 	ADDQ $256, AX
 	ADDQ $16, BX
 	CMPQ BX, R9
@@ -75,7 +75,7 @@ lanes:
 	RET
 
 // Takes one from each column of Y0 and Y1 in which the tile exceeds the query.
-#define WITNESS256(lane) \
+#define DISSENT256(lane) \
 	VPBROADCASTD (4*lane)(BX), Y6     \
 	VMOVDQU      (64*lane)(AX), Y2    \
 	VMOVDQU      (64*lane+32)(AX), Y3 \
@@ -95,21 +95,21 @@ tile:
 	SCAN_TILE
 	VMOVDQA Y5, Y0
 	VMOVDQA Y5, Y1
-	WITNESS256(0)
+	DISSENT256(0)
 	ADDQ    $64, AX
 	ADDQ    $4, BX
 
 lanes:
-	WITNESS256(0)
-	WITNESS256(1)
-	WITNESS256(2)
-	WITNESS256(3)
+	DISSENT256(0)
+	DISSENT256(1)
+	DISSENT256(2)
+	DISSENT256(3)
 	ADDQ $256, AX
 	ADDQ $16, BX
 	CMPQ BX, R9
 	JB   lanes
 
-	// A column that went below zero has too many witnesses.
+	// A column that went below zero has too many dissenters.
 	VMOVMSKPS Y0, AX
 	VMOVMSKPS Y1, BX
 	SHLL      $8, BX

@@ -11,13 +11,13 @@ import (
 )
 
 const (
-	witnessInterval = time.Second
-	maxWitnessBytes = 16 << 10
+	keyNoteInterval = time.Second
+	maxKeyNoteBytes = 16 << 10
 )
 
-// Witness keeps the last report that an operator signed in a file beside its key, where it
-// is found whatever has become of the data. It is a replica.Witness.
-type Witness struct {
+// KeyNote keeps the last report that an operator signed in a file beside its key, where it
+// is found whatever has become of the data. It is a replica.KeyNote.
+type KeyNote struct {
 	Markers
 	name       string
 	logger     *slog.Logger
@@ -26,11 +26,11 @@ type Witness struct {
 	stop, done chan struct{}
 }
 
-// OpenWitness reads the file, and writes it once a second until Close.
-func (s Settings) OpenWitness(markers Markers, logger *slog.Logger) (*Witness, error) {
-	w := &Witness{Markers: markers, name: s.Key + ".signed", logger: logger, next: make(chan []byte, 1), stop: make(chan struct{}), done: make(chan struct{})}
+// OpenKeyNote reads the file, and writes it once a second until Close.
+func (s Settings) OpenKeyNote(markers Markers, logger *slog.Logger) (*KeyNote, error) {
+	w := &KeyNote{Markers: markers, name: s.Key + ".signed", logger: logger, next: make(chan []byte, 1), stop: make(chan struct{}), done: make(chan struct{})}
 	var err error
-	if w.last, err = disk.ReadFile(disk.OS{}, w.name, maxWitnessBytes); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if w.last, err = disk.ReadFile(disk.OS{}, w.name, maxKeyNoteBytes); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("key: %w", err)
 	}
 	go w.run()
@@ -38,10 +38,10 @@ func (s Settings) OpenWitness(markers Markers, logger *slog.Logger) (*Witness, e
 }
 
 // Last returns what the file held when it was opened.
-func (w *Witness) Last() []byte { return w.last }
+func (w *KeyNote) Last() []byte { return w.last }
 
 // Keep replaces what is to be written next. It is for one goroutine at a time.
-func (w *Witness) Keep(header []byte) {
+func (w *KeyNote) Keep(header []byte) {
 	select {
 	case <-w.next:
 	default:
@@ -50,12 +50,12 @@ func (w *Witness) Keep(header []byte) {
 }
 
 // Close writes the last that Keep was given.
-func (w *Witness) Close() {
+func (w *KeyNote) Close() {
 	close(w.stop)
 	<-w.done
 }
 
-func (w *Witness) run() {
+func (w *KeyNote) run() {
 	defer close(w.done)
 	for failed := false; ; {
 		var header []byte
@@ -73,7 +73,7 @@ func (w *Witness) run() {
 		}
 		failed = err != nil
 		select {
-		case <-time.After(witnessInterval):
+		case <-time.After(keyNoteInterval):
 		case <-w.stop:
 		}
 	}

@@ -1,8 +1,8 @@
 package replica
 
-// Witness keeps a recent header of the own lane apart from the log. So an empty or old disk
+// KeyNote keeps a recent header of the own lane apart from the log. So an empty or old disk
 // is found out although no peer remembers more, as when all operators have one.
-type Witness interface {
+type KeyNote interface {
 	// Last returns the header that was kept when the process began, or nil. It is not trusted.
 	Last() []byte
 	// Keep is given each header that follows the network's first certificate, once the log holds
@@ -14,15 +14,15 @@ type Witness interface {
 	MarkRun() error
 }
 
-// askWitness heeds a retired key's header too, since the new key may have signed before the next was kept.
-func (r *Replica) askWitness() {
-	if r.Witness == nil {
+// askKeyNote heeds a retired key's header too, since the new key may have signed before the next was kept.
+func (r *Replica) askKeyNote() {
+	if r.KeyNote == nil {
 		return
 	}
-	if !r.Witness.NeverRan() {
+	if !r.KeyNote.NeverRan() {
 		r.machine.MarkKeyHasRun()
 	}
-	if r.listing.forgot(r.Witness.Last(), 0) {
+	if r.listing.forgot(r.KeyNote.Last(), 0) {
 		r.machine.MarkStale()
 		r.machine.MarkHasRun()
 	}
@@ -31,7 +31,7 @@ func (r *Replica) askWitness() {
 // markKeyRun waits for the log to hold the end of the start-up exchange. So whenever a first start
 // crashes, either the key is still new or the disk is no longer blank, and it can go on.
 func (r *Replica) markKeyRun() {
-	if r.Witness != nil && r.Witness.NeverRan() {
-		r.Env.Synced(func() { r.failOn(r.Witness.MarkRun()) })
+	if r.KeyNote != nil && r.KeyNote.NeverRan() {
+		r.Env.Synced(func() { r.failOn(r.KeyNote.MarkRun()) })
 	}
 }
