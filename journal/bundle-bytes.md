@@ -49,7 +49,7 @@ So bundles save no hashing, and a single call is 74 bytes longer than in format 
 
 ## What the bytes cannot enforce
 
-- **The format bit.** `ID.Expiry` does not mask it, so today's doors and ledger read a bundle's ID as expiring after the year 6000. Masking it now would change what stored reports count for. `BundleExpiry` masks it. The rule that takes bundles must skip every format 1 stub whose ID is `InBundle`.
+- **The format bit.** `ID.Expiry` does not mask it, so today's doors and ledger read a bundle's ID as expiring after the year 6000. Masking it now would change what stored reports count for. `UnitExpiry` masks it. The rule that takes bundles must skip every format 1 stub whose ID is `InBundle`.
 - **`after` can name a later call of a bundle,** since such IDs look alike. A ledger that knows only bundles' IDs must also know only those after a restart, when it reads them from entries' refs.
 - **A true header can come with false calls or signatures.** The errors' codes are final for those bytes, and not for the ID.
 - **Nothing vouches for signatures but checking them.** `BundlePage.Verify` does, and `VerifyProof`, which is for readers that store nothing, does not.

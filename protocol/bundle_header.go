@@ -63,7 +63,7 @@ func (h *BundleHeader) Validate(network Hash) error {
 		return errBundleExpiry
 	case linked && !after.InBundle():
 		return errAfterFormat
-	case linked && after.BundleExpiry() > h.Expiry():
+	case linked && after.UnitExpiry() > h.Expiry():
 		return errAfterExpiry
 	}
 	return nil
@@ -102,9 +102,9 @@ func (h *BundleHeader) root() Hash    { return Hash(h[headerRoot:]) }
 // A format 1 stub with such an ID must not count, since it would hide the header.
 func (id ID) InBundle() bool { return id[0]&formatBit != 0 }
 
-// BundleExpiry returns the expiry in an ID that is InBundle. Expiry reads such an ID
+// UnitExpiry returns the expiry in an ID of either format. Expiry reads one that is InBundle
 // by the rules of format 1, under which it is thousands of years too far ahead.
-func (id ID) BundleExpiry() Stamp {
+func (id ID) UnitExpiry() Stamp {
 	id[0] &^= formatBit
 	return id.Expiry()
 }

@@ -3,7 +3,6 @@ package protocol
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 )
 
 // BundlePage is a Page that can hold bundles, and format 1 transactions among them. It carries no entries, since
@@ -50,20 +49,13 @@ func (p *BundlePage) Verify(g *Genesis, verifier *TxVerifier) (*Proven, error) {
 	if err := p.Certificate.Verify(g); err != nil {
 		return nil, err
 	}
-	first := -p.Skip
-	for _, unit := range p.Units {
-		if unit.Bundle != nil {
-			verifier.AddBundle(unit.Bundle, ID(proven.Entries[max(first, 0)].Ref))
-		}
-		first += unit.positions()
-	}
-	if slices.Contains(verifier.Verify(), false) {
-		return nil, Errorf(CodeBadSignature, "the source of the page at position %d gave a badly signed copy of a bundle", p.Start)
+	if err := proven.VerifyBundles(verifier); err != nil {
+		return nil, err
 	}
 	return proven, nil
 }
 
-// VerifyProof returns the page's entries, having checked that its calls and transactions are in the certificate's tree.
+// VerifyProof returns the page's entries and bodies, having checked that its calls and transactions are in the certificate's tree.
 // The caller must also verify the certificate. That is enough to execute the page, but not to store
 // it, since no hash vouches for a bundle's signatures.
 func (p *BundlePage) VerifyProof(network Hash) (*Proven, error) {
@@ -75,21 +67,40 @@ func (p *BundlePage) VerifyProof(network Hash) (*Proven, error) {
 	if err := p.checkExtent(); err != nil {
 		return nil, err
 	}
+	bodies := Bodies{Txs: make([]Tx, 0, p.Count)}
 	entries, skip := make([]Entry, 0, p.Count), p.Skip
 	for _, unit := range p.Units {
 		position := p.Start + uint64(len(entries))
 		if unit.Bundle == nil {
 			id, ref := unit.Tx.Names(network)
 			entries = append(entries, Entry{Position: position, Batch: unit.Batch, Time: unit.Time, ID: id, Ref: ref})
+			bodies.AddTx(unit.Tx)
 			continue
 		}
 		placement := Placement{Position: position - uint64(skip), Batch: unit.Batch, Time: unit.Time, Bundle: unit.Bundle.Header().ID()}
 		for index := skip; index < unit.positions() && len(entries) < p.Count; index++ {
 			entries = append(entries, placement.Entry(index))
+			bodies.AddCall(unit.Bundle, index)
 		}
 		skip = 0
 	}
-	return foldEntries(p.Certificate, entries, p.Proof)
+	proven, err := foldEntries(p.Certificate, entries, p.Proof)
+	if err == nil {
+		proven.Txs, proven.Calls = bodies.Txs, bodies.Calls
+	}
+	return proven, err
+}
+
+// BundlePage returns p in the form that can carry bundles. p must be contiguous, and have its bodies.
+func (p *Proven) BundlePage() *BundlePage {
+	bodies := p.Bodies()
+	page := &BundlePage{Certificate: p.Certificate, Start: p.Start(), Count: len(p.Entries), Skip: bodies.Call(0).Index, Proof: p.Proof}
+	for i := range p.Entries {
+		if call := bodies.Call(i); i == 0 || call.Index == 0 {
+			page.Units = append(page.Units, PagedUnit{Batch: p.Entries[i].Batch, Time: p.Entries[i].Time, Bundle: call.Bundle, Tx: p.Txs[i]})
+		}
+	}
+	return page
 }
 
 func (p *BundlePage) checkExtent() error {
@@ -132,7 +143,17 @@ func (u *PagedUnit) validate(network Hash) error {
 
 // AppendFrame implements Frame. It leaves the certificate out.
 func (p *BundlePage) AppendFrame(b []byte) []byte {
-	b = binary.BigEndian.AppendUint64(append(b, byte(KindBundlePage)), p.Start)
+	return p.appendBody(append(b, byte(KindBundlePage)))
+}
+
+// Append appends p's binary form, certificate included, to b.
+func (p *BundlePage) Append(b []byte) []byte { return p.appendBody(p.Certificate.Append(b)) }
+
+// BundlePage reads what BundlePage.Append wrote, without copying the units. It verifies nothing.
+func (r *Reader) BundlePage() *BundlePage { return r.bundlePageBody(r.Certificate()) }
+
+func (p *BundlePage) appendBody(b []byte) []byte {
+	b = binary.BigEndian.AppendUint64(b, p.Start)
 	b = binary.BigEndian.AppendUint32(b, uint32(p.Count))
 	b = binary.BigEndian.AppendUint16(b, uint16(p.Skip))
 	b = binary.BigEndian.AppendUint32(b, uint32(len(p.Units)))
@@ -144,7 +165,7 @@ func (p *BundlePage) AppendFrame(b []byte) []byte {
 	return appendHashes(binary.BigEndian.AppendUint32(b, uint32(len(p.Proof))), p.Proof)
 }
 
-func (r *Reader) bundlePage(certificate *Certificate) *BundlePage {
+func (r *Reader) bundlePageBody(certificate *Certificate) *BundlePage {
 	p := &BundlePage{Certificate: certificate, Start: r.Uint64(), Count: int(r.Uint32()), Skip: int(r.Uint16())}
 	p.Units = make([]PagedUnit, r.Count(PagedUnitOverhead+TxOverhead, MaxProvenEntries))
 	for i := range p.Units {

@@ -176,7 +176,7 @@ func TestTrapEveryEntryNamesItsBundleAndTheBundleHasAPosition(t *testing.T) {
 		t.Errorf("the first call's ID is %v", first.ID)
 	}
 	for i := range MaxBundleCalls {
-		if e := placement.Entry(i); ID(e.Ref) != placement.Bundle || e.Position != uint64(40+i) || !e.ID.InBundle() || e.ID.BundleExpiry() != sampleExpiry {
+		if e := placement.Entry(i); ID(e.Ref) != placement.Bundle || e.Position != uint64(40+i) || !e.ID.InBundle() || e.ID.UnitExpiry() != sampleExpiry {
 			t.Fatalf("call %d has %+v", i, e)
 		}
 	}

@@ -217,7 +217,13 @@ func (c *Certificate) AppendFrame(b []byte) []byte { return c.Append(append(b, b
 func (r *Receipts) AppendFrame(b []byte) []byte { return r.appendBody(append(b, byte(KindReceipts))) }
 
 // AppendFrame implements Frame. It leaves the certificate out.
-func (p *Page) AppendFrame(b []byte) []byte { return p.appendBody(append(b, byte(KindPage))) }
+// A page that holds a bundle goes as a BundlePage.
+func (p *Page) AppendFrame(b []byte) []byte {
+	if p.Calls != nil {
+		return p.BundlePage().AppendFrame(b)
+	}
+	return p.appendBody(append(b, byte(KindPage)))
+}
 
 // AppendFrame implements Frame.
 func (r *Refusals) AppendFrame(b []byte) []byte {

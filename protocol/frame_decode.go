@@ -103,7 +103,7 @@ func (d *StreamDecoder) read(r *Reader) Frame {
 	case KindBundleReceipts:
 		return r.bundleReceipts(d.lastCertificate(r))
 	case KindBundlePage:
-		return r.bundlePage(d.lastCertificate(r))
+		return r.bundlePageBody(d.lastCertificate(r))
 	default:
 		if kind < KindHello {
 			r.Fail(fmt.Errorf("a node cannot send kind %d", kind))

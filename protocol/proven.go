@@ -28,6 +28,8 @@ type Proven struct {
 	Entries []Entry `json:"entries"`
 	// Txs is nil, or has the transaction of each entry.
 	Txs []Tx `json:"transactions,omitempty"`
+	// Calls is nil unless some of those are calls of bundles: see Bodies. Only a BundlePage can carry them.
+	Calls []BundledCall `json:"-"`
 	// Proof is what Span.Prove gives for the entries' positions.
 	Proof []Hash `json:"proof"`
 }
@@ -46,19 +48,10 @@ func (p *Proven) VerifyProof(network Hash) error {
 	if err := p.fold(nil); err != nil {
 		return err
 	}
-	if p.Txs != nil && len(p.Txs) != len(p.Entries) {
-		return fmt.Errorf("%d transactions for %d entries", len(p.Txs), len(p.Entries))
+	if p.Txs == nil && p.Calls == nil {
+		return nil
 	}
-	for i, tx := range p.Txs {
-		entry := &p.Entries[i]
-		if err := tx.Validate(network); err != nil {
-			return fmt.Errorf("transaction at position %d: %w", entry.Position, err)
-		}
-		if id, ref := tx.Names(network); id != entry.ID || ref != entry.Ref {
-			return fmt.Errorf("the transaction at position %d is not the one that its entry names", entry.Position)
-		}
-	}
-	return nil
+	return p.VerifyBodies(network)
 }
 
 // A joinVisitor sees each inner node above the entries, children first. The

@@ -109,7 +109,7 @@ func makeVectors() *vectors {
 		&Watch{[]ID{entries[0].ID, entries[1].ID}}, &Follow{From: 1<<40 + 2}, &Release{[]ID{entries[2].ID}})
 	v.ServerFrames = frameVectors(
 		&Hello{Version, v.Network}, &Head{9, 7, now, now + Second, true, false}, certificate, &Receipts{some},
-		&Page{Proven{certificate, entries[1:4], txs[1:4], span.ProveRange(1, 4)}},
+		&Page{Proven{certificate, entries[1:4], txs[1:4], nil, span.ProveRange(1, 4)}},
 		&Refusals{[]Refusal{{entries[0].ID, CodeBusy}, {entries[2].ID, CodeExpired}}}, CodePruned.Err())
 	v.AdvisedFrames = frameVectors(&Head{9, 7, now, now + Second, true, true}, &Advice{1250.5}, &Advice{0.08}, &Advice{})
 	// Minus one, minus infinity, not a number, too short and too long.

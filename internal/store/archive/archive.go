@@ -2,7 +2,7 @@
 // position and by ID.
 //
 // It stores no body twice and nothing that a body implies: for each position
-// only the body's address, the batch and the time. Recent pages are served
+// only the body's address, the batch and the time. The calls of a bundle share those. Recent pages are served
 // from memory. Anything older is rebuilt from its bodies and checked against
 // its certificate first; what fails becomes a hole, which Missing lists for
 // refetching.
@@ -78,13 +78,22 @@ type Page struct {
 	Certificate *protocol.Certificate
 	// Entries end at the certificate's size. There may be none.
 	Entries []protocol.Entry
-	// Txs and Locs are each entry's body, and its address in the log.
-	Txs  []protocol.Tx
-	Locs []wal.Loc
+	// Txs and Calls are each entry's body, as in protocol.Bodies, and Locs the address in the log of its unit.
+	// Whoever gives a bundle to Append has verified its signatures.
+	Txs   []protocol.Tx
+	Calls []protocol.BundledCall
+	Locs  []wal.Loc
 	// Span covers the entries and proves against the certificate. If it is nil,
 	// Append computes it from Before, the tree's edge before the first entry.
 	Span   *protocol.Span
 	Before protocol.Edge
+}
+
+func (p *Page) bodies() *protocol.Bodies { return &protocol.Bodies{Txs: p.Txs, Calls: p.Calls} }
+
+// unloggedPage returns the page of some proven entries, with room for their addresses.
+func unloggedPage(p *protocol.Proven, span *protocol.Span) Page {
+	return Page{Certificate: p.Certificate, Entries: p.Entries, Txs: p.Txs, Calls: p.Calls, Locs: make([]wal.Loc, len(p.Txs)), Span: span}
 }
 
 // Archive is the feed as one node holds it.
@@ -97,6 +106,7 @@ type Archive struct {
 
 	directories  cache[wal.Loc, *directory]
 	certificates cache[protocol.Hash, struct{}] // Those that verified.
+	verifiers    sync.Pool                      // Of *protocol.TxVerifier.
 
 	// maintaining orders calls of Maintain, and guards the fields below.
 	maintaining sync.Mutex
@@ -153,6 +163,7 @@ func Open(log *wal.Log, genesis *protocol.Genesis, options Options) (*Archive, e
 	}
 	a.seed = rand.Uint64() | 1 // It only spreads IDs over buckets, out of a client's sight.
 	a.directories.limit, a.certificates.limit = cmp.Or(options.CachedTables, 64), 1024
+	a.verifiers.New = func() any { return protocol.NewTxVerifier(genesis.Network()) }
 	a.open = newTable(a.seed)
 	a.cut = log.First()
 	if err := a.recover(); err != nil {

@@ -79,7 +79,7 @@ func (r *rig) next(count int) feedtest.Block {
 }
 
 func pageOf(b feedtest.Block, locs []wal.Loc) Page {
-	return Page{Certificate: b.Certificate, Entries: b.Entries, Txs: b.Txs, Locs: locs, Span: b.Span}
+	return Page{Certificate: b.Certificate, Entries: b.Entries, Txs: b.Txs, Calls: b.Calls, Locs: locs, Span: b.Span}
 }
 
 func (r *rig) add(b feedtest.Block) {
@@ -135,7 +135,7 @@ func TestAnyRangeProvesItselfFromMemoryAndFromDisk(t *testing.T) {
 			p, err := r.Read(Range{from, to}, limit, bodies)
 			check(t, err)
 			r.judge(p, from)
-			if size := len(p.Entries)*protocol.EntrySize + bodyBytes(p.Txs); p.End() > to || len(p.Entries) > 1 && size > limit || bodies != (p.Txs != nil) {
+			if size := len(p.Entries)*protocol.EntrySize + p.Bodies().Size(); p.End() > to || len(p.Entries) > 1 && size > limit || bodies != (p.Txs != nil) {
 				t.Fatalf("[%d, %d) within %d bytes gave %d entries in %d bytes", from, to, limit, len(p.Entries), size)
 			}
 			page, err := r.Around(from)
@@ -202,7 +202,7 @@ func TestField12TheLargestPageComesInBoundedPieces(t *testing.T) {
 			p, err := r.Feed(at)
 			check(t, err)
 			r.judge(p, at)
-			if size := len(p.Entries)*protocol.EntrySize + bodyBytes(p.Txs); size > FeedBytes {
+			if size := len(p.Entries)*protocol.EntrySize + p.Bodies().Size(); size > FeedBytes {
 				t.Fatalf("an answer of %d bytes", size)
 			}
 			at = p.End()

@@ -30,13 +30,15 @@ type stretch struct {
 
 func (s stretch) end() wal.Loc { return s.loc + wal.Loc(len(s.into)) }
 
-// readBodies returns the slots' bodies, unverified. Bodies lie in the order of
+// readBodies returns the slots' bodies, unverified but for checksums. Bodies lie in the order of
 // their arrival, which is close to that of the feed, so few reads get them all.
 // They are put in room, which grows to fit them, unless it is nil.
-func readBodies(log *wal.Log, slots []slot, room *[]byte) ([]protocol.Tx, error) {
+func readBodies(log *wal.Log, slots []slot, room *[]byte) (*protocol.Bodies, error) {
 	total := 0
-	for _, s := range slots {
-		total += int(s.length)
+	for i, s := range slots {
+		if i == 0 || !s.continues(slots[i-1]) {
+			total += int(s.length)
+		}
 	}
 	if room == nil {
 		room = new([]byte)
@@ -45,14 +47,23 @@ func readBodies(log *wal.Log, slots []slot, room *[]byte) ([]protocol.Tx, error)
 		*room = make([]byte, total)
 	}
 	all, offset := *room, 0
-	txs, stretches := make([]protocol.Tx, len(slots)), []stretch(nil)
+	bodies, stretches := &protocol.Bodies{Txs: make([]protocol.Tx, 0, len(slots))}, []stretch(nil)
 	for i, s := range slots {
+		if i > 0 && s.continues(slots[i-1]) {
+			bodies.AddCall(bodies.Call(i-1).Bundle, int(s.call))
+			continue
+		}
 		end := offset + int(s.length)
-		txs[i] = all[offset:end:end]
-		if n := len(stretches) - 1; n >= 0 && stretches[n].end() == s.loc && len(stretches[n].into)+len(txs[i]) <= maxReadBytes {
+		unit := all[offset:end:end]
+		if s.bundled {
+			bodies.AddCall(unit, int(s.call))
+		} else {
+			bodies.AddTx(unit)
+		}
+		if n := len(stretches) - 1; n >= 0 && stretches[n].end() == s.loc && len(stretches[n].into)+len(unit) <= maxReadBytes {
 			stretches[n].into = all[offset-len(stretches[n].into) : end]
 		} else {
-			stretches = append(stretches, stretch{s.loc, txs[i]})
+			stretches = append(stretches, stretch{s.loc, unit})
 		}
 		offset = end
 	}
@@ -70,7 +81,12 @@ func readBodies(log *wal.Log, slots []slot, room *[]byte) ([]protocol.Tx, error)
 		}
 		stretches = stretches[count:]
 	}
-	return txs, nil
+	for i, call := range bodies.Calls {
+		if call.Bundle != nil && !bodies.Continues(i) && checksumOf(call.Bundle) != slots[i].checksum {
+			return nil, damagef("the bundle at log address %d has a wrong checksum", slots[i].loc)
+		}
+	}
+	return bodies, nil
 }
 
 // readNeighbours fills as many stretches as one read can, and counts them.

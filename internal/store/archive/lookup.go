@@ -27,7 +27,7 @@ func (a *Archive) lookup(id protocol.ID) (*protocol.Proven, error) {
 	found, doubt := a.confirm(id, positions, nil)
 
 	// An ID starts with its expiry, which rules out nearly every table unread.
-	expiry := id.Expiry()
+	expiry := id.UnitExpiry()
 	for _, s := range slices.Backward(shelves) {
 		if !s.mayHold(expiry) {
 			continue
@@ -109,7 +109,7 @@ func (a *Archive) dateLastHole() {
 // unknown says why no table has an ID. The caller holds mu.
 func (a *Archive) unknown(id protocol.ID) error {
 	// An entry expires at most MaxExpiry after its stamps, which may run a little ahead of its time.
-	earliest := id.Expiry() - a.genesis.Params.MaxExpiry - 2*protocol.Second
+	earliest := id.UnitExpiry() - a.genesis.Params.MaxExpiry - 2*protocol.Second
 	mayLieBelow := func(position uint64) bool {
 		if a.afterHole.Position == position {
 			return earliest <= a.afterHole.Time

@@ -88,11 +88,11 @@ func (a *Archive) movePositions(r Range) error {
 		if err != nil {
 			return err
 		}
-		page := &Page{Certificate: p.Certificate, Entries: p.Entries, Txs: p.Txs, Locs: make([]wal.Loc, len(p.Txs)), Span: span}
-		a.logBodies(page, 0, len(page.Entries))
+		page := unloggedPage(p, span)
+		a.logBodies(&page, 0, len(page.Entries))
 		a.writing.Lock()
 		// Small tables would cost more in catalogs than the positions weigh.
-		a.store(page, []Range{{r.From, p.End()}}, maxTableEntries)
+		a.store(&page, []Range{{r.From, p.End()}}, maxTableEntries)
 		a.sealIfOld()
 		a.writing.Unlock()
 		r.From = p.End()

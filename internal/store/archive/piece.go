@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/bits"
 
-	"tidewater/internal/store/wal"
 	"tidewater/protocol"
 )
 
@@ -18,23 +17,9 @@ const (
 	groupEntries = 64
 	// maxProofHashes bounds the proof of a range: two hashes for each level.
 	maxProofHashes = 128
+	// bundledVersion is that of a piece which holds a bundle. Any other has FormatVersion.
+	bundledVersion = 2
 )
-
-// Each of these bits of a slot says that a field is not the usual one, and follows.
-const (
-	newLength = 1 << iota // The usual is the previous slot's.
-	newBatch              // The usual is one above the previous slot's.
-	newTime               // The usual is the previous slot's.
-	flagBits  = iota
-)
-
-// slot is what a position needs besides its body.
-type slot struct {
-	loc    wal.Loc
-	length uint32
-	batch  uint64
-	time   protocol.Stamp
-}
 
 // piece is a decoded KindPiece record.
 type piece struct {
@@ -59,7 +44,11 @@ func (r Range) group(position uint64) (Range, int) {
 // appendPiece encodes the entries [low, high) of a page.
 func appendPiece(b []byte, page *Page, low, high int) []byte {
 	r := Range{page.Entries[low].Position, page.Entries[high-1].Position + 1}
-	b = page.Certificate.Append(append(b, FormatVersion))
+	bodies, version := page.bodies().Slice(low, high), byte(FormatVersion)
+	if bodies.Calls != nil {
+		version = bundledVersion
+	}
+	b = page.Certificate.Append(append(b, version))
 	b = binary.BigEndian.AppendUint64(b, r.From)
 	b = binary.BigEndian.AppendUint32(b, uint32(high-low))
 
@@ -70,13 +59,7 @@ func appendPiece(b []byte, page *Page, low, high int) []byte {
 		b = appendProofEdit(b, previous, proof)
 		previous, at = proof, group.To
 	}
-
-	var last slot
-	for i := low; i < high; i++ {
-		next := slot{page.Locs[i], uint32(len(page.Txs[i])), page.Entries[i].Batch, page.Entries[i].Time}
-		b, last = appendSlot(b, last, next), next
-	}
-	return b
+	return appendSlots(b, page.Entries[low:high], &bodies, page.Locs[low:high])
 }
 
 func appendProofEdit(b []byte, previous, proof []protocol.Hash) []byte {
@@ -90,30 +73,6 @@ func appendProofEdit(b []byte, previous, proof []protocol.Hash) []byte {
 	b = append(b, byte(prefix), byte(suffix), byte(len(proof)-prefix-suffix))
 	for i := prefix; i < len(proof)-suffix; i++ {
 		b = append(b, proof[i][:]...)
-	}
-	return b
-}
-
-func appendSlot(b []byte, last, next slot) []byte {
-	head := (int64(next.loc) - int64(last.loc) - int64(last.length)) << flagBits
-	if next.length != last.length {
-		head |= newLength
-	}
-	if next.batch != last.batch+1 {
-		head |= newBatch
-	}
-	if next.time != last.time {
-		head |= newTime
-	}
-	b = binary.AppendVarint(b, head)
-	if head&newLength != 0 {
-		b = binary.AppendVarint(b, int64(next.length)-int64(last.length))
-	}
-	if head&newBatch != 0 {
-		b = binary.AppendVarint(b, int64(next.batch-last.batch))
-	}
-	if head&newTime != 0 {
-		b = binary.AppendVarint(b, int64(next.time-last.time))
 	}
 	return b
 }
@@ -134,14 +93,17 @@ func newRecordReader(b []byte) *protocol.Reader {
 
 func decodePiece(b []byte) (*piece, error) {
 	r := newRecordReader(b)
+	if len(b) > 0 && b[0] == bundledVersion {
+		r = protocol.NewReader(b[1:])
+	}
 	p := &piece{certificate: r.Certificate()}
 	p.From = r.Uint64()
-	count := r.Count(1, pieceEntries)
+	count := r.Uint32()
 	if r.Err() != nil {
 		return nil, r.Err()
 	}
 	p.To = p.From + uint64(count)
-	if p.To <= p.From || p.To > min(p.certificate.Result.Size, 1<<62) {
+	if count > pieceEntries || p.To <= p.From || p.To > min(p.certificate.Result.Size, 1<<62) {
 		return nil, errMalformed
 	}
 
@@ -160,38 +122,16 @@ func decodePiece(b []byte) (*piece, error) {
 		return nil, r.Err()
 	}
 	p.slots = make([]slot, count)
-	return p, decodeSlots(p.slots, rest)
+	return p, decodeSlots(p.slots, rest, b[0])
 }
 
-func decodeSlots(slots []slot, b []byte) error {
-	ok := true
-	next := func() int64 {
-		value, n := binary.Varint(b)
-		ok, b = ok && n > 0, b[max(n, 0):]
-		return value
+// bodyCost returns the bytes that a position adds to an answer which has the piece from start on.
+func (p *piece) bodyCost(position, start uint64) int {
+	i := position - p.From
+	if position > start && p.slots[i].continues(p.slots[i-1]) {
+		return 0
 	}
-	var s slot
-	for i := range slots {
-		head := next()
-		s.loc += wal.Loc(s.length) + wal.Loc(head>>flagBits)
-		if head&newLength != 0 {
-			s.length += uint32(next())
-		}
-		if head&newBatch != 0 {
-			s.batch += uint64(next())
-		} else {
-			s.batch++
-		}
-		if head&newTime != 0 {
-			s.time += protocol.Stamp(next())
-		}
-		ok = ok && int(s.length) >= protocol.TxOverhead && int(s.length) <= protocol.MaxTxSize
-		slots[i] = s
-	}
-	if !ok || len(b) > 0 {
-		return errMalformed
-	}
-	return nil
+	return int(p.slots[i].length)
 }
 
 // proof returns the group that holds position, and its proof.

@@ -78,7 +78,7 @@ func (a *Archive) read(r Range, b budget) (*protocol.Proven, error) {
 		}
 	}
 	if !b.bodies {
-		p.Txs = nil
+		p.Txs, p.Calls = nil, nil
 	}
 	return p, nil
 }
@@ -161,7 +161,8 @@ func (a *Archive) readDisk(r Range, b budget) (*protocol.Proven, error) {
 	}
 	end = min(end, p.End())
 	low, high := r.From-p.Start(), end-p.Start()
-	p.Entries, p.Txs, p.Proof = p.Entries[low:high], p.Txs[low:high], span.ProveRange(r.From, end)
+	bodies := p.Bodies().Slice(int(low), int(high))
+	p.Entries, p.Txs, p.Calls, p.Proof = p.Entries[low:high], bodies.Txs, bodies.Calls, span.ProveRange(r.From, end)
 	return p, nil
 }
 
@@ -177,7 +178,7 @@ func (a *Archive) plan(r Range, b budget) (parts []part, end uint64, err error) 
 		}
 		start := end
 		for end < min(r.To, next.To) {
-			if length := int(next.piece.slots[end-next.piece.From].length); !b.take(length) || !reading.take(length) {
+			if length := next.piece.bodyCost(end, start); !b.take(length) || !reading.take(length) {
 				r.To = end
 			} else {
 				end++
@@ -244,23 +245,22 @@ func (a *Archive) rebuild(parts []part, room *[]byte) (*protocol.Proven, error) 
 	for _, p := range parts {
 		slots = append(slots, p.piece.slots[p.From-p.piece.From:p.To-p.piece.From]...)
 	}
-	txs, err := readBodies(a.log, slots, room)
+	bodies, err := readBodies(a.log, slots, room)
 	if err != nil {
 		return nil, err
 	}
-	network, entries := a.genesis.Network(), make([]protocol.Entry, len(slots))
-	for i, tx := range txs {
-		e := &entries[i]
-		e.Position, e.Batch, e.Time = first.From+uint64(i), slots[i].batch, slots[i].time
-		if err := tx.Validate(network); err != nil {
-			return nil, damagef("the body of position %d, at log address %d: %s", e.Position, slots[i].loc, err.Error())
-		}
-		e.ID, e.Ref = tx.Names(network)
+	entries := make([]protocol.Entry, len(slots))
+	failed, err := bodies.Name(a.genesis.Network(), func(i int, id protocol.ID, ref protocol.Ref) error {
+		entries[i] = protocol.Entry{Position: first.From + uint64(i), Batch: slots[i].batch, Time: slots[i].time, ID: id, Ref: ref}
+		return nil
+	})
+	if err != nil {
+		return nil, damagef("the body of position %d, at log address %d: %s", first.From+uint64(failed), slots[failed].loc, err.Error())
 	}
 	_, firstProof := first.piece.proof(first.From)
 	lastGroup, lastProof := last.piece.proof(last.To - 1)
 	proof := joinProofs(first.From, firstProof, lastGroup.From, lastProof)
-	return &protocol.Proven{Certificate: last.piece.certificate, Entries: entries, Txs: txs, Proof: proof}, nil
+	return &protocol.Proven{Certificate: last.piece.certificate, Entries: entries, Txs: bodies.Txs, Calls: bodies.Calls, Proof: proof}, nil
 }
 
 func damagef(format string, arguments ...any) error {
@@ -330,5 +330,5 @@ func (a *Archive) around(position uint64) (Page, error) {
 	if err != nil {
 		return Page{}, a.lose(found.table, found.piece.Range, err)
 	}
-	return Page{Certificate: p.Certificate, Entries: p.Entries, Txs: p.Txs, Span: span}, nil
+	return Page{Certificate: p.Certificate, Entries: p.Entries, Txs: p.Txs, Calls: p.Calls, Span: span}, nil
 }

@@ -1,7 +1,6 @@
 package archive
 
 import (
-	"slices"
 	"sort"
 
 	"tidewater/protocol"
@@ -25,9 +24,9 @@ func (r *recent) add(page *Page, limit int) {
 		return
 	}
 	// A page also holds its certificate and, for each entry, two hashes and a slice.
-	const pageOverhead, entryOverhead = 4096, protocol.EntrySize + 64 + 24
+	const pageOverhead, entryOverhead, callOverhead = 4096, protocol.EntrySize + 64 + 24, 32
 	from := page.Entries[0].Position
-	next := Recent{*page, Range{from, from + uint64(count)}, pageOverhead + count*entryOverhead + bodyBytes(page.Txs)}
+	next := Recent{*page, Range{from, from + uint64(count)}, pageOverhead + count*entryOverhead + len(page.Calls)*callOverhead + page.bodies().Size()}
 	next.Locs = nil
 	if n := len(r.pages); n > 0 && next.To <= r.pages[n-1].To {
 		return
@@ -43,13 +42,30 @@ func (r *recent) add(page *Page, limit int) {
 }
 
 // detach copies bodies out of the frames that they came in, which the limit does not count.
-func detach(txs []protocol.Tx) []protocol.Tx {
-	room, copies := make([]byte, 0, bodyBytes(txs)), slices.Clone(txs)
-	for i, tx := range txs {
-		room = append(room, tx...)
-		copies[i] = room[len(room)-len(tx) : len(room) : len(room)]
+func (p *Page) detach() {
+	bodies := p.bodies()
+	room, copies := make([]byte, 0, bodies.Size()), protocol.Bodies{Txs: make([]protocol.Tx, 0, len(p.Txs))}
+	for i := range bodies.Txs {
+		unit := bodies.Unit(i)
+		if !bodies.Continues(i) {
+			room = append(room, unit...)
+		}
+		copied := room[len(room)-len(unit) : len(room) : len(room)]
+		if call := bodies.Call(i); call.Bundle != nil {
+			copies.AddCall(copied, call.Index)
+		} else {
+			copies.AddTx(copied)
+		}
 	}
-	return copies
+	p.Txs, p.Calls = copies.Txs, copies.Calls
+}
+
+// bodyCost returns the bytes that an entry adds to an answer which has the page from start on.
+func (p *Page) bodyCost(entry, start int) int {
+	if entry > start && p.bodies().Continues(entry) {
+		return 0
+	}
+	return len(p.bodies().Unit(entry))
 }
 
 // from returns the pages from the one that holds position on, if one does.
@@ -76,6 +92,7 @@ func (a *Archive) readRecent(r Range, b budget) *protocol.Proven {
 	var p *protocol.Proven
 	var first, last *protocol.Span
 	var lastFrom uint64
+	var bodies protocol.Bodies
 	for at := r.From; at < r.To; at = p.End() {
 		page, ok := a.Recent(at)
 		if !ok {
@@ -83,17 +100,18 @@ func (a *Archive) readRecent(r Range, b budget) *protocol.Proven {
 		}
 		low := int(at - page.Entries[0].Position)
 		high := low
-		for high < len(page.Entries) && page.Entries[high].Position < r.To && b.take(len(page.Txs[high])) {
+		for high < len(page.Entries) && page.Entries[high].Position < r.To && b.take(page.bodyCost(high, low)) {
 			high++
 		}
 		if high == low {
 			break
 		}
-		entries, txs := page.Entries[low:high:high], page.Txs[low:high:high]
+		entries, more := page.Entries[low:high:high], page.bodies().Slice(low, high)
 		if p == nil {
-			p, first = &protocol.Proven{Entries: entries, Txs: txs}, page.Span
+			p, bodies, first = &protocol.Proven{Entries: entries}, more, page.Span
 		} else {
-			p.Entries, p.Txs = append(p.Entries, entries...), append(p.Txs, txs...)
+			p.Entries = append(p.Entries, entries...)
+			bodies.Extend(more)
 		}
 		p.Certificate, last, lastFrom = page.Certificate, page.Span, at
 		if b.single {
@@ -101,6 +119,7 @@ func (a *Archive) readRecent(r Range, b budget) *protocol.Proven {
 		}
 	}
 	if p != nil {
+		p.Txs, p.Calls = bodies.Txs, bodies.Calls
 		p.Proof = last.ProveRange(lastFrom, p.End())
 		if first != last {
 			p.Proof = joinProofs(r.From, first.ProveRange(r.From, r.From+1), lastFrom, p.Proof)

@@ -172,7 +172,7 @@ func (a *Archive) readBack(record wal.Record, wanted func(Range) bool) func(make
 			oldest = min(oldest, s.loc)
 		}
 		makeRoom(len(p.Entries))
-		a.index(record.Loc, len(record.Data), p.Entries, p.Txs, oldest)
+		a.index(record.Loc, len(record.Data), p.Entries, *p.Bodies(), oldest)
 		return nil
 	}
 }

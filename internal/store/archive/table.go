@@ -151,7 +151,7 @@ func (t *table) addPiece(loc wal.Loc, entries []protocol.Entry, oldest wal.Loc, 
 	b := bounds{r.To, math.MaxInt64, 0}
 	for i := range entries {
 		id := &entries[i].ID
-		expiry := id.Expiry()
+		expiry := id.UnitExpiry()
 		b.minExpiry, b.maxExpiry = min(b.minExpiry, expiry), max(b.maxExpiry, expiry)
 		t.keys.add(keyOf(id, t.seed))
 	}

@@ -19,7 +19,7 @@ func (a *Archive) Append(page Page) error {
 	if err := page.complete(); err != nil {
 		return fmt.Errorf("archive a page: %w", err)
 	}
-	page.Txs = detach(page.Txs)
+	page.detach()
 	a.writing.Lock()
 	defer a.writing.Unlock()
 	a.store(&page, a.wanted(&page), a.options.TableEntries)
@@ -33,7 +33,7 @@ func (a *Archive) Append(page Page) error {
 
 func (p *Page) complete() error {
 	count := len(p.Entries)
-	if p.Certificate == nil || len(p.Txs) != count || len(p.Locs) != count {
+	if p.Certificate == nil || len(p.Txs) != count || len(p.Locs) != count || p.Calls != nil && len(p.Calls) != count {
 		return errors.New("it needs a certificate, and a body and an address for each entry")
 	}
 	if count == 0 {
@@ -55,13 +55,14 @@ func (p *Page) complete() error {
 // Import verifies a run of entries with their bodies, from anywhere in the
 // feed and from any source, and stores the part that is neither held nor
 // pruned. It keeps p. It hashes for about a microsecond an entry, and never
-// waits for the disk.
+// waits for the disk. It also checks the signatures of bundles. Any error is the
+// source's fault, and leaves no trace, so another source may give the same positions.
 func (a *Archive) Import(p *protocol.Proven) error {
 	span, err := a.verify(p)
 	if err != nil {
 		return err
 	}
-	page := Page{Certificate: p.Certificate, Entries: p.Entries, Txs: p.Txs, Locs: make([]wal.Loc, len(p.Txs)), Span: span}
+	page := unloggedPage(p, span)
 	for _, hole := range a.wanted(&page) {
 		a.logBodies(&page, int(hole.From-p.Start()), int(hole.To-p.Start()))
 	}
@@ -82,17 +83,21 @@ func (a *Archive) verify(p *protocol.Proven) (*protocol.Span, error) {
 	if len(p.Txs) != len(p.Entries) || !p.Contiguous() {
 		return nil, errors.New("only a run of positions with their bodies can be imported")
 	}
-	network := a.genesis.Network()
-	for i, tx := range p.Txs {
-		entry := &p.Entries[i]
-		if err := tx.Validate(network); err != nil {
-			return nil, fmt.Errorf("transaction at position %d: %w", entry.Position, err)
-		}
-		if id, ref := tx.Names(network); id != entry.ID || ref != entry.Ref || entry.Position != p.Start()+uint64(i) {
-			return nil, fmt.Errorf("the transaction at position %d is not the one that its entry names", entry.Position)
+	for i := range p.Entries {
+		if position := p.Entries[i].Position; position != p.Start()+uint64(i) {
+			return nil, fmt.Errorf("position %d is out of order", position)
 		}
 	}
-	return a.verifyEntries(p)
+	if err := p.VerifyBodies(a.genesis.Network()); err != nil {
+		return nil, err
+	}
+	span, err := a.verifyEntries(p)
+	if err != nil || p.Calls == nil {
+		return span, err
+	}
+	verifier := a.verifiers.Get().(*protocol.TxVerifier)
+	defer a.verifiers.Put(verifier)
+	return span, p.VerifyBundles(verifier)
 }
 
 func (a *Archive) verifyEntries(p *protocol.Proven) (*protocol.Span, error) {
@@ -105,18 +110,31 @@ func (a *Archive) verifyEntries(p *protocol.Proven) (*protocol.Span, error) {
 	return span, err
 }
 
+// logBodies logs the units of entries [low, high), each whole and once.
 func (a *Archive) logBodies(page *Page, low, high int) {
 	// Short records keep each hold on the log's lock short.
 	const recordBodies = 256
+	bodies, locs := page.bodies().Slice(low, high), page.Locs[low:high]
+	firsts := make([]int, 0, len(locs)) // The first entry of each unit.
+	for i := range locs {
+		if !bodies.Continues(i) {
+			firsts = append(firsts, i)
+		}
+	}
 	parts := make([][]byte, 0, recordBodies)
-	for ; low < high; low += len(parts) {
+	for record := range slices.Chunk(firsts, recordBodies) {
 		parts = parts[:0]
-		for _, tx := range page.Txs[low:min(high, low+recordBodies)] {
-			parts = append(parts, tx)
+		for _, i := range record {
+			parts = append(parts, bodies.Unit(i))
 		}
 		loc := a.log.Append(wal.KindImported, parts...)
-		for i, part := range parts {
-			page.Locs[low+i], loc = loc, loc+wal.Loc(len(part))
+		for k, i := range record {
+			locs[i], loc = loc, loc+wal.Loc(len(parts[k]))
+		}
+	}
+	for i := range bodies.Calls {
+		if bodies.Continues(i) {
+			locs[i] = locs[i-1]
 		}
 	}
 }
@@ -141,7 +159,7 @@ func (a *Archive) store(page *Page, parts []Range, tableEntries int) {
 			if oldest := slices.Min(page.Locs[low:high]); oldest >= a.cut {
 				a.sealIfFull(high-low, tableEntries, 0)
 				a.scratch = appendPiece(a.scratch[:0], page, low, high)
-				a.index(a.log.Append(wal.KindPiece, a.scratch), len(a.scratch), page.Entries[low:high], page.Txs[low:high], oldest)
+				a.index(a.log.Append(wal.KindPiece, a.scratch), len(a.scratch), page.Entries[low:high], page.bodies().Slice(low, high), oldest)
 			}
 			low = high
 		}
@@ -149,8 +167,8 @@ func (a *Archive) store(page *Page, parts []Range, tableEntries int) {
 }
 
 // index makes a logged piece visible.
-func (a *Archive) index(loc wal.Loc, length int, entries []protocol.Entry, txs []protocol.Tx, oldest wal.Loc) {
-	bytes := uint64(length + bodyBytes(txs) + len(txs)*cellBytes)
+func (a *Archive) index(loc wal.Loc, length int, entries []protocol.Entry, bodies protocol.Bodies, oldest wal.Loc) {
+	bytes := uint64(length + bodies.Size() + len(entries)*cellBytes)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	r := a.open.addPiece(loc, entries, oldest, bytes, uint64(a.tableSpan/tableRuns))
@@ -174,11 +192,4 @@ func (a *Archive) advance(c *protocol.Certificate) {
 	if a.head.Store(c); grows {
 		a.announce()
 	}
-}
-
-func bodyBytes(txs []protocol.Tx) (total int) {
-	for _, tx := range txs {
-		total += len(tx)
-	}
-	return total
 }

@@ -206,6 +206,8 @@ func (s *Service) Handle(now time.Duration, from int, data []byte) error {
 		s.mu.Unlock()
 	case *chunk:
 		err = s.handleAnswer(now, from, m.id, m, len(data))
+	case *bundlePages:
+		err = s.handleAnswer(now, from, m.id, m, len(data))
 	case *entries:
 		err = s.handleAnswer(now, from, m.id, m, len(data))
 	}
@@ -250,6 +252,13 @@ func (s *Service) handleAnswer(now time.Duration, from int, id uint64, m message
 	s.mu.Unlock()
 	if r == nil {
 		return nil
+	}
+	if packed, ok := m.(*bundlePages); ok {
+		unpacked, err := packed.unpack(s.config.Genesis.Network())
+		if err != nil {
+			return err
+		}
+		m = unpacked
 	}
 	end, err := r.job.check(r.span, m)
 	if err != nil {

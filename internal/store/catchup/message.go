@@ -37,6 +37,7 @@ const (
 	kindGetEntries
 	kindEntries
 	kindRefusal
+	kindBundlePages
 )
 
 type span = archive.Range
@@ -91,10 +92,7 @@ func (m *entries) span() span {
 // weigh returns what pages count for in the size of an answer and in backfill's rate.
 func weigh(pages ...*protocol.Proven) (bytes int) {
 	for _, p := range pages {
-		bytes += len(p.Certificate.Votes)*voteBytes + len(p.Entries)*protocol.EntrySize
-		for _, tx := range p.Txs {
-			bytes += len(tx)
-		}
+		bytes += len(p.Certificate.Votes)*voteBytes + len(p.Entries)*protocol.EntrySize + p.Bodies().Size()
 	}
 	return bytes
 }
@@ -150,6 +148,9 @@ func (m *getEntries) append(b []byte) []byte {
 }
 
 func (m *entries) append(b []byte) []byte {
+	if m.holdsBundle() {
+		return m.pack().append(b)
+	}
 	b = binary.BigEndian.AppendUint32(appendFields(b, kindEntries, m.id), uint32(len(m.pages)))
 	for _, p := range m.pages {
 		b = p.Append(b)
@@ -184,6 +185,8 @@ func decode(b []byte) (m message, err error) {
 		m = &getEntries{id, span{From: from, To: to}, bodies == 1}
 	case kindEntries:
 		m = readEntries(r)
+	case kindBundlePages:
+		m = readBundlePages(r)
 	case kindRefusal:
 		m = &refusal{id: r.Uint64(), lacks: span{From: r.Uint64(), To: r.Uint64()}, code: protocol.Code(r.Uint8())}
 	default:

@@ -125,7 +125,7 @@ func (w *network) send(from, to int, data []byte) {
 func (w *network) produce() {
 	b := w.feed.Next(w.perStep)
 	result := b.Certificate.Result
-	check(w, w.current.archive.Append(archive.Page{Certificate: b.Certificate, Entries: b.Entries, Txs: b.Txs, Locs: b.Log(w.current.log), Span: b.Span}))
+	check(w, w.current.archive.Append(archive.Page{Certificate: b.Certificate, Entries: b.Entries, Txs: b.Txs, Calls: b.Calls, Locs: b.Log(w.current.log), Span: b.Span}))
 	w.sizes, w.times = append(w.sizes, result.Size), append(w.times, w.now)
 	if result.Height%checkpointSteps != 0 {
 		return

@@ -56,7 +56,7 @@ func (r *rig) grow(bytes int) (feedtest.Block, wal.Loc) {
 	}
 	b := r.feed.Next(10)
 	locs := b.Log(r.Log)
-	r.check(r.Archive.Append(archive.Page{Certificate: b.Certificate, Entries: b.Entries, Txs: b.Txs, Locs: locs, Span: b.Span}))
+	r.check(r.Archive.Append(archive.Page{Certificate: b.Certificate, Entries: b.Entries, Txs: b.Txs, Calls: b.Calls, Locs: locs, Span: b.Span}))
 	r.check(r.Archive.Import(r.feed.Next(1).Proven()))
 	_, err := r.Log.Sync()
 	r.check(err)
@@ -174,5 +174,25 @@ func TestAReadErrorAtAStartForgetsNoDamage(t *testing.T) {
 		r.memory.Corrupt("data/"+stateFile, 0)
 		_, err := Open(r.Config)
 		r.check(err)
+	})
+}
+
+// No entry binds a bundle's signatures, so its positions still prove themselves.
+func TestTrapDamageToABundlesSignatureBecomesAHole(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		r.feed.BundleCalls = 10
+		b, loc := r.grow(0)
+		for b.Txs[0] != nil {
+			b, loc = r.grow(0)
+		}
+		r.check(r.Log.Close())
+		r.start()
+		r.corrupt(loc + wal.Loc(len(b.Calls[0].Bundle)) - 40)
+		r.run(time.Minute, func() {
+			if want := []archive.Range{{From: b.Span.Start(), To: b.Span.End()}}; !slices.Equal(r.Archive.Missing(), want) {
+				t.Errorf("the holes are %v, want %v", r.Archive.Missing(), want)
+			}
+		})
 	})
 }

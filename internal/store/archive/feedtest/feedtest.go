@@ -2,6 +2,7 @@
 //
 // Certificates and proofs are real. Transactions are well formed but not
 // validly signed, as storage never checks and signing would dominate the tests.
+// Bundles are validly signed.
 package feedtest
 
 import (
@@ -25,6 +26,8 @@ type Feed struct {
 	Step protocol.Stamp
 	// PayloadBytes is the size of most payloads, at least 8. Some are longer.
 	PayloadBytes int
+	// BundleCalls, unless zero, makes about half of the units bundles, of up to so many calls.
+	BundleCalls int
 
 	random *rand.Rand
 	edge   protocol.Edge
@@ -36,6 +39,7 @@ type Block struct {
 	Certificate *protocol.Certificate
 	Entries     []protocol.Entry
 	Txs         []protocol.Tx
+	Calls       []protocol.BundledCall
 	Span        *protocol.Span
 }
 
@@ -70,20 +74,40 @@ func (f *Feed) Next(count int) Block {
 		expiry := result.Time + protocol.Stamp(1+f.random.IntN(29))*protocol.Second
 		templates[i] = must(protocol.SignTx(network, f.Keys[0], f.random.Uint64(), expiry, make([]byte, f.PayloadBytes+5*i)))
 	}
-	b := Block{Entries: make([]protocol.Entry, count), Txs: make([]protocol.Tx, count)}
-	for i := range count {
-		tx := slices.Clone(templates[min(i, f.random.IntN(8)/7)])
-		binary.BigEndian.PutUint64(tx.Payload(), uint64(i))
+	entries, bodies := make([]protocol.Entry, 0, count), protocol.Bodies{Txs: make([]protocol.Tx, 0, count)}
+	for i := 0; i < count; i = len(entries) {
+		if f.BundleCalls > 0 && f.random.IntN(2) == 0 {
+			bundle := f.bundle(min(1+f.random.IntN(2*f.BundleCalls), f.BundleCalls, count-i), templates[0].Expiry())
+			for call := range bundle.Calls() {
+				bodies.AddCall(bundle, call)
+			}
+		} else {
+			tx := slices.Clone(templates[min(i, f.random.IntN(8)/7)])
+			binary.BigEndian.PutUint64(tx.Payload(), uint64(i))
+			bodies.AddTx(tx)
+		}
 		if result.Batches == 0 || f.random.IntN(50) != 0 {
 			result.Batches++
 		}
-		id, ref := tx.Names(network)
-		b.Txs[i], b.Entries[i] = tx, protocol.Entry{Position: result.Size + uint64(i), Batch: result.Batches - 1, Time: result.Time, ID: id, Ref: ref}
+		id, ref := bodies.Unit(i).Names(network)
+		for call := range bodies.Unit(i).Calls() {
+			entries = append(entries, protocol.Entry{Position: result.Size + uint64(i+call), Batch: result.Batches - 1, Time: result.Time, ID: id.Call(call), Ref: ref})
+		}
 	}
+	b := Block{Entries: entries, Txs: bodies.Txs, Calls: bodies.Calls}
 	b.Span = f.edge.Extend(protocol.Leaves(b.Entries))
 	result.Size, result.Root = f.edge.Size(), f.edge.Root()
 	b.Certificate = f.Certify(*result)
 	return b
+}
+
+// bundle signs so many calls, with up to two accounts.
+func (f *Feed) bundle(count int, expiry protocol.Stamp) protocol.Bundle {
+	calls := make([]protocol.UnsignedCall, count)
+	for i := range calls {
+		calls[i] = protocol.UnsignedCall{Key: f.Keys[i%2], Nonce: f.random.Uint64(), Payload: make([]byte, f.PayloadBytes)}
+	}
+	return must(protocol.SignBundle(f.Genesis.Network(), expiry, protocol.ID{}, calls))
 }
 
 // Certify signs any result with a quorum.
@@ -97,7 +121,7 @@ func (f *Feed) Certify(result protocol.Result) *protocol.Certificate {
 
 // Proven returns a block that has entries as a peer would send it.
 func (b Block) Proven() *protocol.Proven {
-	return &protocol.Proven{Certificate: b.Certificate, Entries: b.Entries, Txs: b.Txs, Proof: b.Span.ProveRange(b.Span.Start(), b.Span.End())}
+	return &protocol.Proven{Certificate: b.Certificate, Entries: b.Entries, Txs: b.Txs, Calls: b.Calls, Proof: b.Span.ProveRange(b.Span.Start(), b.Span.End())}
 }
 
 // Log writes the bodies as a replica would, and returns their addresses. They
@@ -116,6 +140,13 @@ func (b Block) Log(log *wal.Log) []wal.Loc {
 			for i := first; i < end; i += interleaved {
 				locs[i], loc = loc, loc+wal.Loc(len(b.Txs[i]))
 			}
+		}
+	}
+	for i, call := range b.Calls {
+		if call.Index > 0 {
+			locs[i] = locs[i-1]
+		} else if call.Bundle != nil {
+			locs[i] = log.Append(wal.KindRun, call.Bundle)
 		}
 	}
 	return locs

@@ -1,0 +1,160 @@
+package protocol
+
+import (
+	"errors"
+	"fmt"
+)
+
+// BundledCall is one call, given by its whole bundle.
+type BundledCall struct {
+	Bundle Bundle
+	Index  int
+}
+
+// Bodies holds the body of each of some entries. The calls of one bundle share its memory.
+type Bodies struct {
+	// Txs has an element for each entry, which is nil for a call of a bundle.
+	Txs []Tx
+	// Calls may be nil if no entry is such a call. Otherwise it too has an element for each entry.
+	Calls []BundledCall
+}
+
+// AddTx adds the body of a format 1 entry.
+func (b *Bodies) AddTx(tx Tx) {
+	b.Txs = append(b.Txs, tx)
+	if b.Calls != nil {
+		b.Calls = append(b.Calls, BundledCall{})
+	}
+}
+
+// AddCall adds the body of an entry that is a call of a bundle.
+func (b *Bodies) AddCall(bundle Bundle, index int) {
+	if b.Calls == nil {
+		b.Calls = make([]BundledCall, len(b.Txs), cap(b.Txs))
+	}
+	b.Txs, b.Calls = append(b.Txs, nil), append(b.Calls, BundledCall{bundle, index})
+}
+
+// Extend adds all of more.
+func (b *Bodies) Extend(more Bodies) {
+	for i, tx := range more.Txs {
+		if call := more.Call(i); call.Bundle != nil {
+			b.AddCall(call.Bundle, call.Index)
+		} else {
+			b.AddTx(tx)
+		}
+	}
+}
+
+// Call returns entry i's call, which is zero in format 1.
+func (b *Bodies) Call(i int) BundledCall {
+	if b.Calls == nil {
+		return BundledCall{}
+	}
+	return b.Calls[i]
+}
+
+// Unit returns the unit that holds entry i.
+func (b *Bodies) Unit(i int) Unit {
+	if bundle := b.Call(i).Bundle; bundle != nil {
+		return Unit(bundle)
+	}
+	return Unit(b.Txs[i])
+}
+
+// Continues reports whether entry i is the next call of the very copy of a bundle that holds entry i-1.
+// Another copy may have other signatures.
+func (b *Bodies) Continues(i int) bool {
+	if b.Calls == nil || i == 0 {
+		return false
+	}
+	last, next := &b.Calls[i-1], &b.Calls[i]
+	return next.Index == last.Index+1 && len(next.Bundle) > 0 && len(next.Bundle) == len(last.Bundle) && &next.Bundle[0] == &last.Bundle[0]
+}
+
+// Slice returns the bodies of entries [low, high), without copying. Its Calls is nil if none is in a bundle.
+func (b *Bodies) Slice(low, high int) Bodies {
+	part := Bodies{Txs: b.Txs[low:high:high]}
+	for i := low; i < high && b.Calls != nil && part.Calls == nil; i++ {
+		if b.Calls[i].Bundle != nil {
+			part.Calls = b.Calls[low:high:high]
+		}
+	}
+	return part
+}
+
+// Size returns the bytes of the units, counting each once.
+func (b *Bodies) Size() (size int) {
+	for i := range b.Txs {
+		if !b.Continues(i) {
+			size += len(b.Unit(i))
+		}
+	}
+	return size
+}
+
+// Name validates the bodies, hashing each unit once, and gives visit the names of each entry in turn.
+// If either fails, it returns that entry's index with the error. It checks no signature.
+func (b *Bodies) Name(network Hash, visit func(i int, id ID, ref Ref) error) (failed int, err error) {
+	var id ID
+	var ref Ref
+	for i := range b.Txs {
+		unit, call := b.Unit(i), b.Call(i)
+		if (unit.Bundle() == nil) != (call.Bundle == nil) || call.Bundle != nil && b.Txs[i] != nil {
+			return i, errTxVersion
+		}
+		if !b.Continues(i) {
+			if err := unit.Validate(network); err != nil {
+				return i, err
+			}
+			id, ref = unit.Names(network)
+		}
+		if call.Index < 0 || call.Index >= unit.Calls() {
+			return i, fmt.Errorf("a unit of %d calls has no call %d", unit.Calls(), call.Index)
+		}
+		if err := visit(i, id.Call(call.Index), ref); err != nil {
+			return i, err
+		}
+	}
+	return 0, nil
+}
+
+// Bodies returns p's Txs and Calls.
+func (p *Proven) Bodies() *Bodies { return &Bodies{p.Txs, p.Calls} }
+
+var errOtherBody = errors.New("it is not the one that its entry names")
+
+// VerifyBodies checks that each entry has the body that it names. That binds
+// the signature of a format 1 transaction, but not those of a bundle.
+func (p *Proven) VerifyBodies(network Hash) error {
+	if len(p.Txs) != len(p.Entries) || p.Calls != nil && len(p.Calls) != len(p.Entries) {
+		return fmt.Errorf("%d transactions for %d entries", len(p.Txs), len(p.Entries))
+	}
+	failed, err := p.Bodies().Name(network, func(i int, id ID, ref Ref) error {
+		if id != p.Entries[i].ID || ref != p.Entries[i].Ref {
+			return errOtherBody
+		}
+		return nil
+	})
+	if err != nil {
+		return fmt.Errorf("transaction at position %d: %w", p.Entries[failed].Position, err)
+	}
+	return nil
+}
+
+// VerifyBundles checks the signatures of p's bundles, once VerifyBodies has passed. Whoever stores p must.
+// A bad one is the fault of p's source, and says nothing against the bundle or the quorum.
+// verifier must be empty, and is left so.
+func (p *Proven) VerifyBundles(verifier *TxVerifier) error {
+	for i, call := range p.Calls {
+		if call.Bundle != nil && !p.Bodies().Continues(i) {
+			verifier.AddBundle(call.Bundle, ID(p.Entries[i].Ref))
+		}
+	}
+	for _, valid := range verifier.Verify() {
+		if !valid {
+			return Errorf(CodeBadSignature, "the source of the page at position %d gave a badly signed copy of a bundle", p.Start())
+		}
+	}
+	return nil
+}
