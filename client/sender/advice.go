@@ -34,7 +34,7 @@ func (s *Sender) advice(now time.Time) float64 {
 
 // withinWindow reports whether a new flight may be sent. A client that is cut off keeps all
 // calls, since its wait says nothing about the network.
-func (s *Sender) withinWindow(now time.Time) bool {
+func (s *Sender) withinWindow(f *Flight, now time.Time) bool {
 	if s.source == nil || now.Before(s.heldUntil) {
 		return true
 	}
@@ -42,7 +42,7 @@ func (s *Sender) withinWindow(now time.Time) bool {
 	if oldest := s.queue.oldest; oldest != nil {
 		waited = now.Sub(oldest.awaited)
 	}
-	return s.window.Admit(now.Sub(s.began), s.open-s.unasked, waited)
+	return s.window.Admit(now.Sub(s.began), len(f.items), s.open-s.unasked, waited)
 }
 
 // holdBack ends a new flight for which the window has no room, or else its items that are over their

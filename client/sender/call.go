@@ -84,7 +84,7 @@ func (s *Sender) Start(f *Flight, now time.Time) (heldBack bool, err error) {
 	}
 	f.created, f.awaited, f.born = now, now, s.Clock(now)
 	s.attend(now)
-	room := s.withinWindow(now)
+	room := s.withinWindow(f, now)
 	s.count(f, len(f.items))
 	s.holdBack(f, room)
 	if f.open == 0 {

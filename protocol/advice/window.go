@@ -11,16 +11,16 @@ const (
 	// lagLimit and two ticks are how much longer than usual a receipt may take. The deaths of
 	// f operators can add 300 ms, and that is no overload.
 	lagLimit = 500 * time.Millisecond
-	// A window tightens once there are more than fewRefusals for each receipt.
-	fewRefusals = 0.05
+	// A client is to blame if it offers more than usual, or gets over manyRefusals for each receipt.
+	manyRefusals = 0.25
 )
 
 // Window bounds a client's open calls in an overload, to as many as lately got receipts in one
 // horizon: its usual wait and a limit on lag. More would only wait in some queue, or be refused.
 //
-// That holds once operators refuse more than a few of its calls as busy. A client that they do not refuse is within
-// its share, whoever else floods them. It gets twice the room, and loses nothing until its calls have been too many
-// for a horizon and the oldest has waited for two. So bursts, distance and short stalls cost nothing.
+// That holds while operators say busy and the client is to blame. Any other has room for two horizons, and loses nothing
+// until its calls have been too many for one and the oldest has waited for two. So bursts, distance and short
+// stalls cost nothing, and a flood from clients with no window starves no other.
 // journal/client-window.md has the measurements.
 //
 // Times are on one monotonic clock. A Window is for one goroutine at a time.
@@ -30,11 +30,12 @@ type Window struct {
 	// least is the shortest wait since sampled.
 	least, sampled time.Duration
 
+	offer         offer
 	rate, refused float64       // receipts a second, and refusals as busy
 	answered      time.Duration // when the last receipt or busy came
 
-	// An engaged window holds back what it has no room for. A tight one has room for one horizon, and not two.
-	engaged, tight bool
+	// overloaded is set when operators say busy, and stalled when calls are long overdue. Both last while there is a queue and no room.
+	overloaded, stalled bool
 	// When there was last room for a call, when there was none, and when the network last showed a queue.
 	roomy, full, queued time.Duration
 }
@@ -42,28 +43,33 @@ type Window struct {
 // NewWindow returns a window for a network with the given tick.
 func NewWindow(now, tick time.Duration) Window {
 	lag := lagLimit + 2*tick
-	return Window{lag: lag, usual: 2 * lag, least: math.MaxInt64, sampled: now, answered: now, roomy: now}
+	return Window{lag: lag, usual: 2 * lag, least: math.MaxInt64, sampled: now, answered: now, roomy: now, offer: offer{at: now}}
 }
 
 // horizon is the wait beyond which a call is late.
 func (w *Window) horizon() time.Duration { return w.usual + w.lag }
 
+func (w *Window) blamed() bool {
+	return w.overloaded && (w.offer.surging() || w.refused > manyRefusals*w.rate)
+}
+
 // reach is the wait for which the window has room.
 func (w *Window) reach() time.Duration {
-	if w.tight {
+	if w.blamed() {
 		return w.horizon()
 	}
 	return 2 * w.horizon()
 }
 
-// Admit reports whether to send a frame, while open calls await an outcome and the oldest has waited so long.
-func (w *Window) Admit(now time.Duration, open int, oldest time.Duration) bool {
+// Admit reports whether to send a frame of so many calls, while open others await an outcome and the oldest has waited so long.
+func (w *Window) Admit(now time.Duration, calls, open int, oldest time.Duration) bool {
+	w.offer.add(now, calls, !w.overloaded)
 	horizon := w.horizon()
 	if oldest > w.usual+w.lag/2 {
 		w.queued = now
 	}
 	if now-min(w.full, w.queued) > horizon {
-		w.engaged, w.tight = false, false
+		w.stalled, w.overloaded = false, false
 	}
 	if float64(open) < max(w.rate*w.reach().Seconds(), WindowFloor) {
 		w.roomy = now
@@ -71,9 +77,9 @@ func (w *Window) Admit(now time.Duration, open int, oldest time.Duration) bool {
 	}
 	w.full = now
 	if oldest > w.reach() && now-w.roomy > horizon {
-		w.engaged = true
+		w.stalled = true
 	}
-	return !w.engaged
+	return !w.stalled && !w.blamed()
 }
 
 // Receipts notes that count calls got their receipts, the quickest after wait.
@@ -83,9 +89,9 @@ func (w *Window) Receipts(now time.Duration, count int, wait time.Duration) {
 	if now-w.sampled < 4*w.horizon() {
 		return
 	}
-	// An engaged window keeps waits near its reach, which must not pass for usual. If all are
+	// A full window keeps waits near its reach, which must not pass for usual. If all are
 	// beyond it, holding back has not helped: the way has grown longer.
-	if !w.engaged || w.least > w.reach() {
+	if !w.stalled && !w.overloaded || w.least > w.reach() {
 		w.usual = w.least
 	}
 	w.least, w.sampled = math.MaxInt64, now
@@ -94,9 +100,7 @@ func (w *Window) Receipts(now time.Duration, count int, wait time.Duration) {
 // Busy notes that more operators than can lie refused a call as busy.
 func (w *Window) Busy(now time.Duration) {
 	w.count(now, 0, 1)
-	if w.tight || w.refused > fewRefusals*w.rate {
-		w.engaged, w.tight, w.full, w.queued = true, true, now, now
-	}
+	w.overloaded, w.full, w.queued = true, now, now
 }
 
 // count averages the answers over about a horizon. A long silence counts as a short one: it shows a

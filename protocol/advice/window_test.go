@@ -108,7 +108,7 @@ func (s *windowScenario) play(changes map[time.Duration]weather) []tally {
 			if len(open) > 0 {
 				oldest = now - open[0].sent
 			}
-			if w.Admit(now, len(open), oldest) {
+			if w.Admit(now, 1, len(open), oldest) {
 				open = append(open, call{sent: now})
 			} else {
 				second.held++

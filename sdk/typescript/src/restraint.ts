@@ -21,7 +21,7 @@ export class Restraint {
 
   /** Returns what is not to be sent of a new flight: all if it is beyond the window, or else what is over its account's usual rate plus the advice. */
   holdBack(flight: Flight, open: number): Pending[] {
-    if (!this.#withinWindow(open)) return [...flight.pending];
+    if (!this.#withinWindow(flight.pending.size, open)) return [...flight.pending];
     const advice = this.nodes.advice(), now = Math.floor(performance.now());
     return [...flight.pending].filter(({ transaction }) => !this.#throttle.pass(now, advice, transaction));
   }
@@ -57,9 +57,9 @@ export class Restraint {
   }
 
   /** A client that is cut off keeps all calls, since its wait says nothing about the network. */
-  #withinWindow(open: number): boolean {
+  #withinWindow(calls: number, open: number): boolean {
     if (this.nodes.regrouping() || this.nodes.links.every(({ stream }) => !stream)) return true;
     const [oldest] = this.flights, now = performance.now();
-    return this.#window.admit(now, open, now - (oldest?.awaitedAt ?? now));
+    return this.#window.admit(now, calls, open, now - (oldest?.awaitedAt ?? now));
   }
 }

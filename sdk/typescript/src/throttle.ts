@@ -9,7 +9,7 @@ const LIGHT_RATE = 8;
 /** The longest transaction that counts as one. */
 const UNIT_BYTES = 256;
 /** An account's usual rate is `HEADROOM` times its mean over about `MEMORY_MS`, as the operators reckon it. */
-const HEADROOM = 1.25, MEMORY_MS = 15_000;
+export const HEADROOM = 1.25, MEMORY_MS = 15_000;
 /** The most accounts whose usual rates are learnt. */
 const MAX_ACCOUNTS = 16_384;
 

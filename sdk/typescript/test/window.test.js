@@ -17,7 +17,7 @@ function play({ seconds, tick_ms, weather }) {
     Object.assign(sky, weather.find(({ at_ms }) => at_ms === now));
     for (let i = 0; i < (sky.busy ?? 0); i++) window.busy(now);
     for (let i = 0; i < sky.offered; i++) {
-      if (window.admit(now, calls.length - ended, now - (calls[ended]?.sent ?? now))) calls.push({ sent: now, due: 0 });
+      if (window.admit(now, 1, calls.length - ended, now - (calls[ended]?.sent ?? now))) calls.push({ sent: now, due: 0 });
       else tallyAt(now).held++;
     }
     for (const end = Math.min(served + sky.capacity, calls.length); served < end; served++) calls[served].due = now + sky.trip_ms;
