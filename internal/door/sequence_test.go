@@ -319,7 +319,7 @@ func TestARefusedAccountLeavesOthersRoomToWait(t *testing.T) {
 	heavy := []protocol.Tx{r.call(1)}
 	w.submitInVain(heavy[0])
 	for number := range uint64(14) { // the last two find no room
-		heavy = append(heavy, r.call(2+number))
+		heavy = append(heavy, r.Sign(251*(2+number), 788))
 		w.submit(heavy[1+number])
 	}
 	w.submit(light)
@@ -349,4 +349,17 @@ func TestAReadyNodeCutsNoWaitShort(t *testing.T) {
 	r.idle(1500 * time.Millisecond)
 	w.release(order)
 	r.expectAdmitted(cancel)
+}
+
+// The limits are a 64th of the usual ones, and so is the stream's rate of 40,000 a second.
+func TestABusyStreamHasRoomForTheLongestWait(t *testing.T) {
+	r := newRig(t, func(_ *door.Config, c *desk.Config) { c.Memory = 4 << 30 / 64 })
+	w, order, calls := r.dialOrdered(), r.call(0), signMany(r.sequencer, 1, 2*40_000/64, 100)
+	w.submitInVain(order)
+	for frame := range slices.Chunk(calls, 40) {
+		w.submit(frame...)
+	}
+	r.expectAdmitted()
+	w.release(order)
+	r.expectAdmitted(calls...)
 }

@@ -52,6 +52,8 @@ const (
 	maxPlaces = 1 << 14
 	// itemBytes is the memory of a waiting transaction, apart from its body.
 	itemBytes = 96
+	// The backend holds the same bodies anyway, so those that wait may take bodyShare times a queue's limit.
+	bodyShare = 4
 	// A send is marked after every markBytes. A stream gets no more pages or old
 	// receipts while it has pageMarks unanswered, and no new receipts at twice that.
 	markBytes = 64 << 10

@@ -117,7 +117,7 @@ func (j *judge) keepTurn(frame *Frame, items []seam.Item, fates []fate) {
 	bytes := 0
 	for i := range items {
 		account := inorder.AccountOf(items[i].Body)
-		bytes, frame.Accounts = bytes+len(items[i].Body)+itemBytes, frame.Accounts|account
+		bytes, frame.Accounts = bytes+max(itemBytes, len(items[i].Body)/bodyShare), frame.Accounts|account
 		if fates[i] == open {
 			admitted, second = admitted|account, refused
 		} else if j.holdsBack(items[i].ID, fates[i], frame.Forward) {
