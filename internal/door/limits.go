@@ -54,8 +54,8 @@ const (
 	// is left. That gives the operators time to agree on a level first.
 	lateFrom = maxWork * 2 / 5
 	lateAll  = maxWork * 3 / 5
-	// A socket's backlog has lasted about unreadRatio times as long as its frames have waited.
-	unreadRatio = 5
+	// A socket's backlog may last unreadRatio times as long, since all doors have one after a surge's onset.
+	unreadRatio = 10
 	// A trickle is a transaction every trickleGap, with up to trickleWeight at once.
 	trickleGap    = time.Millisecond
 	trickleWeight = 2048

@@ -203,8 +203,8 @@ func TestLateDoorsCatchUpByRefusingTheSameFrames(t *testing.T) {
 	if taken := len(checked(calm, txs, func(int) time.Duration { return time.Minute })); taken != len(txs) {
 		t.Errorf("with no overload, only %d of a backlog were taken", taken)
 	}
-	a := checked(first, txs, func(i int) time.Duration { return 1250*millisecond + time.Duration(i%2)*20*millisecond })
-	b := checked(second, txs, func(i int) time.Duration { return 1250*millisecond + time.Duration(1-i%2)*20*millisecond })
+	a := checked(first, txs, func(i int) time.Duration { return 2500*millisecond + time.Duration(i%2)*40*millisecond })
+	b := checked(second, txs, func(i int) time.Duration { return 2500*millisecond + time.Duration(1-i%2)*40*millisecond })
 	inA := len(a)
 	if maps.Copy(a, b); inA < 150 || inA > 330 || len(a) > inA+30 {
 		t.Errorf("one door checked %d of the 500 that pass the sieve, and the two together %d", inA, len(a))

@@ -54,7 +54,7 @@ func (f *feed) add(latest sample, span, queueing time.Duration) (_ sample, listi
 	// A saturated feed moves in lumps, so its rate is taken from one move to another.
 	earlier := f.moves.asOf(last.at - span)
 	span = max(last.at-earlier.at, span)
-	latest.carried = (last.ordered - earlier.ordered) / span.Seconds()
+	latest.carried = max(last.ordered-earlier.ordered, 0) / span.Seconds()
 	f.samples[len(f.samples)-1] = latest
 	return latest, (last.done - earlier.done) / max(span+earlier.lag-last.lag, Interval).Seconds()
 }

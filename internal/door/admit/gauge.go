@@ -5,7 +5,7 @@ import "time"
 // trust is how far the doors' count may move the offer from what the checked frames show. What it counts may be forged.
 const trust = 1.4
 
-// largeSurge is a multiple of the capacity.
+// largeSurge is how many times as much as is read may hide behind it.
 const largeSurge = 3
 
 // sums is what has come from the doors in one interval, or the rates of that.
@@ -51,7 +51,12 @@ func (g *gauge) wait() time.Duration {
 
 // offer returns the rates that are offered. Few frames are checked in a flood, and a level that followed their luck
 // would swing. So the doors' count gives the rate, and the checked frames say what it consists of.
-func (g *gauge) offer() offer { return g.offerOf(&g.recent) }
+func (g *gauge) offer() offer {
+	if g.wait() > doorWait && g.long.read > g.recent.read { // late doors read less, but no less is offered
+		return g.offerOf(&g.long)
+	}
+	return g.offerOf(&g.recent)
+}
 
 func (g *gauge) offerOf(s *sums) offer {
 	counted := s.drawn() * g.long.offer.all / g.long.drawn()
@@ -59,11 +64,11 @@ func (g *gauge) offerOf(s *sums) offer {
 }
 
 // suddenOffer is offer for doors that are overrun. They read no faster than they check, so the size of a surge
-// shows only once enough of it is refused. Until then it is taken to be large.
-func (g *gauge) suddenOffer(capacity float64) offer {
+// shows only once enough of it is refused. Until then it is taken to be as large as is feared.
+func (g *gauge) suddenOffer(feared float64) offer {
 	o, more := g.offer(), g.quick.backlogged
 	if g.quick.read > g.recent.read {
 		o = g.offerOf(&g.quick)
 	}
-	return o.plus(more, min(max(largeSurge*capacity-o.all, 0)/max(more.all, 1), largeSurge))
+	return o.plus(more, min(max(feared-o.all, 0)/max(more.all, 1), largeSurge))
 }

@@ -25,6 +25,7 @@ func newMetrics(registerer prometheus.Registerer, d *Desk) *metrics {
 	})
 	gauge("account_allowance", "Transactions a second that an account with no history can get in now.", d.allowance)
 	gauge("account_advice", "Transactions a second that clients are asked to keep one account to.", d.advice)
+	gauge("door_wait_seconds", "How long frames have lately waited at the doors for their checks.", func() float64 { return d.admission.DoorWait().Seconds() })
 	counter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: "tidewater_" + name + "_total", Help: help})
 	}

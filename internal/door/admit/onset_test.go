@@ -1,0 +1,138 @@
+package admit
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"tidewater/internal/door/seam"
+	"tidewater/protocol"
+)
+
+// slowDoor is an operator whose checks are the limit, so nothing queues behind its desk. It reads a
+// frame only when it has room in hand, and the rest of a surge waits unseen in its sockets.
+type slowDoor struct {
+	*bench
+	sockets, hand, listed []heldFrame
+	time                  float64       // that its processor has left, in admissions
+	idle                  float64       // what it has left unused since the last look
+	pause                 time.Duration // for which a collector takes it now and then
+	wishes                []Level
+	admitted, refused     int
+}
+
+type heldFrame struct {
+	items  []seam.Item
+	at     time.Duration // when it was sent, and then when it was read
+	sifted float32
+}
+
+const (
+	frameLength = 10
+	refusalCost = 0.08 // of an admission, half of which is the check
+	handFrames  = capacity / frameLength / 6
+)
+
+func newSlowDoor() *slowDoor {
+	d := &slowDoor{bench: newBench(open), wishes: []Level{open, open}}
+	d.Controller = New(Config{Seed: 1, Agree: func(wish Level) (heard Level) {
+		heard, d.wishes = d.wishes[0], append(d.wishes[1:], wish)
+		return heard
+	}})
+	return d
+}
+
+// run offers a multiple of the capacity, and returns the multiple that was admitted.
+func (d *slowDoor) run(length time.Duration, load float64) float64 {
+	d.admitted, d.refused = 0, 0
+	for end := d.now + length; d.now < end; {
+		d.now += step
+		for range int(load * capacity * step.Seconds() / frameLength) {
+			d.sockets = append(d.sockets, heldFrame{items: d.frame(frameLength, body(d.random.Uint64N(50), 200)), at: d.now})
+		}
+		d.idle += max(d.time, 0)
+		d.time = min(d.time, 0)
+		if d.now%(1300*time.Millisecond) >= d.pause {
+			d.time += capacity * step.Seconds()
+		}
+		for d.time > 0 && len(d.sockets)+len(d.hand) > 0 {
+			if len(d.sockets) > 0 && len(d.hand) < handFrames {
+				d.read()
+			} else {
+				d.check()
+			}
+		}
+		if d.now%Interval == 0 {
+			d.observe()
+		}
+	}
+	return float64(d.admitted) / capacity / length.Seconds()
+}
+
+func (d *slowDoor) read() {
+	f, sieve := d.sockets[0], d.Sieve()
+	d.sockets = d.sockets[1:]
+	d.Count(seam.Flow{Read: frameLength})
+	if caught, sifted := catches(&sieve, f.items); caught {
+		d.time, d.refused = d.time-refusalCost*frameLength, d.refused+frameLength
+	} else {
+		d.hand = append(d.hand, heldFrame{f.items, d.now, sifted})
+	}
+}
+
+func (d *slowDoor) check() {
+	f, codes := d.hand[0], make([]protocol.Code, frameLength)
+	d.hand, d.time = d.hand[1:], d.time-frameLength/2
+	d.Judge(d.now, f.items, []Frame{{End: frameLength, Age: d.now - f.at, Sifted: f.sifted, Backlogged: d.age(d.sockets) > seam.MaxTrail/2}}, codes)
+	if codes[0] == 0 {
+		d.time -= frameLength / 2
+		d.listed, d.admitted = append(d.listed, f), d.admitted+frameLength
+	} else {
+		d.refused += frameLength
+	}
+}
+
+func (d *slowDoor) age(frames []heldFrame) time.Duration {
+	if len(frames) == 0 {
+		return 0
+	}
+	return d.now - frames[0].at
+}
+
+func (d *slowDoor) observe() {
+	load := Load{Lag: 400*time.Millisecond + d.age(d.hand)}
+	load.Busy, d.idle = 1-d.idle/(capacity*Interval.Seconds()), 0
+	for ; d.age(d.listed) > load.Lag; d.listed = d.listed[1:] {
+		for _, it := range d.listed[0].items {
+			d.Ordered([]protocol.Tx{it.Body})
+		}
+	}
+	d.Observe(d.now, load)
+}
+
+func TestASurgeThatHidesInTheSocketsIsMetAtOnce(t *testing.T) {
+	t.Parallel()
+	for _, load := range []float64{2, 5} {
+		t.Run(fmt.Sprint(load), func(t *testing.T) {
+			t.Parallel()
+			d := newSlowDoor()
+			if d.run(5*second, 0.95); d.refused > 0 {
+				t.Fatalf("%d were refused below the capacity", d.refused)
+			}
+			if d.run(550*time.Millisecond, load); d.refused == 0 {
+				t.Error("nothing is refused yet")
+			}
+			if d.run(2*second, load); d.age(d.sockets) > seam.MaxTrail {
+				t.Errorf("frames still wait %v in the sockets", d.age(d.sockets))
+			}
+			left := (1 - load*refusalCost) / (1 - refusalCost)
+			if carried := d.run(10*second, load); carried < 0.85*left {
+				t.Errorf("it carried %.2f of its capacity, where refusing leaves %.2f", carried, left)
+			}
+			d.run(2*second, 0.5)
+			if d.run(2*second, 0.5); d.refused > 0 {
+				t.Errorf("%d were refused over 2 s after the surge", d.refused)
+			}
+		})
+	}
+}
