@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"tidewater/client"
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -413,11 +412,9 @@ func TestACallThatEndsAsRefusedIsLeftWaitingAtNoOperator(t *testing.T) {
 	eventually(t, "the cancel arrives", func() bool { return slices.Contains(f.nonces(4), cancel.Nonce()) })
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	var left error
 	if !slices.Contains(f.released[4], id) {
-		left = errors.New("the operator that did not refuse it was told nothing before the cancel")
+		t.Error("the operator that did not refuse it was told nothing before the cancel")
 	}
-	knownbug.Always(t, left)
 }
 
 // afterALostCopy returns the outcome of a call that every operator read before the line dropped, and that meets then from there on.

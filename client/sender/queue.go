@@ -112,6 +112,8 @@ func (l *link) rewind() {
 	for f := l.sender.queue.oldest; f != nil; f = f.newer {
 		if f.carried.has(l.number) {
 			l.sender.noteTaker(f, l)
+		} else if l.turnedAway && l.head.Ready {
+			l.sender.forgetRefusals(f, l) // it never gave them: see refuseUnsent
 		}
 		f.carried.remove(l.number)
 	}

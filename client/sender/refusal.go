@@ -111,7 +111,7 @@ func (s *Sender) refuseUnsent(f *Flight, l *link) {
 
 // noteAttempt records that f is being written to l.
 func (s *Sender) noteAttempt(f *Flight, l *link, now time.Time) {
-	if !f.roaming && f.created.Before(l.intact) && f.carried.count() < s.enough(f) {
+	if !f.roaming && (l.replaying || f.created.Before(l.intact)) && f.carried.count() < s.enough(f) {
 		f.sent = now // no receipt was to be expected so far
 	}
 	if l.replaying && f.carried.count() < s.quorum(f) {
@@ -120,6 +120,11 @@ func (s *Sender) noteAttempt(f *Flight, l *link, now time.Time) {
 	s.noteCopy(f, l)
 	f.reached.add(l.number)
 	f.carried.add(l.number)
+	s.forgetRefusals(f, l)
+}
+
+// forgetRefusals is for a node that is to answer anew.
+func (s *Sender) forgetRefusals(f *Flight, l *link) {
 	if f.refusals == nil || f.roaming {
 		return
 	}

@@ -35,6 +35,16 @@ func (s *Sender) releaseHolders(it *item) {
 	it.holders = set{}
 }
 
+// withdraw is for an item that ends as refused while some nodes are silent. They may be
+// keeping it waiting, and would admit it behind later calls, so they get its Release too.
+func (it *item) withdraw() {
+	for _, l := range it.flight.targets {
+		if it.flight.carried.has(l.number) && !it.answers.has(l.number) && it.newest && it.twin == nil {
+			it.holders.add(l.number)
+		}
+	}
+}
+
 // widely reports whether refusers are as many as a verdict on f takes.
 func (s *Sender) widely(f *Flight, refusers set) bool {
 	return refusers != (set{}) && (refusers.count() >= len(f.targets)-s.genesis.F() || !s.awaits(f, refusers))

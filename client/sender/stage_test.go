@@ -48,6 +48,7 @@ type stage struct {
 	now time.Time
 	// copied and watched count the transactions written to all nodes together.
 	copied, watched int
+	released        set // the nodes that were sent a Release
 }
 
 func newStage(t testing.TB, n int, config Config) *stage {
@@ -106,6 +107,8 @@ func (s *stage) read(node int) {
 			switch frame, _ := protocol.DecodeClientFrame(bytes); frame := frame.(type) {
 			case *protocol.Submit:
 				s.copied += len(frame.Txs)
+			case *protocol.Release:
+				s.released.add(node)
 			case *protocol.Watch:
 				s.watched += len(frame.IDs)
 			}

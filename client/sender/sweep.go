@@ -90,6 +90,7 @@ func (s *Sender) giveUp(f *Flight, now time.Time) {
 		}
 		switch err := s.verdict(it, refused); {
 		case refused && err != nil:
+			it.withdraw()
 			s.fail(it, err)
 		case expired && it.id.Expiry() < cutoff:
 			s.fail(it, it.noReceipt())

@@ -30,6 +30,11 @@ export class Releases {
     holders?.clear();
   }
 
+  /** For one that ends as refused. A node that is silent may be keeping it waiting, and would admit it behind later calls. */
+  withdraw(pending: Pending): void {
+    for (const link of pending.flight.carriers) if (!pending.refusals?.has(link)) (pending.holders ??= new Set()).add(link);
+  }
+
   lost(link: Link): void {
     this.#due.delete(link);
   }

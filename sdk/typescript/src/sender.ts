@@ -225,8 +225,10 @@ export class Sender implements Listener {
   /** Reports whether refusals have ended it. */
   #judge(pending: Pending, behind: Link[], late: boolean): boolean {
     const refusal = verdict(this.nodes, pending, behind, late);
-    if (refusal) this.#fail(pending, refusal.code, refusal.message);
-    return refusal !== undefined;
+    if (!refusal) return false;
+    this.#releases.withdraw(pending);
+    this.#fail(pending, refusal.code, refusal.message);
+    return true;
   }
 
   #giveUp(pending: Pending): void {

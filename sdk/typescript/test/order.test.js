@@ -302,6 +302,20 @@ test("a call that a relay kept waiting past a resend, and then refused, ends and
   assert.ok(proxy.received.some((frame) => frame[0] === RELEASE && frame.toString("hex").endsWith(order.id)));
 });
 
+test("a call that ends as refused is released at a silent operator too", async (t) => {
+  const { client, proxies } = await connect(t), [order, cancel] = await numbered(client, 2), [silent] = proxies;
+  for (const proxy of proxies) {
+    proxy.toNode = (frame, { reply }) => {
+      if (noncesOf(frame)[0] !== 0) return [frame];
+      if (proxy !== silent) reply(refusal(order.id, BUSY));
+      return [];
+    };
+  }
+  await assert.rejects(client.submit(order), { code: "busy" });
+  await client.submit(cancel);
+  await eventually("it is released", () => silent.received.some((frame) => frame[0] === RELEASE && frame.toString("hex").endsWith(order.id)));
+});
+
 /** Submits a call that every operator reads before the line drops, and refuses with `code` from then on. */
 async function afterALostCopy(t, code) {
   const { client, proxies } = await connect(t), transaction = await client.sign(key, "lost", LONG), carried = swallow(proxies);

@@ -1,0 +1,54 @@
+package sender
+
+import (
+	"testing"
+	"time"
+
+	"tidewater/protocol"
+)
+
+func (s *stage) refuse(call Call, code protocol.Code, nodes ...int) {
+	for _, node := range nodes {
+		s.Hear(node, &protocol.Refusals{Items: []protocol.Refusal{{ID: call.IDs[0], Code: code}}}, s.now)
+	}
+}
+
+// stall lets time go by, in which the nodes read all and say nothing.
+func (s *stage) stall(d time.Duration) {
+	for end := s.now.Add(d); s.now.Before(end); s.now = s.now.Add(SweepEvery) {
+		s.Sweep(s.now)
+		for node := range s.links {
+			s.read(node)
+		}
+	}
+}
+
+// The others would never get it, and it would be ordered behind later calls.
+func TestACallThatReachesTheFirstNodeToRecoverWaitsForTheOthers(t *testing.T) {
+	s := newStage(t, 5, Config{})
+	s.stall(time.Second)
+	calls := s.calls(2, 1)
+	s.start(calls[0])
+	s.stall(SweepEvery)
+	s.refuse(calls[0], protocol.CodeBehind, 0, 1, 2, 3, 4)
+	s.start(calls[1])
+	s.stall(refusalGrace - 2*SweepEvery)
+	s.Hear(0, s.head(), s.now)
+	s.stall(protocol.Heartbeat)
+	s.pass(2 * SweepEvery)
+	if s.Pending() != 1 || s.copied != 10 {
+		t.Errorf("%d calls are open, after %d copies", s.Pending(), s.copied)
+	}
+}
+
+func TestACallThatEndsAsRefusedIsReleasedAtASilentNodeToo(t *testing.T) {
+	s := newStage(t, 5, Config{})
+	calls := s.calls(2, 1)
+	s.start(calls...)
+	s.pass(SweepEvery)
+	s.refuse(calls[0], protocol.CodeBusy, 0, 1, 2, 3)
+	s.pass(2 * refusalGrace)
+	if s.Pending() != 1 || s.released.count() != 5 {
+		t.Errorf("%d calls are open, and %d nodes got a Release", s.Pending(), s.released.count())
+	}
+}
