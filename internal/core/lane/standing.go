@@ -85,7 +85,9 @@ func (l *Lanes) offered(lane int) uint64 {
 	switch grade := l.standing.Grade(lane); {
 	case grade == standing.Out:
 		return 0
-	case grade == standing.Slow && l.outage.reach == 0: // in an outage every lane goes unacknowledged
+	case l.outage.reach > 0: // then every lane goes unacknowledged
+		return acked
+	case grade == standing.Slow, l.standing.Returning(lane):
 		return min(acked, l.ackedBy(lane, l.g.Quorum()))
 	default:
 		return acked

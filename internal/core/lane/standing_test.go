@@ -126,6 +126,27 @@ func TestALaneThatIsOutIsNotLetOffBecauseAllAreLate(t *testing.T) {
 	}
 }
 
+// Terms end at different times. Voters would have to fetch the lane's backlog, and would blame the leader for the wait.
+func TestALaneThatWasOutIsProposedOnlyOnceAQuorumHasIt(t *testing.T) {
+	w := newWorld(t)
+	last := w.round(nothing, 0, 1, 2, 3)
+	w.lanes.standing.Charge(4, standing.Burdened)
+	for w.lanes.out(4) {
+		acks := heights(last)
+		acks[4] = 0
+		last = w.round(acks, 0, 1, 2, 3)
+	}
+	w.writers[4].Restart()
+	last = w.rounds(ackPatience/2, last, 4)
+	if offered := w.lanes.offered(4); offered > 0 {
+		t.Fatalf("it is proposed to height %d", offered)
+	}
+	w.round(heights(last), all...)
+	if offered := w.lanes.offered(4); offered != last[4].Height {
+		t.Errorf("it is proposed to height %d, though all hold %d", offered, last[4].Height)
+	}
+}
+
 func TestWhatIsCertifiableIsWhatAQuorumAcknowledges(t *testing.T) {
 	w := newWorld(t)
 	first := w.round(nothing, all...)
