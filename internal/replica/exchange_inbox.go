@@ -21,21 +21,28 @@ type sender struct {
 	futile, pushed budget.Meter
 	unread         atomic.Int32 // segments that its link has decoded, and Pass has not taken
 	answered       uint64       // the number of its last answer that has been read
+	ignored        atomic.Bool  // its lane is out, and its last segment was not wanted
 }
 
-// receive takes a segment in which the link has found what it could.
-func (xc *exchange) receive(from int, p *lane.Packed) {
+// receive takes a segment in which the link has found what it could, if it has guessed at all.
+func (xc *exchange) receive(from int, p *lane.Packed, guessed bool) {
 	if fork := xc.lanes.Conflict(&p.Header, p.Hash); fork != nil {
 		xc.accuse(fork)
 	}
 	xc.lanes.Note(&p.Header)
 	in := &xc.inbox.senders[from]
-	if !xc.lanes.Wanted(&p.Header, p.Hash) {
+	wanted := xc.lanes.Wanted(&p.Header, p.Hash)
+	ignored := !wanted && from == p.Lane && xc.out(from)
+	in.ignored.Store(ignored)
+	if ignored {
 		// So a lane stays out while it goes on. Only its author's link vouches for entries that are not checked.
-		if from == p.Lane && xc.out(from) {
-			xc.listing.chargeEntries(&p.Header, p.Len(), p.Txs)
-		}
+		xc.listing.chargeEntries(&p.Header, p.Len(), p.Txs)
+	}
+	if !wanted {
 		return
+	}
+	if !guessed {
+		p.Guess(xc.pool, nil)
 	}
 	if !p.Confirmed() && !in.futile.Left(xc.now.Since) {
 		return

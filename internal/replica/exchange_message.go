@@ -75,14 +75,18 @@ func (xc *exchange) decodeSegment(from int, message []byte) (Event, error) {
 	if xc.AwaitFrames != nil {
 		await = func() { xc.AwaitFrames(from, packed.Frontier) }
 	}
-	if packed.Guess(xc.pool, await); packed.False() {
+	sender := &xc.inbox.senders[from]
+	guessed := from != packed.Lane || !sender.ignored.Load()
+	if guessed {
+		packed.Guess(xc.pool, await)
+	}
+	if packed.False() {
 		return nil, errors.New("a segment lists what its header does not sign")
 	}
-	unread := &xc.inbox.senders[from].unread
-	unread.Add(1)
+	sender.unread.Add(1)
 	return func() {
-		unread.Add(-1)
-		xc.receive(from, packed)
+		sender.unread.Add(-1)
+		xc.receive(from, packed, guessed)
 	}, nil
 }
 

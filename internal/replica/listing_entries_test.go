@@ -93,7 +93,9 @@ func TestALaneStaysOutWhileItGoesOnListingSingly(t *testing.T) {
 		t.Fatalf("after %v it is out: %v, with %d queues", b.now.Since, b.out(3), len(b.exchange.inbox.queues))
 	}
 	b.listAll(15*time.Second, 3000, singly(3000))
-	if b.out(3) {
+	b.read(Frame{Items: []pool.Item{b.frame}})
+	b.hear(3, pool.Short, pool.Draft(b.frame))
+	if b.out(3) || b.lanes.Latest(3) == nil {
 		t.Error("it is out long after it stopped")
 	}
 }
