@@ -15,7 +15,7 @@ const (
 	costOfCheck    = 3500 * time.Nanosecond // a signature, and judging its transaction
 	costOfRun      = 4 * time.Microsecond   // the voter's, for a frame that arrives or is wanted
 	costOfListing  = 600 * time.Nanosecond  // the voter's, for each transaction in that
-	costOfRelay    = 4 * time.Microsecond   // the voter's, for a transaction listed on a peer's word
+	costOfRelay    = time.Microsecond       // the voter's, for a transaction listed on a peer's word
 	costOfPosition = 3 * time.Microsecond   // ordering, sealing and storing
 )
 
