@@ -88,6 +88,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [The bytes of a bundle](bundle-bytes.md) | Transaction format 2: each choice, and its bytes, hash blocks and signatures for a call. |
 | [A cancel that overtook its order](own-order.md) | Keeping a caller's order in the Go client. |
 | [The same in TypeScript](typescript-call-order.md) | Four causes, from Web Crypto to relays. |
+| [Own order through a restart](own-order-through-a-restart.md) | Six causes of swapped calls, in the clients, the desk and the relay. |
 | [Overload](overload.md) | Refusing the same transactions at every operator. |
 | [Shedding by queues](shedding-by-queues.md) | Reopening quickly after an outage, and what did not raise the rate in a standing overload. |
 | [Reopening the door](reopening-the-door.md) | Why the narrow room starts the advice only in a surge, and a trial that could not have shown otherwise. |

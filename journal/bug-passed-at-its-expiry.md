@@ -9,4 +9,5 @@
 | Test | `TestACancelWaitsBrieflyForAnOrderThatHasOnlyJustExpired` and `TestAForwardedCallThatHasJustExpiredHoldsNothingBack`. In one run of the tester's script none of 4,165 calls passed another. |
 | Cost | A call that reaches every operator just too late holds its stream for up to 500 ms. With one such call a second, 18 of 600 others with 200 ms to live ended with `timeout`, against none before. |
 | Left | A relay that takes longer than that can still swap the two, marked, and so can a forwarded retry near its expiry. The tester saw such swaps in overloads on starved cores, which were not run again. |
+| Later | The 250 ms gave way to [the final time](own-order-through-a-restart.md). |
 | Tried and failed | Not replaying what is about to expire, on paper: it drops calls that would be ordered, and helps no new call with a short life. |

@@ -8,3 +8,4 @@
 | Fix | What is refused as widely as a verdict takes is released after 1 s, outcome or not. `expired` and `expiry_too_far` count after a lost copy, since they hold for it too. Go waits only for the relays that are up. |
 | Test | `TestWhatAllRefuseAfterALostCopyIsReleased`, `TestARefusalThatCoversALostCopyEndsTheCall`, `TestASpareRelayKeepsNoRefusalStanding`, and the tests of a lost copy in `order.test.js`. In the tester's scripts no call fails now, where about three in four did. |
 | Cost | If the lost copy was admitted and takes over 1 s more to spread, a later call can pass it. That is marked. |
+| Later | That was common after a restart, so such a call is now [sent again](own-order-through-a-restart.md), and the first test demands that. |

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tidewater/internal/core/pool"
+	"tidewater/internal/knownbug"
 	"tidewater/internal/replica"
 	"tidewater/internal/set"
 )
@@ -23,19 +24,42 @@ func (m *maker) expectCallsInOrder(t *testing.T) {
 	m.Storm = m.now
 }
 
-// Only one lane has the order when all stop, and it expires before they are back. The client replays it, and then its cancel.
 func TestACallThatExpiresInABlackoutIsNotPassed(t *testing.T) {
 	t.Parallel()
+	expireInABlackout(t, 0, func(m *maker) { m.expectCallsInOrder(t) })
+}
+
+// A longer wait for a relay would be a liar's to use.
+func TestACallThatExpiresInABlackoutIsNotPassedThoughItsRelayIsSlow(t *testing.T) {
+	t.Parallel()
+	var seen error
+	expireInABlackout(t, 1, func(m *maker) {
+		m.network.loses = nil
+		m.runUntil(m.now + 4*second)
+		if order, cancel := m.judge.positions[m.calls[0].ID], m.judge.positions[m.calls[1].ID]; cancel < order {
+			seen = fmt.Errorf("the order has position %d, and its cancel %d", order, cancel)
+		}
+		m.Storm = m.now
+	})
+	knownbug.Always(t, seen)
+}
+
+// expireInABlackout stops all operators while only one lane has an order, which expires before they are back.
+// The client replays it, and then its cancel. No body comes from a peer, so strangers' calls ahead of it hold up its relay.
+func expireInABlackout(t *testing.T, strangers int, then func(*maker)) {
+	t.Helper()
 	direct(t, story(10*second), func(w *world) {
 		w.clients.stopped, w.shedsNothing, w.startsSafely = true, true, true
 		w.runUntil(3 * second)
 		w.network.loses = func(_, _ int, message []byte) bool { return message[0] == replica.TagSupply }
+		for range strangers {
+			w.machines[0].process.write([]pool.Item{w.fresh(second)}, 0, false)
+		}
 		order := &call{Item: w.fresh(second)}
 		w.machines[0].process.write([]pool.Item{order.Item}, 0, false)
 		w.runUntil(w.now + 200*ms)
 		for _, m := range w.machines {
 			m.end(Kill, 4*second)
-			m.slowStage[replica.Check] = spell{w.now + 8*second, 400 * ms}
 		}
 		unready := func(m *machine) bool { return m.process == nil || m.process.desk.Unready() != "" }
 		for limit := w.now + 10*second; w.now < limit && slices.ContainsFunc(w.machines, unready); {
@@ -48,7 +72,7 @@ func TestACallThatExpiresInABlackoutIsNotPassed(t *testing.T) {
 		}
 		m.call(1)
 		w.runUntil(w.now + second)
-		m.expectCallsInOrder(t)
+		then(m)
 	})
 }
 
