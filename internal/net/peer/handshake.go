@@ -15,7 +15,7 @@ import (
 )
 
 // Version is the version of the peer protocol. Both ends must speak the same.
-const Version = 4
+const Version = 5
 
 const (
 	greetingMagic = "TWPR"
