@@ -65,14 +65,14 @@ func (ls *listing) examine(losers []ledger.Loser) {
 }
 
 // blameWithholders charges the listers that were asked for a run for keeping its bodies back.
-func (ls *listing) blameWithholders(run *pool.Run) {
+func (ls *listing) blameWithholders(run *pool.Run, stamp protocol.Stamp) {
 	if run.Listers.Len() > ls.Genesis.F() || ls.resuming() { // after an outage the lister may not be up yet
 		return
 	}
 	for lane := range ls.exchange.askedForBodies(run.Name(), ls.now.Since-withheldFor).All() {
 		switch {
 		case !run.Listers.Has(lane):
-		case ls.mayBeBusy(lane):
+		case ls.excused(lane, stamp):
 			ls.junk[lane].overdue += len(run.Txs)
 		default:
 			ls.blame(lane, len(run.Txs), standing.Burdened, "it lists transactions and does not give their bodies")
@@ -80,12 +80,14 @@ func (ls *listing) blameWithholders(run *pool.Run) {
 	}
 }
 
-// mayBeBusy reports whether load can account for a peer's late bodies: it is giving others, or is not known
-// to have read the request, as when either end lags. The excuse ends at twice what a crowded lane has of lonely IDs.
-func (ls *listing) mayBeBusy(lane int) bool {
+// excused reports whether an honest peer could be late with the bodies of what it listed at stamp: it is giving
+// others; it is not known to have read the request, as when either end lags; or it may since have
+// restarted its lane and dropped them. Excuses end at twice what a crowded lane has of lonely IDs.
+func (ls *listing) excused(lane int, stamp protocol.Stamp) bool {
 	j := &ls.junk[lane]
 	unread := ls.lanes.ReadUntil(lane) < ls.now.Clock-protocol.SpanOf(withheldFor)
-	return (unread || ls.now.Since < j.supplyingTill) && j.overdue < ledger.MaxRoom(ls.Genesis)
+	old := stamp < ls.lanes.Watermark()-strandedAfter
+	return (unread || old || ls.now.Since < j.supplyingTill) && j.overdue < ledger.MaxRoom(ls.Genesis)
 }
 
 // creditBodies notes that a peer has given so many bodies that this node lacked, in a supply of so many bytes.

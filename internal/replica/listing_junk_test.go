@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 
+	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/ledger"
 	"tidewater/protocol"
 )
@@ -15,6 +17,9 @@ func TestALaneWhoseBodiesMayBeLateFromLoadIsNotPutOut(t *testing.T) {
 		"it has not read the request": {func(b *bench) { b.now.Clock = protocol.Second }, false},
 		"it is giving others":         {func(b *bench) { b.listing.creditBodies(1, 1, 2*shortSupply) }, false},
 		"it gives a trickle":          {func(b *bench) { b.listing.creditBodies(1, 1, usualBytes) }, true},
+		"it listed them long ago": {func(b *bench) {
+			b.lanes.Finalize(&consensus.Block{Cut: slices.Repeat([]consensus.Tip{{Frontier: 2 * strandedAfter}}, b.Genesis.N())})
+		}, false},
 		"it owes too many": {func(b *bench) {
 			b.now.Clock, b.listing.junk[1].overdue = protocol.Second, ledger.MaxRoom(b.Genesis)
 		}, true},

@@ -374,7 +374,7 @@ func (ls *listing) chaseRelays() {
 				next.tries++
 			}
 			if ls.seek(run, next.lane, run.Listers) && next.tries%withheldAfter == 0 {
-				ls.blameWithholders(run)
+				ls.blameWithholders(run, next.stamp)
 			}
 			ls.relay.again = append(ls.relay.again, next)
 		}
