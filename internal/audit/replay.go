@@ -33,7 +33,7 @@ func (a *auditor) replay(b history.Block, size uint64) error {
 	}
 	origins, idle := make([]origin, len(sealed.Txs)), len(ordered.Txs)+len(ordered.Ignored)-len(sealed.Txs)
 	for i, tx := range sealed.Txs {
-		origins[i] = origin{tx.Body.Account(), len(tx.Body)}
+		origins[i] = origin{tx.Body.Tx().Account(), len(tx.Body)}
 	}
 	a.note(func() {
 		a.conduct.noteHolders(b.Block)
@@ -95,13 +95,13 @@ func (a *auditor) accept(passed []*pool.Tx, winner *pool.Tx, id protocol.ID, bod
 	if winner.Bare() { // or else the conduct may be reading its ID
 		winner.ID = id
 	}
-	winner.Body = body
+	winner.Body = protocol.Unit(body)
 	if winner.Check.Settle(pool.Valid); a.SkipSignatures {
 		return
 	}
-	a.unchecked = append(a.unchecked, claim{&pool.Tx{ID: id, Body: body}, pool.Valid})
+	a.unchecked = append(a.unchecked, claim{&pool.Tx{ID: id, Body: protocol.Unit(body)}, pool.Valid})
 	for _, tx := range passed {
-		a.unchecked = append(a.unchecked, claim{&pool.Tx{ID: id, Body: tx.BodyLike(body)}, pool.Invalid})
+		a.unchecked = append(a.unchecked, claim{&pool.Tx{ID: id, Body: tx.BodyLike(protocol.Unit(body))}, pool.Invalid})
 	}
 }
 

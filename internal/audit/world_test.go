@@ -98,7 +98,7 @@ func (w *world) sendSpoilt(spoil func(protocol.Tx), verdict pool.Verdict, delays
 }
 
 func (w *world) judged(body protocol.Tx, verdict pool.Verdict) *pool.Tx {
-	tx := &pool.Tx{Body: body}
+	tx := &pool.Tx{Body: protocol.Unit(body)}
 	tx.ID, tx.Ref = body.Names(w.g.Network())
 	tx.Check.Settle(verdict)
 	return tx
@@ -107,8 +107,8 @@ func (w *world) judged(body protocol.Tx, verdict pool.Verdict) *pool.Tx {
 // forge returns a badly signed copy.
 func (w *world) forge(tx *pool.Tx) *pool.Tx {
 	body := slices.Clone(tx.Body)
-	badSignature(body)
-	return w.judged(body, pool.Invalid)
+	badSignature(body.Tx())
+	return w.judged(body.Tx(), pool.Invalid)
 }
 
 // resign returns a copy with another valid signature.
@@ -117,7 +117,7 @@ func (w *world) resign(tx *pool.Tx, salt byte) *pool.Tx {
 	message := slices.Concat([]byte("tidewater1:tx\x00\x00\x00"), network[:], tx.ID[:])
 	signature, err := ed25519.PrivateKey(w.keys[0].Std()).Sign(rand.NewChaCha8([32]byte{salt}), message, &ed25519.Options{AddedRandomness: true})
 	must(w.t, err)
-	return w.judged(pool.Stub(tx.ID, protocol.Signature(signature)).Tx().BodyLike(tx.Body), pool.Valid)
+	return w.judged(pool.Stub(tx.ID, protocol.Signature(signature)).Tx().BodyLike(tx.Body).Tx(), pool.Valid)
 }
 
 func (w *world) list(tx *pool.Tx, delays ...protocol.Stamp) {
@@ -176,7 +176,7 @@ func (w *world) publish(sealed *ledger.Sealed) {
 		c.Votes = append(c.Votes, protocol.Vote{Operator: i, Signature: w.g.Sign(w.keys[i], protocol.PurposeCommit, c.Message())})
 	}
 	for i, entry := range sealed.Entries {
-		w.pages = append(w.pages, &protocol.Proven{Certificate: c, Entries: []protocol.Entry{entry}, Txs: []protocol.Tx{sealed.Txs[i].Body}})
+		w.pages = append(w.pages, &protocol.Proven{Certificate: c, Entries: []protocol.Entry{entry}, Txs: []protocol.Tx{sealed.Txs[i].Body.Tx()}})
 	}
 	if w.uncertified {
 		c = nil

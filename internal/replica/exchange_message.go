@@ -59,9 +59,12 @@ func (xc *exchange) decode(from int, message []byte) (Event, error) {
 	return event, nil
 }
 
+// peerFormats keeps bundles out of the pool, since no edition of the rules has them.
+const peerFormats = pool.Format1
+
 func (xc *exchange) decodeSegment(from int, message []byte) (Event, error) {
 	in := protocol.NewReader(message[1:])
-	packed := lane.ReadPacked(in, xc.Genesis)
+	packed := lane.ReadPacked(in, xc.Genesis, peerFormats)
 	if err := in.Finish(); err != nil {
 		return nil, err
 	}
@@ -95,7 +98,7 @@ const maxMentions = 8192
 
 func (xc *exchange) readWanted(in *protocol.Reader) (names []pool.Name) {
 	for in.Len() > 0 && len(names) < maxMentions {
-		count, form := pool.ReadTag(in)
+		count, form := pool.ReadTag(in, peerFormats)
 		if form >= pool.Refs {
 			in.Fail(errors.New("a want must have only names"))
 		}
@@ -108,7 +111,7 @@ func (xc *exchange) readWanted(in *protocol.Reader) (names []pool.Name) {
 // one has more only if this process did not ask, but the one before it.
 func (xc *exchange) readSupplied(from int, in *protocol.Reader) (drafts []*pool.Run) {
 	for owed := &xc.wants.owed[from]; in.Len() > 0 && len(drafts) < maxMentions; {
-		switch count, form := pool.ReadTag(in); {
+		switch count, form := pool.ReadTag(in, peerFormats); {
 		case form < pool.Refs:
 			in.Fail(errors.New("a supply must have only references, stubs or bodies"))
 		case owed.Add(-int64(count)) < 0:

@@ -108,7 +108,7 @@ func TestALiarCannotFillMemoryWithLongBodies(t *testing.T) {
 		for i := range items {
 			body := slices.Clone(long)
 			binary.BigEndian.PutUint32(body[len(body)-32:], uint32(nth<<16+i))
-			items[i].Body = body
+			items[i].Body = protocol.Unit(body)
 			items[i].ID, items[i].Ref = body.Names(b.Genesis.Network())
 		}
 		b.hear(1, pool.Bodies, pool.Draft(items...))

@@ -41,16 +41,26 @@ func pageOf(steps []*step, certificate *protocol.Certificate) archive.Page {
 	if len(steps) == 1 {
 		page.Entries, page.Span = steps[0].sealed.Entries, steps[0].sealed.Span
 	}
+	var bodies protocol.Bodies
 	for _, s := range steps {
 		if len(steps) > 1 {
 			page.Entries = append(page.Entries, s.sealed.Entries...)
 		}
-		page.Txs, page.Locs = slices.Grow(page.Txs, len(s.sealed.Txs)), slices.Grow(page.Locs, len(s.sealed.Txs))
+		bodies.Txs, page.Locs = slices.Grow(bodies.Txs, len(s.sealed.Txs)), slices.Grow(page.Locs, len(s.sealed.Txs))
 		for i, tx := range s.sealed.Txs {
 			pool.WarmAhead(s.sealed.Txs, i)
-			page.Txs, page.Locs = append(page.Txs, tx.Body), append(page.Locs, tx.Loc)
+			if !tx.IsBundle() {
+				bodies.AddTx(protocol.Tx(tx.Body))
+				page.Locs = append(page.Locs, tx.Loc)
+				continue
+			}
+			for call := range tx.Calls() {
+				bodies.AddCall(tx.Body.Bundle(), call)
+				page.Locs = append(page.Locs, tx.Loc)
+			}
 		}
 	}
+	page.Txs, page.Calls = bodies.Txs, bodies.Calls
 	return page
 }
 

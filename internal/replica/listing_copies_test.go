@@ -54,7 +54,7 @@ func TestABareAnswerEndsNoWant(t *testing.T) {
 
 // forgeryOf returns the stub of a badly signed copy.
 func forgeryOf(item pool.Item, salt int) pool.Item {
-	signature := item.Body.Signature()
+	signature := item.Body.Tx().Signature()
 	signature[40] ^= 1
 	signature[41] ^= byte(salt)
 	signature[42] ^= byte(salt >> 8)

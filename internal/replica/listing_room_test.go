@@ -17,7 +17,7 @@ func TestTrustedClientsCannotGetAnHonestLaneBarred(t *testing.T) {
 		for i := range items {
 			count++
 			binary.BigEndian.PutUint64(items[i].Ref[24:], count)
-			items[i].Body = protocol.Tx{0}
+			items[i].Body = protocol.Unit{0}
 		}
 		return items
 	}

@@ -35,7 +35,7 @@ func emptyDiskOf(t testing.TB, config Config) Config {
 func signedItem(t testing.TB, g *protocol.Genesis, nonce uint64) pool.Item {
 	body, err := protocol.SignTx(g.Network(), protocol.KeyFromSeed([32]byte{99}), nonce, 10*protocol.Second, nil)
 	must(t, err)
-	item := pool.Item{Body: body}
+	item := pool.Item{Body: protocol.Unit(body)}
 	item.ID, item.Ref = body.Names(g.Network())
 	return item
 }

@@ -28,7 +28,7 @@ func ally(l *Liar, index int) *lie {
 	}
 	told := &lie{Period: fault.Period, allies: fault.AlliedWith, starves: true,
 		report: func(tx *pool.Tx, stamp protocol.Stamp) protocol.Stamp {
-			if crafted[tx.Body.Account()] {
+			if crafted[tx.Body.Tx().Account()] {
 				return stamp + tooLate
 			}
 			return stamp
@@ -58,11 +58,11 @@ func (l *Liar) plant(ctx context.Context, fault workload.ClientFault) error {
 	var legs agenda.Agenda[client.Batch]
 	for at := fault.Start(); at < fault.End() && l.Scene.Clock.SleepUntil(ctx, at); at += time.Millisecond {
 		for first := 0; first < len(regions) && (at-fault.Start())%plantEvery == 0; first++ {
-			rotated := []protocol.Tx{l.trade(planter, 1).Body}
+			rotated := []protocol.Tx{l.trade(planter, 1).Body.Tx()}
 			for leg := range regions {
 				legs.Add(at+time.Duration(leg)*fault.Gap.Duration(), client.Batch{Txs: rotated, To: regions[(first+leg)%len(regions)]})
 			}
-			legs.Add(at, client.Batch{Txs: []protocol.Tx{l.trade(planter, 1).Body}, To: slices.Concat(regions[:first+1]...)})
+			legs.Add(at, client.Batch{Txs: []protocol.Tx{l.trade(planter, 1).Body.Tx()}, To: slices.Concat(regions[:first+1]...)})
 		}
 		for batch, due := legs.Take(at); due; batch, due = legs.Take(at) {
 			if err := c.Send(batch); err != nil {

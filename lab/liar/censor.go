@@ -22,7 +22,7 @@ func censor(l *Liar, fault workload.Fault) *lie {
 	told := &lie{
 		starves: true,
 		report: func(tx *pool.Tx, stamp protocol.Stamp) protocol.Stamp {
-			if !censored(tx.Body.Account()) {
+			if !censored(tx.Body.Tx().Account()) {
 				return stamp
 			}
 			seen.add(tx.ID)
@@ -36,8 +36,8 @@ func censor(l *Liar, fault workload.Fault) *lie {
 			kept := []byte{replica.TagSupply}
 			for in := protocol.NewReader(m.bytes[1:]); in.Len() > 0 && in.Err() == nil; {
 				rest := m.bytes[len(m.bytes)-in.Len():]
-				run := pool.ReadMention(in, l.g)
-				if !slices.ContainsFunc(run.Draft.Txs, func(tx *pool.Tx) bool { return tx.Body != nil && censored(tx.Body.Account()) }) {
+				run := pool.ReadMention(in, l.g, pool.Format1)
+				if !slices.ContainsFunc(run.Draft.Txs, func(tx *pool.Tx) bool { return tx.Body != nil && censored(tx.Body.Tx().Account()) }) {
 					kept = append(kept, rest[:len(rest)-in.Len()]...)
 				}
 			}

@@ -45,7 +45,7 @@ func (l *Liar) plantChains(ctx context.Context, fault workload.Fault, site int) 
 			for k := range links {
 				// The liars list the links in order, after the thief and before the victim. That supports each edge, and opposes each short cut.
 				listed := start + tooLate*3/4*protocol.Stamp(k+1)/protocol.Stamp(len(links))
-				tx := []protocol.Tx{l.take(chainer, l.nonce.Add(1), start+protocol.SpanOf(lifetime), binary.BigEndian.AppendUint64(nil, uint64(listed))...).Body}
+				tx := []protocol.Tx{l.take(chainer, l.nonce.Add(1), start+protocol.SpanOf(lifetime), binary.BigEndian.AppendUint64(nil, uint64(listed))...).Body.Tx()}
 				sends.Add(at+ahead/2, client.Batch{Txs: tx, To: fault.Operators})
 				for after, operators := range legs[k] {
 					sends.Add(at+ahead+after, client.Batch{Txs: tx, To: operators})

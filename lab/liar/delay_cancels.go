@@ -11,7 +11,7 @@ import (
 func delayCancels(l *Liar, fault workload.Fault) *lie {
 	victims := l.Scene.MakerKeys(fault.VictimMakers)
 	return &lie{starves: true, report: func(tx *pool.Tx, stamp protocol.Stamp) protocol.Stamp {
-		if _, victim := victims[tx.Body.Account()]; victim && scene.TradeOf(tx.Body.Payload()) == scene.Cancel {
+		if _, victim := victims[tx.Body.Tx().Account()]; victim && scene.TradeOf(tx.Body.Tx().Payload()) == scene.Cancel {
 			return stamp + protocol.SpanOf(fault.Delay.Duration())
 		}
 		return stamp

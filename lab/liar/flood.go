@@ -25,7 +25,7 @@ func flood(l *Liar, fault workload.Fault) *lie {
 		}
 		// With another nonce it is a new ID, stays well formed, and costs a whole check to refute.
 		tx := slices.Clone(template.Body)
-		binary.BigEndian.PutUint64(tx[nonceOffset:], tx.Nonce()+count)
+		binary.BigEndian.PutUint64(tx[nonceOffset:], tx.Tx().Nonce()+count)
 		id, ref := tx.Names(l.g.Network())
 		return pool.Item{Body: tx, ID: id, Ref: ref}
 	}

@@ -36,12 +36,12 @@ func frontrun(l *Liar, fault workload.Fault) *lie {
 	told := &lie{
 		starves: true,
 		report: func(tx *pool.Tx, stamp protocol.Stamp) protocol.Stamp {
-			maker, victim := victims[tx.Body.Account()]
+			maker, victim := victims[tx.Body.Tx().Account()]
 			switch {
-			case tx.Body.Account() == thiefKey:
+			case tx.Body.Tx().Account() == thiefKey:
 				return earliest
-			case tx.Body.Account() == linker:
-				return linkStamp(tx.Body)
+			case tx.Body.Tx().Account() == linker:
+				return linkStamp(tx.Body.Tx())
 			case !victim:
 				return stamp
 			case own[maker] && share > 0:
@@ -140,7 +140,7 @@ func (l *Liar) race(ctx context.Context, c *client.Client, to []int, sighted <-c
 			m := answer(race)
 			racing.Go(func() {
 				tx := m.sign()
-				if l.Scene.Clock.SleepUntil(ctx, m.due) && c.Send(client.Batch{Txs: []protocol.Tx{tx.Body}, To: to}) == nil && m.recorded {
+				if l.Scene.Clock.SleepUntil(ctx, m.due) && c.Send(client.Batch{Txs: []protocol.Tx{tx.Body.Tx()}, To: to}) == nil && m.recorded {
 					race.Thief, race.ThiefRef, race.Sent = tx.ID, tx.Ref, l.Scene.Clock.Now()
 					races.Write(race)
 				}

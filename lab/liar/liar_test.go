@@ -53,7 +53,7 @@ func TestWhatEachLiarReports(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			tx := &pool.Tx{Body: body}
+			tx := &pool.Tx{Body: protocol.Unit(body)}
 			name[tx] = names[i]
 			a.List(w, pool.NewRun([]*pool.Tx{tx}), start+protocol.Stamp(i)*10*protocol.Millisecond)
 		}

@@ -58,7 +58,7 @@ func (s *shadow) see(run *pool.Run, stamp protocol.Stamp) {
 		return
 	}
 	for _, tx := range run.Txs {
-		if _, victim := s.victims[tx.Body.Account()]; victim && float64(binary.BigEndian.Uint32(tx.Ref[8:])) < s.chance*(1<<32) {
+		if _, victim := s.victims[tx.Body.Tx().Account()]; victim && float64(binary.BigEndian.Uint32(tx.Ref[8:])) < s.chance*(1<<32) {
 			select {
 			case s.sighted <- record.Race{Victim: tx.ID, VictimRef: tx.Ref, Seen: now - max(time.Since(stamp.Time()), 0)}:
 			default:

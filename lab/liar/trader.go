@@ -49,13 +49,13 @@ func (l *Liar) take(account scene.Account, nonce uint64, expiry protocol.Stamp, 
 	// The key is good and the payload short, so this cannot fail.
 	tx, _ := protocol.SignTx(l.g.Network(), l.Scene.Key(account), nonce, expiry, append([]byte{byte(scene.Take)}, note...))
 	id, ref := tx.Names(l.g.Network())
-	return pool.Item{Body: tx, ID: id, Ref: ref}
+	return pool.Item{Body: protocol.Unit(tx), ID: id, Ref: ref}
 }
 
 // fillers signs transactions that are only there to be counted.
 func (l *Liar) fillers(count int) (batch client.Batch) {
 	for range count {
-		batch.Txs = append(batch.Txs, l.trade(filler, 1).Body)
+		batch.Txs = append(batch.Txs, l.trade(filler, 1).Body.Tx())
 	}
 	return batch
 }

@@ -74,14 +74,14 @@ func (w *world) nextItem() pool.Item {
 	case 0:
 		return old
 	case 1:
-		if old.Body.Account() != w.clients.key.Public() {
+		if old.Body.Tx().Account() != w.clients.key.Public() {
 			return old // only a trader of the crowd could sign it again
 		}
 		return w.resign(old)
 	}
 	body := slices.Clone(old.Body)
 	body[len(body)-ed25519.SignatureSize+w.random.IntN(ed25519.SignatureSize)] ^= 1
-	return w.newItem(body)
+	return w.newItem(body.Tx())
 }
 
 // lifetime is often so near a limit that only some of the operators read the transaction within it.
@@ -98,10 +98,10 @@ func (w *world) lifetime() time.Duration {
 // resign returns a transaction with another valid signature.
 func (w *world) resign(old pool.Item) pool.Item {
 	body := slices.Concat(old.Body[:len(old.Body)-ed25519.SignatureSize], w.signAgain(old.ID))
-	if !body.Verify(w.genesis.Network(), old.ID) {
+	if !body.Tx().Verify(w.genesis.Network(), old.ID) {
 		panic("sim: a second signature is not valid")
 	}
-	return w.newItem(body)
+	return w.newItem(body.Tx())
 }
 
 func (w *world) fresh(life time.Duration) pool.Item { return w.freshOf(life, 1+w.random.IntN(200)) }
@@ -133,7 +133,7 @@ func (w *world) signAgain(id protocol.ID) []byte {
 }
 
 func (w *world) newItem(body protocol.Tx) pool.Item {
-	item := pool.Item{Body: body}
+	item := pool.Item{Body: protocol.Unit(body)}
 	item.ID, item.Ref = body.Names(w.genesis.Network())
 	w.clients.sent = append(w.clients.sent, item)
 	w.judge.made(item)

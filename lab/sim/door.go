@@ -114,7 +114,7 @@ func (b backend) Draft(frames []desk.Frame) desk.Draft {
 			b.shed(f)
 		}
 		for at, item := range f.Items {
-			if items[at] = (pool.Item{Body: item.Body, ID: item.ID, Ref: item.Ref}); !b.judge.txs[item.Ref].valid {
+			if items[at] = (pool.Item{Body: protocol.Unit(item.Body), ID: item.ID, Ref: item.Ref}); !b.judge.txs[item.Ref].valid {
 				b.violate(RuleContent, "the door of %v passes a forgery", b.machine)
 			}
 		}
@@ -231,7 +231,7 @@ func (p *process) write(frame []pool.Item, connection int, forward bool) {
 func (w *wire) submit(frame []pool.Item, forward bool) {
 	submit := protocol.Submit{Receipts: w.receipts, Forward: forward}
 	for _, item := range frame {
-		submit.Txs = append(submit.Txs, item.Body)
+		submit.Txs = append(submit.Txs, item.Body.Tx())
 	}
 	w.frames = append(w.frames, frame)
 	w.put(&submit)

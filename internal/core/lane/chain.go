@@ -74,7 +74,7 @@ func (c *chain) insert(s *Segment) {
 		c.restarts = slices.Insert(c.restarts, len(c.restarts)-len(from(c.restarts, s.Height+1)), s)
 	}
 	if s.Height > c.final.Height {
-		c.backlog += s.Txs
+		c.backlog += s.Calls
 	}
 	c.remember(&s.Header)
 }
@@ -102,7 +102,7 @@ func (c *chain) acknowledge(metered bool) {
 			c.acked = c.have
 			return
 		}
-		c.acked, c.budget = s.after(c.acked), c.budget-s.Txs
+		c.acked, c.budget = s.after(c.acked), c.budget-s.Calls
 	}
 }
 
@@ -115,7 +115,7 @@ func (c *chain) finalize(tip consensus.Tip) {
 		if s.Height > tip.Height {
 			break
 		}
-		c.backlog -= s.Txs
+		c.backlog -= s.Calls
 	}
 	c.final = tip
 	if c.have.Height <= tip.Height || c.forked() {
@@ -134,7 +134,7 @@ func (c *chain) drop(gone func(*Segment) bool, dropped func(*Segment)) {
 			return false
 		}
 		if s.Height > c.final.Height {
-			c.backlog -= s.Txs
+			c.backlog -= s.Calls
 			c.have, c.acked = c.final, c.final
 		}
 		dropped(s)

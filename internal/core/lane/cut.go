@@ -34,7 +34,7 @@ func (t *stretch) take(s *Segment) {
 		// Voters trace a tip back to its restart and no further, so nothing before it counts.
 		*t = stretch{start: t.start, tip: t.start}
 	}
-	t.tip, t.acks, t.segments, t.txs = s.after(t.tip), s.Acks, t.segments+1, t.txs+s.Txs
+	t.tip, t.acks, t.segments, t.txs = s.after(t.tip), s.Acks, t.segments+1, t.txs+s.Calls
 }
 
 func (t *stretch) full() bool { return t.txs >= maxCutTxs || t.segments >= maxCutSegments }

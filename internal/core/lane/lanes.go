@@ -134,7 +134,7 @@ func (l *Lanes) Add(s *Segment) {
 		l.pool.Hold(e.Run)
 	}
 	if s.Lane == l.self {
-		l.earn(3 * s.Txs)
+		l.earn(3 * s.Calls)
 	}
 	// The log is read before the node knows the time, and peers judge what is listed again by its stamps.
 	if s.arrived = l.now.Clock; s.arrived == 0 || s.Lane == l.self && s.Frontier < s.arrived {

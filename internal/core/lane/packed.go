@@ -21,7 +21,7 @@ const (
 type Packed struct {
 	Header
 	Hash protocol.Hash
-	Txs  int // how many transactions it lists
+	Txs  int // how many units it lists
 
 	entries []Entry    // with the runs found so far, or drafted
 	keys    []pool.Key // of each entry, but zero if it was drafted as it was read
@@ -32,6 +32,7 @@ type Packed struct {
 	missing []int // the entries that lack a run, once looked
 	looked  bool
 	bytes   int
+	calls   int // once confirmed
 	// The signed hash has confirmed the runs found, or has refuted them.
 	confirmed, refuted bool
 }
@@ -61,7 +62,7 @@ func (s *Segment) Pack(b []byte, form func(entry int) pool.Form) []byte {
 
 // ReadPacked reads what Pack wrote, and checks that the stamps rise to at most
 // the frontier. It does not check the signature.
-func ReadPacked(r *protocol.Reader, g *protocol.Genesis) *Packed {
+func ReadPacked(r *protocol.Reader, g *protocol.Genesis, formats pool.Formats) *Packed {
 	p := &Packed{bytes: r.Len()}
 	p.Header = ReadHeader(r, g)
 	count := r.Fit(r.Uvarint(), 1+pool.ShortSize, MaxSegmentTxs)
@@ -72,7 +73,7 @@ func ReadPacked(r *protocol.Reader, g *protocol.Genesis) *Packed {
 		gap := r.Uvarint()
 		length, form := 1, pool.Short
 		if gap&1 == 0 {
-			length, form = pool.ReadTag(r)
+			length, form = pool.ReadTag(r, formats)
 		}
 		p.entries[i].Stamp = protocol.Stamp(next + gap>>1)
 		next, p.Txs = next+gap>>1+uint64(length), p.Txs+length
@@ -89,7 +90,7 @@ func ReadPacked(r *protocol.Reader, g *protocol.Genesis) *Packed {
 				p.setName(i, pool.NameOfStubs(stubs), stubs, r.Len())
 				p.bytes += (1 + length) * pool.RecordBytes
 			}
-		case pool.Refs, pool.Bodies:
+		case pool.Refs, pool.Bodies, pool.BundleStub, pool.BundleBody:
 			if form < p.Spelling() {
 				r.Fail(errors.New("a segment has references without their stubs"))
 			}
@@ -276,11 +277,12 @@ func (p *Packed) Drafts() iter.Seq[*pool.Run] {
 	}
 }
 
-// Check reports whether every run is found, and the signed hash confirms them.
+// Check reports whether every run is found, the signed hash confirms them, and their calls fit a segment.
 func (p *Packed) Check() bool {
 	if len(p.missing) == 0 && !p.confirmed && !p.refuted {
-		hash, _ := sumEntries(p.entries)
-		p.confirmed, p.refuted = hash == p.Entries, hash != p.Entries
+		hash, _, calls := p.sumEntries(p.entries)
+		p.confirmed = hash == p.Entries && calls <= MaxSegmentTxs
+		p.refuted, p.calls = !p.confirmed, calls
 	}
 	return p.confirmed
 }
@@ -294,5 +296,5 @@ func (p *Packed) Unpack(adopt func(draft *pool.Run) *pool.Run) (*Segment, error)
 	for _, i := range p.drafts {
 		p.entries[i].Run = adopt(p.entries[i].Run)
 	}
-	return &Segment{Header: p.Header, Hash: p.Hash, Entries: p.entries, Txs: p.Txs}, nil
+	return &Segment{Header: p.Header, Hash: p.Hash, Entries: p.entries, Txs: p.Txs, Calls: p.calls}, nil
 }

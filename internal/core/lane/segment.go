@@ -17,7 +17,7 @@ import (
 	"tidewater/protocol"
 )
 
-// MaxSegmentTxs is the most transactions that one segment lists.
+// MaxSegmentTxs is the most calls that one segment lists.
 const MaxSegmentTxs = 16384
 
 // maxHeight leaves room for arithmetic on any height that a peer may sign.
@@ -65,7 +65,8 @@ type Segment struct {
 	Header
 	Hash    protocol.Hash
 	Entries []Entry
-	Txs     int         // how many transactions the entries list
+	Txs     int         // how many units the entries list
+	Calls   int         // how many calls those have, which is what the limits count
 	Oldest  logaddr.Loc // where a scan of this node's log must start to rebuild it
 
 	arrived protocol.Stamp
@@ -143,7 +144,7 @@ func (h *Header) Verify(g *protocol.Genesis) bool {
 // Sign makes a segment of entries, filling in h's Entries and Signature.
 func Sign(g *protocol.Genesis, key *protocol.PrivateKey, h Header, entries []Entry) *Segment {
 	s := &Segment{Header: h, Entries: entries}
-	s.Header.Entries, s.Txs = sumEntries(entries)
+	s.Header.Entries, s.Txs, s.Calls = h.sumEntries(entries)
 	s.Hash = s.Sum()
 	if committee, err := g.At(TermOf(h.Height)); err == nil {
 		g = committee
@@ -152,38 +153,46 @@ func Sign(g *protocol.Genesis, key *protocol.PrivateKey, h Header, entries []Ent
 	return s
 }
 
-// ErrMismatch means that entries are not the ones that their header signs.
+// ErrMismatch means that entries are not the ones that their header signs, or have too many calls.
 var ErrMismatch = errors.New("a segment's entries do not match its header")
 
 // Assemble joins a header to its entries.
 func Assemble(h Header, entries []Entry) (*Segment, error) {
-	hash, txs := sumEntries(entries)
+	hash, txs, calls := h.sumEntries(entries)
 	if hash != h.Entries {
 		return nil, ErrMismatch
 	}
-	return &Segment{Header: h, Hash: h.Sum(), Entries: entries, Txs: txs}, nil
+	return &Segment{Header: h, Hash: h.Sum(), Entries: entries, Txs: txs, Calls: calls}, nil
 }
 
-func sumEntries(entries []Entry) (hash protocol.Hash, txs int) {
+// callsOf returns what a run counts for. Without stubs, some operators would know a bundle's count and others not.
+func (h *Header) callsOf(run *pool.Run) int {
+	if h.ByID {
+		return run.Calls()
+	}
+	return len(run.Txs)
+}
+
+func (h *Header) sumEntries(entries []Entry) (hash protocol.Hash, txs, calls int) {
 	const size = 8 + 2 + len(protocol.Hash{})
 	var buffer [32 * size]byte
-	h, b := sha256.New(), append(buffer[:0], "tidewater/entries/1"...)
+	digest, b := sha256.New(), append(buffer[:0], "tidewater/entries/1"...)
 	for i, e := range entries {
 		if ahead := i + 16; ahead < len(entries) {
 			entries[ahead].Run.WarmName()
 		}
 		if len(b)+size > len(buffer) {
-			h.Write(b)
+			digest.Write(b)
 			b = b[:0]
 		}
 		b = binary.BigEndian.AppendUint64(b, uint64(e.Stamp))
 		b = binary.BigEndian.AppendUint16(b, uint16(len(e.Run.Txs)))
 		b = append(b, e.Run.Digest[:]...)
-		txs += len(e.Run.Txs)
+		txs, calls = txs+len(e.Run.Txs), calls+h.callsOf(e.Run)
 	}
-	h.Write(b)
-	h.Sum(hash[:0])
-	return hash, txs
+	digest.Write(b)
+	digest.Sum(hash[:0])
+	return hash, txs, calls
 }
 
 // WarmAhead starts to load the run of an entry that a pass over them all will soon reach.

@@ -104,7 +104,7 @@ func (w *Writer) List(run *pool.Run, stamp protocol.Stamp) {
 	w.txs += len(run.Txs)
 }
 
-// Unsealed returns how many transactions await a segment.
+// Unsealed returns how many units await a segment.
 func (w *Writer) Unsealed() int { return w.txs }
 
 // lacksStubs is true only of what an earlier release listed. Nobody could store a segment that promised them.
@@ -113,9 +113,9 @@ func lacksStubs(e Entry) bool { return e.Run.Bare && slices.ContainsFunc(e.Run.T
 // Seal signs the next segment. Nothing that arrived up to horizon may be
 // listed later. If Unsealed is not zero afterwards, the segment was full.
 func (w *Writer) Seal(horizon protocol.Stamp, acks []uint64) *Segment {
-	count, txs := 0, 0
-	for count < len(w.entries) && txs+len(w.entries[count].Run.Txs) <= MaxSegmentTxs {
-		txs += len(w.entries[count].Run.Txs)
+	count, txs, calls := 0, 0, 0
+	for count < len(w.entries) && calls+w.entries[count].Run.Calls() <= MaxSegmentTxs {
+		txs, calls = txs+len(w.entries[count].Run.Txs), calls+w.entries[count].Run.Calls()
 		count++
 	}
 	h := Header{ByID: !slices.ContainsFunc(w.entries[:count], lacksStubs), Lane: w.self, Height: w.last.Height + 1, Parent: w.last.Hash, Acks: acks}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"tidewater/internal/core/order"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/core/rules"
 	"tidewater/protocol"
 )
 
@@ -25,8 +26,8 @@ func (o *Orderer) admit(lane int, tx *pool.Tx, at protocol.Stamp, l *lookup, cap
 	if tx.Ledger == o.era|done {
 		return order.NoSlot
 	}
-	expiry := tx.Ref.Expiry()
-	if at <= o.frontiers[lane] || o.config.Genesis.Params.TooFar(expiry, at) {
+	expiry := tx.Expiry()
+	if at <= o.frontiers[lane] || o.config.Genesis.Params.TooFar(expiry, at) || !takesFormat(&out.Rules, tx) {
 		out.Skipped = append(out.Skipped, Skip{lane, tx})
 		return order.NoSlot
 	}
@@ -55,4 +56,10 @@ func (o *Orderer) admit(lane int, tx *pool.Tx, at protocol.Stamp, l *lookup, cap
 		o.hold(slot, held{tx, lane, *l})
 	}
 	return slot
+}
+
+// takesFormat reports whether the block's rules count a unit's reports. The format bit is for bundles alone once the
+// rules take them, since a format 1 stub could hide a bundle's header behind its ID. Before, it is just part of an expiry.
+func takesFormat(r *rules.Rules, tx *pool.Tx) bool {
+	return !protocol.ID(tx.Ref).InBundle() || tx.IsBundle() == r.Bundles
 }

@@ -58,7 +58,7 @@ func benchmarkLedger(b *testing.B, shape benchShape) {
 					expiry -= protocol.Stamp(random.Int64N(int64(9 * second)))
 				}
 				txs[i].Ref, txs[i].ID = randomName(random, expiry), randomName(random, expiry)
-				txs[i].Body = body
+				txs[i].Body = protocol.Unit(body)
 				txs[i].Check.Settle(pool.Valid)
 				run.Txs = append(run.Txs, &txs[i])
 			}

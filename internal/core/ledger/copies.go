@@ -118,10 +118,17 @@ func (o *Ordered) Contenders(i int) []*pool.Tx {
 	return o.Txs[i:end]
 }
 
+// noCopies, in place of the number of an ID's copies, says that a bundle's header follows.
+const noCopies = 0
+
 // snapshot returns the rule's snapshot, and the copies of each ID in it.
 func (o *Orderer) snapshot() (snapshot, signatures []byte) {
 	snapshot = o.rule.AppendSnapshot(nil, func(slot order.Slot) {
 		if !o.naming.ByID(o.rule.Ref(slot)) {
+			return
+		}
+		if tx := o.pending.held[slot].tx; tx.IsBundle() {
+			signatures = tx.AppendStub(append(signatures, noCopies))
 			return
 		}
 		copies := o.copiesOf(slot, o.rule.Listers(slot))
@@ -139,22 +146,35 @@ func (c *Checkpoint) restoreRule(config Config, resolve Resolver, visit func(ord
 	r := protocol.NewReader(c.signatures)
 	var copies []Copy
 	rule, err := order.Restore(config.ruleParams(), c.snapshot, func(name protocol.Ref, slot order.Slot) {
-		if copies = copies[:0]; !c.naming.ByID(name) {
-			copies = append(copies, Copy{resolve(pool.Item{Ref: name}), 0, unknownLane})
+		if c.naming.ByID(name) {
+			copies = readCopies(r, config.Genesis, protocol.ID(name), resolve, copies[:0])
 		} else {
-			for range r.Uint8() {
-				listers := int(r.Uint8())
-				copies = append(copies, Copy{resolve(pool.Stub(protocol.ID(name), r.Signature())), listers, unknownLane})
-			}
+			copies = append(copies[:0], Copy{resolve(pool.Item{Ref: name}), 0, unknownLane})
 		}
-		if len(copies) == 0 {
-			r.Fail(errors.New("a pending ID has no signature"))
-			return
+		if r.Err() == nil {
+			visit(slot, copies)
 		}
-		visit(slot, copies)
 	})
 	if err = cmp.Or(err, r.Finish()); err != nil {
 		return nil, fmt.Errorf("restore the order: %w", err)
 	}
 	return rule, nil
+}
+
+// readCopies appends those of one pending ID.
+func readCopies(r *protocol.Reader, g *protocol.Genesis, id protocol.ID, resolve Resolver, copies []Copy) []Copy {
+	count := r.Uint8()
+	if count == noCopies {
+		bundle := pool.ReadItem(r, g, pool.BundleStub)
+		if r.Err() != nil || bundle.ID != id {
+			r.Fail(errors.New("a pending ID has neither a signature nor its header"))
+			return copies
+		}
+		return append(copies, Copy{resolve(bundle), 0, unknownLane})
+	}
+	for range count {
+		listers := int(r.Uint8())
+		copies = append(copies, Copy{resolve(pool.Stub(id, r.Signature())), listers, unknownLane})
+	}
+	return copies
 }

@@ -24,8 +24,13 @@ func (n Naming) ByID(name protocol.Ref) bool { return n != 0 && name.Expiry() >=
 // Of returns a transaction's name.
 func (n Naming) Of(tx *pool.Tx) *protocol.Ref { return n.pick(&tx.Ref, &tx.ID) }
 
-// OfEntry returns the name of the transaction at a position.
-func (n Naming) OfEntry(e *protocol.Entry) *protocol.Ref { return n.pick(&e.Ref, &e.ID) }
+// OfEntry returns the name of the unit at a position. Every call of a bundle has that as its reference.
+func (n Naming) OfEntry(e *protocol.Entry) *protocol.Ref {
+	if e.ID.InBundle() {
+		return &e.Ref
+	}
+	return n.pick(&e.Ref, &e.ID)
+}
 
 func (n Naming) pick(ref *protocol.Ref, id *protocol.ID) *protocol.Ref {
 	if n.ByID(*ref) {

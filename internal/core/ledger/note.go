@@ -67,7 +67,7 @@ func (o *Orderer) takeNote(run *pool.Run) {
 			if name = o.rule.Name(order.Slot(tx.Ledger & done)); note.First == uint64(noName) {
 				note.First = uint64(name)
 			}
-			note.Earliest = max(note.Earliest, o.config.Genesis.Params.EarliestStamp(tx.Ref.Expiry())-protocol.Stamp(i))
+			note.Earliest = max(note.Earliest, o.config.Genesis.Params.EarliestStamp(tx.Expiry())-protocol.Stamp(i))
 		}
 		o.names = append(o.names, name)
 	}

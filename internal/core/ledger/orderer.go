@@ -55,7 +55,8 @@ type Ordered struct {
 }
 
 // Skip is a report that did not count: its stamp was not above the lane's
-// frontier, its expiry was too far ahead, its segment had no stubs, or the lane had too many lonely IDs.
+// frontier, its expiry was too far ahead, its segment had no stubs,
+// the rules do not take its format, or the lane had too many lonely IDs.
 type Skip struct {
 	Lane int
 	Tx   *pool.Tx
@@ -100,7 +101,7 @@ type Orderer struct {
 // orderState is the Orderer's own part of a checkpoint.
 type orderState struct {
 	frontiers []protocol.Stamp
-	outputs   uint64 // names output so far, and those that time has counted for
+	outputs   uint64 // calls output so far, and those that time has counted for
 	// A mark is a past watermark with the count of outputs then. See abandon.
 	markTime    protocol.Stamp
 	markOutputs uint64
@@ -166,8 +167,9 @@ func (o *Orderer) emit(outputs []order.Output, out *Ordered) {
 		simd.Touch(held.tx)
 	}
 	for _, output := range outputs {
-		o.ordered.add(&o.pending.held[output.Slot].place, o.outputs)
-		o.outputs++
+		held := &o.pending.held[output.Slot]
+		o.ordered.add(&held.place, o.outputs)
+		o.outputs += uint64(held.tx.Calls())
 		o.emitCopies(output, out)
 	}
 }
@@ -192,6 +194,14 @@ func (o *Orderer) outputsFor(step, tick protocol.Stamp) uint64 {
 	return o.config.patience * uint64(min(step, max(tick, longestStep))) / uint64(patienceTime)
 }
 
+// expiryOf returns that of a pending unit. The rule's copies of the names lie together, and the units do not.
+func (o *Orderer) expiryOf(slot order.Slot) protocol.Stamp {
+	if name := protocol.ID(o.rule.Ref(slot)); !name.InBundle() {
+		return name.Expiry()
+	}
+	return o.pending.held[slot].tx.Expiry()
+}
+
 // abandon drops the lonely IDs that expired long ago. They block nothing
 // and may never get a body, yet each keeps every ID of later expiry remembered.
 func (o *Orderer) abandon(out *Ordered) {
@@ -199,7 +209,7 @@ func (o *Orderer) abandon(out *Ordered) {
 		return
 	}
 	for i := range o.pending.held {
-		if slot := order.Slot(i); o.pending.held[i].tx != nil && o.rule.Ref(slot).Expiry() < o.markTime && o.rule.Drop(slot) {
+		if slot := order.Slot(i); o.pending.held[i].tx != nil && o.expiryOf(slot) < o.markTime && o.rule.Drop(slot) {
 			for _, c := range o.copiesOf(slot, 0) {
 				out.Ignored = append(out.Ignored, c.Tx)
 			}
@@ -217,8 +227,8 @@ func (o *Orderer) beginCheckpoint(out *Ordered) *Checkpoint {
 	c.snapshot, c.signatures = o.snapshot()
 	c.frontiers = slices.Clone(o.frontiers)
 	for slot := range o.pending.held {
-		if o.pending.held[slot].tx != nil { // the rule's copies lie together, and the transactions do not
-			c.horizon = min(c.horizon, o.rule.Ref(order.Slot(slot)).Expiry())
+		if o.pending.held[slot].tx != nil {
+			c.horizon = min(c.horizon, o.expiryOf(order.Slot(slot)))
 		}
 	}
 	o.bars = o.bars.lift(c.horizon)

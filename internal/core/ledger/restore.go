@@ -37,7 +37,7 @@ func Restore(config Config, c *Checkpoint, window Window, resolve Resolver) (*Or
 	s := &Sealer{ids: newTable(), chain: checkpointChain{c.Block.Hash()}}
 	// Rewind removes names by their count, and must keep all of these.
 	remember := func(ref *protocol.Ref) {
-		if ref.Expiry() >= c.Time {
+		if protocol.ID(*ref).UnitExpiry() >= c.Time {
 			place := placeOf((*[32]byte)(ref))
 			o.ordered.add(&place, c.outputs-1)
 		}
@@ -54,7 +54,7 @@ func Restore(config Config, c *Checkpoint, window Window, resolve Resolver) (*Or
 		filling.Wait()
 		filling.Go(func() {
 			for i := range entries {
-				if entry := &entries[i]; entry.ID.Expiry() >= c.horizon/bucketSpan*bucketSpan {
+				if entry := &entries[i]; entry.ID.UnitExpiry() >= c.horizon/bucketSpan*bucketSpan {
 					place := placeOf((*[32]byte)(&entry.ID))
 					s.ids.add(&place, entry.Position)
 				}

@@ -15,8 +15,8 @@ import (
 type Sealed struct {
 	Block  *consensus.Block
 	Result protocol.Result
-	// Entries and Txs hold the transactions that took a position, in step. If
-	// all did, Txs is the same slice as the Ordered's.
+	// Txs holds the units that took positions, and Entries each of their calls, in order.
+	// If all did, Txs is the same slice as the Ordered's.
 	Entries []protocol.Entry
 	Txs     []*pool.Tx
 	// Before is the tree's edge before Entries, and Span proves them.
@@ -52,10 +52,11 @@ type sealState struct {
 func (s *Sealer) Seal(in *Ordered) *Sealed {
 	out := &Sealed{Block: in.Block, Before: s.edge, Entries: make([]protocol.Entry, 0, len(in.Txs)), Txs: in.Txs}
 	s.leaves = slices.Grow(s.leaves[:0], len(in.Txs))
+	units := 0
 	for from := 0; from < len(in.Txs); from += warmSpan {
 		to := min(from+warmSpan, len(in.Txs))
 		// The next span's transactions arrive while this one's leaves are hashed.
-		s.number(in, from, to, out)
+		units += s.number(in, from, to, out)
 		for i := len(s.leaves); i < len(out.Entries); i, to = i+1, to+1 {
 			if to < len(in.Txs) {
 				warmTx(in.Txs[to])
@@ -63,7 +64,7 @@ func (s *Sealer) Seal(in *Ordered) *Sealed {
 			s.leaves = append(s.leaves, out.Entries[i].Leaf())
 		}
 	}
-	if len(out.Entries) < len(in.Txs) {
+	if units < len(in.Txs) {
 		out.Txs = placed(in.Txs, out.Entries)
 	}
 	out.Span = s.edge.Extend(s.leaves)
@@ -91,14 +92,15 @@ func warmTx(tx *pool.Tx) {
 func placed(txs []*pool.Tx, entries []protocol.Entry) []*pool.Tx {
 	picked := make([]*pool.Tx, 0, len(entries))
 	for _, tx := range txs {
-		if len(picked) < len(entries) && tx.Ref == entries[len(picked)].Ref {
-			picked = append(picked, tx)
+		if len(entries) > 0 && tx.Ref == entries[0].Ref {
+			picked, entries = append(picked, tx), entries[tx.Calls():]
 		}
 	}
 	return picked
 }
 
-func (s *Sealer) number(in *Ordered, from, to int, out *Sealed) {
+// number gives positions to some of the output, and returns how many units took any.
+func (s *Sealer) number(in *Ordered, from, to int, out *Sealed) (units int) {
 	var places [warmSpan]place
 	for i, tx := range in.Txs[from:to] {
 		places[i].set((*[32]byte)(&tx.ID))
@@ -119,12 +121,28 @@ func (s *Sealer) number(in *Ordered, from, to int, out *Sealed) {
 			out.Entries = append(out.Entries, protocol.Entry{
 				Position: position, Batch: s.batches - 1, Time: in.Watermark, ID: tx.ID, Ref: tx.Ref,
 			})
+			if tx.IsBundle() {
+				s.numberLaterCalls(tx.Calls(), out)
+			}
+			units++
 		} else if name := *in.Naming.Of(tx); len(in.Contenders(i)) == 1 && !out.endsWith(in.Naming, name) {
 			s.unplaced = append(s.unplaced, name)
 		}
 		if in.closes[i] {
 			s.open = false
 		}
+	}
+	return units
+}
+
+// numberLaterCalls adds the rest of the bundle whose first call is the last entry.
+func (s *Sealer) numberLaterCalls(calls int, out *Sealed) {
+	entry := out.Entries[len(out.Entries)-1]
+	for index := 1; index < calls; index++ {
+		entry.Position, entry.ID = entry.Position+1, protocol.ID(entry.Ref).Call(index)
+		place := placeOf((*[32]byte)(&entry.ID))
+		s.ids.add(&place, entry.Position)
+		out.Entries = append(out.Entries, entry)
 	}
 }
 

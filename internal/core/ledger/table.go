@@ -44,6 +44,14 @@ type bucket struct {
 	older *bucket // the full bucket of the same span that this one took over from
 }
 
+// bundleBucket is the format bit, as it falls in a bucket's id. Each format has its own bucket for a span.
+const bundleBucket = 1 << (8*bucketBytes - 1)
+
+func spanOf(id uint64) uint64 { return id &^ bundleBucket }
+
+// recentIndex keeps the two buckets of a span apart.
+func recentIndex(id uint64) uint8 { return uint8(id ^ id>>(8*bucketBytes-8)) }
+
 func newTable() *table {
 	return &table{buckets: map[uint64]*bucket{}}
 }
@@ -99,12 +107,12 @@ func (t *table) add(p *place, number uint64) bool {
 	*last = append(*last, record{p.fingerprint, uint32(number - b.first)})
 	b.count++
 	b.cells[cell] = b.tag(&p.fingerprint) | b.count
-	t.recent[uint8(id)] = b
+	t.recent[recentIndex(id)] = b
 	return true
 }
 
 func (t *table) bucket(id uint64) *bucket {
-	if b := t.recent[uint8(id)]; b != nil && b.id == id {
+	if b := t.recent[recentIndex(id)]; b != nil && b.id == id {
 		return b
 	}
 	return t.buckets[id]
@@ -201,13 +209,13 @@ func (t *table) truncate(from uint64) {
 // forget removes the buckets whose names all expire before horizon.
 func (t *table) forget(horizon protocol.Stamp) {
 	clear(t.recent[:])
-	maps.DeleteFunc(t.buckets, func(id uint64, _ *bucket) bool { return id < uint64(horizon/bucketSpan) })
+	maps.DeleteFunc(t.buckets, func(id uint64, _ *bucket) bool { return spanOf(id) < uint64(horizon/bucketSpan) })
 }
 
 // least returns the lowest number that forget(horizon) would keep, or limit.
 func (t *table) least(horizon protocol.Stamp, limit uint64) uint64 {
 	for id, b := range t.buckets {
-		for ; b != nil && id >= uint64(horizon/bucketSpan); b = b.older {
+		for ; b != nil && spanOf(id) >= uint64(horizon/bucketSpan); b = b.older {
 			limit = min(limit, b.first)
 		}
 	}

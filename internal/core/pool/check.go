@@ -28,13 +28,13 @@ func NewChecker(g *protocol.Genesis, workers int) *Checker {
 	return &Checker{genesis: g, workers: workers, verifiers: sync.Pool{New: func() any { return protocol.NewTxVerifier(g.Network()) }}}
 }
 
-// Settle returns once each of txs, which must have their bodies, has a verdict.
+// Settle returns once each of txs, which must have their bodies, has a verdict. A bundle's came with its body.
 func (c *Checker) Settle(txs []*Tx) {
 	var open []*Tx
 	for _, tx := range txs {
 		switch {
 		case tx.Check.Verdict() != Unknown:
-		case c.genesis.ValidateTx(tx.Body) != nil:
+		case c.genesis.ValidateTx(tx.Body.Tx()) != nil:
 			tx.Check.Settle(Invalid)
 		default:
 			open = append(open, tx)
@@ -54,7 +54,7 @@ func (c *Checker) check(batch []*Tx) {
 	verifier := c.verifiers.Get().(*protocol.TxVerifier)
 	defer c.verifiers.Put(verifier)
 	for _, tx := range batch {
-		verifier.Add(tx.Body, tx.ID)
+		verifier.Add(tx.Body.Tx(), tx.ID)
 	}
 	c.Checked.Add(uint64(len(batch)))
 	for i, valid := range verifier.Verify() {

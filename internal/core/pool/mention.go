@@ -20,6 +20,10 @@ const (
 	Stubs              // every stub
 	Bodies             // every body
 
+	// Stubs and Bodies are written as these if the run is a bundle. Only readers see them.
+	BundleStub
+	BundleBody
+
 	formBits = 3
 )
 
@@ -85,7 +89,11 @@ func (r *Run) Spelling() Form {
 
 // Append appends a mention of r. The Stubs form needs a run that is not bare, and Bodies a whole one.
 func (r *Run) Append(b []byte, form Form) []byte {
-	b = appendTag(b, len(r.Txs), form)
+	tagged := form
+	if form >= Stubs && r.IsBundle() {
+		tagged += BundleStub - Stubs
+	}
+	b = appendTag(b, len(r.Txs), tagged)
 	switch form {
 	case Short:
 		return r.Key().AppendShort(b)
@@ -115,6 +123,9 @@ func (r *Run) MentionBytes(form Form) int {
 	case Bodies:
 		return tag + r.BodyBytes()
 	case Stubs:
+		if r.IsBundle() {
+			return tag + protocol.BundleHeaderSize
+		}
 		return tag + len(r.Txs)*StubSize
 	}
 	return tag + len(r.Txs)*len(protocol.Ref{})
@@ -138,22 +149,36 @@ func ReadShort(r *protocol.Reader, count int) Key {
 	return key
 }
 
-var errMention = errors.New("a mention must have a known form and 1 to 1024 transactions")
+var (
+	errMention = errors.New("a mention must have a known form and 1 to 1024 transactions, or one bundle")
+	errBundle  = errors.New("the rules take no bundle")
+)
+
+// Formats says which units a reader takes.
+type Formats bool
+
+// Format1 refuses bundles, and BothFormats takes them.
+const Format1, BothFormats Formats = false, true
 
 // ReadTag reads how a mention starts.
-func ReadTag(r *protocol.Reader) (count int, form Form) {
+func ReadTag(r *protocol.Reader, formats Formats) (count int, form Form) {
 	tag := r.Uvarint()
-	if count, form = int(tag>>formBits), Form(tag&(1<<formBits-1)); count == 0 || count > MaxRun || form > Bodies {
+	count, form = int(tag>>formBits), Form(tag&(1<<formBits-1))
+	switch {
+	case count == 0 || count > MaxRun || form > BundleBody || form > Bodies && count > 1:
 		r.Fail(errMention)
-		return 1, Short
+	case form > Bodies && formats == Format1:
+		r.Fail(errBundle)
+	default:
+		return count, form
 	}
-	return count, form
+	return 1, Short
 }
 
-// ReadMention reads a mention in any form. Bodies are checked in all but their
+// ReadMention reads a mention in any form. Bodies are checked in all but format 1's
 // signatures and hashed here, so call it away from the pool's goroutine.
-func ReadMention(r *protocol.Reader, g *protocol.Genesis) Mention {
-	count, form := ReadTag(r)
+func ReadMention(r *protocol.Reader, g *protocol.Genesis, formats Formats) Mention {
+	count, form := ReadTag(r, formats)
 	return ReadAfterTag(r, g, count, form)
 }
 
@@ -179,21 +204,22 @@ func ReadAfterTag(r *protocol.Reader, g *protocol.Genesis, count int, form Form)
 	return Mention{draft.Name(), draft}
 }
 
-// ReadItem reads one transaction in the Refs form or a longer one, and names it. Only a body needs g.
-func ReadItem(r *protocol.Reader, g *protocol.Genesis, form Form) (item Item) {
+// ReadItem reads one transaction in the Refs form or a longer one, and names it. Refs and Stubs need no g.
+func ReadItem(r *protocol.Reader, g *protocol.Genesis, form Form) Item {
 	switch form {
 	case Refs:
 		return Item{Ref: protocol.Ref(r.Hash())}
 	case Stubs:
 		return Stub(protocol.ID(r.Hash()), r.Signature())
+	case BundleStub:
+		return readHeader(r, g)
+	case BundleBody:
+		return readBundle(r, g)
 	}
-	if item.Body = r.Tx(); r.Err() != nil {
-		return Item{}
-	}
-	if err := g.ValidateTx(item.Body); err != nil {
+	tx := r.Tx()
+	if err := g.ValidateTx(tx); err != nil {
 		r.Fail(err)
 		return Item{}
 	}
-	item.ID, item.Ref = item.Body.Names(g.Network())
-	return item
+	return TxItem(g.Network(), tx)
 }

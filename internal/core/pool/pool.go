@@ -224,7 +224,7 @@ func (p *Pool) Adopt(draft *Run) *Run {
 // merge gives tx what a namesake has and it lacks.
 func (p *Pool) merge(tx, namesake *Tx) {
 	if tx.Bare() && !namesake.Bare() {
-		tx.ID, tx.signature = namesake.ID, namesake.signature
+		tx.ID, tx.stub = namesake.ID, namesake.stub
 	}
 	if tx.Body == nil && namesake.Body != nil {
 		tx.Body = namesake.Body

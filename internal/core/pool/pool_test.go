@@ -85,7 +85,7 @@ func TestRunsOfDifferentLengthsThatShareASlotDoNotClash(t *testing.T) {
 	p := New()
 	p.runs.salt[1] = 0
 	frame := p.Adopt(Draft(item(1, 1), item(2, 2)))
-	single := Item{Ref: protocol.Ref(frame.Digest), Body: protocol.Tx{0}}
+	single := Item{Ref: protocol.Ref(frame.Digest), Body: protocol.Unit{0}}
 	single.Ref[0]++
 	other := p.Adopt(Draft(single))
 	if len(p.runs.others) != 1 {
@@ -200,7 +200,7 @@ func network(t testing.TB) (*protocol.Genesis, []Item) {
 		if i%1000 == 1 {
 			body[len(body)-40] ^= 1
 		}
-		items[i].Body = body
+		items[i].Body = protocol.Unit(body)
 		items[i].ID, items[i].Ref = body.Names(g.Network())
 	}
 	return g, items
@@ -233,7 +233,7 @@ func FuzzReadMention(f *testing.F) {
 	for form := range Bodies + 1 {
 		f.Add(run.Append(nil, form))
 		in := protocol.NewReader(run.Append(nil, form))
-		m := ReadMention(in, g)
+		m := ReadMention(in, g, Format1)
 		if in.Finish() != nil || m.Key != run.Key() || m.Short() != (form == Short) || (m.Draft != nil) != (form >= Refs) ||
 			form > Short && m.Digest != run.Digest || form >= Refs && m.Draft.Whole() != (form == Bodies) {
 			f.Fatalf("form %d is read as %+v, %v", form, m, in.Err())
@@ -241,12 +241,12 @@ func FuzzReadMention(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		in := protocol.NewReader(data)
-		m := ReadMention(in, g)
+		m := ReadMention(in, g, Format1)
 		if in.Err() != nil {
 			return
 		}
 		name := m.Append(nil)
-		if again := ReadMention(protocol.NewReader(name), g); !bytes.Equal(again.Append(nil), name) {
+		if again := ReadMention(protocol.NewReader(name), g, Format1); !bytes.Equal(again.Append(nil), name) {
 			t.Fatalf("%+v is written and read as %+v", m, again)
 		}
 	})

@@ -6,32 +6,40 @@ import (
 	"tidewater/protocol"
 )
 
-// A transaction's stub is its ID and its signature, of which its reference is the hash. So a lane
+// A format 1 stub is its ID and its signature, of which its reference is the hash. So a lane
 // that signs a reference has signed which ID it lists, and can prove that without the body.
 // A reference with no stub is bare. Only the segments of earlier releases may have those.
 
-// StubSize is the size of a stub's binary form.
+// StubSize is the size of a format 1 stub's binary form.
 const StubSize = len(protocol.ID{}) + len(protocol.Signature{})
+
+// stubBytes holds a bundle's header, or a format 1 signature at its start.
+type stubBytes [protocol.BundleHeaderSize]byte
 
 // Stub returns the item that has only an ID and a signature.
 func Stub(id protocol.ID, signature protocol.Signature) Item {
-	return Item{ID: id, Ref: id.Ref(&signature), signature: &signature}
+	stub := new(stubBytes)
+	copy(stub[:], signature[:])
+	return Item{ID: id, Ref: id.Ref(&signature), stub: stub}
 }
 
 // Bare reports whether only t's reference is known.
-func (t *Tx) Bare() bool { return t.signature == nil && t.Body == nil }
+func (t *Tx) Bare() bool { return t.stub == nil && t.Body == nil }
 
-// Signature returns that of a transaction which is not bare. It does not read a body that may
+// Signature returns that of a format 1 transaction which is not bare. It does not read a body that may
 // be on its way, so any goroutine may call it.
 func (t *Tx) Signature() protocol.Signature {
-	if t.signature != nil {
-		return *t.signature
+	if t.stub != nil {
+		return protocol.Signature(t.stub[:])
 	}
-	return t.Body.Signature()
+	return protocol.Tx(t.Body).Signature()
 }
 
 // AppendStub appends the stub of a transaction which is not bare.
 func (t *Tx) AppendStub(b []byte) []byte {
+	if header := t.Header(); header != nil {
+		return append(b, header[:]...)
+	}
 	signature := t.Signature()
 	return append(append(b, t.ID[:]...), signature[:]...)
 }
@@ -41,14 +49,23 @@ func (t *Tx) Stub() Item {
 	if t.Bare() {
 		return Item{Ref: t.Ref}
 	}
-	return Item{ID: t.ID, Ref: t.Ref, signature: new(t.Signature())}
+	return Item{ID: t.ID, Ref: t.Ref, stub: t.copyStub()}
+}
+
+func (t *Tx) copyStub() *stubBytes {
+	if header := t.Header(); header != nil {
+		return new(stubBytes(*header))
+	}
+	stub, signature := new(stubBytes), t.Signature()
+	copy(stub[:], signature[:])
+	return stub
 }
 
 // Strip takes the bodies from a draft.
 func (r *Run) Strip() {
 	for _, tx := range r.Txs {
 		if tx.Body != nil {
-			tx.signature, tx.Body = new(tx.Signature()), nil
+			tx.stub, tx.Body = tx.copyStub(), nil
 		}
 	}
 }
@@ -70,7 +87,7 @@ func DraftOfStubs(stubs []byte) *Run {
 }
 
 // BodyLike makes t's body from another of its ID, which differs only in its signature.
-func (t *Tx) BodyLike(other protocol.Tx) protocol.Tx {
+func (t *Tx) BodyLike(other protocol.Unit) protocol.Unit {
 	signature := t.Signature()
 	return slices.Concat(other[:len(other)-len(signature)], signature[:])
 }
@@ -78,7 +95,7 @@ func (t *Tx) BodyLike(other protocol.Tx) protocol.Tx {
 // Share trades transactions of one ID for the pool's. If any has its body then it gives
 // each of them one, and reports that it did.
 func (p *Pool) Share(copies []*Tx) bool {
-	var body protocol.Tx
+	var body protocol.Unit
 	for i, tx := range copies {
 		if copies[i] = p.Best(tx); copies[i].Body != nil {
 			body = copies[i].Body

@@ -1,8 +1,8 @@
 // Package pool holds the transactions that an operator is working on, and the
 // short names by which operators mention them to each other.
 //
-// The unit of everything here is the run: the transactions of one client
-// frame. A client sends the same frame to every operator, so one digest names
+// A Tx is one unit of either format. Lanes list runs: a bundle, or the transactions
+// of one client frame. A client sends the same frame to every operator, so one digest names
 // it in all n lanes, and the cost of a report is paid once a frame.
 //
 // Any goroutine may make a draft, which is a run that no pool has yet. A Pool
@@ -27,8 +27,8 @@ const MaxRun = 1024
 // RecordBytes is the most that a Tx or a Run takes.
 const RecordBytes = 136
 
-// Tx is a reference that some lane lists or some client sent. Two may exist
-// for one Ref, so only the Ref says which transaction it is.
+// Tx is a unit that some lane lists or some client sent: a format 1 transaction, which
+// is one call, or a bundle. Two may exist for one Ref, so only the Ref says which it is.
 type Tx struct {
 	Ref    protocol.Ref
 	Ledger uint64   // scratch space of the ledger's ordering goroutine
@@ -43,10 +43,10 @@ type Tx struct {
 	// start, and Loc that of Body itself. Both are zero until it is logged.
 	Record, Loc logaddr.Loc
 
-	Body protocol.Tx // nil until held, and never changed after
-	ID   protocol.ID // zero while it is bare
+	Body protocol.Unit // nil until held, and never changed after
+	ID   protocol.ID   // zero while it is bare
 
-	signature *protocol.Signature // nil unless its stub came before its body
+	stub *stubBytes // nil unless its stub came before its body
 }
 
 // Run is a list of transactions that arrived together. Every lane lists every run, so
@@ -91,15 +91,32 @@ func (r *Run) BodyBytes() (size int) {
 
 // Item is a body with its names, a stub, or a bare reference.
 type Item struct {
-	Body protocol.Tx
+	Body protocol.Unit
 	ID   protocol.ID
 	Ref  protocol.Ref
 
-	signature *protocol.Signature // of a stub
+	stub *stubBytes // of a stub
+}
+
+// TxItem returns the item of a validated format 1 transaction.
+func TxItem(network protocol.Hash, tx protocol.Tx) Item {
+	id, ref := tx.Names(network)
+	return Item{Body: protocol.Unit(tx), ID: id, Ref: ref}
 }
 
 // Tx returns a transaction that belongs to no pool.
-func (i Item) Tx() *Tx { return &Tx{Ref: i.Ref, ID: i.ID, Body: i.Body, signature: i.signature} }
+func (i Item) Tx() *Tx {
+	tx := new(Tx)
+	tx.fill(&i)
+	return tx
+}
+
+func (t *Tx) fill(item *Item) {
+	t.Ref, t.ID, t.Body, t.stub = item.Ref, item.ID, item.Body, item.stub
+	if t.Body != nil && t.IsBundle() {
+		t.Check.Settle(Valid)
+	}
+}
 
 // Source is what an operator has learnt about one client connection: whether
 // the other operators get the same transactions from it.
@@ -116,6 +133,9 @@ func NewRun(txs []*Tx) *Run {
 func digestOf(txs []*Tx) protocol.Hash {
 	refs := make([]byte, 0, 1024)
 	for _, tx := range txs {
+		if len(txs) > 1 && tx.IsBundle() {
+			panic("pool: a bundle must be a run by itself")
+		}
 		refs = append(refs, tx.Ref[:]...)
 	}
 	return digestOfRefs(refs)
@@ -151,8 +171,8 @@ func (s *Slab) Draft(items []Item) *Run {
 	run.Txs = s.lists[:count:count]
 	for i := range items {
 		tx := &s.txs[i]
-		tx.Ref, tx.ID, tx.Body, run.Txs[i] = items[i].Ref, items[i].ID, items[i].Body, tx
-		tx.signature = items[i].signature
+		tx.fill(&items[i])
+		run.Txs[i] = tx
 		run.Bare = run.Bare || tx.Bare()
 	}
 	run.Digest = digestOf(run.Txs)

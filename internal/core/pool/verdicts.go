@@ -3,7 +3,7 @@ package pool
 import "sync/atomic"
 
 // Verdict says whether a transaction is well formed and correctly signed.
-// It is a function of the reference alone, so it never changes once known.
+// It is a function of the reference alone, so it never changes once known. A bundle is never Invalid.
 type Verdict uint32
 
 // The verdicts.

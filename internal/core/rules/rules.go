@@ -21,6 +21,9 @@ type Rules struct {
 	ByID bool
 	// CountsTime abandons lonely IDs on a quiet network too.
 	CountsTime bool
+	// Bundles counts reports of bundles, and none of a format 1 stub with the format bit. It needs ByID. It gains units that
+	// nobody can split. No edition may set it until doors take bundles and the ledger obeys their links: journal/one-unit.md.
+	Bundles bool
 
 	// DataVersion is the least version of a data folder that holds a block which names the edition.
 	DataVersion int

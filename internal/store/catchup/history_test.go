@@ -140,7 +140,7 @@ func (w *keepers) order(bytes, payload, reports int) {
 func logRun(log *wal.Log, bodies []protocol.Tx) (locs []wal.Loc) {
 	var txs []*pool.Tx
 	for _, body := range bodies {
-		txs = append(txs, &pool.Tx{Body: body})
+		txs = append(txs, &pool.Tx{Body: protocol.Unit(body)})
 	}
 	history.NewRecorder(log).Bodies(txs)
 	for _, tx := range txs {

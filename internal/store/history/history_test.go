@@ -65,7 +65,7 @@ func (s *story) items(count int) (items []pool.Item) {
 		s.nonce++
 		body, err := protocol.SignTx(s.g.Network(), key(9), s.nonce, protocol.Second, []byte("payload"))
 		s.must(err)
-		item := pool.Item{Body: body}
+		item := pool.Item{Body: protocol.Unit(body)}
 		item.ID, item.Ref = body.Names(s.g.Network())
 		items = append(items, item)
 	}

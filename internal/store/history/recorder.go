@@ -28,6 +28,9 @@ const (
 	// the last one named, and its place there.
 	tagLogged = 2
 	tagStub   = 3
+	// A record that has one of these has nothing else.
+	tagBundleStub = 4
+	tagBundleBody = 5
 )
 
 // Recorder appends an operator's history to its log. It belongs to one goroutine, but for
@@ -84,6 +87,9 @@ func (r *Recorder) Bodies(txs []*pool.Tx) wal.Loc {
 		switch {
 		case tx.Record >= r.floor:
 			oldest = min(oldest, tx.Record)
+		case tx.Body != nil && tx.IsBundle():
+			loc, _ := r.run([]*pool.Tx{tx})
+			oldest = min(oldest, loc)
 		case tx.Body != nil:
 			unlogged = append(unlogged, tx)
 		}
@@ -103,18 +109,21 @@ func (r *Recorder) run(txs []*pool.Tx) (loc, oldest wal.Loc) {
 	b = append(b, Version)
 	var record wal.Loc
 	for _, tx := range txs {
-		offset := 0
+		offset, stubTag, bodyTag := 0, byte(tagStub), byte(tagBody)
+		if tx.IsBundle() {
+			stubTag, bodyTag = tagBundleStub, tagBundleBody
+		}
 		switch {
 		case tx.Bare():
 			b = append(append(b, tagRef), tx.Ref[:]...)
 		case tx.Body == nil:
-			b = tx.AppendStub(append(b, tagStub))
+			b = tx.AppendStub(append(b, stubTag))
 		case tx.Record >= r.floor:
 			b = binary.AppendUvarint(binary.AppendVarint(append(b, tagLogged), int64(tx.Record-record)), uint64(tx.Place))
 			record = tx.Record
 		default:
 			offset = len(b) + 1
-			b = append(append(b, tagBody), tx.Body...)
+			b = append(append(b, bodyTag), tx.Body...)
 		}
 		offsets = append(offsets, offset)
 	}

@@ -172,6 +172,13 @@ func (s *Scanner) readRun(record wal.Record) (run loggedRun, err error) {
 		case tag == tagBody:
 			offsets[count] = uint32(len(record.Data) - r.Len())
 			buffer[count] = pool.ReadItem(r, s.Genesis, pool.Bodies)
+		case tag == tagBundleBody && s.outline:
+			r.Bundle()
+		case tag == tagBundleBody:
+			offsets[count] = uint32(len(record.Data) - r.Len())
+			buffer[count] = pool.ReadLoggedBundle(r, s.Genesis)
+		case tag == tagBundleStub:
+			buffer[count] = pool.ReadItem(r, s.Genesis, pool.BundleStub)
 		case tag == tagStub:
 			buffer[count] = pool.ReadItem(r, s.Genesis, pool.Stubs)
 		default:

@@ -1,0 +1,44 @@
+package lane
+
+import (
+	"testing"
+
+	"tidewater/internal/core/pool"
+	"tidewater/internal/core/pool/pooltest"
+	"tidewater/protocol"
+)
+
+func TestSegmentsAndCutsCountCalls(t *testing.T) {
+	const fit = MaxSegmentTxs / protocol.MaxBundleCalls
+	w, acks := newWorld(t), make([]uint64, 5)
+	var entries []Entry
+	for i := range fit + 1 {
+		bundle := pooltest.Bundle(t, w.g, start, protocol.ID{}, uint64(i), protocol.MaxBundleCalls)
+		entries = append(entries, Entry{Stamp: protocol.Stamp(1 + i), Run: w.pool.Adopt(pool.Draft(pool.VerifiedBundle(bundle)))})
+		w.writers[1].List(entries[i].Run, 1)
+	}
+	full := w.writers[1].Seal(start, acks)
+	if full.Txs != fit || full.Calls != MaxSegmentTxs || w.writers[1].Unsealed() != 1 {
+		t.Fatalf("the segment has %d units and %d calls", full.Txs, full.Calls)
+	}
+	overfull := Sign(w.g, key(1), Header{ByID: true, Lane: 1, Height: 1, Frontier: start, Acks: acks}, entries)
+	for _, form := range []pool.Form{pool.Short, pool.Named, pool.Stubs, pool.Bodies} {
+		unpack := func(s *Segment) (*Segment, error) {
+			p := ReadPacked(protocol.NewReader(s.Pack(nil, func(int) pool.Form { return form })), w.g, pool.BothFormats)
+			p.Guess(w.pool, nil)
+			return p.Unpack(w.pool.Adopt)
+		}
+		if got, err := unpack(full); err != nil || got.Hash != full.Hash || got.Calls != full.Calls {
+			t.Errorf("form %d of the full segment gave %v", form, err)
+		}
+		if _, err := unpack(overfull); err == nil {
+			t.Errorf("form %d carried %d calls", form, overfull.Calls)
+		}
+	}
+	var cut stretch
+	cut.take(full)
+	cut.take(w.writers[1].Seal(start, acks))
+	if cut.txs != overfull.Calls {
+		t.Errorf("a cut counts %d of %d calls", cut.txs, overfull.Calls)
+	}
+}

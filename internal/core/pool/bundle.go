@@ -1,0 +1,100 @@
+package pool
+
+import "tidewater/protocol"
+
+// A bundle's reference is its ID, and its stub is its header. Neither binds its signatures, so a verdict of Invalid would
+// let one bad copy kill the bundle. Instead no body gets into an Item unverified, and a Tx that has one is Valid.
+
+// HeaderItem returns the item of a bundle's stub, which must be validated.
+func HeaderItem(header *protocol.BundleHeader) Item {
+	id := header.ID()
+	return Item{ID: id, Ref: protocol.Ref(id), stub: new(stubBytes(*header))}
+}
+
+// VerifiedBundle returns the item of a bundle that the caller has validated, and whose signatures it has verified.
+func VerifiedBundle(bundle protocol.Bundle) Item {
+	id := bundle.Header().ID()
+	return Item{Body: protocol.Unit(bundle), ID: id, Ref: protocol.Ref(id)}
+}
+
+// IsBundle reports whether t is known to be a bundle. The format bit alone does
+// not say so, since a liar can set it in a format 1 stub or a bare reference.
+func (t *Tx) IsBundle() bool { return protocol.ID(t.Ref).InBundle() && t.ID == protocol.ID(t.Ref) }
+
+// Header returns a bundle's stub, or nil if t is not one. Like Signature, it is safe from any goroutine.
+func (t *Tx) Header() *protocol.BundleHeader {
+	switch {
+	case !t.IsBundle():
+		return nil
+	case t.stub != nil:
+		return (*protocol.BundleHeader)(t.stub)
+	}
+	return t.Body.Bundle().Header()
+}
+
+// Calls returns how many positions t takes.
+func (t *Tx) Calls() int {
+	if header := t.Header(); header != nil {
+		return header.CallCount()
+	}
+	return 1
+}
+
+// After returns the ID of the bundle that t comes after, if it names one.
+func (t *Tx) After() (after protocol.ID, linked bool) {
+	if header := t.Header(); header != nil {
+		return header.After()
+	}
+	return protocol.ID{}, false
+}
+
+// Expiry returns t's expiry. In format 1, the format bit puts it thousands of years too far ahead.
+func (t *Tx) Expiry() protocol.Stamp {
+	if t.IsBundle() {
+		return t.ID.UnitExpiry()
+	}
+	return t.Ref.Expiry()
+}
+
+// IsBundle reports whether r is a bundle, which is always a run by itself. In format 1 it loads no transaction.
+func (r *Run) IsBundle() bool {
+	return len(r.Txs) == 1 && protocol.ID(r.Digest).InBundle() && r.Txs[0].IsBundle()
+}
+
+// Calls returns how many positions r's units take.
+func (r *Run) Calls() int {
+	if r.IsBundle() {
+		return r.Txs[0].Calls()
+	}
+	return len(r.Txs)
+}
+
+func readHeader(r *protocol.Reader, g *protocol.Genesis) Item {
+	var header protocol.BundleHeader
+	copy(header[:], r.Bytes(len(header)))
+	if err := header.Validate(g.Network()); err != nil {
+		r.Fail(err)
+		return Item{}
+	}
+	return HeaderItem(&header)
+}
+
+// readBundle fails r if a signature is bad, which blames whoever sent it.
+func readBundle(r *protocol.Reader, g *protocol.Genesis) Item {
+	item := ReadLoggedBundle(r, g)
+	if r.Err() == nil && !item.Body.Bundle().Verify(g.Network(), item.ID) {
+		r.Fail(protocol.CodeBadSignature.Err())
+		return Item{}
+	}
+	return item
+}
+
+// ReadLoggedBundle reads a bundle from this node's own log, which has only those whose signatures it has verified.
+func ReadLoggedBundle(r *protocol.Reader, g *protocol.Genesis) Item {
+	bundle := r.Bundle()
+	if err := g.ValidateBundle(bundle); err != nil {
+		r.Fail(err)
+		return Item{}
+	}
+	return VerifiedBundle(bundle)
+}

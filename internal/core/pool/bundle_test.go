@@ -1,0 +1,85 @@
+package pool
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"tidewater/internal/core/pool/pooltest"
+	"tidewater/protocol"
+)
+
+func bundleGenesis(tb testing.TB) *protocol.Genesis {
+	var draft protocol.Genesis
+	for i, name := range []string{"a", "b", "c", "d", "e"} {
+		draft.Operators = append(draft.Operators, protocol.Operator{Name: name, Key: protocol.KeyFromSeed([32]byte{byte(i)}).Public()})
+	}
+	g, err := protocol.NewGenesis(draft)
+	if err != nil {
+		tb.Fatal(err)
+	}
+	return g
+}
+
+func readBack(g *protocol.Genesis, mention []byte, formats Formats) (*Run, error) {
+	in := protocol.NewReader(mention)
+	draft := ReadMention(in, g, formats).Draft
+	return draft, in.Finish()
+}
+
+func TestABundlesStubAndBodyTellTheSame(t *testing.T) {
+	g := bundleGenesis(t)
+	first := pooltest.Bundle(t, g, protocol.Second, protocol.ID{}, 1, 1).Header().ID()
+	run := Draft(VerifiedBundle(pooltest.Bundle(t, g, protocol.Second, first, 2, 300)))
+	for _, form := range []Form{Stubs, Bodies} {
+		mention := run.Append(nil, form)
+		got, err := readBack(g, mention, BothFormats)
+		if err != nil || got.Name() != run.Name() || len(mention) != run.MentionBytes(form) || got.Whole() != (form == Bodies) {
+			t.Fatalf("form %d is read as another run: %v", form, err)
+		}
+		for _, tx := range []*Tx{got.Txs[0], got.Txs[0].Stub().Tx()} {
+			if after, _ := tx.After(); after != first || tx.Calls() != 300 || got.Calls() != 300 || tx.Expiry() != protocol.Second {
+				t.Errorf("form %d has %d calls after %v, expiring at %d", form, tx.Calls(), after, tx.Expiry())
+			}
+		}
+		if _, err := readBack(g, mention, Format1); err == nil {
+			t.Errorf("a reader of format 1 took form %d", form)
+		}
+	}
+}
+
+func TestTrapABadSignatureIsNotRememberedAgainstABundle(t *testing.T) {
+	g, p := bundleGenesis(t), New()
+	bundle := pooltest.Bundle(t, g, protocol.Second, protocol.ID{}, 1, 2)
+	tx, mention := p.Adopt(Draft(HeaderItem(bundle.Header()))).Txs[0], Draft(VerifiedBundle(bundle)).Append(nil, Bodies)
+	forged := slices.Clone(mention)
+	forged[len(forged)-40] ^= 1
+	if draft, err := readBack(g, forged, BothFormats); draft != nil || protocol.CodeOf(err) != protocol.CodeBadSignature {
+		t.Fatalf("the forgery gave %v", err)
+	}
+	draft, err := readBack(g, mention, BothFormats)
+	if err != nil || tx.Check.Verdict() != Unknown {
+		t.Fatalf("the stub has verdict %d, and the true copy gave %v", tx.Check.Verdict(), err)
+	}
+	p.Adopt(draft)
+	if !bytes.Equal(tx.Body, bundle) || tx.Check.Verdict() != Valid {
+		t.Errorf("the bundle has verdict %d", tx.Check.Verdict())
+	}
+}
+
+func FuzzReadBundleMention(f *testing.F) {
+	g := bundleGenesis(f)
+	run := Draft(VerifiedBundle(pooltest.Bundle(f, g, protocol.Second, protocol.ID{}, 1, 3)))
+	f.Add(run.Append(nil, Stubs))
+	f.Add(run.Append(nil, Bodies))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		got, err := readBack(g, data, BothFormats)
+		if err != nil || got == nil || !got.IsBundle() {
+			return
+		}
+		again, err := readBack(g, got.Append(nil, Stubs), BothFormats)
+		if err != nil || again.Name() != got.Name() || got.Calls() < 1 || got.Calls() > protocol.MaxBundleCalls {
+			t.Errorf("a bundle of %d calls has a stub that gives %v", got.Calls(), err)
+		}
+	})
+}
