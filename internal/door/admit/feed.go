@@ -18,6 +18,8 @@ type sample struct {
 	ordered float64
 	// queue is the recent mean of the queueing delay in seconds, and carried the feed's rate.
 	queue, carried float64
+	// passed is the rate of done. It counts what was admitted and still waits on its stream, or was refused there.
+	passed float64
 }
 
 // backlog responds at once to a change in what is admitted, as the lag does not.
@@ -54,7 +56,8 @@ func (f *feed) add(latest sample, span, queueing time.Duration) (_ sample, listi
 	// A saturated feed moves in lumps, so its rate is taken from one move to another.
 	earlier := f.moves.asOf(last.at - span)
 	span = max(last.at-earlier.at, span)
-	latest.carried = max(last.ordered-earlier.ordered, 0) / span.Seconds()
+	latest.carried = (last.ordered - earlier.ordered) / span.Seconds()
+	latest.passed = (last.done - earlier.done) / span.Seconds()
 	f.samples[len(f.samples)-1] = latest
 	return latest, (last.done - earlier.done) / max(span+earlier.lag-last.lag, Interval).Seconds()
 }

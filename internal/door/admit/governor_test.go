@@ -294,3 +294,37 @@ func TestAShortOutageAtOrdinaryLoadStartsNoAdvice(t *testing.T) {
 	level, _ := n.operators[1].Level()
 	n.require(after.lost() == 0 && !level.Sheds(), "nothing is refused or advised against", after)
 }
+
+func TestAdmissionsThatComeToNothingAreNotTakenForLostCapacity(t *testing.T) {
+	n := newNetwork(t)
+	n.capacity, n.room = 1.5*capacity, 0.5*capacity
+	n.run(5*second, 0.9)
+	n.wasted = 0.7
+	for range 8 {
+		n.floor = 300 * time.Millisecond
+		n.run(500*time.Millisecond, 2)
+		n.floor = 0
+		n.run(200*time.Millisecond, 2)
+	}
+	n.wasted = 0
+	after := n.run(second, 2)
+	n.require(after.wanted-after.refused > 0.7*capacity, "most of the earlier rate is admitted", after)
+}
+
+// The lag jumps with each block, and a level that followed it would split the operators.
+func TestTheLevelIsSteadyWhenTheRoomIsTheLimit(t *testing.T) {
+	n := newNetwork(t)
+	n.capacity, n.room = 3*capacity, 0.5*capacity
+	n.run(10*second, 0.6)
+	n.run(3*second, 2)
+	var admitted, disputed int
+	for range 100 {
+		n.delay = time.Duration(400+n.random.IntN(150)) * time.Millisecond
+		o := n.run(2*Interval, 2)
+		admitted, disputed = admitted+o.wanted-o.refused, disputed+o.disputed
+	}
+	t.Log(admitted, disputed)
+	if admitted < 9*capacity || disputed > admitted/30 {
+		t.Errorf("%d were admitted, and %d of those disputed", admitted, disputed)
+	}
+}

@@ -39,10 +39,11 @@ type network struct {
 	floor    time.Duration // the queueing that operators measure whatever the load
 	lead     time.Duration // how far the watermark runs ahead of the feed
 	room     int
-	hidden   bool // puts the queue where no operator can measure it
-	busy     bool // keeps the processors full while anything queues
-	crowded  bool // keeps them full all the time
-	lumpy    bool // makes the feed show nothing of a backlog until all of it is done
+	hidden   bool    // puts the queue where no operator can measure it
+	busy     bool    // keeps the processors full while anything queues
+	crowded  bool    // keeps them full all the time
+	wasted   float64 // the share of what is admitted that is refused later, as by a stream's queue
+	lumpy    bool    // makes the feed show nothing of a backlog until all of it is done
 
 	now      time.Duration
 	arriving []*batch // the latest last
@@ -261,6 +262,9 @@ func (n *network) judge() {
 			continue
 		}
 		b.senders[k].admitted++
+		if n.wasted > 0 && n.random.Float64() < n.wasted {
+			continue
+		}
 		b.txs, b.left = append(b.txs, it.Body), b.left+float64(advice.Weigh(it.Body))
 		disputed := 0
 		for i, o := range n.operators {

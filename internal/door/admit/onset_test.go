@@ -14,9 +14,10 @@ import (
 type slowDoor struct {
 	*bench
 	sockets, hand, listed []heldFrame
-	time                  float64       // that its processor has left, in admissions
-	idle                  float64       // what it has left unused since the last look
-	pause                 time.Duration // for which a collector takes it now and then
+	time                  float64 // that its processor has left, in admissions
+	idle                  float64 // what it has left unused since the last look
+	speed                 float64
+	outage                time.Duration // more lag
 	wishes                []Level
 	admitted, refused     int
 }
@@ -34,7 +35,7 @@ const (
 )
 
 func newSlowDoor() *slowDoor {
-	d := &slowDoor{bench: newBench(open), wishes: []Level{open, open}}
+	d := &slowDoor{bench: newBench(open), speed: 1, wishes: []Level{open, open}}
 	d.Controller = New(Config{Seed: 1, Agree: func(wish Level) (heard Level) {
 		heard, d.wishes = d.wishes[0], append(d.wishes[1:], wish)
 		return heard
@@ -52,9 +53,7 @@ func (d *slowDoor) run(length time.Duration, load float64) float64 {
 		}
 		d.idle += max(d.time, 0)
 		d.time = min(d.time, 0)
-		if d.now%(1300*time.Millisecond) >= d.pause {
-			d.time += capacity * step.Seconds()
-		}
+		d.time += d.speed * capacity * step.Seconds()
 		for d.time > 0 && len(d.sockets)+len(d.hand) > 0 {
 			if len(d.sockets) > 0 && len(d.hand) < handFrames {
 				d.read()
@@ -100,7 +99,7 @@ func (d *slowDoor) age(frames []heldFrame) time.Duration {
 }
 
 func (d *slowDoor) observe() {
-	load := Load{Lag: 400*time.Millisecond + d.age(d.hand)}
+	load := Load{Lag: 400*time.Millisecond + d.age(d.hand) + d.outage}
 	load.Busy, d.idle = 1-d.idle/(capacity*Interval.Seconds()), 0
 	for ; d.age(d.listed) > load.Lag; d.listed = d.listed[1:] {
 		for _, it := range d.listed[0].items {
@@ -134,5 +133,19 @@ func TestASurgeThatHidesInTheSocketsIsMetAtOnce(t *testing.T) {
 				t.Errorf("%d were refused over 2 s after the surge", d.refused)
 			}
 		})
+	}
+}
+
+// An operator that has just started is slow, and its clients have saved up retries.
+func TestAColdStartsLowCapacityIsSoonForgotten(t *testing.T) {
+	d := newSlowDoor()
+	d.outage = 7 * second
+	d.run(second, 0)
+	d.outage, d.speed = 0, 0.15
+	d.run(second, 1)
+	d.speed = 1
+	d.run(3*second, 0.5)
+	if d.run(2*second, 0.5); d.refused > 0 {
+		t.Errorf("%d were refused by an idle operator", d.refused)
 	}
 }
