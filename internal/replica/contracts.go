@@ -126,11 +126,10 @@ type swept struct {
 
 // ownStatus is what the Replica knows of the own lane.
 type ownStatus struct {
-	rejoined   bool // the peers have confirmed that it is safe to sign
-	stale      bool // they proved the disk stale, and it has no vote yet
-	displaced  bool // another process has used the key
-	backlogged bool // entries that are not final yet have nearly used up its room
-	noRoom     bool // only the sweep may list
+	rejoined  bool // the peers have confirmed that it is safe to sign
+	stale     bool // they proved the disk stale, and it has no vote yet
+	displaced bool // another process has used the key
+	noRoom    bool // lonely IDs leave room only for the sweep
 
 	relayedUntil protocol.Stamp
 }

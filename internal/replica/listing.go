@@ -44,7 +44,7 @@ func (ls *listing) open(c *common, exchange exchangeForListing, execution execut
 
 func (ls *listing) status() ownStatus {
 	return ownStatus{rejoined: ls.own.rejoined, stale: ls.own.stale, displaced: ls.rival.waiting,
-		backlogged: ls.backlogged(), noRoom: ls.own.room <= ls.reserve(), relayedUntil: ls.relayed.until}
+		noRoom: ls.own.room <= ls.reserve() && !ls.backlogged(), relayedUntil: ls.relayed.until}
 }
 
 func (ls *listing) noteOrdered(o *ledger.Ordered, own []*lane.Segment, lonely int) {

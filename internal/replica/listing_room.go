@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"math"
+
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/ledger"
 )
@@ -17,9 +19,17 @@ func (ls *listing) reserve() int { return ledger.MaxRoom(ls.Genesis) / 32 }
 func (ls *listing) fullRoom() int { return ledger.MaxRoom(ls.Genesis) - 2*ls.reserve() }
 
 // backlogged reports whether entries that are not final yet have nearly used up the
-// room. That befalls all operators at once, so clients must be told.
+// room. The next final blocks give it back.
 func (ls *listing) backlogged() bool {
 	return ls.own.room < 2*ls.reserve() && ls.own.granted >= 2*ls.reserve()
+}
+
+// roomLeft is Replica.RoomLeft. It keeps a second reserve, for relays.
+func (ls *listing) roomLeft() int {
+	if ls.own.granted < 2*ls.reserve() {
+		return math.MaxInt // lonely IDs have taken it, and no frame should wait for those
+	}
+	return ls.own.room - 2*ls.reserve()
 }
 
 // noteRoom takes the room that a final block left, less what the lane has listed since.

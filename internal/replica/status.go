@@ -89,7 +89,7 @@ func (r *Replica) behind() string {
 		return "waiting for a checkpoint that does not need the damaged part of its log"
 	case r.standing.Earned(r.Self) == standing.Out:
 		return "waiting out a term for which its peers ignore its reports, since it signed two versions of them"
-	case r.lanes.Full() || own.backlogged || r.lanes.Watermark()-r.lanes.Taken().Frontier > maxLag:
+	case r.lanes.Full() || r.lanes.Watermark()-r.lanes.Taken().Frontier > maxLag:
 		return "waiting for a block to take its reports"
 	case own.noRoom:
 		return "waiting for IDs that only its seat's lane lists to be ordered or abandoned"

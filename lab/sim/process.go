@@ -104,6 +104,7 @@ func (p *process) post(event replica.Event) {
 
 func (p *process) pass() {
 	p.noteCommittee()
+	p.desk.SetRoom(p.replica.RoomLeft())
 	horizon := p.take()
 	events, arrivals := p.events, p.intake.Arrivals
 	p.events, p.intake.Arrivals, p.passDue = nil, nil, false

@@ -27,9 +27,11 @@ type Line struct {
 	attentive []*Client // all that await something, and some that did
 	queueing  []*Client // all whose queues are not empty, and some that have emptied
 	stirred   []*Client // those whose queues may be able to move
+	due       due
 
 	reviewing atomic.Bool   // queueing is not empty
 	stirring  atomic.Bool   // nor is stirred
+	pacing    atomic.Bool   // nor is due
 	reviewed  time.Duration // belongs to Hand
 }
 
@@ -82,6 +84,7 @@ func (l *Line) Hand(batch *seam.Batch) {
 		draft = d.config.Backend.Draft(j.frames)
 	}
 	if draft == nil {
+		d.merge.room.dropped(admittedIn(j.entries))
 		j.entries = j.entries[:0]
 	}
 	for i := range j.entries {

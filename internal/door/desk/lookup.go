@@ -25,10 +25,15 @@ func (h *soonest) Less(a, b int) bool { return (*h)[a].id.Expiry() < (*h)[b].id.
 func (h *soonest) Swap(a, b int)      { (*h)[a], (*h)[b] = (*h)[b], (*h)[a] }
 func (h *soonest) Push(l any)         { *h = append(*h, l.(lookup)) }
 
-func (h *soonest) Pop() any {
-	last := (*h)[len(*h)-1]
-	if *h = (*h)[:len(*h)-1]; len(*h) == 0 {
-		*h = nil
+func (h *soonest) Pop() any { return popLast((*[]lookup)(h)) }
+
+// popLast lets go of a list's memory with its last item.
+func popLast[T any](list *[]T) T {
+	end := len(*list) - 1
+	last := (*list)[end]
+	*list = slices.Delete(*list, end, end+1)
+	if end == 0 {
+		*list = nil
 	}
 	return last
 }

@@ -38,6 +38,7 @@ type merge struct {
 	taken   time.Duration  // when that was
 	awake   time.Duration  // when the core has caught up with its last stall
 
+	room   room
 	grants []grant // belongs to Take
 }
 
@@ -61,12 +62,20 @@ type queue struct {
 
 // entry is a frame that waits to be merged.
 type entry struct {
-	read  time.Duration
-	stamp protocol.Stamp // by which it was judged
-	draft Draft
-	frame int32
-	late  bool // the lane has passed its place
-	cost  struct{ items, bytes uint32 }
+	read     time.Duration
+	stamp    protocol.Stamp // by which it was judged
+	draft    Draft
+	frame    int32
+	admitted uint16 // of its transactions
+	late     bool   // the lane has passed its place
+	cost     struct{ items, bytes uint32 }
+}
+
+func admittedIn(entries []entry) (count int) {
+	for i := range entries {
+		count += int(entries[i].admitted)
+	}
+	return count
 }
 
 type grant struct {
@@ -113,6 +122,7 @@ func (m *merge) enqueue(q *queue, offset time.Duration, batch *seam.Batch, entri
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if q.left {
+		m.room.dropped(admittedIn(entries))
 		return lease, credit, 0
 	}
 	if !q.heard && q.passed > 0 {
@@ -186,6 +196,7 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 	}
 	m.taken, m.horizon = now, max(floor, clock-protocol.SpanOf(now-until))
 	for _, q := range m.queues {
+		m.room.taken(admittedIn(q.entries[:q.next]))
 		var freed seam.Credit
 		for _, e := range q.entries[:q.next] {
 			freed.Items, freed.Bytes = freed.Items+uint64(e.cost.items), freed.Bytes+uint64(e.cost.bytes)

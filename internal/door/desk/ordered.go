@@ -17,9 +17,9 @@ import (
 // ordered is what the desk keeps of an ordered stream.
 type ordered struct {
 	*inorder.Queue[*Frame]
-	broken          bool          // it was dropped with a refusal standing, so nothing more is admitted
-	listed, stirred bool          // among its line's queueing, and stirred
-	read            time.Duration // of the stream's last frame
+	broken               bool          // it was dropped with a refusal standing, so nothing more is admitted
+	listed, stirred, due bool          // among its line's queueing, stirred and due
+	read                 time.Duration // of the stream's last frame
 	// outwaited is when a frame first waited in vain since the last Release, or zero.
 	outwaited protocol.Stamp
 	// recalled is shared by the frames that have been passed on since the backend last refused one.
@@ -51,6 +51,11 @@ func (c *Client) marked() {
 		return
 	}
 	c.line.desk.relayed.wanted.Store(true)
+	c.enlist()
+}
+
+// enlist has the queue reviewed for as long as it is not empty.
+func (c *Client) enlist() {
 	if !c.ordered.listed {
 		c.ordered.listed, c.line.queueing = true, append(c.line.queueing, c)
 		c.line.reviewing.Store(true)
@@ -133,7 +138,7 @@ func (j *judge) keepTurn(frame *Frame, items []seam.Item, fates []fate) {
 	if admitted&q.Refused() == 0 {
 		room++ // which a refused account cannot take from the others
 	}
-	waits := admitted != 0 && (second || q.Holds(admitted))
+	waits := admitted != 0 && (second || q.Holds(admitted) || !j.hasRoom() && !c.gone)
 	if q.broken || waits && (c.gone || !c.fits(bytes, room)) {
 		replace(fates, open, fate(protocol.CodeBusy))
 		waits, refused = false, true
@@ -175,6 +180,7 @@ func (j *judge) wait(frame *Frame, resent *protocol.ID, w inorder.Waiter[*Frame]
 			frame.Waiting[i] = w.Frame.Admitted(i)
 		}
 	}
+	c.enlist()
 	c.stir()
 }
 
@@ -229,10 +235,14 @@ func copyFrame(frame Frame, items []seam.Item, fates []fate) *Frame {
 
 // release answers a Release frame.
 func (j *judge) release(c *Client, ids []protocol.ID, read time.Duration) {
-	if q := c.ordered; q != nil {
-		q.read, q.outwaited = read, 0
-		q.Lift(ids)
-		q.Advance(j.pass)
+	q := c.ordered
+	if q == nil {
+		return
+	}
+	q.read, q.outwaited = read, 0
+	q.Lift(ids)
+	for _, inTurn := q.Next(); inTurn && j.hasRoom(); _, inTurn = q.Next() {
+		j.pass(q.Take())
 	}
 }
 
@@ -240,8 +250,7 @@ func (j *judge) release(c *Client, ids []protocol.ID, read time.Duration) {
 func (j *judge) pass(f *Frame) {
 	q := f.Client.ordered
 	f.Recalled = q.recalled
-	j.entries = append(j.entries, entry{read: q.read, frame: int32(len(j.frames))})
-	j.frames = append(j.frames, *f)
+	j.handOn(*f, entry{read: q.read})
 }
 
 // giveUp refuses a frame that has waited in vain.
@@ -257,7 +266,7 @@ func (j *judge) giveUp(f *Frame) inorder.Refusal {
 
 // reviewDue may be called without the desk's lock, by Hand.
 func (l *Line) reviewDue(now time.Duration) bool {
-	return l.stirring.Load() || l.reviewing.Load() && now >= l.reviewed+protocol.Heartbeat
+	return l.stirring.Load() || l.pacing.Load() && l.desk.merge.room.left() > 0 || l.reviewing.Load() && now >= l.reviewed+protocol.Heartbeat
 }
 
 // review sees to what relays and time have changed in a line's queues. The door has handed over all that it read before complete.
@@ -273,11 +282,12 @@ func (j *judge) review(complete time.Duration) {
 		l.reviewing.Store(len(l.queueing) > 0)
 	}
 	for _, c := range l.stirred {
-		c.ordered.read, c.ordered.stirred = max(c.ordered.read, complete), false
-		c.ordered.Advance(j.pass)
+		c.ordered.stirred = false
+		j.noteDue(c)
 	}
 	l.stirred = empty(l.stirred)
 	l.stirring.Store(false)
+	j.pace(complete)
 }
 
 func (j *judge) reviewQueue(c *Client, complete time.Duration) {
@@ -285,6 +295,7 @@ func (j *judge) reviewQueue(c *Client, complete time.Duration) {
 	patience := min(maxTurnWait, maxTurnLag-j.desk.lateness(j.state))
 	c.ordered.read = max(c.ordered.read, complete)
 	c.ordered.Review(inorder.Review[*Frame]{Lapsed: j.state.lapsed(), Stale: j.now - patience, Pass: j.pass, Refuse: j.giveUp})
+	j.noteDue(c)
 	j.sendRefusals(c)
 	// Each frame that waits in vain holds up the next, so a client that releases nothing would be refused for ever.
 	switch q := c.ordered; {

@@ -9,6 +9,7 @@
 package inorder
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -141,12 +142,12 @@ func (q *Queue[F]) pop() place[F] {
 	return p
 }
 
-// Advance passes on the frames whose turn has come.
-func (q *Queue[F]) Advance(pass func(F)) {
+// Advance passes on the frames whose turn has come, as far as they came by a time.
+func (q *Queue[F]) Advance(until time.Duration, pass func(F)) {
 	if q.unbarred {
 		q.dropOutwaited()
 	}
-	for len(q.places) > 0 && !q.blocks(&q.places[0]) {
+	for len(q.places) > 0 && !q.blocks(&q.places[0]) && (q.places[0].mark != nil || q.places[0].Since <= until) {
 		p := q.pop()
 		if p.mark == nil {
 			pass(p.Frame)
@@ -161,6 +162,18 @@ func (q *Queue[F]) Advance(pass func(F)) {
 	}
 }
 
+// Next reports whether the oldest frame's turn has come, and returns its Since.
+func (q *Queue[F]) Next() (since time.Duration, inTurn bool) {
+	q.Advance(math.MinInt64, nil)
+	if len(q.places) == 0 || q.blocks(&q.places[0]) {
+		return 0, false
+	}
+	return q.places[0].Since, true
+}
+
+// Take removes the frame that Next has just found in turn.
+func (q *Queue[F]) Take() F { return q.pop().Frame }
+
 func (q *Queue[F]) blocks(p *place[F]) bool {
 	return p.mark.stands() && !p.mark.outwaited || p.Accounts&q.barred != 0
 }
@@ -174,7 +187,7 @@ func (q *Queue[F]) Empty(drop func(F)) {
 		}
 	}
 	q.unbarred = true
-	q.Advance(drop)
+	q.Advance(math.MaxInt64, drop)
 }
 
 // dropOutwaited forgets the outwaited marks that have been lifted.

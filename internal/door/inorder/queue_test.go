@@ -56,7 +56,7 @@ func (r *rig) review(clock protocol.Stamp, stale int) {
 
 func (r *rig) expect(frames ...int) {
 	r.Helper()
-	r.Advance(r.pass)
+	r.Advance(time.Hour, r.pass)
 	if !slices.Equal(r.passed, frames) {
 		r.Fatalf("frames %v went on, want %v", r.passed, frames)
 	}
@@ -163,7 +163,7 @@ func TestCopiesTakeTheirOldPlacesInWhateverOrderTheyCome(t *testing.T) {
 			r.Wait(waiter(1, 4))
 			for _, frame := range order {
 				r.Replace(waiter(1, frame), idsOf(frame)[0], idsOf(frame))
-				r.Advance(r.pass)
+				r.Advance(time.Hour, r.pass)
 			}
 			r.expect(1, 2, 4)
 			r.expectEmpty()

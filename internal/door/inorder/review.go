@@ -31,10 +31,10 @@ func (q *Queue[F]) Review(r Review[F]) {
 		return
 	}
 	q.lapse(r.Lapsed)
-	q.Advance(r.Pass)
+	q.Advance(r.Stale, r.Pass)
 	q.endWaits(r)
 	q.tidy()
-	q.Advance(r.Pass)
+	q.Advance(r.Stale, r.Pass)
 }
 
 // standing goes through the marks that have not been lifted, oldest first.
