@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
@@ -30,8 +30,8 @@ type batches struct {
 	watching sync.Mutex
 	// handing is held across every call to the desk.
 	handing sync.Mutex
-	pulse   seam.Batch
-	flow    seam.Flow    // all that the desk has been told of
+	pulse   deskapi.Batch
+	flow    deskapi.Flow // all that the desk has been told of
 	told    atomic.Int64 // the time up to which the desk has heard of all
 	// spent is how much of trickleWeight the frames of late have used up, in the time that it takes to come back.
 	spent atomic.Int64
@@ -111,7 +111,7 @@ func (b *batches) keeps(s *Stream, now time.Duration, overload bool) float32 {
 	if overload { // otherwise a backlog in the socket only slows its client
 		late = max(late, float32(s.conn.Behind()/unreadRatio))
 	}
-	return min(max((float32(lateAll)-late)/float32(lateAll-lateFrom), seam.LeastMesh), 1)
+	return min(max((float32(lateAll)-late)/float32(lateAll-lateFrom), deskapi.LeastMesh), 1)
 }
 
 func (d *Door) runChecker(ctx context.Context) {
@@ -272,7 +272,7 @@ func (b *batches) countFrame(s *Stream, now time.Duration) {
 	}
 }
 
-func (b *batches) busyStreams(now time.Duration) (streams []seam.Stream) {
+func (b *batches) busyStreams(now time.Duration) (streams []deskapi.Stream) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.busy = slices.DeleteFunc(b.busy, func(s *Stream) bool {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
@@ -23,13 +23,13 @@ type Batch struct {
 	bodies            []byte // used again and again, unless the desk keeps them
 
 	verifier *protocol.TxVerifier
-	items    []seam.Item
+	items    []deskapi.Item
 	codes    []protocol.Code // each item's refusal, or zero
 	owners   []*Stream       // of each item
 	waiting  []int           // the items that the verifier has
 	forgers  map[*Stream]bool
 
-	out     seam.Batch
+	out     deskapi.Batch
 	replies []letter
 }
 
@@ -42,10 +42,10 @@ const checkedBefore = protocol.Code(254)
 // Len returns the number of transactions to be checked.
 func (b *Batch) Len() int { return b.count }
 
-// full leaves room for one more frame of any size within the seam's limits.
+// full leaves room for one more frame of any size within deskapi's limits.
 func (b *Batch) full(size int) bool {
-	return b.count >= size || len(b.frames) >= seam.MaxEvents || b.ids > seam.MaxIDs-protocol.MaxFrameItems ||
-		b.bytes > seam.MaxBodyBytes-protocol.MaxClientFrame
+	return b.count >= size || len(b.frames) >= deskapi.MaxEvents || b.ids > deskapi.MaxIDs-protocol.MaxFrameItems ||
+		b.bytes > deskapi.MaxBodyBytes-protocol.MaxClientFrame
 }
 
 func (b *Batch) add(f *frame) {
@@ -81,7 +81,7 @@ func (d *Door) check(b *Batch) {
 	for i := range b.frames {
 		f := &b.frames[i]
 		for rest := f.txs; len(rest) > 0; {
-			var item seam.Item
+			var item deskapi.Item
 			item.Body, rest, _ = protocol.CutTx(rest)
 			item.ID, item.Ref = item.Body.Names(d.network)
 			var code protocol.Code
@@ -170,7 +170,7 @@ func (d *Door) settle(b *Batch) {
 
 func (b *Batch) reset() {
 	*b = Batch{bodies: b.bodies, frames: empty(b.frames), items: empty(b.items), codes: b.codes[:0], owners: empty(b.owners), waiting: b.waiting,
-		out: seam.Batch{Events: b.out.Events[:0], IDs: b.out.IDs[:0]}, replies: empty(b.replies)}
+		out: deskapi.Batch{Events: b.out.Events[:0], IDs: b.out.IDs[:0]}, replies: empty(b.replies)}
 }
 
 func empty[T any](list []T) []T { return slices.Delete(list, 0, len(list)) }

@@ -25,7 +25,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"tidewater/internal/door/answer"
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/internal/door/socket"
 	"tidewater/internal/tune"
 	"tidewater/internal/wait"
@@ -150,7 +150,7 @@ func (d *Door) Serve(ctx context.Context, listener net.Listener) error {
 
 // Join begins a session, in place of any other, and returns the door as its desk sees it.
 // The door calls desk only once it has been given a State.
-func (d *Door) Join(desk seam.Desk) seam.Door {
+func (d *Door) Join(desk deskapi.Desk) deskapi.Door {
 	d.Leave()
 	s := d.newSession()
 	s.desk = desk
@@ -159,7 +159,7 @@ func (d *Door) Join(desk seam.Desk) seam.Door {
 }
 
 // Beside joins the door to a desk in the same process. attach is desk.Desk.Attach.
-func Beside[Line seam.Desk](d *Door, attach func(seam.Door) Line) Line {
+func Beside[Line deskapi.Desk](d *Door, attach func(deskapi.Door) Line) Line {
 	s := d.newSession()
 	line := attach(s)
 	s.desk = line

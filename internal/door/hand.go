@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
@@ -33,15 +33,15 @@ func (d *Door) handNext() bool {
 }
 
 // flow returns what has been read since the last call. It needs handing.
-func (d *Door) flow() seam.Flow {
-	var all seam.Flow
+func (d *Door) flow() deskapi.Flow {
+	var all deskapi.Flow
 	for _, t := range d.trays {
 		all.Missed += t.missed.Load()
 		all.Read += t.received.Load()
 	}
 	last := d.batches.flow
 	d.batches.flow = all
-	return seam.Flow{Read: all.Read - last.Read, Missed: all.Missed - last.Missed}
+	return deskapi.Flow{Read: all.Read - last.Read, Missed: all.Missed - last.Missed}
 }
 
 // horizon returns a time before which all that was read has reached a tray.
@@ -92,11 +92,11 @@ func (d *Door) Pulse() {
 }
 
 // handEvents hands over events that need no check and may overtake frames.
-func (d *Door) handEvents(s *session, events []seam.Event) {
+func (d *Door) handEvents(s *session, events []deskapi.Event) {
 	b := &d.batches
 	b.handing.Lock()
 	defer b.handing.Unlock()
-	for part := range slices.Chunk(events, seam.MaxEvents) {
+	for part := range slices.Chunk(events, deskapi.MaxEvents) {
 		horizon := d.horizon()
 		b.mu.Lock()
 		b.pulse.Events = part
@@ -114,14 +114,14 @@ func (d *Door) hand(b *Batch) {
 	b.out.Items = b.items[:0]
 	for i := range b.frames {
 		f, s := &b.frames[i], b.frames[i].stream
-		event := seam.Event{Stream: s.id, Address: s.address, Age: b.out.Sent - f.read, Kind: f.kind, Flags: f.flags | s.options, From: f.from, Sifted: f.sifted}
+		event := deskapi.Event{Stream: s.id, Address: s.address, Age: b.out.Sent - f.read, Kind: f.kind, Flags: f.flags | s.options, From: f.from, Sifted: f.sifted}
 		switch {
 		case s.session != session:
-		case f.kind == seam.Submit:
+		case f.kind == deskapi.Submit:
 			if event.Count = d.sift(b, f, start); event.Count > 0 {
 				b.out.Events = append(b.out.Events, event)
 			}
-		case s.dropped.Load() && f.kind != seam.Closed:
+		case s.dropped.Load() && f.kind != deskapi.Closed:
 		case f.failure != nil:
 			d.refusals.Count([]protocol.Refusal{{Code: f.failure.Code}})
 			b.replies = append(b.replies, letter{to: s.id, frame: f.failure.AppendFrame(nil)})
@@ -133,7 +133,7 @@ func (d *Door) hand(b *Batch) {
 	}
 	if session != nil {
 		if len(b.out.Items) < len(b.items) {
-			seam.Repack(b.out.Items, b.bytes, func(int) bool { return true })
+			deskapi.Repack(b.out.Items, b.bytes, func(int) bool { return true })
 		}
 		d.refuseLost(session.lease.note(&b.out))
 		session.desk.Hand(&b.out)

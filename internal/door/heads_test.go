@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/door"
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
@@ -132,7 +132,7 @@ func TestAStateThatComesLateSetsNoClockBack(t *testing.T) {
 	side := r.door.Join(nil)
 	for i, c := range []struct{ age, behind time.Duration }{{0, 0}, {18 * millisecond, 0}, {18 * millisecond, 18 * millisecond}, {time.Hour, time.Hour}} {
 		r.now += 50 * millisecond
-		side.Deliver(&seam.Delivery{State: &seam.State{Head: protocol.Head{Clock: r.clock() - protocol.SpanOf(c.age)}}})
+		side.Deliver(&deskapi.Delivery{State: &deskapi.State{Head: protocol.Head{Clock: r.clock() - protocol.SpanOf(c.age)}}})
 		w := &wire{rig: r}
 		r.door.Open(w, netip.IPv6Loopback(), 0, true)
 		if behind := (r.clock() - heard[*protocol.Head](w)[0].Clock).Duration(); behind != c.behind {

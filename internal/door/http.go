@@ -11,7 +11,7 @@ import (
 
 	"tidewater/internal/door/admit"
 	"tidewater/internal/door/answer"
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/internal/door/socket"
 	"tidewater/internal/wait"
 	"tidewater/protocol"
@@ -87,9 +87,9 @@ func (d *Door) passToDesk(w http.ResponseWriter, r *http.Request) {
 		answer.Error(w, errNoDesk)
 		return
 	}
-	r.Header.Set(seam.AddressHeader, strconv.FormatUint(uint64(d.meters.key(addressOf(r))), 10))
-	r.Header.Set(seam.StreamsHeader, strconv.FormatInt(d.open.Load(), 10))
-	r.Header.Set(seam.UnchunkedHeader, strconv.FormatBool(!r.ProtoAtLeast(1, 1)))
+	r.Header.Set(deskapi.AddressHeader, strconv.FormatUint(uint64(d.meters.key(addressOf(r))), 10))
+	r.Header.Set(deskapi.StreamsHeader, strconv.FormatInt(d.open.Load(), 10))
+	r.Header.Set(deskapi.UnchunkedHeader, strconv.FormatBool(!r.ProtoAtLeast(1, 1)))
 	d.config.Calls.ServeHTTP(w, r)
 }
 
@@ -112,12 +112,12 @@ func (d *Door) getDoors(r *http.Request) (any, error) {
 
 func (d *Door) serveStream(w http.ResponseWriter, r *http.Request) {
 	quiet := r.URL.Query().Get(protocol.QuietParameter) == "1"
-	var options seam.Flags
+	var options deskapi.Flags
 	if r.URL.Query().Get(protocol.BlocksParameter) == "1" {
-		options |= seam.ByBlock
+		options |= deskapi.ByBlock
 	}
 	if r.URL.Query().Get(protocol.OrderedParameter) == "1" {
-		options |= seam.Ordered
+		options |= deskapi.Ordered
 	}
 	if !d.awaitDesk(r.Context()) {
 		answer.Error(w, errNoDesk)

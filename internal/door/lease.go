@@ -6,23 +6,23 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/internal/door/socket"
 	"tidewater/internal/fifo"
 	"tidewater/protocol"
 )
 
-// The lane waits only seam.MaxHold for a door. After that it may list later frames, and relay from a peer what
+// The lane waits only deskapi.MaxHold for a door. After that it may list later frames, and relay from a peer what
 // the door has read, out of its place. A core that does not hear the door cannot refuse that, so the door does:
 // once its lease lapses, it answers behind for all that the desk has not acknowledged, and for all that it reads.
 
 const (
 	// TickInterval is how often a door needs Tick. A lapse is then noticed before the lane stops waiting.
-	TickInterval = (seam.MaxHold - seam.LeaseTerm) / 2
+	TickInterval = (deskapi.MaxHold - deskapi.LeaseTerm) / 2
 	// maxUnheard bounds the transactions that await acknowledgement, in at most 72 MiB. Past it the lease lapses early.
 	maxUnheard = 1 << 20
 	// A gap of ownStall between two ticks is the door's own, and no sign that its core is out of reach.
-	ownStall = seam.MaxHold / 2
+	ownStall = deskapi.MaxHold / 2
 )
 
 // lease is what a session knows of the lane's patience.
@@ -30,7 +30,7 @@ type lease struct {
 	lapsed atomic.Bool
 
 	mu sync.Mutex
-	seam.Lease
+	deskapi.Lease
 	unheard fifo.Queue[unheard] // in the order of handing over
 	txs     int                 // in those
 	lost    time.Duration       // what was read before it and is not acknowledged may have lost its place
@@ -42,7 +42,7 @@ type lease struct {
 // unheard is a frame that has been handed over, and neither acknowledged nor refused.
 type unheard struct {
 	ids    []protocol.ID
-	stream seam.Stream
+	stream deskapi.Stream
 	read   time.Duration
 }
 
@@ -57,8 +57,8 @@ func (l *lease) pop() unheard {
 	return u
 }
 
-// Renew implements seam.Door.
-func (s *session) Renew(next seam.Lease) {
+// Renew implements deskapi.Door.
+func (s *session) Renew(next deskapi.Lease) {
 	l := &s.lease
 	l.mu.Lock()
 	var lost []unheard
@@ -70,7 +70,7 @@ func (s *session) Renew(next seam.Lease) {
 		l.pop()
 	}
 	// A lease with next to nothing left would only lapse again.
-	if l.lapsed.Load() && s.door.config.Now() < l.Heard+seam.LeaseTerm-seam.MaxTrail {
+	if l.lapsed.Load() && s.door.config.Now() < l.Heard+deskapi.LeaseTerm-deskapi.MaxTrail {
 		l.lapsed.Store(false)
 	}
 	l.mu.Unlock()
@@ -92,7 +92,7 @@ func (l *lease) lose(before time.Duration) (lost []unheard) {
 }
 
 // note takes a batch that is about to be handed over. It returns what has lost its place while it was being checked.
-func (l *lease) note(batch *seam.Batch) (lost []unheard) {
+func (l *lease) note(batch *deskapi.Batch) (lost []unheard) {
 	submitted, others := make([]protocol.ID, len(batch.Items)), slices.Clone(batch.IDs)
 	for i := range batch.Items {
 		submitted[i] = batch.Items[i].ID
@@ -102,13 +102,13 @@ func (l *lease) note(batch *seam.Batch) (lost []unheard) {
 	for i := range batch.Events {
 		event := &batch.Events[i]
 		u := unheard{stream: event.Stream, read: batch.Sent - event.Age}
-		if event.Kind == seam.Submit {
+		if event.Kind == deskapi.Submit {
 			u.ids, submitted = submitted[:event.Count], submitted[event.Count:]
 		} else {
 			u.ids, others = others[:event.Count], others[event.Count:]
 		}
 		switch {
-		case event.Kind != seam.Submit && event.Kind != seam.Decline, event.Flags&seam.Answered != 0:
+		case event.Kind != deskapi.Submit && event.Kind != deskapi.Decline, event.Flags&deskapi.Answered != 0:
 		case u.read < l.lost || l.lapsed.Load():
 			lost, l.refused = append(lost, u), true
 		default:
@@ -131,10 +131,10 @@ func (l *lease) tick(now time.Duration) (lost []unheard, refused bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if now-l.ticked >= ownStall {
-		l.awake = now + seam.MaxTrail
+		l.awake = now + deskapi.MaxTrail
 	}
 	l.ticked = now
-	if now >= max(l.Heard+seam.LeaseTerm, l.awake) {
+	if now >= max(l.Heard+deskapi.LeaseTerm, l.awake) {
 		lost = l.lapse(now)
 	}
 	refused, l.refused = l.refused, l.lapsed.Load()
@@ -153,7 +153,7 @@ func (d *Door) Tick() {
 	lost, refused := s.lease.tick(now)
 	lapsed := s.lease.lapsed.Load()
 	if held && lapsed {
-		d.config.Logger.Warn("the door refuses transactions until its core acknowledges what it has read", "waited", seam.LeaseTerm)
+		d.config.Logger.Warn("the door refuses transactions until its core acknowledges what it has read", "waited", deskapi.LeaseTerm)
 	}
 	d.refuseLost(lost)
 	if refused {

@@ -4,12 +4,12 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
-func declined(count int) *seam.Batch {
-	return &seam.Batch{Sent: time.Second, Events: []seam.Event{{Kind: seam.Decline, Age: 1, Count: uint32(count)}}, IDs: make([]protocol.ID, count)}
+func declined(count int) *deskapi.Batch {
+	return &deskapi.Batch{Sent: time.Second, Events: []deskapi.Event{{Kind: deskapi.Decline, Age: 1, Count: uint32(count)}}, IDs: make([]protocol.ID, count)}
 }
 
 func TestALeaseLapsesOnceTooMuchAwaitsAcknowledgement(t *testing.T) {
@@ -27,6 +27,6 @@ func BenchmarkLease(b *testing.B) {
 	s, batch := &session{door: new(Door)}, declined(1000)
 	for b.Loop() {
 		s.lease.note(batch)
-		s.Renew(seam.Lease{Heard: batch.Sent})
+		s.Renew(deskapi.Lease{Heard: batch.Sent})
 	}
 }

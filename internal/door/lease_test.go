@@ -7,14 +7,14 @@ import (
 
 	"tidewater/internal/door"
 	"tidewater/internal/door/desk"
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
 // cutLink joins a second door to the rig's desk. Either direction can stall, and then clears at once.
 type cutLink struct {
 	*rig
-	seam.Door
+	deskapi.Door
 	far              *door.Door
 	line             *desk.Line
 	upCut, downCut   bool
@@ -30,17 +30,17 @@ func newCutLink(t *testing.T) *cutLink {
 	return l
 }
 
-func (l *cutLink) Hand(b *seam.Batch) {
-	kept := &seam.Batch{Sent: b.Sent, Pending: b.Pending, Events: slices.Clone(b.Events), Items: slices.Clone(b.Items), IDs: slices.Clone(b.IDs)}
+func (l *cutLink) Hand(b *deskapi.Batch) {
+	kept := &deskapi.Batch{Sent: b.Sent, Pending: b.Pending, Events: slices.Clone(b.Events), Items: slices.Clone(b.Items), IDs: slices.Clone(b.IDs)}
 	l.upward = append(l.upward, func() { l.line.Hand(kept) })
 }
 
-func (l *cutLink) Deliver(d *seam.Delivery) {
-	kept := &seam.Delivery{Frames: slices.Clone(d.Frames), Sends: slices.Clone(d.Sends), Credit: d.Credit, State: d.State}
+func (l *cutLink) Deliver(d *deskapi.Delivery) {
+	kept := &deskapi.Delivery{Frames: slices.Clone(d.Frames), Sends: slices.Clone(d.Sends), Credit: d.Credit, State: d.State}
 	l.downward = append(l.downward, func() { l.Door.Deliver(kept) })
 }
 
-func (l *cutLink) Renew(lease seam.Lease) {
+func (l *cutLink) Renew(lease deskapi.Lease) {
 	l.downward = append(l.downward, func() { l.Door.Renew(lease) })
 }
 
@@ -77,11 +77,11 @@ func TestADoorWithoutALeaseRefuses(t *testing.T) {
 		l := newCutLink(t)
 		w, txs := l.dialAt(l.far, 1, true), signMany(l.sequencer, 0, 5, 8)
 		w.submit(txs[0])
-		l.pass(seam.MaxTrail)
+		l.pass(deskapi.MaxTrail)
 		l.upCut, l.downCut = true, downCut
 		read := l.clock()
 		w.submit(txs[1])
-		l.pass(seam.LeaseTerm - door.TickInterval)
+		l.pass(deskapi.LeaseTerm - door.TickInterval)
 		w.expectBehind("while the lease runs", 0)
 		l.pass(door.TickInterval)
 		w.expectBehind("when it lapses", 1)
@@ -95,9 +95,9 @@ func TestADoorWithoutALeaseRefuses(t *testing.T) {
 
 		l.pass(time.Second)
 		l.upCut, l.downCut = false, false
-		l.pass(seam.MaxTrail)
+		l.pass(deskapi.MaxTrail)
 		w.submit(txs[4])
-		l.pass(seam.MaxTrail)
+		l.pass(deskapi.MaxTrail)
 		w.expectBehind("with a new lease", 3)
 		l.expectListed(txs[0], txs[4])
 	}
@@ -107,11 +107,11 @@ func TestADoorWithoutALeaseSendsItsClientsAwayOnlyIfThereIsAnother(t *testing.T)
 	for _, doors := range [][]string{{"http://a"}, {"http://a", "http://b"}} {
 		l := newCutLink(t)
 		l.desk.SetDoors(doors)
-		l.pass(seam.MaxTrail)
+		l.pass(deskapi.MaxTrail)
 		trader, idler := l.dialAt(l.far, 1, true), l.dialAt(l.far, 2, true)
 		l.upCut, l.downCut = true, true
 		trader.submit(l.Sign(1, 8))
-		l.pass(seam.MaxHold)
+		l.pass(deskapi.MaxHold)
 		trader.expectBehind("after the lapse", 1)
 		if trader.closed != (len(doors) > 1) || idler.closed {
 			t.Errorf("with %d doors, the trader's stream is closed: %v, and the idle one: %v", len(doors), trader.closed, idler.closed)
@@ -125,9 +125,9 @@ func TestADoorThatWasPausedRefusesOnlyWhatTheLaneHasPassed(t *testing.T) {
 		w, txs := l.dialAt(l.far, 1, true), signMany(l.sequencer, 0, 2, 8)
 		w.submit(txs[0])
 		if corePaused {
-			l.now += 2 * seam.MaxHold
+			l.now += 2 * deskapi.MaxHold
 		} else {
-			l.passes(2 * seam.MaxHold)
+			l.passes(2 * deskapi.MaxHold)
 		}
 		w.submit(txs[1])
 		l.pass(time.Second)
@@ -140,12 +140,12 @@ func TestADoorThatWasPausedRefusesOnlyWhatTheLaneHasPassed(t *testing.T) {
 func TestALapsedLeaseKeepsAStreamsOwnOrder(t *testing.T) {
 	l := newCutLink(t)
 	w, txs := l.dialAt(l.far, 1, true), signMany(l.sequencer, 0, 2, 8)
-	w.SetOptions(seam.Ordered)
+	w.SetOptions(deskapi.Ordered)
 	l.downCut = true
-	l.pass(seam.MaxHold)
+	l.pass(deskapi.MaxHold)
 	w.submit(txs[0])
 	l.downCut = false
-	l.pass(seam.MaxTrail)
+	l.pass(deskapi.MaxTrail)
 	w.submit(txs[1])
 	l.pass(2 * protocol.Heartbeat)
 	w.expectBehind("after the lapse", 1)
@@ -155,6 +155,6 @@ func TestALapsedLeaseKeepsAStreamsOwnOrder(t *testing.T) {
 	l.expectAdmitted()
 
 	w.submit(txs[0])
-	l.pass(seam.MaxTrail)
+	l.pass(deskapi.MaxTrail)
 	l.expectAdmitted(txs...)
 }

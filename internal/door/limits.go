@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/internal/door/socket"
 	"tidewater/internal/net/budget"
 	"tidewater/internal/tune"
@@ -49,8 +49,8 @@ const (
 	maxWeight  = 1 << 19
 	inHandTime = 15 * time.Millisecond
 	// All frames are refused while checking what is in hand would take maxWork, so that the lane's patience covers it.
-	maxWork = seam.MaxHold / 2
-	// A heavy stream's frames are thinned out from a wait of lateFrom, and at lateAll only seam.LeastMesh
+	maxWork = deskapi.MaxHold / 2
+	// A heavy stream's frames are thinned out from a wait of lateFrom, and at lateAll only deskapi.LeastMesh
 	// is left. That gives the operators time to agree on a level first.
 	lateFrom = maxWork * 2 / 5
 	lateAll  = maxWork * 3 / 5

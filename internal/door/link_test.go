@@ -10,7 +10,7 @@ import (
 
 	"tidewater/internal/door"
 	"tidewater/internal/door/desk"
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
@@ -34,7 +34,7 @@ func newFarDoor(t *testing.T) *farDoor {
 
 func (f *farDoor) stopwatch() time.Duration { return f.now + time.Hour - f.lost }
 
-func (f *farDoor) Hand(batch *seam.Batch) {
+func (f *farDoor) Hand(batch *deskapi.Batch) {
 	if f.now += f.up; f.onTheWay != nil {
 		f.onTheWay()
 	}
@@ -55,7 +55,7 @@ func (f *farDoor) stampError() time.Duration {
 	f.dialAt(f.door, 1, true).Read((&protocol.Submit{Txs: []protocol.Tx{f.Sign(1, 8)}}).AppendFrame(nil), f.stopwatch())
 	batch, _ := f.door.Next()
 	f.door.Finish(batch)
-	f.idle(seam.MaxTrail)
+	f.idle(deskapi.MaxTrail)
 	return (f.listed[0].stamp - read).Duration()
 }
 
@@ -81,13 +81,13 @@ func TestStampsAreTrueSoonAfterADoorsStopwatchOrRouteChanges(t *testing.T) {
 func TestARefusalThatIsHeldKeepsNoBorrowedBytes(t *testing.T) {
 	r := newRig(t, nil)
 	r.door = door.New(r.config)
-	var side seam.Door
-	door.Beside(r.door, func(d seam.Door) *desk.Line { side = d; return r.desk.Attach(d) })
+	var side deskapi.Door
+	door.Beside(r.door, func(d deskapi.Door) *desk.Line { side = d; return r.desk.Attach(d) })
 	w, ids := r.dial(1), r.madeUp(1, 3)
 	var room []byte
 	for _, id := range ids {
 		room = (&protocol.Refusals{Items: []protocol.Refusal{{ID: id, Code: protocol.CodeBusy}}}).AppendFrame(room[:0])
-		side.Deliver(&seam.Delivery{Frames: [][]byte{room}, Sends: []seam.Send{{Stream: 1, Certificate: seam.NoFrame}}})
+		side.Deliver(&deskapi.Delivery{Frames: [][]byte{room}, Sends: []deskapi.Send{{Stream: 1, Certificate: deskapi.NoFrame}}})
 		r.run()
 	}
 	r.wait(time.Second)
@@ -121,11 +121,11 @@ func TestADoorThatItsCoreDoesNotHearAnswersNoProbe(t *testing.T) {
 	r := newRig(t, nil)
 	side := r.door.Join(&slowLink{rig: r, line: r.desk.Attach(door.New(r.config).Join(nil))})
 	tell := func(unheard time.Duration) {
-		side.Deliver(&seam.Delivery{State: &seam.State{Head: protocol.Head{Ready: true}, Doors: []string{"http://a", "http://a"}, Unheard: unheard}})
+		side.Deliver(&deskapi.Delivery{State: &deskapi.State{Head: protocol.Head{Ready: true}, Doors: []string{"http://a", "http://a"}, Unheard: unheard}})
 	}
 	tell(0)
 	w := r.dial(1)
-	for _, unheard := range []time.Duration{seam.MaxTrail, protocol.Heartbeat} {
+	for _, unheard := range []time.Duration{deskapi.MaxTrail, protocol.Heartbeat} {
 		tell(unheard)
 		w.say(&protocol.Watch{})
 		if r.run(); len(w.heard) != 1 {
@@ -140,10 +140,10 @@ func TestWhatADoorReadInTimeIsListedOrRefusedAtOnce(t *testing.T) {
 		listed       bool
 		refused      int
 	}{
-		"the lane has waited":    {life: 30 * millisecond, heldUp: seam.MaxTrail - 10*millisecond, listed: true},
-		"it has waited longer":   {life: 30 * millisecond, heldUp: 3 * seam.MaxTrail, listed: true},
-		"the lane has passed it": {life: 30 * millisecond, heldUp: 2 * seam.MaxHold, refused: 1},
-		"it was read too late":   {life: -30 * millisecond, heldUp: 3 * seam.MaxTrail},
+		"the lane has waited":    {life: 30 * millisecond, heldUp: deskapi.MaxTrail - 10*millisecond, listed: true},
+		"it has waited longer":   {life: 30 * millisecond, heldUp: 3 * deskapi.MaxTrail, listed: true},
+		"the lane has passed it": {life: 30 * millisecond, heldUp: 2 * deskapi.MaxHold, refused: 1},
+		"it was read too late":   {life: -30 * millisecond, heldUp: 3 * deskapi.MaxTrail},
 	} {
 		f := newFarDoor(t)
 		f.idle(time.Second)
@@ -153,7 +153,7 @@ func TestWhatADoorReadInTimeIsListedOrRefusedAtOnce(t *testing.T) {
 		f.onTheWay = func() { f.passes(test.heldUp) }
 		f.door.Finish(batch)
 		f.onTheWay = nil
-		f.idle(seam.MaxTrail)
+		f.idle(deskapi.MaxTrail)
 		f.door.Flush()
 		listed := slices.Contains(f.admitted(), true) && f.listed[0].stamp <= f.ID(tx).Expiry()
 		if refused := w.refused(protocol.CodeBusy) + w.refused(protocol.CodeBehind); listed != test.listed || refused != test.refused {

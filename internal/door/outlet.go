@@ -9,7 +9,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/internal/door/socket"
 	"tidewater/internal/wait"
 	"tidewater/protocol"
@@ -17,12 +17,12 @@ import (
 
 // letter is something to do for a stream. The zero one only looks whether it has drained.
 type letter struct {
-	to                 seam.Stream
+	to                 deskapi.Stream
 	frame, certificate []byte
 	// beat, unless zero, asks for that heartbeat. With all, it goes to those that expect one while idle.
 	// All with no beat tells every stream that operators have moved.
 	beat                     int64
-	wasted                   uint32 // see seam.Send
+	wasted                   uint32 // see deskapi.Send
 	all, mark, last, confirm bool
 	probed                   bool // a Head is due at once
 }
@@ -51,7 +51,7 @@ type outlet struct {
 	wake chan struct{}
 
 	mu      sync.Mutex
-	streams map[seam.Stream]*Stream
+	streams map[deskapi.Stream]*Stream
 	// idlers get Heads unasked: all that are not quiet, any whose last Head was not ready, and any that is probing.
 	idlers  map[*Stream]bool
 	posted  []letter
@@ -66,10 +66,10 @@ type outlet struct {
 }
 
 func newOutlet(d *Door) *outlet {
-	return &outlet{door: d, seed: maphash.MakeSeed(), wake: make(chan struct{}, 1), streams: map[seam.Stream]*Stream{}, idlers: map[*Stream]bool{}}
+	return &outlet{door: d, seed: maphash.MakeSeed(), wake: make(chan struct{}, 1), streams: map[deskapi.Stream]*Stream{}, idlers: map[*Stream]bool{}}
 }
 
-func (d *Door) outletOf(stream seam.Stream) *outlet {
+func (d *Door) outletOf(stream deskapi.Stream) *outlet {
 	return d.outlets[uint64(stream)%uint64(len(d.outlets))]
 }
 
@@ -422,11 +422,11 @@ func (o *outlet) reportDrained() {
 	streams := o.drained
 	o.drained = nil
 	o.mu.Unlock()
-	var events []seam.Event
+	var events []deskapi.Event
 	session := o.door.live()
 	for _, s := range streams {
 		if s.session == session {
-			events = append(events, seam.Event{Stream: s.id, Kind: seam.Drained})
+			events = append(events, deskapi.Event{Stream: s.id, Kind: deskapi.Drained})
 		}
 	}
 	if len(events) > 0 {

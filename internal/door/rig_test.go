@@ -10,8 +10,8 @@ import (
 	"tidewater/internal/door"
 	"tidewater/internal/door/admit"
 	"tidewater/internal/door/desk"
+	"tidewater/internal/door/deskapi"
 	"tidewater/internal/door/doortest"
-	"tidewater/internal/door/seam"
 	"tidewater/internal/door/socket"
 	"tidewater/protocol"
 )
@@ -38,7 +38,7 @@ type rig struct {
 
 type listing struct {
 	stamp protocol.Stamp
-	items []seam.Item
+	items []deskapi.Item
 }
 
 var testLimits = door.Limits{Checkers: 4, Batch: 2048, SmallBatch: 256, InHand: 4096, Sightings: 1 << 16}

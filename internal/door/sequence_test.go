@@ -8,7 +8,7 @@ import (
 	"tidewater/internal/door"
 	"tidewater/internal/door/admit"
 	"tidewater/internal/door/desk"
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
@@ -17,7 +17,7 @@ func (r *rig) call(number uint64) protocol.Tx { return r.Sign(251*number, 8) }
 
 func (r *rig) dialOrdered() *wire {
 	w := r.dial(1)
-	w.SetOptions(seam.Ordered)
+	w.SetOptions(deskapi.Ordered)
 	return w
 }
 
@@ -72,7 +72,7 @@ func TestAStreamWaitsUntilItsRefusedOrderIsReleased(t *testing.T) {
 	w, order, cancel := r.dialOrdered(), r.call(1), r.call(2)
 	before, after, elsewhere := r.Sign(1, 8), r.Sign(2, 8), r.call(3)
 	other := r.dial(3)
-	other.SetOptions(seam.Ordered)
+	other.SetOptions(deskapi.Ordered)
 	w.submitInVain(order)
 	w.submit(before)
 	w.submit(cancel)
@@ -159,7 +159,7 @@ func TestACallWaitsForARefusalInItsOwnFrame(t *testing.T) {
 
 func TestACancelWaitsForAnOrderThatTheDoorRefusedUnchecked(t *testing.T) {
 	r := newRig(t, func(_ *door.Config, c *desk.Config) {
-		window := seam.Credit{Items: 1, Bytes: 1 << 20}
+		window := deskapi.Credit{Items: 1, Bytes: 1 << 20}
 		c.Limits = desk.Limits{FirstWindow: window, Window: window, Watches: 100, MailBytes: 1 << 20}
 	})
 	w, filler, order, cancel := r.dialOrdered(), r.call(1), r.call(2), r.call(3)

@@ -5,14 +5,14 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
-// session is the door's time with one desk. It implements seam.Door.
+// session is the door's time with one desk. It implements deskapi.Door.
 type session struct {
 	door  *Door
-	desk  seam.Desk
+	desk  deskapi.Desk
 	over  atomic.Bool
 	state atomic.Pointer[state] // nil until the desk has spoken
 	beats atomic.Int64
@@ -34,21 +34,21 @@ type account struct{ granted, spent atomic.Int64 }
 type state struct {
 	head    protocol.Head
 	advice  float32
-	sieve   seam.Sieve
+	sieve   deskapi.Sieve
 	moved   uint64
 	doors   []string
 	changes uint32 // of doors
 	several bool   // the desk has other doors, if only at the same URL
 	came    time.Duration
 	floor   protocol.Stamp // the clock that Heads had reached when it came
-	unheard time.Duration  // see seam.State
+	unheard time.Duration  // see deskapi.State
 }
 
 // headAt returns the Head to send now. A desk that has fallen silent is not ready.
 func (s *state) headAt(now time.Duration) protocol.Head {
 	head := s.head
 	// States take different times to come. A longer step back is the node's own, as when it sets its clock at the start.
-	if head.Clock += protocol.SpanOf(now - s.came); s.floor-s.head.Clock < protocol.SpanOf(seam.MaxHold) {
+	if head.Clock += protocol.SpanOf(now - s.came); s.floor-s.head.Clock < protocol.SpanOf(deskapi.MaxHold) {
 		head.Clock = max(head.Clock, s.floor)
 	}
 	head.Ready = head.Ready && now-s.came < 2*protocol.SlowHeartbeat
@@ -92,16 +92,16 @@ func (s *session) refund(items, bytes int) {
 	s.bytes.spent.Add(-int64(bytes))
 }
 
-// Backlog implements seam.Door.
+// Backlog implements deskapi.Door.
 func (s *session) Backlog() int { return 0 }
 
-// Deliver implements seam.Door.
-func (s *session) Deliver(delivery *seam.Delivery) {
+// Deliver implements deskapi.Door.
+func (s *session) Deliver(delivery *deskapi.Delivery) {
 	d := s.door
 	s.items.grant(delivery.Credit.Items)
 	s.bytes.grant(delivery.Credit.Bytes)
 	frame := func(index int32) []byte {
-		if index == seam.NoFrame {
+		if index == deskapi.NoFrame {
 			return nil
 		}
 		return delivery.Frames[index]
@@ -109,7 +109,7 @@ func (s *session) Deliver(delivery *seam.Delivery) {
 	d.post(len(delivery.Sends), func(i int) letter {
 		send := &delivery.Sends[i]
 		return letter{to: send.Stream, frame: frame(send.Frame), certificate: frame(send.Certificate),
-			wasted: send.Wasted, mark: send.Mark, last: send.Close, confirm: send.Frame == seam.NoFrame}
+			wasted: send.Wasted, mark: send.Mark, last: send.Close, confirm: send.Frame == deskapi.NoFrame}
 	})
 	if news := delivery.State; news != nil {
 		next := &state{head: news.Head, advice: news.Advice, sieve: news.Sieve, moved: news.Moved, several: len(news.Doors) > 1,
@@ -131,7 +131,7 @@ func (s *session) Deliver(delivery *seam.Delivery) {
 			next.doors, next.changes = doors, next.changes+1
 		}
 		if last := s.state.Swap(next); last != nil && last.moved != next.moved {
-			d.post(len(d.outlets), func(i int) letter { return letter{to: seam.Stream(i), all: true} })
+			d.post(len(d.outlets), func(i int) letter { return letter{to: deskapi.Stream(i), all: true} })
 		}
 		if news.Beat && !s.over.Load() {
 			s.beat(news.Waiting)
@@ -140,10 +140,10 @@ func (s *session) Deliver(delivery *seam.Delivery) {
 }
 
 // beat sends Heads to the streams that expect one, and reads again from those that have paid their debts.
-func (s *session) beat(waiting []seam.Stream) {
+func (s *session) beat(waiting []deskapi.Stream) {
 	d, beat, now := s.door, s.beats.Add(1), s.door.config.Now()
 	hearers := append(d.batches.busyStreams(now), waiting...)
 	d.post(len(hearers), func(i int) letter { return letter{to: hearers[i], beat: beat} })
-	d.post(len(d.outlets), func(i int) letter { return letter{to: seam.Stream(i), beat: beat, all: true} })
+	d.post(len(d.outlets), func(i int) letter { return letter{to: deskapi.Stream(i), beat: beat, all: true} })
 	d.meters.forgive(now)
 }

@@ -8,12 +8,12 @@ import (
 
 	"tidewater/internal/door"
 	"tidewater/internal/door/desk"
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
 func smallTables(_ *door.Config, c *desk.Config) {
-	window := seam.Credit{Items: 1 << 20, Bytes: 1 << 30}
+	window := deskapi.Credit{Items: 1 << 20, Bytes: 1 << 30}
 	c.Limits = desk.Limits{FirstWindow: window, Window: window, Watches: 4000, MailBytes: 1 << 20}
 }
 

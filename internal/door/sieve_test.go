@@ -9,7 +9,7 @@ import (
 	"tidewater/internal/door"
 	"tidewater/internal/door/admit"
 	"tidewater/internal/door/desk"
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
@@ -125,32 +125,32 @@ func TestUncheckedForgeriesCostOnlyTheirStream(t *testing.T) {
 
 // tap sums what a door says that it has read.
 type tap struct {
-	seam.Desk
-	flow seam.Flow
+	deskapi.Desk
+	flow deskapi.Flow
 }
 
-func (t *tap) Hand(batch *seam.Batch) {
+func (t *tap) Hand(batch *deskapi.Batch) {
 	t.flow.Read += batch.Flow.Read
 	t.flow.Missed += batch.Flow.Missed
 	t.Desk.Hand(batch)
 }
 
 func TestTheDeskHearsOfWhatADoorMissed(t *testing.T) {
-	window := seam.Credit{Items: 10, Bytes: 1 << 20}
+	window := deskapi.Credit{Items: 10, Bytes: 1 << 20}
 	r := newRig(t, func(_ *door.Config, c *desk.Config) {
 		c.Limits = desk.Limits{FirstWindow: window, Window: window, Watches: 4000, MailBytes: 1 << 20}
 	})
 	r.door = door.New(r.config)
-	line := door.Beside(r.door, func(d seam.Door) *tap { return &tap{Desk: r.desk.Attach(d)} })
+	line := door.Beside(r.door, func(d deskapi.Door) *tap { return &tap{Desk: r.desk.Attach(d)} })
 	w, txs := r.dial(1), signMany(r.sequencer, 0, 80, 8)
 	for i, frame := range slices.Collect(slices.Chunk(txs, 10)) {
 		if w.submit(frame...); i >= 4 {
 			r.run()
-			r.passes(2 * seam.MaxHold)
+			r.passes(2 * deskapi.MaxHold)
 		}
 	}
 	r.wait(protocol.Heartbeat)
-	if line.flow != (seam.Flow{Read: 80, Missed: 40}) || w.refused(protocol.CodeBusy) != 40 {
+	if line.flow != (deskapi.Flow{Read: 80, Missed: 40}) || w.refused(protocol.CodeBusy) != 40 {
 		t.Errorf("the desk heard %+v", line.flow)
 	}
 }

@@ -7,7 +7,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
@@ -34,7 +34,7 @@ func (s *sightings) cell(ref *protocol.Ref, scope uint64) (cell *atomic.Uint32, 
 }
 
 // warm fetches the items' cells side by side. Each note would otherwise wait for memory in turn.
-func (s *sightings) warm(items []seam.Item) {
+func (s *sightings) warm(items []deskapi.Item) {
 	for i := range items {
 		cell, _ := s.cell(&items[i].Ref, 0)
 		cell.Load()
@@ -52,7 +52,7 @@ func (s *sightings) slot(ref *protocol.Ref) *protocol.Ref {
 }
 
 // noteGood records the items that have no code.
-func (s *sightings) noteGood(items []seam.Item, codes []protocol.Code) {
+func (s *sightings) noteGood(items []deskapi.Item, codes []protocol.Code) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i := range items {

@@ -9,7 +9,7 @@ import (
 
 	"tidewater/internal/door"
 	"tidewater/internal/door/desk"
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
@@ -49,7 +49,7 @@ func TestTrapOneConnectionsFramesKeepTheirOrder(t *testing.T) {
 	if batches[1].Proven() || !batches[2].Proven() {
 		t.Fatal("the stream did not change class")
 	}
-	r.now += 2 * seam.MaxTrail // so that the merge mends nothing
+	r.now += 2 * deskapi.MaxTrail // so that the merge mends nothing
 	for _, i := range []int{3, 2, 1} {
 		r.door.Finish(batches[i])
 		r.take()
@@ -106,8 +106,8 @@ func TestTrapASlowDoorCannotHoldTheLane(t *testing.T) {
 	r.now += millisecond
 	r.dial(2).submit(txs[1])
 	r.run()
-	horizon := r.passes(seam.MaxHold + millisecond)
-	if r.expectListed(txs[1]); horizon < r.clock()-protocol.SpanOf(seam.MaxTrail)-1 {
+	horizon := r.passes(deskapi.MaxHold + millisecond)
+	if r.expectListed(txs[1]); horizon < r.clock()-protocol.SpanOf(deskapi.MaxTrail)-1 {
 		t.Fatalf("the lane trails by %v", (r.clock() - horizon).Duration())
 	}
 	batch, _ := other.Next()
@@ -125,7 +125,7 @@ type slowLink struct {
 	delay time.Duration
 }
 
-func (l *slowLink) Hand(batch *seam.Batch) {
+func (l *slowLink) Hand(batch *deskapi.Batch) {
 	l.now += l.delay
 	l.line.Hand(batch)
 }
@@ -356,15 +356,15 @@ func TestTrapARestartOfTheCoreVoidsWhatItsDoorsKnew(t *testing.T) {
 	w.submit(txs[0])
 	w.submit(txs[1])
 	r.run()
-	r.now += 2 * seam.MaxTrail
+	r.now += 2 * deskapi.MaxTrail
 	r.take()
 	r.expectListed(txs...)
 }
 
 func TestTheWindowBoundsWhatWaitsAndOpensSlowly(t *testing.T) {
-	for name, first := range map[string]seam.Credit{"items": {Items: 10, Bytes: 1 << 20}, "bytes": {Items: 1 << 20, Bytes: 10 * uint64(protocol.TxOverhead)}} {
+	for name, first := range map[string]deskapi.Credit{"items": {Items: 10, Bytes: 1 << 20}, "bytes": {Items: 1 << 20, Bytes: 10 * uint64(protocol.TxOverhead)}} {
 		r := newRig(t, func(_ *door.Config, c *desk.Config) {
-			c.Limits = desk.Limits{FirstWindow: first, Window: seam.Credit{Items: 4 * first.Items, Bytes: 4 * first.Bytes}, Watches: 100, MailBytes: 1 << 20}
+			c.Limits = desk.Limits{FirstWindow: first, Window: deskapi.Credit{Items: 4 * first.Items, Bytes: 4 * first.Bytes}, Watches: 100, MailBytes: 1 << 20}
 		})
 		w, nonce := r.dial(1), 0
 		offer := func(count int) int {
@@ -422,7 +422,7 @@ func TestAStarvedDoorStillShedsWhatIsNoTrickle(t *testing.T) {
 	r.now += 800 * millisecond
 	r.door.Finish(slow)
 	w.submit(signMany(r.sequencer, 6000, 3000, 8)...)
-	r.now += seam.MaxTrail
+	r.now += deskapi.MaxTrail
 	w.submit(r.Sign(5000, 8))
 	if r.door.Flush(); w.refused(protocol.CodeBusy) != 1 {
 		t.Error("it was taken")
@@ -440,7 +440,7 @@ func TestNoFrameIsPassedWhileItsDoorSaysThatItIsCheckingIt(t *testing.T) {
 	r.now += 10 * millisecond
 	rival.submit(txs[1])
 	r.run()
-	r.now += 5 * seam.MaxTrail
+	r.now += 5 * deskapi.MaxTrail
 	r.take()
 	r.door.Finish(held)
 	r.take()
@@ -448,8 +448,8 @@ func TestNoFrameIsPassedWhileItsDoorSaysThatItIsCheckingIt(t *testing.T) {
 
 	r.dial(3).submit(txs[2])
 	r.next()
-	horizon := r.passes(2 * seam.MaxHold)
-	if trail := (r.clock() - horizon).Duration(); trail > seam.MaxHold+millisecond {
+	horizon := r.passes(2 * deskapi.MaxHold)
+	if trail := (r.clock() - horizon).Duration(); trail > deskapi.MaxHold+millisecond {
 		t.Errorf("a check that never ends holds the lane for %v", trail)
 	}
 }
@@ -460,10 +460,10 @@ func TestACoreThatWakesWaitsOnlyBrieflyForADoorThatHasHung(t *testing.T) {
 	door.Beside(hung, r.desk.Attach)
 	hung.Pulse()
 	r.take()
-	r.now += 2 * seam.MaxHold
+	r.now += 2 * deskapi.MaxHold
 	r.take()
-	horizon := r.passes(seam.MaxHold / 2)
-	if trail := (r.clock() - horizon).Duration(); trail > seam.MaxTrail+millisecond {
+	horizon := r.passes(deskapi.MaxHold / 2)
+	if trail := (r.clock() - horizon).Duration(); trail > deskapi.MaxTrail+millisecond {
 		t.Errorf("the lane trails by %v", trail)
 	}
 }
@@ -499,7 +499,7 @@ func TestADoorIsWaitedForThoughItIsSilent(t *testing.T) {
 	r.now += millisecond
 	r.dial(2).submit(txs[1])
 	r.run()
-	r.now += 5 * seam.MaxTrail
+	r.now += 5 * deskapi.MaxTrail
 	r.take()
 	batch, _ := own.Next()
 	own.Finish(batch)

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
@@ -18,10 +18,10 @@ type frame struct {
 	stream  *Stream
 	read    time.Duration
 	weight  int64
-	charged class     // which class its weight counts in
-	kind    seam.Kind // zero if it has a failure
-	flags   seam.Flags
-	sifted  float32 // see seam.Event
+	charged class        // which class its weight counts in
+	kind    deskapi.Kind // zero if it has a failure
+	flags   deskapi.Flags
+	sifted  float32 // see deskapi.Event
 
 	count, size int    // of a Submit's transactions
 	txs         []byte // once it is in a batch
@@ -33,7 +33,7 @@ type frame struct {
 // tray holds what one loop has read since the last cut. Its lock is shared with nothing but the cut.
 type tray struct {
 	count, bytes, received, sifted, shed, uncredited atomic.Uint64 // for the metrics
-	missed                                           atomic.Uint64 // see seam.Flow
+	missed                                           atomic.Uint64 // see deskapi.Flow
 	first                                            atomic.Int64  // one more than when the oldest frame was read, or zero
 
 	mu     sync.Mutex

@@ -8,14 +8,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"tidewater/internal/door/deskapi"
 	"tidewater/internal/door/doorlink"
-	"tidewater/internal/door/seam"
 )
 
 // openDoorLinks makes the core's end of the links to its separate doors, whether or not any may come.
 func (n *node) openDoorLinks() (err error) {
 	n.doors, err = doorlink.NewCore(doorlink.CoreConfig{Genesis: n.Genesis, Key: n.Key, Keys: n.DoorKeys, Calls: n.desk.Handler(), Logger: n.Logger,
-		Attach: func(door seam.Door) doorlink.Line { return n.desk.Attach(door) },
+		Attach: func(door deskapi.Door) doorlink.Line { return n.desk.Attach(door) },
 		Offer:  n.offerDoors})
 	if err != nil {
 		return err

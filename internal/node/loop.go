@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/core/lane"
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/internal/net/clock"
 	"tidewater/internal/net/peer"
 	"tidewater/internal/replica"
@@ -31,7 +31,7 @@ func (n *node) runReplica(ctx context.Context) {
 	// A pass's first event follows its frames, and lets the links go on while the others run.
 	var now replica.Moment
 	// Votes do not wait as long as the lane may, or a burst at one door would unseat a leader.
-	taken := func() { n.taken.reach(now.Clock + max(now.Trail-protocol.SpanOf(seam.MaxTrail), 0)) }
+	taken := func() { n.taken.reach(now.Clock + max(now.Trail-protocol.SpanOf(deskapi.MaxTrail), 0)) }
 	began, events := time.Now(), []replica.Event{taken, n.replica.Start}
 	for {
 		tick := false

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/core/pool"
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/internal/set"
 	"tidewater/protocol"
 )
@@ -100,7 +100,7 @@ func (t *trader) line(operator int) *wire {
 	}
 	if line == nil || line.process != p || line.closed {
 		line = p.dial(0)
-		line.stream.SetOptions(seam.Ordered)
+		line.stream.SetOptions(deskapi.Ordered)
 		line.hear = func(refusal protocol.Refusal) {
 			if o := t.byID[refusal.ID]; o != nil {
 				t.after(t.lags[operator], func() { t.refused(o, operator) })

@@ -9,7 +9,7 @@ import (
 	"tidewater/internal/door"
 	"tidewater/internal/door/admit"
 	"tidewater/internal/door/desk"
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/internal/door/socket"
 	"tidewater/internal/node"
 	"tidewater/protocol"
@@ -41,7 +41,7 @@ func (p *process) openDoor() {
 	inner := desk.Config{Genesis: p.genesis, Backend: backend{p}, Archive: p.archive, Now: p.since, Admission: admit.Config{Seed: p.Seed | 1},
 		Go: func(work func()) { p.after(0, func() { work(); p.door.Flush() }) }}
 	if p.Cramped {
-		inner.Limits = desk.Limits{FirstWindow: seam.Credit{Items: 3, Bytes: 600}, Window: seam.Credit{Items: 8, Bytes: 1500}, Watches: 4, MailBytes: 1 << 10}
+		inner.Limits = desk.Limits{FirstWindow: deskapi.Credit{Items: 3, Bytes: 600}, Window: deskapi.Credit{Items: 8, Bytes: 1500}, Watches: 4, MailBytes: 1 << 10}
 	}
 	p.poll = admit.NewPoll(p.Operators, p.operator)
 	if p.Slowness > 0 {
@@ -63,7 +63,7 @@ func (p *process) check() {
 		took, own := p.upTo(time.Millisecond), batch
 		if p.Cramped && p.now < p.Storm && p.oneIn(16) {
 			p.see("slow checks")
-			took = p.upTo(2 * seam.MaxTrail)
+			took = p.upTo(2 * deskapi.MaxTrail)
 		}
 		p.after(took, func() {
 			p.work(checker, costOfCheck*time.Duration(own.Len()), func() {

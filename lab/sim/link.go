@@ -6,7 +6,7 @@ import (
 
 	"tidewater/internal/door"
 	"tidewater/internal/door/desk"
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 )
 
 // doorLink carries a door's batches to its desk, at once unless it is held.
@@ -14,17 +14,17 @@ type doorLink struct {
 	process   *process
 	line      *desk.Line
 	heldUntil time.Duration
-	onTheWay  []*seam.Batch
+	onTheWay  []*deskapi.Batch
 }
 
 func (p *process) link(d *door.Door) *doorLink {
-	return door.Beside(d, func(side seam.Door) *doorLink { return &doorLink{process: p, line: p.desk.Attach(side)} })
+	return door.Beside(d, func(side deskapi.Door) *doorLink { return &doorLink{process: p, line: p.desk.Attach(side)} })
 }
 
-// Hand implements seam.Desk.
-func (l *doorLink) Hand(batch *seam.Batch) {
+// Hand implements deskapi.Desk.
+func (l *doorLink) Hand(batch *deskapi.Batch) {
 	if l.process.now < l.heldUntil {
-		l.onTheWay = append(l.onTheWay, &seam.Batch{Sent: batch.Sent, Pending: batch.Pending,
+		l.onTheWay = append(l.onTheWay, &deskapi.Batch{Sent: batch.Sent, Pending: batch.Pending,
 			Events: slices.Clone(batch.Events), Items: slices.Clone(batch.Items), IDs: slices.Clone(batch.IDs)})
 		return
 	}
@@ -40,10 +40,10 @@ func (p *process) holdLink() {
 	if !p.Cramped || p.now >= p.Storm || !p.oneIn(4) {
 		return
 	}
-	length := p.upTo(seam.MaxTrail)
+	length := p.upTo(deskapi.MaxTrail)
 	if p.oneIn(16) {
 		p.see("stalls of a door's link")
-		length = p.upTo(2 * seam.MaxHold)
+		length = p.upTo(2 * deskapi.MaxHold)
 	}
 	p.uplink.heldUntil = max(p.uplink.heldUntil, min(p.now+length, p.Storm))
 }

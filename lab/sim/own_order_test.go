@@ -7,16 +7,16 @@ import (
 	"time"
 
 	"tidewater/internal/core/pool"
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/internal/set"
 )
 
 // hungDoor says one word to its desk, and no more.
 type hungDoor struct{}
 
-func (hungDoor) Deliver(*seam.Delivery) {}
-func (hungDoor) Renew(seam.Lease)       {}
-func (hungDoor) Backlog() int           { return 0 }
+func (hungDoor) Deliver(*deskapi.Delivery) {}
+func (hungDoor) Renew(deskapi.Lease)       {}
+func (hungDoor) Backlog() int              { return 0 }
 
 // expectOwnOrder demands that every call has a position, and that no lane has two the wrong way round.
 func (w *world) expectOwnOrder(t *testing.T, calls []pool.Item) {
@@ -48,7 +48,7 @@ func TestAClientKeepsItsOrderWhileDoorsHang(t *testing.T) {
 				w.clients.stopped = true
 				w.runUntil(3 * second)
 				for _, m := range w.machines {
-					m.process.desk.Attach(hungDoor{}).Hand(&seam.Batch{})
+					m.process.desk.Attach(hungDoor{}).Hand(&deskapi.Batch{})
 				}
 				var calls []pool.Item
 				for reached := c.reached; w.now < 8*second; w.runUntil(w.now + 10*ms) {
@@ -87,7 +87,7 @@ func TestAClientKeepsItsOrderWhomeverItReaches(t *testing.T) {
 				var lags []time.Duration
 				for _, m := range w.machines {
 					if lags = append(lags, w.upTo(delay)); !w.oneIn(4) {
-						m.process.desk.Attach(hungDoor{}).Hand(&seam.Batch{})
+						m.process.desk.Attach(hungDoor{}).Hand(&deskapi.Batch{})
 					}
 				}
 				send := func(operator int, frame []pool.Item) {

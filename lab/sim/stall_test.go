@@ -8,7 +8,7 @@ import (
 
 	"tidewater/internal/core/pool"
 	"tidewater/internal/door"
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
@@ -74,7 +74,7 @@ func TestNoStallOfADoorOrACoreLetsALaterTransactionPass(t *testing.T) {
 					pair[1].read(b)
 				}
 				w.runUntil(w.now + 4*second)
-				if c.core || c.stall < seam.MaxHold {
+				if c.core || c.stall < deskapi.MaxHold {
 					w.expectOwnOrder(t, []pool.Item{a, b})
 				} else {
 					for lane, pair := range doors {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"tidewater/internal/core/pool"
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/internal/door/socket"
 	"tidewater/internal/knownbug"
 	"tidewater/internal/set"
@@ -50,7 +50,7 @@ func (m *maker) dial(operator int) {
 	}
 	line := m.machines[operator].process.dial(0)
 	if m.lines[operator] = line; !m.liars.Has(operator) {
-		line.stream.SetOptions(seam.Ordered)
+		line.stream.SetOptions(deskapi.Ordered)
 	}
 	line.hear = func(refusal protocol.Refusal) {
 		m.after(m.lags[operator], func() {

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 	"tidewater/protocol/advice"
 )
@@ -24,7 +24,7 @@ func newBench(level Level) *bench {
 	return b
 }
 
-func (b *bench) frame(length int, tx protocol.Tx) (items []seam.Item) {
+func (b *bench) frame(length int, tx protocol.Tx) (items []deskapi.Item) {
 	for range length {
 		items = append(items, item(b.random, b.now, tx))
 	}
@@ -32,14 +32,14 @@ func (b *bench) frame(length int, tx protocol.Tx) (items []seam.Item) {
 }
 
 // admits judges a frame, and returns how many of it were admitted.
-func (b *bench) admits(items []seam.Item) int {
+func (b *bench) admits(items []deskapi.Item) int {
 	codes := make([]protocol.Code, len(items))
 	b.Judge(b.now, items, []Frame{{End: len(items)}}, codes)
 	return len(slices.DeleteFunc(codes, func(code protocol.Code) bool { return code != 0 }))
 }
 
 // rate sends a frame at each step for 25 s, and measures the last 20.
-func (b *bench) rate(next func() []seam.Item) (admitted float64) {
+func (b *bench) rate(next func() []deskapi.Item) (admitted float64) {
 	for b.now = 0; b.now < 25*second; b.now += step {
 		if count := b.admits(next()); b.now >= 5*second {
 			admitted += float64(count) / 20
@@ -49,7 +49,7 @@ func (b *bench) rate(next func() []seam.Item) (admitted float64) {
 }
 
 // lucky gives a frame a first ID with a low lot, as a sender could who knew the salt.
-func (b *bench) lucky(salt uint64, items []seam.Item) []seam.Item {
+func (b *bench) lucky(salt uint64, items []deskapi.Item) []deskapi.Item {
 	for draw(salt, &items[0].ID) > 0.05 {
 		items[0] = item(b.random, b.now, items[0].Body)
 	}
@@ -61,17 +61,17 @@ func TestAccountLimit(t *testing.T) {
 	small, large := body(1, 200), body(1, 16*advice.UnitBytes)
 	replayed := newBench(open).frame(500, small)
 	for name, c := range map[string]struct {
-		next        func(*bench) []seam.Item
+		next        func(*bench) []deskapi.Item
 		least, most float64
 	}{
-		"a busy maker":      {func(b *bench) []seam.Item { return b.frame(190, small) }, 19_000, 19_000},
-		"a flood":           {func(b *bench) []seam.Item { return b.frame(500, small) }, 0.95 * AccountLimit, 1.05 * AccountLimit},
-		"large payloads":    {func(b *bench) []seam.Item { return b.frame(50, large) }, 0.9 * AccountLimit / 16, 1.1 * AccountLimit / 16},
-		"a salt that leaks": {func(b *bench) []seam.Item { return b.lucky(0, b.frame(500, small)) }, 0, 1.03 * hardLimit * AccountLimit},
-		"replays":           {func(*bench) []seam.Item { return replayed }, 50_000, 50_000},
+		"a busy maker":      {func(b *bench) []deskapi.Item { return b.frame(190, small) }, 19_000, 19_000},
+		"a flood":           {func(b *bench) []deskapi.Item { return b.frame(500, small) }, 0.95 * AccountLimit, 1.05 * AccountLimit},
+		"large payloads":    {func(b *bench) []deskapi.Item { return b.frame(50, large) }, 0.9 * AccountLimit / 16, 1.1 * AccountLimit / 16},
+		"a salt that leaks": {func(b *bench) []deskapi.Item { return b.lucky(0, b.frame(500, small)) }, 0, 1.03 * hardLimit * AccountLimit},
+		"replays":           {func(*bench) []deskapi.Item { return replayed }, 50_000, 50_000},
 	} {
 		b := newBench(open)
-		if got := b.rate(func() []seam.Item { return c.next(b) }); got < c.least || got > c.most {
+		if got := b.rate(func() []deskapi.Item { return c.next(b) }); got < c.least || got > c.most {
 			t.Errorf("%s got %v a second", name, got)
 		}
 	}
@@ -80,7 +80,7 @@ func TestAccountLimit(t *testing.T) {
 func TestAReservedRateRaisesTheAccountLimit(t *testing.T) {
 	b, tx := newBench(open), body(1, 200)
 	b.config.Reserved = map[protocol.PublicKey]float32{tx.Account(): 31_000}
-	if got := b.rate(func() []seam.Item { return b.frame(300, tx) }); got != 30_000 {
+	if got := b.rate(func() []deskapi.Item { return b.frame(300, tx) }); got != 30_000 {
 		t.Errorf("it got %v of 30,000 a second", got)
 	}
 }
@@ -101,7 +101,7 @@ func TestRepeatsAreNeverChargedHoweverMuchComesBetween(t *testing.T) {
 
 func TestChosenFirstIDsDoNotEscapeShedding(t *testing.T) {
 	b, tx := newBench(Level{Usual: 1, Rest: 0.1, Salt: 77}), body(1, 200)
-	if got := b.rate(func() []seam.Item { return b.lucky(0, b.frame(40, tx)) }); got < 320 || got > 480 {
+	if got := b.rate(func() []deskapi.Item { return b.lucky(0, b.frame(40, tx)) }); got < 320 || got > 480 {
 		t.Errorf("a tenth of 4,000 a second came to %v", got)
 	}
 }
@@ -140,7 +140,7 @@ func TestSheddingKeepsFramesWholeAndOtherCodesAsTheyAre(t *testing.T) {
 }
 
 // crowd returns a million transactions, of which a share is 1,920 makers' and the rest of 2 million others.
-func crowd(makers float64) (items []seam.Item, txs []protocol.Tx) {
+func crowd(makers float64) (items []deskapi.Item, txs []protocol.Tx) {
 	random := rand.New(rand.NewPCG(1, 2))
 	for i := range 1 << 20 {
 		account := 2000 + random.Uint64N(2_000_000)

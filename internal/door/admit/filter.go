@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
@@ -24,7 +24,7 @@ const (
 )
 
 func newFilter(h hasher, marks []uint32) filter {
-	f := make(filter, min(bitsFrom+1+bytesPerMark*len(marks), seam.MaxKnown))
+	f := make(filter, min(bitsFrom+1+bytesPerMark*len(marks), deskapi.MaxKnown))
 	for i, word := range h {
 		binary.LittleEndian.PutUint64(f[8*i:], word)
 	}

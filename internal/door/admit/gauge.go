@@ -12,7 +12,7 @@ const largeSurge = 3
 type sums struct {
 	// offer is estimated from the frames that were checked, and backlogged is its part from sockets that hold more.
 	offer, backlogged offer
-	// read and missed are those of seam.Flow.
+	// read and missed are those of deskapi.Flow.
 	read, missed float64
 	// checked is a weight, and waited the seconds that each part of it spent at its door.
 	checked, waited float64

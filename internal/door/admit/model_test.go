@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 	"tidewater/protocol/advice"
 )
@@ -68,7 +68,7 @@ type operator struct {
 // batch is what all senders sent in one step.
 type batch struct {
 	at      time.Duration
-	items   []seam.Item
+	items   []deskapi.Item
 	ends    []int
 	senders []*sender
 	codes   [5][]protocol.Code
@@ -159,7 +159,7 @@ func body(account uint64, size int) protocol.Tx {
 	return tx
 }
 
-func item(random *rand.Rand, now time.Duration, tx protocol.Tx) (it seam.Item) {
+func item(random *rand.Rand, now time.Duration, tx protocol.Tx) (it deskapi.Item) {
 	binary.BigEndian.PutUint64(it.ID[:], uint64((now+30*time.Second).Milliseconds())<<16)
 	binary.BigEndian.PutUint64(it.ID[24:], random.Uint64())
 	it.Body, it.Ref = tx, protocol.Ref(it.ID)
@@ -240,7 +240,7 @@ func (n *network) judge() {
 		if at := len(n.arriving) - 1 - apart*i; at >= 0 {
 			b := n.arriving[at]
 			b.codes[i] = make([]protocol.Code, len(b.items))
-			o.Count(seam.Flow{Read: uint64(len(b.items))})
+			o.Count(deskapi.Flow{Read: uint64(len(b.items))})
 			o.Judge(n.now, b.items, b.sift(o.Sieve(), b.codes[i]), b.codes[i])
 			for _, code := range b.codes[i] {
 				if code == 0 {
@@ -278,7 +278,7 @@ func (n *network) judge() {
 }
 
 // catches stands for Sift, since the model's IDs are not its bodies'.
-func catches(sieve *seam.Sieve, items []seam.Item) (caught bool, sifted float32) {
+func catches(sieve *deskapi.Sieve, items []deskapi.Item) (caught bool, sifted float32) {
 	if len(items) == 0 {
 		return false, 0
 	}
@@ -291,7 +291,7 @@ func catches(sieve *seam.Sieve, items []seam.Item) (caught bool, sifted float32)
 }
 
 // sift stands for a door, and refuses what a sieve catches.
-func (b *batch) sift(sieve seam.Sieve, codes []protocol.Code) (frames []Frame) {
+func (b *batch) sift(sieve deskapi.Sieve, codes []protocol.Code) (frames []Frame) {
 	start := 0
 	for _, end := range b.ends {
 		f, items := Frame{End: end}, b.items[start:end]

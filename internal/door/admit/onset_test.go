@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
@@ -23,7 +23,7 @@ type slowDoor struct {
 }
 
 type heldFrame struct {
-	items  []seam.Item
+	items  []deskapi.Item
 	at     time.Duration // when it was sent, and then when it was read
 	sifted float32
 }
@@ -71,7 +71,7 @@ func (d *slowDoor) run(length time.Duration, load float64) float64 {
 func (d *slowDoor) read() {
 	f, sieve := d.sockets[0], d.Sieve()
 	d.sockets = d.sockets[1:]
-	d.Count(seam.Flow{Read: frameLength})
+	d.Count(deskapi.Flow{Read: frameLength})
 	if caught, sifted := catches(&sieve, f.items); caught {
 		d.time, d.refused = d.time-refusalCost*frameLength, d.refused+frameLength
 	} else {
@@ -82,7 +82,7 @@ func (d *slowDoor) read() {
 func (d *slowDoor) check() {
 	f, codes := d.hand[0], make([]protocol.Code, frameLength)
 	d.hand, d.time = d.hand[1:], d.time-frameLength/2
-	d.Judge(d.now, f.items, []Frame{{End: frameLength, Age: d.now - f.at, Sifted: f.sifted, Backlogged: d.age(d.sockets) > seam.MaxTrail/2}}, codes)
+	d.Judge(d.now, f.items, []Frame{{End: frameLength, Age: d.now - f.at, Sifted: f.sifted, Backlogged: d.age(d.sockets) > deskapi.MaxTrail/2}}, codes)
 	if codes[0] == 0 {
 		d.time -= frameLength / 2
 		d.listed, d.admitted = append(d.listed, f), d.admitted+frameLength
@@ -121,7 +121,7 @@ func TestASurgeThatHidesInTheSocketsIsMetAtOnce(t *testing.T) {
 			if d.run(550*time.Millisecond, load); d.refused == 0 {
 				t.Error("nothing is refused yet")
 			}
-			if d.run(2*second, load); d.age(d.sockets) > seam.MaxTrail {
+			if d.run(2*second, load); d.age(d.sockets) > deskapi.MaxTrail {
 				t.Errorf("frames still wait %v in the sockets", d.age(d.sockets))
 			}
 			left := (1 - load*refusalCost) / (1 - refusalCost)

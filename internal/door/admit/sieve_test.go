@@ -5,7 +5,7 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
@@ -45,7 +45,7 @@ func TestTheOfferIncludesAllThatDoorsRefuse(t *testing.T) {
 	for _, c := range []struct{ sifted, missed float32 }{{0, 0}, {0.5, 0}, {0, 0.5}, {0.5, 0.5}, {0.5, 0.98}} {
 		b := newBench(open)
 		for ; b.now < 5*second; b.now += Interval {
-			flow := seam.Flow{Read: 400, Missed: uint64(400 * c.missed)}
+			flow := deskapi.Flow{Read: 400, Missed: uint64(400 * c.missed)}
 			items := b.frame(int(float32(flow.Read-flow.Missed)*(1-c.sifted)), body(1, 200))
 			b.Count(flow)
 			b.Judge(b.now, items, []Frame{{End: len(items), Sifted: c.sifted}}, make([]protocol.Code, len(items)))

@@ -5,13 +5,13 @@ import (
 	"net/http"
 	"strconv"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 )
 
 // StateLength lets a caller that speaks HTTP/1.0 tell a long answer from one that was cut short. That version
 // has no chunks, so the length must come first: it is found by a trial run of write, which sends nothing.
 func StateLength(w http.ResponseWriter, r *http.Request, write func(io.Writer) error) error {
-	if !seam.Unchunked(r) {
+	if !deskapi.Unchunked(r) {
 		return nil
 	}
 	trial := counter{pause: r.Context().Err}

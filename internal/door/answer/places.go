@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
@@ -44,7 +44,7 @@ type place struct {
 // Guard gives each call a place, or refuses it.
 func (p *Places) Guard(handler http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		own := &place{ResponseWriter: w, places: p, address: seam.AddressOf(r)}
+		own := &place{ResponseWriter: w, places: p, address: deskapi.AddressOf(r)}
 		own.ctx, own.oust = context.WithCancel(r.Context())
 		defer own.oust()
 		if !p.enter(own) {

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"tidewater/internal/door/admit"
+	"tidewater/internal/door/deskapi"
 	"tidewater/internal/door/inorder"
-	"tidewater/internal/door/seam"
 	"tidewater/protocol"
 )
 
@@ -84,7 +84,7 @@ type Frame struct {
 	// Confirm asks for Client.Confirm once the frame's one transaction is sure to be ordered.
 	// A backend that cannot tell, as a follower cannot, leaves the caller to get its receipt.
 	Confirm bool
-	Items   []seam.Item
+	Items   []deskapi.Item
 	// Refused, unless nil, marks those that are final or expired, or were refused for load
 	// or because the node is behind. The node may hold them a moment, in case a peer lists them.
 	Refused []bool

@@ -1,6 +1,6 @@
 package desk
 
-import "tidewater/internal/door/seam"
+import "tidewater/internal/door/deskapi"
 
 // Confirm tells a caller that its transaction is sure to be ordered: see Frame.Confirm. It may be called as Refuse may.
 func (c *Client) Confirm() {
@@ -10,5 +10,5 @@ func (c *Client) Confirm() {
 }
 
 func (o *outgoing) confirm(c *Client) {
-	o.Sends = append(o.Sends, seam.Send{Stream: c.stream, Frame: seam.NoFrame, Certificate: seam.NoFrame})
+	o.Sends = append(o.Sends, deskapi.Send{Stream: c.stream, Frame: deskapi.NoFrame, Certificate: deskapi.NoFrame})
 }

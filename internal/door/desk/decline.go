@@ -1,8 +1,8 @@
 package desk
 
 import (
+	"tidewater/internal/door/deskapi"
 	"tidewater/internal/door/inorder"
-	"tidewater/internal/door/seam"
 	"tidewater/protocol"
 )
 
@@ -10,15 +10,15 @@ import (
 // decided once, by its first ID. No other ID is looked for anywhere, or put into any table.
 
 // locateDeclined finds the position of the first ID of each Decline event.
-func (j *judge) locateDeclined(batch *seam.Batch) {
+func (j *judge) locateDeclined(batch *deskapi.Batch) {
 	ids := batch.IDs
 	j.ids = j.ids[:0]
 	for i := 0; len(ids) > 0; i++ {
 		switch event := &batch.Events[i]; event.Kind {
-		case seam.Decline:
+		case deskapi.Decline:
 			j.ids = append(j.ids, ids[:min(event.Count, 1)]...)
 			fallthrough
-		case seam.Watch, seam.Release:
+		case deskapi.Watch, deskapi.Release:
 			ids = ids[event.Count:]
 		}
 	}
@@ -27,12 +27,12 @@ func (j *judge) locateDeclined(batch *seam.Batch) {
 }
 
 // decline answers a frame that the door left unchecked. position is that of its first ID.
-func (j *judge) decline(event *seam.Event, ids []protocol.ID, position uint64) {
+func (j *judge) decline(event *deskapi.Event, ids []protocol.ID, position uint64) {
 	c, code := j.line.client(event), protocol.CodeBusy
 	if j.state.Behind != "" {
 		code = protocol.CodeBehind
 	}
-	if event.Flags&seam.Answered != 0 {
+	if event.Flags&deskapi.Answered != 0 {
 		c.mark(ids, inorder.EveryAccount)
 		return
 	}
@@ -42,18 +42,18 @@ func (j *judge) decline(event *seam.Event, ids []protocol.ID, position uint64) {
 	j.refuseAll(ids, code)
 	j.sendRefusals(c)
 	c.mark(ids, inorder.EveryAccount)
-	if event.Flags&seam.Receipts != 0 {
+	if event.Flags&deskapi.Receipts != 0 {
 		j.watchRefused(c, ids, j.stamp(event))
 	}
 }
 
 // answerFinal is for a repeat of a frame that has been ordered. It returns the IDs that are neither final nor expired.
-func (j *judge) answerFinal(c *Client, event *seam.Event, ids []protocol.ID) (rest []protocol.ID) {
+func (j *judge) answerFinal(c *Client, event *deskapi.Event, ids []protocol.ID) (rest []protocol.ID) {
 	stamp, positions := j.stamp(event), make([]uint64, len(ids))
 	j.desk.config.Backend.Positions(ids, positions)
 	for i, id := range ids {
 		if fate := j.fateOf(id, positions[i], stamp); fate == settled || fate == expired {
-			j.turnDown(c, id, positions[i], fate, stamp, event.Flags&seam.Receipts != 0)
+			j.turnDown(c, id, positions[i], fate, stamp, event.Flags&deskapi.Receipts != 0)
 		} else {
 			rest = append(rest, id)
 		}

@@ -4,12 +4,12 @@ import (
 	"net/http"
 
 	"tidewater/internal/door/answer"
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/internal/release"
 	"tidewater/protocol"
 )
 
-// Handler serves the HTTP calls that read. It trusts seam.AddressHeader, so only a door may reach it.
+// Handler serves the HTTP calls that read. It trusts deskapi.AddressHeader, so only a door may reach it.
 func (d *Desk) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /v1/transactions/{id}", answer.Call(d.getTransaction))
@@ -75,7 +75,7 @@ func (d *Desk) getStatus(r *http.Request) (any, error) {
 		Version: protocol.Version, Network: d.config.Genesis.Network(), Epoch: d.config.Genesis.Latest().Epoch,
 		Commit: release.Commit(), Serving: serving, Ready: reason == "", Reason: reason, Clock: state.Clock,
 		Height: head.Height, Size: head.Size, Time: head.Time, First: d.config.Archive.First(),
-		LagMilliseconds: state.Lag.Milliseconds(), Streams: seam.StreamsOf(r),
+		LagMilliseconds: state.Lag.Milliseconds(), Streams: deskapi.StreamsOf(r),
 		AccountAllowance: d.allowance(), AccountAdvice: d.advice(),
 	}
 	if d.config.Status != nil {
@@ -120,7 +120,7 @@ func (d *Desk) findInPath(r *http.Request) (*protocol.Proven, error) {
 		return nil, protocol.Errorf(protocol.CodeMalformed, "%v", err)
 	}
 	before := d.state()
-	permit, err := d.readers.await(r.Context(), seam.AddressOf(r))
+	permit, err := d.readers.await(r.Context(), deskapi.AddressOf(r))
 	if err != nil {
 		return nil, err
 	}
@@ -154,7 +154,7 @@ func (d *Desk) getPosition(r *http.Request) (any, error) {
 		return nil, err
 	}
 	before := d.state()
-	found, err := d.feed(r.Context(), seam.AddressOf(r), pageStart{from: position}, 1)
+	found, err := d.feed(r.Context(), deskapi.AddressOf(r), pageStart{from: position}, 1)
 	if err != nil {
 		return nil, d.readFailure(before, err)
 	}
@@ -183,7 +183,7 @@ func (d *Desk) getFeed(r *http.Request) (any, error) {
 		return nil, protocol.Errorf(protocol.CodeMalformed, "limit must be at least 1")
 	}
 	before := d.state()
-	page, err := d.feed(r.Context(), seam.AddressOf(r), pageStart{from: from}, min(limit, maxFeedLimit))
+	page, err := d.feed(r.Context(), deskapi.AddressOf(r), pageStart{from: from}, min(limit, maxFeedLimit))
 	if err != nil {
 		return nil, d.readFailure(before, err)
 	}

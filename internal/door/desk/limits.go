@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
@@ -13,7 +13,7 @@ import (
 type Limits struct {
 	// FirstWindow and Window are what may wait for the backend: from each door when it
 	// joins, and from all doors together in the end.
-	FirstWindow, Window seam.Credit
+	FirstWindow, Window deskapi.Credit
 	// Watches bounds the receipts awaited by the streams that had them admitted, and
 	// again those awaited in any other way.
 	Watches int
@@ -30,8 +30,8 @@ type Limits struct {
 func limitsFor(memory int64) Limits {
 	bytes := uint64(min(cmp.Or(memory, math.MaxInt64), 4<<30))
 	return Limits{
-		FirstWindow: seam.Credit{Items: 1 << 15, Bytes: 16 << 20},
-		Window:      seam.Credit{Items: bytes >> 14, Bytes: bytes >> 6},
+		FirstWindow: deskapi.Credit{Items: 1 << 15, Bytes: 16 << 20},
+		Window:      deskapi.Credit{Items: bytes >> 14, Bytes: bytes >> 6},
 		Watches:     int(bytes >> 12),
 		MailBytes:   int(bytes >> 5),
 		QueueBytes:  int(bytes >> 5),

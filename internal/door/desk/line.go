@@ -6,13 +6,13 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 )
 
 // Line is the desk's session with one door.
 type Line struct {
 	desk     *Desk
-	door     seam.Door
+	door     deskapi.Door
 	judge    judge      // belongs to Hand
 	http     Source     // of all its HTTP submissions
 	queue    queue      // under the merge's lock
@@ -23,7 +23,7 @@ type Line struct {
 
 	// These are under the desk's lock.
 	closed    bool
-	clients   map[seam.Stream]*Client
+	clients   map[deskapi.Stream]*Client
 	attentive []*Client // all that await something, and some that did
 	queueing  []*Client // all whose queues are not empty, and some that have emptied
 	stirred   []*Client // those whose queues may be able to move
@@ -36,14 +36,14 @@ type Line struct {
 }
 
 // Attach begins a session with a door.
-func (d *Desk) Attach(door seam.Door) *Line {
-	l := &Line{desk: d, door: door, clients: map[seam.Stream]*Client{}}
+func (d *Desk) Attach(door deskapi.Door) *Line {
+	l := &Line{desk: d, door: door, clients: map[deskapi.Stream]*Client{}}
 	l.judge.desk, l.judge.line = d, l
 	credit := d.merge.join(&l.queue, d.config.Now(), door, d.config.Limits)
 	d.mu.Lock()
 	d.lines = append(d.lines, l)
 	d.mu.Unlock()
-	door.Deliver(&seam.Delivery{Credit: credit})
+	door.Deliver(&deskapi.Delivery{Credit: credit})
 	d.announce(false)
 	return l
 }
@@ -68,11 +68,11 @@ func (l *Line) Close() {
 	}
 }
 
-// Hand implements seam.Desk.
-func (l *Line) Hand(batch *seam.Batch) {
+// Hand implements deskapi.Desk.
+func (l *Line) Hand(batch *deskapi.Batch) {
 	d, j := l.desk, &l.judge
 	if now := d.config.Now(); len(batch.Events) == 0 && !l.reviewDue(now) {
-		d.merge.add(&l.queue, l.measure(now, batch), batch, nil, seam.Credit{})
+		d.merge.add(&l.queue, l.measure(now, batch), batch, nil, deskapi.Credit{})
 		return
 	}
 	now, state := paired(d.config.Now, d.state)
@@ -98,17 +98,17 @@ func (l *Line) Hand(batch *seam.Batch) {
 }
 
 // measure takes a batch that came at now, and returns the door's offset.
-func (l *Line) measure(now time.Duration, batch *seam.Batch) time.Duration {
+func (l *Line) measure(now time.Duration, batch *deskapi.Batch) time.Duration {
 	l.offset.observe(batch.Sent, now-batch.Sent, time.Duration(l.delay.Load()))
 	return l.offset.value
 }
 
 // client returns the stream's state, which it makes if need be. It needs the desk's lock.
-func (l *Line) client(event *seam.Event) *Client {
+func (l *Line) client(event *deskapi.Event) *Client {
 	c := l.clients[event.Stream]
 	if c == nil {
 		c = &Client{line: l, stream: event.Stream, address: event.Address, gone: l.closed}
-		if event.Flags&seam.Ordered != 0 {
+		if event.Flags&deskapi.Ordered != 0 {
 			c.keepOrder()
 		}
 		if !l.closed {
@@ -119,12 +119,12 @@ func (l *Line) client(event *seam.Event) *Client {
 }
 
 // waiting lists the streams that await a receipt or follow the feed.
-func (l *Line) waiting() (streams []seam.Stream) {
+func (l *Line) waiting() (streams []deskapi.Stream) {
 	l.desk.mu.Lock()
 	defer l.desk.mu.Unlock()
 	l.attentive = slices.DeleteFunc(l.attentive, func(c *Client) bool {
 		c.attentive = !c.gone && (c.watches > 0 || c.following || c.mailBytes > 0)
-		if c.attentive && len(streams) < seam.MaxWaiting {
+		if c.attentive && len(streams) < deskapi.MaxWaiting {
 			streams = append(streams, c.stream)
 		}
 		return !c.attentive

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
@@ -26,7 +26,7 @@ func paired[T any](stopwatch func() time.Duration, read func() T) (time.Duration
 
 // A gap of stall between two passes is the core's own, since the longest tick has them closer together. Its doors
 // are not to blame, so the lane then passes none for catchUp, in which their links are read.
-const stall, catchUp = seam.MaxHold * 3 / 4, seam.MaxHold / 2
+const stall, catchUp = deskapi.MaxHold * 3 / 4, deskapi.MaxHold / 2
 
 // merge holds the doors' frames until no older one can come. It has a lock of its
 // own, so that the voting goroutine never waits for a batch to be judged.
@@ -45,7 +45,7 @@ type merge struct {
 // queue is one door's part of the merge. Its times are by the door's stopwatch, so one
 // connection's frames keep their order however the estimate of the offset moves. Until the door is heard, they are by the desk's.
 type queue struct {
-	door    seam.Door
+	door    deskapi.Door
 	entries []entry // by the time of reading
 	next    int     // the first that Take has not listed
 	left    bool
@@ -79,11 +79,11 @@ func admittedIn(entries []entry) (count int) {
 }
 
 type grant struct {
-	door   seam.Door
-	credit seam.Credit
+	door   deskapi.Door
+	credit deskapi.Credit
 }
 
-func (m *merge) join(q *queue, now time.Duration, door seam.Door, limits Limits) seam.Credit {
+func (m *merge) join(q *queue, now time.Duration, door deskapi.Door, limits Limits) deskapi.Credit {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	q.door, q.window.size, m.limits, m.queues = door, limits.FirstWindow, limits, append(m.queues, q)
@@ -111,14 +111,14 @@ func (m *merge) lastHorizon() protocol.Stamp {
 
 // add queues the entries of a batch that spent some credit, and renews the door's lease. It returns
 // any new credit, and how many frames came too late for their places.
-func (m *merge) add(q *queue, offset time.Duration, batch *seam.Batch, entries []entry, spent seam.Credit) (seam.Credit, int) {
+func (m *merge) add(q *queue, offset time.Duration, batch *deskapi.Batch, entries []entry, spent deskapi.Credit) (deskapi.Credit, int) {
 	sortEntries(entries)
 	lease, credit, late := m.enqueue(q, offset, batch, entries, spent)
 	q.door.Renew(lease)
 	return credit, late
 }
 
-func (m *merge) enqueue(q *queue, offset time.Duration, batch *seam.Batch, entries []entry, spent seam.Credit) (lease seam.Lease, credit seam.Credit, late int) {
+func (m *merge) enqueue(q *queue, offset time.Duration, batch *deskapi.Batch, entries []entry, spent deskapi.Credit) (lease deskapi.Lease, credit deskapi.Credit, late int) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if q.left {
@@ -132,7 +132,7 @@ func (m *merge) enqueue(q *queue, offset time.Duration, batch *seam.Batch, entri
 	if !q.doubted {
 		q.complete = batch.Sent - batch.Pending
 	}
-	lease = seam.Lease{Heard: max(q.complete, 0), Passed: q.passed}
+	lease = deskapi.Lease{Heard: max(q.complete, 0), Passed: q.passed}
 	if spent.Items == 0 && len(entries) == 0 {
 		return lease, credit, 0
 	}
@@ -165,7 +165,7 @@ func (d *Desk) Take(clock func() protocol.Stamp) protocol.Stamp {
 	m := &d.merge
 	horizon := m.take(now, stamp)
 	for _, g := range m.grants {
-		g.door.Deliver(&seam.Delivery{Credit: g.credit})
+		g.door.Deliver(&deskapi.Delivery{Credit: g.credit})
 	}
 	m.grants = m.grants[:0]
 	return horizon - 1
@@ -197,7 +197,7 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 	m.taken, m.horizon = now, max(floor, clock-protocol.SpanOf(now-until))
 	for _, q := range m.queues {
 		m.room.taken(admittedIn(q.entries[:q.next]))
-		var freed seam.Credit
+		var freed deskapi.Credit
 		for _, e := range q.entries[:q.next] {
 			freed.Items, freed.Bytes = freed.Items+uint64(e.cost.items), freed.Bytes+uint64(e.cost.bytes)
 		}
@@ -218,9 +218,9 @@ func (q *queue) holds(now time.Duration, awake bool) time.Duration {
 	if !awake {
 		return q.complete + q.offset
 	}
-	patience := seam.MaxHold
-	if q.sent+q.offset < now-seam.MaxHold {
-		patience = seam.MaxTrail
+	patience := deskapi.MaxHold
+	if q.sent+q.offset < now-deskapi.MaxHold {
+		patience = deskapi.MaxTrail
 	}
 	return max(q.complete+q.offset, now-patience)
 }

@@ -3,7 +3,7 @@ package desk
 import (
 	"time"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 )
 
 const (
@@ -44,7 +44,7 @@ func (o *offset) observe(sent, lead, delay time.Duration) {
 		o.doubt += (sent - o.since) / drift
 	}
 	if !o.trusted || whole && (o.delay <= o.doubt || o.value < o.lead-2*o.delay-linkWait) {
-		o.value, o.doubt = o.lead-min(o.delay, seam.MaxTrail/2), o.delay
+		o.value, o.doubt = o.lead-min(o.delay, deskapi.MaxTrail/2), o.delay
 	}
 	if whole {
 		o.since, o.lead, o.delay, o.trusted = sent, lead, delay, true

@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/door/deskapi"
 	"tidewater/internal/door/inorder"
-	"tidewater/internal/door/seam"
 	"tidewater/protocol"
 )
 
@@ -115,7 +115,7 @@ func (j *judge) holdsBack(id protocol.ID, fate fate, forward bool) bool {
 }
 
 // keepTurn marks what is refused of a frame, and changes the fate of the rest if that may not be listed yet.
-func (j *judge) keepTurn(frame *Frame, items []seam.Item, fates []fate) {
+func (j *judge) keepTurn(frame *Frame, items []deskapi.Item, fates []fate) {
 	c, q := frame.Client, frame.Client.ordered
 	var admitted inorder.Accounts
 	var refused, second bool // second means that something admitted follows a refusal
@@ -157,7 +157,7 @@ func (j *judge) keepTurn(frame *Frame, items []seam.Item, fates []fate) {
 	}
 }
 
-func (j *judge) markRefused(frame *Frame, items []seam.Item, fates []fate) {
+func (j *judge) markRefused(frame *Frame, items []deskapi.Item, fates []fate) {
 	var accounts inorder.Accounts
 	j.part = j.part[:0]
 	for i := range items {
@@ -185,7 +185,7 @@ func (j *judge) wait(frame *Frame, resent *protocol.ID, w inorder.Waiter[*Frame]
 }
 
 // firstMarked returns the first of a frame's IDs for which a mark stands, or nil. Only a frame that is sent again has one.
-func (q *ordered) firstMarked(items []seam.Item) *protocol.ID {
+func (q *ordered) firstMarked(items []deskapi.Item) *protocol.ID {
 	for i := 0; i < len(items) && q.Len() > 0; i++ {
 		if q.Awaits(items[i].ID) {
 			return &items[i].ID
@@ -219,8 +219,8 @@ func replace(fates []fate, old, next fate) {
 }
 
 // copyFrame returns what submit would pass on. Of the batch's memory it keeps only the bodies that are admitted.
-func copyFrame(frame Frame, items []seam.Item, fates []fate) *Frame {
-	frame.Recalled, frame.Items, frame.Refused = new(atomic.Bool), make([]seam.Item, 0, len(items)), make([]bool, 0, len(items))
+func copyFrame(frame Frame, items []deskapi.Item, fates []fate) *Frame {
+	frame.Recalled, frame.Items, frame.Refused = new(atomic.Bool), make([]deskapi.Item, 0, len(items)), make([]bool, 0, len(items))
 	for i, item := range items {
 		if fates[i] == tooFar {
 			continue

@@ -3,15 +3,15 @@ package desk
 import (
 	"slices"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/internal/store/archive"
 	"tidewater/protocol"
 )
 
-// outgoing gathers a delivery for one door. Its owners flush it well within the seam's limits.
+// outgoing gathers a delivery for one door. Its owners flush it well within deskapi's limits.
 type outgoing struct {
 	line *Line
-	seam.Delivery
+	deskapi.Delivery
 	bytes int
 
 	certificate *protocol.Certificate // the last among the frames
@@ -21,8 +21,8 @@ type outgoing struct {
 }
 
 // add sends a frame, which rests on certificate unless that is nil.
-func (o *outgoing) add(c *Client, frame []byte, certificate *protocol.Certificate) *seam.Send {
-	send := seam.Send{Stream: c.stream, Certificate: seam.NoFrame}
+func (o *outgoing) add(c *Client, frame []byte, certificate *protocol.Certificate) *deskapi.Send {
+	send := deskapi.Send{Stream: c.stream, Certificate: deskapi.NoFrame}
 	if certificate != nil {
 		if o.certificate == nil || o.certificate.Commit != certificate.Commit {
 			o.certificate, o.certified = certificate, o.hold(certificate.AppendFrame(nil))
@@ -72,5 +72,5 @@ func (o *outgoing) flush() {
 	if len(o.Sends) > 0 || o.Credit.Items > 0 {
 		o.line.door.Deliver(&o.Delivery)
 	}
-	o.Delivery, o.bytes, o.certificate = seam.Delivery{Frames: empty(o.Frames), Sends: o.Sends[:0]}, 0, nil
+	o.Delivery, o.bytes, o.certificate = deskapi.Delivery{Frames: empty(o.Frames), Sends: o.Sends[:0]}, 0, nil
 }

@@ -12,7 +12,7 @@ import (
 
 	"tidewater/internal/door/admit"
 	"tidewater/internal/door/answer"
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 )
 
 func TestAddressesTakeTurnsHoweverManyCallersEachHas(t *testing.T) {
@@ -95,7 +95,7 @@ func TestSlowReadersCannotBlockAnExport(t *testing.T) {
 		}))
 		served := func(address int, quick bool) bool {
 			w, r := &reader{httptest.NewRecorder(), quick, time.NewTimer(time.Hour)}, httptest.NewRequestWithContext(t.Context(), http.MethodGet, "/", nil)
-			r.Header.Set(seam.AddressHeader, strconv.Itoa(address))
+			r.Header.Set(deskapi.AddressHeader, strconv.Itoa(address))
 			exports.ServeHTTP(w, r)
 			return w.Code == http.StatusOK && w.Body.Len() == 3
 		}

@@ -11,7 +11,7 @@ import (
 	"sync"
 
 	"tidewater/internal/door/answer"
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
@@ -44,7 +44,7 @@ func (d *Dialer) Calls() *Calls {
 			r.Out.URL.Scheme, r.Out.URL.Host = "http", "core"
 			// The desk needs no other header, and a client could have had these dropped by naming them in Connection.
 			r.Out.Header = http.Header{}
-			for _, name := range []string{seam.AddressHeader, seam.StreamsHeader, seam.UnchunkedHeader} {
+			for _, name := range []string{deskapi.AddressHeader, deskapi.StreamsHeader, deskapi.UnchunkedHeader} {
 				r.Out.Header[name] = r.In.Header[name]
 			}
 		},

@@ -17,7 +17,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/internal/net/handover"
 	"tidewater/internal/net/mutual"
 	"tidewater/internal/tune"
@@ -27,7 +27,7 @@ import (
 
 // Line is one door's session at a desk.
 type Line interface {
-	seam.Desk
+	deskapi.Desk
 	// SetDelay gives half of each round trip, before the batches that came with it.
 	SetDelay(time.Duration)
 	// Doubt says, likewise, whether the door's stopwatch may have stood still.
@@ -43,7 +43,7 @@ type CoreConfig struct {
 	// go. A list that comes with an error takes effect too, unless it is nil.
 	Keys func() ([]protocol.PublicKey, error)
 	// Attach begins a session.
-	Attach func(seam.Door) Line
+	Attach func(deskapi.Door) Line
 	// Offer is told the URL of each door that is live and open to all, when they change.
 	Offer func(urls []string)
 	// Calls answers the HTTP calls that doors pass on.

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 )
 
 // A round trip is remembered for one to two delayWindows, so that a longer route is noticed.
@@ -37,13 +37,13 @@ var errFrozen = errors.New("its stopwatch has stood still, as in a suspended mac
 type leastLead struct{ lead, at time.Duration }
 
 // frozen takes the lead of a door's times that came at now, and their round trip. It reports whether the door's
-// stopwatch has lost more than seam.MaxTrail. Its frames would then seem old, and pass those that the lane holds back.
+// stopwatch has lost more than deskapi.MaxTrail. Its frames would then seem old, and pass those that the lane holds back.
 func (l *leastLead) frozen(now, lead, trip time.Duration) bool {
 	if l.lead += (now - l.at) / maxDrift; l.at == 0 || lead < l.lead {
 		l.lead = lead
 	}
 	l.at = now
-	return lead-trip > l.lead+seam.MaxTrail
+	return lead-trip > l.lead+deskapi.MaxTrail
 }
 
 // soundings is how many round trips in a row show that a door's stopwatch ran. The first may have queued behind what
@@ -75,7 +75,7 @@ func (k *timekeeper) take(now, trip time.Duration, t times) error {
 			k.slow = k.claimed
 		}
 	}
-	if late := now - t.now - k.least.lead; late <= k.slow+seam.MaxTrail {
+	if late := now - t.now - k.least.lead; late <= k.slow+deskapi.MaxTrail {
 		k.slow, k.owed = min(k.slow, late), 0
 	} else if k.owed == 0 {
 		k.claimed, k.owed, k.asked = late, soundings, now

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"tidewater/internal/door/desk"
+	"tidewater/internal/door/deskapi"
 	"tidewater/internal/door/doortest"
-	"tidewater/internal/door/seam"
 	"tidewater/protocol"
 )
 
@@ -28,7 +28,7 @@ type trouble struct {
 type write struct {
 	times
 	due   time.Duration
-	batch *seam.Batch
+	batch *deskapi.Batch
 }
 
 // scene is a desk on simulated time, with a door beside it and a troubled one at the end of a link. It is the desk's backend.
@@ -40,11 +40,11 @@ type scene struct {
 	ended   bool
 }
 
-func (s *scene) clock() protocol.Stamp { return protocol.SpanOf(time.Hour + s.now) }
-func (s *scene) State() desk.State     { return desk.State{Clock: s.clock()} }
-func (*scene) Deliver(*seam.Delivery)  {}
-func (*scene) Renew(seam.Lease)        {}
-func (*scene) Backlog() int            { return 0 }
+func (s *scene) clock() protocol.Stamp   { return protocol.SpanOf(time.Hour + s.now) }
+func (s *scene) State() desk.State       { return desk.State{Clock: s.clock()} }
+func (*scene) Deliver(*deskapi.Delivery) {}
+func (*scene) Renew(deskapi.Lease)       {}
+func (*scene) Backlog() int              { return 0 }
 
 func (s *scene) Draft(frames []desk.Frame) desk.Draft {
 	return sceneDraft{s, time.Duration(frames[0].Items[0].Body.Nonce())}
@@ -59,12 +59,12 @@ func (d sceneDraft) List(int, protocol.Stamp)     { d.listed = append(d.listed, 
 func (d sceneDraft) TurnAway(int, protocol.Stamp) { d.refused++ }
 
 // batch returns what a door whose stopwatch shows sent hands over now. A frame's nonce is the true time of its reading.
-func (s *scene) batch(sent time.Duration) *seam.Batch {
-	b := &seam.Batch{Sent: sent}
+func (s *scene) batch(sent time.Duration) *deskapi.Batch {
+	b := &deskapi.Batch{Sent: sent}
 	if s.now > onset && s.now <= quietFrom && s.now%readEvery == 0 {
 		tx := s.SignUntil(uint64(s.now), 8, s.clock()+10*protocol.Second)
 		id, ref := tx.Names(s.Genesis.Network())
-		b.Events, b.Items = []seam.Event{{Stream: 1, Kind: seam.Submit, Count: 1}}, []seam.Item{{Body: tx, ID: id, Ref: ref}}
+		b.Events, b.Items = []deskapi.Event{{Stream: 1, Kind: deskapi.Submit, Count: 1}}, []deskapi.Item{{Body: tx, ID: id, Ref: ref}}
 	}
 	return b
 }

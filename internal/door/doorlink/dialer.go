@@ -14,7 +14,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/internal/net/mutual"
 	"tidewater/internal/wait"
 	"tidewater/protocol"
@@ -24,7 +24,7 @@ import (
 // Door is a door as its link sees it.
 type Door interface {
 	// Join begins a session, and Leave ends it.
-	Join(seam.Desk) seam.Door
+	Join(deskapi.Desk) deskapi.Door
 	Leave()
 	// Pulse asks for a batch, even an empty one, and does not wait for it.
 	Pulse()
@@ -163,7 +163,7 @@ func (d *Dialer) session(ctx context.Context, door Door) (joined bool, _ error) 
 	})
 	l.read(kindDelivery, func(t times) {
 		l.pace.Store(int64(min(t.pace, pace(MaxDoors))))
-		if t.lease != (seam.Lease{}) {
+		if t.lease != (deskapi.Lease{}) {
 			side.Renew(t.lease)
 		}
 	}, func() error {

@@ -2,7 +2,7 @@
 //
 // A door makes two connections, both with mutual TLS 1.3: the core proves that it
 // holds the operator's key, and the door that it holds one of the core's door keys.
-// The link carries the values of package seam, and is one session of it. The other
+// The link carries the values of package deskapi, and is one session of it. The other
 // connection carries clients' HTTP calls, so that those never stand in line before a
 // batch or a receipt.
 //
@@ -14,7 +14,7 @@ import (
 	"fmt"
 	"time"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
@@ -61,7 +61,7 @@ func pace(doors int) time.Duration {
 // pulse is how long a door may say nothing. The core's lane waits for the slowest
 // door, so this adds to every wait, and is kept small beside the tick.
 func pulse(genesis *protocol.Genesis, pace time.Duration) time.Duration {
-	return max(pace, min(genesis.Latest().Params.Tick.Duration()/5, seam.MaxTrail))
+	return max(pace, min(genesis.Latest().Params.Tick.Duration()/5, deskapi.MaxTrail))
 }
 
 // The purposes of a connection.

@@ -19,7 +19,7 @@ import (
 
 	"go.uber.org/goleak"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
@@ -62,13 +62,13 @@ type testCore struct {
 }
 
 type testLine struct {
-	door         seam.Door
+	door         deskapi.Door
 	items, delay atomic.Int64
-	streams      []seam.Stream // of all events; valid once closed
+	streams      []deskapi.Stream // of all events; valid once closed
 	closed       atomic.Bool
 }
 
-func (l *testLine) Hand(b *seam.Batch) {
+func (l *testLine) Hand(b *deskapi.Batch) {
 	if len(b.Events) == 1 {
 		l.streams = append(l.streams, b.Events[0].Stream)
 	}
@@ -95,7 +95,7 @@ func startCore(t testing.TB, calls http.HandlerFunc) *testCore {
 			return nil, errors.New("unreadable")
 		},
 		Offer: func(urls []string) { c.offered.Store(&urls) },
-		Attach: func(door seam.Door) Line {
+		Attach: func(door deskapi.Door) Line {
 			line := &testLine{door: door}
 			c.lines <- line
 			return line
@@ -116,7 +116,7 @@ type testDoor struct {
 	stop func()
 
 	mutex    sync.Mutex
-	desk     seam.Desk
+	desk     deskapi.Desk
 	sessions int
 	frames   [][]byte
 	unheard  atomic.Int64 // by the last State
@@ -125,7 +125,7 @@ type testDoor struct {
 	frozen sync.RWMutex
 }
 
-func (d *testDoor) Join(desk seam.Desk) seam.Door {
+func (d *testDoor) Join(desk deskapi.Desk) deskapi.Door {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.desk = desk
@@ -139,7 +139,7 @@ func (d *testDoor) Leave() {
 	d.desk = nil
 }
 
-func (d *testDoor) Pulse() { d.hand(&seam.Batch{Sent: time.Hour}) }
+func (d *testDoor) Pulse() { d.hand(&deskapi.Batch{Sent: time.Hour}) }
 
 // Spent is false since it keeps every frame.
 func (*testDoor) Spent() bool { return false }
@@ -149,7 +149,7 @@ func (d *testDoor) thaw() {
 	defer d.frozen.RUnlock()
 }
 
-func (d *testDoor) hand(b *seam.Batch) {
+func (d *testDoor) hand(b *deskapi.Batch) {
 	d.thaw()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -158,7 +158,7 @@ func (d *testDoor) hand(b *seam.Batch) {
 	}
 }
 
-func (d *testDoor) Deliver(delivery *seam.Delivery) {
+func (d *testDoor) Deliver(delivery *deskapi.Delivery) {
 	d.thaw()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -168,7 +168,7 @@ func (d *testDoor) Deliver(delivery *seam.Delivery) {
 	}
 }
 
-func (d *testDoor) Renew(lease seam.Lease) { d.lease.Store(lease) }
+func (d *testDoor) Renew(lease deskapi.Lease) { d.lease.Store(lease) }
 
 func (d *testDoor) Backlog() int { return 0 }
 
@@ -204,11 +204,11 @@ func TestASessionKeepsItsOrderInFewWrites(t *testing.T) {
 	began := time.Now()
 	door, line := startDoor(t, core), <-core.lines
 	eventually(t, "the door is linked", door.linked)
-	var streams []seam.Stream
+	var streams []deskapi.Stream
 	var frames [][]byte
 	for i := range 2000 {
-		streams = append(streams, seam.Stream(i))
-		door.hand(&seam.Batch{Sent: time.Hour, Events: []seam.Event{{Stream: seam.Stream(i), Kind: seam.Closed}}})
+		streams = append(streams, deskapi.Stream(i))
+		door.hand(&deskapi.Batch{Sent: time.Hour, Events: []deskapi.Event{{Stream: deskapi.Stream(i), Kind: deskapi.Closed}}})
 		delivery := deliveryOf(i, keptFrom+i, keptFrom, 1)
 		frames = append(frames, delivery.Frames...)
 		line.door.Deliver(delivery)
@@ -228,10 +228,10 @@ func TestASessionKeepsItsOrderInFewWrites(t *testing.T) {
 func TestTheLastLeaseGoesWithTheNextWrite(t *testing.T) {
 	core := startCore(t, nil)
 	door, line := startDoor(t, core), <-core.lines
-	last := seam.Lease{Heard: time.Hour, Passed: time.Minute}
-	line.door.Renew(seam.Lease{Heard: time.Second})
+	last := deskapi.Lease{Heard: time.Hour, Passed: time.Minute}
+	line.door.Renew(deskapi.Lease{Heard: time.Second})
 	line.door.Renew(last)
-	line.door.Deliver(&seam.Delivery{})
+	line.door.Deliver(&deskapi.Delivery{})
 	eventually(t, "the door has the lease", func() bool { return door.lease.Load() == last })
 }
 
@@ -244,10 +244,10 @@ func TestAPageCrossesOnceForAllItsReaders(t *testing.T) {
 		page := deliveryOf(leastPage + i)
 		for range 50 {
 			frames = append(frames, page.Frames...)
-			line.door.Deliver(&seam.Delivery{Frames: page.Frames})
+			line.door.Deliver(&deskapi.Delivery{Frames: page.Frames})
 		}
 	}
-	line.door.Deliver(&seam.Delivery{Frames: frames[:1]}) // long forgotten
+	line.door.Deliver(&deskapi.Delivery{Frames: frames[:1]}) // long forgotten
 	frames = append(frames, frames[0])
 	eventually(t, "all frames have come", func() bool { return len(door.received()) == len(frames) })
 	if !slices.EqualFunc(door.received(), frames, slices.Equal) || door.Received.Load() > 2*count*leastPage {
@@ -342,7 +342,7 @@ func TestADoorIsToldHowLongItsCoreHasNotHeardIt(t *testing.T) {
 	eventually(t, "it is offered", core.offers("http://a"))
 	door.frozen.Lock()
 	eventually(t, "it is withdrawn", core.offers())
-	line.door.Deliver(&seam.Delivery{State: new(seam.State)})
+	line.door.Deliver(&deskapi.Delivery{State: new(deskapi.State)})
 	door.frozen.Unlock()
 	eventually(t, "it is told", func() bool { return time.Duration(door.unheard.Load()) >= quietAfter })
 }
@@ -381,7 +381,7 @@ func TestTheDeskIsToldHalfOfTheRoundTrip(t *testing.T) {
 	})
 	line := <-core.lines
 	eventually(t, "the delay is about 10 ms", func() bool {
-		line.door.Deliver(new(seam.Delivery))
+		line.door.Deliver(new(deskapi.Delivery))
 		delay := time.Duration(line.delay.Load())
 		if delay > 0 && delay < 10*time.Millisecond {
 			t.Fatalf("the delay is put at %v", delay)
@@ -394,7 +394,7 @@ func TestCallsPassAndStuckOnesHoldUpNothing(t *testing.T) {
 	var stuck atomic.Int64
 	core := startCore(t, func(w http.ResponseWriter, r *http.Request) {
 		if r.URL.Path != "/endless" {
-			fmt.Fprint(w, r.URL, r.Header.Get(seam.AddressHeader))
+			fmt.Fprint(w, r.URL, r.Header.Get(deskapi.AddressHeader))
 			return
 		}
 		stuck.Add(1)
@@ -408,8 +408,8 @@ func TestCallsPassAndStuckOnesHoldUpNothing(t *testing.T) {
 	defer calls.Close()
 	ask := func() string {
 		answer, request := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/v1/feed?from=3", nil)
-		request.Header.Set(seam.AddressHeader, "7")
-		request.Header.Set("Connection", seam.AddressHeader)
+		request.Header.Set(deskapi.AddressHeader, "7")
+		request.Header.Set("Connection", deskapi.AddressHeader)
 		calls.ServeHTTP(answer, request)
 		return answer.Body.String()
 	}

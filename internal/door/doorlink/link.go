@@ -12,7 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/internal/wait"
 	"tidewater/protocol"
 	"tidewater/protocol/tcp"
@@ -46,7 +46,7 @@ type link struct {
 	mutex   sync.Mutex
 	queued  queue
 	sent    pages
-	lease   seam.Lease
+	lease   deskapi.Lease
 	follow  [][]byte // scratch
 }
 
@@ -229,13 +229,13 @@ func (q *queue) emptied() queue {
 	return queue{bytes: q.bytes[:0], kept: q.kept[:0]}
 }
 
-// Hand makes a link a seam.Desk.
-func (l *link) Hand(batch *seam.Batch) {
+// Hand makes a link a deskapi.Desk.
+func (l *link) Hand(batch *deskapi.Batch) {
 	l.put(func(b []byte) ([]byte, [][]byte) { return appendBatch(b, batch), nil })
 }
 
-// Deliver makes a link a seam.Door.
-func (l *link) Deliver(delivery *seam.Delivery) {
+// Deliver makes a link a deskapi.Door.
+func (l *link) Deliver(delivery *deskapi.Delivery) {
 	if delivery.State != nil {
 		delivery.State.Unheard = l.silence()
 	}
@@ -243,7 +243,7 @@ func (l *link) Deliver(delivery *seam.Delivery) {
 }
 
 // Renew leaves the lease for the next write, which is at the latest that of the desk's next State.
-func (l *link) Renew(lease seam.Lease) {
+func (l *link) Renew(lease deskapi.Lease) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.lease = lease

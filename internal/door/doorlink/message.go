@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
@@ -30,7 +30,7 @@ const (
 	namesSize  = len(protocol.ID{}) + len(protocol.Ref{})
 	sendSize   = 8 + 4 + 4 + 4 + 1 + 1
 	// Each send names a frame and a certificate at most.
-	maxFrames = 2 * seam.MaxSends
+	maxFrames = 2 * deskapi.MaxSends
 	// maxTime keeps sums of times far from overflowing.
 	maxTime = 50 * 365 * 24 * time.Hour
 )
@@ -39,8 +39,8 @@ const (
 var maxFields = [...]int{
 	kindHello:    1 + 4 + MaxURL,
 	kindTimes:    6 * 8,
-	kindBatch:    64 + seam.MaxEvents*eventSize + seam.MaxItems*namesSize + seam.MaxIDs*len(protocol.ID{}),
-	kindDelivery: 170 + seam.MaxKnown + seam.MaxSpared*4 + maxFrames*4 + seam.MaxSends*sendSize + seam.MaxWaiting*8 + protocol.MaxDoors*(4+MaxURL),
+	kindBatch:    64 + deskapi.MaxEvents*eventSize + deskapi.MaxItems*namesSize + deskapi.MaxIDs*len(protocol.ID{}),
+	kindDelivery: 170 + deskapi.MaxKnown + deskapi.MaxSpared*4 + maxFrames*4 + deskapi.MaxSends*sendSize + deskapi.MaxWaiting*8 + protocol.MaxDoors*(4+MaxURL),
 }
 
 var wire = binary.BigEndian
@@ -59,7 +59,7 @@ type times struct {
 	// pace is the writer's own, which a door takes from its core.
 	pace time.Duration
 	// lease is the last that the desk gave. A door writes zero.
-	lease seam.Lease
+	lease deskapi.Lease
 }
 
 // begin starts a message, and end fills in its length.
@@ -91,7 +91,7 @@ func (t times) append(b []byte) []byte {
 	return end(appendNumbers(b, t.now, t.last, t.echo, t.pace, t.lease.Heard, t.lease.Passed), start)
 }
 
-func appendBatch(b []byte, batch *seam.Batch) []byte {
+func appendBatch(b []byte, batch *deskapi.Batch) []byte {
 	b, start := begin(b, kindBatch)
 	b = appendNumbers(b, batch.Flow.Read, batch.Flow.Missed)
 	b = appendCount(appendNumbers(b, batch.Sent, batch.Pending), len(batch.Events))
@@ -120,7 +120,7 @@ func appendBatch(b []byte, batch *seam.Batch) []byte {
 }
 
 // appendDelivery appends all of the message but the frames that must follow it, which it appends to follow.
-func appendDelivery(b []byte, follow [][]byte, d *seam.Delivery, sent *pages) ([]byte, [][]byte) {
+func appendDelivery(b []byte, follow [][]byte, d *deskapi.Delivery, sent *pages) ([]byte, [][]byte) {
 	b, start := begin(b, kindDelivery)
 	b = appendCount(appendNumbers(b, d.Credit.Items, d.Credit.Bytes), len(d.Frames))
 	for _, frame := range d.Frames {
@@ -166,9 +166,9 @@ type decoder struct {
 	sizes    []int
 	pages    pages
 	buffers  buffers
-	batch    seam.Batch
-	delivery seam.Delivery
-	state    seam.State
+	batch    deskapi.Batch
+	delivery deskapi.Delivery
+	state    deskapi.State
 }
 
 // next reads the fields of a message of one of the kinds allowed.
@@ -216,41 +216,41 @@ func (d *decoder) readHello() (hello, error) {
 
 func (d *decoder) readTimes() (times, error) {
 	r := protocol.NewReader(d.fields)
-	t := times{now: readTime(r), last: readTime(r), echo: readTime(r), pace: readTime(r), lease: seam.Lease{Heard: readTime(r), Passed: readTime(r)}}
+	t := times{now: readTime(r), last: readTime(r), echo: readTime(r), pace: readTime(r), lease: deskapi.Lease{Heard: readTime(r), Passed: readTime(r)}}
 	return t, r.Finish()
 }
 
-func (d *decoder) readBatch() (*seam.Batch, error) {
+func (d *decoder) readBatch() (*deskapi.Batch, error) {
 	r, b := protocol.NewReader(d.fields), &d.batch
 	before := b.Sent
-	b.Flow = seam.Flow{Read: r.Uint64(), Missed: r.Uint64()}
+	b.Flow = deskapi.Flow{Read: r.Uint64(), Missed: r.Uint64()}
 	if b.Sent, b.Pending = readTime(r), readTime(r); b.Sent < before {
 		r.Fail(errors.New("the door's stopwatch ran backwards"))
 	}
-	b.Events = resize(b.Events, r.Count(eventSize, seam.MaxEvents))
-	var taken [seam.Closed + 1]uint64
+	b.Events = resize(b.Events, r.Count(eventSize, deskapi.MaxEvents))
+	var taken [deskapi.Closed + 1]uint64
 	for i := range b.Events {
-		e := seam.Event{Stream: seam.Stream(r.Uint64()), Age: readTime(r), From: r.Uint64(), Count: r.Uint32(), Address: r.Uint32(),
-			Sifted: readFloat(r, 1-seam.LeastMesh), Kind: seam.Kind(r.Uint8()), Flags: seam.Flags(r.Uint8())}
-		if e.Kind < seam.Submit || e.Kind > seam.Closed {
+		e := deskapi.Event{Stream: deskapi.Stream(r.Uint64()), Age: readTime(r), From: r.Uint64(), Count: r.Uint32(), Address: r.Uint32(),
+			Sifted: readFloat(r, 1-deskapi.LeastMesh), Kind: deskapi.Kind(r.Uint8()), Flags: deskapi.Flags(r.Uint8())}
+		if e.Kind < deskapi.Submit || e.Kind > deskapi.Closed {
 			r.Fail(fmt.Errorf("no event has kind %d", e.Kind))
 			break
 		}
 		b.Events[i] = e
 		taken[e.Kind] += uint64(e.Count)
 	}
-	b.IDs = resize(b.IDs, r.Count(len(protocol.ID{}), seam.MaxIDs))
+	b.IDs = resize(b.IDs, r.Count(len(protocol.ID{}), deskapi.MaxIDs))
 	for i := range b.IDs {
 		b.IDs[i] = protocol.ID(r.Hash())
 	}
 	clear(b.Items) // so that no old body is kept alive
-	b.Items = resize(b.Items, r.Count(namesSize, seam.MaxItems))
+	b.Items = resize(b.Items, r.Count(namesSize, deskapi.MaxItems))
 	for i := range b.Items {
 		names := r.Bytes(namesSize)
 		b.Items[i].ID, b.Items[i].Ref = protocol.ID(names), protocol.Ref(names[len(protocol.ID{}):])
 	}
-	size := r.Count(0, seam.MaxBodyBytes)
-	if taken[seam.Submit] != uint64(len(b.Items)) || taken[seam.Watch]+taken[seam.Decline]+taken[seam.Release] != uint64(len(b.IDs)) {
+	size := r.Count(0, deskapi.MaxBodyBytes)
+	if taken[deskapi.Submit] != uint64(len(b.Items)) || taken[deskapi.Watch]+taken[deskapi.Decline]+taken[deskapi.Release] != uint64(len(b.IDs)) {
 		r.Fail(errors.New("a batch's events do not add up to its lists"))
 	}
 	if err := r.Finish(); err != nil {
@@ -259,7 +259,7 @@ func (d *decoder) readBatch() (*seam.Batch, error) {
 	return b, d.readBodies(b.Items, size)
 }
 
-func (d *decoder) readBodies(items []seam.Item, size int) (err error) {
+func (d *decoder) readBodies(items []deskapi.Item, size int) (err error) {
 	bodies := make([]byte, size)
 	if _, err := io.ReadFull(d.input, bodies); err != nil {
 		return err
@@ -278,11 +278,11 @@ func (d *decoder) readBodies(items []seam.Item, size int) (err error) {
 	return nil
 }
 
-func (d *decoder) readDelivery() (*seam.Delivery, error) {
+func (d *decoder) readDelivery() (*deskapi.Delivery, error) {
 	r, v := protocol.NewReader(d.fields), &d.delivery
-	v.Credit = seam.Credit{Items: r.Uint64(), Bytes: r.Uint64()}
+	v.Credit = deskapi.Credit{Items: r.Uint64(), Bytes: r.Uint64()}
 	d.sizes = resize(d.sizes, r.Count(4, maxFrames))
-	room := seam.MaxFrameBytes
+	room := deskapi.MaxFrameBytes
 	for i := range d.sizes {
 		if d.sizes[i] = r.Count(0, firstSlot+pageSlots-1); d.sizes[i] < firstSlot {
 			room -= r.Fit(uint64(d.sizes[i]), 0, room)
@@ -290,14 +290,14 @@ func (d *decoder) readDelivery() (*seam.Delivery, error) {
 	}
 	index := func() int32 {
 		i := int32(r.Uint32())
-		if i < seam.NoFrame || int(i) >= len(d.sizes) {
+		if i < deskapi.NoFrame || int(i) >= len(d.sizes) {
 			r.Fail(errors.New("a send names no frame of its delivery"))
 		}
 		return i
 	}
-	v.Sends = resize(v.Sends, r.Count(sendSize, seam.MaxSends))
+	v.Sends = resize(v.Sends, r.Count(sendSize, deskapi.MaxSends))
 	for i := range v.Sends {
-		v.Sends[i] = seam.Send{Stream: seam.Stream(r.Uint64()), Frame: index(), Certificate: index(), Wasted: r.Uint32(), Mark: r.Flag(), Close: r.Flag()}
+		v.Sends[i] = deskapi.Send{Stream: deskapi.Stream(r.Uint64()), Frame: index(), Certificate: index(), Wasted: r.Uint32(), Mark: r.Flag(), Close: r.Flag()}
 	}
 	if v.State = nil; r.Flag() {
 		v.State = d.readState(r)
@@ -331,23 +331,23 @@ func (d *decoder) readFrame(size int) ([]byte, error) {
 	return frame, err
 }
 
-func (d *decoder) readState(r *protocol.Reader) *seam.State {
+func (d *decoder) readState(r *protocol.Reader) *deskapi.State {
 	s := &d.state
 	s.Unheard, s.Moved = readTime(r), r.Uint64()
 	s.Head = protocol.Head{Height: r.Uint64(), Size: r.Uint64(), Time: protocol.Stamp(r.Uint64()), Clock: protocol.Stamp(r.Uint64()),
 		Ready: r.Flag(), Slow: r.Flag()}
-	s.Beat, s.Sieve = r.Flag(), seam.Sieve{Usual: readFloat(r, 1), Rest: readFloat(r, 1), Salt: r.Uint64()}
-	s.Sieve.Known = append(s.Sieve.Known, r.Bytes(r.Count(1, seam.MaxKnown))...)
-	for range r.Count(4, seam.MaxSpared) {
+	s.Beat, s.Sieve = r.Flag(), deskapi.Sieve{Usual: readFloat(r, 1), Rest: readFloat(r, 1), Salt: r.Uint64()}
+	s.Sieve.Known = append(s.Sieve.Known, r.Bytes(r.Count(1, deskapi.MaxKnown))...)
+	for range r.Count(4, deskapi.MaxSpared) {
 		s.Sieve.Spared = append(s.Sieve.Spared, r.Uint32())
 	}
 	s.Advice, s.Doors = math.Float32frombits(r.Uint32()), nil
 	for range r.Count(4, protocol.MaxDoors) {
 		s.Doors = append(s.Doors, readURL(r))
 	}
-	s.Waiting = resize(s.Waiting, r.Count(8, seam.MaxWaiting))
+	s.Waiting = resize(s.Waiting, r.Count(8, deskapi.MaxWaiting))
 	for i := range s.Waiting {
-		s.Waiting[i] = seam.Stream(r.Uint64())
+		s.Waiting[i] = deskapi.Stream(r.Uint64())
 	}
 	return s
 }

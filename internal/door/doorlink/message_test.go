@@ -10,7 +10,7 @@ import (
 	"testing"
 	"time"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
@@ -32,14 +32,14 @@ func genesisOf(t testing.TB, name string) *protocol.Genesis {
 }
 
 // batchOf has one event of each kind, and then frames of three transactions of the usual size.
-func batchOf(t testing.TB, genesis *protocol.Genesis, frames int) *seam.Batch {
+func batchOf(t testing.TB, genesis *protocol.Genesis, frames int) *deskapi.Batch {
 	t.Helper()
-	b := &seam.Batch{Sent: time.Hour, Pending: 7, Flow: seam.Flow{Read: 9, Missed: 2}, IDs: []protocol.ID{{1}, {2}}, Events: []seam.Event{
-		{Stream: 1, Kind: seam.Watch, Count: 1, Address: 9}, {Stream: 2, Kind: seam.Follow, From: 1 << 40}, {Stream: 3, Kind: seam.Drained}, {Stream: 4, Kind: seam.Closed},
+	b := &deskapi.Batch{Sent: time.Hour, Pending: 7, Flow: deskapi.Flow{Read: 9, Missed: 2}, IDs: []protocol.ID{{1}, {2}}, Events: []deskapi.Event{
+		{Stream: 1, Kind: deskapi.Watch, Count: 1, Address: 9}, {Stream: 2, Kind: deskapi.Follow, From: 1 << 40}, {Stream: 3, Kind: deskapi.Drained}, {Stream: 4, Kind: deskapi.Closed},
 	}}
 	for i := range 3 * frames {
 		if i%3 == 0 {
-			b.Events = append(b.Events, seam.Event{Stream: seam.Stream(i), Age: time.Duration(i), Count: 3, Kind: seam.Submit, Flags: seam.Receipts | seam.Confirm,
+			b.Events = append(b.Events, deskapi.Event{Stream: deskapi.Stream(i), Age: time.Duration(i), Count: 3, Kind: deskapi.Submit, Flags: deskapi.Receipts | deskapi.Confirm,
 				Sifted: 0.5})
 		}
 		tx, err := protocol.SignTx(genesis.Network(), keyOf(9), uint64(i), protocol.Second, make([]byte, 87))
@@ -47,26 +47,26 @@ func batchOf(t testing.TB, genesis *protocol.Genesis, frames int) *seam.Batch {
 			t.Fatal(err)
 		}
 		id, ref := tx.Names(genesis.Network())
-		b.Items = append(b.Items, seam.Item{Body: tx, ID: id, Ref: ref})
+		b.Items = append(b.Items, deskapi.Item{Body: tx, ID: id, Ref: ref})
 	}
-	b.Events = append(b.Events, seam.Event{Stream: 5, Kind: seam.Decline, Count: 1, Flags: seam.Receipts})
+	b.Events = append(b.Events, deskapi.Event{Stream: 5, Kind: deskapi.Decline, Count: 1, Flags: deskapi.Receipts})
 	return b
 }
 
-func deliveryOf(sizes ...int) *seam.Delivery {
-	d := &seam.Delivery{Credit: seam.Credit{Items: 5, Bytes: 1 << 50}, State: &seam.State{
-		Head: protocol.Head{Height: 1, Size: 2, Time: 3, Clock: 4, Ready: true}, Advice: 1.5, Moved: 6, Unheard: 7, Doors: []string{"https://a", "https://b"}, Beat: true, Waiting: []seam.Stream{8, 9},
-		Sieve: seam.Sieve{Usual: 0.5, Rest: 0.25, Known: []byte{1, 2, 3}, Salt: 1 << 60, Spared: []uint32{3, 1 << 31}},
-	}, Sends: []seam.Send{{Stream: 7, Frame: seam.NoFrame, Certificate: seam.NoFrame, Close: true}}}
+func deliveryOf(sizes ...int) *deskapi.Delivery {
+	d := &deskapi.Delivery{Credit: deskapi.Credit{Items: 5, Bytes: 1 << 50}, State: &deskapi.State{
+		Head: protocol.Head{Height: 1, Size: 2, Time: 3, Clock: 4, Ready: true}, Advice: 1.5, Moved: 6, Unheard: 7, Doors: []string{"https://a", "https://b"}, Beat: true, Waiting: []deskapi.Stream{8, 9},
+		Sieve: deskapi.Sieve{Usual: 0.5, Rest: 0.25, Known: []byte{1, 2, 3}, Salt: 1 << 60, Spared: []uint32{3, 1 << 31}},
+	}, Sends: []deskapi.Send{{Stream: 7, Frame: deskapi.NoFrame, Certificate: deskapi.NoFrame, Close: true}}}
 	for i, size := range sizes {
 		frame := make([]byte, size)
 		_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(frame)
-		d.Frames, d.Sends = append(d.Frames, frame), append(d.Sends, seam.Send{Stream: seam.Stream(i), Frame: int32(i), Wasted: uint32(i), Mark: i == 1})
+		d.Frames, d.Sends = append(d.Frames, frame), append(d.Sends, deskapi.Send{Stream: deskapi.Stream(i), Frame: int32(i), Wasted: uint32(i), Mark: i == 1})
 	}
 	return d
 }
 
-func encodeDelivery(d *seam.Delivery) []byte {
+func encodeDelivery(d *deskapi.Delivery) []byte {
 	b, follow := appendDelivery(nil, nil, d, new(pages))
 	return append(b, slices.Concat(follow...)...)
 }
@@ -100,7 +100,7 @@ func decodeOne(genesis *protocol.Genesis, b []byte) (any, []byte, error) {
 
 func TestEveryValueArrivesAsItLeft(t *testing.T) {
 	genesis := genesisOf(t, "test")
-	h, ts, batch, delivery := hello{"https://door", true}, times{1, 2, 3, 4, seam.Lease{Heard: 5, Passed: 6}}, batchOf(t, genesis, 2), deliveryOf(1, 100)
+	h, ts, batch, delivery := hello{"https://door", true}, times{1, 2, 3, 4, deskapi.Lease{Heard: 5, Passed: 6}}, batchOf(t, genesis, 2), deliveryOf(1, 100)
 	for _, c := range []struct {
 		value   any
 		encoded []byte
@@ -116,30 +116,30 @@ func TestEveryValueArrivesAsItLeft(t *testing.T) {
 	}
 }
 
-func TestWhatBreaksTheSeamsRulesIsRefused(t *testing.T) {
+func TestWhatBreaksTheDesksRulesIsRefused(t *testing.T) {
 	genesis := genesisOf(t, "test")
-	batch := func(spoil func(*seam.Batch)) []byte {
+	batch := func(spoil func(*deskapi.Batch)) []byte {
 		b := batchOf(t, genesis, 1)
 		spoil(b)
 		return appendBatch(nil, b)
 	}
-	delivery := func(spoil func(*seam.Delivery)) []byte {
+	delivery := func(spoil func(*deskapi.Delivery)) []byte {
 		d := deliveryOf(1)
 		spoil(d)
 		return encodeDelivery(d)
 	}
 	for cause, encoded := range map[string][]byte{
-		"do not add up":  batch(func(b *seam.Batch) { b.Events[4].Count++ }),
-		"to its lists":   batch(func(b *seam.Batch) { b.IDs = b.IDs[:1] }),
-		"no event has":   batch(func(b *seam.Batch) { b.Events[0].Kind = 0 }),
-		"out of range":   batch(func(b *seam.Batch) { b.Events[4].Age = -1 }),
-		"a share is":     batch(func(b *seam.Batch) { b.Events[4].Sifted = 1 }),
-		"shorter than":   batch(func(b *seam.Batch) { b.Items[2].Body = b.Items[2].Body[:130] }),
-		"more bodies":    batch(func(b *seam.Batch) { b.Items[2].Body = slices.Repeat(b.Items[2].Body, 2) }),
+		"do not add up":  batch(func(b *deskapi.Batch) { b.Events[4].Count++ }),
+		"to its lists":   batch(func(b *deskapi.Batch) { b.IDs = b.IDs[:1] }),
+		"no event has":   batch(func(b *deskapi.Batch) { b.Events[0].Kind = 0 }),
+		"out of range":   batch(func(b *deskapi.Batch) { b.Events[4].Age = -1 }),
+		"a share is":     batch(func(b *deskapi.Batch) { b.Events[4].Sifted = 1 }),
+		"shorter than":   batch(func(b *deskapi.Batch) { b.Items[2].Body = b.Items[2].Body[:130] }),
+		"more bodies":    batch(func(b *deskapi.Batch) { b.Items[2].Body = slices.Repeat(b.Items[2].Body, 2) }),
 		"network":        appendBatch(nil, batchOf(t, genesisOf(t, "other"), 1)),
-		"limit is 8192":  batch(func(b *seam.Batch) { b.Events = make([]seam.Event, seam.MaxEvents+1) }),
-		"names no frame": delivery(func(d *seam.Delivery) { d.Sends[0].Certificate = 1 }),
-		"the limit is":   delivery(func(d *seam.Delivery) { d.Frames = append(d.Frames, make([]byte, seam.MaxFrameBytes)) }),
+		"limit is 8192":  batch(func(b *deskapi.Batch) { b.Events = make([]deskapi.Event, deskapi.MaxEvents+1) }),
+		"names no frame": delivery(func(d *deskapi.Delivery) { d.Sends[0].Certificate = 1 }),
+		"the limit is":   delivery(func(d *deskapi.Delivery) { d.Frames = append(d.Frames, make([]byte, deskapi.MaxFrameBytes)) }),
 		"has 4294967295": {byte(kindBatch), 255, 255, 255, 255},
 		"out of place":   {9, 0, 0, 0, 0},
 	} {
@@ -151,7 +151,7 @@ func TestWhatBreaksTheSeamsRulesIsRefused(t *testing.T) {
 
 func FuzzDecoder(f *testing.F) {
 	genesis := genesisOf(f, "test")
-	for _, seed := range [][]byte{hello{"https://door", true}.encode(), times{1, 2, 3, 4, seam.Lease{Heard: 5, Passed: 6}}.append(nil),
+	for _, seed := range [][]byte{hello{"https://door", true}.encode(), times{1, 2, 3, 4, deskapi.Lease{Heard: 5, Passed: 6}}.append(nil),
 		appendBatch(nil, batchOf(f, genesis, 1)), encodeDelivery(deliveryOf(1, 20))} {
 		f.Add(seed)
 	}

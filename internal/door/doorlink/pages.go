@@ -3,7 +3,7 @@ package doorlink
 import (
 	"slices"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 )
 
 const (
@@ -14,7 +14,7 @@ const (
 	// The room of a page of leastReused bytes is used again. No answer to an HTTP submission is so long.
 	leastReused = 32 << 10
 	// In place of a frame's size, firstSlot or more names a slot.
-	firstSlot = seam.MaxFrameBytes + 1
+	firstSlot = deskapi.MaxFrameBytes + 1
 )
 
 // pages are the last that crossed a link, which both ends remember alike. The desk gives

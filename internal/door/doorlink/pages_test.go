@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"testing"
 
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 )
 
 func TestAPagesRoomIsUsedAgainOnlyOnceTheDoorAndTheSlotsHaveLetGo(t *testing.T) {
@@ -15,7 +15,7 @@ func TestAPagesRoomIsUsedAgainOnlyOnceTheDoorAndTheSlotsHaveLetGo(t *testing.T) 
 	const keptUntil, count = 3 * pageSlots, 8 * pageSlots
 	for i := range count {
 		page := bytes.Repeat([]byte{byte(i)}, leastReused+i)
-		head, follow := appendDelivery(nil, nil, &seam.Delivery{Frames: [][]byte{page}}, &sent)
+		head, follow := appendDelivery(nil, nil, &deskapi.Delivery{Frames: [][]byte{page}}, &sent)
 		input.Write(append(head, follow[0]...))
 		spent = i >= keptUntil
 		if _, err := d.next(kindDelivery); err != nil {

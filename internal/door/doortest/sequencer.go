@@ -14,7 +14,7 @@ import (
 	"tidewater/internal/committeetest"
 	"tidewater/internal/door"
 	"tidewater/internal/door/desk"
-	"tidewater/internal/door/seam"
+	"tidewater/internal/door/deskapi"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/disk"
 	"tidewater/internal/store/wal"
@@ -35,7 +35,7 @@ type Sequencer struct {
 
 	mu        sync.Mutex
 	state     desk.State // Clock is an offset from the real time
-	pending   []seam.Item
+	pending   []deskapi.Item
 	positions map[protocol.ID]uint64
 	edge      protocol.Edge
 	height    uint64
@@ -182,7 +182,7 @@ func (s *Sequencer) Draft(frames []desk.Frame) desk.Draft {
 }
 
 // Pending returns the admitted transactions that await Seal.
-func (s *Sequencer) Pending() []seam.Item {
+func (s *Sequencer) Pending() []deskapi.Item {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.pending
@@ -223,7 +223,7 @@ func (s *Sequencer) order(txs []protocol.Tx, now protocol.Stamp) (page archive.P
 	defer s.mu.Unlock()
 	for _, tx := range txs {
 		id, ref := tx.Names(s.Genesis.Network())
-		s.pending = append(s.pending, seam.Item{Body: tx, ID: id, Ref: ref})
+		s.pending = append(s.pending, deskapi.Item{Body: tx, ID: id, Ref: ref})
 	}
 	for _, item := range s.pending {
 		if _, repeat := s.positions[item.ID]; !repeat {

@@ -46,7 +46,7 @@ const (
 	startSlack = 100 * protocol.Millisecond
 )
 
-// Config describes a clock. With both seams set, a Clock is deterministic.
+// Config describes a clock. With Wall and Monotonic set, a Clock is deterministic.
 type Config struct {
 	Operators int // n = 4f+1
 	// Wall is the system's idea of UTC. The default is time.Now.

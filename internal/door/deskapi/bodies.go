@@ -1,4 +1,4 @@
-package seam
+package deskapi
 
 // Repack moves the bodies of the items that keep picks into a buffer of their own,
 // if they fill under three quarters of the one they are in, which has size bytes.

@@ -1,11 +1,11 @@
-// Package seam holds the values that pass between a door and its desk, which are
+// Package deskapi holds the values that pass between a door and its desk, which are
 // the same in one process as across a link.
 //
 // A session begins when the two are joined, and ends when either goes. Within it
 // nothing is lost or reordered. Nothing outlives it: the door closes its streams,
 // and the desk forgets them. HTTP calls other than submissions do not pass here:
 // the door gives them to an http.Handler.
-package seam
+package deskapi
 
 import (
 	"time"
