@@ -74,8 +74,8 @@ func (p *Poll) median(now time.Duration, part func(Level) float32) float32 {
 }
 
 // salt returns the commonest salt if n-f have it, and otherwise that of an operator
-// whose turn it is. As in the phase-king protocol, the honest agree once one of them
-// has had a turn, and liars cannot part them again.
+// whose stint it is. As in the phase-king protocol, the honest agree once one of them
+// has had a stint, and liars cannot part them again.
 func (p *Poll) salt(now time.Duration, clock protocol.Stamp) uint64 {
 	n, holders := len(p.wishes), map[uint64]int{}
 	commonest := p.wishes[p.self].Salt

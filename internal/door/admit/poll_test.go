@@ -46,7 +46,7 @@ func TestAWishIsSentWhenItChangesAndBeforeItLapses(t *testing.T) {
 	}
 }
 
-// The liars have the first turns, and tell each operator that its salt is theirs, or some other.
+// The liars have the first stints, and tell each operator that its salt is theirs, or some other.
 func TestLiarsCannotKeepSaltsApart(t *testing.T) {
 	const n, f = 21, 5
 	random := rand.New(rand.NewPCG(1, 2))
