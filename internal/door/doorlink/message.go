@@ -156,7 +156,7 @@ func appendDelivery(b []byte, follow [][]byte, d *deskapi.Delivery, sent *pages)
 }
 
 // decoder reads messages from the other end, which it does not trust to keep the
-// seam's rules. What it returns is valid until its next call, but for bodies and frames.
+// rules of deskapi. What it returns is valid until its next call, but for bodies and frames.
 type decoder struct {
 	input   io.Reader
 	genesis *protocol.Genesis
