@@ -71,3 +71,39 @@ func TestAStreamWithNoQueueTakesNoRoomFromFramesThatWait(t *testing.T) {
 		t.Errorf("its client heard %v", plain.heard)
 	}
 }
+
+func TestRoomComesBackAfterTheFrameThatWaitedForItHasGone(t *testing.T) {
+	for name, end := range map[string]func(*rig, *wire){
+		"its stream closed": func(r *rig, w *wire) { w.Closed(nil); r.run() },
+		"its wait ran out":  func(r *rig, _ *wire) { r.wait(3 * time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRig(t, nil)
+			w, next := r.dialOrdered(), r.call(1)
+			r.desk.SetRoom(0)
+			w.submit(r.call(0))
+			r.expectAdmitted()
+			end(r, w)
+			r.admitted()
+			r.desk.SetRoom(100)
+			r.dialOrdered().submit(next)
+			r.expectAdmitted(next)
+		})
+	}
+}
+
+func TestAFrameThatWaitsForRoomDoesNotPassOneThatTheLaneRefuses(t *testing.T) {
+	r := newRig(t, nil)
+	w, order, cancel := r.dialOrdered(), r.call(0), r.call(1)
+	r.desk.SetRoom(1)
+	w.submit(order)
+	w.submit(cancel)
+	r.run()
+	client := r.drafted[0].Client
+	r.expectAdmitted(order)
+	client.Refuse([]protocol.Refusal{{ID: r.ID(order), Code: protocol.CodeBusy}})
+	r.desk.SetRoom(100)
+	r.expectAdmitted()
+	w.release(order)
+	r.expectAdmitted(cancel)
+}

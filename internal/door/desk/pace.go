@@ -80,7 +80,11 @@ func (j *judge) pace(complete time.Duration) {
 		next := heap.Pop(&l.due).(dueClient)
 		q := next.ordered
 		q.read, q.due = max(q.read, complete), false
-		j.pass(q.Take())
+		// Since it became due, its frame may have gone, or a refusal have come before it.
+		since, inTurn := q.Next()
+		if inTurn && since == next.since {
+			j.pass(q.Take())
+		}
 		j.noteDue(next.Client)
 	}
 	l.pacing.Store(len(l.due) > 0)
