@@ -113,13 +113,27 @@ func TestUncheckedForgeriesCostOnlyTheirStream(t *testing.T) {
 		r.run()
 		forger.heard = nil
 	}
-	victim.submit(own)
+	// Beside a door that met no forger, the same lots give the same verdicts.
+	untouched := newRigOn(r.sequencer, t, halving)
+	untouched.wait(5 * time.Second)
+	twin := untouched.dial(1)
+	txs := []protocol.Tx{own}
 	for nonce := uint64(1); nonce < 40; nonce++ {
-		victim.submit(r.Sign(frame[0].Nonce()+251*nonce, 8))
+		txs = append(txs, r.Sign(frame[0].Nonce()+251*nonce, 8))
+	}
+	for _, tx := range txs {
+		victim.submit(tx)
+		twin.submit(tx)
 	}
 	r.run()
-	if admitted := r.admitted(); victim.paused || victim.refused(protocol.CodeRateLimited) > 0 || len(slices.DeleteFunc(admitted, func(was bool) bool { return !was })) < 4 {
+	untouched.run()
+	admitted := r.admitted()
+	if victim.paused || victim.refused(protocol.CodeRateLimited) > 0 || !slices.Equal(admitted, untouched.admitted()) {
 		t.Errorf("the account that was named heard %v", victim.heard)
+	}
+	taken := slices.DeleteFunc(admitted, func(was bool) bool { return !was })
+	if len(taken) < 4 {
+		t.Errorf("only %d of its calls were admitted", len(taken))
 	}
 }
 

@@ -311,10 +311,10 @@ func TestTrapAFloodIsShedBeforeLightClientsAndBeforeStampsGoStale(t *testing.T) 
 	for i, w := range light {
 		ofLight[i/100] += w.refused(protocol.CodeBusy)
 	}
-	if flood.refused(protocol.CodeBusy) < 75 || ofLight[0] > 0 {
+	if flood.refused(protocol.CodeBusy) < 80 || ofLight[0] > 0 {
 		t.Errorf("%d%% of the flood was refused, and %d%% of the light clients", flood.refused(protocol.CodeBusy), ofLight[0])
 	}
-	if ofLight[1] < 50 {
+	if ofLight[1] < 80 {
 		t.Errorf("only %d%% were refused, with half of the lane's patience gone", ofLight[1])
 	}
 }
