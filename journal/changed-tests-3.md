@@ -1,0 +1,36 @@
+# Are the tests changed since 5c5849b as strict as before?
+
+A model that had written none of the changes read each one, and compared the manual with 5c5849b's. A verdict rests on reading unless it names a run.
+Tests that only gained cases, moved, or followed a new name are left out. Nobody else has checked the repairs.
+
+## Tests and judges
+
+| Test or judge | Change | Verdict |
+|---|---|---|
+| `TestUncheckedForgeriesCostOnlyTheirStream` | Let the desk refuse any number of the named account's checked calls, if four got in. | **Was looser; repaired.** Its verdicts must equal those of a door that met no forger. |
+| `TestTrapAFloodIsShedBeforeLightClientsAndBeforeStampsGoStale` | A flood is thinned by lot after 295 ms, where all was refused after 60. Half of what can only be late could be taken. | **Looser in time, as the product is.** Both shares are raised to 80%: twelve runs gave 89 to 100%. |
+| `TestLateDoorsCatchUpByRefusingTheSameFrames` | Two doors' backlogs differ by 40 ms, not 1 s, and they may disagree on 30 frames, not 15. | **Looser, as the product is.** A door no longer remembers that it was late, so doors whose backlogs swing apart refuse different frames. They thin only from a backlog of 2 s. |
+| `TestWhatWouldBeRefusedIsNotChecked` | Up to 55 of 1,000 may be checked and then refused, where none could. | **Looser, on purpose:** doors check 5% more than is admitted. |
+| `TestAStarvedDoorStillShedsWhatIsNoTrickle`, `TestALateFeedShortensTheWaitForATurn` | A door sheds later. A wait and the feed's lag may add up to 4 s, not 2.5. | **Looser in time, as the product is.** The assertions are the same. |
+| `TestOneRefusalDoesNotHoldAClientThatReleasesNothingForEver` | The stream is closed after `max_expiry_ms`, where it went on within 8 s. | **Looser, as the product is:** see below. |
+| A lab run's last wait for `ready` | Skips every liar but a withholder. | **Looser,** since it also skips one that was never put out. No promise covers a liar. |
+| `TestWhatADoorReadInTimeIsListedOrRefusedAtOnce` | The refusal may be `behind`. | As strict: exactly one comes at once. |
+| `TestOnlyLanesThatGoOnBreakingUpFramesArePutOut`, and the simulator's two stories of a lane that is out | A liar breaks the frames, since a client no longer can. One case tested a deleted condition. | As strict, with the same limits. |
+| `TestPatienceEndsWithTheCongestionThatRaisedIt`, `TestAdviceGoesToStreamsThatGetHeadsAndWithRefusals`, `TestARefusedAccountLeavesOthersRoomToWait`, `TestTheOfferIncludesAllThatDoorsRefuse`, the crowd's tests, the heap's goal | Another set-up. | As strict. |
+| `TestAPostThatDoesNotWaitIsNotAcceptedWhileOnlyThisNodeHasIt` | Its backend never confirms. | As strict, together with `TestA202OutlivesItsOperatorsDisk`. |
+| What all refuse after a lost copy, in both clients | Must be sent again, and released only after its receipt. | Stricter. It had asserted a bug. |
+| `TestALeaderIsBlamedOnceFPlusOneHavePreparedAnotherBlock`, `TestReleasedDataOpensWhole`, six tests of known bugs | Demand the very reason, one more release, and the cure. | Stricter. |
+| TypeScript's tests of advice | Read `notSent`, not the message. | As strict. |
+| The simulator | Finite processors, held links, expiries at their limits, and one more rule. The census no longer walks into the judge. | Stricter. The limit on a replica's memory is the same. |
+
+## Promises and limits
+
+No promise was reworded to say less. These changed beside them.
+
+| Change | Verdict |
+|---|---|
+| An ordered stream that releases nothing is closed. | Fair. 5c5849b's manual already says to release every refusal, and its clients do. The early end of the hold swapped open calls. The changelog did not mention the closing, and now does. |
+| A refused frame is watched, and looked up, only by its first transaction. | Weaker, though 5c5849b watched only if it had room, and not at all at a late door. It had no upgrade step, and now has one. |
+| Unknown variables and query parameters are refused, and a first start needs a marker. | Each breaks some set-up, for a gain, with its step. |
+| An operator that a client makes break up frames refuses all clients for 2 s at a time. | Better than being put out for a minute, but not harmless: a client can do it to as many as 2f at once. |
+| An operator that was put out does not lead for 32 minutes. | An honest one can lose its stints so. At least f+1 honest ones keep theirs. |
