@@ -158,7 +158,10 @@ var (
 type Formats bool
 
 // Format1 refuses bundles, and BothFormats takes them.
-const Format1, BothFormats Formats = false, true
+const (
+	Format1     Formats = false
+	BothFormats Formats = true
+)
 
 // ReadTag reads how a mention starts.
 func ReadTag(r *protocol.Reader, formats Formats) (count int, form Form) {
