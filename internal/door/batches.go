@@ -96,7 +96,7 @@ func (q *queue) noteOldest() {
 // A wait counts only if there is the work to explain it: after a stall the door soon catches up. It counts
 // less for streams with little in hand, so those lose last. A trickle is never refused, however slow the
 // machine: that would spare it nothing, and let later calls pass.
-func (b *batches) keeps(s *Stream, now time.Duration, overload bool) float32 {
+func (b *batches) keeps(s *Stream, now, backlog time.Duration) float32 {
 	q := &b.classes[b.classify(s)]
 	work := time.Duration(q.weight.Load() * q.cost.Load())
 	if b.weight()+b.spent.Load()/int64(trickleGap) < trickleWeight {
@@ -107,10 +107,7 @@ func (b *batches) keeps(s *Stream, now time.Duration, overload bool) float32 {
 	}
 	wait := min(now-min(time.Duration(q.oldest.Load()), s.tray.oldest(), now), work)
 	heavy := min(4*float32(s.inHand.Load())/float32(q.inHand.Load()), 1)
-	late := float32(wait) * (2 + heavy) / 3
-	if overload { // otherwise a backlog in the socket only slows its client
-		late = max(late, float32(s.conn.Behind()/unreadRatio))
-	}
+	late := max(float32(wait)*(2+heavy)/3, float32(backlog)*float32(lateAll)/float32(maxBacklog))
 	return min(max((float32(lateAll)-late)/float32(lateAll-lateFrom), deskapi.LeastMesh), 1)
 }
 

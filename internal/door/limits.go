@@ -54,8 +54,8 @@ const (
 	// is left. That gives the operators time to agree on a level first.
 	lateFrom = maxWork * 2 / 5
 	lateAll  = maxWork * 3 / 5
-	// A socket's backlog may last unreadRatio times as long, since all doors have one after a surge's onset.
-	unreadRatio = 10
+	// A socket's backlog counts as lateAll once it has lasted maxBacklog. All doors have a short one at a surge's onset.
+	maxBacklog = deskapi.MaxHold + deskapi.MaxTrail
 	// A trickle is a transaction every trickleGap, with up to trickleWeight at once.
 	trickleGap    = time.Millisecond
 	trickleWeight = 2048

@@ -195,7 +195,7 @@ func TestAStreamsRefusalsShareWritesAndKeepTheirOrder(t *testing.T) {
 	}
 }
 
-// Two doors fall behind with the same stream, now one further and now the other.
+// Two doors fall behind with the same stream, at different moments.
 func TestLateDoorsCatchUpByRefusingTheSameFrames(t *testing.T) {
 	checked := func(r *rig, txs []protocol.Tx, unread func(frame int) time.Duration) map[protocol.ID]bool {
 		w, ids := r.dial(1), map[protocol.ID]bool{}
@@ -217,10 +217,10 @@ func TestLateDoorsCatchUpByRefusingTheSameFrames(t *testing.T) {
 	if taken := len(checked(calm, txs, func(int) time.Duration { return time.Minute })); taken != len(txs) {
 		t.Errorf("with no overload, only %d of a backlog were taken", taken)
 	}
-	a := checked(first, txs, func(i int) time.Duration { return 2500*millisecond + time.Duration(i%2)*40*millisecond })
-	b := checked(second, txs, func(i int) time.Duration { return 2500*millisecond + time.Duration(1-i%2)*40*millisecond })
+	a := checked(first, txs, func(i int) time.Duration { return time.Duration(i%2) * time.Second })
+	b := checked(second, txs, func(i int) time.Duration { return time.Duration(1-i%2) * time.Second })
 	inA := len(a)
-	if maps.Copy(a, b); inA < 150 || inA > 330 || len(a) > inA+30 {
+	if maps.Copy(a, b); inA < 100 || inA > 300 || len(a) > inA+15 {
 		t.Errorf("one door checked %d of the 500 that pass the sieve, and the two together %d", inA, len(a))
 	}
 }
