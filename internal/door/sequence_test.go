@@ -324,7 +324,7 @@ func TestARefusedAccountLeavesOthersRoomToWait(t *testing.T) {
 	}
 	w.submit(light)
 	r.expectAdmitted()
-	w.release(heavy...)
+	w.release(heavy[0], heavy[13], heavy[14])
 	r.expectAdmitted(append(heavy[1:13], light)...)
 }
 
@@ -362,4 +362,20 @@ func TestABusyStreamHasRoomForTheLongestWait(t *testing.T) {
 	r.expectAdmitted()
 	w.release(order)
 	r.expectAdmitted(calls...)
+}
+
+func TestAReleaseWithdrawsAFrameThatWaitsIfItNamesAllOfIt(t *testing.T) {
+	r := newRig(t, nil)
+	w, order := r.dialOrdered(), r.call(0)
+	withdrawn, kept := []protocol.Tx{r.call(1), r.call(2)}, []protocol.Tx{r.call(3), r.call(4)}
+	w.submitInVain(order)
+	w.submit(withdrawn...)
+	w.submit(kept...)
+	w.release(withdrawn[0], withdrawn[1], kept[0])
+	w.release(order)
+	r.wait(protocol.Heartbeat)
+	r.expectAdmitted(kept...)
+	if w.refused(protocol.CodeBusy) != len(withdrawn) {
+		t.Errorf("the client heard %v", w.heard)
+	}
 }

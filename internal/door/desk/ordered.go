@@ -22,6 +22,7 @@ type ordered struct {
 	read                 time.Duration // of the stream's last frame
 	// outwaited is when a frame first waited in vain since the last Release, or zero.
 	outwaited protocol.Stamp
+	waiting   map[protocol.ID]*Frame // by the first ID that is admitted of each
 	// recalled is shared by the frames that have been passed on since the backend last refused one.
 	recalled *atomic.Bool
 }
@@ -103,7 +104,7 @@ func (c *Client) recall(refusals []protocol.Refusal) {
 // dropQueue is for a client that has gone.
 func (c *Client) dropQueue() {
 	if q := c.ordered; q != nil && q.Len() > 0 {
-		q.broken = true
+		q.broken, q.waiting = true, nil
 		q.Empty(func(f *Frame) { f.Recalled.Store(true) })
 	}
 }
@@ -139,8 +140,14 @@ func (j *judge) keepTurn(frame *Frame, items []deskapi.Item, fates []fate) {
 		room++ // which a refused account cannot take from the others
 	}
 	waits := admitted != 0 && (second || q.Holds(admitted) || !j.hasRoom() && !c.gone)
+	// Its door has refused it. Other doors may have done so a moment sooner, without handing it over,
+	// and their lanes would relay it behind the calls that follow its Release.
+	if q.read < j.line.lapsed {
+		decideOpen(fates, fate(protocol.CodeBehind))
+		waits, refused = false, true
+	}
 	if q.broken || waits && (c.gone || !c.fits(bytes, room)) {
-		replace(fates, open, fate(protocol.CodeBusy))
+		decideOpen(fates, fate(protocol.CodeBusy))
 		waits, refused = false, true
 	}
 	if second {
@@ -150,7 +157,7 @@ func (j *judge) keepTurn(frame *Frame, items []deskapi.Item, fates []fate) {
 		j.wait(frame, resent, inorder.Waiter[*Frame]{Frame: copyFrame(*frame, items, fates), Accounts: admitted, Since: j.now, Bytes: bytes})
 	}
 	if waits {
-		replace(fates, open, waiting)
+		decideOpen(fates, waiting)
 	}
 	if refused && !second {
 		j.markRefused(frame, items, fates)
@@ -180,6 +187,7 @@ func (j *judge) wait(frame *Frame, resent *protocol.ID, w inorder.Waiter[*Frame]
 			frame.Waiting[i] = w.Frame.Admitted(i)
 		}
 	}
+	c.ordered.noteWaiting(w.Frame)
 	c.enlist()
 	c.stir()
 }
@@ -210,9 +218,10 @@ func (j *judge) admittedOf(f *Frame) (ids []protocol.ID, accounts inorder.Accoun
 	return j.part, accounts
 }
 
-func replace(fates []fate, old, next fate) {
+// decideOpen gives all that is open another fate.
+func decideOpen(fates []fate, next fate) {
 	for i := range fates {
-		if fates[i] == old {
+		if fates[i] == open {
 			fates[i] = next
 		}
 	}
@@ -240,6 +249,7 @@ func (j *judge) release(c *Client, ids []protocol.ID, read time.Duration) {
 		return
 	}
 	q.read, q.outwaited = read, 0
+	j.withdraw(c, ids)
 	q.Lift(ids)
 	for _, inTurn := q.Next(); inTurn && j.hasRoom(); _, inTurn = q.Next() {
 		j.pass(q.Take())
@@ -249,6 +259,10 @@ func (j *judge) release(c *Client, ids []protocol.ID, read time.Duration) {
 // pass takes a frame whose turn has come.
 func (j *judge) pass(f *Frame) {
 	q := f.Client.ordered
+	q.endWait(f)
+	if f.Recalled.Load() { // its client has withdrawn it
+		return
+	}
 	f.Recalled = q.recalled
 	j.handOn(*f, entry{read: q.read})
 }
@@ -257,6 +271,7 @@ func (j *judge) pass(f *Frame) {
 func (j *judge) giveUp(f *Frame) inorder.Refusal {
 	f.Recalled.Store(true)
 	q := f.Client.ordered
+	q.endWait(f)
 	q.outwaited = cmp.Or(q.outwaited, j.state.Clock)
 	ids, accounts := j.admittedOf(f)
 	j.refuseAll(ids, protocol.CodeBusy)
