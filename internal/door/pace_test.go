@@ -7,32 +7,33 @@ import (
 	"tidewater/protocol"
 )
 
-func TestFramesWaitForRoomInTheLaneAndGoOldestFirst(t *testing.T) {
-	r := newRig(t, nil)
-	wires := []*wire{r.dialOrdered(), r.dialOrdered(), r.dialOrdered()}
-	var calls []protocol.Tx
-	send := func(wire int) {
-		calls = append(calls, r.call(uint64(len(calls))))
-		wires[wire].submit(calls[len(calls)-1])
-		r.run()
-		r.now += time.Millisecond
+// submitHeld has each call wait behind a refusal, which it then releases.
+func (w *wire) submitHeld(calls ...protocol.Tx) {
+	refused := w.call(1000)
+	w.submitInVain(refused)
+	for _, call := range calls {
+		w.submit(call)
 	}
+	w.release(refused)
+	w.run()
+}
+
+func TestHeldFramesGoOldestFirstAsTheLaneHasRoom(t *testing.T) {
+	r := newRig(t, nil)
+	wires := []*wire{r.dialOrdered(), r.dialOrdered()}
+	var calls []protocol.Tx
 	r.desk.SetRoom(1)
-	for _, wire := range []int{0, 1, 0, 0, 1} {
-		send(wire)
+	for number, wire := range []int{0, 1, 0, 0, 1} {
+		calls = append(calls, r.call(uint64(number)))
+		wires[wire].submitHeld(calls[number])
+		r.now += time.Millisecond
 	}
 	r.expectAdmitted(calls[0])
 	r.desk.SetRoom(2)
-	send(2) // a newcomer takes no room from those that wait
 	r.expectAdmitted(calls[1:3]...)
 	r.idle(time.Second)
 	r.desk.SetRoom(100)
 	r.expectAdmitted(calls[3:]...)
-	for _, w := range wires {
-		if len(heard[*protocol.Refusals](w)) > 0 {
-			t.Errorf("a client heard %v", w.heard)
-		}
-	}
 }
 
 func TestAReleaseLetsNoMoreGoThanTheLaneHasRoomFor(t *testing.T) {
@@ -52,23 +53,24 @@ func TestNothingWaitsLongForRoom(t *testing.T) {
 	r := newRig(t, nil)
 	w, call := r.dialOrdered(), r.call(0)
 	r.desk.SetRoom(0)
-	w.submit(call)
+	w.submitHeld(call)
 	r.idle(1500 * time.Millisecond)
 	r.wait(time.Second)
 	r.expectAdmitted(call)
 }
 
-func TestAStreamWithNoQueueTakesNoRoomFromFramesThatWait(t *testing.T) {
+// Another door's frames, or a liar's, would pass it, and its client would not know.
+func TestTrapNoFrameWaitsForRoomUnlessARefusalHasHeldIt(t *testing.T) {
 	r := newRig(t, nil)
-	ordered, plain, call := r.dialOrdered(), r.dial(2), r.call(0)
+	w, fresh := r.dialOrdered(), r.call(0)
 	r.desk.SetRoom(0)
-	ordered.submit(call)
-	r.expectAdmitted()
-	r.desk.SetRoom(1)
-	plain.submit(r.call(1))
-	r.expectAdmitted(call)
-	if plain.refused(protocol.CodeBusy) != 1 {
-		t.Errorf("its client heard %v", plain.heard)
+	w.submit(fresh)
+	r.expectAdmitted(fresh)
+	w.submitHeld(r.call(1))
+	w.submit(r.call(2))
+	r.wait(protocol.Heartbeat)
+	if w.refused(protocol.CodeBusy) != 1 {
+		t.Errorf("behind a frame that waits only for room, the client heard %v", w.heard)
 	}
 }
 
@@ -81,7 +83,7 @@ func TestRoomComesBackAfterTheFrameThatWaitedForItHasGone(t *testing.T) {
 			r := newRig(t, nil)
 			w, next := r.dialOrdered(), r.call(1)
 			r.desk.SetRoom(0)
-			w.submit(r.call(0))
+			w.submitHeld(r.call(0))
 			r.expectAdmitted()
 			end(r, w)
 			r.admitted()
@@ -96,9 +98,7 @@ func TestAFrameThatWaitsForRoomDoesNotPassOneThatTheLaneRefuses(t *testing.T) {
 	r := newRig(t, nil)
 	w, order, cancel := r.dialOrdered(), r.call(0), r.call(1)
 	r.desk.SetRoom(1)
-	w.submit(order)
-	w.submit(cancel)
-	r.run()
+	w.submitHeld(order, cancel)
 	client := r.drafted[0].Client
 	r.expectAdmitted(order)
 	client.Refuse([]protocol.Refusal{{ID: r.ID(order), Code: protocol.CodeBusy}})

@@ -24,7 +24,7 @@ func (ls *listing) backlogged() bool {
 	return ls.own.room < 2*ls.reserve() && ls.own.granted >= 2*ls.reserve()
 }
 
-// roomLeft is Replica.RoomLeft. It keeps a second reserve, for relays.
+// roomLeft is Replica.RoomLeft. It keeps a second reserve, for relays and new frames.
 func (ls *listing) roomLeft() int {
 	if ls.own.granted < 2*ls.reserve() {
 		return math.MaxInt // lonely IDs have taken it, and no frame should wait for those

@@ -239,11 +239,11 @@ func (r *Replica) Positions(positions []uint64, ids []protocol.ID) []uint64 {
 // of those that are admitted. It is safe from any goroutine, and keeps only the bodies and Refused.
 func (r *Replica) Draft(frames []Frame) []Arrival { return r.listing.draft(frames) }
 
-// Room returns how many entries may wait to be final before clients must wait, if
+// Room returns how many entries may wait to be final before clients are refused, if
 // none is lonely. It is safe from any goroutine.
 func (r *Replica) Room() int { return r.listing.fullRoom() }
 
-// RoomLeft returns how many more transactions the lane takes from clients before they must wait for a block.
+// RoomLeft returns how many transactions the lane can take now, of those that have waited at the desk.
 func (r *Replica) RoomLeft() int { return r.listing.roomLeft() }
 
 // Catchup is what fills the archive's holes. Any goroutine may use it.

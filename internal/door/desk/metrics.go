@@ -32,7 +32,7 @@ func newMetrics(registerer prometheus.Registerer, d *Desk) *metrics {
 	return &metrics{
 		refusals:  answer.NewRefusals(registerer),
 		late:      counter("late_frames", "Frames that were turned away, since the lane had passed the time at which they were read."),
-		queued:    counter("gateway_queued", "Transactions that waited on an ordered stream, behind one that was refused or for room in the lane."),
+		queued:    counter("gateway_queued", "Transactions that waited on an ordered stream, behind one that was refused."),
 		outwaited: counter("gateway_outwaited", "Those of them that were refused, since their turn did not come in time."),
 	}
 }

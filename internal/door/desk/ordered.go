@@ -139,14 +139,16 @@ func (j *judge) keepTurn(frame *Frame, items []deskapi.Item, fates []fate) {
 	if admitted&q.Refused() == 0 {
 		room++ // which a refused account cannot take from the others
 	}
-	waits := admitted != 0 && (second || q.Holds(admitted) || !j.hasRoom() && !c.gone)
+	waits := admitted != 0 && (second || q.Holds(admitted))
+	// Only a refusal, of which its client hears, may cost a frame its place.
+	unwarned := !second && !q.Marked() && !j.hasRoom()
 	// Its door has refused it. Other doors may have done so a moment sooner, without handing it over,
 	// and their lanes would relay it behind the calls that follow its Release.
 	if q.read < j.line.lapsed {
 		decideOpen(fates, fate(protocol.CodeBehind))
 		waits, refused = false, true
 	}
-	if q.broken || waits && (c.gone || !c.fits(bytes, room)) {
+	if q.broken || waits && (c.gone || unwarned || !c.fits(bytes, room)) {
 		decideOpen(fates, fate(protocol.CodeBusy))
 		waits, refused = false, true
 	}

@@ -6,9 +6,9 @@ import (
 	"time"
 )
 
-// A lane takes only so much until a block is final, and lanes fill up at different moments. If each then
-// refused, they would all refuse other frames, and every ordered stream would wait for relays. So the frames of such
-// a stream wait for room in its queue, oldest first, and operators differ only in when they list them.
+// A lane takes only so much until a block is final. A lifted mark can free seconds of frames at once, and a lane
+// that they filled would refuse them, and all that is new. So they go on as it has room, oldest first.
+// They lost their places behind the refusal. A frame that has lost nothing never waits for room: it is listed or refused.
 
 // room is how many more transactions the backend can take. It needs no lock.
 type room struct {
@@ -46,7 +46,7 @@ func (h *due) Push(c any)         { *h = append(*h, c.(dueClient)) }
 
 func (h *due) Pop() any { return popLast((*[]dueClient)(h)) }
 
-// hasRoom reports whether a frame that is in turn may go on at once. It may pass none that waits for room.
+// hasRoom reports whether a frame whose turn has come may go on at once. It may pass none that waits for room.
 func (j *judge) hasRoom() bool { return len(j.line.due) == 0 && j.desk.merge.room.left() > 0 }
 
 // handOn gives a frame to the backend.

@@ -95,6 +95,9 @@ func (ms *marks) await(m *mark) {
 	m.twin, ms.awaiting[first], ms.group.awaiting[first] = ms.awaiting[first], m, ms
 }
 
+// Marked reports whether any mark stands.
+func (ms *marks) Marked() bool { return len(ms.awaiting) > 0 }
+
 // Awaits reports whether id is the first that is left of some mark.
 func (ms *marks) Awaits(id protocol.ID) bool { return ms.awaiting[keyOf(&id)] != nil }
 
