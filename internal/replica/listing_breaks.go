@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"tidewater/internal/core/pool"
 	"tidewater/internal/core/standing"
 	"tidewater/internal/net/budget"
 	"tidewater/protocol"
@@ -11,16 +12,29 @@ import (
 // A lane can break up frames with no more entries than any other, as by listing each backwards, and
 // that triples the order's work. A client can make an honest lane do the same, by framing what it sends
 // there otherwise. Only the ledger shows it, and too late to prevent it. So an operator that finds its
-// own lane at it refuses clients for a while, and a lane is put out only if it goes on for longer than that takes.
+// own lane at it refuses the connections whose frames its peers lacked, and if that fails, all.
+// A lane is put out only if it goes on for longer than that takes.
 //
 // All times here are watermarks, or an operator that catches up would find every rate too high.
 
-// breakQuiet is how long a lane must keep within its rate for a spell of breaks to be over.
-const breakQuiet = maxLag
+const (
+	// breakQuiet is how long a lane must keep within its rate for a spell of breaks to be over.
+	breakQuiet = maxLag
+	// breakTrial is how long an operator tries to end a spell by refusing only the suspects.
+	breakTrial = maxLag / 2
+)
 
-// breaks has two accounts for each lane. The ledger only estimates breaks, and each
-// operator's differently, so an operator stops at half of the rate for which its peers charge.
-type breaks [protocol.MaxOperators]struct{ half, full breakAccount }
+// The ledger only estimates breaks, and each operator's differently. So each step
+// has twice the rate of the one before, and none comes without the one before it.
+const (
+	noticed    = iota // by peers, who put nobody out while more than f lanes are
+	restrained        // by its own operator, which refuses all only while at most f lanes are
+	punished
+
+	breakSteps = iota
+)
+
+type breaks [protocol.MaxOperators][breakSteps]breakAccount
 
 // breakAccount has the first and last times at which a lane was over a rate, in its latest spell.
 type breakAccount struct {
@@ -47,10 +61,10 @@ func (a *breakAccount) charge(perSecond int, now protocol.Stamp, count int) {
 // lanes share 50,000, which add a third to the order's work in a burst.
 func (ls *listing) breakRate() int { return 50_000 / max(ls.Genesis.F(), 3) }
 
-// breakers counts the lanes that are in a spell at half the rate.
-func (ls *listing) breakers(now protocol.Stamp) (count int) {
+// breakers counts the lanes that are in a spell at a step's rate.
+func (ls *listing) breakers(step int, now protocol.Stamp) (count int) {
 	for lane := range ls.Genesis.N() {
-		if ls.breaks[lane].half.inSpell(now) {
+		if ls.breaks[lane][step].inSpell(now) {
 			count++
 		}
 	}
@@ -64,27 +78,33 @@ func (ls *listing) chargeBreaks(counts []int, watermark protocol.Stamp) {
 	}
 	// An operator lists nothing from clients once its ledger trails by maxLag, and
 	// the order counts a break by the deadline.
-	patience := maxLag + ls.seat.committee.Params.Deadline
+	patience := breakTrial + maxLag + ls.seat.committee.Params.Deadline
 	usual := slices.Sorted(slices.Values(counts))[len(counts)-1-ls.Genesis.F()]
 	for lane, count := range counts {
 		excess, b := count-2*usual, &ls.breaks[lane]
 		if excess <= 0 {
 			continue
 		}
-		b.half.charge(ls.breakRate()/2, watermark, excess)
-		b.full.charge(ls.breakRate(), watermark, excess)
-		switch {
-		case ls.breakers(watermark) > ls.Genesis.F():
-			b.full.first = watermark
-		case lane != ls.Self && b.full.last == watermark && watermark-b.full.first > patience:
+		for step := range b {
+			b[step].charge(ls.breakRate()>>(punished-step), watermark, excess)
+		}
+		switch spell := &b[punished]; {
+		case ls.breakers(noticed, watermark) > ls.Genesis.F():
+			spell.first = watermark
+		case lane != ls.Self && spell.last == watermark && watermark-spell.first > patience:
 			ls.putOut(lane, standing.Burdened, "it goes on breaking up frames")
 		}
 	}
 }
 
 // breaking reports whether the own lane must list nothing from clients, and only relay. A
-// client that picks on one operator after another cannot make more than 2f do that at once.
+// client that picks on one operator after another cannot make more than f do that at once.
 func (ls *listing) breaking() bool {
-	now := ls.execution.result().Time
-	return ls.breaks[ls.Self].half.inSpell(now) && ls.breakers(now) <= 2*ls.Genesis.F()
+	now, own := ls.execution.result().Time, &ls.breaks[ls.Self][restrained]
+	return own.inSpell(now) && own.last-own.first > breakTrial && ls.breakers(restrained, now) <= ls.Genesis.F()
+}
+
+// suspect reports whether the own lane is breaking frames, and peers have lately lacked those of a run's connection.
+func (ls *listing) suspect(run *pool.Run) bool {
+	return ls.breaks[ls.Self][restrained].inSpell(ls.execution.result().Time) && run.Source != nil && ls.now.Since < run.Source.PartialUntil
 }

@@ -1,9 +1,12 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
+	"tidewater/internal/core/pool"
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -21,6 +24,7 @@ func TestOnlyLanesThatGoOnBreakingUpFramesArePutOut(t *testing.T) {
 		"a trickle":           {[]int{0, 0, 0, burst / 20, 0, 0, 0, 0, 0}, long, nil, false},
 		"more than f":         {[]int{0, burst, 0, burst, 0, 0, 0, burst * 3 / 4, 0}, long, nil, false},
 		"its own":             {[]int{burst, 0, 0, 0, 0, 0, 0, 0, 0}, long, nil, true},
+		"its own and f more":  {[]int{burst, burst, burst, 0, 0, 0, 0, 0, 0}, long, nil, false},
 		"its own trickle":     {[]int{burst / 20, 0, 0, 0, 0, 0, 0, 0, 0}, long, nil, true},
 	} {
 		b := newBench(t)
@@ -40,14 +44,37 @@ func (b *bench) orderBreaks(length protocol.Stamp, breaks func(block int) []int)
 	}
 }
 
-func TestTrapAClientThatPicksOnEveryOperatorInTurnMakesNoneRefuse(t *testing.T) {
-	b := newBench(t)
-	b.orderBreaks(10*protocol.Second, func(block int) []int {
-		breaks := make([]int, b.Genesis.N())
-		breaks[block%len(breaks)] = 5000
-		return breaks
-	})
-	if out := b.lanesOut(); out != nil || b.listing.breaking() {
-		t.Errorf("out %v, and refusing %v", out, b.listing.breaking())
+func TestAnOperatorThatBreaksFramesFirstRefusesOnlyTheSuspect(t *testing.T) {
+	b := newBench(t).ready()
+	b.orderBreaks(breakTrial, func(int) []int { return []int{5000, 0, 0, 0, 0, 0, 0, 0, 0} })
+	b.read(Frame{Items: []pool.Item{signedItem(t, b.Genesis, 2)}, Source: &pool.Source{PartialUntil: suspicion}})
+	b.read(Frame{Items: []pool.Item{b.frame}})
+	if listed := b.listed(); !slices.Equal(listed, []protocol.Ref{b.frame.Ref}) {
+		t.Errorf("it listed %v, want only the bystander's", listed)
 	}
+}
+
+func TestTrapAClientThatPicksOnMoreThanFOperatorsInTurnMakesNoneRefuseAll(t *testing.T) {
+	for victims := 3; victims <= 9; victims++ {
+		b := newBench(t)
+		b.orderBreaks(10*protocol.Second, func(block int) []int {
+			breaks := make([]int, b.Genesis.N())
+			breaks[block%victims] = 5000
+			return breaks
+		})
+		if out := b.lanesOut(); out != nil || b.listing.breaking() {
+			t.Errorf("with %d victims: out %v, and refusing %v", victims, out, b.listing.breaking())
+		}
+	}
+}
+
+func TestAClientThatGoesOnBreakingFramesGetsNoBystanderRefused(t *testing.T) {
+	b := newBench(t).ready()
+	b.orderBreaks(2*breakTrial, func(int) []int { return []int{5000, 0, 0, 0, 0, 0, 0, 0, 0} })
+	b.read(Frame{Items: []pool.Item{b.frame}})
+	var seen error
+	if b.listed() == nil {
+		seen = errors.New("the operator refuses a connection that has done nothing")
+	}
+	knownbug.Always(t, seen)
 }

@@ -18,8 +18,9 @@ const (
 	entryFactor = 2
 	// entryRepayment is how much of a debt each second repays.
 	entryRepayment = 5000
-	// An operator stops at ownDebt of a limit.
-	ownDebt = 0.75
+	// An operator stops at ownDebt of a limit. Up to neededDebt it still lists
+	// what f+1 lanes do, so no client can keep it from what the order needs.
+	ownDebt, neededDebt = 0.75, 0.875
 	// A lane's share is a mean over shareSpan of a limit, in transactions. So when
 	// traffic changes, the middle lane follows before the first has much debt.
 	shareSpan = 0.125
@@ -108,20 +109,28 @@ func (ls *listing) chargeOwnEntry(run *pool.Run) {
 	}
 }
 
-// affordsEntry reports whether the own lane may have another entry of so many transactions.
-func (ls *listing) affordsEntry(txs int) bool {
+// affordsEntry reports whether the own lane may have another entry of so many transactions, which few or many others list.
+func (ls *listing) affordsEntry(txs int, few bool) bool {
+	most := neededDebt
+	if few {
+		most = ownDebt
+	}
 	for i, limit := range entryLimits {
 		book := &ls.entries[i]
-		if excessOf(1, txs, book.usual) > 0 && book.lanes[ls.Self].debtAt(ls.now.Clock) >= ownDebt*limit {
+		if excessOf(1, txs, book.usual) > 0 && book.lanes[ls.Self].debtAt(ls.now.Clock) >= most*limit {
 			return false
 		}
 	}
 	return true
 }
 
-// affordsRun is affordsEntry for what list would make of a run.
+// affordsRun is affordsEntry for what list would make of a run. Nor can the lane afford a suspect's.
 func (ls *listing) affordsRun(run *pool.Run, skip func(int) bool) bool {
-	if ls.affordsEntry(1) {
+	few := run.Listers.Len() <= ls.Genesis.F()
+	if few && ls.suspect(run) {
+		return false
+	}
+	if ls.affordsEntry(1, few) {
 		return true
 	}
 	fresh := 0
@@ -130,5 +139,5 @@ func (ls *listing) affordsRun(run *pool.Run, skip func(int) bool) bool {
 			fresh++
 		}
 	}
-	return fresh == 0 || fresh == len(run.Txs) && ls.affordsEntry(fresh)
+	return fresh == 0 || fresh == len(run.Txs) && ls.affordsEntry(fresh, few)
 }

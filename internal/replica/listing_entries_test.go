@@ -119,6 +119,12 @@ func TestAnOperatorRefusesSinglesBeforeItsPeersWouldPutItOut(t *testing.T) {
 	if listed := b.listing.own.writer.Unsealed(); listed != len(frame) {
 		t.Errorf("it listed %d of a whole frame", listed)
 	}
+	for lister := 2; lister <= b.Genesis.F()+2; lister++ {
+		b.hear(lister, pool.Bodies, pool.Draft(b.frame))
+	}
+	if !slices.Contains(b.listed(), b.frame.Ref) {
+		t.Error("it does not relay a single that f+1 lanes list")
+	}
 }
 
 // BenchmarkALaneThatIsOut times a segment of singles on its link, and on the voter.

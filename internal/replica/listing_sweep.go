@@ -67,7 +67,7 @@ func (ls *listing) moveSweep() {
 			}
 		case !ls.mayRelay(tx, s.lonely):
 			continue
-		case len(kept) == 0 && ls.own.room > 0 && ls.mayList() && ls.affordsEntry(1):
+		case len(kept) == 0 && ls.own.room > 0 && ls.mayList() && ls.affordsEntry(1, s.lonely):
 			ls.counts.Relayed += uint64(ls.list(ls.pool.Single(tx), ls.now.Clock, pool.Stubs, func(int) bool { return false }))
 			continue
 		}

@@ -48,7 +48,8 @@ func (b breaker) List(w *lane.Writer, run *pool.Run, stamp protocol.Stamp) {
 	}
 }
 
-// flood hands the replicas 40,000 transactions a second, past the doors, which would shed some. Each gets what framed makes of a frame.
+// flood hands the replicas 40,000 transactions a second, past the doors, which would shed some. Each gets what
+// framed makes of a frame, and always from another trusted connection, so that none can be singled out.
 func (w *world) flood(length time.Duration, framed func(operator int, frame []pool.Item) [][]pool.Item) {
 	for end := w.now + length; w.now < end; w.runUntil(w.now + 10*ms) {
 		frame := make([]pool.Item, 400)
@@ -58,7 +59,7 @@ func (w *world) flood(length time.Duration, framed func(operator int, frame []po
 		for _, m := range w.machines {
 			for _, items := range framed(m.operator, frame) {
 				if p := m.process; p != nil {
-					p.arrive(replica.Frame{Stamp: p.clock.Now(), Source: &p.sources[0], Items: items})
+					p.arrive(replica.Frame{Stamp: p.clock.Now(), Source: &pool.Source{Credit: 1 << 20}, Items: items})
 				}
 			}
 		}
@@ -70,7 +71,7 @@ func (w *world) breakFrames(liar int, singly bool) {
 	// Reports cost the order nothing once their transactions are out, and peers must fetch a backward frame first.
 	// So the liar is near them all.
 	w.centreOn(liar)
-	r, length := w.machines[liar].process.replica, 4*second
+	r, length := w.machines[liar].process.replica, 5*second
 	if singly {
 		length = 1200 * ms
 	}
@@ -121,7 +122,7 @@ func TestAClientThatKeepsFramingOtherwiseForOneOperatorGetsNoLanePutOut(t *testi
 	for _, c := range []struct {
 		frameLength int
 		length      time.Duration
-	}{{1, 1500 * ms}, {pool.MaxRun, 4 * second}} {
+	}{{1, 1500 * ms}, {pool.MaxRun, 5 * second}} {
 		direct(t, story(c.length+5*second), func(w *world) {
 			victim := w.genesis.Leaders[0]
 			w.runUntil(2 * second)
@@ -143,7 +144,7 @@ func TestAClientThatKeepsFramingOtherwiseForOneOperatorGetsNoLanePutOut(t *testi
 func TestALeaderThatBreaksUpFramesIsDeposedAndItsLaneLeftOutUntilItIsNeeded(t *testing.T) {
 	t.Parallel()
 	for _, singly := range []bool{true, false} {
-		direct(t, story(13*second), func(w *world) {
+		direct(t, story(14*second), func(w *world) {
 			liar, last := w.genesis.Leaders[0], w.genesis.Leaders[4]
 			w.clients.stopped = true
 			w.runUntil(2 * second)
