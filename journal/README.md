@@ -46,6 +46,8 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [Agreement and its quorum](agreement-and-quorum.md) | A pipelined stable leader; 15 against 14, and one round against two. |
 | [A commit in one round](one-round-commit.md) | Built, 60 ms faster, and dropped because it is safe with 5 faulty instead of 8. |
 | [Leaders and timeouts](leaders-and-timeouts.md) | Replacing a dead or slow leader quickly, and no other. |
+| [Lag that all share](shared-lag.md) | Why a surge deposed leader after leader, and how a liar is kept from the seat. |
+| [Charging for entries](charging-for-entries.md) | Putting liars out before a backlog forms, and sparing honest lanes. |
 | [One standing](standing.md) | One table of offences in place of six penalty clocks. |
 | [Rejoining](rejoin.md) | Voting again safely from an old or empty disk. |
 | [Who may make a first block](first-block.md) | A marker for keys that never ran, so that no restore begins a second history. |

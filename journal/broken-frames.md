@@ -34,6 +34,8 @@ reaches operators in different frames is treated as before. A muted lane is only
 
 ## Muting
 
+[A later entry](charging-for-entries.md) changed when lanes are charged.
+
 The ledger watches a sample of neighbours until they are output, and charges the lanes that part what most have together. That measures the harm itself,
 from the agreed blocks, however the liar frames or times its entries. The existing mute does the rest: it gives way when the watermark needs the lane,
 and blames a leader whose own lane offends.

@@ -16,7 +16,9 @@ A model reviewer of the code raised these. Each was read again in today's code. 
 | A client fills honest lanes during a stall | Operators refuse, and no lane is barred | `TestTrustedClientsCannotGetAnHonestLaneBarred` |
 | A client floods one operator alone | **Confirmed, and open.** That lane is left out for up to a minute after the flood, and its operator refuses clients. No promise breaks | `TestAClientCanGetAnHonestLanePutOutThroughTheDoors` (expected to fail), `TestAnHonestLaneThatAClientGetsPutOutCostsNoPromise` |
 
-## Why the last stays open
+## Why the last stayed open
+
+It has since been [closed](charging-for-entries.md), by having peers wait until the operator can refuse.
 
 A lane that a client has sent its frames back to front is, byte for byte, the lane of a liar that reverses them. Peers cannot spare one and leave out the other, and such a lane [triples the order's work](broken-frames.md).
 Nor can its operator refuse in time: it learns that the others got different frames a round trip later, and the whole allowance of 16,666 breaks is 42 ms of a burst.

@@ -32,5 +32,5 @@ No promise was reworded to say less. These changed beside them.
 | An ordered stream that releases nothing is closed. | Fair. 5c5849b's manual already says to release every refusal, and its clients do. The early end of the hold swapped open calls. The changelog did not mention the closing, and now does. |
 | A refused frame is watched, and looked up, only by its first transaction. | Weaker, though 5c5849b watched only if it had room, and not at all at a late door. It had no upgrade step, and now has one. |
 | Unknown variables and query parameters are refused, and a first start needs a marker. | Each breaks some set-up, for a gain, with its step. |
-| An operator that a client makes break up frames refuses all clients for 2 s at a time. | Better than being put out for a minute, but not harmless: a client can do it to as many as 2f at once. |
+| An operator that a client makes break up frames refuses all clients for 2 s at a time. | Better than being put out for a minute, but not harmless: a client can do it to as many as 2f at once. That has since been [cut to f](charging-for-entries.md). |
 | An operator that was put out does not lead for 32 minutes. | An honest one can lose its stints so. At least f+1 honest ones keep theirs. |

@@ -1,4 +1,4 @@
-# Charging liars sooner, and honest lanes never
+# Charging liars sooner, and sparing honest lanes
 
 **Problem.** Five liars that list frames as single transactions filled the voter at 190,000 tx/s. [The charge for that](broken-frames.md) waited for blocks to queue at the order, which came later or never:
 with nine operators, runs that collapsed put nobody out. A lane that was out came back after 15 s, still lying. And an operator whose lanes were all 1.25 s late let every offender off, just when it could least afford to.
