@@ -7,7 +7,9 @@ import (
 	"time"
 
 	"tidewater/internal/door"
+	"tidewater/internal/door/admit"
 	"tidewater/internal/door/desk"
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
@@ -93,19 +95,16 @@ func BenchmarkRefusal(b *testing.B) {
 			r := newRig(b, halving)
 			r.discard = true
 			r.wait(5 * time.Second)
-			scout := newRigOn(r.sequencer, b, halving)
-			scout.wait(5 * time.Second)
 			w := r.dialOrdered()
 			var admissions, refusals timed
 			for i := 0; b.Loop(); i++ {
-				admitted, refused, releases := scout.sort(size, round, func(at int) protocol.Tx {
+				admitted, refused, releases := r.sort(size, round, func(at int) protocol.Tx {
 					return r.SignUntil(uint64(251*(i*round+at)+1+at%250), 72, r.clock()+10*protocol.Second)
 				})
 				admissions.read(w, admitted, size*len(admitted))
 				refusals.read(w, refused, size*len(refused))
 				refusals.read(w, [][]byte{releases.AppendFrame(nil)}, 0)
 				r.wait(50 * time.Millisecond)
-				scout.wait(50 * time.Millisecond)
 			}
 			b.ReportMetric(0, "ns/op")
 			b.ReportMetric(admissions.each(), "ns/admission")
@@ -115,27 +114,23 @@ func BenchmarkRefusal(b *testing.B) {
 	}
 }
 
-// sort makes frames of count transactions in all, and finds out which are refused.
+// sort makes frames of count transactions in all, and sorts them by their lots under halving.
+// It leaves out those near the level, since a door checks a twentieth more than is admitted.
 func (r *rig) sort(size, count int, sign func(at int) protocol.Tx) (admitted, refused [][]byte, release protocol.Release) {
-	w := r.dial(1)
-	defer w.Closed(nil)
 	for at := 0; at < count; at += size {
 		submit := protocol.Submit{Receipts: true}
 		for i := range size {
 			submit.Txs = append(submit.Txs, sign(at+i))
 		}
-		w.submit(submit.Txs...)
-		r.run()
-		if slices.Contains(r.admitted(), true) {
-			admitted = append(admitted, submit.AppendFrame(nil))
-			continue
-		}
-		refused = append(refused, submit.AppendFrame(nil))
-		for _, tx := range submit.Txs {
-			release.IDs = append(release.IDs, r.ID(tx))
+		frame := submit.AppendFrame(nil)
+		switch lot, _ := admit.Sift(&deskapi.Sieve{Salt: 7}, r.Genesis.Network(), frame[protocol.SubmitOverhead:]); {
+		case lot < 0.4:
+			admitted = append(admitted, frame)
+		case lot > 0.6:
+			packed, _ := protocol.PeekSubmit(frame)
+			refused, release.IDs = append(refused, frame), append(release.IDs, packed.IDs(r.Genesis.Network())...)
 		}
 	}
-	r.listed = nil
 	return admitted, refused, release
 }
 
