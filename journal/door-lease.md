@@ -20,6 +20,10 @@ The [rules](../internal/door/README.md#the-lease) need no new packets, since the
 The desk also says how far the lane has passed. Without that, a door that was paused together with its core would have to refuse frames that had lost nothing.
 
 A door cannot know whether an unacknowledged frame arrived. So up to 900 ms of frames may be refused and then listed, in their true places.
+The exception is what was read as the leases lapsed. Only some doors hand that over, so the other lanes relay it, perhaps behind later calls: about 12 of 4,503 such calls, in six pauses of all five cores.
+
+80bedd6 had a woken core refuse what its door had refused, on ordered streams. That left no swap in the same trial. But with four of five paused, 243 and 369 calls were then swapped, against none:
+the fifth had listed them, and the four now relayed them late. So it was taken back. A cure would have to ignore Releases until the relay has caught up.
 
 ## What went wrong
 

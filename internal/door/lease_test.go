@@ -158,24 +158,3 @@ func TestALapsedLeaseKeepsAStreamsOwnOrder(t *testing.T) {
 	l.pass(deskapi.MaxTrail)
 	l.expectAdmitted(txs...)
 }
-
-// Other operators' doors may have lapsed a moment sooner, so their lanes would have the cancel first.
-func TestAPausedCoreListsNoOrderedFrameThatItsDoorHasRefused(t *testing.T) {
-	l := newCutLink(t)
-	w, order, cancel := l.dialAt(l.far, 1, true), l.call(1), l.call(2)
-	w.SetOptions(deskapi.Ordered)
-	w.submit(order)
-	for range 2 * deskapi.MaxHold / door.TickInterval {
-		l.now += door.TickInterval
-		for batch, _ := l.far.Next(); batch != nil; batch, _ = l.far.Next() {
-			l.far.Finish(batch)
-		}
-		l.far.Tick()
-	}
-	w.expectBehind("while the core is paused", 1)
-	w.release(order)
-	l.pass(deskapi.MaxTrail)
-	w.submit(cancel)
-	l.pass(deskapi.MaxTrail)
-	l.expectAdmitted(cancel)
-}

@@ -18,9 +18,8 @@ type Line struct {
 	queue    queue      // under the merge's lock
 	flushing sync.Mutex // see flushInTurn
 
-	heard, lapsed time.Duration // by the door's stopwatch, and belong to Hand: see noteLapse
-	offset        offset        // belongs to Hand
-	delay         atomic.Int64  // half of the last round trip
+	offset offset       // belongs to Hand
+	delay  atomic.Int64 // half of the last round trip
 
 	// These are under the desk's lock.
 	closed    bool
@@ -101,17 +100,7 @@ func (l *Line) Hand(batch *deskapi.Batch) {
 // measure takes a batch that came at now, and returns the door's offset.
 func (l *Line) measure(now time.Duration, batch *deskapi.Batch) time.Duration {
 	l.offset.observe(batch.Sent, now-batch.Sent, time.Duration(l.delay.Load()))
-	l.noteLapse(now-l.offset.value, batch)
 	return l.offset.value
-}
-
-// noteLapse finds out whether the door's lease has run out while a batch was on its way. The door has then refused all
-// that it read before l.lapsed. now is by its stopwatch.
-func (l *Line) noteLapse(now time.Duration, batch *deskapi.Batch) {
-	if l.heard > 0 && now > l.heard+deskapi.LeaseTerm && now > batch.Sent+deskapi.MaxTrail {
-		l.lapsed = min(now, l.heard+deskapi.MaxHold)
-	}
-	l.heard = batch.Sent - batch.Pending
 }
 
 // client returns the stream's state, which it makes if need be. It needs the desk's lock.

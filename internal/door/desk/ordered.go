@@ -142,12 +142,6 @@ func (j *judge) keepTurn(frame *Frame, items []deskapi.Item, fates []fate) {
 	waits := admitted != 0 && (second || q.Holds(admitted))
 	// Only a refusal, of which its client hears, may cost a frame its place.
 	unwarned := !second && !q.Marked() && !j.hasRoom()
-	// Its door has refused it. Other doors may have done so a moment sooner, without handing it over,
-	// and their lanes would relay it behind the calls that follow its Release.
-	if q.read < j.line.lapsed {
-		decideOpen(fates, fate(protocol.CodeBehind))
-		waits, refused = false, true
-	}
 	if q.broken || waits && (c.gone || unwarned || !c.fits(bytes, room)) {
 		decideOpen(fates, fate(protocol.CodeBusy))
 		waits, refused = false, true
