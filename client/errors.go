@@ -21,9 +21,10 @@ var (
 	// ErrOvertaken ends a transaction that has no receipt though a later call of its account
 	// has one. It was not sent again, since it could only come after that one. It wraps ErrNoReceipt.
 	ErrOvertaken = sender.ErrOvertaken
-	// ErrNotSent ends a call at once that the client held back in an overload: too many of its calls were
-	// open, or the account was over the operators' advice. This call sent nothing, though an earlier one
-	// may have sent the same bytes. It is a *RefusedError with the code busy and a Count of zero.
+	// ErrNotSent ends a call at once that the client held back: too many of its calls were open in an overload,
+	// its connections were too slow, or the account was over the operators' advice. This call sent nothing, though an
+	// earlier one may have sent the same bytes. It is a *RefusedError with the code busy and a Count of zero.
+	// The error of a call that expired unsent in an outage wraps both this and ErrNoReceipt.
 	ErrNotSent = sender.ErrNotSent
 
 	errConnecting = errors.New("no answer yet")

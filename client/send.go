@@ -35,7 +35,7 @@ type Outcome = sender.Outcome
 // ErrNotSent. So does what an account sends beyond the operators' advice, and the rest of its batch is sent.
 //
 // The batch follows those of earlier Send and Submit calls on every connection. While no
-// node can be reached it waits, until it expires.
+// node can be reached it waits, until it expires, unless over 10,000 transactions wait already.
 //
 // Send does not check signatures. Operators drop a connection that carries a
 // bad one, which delays everything else on it, so check transactions that come

@@ -40,6 +40,7 @@ func (s *Sender) Prepare(call Call) (*Flight, error) {
 		written: call.Written,
 		forward: call.Forward || s.config.Forward,
 		unasked: call.Unasked,
+		aside:   call.Unasked,
 		targets: s.links,
 		items:   make([]item, len(call.Txs)),
 		open:    len(call.Txs),
@@ -84,9 +85,7 @@ func (s *Sender) Start(f *Flight, now time.Time) (heldBack bool, err error) {
 	}
 	f.created, f.awaited, f.born = now, now, s.Clock(now)
 	s.attend(now)
-	room := s.withinWindow(f, now)
-	s.count(f, len(f.items))
-	s.holdBack(f, room)
+	s.holdBack(f, now)
 	if f.open == 0 {
 		return true, nil
 	}

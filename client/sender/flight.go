@@ -23,6 +23,8 @@ type Flight struct {
 	tried   set
 
 	call         uint64 // its number in the queue; zero until it has joined
+	place        int64  // queue.total as it joined
+	aside        bool   // the window does not count it
 	older, newer *Flight
 	bytes        int
 	heaviest     share // zero until a replay needs it
@@ -77,6 +79,7 @@ type item struct {
 	tx      protocol.Tx
 	id      protocol.ID
 	index   int32
+	busy    bool // the window has been told so
 	newest  bool // no newer open item has its ID
 	// answers are the nodes with a code in its row of flight.refusals. It is valid while that is not nil.
 	answers set
@@ -144,8 +147,8 @@ func (f *Flight) keepsPlace() bool { return f.wrote != nil && !f.forward && !f.n
 // count adds to the number of open items.
 func (s *Sender) count(f *Flight, change int) {
 	s.open += change
-	if f.unasked {
-		s.unasked += change
+	if f.aside {
+		s.aside += change
 	}
 }
 

@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -31,6 +32,127 @@ func TestTheOldestFrameIsSentAgainThoughTheBudgetIsSpent(t *testing.T) {
 	s.pass(slowRetry + time.Second)
 	if s.copied != nodes*4*size || s.watched == 0 || s.watched > 2*size {
 		t.Errorf("%d copies and %d watches were written", s.copied, s.watched)
+	}
+}
+
+// trade makes a call in each sweep for so long, and counts the transactions that are not sent. each runs in between.
+func (s *stage) trade(d time.Duration, size int, each func()) (notSent int) {
+	for end := s.now.Add(d); s.now.Before(end); s.now = s.now.Add(SweepEvery) {
+		s.Ended()
+		s.start(s.calls(1, size)...)
+		notSent += len(s.Ended().outcomes)
+		s.Sweep(s.now)
+		each()
+	}
+	return notSent
+}
+
+func TestAFullLinkHoldsNoMoreThanItCanSendInTimeEvenWithNoWindow(t *testing.T) {
+	for slow, sheds := range map[int]bool{1: false, 2: true} {
+		s, sweeps, longest := newStage(t, 5, Config{IgnoreAdvice: true}), 0, time.Duration(0)
+		s.pass(SweepEvery)
+		var w Load
+		notSent := s.trade(15*time.Second, 150, func() {
+			sweeps++
+			for node := range s.links {
+				if node >= slow || sweeps%25 == 0 { // under half of what is offered
+					s.Take(node, &w, s.now)
+				}
+			}
+			longest = max(longest, s.now.Sub(s.links[0].cursor.created))
+		})
+		if notSent > 0 != sheds || sheds && longest > stageLifetime/staleParts+time.Second {
+			t.Errorf("with %d slow links, %d were not sent, and one waited for %v", slow, notSent, longest)
+		}
+	}
+}
+
+func (s *stage) cutOff() {
+	for node := range s.links {
+		s.Down(node, Broken, s.now)
+	}
+}
+
+func TestAnOutageKeepsALightClientsCallsAndBoundsAHeavyOnes(t *testing.T) {
+	for size, all := range map[int]bool{20: true, 200: false} {
+		s := newStage(t, 5, Config{})
+		s.cutOff()
+		if notSent := s.trade(9*time.Second, size, func() {}); notSent == 0 != all || s.Pending() > 4*outageCalls {
+			t.Errorf("in calls of %d, %d were not sent and %d are kept", size, notSent, s.Pending())
+		}
+	}
+}
+
+func TestCallsThatLapsedInAnOutageLeaveTheWindowOpen(t *testing.T) {
+	s := newStage(t, 5, Config{})
+	s.cutOff()
+	s.trade(time.Second, 100, func() {})
+	s.now = s.now.Add(stageLifetime)
+	s.connect()
+	s.pass(SweepEvery)
+	if notSent := s.trade(5*time.Second, 1, func() { s.failAll(s.queue.newest, ErrFull) }); notSent > 0 {
+		t.Errorf("%d were not sent", notSent)
+	}
+	s.Ended()
+	s.pass(defaultPatience)
+	if err := s.Ended().outcomes[0].Err; !errors.Is(err, ErrNotSent) || !errors.Is(err, ErrNoReceipt) {
+		t.Errorf("a call that never left ended with %v", err)
+	}
+}
+
+func TestCallsThatWereLostDoNotKeepTheWindowShut(t *testing.T) {
+	s := newStage(t, 5, Config{})
+	lose := func() {
+		for node := range s.links {
+			s.read(node)
+		}
+	}
+	if s.trade(5*time.Second, 10, lose) == 0 {
+		t.Fatal("the window did not shut")
+	}
+	lost := s.queue.calls
+	order := func() {
+		if f := s.queue.newest; f.call > lost {
+			entry := protocol.Entry{ID: f.items[0].id, Position: f.call, Time: protocol.StampOf(s.now)}
+			s.Hear(0, &protocol.Receipts{Proven: protocol.Proven{Entries: []protocol.Entry{entry}}}, s.now)
+		}
+	}
+	s.trade(scoutEvery+SweepEvery, 1, order)
+	if notSent := s.trade(time.Second, 1, order); notSent > 0 {
+		t.Errorf("%d were not sent", notSent)
+	}
+}
+
+func TestLiarsCannotShutTheWindow(t *testing.T) {
+	s := newStage(t, 5, Config{})
+	call := s.calls(1, 1)[0]
+	s.start(call)
+	s.pass(SweepEvery)
+	s.refuse(call, protocol.CodeRateLimited, 0)
+	s.refuse(call, protocol.CodeBusy, 1, 1, 1)
+	if s.window.Overloaded() {
+		t.Error("one node's busy was believed")
+	}
+}
+
+func TestASteadyAccountPassesAWindowThatAnotherFills(t *testing.T) {
+	s, sent := newStage(t, 5, Config{}), 0
+	var err error
+	steady := func() {
+		call := s.calls(1, 1)[0]
+		call.Txs[0], err = protocol.SignTx(s.genesis.Network(), protocol.KeyFromSeed([32]byte{1}), 0, call.IDs[0].Expiry(), nil)
+		before := s.Pending()
+		s.start(call)
+		if s.Pending() > before {
+			sent++
+			s.failAll(s.queue.newest, ErrFull)
+		}
+	}
+	s.trade(5*time.Second, 1, func() { steady(); s.Abandon(ErrFull) })
+	s.window.Busy(s.now.Sub(s.began))
+	sent = 0
+	if notSent := s.trade(2*time.Second, 20, steady); err != nil || notSent < 1800 || sent != 100 {
+		t.Errorf("%d of the surge's 2000 calls were held back, and %d of the steady 100 were sent (%v)", notSent, sent, err)
 	}
 }
 

@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"cmp"
 	"time"
 
 	"tidewater/protocol"
@@ -24,8 +25,11 @@ const (
 // queue is a list, because flights end in any order.
 type queue struct {
 	oldest, newest *Flight
-	calls          uint64 // how many flights have joined
-	bytes          int
+	calls          uint64    // how many flights have joined
+	bytes          int       // of those that are open
+	total          int64     // the bytes of all that have joined
+	joined         time.Time // when the last did
+	counted        *Flight   // the oldest that the window may count
 }
 
 // errand is a frame that may leave out of turn: a request for a flight's receipts,
@@ -46,7 +50,9 @@ func (s *Sender) join(f *Flight) {
 	} else {
 		f.older.newer = f
 	}
-	q.newest = f
+	q.newest, q.joined, q.counted = f, f.created, cmp.Or(q.counted, f)
+	f.place = q.total
+	q.total += int64(f.bytes)
 }
 
 // leave takes f out of the queue.
@@ -62,6 +68,9 @@ func (s *Sender) leave(f *Flight) {
 		q.newest = f.older
 	} else {
 		f.newer.older = f.older
+	}
+	if q.counted == f {
+		q.counted = f.newer
 	}
 	for _, l := range s.links {
 		if l.cursor == f {

@@ -15,7 +15,9 @@ func (s *Sender) audience(f *Flight, from *link, now time.Time) (reached set) {
 	for _, l := range s.links {
 		copied := f.wrote != nil && f.wrote[l.number] != 0
 		silent := l.up && l != from && !l.speaking(now) && l.probed.Sub(f.created) < lateAfter
-		if (copied || l.carried(f.sent)) && !silent {
+		// A node that was behind may have been skipped.
+		owed := l.carried(f.sent) && !l.turnedAway && f.created.After(l.rewound)
+		if (copied || owed) && !silent {
 			reached.add(l.number)
 		}
 	}

@@ -70,8 +70,8 @@ func (s *Sender) onRefusal(it *item, from *link, code protocol.Code, now time.Ti
 	switch {
 	case code == protocol.CodeBehind:
 		s.turnAway(it, from)
-	case code == protocol.CodeBusy && f.refusals != nil && it.answers.count() == s.enough(f):
-		s.window.Busy(now.Sub(s.began))
+	case code == protocol.CodeBusy:
+		s.noteBusy(it, now)
 	}
 }
 
@@ -179,6 +179,15 @@ func (s *Sender) noteRefusal(it *item, from *link, code protocol.Code) {
 	s.refusalsOf(it)[from.number] = code
 }
 
+func occurrences(row []protocol.Code, code protocol.Code) (count int) {
+	for _, given := range row {
+		if given == code {
+			count++
+		}
+	}
+	return count
+}
+
 // enough is how many of f's targets include an honest one, if any number does.
 func (s *Sender) enough(f *Flight) int { return min(s.genesis.F()+1, len(f.targets)) }
 
@@ -203,14 +212,9 @@ func (s *Sender) verdict(it *item, late bool) error {
 	if awaited && !f.roaming && (!late || refused < len(f.targets)-s.genesis.F()) {
 		return nil
 	}
-	row, absent := s.refusalsOf(it), 0
-	for _, code := range row {
-		if code == protocol.CodeExpired {
-			absent++
-		}
-	}
+	row := s.refusalsOf(it)
 	switch code := Commonest(row); {
-	case absent >= s.enough(f):
+	case occurrences(row, protocol.CodeExpired) >= s.enough(f):
 		return s.refusal(it, protocol.CodeExpired)
 	case code == protocol.CodeExpired, cannotKnow(code), it.question() && !code.Final():
 		return nil
@@ -239,7 +243,7 @@ func (it *item) noReceipt() error {
 	case it.unsure != 0:
 		return fmt.Errorf("%w (a node that could not tell said %v)", ErrNoReceipt, it.unsure)
 	case it.flight.wrote == nil:
-		return fmt.Errorf("%w (this call sent nothing, since no node could be reached in time)", ErrNoReceipt)
+		return fmt.Errorf("%w (this call sent nothing, since no node could be reached in time: %w)", ErrNoReceipt, ErrNotSent)
 	}
 	return ErrNoReceipt
 }

@@ -52,3 +52,19 @@ func TestACallThatEndsAsRefusedIsReleasedAtASilentNodeToo(t *testing.T) {
 		t.Errorf("%d calls are open, and %d nodes got a Release", s.Pending(), s.released.count())
 	}
 }
+
+func TestNodesThatWereSentNothingWhileBehindAreNotReached(t *testing.T) {
+	s := newStage(t, 5, Config{})
+	s.stall(time.Second)
+	calls := s.calls(2, 1)
+	s.start(calls[0])
+	s.stall(SweepEvery)
+	s.refuse(calls[0], protocol.CodeBehind, 1, 2, 3, 4)
+	s.start(calls[1])
+	s.stall(SweepEvery)
+	entry := protocol.Entry{ID: calls[1].IDs[0], Time: protocol.StampOf(s.now)}
+	s.Hear(0, &protocol.Receipts{Proven: protocol.Proven{Entries: []protocol.Entry{entry}}}, s.now)
+	if outcome := s.Ended().outcomes[0]; !outcome.ReachedTooFew {
+		t.Errorf("a call that one node got ended as %+v", outcome)
+	}
+}

@@ -68,7 +68,8 @@ type Sender struct {
 	queue    queue
 	pending  map[protocol.ID]*item // the newest open item of each ID
 	open     int                   // items without an outcome
-	unasked  int                   // those of them that await no receipt
+	aside    int                   // those of them that the window does not count
+	backlog  backlog
 	ended    Reports
 	upset    time.Time // when something last happened that any open flight may have to act on
 	answered time.Time // when the newest flight with a receipt was made

@@ -44,8 +44,9 @@ func (s *Sender) sendAt(call Call, now time.Time) error {
 // stage is a Sender with all its nodes up, and a clock that only the test moves.
 type stage struct {
 	*Sender
-	t   testing.TB
-	now time.Time
+	t    testing.TB
+	now  time.Time
+	made uint64 // transactions
 	// copied and watched count the transactions written to all nodes together.
 	copied, watched int
 	released        set // the nodes that were sent a Release
@@ -55,25 +56,32 @@ func newStage(t testing.TB, n int, config Config) *stage {
 	config.Genesis, config.Nodes = committee(t, n), n
 	s := &stage{t: t, now: time.Now()}
 	s.Sender = New(config, nowhere{}, s.now)
-	for node := range n {
+	s.connect()
+	return s
+}
+
+func (s *stage) connect() {
+	for node := range s.links {
 		s.Up(node, Greeting{Head: *s.head(), Heard: s.now, RoundTrip: time.Duration(node) * time.Millisecond}, s.now)
 	}
-	return s
 }
 
 func (s *stage) head() *protocol.Head {
 	return &protocol.Head{Ready: true, Time: protocol.StampOf(s.now), Clock: protocol.StampOf(s.now)}
 }
 
+const stageLifetime = 20 * time.Second
+
 // calls makes calls with IDs of their own. They share one body, since nothing here verifies it.
 func (s *stage) calls(count, size int) []Call {
-	tx, err := protocol.SignTx(s.genesis.Network(), protocol.KeyFromSeed([32]byte{}), 0, protocol.StampOf(s.now.Add(20*time.Second)), make([]byte, 64))
+	tx, err := protocol.SignTx(s.genesis.Network(), protocol.KeyFromSeed([32]byte{}), 0, protocol.StampOf(s.now.Add(stageLifetime)), make([]byte, 64))
 	if err != nil {
 		s.t.Fatal(err)
 	}
 	calls, id := make([]Call, count), tx.ID(s.genesis.Network())
 	for i := range count * size {
-		binary.BigEndian.PutUint64(id[len(id)-8:], uint64(i))
+		s.made++
+		binary.BigEndian.PutUint64(id[len(id)-8:], s.made)
 		call := &calls[i/size]
 		call.Txs, call.IDs = append(call.Txs, tx), append(call.IDs, id)
 	}

@@ -23,6 +23,7 @@ const (
 func (s *Sender) Sweep(now time.Time) bool {
 	s.resumeWrites(now)
 	if s.queue.oldest == nil || s.untroubled(s.queue.oldest, now) {
+		s.backlog = backlog{}
 		return s.queue.oldest != nil
 	}
 	if s.source != nil && !s.source.healthy(now, s.view) {
@@ -30,6 +31,7 @@ func (s *Sender) Sweep(now time.Time) bool {
 	}
 	s.attend(now)
 	s.rush(now)
+	s.gauge(now)
 	for next := s.queue.oldest; next != nil && !s.untroubled(next, now); {
 		f := next
 		next = f.newer

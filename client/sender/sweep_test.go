@@ -48,8 +48,8 @@ func TestAFarExpiryDoesNotPutOffTheOutcome(t *testing.T) {
 	}
 }
 
-// backlog returns a client with a call for each lifetime, a second apart and up to now, and a connection that is to replay them.
-func backlog(t *testing.T, now time.Time, lifetimes ...time.Duration) (*Sender, *link) {
+// withBacklog returns a client with a call for each lifetime, a second apart and up to now, and a connection that is to replay them.
+func withBacklog(t *testing.T, now time.Time, lifetimes ...time.Duration) (*Sender, *link) {
 	c := unconnected(Config{Patience: time.Second, MaxPending: len(lifetimes)})
 	l := c.links[0]
 	for i, lifetime := range lifetimes {
@@ -76,7 +76,7 @@ func TestThePaceOfAReplayLetsNothingExpire(t *testing.T) {
 		"the third has none": {[]time.Duration{long, long, short, long}, 3},
 	} {
 		now := time.Now()
-		c, l := backlog(t, now, story.lifetimes...)
+		c, l := withBacklog(t, now, story.lifetimes...)
 		var w Load
 		c.rush(now)
 		if l.take(&w, now); len(w.Frames) != story.written {
@@ -146,7 +146,7 @@ func TestAReplayTakesNoAccountOverItsLimit(t *testing.T) {
 // It may have been ordered through an earlier call.
 func TestWhatExpiredUnsentIsAskedForAndNotCalledExpired(t *testing.T) {
 	now := time.Now()
-	c, l := backlog(t, now, 500*time.Millisecond, time.Minute)
+	c, l := withBacklog(t, now, 500*time.Millisecond, time.Minute)
 	var w Load
 	f := c.queue.oldest
 	if c.giveUp(f, now); f.open == 0 {
@@ -186,7 +186,7 @@ func unconnected(config Config) *Sender {
 
 func TestWhatExpiresIsWatchedAnew(t *testing.T) {
 	now := time.Now()
-	c, l := backlog(t, now, time.Second)
+	c, l := withBacklog(t, now, time.Second)
 	f := c.queue.oldest
 	c.source, l.intact = l, now.Add(-time.Second)
 	f.watchAt(l, now)

@@ -49,6 +49,9 @@ func NewWindow(now, tick time.Duration) Window {
 // horizon is the wait beyond which a call is late.
 func (w *Window) horizon() time.Duration { return w.usual + w.lag }
 
+// Overloaded reports whether operators have lately said busy, and the window has been full since.
+func (w *Window) Overloaded() bool { return w.overloaded }
+
 func (w *Window) blamed() bool {
 	return w.overloaded && (w.offer.surging() || w.refused > manyRefusals*w.rate)
 }

@@ -21,6 +21,8 @@ export interface Pending {
   readonly question: boolean;
   /** What each node said of the last copy that it was sent. */
   refusals?: Map<Link, ErrorCode>;
+  /** The window has been told that it was refused as busy. */
+  busy?: boolean;
   /** The nodes that did not refuse an earlier copy. With more than f, it may be ordered whatever later copies are told. */
   takers?: Set<Link>;
   /** The last answer of a node that could not tell whether it is ordered. */

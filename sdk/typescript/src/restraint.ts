@@ -7,23 +7,45 @@ import { CallWindow, WINDOW_FLOOR } from "./window.js";
 
 /** How many transactions may be sent again before the budget has earned them. It is small, so that a stalled network is not sent its whole backlog twice. */
 const RESEND_CREDIT = 100;
+/** A client that is cut off keeps so many, whatever its window. All clients replay together afterwards, and many more would expire before their turn. */
+const OUTAGE_CALLS = 10_000;
+/** A full window still lets a flight out so often. Its receipt shows that the older ones are in no queue. */
+const SCOUT_MS = 1000;
+/** Once the oldest call has waited so long, steady accounts are held back too. */
+const STANDSTILL_MS = 3000;
+
+/** The calls that the window counts, and the wait of the oldest. */
+interface Queue {
+  open: number;
+  waitedMs: number;
+}
 
 export class Restraint {
   readonly #window: CallWindow;
   readonly #throttle = new Throttle();
   readonly #resends = new Budget();
   readonly #watches = new Budget();
+  /** When the newest flight with a receipt was made, and when the window last let one out. */
+  #answeredAt = 0;
+  #admittedAt = 0;
 
   /** `flights` are in the order of the calls. */
   constructor(private readonly nodes: Nodes, private readonly flights: ReadonlySet<Flight>) {
     this.#window = new CallWindow(performance.now(), nodes.genesis.tickMs);
   }
 
-  /** Returns what is not to be sent of a new flight: all if it is beyond the window, or else what is over its account's usual rate plus the advice. */
+  /**
+   * Returns what is not to be sent of a new flight: what is beyond the window, or over its account's usual rate plus the advice.
+   * Steady accounts pass a window that others have filled, since operators keep their rates, unless nothing is answered at all.
+   */
   holdBack(flight: Flight, open: number): Pending[] {
-    if (!this.#withinWindow(flight.pending.size, open)) return [...flight.pending];
-    const advice = this.nodes.advice(), now = Math.floor(performance.now());
-    return [...flight.pending].filter(({ transaction }) => !this.#throttle.pass(now, advice, transaction));
+    const queue = this.#queue(open), room = this.#withinWindow(flight.pending.size, queue);
+    const advice = this.nodes.advice(), now = Math.floor(performance.now()), throttle = this.#throttle;
+    throttle.overloaded = this.#window.overloaded;
+    return [...flight.pending].filter(({ transaction }) => {
+      const steady = throttle.overloaded && throttle.steady(now, transaction) && queue.waitedMs < STANDSTILL_MS;
+      return !(room || steady) || !throttle.pass(now, advice, transaction);
+    });
   }
 
   /** Pays for another copy, and reports whether it could. The oldest flight goes free, so that the client always gets on. */
@@ -45,21 +67,35 @@ export class Restraint {
   receipt(flight: Flight, from: Link): void {
     const now = performance.now();
     this.#window.receipt(now, now - flight.madeAt);
+    this.#answeredAt = Math.max(this.#answeredAt, flight.madeAt);
     this.#resends.earn(1);
     this.#watches.earn(1);
     if (!flight.firstAsked.includes(from)) this.#watches.repay(flight.paidWatches);
   }
 
-  /** Notes a refusal as busy. It counts once more nodes have refused the transaction than can lie. */
-  busy({ refusals }: Pending): void {
-    const { genesis, links } = this.nodes;
-    if (refusals?.size === Math.min(genesis.faulty + 1, links.length)) this.#window.busy(performance.now());
+  /** Notes a refusal as busy. A transaction counts once, when more nodes have said so than can lie. */
+  busy(pending: Pending): void {
+    const { genesis, links } = this.nodes, codes = [...pending.refusals?.values() ?? []];
+    if (pending.busy || codes.filter((code) => code === "busy").length < Math.min(genesis.faulty + 1, links.length)) return;
+    pending.busy = true;
+    this.#window.busy(performance.now());
   }
 
-  /** A client that is cut off keeps all calls, since its wait says nothing about the network. */
-  #withinWindow(calls: number, open: number): boolean {
-    if (this.nodes.regrouping() || this.nodes.links.every(({ stream }) => !stream)) return true;
-    const [oldest] = this.flights, now = performance.now();
-    return this.#window.admit(now, calls, open, now - (oldest?.awaitedAt ?? now));
+  /** The oldest flights do not count if they show no queue: they have lapsed, or a later one has its receipt. */
+  #queue(open: number): Queue {
+    const clock = this.nodes.now();
+    for (const { lapsesAt, madeAt, awaitedAt, pending } of this.flights) {
+      if (lapsesAt >= clock && madeAt >= this.#answeredAt) return { open, waitedMs: performance.now() - awaitedAt };
+      open -= pending.size;
+    }
+    return { open, waitedMs: 0 };
+  }
+
+  #withinWindow(calls: number, { open, waitedMs }: Queue): boolean {
+    const now = performance.now(), cutOff = this.nodes.regrouping() || this.nodes.links.every(({ stream }) => !stream);
+    if (cutOff && open < OUTAGE_CALLS) [open, waitedMs] = [0, 0];
+    if (!this.#window.admit(now, calls, open, waitedMs) && now - this.#admittedAt <= SCOUT_MS) return false;
+    this.#admittedAt = now;
+    return true;
   }
 }

@@ -69,6 +69,11 @@ export class CallWindow {
     return this.#usualMs + this.#lagMs;
   }
 
+  /** Whether operators have lately said busy, and the window has been full since. */
+  get overloaded(): boolean {
+    return this.#overloaded;
+  }
+
   get #blamed(): boolean {
     return this.#overloaded && (this.#offer.surging || this.#refused > MANY_REFUSALS * this.#rate);
   }

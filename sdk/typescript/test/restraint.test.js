@@ -50,6 +50,16 @@ for (const [name, refusers, options, held] of [
   });
 }
 
+test("calls that have lapsed leave the window open", async (t) => {
+  const { client, proxies, clock, sign, send } = await connectStalled(t), [first, second] = await sign(2);
+  const brief = await Promise.all(Array.from({ length: WINDOW_FLOOR }, () => client.sign(key, "quote", { lifetimeMs: 2000 })));
+  await send(brief);
+  await sleep(2500);
+  clock.now += 2500;
+  await Promise.all(proxies.slice(0, 2).map((proxy) => proxy.tell(refusal(brief[0].id, BUSY))));
+  assert.deepEqual([await send([first]), await send([second])], [undefined, undefined]);
+});
+
 test("trap: a cold client that bursts for 1.5 s before its first receipt loses nothing", async (t) => {
   const { clock, sign, send } = await connectStalled(t);
   for (const burst of await Promise.all(Array.from({ length: 6 }, () => sign(2 * WINDOW_FLOOR)))) {

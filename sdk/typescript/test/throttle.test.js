@@ -30,3 +30,16 @@ test("an account keeps its usual rate on top of the advice", () => {
   const passed = count(10_000, (now) => throttle.pass(20_000 + now, 40, from(1)));
   assert.ok(passed > 1650 && passed < 1800, `${passed} passed`);
 });
+
+test("in an overload, an account is steady only while it keeps to its usual rate", () => {
+  const throttle = new Throttle(), [calm, surging, fresh] = [1, 2, 3].map((byte) => ({ account: Uint8Array.of(byte), bytes: new Uint8Array(100) }));
+  for (let now = 0; now < 10_000; now += 100) for (const transaction of [calm, surging]) throttle.pass(now, Infinity, transaction);
+  throttle.overloaded = true;
+  for (let now = 10_000; now < 15_000; now += 100) {
+    for (const transaction of [calm, surging, surging, surging, fresh]) {
+      throttle.steady(now, transaction);
+      throttle.pass(now, Infinity, transaction);
+    }
+  }
+  assert.deepEqual([calm, surging, fresh].map((transaction) => throttle.steady(15_000, transaction)), [true, false, false]);
+});
