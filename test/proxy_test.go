@@ -42,6 +42,9 @@ func TestProxiesWithTheirDefaultsGetTrueAnswers(t *testing.T) {
 				status, _, _ := askAsAProxy(t, http.MethodOptions, url, "/health/serving")
 				return status == want
 			})
+			if status, _, _ := askAsAProxy(t, http.MethodOptions, url, "*"); status != http.StatusBadRequest {
+				t.Errorf("%s answers a probe that names no path with %d", url, status)
+			}
 		}
 	}
 	probe(http.StatusOK)

@@ -60,7 +60,7 @@ func (c *followCommand) serve(ctx context.Context, settings follower.Config) err
 		}
 		routes := http.NewServeMux()
 		routes.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-		admin := &http.Server{Handler: routes, ReadHeaderTimeout: 10 * time.Second}
+		admin := &http.Server{Handler: routes, ReadHeaderTimeout: 10 * time.Second, DisableGeneralOptionsHandler: true}
 		defer admin.Close()
 		go func() { _ = admin.Serve(listener) }() // monitoring notices its own loss
 	}

@@ -141,6 +141,8 @@ func (d *Door) Serve(ctx context.Context, listener net.Listener) error {
 		WriteTimeout:   maxWait + answer.Timeout, // for answers that set no deadline of their own
 		MaxHeaderBytes: 16 << 10,
 		ErrorLog:       slog.NewLogLogger(d.config.Logger.Handler(), slog.LevelDebug),
+		// Otherwise a probe of "OPTIONS *" finds any node healthy.
+		DisableGeneralOptionsHandler: true,
 	})
 	stop()
 	workers.Wait()

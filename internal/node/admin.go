@@ -87,6 +87,8 @@ func serveAdmin(ctx context.Context, listener net.Listener, registry *prometheus
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	mux.Handle("GET /status", answer.WithoutQuery(answer.Call(func(*http.Request) (any, error) { return status(), nil })))
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: 10 * time.Second, BaseContext: func(net.Listener) context.Context { return ctx }}
+	// Otherwise a probe of "OPTIONS *" finds any node healthy.
+	server.DisableGeneralOptionsHandler = true
 	server.SetKeepAlivesEnabled(false) // or a scraper that leaks connections would use up the files that the log needs
 	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
 	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
