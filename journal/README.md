@@ -97,6 +97,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [Reopening the door](reopening-the-door.md) | Why the narrow room starts the advice only in a surge, and a trial that could not have shown otherwise. |
 | [Congestion collapse](congestion-collapse.md) | How the remedies for late frames fed an overload, and the collapse at 800,000 tx/s. |
 | [Refusing at the sender](advice.md) | Why no door could reach the target, and what broke the door that remains. |
+| [A window for the client](client-window.md) | Holding back without losing a burst, and seven wrong guesses. |
 | [Cheap refusals](cheap-refusals.md) | Keeping refused and missing frames from filling the replica's goroutine. |
 | [One level](level.md) | One controller, and usual rates in place of heaviest first. |
 | [Full processors](full-processors.md) | Why an overload collapsed when processors were the limit. |
@@ -141,6 +142,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [Three seeds](three-seeds.md) | Four causes of late resumption, and a halt that liars could cause. |
 | [The lab's load and links](lab-load-and-links.md) | Delay in user space, and one schedule for many generators. |
 | [A generator for the crowd](crowd-generator.md) | Thousands of separate clients on a few event loops. |
+| [One sender](one-sender.md) | The client's logic with no I/O, and what it costs the crowd. |
 | [The yardstick](yardstick.md) | One real operator among stand-ins. |
 | [The lab's checker](checker.md) | Judging every pair without visiting every pair. |
 | [The liars](liars.md) | Building an adversary strong enough to measure tilt against. |

@@ -12,7 +12,7 @@ A window that is always in force fails a burst and a cold client, since neither 
 
 ## What was tried
 
-Runs have five operators of one core, `--tick 8ms --sessions 2`, and a surge of twice the peak. The shared machine has IFMA and a peak of 100,000 tx/s, but its host took up to a third of the time. The idle machine has no IFMA, and a peak of about 50,000. The checker was off unless a row says otherwise.
+Runs have five operators of one core, `--tick 8ms --sessions 2`, and a surge of twice the peak. The shared machine has IFMA and a peak of 100,000 tx/s, but its host often took a large part of the time. The idle machine has no IFMA, and a peak of about 50,000. The checker was off unless a row says otherwise.
 
 | Change | Machine | Ordered in the surge, thousands a second |
 |---|---|---|
