@@ -67,10 +67,10 @@ func (s *Sender) onRefusal(it *item, from *link, code protocol.Code, now time.Ti
 		}
 	}
 	s.noteRefusal(it, from, code)
-	switch {
-	case code == protocol.CodeBehind:
+	switch code {
+	case protocol.CodeBehind:
 		s.turnAway(it, from)
-	case code == protocol.CodeBusy:
+	case protocol.CodeBusy:
 		s.noteBusy(it, now)
 	}
 }
