@@ -190,7 +190,7 @@ type wire struct {
 	unread   [][]byte
 	stopped  bool // the door does not read it
 	closed   bool
-	// coming has when each frame came that the reader has yet to get to.
+	// coming has when each frame came that has yet to be read.
 	coming []time.Duration
 
 	frames          [][]pool.Item
@@ -241,13 +241,14 @@ func (w *wire) put(frame protocol.Frame) {
 	data := frame.AppendFrame(nil)
 	w.coming = append(w.coming, w.now)
 	w.work(reader, costOfFrame+costOfByte*time.Duration(len(data)), func() {
-		w.coming, w.unread = w.coming[1:], append(w.unread, data)
+		w.unread = append(w.unread, data)
 		w.read()
 	})
 }
 
 func (w *wire) read() {
 	for ; len(w.unread) > 0 && !w.stopped && !w.closed; w.unread = w.unread[1:] {
+		w.coming = w.coming[min(1, len(w.coming)):]
 		w.stream.Read(w.unread[0], w.since())
 	}
 	w.check()

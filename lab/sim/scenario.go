@@ -156,6 +156,10 @@ func Draw(seed uint64) Scenario {
 	}
 	s.Cramped, s.KeyNotes = d.IntN(2) == 0, d.IntN(2) == 0
 	s.Slowness = pick(d, 1, 10, crowdSlowness)
+	if d.IntN(16) == 0 && !s.Cramped && s.RetainBytes == 0 { // a crowd would never fit those
+		s.Slowness = crowdSlowness
+		s.Faults = append(s.Faults, Fault{Kind: Surge, Who: []int{0}, At: s.Storm - d.millis(2000, 5000), For: s.Storm})
+	}
 	slices.SortStableFunc(s.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
 	return s
 }
