@@ -108,7 +108,7 @@ func (ex *execution) storeFinal(block *consensus.Block, certificate *protocol.Ce
 
 func markDone(txs []*pool.Tx, output bool) {
 	for _, tx := range txs {
-		tx.Done, tx.Output = true, output
+		tx.Done, tx.Output = true, tx.Output || output
 	}
 }
 

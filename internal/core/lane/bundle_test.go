@@ -28,7 +28,7 @@ func TestSegmentsAndCutsCountCalls(t *testing.T) {
 			p.Guess(w.pool, nil)
 			return p.Unpack(w.pool.Adopt)
 		}
-		if got, err := unpack(full); err != nil || got.Hash != full.Hash || got.Calls != full.Calls {
+		if got, err := unpack(full); err != nil || got.Hash != full.Hash || got.Calls != full.Calls || got.Entries[0].Number != entries[0].Run.Number() {
 			t.Errorf("form %d of the full segment gave %v", form, err)
 		}
 		if _, err := unpack(overfull); err == nil {

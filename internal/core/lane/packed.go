@@ -67,7 +67,7 @@ func ReadPacked(r *protocol.Reader, g *protocol.Genesis, formats pool.Formats) *
 	p.Header = ReadHeader(r, g)
 	count := r.Fit(r.Uvarint(), 1+pool.ShortSize, MaxSegmentTxs)
 	p.entries, p.keys = make([]Entry, count), make([]pool.Key, count)
-	p.bytes += 32 * count
+	p.bytes += 40 * count
 	var next uint64
 	for i := 0; i < count && r.Err() == nil; i++ {
 		gap := r.Uvarint()
@@ -295,6 +295,7 @@ func (p *Packed) Unpack(adopt func(draft *pool.Run) *pool.Run) (*Segment, error)
 	}
 	for _, i := range p.drafts {
 		p.entries[i].Run = adopt(p.entries[i].Run)
+		p.entries[i].Number = p.entries[i].Run.Number()
 	}
 	return &Segment{Header: p.Header, Hash: p.Hash, Entries: p.entries, Txs: p.Txs, Calls: p.calls}, nil
 }

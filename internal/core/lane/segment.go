@@ -58,6 +58,8 @@ type Header struct {
 type Entry struct {
 	Stamp protocol.Stamp
 	Run   *pool.Run
+	// Number is that of Run, or of another with its name, so that the ledger need not load it. Making a segment sets it.
+	Number uint64
 }
 
 // Segment is a header with its entries. Nothing in it changes once it is held.
@@ -173,6 +175,7 @@ func (h *Header) callsOf(run *pool.Run) int {
 	return len(run.Txs)
 }
 
+// sumEntries also sets each entry's Number, while its run is in the cache.
 func (h *Header) sumEntries(entries []Entry) (hash protocol.Hash, txs, calls int) {
 	const size = 8 + 2 + len(protocol.Hash{})
 	var buffer [32 * size]byte
@@ -188,6 +191,7 @@ func (h *Header) sumEntries(entries []Entry) (hash protocol.Hash, txs, calls int
 		b = binary.BigEndian.AppendUint64(b, uint64(e.Stamp))
 		b = binary.BigEndian.AppendUint16(b, uint16(len(e.Run.Txs)))
 		b = append(b, e.Run.Digest[:]...)
+		entries[i].Number = e.Run.Number()
 		txs, calls = txs+len(e.Run.Txs), calls+h.callsOf(e.Run)
 	}
 	digest.Write(b)

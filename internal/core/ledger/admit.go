@@ -19,43 +19,43 @@ func (l *lookup) set(name *protocol.Ref) {
 	l.name, l.hash = name, hashRef(name, &l.place)
 }
 
-// admit applies the rules of admission to one entry of a lane. It returns the slot that the entry
-// reports, or NoSlot if it does not count. If capped, it makes nothing new pending. The
-// transaction's lookup may be nil.
-func (o *Orderer) admit(lane int, tx *pool.Tx, at protocol.Stamp, l *lookup, capped bool, out *Ordered) order.Slot {
-	if tx.Ledger == o.era|done {
-		return order.NoSlot
-	}
-	expiry := tx.Expiry()
-	if at <= o.frontiers[lane] || o.config.Genesis.Params.TooFar(expiry, at) || !takesFormat(&out.Rules, tx) {
-		out.Skipped = append(out.Skipped, Skip{lane, tx})
-		return order.NoSlot
-	}
-	if tx.Ledger&^done == o.era {
-		return order.Slot(tx.Ledger & done)
-	}
+// admission is what became of one report.
+type admission struct {
+	slot order.Slot // that it reports, or NoSlot if it does not count
+	// lasts says that a note may stand for it: the unit is done, or is the copy that the slot holds.
+	lasts bool
+}
+
+// admit applies the rules of admission to one entry of a lane. If capped, it makes
+// nothing new pending. The unit's lookup may be nil.
+func (o *Orderer) admit(lane int, tx *pool.Tx, at protocol.Stamp, l *lookup, capped bool, out *Ordered) admission {
 	if l == nil {
 		l = new(lookup)
 		l.set(o.naming.Of(tx))
 	}
 	slot, pending := o.pending.find(l)
-	switch {
-	case pending:
-		if o.pending.held[slot].tx.Ref != tx.Ref {
-			o.claims = append(o.claims, claim{Copy{tx, 1, lane}, slot, at})
-		}
-	case expiry < o.rule.Watermark() || o.ordered.has(&l.place):
-		tx.Ledger = o.era | done
-		out.Ignored = append(out.Ignored, tx)
-		return order.NoSlot
-	case capped:
+	switch expiry := tx.Expiry(); {
+	case !pending && (expiry < o.rule.Watermark() || o.ordered.has(&l.place)):
+		o.ignore(tx, out)
+		return admission{order.NoSlot, true}
+	case at <= o.frontiers[lane], o.config.Genesis.Params.TooFar(expiry, at), !takesFormat(&out.Rules, tx), !pending && capped:
 		out.Skipped = append(out.Skipped, Skip{lane, tx})
-		return order.NoSlot
-	default:
+		return admission{order.NoSlot, false}
+	case !pending:
 		slot = o.rule.Add(*l.name)
-		o.hold(slot, held{tx, lane, *l})
+		o.pending.add(slot, held{tx, lane, *l})
+	case o.pending.held[slot].tx.Ref != tx.Ref:
+		o.claims = append(o.claims, claim{Copy{tx, 1, lane}, slot, at})
+		return admission{slot, false}
 	}
-	return slot
+	return admission{slot, true}
+}
+
+// ignore names a unit that is done, once in a block.
+func (o *Orderer) ignore(tx *pool.Tx, out *Ordered) {
+	if !o.ignored[tx] {
+		o.ignored[tx], out.Ignored = true, append(out.Ignored, tx)
+	}
 }
 
 // takesFormat reports whether the block's rules count a unit's reports. The format bit is for bundles alone once the

@@ -51,7 +51,7 @@ func benchmarkLedger(b *testing.B, shape benchShape) {
 		copy(recent[1:], recent[:])
 		recent[0] = nil
 		for range perBlock / frame {
-			run, txs := &pool.Run{}, make([]pool.Tx, frame)
+			run, txs := &pool.NewRuns(1)[0], make([]pool.Tx, frame)
 			for i := range txs {
 				expiry := now + 10*second
 				if shape.scattered {
@@ -69,10 +69,10 @@ func benchmarkLedger(b *testing.B, shape benchShape) {
 			segment := &lane.Segment{Header: lane.Header{ByID: true, Frontier: now + tick}}
 			for j, run := range recent[i/2] {
 				if shape.broken && i == 2 {
-					run = &pool.Run{Txs: slices.Clone(run.Txs)}
+					run = pool.NewRun(slices.Clone(run.Txs))
 					slices.Reverse(run.Txs)
 				}
-				segment.Entries = append(segment.Entries, lane.Entry{Stamp: now + 1 + protocol.Stamp(j*frame)*tick/perBlock, Run: run})
+				segment.Entries = append(segment.Entries, lane.Entry{Stamp: now + 1 + protocol.Stamp(j*frame)*tick/perBlock, Run: run, Number: run.Number()})
 			}
 			in.Segments = append(in.Segments, []*lane.Segment{segment})
 		}

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"tidewater/internal/core/order"
-	"tidewater/internal/core/pool"
 	"tidewater/internal/set"
 	"tidewater/protocol"
 )
@@ -31,7 +30,7 @@ type neighbours struct {
 }
 
 // sample takes one lane's report of a noted run.
-func (o *Orderer) sample(note *pool.RunNote) {
+func (o *Orderer) sample(note *note) {
 	if o.breaks.untilSample -= countOf(note) - 1; o.breaks.untilSample < 0 {
 		o.watch(o.namesOf(note))
 	}

@@ -33,7 +33,7 @@ type Loser struct {
 	Tx, Winner *pool.Tx
 }
 
-// copySet has the copies other than those that pendingSet holds. Only a held one has a Ledger word, so
+// copySet has the copies other than those that pendingSet holds. Only a held one is ever noted, so
 // the shortcuts in reading pass no other, and it has the listers that the others do not.
 type copySet struct {
 	others   map[order.Slot][]Copy
@@ -69,7 +69,7 @@ func (o *Orderer) settleClaims() {
 // Copies returns those of a transaction that Pending gave: the most listed first, and then by
 // reference. The next call overwrites them.
 func (o *Orderer) Copies(tx *pool.Tx) []Copy {
-	slot := order.Slot(tx.Ledger & done)
+	slot := o.slotOf(tx)
 	return o.copiesOf(slot, o.rule.Listers(slot))
 }
 

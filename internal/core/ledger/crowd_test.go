@@ -112,7 +112,7 @@ func (c crowd) draft(frames []crowdFrame) (singles [][]pool.Run) {
 		for _, frame := range batch {
 			count += frame.size
 		}
-		runs, txs, lists := make([]pool.Run, len(batch)), make([]pool.Tx, count), make([]*pool.Tx, count)
+		runs, txs, lists := pool.NewRuns(len(batch)), make([]pool.Tx, count), make([]*pool.Tx, count)
 		bodies := bytes.Repeat([]byte{1}, bodyBytes*count) // a checkpoint copies the signature of each that is pending
 		for i := range batch {
 			frame := &batch[i]
@@ -128,7 +128,7 @@ func (c crowd) draft(frames []crowdFrame) (singles [][]pool.Run) {
 			if frame.size == 1 {
 				alone = runs[i : i+1]
 			} else if c.lie > backwards {
-				alone = make([]pool.Run, frame.size)
+				alone = pool.NewRuns(frame.size)
 				for j := range alone {
 					alone[j].Txs = runs[i].Txs[j : j+1]
 				}
@@ -160,7 +160,7 @@ func (c crowd) entries(number int, lying bool, frames []crowdFrame, singles [][]
 		case !lying || c.lie == backwards && frame.size == 1:
 			entries = append(entries, lane.Entry{Stamp: at, Run: frame.run})
 		case c.lie == backwards:
-			run := &pool.Run{Txs: slices.Clone(frame.run.Txs)}
+			run := pool.NewRun(slices.Clone(frame.run.Txs))
 			slices.Reverse(run.Txs)
 			entries = append(entries, lane.Entry{Stamp: at, Run: run})
 		default:
@@ -174,6 +174,9 @@ func (c crowd) entries(number int, lying bool, frames []crowdFrame, singles [][]
 		}
 	}
 	slices.SortFunc(entries, func(a, b lane.Entry) int { return cmp.Compare(a.Stamp, b.Stamp) })
+	for i := range entries {
+		entries[i].Number = entries[i].Run.Number()
+	}
 	for i := 1; i < len(entries); i++ {
 		entries[i].Stamp = max(entries[i].Stamp, entries[i-1].Stamp+protocol.Stamp(len(entries[i-1].Run.Txs)))
 	}

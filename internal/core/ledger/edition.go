@@ -25,7 +25,7 @@ func (o *Orderer) readFirstEdition(segments [][]*lane.Segment, out *Ordered) {
 				continue
 			}
 			tx, at := entry.Run.Txs[c.tx], entry.Stamp+protocol.Stamp(c.tx)
-			if slot := o.admit(lane, tx, at, nil, o.rule.Lonely(lane) >= o.config.maxLonely, out); slot != order.NoSlot {
+			if slot := o.admit(lane, tx, at, nil, o.rule.Lonely(lane) >= o.config.maxLonely, out).slot; slot != order.NoSlot {
 				o.rule.Report(lane, slot, at)
 			}
 			c.tx, left = c.tx+1, left-1

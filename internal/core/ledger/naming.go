@@ -63,7 +63,7 @@ func (o *Orderer) beginNaming() {
 	// Only a lane above that frontier can have listed these, so they are lonely. They may be listed again.
 	for i := range o.pending.held {
 		if slot, tx := order.Slot(i), o.pending.held[i].tx; tx != nil && o.naming.ByID(tx.Ref) && o.rule.Drop(slot) {
-			o.pending.remove(slot).Ledger = 0
+			o.pending.remove(slot)
 		}
 	}
 	o.dropNotes()

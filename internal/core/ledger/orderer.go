@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"sync/atomic"
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
@@ -15,7 +14,8 @@ import (
 	"tidewater/protocol"
 )
 
-// Input is a block with the reports that it adds to its parent.
+// Input is a block with the reports that it adds to its parent. The ledger changes nothing in it, and the
+// Orderer reads only what never changes: the stamps, the number of each run, and the stub of each unit.
 type Input struct {
 	Block *consensus.Block
 	// Segments holds each lane's new segments, oldest first.
@@ -33,7 +33,7 @@ type Ordered struct {
 	Txs []*pool.Tx
 	// Ignored holds transactions that will never be output, because they are dead,
 	// were ordered before, lost to another copy, or were abandoned for want of a body.
-	// Each is named once between restores, and none that Txs has named.
+	// A late report may name one again, or one that an earlier block has output.
 	Ignored []*pool.Tx
 	// Losers are some of those. It differs between operators.
 	Losers []Loser
@@ -73,18 +73,10 @@ func (o *Ordered) skip(lister int, segment *lane.Segment) {
 // TakesCheckpoint reports whether sealing the block will yield a checkpoint.
 func (o *Ordered) TakesCheckpoint() bool { return o.checkpoint != nil }
 
-// A transaction's Ledger word caches its state, to save n-1 of its n lookups.
-// The high half names an era, which ends at every Restore and Rewind, so a word
-// left by another history never matches. The low half is a slot, or done.
-const done = 1<<32 - 1
-
-var eras atomic.Uint32
-
 // Orderer is the first stage. It belongs to one goroutine.
 type Orderer struct {
 	config Config
 	rule   *order.Order
-	era    uint64
 	head   protocol.Hash // the block last ordered
 	chain  checkpointChain
 	orderState
@@ -92,6 +84,7 @@ type Orderer struct {
 	pending *pendingSet
 	ordered *table // unexpired names that were output, by their count
 	copySet
+	yielded order.Slot // by Pending, last
 
 	reading
 	breaks breakWatch
@@ -123,6 +116,7 @@ func (o *Orderer) Order(in Input) *Ordered {
 	out := &Ordered{Block: in.Block, Rules: o.config.Rules.Of(in.Block, o.naming != 0 || in.hasStubs())}
 	before := o.rule.Watermark()
 	o.tendNotes(in.Block.Height)
+	o.ignored = map[*pool.Tx]bool{}
 	if out.Rules.ByID && o.naming == 0 {
 		o.beginNaming()
 	}
@@ -174,18 +168,8 @@ func (o *Orderer) emit(outputs []order.Output, out *Ordered) {
 	}
 }
 
-// hold notes a pending transaction. Only this one pointer caches the slot, since
-// release could not clear it from any other.
-func (o *Orderer) hold(slot order.Slot, h held) {
-	o.pending.add(slot, h)
-	h.tx.Ledger = o.era | uint64(slot)
-}
-
 func (o *Orderer) release(slot order.Slot) {
-	o.pending.remove(slot).Ledger = o.era | done
-	for _, other := range o.others[slot] {
-		other.Tx.Ledger = o.era | done
-	}
+	o.pending.remove(slot)
 	delete(o.others, slot)
 }
 
@@ -241,6 +225,7 @@ func (o *Orderer) beginCheckpoint(out *Ordered) *Checkpoint {
 func (o *Orderer) Pending(lane int) iter.Seq2[*pool.Tx, bool] {
 	return func(yield func(*pool.Tx, bool) bool) {
 		for slot := range o.pending.held {
+			o.yielded = order.Slot(slot)
 			if tx := o.pending.held[slot].tx; tx != nil && !yield(tx, o.rule.Reported(lane, order.Slot(slot))) {
 				return
 			}
@@ -248,9 +233,20 @@ func (o *Orderer) Pending(lane int) iter.Seq2[*pool.Tx, bool] {
 	}
 }
 
+// slotOf finds a transaction that Pending gave, which is usually the last.
+func (o *Orderer) slotOf(tx *pool.Tx) order.Slot {
+	if o.pending.held[o.yielded].tx == tx {
+		return o.yielded
+	}
+	var l lookup
+	l.set(o.naming.Of(tx))
+	slot, _ := o.pending.find(&l)
+	return slot
+}
+
 // Stamps appends each lane's stamp, or order.Missing, for a transaction that Pending gave.
 func (o *Orderer) Stamps(tx *pool.Tx, into []order.Stamp) []order.Stamp {
-	return o.rule.Stamps(order.Slot(tx.Ledger&done), into)
+	return o.rule.Stamps(o.slotOf(tx), into)
 }
 
 // Lonely counts a lane's pending IDs that f or fewer lanes list.

@@ -33,6 +33,17 @@ func (p *pendingSet) mask() uint32 { return uint32(len(p.cells) - 1) }
 
 func (p *pendingSet) warm(hash uint32) { simd.Touch(&p.cells[hash&p.mask()]) }
 
+// guess returns the slot that find is likely to, and starts to load what that compares.
+func (p *pendingSet) guess(hash uint32) (order.Slot, bool) {
+	for i := hash & p.mask(); p.cells[i].place != 0; i = (i + 1) & p.mask() {
+		if cell := p.cells[i]; cell.hash == hash {
+			simd.Touch(&p.held[cell.place-1])
+			return order.Slot(cell.place - 1), true
+		}
+	}
+	return 0, false
+}
+
 func (p *pendingSet) find(l *lookup) (order.Slot, bool) {
 	mask, hash := p.mask(), l.hash
 	for i := hash & mask; p.cells[i].place != 0; i = (i + 1) & mask {
@@ -68,7 +79,7 @@ func (p *pendingSet) insert(cell pendingCell) {
 	p.cells[i] = cell
 }
 
-func (p *pendingSet) remove(slot order.Slot) *pool.Tx {
+func (p *pendingSet) remove(slot order.Slot) {
 	mask := p.mask()
 	hole := p.held[slot].hash & mask
 	for p.cells[hole].place != uint32(slot)+1 {
@@ -80,8 +91,6 @@ func (p *pendingSet) remove(slot order.Slot) *pool.Tx {
 			p.cells[hole], hole = p.cells[i], i
 		}
 	}
-	tx := p.held[slot].tx
 	p.cells[hole], p.held[slot] = pendingCell{}, held{}
 	p.count--
-	return tx
 }

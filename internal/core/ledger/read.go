@@ -20,8 +20,12 @@ const readSpan = 256
 // reading is the scratch space of read.
 type reading struct {
 	notes
-	copies   [readSpan]pool.RunNote
-	strange  []*pool.Run               // the batch's runs that have no note
+	kept     [readSpan]*note // where each entry's note is
+	copies   [readSpan]note
+	guesses  []order.Name              // of the slots that those lookups will find
+	admitted []order.Name              // of the run that is being admitted
+	ignored  map[*pool.Tx]bool         // in this block
+	strange  []lane.Entry              // the batch's entries that have no note
 	lookups  []lookup                  // of their transactions that have no word, in order
 	firsts   [readSpan + 24]order.Name // of the copies, to be loaded ahead
 	listings []order.Listing
@@ -90,64 +94,64 @@ func (o *Orderer) readBatch(lane int, all []lane.Entry, out *Ordered) int {
 	o.warmStrangers()
 
 	o.listings, o.chains = o.listings[:0], o.chains[:0]
-	lookups, frontier, next := o.lookups, o.frontiers[lane], all[len(entries):]
+	lookups, frontier := o.lookups, o.frontiers[lane]
 	for i, entry := range entries {
 		if i%8 == 0 { // a few at a time, so that they load while this loop works
-			warmNotes(next[min(i, len(next)):min(i+8, len(next))])
 			o.rule.Warm(o.firsts[i+16:][:8])
 		}
 		switch note := &o.copies[i]; {
-		case note.Era != o.noteEra:
+		case !note.taken:
 			lookups = o.admitRun(lane, entry, lookups, out)
-		case note.First == uint64(noName):
-		case entry.Stamp <= frontier || entry.Stamp < note.Earliest:
+		case note.first == noName:
+		case entry.Stamp <= frontier || entry.Stamp < note.earliest:
 			o.admitRun(lane, entry, nil, out)
 		case countOf(note) == 1:
-			o.listings = append(o.listings, order.Listing{At: entry.Stamp, Name: order.Name(note.First), Count: 1})
-		case note.Names&whole == 0:
+			o.listings = append(o.listings, order.Listing{At: entry.Stamp, Name: note.first, Count: 1})
+		case note.names&whole == 0:
 			o.listEach(entry.Stamp, note)
-		case o.rule.Holds(order.Name(note.First)):
+		case o.rule.Holds(note.first):
 			o.sample(note)
 			o.chains = append(o.chains, chain{int32(len(o.listings)), int32(i)})
-			o.listings = append(o.listings, order.Listing{At: entry.Stamp, Name: order.Name(note.First), Count: countOf(note)})
+			o.listings = append(o.listings, order.Listing{At: entry.Stamp, Name: note.first, Count: countOf(note)})
 		case slices.ContainsFunc(o.namesOf(note), o.rule.Holds):
-			entry.Run.Ledger.Names &^= whole
+			o.kept[i].names &^= whole
 			o.listEach(entry.Stamp, note)
 		default:
-			entry.Run.Ledger.First = uint64(noName)
+			o.kept[i].first = noName
 		}
 	}
 	o.report(lane, entries)
-	for _, run := range o.strange {
-		if note := &run.Ledger; note.Era == o.noteEra && countOf(note) > 1 {
+	for _, entry := range o.strange {
+		if note := o.noteOf(entry.Number); note.taken && countOf(note) > 1 {
 			if names := o.namesOf(note); !slices.Contains(names, noName) && o.rule.Chained(names) {
-				note.Names |= whole
+				note.names |= whole
 			}
 		}
 	}
 	return len(entries)
 }
 
-func warmNotes(entries []lane.Entry) {
-	simd.TouchPointed(entries, unsafe.Offsetof(lane.Entry{}.Run), unsafe.Offsetof(pool.Run{}.Ledger))
-}
-
 // copyNotes copies the entries' notes, and collects the runs that have none. It returns the number
 // of entries that make a batch of a size to fit the cache.
 func (o *Orderer) copyNotes(entries []lane.Entry) (taken int) {
 	for i, entry := range entries {
-		if run := entry.Run; run != nil { // always; but the compiler's own check would load another cache line
-			o.copies[i], o.firsts[i] = run.Ledger, order.Name(run.Ledger.First)
+		o.kept[i] = o.noteOf(entry.Number)
+	}
+	for i, kept := range o.kept[:len(entries)] {
+		o.copies[i], o.firsts[i] = *kept, kept.first
+	}
+	for i := range entries {
+		if !o.copies[i].taken {
+			entries[i].Run.WarmName()
 		}
 	}
 	o.rule.Warm(o.firsts[:16])
 	o.strange = o.strange[:0]
 	for work := 0; taken < len(entries) && work < 8*readSpan; taken++ {
-		if note := &o.copies[taken]; note.Era != o.noteEra {
-			run := entries[taken].Run
-			o.strange = append(o.strange, run)
-			work += len(run.Txs)
-		} else if note.Names&whole == 0 {
+		if note := &o.copies[taken]; !note.taken {
+			o.strange = append(o.strange, entries[taken])
+			work += len(entries[taken].Run.Txs)
+		} else if note.names&whole == 0 {
 			simd.Touch(&o.namesOf(note)[0])
 			work += countOf(note)
 		}
@@ -158,45 +162,58 @@ func (o *Orderer) copyNotes(entries []lane.Entry) (taken int) {
 // warmStrangers loads the transactions of runs that have no note, and where their searches begin.
 func (o *Orderer) warmStrangers() {
 	o.lookups = o.lookups[:0]
-	for _, run := range o.strange {
-		simd.TouchPointed(run.Txs, 0, unsafe.Offsetof(pool.Tx{}.Ledger))
+	for _, entry := range o.strange {
+		simd.Touch(unsafe.SliceData(entry.Run.Txs))
 	}
-	for _, run := range o.strange {
-		for _, tx := range run.Txs {
+	for _, entry := range o.strange {
+		simd.TouchPointed(entry.Run.Txs, 0, unsafe.Offsetof(pool.Tx{}.Ref))
+		simd.TouchPointed(entry.Run.Txs, 0, unsafe.Offsetof(pool.Tx{}.ID))
+	}
+	for _, entry := range o.strange {
+		for _, tx := range entry.Run.Txs {
 			o.lookups = append(o.lookups, lookup{})
-			if tx.Ledger&^done != o.era {
-				l := &o.lookups[len(o.lookups)-1]
-				l.set(o.naming.Of(tx))
-				o.pending.warm(l.hash)
-				o.ordered.warm(&l.place)
-			}
+			l := &o.lookups[len(o.lookups)-1]
+			l.set(o.naming.Of(tx))
+			o.pending.warm(l.hash)
 		}
 	}
+	o.guesses = o.guesses[:0]
+	for i := range o.lookups {
+		if slot, found := o.pending.guess(o.lookups[i].hash); found {
+			o.guesses = append(o.guesses, order.Name(slot))
+		} else {
+			o.ordered.warm(&o.lookups[i].place)
+		}
+	}
+	o.rule.Warm(o.guesses)
 }
 
 // admitRun lists a run's transactions one by one. It takes their lookups, if any are given, from
 // the front, and returns the rest.
 func (o *Orderer) admitRun(lane int, entry lane.Entry, lookups []lookup, out *Ordered) []lookup {
+	names, lasts := o.admitted[:0], entry.Number != 0 && !o.config.plain
 	for i, tx := range entry.Run.Txs {
 		var l *lookup
 		if len(lookups) > 0 {
 			l, lookups = &lookups[0], lookups[1:]
 		}
 		at := entry.Stamp + protocol.Stamp(i)
-		if slot := o.admit(lane, tx, at, l, false, out); slot != order.NoSlot {
-			o.listings = append(o.listings, order.Listing{At: at, Name: o.rule.Name(slot), Count: 1})
+		got, name := o.admit(lane, tx, at, l, false, out), noName
+		if got.slot != order.NoSlot {
+			name = o.rule.Name(got.slot)
+			o.listings = append(o.listings, order.Listing{At: at, Name: name, Count: 1})
 		}
+		names, lasts = append(names, name), lasts && got.lasts
 	}
-	if entry.Run.Ledger.Era != o.noteEra && !o.config.plain {
-		if o.takeNote(entry.Run); entry.Run.Ledger.Era == o.noteEra {
-			o.sample(&entry.Run.Ledger)
-		}
+	if note := o.noteOf(entry.Number); lasts && !note.taken {
+		o.takeNote(entry.Run, names, note)
 	}
+	o.admitted = names
 	return lookups
 }
 
 // listEach lists the transactions of a noted run that is not one chain.
-func (o *Orderer) listEach(at protocol.Stamp, note *pool.RunNote) {
+func (o *Orderer) listEach(at protocol.Stamp, note *note) {
 	o.sample(note)
 	listings := o.listings
 	for i, name := range o.namesOf(note) {
@@ -214,9 +231,9 @@ func (o *Orderer) report(lane int, entries []lane.Entry) {
 		for int(chains[0].listing) != next {
 			chains = chains[1:]
 		}
-		entry := entries[chains[0].entry]
-		entry.Run.Ledger.Names &^= whole
-		for i, name := range o.namesOf(&entry.Run.Ledger) {
+		entry, note := entries[chains[0].entry], o.kept[chains[0].entry]
+		note.names &^= whole
+		for i, name := range o.namesOf(note) {
 			if o.rule.Holds(name) {
 				o.rule.Report(lane, name.Slot(), entry.Stamp+protocol.Stamp(i))
 			}

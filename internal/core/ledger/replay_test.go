@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"maps"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -211,15 +212,20 @@ func runErratically(t *testing.T, n *node, s *script, want []*Sealed, seed uint6
 	}
 }
 
-// skips counts the skipped reports, less those of transactions found dead: whether one
-// of those is named depends on which lane came to it first.
-func skips(o *Ordered) (count int) {
-	for _, skip := range o.Skipped {
-		if !slices.Contains(o.Ignored, skip.Tx) {
-			count++
-		}
+// finish adds what a block has output or ignored to done. A note saves naming one again.
+func finish(done map[protocol.Ref]bool, o *Ordered) {
+	for _, tx := range slices.Concat(o.Txs, o.Ignored) {
+		done[tx.Ref] = true
 	}
-	return count
+}
+
+// skips returns each lane's skipped references, in order.
+func skips(o *Ordered) map[int][]protocol.Ref {
+	refs := map[int][]protocol.Ref{}
+	for _, skip := range o.Skipped {
+		refs[skip.Lane] = append(refs[skip.Lane], skip.Tx.Ref)
+	}
+	return refs
 }
 
 func TestNotesOnRunsChangeNothing(t *testing.T) {
@@ -233,17 +239,20 @@ func TestNotesOnRunsChangeNothing(t *testing.T) {
 		noting := newNode(t, config, s)
 		config.plain = true
 		plain := newNode(t, config, s)
+		gotDone, wantDone := map[protocol.Ref]bool{}, map[protocol.Ref]bool{}
 		for i, step := range s.steps {
 			got, _ := noting.run(step)
 			want, _ := plain.run(step)
-			if skips(got) != skips(want) || len(got.Ignored) != len(want.Ignored) ||
+			finish(gotDone, got)
+			finish(wantDone, want)
+			if !maps.EqualFunc(skips(got), skips(want), slices.Equal) || !maps.Equal(gotDone, wantDone) ||
 				!bytes.Equal(noting.orderer.rule.AppendSnapshot(nil, nil), plain.orderer.rule.AppendSnapshot(nil, nil)) {
 				t.Fatalf("seed %d, block %d: the states differ", seed, i+1)
 			}
 		}
 		for _, run := range noting.runs {
-			if len(run.Txs) > 1 && run.Ledger.Era == noting.orderer.noteEra {
-				noted[run.Ledger.First == uint64(noName)]++
+			if note := noting.orderer.noteOf(run.Number()); len(run.Txs) > 1 && note.taken {
+				noted[note.first == noName]++
 			}
 		}
 		if !slices.Equal(noting.feed, plain.feed) {
@@ -311,4 +320,32 @@ func FuzzCheckpoint(f *testing.F) {
 			o.Order(Input{Block: s.rival(c.Block).cut(start).block})
 		}
 	})
+}
+
+func TestTheLedgerChangesNothingInItsInput(t *testing.T) {
+	config := testConfig(t, 5, 3*second)
+	s := newScript(config, 1)
+	s.stubsFrom = 1
+	s.riot(start, 20)
+	n := newNode(t, config, s)
+	contents := func() map[any]any {
+		values := map[any]any{}
+		for _, run := range n.runs {
+			values[run] = *run
+		}
+		for _, tx := range n.txs {
+			values[tx] = reflect.ValueOf(tx).Elem().Interface()
+		}
+		return values
+	}
+	for _, step := range s.steps {
+		n.input(step)
+	}
+	before := contents()
+	for _, step := range s.steps {
+		n.run(step)
+	}
+	if len(n.feed) == 0 || !reflect.DeepEqual(contents(), before) {
+		t.Errorf("ordering %d transactions changed a run or a transaction", len(n.feed))
+	}
 }

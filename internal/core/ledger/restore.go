@@ -174,14 +174,13 @@ func (o *Orderer) load(c *Checkpoint, resolve Resolver) error {
 	}
 	o.rule, o.head, o.orderState = rule, c.Block.Hash(), c.orderState
 	o.frontiers = slices.Clone(c.frontiers)
-	o.era = uint64(eras.Add(1)) << 32
-	o.pending, o.others = newPendingSet(), others
+	o.pending, o.others, o.yielded = newPendingSet(), others, 0
 	o.dropNotes()
 	o.breaks = breakWatch{}
 	for _, p := range pending {
 		h := held{tx: p.tx, lane: unknownLane}
 		h.set(o.naming.Of(p.tx))
-		o.hold(p.slot, h)
+		o.pending.add(p.slot, h)
 	}
 	return nil
 }

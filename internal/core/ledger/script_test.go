@@ -275,7 +275,7 @@ func (n *node) runOf(listings []listing) *pool.Run {
 	}
 	run := n.runs[string(name)]
 	if run == nil || n.aliases != nil && n.aliases.IntN(8) == 0 {
-		run = &pool.Run{}
+		run = &pool.NewRuns(1)[0]
 		for _, l := range listings {
 			run.Txs = append(run.Txs, n.resolve(pool.Item{Ref: l.ref}))
 		}
@@ -290,7 +290,8 @@ func (n *node) input(s step) Input {
 		segment := &lane.Segment{Header: lane.Header{ByID: s.byID[i], Lane: i, Frontier: s.block.Cut[i].Frontier}}
 		for from, j := 0, 1; j <= len(listings); j++ {
 			if j == len(listings) || listings[j].at != listings[j-1].at+1 || n.facts[listings[j].ref].leads {
-				segment.Entries = append(segment.Entries, lane.Entry{Stamp: listings[from].at, Run: n.runOf(listings[from:j])})
+				run := n.runOf(listings[from:j])
+				segment.Entries = append(segment.Entries, lane.Entry{Stamp: listings[from].at, Run: run, Number: run.Number()})
 				from = j
 			}
 		}

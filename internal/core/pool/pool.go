@@ -265,6 +265,7 @@ func (p *Pool) Single(tx *Tx) *Run {
 		list [1]*Tx
 	}{list: [1]*Tx{tx}}
 	single.Digest, single.Txs, single.Bare = *tx.name(), single.list[:], tx.Bare()
+	single.number = lastNumber.Add(1)
 	return p.Adopt(&single.Run)
 }
 
@@ -300,7 +301,7 @@ func (p *Pool) Revive(r *Run) *Run {
 	}
 	draft := r // Adopt only reads it if there is a namesake
 	if p.run(r.Name()) == nil {
-		draft = &Run{Digest: r.Digest, Txs: slices.Clone(r.Txs), Source: r.Source, Bare: r.Bare}
+		draft = &Run{Digest: r.Digest, Txs: slices.Clone(r.Txs), Source: r.Source, Bare: r.Bare, number: lastNumber.Add(1)}
 	}
 	run := p.Adopt(draft)
 	run.Listed, run.Form = run.Listed || r.Listed, r.Form

@@ -14,6 +14,7 @@ package pool
 import (
 	"crypto/sha256"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/logaddr"
@@ -31,7 +32,6 @@ const RecordBytes = 136
 // is one call, or a bundle. Two may exist for one Ref, so only the Ref says which it is.
 type Tx struct {
 	Ref    protocol.Ref
-	Ledger uint64   // scratch space of the ledger's ordering goroutine
 	Check  Verdicts // what is known of its signature
 	holds  int32
 	Place  uint16 // of Body among the transactions of its record
@@ -53,9 +53,9 @@ type Tx struct {
 // its size counts: the links read its first cache line, and the second is for the rest.
 // The runtime puts 8 bytes before a small slab, so the last word of each line is one that is seldom used.
 type Run struct {
+	number uint64
 	Digest protocol.Hash
 	Txs    []*Tx
-	Source *Source // the connection that brought it, if a client did
 
 	holds   int32
 	Listed  bool        // nothing in it is left for this operator's lane to list
@@ -64,17 +64,25 @@ type Run struct {
 	Bare    bool        // it may have a bare transaction, and its record too
 	Loc     logaddr.Loc // of its record in the log; zero until logged
 	Oldest  logaddr.Loc // where a scan must start to rebuild it with its bodies
-	Ledger  RunNote     // scratch space of the ledger's ordering goroutine
+	Source  *Source     // the connection that brought it, if a client did
 	Listers set.Set     // the other lanes that list it, while this operator's does not
+	_       [16]byte    // makes it two whole cache lines
 }
 
-// RunNote is what the ledger remembers of a run, so that it need not look at
-// each transaction for each lane. The zero value remembers nothing.
-type RunNote struct {
-	Era, Names uint32
-	First      uint64
-	Earliest   protocol.Stamp
+var lastNumber atomic.Uint64
+
+// NewRuns returns so many empty runs, with consecutive numbers.
+func NewRuns(count int) []Run {
+	runs, first := make([]Run, count), lastNumber.Add(uint64(count))-uint64(count)+1
+	for i := range runs {
+		runs[i].number = first + uint64(i)
+	}
+	return runs
 }
+
+// Number tells r from every other run of this process, so that a stage can keep its own table of them. Runs that
+// arrive together have close numbers. It never changes, and is zero if this package did not make r.
+func (r *Run) Number() uint64 { return r.number }
 
 // Whole reports whether every body is held.
 func (r *Run) Whole() bool {
@@ -127,7 +135,7 @@ type Source struct {
 
 // NewRun returns a run of txs that belongs to no pool.
 func NewRun(txs []*Tx) *Run {
-	return &Run{Txs: txs, Digest: digestOf(txs), Bare: slices.ContainsFunc(txs, (*Tx).Bare)}
+	return &Run{Txs: txs, Digest: digestOf(txs), Bare: slices.ContainsFunc(txs, (*Tx).Bare), number: lastNumber.Add(1)}
 }
 
 func digestOf(txs []*Tx) protocol.Hash {
@@ -163,7 +171,7 @@ type Slab struct {
 }
 
 // NewSlab returns room for so many drafts, with so many transactions in all.
-func NewSlab(runs, txs int) Slab { return Slab{make([]Run, runs), make([]Tx, txs), make([]*Tx, txs)} }
+func NewSlab(runs, txs int) Slab { return Slab{NewRuns(runs), make([]Tx, txs), make([]*Tx, txs)} }
 
 // Draft returns a draft of 1 to MaxRun items.
 func (s *Slab) Draft(items []Item) *Run {
