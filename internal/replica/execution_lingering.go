@@ -22,7 +22,7 @@ func (k *retained) lingering() *Lingering {
 	var bare []protocol.Ref
 	for _, tx := range k.pending {
 		switch {
-		case tx.Ref.Expiry() >= k.checkpoint.Time:
+		case tx.Expiry() >= k.checkpoint.Time:
 		case !tx.Bare():
 			ids = append(ids, tx.ID)
 		default:

@@ -61,7 +61,7 @@ func (ex *execution) dead() func(protocol.ID) bool {
 	last := ex.chain.retained[len(ex.chain.retained)-1]
 	pending, bare := map[protocol.ID]bool{}, map[protocol.Stamp]bool{}
 	for _, tx := range last.pending {
-		switch expiry := tx.Ref.Expiry(); {
+		switch expiry := tx.Expiry(); {
 		case expiry >= last.checkpoint.Time:
 		case tx.Bare():
 			bare[expiry] = true

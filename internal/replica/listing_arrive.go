@@ -145,7 +145,7 @@ func unlisted(tx *pool.Tx) bool { return !tx.Listed && !tx.Done }
 // tooFar reports whether the ledger would skip something that the door admitted, as when the clock has been set back since.
 func (ls *listing) tooFar(a *Arrival, run *pool.Run) bool {
 	for i, tx := range run.Txs {
-		if a.admitted(i) && ls.Genesis.Params.TooFar(tx.Ref.Expiry(), a.Stamp) {
+		if a.admitted(i) && ls.Genesis.Params.TooFar(tx.Expiry(), a.Stamp) {
 			return true
 		}
 	}

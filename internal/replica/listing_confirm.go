@@ -46,7 +46,7 @@ func (ls *listing) widelyListed(run *pool.Run) bool {
 		return false
 	}
 	for l := range run.Listers.All() {
-		if latest := ls.lanes.Latest(l); latest != nil && latest.Frontier <= run.Txs[0].Ref.Expiry() {
+		if latest := ls.lanes.Latest(l); latest != nil && latest.Frontier <= run.Txs[0].Expiry() {
 			needed--
 		}
 	}

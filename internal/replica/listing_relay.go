@@ -259,7 +259,7 @@ func (ls *listing) prepare(run *pool.Run, stamp protocol.Stamp) progress {
 		if tx.Listed || tx.Done {
 			continue
 		}
-		if open, unchecked = open+1+len(tx.Body)/relayBytes, unchecked || tx.Check.Verdict() == pool.Unknown; tx.Body == nil {
+		if open, unchecked = open+tx.Calls()+len(tx.Body)/relayBytes, unchecked || tx.Check.Verdict() == pool.Unknown; tx.Body == nil {
 			return underway
 		}
 	}
@@ -302,7 +302,7 @@ func (ls *listing) listRelayed(run *pool.Run) progress {
 
 // mayRelay reports whether the own lane may list a transaction that few or many others do.
 func (ls *listing) mayRelay(tx *pool.Tx, few bool) bool {
-	return !ls.Genesis.Params.TooFar(tx.Ref.Expiry(), ls.now.Clock) && (!few || tx.Check.Verdict() == pool.Valid)
+	return !ls.Genesis.Params.TooFar(tx.Expiry(), ls.now.Clock) && (!few || tx.Check.Verdict() == pool.Valid)
 }
 
 // pay charges one of a run's listers for it, once, and then has it checked if need be.
