@@ -27,6 +27,7 @@ type Config struct {
 	Patience     time.Duration
 	MaxPending   int
 	IgnoreAdvice bool
+	ForStrangers bool
 }
 
 const (

@@ -17,10 +17,10 @@ const (
 // holdBack counts a new flight as open, and ends what is not to be sent of it.
 func (s *Sender) holdBack(f *Flight, now time.Time) {
 	stale, heeding := s.wouldGoStale(f), !s.config.IgnoreAdvice
-	room := !heeding || s.withinWindow(f, now)
+	room := !heeding || s.config.ForStrangers || s.withinWindow(f, now)
 	s.count(f, len(f.items))
 	s.throttle.Overloaded = s.window.Overloaded()
-	// One client may speak for many, as a follower does. Its steady accounts pass a window that
+	// One client may have many accounts. Its steady ones pass a window that
 	// others have filled, since operators keep their rates, unless nothing is answered at all.
 	moving := s.queue.counted == nil || now.Sub(s.queue.counted.awaited) < slowRetry
 	at, advice := now.Sub(s.began), s.advice(now)
@@ -42,7 +42,7 @@ func (s *Sender) holdBack(f *Flight, now time.Time) {
 // noteBusy tells the window of an item, once, when more nodes than can lie have said busy.
 func (s *Sender) noteBusy(it *item, now time.Time) {
 	f := it.flight
-	if !it.busy && f.refusals != nil && occurrences(s.refusalsOf(it), protocol.CodeBusy) >= s.enough(f) {
+	if !it.busy && !s.config.ForStrangers && f.refusals != nil && occurrences(s.refusalsOf(it), protocol.CodeBusy) >= s.enough(f) {
 		it.busy = true
 		s.window.Busy(now.Sub(s.began))
 	}

@@ -118,7 +118,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err = f.openArchive(ctx, fsys); err != nil {
 		return err
 	}
-	if f.client, err = client.New(client.Config{Genesis: f.config.Genesis, Relays: config.Upstreams, ByBlock: true}); err != nil {
+	if f.client, err = client.New(client.Config{Genesis: f.config.Genesis, Relays: config.Upstreams, ByBlock: true, ForStrangers: true}); err != nil {
 		return err
 	}
 	defer f.client.Close()
