@@ -46,6 +46,7 @@ type Queue[F any] struct {
 	// accounts, or one account could shut out all the others of a gateway.
 	outwaited []*mark
 	barred    Accounts // those of outwaited
+	left      uint64   // how many frames have gone on
 	bounds
 }
 
@@ -53,7 +54,7 @@ type Queue[F any] struct {
 type place[F any] struct {
 	mark *mark
 	Waiter[F]
-	passed bool // see MarkPassed
+	passed uint64 // zero, or one more than the frames that had left when MarkPassed made it
 }
 
 // Waiter is a frame that waits for its turn.
@@ -84,13 +85,17 @@ func (q *Queue[F]) Refused() Accounts { return q.refused }
 // Mark puts a refusal at the end.
 func (q *Queue[F]) Mark(r Refusal) { q.insert(len(q.places), place[F]{mark: q.newMark(r)}) }
 
-// MarkPassed records the refusal of a frame that had left the queue, and so is older than all that never has.
+// MarkPassed records the refusal of a frame that had left the queue. That is older than all in
+// it, but for those that have been refused likewise since the last frame left.
 func (q *Queue[F]) MarkPassed(r Refusal) {
+	if len(q.outwaited) > 0 {
+		q.requeue(0)
+	}
 	at := len(q.places)
-	for at > 0 && !q.places[at-1].passed {
+	for at > 0 && q.places[at-1].passed != q.left+1 {
 		at--
 	}
-	q.insert(at, place[F]{mark: q.newMark(r), passed: true})
+	q.insert(at, place[F]{mark: q.newMark(r), passed: q.left + 1})
 }
 
 // Wait puts a frame at the end.
@@ -139,6 +144,9 @@ func (q *Queue[F]) pop() place[F] {
 	p := q.places[0]
 	q.places[0], q.places = place[F]{}, q.places[1:]
 	q.charge(-placeBytes - p.Bytes)
+	if p.mark == nil {
+		q.left++
+	}
 	return p
 }
 

@@ -228,3 +228,24 @@ func TestAnEmptiedQueueKeepsNothing(t *testing.T) {
 		t.Errorf("frames %v were given up", r.refused)
 	}
 }
+
+func TestACopyThatIsRefusedAfterItHasLeftStaysAheadOfLaterMarks(t *testing.T) {
+	for _, outwaited := range []bool{false, true} {
+		r := newRig(t)
+		resend := func(frame int) { r.Replace(waiter(1, frame), idsOf(frame)[0], idsOf(frame)) }
+		r.MarkPassed(refusal(1))
+		r.MarkPassed(refusal(2))
+		if outwaited {
+			r.Wait(waiter(2, 3))
+			r.review(0, 3)
+			r.expect(3)
+		}
+		resend(1)
+		r.expect(1)
+		r.MarkPassed(refusal(1))
+		resend(2)
+		r.expect()
+		resend(1)
+		r.expect(1, 2)
+	}
+}

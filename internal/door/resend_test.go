@@ -1,0 +1,55 @@
+package door_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/protocol"
+)
+
+// Frames of a few accounts are refused, sent again and outwaited at random, and nothing is released.
+func TestNoCallPassesAnOpenCallOfItsAccount(t *testing.T) {
+	for seed := range uint64(40) {
+		r, random := newRig(t, nil), rand.New(rand.NewPCG(seed, 1))
+		w, unlisted := r.dialOrdered(), map[protocol.PublicKey][]uint64{}
+		var frames [][]protocol.Tx
+		for step := range uint64(100) {
+			at := random.IntN(len(frames) + 1 + len(frames)/3)
+			if at >= len(frames) {
+				at, frames = len(frames), append(frames, nil)
+				for i := range 1 + random.Uint64N(2) {
+					tx := r.SignUntil(251*(2*step+i)+random.Uint64N(4), 8, r.clock()+29*protocol.Second)
+					frames[at], unlisted[tx.Account()] = append(frames[at], tx), append(unlisted[tx.Account()], tx.Nonce())
+				}
+			}
+			if random.IntN(3) > 0 {
+				w.submitInVain(frames[at]...)
+			} else {
+				w.submit(frames[at]...)
+			}
+			r.wait(time.Duration(random.IntN(5)) * 100 * time.Millisecond)
+			r.strikeOff(seed, unlisted)
+		}
+	}
+}
+
+// strikeOff takes what has been admitted off its account's nonces, of which it must be the first. Repeats may come at any time.
+func (r *rig) strikeOff(seed uint64, unlisted map[protocol.PublicKey][]uint64) {
+	r.run()
+	r.take()
+	for _, frame := range r.drafted {
+		for i, item := range frame.Items {
+			nonces := unlisted[item.Body.Account()]
+			switch at := slices.Index(nonces, item.Body.Nonce()); {
+			case !frame.Admitted(i) || at < 0:
+			case at > 0:
+				r.Fatalf("seed %d: call %d has passed call %d", seed, nonces[at], nonces[0])
+			default:
+				unlisted[item.Body.Account()] = nonces[1:]
+			}
+		}
+	}
+	r.drafted = nil
+}
