@@ -42,6 +42,7 @@ type Flight struct {
 	reached     set            // the targets that it has been written to since the last retry
 	carried     set            // the targets whose present connection has carried it
 	anyPassed   bool
+	stalls      int  // the copies that were sent because it was stalled
 	held        bool // some item has had holders
 	verifying   sync.Once
 	valid       []bool // for each signature, once verified here
@@ -90,6 +91,8 @@ type item struct {
 	ended  bool
 	// unsure is the last answer of a node that could not tell whether it is ordered.
 	unsure protocol.Code
+	// shedders are the nodes whose last answer was busy.
+	shedders set
 	// holders are the nodes at which its refusal may keep later calls waiting.
 	holders set
 	// refusers are the nodes that refused their last copy. It is contested if one that was to forward it

@@ -67,10 +67,12 @@ func (s *Sender) onRefusal(it *item, from *link, code protocol.Code, now time.Ti
 		}
 	}
 	s.noteRefusal(it, from, code)
+	it.shedders.remove(from.number)
 	switch code {
 	case protocol.CodeBehind:
 		s.turnAway(it, from)
 	case protocol.CodeBusy:
+		it.shedders.add(from.number)
 		s.noteBusy(it, now)
 	}
 }

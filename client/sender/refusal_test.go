@@ -68,3 +68,27 @@ func TestNodesThatWereSentNothingWhileBehindAreNotReached(t *testing.T) {
 		t.Errorf("a call that one node got ended as %+v", outcome)
 	}
 }
+
+func TestAReplayThatAnOverloadKeepsRefusingEndsUnlessANodeWithTheLostCopyIsGone(t *testing.T) {
+	for nodes, open := range map[int]int{5: 0, 4: 1} {
+		s := newStage(t, 5, Config{})
+		call := s.calls(1, 1)[0]
+		s.start(call)
+		s.pass(SweepEvery)
+		s.cutOff()
+		s.connect()
+		for range 4 * time.Second / SweepEvery {
+			s.pass(SweepEvery)
+			for node := range nodes {
+				s.refuse(call, protocol.CodeBusy, node)
+			}
+		}
+		if s.Pending() != open {
+			t.Errorf("with %d nodes refusing, %d calls are open", nodes, s.Pending())
+		}
+		s.start(s.calls(1, 1)...)
+		if s.Pending() != 1 {
+			t.Errorf("with %d nodes refusing, a new call leaves %d open", nodes, s.Pending())
+		}
+	}
+}

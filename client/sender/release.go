@@ -2,6 +2,7 @@ package sender
 
 import (
 	"slices"
+	"time"
 
 	"tidewater/protocol"
 )
@@ -66,6 +67,27 @@ func (s *Sender) stalled(f *Flight) bool {
 	return f.held && !f.forward && !f.named && slices.ContainsFunc(f.items, func(it item) bool {
 		return !it.ended && !it.passed && it.takers.count() >= s.enough(f) && s.widely(f, it.refusers)
 	})
+}
+
+// jams reports whether an overload keeps refusing the replay of f. New calls would only be refused behind it, or pass it.
+func (s *Sender) jams(f *Flight, now time.Time) bool {
+	return f.stalls >= maxStalls && !f.lapsed(s.Clock(now)) && slices.ContainsFunc(f.items, func(it item) bool {
+		return !it.ended && !it.passed && s.widely(f, it.shedders)
+	})
+}
+
+// endStall ends as busy what every node that had the lost copy goes on refusing so, once the feed has passed the
+// last attempt but one. Had one of them admitted that copy, it would be ordered by now. An overload would
+// otherwise keep it open until it expires, and every later call would be refused behind it.
+func (s *Sender) endStall(f *Flight, now time.Time) {
+	if f.stalls < maxStalls || now.Sub(f.sent) <= refusalGrace || s.view.time <= protocol.StampOf(f.sent.Add(-refusalGrace))+s.view.reach {
+		return
+	}
+	for i := range f.items {
+		if it := &f.items[i]; it.takers.without(it.shedders) == (set{}) && s.widely(f, it.shedders) {
+			s.fail(it, &RefusedError{Code: protocol.CodeBusy, Count: it.shedders.count()})
+		}
+	}
 }
 
 func (l *link) release(id protocol.ID) {

@@ -15,6 +15,8 @@ const (
 	// resendCredit is how many transactions may be sent again before the budget has earned them. It is
 	// small, so that a stalled network is not sent its whole backlog twice.
 	resendCredit = 100
+	// A stalled flight that is refused as busy gets maxStalls more copies.
+	maxStalls = 2
 	// A relay that brings no receipt in relayRetry is passed over.
 	relayRetry = 1500 * time.Millisecond
 )
@@ -65,6 +67,9 @@ func (s *Sender) mayResend(f *Flight, now time.Time) bool {
 
 // retry sends f again.
 func (s *Sender) retry(f *Flight, now time.Time) {
+	if s.stalled(f) {
+		f.stalls++
+	}
 	s.noteTaken(f)
 	s.inquire(f, now)
 	source := s.source

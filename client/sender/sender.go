@@ -70,6 +70,7 @@ type Sender struct {
 	pending  map[protocol.ID]*item // the newest open item of each ID
 	open     int                   // items without an outcome
 	aside    int                   // those of them that the window does not count
+	jammed   bool                  // some flight jams, as of the last sweep
 	backlog  backlog
 	ended    Reports
 	upset    time.Time // when something last happened that any open flight may have to act on

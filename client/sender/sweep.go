@@ -22,6 +22,7 @@ const (
 // and gives up on what has expired. It reports whether any is still open, and so whether another sweep is due.
 func (s *Sender) Sweep(now time.Time) bool {
 	s.resumeWrites(now)
+	s.jammed = false
 	if s.queue.oldest == nil || s.untroubled(s.queue.oldest, now) {
 		s.backlog = backlog{}
 		return s.queue.oldest != nil
@@ -36,6 +37,8 @@ func (s *Sender) Sweep(now time.Time) bool {
 		f := next
 		next = f.newer
 		s.giveUp(f, now)
+		s.endStall(f, now)
+		s.jammed = s.jammed || s.jams(f, now)
 		switch {
 		case f.open == 0:
 		case !f.unasked:
