@@ -157,7 +157,11 @@ func (c *showCommand) Run(out *console) error {
 // warnOf says what is unwise in a genesis.
 func warnOf(out *console, g *protocol.Genesis) {
 	out.warn(config.OddName(g))
-	for _, operator := range g.Latest().Operators {
+	warnOfExposure(out, g.Latest().Operators)
+}
+
+func warnOfExposure(out *console, operators []protocol.Operator) {
+	for _, operator := range operators {
 		out.warn(config.Exposure(operator.ClientURL))
 	}
 }

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,19 +25,28 @@ type committeeCommand struct {
 
 type proposeCommand struct {
 	genesisFlag
-	Cards    []string      `arg:"" optional:"" name:"card" help:"A card for each operator that is new, or has a new key or address."`
-	Out      string        `short:"o" default:"proposal.json" placeholder:"FILE" help:"Where to write it (default ${default})."`
-	Replace  []string      `placeholder:"NAME" help:"The operators that leave, in the order of the new operators' cards."`
-	Leaders  []string      `placeholder:"NAME" help:"The first operators to lead, in order."`
-	Tick     time.Duration `placeholder:"TIME" help:"How often operators report."`
-	Hold     time.Duration `placeholder:"TIME" help:"How long the order waits for a late report."`
-	Deadline time.Duration `placeholder:"TIME" help:"How long the order waits at most."`
+	Cards    []string       `arg:"" optional:"" name:"card" help:"A card for each operator that is new, or has a new key or address."`
+	Out      string         `short:"o" default:"proposal.json" placeholder:"FILE" help:"Where to write it (default ${default})."`
+	Replace  []string       `placeholder:"NAME" help:"The operators that leave, in the order of the new operators' cards."`
+	Leaders  []string       `placeholder:"NAME" help:"The first operators to lead, in order."`
+	Tick     *time.Duration `placeholder:"TIME" help:"How often operators report."`
+	Hold     *time.Duration `placeholder:"TIME" help:"How long the order waits for a late report."`
+	Deadline *time.Duration `placeholder:"TIME" help:"How long the order waits at most."`
 }
 
 func (*proposeCommand) Help() string {
 	return "What is not named stays as it is. The same cards and flags give the same file on every machine.\n\n" +
 		examples("tidewater committee propose alpha.card.json", "tidewater committee propose --replace echo foxtrot.card.json",
 			"tidewater committee propose --hold 250ms --deadline 400ms")
+}
+
+func (c *proposeCommand) Validate() error {
+	for _, flag := range []*time.Duration{c.Tick, c.Hold, c.Deadline} {
+		if flag != nil && *flag < time.Millisecond {
+			return errors.New("--tick, --hold and --deadline must be at least 1ms")
+		}
+	}
+	return nil
 }
 
 func (c *proposeCommand) Run(out *console) error {
@@ -54,15 +62,19 @@ func (c *proposeCommand) Run(out *console) error {
 	if err != nil {
 		return err
 	}
-	p := &next.Params
-	p.Tick, p.Hold, p.Deadline = cmp.Or(protocol.SpanOf(c.Tick), p.Tick), cmp.Or(protocol.SpanOf(c.Hold), p.Hold), cmp.Or(protocol.SpanOf(c.Deadline), p.Deadline)
-	if err := next.Validate(g); err != nil {
+	for param, flag := range map[*protocol.Stamp]*time.Duration{&next.Params.Tick: c.Tick, &next.Params.Hold: c.Hold, &next.Params.Deadline: c.Deadline} {
+		if flag != nil {
+			*param = protocol.SpanOf(*flag)
+		}
+	}
+	if err := config.CheckProposal(g, next); err != nil {
 		return err
 	}
 	if err := config.WriteJSON(c.Out, next); err != nil {
 		return err
 	}
 	fmt.Fprintf(out.err, "Wrote %s. Compare its committee hash with every other operator.\n", c.Out)
+	warnOfChange(out, g, next)
 	return describeChange(out.out, g, next)
 }
 
@@ -81,7 +93,7 @@ func (f proposalFlags) read() (*protocol.Genesis, *protocol.Committee, error) {
 	if err := config.ReadJSON(f.Proposal, &next); err != nil {
 		return nil, nil, err
 	}
-	if err := next.Validate(g); err != nil {
+	if err := config.CheckProposal(g, &next); err != nil {
 		return nil, nil, fmt.Errorf("%s: %w", f.Proposal, err)
 	}
 	return g, &next, nil
@@ -106,10 +118,11 @@ func (c *inspectCommand) Run(out *console) error {
 		return err
 	}
 	for i, card := range cards {
-		if !slices.Contains(next.Members(predecessor(g, next)), card.Operator) || card.Network != g.Name {
+		if !slices.Contains(next.Members(config.Predecessor(g, next)), card.Operator) || card.Network != g.Name {
 			return fmt.Errorf("the card %s is missing from %s, or was changed there", c.Card[i], c.Proposal)
 		}
 	}
+	warnOfChange(out, g, next)
 	return describeChange(out.out, g, next)
 }
 
@@ -148,17 +161,17 @@ func (c *approveCommand) Run(out *console) error {
 	if err := c.approve(out, g, &protocol.Change{Committee: *next}); err != nil {
 		return err
 	}
+	warnOfChange(out, g, next)
 	return describeChange(out.err, g, next)
 }
 
-// predecessor returns the committee that a valid one follows.
-func predecessor(g *protocol.Genesis, next *protocol.Committee) *protocol.Genesis {
-	last, _ := g.At(int(next.Epoch - g.Epoch - 1))
-	return last
+// warnOfChange says what is unwise in a valid proposal.
+func warnOfChange(out *console, g *protocol.Genesis, next *protocol.Committee) {
+	warnOfExposure(out, next.Members(config.Predecessor(g, next)))
 }
 
 func describeChange(to io.Writer, g *protocol.Genesis, next *protocol.Committee) error {
-	last, table := predecessor(g, next), tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
+	last, table := config.Predecessor(g, next), tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "#\tNAME\tKEY\tPEER ADDRESS\tCLIENT URL\tCHANGE")
 	for seat, o := range next.Members(last) {
 		var changes []string

@@ -12,8 +12,15 @@ import (
 	"tidewater/protocol"
 )
 
-// checkReady fails if the operators that could go on at once are too few to order, or if history would be lost.
-func checkReady(ctx context.Context, g *protocol.Genesis, next *protocol.Committee, timeout time.Duration) error {
+// forecast is what a change would do if it took effect now.
+type forecast struct {
+	// absent says of each seat that would be empty why, and spare is how many may be.
+	absent           []error
+	spare            int
+	leavers, stayers []operatorStatus
+}
+
+func forecastChange(ctx context.Context, g *protocol.Genesis, next *protocol.Committee, timeout time.Duration) forecast {
 	last := g.Latest()
 	members, rows, unmoved := next.Members(last), askAll(ctx, g, timeout), make([]error, g.N())
 	ctx, cancel := context.WithTimeout(ctx, timeout)
@@ -30,7 +37,7 @@ func checkReady(ctx context.Context, g *protocol.Genesis, next *protocol.Committ
 	for seat, row := range rows {
 		was, now := last.Operators[seat], members[seat]
 		if was.Name != now.Name {
-			absent, leavers = append(absent, fmt.Errorf("%s is new, and starts only afterwards", now.Name)), append(leavers, row)
+			absent, leavers = append(absent, fmt.Errorf("%s leaves; %s is new, and starts only afterwards", was.Name, now.Name)), append(leavers, row)
 			continue
 		}
 		switch stayers = append(stayers, row); {
@@ -42,10 +49,21 @@ func checkReady(ctx context.Context, g *protocol.Genesis, next *protocol.Committ
 			absent = append(absent, fmt.Errorf("%s does not answer at its new address yet: %w", was.Name, unmoved[seat]))
 		}
 	}
-	if len(absent) > g.F() {
-		return fmt.Errorf("nothing was submitted: %d seats would be empty, and ordering can spare %d\n%w", len(absent), g.F(), errors.Join(absent...))
+	return forecast{absent: absent, spare: g.F(), leavers: leavers, stayers: stayers}
+}
+
+// check fails if the operators that could go on at once are too few to order, or if history would be lost.
+func (f forecast) check() error {
+	if len(f.absent) > f.spare {
+		return fmt.Errorf("nothing was submitted: %d seats would be empty, and ordering can spare %d\n%w", len(f.absent), f.spare, errors.Join(f.absent...))
 	}
-	return checkHistory(leavers, stayers)
+	return checkHistory(f.leavers, f.stayers)
+}
+
+func (f forecast) warn(out *console) {
+	for _, why := range f.absent {
+		out.warn("the change leaves a seat empty: " + why.Error())
+	}
 }
 
 // checkMove fails if an operator cannot be reached at an address that is new.

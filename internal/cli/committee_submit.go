@@ -20,20 +20,31 @@ const (
 
 type enactCommand struct {
 	proposalFlags
-	Approvals []string      `arg:"" name:"approval" help:"The approvals of at least a quorum."`
+	Approvals []string      `arg:"" optional:"" name:"approval" help:"The approvals of at least a quorum."`
 	Timeout   time.Duration `default:"30s" help:"How long to wait for it to take effect, once it is handed in."`
+	Check     bool          `help:"Only say which seats the change would leave empty, and fail if it would be refused. It takes no approvals."`
 	Force     bool          `help:"Go on although a check fails. Ordering may then stop until enough operators have their new keys and addresses, and history that only a leaver holds is lost."`
 }
 
 func (*enactCommand) Help() string {
-	return "Anyone may run it. It first checks that at most f seats would be empty, the new operators' included, and that no leaver takes history away.\n\n" +
-		examples("tidewater committee submit proposal.json approvals/*.json")
+	return "Anyone may run it. It first checks that at most f seats would be empty, the new operators' included, and that no leaver takes history away. It names each such seat.\n\n" +
+		examples("tidewater committee submit --check proposal.json", "tidewater committee submit proposal.json approvals/*.json")
+}
+
+func (c *enactCommand) Validate() error {
+	if c.Check == (len(c.Approvals) > 0) || c.Check && c.Force {
+		return errors.New("give a proposal and its approvals, or --check and only a proposal")
+	}
+	return nil
 }
 
 func (c *enactCommand) Run(ctx context.Context, out *console) error {
 	g, next, err := c.read()
 	if err != nil {
 		return err
+	}
+	if c.Check {
+		return rehearse(ctx, out, g, next)
 	}
 	change := &protocol.Change{Committee: *next}
 	if err := gather(g, change, c.Proposal, c.Approvals); err != nil {
@@ -46,9 +57,11 @@ func (c *enactCommand) Run(ctx context.Context, out *console) error {
 	}
 	defer session.Close()
 	if g.Latest().Epoch < next.Epoch {
-		if err := checkReady(ctx, g, next, statusTimeout); err != nil && !c.Force {
+		forecast := forecastChange(ctx, g, next, statusTimeout)
+		if err := forecast.check(); err != nil && !c.Force {
 			return err
 		}
+		forecast.warn(out)
 		if err := session.SubmitChange(ctx, change); err != nil {
 			// An operator may have taken it and not answered, or have refused it for being in that epoch already.
 			fmt.Fprintf(out.err, "Waiting on, although %v\n", err)
@@ -60,6 +73,25 @@ func (c *enactCommand) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	return pin(out, c.Genesis, g, known)
+}
+
+// rehearse says what submitting a proposal would do now.
+func rehearse(ctx context.Context, out *console, g *protocol.Genesis, next *protocol.Committee) error {
+	session, err := dialLatest(ctx, g)
+	if err != nil {
+		return err
+	}
+	defer session.Close()
+	if g.Latest().Epoch >= next.Epoch {
+		return fmt.Errorf("epoch %d has begun already; run tidewater committee fetch", next.Epoch)
+	}
+	forecast := forecastChange(ctx, g, next, statusTimeout)
+	if err := forecast.check(); err != nil {
+		return err
+	}
+	forecast.warn(out)
+	fmt.Fprintf(out.out, "%d of %d seats would be empty, and ordering can spare %d. Nothing was submitted.\n", len(forecast.absent), g.N(), forecast.spare)
+	return nil
 }
 
 // dialLatest returns a client that has taught g every committee.

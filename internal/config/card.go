@@ -79,22 +79,40 @@ func (c Card) check() error {
 	if c.Version != CardVersion {
 		return fmt.Errorf("version is %d, and this program reads version %d", c.Version, CardVersion)
 	}
-	for _, name := range []string{c.Network, c.Name} {
-		if err := checkName(name); err != nil {
-			return err
-		}
-	}
-	host, port, err := splitAddress(c.PeerAddress)
-	if ip := net.ParseIP(host); err != nil || host == "" || port == 0 || ip.IsUnspecified() || !validAddress.MatchString(c.PeerAddress) {
-		return fmt.Errorf("peer address %q is not a HOST:PORT that others can dial", c.PeerAddress)
-	}
-	if _, err := urlAddress(c.ClientURL); err != nil {
+	if err := cmp.Or(checkName(c.Network), checkOperator(c.Operator)); err != nil {
 		return err
 	}
 	if !ed25519.Verify(c.Key[:], c.message(), c.Signature[:]) {
 		return errors.New("the signature does not match; the card was changed after its operator made it")
 	}
 	return nil
+}
+
+func checkOperator(o protocol.Operator) error {
+	if err := checkName(o.Name); err != nil {
+		return err
+	}
+	host, port, err := splitAddress(o.PeerAddress)
+	if ip := net.ParseIP(host); err != nil || host == "" || port == 0 || ip.IsUnspecified() || !validAddress.MatchString(o.PeerAddress) {
+		return fmt.Errorf("peer address %q is not a HOST:PORT that others can dial", o.PeerAddress)
+	}
+	_, err = urlAddress(o.ClientURL)
+	return err
+}
+
+// clash names what two operators have in common and must not. It is empty if there is nothing.
+func clash(a, b protocol.Operator) string {
+	switch {
+	case a.Name == b.Name:
+		return "name " + a.Name
+	case a.Key == b.Key:
+		return "key " + a.Key.String()
+	case a.PeerAddress == b.PeerAddress:
+		return "peer address " + a.PeerAddress
+	case a.ClientURL == b.ClientURL:
+		return "client URL " + a.ClientURL
+	}
+	return ""
 }
 
 func checkName(name string) error {
@@ -148,16 +166,14 @@ func Assemble(cards []Card, leaders []string, params protocol.Params) (*protocol
 	}
 	cards = slices.SortedFunc(slices.Values(cards), func(a, b Card) int { return cmp.Compare(a.Name, b.Name) })
 	draft := protocol.Genesis{Name: cards[0].Network, Params: params}
-	owners := make(map[string]string)
 	for _, card := range cards {
 		if card.Network != draft.Name {
 			return nil, fmt.Errorf("the card of %s is for network %q, and that of %s for %q", card.Name, card.Network, cards[0].Name, draft.Name)
 		}
-		for _, claim := range []string{"name " + card.Name, "key " + card.Key.String(), "peer address " + card.PeerAddress, "client URL " + card.ClientURL} {
-			if owner, taken := owners[claim]; taken {
-				return nil, fmt.Errorf("the cards of %s and %s have the same %s", owner, card.Name, claim)
+		for _, earlier := range draft.Operators {
+			if shared := clash(earlier, card.Operator); shared != "" {
+				return nil, fmt.Errorf("the cards of %s and %s have the same %s", earlier.Name, card.Name, shared)
 			}
-			owners[claim] = card.Name
 		}
 		draft.Operators, draft.Leaders = append(draft.Operators, card.Operator), append(draft.Leaders, len(draft.Leaders))
 	}

@@ -140,6 +140,37 @@ func Propose(g *protocol.Genesis, cards []Card, leavers, leaders []string) (*pro
 	return &next, err
 }
 
+// CheckProposal validates a committee, and holds each seat that it changes to what Assemble asks of a card.
+// The other seats pass as they are, so that a flaw in a running network cannot hold up a rotation.
+// These checks are not in Committee.Validate, which must accept every handover that is already stored.
+func CheckProposal(g *protocol.Genesis, next *protocol.Committee) error {
+	if err := next.Validate(g); err != nil {
+		return err
+	}
+	last := Predecessor(g, next)
+	members := next.Members(last)
+	for seat, member := range members {
+		if member == last.Operators[seat] {
+			continue
+		}
+		if err := checkOperator(member); err != nil {
+			return fmt.Errorf("operator %d: %w", seat, err)
+		}
+		for otherSeat, other := range members {
+			if shared := clash(member, other); shared != "" && otherSeat != seat {
+				return fmt.Errorf("%s and %s would have the same %s", member.Name, other.Name, shared)
+			}
+		}
+	}
+	return nil
+}
+
+// Predecessor returns the committee that a valid one follows.
+func Predecessor(g *protocol.Genesis, next *protocol.Committee) *protocol.Genesis {
+	last, _ := g.At(int(next.Epoch - g.Epoch - 1))
+	return last
+}
+
 // putFirst returns an order of leaders with the named operators at its front.
 func putFirst(operators []protocol.Operator, names []string, rest []int) (leaders []int, _ error) {
 	for _, name := range names {
