@@ -51,6 +51,19 @@ Both cut refusals, but the gain is inside the noise, and both make a polite clie
 
 Model testers found the third to fifth.
 
+## A reset in an overload
+
+A model tester reset busy clients' connections once in an overload. Their replays were refused, but could not end, since the lost copies might have been admitted. They stayed open for up to 9 s, all later calls were refused behind them, and some of those passed them.
+
+| Client | Swaps of one account's calls, both with receipts |
+|---|---|
+| 5c5849b, with its operators | 119 |
+| Before the cure | 661 |
+| Such a call ends as `busy` after two more copies | 0 and 289 |
+| And no new call is sent meanwhile | 0 in four runs |
+
+How a later call passes at the operators was not traced. The TypeScript client has only the second part.
+
 ## The budget
 
 Resends were paced at 5,000 a second for each client, and watches not at all. Each now earns 1,000 a second and a tenth of the receipts. In a scripted stall of 6 s with 40,000 calls open, at most 6,000 are sent again. The budget's gain was not measured apart from the window's.

@@ -13,6 +13,8 @@ const OUTAGE_CALLS = 10_000;
 const SCOUT_MS = 1000;
 /** Once the oldest call has waited so long, steady accounts are held back too. */
 const STANDSTILL_MS = 3000;
+/** A replay that has been refused as busy so often holds back all new calls. They would only be refused behind it, or pass it. */
+const MAX_STALLS = 2;
 
 /** The calls that the window counts, and the wait of the oldest. */
 interface Queue {
@@ -28,6 +30,7 @@ export class Restraint {
   /** When the newest flight with a receipt was made, and when the window last let one out. */
   #answeredAt = 0;
   #admittedAt = 0;
+  readonly #stalls = new Map<Flight, number>();
 
   /** `flights` are in the order of the calls. */
   constructor(private readonly nodes: Nodes, private readonly flights: ReadonlySet<Flight>) {
@@ -39,6 +42,7 @@ export class Restraint {
    * Steady accounts pass a window that others have filled, since operators keep their rates, unless nothing is answered at all.
    */
   holdBack(flight: Flight, open: number): Pending[] {
+    if (this.#jammed()) return [...flight.pending];
     const queue = this.#queue(open), room = this.#withinWindow(flight.pending.size, queue);
     const advice = this.nodes.advice(), now = Math.floor(performance.now()), throttle = this.#throttle;
     throttle.overloaded = this.#window.overloaded;
@@ -79,6 +83,22 @@ export class Restraint {
     if (pending.busy || codes.filter((code) => code === "busy").length < Math.min(genesis.faulty + 1, links.length)) return;
     pending.busy = true;
     this.#window.busy(performance.now());
+  }
+
+  /** Notes that a flight's replay is widely refused, and is to be sent again. */
+  stalled(flight: Flight): void {
+    this.#forgetStalls();
+    const shed = ({ refusals }: Pending) => [...refusals?.values() ?? []].filter((code) => code === "busy").length > this.nodes.faulty;
+    if ([...flight.pending].some(shed)) this.#stalls.set(flight, (this.#stalls.get(flight) ?? 0) + 1);
+  }
+
+  #forgetStalls(): void {
+    for (const flight of this.#stalls.keys()) if (flight.pending.size === 0 || flight.lapsesAt < this.nodes.now()) this.#stalls.delete(flight);
+  }
+
+  #jammed(): boolean {
+    this.#forgetStalls();
+    return [...this.#stalls.values()].some((stalls) => stalls >= MAX_STALLS);
   }
 
   /** The oldest flights do not count if they show no queue: they have lapsed, or a later one has its receipt. */

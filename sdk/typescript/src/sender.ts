@@ -167,6 +167,7 @@ export class Sender implements Listener {
       const watchers = age > RESEND_MS ? links.length : flight.late ? WATCHERS + faulty : 1;
       outbox.watch(flight, writable, watchers, (more) => this.#restraint.payWatches(flight, more, this.#pending.size));
     }
+    for (const flight of blocking) this.#restraint.stalled(flight);
     if (blocking.size > 0) outbox.retry([...blocking], () => true);
     if (due.size > 0) outbox.retry([...due], (flight) => this.#restraint.payResend(flight));
     this.#releases.flush();

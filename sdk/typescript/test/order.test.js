@@ -345,6 +345,12 @@ test("what all refuse after a lost copy is sent again, and not released", async 
   await eventually("it is released", () => proxies.every(released));
 });
 
+test("no new call is sent behind a replay that an overload keeps refusing", async (t) => {
+  const { client, proxies } = await afterALostCopy(t, BUSY);
+  await eventually("the replay is repeated twice", () => proxies.every(({ received }) => received.filter((frame) => frame[0] === SUBMIT).length > 3));
+  await assert.rejects(client.submit(await client.sign(key, "next", LONG)), { notSent: true });
+});
+
 test("a call that expired in an outage keeps its place if it was written", () => {
   const { outbox, sent } = backlog([-1, -1, 20_000]), [written, unwritten, cancel] = outbox.flights;
   written.wrote.set({}, 1);
