@@ -105,6 +105,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [A door's lease](door-lease.md) | Why a door refuses by itself, and how its refusals kept clients from leaving. |
 | [One stamp, and the 202](one-stamp-and-the-202.md) | Answering by the same facts that the promises count. |
 | [Late doors](late-doors.md) | Doors that are late, hung or flooded, and a lab that hid the worst fault. |
+| [Late doors lower one level](one-level-for-late-doors.md) | All refuse the same frames, and feedback finds the capacity of full processors. |
 | [The backlog after an outage](backlog-after-an-outage.md) | What clients save up, and how it kept a network down. |
 
 ## Operating
