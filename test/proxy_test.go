@@ -66,3 +66,30 @@ func TestProxiesWithTheirDefaultsGetTrueAnswers(t *testing.T) {
 	must(t, n.Stop(4))
 	probe(http.StatusServiceUnavailable)
 }
+
+func TestEveryKindOfNodeTakesTrustedProxies(t *testing.T) {
+	t.Parallel()
+	n := startNetworkWith(t, localnet.Options{Operators: 5, Doors: 1}, func(n *localnet.Network) {
+		appendLine(t, n.ConfigPath(0), `trusted_proxies = "127.0.0.0/8"`)
+		appendLine(t, n.DoorConfigPath(0, 0), `trusted_proxies = "::1, 127.0.0.1"`)
+	})
+	port, err := localnet.FreePorts(1)
+	must(t, err)
+	follower := fmt.Sprint("127.0.0.1:", port)
+	startBackground(t, n.dir, binary, "follow", "--data-dir", "archive", "--listen", follower, "--trusted-proxies", "127.0.0.1")
+	eventually(t, "the follower listens", func() bool {
+		conn, err := new(net.Dialer).DialContext(t.Context(), "tcp", follower)
+		return err == nil && conn.Close() == nil
+	})
+	for url, want := range map[string]int{
+		n.Genesis.Operators[0].ClientURL:     http.StatusOK,
+		doorSettings(t, n.Network, 0, 0).URL: http.StatusOK,
+		follower:                             http.StatusOK,
+		n.Genesis.Operators[1].ClientURL:     http.StatusBadRequest,
+	} {
+		status, _, _ := askAsAProxy(t, "PROXY TCP4 192.0.2.1 192.0.2.2 1 2\r\nGET", url, "/health/live")
+		if status != want {
+			t.Errorf("%s answers a PROXY line with %d, not %d", url, status, want)
+		}
+	}
+}

@@ -41,6 +41,7 @@ func (c *doorCommand) Run(ctx context.Context, out *console) error {
 		return node.RunDoor(ctx, node.DoorConfig{
 			Genesis: d.Genesis, Key: d.Key, Operator: d.Operator, Core: settings.Core, URL: d.URL, ClientListen: d.ClientListen,
 			AdminListen: settings.AdminListen, TLS: d.TLS.Config(), ReservedFor: d.ReservedFor, Memory: d.Memory, Logger: d.Logger,
+			TrustedProxies: d.TrustedProxies,
 		})
 	})
 }

@@ -27,6 +27,8 @@ type followCommand struct {
 	Retain      string `default:"all" env:"TIDEWATER_RETAIN" placeholder:"SIZE" help:"Delete the oldest history beyond this size, such as 2TB (default all: delete nothing)."`
 	LogLevel    string `default:"info" env:"TIDEWATER_LOG_LEVEL" help:"debug, info, warn or error."`
 	LogFormat   string `default:"json" env:"TIDEWATER_LOG_FORMAT" help:"json or text."`
+
+	TrustedProxies string `env:"TIDEWATER_TRUSTED_PROXIES" placeholder:"CIDR,..." help:"Your proxies, which are believed when they name a caller (default: none)."`
 }
 
 func (*followCommand) Help() string {
@@ -37,8 +39,9 @@ func (c *followCommand) Run(ctx context.Context, out *console) error {
 	g, genesisErr := c.load()
 	certificate, tlsErr := config.ReadCertificate(c.TLSCert, c.TLSKey)
 	retain, retainErr := config.ParseRetain(c.Retain)
+	proxies, proxiesErr := config.ParseProxies(c.TrustedProxies)
 	logger, logErr := config.NewLogger(out.err, c.LogLevel, c.LogFormat)
-	if err := errors.Join(genesisErr, tlsErr, retainErr, logErr); err != nil {
+	if err := errors.Join(genesisErr, tlsErr, retainErr, proxiesErr, logErr); err != nil {
 		return err
 	}
 	settings := func() ([]byte, error) {
@@ -47,6 +50,7 @@ func (c *followCommand) Run(ctx context.Context, out *console) error {
 	return c.run(ctx, out, setup{settings: settings, logger: logger, certificate: certificate}, func(ctx context.Context) error {
 		return c.serve(ctx, follower.Config{
 			Genesis: g, DataDir: c.DataDir, Listen: c.Listen, TLS: certificate.Config(), Upstreams: c.Via, From: c.From, RetainBytes: retain, Logger: logger,
+			TrustedProxies: proxies,
 		})
 	})
 }

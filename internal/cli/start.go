@@ -82,7 +82,8 @@ func (c *startCommand) Run(ctx context.Context, out *console) error {
 		tune.Heap(o.Memory)
 		return node.Run(ctx, node.Config{
 			Genesis: o.Genesis, Key: o.Key, NextKey: config.KeyFile(settings.Key), DataDir: o.DataDir, TLS: o.TLS.Config(), RetainBytes: o.RetainBytes, Memory: o.Memory, Logger: o.Logger,
-			PeerListen: o.PeerListen, ClientListen: o.ClientListen, DoorListen: o.DoorListen, AdminListen: o.AdminListen,
+			TrustedProxies: o.TrustedProxies,
+			PeerListen:     o.PeerListen, ClientListen: o.ClientListen, DoorListen: o.DoorListen, AdminListen: o.AdminListen,
 			ReservedRates: o.ReservedRates, KeyNote: keyNote, Claimed: claimed,
 			DoorKeys: func() ([]protocol.PublicKey, error) { return config.ReadPublicKeys(o.DoorKeys) },
 		})

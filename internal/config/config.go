@@ -38,6 +38,8 @@ type Settings struct {
 	Memory        string `toml:"memory,omitempty" env:"TIDEWATER_MEMORY" placeholder:"SIZE" help:"The most memory to use (default 4GiB, or 3GiB with door_listen, and never over the container's limit)."`
 	LogLevel      string `toml:"log_level,omitempty" env:"TIDEWATER_LOG_LEVEL" placeholder:"LEVEL" help:"debug, info, warn or error (default info)."`
 	LogFormat     string `toml:"log_format,omitempty" env:"TIDEWATER_LOG_FORMAT" placeholder:"FORMAT" help:"json or text (default json)."`
+
+	TrustedProxies string `toml:"trusted_proxies,omitempty" env:"TIDEWATER_TRUSTED_PROXIES" placeholder:"CIDR,..." help:"Your proxies, which are believed when they name a caller (default: none)."`
 }
 
 // Load reads the settings in path, if it is not empty, lays overrides on top
@@ -70,6 +72,8 @@ func Load(path string, overrides Settings) (Settings, error) {
 		ReservedRates: cmp.Or(overrides.ReservedRates, beside(file.ReservedRates)),
 		LogLevel:      cmp.Or(overrides.LogLevel, file.LogLevel, "info"),
 		LogFormat:     cmp.Or(overrides.LogFormat, file.LogFormat, "json"),
+
+		TrustedProxies: cmp.Or(overrides.TrustedProxies, file.TrustedProxies),
 	}
 	return settings, home.err
 }

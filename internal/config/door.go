@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"slices"
 	"strings"
 
@@ -29,6 +30,8 @@ type DoorSettings struct {
 	Memory       string `toml:"memory,omitempty" env:"TIDEWATER_MEMORY" placeholder:"SIZE" help:"The most memory to use (default 512MiB, and never over the container's limit)."`
 	LogLevel     string `toml:"log_level,omitempty" env:"TIDEWATER_LOG_LEVEL" placeholder:"LEVEL" help:"debug, info, warn or error (default info)."`
 	LogFormat    string `toml:"log_format,omitempty" env:"TIDEWATER_LOG_FORMAT" placeholder:"FORMAT" help:"json or text (default json)."`
+
+	TrustedProxies string `toml:"trusted_proxies,omitempty" env:"TIDEWATER_TRUSTED_PROXIES" placeholder:"CIDR,..." help:"Your proxies, which are believed when they name a caller (default: none)."`
 }
 
 // LoadDoor is Load for a door.
@@ -53,6 +56,8 @@ func LoadDoor(path string, overrides DoorSettings) (DoorSettings, error) {
 		Memory:       cmp.Or(overrides.Memory, file.Memory),
 		LogLevel:     cmp.Or(overrides.LogLevel, file.LogLevel, "info"),
 		LogFormat:    cmp.Or(overrides.LogFormat, file.LogFormat, "json"),
+
+		TrustedProxies: cmp.Or(overrides.TrustedProxies, file.TrustedProxies),
 	}
 	return settings, home.err
 }
@@ -71,13 +76,15 @@ type Door struct {
 	ReservedFor  []protocol.PublicKey // nil if it is open to all
 	Memory       int64
 	Logger       *slog.Logger
+
+	TrustedProxies []net.IPNet
 }
 
 // Resolve checks settings that came from LoadDoor and reads the files that they
 // name. Logs go to logs.
 func (s DoorSettings) Resolve(logs io.Writer) (*Door, error) {
 	d := &Door{URL: strings.TrimSuffix(s.URL, "/")}
-	var errs [8]error
+	var errs [9]error
 	d.Genesis, errs[0] = ReadGenesis(s.Genesis)
 	if d.Key, errs[1] = ReadKey(s.Key); errs[1] != nil {
 		errs[1] = fmt.Errorf("key: %w", errs[1])
@@ -92,6 +99,7 @@ func (s DoorSettings) Resolve(logs io.Writer) (*Door, error) {
 	d.ReservedFor, errs[5] = readReserved(s.ReservedFor)
 	d.Memory, errs[6] = parseMemory(s.Memory, doorMemory, minDoorMemory)
 	d.Logger, errs[7] = NewLogger(logs, s.LogLevel, s.LogFormat)
+	d.TrustedProxies, errs[8] = ParseProxies(s.TrustedProxies)
 	err := errors.Join(errs[:]...)
 	if err != nil {
 		return nil, err

@@ -41,6 +41,8 @@ type Operator struct {
 	RetainBytes   int64 // zero keeps everything
 	Memory        int64
 	Logger        *slog.Logger
+
+	TrustedProxies []net.IPNet
 }
 
 // Resolve checks settings that came from Load and reads the files that they
@@ -48,12 +50,13 @@ type Operator struct {
 func (s Settings) Resolve(logs io.Writer) (*Operator, error) {
 	o := &Operator{DataDir: s.DataDir, PeerListen: s.PeerListen, ClientListen: s.ClientListen, AdminListen: s.AdminListen,
 		DoorListen: s.DoorListen, DoorKeys: s.DoorKeys}
-	var genesisErr, keyErr, tlsErr, retainErr, ratesErr, memoryErr, logErr error
+	var genesisErr, keyErr, tlsErr, retainErr, ratesErr, memoryErr, logErr, proxiesErr error
 	o.Genesis, genesisErr = ReadGenesis(s.Genesis)
 	if o.Key, keyErr = ReadKey(s.Key); keyErr != nil {
 		keyErr = fmt.Errorf("key: %w", keyErr)
 	}
 	o.TLS, tlsErr = ReadCertificate(s.TLSCert, s.TLSKey)
+	o.TrustedProxies, proxiesErr = ParseProxies(s.TrustedProxies)
 	o.ReservedRates, ratesErr = readRates(s.ReservedRates)
 	o.RetainBytes, retainErr = ParseRetain(s.Retain)
 	o.Logger, logErr = NewLogger(logs, s.LogLevel, s.LogFormat)
@@ -62,7 +65,7 @@ func (s Settings) Resolve(logs io.Writer) (*Operator, error) {
 		usual = coreMemory
 	}
 	o.Memory, memoryErr = parseMemory(s.Memory, usual, minOperatorMemory)
-	if err := errors.Join(genesisErr, keyErr, tlsErr, retainErr, ratesErr, memoryErr, logErr, s.checkDoors()); err != nil {
+	if err := errors.Join(genesisErr, keyErr, tlsErr, retainErr, ratesErr, memoryErr, logErr, proxiesErr, s.checkDoors()); err != nil {
 		return nil, err
 	}
 

@@ -40,6 +40,8 @@ type Config struct {
 
 	// TLS, if set, is required of every client.
 	TLS *tls.Config
+	// TrustedProxies are believed when they name a caller.
+	TrustedProxies []net.IPNet
 	// Reserved, unless empty, lists the only accounts whose transactions this door takes.
 	Reserved []protocol.PublicKey
 	// AlwaysForwards says that the desk has no lane, and passes on even what asks not to be forwarded.

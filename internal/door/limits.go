@@ -36,7 +36,8 @@ func socketLimits(config Config) socket.Config {
 	ownFiles := 96 + 6*config.Genesis.N()
 	memory := int(cmp.Or(config.Memory, 4<<30))
 	return socket.Config{TLS: config.TLS, Log: config.Logger, OwnFiles: ownFiles, MaxMessage: protocol.MaxClientFrame, MaxBacklog: 16 << 20, Room: memory / streamBytes,
-		MaxStreams: cmp.Or(config.MaxStreams, min(memory/streamBytes, 1<<17)), MaxBacklogTotal: min(memory/8, 256<<20), MaxUnfinishedTotal: min(memory/8, 256<<20)}
+		MaxStreams: cmp.Or(config.MaxStreams, min(memory/streamBytes, 1<<17)), MaxBacklogTotal: min(memory/8, 256<<20), MaxUnfinishedTotal: min(memory/8, 256<<20),
+		TrustedProxies: config.TrustedProxies}
 }
 
 // Limits on frames in hand.

@@ -52,6 +52,8 @@ type Config struct {
 	Listener net.Listener
 	// TLS, if set, is served to clients.
 	TLS *tls.Config
+	// TrustedProxies are believed when they name a caller.
+	TrustedProxies []net.IPNet
 	// Upstreams are URLs of nodes to use in place of the operators in the genesis.
 	Upstreams []string
 	// From is the first position to keep. An archive that has any keeps the start that it had.
@@ -136,7 +138,8 @@ func (f *follower) run(ctx context.Context, listener net.Listener) error {
 	inner := desk.New(desk.Config{
 		Genesis: c.Genesis, Backend: f, Archive: f.archive, Logger: c.Logger, Metrics: c.Metrics, Status: f.status, Incomplete: f.incomplete,
 	})
-	server := door.New(door.Config{Genesis: c.Genesis, Calls: inner.Handler(), TLS: c.TLS, AlwaysForwards: true, Logger: c.Logger, Metrics: c.Metrics})
+	server := door.New(door.Config{Genesis: c.Genesis, Calls: inner.Handler(), TLS: c.TLS, AlwaysForwards: true, Logger: c.Logger, Metrics: c.Metrics,
+		TrustedProxies: c.TrustedProxies})
 	door.Beside(server, inner.Attach)
 	group, ctx := errgroup.WithContext(ctx)
 	every := func(interval time.Duration, do func() error) {

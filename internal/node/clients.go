@@ -24,7 +24,7 @@ func (n *node) openDoor() {
 		Incomplete: n.incomplete, Status: func() any { return n.summary() },
 		Change:  answer.Call(n.postChange),
 		Exports: map[string]http.Handler{"GET /v1/reports": http.HandlerFunc(n.serveReports)}}
-	outer := door.Config{Genesis: n.Genesis, TLS: n.TLS, Memory: n.Memory, Logger: n.Logger, Metrics: n.metrics.registry}
+	outer := door.Config{Genesis: n.Genesis, TLS: n.TLS, TrustedProxies: n.TrustedProxies, Memory: n.Memory, Logger: n.Logger, Metrics: n.metrics.registry}
 	if n.Outbox != nil {
 		inner.Delivers, outer.Outbox = n.Outbox().Delivers, func() door.Outbox { return n.Outbox() }
 	}

@@ -28,6 +28,8 @@ type DoorConfig struct {
 	URL, ClientListen, AdminListen string
 	// TLS, if set, is for clients.
 	TLS *tls.Config
+	// TrustedProxies are believed when they name a caller.
+	TrustedProxies []net.IPNet
 	// ReservedFor, unless empty, lists the only accounts that it serves.
 	ReservedFor []protocol.PublicKey
 	// Memory is what the process may use, in bytes.
@@ -70,7 +72,7 @@ func RunDoor(ctx context.Context, config DoorConfig) error {
 	registry, calls := newRegistry(), link.Calls()
 	defer calls.Close()
 	d := door.New(door.Config{Genesis: config.Genesis, Calls: calls, DeskCopies: true, TLS: config.TLS, Reserved: config.ReservedFor, Memory: config.Memory,
-		Logger: config.Logger, Metrics: registry, Outbox: config.Outbox})
+		TrustedProxies: config.TrustedProxies, Logger: config.Logger, Metrics: registry, Outbox: config.Outbox})
 	countTraffic(registry, &link.Traffic)
 	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: "tidewater_door_linked", Help: "1 while this door has a working link to its core."},
 		func() float64 { return one(link.Down() == nil) })

@@ -52,6 +52,8 @@ type Config struct {
 	Memory int64
 	// TLS, if set, is for clients.
 	TLS *tls.Config
+	// TrustedProxies are believed when they name a caller.
+	TrustedProxies []net.IPNet
 	// RetainBytes, unless zero, is the size beyond which old data is deleted.
 	RetainBytes int64
 	// ReservedRates are what named accounts keep in an overload.

@@ -35,13 +35,14 @@ func (s *Server) accept(ctx context.Context, listener net.Listener, callers *han
 		if remote, ok := socket.RemoteAddr().(*net.TCPAddr); ok {
 			t.address = remote.AddrPort().Addr().Unmap()
 		}
+		t.caller.sender, t.caller.proxied = t.address, s.proxies.trusts(t.address)
 		present, cancel := context.WithCancel(context.Background())
 		t.caller.cancel = cancel
 		if victim := s.table.addCaller(t); victim != nil {
 			s.evicted.Add(1)
 			_ = victim.Close()
 		}
-		if s.config.TLS == nil {
+		if s.config.TLS == nil && !t.caller.proxied {
 			callers.give(t)
 		} else {
 			handshakes.Go(func() { s.shakeHands(present, t, callers) })
@@ -60,7 +61,16 @@ func innermost(conn net.Conn) net.Conn {
 	}
 }
 
+// shakeHands reads what comes before HTTP: a proxy's preface, and then TLS.
 func (s *Server) shakeHands(present context.Context, t *transport, callers *handover) {
+	if t.caller.proxied && !s.readPreface(t) {
+		_ = t.Close()
+		return
+	}
+	if s.config.TLS == nil {
+		callers.give(t)
+		return
+	}
 	h := &handshake{permits: s.permits, line: s.permits.lineOf(t.address), present: present, deadline: time.Now().Add(s.patience.handshake)}
 	t.caller.handshake = h
 	conn := tls.Server(t, s.config.TLS)
@@ -109,10 +119,10 @@ type handshake struct {
 var errLongHandshake = errors.New("the TLS handshake is too long")
 
 // read waits for the client, and then for a permit.
-func (h *handshake) read(socket net.Conn, p []byte) (int, error) {
+func (h *handshake) read(c *caller, p []byte) (int, error) {
 	h.yield()
-	_ = socket.SetDeadline(h.deadline) // the read reports a closed socket
-	n, err := socket.Read(p)
+	_ = c.socket.SetDeadline(h.deadline) // the read reports a closed socket
+	n, err := c.read(p)
 	if err != nil {
 		return n, err
 	}
@@ -129,7 +139,7 @@ func (h *handshake) read(socket net.Conn, p []byte) (int, error) {
 	h.hasPermit = true
 	// Our own delay is not the client's fault. Counting it would waste half-done work just when time is short.
 	h.deadline = h.deadline.Add(time.Since(queued))
-	return n, socket.SetDeadline(h.deadline)
+	return n, c.socket.SetDeadline(h.deadline)
 }
 
 func (h *handshake) yield() {

@@ -31,6 +31,8 @@ import (
 type Config struct {
 	// TLS, if set, is required of every connection.
 	TLS *tls.Config
+	// TrustedProxies are believed when they name a caller.
+	TrustedProxies []net.IPNet
 	// MaxStreams bounds the streams. The limit on open files may lower it.
 	MaxStreams int
 	// MaxConns bounds streams and callers together, and by default follows from
@@ -84,6 +86,7 @@ type Server struct {
 	patience   patience
 	table      table
 	permits    *permits
+	proxies    *proxies
 	loops      []*loop
 	poller     poller
 	writers    atomic.Int64 // goroutines that drain a backlog
@@ -103,6 +106,7 @@ func New(config Config) *Server {
 	s := &Server{config: config, patience: defaultPatience, overdrawn: make(chan struct{}, 1)}
 	s.table.maxConns, s.table.maxStreams, s.table.room = config.MaxConns, config.MaxStreams, config.Room
 	s.permits = newPermits(partOfCores(coresPerHandshake))
+	s.proxies = newProxies(config.TrustedProxies, config.Log)
 	s.backlog.limit, s.backlog.overdrawn, s.backlog.process = int64(config.MaxBacklogTotal), s.overdrawn, &tune.Unread
 	s.unfinished.limit, s.unfinished.overdrawn = int64(config.MaxUnfinishedTotal), s.overdrawn
 	for i := range config.Loops {
@@ -112,7 +116,7 @@ func New(config Config) *Server {
 }
 
 // Serve serves listener until ctx ends, and then returns nil. It applies TLS and
-// the socket options itself, and sets web's ConnContext and ConnState. By the time
+// the socket options itself, wraps web's Handler, and sets its ConnContext and ConnState. By the time
 // that it returns, the listener and all connections are closed and every Handler
 // has been told. Call it once.
 func (s *Server) Serve(ctx context.Context, listener net.Listener, web *http.Server) error {
@@ -127,6 +131,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, web *http.Ser
 		return context.WithValue(ctx, callerKey{}, transportOf(conn))
 	}
 	web.ConnState = func(conn net.Conn, _ http.ConnState) { s.table.touch(transportOf(conn)) }
+	web.Handler = s.byOrigin(web.Handler)
 
 	serving, stop := context.WithCancel(ctx)
 	defer stop()

@@ -42,6 +42,17 @@ func (t *table) touch(c *transport) {
 	}
 }
 
+// moveCaller counts a caller against another address. Only the goroutine that serves it may do so.
+func (t *table) moveCaller(c *transport, address netip.Addr) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if c.caller.place != nil {
+		t.callers.remove(c.address, c.caller.place)
+		c.caller.place = t.callers.add(address, c)
+	}
+	c.address = address
+}
+
 // removeCaller returns nil if c is a stream, or has been removed already.
 func (t *table) removeCaller(c *transport) *caller {
 	t.mu.Lock()

@@ -18,7 +18,7 @@ import (
 // so never blocks.
 type transport struct {
 	table   *table
-	address netip.Addr
+	address netip.Addr // whom it counts against; changed only under the table's lock
 	// caller is nil for a stream. The goroutine that serves the caller clears it,
 	// under the table's lock.
 	caller *caller
@@ -38,6 +38,19 @@ type caller struct {
 	cancel    context.CancelFunc
 	handshake *handshake    // nil once it is over
 	place     *list.Element // in the table, under its lock; nil once closed
+
+	proxied bool       // the socket's peer is a trusted proxy
+	sender  netip.Addr // who writes the requests: that peer, or whom its PROXY header names
+	ahead   []byte     // read while looking for that header
+}
+
+func (c *caller) read(p []byte) (int, error) {
+	if len(c.ahead) == 0 {
+		return c.socket.Read(p)
+	}
+	n := copy(p, c.ahead)
+	c.ahead = c.ahead[n:]
+	return n, nil
 }
 
 func transportOf(conn net.Conn) *transport {
@@ -54,9 +67,9 @@ func (t *transport) Read(p []byte) (int, error) {
 	t.room = max(t.room, cap(p))
 	if c := t.caller; c != nil {
 		if c.handshake != nil {
-			return c.handshake.read(c.socket, p)
+			return c.handshake.read(c, p)
 		}
-		return c.socket.Read(p)
+		return c.read(p)
 	}
 	if len(t.lent) == 0 {
 		return 0, errNoMore
