@@ -23,8 +23,9 @@ Runs have five operators of one core, `--tick 8ms --sessions 2`, and a surge of 
 | A limit on lag of 320 ms | Shared | 86, and it held back 1% at the healthy peak. Dropped. |
 | The first window | Idle | 33, 44, 46 |
 | Tight only for a client that is to blame, with later changes to the operators | Idle | 37, 49, 54 |
+| With all the cures below; checked | Shared | 100, 75 and 56. The last two held only 71 and 69 when offered the peak. The host or the window may be the cause. |
 
-With the first window and the operators of 5c5849b, one death at the peak lost nothing in one run, with 30% of clients retrying. On 21 machines, the first window and the new operators carried 589,000 of 700,000 tx/s.
+With the first window and the operators of 5c5849b, one death at the peak lost nothing in one run, with 30% of clients retrying. With all the cures it ordered 89% in the first 4 s, and 97% after. On 21 machines, the first window and the new operators carried 589,000 of 700,000 tx/s.
 
 Two refinements ran six times each, two at a time on the idle machine, at about four times its peak:
 
