@@ -107,7 +107,7 @@ func TestFailedNodeExitsThoughNobodyReadsItsLog(t *testing.T) {
 
 // To systemd an exit on SIGTERM, SIGINT, SIGHUP or SIGPIPE is no failure, whoever sent it.
 func TestUnitRestartsAfterEveryExit(t *testing.T) {
-	for _, unit := range []string{"tidewater.service", "tidewater-door@.service"} {
+	for _, unit := range []string{"tidewater.service", "tidewater-door@.service", "tidewater-follower.service"} {
 		for _, setting := range []string{"Restart=always", "StartLimitIntervalSec=0"} {
 			if !strings.Contains(readText(t, "../deploy", unit), "\n"+setting+"\n") {
 				t.Errorf("%s lacks %s", unit, setting)

@@ -1,4 +1,4 @@
-# Prometheus alert rules for one operator. "page" needs someone now, and "warn" can wait for the morning.
+# Prometheus alert rules for one operator, its doors and its followers. "page" needs someone now, and "warn" can wait for the morning.
 groups:
   - name: tidewater
     rules:
@@ -169,8 +169,8 @@ groups:
         for: 10m
         labels: {severity: warn}
         annotations:
-          summary: "This operator holds less of the feed than its retain allows, as its peers pruned it first."
-          description: "Make sure that a follower has that part. It ends once this operator's own retention passes it."
+          summary: "This node holds less of the feed than its retain allows, as its peers pruned it first."
+          description: "Make sure that a follower has that part. It ends once this node's own retention passes it."
 
       - alert: TidewaterDiskDamaged
         expr: increase(tidewater_damaged_stretches_total[1d]) > 0

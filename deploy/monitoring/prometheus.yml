@@ -10,3 +10,4 @@ scrape_configs:
     static_configs:
       - targets: ["127.0.0.1:7102"] # admin_listen
       # - targets: ["10.0.0.2:7105"] # each separate door's
+      # - targets: ["127.0.0.1:7106"] # each follower's

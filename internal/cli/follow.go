@@ -5,11 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/http"
-	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"tidewater/internal/config"
 	"tidewater/internal/follower"
@@ -19,7 +14,7 @@ type followCommand struct {
 	service
 	networkFlags
 	From        uint64 `help:"The first position to keep, if the archive is new. The archive remembers it."`
-	AdminListen string `env:"TIDEWATER_ADMIN_LISTEN" placeholder:"HOST:PORT" help:"Serve /metrics here, without authentication (default: nowhere)."`
+	AdminListen string `env:"TIDEWATER_ADMIN_LISTEN" placeholder:"HOST:PORT" help:"Serve metrics, health checks and profiles here, without authentication (default: nowhere)."`
 	DataDir     string `default:"follower-data" env:"TIDEWATER_DATA_DIR" placeholder:"DIR" help:"Where the archive is kept (default ${default})."`
 	Listen      string `default:"127.0.0.1:7103" env:"TIDEWATER_LISTEN" placeholder:"HOST:PORT" help:"Where clients connect (default ${default})."`
 	TLSCert     string `env:"TIDEWATER_TLS_CERT" placeholder:"FILE" help:"PEM certificate chain for clients."`
@@ -56,18 +51,13 @@ func (c *followCommand) Run(ctx context.Context, out *console) error {
 }
 
 func (c *followCommand) serve(ctx context.Context, settings follower.Config) error {
-	registry := prometheus.NewRegistry()
 	if c.AdminListen != "" {
 		listener, err := net.Listen("tcp", c.AdminListen)
 		if err != nil {
 			return fmt.Errorf("--admin-listen: %w", err)
 		}
-		routes := http.NewServeMux()
-		routes.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-		admin := &http.Server{Handler: routes, ReadHeaderTimeout: 10 * time.Second, DisableGeneralOptionsHandler: true}
-		defer admin.Close()
-		go func() { _ = admin.Serve(listener) }() // monitoring notices its own loss
+		defer listener.Close()
+		settings.Admin = listener
 	}
-	settings.Metrics = registry
 	return follower.Run(ctx, settings)
 }

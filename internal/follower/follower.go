@@ -19,12 +19,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/client"
 	"tidewater/internal/door"
 	"tidewater/internal/door/desk"
+	"tidewater/internal/door/monitor"
 	"tidewater/internal/net/clock"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/committees"
@@ -61,7 +61,8 @@ type Config struct {
 	// RetainBytes, unless zero, is the size beyond which the oldest pages are deleted.
 	RetainBytes int64
 	Logger      *slog.Logger
-	Metrics     prometheus.Registerer
+	// Admin, if set, is where monitoring is served. The caller closes it.
+	Admin net.Listener
 	// FS replaces the real disk.
 	FS disk.FS
 	// Now replaces the stopwatch, which starts with Run.
@@ -134,11 +135,11 @@ func Run(ctx context.Context, config Config) (err error) {
 }
 
 func (f *follower) run(ctx context.Context, listener net.Listener) error {
-	c := f.config
+	c, registry := f.config, monitor.NewRegistry()
 	inner := desk.New(desk.Config{
-		Genesis: c.Genesis, Backend: f, Archive: f.archive, Logger: c.Logger, Metrics: c.Metrics, Status: f.status, Incomplete: f.incomplete,
+		Genesis: c.Genesis, Backend: f, Archive: f.archive, Logger: c.Logger, Metrics: registry, Status: f.status, Incomplete: f.incomplete,
 	})
-	server := door.New(door.Config{Genesis: c.Genesis, Calls: inner.Handler(), TLS: c.TLS, AlwaysForwards: true, Logger: c.Logger, Metrics: c.Metrics,
+	server := door.New(door.Config{Genesis: c.Genesis, Calls: inner.Handler(), TLS: c.TLS, AlwaysForwards: true, Logger: c.Logger, Metrics: registry,
 		TrustedProxies: c.TrustedProxies})
 	door.Beside(server, inner.Attach)
 	group, ctx := errgroup.WithContext(ctx)
@@ -146,6 +147,10 @@ func (f *follower) run(ctx context.Context, listener net.Listener) error {
 		group.Go(func() error { return wait.EveryUntilError(ctx, interval, do) })
 	}
 	group.Go(func() error { return server.Serve(ctx, listener) })
+	if c.Admin != nil {
+		registry.MustRegister(f.collector(inner))
+		group.Go(func() error { return monitor.Serve(ctx, c.Admin, registry, inner.Handler(), f.status) })
+	}
 	group.Go(func() error { inner.Run(ctx); return nil })
 	group.Go(func() error { return f.follow(ctx) })
 	group.Go(func() error { f.scrubber.Run(ctx); return nil })

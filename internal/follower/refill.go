@@ -29,19 +29,26 @@ var (
 )
 
 // holes returns what damage took from behind the cursor, but for what upstream nodes have pruned.
-func (f *follower) holes() (holes []archive.Range) {
+func (f *follower) holes() []archive.Range {
+	holes, _ := f.sortHoles()
+	return holes
+}
+
+// sortHoles also counts the positions that holes leaves out as pruned.
+func (f *follower) sortHoles() (holes []archive.Range, pruned uint64) {
 	next, forgone := f.next.Load(), *f.forgone.Load()
 	for _, hole := range f.archive.Missing() {
 		for _, gone := range forgone {
-			if gone.From <= hole.From {
-				hole.From = max(hole.From, gone.To)
+			if end := min(gone.To, hole.To); gone.From <= hole.From && hole.From < end {
+				pruned += end - hole.From
+				hole.From = end
 			}
 		}
 		if hole.To = min(hole.To, next); hole.From < hole.To {
 			holes = append(holes, hole)
 		}
 	}
-	return holes
+	return holes, pruned
 }
 
 func (f *follower) incomplete() string {

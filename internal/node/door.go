@@ -13,6 +13,7 @@ import (
 
 	"tidewater/internal/door"
 	"tidewater/internal/door/doorlink"
+	"tidewater/internal/door/monitor"
 	"tidewater/internal/release"
 	"tidewater/protocol"
 )
@@ -69,13 +70,13 @@ func RunDoor(ctx context.Context, config DoorConfig) error {
 	if config.WrapListener != nil {
 		clients = config.WrapListener(clients)
 	}
-	registry, calls := newRegistry(), link.Calls()
+	registry, calls := monitor.NewRegistry(), link.Calls()
 	defer calls.Close()
 	d := door.New(door.Config{Genesis: config.Genesis, Calls: calls, DeskCopies: true, TLS: config.TLS, Reserved: config.ReservedFor, Memory: config.Memory,
 		TrustedProxies: config.TrustedProxies, Logger: config.Logger, Metrics: registry, Outbox: config.Outbox})
 	countTraffic(registry, &link.Traffic)
 	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: "tidewater_door_linked", Help: "1 while this door has a working link to its core."},
-		func() float64 { return one(link.Down() == nil) })
+		func() float64 { return monitor.One(link.Down() == nil) })
 
 	// The link outlives the clients' port, so that what the door has handed over still leaves.
 	linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
@@ -87,7 +88,7 @@ func RunDoor(ctx context.Context, config DoorConfig) error {
 	group.Go(func() error { return d.Serve(ctx, clients) })
 	if admin != nil {
 		group.Go(func() error {
-			return serveAdmin(ctx, admin, registry, calls, func() any {
+			return monitor.Serve(ctx, admin, registry, calls, func() any {
 				summary := DoorSummary{URL: config.URL, Core: config.Core, Commit: release.Commit(), Linked: true}
 				if err := link.Down(); err != nil {
 					summary.Linked, summary.Reason = false, err.Error()

@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/door/deskapi"
 	"tidewater/internal/door/doorlink"
+	"tidewater/internal/door/monitor"
 )
 
 // openDoorLinks makes the core's end of the links to its separate doors, whether or not any may come.
@@ -35,7 +36,7 @@ func (n *node) openDoorLinks() (err error) {
 		})
 	}
 	gauge("doors", "Live doors, this process's own included.",
-		func(d doorlink.DoorStatus, sum float64) float64 { return sum + one(d.Live) }, one(n.ClientListen != ""))
+		func(d doorlink.DoorStatus, sum float64) float64 { return sum + monitor.One(d.Live) }, monitor.One(n.ClientListen != ""))
 	gauge("door_link_rtt_seconds", "The least round trip of late to the farthest door.",
 		func(d doorlink.DoorStatus, most float64) float64 { return max(most, d.RoundTripMs/1000) }, 0)
 	gauge("door_link_backlog_bytes", "What waits to be written to doors.",

@@ -4,13 +4,12 @@ import (
 	"cmp"
 	"strconv"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"tidewater/internal/core/order"
+	"tidewater/internal/door/monitor"
 	"tidewater/internal/net/peer"
 	"tidewater/internal/replica"
 	"tidewater/protocol"
@@ -33,15 +32,9 @@ type metrics struct {
 
 type laneMetrics struct{ pairs, dissents, minority prometheus.Counter }
 
-func newRegistry() *prometheus.Registry {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	return registry
-}
-
 func newMetrics(n *node) *metrics {
-	m := &metrics{registry: newRegistry()}
-	m.registry.MustRegister(gauges{n})
+	m := &metrics{registry: monitor.NewRegistry()}
+	m.registry.MustRegister(monitor.Collector(gauges{n}.collect))
 	with := promauto.With(m.registry)
 	work := with.NewHistogramVec(prometheus.HistogramOpts{Name: "tidewater_work_seconds",
 		Help: "Time that one piece of work takes, by stage.", Buckets: prometheus.ExponentialBuckets(0.000125, 2, 15)}, []string{"stage"})
@@ -110,51 +103,24 @@ func (m *metrics) observeSurvey(s order.Survey) {
 // gauges reads the node's state when it is scraped.
 type gauges struct{ *node }
 
-func (gauges) Describe(chan<- *prometheus.Desc) {}
-
-func (g gauges) Collect(out chan<- prometheus.Metric) {
-	emit := func(kind prometheus.ValueType, name, help string, value float64, label ...string) {
-		labels := prometheus.Labels{}
-		for i := 0; i < len(label); i += 2 {
-			labels[label[i]] = label[i+1]
-		}
-		out <- prometheus.MustNewConstMetric(prometheus.NewDesc("tidewater_"+name, help, nil, labels), kind, value)
-	}
-	gauge := func(name, help string, value float64, label ...string) {
-		emit(prometheus.GaugeValue, name, help, value, label...)
-	}
-	counter := func(name, help string, value uint64, label ...string) {
-		emit(prometheus.CounterValue, name+"_total", help, float64(value), label...)
-	}
+func (g gauges) collect(out monitor.Scrape) {
+	gauge, counter := out.Gauge, out.Counter
 	s, now, summary := g.status.Load(), g.clock.Now(), g.summary()
 
-	gauge("in_step", "1 while the node is in step and admits transactions, as /health/serving says.", one(g.desk.Unready() == ""))
-	gauge("voting", "1 if the node may vote in the current view.", one(s.Consensus.Voting))
-	gauge("leading", "1 if the node leads the current view.", one(s.Consensus.Leader == g.self))
+	out.Feed(monitor.Feed{InStep: g.desk.Unready() == "", Lag: (now - s.Result.Time).Duration(), Epoch: g.Genesis.Latest().Epoch, Positions: s.Result.Size,
+		Missing: summary.Missing, Lost: summary.Lost, PrunedByPeers: summary.PrunedByPeers, Log: g.log, Scrubber: g.scrubber})
+	gauge("voting", "1 if the node may vote in the current view.", monitor.One(s.Consensus.Voting))
+	gauge("leading", "1 if the node leads the current view.", monitor.One(s.Consensus.Leader == g.self))
 	gauge("final_height", "Height of the last final block.", float64(s.Result.Height))
-	gauge("final_lag_seconds", "How far the final watermark trails the clock.", (now - s.Result.Time).Duration().Seconds())
 	oldest := cmp.Or(protocol.Stamp(g.metrics.oldestPending.Load()), now)
 	gauge("oldest_pending_age_seconds", "Time since most operators received the oldest pending transaction.", max(now-oldest, 0).Duration().Seconds())
 	gauge("valve_floor_seconds", "Leads below this are ignored by the order; 0 when the valve is shut.", s.Result.Floor.Duration().Seconds())
 	gauge("held_transactions", "Transactions in memory.", float64(s.Held))
-	gauge("missing_positions", "Final positions that are still being fetched.", float64(summary.Missing))
-	gauge("lost_positions", "Final positions that this operator ought to hold, and that no peer offers.", float64(summary.Lost))
-	gauge("pruned_by_peers_positions", "Final positions that this operator would keep, but that its peers pruned first.", float64(summary.PrunedByPeers))
-	scrubbed := g.scrubber.Status()
-	gauge("scrub_age_seconds", "Time since the last finished pass of the scrub began.", time.Since(scrubbed.Covered).Seconds())
-	gauge("scrub_stuck", "1 while the scrub cannot read a file.", one(scrubbed.Stuck))
-	counter("scrub_bytes", "Bytes that the scrub has read.", scrubbed.ReadBytes)
-	counter("damaged_stretches", "Damaged stretches that the scrub has found in this data folder.", scrubbed.Found)
 	gauge("missing_reports", "Final blocks whose reports are still being fetched.", float64(summary.MissingReports))
 	gauge("lost_reports", "Final blocks whose reports this operator ought to hold, and no peer offers.", float64(summary.LostReports))
 	gauge("reports_pruned_by_peers", "Final blocks whose reports this operator would keep, and its peers have pruned.", float64(summary.ReportsPrunedByPeers))
 	gauge("wall_clock_ahead_seconds", "How far this machine's clock is ahead of the operators'.", g.clock.Status().WallAhead.Seconds())
-	if free, err := g.FS.Free(g.DataDir); err == nil {
-		gauge("disk_free_bytes", "Room left on the data folder's disk.", float64(free))
-	}
-	counter("positions", "Final positions.", s.Result.Size)
 	counter("batches", "Batches begun.", s.Result.Batches)
-	counter("log_bytes", "Bytes ever written to the log.", uint64(g.log.End()))
 	counter("view_changes", "Views entered.", s.Consensus.ViewChanges)
 	for _, c := range []struct {
 		name  string
@@ -189,11 +155,4 @@ func (g gauges) Collect(out chan<- prometheus.Metric) {
 		counter("peer_received_bytes", "Bytes from peers.", in, "class", class.String())
 		counter("peer_sent_bytes", "Bytes to peers.", sent, "class", class.String())
 	}
-}
-
-func one(is bool) float64 {
-	if is {
-		return 1
-	}
-	return 0
 }

@@ -19,6 +19,7 @@ import (
 	"tidewater/internal/door/admit"
 	"tidewater/internal/door/desk"
 	"tidewater/internal/door/doorlink"
+	"tidewater/internal/door/monitor"
 	"tidewater/internal/net/clock"
 	"tidewater/internal/net/peer"
 	"tidewater/internal/replica"
@@ -275,7 +276,7 @@ func (n *node) serve(ctx context.Context) error {
 		group.Go(func() { n.doors.Serve(ctx, doors) })
 	}
 	if admin != nil {
-		group.Go(func() { n.stop(serveAdmin(ctx, admin, n.metrics.registry, n.desk.Handler(), n.staffSummary)) })
+		group.Go(func() { n.stop(monitor.Serve(ctx, admin, n.metrics.registry, n.desk.Handler(), n.staffSummary)) })
 	}
 	n.lobby.open()
 	group.Wait()

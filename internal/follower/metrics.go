@@ -1,0 +1,35 @@
+package follower
+
+import (
+	"time"
+
+	"tidewater/internal/door/desk"
+	"tidewater/internal/door/monitor"
+	"tidewater/internal/store/archive"
+)
+
+func (f *follower) collector(inner *desk.Desk) monitor.Collector {
+	return func(out monitor.Scrape) {
+		feed := monitor.Feed{InStep: inner.Unready() == "", Lag: f.lag(), Epoch: f.config.Genesis.Latest().Epoch,
+			Positions: min(f.next.Load(), f.archive.Size()), Log: f.log, Scrubber: f.scrubber}
+		var holes []archive.Range
+		holes, feed.PrunedByPeers = f.sortHoles()
+		for _, hole := range holes {
+			feed.Missing += hole.To - hole.From
+		}
+		if f.config.RetainBytes == 0 {
+			feed.Lost = feed.PrunedByPeers
+		}
+		out.Feed(feed)
+	}
+}
+
+// lag is how long ago the archive was last known to be current. Until it first is, that counts from the start.
+func (f *follower) lag() time.Duration {
+	v, now := f.verdict.Load(), f.now()
+	if v.met == nil {
+		return now
+	}
+	state := v.state(now)
+	return (state.Clock - state.Final).Duration()
+}
