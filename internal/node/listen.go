@@ -30,6 +30,18 @@ func (l *listeners) close() {
 	}
 }
 
+// tryPorts fails if the node cannot listen at all its addresses. It holds none of them:
+// while the disk is read, a caller should be refused at once and go elsewhere, not wait.
+func (n *node) tryPorts(ctx context.Context) error {
+	var trial listeners
+	defer trial.close()
+	trial.add(ctx, "peers", n.PeerListen)
+	trial.add(ctx, "clients", n.ClientListen)
+	trial.add(ctx, "doors", n.DoorListen)
+	trial.add(ctx, "monitoring", n.AdminListen)
+	return trial.err
+}
+
 func listen(ctx context.Context, purpose, address string) (net.Listener, error) {
 	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", address)
 	if err != nil {

@@ -156,6 +156,10 @@ func Run(ctx context.Context, config Config) (err error) {
 			err = closeErr
 		}
 	}()
+	// The claim shuts earlier releases out, so a start that cannot listen must fail before it.
+	if err := n.tryPorts(ctx); err != nil {
+		return err
+	}
 	if version == 0 {
 		if err := owner.CheckFeed(n.log, n.Genesis); err != nil {
 			return fmt.Errorf("%s: %w", n.DataDir, err)
