@@ -122,50 +122,21 @@ func (ls *listing) admit(a *Arrival) {
 	if run.Source == nil || ordered && !run.Listed {
 		run.Source = source
 	}
-	listable, refused := ls.admittedOf(a, run)
-	skip := func(i int) bool { return refused != nil && refused[i] }
+	skip := func(i int) bool { return !a.admitted(i) }
 	switch few := run.Listers.Len() <= ls.Genesis.F(); {
 	case run.Listed && !slices.ContainsFunc(run.Txs, unlisted):
-	case !ls.awaited.fits(a) || !ls.affordsRun(listable, skip) || few && ls.breaking():
+	case !ls.awaited.fits(a) || !ls.affordsRun(run, skip) || few && ls.breaking():
 		ls.turnAway(a, run, protocol.CodeBusy)
 	case a.Late || ls.tooFar(a, run) || !ls.reporting() || few && ls.crowded() && ls.exclusive(a, source) || a.recalled != nil && a.recalled.Load():
 		ls.turnAway(a, run, protocol.CodeBehind)
 	default:
-		listed := ls.list(listable, a.Stamp, ls.formFor(a, listable, source), skip)
+		listed := ls.list(run, a.Stamp, ls.formFor(a, run, source), skip)
 		source.Credit = min(source.Credit+listed, maxCredit)
 	}
 	ls.await(a, run)
 	if a.confirm {
 		ls.awaitListers(a, run)
 	}
-}
-
-// admittedOf returns the run to list for an arrival, and what is refused of that, or nil.
-//
-// If one account of a frame is over its limit, the rest makes a run of its own, since singles would cost every lane
-// several times as much. Operators refuse by the same lots, so they nearly always have the same rest. It is made even
-// while it waits for its turn, in case a peer lists it sooner. Expiries are no reason: each operator sees others pass.
-func (ls *listing) admittedOf(a *Arrival, run *pool.Run) (_ *pool.Run, refused []bool) {
-	var rest []*pool.Tx
-	split, waits := false, a.waiting != nil
-	if a.refused != nil && (!waits || slices.Contains(a.waiting, false)) {
-		for i, tx := range run.Txs {
-			if a.admitted(i) || waits && a.waiting[i] {
-				rest = append(rest, tx)
-			} else if unlisted(tx) && tx.Ref.Expiry() >= a.Stamp {
-				split = true
-			}
-		}
-	}
-	if !split || len(rest) < 2 {
-		return run, a.refused
-	}
-	part := ls.pool.Adopt(pool.NewRun(rest))
-	part.Source = run.Source
-	if waits {
-		return run, a.refused
-	}
-	return part, nil
 }
 
 // unlisted reports whether the own lane has yet to list tx. That can become true again: see forgetSkipped.
