@@ -99,6 +99,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [Congestion collapse](congestion-collapse.md) | How the remedies for late frames fed an overload, and the collapse at 800,000 tx/s. |
 | [Refusing at the sender](advice.md) | Why no door could reach the target, and what broke the door that remains. |
 | [A window for the client](client-window.md) | Holding back without losing a burst, and seven wrong guesses. |
+| [Refusing by the frame](refusing-by-the-frame.md) | One mark for a refused frame and one queue for a connection, and why a crowd still costs too much to refuse. |
 | [Cheap refusals](cheap-refusals.md) | Keeping refused and missing frames from filling the replica's goroutine. |
 | [One level](level.md) | One controller, and usual rates in place of heaviest first. |
 | [Full processors](full-processors.md) | Why an overload collapsed when processors were the limit. |
