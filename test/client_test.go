@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -162,12 +163,34 @@ func TestOwnOrderHoldsAcrossADroppedLine(t *testing.T) {
 	tr.judge(t, n.Genesis)
 }
 
+// tunnelTo answers a CONNECT.
+func tunnelTo(w http.ResponseWriter, address string) {
+	node, err := net.Dial("tcp", address)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadGateway)
+		return
+	}
+	caller, _, _ := http.NewResponseController(w).Hijack()
+	defer caller.Close()
+	fmt.Fprint(caller, "HTTP/1.1 200 OK\r\n\r\n")
+	go func() {
+		defer node.Close()
+		_, _ = io.Copy(node, caller)
+	}()
+	_, _ = io.Copy(caller, node)
+}
+
 func TestCommandsUseTheEnvironmentsProxyAndAFollowerLogsWhyItCannotConnect(t *testing.T) {
 	n := startNetwork(t)
 	operator, err := url.Parse(n.Genesis.Operators[0].ClientURL)
 	must(t, err)
 	pass := httputil.NewSingleHostReverseProxy(operator)
 	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodConnect && r.Host == "venue.invalid:80" {
+			tunnelTo(w, operator.Host)
+			return
+		}
+		r.Header.Del("Upgrade") // as Squid does
 		if r.Host != "venue.invalid" {
 			http.Error(w, "not on the list", http.StatusForbidden)
 			return

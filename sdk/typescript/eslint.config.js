@@ -15,7 +15,7 @@ export default defineConfig(
   {
     // What runs in browsers too must not lean on Node.
     files: ["src/**/*.ts"],
-    ignores: ["src/platform/node.ts"],
+    ignores: ["src/platform/node*.ts"],
     rules: {
       "no-restricted-globals": ["error", "Buffer", "process", "setImmediate"],
       "no-restricted-imports": ["error", { patterns: ["node:*", "ws"] }],

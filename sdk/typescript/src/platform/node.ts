@@ -6,11 +6,10 @@ import http from "node:http";
 import https from "node:https";
 import { isIP, type LookupFunction } from "node:net";
 import { HttpsProxyAgent } from "https-proxy-agent";
-import { getProxyForUrl } from "proxy-from-env";
 import WebSocket from "ws";
-import { reach } from "../address.js";
 import type { Route } from "../doors.js";
 import { explain, messageOf } from "../errors.js";
+import { proxyFor } from "./node-proxy.js";
 import { type Answer, closedWith, MAX_NODE_FRAME, type Socket, type SocketEvents } from "./socket.js";
 
 export function sha256(bytes: Uint8Array): Uint8Array {
@@ -24,16 +23,19 @@ export function toHex(bytes: Uint8Array): string {
   return Buffer.from(bytes).toString("hex");
 }
 
-/** Tunnels through the proxy that HTTPS_PROXY, HTTP_PROXY and NO_PROXY name, but as Go and browsers do, never to this machine. */
+/** Tunnels through the environment's proxy, if it names one for this URL. */
 function tunnel(url: string): { agent?: http.Agent } {
-  const proxy = reach(new URL(url)) > 0 && getProxyForUrl(url);
-  return proxy ? { agent: new HttpsProxyAgent(proxy) } : {};
+  const proxy = proxyFor(new URL(url));
+  if (!proxy) return {};
+  // The value is not quoted, since it may hold a password.
+  if (!/^https?:/i.test(proxy) || !URL.canParse(proxy)) throw new Error("HTTPS_PROXY or HTTP_PROXY is not an http or https URL");
+  return { agent: new HttpsProxyAgent(proxy) };
 }
 
 /** Returns the IP addresses of a URL's host, or none if that is for a proxy or the connection to find. */
 export async function resolve(url: string): Promise<string[]> {
   const { hostname } = new URL(url);
-  if (hostname.startsWith("[") || tunnel(url).agent) return [];
+  if (hostname.startsWith("[") || proxyFor(new URL(url))) return [];
   return (await dns.lookup(hostname, { all: true }).catch(() => [])).map(({ address }) => address);
 }
 
