@@ -32,29 +32,43 @@ function tunnel(url: string): { agent?: http.Agent } {
   return { agent: new HttpsProxyAgent(proxy) };
 }
 
+const lookups = new Map<string, Promise<string[]>>();
+
+/** Node runs two lookups at a time and can cancel none. So all who want a name share one, and a slow name leaves room for the rest. */
+function addressesOf(hostname: string): Promise<string[]> {
+  const lookup = lookups.get(hostname)
+    ?? dns.lookup(hostname, { all: true }).then((found) => found.map(({ address }) => address)).finally(() => lookups.delete(hostname));
+  lookups.set(hostname, lookup);
+  return lookup;
+}
+
+/** Gives a connection the `pinned` address, or else those of its host. */
+function lookupFor(pinned?: string): LookupFunction {
+  return (hostname, { all }, done) => {
+    (pinned ? Promise.resolve([pinned]) : addressesOf(hostname)).then((ips) => {
+      const [first = ""] = ips;
+      setImmediate(done, null, all ? ips.map((address) => ({ address, family: isIP(address) })) : first, isIP(first));
+    }, (error: unknown) => setImmediate(done, error as Error, ""));
+  };
+}
+
 /** Returns the IP addresses of a URL's host, or none if that is for a proxy or the connection to find. */
 export async function resolve(url: string): Promise<string[]> {
   const { hostname } = new URL(url);
   if (hostname.startsWith("[") || proxyFor(new URL(url))) return [];
-  return (await dns.lookup(hostname, { all: true }).catch(() => [])).map(({ address }) => address);
+  return addressesOf(hostname).catch(() => []);
 }
 
 export async function request(url: string, headers: Record<string, string>, signal: AbortSignal): Promise<Answer> {
-  const call = (url.startsWith("https:") ? https : http).get(url, { headers, signal, ...tunnel(url) });
+  const call = (url.startsWith("https:") ? https : http).get(url, { headers, signal, lookup: lookupFor(), ...tunnel(url) });
   call.on("error", () => undefined); // After the answer has begun, its body has the error.
   const [answer] = (await once(call, "response")) as [http.IncomingMessage];
   return { status: answer.statusCode ?? 0, location: answer.headers.location, body: answer };
 }
 
-function pinned(ip: string): LookupFunction {
-  return (_, { all }, done) => {
-    setImmediate(() => { done(null, all ? [{ address: ip, family: isIP(ip) }] : ip, isIP(ip)); });
-  };
-}
-
 export function openSocket({ door, ip }: Route, events: SocketEvents): Socket {
   const socket = new WebSocket(door.streamUrl({ login: false }), {
-    headers: door.headers, maxPayload: MAX_NODE_FRAME, perMessageDeflate: false, ...tunnel(door.url), ...(ip && { lookup: pinned(ip) }),
+    headers: door.headers, maxPayload: MAX_NODE_FRAME, perMessageDeflate: false, lookup: lookupFor(ip), ...tunnel(door.url),
   });
   socket.on("unexpected-response", (_, answer) => {
     let body = "";

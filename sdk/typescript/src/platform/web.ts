@@ -1,4 +1,5 @@
 // What differs between runtimes, for browsers. The "imports" of package.json choose between this file and node.ts.
+import type { Address } from "../address.js";
 import type { Route } from "../doors.js";
 import { sleep } from "../wait.js";
 import { type Answer, closedWith, type Socket, type SocketEvents, UNEXPLAINED } from "./socket.js";
@@ -39,11 +40,19 @@ async function takePlace(over: AbortSignal): Promise<void> {
   });
 }
 
+/** Fails unless a door is up and has its core. /health/live passes without a core, and /health/serving fails where a stream would open. */
+async function probe({ url, headers }: Address, signal: AbortSignal): Promise<void> {
+  // What guards a relay with a password may allow no call whose status a page can read, so there any answer will do.
+  const mode = headers.authorization ? "no-cors" : "cors";
+  const { status } = await fetch(`${url}/v1/doors`, { method: "HEAD", mode, cache: "no-store", signal });
+  if (status >= 500) throw new Error(`HTTP ${String(status)}`);
+}
+
 export function openSocket({ door }: Route, events: SocketEvents): Socket {
   const settled = new AbortController(), { signal } = settled;
   let socket: WebSocket | undefined;
   const open = async () => {
-    if (doubted.has(door.url)) await fetch(`${door.url}/health/live`, { mode: "no-cors", cache: "no-store", signal });
+    if (doubted.has(door.url)) await probe(door, signal);
     await takePlace(signal);
     signal.throwIfAborted();
     socket = new WebSocket(door.streamUrl({ login: true }));
