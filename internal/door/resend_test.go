@@ -53,3 +53,22 @@ func (r *rig) strikeOff(seed uint64, unlisted map[protocol.PublicKey][]uint64) {
 	}
 	r.drafted = nil
 }
+
+// The lane would otherwise list the calls that wait, which are later ones, ahead of the order.
+func TestACopyIsKnownAsOneWhileAnEarlierCopyWaitsInPlaceOfItsMark(t *testing.T) {
+	r := newRig(t, nil)
+	w, order := r.dialOrdered(), r.call(2)
+	w.submitInVain(r.call(1))
+	w.submitInVain(order)
+	w.submit(r.call(3))
+	w.submit(order)
+	r.expectAdmitted()
+	for _, resend := range []func(...protocol.Tx){w.submit, w.submitInVain} {
+		resend(order)
+		r.run()
+		if len(r.drafted) != 1 || r.drafted[0].Accounts != 0 {
+			t.Fatal("the backend takes the copy for a new frame")
+		}
+		r.expectAdmitted()
+	}
+}

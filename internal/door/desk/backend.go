@@ -91,7 +91,7 @@ type Frame struct {
 	// Waiting, unless nil, marks those of the refused that only wait for their turn. The frame comes again when they have it.
 	Waiting []bool
 	// Accounts has those of all its transactions, if the stream is ordered. It is empty for
-	// another copy of a refused frame, since what waits was not sent before that.
+	// another copy of a frame that is refused or waits, since what waits was not sent before that.
 	Accounts inorder.Accounts
 	// Recalled is nil unless the stream is ordered. It becomes true if the frame must not be listed after all:
 	// the backend has refused an earlier one, or its wait has ended in vain.

@@ -132,7 +132,7 @@ func (j *judge) keepTurn(frame *Frame, items []deskapi.Item, fates []fate) {
 	}
 	frame.Recalled = q.recalled
 	resent := q.firstMarked(items)
-	if resent != nil {
+	if resent != nil || q.hasWaitingCopy(items) {
 		frame.Accounts = 0
 	}
 	room := 4
@@ -196,6 +196,10 @@ func (q *ordered) firstMarked(items []deskapi.Item) *protocol.ID {
 		}
 	}
 	return nil
+}
+
+func (q *ordered) hasWaitingCopy(items []deskapi.Item) bool {
+	return len(q.waiting) > 0 && slices.ContainsFunc(items, func(item deskapi.Item) bool { return q.waiting[item.ID] != nil })
 }
 
 // resume gives w the place of its refused copy, and reports whether it has nothing new that rules that out.
