@@ -63,7 +63,7 @@ A model tester reset busy clients' connections once in an overload. Their replay
 | Such a call ends as `busy` after two more copies | 0 and 289 |
 | And no new call is sent meanwhile | 0 in four runs |
 
-How a later call passes at the operators was not traced. The TypeScript client has only the second part.
+How a later call passed at the operators was [traced and mended afterwards](refusing-by-the-frame.md#what-failed). The TypeScript client has only the second part.
 
 ## The budget
 

@@ -73,7 +73,9 @@ But a model reviewer showed that another door's frame then passed a waiting one 
 
 **Withdrawing a waiting frame by a Release** was meant to end [late orders of refused calls](bug-refused-then-ordered-late.md). A model tester counted 4,350 swaps with it and 4,488 without. It is kept, since it does end the case that was first seen.
 
-**Turns by the frame** at first kept an old fault: a resent order took a turn behind its own cancel.
+**Turns by the frame** at first kept an old fault: a resent order took a turn behind its own cancel. The first cure knew a copy by its mark, or by the pool.
+But a copy that waits has lifted its mark, and the pool forgets after 6 s. A trace of every frame, in an overload with one reset, showed the next copy taking such a turn, and 401 calls with receipts were swapped.
+The desk now knows a copy by one that waits too, and five such runs had no swap. A run of the crowd whose generator was 6 s late still had 431 within clients, whose accounts the checker does not compare.
 
 **Listing the rest of a partly refused frame as one run** (committed, and taken back by the next commit). One account over its limit still splits its frames into singles. Refusing those frames whole would let it shut out a gateway.
 With one account at 26,000 of 40,000 tx/s on the EPYC, singles gave median waits of 985, 1,034 and 2,597 ms, and one run gave 702 and 850, for 6% less processor time.
