@@ -9,6 +9,7 @@ import (
 	"tidewater/internal/net/clock"
 	"tidewater/internal/net/peer"
 	"tidewater/internal/replica"
+	"tidewater/internal/tune"
 	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
@@ -79,6 +80,9 @@ func (n *node) runReplica(ctx context.Context) {
 	}
 }
 
+// fewHeld transactions take under 10 MB at the default limit on payloads.
+const fewHeld = 2000
+
 func (n *node) report(status replica.Status) {
 	if status.Counts.Joins != n.status.Load().Counts.Joins {
 		n.joinedSize.Store(status.Result.Size)
@@ -87,6 +91,7 @@ func (n *node) report(status replica.Status) {
 	n.mesh.Spare((n.clock.Now() - status.Result.Time).Duration() > peer.MaxCopyLag)
 	n.replica.Catchup().SetCrowded(n.desk.Crowded())
 	n.exchange.SetCrowded(n.desk.Crowded())
+	tune.Quiet.Store(status.Held < fewHeld)
 	old := n.status.Swap(&status)
 	// The desk has the last word, as in the health calls: a replica that is cut off has no complaint of its own.
 	reason, served := n.desk.Unready(), n.served

@@ -21,6 +21,7 @@ type room struct {
 
 	live   uint64
 	unread uint64 // the most since live was found
+	quiet  bool   // see Quiet
 	busy   bool
 }
 
@@ -31,7 +32,7 @@ func (r *room) look(live, unread uint64) {
 	if live == r.live {
 		return
 	}
-	r.busy = live >= busyHeap+r.unread || r.busy && live >= busyHeap
+	r.busy = !r.quiet && live >= busyHeap+r.unread || r.busy && live >= busyHeap
 	r.live, r.unread = live, unread
 	// A burst must find its memory ready, so this runs ahead of the goal. The runtime's
 	// own tables and the gaps in the heap take about an eighth more.

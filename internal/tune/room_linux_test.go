@@ -56,3 +56,11 @@ func TestWhatClientsLeaveUnreadDoesNotMakeTheHeapBusy(t *testing.T) {
 		}
 	}
 }
+
+func TestAFloodOfOtherFramesThanTransactionsDoesNotMakeTheHeapBusy(t *testing.T) {
+	r := room{most: 3400 * mib, quiet: true}
+	r.look(400*mib, 0)
+	if r.wanted != 0 || r.goal() != 800*mib {
+		t.Errorf("it takes %d MiB, for a goal of %d", r.wanted/mib, r.goal()/mib)
+	}
+}
