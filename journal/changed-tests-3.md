@@ -1,15 +1,15 @@
 # Are the tests changed since 5c5849b as strict as before?
 
 A model that had written none of the changes read each one, and compared the manual with 5c5849b's. A verdict rests on reading unless it names a run.
-Tests that only gained cases, moved, or followed a new name are left out. Nobody else has checked the repairs.
+Tests that only gained cases, moved, or followed a new name are left out. A second model then read the repairs and [the later changes](#later-changes).
 
 ## Tests and judges
 
 | Test or judge | Change | Verdict |
 |---|---|---|
-| `TestUncheckedForgeriesCostOnlyTheirStream` | Let the desk refuse any number of the named account's checked calls, if four got in. | **Was looser; repaired.** Its verdicts must equal those of a door that met no forger. |
-| `TestTrapAFloodIsShedBeforeLightClientsAndBeforeStampsGoStale` | A flood is thinned by lot after 295 ms, where all was refused after 60. Half of what can only be late could be taken. | **Looser in time, as the product is.** Both shares are raised to 80%: twelve runs gave 89 to 100%. |
-| `TestLateDoorsCatchUpByRefusingTheSameFrames` | Two doors' backlogs differ by 40 ms, not 1 s, and they may disagree on 30 frames, not 15. | **Looser, as the product is.** A door no longer remembers that it was late, so doors whose backlogs swing apart refuse different frames. They thin only from a backlog of 2 s. |
+| `TestUncheckedForgeriesCostOnlyTheirStream` | Let the desk refuse any number of the named account's checked calls, if four got in. | Was looser, and is as strict again since 95a7450. Its verdicts must equal those of a door that met no forger. |
+| `TestTrapAFloodIsShedBeforeLightClientsAndBeforeStampsGoStale` | A flood is thinned by lot after 295 ms, where all was refused after 60. Half of what can only be late could be taken. | **Still looser, as the product is.** 95a7450 raised both shares to 80%, where 5c5849b demanded all: twelve runs gave 89 to 100%. It now also demands that each frame is listed or refused, and that none is late. |
+| `TestLateDoorsCatchUpByRefusingTheSameFrames` | Two doors' backlogs differed by 40 ms, not 1 s, and they could disagree on 30 frames, not 15. | Was looser. Since a8876ff a door remembers a backlog again, and the test is word for word 5c5849b's. |
 | `TestWhatWouldBeRefusedIsNotChecked` | Up to 55 of 1,000 may be checked and then refused, where none could. | **Looser, on purpose:** doors check 5% more than is admitted. |
 | `TestAStarvedDoorStillShedsWhatIsNoTrickle`, `TestALateFeedShortensTheWaitForATurn` | A door sheds later. A wait and the feed's lag may add up to 4 s, not 2.5. | **Looser in time, as the product is.** The assertions are the same. |
 | `TestOneRefusalDoesNotHoldAClientThatReleasesNothingForEver` | The stream is closed after `max_expiry_ms`, where it went on within 8 s. | **Looser, as the product is:** see below. |
@@ -22,6 +22,24 @@ Tests that only gained cases, moved, or followed a new name are left out. Nobody
 | `TestALeaderIsBlamedOnceFPlusOneHavePreparedAnotherBlock`, `TestReleasedDataOpensWhole`, six tests of known bugs | Demand the very reason, one more release, and the cure. | Stricter. |
 | TypeScript's tests of advice | Read `notSent`, not the message. | As strict. |
 | The simulator | Finite processors, held links, expiries at their limits, and one more rule. The census no longer walks into the judge. | Stricter. The limit on a replica's memory is the same. |
+
+## Later changes
+
+These came after 2dccacf, and are compared with that commit. The verdicts rest on reading.
+
+| Test or judge | Change | Verdict |
+|---|---|---|
+| `TestALeaderThatBreaksUpFramesIsDeposedAndItsLaneLeftOutUntilItIsNeeded` | The flood lasts 5 s, not 4, before a liar that lists frames backwards must be out. | **Looser by 1 s, as the product is.** The liar that lists them singly has the same limit. |
+| `TestFramesWaitForRoomInTheLaneAndGoOldestFirst`, now `TestHeldFramesGoOldestFirstAsTheLaneHasRoom` | Its frames wait behind a refusal. It has no newcomer, and no longer demands that clients hear no refusal. | **Looser.** The newcomer went with a deleted rule. The other demand could have stayed, for `busy`. |
+| `TestAStreamWithNoQueueTakesNoRoomFromFramesThatWait` | Replaced by `TestTrapNoFrameWaitsForRoomUnlessARefusalHasHeldIt`. | It tested the same deleted rule, which 5c5849b never had. The new test is as strict about the opposite one. |
+| `TestNotesOnRunsChangeNothing` | Compares the skipped and ignored references, not their counts. | Stricter for skips. **Looser in one way, as the product is:** a reference may be named as ignored again. |
+| The other three tests of waiting for room, and `TestARefusedAccountLeavesOthersRoomToWait` | Frames wait behind a refusal, and only refused calls are released. | As strict. The assertions are the same. |
+| `TestTrapAClientThatPicksOnMoreThanFOperatorsInTurnMakesNoneRefuseAll` | Three to nine victims, where it had nine. | Stricter. |
+| `TestAClientThatKeepsFramingOtherwiseForOneOperatorGetsNoLanePutOut` | A longer flood, with each frame on another connection. | Stricter. |
+| `TestCommandsUseTheEnvironmentsProxyAndAFollowerLogsWhyItCannotConnect` | Its proxy drops `Upgrade`, and takes `CONNECT`. | Stricter. |
+| The sender's stage | Each call has an ID of its own. | As strict. |
+| The simulator | Some seeds have a surge, and a paused stream's backlog counts as unread. | Stricter. |
+| `BenchmarkRefusal` | Sorts frames by their lots, and leaves out those near the level. | It asserts nothing, but no longer times a frame that is checked and then refused. |
 
 ## Promises and limits
 
