@@ -103,6 +103,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [Cheap refusals](cheap-refusals.md) | Keeping refused and missing frames from filling the replica's goroutine. |
 | [One level](level.md) | One controller, and usual rates in place of heaviest first. |
 | [Full processors](full-processors.md) | Why an overload collapsed when processors were the limit. |
+| [The cure, on one machine](the-cure-on-one-machine.md) | Surges, deaths and liars at five and nine operators, beside release 5c5849b. |
 | [A door's lease](door-lease.md) | Why a door refuses by itself, and how its refusals kept clients from leaving. |
 | [One stamp, and the 202](one-stamp-and-the-202.md) | Answering by the same facts that the promises count. |
 | [Late doors](late-doors.md) | Doors that are late, hung or flooded, and a lab that hid the worst fault. |
