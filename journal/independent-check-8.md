@@ -49,7 +49,7 @@ Order is judged by what operators had read: 83 pairs were overturned while still
 
 The lab found no other promise broken, so the earlier one was probably promise 4 too. The late transactions that the lab named took 5.2 to 5.7 s. The lab times them by its clients, so a late generator adds to the count, but in the first case an operator's own log also had the feed over 2 s behind.
 
-Nothing sent after the surge got a receipt in any of the five overloaded runs with no window, or in one of the two with a window. Whether the generator, the client's sender or the operators keep it so is not traced. Nor was it checked whether the swapped receipts were marked.
+Nothing sent after the surge got a receipt in any of the five overloaded runs with no window, or in one of the two with a window. The cause is not traced, and may be the generator. On nine cores it runs all clients in three loops. In the failed run with a window, those spent 39% of their time on writes and 26% in `Sender.Sweep`. Nor was it checked whether the swapped receipts were marked.
 
 ## The newest code
 
