@@ -107,6 +107,9 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [A door's lease](door-lease.md) | Why a door refuses by itself, and how its refusals kept clients from leaving. |
 | [One stamp, and the 202](one-stamp-and-the-202.md) | Answering by the same facts that the promises count. |
 | [Late doors](late-doors.md) | Doors that are late, hung or flooded, and a lab that hid the worst fault. |
+| [The cure at full size](the-cure-at-full-size.md) | A surge, five deaths and five liars on 21 machines, and what only they showed. |
+| [Touching memory](touching-memory.md) | Taking a burst's memory in the time that trading leaves. |
+| [A simulator that can collapse](finite-processors.md) | Charging for work, and three mistakes in the model. |
 | [Late doors lower one level](one-level-for-late-doors.md) | All refuse the same frames, and feedback finds the capacity of full processors. |
 | [The backlog after an outage](backlog-after-an-outage.md) | What clients save up, and how it kept a network down. |
 
