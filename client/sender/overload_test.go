@@ -186,3 +186,56 @@ func BenchmarkRefusal(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*frames*size), "ns/tx")
 }
+
+func TestSweepsOfALargeBacklogLeaveTimeToHearItsAnswers(t *testing.T) {
+	for frames, prompt := range map[int]bool{10: true, 1000: false} {
+		s := newStage(t, 5, Config{IgnoreAdvice: true})
+		calls := s.calls(frames, 100)
+		s.start(calls...)
+		s.pass(SweepEvery)
+		s.now = s.now.Add(refusalGrace)
+		s.pass(SweepEvery)
+		s.refuse(calls[0], protocol.CodeBusy, 0, 1, 2, 3) // only a visit ends it
+		if s.pass(SweepEvery); s.Pending() < frames*100 != prompt {
+			t.Errorf("of %d frames, %d transactions are open after the next sweep", frames, s.Pending())
+		}
+		if s.pass(gaugeEvery); s.Pending() != frames*100-1 {
+			t.Errorf("of %d frames, %d transactions stay open", frames, s.Pending())
+		}
+	}
+}
+
+func TestUnreadRefusalsDoNotGatherEvenWithNoWindow(t *testing.T) {
+	for slow, sheds := range map[int]bool{1: false, 2: true} {
+		s, sweeps, longest := newStage(t, 5, Config{IgnoreAdvice: true}), 0, time.Duration(0)
+		s.pass(SweepEvery)
+		var sent []*Flight
+		var heard [5]int
+		answer := func() {
+			if sweeps++; s.queue.calls > uint64(len(sent)) {
+				sent = append(sent, s.queue.newest)
+			}
+			for node := range 4 { // the last is silent, so that calls stay open for the slow ones
+				if s.read(node); heard[node] == len(sent) || node < slow && sweeps%4 == 0 {
+					continue
+				}
+				f := sent[heard[node]]
+				var refusals protocol.Refusals
+				for i := range f.items {
+					refusals.Items = append(refusals.Items, protocol.Refusal{ID: f.items[i].id, Code: protocol.CodeBusy})
+				}
+				s.Hear(node, &refusals, s.now)
+				heard[node]++
+				longest = max(longest, s.now.Sub(f.created))
+			}
+		}
+		notSent := s.trade(2*stageLifetime, 100, answer)
+		if notSent > 0 != sheds || sheds && longest > stageLifetime/3+time.Second {
+			t.Errorf("with %d nodes heard slowly, %d were not sent, and a refusal came after %v", slow, notSent, longest)
+		}
+		s.pass(gaugeEvery)
+		if s.trade(SweepEvery, 1, func() {}) > 0 {
+			t.Error("calls are held back after the late refusals have ended")
+		}
+	}
+}
