@@ -77,20 +77,3 @@ func (s *Sender) wouldGoStale(f *Flight) bool {
 	}
 	return float64(s.queue.total-b.place) > b.speed*wait.Seconds()
 }
-
-// stale reports whether f's last attempt is older than an answer should be.
-func (f *Flight) stale(now time.Time) bool {
-	return now.Sub(f.sent) > max((f.lastExpiry-f.born).Duration()/staleParts, blindWait)
-}
-
-// hearsLate reports whether more than f nodes' refusals are stale when they are heard. Every node answers
-// a refused call, so those can gather unread, and a new call's answer would wait behind them.
-func (s *Sender) hearsLate(now time.Time) bool {
-	late, since := 0, now.Add(-gaugeEvery)
-	for _, l := range s.links {
-		if l.heardLate.After(since) {
-			late++
-		}
-	}
-	return !s.config.Forward && late >= s.Vouchers()
-}

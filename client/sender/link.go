@@ -24,7 +24,6 @@ type link struct {
 	roamed    uint64        // the roaming flights up to this call are for this connection
 	errands   []errand
 	released  []protocol.ID // that it is yet to be told of
-	heardLate time.Time     // when it last refused a call that was stale by then
 	// turnedAway means that the node was behind when it got a copy of a transaction
 	// that the caller still waits for. Nothing newer may reach it before another copy
 	// does, so it is sent nothing until it is ready.

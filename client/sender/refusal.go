@@ -25,9 +25,6 @@ func (s *Sender) onRefusals(from *link, refusals []protocol.Refusal, now time.Ti
 			from.refresh(now)
 		}
 		newest = s.find(&refusal.ID, newest)
-		if i == 0 && newest != nil && refusal.Code == protocol.CodeBusy && newest.flight.stale(now) {
-			from.heardLate = now
-		}
 		if refusal.Code.HoldsBack() {
 			from.hold(newest, refusal.ID)
 		}

@@ -77,8 +77,6 @@ type Sender struct {
 	answered time.Time // when the newest flight with a receipt was made
 	rushed   uint64    // the calls up to this are replayed with no pause
 
-	nextVisit time.Time // sweeps leave the open flights alone until then
-
 	accounts    map[protocol.PublicKey]*account // those with open items
 	placed      []placing                       // calls and their positions, rising in both; of those before every open flight, only the last
 	lastOrdered uint64                          // the newest call to have had a receipt

@@ -16,40 +16,26 @@ const (
 	refusalGrace = time.Second
 	// A node that forwards gets forwardingSlack more, before it is taken to have dropped the frame.
 	forwardingSlack = 250 * protocol.Millisecond
-	// A visit to the open flights is followed by a rest that grows with their number. No answer is heard
-	// during one, so a large backlog would otherwise leave no time for the answers that end it.
-	restPerFlight = 4 * time.Microsecond
-	restPerItem   = time.Microsecond
 )
 
 // Sweep looks after open flights: it asks other nodes for missing receipts, sends again what may be lost,
 // and gives up on what has expired. It reports whether any is still open, and so whether another sweep is due.
 func (s *Sender) Sweep(now time.Time) bool {
 	s.resumeWrites(now)
+	s.jammed = false
 	if s.queue.oldest == nil || s.untroubled(s.queue.oldest, now) {
-		s.backlog, s.jammed = backlog{}, false
+		s.backlog = backlog{}
 		return s.queue.oldest != nil
 	}
 	if s.source != nil && !s.source.healthy(now, s.view) {
 		s.chooseSource(now)
 	}
 	s.attend(now)
-	s.gauge(now)
-	if !now.Before(s.nextVisit) {
-		s.visit(now)
-	}
-	return s.queue.oldest != nil
-}
-
-// visit is the part of a sweep whose cost grows with what is open.
-func (s *Sender) visit(now time.Time) {
 	s.rush(now)
-	s.jammed = false
-	var rest time.Duration
+	s.gauge(now)
 	for next := s.queue.oldest; next != nil && !s.untroubled(next, now); {
 		f := next
 		next = f.newer
-		rest += restPerFlight + time.Duration(len(f.items))*restPerItem
 		s.giveUp(f, now)
 		s.endStall(f, now)
 		s.jammed = s.jammed || s.jams(f, now)
@@ -61,7 +47,7 @@ func (s *Sender) visit(now time.Time) {
 			s.failAll(f, ErrUnasked)
 		}
 	}
-	s.nextVisit = now.Add(rest)
+	return s.queue.oldest != nil
 }
 
 // pursue does what is due to get the receipts of f.

@@ -16,7 +16,7 @@ const (
 
 // holdBack counts a new flight as open, and ends what is not to be sent of it.
 func (s *Sender) holdBack(f *Flight, now time.Time) {
-	stale, heeding := s.jammed || s.wouldGoStale(f) || s.hearsLate(now), !s.config.IgnoreAdvice
+	stale, heeding := s.jammed || s.wouldGoStale(f), !s.config.IgnoreAdvice
 	room := !heeding || s.config.ForStrangers || s.withinWindow(f, now)
 	s.count(f, len(f.items))
 	s.throttle.Overloaded = s.window.Overloaded()
