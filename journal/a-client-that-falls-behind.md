@@ -1,0 +1,19 @@
+# A client that falls behind its answers
+
+This is open. [At full size](the-cure-at-full-size.md), the busiest clients with no window never recovered from a surge of 1,050,000 tx/s. Fifty seconds later they had a million calls waiting.
+
+We first blamed their full link, and bounded what a client keeps unsent. That changed nothing. A full link alone does not do it: among five operators, a client capped at 70 MB/s answered every call and was back in 8 s.
+
+Their machine had about 200 MB unread in its receive queues, and under 20 MB to send. All 21 operators answer each refused call. Every 20 ms the sender's sweep walks all open calls,
+under the lock that its readers need. On one machine that took 40 to 65% of the time. The sweep also took 26% of [a crowd's generator that collapsed](independent-check-8.md#the-crowd-in-a-surge).
+
+829ac74 rests the sweep in proportion to what it visits, and holds back new calls while refusals arrive stale. These runs were on a busy machine, unchecked.
+
+| Set-up | Before | 829ac74 |
+|---|---|---|
+| 21 stubs that refuse everything: time to recover | 12 s; over 16 s | Under 4 s, twice |
+| Five real operators of one core: calls unanswered | 0; over 50,000 | 253,154; 160,463; 23,224 |
+
+So it was taken back. With sweeps down to 3%, one run still stuck at 3,000 receipts a second.
+We suspect the doors' budget. A loaded door allows an address 10,000 watched IDs a second and does not read a stream in debt, while the client may watch all that it has open.
+The next steps are to measure that debt, cap the client's Watches, and sweep only the calls that are due.
