@@ -17,3 +17,14 @@ under the lock that its readers need. On one machine that took 40 to 65% of the 
 So it was taken back. With sweeps down to 3%, one run still stuck at 3,000 receipts a second.
 We suspect the doors' budget. A loaded door allows an address 10,000 watched IDs a second and does not read a stream in debt, while the client may watch all that it has open.
 The next steps are to measure that debt, cap the client's Watches, and sweep only the calls that are due.
+
+## The crowd, with a generator that keeps up
+
+To tell the generator's part from the operators', we gave the tester's crowd 27 cores of an idle machine, and offered 96,000 tx/s after a peak of 48,000. Each row is one checked run of 2717dc8.
+
+| Clients | Ordered in the surge | From 3 s after | Unanswered | Generator late, p99 |
+|---|---|---|---|---|
+| With windows | 37,000, or 77% | All | None | 5 ms |
+| Without | 17,000, or 35% | 85% | 62,919, so the run failed | 364 ms |
+
+Neither broke a numbered promise. So the generator explains why nothing at all came back in the tester's runs of that file, but the crowd misses its targets without that.

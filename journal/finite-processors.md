@@ -14,7 +14,7 @@ Traders with no window go from 1,200 a second to 5,000 for 8 s. Ordered a second
 
 The test demands 1,200. Its two seeds pass, and **`-story-seed 5` does not.** Of the first 28 drawn seeds with a surge, seed 338 recovers too late.
 
-Three mistakes in the model each made the cured code collapse too. 5c5849b's row has the first two corrections only.
+Three mistakes in the model each made the cured code look worse. Both rows are with them corrected.
 
 - The reader shared the core equally with every other worker. The real poller has a thread of its own.
 - A relay cost 4 us. A profile shows under 1 when the body is there already.

@@ -14,4 +14,4 @@ that took 24 to 32 s, and halved what an operator of one core carried.
 The gain is **not measured**, since our machine touches a GiB in 0.14 s. Where touching is slow, a burst from a cold start still pays for its live heap. Only a smaller heap cures that.
 
 Taking memory at full speed broke something. A flood of Watch frames makes 230 to 290 MiB alive for a moment, which looked busy, and the operator then took 2.1 to 2.5 GiB where it had taken under 0.8.
-We guessed that unfinished messages were the cause, and counting them cured one run of three. A heap is now busy only while its node also holds transactions, and the peak is under 0.9 GiB.
+We guessed that unfinished messages were the cause, and counting them cured one run of three. A heap is now busy only while its node also holds transactions, and the peak is under 1 GiB.
