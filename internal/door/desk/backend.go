@@ -67,6 +67,11 @@ type State struct {
 	Lingering *Lingering
 	// Closed stands in for Lingering.Names at a follower: it has the expiries at which the operators hold nothing.
 	Closed protocol.Periods
+	// Bundles says that a final block's rules take them. It never becomes false again.
+	Bundles bool
+	// Horizon is that of the last block which the archive has been given, or zero. A bundle that expires
+	// below it has a position in that block or an earlier one, or never will.
+	Horizon protocol.Stamp
 }
 
 // lapsed is the expiry below which nothing need wait for a refused transaction.
