@@ -81,11 +81,12 @@ func (d *Door) check(b *Batch) {
 	for i := range b.frames {
 		f := &b.frames[i]
 		for rest := f.txs; len(rest) > 0; {
-			var item deskapi.Item
-			item.Body, rest, _ = protocol.CutTx(rest)
+			var tx protocol.Tx
+			tx, rest, _ = protocol.CutTx(rest)
+			item := deskapi.Item{Body: protocol.Unit(tx)}
 			item.ID, item.Ref = item.Body.Names(d.network)
 			var code protocol.Code
-			if err := d.config.Genesis.ValidateTx(item.Body); err != nil {
+			if err := d.config.Genesis.ValidateTx(tx); err != nil {
 				code = protocol.CodeOf(err)
 			}
 			b.items, b.codes, b.owners = append(b.items, item), append(b.codes, code), append(b.owners, f.stream)
@@ -138,7 +139,7 @@ func (d *Door) verify(b *Batch) {
 		case b.codes[i] == checkedBefore:
 			b.codes[i] = 0
 		default:
-			b.verifier.Add(b.items[i].Body, b.items[i].ID)
+			b.verifier.Add(b.items[i].Body.Tx(), b.items[i].ID)
 			if b.waiting = append(b.waiting, i); b.class == unproven && len(b.waiting) >= d.config.Limits.SmallBatch {
 				d.settle(b)
 			}

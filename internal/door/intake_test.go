@@ -80,7 +80,7 @@ func TestAnAdmittedBodyDoesNotKeepItsRefusedFrameAlive(t *testing.T) {
 			r.run()
 			r.take()
 			items := r.drafted[0].Items
-			kept, r.drafted, r.listed, w.heard = append(kept, items[len(items)-1].Body), nil, nil, nil
+			kept, r.drafted, r.listed, w.heard = append(kept, items[len(items)-1].Body.Tx()), nil, nil, nil
 		}
 		if grown := live() - before; grown > 10<<20 || !slices.Equal(kept[0], good) {
 			t.Errorf("%d small bodies hold %d bytes, and the first is %x", len(kept), grown, kept[0])

@@ -55,10 +55,10 @@ func (t *trial) checkOrder() {
 			continue
 		}
 		w := t.senders[item.ID]
-		if w == nil || item.Body.Nonce() < t.lastOf[w] {
-			t.Fatalf("call %d is listed twice, or after call %d", item.Body.Nonce(), t.lastOf[w])
+		if w == nil || item.Body.Tx().Nonce() < t.lastOf[w] {
+			t.Fatalf("call %d is listed twice, or after call %d", item.Body.Tx().Nonce(), t.lastOf[w])
 		}
-		t.lastOf[w] = item.Body.Nonce()
+		t.lastOf[w] = item.Body.Tx().Nonce()
 		delete(t.senders, item.ID)
 	}
 	t.drafted = nil

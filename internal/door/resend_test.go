@@ -41,13 +41,13 @@ func (r *rig) strikeOff(seed uint64, unlisted map[protocol.PublicKey][]uint64) {
 	r.take()
 	for _, frame := range r.drafted {
 		for i, item := range frame.Items {
-			nonces := unlisted[item.Body.Account()]
-			switch at := slices.Index(nonces, item.Body.Nonce()); {
+			nonces := unlisted[item.Body.Tx().Account()]
+			switch at := slices.Index(nonces, item.Body.Tx().Nonce()); {
 			case !frame.Admitted(i) || at < 0:
 			case at > 0:
 				r.Fatalf("seed %d: call %d has passed call %d", seed, nonces[at], nonces[0])
 			default:
-				unlisted[item.Body.Account()] = nonces[1:]
+				unlisted[item.Body.Tx().Account()] = nonces[1:]
 			}
 		}
 	}

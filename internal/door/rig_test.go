@@ -235,7 +235,7 @@ func (r *rig) expectListed(txs ...protocol.Tx) {
 	if !slices.EqualFunc(r.listed, txs, func(l listing, tx protocol.Tx) bool { return l.items[0].ID == r.ID(tx) }) {
 		var nonces []uint64
 		for _, l := range r.listed {
-			nonces = append(nonces, l.items[0].Body.Nonce())
+			nonces = append(nonces, l.items[0].Body.Tx().Nonce())
 		}
 		r.Fatalf("frames %v are listed", nonces)
 	}

@@ -46,7 +46,7 @@ func (r *rig) expectAdmitted(txs ...protocol.Tx) {
 	for _, frame := range r.drafted {
 		for i, item := range frame.Items {
 			if frame.Admitted(i) {
-				got = append(got, item.Body.Nonce())
+				got = append(got, item.Body.Tx().Nonce())
 			}
 		}
 	}

@@ -319,7 +319,7 @@ func TestTrapAFloodIsShedBeforeLightClientsAndBeforeStampsGoStale(t *testing.T) 
 	if ofLight[1] < 80 {
 		t.Errorf("only %d%% were refused, with half of the lane's patience gone", ofLight[1])
 	}
-	listed := slices.DeleteFunc(r.listed, func(l listing) bool { return l.items[0].Body.Nonce()-1000 >= uint64(len(txs)) })
+	listed := slices.DeleteFunc(r.listed, func(l listing) bool { return l.items[0].Body.Tx().Nonce()-1000 >= uint64(len(txs)) })
 	if refused := flood.refused(protocol.CodeBusy) + ofLight[0] + ofLight[1]; len(r.late) > 0 || len(listed)+refused != len(txs) {
 		t.Errorf("%d were listed and %d refused, and %d were taken only to be late", len(listed), refused, len(r.late))
 	}

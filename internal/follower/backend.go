@@ -42,7 +42,7 @@ func (f *follower) forward(frame *desk.Frame) {
 		}
 		switch way {
 		case toNearest, toAll:
-			txs[way], refs[way] = append(txs[way], item.Body), append(refs[way], item.Ref)
+			txs[way], refs[way] = append(txs[way], item.Body.Tx()), append(refs[way], item.Ref)
 		case noRoom:
 			refusals = append(refusals, protocol.Refusal{ID: item.ID, Code: protocol.CodeBusy})
 		case waits:

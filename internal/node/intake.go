@@ -40,7 +40,7 @@ func (in *Intake) Draft(frames []desk.Frame) desk.Draft {
 	for i := range frames {
 		f, from := &frames[i], len(s.items)
 		for _, item := range f.Items {
-			s.items = append(s.items, pool.Item{Body: protocol.Unit(item.Body), ID: item.ID, Ref: item.Ref})
+			s.items = append(s.items, pool.Item{Body: item.Body, ID: item.ID, Ref: item.Ref})
 		}
 		if f.Source.Attachment == nil {
 			f.Source.Attachment = new(pool.Source)

@@ -114,7 +114,7 @@ func (b backend) Draft(frames []desk.Frame) desk.Draft {
 			b.shed(f)
 		}
 		for at, item := range f.Items {
-			if items[at] = (pool.Item{Body: protocol.Unit(item.Body), ID: item.ID, Ref: item.Ref}); !b.judge.txs[item.Ref].valid {
+			if items[at] = (pool.Item{Body: item.Body, ID: item.ID, Ref: item.Ref}); !b.judge.txs[item.Ref].valid {
 				b.violate(RuleContent, "the door of %v passes a forgery", b.machine)
 			}
 		}

@@ -51,7 +51,7 @@ func (b *bench) rate(next func() []deskapi.Item) (admitted float64) {
 // lucky gives a frame a first ID with a low lot, as a sender could who knew the salt.
 func (b *bench) lucky(salt uint64, items []deskapi.Item) []deskapi.Item {
 	for draw(salt, &items[0].ID) > 0.05 {
-		items[0] = item(b.random, b.now, items[0].Body)
+		items[0] = item(b.random, b.now, items[0].Body.Tx())
 	}
 	return items
 }

@@ -162,7 +162,7 @@ func body(account uint64, size int) protocol.Tx {
 func item(random *rand.Rand, now time.Duration, tx protocol.Tx) (it deskapi.Item) {
 	binary.BigEndian.PutUint64(it.ID[:], uint64((now+30*time.Second).Milliseconds())<<16)
 	binary.BigEndian.PutUint64(it.ID[24:], random.Uint64())
-	it.Body, it.Ref = tx, protocol.Ref(it.ID)
+	it.Body, it.Ref = protocol.Unit(tx), protocol.Ref(it.ID)
 	return it
 }
 
@@ -265,7 +265,7 @@ func (n *network) judge() {
 		if n.wasted > 0 && n.random.Float64() < n.wasted {
 			continue
 		}
-		b.txs, b.left = append(b.txs, it.Body), b.left+float64(advice.Weigh(it.Body))
+		b.txs, b.left = append(b.txs, it.Body.Tx()), b.left+float64(advice.Weigh(it.Body.Tx()))
 		disputed := 0
 		for i, o := range n.operators {
 			if b.codes[i][k] != 0 {
@@ -283,7 +283,7 @@ func catches(sieve *deskapi.Sieve, items []deskapi.Item) (caught bool, sifted fl
 		return false, 0
 	}
 	mesh, _ := meshFor(sieve, func(yield func(protocol.Tx) bool) {
-		for i := 0; i < len(items) && yield(items[i].Body); i++ {
+		for i := 0; i < len(items) && yield(items[i].Body.Tx()); i++ {
 			continue
 		}
 	})

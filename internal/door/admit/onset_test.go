@@ -103,7 +103,7 @@ func (d *slowDoor) observe() {
 	load.Busy, d.idle = 1-d.idle/(capacity*Interval.Seconds()), 0
 	for ; d.age(d.listed) > load.Lag; d.listed = d.listed[1:] {
 		for _, it := range d.listed[0].items {
-			d.Ordered([]protocol.Tx{it.Body})
+			d.Ordered([]protocol.Tx{it.Body.Tx()})
 		}
 	}
 	d.Observe(d.now, load)

@@ -25,7 +25,7 @@ func TestTheSieveCatchesOnlyWhatJudgeRefuses(t *testing.T) {
 		for account := range uint64(20) {
 			items := b.frame(1+b.random.IntN(3), body(account, 200))
 			if account < 10 {
-				b.Ordered([]protocol.Tx{items[0].Body, items[0].Body, items[0].Body})
+				b.Ordered([]protocol.Tx{items[0].Body.Tx(), items[0].Body.Tx(), items[0].Body.Tx()})
 			}
 			items = append(items, b.frame(b.random.IntN(2), body(b.random.Uint64N(20), 600))...)
 			admitted := b.admits(items)
@@ -109,7 +109,7 @@ func TestASurgeOfKnownAccountsIsCheckedLittleMoreThanItIsAdmitted(t *testing.T) 
 			}
 			codes := []protocol.Code{0}
 			b.Judge(b.now, items, []Frame{{End: 1, Sifted: sifted}}, codes)
-			b.Ordered([]protocol.Tx{items[0].Body})
+			b.Ordered([]protocol.Tx{items[0].Body.Tx()})
 			if b.now > 10*second {
 				checked++
 				admitted += 1 - min(int(codes[0]), 1)

@@ -122,7 +122,7 @@ func (j *judge) keepTurn(frame *Frame, items []deskapi.Item, fates []fate) {
 	var refused, second bool // second means that something admitted follows a refusal
 	bytes := 0
 	for i := range items {
-		account := inorder.AccountOf(items[i].Body)
+		account := inorder.AccountOf(items[i].Body.Tx())
 		bytes, frame.Accounts = bytes+max(itemBytes, len(items[i].Body)/bodyShare), frame.Accounts|account
 		if fates[i] == open {
 			admitted, second = admitted|account, refused
@@ -165,7 +165,7 @@ func (j *judge) markRefused(frame *Frame, items []deskapi.Item, fates []fate) {
 	j.part = j.part[:0]
 	for i := range items {
 		if j.holdsBack(items[i].ID, fates[i], frame.Forward) {
-			j.part, accounts = append(j.part, items[i].ID), accounts|inorder.AccountOf(items[i].Body)
+			j.part, accounts = append(j.part, items[i].ID), accounts|inorder.AccountOf(items[i].Body.Tx())
 		}
 	}
 	frame.Client.mark(j.part, accounts)
@@ -212,7 +212,7 @@ func (j *judge) admittedOf(f *Frame) (ids []protocol.ID, accounts inorder.Accoun
 	j.part = j.part[:0]
 	for i := range f.Items {
 		if f.Admitted(i) {
-			j.part, accounts = append(j.part, f.Items[i].ID), accounts|inorder.AccountOf(f.Items[i].Body)
+			j.part, accounts = append(j.part, f.Items[i].ID), accounts|inorder.AccountOf(f.Items[i].Body.Tx())
 		}
 	}
 	return j.part, accounts

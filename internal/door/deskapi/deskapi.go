@@ -156,9 +156,9 @@ type Sieve struct {
 	Spared []uint32
 }
 
-// Item is a well-formed and well-signed transaction, with its names.
+// Item is a well-formed and well-signed unit, with its names.
 type Item struct {
-	Body protocol.Tx
+	Body protocol.Unit
 	ID   protocol.ID
 	Ref  protocol.Ref
 }

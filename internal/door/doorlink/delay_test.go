@@ -47,7 +47,7 @@ func (*scene) Renew(deskapi.Lease)       {}
 func (*scene) Backlog() int              { return 0 }
 
 func (s *scene) Draft(frames []desk.Frame) desk.Draft {
-	return sceneDraft{s, time.Duration(frames[0].Items[0].Body.Nonce())}
+	return sceneDraft{s, time.Duration(frames[0].Items[0].Body.Tx().Nonce())}
 }
 
 type sceneDraft struct {
@@ -64,7 +64,7 @@ func (s *scene) batch(sent time.Duration) *deskapi.Batch {
 	if s.now > onset && s.now <= quietFrom && s.now%readEvery == 0 {
 		tx := s.SignUntil(uint64(s.now), 8, s.clock()+10*protocol.Second)
 		id, ref := tx.Names(s.Genesis.Network())
-		b.Events, b.Items = []deskapi.Event{{Stream: 1, Kind: deskapi.Submit, Count: 1}}, []deskapi.Item{{Body: tx, ID: id, Ref: ref}}
+		b.Events, b.Items = []deskapi.Event{{Stream: 1, Kind: deskapi.Submit, Count: 1}}, []deskapi.Item{{Body: protocol.Unit(tx), ID: id, Ref: ref}}
 	}
 	return b
 }

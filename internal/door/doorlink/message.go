@@ -265,12 +265,14 @@ func (d *decoder) readBodies(items []deskapi.Item, size int) (err error) {
 		return err
 	}
 	for i := range items {
-		if items[i].Body, bodies, err = protocol.CutTx(bodies); err != nil {
+		var tx protocol.Tx
+		if tx, bodies, err = protocol.CutTx(bodies); err != nil {
 			return err
 		}
-		if err := d.genesis.ValidateTx(items[i].Body); err != nil {
+		if err := d.genesis.ValidateTx(tx); err != nil {
 			return err
 		}
+		items[i].Body = protocol.Unit(tx)
 	}
 	if len(bodies) > 0 {
 		return errors.New("a batch has more bodies than names")

@@ -47,7 +47,7 @@ func batchOf(t testing.TB, genesis *protocol.Genesis, frames int) *deskapi.Batch
 			t.Fatal(err)
 		}
 		id, ref := tx.Names(genesis.Network())
-		b.Items = append(b.Items, deskapi.Item{Body: tx, ID: id, Ref: ref})
+		b.Items = append(b.Items, deskapi.Item{Body: protocol.Unit(tx), ID: id, Ref: ref})
 	}
 	b.Events = append(b.Events, deskapi.Event{Stream: 5, Kind: deskapi.Decline, Count: 1, Flags: deskapi.Receipts})
 	return b

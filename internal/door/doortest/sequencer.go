@@ -223,14 +223,14 @@ func (s *Sequencer) order(txs []protocol.Tx, now protocol.Stamp) (page archive.P
 	defer s.mu.Unlock()
 	for _, tx := range txs {
 		id, ref := tx.Names(s.Genesis.Network())
-		s.pending = append(s.pending, deskapi.Item{Body: tx, ID: id, Ref: ref})
+		s.pending = append(s.pending, deskapi.Item{Body: protocol.Unit(tx), ID: id, Ref: ref})
 	}
 	for _, item := range s.pending {
 		if _, repeat := s.positions[item.ID]; !repeat {
 			position := uint64(len(s.positions))
 			s.positions[item.ID] = position
 			page.Entries = append(page.Entries, protocol.Entry{Position: position, Batch: position, Time: now, ID: item.ID, Ref: item.Ref})
-			page.Txs = append(page.Txs, item.Body)
+			page.Txs = append(page.Txs, item.Body.Tx())
 		}
 	}
 	s.pending = nil
