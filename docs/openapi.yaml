@@ -424,7 +424,7 @@ components:
           type: string
           description: The list is open. Handle a code that you do not know by retry and final.
           examples: [malformed, unsupported_version, too_large, wrong_network, bad_signature, expired, expiry_too_far, busy,
-            rate_limited, behind, not_found, pruned, not_held, limit, timeout, internal]
+            rate_limited, behind, not_found, pruned, not_held, limit, timeout, internal, not_enabled]
         message: {type: string}
         retry: {type: boolean, description: The same request to the same node may succeed later.}
         final: {type: boolean, description: Every honest node gives this answer to the same bytes.}

@@ -50,7 +50,7 @@ func (p *CallProof) Verify(network Hash, entry Entry) error {
 		return fmt.Errorf("%w: %w", p.noSuchCall(), errProof)
 	}
 	id := p.Header.ID()
-	root, fits := p.subtree(0, uint64(p.Header.CallCount()), p.Path)
+	root, fits := climb(p.Call.leaf(), uint64(p.Index), uint64(p.Header.CallCount()), p.Path)
 	if !fits || root != p.Header.root() || entry.Ref != Ref(id) || entry.ID != id.Call(p.Index) {
 		return fmt.Errorf("the call is not the one at position %d: %w", entry.Position, errProof)
 	}
@@ -62,20 +62,6 @@ func (p *CallProof) Verify(network Hash, entry Entry) error {
 
 func (p *CallProof) noSuchCall() error {
 	return fmt.Errorf("a bundle of %d calls has no call %d", p.Header.CallCount(), p.Index)
-}
-
-// subtree returns the hash of the calls [low, high), which hold p's, and whether path has the length for that.
-func (p *CallProof) subtree(low, high uint64, path []Hash) (hash Hash, fits bool) {
-	if high-low == 1 || len(path) == 0 {
-		return p.Call.leaf(), high-low == 1 && len(path) == 0
-	}
-	middle, sibling, below := split(low, high), &path[len(path)-1], path[:len(path)-1]
-	if uint64(p.Index) < middle {
-		hash, fits = p.subtree(low, middle, below)
-		return join(&hash, sibling), fits
-	}
-	hash, fits = p.subtree(middle, high, below)
-	return join(sibling, &hash), fits
 }
 
 // Append appends p's binary form to b.

@@ -84,4 +84,6 @@ var (
 	tagBundleID = newTag("id2")
 	tagCallID   = newTag("call")
 	tagBundle   = newTag("tx2")
+
+	tagNever = newTag("never")
 )

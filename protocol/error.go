@@ -27,6 +27,10 @@ const (
 	CodeLimit              Code = 14
 	CodeTimeout            Code = 15
 	CodeInternal           Code = 16
+	CodeNotEnabled         Code = 17
+
+	// LastCode is the highest that this version knows.
+	LastCode = CodeNotEnabled
 )
 
 var codes = [...]struct {
@@ -49,6 +53,7 @@ var codes = [...]struct {
 	CodeLimit:              {"limit", "a limit on connections or watches is reached", true, false},
 	CodeTimeout:            {"timeout", "the wait ended before the outcome was known", true, false},
 	CodeInternal:           {"internal", "this node failed to answer", true, false},
+	CodeNotEnabled:         {"not_enabled", "the network's operators have not approved bundles yet", true, false},
 }
 
 func (c Code) known() bool { return c > 0 && int(c) < len(codes) }

@@ -23,6 +23,10 @@ const BlocksParameter = "blocks"
 // the same account, which it has refused on this stream, may yet be ordered. The client must send Release.
 const OrderedParameter = "ordered"
 
+// NeverParameter, set to 1 in the query of StreamPath, asks for a Never in place of each refusal
+// with CodeExpired for which the node can give one.
+const NeverParameter = "never"
+
 // Limits of the stream.
 const (
 	// MaxClientFrame is the size of the largest frame that a node reads.
@@ -33,6 +37,8 @@ const (
 	MaxFrameItems = 4096
 	// SubmitOverhead is the size of a Submit frame without its transactions.
 	SubmitOverhead = 1 + 1 + 4
+	// SubmitBundleOverhead is the size of a SubmitBundle frame without its bundle.
+	SubmitBundleOverhead = 1 + 1
 )
 
 // FrameKind is a frame's first byte.
@@ -40,29 +46,28 @@ type FrameKind uint8
 
 // Kinds below 128 go to a node, and the others come from one.
 const (
-	KindSubmit      FrameKind = 1
-	KindWatch       FrameKind = 2
-	KindFollow      FrameKind = 3
-	KindRelease     FrameKind = 4
-	KindHello       FrameKind = 128
-	KindCertificate FrameKind = 129
-	KindReceipts    FrameKind = 130
-	KindPage        FrameKind = 131
-	KindRefusals    FrameKind = 132
-	KindHead        FrameKind = 133
-	KindError       FrameKind = 134
-	KindAdvice      FrameKind = 135
-	KindDoors       FrameKind = 136
-	KindMoved       FrameKind = 137
+	KindSubmit       FrameKind = 1
+	KindWatch        FrameKind = 2
+	KindFollow       FrameKind = 3
+	KindRelease      FrameKind = 4
+	KindSubmitBundle FrameKind = 5
 
-	// No node sends these yet. See the package's doc.
+	KindHello          FrameKind = 128
+	KindCertificate    FrameKind = 129
+	KindReceipts       FrameKind = 130
+	KindPage           FrameKind = 131
+	KindRefusals       FrameKind = 132
+	KindHead           FrameKind = 133
+	KindError          FrameKind = 134
+	KindAdvice         FrameKind = 135
+	KindDoors          FrameKind = 136
+	KindMoved          FrameKind = 137
 	KindBundleReceipts FrameKind = 138
 	KindBundlePage     FrameKind = 139
+	KindNever          FrameKind = 140
 )
 
-// Frame is one of *Submit, *Watch and *Follow from a client, or *Hello,
-// *Certificate, *Receipts, *Page, *Refusals, *Head, *Advice, *Doors, *Error and
-// *Unknown from a node.
+// Frame is a pointer to the type that a FrameKind names, or an *Unknown from a node.
 type Frame interface {
 	// AppendFrame appends the whole frame, kind included, to b.
 	AppendFrame(b []byte) []byte
@@ -76,6 +81,12 @@ type Submit struct {
 	// Forward asks the node to pass the transactions on to the operators.
 	Forward bool
 	Txs     []Tx
+}
+
+// SubmitBundle carries one bundle. Its flags are those of a Submit.
+type SubmitBundle struct {
+	Receipts, Forward bool
+	Bundle            Bundle
 }
 
 // Watch asks for the receipts of IDs, whether they are final already or not.
@@ -184,6 +195,11 @@ func bitIf(set bool, bit byte) byte {
 // AppendFrame implements Frame.
 func (s *Submit) AppendFrame(b []byte) []byte {
 	return appendTxs(append(b, byte(KindSubmit), bitIf(s.Receipts, flagReceipts)|bitIf(s.Forward, flagForward)), s.Txs)
+}
+
+// AppendFrame implements Frame.
+func (s *SubmitBundle) AppendFrame(b []byte) []byte {
+	return append(append(b, byte(KindSubmitBundle), bitIf(s.Receipts, flagReceipts)|bitIf(s.Forward, flagForward)), s.Bundle...)
 }
 
 // AppendFrame implements Frame.

@@ -16,10 +16,13 @@ func (r *Reader) clientFrame() Frame {
 	case KindSubmit:
 		flags := r.flags(flagReceipts | flagForward)
 		return &Submit{Receipts: flags&flagReceipts != 0, Forward: flags&flagForward != 0, Txs: r.txs(MaxFrameItems)}
+	case KindSubmitBundle:
+		flags := r.flags(flagReceipts | flagForward)
+		return &SubmitBundle{Receipts: flags&flagReceipts != 0, Forward: flags&flagForward != 0, Bundle: r.Bundle()}
 	case KindWatch:
-		return &Watch{IDs: r.ids()}
+		return &Watch{IDs: r.ids(MaxFrameItems)}
 	case KindRelease:
-		return &Release{IDs: r.ids()}
+		return &Release{IDs: r.ids(MaxFrameItems)}
 	case KindFollow:
 		return &Follow{From: r.Uint64()}
 	default:
@@ -28,8 +31,8 @@ func (r *Reader) clientFrame() Frame {
 	}
 }
 
-func (r *Reader) ids() []ID {
-	ids := make([]ID, r.Count(len(ID{}), MaxFrameItems))
+func (r *Reader) ids(limit int) []ID {
+	ids := make([]ID, r.Count(len(ID{}), limit))
 	for i := range ids {
 		ids[i] = ID(r.Hash())
 	}
@@ -104,6 +107,8 @@ func (d *StreamDecoder) read(r *Reader) Frame {
 		return r.bundleReceipts(d.lastCertificate(r))
 	case KindBundlePage:
 		return r.bundlePageBody(d.lastCertificate(r))
+	case KindNever:
+		return r.never()
 	default:
 		if kind < KindHello {
 			r.Fail(fmt.Errorf("a node cannot send kind %d", kind))

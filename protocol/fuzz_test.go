@@ -19,6 +19,7 @@ func FuzzClientFrame(f *testing.F) {
 	for _, frame := range v.ClientFrames {
 		f.Add(frame.Fields.(Frame).AppendFrame(nil))
 	}
+	f.Add((&SubmitBundle{Receipts: true, Bundle: Bundle(makeBundleVectors().Bundles[1].Bytes)}).AppendFrame(nil))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		frame, err := DecodeClientFrame(input)
 		submit, isSubmit := frame.(*Submit)
@@ -47,6 +48,7 @@ func FuzzServerFrame(f *testing.F) {
 	for _, frame := range slices.Concat(v.ServerFrames, v.AdvisedFrames) {
 		f.Add(frame.Fields.(Frame).AppendFrame(nil))
 	}
+	f.Add([]byte(makeNeverVectors().Frames[0]))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		if frame, err := (&StreamDecoder{certificate: &Certificate{}}).Decode(input); err == nil {
 			sameBytes(t, input, frame.AppendFrame(nil))

@@ -111,6 +111,20 @@ func (s *Span) Path(position uint64) []Hash {
 	return path
 }
 
+// climb returns the root to which an audit path leads from one of count leaves, and whether the path has the length for that.
+func climb(leaf Hash, index, count uint64, path []Hash) (root Hash, fits bool) {
+	if count <= 1 || len(path) == 0 {
+		return leaf, index == 0 && count == 1 && len(path) == 0
+	}
+	middle, sibling, below := split(0, count), &path[len(path)-1], path[:len(path)-1]
+	if index < middle {
+		root, fits = climb(leaf, index, middle, below)
+		return join(&root, sibling), fits
+	}
+	root, fits = climb(leaf, index-middle, count-middle, below)
+	return join(sibling, &root), fits
+}
+
 // receiptFields is Receipt without its methods.
 type receiptFields Receipt
 

@@ -145,6 +145,7 @@ func frameVectors(frames ...Frame) (list []frameVector) {
 func TestFormatsMatchTheVectors(t *testing.T) {
 	matchFile(t, vectorsPath, makeVectors())
 	matchFile(t, bundleVectorsPath, makeBundleVectors())
+	matchFile(t, neverVectorsPath, makeNeverVectors())
 }
 
 func matchFile(t *testing.T, path string, vectors any) {

@@ -22,6 +22,7 @@ const (
 	PurposeRejoin  Purpose = 5
 	PurposeApprove Purpose = 6
 	PurposeEdition Purpose = 7
+	PurposeNever   Purpose = 8
 )
 
 // Vote is one operator's signature.

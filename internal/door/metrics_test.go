@@ -31,7 +31,7 @@ func (f fickle) Draft(frames []desk.Frame) desk.Draft {
 }
 
 func TestLateRefusalsAreCounted(t *testing.T) {
-	const unknown = protocol.CodeInternal + 1 // a follower passes on whatever its operators say
+	const unknown = protocol.LastCode + 1 // a follower passes on whatever its operators say
 	var registries []*prometheus.Registry
 	network := doortest.Start(t, func(_ *door.Config, config *desk.Config) {
 		registry := prometheus.NewRegistry()

@@ -87,7 +87,7 @@ func Status(code protocol.Code) int {
 		return http.StatusRequestEntityTooLarge
 	case protocol.CodeRateLimited:
 		return http.StatusTooManyRequests
-	case protocol.CodeBusy, protocol.CodeBehind, protocol.CodeNotHeld, protocol.CodeLimit:
+	case protocol.CodeBusy, protocol.CodeBehind, protocol.CodeNotHeld, protocol.CodeLimit, protocol.CodeNotEnabled:
 		return http.StatusServiceUnavailable
 	case protocol.CodeNotFound:
 		return http.StatusNotFound

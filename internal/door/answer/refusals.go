@@ -9,7 +9,7 @@ import (
 )
 
 // Refusals counts refusals by their code.
-type Refusals [protocol.CodeInternal + 1]prometheus.Counter
+type Refusals [protocol.LastCode + 1]prometheus.Counter
 
 // NewRefusals registers nothing if registerer is nil. A door and a desk in one process share the counters.
 func NewRefusals(registerer prometheus.Registerer) *Refusals {

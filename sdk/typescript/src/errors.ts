@@ -1,7 +1,7 @@
 /** The codes that nodes send, in order of number from 1. */
 const NODE_CODES = [
   "malformed", "unsupported_version", "too_large", "wrong_network", "bad_signature", "expired", "expiry_too_far", "busy",
-  "rate_limited", "behind", "not_found", "pruned", "not_held", "limit", "timeout", "internal",
+  "rate_limited", "behind", "not_found", "pruned", "not_held", "limit", "timeout", "internal", "not_enabled",
 ] as const;
 
 export type ErrorCode =

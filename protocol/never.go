@@ -1,0 +1,125 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+const (
+	// MaxNeverIDs is the most IDs in one Never.
+	MaxNeverIDs = 256
+	// maxNeverPath is the length of a path among 2^32 lists.
+	maxNeverPath = 32
+)
+
+// Never is one operator's signed statement that some IDs have no position, and can get none.
+// An operator signs many lists of IDs at once, as the leaves of a tree. A Never has one of them.
+type Never struct {
+	Epoch uint64 `json:"epoch"`
+	Vote
+	IDs []ID `json:"ids"`
+	// The list is leaf Index of Lists, and Path is its audit path, from the leaf up.
+	Index uint32 `json:"index"`
+	Lists uint32 `json:"lists"`
+	Path  []Hash `json:"path"`
+}
+
+// SignNevers returns a statement for each list, with one signature for all. There must be a list, and each
+// must have 1 to MaxNeverIDs. The key is that of the operator in g's own committee.
+func (g *Genesis) SignNevers(operator int, key *PrivateKey, lists [][]ID) []Never {
+	leaves := make([]Hash, len(lists))
+	for i, ids := range lists {
+		leaves[i] = neverLeaf(ids)
+	}
+	tree := NewSpan(Edge{}, leaves)
+	root := tree.Root()
+	vote := Vote{operator, g.Sign(key, PurposeNever, root[:])}
+	nevers := make([]Never, len(lists))
+	for i, ids := range lists {
+		nevers[i] = Never{g.Epoch, vote, ids, uint32(i), uint32(len(lists)), tree.Path(uint64(i))}
+	}
+	return nevers
+}
+
+func neverLeaf(ids []ID) Hash { return hashJoined(tagNever[:], appendIDs(nil, ids)) }
+
+// Verify checks that the operator signed n. If g has yet to learn its committee, it fails with ErrUnknownCommittee.
+// One operator's word proves nothing: see NeverProof.
+func (n *Never) Verify(g *Genesis) error {
+	committee, err := n.committee(g)
+	if err != nil {
+		return err
+	}
+	root, fits := climb(neverLeaf(n.IDs), uint64(n.Index), uint64(n.Lists), n.Path)
+	if !fits || !committee.Verify(n.Operator, PurposeNever, root[:], n.Signature) {
+		return fmt.Errorf("operator %d did not sign the statement", n.Operator)
+	}
+	return nil
+}
+
+func (n *Never) committee(g *Genesis) (*Genesis, error) {
+	return g.At(int(min(n.Epoch-g.first().Epoch, MaxHandovers+1)))
+}
+
+// AppendFrame implements Frame.
+func (n *Never) AppendFrame(b []byte) []byte {
+	b = binary.BigEndian.AppendUint64(append(b, byte(KindNever)), n.Epoch)
+	b = appendIDs(append(append(b, byte(n.Operator)), n.Signature[:]...), n.IDs)
+	b = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(b, n.Index), n.Lists)
+	return appendHashes(binary.BigEndian.AppendUint32(b, uint32(len(n.Path))), n.Path)
+}
+
+func (r *Reader) never() *Never {
+	return &Never{
+		Epoch: r.Uint64(), Vote: Vote{int(r.Uint8()), r.Signature()}, IDs: r.ids(MaxNeverIDs),
+		Index: r.Uint32(), Lists: r.Uint32(), Path: r.hashes(r.Count(len(Hash{}), maxNeverPath)),
+	}
+}
+
+// NeverProof proves to anyone who has the genesis that an ID has no position, and can get none.
+// It has statements of f+1 operators of one committee, so one of them is honest.
+type NeverProof struct {
+	ID         ID       `json:"id"`
+	Statements []*Never `json:"statements"`
+}
+
+// Verify checks each statement, and that together they prove it.
+func (p *NeverProof) Verify(g *Genesis) error {
+	if err := p.VerifyCount(g); err != nil {
+		return err
+	}
+	for _, n := range p.Statements {
+		if err := n.Verify(g); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// VerifyCount is Verify for a caller that has verified each statement already.
+func (p *NeverProof) VerifyCount(g *Genesis) error {
+	if len(p.Statements) == 0 || slices.Contains(p.Statements, nil) {
+		return errors.New("the proof lacks a statement")
+	}
+	committee, err := p.Statements[0].committee(g)
+	if err != nil {
+		return err
+	}
+	operators := map[int]bool{}
+	for _, n := range p.Statements {
+		if n.Epoch != committee.Epoch || !slices.Contains(n.IDs, p.ID) {
+			return fmt.Errorf("operator %d's statement is not of this ID in epoch %d", n.Operator, committee.Epoch)
+		}
+		operators[n.Operator] = true
+	}
+	if len(operators) <= committee.F() {
+		return fmt.Errorf("statements of %d operators, where a proof needs %d", len(operators), committee.F()+1)
+	}
+	// Whoever comes by a committee's keys later cannot deny later calls with them.
+	if next, err := g.At(committee.Term() + 1); err == nil && p.ID.UnitExpiry() >= next.Seam().Result.Time {
+		return fmt.Errorf("the committee of epoch %d ended before the ID expired", committee.Epoch)
+	}
+	return nil
+}
