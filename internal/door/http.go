@@ -119,6 +119,9 @@ func (d *Door) serveStream(w http.ResponseWriter, r *http.Request) {
 	if r.URL.Query().Get(protocol.OrderedParameter) == "1" {
 		options |= deskapi.Ordered
 	}
+	if r.URL.Query().Get(protocol.NeverParameter) == "1" {
+		options |= deskapi.Never
+	}
 	if !d.awaitDesk(r.Context()) {
 		answer.Error(w, errNoDesk)
 		return

@@ -12,7 +12,7 @@ const adviceParameter = "advice"
 
 // parameters lists, by path, the query parameters of every call that has any.
 var parameters = map[string][]string{
-	protocol.StreamPath: {protocol.QuietParameter, protocol.BlocksParameter, protocol.OrderedParameter, adviceParameter},
+	protocol.StreamPath: {protocol.QuietParameter, protocol.BlocksParameter, protocol.OrderedParameter, protocol.NeverParameter, adviceParameter},
 	"/v1/transactions":  {"wait", "timeout_ms", "forward"},
 	"/v1/feed":          {"from", "limit"},
 	"/v1/reports":       {"from", "to", "partial"},

@@ -107,7 +107,7 @@ func (l *Line) measure(now time.Duration, batch *deskapi.Batch) time.Duration {
 func (l *Line) client(event *deskapi.Event) *Client {
 	c := l.clients[event.Stream]
 	if c == nil {
-		c = &Client{line: l, stream: event.Stream, address: event.Address, gone: l.closed}
+		c = &Client{line: l, stream: event.Stream, address: event.Address, never: event.Flags&deskapi.Never != 0, gone: l.closed}
 		if event.Flags&deskapi.Ordered != 0 {
 			c.keepOrder()
 		}

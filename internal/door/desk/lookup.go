@@ -21,7 +21,7 @@ type lookup struct {
 type soonest []lookup
 
 func (h *soonest) Len() int           { return len(*h) }
-func (h *soonest) Less(a, b int) bool { return (*h)[a].id.Expiry() < (*h)[b].id.Expiry() }
+func (h *soonest) Less(a, b int) bool { return (*h)[a].id.UnitExpiry() < (*h)[b].id.UnitExpiry() }
 func (h *soonest) Swap(a, b int)      { (*h)[a], (*h)[b] = (*h)[b], (*h)[a] }
 func (h *soonest) Push(l any)         { *h = append(*h, l.(lookup)) }
 
@@ -44,7 +44,7 @@ func (c *Client) lookUp(l lookup, prompt bool) {
 		return
 	}
 	d := c.line.desk
-	if prompt || l.orElse == protocol.CodeExpired && l.id.Expiry() >= d.decided {
+	if prompt || l.orElse == protocol.CodeExpired && l.id.UnitExpiry() >= d.decided {
 		if heap.Push(&c.prompt, l); !c.undecided {
 			c.undecided, d.undecided = true, append(d.undecided, c)
 		}
@@ -56,7 +56,7 @@ func (c *Client) lookUp(l lookup, prompt bool) {
 
 // promptDue reports whether some prompt lookup need wait no longer. It needs the desk's lock.
 func (c *Client) promptDue() bool {
-	return len(c.prompt) > 0 && c.prompt[0].id.Expiry() < c.line.desk.decided
+	return len(c.prompt) > 0 && c.prompt[0].id.UnitExpiry() < c.line.desk.decided
 }
 
 // takeLookups returns one permit's. It needs the desk's lock.
@@ -114,9 +114,9 @@ func (d *Desk) resolve(l lookup) (*protocol.Proven, protocol.Code) {
 	}
 	switch {
 	case l.orElse != protocol.CodeExpired:
-	case l.id.Expiry() >= d.decidedBy(before):
+	case l.id.UnitExpiry() >= d.decidedBy(before):
 		return nil, protocol.CodeBehind
-	case before.Lingering == nil, before.Closed.Has(l.id.Expiry()):
+	case before.Lingering == nil, before.Closed.Has(l.id.UnitExpiry()):
 	case before.Lingering.Names == nil, before.Lingering.mayHold(l.id):
 		return nil, protocol.CodeTimeout // it is ordered whenever its body turns up, so there is no end to wait for
 	}

@@ -245,4 +245,4 @@ func (d *Desk) sweep(clock, final protocol.Stamp) {
 }
 
 // lapsed reports whether id expired so long ago that it is not worth waiting for.
-func lapsed(id protocol.ID, final protocol.Stamp) bool { return id.Expiry()+watchGrace < final }
+func lapsed(id protocol.ID, final protocol.Stamp) bool { return id.UnitExpiry()+watchGrace < final }

@@ -116,6 +116,8 @@ const (
 	Answered
 	// Backlogged is on a Submit whose socket has not been emptied for MaxTrail, so that more is offered than is read.
 	Backlogged
+	// Never is on every frame of a stream with protocol.NeverParameter.
+	Never
 )
 
 // Event is a client's frame, or news of its stream.
