@@ -117,7 +117,7 @@ func (c *conduct) noteReports(lanes [][]*lane.Segment, skipped []ledger.Skip, na
 	c.naming = naming
 	skips := map[ledger.Skip]int{}
 	for _, skip := range skipped {
-		skips[skip]++
+		skips[ledger.Skip{Lane: skip.Lane, Tx: skip.Tx}]++
 	}
 	for i, segments := range lanes {
 		for _, segment := range segments {

@@ -34,13 +34,22 @@ func (o *Orderer) admit(lane int, tx *pool.Tx, at protocol.Stamp, l *lookup, cap
 		l.set(o.naming.Of(tx))
 	}
 	slot, pending := o.pending.find(l)
+	skip := func(why Reason) admission {
+		out.Skipped = append(out.Skipped, Skip{lane, tx, why})
+		return admission{order.NoSlot, false}
+	}
 	switch expiry := tx.Expiry(); {
 	case !pending && (expiry < o.rule.Watermark() || o.ordered.has(&l.place)):
 		o.ignore(tx, out)
 		return admission{order.NoSlot, true}
-	case at <= o.frontiers[lane], o.config.Genesis.Params.TooFar(expiry, at), !takesFormat(&out.Rules, tx), !pending && capped:
-		out.Skipped = append(out.Skipped, Skip{lane, tx})
-		return admission{order.NoSlot, false}
+	case !pending && capped:
+		return skip(NoRoom)
+	case at <= o.frontiers[lane]:
+		return skip(Backdated)
+	case o.config.Genesis.Params.TooFar(expiry, at):
+		return skip(TooFar)
+	case !takesFormat(&out.Rules, tx):
+		return skip(BadFormat)
 	case !pending:
 		slot = o.rule.Add(*l.name)
 		o.pending.add(slot, held{tx, lane, *l})

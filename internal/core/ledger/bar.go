@@ -20,9 +20,9 @@ type bars []protocol.Stamp
 func (b bars) has(lane int) bool { return b != nil && b[lane] != 0 }
 
 // lift ends the bars whose skipped entries can no longer be output.
-func (b bars) lift(horizon protocol.Stamp) (left bars) {
+func (b bars) lift(oldest protocol.Stamp) (left bars) {
 	for lane, until := range b {
-		if until != 0 && until >= horizon {
+		if until != 0 && until >= oldest {
 			left = left.raise(len(b), lane, until)
 		}
 	}
@@ -73,7 +73,7 @@ func (o *Orderer) enforceBars(segments [][]*lane.Segment, out *Ordered) [][]*lan
 				until := min(segment.Frontier+o.config.Genesis.Params.MaxExpiry, protocol.MaxStamp)
 				o.bars = o.bars.raise(len(segments), i, until)
 			}
-			out.skip(i, segment)
+			out.skip(i, segment, NoRoom)
 		}
 	}
 	return counted

@@ -73,7 +73,7 @@ func TestTrapARestoredLedgerKnowsItsBundles(t *testing.T) {
 		clear(restarted.txs)
 		restarted.restore(last)
 		held, err := PendingAt(straight.config, last, pool.Item.Tx)
-		if now < start+7*second && (err != nil || len(held) != 1 || held[0].Calls() != 3 || last.horizon > start+3*second) {
+		if now < start+7*second && (err != nil || len(held) != 1 || held[0].Calls() != 3 || last.oldest > start+3*second) {
 			t.Fatalf("the checkpoint has %d pending: %v", len(held), err)
 		}
 		if at := restarted.sealer.Positions(nil, []protocol.ID{protocol.ID(ordered).Call(1023)}); now < start+9*second && at[0] != 1023 {

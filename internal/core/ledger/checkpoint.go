@@ -27,11 +27,11 @@ type Checkpoint struct {
 	Block *consensus.Block
 	// Restore needs the feed's entries from Window up to, but not including, Size.
 	Window, Size uint64
-	// Time is the block's watermark.
-	Time protocol.Stamp
+	// Time is the block's watermark, and Horizon its Ordered.Horizon.
+	Time, Horizon protocol.Stamp
 
-	floor   protocol.Stamp
-	horizon protocol.Stamp // nothing that expires before it will be output
+	floor  protocol.Stamp
+	oldest protocol.Stamp // nothing of either format that expires before it will be output
 	sealState
 	orderState
 	signatures []byte // of the IDs in the snapshot
@@ -92,7 +92,7 @@ func (c *Checkpoint) encode() {
 		open = 1
 	}
 	for _, number := range []uint64{
-		c.Window, uint64(c.Time), uint64(c.floor), uint64(c.horizon),
+		c.Window, uint64(c.Time), uint64(c.floor), uint64(c.oldest),
 		c.batches, open, c.outputs, uint64(c.markTime), c.markOutputs,
 	} {
 		b = binary.BigEndian.AppendUint64(b, number)
@@ -132,7 +132,8 @@ func DecodeCheckpoint(data []byte) (*Checkpoint, error) {
 	c := &Checkpoint{Block: consensus.ReadBlock(r), bytes: data}
 	c.edge = r.Edge()
 	c.Size, c.Window = c.edge.Size(), r.Uint64()
-	c.Time, c.floor, c.horizon = stamp(), stamp(), stamp()
+	c.Time, c.floor, c.oldest = stamp(), stamp(), stamp()
+	c.Horizon = c.Time
 	c.batches = r.Uint64()
 	open := r.Uint64()
 	c.open, c.outputs, c.markTime, c.markOutputs = open == 1, r.Uint64(), stamp(), r.Uint64()

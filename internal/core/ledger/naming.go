@@ -51,7 +51,7 @@ func (in Input) hasStubs() bool {
 // PastReferences reports whether nothing that is known by its reference is pending or unexpired.
 // It then holds at every later checkpoint too.
 func (c *Checkpoint) PastReferences() bool {
-	return c.naming != 0 && c.horizon >= protocol.Stamp(c.naming)
+	return c.naming != 0 && c.oldest >= protocol.Stamp(c.naming)
 }
 
 func (o *Orderer) beginNaming() {
@@ -77,7 +77,7 @@ func (o *Orderer) skipNameless(all [][]*lane.Segment, out *Ordered) [][]*lane.Se
 	for i, segments := range all {
 		for j, segment := range segments {
 			if !segment.ByID && slices.ContainsFunc(segment.Entries, needsStubs) {
-				out.skip(i, segment)
+				out.skip(i, segment, NoStubs)
 				counted[i] = slices.Clone(counted[i])
 				counted[i][j] = &lane.Segment{Header: segment.Header}
 			}

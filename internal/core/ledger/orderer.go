@@ -27,7 +27,10 @@ type Ordered struct {
 	Block     *consensus.Block
 	Rules     rules.Rules
 	Watermark protocol.Stamp
-	Naming    Naming
+	// Horizon is the expiry below which no later block outputs a bundle. It never falls, and never
+	// passes the watermark. Under rules that take no bundles it is the watermark.
+	Horizon protocol.Stamp
+	Naming  Naming
 	// Txs is the block's output in order, with each ID's Contenders together. Where several
 	// *pool.Tx share a Ref, it holds the one that was read first.
 	Txs []*pool.Tx
@@ -52,22 +55,6 @@ type Ordered struct {
 	closes     []bool // whether the batch closes after Txs[i]
 	floor      protocol.Stamp
 	checkpoint *Checkpoint // the Orderer's part of one
-}
-
-// Skip is a report that did not count: its stamp was not above the lane's
-// frontier, its expiry was too far ahead, its segment had no stubs,
-// the rules do not take its format, or the lane had too many lonely IDs.
-type Skip struct {
-	Lane int
-	Tx   *pool.Tx
-}
-
-func (o *Ordered) skip(lister int, segment *lane.Segment) {
-	for _, entry := range segment.Entries {
-		for _, tx := range entry.Run.Txs {
-			o.Skipped = append(o.Skipped, Skip{lister, tx})
-		}
-	}
 }
 
 // TakesCheckpoint reports whether sealing the block will yield a checkpoint.
@@ -138,6 +125,7 @@ func (o *Orderer) Order(in Input) *Ordered {
 	for outputs := range slices.Chunk(o.output, warmSpan) {
 		o.emit(outputs, out)
 	}
+	out.Horizon = out.Watermark
 	if out.Rules.CountsTime {
 		o.outputs += o.outputsFor(out.Watermark-before, params.Tick)
 	}
@@ -205,17 +193,17 @@ func (o *Orderer) abandon(out *Ordered) {
 
 func (o *Orderer) beginCheckpoint(out *Ordered) *Checkpoint {
 	c := &Checkpoint{
-		Block: out.Block, Time: out.Watermark, floor: out.floor, horizon: out.Watermark,
+		Block: out.Block, Time: out.Watermark, floor: out.floor, Horizon: out.Horizon, oldest: out.Watermark,
 		orderState: o.orderState,
 	}
 	c.snapshot, c.signatures = o.snapshot()
 	c.frontiers = slices.Clone(o.frontiers)
 	for slot := range o.pending.held {
 		if o.pending.held[slot].tx != nil {
-			c.horizon = min(c.horizon, o.expiryOf(order.Slot(slot)))
+			c.oldest = min(c.oldest, o.expiryOf(order.Slot(slot)))
 		}
 	}
-	o.bars = o.bars.lift(c.horizon)
+	o.bars = o.bars.lift(c.oldest)
 	c.bars = o.bars
 	o.chain = append(o.chain, o.head)
 	return c

@@ -54,9 +54,9 @@ func Restore(config Config, c *Checkpoint, window Window, resolve Resolver) (*Or
 		filling.Wait()
 		filling.Go(func() {
 			for i := range entries {
-				if entry := &entries[i]; entry.ID.UnitExpiry() >= c.horizon/bucketSpan*bucketSpan {
+				if entry := &entries[i]; entry.ID.UnitExpiry() >= c.oldest/bucketSpan*bucketSpan {
 					place := placeOf((*[32]byte)(&entry.ID))
-					s.ids.add(&place, entry.Position)
+					s.ids.add(&place, seatOf(entry.Position, entry.ID.InBundle() && entry.ID != protocol.ID(entry.Ref)))
 				}
 			}
 		})
@@ -130,7 +130,7 @@ func (s *Sealer) Rewind(c *Checkpoint) error {
 	s.load(c)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.ids.truncate(c.Size)
+	s.ids.truncate(seatOf(c.Size, false))
 	return nil
 }
 
@@ -147,7 +147,7 @@ func (s *Sealer) Forget(final *Checkpoint) {
 	if s.chain.dropBefore(final) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.ids.forget(final.horizon)
+		s.ids.forget(final.oldest)
 	}
 }
 

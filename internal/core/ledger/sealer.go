@@ -15,6 +15,8 @@ import (
 type Sealed struct {
 	Block  *consensus.Block
 	Result protocol.Result
+	// Horizon is the block's Ordered.Horizon.
+	Horizon protocol.Stamp
 	// Txs holds the units that took positions, and Entries each of their calls, in order.
 	// If all did, Txs is the same slice as the Ordered's.
 	Entries []protocol.Entry
@@ -26,7 +28,7 @@ type Sealed struct {
 	Checkpoint *Checkpoint
 }
 
-// Sealer is the second stage. Positions is safe from any goroutine;
+// Sealer is the second stage. Positions and Settled are safe from any goroutine;
 // its other methods belong to one.
 type Sealer struct {
 	chain checkpointChain
@@ -34,7 +36,15 @@ type Sealer struct {
 
 	leaves []protocol.Hash // scratch
 	mutex  sync.RWMutex    // taken by this goroutine only to change ids
-	ids    *table          // by position
+	ids    *table          // by seat
+}
+
+// A seat is twice a position, plus one for a call that is not the first of its unit.
+func seatOf(position uint64, later bool) uint64 {
+	if later {
+		return 2*position + 1
+	}
+	return 2 * position
 }
 
 // sealState is the Sealer's own part of a checkpoint.
@@ -50,7 +60,7 @@ type sealState struct {
 // Seal numbers a block's output. Blocks must come in the Orderer's sequence, and
 // each transaction must have a verdict and, if it is valid, its ID.
 func (s *Sealer) Seal(in *Ordered) *Sealed {
-	out := &Sealed{Block: in.Block, Before: s.edge, Entries: make([]protocol.Entry, 0, len(in.Txs)), Txs: in.Txs}
+	out := &Sealed{Block: in.Block, Horizon: in.Horizon, Before: s.edge, Entries: make([]protocol.Entry, 0, len(in.Txs)), Txs: in.Txs}
 	s.leaves = slices.Grow(s.leaves[:0], len(in.Txs))
 	units := 0
 	for from := 0; from < len(in.Txs); from += warmSpan {
@@ -114,7 +124,7 @@ func (s *Sealer) number(in *Ordered, from, to int, out *Sealed) (units int) {
 		if verdict == pool.Unknown || verdict == pool.Valid && tx.ID == (protocol.ID{}) {
 			panic(fmt.Sprintf("ledger: reference %s is sealed without its verdict or its ID", tx.Ref))
 		}
-		if verdict == pool.Valid && s.ids.add(&places[i-from], position) {
+		if verdict == pool.Valid && s.ids.add(&places[i-from], seatOf(position, false)) {
 			if !s.open {
 				s.batches, s.open = s.batches+1, true
 			}
@@ -141,7 +151,7 @@ func (s *Sealer) numberLaterCalls(calls int, out *Sealed) {
 	for index := 1; index < calls; index++ {
 		entry.Position, entry.ID = entry.Position+1, protocol.ID(entry.Ref).Call(index)
 		place := placeOf((*[32]byte)(&entry.ID))
-		s.ids.add(&place, entry.Position)
+		s.ids.add(&place, seatOf(entry.Position, true))
 		out.Entries = append(out.Entries, entry)
 	}
 }
@@ -155,7 +165,7 @@ func (s *Sealer) finishCheckpoint(c Checkpoint) *Checkpoint {
 	c.sealState = s.sealState
 	c.unplaced = slices.Clone(s.unplaced)
 	c.Size = s.edge.Size()
-	c.Window = s.ids.least(c.horizon, c.Size)
+	c.Window = s.ids.least(c.oldest, seatOf(c.Size, false)) / 2
 	c.encode()
 	s.chain = append(s.chain, c.Block.Hash())
 	return &c
@@ -177,12 +187,26 @@ func (s *Sealer) Positions(positions []uint64, ids []protocol.ID) []uint64 {
 			s.ids.warm(&places[i])
 		}
 		for i := range part {
-			position, found := s.ids.get(&places[i])
-			if !found {
-				position = NoPosition
+			position := NoPosition
+			if seat, found := s.ids.get(&places[i]); found {
+				position = seat / 2
 			}
 			positions = append(positions, position)
 		}
 	}
 	return positions
+}
+
+// Settled reports whether every later block lets a bundle come after id. It takes the size and the horizon of the
+// last final block that was sealed, or of the checkpoint that the Sealer was restored from. Unlike Positions it does not
+// count a later call, whose ID only the horizon settles. After a Rewind it may say no until the final blocks are sealed again.
+func (s *Sealer) Settled(id protocol.ID, size uint64, horizon protocol.Stamp) bool {
+	if id.UnitExpiry() < horizon {
+		return true
+	}
+	place := placeOf((*[32]byte)(&id))
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	seat, found := s.ids.get(&place)
+	return found && seat%2 == 0 && seat/2 < size
 }

@@ -206,16 +206,16 @@ func (t *table) truncate(from uint64) {
 	}
 }
 
-// forget removes the buckets whose names all expire before horizon.
-func (t *table) forget(horizon protocol.Stamp) {
+// forget removes the buckets whose names all expire before oldest.
+func (t *table) forget(oldest protocol.Stamp) {
 	clear(t.recent[:])
-	maps.DeleteFunc(t.buckets, func(id uint64, _ *bucket) bool { return spanOf(id) < uint64(horizon/bucketSpan) })
+	maps.DeleteFunc(t.buckets, func(id uint64, _ *bucket) bool { return spanOf(id) < uint64(oldest/bucketSpan) })
 }
 
-// least returns the lowest number that forget(horizon) would keep, or limit.
-func (t *table) least(horizon protocol.Stamp, limit uint64) uint64 {
+// least returns the lowest number that forget(oldest) would keep, or limit.
+func (t *table) least(oldest protocol.Stamp, limit uint64) uint64 {
 	for id, b := range t.buckets {
-		for ; b != nil && spanOf(id) >= uint64(horizon/bucketSpan); b = b.older {
+		for ; b != nil && spanOf(id) >= uint64(oldest/bucketSpan); b = b.older {
 			limit = min(limit, b.first)
 		}
 	}

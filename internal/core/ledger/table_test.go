@@ -29,9 +29,9 @@ func TestTableMatchesAMap(t *testing.T) {
 	var names [][32]byte
 	var next uint64
 	for round := range protocol.Stamp(40) {
-		horizon := start + round*bucketSpan/4
+		oldest := start + round*bucketSpan/4
 		for range random.IntN(3 * chunkSize) {
-			name := randomName(random, horizon+protocol.Stamp(random.Int64N(int64(2*bucketSpan))))
+			name := randomName(random, oldest+protocol.Stamp(random.Int64N(int64(2*bucketSpan))))
 			if !table.add(find(&name), next) || table.add(find(&name), next+1) {
 				t.Fatal("a name was not added exactly once")
 			}
@@ -40,11 +40,11 @@ func TestTableMatchesAMap(t *testing.T) {
 		}
 		next -= random.Uint64N(min(next, 2*chunkSize))
 		table.truncate(next)
-		least := table.least(horizon, next)
-		table.forget(horizon)
+		least := table.least(oldest, next)
+		table.forget(oldest)
 		wantLeast := next
 		names = slices.DeleteFunc(names, func(name [32]byte) bool {
-			gone := model[name] >= next || protocol.ID(name).Expiry()/bucketSpan < horizon/bucketSpan
+			gone := model[name] >= next || protocol.ID(name).Expiry()/bucketSpan < oldest/bucketSpan
 			if got, found := table.get(find(&name)); found == gone || found && got != model[name] {
 				t.Fatalf("round %d: got %d, %v; want %d, %v", round, got, found, model[name], !gone)
 			}

@@ -27,7 +27,7 @@ func (o *Order) lowestBlocker(id entryID) entryID {
 		s.findSuspects(v)
 	}
 	best := s.lowestSuspect(v)
-	for best.key >= v.horizon && v.horizon != Missing {
+	for best.key >= v.cutoff && v.cutoff != Missing {
 		s.findSuspects(v)
 		best = s.lowestSuspect(v)
 	}

@@ -147,7 +147,7 @@ func (o *Order) force(from int, overdue bool) int {
 // the next root and have none either.
 func (o *Order) unopposed(root entryID) int {
 	e, v := &o.entries[root], o.visited(root)
-	if e.length == 1 || v.limit == 0 || len(v.suspects) > 0 || v.horizon != Missing || v.unready {
+	if e.length == 1 || v.limit == 0 || len(v.suspects) > 0 || v.cutoff != Missing || v.unready {
 		return 1
 	}
 	end := min(e.key+Stamp(e.length), o.watermark+1)

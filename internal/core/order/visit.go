@@ -25,10 +25,10 @@ type visit struct {
 	id    entryID
 	place int32 // on the path
 
-	// suspects holds, in key order, every ready blocker whose key is below the horizon. Keys may
+	// suspects holds, in key order, every ready blocker whose key is below the cutoff. Keys may
 	// have risen since, as runs were output, and some suspects may be no blockers at all.
 	suspects []keyed
-	horizon  Stamp
+	cutoff   Stamp
 	limit    int32 // on the suspects kept; zero before the first search
 	unready  bool  // a blocker may be not ready
 }
@@ -59,7 +59,7 @@ func (o *Order) forgetVisits() {
 // findSuspects searches for the blockers of a visit's entry.
 func (s *searcher) findSuspects(v *visit) {
 	o := s.o
-	v.limit, v.horizon, v.unready = max(o.tuning.firstSuspects, 4*v.limit), Missing, false
+	v.limit, v.cutoff, v.unready = max(o.tuning.firstSuspects, 4*v.limit), Missing, false
 	start := len(s.suspects)
 	trim := func() {
 		found := s.suspects[start:]
@@ -71,7 +71,7 @@ func (s *searcher) findSuspects(v *visit) {
 		})
 		found = slices.Compact(found)
 		if len(found) > int(v.limit) {
-			v.horizon, found = found[v.limit].key, found[:v.limit]
+			v.cutoff, found = found[v.limit].key, found[:v.limit]
 		}
 		s.suspects = s.suspects[:start+len(found)]
 	}
@@ -81,7 +81,7 @@ func (s *searcher) findSuspects(v *visit) {
 		switch key := o.entries[from].key; {
 		case key > o.watermark:
 			v.unready = true
-		case key < v.horizon && from != v.id:
+		case key < v.cutoff && from != v.id:
 			if len(s.suspects)-start < lookahead {
 				simd.Prefetch(o.stamps(from))
 			}
