@@ -18,8 +18,27 @@ type Result struct {
 	// Floor is the least lead that the ordering rule heeded against one dissenter in this
 	// block. It is zero unless the rule's valve was on.
 	Floor Stamp `json:"floor"`
-	// Checkpoint is zero unless the block takes one.
+	// Checkpoint is the hash of the one that the block takes. Any other block has its settled time and 24 zero bytes here.
 	Checkpoint Hash `json:"checkpoint"`
+}
+
+const stampSize = 8
+
+// HasCheckpoint reports whether the block takes one.
+func (r *Result) HasCheckpoint() bool { return [24]byte(r.Checkpoint[stampSize:]) != [24]byte{} }
+
+// Settled returns the block's settled time: whatever every honest operator had listed by then has a position below Size.
+// It is zero if the block takes a checkpoint, or its rules are from before bundles. It can fall, so keep the highest.
+func (r *Result) Settled() Stamp {
+	if r.HasCheckpoint() {
+		return 0
+	}
+	return Stamp(binary.BigEndian.Uint64(r.Checkpoint[:]))
+}
+
+// SetSettled sets the settled time of a block that takes no checkpoint.
+func (r *Result) SetSettled(settled Stamp) {
+	binary.BigEndian.PutUint64(r.Checkpoint[:], uint64(settled))
 }
 
 // Commit is what operators vote for to make a block and its result final.

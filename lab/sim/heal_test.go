@@ -64,7 +64,7 @@ func TestALaggardIsNeededAfterALiarSpoilsEveryCheckpoint(t *testing.T) {
 			w.network.loses = func(from, _ int, message []byte) bool {
 				m, _ := consensus.Decode(message[1:])
 				commit, ok := m.(*consensus.Commit)
-				return from == 0 && (ok && commit.Result.Checkpoint != protocol.Hash{} || carries[*consensus.Finalized](message))
+				return from == 0 && (ok && commit.Result.HasCheckpoint() || carries[*consensus.Finalized](message))
 			}
 			w.runUntil(w.Storm - 100*ms)
 			w.network.loses = nil
@@ -92,7 +92,7 @@ func TestALaggardGetsWhatWasPendingAtTheCheckpointOnOfferFromPeersThatRestarted(
 			}
 			m, _ := consensus.Decode(message[1:])
 			commit, ok := m.(*consensus.Commit)
-			return ok && commit.Result.Checkpoint != protocol.Hash{} && commit.Result.Time > protocol.StampOf(epoch.Add(9*second))
+			return ok && commit.Result.HasCheckpoint() && commit.Result.Time > protocol.StampOf(epoch.Add(9*second))
 		}
 		w.runUntil(7800 * ms)
 		item := w.fresh(4 * second)

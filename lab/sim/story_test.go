@@ -13,7 +13,6 @@ import (
 	"tidewater/internal/core/pool"
 	"tidewater/internal/net/peer"
 	"tidewater/internal/replica"
-	"tidewater/protocol"
 )
 
 const (
@@ -349,7 +348,7 @@ func TestALaggardIsNeededAfterCheckpointsWithoutCertificates(t *testing.T) {
 			w.network.loses = func(_, _ int, message []byte) bool {
 				m, _ := consensus.Decode(message[1:])
 				commit, ok := m.(*consensus.Commit)
-				return message[0] == replica.TagConsensus && ok && commit.Result.Checkpoint != protocol.Hash{}
+				return message[0] == replica.TagConsensus && ok && commit.Result.HasCheckpoint()
 			}
 			w.runUntil(w.Storm - 100*ms)
 			w.network.loses = nil

@@ -237,7 +237,7 @@ func (m *Machine) forsaken(e *entry) bool {
 
 func (m *Machine) commit() {
 	for _, e := range m.chain.ordered {
-		if e.result != nil && !e.committed && (!m.onlyCheckpoints || e.Next != nil || e.result.Checkpoint != protocol.Hash{}) {
+		if e.result != nil && !e.committed && (!m.onlyCheckpoints || e.Next != nil || e.result.HasCheckpoint()) {
 			m.signCommit(e)
 		}
 	}

@@ -143,6 +143,9 @@ func (o *Order) Advance(frontiers []Stamp, out []Output) []Output {
 // Watermark is the (n-f)-th highest frontier at the last Advance.
 func (o *Order) Watermark() Stamp { return o.watermark }
 
+// Settled is the watermark of the last Advance, or just under the lowest key that it left pending if that is earlier.
+func (o *Order) Settled() Stamp { return min(o.watermark, o.root.key-1) }
+
 // Floor is the valve's setting in the last block: edges no stronger than this
 // may have been ignored. It is zero while the valve is shut.
 func (o *Order) Floor() Stamp { return o.valve.floor }

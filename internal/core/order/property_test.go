@@ -32,18 +32,18 @@ func eachWorld(t *testing.T, check func(w *world, seed uint64) error) {
 type blockResult struct {
 	out             []placed
 	watermark, debt Stamp
-	floor           Stamp
+	floor, settled  Stamp
 	pending         int
 	lonely          []int
 }
 
 func (a blockResult) equal(b blockResult) bool {
 	return slices.Equal(a.out, b.out) && a.watermark == b.watermark && a.debt == b.debt && a.floor == b.floor &&
-		a.pending == b.pending && slices.Equal(a.lonely, b.lonely)
+		a.settled == b.settled && a.pending == b.pending && slices.Equal(a.lonely, b.lonely)
 }
 
 func (a blockResult) String() string {
-	text := fmt.Sprintf("watermark %d, debt %d, pending %d, lonely %v, output", a.watermark, a.debt, a.pending, a.lonely)
+	text := fmt.Sprintf("watermark %d, settled %d, debt %d, pending %d, lonely %v, output", a.watermark, a.settled, a.debt, a.pending, a.lonely)
 	for _, p := range a.out {
 		text += fmt.Sprintf(" %d:%t", txOf(p.ref), p.closes)
 	}
@@ -53,15 +53,16 @@ func (a blockResult) String() string {
 func referenceResults(w *world) (results []blockResult) {
 	r := &reference{Params: w.Params, f: w.Lanes / 4}
 	w.play(r, func(out []placed) {
-		lonely := make([]int, w.Lanes)
+		lonely, settled := make([]int, w.Lanes), r.watermark
 		for _, x := range r.pending {
+			settled = min(settled, r.key(x)-1)
 			for lane, at := range x.stamps {
 				if at != Missing && nthLowest(x.stamps, r.f+1) == Missing {
 					lonely[lane]++
 				}
 			}
 		}
-		results = append(results, blockResult{out, r.watermark, r.valve.debt, r.valve.floor, len(r.pending), lonely})
+		results = append(results, blockResult{out, r.watermark, r.valve.debt, r.valve.floor, settled, len(r.pending), lonely})
 	})
 	return results
 }
@@ -87,7 +88,7 @@ func matchReference(w *world) error {
 			if err != nil {
 				return
 			}
-			got := blockResult{out, x.Watermark(), x.valve.debt, x.Floor(), x.Pending(), nil}
+			got := blockResult{out, x.Watermark(), x.valve.debt, x.Floor(), x.Settled(), x.Pending(), nil}
 			for lane := range w.Lanes {
 				got.lonely = append(got.lonely, x.Lonely(lane))
 			}
@@ -197,6 +198,32 @@ func TestPromises(t *testing.T) {
 			}
 		}
 		return nil
+	})
+}
+
+func TestWhatEveryHonestLaneListedByTheSettledTimeIsOut(t *testing.T) {
+	eachWorld(t, func(w *world, _ uint64) (err error) {
+		x, done := newIndexed(w.Params), make([]bool, len(w.refs))
+		w.play(x, func(out []placed) {
+			for _, p := range out {
+				done[txOf(p.ref)] = true
+			}
+			if x.Watermark()-x.Settled() > w.Deadline {
+				err = fmt.Errorf("the settled time %d trails the watermark %d by more than the deadline", x.Settled(), x.Watermark())
+			}
+			for tx, stamps := range w.stamps {
+				var last Stamp
+				for lane, at := range stamps {
+					if !w.liar[lane] {
+						last = max(last, at)
+					}
+				}
+				if last <= x.Settled() && !done[tx] {
+					err = fmt.Errorf("%d was listed by %d, and is pending at the settled time %d", tx, last, x.Settled())
+				}
+			}
+		})
+		return err
 	})
 }
 

@@ -104,7 +104,7 @@ func (j *join) expect(peer int) bool {
 func (j *join) verifyOffers(m *offers) error {
 	for _, o := range m.list {
 		result := o.certificate.Result
-		if result.Checkpoint == (protocol.Hash{}) {
+		if !result.HasCheckpoint() {
 			return errors.New("the offered block took no checkpoint")
 		}
 		o.claim = sha256.Sum256(o.appendClaim(result.Append(nil)))

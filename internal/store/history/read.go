@@ -30,7 +30,7 @@ type Block struct {
 }
 
 func (b Block) lacksCheckpoint() bool {
-	return b.Checkpoint == nil && b.Certificate != nil && b.Certificate.Result.Checkpoint != protocol.Hash{}
+	return b.Checkpoint == nil && b.Certificate != nil && b.Certificate.Result.HasCheckpoint()
 }
 
 type reader struct {
