@@ -4,6 +4,7 @@ import (
 	standard "crypto/ed25519"
 	"crypto/rand"
 	"encoding/hex"
+	"slices"
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
@@ -25,7 +26,8 @@ type Signature [64]byte
 type PrivateKey struct {
 	// key is a function because fmt prints the unexported fields of a caller's struct
 	// without calling their methods, and cannot look into one.
-	key func() ed25519.PrivateKey
+	key    func() ed25519.PrivateKey
+	signer func(message []byte) Signature // nil for RFC 8032's own
 }
 
 // GenerateKey returns a new random key.
@@ -55,7 +57,16 @@ func (k *PrivateKey) Std() standard.PrivateKey {
 // String shows only the public half, so that logging a key leaks nothing.
 func (k *PrivateKey) String() string { return "private key of " + k.Public().String() }
 
+// WithSigner returns a copy of k whose signatures come from signer. That must give valid Ed25519
+// signatures by k, and be safe for concurrent use. It is for load tests, which need cheaper ones.
+func (k *PrivateKey) WithSigner(signer func(message []byte) Signature) *PrivateKey {
+	return &PrivateKey{key: k.key, signer: signer}
+}
+
 func (k *PrivateKey) sign(message []byte) Signature {
+	if k.signer != nil {
+		return k.signer(slices.Clone(message)) // or every caller's message would move to the heap
+	}
 	return Signature(ed25519.Sign(k.key(), message))
 }
 

@@ -29,9 +29,7 @@ const connectedLine = "connected"
 type generators struct {
 	// records are their folders.
 	records []record.Source
-	// leadIn is how long they need between hearing of the start and the start.
-	leadIn time.Duration
-	parts  []*generatorProcess
+	parts   []*generatorProcess
 }
 
 type generatorProcess struct {
@@ -62,7 +60,7 @@ func (f generatorFlags) start(ctx context.Context, s *scene.Scene, count int, fo
 	if err != nil {
 		return nil, err
 	}
-	g := &generators{leadIn: load.LeadIn(s.Workload, runtime.GOMAXPROCS(0))}
+	g := new(generators)
 	for part := range count {
 		suffix := ""
 		if part > 0 {

@@ -235,7 +235,7 @@ func (c *runCommand) play(ctx context.Context, s *scene.Scene, operators *fleet.
 		return nil, "", err
 	}
 	defer playing.close()
-	start := time.Now().Add(playing.leadIn)
+	start := time.Now().Add(load.LeadIn)
 	s.Clock.SetStart(start)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return operators.Play(ctx, start) })

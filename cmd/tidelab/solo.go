@@ -18,6 +18,7 @@ import (
 
 	"tidewater/internal/tune"
 	"tidewater/lab/fleet"
+	"tidewater/lab/load"
 	"tidewater/lab/record"
 	"tidewater/lab/scene"
 	"tidewater/lab/solo"
@@ -198,7 +199,7 @@ func (r *soloRun) play(ctx context.Context, playing *generators) (e solo.Evidenc
 		return e, err
 	}
 	defer stop()
-	start, samples := time.Now().Add(playing.leadIn), filepath.Join(r.Out, "record", "operator-0")
+	start, samples := time.Now().Add(load.LeadIn), filepath.Join(r.Out, "record", "operator-0")
 	r.scene.Clock.SetStart(start)
 	group, playtime := errgroup.WithContext(ctx)
 	sampling, stopSampling := context.WithCancel(playtime)

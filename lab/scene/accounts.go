@@ -34,7 +34,7 @@ func FaultAccount(fault, index int) Account {
 }
 
 // keyCache holds the keys of the first accounts of each family, which send nearly everything.
-// Deriving a key costs as much as a signature.
+// Deriving a key costs as much as thirty of its signatures.
 type keyCache [firstFaultFamily + 1][1 << 17]atomic.Pointer[cachedKey]
 
 type cachedKey struct {
@@ -42,7 +42,7 @@ type cachedKey struct {
 	key     *protocol.PrivateKey
 }
 
-// Key is an account's private key.
+// Key is an account's private key. Its signatures give it away: see quickKey.
 func (s *Scene) Key(account Account) *protocol.PrivateKey {
 	family, index := uint64(account)>>indexBits, uint64(account)&(1<<indexBits-1)
 	row := &s.keys[min(family, firstFaultFamily)]
@@ -59,7 +59,7 @@ func (s *Scene) Key(account Account) *protocol.PrivateKey {
 }
 
 func (s *Scene) deriveKey(account Account) *protocol.PrivateKey {
-	return protocol.KeyFromSeed(s.seed("account", uint64(account)))
+	return quickKey(s.seed("account", uint64(account)))
 }
 
 // MakerKeys maps the public key of every account of the given makers to its maker.

@@ -1,12 +1,9 @@
 package traffic
 
 import (
-	"bytes"
-	"context"
 	"testing"
 	"time"
 
-	"tidewater/lab/scene"
 	"tidewater/lab/workload"
 )
 
@@ -73,38 +70,5 @@ func TestAProbeLeavesFromItsSiteEvenIfNoRetailClientIsThere(t *testing.T) {
 	}
 	if len(probes) != 4 {
 		t.Errorf("probes by site: %v", probes)
-	}
-}
-
-func TestPresigningChangesNoByte(t *testing.T) {
-	s := example(t, "crowd", 1, 0.0002)
-	signed := func(presigning context.Context, s *scene.Scene) (txs []*Tx, ready int) {
-		p, txs := schedule(s, workload.Whole, time.Second)
-		defer p.Close()
-		if err := p.Presign(presigning); err != nil {
-			t.Fatal(err)
-		}
-		for _, tx := range txs {
-			if slot := p.reserve.slot(tx); slot != nil && slot[0] != 0 {
-				ready++
-			}
-		}
-		if err := p.Sign(txs); err != nil {
-			t.Fatal(err)
-		}
-		return txs, ready
-	}
-	over, cancel := context.WithCancel(t.Context())
-	cancel()
-	live, none := signed(over, s)
-	early, ready := signed(t.Context(), s)
-	if none != 0 {
-		t.Errorf("%d were signed after the time was up", none)
-	}
-	near(t, "the share signed early", float64(ready)/float64(len(early)), 26.75/29.25, 0.02) // in millions
-	for i := range live {
-		if !bytes.Equal(live[i].Body, early[i].Body) || live[i].Ref != early[i].Ref {
-			t.Fatalf("transaction %d differs", i)
-		}
 	}
 }

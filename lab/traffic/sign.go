@@ -80,9 +80,6 @@ func (p *Plan) sign(tx *Tx, payload *[]byte) (protocol.Tx, error) {
 	}
 	*payload = appendNoise((*payload)[:0], size, &noise)
 	(*payload)[0] = byte(c.trade)
-	if slot := p.reserve.slot(tx); slot != nil && slot[0] != 0 {
-		return slices.Concat(slot[:headerBytes], *payload, slot[headerBytes:]), nil
-	}
 	body, err := protocol.SignTx(network, p.scene.Key(c.account), c.nonce, expiry, *payload)
 	if err != nil {
 		return nil, fmt.Errorf("signing a transaction: %w", err)

@@ -34,7 +34,6 @@ type Tx struct {
 
 	content content
 	variant variant
-	slot    int32 // in the reserve, or 0
 }
 
 // Leg sends a transaction to some operators, some time after it is scheduled.
@@ -75,9 +74,6 @@ type Plan struct {
 	spare    []Tx
 	lastPair uint64
 	end      time.Duration
-	reserve  reserve
-	slots    int32   // given out
-	owed     float64 // the part of a slot that is due to the next transaction
 
 	// NotRun lists what the workload asks for and the plan leaves out. Notes says what it plays otherwise.
 	NotRun, Notes []string
@@ -188,9 +184,6 @@ func (p *Plan) add(at time.Duration, kind record.Kind, from sender, c content) *
 			Scheduled: at, Due: at, Sent: record.Never, Answered: record.Never,
 		},
 		Client: from.lot / p.options.Part.Count, Fault: from.fault, content: c,
-	}
-	if kind.WellBehaved() {
-		tx.slot = p.reserveSlot(at)
 	}
 	if p.crowd != nil && from.fault == NoFault {
 		tx.Client, tx.Due = from.member, at+from.held

@@ -239,7 +239,6 @@ func TestAFloodMayHaveItsOwnPayloads(t *testing.T) {
 	s := example(t, "fresh-keys", 0.001, 1)
 	s.Workload.ClientFaults[0].Payload = 4096
 	p, txs := schedule(s, workload.Whole, time.Second)
-	defer p.Close()
 	if err := p.Sign(txs); err != nil {
 		t.Fatal(err)
 	}
