@@ -106,6 +106,11 @@ func (d *Desk) resolve(l lookup) (*protocol.Proven, protocol.Code) {
 		before = d.state()
 	}
 	found, err := d.find(l.id, l.hint)
+	if err == nil {
+		if found, err = d.widen(found); err != nil && l.orElse != 0 {
+			return nil, protocol.CodeNotHeld
+		}
+	}
 	if err == nil || l.orElse == 0 {
 		return found, 0
 	}
@@ -116,6 +121,10 @@ func (d *Desk) resolve(l lookup) (*protocol.Proven, protocol.Code) {
 	case l.orElse != protocol.CodeExpired:
 	case l.id.UnitExpiry() >= d.decidedBy(before):
 		return nil, protocol.CodeBehind
+	case l.id.InBundle():
+		if l.id.UnitExpiry() >= before.Horizon {
+			return nil, protocol.CodeTimeout
+		}
 	case before.Lingering == nil, before.Closed.Has(l.id.UnitExpiry()):
 	case before.Lingering.Names == nil, before.Lingering.mayHold(l.id):
 		return nil, protocol.CodeTimeout // it is ordered whenever its body turns up, so there is no end to wait for

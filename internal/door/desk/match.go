@@ -42,9 +42,13 @@ func (d *Desk) cursor(size uint64) uint64 {
 // matchPage sends each client all its receipts in the page at once, so that they share a proof and a write.
 func (d *Desk) matchPage(page *archive.Page, cursor uint64) {
 	var touched []*Client
-	for chunk := range slices.Chunk(page.Entries[cursor-page.Span.Start():], lockedSteps) {
+	for cursor < page.Span.End() {
 		d.mu.Lock()
-		touched = d.watches.match(chunk, touched)
+		for steps := 0; steps < lockedSteps && cursor < page.Span.End(); {
+			next, looked := d.watches.match(page, cursor, &touched)
+			cursor, steps = next, steps+looked
+		}
+		d.watches.cursor = cursor
 		d.mu.Unlock()
 	}
 	var outs []*outgoing
@@ -58,6 +62,50 @@ func (d *Desk) matchPage(page *archive.Page, cursor uint64) {
 	for _, out := range outs {
 		out.flush()
 	}
+}
+
+// match ends the watches of the unit at a position, as far as the page has it. It notes their positions in the clients,
+// and appends those that had none to touched. It returns the next position, and how many IDs it looked for.
+func (t *watchTable) match(page *archive.Page, position uint64, touched *[]*Client) (next uint64, looked int) {
+	note := func(position uint64) {
+		looked++
+		t.end(entryAt(page, position).ID, func(c *Client) {
+			if len(c.matched) == 0 {
+				*touched = append(*touched, c)
+			}
+			c.matched = append(c.matched, position)
+		})
+	}
+	unit, name := unitAt(page, position), protocol.ID(entryAt(page, position).Ref)
+	next = min(unit.To, page.Span.End())
+	switch {
+	case next < unit.To: // a bundle is answered once its last call is here
+	case position == unit.From:
+		note(position)
+	default:
+		t.end(name, func(c *Client) { c.lookUp(lookup{id: name, hint: unit.From, orElse: protocol.CodeNotHeld}, false) })
+	}
+	if later := max(position, unit.From+1); later < next && t.calls[name.UnitExpiry()] > 0 {
+		for ; later < next; later++ {
+			note(later)
+		}
+	}
+	return next, max(looked, 1)
+}
+
+func entryAt(page *archive.Page, position uint64) *protocol.Entry {
+	return &page.Entries[position-page.Span.Start()]
+}
+
+// unitAt returns the positions of the unit that has one of the page's. A bundle may begin before the page, and end after it.
+func unitAt(page *archive.Page, position uint64) archive.Range {
+	if page.Calls != nil {
+		if call := &page.Calls[position-page.Span.Start()]; call.Bundle != nil {
+			from := position - uint64(call.Index)
+			return archive.Range{From: from, To: from + uint64(call.Bundle.Header().CallCount())}
+		}
+	}
+	return archive.Range{From: position, To: position + 1}
 }
 
 func (d *Desk) sendMatched(out *outgoing, c *Client, page *archive.Page) {

@@ -17,6 +17,8 @@ type outgoing struct {
 	certificate *protocol.Certificate // the last among the frames
 	certified   int32                 // its index
 	entries     []protocol.Entry
+	placements  []protocol.Placement
+	calls       []uint64 // the positions of those
 	proof       []protocol.Hash
 }
 
@@ -46,19 +48,60 @@ func (o *outgoing) refuse(c *Client, refusals []protocol.Refusal) {
 	}
 }
 
-// prove sends the receipts of positions, which rise and lie in page. It may overwrite them.
+// prove sends the receipts of positions, which rise and lie in page. The first of a bundle stands
+// for all its calls. It may overwrite them, and must not have the desk's lock.
 func (o *outgoing) prove(c *Client, page *archive.Page, positions []uint64) {
-	delivers, proved := o.line.desk.config.Delivers, positions[:0]
+	d, proved := o.line.desk, positions[:0]
 	o.entries = o.entries[:0]
 	for _, position := range positions {
-		if entry := &page.Entries[position-page.Span.Start()]; delivers == nil || delivers(entry.ID) {
+		entry := entryAt(page, position)
+		switch unit := unitAt(page, position); {
+		case d.config.Delivers != nil && !d.config.Delivers(entry.ID):
+		case !namesBundle(entry):
 			o.entries, proved = append(o.entries, *entry), append(proved, position)
+		case unit.To > page.Span.End():
+			d.mu.Lock()
+			c.lookUp(lookup{id: entry.ID, hint: position, orElse: protocol.CodeNotHeld}, false)
+			d.mu.Unlock()
+		default:
+			if len(o.calls) > protocol.MaxProvenEntries-protocol.MaxBundleCalls {
+				o.provePlacements(c, page)
+			}
+			o.placements = append(o.placements, placementOf(entry, int(unit.To-unit.From)))
+			for ; position < unit.To; position++ {
+				o.calls = append(o.calls, position)
+			}
 		}
 	}
+	o.provePlacements(c, page)
 	if len(proved) > 0 {
 		o.proof = page.Span.AppendProof(o.proof[:0], proved)
 		o.add(c, (&protocol.Receipts{Proven: protocol.Proven{Entries: o.entries, Proof: o.proof}}).AppendFrame(nil), page.Certificate)
 	}
+}
+
+func (o *outgoing) provePlacements(c *Client, page *archive.Page) {
+	if len(o.placements) > 0 {
+		o.proof = page.Span.AppendProof(o.proof[:0], o.calls)
+		o.add(c, (&protocol.BundleReceipts{Placements: o.placements, Proof: o.proof}).AppendFrame(nil), page.Certificate)
+		o.placements, o.calls = o.placements[:0], o.calls[:0]
+	}
+}
+
+// receipt sends that of one entry, or those of one bundle's calls from the first.
+func (o *outgoing) receipt(c *Client, found *protocol.Proven) {
+	var frame protocol.Frame = &protocol.Receipts{Proven: protocol.Proven{Entries: found.Entries, Proof: found.Proof}}
+	if first := &found.Entries[0]; namesBundle(first) {
+		frame = &protocol.BundleReceipts{Placements: []protocol.Placement{placementOf(first, len(found.Entries))}, Proof: found.Proof}
+	}
+	o.add(c, frame.AppendFrame(nil), found.Certificate)
+}
+
+// namesBundle reports whether an entry is a bundle's first.
+func namesBundle(e *protocol.Entry) bool { return e.ID.InBundle() && e.Ref == protocol.Ref(e.ID) }
+
+func placementOf(first *protocol.Entry, calls int) protocol.Placement {
+	return protocol.Placement{Position: first.Position, Batch: first.Batch, Time: first.Time, Bundle: first.ID, Calls: calls}
 }
 
 // mark counts the last bytes added, which were all for c. It needs the desk's lock.

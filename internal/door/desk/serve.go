@@ -90,8 +90,7 @@ func (c *Client) sendOld(out *outgoing, positions []uint64, lookups []lookup) {
 			continue
 		}
 		if found, code := d.resolve(l); found != nil {
-			receipt := protocol.Receipts{Proven: protocol.Proven{Entries: found.Entries, Proof: found.Proof}}
-			out.add(c, receipt.AppendFrame(nil), found.Certificate)
+			out.receipt(c, found)
 			ended = append(ended, l.id)
 		} else if code != 0 {
 			refusals = append(refusals, protocol.Refusal{ID: l.id, Code: code})

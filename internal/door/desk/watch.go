@@ -22,6 +22,7 @@ type watchers struct {
 	first  *Client // may be nil if others is not empty
 	until  protocol.Stamp
 	others map[*Client]protocol.Stamp
+	call   bool // it counts in the table's calls
 }
 
 // refusedFrame is one watch for all of a refused frame. Its IDs get their own only if the first is ordered after all.
@@ -43,17 +44,21 @@ type watchTable struct {
 	limit            int
 	admitted, shared int
 	byAddress        map[uint32]int // of the shared part
+	// calls counts, by expiry, the watched IDs that may be later calls of bundles. Other bundles take one lookup each.
+	calls map[protocol.Stamp]int
 	// cursor is the first position that has not been matched.
 	cursor uint64
 }
 
 func newWatchTable(limit int, cursor uint64) watchTable {
-	return watchTable{byID: map[protocol.ID]watchers{}, refused: map[protocol.ID]refusedFrame{}, byAddress: map[uint32]int{}, limit: limit, cursor: cursor}
+	return watchTable{byID: map[protocol.ID]watchers{}, refused: map[protocol.ID]refusedFrame{}, byAddress: map[uint32]int{},
+		calls: map[protocol.Stamp]int{}, limit: limit, cursor: cursor}
 }
 
 // add starts a watch, which will see every position from the cursor on. It reports whether there was room.
 func (t *watchTable) add(c *Client, id protocol.ID, until protocol.Stamp) bool {
-	w := t.byID[id]
+	w, watched := t.byID[id]
+	call := !watched && until == asked && id.InBundle() // only a Watch can name a later call
 	earlier, known := w.others[c]
 	if w.first == c {
 		earlier, known = w.until, true
@@ -78,6 +83,10 @@ func (t *watchTable) add(c *Client, id protocol.ID, until protocol.Stamp) bool {
 		w.others = map[*Client]protocol.Stamp{c: until}
 	default:
 		w.others[c] = until
+	}
+	if call {
+		w.call = true
+		t.calls[id.UnitExpiry()]++
 	}
 	t.byID[id] = w
 	return true
@@ -139,37 +148,36 @@ func (t *watchTable) remove(c *Client, id protocol.ID) {
 		return
 	}
 	if w.first == nil && len(w.others) == 0 {
-		delete(t.byID, id)
+		t.drop(id, w)
 	} else {
 		t.byID[id] = w
 	}
 }
 
-// match ends the watches of entries, which start at the cursor. It notes each position
-// in its clients, and appends those that had none to touched.
-func (t *watchTable) match(entries []protocol.Entry, touched []*Client) []*Client {
-	for i := range entries {
-		if f, refused := t.refused[entries[i].ID]; refused {
-			t.removeRefused(f)
-			for _, id := range f.ids {
-				t.add(f.client, id, f.until)
-			}
+func (t *watchTable) drop(id protocol.ID, w watchers) {
+	if delete(t.byID, id); w.call {
+		expiry := id.UnitExpiry()
+		if t.calls[expiry]--; t.calls[expiry] == 0 {
+			delete(t.calls, expiry)
 		}
-		w, watched := t.byID[entries[i].ID]
-		if !watched {
-			continue
+	}
+}
+
+// end ends all the watches of an ID that has a position, and gives each client to answer.
+func (t *watchTable) end(id protocol.ID, answer func(*Client)) {
+	if f, refused := t.refused[id]; refused {
+		t.removeRefused(f)
+		for _, id := range f.ids {
+			t.add(f.client, id, f.until)
 		}
-		delete(t.byID, entries[i].ID)
+	}
+	if w, watched := t.byID[id]; watched {
+		t.drop(id, w)
 		w.each(func(c *Client, until protocol.Stamp) {
-			if len(c.matched) == 0 {
-				touched = append(touched, c)
-			}
-			c.matched = append(c.matched, entries[i].Position)
 			t.count(c, until, -1)
+			answer(c)
 		})
 	}
-	t.cursor = entries[len(entries)-1].Position + 1
-	return touched
 }
 
 // all goes in any order.

@@ -121,6 +121,17 @@ var accounts = sync.OnceValue(func() (keys [251]*protocol.PrivateKey) {
 	return keys
 })
 
+// SignBundle returns a bundle of so many calls, whose nonces and accounts begin as Sign's do.
+func (s *Sequencer) SignBundle(nonce uint64, calls int, expiry protocol.Stamp, after protocol.ID) protocol.Bundle {
+	unsigned := make([]protocol.UnsignedCall, calls)
+	for i := range unsigned {
+		unsigned[i] = protocol.UnsignedCall{Key: accounts()[(nonce+uint64(i%2))%251], Nonce: nonce + uint64(i), Payload: make([]byte, 8)}
+	}
+	bundle, err := protocol.SignBundle(s.Genesis.Network(), expiry, after, unsigned)
+	check(s.t, err)
+	return bundle
+}
+
 // ID returns tx's.
 func (s *Sequencer) ID(tx protocol.Tx) protocol.ID {
 	id, _ := tx.Names(s.Genesis.Network())
@@ -149,7 +160,7 @@ func (s *Sequencer) Positions(ids []protocol.ID, positions []uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for i, id := range ids {
-		if position, known := s.positions[id]; known && id.Expiry() >= now {
+		if position, known := s.positions[id]; known && id.UnitExpiry() >= now {
 			positions[i] = position
 		} else {
 			positions[i] = desk.NoPosition
@@ -191,9 +202,23 @@ func (s *Sequencer) Pending() []deskapi.Item {
 // Seal makes a final block of the admitted transactions and then of txs. Only one
 // goroutine may call it at a time.
 func (s *Sequencer) Seal(txs ...protocol.Tx) {
-	page := s.order(txs, s.State().Clock)
-	for _, tx := range page.Txs {
-		page.Locs = append(page.Locs, s.log.Append(wal.KindBody, tx))
+	units := make([]protocol.Unit, len(txs))
+	for i, tx := range txs {
+		units[i] = protocol.Unit(tx)
+	}
+	s.SealUnits(units...)
+}
+
+// SealUnits is Seal for either format. It obeys no bundle's link.
+func (s *Sequencer) SealUnits(units ...protocol.Unit) {
+	page := s.order(units, s.State().Clock)
+	bodies := protocol.Bodies{Txs: page.Txs, Calls: page.Calls}
+	var loc wal.Loc
+	for i := range page.Txs {
+		if !bodies.Continues(i) {
+			loc = s.log.Append(wal.KindBody, bodies.Unit(i))
+		}
+		page.Locs = append(page.Locs, loc)
 	}
 	committee := s.Genesis.Latest()
 	page.Certificate.View += committee.FirstView()
@@ -218,21 +243,31 @@ func (s *Sequencer) Move(seat int, url string) {
 	committeetest.HandOver(s.t, s.Genesis, s.keys, next, s.Archive.Head().Result)
 }
 
-func (s *Sequencer) order(txs []protocol.Tx, now protocol.Stamp) (page archive.Page) {
+func (s *Sequencer) order(units []protocol.Unit, now protocol.Stamp) (page archive.Page) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for _, tx := range txs {
-		id, ref := tx.Names(s.Genesis.Network())
-		s.pending = append(s.pending, deskapi.Item{Body: protocol.Unit(tx), ID: id, Ref: ref})
+	for _, unit := range units {
+		id, ref := unit.Names(s.Genesis.Network())
+		s.pending = append(s.pending, deskapi.Item{Body: unit, ID: id, Ref: ref})
 	}
+	var bodies protocol.Bodies
 	for _, item := range s.pending {
-		if _, repeat := s.positions[item.ID]; !repeat {
-			position := uint64(len(s.positions))
-			s.positions[item.ID] = position
-			page.Entries = append(page.Entries, protocol.Entry{Position: position, Batch: position, Time: now, ID: item.ID, Ref: item.Ref})
-			page.Txs = append(page.Txs, item.Body.Tx())
+		if _, repeat := s.positions[item.ID]; repeat {
+			continue
+		}
+		batch := uint64(len(s.positions))
+		for call := range item.Body.Calls() {
+			id, position := item.ID.Call(call), uint64(len(s.positions))
+			s.positions[id] = position
+			page.Entries = append(page.Entries, protocol.Entry{Position: position, Batch: batch, Time: now, ID: id, Ref: item.Ref})
+			if bundle := item.Body.Bundle(); bundle != nil {
+				bodies.AddCall(bundle, call)
+			} else {
+				bodies.AddTx(item.Body.Tx())
+			}
 		}
 	}
+	page.Txs, page.Calls = bodies.Txs, bodies.Calls
 	s.pending = nil
 	s.height++
 	page.Span = s.edge.Extend(protocol.Leaves(page.Entries))

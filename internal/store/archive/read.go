@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -63,6 +64,20 @@ func (a *Archive) Read(r Range, maxBytes int, bodies bool) (*protocol.Proven, er
 // Read joins blocks under the last one's certificate. Here each entry has the one that it was stored with.
 func (a *Archive) ReadAsStored(r Range, maxBytes int) (*protocol.Proven, error) {
 	return a.read(r, budget{bytes: maxBytes, bodies: true, single: true})
+}
+
+// ReadWhole returns all the entries of r under one certificate, without their bodies, or fails. It is for a bundle's calls.
+func (a *Archive) ReadWhole(r Range) (*protocol.Proven, error) {
+	p, err := a.Read(r, FeedBytes, false)
+	for err == nil && p.End() < r.To {
+		var more *protocol.Proven
+		if more, err = a.Read(Range{p.End(), r.To}, FeedBytes, false); err != nil {
+			return nil, err
+		}
+		p = &protocol.Proven{Certificate: more.Certificate, Entries: slices.Concat(p.Entries, more.Entries),
+			Proof: joinProofs(r.From, p.Proof, more.Start(), more.Proof)}
+	}
+	return p, err
 }
 
 func (a *Archive) read(r Range, b budget) (*protocol.Proven, error) {
