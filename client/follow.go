@@ -36,8 +36,8 @@ var (
 )
 
 // Follow calls handle with every position from the given one on, in order and
-// once each, in verified pages that include the transactions. handle may keep a
-// page, and may take its time. Follow changes nodes as needed and waits out
+// once each, in verified pages. A page's All gives each position's account, nonce and
+// payload. handle may keep a page, and may take its time. Follow changes nodes as needed and waits out
 // outages. It returns when ctx ends, handle fails, the client closes, or the next position
 // is pruned: every node says so, or all but f operators (or any relay) do and
 // the rest have not given it in 30 s.
@@ -161,7 +161,7 @@ func (f *feed) read(ctx context.Context, l *link) error {
 		cancel()
 		s.close()
 		for pending := range pages { // draining lets the reader end
-			<-pending.verdict //nolint:errcheck // The page is dropped; this only waits for its goroutine.
+			<-pending // the page is dropped, and this only waits for its goroutine
 		}
 	}()
 
@@ -209,10 +209,11 @@ func (f *feed) await(ctx context.Context, l *link, pages <-chan pendingPage, lef
 			}
 			waited := time.Since(began)
 			left -= waited
-			if err := <-pending.verdict; err != nil {
-				return count, err
+			verdict := <-pending
+			if verdict.err != nil {
+				return count, verdict.err
 			}
-			page := pending.page
+			page := verdict.page
 			f.handle(page)
 			f.next, f.time = page.End(), page.Entries[len(page.Entries)-1].Time
 			f.slow, f.pruned, f.doomed = nodeSet{}, nodeSet{}, time.Time{}
@@ -262,10 +263,12 @@ func (f *feed) target(l *link) (uint64, time.Duration) {
 	return c.sender.FeedSize(), min(own, trips[(len(trips)-1)/2])
 }
 
-// pendingPage is a page that may be used once its verdict has come, and is nil.
-type pendingPage struct {
-	page    *protocol.Proven
-	verdict chan error
+// pendingPage gives a page once it has been verified.
+type pendingPage chan pageVerdict
+
+type pageVerdict struct {
+	page *protocol.Proven
+	err  error
 }
 
 // readPages asks for the feed and passes on pages that continue it exactly. It gets the handovers that
@@ -282,21 +285,53 @@ func readPages(ctx context.Context, s *stream, next uint64, silence time.Duratio
 		if err != nil {
 			return err
 		}
+		var start, end uint64
+		var certificate *protocol.Certificate
+		var verify func() pageVerdict
 		switch frame := frame.(type) {
 		case *protocol.Error:
 			return frame
 		case *protocol.Page:
-			page := &frame.Proven
-			if !page.Contiguous() || page.Start() != next || len(page.Txs) != len(page.Entries) {
-				return forgeryError{fmt.Errorf("a page does not continue the feed at %d", next)}
-			}
-			if err := s.link.fetchCommitteeOf(ctx, page.Certificate); err != nil {
-				return forgeryError{err}
-			}
-			next = page.End()
-			verdict := make(chan error, 1)
-			go func() { verdict <- s.verify(page) }()
-			pages <- pendingPage{page, verdict}
+			start, end, certificate = frame.Start(), frame.End(), frame.Certificate
+			verify = func() pageVerdict { return pageVerdict{&frame.Proven, s.verify(&frame.Proven)} }
+		case *protocol.BundlePage:
+			start, end, certificate = frame.Start, frame.Start+uint64(frame.Count), frame.Certificate
+			verify = func() pageVerdict { return s.verifyBundlePage(frame) }
+		default:
+			continue
+		}
+		if start != next {
+			return forgeryError{fmt.Errorf("a page does not continue the feed at %d", next)}
+		}
+		if err := s.link.fetchCommitteeOf(ctx, certificate); err != nil {
+			return forgeryError{err}
+		}
+		next = end
+		pending := make(pendingPage, 1)
+		go func() { pending <- verify() }()
+		pages <- pending
+	}
+}
+
+// verifyBundlePage is safe for concurrent use. No hash vouches for a bundle's signatures, so
+// a bad one is the fault of this node alone, and the next is asked for the same positions.
+func (s *stream) verifyBundlePage(frame *protocol.BundlePage) pageVerdict {
+	page, err := frame.VerifyProof(s.network)
+	if err != nil {
+		return pageVerdict{err: forgeryError{err}}
+	}
+	if err := s.verifyCertificate(page.Certificate); err != nil {
+		return pageVerdict{err: err}
+	}
+	if c := s.link.client; !c.config.SkipSignatures {
+		verifier, _ := c.verifiers.Get().(*protocol.TxVerifier)
+		if verifier == nil {
+			verifier = protocol.NewTxVerifier(s.network)
+		}
+		defer c.verifiers.Put(verifier)
+		if err := page.VerifyBundles(verifier); err != nil {
+			return pageVerdict{err: forgeryError{err}}
 		}
 	}
+	return pageVerdict{page: page}
 }

@@ -35,22 +35,26 @@ func (c *Client) Receipt(ctx context.Context, id protocol.ID) (*protocol.Receipt
 	})
 }
 
-// Transaction looks up the bytes of an ordered transaction, and their receipt.
-func (c *Client) Transaction(ctx context.Context, id protocol.ID) (protocol.Tx, *protocol.Receipt, error) {
-	receipt, err := c.Receipt(ctx, id)
-	if err != nil {
-		return nil, nil, err
-	}
-	page, err := lookup(ctx, c, fmt.Sprintf("/v1/feed?from=%d&limit=1", receipt.Entry.Position), func(_ *link, page *protocol.Proven) error {
-		if len(page.Entries) != 1 || len(page.Txs) != 1 || page.Entries[0] != receipt.Entry {
-			return errors.New("it is not the transaction that was asked for")
+// Find looks up an ordered call of either format, with its receipt and what proves that its account signed it.
+func (c *Client) Find(ctx context.Context, id protocol.ID) (*protocol.Found, error) {
+	return lookup(ctx, c, "/v1/transactions/"+id.String(), func(l *link, found *protocol.Found) error {
+		if err := found.VerifyBody(c.genesis.Network()); err != nil {
+			return err
 		}
-		return page.VerifyProof(c.genesis.Network()) // which ties the bytes to the receipt's entry
+		return l.verifyReceipt(found.Receipt, id)
 	})
+}
+
+// Transaction looks up the bytes of an ordered format 1 transaction, and their receipt.
+func (c *Client) Transaction(ctx context.Context, id protocol.ID) (protocol.Tx, *protocol.Receipt, error) {
+	found, err := c.Find(ctx, id)
 	if err != nil {
 		return nil, nil, err
 	}
-	return page.Txs[0], receipt, nil
+	if found.Call != nil {
+		return nil, nil, protocol.Errorf(protocol.CodeUnsupportedVersion, "%v is a call of a bundle, and has no bytes of its own: use Find", id)
+	}
+	return found.Transaction, found.Receipt, nil
 }
 
 // Certificate looks up a verified certificate of a feed that has at least size positions.

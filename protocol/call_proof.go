@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"math/bits"
 )
@@ -76,6 +77,22 @@ func (p *CallProof) Append(b []byte) []byte {
 // DecodeCallProof reads a CallProof that fills b, and keeps b. It verifies nothing.
 func DecodeCallProof(b []byte) (*CallProof, error) {
 	return decode(b, "proof of a call", (*Reader).callProof)
+}
+
+// MarshalText writes p's binary form in lowercase hex.
+func (p *CallProof) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, p.Append(nil)), nil }
+
+// UnmarshalText reads what MarshalText wrote. It verifies nothing.
+func (p *CallProof) UnmarshalText(text []byte) error {
+	b, err := hex.AppendDecode(nil, text)
+	if err != nil {
+		return fmt.Errorf("the proof of a call is not hex: %w", err)
+	}
+	decoded, err := DecodeCallProof(b)
+	if err == nil {
+		*p = *decoded
+	}
+	return err
 }
 
 func (r *Reader) callProof() *CallProof {

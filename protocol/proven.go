@@ -26,9 +26,9 @@ type Proven struct {
 	Certificate *Certificate `json:"certificate"`
 	// Entries has at least one entry, and their positions rise.
 	Entries []Entry `json:"entries"`
-	// Txs is nil, or has the transaction of each entry.
+	// Txs is nil, or has the transaction of each entry, which is nil for a call of a bundle. All reads both formats.
 	Txs []Tx `json:"transactions,omitempty"`
-	// Calls is nil unless some of those are calls of bundles: see Bodies. Only a BundlePage can carry them.
+	// Calls is nil unless some of those are calls of bundles: see Bodies. In binary, only a BundlePage can carry them.
 	Calls []BundledCall `json:"-"`
 	// Proof is what Span.Prove gives for the entries' positions.
 	Proof []Hash `json:"proof"`

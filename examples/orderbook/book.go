@@ -33,22 +33,22 @@ type book struct {
 	Spent spent `json:"spent,omitempty"`
 }
 
-// apply executes one transaction, and writes a line to events for each effect.
+// apply executes one call, and writes a line to events for each effect.
 // The network orders any bytes, so a payload that makes no sense is an event,
 // never an error.
-func (b *book) apply(entry protocol.Entry, tx protocol.Tx, events io.Writer) {
+func (b *book) apply(entry protocol.Entry, call protocol.Call, events io.Writer) {
 	say := func(format string, arguments ...any) {
 		fmt.Fprintf(events, "%d %s\n", entry.Position, fmt.Sprintf(format, arguments...))
 	}
-	o := order{Account: tx.Account(), Nonce: tx.Nonce()}
-	switch words := strings.Fields(string(tx.Payload())); {
+	o := order{Account: call.Account, Nonce: call.Nonce}
+	switch words := strings.Fields(string(call.Payload)); {
 	case len(words) == 2 && words[0] == "cancel" && parse(words[1], &o.Nonce):
 		b.cancel(o, say) // however late it comes, its sender still wants it
 	case len(words) == 4 && (words[0] == "buy" || words[0] == "sell") && words[2] == "at" &&
 		parse(words[1], &o.Quantity) && parse(words[3], &o.Price) && o.Quantity > 0:
 		// What an operator reported in time is ordered however long an outage lasts, so a
 		// position does not show that an order is fresh. Its nonce stays free for a replacement.
-		if entry.Time > entry.ID.Expiry() {
+		if entry.Time > entry.ID.UnitExpiry() {
 			say("ignored %v: it has expired", o)
 		} else if err := b.Spent.add(o.Account, o.Nonce); err != nil {
 			say("ignored %v: %v", o, err)

@@ -57,8 +57,8 @@ func run(ctx context.Context, genesisPath, dir string, relays []string) error {
 	fmt.Fprintf(os.Stderr, "Following from position %d.\n", store.Next)
 	return network.Follow(ctx, store.Next, func(page *protocol.Proven) error {
 		var events bytes.Buffer
-		for i, entry := range page.Entries {
-			store.Book.apply(entry, page.Txs[i], &events)
+		for entry, call := range page.All() {
+			store.Book.apply(entry, call, &events)
 		}
 		store.Next = page.End()
 		if err := store.commit(events.Bytes()); err != nil {

@@ -31,7 +31,7 @@ func play(t *testing.T, b *book, now protocol.Stamp, steps ...step) {
 		}
 		var events strings.Builder
 		id, _ := tx.Names(protocol.Hash{})
-		b.apply(protocol.Entry{Position: uint64(position), Time: now, ID: id}, tx, &events)
+		b.apply(protocol.Entry{Position: uint64(position), Time: now, ID: id}, tx.Call(), &events)
 		want := ""
 		for line := range strings.SplitSeq(step.want, "|") {
 			want += fmt.Sprintln(position, line)

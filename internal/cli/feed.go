@@ -34,9 +34,10 @@ func (c *feedCommand) Run(ctx context.Context, out *console) error {
 	lines := feedLines{text: c.Text}
 	err = session.Follow(ctx, c.From, func(page *protocol.Proven) error {
 		var end error
-		for i := 0; i < len(page.Entries) && end == nil; i++ {
-			if lines.add(&page.Entries[i], page.Txs[i]); page.Entries[i].Position-c.From+1 == c.Count {
+		for entry, call := range page.All() {
+			if lines.add(&entry, &call); entry.Position-c.From+1 == c.Count {
 				end = errEnough
+				break
 			}
 		}
 		_, err := lines.buffer.WriteTo(out.out)
@@ -56,25 +57,24 @@ type feedLines struct {
 	timeText string
 }
 
-func (l *feedLines) add(entry *protocol.Entry, tx protocol.Tx) {
+func (l *feedLines) add(entry *protocol.Entry, call *protocol.Call) {
 	if l.timeText == "" || entry.Time != l.time {
 		l.time, l.timeText = entry.Time, entry.Time.Time().Format(milliseconds)
 	}
-	account := tx.Account()
 	b := strconv.AppendUint(append(l.buffer.AvailableBuffer(), `{"position":`...), entry.Position, 10)
 	b = strconv.AppendUint(append(b, `,"batch":`...), entry.Batch, 10)
 	b = append(append(b, `,"time":"`...), l.timeText...)
 	b = hex.AppendEncode(append(b, `","id":"`...), entry.ID[:])
-	b = hex.AppendEncode(append(b, `","account":"`...), account[:])
-	b = strconv.AppendUint(append(b, `","nonce":"`...), tx.Nonce(), 10)
+	b = hex.AppendEncode(append(b, `","account":"`...), call.Account[:])
+	b = strconv.AppendUint(append(b, `","nonce":"`...), call.Nonce, 10)
 	l.buffer.Write(append(b, `","payload":`...))
 	if l.text {
 		encoder := json.NewEncoder(&l.buffer)
 		encoder.SetEscapeHTML(false)
-		_ = encoder.Encode(string(tx.Payload())) // a string into memory cannot fail
+		_ = encoder.Encode(string(call.Payload)) // a string into memory cannot fail
 		l.buffer.Truncate(l.buffer.Len() - len("\n"))
 	} else {
-		l.buffer.Write(append(hex.AppendEncode(append(l.buffer.AvailableBuffer(), '"'), tx.Payload()), '"'))
+		l.buffer.Write(append(hex.AppendEncode(append(l.buffer.AvailableBuffer(), '"'), call.Payload), '"'))
 	}
 	l.buffer.WriteString("}\n")
 }

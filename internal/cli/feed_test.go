@@ -21,7 +21,7 @@ func TestFeedLinesAreJSON(t *testing.T) {
 		for _, time := range []protocol.Stamp{0, 0, protocol.Second} {
 			entry := protocol.Entry{Position: 5, Batch: 3, Time: time, ID: protocol.ID{1}}
 			lines.buffer.Reset()
-			lines.add(&entry, tx)
+			lines.add(&entry, new(tx.Call()))
 			var got map[string]any
 			err := json.Unmarshal(lines.buffer.Bytes(), &got)
 			if err != nil || strings.Index(lines.buffer.String(), "\n") != lines.buffer.Len()-1 || !maps.Equal(got, map[string]any{

@@ -179,7 +179,7 @@ func (f *follower) sync() error {
 }
 
 func (f *follower) store(page *protocol.Proven) error {
-	if err := f.archive.Import(page); err != nil {
+	if err := f.archive.ImportVerified(page); err != nil {
 		return fmt.Errorf("store positions from %d: %w", page.Start(), err)
 	}
 	if synced := f.log.Synced(); f.log.End()-synced > maxUnsynced {

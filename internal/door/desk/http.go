@@ -164,10 +164,11 @@ func (d *Desk) getPosition(r *http.Request) (any, error) {
 // withReceipt describes the one transaction in found.
 func withReceipt(found *protocol.Proven) (any, error) {
 	receipt, err := found.Receipt(0)
-	return struct {
-		Transaction protocol.Tx       `json:"transaction"`
-		Receipt     *protocol.Receipt `json:"receipt"`
-	}{found.Txs[0], receipt}, err
+	described := protocol.Found{Transaction: found.Txs[0], Receipt: receipt}
+	if call := found.Bodies().Call(0); call.Bundle != nil && err == nil {
+		described.Call, err = call.Bundle.ProveCall(call.Index)
+	}
+	return described, err
 }
 
 func (d *Desk) getFeed(r *http.Request) (any, error) {
@@ -186,11 +187,6 @@ func (d *Desk) getFeed(r *http.Request) (any, error) {
 	page, err := d.feed(r.Context(), deskapi.AddressOf(r), pageStart{from: from}, min(limit, maxFeedLimit))
 	if err != nil {
 		return nil, d.readFailure(before, err)
-	}
-	if page.Proof == nil { // the page is the whole tree
-		whole := *page
-		whole.Proof = []protocol.Hash{}
-		return &whole, nil
 	}
 	return page, nil
 }

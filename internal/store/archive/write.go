@@ -58,10 +58,29 @@ func (p *Page) complete() error {
 // waits for the disk. It also checks the signatures of bundles. Any error is the
 // source's fault, and leaves no trace, so another source may give the same positions.
 func (a *Archive) Import(p *protocol.Proven) error {
-	span, err := a.verify(p)
-	if err != nil {
+	if err := a.verifyBodies(p); err != nil {
 		return err
 	}
+	span, err := a.verifyEntries(p)
+	if err == nil {
+		err = a.verifyBundles(p) // last, since it costs the most
+	}
+	if err == nil {
+		a.keep(p, span)
+	}
+	return err
+}
+
+// ImportVerified is Import for a page whose bodies and signatures the caller has verified, as a client's Follow does.
+func (a *Archive) ImportVerified(p *protocol.Proven) error {
+	span, err := a.verifyEntries(p)
+	if err == nil {
+		a.keep(p, span)
+	}
+	return err
+}
+
+func (a *Archive) keep(p *protocol.Proven, span *protocol.Span) {
 	page := unloggedPage(p, span)
 	for _, hole := range a.wanted(&page) {
 		a.logBodies(&page, int(hole.From-p.Start()), int(hole.To-p.Start()))
@@ -76,28 +95,27 @@ func (a *Archive) Import(p *protocol.Proven) error {
 	a.advance(p.Certificate)
 	a.mu.Unlock()
 	a.sealIfOld()
-	return nil
 }
 
-func (a *Archive) verify(p *protocol.Proven) (*protocol.Span, error) {
+func (a *Archive) verifyBodies(p *protocol.Proven) error {
 	if len(p.Txs) != len(p.Entries) || !p.Contiguous() {
-		return nil, errors.New("only a run of positions with their bodies can be imported")
+		return errors.New("only a run of positions with their bodies can be imported")
 	}
 	for i := range p.Entries {
 		if position := p.Entries[i].Position; position != p.Start()+uint64(i) {
-			return nil, fmt.Errorf("position %d is out of order", position)
+			return fmt.Errorf("position %d is out of order", position)
 		}
 	}
-	if err := p.VerifyBodies(a.genesis.Network()); err != nil {
-		return nil, err
-	}
-	span, err := a.verifyEntries(p)
-	if err != nil || p.Calls == nil {
-		return span, err
+	return p.VerifyBodies(a.genesis.Network())
+}
+
+func (a *Archive) verifyBundles(p *protocol.Proven) error {
+	if p.Calls == nil {
+		return nil
 	}
 	verifier := a.verifiers.Get().(*protocol.TxVerifier)
 	defer a.verifiers.Put(verifier)
-	return span, p.VerifyBundles(verifier)
+	return p.VerifyBundles(verifier)
 }
 
 func (a *Archive) verifyEntries(p *protocol.Proven) (*protocol.Span, error) {

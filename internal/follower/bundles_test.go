@@ -1,0 +1,83 @@
+package follower
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/client"
+	"tidewater/internal/door/doortest"
+	"tidewater/protocol"
+)
+
+// numbered returns a bundle whose calls have nonces from first on, and each its nonce as its payload.
+func numbered(t testing.TB, network *doortest.Sequencer, first uint64, count int) protocol.Unit {
+	calls := make([]protocol.UnsignedCall, count)
+	for i := range calls {
+		nonce := first + uint64(i)
+		calls[i] = protocol.UnsignedCall{Key: protocol.KeyFromSeed([32]byte{byte(nonce % 3)}), Nonce: nonce, Payload: fmt.Append(nil, nonce)}
+	}
+	bundle, err := protocol.SignBundle(network.Genesis.Network(), network.State().Clock+20*protocol.Second, protocol.ID{}, calls)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return protocol.Unit(bundle)
+}
+
+// readNumbered checks that each position of [from, to) has its number as its nonce, and returns the entries.
+func readNumbered(t *testing.T, c *client.Client, from, to uint64) (entries []protocol.Entry) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	err := c.Follow(ctx, from, func(page *protocol.Proven) error {
+		for entry, call := range page.All() {
+			if want := from + uint64(len(entries)); entry.Position != want || call.Nonce != want {
+				return fmt.Errorf("position %d has nonce %d, in place of %d", entry.Position, call.Nonce, want)
+			}
+			entries = append(entries, entry)
+		}
+		if page.End() == to {
+			return errEnough
+		}
+		return nil
+	})
+	if !errors.Is(err, errEnough) {
+		t.Fatalf("read %d positions: %v", len(entries), err)
+	}
+	return entries
+}
+
+func TestAChainOfFollowersServesBundles(t *testing.T) {
+	network := doortest.Start(t, nil)
+	tx := network.Sign(5, 8)
+	network.SealUnits(numbered(t, network, 0, 5), protocol.Unit(tx), numbered(t, network, 6, protocol.MaxBundleCalls))
+	network.SealUnits(numbered(t, network, 1030, 1))
+	network.KeepSealing()
+	first := start(t, Config{Genesis: network.Genesis, From: 2}) // inside a bundle
+	second := start(t, Config{Genesis: network.Genesis, From: 2, Upstreams: []string{first.url}})
+	second.awaitReady(t)
+	entries := readNumbered(t, second.client, 3, 1031)
+
+	for _, position := range []uint64{3, 5, 6, 700, 1030} {
+		found, err := second.client.Find(t.Context(), entries[position-3].ID)
+		if err != nil || found.Receipt.Entry != entries[position-3] || found.Body().Nonce != position {
+			t.Errorf("position %d: found %+v, %v", position, found, err)
+		}
+	}
+	if _, _, err := second.client.Transaction(t.Context(), entries[0].ID); protocol.CodeOf(err) != protocol.CodeUnsupportedVersion {
+		t.Errorf("asking for a call's own bytes gave %v", err)
+	}
+	var page protocol.Proven
+	second.ask(t, "GET", "/v1/feed?from=4&limit=3", "", &page)
+	if err := page.Verify(network.Genesis); err != nil || !slices.Equal(page.Entries, entries[1:4]) || !slices.Equal(page.Txs[1], tx) {
+		t.Errorf("the JSON feed gave %+v, %v", page, err)
+	}
+	var found protocol.Found
+	second.ask(t, "GET", "/v1/positions/700", "", &found)
+	if err := found.VerifyBody(network.Genesis.Network()); err != nil || string(found.Body().Payload) != "700" {
+		t.Errorf("position 700 gave %+v, %v", found, err)
+	}
+}
