@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,6 +25,7 @@ type workloadFlags struct {
 	TimeScale   float64       `default:"1" help:"Multiply every time given in seconds."`
 	ClientScale float64       `default:"1" help:"Multiply the crowd's retail clients and each connect_storm's new sessions. The traffic stays the same."`
 	Doors       *int          `placeholder:"N" help:"Give each operator this many door processes, whatever the file says."`
+	Format      int           `placeholder:"2" help:"Send this format, whatever the file says: 2 for bundles, or 1."`
 	LiarsLead   bool          `help:"Put the lying operators first in the order of leaders."`
 	Leader      *int          `placeholder:"OPERATOR" help:"Put this operator first in the order of leaders."`
 	NetworkTick time.Duration `placeholder:"20ms" help:"The tick in the genesis."`
@@ -37,6 +39,7 @@ func (f workloadFlags) load() (*workload.Workload, error) {
 	if f.Doors != nil {
 		w.Doors = *f.Doors // Scale checks it
 	}
+	w.Format = cmp.Or(f.Format, w.Format) // likewise
 	if w, err = w.Scale(f.RateScale, f.TimeScale); err != nil {
 		return nil, err
 	}
@@ -60,7 +63,7 @@ func (f workloadFlags) args() (args []string) {
 	}
 	return append(args,
 		fmt.Sprint("--rate-scale=", f.RateScale), fmt.Sprint("--time-scale=", f.TimeScale), fmt.Sprint("--client-scale=", f.ClientScale),
-		fmt.Sprint("--liars-lead=", f.LiarsLead), fmt.Sprint("--network-tick=", f.NetworkTick), "--", f.File,
+		fmt.Sprint("--format=", f.Format), fmt.Sprint("--liars-lead=", f.LiarsLead), fmt.Sprint("--network-tick=", f.NetworkTick), "--", f.File,
 	)
 }
 

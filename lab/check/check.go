@@ -75,6 +75,7 @@ type checker struct {
 	feeds        [][]arrival // the pages of each feed reader
 	frames       [][]rowNumber
 	pairs        map[uint64]*pair
+	replayed     map[rowNumber]bool
 	certificates certificates
 	blocks       []blockNote
 	honesty      honesty
@@ -91,7 +92,7 @@ func judge(ctx context.Context, run *record.Run, genesis *protocol.Genesis, oper
 	c := &checker{run: run, genesis: genesis, network: operators, n: genesis.N(), f: (genesis.N() - 1) / 4, report: newReport(run, genesis)}
 	for _, step := range []func(context.Context) error{
 		c.readGenerators, c.readCommittees, c.readHeads, c.readSequence, c.readTxs, c.readCertificates, c.readLookups,
-		c.readBodies, c.readLanes, c.findHonest, c.judgeAll,
+		c.readBodies, c.readLanes, c.doubtReports, c.findHonest, c.judgeAll,
 	} {
 		if err := errors.Join(step(ctx), ctx.Err()); err != nil {
 			return nil, err
@@ -107,7 +108,7 @@ func (c *checker) judgeAll(ctx context.Context) error {
 	var group errgroup.Group
 	for _, step := range []func(){
 		c.judgeCertificates, c.judgeOrder, c.judgeWaits, c.judgeAnswers, c.judgeOutages, c.measureLatency, c.measureSilence, c.measureBatches,
-		c.measureSpreads, c.measureSubsets,
+		c.measureSpreads, c.measureSubsets, c.judgeBundles, c.judgeOutcomes,
 	} {
 		group.Go(func() error { step(); return nil })
 	}

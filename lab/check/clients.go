@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"tidewater/lab/record"
+	"tidewater/protocol"
 )
 
 // pair is the references of a probe's two halves; one that was not sent is zero.
@@ -21,6 +22,7 @@ type unplaced struct {
 // readTxs joins what the clients sent and heard to the sequence.
 func (c *checker) readTxs(ctx context.Context) error {
 	c.frames, c.pairs = make([][]rowNumber, len(c.generators)), map[uint64]*pair{}
+	c.replayed = map[rowNumber]bool{}
 	rest := make([][]unplaced, len(c.generators))
 	err := each(len(c.generators), func(g int) error {
 		c.frames[g] = slices.Repeat([]rowNumber{noRow}, int(min(c.generators[g].Frames, maxRows)))
@@ -29,6 +31,9 @@ func (c *checker) readTxs(ctx context.Context) error {
 			count++
 			switch number := c.judgeTx(tx); {
 			case !tx.Kind.Valid():
+				if tx.Kind == record.Replay && number != noRow {
+					c.noteReplay(number)
+				}
 			case number == noRow:
 				r := row{id: tx.ID, ref: tx.Ref}
 				if r.hear(tx); r.outcome == record.Unasked {
@@ -55,13 +60,13 @@ func (c *checker) readTxs(ctx context.Context) error {
 			c.chain(g, list[i].frame, rowNumber(len(c.rows)-1))
 		}
 	}
-	// A repeated reference is a repeated ID, and was counted with those.
+	// A bundle is found as its first row. Any other repeated reference is a repeated ID, and was counted with those.
 	c.byRef = newIndex(len(c.rows), func(i rowNumber) *[32]byte { return &c.rows[i].ref }, func(_, _ rowNumber) {})
 	return err
 }
 
 func (r *row) hear(tx *record.Tx) {
-	r.notSent = tx.NotSent
+	r.notSent, r.never, r.streamed, r.signatures = tx.NotSent, tx.Never, tx.Streamed, uint16(tx.Signatures)
 	r.recorded, r.kind, r.outcome, r.site = true, tx.Kind, tx.Outcome, int16(tx.Site)
 	r.scheduled, r.sent, r.answered = tx.Scheduled, tx.Sent, tx.Answered
 	r.lateMicros, r.index = int32(min((tx.Sent-tx.Due).Microseconds(), math.MaxInt32)), uint16(tx.Index)
@@ -87,10 +92,18 @@ func (c *checker) judgeTx(tx *record.Tx) rowNumber {
 			c.violate(promiseSaved, 1, "%x has a receipt for %+v and is at %+v", tx.ID, tx.Place, c.place(uint64(number)))
 		}
 	}
-	if (tx.Kind == record.BadSignature || tx.Kind == record.Malformed) && number != noRow && c.rows[number].ref == tx.Ref {
+	// A badly signed bundle has the names of its true copy. Every bundle in the feed has its signatures checked.
+	spoiled := tx.Kind == record.Malformed || tx.Kind == record.BadSignature && !protocol.ID(tx.ID).InBundle()
+	if spoiled && number != noRow && c.rows[number].ref == tx.Ref {
 		c.violate(promiseSequence, 1, "position %d holds a transaction that had to be rejected", number)
 	}
 	return number
+}
+
+func (c *checker) noteReplay(number rowNumber) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.replayed[number] = true
 }
 
 func (c *checker) notePair(tx *record.Tx) {

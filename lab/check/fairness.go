@@ -28,6 +28,7 @@ type stretch struct {
 // A leads B if no honest lane speaks for B: none lists B and lists A later
 // or not at all. Every breach of the three promises is a B with a leader at a
 // higher position, so all such pairs are found and then sorted by kind.
+// A bundle is one unit, for which its first call stands.
 func (c *checker) judgeOrder() {
 	lows := make([]protocol.Stamp, (c.placed+groupSize-1)/groupSize)
 	var stretches []stretch
@@ -59,23 +60,27 @@ type candidate struct {
 	low, key protocol.Stamp
 }
 
-// candidates lists a stretch's positions, and then all later ones that could lead one of them.
-func (c *checker) candidates(s stretch, lows []protocol.Stamp) []candidate {
+// candidates lists a stretch's own units, and then all later ones that could lead one of them.
+func (c *checker) candidates(s stretch, lows []protocol.Stamp) (_ []candidate, own int) {
 	candidates := make([]candidate, 0, 2*(s.to-s.from))
 	var top candidate
 	for i := s.from; i < s.to; i++ {
+		if c.rows[i].continues() {
+			continue
+		}
 		low, key := ranks(c.vector(i), s.honest, c.f)
 		if candidates = append(candidates, candidate{i, low, key}); c.rows[i].key != missing {
 			top.low, top.key = max(top.low, low), max(top.key, key)
 		}
 	}
+	own = len(candidates)
 	for group := s.to / groupSize; group < len(lows); group++ {
 		if lows[group] > top.low {
 			continue
 		}
 		for i := max(group*groupSize, s.to); i < min((group+1)*groupSize, c.placed); i++ {
 			// A rank over all lanes is no higher than the same rank over the honest ones.
-			if c.rows[i].low > top.low || c.rows[i].key > top.key {
+			if c.rows[i].low > top.low || c.rows[i].key > top.key || c.rows[i].continues() {
 				continue
 			}
 			if low, key := ranks(c.vector(i), s.honest, c.f); low <= top.low && key <= top.key {
@@ -83,17 +88,17 @@ func (c *checker) candidates(s stretch, lows []protocol.Stamp) []candidate {
 			}
 		}
 	}
-	return candidates
+	return candidates, own
 }
 
 func (c *checker) judgeStretch(s stretch, lows []protocol.Stamp) {
-	candidates := c.candidates(s, lows)
+	candidates, own := c.candidates(s, lows)
 	floors := make([]protocol.Stamp, len(candidates)+1) // the lowest key from each candidate on
 	floors[len(candidates)] = missing
 	for i, r := range slices.Backward(candidates) {
 		floors[i] = min(floors[i+1], r.key)
 	}
-	for i, b := range candidates[:s.to-s.from] {
+	for i, b := range candidates[:own] {
 		if floors[i+1] > b.key || c.rows[b.position].key == missing {
 			continue
 		}
@@ -136,7 +141,7 @@ func (v *verdict) consider(other int) bool {
 	if v.rows[other].batch > v.rows[v.position].batch {
 		v.broken[promiseBatch] = other
 	}
-	if noneAbove(a, b) {
+	if noneAbove(a, b) && !v.rows[other].doubtful {
 		v.broken[promiseUndisputed] = other
 	}
 	if lastOfA < firstOfB {
@@ -158,7 +163,7 @@ func (v *verdict) record() {
 	if v.leaders == 0 {
 		return
 	}
-	r := &v.rows[v.position]
+	r, calls := &v.rows[v.position], uint64(v.calls(v.position))
 	for promise, leader := range v.broken {
 		if leader > 0 {
 			v.violate(promise, 1, "position %d (batch %d, sent at %v) is ahead of position %d (batch %d), which came first",
@@ -168,7 +173,7 @@ func (v *verdict) record() {
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	for _, figures := range v.figures(v.when(r)) {
-		figures.Inversions.Count++
+		figures.Inversions.Count += calls
 		figures.Inversions.WorstLead = max(figures.Inversions.WorstLead, report.MillisOf(v.lead.Duration()))
 	}
 }

@@ -53,6 +53,11 @@ func (c *checker) readLanes(ctx context.Context) error {
 	inParts(len(c.rows), func(from, to int) {
 		for i := from; i < to; i++ {
 			r := &c.rows[i]
+			if r.bundled() { // its calls share its stamps
+				if first := int(c.byRef.find(&r.ref)); first != i {
+					copy(c.vector(i), c.vector(first))
+				}
+			}
 			if r.low, r.key = ranks(c.vector(i), all, c.f); r.key == missing && i < c.placed {
 				unreported.Add(1)
 			}
@@ -155,7 +160,7 @@ func (l *laneReader) stamp(number int, entry lane.Entry, frontier protocol.Stamp
 	l.count += uint64(len(rows))
 	for i, found := range rows {
 		stamp := entry.Stamp + protocol.Stamp(i)
-		if found == noRow || stamp <= frontier || entry.Run.Txs[i].Ref.Expiry() > stamp+l.genesis.Params.MaxExpiry {
+		if found == noRow || stamp <= frontier || entry.Run.Txs[i].Expiry() > stamp+l.genesis.Params.MaxExpiry {
 			continue
 		}
 		// The first stamp counts. It is the lowest, whichever reader meets it.

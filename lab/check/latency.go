@@ -1,6 +1,7 @@
 package check
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -18,6 +19,12 @@ const (
 
 // waits are the times of one group of transactions.
 type waits struct{ total, late, toKey, toBlock, toReceipt histogram }
+
+// outcomes gathers what needs more than a count, of one group of transactions.
+type outcomes struct {
+	never      histogram // from the expiry
+	signatures uint64
+}
 
 func (h *histogram) addWait(r *row) {
 	if r.outcome == record.Receipted {
@@ -73,6 +80,8 @@ func (c *checker) phaseScored(phase int) bool {
 func (c *checker) measureLatency() {
 	w, out := c.run.Workload, c.report
 	var whole waits
+	var all outcomes
+	byPhase := make([]outcomes, len(w.Phases))
 	phases := make([]waits, len(w.Phases))
 	sites := make([]histogram, len(w.Sites))
 	limits := make([]histogram, len(w.LatencyExceptions)+1)
@@ -83,8 +92,8 @@ func (c *checker) measureLatency() {
 			continue
 		}
 		phase, second := w.PhaseAt(r.scheduled), c.second(r.scheduled)
-		countOutcome(&out.Figures, r)
-		countOutcome(&out.Phases[phase].Figures, r)
+		c.countOutcome(&out.Figures, &all, r)
+		c.countOutcome(&out.Phases[phase].Figures, &byPhase[phase], r)
 		c.addWaits(&phases[phase], r)
 		seconds[second].addWait(r)
 		if r.outcome == record.Receipted && r.answered < time.Duration(len(seconds))*time.Second {
@@ -103,7 +112,9 @@ func (c *checker) measureLatency() {
 	}
 
 	whole.fill(&out.Figures, out.Seconds)
+	all.fill(&out.Figures)
 	for i := range phases {
+		byPhase[i].fill(&out.Phases[i].Figures)
 		phases[i].fill(&out.Phases[i].Figures, float64(w.Phases[i].Seconds))
 	}
 	for i := range seconds {
@@ -123,8 +134,15 @@ func (c *checker) measureLatency() {
 	}
 }
 
-func countOutcome(f *report.Figures, r *row) {
-	f.Sent++
+func (o *outcomes) fill(f *report.Figures) {
+	f.NeverAfterExpiry = o.never.spread()
+	f.SignaturesPerTx = math.Round(1000*float64(o.signatures)/float64(max(f.Sent-f.NotSent, 1))) / 1000
+}
+
+func (c *checker) countOutcome(f *report.Figures, o *outcomes, r *row) {
+	if f.Sent++; !r.notSent {
+		o.signatures += uint64(r.signatures)
+	}
 	switch r.outcome {
 	case record.Receipted:
 		f.ReceiptsVerified++
@@ -132,6 +150,10 @@ func countOutcome(f *report.Figures, r *row) {
 		f.Refused++
 		if r.notSent {
 			f.NotSent++
+		}
+		if r.never {
+			f.Never++
+			o.never.add(r.answered - c.expiry(r))
 		}
 	case record.Unanswered:
 		f.Unanswered++

@@ -33,6 +33,9 @@ var (
 	errStalled = fmt.Errorf("nothing came for %v", patience)
 )
 
+// badPage is the error of a page that does not prove itself.
+type badPage struct{ error }
+
 // liveNetwork asks one named operator at a time, and passes on what it says.
 // The client library would hide a bad answer by failing over.
 type liveNetwork struct {
@@ -112,12 +115,19 @@ func (l *liveNetwork) head(ctx context.Context, operator int) (head *protocol.He
 func (l *liveNetwork) feed(ctx context.Context, operator int, from uint64, visit func(*protocol.Proven) error) error {
 	return patiently(ctx, func(ctx context.Context, progress func()) error {
 		return l.stream(ctx, operator, &protocol.Follow{From: from}, func(frame protocol.Frame) error {
-			page, ok := frame.(*protocol.Page)
-			if !ok {
-				return nil
+			switch page := frame.(type) {
+			case *protocol.Page:
+				progress()
+				return visit(&page.Proven)
+			case *protocol.BundlePage:
+				progress()
+				proven, err := page.VerifyProof(l.genesis.Network())
+				if err != nil {
+					return badPage{err}
+				}
+				return visit(proven)
 			}
-			progress()
-			return visit(&page.Proven)
+			return nil
 		})
 	})
 }

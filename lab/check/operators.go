@@ -96,37 +96,43 @@ func (c *checker) share(from, to uint64, take func(first int, from, to uint64)) 
 
 // follow passes one operator's verified entries and bodies from..to-1 to visit,
 // and returns how far it got.
-func (c *checker) follow(ctx context.Context, operator int, from, to uint64, visit func(*protocol.Entry, protocol.Tx)) (uint64, error) {
+func (c *checker) follow(ctx context.Context, operator int, from, to uint64, visit func(page *protocol.Proven, i int)) (uint64, error) {
 	if to = min(to, c.heads[operator].Size); from >= to {
 		return from, fmt.Errorf("its feed ends at position %d", c.heads[operator].Size)
 	}
+	verifier := protocol.NewTxVerifier(c.genesis.Network())
 	err := c.network.feed(ctx, operator, from, func(page *protocol.Proven) error {
-		if err := c.verifyPage(operator, page, from); err != nil {
-			c.violate(promiseSequence, 1, "operator %d served a bad page at position %d: %v", operator, from, err)
-			return err
+		if err := c.verifyPage(operator, page, from, verifier); err != nil {
+			return badPage{err}
 		}
 		for i := 0; i < len(page.Entries) && from < to; i, from = i+1, from+1 {
-			visit(&page.Entries[i], page.Txs[i])
+			visit(page, i)
 		}
 		if from == to {
 			return errEnough
 		}
 		return nil
 	})
+	if errors.As(err, new(badPage)) {
+		c.violate(promiseSequence, 1, "operator %d served a bad page at position %d: %v", operator, from, err)
+	}
 	if from == to {
 		return to, nil
 	}
 	return from, err
 }
 
-func (c *checker) verifyPage(operator int, page *protocol.Proven, from uint64) error {
+func (c *checker) verifyPage(operator int, page *protocol.Proven, from uint64, verifier *protocol.TxVerifier) error {
 	if !page.Contiguous() || page.Start() != from || len(page.Txs) != len(page.Entries) {
 		return errors.New("it has a gap or lacks a body")
 	}
 	if !c.admit(page.Certificate, fmt.Sprint("operator ", operator), record.Never) {
 		return errors.New("its certificate is not valid")
 	}
-	return page.VerifyProof(c.genesis.Network())
+	if err := page.VerifyProof(c.genesis.Network()); err != nil {
+		return err
+	}
+	return page.VerifyBundles(verifier) // no hash vouches for those signatures
 }
 
 // readBodies fetches the body of every position from some operator. It also
@@ -134,9 +140,14 @@ func (c *checker) verifyPage(operator int, page *protocol.Proven, from uint64) e
 // rest, and what it put out just as each of its faults began.
 func (c *checker) readBodies(ctx context.Context) error {
 	var bodies atomic.Uint64
+	c.follows = slices.Repeat([]rowNumber{noRow}, c.placed)
 	c.share(0, uint64(c.placed), func(first int, from, to uint64) {
 		reached, err := c.gather(ctx, first, from, to, func(operator int, from uint64) (uint64, error) {
-			return c.follow(ctx, operator, from, to, c.comparer(operator))
+			compare := c.comparer(operator)
+			return c.follow(ctx, operator, from, to, func(page *protocol.Proven, i int) {
+				compare(page, i)
+				c.judgeBody(&page.Entries[i], page.Txs[i], page.Bodies().Call(i))
+			})
 		})
 		if bodies.Add(reached - from); err != nil {
 			c.violate(promiseSaved, to-reached, "no operator serves the bodies from position %d on (%v)", reached, err)
@@ -172,14 +183,20 @@ func (c *checker) positionAt(t record.Time) uint64 {
 	return uint64(sort.Search(c.placed, func(i int) bool { return c.at(c.rows[i].agreed) >= t }))
 }
 
-func (c *checker) comparer(operator int) func(*protocol.Entry, protocol.Tx) {
+func (c *checker) comparer(operator int) func(*protocol.Proven, int) {
 	source := fmt.Sprint("operator ", operator)
-	return func(entry *protocol.Entry, body protocol.Tx) {
-		c.compare(entryOf(entry), source)
-		// The lab knows which of its own transactions are valid.
-		if !c.rows[entry.Position].recorded && (c.genesis.ValidateTx(body) != nil || !body.Verify(c.genesis.Network(), entry.ID)) {
-			c.violate(promiseSequence, 1, "position %d holds an invalid transaction", entry.Position)
-		}
+	return func(page *protocol.Proven, i int) { c.compare(entryOf(&page.Entries[i]), source) }
+}
+
+// judgeBody is called once for each position, with its transaction or its call.
+func (c *checker) judgeBody(entry *protocol.Entry, tx protocol.Tx, call protocol.BundledCall) {
+	if call.Bundle != nil {
+		c.judgeCall(entry, call)
+		return
+	}
+	// The lab knows which of its own transactions are valid.
+	if !c.rows[entry.Position].recorded && (c.genesis.ValidateTx(tx) != nil || !tx.Verify(c.genesis.Network(), entry.ID)) {
+		c.violate(promiseSequence, 1, "position %d holds an invalid transaction", entry.Position)
 	}
 }
 

@@ -9,21 +9,26 @@ import (
 )
 
 // measureOwnOrder counts the well-behaved transactions that were placed ahead of one that the same client submitted
-// earlier. One that took no position is ahead of nothing, and nothing is ahead of it.
+// earlier. One that took no position is ahead of nothing, and nothing is ahead of it. Each Stream is a
+// client by itself, and is promised its order.
 func (c *checker) measureOwnOrder(ctx context.Context) error {
 	return each(len(c.generators), func(g int) error {
-		clients := make([]int32, len(c.frames[g]))
+		type sender struct {
+			client int
+			stream uint64
+		}
+		clients := make([]sender, len(c.frames[g]))
 		err := record.Frames.Read(ctx, c.run.Generators[g], func(frame *record.Frame) error {
 			if frame.Number < uint64(len(clients)) {
-				clients[frame.Number] = int32(frame.Client)
+				clients[frame.Number] = sender{frame.Client, frame.Stream}
 			}
 			return nil
 		})
-		highest := map[int32]struct{ any, receipted rowNumber }{} // by client
+		highest := map[sender]struct{ any, receipted rowNumber }{} // by client
 		var members []rowNumber
 		for frame, client := range clients {
 			members = members[:0]
-			for i := c.frames[g][frame]; i != noRow && client != 0; i = c.rows[i].nextInFrame {
+			for i := c.frames[g][frame]; i != noRow && client.client != 0; i = c.rows[i].nextInFrame {
 				if int(i) < c.placed && c.rows[i].wellBehaved() {
 					members = append(members, i)
 				}
@@ -34,6 +39,9 @@ func (c *checker) measureOwnOrder(ctx context.Context) error {
 				receipted := c.rows[position].outcome == record.Receipted
 				if position < top.any {
 					c.countOwnInversion(c.rows[position].scheduled, receipted && position < top.receipted)
+					if client.stream != 0 {
+						c.violate(promiseUndisputed, 1, "position %d is ahead of position %d, an earlier call on its Stream", position, top.any)
+					}
 				}
 				top.any = max(top.any, position)
 				if receipted {

@@ -16,7 +16,7 @@ const (
 	// orderBound is the bound of promise 4.
 	orderBound = 5 * time.Second
 	// expiryMargin excuses a transaction that arrived too near its expiry for a
-	// block to list it in time. It was never live, so nothing was promised.
+	// block to list it in time. It was never live, so nothing was promised. A bundle has no such margin.
 	expiryMargin = protocol.Second
 	// outageMargin covers the lab's own delay in starting and ending a fault.
 	outageMargin = 500 * time.Millisecond
@@ -74,7 +74,7 @@ func (c *checker) finalTimes() func(position int) record.Time {
 	}
 }
 
-// judgeWaits checks promise 4.
+// judgeWaits checks promise 4, for each unit. A bundle is received only if it is listed by its expiry.
 func (c *checker) judgeWaits() {
 	outages, finalAt := c.outages(), c.finalTimes()
 	inParts(len(c.rows), func(from, to int) {
@@ -87,9 +87,9 @@ func (c *checker) judgeWaits() {
 			received, _ := ranks(c.vector(i), c.honesty.at(c.at(r.low)), c.f)
 			limit := due(c.at(received), outages)
 			switch {
-			case received == missing:
+			case received == missing, r.bundled() && (r.continues() || received > protocol.ID(r.id).UnitExpiry()):
 			case i >= c.placed:
-				if limit < c.at(c.newest().Time) && received < protocol.Ref(r.ref).Expiry()-expiryMargin {
+				if limit < c.at(c.newest().Time) && (r.bundled() || received < protocol.Ref(r.ref).Expiry()-expiryMargin) {
 					c.violate(promiseTime, 1, "%x reached f+1 honest operators at %v and was never ordered", r.id, brief(c.at(received)))
 				}
 			case r.outcome == record.Receipted && r.answered <= limit:
@@ -114,6 +114,7 @@ func (c *checker) judgeWaits() {
 //
 // Silence is excused round an outage, which can lose a first copy, so that the refusal of the next says nothing.
 // It is also excused round a fault if the transaction took no position: the faulty may neither list nor refuse it.
+// judgeOutcomes is stricter with a Stream's calls.
 func (c *checker) judgeAnswers() {
 	if c.run.Solo { // most receipts are not asked for
 		return
@@ -121,7 +122,7 @@ func (c *checker) judgeAnswers() {
 	outages, count, first := c.outages(), 0, record.Never
 	for i := range c.rows {
 		r := &c.rows[i]
-		if !r.wellBehaved() || r.outcome != record.Unanswered || r.sent > c.ended-orderBound {
+		if !r.wellBehaved() || r.streamed || r.outcome != record.Unanswered || r.sent > c.ended-orderBound {
 			continue
 		}
 		near := func(p period) bool { return p.from < r.sent+orderBound && r.sent-orderBound < p.to }

@@ -46,7 +46,7 @@ func (c *checker) readSequence(ctx context.Context) error {
 		}
 	}
 	reached, err := c.gather(ctx, 0, uint64(c.placed), size, func(operator int, from uint64) (uint64, error) {
-		return c.follow(ctx, operator, from, size, func(entry *protocol.Entry, _ protocol.Tx) { c.extend(entryOf(entry)) })
+		return c.follow(ctx, operator, from, size, func(page *protocol.Proven, i int) { c.extend(entryOf(&page.Entries[i])) })
 	})
 	if err != nil {
 		c.fail("the feed could not be read from position %d on (%v)", reached, err)
@@ -106,10 +106,10 @@ func (c *checker) compare(entry record.Entry, source string) {
 func (c *checker) measureBatches() {
 	phases := c.report.Phases
 	for from, to := 0, 0; from < c.placed; from = to {
-		for to < c.placed && c.rows[to].batch == c.rows[from].batch {
-			to++
+		var size uint64 // in units
+		for ; to < c.placed && c.rows[to].batch == c.rows[from].batch; to++ {
+			size += one(to == from || !c.rows[to].continues())
 		}
-		size := uint64(to - from)
 		class := bits.Len64(size) - 1
 		for i := from; i < to; i++ {
 			t := c.when(&c.rows[i])

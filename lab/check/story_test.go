@@ -36,6 +36,7 @@ type plot struct {
 	jitter                  time.Duration
 	liars                   []int // they stamp up to 200 ms early or late
 	fair                    bool  // order by the honest operators' median, so that liars invert nothing
+	bundles                 bool  // each frame is a bundle, which follows the last one from its site
 	seed                    uint64
 }
 
@@ -54,8 +55,9 @@ type story struct {
 
 	txs      []record.Tx
 	runs     []*pool.Run
-	arrivals [][]record.Time // by frame and operator
-	order    []int           // of transactions
+	bundled  []protocol.Bundle // by frame
+	arrivals [][]record.Time   // by frame and operator
+	order    []int             // of transactions
 	batch    func(position int) uint64
 	stall    period // no block outputs anything in it
 
@@ -86,6 +88,9 @@ func must[T any](v T, err error) T {
 
 func newStory(t testing.TB, p plot) *story {
 	s := &story{plot: p, t: t, batch: func(position int) uint64 { return uint64(position) }}
+	if p.bundles {
+		s.batch = func(position int) uint64 { return uint64(position / p.frame) }
+	}
 	draft := protocol.Genesis{Name: "story"}
 	for i := range p.operators {
 		s.keys = append(s.keys, protocol.KeyFromSeed([32]byte{byte(i + 1)}))
@@ -109,6 +114,7 @@ func newStory(t testing.TB, p plot) *story {
 		}
 	}
 	s.txs = make([]record.Tx, p.txs)
+	var last [storySites]protocol.ID
 	for frame := range p.txs / p.frame {
 		sent, site := s.run.Workload.Duration()/time.Duration(p.txs)*time.Duration(frame*p.frame), random.IntN(storySites)
 		arrivals := make([]record.Time, p.operators)
@@ -128,6 +134,11 @@ func newStory(t testing.TB, p plot) *story {
 		}
 		s.arrivals, s.runs = append(s.arrivals, arrivals), append(s.runs, pool.NewRun(txs))
 		s.handed = append(s.handed, record.Frame{Number: uint64(frame), Handed: slices.Clone(arrivals)})
+		if p.bundles {
+			s.bundled = append(s.bundled, nil)
+			s.bundle(frame, sent+20*time.Second, last[site])
+			last[site] = s.bundled[frame].Header().ID()
+		}
 	}
 	s.sort()
 	if len(p.liars) > 0 {
@@ -147,6 +158,22 @@ func (s *story) bodyOf(number int) protocol.Tx {
 	expiry := s.run.Start.Add(s.txs[number].Scheduled + 20*time.Second).UnixMilli()
 	copy(body[nonceAt+8:], binary.BigEndian.AppendUint64(nil, uint64(expiry))[2:])
 	return body
+}
+
+// bundle makes a frame a bundle on its site's Stream.
+func (s *story) bundle(frame int, expiry record.Time, after protocol.ID) {
+	calls := make([]protocol.UnsignedCall, s.frame)
+	for i := range calls {
+		calls[i] = protocol.UnsignedCall{Key: s.keys[0], Nonce: uint64(frame*s.frame + i)}
+	}
+	b := must(protocol.SignBundle(s.genesis.Network(), s.stamp(expiry), after, calls))
+	id := b.Header().ID()
+	for i := range calls {
+		tx := &s.txs[frame*s.frame+i]
+		tx.ID, tx.Ref, tx.Streamed, tx.Signatures = id.Call(i), id, true, int(one(i == 0))
+	}
+	s.bundled[frame], s.runs[frame] = b, pool.Draft(pool.HeaderItem(b.Header()))
+	s.handed[frame].Client, s.handed[frame].Stream = 1, uint64(1+s.txs[frame*s.frame].Site)
 }
 
 func (s *story) key(frame int) record.Time {
@@ -302,7 +329,11 @@ func (s *story) feed(_ context.Context, operator int, from uint64, visit func(*p
 		to := min(s.blocks[i].Certificate.Result.Size, from+4096)
 		page := &protocol.Proven{Certificate: s.blocks[i].Certificate, Entries: slices.Clone(s.entries[from:to]), Proof: s.spans[i].ProveRange(from, to)}
 		for _, number := range s.order[from:to] {
-			page.Txs = append(page.Txs, s.bodyOf(number))
+			if s.bundles {
+				page.Txs, page.Calls = append(page.Txs, nil), append(page.Calls, protocol.BundledCall{Bundle: s.bundled[number/s.frame], Index: number % s.frame})
+			} else {
+				page.Txs = append(page.Txs, s.bodyOf(number))
+			}
 		}
 		if s.meddle != nil {
 			if err := s.meddle(operator, page); err != nil {

@@ -19,8 +19,9 @@ const missing = protocol.MaxStamp
 type rowNumber = int32
 
 const (
-	noRow   rowNumber = -1
-	maxRows           = math.MaxInt32
+	noRow      rowNumber = -1
+	unknownRow rowNumber = -2
+	maxRows              = math.MaxInt32
 )
 
 // row is one transaction.
@@ -33,17 +34,29 @@ type row struct {
 
 	// From the lanes: its (f+1)-th and (2f+1)-th lowest stamps.
 	low, key protocol.Stamp
+	// doubtful says that a liar's report of it may not have counted: see doubtReports.
+	doubtful bool
 
 	// From its client, if recorded.
 	scheduled, sent, answered record.Time
 	nextInFrame               rowNumber
 	lateMicros                int32  // how long after it was due it was sent
 	index                     uint16 // in its frame
+	signatures                uint16
 	site                      int16
 	kind                      record.Kind
 	outcome                   record.Outcome
-	recorded, notSent         bool
+	recorded, streamed        bool
+	notSent, never            bool
 }
+
+func (r *row) bundled() bool { return protocol.ID(r.ref).InBundle() && !r.marked() }
+
+// marked reports whether r's names are only a record.Mark.
+func (r *row) marked() bool { return r.streamed && r.notSent }
+
+// continues reports whether r is a call of a bundle, but not its first.
+func (r *row) continues() bool { return r.id != r.ref && r.bundled() }
 
 func (r *row) wellBehaved() bool { return r.recorded && r.kind.WellBehaved() }
 
@@ -55,6 +68,8 @@ type table struct {
 	lanes       int
 	stamps      []protocol.Stamp // for each row, each lane's first
 	byID, byRef index
+	// follows gives, for the position of a bundle that names a predecessor, that one's row or else unknownRow. The rest have noRow.
+	follows []rowNumber
 }
 
 func (t *table) vector(number int) []protocol.Stamp {
@@ -64,6 +79,15 @@ func (t *table) vector(number int) []protocol.Stamp {
 func (t *table) place(position uint64) record.Place {
 	r := &t.rows[position]
 	return record.Place{Position: position, Batch: r.batch, Stamp: int64(r.agreed)}
+}
+
+// calls returns how many positions the unit at a position takes.
+func (t *table) calls(position int) int {
+	end := position + 1
+	for end < t.placed && t.rows[end].continues() {
+		end++
+	}
+	return end - position
 }
 
 // holds reports whether the feed has id exactly where a receipt says.

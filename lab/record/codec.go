@@ -122,6 +122,8 @@ func walkTx(c *codec, tx *Tx) {
 	number(c, &tx.Kind)
 	number(c, &tx.Outcome)
 	c.flag(&tx.NotSent)
+	c.flag(&tx.Never)
+	c.flag(&tx.Streamed)
 	c.flag(&tx.Relayed)
 	number(c, &tx.Site)
 	number(c, &tx.Account)
@@ -135,11 +137,13 @@ func walkTx(c *codec, tx *Tx) {
 	c.place(&tx.Place, Place{})
 	number(c, &tx.Pair)
 	number(c, &tx.Lead)
+	number(c, &tx.Signatures)
 }
 
 func walkFrame(c *codec, frame *Frame) {
 	number(c, &frame.Number)
 	number(c, &frame.Client)
+	number(c, &frame.Stream)
 	c.times(&frame.Handed)
 }
 

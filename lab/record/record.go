@@ -7,10 +7,13 @@
 package record
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"math"
 	"time"
 
 	"tidewater/lab/workload"
+	"tidewater/protocol"
 )
 
 // Time counts from the start of the first phase. It is stored to the microsecond.
@@ -117,12 +120,14 @@ type Place struct {
 }
 
 // Tx is one transaction, written once its outcome is known, and so in no particular order.
-// Retries of the same bytes are not written again.
+// Retries of the same bytes are not written again. The Ref of a bundle's call is the bundle's ID.
 type Tx struct {
 	ID, Ref   [32]byte
 	Kind      Kind
 	Outcome   Outcome
 	NotSent   bool   // it was Refused by its own client, and no attempt left
+	Never     bool   // it was Refused by a verified proof that it will never be ordered
+	Streamed  bool   // it was a call on a Stream. If it is NotSent, its ID and Ref are its Mark.
 	Relayed   bool   // went through its site's relay
 	Site      int    // index into Workload.Sites
 	Account   uint64 // the lab's number for the account
@@ -139,6 +144,13 @@ type Tx struct {
 	// of a crafted cycle. It is 0 for the rest.
 	Pair uint64
 	Lead time.Duration // a probe's scheduled lead
+	// Signatures counts those of its unit, if it is the unit's first call.
+	Signatures int
+}
+
+// Mark stands for the ID of a call that was put in no bundle. A reader can work it out from any bundle that has the call.
+func Mark(call protocol.Call) [32]byte {
+	return sha256.Sum256(append(binary.BigEndian.AppendUint64(append(make([]byte, 0, 256), call.Account[:]...), call.Nonce), call.Payload...))
 }
 
 // Frame says when a group of transactions that travelled together was first handed to each operator's socket.
@@ -146,6 +158,7 @@ type Tx struct {
 type Frame struct {
 	Number uint64 // from 0 without gaps in each folder, but written in any order
 	Client int    // who sent it, from 1 in each folder; 0 for a forger. A client's frames are numbered in its order.
+	Stream uint64 // which of that client's Streams, from 1; otherwise 0
 	Handed []Time // by operator; Never if it was not
 }
 

@@ -92,11 +92,16 @@ type Figures struct {
 	ReceiptsVerified uint64  `json:"receipts_verified"`
 	Refused          uint64  `json:"refused"`
 	NotSent          uint64  `json:"not_sent"` // those of Refused that their clients held back
+	Never            uint64  `json:"never"`    // those of Refused that ended with a proof that they never will be ordered
 	Unanswered       uint64  `json:"unanswered"`
 	TxPerS           float64 `json:"tx_per_s"` // verified receipts
 	Latency          Spread  `json:"latency_ms"`
 	Stages           Stages  `json:"stages_ms"`
 	GeneratorLateP99 Millis  `json:"generator_late_p99_ms"`
+	// NeverAfterExpiry runs from a call's expiry to its client's holding that proof.
+	NeverAfterExpiry Spread `json:"never_after_expiry_ms"`
+	// SignaturesPerTx is the clients' signatures for each transaction that they let out.
+	SignaturesPerTx float64 `json:"signatures_per_tx"`
 
 	Batches    Batches    `json:"batches"`
 	Inversions Inversions `json:"inversions"`

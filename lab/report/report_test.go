@@ -54,7 +54,7 @@ func TestJSONHasThePublishedKeysAndNullForInfinity(t *testing.T) {
 	phase := top["phases"].([]any)[0].(map[string]any)
 	need(phase, "label")
 	for _, figures := range []map[string]any{top, phase} {
-		need(figures, "sent receipts_verified refused unanswered tx_per_s")
+		need(figures, "sent receipts_verified refused not_sent never unanswered tx_per_s signatures_per_tx")
 		need(figures["batches"], "alone_share largest")
 		need(figures["inversions"], "count worst_lead_ms")
 		need(figures["races"].([]any)[0], "lead_ms tried won")

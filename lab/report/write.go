@@ -59,8 +59,12 @@ func (r *Report) Print(w io.Writer) {
 		r.OperatorCPU, r.OperatorBytesIn, r.OperatorPeakRSS, r.GeneratorLateP99)
 	say("frames", "%s stamped late; %s transactions ahead of an earlier one of their own client (%s with receipts for both)",
 		percent(r.LateStampShare), count(r.OwnOrderInversions), count(r.OwnOrderReceipted))
+	say("clients", "%.2f signatures per transaction", r.SignaturesPerTx)
 	if r.NotSent > 0 {
 		say("not sent", "%s of the %s refused were held back by their clients", count(r.NotSent), count(r.Refused))
+	}
+	if r.Never > 0 {
+		say("never", "%s of the %s refused were proved never to be ordered, %s after their expiry", count(r.Never), count(r.Refused), stage(r.NeverAfterExpiry))
 	}
 	if len(r.Races) > 0 {
 		say("races won", "%s", races(r.Races))

@@ -180,7 +180,7 @@ func (p *Plan) add(at time.Duration, kind record.Kind, from sender, c content) *
 	p.spare = p.spare[1:]
 	*tx = Tx{
 		Tx: record.Tx{
-			Kind: kind, Relayed: from.relayed, Site: from.site, Account: uint64(c.account), Maker: from.maker,
+			Kind: kind, Signatures: 1, Relayed: from.relayed, Site: from.site, Account: uint64(c.account), Maker: from.maker,
 			Scheduled: at, Due: at, Sent: record.Never, Answered: record.Never,
 		},
 		Client: from.lot / p.options.Part.Count, Fault: from.fault, content: c,

@@ -148,6 +148,7 @@ func (p *problems) checkMap() {
 
 func (p *problems) checkTraffic() {
 	w := p.w
+	p.within("format", float64(w.Format), 1, 2)
 	p.within("accounts", float64(w.Accounts), 1, maxAccounts)
 	p.within("zipf_s", w.ZipfS, 0, 10)
 	p.within("makers.count", float64(w.Makers.Count), 0, maxMakers)

@@ -6,6 +6,7 @@ package workload
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	"tidewater/internal/config"
+	"tidewater/protocol"
 )
 
 // Seconds is a time since the start of the first phase, or a length of time. Scale stretches it.
@@ -34,6 +36,7 @@ type Workload struct {
 	Name              string             `json:"name"`
 	Seed              int64              `json:"seed"`
 	Operators         int                `json:"operators"`
+	Format            int                `json:"format,omitempty"` // of transactions
 	Accounts          int                `json:"accounts"`
 	ZipfS             float64            `json:"zipf_s,omitempty"`
 	Makers            Makers             `json:"makers,omitzero"`
@@ -221,7 +224,14 @@ func decodeStrictly(data []byte, into any) error {
 	return nil
 }
 
+// defaultFormat is that of a file which names none.
+const defaultFormat = 1
+
+// Bundles tells whether clients send bundles on a Stream, and not transactions that are each signed alone.
+func (w *Workload) Bundles() bool { return w.Format == protocol.BundleFormat }
+
 func (w *Workload) fillDefaults() {
+	w.Format = cmp.Or(w.Format, defaultFormat)
 	if len(w.Sites) == 0 {
 		w.Sites = Sites{{Name: "local", Operators: w.Operators}}
 	}

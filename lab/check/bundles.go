@@ -1,0 +1,96 @@
+package check
+
+import (
+	"context"
+	"slices"
+
+	"tidewater/lab/record"
+	"tidewater/protocol"
+)
+
+// judgeCall judges a bundle by its body, at the position of its first call.
+func (c *checker) judgeCall(entry *protocol.Entry, call protocol.BundledCall) {
+	if call.Index > 0 {
+		return
+	}
+	position, header := int(entry.Position), call.Bundle.Header()
+	// The feed that was read ends with a block, and so with a bundle.
+	if calls := c.calls(position); calls != header.CallCount() {
+		c.violate(promiseSequence, 1, "the bundle at position %d has %d calls, and %d positions there", position, header.CallCount(), calls)
+	}
+	if after, linked := header.After(); linked {
+		if c.follows[position] = c.byRef.find((*[32]byte)(&after)); c.follows[position] == noRow {
+			c.follows[position] = unknownRow
+		} else if first := int(c.follows[position]); first > position && first < c.placed {
+			c.violate(promiseUndisputed, 1, "the bundle at position %d is ahead of the one that it follows, at %d", position, first)
+		}
+	}
+	if c.rows[position].recorded {
+		return
+	}
+	if c.genesis.ValidateBundle(call.Bundle) != nil {
+		c.violate(promiseSequence, 1, "position %d holds an invalid bundle", position)
+	}
+	// No client owns to it, so it may hold calls that they said they had not sent.
+	for index, held := range call.Bundle.Calls() {
+		if number := c.byRef.find(new(record.Mark(held))); number != noRow && c.rows[number].marked() {
+			c.violate(promiseSaved, 1, "position %d holds a call that ended as not sent", position+index)
+		}
+	}
+}
+
+// judgeBundles checks that each later call of a bundle comes straight after the one before it, in the same batch.
+func (c *checker) judgeBundles() {
+	inParts(c.placed, func(from, to int) {
+		for i := from; i < to; i++ {
+			r := &c.rows[i]
+			if !r.continues() {
+				continue
+			}
+			first := int(c.byRef.find(&r.ref))
+			if index := i - first; index >= protocol.MaxBundleCalls || r.id != protocol.ID(r.ref).Call(index) || r.batch != c.rows[first].batch || index == 0 {
+				c.violate(promiseSequence, 1, "the calls of a bundle are not consecutive in one batch: see positions %d and %d", first, i)
+			}
+		}
+	})
+}
+
+// doubtReports marks the bundles of which a liar's report may not count. One counts only after that lane's report of
+// the predecessor has, or once the predecessor is settled, and the stamps do not show when that was. Promise 6 speaks of
+// counted reports. Honest ones always count.
+func (c *checker) doubtReports(context.Context) error {
+	liars := slices.DeleteFunc(allBut(c.n, nil), func(operator int) bool {
+		return !c.inFault(operator, func(w record.Window) bool { return w.Lying })
+	})
+	for position, first := range c.follows {
+		if first == noRow || len(liars) == 0 {
+			continue
+		}
+		c.rows[position].doubtful = first == unknownRow || int(first) >= position || c.rows[first].doubtful ||
+			slices.ContainsFunc(liars, func(lane int) bool { return c.vector(int(first))[lane] > c.vector(position)[lane] })
+	}
+	return nil
+}
+
+// judgeOutcomes holds the clients to their word: what ended as not sent or never has no position, and a call on a
+// Stream ends as one of those or with a receipt.
+func (c *checker) judgeOutcomes() {
+	outages, otherwise, first := c.outages(), 0, record.Never
+	for i := range c.rows {
+		switch r := &c.rows[i]; {
+		case r.never && i < c.placed:
+			c.violate(promiseSaved, 1, "position %d holds a call that ended as never", i)
+		case r.notSent && i < c.placed && !c.replayed[rowNumber(i)]:
+			c.violate(promiseSaved, 1, "position %d holds a call that ended as not sent", i)
+		case !r.streamed || r.outcome == record.Receipted || r.notSent || r.never:
+		// Nothing need be known of an open call until the network has had its time after the expiry.
+		case r.outcome == record.Refused || !c.run.Solo && due(c.expiry(r), outages) < c.ended:
+			otherwise, first = otherwise+1, min(first, r.sent)
+		}
+	}
+	if otherwise > 0 {
+		c.fail("%d calls on a Stream did not end as ordered, not sent or never; the first was sent at %v", otherwise, brief(first))
+	}
+}
+
+func (c *checker) expiry(r *row) record.Time { return c.at(protocol.ID(r.id).UnitExpiry()) }
