@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/core/pool/pooltest"
@@ -12,24 +11,14 @@ import (
 	"tidewater/protocol"
 )
 
-func TestNoPeerCanHandAnOperatorABundle(t *testing.T) {
+func TestABundleCannotPassForAFormat1Body(t *testing.T) {
 	b := newBench(t)
 	b.deliver(1, b.segment(1, true)) // it waits for a run, so the peer may supply one
 	b.now.Since += grace
 	b.fetchAndRelay()
-	run := pool.Draft(pool.VerifiedBundle(pooltest.Bundle(t, b.Genesis, protocol.Second, protocol.ID{}, 1, 2)))
-	writer := lane.NewWriter(b.Genesis, 1, keyOf(1))
-	writer.List(run, 1)
-	segment := writer.Seal(protocol.Second, make([]uint64, b.Genesis.N()))
-	disguised := pool.NewRun([]*pool.Tx{{Body: run.Txs[0].Body}})
-	messages := [][]byte{disguised.Append([]byte{TagSupply}, pool.Bodies)}
-	for _, form := range []pool.Form{pool.Stubs, pool.Bodies} {
-		messages = append(messages, run.Append([]byte{TagSupply}, form), segment.Pack([]byte{TagSegment}, func(int) pool.Form { return form }))
-	}
-	for i, message := range messages {
-		if _, err := b.Decode(1, message); err == nil {
-			t.Errorf("message %d was taken", i)
-		}
+	disguised := pool.NewRun([]*pool.Tx{{Body: protocol.Unit(pooltest.Bundle(t, b.Genesis, protocol.Second, protocol.ID{}, 1, 2))}})
+	if _, err := b.Decode(1, disguised.Append([]byte{TagSupply}, pool.Bodies)); err == nil {
+		t.Error("it was taken")
 	}
 }
 

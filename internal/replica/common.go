@@ -101,6 +101,9 @@ func (c *common) keep(s *lane.Segment, bodies bool) {
 		if run := c.pool.Revive(e.Run); run != e.Run {
 			s.Entries[i].Run = run
 		}
+		if e.Run.IsBundle() {
+			c.markVersion(bundlesVersion)
+		}
 		if s.ByID { // the own lane may list a run that an earlier release left bare
 			c.pool.Identify(s.Entries[i].Run)
 		}

@@ -62,6 +62,10 @@ type listingForExecution interface {
 	noteFinal(*consensus.Block)
 	// noteRoom takes each lane's room after a block that has been published, or installed as a checkpoint.
 	noteRoom(block *consensus.Block, room []int)
+	// noteSettled takes each block as it is published, before executionForListing tells of it.
+	noteSettled(*ledger.Ordered)
+	// reviewHeld says that settled may now hold of IDs that noteSettled was not told of, or was told of before a rewind.
+	reviewHeld()
 	// awaitRelays takes the last of the blocks that have just been published.
 	awaitRelays(*consensus.Block)
 	// beginSweep takes what is pending at a published checkpoint and not in the own lane, in the order to list it in.
@@ -74,9 +78,13 @@ type listingForExecution interface {
 type executionForListing interface {
 	// result is that of the last block published.
 	result() protocol.Result
+	// horizon is that block's too.
+	horizon() protocol.Stamp
+	// settled is ledger.Sealer.Settled as of that block.
+	settled(protocol.ID) bool
 	// current reports whether that block is within maxLag of the clock.
 	current() bool
-	// checkpointHeight is that of the last final checkpoint. What is dead changes only with it.
+	// checkpointHeight is that of the last final checkpoint. What is dead in format 1 changes only with it.
 	checkpointHeight() uint64
 	// isJoining reports whether a peer's checkpoint is being fetched or restored. The lane must not grow meanwhile.
 	isJoining() bool
@@ -130,6 +138,7 @@ type ownStatus struct {
 	stale     bool // they proved the disk stale, and it has no vote yet
 	displaced bool // another process has used the key
 	noRoom    bool // lonely IDs leave room only for the sweep
+	bundles   bool // a final block's rules take them
 
 	relayedUntil protocol.Stamp
 }

@@ -4,9 +4,11 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/core/standing"
 	"tidewater/protocol"
 )
 
@@ -33,7 +35,8 @@ func (xc *exchange) decode(from int, message []byte) (Event, error) {
 	case TagSupply:
 		bytes := in.Len()
 		if drafts := xc.readSupplied(from, in); drafts != nil {
-			event = func() { xc.supplied(from, drafts); xc.confirm(from, bytes) }
+			forged := in.Err() == nil && xc.checker.TakeBundles(xc.pool, slices.Values(drafts))
+			event = func() { xc.blameForger(from, forged); xc.supplied(from, drafts); xc.confirm(from, bytes) }
 		} else {
 			xc.confirm(from, bytes)
 		}
@@ -59,8 +62,15 @@ func (xc *exchange) decode(from int, message []byte) (Event, error) {
 	return event, nil
 }
 
-// peerFormats keeps bundles out of the pool, since no edition of the rules has them.
-const peerFormats = pool.Format1
+// peerFormats has bundles before the rules take them, since this operator may be the last to learn that they do.
+const peerFormats = pool.BothFormats
+
+// blameForger puts out a peer that has sent a badly signed bundle. No honest operator has one to send.
+func (xc *exchange) blameForger(from int, forged bool) {
+	if forged {
+		xc.putOut(from, standing.Lied, "it supplies badly signed bundles")
+	}
+}
 
 func (xc *exchange) decodeSegment(from int, message []byte) (Event, error) {
 	in := protocol.NewReader(message[1:])
@@ -86,8 +96,10 @@ func (xc *exchange) decodeSegment(from int, message []byte) (Event, error) {
 	if packed.False() {
 		return nil, errors.New("a segment lists what its header does not sign")
 	}
+	forged := guessed && xc.checker.TakeBundles(xc.pool, packed.Drafts())
 	sender.unread.Add(1)
 	return func() {
+		xc.blameForger(from, forged)
 		sender.unread.Add(-1)
 		xc.receive(from, packed, guessed)
 	}, nil

@@ -25,6 +25,7 @@ type execution struct {
 	// Other goroutines use these.
 	sealer    atomic.Pointer[ledger.Sealer]
 	lingering atomic.Pointer[Lingering]
+	stored    atomic.Int64 // Status.Horizon
 	// pastReferences is that of the last final checkpoint.
 	pastReferences atomic.Bool
 }
@@ -37,6 +38,14 @@ func (ex *execution) open(c *common, listing listingForExecution, exchange excha
 }
 
 func (ex *execution) result() protocol.Result { return ex.chain.result }
+
+func (ex *execution) horizon() protocol.Stamp { return ex.chain.horizon }
+
+func (ex *execution) storedHorizon() protocol.Stamp { return protocol.Stamp(ex.stored.Load()) }
+
+func (ex *execution) settled(id protocol.ID) bool {
+	return ex.sealer.Load().Settled(id, ex.chain.result.Size, ex.chain.horizon)
+}
 
 func (ex *execution) checkpointHeight() uint64 { return ex.chain.base.Block.Height }
 

@@ -28,6 +28,7 @@ type chain struct {
 	ordering, ordered, sealing, sealed, published int
 
 	result   protocol.Result // of the last block published
+	horizon  protocol.Stamp  // likewise
 	retained []retained
 
 	// moved trails the clock by the time lost in waiting for peers: see notePace.
@@ -204,7 +205,9 @@ func (ex *execution) seal(s *step) bool {
 		sealed := sealer.Seal(ordered)
 		return ex.inEpoch(epoch, func() {
 			s.sealed, s.executedAt = sealed, ex.now.Clock
-			ex.chain.sealed++
+			if ex.chain.sealed++; ex.chain.sealed == ex.chain.published { // the sealer has made up for a rewind
+				ex.listing.reviewHeld()
+			}
 			ex.guardCheckpoint()
 			ex.machine.Executed(ex.now.Since, s.hash, sealed.Result)
 		})
@@ -244,7 +247,7 @@ func (ex *execution) chaseBodies() {
 		s.wantAt = ex.now.Since + waitAgain
 		for i := s.whole; i < len(s.ordered.Txs); i++ {
 			pool.WarmAhead(s.ordered.Txs, i)
-			if tx := ex.pool.Best(s.ordered.Txs[i]); tx.Body == nil && !ex.exchange.wantBodies(tx.Name(), 1, ex.Self, set.Set{}) {
+			if tx := ex.pool.Best(s.ordered.Txs[i]); tx.Body == nil && !ex.exchange.wantBodies(tx.Name(), tx.Calls(), ex.Self, set.Set{}) {
 				s.wantAt = ex.now.Since + grace // the table is full
 				return
 			}

@@ -8,8 +8,8 @@ import (
 	"tidewater/protocol"
 )
 
-// Lingering is what a final checkpoint holds as pending though it has expired. Nothing
-// else that expired before Time can take a position after it. It never changes.
+// Lingering is what a final checkpoint holds of format 1 as pending though it has expired. Nothing
+// else of that format that expired before Time can take a position after it. It never changes.
 type Lingering struct {
 	Time protocol.Stamp
 	// Names gives the IDs of those, and the references of any that an earlier release left bare, both sorted.
@@ -22,7 +22,7 @@ func (k *retained) lingering() *Lingering {
 	var bare []protocol.Ref
 	for _, tx := range k.pending {
 		switch {
-		case tx.Expiry() >= k.checkpoint.Time:
+		case tx.Expiry() >= k.checkpoint.Time, tx.IsBundle():
 		case !tx.Bare():
 			ids = append(ids, tx.ID)
 		default:

@@ -71,6 +71,7 @@ func (ex *execution) publish(steps []*step) {
 	for _, s := range steps {
 		markDone(s.ordered.Txs, true)
 		markDone(s.ordered.Ignored, false)
+		ex.listing.noteSettled(s.ordered)
 		ex.trace(s)
 		if ex.Skipped != nil {
 			ex.Skipped(s.block, s.ordered.Skipped)
@@ -79,7 +80,7 @@ func (ex *execution) publish(steps []*step) {
 	// The page goes first, so that no checkpoint in the log lacks its window.
 	ex.store(func() { ex.failOn(ex.Archive.Append(page)) })
 	c.published += len(steps)
-	c.result = last.sealed.Result
+	c.result, c.horizon = last.sealed.Result, last.sealed.Horizon
 	ex.listing.noteRoom(last.block, last.ordered.Room)
 	ex.listing.awaitRelays(last.block)
 	for _, s := range slices.Clone(steps) {
@@ -99,10 +100,12 @@ func (ex *execution) storeFinal(block *consensus.Block, certificate *protocol.Ce
 	if last := ex.chain.retained[len(ex.chain.retained)-1]; last.checkpoint.Block.Height == block.Height {
 		lingering = last.lingering()
 	}
+	horizon := ex.chain.horizon
 	ex.store(func() {
 		if ex.recorder.Final(block, certificate); lingering != nil {
 			ex.lingering.Store(lingering)
 		}
+		ex.stored.Store(int64(horizon))
 	})
 }
 

@@ -30,10 +30,11 @@ func (ex *execution) rebuild(checkpoint *ledger.Checkpoint, window ledger.Window
 
 func (ex *execution) install(state ledgerState) {
 	ex.chain = chain{orderer: state.orderer, base: state.checkpoint, epoch: ex.chain.epoch + 1,
-		result: state.checkpoint.Result(), moved: ex.now.Since, retained: ex.chain.retained}
+		result: state.checkpoint.Result(), horizon: state.checkpoint.Horizon, moved: ex.now.Since, retained: ex.chain.retained}
 	ex.sealer.Store(state.sealer)
 	ex.takeFinal(state.checkpoint.Block)
 	ex.listing.noteRoom(state.checkpoint.Block, state.orderer.Room())
+	ex.listing.reviewHeld()
 }
 
 // rebuildNoted rebuilds the ledger at the last checkpoint that the archive knows

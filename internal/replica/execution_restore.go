@@ -37,8 +37,9 @@ func (ex *execution) restore(last *history.Checkpoint, state ledgerState) error 
 	// The blocks above the checkpoint are ordered again, but need no signature checked twice.
 	for i := range state.later {
 		tx := ex.pool.Tx(state.later[i].Ref)
-		tx.Check.Settle(pool.Valid)
-		tx.Done = true
+		if tx.Done, tx.Output = true, true; !state.later[i].ID.InBundle() { // a bundle's verdict comes with its body
+			tx.Check.Settle(pool.Valid)
+		}
 	}
 	ex.retain(state.checkpoint, false, state.pending)
 	// Nothing that was read may be forgotten before a newer checkpoint is final.

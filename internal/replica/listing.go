@@ -23,6 +23,7 @@ type listing struct {
 	rival rival
 	forms forms
 
+	gate          gate
 	turns         turns
 	awaited       awaited
 	confirmations []confirmation
@@ -44,7 +45,7 @@ func (ls *listing) open(c *common, exchange exchangeForListing, execution execut
 
 func (ls *listing) status() ownStatus {
 	return ownStatus{rejoined: ls.own.rejoined, stale: ls.own.stale, displaced: ls.rival.waiting,
-		noRoom: ls.own.room <= ls.reserve() && !ls.backlogged(), relayedUntil: ls.relayed.until}
+		noRoom: ls.own.room <= ls.reserve() && !ls.backlogged(), relayedUntil: ls.relayed.until, bundles: ls.gate.enabled}
 }
 
 func (ls *listing) noteOrdered(o *ledger.Ordered, own []*lane.Segment, lonely int) {

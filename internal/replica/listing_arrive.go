@@ -17,7 +17,8 @@ type Frame struct {
 	Forward bool
 	// Confirm, on a frame of one transaction, asks for Client.Confirm.
 	Confirm bool
-	// Items have their bodies, which are kept and must not change.
+	// Items have their bodies, which are kept and must not change. A bundle is a frame by
+	// itself, and is well signed even if it is refused. Waiting, Accounts and Recalled do not apply to it.
 	Items []pool.Item
 	// Refused marks the transactions that are only held, in case a peer lists them. It may
 	// be nil. All the others are well signed, and if Checked is set then so are these.
@@ -80,7 +81,9 @@ func (ls *listing) draft(frames []Frame) []Arrival {
 		for from := 0; from < len(f.Items); from += pool.MaxRun {
 			to := min(from+pool.MaxRun, len(f.Items))
 			a := Arrival{Stamp: f.Stamp, run: slab.Draft(f.Items[from:to]), forward: f.Forward, accounts: f.Accounts, confirm: f.Confirm, recalled: f.Recalled, client: f.Client}
-			if f.Waiting != nil {
+			if a.run.IsBundle() {
+				a.recalled = nil
+			} else if f.Waiting != nil {
 				a.waiting = f.Waiting[from:to]
 			}
 			if a.run.Source = f.Source; f.Refused != nil && slices.Contains(f.Refused[from:to], true) {
@@ -109,6 +112,7 @@ func (ls *listing) arrive(arrivals []Arrival) {
 		ls.pool.Expect(drafts[:len(part)]...)
 		for i := range part {
 			ls.admit(&part[i])
+			ls.listReady(part[i].Stamp)
 		}
 	}
 }
@@ -122,20 +126,33 @@ func (ls *listing) admit(a *Arrival) {
 	if run.Source == nil || ordered && !run.Listed {
 		run.Source = source
 	}
-	skip := func(i int) bool { return !a.admitted(i) }
-	switch few := run.Listers.Len() <= ls.Genesis.F(); {
-	case run.Listed && !slices.ContainsFunc(run.Txs, unlisted):
-	case !ls.awaited.fits(a) || !ls.affordsRun(run, skip) || few && ls.breaking():
+	if ls.awaited.fits(a) {
+		ls.place(a, run, source)
+	} else {
 		ls.turnAway(a, run, protocol.CodeBusy)
-	case a.Late || ls.tooFar(a, run) || !ls.reporting() || few && ls.crowded() && ls.exclusive(a, source) || a.recalled != nil && a.recalled.Load():
-		ls.turnAway(a, run, protocol.CodeBehind)
-	default:
-		listed := ls.list(run, a.Stamp, ls.formFor(a, run, source), skip)
-		source.Credit = min(source.Credit+listed, maxCredit)
 	}
 	ls.await(a, run)
 	if a.confirm {
 		ls.awaitListers(a, run)
+	}
+}
+
+// place lists what is admitted of a frame, or holds it until its turn, or turns it away.
+func (ls *listing) place(a *Arrival, run *pool.Run, source *pool.Source) {
+	skip := func(i int) bool { return !a.admitted(i) }
+	switch few := run.Listers.Len() <= ls.Genesis.F(); {
+	case run.Listed && !slices.ContainsFunc(run.Txs, unlisted):
+	case run.IsBundle() && !ls.gate.enabled:
+		ls.turnAway(a, run, protocol.CodeNotEnabled)
+	case !ls.affordsRun(run, skip) || few && ls.breaking():
+		ls.turnAway(a, run, protocol.CodeBusy)
+	case a.Late || ls.tooFar(a, run) || !ls.reporting() || few && ls.crowded() && ls.exclusive(a, source) || a.recalled != nil && a.recalled.Load():
+		ls.turnAway(a, run, protocol.CodeBehind)
+	case a.admitted(0) && ls.outOfTurn(run):
+		ls.hold(run, source, new(*a))
+	default:
+		listed := ls.list(run, a.Stamp, ls.formFor(a, run, source), skip)
+		source.Credit = min(source.Credit+listed, maxCredit)
 	}
 }
 

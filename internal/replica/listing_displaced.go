@@ -31,8 +31,9 @@ func (v *rival) skip(after, before uint64) {
 	v.gaps = append(v.gaps[max(len(v.gaps)+1-maxGaps, 0):], gap{after, before})
 }
 
-// noteFinal looks at a final block's tip of the own lane.
+// noteFinal looks at a final block's rules, and its tip of the own lane.
 func (ls *listing) noteFinal(b *consensus.Block) {
+	ls.gate.enabled = ls.gate.enabled || ls.Rules.Check(b) == nil && ls.Rules.Of(b, true).Bundles
 	height := b.Cut[ls.Self].Height
 	if slices.ContainsFunc(ls.rival.gaps, func(g gap) bool { return g.after < height && height < g.before }) {
 		ls.rival.inGap = max(ls.rival.inGap, height)
@@ -56,5 +57,6 @@ func (ls *listing) noteRival() {
 		ls.Logger.Error("another process has signed with this operator's key; this one signs nothing until that one stops")
 	}
 	ls.rival.waiting, ls.own.rejoined = true, false
+	ls.distrustOwnLane()
 	ls.machine.Displaced(ls.now.Since + rivalSilence)
 }

@@ -86,7 +86,7 @@ func (ls *listing) mayPush(run *pool.Run) bool {
 }
 
 func (ls *listing) refsWithin(ration *budget.Ration, run *pool.Run) pool.Form {
-	if ration.Take(refsRate, ls.now.Since, len(run.Txs)*pool.StubSize) {
+	if ration.Take(refsRate, ls.now.Since, run.StubBytes()) {
 		return pool.Stubs
 	}
 	return pool.Short

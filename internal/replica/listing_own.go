@@ -47,7 +47,11 @@ func (ls *listing) crowded() bool { return ls.own.lonely > ledger.MaxLonely(ls.G
 //
 // Every operator knows the run by one name, so it is listed whole even with a few repeats,
 // which count for nothing. Otherwise each transaction goes alone, by its own name.
+// All that the lane lists comes this way, so this is where a bundle is kept to its turn.
 func (ls *listing) list(run *pool.Run, stamp protocol.Stamp, form pool.Form, skip func(int) bool) int {
+	if ls.noteDeath(run); ls.outOfTurn(run) {
+		return 0
+	}
 	var room [32]*pool.Tx
 	fresh, count, skipped, reserve := room[:0], 0, false, ls.reserve()
 	for i, tx := range run.Txs {
@@ -99,6 +103,10 @@ func (ls *listing) enter(run *pool.Run, stamp protocol.Stamp, form pool.Form) {
 	ls.own.room -= len(run.Txs)
 	ls.chargeOwnEntry(run)
 	ls.Author.List(ls.own.writer, run, stamp)
+	if run.IsBundle() {
+		ls.pool.Revive(run) // so that its successors find it listed
+		ls.gate.openAfter(run.Txs[0].ID)
+	}
 }
 
 func (ls *listing) sealLane() {

@@ -34,6 +34,7 @@ const (
 	sought                 // a try has found it without its bodies
 	renewed                // it has gained a lister since its last try
 	confirming             // a caller waits for its listers, so they are counted though the own lane has it
+	gated                  // it is a bundle that is held on a peer's word
 )
 
 // relayRate bounds the transactions that one lane's word alone can bring
@@ -219,7 +220,7 @@ func (ls *listing) move(line *[]inLine, wait protocol.Stamp) progress {
 		}
 		state := ls.prepare(run, head.stamp)
 		if state == prepared {
-			state = ls.listRelayed(run)
+			state = ls.listRelayed(run, head.lane)
 		}
 		if state != done && patient {
 			return state
@@ -243,7 +244,7 @@ func (ls *listing) prepare(run *pool.Run, stamp protocol.Stamp) progress {
 	if run.Listed {
 		return done
 	}
-	if !ls.reporting() {
+	if ls.noteDeath(run); !ls.reporting() || run.IsBundle() && !ls.gate.enabled {
 		return refused
 	}
 	// An old run waits until the node is current, since it is most likely ordered, unless
@@ -278,26 +279,44 @@ func (ls *listing) prepare(run *pool.Run, stamp protocol.Stamp) progress {
 	return prepared
 }
 
-func (ls *listing) listRelayed(run *pool.Run) progress {
-	form, few := pool.Short, run.Listers.Len() <= ls.Genesis.F()
+// listRelayed lists a run at the head of a lane's line. A bundle that is out of turn leaves the line, and waits at the gate.
+func (ls *listing) listRelayed(run *pool.Run, word int) progress {
+	few := run.Listers.Len() <= ls.Genesis.F()
 	skip := func(i int) bool { return !ls.mayRelay(run.Txs[i], few) }
 	if !ls.affordsRun(run, skip) {
 		return refused
 	}
+	if !few {
+		word = ls.Self
+	}
+	if run.IsBundle() && !skip(0) && !ls.makeWay(run, ls.now.Clock, word) {
+		return done
+	}
+	if ls.listOnWord(run, ls.now.Clock, few, skip); !run.Listed {
+		return refused
+	}
+	ls.listReady(ls.now.Clock)
+	return done
+}
+
+// listOnWord lists a run that few or many other lanes do.
+func (ls *listing) listOnWord(run *pool.Run, stamp protocol.Stamp, few bool, skip func(int) bool) {
+	form := pool.Short
 	// What is left of a run with a forgery is tried at every pass, and must not use up the ration.
-	if few && slices.ContainsFunc(run.Txs, func(tx *pool.Tx) bool { return !tx.Listed && !tx.Done && ls.mayRelay(tx, few) }) {
+	if few && slices.ContainsFunc(run.Txs, func(tx *pool.Tx) bool { return unlisted(tx) && ls.mayRelay(tx, few) }) {
 		form = ls.refsWithin(&ls.forms.refs, run)
 	}
-	ls.counts.Relayed += uint64(ls.list(run, ls.now.Clock, form, skip))
+	ls.countRelayed(run, ls.list(run, stamp, form, skip))
+}
+
+// countRelayed counts the units of a run that have just been listed on a peer's word, and tells the desk.
+func (ls *listing) countRelayed(run *pool.Run, units int) {
+	ls.counts.Relayed += uint64(units)
 	for _, tx := range run.Txs {
 		if tx.Listed && ls.Relayed != nil {
 			ls.Relayed(tx.ID)
 		}
 	}
-	if !run.Listed {
-		return refused
-	}
-	return done
 }
 
 // mayRelay reports whether the own lane may list a transaction that few or many others do.
@@ -338,7 +357,7 @@ func (ls *listing) seek(run *pool.Run, word int, holders set.Set) bool {
 	if run.Relay |= sought; !ls.affordable(run) {
 		return false
 	}
-	ls.exchange.wantBodies(run.Name(), len(run.Txs), word, holders)
+	ls.exchange.wantBodies(run.Name(), run.Calls(), word, holders)
 	return true
 }
 

@@ -47,10 +47,10 @@ func (ls *listing) restartLane(omit func(protocol.ID) bool) {
 		positions = ls.execution.positions(positions[:0], ids)
 		skip := func(i int) bool { return e.Run.Txs[i].Body == nil || omit(e.Run.Txs[i].ID) }
 		// A position that is not final may be lost, and the testimony needed after all.
-		ls.list(e.Run, e.Stamp, pool.Named, func(i int) bool { return positions[i] < final || skip(i) })
+		ls.relist(e, func(i int) bool { return positions[i] < final || skip(i) })
 		before := len(placed)
 		for i, tx := range e.Run.Txs {
-			if !tx.Listed && !tx.Done && !skip(i) {
+			if unlisted(tx) && !tx.IsBundle() && !skip(i) {
 				placed = append(placed, tx)
 			}
 		}
@@ -63,6 +63,15 @@ func (ls *listing) restartLane(omit func(protocol.ID) bool) {
 	ls.own.mustRestart, ls.own.strandedAt = false, 0
 	ls.counts.LaneRestarts++
 	ls.Logger.Info("restarting the lane", "relisted", ls.own.writer.Unsealed())
+}
+
+// relist lists an entry of an old chain with the stamp that it had. A bundle's predecessor may
+// be in a chain before that, and goes first unless it is known to count.
+func (ls *listing) relist(e lane.Entry, skip func(int) bool) {
+	if e.Run.IsBundle() && !skip(0) {
+		ls.makeWay(e.Run, e.Stamp, ls.Self)
+	}
+	ls.list(e.Run, e.Stamp, pool.Named, skip)
 }
 
 func markListed(run *pool.Run, listed bool) {
@@ -97,8 +106,14 @@ func (ls *listing) relistOtherSignatures(runs []*pool.Run, placed []*pool.Tx) {
 func (ls *listing) forgetSkipped(skipped []ledger.Skip, own []*lane.Segment) {
 	found := false
 	for _, skip := range skipped {
-		if skip.Lane == ls.Self {
-			skip.Tx.Listed, found = false, true
+		if skip.Lane != ls.Self {
+			continue
+		}
+		if skip.Tx.Listed, found = false, true; skip.Why == ledger.OutOfTurn {
+			// Its predecessor's report was skipped too, perhaps in a block that a join has passed over.
+			if earlier := ls.predecessor(ls.pool.Single(skip.Tx)); earlier != nil {
+				markListed(earlier, false)
+			}
 		}
 	}
 	if !found {

@@ -39,10 +39,13 @@ func (ls *listing) suspend() { ls.own.rejoined = false }
 // rejoin takes the peers' verdict on this operator's disk.
 func (ls *listing) rejoin(stale bool) {
 	ls.rival.waiting, ls.own.rejoined, ls.own.stale = false, true, stale
-	if stale {
-		// An old disk's reports are long ordered, and peers would have to fetch them.
-		ls.restartLane(func(protocol.ID) bool { return true })
+	if !stale {
+		ls.trustOwnLane()
+		return
 	}
+	// An old disk's reports are long ordered, and peers would have to fetch them.
+	ls.distrustOwnLane()
+	ls.restartLane(func(protocol.ID) bool { return true })
 }
 
 // noteStale takes agreement's word on whether this operator still has no vote.

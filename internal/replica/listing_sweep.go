@@ -58,7 +58,7 @@ func (ls *listing) moveSweep() {
 			continue
 		case tx.Body == nil:
 			if missing[s.share]++; missing[s.share]*w.shares <= maxSwept {
-				ls.exchange.wantBodies(tx.Name(), 1, ls.Self, set.Set{})
+				ls.exchange.wantBodies(tx.Name(), tx.Calls(), ls.Self, set.Set{})
 			}
 		case s.lonely && tx.Check.Verdict() == pool.Unknown:
 			if !s.checking && !ls.checks.full() {
@@ -68,7 +68,10 @@ func (ls *listing) moveSweep() {
 		case !ls.mayRelay(tx, s.lonely):
 			continue
 		case len(kept) == 0 && ls.own.room > 0 && ls.mayList() && ls.affordsEntry(1, s.lonely):
-			ls.counts.Relayed += uint64(ls.list(ls.pool.Single(tx), ls.now.Clock, pool.Stubs, func(int) bool { return false }))
+			// The ledger has counted a report of it, and so one of each predecessor that is not settled.
+			if run := ls.pool.Single(tx); ls.makeWay(run, ls.now.Clock, ls.Self) {
+				ls.countRelayed(run, ls.list(run, ls.now.Clock, pool.Stubs, func(int) bool { return false }))
+			}
 			continue
 		}
 		if patient {

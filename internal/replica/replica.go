@@ -99,7 +99,7 @@ type Config struct {
 	Nonce uint64
 	// Observe, if set, is told of each block as it is published. It must be quick.
 	Observe func(Trace)
-	// Relayed, if set, is told of each transaction that the own lane lists on a peer's word. It must be quick.
+	// Relayed, if set, is told of each unit that the own lane lists on a peer's word. It must be quick.
 	Relayed func(protocol.ID)
 	// Skipped, if set, is told of each block as it is published, and of the reports in it that did not count.
 	Skipped func(*consensus.Block, []ledger.Skip)
@@ -168,6 +168,7 @@ func (r *Replica) Pass(now Moment, arrivals []Arrival, events []Event) {
 		r.machine.Retry(now.Since)
 	}
 	r.execution.execute()
+	r.listing.listReady(now.Clock)
 	r.listing.startChecks()
 }
 

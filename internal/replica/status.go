@@ -12,8 +12,10 @@ import (
 
 // Counts are running totals since the replica started.
 type Counts struct {
-	Listed  uint64 // transactions entered in the own lane
+	Listed  uint64 // units entered in the own lane
 	Relayed uint64 // those of them that another lane listed first
+	// OutOfTurn counts the bundles that have had to wait for a predecessor.
+	OutOfTurn uint64
 
 	Missed    uint64 // segments that had to wait for a run
 	Misled    uint64 // segments in which a short name led to the wrong run
@@ -38,6 +40,10 @@ type Status struct {
 	Excuse Excuse
 	// Lingering is never nil. Its Time is zero until a checkpoint has been stored since the start.
 	Lingering *Lingering
+	// Bundles says that a final block's rules take them.
+	Bundles bool
+	// Horizon is that of the last block that the archive has been given since the start, or zero.
+	Horizon protocol.Stamp
 	// Following says that blocks are becoming final, whether or not ordering keeps up.
 	Following bool
 	Consensus consensus.Status
@@ -56,7 +62,8 @@ func (r *Replica) Status() Status {
 	s := Status{Behind: r.behind(), Result: r.execution.result(), Excuse: r.excuse(), Following: r.following(),
 		Consensus: r.machine.Status(), Lingering: r.execution.lastLingering(),
 		Counts: r.counts, Held: r.pool.Len(), Frontiers: make([]protocol.Stamp, r.Genesis.N())}
-	s.RelayedUntil = r.listing.status().relayedUntil
+	own := r.listing.status()
+	s.RelayedUntil, s.Bundles, s.Horizon = own.relayedUntil, own.bundles, r.execution.storedHorizon()
 	s.Counts.Checked, s.Counts.Forged = r.checker.Checked.Load(), r.checker.Forged.Load()
 	for l := range s.Frontiers {
 		s.Frontiers[l] = r.lanes.Frontier(l)

@@ -237,6 +237,9 @@ func (l *Lanes) From(lane int, height uint64) []*Segment {
 	return from(l.chains[lane].segments, height)
 }
 
+// Own returns all the own segments that are held, valid until the next call.
+func (l *Lanes) Own() []*Segment { return l.chains[l.self].segments }
+
 // Open returns the own segments that no final cut has reached, valid until the
 // next call, and how many transactions they list.
 func (l *Lanes) Open() ([]*Segment, int) {

@@ -46,15 +46,32 @@ func (w *Writer) Restart() []Entry {
 // keeps its stamp, or else an early frontier of the new chain would pass it while it is still to come,
 // and the watermark its expiry. Only those that the watermark has passed already move up, to
 // just below it, where peers still store them. All stay above taken, the lane's final frontier.
+//
+// A bundle that was listed by its expiry must stay so, or it could die with f+1 honest reports. So nothing
+// moves up before the last of those, as far as they fit into the first segment, whose frontier is still timely.
 func (w *Writer) Relist(open []*Segment, watermark, taken protocol.Stamp, list func(Entry)) {
 	entries, txs := w.untaken(open)
 	promised := w.stamp
 	w.Restart()
-	w.stamp = max(watermark-protocol.Stamp(txs), taken)
-	for _, e := range entries {
-		list(e)
+	unmoved := 0
+	for i, e := range entries {
+		if tx := e.Run.Txs[0]; e.Run.IsBundle() && e.Stamp <= tx.Expiry() && tx.Expiry() < watermark {
+			unmoved = i + 1
+		}
 	}
-	w.stamp = max(w.stamp, promised)
+	least, calls := watermark-protocol.Stamp(txs), 0
+	w.stamp = taken
+	for i, e := range entries {
+		if i >= unmoved || calls > MaxSegmentTxs/2 {
+			w.stamp = max(w.stamp, least)
+		}
+		before := len(w.entries)
+		list(e)
+		for _, listed := range w.entries[before:] {
+			calls += listed.Run.Calls()
+		}
+	}
+	w.stamp = max(w.stamp, least, promised)
 }
 
 // untaken returns the entries of the open segments that lead to the last, and then the unsealed ones.
@@ -69,9 +86,15 @@ func (w *Writer) untaken(open []*Segment) (entries []Entry, txs int) {
 	return slices.Concat(parts...), txs
 }
 
-// Recover lists the entries of own segments that lie beyond the last one's frontier. They
+// Chain returns the entries of those of the own segments that lead to the last, and then the unsealed ones.
+func (w *Writer) Chain(own []*Segment) []Entry {
+	entries, _ := w.untaken(own)
+	return entries
+}
+
+// Recover hands list the entries of own segments that lie beyond the last one's frontier. They
 // are the rest of a Relist, of which a crash has left only the first segments.
-func (w *Writer) Recover(own []*Segment) {
+func (w *Writer) Recover(own []*Segment, list func(Entry)) {
 	if len(own) == 0 || own[len(own)-1].Hash != w.last.Hash {
 		return
 	}
@@ -80,7 +103,7 @@ func (w *Writer) Recover(own []*Segment) {
 	for _, s := range own {
 		for _, e := range s.Entries {
 			if e.Stamp+protocol.Stamp(len(e.Run.Txs)) > w.stamp+1 && e.Run.Whole() {
-				w.List(e.Run, e.Stamp)
+				list(e)
 			}
 		}
 	}

@@ -1,6 +1,10 @@
 package pool
 
-import "tidewater/protocol"
+import (
+	"slices"
+
+	"tidewater/protocol"
+)
 
 // A bundle's reference is its ID, and its stub is its header. Neither binds its signatures, so a verdict of Invalid would
 // let one bad copy kill the bundle. Instead no body gets into an Item unverified, and a Tx that has one is Valid.
@@ -79,14 +83,16 @@ func readHeader(r *protocol.Reader, g *protocol.Genesis) Item {
 	return HeaderItem(&header)
 }
 
-// readBundle fails r if a signature is bad, which blames whoever sent it.
-func readBundle(r *protocol.Reader, g *protocol.Genesis) Item {
-	item := ReadLoggedBundle(r, g)
-	if r.Err() == nil && !item.Body.Bundle().Verify(g.Network(), item.ID) {
-		r.Fail(protocol.CodeBadSignature.Err())
-		return Item{}
+// readBundle drafts a bundle's stub, and keeps its body apart.
+func readBundle(r *protocol.Reader, g *protocol.Genesis) Mention {
+	bundle := r.Bundle()
+	if err := g.ValidateBundle(bundle); err != nil {
+		r.Fail(err)
+		return Mention{}
 	}
-	return item
+	draft := Draft(HeaderItem(bundle.Header()))
+	draft.unverified = new(slices.Clone(bundle)) // it outlives its message
+	return Mention{draft.Name(), draft}
 }
 
 // ReadLoggedBundle reads a bundle from this node's own log, which has only those whose signatures it has verified.
@@ -97,4 +103,20 @@ func ReadLoggedBundle(r *protocol.Reader, g *protocol.Genesis) Item {
 		return Item{}
 	}
 	return VerifiedBundle(bundle)
+}
+
+// takeBody gives a draft of a bundle a body whose signatures are verified.
+func (r *Run) takeBody(body protocol.Unit) {
+	r.Txs[0].Body, r.unverified = body, nil
+	r.Txs[0].Check.Settle(Valid)
+}
+
+// guessBody returns the pool's body of a bundle, or nil. It is safe from any goroutine, since a bundle gets its verdict after its body.
+func (p *Pool) guessBody(draft *Run) protocol.Unit {
+	var known [1]*Run
+	p.Guess([]Key{draft.Key()}, known[:])
+	if run := known[0]; run != nil && run.Digest == draft.Digest && run.Txs[0].Check.Verdict() == Valid {
+		return run.Txs[0].Body
+	}
+	return nil
 }

@@ -24,6 +24,9 @@ func bundleGenesis(tb testing.TB) *protocol.Genesis {
 func readBack(g *protocol.Genesis, mention []byte, formats Formats) (*Run, error) {
 	in := protocol.NewReader(mention)
 	draft := ReadMention(in, g, formats).Draft
+	if draft != nil && NewChecker(g, 0).TakeBundles(New(), slices.Values([]*Run{draft})) {
+		return draft, protocol.CodeBadSignature.Err()
+	}
 	return draft, in.Finish()
 }
 
@@ -54,7 +57,7 @@ func TestTrapABadSignatureIsNotRememberedAgainstABundle(t *testing.T) {
 	tx, mention := p.Adopt(Draft(HeaderItem(bundle.Header()))).Txs[0], Draft(VerifiedBundle(bundle)).Append(nil, Bodies)
 	forged := slices.Clone(mention)
 	forged[len(forged)-40] ^= 1
-	if draft, err := readBack(g, forged, BothFormats); draft != nil || protocol.CodeOf(err) != protocol.CodeBadSignature {
+	if draft, err := readBack(g, forged, BothFormats); p.Adopt(draft).Whole() || protocol.CodeOf(err) != protocol.CodeBadSignature {
 		t.Fatalf("the forgery gave %v", err)
 	}
 	draft, err := readBack(g, mention, BothFormats)

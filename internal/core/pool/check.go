@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -64,4 +65,47 @@ func (c *Checker) check(batch []*Tx) {
 			c.Forged.Add(1)
 		}
 	}
+}
+
+// TakeBundles gives the drafts of a peer's bundles the bodies that came with them, and reports whether any was badly signed.
+// That one keeps only its stub. A bundle whose body p has, as from this operator's doors, gets that and is not verified again.
+func (c *Checker) TakeBundles(p *Pool, drafts iter.Seq[*Run]) (forged bool) {
+	var batch []*Run
+	signatures := 0
+	for draft := range drafts {
+		if draft.unverified == nil {
+			continue
+		}
+		if body := p.guessBody(draft); body != nil {
+			draft.takeBody(body)
+			continue
+		}
+		batch, signatures = append(batch, draft), signatures+draft.unverified.Header().AccountCount()
+		if signatures >= checkBatch {
+			// A batch with a forgery is dear, and its sender is owed no more.
+			if c.checkBundles(batch, signatures) {
+				return true
+			}
+			batch, signatures = batch[:0], 0
+		}
+	}
+	return len(batch) > 0 && c.checkBundles(batch, signatures)
+}
+
+func (c *Checker) checkBundles(batch []*Run, signatures int) (forged bool) {
+	verifier := c.verifiers.Get().(*protocol.TxVerifier)
+	defer c.verifiers.Put(verifier)
+	for _, draft := range batch {
+		verifier.AddBundle(*draft.unverified, draft.Txs[0].ID)
+	}
+	c.Checked.Add(uint64(signatures))
+	for i, valid := range verifier.Verify() {
+		if valid {
+			batch[i].takeBody(protocol.Unit(*batch[i].unverified))
+		} else {
+			forged = true
+			c.Forged.Add(1)
+		}
+	}
+	return forged
 }

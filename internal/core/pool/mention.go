@@ -123,10 +123,7 @@ func (r *Run) MentionBytes(form Form) int {
 	case Bodies:
 		return tag + r.BodyBytes()
 	case Stubs:
-		if r.IsBundle() {
-			return tag + protocol.BundleHeaderSize
-		}
-		return tag + len(r.Txs)*StubSize
+		return tag + r.StubBytes()
 	}
 	return tag + len(r.Txs)*len(protocol.Ref{})
 }
@@ -178,8 +175,8 @@ func ReadTag(r *protocol.Reader, formats Formats) (count int, form Form) {
 	return 1, Short
 }
 
-// ReadMention reads a mention in any form. Bodies are checked in all but format 1's
-// signatures and hashed here, so call it away from the pool's goroutine.
+// ReadMention reads a mention in any form. Bodies are checked in all but their signatures and hashed
+// here, so call it away from the pool's goroutine. A bundle has only its stub until Checker.TakeBundles.
 func ReadMention(r *protocol.Reader, g *protocol.Genesis, formats Formats) Mention {
 	count, form := ReadTag(r, formats)
 	return ReadAfterTag(r, g, count, form)
@@ -193,6 +190,8 @@ func ReadAfterTag(r *protocol.Reader, g *protocol.Genesis, count int, form Form)
 	case Named:
 		digest := r.Hash()
 		return Mention{Name: Name{keyOf(count, &digest), digest}}
+	case BundleBody:
+		return readBundle(r, g)
 	}
 	items := make([]Item, r.Fit(uint64(count), len(protocol.Ref{}), MaxRun))
 	for i := range items {
@@ -207,7 +206,7 @@ func ReadAfterTag(r *protocol.Reader, g *protocol.Genesis, count int, form Form)
 	return Mention{draft.Name(), draft}
 }
 
-// ReadItem reads one transaction in the Refs form or a longer one, and names it. Refs and Stubs need no g.
+// ReadItem reads one transaction in the Refs form or a longer one but BundleBody, and names it. Refs and Stubs need no g.
 func ReadItem(r *protocol.Reader, g *protocol.Genesis, form Form) Item {
 	switch form {
 	case Refs:
@@ -216,8 +215,6 @@ func ReadItem(r *protocol.Reader, g *protocol.Genesis, form Form) Item {
 		return Stub(protocol.ID(r.Hash()), r.Signature())
 	case BundleStub:
 		return readHeader(r, g)
-	case BundleBody:
-		return readBundle(r, g)
 	}
 	tx := r.Tx()
 	if err := g.ValidateTx(tx); err != nil {

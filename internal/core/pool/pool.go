@@ -213,7 +213,7 @@ func (p *Pool) Adopt(draft *Run) *Run {
 		}
 		draft.Txs[i].holds++
 	}
-	draft.holds = 1
+	draft.holds, draft.unverified = 1, nil
 	p.tableOf(draft).add(draft)
 	p.lingering.Push(aging{draft, p.now, size})
 	p.lingerBytes += size
@@ -233,6 +233,12 @@ func (p *Pool) merge(tx, namesake *Tx) {
 	}
 	tx.Check.Settle(namesake.Check.Verdict())
 	tx.Listed = tx.Listed || namesake.Listed
+}
+
+// Known returns the transaction with ref, or nil if the pool has none.
+func (p *Pool) Known(ref protocol.Ref) *Tx {
+	digest := protocol.Hash(ref)
+	return p.txs.find(Name{keyOf(1, &digest), digest})
 }
 
 // Tx returns the transaction with ref, which it makes if there is none.

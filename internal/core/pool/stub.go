@@ -61,6 +61,14 @@ func (t *Tx) copyStub() *stubBytes {
 	return stub
 }
 
+// StubBytes returns the size of r's stubs.
+func (r *Run) StubBytes() int {
+	if r.IsBundle() {
+		return protocol.BundleHeaderSize
+	}
+	return len(r.Txs) * StubSize
+}
+
 // Strip takes the bodies from a draft.
 func (r *Run) Strip() {
 	for _, tx := range r.Txs {

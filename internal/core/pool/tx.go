@@ -66,7 +66,9 @@ type Run struct {
 	Oldest  logaddr.Loc // where a scan must start to rebuild it with its bodies
 	Source  *Source     // the connection that brought it, if a client did
 	Listers set.Set     // the other lanes that list it, while this operator's does not
-	_       [16]byte    // makes it two whole cache lines
+	// unverified is the body that a peer sent with a draft of a bundle, until Checker.TakeBundles.
+	unverified *protocol.Bundle
+	_          [8]byte // makes it two whole cache lines
 }
 
 var lastNumber atomic.Uint64

@@ -1,0 +1,181 @@
+package replica
+
+import (
+	"slices"
+
+	"tidewater/internal/core/ledger"
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+// The ledger counts a lane's report of a bundle only after that lane's report of its predecessor, or once the
+// predecessor is settled. So list takes a bundle only in its turn, and no honest report is skipped.
+//
+// A bundle's Listed flag opens the gate for those after it, and so must be true only of a report that will
+// count. To clear it is always safe: at worst the bundle is listed twice, or its successor waits for a block.
+// journal/lane-gate.md has the reasons for this design.
+
+// gate is the state of that rule.
+type gate struct {
+	// enabled says that a final block's rules take bundles.
+	enabled bool
+	held    held
+	// ready has the held bundles whose turn has come. They are listed within the pass.
+	ready []*heldBundle
+	// words are the sources of what is held on each lane's word. The own lane's has what the order needs.
+	words [protocol.MaxOperators]pool.Source
+}
+
+// outOfTurn reports whether a run is a bundle that the own lane lacks, and may not list yet.
+func (ls *listing) outOfTurn(run *pool.Run) bool {
+	if !run.IsBundle() || !unlisted(run.Txs[0]) {
+		return false
+	}
+	after, linked := run.Txs[0].After()
+	return !ls.gate.enabled || linked && !ls.mayFollow(after)
+}
+
+// mayFollow reports whether the own lane lists a bundle, or a final block has settled it.
+func (ls *listing) mayFollow(id protocol.ID) bool {
+	tx := ls.pool.Known(protocol.Ref(id))
+	return tx != nil && (tx.Output || tx.Listed && tx.IsBundle()) || ls.execution.settled(id)
+}
+
+// noteDeath marks a run as done if it is a bundle that has expired below the final horizon.
+func (ls *listing) noteDeath(run *pool.Run) {
+	if run.IsBundle() && run.Txs[0].Expiry() < ls.execution.horizon() {
+		run.Txs[0].Done = true
+	}
+}
+
+// hold makes a bundle wait for its predecessor. The arrival is nil for one on a peer's word.
+func (ls *listing) hold(run *pool.Run, source *pool.Source, arrival *Arrival) {
+	if run = ls.pool.Revive(run); !ls.gate.held.add(run, source, arrival) {
+		return
+	}
+	if ls.pool.Hold(run); arrival == nil {
+		run.Relay |= gated
+	}
+	ls.counts.OutOfTurn++
+	for b := ls.gate.held.takeExcess(); b != nil; b = ls.gate.held.takeExcess() {
+		if b.arrival != nil {
+			ls.turnAway(b.arrival, b.run, protocol.CodeBusy)
+		}
+		ls.unhold(b)
+	}
+}
+
+func (ls *listing) unhold(b *heldBundle) {
+	if b.arrival == nil {
+		b.run.Relay &^= gated
+	}
+	ls.pool.Release(b.run)
+}
+
+// openAfter gives their turn to the bundles that wait for one.
+func (g *gate) openAfter(id protocol.ID) { g.ready = g.held.takeAfter(g.ready, id) }
+
+// noteSettled takes each block as it is published.
+func (ls *listing) noteSettled(o *ledger.Ordered) {
+	g := &ls.gate
+	for i := 0; i < len(o.Txs) && g.held.bytes > 0; i++ {
+		if tx := o.Txs[i]; tx.IsBundle() {
+			g.openAfter(tx.ID)
+		}
+	}
+	g.ready = g.held.takeDead(g.ready, o.Horizon)
+}
+
+// reviewHeld looks at all that waits, when bundles have been listed or settled with no word of each.
+func (ls *listing) reviewHeld() {
+	for _, id := range ls.gate.held.awaited() {
+		if ls.mayFollow(id) {
+			ls.gate.openAfter(id)
+		}
+	}
+}
+
+// listReady lists the bundles whose turn has come, and so gives those after them theirs. They have kept no place, so the
+// stamp must be the present. One that has expired is listed too, or a chain that had fallen behind would go on expiring.
+func (ls *listing) listReady(stamp protocol.Stamp) {
+	g := &ls.gate
+	for i := 0; i < len(g.ready); i++ {
+		b := g.ready[i]
+		if ls.unhold(b); b.arrival == nil {
+			ls.bringIn(b.run, stamp, b.source)
+		} else {
+			b.arrival.Stamp = stamp
+			ls.place(b.arrival, ls.pool.Revive(b.run), b.source)
+		}
+	}
+	clear(g.ready)
+	g.ready = g.ready[:0]
+}
+
+// makeWay reports whether a run that another lane lists is in turn, once its unlisted predecessors have been brought in.
+// If it is not, it is held on that lane's word. A predecessor with no body here is left to its own relay, or to the sweep.
+//
+// The word is the own lane's if an honest lane or the ledger vouches for the chain. Otherwise each must have been paid for.
+func (ls *listing) makeWay(run *pool.Run, stamp protocol.Stamp, word int) bool {
+	var chain []*pool.Run // newest first
+	for last := run; ls.outOfTurn(last); {
+		// A walk ends at what an earlier one has left waiting, or a long chain would cost its square.
+		last = ls.predecessor(last)
+		if last == nil || !last.Whole() || last.Relay&gated != 0 || word != ls.Self && ls.prepare(last, ls.now.Clock) != prepared {
+			break
+		}
+		chain = append(chain, last)
+	}
+	source := &ls.gate.words[word]
+	for _, earlier := range slices.Backward(chain) {
+		ls.bringIn(earlier, stamp, source)
+	}
+	return !ls.holdIfEarly(run, source)
+}
+
+// predecessor returns the bundle that a run comes after, or nil if the pool has none.
+func (ls *listing) predecessor(run *pool.Run) *pool.Run {
+	after, _ := run.Txs[0].After()
+	if tx := ls.pool.Known(protocol.Ref(after)); tx != nil && tx.IsBundle() {
+		return ls.pool.Single(tx)
+	}
+	return nil
+}
+
+func (ls *listing) holdIfEarly(run *pool.Run, word *pool.Source) bool {
+	early := ls.outOfTurn(run)
+	if early && ls.gate.enabled {
+		ls.hold(run, word, nil)
+	}
+	return early
+}
+
+// bringIn lists a bundle on a lane's word, or holds it. If the own lane cannot take it now, the sweep will.
+func (ls *listing) bringIn(run *pool.Run, stamp protocol.Stamp, word *pool.Source) {
+	few := word != &ls.gate.words[ls.Self]
+	if !ls.holdIfEarly(run, word) && ls.reporting() && ls.affordsEntry(1, few) {
+		ls.listOnWord(run, stamp, few, func(int) bool { return ls.Genesis.Params.TooFar(run.Txs[0].Expiry(), stamp) })
+	}
+}
+
+// trustOwnLane takes the peers' word that the log has the own lane as it is. Until then no bundle in it counts
+// as listed, and nor does one in a chain that a restart has replaced.
+func (ls *listing) trustOwnLane() {
+	for _, e := range ls.own.writer.Chain(ls.lanes.Own()) {
+		if e.Run.IsBundle() {
+			markListed(e.Run, true)
+		}
+	}
+	ls.reviewHeld()
+}
+
+// distrustOwnLane shuts the gate behind every bundle in the own lane, since another history of it may be the one that counts.
+func (ls *listing) distrustOwnLane() {
+	for _, s := range ls.lanes.Own() {
+		for _, e := range s.Entries {
+			if e.Run.IsBundle() {
+				markListed(e.Run, false)
+			}
+		}
+	}
+}

@@ -1,0 +1,162 @@
+package replica
+
+import (
+	"container/heap"
+	"container/list"
+
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+const (
+	// maxHeldBytes bounds the bundles that wait for their turn. Past it, the source that
+	// has the most loses its newest. So each source can always keep an equal share.
+	maxHeldBytes = 64 << 20
+	// heldOverhead is about what one takes besides its body.
+	heldOverhead = 1 << 10
+)
+
+// held is the bundles that are out of turn. It finds them by what they wait for, and by who sent them.
+// Each source has its own entry, so nobody can lose another's bundle by sending a copy of it first.
+type held struct {
+	entries  map[heldKey]bool
+	bytes    int
+	byAfter  groups[protocol.ID]  // the soonest to expire first
+	bySource groups[*pool.Source] // the most bytes first
+}
+
+type heldKey struct {
+	id     protocol.ID
+	source *pool.Source
+}
+
+type heldBundle struct {
+	heldKey
+	after   protocol.ID
+	run     *pool.Run
+	arrival *Arrival // nil if it is held on a peer's word
+
+	inAfter, inSource *list.Element
+}
+
+func (b *heldBundle) bytes() int { return b.run.BodyBytes() + heldOverhead }
+
+// add takes a bundle with its body, and reports whether its source did not have it here already.
+func (h *held) add(run *pool.Run, source *pool.Source, arrival *Arrival) bool {
+	key := heldKey{run.Txs[0].ID, source}
+	if h.entries[key] {
+		return false
+	}
+	if h.entries == nil {
+		h.entries = map[heldKey]bool{}
+	}
+	b := &heldBundle{heldKey: key, run: run, arrival: arrival}
+	b.after, _ = run.Txs[0].After()
+	h.entries[key], h.bytes = true, h.bytes+b.bytes()
+	waiters, sent := h.byAfter.of(b.after), h.bySource.of(source)
+	b.inAfter, b.inSource = waiters.PushBack(b), sent.PushBack(b)
+	h.byAfter.setRank(waiters, int64(b.after.UnitExpiry()))
+	h.bySource.setRank(sent, sent.rank-int64(b.bytes()))
+	return true
+}
+
+func (h *held) remove(b *heldBundle) *heldBundle {
+	delete(h.entries, b.heldKey)
+	h.bytes -= b.bytes()
+	waiters, sent := h.byAfter.of(b.after), h.bySource.of(b.source)
+	waiters.Remove(b.inAfter)
+	sent.Remove(b.inSource)
+	h.byAfter.setRank(waiters, waiters.rank)
+	h.bySource.setRank(sent, sent.rank+int64(b.bytes()))
+	return b
+}
+
+// takeExcess removes the next bundle that must go for want of room, or returns nil.
+func (h *held) takeExcess() *heldBundle {
+	if h.bytes <= maxHeldBytes {
+		return nil
+	}
+	return h.remove(h.bySource.ranking[0].Back().Value.(*heldBundle))
+}
+
+// takeAfter removes those that wait for an ID, and appends them as they came.
+func (h *held) takeAfter(taken []*heldBundle, id protocol.ID) []*heldBundle {
+	for waiters := h.byAfter.all[id]; waiters != nil && waiters.Len() > 0; {
+		taken = append(taken, h.remove(waiters.Front().Value.(*heldBundle)))
+	}
+	return taken
+}
+
+// takeDead is takeAfter for every ID that expires below a horizon.
+func (h *held) takeDead(taken []*heldBundle, horizon protocol.Stamp) []*heldBundle {
+	for len(h.byAfter.ranking) > 0 && h.byAfter.ranking[0].rank < int64(horizon) {
+		taken = h.takeAfter(taken, h.byAfter.ranking[0].key)
+	}
+	return taken
+}
+
+// awaited returns the IDs that bundles wait for.
+func (h *held) awaited() (ids []protocol.ID) {
+	for _, waiters := range h.byAfter.ranking {
+		ids = append(ids, waiters.key)
+	}
+	return ids
+}
+
+// groups are lists that are found by key, or by the lowest rank.
+type groups[K comparable] struct {
+	all     map[K]*group[K]
+	ranking ranking[K]
+}
+
+type group[K comparable] struct {
+	list.List
+	key   K
+	rank  int64
+	place int // in the ranking
+}
+
+// of returns a key's group, which it makes if need be. Call setRank after changing it.
+func (gs *groups[K]) of(key K) *group[K] {
+	g := gs.all[key]
+	if g == nil {
+		if g = (&group[K]{key: key}); gs.all == nil {
+			gs.all = map[K]*group[K]{}
+		}
+		gs.all[key] = g
+		heap.Push(&gs.ranking, g)
+	}
+	return g
+}
+
+// setRank moves a group in the ranking, or forgets it if it is empty.
+func (gs *groups[K]) setRank(g *group[K], rank int64) {
+	if g.rank = rank; g.Len() > 0 {
+		heap.Fix(&gs.ranking, g.place)
+		return
+	}
+	heap.Remove(&gs.ranking, g.place)
+	delete(gs.all, g.key)
+}
+
+type ranking[K comparable] []*group[K]
+
+func (r ranking[K]) Len() int           { return len(r) }
+func (r ranking[K]) Less(i, j int) bool { return r[i].rank < r[j].rank }
+
+func (r ranking[K]) Swap(i, j int) {
+	r[i], r[j] = r[j], r[i]
+	r[i].place, r[j].place = i, j
+}
+
+func (r *ranking[K]) Push(value any) {
+	g := value.(*group[K])
+	g.place, *r = len(*r), append(*r, g)
+}
+
+func (r *ranking[K]) Pop() any {
+	last := len(*r) - 1
+	g := (*r)[last]
+	(*r)[last], *r = nil, (*r)[:last]
+	return g
+}
