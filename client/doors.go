@@ -160,12 +160,12 @@ func (l *link) askForDoors(ctx context.Context) bool {
 }
 
 // connect opens a stream at the best door that answers. It lasts until it is closed or ctx ends.
-func (l *link) connect(ctx context.Context) (*stream, error) {
+func (l *link) connect(ctx context.Context, options string) (*stream, error) {
 	home, first := l.doors.homeURL(), l.doors.ranked()[0]
-	s, err := l.race(ctx, l.doors.ranked(), connectTimeout)
+	s, err := l.race(ctx, l.doors.ranked(), options, connectTimeout)
 	if protocol.CodeOf(err) == protocol.CodeLimit && l.askForDoors(ctx) {
 		first = l.doors.ranked()[0]
-		s, err = l.race(ctx, l.doors.ranked(), connectTimeout)
+		s, err = l.race(ctx, l.doors.ranked(), options, connectTimeout)
 	}
 	if err != nil {
 		return nil, err
@@ -175,7 +175,7 @@ func (l *link) connect(ctx context.Context) (*stream, error) {
 	}
 	// The list may name a better door. Nothing has been written yet, so moving is safe.
 	if best := l.doors.ranked()[:1]; best[0] != first && best[0].door != s.route.door {
-		if better, err := l.race(ctx, best, hedgeAfter+6*s.roundTrip); err == nil {
+		if better, err := l.race(ctx, best, options, hedgeAfter+6*s.roundTrip); err == nil {
 			s.close()
 			s = better
 		}
@@ -185,7 +185,7 @@ func (l *link) connect(ctx context.Context) (*stream, error) {
 }
 
 // race tries the doors in turn, without waiting long for any, and keeps the first stream that opens.
-func (l *link) race(ctx context.Context, doors []route, timeout time.Duration) (*stream, error) {
+func (l *link) race(ctx context.Context, doors []route, options string, timeout time.Duration) (*stream, error) {
 	l.client.mu.Lock()
 	hedge := hedgeAfter + 4*l.client.sender.Node(l.number).RoundTrip
 	l.client.mu.Unlock()
@@ -199,7 +199,7 @@ func (l *link) race(ctx context.Context, doors []route, timeout time.Duration) (
 		failure  error
 	)
 	try := func(r route) {
-		s, err := l.open(ctx, r)
+		s, err := l.open(ctx, r, options)
 		mu.Lock()
 		defer mu.Unlock()
 		switch {

@@ -42,6 +42,7 @@ type conduct struct {
 	lateness  protocol.Stamp         // by which it is early to take a transaction for expired
 	drip      bool                   // sends a page every 100 ms
 	tamper    func(*protocol.Proven) // changes receipts, pages and lookups
+	idle      func(*protocol.Result) // changes a block that adds nothing, before it is signed
 	pageShift int                    // serves another page than the one that is due
 }
 
@@ -184,12 +185,16 @@ func (f *fakeNetwork) order(txs []protocol.Tx) {
 	}
 	page.span = f.edge.Extend(protocol.Leaves(page.Entries))
 	page.Proof = page.span.ProveRange(page.Start(), page.End())
-	page.Certificate = &protocol.Certificate{Commit: protocol.Commit{Result: protocol.Result{Size: f.edge.Size(), Root: f.edge.Root(), Time: now}}}
-	for i, key := range f.keys[:f.genesis.Quorum()] {
-		page.Certificate.Votes = append(page.Certificate.Votes,
-			protocol.Vote{Operator: i, Signature: f.genesis.Sign(key, protocol.PurposeCommit, page.Certificate.Message())})
-	}
+	page.Certificate = f.certify(protocol.Result{Size: f.edge.Size(), Root: f.edge.Root(), Time: now})
 	f.pages = append(f.pages, page)
+}
+
+func (f *fakeNetwork) certify(result protocol.Result) *protocol.Certificate {
+	certificate := &protocol.Certificate{Commit: protocol.Commit{Result: result}}
+	for i, key := range f.keys[:f.genesis.Quorum()] {
+		certificate.Votes = append(certificate.Votes, protocol.Vote{Operator: i, Signature: f.genesis.Sign(key, protocol.PurposeCommit, certificate.Message())})
+	}
+	return certificate
 }
 
 // prove needs f.mu. The positions must be in one page.
@@ -248,6 +253,7 @@ type fakeSession struct {
 	watched   []protocol.ID
 	inTurn    bool // the stream is ordered
 	following bool
+	settled   bool
 	dismissed bool
 	probed    bool
 	moved     uint64
@@ -272,7 +278,7 @@ func (f *fakeNetwork) stream(ctx context.Context, operator int, w http.ResponseW
 	}
 	defer func() { _ = socket.CloseNow() }()
 	socket.SetReadLimit(protocol.MaxClientFrame)
-	s := &fakeSession{fakeNetwork: f, operator: operator, probed: true, out: []protocol.Frame{
+	s := &fakeSession{settled: r.URL.Query().Has(protocol.SettledParameter), fakeNetwork: f, operator: operator, probed: true, out: []protocol.Frame{
 		&protocol.Hello{Version: protocol.Version, Network: f.genesis.Network()}, &protocol.Unknown{Kind: 200, Fields: []byte("of a later version")},
 	}}
 	s.inTurn = r.URL.Query().Get(protocol.OrderedParameter) == "1"
@@ -428,6 +434,8 @@ func (s *fakeSession) due(heartbeat bool) (out []protocol.Frame) {
 		s.next, s.lastPage = positions[len(positions)-1]+1, time.Now()
 		proven := s.prove(s.operator, positions, true)
 		out = append(out, proven.Certificate, &protocol.Page{Proven: *proven})
+	} else if s.following && s.settled && heartbeat {
+		out = append(out, s.idleBlock(conduct), &protocol.CaughtUp{})
 	}
 	return out
 }

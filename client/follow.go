@@ -42,6 +42,13 @@ var (
 // is pruned: every node says so, or all but f operators (or any relay) do and
 // the rest have not given it in 30 s.
 func (c *Client) Follow(ctx context.Context, from uint64, handle func(*protocol.Proven) error) error {
+	return c.FollowSettled(ctx, from, handle, nil)
+}
+
+// FollowSettled is Follow that also delivers the settled time, on an idle network too. It calls settled, between pages,
+// with verified certificates of rising height, each once handle has had all its positions and no more. Copies of a reader
+// get different ones, but the next entry's Settled is never earlier than their Result.Settled: see [Delay].
+func (c *Client) FollowSettled(ctx context.Context, from uint64, handle func(*protocol.Proven) error, settled func(*protocol.Certificate) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(c.ctx, func() { cancel(ErrClosed) })()
@@ -50,6 +57,18 @@ func (c *Client) Follow(ctx context.Context, from uint64, handle func(*protocol.
 	f.handle = func(page *protocol.Proven) {
 		if err := handle(page); err != nil {
 			cancel(err)
+		}
+	}
+	if settled != nil {
+		var height uint64
+		f.options = "&" + protocol.SettledParameter + "=1"
+		f.settled = func(certificate *protocol.Certificate) {
+			if certificate.Result.Height > height && ctx.Err() == nil {
+				height = certificate.Result.Height
+				if err := settled(certificate); err != nil {
+					cancel(err)
+				}
+			}
 		}
 	}
 	for ctx.Err() == nil {
@@ -71,12 +90,14 @@ type nodeSet map[int]bool
 
 // feed is the state of one call to Follow.
 type feed struct {
-	client *Client
-	handle func(*protocol.Proven)
-	next   uint64
-	time   protocol.Stamp // of the last entry handled
-	window time.Duration
-	tried  nodeSet // nodes that have had their stint since the feed was last seen to be current
+	client  *Client
+	handle  func(*protocol.Proven)
+	settled func(*protocol.Certificate) // or nil
+	options string                      // of its streams
+	next    uint64
+	time    protocol.Stamp // of the last entry handled, or of the last block that ends there
+	window  time.Duration
+	tried   nodeSet // nodes that have had their stint since the feed was last seen to be current
 	// Of the next position: the nodes that ran out of time with it, those that have
 	// pruned it, and since when those are enough.
 	slow, pruned nodeSet
@@ -142,7 +163,7 @@ func (f *feed) read(ctx context.Context, l *link) error {
 	defer cancel()
 	_, roundTrip := f.target(l)
 	opening := time.AfterFunc(f.window+4*roundTrip, cancel)
-	s, err := l.connect(ctx)
+	s, err := l.connect(ctx, f.options)
 	if !opening.Stop() {
 		if err == nil {
 			s.close()
@@ -167,7 +188,7 @@ func (f *feed) read(ctx context.Context, l *link) error {
 
 	for behind := time.Duration(0); ; {
 		target, roundTrip := f.target(l)
-		window, before := f.window+roundTrip, f.time
+		window, before, due := f.window+roundTrip, f.time, f.due()
 		count, err := f.await(ctx, l, pages, window)
 		if errors.Is(err, errLineEased) {
 			continue
@@ -175,7 +196,7 @@ func (f *feed) read(ctx context.Context, l *link) error {
 			err = failure
 		}
 		// A feed that is behind must gain on the clock, or a node could drip it.
-		if errors.Is(err, os.ErrDeadlineExceeded) || err == nil && f.next < target && (f.time-before).Duration() <= window {
+		if errors.Is(err, os.ErrDeadlineExceeded) || err == nil && (f.next < target || f.time < due) && (f.time-before).Duration() <= window {
 			if s.amid.Load() {
 				return errSlowPage
 			}
@@ -213,9 +234,7 @@ func (f *feed) await(ctx context.Context, l *link, pages <-chan pendingPage, lef
 			if verdict.err != nil {
 				return count, verdict.err
 			}
-			page := verdict.page
-			f.handle(page)
-			f.next, f.time = page.End(), page.Entries[len(page.Entries)-1].Time
+			f.deliver(verdict.page)
 			f.slow, f.pruned, f.doomed = nodeSet{}, nodeSet{}, time.Time{}
 			if f.ease(l, waited) {
 				return count, errLineEased
@@ -226,6 +245,28 @@ func (f *feed) await(ctx context.Context, l *link, pages <-chan pendingPage, lef
 		}
 	}
 	return count, ctx.Err()
+}
+
+// deliver takes a page, which has no entries if it stands for a CaughtUp.
+func (f *feed) deliver(page *protocol.Proven) {
+	if len(page.Entries) > 0 {
+		f.handle(page)
+		f.next, f.time = page.End(), page.Entries[len(page.Entries)-1].Time
+	}
+	if result := &page.Certificate.Result; f.settled != nil && result.Size == f.next {
+		f.settled(page.Certificate)
+		f.time = max(f.time, result.Time)
+	}
+}
+
+// due returns a time that an honest node could give now, if the reader wants to hear of blocks that add nothing.
+func (f *feed) due() protocol.Stamp {
+	f.client.mu.Lock()
+	defer f.client.mu.Unlock()
+	if f.settled == nil || f.next > f.client.sender.FeedSize() {
+		return 0
+	}
+	return f.client.sender.FeedTime()
 }
 
 var errLineEased = errors.New("the line is no longer so slow")
@@ -297,6 +338,11 @@ func readPages(ctx context.Context, s *stream, next uint64, silence time.Duratio
 		case *protocol.BundlePage:
 			start, end, certificate = frame.Start, frame.Start+uint64(frame.Count), frame.Certificate
 			verify = func() pageVerdict { return s.verifyBundlePage(frame) }
+		case *protocol.CaughtUp:
+			start, end, certificate = frame.Certificate.Result.Size, frame.Certificate.Result.Size, frame.Certificate
+			verify = func() pageVerdict {
+				return pageVerdict{&protocol.Proven{Certificate: frame.Certificate}, s.verifyCertificate(frame.Certificate)}
+			}
 		default:
 			continue
 		}

@@ -49,7 +49,7 @@ func cutInAMessage(t *testing.T, serve func(http.Handler) *httptest.Server) {
 		}
 	}))
 	defer server.Close()
-	s, err := loneLink(t, server.URL, Config{TLS: server.Client().Transport.(*http.Transport).TLSClientConfig}).connect(t.Context())
+	s, err := loneLink(t, server.URL, Config{TLS: server.Client().Transport.(*http.Transport).TLSClientConfig}).connect(t.Context(), "")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -22,25 +22,6 @@ type Result struct {
 	Checkpoint Hash `json:"checkpoint"`
 }
 
-const stampSize = 8
-
-// HasCheckpoint reports whether the block takes one.
-func (r *Result) HasCheckpoint() bool { return [24]byte(r.Checkpoint[stampSize:]) != [24]byte{} }
-
-// Settled returns the block's settled time: whatever every honest operator had listed by then has a position below Size.
-// It is zero if the block takes a checkpoint, or its rules are from before bundles. It can fall, so keep the highest.
-func (r *Result) Settled() Stamp {
-	if r.HasCheckpoint() {
-		return 0
-	}
-	return Stamp(binary.BigEndian.Uint64(r.Checkpoint[:]))
-}
-
-// SetSettled sets the settled time of a block that takes no checkpoint.
-func (r *Result) SetSettled(settled Stamp) {
-	binary.BigEndian.PutUint64(r.Checkpoint[:], uint64(settled))
-}
-
 // Commit is what operators vote for to make a block and its result final.
 type Commit struct {
 	View   uint64 `json:"view"`

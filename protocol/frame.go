@@ -27,6 +27,9 @@ const OrderedParameter = "ordered"
 // with CodeExpired for which the node can give one.
 const NeverParameter = "never"
 
+// SettledParameter, set to 1 in the query of StreamPath, asks for a CaughtUp after each block that adds nothing to the feed.
+const SettledParameter = "settled"
+
 // Limits of the stream.
 const (
 	// MaxClientFrame is the size of the largest frame that a node reads.
@@ -65,6 +68,7 @@ const (
 	KindBundleReceipts FrameKind = 138
 	KindBundlePage     FrameKind = 139
 	KindNever          FrameKind = 140
+	KindCaughtUp       FrameKind = 141
 )
 
 // Frame is a pointer to the type that a FrameKind names, or an *Unknown from a node.
@@ -113,6 +117,9 @@ type Receipts struct{ Proven }
 // Page holds the next positions of the feed, with their transactions. Its
 // certificate is the last one sent on the stream.
 type Page struct{ Proven }
+
+// CaughtUp says that the pages so far reach the size of the last certificate sent on the stream.
+type CaughtUp struct{ Certificate *Certificate }
 
 // Refusal is one node's word that it did not admit a transaction, or that it has
 // stopped watching for one.
@@ -240,6 +247,9 @@ func (p *Page) AppendFrame(b []byte) []byte {
 	}
 	return p.appendBody(append(b, byte(KindPage)))
 }
+
+// AppendFrame implements Frame. It leaves the certificate out.
+func (*CaughtUp) AppendFrame(b []byte) []byte { return append(b, byte(KindCaughtUp)) }
 
 // AppendFrame implements Frame.
 func (r *Refusals) AppendFrame(b []byte) []byte {

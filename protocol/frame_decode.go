@@ -107,6 +107,8 @@ func (d *StreamDecoder) read(r *Reader) Frame {
 		return r.bundleReceipts(d.lastCertificate(r))
 	case KindBundlePage:
 		return r.bundlePageBody(d.lastCertificate(r))
+	case KindCaughtUp:
+		return &CaughtUp{d.lastCertificate(r)}
 	case KindNever:
 		return r.never()
 	default:

@@ -33,6 +33,9 @@ func (s Stamp) Time() time.Time {
 	return time.Unix(int64(s/Second), int64((s % Second).Duration())).UTC()
 }
 
+// WholeMilliseconds rounds s toward zero.
+func (s Stamp) WholeMilliseconds() Stamp { return s - s%Millisecond }
+
 // Duration returns s as a length of time.
 func (s Stamp) Duration() time.Duration { return time.Duration(s) * stampUnit }
 

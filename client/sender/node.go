@@ -39,6 +39,9 @@ func (s *Sender) Healthy(node int, now time.Time) bool { return s.links[node].he
 // FeedSize returns a size that the feed has surely reached.
 func (s *Sender) FeedSize() uint64 { return s.view.size }
 
+// FeedTime returns an agreed time that the feed has surely reached.
+func (s *Sender) FeedTime() protocol.Stamp { return s.view.time }
+
 // SetBias has a node rank as if its round trip were so much longer. A random
 // bias of up to MaxBias spreads clients over the nodes that are about equally near.
 func (s *Sender) SetBias(node int, bias time.Duration) { s.links[node].bias = bias }

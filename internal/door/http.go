@@ -111,17 +111,7 @@ func (d *Door) getDoors(r *http.Request) (any, error) {
 }
 
 func (d *Door) serveStream(w http.ResponseWriter, r *http.Request) {
-	quiet := r.URL.Query().Get(protocol.QuietParameter) == "1"
-	var options deskapi.Flags
-	if r.URL.Query().Get(protocol.BlocksParameter) == "1" {
-		options |= deskapi.ByBlock
-	}
-	if r.URL.Query().Get(protocol.OrderedParameter) == "1" {
-		options |= deskapi.Ordered
-	}
-	if r.URL.Query().Get(protocol.NeverParameter) == "1" {
-		options |= deskapi.Never
-	}
+	quiet, options := streamOptions(r.URL.Query())
 	if !d.awaitDesk(r.Context()) {
 		answer.Error(w, errNoDesk)
 		return

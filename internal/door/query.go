@@ -2,8 +2,10 @@ package door
 
 import (
 	"net/http"
+	"net/url"
 
 	"tidewater/internal/door/answer"
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
@@ -12,7 +14,7 @@ const adviceParameter = "advice"
 
 // parameters lists, by path, the query parameters of every call that has any.
 var parameters = map[string][]string{
-	protocol.StreamPath: {protocol.QuietParameter, protocol.BlocksParameter, protocol.OrderedParameter, protocol.NeverParameter, adviceParameter},
+	protocol.StreamPath: {protocol.QuietParameter, protocol.BlocksParameter, protocol.OrderedParameter, protocol.NeverParameter, protocol.SettledParameter, adviceParameter},
 	"/v1/transactions":  {"wait", "timeout_ms", "forward"},
 	"/v1/feed":          {"from", "limit"},
 	"/v1/reports":       {"from", "to", "partial"},
@@ -32,4 +34,21 @@ func checkQuery(r *http.Request) error {
 		}
 	}
 	return nil
+}
+
+// streamFlags has the flag that each parameter of a stream puts on all its frames.
+var streamFlags = map[string]deskapi.Flags{
+	protocol.BlocksParameter:  deskapi.ByBlock,
+	protocol.OrderedParameter: deskapi.Ordered,
+	protocol.NeverParameter:   deskapi.Never,
+	protocol.SettledParameter: deskapi.Settled,
+}
+
+func streamOptions(query url.Values) (quiet bool, options deskapi.Flags) {
+	for name, flag := range streamFlags {
+		if query.Get(name) == "1" {
+			options |= flag
+		}
+	}
+	return query.Get(protocol.QuietParameter) == "1", options
 }

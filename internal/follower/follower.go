@@ -191,13 +191,13 @@ func (f *follower) store(page *protocol.Proven) error {
 func (f *follower) follow(ctx context.Context) error {
 	err := f.approach(ctx)
 	if err == nil {
-		err = f.client.Follow(ctx, f.next.Load(), func(page *protocol.Proven) error {
+		err = f.client.FollowSettled(ctx, f.next.Load(), func(page *protocol.Proven) error {
 			if err := f.store(page); err != nil {
 				return err
 			}
 			f.next.Store(page.End())
 			return nil
-		})
+		}, func(c *protocol.Certificate) error { return f.archive.Append(archive.Page{Certificate: c}) })
 	}
 	if protocol.CodeOf(err) == protocol.CodePruned {
 		return fmt.Errorf("follow a node that keeps more, or start a new archive from a later position: %w", err)

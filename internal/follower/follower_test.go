@@ -155,6 +155,33 @@ func TestAChainOfFollowersServesFeedReceiptsAndForwarding(t *testing.T) {
 	}
 }
 
+func TestAChainOfFollowersPassesOnBlocksThatAddNothing(t *testing.T) {
+	network := doortest.Start(t, nil)
+	seal(network, 10)
+	network.KeepSealing()
+	first := start(t, Config{Genesis: network.Genesis})
+	second := start(t, Config{Genesis: network.Genesis, Upstreams: []string{first.url}})
+	second.awaitReady(t)
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	next, later := uint64(0), network.Archive.Head().Result.Height+5
+	err := second.client.FollowSettled(ctx, 0, func(page *protocol.Proven) error {
+		next = page.End()
+		return nil
+	}, func(c *protocol.Certificate) error {
+		if c.Result.Size != next {
+			t.Errorf("a certificate of size %d came at position %d", c.Result.Size, next)
+		}
+		if c.Result.Height < later {
+			return nil
+		}
+		return errEnough
+	})
+	if !errors.Is(err, errEnough) {
+		t.Fatal(err)
+	}
+}
+
 func TestAFollowersReceiptNamesItsBlock(t *testing.T) {
 	network := doortest.Start(t, nil)
 	var txs []protocol.Tx

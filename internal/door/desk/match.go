@@ -132,6 +132,7 @@ func (d *Desk) sendMatched(out *outgoing, c *Client, page *archive.Page) {
 
 // pokeFollowers wakes the streams whose next position is certified, and adds to how long they have waited for it.
 func (d *Desk) pokeFollowers(size uint64, beats int) {
+	head := d.config.Archive.Head()
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.followers = slices.DeleteFunc(d.followers, func(c *Client) bool {
@@ -139,6 +140,9 @@ func (d *Desk) pokeFollowers(size uint64, beats int) {
 			if !c.poked {
 				c.stuck += beats
 			}
+			c.poked = true
+			c.wake()
+		} else if c.following && c.lacksBlock(head) {
 			c.poked = true
 			c.wake()
 		}

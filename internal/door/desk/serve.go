@@ -109,11 +109,26 @@ func (c *Client) sendOld(out *outgoing, positions []uint64, lookups []lookup) {
 	out.flushInTurn()
 }
 
+var caughtUp = new(protocol.CaughtUp).AppendFrame(nil)
+
+// lacksBlock reports whether the client has all of head's positions, and wants to hear of head. It needs the desk's lock.
+func (c *Client) lacksBlock(head *protocol.Certificate) bool {
+	return c.settled && head != nil && c.next == head.Result.Size && c.height < head.Result.Height
+}
+
 // sendPage sends the next page of the feed, or says why it cannot, unless that is worth waiting for.
 func (c *Client) sendPage(out *outgoing) {
 	d := c.line.desk
 	d.mu.Lock()
 	next, byBlock, follows, stuck := c.next, c.byBlock, c.follows, c.stuck > holePatience
+	if head := d.config.Archive.Head(); c.lacksBlock(head) {
+		c.height = head.Result.Height
+		out.add(c, caughtUp, head)
+		out.mark(c, out.bytes)
+		d.mu.Unlock()
+		out.flushInTurn()
+		return
+	}
 	d.mu.Unlock()
 	if !stuck && !d.held(next) && next >= d.config.Archive.First() {
 		return
@@ -130,7 +145,7 @@ func (c *Client) sendPage(out *outgoing) {
 		c.following = false
 		out.add(c, failure.AppendFrame(nil), nil)
 	default:
-		c.next, c.stuck, c.poked = page.end, 0, true
+		c.next, c.height, c.stuck, c.poked = page.end, page.certificate.Result.Height, 0, true
 		out.add(c, page.frame, page.certificate)
 		out.mark(c, out.bytes)
 	}

@@ -97,7 +97,7 @@ const (
 )
 
 // Flags qualify a client's frame.
-type Flags uint8
+type Flags uint16
 
 // The flags of an event.
 const (
@@ -118,6 +118,8 @@ const (
 	Backlogged
 	// Never is on every frame of a stream with protocol.NeverParameter.
 	Never
+	// Settled is the same for protocol.SettledParameter.
+	Settled
 )
 
 // Event is a client's frame, or news of its stream.

@@ -26,7 +26,7 @@ const (
 
 const (
 	headerSize = 1 + 4
-	eventSize  = 8 + 8 + 8 + 4 + 4 + 4 + 1 + 1
+	eventSize  = 8 + 8 + 8 + 4 + 4 + 4 + 1 + 2
 	namesSize  = len(protocol.ID{}) + len(protocol.Ref{})
 	sendSize   = 8 + 4 + 4 + 4 + 1 + 1
 	// Each send names a frame and a certificate at most.
@@ -99,7 +99,7 @@ func appendBatch(b []byte, batch *deskapi.Batch) []byte {
 		e := &batch.Events[i]
 		b = appendNumbers(b, uint64(e.Stream), uint64(e.Age), e.From)
 		b = wire.AppendUint32(wire.AppendUint32(b, e.Count), e.Address)
-		b = append(appendFloat(b, e.Sifted), byte(e.Kind), byte(e.Flags))
+		b = binary.BigEndian.AppendUint16(append(appendFloat(b, e.Sifted), byte(e.Kind)), uint16(e.Flags))
 	}
 	b = appendCount(b, len(batch.IDs))
 	for i := range batch.IDs {
@@ -231,7 +231,7 @@ func (d *decoder) readBatch() (*deskapi.Batch, error) {
 	var taken [deskapi.Closed + 1]uint64
 	for i := range b.Events {
 		e := deskapi.Event{Stream: deskapi.Stream(r.Uint64()), Age: readTime(r), From: r.Uint64(), Count: r.Uint32(), Address: r.Uint32(),
-			Sifted: readFloat(r, 1-deskapi.LeastMesh), Kind: deskapi.Kind(r.Uint8()), Flags: deskapi.Flags(r.Uint8())}
+			Sifted: readFloat(r, 1-deskapi.LeastMesh), Kind: deskapi.Kind(r.Uint8()), Flags: deskapi.Flags(r.Uint16())}
 		if e.Kind < deskapi.Submit || e.Kind > deskapi.Closed {
 			r.Fail(fmt.Errorf("no event has kind %d", e.Kind))
 			break

@@ -204,7 +204,7 @@ func (a *Archive) Backlog() int64 {
 }
 
 // Changed returns a channel that is closed when the archive next gains
-// positions, held or only certified. Take it before reading.
+// positions, held or only certified, or a later Head. Take it before reading.
 func (a *Archive) Changed() <-chan struct{} {
 	a.mu.Lock()
 	defer a.mu.Unlock()

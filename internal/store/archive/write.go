@@ -206,8 +206,6 @@ func (a *Archive) advance(c *protocol.Certificate) {
 	if head := a.Head(); c == nil || head != nil && c.Result.Height <= head.Result.Height {
 		return
 	}
-	grows := c.Result.Size > a.Size()
-	if a.head.Store(c); grows {
-		a.announce()
-	}
+	a.head.Store(c)
+	a.announce()
 }
