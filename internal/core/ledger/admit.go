@@ -24,6 +24,7 @@ type admission struct {
 	slot order.Slot // that it reports, or NoSlot if it does not count
 	// lasts says that a note may stand for it: the unit is done, or is the copy that the slot holds.
 	lasts bool
+	link
 }
 
 // admit applies the rules of admission to one entry of a lane. If capped, it makes
@@ -36,12 +37,12 @@ func (o *Orderer) admit(lane int, tx *pool.Tx, at protocol.Stamp, l *lookup, cap
 	slot, pending := o.pending.find(l)
 	skip := func(why Reason) admission {
 		out.Skipped = append(out.Skipped, Skip{lane, tx, why})
-		return admission{order.NoSlot, false}
+		return admission{slot: order.NoSlot}
 	}
 	switch expiry := tx.Expiry(); {
-	case !pending && (expiry < o.rule.Watermark() || o.ordered.has(&l.place)):
+	case !pending && (expiry < o.deadBefore(tx) || o.ordered.has(&l.place)):
 		o.ignore(tx, out)
-		return admission{order.NoSlot, true}
+		return admission{slot: order.NoSlot, lasts: true}
 	case !pending && capped:
 		return skip(NoRoom)
 	case at <= o.frontiers[lane]:
@@ -50,14 +51,28 @@ func (o *Orderer) admit(lane int, tx *pool.Tx, at protocol.Stamp, l *lookup, cap
 		return skip(TooFar)
 	case !takesFormat(&out.Rules, tx):
 		return skip(BadFormat)
+	}
+	link, inTurn := o.inTurn(lane, tx, out)
+	switch {
+	case !inTurn:
+		return skip(OutOfTurn)
 	case !pending:
 		slot = o.rule.Add(*l.name)
 		o.pending.add(slot, held{tx, lane, *l})
+		o.noteDue(slot, 0)
 	case o.pending.held[slot].tx.Ref != tx.Ref:
 		o.claims = append(o.claims, claim{Copy{tx, 1, lane}, slot, at})
-		return admission{slot, false}
+		return admission{slot: slot}
 	}
-	return admission{slot, true}
+	return admission{slot, true, link}
+}
+
+// deadBefore returns the expiry below which a unit can no longer become pending.
+func (o *Orderer) deadBefore(tx *pool.Tx) protocol.Stamp {
+	if tx.IsBundle() {
+		return o.horizon
+	}
+	return o.rule.Watermark()
 }
 
 // ignore names a unit that is done, once in a block.

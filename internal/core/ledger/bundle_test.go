@@ -5,35 +5,21 @@ import (
 	"testing"
 
 	"tidewater/internal/core/pool"
-	"tidewater/internal/core/pool/pooltest"
 	"tidewater/internal/core/rules"
 	"tidewater/protocol"
 )
 
-// setUpBundles is setUpByID under rules that take bundles.
 func setUpBundles(t *testing.T) (*script, *node) {
-	s, n := setUpByID(t)
-	n.config.Rules = slices.Clone(rules.Known)
-	for i := range n.config.Rules {
-		n.config.Rules[i].Bundles = true
-	}
-	n.restore(GenesisCheckpoint(n.config.Genesis))
-	n.final(s.steps[0])
+	config := testConfig(t, 5, 30*second)
+	s := newBundleScript(config, 1)
+	n := newNode(t, config, s)
+	n.final(s.cut(start))
 	return s, n
-}
-
-func (s *script) newItem(item pool.Item) protocol.Ref {
-	s.facts[item.Ref] = fact{id: item.ID, verdict: pool.Valid, stub: item, leads: true}
-	return item.Ref
-}
-
-func (s *script) newBundle(n *node, expiry protocol.Stamp, calls int) protocol.Ref {
-	return s.newItem(pool.HeaderItem(pooltest.Bundle(n.tb, n.config.Genesis, expiry, protocol.ID{}, s.random.Uint64(), calls).Header()))
 }
 
 func TestABundlesCallsTakeConsecutivePositions(t *testing.T) {
 	s, n := setUpBundles(t)
-	first, bundle, last := s.newTx(start+second), s.newBundle(n, start+second, 2), s.newTx(start+second)
+	first, bundle, last := s.newTx(start+second), s.newBundle(start+second, protocol.ID{}, 2), s.newTx(start+second)
 	forged := s.newRef(randomName(s.random, start+second), pool.Invalid) // as many units as entries
 	for i, ref := range []protocol.Ref{first, bundle, forged, last} {
 		s.list(ref, start+protocol.Stamp(1+i)*ms)
@@ -56,7 +42,7 @@ func TestTrapARestoredLedgerKnowsItsBundles(t *testing.T) {
 	s, straight := setUpBundles(t)
 	restarted := newNode(t, straight.config, s)
 	restarted.final(s.steps[0])
-	ordered, pending := s.newBundle(straight, start+9*second, 1024), s.newBundle(straight, start+3*second, 3)
+	ordered, pending := s.newBundle(start+9*second, protocol.ID{}, 1024), s.newBundle(start+3*second, protocol.ID{}, 3)
 	s.list(ordered, start+ms)
 	s.list(pending, start+2*ms, 0)
 	s.list(ordered, start+5*second)
@@ -87,7 +73,7 @@ func TestTrapARestoredLedgerKnowsItsBundles(t *testing.T) {
 
 func TestTrapAFormat1StubMayNotCarryTheFormatBit(t *testing.T) {
 	s, n := setUpBundles(t)
-	bundle := s.newBundle(n, start+second, 2)
+	bundle := s.newBundle(start+second, protocol.ID{}, 2)
 	mask := s.newItem(pool.Stub(protocol.ID(bundle), protocol.Signature{}))
 	s.list(mask, mask.Expiry(), 0) // so late that its expiry is not too far ahead
 	s.list(bundle, start+ms, 1, 2, 3, 4)
@@ -99,12 +85,12 @@ func TestTrapAFormat1StubMayNotCarryTheFormatBit(t *testing.T) {
 	}
 }
 
-func TestNoKnownEditionOrdersABundle(t *testing.T) {
-	if slices.ContainsFunc(rules.Known, func(r rules.Rules) bool { return r.Bundles }) {
-		t.Fatal("an edition takes bundles")
+func TestNoReleasedEditionOrdersABundle(t *testing.T) {
+	if slices.ContainsFunc(rules.Known[:protocol.BaseEdition], func(r rules.Rules) bool { return r.Bundles }) {
+		t.Fatal("a released edition takes bundles")
 	}
 	s, n := setUpByID(t)
-	s.list(s.newBundle(n, start+second, 2), start+ms)
+	s.list(s.newBundle(start+second, protocol.ID{}, 2), start+ms)
 	ordered, _ := n.final(s.cut(start + 4*second))
 	n.wantFeed()
 	if len(ordered.Skipped) != 5 {

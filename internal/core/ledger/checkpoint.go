@@ -15,8 +15,9 @@ import (
 
 const (
 	// A checkpoint's version is one more than the flags of the parts that it has.
-	hasBars   = 1
-	hasNaming = 2
+	hasBars    = 1
+	hasNaming  = 2
+	hasHorizon = 4
 
 	checkpointTag = "tidewater/checkpoint"
 )
@@ -104,6 +105,12 @@ func (c *Checkpoint) encode() {
 	for i := range c.unplaced {
 		b = append(b, c.unplaced[i][:]...)
 	}
+	if c.lags != nil {
+		b[0] += hasHorizon
+		for _, stamp := range append([]protocol.Stamp{c.Horizon, c.grace, c.nextGrace, c.sinceGrace}, c.lags...) {
+			b = binary.BigEndian.AppendUint64(b, uint64(stamp))
+		}
+	}
 	if c.naming != 0 {
 		b[0] += hasNaming
 		b = binary.BigEndian.AppendUint64(b, uint64(c.naming))
@@ -119,7 +126,7 @@ func (c *Checkpoint) encode() {
 func DecodeCheckpoint(data []byte) (*Checkpoint, error) {
 	r := protocol.NewReader(data)
 	parts := r.Uint8() - 1
-	if parts > hasBars|hasNaming {
+	if parts > hasBars|hasNaming|hasHorizon {
 		r.Fail(fmt.Errorf("version %d is unknown", parts+1))
 	}
 	stamp := func() protocol.Stamp {
@@ -149,12 +156,18 @@ func DecodeCheckpoint(data []byte) (*Checkpoint, error) {
 	for i := range c.unplaced {
 		c.unplaced[i] = protocol.Ref(r.Hash())
 	}
+	if parts&hasHorizon != 0 {
+		c.Horizon, c.grace, c.nextGrace, c.sinceGrace = stamp(), stamp(), stamp(), stamp()
+		for range c.Block.Cut {
+			c.lags = append(c.lags, stamp())
+		}
+	}
 	if parts&hasNaming != 0 {
 		c.naming = Naming(stamp())
 		c.signatures = r.Bytes(r.Count(1, math.MaxInt32))
 	}
 	c.snapshot = r.Bytes(r.Len())
-	if open > 1 || c.Window > c.Size || c.batches > c.Size || c.Size > c.outputs || c.markOutputs > c.outputs {
+	if open > 1 || c.Window > c.Size || c.batches > c.Size || c.Size > c.outputs || c.markOutputs > c.outputs || c.Horizon > c.Time {
 		r.Fail(errors.New("its counters contradict each other"))
 	}
 	if err := r.Finish(); err != nil {

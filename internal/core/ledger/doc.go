@@ -15,8 +15,8 @@
 //
 // An ID never takes two positions, even where each of its references is ordered: see
 // Naming. All its names have its expiry; a name becomes pending only before the watermark
-// passes that expiry; and an ID is forgotten only once the watermark has passed its expiry
-// and no pending name expires as early.
+// passes that expiry, or for a bundle the horizon; and an ID is forgotten only once both have passed
+// its expiry and no pending name expires as early.
 package ledger
 
 import (
@@ -35,6 +35,7 @@ const (
 	patience = 3 << 20
 	// Such an ID also pins the disk, and is in every checkpoint. So patienceTime of agreed time counts
 	// for as many outputs. A block counts for at most a tick or longestStep, so that no outage uses it up.
+	// A lane that is as far behind keeps no bundle viable.
 	patienceTime = 120 * protocol.Second
 	longestStep  = 100 * protocol.Millisecond
 )
@@ -57,10 +58,11 @@ type Config struct {
 	// Trace, if set, is told of each cycle that the rule breaks. It may only read.
 	Trace func(*order.Order, order.Cycle)
 
-	// Tests shrink MaxLonely, patience and quantum through these, and with plain
+	// Tests shrink MaxLonely, patience, patienceTime and quantum through these, and with plain
 	// take none of the shortcuts in reading.
-	plain     bool
-	quantum   int
-	maxLonely int
-	patience  uint64
+	plain        bool
+	quantum      int
+	maxLonely    int
+	patience     uint64
+	patienceTime protocol.Stamp // for lanes that lag
 }

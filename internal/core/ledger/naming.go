@@ -61,10 +61,10 @@ func (o *Orderer) beginNaming() {
 		o.naming = Naming(min(frontier+namingSlack+o.config.Genesis.Params.MaxExpiry, protocol.MaxStamp))
 	}
 	// Only a lane above that frontier can have listed these, so they are lonely. They may be listed again.
-	for i := range o.pending.held {
-		if slot, tx := order.Slot(i), o.pending.held[i].tx; tx != nil && o.naming.ByID(tx.Ref) && o.rule.Drop(slot) {
-			o.pending.remove(slot)
-		}
+	early := o.pendingWhere(func(slot order.Slot) bool { return o.naming.ByID(o.rule.Ref(slot)) && o.isLonely(slot) })
+	o.rule.Drop(early...)
+	for _, slot := range early {
+		o.pending.remove(slot)
 	}
 	o.dropNotes()
 }

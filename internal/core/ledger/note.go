@@ -13,7 +13,8 @@ import (
 //
 //   - no expiry is too far ahead if the run's stamp is earliest or later;
 //   - each transaction is done, or has the name that names locates; first is the first such;
-//   - if it is whole, the order has found them chained.
+//   - if it is whole, the order has found them chained;
+//   - if it is a bundle, its predecessor is settled or is the one in its link.
 //
 // Each of these stays true until the era ends. Notes never affect a result.
 
@@ -29,16 +30,17 @@ const (
 
 	// eraBlocks keeps the notes few on a quiet network.
 	eraBlocks = 256
-	// maxNotePages is 48 MiB of notes.
+	// maxNotePages is 64 MiB of notes.
 	maxNotePages = 1 << 14
 )
 
 // note is what the ledger remembers of a run. The zero value remembers nothing.
 type note struct {
-	first    order.Name
-	earliest protocol.Stamp
-	names    uint32
-	taken    bool
+	first          order.Name
+	earliest       protocol.Stamp
+	after          order.Name // of its link, whose fields would not pack
+	names          uint32
+	taken, follows bool
 }
 
 // A notePage has the notes of runs with consecutive numbers.
@@ -89,12 +91,12 @@ func (n *notes) namesOf(note *note) []order.Name {
 }
 
 // takeNote notes a run, given the name of each of its transactions, if there is room.
-func (o *Orderer) takeNote(run *pool.Run, names []order.Name, into *note) {
+func (o *Orderer) takeNote(run *pool.Run, names []order.Name, link link, into *note) {
 	from, count := len(o.names), len(names)
 	if count == 0 || count > 1<<countBits || from+count > maxNames {
 		return
 	}
-	*into = note{taken: true, names: uint32(from<<countBits|(count-1)) << 1, first: noName}
+	*into = note{taken: true, names: uint32(from<<countBits|(count-1)) << 1, first: noName, after: link.after, follows: link.follows}
 	for i, name := range slices.Backward(names) {
 		if name != noName {
 			into.first = name

@@ -41,7 +41,7 @@ type Ordered struct {
 	// Losers are some of those. It differs between operators.
 	Losers []Loser
 	// Skipped holds the reports that did not count although their ID may
-	// yet be ordered. The lane may list it again.
+	// yet be ordered. The lane may list it again. Their order differs between operators.
 	Skipped []Skip
 	// Room is, for each lane, how many entries later blocks are sure to count. It
 	// is negative if the lane is barred, or will be by its next entry.
@@ -53,7 +53,9 @@ type Ordered struct {
 	Survey order.Survey
 
 	closes     []bool // whether the batch closes after Txs[i]
+	endsBatch  bool   // the batch is closed after the block, if only because what it owed has died
 	floor      protocol.Stamp
+	settled    protocol.Stamp
 	checkpoint *Checkpoint // the Orderer's part of one
 }
 
@@ -69,7 +71,9 @@ type Orderer struct {
 	orderState
 
 	pending *pendingSet
-	ordered *table // unexpired names that were output, by their count
+	ordered *table // names that were output and are not below the horizon, by their count
+	horizon protocol.Stamp
+	due     dueSet
 	copySet
 	yielded order.Slot // by Pending, last
 
@@ -87,6 +91,12 @@ type orderState struct {
 	markOutputs uint64
 	bars        bars
 	naming      Naming
+	horizonState
+}
+
+func (s orderState) clone() orderState {
+	s.frontiers, s.lags = slices.Clone(s.frontiers), slices.Clone(s.lags)
+	return s
 }
 
 // TakesCheckpoint reports whether a block takes one, from its parent's watermark and its own.
@@ -107,6 +117,9 @@ func (o *Orderer) Order(in Input) *Ordered {
 	if out.Rules.ByID && o.naming == 0 {
 		o.beginNaming()
 	}
+	if out.Rules.Bundles && o.lags == nil {
+		o.beginBundles(out)
+	}
 	if out.Rules.Bars {
 		o.read(o.skipNameless(o.enforceBars(in.Segments, out), out), out)
 	} else {
@@ -121,14 +134,25 @@ func (o *Orderer) Order(in Input) *Ordered {
 	o.rule.SetOwesAll(!out.Rules.ByID)
 	o.output = o.rule.Advance(o.frontiers, o.output[:0])
 	out.Watermark, out.floor, out.Survey = o.rule.Watermark(), o.rule.Floor(), o.rule.Survey()
+	if out.Rules.SettledTime {
+		out.settled = max(o.rule.Settled(), 0)
+	}
 	out.Txs, out.closes = make([]*pool.Tx, 0, len(o.output)), make([]bool, 0, len(o.output))
 	for outputs := range slices.Chunk(o.output, warmSpan) {
 		o.emit(outputs, out)
 	}
-	out.Horizon = out.Watermark
+	counted := min(out.Watermark-before, max(params.Tick, longestStep))
 	if out.Rules.CountsTime {
-		o.outputs += o.outputsFor(out.Watermark-before, params.Tick)
+		o.outputs += o.config.patience * uint64(counted) / uint64(patienceTime)
 	}
+	if out.Rules.Bundles {
+		o.countTime(counted, out.Watermark)
+		o.raiseHorizon(out)
+		out.endsBatch = !o.rule.Owes()
+	} else {
+		o.horizon = out.Watermark
+	}
+	out.Horizon = o.horizon
 	if TakesCheckpoint(before, out.Watermark) {
 		o.abandon(out)
 		out.checkpoint = o.beginCheckpoint(out)
@@ -161,47 +185,56 @@ func (o *Orderer) release(slot order.Slot) {
 	delete(o.others, slot)
 }
 
-// outputsFor returns how many outputs a block's step of the watermark counts for.
-func (o *Orderer) outputsFor(step, tick protocol.Stamp) uint64 {
-	return o.config.patience * uint64(min(step, max(tick, longestStep))) / uint64(patienceTime)
-}
-
 // expiryOf returns that of a pending unit. The rule's copies of the names lie together, and the units do not.
 func (o *Orderer) expiryOf(slot order.Slot) protocol.Stamp {
-	if name := protocol.ID(o.rule.Ref(slot)); !name.InBundle() {
-		return name.Expiry()
+	if o.isBundle(slot) {
+		return protocol.ID(o.rule.Ref(slot)).UnitExpiry()
 	}
-	return o.pending.held[slot].tx.Expiry()
+	return o.rule.Ref(slot).Expiry()
 }
 
-// abandon drops the lonely IDs that expired long ago. They block nothing
+func (o *Orderer) isLonely(slot order.Slot) bool { return o.rule.Listers(slot) <= o.config.Genesis.F() }
+
+func (o *Orderer) pendingWhere(match func(order.Slot) bool) (slots []order.Slot) {
+	for slot := range o.pending.slots() {
+		if match(slot) {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
+}
+
+// drop gives up pending units.
+func (o *Orderer) drop(slots []order.Slot, out *Ordered) {
+	o.rule.Drop(slots...)
+	for _, slot := range slots {
+		for _, c := range o.copiesOf(slot, 0) {
+			out.Ignored = append(out.Ignored, c.Tx)
+		}
+		o.release(slot)
+	}
+}
+
+// abandon drops the lonely format 1 IDs that expired long ago. They block nothing
 // and may never get a body, yet each keeps every ID of later expiry remembered.
 func (o *Orderer) abandon(out *Ordered) {
 	if o.outputs-o.markOutputs < o.config.patience {
 		return
 	}
-	for i := range o.pending.held {
-		if slot := order.Slot(i); o.pending.held[i].tx != nil && o.expiryOf(slot) < o.markTime && o.rule.Drop(slot) {
-			for _, c := range o.copiesOf(slot, 0) {
-				out.Ignored = append(out.Ignored, c.Tx)
-			}
-			o.release(slot)
-		}
-	}
+	o.drop(o.pendingWhere(func(slot order.Slot) bool {
+		return o.expiryOf(slot) < o.markTime && !o.isBundle(slot) && o.isLonely(slot)
+	}), out)
 	o.markTime, o.markOutputs = out.Watermark, o.outputs
 }
 
 func (o *Orderer) beginCheckpoint(out *Ordered) *Checkpoint {
 	c := &Checkpoint{
-		Block: out.Block, Time: out.Watermark, floor: out.floor, Horizon: out.Horizon, oldest: out.Watermark,
-		orderState: o.orderState,
+		Block: out.Block, Time: out.Watermark, Horizon: out.Horizon, floor: out.floor, oldest: out.Watermark,
+		orderState: o.clone(),
 	}
 	c.snapshot, c.signatures = o.snapshot()
-	c.frontiers = slices.Clone(o.frontiers)
-	for slot := range o.pending.held {
-		if o.pending.held[slot].tx != nil {
-			c.oldest = min(c.oldest, o.expiryOf(order.Slot(slot)))
-		}
+	for slot := range o.pending.slots() {
+		c.oldest = min(c.oldest, o.expiryOf(slot))
 	}
 	o.bars = o.bars.lift(c.oldest)
 	c.bars = o.bars

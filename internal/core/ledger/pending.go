@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"iter"
+
 	"tidewater/internal/core/order"
 	"tidewater/internal/core/order/simd"
 	"tidewater/internal/core/pool"
@@ -27,6 +29,17 @@ type pendingCell struct {
 
 func newPendingSet() *pendingSet {
 	return &pendingSet{cells: make([]pendingCell, firstCells)}
+}
+
+// slots lists those that are in use.
+func (p *pendingSet) slots() iter.Seq[order.Slot] {
+	return func(yield func(order.Slot) bool) {
+		for slot := range p.held {
+			if p.held[slot].tx != nil && !yield(order.Slot(slot)) {
+				return
+			}
+		}
+	}
 }
 
 func (p *pendingSet) mask() uint32 { return uint32(len(p.cells) - 1) }

@@ -28,12 +28,13 @@ type reading struct {
 	strange  []lane.Entry              // the batch's entries that have no note
 	lookups  []lookup                  // of their transactions that have no word, in order
 	firsts   [readSpan + 24]order.Name // of the copies, to be loaded ahead
-	listings []order.Listing
-	chains   []chain
+	batch    []lane.Entry
+	listings []order.Listing // that the order has yet to be given
+	sources  []source
 }
 
-// chain ties a listing of several transactions to the batch's entry that it came from.
-type chain struct{ listing, entry int32 }
+// source ties a listing that the order may refuse to the batch's entry that it came from.
+type source struct{ listing, entry int32 }
 
 // cursor is a place in one lane's new segments.
 type cursor struct {
@@ -93,7 +94,7 @@ func (o *Orderer) readBatch(lane int, all []lane.Entry, out *Ordered) int {
 	entries := all[:o.copyNotes(all[:min(len(all), readSpan)])]
 	o.warmStrangers()
 
-	o.listings, o.chains = o.listings[:0], o.chains[:0]
+	o.batch = entries
 	lookups, frontier := o.lookups, o.frontiers[lane]
 	for i, entry := range entries {
 		if i%8 == 0 { // a few at a time, so that they load while this loop works
@@ -106,13 +107,16 @@ func (o *Orderer) readBatch(lane int, all []lane.Entry, out *Ordered) int {
 		case entry.Stamp <= frontier || entry.Stamp < note.earliest:
 			o.admitRun(lane, entry, nil, out)
 		case countOf(note) == 1:
-			o.listings = append(o.listings, order.Listing{At: entry.Stamp, Name: note.first, Count: 1})
+			if note.follows {
+				o.sources = append(o.sources, source{int32(len(o.listings)), int32(i)})
+			}
+			o.listings = append(o.listings, order.Listing{At: entry.Stamp, Name: note.first, Count: 1, Follows: note.follows, After: note.after})
 		case note.names&whole == 0:
 			o.listEach(entry.Stamp, note)
 		case o.rule.Holds(note.first):
 			o.sample(note)
-			o.chains = append(o.chains, chain{int32(len(o.listings)), int32(i)})
-			o.listings = append(o.listings, order.Listing{At: entry.Stamp, Name: note.first, Count: countOf(note)})
+			o.sources = append(o.sources, source{int32(len(o.listings)), int32(i)})
+			o.listings = append(o.listings, order.Listing{At: entry.Stamp, Name: note.first, Count: int32(countOf(note))})
 		case slices.ContainsFunc(o.namesOf(note), o.rule.Holds):
 			o.kept[i].names &^= whole
 			o.listEach(entry.Stamp, note)
@@ -120,7 +124,7 @@ func (o *Orderer) readBatch(lane int, all []lane.Entry, out *Ordered) int {
 			o.kept[i].first = noName
 		}
 	}
-	o.report(lane, entries)
+	o.report(lane, out)
 	for _, entry := range o.strange {
 		if note := o.noteOf(entry.Number); note.taken && countOf(note) > 1 {
 			if names := o.namesOf(note); !slices.Contains(names, noName) && o.rule.Chained(names) {
@@ -192,6 +196,7 @@ func (o *Orderer) warmStrangers() {
 // the front, and returns the rest.
 func (o *Orderer) admitRun(lane int, entry lane.Entry, lookups []lookup, out *Ordered) []lookup {
 	names, lasts := o.admitted[:0], entry.Number != 0 && !o.config.plain
+	var link link
 	for i, tx := range entry.Run.Txs {
 		var l *lookup
 		if len(lookups) > 0 {
@@ -203,10 +208,10 @@ func (o *Orderer) admitRun(lane int, entry lane.Entry, lookups []lookup, out *Or
 			name = o.rule.Name(got.slot)
 			o.listings = append(o.listings, order.Listing{At: at, Name: name, Count: 1})
 		}
-		names, lasts = append(names, name), lasts && got.lasts
+		names, lasts, link = append(names, name), lasts && got.lasts, got.link
 	}
 	if note := o.noteOf(entry.Number); lasts && !note.taken {
-		o.takeNote(entry.Run, names, note)
+		o.takeNote(entry.Run, names, link, note)
 	}
 	o.admitted = names
 	return lookups
@@ -224,14 +229,18 @@ func (o *Orderer) listEach(at protocol.Stamp, note *note) {
 	o.listings = listings
 }
 
-// report hands the order the batch's listings, and takes apart those whose chain is cut.
-func (o *Orderer) report(lane int, entries []lane.Entry) {
-	chains := o.chains
+// report hands the order the listings so far. It skips those that are out of turn, and takes apart those whose chain is cut.
+func (o *Orderer) report(lane int, out *Ordered) {
+	sources := o.sources
 	for next := o.rule.ReportAll(lane, o.listings); next < len(o.listings); next += 1 + o.rule.ReportAll(lane, o.listings[next+1:]) {
-		for int(chains[0].listing) != next {
-			chains = chains[1:]
+		for int(sources[0].listing) != next {
+			sources = sources[1:]
 		}
-		entry, note := entries[chains[0].entry], o.kept[chains[0].entry]
+		entry, note := o.batch[sources[0].entry], o.kept[sources[0].entry]
+		if o.listings[next].Follows {
+			out.Skipped = append(out.Skipped, Skip{lane, entry.Run.Txs[0], OutOfTurn})
+			continue
+		}
 		note.names &^= whole
 		for i, name := range o.namesOf(note) {
 			if o.rule.Holds(name) {
@@ -239,4 +248,5 @@ func (o *Orderer) report(lane int, entries []lane.Entry) {
 			}
 		}
 	}
+	o.listings, o.sources = o.listings[:0], o.sources[:0]
 }

@@ -2,87 +2,15 @@ package ledger
 
 import (
 	"bytes"
-	"cmp"
 	"maps"
 	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
 
-	"tidewater/internal/core/order"
 	"tidewater/internal/core/pool"
 	"tidewater/protocol"
 )
-
-// reference states the ledger's rules with plain maps that forget nothing.
-func reference(config Config, s *script) (feed []protocol.Entry) {
-	rule := order.New(config.ruleParams())
-	slots, out, placed := map[protocol.Ref]order.Slot{}, map[protocol.Ref]bool{}, map[protocol.ID]bool{}
-	firsts := map[protocol.Ref]map[int]protocol.Ref{} // by name and lane
-	frontiers := make([]protocol.Stamp, config.Genesis.N())
-	var idsFrom protocol.Stamp // IDs count from this expiry on, if it is not zero
-	byID := func(l listing) bool { return idsFrom != 0 && l.ref.Expiry() >= idsFrom }
-	var batch uint64
-	for _, step := range s.steps {
-		if idsFrom == 0 && slices.Contains(step.byID, true) {
-			idsFrom = 1
-			if frontier := slices.Sorted(slices.Values(frontiers))[len(frontiers)-1-config.Genesis.F()]; frontier > 0 {
-				idsFrom = frontier + 10*second + config.Genesis.Params.MaxExpiry
-			}
-		}
-		rule.SetOwesAll(idsFrom == 0)
-		for lane, listings := range step.listings {
-			if !step.byID[lane] && slices.ContainsFunc(listings, byID) {
-				listings = nil
-			}
-			for _, l := range listings {
-				name := l.ref
-				if byID(l) {
-					name = protocol.Ref(s.facts[l.ref].id)
-				}
-				_, pending := slots[name]
-				if out[name] || l.at <= frontiers[lane] || name.Expiry() > l.at+config.Genesis.Params.MaxExpiry ||
-					!pending && name.Expiry() < rule.Watermark() {
-					continue
-				}
-				if !pending {
-					slots[name], firsts[name] = rule.Add(name), map[int]protocol.Ref{}
-				}
-				rule.Report(lane, slots[name], l.at)
-				firsts[name][lane] = cmp.Or(firsts[name][lane], l.ref)
-			}
-			frontiers[lane] = max(frontiers[lane], step.block.Cut[lane].Frontier)
-		}
-		for _, output := range rule.Advance(frontiers, nil) {
-			name := rule.Ref(output.Slot)
-			out[name] = true
-			for _, ref := range contenders(firsts[name], config.Genesis.F()) {
-				if f := s.facts[ref]; f.verdict == pool.Valid && !placed[f.id] {
-					placed[f.id] = true
-					feed = append(feed, protocol.Entry{Position: uint64(len(feed)), Batch: batch, Time: rule.Watermark(), ID: f.id, Ref: ref})
-				}
-			}
-			if output.Closes && len(feed) > 0 {
-				batch = feed[len(feed)-1].Batch + 1
-			}
-		}
-	}
-	return feed
-}
-
-func contenders(firsts map[int]protocol.Ref, f int) []protocol.Ref {
-	listers := map[protocol.Ref]int{}
-	for _, ref := range firsts {
-		listers[ref]++
-	}
-	refs := slices.SortedFunc(maps.Keys(listers), func(a, b protocol.Ref) int {
-		return cmp.Or(listers[b]-listers[a], bytes.Compare(a[:], b[:]))
-	})
-	if listers[refs[0]] > f {
-		return refs[:1]
-	}
-	return refs
-}
 
 // stubsFrom has the seeds below old count by reference. The rest count by ID, from the start or from an upgrade.
 func stubsFrom(seed, old uint64) uint64 {
@@ -111,6 +39,51 @@ func TestMatchesALedgerThatForgetsNothing(t *testing.T) {
 		if r := last.Result; r.Root != tree.Root() || r.Size != tree.Size() || r.Batches != n.feed[r.Size-1].Batch+1 {
 			t.Fatalf("seed %d: result %+v does not describe the feed", seed, r)
 		}
+	}
+}
+
+// bundleRiot has both formats, and takes bundles from the start or from a seam. Its lanes lag for long enough to be given up.
+func bundleRiot(t testing.TB, seed uint64, blocks int) (Config, *script) {
+	config := testConfig(t, 5+4*int(seed%3/2), 3*second)
+	config.patienceTime = protocol.Stamp(1+seed%5) * second
+	s := newScript(config, seed)
+	s.stubsFrom, s.bundlesFrom = 1, []uint64{1, 40}[seed%2]
+	s.riot(start, blocks)
+	return config, s
+}
+
+func TestBundlesMatchTheModel(t *testing.T) {
+	t.Parallel()
+	var outOfTurn, held, diedListed, givenUp int
+	for seed := range uint64(30) {
+		config, s := bundleRiot(t, seed, 400)
+		n, m := newNode(t, config, s), newModel(config, s)
+		for _, step := range s.steps {
+			if sealed := n.follow(m, step); sealed.Horizon < m.grace {
+				held++
+			}
+			if outOfTurn += len(m.outOfTurn); slices.Max(m.lags) >= config.patienceTime {
+				givenUp++
+			}
+			for _, ref := range s.bundles[:min(len(s.bundles), 4*int(step.block.Height))] {
+				if id := protocol.ID(ref).Call(int(ref[31] % 2)); step.block.Height%16 == 0 && n.sealer.Settled(id, uint64(len(n.feed)), m.horizon) != m.settled(id) {
+					t.Fatalf("seed %d, block %d: the sealer and the model differ on whether %s is settled", seed, step.block.Height, id)
+				}
+			}
+		}
+		diedListed += m.died[config.Genesis.F()+1]
+	}
+	if min(outOfTurn, held, diedListed, givenUp) < 50 {
+		t.Errorf("too few cases: %d out of turn, %d blocks held by a viable bundle, %d deaths with f+1 reports, %d blocks with a lane given up", outOfTurn, held, diedListed, givenUp)
+	}
+}
+
+func TestBundlesAreTheSameAfterRestartsAndRewinds(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(30) {
+		config, s := bundleRiot(t, seed, 300)
+		config.maxLonely, config.patience = 10<<(seed%7), 20+5*seed
+		runErratically(t, newNode(t, config, s), s, runStraight(t, config, s), seed)
 	}
 }
 
@@ -180,7 +153,7 @@ func runErratically(t *testing.T, n *node, s *script, want []*Sealed, seed uint6
 	kept := []*Checkpoint{GenesisCheckpoint(n.config.Genesis)} // the first is final
 	for next, setbacks := uint64(0), 0; next < uint64(len(s.steps)); {
 		_, sealed := n.run(s.steps[next])
-		if sealed.Result != want[next].Result {
+		if sealed.Result != want[next].Result || sealed.Horizon != want[next].Horizon {
 			t.Fatalf("seed %d, block %d: result %+v, want %+v", seed, next+1, sealed.Result, want[next].Result)
 		}
 		if c := sealed.Checkpoint; c != nil {
@@ -299,7 +272,7 @@ func TestRestoreRefusesABrokenWindow(t *testing.T) {
 func FuzzCheckpoint(f *testing.F) {
 	config := testConfig(f, 5, 3*second)
 	s := newScript(config, 1)
-	s.stubsFrom = 10
+	s.stubsFrom, s.bundlesFrom = 10, 60
 	s.riot(start, 120)
 	n := newNode(f, config, s)
 	for _, step := range s.steps {
@@ -325,7 +298,7 @@ func FuzzCheckpoint(f *testing.F) {
 func TestTheLedgerChangesNothingInItsInput(t *testing.T) {
 	config := testConfig(t, 5, 3*second)
 	s := newScript(config, 1)
-	s.stubsFrom = 1
+	s.stubsFrom, s.bundlesFrom = 1, 1
 	s.riot(start, 20)
 	n := newNode(t, config, s)
 	contents := func() map[any]any {

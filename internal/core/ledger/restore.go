@@ -32,12 +32,13 @@ func Restore(config Config, c *Checkpoint, window Window, resolve Resolver) (*Or
 	}
 	config.maxLonely = cmp.Or(config.maxLonely, MaxLonely(config.Genesis))
 	config.patience = cmp.Or(config.patience, patience)
+	config.patienceTime = cmp.Or(config.patienceTime, patienceTime)
 	config.quantum = cmp.Or(config.quantum, quantum)
 	o := &Orderer{config: config, ordered: newTable(), chain: checkpointChain{c.Block.Hash()}}
 	s := &Sealer{ids: newTable(), chain: checkpointChain{c.Block.Hash()}}
 	// Rewind removes names by their count, and must keep all of these.
 	remember := func(ref *protocol.Ref) {
-		if protocol.ID(*ref).UnitExpiry() >= c.Time {
+		if protocol.ID(*ref).UnitExpiry() >= c.Horizon {
 			place := placeOf((*[32]byte)(ref))
 			o.ordered.add(&place, c.outputs-1)
 		}
@@ -138,7 +139,7 @@ func (s *Sealer) Rewind(c *Checkpoint) error {
 // ignores a checkpoint that this Orderer has not taken.
 func (o *Orderer) Forget(final *Checkpoint) {
 	if o.chain.dropBefore(final) {
-		o.ordered.forget(final.Time)
+		o.ordered.forget(final.Horizon)
 	}
 }
 
@@ -172,8 +173,8 @@ func (o *Orderer) load(c *Checkpoint, resolve Resolver) error {
 	if trace := o.config.Trace; trace != nil {
 		rule.Trace = func(cycle order.Cycle) { trace(rule, cycle) }
 	}
-	o.rule, o.head, o.orderState = rule, c.Block.Hash(), c.orderState
-	o.frontiers = slices.Clone(c.frontiers)
+	o.rule, o.head, o.orderState = rule, c.Block.Hash(), c.clone()
+	o.horizon, o.due = c.Horizon, dueSet{}
 	o.pending, o.others, o.yielded = newPendingSet(), others, 0
 	o.dropNotes()
 	o.breaks = breakWatch{}

@@ -75,13 +75,18 @@ type script struct {
 	firstHeight, upgrade uint64
 	// Segments have stubs from this block on, if it is not zero, but for some of the last lane's.
 	stubsFrom uint64
+	allStubs  bool // of the last lane's too
+	// Blocks name the edition of bundles from this one on, if it is not zero.
+	bundlesFrom uint64
+	bundles     []protocol.Ref // that a riot has made
+	network     protocol.Hash
 }
 
 func newScript(config Config, seed uint64) *script {
 	n := config.Genesis.N()
 	return &script{
 		random: rand.New(rand.NewPCG(seed, 0)), facts: map[protocol.Ref]fact{},
-		coming: make([][]listing, n), last: consensus.GenesisBlock(n),
+		coming: make([][]listing, n), last: consensus.GenesisBlock(n), network: config.Genesis.Network(),
 	}
 }
 
@@ -117,6 +122,9 @@ func (s *script) list(ref protocol.Ref, at protocol.Stamp, lanes ...int) {
 // cut adds a block that takes each lane to its frontier, or all to the first.
 func (s *script) cut(frontiers ...protocol.Stamp) step {
 	next := step{block: &consensus.Block{View: s.last.View, Height: s.last.Height + 1, Parent: s.last.Hash()}}
+	if s.bundlesFrom != 0 && next.block.Height >= s.bundlesFrom {
+		next.block.Edition = bundleEdition
+	}
 	for lane, coming := range s.coming {
 		frontier := frontiers[lane%len(frontiers)]
 		slices.SortStableFunc(coming, func(a, b listing) int { return cmp.Compare(a.at, b.at) })
@@ -128,7 +136,7 @@ func (s *script) cut(frontiers ...protocol.Stamp) step {
 		}
 		next.listings, s.coming[lane] = append(next.listings, coming[:count:count]), coming[count:]
 		height := next.block.Height
-		next.byID = append(next.byID, s.stubsFrom != 0 && height >= s.stubsFrom && (lane < len(s.coming)-1 || height%7 != 0))
+		next.byID = append(next.byID, s.stubsFrom != 0 && height >= s.stubsFrom && (s.allStubs || lane < len(s.coming)-1 || height%7 != 0))
 		next.block.Cut = append(next.block.Cut, consensus.Tip{Height: s.tipHeight(next.block), Frontier: frontier})
 	}
 	s.last, s.steps = next.block, append(s.steps, next)
@@ -144,12 +152,16 @@ func (s *script) tipHeight(b *consensus.Block) uint64 {
 
 // rival returns a script that goes on from the same block in a later view.
 func (s *script) rival(after *consensus.Block) *script {
-	return &script{random: s.random, facts: s.facts, refs: slices.Clone(s.refs), coming: make([][]listing, len(s.coming)), last: after, upgrade: s.upgrade, stubsFrom: s.stubsFrom}
+	return &script{random: s.random, facts: s.facts, refs: slices.Clone(s.refs), coming: make([][]listing, len(s.coming)), last: after, upgrade: s.upgrade, stubsFrom: s.stubsFrom,
+		bundlesFrom: s.bundlesFrom, bundles: slices.Clone(s.bundles), network: s.network}
 }
 
 // newFrame returns references that are mostly new. Their expiries are near each
 // other, and sometimes on both sides of the limit.
 func (s *script) newFrame(now protocol.Stamp) (frame []protocol.Ref) {
+	if s.bundlesFrom != 0 && s.random.IntN(3) > 0 {
+		return s.newChain(now)
+	}
 	random, length := s.random, 1+s.random.IntN(1+5*s.random.IntN(2))
 	if random.IntN(400) == 0 {
 		length = 300
@@ -211,6 +223,9 @@ func (s *script) riot(now protocol.Stamp, blocks int) {
 		frontiers := make([]protocol.Stamp, n)
 		for lane := range frontiers {
 			frontiers[lane] = now - upTo(120*ms)
+		}
+		if stuck := int(s.last.Height / 80); s.bundlesFrom != 0 && stuck%2 == 1 {
+			frontiers[stuck%n] = s.last.Cut[stuck%n].Frontier
 		}
 		s.cut(frontiers...)
 	}
@@ -289,7 +304,7 @@ func (n *node) input(s step) Input {
 	for i, listings := range s.listings {
 		segment := &lane.Segment{Header: lane.Header{ByID: s.byID[i], Lane: i, Frontier: s.block.Cut[i].Frontier}}
 		for from, j := 0, 1; j <= len(listings); j++ {
-			if j == len(listings) || listings[j].at != listings[j-1].at+1 || n.facts[listings[j].ref].leads {
+			if j == len(listings) || listings[j].at != listings[j-1].at+1 || n.facts[listings[j].ref].leads || protocol.ID(listings[j-1].ref).InBundle() {
 				run := n.runOf(listings[from:j])
 				segment.Entries = append(segment.Entries, lane.Entry{Stamp: listings[from].at, Run: run, Number: run.Number()})
 				from = j

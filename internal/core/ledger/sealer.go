@@ -74,6 +74,7 @@ func (s *Sealer) Seal(in *Ordered) *Sealed {
 			s.leaves = append(s.leaves, out.Entries[i].Leaf())
 		}
 	}
+	s.open = s.open && !in.endsBatch
 	if units < len(in.Txs) {
 		out.Txs = placed(in.Txs, out.Entries)
 	}
@@ -85,6 +86,8 @@ func (s *Sealer) Seal(in *Ordered) *Sealed {
 	if in.checkpoint != nil {
 		out.Checkpoint = s.finishCheckpoint(*in.checkpoint)
 		out.Result.Checkpoint = out.Checkpoint.Hash()
+	} else if in.Rules.SettledTime {
+		out.Result.SetSettled(in.settled)
 	}
 	return out
 }
@@ -161,7 +164,9 @@ func (s *Sealed) endsWith(naming Naming, name protocol.Ref) bool {
 }
 
 func (s *Sealer) finishCheckpoint(c Checkpoint) *Checkpoint {
-	s.unplaced = slices.DeleteFunc(s.unplaced, func(ref protocol.Ref) bool { return ref.Expiry() < c.Time })
+	s.unplaced = slices.DeleteFunc(s.unplaced, func(ref protocol.Ref) bool {
+		return ref.Expiry() < c.Time || c.lags != nil && protocol.ID(ref).UnitExpiry() < c.Horizon
+	})
 	c.sealState = s.sealState
 	c.unplaced = slices.Clone(s.unplaced)
 	c.Size = s.edge.Size()

@@ -36,7 +36,10 @@ func (o *Order) Chained(names []Name) bool {
 type Listing struct {
 	At    Stamp
 	Name  Name
-	Count int
+	Count int32
+	// If Follows, a listing of one is out of turn while After is pending and the lane has not reported it.
+	Follows bool
+	After   Name
 }
 
 // touchAhead is how many reports pass between asking for an entry and needing it.
@@ -46,8 +49,8 @@ const touchAhead = 24
 func (o *Order) Warm(names []Name) { simd.TouchNumbered(o.entries, names, 0) }
 
 // ReportAll has the effect of Report on each transaction listed that is still pending, and a chain
-// costs as much as one. It stops before a chain that has been cut or has lost its first member, and
-// returns how many listings it took.
+// costs as much as one. It stops before a chain that has been cut or has lost its first member, or a listing
+// that is out of turn, and returns how many listings it took.
 func (o *Order) ReportAll(lane int, listings []Listing) int {
 	for i := o.reportPlain(lane, listings, 0); i < len(listings); i = o.reportPlain(lane, listings, i+1) {
 		switch l := listings[i]; {
@@ -55,7 +58,10 @@ func (o *Order) ReportAll(lane int, listings []Listing) int {
 			if !o.Holds(l.Name) || !o.reportChain(lane, l) {
 				return i
 			}
-		case o.Holds(l.Name):
+		case !o.Holds(l.Name):
+		case l.Follows && o.Holds(l.After) && !o.Reported(lane, l.After.Slot()):
+			return i
+		default:
 			o.Report(lane, l.Name.Slot(), l.At)
 		}
 	}
@@ -70,6 +76,7 @@ func (o *Order) reportPlain(lane int, listings []Listing, i int) int {
 		if i%8 == 0 && i+touchAhead < len(listings) {
 			ahead := listings[i+touchAhead : min(i+touchAhead+8, len(listings))]
 			simd.TouchNumbered(entries, ahead, unsafe.Offsetof(ahead[0].Name))
+			simd.TouchNumbered(entries, ahead, unsafe.Offsetof(ahead[0].After))
 		}
 		l := &listings[i]
 		s := l.Name.Slot()
@@ -77,9 +84,14 @@ func (o *Order) reportPlain(lane int, listings []Listing, i int) int {
 		if e.life != uint32(l.Name>>32) && l.Count == 1 {
 			continue
 		}
-		if e.life != uint32(l.Name>>32) || int(e.length) != l.Count || e.lanes.has(lane) || o.open.count > 0 ||
+		if e.life != uint32(l.Name>>32) || int32(e.length) != l.Count || e.lanes.has(lane) || o.open.count > 0 ||
 			l.At <= frontier || l.At >= Missing-maxRun {
 			break
+		}
+		if l.Follows && o.Holds(l.After) {
+			if id := entries[l.After.Slot()].entry; id < 0 || !entries[id].lanes.has(lane) {
+				break
+			}
 		}
 		o.list(entryID(s), lane, l.At)
 		frontier = l.At + Stamp(l.Count-1)
@@ -92,7 +104,7 @@ func (o *Order) reportPlain(lane int, listings []Listing, i int) int {
 func (o *Order) reportChain(lane int, l Listing) bool {
 	o.endRun()
 	first := l.Name.Slot()
-	if int(o.entries[o.entries[first].entry].length)-o.offset(first) < l.Count {
+	if int(o.entries[o.entries[first].entry].length)-o.offset(first) < int(l.Count) {
 		return false
 	}
 	for i, s := Stamp(0), first; i < Stamp(l.Count); i, s = i+1, o.entries[s].next {

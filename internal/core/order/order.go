@@ -87,6 +87,7 @@ type Order struct {
 
 	frontiers []Stamp
 	watermark Stamp
+	settled   Stamp
 	valve     valve
 	owed      int // entries that must be output before the batch can close
 
@@ -137,14 +138,16 @@ func (o *Order) Advance(frontiers []Stamp, out []Output) []Output {
 	o.trust.review(o.f)
 	o.refreshIndex()
 	o.surveyor.beginBlock(o.stats.Output, o.Pending())
-	return o.run(out)
+	out = o.run(out)
+	o.settled = min(o.watermark, o.root.key-1)
+	return out
 }
 
 // Watermark is the (n-f)-th highest frontier at the last Advance.
 func (o *Order) Watermark() Stamp { return o.watermark }
 
 // Settled is the watermark of the last Advance, or just under the lowest key that it left pending if that is earlier.
-func (o *Order) Settled() Stamp { return min(o.watermark, o.root.key-1) }
+func (o *Order) Settled() Stamp { return o.settled }
 
 // Floor is the valve's setting in the last block: edges no stronger than this
 // may have been ignored. It is zero while the valve is shut.

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -53,16 +54,15 @@ func (a blockResult) String() string {
 func referenceResults(w *world) (results []blockResult) {
 	r := &reference{Params: w.Params, f: w.Lanes / 4}
 	w.play(r, func(out []placed) {
-		lonely, settled := make([]int, w.Lanes), r.watermark
+		lonely := make([]int, w.Lanes)
 		for _, x := range r.pending {
-			settled = min(settled, r.key(x)-1)
 			for lane, at := range x.stamps {
 				if at != Missing && nthLowest(x.stamps, r.f+1) == Missing {
 					lonely[lane]++
 				}
 			}
 		}
-		results = append(results, blockResult{out, r.watermark, r.valve.debt, r.valve.floor, settled, len(r.pending), lonely})
+		results = append(results, blockResult{out, r.watermark, r.valve.debt, r.valve.floor, r.settled, len(r.pending), lonely})
 	})
 	return results
 }
@@ -129,6 +129,24 @@ func (x *indexed) sieveHoldsFinished() bool {
 
 func TestField18SameInputSameBytes(t *testing.T) {
 	eachWorld(t, func(w *world, _ uint64) error { return matchReference(w) })
+}
+
+func TestDropsMatchTheReference(t *testing.T) {
+	eachWorld(t, func(w *world, seed uint64) error {
+		if seed%3 != 0 {
+			return nil
+		}
+		random := rand.New(rand.NewPCG(seed, 1))
+		w.drops = map[int][]int{}
+		for tx, row := range w.stamps {
+			// Soon after some number of lanes have listed it.
+			lane := slices.Index(row, nthLowest(row, 1+random.IntN(w.Lanes)))
+			if block := slices.IndexFunc(w.cuts, func(cut []Stamp) bool { return cut[lane] >= row[lane] }); random.IntN(4) == 0 {
+				w.drops[block] = append(w.drops[block], tx)
+			}
+		}
+		return matchReference(w)
+	})
 }
 
 // These worlds fill many sheets, and are too large for the reference.

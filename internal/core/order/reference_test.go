@@ -20,6 +20,7 @@ type reference struct {
 	pending   []*referenceTx
 	frontiers []Stamp
 	watermark Stamp
+	settled   Stamp
 	valve     valve
 	out       []placed
 }
@@ -178,6 +179,10 @@ func (r *reference) advance(frontiers []Stamp) []placed {
 		if r.key(root) > r.watermark || !r.release(root) {
 			break
 		}
+	}
+	r.settled = watermark
+	for _, x := range r.pending {
+		r.settled = min(r.settled, r.key(x)-1)
 	}
 	return r.out
 }

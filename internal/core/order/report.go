@@ -193,28 +193,6 @@ func (o *Order) Listers(s Slot) int {
 	return 0
 }
 
-// Drop forgets a pending transaction that f or fewer lanes list, and frees its slot. Such a one
-// blocks nothing and is never owed. Drop does nothing, and returns false, for any other.
-func (o *Order) Drop(s Slot) bool {
-	if o.Listers(s) > o.f || o.entries[s].entry == finished {
-		return false
-	}
-	o.flush()
-	if id := o.entries[s].entry; id != noEntry {
-		if o.entries[id].head != s {
-			id = o.split(id, o.offset(s))
-		}
-		if o.entries[id].length > 1 {
-			o.split(id, 1)
-		}
-		o.entries[id].lanes.count(o.lonely, -1)
-		o.freeEntry(id)
-	}
-	o.freeSlot(s)
-	o.newest = NoSlot
-	return true
-}
-
 // Reported tells whether a lane lists a pending transaction.
 func (o *Order) Reported(lane int, s Slot) bool {
 	o.endRun()

@@ -79,8 +79,8 @@ func (o *Order) release(root entryID) bool {
 			o.push(next.from)
 			continue
 		}
-		settled := cycle != nowhere && o.settled(o.path[cycle:])
-		if !settled && o.watermark-o.entries[root].key < o.params.Deadline {
+		complete := cycle != nowhere && o.awaitsNobody(o.path[cycle:])
+		if !complete && o.watermark-o.entries[root].key < o.params.Deadline {
 			o.giveUp(true)
 			return false
 		}
@@ -89,17 +89,17 @@ func (o *Order) release(root entryID) bool {
 			o.giveUp(false)
 			continue
 		}
-		if !settled {
+		if !complete {
 			cycle = 0
 		}
-		if o.force(cycle, !settled) == 0 {
+		if o.force(cycle, !complete) == 0 {
 			return true
 		}
 	}
 }
 
-// settled reports whether no member of a cycle is still worth waiting for.
-func (o *Order) settled(cycle []step) bool {
+// awaitsNobody reports whether no member of a cycle is still worth waiting for.
+func (o *Order) awaitsNobody(cycle []step) bool {
 	stale := o.watermark - o.params.Hold
 	for _, member := range cycle {
 		if o.entries[member.id].key <= stale {
@@ -198,8 +198,10 @@ func (o *Order) retire(id entryID) {
 	if e.owed {
 		o.owed--
 	}
-	o.index.remove(int(e.column))
-	o.sieve.remove(id)
+	if e.column != nowhere {
+		o.index.remove(int(e.column))
+		o.sieve.remove(id)
+	}
 	o.freeEntry(id)
 }
 

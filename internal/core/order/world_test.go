@@ -22,6 +22,8 @@ type world struct {
 	cuts   [][]Stamp
 	debts  map[int]Stamp // by block: the valve's debt is set to this before it drains
 
+	drops map[int][]int // by block: the transactions that are dropped after it, if they are pending
+
 	oldBlocks int // follow the old rule
 }
 
@@ -172,6 +174,7 @@ func sifting(t tuning, choice int) tuning {
 // A subject is an ordering that a world can be played into.
 type subject interface {
 	report(lane int, ref protocol.Ref, at Stamp)
+	drop([]protocol.Ref)
 	setDebt(Stamp)
 	SetOldRule(bool)
 	SetOwesAll(bool)
@@ -202,11 +205,20 @@ func (w *world) play(s subject, after func(out []placed)) (all []placed) {
 		for _, p := range out {
 			done[txOf(p.ref)] = true
 		}
+		var dropped []protocol.Ref
+		for _, tx := range w.drops[block] {
+			dropped, done[tx] = append(dropped, w.refs[tx]), true
+		}
+		s.drop(dropped)
 		if all = append(all, out...); after != nil {
 			after(out)
 		}
 	}
 	return all
+}
+
+func (r *reference) drop(refs []protocol.Ref) {
+	r.pending = slices.DeleteFunc(r.pending, func(x *referenceTx) bool { return slices.Contains(refs, x.ref) })
 }
 
 func (r *reference) setDebt(debt Stamp) { r.valve.debt = debt }
@@ -248,7 +260,7 @@ func (x *indexed) reportHeld() {
 			if count > 0 && r.at == held[count-1].at+1 && x.Chained([]Name{x.Name(held[count-1].slot), x.Name(r.slot)}) {
 				listings[len(listings)-1].Count++
 			} else {
-				listings = append(listings, Listing{r.at, x.Name(r.slot), 1})
+				listings = append(listings, Listing{At: r.at, Name: x.Name(r.slot), Count: 1})
 			}
 		}
 		if taken := x.ReportAll(lane, listings); taken < len(listings) {
@@ -261,6 +273,17 @@ func (x *indexed) reportHeld() {
 }
 
 func newIndexed(p Params) *indexed { return &indexed{Order: New(p), slotOf: map[protocol.Ref]Slot{}} }
+
+func (x *indexed) drop(refs []protocol.Ref) {
+	var slots []Slot
+	for _, ref := range refs {
+		if s, pending := x.slotOf[ref]; pending {
+			slots = append(slots, s)
+			delete(x.slotOf, ref)
+		}
+	}
+	x.Drop(slots...)
+}
 
 func (x *indexed) setDebt(debt Stamp) { x.valve.debt = debt }
 

@@ -21,9 +21,11 @@ type Rules struct {
 	ByID bool
 	// CountsTime abandons lonely IDs on a quiet network too.
 	CountsTime bool
-	// Bundles counts reports of bundles, and none of a format 1 stub with the format bit. It needs ByID. It gains units that
-	// nobody can split. No edition may set it until doors take bundles and the ledger obeys their links: journal/one-unit.md.
+	// Bundles counts reports of bundles, and none of a format 1 stub with the format bit. It skips a report that comes
+	// before that of the bundle's predecessor, and lets bundles die by the horizon. It needs ByID.
 	Bundles bool
+	// SettledTime has each block that takes no checkpoint certify its settled time.
+	SettledTime bool
 
 	// DataVersion is the least version of a data folder that holds a block which names the edition.
 	DataVersion int
@@ -39,6 +41,7 @@ var Known = Book{
 	{Bars: true, WeighsSites: true},
 	{Bars: true, WeighsSites: true, ByID: true},
 	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, DataVersion: 5},
+	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, Bundles: true, SettledTime: true, DataVersion: 5},
 }
 
 func (k Book) rows() Book {

@@ -1,0 +1,35 @@
+package ledger
+
+import (
+	"tidewater/internal/core/order"
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+// A lane's report of a bundle counts only after its report of the bundle's predecessor, or once that is settled:
+// output by an earlier block, or below the horizon. No counted report then disputes the pair, so the order puts
+// the predecessor first. The gate keeps no state: a predecessor leaves the order only by being settled.
+
+// link ties a bundle to its predecessor, if that was pending when it was looked up.
+type link struct {
+	after   order.Name
+	follows bool
+}
+
+// inTurn reports whether a lane may list a unit now, and returns the link by which other lanes' reports are judged.
+func (o *Orderer) inTurn(lane int, tx *pool.Tx, out *Ordered) (link, bool) {
+	after, linked := tx.After()
+	if !linked || after.UnitExpiry() < o.horizon {
+		return link{}, true
+	}
+	var l lookup
+	l.set((*protocol.Ref)(&after))
+	slot, pending := o.pending.find(&l)
+	if !pending {
+		return link{}, o.ordered.has(&l.place)
+	}
+	if !o.rule.Reported(lane, slot) {
+		o.report(lane, out) // it may be earlier in this batch
+	}
+	return link{o.rule.Name(slot), true}, o.rule.Reported(lane, slot)
+}

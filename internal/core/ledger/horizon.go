@@ -1,0 +1,137 @@
+package ledger
+
+import (
+	"container/heap"
+
+	"tidewater/internal/core/order"
+	"tidewater/protocol"
+)
+
+// The horizon is the least of the watermark, and the expiry of each pending bundle that is viable or in its grace.
+// Bundles that expire below it are dead. docs/protocol.md says why that keeps the promises.
+
+const (
+	// A bundle that too few list in time has one or two gracePeriods of counted time in which to be relayed.
+	gracePeriod = protocol.Second
+	// dueAhead only trades time: it is how far the watermark moves between two looks at all that is pending.
+	dueAhead = protocol.Second / 2
+)
+
+// horizonState is the horizon's part of a checkpoint.
+type horizonState struct {
+	// grace and nextGrace are past watermarks, and sinceGrace is the time counted since the second.
+	grace, nextGrace, sinceGrace protocol.Stamp
+	// lags has each lane's counted time behind the watermark. It is nil until the rules take bundles.
+	lags []protocol.Stamp
+}
+
+// dueSet has every pending bundle that expires before until, and some that are pending no longer.
+// Most are output before they come into it.
+type dueSet struct {
+	until protocol.Stamp
+	front []order.Name // those that expire at the horizon
+	rest  dueHeap
+}
+
+type due struct {
+	expiry protocol.Stamp
+	name   order.Name
+}
+
+type dueHeap []due
+
+func (h dueHeap) Len() int           { return len(h) }
+func (h dueHeap) Less(i, j int) bool { return h[i].expiry < h[j].expiry }
+func (h dueHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *dueHeap) Push(d any)        { *h = append(*h, d.(due)) }
+
+func (h *dueHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = (*h)[:len(*h)-1]
+	return last
+}
+
+// beginBundles drops the format 1 stubs with the format bit, each of which would hide a bundle's header.
+func (o *Orderer) beginBundles(out *Ordered) {
+	o.drop(o.pendingWhere(func(slot order.Slot) bool { return protocol.ID(o.rule.Ref(slot)).InBundle() }), out)
+	o.lags = make([]protocol.Stamp, len(o.frontiers))
+	o.dropNotes()
+}
+
+// isBundle reports whether a pending unit is one, without loading it.
+func (o *Orderer) isBundle(slot order.Slot) bool {
+	return o.lags != nil && protocol.ID(o.rule.Ref(slot)).InBundle()
+}
+
+// noteDue takes a pending unit, and files it if it is a bundle that expires from a time on and before until.
+func (o *Orderer) noteDue(slot order.Slot, from protocol.Stamp) {
+	if expiry := o.expiryOf(slot); o.isBundle(slot) && expiry >= from && expiry < o.due.until {
+		heap.Push(&o.due.rest, due{expiry, o.rule.Name(slot)})
+	}
+}
+
+// countTime takes the time that a block counts for.
+func (o *Orderer) countTime(counted, watermark protocol.Stamp) {
+	if o.sinceGrace += counted; o.sinceGrace >= gracePeriod {
+		o.grace, o.nextGrace, o.sinceGrace = o.nextGrace, watermark, 0
+	}
+	for lane, frontier := range o.frontiers {
+		o.lags[lane] = min(o.lags[lane]+counted, max(watermark-frontier, 0))
+	}
+}
+
+// raiseHorizon moves the horizon as far as it can go, and drops what it passes.
+func (o *Orderer) raiseHorizon(out *Ordered) {
+	d := &o.due
+	if from := d.until; out.Watermark > from {
+		d.until = out.Watermark + dueAhead
+		for slot := range o.pending.slots() {
+			o.noteDue(slot, from)
+		}
+	}
+	var dead []order.Slot
+	for {
+		for len(d.rest) > 0 && d.rest[0].expiry <= o.horizon {
+			d.front = append(d.front, heap.Pop(&d.rest).(due).name)
+		}
+		if o.horizon >= out.Watermark || o.holdsHorizon() {
+			break
+		}
+		for _, name := range d.front {
+			dead = append(dead, name.Slot())
+		}
+		if d.front, o.horizon = d.front[:0], out.Watermark; len(d.rest) > 0 {
+			o.horizon = min(o.horizon, d.rest[0].expiry)
+		}
+	}
+	o.drop(dead, out)
+}
+
+// holdsHorizon reports whether a bundle that expires at the horizon keeps it there. It leaves that one first,
+// so that a crowd of others costs nothing in later blocks. If there is none, all that it leaves are pending.
+func (o *Orderer) holdsHorizon() bool {
+	d := &o.due
+	for range len(d.front) {
+		name := d.front[0]
+		pending := o.rule.Holds(name)
+		if pending && (o.horizon >= o.grace || o.viable(name.Slot())) {
+			return true
+		}
+		if d.front = d.front[1:]; pending {
+			d.front = append(d.front, name)
+		}
+	}
+	return false
+}
+
+// viable reports whether more than f lanes have listed a bundle by its expiry, or still could.
+func (o *Orderer) viable(slot order.Slot) bool {
+	expiry, hopes := o.expiryOf(slot), 0
+	o.stamps = o.rule.Stamps(slot, o.stamps[:0])
+	for lane, at := range o.stamps {
+		if o.lags[lane] < o.config.patienceTime && (at <= expiry || o.frontiers[lane] < expiry) {
+			hopes++
+		}
+	}
+	return hopes > o.config.Genesis.F()
+}

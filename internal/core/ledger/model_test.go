@@ -1,0 +1,212 @@
+package ledger
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+
+	"tidewater/internal/core/order"
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+// model states the ledger's rules with plain maps that forget nothing. It has no bars, and abandons nothing.
+type model struct {
+	config Config
+	facts  map[protocol.Ref]fact
+	rule   *order.Order
+
+	slots       map[protocol.Ref]order.Slot // of what is pending
+	out, placed map[protocol.Ref]bool
+	firsts      map[protocol.Ref]map[int]listing // the first counted report, by name and lane
+	frontiers   []protocol.Stamp
+	idsFrom     protocol.Stamp // IDs count from this expiry on, if it is not zero
+
+	horizon, grace, nextGrace, sinceGrace protocol.Stamp
+	lags                                  []protocol.Stamp
+
+	batch     uint64
+	feed      []protocol.Entry
+	outOfTurn map[int][]protocol.Ref // in the last block, by lane
+	died      map[int]int            // bundles, by how many lanes listed them
+}
+
+func newModel(config Config, s *script) *model {
+	n := config.Genesis.N()
+	return &model{
+		config: config, facts: s.facts, rule: order.New(config.ruleParams()),
+		slots: map[protocol.Ref]order.Slot{}, out: map[protocol.Ref]bool{}, placed: map[protocol.Ref]bool{},
+		firsts: map[protocol.Ref]map[int]listing{}, died: map[int]int{},
+		frontiers: make([]protocol.Stamp, n), lags: make([]protocol.Stamp, n),
+	}
+}
+
+// reference returns the model's feed for a whole script.
+func reference(config Config, s *script) []protocol.Entry {
+	m := newModel(config, s)
+	for _, step := range s.steps {
+		m.run(step)
+	}
+	return m.feed
+}
+
+func (m *model) byID(l listing) bool { return m.idsFrom != 0 && l.ref.Expiry() >= m.idsFrom }
+
+func (m *model) settled(id protocol.ID) bool {
+	return m.out[protocol.Ref(id)] || id.UnitExpiry() < m.horizon
+}
+
+func (m *model) run(step step) {
+	g, bundles := m.config.Genesis, step.block.Edition >= bundleEdition
+	if m.idsFrom == 0 && (slices.Contains(step.byID, true) || bundles) {
+		m.idsFrom = 1
+		if frontier := slices.Sorted(slices.Values(m.frontiers))[g.N()-1-g.F()]; frontier > 0 {
+			m.idsFrom = frontier + 10*second + g.Params.MaxExpiry
+		}
+	}
+	m.rule.SetOwesAll(m.idsFrom == 0)
+	m.outOfTurn = map[int][]protocol.Ref{}
+	for lane, listings := range step.listings {
+		if step.byID[lane] || !slices.ContainsFunc(listings, m.byID) {
+			for _, l := range listings {
+				m.read(lane, l, bundles)
+			}
+		}
+		m.frontiers[lane] = max(m.frontiers[lane], step.block.Cut[lane].Frontier)
+	}
+	before := m.rule.Watermark()
+	for _, output := range m.rule.Advance(m.frontiers, nil) {
+		if m.place(m.rule.Ref(output.Slot)); output.Closes {
+			m.closeBatch()
+		}
+	}
+	if m.horizon = m.rule.Watermark(); bundles {
+		m.holdHorizon(min(m.horizon-before, 100*ms))
+	}
+}
+
+// read is the table of which reports count.
+func (m *model) read(lane int, l listing, bundles bool) {
+	name, tx := l.ref, m.facts[l.ref].stub.Tx()
+	if m.byID(l) {
+		name = protocol.Ref(tx.ID)
+	}
+	_, pending := m.slots[name]
+	after, linked := tx.After()
+	_, listedAfter := m.firsts[protocol.Ref(after)][lane]
+	switch {
+	case m.out[name], tx.IsBundle() && m.settled(tx.ID), !tx.IsBundle() && !pending && tx.Expiry() < m.rule.Watermark():
+	case l.at <= m.frontiers[lane], tx.Expiry() > l.at+m.config.Genesis.Params.MaxExpiry:
+	case tx.ID.InBundle() && tx.IsBundle() != bundles:
+	case linked && !m.settled(after) && !listedAfter:
+		m.outOfTurn[lane] = append(m.outOfTurn[lane], name)
+	default:
+		if !pending {
+			m.slots[name], m.firsts[name] = m.rule.Add(name), map[int]listing{}
+		}
+		m.rule.Report(lane, m.slots[name], l.at)
+		m.firsts[name][lane] = cmp.Or(m.firsts[name][lane], l)
+	}
+}
+
+func (m *model) place(name protocol.Ref) {
+	m.out[name] = true
+	delete(m.slots, name)
+	for _, ref := range contenders(m.firsts[name], m.config.Genesis.F()) {
+		if f := m.facts[ref]; f.verdict == pool.Valid && !m.placed[protocol.Ref(f.id)] {
+			m.placed[protocol.Ref(f.id)] = true
+			for call := range f.stub.Tx().Calls() {
+				m.feed = append(m.feed, protocol.Entry{Position: uint64(len(m.feed)), Batch: m.batch, Time: m.rule.Watermark(), ID: f.id.Call(call), Ref: ref})
+			}
+		}
+	}
+}
+
+func (m *model) closeBatch() {
+	if len(m.feed) > 0 {
+		m.batch = m.feed[len(m.feed)-1].Batch + 1
+	}
+}
+
+// holdHorizon lowers the horizon from the watermark to where pending bundles hold it, and drops those below.
+func (m *model) holdHorizon(counted protocol.Stamp) {
+	watermark := m.rule.Watermark()
+	if m.sinceGrace += counted; m.sinceGrace >= second {
+		m.grace, m.nextGrace, m.sinceGrace = m.nextGrace, watermark, 0
+	}
+	for lane, frontier := range m.frontiers {
+		m.lags[lane] = max(0, min(m.lags[lane]+counted, watermark-frontier))
+	}
+	for name := range m.slots {
+		if id := protocol.ID(name); id.InBundle() && (id.UnitExpiry() >= m.grace || m.viable(id)) {
+			m.horizon = min(m.horizon, id.UnitExpiry())
+		}
+	}
+	for name, slot := range m.slots {
+		if id := protocol.ID(name); id.InBundle() && id.UnitExpiry() < m.horizon {
+			m.died[len(m.firsts[name])]++
+			m.rule.Drop(slot)
+			delete(m.slots, name)
+		}
+	}
+	if !m.rule.Owes() {
+		m.closeBatch()
+	}
+}
+
+func (m *model) viable(id protocol.ID) bool {
+	hopes := 0
+	for lane, frontier := range m.frontiers {
+		first, listed := m.firsts[protocol.Ref(id)][lane]
+		if m.lags[lane] < cmp.Or(m.config.patienceTime, 120*second) && (listed && first.at <= id.UnitExpiry() || frontier < id.UnitExpiry()) {
+			hopes++
+		}
+	}
+	return hopes > m.config.Genesis.F()
+}
+
+func contenders(firsts map[int]listing, f int) []protocol.Ref {
+	listers := map[protocol.Ref]int{}
+	for _, l := range firsts {
+		listers[l.ref]++
+	}
+	refs := slices.SortedFunc(maps.Keys(listers), func(a, b protocol.Ref) int {
+		return cmp.Or(listers[b]-listers[a], bytes.Compare(a[:], b[:]))
+	})
+	if listers[refs[0]] > f {
+		return refs[:1]
+	}
+	return refs
+}
+
+// follow runs a block that is final at once, and fails unless the node makes of it what the model does.
+func (n *node) follow(m *model, s step) *Sealed {
+	n.tb.Helper()
+	m.run(s)
+	from := len(n.feed)
+	ordered, sealed := n.final(s)
+	outOfTurn := map[int][]protocol.Ref{}
+	for _, skip := range ordered.Skipped {
+		if skip.Why == OutOfTurn {
+			outOfTurn[skip.Lane] = append(outOfTurn[skip.Lane], skip.Tx.Ref)
+		}
+	}
+	switch {
+	case !slices.Equal(n.feed[from:], m.feed[from:]):
+		n.tb.Fatalf("block %d adds %v, and in the model %v", s.block.Height, n.feed[from:], m.feed[from:])
+	case sealed.Horizon != m.horizon:
+		n.tb.Fatalf("block %d has the horizon %d, and in the model %d", s.block.Height, sealed.Horizon, m.horizon)
+	case !maps.EqualFunc(outOfTurn, m.outOfTurn, sameRefs):
+		n.tb.Fatalf("block %d finds %v out of turn, and in the model %v", s.block.Height, outOfTurn, m.outOfTurn)
+	}
+	return sealed
+}
+
+// sameRefs sorts two lists and compares them.
+func sameRefs(a, b []protocol.Ref) bool {
+	for _, refs := range [][]protocol.Ref{a, b} {
+		slices.SortFunc(refs, func(a, b protocol.Ref) int { return bytes.Compare(a[:], b[:]) })
+	}
+	return slices.Equal(a, b)
+}
