@@ -129,6 +129,19 @@ func (l *link) verifyCertificate(certificate *protocol.Certificate) error {
 	return c.config.Certificates.Verify(certificate)
 }
 
+// verifyNever is verifyCertificate for a statement.
+func (l *link) verifyNever(statement *protocol.Never) error {
+	c := l.client
+	err := l.fetchHandovers(c.ctx, l.lastDoor(), func(latest *protocol.Genesis) bool { return latest.Epoch < statement.Epoch })
+	if err == nil {
+		err = statement.Verify(c.genesis)
+	}
+	if err != nil {
+		return forgeryError{err}
+	}
+	return nil
+}
+
 // fetchCommitteeOf gets the handovers up to the committee that a certificate claims to be signed by.
 func (l *link) fetchCommitteeOf(ctx context.Context, certificate *protocol.Certificate) error {
 	if lacks := func(latest *protocol.Genesis) bool { return latest.Term() < protocol.TermOfView(certificate.View) }; lacks(l.client.genesis.Latest()) {

@@ -15,6 +15,13 @@ func (c *Client) drive(step func(now time.Time)) {
 	ended.Deliver()
 }
 
+// locked runs step on the sender, and calls nobody back.
+func (c *Client) locked(step func(now time.Time)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	step(time.Now())
+}
+
 // sweep keeps the sender's time while flights are open, and delivers what it holds back.
 func (c *Client) sweep() {
 	var due <-chan time.Time // nil while no flight is open

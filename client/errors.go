@@ -25,7 +25,11 @@ var (
 	// its connections were too slow, or the account was over the operators' advice. This call sent nothing, though an
 	// earlier one may have sent the same bytes. It is a *RefusedError with the code busy and a Count of zero.
 	// The error of a call that expired unsent in an outage wraps both this and ErrNoReceipt.
+	// On a Stream it is an outcome: no byte of the call has left, and none will. Test for it with errors.Is.
 	ErrNotSent = sender.ErrNotSent
+
+	// ErrNever matches every *NeverError, and ErrUnknown every *UnknownError.
+	ErrNever, ErrUnknown = sender.ErrNever, sender.ErrUnknown
 
 	errConnecting = errors.New("no answer yet")
 )
@@ -34,7 +38,15 @@ var (
 // *protocol.Error that most of them gave. Code is its code, and Count how many refused, which is zero in ErrNotSent.
 type RefusedError = sender.RefusedError
 
-// Final reports whether err, from Submit, Send or an Outcome, proves that those
-// bytes will never be ordered. That is so only for faults that the client has
-// checked for itself. After any other error the outcome is unknown.
-func Final(err error) bool { return protocol.CodeOf(err).Final() }
+// NeverError ends a call that has no position and can get none. Its Proof is verified, and convinces anyone who
+// has the genesis. Its Refusal is the operators' reason, if they gave one.
+type NeverError = sender.NeverError
+
+// UnknownError says that the wait for a call has ended, and the call has not: it may be ordered, or may yet be.
+// Give its ID to Await. It wraps its Cause, such as a context's error or ErrClosed.
+type UnknownError = sender.UnknownError
+
+// Final reports whether err, from Submit, Send, Await or an Outcome, proves that those
+// bytes will never be ordered. That is so only for a NeverError, and for faults that the client has
+// checked for itself.
+func Final(err error) bool { return errors.Is(err, ErrNever) || protocol.CodeOf(err).Final() }

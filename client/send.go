@@ -1,6 +1,7 @@
 package client
 
 import (
+	"errors"
 	"time"
 
 	"tidewater/client/sender"
@@ -12,6 +13,9 @@ type Batch struct {
 	// Txs holds at most protocol.MaxFrameItems transactions, which must fit in
 	// protocol.MaxClientFrame bytes. Send copies them.
 	Txs []protocol.Tx
+	// Bundle, in place of Txs, is one that was signed already. Its calls end as those of a Stream do, but
+	// ErrNotSent speaks only of this batch. Most programs want a Stream.
+	Bundle protocol.Bundle
 	// Done gets each transaction's outcome exactly once, several at a time. It
 	// runs on the client's goroutines, maybe on two at once, and holds up later
 	// receipts until it returns. It may call Send. It may be nil.
@@ -41,7 +45,7 @@ type Outcome = sender.Outcome
 // bad one, which delays everything else on it, so check transactions that come
 // from strangers with protocol.TxVerifier first.
 func (c *Client) Send(batch Batch) error {
-	if len(batch.Txs) == 0 {
+	if len(batch.Txs) == 0 && batch.Bundle == nil {
 		return nil
 	}
 	f, err := c.prepare(batch)
@@ -53,6 +57,11 @@ func (c *Client) Send(batch Batch) error {
 }
 
 func (c *Client) prepare(batch Batch) (*sender.Flight, error) {
+	if batch.Bundle != nil && len(batch.Txs) > 0 {
+		return nil, errors.New("a batch has transactions or a bundle, not both")
+	} else if batch.Bundle != nil {
+		return c.sender.PrepareBundle(sender.Bundle{Signed: batch.Bundle, Done: batch.Done, To: batch.To, Forward: batch.Forward, Written: batch.Written})
+	}
 	return c.sender.Prepare(sender.Call{Txs: batch.Txs, Done: batch.Done, To: batch.To, Forward: batch.Forward, Written: batch.Written})
 }
 

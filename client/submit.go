@@ -3,18 +3,16 @@ package client
 import (
 	"context"
 	"sync"
-	"time"
 
 	"tidewater/protocol"
 )
 
 // gatherer turns Submit calls into batches.
 type gatherer struct {
-	mu      sync.Mutex // taken before Client.mu
-	group   []submission
-	bytes   int
-	flushed time.Time
-	timer   *time.Timer // runs while the group waits
+	mu    sync.Mutex // taken before Client.mu
+	group []submission
+	bytes int
+	pace  pace
 }
 
 type submission struct {
@@ -55,10 +53,8 @@ func (c *Client) gather(s submission) {
 	defer g.mu.Unlock()
 	g.group, g.bytes = append(g.group, s), g.bytes+len(s.tx)
 	full := len(g.group) == protocol.MaxFrameItems || protocol.SubmitOverhead+g.bytes+protocol.MaxTxSize > protocol.MaxClientFrame
-	if early := c.config.Gather - time.Since(g.flushed); full || early <= 0 || c.ctx.Err() != nil {
+	if full || c.ctx.Err() != nil || g.pace.due(c.config.Gather, c.flushIfDue) {
 		c.sendGroup()
-	} else if g.timer == nil {
-		g.timer = time.AfterFunc(early, c.flushIfDue)
 	}
 }
 
@@ -66,7 +62,7 @@ func (c *Client) gather(s submission) {
 func (c *Client) flushIfDue() {
 	c.gatherer.mu.Lock()
 	defer c.gatherer.mu.Unlock()
-	if time.Since(c.gatherer.flushed) >= c.config.Gather {
+	if c.gatherer.pace.passed(c.config.Gather) {
 		c.sendGroup()
 	}
 }
@@ -85,10 +81,8 @@ func (c *Client) sendGroup() {
 	if len(group) == 0 {
 		return
 	}
-	if g.timer != nil {
-		g.timer.Stop()
-	}
-	g.group, g.bytes, g.flushed, g.timer = nil, 0, time.Now(), nil
+	g.pace.restart()
+	g.group, g.bytes = nil, 0
 	batch := Batch{Done: func(outcomes []Outcome) {
 		for _, outcome := range outcomes {
 			group[outcome.Index].outcome <- outcome

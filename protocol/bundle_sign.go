@@ -18,6 +18,27 @@ type UnsignedCall struct {
 //
 // It takes every key at once, because the last account to sign could hold the others' calls back as an option.
 func SignBundle(network Hash, expiry Stamp, after ID, calls []UnsignedCall) (Bundle, error) {
+	u, err := PackBundle(network, calls)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := u.Link(expiry, after); err != nil {
+		return nil, err
+	}
+	return u.Sign(), nil
+}
+
+// UnsignedBundle is SignBundle in three steps: PackBundle, Link and Sign. Only Link needs the bundle
+// before, and it is quick, so the bundles of one chain can be packed and signed in parallel.
+type UnsignedBundle struct {
+	network Hash
+	packed  Bundle // all but the signatures
+	keys    []*PrivateKey
+	id      ID
+}
+
+// PackBundle copies and hashes calls. Its errors are *Error.
+func PackBundle(network Hash, calls []UnsignedCall) (*UnsignedBundle, error) {
 	if len(calls) > MaxBundleCalls {
 		return nil, errBundleCalls
 	}
@@ -31,29 +52,44 @@ func SignBundle(network Hash, expiry Stamp, after ID, calls []UnsignedCall) (Bun
 	slices.SortFunc(keys, byAccount)
 	keys = slices.CompactFunc(keys, func(a, b *PrivateKey) bool { return byAccount(a, b) == 0 })
 
-	milliseconds := uint64(expiry / Millisecond)
-	if expiry < 0 || milliseconds >= 1<<(8*expirySize) {
-		return nil, errBundleExpiry
-	}
 	header := BundleHeader{headerFormat: BundleFormat, headerScheme: SchemeEd25519}
 	copy(header[headerNetwork:headerExpiry], network[:])
-	binary.BigEndian.PutUint16(header[headerExpiry:], uint16(milliseconds>>32))
-	binary.BigEndian.PutUint32(header[headerExpiry+2:], uint32(milliseconds))
 	binary.BigEndian.PutUint16(header[headerCalls:], uint16(len(calls)))
 	binary.BigEndian.PutUint16(header[headerAccounts:], uint16(len(keys)))
 	binary.BigEndian.PutUint32(header[headerLength:], uint32(length))
-	copy(header[headerAfter:], after[:])
 	if err := header.Validate(network); err != nil {
 		return nil, err
 	}
+	return &UnsignedBundle{network: network, packed: packCalls(&header, keys, calls), keys: keys}, nil
+}
 
-	b := packCalls(&header, keys, calls)
-	message := accountMessage(&tagBundle, network, b.Header().ID())
-	for _, key := range keys {
+// Size returns the size that the bundle will have.
+func (u *UnsignedBundle) Size() int { return int(u.packed.Header().BundleSize()) }
+
+// Link sets the expiry and the bundle that this one comes after, and returns the ID.
+func (u *UnsignedBundle) Link(expiry Stamp, after ID) (ID, error) {
+	header, milliseconds := u.packed.Header(), uint64(expiry/Millisecond)
+	if expiry < 0 || milliseconds >= 1<<(8*expirySize) {
+		return ID{}, errBundleExpiry
+	}
+	binary.BigEndian.PutUint16(header[headerExpiry:], uint16(milliseconds>>32))
+	binary.BigEndian.PutUint32(header[headerExpiry+2:], uint32(milliseconds))
+	copy(header[headerAfter:], after[:])
+	if err := header.Validate(u.network); err != nil {
+		return ID{}, err
+	}
+	u.id = header.ID()
+	return u.id, nil
+}
+
+// Sign returns the bundle. Call it once, after Link has succeeded.
+func (u *UnsignedBundle) Sign() Bundle {
+	b, message := u.packed, accountMessage(&tagBundle, u.network, u.id)
+	for _, key := range u.keys {
 		signature := key.sign(message[:])
 		b = append(b, signature[:]...)
 	}
-	return b, nil
+	return b
 }
 
 // packCalls returns all of a bundle but its signatures, given all of its header but the root.

@@ -64,14 +64,14 @@ func (s *Sender) laggard() *link {
 	return behind[spared]
 }
 
-// wouldGoStale reports whether a new flight could not be written in time. A
+// wouldGoStale reports whether a new flight with so long a life could not be written in time. A
 // replay is slow on purpose, so behind one it may wait for as long as it lives.
-func (s *Sender) wouldGoStale(f *Flight) bool {
+func (s *Sender) wouldGoStale(life time.Duration) bool {
 	b := &s.backlog
 	if !b.gauged {
 		return false
 	}
-	wait := max((f.lastExpiry - f.born).Duration(), gaugeEvery)
+	wait := max(life, gaugeEvery)
 	if !b.replaying {
 		wait /= staleParts
 	}

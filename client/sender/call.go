@@ -35,30 +35,9 @@ func (s *Sender) Prepare(call Call) (*Flight, error) {
 		return nil, fmt.Errorf("a batch of %d transactions in %d bytes is over the limit of %d in %d",
 			len(call.Txs), size, protocol.MaxFrameItems, protocol.MaxClientFrame)
 	}
-	f := &Flight{
-		done:    call.Done,
-		written: call.Written,
-		forward: call.Forward || s.config.Forward,
-		unasked: call.Unasked,
-		aside:   call.Unasked,
-		targets: s.links,
-		items:   make([]item, len(call.Txs)),
-		open:    len(call.Txs),
-	}
-	f.roaming = f.forward && len(call.To) == 0
-	if len(call.To) > 0 {
-		f.targets, f.named = nil, true
-		for _, number := range call.To {
-			if number < 0 || number >= len(s.links) {
-				return nil, fmt.Errorf("there is no operator %d: they are numbered from 0 to %d", number, len(s.links)-1)
-			}
-			if !slices.Contains(f.targets, s.links[number]) {
-				f.targets = append(f.targets, s.links[number])
-			}
-		}
-	}
-	for _, l := range f.targets {
-		f.addressed.add(l.number)
+	f, err := s.newFlight(call, len(call.Txs))
+	if err != nil {
+		return nil, err
 	}
 	f.frame, f.bytes = encodeSubmit(call.Txs, f.forward), size
 	rest := f.frame.plain[protocol.SubmitOverhead:]
@@ -77,18 +56,62 @@ func (s *Sender) Prepare(call Call) (*Flight, error) {
 	return f, nil
 }
 
+// newFlight returns a flight with room for its items. It ignores the call's transactions.
+func (s *Sender) newFlight(call Call, items int) (*Flight, error) {
+	f := &Flight{
+		done:    call.Done,
+		written: call.Written,
+		forward: call.Forward || s.config.Forward,
+		unasked: call.Unasked,
+		aside:   call.Unasked,
+		targets: s.links,
+		items:   make([]item, items),
+		open:    items,
+	}
+	f.roaming = f.forward && len(call.To) == 0
+	if len(call.To) > 0 {
+		f.targets, f.named = nil, true
+		for _, number := range call.To {
+			if number < 0 || number >= len(s.links) {
+				return nil, fmt.Errorf("there is no operator %d: they are numbered from 0 to %d", number, len(s.links)-1)
+			}
+			if !slices.Contains(f.targets, s.links[number]) {
+				f.targets = append(f.targets, s.links[number])
+			}
+		}
+	}
+	for _, l := range f.targets {
+		f.addressed.add(l.number)
+	}
+	return f, nil
+}
+
 // Start gives a prepared flight its place in the order of the calls, or fails with ErrFull.
 // It reports whether it held any of it back, in which case Ended has outcomes.
 func (s *Sender) Start(f *Flight, now time.Time) (heldBack bool, err error) {
-	if s.open+len(s.ended.outcomes)+len(f.items) > s.config.MaxPending || s.queue.bytes+f.bytes > maxQueueBytes {
+	if s.full(f.calls(), f.bytes) {
 		return false, ErrFull
 	}
-	f.created, f.awaited, f.born = now, now, s.Clock(now)
+	f.begin(now, s.Clock(now))
 	s.attend(now)
 	s.holdBack(f, now)
-	if f.open == 0 {
-		return true, nil
+	if f.open > 0 {
+		s.takeOff(f, now)
 	}
+	return f.open < len(f.items), nil
+}
+
+// full reports whether so many more calls and bytes would be over the limits.
+func (s *Sender) full(calls, bytes int) bool {
+	return s.open+len(s.ended.outcomes)+calls > s.config.MaxPending || s.queue.bytes+bytes > maxQueueBytes
+}
+
+func (f *Flight) begin(now time.Time, clock protocol.Stamp) {
+	f.created, f.awaited, f.born = now, now, clock
+}
+
+// takeOff queues a flight whose calls are counted as open.
+func (s *Sender) takeOff(f *Flight, now time.Time) {
 	s.join(f)
 	s.launch(f, s.source, now)
 	for i := range f.items {
@@ -97,10 +120,9 @@ func (s *Sender) Start(f *Flight, now time.Time) (heldBack bool, err error) {
 			s.takeTurn(it)
 		}
 	}
-	return f.open < len(f.items), nil
 }
 
-// submitFrame is one Submit frame in its two forms, which differ in one flag.
+// submitFrame is one Submit or SubmitBundle frame in its two forms, which differ in one flag.
 type submitFrame struct{ plain, asking []byte }
 
 func encodeSubmit(txs []protocol.Tx, forward bool) submitFrame {
@@ -131,7 +153,7 @@ func (s *Sender) launch(f *Flight, source *link, now time.Time) {
 		f.ask(source, now)
 	}
 	for _, l := range f.targets {
-		if l == source || !f.roaming {
+		if l == source || !f.roaming && !f.spares(l) {
 			l.offer(f, now)
 		}
 	}

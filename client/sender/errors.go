@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,6 +20,59 @@ var (
 
 // ErrUnasked ends a transaction whose receipt was not asked for, and that was not refused.
 var ErrUnasked = errors.New("no receipt was asked for")
+
+// ErrNever and ErrUnknown match every NeverError and UnknownError.
+var (
+	ErrNever   = errors.New("it was not ordered, and never will be")
+	ErrUnknown = errors.New("the outcome is not known yet")
+)
+
+// NeverError ends a call that has no position and can get none.
+type NeverError struct {
+	// Proof is verified. For a call on a Stream, its ID is the bundle's.
+	Proof *protocol.NeverProof
+	// Refusal is what more operators than can lie gave as their reason, or zero.
+	Refusal protocol.Code
+}
+
+func (e *NeverError) Error() string {
+	if e.Refusal != 0 {
+		return fmt.Sprintf("%v: %v", ErrNever, e.Refusal.Err())
+	}
+	return fmt.Sprintf("%v: it expired first", ErrNever)
+}
+
+// Is matches ErrNever.
+func (e *NeverError) Is(target error) bool { return target == ErrNever }
+
+// Unwrap makes protocol.CodeOf see the refusal, or else CodeExpired.
+func (e *NeverError) Unwrap() error { return cmp.Or(e.Refusal, protocol.CodeExpired).Err() }
+
+// UnknownError says that the wait for a call has ended, and the call has not. It may be ordered, or may yet be.
+type UnknownError struct {
+	// ID is the call's, by which to ask later.
+	ID    protocol.ID
+	Cause error
+}
+
+func (e *UnknownError) Error() string {
+	return fmt.Sprintf("%v, so ask for %v later: %v", ErrUnknown, e.ID, e.Cause)
+}
+
+// Is matches ErrUnknown.
+func (e *UnknownError) Is(target error) bool { return target == ErrUnknown }
+
+func (e *UnknownError) Unwrap() error { return e.Cause }
+
+// notSentError is ErrNotSent with its reason.
+type notSentError struct{ reason error }
+
+// NotSent returns an error that matches both ErrNotSent and reason.
+func NotSent(reason error) error { return notSentError{reason} }
+
+func (e notSentError) Error() string        { return "not sent: " + e.reason.Error() }
+func (e notSentError) Is(target error) bool { return target == ErrNotSent }
+func (e notSentError) Unwrap() error        { return e.reason }
 
 // RefusedError says that too many operators refused a transaction to expect a
 // receipt. It wraps the *protocol.Error that most of them gave.

@@ -5,10 +5,17 @@ import (
 	"time"
 
 	"tidewater/protocol"
+	"tidewater/protocol/advice"
 )
 
-// Flight is a Call that awaits outcomes.
+// Flight is a Call, a Bundle or some awaited IDs, until each has its outcome.
 type Flight struct {
+	bundle   *bundle // nil unless it is one, and then it has one item
+	awaiting bool    // it has IDs only, and sends nothing but Watches
+	quest    *quest  // nil until a proof of never is sought
+	// It was last swept at swept, and needs no sweep before due, unless the Sender is upset.
+	swept, due time.Time
+
 	done      func([]Outcome)
 	written   func(operator int)
 	targets   []*link
@@ -27,7 +34,7 @@ type Flight struct {
 	aside        bool   // the window does not count it
 	older, newer *Flight
 	bytes        int
-	heaviest     share // zero until a replay needs it
+	heaviest     advice.Share // zero until a replay needs it
 
 	frame       submitFrame // empty once an item has failed or been passed
 	items       []item
@@ -61,6 +68,7 @@ type Flight struct {
 	// watcher was the last of watchers to be asked for the receipts.
 	watcher   *link
 	watchers  set
+	toWatch   set // the links whose Watch is yet to be written
 	asked     time.Time
 	charged   bool // a watch was paid for from the budget
 	rewatched bool // since it lapsed
@@ -72,7 +80,7 @@ type Flight struct {
 	skipped bool // the suspect had answered for a later flight
 }
 
-// item is one transaction of a flight.
+// item is one transaction of a flight, or all of a bundle.
 type item struct {
 	flight  *Flight
 	twin    *item    // an older open item with the same ID
@@ -108,19 +116,23 @@ func (f *Flight) watchAt(l *link, now time.Time) {
 
 // ask asks l for the receipts that are still missing.
 func (f *Flight) ask(l *link, now time.Time) {
-	l.send(errand{flight: f, watch: true})
+	l.watch(f)
 	f.watchAt(l, now)
 }
 
-func (f *Flight) watchFrame() []byte {
-	watch := protocol.Watch{IDs: make([]protocol.ID, 0, f.open)}
-	for i := range f.items {
-		if !f.items[i].ended {
-			watch.IDs = append(watch.IDs, f.items[i].id)
-		}
+// width is how many calls each item stands for.
+func (f *Flight) width() int {
+	if f.bundle != nil {
+		return f.bundle.calls
 	}
-	return watch.AppendFrame(nil)
+	return 1
 }
+
+// calls is how many of its calls are open.
+func (f *Flight) calls() int { return f.open * f.width() }
+
+// needsProof reports whether only a receipt or a NeverProof ends it, and no refusal.
+func (f *Flight) needsProof() bool { return f.bundle != nil || f.awaiting }
 
 // submitFrame leaves out what has failed or been passed. Receipts alone do not change it, because
 // operators save work on a frame that they all got alike.
@@ -145,23 +157,37 @@ func (f *Flight) lapsed(clock protocol.Stamp) bool {
 
 // keepsPlace reports whether every connection must carry f even once it has lapsed. A node that read
 // it in time may yet have it ordered, and the others keep later calls waiting only if they have seen it.
-func (f *Flight) keepsPlace() bool { return f.wrote != nil && !f.forward && !f.named }
+func (f *Flight) keepsPlace() bool {
+	return f.wrote != nil && !f.forward && !f.named && f.bundle == nil
+}
 
 // count adds to the number of open items.
 func (s *Sender) count(f *Flight, change int) {
-	s.open += change
+	s.open += change * f.width()
 	if f.aside {
-		s.aside += change
+		s.aside += change * f.width()
 	}
+}
+
+// table has the newest open item of each ID, among flights like f.
+func (s *Sender) table(f *Flight) map[protocol.ID]*item {
+	if !f.awaiting {
+		return s.pending
+	}
+	if s.awaited == nil {
+		s.awaited = map[protocol.ID]*item{}
+	}
+	return s.awaited
 }
 
 // await makes it the newest open item of its ID.
 func (s *Sender) await(it *item) {
-	it.twin, it.newest = s.pending[it.id], true
+	table := s.table(it.flight)
+	it.twin, it.newest = table[it.id], true
 	if it.twin != nil {
 		it.twin.newest = false
 	}
-	s.pending[it.id] = it
+	table[it.id] = it
 }
 
 // find returns the newest open item of an ID, or nil. Answers mostly come in the
@@ -187,6 +213,9 @@ func (s *Sender) end(it *item, outcome Outcome) {
 	if f.open--; f.open == 0 && f.call != 0 {
 		s.leave(f)
 	}
+	if f.bundle != nil && f.bundle.chained {
+		f.bundle.chain.end(f, outcome.Err)
+	}
 	s.ended.add(it, outcome)
 }
 
@@ -201,17 +230,17 @@ func (s *Sender) fail(it *item, err error) {
 	if it.ended {
 		return
 	}
-	switch {
+	switch table := s.table(it.flight); {
 	case !it.newest:
-		newer := s.pending[it.id]
+		newer := table[it.id]
 		for newer.twin != it {
 			newer = newer.twin
 		}
 		newer.twin = it.twin
 	case it.twin != nil:
-		s.pending[it.id], it.twin.newest = it.twin, true
+		table[it.id], it.twin.newest = it.twin, true
 	default:
-		delete(s.pending, it.id)
+		delete(table, it.id)
 	}
 	s.end(it, Outcome{Err: err})
 }

@@ -58,7 +58,7 @@ func TestWhatExpiresBeforeItsCopyLeavesIsStillAskedFor(t *testing.T) {
 	c.join(f)
 	c.launch(f, l, now.Add(-time.Second))
 	var w Load
-	if l.take(&w, now.Add(time.Second)); len(w.Frames) != 1 || string(w.Frames[0]) != string(f.watchFrame()) {
+	if l.take(&w, now.Add(time.Second)); len(w.Frames) != 1 || string(w.Frames[0]) != string(watchFrame(f)) {
 		t.Errorf("it wrote %x", w.Frames)
 	}
 }

@@ -22,7 +22,9 @@ type link struct {
 	modest    bool          // see Sender.modest
 	cursor    *Flight       // the next to consider; nil at the end of the queue
 	roamed    uint64        // the roaming flights up to this call are for this connection
-	errands   []errand
+	errands   []*Flight     // to be sent again
+	watches   []*Flight     // to be watched
+	watchPaid time.Duration // by when its allowance will have paid for those that were
 	released  []protocol.ID // that it is yet to be told of
 	// turnedAway means that the node was behind when it got a copy of a transaction
 	// that the caller still waits for. Nothing newer may reach it before another copy
@@ -85,13 +87,15 @@ func (s *Sender) Down(node int, cause Cause, now time.Time) {
 		l.misses = 0
 	}
 	l.rewind()
+	l.dropWatches()
 	s.up.remove(node)
 	l.up, l.released, s.upset = false, nil, now
 	s.survey(now)
 	s.regroup(-1, now)
 }
 
-// Hear takes a frame from a node. The caller must have verified any receipts in it.
+// Hear takes a frame from a node. The caller must have verified a Never, and any receipts. It gives
+// a BundleReceipts as the Receipts that have the same entries.
 func (s *Sender) Hear(node int, frame protocol.Frame, now time.Time) {
 	l := s.links[node]
 	switch frame := frame.(type) {
@@ -105,6 +109,8 @@ func (s *Sender) Hear(node int, frame protocol.Frame, now time.Time) {
 		s.onReceipts(l, &frame.Proven, now)
 	case *protocol.Refusals:
 		s.onRefusals(l, frame.Items, now)
+	case *protocol.Never:
+		s.onNever(l, frame, now)
 	case *protocol.Error:
 		if frame.Code == protocol.CodeBadSignature {
 			l.accused = now
@@ -149,7 +155,7 @@ func (s *Sender) Take(node int, w *Load, now time.Time) {
 	l.woken = false
 	if !now.Before(s.heldUntil) {
 		l.take(w, now)
-		w.More = l.cursor != nil || len(l.errands) > 0
+		w.More = l.hasNext() || len(l.errands) > 0
 	}
 	l.noteWrite(w, now)
 }

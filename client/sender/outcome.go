@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"slices"
 	"sync"
 
 	"tidewater/protocol"
@@ -8,7 +9,7 @@ import (
 
 // Outcome is what became of one transaction.
 type Outcome struct {
-	// Index is the transaction's place in Batch.Txs.
+	// Index is the transaction's place in Batch.Txs, or the call's among those that were sent together.
 	Index int
 	ID    protocol.ID
 	// Err is nil if the transaction has a position. See client.Final for what an error proves.
@@ -42,6 +43,14 @@ func (o *Outcome) Receipt() (*protocol.Receipt, error) {
 	return receipt, nil
 }
 
+// Proven returns the verified frame that its receipt came in, not to be changed, or nil if it has none.
+func (o *Outcome) Proven() *protocol.Proven {
+	if o.Err != nil {
+		return nil
+	}
+	return o.proof.proven
+}
+
 // proof is a verified frame of receipts, from which single ones are cut on demand.
 type proof struct {
 	proven   *protocol.Proven
@@ -72,7 +81,8 @@ type reportRun struct {
 }
 
 func (r *Reports) add(it *item, outcome Outcome) {
-	outcome.Index, outcome.ID = int(it.index), it.id
+	outcome.Index = int(it.index)
+	outcome.name(it.id)
 	r.outcomes = append(r.outcomes, outcome)
 	if len(r.runs) == 0 || r.runs[len(r.runs)-1].flight != it.flight {
 		r.runs = append(r.runs, reportRun{flight: it.flight})
@@ -84,9 +94,35 @@ func (r *Reports) add(it *item, outcome Outcome) {
 func (r *Reports) Deliver() {
 	start := 0
 	for _, run := range r.runs {
-		if run.flight.done != nil {
-			run.flight.done(r.outcomes[start:run.end:run.end])
+		if f, outcomes := run.flight, r.outcomes[start:run.end:run.end]; f.done != nil && f.bundle != nil {
+			f.done(outcomes[0].spread(f.bundle.calls))
+		} else if f.done != nil {
+			f.done(outcomes)
 		}
 		start = run.end
+	}
+}
+
+// spread turns the outcome of a bundle into those of its calls.
+func (o *Outcome) spread(calls int) []Outcome {
+	outcomes := slices.Repeat([]Outcome{*o}, calls)
+	for i := range outcomes {
+		call := &outcomes[i]
+		if call.Index = i; o.Err == nil {
+			call.proofIndex += i
+			call.Entry = o.proof.proven.Entries[call.proofIndex]
+			call.ID = call.Entry.ID
+		} else {
+			call.name(o.ID.Call(i))
+		}
+	}
+	return outcomes
+}
+
+// name sets the ID, and that of an UnknownError.
+func (o *Outcome) name(id protocol.ID) {
+	o.ID = id
+	if unknown, ok := o.Err.(*UnknownError); ok { //nolint:errorlint // It is the sender's own.
+		o.Err = &UnknownError{ID: id, Cause: unknown.Cause}
 	}
 }

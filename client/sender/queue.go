@@ -30,13 +30,7 @@ type queue struct {
 	total          int64     // the bytes of all that have joined
 	joined         time.Time // when the last did
 	counted        *Flight   // the oldest that the window may count
-}
-
-// errand is a frame that may leave out of turn: a request for a flight's receipts,
-// or another copy of a flight that the connection has carried.
-type errand struct {
-	flight *Flight
-	watch  bool
+	unswept        *Flight   // where the last sweep stopped short, or nil
 }
 
 // join puts f at the end of the queue.
@@ -72,9 +66,17 @@ func (s *Sender) leave(f *Flight) {
 	if q.counted == f {
 		q.counted = f.newer
 	}
+	if q.unswept == f {
+		q.unswept = f.newer
+	}
+	if s.jammer == f {
+		s.jammer = nil
+	}
 	for _, l := range s.links {
 		if l.cursor == f {
-			l.cursor = f.newer
+			if l.cursor = f.newer; f.unsigned() {
+				l.wake()
+			}
 		}
 	}
 	f.older, f.newer = nil, nil
@@ -88,9 +90,9 @@ func (l *link) offer(f *Flight, now time.Time) {
 	case f.carried.has(l.number):
 		// A second copy would only keep a full connection full.
 		if l.cursor == nil || now.Sub(l.cursor.created) < slowRetry/4 {
-			l.send(errand{flight: f})
+			l.resend(f)
 		} else if l == f.carrier {
-			l.send(errand{flight: f, watch: true})
+			l.watch(f)
 		}
 	default:
 		first := f
@@ -103,13 +105,16 @@ func (l *link) offer(f *Flight, now time.Time) {
 		if l.cursor == nil || first.call < l.cursor.call {
 			l.cursor = first
 		}
-		l.wake()
+		if !f.unsigned() || l.cursor != f {
+			l.wake()
+		}
 	}
 }
 
-func (l *link) send(e errand) {
+// resend has another copy of a flight that the connection has carried leave out of turn.
+func (l *link) resend(f *Flight) {
 	if l.up && len(l.errands) < maxErrands {
-		l.errands = append(l.errands, e)
+		l.errands = append(l.errands, f)
 		l.wake()
 	} else if l.up {
 		l.sender.transport.Cut(l.number)
@@ -135,20 +140,20 @@ func (l *link) owes(f *Flight) bool {
 	return f.addressed.has(l.number) && !f.carried.has(l.number) && (!f.roaming || f.call <= l.roamed)
 }
 
+// hasNext reports whether the cursor can move. Nothing passes a bundle that is being signed.
+func (l *link) hasNext() bool { return l.cursor != nil && !l.cursor.unsigned() }
+
 // take fills w with what l is to write next.
 func (l *link) take(w *Load, now time.Time) {
 	l.takeReleases(w)
-	for ; len(l.errands) > 0 && w.bytes < writeBytes; l.errands[0], l.errands = (errand{}), l.errands[1:] {
-		switch e := l.errands[0]; {
-		case e.flight.open == 0:
-		case e.watch:
-			w.add(e.flight.watchFrame())
-		case !l.turnedAway && !l.carry(e.flight, w, now):
+	l.takeWatches(w, now)
+	for ; len(l.errands) > 0 && w.bytes < writeBytes; l.errands[0], l.errands = nil, l.errands[1:] {
+		if f := l.errands[0]; f.open > 0 && !l.turnedAway && !l.carry(f, w, now) {
 			return
 		}
 	}
 	s, first := l.sender, l.cursor
-	for l.cursor != nil && w.bytes < writeBytes {
+	for l.hasNext() && w.bytes < writeBytes {
 		f := l.cursor
 		if l.paced() && w.bytes >= leastReplayBytes && f.created.Sub(first.created) >= replaySpeed*maxReplayPause {
 			break
@@ -157,7 +162,7 @@ func (l *link) take(w *Load, now time.Time) {
 		switch {
 		case f.lapsed(s.Clock(now)) && (!f.keepsPlace() || l.turnedAway):
 			if l == f.carrier && !f.carried.has(l.number) {
-				w.add(f.watchFrame()) // its copy was to ask, and an earlier one may have been ordered
+				l.watchNow(f, w, now) // its copy was to ask, and an earlier one may have been ordered
 			}
 			if f == first {
 				first = l.cursor // it takes none of the time of those that are still valid
@@ -165,7 +170,7 @@ func (l *link) take(w *Load, now time.Time) {
 		case !l.owes(f):
 		case l.turnedAway:
 			if s.refuseUnsent(f, l); l == f.carrier {
-				w.add(f.watchFrame())
+				l.watchNow(f, w, now)
 			}
 		case !l.carry(f, w, now):
 			l.cursor = f
@@ -174,9 +179,9 @@ func (l *link) take(w *Load, now time.Time) {
 			w.weights.add(f.heaviestShare())
 		}
 	}
-	l.replaying = l.replaying && l.cursor != nil
+	l.replaying = l.replaying && l.hasNext()
 	if l.paced() {
-		w.Pause = l.pause(w.weights.heaviest.weight, l.cursor.created.Sub(first.created))
+		w.Pause = l.pause(w.weights.heaviest.Weight, l.cursor.created.Sub(first.created))
 	}
 }
 
@@ -187,7 +192,7 @@ func (l *link) carry(f *Flight, w *Load, now time.Time) bool {
 		w.Doubtful = f
 		return false
 	}
-	if !s.sift(f, now) {
+	if f.bundle == nil && !s.sift(f, now) {
 		w.Pause = SweepEvery
 		return false
 	}
@@ -196,7 +201,7 @@ func (l *link) carry(f *Flight, w *Load, now time.Time) bool {
 	}
 	frame, asks := f.submitFrame(), l == f.carrier || f.asking.has(l.number) || f.firstExpiry < s.Clock(now)
 	if asks && f.anyPassed {
-		w.add(f.watchFrame())
+		l.watchNow(f, w, now)
 	}
 	if len(frame.plain) == protocol.SubmitOverhead {
 		f.carried.add(l.number)

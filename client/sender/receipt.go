@@ -10,14 +10,19 @@ import (
 
 func (s *Sender) onReceipts(from *link, proven *protocol.Proven, now time.Time) {
 	shared := &proof{proven: proven}
-	s.ended.outcomes = slices.Grow(s.ended.outcomes, len(proven.Entries))
+	s.ended.outcomes = slices.Grow(s.ended.outcomes, min(len(proven.Entries), len(s.pending)))
+	from.watchPaid -= watchCost * time.Duration(len(proven.Entries))
 	var last *Flight
 	var audience set
 	fresh, quickest := 0, time.Duration(math.MaxInt64)
 	for i := range proven.Entries {
 		entry := &proven.Entries[i]
+		for it := s.awaited[entry.ID]; it != nil; it = it.twin {
+			delete(s.awaited, entry.ID)
+			s.end(it, Outcome{Entry: *entry, Certificate: proven.Certificate, proof: shared, proofIndex: i})
+		}
 		it := s.pending[entry.ID]
-		if it == nil {
+		if it == nil || !provesAll(proven.Entries[i:], it.flight.width()) {
 			continue
 		}
 		delete(s.pending, entry.ID)
@@ -43,7 +48,7 @@ func (s *Sender) onReceipts(from *link, proven *protocol.Proven, now time.Time) 
 			first = first.twin
 		}
 		if f := first.flight; !s.orderedBefore(f, entry) {
-			fresh, quickest = fresh+1, min(quickest, now.Sub(f.created))
+			fresh, quickest = fresh+f.width(), min(quickest, now.Sub(f.created))
 		}
 		if it.flight.charged && it.flight.carrier != from {
 			s.watches.Repay(1)
@@ -62,4 +67,9 @@ func (s *Sender) onReceipts(from *link, proven *protocol.Proven, now time.Time) 
 		s.resends.Earn(fresh)
 		s.watches.Earn(fresh)
 	}
+}
+
+// provesAll reports whether entries begin with all of a unit's calls. A node may prove only the first few of a bundle.
+func provesAll(entries []protocol.Entry, calls int) bool {
+	return len(entries) >= calls && entries[calls-1].Position == entries[0].Position+uint64(calls-1)
 }

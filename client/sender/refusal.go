@@ -25,14 +25,21 @@ func (s *Sender) onRefusals(from *link, refusals []protocol.Refusal, now time.Ti
 			from.refresh(now)
 		}
 		newest = s.find(&refusal.ID, newest)
-		if refusal.Code.HoldsBack() {
+		if len(s.awaited) > 0 && cannotKnow(refusal.Code) {
+			for it := s.awaited[refusal.ID]; it != nil; it = it.twin {
+				it.unsure = refusal.Code
+			}
+		}
+		if refusal.Code.HoldsBack() && !refusal.ID.InBundle() {
 			from.hold(newest, refusal.ID)
 		}
 		// Copies with one ID may differ in their signatures.
 		ambiguous := refusal.Code == protocol.CodeBadSignature && newest != nil && newest.twin != nil
 		for it := newest; it != nil && !ambiguous; it = it.twin {
 			s.onRefusal(it, from, refusal.Code, now)
-			if err := s.verdict(it, false); err != nil {
+			if it.flight.bundle != nil {
+				s.heed(it, now)
+			} else if err := s.verdict(it, false); err != nil {
 				s.fail(it, err)
 			}
 		}
@@ -44,17 +51,19 @@ func (s *Sender) onRefusals(from *link, refusals []protocol.Refusal, now time.Ti
 
 func (s *Sender) onRefusal(it *item, from *link, code protocol.Code, now time.Time) {
 	f := it.flight
-	if f.roaming {
+	if f.due = now; f.roaming {
 		s.upset = now
 	}
 	switch {
 	case code == 0, code == protocol.CodeLimit: // a limit refuses the watch, not the transaction
 		return
+	case code == protocol.CodeExpired && f.bundle != nil:
+		return
 	case code == protocol.CodeExpired && !f.looked.has(from.number):
 		if f.carried.has(from.number) && !f.asking.has(from.number) {
 			f.asking.add(from.number)
 			f.reached.remove(from.number)
-			from.send(errand{flight: f})
+			from.resend(f)
 		}
 		return
 	case code == protocol.CodeExpired:
@@ -99,7 +108,7 @@ func cannotKnow(code protocol.Code) bool {
 func coversEveryCopy(code protocol.Code) bool { return code.Final() || AboutTheClock(code) }
 
 // question reports whether it had expired before the call, which then only asks what became of it.
-func (it *item) question() bool { return it.id.Expiry() < it.flight.born }
+func (it *item) question() bool { return it.flight.bundle == nil && it.id.Expiry() < it.flight.born }
 
 // refuseUnsent gives f the answer that l's node gave last, without asking it. It may have
 // a receipt all the same, so the verdict is left to the sweep.

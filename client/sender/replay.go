@@ -50,7 +50,7 @@ func (s *Sender) modest() bool {
 	for f := s.queue.oldest; f != nil; f = f.newer {
 		weights.add(f.heaviestShare())
 	}
-	return timeFor(weights.heaviest.weight, mostReplayRate) < s.queue.newest.created.Sub(s.queue.oldest.created)
+	return timeFor(weights.heaviest.Weight, mostReplayRate) < s.queue.newest.created.Sub(s.queue.oldest.created)
 }
 
 func timeFor(weight float32, rate float64) time.Duration {

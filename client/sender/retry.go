@@ -31,13 +31,13 @@ func (s *Sender) swallowed(f *Flight, now time.Time) bool {
 
 func (s *Sender) retryDue(f *Flight, now time.Time) bool {
 	waited := now.Sub(f.sent)
-	if waited < quickRetry || f.lapsed(s.Clock(now)) || s.source == nil {
+	if waited < quickRetry || f.lapsed(s.Clock(now)) || s.source == nil || f.awaiting || f.unsigned() {
 		return false
 	}
 	if f.roaming {
 		return f.stranded() || waited > relayRetry || s.refusedBy(f, f.carrier)
 	}
-	return waited > slowRetry || waited > refusalGrace && s.stalled(f)
+	return f.bundle != nil && s.resendDue(f, waited) || waited > slowRetry || waited > refusalGrace && s.stalled(f)
 }
 
 // stranded reports whether f is to be forwarded, and is on no connection.
@@ -62,7 +62,7 @@ func (s *Sender) refusedBy(f *Flight, l *link) bool {
 // mayResend draws on the budget. The oldest flight goes free, so that the client always
 // gets on, and so does one that is on no connection or that holds up the rest.
 func (s *Sender) mayResend(f *Flight, now time.Time) bool {
-	return f == s.queue.oldest || f.stranded() || s.stalled(f) || s.resends.Take(now.Sub(s.began), f.open, resendCredit)
+	return f == s.queue.oldest || f.leads() || f.stranded() || s.stalled(f) || s.resends.Take(now.Sub(s.began), f.calls(), resendCredit)
 }
 
 // retry sends f again.
@@ -71,7 +71,11 @@ func (s *Sender) retry(f *Flight, now time.Time) {
 		f.stalls++
 	}
 	s.noteTaken(f)
-	s.inquire(f, now)
+	if f.bundle != nil {
+		f.bundle.resends++
+	} else {
+		s.inquire(f, now)
+	}
 	source := s.source
 	if f.roaming {
 		if source = s.best(now, f.tried); source == nil {

@@ -2,6 +2,9 @@
 // for receipts, what to hold back, and when a call has its outcome. Programs use package client, which gives a
 // Sender its connections.
 //
+// A flight is a frame of format 1 transactions (Prepare, Start), a bundle (Admit, PrepareBundle, Link, Sign, Signed),
+// or IDs whose outcomes are awaited (PrepareAwait, Start). All share one queue, window and budget.
+//
 // A Sender does no I/O, starts no goroutine and reads no clock. Its owner tells it what happens, writes what Take
 // returns, calls Sweep while calls are open, and delivers what Ended returns. Unless a method says otherwise,
 // only one goroutine may use a Sender at a time.
@@ -9,6 +12,7 @@ package sender
 
 import (
 	"cmp"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -36,7 +40,7 @@ const (
 )
 
 // StreamQuery has the options with which a Sender's streams must be opened.
-const StreamQuery = protocol.QuietParameter + "=1&" + protocol.OrderedParameter + "=1"
+const StreamQuery = protocol.QuietParameter + "=1&" + protocol.OrderedParameter + "=1&" + protocol.NeverParameter + "=1"
 
 // Transport is what a Sender asks of its connections, each by its node's number. No method may block or change the Sender.
 type Transport interface {
@@ -61,16 +65,18 @@ type Sender struct {
 	transport Transport
 	began     time.Time
 
-	links  []*link
-	up     set   // the links that have a connection
-	source *link // where receipts are asked for; nil with no link up
-	view   view
+	links    []*link
+	up       set   // the links that have a connection
+	watching set   // those whose watches wait for their allowance
+	source   *link // where receipts are asked for; nil with no link up
+	view     view
 
 	queue    queue
 	pending  map[protocol.ID]*item // the newest open item of each ID
-	open     int                   // items without an outcome
+	awaited  map[protocol.ID]*item // likewise, of those that only await an outcome; nil until the first
+	open     int                   // calls without an outcome
 	aside    int                   // those of them that the window does not count
-	jammed   bool                  // some flight jams, as of the last sweep
+	jammer   *Flight               // a flight that jammed when it was last swept
 	backlog  backlog
 	ended    Reports
 	upset    time.Time // when something last happened that any open flight may have to act on
@@ -91,6 +97,7 @@ type Sender struct {
 
 	polled   time.Time // when nodes were last asked for their advice
 	throttle advice.Throttle
+	lots     rand.PCG // for calls that have no ID yet
 	window   advice.Window
 	// resends pays for further copies, and watches for asking further nodes for receipts.
 	resends, watches advice.Budget
@@ -108,6 +115,7 @@ func New(config Config, transport Transport, now time.Time) *Sender {
 		accounts: map[protocol.PublicKey]*account{},
 		window:   advice.NewWindow(0, config.Genesis.Params.Tick.Duration()),
 	}
+	s.lots.Seed(uint64(now.UnixNano()), 0)
 	links := make([]link, config.Nodes)
 	for number := range links {
 		links[number] = link{sender: s, number: number}
@@ -126,9 +134,20 @@ func (s *Sender) Ended() Reports {
 	return ended
 }
 
-// Abandon ends every open transaction with err.
+// Abandon ends every open transaction with err. For a bundle or an awaited ID, that is the cause of an UnknownError, or of ErrNotSent.
 func (s *Sender) Abandon(err error) {
 	for s.queue.oldest != nil {
-		s.failAll(s.queue.oldest, err)
+		s.Forget(s.queue.oldest, err)
 	}
+}
+
+// Forget is Abandon for one flight.
+func (s *Sender) Forget(f *Flight, err error) {
+	switch {
+	case f.unsent():
+		err = NotSent(err)
+	case f.needsProof():
+		err = &UnknownError{Cause: err}
+	}
+	s.failAll(f, err)
 }

@@ -5,38 +5,46 @@ import (
 	"tidewater/protocol/advice"
 )
 
-// share is how much counts against one account's limit.
-type share struct {
-	account protocol.PublicKey
-	weight  float32
-}
-
 // tally adds up shares by account.
 type tally struct {
 	weights  map[protocol.PublicKey]float32
-	heaviest share
+	heaviest advice.Share
 }
 
-func (t *tally) add(s share) {
+func (t *tally) add(s advice.Share) {
 	if t.weights == nil {
 		t.weights = map[protocol.PublicKey]float32{}
 	}
-	s.weight += t.weights[s.account]
-	if t.weights[s.account] = s.weight; s.weight > t.heaviest.weight {
+	s.Weight += t.weights[s.Account]
+	if t.weights[s.Account] = s.Weight; s.Weight > t.heaviest.Weight {
 		t.heaviest = s
 	}
 }
 
 // heaviestShare is worked out once, since every link replays the same flights.
-func (f *Flight) heaviestShare() share {
-	if f.heaviest.weight == 0 {
+func (f *Flight) heaviestShare() advice.Share {
+	if f.heaviest.Weight == 0 && !f.awaiting && !f.unsigned() {
 		var t tally
+		var space [1]advice.Share
 		for i := range f.items {
 			if it := &f.items[i]; !it.ended {
-				t.add(share{it.tx.Account(), advice.Weigh(it.tx)})
+				for _, share := range it.shares(space[:0]) {
+					t.add(share)
+				}
 			}
 		}
 		f.heaviest = t.heaviest
 	}
 	return f.heaviest
+}
+
+// shares appends the share of each of its calls.
+func (it *item) shares(to []advice.Share) []advice.Share {
+	if it.flight.bundle == nil {
+		return append(to, advice.ShareOf(it.tx))
+	}
+	for _, call := range it.flight.bundle.body.Calls() {
+		to = append(to, advice.Share{Account: call.Account, Weight: advice.WeighCall(len(call.Payload))})
+	}
+	return to
 }

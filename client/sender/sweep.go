@@ -1,6 +1,7 @@
 package sender
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -11,6 +12,12 @@ import (
 const (
 	// SweepEvery is the time between two calls to Sweep.
 	SweepEvery = 20 * time.Millisecond
+	// A flight rests between two visits for one part in restParts of the time since it was sent, up to a heartbeat.
+	restParts = 16
+	// A sweep stops after sweepWork, and the next goes on from there, so that it never keeps the answers waiting.
+	// A flight that rests counts as one, and another as visitWork and its items.
+	sweepWork = 1 << 15
+	visitWork = 8
 	// refusalGrace is how long the last f operators get to admit a transaction
 	// that the others refused.
 	refusalGrace = time.Second
@@ -22,10 +29,11 @@ const (
 // and gives up on what has expired. It reports whether any is still open, and so whether another sweep is due.
 func (s *Sender) Sweep(now time.Time) bool {
 	s.resumeWrites(now)
-	s.jammed = false
-	if s.queue.oldest == nil || s.untroubled(s.queue.oldest, now) {
+	s.resumeWatches(now)
+	q := &s.queue
+	if q.oldest == nil || s.untroubled(q.oldest, now) {
 		s.backlog = backlog{}
-		return s.queue.oldest != nil
+		return q.oldest != nil
 	}
 	if s.source != nil && !s.source.healthy(now, s.view) {
 		s.chooseSource(now)
@@ -33,21 +41,49 @@ func (s *Sender) Sweep(now time.Time) bool {
 	s.attend(now)
 	s.rush(now)
 	s.gauge(now)
-	for next := s.queue.oldest; next != nil && !s.untroubled(next, now); {
+	// The oldest holds up the rest, so it does not wait for its turn.
+	if q.unswept != nil && q.unswept != q.oldest {
+		s.visit(q.oldest, now)
+	}
+	next := cmp.Or(q.unswept, q.oldest)
+	for work := 0; next != nil && work < sweepWork; {
 		f := next
-		next = f.newer
-		s.giveUp(f, now)
-		s.endStall(f, now)
-		s.jammed = s.jammed || s.jams(f, now)
-		switch {
-		case f.open == 0:
-		case !f.unasked:
-			s.pursue(f, now)
-		case now.Sub(f.sent) > refusalGrace:
-			s.failAll(f, ErrUnasked)
+		if next = f.newer; s.untroubled(f, now) {
+			next = nil
+		} else {
+			work += s.visit(f, now)
 		}
 	}
-	return s.queue.oldest != nil
+	q.unswept = next
+	return q.oldest != nil
+}
+
+// visit does what is due for f, and returns how much work that was.
+func (s *Sender) visit(f *Flight, now time.Time) (work int) {
+	if now.Before(f.due) && f.swept.After(s.upset) {
+		return 1
+	}
+	work = visitWork + len(f.items)
+	if f.needsProof() {
+		s.seekProof(f, now)
+	} else {
+		s.giveUp(f, now)
+		s.endStall(f, now)
+	}
+	if s.jams(f, now) {
+		s.jammer = f
+	} else if s.jammer == f {
+		s.jammer = nil
+	}
+	switch {
+	case f.open == 0:
+	case !f.unasked:
+		s.pursue(f, now)
+	case now.Sub(f.sent) > refusalGrace:
+		s.failAll(f, ErrUnasked)
+	}
+	f.swept, f.due = now, now.Add(min(now.Sub(f.sent)/restParts, protocol.Heartbeat))
+	return work
 }
 
 // pursue does what is due to get the receipts of f.
@@ -113,7 +149,7 @@ func (s *Sender) inquire(f *Flight, now time.Time) {
 	}
 	f.inquired = now
 	for _, l := range s.links {
-		l.send(errand{flight: f, watch: true})
+		l.watch(f)
 	}
 }
 

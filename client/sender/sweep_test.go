@@ -152,7 +152,7 @@ func TestWhatExpiredUnsentIsAskedForAndNotCalledExpired(t *testing.T) {
 	if c.giveUp(f, now); f.open == 0 {
 		t.Fatalf("it ended with %v", c.ended.outcomes[0].Err)
 	}
-	if l.take(&w, now); len(w.Frames) != 2 || !slices.Equal(w.Frames[0], f.watchFrame()) {
+	if l.take(&w, now); len(w.Frames) != 2 || !slices.Equal(w.Frames[0], watchFrame(f)) {
 		t.Errorf("%d frames were written", len(w.Frames))
 	}
 	if c.giveUp(f, now.Add(time.Second)); f.open > 0 || !errors.Is(c.ended.outcomes[0].Err, ErrNoReceipt) {
@@ -177,6 +177,11 @@ func TestABacklogForARelayIsNotHeldToThePaceOfRetries(t *testing.T) {
 	}
 }
 
+// watchFrame is for a flight of one item.
+func watchFrame(f *Flight) []byte {
+	return (&protocol.Watch{IDs: []protocol.ID{f.items[0].id}}).AppendFrame(nil)
+}
+
 func unconnected(config Config) *Sender {
 	config.Genesis, config.Nodes = &protocol.Genesis{}, 1
 	c := New(config, nowhere{}, time.Now())
@@ -194,8 +199,8 @@ func TestWhatExpiresIsWatchedAnew(t *testing.T) {
 		after   time.Duration
 		watches int
 	}{{0, 0}, {1100 * time.Millisecond, 1}, {1200 * time.Millisecond, 1}} {
-		if c.chase(f, now.Add(step.after)); len(l.errands) != step.watches {
-			t.Errorf("after %v it has asked %d times", step.after, len(l.errands))
+		if c.chase(f, now.Add(step.after)); len(l.watches) != step.watches {
+			t.Errorf("after %v it has asked %d times", step.after, len(l.watches))
 		}
 	}
 }

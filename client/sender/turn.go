@@ -31,7 +31,7 @@ type placing struct{ turn, position uint64 }
 func (it *item) turn() uint64 { return it.flight.call*protocol.MaxFrameItems + uint64(it.index) }
 
 func (s *Sender) takeTurn(it *item) {
-	if it.flight.named || it.flight.unasked || it.question() {
+	if it.flight.named || it.flight.unasked || it.flight.needsProof() || it.question() {
 		return
 	}
 	key := it.tx.Account()
@@ -94,7 +94,7 @@ func (s *Sender) quorum(f *Flight) int {
 
 func (s *Sender) noteRefuser(it *item, from *link, now time.Time) {
 	f := it.flight
-	if it.account != nil && f.wrote != nil && f.wrote[from.number] != 0 && !it.refusers.has(from.number) {
+	if (it.account != nil || f.bundle != nil) && f.wrote != nil && f.wrote[from.number] != 0 && !it.refusers.has(from.number) {
 		if it.refusers.add(from.number); f.roaming && it.refusers.count() == 1 {
 			f.disputed = now
 		}

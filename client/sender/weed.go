@@ -10,7 +10,11 @@ func (s *Sender) Verify(f *Flight) {
 	f.verifying.Do(func() {
 		verifier := protocol.NewTxVerifier(s.genesis.Network())
 		for i := range f.items {
-			verifier.Add(f.items[i].tx, f.items[i].id)
+			if f.bundle != nil {
+				verifier.AddBundle(f.bundle.body, f.items[i].id)
+			} else {
+				verifier.Add(f.items[i].tx, f.items[i].id)
+			}
 		}
 		f.valid = verifier.Verify()
 	})

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"tidewater/protocol"
+	"tidewater/protocol/advice"
 )
 
 const (
@@ -16,27 +17,53 @@ const (
 
 // holdBack counts a new flight as open, and ends what is not to be sent of it.
 func (s *Sender) holdBack(f *Flight, now time.Time) {
-	stale, heeding := s.jammed || s.wouldGoStale(f), !s.config.IgnoreAdvice
-	room := !heeding || s.config.ForStrangers || s.withinWindow(f, now)
-	s.count(f, len(f.items))
-	s.throttle.Overloaded = s.window.Overloaded()
-	// One client may have many accounts. Its steady ones pass a window that
-	// others have filled, since operators keep their rates, unless nothing is answered at all.
-	moving := s.queue.counted == nil || now.Sub(s.queue.counted.awaited) < slowRetry
-	at, advice := now.Sub(s.began), s.advice(now)
-	passes := func(it *item) bool {
-		// A repeat is free, or anyone who saw a transaction could use up its account's rate at a follower.
-		if s.pending[it.id] != nil {
-			return room
-		}
-		steady := s.throttle.Overloaded && s.throttle.Steady(at, it.tx)
-		return (room || steady && moving) && s.throttle.Pass(at, advice, it.tx, &it.id)
+	if f.awaiting {
+		s.count(f, len(f.items))
+		return
 	}
+	g := s.gate(f.calls(), (f.lastExpiry - f.born).Duration(), now)
+	s.count(f, len(f.items))
+	var space [1]advice.Share
 	for i := range f.items {
-		if it := &f.items[i]; stale || heeding && !passes(it) {
+		it := &f.items[i]
+		// A repeat is free, or anyone who saw a transaction could use up its account's rate at a follower.
+		repeat := s.pending[it.id] != nil
+		if repeat && (g.stale || !g.room) || !repeat && !s.passes(&g, advice.Lot(&it.id), it.shares(space[:0])) {
 			s.end(it, Outcome{Err: ErrNotSent})
 		}
 	}
+}
+
+// gate is what new calls must pass at one moment.
+type gate struct {
+	at     time.Duration
+	advice float64
+	stale  bool // they could not be written in time
+	room   bool // the window has some
+	moving bool // calls are being answered
+}
+
+// gate tells the window of so many new calls, which have so long a life.
+func (s *Sender) gate(calls int, life time.Duration, now time.Time) gate {
+	g := gate{at: now.Sub(s.began), advice: s.advice(now), stale: s.jammer != nil || s.wouldGoStale(life)}
+	g.room = s.config.IgnoreAdvice || s.config.ForStrangers || s.withinWindow(calls, now)
+	g.moving = s.queue.counted == nil || now.Sub(s.queue.counted.awaited) < slowRetry
+	s.throttle.Overloaded = s.window.Overloaded()
+	return g
+}
+
+// passes reports whether to send calls that go together or not at all.
+func (s *Sender) passes(g *gate, lot uint32, shares []advice.Share) bool {
+	if g.stale || s.config.IgnoreAdvice {
+		return !g.stale
+	}
+	// One client may have many accounts. Its steady ones pass a window that
+	// others have filled, since operators keep their rates, unless nothing is answered at all.
+	steady := s.throttle.Overloaded
+	for _, share := range shares {
+		steady = s.throttle.Overloaded && s.throttle.Steady(g.at, share) && steady
+	}
+	return (g.room || steady && g.moving) && s.throttle.PassAll(g.at, g.advice, lot, shares...)
 }
 
 // noteBusy tells the window of an item, once, when more nodes than can lie have said busy.
@@ -44,12 +71,14 @@ func (s *Sender) noteBusy(it *item, now time.Time) {
 	f := it.flight
 	if !it.busy && !s.config.ForStrangers && f.refusals != nil && occurrences(s.refusalsOf(it), protocol.CodeBusy) >= s.enough(f) {
 		it.busy = true
-		s.window.Busy(now.Sub(s.began))
+		for range f.width() {
+			s.window.Busy(now.Sub(s.began))
+		}
 	}
 }
 
 // withinWindow reports whether a new flight may be sent.
-func (s *Sender) withinWindow(f *Flight, now time.Time) bool {
+func (s *Sender) withinWindow(calls int, now time.Time) bool {
 	s.setAside(now)
 	open, waited := s.open-s.aside, time.Duration(0)
 	if cutOff := s.source == nil || now.Before(s.heldUntil); cutOff && open < outageCalls {
@@ -57,7 +86,7 @@ func (s *Sender) withinWindow(f *Flight, now time.Time) bool {
 	} else if first := s.queue.counted; first != nil {
 		waited = now.Sub(first.awaited)
 	}
-	return s.window.Admit(now.Sub(s.began), len(f.items), open, waited) || now.Sub(s.queue.joined) > scoutEvery
+	return s.window.Admit(now.Sub(s.began), calls, open, waited) || now.Sub(s.queue.joined) > scoutEvery
 }
 
 // setAside takes out of the window the oldest flights that show no queue: they have lapsed, or a later one has its receipt.
@@ -68,7 +97,7 @@ func (s *Sender) setAside(now time.Time) {
 		case f.aside:
 		case f.lapsed(s.Clock(now)), f.created.Before(s.answered):
 			f.aside = true
-			s.aside += f.open
+			s.aside += f.calls()
 		default:
 			return
 		}

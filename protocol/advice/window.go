@@ -49,6 +49,9 @@ func NewWindow(now, tick time.Duration) Window {
 // horizon is the wait beyond which a call is late.
 func (w *Window) horizon() time.Duration { return w.usual + w.lag }
 
+// Late reports whether a wait is longer than usual by slack, and by more than faults explain.
+func (w *Window) Late(wait, slack time.Duration) bool { return wait > w.usual+max(w.lag, slack) }
+
 // Overloaded reports whether operators have lately said busy, and the window has been full since.
 func (w *Window) Overloaded() bool { return w.overloaded }
 

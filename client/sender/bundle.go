@@ -1,0 +1,213 @@
+package sender
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater/protocol"
+)
+
+// Bundle is calls that are to be signed together. Done, To, Forward, Written and Unasked are as in a Call,
+// but Done gets the outcomes of all the calls at once.
+type Bundle struct {
+	Chain *Chain
+	// Calls are admitted, and no more than Fit allows.
+	Calls []protocol.UnsignedCall
+	// Alone takes only the chain's lifetime. The bundle comes after After, if that is not zero, and none comes after it.
+	Alone bool
+	After protocol.ID
+	// Signed, if not nil, is a whole bundle, in place of all the above. Its flight goes to Start, and is not linked or signed.
+	Signed protocol.Bundle
+
+	Done    func([]Outcome)
+	To      []int
+	Forward bool
+	Written func(node int)
+	Unasked bool
+}
+
+// bundle is what a Flight keeps of one.
+type bundle struct {
+	calls int
+	chain *Chain // nil if it was signed elsewhere
+	alone bool
+	after protocol.ID
+	// chained means that its chain hears of its end. next is the one after it there.
+	chained bool
+	next    *Flight
+
+	// Only Sign uses these until Signed has cleared signing.
+	signing bool
+	draft   *protocol.UnsignedBundle
+	body    protocol.Bundle
+	frame   submitFrame
+
+	resends int
+	refusal protocol.Code // the last that more nodes gave than can lie
+}
+
+// Size returns the most that calls add to a bundle, which is if each has an account of its own.
+func Size(calls []protocol.UnsignedCall) (size int) {
+	for _, call := range calls {
+		size += protocol.AccountOverhead + protocol.CallOverhead + len(call.Payload)
+	}
+	return size
+}
+
+// Fit returns how many of the calls, from the first, are sure to fit in one bundle.
+func Fit(calls []protocol.UnsignedCall) int {
+	size := protocol.BundleHeaderSize
+	for i := range calls {
+		if size += Size(calls[i : i+1]); i == protocol.MaxBundleCalls || size > protocol.MaxBundleSize {
+			return i
+		}
+	}
+	return len(calls)
+}
+
+// Validate checks that each call could be in a bundle. It is safe for concurrent use.
+func (s *Sender) Validate(calls []protocol.UnsignedCall) error {
+	for i, call := range calls {
+		if call.Key == nil {
+			return fmt.Errorf("call %d has no key", i)
+		}
+		if limit := s.genesis.Params.MaxPayload; len(call.Payload) > limit {
+			return protocol.Errorf(protocol.CodeTooLarge, "call %d has a payload of %d bytes, and the network's limit is %d", i, len(call.Payload), limit)
+		}
+	}
+	return nil
+}
+
+// PrepareBundle checks, copies and hashes a bundle's calls. It is safe for concurrent use.
+func (s *Sender) PrepareBundle(b Bundle) (*Flight, error) {
+	f, err := s.newFlight(Call{Done: b.Done, To: b.To, Forward: b.Forward, Written: b.Written, Unasked: b.Unasked}, 1)
+	if err != nil {
+		return nil, err
+	}
+	if b.Signed != nil {
+		return f, s.adopt(f, b.Signed)
+	}
+	if b.Chain == nil || b.After != (protocol.ID{}) && (!b.Alone || !b.After.InBundle() || b.After.UnitExpiry() >= protocol.MaxStamp) {
+		return nil, errors.New("a bundle needs a chain, and only one that goes alone may name a bundle to come after")
+	}
+	if err := s.Validate(b.Calls); err != nil {
+		return nil, err
+	}
+	draft, err := protocol.PackBundle(s.genesis.Network(), b.Calls)
+	if err != nil {
+		return nil, err
+	}
+	f.bundle = &bundle{calls: len(b.Calls), chain: b.Chain, alone: b.Alone, after: b.After, signing: true, draft: draft}
+	f.bytes, f.checked = protocol.SubmitBundleOverhead+draft.Size(), true
+	return f, nil
+}
+
+// adopt makes f the flight of a bundle that was signed elsewhere.
+func (s *Sender) adopt(f *Flight, signed protocol.Bundle) error {
+	if err := s.genesis.ValidateBundle(signed); err != nil {
+		return err
+	}
+	f.bundle = &bundle{calls: signed.Header().CallCount()}
+	f.bundle.encode(signed, f.forward)
+	f.frame, f.bytes = f.bundle.frame, len(f.bundle.frame.plain)
+	f.name(signed.Header().ID())
+	return nil
+}
+
+func (f *Flight) name(id protocol.ID) {
+	f.items[0] = item{flight: f, id: id}
+	f.firstExpiry, f.lastExpiry = id.UnitExpiry(), id.UnitExpiry()
+}
+
+func (b *bundle) encode(signed protocol.Bundle, forward bool) {
+	frame := func(receipts bool) []byte {
+		return (&protocol.SubmitBundle{Receipts: receipts, Forward: forward, Bundle: signed}).AppendFrame(make([]byte, 0, protocol.SubmitBundleOverhead+len(signed)))
+	}
+	b.frame = submitFrame{plain: frame(false), asking: frame(true)}
+	b.body = b.frame.plain[protocol.SubmitBundleOverhead:]
+}
+
+// Link gives a prepared bundle its expiry, its place in its chain and in the order of the calls, and so its ID.
+// Nothing later is written to any node until Sign and Signed have followed.
+func (s *Sender) Link(f *Flight, now time.Time) protocol.ID {
+	b, c := f.bundle, f.bundle.chain
+	expiry := s.expiry(c, now)
+	if !b.alone {
+		b.after, expiry = c.after, max(expiry, c.expiry)
+	}
+	id, _ := b.draft.Link(max(min(expiry, protocol.MaxStamp), b.after.UnitExpiry()), b.after) // both are in range
+	f.name(id)
+	f.begin(now, s.Clock(now))
+	s.count(f, 1)
+	s.takeOff(f, now)
+	if !b.alone {
+		c.extend(f)
+	}
+	return id
+}
+
+// Sign signs a linked bundle with each of its accounts, and returns it, not to be changed. It may run on any
+// goroutine while the Sender is in use, and beside that of the next bundle.
+func (f *Flight) Sign() protocol.Bundle {
+	b := f.bundle
+	b.encode(b.draft.Sign(), f.forward)
+	b.draft = nil
+	return b.body
+}
+
+// Signed lets a bundle out, once its Sign has returned.
+func (s *Sender) Signed(f *Flight, _ time.Time) {
+	f.bundle.signing, f.frame = false, f.bundle.frame
+	for _, l := range s.links {
+		if l.up && l.cursor == f {
+			l.wake()
+		}
+	}
+}
+
+func (f *Flight) unsigned() bool { return f.bundle != nil && f.bundle.signing }
+
+// unsent reports whether f is a bundle of which nobody else can have a copy.
+func (f *Flight) unsent() bool { return f.bundle != nil && f.bundle.chain != nil && f.wrote == nil }
+
+// heed notes why a bundle is refused, once an honest node is among those that say so. It ends nothing.
+func (s *Sender) heed(it *item, now time.Time) {
+	f := it.flight
+	if f.refusals == nil || it.answers.count() < s.quorum(f) {
+		return
+	}
+	row := s.refusalsOf(it)
+	code := Commonest(row)
+	if code.Final() || occurrences(row, code) < min(s.Vouchers(), len(f.targets)) {
+		return
+	}
+	if f.bundle.refusal = code; code == protocol.CodeNotEnabled && f.bundle.chain != nil {
+		f.bundle.chain.disabled = now.Add(adviceLife)
+	}
+}
+
+// resendDue reports whether a bundle that was sent to all needs another copy. One that some node has admitted
+// is relayed. In an overload, a copy is only worth its cost if others wait behind the bundle, or if it is urgent.
+func (s *Sender) resendDue(f *Flight, waited time.Duration) bool {
+	b := f.bundle
+	needed := b.next != nil || b.alone
+	switch {
+	case b.refusal == protocol.CodeNotEnabled:
+		return false
+	case s.widely(f, f.items[0].refusers):
+		shed := slices.Contains([]protocol.Code{protocol.CodeBusy, protocol.CodeRateLimited}, b.refusal)
+		return (needed || !shed) && waited > quickRetry<<min(b.resends, maxDoublings)
+	}
+	return needed && (b.alone || f.leads()) && waited > (f.lastExpiry-f.born).Duration()/2
+}
+
+// spares reports whether l needs no further copy of a bundle, since others refused it and l's node did not.
+func (f *Flight) spares(l *link) bool {
+	if f.bundle == nil {
+		return false
+	}
+	refusers := f.items[0].refusers
+	return l.sender.widely(f, refusers) && f.carried.has(l.number) && !refusers.has(l.number)
+}

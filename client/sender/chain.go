@@ -1,0 +1,132 @@
+package sender
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater/protocol"
+	"tidewater/protocol/advice"
+)
+
+// A bundle is listed only once the one before it is listed or settled. If that one dies, it is settled a little
+// after its expiry, when the next has expired too. So one loss would kill a busy chain for ever. A chain therefore
+// signs nothing while its first bundle is late, nor after one has died, until the rest have ended.
+
+// DefaultLifetime is how long a bundle lives unless its Chain says otherwise.
+const DefaultLifetime = 2 * time.Second
+
+var (
+	errNoWay  = NotSent(errors.New("no node can be reached"))
+	errBehind = NotSent(protocol.Errorf(protocol.CodeBusy, "earlier calls of the stream are overdue, and new ones would expire behind them"))
+)
+
+// Chain is bundles that each come after the one before. The zero value is ready for use, with one Sender.
+type Chain struct {
+	// Lifetime is how long after a bundle should reach the operators they may still take it.
+	Lifetime time.Duration
+
+	after  protocol.ID    // the last bundle, unless that is known to be settled
+	expiry protocol.Stamp // the last bundle's
+	// The bundles from first to last are not known to be settled.
+	first, last *Flight
+	broken      bool      // one has died, and those may follow it
+	disabled    time.Time // until when operators are taken to refuse all bundles
+}
+
+func (s *Sender) lifetime(c *Chain) time.Duration {
+	return min(cmp.Or(c.Lifetime, DefaultLifetime), s.genesis.Params.MaxExpiry.Duration())
+}
+
+// Admit says whether calls may be sent on a chain: all of them, or with ErrNotSent none. Ask it about
+// each group that must not be parted. What it admits must go to PrepareBundle and Link soon.
+func (s *Sender) Admit(c *Chain, calls []protocol.UnsignedCall, now time.Time) error {
+	if err := s.AdmitUrgent(c, calls, now); err != nil {
+		return err
+	}
+	life := s.lifetime(c)
+	g := s.gate(len(calls), life, now)
+	if c.broken || c.first != nil && !s.config.IgnoreAdvice && s.window.Late(now.Sub(c.first.created), life/2) {
+		return errBehind
+	}
+	var space [8]advice.Share
+	shares := space[:0]
+	for _, call := range calls {
+		shares = append(shares, advice.Share{Account: call.Key.Public(), Weight: advice.WeighCall(len(call.Payload))})
+	}
+	if !s.passes(&g, uint32(s.lots.Uint64()), shares) {
+		return ErrNotSent
+	}
+	return nil
+}
+
+// AdmitUrgent is Admit for calls that are to go Alone. They pass the window, the advice and a chain that is behind.
+func (s *Sender) AdmitUrgent(c *Chain, calls []protocol.UnsignedCall, now time.Time) error {
+	s.attend(now)
+	switch {
+	case s.full(len(calls), Size(calls)):
+		return NotSent(ErrFull)
+	case s.source == nil:
+		return errNoWay
+	case now.Before(c.disabled):
+		return NotSent(protocol.CodeNotEnabled.Err())
+	case s.skew.Abs() > MaxSkew:
+		// They would expire on the way, or could be held back for longer than their owner meant.
+		return NotSent(fmt.Errorf("this machine's clock is off by %v from the nodes'", s.skew.Round(time.Second)))
+	}
+	return nil
+}
+
+// expiry is for a bundle that leaves now. The client's reading of the operators' clocks is
+// half a round trip old, and the bundle takes the other half to reach them.
+func (s *Sender) expiry(c *Chain, now time.Time) protocol.Stamp {
+	var space [protocol.MaxOperators]time.Duration
+	trips := space[:0]
+	for _, l := range s.links {
+		if l.up {
+			trips = append(trips, l.roundTrip)
+		}
+	}
+	life := s.lifetime(c)
+	if slices.Sort(trips); len(trips) > 0 {
+		life += min(trips[len(trips)/2], MaxSkew)
+	}
+	return s.Clock(now.Add(min(life, s.genesis.Params.MaxExpiry.Duration())))
+}
+
+// extend makes f the last. One whose receipts nobody awaits tells nothing of the chain's health.
+func (c *Chain) extend(f *Flight) {
+	c.after, c.expiry = f.items[0].id, f.lastExpiry
+	if f.bundle.chained = !f.unasked; f.unasked {
+		return
+	}
+	if c.last != nil {
+		c.last.bundle.next = f
+	}
+	c.first, c.last = cmp.Or(c.first, f), f
+}
+
+// end notes how one of its bundles has ended. A receipt or a proof shows that all before it are settled too.
+func (c *Chain) end(f *Flight, err error) {
+	settled := err == nil || errors.Is(err, ErrNever)
+	if settled && c.after == f.items[0].id {
+		c.after = protocol.ID{}
+	}
+	if c.first == nil || f.call < c.first.call {
+		return
+	}
+	for c.first != nil && (c.first.open == 0 || settled && c.first.call < f.call) {
+		b := c.first.bundle
+		c.first, b.next = b.next, nil
+	}
+	if c.broken = err != nil && c.first != nil; c.first == nil {
+		c.last = nil
+	}
+}
+
+// leads reports whether f is the first of its chain, and so holds up the rest.
+func (f *Flight) leads() bool {
+	return f.bundle != nil && f.bundle.chained && f.bundle.chain.first == f
+}
