@@ -133,11 +133,22 @@ func (d *StreamDecoder) proven(r *Reader) Proven {
 	return p
 }
 
-// PackedSubmit is a Submit whose transactions are still one run of bytes, which CutTx splits.
+// PackedSubmit is a Submit whose transactions are still one run of bytes, which CutTx splits. It can
+// stand for a SubmitBundle too: then Count is 1, and Txs and Bundle are the same bytes.
 type PackedSubmit struct {
 	Receipts, Forward bool
 	Count             int
 	Txs               []byte
+	Bundle            Bundle
+}
+
+// PeekBundle is PeekSubmit for a *SubmitBundle.
+func PeekBundle(b []byte) (PackedSubmit, bool) {
+	if len(b) < SubmitBundleOverhead || FrameKind(b[0]) != KindSubmitBundle || b[1]&^(flagReceipts|flagForward) != 0 {
+		return PackedSubmit{}, false
+	}
+	bundle, rest, err := CutBundle(b[SubmitBundleOverhead:])
+	return PackedSubmit{b[1]&flagReceipts != 0, b[1]&flagForward != 0, 1, bundle, bundle}, err == nil && len(rest) == 0
 }
 
 // PeekSubmit reads a frame that DecodeClientFrame would give as a *Submit, without
@@ -151,6 +162,6 @@ func PeekSubmit(b []byte) (PackedSubmit, bool) {
 	for i := uint32(0); i < count && err == nil; i++ {
 		_, rest, err = CutTx(rest)
 	}
-	return PackedSubmit{b[1]&flagReceipts != 0, b[1]&flagForward != 0, int(count), b[SubmitOverhead:]},
+	return PackedSubmit{b[1]&flagReceipts != 0, b[1]&flagForward != 0, int(count), b[SubmitOverhead:], nil},
 		err == nil && len(rest) == 0 && count <= MaxFrameItems
 }

@@ -2,8 +2,11 @@ package protocol
 
 import "tidewater/protocol/internal/hashes"
 
-// IDs returns what Tx.ID does for each of its transactions, in much less time if they are many.
+// IDs returns what Tx.ID does for each of its transactions, in much less time if they are many. A bundle has one ID.
 func (s PackedSubmit) IDs(network Hash) []ID {
+	if s.Bundle != nil {
+		return []ID{s.Bundle.Header().ID()}
+	}
 	ids := make([]ID, s.Count)
 	hashes.Sum(s.Count, func(b []byte, i int) []byte {
 		var tx Tx

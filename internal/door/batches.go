@@ -215,7 +215,7 @@ func (b *batches) cut(trays []*tray, now time.Duration) {
 		load := t.take()
 		for i := range load.frames {
 			f, s := &load.frames[i], load.frames[i].stream
-			f.txs, load.txs, count = load.txs[:f.size], load.txs[f.size:], count+f.count
+			f.txs, load.txs, count = load.txs[:f.size], load.txs[f.size:], count+f.checks
 			// A stream may be proven during the cut, and must stay in one class throughout.
 			if classOf = s.class; s.cut != b.cuts {
 				classOf, s.cut = b.classify(s), b.cuts
@@ -289,7 +289,7 @@ func (d *Door) Finish(batch *Batch) {
 	d.check(batch)
 	now, q := d.config.Now(), &b.classes[batch.class]
 	b.mu.Lock()
-	q.noteCost(now-batch.claimed, len(batch.items), b.limits)
+	q.noteCost(now-batch.claimed, batch.checks, b.limits)
 	if batch.class == proven && batch.spoilt {
 		b.proof.Store(min(max(2*b.proof.Load(), int64(b.limits.Batch)), maxProof))
 		b.proofSet = now

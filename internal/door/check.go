@@ -18,16 +18,18 @@ type Batch struct {
 	oldest, claimed time.Duration
 	checked, spoilt bool
 
-	frames            []frame
-	count, bytes, ids int
-	bodies            []byte // used again and again, unless the desk keeps them
+	frames             []frame
+	checks, bytes, ids int
+	bodies             []byte // used again and again, unless the desk keeps them
 
-	verifier *protocol.TxVerifier
-	items    []deskapi.Item
-	codes    []protocol.Code // each item's refusal, or zero
-	owners   []*Stream       // of each item
-	waiting  []int           // the items that the verifier has
-	forgers  map[*Stream]bool
+	verifier  *protocol.TxVerifier
+	items     []deskapi.Item
+	codes     []protocol.Code // each item's refusal, or zero
+	prints    []protocol.Ref  // of each item's bytes, which a bundle's Ref is not
+	owners    []*Stream       // of each item
+	waiting   []int           // the items that the verifier has
+	unsettled int             // and their signatures
+	forgers   map[*Stream]bool
 
 	out     deskapi.Batch
 	replies []letter
@@ -39,12 +41,12 @@ const unchecked = protocol.Code(255)
 // checkedBefore is the code of a good repeat, until verify has passed over it.
 const checkedBefore = protocol.Code(254)
 
-// Len returns the number of transactions to be checked.
-func (b *Batch) Len() int { return b.count }
+// Len returns the work of checking it, in format 1 transactions.
+func (b *Batch) Len() int { return b.checks }
 
 // full leaves room for one more frame of any size within deskapi's limits.
 func (b *Batch) full(size int) bool {
-	return b.count >= size || len(b.frames) >= deskapi.MaxEvents || b.ids > deskapi.MaxIDs-protocol.MaxFrameItems ||
+	return b.checks >= size || len(b.frames) >= deskapi.MaxEvents || b.ids > deskapi.MaxIDs-protocol.MaxFrameItems ||
 		b.bytes > deskapi.MaxBodyBytes-protocol.MaxClientFrame
 }
 
@@ -54,7 +56,7 @@ func (b *Batch) add(f *frame) {
 		b.after, s.class = max(b.after, s.batch), b.class
 	}
 	s.batch, b.oldest, b.frames = b.number, min(b.oldest, f.read), append(b.frames, *f)
-	b.count, b.bytes, b.ids = b.count+f.count, b.bytes+f.size, b.ids+len(f.ids)
+	b.checks, b.bytes, b.ids = b.checks+f.checks, b.bytes+f.size, b.ids+len(f.ids)
 }
 
 // seal copies the bodies off the trays, into a new buffer if the desk will keep them. b may be nil.
@@ -76,42 +78,56 @@ func (b *Batch) seal(kept bool) {
 	}
 }
 
-// check names the batch's transactions, and gives each its code.
+// check names the batch's units, and gives each its code.
 func (d *Door) check(b *Batch) {
 	for i := range b.frames {
 		f := &b.frames[i]
+		if f.bundled {
+			d.nameBundle(b, f)
+			continue
+		}
 		for rest := f.txs; len(rest) > 0; {
 			var tx protocol.Tx
 			tx, rest, _ = protocol.CutTx(rest)
-			item := deskapi.Item{Body: protocol.Unit(tx)}
-			item.ID, item.Ref = item.Body.Names(d.network)
-			var code protocol.Code
-			if err := d.config.Genesis.ValidateTx(tx); err != nil {
-				code = protocol.CodeOf(err)
-			}
-			b.items, b.codes, b.owners = append(b.items, item), append(b.codes, code), append(b.owners, f.stream)
+			id, ref := tx.Names(d.network)
+			b.name(f, deskapi.Item{Body: protocol.Unit(tx), ID: id, Ref: ref}, ref, d.config.Genesis.ValidateTx(tx))
 		}
 	}
 	d.chargeRepeats(b)
 	d.verify(b)
-	d.sightings.noteGood(b.items, b.codes)
+	d.sightings.noteGood(b.prints, b.codes)
+}
+
+// nameBundle lets no verdict rest on the ID, since anyone can put a true header before false calls or signatures.
+func (d *Door) nameBundle(b *Batch, f *frame) {
+	bundle := protocol.Bundle(f.txs[:f.size:f.size])
+	id := bundle.Header().ID()
+	b.name(f, deskapi.Item{Body: protocol.Unit(bundle), ID: id, Ref: protocol.Ref(id)}, bundle.Fingerprint(id), d.config.Genesis.ValidateBundle(bundle))
+}
+
+func (b *Batch) name(f *frame, item deskapi.Item, fingerprint protocol.Ref, failure error) {
+	var code protocol.Code
+	if failure != nil {
+		code = protocol.CodeOf(failure)
+	}
+	b.items, b.prints, b.codes, b.owners = append(b.items, item), append(b.prints, fingerprint), append(b.codes, code), append(b.owners, f.stream)
 }
 
 // chargeRepeats makes connections pay for what no account will, and knows old forgeries without a check.
 // A copy of what came from another address costs the address nothing, or whoever could
 // outrun a trader's frames could have the trader held up.
 func (d *Door) chargeRepeats(b *Batch) {
-	d.sightings.warm(b.items)
+	d.sightings.warm(b.prints)
 	i := 0
 	for _, f := range b.frames {
 		var own, shared int
 		for end := i + f.count; i < end; i++ {
-			ref := &b.items[i].Ref
+			ref, cost := &b.prints[i], itemCost*(f.calls/f.count)
 			if b.codes[i] != 0 {
-				own, shared = own+itemCost, shared+itemCost
+				own, shared = own+cost, shared+cost
 			} else if d.sightings.note(ref, 0) {
-				if own += itemCost; d.sightings.note(ref, uint64(f.stream.address)+1) {
-					shared += itemCost
+				if own += cost; d.sightings.note(ref, uint64(f.stream.address)+1) {
+					shared += cost
 				}
 				if d.sightings.forged.Contains(*ref) {
 					b.codes[i] = protocol.CodeBadSignature
@@ -120,7 +136,7 @@ func (d *Door) chargeRepeats(b *Batch) {
 				}
 			}
 		}
-		if f.count > 0 && shared == f.count*itemCost {
+		if f.count > 0 && shared == f.calls*itemCost {
 			own, shared = own+frameCost, shared+frameCost
 		}
 		if own > 0 {
@@ -139,8 +155,13 @@ func (d *Door) verify(b *Batch) {
 		case b.codes[i] == checkedBefore:
 			b.codes[i] = 0
 		default:
-			b.verifier.Add(b.items[i].Body.Tx(), b.items[i].ID)
-			if b.waiting = append(b.waiting, i); b.class == unproven && len(b.waiting) >= d.config.Limits.SmallBatch {
+			if item := &b.items[i]; item.Body.Bundle() != nil {
+				b.verifier.AddBundle(item.Body.Bundle(), item.ID)
+			} else {
+				b.verifier.Add(item.Body.Tx(), item.ID)
+			}
+			b.waiting, b.unsettled = append(b.waiting, i), b.unsettled+signaturesOf(b.items[i].Body)
+			if b.class == unproven && b.unsettled >= d.config.Limits.SmallBatch {
 				d.settle(b)
 			}
 		}
@@ -157,20 +178,20 @@ func (d *Door) settle(b *Batch) {
 		}
 		i := b.waiting[at]
 		b.codes[i], b.spoilt = protocol.CodeBadSignature, true
-		d.sightings.forged.Add(b.items[i].Ref, struct{}{})
+		d.sightings.forged.Add(b.prints[i], struct{}{})
 		if forger := b.owners[i]; !b.forgers[forger] {
 			if b.forgers == nil {
 				b.forgers = map[*Stream]bool{}
 			}
 			b.forgers[forger] = true
-			d.meters.charge(forger, b.claimed, 0, forgeryCost*len(b.waiting))
+			d.meters.charge(forger, b.claimed, 0, forgeryCost*b.unsettled)
 		}
 	}
-	b.waiting = b.waiting[:0]
+	b.waiting, b.unsettled = b.waiting[:0], 0
 }
 
 func (b *Batch) reset() {
-	*b = Batch{bodies: b.bodies, frames: empty(b.frames), items: empty(b.items), codes: b.codes[:0], owners: empty(b.owners), waiting: b.waiting,
+	*b = Batch{bodies: b.bodies, frames: empty(b.frames), items: empty(b.items), codes: b.codes[:0], prints: b.prints[:0], owners: empty(b.owners), waiting: b.waiting,
 		out: deskapi.Batch{Events: b.out.Events[:0], IDs: b.out.IDs[:0]}, replies: empty(b.replies)}
 }
 

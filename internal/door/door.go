@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"tidewater/internal/door/answer"
 	"tidewater/internal/door/deskapi"
@@ -90,15 +91,16 @@ type Door struct {
 	outlets   []*outlet
 
 	// calls is held for reading by every HTTP call, so that Serve can wait for them all.
-	calls    sync.RWMutex
-	stopping <-chan struct{}
+	calls      sync.RWMutex
+	stopping   <-chan struct{}
+	longBodies *semaphore.Weighted
 }
 
 // New returns a Door, which refuses all until Join.
 func New(config Config) *Door {
 	config.Logger, config.Limits = cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), cmp.Or(config.Limits, defaultLimits())
 	d := &Door{config: config, network: config.Genesis.Network(), began: time.Now(), sockets: socket.New(socketLimits(config)),
-		reserved: map[protocol.PublicKey]bool{}, refusals: answer.NewRefusals(config.Metrics)}
+		reserved: map[protocol.PublicKey]bool{}, refusals: answer.NewRefusals(config.Metrics), longBodies: semaphore.NewWeighted(maxLongBodies)}
 	for _, account := range config.Reserved {
 		d.reserved[account] = true
 	}

@@ -8,7 +8,7 @@ func (d *Door) Routes() http.Handler { return d.routes() }
 const CrowdedStreams = crowdedStreams
 
 // Size returns how many transactions are checked together.
-func (b *Batch) Size() int { return b.count }
+func (b *Batch) Size() int { return b.checks }
 
 // Proven reports the batch's class.
 func (b *Batch) Proven() bool { return b.class == proven }

@@ -152,23 +152,25 @@ func (d *Door) hand(b *Batch) {
 	}
 }
 
-// sift passes on the good transactions of a frame, which begin at start, and returns how many there are.
+// sift passes on the good units of a frame, which begin at start, and returns how many there are.
 func (d *Door) sift(b *Batch, f *frame, start int) uint32 {
-	s, before, bytes := f.stream, len(b.out.Items), 0
+	s, before := f.stream, len(b.out.Items)
+	var calls, signatures, bytes int
 	var refusals []protocol.Refusal
 	dropped, forged := s.dropped.Load(), false
 	for i := start; i < start+f.count && !dropped; i++ {
 		switch code := b.codes[i]; code {
 		case 0:
-			b.out.Items, bytes = append(b.out.Items, b.items[i]), bytes+len(b.items[i].Body)
+			body := b.items[i].Body
+			b.out.Items, calls, signatures, bytes = append(b.out.Items, b.items[i]), calls+body.Calls(), signatures+signaturesOf(body), bytes+len(body)
 		case unchecked:
 		default:
 			refusals, forged = append(refusals, protocol.Refusal{ID: b.items[i].ID, Code: code}), forged || code == protocol.CodeBadSignature
 		}
 	}
 	good := len(b.out.Items) - before
-	if s.good.Add(int64(good)); good < f.count {
-		s.session.refund(f.count-good, f.size-bytes)
+	if s.good.Add(int64(signatures)); good < f.count {
+		s.session.refund(f.calls-calls, f.size-bytes)
 	}
 	if len(refusals) > 0 {
 		d.refusals.Count(refusals)

@@ -129,6 +129,8 @@ const (
 	deskPatience = 2 * time.Second
 	// jsonRoom is what a submission's body may have besides the longest transaction.
 	jsonRoom = 1 << 10
+	// maxLongBodies bounds the bundles being read over HTTP that are longer than any transaction, and so keeps them to about 64 MiB.
+	maxLongBodies = 64
 	// requestTimeout is how long an HTTP request may take to arrive.
 	requestTimeout = 10 * time.Second
 )

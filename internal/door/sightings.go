@@ -7,11 +7,10 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
-// sightings remembers references. It may forget any. A cell holds only a part of one, so nothing
+// sightings remembers references, and the fingerprints of bundles. It may forget any. A cell holds only a part of one, so nothing
 // but a charge rests on that: a verdict needs the whole. Every repeat still goes to the desk.
 type sightings struct {
 	cells  []atomic.Uint32
@@ -33,10 +32,10 @@ func (s *sightings) cell(ref *protocol.Ref, scope uint64) (cell *atomic.Uint32, 
 	return &s.cells[place>>32&uint64(len(s.cells)-1)], binary.LittleEndian.Uint32(ref[20:]) ^ uint32(scope)
 }
 
-// warm fetches the items' cells side by side. Each note would otherwise wait for memory in turn.
-func (s *sightings) warm(items []deskapi.Item) {
-	for i := range items {
-		cell, _ := s.cell(&items[i].Ref, 0)
+// warm fetches the references' cells side by side. Each note would otherwise wait for memory in turn.
+func (s *sightings) warm(refs []protocol.Ref) {
+	for i := range refs {
+		cell, _ := s.cell(&refs[i], 0)
 		cell.Load()
 	}
 }
@@ -51,13 +50,13 @@ func (s *sightings) slot(ref *protocol.Ref) *protocol.Ref {
 	return &s.good[binary.LittleEndian.Uint64(ref[24:])*s.secret>>32&uint64(len(s.good)-1)]
 }
 
-// noteGood records the items that have no code.
-func (s *sightings) noteGood(items []deskapi.Item, codes []protocol.Code) {
+// noteGood records the references that have no code.
+func (s *sightings) noteGood(refs []protocol.Ref, codes []protocol.Code) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for i := range items {
+	for i := range refs {
 		if codes[i] == 0 {
-			*s.slot(&items[i].Ref) = items[i].Ref
+			*s.slot(&refs[i]) = refs[i]
 		}
 	}
 }

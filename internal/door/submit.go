@@ -2,11 +2,7 @@ package door
 
 import (
 	"cmp"
-	"encoding/json"
-	"errors"
-	"io"
 	"net/http"
-	"regexp"
 	"sync"
 	"time"
 
@@ -16,11 +12,10 @@ import (
 	"tidewater/protocol"
 )
 
-var errCutShort = protocol.Errorf(protocol.CodeTimeout, "the body did not arrive whole within %v; send it again", requestTimeout)
-
-// submission is a POST of one transaction.
+// submission is a POST of one transaction or one bundle.
 type submission struct {
 	tx      protocol.Tx
+	bundle  protocol.Bundle
 	forward bool
 	wait    time.Duration // zero for no wait
 }
@@ -40,39 +35,36 @@ func (d *Door) readSubmission(r *http.Request) (sub submission, err error) {
 	if wait {
 		sub.wait = time.Duration(min(timeout, uint64(maxWait.Milliseconds()))) * time.Millisecond
 	}
-	if sub.tx, err = d.readTransaction(r.Body); err != nil {
+	if err := d.readBody(r.Body, &sub); err != nil {
 		return sub, err
+	}
+	if sub.bundle != nil {
+		return sub, d.config.Genesis.ValidateBundle(sub.bundle)
 	}
 	return sub, d.config.Genesis.ValidateTx(sub.tx)
 }
 
-var transactionField = regexp.MustCompile(`"transaction"\s*:\s*"([[:xdigit:]]*)`)
+// frame returns what a stream would have sent, and the ID that it names.
+func (sub *submission) frame(network protocol.Hash) ([]byte, protocol.ID) {
+	if sub.bundle != nil {
+		return (&protocol.SubmitBundle{Receipts: sub.wait > 0, Forward: sub.forward, Bundle: sub.bundle}).AppendFrame(nil), sub.bundle.Header().ID()
+	}
+	return (&protocol.Submit{Receipts: sub.wait > 0, Forward: sub.forward, Txs: []protocol.Tx{sub.tx}}).AppendFrame(nil), sub.tx.ID(network)
+}
 
-// readTransaction gives a final refusal only for what the body says, and not for how it came.
-func (d *Door) readTransaction(body io.Reader) (tx protocol.Tx, _ error) {
-	payload := d.config.Genesis.Params.MaxPayload
-	digits := 2 * (protocol.TxOverhead + payload)
-	text, err := io.ReadAll(io.LimitReader(body, int64(digits+jsonRoom)+1))
-	if err != nil {
-		return nil, errCutShort
+// answerWith gives a bundle the receipt of each call.
+func (sub *submission) answerWith(proven *protocol.Proven) (any, error) {
+	if sub.bundle == nil {
+		return proven.Receipt(0)
 	}
-	if len(text) > digits+jsonRoom {
-		if field := transactionField.FindSubmatch(text); field != nil && len(field[1]) > digits {
-			return nil, protocol.Errorf(protocol.CodeTooLarge, "the payload may have at most %d bytes", payload)
+	receipts := make([]*protocol.Receipt, len(proven.Entries))
+	for i := range receipts {
+		var err error
+		if receipts[i], err = proven.Receipt(i); err != nil {
+			return nil, err
 		}
-		return nil, protocol.Errorf(protocol.CodeLimit, "the body may have at most %d bytes; leave out what is not the transaction", digits+jsonRoom)
 	}
-	var fields map[string]json.RawMessage
-	if err = protocol.DecodeStrictly(text, &fields); err == nil && fields["transaction"] != nil {
-		err = json.Unmarshal(fields["transaction"], &tx)
-	}
-	if err == nil && tx == nil {
-		err = errors.New("the field is missing")
-	}
-	if err != nil {
-		return nil, protocol.Errorf(protocol.CodeMalformed, `the body must be {"transaction": "<hex>"}: %v`, err)
-	}
-	return tx, nil
+	return map[string][]*protocol.Receipt{"receipts": receipts}, nil
 }
 
 // serveSubmission says in the answer what a forwarded transaction gives up. No default could
@@ -98,8 +90,8 @@ func (d *Door) postTransaction(r *http.Request) (any, error) {
 		return nil, errNoDesk
 	}
 	defer s.Closed(nil)
-	s.Read((&protocol.Submit{Receipts: sub.wait > 0, Forward: sub.forward, Txs: []protocol.Tx{sub.tx}}).AppendFrame(nil), read)
-	id, _ := sub.tx.Names(d.network)
+	frame, id := sub.frame(d.network)
+	s.Read(frame, read)
 
 	confirmed := c.confirmed
 	if sub.wait > 0 {
@@ -124,7 +116,7 @@ func (d *Door) postTransaction(r *http.Request) (any, error) {
 	if sub.wait == 0 {
 		return answer.WithStatus{Status: http.StatusAccepted, Body: map[string]protocol.ID{"id": id}}, nil
 	}
-	return c.receipt.Receipt(0)
+	return sub.answerWith(c.receipt)
 }
 
 // caller is the Conn of an HTTP submission. It keeps the first answer.
@@ -132,7 +124,7 @@ type caller struct {
 	confirmed, answered chan struct{}
 	once                sync.Once
 	decoder             protocol.StreamDecoder
-	receipt             *protocol.Receipts
+	receipt             *protocol.Proven
 	failure             *protocol.Error
 }
 
@@ -141,7 +133,13 @@ func (c *caller) Send(frames ...[]byte) int {
 		decoded, _ := c.decoder.Decode(frame) // the node has just encoded it
 		switch decoded := decoded.(type) {
 		case *protocol.Receipts:
-			c.answer(decoded, nil)
+			c.answer(&decoded.Proven, nil)
+		case *protocol.BundleReceipts:
+			if proven, err := decoded.VerifyProof(); err != nil {
+				c.answer(nil, answer.Coded(err))
+			} else {
+				c.answer(proven, nil)
+			}
 		case *protocol.Refusals:
 			c.answer(nil, decoded.Items[0].Code.Err())
 		case *protocol.Error:
@@ -151,7 +149,7 @@ func (c *caller) Send(frames ...[]byte) int {
 	return 0
 }
 
-func (c *caller) answer(receipt *protocol.Receipts, failure *protocol.Error) {
+func (c *caller) answer(receipt *protocol.Proven, failure *protocol.Error) {
 	c.once.Do(func() {
 		c.receipt, c.failure = receipt, failure
 		close(c.answered)

@@ -23,7 +23,9 @@ type frame struct {
 	flags   deskapi.Flags
 	sifted  float32 // see deskapi.Event
 
-	count, size int    // of a Submit's transactions
+	bundled     bool
+	amount             // of a Submit
+	count, size int    // of its units
 	txs         []byte // once it is in a batch
 	ids         []protocol.ID
 	from        uint64

@@ -282,8 +282,8 @@ func catches(sieve *deskapi.Sieve, items []deskapi.Item) (caught bool, sifted fl
 	if len(items) == 0 {
 		return false, 0
 	}
-	mesh, _ := meshFor(sieve, func(yield func(protocol.Tx) bool) {
-		for i := 0; i < len(items) && yield(items[i].Body.Tx()); i++ {
+	mesh, _ := meshFor(sieve, func(yield func(protocol.PublicKey, float32) bool) {
+		for i := 0; i < len(items) && yield(items[i].Body.Tx().Account(), advice.Weigh(items[i].Body.Tx())); i++ {
 			continue
 		}
 	})

@@ -52,7 +52,7 @@ func TestTheOfferIncludesAllThatDoorsRefuse(t *testing.T) {
 			b.Observe(b.now, Load{})
 		}
 		// An account is never charged for what was missed, since a forger chooses how much that is.
-		charged := b.accounts.find(b.hashAccount(body(1, 200))).offered * b.accounts.sending.perUnit / (1 - c.missed)
+		charged := b.accounts.find(hashAccount(b.Controller, body(1, 200))).offered * b.accounts.sending.perUnit / (1 - c.missed)
 		if math.Abs(b.offer.all-8000) > 400 || math.Abs(float64(charged)-8000) > 400 {
 			t.Errorf("%+v: the offer is %.0f, and the account's rate %.0f", c, b.offer.all, charged)
 		}
@@ -120,3 +120,5 @@ func TestASurgeOfKnownAccountsIsCheckedLittleMoreThanItIsAdmitted(t *testing.T) 
 		t.Errorf("of 50,000 frames, %d were checked and %d admitted", checked, admitted)
 	}
 }
+
+func hashAccount(c *Controller, tx protocol.Tx) uint64 { return c.claimOf(tx.Account(), 1, 1).account }

@@ -83,7 +83,7 @@ func refusalOf(ids []protocol.ID, of inorder.Accounts) inorder.Refusal {
 func (c *Client) recall(refusals []protocol.Refusal) {
 	var ids []protocol.ID
 	for _, refusal := range refusals {
-		if refusal.Code.HoldsBack() {
+		if refusal.Code.HoldsBack() && !refusal.ID.InBundle() {
 			ids = append(ids, refusal.ID)
 		}
 	}

@@ -80,7 +80,7 @@ type Kind uint8
 
 // The kinds of event.
 const (
-	// Submit takes the next Count of Items.
+	// Submit takes the next Count of Items. A bundle is the only one of its event.
 	Submit Kind = iota + 1
 	// Watch takes the next Count of IDs.
 	Watch
@@ -137,7 +137,7 @@ type Event struct {
 	Flags  Flags
 }
 
-// Flow counts the transactions that a door has read since it last said, so that the desk knows all that is offered.
+// Flow counts the calls that a door has read since it last said, so that the desk knows all that is offered.
 type Flow struct {
 	// Read is all of them, and Missed about how many no Submit stands for, since time or credit had run out.
 	Read, Missed uint64
@@ -165,6 +165,14 @@ type Item struct {
 	Body protocol.Unit
 	ID   protocol.ID
 	Ref  protocol.Ref
+}
+
+// Expiry goes by the body's format, since a format 1 expiry can have the format bit.
+func (i *Item) Expiry() protocol.Stamp {
+	if i.Body.Bundle() != nil {
+		return i.ID.UnitExpiry()
+	}
+	return i.ID.Expiry()
 }
 
 // Delivery is what a desk has for a door. Any part may be empty.
@@ -199,7 +207,7 @@ type Send struct {
 // Bulk returns how many more bytes some transactions have than those of a trader would.
 func Bulk(count, bytes int) int { return max(bytes-count*2*advice.UnitBytes, 0) }
 
-// Credit is how much a door may have submitted since the session began. It only
+// Credit is how many calls and bytes a door may have submitted since the session began. It only
 // grows, so the door keeps the most that it has seen. A door that has any left of
 // both may hand over one more frame, whatever its size.
 type Credit struct{ Items, Bytes uint64 }
@@ -211,6 +219,8 @@ type State struct {
 	// Advice is protocol.Advice's rate.
 	Advice float32
 	Sieve  Sieve
+	// Bundles says that the network takes them.
+	Bundles bool
 	// Doors are the client URLs of the operator's live doors, if it has several. Doors may share one.
 	Doors []string
 	// Moved is protocol.Moved's epoch, or zero.

@@ -141,6 +141,7 @@ func appendDelivery(b []byte, follow [][]byte, d *deskapi.Delivery, sent *pages)
 	if s := d.State; s != nil {
 		b = appendNumbers(appendNumbers(appendNumbers(b, s.Unheard), s.Moved, s.Head.Height, s.Head.Size), s.Head.Time, s.Head.Clock)
 		b = protocol.AppendFlag(protocol.AppendFlag(protocol.AppendFlag(b, s.Head.Ready), s.Head.Slow), s.Beat)
+		b = protocol.AppendFlag(b, s.Bundles)
 		b = appendNumbers(appendFloat(appendFloat(b, s.Sieve.Usual), s.Sieve.Rest), s.Sieve.Salt)
 		b = appendCount(append(appendCount(b, len(s.Sieve.Known)), s.Sieve.Known...), len(s.Sieve.Spared))
 		for _, prefix := range s.Sieve.Spared {
@@ -265,14 +266,9 @@ func (d *decoder) readBodies(items []deskapi.Item, size int) (err error) {
 		return err
 	}
 	for i := range items {
-		var tx protocol.Tx
-		if tx, bodies, err = protocol.CutTx(bodies); err != nil {
+		if items[i].Body, bodies, err = d.genesis.CutValidated(bodies); err != nil {
 			return err
 		}
-		if err := d.genesis.ValidateTx(tx); err != nil {
-			return err
-		}
-		items[i].Body = protocol.Unit(tx)
 	}
 	if len(bodies) > 0 {
 		return errors.New("a batch has more bodies than names")
@@ -338,7 +334,7 @@ func (d *decoder) readState(r *protocol.Reader) *deskapi.State {
 	s.Unheard, s.Moved = readTime(r), r.Uint64()
 	s.Head = protocol.Head{Height: r.Uint64(), Size: r.Uint64(), Time: protocol.Stamp(r.Uint64()), Clock: protocol.Stamp(r.Uint64()),
 		Ready: r.Flag(), Slow: r.Flag()}
-	s.Beat, s.Sieve = r.Flag(), deskapi.Sieve{Usual: readFloat(r, 1), Rest: readFloat(r, 1), Salt: r.Uint64()}
+	s.Beat, s.Bundles, s.Sieve = r.Flag(), r.Flag(), deskapi.Sieve{Usual: readFloat(r, 1), Rest: readFloat(r, 1), Salt: r.Uint64()}
 	s.Sieve.Known = append(s.Sieve.Known, r.Bytes(r.Count(1, deskapi.MaxKnown))...)
 	for range r.Count(4, deskapi.MaxSpared) {
 		s.Sieve.Spared = append(s.Sieve.Spared, r.Uint32())

@@ -1,0 +1,61 @@
+package admit
+
+import (
+	"tidewater/protocol"
+	"tidewater/protocol/advice"
+)
+
+// What a bundle costs the network, where a format 1 transaction in a long frame costs 1: see journal/admitting-bundles.md.
+const (
+	callCost      = 0.4
+	signatureCost = 0.4
+	// unitCost is for reading, listing and ordering it by itself.
+	unitCost = 1.2
+)
+
+// Cost returns how many transactions a bundle counts as against the capacity.
+func Cost(header *protocol.BundleHeader) float32 {
+	work := unitCost + signatureCost*float32(header.AccountCount()) + callCost*float32(header.CallCount())
+	return max(work, float32(header.BundleSize())/advice.UnitBytes)
+}
+
+// claim is one account's part of a unit.
+type claim struct {
+	account uint64 // a hash
+	// weight counts against the account's rates, where a call is at least 1, and cost against the capacity.
+	weight, cost float32
+	reserved     float32 // the account's rate
+
+	// These are set while its batch is judged.
+	item        int32
+	open        bool // its unit had no code
+	fresh, owed bool // see repeats.add
+	tally       *tally
+}
+
+// appendClaims appends those of a validated unit. A bundle's accounts share its cost by their calls.
+func (c *Controller) appendClaims(claims []claim, unit protocol.Unit) []claim {
+	bundle := unit.Bundle()
+	if bundle == nil {
+		weight := advice.Weigh(unit.Tx())
+		return append(claims, c.claimOf(unit.Tx().Account(), weight, weight))
+	}
+	header := bundle.Header()
+	calls := c.calls[:header.AccountCount()]
+	clear(calls)
+	bundle.CountCalls(calls)
+	each := Cost(header) / float32(header.CallCount())
+	for account := range bundle.Accounts() {
+		count := float32(calls[0])
+		claims, calls = append(claims, c.claimOf(account, count*max(each, 1), count*each)), calls[1:]
+	}
+	return claims
+}
+
+func (c *Controller) claimOf(account protocol.PublicKey, weight, cost float32) claim {
+	claim := claim{account: c.hasher.hash((*[32]byte)(&account)), weight: weight, cost: cost}
+	if len(c.config.Reserved) > 0 {
+		claim.reserved = c.config.Reserved[account]
+	}
+	return claim
+}

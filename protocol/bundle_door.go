@@ -1,0 +1,51 @@
+package protocol
+
+import (
+	"encoding/binary"
+	"iter"
+)
+
+// What admission needs of a bundle, for less than it costs to validate one.
+
+// Accounts yields the accounts that b names. It may be used once CutBundle has accepted b.
+func (b Bundle) Accounts() iter.Seq[PublicKey] {
+	return func(yield func(PublicKey) bool) {
+		for i := range b.Header().AccountCount() {
+			if !yield(*b.account(i)) {
+				return
+			}
+		}
+	}
+}
+
+// CountCalls adds the calls of each account to counts, which has an element for each, in the order of Accounts.
+func (b Bundle) CountCalls(counts []uint16) {
+	for packed := b.packedCalls(); len(packed) > 0; packed = packed[CallOverhead+binary.BigEndian.Uint32(packed[callLength:]):] {
+		counts[binary.BigEndian.Uint16(packed[callAccount:])]++
+	}
+}
+
+// Fingerprint names this copy of a validated bundle, as a Ref does a Tx: it binds the signatures too. id must be the header's.
+func (b Bundle) Fingerprint(id ID) Ref {
+	return name(&tagRef, id, b[len(b)-b.Header().AccountCount()*len(Signature{}):], id[:])
+}
+
+// CutValidated splits the first unit off b, which a door of the same operator has validated. It hashes
+// nothing, but checks all that the accessors rest on.
+func (g *Genesis) CutValidated(b []byte) (unit Unit, rest []byte, err error) {
+	if Unit(b).Bundle() == nil {
+		tx, rest, err := CutTx(b)
+		if err != nil {
+			return nil, nil, err
+		}
+		return Unit(tx), rest, g.ValidateTx(tx)
+	}
+	bundle, rest, err := CutBundle(b)
+	if err == nil {
+		err = bundle.Header().Validate(g.network)
+	}
+	if err == nil {
+		err = bundle.checkLayout(g.Params.MaxPayload)
+	}
+	return Unit(bundle), rest, err
+}
