@@ -92,8 +92,12 @@ type Options struct {
 	Workers int
 	// SkipSignatures leaves out the transactions' signatures, most of the cost.
 	SkipSignatures bool
+	// FeedChecksBundles says that Feed has checked the signatures of bundles, as Client.Follow does.
+	FeedChecksBundles bool
 	// Explain, if set, names two ordered transactions to compare.
 	Explain *[2]protocol.Entry
+	// Tell, if set, names a call whose story is wanted. The audit ends when that does.
+	Tell *protocol.ID
 	// Progress, if set, is called often.
 	Progress func(Progress)
 }
@@ -124,15 +128,19 @@ type auditor struct {
 	sealer    *ledger.Sealer
 	checker   *pool.Checker
 	conduct   *conduct
+	links     links
 	explainer *explainer
+	narrator  *narrator
 
-	pastReferences bool // of the last checkpoint
+	began          protocol.Stamp // the time of the checkpoint that it started from
+	pastReferences bool           // of the last checkpoint
 }
 
 // Run audits the reports.
 func Run(ctx context.Context, options Options) (*Report, error) {
 	g := options.Genesis
 	a := &auditor{Options: options, ctx: ctx, conduct: newConduct(g), explainer: newExplainer(g, options.Explain)}
+	a.narrator, a.links.followed = newNarrator(g, options.Tell), map[protocol.ID]protocol.ID{}
 	a.checker = pool.NewChecker(g, options.Workers)
 	defer func() {
 		a.feed.close()
@@ -152,6 +160,9 @@ func Run(ctx context.Context, options Options) (*Report, error) {
 	a.report.Cycles = a.conduct.inquiry.finish()
 	var err error
 	if a.report.Explanation, err = a.explainer.finish(); err != nil {
+		return nil, err
+	}
+	if a.report.Story, err = a.narrator.finish(a.began); err != nil {
 		return nil, err
 	}
 	return &a.report, nil
@@ -257,7 +268,7 @@ func (a *auditor) take(b history.Block) error {
 		a.checked = next.Block
 	}
 	a.waiting = nil
-	if a.ToHeight > 0 && b.Block.Height >= a.ToHeight {
+	if a.ToHeight > 0 && b.Block.Height >= a.ToHeight || a.narrator != nil && a.narrator.over {
 		return errCovered
 	}
 	return nil
@@ -293,7 +304,11 @@ func (a *auditor) startAt(b history.Block) error {
 func (a *auditor) start(c *ledger.Checkpoint) (err error) {
 	a.last = c.Block
 	a.report.FirstHeight, a.report.FirstPosition = c.Block.Height+1, c.Size
-	a.feed = newCursor(a.ctx, a.Feed, c.Window)
+	var verifier *protocol.TxVerifier
+	if !a.SkipSignatures && !a.FeedChecksBundles {
+		verifier = protocol.NewTxVerifier(a.Genesis.Network())
+	}
+	a.feed = newCursor(a.ctx, a.Feed, c.Window, verifier)
 	config := ledger.Config{Genesis: a.Genesis, Trace: a.trace}
 	window := func(from, to uint64) ([]protocol.Entry, error) {
 		a.progress(c.Block.Height, from)
@@ -306,7 +321,8 @@ func (a *auditor) start(c *ledger.Checkpoint) (err error) {
 	for name := range pendingNames(a.orderer) {
 		a.conduct.markPartial(name)
 	}
-	a.checked, a.pastReferences = c.Block, c.PastReferences()
+	a.narrator.start(a.orderer)
+	a.checked, a.pastReferences, a.began, a.links.horizon = c.Block, c.PastReferences(), c.Time, c.Horizon
 	return nil
 }
 

@@ -7,13 +7,15 @@ import (
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/order"
+	"tidewater/internal/core/pool"
+	"tidewater/internal/set"
 	"tidewater/protocol"
 )
 
 // grace is how long after a transaction is ordered its reports are still awaited.
 const grace = 2 * protocol.Second
 
-// Conduct is how one operator's reports compare with the sequence.
+// Conduct is how one operator's reports compare with the sequence. A bundle counts as one transaction.
 type Conduct struct {
 	Operator int    `json:"operator"`
 	Name     string `json:"name"`
@@ -37,6 +39,8 @@ type Conduct struct {
 	Latest   Milliseconds `json:"latest_ms"`
 	// Lonely counts its references that, at the end, at most f operators list.
 	Lonely int `json:"lonely"`
+	// OutOfTurn counts its reports of bundles that were skipped for coming before its report of the one that they follow.
+	OutOfTurn uint64 `json:"out_of_turn"`
 	// Forks holds the heights at which it provably signed two histories.
 	Forks []uint64 `json:"forks,omitempty"`
 }
@@ -50,11 +54,12 @@ func milliseconds(s protocol.Stamp) Milliseconds {
 
 // sighting is every lane's first stamp for one transaction.
 type sighting struct {
-	ref     protocol.Ref     // its name in the ledger
-	stamps  []protocol.Stamp // order.Missing where a lane has none
-	partial bool             // it was pending at the start, so some stamps are unknown
-	placed  bool
-	time    protocol.Stamp // the watermark when it was placed
+	ref       protocol.Ref     // its name in the ledger
+	stamps    []protocol.Stamp // order.Missing where a lane has none
+	partial   bool             // it was pending at the start, so some stamps are unknown
+	placed    bool
+	outOfTurn set.Set        // the lanes that reported it too soon
+	time      protocol.Stamp // the watermark when it was placed
 
 	// These are set once it is placed.
 	origin
@@ -62,13 +67,32 @@ type sighting struct {
 	position, batch uint64
 	median          protocol.Stamp
 	shape           shape
+	predecessor     *sighting // of after, if it is recent, until this one is judged
 }
 
-// origin is what the inquiry needs of a transaction's body.
+// origin is what the inquiry needs of a unit's body. A bundle's accounts trust each other, so its first call's stands for all.
 type origin struct {
-	account protocol.PublicKey
-	size    int
+	account     protocol.PublicKey
+	size, calls int
+	after       protocol.ID
 }
+
+func originOf(tx *pool.Tx) origin {
+	o := origin{size: len(tx.Body), calls: tx.Calls()}
+	bundle := tx.Body.Bundle()
+	if bundle == nil {
+		o.account = tx.Body.Tx().Account()
+		return o
+	}
+	for _, call := range bundle.Calls() {
+		o.account = call.Account
+		break
+	}
+	o.after, _ = tx.After()
+	return o
+}
+
+func (o *origin) linked() bool { return o.after != protocol.ID{} }
 
 // conduct gathers the operators' stamps, and judges them once a grace has passed.
 type conduct struct {
@@ -115,33 +139,36 @@ func (c *conduct) noteForks(forks []*lane.Fork) {
 // noteReports records a block's stamps, but for those that the ledger skipped.
 func (c *conduct) noteReports(lanes [][]*lane.Segment, skipped []ledger.Skip, naming ledger.Naming) {
 	c.naming = naming
-	skips := map[ledger.Skip]int{}
-	for _, skip := range skipped {
-		skips[ledger.Skip{Lane: skip.Lane, Tx: skip.Tx}]++
-	}
 	for i, segments := range lanes {
 		for _, segment := range segments {
 			c.frontiers[i] = max(c.frontiers[i], segment.Frontier)
 			c.inquiry.headers.note(i, segment)
-			for _, entry := range segment.Entries {
-				for j, tx := range entry.Run.Txs {
-					if skip := (ledger.Skip{Lane: i, Tx: tx}); len(skipped) > 0 && skips[skip] > 0 {
-						skips[skip]--
-					} else if s := c.sighting(*naming.Of(tx)); s.stamps[i] == order.Missing {
-						s.stamps[i] = entry.Stamp + protocol.Stamp(j)
-					}
-				}
-			}
+		}
+	}
+	for r := range reportsOf(lanes, skipped) {
+		if r.skipped == ledger.OutOfTurn {
+			c.operators[r.lane].OutOfTurn++
+			c.sighting(*naming.Of(r.tx)).outOfTurn.Add(r.lane)
+		} else if r.skipped != 0 {
+			continue
+		} else if s := c.sighting(*naming.Of(r.tx)); s.stamps[r.lane] == order.Missing {
+			s.stamps[r.lane] = r.stamp
 		}
 	}
 }
 
+// noteOutput takes the origin of each unit that a block placed.
 func (c *conduct) noteOutput(sealed *ledger.Sealed, origins []origin) {
-	for i, entry := range sealed.Entries {
-		s := c.sighting(*c.naming.OfEntry(&entry))
+	entries := sealed.Entries
+	for _, origin := range origins {
+		entry := &entries[0]
+		s := c.sighting(*c.naming.OfEntry(entry))
 		s.placed, s.time = true, entry.Time
-		s.origin, s.id, s.position, s.batch = origins[i], entry.ID, entry.Position, entry.Batch
-		c.placed = append(c.placed, s)
+		s.origin, s.id, s.position, s.batch = origin, entry.ID, entry.Position, entry.Batch
+		if origin.linked() {
+			s.predecessor = c.sightings[protocol.Ref(origin.after)]
+		}
+		c.placed, entries = append(c.placed, s), entries[origin.calls:]
 	}
 	for len(c.placed) > 0 && c.placed[0].time+grace < sealed.Result.Time {
 		c.judge(c.placed[0], true)
@@ -166,6 +193,7 @@ func (c *conduct) sweep(pending map[protocol.Ref]bool) {
 // judge counts one transaction. Unless its grace is over, a missing report
 // proves nothing.
 func (c *conduct) judge(s *sighting, graceOver bool) {
+	defer func() { s.predecessor = nil }() // or a chain would stay in memory
 	if s.partial {
 		c.previous = nil
 		return

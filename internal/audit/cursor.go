@@ -19,12 +19,19 @@ type cursor struct {
 	pull func() (*protocol.Proven, bool)
 	stop func()
 	err  error
+	// verifier, unless nil, checks the signatures of each page's bundles.
+	verifier *protocol.TxVerifier
 }
 
-func newCursor(ctx context.Context, feed Feed, from uint64) *cursor {
-	c := &cursor{next: from}
+func newCursor(ctx context.Context, feed Feed, from uint64, verifier *protocol.TxVerifier) *cursor {
+	c := &cursor{next: from, verifier: verifier}
 	c.pull, c.stop = iter.Pull(func(yield func(*protocol.Proven) bool) {
 		c.err = feed(ctx, from, func(page *protocol.Proven) error {
+			if c.verifier != nil {
+				if err := page.VerifyBundles(c.verifier); err != nil {
+					return err // no certificate vouches for those, so it is no violation
+				}
+			}
 			if !yield(page) {
 				return errFeedEnds
 			}
@@ -40,19 +47,19 @@ func (c *cursor) close() {
 	}
 }
 
-// peek returns the next entry with its transaction, or nil if that is at limit.
-func (c *cursor) peek(limit uint64) (*protocol.Entry, protocol.Tx, error) {
+// peek returns the next entry with its unit, or nil if that is at limit.
+func (c *cursor) peek(limit uint64) (*protocol.Entry, protocol.Unit, error) {
 	if c.next >= limit {
 		return nil, nil, nil
 	}
-	if c.page == nil || c.next == c.page.End() {
+	for c.page == nil || c.next >= c.page.End() {
 		var ok bool
 		if c.page, ok = c.pull(); !ok {
 			return nil, nil, fmt.Errorf("read the feed at position %d: %w", c.next, cmp.Or(c.err, errFeedEnds))
 		}
 	}
 	i := c.next - c.page.Start()
-	return &c.page.Entries[i], c.page.Txs[i], nil
+	return &c.page.Entries[i], c.page.Bodies().Unit(int(i)), nil
 }
 
 // entries reads the rest of a page, up to limit.

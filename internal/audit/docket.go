@@ -16,6 +16,8 @@ const (
 	fetchTime = 500 * protocol.Millisecond
 	// slow is how long after the median a report counts as a relay's work. A lane that lists nothing for as long has stalled.
 	slow = 200 * protocol.Millisecond
+	// sameTurn is how far apart a lane stamps what it lists in one go.
+	sameTurn = protocol.Millisecond / 4
 
 	// Clients can make an honest lane late by giving it more to relay than it can fetch. So a lane
 	// that had over swampedLoad to relay in a window is excused for swampedFor. Each loadBytes count as one more.
@@ -58,7 +60,9 @@ func (q *inquiry) noteDelays(s *sighting) {
 			continue
 		}
 		d := q.dockets[seat]
-		d.now.load += 1 + uint64(s.size/loadBytes)
+		if d.now.load += uint64(s.calls + s.size/loadBytes); s.waited(seat) {
+			continue
+		}
 		d.now.slow++
 		// An omission proves nothing: an operator does not relay what is ordered before it has the body.
 		if at == order.Missing || at-s.median <= overdue+q.tick || q.headers.longestSilence(seat, s.median, at) > slow {
@@ -70,6 +74,16 @@ func (q *inquiry) noteDelays(s *sighting) {
 			d.now.held++
 		}
 	}
+}
+
+// waited reports whether a lane may have held a bundle for its predecessor, as the rule demands. It then lists
+// the two closer together than most do, or only once the predecessor is settled. The delay is the predecessor's.
+func (s *sighting) waited(seat int) bool {
+	p := s.predecessor
+	if p == nil || p.median == 0 || p.stamps[seat] == order.Missing {
+		return s.linked()
+	}
+	return s.stamps[seat]-p.stamps[seat] <= (s.median-p.median)/2+sameTurn
 }
 
 func (d *docket) gain(winner, loser *sighting) {

@@ -17,6 +17,10 @@ type Reason string
 
 // The reasons.
 const (
+	// SameBundle: they are calls of one bundle, in the order that their accounts signed.
+	SameBundle Reason = "same_bundle"
+	// Follows: the second's bundle comes after the first's, or after one that does, so no report that had it ahead counted.
+	Follows Reason = "follows"
 	// Blocked: at most f operators had the second ahead, so it had to wait.
 	Blocked Reason = "blocked"
 	// EarlierKey: more than f had each ahead, and the first had the earlier median.
@@ -55,6 +59,8 @@ type View struct {
 	Second protocol.Stamp `json:"second,omitempty"`
 	// Late means that a stamp came after First was placed, and so did not count.
 	Late bool `json:"late,omitempty"`
+	// OutOfTurn means that a report of either was skipped, since it came before that of the bundle which it follows.
+	OutOfTurn bool `json:"out_of_turn,omitempty"`
 }
 
 // Cycle is transactions that each had to wait for the next, and the last for the
@@ -81,7 +87,9 @@ type explainer struct {
 	genesis *protocol.Genesis
 	entries [2]protocol.Entry // First's comes first, once it is placed
 	placed  int
-	forced  map[protocol.ID]bool
+	forced  map[protocol.Ref]bool
+	// followers has First's bundle and those that come after it by their links, until Second is placed.
+	followers map[protocol.ID]bool
 	// sightings go on filling in; counted is their stamps when First was placed.
 	sightings [2]*sighting
 	counted   [2][]protocol.Stamp
@@ -91,7 +99,7 @@ func newExplainer(g *protocol.Genesis, entries *[2]protocol.Entry) *explainer {
 	if entries == nil {
 		return nil
 	}
-	return &explainer{genesis: g, entries: *entries, forced: map[protocol.ID]bool{}}
+	return &explainer{genesis: g, entries: *entries, forced: map[protocol.Ref]bool{}, followers: map[protocol.ID]bool{}}
 }
 
 func names(name protocol.Ref, entry protocol.Entry) bool {
@@ -109,7 +117,7 @@ func (e *explainer) trace(rule *order.Order, cycle order.Cycle) {
 	}
 	ours := func(m order.Member) bool { return e.index(rule.Ref(m.Slot)) >= 0 }
 	if forced := cycle.Members[cycle.Forced]; ours(forced) {
-		e.forced[e.entries[e.index(rule.Ref(forced.Slot))].ID] = true
+		e.forced[e.entries[e.index(rule.Ref(forced.Slot))].Ref] = true
 	} else if len(e.Cycles) >= maxCycles || !slices.ContainsFunc(cycle.Members, ours) {
 		return
 	}
@@ -125,16 +133,23 @@ func (e *explainer) trace(rule *order.Order, cycle order.Cycle) {
 }
 
 // note looks for the two in a block, whose reports c has recorded.
-func (e *explainer) note(c *conduct, sealed *ledger.Sealed) {
+func (e *explainer) note(c *conduct, sealed *ledger.Sealed, origins []origin) {
 	if e == nil {
 		return
 	}
 	for _, entry := range sealed.Entries {
-		switch i := e.index(entry.Ref); {
+		if entry.ID == protocol.ID(entry.Ref) || !entry.ID.InBundle() { // the first of its unit
+			if e.placed == 1 && e.followers[origins[0].after] {
+				e.followers[entry.ID] = true
+			}
+			origins = origins[1:]
+		}
+		switch i := slices.IndexFunc(e.entries[:], func(wanted protocol.Entry) bool { return wanted.ID == entry.ID }); {
 		case i < 0:
 			continue
 		case e.placed == 0:
 			e.entries[0], e.entries[1] = e.entries[i], e.entries[1-i]
+			e.followers[protocol.ID(entry.Ref)] = entry.ID.InBundle()
 			e.genesis = c.committee // whose names the views have
 			e.First, e.Height, e.Floor = entry, sealed.Result.Height, milliseconds(sealed.Result.Floor)
 			for j := range e.entries {
@@ -159,18 +174,23 @@ func (e *explainer) finish() (*Explanation, error) {
 		first, second := e.sightings[0].stamps[i], e.sightings[1].stamps[i]
 		e.Views = append(e.Views, View{
 			Name: operator.Name, First: orZero(first), Second: orZero(second),
-			Late: first != e.counted[0][i] || second != e.counted[1][i],
+			Late:      first != e.counted[0][i] || second != e.counted[1][i],
+			OutOfTurn: e.sightings[0].outOfTurn.Has(i) || e.sightings[1].outOfTurn.Has(i),
 		})
 	}
 	e.ForFirst, e.ForSecond = lanesFor(e.counted[0], e.counted[1]), lanesFor(e.counted[1], e.counted[0])
 	switch f := e.genesis.F(); {
+	case e.First.Ref == e.Second.Ref:
+		e.Reason = SameBundle
+	case e.followers[protocol.ID(e.Second.Ref)]:
+		e.Reason = Follows
 	case e.ForSecond <= f:
 		e.Reason = Blocked
 	case e.ForFirst > f && key(e.counted[0]) < key(e.counted[1]):
 		e.Reason = EarlierKey
 	case e.ForFirst > f:
 		e.Reason = NoEdge
-	case e.forced[e.First.ID]:
+	case e.forced[e.First.Ref]:
 		e.Reason = Forced
 	default:
 		e.Reason = Valve

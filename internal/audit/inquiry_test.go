@@ -96,7 +96,7 @@ func (g *globe) send(sender int, arrivals []protocol.Stamp) []protocol.Stamp {
 	if g.stalled != never && stamps[g.stalled]%(2*protocol.Second) > protocol.Second/2 {
 		stamps[g.stalled] += 2*protocol.Second - stamps[g.stalled]%(2*protocol.Second)
 	}
-	s := &sighting{stamps: stamps, origin: origin{account: account(sender), size: 100}}
+	s := &sighting{stamps: stamps, origin: origin{account: account(sender), size: 100, calls: 1}}
 	copy(s.ref[:], fmt.Sprint(len(g.sent)))
 	g.sent = append(g.sent, s)
 	return stamps

@@ -31,15 +31,19 @@ func (a *auditor) replay(b history.Block, size uint64) error {
 		}
 		a.report.noteUnchecked(tx.Ref, b.Block.Height)
 	}
+	if breach := a.links.check(sealed); breach != "" {
+		return a.violation(breach)
+	}
+	a.narrator.note(b.Segments, a.orderer, ordered, sealed)
 	origins, idle := make([]origin, len(sealed.Txs)), len(ordered.Txs)+len(ordered.Ignored)-len(sealed.Txs)
 	for i, tx := range sealed.Txs {
-		origins[i] = origin{tx.Body.Tx().Account(), len(tx.Body)}
+		origins[i] = originOf(tx)
 	}
 	a.note(func() {
 		a.conduct.noteHolders(b.Block)
 		a.conduct.noteForks(b.Forks)
 		a.conduct.noteReports(b.Segments, ordered.Skipped, ordered.Naming)
-		a.explainer.note(a.conduct, sealed)
+		a.explainer.note(a.conduct, sealed, origins)
 		a.conduct.inquiry.noteUnplaced(idle)
 		a.conduct.noteOutput(sealed, origins)
 	})
@@ -77,7 +81,7 @@ func (a *auditor) judge(ordered *ledger.Ordered, size uint64) (unplaced []*pool.
 		if winner := slices.IndexFunc(copies, func(tx *pool.Tx) bool { return entry != nil && tx.Ref == entry.Ref }); winner < 0 {
 			unplaced = append(unplaced, copies[0])
 		} else {
-			a.feed.next++
+			a.feed.next += uint64(copies[winner].Calls())
 			a.accept(copies[:winner], copies[winner], entry.ID, body)
 		}
 		for _, tx := range copies {
@@ -91,17 +95,17 @@ func (a *auditor) judge(ordered *ledger.Ordered, size uint64) (unplaced []*pool.
 }
 
 // accept takes the feed's word that the winner is validly signed and the copies before it are not, and queues the checks.
-func (a *auditor) accept(passed []*pool.Tx, winner *pool.Tx, id protocol.ID, body protocol.Tx) {
+func (a *auditor) accept(passed []*pool.Tx, winner *pool.Tx, id protocol.ID, body protocol.Unit) {
 	if winner.Bare() { // or else the conduct may be reading its ID
 		winner.ID = id
 	}
-	winner.Body = protocol.Unit(body)
-	if winner.Check.Settle(pool.Valid); a.SkipSignatures {
+	winner.Body = body
+	if winner.Check.Settle(pool.Valid); a.SkipSignatures || winner.IsBundle() { // a bundle's are checked as they are read
 		return
 	}
-	a.unchecked = append(a.unchecked, claim{&pool.Tx{ID: id, Body: protocol.Unit(body)}, pool.Valid})
+	a.unchecked = append(a.unchecked, claim{&pool.Tx{ID: id, Body: body}, pool.Valid})
 	for _, tx := range passed {
-		a.unchecked = append(a.unchecked, claim{&pool.Tx{ID: id, Body: tx.BodyLike(protocol.Unit(body))}, pool.Invalid})
+		a.unchecked = append(a.unchecked, claim{&pool.Tx{ID: id, Body: tx.BodyLike(body)}, pool.Invalid})
 	}
 }
 

@@ -42,6 +42,7 @@ type Report struct {
 	Operators   []Conduct    `json:"operators"`
 	Cycles      Cycles       `json:"cycles"`
 	Explanation *Explanation `json:"explanation,omitempty"`
+	Story       *Story       `json:"story,omitempty"`
 }
 
 // Heights is some blocks in a row, both ends included.
@@ -92,7 +93,7 @@ func (r *Report) limits() (limits []string) {
 	return limits
 }
 
-// Print writes the report for people: the explanation if it has one, and else
+// Print writes the report for people: the explanation or story if it has one, and else
 // the operators' conduct and who made cycles.
 func (r *Report) Print(w io.Writer) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
@@ -105,17 +106,21 @@ func (r *Report) Print(w io.Writer) error {
 		r.Explanation.print(table)
 		return table.Flush()
 	}
+	if r.Story != nil {
+		r.Story.print(table)
+		return table.Flush()
+	}
 	fmt.Fprintf(table, "%d were forced out of cycles, and the valve was open in %d blocks.\n\n", r.Forced, r.ValveBlocks)
-	fmt.Fprintln(table, "OPERATOR\tLISTED\tOMITTED\tABSENT\tDISSENT\tIN MINORITY\tMEAN/MAX GAP (ms)\tFROM MEDIAN (ms)\tLONELY\tFORKS")
+	fmt.Fprintln(table, "OPERATOR\tLISTED\tOMITTED\tABSENT\tDISSENT\tIN MINORITY\tMEAN/MAX GAP (ms)\tFROM MEDIAN (ms)\tLONELY\tOUT OF TURN\tFORKS")
 	for _, o := range r.Operators {
 		forks := "-"
 		if len(o.Forks) > 0 {
 			forks = "at " + strings.Trim(fmt.Sprint(o.Forks), "[]")
 		}
 		pairs := float64(max(o.Pairs, 1))
-		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%.2f%%\t%.2f%%\t%.1f / %.1f\t%+.1f to %+.1f\t%d\t%s\n",
+		fmt.Fprintf(table, "%s\t%d\t%d\t%d\t%.2f%%\t%.2f%%\t%.1f / %.1f\t%+.1f to %+.1f\t%d\t%d\t%s\n",
 			o.Name, o.Listed, o.Omitted, o.Absent, 100*float64(o.Dissents)/pairs, 100*float64(o.Minority)/pairs,
-			o.MeanDissent, o.MaxDissent, o.Earliest, o.Latest, o.Lonely, forks)
+			o.MeanDissent, o.MaxDissent, o.Earliest, o.Latest, o.Lonely, o.OutOfTurn, forks)
 	}
 	if r.ValveBlocks > 0 && r.Cycles.OnCycles == 0 {
 		fmt.Fprintln(table, "\nThe audit cannot tell who opened the valve: its sample of the reports holds no cycle.")
@@ -125,6 +130,9 @@ func (r *Report) Print(w io.Writer) error {
 }
 
 var reasons = map[Reason]string{
+	SameBundle: "They are calls of one bundle, which is reported and placed as one. Its accounts signed them in this order.",
+	Follows: "B's bundle follows A's, by the links that their accounts signed. An operator's report of a bundle counts only after\n" +
+		"its report of the one before, or once that one has a position. So no report that counted had B ahead.",
 	Blocked:    "Too few had B ahead to include one who is surely honest, so B had to wait for A.",
 	EarlierKey: "Honest operators may have seen either order, so neither had to wait. A has the earlier median stamp.",
 	NoEdge: "Honest operators may have seen either order, so neither had to wait for the other. A's median stamp is not\n" +
@@ -136,8 +144,11 @@ var reasons = map[Reason]string{
 func (e *Explanation) print(w io.Writer) {
 	fmt.Fprintf(w, "\nA came first: %s, position %d, batch %d\n", e.First.ID, e.First.Position, e.First.Batch)
 	fmt.Fprintf(w, "B came later: %s, position %d, batch %d\n\n", e.Second.ID, e.Second.Position, e.Second.Batch)
-	fmt.Fprintf(w, "When block %d placed A, %d of %d operators had reported A ahead of B, and %d had B ahead of A.\n%s\n",
-		e.Height, e.ForFirst, len(e.Views), e.ForSecond, reasons[e.Reason])
+	if e.Reason != SameBundle {
+		fmt.Fprintf(w, "When block %d placed A, %d of %d operators had reported A ahead of B, and %d had B ahead of A.\n",
+			e.Height, e.ForFirst, len(e.Views), e.ForSecond)
+	}
+	fmt.Fprintln(w, reasons[e.Reason])
 	if e.Floor > 0 {
 		fmt.Fprintf(w, "The valve's floor was %.3f ms of lead against one dissenter.\n", e.Floor)
 	}
@@ -149,6 +160,9 @@ func (e *Explanation) print(w io.Writer) {
 		}
 		if v.Late {
 			lead += " (a report came after A was placed)"
+		}
+		if v.OutOfTurn {
+			lead += " (a report came out of turn, and did not count)"
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", v.Name, clockTime(v.First), clockTime(v.Second), lead)
 	}

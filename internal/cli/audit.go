@@ -25,8 +25,8 @@ const (
 
 type auditCommand struct {
 	networkFlags
-	IDs            []string      `arg:"" optional:"" name:"id" help:"With --explain, the IDs of two ordered transactions."`
-	Explain        bool          `xor:"start,end" help:"Say why one of two transactions came before the other."`
+	IDs            []string      `arg:"" optional:"" name:"id" help:"With --explain, the IDs of two ordered calls, or of any one."`
+	Explain        bool          `xor:"start,end" help:"Say why one of two calls came before the other, or what became of one."`
 	From           uint64        `xor:"start" placeholder:"HEIGHT" help:"Audit from this block or a little before (default: the first)."`
 	Last           time.Duration `xor:"start" placeholder:"TIME" help:"Audit at least this much of the latest history, such as 30s."`
 	To             uint64        `xor:"end" placeholder:"HEIGHT" help:"Audit up to this block (default: the latest)."`
@@ -43,8 +43,8 @@ func (*auditCommand) Help() string {
 // Validate is called by the parser.
 func (c *auditCommand) Validate() error {
 	switch {
-	case c.Explain && len(c.IDs) != 2, !c.Explain && len(c.IDs) > 0:
-		return errors.New("--explain and two transaction IDs go together")
+	case c.Explain != (len(c.IDs) > 0), len(c.IDs) > 2:
+		return errors.New("--explain goes with one or two transaction IDs")
 	case c.To != 0 && c.To < c.From, c.Last < 0:
 		return errors.New("the range ends before it starts")
 	case c.saved() && (c.To != 0 || c.Last != 0):
@@ -71,13 +71,13 @@ func (c *auditCommand) Run(ctx context.Context, out *console) error {
 	if err != nil {
 		return err
 	}
-	session, err := c.dial(ctx, g)
+	session, err := client.Dial(ctx, client.Config{Genesis: g, Relays: c.Via, SkipSignatures: c.SkipSignatures})
 	if err != nil {
 		return err
 	}
 	defer session.Close()
 	r := &auditRun{auditCommand: c, session: session, console: out, shown: time.Now(), options: audit.Options{
-		Genesis: g, Feed: session.Follow, Workers: runtime.GOMAXPROCS(0), SkipSignatures: c.SkipSignatures,
+		Genesis: g, Feed: session.Follow, FeedChecksBundles: true, Workers: runtime.GOMAXPROCS(0), SkipSignatures: c.SkipSignatures,
 	}}
 	r.learn(ctx)
 	var report *audit.Report
@@ -142,33 +142,6 @@ func (r *auditRun) head() protocol.Head {
 	}
 	slices.SortFunc(heads, func(a, b protocol.Head) int { return cmp.Compare(a.Height, b.Height) })
 	return heads[len(heads)/2]
-}
-
-func (r *auditRun) explain(ctx context.Context) (*audit.Report, error) {
-	var entries [2]protocol.Entry
-	var heights [2]uint64
-	for i, text := range r.IDs {
-		var id protocol.ID
-		if err := id.UnmarshalText([]byte(bareHex(text))); err != nil {
-			return nil, err
-		}
-		receipt, err := r.session.Receipt(ctx, id)
-		if err != nil {
-			return nil, fmt.Errorf("transaction %s: %w", id, err)
-		}
-		entries[i], heights[i] = receipt.Entry, receipt.Certificate.Result.Height
-	}
-	if entries[0] == entries[1] {
-		return nil, errors.New("--explain needs two different transactions")
-	}
-	r.options.Explain = &entries
-	if r.saved() {
-		return r.auditFrom(ctx, r.sources(), 0, 0)
-	}
-	// Most reports of a transaction come within a second of its block.
-	first, second := min(heights[0], heights[1]), r.blocks(protocol.Second)
-	last := max(heights[0], heights[1])
-	return r.auditFrom(ctx, r.sources(), first-min(first, second), max(last, min(last+second, r.head().Height)))
 }
 
 // auditFrom tries every source for a start, since each may lack any block. It passes only if it

@@ -123,7 +123,7 @@ func (d *reader) frame(kind byte, r *protocol.Reader) {
 }
 
 func (d *reader) segment(r *protocol.Reader) {
-	packed := lane.ReadPacked(r, d.g, pool.Format1)
+	packed := lane.ReadPacked(r, d.g, pool.BothFormats)
 	if r.Err() != nil {
 		return
 	}
