@@ -44,6 +44,7 @@ type world struct {
 	nonce  uint64
 	pages  []*protocol.Proven
 
+	edition     protocol.Edition      // that its blocks name
 	byID        bool                  // or else its segments are an earlier release's
 	stalled     int                   // a lane that stands still, or never
 	rig         func(*ledger.Ordered) // what a crooked quorum does to the order
@@ -60,8 +61,10 @@ func must(t *testing.T, err error) {
 
 func newWorld(t *testing.T) *world { return worldOf(t, true) }
 
-func worldOf(t *testing.T, byID bool) *world {
-	w := &world{t: t, byID: byID, now: start, last: consensus.GenesisBlock(5), coming: make([][]lane.Entry, 5), stalled: never}
+func worldOf(t *testing.T, byID bool) *world { return worldWith(t, byID, 0) }
+
+func worldWith(t *testing.T, byID bool, edition protocol.Edition) *world {
+	w := &world{t: t, edition: edition, byID: byID, now: start, last: consensus.GenesisBlock(5), coming: make([][]lane.Entry, 5), stalled: never}
 	draft := protocol.Genesis{Name: "test"}
 	for i := range 5 {
 		w.keys = append(w.keys, protocol.KeyFromSeed([32]byte{byte(i)}))
@@ -132,7 +135,7 @@ func (w *world) list(tx *pool.Tx, delays ...protocol.Stamp) {
 func (w *world) run(blocks int) {
 	for range blocks {
 		w.now += step
-		b := &consensus.Block{Height: w.last.Height + 1, Parent: w.last.Hash(), Cut: slices.Clone(w.last.Cut)}
+		b := &consensus.Block{Height: w.last.Height + 1, Parent: w.last.Hash(), Cut: slices.Clone(w.last.Cut), Edition: w.edition}
 		segments := make([][]*lane.Segment, len(b.Cut))
 		for i := range b.Cut {
 			if i != w.stalled {
@@ -175,8 +178,15 @@ func (w *world) publish(sealed *ledger.Sealed) {
 	for i := range w.g.Quorum() {
 		c.Votes = append(c.Votes, protocol.Vote{Operator: i, Signature: w.g.Sign(w.keys[i], protocol.PurposeCommit, c.Message())})
 	}
-	for i, entry := range sealed.Entries {
-		w.pages = append(w.pages, &protocol.Proven{Certificate: c, Entries: []protocol.Entry{entry}, Txs: []protocol.Tx{sealed.Txs[i].Body.Tx()}})
+	entries := sealed.Entries
+	for _, tx := range sealed.Txs {
+		for index := range tx.Calls() { // a page for each position, so that bundles are cut
+			page := &protocol.Proven{Certificate: c, Entries: entries[:1], Txs: []protocol.Tx{tx.Body.Tx()}}
+			if bundle := tx.Body.Bundle(); bundle != nil {
+				page.Calls = []protocol.BundledCall{{Bundle: bundle, Index: index}}
+			}
+			w.pages, entries = append(w.pages, page), entries[1:]
+		}
 	}
 	if w.uncertified {
 		c = nil

@@ -24,10 +24,10 @@ type commands struct {
 
 	Submit  submitCommand  `cmd:"" group:"Use a network" help:"Sign and send a transaction, and print its verified receipt."`
 	Receipt receiptCommand `cmd:"" group:"Use a network" help:"Look up and verify the receipt of a transaction."`
-	Verify  verifyCommand  `cmd:"" group:"Use a network" help:"Check a receipt offline, against the genesis alone."`
+	Verify  verifyCommand  `cmd:"" group:"Use a network" help:"Check a receipt, or a proof of never, offline, against the genesis alone."`
 	Feed    feedCommand    `cmd:"" group:"Use a network" help:"Print the verified feed, one JSON line for each position."`
 	Status  statusCommand  `cmd:"" group:"Use a network" help:"Show every operator at a glance."`
-	Audit   auditCommand   `cmd:"" group:"Use a network" help:"Recompute the order from the signed reports, or explain why A came before B."`
+	Audit   auditCommand   `cmd:"" group:"Use a network" help:"Recompute the order from the signed reports, or explain a position."`
 
 	Keygen    keygenCommand    `cmd:"" group:"Run a node" help:"Make a private key for an operator, a door or an account."`
 	Card      cardCommand      `cmd:"" group:"Run a node" help:"Make an operator's public, self-signed card."`
@@ -84,7 +84,6 @@ func Run(ctx context.Context, arguments []string, in io.Reader, out, errs io.Wri
 		kong.Name("tidewater"),
 		kong.Description(description),
 		paramDefaults(),
-		kong.PostBuild(hideRules),
 		kong.KindMapper(reflect.String, kong.MapperFunc(readString)),
 		kong.KindMapper(reflect.Int, kong.MapperFunc(readDecimal)),
 		kong.KindMapper(reflect.Uint64, kong.MapperFunc(readDecimal)),

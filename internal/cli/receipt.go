@@ -2,12 +2,9 @@ package cli
 
 import (
 	"context"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"strings"
 
-	"tidewater/internal/config"
 	"tidewater/protocol"
 )
 
@@ -35,62 +32,6 @@ func (c *receiptCommand) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	return out.printJSON(receipt)
-}
-
-type verifyCommand struct {
-	genesisFlag
-	File        string  `arg:"" help:"The receipt, or - for standard input."`
-	Transaction *string `placeholder:"HEX" help:"Fail unless it is the receipt of this signed transaction."`
-}
-
-func (*verifyCommand) Help() string {
-	return examples("tidewater verify receipt.json", "tidewater submit hello | tidewater verify -")
-}
-
-func (c *verifyCommand) Run(out *console) error {
-	g, err := c.load()
-	if err != nil {
-		return err
-	}
-	text, err := config.ReadText(c.File)
-	if err != nil {
-		return err
-	}
-	var receipt protocol.Receipt
-	if err := json.Unmarshal(text, &receipt); err != nil {
-		return fmt.Errorf("%s is not a receipt: %w", c.File, config.ExplainJSON(text, err))
-	}
-	if err := receipt.Verify(g); errors.Is(err, protocol.ErrUnknownCommittee) {
-		return fmt.Errorf("cannot tell whether %s is true or forged: %w", c.File, err)
-	} else if err != nil {
-		return fmt.Errorf("%s is NOT a valid receipt of network %s: %w", c.File, g.Name, err)
-	}
-	if c.Transaction != nil {
-		id, err := signedID(g, *c.Transaction)
-		if err != nil {
-			return fmt.Errorf("--transaction: %w", err)
-		}
-		if id != receipt.Entry.ID {
-			return fmt.Errorf("%s is the receipt of %s, NOT of this transaction, %s", c.File, receipt.Entry.ID, id)
-		}
-	}
-	_, err = fmt.Fprintf(out.out, "valid: %s\n", summarize(g, &receipt))
-	return err
-}
-
-// signedID returns the ID of a transaction in hex. The ID leaves out the signature, so that is checked here.
-func signedID(g *protocol.Genesis, text string) (id protocol.ID, err error) {
-	var tx protocol.Tx
-	if err := tx.UnmarshalText([]byte(bareHex(text))); err != nil {
-		return id, err
-	}
-	if err := g.ValidateTx(tx); err != nil {
-		return id, err
-	}
-	if id = tx.ID(g.Network()); !tx.Verify(g.Network(), id) {
-		return id, protocol.CodeBadSignature.Err()
-	}
-	return id, nil
 }
 
 func summarize(g *protocol.Genesis, receipt *protocol.Receipt) string {

@@ -2,12 +2,9 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"slices"
+	"strings"
 	"time"
-
-	"github.com/alecthomas/kong"
 
 	"tidewater/client"
 	"tidewater/internal/core/rules"
@@ -18,16 +15,6 @@ import (
 type rulesCommand struct {
 	Approve approveRulesCommand `cmd:"" help:"Approve this release's rules with an operator's key."`
 	Submit  enactRulesCommand   `cmd:"" help:"Hand in the approvals of n-f operators, and wait until the rules take effect."`
-}
-
-// hideRules leaves the command out of the help of a release whose rules no network needs to approve.
-func hideRules(parser *kong.Kong) error {
-	for _, command := range parser.Model.Children {
-		if command.Name == "rules" {
-			command.Hidden = !rules.Known.Newer(protocol.BaseEdition)
-		}
-	}
-	return nil
 }
 
 // draftRules returns the change from a network's rules to this release's, and a client for the caller to close.
@@ -43,16 +30,8 @@ func draftRules(ctx context.Context, g *protocol.Genesis) (*protocol.Change, *cl
 	return &protocol.Change{Committee: g.Latest().Successor(), Edition: rules.Known.Newest()}, session, nil
 }
 
-// askEdition returns the latest edition that more than f operators say the network has reached.
 func askEdition(ctx context.Context, g *protocol.Genesis) protocol.Edition {
-	editions := make([]protocol.Edition, g.N())
-	for seat, row := range askAll(ctx, g, statusTimeout) {
-		if row.Status != nil {
-			editions[seat] = row.Status.Node.Edition
-		}
-	}
-	slices.Sort(editions)
-	return rules.Reached(editions[g.N()-1-g.F()])
+	return editionOf(g, askAll(ctx, g, statusTimeout))
 }
 
 type approveRulesCommand struct {
@@ -132,16 +111,8 @@ func (c *enactRulesCommand) Run(ctx context.Context, out *console) error {
 
 // checkUpgraded wants all operators, since f of those that approved may be liars who then fall silent.
 func checkUpgraded(ctx context.Context, g *protocol.Genesis) error {
-	var unready []error
-	for _, row := range askAll(ctx, g, statusTimeout) {
-		if row.Status == nil || !row.Status.Serving {
-			unready = append(unready, fmt.Errorf("%s is %s", row.Name, row.State))
-		} else if rules.Known.Newer(row.Status.Node.NewestEdition) {
-			unready = append(unready, fmt.Errorf("%s runs an earlier release", row.Name))
-		}
-	}
-	if unready != nil {
-		return fmt.Errorf("nothing was submitted: not every operator is ready for the new rules\n%w", errors.Join(unready...))
+	if reasons := unreadyForRules(askAll(ctx, g, statusTimeout)); reasons != nil {
+		return fmt.Errorf("nothing was submitted: not every operator is ready for the new rules\n%s", strings.Join(reasons, "\n"))
 	}
 	return nil
 }

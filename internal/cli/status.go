@@ -183,6 +183,7 @@ func printStatus(to io.Writer, g *protocol.Genesis, rows []operatorStatus, ready
 			s.Height, s.Size, s.LagMilliseconds, s.Node.Peers, g.N()-1, row.ClockAhead, row.RoundTrip, printable(s.Commit), cmp.Or(printable(row.Error), s.notes(i)))
 	}
 	fmt.Fprintf(table, "\n%s: %d of %d operators are ready; ordering needs %d.\n", g.Name, ready, g.N(), g.N()-g.F())
+	fmt.Fprint(table, describeRules(g, rows))
 	return table.Flush()
 }
 

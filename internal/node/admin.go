@@ -18,6 +18,8 @@ type Summary struct {
 	// Edition is that of the network's rules, and NewestEdition the last that this release knows.
 	Edition       protocol.Edition `json:"edition"`
 	NewestEdition protocol.Edition `json:"newest_edition"`
+	// AwaitsReferences says that it would refuse new rules for now, since transactions may still count by reference.
+	AwaitsReferences bool `json:"awaits_references,omitempty"`
 	// Peers counts the operators connected.
 	Peers int `json:"peers"`
 	// Doors counts its live doors in other processes.
@@ -43,6 +45,7 @@ func (n *node) summary() Summary {
 	s := Summary{Operator: n.self, View: status.Consensus.View, Leader: status.Consensus.Leader, Voting: status.Consensus.Voting,
 		Edition: rules.Reached(status.Consensus.Edition), NewestEdition: rules.Known.Newest(),
 		NextKey: n.nextKey.Load(), Forked: status.Forked, Doors: n.liveDoors()}
+	s.AwaitsReferences = s.Edition < s.NewestEdition && n.replica.CheckChange(&protocol.Change{Edition: s.NewestEdition}) != nil
 	for operator, frontier := range status.Frontiers {
 		s.LaneLagMs = append(s.LaneLagMs, (now - frontier).Duration().Milliseconds())
 		if n.mesh.Stats(operator, peer.Urgent).Connected {
