@@ -166,32 +166,3 @@ func TestTheStoryOfACall(t *testing.T) {
 		t.Errorf("reports from after its position gave %+v, %v", report, err)
 	}
 }
-
-// A lane must hold a bundle for its predecessor, so one late relay makes a whole chain late.
-func TestALaneIsNotBlamedForTheBundlesThatItHadToHold(t *testing.T) {
-	held := func(at protocol.Stamp) protocol.Stamp { return 1500*ms + at/ms }
-	delayed := func(at protocol.Stamp) protocol.Stamp { return 1500*ms + at }
-	for name, test := range map[string]struct {
-		stamp  func(protocol.Stamp) protocol.Stamp
-		linked bool
-		named  bool
-	}{"held": {held, true, false}, "held for nothing": {held, false, true}, "each delayed": {delayed, true, true}} {
-		w := bundleWorld(t)
-		var last *pool.Tx
-		for at := ms; at < 400*ms; at += 10 * ms {
-			sent := w.sendBundle(1, last, at/ms, at/ms, at/ms, at/ms, 0)
-			if w.coming[4][len(w.coming[4])-1].Stamp = w.now + test.stamp(at); test.linked {
-				last = sent
-			}
-		}
-		for at := protocol.Stamp(2); at < 2000; at += 50 { // its lane goes on
-			w.send(at)
-		}
-		w.run(24)
-		report, err := w.audit(w.export(1))
-		must(t, err)
-		if named := len(report.Cycles.Suspects) > 0; named != test.named {
-			t.Errorf("%s:\n%s", name, printed(t, report))
-		}
-	}
-}

@@ -308,6 +308,33 @@ func TestAVictimWithABadRouteIsNotTakenForAPlanter(t *testing.T) {
 	}
 }
 
+// A lane must hold a bundle for its predecessor, so one slow relay makes a stretch of a chain late.
+func TestALaneIsNotBlamedForTheBundlesThatItHadToHold(t *testing.T) {
+	const lane = 3
+	held := func(due protocol.Stamp) protocol.Stamp {
+		return (due/protocol.Second+2)*protocol.Second + due%protocol.Second/ms
+	}
+	delayed := func(due protocol.Stamp) protocol.Stamp { return due + protocol.Second }
+	for name, test := range map[string]struct {
+		stamp          func(due protocol.Stamp) protocol.Stamp
+		linked, blamed bool
+	}{"held": {held, true, false}, "held for nothing": {held, false, true}, "each delayed": {delayed, true, true}} {
+		g := newGlobe(1)
+		g.bystanders()
+		var last protocol.ID
+		every(100, func(at protocol.Stamp) {
+			stamps := g.send(victim, g.broadcast(g.seats[0], at))
+			stamps[lane] = test.stamp(stamps[lane])
+			if sent := g.sent[len(g.sent)-1]; test.linked {
+				sent.after, last = last, protocol.ID(sent.ref)
+			}
+		})
+		if found := g.inquire(); slices.Contains(found.given(HeldBack, Unheard), lane) != test.blamed {
+			t.Errorf("%s:\n%v", name, found)
+		}
+	}
+}
+
 // Liars who bend stamps no further than a relay would sign what framed lanes sign.
 func TestAModestLiarAndAFramedLaneGetTheSameWords(t *testing.T) {
 	told := 0
