@@ -32,6 +32,7 @@ const pagesAhead = 4
 var (
 	errFeedLags  = errors.New("the feed lags behind the network")
 	errSlowPage  = errors.New("a page did not arrive in time")
+	errBadCopy   = errors.New("the node gave a badly signed copy of a bundle")
 	errStintOver = errors.New("another node may be quicker")
 )
 
@@ -40,7 +41,8 @@ var (
 // payload. handle may keep a page, and may take its time. Follow changes nodes as needed and waits out
 // outages. It returns when ctx ends, handle fails, the client closes, or the next position
 // is pruned: every node says so, or all but f operators (or any relay) do and
-// the rest have not given it in 30 s.
+// the rest have not given it in 30 s. A node that gives only a badly signed copy of a bundle counts
+// likewise, and the code is then CodeBadSignature.
 func (c *Client) Follow(ctx context.Context, from uint64, handle func(*protocol.Proven) error) error {
 	return c.FollowSettled(ctx, from, handle, nil)
 }
@@ -53,7 +55,7 @@ func (c *Client) FollowSettled(ctx context.Context, from uint64, handle func(*pr
 	defer cancel(nil)
 	defer context.AfterFunc(c.ctx, func() { cancel(ErrClosed) })()
 
-	f := feed{client: c, next: from, window: minFeedWindow, tried: nodeSet{}, slow: nodeSet{}, pruned: nodeSet{}}
+	f := feed{client: c, next: from, window: minFeedWindow, tried: nodeSet{}, slow: nodeSet{}, pruned: nodeSet{}, forged: nodeSet{}}
 	f.handle = func(page *protocol.Proven) {
 		if err := handle(page); err != nil {
 			cancel(err)
@@ -73,7 +75,7 @@ func (c *Client) FollowSettled(ctx context.Context, from uint64, handle func(*pr
 	}
 	for ctx.Err() == nil {
 		if f.gone() {
-			return fmt.Errorf("position %d: %w", f.next, protocol.CodePruned.Err())
+			return f.whyGone()
 		}
 		l := f.choose()
 		if l == nil {
@@ -99,9 +101,9 @@ type feed struct {
 	window  time.Duration
 	tried   nodeSet // nodes that have had their stint since the feed was last seen to be current
 	// Of the next position: the nodes that ran out of time with it, those that have
-	// pruned it, and since when those are enough.
-	slow, pruned nodeSet
-	doomed       time.Time
+	// pruned it or have no true copy, those of the second kind, and since when pruned are enough.
+	slow, pruned, forged nodeSet
+	doomed               time.Time
 }
 
 // choose returns the best node that is up and has not had its stint, or nil.
@@ -124,6 +126,8 @@ func (f *feed) blame(l *link, err error) {
 	switch {
 	case protocol.CodeOf(err) == protocol.CodePruned:
 		f.pruned[l.number] = true
+	case errors.Is(err, errBadCopy):
+		f.pruned[l.number], f.forged[l.number] = true, true
 	case errors.Is(err, errSlowPage):
 		f.slow[l.number] = true
 		limit := max(f.window, maxFeedWindow)
@@ -154,6 +158,13 @@ func (f *feed) gone() bool {
 		f.doomed = time.Time{}
 	}
 	return len(f.pruned) == len(c.links) || !f.doomed.IsZero() && time.Since(f.doomed) > prunedPatience
+}
+
+func (f *feed) whyGone() error {
+	if len(f.forged) >= f.client.sender.Vouchers() {
+		return fmt.Errorf("position %d: %w", f.next, protocol.Errorf(protocol.CodeBadSignature, "no node gives a validly signed copy of a bundle in the page from there"))
+	}
+	return fmt.Errorf("position %d: %w", f.next, protocol.CodePruned.Err())
 }
 
 // read follows one node until its stint ends. The feed has a connection of its own, so
@@ -235,7 +246,7 @@ func (f *feed) await(ctx context.Context, l *link, pages <-chan pendingPage, lef
 				return count, verdict.err
 			}
 			f.deliver(verdict.page)
-			f.slow, f.pruned, f.doomed = nodeSet{}, nodeSet{}, time.Time{}
+			f.slow, f.pruned, f.forged, f.doomed = nodeSet{}, nodeSet{}, nodeSet{}, time.Time{}
 			if f.ease(l, waited) {
 				return count, errLineEased
 			}
@@ -375,8 +386,8 @@ func (s *stream) verifyBundlePage(frame *protocol.BundlePage) pageVerdict {
 			verifier = protocol.NewTxVerifier(s.network)
 		}
 		defer c.verifiers.Put(verifier)
-		if err := page.VerifyBundles(verifier); err != nil {
-			return pageVerdict{err: forgeryError{err}}
+		if page.VerifyBundles(verifier) != nil {
+			return pageVerdict{err: errBadCopy}
 		}
 	}
 	return pageVerdict{page: page}

@@ -104,7 +104,10 @@ func TestAuditOfARunningNetwork(t *testing.T) {
 		{"--from 999999999", 1, "no block 999999999 yet"},
 		{"--to 999999999", 1, "no block 999999999 yet"},
 		{"--explain " + a + " " + a, 1, "two different"},
-		{"--explain " + a, 2, "two transaction IDs"},
+		{"--explain " + b, 0, "gave it position 1"},
+		{"--explain " + protocol.ID{0x80}.String(), 0, "It has no position, and since block"},
+		{"--explain", 2, "two transaction IDs"},
+		{"--explain " + a + " " + b + " " + a, 2, "two transaction IDs"},
 		{"--from 9 --to 3", 2, "ends before it starts"},
 		{"--reports reports.bin --last 1s", 2, "audited whole"},
 	} {

@@ -10,6 +10,7 @@ import (
 
 	"tidewater/client"
 	"tidewater/internal/door/doortest"
+	"tidewater/internal/store/disk"
 	"tidewater/protocol"
 )
 
@@ -80,4 +81,39 @@ func TestAChainOfFollowersServesBundles(t *testing.T) {
 	if err := found.VerifyBody(network.Genesis.Network()); err != nil || string(found.Body().Payload) != "700" {
 		t.Errorf("position 700 gave %+v, %v", found, err)
 	}
+}
+
+func TestABadlySignedBundleIsBlamedOnItsSupplierAndNotOnItsID(t *testing.T) {
+	network, liar := doortest.Start(t, nil), doortest.Start(t, nil) // with the same keys
+	network.SealUnits(numbered(t, network, 0, 3))
+	network.KeepSealing()
+	page, err := network.Archive.Feed(0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	forged, bundle := *page, slices.Clone(page.Calls[0].Bundle)
+	bundle[len(bundle)-20] ^= 1
+	forged.Calls = []protocol.BundledCall{{Bundle: bundle}, {Bundle: bundle, Index: 1}, {Bundle: bundle, Index: 2}}
+	if err := liar.Archive.ImportVerified(&forged); err != nil {
+		t.Fatal(err)
+	}
+
+	fsys := disk.NewMemory(1)
+	err = Run(t.Context(), Config{Genesis: network.Genesis, Upstreams: []string{liar.URL()}, FS: fsys, DataDir: "data", Listener: doortest.Listen(t)})
+	if protocol.CodeOf(err) != protocol.CodeBadSignature {
+		t.Fatalf("a follower of the liar alone ended with %v", err)
+	}
+	upstreams := []string{network.URL()}
+	for _, operator := range liar.Genesis.Operators {
+		upstreams = append(upstreams, operator.ClientURL)
+	}
+	readNumbered(t, start(t, Config{Genesis: network.Genesis, Upstreams: upstreams, FS: fsys}).client, 0, 3)
+
+	// The calls are proven without the signatures.
+	executor, err := client.New(client.Config{Genesis: network.Genesis, Relays: []string{liar.URL()}, SkipSignatures: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer executor.Close()
+	readNumbered(t, executor, 0, 3)
 }
