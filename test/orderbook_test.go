@@ -1,6 +1,7 @@
 package test
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"tidewater/client"
+	"tidewater/protocol"
 )
 
 func TestOrderBookSurvivesKills(t *testing.T) {
@@ -37,8 +39,17 @@ func TestOrderBookSurvivesKills(t *testing.T) {
 	}
 	startBackground(t, n.dir, program, "-dir", "killed")
 	eventually(t, "all is ordered", func() bool { return c.Pending() == 0 })
-	last, err := c.Submit(within(t), sign(t, c, 1<<20, "the end"))
-	must(t, err)
+	var last *protocol.Receipt
+	nonce, due := uint64(1<<20), protocol.Stamp(0)
+	eventually(t, "no taker waits", func() bool {
+		var err error
+		nonce++
+		last, err = c.Submit(within(t), sign(t, c, nonce, "the end"))
+		must(t, err)
+		due = cmp.Or(due, last.Entry.Time+200*protocol.Millisecond)
+		return last.Entry.Settled() >= due
+	})
+	startBackground(t, n.dir, program, "-dir", "replayed")
 
 	events := func(dir string) (text string) {
 		eventually(t, "the book has read everything", func() bool {
@@ -48,7 +59,20 @@ func TestOrderBookSurvivesKills(t *testing.T) {
 		})
 		return text
 	}
-	if steady, killed := events("steady"), events("killed"); steady != killed || !strings.Contains(steady, "trade") {
-		t.Errorf("a book that ran on logged\n%s\nand one that was killed\n%s", steady, killed)
+	for _, name := range []string{"killed", "replayed"} {
+		if steady, other := events("steady"), events(name); steady != other || !strings.Contains(steady, "trade") {
+			t.Errorf("a book that ran on logged\n%s\nand one that was %s\n%s", steady, name, other)
+		}
 	}
+}
+
+func TestATakerTradesOnAnIdleNetwork(t *testing.T) {
+	n := startNetwork(t)
+	c := dial(t, n.Genesis)
+	startBackground(t, n.dir, filepath.Join(binDir, "orderbook"), "-dir", "book")
+	must(t, c.Send(client.Batch{Txs: []protocol.Tx{sign(t, c, 1, "sell 1 at 9"), sign(t, c, 2, "buy 1 at 9")}}))
+	eventually(t, "it trades", func() bool {
+		content, _ := os.ReadFile(filepath.Join(n.dir, "book", "events.log"))
+		return strings.Contains(string(content), "1 trade 1 at 9")
+	})
 }

@@ -6,7 +6,9 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
+	"tidewater/client"
 	"tidewater/protocol"
 )
 
@@ -23,6 +25,17 @@ type order struct {
 
 func (o order) String() string { return fmt.Sprintf("%x/%d", o.Account[:4], o.Nonce) }
 
+func (o order) is(other order) bool { return other.Account == o.Account && other.Nonce == o.Nonce }
+
+// takerDelay outlasts a broadcast round the world, so a cancel that is sent before a taker is applied before it.
+const takerDelay = 200 * time.Millisecond
+
+// action is a call that makes sense. A cancel has only its order's name.
+type action struct {
+	Verb  string `json:"verb"`
+	Order order  `json:"order"`
+}
+
 // book matches by price, then by position. It depends on nothing but the feed,
 // so every copy of it agrees.
 type book struct {
@@ -31,19 +44,34 @@ type book struct {
 	Asks []order `json:"asks"`
 	// Spent has the nonces that can place no more orders.
 	Spent spent `json:"spent,omitempty"`
+	// Takers has the orders that would have traded as they came, and their cancels.
+	Takers client.Delay[action] `json:"takers"`
+}
+
+func newBook() book { return book{Takers: client.Delay[action]{Length: takerDelay}} }
+
+func sayer(entry protocol.Entry, events io.Writer) func(string, ...any) {
+	return func(format string, arguments ...any) {
+		fmt.Fprintf(events, "%d %s\n", entry.Position, fmt.Sprintf(format, arguments...))
+	}
+}
+
+// settle executes the takers that are due at a settled time.
+func (b *book) settle(settled protocol.Stamp, events io.Writer) {
+	for entry, taker := range b.Takers.Due(settled) {
+		b.execute(taker, sayer(entry, events))
+	}
 }
 
 // apply executes one call, and writes a line to events for each effect.
 // The network orders any bytes, so a payload that makes no sense is an event,
 // never an error.
 func (b *book) apply(entry protocol.Entry, call protocol.Call, events io.Writer) {
-	say := func(format string, arguments ...any) {
-		fmt.Fprintf(events, "%d %s\n", entry.Position, fmt.Sprintf(format, arguments...))
-	}
-	o := order{Account: call.Account, Nonce: call.Nonce}
+	b.settle(entry.Settled(), events)
+	say, o := sayer(entry, events), order{Account: call.Account, Nonce: call.Nonce}
 	switch words := strings.Fields(string(call.Payload)); {
 	case len(words) == 2 && words[0] == "cancel" && parse(words[1], &o.Nonce):
-		b.cancel(o, say) // however late it comes, its sender still wants it
+		b.take(entry, action{words[0], o}, say) // however late it comes, its sender still wants it
 	case len(words) == 4 && (words[0] == "buy" || words[0] == "sell") && words[2] == "at" &&
 		parse(words[1], &o.Quantity) && parse(words[3], &o.Price) && o.Quantity > 0:
 		// What an operator reported in time is ordered however long an outage lasts, so a
@@ -53,10 +81,36 @@ func (b *book) apply(entry protocol.Entry, call protocol.Call, events io.Writer)
 		} else if err := b.Spent.add(o.Account, o.Nonce); err != nil {
 			say("ignored %v: %v", o, err)
 		} else {
-			b.place(o, words[0], say)
+			b.take(entry, action{words[0], o}, say)
 		}
 	default:
 		say("ignored %v: not an order", o)
+	}
+}
+
+// take executes an action at once, unless it takes liquidity. A taker cannot back out while it waits.
+func (b *book) take(entry protocol.Entry, a action, say func(string, ...any)) {
+	var waits bool
+	switch a.Verb {
+	case "buy":
+		waits = len(b.Asks) > 0 && b.Asks[0].Price <= a.Order.Price
+	case "sell":
+		waits = len(b.Bids) > 0 && b.Bids[0].Price >= a.Order.Price
+	default:
+		waits = slices.ContainsFunc(b.Takers.Held, func(held client.Delayed[action]) bool { return a.Order.is(held.Item.Order) })
+	}
+	if waits {
+		b.Takers.Add(entry, a)
+	} else {
+		b.execute(a, say)
+	}
+}
+
+func (b *book) execute(a action, say func(string, ...any)) {
+	if a.Verb == "cancel" {
+		b.cancel(a.Order, say)
+	} else {
+		b.place(a.Order, a.Verb, say)
 	}
 }
 
@@ -69,11 +123,10 @@ func parse(word string, into *uint64) bool {
 }
 
 func (b *book) find(o order) (*[]order, int) {
-	same := func(other order) bool { return other.Account == o.Account && other.Nonce == o.Nonce }
-	if i := slices.IndexFunc(b.Bids, same); i >= 0 {
+	if i := slices.IndexFunc(b.Bids, o.is); i >= 0 {
 		return &b.Bids, i
 	}
-	return &b.Asks, slices.IndexFunc(b.Asks, same)
+	return &b.Asks, slices.IndexFunc(b.Asks, o.is)
 }
 
 // cancel spends the nonce of an order that has not come, since a cancel can overtake it.

@@ -1,6 +1,6 @@
 // Command orderbook is a small exchange on a Tidewater feed. It shows what a
-// rollup needs to do: follow the verified feed, execute it by position, and save
-// its cursor together with its state.
+// rollup needs to do: follow the verified feed, execute it by position, delay takers
+// by the settled time, and save its cursor together with its state.
 //
 // Payloads are text: "buy 10 at 99", "sell 10 at 101" or "cancel NONCE".
 package main
@@ -55,16 +55,24 @@ func run(ctx context.Context, genesisPath, dir string, relays []string) error {
 	defer network.Close()
 
 	fmt.Fprintf(os.Stderr, "Following from position %d.\n", store.Next)
-	return network.Follow(ctx, store.Next, func(page *protocol.Proven) error {
-		var events bytes.Buffer
-		for entry, call := range page.All() {
-			store.Book.apply(entry, call, &events)
-		}
-		store.Next = page.End()
+	var events bytes.Buffer
+	publish := func() error {
 		if err := store.commit(events.Bytes()); err != nil {
 			return err
 		}
 		_, err := events.WriteTo(os.Stdout)
 		return err
+	}
+	return network.FollowSettled(ctx, store.Next, func(page *protocol.Proven) error {
+		for entry, call := range page.All() {
+			store.Book.apply(entry, call, &events)
+		}
+		store.Next = page.End()
+		return publish()
+	}, func(certificate *protocol.Certificate) error {
+		if store.Book.settle(certificate.Result.Settled(), &events); events.Len() == 0 {
+			return nil
+		}
+		return publish()
 	})
 }

@@ -13,6 +13,8 @@ import (
 
 var maker, taker = protocol.KeyFromSeed([32]byte{1}), protocol.KeyFromSeed([32]byte{2})
 
+var names = strings.NewReplacer(maker.Public().String()[:8], "maker", taker.Public().String()[:8], "taker")
+
 // step is a transaction and its events, which | separates. It expires at one second.
 type step struct {
 	key           *protocol.PrivateKey
@@ -20,10 +22,9 @@ type step struct {
 	payload, want string
 }
 
-// play executes steps at an agreed time.
+// play executes steps at an agreed time, and lets each settle before the next.
 func play(t *testing.T, b *book, now protocol.Stamp, steps ...step) {
 	t.Helper()
-	names := strings.NewReplacer(maker.Public().String()[:8], "maker", taker.Public().String()[:8], "taker")
 	for position, step := range steps {
 		tx, err := protocol.SignTx(protocol.Hash{}, step.key, step.nonce, protocol.Second, []byte(step.payload))
 		if err != nil {
@@ -32,6 +33,7 @@ func play(t *testing.T, b *book, now protocol.Stamp, steps ...step) {
 		var events strings.Builder
 		id, _ := tx.Names(protocol.Hash{})
 		b.apply(protocol.Entry{Position: uint64(position), Time: now, ID: id}, tx.Call(), &events)
+		b.settle(now+protocol.SpanOf(takerDelay), &events)
 		want := ""
 		for line := range strings.SplitSeq(step.want, "|") {
 			want += fmt.Sprintln(position, line)
@@ -82,6 +84,47 @@ func TestAnOrderThatIsOrderedAfterItsExpiryIsNotExecuted(t *testing.T) {
 	play(t, &b, protocol.Second+1, step{maker, 1, "sell 1 at 101", "ignored maker/1: it has expired"})
 	play(t, &b, 0, step{maker, 1, "sell 2 at 101", "trade 2 at 101: maker/1 takes from taker/1"})
 	play(t, &b, protocol.Second+1, step{taker, 2, "cancel 1", "cancelled taker/1"})
+}
+
+func TestATakerWaitsForTheSettledTimeThroughARestart(t *testing.T) {
+	const ms, start = protocol.Millisecond, 100 * protocol.Second
+	dir := t.TempDir()
+	var events strings.Builder
+	for position, step := range []struct {
+		key           *protocol.PrivateKey
+		nonce         uint64
+		payload       string
+		time, settled protocol.Stamp
+	}{
+		{maker, 1, "sell 5 at 100", 0, 0},
+		{maker, 2, "sell 5 at 101", 0, 0},
+		{taker, 1, "buy 10 at 101", 20 * ms, 0},
+		{taker, 2, "cancel 1", 40 * ms, 20 * ms},
+		{maker, 3, "cancel 1", 450 * ms, 220 * ms}, // liars have held it back
+		{maker, 4, "cancel 2", 470 * ms, 450 * ms},
+	} {
+		s, err := openStore(dir, protocol.Hash{1})
+		if err != nil {
+			t.Fatal(err)
+		}
+		entry := protocol.Entry{Position: uint64(position), Time: protocol.EntryTime(start+step.time, start+step.settled), ID: protocol.ID{1}}
+		s.Book.apply(entry, protocol.Call{Account: step.key.Public(), Nonce: step.nonce, Payload: []byte(step.payload)}, &events)
+		if err := s.commit(nil); err != nil {
+			t.Fatal(err)
+		}
+		s.close()
+	}
+	const want = `0 resting maker/1: sell 5 at 100
+1 resting maker/2: sell 5 at 101
+4 cancelled maker/1
+2 trade 5 at 101: taker/1 takes from maker/2
+2 resting taker/1: buy 5 at 101
+3 cancelled taker/1
+5 nothing to cancel at maker/2
+`
+	if got := names.Replace(events.String()); got != want {
+		t.Errorf("got\n%swant\n%s", got, want)
+	}
 }
 
 func TestSpentNoncesAreBoundedAndNeverFreed(t *testing.T) {

@@ -41,7 +41,7 @@ func openStore(dir string, network protocol.Hash) (_ *store, err error) {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return nil, err
 	}
-	s := &store{state: state{Version: stateVersion, Network: network}, dir: dir, lock: flock.New(filepath.Join(dir, "lock"))}
+	s := &store{state: state{Version: stateVersion, Network: network, Book: newBook()}, dir: dir, lock: flock.New(filepath.Join(dir, "lock"))}
 	if locked, err := s.lock.TryLock(); !locked {
 		return nil, errors.Join(fmt.Errorf("%s is in use", dir), err)
 	}

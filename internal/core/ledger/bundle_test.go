@@ -26,7 +26,7 @@ func TestABundlesCallsTakeConsecutivePositions(t *testing.T) {
 	}
 	_, sealed := n.final(s.cut(start + second))
 	n.wantFeed(first, bundle, bundle, last)
-	placement := protocol.Placement{Position: 1, Batch: 1, Time: sealed.Result.Time, Bundle: protocol.ID(bundle)}
+	placement := protocol.Placement{Position: 1, Batch: 1, Time: protocol.EntryTime(sealed.Result.Time, start), Bundle: protocol.ID(bundle)}
 	if n.feed[1] != placement.Entry(0) || n.feed[2] != placement.Entry(1) || len(sealed.Txs) != 3 || sealed.Txs[2].Ref != last {
 		t.Errorf("%d units gave the feed %v", len(sealed.Txs), n.feed)
 	}

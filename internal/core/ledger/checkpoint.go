@@ -107,7 +107,7 @@ func (c *Checkpoint) encode() {
 	}
 	if c.lags != nil {
 		b[0] += hasHorizon
-		for _, stamp := range append([]protocol.Stamp{c.Horizon, c.grace, c.nextGrace, c.sinceGrace}, c.lags...) {
+		for _, stamp := range append([]protocol.Stamp{c.settled, c.Horizon, c.grace, c.nextGrace, c.sinceGrace}, c.lags...) {
 			b = binary.BigEndian.AppendUint64(b, uint64(stamp))
 		}
 	}
@@ -157,7 +157,7 @@ func DecodeCheckpoint(data []byte) (*Checkpoint, error) {
 		c.unplaced[i] = protocol.Ref(r.Hash())
 	}
 	if parts&hasHorizon != 0 {
-		c.Horizon, c.grace, c.nextGrace, c.sinceGrace = stamp(), stamp(), stamp(), stamp()
+		c.settled, c.Horizon, c.grace, c.nextGrace, c.sinceGrace = stamp(), stamp(), stamp(), stamp(), stamp()
 		for range c.Block.Cut {
 			c.lags = append(c.lags, stamp())
 		}
@@ -167,7 +167,7 @@ func DecodeCheckpoint(data []byte) (*Checkpoint, error) {
 		c.signatures = r.Bytes(r.Count(1, math.MaxInt32))
 	}
 	c.snapshot = r.Bytes(r.Len())
-	if open > 1 || c.Window > c.Size || c.batches > c.Size || c.Size > c.outputs || c.markOutputs > c.outputs || c.Horizon > c.Time {
+	if open > 1 || c.Window > c.Size || c.batches > c.Size || c.Size > c.outputs || c.markOutputs > c.outputs || max(c.Horizon, c.settled) > c.Time {
 		r.Fail(errors.New("its counters contradict each other"))
 	}
 	if err := r.Finish(); err != nil {

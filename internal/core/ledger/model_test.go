@@ -26,6 +26,8 @@ type model struct {
 	horizon, grace, nextGrace, sinceGrace protocol.Stamp
 	lags                                  []protocol.Stamp
 
+	time, settledTime protocol.Stamp // of the last block's entries, and after them
+
 	batch     uint64
 	feed      []protocol.Entry
 	outOfTurn map[int][]protocol.Ref // in the last block, by lane
@@ -76,7 +78,12 @@ func (m *model) run(step step) {
 		m.frontiers[lane] = max(m.frontiers[lane], step.block.Cut[lane].Frontier)
 	}
 	before := m.rule.Watermark()
-	for _, output := range m.rule.Advance(m.frontiers, nil) {
+	outputs := m.rule.Advance(m.frontiers, nil)
+	if m.time = m.rule.Watermark(); bundles {
+		m.time = protocol.EntryTime(m.time, m.settledTime)
+		m.settledTime = max(m.settledTime, m.rule.Settled()/ms*ms)
+	}
+	for _, output := range outputs {
 		if m.place(m.rule.Ref(output.Slot)); output.Closes {
 			m.closeBatch()
 		}
@@ -117,7 +124,7 @@ func (m *model) place(name protocol.Ref) {
 		if f := m.facts[ref]; f.verdict == pool.Valid && !m.placed[protocol.Ref(f.id)] {
 			m.placed[protocol.Ref(f.id)] = true
 			for call := range f.stub.Tx().Calls() {
-				m.feed = append(m.feed, protocol.Entry{Position: uint64(len(m.feed)), Batch: m.batch, Time: m.rule.Watermark(), ID: f.id.Call(call), Ref: ref})
+				m.feed = append(m.feed, protocol.Entry{Position: uint64(len(m.feed)), Batch: m.batch, Time: m.time, ID: f.id.Call(call), Ref: ref})
 			}
 		}
 	}
@@ -195,6 +202,8 @@ func (n *node) follow(m *model, s step) *Sealed {
 	switch {
 	case !slices.Equal(n.feed[from:], m.feed[from:]):
 		n.tb.Fatalf("block %d adds %v, and in the model %v", s.block.Height, n.feed[from:], m.feed[from:])
+	case sealed.Checkpoint == nil && sealed.Result.Settled() != m.settledTime:
+		n.tb.Fatalf("block %d has the settled time %d, and in the model %d", s.block.Height, sealed.Result.Settled(), m.settledTime)
 	case sealed.Horizon != m.horizon:
 		n.tb.Fatalf("block %d has the horizon %d, and in the model %d", s.block.Height, sealed.Horizon, m.horizon)
 	case !maps.EqualFunc(outOfTurn, m.outOfTurn, sameRefs):

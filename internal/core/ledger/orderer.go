@@ -55,8 +55,9 @@ type Ordered struct {
 	closes     []bool // whether the batch closes after Txs[i]
 	endsBatch  bool   // the batch is closed after the block, if only because what it owed has died
 	floor      protocol.Stamp
-	settled    protocol.Stamp
-	checkpoint *Checkpoint // the Orderer's part of one
+	time       protocol.Stamp // of its entries
+	settled    protocol.Stamp // after it, or zero
+	checkpoint *Checkpoint    // the Orderer's part of one
 }
 
 // TakesCheckpoint reports whether sealing the block will yield a checkpoint.
@@ -91,6 +92,7 @@ type orderState struct {
 	markOutputs uint64
 	bars        bars
 	naming      Naming
+	settled     protocol.Stamp
 	horizonState
 }
 
@@ -134,8 +136,10 @@ func (o *Orderer) Order(in Input) *Ordered {
 	o.rule.SetOwesAll(!out.Rules.ByID)
 	o.output = o.rule.Advance(o.frontiers, o.output[:0])
 	out.Watermark, out.floor, out.Survey = o.rule.Watermark(), o.rule.Floor(), o.rule.Survey()
-	if out.Rules.SettledTime {
-		out.settled = max(o.rule.Settled(), 0)
+	if out.time = out.Watermark; out.Rules.SettledTime {
+		out.time = protocol.EntryTime(out.Watermark, o.settled)
+		o.settled = max(o.settled, o.rule.Settled().WholeMilliseconds())
+		out.settled = o.settled
 	}
 	out.Txs, out.closes = make([]*pool.Tx, 0, len(o.output)), make([]bool, 0, len(o.output))
 	for outputs := range slices.Chunk(o.output, warmSpan) {

@@ -86,7 +86,7 @@ func (s *Sealer) Seal(in *Ordered) *Sealed {
 	if in.checkpoint != nil {
 		out.Checkpoint = s.finishCheckpoint(*in.checkpoint)
 		out.Result.Checkpoint = out.Checkpoint.Hash()
-	} else if in.Rules.SettledTime {
+	} else {
 		out.Result.SetSettled(in.settled)
 	}
 	return out
@@ -132,7 +132,7 @@ func (s *Sealer) number(in *Ordered, from, to int, out *Sealed) (units int) {
 				s.batches, s.open = s.batches+1, true
 			}
 			out.Entries = append(out.Entries, protocol.Entry{
-				Position: position, Batch: s.batches - 1, Time: in.Watermark, ID: tx.ID, Ref: tx.Ref,
+				Position: position, Batch: s.batches - 1, Time: in.time, ID: tx.ID, Ref: tx.Ref,
 			})
 			if tx.IsBundle() {
 				s.numberLaterCalls(tx.Calls(), out)
