@@ -1,0 +1,331 @@
+package replica
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+// The bench fails any test in which the ledger skips an own report.
+func TestNoHonestReportIsSkipped(t *testing.T) {
+	for seed := range uint64(40) {
+		c, random := benchOf(t, 5).onChain(), rand.New(rand.NewPCG(seed, 0))
+		chain := c.chain("ABCDEFGHIJKL")
+		honest := 0 // how many the honest peers have listed
+		for range 40 {
+			switch item := chain[random.IntN(len(chain))]; random.IntN(8) {
+			case 0, 1:
+				c.send(item)
+			case 2:
+				c.refuse(item)
+			case 3:
+				c.peerLists(1, item) // a liar, in any order
+			case 4:
+				next := min(honest+2, len(chain))
+				for author := 2; author < 5; author++ {
+					c.deliver(author, c.report(author, pool.Bodies, chain[honest:next]...))
+				}
+				if honest = next; random.IntN(2) == 0 {
+					c.listing.forgetRelays()
+				}
+			case 5:
+				c.listing.restartLane(c.execution.dead())
+			case 6:
+				c.advance(time.Millisecond)
+				c.sealOwn()
+			case 7:
+				c.commitFor(200 * time.Millisecond)
+			}
+			c.settleDown()
+		}
+		c.send(chain...)
+		for author := 2; author < 5; author++ {
+			c.peerLists(author, chain[honest:]...)
+		}
+		c.commitFor(time.Second)
+		if c.expectFeed(chain...); c.listing.gate.held.bytes != 0 {
+			t.Errorf("seed %d leaves %d bytes held", seed, c.listing.gate.held.bytes)
+		}
+	}
+}
+
+func TestAHeldFrameIsStampedWhenListed(t *testing.T) {
+	c := newBench(t).onChain()
+	chain, other := c.chain("ABC"), c.chain("XY")
+	c.send(chain[2], chain[1], other[0])
+	c.expectLane("X")
+	c.advance(time.Second)
+	first, then := c.now.Clock-2*protocol.Millisecond, c.now.Clock-protocol.Millisecond
+	c.listing.arrive(c.Draft([]Frame{{Stamp: first, Source: new(pool.Source), Items: chain[:1]}, {Stamp: then, Source: new(pool.Source), Items: other[1:]}}))
+	if c.expectLane("XABCY"); c.stampOf(chain[1]) != first+1 || c.stampOf(other[1]) != then {
+		t.Errorf("B is stamped %d after A, and has moved Y by %d", c.stampOf(chain[1])-first, c.stampOf(other[1])-then)
+	}
+}
+
+func TestARestartOfTheLaneGivesAHeldBundleNoOldPlace(t *testing.T) {
+	c := newBench(t).onChain()
+	chain := c.chain("AB")
+	c.send(chain[0])
+	c.sealOwn()
+	c.listing.distrustOwnLane()
+	c.advance(time.Second)
+	c.send(chain[1])
+	c.listing.restartLane(c.execution.dead())
+	c.settleDown()
+	if c.expectLane("AB"); c.stampOf(chain[1]) < c.now.Clock {
+		t.Error("B is stamped before it came")
+	}
+}
+
+func TestOnlyAFinalBlockOpensTheLaneGate(t *testing.T) {
+	c := newBench(t).onChain()
+	chain := c.chain("ABC")
+	c.unheard(chain[0])
+	c.send(chain[1])
+	c.advance(500 * time.Millisecond)
+	if c.certify(); c.Positions(nil, []protocol.ID{chain[0].ID})[0] != 0 {
+		t.Fatal("the certified block does not order A")
+	}
+	c.send(chain[1], chain[2])
+	c.expectLane("")
+	c.finalize()
+	c.expectLane("BC")
+	c.commit()
+}
+
+func TestTheGateKnowsWhatThePoolHasForgotten(t *testing.T) {
+	c := newBench(t).onChain()
+	first := c.bundle("A", protocol.ID{}, 20*time.Second, 1)
+	c.unheard(first)
+	for c.pool.Known(first.Ref) != nil {
+		c.commitFor(500 * time.Millisecond)
+		c.pool.Tick(c.now.Since)
+		c.lanes.Tick()
+		if c.now.Clock > first.ID.UnitExpiry() {
+			t.Fatal("the pool keeps A")
+		}
+	}
+	c.send(c.bundle("B", first.ID, 20*time.Second, 1))
+	c.expectLane("B")
+	c.commit()
+}
+
+func TestALaterCallOpensTheGateOnlyByDying(t *testing.T) {
+	c := newBench(t).onChain()
+	first := c.bundle("A", protocol.ID{}, time.Second, 3)
+	c.unheard(first)
+	c.commitFor(500 * time.Millisecond)
+	c.expectFeed(first)
+	c.send(c.bundle("B", first.ID.Call(1), 10*time.Second, 1))
+	c.expectLane("")
+	c.commitFor(time.Second)
+	c.expectLane("B")
+}
+
+func TestAChainWhoseHeadIsLostFlowsOnceThatDies(t *testing.T) {
+	c := newBench(t).onChain()
+	lost := c.bundle("A", protocol.ID{}, time.Second, 1)
+	late := c.bundle("B", lost.ID, time.Second+150*time.Millisecond, 1)
+	c.send(late, c.bundle("C", late.ID, 2*time.Second, 1))
+	c.commitFor(900 * time.Millisecond)
+	c.advance(150 * time.Millisecond)
+	c.certify()
+	c.advance(200 * time.Millisecond) // so B has expired, but is not dead yet
+	c.expectLane("")
+	c.finalize()
+	c.expectLane("BC")
+	c.commit()
+}
+
+func TestWhatIsDeadIsNeitherListedNorKept(t *testing.T) {
+	c, client := newBench(t).onChain(), new(refusals)
+	lost := c.bundle("A", protocol.ID{}, time.Second, 1)
+	second := c.bundle("B", lost.ID, time.Second, 1)
+	c.read(Frame{Stamp: c.now.Clock, Items: []pool.Item{second}, Client: client})
+	c.commitFor(3 * time.Second)
+	c.take(1, c.report(1, pool.Stubs, lost))
+	c.pass(relayRetry)
+	if c.expectLane(""); c.listing.gate.held.bytes != 0 || c.exchange.wants.Stands(lack{pool.Draft(lost).Name(), true}) {
+		t.Error("one is still held, or the other is wanted")
+	}
+	c.sent.unsynced = nil
+	c.listing.answer()
+	for _, synced := range c.sent.unsynced {
+		synced()
+	}
+	if c.settleDown(); !slices.Equal(*client, refusals{{ID: second.ID, Code: protocol.CodeExpired}}) || c.listing.awaited.txs != 0 {
+		t.Errorf("the client is told %v", *client)
+	}
+}
+
+func TestALostSegmentShutsTheGateAgain(t *testing.T) {
+	for name, lose := range map[string]func(*chainBench){
+		"a stale disk": func(c *chainBench) { c.restart(true) },
+		"a chain that the log still has": func(c *chainBench) {
+			c.listing.restartLane(func(protocol.ID) bool { return true })
+			c.advance(time.Millisecond)
+			c.sealOwn()
+			c.restart(false)
+		},
+		"a stale disk that a block has passed": func(c *chainBench) {
+			passed := *c.tip
+			passed.Cut = slices.Clone(passed.Cut)
+			passed.Cut[c.Self].Height += 100
+			c.lanes.Finalize(&passed)
+			c.listing.rejoin(true)
+			c.listing.noteStale(false)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newBench(t).onChain()
+			chain := c.chain("AB")
+			c.send(chain[0])
+			c.sealOwn()
+			lose(c)
+			c.send(chain[1])
+			c.expectLane("")
+			c.send(chain[0])
+			c.expectLane("AB")
+		})
+	}
+}
+
+func TestARestartKeepsTheGateOpenBehindWhatTheLaneLists(t *testing.T) {
+	c := newBench(t).onChain()
+	chain := c.chain("AB")
+	c.send(chain[0])
+	c.sealOwn()
+	c.restart(false)
+	c.send(chain[1], chain[0])
+	c.expectLane("AB")
+}
+
+func TestARelistedEntryStaysInTime(t *testing.T) {
+	c := benchOf(t, 5).onChain()
+	first := c.bundle("A", protocol.ID{}, time.Second, 1)
+	second := c.bundle("B", first.ID, time.Second, 1)
+	// Only the own lane and one more have them in time, which is just enough.
+	c.send(first, second)
+	c.peerLists(1, first, second)
+	c.sealOwn()
+	stamp := c.stampOf(second)
+	c.advance(1500 * time.Millisecond)
+	c.certifyPeers(c.tip.Cut[c.Self])
+	c.finalize()
+	c.listing.restartLane(c.execution.dead())
+	if c.expectLane("AB"); c.stampOf(second) != stamp {
+		t.Errorf("B's stamp has moved by %v", (c.stampOf(second) - stamp).Duration())
+	}
+	c.commit()
+}
+
+func TestACrashInARestartOfTheLaneKeepsAChainsStamps(t *testing.T) {
+	c := newBench(t).onChain()
+	var last pool.Item
+	for range 18 {
+		c.advance(10 * time.Millisecond)
+		last = c.bundle("A", last.ID, 10*time.Second, protocol.MaxBundleCalls)
+		c.send(last)
+		c.sealOwn()
+	}
+	stamp := c.stampOf(last)
+	c.advance(time.Second)
+	c.listing.restartLane(c.execution.dead())
+	if c.sealOwn(); c.listing.own.writer.Unsealed() != 2 {
+		t.Fatal("the first segment does not have 16 of them")
+	}
+	if c.restart(false); len(c.entries()) != 18 || c.stampOf(last) != stamp {
+		t.Errorf("the lane has %d of 18, or the last has moved", len(c.entries()))
+	}
+}
+
+func TestOneRefusedBundleCostsNoFetch(t *testing.T) {
+	c := newBench(t).onChain()
+	chain := c.chain("ABCD")
+	c.refuse(chain[0])
+	c.send(chain[1:3]...)
+	c.take(1, c.report(1, pool.Short, chain[0]))
+	c.expectLane("ABC")
+	c.send(chain[3])
+	c.pass(relayRetry)
+	if c.expectLane("ABCD"); c.counts.Wanted != 0 || !slices.Equal(c.relayed, []protocol.ID{chain[0].ID}) {
+		t.Errorf("%d runs were asked for, and the desk heard of %d", c.counts.Wanted, len(c.relayed))
+	}
+}
+
+func TestARelayOrASweepFirstBringsInThePredecessors(t *testing.T) {
+	for name, relay := range map[string]func(*chainBench, pool.Item){
+		"a relay": func(c *chainBench, last pool.Item) {
+			for author := 1; author <= c.Genesis.F()+1; author++ {
+				c.deliver(author, c.report(author, pool.Bodies, last))
+			}
+			c.settleDown()
+		},
+		"a sweep": func(c *chainBench, last pool.Item) {
+			c.sweepUp(c.pendingIn(c.pool.Adopt(pool.Draft(last)).Txs[0], 1, 1))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newBench(t).onChain()
+			chain := c.chain("ABCD")
+			c.refuse(chain[1], chain[0])
+			c.send(chain[3])
+			relay(c, chain[2])
+			if c.expectLane("ABCD"); len(c.relayed) != 3 {
+				t.Errorf("the desk heard of %d", len(c.relayed))
+			}
+		})
+	}
+}
+
+// A liar could otherwise bring in all that the doors have refused, for the price of one relay.
+func TestOneLanesWordBringsInNothingThatItDoesNotList(t *testing.T) {
+	c := newBench(t).onChain()
+	chain := c.chain("ABC")
+	c.refuse(chain[:2]...)
+	c.peerLists(1, chain[2], c.chain("X")[0])
+	c.expectLane("X")
+	c.send(chain[:2]...)
+	c.expectLane("XABC")
+}
+
+func TestBundlesWaitForAFinalBlockThatTakesThem(t *testing.T) {
+	c, client := &chainBench{bench: newBench(t).ready(), names: map[protocol.ID]string{}}, new(refusals)
+	marked := 0
+	c.MarkFolder = func(version int) error { marked = version; return nil }
+	c.advance(time.Millisecond)
+	chain := c.chain("AB")
+	c.read(Frame{Items: chain[:1], Client: client})
+	c.peerLists(1, chain...)
+	if c.expectLane(""); c.Status().Bundles || !slices.Equal(*client, refusals{{ID: chain[0].ID, Code: protocol.CodeNotEnabled}}) {
+		t.Errorf("the client is told %v", *client)
+	}
+	if c.lanes.Latest(1) == nil || c.lanes.Frontier(1) < c.now.Clock || marked != bundlesVersion {
+		t.Fatalf("the peer's segment is not stored, or is in a folder of version %d", marked)
+	}
+	c.tip = c.execution.chain.base.Block
+	c.commit()
+	c.pass(relayRetry)
+	if c.expectLane("AB"); !c.Status().Bundles {
+		t.Error("the desk is not told")
+	}
+}
+
+func TestTheDeskHearsOfAHorizonOnlyOnceTheArchiveHasItsBlock(t *testing.T) {
+	c := newBench(t).onChain()
+	c.unheard(c.chain("A")...)
+	c.commitFor(500 * time.Millisecond)
+	if horizon := c.Status().Horizon; horizon != 0 {
+		t.Fatalf("it hears of %d before any sync", horizon)
+	}
+	for _, synced := range c.sent.unsynced {
+		synced()
+	}
+	if c.settleDown(); c.Status().Horizon != c.now.Clock || c.Archive.Size() != 3 {
+		t.Errorf("it hears of %d, with %d calls in the archive", c.Status().Horizon, c.Archive.Size())
+	}
+}

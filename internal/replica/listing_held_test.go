@@ -1,0 +1,72 @@
+package replica
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+// flood has a connection send more than can be held, all after bundles that never come.
+func (c *chainBench) flood(source *pool.Source, client Client) {
+	never := c.chain("N")[0].ID
+	long := c.bundle("F", never, 10*time.Second, protocol.MaxBundleCalls)
+	for i := range uint32(maxHeldBytes/len(long.Body) + 1) {
+		body := slices.Clone(long.Body) // as if a door had verified it
+		binary.BigEndian.PutUint32(body[protocol.BundleHeaderSize-4:], i)
+		c.read(Frame{Stamp: c.now.Clock, Source: source, Items: []pool.Item{pool.VerifiedBundle(body.Bundle())}, Client: client})
+	}
+}
+
+func TestNoSourceCrowdsAnotherOutOfTheGate(t *testing.T) {
+	c, honest, hog := newBench(t).onChain(), new(refusals), new(refusals)
+	chain, source := c.chain("ABCD"), new(pool.Source)
+	c.read(Frame{Stamp: c.now.Clock, Source: source, Items: chain[1:2], Client: honest})
+	c.flood(new(pool.Source), hog)
+	c.flood(new(pool.Source), hog)
+	c.read(Frame{Stamp: c.now.Clock, Source: source, Items: chain[2:3], Client: honest})
+	c.peerLists(1, chain[3])
+	held := &c.listing.gate.held
+	if held.bytes > maxHeldBytes || len(*honest) > 0 || len(*hog) == 0 || (*hog)[0].Code != protocol.CodeBusy {
+		t.Errorf("%d bytes are held; %d honest bundles are refused, and %d of the floods'", held.bytes, len(*honest), len(*hog))
+	}
+	if most := -held.bySource.ranking[0].rank; most > maxHeldBytes/2+protocol.MaxBundleSize {
+		t.Errorf("one of two floods keeps %d bytes", most)
+	}
+	c.send(chain[0])
+	c.expectLane("ABCD")
+}
+
+func TestAnEarlyCopyCostsItsOwnerNothing(t *testing.T) {
+	c, owner, liar := newBench(t).onChain(), new(refusals), new(pool.Source)
+	chain := c.chain("ABC")
+	c.flood(liar, nil)
+	// The liar's copies are its newest, and so the first to go once others need room.
+	for _, item := range chain[1:] {
+		c.read(Frame{Stamp: c.now.Clock, Source: liar, Items: []pool.Item{item}})
+	}
+	c.read(Frame{Stamp: c.now.Clock, Items: chain[1:2], Client: owner})
+	if c.flood(new(pool.Source), nil); c.listing.gate.held.entries[heldKey{chain[1].ID, liar}] {
+		t.Fatal("the liar's copy is still held")
+	}
+	c.read(Frame{Stamp: c.now.Clock, Items: chain[:1], Client: owner})
+	c.expectLane("AB")
+	c.read(Frame{Stamp: c.now.Clock, Items: chain[2:], Client: owner})
+	if c.expectLane("ABC"); len(*owner) > 0 {
+		t.Errorf("the owner is told %v", *owner)
+	}
+}
+
+func TestAHeldBundleThatTheLaneCannotTakeIsRefused(t *testing.T) {
+	c, client := newBench(t).onChain(), new(refusals)
+	chain := c.chain("AB")
+	c.read(Frame{Stamp: c.now.Clock, Items: chain[1:], Client: client})
+	c.listing.own.room = c.listing.reserve() + 1
+	c.send(chain[0])
+	if c.expectLane("A"); !slices.Equal(*client, refusals{{ID: chain[1].ID, Code: protocol.CodeBehind}}) {
+		t.Errorf("the client is told %v", *client)
+	}
+}
