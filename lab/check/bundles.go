@@ -33,7 +33,7 @@ func (c *checker) judgeCall(entry *protocol.Entry, call protocol.BundledCall) {
 	}
 	// No client owns to it, so it may hold calls that they said they had not sent.
 	for index, held := range call.Bundle.Calls() {
-		if number := c.byRef.find(new(record.Mark(held))); number != noRow && c.rows[number].marked() {
+		if number := c.byRef.find(new(record.Mark(held))); number != noRow && c.rows[number].marked() && !c.run.Solo {
 			c.violate(promiseSaved, 1, "position %d holds a call that ended as not sent", position+index)
 		}
 	}
@@ -80,7 +80,8 @@ func (c *checker) judgeOutcomes() {
 		switch r := &c.rows[i]; {
 		case r.never && i < c.placed:
 			c.violate(promiseSaved, 1, "position %d holds a call that ended as never", i)
-		case r.notSent && i < c.placed && !c.replayed[rowNumber(i)]:
+		// Stand-ins list a transaction before its client has decided, and so may someone who replays it.
+		case r.notSent && i < c.placed && !c.run.Solo && !c.replayed[rowNumber(i)]:
 			c.violate(promiseSaved, 1, "position %d holds a call that ended as not sent", i)
 		case !r.streamed || r.outcome == record.Receipted || r.notSent || r.never:
 		// Nothing need be known of an open call until the network has had its time after the expiry.

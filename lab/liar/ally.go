@@ -28,7 +28,7 @@ func ally(l *Liar, index int) *lie {
 	}
 	told := &lie{Period: fault.Period, allies: fault.AlliedWith, starves: true,
 		report: func(tx *pool.Tx, stamp protocol.Stamp) protocol.Stamp {
-			if crafted[tx.Body.Tx().Account()] {
+			if crafted[accountOf(tx)] {
 				return stamp + tooLate
 			}
 			return stamp

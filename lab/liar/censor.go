@@ -17,31 +17,29 @@ const maxRemembered = 1 << 20
 // only starve the lanes that list them. The protocol has no acknowledgement but a receipt, so to fake one is to take a
 // transaction and a request for its receipt, refuse neither and never answer.
 func censor(l *Liar, fault workload.Fault) *lie {
-	censored := l.Scene.Censored(fault)
+	victim := l.Scene.Censored(fault)
+	censored := func(tx *pool.Tx) bool {
+		return hasCall(tx, func(call protocol.Call) bool { return victim(call.Account) })
+	}
 	var seen idSet
 	told := &lie{
 		starves: true,
 		report: func(tx *pool.Tx, stamp protocol.Stamp) protocol.Stamp {
-			if !censored(tx.Body.Tx().Account()) {
+			if !censored(tx) {
 				return stamp
 			}
 			seen.add(tx.ID)
 			return never
 		},
 		send: func(m message, next func(message)) {
-			if !m.is(replica.TagSupply) {
-				next(m)
-				return
+			if m.is(replica.TagSupply) {
+				m = l.editSupply(m, func(run *pool.Run, mention []byte) []byte {
+					if slices.ContainsFunc(run.Txs, censored) {
+						return nil
+					}
+					return mention
+				})
 			}
-			kept := []byte{replica.TagSupply}
-			for in := protocol.NewReader(m.bytes[1:]); in.Len() > 0 && in.Err() == nil; {
-				rest := m.bytes[len(m.bytes)-in.Len():]
-				run := pool.ReadMention(in, l.g, pool.Format1)
-				if !slices.ContainsFunc(run.Draft.Txs, func(tx *pool.Tx) bool { return tx.Body != nil && censored(tx.Body.Tx().Account()) }) {
-					kept = append(kept, rest[:len(rest)-in.Len()]...)
-				}
-			}
-			m.bytes = kept
 			next(m)
 		},
 	}

@@ -7,11 +7,15 @@ import (
 	"tidewater/protocol"
 )
 
-// delayCancels reports the victims' cancels late.
+// delayCancels reports the victims' cancels late, and so all that is in a bundle with one.
 func delayCancels(l *Liar, fault workload.Fault) *lie {
 	victims := l.Scene.MakerKeys(fault.VictimMakers)
+	cancels := func(call protocol.Call) bool {
+		_, victim := victims[call.Account]
+		return victim && scene.TradeOf(call.Payload) == scene.Cancel
+	}
 	return &lie{starves: true, report: func(tx *pool.Tx, stamp protocol.Stamp) protocol.Stamp {
-		if _, victim := victims[tx.Body.Tx().Account()]; victim && scene.TradeOf(tx.Body.Tx().Payload()) == scene.Cancel {
+		if hasCall(tx, cancels) {
 			return stamp + protocol.SpanOf(fault.Delay.Duration())
 		}
 		return stamp

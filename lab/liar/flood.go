@@ -15,7 +15,7 @@ import (
 const nonceOffset = 42 // in a transaction
 
 // flood fills the lane with transactions that no client sent, all badly signed: forgeries, whose bodies go with the
-// segment, and references, whose bodies are never given.
+// segment, and references, whose bodies are never given. forged_bundles and headers are the same of bundles.
 func flood(l *Liar, fault workload.Fault) *lie {
 	var template pool.Item
 	count := uint64(0)
@@ -37,11 +37,22 @@ func flood(l *Liar, fault workload.Fault) *lie {
 		}
 		return runs
 	}}
-	if slices.Contains(fault.What, forgeries) {
-		inventors = append(inventors, inventor(each, pool.Bodies, junk))
+	badBundle := func() pool.Item {
+		item := l.bundle(filler)
+		spoil(item.Body)
+		return item
 	}
-	if slices.Contains(fault.What, references) {
-		inventors = append(inventors, inventor(each, pool.Stubs, junk))
+	for _, what := range fault.What {
+		next, form := junk, pool.Bodies
+		if what == headers || what == forgedBundles {
+			next = badBundle
+		}
+		if what == headers || what == references {
+			form = pool.Stubs
+		}
+		inventors = append(inventors, inventor(each, form, next))
+	}
+	if slices.Contains(fault.What, references) || slices.Contains(fault.What, headers) {
 		told.send = func(m message, next func(message)) {
 			if !m.is(replica.TagSupply) {
 				next(m)
@@ -60,7 +71,11 @@ func inventor(perSecond float64, form pool.Form, next func() pool.Item) func() [
 			item := next()
 			txs = append(txs, &pool.Tx{Ref: item.Ref, ID: item.ID, Body: item.Body, Listed: true})
 		}
-		for part := range slices.Chunk(txs, pool.MaxRun) {
+		length := pool.MaxRun
+		if len(txs) > 0 && txs[0].IsBundle() {
+			length = 1
+		}
+		for part := range slices.Chunk(txs, length) {
 			run := pool.NewRun(part)
 			run.Listed, run.Form = true, form
 			runs = append(runs, run)

@@ -20,6 +20,7 @@ func (l *Liar) forgery(stream uint64, truth *protocol.Proven, allies []int) *pro
 	}
 	// The proof is true of a feed that starts with this entry, and that only the allies have signed.
 	forged.Entries, forged.Txs, forged.Proof = forged.Entries[:1], forged.Txs[:min(len(forged.Txs), 1)], nil
+	forged.Calls = forged.Calls[:min(len(forged.Calls), 1)]
 	forged.Entries[0].Position, forged.Entries[0].Batch = 0, 0
 	certificate := &protocol.Certificate{Commit: truth.Certificate.Commit}
 	certificate.Result.Size, certificate.Result.Batches, certificate.Result.Root = 1, 1, forged.Entries[0].Leaf()

@@ -36,11 +36,12 @@ func frontrun(l *Liar, fault workload.Fault) *lie {
 	told := &lie{
 		starves: true,
 		report: func(tx *pool.Tx, stamp protocol.Stamp) protocol.Stamp {
-			maker, victim := victims[tx.Body.Tx().Account()]
+			account := accountOf(tx)
+			maker, victim := victims[account]
 			switch {
-			case tx.Body.Tx().Account() == thiefKey:
+			case account == thiefKey:
 				return earliest
-			case tx.Body.Tx().Account() == linker:
+			case account == linker:
 				return linkStamp(tx.Body.Tx())
 			case !victim:
 				return stamp

@@ -37,7 +37,7 @@ type lie struct {
 
 	// listed sees each run as the node receives it.
 	listed func(run *pool.Run)
-	// report returns the stamp to give a transaction in place of stamp, or never.
+	// report returns the stamp to give a unit in place of stamp, or never.
 	report func(tx *pool.Tx, stamp protocol.Stamp) protocol.Stamp
 	// frontier returns how far to seal the lane, at most to now.
 	frontier func(now protocol.Stamp) protocol.Stamp
@@ -66,24 +66,31 @@ var kinds = map[string]struct {
 	what []string
 }{
 	workload.LieReverse:      {tell: reverse},
+	workload.LieScatter:      {tell: scatter},
+	workload.LieUnlink:       {unlink, []string{successorsFirst, forwardEarly}},
 	workload.LieFrontrun:     {tell: frontrun},
 	workload.LieDelayCancels: {tell: delayCancels},
 	workload.Censor:          {tell: censor},
 	workload.Equivocate:      {equivocate, []string{reports, proposals, votes, receipts}},
-	workload.Withhold:        {withhold, []string{reports, proposals, votes, receipts, receiptShares, bodies}},
-	workload.Flood:           {flood, []string{references, forgeries}},
+	workload.Withhold:        {withhold, []string{reports, proposals, votes, receipts, receiptShares, bodies, signatures}},
+	workload.Flood:           {flood, []string{references, forgeries, headers, forgedBundles}},
 }
 
 // The values of a fault's "what".
 const (
-	reports       = "reports"
-	proposals     = "proposals"
-	votes         = "votes"
-	receipts      = "receipts"
-	receiptShares = "receipt_shares"
-	bodies        = "bodies"
-	references    = "references"
-	forgeries     = "forgeries"
+	reports         = "reports"
+	proposals       = "proposals"
+	votes           = "votes"
+	receipts        = "receipts"
+	receiptShares   = "receipt_shares"
+	bodies          = "bodies"
+	references      = "references"
+	forgeries       = "forgeries"
+	signatures      = "signatures"
+	headers         = "headers"
+	forgedBundles   = "forged_bundles"
+	successorsFirst = "successors_first"
+	forwardEarly    = "forward_early"
 )
 
 // Unknown lists the values of a fault's "what" that no liar plays.

@@ -7,6 +7,7 @@ import (
 
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/replica"
 	"tidewater/lab/scene"
 	"tidewater/lab/workload"
 	"tidewater/protocol"
@@ -44,25 +45,96 @@ func TestWhatEachLiarReports(t *testing.T) {
 		{workload.Fault{Kind: workload.LieDelayCancels, Delay: 250}, []string{"quote", "other", "thief", "cancel"}},
 		{workload.Fault{Kind: workload.Censor}, []string{"other", "thief"}},
 	} {
-		l := newLiar(t, test.fault)
-		a, w, maker := &author{Liar: l}, lane.NewWriter(l.g, l.Self, l.Scene.OperatorKey(l.Self)), l.Scene.MakerAccount(0, 0)
-		name := map[*pool.Tx]string{}
-		for i, account := range []scene.Account{maker, maker, 1, thief} {
-			trade := []scene.Trade{scene.Quote, scene.Cancel, scene.Take, scene.Take}[i]
-			body, err := protocol.SignTx(l.g.Network(), l.Scene.Key(account), 1, start, []byte{byte(trade)})
-			if err != nil {
-				t.Fatal(err)
+		for _, bundles := range []bool{false, true} {
+			l := newLiar(t, test.fault)
+			a, w, maker := &author{Liar: l}, lane.NewWriter(l.g, l.Self, l.Scene.OperatorKey(l.Self)), l.Scene.MakerAccount(0, 0)
+			name := map[*pool.Tx]string{}
+			for i, account := range []scene.Account{maker, maker, 1, thief} {
+				key, payload := l.Scene.Key(account), []byte{byte([]scene.Trade{scene.Quote, scene.Cancel, scene.Take, scene.Take}[i])}
+				body, err := protocol.SignTx(l.g.Network(), key, 1, start, payload)
+				if bundles {
+					// The call that matters is not the first.
+					var bundle protocol.Bundle
+					bundle, err = protocol.SignBundle(l.g.Network(), start, protocol.ID{}, []protocol.UnsignedCall{{Key: key}, {Key: key, Nonce: 1, Payload: payload}})
+					body = protocol.Tx(bundle)
+				}
+				if err != nil {
+					t.Fatal(err)
+				}
+				tx := &pool.Tx{Body: protocol.Unit(body)}
+				name[tx] = names[i]
+				a.List(w, pool.NewRun([]*pool.Tx{tx}), start+protocol.Stamp(i)*10*protocol.Millisecond)
 			}
-			tx := &pool.Tx{Body: protocol.Unit(body)}
-			name[tx] = names[i]
-			a.List(w, pool.NewRun([]*pool.Tx{tx}), start+protocol.Stamp(i)*10*protocol.Millisecond)
+			var got []string
+			for _, entry := range a.Seal(w, start+5*protocol.Second, make([]uint64, l.g.N())).Entries {
+				got = append(got, name[entry.Run.Txs[0]])
+			}
+			if !slices.Equal(got, test.want) {
+				t.Errorf("%s reports %v, want %v (bundles: %v)", test.fault.Kind, got, test.want, bundles)
+			}
 		}
-		var got []string
-		for _, entry := range a.Seal(w, start+5*protocol.Second, make([]uint64, l.g.N())).Entries {
-			got = append(got, name[entry.Run.Txs[0]])
+	}
+}
+
+// chainOf returns bundles that each follow the one before.
+func chainOf(t *testing.T, l *Liar, length int) (runs []*pool.Run) {
+	var after protocol.ID
+	for i := range length {
+		bundle, err := protocol.SignBundle(l.g.Network(), protocol.Second, after, []protocol.UnsignedCall{{Key: l.Scene.Key(1), Nonce: uint64(i)}})
+		if err != nil {
+			t.Fatal(err)
 		}
-		if !slices.Equal(got, test.want) {
-			t.Errorf("%s reports %v, want %v", test.fault.Kind, got, test.want)
+		runs, after = append(runs, pool.Draft(pool.VerifiedBundle(bundle))), bundle.Header().ID()
+	}
+	return runs
+}
+
+func TestALiarListsAndForwardsSuccessorsFirst(t *testing.T) {
+	const start, length = 1000 * protocol.Second, 100
+	fault := workload.Fault{Kind: workload.LieUnlink, What: []string{successorsFirst}}
+	l := newLiar(t, fault)
+	a, w, f := &author{Liar: l}, lane.NewWriter(l.g, l.Self, l.Scene.OperatorKey(l.Self)), newForwarder(l, fault)
+	for i, run := range chainOf(t, l, length) {
+		a.List(w, run, start+protocol.Stamp(i)*protocol.Millisecond)
+		f.see(run)
+	}
+	listed, early := map[protocol.ID]bool{{}: true}, 0
+	for _, entry := range a.Seal(w, start+5*protocol.Second, make([]uint64, l.g.N())).Entries {
+		tx := entry.Run.Txs[0]
+		if after, _ := tx.After(); !listed[after] {
+			early++
+		}
+		listed[tx.ID] = true
+	}
+	if early < length/8 || len(listed) != length+1 || len(f.queues[0]) != early {
+		t.Errorf("of %d bundles, %d were listed ahead of their predecessors and %d forwarded", len(listed)-1, early, len(f.queues[0]))
+	}
+}
+
+func TestALiarSuppliesBundlesWithBadSignatures(t *testing.T) {
+	l := newLiar(t, workload.Fault{Kind: workload.Withhold, What: []string{signatures}, ServeOnly: []int{1}})
+	supply := chainOf(t, l, 1)[0].Append([]byte{replica.TagSupply}, pool.Bodies)
+	for to, want := range []protocol.Code{protocol.CodeBadSignature, 0} {
+		var got []byte
+		l.lies[0].send(message{to: to, bytes: supply}, func(m message) { got = m.bytes })
+		in := protocol.NewReader(got[1:])
+		if pool.ReadMention(in, l.g, pool.BothFormats); (in.Err() == nil) != (want == 0) || want != 0 && protocol.CodeOf(in.Err()) != want {
+			t.Errorf("operator %d reads %v", to, in.Err())
+		}
+	}
+}
+
+func TestAFloodOfBundlesHasOneInEachRunAndNoneIsValid(t *testing.T) {
+	for what, form := range map[string]pool.Form{headers: pool.Stubs, forgedBundles: pool.Bodies} {
+		l := newLiar(t, workload.Fault{Kind: workload.Flood, What: []string{what}, TxPerS: 1000})
+		runs := l.lies[0].invent()
+		for _, run := range runs {
+			if tx := run.Txs[0]; !run.IsBundle() || run.Form != form || tx.Body.Validate(l.g.Network()) != nil || tx.Body.Bundle().Verify(l.g.Network(), tx.ID) {
+				t.Fatalf("%s lists %+v", what, run)
+			}
+		}
+		if len(runs) < 2 {
+			t.Errorf("%s lists %d runs", what, len(runs))
 		}
 	}
 }

@@ -30,19 +30,24 @@ func (o *outbox) Write(frame []byte, write func([]byte)) {
 		write(frame)
 		return
 	}
-	var proven *protocol.Proven
-	decoded, _ := o.decoder.Decode(bytes.Clone(frame)) // the node has just encoded it
+	var truth *protocol.Proven
+	retell := func(forged *protocol.Proven) protocol.Frame { return &protocol.Receipts{Proven: *forged} }
+	decoded, _ := o.decoder.Decode(bytes.Clone(frame)) // the node has just encoded it, and its proofs hold
 	switch decoded := decoded.(type) {
 	case *protocol.Receipts:
-		proven = &decoded.Proven
+		truth = &decoded.Proven
+	case *protocol.BundleReceipts:
+		truth, _ = decoded.VerifyProof()
 	case *protocol.Page:
-		proven = &decoded.Proven
+		truth, retell = &decoded.Proven, func(forged *protocol.Proven) protocol.Frame { return &protocol.Page{Proven: *forged} }
+	case *protocol.BundlePage:
+		truth, _ = decoded.VerifyProof(o.g.Network())
+		retell = func(forged *protocol.Proven) protocol.Frame { return forged.BundlePage() }
 	}
-	if proven != nil {
-		if forged := lies[forger].forge(o.number, proven); forged != nil {
-			*proven = *forged
+	if truth != nil {
+		if forged := lies[forger].forge(o.number, truth); forged != nil {
 			write(forged.Certificate.AppendFrame(nil))
-			frame = decoded.AppendFrame(nil)
+			frame = retell(forged).AppendFrame(nil)
 		}
 	}
 	write(frame)

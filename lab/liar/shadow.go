@@ -58,7 +58,7 @@ func (s *shadow) see(run *pool.Run, stamp protocol.Stamp) {
 		return
 	}
 	for _, tx := range run.Txs {
-		if _, victim := s.victims[tx.Body.Tx().Account()]; victim && float64(binary.BigEndian.Uint32(tx.Ref[8:])) < s.chance*(1<<32) {
+		if _, victim := s.victims[accountOf(tx)]; victim && float64(binary.BigEndian.Uint32(tx.Ref[8:])) < s.chance*float64(tx.Calls())*(1<<32) {
 			select {
 			case s.sighted <- record.Race{Victim: tx.ID, VictimRef: tx.Ref, Seen: now - max(time.Since(stamp.Time()), 0)}:
 			default:
@@ -68,11 +68,11 @@ func (s *shadow) see(run *pool.Run, stamp protocol.Stamp) {
 }
 
 func (s *shadow) answer(race record.Race) move {
-	victim := protocol.Ref(race.VictimRef)
+	victim := protocol.ID(race.VictimRef)
 	lot := binary.BigEndian.Uint64(victim[16:])
 	return move{
 		due:      race.Seen + traffic.LogUniform(s.fault.React, rand.New(rand.NewPCG(lot, 0))).Duration(),
-		sign:     func() pool.Item { return s.take(thief, lot, victim.Expiry()-protocol.Second) },
+		sign:     func() pool.Item { return s.take(thief, lot, victim.UnitExpiry()-protocol.Second) },
 		recorded: s.Self == s.fault.Operators[0],
 	}
 }

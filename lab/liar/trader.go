@@ -34,6 +34,7 @@ var (
 func ThiefKey(s *scene.Scene) *protocol.PrivateKey { return s.Key(thief) }
 
 // trade signs a transaction of the liars': of tries encodings, the one with the lowest reference.
+// They choose format 1 whatever the workload's, since its references are below every bundle's.
 func (l *Liar) trade(account scene.Account, tries int) (best pool.Item) {
 	expiry := protocol.StampOf(time.Now().Add(lifetime))
 	for range max(tries, 1) {
@@ -50,6 +51,14 @@ func (l *Liar) take(account scene.Account, nonce uint64, expiry protocol.Stamp, 
 	tx, _ := protocol.SignTx(l.g.Network(), l.Scene.Key(account), nonce, expiry, append([]byte{byte(scene.Take)}, note...))
 	id, ref := tx.Names(l.g.Network())
 	return pool.Item{Body: protocol.Unit(tx), ID: id, Ref: ref}
+}
+
+// bundle signs a bundle of one call.
+func (l *Liar) bundle(account scene.Account) pool.Item {
+	call := protocol.UnsignedCall{Key: l.Scene.Key(account), Nonce: l.nonce.Add(1), Payload: []byte{byte(scene.Take), byte(l.Self)}}
+	// Nor can this fail.
+	bundle, _ := protocol.SignBundle(l.g.Network(), protocol.StampOf(time.Now().Add(lifetime)), protocol.ID{}, []protocol.UnsignedCall{call})
+	return pool.VerifiedBundle(bundle)
 }
 
 // fillers signs transactions that are only there to be counted.

@@ -21,7 +21,7 @@ const (
 )
 
 // withhold gives what it withholds at once only to serve_only. The others get it late if the fault has a delay,
-// and otherwise never.
+// and otherwise never. If it withholds signatures, they get the bundles that they ask for with bad ones.
 func withhold(l *Liar, fault workload.Fault) *lie {
 	withholds := func(what ...string) bool {
 		return slices.ContainsFunc(what, func(one string) bool { return slices.Contains(fault.What, one) })
@@ -39,21 +39,37 @@ func withhold(l *Liar, fault workload.Fault) *lie {
 	}
 	s := &staller{Liar: l, fraction: fault.DelayFractionOfTimeout, queue: make(chan stalled, maxStalled)}
 	told := &lie{observe: s.observe, act: s.run, send: func(m message, next func(message)) {
+		served := slices.Contains(fault.ServeOnly, m.to)
+		if !served && m.is(replica.TagSupply) && withholds(signatures) {
+			m = l.editSupply(m, spoilBundle)
+		}
 		switch {
-		case slices.Contains(fault.ServeOnly, m.to) || !withheld(m):
+		case served || !withheld(m):
 			next(m)
 		case s.fraction > 0:
 			s.stall(func() { next(m) })
 		}
 	}}
-	if withholds(bodies) {
+	if withholds(bodies, signatures) {
 		told.listed = func(run *pool.Run) { run.Form = min(run.Form, pool.Stubs) }
-		told.invent = inventor(baitPerS, pool.Stubs, func() pool.Item { return l.trade(filler, 1) })
+		told.invent = inventor(baitPerS, pool.Stubs, func() pool.Item {
+			if l.w.Bundles() {
+				return l.bundle(filler)
+			}
+			return l.trade(filler, 1)
+		})
 	}
 	if withholds(receipts, receiptShares) {
 		told.hides = func(protocol.ID) bool { return true }
 	}
 	return told
+}
+
+func spoilBundle(run *pool.Run, mention []byte) []byte {
+	if run.IsBundle() && run.Whole() {
+		spoil(mention)
+	}
+	return mention
 }
 
 // staller holds messages back for a fraction of what a leader is allowed. The network's own delay counts against that

@@ -89,8 +89,11 @@ func (g *Generator) lookUp(ctx context.Context, index int, fault workload.Client
 }
 
 func (g *Generator) ask(ctx context.Context, s *session, lookup record.Lookup) record.Lookup {
-	_, receipt, err := s.client.Transaction(ctx, lookup.ID)
-	if lookup.Body = err == nil; !lookup.Body {
+	var receipt *protocol.Receipt
+	found, err := s.client.Find(ctx, lookup.ID)
+	if lookup.Body = err == nil; lookup.Body {
+		receipt = found.Receipt
+	} else {
 		receipt, err = s.client.Receipt(ctx, lookup.ID)
 	}
 	switch {

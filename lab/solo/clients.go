@@ -35,7 +35,9 @@ func Clients(s *scene.Scene, sessions int, tap *standin.Tap) *load.Solo {
 		Tap: func(txs []*traffic.Tx) {
 			last := txs[len(txs)-1]
 			sent := standin.Sent{Site: last.Site, Client: connection(last), At: s.Clock.Wall(max(last.Due, s.Clock.Now()))}
-			tap.Tell(sent, len(txs), func(i int) (*protocol.Ref, protocol.Tx) { return (*protocol.Ref)(&txs[i].Ref), txs[i].Body })
+			tap.Tell(sent, len(txs), func(i int) (*protocol.Ref, protocol.Unit) {
+				return (*protocol.Ref)(&txs[i].Ref), protocol.Unit(txs[i].Body)
+			})
 		},
 	}
 }

@@ -2,6 +2,7 @@ package solo
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"time"
 
@@ -58,13 +59,16 @@ func (p *planter) visit(ctx context.Context, attempt int) error {
 	defer func() { _ = stream.CloseNow() }()
 	for frame := 0; frame <= goodFrames; frame++ {
 		forged := frame == goodFrames
-		txs, refs, err := p.sign(forged)
+		units, submit, err := p.sign(forged)
 		if err != nil {
 			return err
 		}
 		sent := standin.Sent{Site: s.Workload.SiteOf(0), Client: attempt, At: time.Now(), Forged: forged}
-		p.tap.Tell(sent, len(txs), func(i int) (*protocol.Ref, protocol.Tx) { return &refs[i], txs[i] })
-		if err := stream.Write(ctx, websocket.MessageBinary, (&protocol.Submit{Txs: txs}).AppendFrame(nil)); err != nil {
+		p.tap.Tell(sent, len(units), func(i int) (*protocol.Ref, protocol.Unit) {
+			_, ref := units[i].Names(s.Genesis.Network())
+			return &ref, units[i]
+		})
+		if err := stream.Write(ctx, websocket.MessageBinary, submit.AppendFrame(nil)); err != nil {
 			return err
 		}
 		s.Clock.SleepUntil(ctx, s.Clock.Now()+plantEvery)
@@ -72,23 +76,32 @@ func (p *planter) visit(ctx context.Context, attempt int) error {
 	return nil
 }
 
-func (p *planter) sign(forged bool) (txs []protocol.Tx, refs []protocol.Ref, err error) {
-	network, count := p.scene.Genesis.Network(), goodPerFrame
+// sign returns a frame in the workload's format, and its units.
+func (p *planter) sign(forged bool) (units []protocol.Unit, frame protocol.Frame, err error) {
+	network, expiry, calls := p.scene.Genesis.Network(), protocol.StampOf(time.Now().Add(lifetime)), make([]protocol.UnsignedCall, goodPerFrame)
+	key := p.key
 	if forged {
-		count = 1
+		calls, key = calls[:1], key.WithSigner(func(message []byte) protocol.Signature {
+			signature := protocol.Signature(ed25519.Sign(p.key.Std(), message))
+			signature[len(signature)/2] ^= 1 // the lowest bit of S, so that only the full check can tell
+			return signature
+		})
 	}
-	for range count {
+	for i := range calls {
 		p.nonce++
-		tx, err := protocol.SignTx(network, p.key, p.nonce, protocol.StampOf(time.Now().Add(lifetime)), []byte{byte(scene.Take)})
+		calls[i] = protocol.UnsignedCall{Key: key, Nonce: p.nonce, Payload: []byte{byte(scene.Take)}}
+	}
+	if p.scene.Workload.Bundles() {
+		bundle, err := protocol.SignBundle(network, expiry, protocol.ID{}, calls)
+		return []protocol.Unit{protocol.Unit(bundle)}, &protocol.SubmitBundle{Bundle: bundle}, err
+	}
+	submit := new(protocol.Submit)
+	for _, call := range calls {
+		tx, err := protocol.SignTx(network, call.Key, call.Nonce, expiry, call.Payload)
 		if err != nil {
 			return nil, nil, err
 		}
-		if forged {
-			// The lowest bit of S, so that only the full check can tell.
-			tx[len(tx)-len(protocol.Signature{})/2] ^= 1
-		}
-		_, ref := tx.Names(network)
-		txs, refs = append(txs, tx), append(refs, ref)
+		units, submit.Txs = append(units, protocol.Unit(tx)), append(submit.Txs, tx)
 	}
-	return txs, refs, nil
+	return units, submit, nil
 }

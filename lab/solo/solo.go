@@ -20,8 +20,8 @@ func Leader(w *workload.Workload) (int, error) {
 	for _, fault := range w.Faults {
 		switch {
 		case fault.Kind == workload.Pause && slices.Equal(fault.Operators, []int{0}):
-		case fault.Kind != workload.Kill && fault.Kind != workload.LieReverse:
-			return 0, fmt.Errorf("stand-ins play only kill and lie_reverse, and the workload has %s", fault.Kind)
+		case fault.Kind != workload.Kill && fault.Kind != workload.LieReverse && fault.Kind != workload.LieScatter:
+			return 0, fmt.Errorf("stand-ins play only kill, lie_reverse and lie_scatter, and the workload has %s", fault.Kind)
 		case fault.Hits(0) || fault.Door != nil:
 			return 0, fmt.Errorf("a %s hits operator 0 or a door, and solo can only pause those", fault.Kind)
 		case fault.BeyondF:

@@ -20,6 +20,8 @@ const (
 	SlowDisk        = "slow_disk"
 	ClockSkew       = "clock_skew"
 	LieReverse      = "lie_reverse"
+	LieScatter      = "lie_scatter"
+	LieUnlink       = "lie_unlink"
 	LieFrontrun     = "lie_frontrun"
 	LieDelayCancels = "lie_delay_cancels"
 	Censor          = "censor"
@@ -100,6 +102,8 @@ var faultKeys = map[string]string{
 	SlowDisk:        "iops mib_s",
 	ClockSkew:       "offset_ms door",
 	LieReverse:      "window_ms",
+	LieScatter:      "window_ms",
+	LieUnlink:       "what delay_ms",
 	LieFrontrun:     "react_ms races_per_s victim_makers grind_tries shadow chains_per_s",
 	LieDelayCancels: "delay_ms victim_makers",
 	Censor:          "victim_makers victim_account_share fake_ack",
@@ -126,7 +130,7 @@ func (f Fault) Faulty() bool {
 
 // Lying tells whether the fault needs an operator that breaks the protocol.
 func (f Fault) Lying() bool {
-	return slices.Contains([]string{LieReverse, LieFrontrun, LieDelayCancels, Censor, Equivocate, Withhold, Flood}, f.Kind)
+	return slices.Contains([]string{LieReverse, LieScatter, LieUnlink, LieFrontrun, LieDelayCancels, Censor, Equivocate, Withhold, Flood}, f.Kind)
 }
 
 // Hits tells whether the fault strikes the operator itself, and not just a door of it.

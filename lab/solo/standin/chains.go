@@ -21,7 +21,7 @@ type segment struct {
 	lane.Header
 	hash protocol.Hash
 	sent protocol.Stamp
-	txs  int
+	txs  int // it counts a bundle's calls
 	// entries are nil for the subject's segments, and once the subject has acknowledged this one.
 	entries []entry
 }
@@ -88,7 +88,12 @@ func (n *Network) hearSegment(body []byte) error {
 	}
 	n.traffic.mu.Lock()
 	err := readEntries(in, n.genesis.Network(), func(stamp protocol.Stamp, m mention) {
-		s.txs += m.count
+		// Cuts count calls, which a bundle's name does not show.
+		if s.txs += m.count; n.scene.Workload.Bundles() {
+			if r, found := n.traffic.find(m); found {
+				s.txs += r.calls() - m.count
+			}
+		}
 		n.traffic.listed(stamp, m)
 	})
 	n.traffic.mu.Unlock()

@@ -131,7 +131,7 @@ func (s *standIn) keepTime(ctx context.Context) {
 	for probed := due; wait.Sleep(ctx, (due - s.clock.Now()).Duration()); due = max(due+s.tick, s.clock.Now()) {
 		now := s.clock.Now()
 		if s.dead(s.self, now) {
-			s.writer.miss(s.traffic)
+			s.miss(now)
 			continue
 		}
 		if s.self == s.leader() {

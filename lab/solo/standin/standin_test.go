@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"tidewater/internal/core/lane"
+	"tidewater/internal/core/pool"
 	"tidewater/lab/scene"
 	"tidewater/lab/workload"
 	"tidewater/protocol"
@@ -150,5 +151,61 @@ func TestACutLeavesOutALaneThatTheSubjectHasPutOut(t *testing.T) {
 		if cut := c.cut(make([]stretch, 5), 2, 4*protocol.Second); cut[1].Height != 3 || cut[4].Height != want {
 			t.Errorf("slow %t: the cut is %+v", slow, cut)
 		}
+	}
+}
+
+// bundleOf is a tapped bundle of so many calls.
+func bundleOf(t *testing.T, n *Network, sent protocol.Stamp, calls int) *frame {
+	t.Helper()
+	call := protocol.UnsignedCall{Key: n.scene.Key(0), Nonce: uint64(sent)}
+	bundle, err := protocol.SignBundle(n.genesis.Network(), sent, protocol.ID{}, slices.Repeat([]protocol.UnsignedCall{call}, calls))
+	if err != nil {
+		t.Fatal(err)
+	}
+	id := bundle.Header().ID()
+	f := &frame{sent: sent, client: n.traffic.newClient(), count: 1, data: slices.Concat(id[:], bundle)}
+	n.traffic.add(f)
+	return f
+}
+
+func TestTheProductAndTheStandInsReadEachOthersBundles(t *testing.T) {
+	n := smokeNetwork(t)
+	r := run{bundleOf(t, n, n.clock.Now(), 3), whole}
+	for ours, theirs := range map[form]pool.Form{stubs: pool.Stubs, bodies: pool.Bodies} {
+		in := protocol.NewReader(appendMention(nil, r, ours, n.genesis.Network()))
+		read := pool.ReadMention(in, n.genesis, pool.BothFormats)
+		if err := in.Finish(); err != nil || read.Draft.Calls() != 3 || read.Digest != *r.digest() {
+			t.Fatalf("form %d is read as %+v: %v", ours, read, err)
+		}
+		in = protocol.NewReader(read.Draft.Append(nil, theirs))
+		if found, _ := n.traffic.find(readMention(in, n.genesis.Network())); in.Finish() != nil || found != r {
+			t.Errorf("form %d finds %+v: %v", theirs, found, in.Err())
+		}
+	}
+}
+
+func TestASegmentCountsTheCallsOfItsBundles(t *testing.T) {
+	const fit = maxSegmentTxs / protocol.MaxBundleCalls
+	n := smokeNetwork(t)
+	sent := n.clock.Now()
+	for i := range protocol.Stamp(fit + 1) {
+		bundleOf(t, n, sent+i, protocol.MaxBundleCalls)
+	}
+	n.standIns[1].seal(sent + protocol.Second)
+	if sealed := n.chains.lanes[1]; len(sealed) != 2 || len(sealed[0].entries) != fit || sealed[1].txs != protocol.MaxBundleCalls {
+		t.Errorf("%d segments, of which the first has %d bundles", len(sealed), len(sealed[0].entries))
+	}
+}
+
+func TestAStandInThatComesBackListsTheBundlesThatAreNotSettled(t *testing.T) {
+	n := smokeNetwork(t)
+	now := n.clock.Now()
+	bundleOf(t, n, now-3*settledWithin, 1)
+	open := bundleOf(t, n, now-settledWithin, 1)
+	n.agreement.time.Store(int64(now - settledWithin))
+	n.standIns[1].miss(now)
+	n.standIns[1].seal(now + n.tick)
+	if listed := n.chains.lanes[1][0].entries; len(listed) != 1 || listed[0].frame != open || listed[0].stamp <= now {
+		t.Errorf("it lists %+v", listed)
 	}
 }

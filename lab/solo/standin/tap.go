@@ -51,8 +51,8 @@ func DialTap(ctx context.Context, address string) (*Tap, error) {
 	return t, nil
 }
 
-// Tell passes on a frame of count transactions, which should be no later than it leaves. It does not block.
-func (t *Tap) Tell(sent Sent, count int, tx func(i int) (*protocol.Ref, protocol.Tx)) {
+// Tell passes on a frame of one bundle or count transactions, which should be no later than it leaves. It does not block.
+func (t *Tap) Tell(sent Sent, count int, tx func(i int) (*protocol.Ref, protocol.Unit)) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if len(t.backlog) > maxTapBacklog {

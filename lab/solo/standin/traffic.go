@@ -10,14 +10,16 @@ import (
 	"tidewater/protocol"
 )
 
-// frame is what a client sent at once, or 1,024 transactions of that.
+// frame is what a client sent at once: a bundle, or up to 1,024 transactions of format 1.
 type frame struct {
 	sent    protocol.Stamp
 	client  int32 // numbered from 0 without gaps
 	site    uint8
 	spelled bool // it goes with its stubs
 	forged  bool
-	count   int
+	count   int // of units
+	calls   int
+	bundle  bool
 	digest  protocol.Hash
 	clashes atomic.Bool // it, or a transaction in it, shares a short name with another
 	data    []byte      // the references, and then the bodies
@@ -44,6 +46,13 @@ const whole = -1
 func (r run) count() int {
 	if r.place == whole {
 		return r.frame.count
+	}
+	return 1
+}
+
+func (r run) calls() int {
+	if r.place == whole {
+		return r.frame.calls
 	}
 	return 1
 }
@@ -91,7 +100,7 @@ const (
 
 // Fetch is a run that the subject listed only after a stand-in had supplied its bodies.
 type Fetch struct {
-	Count int
+	Count int // of units
 	Asked time.Time
 }
 
@@ -133,6 +142,10 @@ func (t *traffic) newClient() int32 {
 
 // add gives a frame to the stand-ins. They list a forgery only if the subject does, as a relay.
 func (t *traffic) add(f *frame) {
+	f.calls = f.count
+	if bundle := protocol.Unit(f.data[f.count*refSize:]).Bundle(); len(bundle) >= protocol.BundleHeaderSize {
+		f.bundle, f.calls = true, bundle.Header().CallCount()
+	}
 	if f.digest = digestOf(f.data[:f.count*refSize]); !f.forged {
 		t.names.add(f)
 	}

@@ -42,6 +42,9 @@ const (
 	_ // bare references, which only earlier releases list
 	stubs
 	bodies
+	// A bundle is spelled as these in place of stubs and bodies.
+	bundleStub
+	bundleBody
 
 	formBits = 3
 )
@@ -70,8 +73,13 @@ func appendShortName(b []byte, digest *protocol.Hash) []byte {
 }
 
 func appendMention(b []byte, r run, f form, network protocol.Hash) []byte {
+	if f >= stubs && r.frame.bundle {
+		f += bundleStub - stubs
+	}
 	b = binary.AppendUvarint(b, uint64(r.count())<<formBits|uint64(f))
 	switch f {
+	case bundleStub:
+		return append(b, r.bodies()[:protocol.BundleHeaderSize]...)
 	case short:
 		return appendShortName(b, r.digest())
 	case named:
@@ -101,7 +109,7 @@ func readShort(in *protocol.Reader, count int) mention {
 func readMention(in *protocol.Reader, network protocol.Hash) mention {
 	tag := in.Uvarint()
 	count, f := int(tag>>formBits), form(tag&(1<<formBits-1))
-	if count < 1 || count > maxRun || f > bodies {
+	if count < 1 || count > maxRun || f > bundleBody || f > bodies && count > 1 {
 		in.Fail(errors.New("a mention has an unknown form or a bad length"))
 		return mention{}
 	}
@@ -111,6 +119,14 @@ func readMention(in *protocol.Reader, network protocol.Hash) mention {
 		return readShort(in, count)
 	case named:
 		digest = in.Hash()
+	case bundleStub:
+		if header := in.Bytes(protocol.BundleHeaderSize); in.Err() == nil {
+			digest = protocol.Hash(protocol.Bundle(header).Header().ID())
+		}
+	case bundleBody:
+		if bundle := in.Bundle(); in.Err() == nil {
+			digest = protocol.Hash(bundle.Header().ID())
+		}
 	case stubs:
 		var references []byte
 		for range count {

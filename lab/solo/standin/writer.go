@@ -15,6 +15,8 @@ const (
 	maxSegmentTxs = 16384
 	// grace is how long an operator waits for a frame that a segment has named, before it asks.
 	grace = 15 * protocol.Millisecond
+	// settledWithin is how long before a final block's time a bundle must have been sent for that block to have settled it.
+	settledWithin = protocol.Second
 	// maxWanted is the most runs in one want.
 	maxWanted = 8192
 )
@@ -49,20 +51,31 @@ func newWriter(n *Network, self int) writer {
 	return w
 }
 
-// miss drops what comes while the stand-in is dead.
-func (w *writer) miss(t *traffic) {
-	_, w.next = t.since(w.next)
+// miss drops what comes while the stand-in is dead. It keeps the bundles that may not be settled yet, as a real operator
+// would relay those on its return: otherwise no report of their successors would ever count.
+func (s *standIn) miss(now protocol.Stamp) {
+	w := &s.writer
+	frames, next := s.traffic.since(w.next)
+	unsettled := s.agreement.agreedTime() - settledWithin
+	for len(frames) > 0 && (!frames[0].bundle || frames[0].sent < unsettled) {
+		frames = frames[1:]
+	}
+	w.next, w.stamp = next-len(frames), now
 	w.travelling, w.overdue, w.mirrored = nil, nil, nil
 }
 
 // receive works out when each newly tapped frame reaches this stand-in.
-func (s *standIn) receive() {
+func (s *standIn) receive(now protocol.Stamp) {
 	w, start, n := &s.writer, s.start(), s.genesis.N()
 	// named is, by site, how long after a frame was sent the subject's segment names it here.
 	named := make([]protocol.Stamp, len(w.paths))
 	for site := range named {
 		toSubject := s.scene.Workload.RoundTrip(site, s.scene.Workload.SiteOf(subject)) / 2
 		named[site] = protocol.SpanOf(toSubject) + s.tick + s.delays[subject][s.self]
+	}
+	var scatter protocol.Stamp
+	if lie := s.fault(workload.LieScatter, s.self, now); lie != nil {
+		scatter = protocol.SpanOf(lie.Window.Duration())
 	}
 	var frames []*frame
 	frames, w.next = s.traffic.since(w.next)
@@ -73,7 +86,11 @@ func (s *standIn) receive() {
 		at := w.paths[f.site].Arrival((f.sent - start).Duration(), len(f.data)-f.count*refSize, w.random)
 		arrival := max(start+protocol.SpanOf(at), w.lastOf[f.client])
 		w.lastOf[f.client] = arrival + protocol.Stamp(f.count)
-		w.travelling = append(w.travelling, entry{arrival, run{f, whole}})
+		listed := arrival
+		if scatter > 0 {
+			listed += protocol.Stamp(w.random.Int64N(int64(scatter)))
+		}
+		w.travelling = append(w.travelling, entry{listed, run{f, whole}})
 		// A frame that a lost packet holds up is fetched from some peer, and the subject is one of n.
 		if ask := f.sent + named[f.site] + grace; arrival > ask && w.random.IntN(n) == 0 {
 			w.overdue = append(w.overdue, entry{ask, run{f, whole}})
@@ -100,19 +117,22 @@ func takeDue(list *[]entry, until protocol.Stamp) (due []entry) {
 	return due
 }
 
-// mirror lists each transaction by itself, with its stamp turned round within its window.
+// mirror lists each unit by itself, with its stamp turned round within its window.
 func (w *writer) mirror(entries []entry, window protocol.Stamp) {
 	for _, e := range entries {
 		for place := range e.count() {
-			stamp := e.stamp + protocol.Stamp(place)
-			w.mirrored = append(w.mirrored, entry{stamp - 2*(stamp%window) + window - 1, run{e.frame, place}})
+			stamp, unit := e.stamp+protocol.Stamp(place), run{e.frame, place}
+			if e.frame.bundle {
+				unit.place = whole
+			}
+			w.mirrored = append(w.mirrored, entry{stamp - 2*(stamp%window) + window - 1, unit})
 		}
 	}
 }
 
 // seal sends what has arrived up to now.
 func (s *standIn) seal(now protocol.Stamp) {
-	s.receive()
+	s.receive(now)
 	w, horizon := &s.writer, now
 	entries := takeDue(&w.travelling, now)
 	if lie := s.fault(workload.LieReverse, s.self, now); lie != nil {
@@ -142,11 +162,11 @@ func (s *standIn) seal(now protocol.Stamp) {
 // fill starts the next segment with as many of the entries as fit.
 func (w *writer) fill(entries []entry, horizon protocol.Stamp) *segment {
 	sealed, count := new(segment), 0
-	for ; count < len(entries) && sealed.txs+entries[count].count() <= maxSegmentTxs; count++ {
+	for ; count < len(entries) && sealed.txs+entries[count].calls() <= maxSegmentTxs; count++ {
 		e := &entries[count]
 		e.stamp = max(e.stamp, w.stamp+1)
 		w.stamp = e.stamp + protocol.Stamp(e.count()) - 1
-		sealed.txs += e.count()
+		sealed.txs += e.calls()
 	}
 	if count == len(entries) {
 		w.stamp = max(w.stamp, horizon)
