@@ -8,6 +8,8 @@ import (
 )
 
 const (
+	// NeverPath, followed by a slash and an ID, is where a node serves its statements of that ID.
+	NeverPath = "/v1/never"
 	// MaxNeverIDs is the most IDs in one Never.
 	MaxNeverIDs = 256
 	// maxNeverPath is the length of a path among 2^32 lists.

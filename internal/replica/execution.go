@@ -57,6 +57,8 @@ func (ex *execution) positions(positions []uint64, ids []protocol.ID) []uint64 {
 	return ex.sealer.Load().Positions(positions, ids)
 }
 
+func (ex *execution) currentSealer() *ledger.Sealer { return ex.sealer.Load() }
+
 // mayChangeRules reports whether nothing that counts by reference can be pending or unexpired. It is safe from any goroutine.
 func (ex *execution) mayChangeRules() bool { return ex.pastReferences.Load() }
 

@@ -44,6 +44,7 @@ type Status struct {
 	Bundles bool
 	// Horizon is that of the last block that the archive has been given since the start, or zero.
 	Horizon protocol.Stamp
+	Notary  Notary
 	// Following says that blocks are becoming final, whether or not ordering keeps up.
 	Following bool
 	Consensus consensus.Status
@@ -64,6 +65,7 @@ func (r *Replica) Status() Status {
 		Counts: r.counts, Held: r.pool.Len(), Frontiers: make([]protocol.Stamp, r.Genesis.N())}
 	own := r.listing.status()
 	s.RelayedUntil, s.Bundles, s.Horizon = own.relayedUntil, own.bundles, r.execution.storedHorizon()
+	s.Notary = r.notary()
 	s.Counts.Checked, s.Counts.Forged = r.checker.Checked.Load(), r.checker.Forged.Load()
 	for l := range s.Frontiers {
 		s.Frontiers[l] = r.lanes.Frontier(l)

@@ -35,7 +35,7 @@ func Restore(config Config, c *Checkpoint, window Window, resolve Resolver) (*Or
 	config.patienceTime = cmp.Or(config.patienceTime, patienceTime)
 	config.quantum = cmp.Or(config.quantum, quantum)
 	o := &Orderer{config: config, ordered: newTable(), chain: checkpointChain{c.Block.Hash()}}
-	s := &Sealer{ids: newTable(), chain: checkpointChain{c.Block.Hash()}}
+	s := &Sealer{ids: newTable(), reach: reachOf(c), chain: checkpointChain{c.Block.Hash()}}
 	// Rewind removes names by their count, and must keep all of these.
 	remember := func(ref *protocol.Ref) {
 		if protocol.ID(*ref).UnitExpiry() >= c.Horizon {
@@ -132,6 +132,7 @@ func (s *Sealer) Rewind(c *Checkpoint) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.ids.truncate(seatOf(c.Size, false))
+	s.reach.numbered = c.Size
 	return nil
 }
 
@@ -148,7 +149,7 @@ func (s *Sealer) Forget(final *Checkpoint) {
 	if s.chain.dropBefore(final) {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.ids.forget(final.oldest)
+		s.ids.forget(s.reach.pass(final))
 	}
 }
 

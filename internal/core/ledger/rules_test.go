@@ -43,11 +43,11 @@ func TestField10LateDuplicate(t *testing.T) {
 	s.list(ref, start+ms)
 	for now := start + 2*second; now < start+20*second; now += 2 * second {
 		_, sealed := n.final(s.cut(now))
+		clear(n.txs)
+		n.restore(sealed.Checkpoint) // which drops what is kept for its afterlife
 		if known := n.sealer.Positions(nil, []protocol.ID{s.facts[ref].id})[0] != NoPosition; known != (now < ref.Expiry()) {
 			t.Errorf("at %v the ID is known: %v", (now - start).Duration(), known)
 		}
-		clear(n.txs)
-		n.restore(sealed.Checkpoint)
 		s.list(ref, now+ms)
 		s.list(s.resign(ref, pool.Valid), now+2*ms)
 	}

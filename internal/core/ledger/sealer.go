@@ -35,8 +35,9 @@ type Sealer struct {
 	sealState
 
 	leaves []protocol.Hash // scratch
-	mutex  sync.RWMutex    // taken by this goroutine only to change ids
+	mutex  sync.RWMutex    // taken by this goroutine only to change ids and reach
 	ids    *table          // by seat
+	reach  reach
 }
 
 // A seat is twice a position, plus one for a call that is not the first of its unit.
@@ -145,6 +146,7 @@ func (s *Sealer) number(in *Ordered, from, to int, out *Sealed) (units int) {
 			s.open = false
 		}
 	}
+	s.reach.numbered = s.edge.Size() + uint64(len(out.Entries))
 	return units
 }
 

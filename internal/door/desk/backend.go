@@ -67,6 +67,8 @@ type State struct {
 	Lingering *Lingering
 	// Closed stands in for Lingering.Names at a follower: it has the expiries at which the operators hold nothing.
 	Closed protocol.Periods
+	// Notary is nil but at an operator.
+	Notary Notary
 	// Bundles says that a final block's rules take them. It never becomes false again.
 	Bundles bool
 	// Horizon is that of the last block which the archive has been given, or zero. A bundle that expires

@@ -14,6 +14,7 @@ func (d *Desk) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /v1/transactions/{id}", answer.Call(d.getTransaction))
 	mux.Handle("GET /v1/receipts/{id}", answer.Call(d.getReceipt))
+	mux.Handle("GET "+protocol.NeverPath+"/{id}", answer.Call(d.getNever))
 	mux.Handle("GET /v1/positions/{position}", answer.Call(d.getPosition))
 	mux.Handle("GET /v1/feed", d.feedCalls.Guard(answer.Call(d.getFeed)))
 	mux.Handle("GET "+protocol.CertificatePath, answer.Call(d.getCertificate))
@@ -113,11 +114,18 @@ func (d *Desk) getCertificate(*http.Request) (any, error) {
 	return nil, d.readFailure(before, protocol.Errorf(protocol.CodeNotFound, "no block is final yet"))
 }
 
+func idInPath(r *http.Request) (id protocol.ID, _ error) {
+	if err := id.UnmarshalText([]byte(r.PathValue("id"))); err != nil {
+		return id, protocol.Errorf(protocol.CodeMalformed, "%v", err)
+	}
+	return id, nil
+}
+
 // findInPath looks up the ID in r's path.
 func (d *Desk) findInPath(r *http.Request) (*protocol.Proven, error) {
-	var id protocol.ID
-	if err := id.UnmarshalText([]byte(r.PathValue("id"))); err != nil {
-		return nil, protocol.Errorf(protocol.CodeMalformed, "%v", err)
+	id, err := idInPath(r)
+	if err != nil {
+		return nil, err
 	}
 	before := d.state()
 	permit, err := d.readers.await(r.Context(), deskapi.AddressOf(r))

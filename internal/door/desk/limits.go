@@ -82,6 +82,10 @@ const (
 	receiptsPerFrame = 1024
 	// lookupsPerPermit keeps one stream's old receipts, which may be on disk, from holding up others'.
 	lookupsPerPermit = 64
+	// A stream's lookups wait for the next tick once it has streamDenials IDs to be
+	// signed, or has any and all streams have tickDenials.
+	streamDenials = 1024
+	tickDenials   = 1 << 14
 	// lockedSteps is how many watches are handled between chances for a batch to take the lock.
 	lockedSteps = 512
 	// archiveReaders is how many lookups of old receipts run at once, and how many reads
@@ -100,6 +104,8 @@ const (
 const (
 	// watchGrace is how far the final time may pass an expiry before its watch ends.
 	watchGrace = 10 * protocol.Second
+	// neverLead is how long before its expiry a Watch can ask for a prompt statement, since clocks differ.
+	neverLead = protocol.Second
 	// refusedWatch is how long the receipt of a refused transaction is still
 	// watched for: other operators may have admitted it.
 	refusedWatch = 5 * protocol.Second

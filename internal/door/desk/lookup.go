@@ -15,7 +15,24 @@ type lookup struct {
 	hint uint64
 	// orElse is the refusal to send if there is no receipt, or zero for none.
 	orElse protocol.Code
+	// beside says that it runs beside a watch, only to end that with a statement. It lapses with the watch.
+	beside bool
 }
+
+// An ID of each format is decided at its own time.
+const formats = 2
+
+func formatOf(id protocol.ID) int {
+	if id.InBundle() {
+		return 1
+	}
+	return 0
+}
+
+// decided has, for each format, the expiry below which a lookup need not wait.
+type decided [formats]protocol.Stamp
+
+func (d *decided) has(id protocol.ID) bool { return id.UnitExpiry() < d[formatOf(id)] }
 
 // soonest is a heap of lookups, since one that must wait for the feed may not hold up one that need not.
 type soonest []lookup
@@ -44,8 +61,8 @@ func (c *Client) lookUp(l lookup, prompt bool) {
 		return
 	}
 	d := c.line.desk
-	if prompt || l.orElse == protocol.CodeExpired && l.id.UnitExpiry() >= d.decided {
-		if heap.Push(&c.prompt, l); !c.undecided {
+	if prompt || l.orElse == protocol.CodeExpired && !d.decided.has(l.id) {
+		if heap.Push(&c.prompt[formatOf(l.id)], l); !c.undecided {
 			c.undecided, d.undecided = true, append(d.undecided, c)
 		}
 	} else {
@@ -54,29 +71,49 @@ func (c *Client) lookUp(l lookup, prompt bool) {
 	c.posted()
 }
 
-// promptDue reports whether some prompt lookup need wait no longer. It needs the desk's lock.
-func (c *Client) promptDue() bool {
-	return len(c.prompt) > 0 && c.prompt[0].id.UnitExpiry() < c.line.desk.decided
+func (c *Client) prompted() int { return len(c.prompt[0]) + len(c.prompt[1]) }
+
+// promptDue returns a heap whose first lookup need wait no longer, or nil. It needs the desk's lock.
+func (c *Client) promptDue() *soonest {
+	for format := range c.prompt {
+		if h := &c.prompt[format]; len(*h) > 0 && c.line.desk.decided.has((*h)[0].id) {
+			return h
+		}
+	}
+	return nil
+}
+
+// lookupsDue needs the desk's lock.
+func (c *Client) lookupsDue() bool {
+	return (len(c.lookups) > 0 || c.promptDue() != nil) && c.roomForDenials()
 }
 
 // takeLookups returns one permit's. It needs the desk's lock.
 func (c *Client) takeLookups() (lookups []lookup) {
-	for len(lookups) < lookupsPerPermit && c.promptDue() {
-		lookups = append(lookups, heap.Pop(&c.prompt).(lookup))
+	if !c.lookupsDue() {
+		return nil
 	}
-	return append(lookups, cut(&c.lookups, lookupsPerPermit-len(lookups))...)
+	for h := c.promptDue(); h != nil && len(lookups) < lookupsPerPermit; h = c.promptDue() {
+		lookups = append(lookups, heap.Pop(h).(lookup))
+	}
+	lookups = append(lookups, cut(&c.lookups, lookupsPerPermit-len(lookups))...)
+	return slices.DeleteFunc(lookups, func(l lookup) bool { return l.beside && !c.line.desk.watches.has(c, l.id) })
 }
 
-// decidedBy returns the expiry below which an ID with no position is no longer on its way to one, unless it lingers.
-// A node that is not ready has nothing to wait for, since it will say only that.
-func (d *Desk) decidedBy(state State) protocol.Stamp {
+// decidedBy returns the expiries below which an ID with no position is no longer on its way to one, unless it lingers.
+// A node that is not ready has nothing to wait for, since it will say only that. Mere lag leaves a horizon worth the wait.
+func (d *Desk) decidedBy(state State) decided {
+	by := decided{d.passedBy(state), max(state.Horizon, state.Final)}
 	if d.unready(state) != "" {
-		return protocol.MaxStamp
+		by[0] = protocol.MaxStamp
 	}
-	return d.passedBy(state)
+	if state.Behind != "" {
+		by[1] = protocol.MaxStamp
+	}
+	return by
 }
 
-// passedBy is decidedBy, whether or not the node is ready.
+// passedBy is decidedBy for format 1, whether or not the node is ready.
 func (d *Desk) passedBy(state State) protocol.Stamp {
 	decided := cmp.Or(state.Final, state.Clock-protocol.SpanOf(state.lag())) - d.config.Genesis.Latest().Params.Deadline
 	if state.Lingering != nil {
@@ -93,40 +130,49 @@ func (d *Desk) wakeDecided() {
 	d.decided = decided
 	d.undecided = slices.DeleteFunc(d.undecided, func(c *Client) bool {
 		c.wake()
-		c.undecided = len(c.prompt) > 0
+		c.undecided = c.prompted() > 0
 		return !c.undecided
 	})
 }
 
-// resolve carries out a client's lookup. It returns the receipt, or else the
-// refusal to send, which may be zero.
-func (d *Desk) resolve(l lookup) (*protocol.Proven, protocol.Code) {
+// resolve carries out a lookup, for a client that may take statements. It returns
+// the receipt, or else denied, or the refusal to send, which may be zero.
+func (d *Desk) resolve(l lookup, statements bool) (*protocol.Proven, protocol.Code) {
 	var before State
 	if l.orElse != 0 {
 		before = d.state()
 	}
-	found, err := d.find(l.id, l.hint)
-	if err == nil {
+	expired := l.orElse == protocol.CodeExpired
+	deniable := statements && expired && d.deniable(before, l.id)
+	var found *protocol.Proven
+	var err error
+	switch {
+	case l.beside && !deniable:
+		return nil, 0 // the sweep comes back to it
+	case expired && before.Notary != nil && d.closed(before, l.id):
+		found, err = d.findClosed(before.Notary, l.id, deniable)
+	default:
+		found, err = d.find(l.id, l.hint)
+	}
+	switch {
+	case err == nil:
 		if found, err = d.widen(found); err != nil && l.orElse != 0 {
 			return nil, protocol.CodeNotHeld
 		}
-	}
-	if err == nil || l.orElse == 0 {
 		return found, 0
+	case l.orElse == 0:
+		return nil, 0
+	case deniable && (protocol.CodeOf(err) == protocol.CodeNotFound || d.config.Gather != nil):
+		return nil, denied
 	}
-	if failure := d.readFailure(before, err); failure.Code != protocol.CodeNotFound {
-		return nil, failure.Code
-	}
-	switch {
-	case l.orElse != protocol.CodeExpired:
-	case l.id.UnitExpiry() >= d.decidedBy(before):
+	decided := d.decidedBy(before)
+	switch code := d.readFailure(before, err).Code; {
+	case code != protocol.CodeNotFound:
+		return nil, code
+	case !expired:
+	case !decided.has(l.id):
 		return nil, protocol.CodeBehind
-	case l.id.InBundle():
-		if l.id.UnitExpiry() >= before.Horizon {
-			return nil, protocol.CodeTimeout
-		}
-	case before.Lingering == nil, before.Closed.Has(l.id.UnitExpiry()):
-	case before.Lingering.Names == nil, before.Lingering.mayHold(l.id):
+	case !d.closed(before, l.id):
 		return nil, protocol.CodeTimeout // it is ordered whenever its body turns up, so there is no end to wait for
 	}
 	return nil, l.orElse

@@ -51,17 +51,11 @@ func (d *Desk) matchPage(page *archive.Page, cursor uint64) {
 		d.watches.cursor = cursor
 		d.mu.Unlock()
 	}
-	var outs []*outgoing
+	var outs outgoings
 	for _, c := range touched {
-		at := slices.IndexFunc(outs, func(out *outgoing) bool { return out.line == c.line })
-		if at < 0 {
-			at, outs = len(outs), append(outs, &outgoing{line: c.line})
-		}
-		d.sendMatched(outs[at], c, page)
+		d.sendMatched(outs.to(c.line), c, page)
 	}
-	for _, out := range outs {
-		out.flush()
-	}
+	outs.flush()
 }
 
 // match ends the watches of the unit at a position, as far as the page has it. It notes their positions in the clients,

@@ -8,8 +8,8 @@ import (
 )
 
 type metrics struct {
-	late, queued, outwaited prometheus.Counter
-	refusals                *answer.Refusals
+	late, queued, outwaited, nevers prometheus.Counter
+	refusals                        *answer.Refusals
 }
 
 // newMetrics registers nothing if registerer is nil.
@@ -31,6 +31,7 @@ func newMetrics(registerer prometheus.Registerer, d *Desk) *metrics {
 	}
 	return &metrics{
 		refusals:  answer.NewRefusals(registerer),
+		nevers:    counter("gateway_nevers", "IDs of which this operator has signed that they will never be ordered."),
 		late:      counter("late_frames", "Frames that were turned away, since the lane had passed the time at which they were read."),
 		queued:    counter("gateway_queued", "Transactions that waited on an ordered stream, behind one that was refused."),
 		outwaited: counter("gateway_outwaited", "Those of them that were refused, since their turn did not come in time."),

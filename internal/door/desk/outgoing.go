@@ -117,3 +117,25 @@ func (o *outgoing) flush() {
 	}
 	o.Delivery, o.bytes, o.certificate = deskapi.Delivery{Frames: empty(o.Frames), Sends: o.Sends[:0]}, 0, nil
 }
+
+// outgoings gathers a delivery for each of several doors.
+type outgoings []*outgoing
+
+// to returns a door's, with room for more.
+func (all *outgoings) to(line *Line) *outgoing {
+	at := slices.IndexFunc(*all, func(out *outgoing) bool { return out.line == line })
+	if at < 0 {
+		at, *all = len(*all), append(*all, &outgoing{line: line})
+	}
+	out := (*all)[at]
+	if out.bytes > pageBytes {
+		out.flush()
+	}
+	return out
+}
+
+func (all *outgoings) flush() {
+	for _, out := range *all {
+		out.flush()
+	}
+}

@@ -84,14 +84,16 @@ func (c *Client) sendOld(out *outgoing, positions []uint64, lookups []lookup) {
 		positions = positions[count:]
 	}
 	var refusals []protocol.Refusal
-	var ended []protocol.ID
+	var ended, unplaced []protocol.ID
 	for _, l := range lookups {
 		if d.config.Delivers != nil && !d.config.Delivers(l.id) {
 			continue
 		}
-		if found, code := d.resolve(l); found != nil {
+		if found, code := d.resolve(l, c.never); found != nil {
 			out.receipt(c, found)
 			ended = append(ended, l.id)
+		} else if code == denied {
+			ended, unplaced = append(ended, l.id), append(unplaced, l.id)
 		} else if code != 0 {
 			refusals = append(refusals, protocol.Refusal{ID: l.id, Code: code})
 		}
@@ -104,9 +106,15 @@ func (c *Client) sendOld(out *outgoing, positions []uint64, lookups []lookup) {
 		d.watches.remove(c, id)
 	}
 	c.owe(positions)
+	if d.config.Gather == nil {
+		c.deny(unplaced)
+	}
 	out.mark(c, out.bytes)
 	d.mu.Unlock()
 	out.flushInTurn()
+	if d.config.Gather != nil && len(unplaced) > 0 {
+		d.config.Gather(unplaced, c.Tell)
+	}
 }
 
 var caughtUp = new(protocol.CaughtUp).AppendFrame(nil)

@@ -110,6 +110,12 @@ func (t *watchTable) removeRefused(f refusedFrame) {
 	t.count(f.client, f.until, -len(f.ids))
 }
 
+func (t *watchTable) has(c *Client, id protocol.ID) bool {
+	w := t.byID[id]
+	_, other := w.others[c]
+	return other || w.first == c
+}
+
 func (t *watchTable) empty() bool { return len(t.byID)+len(t.refused) == 0 }
 
 func (t *watchTable) fits(c *Client, until protocol.Stamp) bool {
@@ -207,8 +213,9 @@ func byExpiry(ids []protocol.ID) iter.Seq[[]protocol.ID] {
 }
 
 // sweep ends the watches of clients that have gone, those whose time is up, and
-// those of IDs long expired by the final time.
-func (d *Desk) sweep(clock, final protocol.Stamp) {
+// those of IDs long expired by the final time. One that can have a statement need not wait so long.
+func (d *Desk) sweep(state State) {
+	clock, final := state.Clock, d.head(state).Time
 	var overdue []protocol.ID
 	d.mu.Lock()
 	steps := 0
@@ -226,22 +233,24 @@ func (d *Desk) sweep(clock, final protocol.Stamp) {
 		step()
 	}
 	for id, w := range d.watches.byID {
+		statements := false
 		for c, until := range w.all {
-			if c.gone || until < clock {
+			if statements = statements || c.never; c.gone || until < clock {
 				d.watches.remove(c, id)
 			}
 		}
-		if lapsed(id, final) {
+		if lapsed(id, final) || statements && id.UnitExpiry() < final {
 			overdue = append(overdue, id)
 		}
 		step()
 	}
 	d.mu.Unlock()
+	overdue = slices.DeleteFunc(overdue, func(id protocol.ID) bool { return !lapsed(id, final) && !d.deniable(state, id) })
 	for ids := range byExpiry(overdue) {
 		d.mu.Lock()
 		for _, id := range ids {
 			d.watches.byID[id].each(func(c *Client, _ protocol.Stamp) {
-				if c.roomForLookups() { // or else at a later sweep
+				if (c.never || lapsed(id, final)) && c.roomForLookups() { // or else at a later sweep
 					d.watches.remove(c, id)
 					// Its position may lie in a part of the feed that this node skipped.
 					c.lookUp(lookup{id: id, hint: NoPosition, orElse: protocol.CodeExpired}, false)

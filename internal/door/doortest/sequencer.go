@@ -29,9 +29,11 @@ type Sequencer struct {
 	Doors   []*door.Door
 	Desks   []*desk.Desk
 
-	t    testing.TB
-	keys []*protocol.PrivateKey
-	log  *wal.Log
+	t   testing.TB
+	log *wal.Log
+
+	seating sync.Mutex // held to change keys, and by desks to use them
+	keys    []*protocol.PrivateKey
 
 	mu        sync.Mutex
 	state     desk.State // Clock is an offset from the real time
@@ -65,11 +67,12 @@ func Start(t testing.TB, configure func(*door.Config, *desk.Config)) *Sequencer 
 	ctx := t.Context() // a fuzz test may not be asked for it once its target runs
 	var servers sync.WaitGroup
 	t.Cleanup(servers.Wait)
-	for _, listener := range listeners {
+	for seat, listener := range listeners {
 		outer, inner := door.Config{Genesis: s.Genesis}, desk.Config{Genesis: s.Genesis, Backend: s, Archive: s.Archive}
 		if configure != nil {
 			configure(&outer, &inner)
 		}
+		inner.Backend = &seated{inner.Backend, s, seat}
 		back := desk.New(inner)
 		outer.Calls = back.Handler()
 		server := door.New(outer)
@@ -233,6 +236,8 @@ func (s *Sequencer) SealUnits(units ...protocol.Unit) {
 
 // Rotate gives every operator a new key, as of the last block that Seal made.
 func (s *Sequencer) Rotate() {
+	s.seating.Lock()
+	defer s.seating.Unlock()
 	s.keys = committeetest.Rotate(s.t, s.Genesis, s.keys, s.Archive.Head().Result)
 }
 

@@ -85,6 +85,7 @@ type holdings struct {
 	// merged gives all that is held to anyTable, so that listing the holes takes
 	// no longer in a long feed.
 	merged extents
+	losses int // Counts the calls of forget.
 }
 
 var anyTable = &table{}
@@ -101,6 +102,7 @@ func (h *holdings) add(r Range, t *table) {
 // forget makes holes of the parts of r that belong to a table, and returns them.
 func (h *holdings) forget(r Range, t *table) []Range {
 	parts := h.of(t, r)
+	h.losses++
 	for _, part := range parts {
 		h.tables.set(part, nil)
 		h.merged.set(part, nil)

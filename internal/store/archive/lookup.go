@@ -12,17 +12,27 @@ import (
 // but could lie in a hole or in the pruned past, the error says that and not
 // CodeNotFound.
 func (a *Archive) Lookup(id protocol.ID) (*protocol.Proven, error) {
-	return steadily(a, func() (*protocol.Proven, error) { return a.lookup(id) })
+	return steadily(a, func() (*protocol.Proven, error) { return a.lookup(id, func() error { return a.unknown(id) }) })
 }
 
-func (a *Archive) lookup(id protocol.ID) (*protocol.Proven, error) {
+// LookupFrom is Lookup for a caller that knows the ID to have no position below from, and must be sure.
+// Lookup passes over a hole that seems too old for the ID. Here any hole from that position on rules out CodeNotFound.
+func (a *Archive) LookupFrom(id protocol.ID, from uint64) (*protocol.Proven, error) {
+	unknown := func() error {
+		if holes := a.held.holes(Range{from, a.Size()}); len(holes) > 0 {
+			return a.absent(holes[0].From)
+		}
+		return nil
+	}
+	return steadily(a, func() (*protocol.Proven, error) { return a.lookup(id, unknown) })
+}
+
+// lookup calls unknown, under mu, for any reason why no table might have the ID though the feed does.
+func (a *Archive) lookup(id protocol.ID, unknown func() error) (*protocol.Proven, error) {
 	a.mu.Lock()
 	positions := a.open.positions(a.open.keys.find(keyOf(&id, a.open.seed)))
-	shelves := a.shelves
-	var earlier error // A hole may be filled after its index is searched.
-	if len(a.held.holes(Range{a.first, a.Size()})) > 0 {
-		earlier = a.unknown(id)
-	}
+	shelves, losses := a.shelves, a.held.losses
+	earlier := unknown() // A hole may be filled after its index is searched.
 	a.mu.Unlock()
 	found, doubt := a.confirm(id, positions, nil)
 
@@ -51,12 +61,19 @@ func (a *Archive) lookup(id protocol.ID) (*protocol.Proven, error) {
 		return found, nil
 	case doubt != nil:
 		return nil, doubt
-	case protocol.CodeOf(earlier) == protocol.CodeNotHeld:
+	case earlier != nil:
 		return nil, earlier
 	}
 	a.mu.Lock()
-	defer a.mu.Unlock()
-	return nil, a.unknown(id)
+	moved, err := a.held.losses != losses, unknown()
+	a.mu.Unlock()
+	switch {
+	case err != nil:
+		return nil, err
+	case moved: // A table has gone meanwhile, and one that was searched before it may have its entries now.
+		return a.lookup(id, unknown)
+	}
+	return nil, protocol.Errorf(protocol.CodeNotFound, "transaction %v has no final position here", id)
 }
 
 // Receipt returns the receipt of an ID, and fails as Lookup does.
@@ -106,7 +123,7 @@ func (a *Archive) dateLastHole() {
 	}
 }
 
-// unknown says why no table has an ID. The caller holds mu.
+// unknown says why no table has an ID, if a hole may be the reason. The caller holds mu.
 func (a *Archive) unknown(id protocol.ID) error {
 	// An entry expires at most MaxExpiry after its stamps, which may run a little ahead of its time.
 	earliest := id.UnitExpiry() - a.genesis.Params.MaxExpiry - 2*protocol.Second
@@ -132,5 +149,5 @@ func (a *Archive) unknown(id protocol.ID) error {
 		}
 		return protocol.Errorf(protocol.CodePruned, "transaction %v may be in an old part of the feed that this node does not keep", id)
 	}
-	return protocol.Errorf(protocol.CodeNotFound, "transaction %v has no final position here", id)
+	return nil
 }

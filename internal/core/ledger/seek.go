@@ -1,0 +1,60 @@
+package ledger
+
+import (
+	"sort"
+
+	"tidewater/protocol"
+)
+
+const (
+	// Nothing that expires before a final checkpoint's oldest can be ordered, so that is just when clients
+	// ask after such IDs. The Sealer keeps them for afterlife longer, and answers with no read of the disk.
+	afterlife = 2 * CheckpointInterval
+	// maxWindows is how many final checkpoints' windows the Sealer keeps: those of a day and a half, in 1 MiB.
+	maxWindows = 1 << 16
+)
+
+// reach says which IDs a Sealer's table is sure to have. It is under the Sealer's mutex.
+type reach struct {
+	// The table has each ID that expires from since on, and has a position below numbered.
+	since    protocol.Stamp
+	numbered uint64
+	windows  []window
+}
+
+// window says that no ID which expires from oldest on has a position below from.
+type window struct {
+	oldest protocol.Stamp
+	from   uint64
+}
+
+func reachOf(c *Checkpoint) reach {
+	return reach{since: c.oldest, numbered: c.Size, windows: []window{{c.oldest, c.Window}}}
+}
+
+// pass notes a final checkpoint, and returns the expiry below which the table may forget.
+func (r *reach) pass(final *Checkpoint) protocol.Stamp {
+	r.windows = append(r.windows[max(len(r.windows)+1-maxWindows, 0):], window{final.oldest, final.Window})
+	r.since = max(r.since, final.oldest-afterlife)
+	return r.since
+}
+
+// Seek returns an ID's position, if it remembers one. Otherwise it returns a position below which the ID surely
+// has none. That is size if the ID is not among so many final positions, and lower if the Sealer has forgotten
+// such IDs or has yet to seal those positions again. It is safe from any goroutine.
+func (s *Sealer) Seek(id protocol.ID, size uint64) (position uint64, placed bool) {
+	place, expiry := placeOf((*[32]byte)(&id)), id.UnitExpiry()
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if seat, found := s.ids.get(&place); found {
+		return seat / 2, true
+	}
+	if expiry >= s.reach.since && s.reach.numbered >= size {
+		return size, false
+	}
+	windows := s.reach.windows
+	if later := sort.Search(len(windows), func(i int) bool { return windows[i].oldest > expiry }); later > 0 {
+		return min(windows[later-1].from, size), false
+	}
+	return 0, false
+}

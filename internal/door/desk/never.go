@@ -1,0 +1,201 @@
+package desk
+
+import (
+	"net/http"
+	"slices"
+
+	"tidewater/internal/door/deskapi"
+	"tidewater/protocol"
+)
+
+// An operator denies an ID, by a protocol.Never, once the ID is closed and is surely not in the feed. Both stay
+// true for good. Lookups establish them, on what trading leaves, and each tick signs once for all that they have found.
+
+// Notary is an operator's ledger and key. Any goroutine may use it.
+type Notary interface {
+	// Seek returns an ID's position, if it remembers one. Otherwise it returns a position below
+	// which the ID surely has none: size itself, if it has none of so many final positions.
+	Seek(id protocol.ID, size uint64) (position uint64, placed bool)
+	// SignNevers is protocol.Genesis.SignNevers. It returns nil if the operator cannot sign.
+	SignNevers(lists [][]protocol.ID) []protocol.Never
+}
+
+// denied is the outcome of a lookup whose ID is to get a statement. It is never sent.
+const denied protocol.Code = 255
+
+var errUnplaced = protocol.Errorf(protocol.CodeNotFound, "the ID has no final position")
+
+// denials is what the next tick signs. It is under the desk's lock.
+type denials struct {
+	clients []*Client
+	ids     int
+	calls   []deniedCall
+}
+
+// deniedCall is an HTTP call, which gets nil if nothing could be signed.
+type deniedCall struct {
+	id     protocol.ID
+	answer chan *protocol.Never
+}
+
+// closed reports whether an ID can get no position but one that the archive was given before the state was taken.
+func (d *Desk) closed(state State, id protocol.ID) bool {
+	switch l := state.Lingering; {
+	case id.InBundle():
+		return id.UnitExpiry() < state.Horizon
+	case l == nil:
+		return id.Expiry() < d.passedBy(state)
+	case l.Names == nil:
+		return state.Closed.Has(id.Expiry())
+	default:
+		return !l.mayHold(id)
+	}
+}
+
+// deniable reports whether an ID gets a statement, unless it turns out to have a position.
+// Lag is no reason for doubt, so an overload ends calls too. A follower leaves the judging to operators.
+func (d *Desk) deniable(state State, id protocol.ID) bool {
+	if d.config.Gather != nil {
+		return id.UnitExpiry() < state.Final
+	}
+	return state.Notary != nil && state.Behind == "" && d.closed(state, id)
+}
+
+// findClosed is find for a closed ID, at an operator. It reads no disk for an ID that the ledger rules out.
+// If sure is set, CodeNotFound rests on no estimate of where the ID could be.
+func (d *Desk) findClosed(notary Notary, id protocol.ID, sure bool) (*protocol.Proven, error) {
+	size := d.config.Archive.Size()
+	switch position, placed := notary.Seek(id, size); {
+	case placed:
+		found, err := d.find(id, position)
+		if protocol.CodeOf(err) == protocol.CodeNotFound {
+			err = protocol.Errorf(protocol.CodeNotHeld, "this node's archive lacks position %d", position)
+		}
+		return found, err
+	case position == size:
+		return nil, errUnplaced
+	case sure:
+		return d.config.Archive.LookupFrom(id, position)
+	}
+	return d.find(id, NoPosition)
+}
+
+// deny has the next tick tell the client of IDs. It needs the desk's lock.
+func (c *Client) deny(ids []protocol.ID) {
+	if d := c.line.desk; len(ids) > 0 && !c.gone {
+		if len(c.denied) == 0 {
+			d.denials.clients = append(d.denials.clients, c)
+		}
+		c.denied, d.denials.ids = append(c.denied, ids...), d.denials.ids+len(ids)
+	}
+}
+
+// roomForDenials needs the desk's lock.
+func (c *Client) roomForDenials() bool {
+	return len(c.denied) == 0 || len(c.denied) < streamDenials && c.line.desk.denials.ids < tickDenials
+}
+
+// signDenials makes the tick's one signature, if any is wanted.
+func (d *Desk) signDenials() {
+	var lists [][]protocol.ID
+	var owners []*Client
+	d.mu.Lock()
+	due := d.denials
+	d.denials = denials{}
+	for _, c := range due.clients {
+		for ids := range slices.Chunk(c.denied, protocol.MaxNeverIDs) {
+			lists, owners = append(lists, ids), append(owners, c)
+		}
+		c.denied = nil
+		c.wake()
+	}
+	d.mu.Unlock()
+	for _, call := range due.calls {
+		lists = append(lists, []protocol.ID{call.id})
+	}
+	if len(lists) == 0 {
+		return
+	}
+	var nevers []protocol.Never
+	if notary := d.state().Notary; notary != nil {
+		nevers = notary.SignNevers(lists)
+	}
+	if nevers != nil {
+		d.metrics.nevers.Add(float64(due.ids + len(due.calls)))
+	}
+	var outs outgoings
+	for i, c := range owners {
+		if out := outs.to(c.line); nevers != nil {
+			out.testify(c, &nevers[i])
+		} else {
+			out.refuse(c, refusalsOf(lists[i], protocol.CodeBehind))
+		}
+	}
+	outs.flush()
+	for i, call := range due.calls {
+		if nevers != nil {
+			call.answer <- &nevers[len(owners)+i]
+		}
+		close(call.answer)
+	}
+}
+
+func refusalsOf(ids []protocol.ID, code protocol.Code) []protocol.Refusal {
+	refusals := make([]protocol.Refusal, len(ids))
+	for i, id := range ids {
+		refusals[i] = protocol.Refusal{ID: id, Code: code}
+	}
+	return refusals
+}
+
+// testify sends a statement. It must not have the desk's lock.
+func (o *outgoing) testify(c *Client, never *protocol.Never) {
+	frame := never.AppendFrame(nil)
+	o.add(c, frame, nil)
+	o.line.desk.mu.Lock()
+	o.mark(c, len(frame))
+	o.line.desk.mu.Unlock()
+}
+
+// getNever gives this operator's statement, or at a follower a whole proof.
+func (d *Desk) getNever(r *http.Request) (any, error) {
+	id, err := idInPath(r)
+	if err != nil {
+		return nil, err
+	}
+	permit, err := d.readers.await(r.Context(), deskapi.AddressOf(r))
+	if err != nil {
+		return nil, err
+	}
+	found, code := d.resolve(lookup{id: id, hint: NoPosition, orElse: protocol.CodeExpired}, true)
+	permit.end()
+	switch {
+	case found != nil:
+		return nil, placedError(id)
+	case code == protocol.CodeBehind && d.Unready() == "", code == protocol.CodeTimeout, code == protocol.CodeExpired:
+		return nil, errUndecided
+	case code != denied:
+		return nil, code.Err()
+	case d.config.Gather != nil:
+		return d.gatherNever(id)
+	}
+	call := deniedCall{id, make(chan *protocol.Never, 1)}
+	d.mu.Lock()
+	d.denials.calls = append(d.denials.calls, call)
+	d.mu.Unlock()
+	select {
+	case never := <-call.answer:
+		if never == nil {
+			return nil, protocol.Errorf(protocol.CodeBehind, "this operator has no key in the latest committee")
+		}
+		return &protocol.NeverProof{ID: id, Statements: []*protocol.Never{never}}, nil
+	case <-d.life.Done():
+		return nil, errStopping
+	}
+}
+
+var errUndecided = protocol.Errorf(protocol.CodeTimeout, "the ID may yet be ordered; ask again once it has expired")
+
+func placedError(id protocol.ID) error {
+	return protocol.Errorf(protocol.CodeNotFound, "there is no such statement, since the ID has a position: GET /v1/receipts/%s", id)
+}

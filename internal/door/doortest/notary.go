@@ -1,0 +1,36 @@
+package doortest
+
+import (
+	"tidewater/internal/door/desk"
+	"tidewater/protocol"
+)
+
+// seated is a backend with one operator's key. Unless its state has a horizon, that is the time of the last block.
+type seated struct {
+	desk.Backend
+	sequencer *Sequencer
+	seat      int
+}
+
+func (s *seated) State() desk.State {
+	state := s.Backend.State()
+	if head := s.sequencer.Archive.Head(); head != nil && state.Horizon == 0 {
+		state.Horizon = head.Result.Time
+	}
+	state.Notary = s
+	return state
+}
+
+// Seek leaves all to the archive.
+func (*seated) Seek(protocol.ID, uint64) (position uint64, placed bool) { return 0, false }
+
+func (s *seated) SignNevers(lists [][]protocol.ID) []protocol.Never {
+	return s.sequencer.SignNevers(s.seat, lists)
+}
+
+// SignNevers signs as one of the operators, whether or not it is true.
+func (s *Sequencer) SignNevers(seat int, lists [][]protocol.ID) []protocol.Never {
+	s.seating.Lock()
+	defer s.seating.Unlock()
+	return s.Genesis.Latest().SignNevers(seat, s.keys[seat], lists)
+}
