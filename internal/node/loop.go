@@ -91,7 +91,7 @@ func (n *node) report(status replica.Status) {
 	n.mesh.Spare((n.clock.Now() - status.Result.Time).Duration() > peer.MaxCopyLag)
 	n.replica.Catchup().SetCrowded(n.desk.Crowded())
 	n.exchange.SetCrowded(n.desk.Crowded())
-	tune.Quiet.Store(status.Held < fewHeld)
+	tune.Quiet.Store(status.Load < fewHeld)
 	old := n.status.Swap(&status)
 	// The desk has the last word, as in the health calls: a replica that is cut off has no complaint of its own.
 	reason, served := n.desk.Unready(), n.served

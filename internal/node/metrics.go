@@ -125,7 +125,7 @@ func (g gauges) collect(out monitor.Scrape) {
 	for _, c := range []struct {
 		name  string
 		value uint64
-	}{{"listed", s.Counts.Listed}, {"relayed", s.Counts.Relayed}, {"segment_waited", s.Counts.Missed}, {"misled", s.Counts.Misled},
+	}{{"listed", s.Counts.Listed}, {"relayed", s.Counts.Relayed}, {"out_of_turn", s.Counts.OutOfTurn}, {"segment_waited", s.Counts.Missed}, {"misled", s.Counts.Misled},
 		{"run_wanted", s.Counts.Wanted}, {"segments_requested", s.Counts.Requested}, {"rewind", s.Counts.Rewinds},
 		{"join", s.Counts.Joins}, {"lane_restart", s.Counts.LaneRestarts}} {
 		counter("events", "What the replica has done, by kind.", c.value, "kind", c.name)

@@ -86,7 +86,7 @@ func (xc *exchange) sendWants(to int, lacks []lack, need need) {
 
 // supplied takes in a peer's answer.
 func (xc *exchange) supplied(from int, drafts []*pool.Run) {
-	offered, bytes, known := 0, 0, xc.pool.Bodies()
+	offered, bytes, long, known := 0, 0, 0, xc.pool.Bodies()
 	for i, draft := range drafts {
 		if i%expectSpan == 0 {
 			xc.pool.Expect(drafts[i:min(i+expectSpan, len(drafts))]...)
@@ -101,6 +101,12 @@ func (xc *exchange) supplied(from int, drafts []*pool.Run) {
 		if bodies {
 			offered, bytes = offered+len(draft.Txs), bytes+draft.MentionBytes(pool.Bodies)
 		}
+		if draft.IsBundle() {
+			long += max(draft.BodyBytes()-usualBytes, 0)
+		}
+	}
+	if long > 0 { // a bundle was asked for as one transaction
+		xc.wants.asked[from].Fine(askRate, xc.now.Since, long)
 	}
 	learnt := int(xc.pool.Bodies() - known)
 	xc.wants.waste[from].Fine(wasteRate, xc.now.Since, max(offered-2*learnt, 0))

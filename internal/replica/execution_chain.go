@@ -59,6 +59,7 @@ type work struct {
 
 	whole  int // how many of the output's transactions are known to have a body
 	wantAt time.Duration
+	calls  int // in the rest of the output, when that was last wanted
 }
 
 // detached stands for a pending transaction away from the pool's goroutine.
@@ -241,16 +242,19 @@ func (ex *execution) chaseBodies() {
 		if txs >= windowTxs {
 			return
 		}
-		if txs += len(s.ordered.Txs) - s.whole; ex.now.Since < s.wantAt {
+		if ex.now.Since < s.wantAt {
+			txs += s.calls
 			continue
 		}
-		s.wantAt = ex.now.Since + waitAgain
+		s.wantAt, s.calls = ex.now.Since+waitAgain, 0
 		for i := s.whole; i < len(s.ordered.Txs); i++ {
 			pool.WarmAhead(s.ordered.Txs, i)
-			if tx := ex.pool.Best(s.ordered.Txs[i]); tx.Body == nil && !ex.exchange.wantBodies(tx.Name(), tx.Calls(), ex.Self, set.Set{}) {
+			tx := ex.pool.Best(s.ordered.Txs[i])
+			if s.calls += tx.Calls(); tx.Body == nil && !ex.exchange.wantBodies(tx.Name(), tx.Calls(), ex.Self, set.Set{}) {
 				s.wantAt = ex.now.Since + grace // the table is full
 				return
 			}
 		}
+		txs += s.calls
 	}
 }

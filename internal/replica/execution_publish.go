@@ -177,7 +177,7 @@ func (ex *execution) retain(checkpoint *ledger.Checkpoint, certified bool, pendi
 // letGo drops the checkpoints that have been retained for long enough.
 func (ex *execution) letGo() {
 	c, period := &ex.chain, retainFor
-	if ex.RetainTxs > 0 && ex.pool.Len() > ex.RetainTxs {
+	if ex.RetainTxs > 0 && ex.pool.Load() > ex.RetainTxs {
 		period = leastRetainFor
 	}
 	suffices := func(later retained) bool { return later.certified && ex.now.Since-later.since > period }

@@ -115,7 +115,7 @@ func (ls *listing) listReady(stamp protocol.Stamp) {
 // makeWay reports whether a run that another lane lists is in turn, once its unlisted predecessors have been brought in.
 // If it is not, it is held on that lane's word. A predecessor with no body here is left to its own relay, or to the sweep.
 //
-// The word is the own lane's if an honest lane or the ledger vouches for the chain. Otherwise each must have been paid for.
+// The word is the own lane's if an honest lane lists the run, and so vouches for the chain. Otherwise a lister must pay for each.
 func (ls *listing) makeWay(run *pool.Run, stamp protocol.Stamp, word int) bool {
 	var chain []*pool.Run // newest first
 	for last := run; ls.outOfTurn(last); {

@@ -266,7 +266,7 @@ func TestARelayOrASweepFirstBringsInThePredecessors(t *testing.T) {
 			c.settleDown()
 		},
 		"a sweep": func(c *chainBench, last pool.Item) {
-			c.sweepUp(c.pendingIn(c.pool.Adopt(pool.Draft(last)).Txs[0], 1, 1))
+			c.sweepUp(c.pendingIn(c.pool.Adopt(pool.Draft(last)).Txs[0], 1, 1, 2, 3))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -287,6 +287,7 @@ func TestOneLanesWordBringsInNothingThatItDoesNotList(t *testing.T) {
 	c := newBench(t).onChain()
 	chain := c.chain("ABC")
 	c.refuse(chain[:2]...)
+	c.sweepUp(c.pendingIn(c.pool.Adopt(pool.Draft(chain[1])).Txs[0], 1, 1))
 	c.peerLists(1, chain[2], c.chain("X")[0])
 	c.expectLane("X")
 	c.send(chain[:2]...)

@@ -8,11 +8,11 @@ import (
 	"tidewater/protocol"
 )
 
-// Lanes share these limits equally, so that one's junk keeps out nothing of another's.
+// These limits count calls. Lanes share them equally, so that one's junk keeps out nothing of another's.
 const (
 	// maxSwept bounds the bodies asked for at one time.
 	maxSwept = 8192
-	// maxSweptLonely bounds how many of the references that f or fewer lanes list a sweep looks at.
+	// maxSweptLonely bounds how much of what f or fewer lanes list a sweep looks at.
 	maxSweptLonely = 1 << 16
 )
 
@@ -39,7 +39,7 @@ func (ls *listing) beginSweep(unreported []swept) {
 	var taken [protocol.MaxOperators]int
 	ls.sweep = sweep{shares: shares.Len(), began: ls.now.trueClock()}
 	for _, s := range unreported {
-		if taken[s.share]++; !s.lonely || taken[s.share]*ls.sweep.shares <= maxSweptLonely {
+		if taken[s.share] += s.tx.Calls(); !s.lonely || taken[s.share]*ls.sweep.shares <= maxSweptLonely {
 			ls.sweep.left = append(ls.sweep.left, s)
 		}
 	}
@@ -57,7 +57,8 @@ func (ls *listing) moveSweep() {
 		case tx.Listed || tx.Done:
 			continue
 		case tx.Body == nil:
-			if missing[s.share]++; missing[s.share]*w.shares <= maxSwept {
+			if (missing[s.share]+1)*w.shares <= maxSwept { // a long bundle may pass its share
+				missing[s.share] += tx.Calls()
 				ls.exchange.wantBodies(tx.Name(), tx.Calls(), ls.Self, set.Set{})
 			}
 		case s.lonely && tx.Check.Verdict() == pool.Unknown:
@@ -68,8 +69,7 @@ func (ls *listing) moveSweep() {
 		case !ls.mayRelay(tx, s.lonely):
 			continue
 		case len(kept) == 0 && ls.own.room > 0 && ls.mayList() && ls.affordsEntry(1, s.lonely):
-			// The ledger has counted a report of it, and so one of each predecessor that is not settled.
-			if run := ls.pool.Single(tx); ls.makeWay(run, ls.now.Clock, ls.Self) {
+			if run := ls.pool.Single(tx); ls.makeWay(run, ls.now.Clock, s.share) {
 				ls.countRelayed(run, ls.list(run, ls.now.Clock, pool.Stubs, func(int) bool { return false }))
 			}
 			continue

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"tidewater/internal/core/order"
 	"tidewater/internal/core/pool"
@@ -69,5 +70,30 @@ func TestASweepIsNotStampedEarlyWhileADoorHangs(t *testing.T) {
 	b.now.Clock += b.now.Trail
 	if b.settleDown(); len(b.listed()) != 1 {
 		t.Error("it was not listed")
+	}
+}
+
+func TestASweepCountsTheCallsOfLonelyBundles(t *testing.T) {
+	c := newBench(t).onChain()
+	const fit = maxSweptLonely / protocol.MaxBundleCalls
+	var pending []swept
+	for range fit + 1 {
+		item := c.bundle("A", protocol.ID{}, time.Second, protocol.MaxBundleCalls)
+		pending = append(pending, c.pendingIn(c.pool.Adopt(pool.Draft(item)).Txs[0], 1, 1))
+	}
+	if c.sweepUp(pending...); len(c.entries()) != fit {
+		t.Errorf("it lists %d, want %d", len(c.entries()), fit)
+	}
+}
+
+func TestASweepFetchesABundleThatIsLongerThanItsLanesShare(t *testing.T) {
+	c := benchOf(t, 21).onChain()
+	var pending []swept
+	for lister := 1; lister < 21; lister++ {
+		stub := c.bundle("A", protocol.ID{}, time.Second, protocol.MaxBundleCalls).Tx().Stub()
+		pending = append(pending, c.pendingIn(c.pool.Adopt(pool.Draft(stub)).Txs[0], 1, lister))
+	}
+	if c.sweepUp(pending...); !c.exchange.wants.Stands(lack{pending[0].tx.Name(), true}) {
+		t.Error("it is not wanted")
 	}
 }

@@ -88,7 +88,7 @@ type Config struct {
 	Workers int
 	// LingerBytes is for pool.Pool.MaxLingerBytes.
 	LingerBytes int
-	// RetainTxs, unless zero, is the size of the pool past which less is kept for slow peers.
+	// RetainTxs, unless zero, is the pool.Pool.Load past which less is kept for slow peers.
 	RetainTxs int
 	// RoundTrip gives the least time in which a peer answers: see fetch.Config. It may be nil in tests.
 	RoundTrip func(peer int) time.Duration

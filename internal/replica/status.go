@@ -49,8 +49,8 @@ type Status struct {
 	Following bool
 	Consensus consensus.Status
 	Counts    Counts
-	// Held is the number of transactions in memory.
-	Held int
+	// Held is the number of units in memory, and Load what they weigh: see pool.Pool.Load.
+	Held, Load int
 	// RelayedUntil is a time such that whatever expires before it is in the own lane, or cannot be ordered any more.
 	RelayedUntil protocol.Stamp
 	// Frontiers says how far each lane is held, and Forked which have forked.
@@ -62,7 +62,7 @@ type Status struct {
 func (r *Replica) Status() Status {
 	s := Status{Behind: r.behind(), Result: r.execution.result(), Excuse: r.excuse(), Following: r.following(),
 		Consensus: r.machine.Status(), Lingering: r.execution.lastLingering(),
-		Counts: r.counts, Held: r.pool.Len(), Frontiers: make([]protocol.Stamp, r.Genesis.N())}
+		Counts: r.counts, Held: r.pool.Len(), Load: r.pool.Load(), Frontiers: make([]protocol.Stamp, r.Genesis.N())}
 	own := r.listing.status()
 	s.RelayedUntil, s.Bundles, s.Horizon = own.relayedUntil, own.bundles, r.execution.storedHorizon()
 	s.Notary = r.notary()

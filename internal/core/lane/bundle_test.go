@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/core/pool"
 	"tidewater/internal/core/pool/pooltest"
+	"tidewater/internal/core/standing"
 	"tidewater/protocol"
 )
 
@@ -40,5 +41,27 @@ func TestSegmentsAndCutsCountCalls(t *testing.T) {
 	cut.take(w.writers[1].Seal(start, acks))
 	if cut.txs != overfull.Calls {
 		t.Errorf("a cut counts %d of %d calls", cut.txs, overfull.Calls)
+	}
+}
+
+func TestLongBundlesEarnNoAcksForAFloodOfShortOnes(t *testing.T) {
+	g := newWorld(t).g
+	p := pool.New()
+	lanes, acks := New(g, 0, p, standing.New(g.N())), make([]uint64, g.N())
+	lanes.SetTime(Time{Clock: start})
+	long := p.Adopt(pool.Draft(pool.VerifiedBundle(pooltest.Bundle(t, g, start, protocol.ID{}, 1, protocol.MaxBundleCalls))))
+	short := p.Adopt(pool.Draft(pool.VerifiedBundle(pooltest.Bundle(t, g, start, protocol.ID{}, 2, 1))))
+	own, flood := NewWriter(g, 0, key(0)), NewWriter(g, 1, key(1))
+	for range maxBudget/MaxSegmentTxs + 2 {
+		for i := range MaxSegmentTxs {
+			if flood.List(short, 1); i%protocol.MaxBundleCalls == 0 {
+				own.List(long, 1)
+			}
+		}
+		lanes.Add(own.Seal(0, acks))
+		lanes.Add(flood.Seal(0, acks))
+	}
+	if lanes.Acks()[1] == flood.Height() || lanes.Acks()[1] == 0 {
+		t.Errorf("the flood is acknowledged to %d of %d", lanes.Acks()[1], flood.Height())
 	}
 }

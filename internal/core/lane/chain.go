@@ -23,7 +23,7 @@ type chain struct {
 	acks  []uint64      // of the segment at have
 
 	backlog   int           // transactions in segments above final
-	budget    int           // transactions that acked may still pass
+	budget    budget        // what acked may still pass
 	advanced  time.Duration // when have last moved, or a pulse confirmed it
 	announced uint64        // the height in the last pulse
 
@@ -93,16 +93,25 @@ func (c *chain) advance(now time.Duration, ceiling protocol.Stamp) {
 	}
 }
 
+// budget counts units as well as calls, or a lane could list a bundle of one call for each call in the others' long ones.
+type budget struct{ units, calls int }
+
+func (b budget) left() bool { return b.units > 0 && b.calls > 0 }
+
+func (b budget) plus(units, calls int) budget {
+	return budget{min(b.units+units, maxBudget), min(b.calls+calls, maxBudget)}
+}
+
 // acknowledge moves acked towards have.
 func (c *chain) acknowledge(metered bool) {
-	for c.acked.Height < c.have.Height && (!metered || c.budget > 0) {
+	for c.acked.Height < c.have.Height && (!metered || c.budget.left()) {
 		s := c.next(c.acked)
 		if s == nil || s.Height > c.have.Height {
 			// A late segment has opened another path than the one to have.
 			c.acked = c.have
 			return
 		}
-		c.acked, c.budget = s.after(c.acked), c.budget-s.Calls
+		c.acked, c.budget = s.after(c.acked), c.budget.plus(-s.Txs, -s.Calls)
 	}
 }
 

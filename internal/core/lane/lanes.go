@@ -17,7 +17,7 @@ const (
 	maxBacklogSegments = 1 << 16 // held above the final tip
 	maxBacklogTxs      = 1 << 22
 	maxVersions        = 2       // of one height, beyond any that a block needs
-	maxBudget          = 1 << 20 // transactions acknowledged in a burst
+	maxBudget          = 1 << 20 // units, and calls, acknowledged in a burst
 	idleBudget         = 100_000 // and a second, beyond three times what the own lane lists
 
 	// maxAhead is how far a frontier may lead this node's clock and get an ack.
@@ -57,23 +57,24 @@ type Lanes struct {
 func New(g *protocol.Genesis, self int, p *pool.Pool, s *standing.Table) *Lanes {
 	l := &Lanes{g: g, self: self, pool: p, standing: s, chains: make([]chain, g.N())}
 	for i := range l.chains {
-		l.chains[i].budget = maxBudget
+		l.chains[i].budget = budget{maxBudget, maxBudget}
 	}
 	return l
 }
 
 // SetTime tells the time to the calls that follow.
 func (l *Lanes) SetTime(now Time) {
-	l.earn(int(min(now.Since-l.now.Since, time.Minute) * idleBudget / time.Second))
+	idle := int(min(now.Since-l.now.Since, time.Minute) * idleBudget / time.Second)
+	l.earn(idle, idle)
 	l.now = now
 	l.standing.SetTime(now.Since)
 }
 
 // earn refills each lane's budget. Honest lanes all list the same traffic, so
 // one that lists far more than this node's own is only making work.
-func (l *Lanes) earn(txs int) {
+func (l *Lanes) earn(units, calls int) {
 	for i := range l.chains {
-		l.chains[i].budget = min(l.chains[i].budget+txs, maxBudget)
+		l.chains[i].budget = l.chains[i].budget.plus(units, calls)
 	}
 }
 
@@ -134,7 +135,7 @@ func (l *Lanes) Add(s *Segment) {
 		l.pool.Hold(e.Run)
 	}
 	if s.Lane == l.self {
-		l.earn(3 * s.Calls)
+		l.earn(3*s.Txs, 3*s.Calls)
 	}
 	// The log is read before the node knows the time, and peers judge what is listed again by its stamps.
 	if s.arrived = l.now.Clock; s.arrived == 0 || s.Lane == l.self && s.Frontier < s.arrived {

@@ -44,6 +44,14 @@ func (t *Tx) Calls() int {
 	return 1
 }
 
+// bundleBytes returns the size of a bundle's body, or zero. In format 1 it loads only the reference.
+func (t *Tx) bundleBytes() int {
+	if t.IsBundle() {
+		return len(t.Body)
+	}
+	return 0
+}
+
 // After returns the ID of the bundle that t comes after, if it names one.
 func (t *Tx) After() (after protocol.ID, linked bool) {
 	if header := t.Header(); header != nil {

@@ -86,3 +86,23 @@ func FuzzReadBundleMention(f *testing.F) {
 		}
 	})
 }
+
+func TestAPoolsLoadWeighsBundlesByTheirBytes(t *testing.T) {
+	g, p := bundleGenesis(t), New()
+	early, late := pooltest.Bundle(t, g, protocol.Second, protocol.ID{}, 1, 1000), pooltest.Bundle(t, g, protocol.Second, protocol.ID{}, 2, 500)
+	run := p.Adopt(Draft(VerifiedBundle(early)))
+	p.Adopt(Draft(HeaderItem(late.Header())))
+	for range 2 {
+		p.Adopt(Draft(VerifiedBundle(late)))
+	}
+	if want := 2 + (len(early)+len(late))/unitBytes; p.Load() != want {
+		t.Errorf("the load is %d, want %d", p.Load(), want)
+	}
+	p.Tick(2 * linger)
+	if p.Hold(run); p.Load() != 1+len(early)/unitBytes {
+		t.Errorf("with one held again, the load is %d", p.Load())
+	}
+	if p.Release(run); p.Load() != 0 {
+		t.Errorf("an empty pool's load is %d", p.Load())
+	}
+}

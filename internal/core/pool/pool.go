@@ -17,6 +17,8 @@ const (
 	linger = 6 * time.Second
 	// usualLingerBytes is Pool.MaxLingerBytes unless that is set.
 	usualLingerBytes = 512 << 20
+	// unitBytes is about what a usual format 1 transaction takes, with its records and entries.
+	unitBytes = 512
 	// warmSpan is how many cache misses are started together.
 	warmSpan = 64
 )
@@ -34,6 +36,7 @@ type Pool struct {
 	now             time.Duration
 	lingering       fifo.Queue[aging]
 	lingerBytes     int
+	bundleBytes     int // of the bodies held
 	changes, bodies uint64
 }
 
@@ -55,6 +58,9 @@ func New() *Pool {
 
 // Len returns the number of transactions held.
 func (p *Pool) Len() int { return p.txs.count }
+
+// Load is Len, with one more for each unitBytes of the bundles' bodies.
+func (p *Pool) Load() int { return p.txs.count + p.bundleBytes/unitBytes }
 
 // Changes counts the times that the pool has learnt a run or a body.
 func (p *Pool) Changes() uint64 { return p.changes }
@@ -211,7 +217,7 @@ func (p *Pool) Adopt(draft *Run) *Run {
 		} else if tx.Body != nil && tx.holds == 0 {
 			p.bodies++
 		}
-		draft.Txs[i].holds++
+		p.hold(draft.Txs[i])
 	}
 	draft.holds, draft.unverified = 1, nil
 	p.tableOf(draft).add(draft)
@@ -229,7 +235,9 @@ func (p *Pool) merge(tx, namesake *Tx) {
 	if tx.Body == nil && namesake.Body != nil {
 		tx.Body = namesake.Body
 		tx.Record, tx.Loc, tx.Place = namesake.Record, namesake.Loc, namesake.Place
-		p.changes, p.bodies = p.changes+1, p.bodies+1
+		if p.changes, p.bodies = p.changes+1, p.bodies+1; tx.holds > 0 {
+			p.bundleBytes += tx.bundleBytes()
+		}
 	}
 	tx.Check.Settle(namesake.Check.Verdict())
 	tx.Listed = tx.Listed || namesake.Listed
@@ -357,7 +365,13 @@ func (p *Pool) Pin(txs []*Tx) {
 			txs[i] = p.txs.add(tx)
 			p.merge(txs[i], tx)
 		}
-		txs[i].holds++
+		p.hold(txs[i])
+	}
+}
+
+func (p *Pool) hold(tx *Tx) {
+	if tx.holds++; tx.holds == 1 {
+		p.bundleBytes += tx.bundleBytes()
 	}
 }
 
@@ -375,6 +389,7 @@ func (p *Pool) Unpin(txs []*Tx) {
 		for _, tx := range part {
 			if tx.holds--; tx.holds == 0 {
 				p.txs.remove(tx)
+				p.bundleBytes -= tx.bundleBytes()
 			} else if tx.holds < 0 {
 				panic("pool: a transaction is unpinned more often than it was pinned")
 			}
