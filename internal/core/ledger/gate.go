@@ -6,9 +6,9 @@ import (
 	"tidewater/protocol"
 )
 
-// A lane's report of a bundle counts only after its report of the bundle's predecessor, or once that is settled:
+// A lane's report of a bundle counts only after its report of the bundle's predecessor, or once that is decided:
 // output by an earlier block, or below the horizon. No counted report then disputes the pair, so the order puts
-// the predecessor first. The gate keeps no state: a predecessor leaves the order only by being settled.
+// the predecessor first. The gate keeps no state: a predecessor leaves the order only by being decided.
 
 // link ties a bundle to its predecessor, if that was pending when it was looked up.
 type link struct {

@@ -55,7 +55,7 @@ func reference(config Config, s *script) []protocol.Entry {
 
 func (m *model) byID(l listing) bool { return m.idsFrom != 0 && l.ref.Expiry() >= m.idsFrom }
 
-func (m *model) settled(id protocol.ID) bool {
+func (m *model) decided(id protocol.ID) bool {
 	return m.out[protocol.Ref(id)] || id.UnitExpiry() < m.horizon
 }
 
@@ -103,10 +103,10 @@ func (m *model) read(lane int, l listing, bundles bool) {
 	after, linked := tx.After()
 	_, listedAfter := m.firsts[protocol.Ref(after)][lane]
 	switch {
-	case m.out[name], tx.IsBundle() && m.settled(tx.ID), !tx.IsBundle() && !pending && tx.Expiry() < m.rule.Watermark():
+	case m.out[name], tx.IsBundle() && m.decided(tx.ID), !tx.IsBundle() && !pending && tx.Expiry() < m.rule.Watermark():
 	case l.at <= m.frontiers[lane], tx.Expiry() > l.at+m.config.Genesis.Params.MaxExpiry:
 	case tx.ID.InBundle() && tx.IsBundle() != bundles:
-	case linked && !m.settled(after) && !listedAfter:
+	case linked && !m.decided(after) && !listedAfter:
 		m.outOfTurn[lane] = append(m.outOfTurn[lane], name)
 	default:
 		if !pending {

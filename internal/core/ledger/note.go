@@ -14,7 +14,7 @@ import (
 //   - no expiry is too far ahead if the run's stamp is earliest or later;
 //   - each transaction is done, or has the name that names locates; first is the first such;
 //   - if it is whole, the order has found them chained;
-//   - if it is a bundle, its predecessor is settled or is the one in its link.
+//   - if it is a bundle, its predecessor is decided or is the one in its link.
 //
 // Each of these stays true until the era ends. Notes never affect a result.
 

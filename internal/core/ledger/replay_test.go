@@ -66,8 +66,8 @@ func TestBundlesMatchTheModel(t *testing.T) {
 				givenUp++
 			}
 			for _, ref := range s.bundles[:min(len(s.bundles), 4*int(step.block.Height))] {
-				if id := protocol.ID(ref).Call(int(ref[31] % 2)); step.block.Height%16 == 0 && n.sealer.Settled(id, uint64(len(n.feed)), m.horizon) != m.settled(id) {
-					t.Fatalf("seed %d, block %d: the sealer and the model differ on whether %s is settled", seed, step.block.Height, id)
+				if id := protocol.ID(ref).Call(int(ref[31] % 2)); step.block.Height%16 == 0 && n.sealer.Decided(id, uint64(len(n.feed)), m.horizon) != m.decided(id) {
+					t.Fatalf("seed %d, block %d: the sealer and the model differ on whether %s is decided", seed, step.block.Height, id)
 				}
 			}
 		}

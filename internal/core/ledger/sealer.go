@@ -28,7 +28,7 @@ type Sealed struct {
 	Checkpoint *Checkpoint
 }
 
-// Sealer is the second stage. Positions and Settled are safe from any goroutine;
+// Sealer is the second stage. Positions and Decided are safe from any goroutine;
 // its other methods belong to one.
 type Sealer struct {
 	chain checkpointChain
@@ -204,10 +204,10 @@ func (s *Sealer) Positions(positions []uint64, ids []protocol.ID) []uint64 {
 	return positions
 }
 
-// Settled reports whether every later block lets a bundle come after id. It takes the size and the horizon of the
+// Decided reports whether every later block lets a bundle come after id. It takes the size and the horizon of the
 // last final block that was sealed, or of the checkpoint that the Sealer was restored from. Unlike Positions it does not
-// count a later call, whose ID only the horizon settles. After a Rewind it may say no until the final blocks are sealed again.
-func (s *Sealer) Settled(id protocol.ID, size uint64, horizon protocol.Stamp) bool {
+// count a later call, whose ID only the horizon decides. After a Rewind it may say no until the final blocks are sealed again.
+func (s *Sealer) Decided(id protocol.ID, size uint64, horizon protocol.Stamp) bool {
 	if id.UnitExpiry() < horizon {
 		return true
 	}

@@ -22,7 +22,7 @@ const (
 	Backdated        // its stamp was not above the lane's frontier
 	TooFar           // its expiry was too far ahead
 	BadFormat        // the rules do not take its format
-	OutOfTurn        // its predecessor was not settled, and had no counted report earlier in the lane
+	OutOfTurn        // its predecessor was not decided, and had no counted report earlier in the lane
 )
 
 func (o *Ordered) skip(lister int, segment *lane.Segment, why Reason) {

@@ -14,7 +14,7 @@ import (
 var worlds = flag.Uint64("worlds", 300, "how many worlds TestHostileWorldsBreakNoPromise draws")
 
 // A world has f liars, and honest operators who refuse, relay in any order and have outages. Those list by
-// the lane gate alone, and learn what is settled from a real ledger. Its times are in milliseconds.
+// the lane gate alone, and learn what is decided from a real ledger. Its times are in milliseconds.
 type world struct {
 	*rand.Rand
 	script    *script
@@ -37,7 +37,7 @@ type unit struct {
 	listed   []protocol.Stamp // by lane
 
 	entry               *protocol.Entry
-	placedAt, settledAt int
+	placedAt, decidedAt int
 }
 
 type operator struct {
@@ -80,8 +80,8 @@ func (w *world) list(o *operator, u *unit, at protocol.Stamp, body float64) {
 	}
 }
 
-func (w *world) settled(o *operator, id protocol.ID) bool {
-	return w.node.sealer.Settled(id, o.final.Result.Size, o.final.Horizon)
+func (w *world) decided(o *operator, id protocol.ID) bool {
+	return w.node.sealer.Decided(id, o.final.Result.Size, o.final.Horizon)
 }
 
 // receive is all that an honest operator does.
@@ -89,9 +89,9 @@ func (w *world) receive(o *operator, u *unit, relayed bool) {
 	switch id := protocol.ID(u.ref); {
 	case relayed && o.awake(w.now) > w.now:
 		w.at(o.up+w.IntN(100), func() { w.receive(o, u, true) })
-	case u.listed[o.lane] != order.Missing || id.InBundle() && w.settled(o, id):
+	case u.listed[o.lane] != order.Missing || id.InBundle() && w.decided(o, id):
 	case !relayed && (stampAt(w.now) > u.expiry || w.Float64() < o.refuses):
-	case u.after != protocol.ID{} && !w.settled(o, u.after) && (u.previous == nil || u.previous.listed[o.lane] == order.Missing):
+	case u.after != protocol.ID{} && !w.decided(o, u.after) && (u.previous == nil || u.previous.listed[o.lane] == order.Missing):
 		if (relayed || w.IntN(4) > 0) && !slices.Contains(o.held, u) { // a client's copy may be dropped
 			o.held = append(o.held, u)
 		}
@@ -246,12 +246,12 @@ func (w *world) cut() error {
 	}
 	for _, u := range w.units {
 		if i := slices.IndexFunc(sealed.Entries, func(e protocol.Entry) bool { return e.Ref == u.ref }); i >= 0 {
-			if u.entry, u.placedAt = &sealed.Entries[i], w.now; u.settledAt != 0 {
-				return fmt.Errorf("%s is placed, and was settled before", u.ref)
+			if u.entry, u.placedAt = &sealed.Entries[i], w.now; u.decidedAt != 0 {
+				return fmt.Errorf("%s is placed, and was decided before", u.ref)
 			}
 		}
-		if u.settledAt == 0 && protocol.ID(u.ref).InBundle() && w.node.sealer.Settled(protocol.ID(u.ref), sealed.Result.Size, sealed.Horizon) {
-			u.settledAt = w.now
+		if u.decidedAt == 0 && protocol.ID(u.ref).InBundle() && w.node.sealer.Decided(protocol.ID(u.ref), sealed.Result.Size, sealed.Horizon) {
+			u.decidedAt = w.now
 		}
 	}
 	for _, o := range w.operators[w.f:] {
@@ -301,8 +301,8 @@ func (w *world) judge() error {
 		switch {
 		case received <= b.expiry && (b.entry == nil || b.placedAt > max(calm, worldTime(received))+5000):
 			return fmt.Errorf("promise 4: %s was received at %d ms, and placed at %d", b.ref, worldTime(received), b.placedAt)
-		case b.entry == nil && protocol.ID(b.ref).InBundle() && (b.settledAt == 0 || b.settledAt > max(calm, worldTime(b.expiry))+4500):
-			return fmt.Errorf("%s expired at %d ms, and was settled at %d", b.ref, worldTime(b.expiry), b.settledAt)
+		case b.entry == nil && protocol.ID(b.ref).InBundle() && (b.decidedAt == 0 || b.decidedAt > max(calm, worldTime(b.expiry))+4500):
+			return fmt.Errorf("%s expired at %d ms, and was decided at %d", b.ref, worldTime(b.expiry), b.decidedAt)
 		case b.entry == nil:
 			continue
 		}
