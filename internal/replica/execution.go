@@ -44,7 +44,7 @@ func (ex *execution) horizon() protocol.Stamp { return ex.chain.horizon }
 func (ex *execution) storedHorizon() protocol.Stamp { return protocol.Stamp(ex.stored.Load()) }
 
 func (ex *execution) settled(id protocol.ID) bool {
-	return ex.sealer.Load().Settled(id, ex.chain.result.Size, ex.chain.horizon)
+	return ex.sealer.Load().Decided(id, ex.chain.result.Size, ex.chain.horizon)
 }
 
 func (ex *execution) checkpointHeight() uint64 { return ex.chain.base.Block.Height }

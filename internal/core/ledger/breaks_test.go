@@ -15,13 +15,13 @@ func TestBreaksAreLaidToTheLanesThatMakeThem(t *testing.T) {
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
-			c.lanes, c.rate, c.retail = 21, 100e3, 0.14
+			c.lanes, c.rate, c.retail, c.format1 = 21, 100e3, 0.14, true
 			config := testConfig(t, c.lanes, 30*second)
 			orderer, _, err := Restore(config, GenesisCheckpoint(config.Genesis), nil, nil)
 			if err != nil {
 				t.Fatal(err)
 			}
-			blocks, frames := c.blocks(second)
+			blocks, frames := c.blocks(config.Genesis.Network(), second)
 			breaks, outputs := make([]int, c.lanes), 0
 			for _, in := range blocks {
 				ordered := orderer.Order(in)

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewater/internal/core/rules"
-	"tidewater/protocol"
 )
 
 var crowds = []crowd{
@@ -26,12 +25,15 @@ var crowds = []crowd{
 	{name: "dead5-loss0.1", faulty: 5, loss: 0.001},
 	{name: "n101-50k", lanes: 101, rate: 50e3},
 	{name: "singles", retail: 1},
-	{name: "backwards1", faulty: 1, lie: backwards},
+	{name: "backwards1", faulty: 1, lie: backwards, format1: true},
 	{name: "reverse1", faulty: 1, lie: reversing},
 	{name: "reverse5", faulty: 5, lie: reversing},
 	{name: "scramble1", faulty: 1, lie: scrambled},
 	{name: "scramble5", faulty: 5, lie: scrambled},
 	{name: "scatter5", faulty: 5, lie: scattered},
+	{name: "reverse5-in-turn", faulty: 5, lie: reversing, inTurn: true},
+	{name: "scramble5-in-turn", faulty: 5, lie: scrambled, inTurn: true},
+	{name: "scatter5-in-turn", faulty: 5, lie: scattered, inTurn: true},
 	{name: "scramble5-loss0.01", faulty: 5, lie: scrambled, loss: 0.0001},
 }
 
@@ -54,7 +56,12 @@ func spend(b *testing.B, label string, work func()) time.Duration {
 func BenchmarkCrowd(b *testing.B) {
 	for _, c := range crowds {
 		c.lanes, c.rate, c.retail = cmp.Or(c.lanes, 21), cmp.Or(c.rate, 400e3), cmp.Or(c.retail, 0.14)
-		b.Run(c.name, func(b *testing.B) { benchmarkCrowd(b, c) })
+		if !c.format1 {
+			b.Run("bundles/"+c.name, func(b *testing.B) { benchmarkCrowd(b, c) })
+		}
+		if c.format1 = true; !c.inTurn {
+			b.Run("format1/"+c.name, func(b *testing.B) { benchmarkCrowd(b, c) })
+		}
 	}
 }
 
@@ -63,7 +70,7 @@ func benchmarkCrowd(b *testing.B, c crowd) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	config := testConfig(b, c.lanes, 30*second)
-	blocks, frames := c.blocks(length)
+	blocks, frames := c.blocks(config.Genesis.Network(), length)
 	runtime.GC()
 	var ordering, sealing, orderPause, sealPause time.Duration
 	var outputs float64
@@ -74,6 +81,7 @@ func benchmarkCrowd(b *testing.B, c crowd) {
 		}
 		var ordered *Ordered
 		var sealed *Sealed
+		skipped := 0
 		for _, in := range blocks {
 			order := spend(b, "order", func() { ordered = orderer.Order(in) })
 			if ordered.TakesCheckpoint() && ordered.Watermark > start {
@@ -81,21 +89,23 @@ func benchmarkCrowd(b *testing.B, c crowd) {
 				orderPause = spend(b, "checkpoint", func() { orderer.beginCheckpoint(ordered) })
 			}
 			seal := spend(b, "seal", func() { sealed = sealer.Seal(ordered) })
-			if ordered.Watermark > start+warmUp {
-				ordering, sealing, outputs = ordering+order, sealing+seal, outputs+float64(len(ordered.Txs))
+			if skipped += len(ordered.Skipped); ordered.Watermark > start+warmUp {
+				ordering, sealing, outputs = ordering+order, sealing+seal, outputs+float64(len(sealed.Entries))
 				if sealed.Checkpoint != nil {
 					sealPause = spend(b, "checkpoint", func() { sealer.finishCheckpoint(*ordered.checkpoint).Hash() })
 					b.Logf("checkpoint of %d bytes: %s", len(sealed.Checkpoint.Bytes()), sealed.Result.Checkpoint)
 				}
 			}
 		}
-		if ordered.Naming != 1 || ordered.Rules != rules.Known[protocol.BaseEdition-1] {
+		if ordered.Naming != 1 || ordered.Rules != rules.Known[len(rules.Known)-1] {
 			b.Fatalf("the blocks have the rules %+v with naming %d, which no new network makes", ordered.Rules, ordered.Naming)
 		}
 		stats := orderer.rule.Stats()
-		b.ReportMetric(float64(stats.Searches)/float64(stats.Output), "searches/tx")
-		b.ReportMetric(float64(stats.Tiles)/float64(stats.Output), "tiles/tx")
-		b.ReportMetric(float64(stats.Sheets)/float64(stats.Output), "sheets/tx")
+		calls := float64(sealed.Result.Size)
+		b.ReportMetric(float64(stats.Searches)/calls, "searches/tx")
+		b.ReportMetric(float64(stats.Tiles)/calls, "tiles/tx")
+		b.ReportMetric(float64(stats.Sheets)/calls, "sheets/tx")
+		b.ReportMetric(float64(skipped)/calls, "skips/tx")
 		b.ReportMetric(100*float64(stats.Forced)/float64(stats.Output), "forced-%")
 		b.ReportMetric(100*float64(stats.Floored)/float64(stats.Output), "floored-%")
 	}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"unsafe"
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
@@ -36,6 +37,9 @@ type crowd struct {
 	faulty int
 	lie    lie
 	retail float64 // share of the transactions
+	// Unless format1, each frame is a bundle, and a maker's come after one another.
+	format1 bool
+	inTurn  bool // liars keep each maker's bundles in order, so that all their reports count
 }
 
 const (
@@ -101,6 +105,41 @@ func (c crowd) frames(length protocol.Stamp) (frames []crowdFrame) {
 		return cmp.Compare(a.sent+lanesim.Delay(a.site, 0), b.sent+lanesim.Delay(b.site, 0))
 	})
 	return frames
+}
+
+// draftBundles is draft for bundles.
+func (c crowd) draftBundles(network protocol.Hash, frames []crowdFrame) (singles [][]pool.Run) {
+	random, last := rand.New(rand.NewPCG(3, 4)), map[int]protocol.ID{}
+	for batch := range slices.Chunk(frames, 128) {
+		slab := pool.NewSlab(len(batch), len(batch))
+		for i := range batch {
+			frame := &batch[i]
+			item := pool.HeaderItem(randomHeader(random, network, frame.sent+2*second, last[frame.maker], frame.size))
+			if frame.maker >= 0 {
+				last[frame.maker] = item.ID
+			}
+			frame.run = slab.Draft([]pool.Item{item})
+			frame.run.Txs[0].Check.Settle(pool.Valid)
+			singles = append(singles, unsafe.Slice(frame.run, 1))
+		}
+	}
+	return singles
+}
+
+// keepTurns deals out each maker's stamps again, in the order of its bundles.
+func keepTurns(entries []lane.Entry, frames []crowdFrame) {
+	stamps := map[int][]protocol.Stamp{}
+	for i, frame := range frames {
+		stamps[frame.maker] = append(stamps[frame.maker], entries[i].Stamp)
+	}
+	for _, each := range stamps {
+		slices.Sort(each)
+	}
+	for i, frame := range frames {
+		if frame.maker >= 0 {
+			entries[i].Stamp, stamps[frame.maker] = stamps[frame.maker][0], stamps[frame.maker][1:]
+		}
+	}
 }
 
 // draft gives each frame its run, and returns a run of one for each transaction, which liars list.
@@ -173,7 +212,10 @@ func (c crowd) entries(number int, lying bool, frames []crowdFrame, singles [][]
 			}
 		}
 	}
-	slices.SortFunc(entries, func(a, b lane.Entry) int { return cmp.Compare(a.Stamp, b.Stamp) })
+	if lying && c.inTurn {
+		keepTurns(entries, frames)
+	}
+	slices.SortStableFunc(entries, func(a, b lane.Entry) int { return cmp.Compare(a.Stamp, b.Stamp) })
 	for i := range entries {
 		entries[i].Number = entries[i].Run.Number()
 	}
@@ -186,9 +228,15 @@ func (c crowd) entries(number int, lying bool, frames []crowdFrame, singles [][]
 func (c crowd) faultyLanes() []int { return rand.New(rand.NewPCG(1, 21)).Perm(c.lanes)[:c.faulty] }
 
 // blocks returns a chain that covers so much traffic, with a segment of each lane in each block.
-func (c crowd) blocks(length protocol.Stamp) (blocks []Input, frameCount int) {
+func (c crowd) blocks(network protocol.Hash, length protocol.Stamp) (blocks []Input, frameCount int) {
 	frames := c.frames(length)
-	singles, lanes := c.draft(frames), make([][]lane.Entry, c.lanes)
+	var singles [][]pool.Run
+	if c.format1 {
+		singles = c.draft(frames)
+	} else {
+		singles = c.draftBundles(network, frames)
+	}
+	lanes := make([][]lane.Entry, c.lanes)
 	faulty := c.faultyLanes()
 	dead := func(number int) bool { return c.lie == silent && slices.Contains(faulty, number) }
 	var listing sync.WaitGroup
@@ -200,7 +248,7 @@ func (c crowd) blocks(length protocol.Stamp) (blocks []Input, frameCount int) {
 	listing.Wait()
 	parent := consensus.GenesisBlock(c.lanes)
 	for now := start - 200*ms; now < start+length; now += crowdTick {
-		in := Input{Block: &consensus.Block{Height: parent.Height + 1, Parent: parent.Hash()}, Segments: make([][]*lane.Segment, c.lanes)}
+		in := Input{Block: &consensus.Block{Height: parent.Height + 1, Parent: parent.Hash(), Edition: bundleEdition}, Segments: make([][]*lane.Segment, c.lanes)}
 		for number, entries := range lanes {
 			segment := &lane.Segment{Header: lane.Header{ByID: true}}
 			if !dead(number) {
