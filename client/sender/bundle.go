@@ -173,8 +173,13 @@ func (f *Flight) unsigned() bool { return f.bundle != nil && f.bundle.signing }
 func (f *Flight) unsent() bool { return f.bundle != nil && f.bundle.chain != nil && f.wrote == nil }
 
 // heed notes why a bundle is refused, once an honest node is among those that say so. It ends nothing.
-func (s *Sender) heed(it *item, now time.Time) {
+func (s *Sender) heed(it *item, from *link, now time.Time) {
 	f := it.flight
+	// A refused copy leaves no watch. Only the answer to a copy may cause one, or a node could make work at will.
+	if f.looked.has(from.number) && !f.roaming {
+		f.looked.remove(from.number)
+		from.watch(f)
+	}
 	if f.refusals == nil || it.answers.count() < s.quorum(f) {
 		return
 	}

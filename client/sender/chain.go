@@ -13,7 +13,7 @@ import (
 
 // A bundle is listed only once the one before it is listed or settled. If that one dies, it is settled a little
 // after its expiry, when the next has expired too. So one loss would kill a busy chain for ever. A chain therefore
-// signs nothing while its first bundle is late, nor after one has died, until the rest have ended.
+// signs nothing that would wait for half its life, nor after one has died, until the rest have ended.
 
 // DefaultLifetime is how long a bundle lives unless its Chain says otherwise.
 const DefaultLifetime = 2 * time.Second
@@ -48,7 +48,7 @@ func (s *Sender) Admit(c *Chain, calls []protocol.UnsignedCall, now time.Time) e
 	}
 	life := s.lifetime(c)
 	g := s.gate(len(calls), life, now)
-	if c.broken || c.first != nil && !s.config.IgnoreAdvice && s.window.Late(now.Sub(c.first.created), life/2) {
+	if c.broken || c.first != nil && !s.config.IgnoreAdvice && s.window.Behind(g.at, s.open-s.aside, now.Sub(c.first.created), life/2) {
 		return errBehind
 	}
 	var space [8]advice.Share
@@ -124,6 +124,12 @@ func (c *Chain) end(f *Flight, err error) {
 	if c.broken = err != nil && c.first != nil; c.first == nil {
 		c.last = nil
 	}
+}
+
+// inLine reports whether f is a bundle that no later one of its chain has passed. The receipts of other flights say nothing of it.
+func (f *Flight) inLine() bool {
+	b := f.bundle
+	return b != nil && b.chained && b.chain.first != nil && b.chain.first.call <= f.call
 }
 
 // leads reports whether f is the first of its chain, and so holds up the rest.

@@ -76,7 +76,7 @@ func (s *Sender) chase(f *Flight, now time.Time) {
 		return
 	}
 	// Frames are ordered as they were sent, so a receipt for a later one tells sooner than the heartbeats.
-	skipped := !f.roaming && !f.awaiting && f.doubts == 0 && f.sent.Before(f.watcher.answered)
+	skipped := !f.roaming && !f.awaiting && !f.inLine() && f.doubts == 0 && f.sent.Before(f.watcher.answered)
 	overdue := skipped || s.view.time > protocol.StampOf(f.sent)+s.view.reach+orderingSlack
 	waited := now.Sub(f.asked)
 	if f.doubts > s.genesis.F() || waited < f.watcher.roundTrip+doubtBackoff<<min(f.doubts, maxDoublings) || (!overdue && waited < blindWait) {

@@ -186,3 +186,66 @@ func BenchmarkRefusal(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*frames*size), "ns/tx")
 }
+
+func TestASweepOfAVeryBusyClientIsBoundedAndComesRoundToAll(t *testing.T) {
+	const frames, size = 2000, 100
+	s := newStage(t, 5, Config{IgnoreAdvice: true})
+	s.start(s.calls(frames, size)...)
+	s.now = s.now.Add(time.Second)
+	swept := func(since time.Time) (count int) {
+		for f := s.queue.oldest; f != nil; f = f.newer {
+			if !f.swept.Before(since) {
+				count++
+			}
+		}
+		return count
+	}
+	began := s.now
+	for range 8 {
+		s.now = s.now.Add(SweepEvery)
+		if s.Sweep(s.now); swept(s.now)*size > sweepWork {
+			t.Fatalf("one sweep went through %d frames", swept(s.now))
+		}
+	}
+	if swept(began) != frames {
+		t.Errorf("%d frames were swept", swept(began))
+	}
+}
+
+func TestAConnectionWatchesNoMoreThanALoadedDoorWillRead(t *testing.T) {
+	const frames, size, seconds = 1000, 100, 2
+	s := newStage(t, 5, Config{IgnoreAdvice: true})
+	for node := range 4 {
+		s.Down(node+1, Broken, s.now)
+	}
+	s.pass(2 * regroupWait)
+	s.start(s.calls(frames, size)...)
+	s.read(0)
+	for f := s.queue.oldest; f != nil; f = f.newer {
+		f.ask(s.source, s.now)
+	}
+	if s.pass(seconds * time.Second); s.watched > 25_000+seconds*5_000+size {
+		t.Errorf("%d IDs were watched in %d s", s.watched, seconds)
+	}
+	if s.pass(14 * time.Second); s.watched < frames*size {
+		t.Errorf("only %d IDs were watched in the end", s.watched)
+	}
+}
+
+// BenchmarkSweep is one sweep of a client with a million calls open, most of whose nodes have refused them.
+func BenchmarkSweep(b *testing.B) {
+	const nodes, frames, size = 21, 10_000, 100
+	s := newStage(b, nodes, Config{IgnoreAdvice: true, Patience: time.Hour})
+	for _, call := range s.calls(frames, size) {
+		s.start(call)
+		for node := range nodes {
+			s.Take(node, new(Load), s.now)
+		}
+		s.refuse(call, protocol.CodeBusy, 0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10)
+	}
+	s.now = s.now.Add(refusalGrace)
+	for b.Loop() {
+		s.now = s.now.Add(SweepEvery)
+		s.Sweep(s.now)
+	}
+}

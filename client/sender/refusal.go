@@ -38,7 +38,7 @@ func (s *Sender) onRefusals(from *link, refusals []protocol.Refusal, now time.Ti
 		for it := newest; it != nil && !ambiguous; it = it.twin {
 			s.onRefusal(it, from, refusal.Code, now)
 			if it.flight.bundle != nil {
-				s.heed(it, now)
+				s.heed(it, from, now)
 			} else if err := s.verdict(it, false); err != nil {
 				s.fail(it, err)
 			}

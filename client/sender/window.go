@@ -95,7 +95,7 @@ func (s *Sender) setAside(now time.Time) {
 	for ; q.counted != nil; q.counted = q.counted.newer {
 		switch f := q.counted; {
 		case f.aside:
-		case f.lapsed(s.Clock(now)), f.created.Before(s.answered):
+		case f.lapsed(s.Clock(now)), f.created.Before(s.answered) && !f.inLine():
 			f.aside = true
 			s.aside += f.calls()
 		default:

@@ -27,8 +27,8 @@ const (
 type Window struct {
 	lag   time.Duration
 	usual time.Duration // the shortest recent wait
-	// least is the shortest wait since sampled.
-	least, sampled time.Duration
+	// least and most are the shortest and the longest wait since sampled.
+	least, most, sampled time.Duration
 
 	offer         offer
 	rate, refused float64       // receipts a second, and refusals as busy
@@ -38,6 +38,8 @@ type Window struct {
 	overloaded, stalled bool
 	// When there was last room for a call, when there was none, and when the network last showed a queue.
 	roomy, full, queued time.Duration
+	wary                time.Duration // until when a chain is taken to have a queue
+	held                bool          // one has been held back since sampled
 }
 
 // NewWindow returns a window for a network with the given tick.
@@ -49,8 +51,25 @@ func NewWindow(now, tick time.Duration) Window {
 // horizon is the wait beyond which a call is late.
 func (w *Window) horizon() time.Duration { return w.usual + w.lag }
 
-// Late reports whether a wait is longer than usual by slack, and by more than faults explain.
-func (w *Window) Late(wait, slack time.Duration) bool { return wait > w.usual+max(w.lag, slack) }
+// Behind reports whether a new call of a chain would wait longer than usual by over slack, while open calls await an
+// outcome and the chain's first has waited so long. Operators pace a chain in silence, so a queue shows only in the waits.
+// Once it has, the calls may be no more than lately got receipts in that time.
+func (w *Window) Behind(now time.Duration, open int, first, slack time.Duration) bool {
+	limit := w.usual + max(w.lag, slack)
+	if first > w.usual+w.lag/2 {
+		w.wary = now + 4*w.horizon()
+	}
+	// A standing queue must not pass for a longer way. So it is shortened in the second half of each sample: a way would not be.
+	target := limit
+	if w.held && now-w.sampled > 2*w.horizon() {
+		target -= w.lag
+	}
+	behind := first > limit || now < w.wary && float64(open) >= max(w.rate*target.Seconds(), WindowFloor)
+	if behind {
+		w.wary, w.held = now+4*w.horizon(), true
+	}
+	return behind
+}
 
 // Overloaded reports whether operators have lately said busy, and the window has been full since.
 func (w *Window) Overloaded() bool { return w.overloaded }
@@ -91,16 +110,16 @@ func (w *Window) Admit(now time.Duration, calls, open int, oldest time.Duration)
 // Receipts notes that count calls got their receipts, the quickest after wait.
 func (w *Window) Receipts(now time.Duration, count int, wait time.Duration) {
 	w.count(now, count, 0)
-	w.least, w.usual = min(w.least, wait), min(w.usual, wait)
+	w.least, w.most, w.usual = min(w.least, wait), max(w.most, wait), min(w.usual, wait)
 	if now-w.sampled < 4*w.horizon() {
 		return
 	}
 	// A full window keeps waits near its reach, which must not pass for usual. If all are
 	// beyond it, holding back has not helped: the way has grown longer.
-	if !w.stalled && !w.overloaded || w.least > w.reach() {
+	if !w.stalled && !w.overloaded && (!w.held || w.most-w.least < w.lag/2) || w.least > w.reach() {
 		w.usual = w.least
 	}
-	w.least, w.sampled = math.MaxInt64, now
+	w.least, w.most, w.sampled, w.held = math.MaxInt64, 0, now, false
 }
 
 // Busy notes that more operators than can lie refused a call as busy.

@@ -1,0 +1,140 @@
+package sender
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"tidewater/protocol"
+)
+
+func TestANeverComesWithinThreeSecondsOfTheExpiry(t *testing.T) {
+	nearest := set{1<<5 - 1}
+	for name, faults := range map[string]struct{ silent, dead set }{"healthy": {}, "f liars": {silent: nearest}, "f dead": {dead: nearest}} {
+		v := newVenue(t, 21, 200*time.Millisecond)
+		v.silent, v.dead = faults.silent, faults.dead
+		v.judge = func(int, protocol.Bundle) (protocol.Code, bool) { return 0, false }
+		v.run(time.Second, 3)
+		v.run(6*time.Second, 0)
+		if _, never := v.tally(); never != int(v.nonce) {
+			t.Fatalf("%s: %d of %d calls ended as never", name, never, v.nonce)
+		}
+		var longest time.Duration
+		for _, outcome := range v.outcomes {
+			longest = max(longest, (protocol.StampOf(outcome.at) - outcome.ID.UnitExpiry()).Duration())
+		}
+		proof, _ := errors.AsType[*NeverError](v.outcomes[0].Err)
+		if err := proof.Proof.Verify(v.genesis); err != nil || longest > 3*time.Second {
+			t.Errorf("%s: a proof took %v (%v)", name, longest, err)
+		}
+		t.Logf("%s: %v", name, longest)
+	}
+}
+
+func TestTrapTooFewStatementsProveNothing(t *testing.T) {
+	v := newVenue(t, 9, near)
+	v.delay = 5 * time.Second
+	id := idOf(v.place(1))
+	v.run(3*time.Second, 0)
+	for node := range v.links { // as relays could pass them on
+		v.Hear(node, v.statement(0, id), v.now)
+		v.Hear(node, v.statement(1, id, protocol.ID{1}), v.now)
+		v.Hear(node, v.statement(2, id.Call(1)), v.now)
+		later := v.statement(3, id)
+		later.Epoch++
+		v.Hear(node, later, v.now)
+		v.Hear(node, &protocol.Refusals{Items: []protocol.Refusal{{ID: id, Code: protocol.CodeExpired}, {ID: id, Code: protocol.CodeBadSignature}}}, v.now)
+	}
+	v.run(3*time.Second, 0)
+	if ordered, _ := v.tally(); ordered != 1 {
+		t.Errorf("the call ended as %+v", v.outcomes)
+	}
+}
+
+func TestTrapAReceiptForPartOfABundleEndsNothing(t *testing.T) {
+	v := newVenue(t, 5, near)
+	id := idOf(v.place(3))
+	part := receipts(protocol.Placement{Bundle: id, Calls: 2})
+	v.Hear(1, part, v.now)
+	part.Entries = append(part.Entries, protocol.Entry{Position: 3})
+	if v.Hear(1, part, v.now); v.Pending() != 3 {
+		t.Fatalf("%d calls are open", v.Pending())
+	}
+	v.run(time.Second, 0)
+	if ordered, _ := v.tally(); ordered != 3 {
+		t.Errorf("the calls ended as %+v", v.outcomes)
+	}
+}
+
+func TestACallStaysOpenWhileTheNetworkStandsStillAndAsksFew(t *testing.T) {
+	v := newVenue(t, 21, near)
+	v.frozen = v.now
+	v.place(1)
+	v.run(time.Minute, 0)
+	if v.Pending() != 1 || v.asked >= len(v.links) {
+		t.Fatalf("%d calls are open, after %d watches", v.Pending(), v.asked)
+	}
+	v.frozen = time.Time{}
+	v.run(time.Second, 0)
+	if ordered, _ := v.tally(); ordered != 1 {
+		t.Errorf("the call ended as %+v", v.outcomes)
+	}
+}
+
+func TestNodesThatGiveNoAnswerLeaveTheOutcomeUnknownAndTheChainFree(t *testing.T) {
+	v := newVenue(t, 5, near)
+	v.silent = set{1<<5 - 1}
+	id := idOf(v.place(1))
+	if v.run(defaultPatience, 0); len(v.outcomes) > 0 {
+		t.Fatalf("it ended early, with %v", v.outcomes[0].Err)
+	}
+	v.run(4*time.Second, 0)
+	if unknown, ok := errors.AsType[*UnknownError](v.outcomes[0].Err); !ok || unknown.ID != id || v.place(1) == nil {
+		t.Errorf("it ended with %v, and %d were not sent", v.outcomes[0].Err, v.notSent)
+	}
+}
+
+func TestBeforeTheSeamTheCallerIsSoonToldWhy(t *testing.T) {
+	for refusers, shed := range map[int]bool{1: false, 5: true} {
+		v := newVenue(t, 5, near)
+		v.judge = func(node int, _ protocol.Bundle) (protocol.Code, bool) {
+			if node < refusers {
+				return protocol.CodeNotEnabled, false
+			}
+			return 0, true
+		}
+		v.place(1)
+		v.run(2*near, 0)
+		err := v.Admit(&v.chain, v.order(1), v.now)
+		v.run(3*time.Second, 0)
+		for _, got := range []error{err, v.outcomes[0].Err} {
+			if errors.Is(got, protocol.CodeNotEnabled.Err()) != shed || !shed && got != nil {
+				t.Errorf("with %d refusers, a call got %v", refusers, got)
+			}
+		}
+		if v.tally(); errors.Is(err, ErrNotSent) != shed || v.place(1) == nil {
+			t.Errorf("with %d refusers, the second call got %v, and %d later ones were shed", refusers, err, v.notSent)
+		}
+	}
+}
+
+func TestAnAwaitedIDGetsItsProofWhileItsSenderGetsTheRefusal(t *testing.T) {
+	s := newStage(t, 5, Config{})
+	call := s.calls(1, 1)[0]
+	f, err := s.PrepareAwait(call.IDs, nil)
+	if err == nil {
+		_, err = s.Start(f, s.now)
+	}
+	s.start(call)
+	s.pass(stageLifetime + time.Second)
+	for range 2 { // the second time, the nodes have been asked to look for it
+		for node := range s.links {
+			s.Hear(node, s.statement(node, call.IDs[0]), s.now)
+		}
+		s.pass(SweepEvery)
+	}
+	ended := s.Ended().outcomes
+	if err != nil || len(ended) != 2 || !errors.Is(ended[0].Err, ErrNever) || !errors.As(ended[1].Err, new(*RefusedError)) || protocol.CodeOf(ended[1].Err) != protocol.CodeExpired {
+		t.Errorf("they ended as %+v (%v)", ended, err)
+	}
+}
