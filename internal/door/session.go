@@ -37,6 +37,7 @@ type state struct {
 	sieve   deskapi.Sieve
 	moved   uint64
 	bundles bool
+	full    []deskapi.Stream
 	doors   []string
 	changes uint32 // of doors
 	several bool   // the desk has other doors, if only at the same URL
@@ -113,7 +114,7 @@ func (s *session) Deliver(delivery *deskapi.Delivery) {
 			wasted: send.Wasted, mark: send.Mark, last: send.Close, confirm: send.Frame == deskapi.NoFrame}
 	})
 	if news := delivery.State; news != nil {
-		next := &state{head: news.Head, advice: news.Advice, sieve: news.Sieve, moved: news.Moved, bundles: news.Bundles, several: len(news.Doors) > 1,
+		next := &state{head: news.Head, advice: news.Advice, sieve: news.Sieve, moved: news.Moved, bundles: news.Bundles, full: news.Full, several: len(news.Doors) > 1,
 			came: d.config.Now(), unheard: news.Unheard}
 		next.head.Ready = next.head.Ready && !s.lease.lapsed.Load()
 		if last := s.state.Load(); last != nil {

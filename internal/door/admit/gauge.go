@@ -18,6 +18,10 @@ type sums struct {
 	checked, waited float64
 }
 
+func (s *sums) check(cost float32, age time.Duration) {
+	s.checked, s.waited = s.checked+float64(cost), s.waited+float64(cost)*age.Seconds()
+}
+
 // blend moves rates towards the sums of the time that has elapsed. They remember about a span.
 func (s *sums) blend(latest sums, elapsed, span time.Duration) {
 	var step float64

@@ -28,11 +28,13 @@ type Line struct {
 	queueing  []*Client // all whose queues are not empty, and some that have emptied
 	stirred   []*Client // those whose queues may be able to move
 	due       due
+	full      []deskapi.Stream // see deskapi.State
 
-	reviewing atomic.Bool   // queueing is not empty
-	stirring  atomic.Bool   // nor is stirred
-	pacing    atomic.Bool   // nor is due
-	reviewed  time.Duration // belongs to Hand
+	reviewing atomic.Bool // queueing is not empty
+	stirring  atomic.Bool // nor is stirred
+	pacing    atomic.Bool // nor is due
+	// These belong to Hand.
+	reviewed, paced time.Duration
 }
 
 // Attach begins a session with a door.
@@ -108,8 +110,8 @@ func (l *Line) client(event *deskapi.Event) *Client {
 	c := l.clients[event.Stream]
 	if c == nil {
 		c = &Client{line: l, stream: event.Stream, address: event.Address, never: event.Flags&deskapi.Never != 0, gone: l.closed}
-		if event.Flags&deskapi.Ordered != 0 {
-			c.keepOrder()
+		if c.ordered = event.Flags&deskapi.Ordered != 0; c.ordered {
+			c.openQueue()
 		}
 		if !l.closed {
 			l.clients[event.Stream] = c

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/door/admit"
 	"tidewater/internal/door/deskapi"
 	"tidewater/internal/door/inorder"
 	"tidewater/protocol"
@@ -14,9 +15,10 @@ import (
 // On an ordered stream, frames wait behind a refused one until that is relayed, is sent again and admitted,
 // is released by its client, or can no longer be ordered: see package inorder. All of this needs the desk's lock.
 
-// ordered is what the desk keeps of an ordered stream.
-type ordered struct {
+// streamQueue is what waits of one stream. Its bundles are the business of chains.go.
+type streamQueue struct {
 	*inorder.Queue[*Frame]
+	allowance            admit.Allowance
 	broken               bool          // it was dropped with a refusal standing, so nothing more is admitted
 	listed, stirred, due bool          // among its line's queueing, stirred and due
 	read                 time.Duration // of the stream's last frame
@@ -27,22 +29,22 @@ type ordered struct {
 	recalled *atomic.Bool
 }
 
-func (c *Client) keepOrder() {
-	c.ordered = &ordered{Queue: inorder.New[*Frame](&c.line.desk.queues, c.stir), recalled: new(atomic.Bool), broken: c.gone}
+func (c *Client) openQueue() {
+	c.queue = &streamQueue{Queue: inorder.New[*Frame](&c.line.desk.queues, c.stir), recalled: new(atomic.Bool), broken: c.gone}
 }
 
 // stir has the line's next batch pass on what may now go.
 func (c *Client) stir() {
-	if !c.ordered.stirred {
-		c.ordered.stirred, c.line.stirred = true, append(c.line.stirred, c)
+	if !c.queue.stirred {
+		c.queue.stirred, c.line.stirred = true, append(c.line.stirred, c)
 		c.line.stirring.Store(true)
 	}
 }
 
 // fits reports whether the queue would be within so many eighths of its limits with more bytes.
 func (c *Client) fits(more, eighths int) bool {
-	q, d := c.ordered, c.line.desk
-	return q.Len() < maxPlaces*eighths/8 && q.Bytes()+more <= share(d.config.Limits.QueueBytes, d.queues.Bytes()-q.Bytes())*eighths/8
+	q, d := c.queue, c.line.desk
+	return q.Len()+q.Bundles.Len() < maxPlaces*eighths/8 && q.Bytes()+more <= share(d.config.Limits.QueueBytes, d.queues.Bytes()-q.Bytes())*eighths/8
 }
 
 // marked sees to a queue that has gained a mark.
@@ -57,16 +59,16 @@ func (c *Client) marked() {
 
 // enlist has the queue reviewed for as long as it is not empty.
 func (c *Client) enlist() {
-	if !c.ordered.listed {
-		c.ordered.listed, c.line.queueing = true, append(c.line.queueing, c)
+	if !c.queue.listed {
+		c.queue.listed, c.line.queueing = true, append(c.line.queueing, c)
 		c.line.reviewing.Store(true)
 	}
 }
 
 // mark keeps the stream's later frames waiting for ids, which are of one frame.
 func (c *Client) mark(ids []protocol.ID, of inorder.Accounts) {
-	if len(ids) > 0 && c.ordered != nil && !c.gone {
-		c.ordered.Mark(refusalOf(ids, of))
+	if len(ids) > 0 && c.ordered && !c.gone {
+		c.queue.Mark(refusalOf(ids, of))
 		c.marked()
 	}
 }
@@ -90,7 +92,7 @@ func (c *Client) recall(refusals []protocol.Refusal) {
 	if len(ids) == 0 {
 		return
 	}
-	q := c.ordered
+	q := c.queue
 	q.recalled.Store(true)
 	if c.gone { // nothing can stand for it, so nothing more of its stream is listed
 		q.broken = true
@@ -103,7 +105,11 @@ func (c *Client) recall(refusals []protocol.Refusal) {
 
 // dropQueue is for a client that has gone.
 func (c *Client) dropQueue() {
-	if q := c.ordered; q != nil && q.Len() > 0 {
+	q := c.queue
+	if q == nil {
+		return
+	}
+	if q.Bundles.Sweep(protocol.MaxStamp, q.drop); q.Len() > 0 {
 		q.broken, q.waiting = true, nil
 		q.Empty(func(f *Frame) { f.Recalled.Store(true) })
 	}
@@ -117,7 +123,7 @@ func (j *judge) holdsBack(id protocol.ID, fate fate, forward bool) bool {
 
 // keepTurn marks what is refused of a frame, and changes the fate of the rest if that may not be listed yet.
 func (j *judge) keepTurn(frame *Frame, items []deskapi.Item, fates []fate) {
-	c, q := frame.Client, frame.Client.ordered
+	c, q := frame.Client, frame.Client.queue
 	var admitted inorder.Accounts
 	var refused, second bool // second means that something admitted follows a refusal
 	bytes := 0
@@ -175,21 +181,21 @@ func (j *judge) markRefused(frame *Frame, items []deskapi.Item, fates []fate) {
 func (j *judge) wait(frame *Frame, resent *protocol.ID, w inorder.Waiter[*Frame]) {
 	c := frame.Client
 	j.desk.metrics.queued.Add(float64(len(w.Frame.Items)))
-	resumed := resent != nil && j.resume(c.ordered, *resent, w)
+	resumed := resent != nil && j.resume(c.queue, *resent, w)
 	if !resumed {
-		c.ordered.Wait(w)
+		c.queue.Wait(w)
 		frame.Recalled, frame.Waiting = w.Frame.Recalled, make([]bool, len(w.Frame.Items))
 		for i := range frame.Waiting {
 			frame.Waiting[i] = w.Frame.Admitted(i)
 		}
 	}
-	c.ordered.noteWaiting(w.Frame)
+	c.queue.noteWaiting(w.Frame)
 	c.enlist()
 	c.stir()
 }
 
 // firstMarked returns the first of a frame's IDs for which a mark stands, or nil. Only a frame that is sent again has one.
-func (q *ordered) firstMarked(items []deskapi.Item) *protocol.ID {
+func (q *streamQueue) firstMarked(items []deskapi.Item) *protocol.ID {
 	for i := 0; i < len(items) && q.Len() > 0; i++ {
 		if q.Awaits(items[i].ID) {
 			return &items[i].ID
@@ -198,12 +204,12 @@ func (q *ordered) firstMarked(items []deskapi.Item) *protocol.ID {
 	return nil
 }
 
-func (q *ordered) hasWaitingCopy(items []deskapi.Item) bool {
+func (q *streamQueue) hasWaitingCopy(items []deskapi.Item) bool {
 	return len(q.waiting) > 0 && slices.ContainsFunc(items, func(item deskapi.Item) bool { return q.waiting[item.ID] != nil })
 }
 
 // resume gives w the place of its refused copy, and reports whether it has nothing new that rules that out.
-func (j *judge) resume(q *ordered, first protocol.ID, w inorder.Waiter[*Frame]) bool {
+func (j *judge) resume(q *streamQueue, first protocol.ID, w inorder.Waiter[*Frame]) bool {
 	admitted, _ := j.admittedOf(w.Frame)
 	return q.Replace(w, first, admitted)
 }
@@ -244,10 +250,10 @@ func copyFrame(frame Frame, items []deskapi.Item, fates []fate) *Frame {
 
 // release answers a Release frame.
 func (j *judge) release(c *Client, ids []protocol.ID, read time.Duration) {
-	q := c.ordered
-	if q == nil {
+	if !c.ordered {
 		return
 	}
+	q := c.queue
 	q.read, q.outwaited = read, 0
 	j.withdraw(c, ids)
 	q.Lift(ids)
@@ -258,7 +264,7 @@ func (j *judge) release(c *Client, ids []protocol.ID, read time.Duration) {
 
 // pass takes a frame whose turn has come.
 func (j *judge) pass(f *Frame) {
-	q := f.Client.ordered
+	q := f.Client.queue
 	q.endWait(f)
 	if f.Recalled.Load() { // its client has withdrawn it
 		return
@@ -270,7 +276,7 @@ func (j *judge) pass(f *Frame) {
 // giveUp refuses a frame that has waited in vain.
 func (j *judge) giveUp(f *Frame) inorder.Refusal {
 	f.Recalled.Store(true)
-	q := f.Client.ordered
+	q := f.Client.queue
 	q.endWait(f)
 	q.outwaited = cmp.Or(q.outwaited, j.state.Clock)
 	ids, accounts := j.admittedOf(f)
@@ -281,7 +287,7 @@ func (j *judge) giveUp(f *Frame) inorder.Refusal {
 
 // reviewDue may be called without the desk's lock, by Hand.
 func (l *Line) reviewDue(now time.Duration) bool {
-	return l.stirring.Load() || l.pacing.Load() && l.desk.merge.room.left() > 0 || l.reviewing.Load() && now >= l.reviewed+protocol.Heartbeat
+	return l.stirring.Load() || l.pacing.Load() && l.desk.merge.room.left() > 0 || l.reviewing.Load() && now >= l.paced+admit.Interval
 }
 
 // review sees to what relays and time have changed in a line's queues. The door has handed over all that it read before complete.
@@ -291,13 +297,18 @@ func (j *judge) review(complete time.Duration) {
 		l.reviewed = j.now
 		l.queueing = slices.DeleteFunc(l.queueing, func(c *Client) bool {
 			j.reviewQueue(c, complete)
-			c.ordered.listed = c.ordered.Len() > 0
-			return !c.ordered.listed
+			c.queue.Bundles.Sweep(j.state.Clock, c.queue.drop)
+			c.queue.listed = c.queue.Len()+c.queue.Bundles.Len() > 0
+			return !c.queue.listed
 		})
 		l.reviewing.Store(len(l.queueing) > 0)
 	}
+	if j.now >= l.paced+admit.Interval {
+		l.paced = j.now
+		j.paceChains(complete)
+	}
 	for _, c := range l.stirred {
-		c.ordered.stirred = false
+		c.queue.stirred = false
 		j.noteDue(c)
 	}
 	l.stirred = empty(l.stirred)
@@ -308,12 +319,12 @@ func (j *judge) review(complete time.Duration) {
 func (j *judge) reviewQueue(c *Client, complete time.Duration) {
 	// A wait counts as lag, or what was admitted might not be final in time.
 	patience := min(maxTurnWait, maxTurnLag-j.desk.lateness(j.state))
-	c.ordered.read = max(c.ordered.read, complete)
-	c.ordered.Review(inorder.Review[*Frame]{Lapsed: j.state.lapsed(), Stale: j.now - patience, Pass: j.pass, Refuse: j.giveUp})
+	c.queue.read = max(c.queue.read, complete)
+	c.queue.Review(inorder.Review[*Frame]{Lapsed: j.state.lapsed(), Stale: j.now - patience, Pass: j.pass, Refuse: j.giveUp})
 	j.noteDue(c)
 	j.sendRefusals(c)
 	// Each frame that waits in vain holds up the next, so a client that releases nothing would be refused for ever.
-	switch q := c.ordered; {
+	switch q := c.queue; {
 	case q.Len() == 0:
 		q.outwaited = 0
 	case q.outwaited != 0 && j.state.lapsed()-q.outwaited > j.desk.config.Genesis.Params.MaxExpiry:

@@ -63,9 +63,9 @@ func (j *judge) handOn(frame Frame, e entry) {
 
 // noteDue puts c among those that wait for room, if its oldest frame is in turn.
 func (j *judge) noteDue(c *Client) {
-	since, inTurn := c.ordered.Next()
-	if inTurn && !c.ordered.due {
-		c.ordered.due = true
+	since, inTurn := c.queue.Next()
+	if inTurn && !c.queue.due {
+		c.queue.due = true
 		heap.Push(&j.line.due, dueClient{c, since})
 	}
 }
@@ -78,7 +78,7 @@ func (j *judge) pace(complete time.Duration) {
 	spared := left / max(len(j.desk.lines), 1) * max(len(j.desk.lines)-1, 0)
 	for len(l.due) > 0 && room.left() > spared {
 		next := heap.Pop(&l.due).(dueClient)
-		q := next.ordered
+		q := next.queue
 		q.read, q.due = max(q.read, complete), false
 		// Since it became due, its frame may have gone, or a refusal have come before it.
 		since, inTurn := q.Next()

@@ -11,14 +11,14 @@ import (
 
 func firstAdmitted(f *Frame) protocol.ID { return f.Items[slices.Index(f.Refused, false)].ID }
 
-func (q *ordered) noteWaiting(f *Frame) {
+func (q *streamQueue) noteWaiting(f *Frame) {
 	if q.waiting == nil {
 		q.waiting = map[protocol.ID]*Frame{}
 	}
 	q.waiting[firstAdmitted(f)] = f
 }
 
-func (q *ordered) endWait(f *Frame) {
+func (q *streamQueue) endWait(f *Frame) {
 	if first := firstAdmitted(f); q.waiting[first] == f {
 		delete(q.waiting, first)
 	}
@@ -29,7 +29,7 @@ func (q *ordered) endWait(f *Frame) {
 
 // withdraw refuses each waiting frame of which a Release names all that is admitted, together and in order.
 func (j *judge) withdraw(c *Client, released []protocol.ID) {
-	q := c.ordered
+	q := c.queue
 	for len(released) > 0 && len(q.waiting) > 0 {
 		f, named, all := q.waiting[released[0]], 1, false
 		if f != nil {

@@ -54,6 +54,8 @@ const (
 	MaxFrameBytes = 8 << 20
 	// MaxWaiting bounds State.Waiting.
 	MaxWaiting = 1 << 20
+	// MaxFull bounds State.Full.
+	MaxFull = 1 << 14
 	// MaxSpared bounds Sieve.Spared, and MaxKnown Sieve.Known.
 	MaxSpared = 1 << 14
 	MaxKnown  = 1 << 17
@@ -221,6 +223,8 @@ type State struct {
 	Sieve  Sieve
 	// Bundles says that the network takes them.
 	Bundles bool
+	// Full lists, in rising order, this door's streams whose queues have all the bundles that are worth keeping. Nobody changes it.
+	Full []Stream
 	// Doors are the client URLs of the operator's live doors, if it has several. Doors may share one.
 	Doors []string
 	// Moved is protocol.Moved's epoch, or zero.

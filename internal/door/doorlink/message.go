@@ -40,7 +40,7 @@ var maxFields = [...]int{
 	kindHello:    1 + 4 + MaxURL,
 	kindTimes:    6 * 8,
 	kindBatch:    64 + deskapi.MaxEvents*eventSize + deskapi.MaxItems*namesSize + deskapi.MaxIDs*len(protocol.ID{}),
-	kindDelivery: 170 + deskapi.MaxKnown + deskapi.MaxSpared*4 + maxFrames*4 + deskapi.MaxSends*sendSize + deskapi.MaxWaiting*8 + protocol.MaxDoors*(4+MaxURL),
+	kindDelivery: 180 + deskapi.MaxKnown + deskapi.MaxSpared*4 + maxFrames*4 + deskapi.MaxSends*sendSize + (deskapi.MaxWaiting+deskapi.MaxFull)*8 + protocol.MaxDoors*(4+MaxURL),
 }
 
 var wire = binary.BigEndian
@@ -152,6 +152,7 @@ func appendDelivery(b []byte, follow [][]byte, d *deskapi.Delivery, sent *pages)
 			b = appendText(b, url)
 		}
 		b = appendNumbers(appendCount(b, len(s.Waiting)), s.Waiting...)
+		b = appendNumbers(appendCount(b, len(s.Full)), s.Full...)
 	}
 	return end(b, start), follow
 }
@@ -346,6 +347,10 @@ func (d *decoder) readState(r *protocol.Reader) *deskapi.State {
 	s.Waiting = resize(s.Waiting, r.Count(8, deskapi.MaxWaiting))
 	for i := range s.Waiting {
 		s.Waiting[i] = deskapi.Stream(r.Uint64())
+	}
+	s.Full = nil // the door keeps it
+	for range r.Count(8, deskapi.MaxFull) {
+		s.Full = append(s.Full, deskapi.Stream(r.Uint64()))
 	}
 	return s
 }

@@ -1,0 +1,335 @@
+package door_test
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/door"
+	"tidewater/internal/door/admit"
+	"tidewater/internal/door/desk"
+	"tidewater/internal/door/deskapi"
+	"tidewater/protocol"
+)
+
+// shedder is a rig whose level a test sets.
+type shedder struct {
+	*rig
+	level admit.Level
+	nonce uint64
+}
+
+var (
+	calm = admit.Level{Usual: 1, Rest: 1, Advice: admit.AccountLimit, Salt: 7}
+	// flooded keeps usual rates, and admits a fifth of the rest.
+	flooded = admit.Level{Usual: 1, Rest: 0.2, Advice: admit.AccountLimit, Salt: 7}
+)
+
+func newShedder(t testing.TB, level admit.Level) *shedder {
+	s := &shedder{level: level}
+	s.rig = newRig(t, func(_ *door.Config, c *desk.Config) {
+		c.Admission = admit.Config{Seed: 1, Agree: func(admit.Level) admit.Level { return s.level }}
+	})
+	s.pass(time.Second)
+	return s
+}
+
+// pass lets time go by, with the desk's ticks and the door's.
+func (s *shedder) pass(span time.Duration) {
+	for range span / admit.Interval {
+		s.wait(admit.Interval)
+		s.take()
+	}
+}
+
+func keyOf(account uint64) *protocol.PrivateKey {
+	seed := [32]byte{31: 1}
+	binary.BigEndian.PutUint64(seed[:], account)
+	return protocol.KeyFromSeed(seed)
+}
+
+// sign makes a bundle of one account, or of a fresh key if that is zero.
+func (s *shedder) sign(account uint64, calls int, after protocol.Bundle) protocol.Bundle {
+	s.nonce++
+	if account == 0 {
+		account = 1<<32 + s.nonce
+	}
+	unsigned := slices.Repeat([]protocol.UnsignedCall{{Key: keyOf(account), Nonce: s.nonce}}, calls)
+	b, err := protocol.SignBundle(s.Genesis.Network(), s.clock()+2*protocol.Second, idOf(after), unsigned)
+	if err != nil {
+		s.Fatal(err)
+	}
+	return b
+}
+
+func (s *shedder) chain(account uint64, count, calls int, after protocol.Bundle) (bundles []protocol.Bundle) {
+	for range count {
+		after = s.sign(account, calls, after)
+		bundles = append(bundles, after)
+	}
+	return bundles
+}
+
+// maker returns a stream on which account 1 has earned a usual rate of ten bundles of ten calls in each Interval, and its last bundle.
+func (s *shedder) maker() (*wire, protocol.Bundle) {
+	w, last := s.dial(1), s.sign(1, 10, nil)
+	for range 3 * time.Second / admit.Interval {
+		bundles := s.chain(1, 10, 10, last)
+		w.send(bundles...)
+		s.expectTaken(bundles...)
+		var units []protocol.Unit
+		for _, b := range bundles {
+			units, last = append(units, protocol.Unit(b)), b
+		}
+		s.SealUnits(units...)
+		s.pass(admit.Interval)
+	}
+	return w, last
+}
+
+// jam returns a stream with a queue of strangers' bundles. It also returns the last that was admitted, and those that wait.
+func (s *shedder) jam() (w *wire, admitted protocol.Bundle, waiting []protocol.Bundle) {
+	w, bundles := s.dial(1), s.chain(0, 11, 1, s.sign(0, 1, nil))
+	w.send(bundles...)
+	passed, held := s.taken()
+	if len(passed) == 0 || len(passed) == len(bundles) || len(held) == 0 || len(heard[*protocol.Refusals](w)) > 0 {
+		s.Fatalf("%d are admitted and %d held, and the client heard %v", len(passed), len(held), w.heard)
+	}
+	return w, bundles[len(passed)-1], bundles[len(passed):]
+}
+
+func TestChainsOfFreshKeysGainNothing(t *testing.T) {
+	const rounds, each, calls = 60, 20, 10
+	for name, after := range map[string]func(root, last protocol.Bundle) protocol.Bundle{
+		"a chain": func(_, last protocol.Bundle) protocol.Bundle { return last },
+		"a star":  func(root, _ protocol.Bundle) protocol.Bundle { return root },
+	} {
+		for _, connections := range []int{1, rounds} {
+			s := newShedder(t, flooded)
+			root := s.sign(0, 1, nil)
+			var w *wire
+			last := root
+			for round := range rounds {
+				if round < connections {
+					w = s.dial(1)
+				}
+				for range each {
+					last = s.sign(0, calls, after(root, last))
+					w.send(last)
+				}
+				s.pass(admit.Interval)
+			}
+			s.pass(3 * time.Second)
+			// Each connection may owe about one such bundle.
+			admitted, held := s.taken()
+			if most := int(flooded.Rest*rounds*each) + 3*connections; len(admitted) > most || len(admitted) == 0 {
+				t.Errorf("%s on %d connections: %d bundles are admitted, where lots would admit %d", name, connections, len(admitted), most)
+			}
+			if connections == 1 && len(held) > rounds*each/4 {
+				t.Errorf("%s: the door checked %d bundles that then waited", name, len(held))
+			}
+		}
+	}
+}
+
+func TestASurgingChainIsPacedInOrderAndLosesNothing(t *testing.T) {
+	s := newShedder(t, calm)
+	w, last := s.maker()
+	s.level = flooded
+	var sent []protocol.Bundle
+	for range 12 {
+		sent = append(sent, s.chain(1, 40, 10, last)...)
+		last = sent[len(sent)-1]
+		w.send(sent[len(sent)-40:]...)
+		s.pass(admit.Interval)
+	}
+	// The client now waits for its receipts, and so earns nothing.
+	admitted, _ := s.taken()
+	if len(admitted) == len(sent) {
+		t.Fatal("nothing waits")
+	}
+	s.pass(1500 * time.Millisecond)
+	s.expectTaken(sent[len(admitted):]...)
+	if len(heard[*protocol.Refusals](w)) > 0 {
+		t.Errorf("the client heard %v", heard[*protocol.Refusals](w))
+	}
+}
+
+func TestAChainAtItsUsualRateNeverWaitsInAFlood(t *testing.T) {
+	s := newShedder(t, calm)
+	w, last := s.maker()
+	s.level = flooded
+	for range 40 {
+		bundles := s.chain(1, 10, 10, last)
+		last = bundles[len(bundles)-1]
+		w.send(bundles...)
+		s.expectTaken(bundles...)
+		s.pass(admit.Interval)
+	}
+}
+
+func TestACancelThatFollowsItsOrderAlonePassesTheQueue(t *testing.T) {
+	s := newShedder(t, flooded)
+	w, order, waiting := s.jam()
+	cancel, behind := s.sign(0, 1, order), s.sign(0, 1, waiting[len(waiting)-1])
+	w.send(cancel, behind)
+	if admitted, _ := s.taken(); !slices.Contains(admitted, idOf(cancel)) || slices.Contains(admitted, idOf(behind)) {
+		t.Errorf("%v are admitted; the cancel is %v", admitted, idOf(cancel))
+	}
+}
+
+func TestWhatWaitsGoesOnOnceWhenTheOverloadEnds(t *testing.T) {
+	s := newShedder(t, flooded)
+	w, _, waiting := s.jam()
+	w.send(waiting...)
+	s.level = calm
+	s.pass(500 * time.Millisecond)
+	s.expectTaken(waiting...)
+}
+
+func TestABundleLeavesTheQueueWhenItIsRelayedOrExpires(t *testing.T) {
+	s := newShedder(t, flooded)
+	_, _, waiting := s.jam()
+	s.desk.Relayed(idOf(waiting[0]))
+	s.level = calm
+	s.pass(500 * time.Millisecond)
+	s.expectTaken(waiting[1:]...)
+
+	s = newShedder(t, flooded)
+	s.jam()
+	s.pass(2100 * time.Millisecond)
+	s.level = calm
+	s.pass(500 * time.Millisecond)
+	s.expectTaken()
+}
+
+// The others admit all, and each relay takes as long as ten bundles do.
+func TestTrapOneRefusalDoesNotLeaveAChainToBeFetchedForEver(t *testing.T) {
+	s := newShedder(t, calm)
+	w, bundles := s.dial(1), []protocol.Bundle{s.sign(1, 1, nil)}
+	s.behind = "for a moment"
+	w.send(bundles[0])
+	s.behind, s.level = "", flooded
+	for number := 1; number < 100; number++ {
+		bundles = append(bundles, s.sign(1, 1, bundles[number-1]))
+		w.send(bundles[number])
+		if number >= 5 {
+			s.desk.Relayed(idOf(bundles[number-5]))
+		}
+		s.pass(admit.Interval)
+	}
+	admitted, held := s.taken()
+	for number, b := range bundles {
+		if !slices.Contains(admitted, idOf(b)) && !slices.Contains(held, idOf(b)) {
+			t.Fatalf("bundle %d never reached the replica, which must fetch it", number)
+		}
+	}
+}
+
+func TestAnEarlyCopyCostsItsOwnerNothing(t *testing.T) {
+	s := newShedder(t, calm)
+	w, last := s.maker()
+	s.level = flooded
+	for range 20 {
+		bundles := s.chain(1, 10, 10, last)
+		last = bundles[len(bundles)-1]
+		early := slices.Clone(bundles)
+		slices.Reverse(early)
+		s.dial(2).send(early...)
+		s.taken()
+		w.send(bundles...)
+		s.expectTaken(bundles...)
+		s.pass(admit.Interval)
+	}
+}
+
+func TestABundlesCallsCountAgainstItsAccountsLimit(t *testing.T) {
+	for _, linked := range []bool{false, true} {
+		s := newShedder(t, calm)
+		w, after, began := s.dial(1), protocol.Bundle(nil), s.now
+		for range 3 * admit.AccountLimit / 1000 {
+			b := s.sign(1, 1000, after)
+			if w.send(b); linked {
+				after = b
+			}
+			s.take()
+		}
+		most := int(1.25*admit.AccountLimit*(1+(s.now-began).Seconds())) + 1000
+		s.pass(time.Second)
+		admitted, _ := s.taken()
+		if calls := 1000 * len(admitted); calls < admit.AccountLimit-1000 || calls > most || w.refused(protocol.CodeRateLimited) == 0 {
+			t.Errorf("linked %v: %d calls are admitted at once, and %d bundles refused", linked, calls, w.refused(protocol.CodeRateLimited))
+		}
+	}
+}
+
+func TestABundleThatLosesItsLotIsRefusedOnceAndLeavesNothing(t *testing.T) {
+	backend, reads := new(counting), 0
+	r := newRig(t, func(outer *door.Config, c *desk.Config) {
+		halving(outer, c)
+		backend.Backend, c.Backend, c.Go = c.Backend, backend, func(func()) { reads++ }
+	})
+	r.wait(5 * time.Second)
+	w, lost := r.dialOrdered(), 0
+	for nonce := uint64(1); lost < 10; nonce += 251 {
+		if b := r.bundle(nonce, 50, nil); lotOf(b) > 0.6 {
+			w.send(altered(b, -1)) // no check would pass it
+			lost++
+		}
+	}
+	r.wait(time.Second)
+	if w.refused(protocol.CodeBusy) != lost || backend.asked > 0 || reads > 0 || len(r.drafted) > 0 || w.closed {
+		t.Errorf("%d IDs were looked for, the archive was read %d times, and the client heard %v", backend.asked, reads, w.heard)
+	}
+	tx := r.call(0)
+	w.submit(tx)
+	r.expectAdmitted(tx)
+}
+
+func lotOf(b protocol.Bundle) float32 {
+	lot, _ := admit.SiftBundle(&deskapi.Sieve{Salt: 7}, b, false)
+	return lot
+}
+
+// BenchmarkBundleRefusal is BenchmarkRefusal for bundles of eight accounts at most.
+func BenchmarkBundleRefusal(b *testing.B) {
+	for _, size := range []int{1, 16, 256} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			r := newRig(b, halving)
+			r.discard = true
+			r.wait(5 * time.Second)
+			w, nonce := r.dial(1), uint64(0)
+			var keys []*protocol.PrivateKey
+			for account := range 250 {
+				keys = append(keys, keyOf(uint64(account)))
+			}
+			var admissions, refusals timed
+			for b.Loop() {
+				var admitted, refused [][]byte
+				for range 4096 / size {
+					calls := make([]protocol.UnsignedCall, size)
+					nonce++
+					for i := range calls {
+						calls[i] = protocol.UnsignedCall{Key: keys[(int(nonce)+i%8)%len(keys)], Nonce: nonce, Payload: make([]byte, 72)}
+					}
+					bundle, _ := protocol.SignBundle(r.Genesis.Network(), r.clock()+10*protocol.Second, protocol.ID{}, calls)
+					switch frame := (&protocol.SubmitBundle{Receipts: true, Bundle: bundle}).AppendFrame(nil); {
+					case lotOf(bundle) < 0.4:
+						admitted = append(admitted, frame)
+					case lotOf(bundle) > 0.6:
+						refused = append(refused, frame)
+					}
+				}
+				admissions.read(w, admitted, size*len(admitted))
+				refusals.read(w, refused, size*len(refused))
+				r.wait(50 * time.Millisecond)
+			}
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(admissions.each(), "ns/admission")
+			b.ReportMetric(refusals.each(), "ns/refusal")
+			b.ReportMetric(refusals.each()/admissions.each(), "refusal/admission")
+		})
+	}
+}
