@@ -139,7 +139,7 @@ func TestASurgingChainIsPacedInOrderAndLosesNothing(t *testing.T) {
 	w, last := s.maker()
 	s.level = flooded
 	var sent []protocol.Bundle
-	for range 12 {
+	for range 16 {
 		sent = append(sent, s.chain(1, 40, 10, last)...)
 		last = sent[len(sent)-1]
 		w.send(sent[len(sent)-40:]...)
