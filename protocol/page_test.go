@@ -49,6 +49,19 @@ func TestAPageGivesEachPositionsCallInEitherFormat(t *testing.T) {
 	}
 }
 
+func TestEveryPartOfAPageHasItsOwnProof(t *testing.T) {
+	pages, _ := samplePages()
+	for _, page := range pages {
+		for first := range page.Entries {
+			for end := first + 1; end <= len(page.Entries); end++ {
+				if part := must(page.Part(first, end)); part.Verify(sampleGenesis(5)) != nil || len(part.Entries) != end-first {
+					t.Errorf("entries %d to %d of the page at %d are not proven", first, end, page.Start())
+				}
+			}
+		}
+	}
+}
+
 func TestAPageWithBundlesSurvivesJSON(t *testing.T) {
 	pages, _ := samplePages()
 	for _, page := range pages {

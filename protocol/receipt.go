@@ -74,6 +74,24 @@ func (p *Proven) Receipt(i int) (*Receipt, error) {
 	return &receipts[0], nil
 }
 
+// Part returns the proof of p.Entries[first:end] alone, without bodies. They must have no gap. It hashes all of p.
+func (p *Proven) Part(first, end int) (*Proven, error) {
+	var before, after []Hash
+	err := p.fold(func(from, middle, to int, left, right Hash) {
+		if middle <= first && first < to {
+			before = append(before, left)
+		}
+		if from < end && end <= middle {
+			after = append(after, right)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	slices.Reverse(before)
+	return &Proven{Certificate: p.Certificate, Entries: p.Entries[first:end], Proof: append(before, after...)}, nil
+}
+
 // Receipts returns the receipt of each entry.
 func (p *Proven) Receipts() ([]Receipt, error) { return p.receipts(0, len(p.Entries)) }
 

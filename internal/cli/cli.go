@@ -23,7 +23,7 @@ type commands struct {
 	Localnet localnetCommand `cmd:"" group:"Try it" help:"Run a whole network on this machine until Ctrl-C."`
 
 	Submit  submitCommand  `cmd:"" group:"Use a network" help:"Sign and send a transaction, and print its verified receipt."`
-	Receipt receiptCommand `cmd:"" group:"Use a network" help:"Look up and verify the receipt of a transaction."`
+	Receipt receiptCommand `cmd:"" group:"Use a network" help:"Look up and verify the receipt of a transaction, or the proof that it has none."`
 	Verify  verifyCommand  `cmd:"" group:"Use a network" help:"Check a receipt, or a proof of never, offline, against the genesis alone."`
 	Feed    feedCommand    `cmd:"" group:"Use a network" help:"Print the verified feed, one JSON line for each position."`
 	Status  statusCommand  `cmd:"" group:"Use a network" help:"Show every operator at a glance."`

@@ -88,8 +88,12 @@ type demo struct {
 
 func (d *demo) showReceipt(ctx context.Context) error {
 	const order = "buy 10 at 99"
+	first, err := d.newTrader()
+	if err != nil {
+		return err
+	}
 	began := time.Now()
-	receipt, err := d.order(ctx, protocol.GenerateKey(), 0, order)
+	receipt, err := d.order(ctx, first, order)
 	if err != nil {
 		return err
 	}
@@ -114,9 +118,12 @@ Sent %q. Its receipt came after %v:
 func (d *demo) sendTraffic(ctx context.Context) error {
 	rate := demoRatePerCore * min(runtime.GOMAXPROCS(0), 20)
 	fmt.Fprintf(d.out.out, "\nSending %d transactions a second from %d accounts for %v.\n", rate, demoAccounts, demoTraffic)
-	accounts := make([]*protocol.PrivateKey, demoAccounts)
-	for i := range accounts {
-		accounts[i] = protocol.GenerateKey()
+	traders := make([]trader, demoAccounts)
+	for i := range traders {
+		var err error
+		if traders[i], err = d.newTrader(); err != nil {
+			return err
+		}
 	}
 	sent, began := 0, time.Now()
 	orders, ctx := errgroup.WithContext(ctx)
@@ -124,9 +131,9 @@ func (d *demo) sendTraffic(ctx context.Context) error {
 		due := began.Add(offset)
 		time.Sleep(time.Until(due))
 		for range rate / int(time.Second/demoGap) {
-			nonce := sent
+			number := sent
 			orders.Go(func() error {
-				_, err := d.order(ctx, accounts[nonce%demoAccounts], uint64(nonce), fmt.Sprint("order ", nonce))
+				_, err := d.order(ctx, traders[number%demoAccounts], fmt.Sprint("order ", number))
 				if err == nil {
 					d.mu.Lock()
 					defer d.mu.Unlock()
@@ -149,26 +156,34 @@ func (d *demo) sendTraffic(ctx context.Context) error {
 	return nil
 }
 
-// order sends a transaction until it has a receipt, as a trader would: operators that share a busy machine rightly refuse some.
-func (d *demo) order(ctx context.Context, account *protocol.PrivateKey, nonce uint64, payload string) (*protocol.Receipt, error) {
-	tx, err := d.session.Sign(account, nonce, []byte(payload))
-	if err != nil {
-		return nil, err
-	}
+// order sends a call until it has a receipt, as a trader would: operators that share a busy machine rightly refuse some.
+// A call that ended as not sent or never cannot be ordered, so it is safe to send a new one.
+func (d *demo) order(ctx context.Context, t trader, payload string) (*protocol.Receipt, error) {
 	for {
-		receipt, err := d.session.Submit(ctx, tx)
-		switch code := protocol.CodeOf(err); {
+		outcomes, err := t.stream.Submit(ctx, client.Call{Key: t.key, Payload: []byte(payload)})
+		switch {
 		case err == nil:
 			d.mu.Lock()
-			defer d.mu.Unlock()
-			d.positions[receipt.Entry.ID] = receipt.Entry.Position
-			return receipt, nil
-		case code != protocol.CodeBusy && code != protocol.CodeBehind:
+			d.positions[outcomes[0].ID] = outcomes[0].Entry.Position
+			d.mu.Unlock()
+			return outcomes[0].Receipt()
+		case ctx.Err() != nil, !errors.Is(err, client.ErrNotSent) && !errors.Is(err, client.ErrNever):
 			return nil, err
 		}
 		d.refusals.Add(1)
 		time.Sleep(protocol.Heartbeat) // by then the operators have said what has changed
 	}
+}
+
+// trader is an account whose calls the network keeps in order.
+type trader struct {
+	key    *protocol.PrivateKey
+	stream *client.Stream
+}
+
+func (d *demo) newTrader() (trader, error) {
+	stream, err := d.session.Stream(client.StreamConfig{})
+	return trader{protocol.GenerateKey(), stream}, err
 }
 
 // checkFeed reads the feed as a rollup would, and holds it to the receipts.

@@ -2,19 +2,23 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
+	"tidewater/client"
 	"tidewater/protocol"
 )
 
 type receiptCommand struct {
 	networkFlags
-	ID string `arg:"" help:"The transaction's ID, in hex."`
+	ID    string `arg:"" help:"The transaction's ID, in hex."`
+	Wait  bool   `xor:"outcome" help:"If it has no receipt yet, wait for one, or for the proof that there will be none."`
+	Never bool   `xor:"outcome" help:"Wait likewise, but print that proof, and fail if it has a position."`
 }
 
 func (*receiptCommand) Help() string {
-	return examples(`tidewater receipt "$(jq -r .entry.id receipt.json)"`)
+	return examples(`tidewater receipt "$(jq -r .entry.id receipt.json)"`, `tidewater receipt --never "$ID" > proof.json`)
 }
 
 func (c *receiptCommand) Run(ctx context.Context, out *console) error {
@@ -27,9 +31,18 @@ func (c *receiptCommand) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	defer session.Close()
-	receipt, err := session.Receipt(ctx, id)
-	if err != nil {
+	find := session.Receipt
+	if c.Wait || c.Never {
+		find = session.Await
+	}
+	receipt, err := find(ctx, id)
+	switch never, proven := errors.AsType[*client.NeverError](err); {
+	case proven && c.Never:
+		return out.printJSON(never.Proof)
+	case err != nil:
 		return err
+	case c.Never:
+		return fmt.Errorf("%s has position %d", id, receipt.Entry.Position)
 	}
 	return out.printJSON(receipt)
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -19,6 +20,7 @@ type submitCommand struct {
 	Payload  string         `arg:"" help:"The payload as text, or - for the bytes of standard input."`
 	Hex      bool           `xor:"form" help:"The payload is written in hex."`
 	Signed   bool           `xor:"form" help:"The argument is a whole signed transaction in hex. Sending one again is safe."`
+	NoWait   bool           `help:"Fail at once if operators refuse a format 1 transaction, although it may yet be ordered. The default waits for its receipt, or for the proof that it never will be."`
 	SignOnly bool           `help:"Print the signed transaction in hex and send nothing."`
 	Key      string         `short:"k" env:"TIDEWATER_ACCOUNT_KEY" placeholder:"FILE" help:"The account's private key (default: a new, throwaway account)."`
 	Nonce    *uint64        `help:"The nonce (default: the time in microseconds, so that nonces rise)."`
@@ -58,19 +60,20 @@ func (c *submitCommand) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	defer session.Close()
-	if key != nil { // only now are the operators' clocks known
-		if tx, err = session.Sign(key, tx.Nonce(), tx.Payload()); err != nil {
-			return err
-		}
+	// A Stream would take a nonce of zero as leave to pick one.
+	send := c.sendAlone
+	if key != nil && tx.Nonce() != 0 && takesBundles(ctx, session, g) {
+		send = c.sendOnStream
 	}
 	began := time.Now()
-	receipt, err := session.Submit(ctx, tx)
-	if client.Final(err) {
+	id, receipt, err := send(ctx, submission{session, g, out, key, tx})
+	switch {
+	case errors.Is(err, client.ErrNever):
+		return fmt.Errorf("%w\nfor the proof, run: tidewater receipt --never %s", err, id)
+	case client.Final(err), errors.Is(err, client.ErrNotSent) && key != nil, err != nil && id == protocol.ID{}:
 		return err
-	}
-	if err != nil {
-		id, _ := tx.Names(g.Network())
-		return fmt.Errorf("%w\nto learn the outcome later, run: tidewater receipt %s", err, id)
+	case err != nil:
+		return fmt.Errorf("%w\nto learn the outcome later, run: tidewater receipt --wait %s", err, id)
 	}
 	fmt.Fprintf(out.err, "%s, after %v\n", summarize(g, receipt), time.Since(began).Round(time.Millisecond))
 	if receipt.ReachedTooFew {

@@ -2,9 +2,11 @@ package follower
 
 import (
 	"cmp"
+	"slices"
 
 	"tidewater/client"
 	"tidewater/internal/door/desk"
+	"tidewater/internal/door/deskapi"
 	"tidewater/internal/store/archive"
 	"tidewater/protocol"
 )
@@ -29,8 +31,7 @@ func (f *follower) Draft(frames []desk.Frame) desk.Draft {
 
 // forward sends a frame on.
 func (f *follower) forward(frame *desk.Frame) {
-	var txs [waits][]protocol.Tx
-	var refs [waits][]protocol.Ref
+	var items [waits][]deskapi.Item
 	var refusals []protocol.Refusal
 	for i, item := range frame.Items {
 		if !frame.Admitted(i) {
@@ -42,36 +43,44 @@ func (f *follower) forward(frame *desk.Frame) {
 		}
 		switch way {
 		case toNearest, toAll:
-			txs[way], refs[way] = append(txs[way], item.Body.Tx()), append(refs[way], item.Ref)
+			items[way] = append(items[way], item)
 		case noRoom:
 			refusals = append(refusals, protocol.Refusal{ID: item.ID, Code: protocol.CodeBusy})
 		case waits:
 		}
 	}
-	f.send(frame.Client, toAll, txs[toAll], refs[toAll])
-	f.send(frame.Client, toNearest, txs[toNearest], refs[toNearest])
+	f.send(frame.Client, toAll, items[toAll])
+	f.send(frame.Client, toNearest, items[toNearest])
 	frame.Client.Refuse(refusals)
 }
 
-// send gives each outcome to all who await it.
-func (f *follower) send(sender *desk.Client, way route, txs []protocol.Tx, refs []protocol.Ref) {
-	batch := client.Batch{Txs: txs, Done: func(outcomes []client.Outcome) {
+// send takes transactions or one bundle, and gives each outcome to all who await it.
+func (f *follower) send(sender *desk.Client, way route, items []deskapi.Item) {
+	var batch client.Batch
+	refs := make([]protocol.Ref, len(items))
+	for i, item := range items {
+		if refs[i], batch.Bundle = item.Ref, item.Body.Bundle(); batch.Bundle == nil {
+			batch.Txs = append(batch.Txs, item.Body.Tx())
+		}
+	}
+	batch.Done = func(outcomes []client.Outcome) {
+		outcomes = outcomes[:min(len(outcomes), len(refs))] // a bundle's first call stands for all
 		for i := range outcomes {
 			for _, other := range f.copies.end(routed{refs[outcomes[i].Index], way}) {
 				f.passBack(other, outcomes[i:i+1])
 			}
 		}
 		f.passBack(sender, outcomes)
-	}}
+	}
 	if way == toAll {
 		for upstream := range f.config.Upstreams {
 			batch.To = append(batch.To, upstream)
 		}
 	}
 	if f.client.Send(batch) != nil {
-		outcomes := make([]client.Outcome, len(txs))
-		for i, tx := range txs {
-			outcomes[i] = client.Outcome{Index: i, ID: tx.ID(f.config.Genesis.Network()), Err: protocol.CodeBusy.Err()}
+		outcomes := make([]client.Outcome, len(items))
+		for i, item := range items {
+			outcomes[i] = client.Outcome{Index: i, ID: item.ID, Err: protocol.CodeBusy.Err()}
 		}
 		batch.Done(outcomes)
 	}
@@ -86,12 +95,7 @@ func (f *follower) passBack(sender *desk.Client, outcomes []client.Outcome) {
 		if outcome.Err == nil && !f.skipped(outcome.Entry.Position) {
 			continue
 		}
-		var proven *protocol.Proven
-		receipt, err := outcome.Receipt()
-		if err == nil {
-			proven, err = receipt.Proven()
-		}
-		if err == nil {
+		if proven, err := proofOf(outcome); err == nil {
 			receipts = append(receipts, proven)
 		} else {
 			refusals = append(refusals, protocol.Refusal{ID: outcome.ID, Code: cmp.Or(protocol.CodeOf(err), protocol.CodeBehind)})
@@ -99,6 +103,23 @@ func (f *follower) passBack(sender *desk.Client, outcomes []client.Outcome) {
 	}
 	sender.Prove(receipts)
 	sender.Refuse(refusals)
+}
+
+// proofOf returns the receipt of a transaction, or those of all the calls of a bundle, or the outcome's error.
+func proofOf(outcome *client.Outcome) (*protocol.Proven, error) {
+	if frame := outcome.Proven(); frame != nil && outcome.ID.InBundle() {
+		first := slices.Index(frame.Entries, outcome.Entry)
+		end := first
+		for end < len(frame.Entries) && frame.Entries[end].Ref == outcome.Entry.Ref {
+			end++
+		}
+		return frame.Part(first, end)
+	}
+	receipt, err := outcome.Receipt()
+	if err != nil {
+		return nil, err
+	}
+	return receipt.Proven()
 }
 
 // skipped reports whether the archive has gone past a position that it lacks.

@@ -81,6 +81,7 @@ type follower struct {
 	now     func() time.Duration
 	verdict atomic.Pointer[verdict]
 	copies  copies
+	bundles atomic.Bool                        // see takesBundles
 	closed  []atomic.Pointer[protocol.Periods] // by upstream: see hearExpiries
 	forgone atomic.Pointer[[]archive.Range]    // the holes that upstream nodes have pruned
 	// reconsidered is when refill last asked for those.

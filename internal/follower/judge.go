@@ -35,8 +35,21 @@ type verdict struct {
 // State implements desk.Backend. It gives no lag: shedding is the operators' to do.
 // It reads the stopwatch at every call, since the process may just have woken.
 func (f *follower) State() desk.State {
-	v := f.verdict.Load()
-	return v.state(f.now())
+	state := f.verdict.Load().state(f.now())
+	state.Bundles = f.takesBundles()
+	return state
+}
+
+// takesBundles reports whether the network is known to. Only blocks whose rules take them have a settled time.
+func (f *follower) takesBundles() bool {
+	if f.bundles.Load() {
+		return true
+	}
+	if head := f.archive.Head(); head == nil || head.Result.Settled() == 0 {
+		return false
+	}
+	f.bundles.Store(true) // a block that takes a checkpoint has none
+	return true
 }
 
 // meeting starts the next verdict. Claims are dated by readings of a clock that differ a little, and
