@@ -11,7 +11,6 @@ import (
 
 	"tidewater/internal/core/rules"
 	"tidewater/internal/localnet"
-	"tidewater/protocol"
 )
 
 // laterRelease runs a network's operators and commands with a program that knows one more edition.
@@ -70,8 +69,8 @@ func (l laterRelease) mustAudit() {
 func TestThereIsNothingToApproveOnANewNetwork(t *testing.T) {
 	n := startNetworkOf(t, 5)
 	failWith(t, "nothing to approve", n.dir, "rules", "approve")
-	if shown := strings.Contains(succeed(t, n.dir, "--help"), "rules approve"); shown != rules.Known.Newer(protocol.BaseEdition) {
-		t.Errorf("the help shows the command: %t", shown)
+	if status := succeed(t, n.dir, "status"); !strings.HasSuffix(status, fmt.Sprintf("Its rules are edition %d.\n", rules.Known.Newest())) {
+		t.Errorf("status says:\n%s", status)
 	}
 }
 
@@ -82,6 +81,9 @@ func TestNewRulesBeginUnderLoad(t *testing.T) {
 	submit := later.approveRules()
 	later.mustFail("has 3 approvals, and needs 4", submit[:5]...)
 	later.mustFail("operator-04 runs an earlier release", submit...)
+	if status, err := runProgram(t, later.program, n.dir, "status"); !strings.Contains(status, "cannot begin yet:\n  operator-04 runs an earlier release") {
+		t.Errorf("status says, with %v:\n%s", err, status)
+	}
 	later.run("committee", "propose", "-o", later.proposal())
 	later.mustFail("and not a change of committee", slices.Concat([]string{"committee", "submit", later.proposal()}, submit[2:])...)
 
@@ -105,34 +107,4 @@ func TestNewRulesBeginUnderLoad(t *testing.T) {
 	l.awaitProgress(t)
 	l.finish(t, n)
 	later.mustAudit()
-}
-
-// upgraded runs the later release under load on a released folder, and returns the command that submits its rules.
-func upgraded(t *testing.T, dir string) (laterRelease, *load, []string) {
-	n := release{dir: dir, workload: "workload.json"}.start(t)
-	l, later := startLoad(t, n), n.laterRelease(t)
-	later.upgrade(n, 0, 1, 2, 3, 4)
-	l.awaitProgress(t)
-	return later, l, append(later.approveRules(), "--force")
-}
-
-func TestReleasedDataCrossesToNewRules(t *testing.T) {
-	t.Parallel()
-	later, l, submit := upgraded(t, "5c5849b/killed")
-	before := readText(t, later.data(0), "owner")
-	must(t, later.try(submit...))
-	l.awaitProgress(t)
-	l.finish(t, later.network)
-	later.mustAudit()
-	if after := readText(t, later.data(0), "owner"); !strings.HasPrefix(before, "version 4") || after == before {
-		t.Errorf("the folder said %q before the seam, and says %q after it", before, after)
-	}
-}
-
-// That folder has pending references, which take minutes to be abandoned.
-func TestNewRulesWaitForTheReferencesOfReleasedData(t *testing.T) {
-	t.Parallel()
-	later, l, submit := upgraded(t, "87afc58/killed")
-	later.mustFail("count by reference", submit...)
-	l.awaitProgress(t)
 }

@@ -16,6 +16,7 @@ func TestTheDemoSendsARefusedOrderAgain(t *testing.T) {
 	d := demo{positions: map[protocol.ID]uint64{}}
 	shedding := make(chan struct{}, protocol.MinOperators)
 	network := doortest.Start(t, func(_ *door.Config, config *desk.Config) {
+		config.Backend.(*doortest.Sequencer).SetState(desk.State{Bundles: true})
 		looks := 0
 		config.Admission.Agree = func(level admit.Level) admit.Level {
 			if looks++; looks == 2 { // the first level is in force
@@ -35,15 +36,18 @@ func TestTheDemoSendsARefusedOrderAgain(t *testing.T) {
 		t.Fatal(err)
 	}
 	defer d.session.Close()
+	trader, err := d.newTrader()
+	if err != nil {
+		t.Fatal(err)
+	}
 	ended := make(chan error, 1)
 	go func() {
-		_, err := d.order(t.Context(), protocol.GenerateKey(), 0, "buy")
+		_, err := d.order(t.Context(), trader, "buy")
 		ended <- err
 	}()
 	for len(ended) == 0 {
-		if time.Sleep(admit.Interval); len(network.Pending()) > 0 {
-			network.Seal()
-		}
+		time.Sleep(admit.Interval)
+		network.Seal()
 	}
 	if err := <-ended; err != nil || d.refusals.Load() == 0 || len(d.positions) != 1 {
 		t.Fatalf("%v, after %d refusals", err, d.refusals.Load())

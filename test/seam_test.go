@@ -1,0 +1,107 @@
+package test
+
+import (
+	"encoding/json"
+	"errors"
+	"flag"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"tidewater/client"
+	"tidewater/protocol"
+)
+
+var slowSeams = flag.Bool("slow-seams", false, "take the folders of all releases across the seam, which takes the early ones over 4 minutes")
+
+// thisRelease approves the rules of the program under test.
+func (n *network) thisRelease(t *testing.T) laterRelease { return laterRelease{n.ceremony(t), binary} }
+
+// submitted returns the entry of a call that the command signed and sent.
+func submitted(t *testing.T, n *network, arguments ...string) protocol.Entry {
+	t.Helper()
+	var receipt protocol.Receipt
+	must(t, json.Unmarshal([]byte(succeed(t, n.dir, append([]string{"submit"}, arguments...)...)), &receipt))
+	return receipt.Entry
+}
+
+func TestReleasedDataCrossesTheSeamAndTakesBundles(t *testing.T) {
+	t.Parallel()
+	for _, r := range releases {
+		if r.sameEdition || *slowSeams && r.dir != "87afc58/stopped" {
+			t.Run(r.dir, r.crossesTheSeam)
+		}
+	}
+}
+
+func (r release) crossesTheSeam(t *testing.T) {
+	t.Parallel()
+	n := r.start(t)
+	l, release := startLoad(t, n), n.thisRelease(t)
+	for began := time.Now(); strings.Contains(succeed(t, n.dir, "status"), "count by reference"); time.Sleep(time.Second) {
+		if time.Since(began) > 6*time.Minute {
+			t.Fatal("the references are never abandoned")
+		}
+	}
+	if status := succeed(t, n.dir, "status"); !strings.Contains(status, "Its rules are edition 5. Edition 6 needs the approvals of 4 operators") {
+		t.Errorf("status says:\n%s", status)
+	}
+	if submitted(t, n, "before").ID.InBundle() {
+		t.Error("a bundle was ordered before the seam")
+	}
+	before := readText(t, n.data(0), "owner")
+	release.run(append(release.approveRules(), "--force")...)
+
+	c := dial(t, n.Genesis)
+	traded := trade(t, c)
+	if !submitted(t, n, "after").ID.InBundle() {
+		t.Error("the command sent no bundle after the seam")
+	}
+	if after := readText(t, n.data(0), "owner"); r.sameVersion && (!strings.HasPrefix(before, "version 4") || after == before) {
+		t.Errorf("the folder said %q before the seam, and says %q after it", before, after)
+	}
+
+	// A new disk gets the bundles, and the reports of both editions, from its peers.
+	must(t, n.Stop(1))
+	must(t, os.RemoveAll(n.data(1)))
+	n.restart(t, 1)
+	l.awaitProgress(t)
+	l.finish(t, n)
+	last := traded[len(traded)-1]
+	for operator := range 2 {
+		feed := readFeed(t, dial(t, n.Genesis, n.Genesis.Operators[operator].ClientURL), last.Position+1)
+		for _, old := range r.receipts(t) {
+			traded = append(traded, old.Entry)
+		}
+		for _, entry := range traded {
+			if feed[entry.Position] != entry {
+				t.Fatalf("operator %d has %+v, and a receipt says %+v", operator, feed[entry.Position], entry)
+			}
+		}
+		if report := auditTo(t, n, operator, 0); report.FirstHeight != 1 || report.Positions <= last.Position || report.Complete == r.early {
+			t.Errorf("the audit of operator %d's reports misses some of the history: %+v", operator, report)
+		}
+	}
+}
+
+// Released readers cannot pass a page that holds a bundle, so upgrading the operators alone must let none in.
+func TestNoBundleIsTakenBeforeTheSeam(t *testing.T) {
+	t.Parallel()
+	n := release{dir: "87afc58/killed", workload: "workload.json"}.start(t)
+	l, release := startLoad(t, n), n.thisRelease(t)
+	// That folder has pending references, which take minutes to be abandoned.
+	submit := release.approveRules()
+	release.mustFail("count by reference", submit...)
+	release.mustFail("count by reference", append(submit, "--force")...)
+	stream, err := dial(t, n.Genesis).Stream(client.StreamConfig{})
+	must(t, err)
+	eventually(t, "a call on a stream ends with the cause", func() bool {
+		_, err := stream.Submit(within(t), client.Call{Key: account})
+		if !errors.Is(err, client.ErrNever) && !errors.Is(err, client.ErrNotSent) {
+			t.Fatalf("it ended with %v", err)
+		}
+		return protocol.CodeOf(err) == protocol.CodeNotEnabled
+	})
+	l.awaitProgress(t)
+}
