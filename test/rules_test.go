@@ -69,9 +69,10 @@ func (l laterRelease) mustAudit() {
 func TestThereIsNothingToApproveOnANewNetwork(t *testing.T) {
 	n := startNetworkOf(t, 5)
 	failWith(t, "nothing to approve", n.dir, "rules", "approve")
-	if status := succeed(t, n.dir, "status"); !strings.HasSuffix(status, fmt.Sprintf("Its rules are edition %d.\n", rules.Known.Newest())) {
-		t.Errorf("status says:\n%s", status)
-	}
+	eventually(t, "status gives the edition", func() bool {
+		status, _ := run(t, n.dir, "status")
+		return strings.HasSuffix(status, fmt.Sprintf("Its rules are edition %d.\n", rules.Known.Newest()))
+	})
 }
 
 func TestNewRulesBeginUnderLoad(t *testing.T) {
@@ -81,9 +82,10 @@ func TestNewRulesBeginUnderLoad(t *testing.T) {
 	submit := later.approveRules()
 	later.mustFail("has 3 approvals, and needs 4", submit[:5]...)
 	later.mustFail("operator-04 runs an earlier release", submit...)
-	if status, err := runProgram(t, later.program, n.dir, "status"); !strings.Contains(status, "cannot begin yet:\n  operator-04 runs an earlier release") {
-		t.Errorf("status says, with %v:\n%s", err, status)
-	}
+	eventually(t, "status says what the rules wait for", func() bool {
+		status, _ := runProgram(t, later.program, n.dir, "status")
+		return strings.Contains(status, "cannot begin yet:\n  operator-04 runs an earlier release")
+	})
 	later.run("committee", "propose", "-o", later.proposal())
 	later.mustFail("and not a change of committee", slices.Concat([]string{"committee", "submit", later.proposal()}, submit[2:])...)
 

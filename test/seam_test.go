@@ -39,13 +39,11 @@ func (r release) crossesTheSeam(t *testing.T) {
 	t.Parallel()
 	n := r.start(t)
 	l, release := startLoad(t, n), n.thisRelease(t)
-	for began := time.Now(); strings.Contains(succeed(t, n.dir, "status"), "count by reference"); time.Sleep(time.Second) {
-		if time.Since(began) > 6*time.Minute {
-			t.Fatal("the references are never abandoned")
+	const ready = "Its rules are edition 5. Edition 6 needs the approvals of 4 operators: see tidewater rules --help.\n"
+	for began, status := time.Now(), ""; !strings.HasSuffix(status, ready); time.Sleep(100 * time.Millisecond) {
+		if status, _ = run(t, n.dir, "status"); time.Since(began) > 6*time.Minute || r.sameEdition && time.Since(began) > hang {
+			t.Fatalf("status still says:\n%s", status)
 		}
-	}
-	if status := succeed(t, n.dir, "status"); !strings.Contains(status, "Its rules are edition 5. Edition 6 needs the approvals of 4 operators") {
-		t.Errorf("status says:\n%s", status)
 	}
 	if submitted(t, n, "before").ID.InBundle() {
 		t.Error("a bundle was ordered before the seam")
@@ -55,9 +53,7 @@ func (r release) crossesTheSeam(t *testing.T) {
 
 	c := dial(t, n.Genesis)
 	traded := trade(t, c)
-	if !submitted(t, n, "after").ID.InBundle() {
-		t.Error("the command sent no bundle after the seam")
-	}
+	eventually(t, "the command asks an operator that is past the seam, and sends a bundle", func() bool { return submitted(t, n, "after").ID.InBundle() })
 	if after := readText(t, n.data(0), "owner"); r.sameVersion && (!strings.HasPrefix(before, "version 4") || after == before) {
 		t.Errorf("the folder said %q before the seam, and says %q after it", before, after)
 	}

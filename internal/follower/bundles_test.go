@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater/client"
+	"tidewater/internal/door/desk"
 	"tidewater/internal/door/doortest"
 	"tidewater/internal/store/disk"
 	"tidewater/protocol"
@@ -116,4 +117,32 @@ func TestABadlySignedBundleIsBlamedOnItsSupplierAndNotOnItsID(t *testing.T) {
 	}
 	defer executor.Close()
 	readNumbered(t, executor, 0, 3)
+}
+
+func TestAFollowerForwardsBundlesOnceACertificateShowsThatTheNetworkTakesThem(t *testing.T) {
+	network := doortest.Start(t, nil)
+	network.SetState(desk.State{Bundles: true})
+	ordered := numbered(t, network, 0, 3)
+	network.SealUnits(ordered, numbered(t, network, 3, 2))
+	network.KeepSealing()
+	f := start(t, Config{Genesis: network.Genesis, From: 4})
+	f.awaitReady(t)
+	body := fmt.Sprintf(`{"bundle":"%x"}`, []byte(numbered(t, network, 5, 2)))
+	if code := f.settled(t, "POST", "/v1/transactions", body); code != protocol.CodeNotEnabled {
+		t.Fatalf("before the seam it said %v", code)
+	}
+	network.Settle()
+	doortest.Eventually(t, "it forwards the bundle", func() bool { return f.call(t, "POST", "/v1/transactions", body) == 0 })
+	readNumbered(t, f.client, 4, 7)
+
+	// Its own archive begins after this one, so the receipts must come from upstream.
+	ended := make(chan []client.Outcome, 1)
+	if err := f.client.Send(client.Batch{Bundle: ordered.Bundle(), Done: func(outcomes []client.Outcome) { ended <- outcomes }}); err != nil {
+		t.Fatal(err)
+	}
+	for i, outcome := range <-ended {
+		if outcome.Err != nil || outcome.Entry.Position != uint64(i) {
+			t.Errorf("call %d ended as %+v", i, outcome)
+		}
+	}
 }

@@ -41,6 +41,7 @@ type Sequencer struct {
 	positions map[protocol.ID]uint64
 	edge      protocol.Edge
 	height    uint64
+	settles   bool
 }
 
 // Start serves until the test ends. configure, if not nil, may change each
@@ -279,7 +280,17 @@ func (s *Sequencer) order(units []protocol.Unit, now protocol.Stamp) (page archi
 	page.Certificate = &protocol.Certificate{Commit: protocol.Commit{Result: protocol.Result{
 		Height: s.height, Size: s.edge.Size(), Root: s.edge.Root(), Batches: s.edge.Size(), Time: now,
 	}}}
+	if s.settles {
+		page.Certificate.Result.SetSettled(now.WholeMilliseconds())
+	}
 	return page
+}
+
+// Settle gives each later block a settled time, as the rules that take bundles do.
+func (s *Sequencer) Settle() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.settles = true
 }
 
 // KeepSealing calls Seal every 10 ms until the test ends.
