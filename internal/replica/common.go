@@ -101,7 +101,7 @@ func (c *common) keep(s *lane.Segment, bodies bool) {
 		if run := c.pool.Revive(e.Run); run != e.Run {
 			s.Entries[i].Run = run
 		}
-		if e.Run.IsBundle() {
+		if c.edition.marked < bundlesVersion && e.Run.IsBundle() {
 			c.markVersion(bundlesVersion)
 		}
 		if s.ByID { // the own lane may list a run that an earlier release left bare

@@ -3,6 +3,7 @@ package replica
 import (
 	"sync/atomic"
 
+	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/store/history"
@@ -53,6 +54,11 @@ func (ls *listing) noteOrdered(o *ledger.Ordered, own []*lane.Segment, lonely in
 	ls.chargeBreaks(o.Breaks, o.Watermark)
 	ls.examine(o.Losers)
 	ls.forgetSkipped(o.Skipped, own)
+}
+
+func (ls *listing) noteFinal(b *consensus.Block) {
+	ls.gate.enabled = ls.gate.enabled || ls.Rules.Check(b) == nil && ls.Rules.Of(b, true).Bundles
+	ls.noteTaken(b.Cut[ls.Self].Height)
 }
 
 func (ls *listing) forgetRelays() {

@@ -3,8 +3,6 @@ package replica
 import (
 	"slices"
 	"time"
-
-	"tidewater/internal/core/consensus"
 )
 
 // rivalSilence is how long another process with this operator's key must have been
@@ -31,10 +29,8 @@ func (v *rival) skip(after, before uint64) {
 	v.gaps = append(v.gaps[max(len(v.gaps)+1-maxGaps, 0):], gap{after, before})
 }
 
-// noteFinal looks at a final block's rules, and its tip of the own lane.
-func (ls *listing) noteFinal(b *consensus.Block) {
-	ls.gate.enabled = ls.gate.enabled || ls.Rules.Check(b) == nil && ls.Rules.Of(b, true).Bundles
-	height := b.Cut[ls.Self].Height
+// noteTaken takes the height of a final block's tip of the own lane.
+func (ls *listing) noteTaken(height uint64) {
 	if slices.ContainsFunc(ls.rival.gaps, func(g gap) bool { return g.after < height && height < g.before }) {
 		ls.rival.inGap = max(ls.rival.inGap, height)
 	}

@@ -159,6 +159,15 @@ func (c *chainBench) commitFor(length time.Duration) {
 	}
 }
 
+// sync lets all happen that waited for the disk.
+func (c *chainBench) sync() {
+	for _, synced := range c.sent.unsynced {
+		synced()
+	}
+	c.sent.unsynced = nil
+	c.settleDown()
+}
+
 // entries returns the own lane since its last restart, as far as it is held.
 func (c *chainBench) entries() []lane.Entry { return c.listing.own.writer.Chain(c.lanes.Own()) }
 

@@ -3,9 +3,12 @@ package replica
 import (
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
 	"tidewater/protocol"
 )
@@ -154,10 +157,7 @@ func TestWhatIsDeadIsNeitherListedNorKept(t *testing.T) {
 	}
 	c.sent.unsynced = nil
 	c.listing.answer()
-	for _, synced := range c.sent.unsynced {
-		synced()
-	}
-	if c.settleDown(); !slices.Equal(*client, refusals{{ID: second.ID, Code: protocol.CodeExpired}}) || c.listing.awaited.txs != 0 {
+	if c.sync(); !slices.Equal(*client, refusals{{ID: second.ID, Code: protocol.CodeExpired}}) || c.listing.awaited.txs != 0 {
 		t.Errorf("the client is told %v", *client)
 	}
 }
@@ -170,6 +170,12 @@ func TestALostSegmentShutsTheGateAgain(t *testing.T) {
 			c.advance(time.Millisecond)
 			c.sealOwn()
 			c.restart(false)
+		},
+		"a stale disk whose lane a join has pruned": func(c *chainBench) {
+			c.bench = c.reopened()
+			c.lanes.Prune(&consensus.Block{Cut: slices.Repeat([]consensus.Tip{c.latestTip(c.Self)}, c.Genesis.N())})
+			c.listing.rejoin(true)
+			c.listing.noteStale(false)
 		},
 		"a stale disk that a block has passed": func(c *chainBench) {
 			passed := *c.tip
@@ -323,10 +329,104 @@ func TestTheDeskHearsOfAHorizonOnlyOnceTheArchiveHasItsBlock(t *testing.T) {
 	if horizon := c.Status().Horizon; horizon != 0 {
 		t.Fatalf("it hears of %d before any sync", horizon)
 	}
-	for _, synced := range c.sent.unsynced {
-		synced()
-	}
-	if c.settleDown(); c.Status().Horizon != c.now.Clock || c.Archive.Size() != 3 {
+	if c.sync(); c.Status().Horizon != c.now.Clock || c.Archive.Size() != 3 {
 		t.Errorf("it hears of %d, with %d calls in the archive", c.Status().Horizon, c.Archive.Size())
 	}
+}
+
+func TestNoWayToListPassesTheGate(t *testing.T) {
+	c := newBench(t).onChain()
+	c.listing.list(c.pool.Adopt(pool.Draft(c.chain("AB")[1])), c.now.Clock, pool.Short, func(int) bool { return false })
+	c.expectLane("")
+}
+
+func TestASkippedReportShutsTheGateBehindItsPredecessorToo(t *testing.T) {
+	c := newBench(t).onChain()
+	chain := c.chain("AB")
+	c.send(chain...)
+	c.listed()
+	c.listing.forgetSkipped([]ledger.Skip{{Lane: c.Self, Tx: c.pool.Known(chain[1].Ref), Why: ledger.OutOfTurn}}, nil)
+	c.send(chain[1], chain[0])
+	c.expectLane("AB")
+}
+
+// A rewind takes final blocks from the sealer until it has sealed them again.
+func TestARewindKeepsNoBundleWaiting(t *testing.T) {
+	c := newBench(t).onChain()
+	chain := c.chain("AB")
+	c.unheard(chain[0])
+	c.commitFor(500 * time.Millisecond)
+	c.pool.Known(chain[0].Ref).Output = false // as in a namesake that the pool took in later
+	c.execution.rewind()
+	c.settleDown()
+	c.send(chain[1])
+	c.expectLane("")
+	c.execute()
+	c.expectLane("B")
+}
+
+func TestAJoinOpensTheGateBehindWhatItPassesOver(t *testing.T) {
+	ahead := newBench(t).onChain()
+	chain := ahead.chain("ABC")
+	ahead.unheard(chain[0])
+	ahead.commitFor(ledger.CheckpointInterval.Duration() - 200*time.Millisecond)
+	ahead.peerLists(1, chain[1])
+	ahead.commitFor(200 * time.Millisecond)
+	ahead.sync()
+
+	c := newBench(t).onChain()
+	c.names = ahead.names
+	c.send(chain[1:]...)
+	joined, err := c.execution.rebuild(ahead.execution.chain.base, ahead.Archive.Entries)
+	if must(t, err); len(joined.pending) != 1 {
+		t.Fatalf("the checkpoint has %d pending, want B", len(joined.pending))
+	}
+	c.execution.install(joined)
+	c.settleDown()
+	c.expectLane("BC")
+}
+
+// What the archive has beyond the checkpoint is taken as verified, but a bundle's verdict must come with its body.
+func TestARestartRemembersNoVerdictWithoutABody(t *testing.T) {
+	c := newBench(t).onChain()
+	c.commitFor(ledger.CheckpointInterval.Duration())
+	chain := c.chain("AB")
+	c.unheard(chain[0])
+	c.commitFor(500 * time.Millisecond)
+	c.sync()
+	last, _, err := c.reopened().replay()
+	must(t, err)
+
+	again := &chainBench{bench: newBench(t).ready(), names: c.names}
+	again.Archive, again.now = c.Archive, c.now
+	must(t, again.execution.restore(last, ledgerState{}))
+	if tx := again.pool.Known(chain[0].Ref); tx.Body != nil || tx.Check.Verdict() != pool.Unknown {
+		t.Error("the bundle has a verdict, or the test has given it a body")
+	}
+	again.send(chain[1])
+	again.expectLane("B")
+}
+
+// askCounter counts the questions about settled IDs.
+type askCounter struct {
+	executionForListing
+	asked int
+}
+
+func (a *askCounter) settled(id protocol.ID) bool {
+	a.asked++
+	return a.executionForListing.settled(id)
+}
+
+func TestALongChainWithNoHeadIsWalkedOnce(t *testing.T) {
+	c := newBench(t).onChain()
+	chain, counter := c.chain(strings.Repeat("A", 200)), &askCounter{executionForListing: c.listing.execution}
+	c.listing.execution = counter
+	slices.Reverse(chain)
+	c.peerLists(1, chain[:len(chain)-1]...)
+	if c.expectLane(""); counter.asked > 5*len(chain) {
+		t.Errorf("%d bundles took %d steps", len(chain), counter.asked)
+	}
+	c.send(chain[len(chain)-1])
+	c.expectLane(strings.Repeat("A", len(chain)))
 }
