@@ -1,7 +1,6 @@
 package follower
 
 import (
-	"cmp"
 	"slices"
 
 	"tidewater/client"
@@ -88,21 +87,13 @@ func (f *follower) send(sender *desk.Client, way route, items []deskapi.Item) {
 
 // passBack tells a sender of the outcomes that the feed will not bring it.
 func (f *follower) passBack(sender *desk.Client, outcomes []client.Outcome) {
-	var refusals []protocol.Refusal
-	var receipts []*protocol.Proven
+	var fates []desk.Fate
 	for i := range outcomes {
-		outcome := &outcomes[i]
-		if outcome.Err == nil && !f.skipped(outcome.Entry.Position) {
-			continue
-		}
-		if proven, err := proofOf(outcome); err == nil {
-			receipts = append(receipts, proven)
-		} else {
-			refusals = append(refusals, protocol.Refusal{ID: outcome.ID, Code: cmp.Or(protocol.CodeOf(err), protocol.CodeBehind)})
+		if outcome := &outcomes[i]; outcome.Err != nil || f.skipped(outcome.Entry.Position) {
+			fates = append(fates, fateOf(outcome))
 		}
 	}
-	sender.Prove(receipts)
-	sender.Refuse(refusals)
+	sender.Tell(fates)
 }
 
 // proofOf returns the receipt of a transaction, or those of all the calls of a bundle, or the outcome's error.

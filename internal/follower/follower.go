@@ -77,13 +77,14 @@ type follower struct {
 
 	scrubber *scrub.Scrubber
 
-	next    atomic.Uint64 // the next position to keep
-	now     func() time.Duration
-	verdict atomic.Pointer[verdict]
-	copies  copies
-	bundles atomic.Bool                        // see takesBundles
-	closed  []atomic.Pointer[protocol.Periods] // by upstream: see hearExpiries
-	forgone atomic.Pointer[[]archive.Range]    // the holes that upstream nodes have pruned
+	next      atomic.Uint64 // the next position to keep
+	now       func() time.Duration
+	verdict   atomic.Pointer[verdict]
+	copies    copies
+	inquiries *inquiries
+	bundles   atomic.Bool                        // see takesBundles
+	closed    []atomic.Pointer[protocol.Periods] // by upstream: see hearExpiries
+	forgone   atomic.Pointer[[]archive.Range]    // the holes that upstream nodes have pruned
 	// reconsidered is when refill last asked for those.
 	reconsidered time.Duration
 }
@@ -100,7 +101,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	defer listener.Close()
 
-	f, fsys := &follower{config: config, now: config.Now}, cmp.Or[disk.FS](config.FS, disk.OS{})
+	f, fsys := &follower{config: config, inquiries: newInquiries(), now: config.Now}, cmp.Or[disk.FS](config.FS, disk.OS{})
 	if f.now == nil {
 		f.now = clock.Stopwatch()
 	}
@@ -139,6 +140,7 @@ func (f *follower) run(ctx context.Context, listener net.Listener) error {
 	c, registry := f.config, monitor.NewRegistry()
 	inner := desk.New(desk.Config{
 		Genesis: c.Genesis, Backend: f, Archive: f.archive, Logger: c.Logger, Metrics: registry, Status: f.status, Incomplete: f.incomplete,
+		Gather: f.gather,
 	})
 	server := door.New(door.Config{Genesis: c.Genesis, Calls: inner.Handler(), TLS: c.TLS, AlwaysForwards: true, Logger: c.Logger, Metrics: registry,
 		TrustedProxies: c.TrustedProxies})
@@ -170,6 +172,7 @@ func (f *follower) run(ctx context.Context, listener net.Listener) error {
 		return nil
 	})
 	every(time.Second, f.archive.Maintain)
+	every(time.Second, f.inquiries.refresh)
 	every(time.Second, func() error { return f.refill(ctx) })
 	return group.Wait()
 }

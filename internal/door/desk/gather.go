@@ -4,7 +4,8 @@ import "tidewater/protocol"
 
 // A follower has no key and no ledger. It asks the operators, and passes on what they have signed.
 
-// Fate is what operators say of an ID: one of its receipt, its proof of never, and an error.
+// Fate is what operators say of an ID: its receipt, its proof of never, or else a refusal.
+// The receipt of a bundle's ID has all its calls.
 type Fate struct {
 	ID      protocol.ID
 	Receipt *protocol.Proven
@@ -24,7 +25,7 @@ func (c *Client) Tell(fates []Fate) {
 			refusals = append(refusals, protocol.Refusal{ID: fate.ID, Code: fate.Code})
 			continue
 		case !c.never:
-			refusals = append(refusals, protocol.Refusal{ID: fate.ID, Code: protocol.CodeExpired})
+			out.refuse(c, []protocol.Refusal{{ID: fate.ID, Code: protocol.CodeExpired}})
 		default:
 			for _, never := range fate.Never.Statements {
 				if !sent[never] {
@@ -40,14 +41,14 @@ func (c *Client) Tell(fates []Fate) {
 			out.flush()
 		}
 	}
-	out.refuse(c, refusals)
 	out.flush()
+	c.Refuse(refusals)
 }
 
 // gatherNever is the end of getNever at a follower.
-func (d *Desk) gatherNever(id protocol.ID) (any, error) {
+func (d *Desk) gatherNever(address uint32, id protocol.ID) (any, error) {
 	told := make(chan Fate, 1)
-	d.config.Gather([]protocol.ID{id}, func(fates []Fate) { told <- fates[0] })
+	d.config.Gather(address, []protocol.ID{id}, func(fates []Fate) { told <- fates[0] })
 	select {
 	case fate := <-told:
 		switch {

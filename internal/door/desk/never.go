@@ -177,7 +177,7 @@ func (d *Desk) getNever(r *http.Request) (any, error) {
 	case code != denied:
 		return nil, code.Err()
 	case d.config.Gather != nil:
-		return d.gatherNever(id)
+		return d.gatherNever(deskapi.AddressOf(r), id)
 	}
 	call := deniedCall{id, make(chan *protocol.Never, 1)}
 	d.mu.Lock()

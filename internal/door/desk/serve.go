@@ -113,7 +113,7 @@ func (c *Client) sendOld(out *outgoing, positions []uint64, lookups []lookup) {
 	d.mu.Unlock()
 	out.flushInTurn()
 	if d.config.Gather != nil && len(unplaced) > 0 {
-		d.config.Gather(unplaced, c.Tell)
+		d.config.Gather(c.address, unplaced, c.Tell)
 	}
 }
 

@@ -1,0 +1,63 @@
+package follower
+
+import (
+	"errors"
+	"net/http"
+	"testing"
+
+	"tidewater/client"
+	"tidewater/internal/door/desk"
+	"tidewater/internal/door/doortest"
+	"tidewater/protocol"
+)
+
+func TestAClientOfAChainOfFollowersGetsAProofOfNever(t *testing.T) {
+	network := doortest.Start(t, nil)
+	expiry := network.State().Clock - protocol.Second
+	placed, dead := network.SignBundle(1, 3, expiry, protocol.ID{}), network.SignBundle(2, 3, expiry, protocol.ID{})
+	network.SealUnits(protocol.Unit(placed))
+	network.Seal(network.Sign(3, 8))
+	network.KeepSealing()
+	first := start(t, Config{Genesis: network.Genesis, From: 3}) // so it cannot tell by itself
+	second := start(t, Config{Genesis: network.Genesis, From: 3, Upstreams: []string{first.url}})
+	second.awaitReady(t)
+
+	for _, id := range []protocol.ID{dead.Header().ID(), dead.Header().ID().Call(2), network.ID(network.SignUntil(4, 8, expiry))} {
+		_, err := second.client.Await(t.Context(), id)
+		if never, ok := errors.AsType[*client.NeverError](err); !ok || never.Proof.ID != id || never.Proof.Verify(network.Genesis) != nil {
+			t.Errorf("the outcome is %v", err)
+		}
+		var proof protocol.NeverProof
+		if second.ask(t, http.MethodGet, "/v1/never/"+id.String(), "", &proof); proof.ID != id || proof.Verify(network.Genesis) != nil {
+			t.Errorf("over HTTP it gives %+v", proof)
+		}
+	}
+	for call := range 3 {
+		receipt, err := second.client.Await(t.Context(), placed.Header().ID().Call(call))
+		if err != nil || receipt.Entry.Position != uint64(call) {
+			t.Errorf("call %d, which the followers left out, has %v, %v", call, receipt, err)
+		}
+	}
+}
+
+func TestOneAddressCannotTakeAllOfAFollowersInquiries(t *testing.T) {
+	q, told := newInquiries(), 0
+	stranger, trader := &asker{1, func(fates []desk.Fate) { told += len(fates) }}, &asker{2, func([]desk.Fate) {}}
+	var fates []desk.Fate
+	for i := range maxInquiries {
+		id := protocol.ID{byte(i >> 8), byte(i)}
+		if added, _ := q.add(id, stranger); added {
+			fates = append(fates, desk.Fate{ID: id})
+		}
+	}
+	if added, first := q.add(fates[0].ID, trader); len(fates) != maxInquiries/2 || !added || first {
+		t.Fatalf("one address took %d places, and another's repeat was added: %v, and sent on: %v", len(fates), added, first)
+	}
+	q.end(fates)
+	if added, _ := q.add(protocol.ID{}, stranger); added || told != len(fates) {
+		t.Fatalf("%d are answered, and their places are free within the second: %v", told, added)
+	}
+	if _ = q.refresh(); q.total != 0 || len(q.held)+len(q.open) != 0 {
+		t.Errorf("%d places are still held", q.total)
+	}
+}
