@@ -52,13 +52,13 @@ func (o *Orderer) admit(lane int, tx *pool.Tx, at protocol.Stamp, l *lookup, cap
 	case !takesFormat(&out.Rules, tx):
 		return skip(BadFormat)
 	}
-	link, inTurn := o.inTurn(lane, tx, out)
+	link, inTurn := o.inTurn(lane, tx)
 	switch {
 	case !inTurn:
 		return skip(OutOfTurn)
 	case !pending:
 		slot = o.rule.Add(*l.name)
-		o.pending.add(slot, held{tx, lane, *l})
+		o.pending.add(slot, held{tx, int32(lane), int32(tx.Calls()), *l})
 		o.noteDue(slot, 0)
 	case o.pending.held[slot].tx.Ref != tx.Ref:
 		o.claims = append(o.claims, claim{Copy{tx, 1, lane}, slot, at})

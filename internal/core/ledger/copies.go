@@ -75,7 +75,7 @@ func (o *Orderer) Copies(tx *pool.Tx) []Copy {
 
 func (o *Orderer) copiesOf(slot order.Slot, listers int) []Copy {
 	held := &o.pending.held[slot]
-	copies := append(append(o.gathered[:0], Copy{held.tx, listers, held.lane}), o.others[slot]...)
+	copies := append(append(o.gathered[:0], Copy{held.tx, listers, int(held.lane)}), o.others[slot]...)
 	for _, other := range copies[1:] {
 		copies[0].Listers -= other.Listers
 	}

@@ -17,7 +17,7 @@ type link struct {
 }
 
 // inTurn reports whether a lane may list a unit now, and returns the link by which other lanes' reports are judged.
-func (o *Orderer) inTurn(lane int, tx *pool.Tx, out *Ordered) (link, bool) {
+func (o *Orderer) inTurn(lane int, tx *pool.Tx) (link, bool) {
 	after, linked := tx.After()
 	if !linked || after.UnitExpiry() < o.horizon {
 		return link{}, true
@@ -29,7 +29,7 @@ func (o *Orderer) inTurn(lane int, tx *pool.Tx, out *Ordered) (link, bool) {
 		return link{}, o.ordered.has(&l.place)
 	}
 	if !o.rule.Reported(lane, slot) {
-		o.report(lane, out) // it may be earlier in this batch
+		o.report(lane) // it may be earlier in this batch
 	}
 	return link{o.rule.Name(slot), true}, o.rule.Reported(lane, slot)
 }

@@ -179,7 +179,7 @@ func (o *Orderer) emit(outputs []order.Output, out *Ordered) {
 	for _, output := range outputs {
 		held := &o.pending.held[output.Slot]
 		o.ordered.add(&held.place, o.outputs)
-		o.outputs += uint64(held.tx.Calls())
+		o.outputs += uint64(held.calls)
 		o.emitCopies(output, out)
 	}
 }

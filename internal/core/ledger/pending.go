@@ -17,8 +17,9 @@ type pendingSet struct {
 }
 
 type held struct {
-	tx   *pool.Tx // nil where a slot is free
-	lane int      // that made it pending, or unknownLane
+	tx    *pool.Tx // nil where a slot is free
+	lane  int32    // that made it pending, or unknownLane
+	calls int32    // saves loading a header again
 	lookup
 }
 

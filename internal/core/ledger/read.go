@@ -31,6 +31,7 @@ type reading struct {
 	batch    []lane.Entry
 	listings []order.Listing // that the order has yet to be given
 	sources  []source
+	early    []*pool.Run // whose listings were out of turn
 }
 
 // source ties a listing that the order may refuse to the batch's entry that it came from.
@@ -124,7 +125,8 @@ func (o *Orderer) readBatch(lane int, all []lane.Entry, out *Ordered) int {
 			o.kept[i].first = noName
 		}
 	}
-	o.report(lane, out)
+	o.report(lane)
+	o.skipEarly(lane, out)
 	for _, entry := range o.strange {
 		if note := o.noteOf(entry.Number); note.taken && countOf(note) > 1 {
 			if names := o.namesOf(note); !slices.Contains(names, noName) && o.rule.Chained(names) {
@@ -179,6 +181,11 @@ func (o *Orderer) warmStrangers() {
 			l := &o.lookups[len(o.lookups)-1]
 			l.set(o.naming.Of(tx))
 			o.pending.warm(l.hash)
+			if header := tx.Header(); header != nil {
+				simd.Touch(&header[0])
+				simd.Touch(&header[len(header)/2])
+				simd.Touch(&header[len(header)-1])
+			}
 		}
 	}
 	o.guesses = o.guesses[:0]
@@ -229,8 +236,8 @@ func (o *Orderer) listEach(at protocol.Stamp, note *note) {
 	o.listings = listings
 }
 
-// report hands the order the listings so far. It skips those that are out of turn, and takes apart those whose chain is cut.
-func (o *Orderer) report(lane int, out *Ordered) {
+// report hands the order the listings so far. It sets aside those that are out of turn, and takes apart those whose chain is cut.
+func (o *Orderer) report(lane int) {
 	sources := o.sources
 	for next := o.rule.ReportAll(lane, o.listings); next < len(o.listings); next += 1 + o.rule.ReportAll(lane, o.listings[next+1:]) {
 		for int(sources[0].listing) != next {
@@ -238,7 +245,8 @@ func (o *Orderer) report(lane int, out *Ordered) {
 		}
 		entry, note := o.batch[sources[0].entry], o.kept[sources[0].entry]
 		if o.listings[next].Follows {
-			out.Skipped = append(out.Skipped, Skip{lane, entry.Run.Txs[0], OutOfTurn})
+			entry.Run.WarmName()
+			o.early = append(o.early, entry.Run)
 			continue
 		}
 		note.names &^= whole
@@ -249,4 +257,15 @@ func (o *Orderer) report(lane int, out *Ordered) {
 		}
 	}
 	o.listings, o.sources = o.listings[:0], o.sources[:0]
+}
+
+func (o *Orderer) skipEarly(lane int, out *Ordered) {
+	for _, run := range o.early {
+		simd.Touch(unsafe.SliceData(run.Txs))
+	}
+	for _, run := range o.early {
+		out.Skipped = append(out.Skipped, Skip{lane, run.Txs[0], OutOfTurn})
+	}
+	clear(o.early)
+	o.early = o.early[:0]
 }

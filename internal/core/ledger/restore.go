@@ -180,7 +180,7 @@ func (o *Orderer) load(c *Checkpoint, resolve Resolver) error {
 	o.dropNotes()
 	o.breaks = breakWatch{}
 	for _, p := range pending {
-		h := held{tx: p.tx, lane: unknownLane}
+		h := held{tx: p.tx, lane: unknownLane, calls: int32(p.tx.Calls())}
 		h.set(o.naming.Of(p.tx))
 		o.pending.add(p.slot, h)
 	}
