@@ -183,10 +183,11 @@ func TestAnOldStubCannotHideAfter(t *testing.T) {
 	if n.final(s.cut(mask.Expiry(), start+second, start+second, start+second, start+second)); n.orderer.Lonely(0) != 1 {
 		t.Fatal("the stub is not pending")
 	}
+	if n.final(s.cut(start + second)); n.orderer.Lonely(0) != 0 {
+		t.Error("the stub is still pending, and would count as a report of the bundle")
+	}
 	s.list(a, start+second+ms, 1, 2, 3, 4)
 	s.list(b, start+second+2*ms, 1, 2, 3)
-	if n.final(s.cut(start + 2*second)); n.orderer.Lonely(0) != 0 {
-		t.Error("the stub is still pending")
-	}
+	n.final(s.cut(start + 2*second))
 	n.wantFeed(a, b, b)
 }

@@ -7,7 +7,8 @@ import (
 	"tidewater/protocol"
 )
 
-// idle adds a block every 100 ms up to a time, in which the stuck lanes stand still. It returns the last.
+// idle adds a block every 100 ms up to a time, in which the stuck lanes stand still. The node
+// restarts from each checkpoint. It returns the last block.
 func idle(s *script, n *node, until protocol.Stamp, stuck ...int) (last *Ordered) {
 	for now := n.orderer.Watermark() + 100*ms; now <= until; now += 100 * ms {
 		frontiers := slices.Repeat([]protocol.Stamp{now}, len(s.coming))
@@ -171,9 +172,12 @@ func TestAnExpiredBundleIsRememberedUntilTheHorizonPassesIt(t *testing.T) {
 	s.list(next, start+7*second)
 	s.list(first, start+8*second)
 	idle(s, n, start+8*second)
-	if n.wantFeed(first, next); n.orderer.rule.Pending() != 1 {
-		t.Error("a replay is pending")
+	straight := newNode(t, n.config, s)
+	for _, step := range s.steps {
+		straight.final(step)
 	}
+	n.wantFeed(first, next)
+	straight.wantFeed(first, next)
 }
 
 // One honest lane lists a chain just in time, and the liar lists it backwards and stops. The others relay it late.
