@@ -283,14 +283,15 @@ components:
         application/json:
           schema: {$ref: "#/components/schemas/Receipt"}
     Found:
-      description: The transaction and its receipt.
+      description: A receipt, with its format 1 transaction or the proof of its call.
       content:
         application/json:
           schema:
             type: object
-            required: [transaction, receipt]
+            required: [receipt]
             properties:
               transaction: {$ref: "#/components/schemas/Transaction"}
+              call: {type: string, pattern: "^([0-9a-f]{2})+$", description: "One call of a bundle, in place of transaction. wire-format.md gives its bytes."}
               receipt: {$ref: "#/components/schemas/Receipt"}
     Error:
       x-go-name: Failure
@@ -355,7 +356,19 @@ components:
       properties:
         certificate: {$ref: "#/components/schemas/Certificate"}
         entries: {type: array, minItems: 1, items: {$ref: "#/components/schemas/Entry"}}
-        transactions: {type: array, items: {$ref: "#/components/schemas/Transaction"}}
+        transactions:
+          type: array
+          description: The signed bytes of each entry in hex, or an empty string for a call of a bundle.
+          items: {type: string, pattern: "^([0-9a-f]{2})*$"}
+        bundles:
+          type: array
+          description: Each bundle that has a call in the page, once and whole.
+          items:
+            type: object
+            required: [position, bundle]
+            properties:
+              position: {type: integer, format: int64, minimum: 0, description: "That of its first call, which may lie before the page."}
+              bundle: {type: string, pattern: "^([0-9a-f]{2})+$"}
         proof: {$ref: "#/components/schemas/Hashes"}
     Genesis:
       type: object

@@ -3,7 +3,7 @@
 ## The problem
 
 A frame of transactions is only a hint. A liar can break it up, which multiplies the ledger's work, and can put a cancel ahead of its own order. A bundle is calls that are signed together, so that nobody can do either.
-Ordering, storage and both clients will rest on its bytes, so those were fixed first. [The package's doc](../protocol/doc.go) specifies them, and [the vectors](../protocol/testdata/bundles.json) hold Go and TypeScript to them. No node takes a bundle yet.
+Ordering, storage and both clients will rest on its bytes, so those were fixed first. [The wire format](../docs/wire-format.md#bundle) specifies them, and [the vectors](../protocol/testdata/bundles.json) hold Go and TypeScript to them. No node takes a bundle yet.
 
 ## Choices
 

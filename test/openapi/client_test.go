@@ -48,8 +48,8 @@ func TestAGeneratedClientTrades(t *testing.T) {
 	entry := submitted.JSON200.Entry
 	for call, ok := range map[string]bool{
 		"receipt":     must(c.GetReceiptWithResponse(ctx, entry.Id)).JSON200.Entry == entry,
-		"transaction": must(c.GetTransactionWithResponse(ctx, entry.Id)).JSON200.Transaction == tx,
-		"position":    must(c.GetPositionWithResponse(ctx, entry.Position)).JSON200.Transaction == tx,
+		"transaction": *must(c.GetTransactionWithResponse(ctx, entry.Id)).JSON200.Transaction == tx,
+		"position":    *must(c.GetPositionWithResponse(ctx, entry.Position)).JSON200.Transaction == tx,
 		"feed":        must(c.GetFeedWithResponse(ctx, nil)).JSON200.Entries[0] == entry,
 		"genesis":     must(c.GetGenesisWithResponse(ctx)).JSON200.Name == genesis.Name,
 		"status":      must(c.GetStatusWithResponse(ctx)).JSON200.Size == 1,
