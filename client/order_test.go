@@ -417,6 +417,23 @@ func TestACallThatEndsAsRefusedIsLeftWaitingAtNoOperator(t *testing.T) {
 	}
 }
 
+func TestTheLastCallIsWithdrawnThoughNoneFollows(t *testing.T) {
+	t.Parallel()
+	f := newFakeNetwork(t, 5)
+	c, order := f.dial(t, client.Config{}), f.tx(t)
+	id := order.ID(f.genesis.Network())
+	f.set(conduct{swallow: true})
+	f.set(conduct{spurn: id, swallow: true}, 0, 1, 2, 3)
+	if err := send(t, c, client.Batch{Txs: []protocol.Tx{order}})()[0].Err; protocol.CodeOf(err) != protocol.CodeBusy {
+		t.Fatalf("it ended with %v", err)
+	}
+	eventually(t, "the operator that did not refuse it is told", func() bool {
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		return slices.Contains(f.released[4], id)
+	})
+}
+
 // afterALostCopy returns the outcome of a call that every operator read before the line dropped, and that meets then from there on.
 func afterALostCopy(t *testing.T, f *fakeNetwork, tx protocol.Tx, then conduct) (*client.Client, func() []client.Outcome) {
 	line := new(line)

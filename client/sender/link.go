@@ -12,20 +12,21 @@ type link struct {
 	number int
 	health
 
-	woken     bool      // Transport.Wake was called, and Take not since
-	lost      time.Time // when the last connection or dial ended
-	mustProbe bool
-	patience  time.Duration // of the last probe
-	misses    int           // connections in a row that a probe ended
-	replaying bool          // the cursor has not reached the end since it was put back
-	weighed   bool          // modest is known for this replay
-	modest    bool          // see Sender.modest
-	cursor    *Flight       // the next to consider; nil at the end of the queue
-	roamed    uint64        // the roaming flights up to this call are for this connection
-	errands   []*Flight     // to be sent again
-	watches   []*Flight     // to be watched
-	watchPaid time.Duration // by when its allowance will have paid for those that were
-	released  []protocol.ID // that it is yet to be told of
+	woken       bool      // Transport.Wake was called, and Take not since
+	lost        time.Time // when the last connection or dial ended
+	mustProbe   bool
+	patience    time.Duration // of the last probe
+	misses      int           // connections in a row that a probe ended
+	replaying   bool          // the cursor has not reached the end since it was put back
+	weighed     bool          // modest is known for this replay
+	modest      bool          // see Sender.modest
+	cursor      *Flight       // the next to consider; nil at the end of the queue
+	roamed      uint64        // the roaming flights up to this call are for this connection
+	errands     []*Flight     // to be sent again
+	watches     []*Flight     // to be watched
+	watchPaid   time.Duration // by when its allowance will have paid for those that were
+	released    []protocol.ID // that it is yet to be told of
+	withdrawing bool          // one of those may be waiting in its queue
 	// turnedAway means that the node was behind when it got a copy of a transaction
 	// that the caller still waits for. Nothing newer may reach it before another copy
 	// does, so it is sent nothing until it is ready.

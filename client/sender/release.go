@@ -42,6 +42,7 @@ func (it *item) withdraw() {
 	for _, l := range it.flight.targets {
 		if it.flight.carried.has(l.number) && !it.answers.has(l.number) && it.newest && it.twin == nil {
 			it.holders.add(l.number)
+			l.withdrawing = true
 		}
 	}
 }
@@ -99,15 +100,15 @@ func (l *link) release(id protocol.ID) {
 	}
 }
 
-// takeReleases leaves a few for the next call if none is open, since nothing then waits for them.
+// takeReleases leaves a few for the next call if none is open, since nothing then waits for them. A withdrawal cannot wait.
 func (l *link) takeReleases(w *Load) {
-	if l.sender.queue.oldest == nil && len(l.released) < protocol.MaxFrameItems {
+	if l.sender.queue.oldest == nil && !l.withdrawing && len(l.released) < protocol.MaxFrameItems {
 		return
 	}
 	for ids := range slices.Chunk(l.released, protocol.MaxFrameItems) {
 		w.add((&protocol.Release{IDs: ids}).AppendFrame(make([]byte, 0, (len(ids)+1)*len(protocol.ID{}))))
 	}
-	l.released = l.released[:0]
+	l.released, l.withdrawing = l.released[:0], false
 	if cap(l.released) > protocol.MaxFrameItems {
 		l.released = nil
 	}

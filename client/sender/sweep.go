@@ -137,6 +137,7 @@ func (s *Sender) giveUp(f *Flight, now time.Time) {
 			s.fail(it, it.noReceipt())
 		// What too few refused was most likely admitted, and its receipt is only late.
 		case sought && it.overtaken() && it.refusers.count() >= s.quorum(f):
+			it.withdraw()
 			s.fail(it, ErrOvertaken)
 		}
 	}

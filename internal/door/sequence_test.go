@@ -364,18 +364,22 @@ func TestABusyStreamHasRoomForTheLongestWait(t *testing.T) {
 	r.expectAdmitted(calls...)
 }
 
-func TestAReleaseWithdrawsAFrameThatWaitsIfItNamesAllOfIt(t *testing.T) {
+func TestNoCallStaysQueuedOnceItsClientHasEndedIt(t *testing.T) {
 	r := newRig(t, nil)
-	w, order := r.dialOrdered(), r.call(0)
-	withdrawn, kept := []protocol.Tx{r.call(1), r.call(2)}, []protocol.Tx{r.call(3), r.call(4)}
+	w, order, later := r.dialOrdered(), r.call(0), r.call(5)
+	whole, part := []protocol.Tx{r.call(1), r.call(2)}, []protocol.Tx{r.call(3), r.call(4)}
 	w.submitInVain(order)
-	w.submit(withdrawn...)
-	w.submit(kept...)
-	w.release(withdrawn[0], withdrawn[1], kept[0])
+	w.submit(whole...)
+	w.submit(whole...)
+	w.submit(part...)
+	w.submit(later)
+	w.release(whole[0], whole[1], part[1])
 	w.release(order)
-	r.wait(protocol.Heartbeat)
-	r.expectAdmitted(kept...)
-	if w.refused(protocol.CodeBusy) != len(withdrawn) {
+	r.idle(time.Second) // others may have admitted part[0]
+	if w.refused(protocol.CodeBusy) != 2*len(whole)+len(part) {
 		t.Errorf("the client heard %v", w.heard)
 	}
+	r.desk.Relayed(r.ID(part[0]))
+	r.wait(protocol.Heartbeat)
+	r.expectAdmitted(later)
 }

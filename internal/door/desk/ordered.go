@@ -24,7 +24,7 @@ type streamQueue struct {
 	read                 time.Duration // of the stream's last frame
 	// outwaited is when a frame first waited in vain since the last Release, or zero.
 	outwaited protocol.Stamp
-	waiting   map[protocol.ID]*Frame // by the first ID that is admitted of each
+	waiting   map[protocol.ID]*Frame // by each ID that is admitted
 	// recalled is shared by the frames that have been passed on since the backend last refused one.
 	recalled *atomic.Bool
 }
@@ -266,22 +266,24 @@ func (j *judge) release(c *Client, ids []protocol.ID, read time.Duration) {
 func (j *judge) pass(f *Frame) {
 	q := f.Client.queue
 	q.endWait(f)
-	if f.Recalled.Load() { // its client has withdrawn it
-		return
-	}
 	f.Recalled = q.recalled
 	j.handOn(*f, entry{read: q.read})
 }
 
 // giveUp refuses a frame that has waited in vain.
 func (j *judge) giveUp(f *Frame) inorder.Refusal {
-	f.Recalled.Store(true)
-	q := f.Client.queue
-	q.endWait(f)
+	q, refusal := f.Client.queue, j.refuseWaiting(f)
 	q.outwaited = cmp.Or(q.outwaited, j.state.Clock)
+	j.desk.metrics.outwaited.Add(float64(len(refusal.IDs)))
+	return refusal
+}
+
+// refuseWaiting returns what must stand in f's place.
+func (j *judge) refuseWaiting(f *Frame) inorder.Refusal {
+	f.Recalled.Store(true)
+	f.Client.queue.endWait(f)
 	ids, accounts := j.admittedOf(f)
 	j.refuseAll(ids, protocol.CodeBusy)
-	j.desk.metrics.outwaited.Add(float64(len(ids)))
 	return refusalOf(ids, accounts)
 }
 

@@ -1,60 +1,42 @@
 package desk
 
-import (
-	"slices"
+import "tidewater/protocol"
 
-	"tidewater/protocol"
-)
-
-// A client gives a call up once all but f operators have refused it. If one of the rest then
-// listed it, it would be ordered behind later calls. So a Release also withdraws a frame that still waits.
-
-func firstAdmitted(f *Frame) protocol.ID { return f.Items[slices.Index(f.Refused, false)].ID }
+// A client gives a call up once all but f operators have refused it. If one of the rest then listed it, it would be
+// ordered behind later calls. So a Release also withdraws a frame that still waits. Its other calls are refused with it.
 
 func (q *streamQueue) noteWaiting(f *Frame) {
 	if q.waiting == nil {
 		q.waiting = map[protocol.ID]*Frame{}
 	}
-	q.waiting[firstAdmitted(f)] = f
+	for i := range f.Items {
+		if f.Admitted(i) {
+			q.waiting[f.Items[i].ID] = f
+		}
+	}
 }
 
 func (q *streamQueue) endWait(f *Frame) {
-	if first := firstAdmitted(f); q.waiting[first] == f {
-		delete(q.waiting, first)
+	for i := range f.Items {
+		if id := f.Items[i].ID; q.waiting[id] == f {
+			delete(q.waiting, id)
+		}
 	}
 	if len(q.waiting) == 0 {
 		q.waiting = nil
 	}
 }
 
-// withdraw refuses each waiting frame of which a Release names all that is admitted, together and in order.
+// withdraw refuses each waiting frame of which a Release names a call. Lift those afterwards.
 func (j *judge) withdraw(c *Client, released []protocol.ID) {
 	q := c.queue
-	for len(released) > 0 && len(q.waiting) > 0 {
-		f, named, all := q.waiting[released[0]], 1, false
-		if f != nil {
-			named, all = namedAtStart(f, released)
+	for i := 0; i < len(released) && len(q.waiting) > 0; i++ {
+		if f := q.waiting[released[i]]; f != nil {
+			// An earlier copy may wait too, and may have more at its start.
+			last := f.Items[len(f.Items)-1].ID
+			q.Refuse(func(other *Frame) bool { return other.Items[len(other.Items)-1].ID == last }, j.refuseWaiting)
+			j.desk.relayed.wanted.Store(true)
 		}
-		if all {
-			f.Recalled.Store(true)
-			q.endWait(f)
-			j.refuseAll(released[:named], protocol.CodeBusy)
-		}
-		released = released[named:]
 	}
 	j.sendRefusals(c)
-}
-
-// namedAtStart returns how many of f's admitted transactions ids begins with, and whether that is all of them.
-func namedAtStart(f *Frame, ids []protocol.ID) (count int, all bool) {
-	for i := range f.Items {
-		if !f.Admitted(i) {
-			continue
-		}
-		if count == len(ids) || ids[count] != f.Items[i].ID {
-			return count, false
-		}
-		count++
-	}
-	return count, true
 }

@@ -128,6 +128,21 @@ func (q *Queue[F]) Replace(w Waiter[F], first protocol.ID, admitted []protocol.I
 	return true
 }
 
+// Refuse puts a mark in the place of each waiting frame that picks accepts. refuse is as in Review.
+func (q *Queue[F]) Refuse(picks func(F) bool, refuse func(F) Refusal) {
+	for at := range q.places {
+		if p := &q.places[at]; p.mark == nil && picks(p.Frame) {
+			q.refuse(p, refuse(p.Frame))
+			q.include(p.mark, 0)
+		}
+	}
+}
+
+func (q *Queue[F]) refuse(p *place[F], r Refusal) {
+	q.charge(-p.Bytes)
+	*p = place[F]{mark: q.newMark(r)}
+}
+
 // requeue gives the outwaited marks from one on their places again, until the next Advance.
 func (q *Queue[F]) requeue(from int) {
 	var places []place[F]

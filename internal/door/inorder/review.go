@@ -66,9 +66,7 @@ func (q *Queue[F]) endWaits(r Review[F]) {
 		p := &q.places[at]
 		if p.Accounts&failed != 0 || at < stale && p.Accounts&barred != 0 {
 			failed |= p.Accounts
-			refusal := r.Refuse(p.Frame)
-			q.charge(-p.Bytes)
-			*p = place[F]{mark: q.newMark(refusal)}
+			q.refuse(p, r.Refuse(p.Frame))
 		}
 		if p.mark.stands() && at < stale {
 			p.mark.outwaited, barred = true, barred|p.mark.accounts
