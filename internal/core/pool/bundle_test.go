@@ -106,3 +106,33 @@ func TestAPoolsLoadWeighsBundlesByTheirBytes(t *testing.T) {
 		t.Errorf("an empty pool's load is %d", p.Load())
 	}
 }
+
+// BenchmarkTakeBundles is a link that reads 256 bundles of two accounts.
+func BenchmarkTakeBundles(b *testing.B) {
+	const count = 256
+	g, known := bundleGenesis(b), New()
+	var supply []byte
+	for nonce := range uint64(count) {
+		supply = known.Adopt(Draft(VerifiedBundle(pooltest.Bundle(b, g, protocol.Second, protocol.ID{}, nonce, 2)))).Append(supply, Bodies)
+	}
+	run := func(name string, p *Pool, batch int) {
+		b.Run(name, func(b *testing.B) {
+			checker := NewChecker(g, 0)
+			for b.Loop() {
+				var drafts []*Run
+				for in := protocol.NewReader(supply); in.Len() > 0; {
+					drafts = append(drafts, ReadMention(in, g, BothFormats).Draft)
+				}
+				for part := range slices.Chunk(drafts, batch) {
+					if checker.TakeBundles(p, slices.Values(part)) {
+						b.Fatal("a forgery")
+					}
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(b.N*count), "ns/bundle")
+		})
+	}
+	run("alone", New(), 1)
+	run("together", New(), count)
+	run("known", known, count)
+}
