@@ -15,13 +15,15 @@ import (
 // count. To clear it is always safe: at worst the bundle is listed twice, or its successor waits for a block.
 // journal/lane-gate.md has the reasons for this design.
 
+// A pass lists up to maxWoken held bundles, which take about 10 ms. Votes would wait for a longer chain.
+const maxWoken = 4096
+
 // gate is the state of that rule.
 type gate struct {
 	// enabled says that a final block's rules take bundles.
 	enabled bool
 	held    held
-	// ready has the held bundles whose turn has come. They are listed within the pass.
-	ready []*heldBundle
+	woken   int // held bundles, in this pass
 	// words are the sources of what is held on each lane's word. The own lane's has what the order needs.
 	words [protocol.MaxOperators]pool.Source
 }
@@ -72,25 +74,22 @@ func (ls *listing) unhold(b *heldBundle) {
 	ls.pool.Release(b.run)
 }
 
-// openAfter gives their turn to the bundles that wait for one.
-func (g *gate) openAfter(id protocol.ID) { g.ready = g.held.takeAfter(g.ready, id) }
-
 // noteSettled takes each block as it is published.
 func (ls *listing) noteSettled(o *ledger.Ordered) {
 	g := &ls.gate
 	for i := 0; i < len(o.Txs) && g.held.bytes > 0; i++ {
 		if tx := o.Txs[i]; tx.IsBundle() {
-			g.openAfter(tx.ID)
+			g.held.open(tx.ID)
 		}
 	}
-	g.ready = g.held.takeDead(g.ready, o.Horizon)
+	g.held.openDead(o.Horizon)
 }
 
 // reviewHeld looks at all that waits, when bundles have been listed or settled with no word of each.
 func (ls *listing) reviewHeld() {
 	for _, id := range ls.gate.held.awaited() {
 		if ls.mayFollow(id) {
-			ls.gate.openAfter(id)
+			ls.gate.held.open(id)
 		}
 	}
 }
@@ -98,9 +97,11 @@ func (ls *listing) reviewHeld() {
 // listReady lists the bundles whose turn has come, and so gives those after them theirs. They have kept no place, so the
 // stamp must be the present. One that has expired is listed too, or a chain that had fallen behind would go on expiring.
 func (ls *listing) listReady(stamp protocol.Stamp) {
-	g := &ls.gate
-	for i := 0; i < len(g.ready); i++ {
-		b := g.ready[i]
+	for g := &ls.gate; g.woken < maxWoken; g.woken++ {
+		b := g.held.takeReady()
+		if b == nil {
+			return
+		}
 		if ls.unhold(b); b.arrival == nil {
 			ls.bringIn(b.run, stamp, b.source)
 		} else {
@@ -108,8 +109,12 @@ func (ls *listing) listReady(stamp protocol.Stamp) {
 			ls.place(b.arrival, ls.pool.Revive(b.run), b.source)
 		}
 	}
-	clear(g.ready)
-	g.ready = g.ready[:0]
+}
+
+// endPass lists what has had its turn since the pass's arrivals.
+func (ls *listing) endPass() {
+	ls.listReady(ls.now.Clock)
+	ls.gate.woken = 0
 }
 
 // makeWay reports whether a run that another lane lists is in turn, once its unlisted predecessors have been brought in.

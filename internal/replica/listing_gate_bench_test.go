@@ -36,6 +36,10 @@ func BenchmarkGate(b *testing.B) {
 				b.StartTimer()
 				for pass := range slices.Chunk(arrivals, 1000) {
 					c.listing.arrive(pass)
+					c.listing.endPass()
+				}
+				for c.listing.gate.held.bytes > 0 {
+					c.listing.endPass()
 				}
 				if c.counts.Listed != bundles {
 					b.Fatalf("%d are listed", c.counts.Listed)

@@ -3,8 +3,10 @@ package replica
 import (
 	"container/heap"
 	"container/list"
+	"math"
 
 	"tidewater/internal/core/pool"
+	"tidewater/internal/fifo"
 	"tidewater/protocol"
 )
 
@@ -14,6 +16,8 @@ const (
 	maxHeldBytes = 64 << 20
 	// heldOverhead is about what one takes besides its body.
 	heldOverhead = 1 << 10
+	// opened is the rank of those whose turn has come. One more that has to wait for the same ID takes that back.
+	opened = math.MaxInt64
 )
 
 // held is the bundles that are out of turn. It finds them by what they wait for, and by who sent them.
@@ -21,8 +25,9 @@ const (
 type held struct {
 	entries  map[heldKey]bool
 	bytes    int
-	byAfter  groups[protocol.ID]  // the soonest to expire first
-	bySource groups[*pool.Source] // the most bytes first
+	byAfter  groups[protocol.ID]     // the soonest to expire first
+	bySource groups[*pool.Source]    // the most bytes first
+	ready    fifo.Queue[protocol.ID] // the keys in byAfter that have been opened
 }
 
 type heldKey struct {
@@ -79,20 +84,33 @@ func (h *held) takeExcess() *heldBundle {
 	return h.remove(h.bySource.ranking[0].Back().Value.(*heldBundle))
 }
 
-// takeAfter removes those that wait for an ID, and appends them as they came.
-func (h *held) takeAfter(taken []*heldBundle, id protocol.ID) []*heldBundle {
-	for waiters := h.byAfter.all[id]; waiters != nil && waiters.Len() > 0; {
-		taken = append(taken, h.remove(waiters.Front().Value.(*heldBundle)))
+// open gives their turn to the bundles that wait for an ID.
+func (h *held) open(id protocol.ID) {
+	if waiters := h.byAfter.all[id]; waiters != nil && waiters.rank != opened {
+		h.byAfter.setRank(waiters, opened)
+		h.ready.Push(id)
 	}
-	return taken
 }
 
-// takeDead is takeAfter for every ID that expires below a horizon.
-func (h *held) takeDead(taken []*heldBundle, horizon protocol.Stamp) []*heldBundle {
+// openDead is open for every ID that expires below a horizon.
+func (h *held) openDead(horizon protocol.Stamp) {
 	for len(h.byAfter.ranking) > 0 && h.byAfter.ranking[0].rank < int64(horizon) {
-		taken = h.takeAfter(taken, h.byAfter.ranking[0].key)
+		h.open(h.byAfter.ranking[0].key)
 	}
-	return taken
+}
+
+// takeReady removes a bundle whose turn has come, or returns nil. It goes round the IDs, so no crowd behind one delays the others.
+func (h *held) takeReady() *heldBundle {
+	for h.ready.Len() > 0 {
+		id := h.ready.Pop()
+		if waiters := h.byAfter.all[id]; waiters != nil && waiters.rank == opened {
+			if waiters.Len() > 1 {
+				h.ready.Push(id)
+			}
+			return h.remove(waiters.Front().Value.(*heldBundle))
+		}
+	}
+	return nil
 }
 
 // awaited returns the IDs that bundles wait for.

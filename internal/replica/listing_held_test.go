@@ -60,6 +60,27 @@ func TestAnEarlyCopyCostsItsOwnerNothing(t *testing.T) {
 	}
 }
 
+func TestACrowdBehindOneBundleHoldsUpNeitherAPassNorAChain(t *testing.T) {
+	c := newBench(t).onChain()
+	head, chain := c.chain("H")[0], c.chain("ABC")
+	behind := c.bundle("", head.ID, 10*time.Second, 1)
+	for i := range uint32(2 * maxWoken) {
+		body := slices.Clone(behind.Body)
+		binary.BigEndian.PutUint32(body[protocol.BundleHeaderSize-len(head.ID)-4:], i) // the end of the root
+		c.send(pool.VerifiedBundle(body.Bundle()))
+	}
+	c.send(chain[1:]...)
+	c.send(head, chain[0])
+	if c.listing.endPass(); c.counts.Listed != 2+maxWoken {
+		t.Fatalf("one pass lists %d", c.counts.Listed)
+	}
+	c.listing.endPass()
+	c.expectLane("HABC")
+	if c.listing.endPass(); c.counts.Listed != 4+2*maxWoken {
+		t.Errorf("three passes list %d", c.counts.Listed)
+	}
+}
+
 func TestAHeldBundleThatTheLaneCannotTakeIsRefused(t *testing.T) {
 	c, client := newBench(t).onChain(), new(refusals)
 	chain := c.chain("AB")

@@ -105,7 +105,7 @@ func (ls *listing) enter(run *pool.Run, stamp protocol.Stamp, form pool.Form) {
 	ls.Author.List(ls.own.writer, run, stamp)
 	if run.IsBundle() {
 		ls.pool.Revive(run) // so that its successors find it listed
-		ls.gate.openAfter(run.Txs[0].ID)
+		ls.gate.held.open(run.Txs[0].ID)
 	}
 }
 

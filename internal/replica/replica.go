@@ -168,7 +168,7 @@ func (r *Replica) Pass(now Moment, arrivals []Arrival, events []Event) {
 		r.machine.Retry(now.Since)
 	}
 	r.execution.execute()
-	r.listing.listReady(now.Clock)
+	r.listing.endPass()
 	r.listing.startChecks()
 }
 

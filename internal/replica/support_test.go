@@ -131,7 +131,7 @@ func (b *bench) settleDown() {
 		b.exchange.retryWaiting()
 		b.listing.moveSweep()
 		b.listing.moveLines()
-		b.listing.listReady(b.now.Clock)
+		b.listing.endPass()
 		b.listing.startChecks()
 		work := b.sent.work
 		b.sent.work, again = nil, len(work) > 0
