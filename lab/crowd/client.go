@@ -1,6 +1,7 @@
 package crowd
 
 import (
+	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -11,12 +12,21 @@ import (
 	"tidewater/protocol"
 )
 
-// Batch is transactions that travel as one frame. The client calls its functions on its loop.
+// Batch is what travels as one frame: Txs, Bundle or Calls. The client calls its functions on its loop.
 type Batch struct {
 	// At is when to send it, by the scene's clock. A client sends its batches in the order of At, and then of Send.
-	At  time.Duration
+	At time.Duration
+	// Txs are of format 1, and IDs are theirs.
 	Txs []protocol.Tx
 	IDs []protocol.ID
+	// Bundle is signed already.
+	Bundle protocol.Bundle
+	// Calls are shed, or else become the next bundle of the client's stream with the number Stream, which Signed is told.
+	// They must fit in one.
+	Calls  []protocol.UnsignedCall
+	Stream uint64
+	Signed func(protocol.Bundle)
+
 	// To, if not empty, names the only operators that get it.
 	To      []int
 	Unasked bool
@@ -27,13 +37,18 @@ type Batch struct {
 	Done func([]client.Outcome)
 }
 
-// Client is one trader. Its exported methods are safe for concurrent use, and the rest belongs to its loop.
+// Client is one trader, or the connections that many share. Its exported methods are safe for concurrent use, and the rest belongs to its loop.
 type Client struct {
 	loop   *loop
 	number int
 	site   *site
 	links  []operatorLink
 	sender *sender.Sender
+
+	// shared says that it writes all that is due at once, as a busy client does.
+	shared    bool
+	streams   map[uint64]*chain // if shared, only those with a bundle open
+	unsettled bool              // it is in its loop's list of those
 
 	planned  []*plan // that are not yet due
 	sweeping bool    // a sweep is on the loop's agenda
@@ -42,35 +57,57 @@ type Client struct {
 	up, pending atomic.Int64
 }
 
-// plan is a Batch until it is due.
+// chain is the state of one trader's Stream.
+type chain struct {
+	sender.Chain
+	open int // bundles
+}
+
+// plan is a Batch from its Send until it has ended.
 type plan struct {
-	at     time.Duration
-	flight *sender.Flight
-	ids    []protocol.ID
-	sent   func(time.Duration)
-	done   func([]client.Outcome)
+	Batch
+	client *Client
+	flight *sender.Flight // nil for Calls
+	stream *chain         // while they have a bundle there
+	size   int            // outcomes
 }
 
 // Send calls none of the batch's functions if it fails.
-func (c *Client) Send(batch Batch) error {
-	handed, done := batch.Handed, batch.Done
-	p := &plan{at: batch.At, ids: batch.IDs, sent: batch.Sent, done: func(outcomes []client.Outcome) {
-		done(outcomes)
-		c.pending.Add(-int64(len(outcomes)))
-	}}
-	var err error
-	p.flight, err = c.sender.Prepare(sender.Call{
-		Txs: batch.Txs, IDs: batch.IDs, To: batch.To, Unasked: batch.Unasked, Done: p.done,
-		Written: func(operator int) { handed[operator].Set(c.loop.now) },
-	})
+func (c *Client) Send(batch Batch) (err error) {
+	p := &plan{Batch: batch, client: c, size: len(batch.Txs) + len(batch.Calls)}
+	switch {
+	case batch.Calls != nil:
+	case batch.Bundle != nil:
+		p.size = batch.Bundle.Header().CallCount()
+		p.flight, err = c.sender.PrepareBundle(p.bundle())
+	default:
+		p.flight, err = c.sender.Prepare(sender.Call{Txs: p.Txs, IDs: p.IDs, To: p.To, Unasked: p.Unasked, Done: p.done, Written: p.written})
+	}
 	if err != nil {
 		return err
 	}
-	c.pending.Add(int64(len(p.ids)))
-	if !c.loop.post(func() { c.schedule(p) }) {
+	c.pending.Add(int64(p.size))
+	if !c.loop.post(p.schedule) {
 		return client.ErrClosed
 	}
 	return nil
+}
+
+func (p *plan) bundle() sender.Bundle {
+	return sender.Bundle{Calls: p.Calls, Signed: p.Bundle, To: p.To, Unasked: p.Unasked, Done: p.done, Written: p.written}
+}
+
+func (p *plan) written(operator int) { p.Handed[operator].Set(p.client.loop.now) }
+
+func (p *plan) done(outcomes []client.Outcome) {
+	c := p.client
+	if p.stream != nil {
+		if p.stream.open--; p.stream.open == 0 && c.shared {
+			delete(c.streams, p.Stream)
+		}
+	}
+	p.Done(outcomes)
+	c.pending.Add(-int64(len(outcomes)))
 }
 
 // Connections counts the operators to which the client is connected.
@@ -85,41 +122,81 @@ func (c *Client) Drop() { c.loop.post(c.drop) }
 // Close ends the client, and all that it awaits, in the background.
 func (c *Client) Close() { c.loop.post(c.leave) }
 
-func (c *Client) schedule(p *plan) {
+func (p *plan) schedule() {
+	c := p.client
 	if c.left {
-		c.abandon(p)
+		p.abandon()
 		return
 	}
 	c.planned = append(c.planned, p)
-	c.loop.timers.Add(p.at, func() { c.launch(p) })
+	c.loop.timers.Add(p.At, p.launch)
 }
 
-func (c *Client) launch(p *plan) {
+func (p *plan) launch() {
+	c, l := p.client, p.client.loop
 	if c.left {
 		return
 	}
 	// It is nearly always the first, and the order of the rest does not matter.
 	c.planned[slices.Index(c.planned, p)] = c.planned[0]
 	c.planned[0], c.planned = nil, c.planned[1:]
-	p.sent(c.loop.now)
-	if _, err := c.sender.Start(p.flight, c.loop.wall()); err != nil {
+	p.Sent(l.now)
+	var err error
+	if p.flight != nil {
+		_, err = c.sender.Start(p.flight, l.wall())
+	} else {
+		err = p.sign()
+	}
+	if err != nil {
 		p.fail(err)
 	}
 	if !c.sweeping {
 		c.sweepLater()
 	}
-	c.settle()
+	if !c.shared {
+		c.settle()
+	} else if !c.unsettled {
+		c.unsettled, l.unsettled = true, append(l.unsettled, c)
+	}
 }
 
-func (c *Client) abandon(p *plan) {
-	p.sent(max(p.at, c.loop.now))
-	p.fail(client.ErrClosed)
+// sign takes the steps of a Stream of package client. It admits, links and signs the calls, and lets them out.
+func (p *plan) sign() error {
+	c, now := p.client, p.client.loop.wall()
+	s := c.streams[p.Stream]
+	if s == nil {
+		s = &chain{Chain: sender.Chain{Lifetime: c.loop.Lifetime}}
+	}
+	if err := c.sender.Admit(&s.Chain, p.Calls, now); err != nil {
+		return err
+	}
+	bundle := p.bundle()
+	bundle.Chain = &s.Chain
+	flight, err := c.sender.PrepareBundle(bundle)
+	if err != nil {
+		return err
+	}
+	c.streams[p.Stream], p.stream = s, s
+	s.open++
+	c.sender.Link(flight, now)
+	p.Signed(flight.Sign())
+	c.sender.Signed(flight, now)
+	return nil
+}
+
+func (p *plan) abandon() {
+	p.Sent(max(p.At, p.client.loop.now))
+	if p.Calls != nil {
+		p.fail(errors.Join(client.ErrNotSent, client.ErrClosed))
+	} else {
+		p.fail(client.ErrClosed)
+	}
 }
 
 func (p *plan) fail(err error) {
-	outcomes := make([]client.Outcome, len(p.ids))
-	for i, id := range p.ids {
-		outcomes[i] = client.Outcome{Index: i, ID: id, Err: err}
+	outcomes := make([]client.Outcome, p.size)
+	for i := range outcomes {
+		outcomes[i] = client.Outcome{Index: i, Err: err}
 	}
 	p.done(outcomes)
 }
@@ -141,7 +218,7 @@ func (c *Client) leave() {
 	c.drop()
 	c.settle()
 	for _, p := range c.planned {
-		c.abandon(p)
+		p.abandon()
 	}
 	c.loop.down.Add(-int64(len(c.links)))
 	delete(c.loop.clients, c)

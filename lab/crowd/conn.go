@@ -61,10 +61,14 @@ type piece struct {
 
 // wrap makes a masked WebSocket frame, which any number of connections can send.
 func (l *loop) wrap(kind ws.OpCode, payload []byte) []byte {
+	return l.appendWrapped(make([]byte, 0, ws.MaxHeaderSize+len(payload)), kind, payload)
+}
+
+func (l *loop) appendWrapped(b []byte, kind ws.OpCode, payload []byte) []byte {
 	mask := l.random.Uint32()
 	header := ws.Header{Fin: true, OpCode: kind, Length: int64(len(payload)), Masked: true,
 		Mask: [4]byte{byte(mask), byte(mask >> 8), byte(mask >> 16), byte(mask >> 24)}}
-	out := bytes.NewBuffer(make([]byte, 0, ws.MaxHeaderSize+len(payload)))
+	out := bytes.NewBuffer(b)
 	_ = ws.WriteHeader(out, header) // memory takes all
 	out.Write(payload)
 	ws.Cipher(out.Bytes()[out.Len()-len(payload):], header.Mask, 0)
@@ -229,8 +233,19 @@ func (c *conn) handle(message []byte) error {
 		return c.certify(message)
 	}
 	frame, err := c.decoder.Decode(message)
-	if receipts, ok := frame.(*protocol.Receipts); ok {
-		err = receipts.VerifyProof(l.Scene.Genesis.Network())
+	switch heard := frame.(type) {
+	case *protocol.Receipts:
+		err = heard.VerifyProof(l.Scene.Genesis.Network())
+	case *protocol.BundleReceipts:
+		var proven *protocol.Proven
+		if proven, err = heard.VerifyProof(); err == nil {
+			frame = &protocol.Receipts{Proven: *proven}
+		}
+	case *protocol.Never:
+		if err = heard.Verify(l.Scene.Genesis); err != nil { // its committee may be new
+			scene.Learn(context.Background(), l.Scene.Workload, l.Scene.Genesis, k.operator)
+			err = heard.Verify(l.Scene.Genesis)
+		}
 	}
 	if err != nil {
 		return err

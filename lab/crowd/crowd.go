@@ -31,6 +31,8 @@ type Config struct {
 	Certificates *client.CertificateCache
 	MaxPending   int
 	IgnoreAdvice bool
+	// Lifetime is that of each stream's bundles. Zero gives the default.
+	Lifetime time.Duration
 }
 
 // Crowd is one process's clients. It is safe for concurrent use.
@@ -85,9 +87,14 @@ func New(config Config) (*Crowd, error) {
 
 // Add makes a client at a site, which connects in the background. Its number chooses its doors, the operator that it
 // asks among the nearest, and on loopback its own address.
-func (c *Crowd) Add(number, site int) *Client {
+func (c *Crowd) Add(number, site int) *Client { return c.add(number, site, false) }
+
+// AddShared is Add for a client that stands for many.
+func (c *Crowd) AddShared(number, site int) *Client { return c.add(number, site, true) }
+
+func (c *Crowd) add(number, site int, shared bool) *Client {
 	l := c.loops[int(c.added.Add(1))%len(c.loops)]
-	member := &Client{loop: l, number: number, site: &c.sites[site], links: make([]operatorLink, c.Operators)}
+	member := &Client{loop: l, number: number, site: &c.sites[site], links: make([]operatorLink, c.Operators), shared: shared, streams: map[uint64]*chain{}}
 	config := sender.Config{Genesis: c.Scene.Genesis, Nodes: c.Operators, MaxPending: c.MaxPending, IgnoreAdvice: c.IgnoreAdvice}
 	member.sender = sender.New(config, transport{member}, time.Now())
 	// As in package client, its door at one operator says nothing of its door at the next.

@@ -1,6 +1,7 @@
 package crowd
 
 import (
+	"slices"
 	"time"
 
 	"github.com/gobwas/ws"
@@ -31,8 +32,12 @@ func (c *conn) pump() {
 	if c.backlogBytes < fullBytes {
 		w := &l.load
 		k.client.sender.Take(k.operator, w, l.wall())
-		for i, frame := range w.Frames {
-			c.send(l.wrapOnce(frame), w.Written[i])
+		if k.client.shared && len(w.Frames) > 1 {
+			c.sendTogether(w)
+		} else {
+			for i, frame := range w.Frames {
+				c.send(l.wrapOnce(frame), w.Written[i])
+			}
 		}
 		if w.Doubtful != nil {
 			k.client.sender.Weed(w.Doubtful)
@@ -49,6 +54,25 @@ func (c *conn) pump() {
 	}
 	c.pausing, c.resumes = true, c.resumes+pause
 	l.timers.Add(c.resumes, c.resume)
+}
+
+// sendTogether makes one write of a load's frames.
+func (c *conn) sendTogether(w *sender.Load) {
+	size := 0
+	for _, frame := range w.Frames {
+		size += ws.MaxHeaderSize + len(frame)
+	}
+	joined, written := make([]byte, 0, size), slices.Clone(w.Written)
+	for _, frame := range w.Frames {
+		joined = c.loop.appendWrapped(joined, ws.OpBinary, frame)
+	}
+	c.send(joined, func(operator int) {
+		for _, handed := range written {
+			if handed != nil {
+				handed(operator)
+			}
+		}
+	})
 }
 
 func (c *conn) resume() {

@@ -33,8 +33,10 @@ type loop struct {
 	// undialled are the links that wait to be dialled.
 	undialled []*operatorLink
 	// woken are the links for which the client that is being served has something to write.
-	woken  []*operatorLink
-	sweeps []sweep // in the order in which they are due
+	woken []*operatorLink
+	// unsettled are the shared clients that have launched something in this pass.
+	unsettled []*Client
+	sweeps    []sweep // in the order in which they are due
 	// decoders holds, for each verified certificate frame, a decoder that has just read it.
 	decoders map[string]protocol.StreamDecoder
 	scratch
@@ -86,6 +88,11 @@ func (l *loop) run() {
 		}
 		clear(mail)
 		l.runTimers()
+		for _, c := range l.unsettled {
+			c.unsettled = false
+			c.settle()
+		}
+		l.unsettled = l.unsettled[:0]
 		l.poller.poll(func(fd int) {
 			if c := l.conns[fd]; c != nil {
 				c.receive()

@@ -18,14 +18,14 @@ const maxRemembered = 1 << 20
 // transaction and a request for its receipt, refuse neither and never answer.
 func censor(l *Liar, fault workload.Fault) *lie {
 	victim := l.Scene.Censored(fault)
-	censored := func(tx *pool.Tx) bool {
-		return hasCall(tx, func(call protocol.Call) bool { return victim(call.Account) })
+	censored := func(unit protocol.Unit) bool {
+		return hasCall(unit, func(call protocol.Call) bool { return victim(call.Account) })
 	}
 	var seen idSet
 	told := &lie{
 		starves: true,
 		report: func(tx *pool.Tx, stamp protocol.Stamp) protocol.Stamp {
-			if !censored(tx) {
+			if !censored(tx.Body) {
 				return stamp
 			}
 			seen.add(tx.ID)
@@ -33,8 +33,8 @@ func censor(l *Liar, fault workload.Fault) *lie {
 		},
 		send: func(m message, next func(message)) {
 			if m.is(replica.TagSupply) {
-				m = l.editSupply(m, func(run *pool.Run, mention []byte) []byte {
-					if slices.ContainsFunc(run.Txs, censored) {
+				m = l.editSupply(m, func(units []protocol.Unit, mention []byte) []byte {
+					if slices.ContainsFunc(units, censored) {
 						return nil
 					}
 					return mention

@@ -15,7 +15,7 @@ func delayCancels(l *Liar, fault workload.Fault) *lie {
 		return victim && scene.TradeOf(call.Payload) == scene.Cancel
 	}
 	return &lie{starves: true, report: func(tx *pool.Tx, stamp protocol.Stamp) protocol.Stamp {
-		if hasCall(tx, cancels) {
+		if hasCall(tx.Body, cancels) {
 			return stamp + protocol.SpanOf(fault.Delay.Duration())
 		}
 		return stamp

@@ -68,8 +68,8 @@ func inventor(perSecond float64, form pool.Form, next func() pool.Item) func() [
 	return func() (runs []*pool.Run) {
 		var txs []*pool.Tx
 		for now := time.Now(); pace.AllowN(now, 1); {
-			item := next()
-			txs = append(txs, &pool.Tx{Ref: item.Ref, ID: item.ID, Body: item.Body, Listed: true})
+			tx := next().Tx()
+			tx.Listed, txs = true, append(txs, tx)
 		}
 		length := pool.MaxRun
 		if len(txs) > 0 && txs[0].IsBundle() {

@@ -114,12 +114,13 @@ func TestALiarListsAndForwardsSuccessorsFirst(t *testing.T) {
 func TestALiarSuppliesBundlesWithBadSignatures(t *testing.T) {
 	l := newLiar(t, workload.Fault{Kind: workload.Withhold, What: []string{signatures}, ServeOnly: []int{1}})
 	supply := chainOf(t, l, 1)[0].Append([]byte{replica.TagSupply}, pool.Bodies)
-	for to, want := range []protocol.Code{protocol.CodeBadSignature, 0} {
+	for to, want := range []bool{true, false} {
 		var got []byte
 		l.lies[0].send(message{to: to, bytes: supply}, func(m message) { got = m.bytes })
 		in := protocol.NewReader(got[1:])
-		if pool.ReadMention(in, l.g, pool.BothFormats); (in.Err() == nil) != (want == 0) || want != 0 && protocol.CodeOf(in.Err()) != want {
-			t.Errorf("operator %d reads %v", to, in.Err())
+		draft := pool.ReadMention(in, l.g, pool.BothFormats).Draft
+		if in.Finish() != nil || pool.NewChecker(l.g, 0).TakeBundles(pool.New(), slices.Values([]*pool.Run{draft})) != want {
+			t.Errorf("operator %d: want a forgery %v, and it reads %v", to, want, in.Err())
 		}
 	}
 }

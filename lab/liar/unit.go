@@ -27,12 +27,9 @@ func accountOf(tx *pool.Tx) (account protocol.PublicKey) {
 	return account
 }
 
-// hasCall reports whether a unit has a call that matches. One without its body has none.
-func hasCall(tx *pool.Tx, matches func(protocol.Call) bool) bool {
-	if tx.Body == nil {
-		return false
-	}
-	for _, call := range callsOf(tx.Body) {
+// hasCall reports whether a unit has a call that matches.
+func hasCall(unit protocol.Unit, matches func(protocol.Call) bool) bool {
+	for _, call := range callsOf(unit) {
 		if matches(call) {
 			return true
 		}
@@ -43,14 +40,23 @@ func hasCall(tx *pool.Tx, matches func(protocol.Call) bool) bool {
 // spoil makes a unit's last signature bad but well formed, so that only the full check can tell. bytes must end with the unit.
 func spoil(bytes []byte) { bytes[len(bytes)-len(protocol.Signature{})/2] ^= 1 }
 
-// editSupply returns a supply with each mention replaced by what edit makes of a copy of its bytes.
-func (l *Liar) editSupply(m message, edit func(run *pool.Run, mention []byte) []byte) message {
+// editSupply returns a supply with each mention replaced by what edit makes of a copy of its bytes, given the bodies there.
+func (l *Liar) editSupply(m message, edit func(units []protocol.Unit, mention []byte) []byte) message {
 	edited := slices.Clone(m.bytes[:1])
 	for in := protocol.NewReader(m.bytes[1:]); in.Len() > 0 && in.Err() == nil; {
+		var units []protocol.Unit
 		rest := m.bytes[len(m.bytes)-in.Len():]
-		if run := pool.ReadMention(in, l.g, pool.BothFormats).Draft; run != nil {
-			edited = append(edited, edit(run, slices.Clone(rest[:len(rest)-in.Len()]))...)
+		switch count, form := pool.ReadTag(in, pool.BothFormats); form {
+		case pool.BundleBody:
+			units = append(units, protocol.Unit(in.Bundle()))
+		case pool.Bodies:
+			for range count {
+				units = append(units, protocol.Unit(in.Tx()))
+			}
+		default:
+			pool.ReadAfterTag(in, l.g, count, form)
 		}
+		edited = append(edited, edit(units, slices.Clone(rest[:len(rest)-in.Len()]))...)
 	}
 	m.bytes = edited
 	return m

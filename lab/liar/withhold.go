@@ -65,8 +65,8 @@ func withhold(l *Liar, fault workload.Fault) *lie {
 	return told
 }
 
-func spoilBundle(run *pool.Run, mention []byte) []byte {
-	if run.IsBundle() && run.Whole() {
+func spoilBundle(units []protocol.Unit, mention []byte) []byte {
+	if len(units) == 1 && units[0].Bundle() != nil {
 		spoil(mention)
 	}
 	return mention

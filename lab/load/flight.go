@@ -9,14 +9,12 @@ import (
 	"tidewater/client/sender"
 	"tidewater/lab/crowd"
 	"tidewater/lab/record"
-	"tidewater/lab/scene"
 	"tidewater/lab/traffic"
-	"tidewater/lab/workload"
 	"tidewater/protocol"
 )
 
 // flight is a frame's transactions from their first sending until each has an outcome. A transaction is settled by
-// its first receipt, or else when the last of its chances has failed.
+// its first receipt or proof of never, or else when the last of its chances has failed.
 type flight struct {
 	generator *Generator
 	session   *session
@@ -26,79 +24,148 @@ type flight struct {
 	unasked   bool
 	left      bool // belongs to the goroutine that sends for the session
 
-	mu sync.Mutex
-	// chances counts, for each transaction, the attempts under way or planned. It is 0 once that one is settled.
-	chances  []int32
+	mu       sync.Mutex
+	tries    []tries // by transaction
 	resigned bool
+	// Calls for a Stream are offered until it has shed them, or made its bundle of them.
+	offered bool
+	bundle  protocol.Bundle
+}
+
+type tries struct {
+	// chances counts the attempts under way or planned. It is 0 once the transaction is settled.
+	chances int32
+	// out says that its client let some attempt out.
+	out bool
 }
 
 // launch sends transactions as one frame, or a lone transaction along its legs.
 func (d *dispatcher) launch(s *session, txs []*traffic.Tx) {
-	legs := txs[0].Legs
+	first, last := txs[0], txs[len(txs)-1]
+	legs := first.Legs
 	if len(legs) == 0 {
 		legs = toEveryone
 	}
 	f := &flight{
-		generator: d.Generator, session: s, txs: txs, chances: make([]int32, len(txs)),
-		handOver: d.newHandOver(s.number, txs, legs[len(legs)-1].After), due: txs[len(txs)-1].Due,
+		generator: d.Generator, session: s, txs: txs, tries: make([]tries, len(txs)), offered: first.Streamed,
+		handOver: d.newHandOver(s.number, txs, legs[len(legs)-1].After), due: last.Due,
+		unasked: d.Solo != nil && !d.Solo.Asks(first),
 	}
-	if d.Solo != nil {
-		f.unasked = !d.Solo.Asks(txs[0])
-		d.Solo.Tap(txs)
-	}
-	bodies := make([]protocol.Tx, len(txs))
-	for i, tx := range txs {
-		bodies[i], f.chances[i] = tx.Body, int32(len(legs))
+	for i := range f.tries {
+		f.tries[i].chances = int32(len(legs))
 	}
 	d.planRetries(f)
+	if first.Streamed {
+		f.offer()
+		return
+	}
+	units := make([]protocol.Unit, len(txs))
+	for i, tx := range txs {
+		units[i] = tx.Body
+	}
+	f.announce(len(txs), func(i int) (*protocol.Ref, protocol.Unit) { return (*protocol.Ref)(&txs[i].Ref), units[i] })
 	for _, leg := range legs {
 		if leg.After == 0 {
-			f.send(bodies, nil, leg.Operators)
+			f.send(units, nil, leg.Operators)
 		} else {
-			d.chores.Add(txs[0].Scheduled+leg.After, func() { f.send(bodies, nil, leg.Operators) })
+			d.chores.Add(first.Scheduled+leg.After, func() { f.send(units, nil, leg.Operators) })
 		}
 	}
 }
 
 var toEveryone = []traffic.Leg{{}}
 
-// send makes one attempt. members gives each body's place in the flight; nil means that they are all there.
-func (f *flight) send(bodies []protocol.Tx, members []int, to []int) {
+// announce tells the rest of the lab of a flight that is signed.
+func (f *flight) announce(count int, unit func(i int) (*protocol.Ref, protocol.Unit)) {
+	g := f.generator
+	if g.Solo != nil {
+		g.Solo.Tap(f.txs[len(f.txs)-1], count, unit)
+	}
+	if f.txs[0].Kind.WellBehaved() {
+		g.recent.Store(f)
+	}
+}
+
+// offer gives the calls to their trader's Stream.
+func (f *flight) offer() {
+	calls := make([]protocol.UnsignedCall, len(f.txs))
+	for i, tx := range f.txs {
+		calls[i] = tx.Call
+	}
+	f.attempt(crowd.Batch{Calls: calls, Stream: f.txs[0].Trader, Signed: f.signed}, len(calls), nil)
+}
+
+func (f *flight) signed(bundle protocol.Bundle) {
+	ref := protocol.Ref(bundle.Header().ID())
+	f.mu.Lock()
+	f.bundle, f.offered = bundle, false
+	f.txs[0].Signatures = bundle.Header().AccountCount()
+	for _, tx := range f.txs {
+		tx.Ref = ref
+	}
+	f.mu.Unlock()
+	f.generator.plan.NoteBundle(bundle, f.txs)
+	f.announce(1, func(int) (*protocol.Ref, protocol.Unit) { return &ref, protocol.Unit(bundle) })
+}
+
+// send makes one attempt with a bundle, or with transactions of format 1. members gives the place in the flight of each
+// of the latter; nil means that they are all there.
+func (f *flight) send(units []protocol.Unit, members []int, to []int) {
+	if bundle := units[0].Bundle(); bundle != nil {
+		f.attempt(crowd.Batch{Bundle: bundle, To: to}, len(f.txs), nil)
+		return
+	}
+	batch := crowd.Batch{Txs: make([]protocol.Tx, len(units)), IDs: make([]protocol.ID, len(units)), To: to}
+	for i, unit := range units {
+		batch.Txs[i], batch.IDs[i] = unit.Tx(), f.txs[memberAt(members, i)].ID
+	}
+	f.attempt(batch, len(units), members)
+}
+
+func memberAt(members []int, i int) int {
+	if members == nil {
+		return i
+	}
+	return members[i]
+}
+
+// attempt uses one chance of so many transactions.
+func (f *flight) attempt(batch crowd.Batch, count int, members []int) {
 	done := func(outcomes []client.Outcome) { f.settle(outcomes, members) }
 	var err error
 	if member := f.session.member; member != nil {
-		err = member.Send(crowd.Batch{
-			At: max(f.due, f.generator.clock.Now()), Txs: bodies, IDs: f.ids(members), To: to, Unasked: f.unasked,
-			Handed: f.handOver.moments, Sent: f.sent, Done: done,
-		})
+		batch.At, batch.Unasked, batch.Handed, batch.Sent, batch.Done = max(f.due, f.generator.clock.Now()), f.unasked, f.handOver.moments, f.sent, done
+		err = member.Send(batch)
 	} else {
 		f.sent(f.generator.clock.Now())
-		err = f.session.client.Send(client.Batch{Txs: bodies, To: to, Done: done, Written: f.written})
+		err = f.session.client.Send(client.Batch{Txs: batch.Txs, To: batch.To, Done: done, Written: f.written})
 	}
 	if err == nil {
 		return
 	}
 	if !errors.Is(err, client.ErrClosed) {
 		f.generator.book.note("the client would not send: " + err.Error())
+	} else if batch.Calls != nil {
+		err = client.ErrNotSent
 	}
-	outcomes := make([]client.Outcome, len(bodies))
+	done(failures(count, err))
+}
+
+func failures(count int, err error) []client.Outcome {
+	outcomes := make([]client.Outcome, count)
 	for i := range outcomes {
 		outcomes[i] = client.Outcome{Index: i, Err: err}
 	}
-	done(outcomes)
+	return outcomes
 }
 
-func (f *flight) ids(members []int) []protocol.ID {
-	if members == nil {
-		ids := make([]protocol.ID, len(f.txs))
-		for i, tx := range f.txs {
-			ids[i] = tx.ID
-		}
-		return ids
+// ids returns those of a signed flight's units.
+func (f *flight) ids() (ids []protocol.ID) {
+	if f.txs[0].Streamed {
+		return []protocol.ID{f.bundle.Header().ID()}
 	}
-	ids := make([]protocol.ID, len(members))
-	for i, member := range members {
-		ids[i] = f.txs[member].ID
+	for _, tx := range f.txs {
+		ids = append(ids, tx.ID)
 	}
 	return ids
 }
@@ -120,103 +187,60 @@ func (f *flight) settle(outcomes []client.Outcome, members []int) {
 	now, settled := g.clock.Now(), make([]*traffic.Tx, 0, len(outcomes))
 	var certificate *protocol.Certificate
 	f.mu.Lock()
+	f.offered = false
 	for i := range outcomes {
-		outcome, member := &outcomes[i], outcomes[i].Index
-		if members != nil {
-			member = members[member]
-		}
-		if f.chances[member] == 0 {
+		outcome := &outcomes[i]
+		member := memberAt(members, outcome.Index)
+		if member >= len(f.txs) || f.tries[member].chances == 0 { // a replay stands for its bundle's first call
 			continue
 		}
-		tx := f.txs[member]
-		f.chances[member]--
-		notSent, first := errors.Is(outcome.Err, client.ErrNotSent), members == nil && len(tx.Legs) <= 1
-		switch {
-		case outcome.Err == nil:
-			f.chances[member] = 0
-			tx.Outcome, tx.Answered, tx.Place = record.Receipted, now+g.relayHop(tx), placeOf(outcome.Entry)
-			if f.resigned {
-				tx.Ref = outcome.Entry.Ref
-			}
-			if outcome.Certificate != certificate {
-				certificate = outcome.Certificate
-				g.book.certificate(certificate, now)
-			}
-		case errors.Is(outcome.Err, sender.ErrUnasked):
-			tx.Outcome = record.Unasked
-		case notSent && (tx.NotSent || first):
-			tx.Outcome, tx.Answered = record.Refused, now+g.relayHop(tx)
-		case notSent: // a retry that was held back says nothing of the attempts that left
-		case refusal(outcome.Err):
-			tx.Outcome, tx.Answered = record.Refused, now+g.relayHop(tx)
+		if f.hear(f.txs[member], &f.tries[member], outcome, now); f.tries[member].chances == 0 {
+			settled = append(settled, f.txs[member])
 		}
-		tx.NotSent = notSent && (tx.NotSent || first)
-		if f.chances[member] == 0 {
-			settled = append(settled, tx)
+		if outcome.Err == nil && outcome.Certificate != certificate {
+			certificate = outcome.Certificate
+			g.book.certificate(certificate, now)
 		}
 	}
 	f.mu.Unlock()
 	g.book.settle(settled)
 }
 
+// hear notes the end of one attempt.
+func (f *flight) hear(tx *traffic.Tx, t *tries, outcome *client.Outcome, now time.Duration) {
+	now += f.generator.relayHop(tx)
+	t.chances--
+	notSent := outcome.Err != nil && errors.Is(outcome.Err, client.ErrNotSent)
+	if t.out = t.out || !notSent; tx.Streamed && outcome.ID != (protocol.ID{}) {
+		tx.ID = outcome.ID
+	}
+	switch {
+	case outcome.Err == nil:
+		t.chances, tx.Outcome, tx.Answered, tx.Place = 0, record.Receipted, now, placeOf(outcome.Entry)
+		if f.resigned {
+			tx.Ref = outcome.Entry.Ref
+		}
+	case notSent: // which says nothing of the other attempts
+	case errors.Is(outcome.Err, sender.ErrNever):
+		t.chances, tx.Outcome, tx.Answered, tx.Never = 0, record.Refused, now, true
+	case errors.Is(outcome.Err, sender.ErrUnasked):
+		tx.Outcome = record.Unasked
+	case refusal(outcome.Err):
+		tx.Outcome, tx.Answered = record.Refused, now
+	}
+	if t.chances > 0 || t.out {
+		return
+	}
+	if tx.Outcome, tx.Answered, tx.NotSent = record.Refused, now, true; tx.Streamed {
+		tx.ID = record.Mark(protocol.Call{Account: tx.Call.Key.Public(), Nonce: tx.Call.Nonce, Payload: tx.Call.Payload})
+		tx.Ref = tx.ID
+	}
+}
+
 func refusal(err error) bool {
-	return !errors.Is(err, client.ErrNoReceipt) && !errors.Is(err, client.ErrClosed)
+	return !errors.Is(err, client.ErrNoReceipt) && !errors.Is(err, client.ErrClosed) && !errors.Is(err, sender.ErrUnknown)
 }
 
 func placeOf(entry protocol.Entry) record.Place {
 	return record.Place{Position: entry.Position, Batch: entry.Batch, Stamp: int64(entry.Time)}
-}
-
-// planRetries gives the impatient clients among a flight's a timer, which holds one chance until its last try.
-func (d *dispatcher) planRetries(f *flight) {
-	for i := range d.w.ClientFaults {
-		fault := &d.w.ClientFaults[i]
-		if fault.Kind != workload.Retry {
-			continue
-		}
-		var members []int
-		for member, tx := range f.txs {
-			if tx.Kind.WellBehaved() && fault.Covers(tx.Scheduled) && impatience(tx.Account) < fault.Share {
-				members = append(members, member)
-				f.chances[member]++
-			}
-		}
-		if len(members) > 0 {
-			d.retryLater(f, fault, members, fault.MaxTries)
-		}
-	}
-}
-
-// impatience is an account's lot. It is squared first, since the plain lot already chooses a retail client's site.
-func impatience(account uint64) float64 { return traffic.Lot(account * (account + 2)) }
-
-func (d *dispatcher) retryLater(f *flight, fault *workload.ClientFault, members []int, tries int) {
-	d.chores.Add(max(d.clock.Now(), f.due)+max(fault.After.Duration(), time.Millisecond), func() {
-		sameBytes := fault.SameBytes == nil || *fault.SameBytes
-		var waiting []int
-		f.mu.Lock()
-		for _, member := range members {
-			if f.chances[member] > 0 {
-				waiting = append(waiting, member)
-				if tries > 1 {
-					f.chances[member]++
-				}
-			}
-		}
-		f.resigned = f.resigned || !sameBytes && len(waiting) > 0
-		f.mu.Unlock()
-		if len(waiting) == 0 {
-			return
-		}
-		bodies := make([]protocol.Tx, len(waiting))
-		for i, member := range waiting {
-			if bodies[i] = f.txs[member].Body; !sameBytes {
-				bodies[i] = d.plan.Resign(bodies[i], scene.Account(f.txs[member].Account), uint64(tries))
-			}
-		}
-		f.send(bodies, waiting, nil)
-		if tries > 1 {
-			d.retryLater(f, fault, waiting, tries-1)
-		}
-	})
 }

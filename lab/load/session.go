@@ -12,7 +12,6 @@ import (
 	"tidewater/client"
 	"tidewater/lab/crowd"
 	"tidewater/lab/link"
-	"tidewater/lab/traffic"
 )
 
 // maxPending is more than a session has open in any workload, so that ErrFull hides no overload.
@@ -27,9 +26,6 @@ type session struct {
 	conns  []atomic.Pointer[link.Conn] // the last that was written to, for each operator
 	// alone says that it stands for one trader, and so never merges transactions that are due at different times.
 	alone bool
-	// due is the frame that the dispatcher is filling.
-	due      []*traffic.Tx
-	dueBytes int
 }
 
 // openSession makes a client that sends transactions.
@@ -39,11 +35,15 @@ func (g *Generator) openSession(site int) (*session, error) {
 	}
 	// Far above the crowd's own members, and unlike those of the other generators.
 	const firstVisitor = 12 << 20
-	return g.addMember(firstVisitor+int(g.opened.Load())*g.Part.Count+g.Part.Index, site), nil
+	number := firstVisitor + int(g.opened.Load())*g.Part.Count + g.Part.Index
+	if g.w.Crowd != nil {
+		return g.newMember(site, g.crowd.Add(number, site)), nil
+	}
+	return g.newMember(site, g.crowd.AddShared(number, site)), nil
 }
 
-func (g *Generator) addMember(number, site int) *session {
-	return &session{number: int(g.opened.Add(1)), site: site, member: g.crowd.Add(number, site)}
+func (g *Generator) newMember(site int, member *crowd.Client) *session {
+	return &session{number: int(g.opened.Add(1)), site: site, member: member}
 }
 
 // noted is a connection that notes when it is the last one written to. A client also

@@ -106,11 +106,7 @@ func (d *dispatcher) readSlowly(ctx context.Context, s *socket, fault workload.C
 	allowance := 0.0
 	for at := d.clock.Now(); d.clock.SleepUntil(ctx, at); at = max(at+beat, d.clock.Now()) {
 		if recent := d.recent.Load(); trader && recent != nil {
-			var watch protocol.Watch
-			for _, tx := range *recent {
-				watch.IDs = append(watch.IDs, tx.ID)
-			}
-			if s.write(watch.AppendFrame(nil)) != nil {
+			if s.write((&protocol.Watch{IDs: recent.ids()}).AppendFrame(nil)) != nil {
 				return
 			}
 		}

@@ -100,12 +100,12 @@ func (d *dispatcher) pester(ctx context.Context, site, operator int, queue <-cha
 	}
 }
 
-// vandalize gathers bad signatures into the tick's frame. A malformed transaction goes alone, since it may spoil
+// vandalize gathers bad signatures of format 1 into the tick's frame. A malformed transaction goes alone, since it may spoil
 // its frame, and is also posted to one operator in turn, whose verdict is recorded.
 func (d *dispatcher) vandalize(tx *traffic.Tx, now time.Duration) {
 	v := d.vandalAt(vandalKey{tx.Fault, tx.Site})
 	if tx.Kind == record.BadSignature {
-		if len(v.due) == protocol.MaxFrameItems || protocol.SubmitOverhead+v.bytes+len(tx.Body) > protocol.MaxClientFrame {
+		if d.w.Bundles() && len(v.due) > 0 || len(v.due) == protocol.MaxFrameItems || protocol.SubmitOverhead+v.bytes+len(tx.Body) > protocol.MaxClientFrame {
 			d.flushForgeries()
 		}
 		if len(v.due) == 0 {
@@ -140,11 +140,15 @@ func (d *dispatcher) flushForgeries() {
 }
 
 func (d *dispatcher) broadcast(v *vandal, txs []*traffic.Tx) {
-	var submit protocol.Submit
-	for _, tx := range txs {
-		submit.Txs = append(submit.Txs, tx.Body)
+	var frame protocol.Frame = &protocol.SubmitBundle{Bundle: protocol.Bundle(txs[0].Body)}
+	if !d.w.Bundles() {
+		submit := new(protocol.Submit)
+		for _, tx := range txs {
+			submit.Txs = append(submit.Txs, protocol.Tx(tx.Body))
+		}
+		frame = submit
 	}
-	next := junk{submit.AppendFrame(nil), d.newHandOver(0, txs, 0)}
+	next := junk{frame.AppendFrame(nil), d.newHandOver(0, txs, 0)}
 	leave(txs, d.clock.Now())
 	for _, queue := range v.queues {
 		select {

@@ -32,12 +32,8 @@ func Clients(s *scene.Scene, sessions int, tap *standin.Tap) *load.Solo {
 		Asks: func(first *traffic.Tx) bool {
 			return (first.Site+connection(first)+int(first.Due/askingStint))%w.Operators == 0
 		},
-		Tap: func(txs []*traffic.Tx) {
-			last := txs[len(txs)-1]
-			sent := standin.Sent{Site: last.Site, Client: connection(last), At: s.Clock.Wall(max(last.Due, s.Clock.Now()))}
-			tap.Tell(sent, len(txs), func(i int) (*protocol.Ref, protocol.Unit) {
-				return (*protocol.Ref)(&txs[i].Ref), protocol.Unit(txs[i].Body)
-			})
+		Tap: func(last *traffic.Tx, count int, unit func(i int) (*protocol.Ref, protocol.Unit)) {
+			tap.Tell(standin.Sent{Site: last.Site, Client: connection(last), At: s.Clock.Wall(max(last.Due, s.Clock.Now()))}, count, unit)
 		},
 	}
 }

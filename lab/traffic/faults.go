@@ -5,7 +5,6 @@ import (
 	"iter"
 	"math/rand/v2"
 	"slices"
-	"sort"
 	"time"
 
 	"tidewater/lab/record"
@@ -47,6 +46,7 @@ func (p *Plan) addFault(index int) {
 		poisson(rate, h.gap(accounts))
 	case workload.Replay:
 		p.history.reach = max(p.history.reach, h.Age[1].Duration()+time.Second)
+		p.signed.reach = p.history.reach
 		poisson(h.TxPerS, h.replay)
 	case workload.BadSignature:
 		poisson(h.TxPerS, h.badSignature)
@@ -221,33 +221,4 @@ func (h *hostile) addMalformed(poisson func(float64, func(time.Duration))) {
 	poisson(h.TxPerS, func(at time.Duration) {
 		h.add(at, record.Malformed, h.client(), h.content(at)).variant = variant{forms[h.random.IntN(len(forms))], h.random.Uint64()}
 	})
-}
-
-// history keeps a sample of the well-behaved transactions of the last while, for replays.
-type history struct {
-	reach time.Duration
-	kept  []content
-}
-
-const historyStep = 100 * time.Microsecond
-
-func (h *history) note(c content) {
-	if h.reach == 0 {
-		return
-	}
-	if len(h.kept) == 0 || c.made >= h.kept[len(h.kept)-1].made+historyStep {
-		h.kept = append(h.kept, c)
-	}
-	for h.kept[0].made < c.made-h.reach {
-		h.kept = h.kept[1:]
-	}
-}
-
-// near finds the last transaction made by a time, or else the oldest.
-func (h *history) near(at time.Duration) (content, bool) {
-	if len(h.kept) == 0 {
-		return content{}, false
-	}
-	after := sort.Search(len(h.kept), func(i int) bool { return h.kept[i].made > at })
-	return h.kept[max(after-1, 0)], true
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
+	"tidewater/lab/record"
 	"tidewater/lab/scene"
 	"tidewater/protocol"
 )
@@ -47,13 +48,29 @@ var malformedForms = map[string]form{
 	"garbage":             garbage,
 }
 
-// Sign makes the transactions' bytes and names. The scene's clock must be started.
+// Sign makes the transactions' calls, and the bytes and names of those that no Stream is to sign. Where the workload has
+// bundles, each of those is one by itself, and a replay waits for Replay. The scene's clock must be started.
 func (p *Plan) Sign(txs []*Tx) (err error) {
-	var payload []byte
+	const usualPayload = 128
+	payloads := make([]byte, 0, len(txs)*usualPayload)
 	for _, tx := range txs {
-		if tx.Body, err = p.sign(tx, &payload); err != nil {
-			return err
+		var noise rand.PCG
+		c, start := tx.content, len(payloads)
+		noise.Seed(c.noise, 0)
+		size := cmp.Or(int(c.size), int(p.w.PayloadBytes[p.sizes.pick(float64(noise.Uint64()>>11)/(1<<53))][0]))
+		if tx.variant.form == overLimit {
+			size = p.scene.Genesis.Params.MaxPayload + 1
 		}
+		payloads = appendNoise(payloads, size, &noise)
+		payloads[start] = byte(c.trade)
+		tx.Call = protocol.UnsignedCall{Key: p.scene.Key(c.account), Nonce: c.nonce, Payload: slices.Clip(payloads[start:])}
+		if tx.Streamed || tx.Kind == record.Replay && p.w.Bundles() {
+			continue
+		}
+		if tx.Body, err = p.sign(tx); err != nil {
+			return fmt.Errorf("signing a transaction: %w", err)
+		}
+		tx.Body, tx.Call.Payload = tx.variant.spoil(tx.Body, &noise), nil
 		if form := tx.variant.form; form != truncated && form != garbage {
 			tx.ID, tx.Ref = tx.Body.Names(p.scene.Genesis.Network())
 		}
@@ -61,33 +78,25 @@ func (p *Plan) Sign(txs []*Tx) (err error) {
 	return nil
 }
 
-// sign makes a transaction's bytes, and leaves its payload in a buffer that the caller may pass again.
-func (p *Plan) sign(tx *Tx, payload *[]byte) (protocol.Tx, error) {
-	c, v := tx.content, tx.variant
-	network, expiry := p.scene.Genesis.Network(), protocol.StampOf(p.scene.Clock.Wall(0))+protocol.SpanOf(c.made+p.options.Lifetime)
-	var noise rand.PCG
-	noise.Seed(c.noise, 0)
-	size := cmp.Or(int(c.size), int(p.w.PayloadBytes[p.sizes.pick(float64(noise.Uint64()>>11)/(1<<53))][0]))
-	switch v.form {
+func (p *Plan) sign(tx *Tx) (protocol.Unit, error) {
+	network, call := p.scene.Genesis.Network(), tx.Call
+	expiry := protocol.StampOf(p.scene.Clock.Wall(0)) + protocol.SpanOf(tx.content.made+p.options.Lifetime)
+	switch tx.variant.form {
 	case wrongNetwork:
 		network[0]++
 	case expired:
 		expiry -= protocol.SpanOf(p.options.Lifetime + time.Hour)
 	case expiryTooFar:
 		expiry += protocol.SpanOf(24 * time.Hour)
-	case overLimit:
-		size = p.scene.Genesis.Params.MaxPayload + 1
+	case resigned:
+		call.Key = p.resigner(tx.content.account, tx.variant.salt)
 	}
-	*payload = appendNoise((*payload)[:0], size, &noise)
-	(*payload)[0] = byte(c.trade)
-	body, err := protocol.SignTx(network, p.scene.Key(c.account), c.nonce, expiry, *payload)
-	if err != nil {
-		return nil, fmt.Errorf("signing a transaction: %w", err)
+	if p.w.Bundles() {
+		bundle, err := protocol.SignBundle(network, expiry, protocol.ID{}, []protocol.UnsignedCall{call})
+		return protocol.Unit(bundle), err
 	}
-	if v.form == resigned {
-		body = p.Resign(body, c.account, v.salt)
-	}
-	return v.spoil(body, &noise), nil
+	body, err := protocol.SignTx(network, call.Key, call.Nonce, expiry, call.Payload)
+	return protocol.Unit(body), err
 }
 
 func appendNoise(b []byte, size int, noise *rand.PCG) []byte {
@@ -98,7 +107,7 @@ func appendNoise(b []byte, size int, noise *rand.PCG) []byte {
 	return b[:end]
 }
 
-func (v variant) spoil(body protocol.Tx, noise *rand.PCG) protocol.Tx {
+func (v variant) spoil(body protocol.Unit, noise *rand.PCG) protocol.Unit {
 	switch v.form {
 	case badlySigned:
 		// The low bytes of S, so that the signature is well formed and only the full check can refuse it.
@@ -116,17 +125,31 @@ func (v variant) spoil(body protocol.Tx, noise *rand.PCG) protocol.Tx {
 	return body
 }
 
-// Resign returns a copy of an account's transaction with another valid signature, which depends on salt.
-func (p *Plan) Resign(body protocol.Tx, account scene.Account, salt uint64) protocol.Tx {
+// Resign returns a copy of a valid unit with other valid signatures, which depend on salt. It needs each call's account.
+func (p *Plan) Resign(unit protocol.Unit, accounts []scene.Account, salt uint64) protocol.Unit {
 	network := p.scene.Genesis.Network()
-	id, _ := body.Names(network)
-	var message [16 + len(network) + len(id)]byte
-	copy(message[:], "tidewater1:tx")
-	copy(message[16:], slices.Concat(network[:], id[:]))
-	key := ed25519.PrivateKey(p.scene.Key(account).Std())
-	signature, err := key.Sign(p.scene.Noise("resign", salt), message[:], &ed25519.Options{AddedRandomness: true})
-	if err != nil {
-		panic(err) // the key is whole and the noise never runs out
+	if tx := unit.Tx(); tx != nil {
+		again, _ := protocol.SignTx(network, p.resigner(accounts[0], salt), tx.Nonce(), tx.Expiry(), tx.Payload()) // it was signed once
+		return protocol.Unit(again)
 	}
-	return slices.Concat(body[:len(body)-len(signature)], signature)
+	var calls []protocol.UnsignedCall
+	for i, call := range unit.Bundle().Calls() {
+		calls = append(calls, protocol.UnsignedCall{Key: p.resigner(accounts[i], salt), Nonce: call.Nonce, Payload: call.Payload})
+	}
+	header := unit.Bundle().Header()
+	after, _ := header.After()
+	again, _ := protocol.SignBundle(network, header.Expiry(), after, calls) // likewise
+	return protocol.Unit(again)
+}
+
+// resigner is an account's key, whose signatures also depend on salt.
+func (p *Plan) resigner(account scene.Account, salt uint64) *protocol.PrivateKey {
+	key := p.scene.Key(account)
+	return key.WithSigner(func(message []byte) protocol.Signature {
+		signature, err := ed25519.PrivateKey(key.Std()).Sign(p.scene.Noise("resign", salt), message, &ed25519.Options{AddedRandomness: true})
+		if err != nil {
+			panic(err) // the key is whole and the noise never runs out
+		}
+		return protocol.Signature(signature)
+	})
 }

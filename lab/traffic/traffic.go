@@ -1,4 +1,4 @@
-// Package traffic turns a workload into a schedule of signed transactions. It does no I/O and reads no clock.
+// Package traffic turns a workload into a schedule of transactions, each signed or ready for a Stream. It does no I/O and reads no clock.
 //
 // The schedule is a function of the workload alone. Every generator works out all of it, which is cheap, and keeps
 // its own part, so the parts add up to the same traffic however a run is split.
@@ -20,10 +20,13 @@ import (
 // NoFault is Tx.Fault for the phases' own traffic and the probes.
 const NoFault = -1
 
-// Tx is one scheduled transaction. Sign fills in its ID, Ref and Body.
+// Tx is one scheduled transaction. Sign fills in its Call, and unless it is Streamed its ID, Ref and Body.
 type Tx struct {
 	record.Tx
-	Body protocol.Tx
+	Call protocol.UnsignedCall
+	Body protocol.Unit
+	// Trader says whose it is, if it is Streamed. Only one trader's calls may share a Stream, and so a bundle. It is never 0.
+	Trader uint64
 	// Client picks among the site's sessions. It is the same for all of a maker's transactions.
 	// In a crowd it is the Member's number, and a frame is the transactions that have the same Client and Due.
 	Client int
@@ -55,7 +58,7 @@ type content struct {
 // Options are the choices that a workload leaves to the clients.
 type Options struct {
 	Part workload.Part
-	// Lifetime is how long after its scheduled time a transaction expires.
+	// Lifetime is how long after its scheduled time a transaction expires, unless it is Streamed.
 	Lifetime time.Duration
 }
 
@@ -69,7 +72,8 @@ type Plan struct {
 	flows    []*flow
 	planned  agenda.Agenda[*Tx]
 	crowd    *crowd // nil without one
-	history  history
+	history  history[content]
+	signed   signedBundles
 	forgers  []forger
 	spare    []Tx
 	lastPair uint64
@@ -168,7 +172,7 @@ func (p *Plan) clientAt(site int, random *rand.Rand, fault int) sender {
 // same random numbers in every part.
 func (p *Plan) add(at time.Duration, kind record.Kind, from sender, c content) *Tx {
 	if kind.WellBehaved() && kind != record.ProbeSecond { // which is planned out of turn
-		p.history.note(c)
+		p.history.note(c.made, historyStep, func() content { return c })
 	}
 	if len(p.spare) == 0 {
 		p.spare = make([]Tx, 64)
@@ -185,6 +189,9 @@ func (p *Plan) add(at time.Duration, kind record.Kind, from sender, c content) *
 		},
 		Client: from.lot / p.options.Part.Count, Fault: from.fault, content: c,
 	}
+	if tx.Streamed = p.w.Bundles() && (kind.WellBehaved() || kind == record.Flood || kind == record.NonceGap); tx.Streamed {
+		tx.Trader, tx.Signatures = 1+uint64(p.traderOf(kind, from, c.account)), 0
+	}
 	if p.crowd != nil && from.fault == NoFault {
 		tx.Client, tx.Due = from.member, at+from.held
 		if from.relayed {
@@ -193,6 +200,19 @@ func (p *Plan) add(at time.Duration, kind record.Kind, from sender, c content) *
 	}
 	p.planned.Add(tx.Due, tx)
 	return tx
+}
+
+// traderOf names a trader by its first account. A maker, a flood and a crowd's retail client each have several.
+func (p *Plan) traderOf(kind record.Kind, from sender, account scene.Account) scene.Account {
+	switch {
+	case from.maker >= 0:
+		return p.scene.MakerAccount(from.maker, 0)
+	case kind == record.Flood:
+		return scene.FaultAccount(from.fault, 0)
+	case p.crowd != nil && from.fault == NoFault:
+		return account % scene.Account(len(p.crowd.sites))
+	}
+	return account
 }
 
 // fresh is the content of a client that keeps no counter, and uses the time as its nonce.

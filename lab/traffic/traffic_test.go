@@ -131,6 +131,7 @@ func TestPartsAddUpToTheWhole(t *testing.T) {
 
 func TestEachKindIsWhatItClaims(t *testing.T) {
 	s := example(t, "mishaps", 1, 0.3)
+	s.Workload.Format = 1
 	p, txs := schedule(s, workload.Whole, time.Second)
 	if err := p.Sign(txs); err != nil {
 		t.Fatal(err)
@@ -148,7 +149,7 @@ func TestEachKindIsWhatItClaims(t *testing.T) {
 		if tx.Kind == record.Order && tx.Account >= uint64(p.warmAccounts()) {
 			cold[tx.Account] = true
 		}
-		if tx.Maker >= 0 && s.Workload.Phases[s.Workload.PhaseAt(tx.Scheduled)].CancelOnly && scene.TradeOf(tx.Body.Payload()) != scene.Cancel {
+		if tx.Maker >= 0 && s.Workload.Phases[s.Workload.PhaseAt(tx.Scheduled)].CancelOnly && scene.TradeOf(tx.Body.Tx().Payload()) != scene.Cancel {
 			t.Fatal("a maker quoted while it may only cancel")
 		}
 	}
@@ -158,12 +159,12 @@ func TestEachKindIsWhatItClaims(t *testing.T) {
 	var resigned, claimed float64
 	for _, tx := range txs {
 		sent := protocol.StampOf(s.Clock.Wall(tx.Scheduled))
-		wellFormed := s.Genesis.ValidateTx(tx.Body) == nil && (tx.Kind == record.Replay ||
-			tx.Body.Expiry() > sent && tx.Body.Expiry() < sent+s.Genesis.Params.MaxExpiry)
+		wellFormed := s.Genesis.ValidateTx(protocol.Tx(tx.Body)) == nil && (tx.Kind == record.Replay ||
+			tx.Body.Tx().Expiry() > sent && tx.Body.Tx().Expiry() < sent+s.Genesis.Params.MaxExpiry)
 		if wellFormed != (tx.Kind != record.Malformed) {
 			t.Fatalf("kind %d, form %d: well formed is %v", tx.Kind, tx.variant.form, wellFormed)
 		}
-		if wellFormed && tx.Body.Verify(s.Genesis.Network(), tx.ID) != (tx.Kind != record.BadSignature) {
+		if wellFormed && tx.Body.Tx().Verify(s.Genesis.Network(), tx.ID) != (tx.Kind != record.BadSignature) {
 			t.Fatalf("kind %d, form %d: wrong verdict on the signature", tx.Kind, tx.variant.form)
 		}
 		switch original := valid[tx.ID]; {
@@ -243,7 +244,7 @@ func TestAFloodMayHaveItsOwnPayloads(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, tx := range txs {
-		if (tx.Kind == record.Flood) != (len(tx.Body) == protocol.TxOverhead+4096) {
+		if (tx.Kind == record.Flood) != (len(tx.Body) == protocol.TxOverhead+4096 || len(tx.Call.Payload) == 4096) {
 			t.Fatalf("a transaction of kind %v has %d bytes", tx.Kind, len(tx.Body))
 		}
 	}

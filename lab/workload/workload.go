@@ -225,7 +225,7 @@ func decodeStrictly(data []byte, into any) error {
 }
 
 // defaultFormat is that of a file which names none.
-const defaultFormat = 1
+const defaultFormat = protocol.BundleFormat
 
 // Bundles tells whether clients send bundles on a Stream, and not transactions that are each signed alone.
 func (w *Workload) Bundles() bool { return w.Format == protocol.BundleFormat }
