@@ -78,7 +78,7 @@ func TestSoloOrdersEverythingAmongStandIns(t *testing.T) {
 func TestSoloRefusesWhatStandInsCannotPlay(t *testing.T) {
 	const kill = `"faults": [{"kind": "kill", "mode": "crash", "at_s": 1, "for_s": 1, "operators": `
 	for _, c := range []struct{ fields, flag, want string }{
-		{`"faults": [{"kind": "pause", "operators": [1], "at_s": 1, "for_s": 1}],`, "--cores=1", "only kill and lie_reverse"},
+		{`"faults": [{"kind": "pause", "operators": [1], "at_s": 1, "for_s": 1}],`, "--cores=1", "only kill, lie_reverse and lie_scatter"},
 		{kill + `[0]}],`, "--cores=1", "hits operator 0"},
 		{kill + `[2]}],`, "--leader=2", "never change the view"},
 		{"", "--leader=5", "--leader must be from 0 to 4"},

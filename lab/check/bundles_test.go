@@ -54,7 +54,7 @@ func (s *story) notSent(tx *record.Tx) {
 func TestARunOfBundlesPassesAndIsCounted(t *testing.T) {
 	r := newStory(t, bundlePlot).publish().judge()
 	expect(t, r)
-	if r.ReceiptsVerified != 1200 || r.Checked.Stamps != 5*300 || r.SignaturesPerTx != 0.25 || r.Inversions.Count != 0 || r.Batches.AloneShare != 1 {
+	if r.ReceiptsVerified != 1200 || r.Checked.Stamps != 5*1200 || r.SignaturesPerTx != 0.25 || r.Inversions.Count != 0 || r.Batches.AloneShare != 1 {
 		t.Errorf("checked %+v\nfigures %+v", r.Checked, r.Figures)
 	}
 

@@ -157,7 +157,7 @@ func (l *laneReader) stamp(number int, entry lane.Entry, frontier protocol.Stamp
 		}
 		l.known[entry.Run] = rows
 	}
-	l.count += uint64(len(rows))
+	l.count += uint64(entry.Run.Calls())
 	for i, found := range rows {
 		stamp := entry.Stamp + protocol.Stamp(i)
 		if found == noRow || stamp <= frontier || entry.Run.Txs[i].Expiry() > stamp+l.genesis.Params.MaxExpiry {
