@@ -56,6 +56,46 @@ paths:
                 properties:
                   id: {$ref: "#/components/schemas/Bytes32"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/bundles:
+    post:
+      operationId: submitBundle
+      summary: Submit a bundle and wait for the receipt of each call
+      description: |
+        All that is said of POST /v1/transactions and its parameters holds here too.
+        Until the network takes bundles, the answer is `not_enabled`.
+      parameters:
+        - {name: wait, in: query, schema: {type: boolean, default: true}}
+        - {name: timeout_ms, in: query, schema: {type: integer, minimum: 0, default: 30000}}
+        - {name: forward, in: query, schema: {type: boolean, default: true}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [bundle]
+              properties:
+                bundle: {$ref: "#/components/schemas/Transaction"}
+      responses:
+        "200":
+          description: The receipts, in the order of the calls.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [receipts]
+                properties:
+                  receipts: {type: array, items: {$ref: "#/components/schemas/Receipt"}}
+        "202":
+          description: Accepted. The ID is the bundle's, which is also its first call's.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id]
+                properties:
+                  id: {$ref: "#/components/schemas/Bytes32"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/receipts/{id}:
     get:
       operationId: getReceipt

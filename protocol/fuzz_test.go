@@ -26,6 +26,11 @@ func FuzzClientFrame(f *testing.F) {
 		if packed, ok := PeekSubmit(input); ok != isSubmit || ok && packed.Count != len(submit.Txs) {
 			t.Fatalf("PeekSubmit gives %v, %v for %v", packed, ok, frame)
 		}
+		bundled, isBundle := frame.(*SubmitBundle)
+		packed, ok := PeekBundle(input)
+		if ok != isBundle || ok && len(slices.Collect(packed.Bundle.Accounts())) != bundled.Bundle.Header().AccountCount() {
+			t.Fatalf("PeekBundle gives %v, %v for %v", packed, ok, frame)
+		}
 		if err != nil {
 			if CodeOf(err) == 0 {
 				t.Fatalf("%v has no code", err)

@@ -9,61 +9,60 @@ import (
 	"tidewater/protocol"
 )
 
+// The paths that take a submission.
+const (
+	transactionsPath = "/v1/transactions"
+	bundlesPath      = "/v1/bundles"
+)
+
 var (
 	errCutShort   = protocol.Errorf(protocol.CodeTimeout, "the body did not arrive whole within %v; send it again", requestTimeout)
 	errLongBodies = protocol.Errorf(protocol.CodeLimit, "this door reads at most %d long bundles over HTTP at once", maxLongBodies)
 
-	transactionField = regexp.MustCompile(`"transaction"\s*:\s*"([[:xdigit:]]*)`)
-	bundleField      = regexp.MustCompile(`"bundle"\s*:\s*"([[:xdigit:]]*)`)
+	hexField = regexp.MustCompile(`"(?:transaction|bundle)"\s*:\s*"([[:xdigit:]]*)`)
 )
 
-// readBody gives a final refusal only for what the body says, and not for how it came.
-func (d *Door) readBody(body io.Reader, sub *submission) error {
-	text, err := d.readText(body)
+// readUnit returns the bytes in a body's field, of which there may be most. It gives a final refusal only for what the body says, and not for how it came.
+func (d *Door) readUnit(body io.Reader, field string, most int, tooLarge error) ([]byte, error) {
+	text, err := d.readText(body, 2*most+jsonRoom+1)
 	if err != nil {
-		return err
+		return nil, err
+	}
+	if len(text) > 2*most+jsonRoom {
+		if found := hexField.FindSubmatch(text); found != nil && len(found[1]) > 2*most {
+			return nil, tooLarge
+		}
+		return nil, protocol.Errorf(protocol.CodeLimit, "the body may have at most %d bytes; leave out what is not the %s", 2*most+jsonRoom, field)
 	}
 	var fields map[string]json.RawMessage
-	var bundle protocol.Tx // for its hex
-	switch err = protocol.DecodeStrictly(text, &fields); {
-	case err != nil:
-	case fields["transaction"] != nil:
-		err = json.Unmarshal(fields["transaction"], &sub.tx)
-	case fields["bundle"] != nil:
-		err = json.Unmarshal(fields["bundle"], &bundle)
+	var unit protocol.Tx // which reads hex
+	if err = protocol.DecodeStrictly(text, &fields); err == nil && fields[field] != nil {
+		err = json.Unmarshal(fields[field], &unit)
 	}
-	if sub.bundle = protocol.Bundle(bundle); err == nil && sub.tx == nil && sub.bundle == nil {
+	if err == nil && unit == nil {
 		err = errors.New("the field is missing")
 	}
 	if err != nil {
-		return protocol.Errorf(protocol.CodeMalformed, `the body must be {"transaction": "<hex>"} or {"bundle": "<hex>"}: %v`, err)
+		return nil, protocol.Errorf(protocol.CodeMalformed, `the body must be {"%s": "<hex>"}: %v`, field, err)
 	}
-	return nil
+	return unit, nil
 }
 
-// readText reads past the length of a transaction only for a bundle.
-func (d *Door) readText(body io.Reader) (text []byte, err error) {
-	payload := d.config.Genesis.Params.MaxPayload
-	field, digits, what, most := transactionField, 2*(protocol.TxOverhead+payload), "the payload", payload
-	text, err = io.ReadAll(io.LimitReader(body, int64(digits+jsonRoom)+1))
-	if err == nil && len(text) > digits+jsonRoom && bundleField.Match(text) {
+// readText reads up to limit bytes. Few calls at once may go past what the longest transaction needs.
+func (d *Door) readText(body io.Reader, limit int) ([]byte, error) {
+	short := min(2*(protocol.TxOverhead+d.config.Genesis.Params.MaxPayload)+jsonRoom+1, limit)
+	text, err := io.ReadAll(io.LimitReader(body, int64(short)))
+	if err == nil && len(text) == short && short < limit {
 		if !d.longBodies.TryAcquire(1) {
 			return nil, errLongBodies
 		}
 		defer d.longBodies.Release(1)
-		field, digits, what, most = bundleField, 2*protocol.MaxBundleSize, "a bundle", protocol.MaxBundleSize
 		var rest []byte
-		rest, err = io.ReadAll(io.LimitReader(body, int64(digits+jsonRoom+1-len(text))))
+		rest, err = io.ReadAll(io.LimitReader(body, int64(limit-short)))
 		text = append(text, rest...)
 	}
 	if err != nil {
 		return nil, errCutShort
 	}
-	if len(text) <= digits+jsonRoom {
-		return text, nil
-	}
-	if found := field.FindSubmatch(text); found != nil && len(found[1]) > digits {
-		return nil, protocol.Errorf(protocol.CodeTooLarge, "%s may have at most %d bytes", what, most)
-	}
-	return nil, protocol.Errorf(protocol.CodeLimit, "the body may have at most %d bytes; leave out what is not the transaction", digits+jsonRoom)
+	return text, nil
 }

@@ -128,7 +128,7 @@ func TestABundleIsPosted(t *testing.T) {
 	network.SetState(desk.State{Bundles: true})
 	network.Desks[0].SetDoors(nil) // which tells the door
 	network.KeepSealing()
-	url, expiry := network.URL()+"/v1/transactions", network.State().Clock+20*protocol.Second
+	url, expiry := network.URL()+"/v1/bundles", network.State().Clock+20*protocol.Second
 	body := func(b protocol.Bundle) string { return fmt.Sprintf(`{"bundle": "%x"}`, []byte(b)) }
 	for i, calls := range []int{1, protocol.MaxBundleCalls} {
 		b := network.SignBundle(uint64(i), calls, expiry, protocol.ID{})

@@ -13,11 +13,11 @@ func (d *Door) handNext() bool {
 	b := &d.batches
 	b.handing.Lock()
 	defer b.handing.Unlock()
-	horizon := d.horizon()
+	readUpTo := d.readUpTo()
 	b.mu.Lock()
 	batch := b.takeReady()
 	b.carrying = batch != nil
-	sent, pending := d.ages(horizon)
+	sent, pending := d.ages(readUpTo)
 	b.mu.Unlock()
 	if batch == nil {
 		return false
@@ -44,19 +44,19 @@ func (d *Door) flow() deskapi.Flow {
 	return deskapi.Flow{Read: all.Read - last.Read, Missed: all.Missed - last.Missed}
 }
 
-// horizon returns a time before which all that was read has reached a tray.
+// readUpTo returns a time before which all that was read has reached a tray.
 // It must come before looking at the trays.
-func (d *Door) horizon() time.Duration {
+func (d *Door) readUpTo() time.Duration {
 	if !d.served.Load() {
 		return d.config.Now()
 	}
-	return d.sockets.Horizon().Sub(d.began)
+	return d.sockets.ReadUpTo().Sub(d.began)
 }
 
 // ages returns a batch's Sent and Pending. It needs the batches' lock, so that no frame is between a tray and a batch.
-func (d *Door) ages(horizon time.Duration) (sent, pending time.Duration) {
+func (d *Door) ages(readUpTo time.Duration) (sent, pending time.Duration) {
 	classes, now := &d.batches.classes, d.config.Now()
-	complete := min(now, horizon, d.oldestOnTrays(), time.Duration(classes[proven].oldest.Load()), time.Duration(classes[unproven].oldest.Load()))
+	complete := min(now, readUpTo, d.oldestOnTrays(), time.Duration(classes[proven].oldest.Load()), time.Duration(classes[unproven].oldest.Load()))
 	d.batches.told.Store(int64(complete))
 	return now, now - complete
 }
@@ -81,10 +81,10 @@ func (d *Door) Pulse() {
 	}
 	if b := &d.batches; b.handing.TryLock() {
 		defer b.handing.Unlock()
-		horizon := d.horizon()
+		readUpTo := d.readUpTo()
 		if s := d.live(); s != nil && b.mu.TryLock() {
 			b.pulse.Events = nil
-			b.pulse.Sent, b.pulse.Pending = d.ages(horizon)
+			b.pulse.Sent, b.pulse.Pending = d.ages(readUpTo)
 			b.mu.Unlock()
 			s.desk.Hand(&b.pulse)
 		}
@@ -97,10 +97,10 @@ func (d *Door) handEvents(s *session, events []deskapi.Event) {
 	b.handing.Lock()
 	defer b.handing.Unlock()
 	for part := range slices.Chunk(events, deskapi.MaxEvents) {
-		horizon := d.horizon()
+		readUpTo := d.readUpTo()
 		b.mu.Lock()
 		b.pulse.Events = part
-		b.pulse.Sent, b.pulse.Pending = d.ages(horizon)
+		b.pulse.Sent, b.pulse.Pending = d.ages(readUpTo)
 		b.mu.Unlock()
 		if !s.over.Load() {
 			s.desk.Hand(&b.pulse)

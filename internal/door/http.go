@@ -22,7 +22,8 @@ var errManyCalls = protocol.Errorf(protocol.CodeLimit, "this address asks for mo
 func (d *Door) routes() http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+protocol.StreamPath, d.serveStream)
-	mux.HandleFunc("POST /v1/transactions", d.serveSubmission)
+	mux.HandleFunc("POST "+transactionsPath, d.serveSubmission)
+	mux.HandleFunc("POST "+bundlesPath, d.serveSubmission)
 	mux.Handle("GET /v1/doors", answer.Call(d.getDoors))
 	mux.Handle("/health/live", answer.Call(func(*http.Request) (any, error) { return map[string]bool{"live": true}, nil }))
 	mux.HandleFunc("/", d.passToDesk)
@@ -58,7 +59,7 @@ func isPreflight(r *http.Request) bool {
 
 // isRead reports whether a call is charged to its address. Trading and health checks are not.
 func isRead(r *http.Request) bool {
-	return r.URL.Path != protocol.StreamPath && r.URL.Path != "/v1/transactions" && !strings.HasPrefix(r.URL.Path, "/health/")
+	return r.URL.Path != protocol.StreamPath && r.URL.Path != transactionsPath && r.URL.Path != bundlesPath && !strings.HasPrefix(r.URL.Path, "/health/")
 }
 
 func addressOf(r *http.Request) netip.Addr {

@@ -15,7 +15,8 @@ const adviceParameter = "advice"
 // parameters lists, by path, the query parameters of every call that has any.
 var parameters = map[string][]string{
 	protocol.StreamPath: {protocol.QuietParameter, protocol.BlocksParameter, protocol.OrderedParameter, protocol.NeverParameter, protocol.SettledParameter, adviceParameter},
-	"/v1/transactions":  {"wait", "timeout_ms", "forward"},
+	transactionsPath:    {"wait", "timeout_ms", "forward"},
+	bundlesPath:         {"wait", "timeout_ms", "forward"},
 	"/v1/feed":          {"from", "limit"},
 	"/v1/reports":       {"from", "to", "partial"},
 }

@@ -126,12 +126,12 @@ func (r *rig) take() protocol.Stamp {
 	return r.desk.Take(r.clock)
 }
 
-// passes lets time go by while the replica goes on, and returns its last horizon.
-func (r *rig) passes(span time.Duration) (horizon protocol.Stamp) {
-	for end := r.now + span; r.now < end; horizon = r.take() {
+// passes lets time go by while the replica goes on, and returns its last frontier.
+func (r *rig) passes(span time.Duration) (frontier protocol.Stamp) {
+	for end := r.now + span; r.now < end; frontier = r.take() {
 		r.now = min(r.now+admit.Interval, end)
 	}
-	return horizon
+	return frontier
 }
 
 func (r *rig) wait(span time.Duration) {

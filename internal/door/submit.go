@@ -35,13 +35,19 @@ func (d *Door) readSubmission(r *http.Request) (sub submission, err error) {
 	if wait {
 		sub.wait = time.Duration(min(timeout, uint64(maxWait.Milliseconds()))) * time.Millisecond
 	}
-	if err := d.readBody(r.Body, &sub); err != nil {
+	g := d.config.Genesis
+	if r.URL.Path == bundlesPath {
+		tooLarge := protocol.Errorf(protocol.CodeTooLarge, "a bundle may have at most %d bytes", protocol.MaxBundleSize)
+		if sub.bundle, err = d.readUnit(r.Body, "bundle", protocol.MaxBundleSize, tooLarge); err != nil {
+			return sub, err
+		}
+		return sub, g.ValidateBundle(sub.bundle)
+	}
+	tooLarge := protocol.Errorf(protocol.CodeTooLarge, "the payload may have at most %d bytes", g.Params.MaxPayload)
+	if sub.tx, err = d.readUnit(r.Body, "transaction", protocol.TxOverhead+g.Params.MaxPayload, tooLarge); err != nil {
 		return sub, err
 	}
-	if sub.bundle != nil {
-		return sub, d.config.Genesis.ValidateBundle(sub.bundle)
-	}
-	return sub, d.config.Genesis.ValidateTx(sub.tx)
+	return sub, g.ValidateTx(sub.tx)
 }
 
 // frame returns what a stream would have sent, and the ID that it names.
@@ -74,11 +80,11 @@ func (d *Door) serveSubmission(w http.ResponseWriter, r *http.Request) {
 		w.Header().Set("Tidewater-Fairness", "none: this node saw the transaction first; for a fair position, send it to every operator at once with forward=false")
 		w.Header().Set("Access-Control-Expose-Headers", "Tidewater-Fairness")
 	}
-	answer.Call(d.postTransaction).ServeHTTP(w, r)
+	answer.Call(d.postSubmission).ServeHTTP(w, r)
 }
 
-// postTransaction takes the path of a frame, on a stream that lasts for the call.
-func (d *Door) postTransaction(r *http.Request) (any, error) {
+// postSubmission takes the path of a frame, on a stream that lasts for the call.
+func (d *Door) postSubmission(r *http.Request) (any, error) {
 	sub, err := d.readSubmission(r)
 	if err != nil {
 		d.refusals.Count([]protocol.Refusal{{Code: protocol.CodeOf(err)}})

@@ -70,13 +70,13 @@ func TestStampsAreThoseOfTheReadsHoweverSlowTheChecks(t *testing.T) {
 	quick.submit(txs[1])
 	r.run()
 	r.now += 30 * millisecond
-	if horizon := r.take(); len(r.listed) > 0 || horizon >= first {
+	if frontier := r.take(); len(r.listed) > 0 || frontier >= first {
 		t.Fatal("the lane passed a frame that is still being checked")
 	}
 	r.door.Finish(held)
-	horizon := r.take()
+	frontier := r.take()
 	r.expectListed(txs...)
-	if r.listed[0].stamp != first || r.listed[1].stamp != second || horizon != r.clock()-1 {
+	if r.listed[0].stamp != first || r.listed[1].stamp != second || frontier != r.clock()-1 {
 		t.Errorf("stamps %d and %d, want %d and %d", r.listed[0].stamp, r.listed[1].stamp, first, second)
 	}
 }
@@ -106,9 +106,9 @@ func TestTrapASlowDoorCannotHoldTheLane(t *testing.T) {
 	r.now += millisecond
 	r.dial(2).submit(txs[1])
 	r.run()
-	horizon := r.passes(deskapi.MaxHold + millisecond)
-	if r.expectListed(txs[1]); horizon < r.clock()-protocol.SpanOf(deskapi.MaxTrail)-1 {
-		t.Fatalf("the lane trails by %v", (r.clock() - horizon).Duration())
+	frontier := r.passes(deskapi.MaxHold + millisecond)
+	if r.expectListed(txs[1]); frontier < r.clock()-protocol.SpanOf(deskapi.MaxTrail)-1 {
+		t.Fatalf("the lane trails by %v", (r.clock() - frontier).Duration())
 	}
 	batch, _ := other.Next()
 	other.Finish(batch)
@@ -454,8 +454,8 @@ func TestNoFrameIsPassedWhileItsDoorSaysThatItIsCheckingIt(t *testing.T) {
 
 	r.dial(3).submit(txs[2])
 	r.next()
-	horizon := r.passes(2 * deskapi.MaxHold)
-	if trail := (r.clock() - horizon).Duration(); trail > deskapi.MaxHold+millisecond {
+	frontier := r.passes(2 * deskapi.MaxHold)
+	if trail := (r.clock() - frontier).Duration(); trail > deskapi.MaxHold+millisecond {
 		t.Errorf("a check that never ends holds the lane for %v", trail)
 	}
 }
@@ -468,8 +468,8 @@ func TestACoreThatWakesWaitsOnlyBrieflyForADoorThatHasHung(t *testing.T) {
 	r.take()
 	r.now += 2 * deskapi.MaxHold
 	r.take()
-	horizon := r.passes(deskapi.MaxHold / 2)
-	if trail := (r.clock() - horizon).Duration(); trail > deskapi.MaxTrail+millisecond {
+	frontier := r.passes(deskapi.MaxHold / 2)
+	if trail := (r.clock() - frontier).Duration(); trail > deskapi.MaxTrail+millisecond {
 		t.Errorf("the lane trails by %v", trail)
 	}
 }

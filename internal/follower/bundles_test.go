@@ -128,7 +128,7 @@ func TestAFollowerForwardsBundlesOnceACertificateShowsThatTheNetworkTakesThem(t 
 	f := start(t, Config{Genesis: network.Genesis, From: 4})
 	f.awaitReady(t)
 	body := fmt.Sprintf(`{"bundle":"%x"}`, []byte(numbered(t, network, 5, 2)))
-	if code := f.settled(t, "POST", "/v1/transactions", body); code != protocol.CodeNotEnabled {
+	if code := f.settled(t, "POST", "/v1/bundles", body); code != protocol.CodeNotEnabled {
 		t.Fatalf("before the seam it said %v", code)
 	}
 	network.Settle()

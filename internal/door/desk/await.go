@@ -24,10 +24,10 @@ func (j *judge) lookUp(c *Client, l lookup, prompt bool) {
 
 // watch answers a Watch frame.
 func (j *judge) watch(c *Client, ids []protocol.ID) {
-	horizon := j.state.Clock + j.desk.config.Genesis.Params.MaxExpiry + watchGrace
+	furthest := j.state.Clock + j.desk.config.Genesis.Params.MaxExpiry + watchGrace
 	for _, id := range ids {
 		switch {
-		case id.UnitExpiry() > horizon:
+		case id.UnitExpiry() > furthest:
 			j.refuseTooFar(id)
 		case lapsed(id, j.head.Time):
 			j.lookUp(c, lookup{id: id, hint: NoPosition, orElse: protocol.CodeExpired}, false)

@@ -31,12 +31,12 @@ const stall, catchUp = deskapi.MaxHold * 3 / 4, deskapi.MaxHold / 2
 // merge holds the doors' frames until no older one can come. It has a lock of its
 // own, so that the voting goroutine never waits for a batch to be judged.
 type merge struct {
-	mu      sync.Mutex
-	limits  Limits
-	queues  []*queue
-	horizon protocol.Stamp // the last given
-	taken   time.Duration  // when that was
-	awake   time.Duration  // when the core has caught up with its last stall
+	mu       sync.Mutex
+	limits   Limits
+	queues   []*queue
+	frontier protocol.Stamp // the last given
+	taken    time.Duration  // when that was
+	awake    time.Duration  // when the core has caught up with its last stall
 
 	room   room
 	grants []grant // belongs to Take
@@ -103,10 +103,10 @@ func (m *merge) doubt(q *queue, doubted bool) {
 	q.doubted = doubted && q.heard // the first batch sets the offset, whatever was lost before
 }
 
-func (m *merge) lastHorizon() protocol.Stamp {
+func (m *merge) lastFrontier() protocol.Stamp {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.horizon
+	return m.frontier
 }
 
 // add queues the entries of a batch that spent some credit, and renews the door's lease. It returns
@@ -163,12 +163,12 @@ func sortEntries(entries []entry) {
 func (d *Desk) Take(clock func() protocol.Stamp) protocol.Stamp {
 	now, stamp := paired(d.config.Now, clock)
 	m := &d.merge
-	horizon := m.take(now, stamp)
+	frontier := m.take(now, stamp)
 	for _, g := range m.grants {
 		g.door.Deliver(&deskapi.Delivery{Credit: g.credit})
 	}
 	m.grants = m.grants[:0]
-	return horizon - 1
+	return frontier - 1
 }
 
 func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
@@ -183,7 +183,7 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 			until = min(until, q.holds(now, now >= m.awake))
 		}
 	}
-	floor := min(m.horizon, clock) // the clock may have been set back at start-up
+	floor := min(m.frontier, clock) // the clock may have been set back at start-up
 	for q := m.earliest(until); q != nil; q = m.earliest(until) {
 		e := &q.entries[q.next]
 		floor = max(floor, min(e.stamp, clock))
@@ -194,7 +194,7 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 		}
 		q.next++
 	}
-	m.taken, m.horizon = now, max(floor, clock-protocol.SpanOf(now-until))
+	m.taken, m.frontier = now, max(floor, clock-protocol.SpanOf(now-until))
 	for _, q := range m.queues {
 		m.room.taken(admittedIn(q.entries[:q.next]))
 		var freed deskapi.Credit
@@ -209,7 +209,7 @@ func (m *merge) take(now time.Duration, clock protocol.Stamp) protocol.Stamp {
 		}
 	}
 	m.queues = slices.DeleteFunc(m.queues, func(q *queue) bool { return q.left && len(q.entries) == 0 })
-	return m.horizon
+	return m.frontier
 }
 
 // holds returns the time at which a door keeps the lane. One that has been silent for as long as

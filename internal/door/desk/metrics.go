@@ -33,7 +33,7 @@ func newMetrics(registerer prometheus.Registerer, d *Desk) *metrics {
 		refusals:  answer.NewRefusals(registerer),
 		nevers:    counter("gateway_nevers", "IDs of which this operator has signed that they will never be ordered."),
 		late:      counter("late_frames", "Frames that were turned away, since the lane had passed the time at which they were read."),
-		queued:    counter("gateway_queued", "Transactions that waited on an ordered stream, behind one that was refused."),
+		queued:    counter("gateway_queued", "Calls that waited in a stream's queue, behind a refusal or for its allowance."),
 		outwaited: counter("gateway_outwaited", "Those of them that were refused, since their turn did not come in time."),
 	}
 }

@@ -258,7 +258,23 @@ func (d *decoder) readBatch() (*deskapi.Batch, error) {
 	if err := r.Finish(); err != nil {
 		return nil, err
 	}
-	return b, d.readBodies(b.Items, size)
+	if err := d.readBodies(b.Items, size); err != nil {
+		return nil, err
+	}
+	return b, checkBundlesAreAlone(b)
+}
+
+func checkBundlesAreAlone(b *deskapi.Batch) error {
+	items := b.Items
+	for i := range b.Events {
+		if e := &b.Events[i]; e.Kind == deskapi.Submit {
+			if e.Count > 1 && slices.ContainsFunc(items[:e.Count], func(item deskapi.Item) bool { return item.Body.Bundle() != nil }) {
+				return errors.New("a bundle shares its frame")
+			}
+			items = items[e.Count:]
+		}
+	}
+	return nil
 }
 
 func (d *decoder) readBodies(items []deskapi.Item, size int) (err error) {

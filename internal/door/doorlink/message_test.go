@@ -53,9 +53,23 @@ func batchOf(t testing.TB, genesis *protocol.Genesis, frames int) *deskapi.Batch
 	return b
 }
 
+// bundled adds a frame with a bundle of two accounts to b.
+func bundled(t testing.TB, genesis *protocol.Genesis, b *deskapi.Batch) *deskapi.Batch {
+	t.Helper()
+	bundle, err := protocol.SignBundle(genesis.Network(), protocol.Second, protocol.ID{}, []protocol.UnsignedCall{{Key: keyOf(8)}, {Key: keyOf(9), Payload: []byte{1}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	id := bundle.Header().ID()
+	b.Events = append(b.Events, deskapi.Event{Stream: 6, Kind: deskapi.Submit, Count: 1})
+	b.Items = append(b.Items, deskapi.Item{Body: protocol.Unit(bundle), ID: id, Ref: protocol.Ref(id)})
+	return b
+}
+
 func deliveryOf(sizes ...int) *deskapi.Delivery {
 	d := &deskapi.Delivery{Credit: deskapi.Credit{Items: 5, Bytes: 1 << 50}, State: &deskapi.State{
-		Head: protocol.Head{Height: 1, Size: 2, Time: 3, Clock: 4, Ready: true}, Advice: 1.5, Moved: 6, Unheard: 7, Doors: []string{"https://a", "https://b"}, Beat: true, Waiting: []deskapi.Stream{8, 9},
+		Head: protocol.Head{Height: 1, Size: 2, Time: 3, Clock: 4, Ready: true}, Advice: 1.5, Moved: 6, Unheard: 7, Doors: []string{"https://a", "https://b"}, Beat: true,
+		Bundles: true, Full: []deskapi.Stream{3, 4}, Waiting: []deskapi.Stream{8, 9},
 		Sieve: deskapi.Sieve{Usual: 0.5, Rest: 0.25, Known: []byte{1, 2, 3}, Salt: 1 << 60, Spared: []uint32{3, 1 << 31}},
 	}, Sends: []deskapi.Send{{Stream: 7, Frame: deskapi.NoFrame, Certificate: deskapi.NoFrame, Close: true}}}
 	for i, size := range sizes {
@@ -100,7 +114,7 @@ func decodeOne(genesis *protocol.Genesis, b []byte) (any, []byte, error) {
 
 func TestEveryValueArrivesAsItLeft(t *testing.T) {
 	genesis := genesisOf(t, "test")
-	h, ts, batch, delivery := hello{"https://door", true}, times{1, 2, 3, 4, deskapi.Lease{Heard: 5, Passed: 6}}, batchOf(t, genesis, 2), deliveryOf(1, 100)
+	h, ts, batch, delivery := hello{"https://door", true}, times{1, 2, 3, 4, deskapi.Lease{Heard: 5, Passed: 6}}, bundled(t, genesis, batchOf(t, genesis, 2)), deliveryOf(1, 100)
 	for _, c := range []struct {
 		value   any
 		encoded []byte
@@ -119,7 +133,7 @@ func TestEveryValueArrivesAsItLeft(t *testing.T) {
 func TestWhatBreaksTheDesksRulesIsRefused(t *testing.T) {
 	genesis := genesisOf(t, "test")
 	batch := func(spoil func(*deskapi.Batch)) []byte {
-		b := batchOf(t, genesis, 1)
+		b := bundled(t, genesis, batchOf(t, genesis, 1))
 		spoil(b)
 		return appendBatch(nil, b)
 	}
@@ -134,8 +148,11 @@ func TestWhatBreaksTheDesksRulesIsRefused(t *testing.T) {
 		"no event has":   batch(func(b *deskapi.Batch) { b.Events[0].Kind = 0 }),
 		"out of range":   batch(func(b *deskapi.Batch) { b.Events[4].Age = -1 }),
 		"a share is":     batch(func(b *deskapi.Batch) { b.Events[4].Sifted = 1 }),
-		"shorter than":   batch(func(b *deskapi.Batch) { b.Items[2].Body = b.Items[2].Body[:130] }),
+		"shorter than":   batch(func(b *deskapi.Batch) { b.Items[2].Body, b.Items[3].Body = b.Items[2].Body[:130], nil }),
 		"more bodies":    batch(func(b *deskapi.Batch) { b.Items[2].Body = slices.Repeat(b.Items[2].Body, 2) }),
+		"shares its":     batch(func(b *deskapi.Batch) { b.Items[2], b.Items[3] = b.Items[3], b.Items[2] }),
+		"accounts of":    batch(func(b *deskapi.Batch) { b.Items[3].Body[protocol.BundleHeaderSize+2*len(protocol.PublicKey{})] = 1 }),
+		"header says":    batch(func(b *deskapi.Batch) { b.Items[3].Body = b.Items[3].Body[:100] }),
 		"network":        appendBatch(nil, batchOf(t, genesisOf(t, "other"), 1)),
 		"limit is 8192":  batch(func(b *deskapi.Batch) { b.Events = make([]deskapi.Event, deskapi.MaxEvents+1) }),
 		"names no frame": delivery(func(d *deskapi.Delivery) { d.Sends[0].Certificate = 1 }),
@@ -152,12 +169,22 @@ func TestWhatBreaksTheDesksRulesIsRefused(t *testing.T) {
 func FuzzDecoder(f *testing.F) {
 	genesis := genesisOf(f, "test")
 	for _, seed := range [][]byte{hello{"https://door", true}.encode(), times{1, 2, 3, 4, deskapi.Lease{Heard: 5, Passed: 6}}.append(nil),
-		appendBatch(nil, batchOf(f, genesis, 1)), encodeDelivery(deliveryOf(1, 20))} {
+		appendBatch(nil, bundled(f, genesis, batchOf(f, genesis, 1))), encodeDelivery(deliveryOf(1, 20))} {
 		f.Add(seed)
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if value, encoded, err := decodeOne(genesis, b); err == nil && !bytes.HasPrefix(b, encoded) {
+		value, encoded, err := decodeOne(genesis, b)
+		if err == nil && !bytes.HasPrefix(b, encoded) {
 			t.Errorf("%x was read as %+v", b, value)
+		}
+		batch, _ := value.(*deskapi.Batch)
+		for i := 0; batch != nil && i < len(batch.Items); i++ {
+			if bundle := batch.Items[i].Body.Bundle(); bundle != nil {
+				counts := make([]uint16, bundle.Header().AccountCount())
+				if bundle.CountCalls(counts); slices.Contains(counts, 0) {
+					t.Errorf("an account of %x has no call", bundle)
+				}
+			}
 		}
 	})
 }

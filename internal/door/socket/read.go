@@ -26,7 +26,7 @@ type loop struct {
 
 func newLoop(index int) *loop { return &loop{index: index, plain: make([]byte, 16<<10)} }
 
-// begin must come before the clock is read to stamp messages. See Horizon.
+// begin must come before the clock is read to stamp messages. See ReadUpTo.
 func (l *loop) begin() { l.reading.Store(int64(time.Since(epoch))) }
 
 // handleRead takes one read from the wire, which the loop has just made. filled says that it took all the room that it had.

@@ -228,16 +228,16 @@ func (s *Server) Writing() bool { return s.writers.Load() > 0 }
 // Loops returns how many loops there are.
 func (s *Server) Loops() int { return len(s.loops) }
 
-// Horizon returns a time such that every message read before it has been handed over.
-func (s *Server) Horizon() time.Time {
+// ReadUpTo returns a time such that every message read before it has been handed over.
+func (s *Server) ReadUpTo() time.Time {
 	now := time.Now()
-	horizon := now.Sub(epoch)
+	upTo := now.Sub(epoch)
 	for _, l := range s.loops {
 		if began := time.Duration(l.reading.Load()); began != 0 {
-			horizon = min(horizon, began)
+			upTo = min(upTo, began)
 		}
 	}
-	return now.Add(horizon - now.Sub(epoch))
+	return now.Add(upTo - now.Sub(epoch))
 }
 
 // Stats is what a Server holds, and whom it has closed.

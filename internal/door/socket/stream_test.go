@@ -269,15 +269,15 @@ func TestWhatAClientSentBeforeItLeftIsHandedOver(t *testing.T) {
 	})
 }
 
-func TestNoMessageComesFromBehindTheHorizon(t *testing.T) {
+func TestNoMessageComesFromBeforeReadUpTo(t *testing.T) {
 	eachKind(t, func(t *testing.T, k kind) {
-		var horizon atomic.Pointer[time.Time]
-		horizon.Store(new(time.Time))
+		var upTo atomic.Pointer[time.Time]
+		upTo.Store(new(time.Time))
 		f := serve(t, k, Config{Loops: 2}, func(f *fixture) {
 			f.onMessage = func(p *peer, data []byte, read time.Time) {
-				horizon.Store(new(f.Horizon()))
-				if read.Before(*horizon.Load()) {
-					t.Errorf("a message was read %v before the horizon", horizon.Load().Sub(read))
+				upTo.Store(new(f.ReadUpTo()))
+				if read.Before(*upTo.Load()) {
+					t.Errorf("a message was read %v before ReadUpTo", upTo.Load().Sub(read))
 				}
 				p.Send(data)
 			}
@@ -293,7 +293,7 @@ func TestNoMessageComesFromBehindTheHorizon(t *testing.T) {
 		}
 		wg.Wait()
 		now := time.Now()
-		eventually(t, "an idle server's horizon is the present", func() bool { return f.Horizon().After(now) })
+		eventually(t, "an idle server has read up to the present", func() bool { return f.ReadUpTo().After(now) })
 	})
 }
 
