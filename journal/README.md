@@ -91,6 +91,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [The bytes of a bundle](bundle-bytes.md) | Transaction format 2: each choice, and its bytes, hash blocks and signatures for a call. |
 | [The settled time](settled-time.md) | Delaying takers so that every copy of a venue agrees. |
 | [One unit for both formats](one-unit.md) | Bundles in the pool, the ledger and the archive, and what the ledger's own scratch space costs. |
+| [The lane gate](lane-gate.md) | How an honest lane keeps bundles to their turn, where they wait, and what each limit counts. |
 | [A cancel that overtook its order](own-order.md) | Keeping a caller's order in the Go client. |
 | [The same in TypeScript](typescript-call-order.md) | Four causes, from Web Crypto to relays. |
 | [Own order through a restart](own-order-through-a-restart.md) | Six causes of swapped calls, in the clients, the desk and the relay. |

@@ -19,7 +19,7 @@ This entry removes them and leaves bundles off. No edition sets `Rules.Bundles`,
   A segment without stubs counts units: a liar can list a bundle's ID as a bare reference, and only some operators would know the count.
 - **The format bit does not make a bundle.** A unit is one only if its reference also equals its ID. Until the rules take bundles, the bit is part of a format 1 expiry, so stored reports count as they did. After that such a stub is skipped.
 - **The pool never holds a badly signed bundle.** Reading one from a peer verifies it, and a bad signature fails the message. The other way, a verdict that can be withdrawn, breaks every reader that takes a body as fixed.
-  The price is that these checks are not batched yet.
+  [The lane gate](lane-gate.md#signatures) has how that is batched now.
 - **A checkpoint has a pending bundle's header** in place of its copies.
 
 ## The archive
@@ -58,5 +58,4 @@ Without the word, a late report can name a transaction as ignored again, and a r
 
 - Doors, admission, the JSON feed, lookups over HTTP and followers' clients.
 - The audit, which takes one position for each unit.
-- Listing's books of entries, forms and junk, which count units and format 1's stubs.
 - The sealer reads each unit's verdict from the pool.
