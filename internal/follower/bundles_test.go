@@ -132,7 +132,7 @@ func TestAFollowerForwardsBundlesOnceACertificateShowsThatTheNetworkTakesThem(t 
 		t.Fatalf("before the seam it said %v", code)
 	}
 	network.Settle()
-	doortest.Eventually(t, "it forwards the bundle", func() bool { return f.call(t, "POST", "/v1/transactions", body) == 0 })
+	doortest.Eventually(t, "it forwards the bundle", func() bool { return f.call(t, "POST", "/v1/bundles", body) == 0 })
 	readNumbered(t, f.client, 4, 7)
 
 	// Its own archive begins after this one, so the receipts must come from upstream.
