@@ -35,6 +35,7 @@ type conduct struct {
 	mute      bool          // keeps its refusals for later
 	strict    bool          // closes a connection that carries a forgery
 	pruned    bool
+	deny      *protocol.Never        // answers every Watch of an ID
 	moved     uint64                 // the epoch that it names in a Moved frame
 	advice    float32                // sent with each heartbeat
 	headLag   protocol.Stamp         // by which its heartbeats trail
@@ -355,6 +356,9 @@ func (s *fakeSession) handle(frame protocol.Frame) {
 	case *protocol.Watch:
 		s.watched, s.probed = append(s.watched, frame.IDs...), s.probed || len(frame.IDs) == 0
 		s.watches[s.operator] += min(len(frame.IDs), 1)
+		if conduct.deny != nil && len(frame.IDs) > 0 {
+			s.out = append(s.out, conduct.deny)
+		}
 	case *protocol.Release:
 		if s.inTurn {
 			s.released[s.operator] = append(s.released[s.operator], frame.IDs...)
