@@ -83,7 +83,7 @@ func (s *Stream) Submit(ctx context.Context, calls ...Call) ([]Outcome, error) {
 // Calls that fit in one bundle take consecutive positions or none. That is 1,024 calls, in 256 KiB counting
 // 110 bytes more than each payload. More are cut into several bundles, in order.
 //
-// done, if not nil, is called once, with the outcome of each call. It runs on the client's goroutines, maybe
+// done, if not nil, is called once, with the outcome of each call, not to be changed. It runs on the client's goroutines, maybe
 // on two at once, and holds up later receipts until it returns. It may call Send, but not Submit or Wait.
 func (s *Stream) Send(done func([]Outcome), calls ...Call) (*Ticket, error) {
 	if err := s.check(calls); err != nil {

@@ -12,16 +12,23 @@ import (
 
 	"tidewater/client"
 	"tidewater/client/sender"
+	"tidewater/internal/door"
 	"tidewater/internal/door/desk"
 	"tidewater/internal/door/doortest"
 	"tidewater/protocol"
 )
 
-// openStream returns a stream to real doors and desks, behind which nothing is ordered until the test seals it.
+// startDesks returns real doors and desks, behind which nothing is ordered until the test seals it.
+func startDesks(t *testing.T, state desk.State) *doortest.Sequencer {
+	return doortest.Start(t, func(_ *door.Config, config *desk.Config) { config.Backend.(*doortest.Sequencer).SetState(state) })
+}
+
 func openStream(t *testing.T, config client.StreamConfig) (*doortest.Sequencer, *client.Client, *client.Stream) {
-	network := doortest.Start(t, nil)
-	network.SetState(desk.State{Bundles: true})
-	c, err := client.Dial(t.Context(), client.Config{Genesis: network.Genesis})
+	return streamTo(t, startDesks(t, desk.State{Bundles: true}), config)
+}
+
+func streamTo(t *testing.T, network *doortest.Sequencer, config client.StreamConfig) (*doortest.Sequencer, *client.Client, *client.Stream) {
+	c, err := client.Dial(t.Context(), client.Config{Genesis: network.Genesis.Keeping(nil)})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -226,15 +233,15 @@ func TestAWaitThatEndsSaysThatTheOutcomeIsUnknownAndHowToAsk(t *testing.T) {
 }
 
 func TestACallThatNoOperatorTakesEndsWithAProofOfThat(t *testing.T) {
-	network, c, s := openStream(t, client.StreamConfig{Lifetime: time.Second})
-	network.SetState(desk.State{})
+	network, c, s := streamTo(t, startDesks(t, desk.State{}), client.StreamConfig{Lifetime: time.Second})
+	network.Seal()
+	network.Rotate() // a statement may be the first that the client hears of a committee
 	network.KeepSealing()
 	tx := network.SignUntil(1, 8, protocol.StampOf(time.Now().Add(time.Second)))
 	outcomes, err := s.Submit(within(t), quotes(2, 0)...)
 	if len(outcomes) != 2 {
 		t.Fatal(err)
 	}
-	network.Rotate() // the client must learn the committee that signs from now on
 	_, unsent := c.Await(within(t), network.ID(tx))
 	_, later := c.Await(within(t), outcomes[1].ID)
 	for id, err := range map[protocol.ID]error{outcomes[0].ID: outcomes[1].Err, outcomes[1].ID: later, network.ID(tx): unsent} {

@@ -7,13 +7,11 @@ import (
 	"testing"
 
 	"tidewater/internal/door/desk"
-	"tidewater/internal/door/doortest"
 )
 
 // The examples need a network, so they have no Output of their own.
 func TestTheExamplesRun(t *testing.T) {
-	network := doortest.Start(t, nil)
-	network.SetState(desk.State{Bundles: true})
+	network := startDesks(t, desk.State{Bundles: true})
 	network.KeepSealing()
 	t.Chdir(t.TempDir())
 	genesis, err := json.Marshal(network.Genesis)

@@ -74,6 +74,7 @@ func (s *Sender) AdmitUrgent(c *Chain, calls []protocol.UnsignedCall, now time.T
 		return NotSent(protocol.CodeNotEnabled.Err())
 	case s.skew.Abs() > MaxSkew:
 		// They would expire on the way, or could be held back for longer than their owner meant.
+		s.Refresh(now)
 		return NotSent(fmt.Errorf("this machine's clock is off by %v from the nodes'", s.skew.Round(time.Second)))
 	}
 	return nil

@@ -301,6 +301,10 @@ func TestAClockThatIsOffSignsNothingForRelays(t *testing.T) {
 		if err := s.Admit(new(Chain), []protocol.UnsignedCall{{Key: trader}}, s.now); (err == nil) != sent || !sent && !errors.Is(err, ErrNotSent) {
 			t.Errorf("off by %v, it got %v", off, err)
 		}
+		s.now = s.now.Add(time.Second)
+		if _ = s.Admit(new(Chain), nil, s.now); s.links[0].mustProbe == sent {
+			t.Errorf("off by %v, its asking for the time again is %v", off, !sent)
+		}
 	}
 }
 

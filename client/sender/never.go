@@ -1,7 +1,6 @@
 package sender
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,7 +19,9 @@ type quest struct {
 	statements map[protocol.ID][]*protocol.Never // one for each operator
 	asked      time.Time                         // when nodes last were
 	rounds     int                               // of asking, since there was a sign that they can answer
-	passed     time.Time                         // since when the network has been seen past the expiry
+	// The network has been seen at reached, or further, since then.
+	reached protocol.Stamp
+	since   time.Time
 }
 
 // PrepareAwait returns a flight, for Start, that sends nothing and awaits the outcomes of IDs of either format:
@@ -39,29 +40,30 @@ func (s *Sender) PrepareAwait(ids []protocol.ID, done func([]Outcome)) (*Flight,
 
 // seekProof asks for statements once f has expired. While the network stands still nobody can sign one, and each node
 // that is asked will send the receipts too. So it asks f+1, of whom one will tell, until there is a sign that it has moved on.
-// Then it asks 2f+1, of whom f+1 will answer, and after that all, each second.
+// Then it asks 2f+1, of whom f+1 will answer, and after that all, each second that the network is past it.
 func (s *Sender) seekProof(f *Flight, now time.Time) {
-	clock := s.Clock(now)
+	clock, expiry := s.Clock(now), f.nextExpiry()
 	switch {
-	case clock <= f.firstExpiry || f.unasked:
+	case clock <= expiry || f.unasked:
 		return
 	case f.unsent() && f.lapsed(clock):
 		s.failAll(f, errExpiredUnsent)
 		return
 	}
-	q := f.seeking()
-	if s.view.time <= f.lastExpiry {
-		q.passed = time.Time{}
-	} else if q.passed = cmp.Or(q.passed, now); s.giveUpProof(f, now.Sub(q.passed)) {
+	q, passed := f.seeking(), s.view.time > expiry
+	if !passed || q.reached <= expiry {
+		q.reached, q.since = s.view.time, now
+	} else if now.Sub(q.since) > s.config.Patience {
+		s.giveUpProof(f, q.reached)
 		return
 	}
-	nodes, again := len(s.links), now.Sub(q.asked) >= alarmAfter
-	switch sign := len(q.statements) > 0 || s.view.time > f.firstExpiry; {
+	nodes, again, upset := len(s.links), now.Sub(q.asked) >= alarmAfter, s.upset.After(q.asked)
+	switch sign := passed || len(q.statements) > 0; {
 	case sign && q.rounds == 0:
 		nodes, q.rounds = 2*s.Vouchers()-1, 1
-	case sign && again:
+	case sign && again && (passed || upset || q.rounds == 1): // a statement may be a liar's
 		q.rounds++
-	case !sign && again && (clock-f.firstExpiry).Duration() > alarmAfter && (q.asked.IsZero() || s.upset.After(q.asked)):
+	case !sign && again && (clock-expiry).Duration() > alarmAfter && (q.asked.IsZero() || upset):
 		nodes = s.Vouchers()
 	default:
 		return
@@ -72,6 +74,17 @@ func (s *Sender) seekProof(f *Flight, now time.Time) {
 	}
 }
 
+// nextExpiry returns the first expiry of its open items.
+func (f *Flight) nextExpiry() protocol.Stamp {
+	first := f.lastExpiry
+	for i := range f.items {
+		if !f.items[i].ended {
+			first = min(first, f.items[i].id.UnitExpiry())
+		}
+	}
+	return first
+}
+
 func (f *Flight) seeking() *quest {
 	if f.quest == nil {
 		f.quest = new(quest)
@@ -79,24 +92,21 @@ func (f *Flight) seeking() *quest {
 	return f.quest
 }
 
-// giveUpProof ends the wait for f, if the network passed its expiry long enough ago.
-// The nodes have then pruned that part of the feed, or take no bundles, or are followers that pass on no statements.
-func (s *Sender) giveUpProof(f *Flight, waited time.Duration) bool {
-	disabled := f.bundle != nil && f.bundle.refusal == protocol.CodeNotEnabled
-	if waited <= s.config.Patience && (!disabled || waited <= alarmAfter) {
-		return false
-	}
+// giveUpProof ends the wait for what expired before a time that the network passed long ago.
+// The nodes have then pruned that part of the feed, or are followers that pass on no statements.
+func (s *Sender) giveUpProof(f *Flight, before protocol.Stamp) {
 	for i := range f.items {
 		var cause error = errNoProof
-		it := &f.items[i]
-		if disabled {
-			cause = protocol.CodeNotEnabled.Err()
-		} else if it.unsure != 0 {
+		switch it := &f.items[i]; {
+		case it.id.UnitExpiry() >= before:
+			continue
+		case f.bundle != nil && f.bundle.refusal != 0:
+			cause = fmt.Errorf("%w (they refused it as %v)", errNoProof, f.bundle.refusal)
+		case it.unsure != 0:
 			cause = fmt.Errorf("%w (a node that could not tell said %v)", errNoProof, it.unsure)
 		}
-		s.fail(it, &UnknownError{Cause: cause})
+		s.fail(&f.items[i], &UnknownError{Cause: cause})
 	}
-	return true
 }
 
 // onNever takes a verified statement. For a transaction that was sent in format 1, it stands for the refusal that it replaces.
@@ -117,8 +127,8 @@ func (s *Sender) onNever(from *link, statement *protocol.Never, now time.Time) {
 func (s *Sender) state(it *item, statement *protocol.Never, now time.Time) {
 	for ; it != nil; it = it.twin {
 		f, q := it.flight, it.flight.seeking()
-		if q.statements == nil {
-			q.statements, f.due = map[protocol.ID][]*protocol.Never{}, now
+		if f.due = now; q.statements == nil {
+			q.statements = map[protocol.ID][]*protocol.Never{}
 		}
 		known := q.statements[it.id]
 		switch at := slices.IndexFunc(known, func(n *protocol.Never) bool { return n.Operator == statement.Operator }); {
@@ -140,6 +150,7 @@ func (s *Sender) state(it *item, statement *protocol.Never, now time.Time) {
 		if f.bundle != nil {
 			never.Refusal = f.bundle.refusal
 		}
+		delete(q.statements, it.id)
 		s.fail(it, never)
 	}
 }

@@ -69,10 +69,15 @@ func TestTrapAReceiptForPartOfABundleEndsNothing(t *testing.T) {
 func TestACallStaysOpenWhileTheNetworkStandsStillAndAsksFew(t *testing.T) {
 	v := newVenue(t, 21, near)
 	v.frozen = v.now
-	v.place(1)
+	id := idOf(v.place(1))
 	v.run(time.Minute, 0)
 	if v.Pending() != 1 || v.asked >= len(v.links) {
 		t.Fatalf("%d calls are open, after %d watches", v.Pending(), v.asked)
+	}
+	v.asked = 0
+	v.Hear(20, v.statement(20, id), v.now)
+	if v.run(time.Minute, 0); v.asked > 2*len(v.links) {
+		t.Errorf("a liar's statement caused %d watches", v.asked)
 	}
 	v.frozen = time.Time{}
 	v.run(time.Second, 0)
@@ -136,5 +141,26 @@ func TestAnAwaitedIDGetsItsProofWhileItsSenderGetsTheRefusal(t *testing.T) {
 	ended := s.Ended().outcomes
 	if err != nil || len(ended) != 2 || !errors.Is(ended[0].Err, ErrNever) || !errors.As(ended[1].Err, new(*RefusedError)) || protocol.CodeOf(ended[1].Err) != protocol.CodeExpired {
 		t.Errorf("they ended as %+v (%v)", ended, err)
+	}
+}
+
+func TestEachAwaitedIDEndsByItsOwnExpiry(t *testing.T) {
+	for silent, want := range map[set]error{{}: ErrNever, {1<<5 - 1}: ErrUnknown} {
+		v := newVenue(t, 5, near)
+		v.silent = silent
+		f, err := v.PrepareAwait([]protocol.ID{v.calls(1, 1)[0].IDs[0], {0: 1}, {0: 0x7f}}, v.record)
+		if err == nil {
+			_, err = v.Start(f, v.now)
+		}
+		if v.run(defaultPatience+2*time.Second, 0); err != nil || len(v.outcomes) != 1 || v.outcomes[0].Index != 1 || !errors.Is(v.outcomes[0].Err, want) {
+			t.Fatalf("they ended as %+v (%v)", v.outcomes, err)
+		}
+		v.asked = 0
+		if v.run(5*time.Second, 0); v.asked > 0 {
+			t.Errorf("%d IDs were asked for again before their expiry", v.asked)
+		}
+		if v.run(stageLifetime, 0); len(v.outcomes) != 2 || !errors.Is(v.outcomes[1].Err, want) {
+			t.Errorf("they ended as %+v", v.outcomes)
+		}
 	}
 }
