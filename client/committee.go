@@ -213,8 +213,8 @@ func (l *link) move(address string) {
 	l.doors.mu.Lock()
 	l.doors.home, l.doors.listed, l.doors.common, l.doors.named = moved.url, nil, false, 0
 	l.doors.mu.Unlock()
-	if l.door, l.failure = moved.url, nil; l.stream != nil {
-		l.stream.cut()
+	if l.door, l.failure = moved.url, nil; l.connection != nil {
+		l.connection.cut()
 	}
 	signal(l.redial)
 }

@@ -160,7 +160,7 @@ func (l *link) askForDoors(ctx context.Context) bool {
 }
 
 // connect opens a stream at the best door that answers. It lasts until it is closed or ctx ends.
-func (l *link) connect(ctx context.Context, options string) (*stream, error) {
+func (l *link) connect(ctx context.Context, options string) (*connection, error) {
 	home, first := l.doors.homeURL(), l.doors.ranked()[0]
 	s, err := l.race(ctx, l.doors.ranked(), options, connectTimeout)
 	if protocol.CodeOf(err) == protocol.CodeLimit && l.askForDoors(ctx) {
@@ -185,7 +185,7 @@ func (l *link) connect(ctx context.Context, options string) (*stream, error) {
 }
 
 // race tries the doors in turn, without waiting long for any, and keeps the first stream that opens.
-func (l *link) race(ctx context.Context, doors []route, options string, timeout time.Duration) (*stream, error) {
+func (l *link) race(ctx context.Context, doors []route, options string, timeout time.Duration) (*connection, error) {
 	l.client.mu.Lock()
 	hedge := hedgeAfter + 4*l.client.sender.Node(l.number).RoundTrip
 	l.client.mu.Unlock()
@@ -195,7 +195,7 @@ func (l *link) race(ctx context.Context, doors []route, options string, timeout 
 	var (
 		attempts sync.WaitGroup
 		mu       sync.Mutex
-		winner   *stream
+		winner   *connection
 		failure  error
 	)
 	try := func(r route) {

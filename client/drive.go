@@ -48,18 +48,18 @@ func (c *Client) sweep() {
 	}
 }
 
-// connections is a Client as its sender's Transport. Its methods are called under Client.mu.
-type connections struct{ *Client }
+// transport is a Client as its sender's Transport. Its methods are called under Client.mu.
+type transport struct{ *Client }
 
-func (c connections) Wake(node int)              { signal(c.links[node].wake) }
-func (c connections) Redial(node int)            { signal(c.links[node].redial) }
-func (c connections) HasOtherDoor(node int) bool { return c.links[node].doors.several() }
-func (c connections) Deserted(now time.Time)     { c.seekHandovers(now) }
+func (c transport) Wake(node int)              { signal(c.links[node].wake) }
+func (c transport) Redial(node int)            { signal(c.links[node].redial) }
+func (c transport) HasOtherDoor(node int) bool { return c.links[node].doors.several() }
+func (c transport) Deserted(now time.Time)     { c.seekHandovers(now) }
 
-func (c connections) Cut(node int) {
-	_ = c.links[node].stream.conn.SetWriteDeadline(time.Now()) // the reader finds a closed connection itself
+func (c transport) Cut(node int) {
+	_ = c.links[node].connection.conn.SetWriteDeadline(time.Now()) // the reader finds a closed connection itself
 }
 
-func (c connections) Expect(node int, deadline time.Time) {
-	_ = c.links[node].stream.conn.SetReadDeadline(deadline) // likewise
+func (c transport) Expect(node int, deadline time.Time) {
+	_ = c.links[node].connection.conn.SetReadDeadline(deadline) // likewise
 }

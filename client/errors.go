@@ -28,8 +28,10 @@ var (
 	// On a Stream it is an outcome: no byte of the call has left, and none will. Test for it with errors.Is.
 	ErrNotSent = sender.ErrNotSent
 
-	// ErrNever matches every *NeverError, and ErrUnknown every *UnknownError.
-	ErrNever, ErrUnknown = sender.ErrNever, sender.ErrUnknown
+	// ErrNever matches every *NeverError.
+	ErrNever = sender.ErrNever
+	// ErrUnknown matches every *UnknownError.
+	ErrUnknown = sender.ErrUnknown
 
 	errConnecting = errors.New("no answer yet")
 )

@@ -325,7 +325,7 @@ type pageVerdict struct {
 
 // readPages asks for the feed and passes on pages that continue it exactly. It gets the handovers that
 // a page needs first, so that the wait for them counts as a wait for the page.
-func readPages(ctx context.Context, s *stream, next uint64, silence time.Duration, pages chan<- pendingPage) error {
+func readPages(ctx context.Context, s *connection, next uint64, silence time.Duration, pages chan<- pendingPage) error {
 	if err := s.write((&protocol.Follow{From: next}).AppendFrame(nil)); err != nil {
 		return err
 	}
@@ -372,7 +372,7 @@ func readPages(ctx context.Context, s *stream, next uint64, silence time.Duratio
 
 // verifyBundlePage is safe for concurrent use. No hash vouches for a bundle's signatures, so
 // a bad one is the fault of this node alone, and the next is asked for the same positions.
-func (s *stream) verifyBundlePage(frame *protocol.BundlePage) pageVerdict {
+func (s *connection) verifyBundlePage(frame *protocol.BundlePage) pageVerdict {
 	page, err := frame.VerifyProof(s.network)
 	if err != nil {
 		return pageVerdict{err: forgeryError{err}}

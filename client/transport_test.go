@@ -21,7 +21,7 @@ func loneLink(t *testing.T, url string, config Config) *link {
 	t.Helper()
 	config.resolve = net.DefaultResolver.LookupNetIP
 	c := &Client{genesis: &protocol.Genesis{}, config: config}
-	c.sender = sender.New(sender.Config{Genesis: c.genesis, Nodes: 1}, connections{c}, time.Now())
+	c.sender = sender.New(sender.Config{Genesis: c.genesis, Nodes: 1}, transport{c}, time.Now())
 	l, err := newLink(c, 0, url)
 	if err != nil {
 		t.Fatal(err)
