@@ -2,6 +2,7 @@ package archive
 
 import (
 	"flag"
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -100,4 +101,27 @@ func BenchmarkTenBillion(b *testing.B) {
 			expectCode(b, err, protocol.CodeNotFound)
 		}
 	})
+}
+
+// BenchmarkImport verifies a page that the archive holds already, so it leaves the disk out.
+// With calls above zero, about half of the units are bundles of up to so many.
+func BenchmarkImport(b *testing.B) {
+	for _, calls := range []int{0, 1, 20} {
+		r := &rig{TB: b, feed: feedtest.New(21, 1), fsys: disk.NewMemory(1), dir: "log"}
+		r.feed.PayloadBytes, r.feed.BundleCalls = 89, calls
+		check(b, r.start(Options{}))
+		page := r.feed.Next(4096).Proven()
+		for _, way := range []struct {
+			name string
+			keep func(*protocol.Proven) error
+		}{{"Import", r.Import}, {"ImportVerified", r.ImportVerified}} {
+			b.Run(fmt.Sprintf("calls=%d/%s", calls, way.name), func(b *testing.B) {
+				for b.Loop() {
+					check(b, way.keep(page))
+				}
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(page.Entries)), "ns/tx")
+			})
+		}
+		check(b, r.log.Close())
+	}
 }
