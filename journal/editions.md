@@ -38,4 +38,4 @@ Tests register one more edition, which counts no time, so that every checkpoint 
 | Those of 06ef611 and 87afc58, one run each | They crossed after 4 minutes, and passed it too. |
 
 I expected those two to cross at once, since all in them expired long ago. They were refused for as long as it takes to abandon a lonely reference: two rounds of 120 s.
-That is too long for CI, which checks only the refusal.
+That is too long for CI, which checks only the refusal. [Reading bundles](reading-bundles.md#the-seam) has the same runs for edition 6.

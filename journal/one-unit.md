@@ -56,6 +56,4 @@ Without the word, a late report can name a transaction as ignored again, and a r
 
 ## What still assumes format 1
 
-- Doors, admission, the JSON feed, lookups over HTTP and followers' clients.
-- The audit, which takes one position for each unit.
 - The sealer reads each unit's verdict from the pool.
