@@ -1,8 +1,11 @@
 package door_test
 
 import (
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -26,7 +29,7 @@ type notary struct {
 	signatures int
 }
 
-func newNotary(t *testing.T) *notary {
+func newNotary(t testing.TB) *notary {
 	n := &notary{remembers: true}
 	n.rig = newRig(t, func(_ *door.Config, c *desk.Config) { n.rig, c.Backend = c.Backend.(*rig), n })
 	return n
@@ -298,6 +301,40 @@ func TestStatementsOverHTTPMakeAProofAlsoAfterARotation(t *testing.T) {
 	for id, want := range map[protocol.ID]int{placed.Header().ID().Call(1): http.StatusNotFound, open.Header().ID(): http.StatusGatewayTimeout} {
 		if status, _ := do(t, http.MethodGet, network.URL()+"/v1/never/"+id.String(), "", new(any)); status != want {
 			t.Errorf("status %d, not %d", status, want)
+		}
+	}
+}
+
+// BenchmarkNever times a door and its desk from a Watch to its statement, beside 40 sealed tables that could hold each ID.
+func BenchmarkNever(b *testing.B) {
+	for name, remembers := range map[string]bool{"ledger": true, "archive": false} {
+		for _, perStream := range []int{1, 256} {
+			b.Run(fmt.Sprint(name, "/", perStream), func(b *testing.B) {
+				const round = 1024
+				n := newNotary(b)
+				_, id := n.expiring(1, -time.Second)
+				for nonce := range uint64(40 * 512) {
+					n.Seal(n.SignUntil(nonce, 8, id.UnitExpiry()))
+				}
+				n.horizon, n.remembers, n.discard = n.clock(), remembers, true
+				var wires []*wire
+				for address := range round / perStream {
+					wires = append(wires, n.dialNever(byte(address)))
+				}
+				ids := slices.Repeat([]protocol.ID{id}, perStream)
+				for count := uint64(0); b.Loop(); n.ticks(1) {
+					for _, w := range wires {
+						for i := range ids {
+							count++
+							binary.LittleEndian.PutUint64(ids[i][8:], count)
+						}
+						w.say(&protocol.Watch{IDs: ids})
+					}
+					n.run()
+				}
+				b.ReportMetric(float64(b.Elapsed())/float64(b.N*round), "ns/ID")
+				b.ReportMetric(float64(n.signatures)/float64(b.N), "signatures/op")
+			})
 		}
 	}
 }

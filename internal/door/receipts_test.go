@@ -4,7 +4,9 @@ import (
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
+	"tidewater/internal/door/desk"
 	"tidewater/internal/door/doortest"
 	"tidewater/internal/store/archive"
 	"tidewater/protocol"
@@ -73,6 +75,26 @@ func TestAWatchOfABundleProvesAllItsCallsAndOneOfACallProvesThatCall(t *testing.
 	}
 }
 
+func TestABundleIsProvenToItsSenderAndToEachRepeatEvenAfterItsExpiry(t *testing.T) {
+	r := newNotary(t)
+	unit, id := r.bundleOf(1, 70)
+	send := func(address byte) *wire {
+		w := r.dial(address)
+		w.send(unit.Bundle())
+		return w
+	}
+	first := send(1)
+	r.sealUnits(unit)
+	repeat := send(2)
+	r.now += time.Minute
+	r.SetState(desk.State{Clock: 60 * protocol.Second})
+	r.seal()
+	r.horizon, r.remembers = r.clock(), false
+	for _, w := range []*wire{first, repeat, send(3)} {
+		w.expectReceipts(map[protocol.ID]int{id: 70})
+	}
+}
+
 func TestTheReceiptsOfManyFullBundlesKeepToAFramesLimit(t *testing.T) {
 	r := newRig(t, nil)
 	w, calls := r.dial(1), map[protocol.ID]int{}
@@ -138,5 +160,43 @@ func TestEachCallOfABundleHasItsReceiptOverHTTP(t *testing.T) {
 		if err := receipt.Verify(network.Genesis); status != http.StatusOK || err != nil || receipt.Entry.ID != id {
 			t.Errorf("call %d: status %d, %v, %+v", call, status, err, receipt.Entry)
 		}
+	}
+}
+
+// BenchmarkReceipts times a block of 16,384 calls from the archive to the sockets of those who sent them.
+func BenchmarkReceipts(b *testing.B) {
+	const block = 1 << 14
+	for name, calls := range map[string]int{"format 1": 1, "bundles of 16": 16, "bundles of 256": 256} {
+		b.Run(name, func(b *testing.B) {
+			r := newRig(b, nil)
+			r.discard = true
+			r.wait(time.Second)
+			var spent time.Duration
+			for nonce := uint64(0); b.Loop(); r.wait(time.Second) {
+				var units []protocol.Unit
+				for address := range 64 {
+					w := r.dial(byte(address))
+					for range block / 64 / calls {
+						if nonce += uint64(calls); calls == 1 {
+							units = append(units, protocol.Unit(r.SignUntil(nonce, 8, r.clock()+20*protocol.Second)))
+							w.ask(units[len(units)-1].Tx())
+						} else {
+							unit, _ := r.bundleOf(nonce, calls)
+							units = append(units, unit)
+							w.say(&protocol.SubmitBundle{Receipts: true, Bundle: unit.Bundle()})
+						}
+					}
+					r.run()
+					r.take()
+				}
+				r.SealUnits(units...)
+				began := time.Now()
+				r.desk.Match()
+				r.run()
+				spent += time.Since(began)
+			}
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(float64(spent)/float64(b.N*block), "ns/call")
+		})
 	}
 }

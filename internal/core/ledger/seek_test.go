@@ -88,3 +88,27 @@ func TestSeekNeverPassesOverAPosition(t *testing.T) {
 		t.Errorf("%d IDs were forgotten, and %d of those had a bound", forgotten, bounded)
 	}
 }
+
+// Operators deny a bundle by any final horizon, even one from before the network took bundles.
+func TestTrapNoHorizonBeforeOrAfterTheSeamPassesABundleThatIsThenOrdered(t *testing.T) {
+	t.Parallel()
+	late := 0
+	for seed := range uint64(6) {
+		config, s := bundleRiot(t, seed, 400)
+		n, horizon := newNode(t, config, s), protocol.Stamp(0)
+		for _, step := range s.steps {
+			_, sealed := n.final(step)
+			for _, entry := range sealed.Entries {
+				if expiry := entry.ID.UnitExpiry(); entry.ID.InBundle() && expiry < horizon {
+					t.Fatalf("seed %d: position %d could have been denied", seed, entry.Position)
+				} else if entry.ID.InBundle() && expiry < entry.Time {
+					late++
+				}
+			}
+			horizon = max(horizon, sealed.Horizon)
+		}
+	}
+	if late == 0 {
+		t.Error("no bundle was ordered after its expiry")
+	}
+}
