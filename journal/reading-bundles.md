@@ -41,6 +41,7 @@ It recomputes with the operators' own ledger, so a bug in the gate would match e
 **The gate gave clients a way to frame an operator.** The audit blames a lane that lists things later than any relay. An honest lane that gets one bundle late must hold all that follow it, so one slow relay looked like a hundred.
 Excusing every linked bundle would let a liar delay a maker's whole chain unblamed. So a bundle is excused only if the lane listed it closer behind its predecessor than half the median gap, which is how a held one looks. The predecessor still counts.
 `TestALaneIsNotBlamedForTheBundlesThatItHadToHold` has the three cases. A liar who omits the predecessor is excused too, as one who only omits always was.
+The framing was argued and modelled, and not seen on processes. One run of five, with ten chains and operators paused for 1.3 to 3 s, placed 163,737 calls and had nobody named.
 
 ## Which format the command sends
 
