@@ -26,7 +26,7 @@ func sampleBundle(g *Genesis, count, accounts int, sizes ...int) Bundle {
 	return must(SignBundle(g.Network(), sampleExpiry, ID{}, sampleCalls(count, accounts, sizes...)))
 }
 
-// specification is the package's doc, written out with the standard library alone. It counts the blocks that it hashes.
+// specification is docs/wire-format.md, written out with the standard library alone. It counts the blocks that it hashes.
 type specification struct{ blocks int }
 
 func specifiedTag(name string) []byte {
