@@ -39,7 +39,8 @@ func (o *Orderer) admit(lane int, tx *pool.Tx, at protocol.Stamp, l *lookup, cap
 		out.Skipped = append(out.Skipped, Skip{lane, tx, why})
 		return admission{slot: order.NoSlot}
 	}
-	switch expiry := tx.Expiry(); {
+	expiry := tx.Expiry()
+	switch {
 	case !pending && (expiry < o.deadBefore(tx) || o.ordered.has(&l.place)):
 		o.ignore(tx, out)
 		return admission{slot: order.NoSlot, lasts: true}
@@ -59,7 +60,9 @@ func (o *Orderer) admit(lane int, tx *pool.Tx, at protocol.Stamp, l *lookup, cap
 	case !pending:
 		slot = o.rule.Add(*l.name)
 		o.pending.add(slot, held{tx, int32(lane), int32(tx.Calls()), *l})
-		o.noteDue(slot, 0)
+		if tx.IsBundle() {
+			o.noteDue(slot, expiry)
+		}
 	case o.pending.held[slot].tx.Ref != tx.Ref:
 		o.claims = append(o.claims, claim{Copy{tx, 1, lane}, slot, at})
 		return admission{slot: slot}

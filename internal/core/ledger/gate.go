@@ -18,12 +18,16 @@ type link struct {
 
 // inTurn reports whether a lane may list a unit now, and returns the link by which other lanes' reports are judged.
 func (o *Orderer) inTurn(lane int, tx *pool.Tx) (link, bool) {
+	if !tx.IsBundle() {
+		return link{}, true
+	}
 	after, linked := tx.After()
 	if !linked || after.UnitExpiry() < o.horizon {
 		return link{}, true
 	}
+	o.predecessor = protocol.Ref(after)
 	var l lookup
-	l.set((*protocol.Ref)(&after))
+	l.set(&o.predecessor)
 	slot, pending := o.pending.find(&l)
 	if !pending {
 		return link{}, o.ordered.has(&l.place)

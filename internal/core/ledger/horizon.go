@@ -63,9 +63,9 @@ func (o *Orderer) isBundle(slot order.Slot) bool {
 	return o.lags != nil && protocol.ID(o.rule.Ref(slot)).InBundle()
 }
 
-// noteDue takes a pending unit, and files it if it is a bundle that expires from a time on and before until.
-func (o *Orderer) noteDue(slot order.Slot, from protocol.Stamp) {
-	if expiry := o.expiryOf(slot); o.isBundle(slot) && expiry >= from && expiry < o.due.until {
+// noteDue files a pending bundle if it is due.
+func (o *Orderer) noteDue(slot order.Slot, expiry protocol.Stamp) {
+	if expiry < o.due.until {
 		heap.Push(&o.due.rest, due{expiry, o.rule.Name(slot)})
 	}
 }
@@ -86,7 +86,9 @@ func (o *Orderer) raiseHorizon(out *Ordered) {
 	if from := d.until; out.Watermark > from {
 		d.until = out.Watermark + dueAhead
 		for slot := range o.pending.slots() {
-			o.noteDue(slot, from)
+			if expiry := o.expiryOf(slot); expiry >= from && o.isBundle(slot) {
+				o.noteDue(slot, expiry)
+			}
 		}
 	}
 	var dead []order.Slot

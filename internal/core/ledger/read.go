@@ -20,18 +20,19 @@ const readSpan = 256
 // reading is the scratch space of read.
 type reading struct {
 	notes
-	kept     [readSpan]*note // where each entry's note is
-	copies   [readSpan]note
-	guesses  []order.Name              // of the slots that those lookups will find
-	admitted []order.Name              // of the run that is being admitted
-	ignored  map[*pool.Tx]bool         // in this block
-	strange  []lane.Entry              // the batch's entries that have no note
-	lookups  []lookup                  // of their transactions that have no word, in order
-	firsts   [readSpan + 24]order.Name // of the copies, to be loaded ahead
-	batch    []lane.Entry
-	listings []order.Listing // that the order has yet to be given
-	sources  []source
-	early    []*pool.Run // whose listings were out of turn
+	kept        [readSpan]*note // where each entry's note is
+	copies      [readSpan]note
+	guesses     []order.Name              // of the slots that those lookups will find
+	admitted    []order.Name              // of the run that is being admitted
+	ignored     map[*pool.Tx]bool         // in this block
+	strange     []lane.Entry              // the batch's entries that have no note
+	lookups     []lookup                  // of their transactions that have no word, in order
+	firsts      [readSpan + 24]order.Name // of the copies, to be loaded ahead
+	batch       []lane.Entry
+	predecessor protocol.Ref    // that is being looked up; a local would be allocated
+	listings    []order.Listing // that the order has yet to be given
+	sources     []source
+	early       []*pool.Run // whose listings were out of turn
 }
 
 // source ties a listing that the order may refuse to the batch's entry that it came from.

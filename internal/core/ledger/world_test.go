@@ -144,7 +144,7 @@ func (w *world) send(u *unit, at int, delays []int, reach float64) {
 				w.at(at+delays[i], func() { w.receive(o, u, false) })
 			}
 		case w.IntN(6) == 0: // silence
-		case w.IntN(6) == 0:
+		case w.IntN(6) == 1: // around its expiry
 			w.at(worldTime(u.expiry)-20+w.IntN(400), func() { w.list(o, u, stampAt(w.now-w.IntN(400)), body) })
 		default:
 			w.at(at+w.IntN(200), func() { w.list(o, u, stampAt(w.now+w.IntN(400)-300), body) })
