@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/door/admit"
+	"tidewater/internal/net/clock"
 	"tidewater/internal/net/peer"
 	"tidewater/internal/replica"
 )
@@ -67,11 +68,15 @@ func (n *node) probe(to int, message []byte) {
 	env{n}.Send(to, peer.Urgent, append([]byte{replica.TagClock}, message...))
 }
 
-// agree shares the level that this node wishes for, and returns the one that all apply.
 func (n *node) agree(wish admit.Level) admit.Level {
-	level, message := n.poll.Agree(time.Since(n.began), n.clock.Now(), wish)
+	return Agree(n.poll, time.Since(n.began), n.clock, wish, n.mesh.Broadcast)
+}
+
+// Agree shares the level that a node wishes for, and returns the one that all apply.
+func Agree(poll *admit.Poll, since time.Duration, own *clock.Clock, wish admit.Level, broadcast func(peer.Class, []byte)) admit.Level {
+	level, message := poll.Agree(since, own.Now(), wish)
 	if message != nil {
-		n.mesh.Broadcast(peer.Urgent, append([]byte{replica.TagLevel}, message...))
+		broadcast(peer.Urgent, append([]byte{replica.TagLevel}, message...))
 	}
 	return level
 }

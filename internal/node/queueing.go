@@ -46,6 +46,11 @@ func (p *probe) wait(send func(call func()) bool) time.Duration {
 	return took
 }
 
+// Queueing returns how long a transaction waits inside a node, given the waits for its replica and its disk, and the replica's Backlog.
+func Queueing(replica, disk, blocks time.Duration) time.Duration {
+	return passes*(replica+max(disk-plainSync, 0)) + blocks
+}
+
 // Strain implements desk.Worker.
 func (b backend) Strain() admit.Strain {
 	q := &b.queues
@@ -58,7 +63,6 @@ func (b backend) Strain() admit.Strain {
 		}
 	})
 	disk := q.disk.wait(func(call func()) bool { env(b).Synced(call); return true })
-	blocks := time.Duration(q.blocks.Load())
-	return admit.Strain{Queueing: passes*(replica+max(disk-plainSync, 0)) + blocks, Busy: q.processors.Share(),
+	return admit.Strain{Queueing: Queueing(replica, disk, time.Duration(q.blocks.Load())), Busy: q.processors.Share(),
 		Room: b.replica.Room(), BytesPerSecond: b.bytesPerSecond(liveHeap()), Listed: b.status.Load().Counts.Listed}
 }

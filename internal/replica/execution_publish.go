@@ -73,8 +73,8 @@ func (ex *execution) publish(steps []*step) {
 		markDone(s.ordered.Ignored, false)
 		ex.listing.noteSettled(s.ordered)
 		ex.trace(s)
-		if ex.Skipped != nil {
-			ex.Skipped(s.block, s.ordered.Skipped)
+		if ex.Published != nil {
+			ex.Published(s.ordered)
 		}
 	}
 	// The page goes first, so that no checkpoint in the log lacks its window.

@@ -101,8 +101,8 @@ type Config struct {
 	Observe func(Trace)
 	// Relayed, if set, is told of each unit that the own lane lists on a peer's word. It must be quick.
 	Relayed func(protocol.ID)
-	// Skipped, if set, is told of each block as it is published, and of the reports in it that did not count.
-	Skipped func(*consensus.Block, []ledger.Skip)
+	// Published, if set, is told what the ledger made of each block, as that is published. It may only read.
+	Published func(*ledger.Ordered)
 	// MarkFolder, if set, durably raises the data folder's version.
 	MarkFolder func(version int) error
 	// Rules is nil outside tests.

@@ -8,7 +8,7 @@ func (j *judge) unanswered(m *machine) string {
 	if uint64(len(j.sequence)) < j.head.Result.Size {
 		return "" // retention ran ahead of the judge
 	}
-	for _, item := range j.clients.sent {
+	for _, item := range j.clients.units {
 		_, placed := j.positions[item.ID]
 		for _, w := range m.process.allWires {
 			if w.waiting[item.ID] && !w.closed && (!placed || w.receipts && !m.damaged) {

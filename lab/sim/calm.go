@@ -136,14 +136,17 @@ func (w *world) calm() {
 		return ""
 	})
 	w.outcome.Settled = w.outcome.Resumed + w.await(RuleRecovery, settleWithin, (*machine).trouble)
+	back := w.trueTime()
 	if w.crowd != nil {
 		w.crowd.demandRecovery()
 	}
 	w.clients.stopped, w.clients.probing = true, true
 	w.probeOrdering()
+	w.await(RuleHorizon, orderWithin-(w.trueTime()-back).Duration(), func(*machine) string { return w.judge.pinned(back) })
 }
 
-// probeOrdering sends one transaction to all, and another to one honest operator.
+// probeOrdering sends one transaction to all, and another to one honest operator. So it does with
+// two bundles, of which the one that all get follows the other.
 func (w *world) probeOrdering() {
 	honest := w.honest()
 	door := honest[w.random.IntN(len(honest))]
@@ -152,8 +155,16 @@ func (w *world) probeOrdering() {
 	all, one := w.fresh(w.MaxExpiry*3/4), w.fresh(min(w.MaxExpiry*3/4, longest))
 	w.submit([]pool.Item{all}, w.random.Perm(len(w.machines)), 0, false)
 	w.submit([]pool.Item{one}, []int{door.index}, 0, false)
+	probes := []pool.Item{all, one}
+	if w.Bundles && w.judge.firstBundles > 0 {
+		first := w.bundlers.sign(protocol.ID{}, min(w.MaxExpiry*3/4, longest), 1)
+		next := w.bundlers.sign(first.ID, w.MaxExpiry*3/4, 2)
+		w.submit([]pool.Item{first}, []int{door.index}, 0, false)
+		w.submit([]pool.Item{next}, w.random.Perm(len(w.machines)), 0, false)
+		probes = append(probes, first, next)
+	}
 	w.await(RuleBounded, orderWithin, func(m *machine) string {
-		for i, item := range []pool.Item{all, one} {
+		for i, item := range probes {
 			if _, err := m.process.archive.Lookup(item.ID); err != nil {
 				return fmt.Sprintf("has no receipt for probe %d: %v", i, err)
 			}
@@ -173,6 +184,11 @@ func (w *world) quiet() {
 	w.runUntil(w.now + time.Second) // the last frames arrive
 	w.await(RuleBounded, orderWithin, func(*machine) string { return w.judge.unordered() })
 	w.await(RuleAnswered, w.MaxExpiry+orderWithin, w.judge.unanswered)
+	if w.Bundles && w.judge.firstBundles > 0 {
+		ids := w.judge.someIDs()
+		w.await(RuleOutcome, w.MaxExpiry+orderWithin, func(m *machine) string { return w.judge.unproven(m, ids) })
+	}
+	w.await(RuleTold, settleWithin, w.judge.unended)
 	w.await(RuleMemory, drainWithin, w.judge.hoard)
 	w.await(RuleReadBack, settleWithin, w.judge.readBack)
 	for _, m := range w.honest() {

@@ -19,7 +19,8 @@ const (
 	connections = 3
 	forgers     = connections
 	probers     = connections + 1
-	posters     = connections + 2
+	watchers    = connections + 2
+	posters     = connections + 3
 	// txTag starts what an account signs.
 	txTag = "tidewater1:tx\x00\x00\x00"
 )
@@ -28,13 +29,20 @@ const (
 type clients struct {
 	key              *protocol.PrivateKey
 	nonce            uint64
-	sent             []pool.Item
+	sent             []pool.Item // of format 1
+	units            []pool.Item // of either format
+	streamers        []*streamer
 	stopped, probing bool
 }
 
 func (w *world) openClients() {
 	w.clients.key = protocol.KeyFromSeed([32]byte{2})
 	w.after(w.upTo(w.Gap), w.trade)
+	if w.bundlers = w.newBundlers(); w.Bundles {
+		w.after(w.upTo(w.Gap), w.bundlers.trade)
+		w.after(w.upTo(w.Gap), w.bundlers.watchOld)
+		w.after(second, w.newStreamer(w.bundlers.accounts...).trade)
+	}
 }
 
 func (w *world) trade() {
@@ -51,6 +59,11 @@ func (w *world) trade() {
 	for range 1 + w.random.IntN(3)*w.random.IntN(2) {
 		frame = append(frame, w.nextItem())
 	}
+	w.scatter(frame...)
+}
+
+// scatter sends a frame to all, to some, to one, or staggered.
+func (w *world) scatter(frame ...pool.Item) {
 	to, spread, forward := w.random.Perm(len(w.machines)), w.Delay, false
 	switch w.random.IntN(8) {
 	case 0:
@@ -97,7 +110,7 @@ func (w *world) lifetime() time.Duration {
 
 // resign returns a transaction with another valid signature.
 func (w *world) resign(old pool.Item) pool.Item {
-	body := slices.Concat(old.Body[:len(old.Body)-ed25519.SignatureSize], w.signAgain(old.ID))
+	body := slices.Concat(old.Body[:len(old.Body)-ed25519.SignatureSize], w.signAgain(w.clients.key, txTag, old.ID))
 	if !body.Tx().Verify(w.genesis.Network(), old.ID) {
 		panic("sim: a second signature is not valid")
 	}
@@ -121,11 +134,11 @@ func (w *world) signed(key *protocol.PrivateKey, life time.Duration, payload int
 }
 
 // signAgain makes another valid signature of an ID, as docs/wire-format.md lays out the message.
-func (w *world) signAgain(id protocol.ID) []byte {
+func (w *world) signAgain(key *protocol.PrivateKey, tag string, id protocol.ID) []byte {
 	network := w.genesis.Network()
-	message := slices.Concat([]byte(txTag), network[:], id[:])
+	message := slices.Concat([]byte(tag), network[:], id[:])
 	entropy := rand.NewChaCha8([32]byte{byte(w.random.Uint32())})
-	signature, err := ed25519.PrivateKey(w.clients.key.Std()).Sign(entropy, message, &ed25519.Options{Hash: crypto.Hash(0), AddedRandomness: true})
+	signature, err := ed25519.PrivateKey(key.Std()).Sign(entropy, message, &ed25519.Options{Hash: crypto.Hash(0), AddedRandomness: true})
 	if err != nil {
 		panic(err)
 	}
@@ -135,7 +148,7 @@ func (w *world) signAgain(id protocol.ID) []byte {
 func (w *world) newItem(body protocol.Tx) pool.Item {
 	item := pool.Item{Body: protocol.Unit(body)}
 	item.ID, item.Ref = body.Names(w.genesis.Network())
-	w.clients.sent = append(w.clients.sent, item)
+	w.clients.sent, w.clients.units = append(w.clients.sent, item), append(w.clients.units, item)
 	w.judge.made(item)
 	return item
 }
@@ -143,7 +156,7 @@ func (w *world) newItem(body protocol.Tx) pool.Item {
 // submit sends one frame to some machines, to arrive within spread.
 func (w *world) submit(frame []pool.Item, to []int, spread time.Duration, forward bool) {
 	connection := w.random.IntN(connections)
-	if slices.ContainsFunc(frame, func(item pool.Item) bool { return !w.judge.txs[item.Ref].valid }) && !w.oneIn(4) {
+	if slices.ContainsFunc(frame, func(item pool.Item) bool { return !w.judge.genuine(item.Body, item.Ref) }) && !w.oneIn(4) {
 		connection = forgers
 	} else if w.clients.probing {
 		connection = probers

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tidewater/internal/core/lane"
+	"tidewater/internal/core/rules"
 	"tidewater/internal/net/peer"
 	"tidewater/internal/store/committees"
 	"tidewater/internal/store/disk"
@@ -33,6 +34,7 @@ func (c Change) String() string {
 // DrawSeams is Draw with changes of committee, which mostly fall next to a fault.
 func DrawSeams(seed uint64) Scenario {
 	s, d := Draw(seed), dice{rand.New(rand.NewPCG(seed, 2))}
+	s.Changes = nil
 	for range 1 + d.IntN(3) {
 		fault, n := pick(d, s.Faults...), s.Operators
 		at := pick(d, fault.At, fault.At, fault.At+fault.For, d.millis(0, int(s.Storm/time.Millisecond))) - d.millis(0, 700)
@@ -40,7 +42,24 @@ func DrawSeams(seed uint64) Scenario {
 			Rotate: d.Perm(n)[:pick(d, 0, 1, d.IntN(n), n)], Replace: d.Perm(n)[:pick(d, 0, 0, 1, (n-1)/4)]})
 	}
 	slices.SortStableFunc(s.Changes, func(a, b Change) int { return int(a.At - b.At) })
+	if s.Upgrade {
+		s.Changes[0].Edition = rules.Known.Newest()
+	}
 	return s
+}
+
+// upgradeOnceBegun restarts each operator on a later release, once the network has a history on this one.
+func (w *world) upgradeOnceBegun(book rules.Book) {
+	switch {
+	case w.now >= w.Storm:
+	case len(w.judge.chain) < 2:
+		w.after(50*ms, func() { w.upgradeOnceBegun(book) })
+	default:
+		for _, m := range w.machines {
+			m.book = book
+			m.end(Kill, w.upTo(100*ms))
+		}
+	}
 }
 
 // change offers one of the scenario's changes until it takes effect, and then the next.

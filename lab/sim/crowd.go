@@ -16,13 +16,16 @@ const (
 	crowdSlowness = 40
 	// A crowd sends usualRate a second, and surgeRate in a surge.
 	usualRate, surgeRate = 1200, 5000
-	traders, callsEach   = 8, 10
+	// bundledSurge is the surge of a crowd with bundles, which cost less.
+	bundledSurge       = 10000
+	traders, callsEach = 8, 10
 	// All that it sends from recoverWithin after the network is back must be ordered, each within usualWait.
 	recoverWithin = 3 * time.Second
 	usualWait     = 1500 * time.Millisecond
 )
 
 // crowd is traders on ordered streams. They have no window and heed no advice, but release their refusals.
+// With bundles, every second one is on a real Stream instead, and the others sign short chains.
 type crowd struct {
 	*world
 	traders    []*trader
@@ -34,11 +37,13 @@ type crowd struct {
 // trader has one account, and a stream to each machine.
 type trader struct {
 	*world
-	key   *protocol.PrivateKey
-	lines []*wire
-	lags  []time.Duration
-	open  []*order
-	byID  map[protocol.ID]*order // by its first transaction
+	key    *protocol.PrivateKey
+	stream *streamer   // or nil
+	last   protocol.ID // its last bundle
+	lines  []*wire
+	lags   []time.Duration
+	open   []*order
+	byID   map[protocol.ID]*order // by its first transaction
 }
 
 // order is one frame of a trader's.
@@ -57,15 +62,22 @@ func (w *world) openCrowd() {
 		for range w.Operators {
 			t.lags = append(t.lags, w.upTo(w.Delay))
 		}
+		if w.bundledCrowd() && i%2 == 1 {
+			t.stream = w.newStreamer(t.key)
+		}
 		w.crowd.traders = append(w.crowd.traders, t)
 	}
 	w.after(time.Second, w.crowd.trade)
 }
 
+func (w *world) bundledCrowd() bool { return w.Bundles && !w.Upgrade && w.Seed%4 > 0 }
+
 func (c *crowd) trade() {
 	rate := usualRate
 	if c.now < c.surgeUntil {
-		rate = surgeRate
+		if rate = surgeRate; c.bundledCrowd() {
+			rate = bundledSurge
+		}
 	}
 	c.after(c.upTo(2*callsEach*time.Second/time.Duration(rate)), c.trade)
 	for _, t := range c.traders {
@@ -78,9 +90,13 @@ func (c *crowd) trade() {
 
 func (t *trader) call() *order {
 	o := &order{sent: t.now}
-	for range callsEach {
-		o.items = append(o.items, t.signed(t.key, t.MaxExpiry*3/4, 64))
+	if t.stream != nil {
+		if sent := t.stream.send(callsEach, nil); sent != nil {
+			o.items, t.open = []pool.Item{sent.Item}, append(t.open, o)
+		}
+		return o
 	}
+	o.items = t.sign()
 	t.open, t.byID[o.items[0].ID] = append(t.open, o), o
 	for operator := range t.lines {
 		if line := t.line(operator); line != nil {
@@ -90,6 +106,21 @@ func (t *trader) call() *order {
 		}
 	}
 	return o
+}
+
+func (t *trader) sign() (items []pool.Item) {
+	if !t.bundledCrowd() {
+		for range callsEach {
+			items = append(items, t.signed(t.key, t.MaxExpiry*3/4, 64))
+		}
+		return items
+	}
+	if t.oneIn(4) {
+		t.last = protocol.ID{}
+	}
+	item := t.signBundle(t.last, t.MaxExpiry*3/4, callsEach, 64, t.key)
+	t.last = item.ID
+	return []pool.Item{item}
 }
 
 // line returns the stream to an operator, which it opens if need be, or nil if that is down.
@@ -136,6 +167,9 @@ func (t *trader) settle() {
 }
 
 func (t *trader) release(o *order, operator int) {
+	if t.bundledCrowd() {
+		return
+	}
 	var frame protocol.Release
 	for _, item := range o.items {
 		frame.IDs = append(frame.IDs, item.ID)

@@ -23,7 +23,7 @@ type front struct {
 	intake node.Intake
 	poll   *admit.Poll
 	// wires has the open connections.
-	wires    [probers + 1]*wire
+	wires    [watchers + 1]*wire
 	allWires []*wire // by their streams' names, from 1
 	horizon  protocol.Stamp
 	refusing bool // its desk refuses all, while its replica goes on
@@ -98,7 +98,9 @@ func (b backend) State() desk.State {
 	if b.refusing {
 		status.Behind = "the scenario says so"
 	}
-	return node.StateOf(&status, b.archive, b.clock)
+	state := node.StateOf(&status, b.archive, b.clock)
+	b.judge.claimed(state.Horizon, b.archive.Size())
+	return state
 }
 
 func (b backend) Positions(ids []protocol.ID, positions []uint64) {
@@ -114,7 +116,7 @@ func (b backend) Draft(frames []desk.Frame) desk.Draft {
 			b.shed(f)
 		}
 		for at, item := range f.Items {
-			if items[at] = (pool.Item{Body: item.Body, ID: item.ID, Ref: item.Ref}); !b.judge.txs[item.Ref].valid {
+			if items[at] = (pool.Item{Body: item.Body, ID: item.ID, Ref: item.Ref}); !b.judge.genuine(items[at].Body, item.Ref) {
 				b.violate(RuleContent, "the door of %v passes a forgery", b.machine)
 			}
 		}
@@ -198,6 +200,8 @@ type wire struct {
 	// waiting has what the door admitted and the operator has not answered since.
 	waiting map[protocol.ID]bool
 	hear    func(protocol.Refusal) // may be nil
+	// listen, if set, gets each frame, with the receipts of bundles as Receipts.
+	listen func(protocol.Frame)
 }
 
 // post is the connection of a POST with wait=false, which ends with its 202.
@@ -208,8 +212,10 @@ func (p post) Confirm() {
 	p.Close(socket.Normal, "")
 }
 
-func (p *process) dial(connection int) *wire {
-	w := &wire{process: p, receipts: connection%2 == 1, waiting: map[protocol.ID]bool{}}
+func (p *process) dial(connection int) *wire { return p.dialHearing(connection, nil) }
+
+func (p *process) dialHearing(connection int, listen func(protocol.Frame)) *wire {
+	w := &wire{process: p, listen: listen, receipts: connection%2 == 1, waiting: map[protocol.ID]bool{}}
 	var conn door.Conn = w
 	if connection == posters {
 		conn = post{w}
@@ -221,14 +227,28 @@ func (p *process) dial(connection int) *wire {
 
 // write sends a frame on a connection, which it opens if need be. Every second one asks for receipts.
 func (p *process) write(frame []pool.Item, connection int, forward bool) {
-	if w := p.wires[connection]; w == nil || w.closed {
-		p.wires[connection] = p.dial(connection)
-	}
+	w := p.wire(connection)
 	p.holdLink()
-	p.wires[connection].submit(frame, forward)
+	w.submit(frame, forward)
+}
+
+// watch asks for the outcomes of some IDs.
+func (p *process) watch(ids []protocol.ID) { p.wire(watchers).put(&protocol.Watch{IDs: ids}) }
+
+func (p *process) wire(connection int) *wire {
+	if w := p.wires[connection]; w == nil || w.closed {
+		if p.wires[connection] = p.dial(connection); connection == watchers || connection == 1 && p.Bundles {
+			p.wires[connection].stream.SetOptions(deskapi.Never)
+		}
+	}
+	return p.wires[connection]
 }
 
 func (w *wire) submit(frame []pool.Item, forward bool) {
+	if bundle := frame[0].Body.Bundle(); bundle != nil {
+		w.put(&protocol.SubmitBundle{Receipts: w.receipts, Forward: forward, Bundle: bundle})
+		return
+	}
 	submit := protocol.Submit{Receipts: w.receipts, Forward: forward}
 	for _, item := range frame {
 		submit.Txs = append(submit.Txs, item.Body.Tx())
@@ -238,6 +258,9 @@ func (w *wire) submit(frame []pool.Item, forward bool) {
 }
 
 func (w *wire) put(frame protocol.Frame) {
+	if submit, ok := frame.(*protocol.SubmitBundle); ok {
+		w.frames = append(w.frames, []pool.Item{pool.VerifiedBundle(submit.Bundle)})
+	}
 	data := frame.AppendFrame(nil)
 	w.coming = append(w.coming, w.now)
 	w.work(reader, costOfFrame+costOfByte*time.Duration(len(data)), func() {
@@ -287,13 +310,22 @@ func (w *wire) Close(socket.Code, string) {
 func (w *wire) Send(frames ...[]byte) int {
 	for _, encoded := range frames {
 		w.spend(costOfByte * time.Duration(len(encoded)))
-		frame, err := w.decoder.Decode(encoded)
-		switch frame := frame.(type) {
+		decoded, err := w.decoder.Decode(slices.Clone(encoded))
+		switch frame := decoded.(type) {
 		case *protocol.Receipts:
-			err = frame.VerifyProof(w.genesis.Network())
-			for _, entry := range frame.Entries {
-				w.see("receipts")
-				delete(w.waiting, entry.ID)
+			if err = frame.VerifyProof(w.genesis.Network()); err == nil {
+				w.receipted(frame.Entries)
+			}
+		case *protocol.BundleReceipts:
+			var proven *protocol.Proven
+			if proven, err = frame.VerifyProof(); err == nil {
+				w.receipted(proven.Entries)
+				decoded = &protocol.Receipts{Proven: *proven}
+			}
+		case *protocol.Never:
+			w.judge.denied(w.machine, frame)
+			for _, id := range frame.IDs {
+				delete(w.waiting, id)
 			}
 		case *protocol.Refusals:
 			for _, refusal := range frame.Items {
@@ -303,8 +335,18 @@ func (w *wire) Send(frames ...[]byte) int {
 		if err != nil {
 			w.violate(RuleMessage, "a client refuses a frame of %v: %v", w.machine, err)
 		}
+		if w.listen != nil {
+			w.listen(decoded)
+		}
 	}
 	return 0
+}
+
+func (w *wire) receipted(entries []protocol.Entry) {
+	for _, entry := range entries {
+		w.see("receipts")
+		delete(w.waiting, entry.ID)
+	}
 }
 
 func (w *wire) refused(refusal protocol.Refusal) {
@@ -317,8 +359,8 @@ func (w *wire) refused(refusal protocol.Refusal) {
 	}
 	w.say("%v refuses %v: %v", w.machine, refusal.ID, refusal.Code)
 	// The last probes must get through a window that their neighbours have filled.
-	if refusal.Code == protocol.CodeBusy && w.Cramped && w.clients.probing {
-		item := w.clients.sent[slices.IndexFunc(w.clients.sent, func(item pool.Item) bool { return item.ID == refusal.ID })]
+	if refusal.Code == protocol.CodeBusy && w.Cramped && w.clients.probing && w != w.wires[watchers] && w.listen == nil {
+		item := w.clients.units[slices.IndexFunc(w.clients.units, func(item pool.Item) bool { return item.ID == refusal.ID })]
 		w.after(w.Tick, func() { w.write([]pool.Item{item}, probers, false) })
 	}
 }

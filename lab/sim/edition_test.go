@@ -11,20 +11,6 @@ import (
 
 var editionSeeds = flag.Uint64("edition-seeds", 12, "how many scenarios TestSeedsWithNewRules draws")
 
-// upgradeOnceBegun restarts each operator on a later release, once the network has a history on this one.
-func (w *world) upgradeOnceBegun() {
-	switch {
-	case w.now >= w.Storm:
-	case len(w.judge.chain) < 2:
-		w.after(50*ms, w.upgradeOnceBegun)
-	default:
-		for _, m := range w.machines {
-			m.book = rulestest.Later()
-			m.end(Kill, w.upTo(100*ms))
-		}
-	}
-}
-
 // checkEditions demands that the final blocks name the release's edition up to the first seam, and the later one after it.
 func (w *world) checkEditions(t *testing.T) {
 	for height, hash := range w.judge.chain[1:] {
@@ -39,11 +25,11 @@ func (w *world) checkEditions(t *testing.T) {
 }
 
 func playNewRules(t *testing.T, s Scenario) Outcome {
-	s.Changes[0].Edition = rulestest.Later().Newest()
+	s.Upgrade, s.Changes[0].Edition = false, rulestest.Later().Newest()
 	var played *world
 	outcome := direct(t, s, func(w *world) {
 		played = w
-		w.upgradeOnceBegun()
+		w.upgradeOnceBegun(rulestest.Later())
 	})
 	played.checkEditions(t)
 	return outcome

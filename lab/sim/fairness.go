@@ -7,6 +7,7 @@ import (
 	"math"
 	"slices"
 
+	"tidewater/internal/core/pool"
 	"tidewater/internal/store/history"
 	"tidewater/internal/store/wal"
 	"tidewater/protocol"
@@ -44,10 +45,10 @@ func (j *judge) unordered() string {
 	if uint64(len(j.sequence)) < j.head.Result.Size {
 		return "" // retention ran ahead of the judge
 	}
-	for _, item := range j.clients.sent {
+	for _, item := range j.clients.units {
 		received := 0
 		for operator, lane := range j.reports {
-			if at, listed := lane[item.ID]; listed && at <= item.Ref.Expiry() && !j.everFaulty(operator) {
+			if at, listed := lane[item.ID]; listed && at <= item.ID.UnitExpiry() && !j.everFaulty(operator) {
 				received++
 			}
 		}
@@ -58,11 +59,14 @@ func (j *judge) unordered() string {
 	return ""
 }
 
-// eachPair visits the entries that are near each other two at a time, the lower position first.
+// eachPair visits the units that are near each other two at a time, the lower position first.
 func (j *judge) eachPair(visit func(low, high protocol.Entry)) {
 	const reach = 200
 	var entries []protocol.Entry
 	for _, position := range slices.Sorted(maps.Keys(j.sequence)) {
+		if entry := j.sequence[position]; entry.ID.InBundle() && entry.ID != protocol.ID(entry.Ref) {
+			continue // a later call
+		}
 		for _, low := range entries[max(len(entries)-reach, 0):] {
 			visit(low, j.sequence[position])
 		}
@@ -82,7 +86,22 @@ func (j *judge) checkBatches() {
 		if low.Batch < high.Batch && !slices.ContainsFunc(honest, func(lane stamps) bool { return !before(lane, high.ID, low.ID) }) {
 			j.violate(RuleBatches, "position %d is %v\nposition %d is %v", low.Position, j.describe(low.ID, j.reports), high.Position, j.describe(high.ID, j.reports))
 		}
+		if ahead(honest, high.ID, low.ID) {
+			j.violate(RuleAhead, "position %d is %v\nposition %d is %v", low.Position, j.describe(low.ID, j.reports), high.Position, j.describe(high.ID, j.reports))
+		}
 	})
+}
+
+// ahead reports whether every lane stamps a earlier than any stamps b.
+func ahead(lanes []stamps, a, b protocol.ID) bool {
+	var last protocol.Stamp
+	for _, lane := range lanes {
+		at, listed := lane[a]
+		if last = max(last, at); !listed {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(lanes, func(lane stamps) bool { at, listed := lane[b]; return listed && at <= last })
 }
 
 func (j *judge) checkPositions(final []stamps) {
@@ -95,7 +114,7 @@ func (j *judge) checkPositions(final []stamps) {
 
 func (j *judge) describe(id protocol.ID, lanes []stamps) string {
 	since := func(at protocol.Stamp) string { return fmt.Sprintf("%.4f", at.Time().Sub(epoch).Seconds()) }
-	text := fmt.Sprintf("%x, expiring at %s, stamped", id[28:], since(id.Expiry()))
+	text := fmt.Sprintf("%x, expiring at %s, stamped", id[28:], since(id.UnitExpiry()))
 	for _, lane := range lanes {
 		if at, listed := lane[id]; listed {
 			text += " " + since(at)
@@ -126,7 +145,7 @@ func (j *judge) readReports() (final []stamps, whole bool) {
 				for _, e := range s.Entries {
 					for i, tx := range e.Run.Txs {
 						at := e.Stamp + protocol.Stamp(i)
-						if _, listed := final[l][tx.ID]; !listed && s.ByID && at > frontiers[l] && tx.Ref.Expiry() <= at+j.genesis.Params.MaxExpiry {
+						if _, listed := final[l][tx.ID]; !listed && s.ByID && at > frontiers[l] && tx.Expiry() <= at+j.genesis.Params.MaxExpiry && j.inTurn(tx, l, final[l], height) {
 							final[l][tx.ID] = at
 						}
 					}
@@ -136,6 +155,20 @@ func (j *judge) readReports() (final []stamps, whole bool) {
 		}
 	}
 	return final, len(blocks) > 0 && height > uint64(len(blocks))
+}
+
+// inTurn is the ledger's gate: a lane's report of a bundle counts only after its report of the predecessor, or once that is settled.
+func (j *judge) inTurn(tx *pool.Tx, lane int, counted stamps, height uint64) bool {
+	if !tx.IsBundle() {
+		return true
+	}
+	after, linked := tx.Header().After()
+	_, reported := counted[after]
+	passes := j.firstBundles > 0 && height >= j.firstBundles && (!linked || reported || j.settled(after, height))
+	if !passes && !j.everFaulty(lane) && !j.settled(tx.ID, height) {
+		j.violate(RuleCounted, "in block %d lane %d lists %s\nahead of %s", height, lane, j.describe(tx.ID, j.reports), j.describe(after, j.reports))
+	}
+	return passes
 }
 
 func (j *judge) export(p *process, blocks map[uint64]history.Block) error {

@@ -30,7 +30,7 @@ func (w *world) schedule(f Fault) {
 			w.after(max(f.At-f.Amount, 0), func() { *old = backup{m.disk.Copy(), w.now} })
 		}
 		w.after(f.At, func() {
-			if slices.Contains([]Kind{Suspend, WrongClock, OldDisk, EmptyDisk, Damage}, f.Kind) && !w.mayBeFaulty(m) {
+			if f.Kind.makesFaulty() && !w.mayBeFaulty(m) {
 				return
 			}
 			w.say("%v: %s for %v", m, f.Kind, f.For)

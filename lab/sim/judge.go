@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 
@@ -21,6 +20,14 @@ const (
 	RuleQuorum   = "promise 5: one chain, and only by quorum"
 	RuleAnswered = "what an operator admits is ordered, or refused by it"
 	RulePosition = "promise 6: an undisputed pair keeps its order"
+	RuleAhead    = "promise 7: what is ahead everywhere comes first"
+	RuleOwnOrder = "no bundle passes one that it follows"
+	RuleWhole    = "a bundle's calls are consecutive"
+	RuleNever    = "what is never has no position"
+	RuleOutcome  = "what has no position is provably never"
+	RuleTold     = "a stream's calls end, and are told the truth"
+	RuleHorizon  = "the horizon rises"
+	RuleStored   = "an operator stores true bodies, before it commits"
 	RuleStamps   = "frames are listed as they were read"
 	RuleCounted  = "what an honest operator lists, the ledger counts"
 	RuleContent  = "only valid transactions, once each"
@@ -44,6 +51,7 @@ type judge struct {
 	txs      map[protocol.Ref]*transaction
 	runs     *pool.Pool // every frame, for good
 	phantoms int
+	bundles  []protocol.Bundle // the true ones
 
 	signers []signer // by operator
 	// unaware has the operators whose key a second honest process has used, so that they may sign conflicts.
@@ -54,6 +62,10 @@ type judge struct {
 	segments map[protocol.Hash]*lane.Segment // nil for a liar's
 	blocks   map[protocol.Hash]*consensus.Block
 	commits  map[protocol.Commit]*set.Set
+	// outputs has each final block's bundles, and commitments the commits that wait for that.
+	outputs     map[protocol.Hash][]protocol.ID
+	commitments map[protocol.Hash][]commitment
+	horizons
 
 	chain     []protocol.Hash // the blocks that are or could be proved final, by height
 	results   map[uint64]protocol.Result
@@ -71,7 +83,9 @@ func (w *world) openJudge() {
 	w.judge = judge{world: w, txs: map[protocol.Ref]*transaction{}, runs: pool.New(), unaware: map[int]bool{},
 		skips: skips{counts: map[report]int{}}, segments: map[protocol.Hash]*lane.Segment{}, blocks: map[protocol.Hash]*consensus.Block{}, commits: map[protocol.Commit]*set.Set{},
 		chain: []protocol.Hash{consensus.GenesisBlock(w.Operators).Hash()}, results: map[uint64]protocol.Result{},
-		sequence: map[uint64]protocol.Entry{}, positions: map[protocol.ID]uint64{}}
+		sequence: map[uint64]protocol.Entry{}, positions: map[protocol.ID]uint64{},
+		outputs: map[protocol.Hash][]protocol.ID{}, commitments: map[protocol.Hash][]commitment{},
+		horizons: horizons{horizon: map[uint64]protocol.Stamp{}, outputAt: map[protocol.ID]uint64{}, claims: map[uint64]protocol.Stamp{}, deniers: map[protocol.ID]*set.Set{}}}
 	for range w.Operators {
 		w.judge.signers = append(w.judge.signers, signer{signed: newSigned(), pledges: map[uint64]consensus.Rank{}})
 		w.judge.reports = append(w.judge.reports, stamps{})
@@ -88,7 +102,7 @@ func (j *judge) framed(frame []pool.Item) { j.runs.Adopt(pool.Draft(frame...)) }
 // published reads what a client of p could now be given.
 func (j *judge) published(p *process) {
 	head := p.archive.Head()
-	if head == nil || p.lost {
+	if head == nil || p.lost || p.liar != nil && p.liar.forge > 0 { // that one keeps its forgeries
 		return
 	}
 	j.certified(p, head)
@@ -139,17 +153,19 @@ func (j *judge) served(p *process, page *protocol.Proven) {
 	if err := page.VerifyProof(j.genesis.Network()); err != nil || len(page.Txs) != len(page.Entries) {
 		j.violate(RuleSequence, "%v serves a bad page at %d: %v", p.machine, page.Start(), err)
 	}
+	bodies := page.Bodies()
 	for i, entry := range page.Entries {
 		if known, ok := j.sequence[entry.Position]; ok && known != entry {
 			j.violate(RuleSequence, "%v serves %+v, and a client holds %+v", p.machine, entry, known)
 		}
-		if tx := j.txs[entry.Ref]; tx == nil || !tx.valid || !bytes.Equal(tx.Body, page.Txs[i]) {
+		if !bodies.Continues(i) && !j.genuine(bodies.Unit(i), entry.Ref) {
 			j.violate(RuleContent, "position %d holds what no client validly signed", entry.Position)
 		}
 		if other, ok := j.positions[entry.ID]; ok && other != entry.Position {
 			j.violate(RuleContent, "one ID has the positions %d and %d", other, entry.Position)
 		}
 		j.sequence[entry.Position], j.positions[entry.ID] = entry, entry.Position
+		j.checkDenial(entry.ID)
 	}
 }
 
@@ -202,21 +218,25 @@ func (j *judge) finalFrontier(lane int) protocol.Stamp {
 	return j.blocks[j.head.Block].Cut[lane].Frontier
 }
 
-// unfinished counts the references that may stay pending, because only faulty
-// operators ever listed them and the body may have gone with them.
+// unfinished counts the transactions that may stay pending.
 func (j *judge) unfinished() (count int) {
 	for _, tx := range j.txs {
-		faulty, honest := j.Lying, false
-		for operator, reports := range j.reports {
-			if _, listed := reports[tx.ID]; listed {
-				faulty, honest = faulty || j.everFaulty(operator), honest || !j.everFaulty(operator)
-			}
-		}
-		if faulty && !honest {
+		if j.mayStayPending(tx.ID) {
 			count++
 		}
 	}
 	return count + j.phantoms
+}
+
+// mayStayPending reports whether only faulty operators ever listed an ID of format 1, so that the body may have gone with them.
+func (j *judge) mayStayPending(id protocol.ID) bool {
+	faulty, honest := j.Lying || len(j.Liars) > 0, false
+	for operator, reports := range j.reports {
+		if _, listed := reports[id]; listed {
+			faulty, honest = faulty || j.everFaulty(operator), honest || !j.everFaulty(operator)
+		}
+	}
+	return faulty && !honest && !id.InBundle()
 }
 
 func (j *judge) everFaulty(operator int) bool {
@@ -228,6 +248,14 @@ func (j *judge) conclude() {
 	j.outcome.Seen["positions"] += len(j.sequence)
 	if j.RetainBytes == 0 && uint64(len(j.sequence)) != j.head.Result.Size {
 		j.violate(RuleSequence, "%d entries were served of %d", len(j.sequence), j.head.Result.Size)
+	}
+	for _, m := range j.honest() {
+		j.readShelf(m.process)
+	}
+	j.checkChains()
+	j.checkClaims()
+	for _, s := range j.clients.streamers {
+		j.checkOutcomes(s)
 	}
 	j.checkBatches()
 	if reports, whole := j.readReports(); whole {

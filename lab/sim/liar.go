@@ -7,27 +7,37 @@ import (
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/replica"
 	"tidewater/protocol"
 )
 
-// liar is a twin that now and then signs whatever it likes. It has no plan to
-// gain anything, and only looks for what stalls or breaks the others. Each lie is
+// liar is an operator that now and then signs whatever it likes. It looks for what
+// stalls or breaks the others, or puts a bundle ahead of its predecessor. Each lie is
 // told one time in its number, or never if that is zero.
 type liar struct {
 	*machine
 	omit, phantom, acks, frontier, restart, stray, censor, invent, garble int
+	bundleLies
 }
 
 func (m *machine) newLiar() *liar {
 	rate := func() int { return pick(dice{m.random}, 0, 0, 0, 1, 4, 30) }
-	return &liar{m, rate(), rate(), rate(), rate(), rate(), rate(), rate(), rate(), 4 * rate()}
+	l := &liar{m, rate(), rate(), rate(), rate(), rate(), rate(), rate(), rate(), 4 * rate(), bundleLies{}}
+	if m.Bundles {
+		l.bundleLies = m.drawBundleLies()
+	}
+	return l
 }
 
 func (l *liar) tells(lie int) bool { return lie > 0 && l.oneIn(lie) }
 
 // List implements replica.Author.
 func (l *liar) List(w *lane.Writer, run *pool.Run, stamp protocol.Stamp) {
-	if l.tells(l.phantom) {
+	if run.IsBundle() && l.tells(l.delay) {
+		l.delayed = append(l.delayed, run)
+		return
+	}
+	if !run.IsBundle() && l.tells(l.phantom) {
 		l.judge.phantoms++
 		bodiless := pool.Draft(phantomOf(run.Txs[0], l.oneIn(2), byte(1+l.random.IntN(255))))
 		bodiless.Form = []pool.Form{pool.Short, pool.Named, bodiless.Spelling()}[l.random.IntN(3)]
@@ -59,6 +69,7 @@ func (l *liar) oddStamp(near protocol.Stamp) protocol.Stamp {
 
 // Seal implements replica.Author.
 func (l *liar) Seal(w *lane.Writer, horizon protocol.Stamp, acks []uint64) *lane.Segment {
+	l.lieAboutBundles(w, horizon)
 	if l.tells(l.acks) {
 		i := l.random.IntN(len(acks))
 		acks[i] = pick(dice{l.random}, 0, acks[i]+1+l.random.Uint64N(1000), 1<<61)
@@ -102,6 +113,9 @@ func (l *liar) Observe(consensus.Status) {}
 
 // tamper returns a message as one peer gets it, or nil.
 func (l *liar) tamper(message []byte) []byte {
+	if message[0] != replica.TagSegment && l.tells(l.poison) {
+		message = l.poisoned(message)
+	}
 	switch {
 	case !l.tells(l.garble):
 		return message

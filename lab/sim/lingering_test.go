@@ -40,7 +40,7 @@ func answersWhileLingering(t *testing.T, ask func(w *world, pending pool.Item)) 
 	return seen["refusals: expired"], seen["refusals: timeout"]
 }
 
-func (p *process) watch(id protocol.ID) {
+func (p *process) watchAtOnce(id protocol.ID) {
 	p.wires[0].unread = append(p.wires[0].unread, (&protocol.Watch{IDs: []protocol.ID{id}}).AppendFrame(nil))
 	p.wires[0].read()
 }
@@ -60,12 +60,12 @@ func TestWhatIsPendingIsNotCalledExpired(t *testing.T) {
 		expired, timeout int
 	}{
 		"a resend":                          {func(w *world, item pool.Item) { resend(w, 0, item) }, 0, 1},
-		"a watch":                           {func(w *world, item pool.Item) { w.machines[0].process.watch(item.ID) }, 0, 1},
-		"a watch where the body is":         {func(w *world, item pool.Item) { w.machines[1].process.watch(item.ID) }, 0, 1},
+		"a watch":                           {func(w *world, item pool.Item) { w.machines[0].process.watchAtOnce(item.ID) }, 0, 1},
+		"a watch where the body is":         {func(w *world, item pool.Item) { w.machines[1].process.watchAtOnce(item.ID) }, 0, 1},
 		"a new signature where the body is": {func(w *world, item pool.Item) { resend(w, 1, w.resign(item)) }, 0, 1},
 		"a resend of another of its expiry": {func(w *world, item pool.Item) { resend(w, 0, w.expiringWith(item)) }, 1, 0},
-		"a watch of another of its expiry":  {func(w *world, item pool.Item) { w.machines[0].process.watch(w.expiringWith(item).ID) }, 1, 0},
-		"a watch of another expiry":         {func(w *world, _ pool.Item) { w.machines[0].process.watch(w.fresh(-12 * second).ID) }, 1, 0},
+		"a watch of another of its expiry":  {func(w *world, item pool.Item) { w.machines[0].process.watchAtOnce(w.expiringWith(item).ID) }, 1, 0},
+		"a watch of another expiry":         {func(w *world, _ pool.Item) { w.machines[0].process.watchAtOnce(w.fresh(-12 * second).ID) }, 1, 0},
 	} {
 		if expired, timeout := answersWhileLingering(t, c.ask); expired != c.expired || timeout != c.timeout {
 			t.Errorf("%s got %d expired and %d timeout, want %d and %d", name, expired, timeout, c.expired, c.timeout)

@@ -117,7 +117,7 @@ func (p *process) open() (err error) {
 		return err
 	}
 	config := replica.Config{Genesis: p.genesis, Key: p.ring[0], FindKey: p.findKey, Self: p.operator, Log: p.log,
-		Archive: p.archive, Env: p, Logger: logger, Nonce: p.random.Uint64() | 1, SharesKey: p.twin, Skipped: p.judge.skipped, Rules: p.book}
+		Archive: p.archive, Env: p, Logger: logger, Nonce: p.random.Uint64() | 1, SharesKey: p.twin, Published: p.judge.ordered, Rules: p.book}
 	if p.liar != nil {
 		config.Author = p.liar
 	}

@@ -39,6 +39,7 @@ type process struct {
 	syncing  bool
 	stageDue [replica.Stages]time.Duration
 
+	shelf  shelf
 	judged uint64 // the judge has read the feed up to here
 	// rejoining holds until a process on a swapped disk is through its start-up exchange.
 	rejoining bool
@@ -247,6 +248,8 @@ func (p *process) runStage(stage replica.Stage, work func() replica.Event) {
 func (p *process) Fail(err error) {
 	switch {
 	case p.dead:
+	case p.liar != nil && p.replica == nil && p.now >= p.Storm:
+		p.lose() // it would start again at once, for ever
 	case p.liar != nil:
 		p.end(Kill, p.upTo(time.Second)+time.Second)
 	case !diskFailed(err) || !p.failing && !p.full:

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"tidewater/internal/core/rules"
 )
 
 // Scenario is all that a run depends on.
@@ -31,6 +33,12 @@ type Scenario struct {
 	Twins []int
 	// Lying makes the twins sign nonsense too.
 	Lying bool
+	// Liars are operators that lie about bundles, and never fork, so that their reports go on counting.
+	Liars []int
+	// Bundles adds clients of format 2.
+	Bundles bool
+	// Upgrade starts the network on the rules before the newest. One of the Changes then brings those.
+	Upgrade bool
 	// Lost is how many more operators die for good as the storm ends, if f allows.
 	Lost int
 	// Storm is when every fault ends.
@@ -70,6 +78,10 @@ const (
 	Damage     Kind = "damage" // bits of synced data flip
 )
 
+func (k Kind) makesFaulty() bool {
+	return slices.Contains([]Kind{WrongClock, Suspend, OldDisk, EmptyDisk, Damage}, k)
+}
+
 // Fault befalls some operators for a while.
 type Fault struct {
 	Kind    Kind
@@ -89,8 +101,8 @@ func (f Fault) String() string {
 
 func (s Scenario) String() string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "seed %d: %d operators, twins %v (lying %t), %d lost, tick %v, expiry %v, delay %v, a frame every %v, retain %d, cramped %t, key notes %t, slowness %d, storm of %v",
-		s.Seed, s.Operators, s.Twins, s.Lying, s.Lost, s.Tick, s.MaxExpiry, s.Delay, s.Gap, s.RetainBytes, s.Cramped, s.KeyNotes, s.Slowness, s.Storm)
+	fmt.Fprintf(&b, "seed %d: %d operators, twins %v (lying %t), liars %v, bundles %t, %d lost, tick %v, expiry %v, delay %v, a frame every %v, retain %d, cramped %t, key notes %t, slowness %d, storm of %v",
+		s.Seed, s.Operators, s.Twins, s.Lying, s.Liars, s.Bundles, s.Lost, s.Tick, s.MaxExpiry, s.Delay, s.Gap, s.RetainBytes, s.Cramped, s.KeyNotes, s.Slowness, s.Storm)
 	for _, f := range s.Faults {
 		fmt.Fprintf(&b, "\n  %v", f)
 	}
@@ -161,7 +173,25 @@ func Draw(seed uint64) Scenario {
 		s.Faults = append(s.Faults, Fault{Kind: Surge, Who: []int{0}, At: s.Storm - d.millis(2000, 5000), For: s.Storm})
 	}
 	slices.SortStableFunc(s.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
+	dice{rand.New(rand.NewPCG(seed, 3))}.addBundles(&s)
 	return s
+}
+
+func (d dice) addBundles(s *Scenario) {
+	if s.Bundles = d.IntN(8) > 0; !s.Bundles {
+		return
+	}
+	// Liars take only those of the f seats that no fault may need.
+	free := (s.Operators-1)/4 - len(s.Twins)
+	if slices.ContainsFunc(s.Faults, func(f Fault) bool { return f.Kind.makesFaulty() }) {
+		free--
+	}
+	if honest := slices.DeleteFunc(d.Perm(s.Operators), func(operator int) bool { return slices.Contains(s.Twins, operator) }); free > 0 && d.IntN(4) > 0 {
+		s.Liars = honest[:1+d.IntN(free)]
+	}
+	if s.Upgrade = d.IntN(6) == 0; s.Upgrade {
+		s.Changes = []Change{{At: d.millis(1000, int(s.Storm/ms)*2/3), Edition: rules.Known.Newest()}}
+	}
 }
 
 func (d dice) fault(s *Scenario, kind Kind) Fault {

@@ -65,7 +65,7 @@ func (j *judge) sent(m *machine, message []byte) {
 	switch message[0] {
 	case replica.TagSegment:
 		in := protocol.NewReader(message[1:])
-		if packed := lane.ReadPacked(in, j.genesis, pool.Format1); in.Err() == nil {
+		if packed := lane.ReadPacked(in, j.genesis, pool.BothFormats); in.Err() == nil {
 			j.segment(packed)
 		}
 	case replica.TagConsensus:
@@ -167,6 +167,9 @@ func (j *judge) vote(m *machine, message consensus.Message) {
 		if repeated && earlier != vote.Commit || !repeated && vote.View < past.timedOut {
 			j.violate(RuleConflict, "%v commits at %v, against an earlier commit or its timeout to view %d", m, rank, past.timedOut)
 		}
+		if !repeated {
+			j.committed(m.process, vote.Block)
+		}
 		if past.commits[rank] = vote.Commit; rank.Above(past.committed) {
 			past.committed = rank
 		}
@@ -187,7 +190,7 @@ func (j *judge) vote(m *machine, message consensus.Message) {
 // abandoned reports whether a quorum has already left a view naming high or less.
 // Then no block above high, in that view or an earlier one, can have a quorum of commits.
 func (j *judge) abandoned(view uint64, high consensus.Rank) bool {
-	left := len(j.Twins)
+	left := len(j.Twins) + len(j.Liars)
 	for _, s := range j.signers {
 		for next, named := range s.pledges {
 			if next > view && !named.Above(high) {
@@ -204,7 +207,7 @@ func (j *judge) commit(m *machine, commit protocol.Commit) {
 		j.commits[commit] = new(set.Set)
 	}
 	// The twins could now make a receipt, whether or not any operator ever sees one.
-	if j.commits[commit].Add(m.operator); j.commits[commit].Len()+len(j.Twins) == j.genesis.Quorum() {
+	if j.commits[commit].Add(m.operator); j.commits[commit].Len()+len(j.Twins)+len(j.Liars) == j.genesis.Quorum() {
 		j.final(commit.Block, commit.Result.Height)
 	}
 }

@@ -18,8 +18,14 @@ import (
 	"slices"
 	"time"
 
+	"tidewater/internal/core/rules"
 	"tidewater/lab/agenda"
 	"tidewater/protocol"
+)
+
+const (
+	ms     = time.Millisecond
+	second = time.Second
 )
 
 // epoch is the true time at which every run starts.
@@ -65,6 +71,7 @@ type world struct {
 	machines []*machine // one for each operator, and then the twins
 	network  network
 	clients  clients
+	bundlers *bundlers
 	crowd    *crowd // nil unless there is a surge
 	judge    judge
 	outcome  Outcome
@@ -139,6 +146,10 @@ func (w *world) begin() {
 			}
 		}
 	}
+	for _, operator := range w.Liars {
+		m := w.machines[operator]
+		m.twin, m.liar = true, &liar{machine: m, omit: pick(dice{w.random}, 0, 0, 4), bundleLies: m.drawBundleLies()}
+	}
 	w.openNetwork()
 	w.openJudge()
 	w.openClients()
@@ -150,6 +161,12 @@ func (w *world) begin() {
 	}
 	for _, fault := range w.Faults {
 		w.schedule(fault)
+	}
+	if w.Upgrade {
+		for _, m := range w.machines {
+			m.book = rules.Known[:len(rules.Known)-1]
+		}
+		w.upgradeOnceBegun(nil)
 	}
 	w.change(0)
 }

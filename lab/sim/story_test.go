@@ -15,11 +15,6 @@ import (
 	"tidewater/internal/replica"
 )
 
-const (
-	ms     = time.Millisecond
-	second = time.Second
-)
-
 var everyone = []int{0, 1, 2, 3, 4}
 
 var storySeed = flag.Uint64("story-seed", 1, "the seed of the stories, whose set-ups should hold for any")
@@ -58,7 +53,8 @@ func (w *world) status(operator int) replica.Status {
 // admit has only these operators take an item, from a new connection, so that their lanes list its
 // reference. After submit a door may shed it, its body may go with the segment, or a trader may replay it.
 func (w *world) admit(item pool.Item, operators ...int) {
-	w.clients.sent = slices.DeleteFunc(w.clients.sent, func(sent pool.Item) bool { return sent.ID == item.ID })
+	same := func(sent pool.Item) bool { return sent.ID == item.ID }
+	w.clients.sent, w.clients.units = slices.DeleteFunc(w.clients.sent, same), slices.DeleteFunc(w.clients.units, same)
 	for _, operator := range operators {
 		p := w.machines[operator].process
 		p.arrive(replica.Frame{Stamp: p.clock.Now(), Source: new(pool.Source), Items: []pool.Item{item}})

@@ -5,7 +5,7 @@ import (
 
 	"tidewater/internal/door/admit"
 	"tidewater/internal/net/peer"
-	"tidewater/internal/replica"
+	"tidewater/internal/node"
 )
 
 // strained is the backend of a process with a processor, which admission can therefore measure.
@@ -16,23 +16,21 @@ type strained struct {
 
 // Strain implements desk.Worker.
 func (s *strained) Strain() admit.Strain {
-	const passes = 3 // a transaction waits for the voter with its segment, its prepare and its commit
 	wait := s.passWait
 	if s.passDue {
 		wait = max(wait, s.now-s.passAsked)
 	}
 	busy := float64(s.processor.used-s.used) / float64(max(s.now-s.at, 1))
 	s.used, s.at = s.processor.used, s.now
-	return admit.Strain{Queueing: passes*wait + s.replica.Backlog(), Busy: min(busy, 1), Room: s.replica.Room(), Listed: s.replica.Counts().Listed}
+	return admit.Strain{Queueing: node.Queueing(wait, 0, s.replica.Backlog()), Busy: min(busy, 1), Room: s.replica.Room(), Listed: s.replica.Counts().Listed}
 }
 
-// agree shares the level that a process wishes for, and returns the one that all apply.
 func (p *process) agree(wish admit.Level) admit.Level {
-	level, message := p.poll.Agree(p.since(), p.clock.Now(), wish)
-	for operator := range p.Operators {
-		if message != nil && operator != p.operator {
-			p.transmit(p, operator, peer.Urgent, append([]byte{replica.TagLevel}, message...))
+	return node.Agree(p.poll, p.since(), p.clock, wish, func(class peer.Class, message []byte) {
+		for operator := range p.Operators {
+			if operator != p.operator {
+				p.transmit(p, operator, class, message)
+			}
 		}
-	}
-	return level
+	})
 }

@@ -1,0 +1,131 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/client/sender"
+	"tidewater/internal/core/pool"
+	"tidewater/internal/replica"
+	"tidewater/protocol"
+)
+
+// streamStory has a streamer alone on a network that has begun. The judge holds its calls to their order and their outcomes.
+func streamStory(t *testing.T, s Scenario, script func(*streamer)) Outcome {
+	t.Helper()
+	return direct(t, s, func(w *world) {
+		w.clients.stopped, w.shedsNothing, w.startsSafely = true, true, true
+		trader := w.newStreamer(w.bundlers.accounts...)
+		w.runUntil(3 * second)
+		script(trader)
+		w.Storm = w.now
+	})
+}
+
+func (t *ticket) ordered() bool { return t != nil && t.outcomes != nil && t.outcomes[0].Err == nil }
+
+// The twin of TestALiarBringsNoCallAheadOfOneThatSomeOperatorsRefused.
+func TestOnAStreamALiarBringsNoCallAheadOfOneThatSomeOperatorsRefused(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			scenario := story(0)
+			scenario.Seed, scenario.Tick, scenario.MaxExpiry, scenario.Liars = seed, 20*ms, 12*second, []int{1}
+			scenario.Delay = []time.Duration{ms, 10 * ms, 60 * ms}[seed%3]
+			var calls []*ticket
+			streamStory(t, scenario, func(s *streamer) {
+				liar := s.machines[1].liar
+				liar.bundleLies = bundleLies{early: 1, delay: 2}
+				for end := s.now + 5*second; s.now < end; s.runUntil(s.now + 20*ms) {
+					all := s.oneIn(40)
+					for operator, m := range s.machines {
+						if m.process.refusing = m.liar == nil && (all || m.process.refusing && !s.oneIn(3) || s.oneIn(20)); s.oneIn(150) {
+							s.Cut(operator)
+						}
+					}
+					calls = append(calls, s.send(1+s.random.IntN(2), nil))
+				}
+				for _, m := range s.machines {
+					m.process.refusing = false
+				}
+			})
+			if ordered := len(slices.DeleteFunc(slices.Clone(calls), func(c *ticket) bool { return !c.ordered() })); ordered < len(calls)/2 {
+				t.Errorf("only %d of %d bundles have receipts", ordered, len(calls))
+			}
+		})
+	}
+}
+
+// The twin of TestACallThatExpiresInABlackoutIsNotPassedThoughItsRelayIsSlow.
+func TestOnAStreamACallThatExpiresInABlackoutIsNotPassedThoughItsRelayIsSlow(t *testing.T) {
+	t.Parallel()
+	var order, cancel *ticket
+	streamStory(t, story(10*second), func(s *streamer) {
+		s.network.loses = func(_, _ int, message []byte) bool { return message[0] == replica.TagSupply }
+		s.machines[0].process.write([]pool.Item{s.fresh(second)}, 0, false)
+		for operator := range s.Operators - 1 {
+			s.legs[operator+1].lag += second // the blackout comes first
+		}
+		order = s.send(1, nil)
+		s.runUntil(s.now + 200*ms)
+		for operator, m := range s.machines {
+			s.legs[operator].lag %= second
+			m.end(Kill, 4*second)
+		}
+		unready := func(m *machine) bool { return m.process == nil || m.process.desk.Unready() != "" }
+		for limit := s.now + 10*second; s.now < limit && slices.ContainsFunc(s.machines, unready); {
+			s.runUntil(s.now + 10*ms)
+		}
+		s.chain.Lifetime = 5 * second
+		cancel = s.send(1, order)
+		s.runUntil(s.now + second)
+		s.network.loses = nil
+	})
+	if !cancel.ordered() || order.ordered() && order.outcomes[0].Entry.Position > cancel.outcomes[0].Entry.Position {
+		t.Errorf("the order ended as %+v, and its cancel as %+v", order, cancel)
+	}
+}
+
+func TestACallThatNobodyReadsEndsAsNeverWithinThreeSecondsOfItsExpiry(t *testing.T) {
+	t.Parallel()
+	scenario := story(0)
+	scenario.Liars = []int{2}
+	streamStory(t, scenario, func(s *streamer) {
+		s.machines[2].liar.bundleLies = bundleLies{bodiless: 1}
+		for operator := range s.legs {
+			s.legs[operator].wire.stopped = true // its bundles are never read
+		}
+		call := s.send(2, nil)
+		s.runUntil(call.ID.UnitExpiry().Time().Sub(epoch) + 100*ms)
+		for operator := range s.legs {
+			s.Cut(operator)
+		}
+		s.runUntil(call.ID.UnitExpiry().Time().Sub(epoch) + 3*second)
+		if call.outcomes == nil {
+			t.Fatal("it has no outcome")
+		}
+		if never, ok := errors.AsType[*sender.NeverError](call.outcomes[1].Err); !ok || never.Proof.Verify(s.genesis) != nil {
+			t.Errorf("it ended with %v", call.outcomes[1].Err)
+		}
+	})
+}
+
+func TestTrapALiarsRingCannotSwapAChain(t *testing.T) {
+	t.Parallel()
+	scenario := story(0)
+	scenario.Liars, scenario.Delay = []int{3}, 5*ms
+	outcome := streamStory(t, scenario, func(s *streamer) {
+		s.machines[3].liar.bundleLies = bundleLies{}
+		for range 20 {
+			order := s.bundlers.sign(protocol.ID{}, 2*second, 1)
+			s.bundlers.ring(order, s.bundlers.sign(order.ID, 2*second, 1))
+			s.runUntil(s.now + 170*ms)
+		}
+	})
+	mustSee(t, outcome, "bundles ordered after another", 20)
+	mustSee(t, outcome, "lies: a ring", 100)
+}

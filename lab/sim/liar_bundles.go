@@ -1,0 +1,97 @@
+package sim
+
+import (
+	"slices"
+
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+// bundleLies is what a liar does with bundles. It knows every one as soon as it is signed.
+type bundleLies struct {
+	delay, early, late, bodiless, disguise, forge, poison int
+	// planted is what its next segment lists first, and delayed what it lists last, backwards.
+	planted []pool.Item
+	delayed []*pool.Run
+}
+
+func (m *machine) drawBundleLies() bundleLies {
+	rate := func() int { return pick(dice{m.random}, 0, 0, 1, 3, 10) }
+	// A bad body in a segment stops its lane, and with that all its other lies.
+	return bundleLies{delay: rate(), early: rate(), late: rate(), bodiless: rate(), disguise: rate(), forge: pick(dice{m.random}, 0, 0, 0, 0, 40), poison: rate()}
+}
+
+// lieAboutBundles lists what the liar has thought of since its last segment.
+func (l *liar) lieAboutBundles(w *lane.Writer, now protocol.Stamp) {
+	list := func(lie string, item pool.Item, forms ...pool.Form) {
+		l.see("lies: " + lie)
+		run := pool.Draft(item)
+		run.Form = pick(dice{l.random}, forms...)
+		w.List(run, now)
+	}
+	for _, item := range l.planted {
+		list("a ring", pool.VerifiedBundle(item.Body.Bundle()), pool.Bodies)
+	}
+	for _, run := range slices.Backward(l.delayed) {
+		l.see("lies: backwards")
+		w.List(run, now)
+	}
+	l.planted, l.delayed = nil, nil
+	if len(l.judge.bundles) == 0 {
+		return
+	}
+	known := l.judge.bundles
+	victim := known[len(known)-1-l.random.IntN(min(len(known), 4))]
+	if l.tells(l.early) {
+		if l.oneIn(2) {
+			list("out of turn", pool.VerifiedBundle(victim), pool.Bodies)
+		} else {
+			list("out of turn", stubOf(victim), pool.Short, pool.Named, pool.Stubs, pool.Stubs)
+		}
+	}
+	if l.tells(l.late) {
+		old := known[len(known)-1-l.random.IntN(min(len(known), 40))]
+		list("late", pool.VerifiedBundle(old), pool.Stubs, pool.Bodies)
+	}
+	if l.tells(l.bodiless) {
+		list("no body", stubOf(l.unheardOf(victim.Header().ID())), pool.Stubs)
+	}
+	if id := victim.Header().ID(); l.tells(l.disguise) {
+		if l.oneIn(2) {
+			list("as format 1", pool.Stub(id, protocol.Signature{byte(l.random.Uint32())}), pool.Stubs)
+		} else {
+			list("as a bare reference", pool.Item{Ref: protocol.Ref(id)}, pool.Refs, pool.Named)
+		}
+	}
+	if l.tells(l.forge) {
+		forgery := slices.Clone(victim)
+		l.spoil(forgery)
+		list("a forged body", pool.VerifiedBundle(forgery), pool.Bodies)
+	}
+}
+
+func stubOf(bundle protocol.Bundle) pool.Item { return pool.HeaderItem(new(*bundle.Header())) }
+
+// unheardOf returns a bundle that nobody will be given. It expires about now, to hold the horizon back, or follows another.
+func (l *liar) unheardOf(other protocol.ID) protocol.Bundle {
+	expiry, after := l.trueTime()+protocol.SpanOf(l.upTo(second)-second/2), protocol.ID{}
+	if l.oneIn(3) {
+		expiry, after = other.UnitExpiry(), other
+	}
+	bundle, err := protocol.SignBundle(l.genesis.Network(), expiry, after, []protocol.UnsignedCall{{Key: l.ring[0], Nonce: l.random.Uint64()}})
+	if err != nil {
+		panic(err)
+	}
+	return bundle
+}
+
+// poisoned returns a message with its bundles spoilt, whether it is a supply or a page for one who catches up.
+func (l *liar) poisoned(message []byte) []byte {
+	message = slices.Clone(message)
+	for bundle := range bundlesIn(message, l.genesis.Network()) {
+		l.see("lies: a forged supply")
+		l.spoil(bundle)
+	}
+	return message
+}

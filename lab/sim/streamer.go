@@ -1,0 +1,234 @@
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tidewater/client/sender"
+	"tidewater/internal/core/pool"
+	"tidewater/internal/door/deskapi"
+	"tidewater/internal/door/socket"
+	"tidewater/protocol"
+)
+
+// streamer is a trader on the real client's Stream. It is its sender's Transport.
+type streamer struct {
+	*world
+	sender   *sender.Sender
+	chain    sender.Chain
+	accounts []*protocol.PrivateKey
+	legs     []leg // by operator
+	tickets  []*ticket
+	sweeping bool
+}
+
+// leg is a streamer's way to one operator.
+type leg struct {
+	lag      time.Duration
+	wire     *wire // nil while there is no connection
+	dialled  time.Time
+	up       bool // the greeting has come
+	deadline time.Time
+}
+
+// ticket is a bundle that a streamer has signed, and what it was told of it.
+type ticket struct {
+	pool.Item
+	alone    bool
+	outcomes []sender.Outcome
+}
+
+func (w *world) newStreamer(accounts ...*protocol.PrivateKey) *streamer {
+	s := &streamer{world: w, accounts: accounts, legs: make([]leg, w.Operators)}
+	s.sender = sender.New(sender.Config{Genesis: w.genesis, Nodes: w.Operators}, s, s.clock())
+	for operator := range s.legs {
+		s.legs[operator].lag = w.upTo(w.Delay)
+	}
+	w.clients.streamers = append(w.clients.streamers, s)
+	s.tend()
+	return s
+}
+
+func (s *streamer) clock() time.Time { return epoch.Add(s.now) }
+
+// tend dials the operators that have no connection, and gives up those that have died or are silent.
+func (s *streamer) tend() {
+	s.after(100*ms, s.tend)
+	for operator := range s.legs {
+		switch l := &s.legs[operator]; {
+		case l.wire == nil:
+			s.dial(operator)
+		case l.wire.dead || l.wire.closed:
+			s.hangUp(operator, sender.Broken)
+		case !l.deadline.IsZero() && s.clock().After(l.deadline):
+			s.hangUp(operator, sender.Silent)
+		}
+	}
+}
+
+func (s *streamer) dial(operator int) {
+	l, p := &s.legs[operator], s.machines[operator].process
+	if p == nil || p.paused {
+		return
+	}
+	var opened *wire
+	opened = p.dialHearing(0, func(frame protocol.Frame) {
+		s.after(l.lag, func() {
+			if l.wire == opened {
+				s.hear(operator, frame)
+			}
+		})
+	})
+	opened.stream.SetOptions(deskapi.Ordered | deskapi.Never)
+	l.wire, l.dialled = opened, s.clock().Add(-l.lag)
+}
+
+func (s *streamer) hear(operator int, frame protocol.Frame) {
+	l := &s.legs[operator]
+	if head, ok := frame.(*protocol.Head); ok && !l.up {
+		l.up = true
+		s.sender.Up(operator, sender.Greeting{Head: *head, Dialled: l.dialled, Heard: s.clock(), RoundTrip: 2 * l.lag}, s.clock())
+		s.Wake(operator)
+	} else if l.up {
+		s.sender.Hear(operator, frame, s.clock())
+		s.deliver()
+		s.sender.Spoke(operator, s.clock())
+	}
+}
+
+func (s *streamer) hangUp(operator int, cause sender.Cause) {
+	l := &s.legs[operator]
+	if old := l.wire; old != nil {
+		old.after(l.lag, func() { old.Close(socket.Normal, "") })
+		*l = leg{lag: l.lag}
+		s.sender.Down(operator, cause, s.clock())
+		s.deliver()
+	}
+}
+
+func (s *streamer) deliver() {
+	ended := s.sender.Ended()
+	ended.Deliver()
+}
+
+// Wake implements sender.Transport, as the next five do.
+func (s *streamer) Wake(operator int) { s.after(0, func() { s.write(operator) }) }
+
+func (s *streamer) Cut(operator int) { s.after(0, func() { s.hangUp(operator, sender.Broken) }) }
+
+func (s *streamer) Expect(operator int, deadline time.Time) { s.legs[operator].deadline = deadline }
+func (s *streamer) Redial(int)                              {}
+func (s *streamer) HasOtherDoor(int) bool                   { return false }
+func (s *streamer) Deserted(time.Time)                      {}
+
+func (s *streamer) write(operator int) {
+	l := s.legs[operator]
+	if !l.up {
+		return
+	}
+	var load sender.Load
+	s.sender.Take(operator, &load, s.clock())
+	s.deliver()
+	for _, data := range load.Frames {
+		frame, err := protocol.DecodeClientFrame(slices.Clone(data))
+		if err != nil {
+			s.violate(RuleMessage, "the client writes a malformed frame: %v", err)
+		}
+		l.wire.after(l.lag, func() { l.wire.put(frame) })
+	}
+	if load.More {
+		s.after(load.Pause, func() { s.write(operator) })
+	}
+}
+
+func (s *streamer) sweep() {
+	if s.sweeping = s.sender.Sweep(s.clock()); s.sweeping {
+		s.after(sender.SweepEvery, s.sweep)
+	}
+	s.deliver()
+}
+
+// send sends calls as one bundle: on the chain, or else after one order alone. It returns nil if they are held back.
+func (s *streamer) send(count int, order *ticket) *ticket {
+	t := &ticket{alone: order != nil}
+	b, admit := sender.Bundle{Chain: &s.chain, Done: func(outcomes []sender.Outcome) { t.outcomes = slices.Clone(outcomes) }}, s.sender.Admit
+	if t.alone {
+		b.Alone, b.After, admit = true, order.ID, s.sender.AdmitUrgent
+	}
+	for range count {
+		s.clients.nonce++
+		b.Calls = append(b.Calls, protocol.UnsignedCall{Key: pick(dice{s.random}, s.accounts...), Nonce: s.clients.nonce, Payload: make([]byte, 64)})
+	}
+	if admit(&s.chain, b.Calls, s.clock()) != nil {
+		s.see("outcomes: held back")
+		return nil
+	}
+	flight, err := s.sender.PrepareBundle(b)
+	if err != nil {
+		panic(err)
+	}
+	s.sender.Link(flight, s.clock())
+	t.Item = s.judge.madeBundle(slices.Clone(flight.Sign()))
+	s.sender.Signed(flight, s.clock())
+	if s.tickets = append(s.tickets, t); !s.sweeping {
+		s.sweeping = true
+		s.after(sender.SweepEvery, s.sweep)
+	}
+	return t
+}
+
+// trade sends orders in bursts, and cancels some.
+func (s *streamer) trade() {
+	if s.clients.stopped {
+		return
+	}
+	s.after(s.upTo(pick(dice{s.random}, 5*ms, s.Delay, 4*s.Gap)), s.trade)
+	if order := s.send(1+s.random.IntN(3), nil); order != nil && s.oneIn(4) {
+		s.after(s.upTo(s.Delay), func() { s.send(1, order) })
+	}
+}
+
+// unended names a call on a stream that has no outcome.
+func (j *judge) unended(*machine) string {
+	for _, s := range j.clients.streamers {
+		if at := slices.IndexFunc(s.tickets, func(t *ticket) bool { return t.outcomes == nil }); at >= 0 {
+			return fmt.Sprintf("has a client with no outcome for %s", j.describe(s.tickets[at].ID, j.reports))
+		}
+	}
+	return ""
+}
+
+// checkOutcomes demands that a stream's calls are in order, and that each was told the truth.
+func (j *judge) checkOutcomes(s *streamer) {
+	var floor uint64
+	for _, t := range s.tickets {
+		position, placed := j.positions[t.ID]
+		if placed && !t.alone {
+			if position < floor {
+				j.violate(RuleOwnOrder, "position %d is %s, and an earlier call of its stream has %d", position, j.describe(t.ID, j.reports), floor)
+			}
+			floor = position
+		}
+		for i, outcome := range t.outcomes {
+			known, served := j.sequence[outcome.Entry.Position]
+			truthful := !placed
+			switch {
+			case outcome.Err == nil:
+				j.see("outcomes: ordered")
+				truthful = outcome.Entry.ID == t.ID.Call(i) && (!served || known == outcome.Entry)
+			case errors.As(outcome.Err, new(*sender.NeverError)):
+				j.see("outcomes: never")
+			case errors.Is(outcome.Err, sender.ErrNotSent):
+				j.see("outcomes: not sent")
+			default:
+				j.see("outcomes: not known")
+				truthful = j.RetainBytes > 0 || j.Cramped || j.Upgrade // nodes may have no history, room or rule to answer by
+			}
+			if !truthful || len(t.outcomes) != t.Body.Calls() {
+				j.violate(RuleTold, "a client is told %v, %+v of %s", outcome.Err, outcome.Entry, j.describe(t.ID, j.reports))
+			}
+		}
+	}
+}
