@@ -218,7 +218,11 @@ func (s *Scanner) run(logged loggedRun, loc wal.Loc) {
 	if logged.items != nil {
 		logged.draft = pool.Draft(logged.items...)
 	}
+	body := logged.draft.Txs[0].Body
 	run := s.Resolve(logged.draft)
+	if body.Bundle() != nil {
+		run.Txs[0].Body = body // an earlier copy may have other signatures than the one at this place
+	}
 	if run.Bare == logged.draft.Bare { // or else later segments must go on naming the record that has its stubs
 		run.Loc, run.Oldest = loc, oldest
 	}
