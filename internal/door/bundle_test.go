@@ -150,3 +150,14 @@ func TestABundleIsPosted(t *testing.T) {
 	}
 	expectFailure(t, http.MethodPost, url, body(make([]byte, protocol.MaxBundleSize+1000)), protocol.CodeTooLarge)
 }
+
+// A client takes not_enabled to be about the network, and soon stops waiting for that bundle.
+func TestANodeThatHasSeenNoRulesYetSaysThatItIsBehind(t *testing.T) {
+	r := newRig(t, nil)
+	r.beforeSeam, r.behind = true, "waiting to hear from a quorum of operators"
+	r.wait(50 * time.Millisecond)
+	w := r.dial(1)
+	if w.send(r.bundle(1, 3, nil)); w.refused(protocol.CodeBehind) != 1 {
+		t.Fatalf("the client heard %v", w.heard)
+	}
+}
