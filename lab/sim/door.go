@@ -245,8 +245,8 @@ func (p *process) wire(connection int) *wire {
 }
 
 func (w *wire) submit(frame []pool.Item, forward bool) {
-	if bundle := frame[0].Body.Bundle(); bundle != nil {
-		w.put(&protocol.SubmitBundle{Receipts: w.receipts, Forward: forward, Bundle: bundle})
+	if len(frame) == 1 && frame[0].Body.Bundle() != nil {
+		w.put(&protocol.SubmitBundle{Receipts: w.receipts, Forward: forward, Bundle: frame[0].Body.Bundle()})
 		return
 	}
 	submit := protocol.Submit{Receipts: w.receipts, Forward: forward}

@@ -167,7 +167,7 @@ func (j *judge) vote(m *machine, message consensus.Message) {
 		if repeated && earlier != vote.Commit || !repeated && vote.View < past.timedOut {
 			j.violate(RuleConflict, "%v commits at %v, against an earlier commit or its timeout to view %d", m, rank, past.timedOut)
 		}
-		if !repeated {
+		if !repeated && m.process != nil {
 			j.committed(m.process, vote.Block)
 		}
 		if past.commits[rank] = vote.Commit; rank.Above(past.committed) {
