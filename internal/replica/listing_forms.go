@@ -38,7 +38,8 @@ type forms struct {
 	refs, probation, push budget.Ration
 	forward               budget.Meter
 	waryUntil             time.Duration
-	askers                map[pool.Key]set.Set
+	askers                map[pool.Key]set.Set // since askersFrom
+	askersFrom            time.Duration
 	pushes                fifo.Queue[push]
 	pushed                int // the bytes of pushes
 }
@@ -99,8 +100,8 @@ func (ls *listing) asked(run *pool.Run, by int) {
 	if source == nil {
 		return
 	}
-	if f.askers == nil || len(f.askers) == maxAskedRuns {
-		f.askers = map[pool.Key]set.Set{}
+	if f.askers == nil || len(f.askers) == maxAskedRuns || ls.now.Since > f.askersFrom+suspicion {
+		f.askers, f.askersFrom = map[pool.Key]set.Set{}, ls.now.Since
 	}
 	before := f.askers[run.Key()]
 	if f.askers[run.Key()] = before.Or(set.Of(by)); before.Has(by) || before.Len() != ls.Genesis.F() {
