@@ -218,6 +218,7 @@ func TestTheLastHolderOfAHistoryDoesNotJoinASecond(t *testing.T) {
 		j.chain, j.head, w.machines[4].lost = j.chain[:1], nil, true
 		clear(j.results)
 		clear(j.commits)
+		clear(j.horizon)
 		for operator := range 5 {
 			j.unaware[operator] = true
 		}

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/rules"
 	"tidewater/internal/net/clock"
 	"tidewater/internal/replica"
@@ -117,12 +118,17 @@ func (p *process) open() (err error) {
 		return err
 	}
 	config := replica.Config{Genesis: p.genesis, Key: p.ring[0], FindKey: p.findKey, Self: p.operator, Log: p.log,
-		Archive: p.archive, Env: p, Logger: logger, Nonce: p.random.Uint64() | 1, SharesKey: p.twin, Published: p.judge.ordered, Rules: p.book}
+		Archive: p.archive, Env: p, Logger: logger, Nonce: p.random.Uint64() | 1, SharesKey: p.twin, Rules: p.book}
 	if p.liar != nil {
 		config.Author = p.liar
 	}
 	if p.KeyNotes {
 		config.KeyNote = p.machine
+	}
+	config.Published = func(o *ledger.Ordered) {
+		if !p.lost {
+			p.judge.ordered(o)
+		}
 	}
 	config.RoundTrip = p.clock.RoundTrip
 	config.Relayed = func(id protocol.ID) { p.desk.Relayed(id) }
