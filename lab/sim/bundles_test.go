@@ -90,20 +90,29 @@ func TestOnAStreamACallThatExpiresInABlackoutIsNotPassedThoughItsRelayIsSlow(t *
 	}
 }
 
+// sendUnread sends two calls, of which no copy is read before they expire.
+func (s *streamer) sendUnread() *ticket {
+	call := s.send(2, nil)
+	for ; s.trueTime() < call.ID.UnitExpiry(); s.runUntil(s.now + ms) {
+		for _, l := range s.legs {
+			if l.wire != nil {
+				l.wire.stopped = true
+			}
+		}
+	}
+	for operator := range s.legs {
+		s.Cut(operator)
+	}
+	return call
+}
+
 func TestACallThatNobodyReadsEndsAsNeverWithinThreeSecondsOfItsExpiry(t *testing.T) {
 	t.Parallel()
 	scenario := story(0)
 	scenario.Liars = []int{2}
 	streamStory(t, scenario, func(s *streamer) {
 		s.machines[2].liar.bundleLies = bundleLies{bodiless: 1}
-		for operator := range s.legs {
-			s.legs[operator].wire.stopped = true // its bundles are never read
-		}
-		call := s.send(2, nil)
-		s.runUntil(call.ID.UnitExpiry().Time().Sub(epoch) + 100*ms)
-		for operator := range s.legs {
-			s.Cut(operator)
-		}
+		call := s.sendUnread()
 		s.runUntil(call.ID.UnitExpiry().Time().Sub(epoch) + 3*second)
 		if call.outcomes == nil {
 			t.Fatal("it has no outcome")
@@ -128,4 +137,27 @@ func TestTrapALiarsRingCannotSwapAChain(t *testing.T) {
 	})
 	mustSee(t, outcome, "bundles ordered after another", 20)
 	mustSee(t, outcome, "lies: a ring", 100)
+}
+
+// The watermark has passed its expiry, and the horizon has not.
+func TestACallStaysOpenWhileTheNetworkStandsStill(t *testing.T) {
+	t.Parallel()
+	scenario := story(20 * second)
+	scenario.Liars = []int{2}
+	outcome := streamStory(t, scenario, func(s *streamer) {
+		liar := s.machines[2].liar
+		liar.bundleLies, liar.omit = bundleLies{bodiless: 1}, 0
+		call := s.sendUnread()
+		for s.judge.finalTime() < call.ID.UnitExpiry()+200*protocol.Millisecond {
+			s.runUntil(s.now + 10*ms)
+		}
+		s.network.loses = func(_, _ int, message []byte) bool { return message[0] == replica.TagConsensus }
+		s.runUntil(s.now + 14*second)
+		s.network.loses = nil
+		for _, m := range s.machines {
+			m.flake(s.now + second)
+		}
+		s.runUntil(s.now + second)
+	})
+	mustSee(t, outcome, "outcomes: never", 1)
 }

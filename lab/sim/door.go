@@ -154,6 +154,9 @@ type read struct {
 
 func (d *draft) List(frame int, stamp protocol.Stamp) {
 	r := d.reads[frame]
+	if r.wire == nil {
+		r = read{new(wire), 1}
+	}
 	if stamp <= d.horizon || r.number <= r.wire.listed {
 		d.violate(RuleStamps, "%v lists frame %d of a connection after frame %d, %v after its horizon", d.machine, r.number, r.wire.listed, (stamp - d.horizon).Duration())
 	}
@@ -164,6 +167,12 @@ func (d *draft) List(frame int, stamp protocol.Stamp) {
 // sent finds the connection of a frame that the desk has judged, and notes what it is owed.
 func (p *process) sent(f *desk.Frame) read {
 	w := p.allWires[f.Client.Stream()-1]
+	if id := f.Items[0].ID; id.InBundle() {
+		if w.waiting[id] = w.waiting[id] || f.Admitted(0); w.queued[id] {
+			return read{} // it has waited in the queue, and others may have passed it
+		}
+		w.queued[id] = !f.Admitted(0)
+	}
 	number := w.drafted + 1
 	// The door may have refused earlier frames whole, and parts of this one. One that has waited for its turn comes twice.
 	if f.Recalled == nil {
@@ -199,6 +208,7 @@ type wire struct {
 	drafted, listed int // frames count from 1
 	// waiting has what the door admitted and the operator has not answered since.
 	waiting map[protocol.ID]bool
+	queued  map[protocol.ID]bool   // bundles that were handed over before they were admitted
 	hear    func(protocol.Refusal) // may be nil
 	// listen, if set, gets each frame, with the receipts of bundles as Receipts.
 	listen func(protocol.Frame)
@@ -215,7 +225,7 @@ func (p post) Confirm() {
 func (p *process) dial(connection int) *wire { return p.dialHearing(connection, nil) }
 
 func (p *process) dialHearing(connection int, listen func(protocol.Frame)) *wire {
-	w := &wire{process: p, listen: listen, receipts: connection%2 == 1, waiting: map[protocol.ID]bool{}}
+	w := &wire{process: p, listen: listen, receipts: connection%2 == 1, waiting: map[protocol.ID]bool{}, queued: map[protocol.ID]bool{}}
 	var conn door.Conn = w
 	if connection == posters {
 		conn = post{w}
