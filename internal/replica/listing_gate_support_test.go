@@ -31,8 +31,8 @@ func (b *bench) onChain() *chainBench {
 
 func (c *chainBench) watch() {
 	c.Relayed = func(id protocol.ID) { c.relayed = append(c.relayed, id) }
-	c.Skipped = func(_ *consensus.Block, skips []ledger.Skip) {
-		for _, skip := range skips {
+	c.Published = func(o *ledger.Ordered) {
+		for _, skip := range o.Skipped {
 			if skip.Lane == c.Self {
 				c.t.Errorf("the ledger skips the own report of %s: %v", c.names[skip.Tx.ID], skip.Why)
 			}

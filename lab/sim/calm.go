@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/core/pool"
+	"tidewater/internal/door/admit"
 	"tidewater/internal/store/archive"
 	"tidewater/protocol"
 )
@@ -141,13 +142,28 @@ func (w *world) calm() {
 		w.crowd.demandRecovery()
 	}
 	w.clients.stopped, w.clients.probing = true, true
-	w.probeOrdering()
+	w.probeOrdering(w.takesBundles())
 	w.await(RuleHorizon, orderWithin-(w.trueTime()-back).Duration(), func(*machine) string { return w.judge.pinned(back) })
+}
+
+// takesBundles reports whether the run has bundles and rules that take them. The seam may be new, so it lets doors learn of it.
+func (w *world) takesBundles() bool {
+	if !w.Bundles || w.judge.firstBundles == 0 {
+		return false
+	}
+	w.await(RuleRecovery, orderWithin, func(m *machine) string {
+		if !m.process.replica.Status().Bundles {
+			return "takes no bundles"
+		}
+		return ""
+	})
+	w.runUntil(w.now + 2*admit.Interval)
+	return true
 }
 
 // probeOrdering sends one transaction to all, and another to one honest operator. So it does with
 // two bundles, of which the one that all get follows the other.
-func (w *world) probeOrdering() {
+func (w *world) probeOrdering(bundles bool) {
 	honest := w.honest()
 	door := honest[w.random.IntN(len(honest))]
 	// Its clock may be in step and still being slewed, and it judges the expiry by that.
@@ -156,7 +172,7 @@ func (w *world) probeOrdering() {
 	w.submit([]pool.Item{all}, w.random.Perm(len(w.machines)), 0, false)
 	w.submit([]pool.Item{one}, []int{door.index}, 0, false)
 	probes := []pool.Item{all, one}
-	if w.Bundles && w.judge.firstBundles > 0 {
+	if bundles {
 		first := w.bundlers.sign(protocol.ID{}, min(w.MaxExpiry*3/4, longest), 1)
 		next := w.bundlers.sign(first.ID, w.MaxExpiry*3/4, 2)
 		w.submit([]pool.Item{first}, []int{door.index}, 0, false)

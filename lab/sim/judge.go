@@ -102,7 +102,7 @@ func (j *judge) framed(frame []pool.Item) { j.runs.Adopt(pool.Draft(frame...)) }
 // published reads what a client of p could now be given.
 func (j *judge) published(p *process) {
 	head := p.archive.Head()
-	if head == nil || p.lost || p.liar != nil && p.liar.forge > 0 { // that one keeps its forgeries
+	if head == nil || p.lost {
 		return
 	}
 	j.certified(p, head)

@@ -113,7 +113,7 @@ func (l *liar) Observe(consensus.Status) {}
 
 // tamper returns a message as one peer gets it, or nil.
 func (l *liar) tamper(message []byte) []byte {
-	if message[0] != replica.TagSegment && l.tells(l.poison) {
+	if segment := message[0] == replica.TagSegment; segment && l.tells(l.forge) || !segment && l.tells(l.poison) {
 		message = l.poisoned(message)
 	}
 	switch {

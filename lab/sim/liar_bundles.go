@@ -19,7 +19,7 @@ type bundleLies struct {
 func (m *machine) drawBundleLies() bundleLies {
 	rate := func() int { return pick(dice{m.random}, 0, 0, 1, 3, 10) }
 	// A bad body in a segment stops its lane, and with that all its other lies.
-	return bundleLies{delay: rate(), early: rate(), late: rate(), bodiless: rate(), disguise: rate(), forge: pick(dice{m.random}, 0, 0, 0, 0, 40), poison: rate()}
+	return bundleLies{delay: rate(), early: rate(), late: rate(), bodiless: rate(), disguise: rate(), forge: pick(dice{m.random}, 0, 0, 0, 0, 20), poison: rate()}
 }
 
 // lieAboutBundles lists what the liar has thought of since its last segment.
@@ -64,11 +64,6 @@ func (l *liar) lieAboutBundles(w *lane.Writer, now protocol.Stamp) {
 			list("as a bare reference", pool.Item{Ref: protocol.Ref(id)}, pool.Refs, pool.Named)
 		}
 	}
-	if l.tells(l.forge) {
-		forgery := slices.Clone(victim)
-		l.spoil(forgery)
-		list("a forged body", pool.VerifiedBundle(forgery), pool.Bodies)
-	}
 }
 
 func stubOf(bundle protocol.Bundle) pool.Item { return pool.HeaderItem(new(*bundle.Header())) }
@@ -86,11 +81,11 @@ func (l *liar) unheardOf(other protocol.ID) protocol.Bundle {
 	return bundle
 }
 
-// poisoned returns a message with its bundles spoilt, whether it is a supply or a page for one who catches up.
+// poisoned returns a message with its bundles spoilt, be it a segment, a supply or a page for one who catches up.
 func (l *liar) poisoned(message []byte) []byte {
 	message = slices.Clone(message)
 	for bundle := range bundlesIn(message, l.genesis.Network()) {
-		l.see("lies: a forged supply")
+		l.see("lies: a forged body")
 		l.spoil(bundle)
 	}
 	return message
