@@ -99,7 +99,7 @@ func (b *bundlers) withhold() {
 	first := b.sign(pick(dice{b.random}, protocol.ID{}, b.recent().ID), b.upTo(second), 2)
 	b.scatter(b.next(first.ID))
 	if b.oneIn(2) {
-		b.after((first.ID.UnitExpiry()-b.trueTime()).Duration()-b.upTo(2*b.Delay), func() { b.scatter(first) })
+		b.after(max((first.ID.UnitExpiry()-b.trueTime()).Duration()-b.upTo(2*b.Delay), 0), func() { b.scatter(first) })
 	}
 }
 
