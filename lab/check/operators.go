@@ -17,6 +17,9 @@ import (
 // retryPause comes before the last round of asking for something that nobody gave.
 const retryPause = 250 * time.Millisecond
 
+// leastParts is how many cores at least may verify what operators serve.
+const leastParts = 4
+
 // readHeads finds how far each operator is, and which can be asked for evidence.
 func (c *checker) readHeads(ctx context.Context) error {
 	c.heads = make([]*protocol.Head, c.n)
@@ -85,9 +88,9 @@ func (c *checker) gather(ctx context.Context, first int, from, to uint64, ask fu
 }
 
 // share splits from..to-1 among the sources, so that each one's data is
-// judged and none has to serve it all.
+// judged and none has to serve it all. A lone source serves several parts at once.
 func (c *checker) share(from, to uint64, take func(first int, from, to uint64)) {
-	parts := uint64(max(len(c.sources), 1))
+	parts := uint64(max(len(c.sources), leastParts))
 	_ = each(int(parts), func(i int) error {
 		take(i, from+(to-from)*uint64(i)/parts, from+(to-from)*uint64(i+1)/parts)
 		return nil

@@ -50,8 +50,9 @@ type Client struct {
 	streams   map[uint64]*chain // if shared, only those with a bundle open
 	unsettled bool              // it is in its loop's list of those
 
-	planned  []*plan // that are not yet due
-	sweeping bool    // a sweep is on the loop's agenda
+	planned  []*plan               // that are not yet due
+	sweeping [len(sweepEvery)]bool // by pace, whether a sweep is planned
+	asked    int                   // outcomes that it awaits, of batches that ask for receipts
 	left     bool
 
 	up, pending atomic.Int64
@@ -70,6 +71,7 @@ type plan struct {
 	flight *sender.Flight // nil for Calls
 	stream *chain         // while they have a bundle there
 	size   int            // outcomes
+	asking bool           // it counts in its client's asked
 }
 
 // Send calls none of the batch's functions if it fails.
@@ -106,6 +108,9 @@ func (p *plan) done(outcomes []client.Outcome) {
 			delete(c.streams, p.Stream)
 		}
 	}
+	if p.asking {
+		c.asked -= len(outcomes)
+	}
 	p.Done(outcomes)
 	c.pending.Add(-int64(len(outcomes)))
 }
@@ -141,6 +146,9 @@ func (p *plan) launch() {
 	c.planned[slices.Index(c.planned, p)] = c.planned[0]
 	c.planned[0], c.planned = nil, c.planned[1:]
 	p.Sent(l.now)
+	if p.asking = !p.Unasked; p.asking {
+		c.asked += p.size
+	}
 	var err error
 	if p.flight != nil {
 		_, err = c.sender.Start(p.flight, l.wall())
@@ -150,9 +158,7 @@ func (p *plan) launch() {
 	if err != nil {
 		p.fail(err)
 	}
-	if !c.sweeping {
-		c.sweepLater()
-	}
+	c.sweepLater()
 	if !c.shared {
 		c.settle()
 	} else if !c.unsettled {

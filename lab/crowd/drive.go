@@ -106,18 +106,35 @@ type sweep struct {
 	client *Client
 }
 
+// A client is swept at one of two paces. While it has asked for no receipt, a sweep has only to end what it has sent.
+const (
+	eager = iota
+	idle
+)
+
+var sweepEvery = [...]time.Duration{eager: sender.SweepEvery, idle: 25 * sender.SweepEvery}
+
+// sweepLater plans a sweep, unless one at its pace is planned.
 func (c *Client) sweepLater() {
-	c.sweeping, c.loop.sweeps = true, append(c.loop.sweeps, sweep{c.loop.now + sender.SweepEvery, c})
+	pace := eager
+	if c.asked == 0 {
+		pace = idle
+	}
+	if l := c.loop; !c.sweeping[pace] {
+		c.sweeping[pace], l.sweeps[pace] = true, append(l.sweeps[pace], sweep{l.now + sweepEvery[pace], c})
+	}
 }
 
 func (l *loop) runSweeps() {
-	for len(l.sweeps) > 0 && l.sweeps[0].due <= l.now {
-		c := l.sweeps[0].client
-		c.sweeping, l.sweeps = false, l.sweeps[1:]
-		if c.sender.Sweep(l.wall()) {
-			c.sweepLater()
+	for pace := range l.sweeps {
+		for due := &l.sweeps[pace]; len(*due) > 0 && (*due)[0].due <= l.now; {
+			c := (*due)[0].client
+			c.sweeping[pace], *due = false, (*due)[1:]
+			if c.sender.Sweep(l.wall()) {
+				c.sweepLater()
+			}
+			c.settle()
 		}
-		c.settle()
 	}
 }
 
@@ -139,10 +156,13 @@ func (t transport) Expect(operator int, deadline time.Time) {
 	if deadline.IsZero() {
 		return
 	}
-	this := c.deadlines
-	l.timers.Add(l.now+deadline.Sub(l.wall()), func() {
-		if c.deadlines == this {
-			c.close(sender.Silent)
-		}
+	this, due := c.deadlines, l.now+deadline.Sub(l.wall())
+	l.timers.Add(due, func() {
+		// A loop that is late was as late with the question, and has yet to read the answer.
+		l.timers.Add(l.now+(l.now-due), func() {
+			if c.deadlines == this {
+				c.close(sender.Silent)
+			}
+		})
 	})
 }

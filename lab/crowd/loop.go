@@ -36,7 +36,7 @@ type loop struct {
 	woken []*operatorLink
 	// unsettled are the shared clients that have launched something in this pass.
 	unsettled []*Client
-	sweeps    []sweep // in the order in which they are due
+	sweeps    [len(sweepEvery)][]sweep // by pace, in the order in which they are due
 	// decoders holds, for each verified certificate frame, a decoder that has just read it.
 	decoders map[string]protocol.StreamDecoder
 	scratch

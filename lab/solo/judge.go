@@ -166,7 +166,7 @@ func readCertificates(ctx context.Context, run *record.Run) (all []seenCertifica
 // Audit recomputes the feed from operator 0's signed reports, up to a height or with 0 to the end. Stand-ins sign it on trust.
 func Audit(ctx context.Context, s *scene.Scene, height uint64) (*audit.Report, error) {
 	url := s.Genesis.Operators[0].ClientURL
-	session, err := client.Dial(ctx, client.Config{Genesis: s.Genesis, Relays: []string{url}, TLS: scene.ClientTLS(s.Workload)})
+	session, err := client.Dial(ctx, client.Config{Genesis: s.Genesis, Relays: []string{url}, TLS: scene.ClientTLS(s.Workload), SkipSignatures: true})
 	if err != nil {
 		return nil, err
 	}
