@@ -32,6 +32,14 @@ type bundleVectors struct {
 	Certificate hexBytes      `json:"certificate"`
 	Frames      []judgedBytes `json:"frames"`
 	CallProofs  []judgedBytes `json:"call_proofs"`
+	// Submits are SubmitBundle frames of the first bundle.
+	Submits []submitVector `json:"submits"`
+}
+
+type submitVector struct {
+	Receipts bool     `json:"receipts"`
+	Forward  bool     `json:"forward"`
+	Bytes    hexBytes `json:"bytes"`
 }
 
 type bundleVector struct {
@@ -94,6 +102,10 @@ func makeBundleVectors() *bundleVectors {
 	v.Receipt = Receipt{Entry: feed.entries[3], Path: feed.span.Path(3), Certificate: feed.certificate}
 	v.InvalidHeaders, v.InvalidBundles = invalidHeaders(units[1].Bundle.Header()[:]), invalidBundles(units[1].Bundle)
 	v.Frames, v.CallProofs = slices.Concat(feed.pageVectors(), feed.receiptVectors()), callProofVectors(units[0].Bundle, units[1].Bundle)
+	for flags := range 4 {
+		frame := SubmitBundle{Receipts: flags&1 != 0, Forward: flags&2 != 0, Bundle: units[0].Bundle}
+		v.Submits = append(v.Submits, submitVector{frame.Receipts, frame.Forward, frame.AppendFrame(nil)})
+	}
 	return v
 }
 

@@ -5,6 +5,43 @@ import (
 	"testing"
 )
 
+const settledVectorsPath = "testdata/settled.json"
+
+// settledVectors is read by every client's tests. Its network is that of vectors.json.
+type settledVectors struct {
+	Entries      []settledEntry `json:"entries"`
+	Certificates []settledBlock `json:"certificates"`
+	// CaughtUp is the frame that may follow any of the certificates.
+	CaughtUp hexBytes `json:"caught_up"`
+}
+
+type settledEntry struct {
+	Time    Stamp `json:"time"`
+	Settled int64 `json:"settled_ms"`
+}
+
+type settledBlock struct {
+	Frame   hexBytes `json:"frame"`
+	Size    uint64   `json:"size"`
+	Settled int64    `json:"settled_ms"`
+}
+
+func makeSettledVectors() *settledVectors {
+	v := &settledVectors{CaughtUp: new(CaughtUp).AppendFrame(nil)}
+	for _, lag := range []Stamp{0, Millisecond, 237 * Millisecond, 9999 * Millisecond, 60 * Second} {
+		entry := Entry{Time: EntryTime(sampleExpiry+4321, sampleExpiry-lag)}
+		v.Entries = append(v.Entries, settledEntry{entry.Time, int64(entry.Settled() / Millisecond)})
+	}
+	var plain Result
+	plain.SetSettled(sampleExpiry - 237*Millisecond)
+	for _, checkpoint := range []Hash{plain.Checkpoint, {}, {1: 1, 8: 1}, {1: 1, 31: 1}} {
+		result := Result{Height: 3, Size: 7, Time: sampleExpiry, Checkpoint: checkpoint}
+		frame := certify(sampleGenesis(5), Commit{Result: result}).AppendFrame(nil)
+		v.Certificates = append(v.Certificates, settledBlock{frame, result.Size, int64(result.Settled() / Millisecond)})
+	}
+	return v
+}
+
 func TestEntriesGiveTheSettledTimeAndTheirTimesNeverFall(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	watermark, settled, last := sampleExpiry, Stamp(0), sampleExpiry

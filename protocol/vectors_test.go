@@ -146,6 +146,7 @@ func TestFormatsMatchTheVectors(t *testing.T) {
 	matchFile(t, vectorsPath, makeVectors())
 	matchFile(t, bundleVectorsPath, makeBundleVectors())
 	matchFile(t, neverVectorsPath, makeNeverVectors())
+	matchFile(t, settledVectorsPath, makeSettledVectors())
 }
 
 func matchFile(t *testing.T, path string, vectors any) {

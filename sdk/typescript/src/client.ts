@@ -1,6 +1,8 @@
+import type { BundledCall } from "./bundle/bundle.js";
+import { verifyCall } from "./bundle/call.js";
 import { fromHex, toHex, utf8 } from "./bytes.js";
 import { messageOf, TidewaterError } from "./errors.js";
-import { follow } from "./follow.js";
+import { follow, type FollowOptions } from "./follow.js";
 import type { Genesis } from "./genesis.js";
 import { get } from "./http.js";
 import * as json from "./json.js";
@@ -93,16 +95,16 @@ export class Client {
     const client = new Client(genesis, options), { links, faulty } = client.#nodes;
     const began = performance.now();
     for (;;) {
-      const waited = performance.now() - began, connected = links.filter(({ stream }) => stream).length;
-      const settled = links.every(({ stream, problem }) => stream ?? problem) || waited > Math.min(STRAGGLERS_MS, timeoutMs);
+      const waited = performance.now() - began, connected = links.filter(({ connection }) => connection).length;
+      const settled = links.every(({ connection, problem }) => connection ?? problem) || waited > Math.min(STRAGGLERS_MS, timeoutMs);
       if (connected > faulty && settled && !options.signal?.aborted) return client;
       if (waited > timeoutMs || options.signal?.aborted) {
-        const silent = links.find(({ stream }) => !stream);
+        const silent = links.find(({ connection }) => !connection);
         client.close();
         options.signal?.throwIfAborted();
         throw new TidewaterError("unreachable", `${connected} of ${links.length} nodes answered${silent ? `; ${silent.doors.home.url}: ${await causeOf(silent)}` : ""}`);
       }
-      for (const link of links) if (!link.stream) link.refresh();
+      for (const link of links) if (!link.connection) link.refresh();
       await sleep(5);
     }
   }
@@ -151,11 +153,12 @@ export class Client {
     return lookUp(this.#nodes, path, (answer) => verifyReceipt(this.genesis, answer, id), options.signal);
   }
 
-  /** Looks up a final transaction with its receipt. */
-  async transaction(id: string, options: CallOptions = {}): Promise<{ transaction: Transaction; receipt: Receipt } | undefined> {
+  /** Looks up a final transaction, or a call of a bundle, with its receipt. */
+  async transaction(id: string, options: CallOptions = {}): Promise<{ transaction: Transaction | BundledCall; receipt: Receipt } | undefined> {
     return lookUp(this.#nodes, `/v1/transactions/${json.hex(id, "the ID", 32)}`, async (answer) => {
       const fields = json.object(answer, "the answer");
       const receipt = await verifyReceipt(this.genesis, fields.receipt, id);
+      if (fields.call !== undefined) return { transaction: await verifyCall(this.genesis, fromHex(json.hex(fields.call, "call")), receipt.entry), receipt };
       const transaction = Transaction.parse(this.genesis, fromHex(json.hex(fields.transaction, "transaction")));
       return { transaction: checkBody(receipt.entry, transaction), receipt };
     }, options.signal);
@@ -163,10 +166,10 @@ export class Client {
 
   /**
    * Yields the verified feed from a position on, with no gap or repeat, through failures and outages.
-   * It throws only `pruned`, `closed` or the signal's reason.
+   * It throws only `pruned`, `closed`, the signal's reason, or `bad_signature` if no node has a validly signed copy of a bundle.
    */
-  follow(from = 0, options: CallOptions = {}): AsyncGenerator<Page, never, undefined> {
-    return follow(this.#nodes, json.whole(from, "the position"), options.signal);
+  follow(from = 0, options: FollowOptions = {}): AsyncGenerator<Page, never, undefined> {
+    return follow(this.#nodes, json.whole(from, "the position"), options);
   }
 
   /** An idle client hears nothing unasked, so a call also asks for the Heads that are old, and a later call has the answers. */

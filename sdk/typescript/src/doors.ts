@@ -6,7 +6,7 @@ import type { Genesis } from "./genesis.js";
 import { get } from "./http.js";
 import * as json from "./json.js";
 import { UNEXPLAINED } from "./platform/socket.js";
-import { Stream } from "./stream.js";
+import { Connection } from "./connection.js";
 import { onAbort, sleep } from "./wait.js";
 
 /** A route that has not answered in this long, and the time that connecting last took, is raced by the next. */
@@ -20,6 +20,8 @@ const FULL = "limit: ";
 export interface Route {
   door: Address;
   ip?: string;
+  /** Asks to hear of blocks that add nothing to the feed. */
+  settled?: boolean;
 }
 
 const nameOf = ({ door, ip }: Route) => (ip ? `${door.url} ${ip}` : door.url);
@@ -66,32 +68,32 @@ export class Doors {
   }
 
   /** Opens a stream at the best door that answers. `signal` ends only the opening. */
-  async connect(signal: AbortSignal): Promise<Stream> {
+  async connect(signal: AbortSignal, settled = false): Promise<Connection> {
     const doors = this.#ranked(), { home } = this;
-    let stream = await this.#race(doors, CONNECT_MS, signal).catch(async (error: unknown) => {
+    let connection = await this.#race(doors, CONNECT_MS, signal, settled).catch(async (error: unknown) => {
       // A browser hides why a stream did not open.
       const maybeFull = [FULL, UNEXPLAINED].some((cause) => messageOf(error).includes(cause));
       if (!maybeFull || this.fixed || !(await this.#askForDoors(signal))) throw error;
-      return this.#race(this.#ranked(), CONNECT_MS, signal);
+      return this.#race(this.#ranked(), CONNECT_MS, signal, settled);
     });
-    this.#dropIfMoved(stream, home);
-    this.learn(stream.doors);
+    this.#dropIfMoved(connection, home);
+    this.learn(connection.doors);
     // The list may name a better door. Nothing has been written yet, so moving is safe.
-    const [best] = this.#ranked(), first = stream;
+    const [best] = this.#ranked(), first = connection;
     if (best && best.door.url !== doors[0]?.door.url && best.door.url !== first.route.door.url) {
-      stream = await this.#race([best], HEDGE_MS + 2 * first.connectMs, signal).catch(() => first);
-      if (stream !== first) first.close();
-      this.#dropIfMoved(stream, home);
+      connection = await this.#race([best], HEDGE_MS + 2 * first.connectMs, signal, settled).catch(() => first);
+      if (connection !== first) first.close();
+      this.#dropIfMoved(connection, home);
     }
-    if (signal.aborted) stream.close();
-    [this.current, this.connectMs] = [stream.route.door, stream.connectMs];
-    return stream;
+    if (signal.aborted) connection.close();
+    [this.current, this.connectMs] = [connection.route.door, connection.connectMs];
+    return connection;
   }
 
   /** A move closes only a stream that is open already. */
-  #dropIfMoved(stream: Stream, home: Address): void {
+  #dropIfMoved(connection: Connection, home: Address): void {
     if (this.home === home) return;
-    stream.close();
+    connection.close();
     throw new Error("its seat has moved");
   }
 
@@ -136,23 +138,23 @@ export class Doors {
   }
 
   /** Tries the doors in turn, without waiting long for any, and keeps the first stream that opens. */
-  async #race(doors: Route[], limitMs: number, outer: AbortSignal): Promise<Stream> {
-    const over = new AbortController(), attempts: Promise<void>[] = [], opening = new Set<Stream>(), causes = new Set<string>();
-    let winner: Stream | undefined;
+  async #race(doors: Route[], limitMs: number, outer: AbortSignal, settled: boolean): Promise<Connection> {
+    const over = new AbortController(), attempts: Promise<void>[] = [], opening = new Set<Connection>(), causes = new Set<string>();
+    let winner: Connection | undefined;
     const end = () => {
       over.abort();
-      for (const stream of opening) stream.close("no answer in time");
+      for (const connection of opening) connection.close("no answer in time");
     };
     const attempt = async (route: Route) => {
-      let stream: Stream | undefined;
+      let connection: Connection | undefined;
       try {
-        opening.add((stream = new Stream(this.genesis, route)));
-        await stream.greet(limitMs);
+        opening.add((connection = new Connection(this.genesis, { ...route, settled })));
+        await connection.greet(limitMs);
         if (winner) return;
-        opening.delete((winner = stream));
+        opening.delete((winner = connection));
         end();
       } catch (error) {
-        stream?.close();
+        connection?.close();
         this.fail(route);
         const cause = messageOf(error).replace(/^unreachable: /, "");
         causes.add(route.door === this.home ? cause : `door ${route.door.url}: ${cause}`);

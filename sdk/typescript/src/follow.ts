@@ -1,8 +1,9 @@
+import { openBundlePage, verifyBundles } from "./bundle/frames.js";
 import { TidewaterError } from "./errors.js";
-import { followFrame } from "./frames.js";
+import { followFrame, type NodeFrame } from "./frames.js";
 import { lookUp } from "./lookup.js";
-import type { Link, Nodes } from "./nodes.js";
-import { openPage, type Page } from "./proof.js";
+import { type Link, type Nodes, STAMPS_PER_MS } from "./nodes.js";
+import { openCaughtUp, openPage, type Page } from "./proof.js";
 import { SEEK_EVERY_MS } from "./seats.js";
 import { onAbort, sleep } from "./wait.js";
 
@@ -21,9 +22,17 @@ const PRUNED_PATIENCE_MS = 30_000;
 /** How often a reader counts the operators. */
 const COUNT_EVERY_MS = 1000;
 
+export interface FollowOptions {
+  signal?: AbortSignal;
+  /** Also yields a page with no entries for each block that adds none, so that `page.settled` goes on rising while nobody trades. */
+  settled?: boolean;
+  /** Leaves the signatures of bundles unchecked. The proof binds all else, so it is enough for a reader that only executes the feed. */
+  skipSignatures?: boolean;
+}
+
 /** Yields the feed from a position on, moving between nodes as they fail. The cursor only moves past what was verified. */
-export async function* follow(nodes: Nodes, cursor: number, outer?: AbortSignal): AsyncGenerator<Page, never, undefined> {
-  const { signal, release } = nodes.scope(outer), feed = new Feed(nodes, cursor, signal);
+export async function* follow(nodes: Nodes, cursor: number, options: FollowOptions = {}): AsyncGenerator<Page, never, undefined> {
+  const { signal, release } = nodes.scope(options.signal), feed = new Feed(nodes, cursor, signal, options);
   if (!nodes.relayed) void seekHandovers(nodes, signal);
   try {
     for (;;) {
@@ -42,7 +51,7 @@ async function seekHandovers(nodes: Nodes, signal: AbortSignal): Promise<void> {
   const { genesis, links, faulty } = nodes;
   for (let pauseMs = COUNT_EVERY_MS; !signal.aborted;) {
     await sleep(pauseMs, signal);
-    const gone = links.filter(({ stream }) => !stream).length, epoch = genesis.latest.epoch + 1;
+    const gone = links.filter(({ connection }) => !connection).length, epoch = genesis.latest.epoch + 1;
     pauseMs = COUNT_EVERY_MS;
     if (gone <= faulty || gone === links.length) continue;
     pauseMs = await lookUp(nodes, `/v1/committees/${epoch}`, async (handover) => {
@@ -58,17 +67,23 @@ class Feed {
   #trialMs = TRIAL_MS;
   /** The nodes that have had their stint since the feed was last seen to be current. */
   readonly #tried = new Set<Link>();
-  /** Of the next position: the nodes that fell silent, those that have pruned it, and since when those are enough. */
+  /** Of the next position: the nodes that fell silent, those that have pruned it or have no true copy, those of the second kind, and since when `#pruned` are enough. */
   readonly #silent = new Set<Link>();
   readonly #pruned = new Set<Link>();
+  readonly #forged = new Set<Link>();
   #doomedAt: number | undefined;
+  /** Of the last block that the reader has had whole. The time is in Unix milliseconds. */
+  #block = { height: -1, time: 0 };
 
-  constructor(private readonly nodes: Nodes, private cursor: number, private readonly signal: AbortSignal) {}
+  constructor(private readonly nodes: Nodes, private cursor: number, private readonly signal: AbortSignal, private readonly options: FollowOptions) {}
 
   /** Returns the node to read next, or nothing at the end of a round. */
   choose(): Link | undefined {
     const { links, faulty } = this.nodes, now = performance.now();
     if (this.#pruned.size === links.length || (this.#pruned.size >= links.length - faulty && now - (this.#doomedAt ??= now) > PRUNED_PATIENCE_MS)) {
+      if (this.#forged.size > faulty) {
+        throw new TidewaterError("bad_signature", `no node gives a validly signed copy of a bundle in the page from position ${this.cursor}`, { hearsay: true });
+      }
       throw new TidewaterError("pruned", `no node that answers keeps position ${this.cursor}`);
     }
     const link = this.nodes.ranked().find((candidate) => !this.#tried.has(candidate));
@@ -92,8 +107,10 @@ class Feed {
 
   #blame(link: Link, error: unknown): void {
     this.#tried.add(link);
-    if (error instanceof TidewaterError && error.code === "pruned") this.#pruned.add(link);
-    else if (!this.signal.aborted) link.avoid();
+    const code = error instanceof TidewaterError ? error.code : undefined;
+    if (code === "bad_signature") this.#forged.add(link);
+    if (code === "pruned" || code === "bad_signature") this.#pruned.add(link);
+    if (code !== "pruned" && !this.signal.aborted) link.avoid();
   }
 
   #allowMore(limitMs = LONG_TRIAL_MS): void {
@@ -102,19 +119,20 @@ class Feed {
 
   /** The feed has a stream of its own, so that pages never hold up receipts. One pace covers all of a stint's streams, and their opening. */
   async* #pages(link: Link): AsyncGenerator<Page, void, undefined> {
-    const { nodes, signal } = this, pace = new Pace(nodes, this.cursor);
+    const { nodes, signal } = this, pace = new Pace(nodes, this.cursor, this.#settledUpTo);
     for (;;) {
-      const from = this.cursor, stream = await this.#inTime((limit) => link.doors.connect(limit));
-      const release = onAbort(signal, () => { stream.close(); });
+      const from = this.cursor, connection = await this.#inTime((limit) => link.doors.connect(limit, this.options.settled));
+      const release = onAbort(signal, () => { connection.close(); });
       let silenceMs = Infinity;
       try {
-        stream.send(followFrame(from));
+        connection.send(followFrame(from));
         for (;;) {
           silenceMs = link.doors.several ? this.#trialMs : 2 * this.#trialMs;
-          const frame = await stream.next(silenceMs), waitedMs = pace.count();
+          const frame = await connection.next(silenceMs), waitedMs = pace.count();
           if (frame.kind === "error") throw new TidewaterError(frame.code, frame.message, { hearsay: true });
-          if (frame.kind === "page") {
-            const { latest } = nodes.genesis, open = () => openPage(nodes.genesis, frame.proven, this.cursor);
+          const open = this.#opener(frame);
+          if (open) {
+            const { latest } = nodes.genesis;
             const page = await this.#inTime((limit) => nodes.seats.verified(link, open, limit));
             signal.throwIfAborted();
             // The wait for handovers is the node's time.
@@ -127,13 +145,37 @@ class Feed {
         }
       } catch (error) {
         // A page on a slow line is silence until all of it has come.
-        if (stream.overdueMs >= silenceMs) this.#allowMore(this.#silent.add(link).size > nodes.faulty ? SLOW_LINE_TRIAL_MS : LONG_TRIAL_MS);
-        const slowReader = stream.overflowed && this.cursor > from && error instanceof TidewaterError && error.code === "unreachable";
+        if (connection.overdueMs >= silenceMs) this.#allowMore(this.#silent.add(link).size > nodes.faulty ? SLOW_LINE_TRIAL_MS : LONG_TRIAL_MS);
+        const slowReader = connection.overflowed && this.cursor > from && error instanceof TidewaterError && error.code === "unreachable";
         if (!slowReader) throw error;
       } finally {
         release();
-        stream.close();
+        connection.close();
       }
+    }
+  }
+
+  /** The time that the feed has reached, if the reader wants to hear of blocks that add nothing. */
+  get #settledUpTo(): number {
+    return this.options.settled ? this.#block.time : Infinity;
+  }
+
+  /** Returns what verifies a frame, if that has something new for the reader. */
+  #opener(frame: NodeFrame): (() => Promise<Page>) | undefined {
+    const { nodes: { genesis }, cursor, options } = this;
+    switch (frame.kind) {
+      case "page":
+        return () => openPage(genesis, frame.proven, cursor);
+      case "bundlePage":
+        return async () => {
+          const page = await openBundlePage(genesis, frame.page, cursor);
+          if (!options.skipSignatures) await verifyBundles(frame.page);
+          return page;
+        };
+      case "caughtUp":
+        return options.settled && frame.certificate.result.height > this.#block.height ? () => openCaughtUp(genesis, frame.certificate, cursor) : undefined;
+      default:
+        return undefined;
     }
   }
 
@@ -156,13 +198,16 @@ class Feed {
     [this.cursor, this.#doomedAt] = [page.next, undefined];
     this.#silent.clear();
     this.#pruned.clear();
+    this.#forged.clear();
+    const result = this.options.settled ? page.certificate.result : undefined;
+    if (result?.size === page.next) this.#block = { height: result.height, time: Number(result.time) / STAMPS_PER_MS };
     if (waitedMs < this.#trialMs / 4) this.#trialMs = Math.max(this.#trialMs / 2, TRIAL_MS);
   }
 
   /** Throws if the node has failed its trial. */
   #stintIsOver(link: Link, pace: Pace): boolean {
     const { links, faulty } = this.nodes;
-    switch (pace.judge(this.cursor, this.#trialMs)) {
+    switch (pace.judge(this.cursor, this.#settledUpTo, this.#trialMs)) {
       case "current":
         this.#tried.clear();
         this.#silent.clear();
@@ -186,10 +231,12 @@ class Pace {
   trialsBehind = 0;
   #waitedMs = 0;
   #since = performance.now();
+  /** What an honest node could give as the trial began. */
   #size: number;
+  #due: number;
 
-  constructor(private readonly nodes: Nodes, private cursor: number) {
-    this.#size = nodes.size();
+  constructor(private readonly nodes: Nodes, private cursor: number, private time: number) {
+    [this.#size, this.#due] = [nodes.size(), nodes.time()];
   }
 
   /** Counts the time since the last call to this or to `skip`, and returns it. */
@@ -205,12 +252,15 @@ class Pace {
   }
 
   /** Returns nothing until a trial is over. */
-  judge(cursor: number, trialMs: number): "current" | "gaining" | "lagging" | undefined {
+  judge(cursor: number, time: number, trialMs: number): "current" | "gaining" | "lagging" | undefined {
     // An idle client hears no Heads unasked.
     if (this.#waitedMs > trialMs / 2) this.nodes.refresh();
     if (this.#waitedMs < trialMs) return undefined;
-    const size = this.nodes.size(), behind = cursor < this.#size, gained = cursor - this.cursor >= Math.max(LEAST_PROGRESS, size - this.#size);
-    [this.#waitedMs, this.#size, this.cursor, this.trialsBehind] = [0, size, cursor, behind ? this.trialsBehind + 1 : 0];
+    // Where no position is missing, only blocks that add nothing can be. They must then gain on the clock.
+    const size = this.nodes.size(), short = cursor < this.#size, behind = short || (cursor === size && time < this.#due);
+    const gained = short ? cursor - this.cursor >= Math.max(LEAST_PROGRESS, size - this.#size) : time - this.time > this.#waitedMs;
+    [this.#waitedMs, this.#size, this.#due, this.cursor, this.time] = [0, size, this.nodes.time(), cursor, time];
+    this.trialsBehind = behind ? this.trialsBehind + 1 : 0;
     return !behind ? "current" : gained ? "gaining" : "lagging";
   }
 }

@@ -10,10 +10,9 @@ export const MAX_FRAME_ITEMS = 4096;
 export const MAX_FRAME_BYTES = (1 << 20) - 6;
 export const MAX_DOORS = 256;
 
-const SUBMIT = 1, WATCH = 2, FOLLOW = 3, RELEASE = 4;
+const SUBMIT = 1, WATCH = 2, FOLLOW = 3, RELEASE = 4, SUBMIT_BUNDLE = 5;
 const HELLO = 128, CERTIFICATE = 129, RECEIPTS = 130, PAGE = 131, REFUSALS = 132, HEAD = 133, ERROR = 134, ADVICE = 135, DOORS = 136, MOVED = 137;
-/** No node sends these yet. */
-const BUNDLE_RECEIPTS = 138, BUNDLE_PAGE = 139;
+const BUNDLE_RECEIPTS = 138, BUNDLE_PAGE = 139, CAUGHT_UP = 141;
 
 export type ClientFrame = Uint8Array<ArrayBuffer>;
 
@@ -32,7 +31,7 @@ export interface Head {
 export type NodeFrame =
   | Head
   | { kind: "hello"; version: number; network: string }
-  | { kind: "certificate"; certificate: Certificate }
+  | { kind: "certificate" | "caughtUp"; certificate: Certificate }
   | { kind: "receipts" | "page"; proven: Proven }
   | { kind: "bundlePage"; page: BundlePage }
   | { kind: "refusals"; refusals: { id: string; code: ErrorCode }[] }
@@ -47,8 +46,19 @@ function listFrame(start: number[], items: readonly Uint8Array[]): ClientFrame {
   return concat(Uint8Array.from(start), unsigned(items.length, 4), ...items);
 }
 
-export function submitFrame(transactions: readonly Uint8Array[], flags: { receipts: boolean; forward: boolean }): ClientFrame {
-  return listFrame([SUBMIT, (flags.receipts ? 1 : 0) + (flags.forward ? 2 : 0)], transactions);
+export interface SubmitFlags {
+  receipts: boolean;
+  forward: boolean;
+}
+
+const flagByte = ({ receipts, forward }: SubmitFlags) => (receipts ? 1 : 0) + (forward ? 2 : 0);
+
+export function submitFrame(transactions: readonly Uint8Array[], flags: SubmitFlags): ClientFrame {
+  return listFrame([SUBMIT, flagByte(flags)], transactions);
+}
+
+export function submitBundleFrame(bundle: Uint8Array, flags: SubmitFlags): ClientFrame {
+  return concat(Uint8Array.of(SUBMIT_BUNDLE, flagByte(flags)), bundle);
 }
 
 export function watchFrame(ids: readonly string[]): ClientFrame {
@@ -95,6 +105,8 @@ export class Decoder {
         return { kind: "receipts", proven: readBundleReceipts(this.#lastCertificate(), reader) };
       case BUNDLE_PAGE:
         return { kind: "bundlePage", page: readBundlePage(this.genesis, this.#lastCertificate(), reader) };
+      case CAUGHT_UP:
+        return { kind: "caughtUp", certificate: this.#lastCertificate() };
       case REFUSALS:
         return { kind: "refusals", refusals: reader.list(() => ({ id: toHex(reader.bytes(32)), code: nodeCode(reader.number(1)) })) };
       case HEAD: {

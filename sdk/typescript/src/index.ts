@@ -1,8 +1,11 @@
+export type { BundledCall } from "./bundle/bundle.js";
 export type { Certificate } from "./certificate.js";
 export { type CallOptions, Client, type ClientOptions, type NodeStatus, type SignOptions } from "./client.js";
 export type { Committee } from "./committee.js";
 export { type ErrorCode, TidewaterError } from "./errors.js";
+export type { FollowOptions } from "./follow.js";
 export { Genesis, type Operator } from "./genesis.js";
 export { Key, type Signer } from "./keys.js";
 export { type Entry, type FeedEntry, type Page, type Receipt, verifyReceipt } from "./proof.js";
+export { Delay, type Delayed, settledAfter, settledBefore } from "./settled.js";
 export { Transaction, type TransactionFields } from "./transaction.js";

@@ -28,7 +28,7 @@ export class Jumps {
   /** If too few answer, the connections have most likely died in a sleep, and the wall clock stands. */
   async #ask(): Promise<void> {
     const { links, faulty } = this.nodes, began = performance.now();
-    for (const link of links) link.stream?.probe(link.patienceMs);
-    while (links.filter(({ stream, heardAt }) => stream && heardAt <= began).length > faulty && performance.now() - began < PATIENCE_MS) await sleep(2);
+    for (const link of links) link.connection?.probe(link.patienceMs);
+    while (links.filter(({ connection, heardAt }) => connection && heardAt <= began).length > faulty && performance.now() - began < PATIENCE_MS) await sleep(2);
   }
 }

@@ -4,7 +4,7 @@ import { messageOf, TidewaterError } from "./errors.js";
 import type { ClientFrame, Head, NodeFrame } from "./frames.js";
 import type { Genesis } from "./genesis.js";
 import { Seats } from "./seats.js";
-import type { Stream } from "./stream.js";
+import type { Connection } from "./connection.js";
 import { onAbort, sleep } from "./wait.js";
 
 /** The pause between two dials doubles up to the idle one. A client with work to do cuts it to the busy one. */
@@ -29,7 +29,7 @@ export const STAMPS_PER_MS = 10_000;
 /** What the client knows of one node. */
 export class Link {
   /** Set from the node's first Head until the connection ends. */
-  stream: Stream | undefined;
+  connection: Connection | undefined;
   head: Head | undefined;
   /** When a Head or advice last came. */
   heardAt = 0;
@@ -60,17 +60,17 @@ export class Link {
 
   /** It answers when it should. */
   get speaking(): boolean {
-    return this.stream !== undefined && this.stream.overdueMs <= LATE_MS + this.doors.connectMs;
+    return this.connection !== undefined && this.connection.overdueMs <= LATE_MS + this.doors.connectMs;
   }
 
   /** It is late with an answer that it has owed since about that time, or longer. */
   silentSince(time: number): boolean {
-    return this.stream !== undefined && !this.speaking && this.stream.probedAt - time < LATE_MS;
+    return this.connection !== undefined && !this.speaking && this.connection.probedAt - time < LATE_MS;
   }
 
   /** Its last Head is too old to act on. A quiet stream gets none unless it awaits a receipt. */
   get stale(): boolean {
-    return performance.now() - this.heardAt > HEARTBEAT_MS + LATE_MS || (this.stream?.silenceMs ?? 0) > PROBE_AFTER_MS;
+    return performance.now() - this.heardAt > HEARTBEAT_MS + LATE_MS || (this.connection?.silenceMs ?? 0) > PROBE_AFTER_MS;
   }
 
   /** The advice that is in force, or infinity. */
@@ -93,8 +93,8 @@ export class Link {
 
   /** Has a Head come soon, or a connection be tried soon. */
   refresh(): void {
-    if (!this.stream) this.hurry(BUSY_REDIAL_MS);
-    else if (this.stale) this.stream.probe(this.patienceMs);
+    if (!this.connection) this.hurry(BUSY_REDIAL_MS);
+    else if (this.stale) this.connection.probe(this.patienceMs);
   }
 
   /** Ends a pause between two dials, if it has lasted so long. */
@@ -112,16 +112,16 @@ export class Link {
 
   /** Writes a frame, and a probe with it if the node has long said nothing. */
   send(frame: ClientFrame): void {
-    const { stream } = this;
-    if (!stream) return;
-    stream.send(frame);
-    if (stream.unanswered >= PROBE_FRAMES || stream.silenceMs > PROBE_AFTER_MS) this.refresh();
+    const { connection } = this;
+    if (!connection) return;
+    connection.send(frame);
+    if (connection.unanswered >= PROBE_FRAMES || connection.silenceMs > PROBE_AFTER_MS) this.refresh();
   }
 
   /** Notes the end of a connection. */
-  lose(stream: Stream, livedMs: number): void {
-    this.#misses = stream.overdueMs >= this.patienceMs && livedMs < 4 * this.patienceMs ? this.#misses + 1 : 0;
-    this.doors.fail(stream.route);
+  lose(connection: Connection, livedMs: number): void {
+    this.#misses = connection.overdueMs >= this.patienceMs && livedMs < 4 * this.patienceMs ? this.#misses + 1 : 0;
+    this.doors.fail(connection.route);
     this.avoid();
   }
 
@@ -229,7 +229,7 @@ export class Nodes {
 
   /** The nodes that can take a frame now, with the best first. */
   writable(): Link[] {
-    return this.ranked().filter(({ stream }) => stream?.writable);
+    return this.ranked().filter(({ connection }) => connection?.writable);
   }
 
   /**
@@ -244,6 +244,11 @@ export class Nodes {
   /** A size of the feed that an honest node has reached. */
   size(): number {
     return this.links.map(({ head }) => head?.size ?? 0).sort((a, b) => b - a)[this.faulty] ?? 0;
+  }
+
+  /** A final time that an honest node has reached, in Unix milliseconds. */
+  time(): number {
+    return this.links.map(({ head }) => Number(head?.time ?? 0) / STAMPS_PER_MS).sort((a, b) => b - a)[this.faulty] ?? 0;
   }
 
   /**
@@ -265,7 +270,7 @@ export class Nodes {
 
   /** The end of a sentence that says why more than f nodes are not connected, or nothing. */
   outage(): string {
-    const down = this.links.filter(({ stream }) => !stream), [first] = down;
+    const down = this.links.filter(({ connection }) => !connection), [first] = down;
     return first && down.length > this.faulty ? ` (${down.length} of ${this.links.length} nodes are not connected; ${first.doors.home.url}: ${first.problem ?? "no answer"})` : "";
   }
 
@@ -284,37 +289,37 @@ export class Nodes {
     const { signal } = this.scope();
     for (let pause = FIRST_REDIAL_MS; !signal.aborted; pause = Math.min(2 * pause, IDLE_REDIAL_MS)) {
       try {
-        const stream = await link.doors.connect(signal).catch((error: unknown) => {
+        const connection = await link.doors.connect(signal).catch((error: unknown) => {
           this.seats.askFormerDoors();
           throw error;
         });
         const began = performance.now();
-        const release = onAbort(signal, () => { stream.close(); });
-        if (this.links.every((other) => !other.stream)) for (const other of this.links) other.hurry(0);
-        await this.#read(link, stream, listener).finally(() => {
+        const release = onAbort(signal, () => { connection.close(); });
+        if (this.links.every((other) => !other.connection)) for (const other of this.links) other.hurry(0);
+        await this.#read(link, connection, listener).finally(() => {
           release();
-          stream.close();
-          link.lose(stream, performance.now() - began);
+          connection.close();
+          link.lose(connection, performance.now() - began);
           if (performance.now() - began > DEAD_MS) pause = FIRST_REDIAL_MS;
         });
       } catch (error) {
         link.problem = messageOf(error);
       }
-      link.stream = link.head = undefined;
+      link.connection = link.head = undefined;
       link.advice = Infinity;
       listener.lost(link);
       await link.pause(pause * (0.5 + Math.random() / 2), signal);
     }
   }
 
-  async #read(link: Link, stream: Stream, listener: Listener): Promise<never> {
+  async #read(link: Link, connection: Connection, listener: Listener): Promise<never> {
     for (let last: NodeFrame | undefined; ;) {
-      const frame: NodeFrame = (last = await stream.next().catch((error: unknown) => {
+      const frame: NodeFrame = (last = await connection.next().catch((error: unknown) => {
         // A node says why before it closes.
         throw last?.kind === "error" ? new TidewaterError(last.code, last.message, { hearsay: true }) : error;
       }));
       if (frame.kind === "head") {
-        link.stream = stream;
+        link.connection = connection;
         link.hear(frame);
       } else if (frame.kind === "moved") {
         await this.seats.moved(link, frame.epoch);

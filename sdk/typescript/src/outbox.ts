@@ -96,7 +96,7 @@ export class Outbox {
           this.#pauses.set(link, pause + pauseAfter(sent, made, this.#modest));
           break;
         }
-        if (!link.stream?.writable || (!lapsed && !this.order.sift(flight))) break;
+        if (!link.connection?.writable || (!lapsed && !this.order.sift(flight))) break;
         const replayed = link.readyAt > flight.attemptAt && flight.carriers.size <= this.nodes.faulty;
         if (flight.attempts === 0 || replayed) flight.awaitedAt = performance.now();
         if (flight.attempts === 0) this.#attempt(flight, open);

@@ -1,8 +1,10 @@
+import type { BundledCall } from "./bundle/bundle.js";
 import { bigintAt, concat, fromHex, numberAt, type Reader, toHex, unsigned, utf8 } from "./bytes.js";
 import { type Certificate, parseCertificate, verifyCertificate } from "./certificate.js";
 import { TidewaterError } from "./errors.js";
 import type { Genesis } from "./genesis.js";
 import * as json from "./json.js";
+import { settledAfter } from "./settled.js";
 import { Transaction } from "./transaction.js";
 import { foldPath, foldProof, type Leaf, leafHash } from "./tree.js";
 
@@ -39,7 +41,8 @@ export function marked(receipt: Receipt, mark: "outOfOrder" | "reachedTooFew"): 
 }
 
 export interface FeedEntry extends Entry {
-  readonly transaction: Transaction;
+  /** In either format, it has the `account`, `nonce`, `payload` and `expiry`. */
+  readonly transaction: Transaction | BundledCall;
 }
 
 /** Verified entries at consecutive positions. */
@@ -48,6 +51,14 @@ export interface Page {
   /** The position after the last: where to resume. */
   readonly next: number;
   readonly certificate: Certificate;
+  /** The settled time after these entries, in Unix milliseconds, or 0 if the certificate gives none. See `Delay`. */
+  readonly settled: number;
+}
+
+/** @internal */
+export function pageOf(entries: FeedEntry[], from: number, certificate: Certificate): Page {
+  const next = from + entries.length;
+  return { entries, next, certificate, settled: certificate.result.size === next ? settledAfter(certificate) : 0 };
 }
 
 /** @internal Entries as a stream carries them, not verified yet. */
@@ -155,5 +166,13 @@ export async function openPage(genesis: Genesis, proven: Proven, from: number): 
   });
   if (proven.transactions.length > entries.length) throw new TidewaterError("bad_proof", "the page has more transactions than entries");
   await verifyEntries(genesis, proven);
-  return { entries, next: from + entries.length, certificate };
+  return pageOf(entries, from, certificate);
+}
+
+/** @internal Verifies the certificate of a block that must end at `from`, and gives it as a page with no entries. */
+export async function openCaughtUp(genesis: Genesis, certificate: Certificate, from: number): Promise<Page> {
+  if (certificate.result.size !== from) throw new TidewaterError("bad_proof", `a block that ends at ${certificate.result.size} came in place of position ${from}`);
+  await genesis.settle();
+  await verifyCertificate(genesis, certificate);
+  return pageOf([], from, certificate);
 }

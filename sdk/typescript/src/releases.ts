@@ -11,7 +11,7 @@ const HOLDING: readonly ErrorCode[] = ["busy", "rate_limited", "behind", "expiry
 /** Only another copy can end the wait behind it. Its replay is widely refused, and nobody can say what became of the copy on the connections that ended. */
 export function stalled({ relayed, links, faulty }: Nodes, { flight, passed, refusers, takers }: Pending): boolean {
   if (relayed || passed || !flight.cutOff || !refusers?.size || (takers?.size ?? 0) <= faulty) return false;
-  return refusers.size >= links.length - faulty || links.every((link) => !link.stream || refusers.has(link));
+  return refusers.size >= links.length - faulty || links.every((link) => !link.connection || refusers.has(link));
 }
 
 export class Releases {

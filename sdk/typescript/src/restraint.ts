@@ -112,7 +112,7 @@ export class Restraint {
   }
 
   #withinWindow(calls: number, { open, waitedMs }: Queue): boolean {
-    const now = performance.now(), cutOff = this.nodes.regrouping() || this.nodes.links.every(({ stream }) => !stream);
+    const now = performance.now(), cutOff = this.nodes.regrouping() || this.nodes.links.every(({ connection }) => !connection);
     if (cutOff && open < OUTAGE_CALLS) [open, waitedMs] = [0, 0];
     if (!this.#window.admit(now, calls, open, waitedMs) && now - this.#admittedAt <= SCOUT_MS) return false;
     this.#admittedAt = now;

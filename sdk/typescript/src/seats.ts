@@ -46,7 +46,7 @@ export class Seats {
    */
   askFormerDoors(): void {
     const { links, faulty } = this.nodes, former = links.flatMap(({ doors }) => doors.former), now = performance.now();
-    if (former.length === 0 || links.filter(({ stream }) => !stream).length <= faulty || now - this.#soughtAt < SEEK_EVERY_MS) return;
+    if (former.length === 0 || links.filter(({ connection }) => !connection).length <= faulty || now - this.#soughtAt < SEEK_EVERY_MS) return;
     this.#soughtAt = now;
     for (const door of former) this.#learnUpTo(door, Infinity).catch(() => undefined);
   }
@@ -83,7 +83,7 @@ export class Seats {
       if (!link || clientUrl === last.operators[seat]?.clientUrl) continue;
       try {
         link.doors.move(new Address(clientUrl, `the client URL of seat ${seat}`));
-        link.stream?.close();
+        link.connection?.close();
         link.hurry(0);
       } catch (error) {
         link.problem = messageOf(error);

@@ -1,5 +1,5 @@
 // What transactions and bundles share: how they begin, and how their accounts sign.
-import { concat, holds } from "./bytes.js";
+import { concat, holds, toHex } from "./bytes.js";
 import { TidewaterError } from "./errors.js";
 import type { Genesis } from "./genesis.js";
 import * as json from "./json.js";
@@ -7,6 +7,7 @@ import { Key, type Signer, Verifier } from "./keys.js";
 
 export const KEY_SIZE = 32, SIGNATURE_SIZE = 64, EXPIRY_SIZE = 6;
 const ED25519 = 1, NETWORK = 2, NETWORK_SIZE = 8;
+const MAX_VERIFIERS = 4096;
 
 export interface UnsignedCall {
   signer: Signer;
@@ -40,8 +41,14 @@ export function checkUnsigned(genesis: Genesis, { signer, nonce, payload }: Unsi
   checkSize(genesis, payload.length);
 }
 
+/** Loading a key costs as much as a check, so the verifiers of recent accounts are kept. */
+const verifiers = new Map<string, Verifier>();
+
 export async function checkSignature(account: Uint8Array, signature: Uint8Array, statement: Uint8Array): Promise<void> {
-  if (!(await new Verifier(account).verify(signature, statement))) throw new TidewaterError("bad_signature", "the signature does not verify");
+  const name = toHex(account), verifier = verifiers.get(name) ?? new Verifier(Uint8Array.from(account));
+  if (verifiers.size >= MAX_VERIFIERS) verifiers.clear();
+  verifiers.set(name, verifier);
+  if (!(await verifier.verify(signature, statement))) throw new TidewaterError("bad_signature", "the signature does not verify");
 }
 
 /** Returns the account's signature. Any signer but a `Key` may be wrong, and is checked. */

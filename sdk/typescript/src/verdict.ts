@@ -17,7 +17,7 @@ export function verdict(nodes: Nodes, pending: Pending, behind: Link[], late: bo
   const answer = (link: Link) => refusals?.get(link) ?? (behind.includes(link) && !flight.carriers.has(link) ? "behind" : undefined);
   const codes = links.map(answer).filter((code) => code !== undefined);
   // What has lost its turn goes to no other relay.
-  const awaited = relayed && pending.passed ? pending.passed : links.filter(({ stream }) => stream);
+  const awaited = relayed && pending.passed ? pending.passed : links.filter(({ connection }) => connection);
   const all = codes.length > faulty && awaited.every(answer);
   if (!all && !(late && codes.length >= links.length - faulty)) return undefined;
 

@@ -3,10 +3,10 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Bundle } from "../dist/bundle/bundle.js";
 import { verifyCall } from "../dist/bundle/call.js";
-import { openBundlePage } from "../dist/bundle/frames.js";
+import { openBundlePage, verifyBundles } from "../dist/bundle/frames.js";
 import { callId, Header } from "../dist/bundle/header.js";
 import { fromHex, toHex } from "../dist/bytes.js";
-import { Decoder } from "../dist/frames.js";
+import { Decoder, submitBundleFrame } from "../dist/frames.js";
 import { Genesis, Key, TidewaterError, verifyReceipt } from "../dist/index.js";
 import { openReceipts } from "../dist/proof.js";
 import { bundleVectors, vectors } from "./support/vectors.js";
@@ -22,15 +22,15 @@ async function checkFrame(bytes, { positions }) {
   const decoder = new Decoder(genesis);
   decoder.decode(fromHex(bundleVectors.certificate));
   const { page, proven } = decoder.decode(bytes);
-  const opened = page ? await openBundlePage(genesis, page, page.start) : (await openReceipts(genesis, proven, () => true)).map(({ entry }) => entry);
-  for (const { body } of page?.units ?? []) await body.verify();
+  const opened = page ? (await openBundlePage(genesis, page, page.start)).entries : (await openReceipts(genesis, proven, () => true)).map(({ entry }) => entry);
+  if (page) await verifyBundles(page);
   assert.deepEqual(opened.map(({ position, batch, time, id, ref }) => ({ position, batch, time, id, ref })), positions.map((at) => entries[at]));
 }
 
 const verdictOf = (checking) => checking.then(() => "valid", (error) => (error instanceof TidewaterError ? error.code : assert.fail(error)));
 
 test("every section of the bundles' vectors is known here", () => {
-  assert.deepEqual(Object.keys(bundleVectors), ["bundles", "invalid_headers", "invalid_bundles", "entries", "receipt", "certificate", "frames", "call_proofs"]);
+  assert.deepEqual(Object.keys(bundleVectors), ["bundles", "invalid_headers", "invalid_bundles", "entries", "receipt", "certificate", "frames", "call_proofs", "submits"]);
 });
 
 test("signing a bundle gives the same bytes and IDs as Go", async () => {
@@ -52,6 +52,10 @@ for (const [section, check] of Object.entries({
     for (const vector of bundleVectors[section]) assert.equal(await verdictOf(check(fromHex(vector.bytes), vector)), vector.verdict, vector.name);
   });
 }
+
+test("a bundle is framed as in Go", () => {
+  for (const { bytes, ...flags } of bundleVectors.submits) assert.equal(toHex(submitBundleFrame(fromHex(bundles[0].bytes), flags)), bytes);
+});
 
 test("a call's receipt is like any other", async () => {
   assert.deepEqual((await verifyReceipt(genesis, bundleVectors.receipt, bundles[1].calls[2].id)).entry, entries[3]);

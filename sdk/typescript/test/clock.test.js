@@ -19,7 +19,7 @@ test("after a sleep that killed the connections, one call waits a second for the
   let now = 0, slept = 0, probes = 0;
   t.mock.method(performance, "now", () => now);
   t.mock.method(Date, "now", () => now + slept);
-  const jumps = new Jumps({ faulty: 1, links: Array(5).fill({ heardAt: 0, stream: { probe: () => probes++ } }) });
+  const jumps = new Jumps({ faulty: 1, links: Array(5).fill({ heardAt: 0, connection: { probe: () => probes++ } }) });
   now += 60_000;
   assert.equal(jumps.settling(), undefined);
   slept = 3_600_000;

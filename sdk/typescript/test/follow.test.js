@@ -143,10 +143,10 @@ test("the feed leaves a node that is slow to give a handover", async (t) => {
 
 test("an idle reader asks for a handover when more than f operators have gone", async (t) => {
   const nodes = await answering(t, "{}"), learnt = new Promise((learn) => (nodes.genesis.learn = learn));
-  for (const link of nodes.links) [link.stream, link.doors.connect] = [{ probe() {} }, () => new Promise(() => {})];
+  for (const link of nodes.links) [link.connection, link.doors.connect] = [{ probe() {} }, () => new Promise(() => {})];
   nodes.links[1].doors.connectMs = -1;
   void follow(nodes, 0).next();
-  nodes.links[0].stream = nodes.links[2].stream = undefined;
+  nodes.links[0].connection = nodes.links[2].connection = undefined;
   t.mock.timers.tick(1000);
   assert.deepEqual(await learnt, {});
   nodes.close();

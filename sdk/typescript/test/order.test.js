@@ -171,7 +171,7 @@ test("all that an outage held is sent, in order", async (t) => {
 
 /** Returns an outbox with a call every 10 ms for each expiry, and what it sends. Its clock stands at 0. */
 function backlog(expiries, { length = 1000, accounts = 1 } = {}) {
-  const sent = [], link = { stream: { writable: true }, send: (frame) => sent.push(frame) };
+  const sent = [], link = { connection: { writable: true }, send: (frame) => sent.push(frame) };
   const outbox = new Outbox({ writable: () => [link], regrouping: () => false, now: () => 0, faulty: 0 });
   for (const [index, expiry] of expiries.entries()) {
     const flight = Object.assign(new Flight(), { madeAt: 10 * index });
@@ -360,7 +360,7 @@ test("a call that expired in an outage keeps its place if it was written", () =>
 });
 
 test("one relay of two cannot say that a call has expired", () => {
-  const links = [{ stream: {} }, { stream: {} }], nodes = { faulty: 0, relayed: true, links, genesis: { faulty: 1 }, skewMs: () => 0 };
+  const links = [{ connection: {} }, { connection: {} }], nodes = { faulty: 0, relayed: true, links, genesis: { faulty: 1 }, skewMs: () => 0 };
   const pending = { refusals: new Map([[links[0], "expired"]]), passed: [links[0]], flight: new Flight() };
   assert.equal(verdict(nodes, pending, [], true), undefined);
   pending.refusals.set(links[1], "busy");

@@ -52,7 +52,7 @@ test("operators that refuse a transaction are not reached, though the rest seem 
 
 test("an unanswered probe counts only if it was sent by the time of the call", () => {
   const told = (probedAt) => {
-    const links = [0, 0, 0, 500, 500].map((overdueMs) => Object.assign(new Link({ connectMs: 1 }), { stream: { overdueMs, probedAt } }));
+    const links = [0, 0, 0, 500, 500].map((overdueMs) => Object.assign(new Link({ connectMs: 1 }), { connection: { overdueMs, probedAt } }));
     const flight = { madeAt: 1000, wrote: new Map(links.map((link, copy) => [link, copy])) };
     return reachedTooFew({ relayed: false, links, faulty: 1 }, { flight }, links[0]);
   };

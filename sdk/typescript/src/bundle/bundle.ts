@@ -17,6 +17,14 @@ export interface Call {
   readonly payload: Uint8Array;
 }
 
+/** A call of a bundle that has its position. A `Transaction` has the same fields. */
+export interface BundledCall extends Call {
+  /** In hex. */
+  readonly id: string;
+  /** Its bundle's, in Unix milliseconds. */
+  readonly expiry: number;
+}
+
 export interface BundleFields {
   calls: readonly UnsignedCall[];
   /** Unix milliseconds. */

@@ -3,12 +3,13 @@ import { concat, type Reader, toHex, unsigned } from "../bytes.js";
 import type { Certificate } from "../certificate.js";
 import { TidewaterError } from "../errors.js";
 import type { Genesis } from "../genesis.js";
-import { encodeEntry, type Entry, type Proven, verifyEntries } from "../proof.js";
+import { encodeEntry, type FeedEntry, type Page, pageOf, type Proven, verifyEntries } from "../proof.js";
 import { Transaction } from "../transaction.js";
-import { Bundle, type Call } from "./bundle.js";
+import { Bundle } from "./bundle.js";
 import { BUNDLE_FORMAT, callId, EXPIRY_LIMIT, inBundle, MAX_BUNDLE_CALLS } from "./header.js";
 
 const MAX_PAGE_BYTES = 4 << 20, MAX_ENTRIES = 47_662;
+const SIDE_BY_SIDE = 64;
 
 interface Unit {
   readonly batch: number;
@@ -24,12 +25,6 @@ export interface BundlePage {
   readonly skip: number;
   readonly units: readonly Unit[];
   readonly proof: Uint8Array[];
-}
-
-export interface CallEntry extends Entry {
-  readonly call: Call;
-  /** The bundle that holds the call, whose signatures are not checked yet, or the transaction that it is. */
-  readonly body: Bundle | Transaction;
 }
 
 export function readBundleReceipts(certificate: Certificate, reader: Reader): Proven {
@@ -57,19 +52,27 @@ export function readBundlePage(genesis: Genesis, certificate: Certificate, reade
   return { certificate, start, count, skip, units, proof: reader.list(() => reader.bytes(32)) };
 }
 
-/** Verifies a page that must start at `from`. That is enough to execute it. Before a bundle is stored or passed on, it needs `verify` too. */
-export async function openBundlePage(genesis: Genesis, page: BundlePage, from: number): Promise<CallEntry[]> {
+/** Verifies a page that must start at `from`. That is enough to execute it, but no hash vouches for its bundles' signatures. */
+export async function openBundlePage(genesis: Genesis, page: BundlePage, from: number): Promise<Page> {
   const { certificate, start, count, skip, units, proof } = page;
   if (start !== from) throw new TidewaterError("bad_proof", `position ${start} came in place of ${from}`);
-  const entries = units.flatMap(unplacedEntries).slice(skip, skip + count).map((entry, index) => ({ position: start + index, ...entry }));
+  let position = start - skip;
+  const entries = units.flatMap(({ batch, time, body }): FeedEntry[] => {
+    if (body instanceof Transaction) return [{ position: position++, batch, time, id: body.id, ref: body.ref, transaction: body }];
+    const { header } = body, ref = toHex(header.id);
+    return body.calls.map(({ account, nonce, payload }, index) => {
+      const id = toHex(callId(header.id, index));
+      return { position: position++, batch, time, id, ref, transaction: { account, nonce, payload, id, expiry: header.expiry } };
+    });
+  }).slice(skip, skip + count);
   await verifyEntries(genesis, { certificate, entries: entries.map(encodeEntry), proof });
-  return entries;
+  return pageOf(entries, from, certificate);
 }
 
-function unplacedEntries({ batch, time, body }: Unit): Omit<CallEntry, "position">[] {
-  if (body instanceof Transaction) return [{ batch, time, id: body.id, ref: body.ref, call: body, body }];
-  const { id } = body.header, ref = toHex(id);
-  return body.calls.map((call, index) => ({ batch, time, id: toHex(callId(id, index)), ref, call, body }));
+/** Rejects with `bad_signature` unless all of a page's bundles are signed. A bad signature is slow to judge, so it takes a few at a time. */
+export async function verifyBundles({ units }: BundlePage): Promise<void> {
+  const bundles = units.map(({ body }) => body).filter((body) => body instanceof Bundle);
+  for (let at = 0; at < bundles.length; at += SIDE_BY_SIDE) await Promise.all(bundles.slice(at, at + SIDE_BY_SIDE).map((bundle) => bundle.verify()));
 }
 
 function readBody(genesis: Genesis, reader: Reader): Bundle | Transaction {

@@ -1,4 +1,4 @@
-// Bundles are transaction format 2, which docs/wire-format.md specifies. No node takes one yet, so the package exports none of this folder.
+// Bundles are transaction format 2, which docs/wire-format.md specifies.
 import { concat, hash, numberAt, type Reader, tag, toHex, unsigned } from "../bytes.js";
 import { TidewaterError } from "../errors.js";
 import type { Genesis } from "../genesis.js";

@@ -66,8 +66,8 @@ export async function request(url: string, headers: Record<string, string>, sign
   return { status: answer.statusCode ?? 0, location: answer.headers.location, body: answer };
 }
 
-export function openSocket({ door, ip }: Route, events: SocketEvents): Socket {
-  const socket = new WebSocket(door.streamUrl({ login: false }), {
+export function openSocket({ door, ip, settled }: Route, events: SocketEvents): Socket {
+  const socket = new WebSocket(door.streamUrl({ login: false, settled }), {
     headers: door.headers, maxPayload: MAX_NODE_FRAME, perMessageDeflate: false, lookup: lookupFor(ip), ...tunnel(door.url),
   });
   socket.on("unexpected-response", (_, answer) => {

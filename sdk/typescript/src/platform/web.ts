@@ -48,14 +48,14 @@ async function probe({ url, headers }: Address, signal: AbortSignal): Promise<vo
   if (status >= 500) throw new Error(`HTTP ${String(status)}`);
 }
 
-export function openSocket({ door }: Route, events: SocketEvents): Socket {
-  const settled = new AbortController(), { signal } = settled;
+export function openSocket(route: Route, events: SocketEvents): Socket {
+  const { door } = route, settled = new AbortController(), { signal } = settled;
   let socket: WebSocket | undefined;
   const open = async () => {
     if (doubted.has(door.url)) await probe(door, signal);
     await takePlace(signal);
     signal.throwIfAborted();
-    socket = new WebSocket(door.streamUrl({ login: true }));
+    socket = new WebSocket(door.streamUrl({ login: true, settled: route.settled }));
     socket.binaryType = "arraybuffer";
     let opened = false;
     socket.onopen = () => {

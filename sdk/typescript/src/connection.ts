@@ -13,7 +13,7 @@ const MAX_UNREAD_BYTES = 16 << 20, MAX_UNREAD_FRAMES = 16_384;
 const MAX_UNSENT_BYTES = 1 << 20;
 
 /** One connection to a node. */
-export class Stream {
+export class Connection {
   /** It ended because its reader was slow, through no fault of the node. */
   overflowed = false;
   /** The URLs that the node listed as it opened. */

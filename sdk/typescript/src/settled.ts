@@ -1,0 +1,65 @@
+// The settled time is one by which all that every honest operator had listed has a position. It never falls.
+import type { Certificate } from "./certificate.js";
+import * as json from "./json.js";
+import type { Entry } from "./proof.js";
+
+const STAMPS_PER_MS = 10_000n;
+/** The most milliseconds that the digits of a time below one millisecond can count. */
+const MAX_LAG_MS = 10_000n;
+
+/**
+ * The settled time before an entry's block, in Unix milliseconds, or 10 s before its time if that is later.
+ * For an entry from before the network took bundles it promises nothing.
+ */
+export function settledBefore({ time }: Pick<Entry, "time">): number {
+  return Number(BigInt(time) / STAMPS_PER_MS + BigInt(time) % STAMPS_PER_MS - MAX_LAG_MS);
+}
+
+/** The settled time after a certificate's block, in Unix milliseconds. It is 0 if the block takes a checkpoint, or is from before the network took bundles. */
+export function settledAfter({ result: { checkpoint } }: Certificate): number {
+  return /^0*$/.test(checkpoint.slice(16)) ? Number(BigInt(`0x${checkpoint.slice(0, 16)}`) / STAMPS_PER_MS) : 0;
+}
+
+/** An item of a `Delay`, with its entry's `time`. */
+export interface Delayed<T> {
+  readonly time: string;
+  readonly item: T;
+}
+
+/**
+ * Holds what a venue defers, such as orders that take liquidity, until the settled time is `lengthMs` past their
+ * entries' times. A cancel that every honest operator had listed by then has an earlier place.
+ *
+ * For each entry of the feed, first apply `due(settledBefore(entry))`, and then apply or `add` the entry's own call.
+ * After each page apply `due(page.settled)`. Every copy then applies the same things in the same order.
+ */
+export class Delay<T> {
+  /** Oldest first, from `#first`. It has what the feed brings in about `lengthMs`. */
+  #held: Delayed<T>[];
+  #first = 0;
+
+  /** `held` is what an earlier one's gave. */
+  constructor(readonly lengthMs: number, held: readonly Delayed<T>[] = []) {
+    json.whole(lengthMs, "the delay");
+    this.#held = [...held];
+  }
+
+  /** Its whole state: save it with the position. */
+  get held(): Delayed<T>[] {
+    return this.#held.slice(this.#first);
+  }
+
+  /** Entries must come in the feed's order. */
+  add({ time }: Pick<Entry, "time">, item: T): void {
+    this.#held.push({ time, item });
+  }
+
+  /** Removes and yields what is due at a settled time, oldest first. */
+  * due(settled: number): Generator<T, void, undefined> {
+    const latest = BigInt(settled - this.lengthMs) * STAMPS_PER_MS;
+    for (let next; (next = this.#held[this.#first]) && BigInt(next.time) <= latest;) {
+      if (2 * ++this.#first >= this.#held.length) [this.#held, this.#first] = [this.held, 0];
+      yield next.item;
+    }
+  }
+}

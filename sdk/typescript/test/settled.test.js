@@ -1,0 +1,42 @@
+// The settled time, against the vectors that Go makes, and the queue that delays by it.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { fromHex } from "../dist/bytes.js";
+import { Decoder } from "../dist/frames.js";
+import { Delay, Genesis, settledAfter, settledBefore } from "../dist/index.js";
+import { openCaughtUp, pageOf } from "../dist/proof.js";
+import { settledVectors, vectors } from "./support/vectors.js";
+
+const genesis = Genesis.parse(vectors.genesis), { entries, certificates, caught_up, ...unknown } = settledVectors;
+
+test("entries and certificates give the same settled times as in Go", async () => {
+  assert.deepEqual(unknown, {});
+  assert.deepEqual(entries.map(settledBefore), entries.map(({ settled_ms }) => settled_ms));
+  for (const { frame, size, settled_ms } of certificates) {
+    const decoder = new Decoder(genesis);
+    assert.throws(() => decoder.decode(fromHex(caught_up)), { code: "malformed" });
+    decoder.decode(fromHex(frame));
+    const { certificate } = decoder.decode(fromHex(caught_up));
+    assert.equal(settledAfter(certificate), settled_ms);
+    assert.deepEqual(await openCaughtUp(genesis, certificate, size), { entries: [], next: size, certificate, settled: settled_ms });
+  }
+});
+
+test("trap: a certificate's settled time counts only with all its positions, and with its votes", async () => {
+  const [{ frame, size }] = certificates, { certificate } = new Decoder(genesis).decode(fromHex(frame));
+  assert.equal(pageOf([{}], size - 2, certificate).settled, 0);
+  await assert.rejects(openCaughtUp(genesis, certificate, size - 1), { code: "bad_proof" });
+  const later = { ...certificate, result: { ...certificate.result, checkpoint: "01".padEnd(64, "0") } };
+  await assert.rejects(openCaughtUp(genesis, later, size), { code: "bad_proof" });
+});
+
+test("a delay gives each item once its whole length is settled, oldest first, and can be saved", () => {
+  const delay = new Delay(200), start = 1_800_000_000_000;
+  for (const [item, stamps] of [["a", 0n], ["b", 1n], ["c", 10_000n], ["d", 50_000n], ["e", 50_000n]]) delay.add({ time: String(BigInt(start) * 10_000n + stamps) }, item);
+  assert.deepEqual([0, start + 199, start + 200, start + 200].map((settled) => [...delay.due(settled)]), [[], [], ["a"], []]);
+  const copy = new Delay(200, JSON.parse(JSON.stringify(delay.held)));
+  for (const queue of [delay, copy]) {
+    assert.deepEqual([start + 201, start + 205].map((settled) => [...queue.due(settled)]), [["b", "c"], ["d", "e"]]);
+    assert.deepEqual(queue.held, []);
+  }
+});
