@@ -62,9 +62,6 @@ func (xc *exchange) decode(from int, message []byte) (Event, error) {
 	return event, nil
 }
 
-// peerFormats has bundles before the rules take them, since this operator may be the last to learn that they do.
-const peerFormats = pool.BothFormats
-
 // blameForger puts out a peer that has sent a badly signed bundle. No honest operator has one to send.
 func (xc *exchange) blameForger(from int, forged bool) {
 	if forged {
@@ -72,9 +69,10 @@ func (xc *exchange) blameForger(from int, forged bool) {
 	}
 }
 
+// decodeSegment takes bundles before the rules do, since this operator may be the last to learn of that.
 func (xc *exchange) decodeSegment(from int, message []byte) (Event, error) {
 	in := protocol.NewReader(message[1:])
-	packed := lane.ReadPacked(in, xc.Genesis, peerFormats)
+	packed := lane.ReadPacked(in, xc.Genesis)
 	if err := in.Finish(); err != nil {
 		return nil, err
 	}
@@ -110,7 +108,7 @@ const maxMentions = 8192
 
 func (xc *exchange) readWanted(in *protocol.Reader) (names []pool.Name) {
 	for in.Len() > 0 && len(names) < maxMentions {
-		count, form := pool.ReadTag(in, peerFormats)
+		count, form := pool.ReadTag(in)
 		if form >= pool.Refs {
 			in.Fail(errors.New("a want must have only names"))
 		}
@@ -123,7 +121,7 @@ func (xc *exchange) readWanted(in *protocol.Reader) (names []pool.Name) {
 // one has more only if this process did not ask, but the one before it.
 func (xc *exchange) readSupplied(from int, in *protocol.Reader) (drafts []*pool.Run) {
 	for owed := &xc.wants.owed[from]; in.Len() > 0 && len(drafts) < maxMentions; {
-		switch count, form := pool.ReadTag(in, peerFormats); {
+		switch count, form := pool.ReadTag(in); {
 		case form < pool.Refs:
 			in.Fail(errors.New("a supply must have only references, stubs or bodies"))
 		case owed.Add(-int64(count)) < 0:

@@ -118,7 +118,7 @@ func TestALiarSuppliesBundlesWithBadSignatures(t *testing.T) {
 		var got []byte
 		l.lies[0].send(message{to: to, bytes: supply}, func(m message) { got = m.bytes })
 		in := protocol.NewReader(got[1:])
-		draft := pool.ReadMention(in, l.g, pool.BothFormats).Draft
+		draft := pool.ReadMention(in, l.g).Draft
 		if in.Finish() != nil || pool.NewChecker(l.g, 0).TakeBundles(pool.New(), slices.Values([]*pool.Run{draft})) != want {
 			t.Errorf("operator %d: want a forgery %v, and it reads %v", to, want, in.Err())
 		}

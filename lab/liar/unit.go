@@ -46,7 +46,7 @@ func (l *Liar) editSupply(m message, edit func(units []protocol.Unit, mention []
 	for in := protocol.NewReader(m.bytes[1:]); in.Len() > 0 && in.Err() == nil; {
 		var units []protocol.Unit
 		rest := m.bytes[len(m.bytes)-in.Len():]
-		switch count, form := pool.ReadTag(in, pool.BothFormats); form {
+		switch count, form := pool.ReadTag(in); form {
 		case pool.BundleBody:
 			units = append(units, protocol.Unit(in.Bundle()))
 		case pool.Bodies:

@@ -65,7 +65,7 @@ func (j *judge) sent(m *machine, message []byte) {
 	switch message[0] {
 	case replica.TagSegment:
 		in := protocol.NewReader(message[1:])
-		if packed := lane.ReadPacked(in, j.genesis, pool.BothFormats); in.Err() == nil {
+		if packed := lane.ReadPacked(in, j.genesis); in.Err() == nil {
 			j.segment(packed)
 		}
 	case replica.TagConsensus:

@@ -24,7 +24,7 @@ func BenchmarkReport(b *testing.B) {
 				}
 				wire := w.writers[1].Seal(stamp, nothing).Pack(nil, func(int) pool.Form { return form })
 				for b.Loop() {
-					p := ReadPacked(protocol.NewReader(wire), w.g, pool.Format1)
+					p := ReadPacked(protocol.NewReader(wire), w.g)
 					p.Guess(w.pool, nil)
 					p.Lookup(w.pool.Find)
 					if _, err := p.Unpack(w.pool.Adopt); err != nil {

@@ -25,7 +25,7 @@ func TestSegmentsAndCutsCountCalls(t *testing.T) {
 	overfull := Sign(w.g, key(1), Header{ByID: true, Lane: 1, Height: 1, Frontier: start, Acks: acks}, entries)
 	for _, form := range []pool.Form{pool.Short, pool.Named, pool.Stubs, pool.Bodies} {
 		unpack := func(s *Segment) (*Segment, error) {
-			p := ReadPacked(protocol.NewReader(s.Pack(nil, func(int) pool.Form { return form })), w.g, pool.BothFormats)
+			p := ReadPacked(protocol.NewReader(s.Pack(nil, func(int) pool.Form { return form })), w.g)
 			p.Guess(w.pool, nil)
 			return p.Unpack(w.pool.Adopt)
 		}

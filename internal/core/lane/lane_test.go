@@ -106,12 +106,12 @@ func TestASegmentSurvivesEveryForm(t *testing.T) {
 	}
 	s := w.writers[1].Seal(start+protocol.Millisecond, []uint64{0, 5, 1 << 61, 3, 4})
 	bare := protocol.NewReader(s.Pack(nil, func(int) pool.Form { return pool.Refs }))
-	if ReadPacked(bare, w.g, pool.Format1); bare.Err() == nil {
+	if ReadPacked(bare, w.g); bare.Err() == nil {
 		t.Error("a segment that promises stubs came with bare references")
 	}
 	for _, form := range []pool.Form{pool.Short, pool.Named, pool.Stubs} {
 		r := protocol.NewReader(s.Pack(nil, func(int) pool.Form { return form }))
-		p := ReadPacked(r, w.g, pool.Format1)
+		p := ReadPacked(r, w.g)
 		if p.Guess(w.pool, nil); r.Finish() != nil || !p.Verify(w.g) || !p.Confirmed() {
 			t.Fatalf("form %d: %v", form, r.Finish())
 		}
@@ -125,7 +125,7 @@ func TestAShortNameThatMisleadsIsCaught(t *testing.T) {
 	w, elsewhere := newWorld(t), pool.New()
 	w.writers[1].List(pool.Draft(pool.Item{Ref: protocol.Ref{9: 1, 31: 1}}), start)
 	elsewhere.Tx(protocol.Ref{9: 2, 31: 1})
-	p := ReadPacked(protocol.NewReader(w.writers[1].Seal(start, nothing).Pack(nil, func(int) pool.Form { return pool.Short })), w.g, pool.Format1)
+	p := ReadPacked(protocol.NewReader(w.writers[1].Seal(start, nothing).Pack(nil, func(int) pool.Form { return pool.Short })), w.g)
 	if !p.Lookup(elsewhere.Find) {
 		t.Fatal("the two references were meant to clash")
 	}
@@ -415,7 +415,7 @@ func FuzzReadPacked(f *testing.F) {
 			t.Fatal("an honest author was shown to have forked")
 		}
 		r = protocol.NewReader(data)
-		p := ReadPacked(r, w.g, pool.Format1)
+		p := ReadPacked(r, w.g)
 		if r.Err() != nil {
 			return
 		}

@@ -62,7 +62,7 @@ func (s *Segment) Pack(b []byte, form func(entry int) pool.Form) []byte {
 
 // ReadPacked reads what Pack wrote, and checks that the stamps rise to at most
 // the frontier. It does not check the signature.
-func ReadPacked(r *protocol.Reader, g *protocol.Genesis, formats pool.Formats) *Packed {
+func ReadPacked(r *protocol.Reader, g *protocol.Genesis) *Packed {
 	p := &Packed{bytes: r.Len()}
 	p.Header = ReadHeader(r, g)
 	count := r.Fit(r.Uvarint(), 1+pool.ShortSize, MaxSegmentTxs)
@@ -73,7 +73,7 @@ func ReadPacked(r *protocol.Reader, g *protocol.Genesis, formats pool.Formats) *
 		gap := r.Uvarint()
 		length, form := 1, pool.Short
 		if gap&1 == 0 {
-			length, form = pool.ReadTag(r, formats)
+			length, form = pool.ReadTag(r)
 		}
 		p.entries[i].Stamp = protocol.Stamp(next + gap>>1)
 		next, p.Txs = next+gap>>1+uint64(length), p.Txs+length

@@ -21,9 +21,9 @@ func bundleGenesis(tb testing.TB) *protocol.Genesis {
 	return g
 }
 
-func readBack(g *protocol.Genesis, mention []byte, formats Formats) (*Run, error) {
+func readBack(g *protocol.Genesis, mention []byte) (*Run, error) {
 	in := protocol.NewReader(mention)
-	draft := ReadMention(in, g, formats).Draft
+	draft := ReadMention(in, g).Draft
 	if draft != nil && NewChecker(g, 0).TakeBundles(New(), slices.Values([]*Run{draft})) {
 		return draft, protocol.CodeBadSignature.Err()
 	}
@@ -36,7 +36,7 @@ func TestABundlesStubAndBodyTellTheSame(t *testing.T) {
 	run := Draft(VerifiedBundle(pooltest.Bundle(t, g, protocol.Second, first, 2, 300)))
 	for _, form := range []Form{Stubs, Bodies} {
 		mention := run.Append(nil, form)
-		got, err := readBack(g, mention, BothFormats)
+		got, err := readBack(g, mention)
 		if err != nil || got.Name() != run.Name() || len(mention) != run.MentionBytes(form) || got.Whole() != (form == Bodies) {
 			t.Fatalf("form %d is read as another run: %v", form, err)
 		}
@@ -44,9 +44,6 @@ func TestABundlesStubAndBodyTellTheSame(t *testing.T) {
 			if after, _ := tx.After(); after != first || tx.Calls() != 300 || got.Calls() != 300 || tx.Expiry() != protocol.Second {
 				t.Errorf("form %d has %d calls after %v, expiring at %d", form, tx.Calls(), after, tx.Expiry())
 			}
-		}
-		if _, err := readBack(g, mention, Format1); err == nil {
-			t.Errorf("a reader of format 1 took form %d", form)
 		}
 	}
 }
@@ -57,10 +54,10 @@ func TestTrapABadSignatureIsNotRememberedAgainstABundle(t *testing.T) {
 	tx, mention := p.Adopt(Draft(HeaderItem(bundle.Header()))).Txs[0], Draft(VerifiedBundle(bundle)).Append(nil, Bodies)
 	forged := slices.Clone(mention)
 	forged[len(forged)-40] ^= 1
-	if draft, err := readBack(g, forged, BothFormats); p.Adopt(draft).Whole() || protocol.CodeOf(err) != protocol.CodeBadSignature {
+	if draft, err := readBack(g, forged); p.Adopt(draft).Whole() || protocol.CodeOf(err) != protocol.CodeBadSignature {
 		t.Fatalf("the forgery gave %v", err)
 	}
-	draft, err := readBack(g, mention, BothFormats)
+	draft, err := readBack(g, mention)
 	if err != nil || tx.Check.Verdict() != Unknown {
 		t.Fatalf("the stub has verdict %d, and the true copy gave %v", tx.Check.Verdict(), err)
 	}
@@ -76,11 +73,11 @@ func FuzzReadBundleMention(f *testing.F) {
 	f.Add(run.Append(nil, Stubs))
 	f.Add(run.Append(nil, Bodies))
 	f.Fuzz(func(t *testing.T, data []byte) {
-		got, err := readBack(g, data, BothFormats)
+		got, err := readBack(g, data)
 		if err != nil || got == nil || !got.IsBundle() {
 			return
 		}
-		again, err := readBack(g, got.Append(nil, Stubs), BothFormats)
+		again, err := readBack(g, got.Append(nil, Stubs))
 		if err != nil || again.Name() != got.Name() || got.Calls() < 1 || got.Calls() > protocol.MaxBundleCalls {
 			t.Errorf("a bundle of %d calls has a stub that gives %v", got.Calls(), err)
 		}
@@ -121,7 +118,7 @@ func BenchmarkTakeBundles(b *testing.B) {
 			for b.Loop() {
 				var drafts []*Run
 				for in := protocol.NewReader(supply); in.Len() > 0; {
-					drafts = append(drafts, ReadMention(in, g, BothFormats).Draft)
+					drafts = append(drafts, ReadMention(in, g).Draft)
 				}
 				for part := range slices.Chunk(drafts, batch) {
 					if checker.TakeBundles(p, slices.Values(part)) {

@@ -146,39 +146,23 @@ func ReadShort(r *protocol.Reader, count int) Key {
 	return key
 }
 
-var (
-	errMention = errors.New("a mention must have a known form and 1 to 1024 transactions, or one bundle")
-	errBundle  = errors.New("the rules take no bundle")
-)
-
-// Formats says which units a reader takes.
-type Formats bool
-
-// Format1 refuses bundles, and BothFormats takes them.
-const (
-	Format1     Formats = false
-	BothFormats Formats = true
-)
+var errMention = errors.New("a mention must have a known form and 1 to 1024 transactions, or one bundle")
 
 // ReadTag reads how a mention starts.
-func ReadTag(r *protocol.Reader, formats Formats) (count int, form Form) {
+func ReadTag(r *protocol.Reader) (count int, form Form) {
 	tag := r.Uvarint()
 	count, form = int(tag>>formBits), Form(tag&(1<<formBits-1))
-	switch {
-	case count == 0 || count > MaxRun || form > BundleBody || form > Bodies && count > 1:
+	if count == 0 || count > MaxRun || form > BundleBody || form > Bodies && count > 1 {
 		r.Fail(errMention)
-	case form > Bodies && formats == Format1:
-		r.Fail(errBundle)
-	default:
-		return count, form
+		return 1, Short
 	}
-	return 1, Short
+	return count, form
 }
 
 // ReadMention reads a mention in any form. Bodies are checked in all but their signatures and hashed
 // here, so call it away from the pool's goroutine. A bundle has only its stub until Checker.TakeBundles.
-func ReadMention(r *protocol.Reader, g *protocol.Genesis, formats Formats) Mention {
-	count, form := ReadTag(r, formats)
+func ReadMention(r *protocol.Reader, g *protocol.Genesis) Mention {
+	count, form := ReadTag(r)
 	return ReadAfterTag(r, g, count, form)
 }
 

@@ -233,7 +233,7 @@ func FuzzReadMention(f *testing.F) {
 	for form := range Bodies + 1 {
 		f.Add(run.Append(nil, form))
 		in := protocol.NewReader(run.Append(nil, form))
-		m := ReadMention(in, g, Format1)
+		m := ReadMention(in, g)
 		if in.Finish() != nil || m.Key != run.Key() || m.Short() != (form == Short) || (m.Draft != nil) != (form >= Refs) ||
 			form > Short && m.Digest != run.Digest || form >= Refs && m.Draft.Whole() != (form == Bodies) {
 			f.Fatalf("form %d is read as %+v, %v", form, m, in.Err())
@@ -241,12 +241,12 @@ func FuzzReadMention(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		in := protocol.NewReader(data)
-		m := ReadMention(in, g, Format1)
+		m := ReadMention(in, g)
 		if in.Err() != nil {
 			return
 		}
 		name := m.Append(nil)
-		if again := ReadMention(protocol.NewReader(name), g, Format1); !bytes.Equal(again.Append(nil), name) {
+		if again := ReadMention(protocol.NewReader(name), g); !bytes.Equal(again.Append(nil), name) {
 			t.Fatalf("%+v is written and read as %+v", m, again)
 		}
 	})

@@ -123,7 +123,7 @@ func (d *reader) frame(kind byte, r *protocol.Reader) {
 }
 
 func (d *reader) segment(r *protocol.Reader) {
-	packed := lane.ReadPacked(r, d.g, pool.BothFormats)
+	packed := lane.ReadPacked(r, d.g)
 	if r.Err() != nil {
 		return
 	}

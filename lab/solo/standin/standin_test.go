@@ -173,7 +173,7 @@ func TestTheProductAndTheStandInsReadEachOthersBundles(t *testing.T) {
 	r := run{bundleOf(t, n, n.clock.Now(), 3), whole}
 	for ours, theirs := range map[form]pool.Form{stubs: pool.Stubs, bodies: pool.Bodies} {
 		in := protocol.NewReader(appendMention(nil, r, ours, n.genesis.Network()))
-		read := pool.ReadMention(in, n.genesis, pool.BothFormats)
+		read := pool.ReadMention(in, n.genesis)
 		pool.NewChecker(n.genesis, 0).TakeBundles(pool.New(), slices.Values([]*pool.Run{read.Draft}))
 		if err := in.Finish(); err != nil || read.Draft.Calls() != 3 || read.Digest != *r.digest() {
 			t.Fatalf("form %d is read as %+v: %v", ours, read, err)
