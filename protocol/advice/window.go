@@ -57,7 +57,7 @@ func (w *Window) horizon() time.Duration { return w.usual + w.lag }
 func (w *Window) Behind(now time.Duration, open int, first, slack time.Duration) bool {
 	limit := w.usual + max(w.lag, slack)
 	if first > w.usual+w.lag/2 {
-		w.wary = now + 4*w.horizon()
+		w.wary = now + w.horizon()
 	}
 	// A standing queue must not pass for a longer way. So it is shortened in the second half of each sample: a way would not be.
 	target := limit
@@ -65,8 +65,9 @@ func (w *Window) Behind(now time.Duration, open int, first, slack time.Duration)
 		target -= w.lag
 	}
 	behind := first > limit || now < w.wary && float64(open) >= max(w.rate*target.Seconds(), WindowFloor)
-	if behind {
-		w.wary, w.held = now+4*w.horizon(), true
+	// Holding back hides the queue of a client that surges. Any other must not stay wary of its own chance bursts.
+	if w.held = w.held || behind; behind && w.offer.surging() {
+		w.wary = now + w.horizon()
 	}
 	return behind
 }

@@ -167,3 +167,19 @@ func TestBudget(t *testing.T) {
 		}
 	}
 }
+
+func TestTrapAChainStopsBeingWaryOnceItsQueueIsGone(t *testing.T) {
+	const wait = 300 * time.Millisecond
+	w := NewWindow(0, 100*time.Millisecond)
+	for now := time.Duration(0); now < 30*time.Second; now += 250 * time.Millisecond {
+		w.Admit(now, 10, 0, 0)
+		w.Receipts(now, 10, wait)
+		first := wait
+		if now == 20*time.Second {
+			first = 2 * time.Second
+		}
+		if w.Behind(now, 2*WindowFloor, first, time.Second) && now > 22*time.Second {
+			t.Fatalf("%v after the last queue, a burst is held back", now-20*time.Second)
+		}
+	}
+}
