@@ -27,6 +27,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [The order's valve](order-valve.md) | Three ways to bound the work on cycles, and the tilt that each gives away. |
 | [What the ledger remembers](ledger-memory.md) | When an ID may be forgotten without getting a second position. |
 | [The lonely cap](lonely-cap.md) | Bounding false references without breaking promise 6. |
+| [Own order by the agreed rule](own-order-rule.md) | The gate and the horizon, the rules that failed, and what liars cost bundles. |
 | [Reading a frame once](ledger-runs.md) | Making all lanes but the first pay for a frame, not for its transactions. |
 | [The order's cost on the crowd](order-cost.md) | Fewer waits for memory for each report. |
 | [Liars who break up frames](broken-frames.md) | Making single transactions cheaper, and putting out the lane that causes them. |
