@@ -25,6 +25,15 @@ func TestEveryPromiseHoldsUnderEveryLie(t *testing.T) {
 	}
 }
 
+func TestEveryPromiseHoldsUnderLiesAboutBundles(t *testing.T) {
+	out := t.TempDir()
+	succeed(t, tidelab(t, "run", "../../workloads/bundle-liars.json", "--out", out, "--time-scale", "0.5"))
+	const bait = 250 // at most, of valid bundles that the liar lists while it withholds
+	if r := readReport(t, out); r.ReceiptsVerified == 0 || r.Checked.Positions > r.Sent+bait {
+		t.Errorf("%d positions for %d transactions, so some of the flood was ordered", r.Checked.Positions, r.Sent)
+	}
+}
+
 func TestARunIsAuditedOnRequest(t *testing.T) {
 	out := t.TempDir()
 	succeed(t, tidelab(t, "run", smoke, "--out", out, "--time-scale", "0.25", "--audit"))

@@ -13,9 +13,11 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/client/sender"
 	"tidewater/lab/fleet"
 	"tidewater/lab/record"
 	"tidewater/lab/report"
+	"tidewater/protocol"
 )
 
 // The test binary is also the program, so that `run` can start it again as its operators.
@@ -103,6 +105,7 @@ const smallCrowd = `"crowd": {"retail_clients": 40, "maker_gather_ms": 1, "tls":
 
 func TestRunPlaysEveryClientFaultAndAPowerLoss(t *testing.T) {
 	t.Run("merged", func(t *testing.T) { playEveryClientFault(t, "") })
+	t.Run("merged, in format 1", func(t *testing.T) { playEveryClientFault(t, `"format": 1,`) })
 	t.Run("crowd", func(t *testing.T) { playEveryClientFault(t, smallCrowd+",") })
 }
 
@@ -160,6 +163,33 @@ func playEveryClientFault(t *testing.T, keys string) {
 	samples := read(t, record.Samples, filepath.Join(out, "record", "operator-4"))
 	if samples[0].Started.Equal(samples[len(samples)-1].Started) {
 		t.Error("operator 4 was not restarted")
+	}
+}
+
+// While no operator is up, Streams shed. The impatient offer those calls again, and the checker fails the run if one is
+// ordered twice, out of its Stream's order, or though it ended as not sent.
+func TestCallsThatAreShedEndAsNotSentUnlessTheyAreRetried(t *testing.T) {
+	out := t.TempDir()
+	succeed(t, tidelab(t, "run", "--out", out, variant(t, `"phases": [{"seconds": 3, "tx_per_s": 500}], "submit": {"all": 1, "one_gateway": 0},
+		"faults": [{"at_s": 1, "for_s": 1, "operators": [0, 1, 2, 3, 4], "kind": "kill", "beyond_f": true}],
+		"client_faults": [{"at_s": 0, "for_s": 3, "kind": "retry", "share": 0.5, "after_ms": 300, "max_tries": 60, "same_bytes": false}]`)))
+	folder := filepath.Join(out, "record", "load")
+	load, err := record.Source(folder).Generator(t.Context())
+	if err != nil {
+		t.Fatal(err)
+	}
+	var notSent, retried uint64
+	for _, tx := range read(t, record.Txs, folder) {
+		if tx.NotSent {
+			notSent++
+		}
+		// Its bundle was signed well after it was first offered.
+		if signed := protocol.ID(tx.ID).UnitExpiry().Time().Sub(load.Start) - sender.DefaultLifetime; tx.Outcome == record.Receipted && signed > tx.Sent+250*time.Millisecond {
+			retried++
+		}
+	}
+	if r := readReport(t, out); notSent == 0 || retried == 0 || r.NotSent != notSent || r.Refused != r.NotSent+r.Never || r.SignaturesPerTx > 1 {
+		t.Errorf("%d were not sent and %d retried, and the report has %+v", notSent, retried, r.Figures)
 	}
 }
 
