@@ -52,6 +52,7 @@ func (w *world) signBundle(after protocol.ID, life time.Duration, count, payload
 	if err != nil {
 		panic(err)
 	}
+	w.clients.exposed = append(w.clients.exposed, bundle)
 	return w.judge.madeBundle(bundle)
 }
 

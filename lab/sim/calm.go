@@ -114,6 +114,11 @@ func (w *world) calm() {
 	}
 	w.await(RuleProgress, resumeWithin, func(m *machine) string {
 		if w.judge.finalTime() == 0 {
+			for _, other := range w.machines {
+				if p := other.process; p != nil && other.stale && len(w.judge.commits) == 0 && p.replica.Status().Consensus.KeyNotNew {
+					other.markNewKey()
+				}
+			}
 			return "sees no first block, which needs every operator, and " + m.trouble()
 		}
 		return ""

@@ -29,8 +29,9 @@ const (
 type clients struct {
 	key              *protocol.PrivateKey
 	nonce            uint64
-	sent             []pool.Item // of format 1
-	units            []pool.Item // of either format
+	sent             []pool.Item       // of format 1
+	units            []pool.Item       // of either format
+	exposed          []protocol.Bundle // what liars know
 	streamers        []*streamer
 	stopped, probing bool
 }

@@ -168,7 +168,7 @@ func (d *draft) List(frame int, stamp protocol.Stamp) {
 func (p *process) sent(f *desk.Frame) read {
 	w := p.allWires[f.Client.Stream()-1]
 	if id := f.Items[0].ID; id.InBundle() {
-		if w.waiting[id] = w.waiting[id] || f.Admitted(0); w.queued[id] {
+		if w.queued[id] {
 			return read{} // it has waited in the queue, and others may have passed it
 		}
 		w.queued[id] = !f.Admitted(0)
@@ -185,7 +185,7 @@ func (p *process) sent(f *desk.Frame) read {
 	}
 	w.drafted = number
 	for i, item := range f.Items {
-		if f.Admitted(i) {
+		if f.Admitted(i) && !item.ID.InBundle() {
 			w.waiting[item.ID] = true
 		}
 	}
@@ -206,7 +206,7 @@ type wire struct {
 
 	frames          [][]pool.Item
 	drafted, listed int // frames count from 1
-	// waiting has what the door admitted and the operator has not answered since.
+	// waiting has the bundles sent and the transactions admitted that the operator has not answered since.
 	waiting map[protocol.ID]bool
 	queued  map[protocol.ID]bool   // bundles that were handed over before they were admitted
 	hear    func(protocol.Refusal) // may be nil
@@ -269,7 +269,8 @@ func (w *wire) submit(frame []pool.Item, forward bool) {
 
 func (w *wire) put(frame protocol.Frame) {
 	if submit, ok := frame.(*protocol.SubmitBundle); ok {
-		w.frames = append(w.frames, []pool.Item{pool.VerifiedBundle(submit.Bundle)})
+		item := pool.VerifiedBundle(submit.Bundle)
+		w.frames, w.waiting[item.ID] = append(w.frames, []pool.Item{item}), true
 	}
 	data := frame.AppendFrame(nil)
 	w.coming = append(w.coming, w.now)

@@ -27,3 +27,10 @@ func (m *machine) MarkRun() error {
 	m.keyNote.hasRun = true
 	return nil
 }
+
+// markNewKey is the step that a node asks of its owner, if it has lost its disk before the network ever ran.
+func (m *machine) markNewKey() {
+	m.see("keys marked new")
+	m.keyNote.hasRun = false
+	m.end(Stop, 0)
+}

@@ -8,7 +8,7 @@ import (
 	"tidewater/protocol"
 )
 
-// bundleLies is what a liar does with bundles. It knows every one as soon as it is signed.
+// bundleLies is what a liar does with bundles. It knows those of hostile clients once they are signed, and a Stream's once they are written.
 type bundleLies struct {
 	delay, early, late, bodiless, disguise, forge, poison int
 	// planted is what its next segment lists first, and delayed what it lists last, backwards.
@@ -38,10 +38,10 @@ func (l *liar) lieAboutBundles(w *lane.Writer, now protocol.Stamp) {
 		w.List(run, now)
 	}
 	l.planted, l.delayed = nil, nil
-	if len(l.judge.bundles) == 0 {
+	if len(l.clients.exposed) == 0 {
 		return
 	}
-	known := l.judge.bundles
+	known := l.clients.exposed
 	victim := known[len(known)-1-l.random.IntN(min(len(known), 4))]
 	if l.tells(l.early) {
 		if l.oneIn(2) {

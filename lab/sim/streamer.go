@@ -21,6 +21,7 @@ type streamer struct {
 	accounts []*protocol.PrivateKey
 	legs     []leg // by operator
 	tickets  []*ticket
+	written  map[protocol.ID]bool
 	sweeping bool
 }
 
@@ -41,7 +42,7 @@ type ticket struct {
 }
 
 func (w *world) newStreamer(accounts ...*protocol.PrivateKey) *streamer {
-	s := &streamer{world: w, accounts: accounts, legs: make([]leg, w.Operators)}
+	s := &streamer{world: w, accounts: accounts, legs: make([]leg, w.Operators), written: map[protocol.ID]bool{}}
 	s.sender = sender.New(sender.Config{Genesis: w.genesis, Nodes: w.Operators}, s, s.clock())
 	for operator := range s.legs {
 		s.legs[operator].lag = w.upTo(w.Delay)
@@ -136,6 +137,9 @@ func (s *streamer) write(operator int) {
 		if err != nil {
 			s.violate(RuleMessage, "the client writes a malformed frame: %v", err)
 		}
+		if submit, ok := frame.(*protocol.SubmitBundle); ok && !s.written[submit.Bundle.Header().ID()] {
+			s.written[submit.Bundle.Header().ID()], s.clients.exposed = true, append(s.clients.exposed, submit.Bundle)
+		}
 		l.wire.after(l.lag, func() { l.wire.put(frame) })
 	}
 	if load.More {
@@ -222,6 +226,7 @@ func (j *judge) checkOutcomes(s *streamer) {
 				j.see("outcomes: never")
 			case errors.Is(outcome.Err, sender.ErrNotSent):
 				j.see("outcomes: not sent")
+				truthful = !s.written[t.ID]
 			default:
 				j.see("outcomes: not known")
 				truthful = j.RetainBytes > 0 || j.Cramped || j.Upgrade // nodes may have no history, room or rule to answer by
