@@ -79,7 +79,7 @@ func admitted(t *testing.T, network *doortest.Sequencer, count int) (bundles []p
 
 func TestALoneCallLeavesAtOnceAndTheNextAreGathered(t *testing.T) {
 	network, _, s := openStream(t, patient)
-	payload := []byte("first")
+	began, payload := time.Now(), []byte("first")
 	tickets := []*client.Ticket{post(t, s, client.Call{Key: alice, Payload: payload})}
 	admitted(t, network, 1)
 	tickets = append(tickets, post(t, s, client.Call{Key: bob, Payload: payload}), post(t, s, quotes(3, 8)...))
@@ -89,11 +89,12 @@ func TestALoneCallLeavesAtOnceAndTheNextAreGathered(t *testing.T) {
 	if after, _ := bundles[1].Header().After(); bundles[1].Header().CallCount() != 4 || after != bundles[0].Header().ID() {
 		t.Errorf("the second bundle has %d calls, and comes after %v", bundles[1].Header().CallCount(), after)
 	}
-	nonces := map[uint64]bool{}
+	last := uint64(began.UnixMicro()) // an earlier run's are below that
 	for i, call := range bundles[1].Calls() {
-		if nonces[call.Nonce] = true; i == 0 && string(call.Payload) != "first" || len(nonces) != i+1 {
+		if i == 0 && string(call.Payload) != "first" || call.Nonce <= last {
 			t.Errorf("call %d is %+v", i, call)
 		}
+		last = call.Nonce
 	}
 	network.Seal()
 	var position uint64
@@ -203,7 +204,7 @@ func TestAWaitThatEndsSaysThatTheOutcomeIsUnknownAndHowToAsk(t *testing.T) {
 	if !ok || !errors.Is(err, client.ErrUnknown) || !errors.Is(err, context.Canceled) || client.Final(err) || unknown.ID != sent.IDs()[1] {
 		t.Fatalf("the wait ended with %v", err)
 	}
-	if _, err := s.Submit(ctx, quotes(1, 0)...); !errors.Is(err, client.ErrNotSent) {
+	if outcomes, err := s.Submit(ctx, quotes(1, 0)...); !errors.Is(err, client.ErrNotSent) || !errors.Is(outcomes[0].Err, err) {
 		t.Errorf("a call whose context had ended got %v", err)
 	}
 
@@ -239,7 +240,7 @@ func TestACallThatNoOperatorTakesEndsWithAProofOfThat(t *testing.T) {
 	network.KeepSealing()
 	tx := network.SignUntil(1, 8, protocol.StampOf(time.Now().Add(time.Second)))
 	outcomes, err := s.Submit(within(t), quotes(2, 0)...)
-	if len(outcomes) != 2 {
+	if errors.Is(err, client.ErrNotSent) {
 		t.Fatal(err)
 	}
 	_, unsent := c.Await(within(t), network.ID(tx))

@@ -164,3 +164,20 @@ func TestEachAwaitedIDEndsByItsOwnExpiry(t *testing.T) {
 		}
 	}
 }
+
+// A lonely listing keeps the horizon behind the agreed time, so the proof may need blocks that come much later.
+func TestAStallJustPastTheExpiryIsNoReasonToGiveUp(t *testing.T) {
+	v := newVenue(t, 5, near)
+	v.silent = set{1<<5 - 1}
+	v.place(1)
+	v.run(DefaultLifetime+time.Second, 0)
+	v.frozen = v.now
+	if v.run(time.Minute, 0); len(v.outcomes) > 0 {
+		t.Fatalf("it ended with %v", v.outcomes[0].Err)
+	}
+	v.silent, v.frozen = set{}, time.Time{}
+	v.run(3*time.Second, 0)
+	if _, never := v.tally(); never != 1 {
+		t.Errorf("it ended as %+v", v.outcomes)
+	}
+}

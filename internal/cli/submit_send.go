@@ -36,10 +36,7 @@ func (c *submitCommand) sendOnStream(ctx context.Context, s submission) (protoco
 	if err != nil {
 		return protocol.ID{}, nil, err
 	}
-	outcomes, err := stream.Submit(ctx, client.Call{Key: s.key, Nonce: s.tx.Nonce(), Payload: s.tx.Payload()})
-	if len(outcomes) == 0 {
-		return protocol.ID{}, nil, err
-	}
+	outcomes, _ := stream.Submit(ctx, client.Call{Key: s.key, Nonce: s.tx.Nonce(), Payload: s.tx.Payload()}) // its error is the outcome's
 	receipt, err := outcomes[0].Receipt()
 	return outcomes[0].ID, receipt, err
 }
