@@ -104,6 +104,26 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Receipt"}
         default: {$ref: "#/components/responses/Error"}
+  /v1/never/{id}:
+    get:
+      operationId: getNever
+      summary: Get signed statements that an ID has no position, and can get none
+      description: |
+        An operator gives its own statement. Those of f+1 operators of one epoch are a proof, which a follower gives whole.
+        The answer is not_found if the ID has a position, and timeout while it may get one.
+      parameters: [{$ref: "#/components/parameters/ID"}]
+      responses:
+        default: {$ref: "#/components/responses/Error"}
+        "200":
+          description: Statements that list the ID. docs/wire-format.md says how to verify them.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [id, statements]
+                properties:
+                  id: {$ref: "#/components/schemas/Bytes32"}
+                  statements: {type: array, items: {$ref: "#/components/schemas/Never"}}
   /v1/transactions/{id}:
     get:
       operationId: getTransaction
@@ -382,6 +402,17 @@ components:
       properties:
         operator: {$ref: "#/components/schemas/Count"}
         signature: {type: string, pattern: "^[0-9a-f]{128}$"}
+    Never:
+      type: object
+      required: [epoch, operator, signature, ids, index, lists, path]
+      properties:
+        epoch: {$ref: "#/components/schemas/Count"}
+        operator: {$ref: "#/components/schemas/Count"}
+        signature: {type: string, pattern: "^[0-9a-f]{128}$"}
+        ids: {$ref: "#/components/schemas/Hashes"}
+        index: {$ref: "#/components/schemas/Count"}
+        lists: {$ref: "#/components/schemas/Count"}
+        path: {$ref: "#/components/schemas/Hashes"}
     Receipt:
       type: object
       required: [version, entry, path, certificate]

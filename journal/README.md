@@ -117,6 +117,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [A simulator that can collapse](finite-processors.md) | Charging for work, and three mistakes in the model. |
 | [Late doors lower one level](one-level-for-late-doors.md) | All refuse the same frames, and feedback finds the capacity of full processors. |
 | [The backlog after an outage](backlog-after-an-outage.md) | What clients save up, and how it kept a network down. |
+| [Saying never](never.md) | Signing that an ID has no position, and three ways to get it wrong. |
 
 ## Operating
 
