@@ -14,7 +14,7 @@ The sealer forgot an ID at the very checkpoint that makes it deniable.
 | The archive's index, with 40 tables that could hold it | 54 µs | 59 µs |
 | The sealer's table | 1.2 µs | 4.2 to 5.6 µs |
 
-That is `BenchmarkNever` in `internal/door`, from the Watch to the socket, with the disk in memory. So the sealer keeps IDs for two more checkpoints, at 23 bytes each, and the archive answers for older ones.
+That is `BenchmarkNever` in `internal/door`, from the Watch to the socket, with the disk in memory. So the sealer keeps IDs for 10 s more, at 23 bytes each, and the archive answers for older ones.
 Keeping the archive's recent indexes in memory was not built. One long-lived transaction widens a table's expiries, so each ID would still search dozens.
 
 ## Three ways to be wrong

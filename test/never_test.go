@@ -61,7 +61,7 @@ func TestOperatorsDenyWhatWasNeverOrderedAndNothingElse(t *testing.T) {
 	bundle := outcomes[0].ID
 	placed, dead := []protocol.ID{bundle, bundle.Call(2)}, []protocol.ID{bundle.Call(3), n.unsent(t, true, bundle.UnitExpiry()), n.unsent(t, false, bundle.UnitExpiry())}
 
-	// Operators are asked all along, while they forget the IDs, restart and lose a disk.
+	// Operators are asked all along, while they forget the IDs in a restart, and lose a disk.
 	deniesAll := func(operator int, ids ...protocol.ID) bool {
 		for _, id := range placed {
 			if n.denies(t, operator, id) {
@@ -80,7 +80,7 @@ func TestOperatorsDenyWhatWasNeverOrderedAndNothingElse(t *testing.T) {
 		})
 	}
 	allDeny(dead...)
-	allDeny(n.unsent(t, false, bundle.UnitExpiry()+5*protocol.Second))
+	allDeny(n.unsent(t, false, bundle.UnitExpiry()+2*protocol.Second)) // so that a start restores none of them
 	for operator, wiped := range []bool{false, true} {
 		if n.Kill(operator); wiped {
 			must(t, os.RemoveAll(n.data(operator)))

@@ -66,7 +66,7 @@ func (n *notary) dialNever(address byte) *wire {
 
 // expiring returns a bundle of three calls that expires some time from now.
 func (n *notary) expiring(nonce uint64, in time.Duration) (protocol.Unit, protocol.ID) {
-	b := n.sequencer.SignBundle(nonce, 3, n.clock()+protocol.SpanOf(in), protocol.ID{})
+	b := n.SignBundle(nonce, 3, n.clock()+protocol.SpanOf(in), protocol.ID{})
 	return protocol.Unit(b), b.Header().ID()
 }
 

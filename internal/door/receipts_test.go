@@ -13,7 +13,7 @@ import (
 )
 
 func (r *rig) bundleOf(nonce uint64, calls int) (protocol.Unit, protocol.ID) {
-	b := r.sequencer.SignBundle(nonce, calls, r.clock()+20*protocol.Second, protocol.ID{})
+	b := r.SignBundle(nonce, calls, r.clock()+20*protocol.Second, protocol.ID{})
 	return protocol.Unit(b), b.Header().ID()
 }
 

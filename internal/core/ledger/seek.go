@@ -9,7 +9,8 @@ import (
 const (
 	// Nothing that expires before a final checkpoint's oldest can be ordered, so that is just when clients
 	// ask after such IDs. The Sealer keeps them for afterlife longer, and answers with no read of the disk.
-	afterlife = 2 * CheckpointInterval
+	// That is as long as a client goes on asking, so a backlog of questions does not make each one dearer.
+	afterlife = 5 * CheckpointInterval
 	// maxWindows is how many final checkpoints' windows the Sealer keeps: those of a day and a half, in 1 MiB.
 	maxWindows = 1 << 16
 )

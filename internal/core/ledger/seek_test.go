@@ -21,7 +21,7 @@ func TestForgottenIsNotNever(t *testing.T) {
 	s.list(early, start+ms)
 	s.list(bundle, start+2*ms)
 	var final *Checkpoint
-	for now := start + 2*second; now < start+20*second; now += 2 * second {
+	for now := start + 2*second; now < start+16*second+afterlife; now += 2 * second {
 		_, sealed := n.final(s.cut(now))
 		if now < start+9*second+afterlife {
 			n.expectSeek(last, 8, 7, true)
