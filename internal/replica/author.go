@@ -14,7 +14,7 @@ type Author interface {
 	// List enters a run that arrived at stamp.
 	List(w *lane.Writer, run *pool.Run, stamp protocol.Stamp)
 	// Seal makes the next segment: see lane.Writer.Seal.
-	Seal(w *lane.Writer, horizon protocol.Stamp, acks []uint64) *lane.Segment
+	Seal(w *lane.Writer, now protocol.Stamp, acks []uint64) *lane.Segment
 	// Propose makes the next cut: see lane.Lanes.Propose.
 	Propose(lanes *lane.Lanes, parent []consensus.Tip) ([]consensus.Tip, bool)
 	// Observe tells the state of agreement, once a tick.
@@ -26,8 +26,8 @@ type Faithful struct{}
 
 func (Faithful) List(w *lane.Writer, run *pool.Run, stamp protocol.Stamp) { w.List(run, stamp) }
 
-func (Faithful) Seal(w *lane.Writer, horizon protocol.Stamp, acks []uint64) *lane.Segment {
-	return w.Seal(horizon, acks)
+func (Faithful) Seal(w *lane.Writer, now protocol.Stamp, acks []uint64) *lane.Segment {
+	return w.Seal(now, acks)
 }
 
 func (Faithful) Propose(lanes *lane.Lanes, parent []consensus.Tip) ([]consensus.Tip, bool) {

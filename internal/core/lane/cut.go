@@ -59,8 +59,8 @@ func (l *Lanes) Propose(parent []consensus.Tip) ([]consensus.Tip, bool) {
 	return l.ProposeUpTo(parent, func(int) protocol.Stamp { return protocol.MaxStamp })
 }
 
-// ProposeUpTo is Propose, but takes a lane past its horizon only as far as the cut owes it.
-func (l *Lanes) ProposeUpTo(parent []consensus.Tip, horizon func(lane int) protocol.Stamp) ([]consensus.Tip, bool) {
+// ProposeUpTo is Propose, but takes a lane past upTo only as far as the cut owes it.
+func (l *Lanes) ProposeUpTo(parent []consensus.Tip, upTo func(lane int) protocol.Stamp) ([]consensus.Tip, bool) {
 	if l.awaiting() {
 		return nil, false
 	}
@@ -68,7 +68,7 @@ func (l *Lanes) ProposeUpTo(parent []consensus.Tip, horizon func(lane int) proto
 	// than it is held. So the tips that acknowledge more of it wait for a later block.
 	held := slices.Repeat([]uint64{math.MaxUint64}, len(parent))
 	for {
-		cut := l.level(parent, horizon, held)
+		cut := l.level(parent, upTo, held)
 		lane, met := l.meetDebts(cut)
 		if met {
 			return tipsOf(cut), true
@@ -82,8 +82,8 @@ func (l *Lanes) ProposeUpTo(parent []consensus.Tip, horizon func(lane int) proto
 
 // level is extend, but through a backlog all lanes go up to the same time: a lane that
 // trailed would speak for the wrong order.
-func (l *Lanes) level(parent []consensus.Tip, horizon func(lane int) protocol.Stamp, held []uint64) []stretch {
-	cut := l.extend(parent, horizon, protocol.MaxStamp, held)
+func (l *Lanes) level(parent []consensus.Tip, upTo func(lane int) protocol.Stamp, held []uint64) []stretch {
+	cut := l.extend(parent, upTo, protocol.MaxStamp, held)
 	if slices.ContainsFunc(cut, func(t stretch) bool { return t.full() }) {
 		common := highest(l.g.N()-l.g.F(), len(cut), func(lane int) protocol.Stamp {
 			if cut[lane].full() {
@@ -91,7 +91,7 @@ func (l *Lanes) level(parent []consensus.Tip, horizon func(lane int) protocol.St
 			}
 			return protocol.MaxStamp
 		})
-		cut = l.extend(parent, func(lane int) protocol.Stamp { return min(common, horizon(lane)) }, l.holdBack(cut), held)
+		cut = l.extend(parent, func(lane int) protocol.Stamp { return min(common, upTo(lane)) }, l.holdBack(cut), held)
 	}
 	return cut
 }
@@ -138,13 +138,13 @@ func (l *Lanes) unknownTips(cut []stretch) (count int) {
 	return min(count, l.g.F())
 }
 
-// extend takes each lane up to its horizon, as far as it stays within the ceiling and acknowledges no more of any than held.
-func (l *Lanes) extend(parent []consensus.Tip, horizon func(lane int) protocol.Stamp, ceiling protocol.Stamp, held []uint64) []stretch {
+// extend takes each lane to upTo, as far as it stays within the ceiling and acknowledges no more of any than held.
+func (l *Lanes) extend(parent []consensus.Tip, upTo func(lane int) protocol.Stamp, ceiling protocol.Stamp, held []uint64) []stretch {
 	cut := make([]stretch, len(parent))
 	for lane := range cut {
 		cut[lane] = l.stretchAt(lane, parent[lane])
 		t, limit := &cut[lane], l.offered(lane)
-		for !t.full() && t.tip.Frontier < horizon(lane) {
+		for !t.full() && t.tip.Frontier < upTo(lane) {
 			s := l.proposable(lane, t.tip)
 			if s == nil || s.Height > limit || s.Frontier > ceiling || acknowledgesMore(s, held) {
 				break

@@ -133,9 +133,9 @@ func (w *Writer) Unsealed() int { return w.txs }
 // lacksStubs is true only of what an earlier release listed. Nobody could store a segment that promised them.
 func lacksStubs(e Entry) bool { return e.Run.Bare && slices.ContainsFunc(e.Run.Txs, (*pool.Tx).Bare) }
 
-// Seal signs the next segment. Nothing that arrived up to horizon may be
+// Seal signs the next segment. Nothing that arrived up to now may be
 // listed later. If Unsealed is not zero afterwards, the segment was full.
-func (w *Writer) Seal(horizon protocol.Stamp, acks []uint64) *Segment {
+func (w *Writer) Seal(now protocol.Stamp, acks []uint64) *Segment {
 	count, txs, calls := 0, 0, 0
 	for count < len(w.entries) && calls+w.entries[count].Run.Calls() <= MaxSegmentTxs {
 		txs, calls = txs+len(w.entries[count].Run.Txs), calls+w.entries[count].Run.Calls()
@@ -145,13 +145,13 @@ func (w *Writer) Seal(horizon protocol.Stamp, acks []uint64) *Segment {
 	if count < len(w.entries) {
 		h.Frontier = w.entries[count].Stamp - 1
 	} else {
-		w.stamp = max(w.stamp, horizon)
+		w.stamp = max(w.stamp, now)
 		h.Frontier = w.stamp
 	}
 	if h.Restarts() {
 		// A lane grows by less than a segment a millisecond, so the clock is above
 		// every height used before, even those on a disk that is lost.
-		h.Height = max(h.Height, uint64(TermOf(h.Height))<<termHeightBits+EditionHeight+uint64(horizon/protocol.Millisecond))
+		h.Height = max(h.Height, uint64(TermOf(h.Height))<<termHeightBits+EditionHeight+uint64(now/protocol.Millisecond))
 	}
 	s := Sign(w.g, w.key, h, w.entries[:count:count])
 	w.entries = append(make([]Entry, 0, len(w.entries)+len(w.entries)/4), w.entries[count:]...)
