@@ -82,7 +82,7 @@ func (c *loadCommand) Run(ctx context.Context) error {
 				return dialErr
 			}
 			defer func() { err = errors.Join(err, tap.Close()) }()
-			alone = solo.Clients(s, c.Generator.Options.Sessions, tap)
+			alone = solo.Clients(s, c.Generator.Options.SessionsAtASite(s.Workload, c.Parts), tap)
 		}
 		connecting, cancel := context.WithDeadline(ctx, connectBy)
 		defer cancel()
