@@ -333,3 +333,12 @@ func BenchmarkBundleRefusal(b *testing.B) {
 		})
 	}
 }
+
+func TestABundleThatWaitsUntilItsExpiryIsRefused(t *testing.T) {
+	s := newShedder(t, flooded)
+	w, _, waiting := s.jam()
+	s.pass(2500 * time.Millisecond)
+	if admitted, _ := s.taken(); w.refused(protocol.CodeBusy) != len(waiting)-len(admitted) || len(admitted) == len(waiting) {
+		t.Fatalf("of %d that waited, %d are admitted, and the client heard %v", len(waiting), len(admitted), w.heard)
+	}
+}

@@ -67,7 +67,16 @@ func (j *judge) releaseBundles(c *Client) {
 		j.passed = append(j.passed, f.share)
 		j.handOn(*f, entry{read: q.read})
 		return true
-	}, q.drop)
+	}, j.dropBundle)
+	j.sendRefusals(c)
+}
+
+// dropBundle takes one that has been relayed, or has waited until its expiry. That one is refused.
+func (j *judge) dropBundle(f *Frame) {
+	if id := f.Items[0].ID; id.UnitExpiry() < j.state.Clock {
+		j.refuse(id, protocol.CodeBusy)
+	}
+	f.Client.queue.drop(f)
 }
 
 func (q *streamQueue) drop(f *Frame) { q.allowance.Drop(f.share) }

@@ -299,7 +299,8 @@ func (j *judge) review(complete time.Duration) {
 		l.reviewed = j.now
 		l.queueing = slices.DeleteFunc(l.queueing, func(c *Client) bool {
 			j.reviewQueue(c, complete)
-			c.queue.Bundles.Sweep(j.state.Clock, c.queue.drop)
+			c.queue.Bundles.Sweep(j.state.Clock, j.dropBundle)
+			j.sendRefusals(c)
 			c.queue.listed = c.queue.Len()+c.queue.Bundles.Len() > 0
 			return !c.queue.listed
 		})
