@@ -149,14 +149,20 @@ func (t *trader) refused(o *order, operator int) {
 	}
 }
 
-// settle ends the orders that have a position, or that all have refused.
+// settle ends the orders that have a position, or that all have refused but those that are down.
 func (t *trader) settle() {
+	var down set.Set
+	for operator, m := range t.machines[:t.Operators] {
+		if m.process == nil {
+			down.Add(operator)
+		}
+	}
 	t.open = slices.DeleteFunc(t.open, func(o *order) bool {
 		_, placed := t.judge.positions[o.items[0].ID]
 		if placed {
 			o.wait = t.now - o.sent
 		}
-		o.ended = placed || o.refusers.Len() == t.Operators || t.now > o.sent+t.MaxExpiry
+		o.ended = placed || o.refusers.Or(down).Len() == t.Operators || t.now > o.sent+t.MaxExpiry
 		if o.ended {
 			for operator := range o.refusers.All() {
 				t.release(o, operator)
