@@ -156,6 +156,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [The lab's load and links](lab-load-and-links.md) | Delay in user space, and one schedule for many generators. |
 | [A generator for the crowd](crowd-generator.md) | Thousands of separate clients on a few event loops. |
 | [One sender](one-sender.md) | The client's logic with no I/O, and what it costs the crowd. |
+| [The lab sends bundles](lab-bundles.md) | Signing as they are sent, a Stream for each trader, and judging by units. |
 | [The yardstick](yardstick.md) | One real operator among stand-ins. |
 | [The lab's checker](checker.md) | Judging every pair without visiting every pair. |
 | [The liars](liars.md) | Building an adversary strong enough to measure tilt against. |
