@@ -2,10 +2,12 @@ package replica
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
 )
 
@@ -85,5 +87,33 @@ func TestABundleWithOtherCallsIsNotTaken(t *testing.T) {
 	item.Body = bytes.Replace(item.Body, []byte("call"), []byte("fall"), 1)
 	if _, err := c.Decode(1, c.report(1, pool.Bodies, item)); err == nil {
 		t.Error("it was taken")
+	}
+}
+
+// A segment of version 1 has bare references, so a liar can name bundles in a run of several.
+func TestNoLiarGetsABundleIntoALongerRun(t *testing.T) {
+	for _, bodiesFirst := range []bool{true, false} {
+		t.Run(fmt.Sprint("bodies first: ", bodiesFirst), func(t *testing.T) {
+			c := newBench(t).onChain()
+			chain := c.chain("ABC")
+			if bodiesFirst {
+				c.refuse(chain...)
+			}
+			last := c.lanes.Latest(4)
+			header := lane.Header{Lane: 4, Height: last.Height + 1, Parent: last.Sum(), Frontier: c.now.Clock + 5, Acks: make([]uint64, c.Genesis.N())}
+			run := pool.Draft(pool.Item{Ref: chain[2].Ref}, pool.Item{Ref: chain[1].Ref})
+			segment := lane.Sign(c.Genesis, keyOf(4), header, []lane.Entry{{Stamp: c.now.Clock + 1, Run: run}})
+			c.take(4, segment.Pack([]byte{TagSegment}, func(int) pool.Form { return pool.Refs }))
+			c.refuse(chain...)
+			c.pass(relayRetry)
+			if entries := c.entries(); len(entries) > 0 {
+				t.Fatalf("the own lane lists %d units out of turn", len(entries[0].Run.Txs))
+			}
+			c.send(chain...)
+			c.sealOwn()
+			c.sync()
+			c.restart(false) // which reads the run from the log
+			c.expectLane("ABC")
+		})
 	}
 }

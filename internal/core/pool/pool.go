@@ -211,7 +211,11 @@ func (p *Pool) Adopt(draft *Run) *Run {
 			p.txs.warm(draft.Txs[ahead].key())
 		}
 		size += RecordBytes + len(tx.Body)
-		if known := p.txs.add(tx); known != tx {
+		if len(draft.Txs) > 1 && protocol.ID(tx.Ref).InBundle() {
+			// A liar's bare reference could be a bundle's, which must be a run by itself. A hold
+			// that is never released keeps it out of the table, so it has no namesake to learn from.
+			tx.holds = max(tx.holds, 1)
+		} else if known := p.txs.add(tx); known != tx {
 			p.merge(known, tx)
 			draft.Txs[i] = known
 		} else if tx.Body != nil && tx.holds == 0 {
