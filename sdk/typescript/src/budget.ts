@@ -1,6 +1,6 @@
 // The twin of protocol/advice/budget.go.
 
-/** How many transactions a budget earns in each millisecond, and with each receipt. */
+/** How many transactions a budget earns in each millisecond unless it says otherwise, and with each receipt. */
 const RATE = 1, SHARE = 0.1;
 
 /** Keeps the work that trouble causes, such as resends, to a small share of the work that succeeds. It counts transactions. */
@@ -8,9 +8,11 @@ export class Budget {
   #debt = 0;
   #settledAt = 0;
 
+  constructor(private readonly rate = RATE) {}
+
   /** Reports whether the debt is under `credit`, and if so adds `cost` to it. `now` is in milliseconds on a monotonic clock. */
   take(now: number, cost: number, credit: number): boolean {
-    this.repay(RATE * Math.max(now - this.#settledAt, 0));
+    this.repay(this.rate * Math.max(now - this.#settledAt, 0));
     this.#settledAt = now;
     if (this.#debt >= credit) return false;
     this.#debt += cost;

@@ -4,7 +4,9 @@ import { TidewaterError } from "./errors.js";
 export { toHex } from "#platform";
 export { hexToBytes as fromHex } from "@noble/hashes/utils.js";
 
-export const utf8 = (text: string): Uint8Array => new TextEncoder().encode(text);
+const encoder = new TextEncoder();
+
+export const utf8 = (text: string): Uint8Array => encoder.encode(text);
 
 const sizeOf = (parts: Uint8Array[]) => parts.reduce((size, part) => size + part.length, 0);
 

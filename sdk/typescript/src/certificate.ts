@@ -71,10 +71,15 @@ export function termOf({ view }: Pick<Certificate, "view">): number {
   return Math.floor(view / 2 ** 40);
 }
 
+/** @internal What an operator signs, for one purpose and epoch. */
+export function operatorStatement(genesis: Genesis, purpose: number, epoch: number, ...message: Uint8Array[]): Uint8Array {
+  return concat(tag("op"), unsigned(purpose, 1), genesis.networkBytes, unsigned(epoch, 8), ...message);
+}
+
 /** @internal What each vote signs. */
 export function statement(genesis: Genesis, { view, block, result }: Certificate): Uint8Array {
-  return concat(
-    tag("op"), unsigned(PURPOSE_COMMIT, 1), genesis.networkBytes, unsigned(genesis.epoch + termOf({ view }), 8),
+  return operatorStatement(
+    genesis, PURPOSE_COMMIT, genesis.epoch + termOf({ view }),
     unsigned(view, 8), fromHex(block), unsigned(result.height, 8), unsigned(result.size, 8), fromHex(result.root),
     unsigned(result.batches, 8), unsigned(BigInt(result.time), 8), unsigned(BigInt(result.floor), 8), fromHex(result.checkpoint),
   );
@@ -83,6 +88,20 @@ export function statement(genesis: Genesis, { view, block, result }: Certificate
 // Nodes prove one block with different sets of votes, so verdicts are kept by vote. Keeping them by block would
 // pass a certificate whose own votes are bad, and whoever is shown that receipt later would refuse it.
 const juries = new WeakMap<Committee, { verifiers: Verifier[]; verdicts: Map<string, Promise<boolean>> }>();
+
+/** @internal Reports whether an operator signed a message. `subject` is that in hex. */
+export function signedBy(committee: Committee, operator: number, signature: string, message: Uint8Array, subject = toHex(message)): Promise<boolean> {
+  const jury = juries.get(committee) ?? {
+    verifiers: committee.operators.map(({ key }) => new Verifier(fromHex(key))),
+    verdicts: new Map<string, Promise<boolean>>(),
+  };
+  juries.set(committee, jury);
+  if (jury.verdicts.size > MAX_REMEMBERED_VOTES) jury.verdicts.clear();
+  const name = `${operator} ${signature} ${subject}`;
+  const verdict = jury.verdicts.get(name) ?? jury.verifiers[operator]?.verify(fromHex(signature), message) ?? Promise.resolve(false);
+  jury.verdicts.set(name, verdict);
+  return verdict;
+}
 
 /** @internal */
 export async function verifyCertificate(genesis: Genesis, certificate: Certificate): Promise<void> {
@@ -96,21 +115,8 @@ export async function verifyCertificate(genesis: Genesis, certificate: Certifica
   }
   if (votes.length < genesis.quorum) throw new TidewaterError("bad_proof", `${votes.length} votes, where a quorum is ${genesis.quorum}`);
   if (new Set(votes.map(({ operator }) => operator)).size < votes.length) throw new TidewaterError("bad_proof", "an operator votes twice");
-
-  const jury = juries.get(committee) ?? {
-    verifiers: committee.operators.map(({ key }) => new Verifier(fromHex(key))),
-    verdicts: new Map<string, Promise<boolean>>(),
-  };
-  juries.set(committee, jury);
-  if (jury.verdicts.size > MAX_REMEMBERED_VOTES) jury.verdicts.clear();
-  const message = statement(genesis, certificate);
-  const subject = toHex(message);
-  const verdicts = await Promise.all(votes.map(({ operator, signature }) => {
-    const name = `${operator} ${signature} ${subject}`;
-    const verdict = jury.verdicts.get(name) ?? jury.verifiers[operator]?.verify(fromHex(signature), message) ?? Promise.resolve(false);
-    jury.verdicts.set(name, verdict);
-    return verdict;
-  }));
+  const message = statement(genesis, certificate), subject = toHex(message);
+  const verdicts = await Promise.all(votes.map(({ operator, signature }) => signedBy(committee, operator, signature, message, subject)));
   const bad = votes.find((_, index) => !verdicts[index]);
   if (bad) throw new TidewaterError("bad_proof", `the vote of operator ${bad.operator} does not verify`);
 }

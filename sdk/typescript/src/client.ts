@@ -1,7 +1,8 @@
 import type { BundledCall } from "./bundle/bundle.js";
 import { verifyCall } from "./bundle/call.js";
 import { fromHex, toHex, utf8 } from "./bytes.js";
-import { messageOf, TidewaterError } from "./errors.js";
+import { Chain } from "./chain.js";
+import { messageOf, NeverError, TidewaterError, UnknownOutcomeError } from "./errors.js";
 import { follow, type FollowOptions } from "./follow.js";
 import type { Genesis } from "./genesis.js";
 import { get } from "./http.js";
@@ -14,11 +15,12 @@ import { nextNonce } from "./nonce.js";
 import { UNEXPLAINED } from "./platform/socket.js";
 import { checkBody, type Page, type Receipt, verifyReceipt } from "./proof.js";
 import { Sender } from "./sender.js";
+import { Stream, type StreamOptions } from "./stream.js";
 import { Transaction } from "./transaction.js";
 import { Turns } from "./turns.js";
 import { sleep } from "./wait.js";
 
-const LIFETIME_MS = 10_000;
+const LIFETIME_MS = 10_000, STREAM_LIFETIME_MS = 2000;
 /** How long `connect` waits for the slowest nodes once it has enough. */
 const STRAGGLERS_MS = 1000;
 
@@ -37,7 +39,7 @@ export interface ClientOptions extends CallOptions {
   connectTimeoutMs?: number;
   /** How long past a transaction's expiry its receipt is awaited. The default is 10 s. */
   patienceMs?: number;
-  /** How many transactions may await receipts at once. The default is 100,000. */
+  /** How many calls may await an outcome at once. The default is 100,000. */
   maxPending?: number;
   /** Sends everything through an overload, with no window. It is for accounts with a reserved rate, which the client cannot know of. */
   ignoreAdvice?: boolean;
@@ -109,8 +111,28 @@ export class Client {
     }
   }
 
+  /** Returns a new stream. Give each trader one: calls of different streams keep no order among themselves. */
+  stream(options: StreamOptions = {}): Stream {
+    const { maxExpiryMs } = this.genesis;
+    const lifetimeMs = json.whole(options.lifetimeMs ?? Math.min(STREAM_LIFETIME_MS, maxExpiryMs), "lifetimeMs", 1, maxExpiryMs);
+    return new Stream(this.genesis, new Chain(this.#nodes, this.#sender, this.#jumps, lifetimeMs), json.whole(options.gatherMs ?? 1, "gatherMs", 0, maxExpiryMs));
+  }
+
   /**
-   * Signs a payload, which may be text. Calls for one account resolve in the order in which they were made, and so do calls with `Key`s.
+   * Waits for the final outcome of any ID, of either format and whoever sent it. It resolves with the verified receipt, or rejects
+   * with a `NeverError` soon after the expiry. It sends no transaction. Use it after an error that leaves the outcome open.
+   * It rejects with an `UnknownOutcomeError` if it is aborted, if the client is closed or full, or if the nodes have given
+   * neither answer `patienceMs` after the network passed the expiry, as when they have pruned that part of the feed.
+   */
+  async outcome(id: string, options: CallOptions = {}): Promise<Receipt> {
+    id = json.hex(id, "the ID", 32);
+    return this.#sender.outcome(id, options.signal).catch((error: unknown) => {
+      throw error instanceof NeverError || error instanceof UnknownOutcomeError ? error : new UnknownOutcomeError([id], error);
+    });
+  }
+
+  /**
+   * Signs a payload, which may be text, as a format 1 transaction. Calls for one account resolve in the order in which they were made, and so do calls with `Key`s.
    * The expiry goes by the operators' clocks while 2f+1 are ready. Otherwise, and with relays, it goes by this machine's.
    * After this machine has slept or its clock was set, it first waits for the operators' time: a round trip, and at most a second.
    */
@@ -121,14 +143,9 @@ export class Client {
     const sign = (own: Uint8Array) => Transaction.sign(this.genesis, signer, { payload: own, nonce, expiry: this.#nodes.now() + lifetimeMs });
     // The caller may reuse its bytes meanwhile.
     const signing = this.#jumps.settling()?.then(sign.bind(undefined, structuredClone(bytes))) ?? sign(bytes);
-    await this.#accounts.take(signer instanceof Key ? this.#keys.take(signing) : this.#atMost(lifetimeMs, signing), account);
+    // A wallet may never answer. It holds up only its own account, and only until what it was asked to sign has expired.
+    await this.#accounts.take(signer instanceof Key ? this.#keys.take(signing) : this.#nodes.atMost(lifetimeMs, signing), account);
     return signing;
-  }
-
-  /** A wallet may never answer. It holds up only its own account, and only until what it was asked to sign has expired. */
-  async #atMost(ms: number, signing: Promise<Transaction>): Promise<unknown> {
-    const { signal, release } = this.#nodes.scope();
-    return Promise.race([signing, sleep(ms, signal)]).finally(release);
   }
 
   /**
@@ -181,7 +198,7 @@ export class Client {
     }));
   }
 
-  /** Ends every connection. Calls in progress reject with `closed`. */
+  /** Ends every connection. Calls in progress reject with `closed`, or with an `UnknownOutcomeError` of that cause. */
   close(): void {
     this.#nodes.close();
     this.#sender.close();

@@ -1,3 +1,5 @@
+import type { NeverProof } from "./never.js";
+
 /** The codes that nodes send, in order of number from 1. */
 const NODE_CODES = [
   "malformed", "unsupported_version", "too_large", "wrong_network", "bad_signature", "expired", "expiry_too_far", "busy",
@@ -14,34 +16,72 @@ export type ErrorCode =
   | "unknown_committee"
   /** No receipt came in time. The transaction may still be ordered. */
   | "no_receipt"
+  /** Operators have proven that it has no position, and can get none. */
+  | "never"
+  /** A stream sent nothing, for a reason that has no code of its own. */
+  | "not_sent"
   /** Too few nodes answered. */
   | "unreachable"
   /** Too many transactions are pending. This one was not sent. */
   | "full"
   | "closed";
 
-const FINAL: readonly ErrorCode[] = ["malformed", "unsupported_version", "too_large", "wrong_network", "bad_signature"];
+const FINAL: readonly ErrorCode[] = ["malformed", "unsupported_version", "too_large", "wrong_network", "bad_signature", "never"];
 const NO_RETRY: readonly ErrorCode[] = [...FINAL, "expired", "pruned", "unknown", "bad_proof", "closed"];
 
-/** Every failure of this package, except that an aborted call rejects with its signal's reason. */
+/** Every failure of this package, except that an aborted call rejects with its signal's reason, unless it is a stream's or waits for an outcome. */
 export class TidewaterError extends Error {
-  override readonly name = "TidewaterError";
+  override readonly name: string = "TidewaterError";
   /** The same call may succeed later. */
   readonly retry: boolean;
   /** These bytes will never be accepted. Only the client's own checks set it, never a node's word. */
   readonly final: boolean;
   /** With `no_receipt`: a later call of its account has a position, so the transaction was not sent again. */
   readonly overtaken: boolean;
-  /** With `busy`: the client held the call back in an overload. This call sent nothing, though an earlier one may have sent the same bytes. */
+  /** The client held the call back, and it sent nothing. In format 1, an earlier call may have sent the same bytes. */
   readonly notSent: boolean;
 
-  constructor(readonly code: ErrorCode, message: string, options: { hearsay?: boolean; overtaken?: boolean; notSent?: boolean } = {}) {
-    super(`${code}: ${message}`);
+  constructor(readonly code: ErrorCode, message: string, options: { hearsay?: boolean; overtaken?: boolean; notSent?: boolean; cause?: unknown } = {}) {
+    super(`${code}: ${message}`, options.cause === undefined ? undefined : { cause: options.cause });
     this.retry = !NO_RETRY.includes(code);
-    this.final = FINAL.includes(code) && !options.hearsay;
+    this.final = isFinal(code) && !options.hearsay;
     this.overtaken = options.overtaken ?? false;
     this.notSent = options.notSent ?? false;
   }
+}
+
+/** The call has no position, and can get none. */
+export class NeverError extends TidewaterError {
+  override readonly name = "NeverError";
+
+  /**
+   * `proof` is verified. For a call on a stream, its ID is the bundle's.
+   * `refusal` is what more operators than can lie gave as their reason, if they gave one.
+   */
+  constructor(readonly proof: NeverProof, readonly refusal?: ErrorCode) {
+    super("never", `it was not ordered, and never will be: ${refusal ? `operators refused it as ${refusal}` : "it expired first"}`);
+  }
+}
+
+/** The wait for some calls has ended, and the calls have not. They may be ordered, or may yet be: give their `ids` to `Client.outcome`. */
+export class UnknownOutcomeError extends TidewaterError {
+  override readonly name = "UnknownOutcomeError";
+  /** A stream would make another call of it. */
+  override readonly retry = false;
+
+  constructor(readonly ids: readonly string[], cause: unknown) {
+    super("no_receipt", `the outcome is not known yet, so ask for ${ids[0] ?? "it"} later: ${messageOf(cause)}`, { cause });
+  }
+}
+
+/** @internal */
+export function notSent(code: ErrorCode, reason: string, cause?: unknown): TidewaterError {
+  return new TidewaterError(code, code === "not_sent" ? reason : `not sent: ${reason}`, { notSent: true, cause });
+}
+
+/** @internal */
+export function isFinal(code: ErrorCode): boolean {
+  return FINAL.includes(code);
 }
 
 /** @internal Reads a node's code, by number or by name. */

@@ -1,17 +1,32 @@
 // What the client knows of the transactions that await an outcome.
-import type { ErrorCode } from "./errors.js";
+import type { Chain } from "./chain.js";
+import type { ErrorCode, TidewaterError } from "./errors.js";
 import type { Link } from "./nodes.js";
 import type { Account } from "./order.js";
+import type { Parcel } from "./parcel.js";
 import type { Receipt } from "./proof.js";
+import type { Quest } from "./quest.js";
+import { type Share, shareOf } from "./throttle.js";
 import type { Transaction } from "./transaction.js";
 
 export interface Caller {
-  resolve(receipt: Receipt): void;
-  reject(reason: unknown): void;
+  /** There is a receipt for each call of a bundle, and otherwise one. */
+  resolve(receipts: [Receipt, ...Receipt[]]): void;
+  reject(error: TidewaterError): void;
 }
 
+/** A stream's bundle, once it is signed. */
+export interface SignedBundle {
+  readonly chain: Chain;
+  readonly parcel: Parcel;
+  readonly bytes: Uint8Array;
+}
+
+/** A format 1 transaction, a bundle, or an ID that is only awaited. A refusal can end the first, and only a receipt or a proof the others. */
 export interface Pending {
-  readonly transaction: Transaction;
+  readonly id: string;
+  readonly expiry: number;
+  readonly transaction?: Transaction;
   readonly callers: Set<Caller>;
   readonly flight: Flight;
   readonly deadline: number;
@@ -39,8 +54,17 @@ export interface Pending {
   passed?: Link[];
 }
 
-/** The transactions of one frame, and its latest attempt. */
+/** What one frame carries or asks for, and its latest attempt. */
 export class Flight {
+  /** Set if it is a bundle, which is its one `pending`. */
+  bundle: SignedBundle | undefined;
+  /** It only asks for the outcomes of its IDs. */
+  awaiting = false;
+  quest: Quest | undefined;
+  /** How many sweeps may pass it by. */
+  rest = 0;
+  /** At its last visit, another copy could still be of use. */
+  resendable = false;
   readonly pending = new Set<Pending>();
   readonly madeAt = performance.now();
   /** Since when its receipts are expected: it may have waited out an outage. */
@@ -48,6 +72,7 @@ export class Flight {
   firstTurn = 0;
   bytes = 0;
   firstExpiry = Infinity;
+  firstDeadline = Infinity;
   /** Once this has passed, no copy is of any use. A question is always worth asking. */
   lapsesAt = -Infinity;
   /** It has been watched anew since it lapsed. */
@@ -80,12 +105,22 @@ export class Flight {
   /** How many of them have been passed. */
   passed = 0;
 
+  /** How many calls it has open, as the window counts them. */
+  get calls(): number {
+    return this.awaiting ? 0 : this.bundle?.parcel.count ?? this.pending.size;
+  }
+
+  shares(): readonly Share[] {
+    return this.bundle?.parcel.shares ?? [...this.pending].flatMap(({ transaction }) => (transaction ? shareOf(transaction) : []));
+  }
+
   add(pending: Pending): void {
-    const { bytes, expiry } = pending.transaction;
+    const { transaction, expiry, deadline } = pending;
     this.pending.add(pending);
     this.firstTurn ||= pending.turn;
-    this.bytes += bytes.length;
+    this.bytes += (transaction ?? this.bundle)?.bytes.length ?? 0;
     this.firstExpiry = Math.min(this.firstExpiry, expiry);
-    this.lapsesAt = Math.max(this.lapsesAt, pending.question ? Infinity : expiry);
+    this.firstDeadline = Math.min(this.firstDeadline, deadline);
+    if (!this.awaiting) this.lapsesAt = Math.max(this.lapsesAt, pending.question ? Infinity : expiry);
   }
 }

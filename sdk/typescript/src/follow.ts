@@ -30,7 +30,7 @@ export interface FollowOptions {
   skipSignatures?: boolean;
 }
 
-/** Yields the feed from a position on, moving between nodes as they fail. The cursor only moves past what was verified. */
+/** @internal Yields the feed from a position on, moving between nodes as they fail. The cursor only moves past what was verified. */
 export async function* follow(nodes: Nodes, cursor: number, options: FollowOptions = {}): AsyncGenerator<Page, never, undefined> {
   const { signal, release } = nodes.scope(options.signal), feed = new Feed(nodes, cursor, signal, options);
   if (!nodes.relayed) void seekHandovers(nodes, signal);

@@ -3,6 +3,7 @@ import { concat, fromHex, Reader, toHex, unsigned } from "./bytes.js";
 import { type Certificate, readCertificate } from "./certificate.js";
 import { type ErrorCode, nodeCode, TidewaterError } from "./errors.js";
 import type { Genesis } from "./genesis.js";
+import { type NeverStatement, readStatement } from "./never.js";
 import { type Proven, readProven } from "./proof.js";
 
 export const MAX_FRAME_ITEMS = 4096;
@@ -12,7 +13,7 @@ export const MAX_DOORS = 256;
 
 const SUBMIT = 1, WATCH = 2, FOLLOW = 3, RELEASE = 4, SUBMIT_BUNDLE = 5;
 const HELLO = 128, CERTIFICATE = 129, RECEIPTS = 130, PAGE = 131, REFUSALS = 132, HEAD = 133, ERROR = 134, ADVICE = 135, DOORS = 136, MOVED = 137;
-const BUNDLE_RECEIPTS = 138, BUNDLE_PAGE = 139, CAUGHT_UP = 141;
+const BUNDLE_RECEIPTS = 138, BUNDLE_PAGE = 139, NEVER = 140, CAUGHT_UP = 141;
 
 export type ClientFrame = Uint8Array<ArrayBuffer>;
 
@@ -35,6 +36,7 @@ export type NodeFrame =
   | { kind: "receipts" | "page"; proven: Proven }
   | { kind: "bundlePage"; page: BundlePage }
   | { kind: "refusals"; refusals: { id: string; code: ErrorCode }[] }
+  | { kind: "never"; statement: NeverStatement }
   | { kind: "advice"; rate: number }
   | { kind: "doors"; urls: string[] }
   | { kind: "moved"; epoch: number }
@@ -105,6 +107,8 @@ export class Decoder {
         return { kind: "receipts", proven: readBundleReceipts(this.#lastCertificate(), reader) };
       case BUNDLE_PAGE:
         return { kind: "bundlePage", page: readBundlePage(this.genesis, this.#lastCertificate(), reader) };
+      case NEVER:
+        return { kind: "never", statement: readStatement(reader) };
       case CAUGHT_UP:
         return { kind: "caughtUp", certificate: this.#lastCertificate() };
       case REFUSALS:

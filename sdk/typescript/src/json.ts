@@ -34,11 +34,16 @@ function parse(source: string, name: string): unknown {
   return plain === source ? value : JSON.parse(plain);
 }
 
-/** Takes an object, or its JSON as text or UTF-8. If `known` is given, other fields are refused. */
-export function document(value: unknown, name: string, known?: readonly string[]): Record<string, unknown> {
-  if (value instanceof Uint8Array) value = new TextDecoder().decode(value);
+/** Takes a value, or its JSON as text or UTF-8. */
+export function value(given: unknown, name: string): unknown {
+  if (given instanceof Uint8Array) given = new TextDecoder().decode(given);
   // Windows editors begin a file with a byte order mark.
-  const fields = object(typeof value === "string" ? parse(value.replace(/^\uFEFF/, ""), name) : value, name);
+  return typeof given === "string" ? parse(given.replace(/^\uFEFF/, ""), name) : given;
+}
+
+/** The same, for an object with a version. If `known` is given, other fields are refused. */
+export function document(given: unknown, name: string, known?: readonly string[]): Record<string, unknown> {
+  const fields = object(value(given, name), name);
   if (fields.version !== 1) {
     throw new TidewaterError("unsupported_version", `${name} has version ${JSON.stringify(fields.version)}, and this package reads version 1`);
   }

@@ -29,12 +29,15 @@ export interface Signer {
 /** An account's key, held in memory. */
 export class Key implements Signer {
   readonly publicKey: Uint8Array;
+  /** @internal The public key in hex. */
+  readonly account: string;
   readonly #seed: Uint8Array;
   #native: Promise<CryptoKey | undefined> | undefined;
 
   private constructor(seed: Uint8Array) {
     this.#seed = seed;
     this.publicKey = ed25519.getPublicKey(seed);
+    this.account = toHex(this.publicKey);
   }
 
   /** Takes the 32 secret bytes of RFC 8032. */

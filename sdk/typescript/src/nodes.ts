@@ -16,7 +16,7 @@ const PROBE_FRAMES = 16, PROBE_AFTER_MS = 30_000;
 /** How long a probe's answer may take if the node has another door, and if not. */
 const MOVE_MS = 300, DEAD_MS = 3000;
 /** Advice lapses, or one that was lifted unheard could hold a client back for ever. */
-const ADVICE_LIFE_MS = 3000;
+export const ADVICE_LIFE_MS = 3000;
 const FIRST_PENALTY_MS = 5000, LAST_PENALTY_MS = 300_000;
 /** How long a refusal as `behind` stands, which is the time between two Heads. */
 const REST_MS = 250;
@@ -189,6 +189,16 @@ export class Nodes {
     this.#closing.abort(new TidewaterError("closed", "the client was closed"));
   }
 
+  get closed(): boolean {
+    return this.#closing.signal.aborted;
+  }
+
+  /** Settles as `work` does, or with nothing after so long or once the client closes. */
+  async atMost<T>(ms: number, work: Promise<T>): Promise<T | undefined> {
+    const { signal, release } = this.scope();
+    return Promise.race([work, sleep(ms, signal).then(() => undefined)]).finally(release);
+  }
+
   /** Rejects with the reason if the client is closed. */
   checkOpen(): void {
     this.#closing.signal.throwIfAborted();
@@ -278,6 +288,12 @@ export class Nodes {
   offsetMs(): number {
     const offsets = this.links.filter(({ head }) => head).map((link) => link.clockOffsetMs).sort((a, b) => a - b);
     return offsets[offsets.length >> 1] ?? 0;
+  }
+
+  /** The median round trip, at most. Connecting takes two or more. */
+  roundTripMs(): number {
+    const times = this.links.filter(({ connection }) => connection).map(({ doors }) => doors.connectMs).sort((a, b) => a - b);
+    return (times[times.length >> 1] ?? 0) / 2;
   }
 
   /** By how much `now` is ahead of what the nodes say. */

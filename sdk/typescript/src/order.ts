@@ -36,7 +36,7 @@ export class Order {
   constructor(private readonly flights: ReadonlySet<Flight>, private readonly relayed: boolean) {}
 
   join(pending: Pending): void {
-    if (pending.question) return;
+    if (pending.question || !pending.transaction) return;
     const name = toHex(pending.transaction.account), account = this.#accounts.get(name) ?? { name, pending: 0, placed: 0 };
     if (account.pending++ === 0) this.#accounts.set(name, account);
     pending.account = account;

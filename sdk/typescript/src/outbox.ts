@@ -1,13 +1,19 @@
 // Decides which frame goes on which connection. One rule keeps the caller's order: a connection is sent a frame
 // only after every earlier one that is still pending. So a connection that is new or slow starts from the oldest.
+import { Budget } from "./budget.js";
 import type { Flight } from "./flight.js";
-import { type ClientFrame, submitFrame, watchFrame } from "./frames.js";
+import { type ClientFrame, submitBundleFrame, submitFrame, watchFrame } from "./frames.js";
 import type { Link, Nodes } from "./nodes.js";
 import { Order } from "./order.js";
 import { isModest, lastPressed, LEAST_REPLAY_BYTES, pauseAfter, REPLAY_MS, SWEEP_MS } from "./replay.js";
 
 /** How many operators are asked for the receipts at first. */
 export const WATCHERS = 2;
+/**
+ * A loaded door stops reading a connection that watches too many IDs, and then no receipt comes at all. So each has an
+ * allowance of half what such a door gives an address: so many IDs a millisecond, and so many at once. A receipt earns one back.
+ */
+const WATCH_RATE = 5, WATCH_BURST = 25_000;
 
 export class Outbox {
   /** In the order of the calls. */
@@ -19,6 +25,7 @@ export class Outbox {
   readonly #pauses = new Map<Link, number>();
   /** What `isModest` said of the flights, since a backlog was last worked out. */
   #modest: boolean | undefined;
+  readonly #allowances = new Map<Link, Budget>();
   /** All goes through one relay at a time, since two would race each other. */
   #relay: Link | undefined;
 
@@ -49,7 +56,7 @@ export class Outbox {
     for (const flight of this.flights) {
       flight.cutOff ||= flight.carriers.has(link);
       this.#recall(flight, link);
-      flight.watchers.delete(link);
+      if (flight.watchers.delete(link)) flight.rest = 0;
       flight.inquiry?.links.delete(link);
     }
   }
@@ -89,7 +96,7 @@ export class Outbox {
       let rushed: number | undefined, bytes = 0;
       for (const flight of backlog) {
         // An operator that read it in time may yet have it ordered, and the others keep later calls waiting only if they have seen it.
-        const keepsPlace = !relayed && flight.wrote.size > 0;
+        const keepsPlace = !relayed && !flight.bundle && flight.wrote.size > 0;
         const made = flight.madeAt - (sent[0] ?? flight).madeAt, lapsed = flight.lapsesAt < clock && !keepsPlace;
         if (bytes >= LEAST_REPLAY_BYTES && made >= REPLAY_MS && flight.madeAt > (rushed ??= lastPressed(backlog, flight, clock))) {
           this.#modest ??= isModest([...this.flights]);
@@ -105,7 +112,7 @@ export class Outbox {
         backlog.delete(flight);
         flight.carriers.add(link);
         // What gets no copy may have been ordered through an earlier one.
-        if ((lapsed || flight.passed > 0) && flight.watchers.has(link)) link.send(watchOf(flight));
+        if ((lapsed || flight.passed > 0) && flight.watchers.has(link) && !this.ask(flight, link)) flight.watchers.delete(link);
         if (lapsed) continue;
         sent.push(flight);
         bytes += flight.bytes;
@@ -119,21 +126,28 @@ export class Outbox {
     const more = links.filter((link) => !flight.watchers.has(link)).slice(0, Math.max(count - flight.watchers.size, 0));
     const free = flight.watchers.size === 0 ? 1 : 0;
     const asked = more.length > free && pay(more.length - free) ? more : more.slice(0, free);
-    if (asked.length === 0) return;
-    const frame = watchOf(flight);
-    for (const link of asked) {
-      flight.watchers.add(link);
-      link.send(frame);
-    }
+    for (const link of asked) if (this.ask(flight, link)) flight.watchers.add(link);
+  }
+
+  /** Sends a node a Watch of all that is open in a flight, and reports whether its allowance permitted that. */
+  ask(flight: Flight, link: Link): boolean {
+    const allowance = this.#allowances.get(link) ?? new Budget(WATCH_RATE);
+    this.#allowances.set(link, allowance);
+    if (!allowance.take(performance.now(), flight.pending.size, WATCH_BURST)) return false;
+    link.send(watchFrame(Array.from(flight.pending, ({ id }) => id)));
+    return true;
+  }
+
+  /** Notes that a node has given receipts. */
+  answered(link: Link, receipts: number): void {
+    this.#allowances.get(link)?.repay(receipts);
   }
 
   /** Asks all of `links` for the receipts, unless an honest node still has the last inquiry. Returns how long ago that was made. */
   inquire(flight: Flight, links: Link[]): number {
     if (flight.inquiry && flight.inquiry.links.size > this.nodes.faulty) return performance.now() - flight.inquiry.at;
     if (links.length <= this.nodes.faulty) return 0;
-    flight.inquiry = { at: performance.now(), links: new Set(links) };
-    const frame = watchOf(flight);
-    for (const link of links) link.send(frame);
+    flight.inquiry = { at: performance.now(), links: new Set(links.filter((link) => this.ask(flight, link))) };
     return 0;
   }
 
@@ -184,12 +198,9 @@ interface Frames {
   passed: number;
 }
 
-function framesOf(flight: Flight, forward: boolean): Frames | undefined {
-  const bodies = [...flight.pending].filter(({ passed }) => !passed).map(({ transaction }) => transaction.bytes);
-  if (bodies.length === 0) return undefined;
-  return { asking: submitFrame(bodies, { receipts: true, forward }), plain: submitFrame(bodies, { receipts: false, forward }), passed: flight.passed };
-}
-
-function watchOf(flight: Flight): ClientFrame {
-  return watchFrame(Array.from(flight.pending, ({ transaction }) => transaction.id));
+function framesOf({ bundle, pending, passed }: Flight, forward: boolean): Frames | undefined {
+  const bodies = [...pending].flatMap(({ passed, transaction }) => (transaction && !passed ? [transaction.bytes] : []));
+  if (!bundle && bodies.length === 0) return undefined;
+  const frame = (receipts: boolean) => (bundle ? submitBundleFrame(bundle.bytes, { receipts, forward }) : submitFrame(bodies, { receipts, forward }));
+  return { asking: frame(true), plain: frame(false), passed };
 }

@@ -143,16 +143,16 @@ export async function verifyReceipt(genesis: Genesis, receipt: unknown, id?: str
   return { version: 1, entry, path, certificate };
 }
 
-/** @internal Returns the verified receipts of the IDs wanted. If there are none, it checks nothing. */
-export async function openReceipts(genesis: Genesis, proven: Proven, wanted: (id: string) => boolean): Promise<Receipt[]> {
+/** @internal Returns the verified receipts of the entries wanted, by their IDs and refs. If there are none, it checks nothing. */
+export async function openReceipts(genesis: Genesis, proven: Proven, wanted: (id: string, ref: string) => boolean): Promise<Receipt[]> {
   const { certificate } = proven;
-  const paths = proven.entries.map((bytes): string[] | undefined => (wanted(toHex(bytes.subarray(ID, REF))) ? [] : undefined));
+  const entries = proven.entries.map(decodeEntry), paths = entries.map(({ id, ref }): string[] | undefined => (wanted(id, ref) ? [] : undefined));
   if (!paths.some(Boolean)) return [];
   const leaves = proven.entries.map((bytes, index) => leafOf(bytes, paths[index]));
   await verifyRoot(genesis, certificate, foldProof(leaves, certificate.result.size, proven.proof));
-  return proven.entries.flatMap((bytes, index) => {
+  return entries.flatMap((entry, index) => {
     const path = paths[index];
-    return path ? { version: 1 as const, entry: decodeEntry(bytes), path, certificate } : [];
+    return path ? { version: 1 as const, entry, path, certificate } : [];
   });
 }
 

@@ -1,7 +1,5 @@
 // The pace at which a connection is sent its backlog.
-import { toHex } from "./bytes.js";
 import type { Flight } from "./flight.js";
-import { weigh } from "./throttle.js";
 
 /** How often the outbox is flushed while anything is pending. */
 export const SWEEP_MS = 50;
@@ -29,9 +27,9 @@ export function isModest(flights: Flight[]): boolean {
 function heaviestWeight(flights: Flight[]): number {
   const weights = new Map<string, number>();
   let heaviest = 0;
-  for (const { transaction } of flights.flatMap(({ pending }) => [...pending])) {
-    const account = toHex(transaction.account), weight = (weights.get(account) ?? 0) + weigh(transaction);
-    weights.set(account, weight);
+  for (const share of flights.flatMap((flight) => flight.shares())) {
+    const weight = (weights.get(share.account) ?? 0) + share.weight;
+    weights.set(share.account, weight);
     heaviest = Math.max(heaviest, weight);
   }
   return heaviest;

@@ -2,7 +2,7 @@
 import { Budget } from "./budget.js";
 import type { Flight, Pending } from "./flight.js";
 import type { Link, Nodes } from "./nodes.js";
-import { Throttle } from "./throttle.js";
+import { lotOf, type Share, shareOf, Throttle } from "./throttle.js";
 import { CallWindow, WINDOW_FLOOR } from "./window.js";
 
 /** How many transactions may be sent again before the budget has earned them. It is small, so that a stalled network is not sent its whole backlog twice. */
@@ -16,9 +16,13 @@ const STANDSTILL_MS = 3000;
 /** A replay that has been refused as busy so often holds back all new calls. They would only be refused behind it, or pass it. */
 const MAX_STALLS = 2;
 
-/** The calls that the window counts, and the wait of the oldest. */
-interface Queue {
-  open: number;
+/** What new calls must pass at one moment. */
+export interface Outlook {
+  jammed: boolean;
+  cutOff: boolean;
+  advice: number;
+  /** The open calls that the window does not count, and the wait of the oldest that it does. */
+  aside: number;
   waitedMs: number;
 }
 
@@ -33,29 +37,49 @@ export class Restraint {
   readonly #stalls = new Map<Flight, number>();
 
   /** `flights` are in the order of the calls. */
-  constructor(private readonly nodes: Nodes, private readonly flights: ReadonlySet<Flight>) {
+  constructor(private readonly nodes: Nodes, private readonly flights: ReadonlySet<Flight>, private readonly ignoreAdvice: boolean) {
     this.#window = new CallWindow(performance.now(), nodes.genesis.tickMs);
   }
 
-  /**
-   * Returns what is not to be sent of a new flight: what is beyond the window, or over its account's usual rate plus the advice.
-   * Steady accounts pass a window that others have filled, since operators keep their rates, unless nothing is answered at all.
-   */
-  holdBack(flight: Flight, open: number): Pending[] {
-    if (this.#jammed()) return [...flight.pending];
-    const queue = this.#queue(open), room = this.#withinWindow(flight.pending.size, queue);
-    const advice = this.nodes.advice(), now = Math.floor(performance.now()), throttle = this.#throttle;
-    throttle.overloaded = this.#window.overloaded;
-    return [...flight.pending].filter(({ transaction }) => {
-      const steady = throttle.overloaded && throttle.steady(now, transaction) && queue.waitedMs < STANDSTILL_MS;
-      return !(room || steady) || !throttle.pass(now, advice, transaction);
-    });
+  outlook(): Outlook {
+    const { nodes } = this;
+    return { jammed: this.#jammed(), cutOff: nodes.regrouping() || nodes.links.every(({ connection }) => !connection), advice: nodes.advice(), ...this.#queue() };
   }
 
-  /** Pays for another copy, and reports whether it could. The oldest flight goes free, so that the client always gets on. */
+  /** Returns what is not to be sent of a new flight of transactions, while `open` other calls await an outcome. */
+  holdBack(flight: Flight, open: number): Pending[] {
+    if (this.ignoreAdvice) return [];
+    const outlook = this.outlook(), room = !outlook.jammed && this.#withinWindow(outlook, open, flight.pending.size), now = Math.floor(performance.now());
+    return [...flight.pending].filter(({ id, transaction }) => transaction && !this.#passes(outlook, room, now, lotOf(id), [shareOf(transaction)]));
+  }
+
+  /** Reports whether to send a stream's calls, all or none. */
+  admits(outlook: Outlook, open: number, shares: readonly Share[]): boolean {
+    if (this.ignoreAdvice) return true;
+    return this.#passes(outlook, !outlook.jammed && this.#withinWindow(outlook, open, shares.length), Math.floor(performance.now()), Math.random(), shares);
+  }
+
+  /** See `CallWindow.behind`. */
+  behind({ aside }: Outlook, open: number, firstMs: number, slackMs: number): boolean {
+    return !this.ignoreAdvice && this.#window.behind(performance.now(), open - aside, firstMs, slackMs);
+  }
+
+  /**
+   * Holds back what is beyond the window, or over its account's usual rate plus the advice.
+   * Steady accounts pass a window that others have filled, since operators keep their rates, unless nothing is answered at all.
+   */
+  #passes({ jammed, advice, waitedMs }: Outlook, room: boolean, now: number, lot: number, shares: readonly Share[]): boolean {
+    if (jammed) return false;
+    const throttle = this.#throttle;
+    throttle.overloaded = this.#window.overloaded;
+    const steady = throttle.overloaded && shares.filter((share) => !throttle.steady(now, share)).length === 0 && waitedMs < STANDSTILL_MS;
+    return (room || steady) && throttle.pass(now, advice, lot, shares);
+  }
+
+  /** Pays for another copy, and reports whether it could. The oldest flight goes free, as does the first of a chain, so that the client always gets on. */
   payResend(flight: Flight): boolean {
     const [oldest] = this.flights;
-    return flight === oldest || this.#resends.take(performance.now(), flight.pending.size, RESEND_CREDIT);
+    return flight === oldest || flight.bundle?.chain.leads(flight.bundle.parcel) === true || this.#resends.take(performance.now(), flight.calls, RESEND_CREDIT);
   }
 
   /** The same, for asking more nodes for the receipts. The credit covers all that is open once. */
@@ -67,13 +91,13 @@ export class Restraint {
     return true;
   }
 
-  /** Notes a receipt, of a position that was given for this very call. */
-  receipt(flight: Flight, from: Link): void {
+  /** Notes receipts, of positions that were given for these very calls. */
+  receipt(flight: Flight, from: Link, calls: number): void {
     const now = performance.now();
-    this.#window.receipt(now, now - flight.madeAt);
+    this.#window.receipt(now, now - flight.madeAt, calls);
     this.#answeredAt = Math.max(this.#answeredAt, flight.madeAt);
-    this.#resends.earn(1);
-    this.#watches.earn(1);
+    this.#resends.earn(calls);
+    this.#watches.earn(calls);
     if (!flight.firstAsked.includes(from)) this.#watches.repay(flight.paidWatches);
   }
 
@@ -82,7 +106,7 @@ export class Restraint {
     const { genesis, links } = this.nodes, codes = [...pending.refusals?.values() ?? []];
     if (pending.busy || codes.filter((code) => code === "busy").length < Math.min(genesis.faulty + 1, links.length)) return;
     pending.busy = true;
-    this.#window.busy(performance.now());
+    this.#window.busy(performance.now(), pending.flight.bundle?.parcel.count);
   }
 
   /** Notes that a flight's replay is widely refused, and is to be sent again. */
@@ -102,17 +126,19 @@ export class Restraint {
   }
 
   /** The oldest flights do not count if they show no queue: they have lapsed, or a later one has its receipt. */
-  #queue(open: number): Queue {
+  #queue(): Pick<Outlook, "aside" | "waitedMs"> {
     const clock = this.nodes.now();
-    for (const { lapsesAt, madeAt, awaitedAt, pending } of this.flights) {
-      if (lapsesAt >= clock && madeAt >= this.#answeredAt) return { open, waitedMs: performance.now() - awaitedAt };
-      open -= pending.size;
+    let aside = 0;
+    for (const { lapsesAt, madeAt, awaitedAt, calls, bundle } of this.flights) {
+      if (lapsesAt >= clock && (madeAt >= this.#answeredAt || bundle?.chain.inLine(bundle.parcel))) return { aside, waitedMs: performance.now() - awaitedAt };
+      aside += calls;
     }
-    return { open, waitedMs: 0 };
+    return { aside, waitedMs: 0 };
   }
 
-  #withinWindow(calls: number, { open, waitedMs }: Queue): boolean {
-    const now = performance.now(), cutOff = this.nodes.regrouping() || this.nodes.links.every(({ connection }) => !connection);
+  #withinWindow({ cutOff, aside, waitedMs }: Outlook, open: number, calls: number): boolean {
+    const now = performance.now();
+    open -= aside;
     if (cutOff && open < OUTAGE_CALLS) [open, waitedMs] = [0, 0];
     if (!this.#window.admit(now, calls, open, waitedMs) && now - this.#admittedAt <= SCOUT_MS) return false;
     this.#admittedAt = now;

@@ -1,3 +1,5 @@
+import type { CheckedCall } from "./bundle/draft.js";
+import { CALL_OVERHEAD } from "./bundle/header.js";
 import { toHex } from "./bytes.js";
 import type { Transaction } from "./transaction.js";
 
@@ -15,10 +17,18 @@ const MAX_ACCOUNTS = 16_384;
 /** An account needs so many recent transactions to count as steady, and may run so many further ahead by chance. */
 const LEAST_SENT = 4, CHANCE_CALLS = 12;
 
-/** Returns how many transactions one counts as. */
-export function weigh(transaction: Transaction): number {
-  return Math.max(transaction.bytes.length / UNIT_BYTES, 1);
+/** How many transactions something counts as, against one account's rate. */
+export interface Share {
+  /** In hex. */
+  readonly account: string;
+  readonly weight: number;
 }
+
+const weigh = (bytes: number) => Math.max(bytes / UNIT_BYTES, 1);
+
+export const shareOf = ({ account, bytes }: Transaction): Share => ({ account: toHex(account), weight: weigh(bytes.length) });
+
+export const shareOfCall = ({ account, payload }: CheckedCall): Share => ({ account, weight: weigh(CALL_OVERHEAD + payload.length) });
 
 /** Holds each account to its usual rate plus the nodes' advice. It learns usual rates from what passes while there is no advice. */
 export class Throttle {
@@ -34,32 +44,38 @@ export class Throttle {
   #coveredMs = 0;
   #sweptAt: number | undefined;
 
-  /** Reports whether to send a transaction. `now` is in milliseconds on a monotonic clock, and `advice` in transactions a second, or Infinity. */
-  pass(now: number, advice: number, transaction: Transaction): boolean {
+  /**
+   * Reports whether to send calls that go together or not at all. `now` is in milliseconds on a monotonic clock, `advice` in
+   * transactions a second or Infinity, and `lot` from 0 up to 1 and as good as random.
+   */
+  pass(now: number, advice: number, lot: number, shares: readonly Share[]): boolean {
     const elapsed = now - (this.#sweptAt ??= now), learning = advice === Infinity && !this.overloaded;
     if (elapsed > 2 * BURST_MS) {
       this.#sweptAt = now;
       for (const [account, paid] of this.#paid) if (paid < now) this.#paid.delete(account);
       if (learning) this.#fade(Math.exp(-elapsed / MEMORY_MS));
     }
-    const account = toHex(transaction.account), sent = this.#sent.get(account) ?? 0;
-    const weight = weigh(transaction);
     if (advice === Infinity) {
-      if (learning && (sent > 0 || this.#sent.size < MAX_ACCOUNTS)) this.#sent.set(account, sent + weight);
+      for (const { account, weight } of learning ? shares : []) {
+        const sent = this.#sent.get(account) ?? 0;
+        if (sent > 0 || this.#sent.size < MAX_ACCOUNTS) this.#sent.set(account, sent + weight);
+      }
       return true;
     }
-    const paid = Math.max(this.#paid.get(account) ?? now, now);
-    if (paid > now + BURST_MS) return false;
-    this.#paid.set(account, paid + weight * 1000 / (this.#usual(sent) + Math.max(advice, LIGHT_RATE)));
+    if (shares.some(({ account }) => (this.#paid.get(account) ?? now) > now + BURST_MS)) return false;
+    for (const { account, weight } of shares) {
+      const rate = this.#usual(this.#sent.get(account) ?? 0) + Math.max(advice, LIGHT_RATE);
+      this.#paid.set(account, Math.max(this.#paid.get(account) ?? now, now) + weight * 1000 / rate);
+    }
     // Light accounts are too many to count, so below their rate they draw lots.
-    return LIGHT_RATE * lot(transaction.id) < advice;
+    return LIGHT_RATE * lot < advice;
   }
 
   /** Reports whether a transaction's account offers no more than its usual rate. In an overload, call it for every transaction, sent or not. */
-  steady(now: number, transaction: Transaction): boolean {
-    const account = toHex(transaction.account), sent = this.#sent.get(account) ?? 0;
+  steady(now: number, { account, weight }: Share): boolean {
+    const sent = this.#sent.get(account) ?? 0;
     if (sent < LEAST_SENT || this.#coveredMs < 1000) return false; // A new client's first burst is no rate.
-    const costMs = weigh(transaction) * 1000 / this.#usual(sent), slackMs = BURST_MS + Math.min(CHANCE_CALLS * costMs, 1000);
+    const costMs = weight * 1000 / this.#usual(sent), slackMs = BURST_MS + Math.min(CHANCE_CALLS * costMs, 1000);
     const aheadMs = Math.max((this.#offered.get(account) ?? now) - now, 0);
     this.#offered.set(account, now + Math.min(aheadMs, 2 * slackMs) + costMs);
     return aheadMs <= slackMs;
@@ -80,6 +96,6 @@ export class Throttle {
 }
 
 /** A number from 0 up to 1, from the hash in an ID. */
-function lot(id: string): number {
+export function lotOf(id: string): number {
   return parseInt(id.slice(-8, -2), 16) / 2 ** 24;
 }

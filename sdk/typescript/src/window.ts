@@ -40,8 +40,9 @@ export class CallWindow {
   readonly #lagMs: number;
   /** The shortest recent wait. */
   #usualMs: number;
-  /** The shortest wait since `#sampledAt`. */
+  /** The shortest and the longest wait since `#sampledAt`. */
   #leastMs = Infinity;
+  #mostMs = 0;
   #sampledAt: number;
   /** Receipts a millisecond, and refusals as busy. */
   #rate = 0;
@@ -56,6 +57,9 @@ export class CallWindow {
   #roomyAt: number;
   #fullAt = 0;
   #queuedAt = 0;
+  /** Until when a chain is taken to have a queue, and whether one has been held back since `#sampledAt`. */
+  #waryUntil = 0;
+  #held = false;
 
   constructor(now: number, tickMs: number) {
     this.#lagMs = LAG_LIMIT_MS + 2 * tickMs;
@@ -98,20 +102,37 @@ export class CallWindow {
     return !this.#stalled && !this.#blamed;
   }
 
-  /** Notes that a call got its receipt. */
-  receipt(now: number, waitMs: number): void {
-    this.#count(now, 1, 0);
-    this.#leastMs = Math.min(this.#leastMs, waitMs);
-    this.#usualMs = Math.min(this.#usualMs, waitMs);
-    if (now - this.#sampledAt < 4 * this.#horizonMs) return;
-    // A full window keeps waits near its reach, which must not pass for usual. If all are beyond it, the way has grown longer.
-    if ((!this.#stalled && !this.#overloaded) || this.#leastMs > this.#reachMs) this.#usualMs = this.#leastMs;
-    [this.#leastMs, this.#sampledAt] = [Infinity, now];
+  /**
+   * Reports whether a new call of a chain would wait longer than usual by over `slackMs`, while `open` calls await an outcome and
+   * the chain's first has waited so long. Operators pace a chain in silence, so a queue shows only in the waits.
+   * Once it has, the calls may be no more than lately got receipts in that time.
+   */
+  behind(now: number, open: number, firstMs: number, slackMs: number): boolean {
+    const limitMs = this.#usualMs + Math.max(this.#lagMs, slackMs), horizon = this.#horizonMs;
+    if (firstMs > this.#usualMs + this.#lagMs / 2) this.#waryUntil = now + horizon;
+    // A standing queue must not pass for a longer way. So it is shortened in the second half of each sample: a way would not be.
+    const targetMs = this.#held && now - this.#sampledAt > 2 * horizon ? limitMs - this.#lagMs : limitMs;
+    const behind = firstMs > limitMs || (now < this.#waryUntil && open >= Math.max(this.#rate * targetMs, WINDOW_FLOOR));
+    this.#held ||= behind;
+    // Holding back hides the queue of a client that surges. Any other must not stay wary of its own chance bursts.
+    if (behind && this.#offer.surging) this.#waryUntil = now + horizon;
+    return behind;
   }
 
-  /** Notes that more operators than can lie refused a call as busy. */
-  busy(now: number): void {
-    this.#count(now, 0, 1);
+  /** Notes that calls got their receipts. */
+  receipt(now: number, waitMs: number, calls = 1): void {
+    this.#count(now, calls, 0);
+    [this.#leastMs, this.#mostMs, this.#usualMs] = [Math.min(this.#leastMs, waitMs), Math.max(this.#mostMs, waitMs), Math.min(this.#usualMs, waitMs)];
+    if (now - this.#sampledAt < 4 * this.#horizonMs) return;
+    // A full window keeps waits near its reach, which must not pass for usual. If all are beyond it, the way has grown longer.
+    const calm = !this.#stalled && !this.#overloaded && (!this.#held || this.#mostMs - this.#leastMs < this.#lagMs / 2);
+    if (calm || this.#leastMs > this.#reachMs) this.#usualMs = this.#leastMs;
+    [this.#leastMs, this.#mostMs, this.#sampledAt, this.#held] = [Infinity, 0, now, false];
+  }
+
+  /** Notes that more operators than can lie refused calls as busy. */
+  busy(now: number, calls = 1): void {
+    this.#count(now, 0, calls);
     [this.#overloaded, this.#fullAt, this.#queuedAt] = [true, now, now];
   }
 

@@ -3,6 +3,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { Bundle } from "../dist/bundle/bundle.js";
 import { verifyCall } from "../dist/bundle/call.js";
+import { checkCall as checked, Draft } from "../dist/bundle/draft.js";
 import { openBundlePage, verifyBundles } from "../dist/bundle/frames.js";
 import { callId, Header } from "../dist/bundle/header.js";
 import { fromHex, toHex } from "../dist/bytes.js";
@@ -13,7 +14,13 @@ import { bundleVectors, vectors } from "./support/vectors.js";
 
 const genesis = Genesis.parse(vectors.genesis), { bundles, entries } = bundleVectors;
 const expiry = bundles[0].expiry_ms, key = Key.generate();
-const sign = (sizes, fields) => Bundle.sign(genesis, { expiry, calls: sizes.map((size, nonce) => ({ signer: key, nonce, payload: new Uint8Array(size) })), ...fields });
+
+async function signBundle({ calls, expiry, after }) {
+  const draft = new Draft(genesis, calls.map((call) => checked(genesis, call)));
+  return Bundle.parse(genesis, await draft.sign(draft.link(expiry, after)));
+}
+
+const sign = (sizes, fields) => signBundle({ expiry, calls: sizes.map((size, nonce) => ({ signer: key, nonce, payload: new Uint8Array(size) })), ...fields });
 
 const checkBundle = async (bytes) => Bundle.parse(genesis, bytes).verify();
 const checkCall = (bytes, { positions }) => verifyCall(genesis, bytes, entries[positions[0]]);
@@ -36,7 +43,7 @@ test("every section of the bundles' vectors is known here", () => {
 test("signing a bundle gives the same bytes and IDs as Go", async () => {
   for (const { calls, expiry_ms, after, bytes } of bundles) {
     const given = calls.map(({ seed, nonce, payload }) => ({ signer: Key.fromSeed(fromHex(seed)), nonce: BigInt(nonce), payload: fromHex(payload) }));
-    assert.equal(toHex((await Bundle.sign(genesis, { calls: given, expiry: expiry_ms, after })).bytes), bytes);
+    assert.equal(toHex((await signBundle({ calls: given, expiry: expiry_ms, after })).bytes), bytes);
     const read = Bundle.parse(genesis, Buffer.from(bytes, "hex"));
     await read.verify();
     assert.deepEqual([read.header.expiry, read.header.after], [expiry_ms, after]);

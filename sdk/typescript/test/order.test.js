@@ -175,7 +175,7 @@ function backlog(expiries, { length = 1000, accounts = 1 } = {}) {
   const outbox = new Outbox({ writable: () => [link], regrouping: () => false, now: () => 0, faulty: 0 });
   for (const [index, expiry] of expiries.entries()) {
     const flight = Object.assign(new Flight(), { madeAt: 10 * index });
-    flight.add({ turn: index + 1, transaction: { id: "00".repeat(32), account: Uint8Array.of(index % accounts), bytes: new Uint8Array(length), expiry } });
+    flight.add({ turn: index + 1, id: "00".repeat(32), expiry, transaction: { account: Uint8Array.of(index % accounts), bytes: new Uint8Array(length) } });
     outbox.add(flight);
   }
   return { outbox, sent };
@@ -232,6 +232,8 @@ test("an order that operators refused is not sent again behind its cancel", asyn
   }
   await Promise.all([assert.rejects(client.submit(order), { code: "no_receipt", overtaken: true, final: false }), client.submit(cancel)]);
   for (const { received } of proxies) assert.equal(received.flatMap(noncesOf).filter((nonce) => nonce === 0).length, 1);
+  const released = ({ received }) => received.some((frame) => frame[0] === RELEASE && frame.toString("hex").endsWith(order.id));
+  await eventually("it is released with no further call, at the silent operators too", () => proxies.every(released));
 });
 
 /**

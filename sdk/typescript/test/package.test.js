@@ -60,11 +60,20 @@ for (const webCrypto of [true, false]) {
       await writeFile(join(cwd, "receipt.json"), JSON.stringify(receipts[7]));
       await network.command("verify", "receipt.json");
     });
+
+    await t.test("a stream, its bundles in the feed, the settled time and a proof of never", async () => {
+      const { positions, feed, found, proof } = await page.evaluate(tradeOnAStream, network.file);
+      assert.deepEqual(positions, positions.toSorted((a, b) => a - b));
+      assert.deepEqual(feed, [...Array.from({ length: 100 }, (_, index) => `order ${index}`), "cancel"]);
+      assert.equal(found, "order 7");
+      await writeFile(join(cwd, "never.json"), JSON.stringify(proof));
+      await network.command("verify", "--never", "never.json");
+    });
     assert.deepEqual(errors, []);
   });
 }
 
-// These two run in the page.
+// These run in the page.
 
 async function judgeVectors(vectors) {
   const { Genesis, Key, Transaction, verifyReceipt } = globalThis.app, genesis = Genesis.parse(vectors.genesis);
@@ -94,4 +103,20 @@ async function trade(file) {
   }
   client.close();
   return { ids: transactions.map(({ id }) => id), receipts, found: new TextDecoder().decode(found.transaction.payload), feed };
+}
+
+async function tradeOnAStream(file) {
+  const { Client, Delay, Genesis, Key } = globalThis.app, text = ({ transaction }) => new TextDecoder().decode(transaction.payload);
+  const client = await Client.connect(Genesis.parse(file)), stream = client.stream({ lifetimeMs: 25_000 }), signer = Key.generate();
+  const never = client.outcome((await client.sign(signer, "unsent", { lifetimeMs: 1 })).id).catch((error) => error);
+  const tickets = Array.from({ length: 100 }, (_, index) => stream.send({ signer, payload: `order ${index}` }));
+  tickets.push(stream.send({ signer, payload: "cancel" }, { after: tickets[99] }));
+  const entries = (await Promise.all(tickets.map((ticket) => ticket.wait()))).map(([{ entry }]) => entry), delay = new Delay(50), feed = [];
+  for await (const page of client.follow(entries[0].position, { settled: true })) {
+    for (const entry of page.entries) delay.add(entry, text(entry));
+    if (feed.push(...delay.due(page.settled)) >= entries.length) break;
+  }
+  const found = text(await client.transaction(entries[7].id)), { proof } = await never;
+  client.close();
+  return { positions: entries.map(({ position }) => position), feed, found, proof };
 }

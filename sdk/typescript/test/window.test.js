@@ -3,7 +3,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { Budget } from "../dist/budget.js";
-import { CallWindow } from "../dist/window.js";
+import { CallWindow, WINDOW_FLOOR } from "../dist/window.js";
 
 const { windows, budgets, ...unknown } = JSON.parse(readFileSync(new URL("../../../protocol/advice/testdata/window.json", import.meta.url), "utf8"));
 const STEP_MS = 10;
@@ -43,6 +43,16 @@ for (const scenario of windows) {
     }
   });
 }
+
+test("trap: a chain is held to its rate once it has shown a queue, and stops being wary when that is gone", () => {
+  const window = new CallWindow(0, 100), heldAt = [];
+  for (let now = 0; now < 30_000; now += 250) {
+    window.admit(now, 10, 0, 0);
+    window.receipt(now, 300, 10);
+    if (window.behind(now, 2 * WINDOW_FLOOR, now === 20_000 ? 2000 : 300, 1000)) heldAt.push(now);
+  }
+  assert.deepEqual(heldAt, [20_000, 20_250, 20_500, 20_750]);
+});
 
 for (const { name, seconds, receipts, cost, credit, spent } of budgets) {
   test(`the budget: ${name}`, () => {

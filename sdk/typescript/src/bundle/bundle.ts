@@ -1,12 +1,9 @@
-import { concat, fromHex, hash, holds, Reader, toHex, unsigned } from "../bytes.js";
+import { hash, holds, Reader, toHex, unsigned } from "../bytes.js";
 import { TidewaterError } from "../errors.js";
 import type { Genesis } from "../genesis.js";
-import * as json from "../json.js";
-import {
-  checkSignature, checkSize, checkUnsigned, EXPIRY_SIZE, KEY_SIZE, preamble, SIGNATURE_SIZE, signChecked, type UnsignedCall,
-} from "../signing.js";
+import { checkSignature, checkSize, KEY_SIZE, SIGNATURE_SIZE } from "../signing.js";
 import { foldProof } from "../tree.js";
-import { BUNDLE_FORMAT, EXPIRY_LIMIT, Header, MAX_BUNDLE_CALLS, peekSize, tooLarge } from "./header.js";
+import { Header, peekSize } from "./header.js";
 
 /** Keeps a call's leaf apart from an entry's, which has 0, and from an inner node, which has 1. */
 const LEAF = Uint8Array.of(2);
@@ -23,14 +20,6 @@ export interface BundledCall extends Call {
   readonly id: string;
   /** Its bundle's, in Unix milliseconds. */
   readonly expiry: number;
-}
-
-export interface BundleFields {
-  calls: readonly UnsignedCall[];
-  /** Unix milliseconds. */
-  expiry: number;
-  /** The ID of the bundle that this one comes after, in hex. */
-  after?: string;
 }
 
 /**
@@ -53,26 +42,6 @@ export class Bundle {
     if (!rising || new Set(this.calls.map(({ account }) => account)).size < accounts.length) badAccounts();
     if (!holds(header.root, 0, rootOf(this.calls))) throw new TidewaterError("malformed", "the calls do not lead to the root in the bundle's header");
     this.#signatures = accounts.map((account) => ({ account, signature: reader.bytes(SIGNATURE_SIZE) }));
-  }
-
-  /** It takes every signer at once, because the last account to sign could hold the others' calls back as an option. */
-  static async sign(genesis: Genesis, { calls, expiry, after }: BundleFields): Promise<Bundle> {
-    json.whole(expiry, "the expiry", 0, EXPIRY_LIMIT - 1);
-    if (calls.length === 0) json.refuse("a bundle", "of one call or more");
-    if (calls.length > MAX_BUNDLE_CALLS) throw tooLarge();
-    for (const call of calls) checkUnsigned(genesis, call);
-    const signers = [...new Map(calls.map(({ signer }) => [toHex(signer.publicKey), signer]))].sort(([a], [b]) => (a < b ? -1 : 1));
-    const names = signers.map(([name]) => name);
-    const packed = concat(...calls.flatMap(({ signer, nonce, payload }) => [
-      unsigned(names.indexOf(toHex(signer.publicKey)), 2), unsigned(nonce, 8), unsigned(payload.length, 4), payload,
-    ]));
-    const header = new Header(genesis, concat(
-      preamble(genesis, BUNDLE_FORMAT), unsigned(expiry, EXPIRY_SIZE), unsigned(calls.length, 2), unsigned(signers.length, 2), unsigned(packed.length, 4),
-      rootOf(calls.map(({ signer, nonce, payload }) => ({ account: signer.publicKey, nonce: BigInt(nonce), payload }))),
-      after === undefined ? new Uint8Array(32) : fromHex(json.hex(after, "after", 32)),
-    ));
-    const signatures = await Promise.all(signers.map(([, signer]) => signChecked(signer, signer.publicKey, header.statement())));
-    return new Bundle(genesis, concat(header.bytes, fromHex(names.join("")), packed, ...signatures));
   }
 
   /** Copies a bundle, and checks all of it but its signatures and its expiry. */
@@ -104,7 +73,7 @@ export function callLeaf({ account, nonce, payload }: Call): Uint8Array {
   return hash(LEAF, account, unsigned(nonce, 8), payload);
 }
 
-function rootOf(calls: readonly Call[]): Uint8Array {
+export function rootOf(calls: readonly Call[]): Uint8Array {
   return foldProof(calls.map((call, position) => ({ position, hash: callLeaf(call) })), calls.length, []);
 }
 

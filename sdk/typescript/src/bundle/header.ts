@@ -7,9 +7,10 @@ import { checkPreamble, EXPIRY_SIZE, KEY_SIZE, SIGNATURE_SIZE } from "../signing
 export const BUNDLE_FORMAT = 2, MAX_BUNDLE_CALLS = 1024, MAX_BUNDLE_BYTES = 256 << 10;
 /** What a call with an empty payload adds to a bundle. */
 export const CALL_OVERHEAD = 14;
+export const HEADER_SIZE = 88;
 
 // Where the fields start.
-const EXPIRY = 10, CALLS = 16, ACCOUNTS = 18, LENGTH = 20, ROOT = 24, AFTER = 56, HEADER_SIZE = 88;
+const EXPIRY = 10, CALLS = 16, ACCOUNTS = 18, LENGTH = 20, ROOT = 24, AFTER = 56;
 /** Set in the first byte of the IDs of bundles and their calls. */
 const FORMAT_BIT = 0x80;
 /** The least expiry that would have the format bit. */
@@ -67,7 +68,7 @@ export function peekSize(reader: Reader): number {
   return sizeOf(reader.peek(ACCOUNTS, 2), reader.peek(LENGTH, 4));
 }
 
-function sizeOf(accountCount: number, length: number): number {
+export function sizeOf(accountCount: number, length: number): number {
   return HEADER_SIZE + accountCount * (KEY_SIZE + SIGNATURE_SIZE) + length;
 }
 
@@ -78,6 +79,11 @@ export function tooLarge(): TidewaterError {
 /** Reports whether an ID has the format bit, and so names a bundle or one of its calls. */
 export function inBundle(id: Uint8Array): boolean {
   return numberAt(id, 0, 1) >= FORMAT_BIT;
+}
+
+/** Reads the expiry, in Unix milliseconds, of an ID in hex of either format. */
+export function expiryOf(id: string): number {
+  return parseInt(id.slice(0, 2 * EXPIRY_SIZE), 16) % EXPIRY_LIMIT;
 }
 
 export function callId(bundleId: Uint8Array, index: number): Uint8Array {

@@ -86,6 +86,21 @@ export class Localnet {
       .filter(([, parent, , command]) => Number(parent) === this.#process.pid && command === "door").map(([id]) => Number(id));
   }
 
+  /** Starts a follower for the length of a test, and returns its URL once it serves. */
+  async follower(t) {
+    const probe = createServer();
+    await once(probe.listen(0, "127.0.0.1"), "listening");
+    const address = `127.0.0.1:${probe.address().port}`, data = await mkdtemp(join(this.dir, "follower-"));
+    await once(probe.close(), "close");
+    const child = spawn(this.binary, ["follow", "--genesis", this.genesisPath, "--data-dir", data, "--listen", address], { stdio: "ignore" });
+    t.after(async () => child.kill() && await once(child, "exit"));
+    await eventually("the follower serves", () => {
+      assert.equal(child.exitCode, null);
+      return fetch(`http://${address}/health/serving`).then(({ ok }) => ok, () => false);
+    });
+    return `http://${address}`;
+  }
+
   /** Runs a command of the program, and returns its output. */
   async command(...args) {
     return (await run(this.binary, args, { cwd: this.dir, env: { ...process.env, TIDEWATER_GENESIS: this.genesisPath } })).stdout;

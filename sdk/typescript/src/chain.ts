@@ -1,0 +1,139 @@
+// Bundles that each come after the one before. The twin of client/sender/chain.go.
+// A bundle is listed only once the one before it is listed or settled. If that one dies, it is settled a little
+// after its expiry, when the next has expired too. So one loss would kill a busy chain for ever. A chain therefore
+// signs nothing that would wait for half its life, nor after one has died, until the rest have ended.
+import { Draft } from "./bundle/draft.js";
+import { toHex } from "./bytes.js";
+import { type ErrorCode, messageOf, notSent, type TidewaterError } from "./errors.js";
+import type { Jumps } from "./jumps.js";
+import { Key } from "./keys.js";
+import { ADVICE_LIFE_MS, type Nodes } from "./nodes.js";
+import type { Outcome, Parcel } from "./parcel.js";
+import type { Outlook } from "./restraint.js";
+import type { Sender } from "./sender.js";
+import type { Share } from "./throttle.js";
+
+/** With a clock that is further off, calls would expire on the way, or could be held back for longer than their owner meant. */
+const MAX_SKEW_MS = 1000;
+/** Calls that are made together share one look at the nodes, which costs more than all else in a call, for up to so long. */
+const LOOK_MS = 1;
+
+export class Chain {
+  /** The bundles that are not known to be settled, in order. */
+  readonly #open = new Set<Parcel>();
+  #last: Parcel | undefined;
+  /** One has died, and those that are open may follow it. */
+  #broken = false;
+  /** Until when operators are taken to refuse all bundles. */
+  #disabledUntil = 0;
+  #linking: Promise<void> = Promise.resolve();
+  #look: { at: number; outlook: Outlook; connected: boolean; skewMs: number } | undefined;
+
+  constructor(private readonly nodes: Nodes, private readonly sender: Sender, private readonly jumps: Jumps, readonly lifetimeMs: number) {}
+
+  /** Counts calls as open, or throws why none of them may be sent. `urgent` ones pass the window, the advice and a chain that is behind. */
+  admit(shares: readonly Share[], size: number, urgent: boolean): void {
+    const { nodes, sender } = this, now = performance.now();
+    if (nodes.closed) throw notSent("closed", "the client was closed");
+    const { outlook, connected, skewMs } = this.#lookAround(now);
+    if (sender.full(shares.length, size)) throw notSent("full", "too many calls await an outcome");
+    if (!connected) throw notSent("unreachable", `no node can be reached${nodes.outage()}`);
+    if (now < this.#disabledUntil) throw notSent("not_enabled", "the network does not take bundles yet");
+    if (Math.abs(skewMs) > MAX_SKEW_MS) {
+      nodes.refresh();
+      throw notSent("not_sent", `this machine's clock is off by ${Math.round(skewMs / 1000)} s from the nodes'`);
+    }
+    if (!urgent) {
+      const [first] = this.#open, { restraint, open } = sender;
+      if (this.#broken || (first && restraint.behind(outlook, open, now - first.linkedAt, this.lifetimeMs / 2))) {
+        throw notSent("busy", "earlier calls of the stream are overdue, and new ones would expire behind them");
+      }
+      if (!restraint.admits(outlook, open, shares)) throw notSent("busy", "the network is overloaded or stalled; try again later");
+    }
+    sender.reserve(shares.length, size);
+  }
+
+  /** Links a bundle of admitted calls, signs it beside the others, and gives it to the sender in its turn. */
+  send(parcel: Parcel): void {
+    this.#linking = parcel.linked = this.#linking.then(async () => {
+      await parcel.alone?.order?.linked;
+      await this.jumps.settling();
+      this.#link(parcel);
+    });
+  }
+
+  /** No later bundle has passed it, so the receipts of other flights say nothing of it. */
+  inLine(parcel: Parcel): boolean {
+    return this.#open.has(parcel);
+  }
+
+  /** It is the first, and so holds up the rest. */
+  leads(parcel: Parcel): boolean {
+    return this.#open.values().next().value === parcel;
+  }
+
+  /** Others wait behind it, or it is urgent. Only then is another copy worth its cost in an overload. */
+  needs(parcel: Parcel): boolean {
+    return parcel.alone !== undefined || (this.#open.has(parcel) && this.#last !== parcel);
+  }
+
+  /** Notes why more nodes than can lie refuse a bundle. That ends nothing, since another may have taken it. */
+  refused(parcel: Parcel, code: ErrorCode): void {
+    parcel.refusal = code;
+    if (code === "not_enabled") this.#disabledUntil = performance.now() + ADVICE_LIFE_MS;
+  }
+
+  /** A receipt or a proof shows that all before the bundle are settled too. */
+  end(parcel: Parcel, outcome: Outcome): void {
+    parcel.end(outcome);
+    this.sender.reserve(-parcel.count, -parcel.size);
+    parcel.before = parcel.unsent ? awaitedOf(parcel.before) : undefined;
+    if (!this.#open.has(parcel)) return;
+    for (const other of parcel.decided ? this.#open : [parcel]) if (this.#open.delete(other) && other === parcel) break;
+    this.#broken = outcome instanceof Error && this.#open.size > 0;
+  }
+
+  #lookAround(now: number) {
+    if (this.#look && now - this.#look.at < LOOK_MS) return this.#look;
+    const { nodes } = this;
+    nodes.attend();
+    queueMicrotask(() => (this.#look = undefined));
+    return (this.#look = { at: now, outlook: this.sender.restraint.outlook(), connected: nodes.links.some(({ connection }) => connection), skewMs: nodes.skewMs() });
+  }
+
+  #link(parcel: Parcel): void {
+    const { nodes } = this, { alone, calls } = parcel, order = alone?.order;
+    const before = alone ? (order?.unsent ? undefined : awaitedOf(order)) : awaitedOf(this.#last);
+    // The client's reading of the operators' clocks is half a round trip old, and the bundle takes the other half to reach them.
+    const lifeMs = Math.min(this.lifetimeMs + Math.min(nodes.roundTripMs(), MAX_SKEW_MS), nodes.genesis.maxExpiryMs);
+    const draft = new Draft(nodes.genesis, calls), header = draft.link(Math.max(Math.floor(nodes.now() + lifeMs), before?.expiry ?? 0), before?.id);
+    Object.assign(parcel, { id: toHex(header.id), expiry: header.expiry, linkedAt: performance.now(), before, calls: [] });
+    if (alone) alone.order = undefined;
+    else this.#open.add((this.#last = parcel));
+    // A wallet may never answer.
+    const signing = calls.every(({ signer }) => signer instanceof Key) ? draft.sign(header) : nodes.atMost(lifeMs, draft.sign(header));
+    parcel.left = this.#leave(parcel, signing.catch((cause: unknown) => signingFailure(cause)));
+  }
+
+  async #leave(parcel: Parcel, signing: Promise<Uint8Array | TidewaterError | undefined>): Promise<boolean> {
+    // It would only wait for the expiry of a bundle that nobody has.
+    const signed = (await parcel.before?.left) === false ? notSent("not_sent", "the calls that it comes after could not be signed") : await signing;
+    if (signed instanceof Uint8Array && !this.nodes.closed) {
+      this.sender.submitBundle({ chain: this, parcel, bytes: signed });
+      return true;
+    }
+    if (this.nodes.closed) this.end(parcel, notSent("closed", "the client was closed"));
+    else this.end(parcel, signed instanceof Error ? signed : notSent("not_sent", "it expired before every signer had answered"));
+    return false;
+  }
+}
+
+/** Returns the bundle to name in order to come after `parcel`, or nothing if none is needed. */
+function awaitedOf(parcel: Parcel | undefined): Parcel | undefined {
+  while (parcel?.unsent) parcel = parcel.before;
+  return parcel?.decided ? undefined : parcel;
+}
+
+function signingFailure(cause: unknown): TidewaterError {
+  return notSent("not_sent", `a signer of its bundle failed: ${messageOf(cause)}`, cause);
+}

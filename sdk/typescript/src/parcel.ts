@@ -1,0 +1,55 @@
+import type { CheckedCall } from "./bundle/draft.js";
+import type { ErrorCode, TidewaterError } from "./errors.js";
+import type { Receipt } from "./proof.js";
+import type { Share } from "./throttle.js";
+
+/** The receipt of each call, or why there are none. */
+export type Outcome = Receipt[] | TidewaterError;
+
+/** A stream's bundle, from its first call to its outcome. */
+export class Parcel {
+  /** Kept until it is packed. */
+  calls: CheckedCall[] = [];
+  readonly shares: Share[] = [];
+  /** The most bytes that its calls can take. */
+  size = 0;
+
+  /** These are set once `linked` has resolved. */
+  id = "";
+  expiry = 0;
+  linkedAt = 0;
+  linked: Promise<void> | undefined;
+  /** The bundle that it comes after, for as long as another may have to name that in its place. */
+  before: Parcel | undefined;
+  /** Resolves once the sender has it, or with false if it could not be signed. */
+  left: Promise<boolean> | undefined;
+
+  /** The last refusal that more nodes gave than can lie. */
+  refusal: ErrorCode | undefined;
+  outcome: Outcome | undefined;
+  /** It never rejects, since nobody need wait for it. */
+  readonly ended: Promise<Outcome>;
+  #resolve!: (outcome: Outcome) => void;
+
+  /** One that goes `alone` comes after that order if it names one, and none comes after it. */
+  constructor(readonly alone?: { order: Parcel | undefined }) {
+    this.ended = new Promise((resolve) => (this.#resolve = resolve));
+  }
+
+  get count(): number {
+    return this.shares.length;
+  }
+
+  get unsent(): boolean {
+    return this.outcome instanceof Error && this.outcome.notSent;
+  }
+
+  /** It has its positions, or is proven to get none. */
+  get decided(): boolean {
+    return this.outcome instanceof Error ? this.outcome.code === "never" : this.outcome !== undefined;
+  }
+
+  end(outcome: Outcome): void {
+    this.#resolve((this.outcome = outcome));
+  }
+}

@@ -1,0 +1,166 @@
+import { checkCall, mostBytes } from "./bundle/draft.js";
+import { callId, HEADER_SIZE, MAX_BUNDLE_BYTES, MAX_BUNDLE_CALLS, tooLarge } from "./bundle/header.js";
+import { fromHex, toHex, utf8 } from "./bytes.js";
+import type { Chain } from "./chain.js";
+import type { CallOptions } from "./client.js";
+import { messageOf, notSent, UnknownOutcomeError } from "./errors.js";
+import type { Genesis } from "./genesis.js";
+import * as json from "./json.js";
+import type { Signer } from "./keys.js";
+import { nextNonce } from "./nonce.js";
+import { type Outcome, Parcel } from "./parcel.js";
+import type { Receipt } from "./proof.js";
+import { shareOfCall } from "./throttle.js";
+import { onAbort, sleep } from "./wait.js";
+
+/** One transaction for a `Stream`. */
+export interface StreamCall {
+  signer: Signer;
+  payload: Uint8Array | string;
+  /** Only tells otherwise equal calls apart. The default rises with each call. */
+  nonce?: bigint | number;
+}
+
+export interface StreamOptions {
+  /**
+   * How long after a call should reach the operators they may still take it, and so about how long it takes to learn that it
+   * never will be ordered. Signing counts against it. The default is 2 s, or the network's cap if that is less.
+   */
+  lifetimeMs?: number;
+  /** The least time between two bundles, unless the first is full. A call on an idle stream waits for no timer. The default is 1 ms. */
+  gatherMs?: number;
+}
+
+export interface SendOptions {
+  /**
+   * For a cancel: the calls come after those of this ticket, or of none if it is null, and wait for nothing else. They leave at once,
+   * and are not held back in an overload. They stand outside the stream's order: any other call may be on either side of them.
+   */
+  after?: Ticket | null;
+}
+
+/**
+ * Sends one trader's calls, of any of its accounts, and the network keeps their order: no call takes a position before an
+ * earlier one, whatever faulty operators do. Calls that come together share a bundle and its signatures.
+ *
+ * A call has one of three outcomes:
+ * - ordered: it has a verified receipt;
+ * - not sent: the error has `notSent`, and no byte of the call has left;
+ * - never: the error is a `NeverError`, with the operators' proof that it has no position and can get none.
+ *
+ * Any other error of a valid call is an `UnknownOutcomeError`: the wait has ended, and the call has not.
+ *
+ * Order is not dependence. If a call ends as never or as not sent, a later one may still be ordered.
+ * Calls that must stand or fall together go in one `send`. A stream costs nothing while it is idle, and needs no closing.
+ */
+export class Stream {
+  #gathering: Parcel | undefined;
+  #leftAt = -Infinity;
+  #nextTurn: Promise<unknown> | undefined;
+
+  /** @internal */
+  constructor(private readonly genesis: Genesis, private readonly chain: Chain, private readonly gatherMs: number) {}
+
+  /** `send`, and then the ticket's `wait`. */
+  submit(call: StreamCall, options?: SendOptions & CallOptions): Promise<Receipt>;
+  submit(calls: readonly StreamCall[], options?: SendOptions & CallOptions): Promise<Receipt[]>;
+  async submit(calls: StreamCall | readonly StreamCall[], options: SendOptions & CallOptions = {}): Promise<Receipt | Receipt[] | undefined> {
+    let ticket: Ticket;
+    try {
+      if (options.signal?.aborted) throw notSent("not_sent", messageOf(options.signal.reason), options.signal.reason);
+      ticket = this.send(calls, options);
+    } catch (error) {
+      // The event loop turns first. A caller that retries at once would otherwise starve it, and never hear that there is room.
+      await (this.#nextTurn ??= sleep(0).then(() => (this.#nextTurn = undefined)));
+      throw error;
+    }
+    const receipts = await ticket.wait(options);
+    return Array.isArray(calls) ? receipts : receipts[0];
+  }
+
+  /**
+   * Copies calls, sends them after all earlier ones, and returns at once. They take consecutive positions or none, so they must fit in
+   * a bundle: 1,024 calls in 256 KiB, counting 110 bytes more than each payload.
+   *
+   * If it throws, none was sent. With `notSent` a later try may succeed: it holds calls back in an overload,
+   * while earlier ones are overdue, and while no operator can be reached.
+   */
+  send(given: StreamCall | readonly StreamCall[], { after }: SendOptions = {}): Ticket {
+    const calls = [given].flat().map(({ signer, payload, nonce = nextNonce() }) => checkCall(this.genesis, { signer, nonce, payload: copyOf(payload) }));
+    const size = mostBytes(calls), shares = calls.map(shareOfCall), alone = after !== undefined;
+    if (calls.length === 0) json.refuse("what is sent", "one call or more");
+    if (after && !(after instanceof Ticket)) json.refuse("after", "a ticket, or null");
+    if (!fits(calls.length, size)) throw tooLarge();
+    this.chain.admit(shares, size, alone);
+    const last = this.#gathering;
+    if (last && (alone || !fits(last.count + calls.length, last.size + size))) this.flush();
+    const parcel = alone ? new Parcel({ order: after?.seal() }) : this.#gathering ?? this.#gather();
+    const ticket = new Ticket(parcel, parcel.count, calls.length, this);
+    parcel.calls.push(...calls);
+    parcel.shares.push(...shares);
+    parcel.size += size;
+    if (alone) this.chain.send(parcel);
+    return ticket;
+  }
+
+  /** Sends the gathered calls now. */
+  flush(): void {
+    if (!this.#gathering) return;
+    this.chain.send(this.#gathering);
+    [this.#gathering, this.#leftAt] = [undefined, performance.now()];
+  }
+
+  #gather(): Parcel {
+    const parcel = (this.#gathering = new Parcel()), waitMs = this.#leftAt + this.gatherMs - performance.now();
+    const flush = () => { if (this.#gathering === parcel) this.flush(); };
+    if (waitMs > 0) setTimeout(flush, waitMs);
+    else queueMicrotask(flush);
+    return parcel;
+  }
+}
+
+const fits = (calls: number, size: number) => calls <= MAX_BUNDLE_CALLS && HEADER_SIZE + size <= MAX_BUNDLE_BYTES;
+
+function copyOf(payload: unknown): Uint8Array {
+  if (typeof payload === "string") return utf8(payload);
+  return payload instanceof Uint8Array ? new Uint8Array(payload) : json.refuse("the payload", "text or a Uint8Array");
+}
+
+/** Stands for the calls of one `send`. Nobody need wait for it. */
+export class Ticket {
+  /** @internal */
+  constructor(private readonly parcel: Parcel, private readonly offset: number, private readonly count: number, private readonly stream: Stream) {}
+
+  /** Gives the ID of each call. An ID depends on the whole bundle, so calls that are still gathering leave now. */
+  async ids(): Promise<string[]> {
+    await this.seal().linked;
+    const bundle = fromHex(this.parcel.id);
+    return Array.from({ length: this.count }, (_, index) => toHex(callId(bundle, this.offset + index)));
+  }
+
+  /**
+   * Resolves with the verified receipt of each call, or rejects with their one outcome. Aborting recalls nothing:
+   * it rejects with an `UnknownOutcomeError`, and a later wait may know more.
+   */
+  async wait({ signal }: CallOptions = {}): Promise<Receipt[]> {
+    const outcome = this.parcel.outcome ?? await (signal ? this.#until(signal) : this.parcel.ended);
+    if (Array.isArray(outcome)) return outcome.slice(this.offset, this.offset + this.count);
+    throw outcome instanceof UnknownOutcomeError ? new UnknownOutcomeError(await this.ids(), outcome.cause) : outcome;
+  }
+
+  /** @internal Ends the gathering of its calls. */
+  seal(): Parcel {
+    if (!this.parcel.linked) this.stream.flush();
+    return this.parcel;
+  }
+
+  #until(signal: AbortSignal): Promise<Outcome> {
+    return new Promise((resolve) => {
+      const release = onAbort(signal, () => { resolve(new UnknownOutcomeError([], signal.reason)); });
+      void this.parcel.ended.then((outcome) => {
+        release();
+        resolve(outcome);
+      });
+    });
+  }
+}

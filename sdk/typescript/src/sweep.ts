@@ -1,0 +1,156 @@
+// Looks after open flights: asks other nodes for missing receipts and proofs, sends again what may be lost, and gives up on the rest.
+import { notSent, TidewaterError, UnknownOutcomeError } from "./errors.js";
+import type { Flight, Pending, SignedBundle } from "./flight.js";
+import type { Link, Nodes } from "./nodes.js";
+import { overtaken } from "./order.js";
+import { type Outbox, WATCHERS } from "./outbox.js";
+import { Quest } from "./quest.js";
+import { type Releases, stalled, widelyRefused } from "./releases.js";
+import { SWEEP_MS } from "./replay.js";
+import type { Restraint } from "./restraint.js";
+
+/** After this long, enough more are asked that one must be honest. */
+const DOUBT_MS = 1000;
+/** A node that was asked for a receipt owes a Head after this long, and the receipt once the agreed time is this far past the frame. */
+const OVERDUE_MS = 300;
+/** TCP loses nothing silently, and resending sooner would only load a slow network. */
+const RESEND_MS = 3000, RELAY_RESEND_MS = 1500;
+/** How long all nodes get to find a receipt, before a transaction ends that they were not sent. */
+const INQUIRY_MS = 2000;
+/** A flight rests between two visits for one part in so many of the time since it was sent, up to so many sweeps. */
+const REST_PARTS = 16, MAX_REST = 4;
+
+/** What a sweep needs of the sender. */
+export interface Swept {
+  readonly outbox: Outbox;
+  readonly releases: Releases;
+  readonly restraint: Restraint;
+  readonly open: number;
+  /** Reports whether refusals have ended a transaction. */
+  judge(pending: Pending, behind: Link[], late: boolean): boolean;
+  fail(pending: Pending, error: TidewaterError): void;
+}
+
+/** One pass over the flights. It reads the transactions of a flight only if something can be due for them. */
+export class Sweep {
+  readonly #now = performance.now();
+  readonly #clock: number;
+  readonly #writable: Link[];
+  readonly #behind: Link[];
+  readonly #resendMs: number;
+  readonly #blocking = new Set<Flight>();
+  #seeking = false;
+
+  constructor(private readonly nodes: Nodes, private readonly sender: Swept, private readonly patienceMs: number) {
+    this.#clock = nodes.now();
+    this.#writable = nodes.writable();
+    this.#behind = nodes.links.filter((link) => link.refusing);
+    this.#resendMs = nodes.relayed ? RELAY_RESEND_MS : RESEND_MS;
+  }
+
+  run(): void {
+    const { outbox, releases, restraint } = this.sender, due: Flight[] = [], blocking = this.#blocking;
+    for (const flight of outbox.flights) {
+      const age = this.#now - flight.attemptAt;
+      if (flight.rest-- <= 0) this.#visit(flight, age);
+      // A flight that rests is sent again in its turn all the same, or a later one would pass it.
+      if (flight.resendable && flight.attempts > 0 && flight.pending.size > 0 && this.#resendDue(flight, age)) due.push(flight);
+    }
+    // Only Heads show that the network has passed an expiry.
+    if (this.#seeking) this.nodes.refresh();
+    for (const flight of blocking) restraint.stalled(flight);
+    if (blocking.size > 0) outbox.retry([...blocking], () => true);
+    if (due.length > 0) outbox.retry(due, (flight) => restraint.payResend(flight));
+    releases.flush();
+    outbox.flush(true);
+  }
+
+  #visit(flight: Flight, age: number): void {
+    const { outbox, restraint } = this.sender, { faulty, links } = this.nodes, lapsed = flight.lapsesAt < this.#clock;
+    flight.rest = flight.cutOff && flight.refused ? 0 : Math.min(Math.floor(age / REST_PARTS / SWEEP_MS), MAX_REST);
+    flight.resendable = !lapsed;
+    if (flight.bundle ?? flight.awaiting) this.#seekProofs(flight);
+    else if (flight.refused || flight.passed > 0 || this.#behind.length > faulty || this.#now > flight.firstDeadline) this.#review(flight, age);
+    else if (flight.firstExpiry <= this.#clock) flight.resendable = [...flight.pending].some(({ expiry }) => expiry > this.#clock);
+    if (flight.pending.size === 0 || (flight.attempts === 0 && !lapsed)) return;
+    // No more copies will ask, and a node that refused the last one watches only for a while.
+    if (lapsed && !flight.rewatched) [flight.rewatched, flight.watchers] = [true, new Set()];
+    outbox.reroute(flight);
+    this.#raiseAlarm(flight, age);
+    const watchers = age > RESEND_MS && !flight.awaiting ? links.length : flight.late ? WATCHERS + faulty : 1;
+    outbox.watch(flight, this.#writable, watchers, (more) => restraint.payWatches(flight, more, this.sender.open));
+  }
+
+  /** Ends the format 1 transactions that are long expired, widely refused or overtaken. */
+  #review(flight: Flight, age: number): void {
+    const { nodes, sender } = this, { faulty, relayed } = nodes, now = this.#now, clock = this.#clock;
+    const shunned = this.#behind.length > faulty && (flight.attempts === 0 || age > DOUBT_MS);
+    const sought = () => sender.outbox.inquire(flight, this.#writable) > INQUIRY_MS;
+    flight.resendable = false;
+    for (const pending of flight.pending) {
+      // A relay may stay silent, and gives no promise of order.
+      if (pending.passed || (relayed && age > DOUBT_MS)) sender.releases.release(pending);
+      // Nodes that were not sent it may have its receipt.
+      const unsent = (pending.refusals?.size ?? 0) > faulty || (shunned && sought()) ? this.#behind : [];
+      // What too few refused was most likely admitted, and its receipt is only late.
+      const doubtful = now - flight.madeAt > this.#resendMs && (pending.refusers?.size ?? 0) > (relayed ? 0 : faulty);
+      if (now > pending.deadline) this.#giveUp(pending);
+      else if (sender.judge(pending, unsent, age > DOUBT_MS)) continue;
+      else if (doubtful && overtaken(pending) && sought()) this.#giveUp(pending);
+      else if (age > DOUBT_MS && flight.lapsesAt >= clock && stalled(nodes, pending)) this.#blocking.add(flight);
+      else flight.resendable ||= pending.unsure !== undefined || pending.expiry > clock;
+    }
+  }
+
+  #giveUp(pending: Pending): void {
+    const { unsure, flight } = pending, passed = overtaken(pending);
+    const what = passed ? "not sent again, since a later call of its account is ordered" : "none came in time";
+    const why = unsure ? `; a node that could not tell said ${unsure}` : flight.wrote.size === 0 ? "; this call sent nothing" : "";
+    const message = `${what}; the transaction may still be ordered, so look it up${why}${this.nodes.outage()}`;
+    if (passed) this.sender.releases.withdraw(pending);
+    this.sender.fail(pending, new TidewaterError("no_receipt", message, { hearsay: true, overtaken: passed }));
+  }
+
+  /** Asks for statements once a bundle or an awaited ID has expired. */
+  #seekProofs(flight: Flight): void {
+    if (this.#clock <= flight.firstExpiry) return;
+    const { nodes, sender } = this, open = [...flight.pending], expiry = open.reduce((first, pending) => Math.min(first, pending.expiry), Infinity);
+    if (this.#clock <= expiry) return;
+    if (flight.bundle && flight.wrote.size === 0) {
+      for (const pending of open) sender.fail(pending, notSent("unreachable", `it expired before enough nodes could be reached${nodes.outage()}`));
+      return;
+    }
+    this.#seeking = true;
+    const quest = (flight.quest ??= new Quest()), hopeless = quest.hopelessBefore(nodes, expiry, this.patienceMs);
+    for (const pending of open) if (pending.expiry < hopeless) sender.fail(pending, unanswered(pending));
+    if (hopeless === 0) for (const link of this.#writable.slice(0, quest.nodesToAsk(nodes, expiry))) sender.outbox.ask(flight, link);
+  }
+
+  #resendDue(flight: Flight, age: number): boolean {
+    return age > this.#resendMs || (flight.bundle !== undefined && !this.nodes.relayed && this.#bundleDue(flight, flight.bundle, age));
+  }
+
+  /** One that some operator has admitted is relayed, and one that none has holds up its chain. */
+  #bundleDue({ pending: [pending], attempts }: Flight, { chain, parcel }: SignedBundle, age: number): boolean {
+    const needed = chain.needs(parcel), shed = parcel.refusal === "busy" || parcel.refusal === "rate_limited";
+    if (parcel.refusal === "not_enabled") return false;
+    if (pending && widelyRefused(this.nodes, pending)) return (needed || !shed) && age > SWEEP_MS * 2 ** (attempts - 1);
+    return needed && (parcel.alone !== undefined || chain.leads(parcel)) && age > chain.lifetimeMs / 2;
+  }
+
+  /** Only the nodes that were asked speak, and they may lie. Nor has the client any word that the others read the frame. */
+  #raiseAlarm(flight: Flight, ageMs: number): void {
+    const watchers = [...flight.watchers];
+    for (const link of watchers) if (ageMs > OVERDUE_MS + link.doors.connectMs) link.refresh();
+    if (flight.late || (ageMs <= DOUBT_MS && watchers.some((link) => link.speaking && !link.passed(ageMs, OVERDUE_MS)))) return;
+    flight.late = true;
+    this.nodes.refresh();
+  }
+}
+
+function unanswered({ id, unsure, flight }: Pending): UnknownOutcomeError {
+  const refusal = flight.bundle?.parcel.refusal;
+  const why = refusal ? `; they refused it as ${refusal}` : unsure ? `; a node that could not tell said ${unsure}` : "";
+  const message = `the network has passed its expiry, but the nodes give neither a receipt nor a proof that it has none${why}`;
+  return new UnknownOutcomeError([id], new TidewaterError("timeout", message));
+}

@@ -1,0 +1,61 @@
+// Proofs that an ID will never have a position, against the vectors that Go makes, and the search for them.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { fromHex } from "../dist/bytes.js";
+import { Decoder } from "../dist/frames.js";
+import { Genesis, TidewaterError, verifyNever } from "../dist/index.js";
+import { shortfall, verifyStatement } from "../dist/never.js";
+import { Quest } from "../dist/quest.js";
+import { neverVectors, vectors } from "./support/vectors.js";
+
+const genesis = Genesis.parse(vectors.genesis), { frames, proofs, ...unknown } = neverVectors, [{ proof }] = proofs;
+const valid = (checking) => checking.then(() => true, (error) => (error instanceof TidewaterError ? false : assert.fail(error)));
+const checkFrame = async (bytes) => verifyStatement(genesis, new Decoder(genesis).decode(bytes).statement);
+
+test("proofs get the same verdicts as in Go", async () => {
+  assert.deepEqual(unknown, {});
+  for (const vector of proofs) assert.equal(await valid(verifyNever(genesis, JSON.stringify(vector.proof))), vector.valid, vector.name);
+  assert.deepEqual(await verifyNever(genesis, proof, proof.id), proof);
+  await assert.rejects(verifyNever(genesis, proof, "00".repeat(32)), { code: "bad_proof" });
+  assert.deepEqual(frames.map((frame) => new Decoder(genesis).decode(fromHex(frame)).statement), proof.statements);
+});
+
+test("a statement with any byte changed, or cut anywhere, is refused with a code", async () => {
+  const bytes = fromHex(frames[0]);
+  assert.ok(await valid(checkFrame(bytes)));
+  for (let at = 1; at < bytes.length; at++) {
+    for (const damaged of [bytes.slice(0, at), bytes.with(at, bytes[at] ^ 1), bytes.with(at, bytes[at] ^ 0xff)]) assert.ok(!await valid(checkFrame(damaged)), `byte ${at}`);
+  }
+});
+
+test("trap: retired keys cannot deny a later call", () => {
+  const expiry = (BigInt(`0x${proof.id.slice(0, 12)}`) - 2n ** 47n) * 10_000n;
+  const endedAt = (time) => ({ epoch: 1, faulty: 1, committees: [{}, { seam: { result: { time: String(time) } } }] });
+  assert.equal(shortfall(endedAt(expiry + 1n), proof), undefined);
+  assert.match(shortfall(endedAt(expiry), proof), /ended before/);
+});
+
+test("trap: one operator, however often it says so, and operators of two committees, make no proof", () => {
+  const quest = new Quest(), [first, second] = proof.statements;
+  for (const statement of [first, first, { ...second, operator: 2, epoch: 2 }]) assert.equal(quest.add(genesis, proof.id, statement), undefined);
+  assert.deepEqual(quest.add(genesis, proof.id, second), proof);
+});
+
+test("trap: a proof is not given up while the network stands still, nor asked for again", (t) => {
+  let now = 0, time = 0;
+  t.mock.method(performance, "now", () => now);
+  const nodes = { faulty: 1, links: Array(5).fill({ readyAt: 0 }), now: () => now, time: () => time }, quest = new Quest(), expiry = 2000;
+  const run = (ms, timeOf) => {
+    const asked = [];
+    for (const end = now + ms; now < end; now += 50) {
+      time = timeOf(now);
+      if (quest.hopelessBefore(nodes, expiry, 10_000) > expiry) return "given up";
+      asked.push(quest.nodesToAsk(nodes, expiry));
+    }
+    return asked.filter(Boolean);
+  };
+  assert.deepEqual(run(60_000, () => expiry - 1), [2]);
+  assert.deepEqual(run(60_000, () => expiry + 1).slice(0, 3), [3, 5, 5]);
+  assert.equal(run(9000, (clock) => clock).length, 9);
+  assert.equal(run(2000, (clock) => clock), "given up");
+});

@@ -1,0 +1,45 @@
+// What a sweep touches, and how many IDs a connection is asked to watch.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Flight } from "../dist/flight.js";
+import { Outbox } from "../dist/outbox.js";
+import { Sweep } from "../dist/sweep.js";
+
+const ID = "00".repeat(32);
+
+function flightOf(count) {
+  const flight = Object.assign(new Flight(), { attempts: 1, late: true });
+  for (let turn = 1; turn <= count; turn++) flight.add({ id: ID, turn, flight, expiry: 30_000, deadline: 40_000, transaction: { bytes: [] } });
+  return flight;
+}
+
+test("trap: in a stall a sweep reads only refused flights, rests even those, and still sends all again in order", (t) => {
+  let now = 0;
+  const judged = [], resent = [];
+  t.mock.method(performance, "now", () => now);
+  const flights = [flightOf(100), flightOf(100), flightOf(100)], nothing = () => {};
+  flights[1].refused = true;
+  const nodes = { faulty: 1, links: [], now: () => now, writable: () => [] };
+  const outbox = { flights, reroute: nothing, watch: nothing, flush: nothing, retry: (due) => resent.push(due) };
+  const sender = { outbox, releases: { flush: nothing }, judge: ({ flight }) => void judged.push(flight) };
+  for (now = 4000; now < 5000; now += 50) {
+    if (now === 4100) flights[2].rest = 0;
+    new Sweep(nodes, sender, 10_000).run();
+  }
+  assert.deepEqual([new Set(judged), judged.length], [new Set([flights[1]]), 4 * 100]);
+  assert.deepEqual(resent, Array(20).fill(flights));
+});
+
+test("trap: a connection watches no more than a loaded door would read", (t) => {
+  let now = 0, frames = 0;
+  t.mock.method(performance, "now", () => now);
+  const outbox = new Outbox({}), flight = flightOf(1000), link = { send: () => frames++ }, askAll = () => {
+    for (frames = 0; outbox.ask(flight, link););
+    return frames;
+  };
+  assert.equal(askAll(), 25);
+  now += 1000;
+  assert.equal(askAll(), 5);
+  outbox.answered(link, 2000);
+  assert.equal(askAll(), 2);
+});
