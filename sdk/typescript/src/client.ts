@@ -1,4 +1,3 @@
-import type { BundledCall } from "./bundle/bundle.js";
 import { verifyCall } from "./bundle/call.js";
 import { fromHex, toHex, utf8 } from "./bytes.js";
 import { Chain } from "./chain.js";
@@ -16,7 +15,7 @@ import { UNEXPLAINED } from "./platform/socket.js";
 import { checkBody, type Page, type Receipt, verifyReceipt } from "./proof.js";
 import { Sender } from "./sender.js";
 import { Stream, type StreamOptions } from "./stream.js";
-import { Transaction } from "./transaction.js";
+import { type BundledCall, Transaction } from "./transaction.js";
 import { Turns } from "./turns.js";
 import { sleep } from "./wait.js";
 

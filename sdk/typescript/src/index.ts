@@ -1,4 +1,3 @@
-export type { BundledCall } from "./bundle/bundle.js";
 export type { Certificate } from "./certificate.js";
 export { type CallOptions, Client, type ClientOptions, type NodeStatus, type SignOptions } from "./client.js";
 export type { Committee } from "./committee.js";
@@ -10,4 +9,4 @@ export { type NeverProof, type NeverStatement, verifyNever } from "./never.js";
 export { type Entry, type FeedEntry, type Page, type Receipt, verifyReceipt } from "./proof.js";
 export { Delay, type Delayed, settledAfter, settledBefore } from "./settled.js";
 export type { SendOptions, Stream, StreamCall, StreamOptions, Ticket } from "./stream.js";
-export { Transaction, type TransactionFields } from "./transaction.js";
+export { type BundledCall, Transaction, type TransactionFields } from "./transaction.js";

@@ -1,11 +1,10 @@
-import type { BundledCall } from "./bundle/bundle.js";
 import { bigintAt, concat, fromHex, numberAt, type Reader, toHex, unsigned, utf8 } from "./bytes.js";
 import { type Certificate, parseCertificate, verifyCertificate } from "./certificate.js";
 import { TidewaterError } from "./errors.js";
 import type { Genesis } from "./genesis.js";
 import * as json from "./json.js";
 import { settledAfter } from "./settled.js";
-import { Transaction } from "./transaction.js";
+import { type BundledCall, Transaction } from "./transaction.js";
 import { foldPath, foldProof, type Leaf, leafHash } from "./tree.js";
 
 /** One position of the feed. */

@@ -17,6 +17,17 @@ export interface TransactionFields {
   expiry: number;
 }
 
+/** A call of a bundle that has its position. A `Transaction` has the same fields. */
+export interface BundledCall {
+  /** In hex. */
+  readonly id: string;
+  readonly account: Uint8Array;
+  readonly nonce: bigint;
+  readonly payload: Uint8Array;
+  /** Its bundle's, in Unix milliseconds. */
+  readonly expiry: number;
+}
+
 /** A signed transaction. Its fields are views of `bytes`, which must not be changed. */
 export class Transaction {
   /** In hex. It takes at most one position, however often it is sent. */

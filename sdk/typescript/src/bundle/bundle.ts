@@ -14,14 +14,6 @@ export interface Call {
   readonly payload: Uint8Array;
 }
 
-/** A call of a bundle that has its position. A `Transaction` has the same fields. */
-export interface BundledCall extends Call {
-  /** In hex. */
-  readonly id: string;
-  /** Its bundle's, in Unix milliseconds. */
-  readonly expiry: number;
-}
-
 /**
  * Calls that were signed together. Its fields are views of `bytes`, which must not be changed.
  * Anyone can put a true header before false calls or signatures, so a failed check blames that copy, and never the ID.

@@ -3,8 +3,9 @@ import { TidewaterError } from "../errors.js";
 import type { Genesis } from "../genesis.js";
 import type { Entry } from "../proof.js";
 import { checkSignature, KEY_SIZE, SIGNATURE_SIZE } from "../signing.js";
+import type { BundledCall } from "../transaction.js";
 import { foldPath } from "../tree.js";
-import { type BundledCall, callLeaf, readCall } from "./bundle.js";
+import { callLeaf, readCall } from "./bundle.js";
 import { callId, Header } from "./header.js";
 
 /**
