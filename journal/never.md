@@ -33,6 +33,21 @@ Signing has backpressure and no refusal. With one limit for the tick, a few stre
 
 On five idle operators, the proof of a bundle came a median of 206 ms after its expiry, and 327 ms at worst. For format 1 it was 1,152 and 2,174 ms. That is `BenchmarkNever` in `test`, with 400 IDs of each.
 
+## Under load
+
+These are single runs of five operators with `overload.json`'s traffic and shorter phases, when the sealer kept IDs for 4 s.
+
+| 40,000 tx/s on two cores each, and at each operator | p99 |
+|---|---|
+| Nothing else | 499 ms |
+| 80,000 made-up IDs a second from 8 addresses, just expired | 509 ms |
+| The same, expired 20 s ago | 524 ms |
+
+At 200,000 tx/s on one core each, with `--ignore-advice`, statements are late. 712,000 calls were proved never, a median of 8.9 s after their expiry, and 131,000 ended with no outcome. None of the proofs was false.
+The client's allowance of 5,000 watches a second for each connection, and the door's for one address, may be why; that is not established. The sealer's 4 s became 10 s, so that late questions stay in memory.
+
+In a second such run, watches, lookups and the sweep took 19% of an operator. Finding that IDs are absent was 1%. Comparing expiries in the heap of lookups was 7%, and now reads them in place. Neither change has been measured in this run.
+
 ## Followers
 
 A follower asks with the public client, on the connections that forward trades. So it asks after at most 2,048 IDs a second, and each once however many wait. Two that name each other would pass an unanswerable ID back and forth for ever, so those stop 10 minutes after its expiry.

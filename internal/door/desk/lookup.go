@@ -3,6 +3,7 @@ package desk
 import (
 	"cmp"
 	"container/heap"
+	"encoding/binary"
 	"slices"
 
 	"tidewater/protocol"
@@ -37,10 +38,14 @@ func (d *decided) has(id protocol.ID) bool { return id.UnitExpiry() < d[formatOf
 // soonest is a heap of lookups, since one that must wait for the feed may not hold up one that need not.
 type soonest []lookup
 
-func (h *soonest) Len() int           { return len(*h) }
-func (h *soonest) Less(a, b int) bool { return (*h)[a].id.UnitExpiry() < (*h)[b].id.UnitExpiry() }
-func (h *soonest) Swap(a, b int)      { (*h)[a], (*h)[b] = (*h)[b], (*h)[a] }
-func (h *soonest) Push(l any)         { *h = append(*h, l.(lookup)) }
+func (h *soonest) Len() int      { return len(*h) }
+func (h *soonest) Swap(a, b int) { (*h)[a], (*h)[b] = (*h)[b], (*h)[a] }
+func (h *soonest) Push(l any)    { *h = append(*h, l.(lookup)) }
+
+// Less reads the expiries in place, which a heap of one format allows.
+func (h *soonest) Less(a, b int) bool {
+	return binary.BigEndian.Uint64((*h)[a].id[:]) < binary.BigEndian.Uint64((*h)[b].id[:])
+}
 
 func (h *soonest) Pop() any { return popLast((*[]lookup)(h)) }
 
