@@ -16,7 +16,22 @@ under the lock that its readers need. On one machine that took 40 to 65% of the 
 
 So it was taken back. With sweeps down to 3%, one run still stuck at 3,000 receipts a second.
 We suspect the doors' budget. A loaded door allows an address 10,000 watched IDs a second and does not read a stream in debt, while the client may watch all that it has open.
-The next steps are to measure that debt, cap the client's Watches, and sweep only the calls that are due.
+
+## A bounded sweep, and an allowance for Watches
+
+A sweep now stops after a fixed amount of work, and the next goes on from there. A flight rests for a sixteenth of the time since it was sent. With a million calls open, a sweep takes 1.2 ms where it took 33 (`BenchmarkSweep`).
+Each connection may also watch only half of what a loaded door reads. The two were not measured apart on real operators.
+
+These are single unchecked runs in format 1, with five operators of one core and every client at one site. The load went from 20,000 tx/s to 400,000 for 10 s, and back.
+
+| | Without both | With both |
+|---|---|---|
+| Receipts in the 10 s after the surge, of 200,000 | 133,461 | 180,427 |
+| p50 in those 10 s, and in the next 5 | 3,875 and 873 ms | 1,203 and 456 ms |
+| Calls unanswered | 22,760 | 23,531 |
+
+So new calls recover sooner, but **the old ones do not**. Their receipts still come at about 3,000 a second, which is under the allowance. So our guess about the doors' budget was probably wrong, and the lookups of old receipts are the next suspect.
+The same surge left no call unanswered [in bundles](the-go-stream.md#on-real-operators), which take one Watch for all their calls.
 
 ## The crowd, with a generator that keeps up
 

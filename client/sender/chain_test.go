@@ -320,3 +320,15 @@ func TestBundlesFitTheirLimits(t *testing.T) {
 		}
 	}
 }
+
+func TestTheReceiptOfACancelDoesNotHideAChainsQueueFromTheWindow(t *testing.T) {
+	v := newVenue(t, 5, near)
+	v.treat(0, always)
+	v.run(5*step, 2)
+	v.sign(v.link(Bundle{Calls: v.order(1), Alone: true}))
+	v.run(500*time.Millisecond, 0)
+	v.place(1)
+	if ordered, _ := v.tally(); ordered != 1 || v.open-v.aside != 11 {
+		t.Errorf("%d calls are ordered, and the window counts %d", ordered, v.open-v.aside)
+	}
+}
