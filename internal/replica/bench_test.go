@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -18,15 +19,39 @@ import (
 // the door's goroutine, on the links', and on the one that votes. One iteration is a tick, and
 // about 5 s of them are held, so give it -benchtime 1500x.
 func BenchmarkLanes(b *testing.B) {
-	for _, c := range []struct{ lanes, frames, length int }{{21, 1350, 1}, {21, 1350, 3}, {21, 130, 30}, {101, 250, 2}} {
-		b.Run(fmt.Sprintf("lanes=%d/frame=%d", c.lanes, c.length), func(b *testing.B) { benchmarkLanes(b, c.lanes, c.frames, c.length) })
+	for _, c := range []struct{ format, lanes, frames, length int }{
+		{2, 21, 1350, 3}, {2, 101, 500, 3}, {1, 21, 1350, 1}, {1, 21, 1350, 3}, {1, 21, 130, 30}, {1, 101, 250, 2},
+	} {
+		b.Run(fmt.Sprintf("format=%d/lanes=%d/frame=%d", c.format, c.lanes, c.length), func(b *testing.B) {
+			benchmarkLanes(b, c.format, c.lanes, c.frames, c.length)
+		})
 	}
 }
 
-func benchmarkLanes(b *testing.B, n, frames, length int) {
+// makers sends chains of bundles. Their signatures are zeros, since nothing past the door verifies them.
+type makers struct {
+	last  [240]protocol.ID
+	key   *protocol.PrivateKey
+	nonce uint64
+}
+
+func (m *makers) bundle(b *bench, length int) pool.Item {
+	m.nonce++
+	after := &m.last[m.nonce%uint64(len(m.last))]
+	calls := slices.Repeat([]protocol.UnsignedCall{{Key: m.key, Nonce: m.nonce, Payload: make([]byte, 90)}}, length)
+	bundle, err := protocol.SignBundle(b.Genesis.Network(), b.now.Clock+2*protocol.Second, *after, calls)
+	must(b.t, err)
+	item := pool.VerifiedBundle(bundle)
+	*after = item.ID
+	return item
+}
+
+func benchmarkLanes(b *testing.B, format, n, frames, length int) {
 	const tick, held, farthest = 10 * time.Millisecond, 500, 20
 	r, random, source := benchOf(b, n).ready(), rand.New(rand.NewPCG(1, 1)), &pool.Source{Credit: maxCredit}
 	r.listing.own.writer = lane.NewWriter(r.Genesis, 0, keyOf(0))
+	r.listing.gate.enabled = true
+	chains := makers{key: keyOf(0).WithSigner(func([]byte) (zeros protocol.Signature) { return zeros })}
 	var door, links, voter time.Duration
 	timed := func(total *time.Duration, work func()) {
 		began := time.Now()
@@ -43,6 +68,9 @@ func benchmarkLanes(b *testing.B, n, frames, length int) {
 				item := &batch[i].Items[j]
 				binary.BigEndian.PutUint64(item.Ref[24:], random.Uint64())
 				item.Body, bodies = bodies[:230], bodies[230:]
+			}
+			if format == 2 {
+				batch[i].Items = []pool.Item{chains.bundle(r, length)}
 			}
 			runs[i] = pool.Draft(batch[i].Items...)
 		}
