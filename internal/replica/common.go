@@ -24,6 +24,7 @@ type common struct {
 	lanes    *lane.Lanes
 	standing *standing.Table
 	recorder *history.Recorder
+	unusual  []lane.Entry // keep's
 
 	edition  editionState
 	counts   Counts
@@ -95,22 +96,29 @@ func (c *common) failOn(err error) Event {
 func (c *common) leastHeight() uint64 { return lane.LeastHeight(c.seat.committee, c.Self) }
 
 // keep logs a segment and adds it to its lane. See history.Recorder.Segment for bodies.
-func (c *common) keep(s *lane.Segment, bodies bool) {
-	for i, e := range s.Entries {
-		s.WarmAhead(i)
+// It returns the entries that were not routine, which are valid until the next call.
+func (c *common) keep(s *lane.Segment, bodies bool) []lane.Entry {
+	if !s.Survey.Stands(c.pool, c.recorder.Floor()) {
+		s.Survey = nil
+	}
+	clear(c.unusual)
+	c.unusual = c.unusual[:0]
+	for _, e := range s.Unusual() {
 		if run := c.pool.Revive(e.Run); run != e.Run {
-			s.Entries[i].Run = run
+			e.Run = run
 		}
 		if c.edition.marked < bundlesVersion && e.Run.IsBundle() {
 			c.markVersion(bundlesVersion)
 		}
 		if s.ByID { // the own lane may list a run that an earlier release left bare
-			c.pool.Identify(s.Entries[i].Run)
+			c.pool.Identify(e.Run)
 		}
+		c.unusual = append(c.unusual, *e)
 	}
 	c.recorder.Segment(s, bodies)
 	c.lanes.Add(s)
-	c.grown = true
+	s.Survey, c.grown = nil, true
+	return c.unusual
 }
 
 func (c *common) out(lane int) bool { return c.standing.Grade(lane) == standing.Out }

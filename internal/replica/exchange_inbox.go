@@ -92,14 +92,14 @@ func (xc *exchange) accept(from int, w *waiting) {
 	if fork := xc.lanes.Conflict(&s.Header, s.Hash); fork != nil {
 		xc.accuse(fork)
 	}
-	xc.keep(s, false)
+	unusual := xc.keep(s, false)
 	xc.listing.chargeEntries(&s.Header, len(s.Entries), s.Txs)
 	if s.Txs > 0 {
 		xc.lastWork = xc.now.Since
 	}
 	// What the others make final without this node needs no relay. The sweep takes what is left.
 	if s.Lane != xc.Self && !xc.execution.trailing() {
-		xc.listing.noteEntries(s.Lane, s.Entries)
+		xc.listing.noteEntries(s.Lane, unusual)
 	}
 }
 

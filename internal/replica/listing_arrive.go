@@ -123,7 +123,7 @@ func (ls *listing) admit(a *Arrival) {
 	if ordered {
 		ls.turns.note(a, source, run, ls.now.Since)
 	}
-	if run.Source == nil || ordered && !run.Listed {
+	if run.Source == nil || ordered && !run.Listed() {
 		run.Source = source
 	}
 	if ls.awaited.fits(a) {
@@ -141,7 +141,7 @@ func (ls *listing) admit(a *Arrival) {
 func (ls *listing) place(a *Arrival, run *pool.Run, source *pool.Source) {
 	skip := func(i int) bool { return !a.admitted(i) }
 	switch few := run.Listers.Len() <= ls.Genesis.F(); {
-	case run.Listed && !slices.ContainsFunc(run.Txs, unlisted):
+	case run.Listed() && !slices.ContainsFunc(run.Txs, unlisted):
 	case run.IsBundle() && !ls.gate.enabled:
 		ls.turnAway(a, run, protocol.CodeNotEnabled)
 	case !ls.affordsRun(run, skip) || few && ls.breaking():

@@ -24,7 +24,7 @@ type confirmation struct {
 
 func (ls *listing) awaitListers(a *Arrival, run *pool.Run) {
 	if a.admitted(0) && len(ls.confirmations) < maxConfirmations {
-		run.Relay |= confirming
+		run.Watch()
 		ls.confirmations = append(ls.confirmations, confirmation{run, a.client, ls.now.Clock + maxLag})
 	}
 }

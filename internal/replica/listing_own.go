@@ -74,7 +74,7 @@ func (ls *listing) list(run *pool.Run, stamp protocol.Stamp, form pool.Form, ski
 	} else {
 		ls.enterPart(run, fresh, stamp, form)
 	}
-	run.Listed = !skipped
+	run.SetListed(!skipped)
 	ls.counts.Listed += uint64(count + len(fresh))
 	return count + len(fresh)
 }
@@ -99,12 +99,13 @@ func (ls *listing) enter(run *pool.Run, stamp protocol.Stamp, form pool.Form) {
 	if form == pool.Short && ls.pool.Clashes(run.Key()) {
 		form = pool.Named
 	}
-	run.Listed, run.Form, ls.lastWork = true, form, ls.now.Since
+	run.Form, ls.lastWork = form, ls.now.Since
+	run.SetListed(true)
 	ls.own.room -= len(run.Txs)
 	ls.chargeOwnEntry(run)
 	ls.Author.List(ls.own.writer, run, stamp)
-	if run.IsBundle() {
-		ls.pool.Revive(run) // so that its successors find it listed
+	// So other lanes' entries for it are routine, and a bundle's successors find it listed.
+	if ls.pool.Keep(ls.pool.Revive(run)); run.IsBundle() {
 		ls.gate.held.open(run.Txs[0].ID)
 	}
 }

@@ -29,12 +29,11 @@ const (
 
 // The flags in a run's Relay.
 const (
-	queued     = 1 << iota // it is among the retries
-	paid                   // a lane has been charged for it, and its check has begun
-	sought                 // a try has found it without its bodies
-	renewed                // it has gained a lister since its last try
-	confirming             // a caller waits for its listers, so they are counted though the own lane has it
-	gated                  // it is a bundle that is held on a peer's word
+	queued  = 1 << iota // it is among the retries
+	paid                // a lane has been charged for it, and its check has begun
+	sought              // a try has found it without its bodies
+	renewed             // it has gained a lister since its last try
+	gated               // it is a bundle that is held on a peer's word
 )
 
 // relayRate bounds the transactions that one lane's word alone can bring
@@ -103,8 +102,8 @@ func (ls *listing) noteEntries(lister int, entries []lane.Entry) {
 	line, uncounted, frontier := q.lines[lister], q.uncounted[lister], ls.lanes.Frontier(lister)
 	for _, e := range entries {
 		run := e.Run
-		if run.Listed {
-			if run.Relay&confirming != 0 {
+		if run.Listed() {
+			if run.Watched() {
 				run.Listers.Add(lister)
 			}
 			continue
@@ -210,7 +209,7 @@ func (ls *listing) move(line *[]inLine, wait protocol.Stamp) progress {
 		(*line)[min(warmAhead, len(*line)-1)].run.Warm()
 		run, patient := head.run, head.run.Relay&queued != 0
 		switch {
-		case run.Listed:
+		case run.Listed():
 			continue
 		case ls.now.Clock < head.heard+wait: // the doors may still hold frames that were read before then
 			ls.relay.stirred = ls.relay.stirred || wait == 0
@@ -241,7 +240,7 @@ const (
 
 // prepare takes a run as far as it can go out of turn.
 func (ls *listing) prepare(run *pool.Run, stamp protocol.Stamp) progress {
-	if run.Listed {
+	if run.Listed() {
 		return done
 	}
 	if ls.noteDeath(run); !ls.reporting() || run.IsBundle() && !ls.gate.enabled {
@@ -265,7 +264,7 @@ func (ls *listing) prepare(run *pool.Run, stamp protocol.Stamp) progress {
 		}
 	}
 	if open == 0 {
-		run.Listed = true
+		run.SetListed(true)
 		return done
 	}
 	// One of f+1 listers is honest, and has checked it. Should it be a forgery all the same,
@@ -292,7 +291,7 @@ func (ls *listing) listRelayed(run *pool.Run, word int) progress {
 	if run.IsBundle() && !skip(0) && !ls.makeWay(run, ls.now.Clock, word) {
 		return done
 	}
-	if ls.listOnWord(run, ls.now.Clock, few, skip); !run.Listed {
+	if ls.listOnWord(run, ls.now.Clock, few, skip); !run.Listed() {
 		return refused
 	}
 	ls.listReady(ls.now.Clock)

@@ -75,7 +75,7 @@ func (ls *listing) relist(e lane.Entry, skip func(int) bool) {
 }
 
 func markListed(run *pool.Run, listed bool) {
-	run.Listed = listed
+	run.SetListed(listed)
 	for _, tx := range run.Txs {
 		tx.Listed = listed
 	}
@@ -121,7 +121,7 @@ func (ls *listing) forgetSkipped(skipped []ledger.Skip, own []*lane.Segment) {
 	}
 	for _, s := range own {
 		for _, e := range s.Entries {
-			e.Run.Listed = !slices.ContainsFunc(e.Run.Txs, unlisted)
+			e.Run.SetListed(!slices.ContainsFunc(e.Run.Txs, unlisted))
 		}
 	}
 }

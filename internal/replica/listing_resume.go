@@ -53,7 +53,7 @@ func (ls *listing) resume(base *consensus.Block, wasPending []*pool.Tx) {
 		// Of what the checkpoint's cut took, all that is not pending is done with.
 		beyond := s.Height > base.Cut[s.Lane].Height
 		ls.noteEntries(s.Lane, slices.DeleteFunc(slices.Clone(s.Entries), func(e lane.Entry) bool {
-			return s.Lane == ls.Self || e.Run.Listed || !beyond && !slices.ContainsFunc(e.Run.Txs, unlisted)
+			return s.Lane == ls.Self || e.Run.Listed() || !beyond && !slices.ContainsFunc(e.Run.Txs, unlisted)
 		}))
 	}
 	ls.precheck(own)

@@ -57,7 +57,7 @@ func (ts *turns) of(tx *pool.Tx) *turn {
 
 // note takes an arrival from an ordered stream. run is the pool's, with the Source of its last copy.
 func (ts *turns) note(a *Arrival, source *pool.Source, run *pool.Run, now time.Duration) {
-	if a.refused == nil || run.Listed || len(ts.all) == maxTurns {
+	if a.refused == nil || run.Listed() || len(ts.all) == maxTurns {
 		return
 	}
 	t := &turn{run: run, waiting: a.waiting, accounts: a.accounts, source: source, previous: ts.newest[source], since: now, recalled: a.recalled}

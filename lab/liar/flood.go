@@ -77,7 +77,8 @@ func inventor(perSecond float64, form pool.Form, next func() pool.Item) func() [
 		}
 		for part := range slices.Chunk(txs, length) {
 			run := pool.NewRun(part)
-			run.Listed, run.Form = true, form
+			run.Form = form
+			run.SetListed(true)
 			runs = append(runs, run)
 		}
 		return runs

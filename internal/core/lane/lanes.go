@@ -1,7 +1,6 @@
 package lane
 
 import (
-	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -42,10 +41,6 @@ type Lanes struct {
 
 	standing *standing.Table
 
-	dropped    []*Segment // whose runs the pool still holds
-	releasedAt time.Duration
-	sorted     bool
-
 	synced uint64 // the height of the own lane that is durable
 
 	now       Time
@@ -80,7 +75,6 @@ func (l *Lanes) earn(units, calls int) {
 
 // Tick retries what time alone held back.
 func (l *Lanes) Tick() {
-	l.releaseSome()
 	for lane := range l.chains {
 		l.advance(lane)
 	}
@@ -131,10 +125,7 @@ func (l *Lanes) Add(s *Segment) {
 	if c.find(s.Height, s.Hash) != nil {
 		return
 	}
-	for _, e := range s.Entries {
-		l.pool.Hold(e.Run)
-	}
-	if s.Lane == l.self {
+	if l.lease(s); s.Lane == l.self {
 		l.earn(3*s.Txs, 3*s.Calls)
 	}
 	// The log is read before the node knows the time, and peers judge what is listed again by its stamps.
@@ -172,6 +163,7 @@ func (l *Lanes) Prune(b *consensus.Block) {
 		}, l.release)
 		l.advance(lane)
 	}
+	l.renewLeases()
 }
 
 // PruneArrivals forgets the other operators' segments that arrived before limit.
@@ -181,6 +173,7 @@ func (l *Lanes) PruneArrivals(limit protocol.Stamp) {
 			l.chains[lane].drop(func(s *Segment) bool { return s.arrived < limit }, l.release)
 		}
 	}
+	l.renewLeases()
 }
 
 // Abandon forgets the own segments that no final cut has reached, before a restart.
@@ -189,31 +182,32 @@ func (l *Lanes) Abandon() {
 	c.drop(func(s *Segment) bool { return s.Height > c.final.Height }, l.release)
 }
 
-func (l *Lanes) release(s *Segment) { l.dropped, l.sorted = append(l.dropped, s), false }
+// lease keeps a segment's runs in the pool. Its Survey must stand.
+func (l *Lanes) lease(s *Segment) {
+	first := noGeneration
+	if s.Survey != nil {
+		first = s.Survey.Generation
+	}
+	for _, e := range s.Unusual() {
+		first = min(first, l.pool.Keep(e.Run))
+	}
+	s.lease = l.pool.Lease(first, len(s.Entries))
+}
 
-// releaseSome lets the pool forget a part of what was dropped. Seconds of
-// traffic are dropped at once, and releasing them at once would stall votes. A lane
-// brings a segment every other tick, so this is over twice as fast as they came.
-func (l *Lanes) releaseSome() {
-	if !l.sorted {
-		// The work comes with a run's last holder, so take all lanes in step.
-		slices.SortStableFunc(l.dropped, func(a, b *Segment) int { return cmp.Compare(a.arrived, b.arrived) })
-		l.sorted = true
-	}
-	// A busy node misses ticks, and must not then fall behind with this.
-	ticks := min(max(int((l.now.Since-l.releasedAt)/(l.g.Latest().Params.Tick.Duration()/2)), 1), 8)
-	count := min(len(l.dropped), ticks*(len(l.chains)+len(l.dropped)/512))
-	l.releasedAt = l.now.Since
-	var runs []*pool.Run
-	for _, s := range l.dropped[:count] {
-		runs = runs[:0]
-		for _, e := range s.Entries {
-			runs = append(runs, e.Run)
+func (l *Lanes) release(s *Segment) {
+	l.pool.End(s.lease)
+	s.lease = pool.Lease{}
+}
+
+// renewLeases keeps the few segments that outlive their time from keeping all its runs.
+func (l *Lanes) renewLeases() {
+	for s := range l.All() {
+		if old := s.lease; l.pool.Wasteful(old) {
+			s.Survey = nil
+			l.lease(s)
+			l.pool.End(old)
 		}
-		l.pool.Release(runs...)
 	}
-	clear(l.dropped[:count])
-	l.dropped = l.dropped[count:]
 }
 
 // All yields every segment held.

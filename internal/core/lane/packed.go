@@ -31,8 +31,10 @@ type Packed struct {
 	shorts  int
 	missing []int // the entries that lack a run, once looked
 	looked  bool
+	guessed bool // in a pool, so there will be a survey
 	bytes   int
 	calls   int // once confirmed
+	survey  *Survey
 	// The signed hash has confirmed the runs found, or has refuted them.
 	confirmed, refuted bool
 }
@@ -67,7 +69,7 @@ func ReadPacked(r *protocol.Reader, g *protocol.Genesis) *Packed {
 	p.Header = ReadHeader(r, g)
 	count := r.Fit(r.Uvarint(), 1+pool.ShortSize, MaxSegmentTxs)
 	p.entries, p.keys = make([]Entry, count), make([]pool.Key, count)
-	p.bytes += 40 * count
+	p.bytes += 48 * count
 	var next uint64
 	for i := 0; i < count && r.Err() == nil; i++ {
 		gap := r.Uvarint()
@@ -85,12 +87,12 @@ func ReadPacked(r *protocol.Reader, g *protocol.Genesis) *Packed {
 			p.keys[i], p.shorts = pool.ReadShort(r, length), p.shorts+1
 		case pool.Named:
 			p.setName(i, pool.ReadAfterTag(r, g, length, form).Name, nil, r.Len())
-		case pool.Stubs:
-			if stubs := r.Bytes(length * pool.StubSize); stubs != nil {
-				p.setName(i, pool.NameOfStubs(stubs), stubs, r.Len())
+		case pool.Stubs, pool.BundleStub:
+			if name, stubs := pool.ReadStubs(r, g, length, form); stubs != nil {
+				p.setName(i, name, stubs, r.Len())
 				p.bytes += (1 + length) * pool.RecordBytes
 			}
-		case pool.Refs, pool.Bodies, pool.BundleStub, pool.BundleBody:
+		case pool.Refs, pool.Bodies, pool.BundleBody:
 			if form < p.Spelling() {
 				r.Fail(errors.New("a segment has references without their stubs"))
 			}
@@ -178,7 +180,7 @@ func (p *Packed) Guess(in *pool.Pool, await func()) {
 	}
 	p.draftSpelled()
 	p.missing = slices.DeleteFunc(p.missing, p.found)
-	p.looked = true
+	p.looked, p.guessed = true, true
 	p.Check()
 }
 
@@ -280,7 +282,10 @@ func (p *Packed) Drafts() iter.Seq[*pool.Run] {
 // Check reports whether every run is found, the signed hash confirms them, and their calls fit a segment.
 func (p *Packed) Check() bool {
 	if len(p.missing) == 0 && !p.confirmed && !p.refuted {
-		hash, _, calls := p.sumEntries(p.entries)
+		if p.guessed {
+			p.survey = newSurvey(len(p.entries))
+		}
+		hash, _, calls := p.sumEntries(p.entries, p.survey)
 		p.confirmed = hash == p.Entries && calls <= MaxSegmentTxs
 		p.refuted, p.calls = !p.confirmed, calls
 	}
@@ -297,5 +302,5 @@ func (p *Packed) Unpack(adopt func(draft *pool.Run) *pool.Run) (*Segment, error)
 		p.entries[i].Run = adopt(p.entries[i].Run)
 		p.entries[i].Number = p.entries[i].Run.Number()
 	}
-	return &Segment{Header: p.Header, Hash: p.Hash, Entries: p.entries, Txs: p.Txs, Calls: p.calls}, nil
+	return &Segment{Header: p.Header, Hash: p.Hash, Entries: p.entries, Txs: p.Txs, Calls: p.calls, Survey: p.survey}, nil
 }

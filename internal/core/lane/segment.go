@@ -70,8 +70,11 @@ type Segment struct {
 	Txs     int         // how many units the entries list
 	Calls   int         // how many calls those have, which is what the limits count
 	Oldest  logaddr.Loc // where a scan of this node's log must start to rebuild it
+	// Survey is dropped once the segment is stored.
+	Survey *Survey
 
 	arrived protocol.Stamp
+	lease   pool.Lease
 }
 
 // Restarts reports whether the segment starts its lane afresh.
@@ -146,7 +149,7 @@ func (h *Header) Verify(g *protocol.Genesis) bool {
 // Sign makes a segment of entries, filling in h's Entries and Signature.
 func Sign(g *protocol.Genesis, key *protocol.PrivateKey, h Header, entries []Entry) *Segment {
 	s := &Segment{Header: h, Entries: entries}
-	s.Header.Entries, s.Txs, s.Calls = h.sumEntries(entries)
+	s.Header.Entries, s.Txs, s.Calls = h.sumEntries(entries, nil)
 	s.Hash = s.Sum()
 	if committee, err := g.At(TermOf(h.Height)); err == nil {
 		g = committee
@@ -160,7 +163,7 @@ var ErrMismatch = errors.New("a segment's entries do not match its header")
 
 // Assemble joins a header to its entries.
 func Assemble(h Header, entries []Entry) (*Segment, error) {
-	hash, txs, calls := h.sumEntries(entries)
+	hash, txs, calls := h.sumEntries(entries, nil)
 	if hash != h.Entries {
 		return nil, ErrMismatch
 	}
@@ -172,11 +175,11 @@ func (h *Header) callsOf(run *pool.Run) int {
 	if h.ByID {
 		return run.Calls()
 	}
-	return len(run.Txs)
+	return run.Len()
 }
 
-// sumEntries also sets each entry's Number, while its run is in the cache.
-func (h *Header) sumEntries(entries []Entry) (hash protocol.Hash, txs, calls int) {
+// sumEntries also sets each entry's Number and fills a survey, unless that is nil, while the run is in the cache.
+func (h *Header) sumEntries(entries []Entry, survey *Survey) (hash protocol.Hash, txs, calls int) {
 	const size = 8 + 2 + len(protocol.Hash{})
 	var buffer [32 * size]byte
 	digest, b := sha256.New(), append(buffer[:0], "tidewater/entries/1"...)
@@ -189,21 +192,16 @@ func (h *Header) sumEntries(entries []Entry) (hash protocol.Hash, txs, calls int
 			b = b[:0]
 		}
 		b = binary.BigEndian.AppendUint64(b, uint64(e.Stamp))
-		b = binary.BigEndian.AppendUint16(b, uint16(len(e.Run.Txs)))
+		b = binary.BigEndian.AppendUint16(b, uint16(e.Run.Len()))
 		b = append(b, e.Run.Digest[:]...)
-		entries[i].Number = e.Run.Number()
-		txs, calls = txs+len(e.Run.Txs), calls+h.callsOf(e.Run)
+		if entries[i].Number = e.Run.Number(); survey != nil {
+			survey.take(i, e.Run)
+		}
+		txs, calls = txs+e.Run.Len(), calls+h.callsOf(e.Run)
 	}
 	digest.Write(b)
 	digest.Sum(hash[:0])
 	return hash, txs, calls
-}
-
-// WarmAhead starts to load the run of an entry that a pass over them all will soon reach.
-func (s *Segment) WarmAhead(entry int) {
-	if entry += 16; entry < len(s.Entries) {
-		s.Entries[entry].Run.Warm()
-	}
 }
 
 // after returns the tip of a lane that s extends from tip.

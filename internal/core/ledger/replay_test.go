@@ -304,7 +304,7 @@ func TestTheLedgerChangesNothingInItsInput(t *testing.T) {
 	contents := func() map[any]any {
 		values := map[any]any{}
 		for _, run := range n.runs {
-			values[run] = *run
+			values[run] = reflect.ValueOf(run).Elem().Interface()
 		}
 		for _, tx := range n.txs {
 			values[tx] = reflect.ValueOf(tx).Elem().Interface()

@@ -68,27 +68,18 @@ func (t *Tx) Expiry() protocol.Stamp {
 	return t.Ref.Expiry()
 }
 
-// IsBundle reports whether r is a bundle, which is always a run by itself. In format 1 it loads no transaction.
-func (r *Run) IsBundle() bool {
-	return len(r.Txs) == 1 && protocol.ID(r.Digest).InBundle() && r.Txs[0].IsBundle()
-}
-
-// Calls returns how many positions r's units take.
-func (r *Run) Calls() int {
-	if r.IsBundle() {
-		return r.Txs[0].Calls()
+// readHeader returns a valid header in r's own bytes, or nil.
+func readHeader(r *protocol.Reader, g *protocol.Genesis) *protocol.BundleHeader {
+	b := r.Bytes(protocol.BundleHeaderSize)
+	if b == nil {
+		return nil
 	}
-	return len(r.Txs)
-}
-
-func readHeader(r *protocol.Reader, g *protocol.Genesis) Item {
-	var header protocol.BundleHeader
-	copy(header[:], r.Bytes(len(header)))
+	header := (*protocol.BundleHeader)(b)
 	if err := header.Validate(g.Network()); err != nil {
 		r.Fail(err)
-		return Item{}
+		return nil
 	}
-	return HeaderItem(&header)
+	return header
 }
 
 // readBundle drafts a bundle's stub, and keeps its body apart.

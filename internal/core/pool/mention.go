@@ -45,7 +45,7 @@ func keyOf(count int, digest *protocol.Hash) Key {
 func (k Key) Count() int { return int(k >> (8 * ShortSize)) }
 
 // Key returns r's key.
-func (r *Run) Key() Key { return keyOf(len(r.Txs), &r.Digest) }
+func (r *Run) Key() Key { return keyOf(r.Len(), &r.Digest) }
 
 func (t *Tx) name() *protocol.Hash { return (*protocol.Hash)(&t.Ref) }
 func (t *Tx) key() Key             { return keyOf(1, t.name()) }
@@ -198,7 +198,10 @@ func ReadItem(r *protocol.Reader, g *protocol.Genesis, form Form) Item {
 	case Stubs:
 		return Stub(protocol.ID(r.Hash()), r.Signature())
 	case BundleStub:
-		return readHeader(r, g)
+		if header := readHeader(r, g); header != nil {
+			return HeaderItem(header)
+		}
+		return Item{}
 	}
 	tx := r.Tx()
 	if err := g.ValidateTx(tx); err != nil {

@@ -34,6 +34,7 @@ type Pool struct {
 	bare table[Run] // see tableOf
 
 	now             time.Duration
+	generations     generations
 	lingering       fifo.Queue[aging]
 	lingerBytes     int
 	bundleBytes     int // of the bodies held
@@ -53,6 +54,7 @@ func New() *Pool {
 	p.txs.init((*Tx).Name)
 	p.runs.init((*Run).Name)
 	p.bare.init((*Run).Name)
+	p.beginGeneration()
 	return p
 }
 
@@ -68,9 +70,11 @@ func (p *Pool) Changes() uint64 { return p.changes }
 // Bodies counts the bodies that it has learnt.
 func (p *Pool) Bodies() uint64 { return p.bodies }
 
-// Tick moves the pool's time on, and lets go of runs that have lingered.
+// Tick moves the pool's time on, and lets go of runs that have lingered, or whose leases have ended.
 func (p *Pool) Tick(now time.Duration) {
+	elapsed := now - p.now
 	p.now = now
+	p.tickGenerations(elapsed)
 	var old []*Run
 	for p.lingering.First() != nil && (now-p.lingering.First().since > linger || p.lingerBytes > cmp.Or(p.MaxLingerBytes, usualLingerBytes)) {
 		aged := p.lingering.Pop()
@@ -282,9 +286,8 @@ func (p *Pool) Single(tx *Tx) *Run {
 		Run
 		list [1]*Tx
 	}{list: [1]*Tx{tx}}
-	single.Digest, single.Txs, single.Bare = *tx.name(), single.list[:], tx.Bare()
 	single.number = lastNumber.Add(1)
-	return p.Adopt(&single.Run)
+	return p.Adopt(single.fill(single.list[:], *tx.name()))
 }
 
 // Warm starts to load what holding, logging or listing r will need.
@@ -319,10 +322,12 @@ func (p *Pool) Revive(r *Run) *Run {
 	}
 	draft := r // Adopt only reads it if there is a namesake
 	if p.run(r.Name()) == nil {
-		draft = &Run{Digest: r.Digest, Txs: slices.Clone(r.Txs), Source: r.Source, Bare: r.Bare, number: lastNumber.Add(1)}
+		draft = NewRuns(1)[0].fill(slices.Clone(r.Txs), r.Digest)
+		draft.Source, draft.Bare = r.Source, r.Bare
 	}
 	run := p.Adopt(draft)
-	run.Listed, run.Form = run.Listed || r.Listed, r.Form
+	run.SetListed(run.Listed() || r.Listed())
+	run.Form = r.Form
 	return run
 }
 

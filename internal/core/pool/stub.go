@@ -78,21 +78,36 @@ func (r *Run) Strip() {
 	}
 }
 
-// NameOfStubs returns the name of the run whose stubs are these, end to end.
-func NameOfStubs(stubs []byte) Name {
-	count, refs := len(stubs)/StubSize, make([]byte, 0, 1024)
-	for stub := range slices.Chunk(stubs, StubSize) {
-		ref := protocol.ID(stub).Ref((*protocol.Signature)(stub[len(protocol.ID{}):]))
-		refs = append(refs, ref[:]...)
+// ReadStubs reads a mention in the Stubs or BundleStub form, after its tag. It returns the run's name and the
+// stubs as they are, or nil if they are bad. Most are of runs that the pool has, and so need no draft.
+func ReadStubs(r *protocol.Reader, g *protocol.Genesis, count int, form Form) (Name, []byte) {
+	var digest protocol.Hash
+	var stubs []byte
+	if form == BundleStub {
+		if header := readHeader(r, g); header != nil {
+			digest, stubs = protocol.Hash(header.ID()), header[:]
+		}
+	} else if stubs = r.Bytes(count * StubSize); stubs != nil {
+		refs := make([]byte, 0, 1024)
+		for stub := range slices.Chunk(stubs, StubSize) {
+			ref := protocol.ID(stub).Ref((*protocol.Signature)(stub[len(protocol.ID{}):]))
+			refs = append(refs, ref[:]...)
+		}
+		digest = digestOfRefs(refs)
 	}
-	digest := digestOfRefs(refs)
-	return Name{keyOf(count, &digest), digest}
+	return Name{keyOf(count, &digest), digest}, stubs
 }
 
-// DraftOfStubs returns a draft of that run.
+// DraftOfStubs returns a draft of the run whose stubs ReadStubs has returned.
 func DraftOfStubs(stubs []byte) *Run {
+	if len(stubs) == protocol.BundleHeaderSize {
+		return Draft(HeaderItem((*protocol.BundleHeader)(stubs)))
+	}
 	return ReadAfterTag(protocol.NewReader(stubs), nil, len(stubs)/StubSize, Stubs).Draft
 }
+
+// No number of format 1 stubs is as long as a header.
+const _ = uint(protocol.BundleHeaderSize%StubSize - 1)
 
 // BodyLike makes t's body from another of its ID, which differs only in its signature.
 func (t *Tx) BodyLike(other protocol.Unit) protocol.Unit {
@@ -129,7 +144,8 @@ func (p *Pool) tableOf(r *Run) *table[Run] {
 func (p *Pool) Identify(r *Run) {
 	if r.Bare && !slices.ContainsFunc(r.Txs, (*Tx).Bare) {
 		p.bare.remove(r)
-		r.Bare, r.Oldest = false, 0
+		r.Bare = false
+		r.SetRecord(r.Loc(), 0)
 		p.runs.add(r)
 		p.changes++
 	}

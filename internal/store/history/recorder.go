@@ -9,6 +9,7 @@ package history
 
 import (
 	"encoding/binary"
+	"slices"
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
@@ -40,6 +41,7 @@ type Recorder struct {
 	floor   wal.Loc // a restart may read nothing below
 	buffer  []byte
 	offsets []int
+	locs    []wal.Loc
 }
 
 // NewRecorder returns a Recorder of log.
@@ -51,32 +53,40 @@ func NewRecorder(log *wal.Log) *Recorder {
 // needed again from there is written again.
 func (r *Recorder) Raise(floor wal.Loc) { r.floor = max(r.floor, floor) }
 
-// Segment logs s after any of its runs that are not logged, and sets s.Oldest.
+// Floor returns the address below which a restart may read nothing.
+func (r *Recorder) Floor() wal.Loc { return r.floor }
+
+// Segment logs s after any of its runs that are not logged, and sets s.Oldest. Its Survey must stand.
 // With bodies set, every body held is logged too, even if it came after its run.
 func (r *Recorder) Segment(s *lane.Segment, bodies bool) {
 	s.Oldest = r.log.End()
-	for _, e := range s.Entries {
-		if e.Run.Oldest < r.floor {
+	r.locs = slices.Grow(r.locs[:0], len(s.Entries))
+	locs := r.locs[:len(s.Entries)]
+	if s.Survey != nil {
+		locs, s.Oldest = s.Survey.Locs, min(s.Oldest, s.Survey.Oldest)
+	}
+	for i, e := range s.Unusual() {
+		if e.Run.Oldest() < r.floor {
 			r.Run(e.Run)
 		} else if bodies {
 			s.Oldest = min(s.Oldest, r.Bodies(e.Run.Txs))
 		}
-		s.Oldest = min(s.Oldest, e.Run.Oldest)
+		locs[i], s.Oldest = e.Run.Loc(), min(s.Oldest, e.Run.Oldest())
 	}
 	b := s.Append(append(r.buffer[:0], Version))
 	b = binary.AppendUvarint(b, uint64(len(s.Entries)))
 	var stamp protocol.Stamp
 	var loc wal.Loc
-	for _, e := range s.Entries {
-		b = binary.AppendVarint(binary.AppendUvarint(b, uint64(e.Stamp-stamp)), int64(e.Run.Loc-loc))
-		stamp, loc = e.Stamp, e.Run.Loc
+	for i, e := range s.Entries {
+		b = binary.AppendVarint(binary.AppendUvarint(b, uint64(e.Stamp-stamp)), int64(locs[i]-loc))
+		stamp, loc = e.Stamp, locs[i]
 	}
 	r.log.Append(wal.KindSegment, b)
 	r.buffer = b
 }
 
 // Run logs a run.
-func (r *Recorder) Run(run *pool.Run) { run.Loc, run.Oldest = r.run(run.Txs) }
+func (r *Recorder) Run(run *pool.Run) { run.SetRecord(r.run(run.Txs)) }
 
 // Bodies logs those of the bodies held that are not logged, and returns where a
 // scan must start to find them all.

@@ -212,7 +212,8 @@ func (s *Scanner) run(logged loggedRun, loc wal.Loc) {
 		}
 	}
 	if s.outline {
-		s.runs[loc] = &pool.Run{Loc: loc, Oldest: oldest}
+		s.runs[loc] = new(pool.Run)
+		s.runs[loc].SetRecord(loc, oldest)
 		return
 	}
 	if logged.items != nil {
@@ -224,7 +225,7 @@ func (s *Scanner) run(logged loggedRun, loc wal.Loc) {
 		run.Txs[0].Body = body // an earlier copy may have other signatures than the one at this place
 	}
 	if run.Bare == logged.draft.Bare { // or else later segments must go on naming the record that has its stubs
-		run.Loc, run.Oldest = loc, oldest
+		run.SetRecord(loc, oldest)
 	}
 	for i, tx := range run.Txs {
 		if offset := logged.offsets[i]; offset != 0 {
@@ -246,11 +247,11 @@ func (s *Scanner) segment(r *protocol.Reader, at wal.Loc) {
 	for i := range entries {
 		stamp += protocol.Stamp(r.Uvarint())
 		loc += wal.Loc(r.Varint())
-		if entries[i] = (lane.Entry{Stamp: stamp, Run: s.runs[loc]}); entries[i].Run == nil || entries[i].Run.Oldest == 0 {
+		if entries[i] = (lane.Entry{Stamp: stamp, Run: s.runs[loc]}); entries[i].Run == nil || entries[i].Run.Oldest() == 0 {
 			return
 		}
 		// The run may have been logged again since, with its bodies, but the entry names this record.
-		at = min(at, loc, entries[i].Run.Oldest)
+		at = min(at, loc, entries[i].Run.Oldest())
 	}
 	if s.outline {
 		s.Segment(&lane.Segment{Header: h, Hash: h.Sum(), Oldest: at})

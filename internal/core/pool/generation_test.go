@@ -1,0 +1,90 @@
+package pool
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+// leased is a segment, as far as the pool knows.
+type leased struct {
+	runs  []*Run
+	lease Lease
+}
+
+func leaseOf(p *Pool, runs ...*Run) leased {
+	first := ^Generation(0)
+	for _, run := range runs {
+		first = min(first, p.Keep(run))
+	}
+	return leased{runs, p.Lease(first, len(runs))}
+}
+
+func passTime(p *Pool, length time.Duration) {
+	for end := p.now + length; p.now < end; {
+		p.Tick(p.now + generationSpan/5)
+	}
+}
+
+func TestALeasedRunIsFoundInWhateverOrderLeasesEnd(t *testing.T) {
+	random, p := rand.New(rand.NewPCG(3, 4)), New()
+	p.MaxLingerBytes = 1
+	var all []*Run
+	var live []leased
+	for step := range uint64(4000) {
+		all = append(all, p.Adopt(Draft(item(step, step))))
+		// Most entries are timely, and some are far later than a generation stays open.
+		late := len(all) - 1 - random.IntN(min(len(all), []int{5, 200}[random.IntN(2)]))
+		all[late] = p.Revive(all[late])
+		live = append(live, leaseOf(p, all[step], all[late]))
+		for len(live) > 1+random.IntN(300) {
+			at := random.IntN(len(live))
+			p.End(live[at].lease)
+			live = slices.Delete(live, at, at+1)
+		}
+		passTime(p, 1)
+		for _, l := range live {
+			if p.Find(l.runs[0].Name()) != l.runs[0] || p.Find(l.runs[1].Name()) != l.runs[1] {
+				t.Fatalf("step %d: a leased run is lost", step)
+			}
+		}
+	}
+	for _, l := range live {
+		p.End(l.lease)
+	}
+	if passTime(p, 2*openGenerations*generationSpan); p.Len() != 0 || len(p.generations.all) != openGenerations {
+		t.Errorf("%d transactions and %d generations outlive their leases", p.Len(), len(p.generations.all))
+	}
+}
+
+// Or a liar that listed one old run in each segment would keep all runs for ever.
+func TestALateEntryKeepsNoOtherRunOfItsTime(t *testing.T) {
+	p := New()
+	old, other := p.Adopt(Draft(item(1, 1))), p.Adopt(Draft(item(2, 2)))
+	timely := leaseOf(p, old, other)
+	passTime(p, openGenerations*generationSpan)
+	leaseOf(p, old)
+	p.End(timely.lease)
+	if passTime(p, 2*linger); p.Find(old.Name()) != old || p.Find(other.Name()) != nil {
+		t.Error("the pool must have the run that is listed again, and no other")
+	}
+}
+
+func TestATickReleasesOnlyAPartOfWhatHasEnded(t *testing.T) {
+	const count = 20 * leastReleased
+	p := New()
+	runs := make([]*Run, count)
+	for i := range runs {
+		runs[i] = p.Adopt(Draft(item(uint64(i), uint64(i))))
+	}
+	l := leaseOf(p, runs...)
+	passTime(p, 2*linger)
+	p.End(l.lease)
+	if p.Tick(p.now + 10*time.Millisecond); p.Len() < count*9/10 {
+		t.Errorf("one tick left %d of %d", p.Len(), count)
+	}
+	if passTime(p, 2*releaseTime); p.Len() != 0 {
+		t.Errorf("%d are never released", p.Len())
+	}
+}

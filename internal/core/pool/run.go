@@ -1,0 +1,220 @@
+package pool
+
+import (
+	"crypto/sha256"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"tidewater/internal/logaddr"
+	"tidewater/internal/set"
+	"tidewater/protocol"
+)
+
+// Run is a list of transactions that arrived together. Every lane lists every run, so its size counts.
+// Its first cache line has all that a link reads for an entry, and the second is for the pool's goroutine.
+// The runtime puts 8 bytes before a small slab, so the last word of each line is one that is seldom used.
+type Run struct {
+	Digest protocol.Hash
+	number uint64
+	record atomic.Uint64 // its address in the log, above the bit selfContained
+	state  atomic.Uint32 // the last Generation to hold it, above the bits listed and watched
+	// count is len(Txs). calls is zero while that depends on stubs that were lacking, and has the bit bundled.
+	count, calls uint16
+	// unverified is the body that a peer sent with a draft of a bundle, until Checker.TakeBundles.
+	unverified *protocol.Bundle
+
+	Txs     []*Tx
+	holds   int32
+	Relay   uint8 // how far relaying it has come, in the relay's own flags
+	Form    Form  // how this operator's lane mentions it
+	Bare    bool  // it may have a bare transaction, and its record too
+	oldest  logaddr.Loc
+	Source  *Source // the connection that brought it, if a client did
+	Listers set.Set // the other lanes that list it, while this operator's does not
+}
+
+const (
+	selfContained = 1
+	listed        = 1
+	watched       = 2
+	stateBits     = 2
+	bundled       = 1 << 15
+)
+
+// Source is what an operator has learnt about one client connection: whether
+// the other operators get the same transactions from it.
+type Source struct {
+	Credit       int           // grows with what it sends, and shrinks when others lack that
+	PartialUntil time.Duration // until then, others are assumed to lack what it sends
+}
+
+var lastNumber atomic.Uint64
+
+// NewRuns returns so many empty runs, with consecutive numbers.
+func NewRuns(count int) []Run {
+	runs, first := make([]Run, count), lastNumber.Add(uint64(count))-uint64(count)+1
+	for i := range runs {
+		runs[i].number = first + uint64(i)
+	}
+	return runs
+}
+
+// NewRun returns a run of txs that belongs to no pool.
+func NewRun(txs []*Tx) *Run { return NewRuns(1)[0].fill(txs, digestOf(txs)) }
+
+func (r *Run) fill(txs []*Tx, digest protocol.Hash) *Run {
+	r.Txs, r.Digest, r.count, r.Bare = txs, digest, uint16(len(txs)), slices.ContainsFunc(txs, (*Tx).Bare)
+	switch {
+	case r.Bare:
+	case r.IsBundle():
+		r.calls = uint16(txs[0].Calls()) | bundled
+	default:
+		r.calls = r.count
+	}
+	return r
+}
+
+// Number tells r from every other run of this process, so that a stage can keep its own table of them. Runs that
+// arrive together have close numbers. It never changes, and is zero if this package did not make r.
+func (r *Run) Number() uint64 { return r.number }
+
+// Len is len(r.Txs), from the first cache line.
+func (r *Run) Len() int {
+	if r.count == 0 { // its maker has set Txs
+		return len(r.Txs)
+	}
+	return int(r.count)
+}
+
+// IsBundle reports whether r is a bundle, which is always a run by itself.
+func (r *Run) IsBundle() bool {
+	if r.calls == 0 {
+		return len(r.Txs) == 1 && r.Txs[0].IsBundle()
+	}
+	return r.calls&bundled != 0
+}
+
+// Calls returns how many positions r's units take.
+func (r *Run) Calls() int {
+	if r.calls == 0 {
+		return r.countCalls()
+	}
+	return int(r.calls &^ bundled)
+}
+
+func (r *Run) countCalls() int {
+	if r.IsBundle() {
+		return r.Txs[0].Calls()
+	}
+	return len(r.Txs)
+}
+
+// Whole reports whether every body is held.
+func (r *Run) Whole() bool {
+	return !slices.ContainsFunc(r.Txs, func(tx *Tx) bool { return tx.Body == nil })
+}
+
+// BodyBytes returns the size of the bodies held.
+func (r *Run) BodyBytes() (size int) {
+	for _, tx := range r.Txs {
+		size += len(tx.Body)
+	}
+	return size
+}
+
+// Loc returns the address of r's record in the log, or zero until it is logged.
+func (r *Run) Loc() logaddr.Loc { return logaddr.Loc(r.record.Load() >> 1) }
+
+// Oldest returns where a scan must start to rebuild r with its bodies, or zero if r must be logged.
+func (r *Run) Oldest() logaddr.Loc { return r.oldest }
+
+// SetRecord sets Loc and Oldest.
+func (r *Run) SetRecord(loc, oldest logaddr.Loc) {
+	record := uint64(loc) << 1
+	if r.oldest = oldest; oldest == loc && loc != 0 {
+		record |= selfContained
+	}
+	r.record.Store(record)
+}
+
+// Listed reports whether nothing in r is left for this operator's lane to list.
+func (r *Run) Listed() bool { return r.state.Load()&listed != 0 }
+
+// SetListed sets what Listed reports.
+func (r *Run) SetListed(is bool) {
+	if is != r.Listed() {
+		r.state.Store(r.state.Load() ^ listed)
+	}
+}
+
+// Watched reports whether r's Listers are counted even once it is Listed.
+func (r *Run) Watched() bool { return r.state.Load()&watched != 0 }
+
+// Watch makes r Watched.
+func (r *Run) Watch() { r.state.Or(watched) }
+
+// Routine reports whether one more lane's entry for r needs nothing of the pool's goroutine: r is Listed and not
+// Watched, the generation g has held it, and the record at loc is all that rebuilds it. It is safe from any goroutine.
+func (r *Run) Routine() (loc logaddr.Loc, g Generation, routine bool) {
+	state, record := r.state.Load(), r.record.Load()
+	g = Generation(state >> stateBits)
+	return logaddr.Loc(record >> 1), g, state&(listed|watched) == listed && g != 0 && record&selfContained != 0
+}
+
+func digestOf(txs []*Tx) protocol.Hash {
+	if len(txs) == 1 {
+		return *txs[0].name()
+	}
+	refs := make([]byte, 0, 1024)
+	for _, tx := range txs {
+		if tx.IsBundle() {
+			panic("pool: a bundle must be a run by itself")
+		}
+		refs = append(refs, tx.Ref[:]...)
+	}
+	return digestOfRefs(refs)
+}
+
+// digestOfRefs names a list of references. One reference names itself; the count
+// always goes with a digest, so the two kinds cannot be confused.
+func digestOfRefs(refs []byte) (digest protocol.Hash) {
+	if len(refs) == len(digest) {
+		return protocol.Hash(refs)
+	}
+	h := sha256.New()
+	h.Write([]byte("tidewater/run/1"))
+	h.Write(refs)
+	h.Sum(digest[:0])
+	return digest
+}
+
+// Slab makes many drafts in three allocations. They then lie in memory in their order of
+// arrival, which is nearly the order in which every lane and the ledger will visit them.
+type Slab struct {
+	runs  []Run
+	txs   []Tx
+	lists []*Tx
+}
+
+// NewSlab returns room for so many drafts, with so many transactions in all.
+func NewSlab(runs, txs int) Slab { return Slab{NewRuns(runs), make([]Tx, txs), make([]*Tx, txs)} }
+
+// Draft returns a draft of 1 to MaxRun items.
+func (s *Slab) Draft(items []Item) *Run {
+	count := len(items)
+	txs := s.lists[:count:count]
+	for i := range items {
+		txs[i] = &s.txs[i]
+		txs[i].fill(&items[i])
+	}
+	run := s.runs[0].fill(txs, digestOf(txs))
+	s.runs, s.txs, s.lists = s.runs[1:], s.txs[count:], s.lists[count:]
+	return run
+}
+
+// Draft returns a draft of 1 to MaxRun items.
+func Draft(items ...Item) *Run {
+	slab := NewSlab(1, len(items))
+	return slab.Draft(items)
+}

@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"tidewater/internal/core/pool"
+)
+
+// surveyed has a link read lane 1's report of a bundle that the own lane lists, and returns the rest of its arrival.
+func (c *chainBench) surveyed() (pool.Item, Event) {
+	item := c.chain("a")[0]
+	c.send(item)
+	event, err := c.Decode(1, c.report(1, pool.Short, item))
+	must(c.t, err)
+	return item, event
+}
+
+func (c *chainBench) tickPool(length time.Duration) {
+	for range length / (100 * time.Millisecond) {
+		c.now.Since += 100 * time.Millisecond
+		c.pool.Tick(c.now.Since)
+	}
+}
+
+func TestTheVoterLoadsNoRunThatTheOwnLaneLists(t *testing.T) {
+	for _, form := range []pool.Form{pool.Short, pool.Named, pool.Stubs} {
+		c := newBench(t).onChain()
+		items := c.chain("abc")
+		c.send(items[:2]...)
+		c.refuse(items[2])
+		c.deliver(1, c.report(1, form, items...))
+		if len(c.unusual) != 1 || c.names[c.unusual[0].Run.Txs[0].ID] != "c" {
+			t.Errorf("in form %d it loaded %d runs, want only the refused one", form, len(c.unusual))
+		}
+	}
+}
+
+func TestASegmentKeepsARunThatWasLetGoAfterItsLinkLooked(t *testing.T) {
+	c := newBench(t).onChain()
+	item, arrive := c.surveyed()
+	if c.tickPool(time.Minute); c.pool.Known(item.Ref) != nil {
+		t.Fatal("the run was meant to be let go")
+	}
+	arrive()
+	if c.tickPool(time.Minute); c.pool.Known(item.Ref) == nil {
+		t.Error("the pool lacks a run that a stored segment lists")
+	}
+}
+
+func TestASegmentNamesNoRecordThatWasGivenUpAfterItsLinkLooked(t *testing.T) {
+	c := newBench(t).onChain()
+	_, arrive := c.surveyed()
+	floor := c.Log.End()
+	c.recorder.Raise(floor)
+	arrive()
+	if s := c.lanes.From(1, c.lanes.Latest(1).Height)[0]; len(s.Entries) != 1 || s.Oldest < floor {
+		t.Errorf("a restart would have to read from %d, below the floor of %d", s.Oldest, floor)
+	}
+}
