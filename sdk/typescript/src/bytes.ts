@@ -10,8 +10,8 @@ export const utf8 = (text: string): Uint8Array => encoder.encode(text);
 
 const sizeOf = (parts: Uint8Array[]) => parts.reduce((size, part) => size + part.length, 0);
 
-function fill<Whole extends Uint8Array>(whole: Whole, parts: Uint8Array[]): Whole {
-  let offset = 0;
+/** Writes the parts into `whole`, one after the other. */
+export function fill<Whole extends Uint8Array>(whole: Whole, parts: Uint8Array[], offset = 0): Whole {
   for (const part of parts) {
     whole.set(part, offset);
     offset += part.length;

@@ -1,4 +1,4 @@
-import { type BundlePage, readBundlePage, readBundleReceipts } from "./bundle/frames.js";
+import { type BundlePage, type BundleReceipts, readBundlePage, readBundleReceipts } from "./bundle/frames.js";
 import { concat, fromHex, Reader, toHex, unsigned } from "./bytes.js";
 import { type Certificate, readCertificate } from "./certificate.js";
 import { type ErrorCode, nodeCode, TidewaterError } from "./errors.js";
@@ -34,6 +34,7 @@ export type NodeFrame =
   | { kind: "hello"; version: number; network: string }
   | { kind: "certificate" | "caughtUp"; certificate: Certificate }
   | { kind: "receipts" | "page"; proven: Proven }
+  | { kind: "bundleReceipts"; receipts: BundleReceipts }
   | { kind: "bundlePage"; page: BundlePage }
   | { kind: "refusals"; refusals: { id: string; code: ErrorCode }[] }
   | { kind: "never"; statement: NeverStatement }
@@ -104,7 +105,7 @@ export class Decoder {
       case PAGE:
         return { kind: kind === PAGE ? "page" : "receipts", proven: readProven(this.genesis, this.#lastCertificate(), reader) };
       case BUNDLE_RECEIPTS:
-        return { kind: "receipts", proven: readBundleReceipts(this.#lastCertificate(), reader) };
+        return { kind: "bundleReceipts", receipts: readBundleReceipts(this.#lastCertificate(), reader) };
       case BUNDLE_PAGE:
         return { kind: "bundlePage", page: readBundlePage(this.genesis, this.#lastCertificate(), reader) };
       case NEVER:

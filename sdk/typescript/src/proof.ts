@@ -69,7 +69,9 @@ export interface Proven {
 }
 
 // Where an entry's fields start.
-const BATCH = 8, TIME = 16, ID = 24, REF = 56, ENTRY_SIZE = 88;
+const BATCH = 8, TIME = 16, ID = 24, REF = 56;
+/** @internal */
+export const ENTRY_SIZE = 88;
 const MAX_PATH = 64, MAX_RECEIPT_BYTES = 1 << 20;
 
 /** @internal */

@@ -88,6 +88,7 @@ export class Sender implements Listener, Swept {
   async frame(link: Link, frame: NodeFrame): Promise<void> {
     if (frame.kind === "refusals") for (const { id, code } of frame.refusals) this.#refused(link, id, code);
     else if (frame.kind === "receipts") await this.#receipts(link, frame.proven);
+    else if (frame.kind === "bundleReceipts" && frame.receipts.bundles.some((id) => this.#wants(id))) await this.#receipts(link, frame.receipts.proven());
     else if (frame.kind === "never") await this.#never(link, frame.statement);
     if (this.#pending.size > 0 || this.releases.urgent) this.releases.flush();
   }
@@ -187,9 +188,13 @@ export class Sender implements Listener, Swept {
     new Sweep(this.nodes, this, this.limits.patienceMs).run();
   }
 
+  #wants(id: string): boolean {
+    return this.#pending.has(id) || this.#awaited.has(id);
+  }
+
   async #receipts(link: Link, proven: Proven): Promise<void> {
     // The ref of a call is its bundle's ID.
-    const wanted = (id: string, ref: string) => this.#pending.has(ref) || this.#pending.has(id) || this.#awaited.has(id);
+    const wanted = (id: string, ref: string) => this.#pending.has(ref) || this.#wants(id);
     const receipts = await this.nodes.seats.verified(link, () => openReceipts(this.nodes.genesis, proven, wanted));
     this.outbox.answered(link, receipts.length);
     // A relay's clock may only make repeats rarer, or it could switch the marks off.

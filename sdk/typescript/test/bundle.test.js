@@ -28,8 +28,8 @@ const checkCall = (bytes, { positions }) => verifyCall(genesis, bytes, entries[p
 async function checkFrame(bytes, { positions }) {
   const decoder = new Decoder(genesis);
   decoder.decode(fromHex(bundleVectors.certificate));
-  const { page, proven } = decoder.decode(bytes);
-  const opened = page ? (await openBundlePage(genesis, page, page.start)).entries : (await openReceipts(genesis, proven, () => true)).map(({ entry }) => entry);
+  const { page, receipts } = decoder.decode(bytes);
+  const opened = page ? (await openBundlePage(genesis, page, page.start)).entries : (await openReceipts(genesis, receipts.proven(), () => true)).map(({ entry }) => entry);
   if (page) await verifyBundles(page);
   assert.deepEqual(opened.map(({ position, batch, time, id, ref }) => ({ position, batch, time, id, ref })), positions.map((at) => entries[at]));
 }

@@ -288,6 +288,27 @@ test("in an overload a stream sheds before it signs, and a cancel passes and fol
   assert.equal(await client.receipt(waiting), undefined);
 });
 
+test("through a restart of every operator, the feed has just the calls that have receipts, in their order", async (t) => {
+  const client = await Client.connect(Genesis.parse(network.file)), stream = client.stream(), trader = Key.generate(), outcomes = [];
+  t.after(() => client.close());
+  const from = (await client.stream(LONG).submit(call())).entry.position + 1;
+  let restarted = false, through = false;
+  const restart = sleep(100).then(() => network.stop()).then(() => network.resume()).finally(() => (restarted = true));
+  for (let nonce = 0; !through; nonce++) {
+    const late = restarted;
+    outcomes.push(stream.submit({ ...call("quote", trader), nonce }).then(() => ((through ||= late), nonce), (error) => {
+      assert.ok(error.notSent || error instanceof NeverError, error);
+    }));
+    await sleep(3);
+  }
+  await restart;
+  const ordered = (await Promise.all(outcomes)).filter((nonce) => nonce !== undefined), feed = [];
+  const end = (await client.stream(LONG).submit(call(), { after: null })).entry.position;
+  for await (const page of client.follow(from)) if (feed.push(...page.entries) > end - from) break;
+  assert.deepEqual(feed.slice(0, end - from).map(({ transaction }) => Number(transaction.nonce)), ordered);
+  assert.ok(ordered.length < outcomes.length);
+});
+
 const u64 = (value) => BigInt(value).toString(16).padStart(16, "0"), u32 = (value) => u64(value).slice(8), u8 = (value) => u64(value).slice(14);
 
 function certificateFrame({ certificate: { view, block, result, votes } }) {

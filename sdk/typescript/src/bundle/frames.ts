@@ -1,15 +1,23 @@
 // Receipts and pages that hold bundles. They carry no entries, since a reader can work those out.
-import { concat, type Reader, toHex, unsigned } from "../bytes.js";
+import { fill, type Reader, toHex } from "../bytes.js";
 import type { Certificate } from "../certificate.js";
 import { TidewaterError } from "../errors.js";
 import type { Genesis } from "../genesis.js";
-import { encodeEntry, type FeedEntry, type Page, pageOf, type Proven, verifyEntries } from "../proof.js";
+import { encodeEntry, ENTRY_SIZE, type FeedEntry, type Page, pageOf, type Proven, verifyEntries } from "../proof.js";
 import { Transaction } from "../transaction.js";
 import { Bundle } from "./bundle.js";
 import { BUNDLE_FORMAT, callId, EXPIRY_LIMIT, inBundle, MAX_BUNDLE_CALLS } from "./header.js";
 
 const MAX_PAGE_BYTES = 4 << 20, MAX_ENTRIES = 47_662;
-const SIDE_BY_SIDE = 64;
+const SIDE_BY_SIDE = 64, POSITION_SIZE = 8;
+
+/** Where a bundle's calls are. */
+interface Placement {
+  readonly position: number;
+  readonly batchAndTime: Uint8Array;
+  readonly id: Uint8Array;
+  readonly calls: number;
+}
 
 interface Unit {
   readonly batch: number;
@@ -27,16 +35,31 @@ export interface BundlePage {
   readonly proof: Uint8Array[];
 }
 
-export function readBundleReceipts(certificate: Certificate, reader: Reader): Proven {
+/** Receipts as a stream carries them, not verified yet. */
+export interface BundleReceipts {
+  /** Their IDs, in hex. */
+  readonly bundles: readonly string[];
+  /** Works the entries out. That takes a hash for each call, and a client that asked two nodes needs only the first answer. */
+  proven(): Proven;
+}
+
+export function readBundleReceipts(certificate: Certificate, reader: Reader): BundleReceipts {
   const placements = reader.list(() => ({ position: reader.number(8), batchAndTime: reader.bytes(16), id: reader.bytes(32), calls: reader.number(2) }));
   if (placements.some(({ id, calls }) => !inBundle(id) || calls < 1 || calls > MAX_BUNDLE_CALLS)) {
     throw new TidewaterError("malformed", `a placement needs a bundle's ID, and 1 to ${MAX_BUNDLE_CALLS} calls`);
   }
   checkCount(placements.reduce((sum, { calls }) => sum + calls, 0));
-  const entries = placements.flatMap(({ position, batchAndTime, id, calls }) => (
-    Array.from({ length: calls }, (_, index) => concat(unsigned(position + index, 8), batchAndTime, callId(id, index), id))
-  ));
-  return { certificate, entries, proof: reader.list(() => reader.bytes(32)), transactions: [] };
+  const proof = reader.list(() => reader.bytes(32));
+  return { bundles: placements.map(({ id }) => toHex(id)), proven: () => ({ certificate, entries: placements.flatMap(entriesOf), proof, transactions: [] }) };
+}
+
+function entriesOf({ position, batchAndTime, id, calls }: Placement): Uint8Array[] {
+  const bytes = new Uint8Array(calls * ENTRY_SIZE), view = new DataView(bytes.buffer);
+  return Array.from({ length: calls }, (_, index) => {
+    const entry = bytes.subarray(index * ENTRY_SIZE, (index + 1) * ENTRY_SIZE);
+    view.setBigUint64(entry.byteOffset, BigInt(position + index));
+    return fill(entry, [batchAndTime, callId(id, index), id], POSITION_SIZE);
+  });
 }
 
 export function readBundlePage(genesis: Genesis, certificate: Certificate, reader: Reader): BundlePage {
