@@ -25,7 +25,8 @@ export async function measure(file) {
   const stranger = Genesis.parse(file);
   await time("verify a receipt alone", 50, () => oneByOne(receipts, (receipt) => verifyReceipt(stranger, receipt)));
 
-  for (const [size, count] of [[100, 15_000], [4096, 2000]]) {
+  // Each burst is within what one account may send in a second.
+  for (const [size, count] of [[100, 15_000], [4096, 1000]]) {
     const account = Key.generate();
     const signed = await time(`sign ${size} B, ${count} at once`, count, () => many(count, () => client.sign(account, new Uint8Array(size), { lifetimeMs: 29_000 })));
     await time(`check a stranger's ${size} B`, 1000, () => many(1000, (index) => Transaction.parse(genesis, signed[index].bytes).verify()));
