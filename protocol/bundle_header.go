@@ -115,12 +115,17 @@ func (id ID) Call(index int) ID {
 		return id
 	}
 	var input [len(tag{}) + len(ID{}) + 2]byte
-	return bundledID(id[:], binary.BigEndian.AppendUint16(append(append(input[:0], tagCallID[:]...), id[:]...), uint16(index)))
+	return bundledID(id[:], id.appendCall(input[:0], index))
+}
+
+func (id *ID) appendCall(b []byte, index int) []byte {
+	return binary.BigEndian.AppendUint16(append(append(b, tagCallID[:]...), id[:]...), uint16(index))
 }
 
 // bundledID returns an expiry with the format bit, followed by the start of SHA-256(input).
-func bundledID(expiry, input []byte) (id ID) {
-	sum := sha256.Sum256(input)
+func bundledID(expiry, input []byte) ID { return idOfSum(expiry, sha256.Sum256(input)) }
+
+func idOfSum(expiry []byte, sum Hash) (id ID) {
 	copy(id[:], expiry[:expirySize])
 	copy(id[expirySize:], sum[:])
 	id[0] |= formatBit

@@ -37,10 +37,9 @@ func (e Entry) Leaf() Hash {
 }
 
 // Leaves returns the leaf hash of each entry.
-func Leaves(entries []Entry) []Hash {
-	leaves := make([]Hash, len(entries))
-	for i := range entries {
-		leaves[i] = entries[i].Leaf()
-	}
-	return leaves
+func Leaves(entries []Entry) []Hash { return AppendLeaves(nil, entries) }
+
+// AppendLeaves appends what Leaves returns to leaves.
+func AppendLeaves(leaves []Hash, entries []Entry) []Hash {
+	return appendSums(leaves, len(entries), func(b []byte, i int) []byte { return entries[i].Append(append(b, 0)) })
 }

@@ -1,6 +1,37 @@
 package protocol
 
-import "tidewater/protocol/internal/hashes"
+import (
+	"slices"
+
+	"tidewater/protocol/internal/hashes"
+)
+
+// appendSums appends the SHA-256 of each of count inputs.
+func appendSums(sums []Hash, count int, input hashes.Input) []Hash {
+	sums = slices.Grow(sums, count)[:len(sums)+count]
+	added := sums[len(sums)-count:]
+	hashes.Sum(count, input, func(i int, sum [32]byte) { added[i] = sum })
+	return sums
+}
+
+// AppendLaterCalls appends the IDs of all calls but the first of each bundle in turn, where bundles[i] has
+// calls[i]. It gives what ID.Call does, in much less time if they are many.
+func AppendLaterCalls(ids, bundles []ID, calls []int) []ID {
+	from := len(ids)
+	for i, count := range calls {
+		for range count - 1 {
+			ids = append(ids, bundles[i])
+		}
+	}
+	added, index := ids[from:], 0
+	hashes.Sum(len(added), func(b []byte, i int) []byte {
+		for index++; index >= calls[0]; index = 1 {
+			calls = calls[1:]
+		}
+		return added[i].appendCall(b, index)
+	}, func(i int, sum [32]byte) { added[i] = idOfSum(added[i][:], sum) })
+	return ids
+}
 
 // IDs returns what Tx.ID does for each of its transactions, in much less time if they are many. A bundle has one ID.
 func (s PackedSubmit) IDs(network Hash) []ID {

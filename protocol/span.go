@@ -45,9 +45,7 @@ func newSpan(before Edge, leaves []Hash, size uint64, after []Hash) *Span {
 		if k == 0 {
 			hashes = append(hashes, leaves...)
 		} else {
-			for below := s.levels[k-1]; len(below) >= 2; below = below[2:] {
-				hashes = append(hashes, join(&below[0], &below[1]))
-			}
+			hashes = appendJoins(hashes, s.levels[k-1])
 		}
 		s.levels[k] = hashes[from:]
 	}
@@ -55,6 +53,19 @@ func newSpan(before Edge, leaves []Hash, size uint64, after []Hash) *Span {
 		s.buildRim(0, size, &after)
 	}
 	return s
+}
+
+// appendJoins appends the parent of each pair.
+func appendJoins(parents, below []Hash) []Hash {
+	switch len(below) / 2 {
+	case 0:
+		return parents
+	case 1: // as in most levels of a short span
+		return append(parents, join(&below[0], &below[1]))
+	}
+	return appendSums(parents, len(below)/2, func(b []byte, i int) []byte {
+		return append(append(append(b, 1), below[2*i][:]...), below[2*i+1][:]...)
+	})
 }
 
 func (s *Span) buildRim(low, high uint64, after *[]Hash) Hash {

@@ -98,10 +98,11 @@ func Contenders(copies []Copy, f int) []Copy {
 // emitCopies outputs the contenders for a position.
 func (o *Orderer) emitCopies(output order.Output, out *Ordered) {
 	copies := o.copiesOf(output.Slot, int(output.Listers))
-	contenders := Contenders(copies, o.config.Genesis.F())
+	contenders, calls := Contenders(copies, o.config.Genesis.F()), o.pending.held[output.Slot].calls
 	for i, c := range copies {
 		if i < len(contenders) {
-			out.Txs, out.closes = append(out.Txs, c.Tx), append(out.closes, output.Closes && i == len(contenders)-1)
+			out.Txs, out.marks = append(out.Txs, c.Tx), append(out.marks, mark{uint16(calls), output.Closes && i == len(contenders)-1})
+			out.Calls += int(calls)
 		} else if out.Ignored = append(out.Ignored, c.Tx); c.lane != unknownLane {
 			out.Losers = append(out.Losers, Loser{c.lane, c.Tx, copies[0].Tx})
 		}

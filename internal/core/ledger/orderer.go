@@ -34,6 +34,8 @@ type Ordered struct {
 	// Txs is the block's output in order, with each ID's Contenders together. Where several
 	// *pool.Tx share a Ref, it holds the one that was read first.
 	Txs []*pool.Tx
+	// Calls counts those of Txs.
+	Calls int
 	// Ignored holds transactions that will never be output, because they are dead,
 	// were ordered before, lost to another copy, or were abandoned for want of a body.
 	// A late report may name one again, or one that an earlier block has output.
@@ -52,12 +54,18 @@ type Ordered struct {
 	// Survey is for monitoring only.
 	Survey order.Survey
 
-	closes     []bool // whether the batch closes after Txs[i]
+	marks      []mark // of each of Txs
 	endsBatch  bool   // the batch is closed after the block, if only because what it owed has died
 	floor      protocol.Stamp
 	time       protocol.Stamp // of its entries
 	settled    protocol.Stamp // after it, or zero
 	checkpoint *Checkpoint    // the Orderer's part of one
+}
+
+// mark is what the Sealer needs of a unit that is output, and would have to load or cannot know.
+type mark struct {
+	calls  uint16
+	closes bool // the batch closes after it
 }
 
 // TakesCheckpoint reports whether sealing the block will yield a checkpoint.
@@ -141,7 +149,7 @@ func (o *Orderer) Order(in Input) *Ordered {
 		o.settled = max(o.settled, o.rule.Settled().WholeMilliseconds())
 		out.settled = o.settled
 	}
-	out.Txs, out.closes = make([]*pool.Tx, 0, len(o.output)), make([]bool, 0, len(o.output))
+	out.Txs, out.marks = make([]*pool.Tx, 0, len(o.output)), make([]mark, 0, len(o.output))
 	for outputs := range slices.Chunk(o.output, warmSpan) {
 		o.emit(outputs, out)
 	}
@@ -174,7 +182,6 @@ func (o *Orderer) emit(outputs []order.Output, out *Ordered) {
 		held := &o.pending.held[output.Slot]
 		o.ordered.warm(&held.place)
 		o.pending.warm(held.hash)
-		simd.Touch(held.tx)
 	}
 	for _, output := range outputs {
 		held := &o.pending.held[output.Slot]

@@ -34,11 +34,22 @@ type Sealer struct {
 	chain checkpointChain
 	sealState
 
+	span   span
 	leaves []protocol.Hash // scratch
 	mutex  sync.RWMutex    // taken by this goroutine only to change ids and reach
 	ids    *table          // by seat
 	reach  reach
 }
+
+// span is the part of a block's output that is being numbered. It ends at warmSpan units or spanCalls calls.
+type span struct {
+	units  []protocol.ID
+	calls  []int         // of each unit
+	later  []protocol.ID // of the calls that are not the first of theirs
+	places []place       // of every call
+}
+
+const spanCalls = 512
 
 // A seat is twice a position, plus one for a call that is not the first of its unit.
 func seatOf(position uint64, later bool) uint64 {
@@ -61,19 +72,17 @@ type sealState struct {
 // Seal numbers a block's output. Blocks must come in the Orderer's sequence, and
 // each transaction must have a verdict and, if it is valid, its ID.
 func (s *Sealer) Seal(in *Ordered) *Sealed {
-	out := &Sealed{Block: in.Block, Horizon: in.Horizon, Before: s.edge, Entries: make([]protocol.Entry, 0, len(in.Txs)), Txs: in.Txs}
-	s.leaves = slices.Grow(s.leaves[:0], len(in.Txs))
+	out := &Sealed{Block: in.Block, Horizon: in.Horizon, Before: s.edge, Entries: make([]protocol.Entry, 0, in.Calls), Txs: in.Txs}
+	s.leaves = s.leaves[:0]
 	units := 0
-	for from := 0; from < len(in.Txs); from += warmSpan {
-		to := min(from+warmSpan, len(in.Txs))
-		// The next span's transactions arrive while this one's leaves are hashed.
-		units += s.number(in, from, to, out)
-		for i := len(s.leaves); i < len(out.Entries); i, to = i+1, to+1 {
-			if to < len(in.Txs) {
-				warmTx(in.Txs[to])
-			}
-			s.leaves = append(s.leaves, out.Entries[i].Leaf())
+	for from := 0; from < len(in.Txs); {
+		to := s.nameCalls(in, from)
+		// The next span's units arrive while this one is numbered and hashed.
+		for _, tx := range in.Txs[to:min(to+warmSpan, len(in.Txs))] {
+			warmTx(tx)
 		}
+		units += s.number(in, from, to, out)
+		s.leaves, from = protocol.AppendLeaves(s.leaves, out.Entries[len(s.leaves):]), to
 	}
 	s.open = s.open && !in.endsBatch
 	if units < len(in.Txs) {
@@ -113,36 +122,57 @@ func placed(txs []*pool.Tx, entries []protocol.Entry) []*pool.Tx {
 	return picked
 }
 
-// number gives positions to some of the output, and returns how many units took any.
+// nameCalls fills the span with some of the output, from one unit on, and returns where that ends.
+func (s *Sealer) nameCalls(in *Ordered, from int) (to int) {
+	span := &s.span
+	span.units, span.calls, span.places = span.units[:0], span.calls[:0], span.places[:0]
+	calls := 0
+	for to = from; to < min(from+warmSpan, len(in.Txs)) && calls < spanCalls; to++ {
+		span.units, span.calls = append(span.units, in.Txs[to].ID), append(span.calls, int(in.marks[to].calls))
+		calls += int(in.marks[to].calls)
+	}
+	span.later = protocol.AppendLaterCalls(span.later[:0], span.units, span.calls)
+	span.places = slices.Grow(span.places, calls)[:calls]
+	later, places := span.later, span.places
+	for i, count := range span.calls {
+		places[0].set((*[32]byte)(&span.units[i]))
+		for call := range later[:count-1] {
+			places[1+call].set((*[32]byte)(&later[call]))
+		}
+		later, places = later[count-1:], places[count:]
+	}
+	return to
+}
+
+// number gives positions to the span, and returns how many units took any.
 func (s *Sealer) number(in *Ordered, from, to int, out *Sealed) (units int) {
-	var places [warmSpan]place
-	for i, tx := range in.Txs[from:to] {
-		places[i].set((*[32]byte)(&tx.ID))
+	later, places := s.span.later, s.span.places
+	for i := range places {
 		s.ids.warm(&places[i])
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for i := from; i < to; i++ {
-		tx, position := in.Txs[i], s.edge.Size()+uint64(len(out.Entries))
+		tx, calls, position := in.Txs[i], in.marks[i].calls, s.edge.Size()+uint64(len(out.Entries))
 		verdict := tx.Check.Verdict()
 		if verdict == pool.Unknown || verdict == pool.Valid && tx.ID == (protocol.ID{}) {
 			panic(fmt.Sprintf("ledger: reference %s is sealed without its verdict or its ID", tx.Ref))
 		}
-		if verdict == pool.Valid && s.ids.add(&places[i-from], seatOf(position, false)) {
+		if verdict == pool.Valid && s.ids.add(&places[0], seatOf(position, false)) {
 			if !s.open {
 				s.batches, s.open = s.batches+1, true
 			}
-			out.Entries = append(out.Entries, protocol.Entry{
-				Position: position, Batch: s.batches - 1, Time: in.time, ID: tx.ID, Ref: tx.Ref,
-			})
-			if tx.IsBundle() {
-				s.numberLaterCalls(tx.Calls(), out)
+			out.addEntry(position, s.batches-1, in.time, &tx.ID, &tx.Ref)
+			for call := range later[:calls-1] {
+				position++
+				s.ids.add(&places[1+call], seatOf(position, true))
+				out.addEntry(position, s.batches-1, in.time, &later[call], &tx.Ref)
 			}
 			units++
 		} else if name := *in.Naming.Of(tx); len(in.Contenders(i)) == 1 && !out.endsWith(in.Naming, name) {
 			s.unplaced = append(s.unplaced, name)
 		}
-		if in.closes[i] {
+		if later, places = later[calls-1:], places[calls:]; in.marks[i].closes {
 			s.open = false
 		}
 	}
@@ -150,15 +180,11 @@ func (s *Sealer) number(in *Ordered, from, to int, out *Sealed) (units int) {
 	return units
 }
 
-// numberLaterCalls adds the rest of the bundle whose first call is the last entry.
-func (s *Sealer) numberLaterCalls(calls int, out *Sealed) {
-	entry := out.Entries[len(out.Entries)-1]
-	for index := 1; index < calls; index++ {
-		entry.Position, entry.ID = entry.Position+1, protocol.ID(entry.Ref).Call(index)
-		place := placeOf((*[32]byte)(&entry.ID))
-		s.ids.add(&place, seatOf(entry.Position, true))
-		out.Entries = append(out.Entries, entry)
-	}
+// addEntry writes in place, since the entries have their room.
+func (s *Sealed) addEntry(position, batch uint64, time protocol.Stamp, id *protocol.ID, ref *protocol.Ref) {
+	s.Entries = s.Entries[:len(s.Entries)+1]
+	e := &s.Entries[len(s.Entries)-1]
+	e.Position, e.Batch, e.Time, e.ID, e.Ref = position, batch, time, *id, *ref
 }
 
 func (s *Sealed) endsWith(naming Naming, name protocol.Ref) bool {
