@@ -87,6 +87,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [An event loop](event-loop.md) | 100,000 TLS clients without a goroutine each. |
 | [The Go client](client.md) | One frame to all, receipts from one, and which errors are final. |
 | [The TypeScript client](typescript-client.md) | Web Crypto's speed under the network's signature rule. |
+| [Its Stream](typescript-stream.md) | Wallets in a chain, one outcome for a send, and what it costs against format 1. |
 | [Quiet clients](quiet-clients.md) | Finding a dead connection with no heartbeats. |
 | [Too few operators](too-few-operators.md) | Telling a caller that its position may not be fair, with no acknowledgements and no false alarms. |
 | [The bytes of a bundle](bundle-bytes.md) | Transaction format 2: each choice, and its bytes, hash blocks and signatures for a call. |
