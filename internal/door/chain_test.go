@@ -289,7 +289,7 @@ func TestABundleThatLosesItsLotIsRefusedOnceAndLeavesNothing(t *testing.T) {
 }
 
 func lotOf(b protocol.Bundle) float32 {
-	lot, _ := admit.SiftBundle(&deskapi.Sieve{Salt: 7}, b, false)
+	lot, _ := admit.SiftBundle(&deskapi.Sieve{Salt: 7}, b, new(idOf(b)), false)
 	return lot
 }
 
@@ -340,5 +340,14 @@ func TestABundleThatWaitsUntilItsExpiryIsRefused(t *testing.T) {
 	s.pass(2500 * time.Millisecond)
 	if admitted, _ := s.taken(); w.refused(protocol.CodeBusy) != len(waiting)-len(admitted) || len(admitted) == len(waiting) {
 		t.Fatalf("of %d that waited, %d are admitted, and the client heard %v", len(waiting), len(admitted), w.heard)
+	}
+}
+
+func TestAnExpiredBundleIsNotCheckedInAnOverload(t *testing.T) {
+	s := newShedder(t, flooded)
+	w, stale := s.dial(1), s.sign(1, 1, s.sign(1, 1, nil))
+	s.pass(2100 * time.Millisecond)
+	if w.send(altered(stale, -1)); w.refused(protocol.CodeBusy) != 1 || w.closed {
+		t.Errorf("the client heard %v", w.heard)
 	}
 }

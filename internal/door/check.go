@@ -101,7 +101,7 @@ func (d *Door) check(b *Batch) {
 // nameBundle lets no verdict rest on the ID, since anyone can put a true header before false calls or signatures.
 func (d *Door) nameBundle(b *Batch, f *frame) {
 	bundle := protocol.Bundle(f.txs[:f.size:f.size])
-	id := bundle.Header().ID()
+	id := f.id
 	b.name(f, deskapi.Item{Body: protocol.Unit(bundle), ID: id, Ref: protocol.Ref(id)}, bundle.Fingerprint(id), d.config.Genesis.ValidateBundle(bundle))
 }
 

@@ -23,6 +23,7 @@ type frame struct {
 	flags   deskapi.Flags
 	sifted  float32 // see deskapi.Event
 
+	id          protocol.ID // of a bundle
 	bundled     bool
 	amount             // of a Submit
 	count, size int    // of its units
