@@ -11,7 +11,7 @@ import (
 	"tidewater/protocol"
 )
 
-var worlds = flag.Uint64("worlds", 300, "how many worlds TestHostileWorldsBreakNoPromise draws")
+var worlds = flag.Uint64("worlds", 300, "how many worlds TestHostileWorldsBreakNoPromise draws, and a storm is worth 150")
 
 // A world has f liars, and honest operators who refuse, relay in any order and have outages. Those list by
 // the lane gate alone, and learn what is decided from a real ledger. Its times are in milliseconds.
@@ -24,6 +24,7 @@ type world struct {
 	operators []*operator
 	units     []*unit
 	events    [worldEnd + 1][]func()
+	floored   int // bundles with a predecessor that were placed under the open valve
 }
 
 // Clients stop sending at sendingEnd, and outages are over by outagesEnd.
@@ -249,6 +250,12 @@ func (w *world) cut() error {
 			if u.entry, u.placedAt = &sealed.Entries[i], w.now; u.decidedAt != 0 {
 				return fmt.Errorf("%s is placed, and was decided before", u.ref)
 			}
+			if sealed.Result.Floor > 0 && u.previous != nil {
+				w.floored++
+			}
+		}
+		if u.entry == nil && slices.Max(u.listed[w.f:]) <= min(w.model.settledTime, u.expiry) {
+			return fmt.Errorf("%s has no position at %d ms, and all had received it by the settled time", u.ref, w.now)
 		}
 		if u.decidedAt == 0 && protocol.ID(u.ref).InBundle() && w.node.sealer.Decided(protocol.ID(u.ref), sealed.Result.Size, sealed.Horizon) {
 			u.decidedAt = w.now
@@ -296,7 +303,11 @@ func (w *world) judge() error {
 	neverLater := func(a, b []protocol.Stamp) bool {
 		return slices.EqualFunc(a, b, func(a, b protocol.Stamp) bool { return a <= b })
 	}
-	for _, b := range w.units {
+	counted, byAll := make([][]protocol.Stamp, len(w.units)), make([]bool, len(w.units))
+	for i, u := range w.units {
+		counted[i], byAll[i] = w.counted(u), slices.Max(w.received(u)) <= u.expiry
+	}
+	for j, b := range w.units {
 		received := slices.Sorted(slices.Values(w.received(b)))[w.f]
 		switch {
 		case received <= b.expiry && (b.entry == nil || b.placedAt > max(calm, worldTime(received))+5000):
@@ -311,16 +322,15 @@ func (w *world) judge() error {
 				return fmt.Errorf("%s has passed %s, which it comes after", b.ref, a.ref)
 			}
 		}
-		for _, a := range w.units {
+		for i, a := range w.units {
 			if a == b || a.entry != nil && a.entry.Position < b.entry.Position {
 				continue
 			}
-			all := slices.Max(w.received(a)) <= a.expiry
 			switch honest := a.listed[w.f:]; {
-			case a.entry == nil && !all:
+			case a.entry == nil && !byAll[i]:
 			case neverLater(honest, b.listed[w.f:]) && (a.entry == nil || a.entry.Batch != b.entry.Batch):
 				return fmt.Errorf("promise 3: %s is in an earlier batch than %s", b.ref, a.ref)
-			case neverLater(w.counted(a), w.counted(b)):
+			case neverLater(counted[i], counted[j]):
 				return fmt.Errorf("promise 6: %s is ahead of %s", b.ref, a.ref)
 			case slices.Max(honest) < slices.Min(b.listed[w.f:]):
 				return fmt.Errorf("promise 7: %s is ahead of %s", b.ref, a.ref)
@@ -348,5 +358,37 @@ func TestHostileWorldsBreakNoPromise(t *testing.T) {
 	}
 	if t.Logf("%d units, %d placed; %d bundles died while pending, %d of them with over f reports", units, placed, died, diedListed); died == 0 {
 		t.Error("no bundle died")
+	}
+}
+
+// storm adds chains and singles that reach each operator in another order, until their cycles open the valve.
+func (w *world) storm(chains int) {
+	for range chains {
+		var last *unit
+		at, life := w.IntN(10), w.pick(400, 1500, 6000)
+		for range 1 + w.IntN(3) {
+			last = w.newBundle(last, at+life)
+			w.send(last, at, w.delays(100), 1)
+		}
+		w.send(w.newUnlinked(at+life), at, w.delays(100), 1)
+	}
+}
+
+func TestTheOpenValveBreaksNoPromise(t *testing.T) {
+	t.Parallel()
+	configs, floored := []Config{testConfig(t, 5, 8*second), testConfig(t, 9, 8*second), testConfig(t, 21, 8*second)}, 0
+	for seed := range *worlds / 150 {
+		w := newWorld(t, configs[seed%3], seed)
+		for _, o := range w.operators {
+			o.refuses /= 4
+		}
+		w.storm(500)
+		if err := w.run(); err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		floored += w.floored
+	}
+	if t.Logf("%d linked bundles were placed under the open valve", floored); floored == 0 {
+		t.Error("the valve never opened")
 	}
 }
