@@ -28,7 +28,8 @@ The flag used to mean "need not be listed again", so it did no harm if it was wr
 - A log has chains that a restart replaced, and an old disk has a lane that the network has left behind. So after a start no bundle is flagged until peers have confirmed the disk, and then only the last chain's.
   The first idea was to clear the flags at the verdict. But a join can prune those segments before it comes.
 - A restart of the lane moved stamps up to the watermark, which can be past a bundle's expiry. The bundle could then die although f+1 honest lanes had it in time.
-  Stamps move only so that peers still store the first segments, and they judge by the frontier. So the first half of the first segment keeps its stamps if it has such a bundle. **One that lies deeper in a backlog can still move.**
+  Stamps move only so that peers still store the first segments, and they judge by the frontier. The first fix kept the stamps of only half a segment, so one that lay deeper in a backlog still died.
+  A chain's heights start from the clock, so peers now judge by those too, and nothing moves before the last such bundle.
 
 ## Signatures
 

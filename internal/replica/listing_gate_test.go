@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
 	"tidewater/protocol"
@@ -227,6 +228,29 @@ func TestARelistedEntryStaysInTime(t *testing.T) {
 		t.Errorf("B's stamp has moved by %v", (c.stampOf(second) - stamp).Duration())
 	}
 	c.commit()
+}
+
+func TestABundleDeepInARelistedBacklogDoesNotDie(t *testing.T) {
+	c := benchOf(t, 5).onChain()
+	for range 2 * lane.MaxSegmentTxs / protocol.MaxBundleCalls {
+		c.send(c.bundle("", protocol.ID{}, 20*time.Second, protocol.MaxBundleCalls))
+	}
+	item := c.bundle("A", protocol.ID{}, time.Second, 1)
+	c.send(item)
+	c.peerLists(1, item) // so f+1 have received it
+	for range 50 {       // the own lane is cut off, and the others are slow to relay
+		c.advance(100 * time.Millisecond)
+		c.certifyPeers(c.tip.Cut[c.Self])
+		c.finalize()
+	}
+	c.listing.restartLane(c.execution.dead())
+	if c.sealOwn(); c.listing.stranded() {
+		t.Error("the new chain is stranded at once")
+	}
+	c.commitFor(500 * time.Millisecond)
+	c.peerLists(2, item)
+	c.commitFor(500 * time.Millisecond)
+	c.expectFeed(item)
 }
 
 func TestACrashInARestartOfTheLaneKeepsAChainsStamps(t *testing.T) {

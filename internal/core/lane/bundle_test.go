@@ -2,6 +2,7 @@ package lane
 
 import (
 	"testing"
+	"time"
 
 	"tidewater/internal/core/pool"
 	"tidewater/internal/core/pool/pooltest"
@@ -63,5 +64,31 @@ func TestLongBundlesEarnNoAcksForAFloodOfShortOnes(t *testing.T) {
 	}
 	if lanes.Acks()[1] == flood.Height() || lanes.Acks()[1] == 0 {
 		t.Errorf("the flood is acknowledged to %d of %d", lanes.Acks()[1], flood.Height())
+	}
+}
+
+func TestPeersStoreARestartThatKeepsOldStamps(t *testing.T) {
+	w, acks := newWorld(t), make([]uint64, 5)
+	author := w.writers[1]
+	for i := range 2*MaxSegmentTxs/protocol.MaxBundleCalls + 1 {
+		bundle := pooltest.Bundle(t, w.g, start+protocol.Second, protocol.ID{}, uint64(i), protocol.MaxBundleCalls)
+		author.List(w.pool.Adopt(pool.Draft(pool.VerifiedBundle(bundle))), start)
+	}
+	w.pass(10 * time.Second)
+	w.lanes.watermark = w.now.Clock
+	author.Relist(nil, w.now.Clock, 0, func(e Entry) { author.List(e.Run, e.Stamp) })
+	var chain []*Segment
+	for author.Unsealed() > 0 {
+		s := author.Seal(w.now.Clock, acks)
+		if chain = append(chain, s); s.Entries[0].Stamp > start+protocol.Second || !w.lanes.Wanted(&s.Header, s.Hash) {
+			t.Errorf("segment %d has moved its stamps, or is not stored", len(chain))
+		}
+	}
+	w.pass(2 * staleAfter.Duration())
+	w.lanes.watermark = w.now.Clock
+	future := chain[0].Header
+	future.Height += uint64(time.Hour.Milliseconds())
+	if w.lanes.Wanted(&chain[0].Header, chain[0].Hash) || w.lanes.Wanted(&future, future.Sum()) {
+		t.Error("an old segment is stored long after its chain began, or long before")
 	}
 }

@@ -112,7 +112,7 @@ func (l *Lanes) Wanted(h *Header, hash protocol.Hash) bool {
 		return false
 	}
 	// Operators would hand one from the far future round for ever, as no cut takes it.
-	timely := h.Frontier >= l.watermark-staleAfter && h.Frontier <= l.now.Clock+staleAfter
+	timely := h.date(l.now.Clock+staleAfter) >= l.watermark-staleAfter && h.Frontier <= l.now.Clock+staleAfter
 	// And so they would an old one, if a need that has lapsed still let it in.
 	needed := c.fetch.needed > 0 && l.now.Since-c.fetch.neededAt <= needLasts &&
 		(h.Height <= c.fetch.needed+maxCutSegments || len(from(c.segments, c.fetch.needed+1)) < maxCutSegments)
@@ -130,7 +130,7 @@ func (l *Lanes) Add(s *Segment) {
 	}
 	// The log is read before the node knows the time, and peers judge what is listed again by its stamps.
 	if s.arrived = l.now.Clock; s.arrived == 0 || s.Lane == l.self && s.Frontier < s.arrived {
-		s.arrived = s.Frontier
+		s.arrived = s.date(l.now.Clock + staleAfter)
 	}
 	c.insert(s)
 	c.fetch.found(s)

@@ -48,7 +48,7 @@ func (w *Writer) Restart() []Entry {
 // just below it, where peers still store them. All stay above taken, the lane's final frontier.
 //
 // A bundle that was listed by its expiry must stay so, or it could die with f+1 honest reports. So nothing
-// moves up before the last of those, as far as they fit into the first segment, whose frontier is still timely.
+// moves up before the last of those. Peers store those segments by their heights: see Header.date.
 func (w *Writer) Relist(open []*Segment, watermark, taken protocol.Stamp, list func(Entry)) {
 	entries, txs := w.untaken(open)
 	promised := w.stamp
@@ -59,19 +59,25 @@ func (w *Writer) Relist(open []*Segment, watermark, taken protocol.Stamp, list f
 			unmoved = i + 1
 		}
 	}
-	least, calls := watermark-protocol.Stamp(txs), 0
+	least := watermark - protocol.Stamp(txs)
 	w.stamp = taken
 	for i, e := range entries {
-		if i >= unmoved || calls > MaxSegmentTxs/2 {
+		if i >= unmoved {
 			w.stamp = max(w.stamp, least)
 		}
-		before := len(w.entries)
 		list(e)
-		for _, listed := range w.entries[before:] {
-			calls += listed.Run.Calls()
-		}
 	}
 	w.stamp = max(w.stamp, least, promised)
+}
+
+// date returns the time by which a segment is judged old. That is its frontier, or if it is later and not past
+// latest, the time that its height shows. A chain takes that from the clock as it starts, and may list old stamps.
+func (h *Header) date(latest protocol.Stamp) protocol.Stamp {
+	began := (protocol.Stamp(h.Height%(1<<termHeightBits)) - EditionHeight) * protocol.Millisecond
+	if began > latest {
+		return h.Frontier
+	}
+	return max(began, h.Frontier)
 }
 
 // untaken returns the entries of the open segments that lead to the last, and then the unsealed ones.
