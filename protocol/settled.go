@@ -2,7 +2,7 @@ package protocol
 
 import "encoding/binary"
 
-// The settled time is one by which all that every honest operator had listed has a position. It is a whole
+// The settled time is one by which all that every honest operator had received has a position. It is a whole
 // number of milliseconds, and never falls. An entry has the one before its block, and a result the one after.
 // So a reader of the entries alone learns it at the same positions as one that sees every certificate.
 
@@ -19,7 +19,7 @@ func EntryTime(watermark, settled Stamp) Stamp {
 	return watermark + Millisecond + maxSettledLag - min((watermark-settled)/Millisecond, maxSettledLag)
 }
 
-// Settled returns the settled time before e's block, or 10 s before e's time if that is later.
+// Settled returns the settled time before e's block, or 10 s before e's time if that is later, which after an outage is too much.
 // For an entry from before the network took bundles, it is some time in those 10 s and promises nothing.
 func (e *Entry) Settled() Stamp {
 	return e.Time.WholeMilliseconds() - Millisecond - (maxSettledLag-e.Time%Millisecond)*Millisecond

@@ -69,6 +69,9 @@ func (l laterRelease) mustAudit() {
 func TestThereIsNothingToApproveOnANewNetwork(t *testing.T) {
 	n := startNetworkOf(t, 5)
 	failWith(t, "nothing to approve", n.dir, "rules", "approve")
+	if !strings.Contains(succeed(t, n.dir, "--help"), "rules approve") {
+		t.Error("the help does not show the command")
+	}
 	eventually(t, "status gives the edition", func() bool {
 		status, _ := run(t, n.dir, "status")
 		return strings.HasSuffix(status, fmt.Sprintf("Its rules are edition %d.\n", rules.Known.Newest()))

@@ -92,8 +92,9 @@ func TestABundleWithOtherCallsIsNotTaken(t *testing.T) {
 
 // A segment of version 1 has bare references, so a liar can name bundles in a run of several.
 func TestNoLiarGetsABundleIntoALongerRun(t *testing.T) {
-	for _, bodiesFirst := range []bool{true, false} {
-		t.Run(fmt.Sprint("bodies first: ", bodiesFirst), func(t *testing.T) {
+	for variant := range 4 {
+		bodiesFirst, count := variant%2 == 0, 2-variant/2
+		t.Run(fmt.Sprintf("%d references, bodies first: %t", count, bodiesFirst), func(t *testing.T) {
 			c := newBench(t).onChain()
 			chain := c.chain("ABC")
 			if bodiesFirst {
@@ -101,7 +102,7 @@ func TestNoLiarGetsABundleIntoALongerRun(t *testing.T) {
 			}
 			last := c.lanes.Latest(4)
 			header := lane.Header{Lane: 4, Height: last.Height + 1, Parent: last.Sum(), Frontier: c.now.Clock + 5, Acks: make([]uint64, c.Genesis.N())}
-			run := pool.Draft(pool.Item{Ref: chain[2].Ref}, pool.Item{Ref: chain[1].Ref})
+			run := pool.Draft([]pool.Item{{Ref: chain[2].Ref}, {Ref: chain[1].Ref}}[:count]...)
 			segment := lane.Sign(c.Genesis, keyOf(4), header, []lane.Entry{{Stamp: c.now.Clock + 1, Run: run}})
 			c.take(4, segment.Pack([]byte{TagSegment}, func(int) pool.Form { return pool.Refs }))
 			c.refuse(chain...)

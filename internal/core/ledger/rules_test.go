@@ -43,10 +43,12 @@ func TestField10LateDuplicate(t *testing.T) {
 	s.list(ref, start+ms)
 	for now := start + 2*second; now < start+20*second; now += 2 * second {
 		_, sealed := n.final(s.cut(now))
+		knows := func() bool { return n.sealer.Positions(nil, []protocol.ID{s.facts[ref].id})[0] != NoPosition }
+		ran := knows()
 		clear(n.txs)
 		n.restore(sealed.Checkpoint) // which drops what is kept for its afterlife
-		if known := n.sealer.Positions(nil, []protocol.ID{s.facts[ref].id})[0] != NoPosition; known != (now < ref.Expiry()) {
-			t.Errorf("at %v the ID is known: %v", (now - start).Duration(), known)
+		if live := now < ref.Expiry(); knows() != live || live && !ran || ran && now >= ref.Expiry()+afterlife {
+			t.Errorf("at %v the ID is known: %v, and after a restart: %v", (now - start).Duration(), ran, knows())
 		}
 		s.list(ref, now+ms)
 		s.list(s.resign(ref, pool.Valid), now+2*ms)

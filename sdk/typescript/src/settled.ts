@@ -1,4 +1,4 @@
-// The settled time is one by which all that every honest operator had listed has a position. It never falls.
+// The settled time is one by which all that every honest operator had received has a position. It never falls.
 import type { Certificate } from "./certificate.js";
 import * as json from "./json.js";
 import type { Entry } from "./proof.js";
@@ -28,7 +28,8 @@ export interface Delayed<T> {
 
 /**
  * Holds what a venue defers, such as orders that take liquidity, until the settled time is `lengthMs` past their
- * entries' times. A cancel that every honest operator had listed by then has an earlier place.
+ * entries' times. A cancel that every honest operator had received by then has an earlier place,
+ * unless an outage of over 10 s intervenes.
  *
  * For each entry of the feed, first apply `due(settledBefore(entry))`, and then apply or `add` the entry's own call.
  * After each page apply `due(page.settled)`. Every copy then applies the same things in the same order.
