@@ -19,6 +19,7 @@ The simulator's liars name a bundle by a bare reference, but only alone. So no s
 | 15,000 hostile worlds (`-run 'Worlds\|TheOpenValve' -worlds 15000`), now also held to the settled time after every block | No breach in 364,326 units. |
 | 100 worlds with a storm of about 1,500 units, in the same command | No breach of own order or of promises 3, 4, 6 and 7. The open valve placed 23,099 linked bundles, where the earlier worlds never opened it. |
 | 600 seeds of the simulator from 7700000, with both cures | All passed. They had 424 restarts of a lane, but none was built to be so deep. |
+| 300 more from 7800000, at a later commit | Seed 7800146 recovers too slowly from a surge, and does the same at 4a831bf, which has only the first cure. |
 
 ## Only argued
 
@@ -34,6 +35,7 @@ The simulator's liars name a bundle by a bare reference, but only alone. So no s
 Every removed or changed line of a test since c31c116 was compared with its old form.
 
 - `TestField10LateDuplicate` had stopped looking at the running sealer, and `TestThereIsNothingToApproveOnANewNetwork` at the help. Both look again.
+- `TestField06BodilessReferenceCannotPinMemory` failed once the sealer kept closed IDs for 10 s. Its limit now leaves out exactly those, and is otherwise the same.
 - The simulator's rule for memory now excuses liars' segments that no block has taken. The lab's checker does not judge promise 6 for a report whose turn it cannot tell. Both were left.
 - The rest follow a change of behaviour, or are as strict.
 

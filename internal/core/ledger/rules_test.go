@@ -103,7 +103,8 @@ func TestField06BodilessReferenceCannotPinMemory(t *testing.T) {
 		}
 		_, sealed := n.final(s.cut(now + 2*second))
 		pending, refs := n.orderer.pending.count, n.orderer.ordered.len()
-		if c := sealed.Checkpoint; c.Size-c.Window > 110 || n.sealer.ids.len() > 110 || pending > 11 || refs > 10 {
+		const inAfterlife = 10 * int(afterlife/(2*second)) // kept whether or not anything is pinned
+		if c := sealed.Checkpoint; c.Size-c.Window > 110 || n.sealer.ids.len()-inAfterlife > 110 || pending > 11 || refs > 10 {
 			t.Fatalf("window of %d, %d IDs, %d pending, %d references", c.Size-c.Window, n.sealer.ids.len(), pending, refs)
 		}
 	}
