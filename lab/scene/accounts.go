@@ -42,7 +42,7 @@ type cachedKey struct {
 	key     *protocol.PrivateKey
 }
 
-// Key is an account's private key. Its signatures give it away: see quickKey.
+// Key is an account's private key. Its signatures give it away: see QuickKey.
 func (s *Scene) Key(account Account) *protocol.PrivateKey {
 	family, index := uint64(account)>>indexBits, uint64(account)&(1<<indexBits-1)
 	row := &s.keys[min(family, firstFaultFamily)]
@@ -59,7 +59,7 @@ func (s *Scene) Key(account Account) *protocol.PrivateKey {
 }
 
 func (s *Scene) deriveKey(account Account) *protocol.PrivateKey {
-	return quickKey(s.seed("account", uint64(account)))
+	return QuickKey(s.seed("account", uint64(account)))
 }
 
 // MakerKeys maps the public key of every account of the given makers to its maker.

@@ -33,10 +33,10 @@ func reduce(to *scalar.Scalar, text []byte) {
 	_, _ = to.SetBytesModOrderWide(sum[:]) // it fails only for another length
 }
 
-// quickKey returns a key that signs with prepared nonces, so that a few cores can sign for a whole crowd. The signatures
+// QuickKey returns a key that signs with prepared nonces, so that a few cores can sign for a whole crowd. The signatures
 // are valid, depend only on the key and the message, and cost as much to check as any. Anyone can work the key out from
 // one of them, but the lab's keys follow from the workload's seed anyway.
-func quickKey(seed [32]byte) *protocol.PrivateKey {
+func QuickKey(seed [32]byte) *protocol.PrivateKey {
 	key, digest := protocol.KeyFromSeed(seed), sha512.Sum512(seed[:])
 	digest[0], digest[31] = digest[0]&248, digest[31]&127|64
 	secret, _ := scalar.NewFromBytesModOrder(digest[:32]) // likewise

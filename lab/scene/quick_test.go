@@ -13,7 +13,7 @@ func TestQuickSignaturesAreValidAndRepeatable(t *testing.T) {
 	for i := range 200 {
 		seed := [32]byte{byte(i)}
 		sign := func() protocol.Tx {
-			tx, err := protocol.SignTx(network, quickKey(seed), uint64(i), protocol.Second, nil)
+			tx, err := protocol.SignTx(network, QuickKey(seed), uint64(i), protocol.Second, nil)
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -33,7 +33,7 @@ func TestQuickSignaturesAreValidAndRepeatable(t *testing.T) {
 }
 
 func BenchmarkSign(b *testing.B) {
-	for name, key := range map[string]*protocol.PrivateKey{"plain": protocol.KeyFromSeed([32]byte{}), "quick": quickKey([32]byte{})} {
+	for name, key := range map[string]*protocol.PrivateKey{"plain": protocol.KeyFromSeed([32]byte{}), "quick": QuickKey([32]byte{})} {
 		b.Run(name, func(b *testing.B) {
 			for b.Loop() {
 				_, _ = protocol.SignTx(protocol.Hash{}, key, 1, protocol.Second, nil)

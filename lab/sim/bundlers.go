@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/internal/core/pool"
+	"tidewater/lab/scene"
 	"tidewater/protocol"
 )
 
@@ -23,7 +24,7 @@ type bundlers struct {
 func (w *world) newBundlers() *bundlers {
 	b := &bundlers{world: w}
 	for i := range byte(4) {
-		b.accounts = append(b.accounts, protocol.KeyFromSeed([32]byte{4, i}))
+		b.accounts = append(b.accounts, scene.QuickKey([32]byte{4, i}))
 	}
 	return b
 }

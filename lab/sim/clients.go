@@ -10,6 +10,7 @@ import (
 
 	"tidewater/internal/core/pool"
 	"tidewater/internal/replica"
+	"tidewater/lab/scene"
 	"tidewater/protocol"
 )
 
@@ -37,7 +38,7 @@ type clients struct {
 }
 
 func (w *world) openClients() {
-	w.clients.key = protocol.KeyFromSeed([32]byte{2})
+	w.clients.key = scene.QuickKey([32]byte{2})
 	w.after(w.upTo(w.Gap), w.trade)
 	if w.bundlers = w.newBundlers(); w.Bundles {
 		w.after(w.upTo(w.Gap), w.bundlers.trade)
@@ -95,7 +96,7 @@ func (w *world) nextItem() pool.Item {
 	}
 	body := slices.Clone(old.Body)
 	body[len(body)-ed25519.SignatureSize+w.random.IntN(ed25519.SignatureSize)] ^= 1
-	return w.newItem(body.Tx())
+	return w.newItem(body.Tx(), body.Tx().Verify(w.genesis.Network(), old.ID))
 }
 
 // lifetime is often so near a limit that only some of the operators read the transaction within it.
@@ -115,7 +116,7 @@ func (w *world) resign(old pool.Item) pool.Item {
 	if !body.Tx().Verify(w.genesis.Network(), old.ID) {
 		panic("sim: a second signature is not valid")
 	}
-	return w.newItem(body.Tx())
+	return w.newItem(body.Tx(), true)
 }
 
 func (w *world) fresh(life time.Duration) pool.Item { return w.freshOf(life, 1+w.random.IntN(200)) }
@@ -131,7 +132,7 @@ func (w *world) signed(key *protocol.PrivateKey, life time.Duration, payload int
 	if err != nil {
 		panic(err)
 	}
-	return w.newItem(body)
+	return w.newItem(body, true)
 }
 
 // signAgain makes another valid signature of an ID, as docs/wire-format.md lays out the message.
@@ -146,11 +147,11 @@ func (w *world) signAgain(key *protocol.PrivateKey, tag string, id protocol.ID) 
 	return signature
 }
 
-func (w *world) newItem(body protocol.Tx) pool.Item {
+func (w *world) newItem(body protocol.Tx, valid bool) pool.Item {
 	item := pool.Item{Body: protocol.Unit(body)}
 	item.ID, item.Ref = body.Names(w.genesis.Network())
 	w.clients.sent, w.clients.units = append(w.clients.sent, item), append(w.clients.units, item)
-	w.judge.made(item)
+	w.judge.txs[item.Ref] = &transaction{item, valid}
 	return item
 }
 

@@ -8,6 +8,7 @@ import (
 	"tidewater/internal/core/pool"
 	"tidewater/internal/door/deskapi"
 	"tidewater/internal/set"
+	"tidewater/lab/scene"
 	"tidewater/protocol"
 )
 
@@ -58,7 +59,7 @@ type order struct {
 func (w *world) openCrowd() {
 	w.crowd, w.shedsNothing = &crowd{world: w}, true // it brings real refusals
 	for i := range traders {
-		t := &trader{world: w, key: protocol.KeyFromSeed([32]byte{3, byte(i)}), lines: make([]*wire, w.Operators), byID: map[protocol.ID]*order{}}
+		t := &trader{world: w, key: scene.QuickKey([32]byte{3, byte(i)}), lines: make([]*wire, w.Operators), byID: map[protocol.ID]*order{}}
 		for range w.Operators {
 			t.lags = append(t.lags, w.upTo(w.Delay))
 		}

@@ -100,10 +100,6 @@ func (w *world) openJudge() {
 	}
 }
 
-func (j *judge) made(item pool.Item) {
-	j.txs[item.Ref] = &transaction{item, item.Body.Tx().Verify(j.genesis.Network(), item.ID)}
-}
-
 // framed learns the name of a frame, which an operator may list whole or one by one.
 func (j *judge) framed(frame []pool.Item) { j.runs.Adopt(pool.Draft(frame...)) }
 

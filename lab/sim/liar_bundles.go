@@ -24,14 +24,13 @@ func (m *machine) drawBundleLies() bundleLies {
 
 // lieAboutBundles lists what the liar has thought of since its last segment.
 func (l *liar) lieAboutBundles(w *lane.Writer, now protocol.Stamp) {
-	list := func(lie string, item pool.Item, forms ...pool.Form) {
+	list := func(lie string, run *pool.Run, forms ...pool.Form) {
 		l.see("lies: " + lie)
-		run := pool.Draft(item)
 		run.Form = pick(dice{l.random}, forms...)
 		w.List(run, now)
 	}
 	for _, item := range l.planted {
-		list("a ring", pool.VerifiedBundle(item.Body.Bundle()), pool.Bodies)
+		list("a ring", bodyOf(item.Body.Bundle()), pool.Bodies)
 	}
 	for _, run := range slices.Backward(l.delayed) {
 		l.see("lies: backwards")
@@ -45,28 +44,36 @@ func (l *liar) lieAboutBundles(w *lane.Writer, now protocol.Stamp) {
 	victim := known[len(known)-1-l.random.IntN(min(len(known), 4))]
 	if l.tells(l.early) {
 		if l.oneIn(2) {
-			list("out of turn", pool.VerifiedBundle(victim), pool.Bodies)
+			list("out of turn", bodyOf(victim), pool.Bodies)
 		} else {
 			list("out of turn", stubOf(victim), pool.Short, pool.Named, pool.Stubs, pool.Stubs)
 		}
 	}
 	if l.tells(l.late) {
 		old := known[len(known)-1-l.random.IntN(min(len(known), 40))]
-		list("late", pool.VerifiedBundle(old), pool.Stubs, pool.Bodies)
+		list("late", bodyOf(old), pool.Stubs, pool.Bodies)
 	}
 	if l.tells(l.bodiless) {
 		list("no body", stubOf(l.unheardOf(victim.Header().ID())), pool.Stubs)
 	}
-	if id := victim.Header().ID(); l.tells(l.disguise) {
+	if l.tells(l.disguise) {
+		var stubs, refs []pool.Item
+		for _, bundle := range known[max(len(known)-1-l.random.IntN(3), 0):] {
+			id := bundle.Header().ID()
+			stubs, refs = append(stubs, pool.Stub(id, protocol.Signature{byte(l.random.Uint32())})), append(refs, pool.Item{Ref: protocol.Ref(id)})
+		}
 		if l.oneIn(2) {
-			list("as format 1", pool.Stub(id, protocol.Signature{byte(l.random.Uint32())}), pool.Stubs)
+			list("as format 1", pool.Draft(stubs...), pool.Stubs)
 		} else {
-			list("as a bare reference", pool.Item{Ref: protocol.Ref(id)}, pool.Refs, pool.Named)
+			list("as bare references", pool.Draft(refs...), pool.Refs, pool.Named)
 		}
 	}
 }
 
-func stubOf(bundle protocol.Bundle) pool.Item { return pool.HeaderItem(new(*bundle.Header())) }
+func bodyOf(bundle protocol.Bundle) *pool.Run { return pool.Draft(pool.VerifiedBundle(bundle)) }
+func stubOf(bundle protocol.Bundle) *pool.Run {
+	return pool.Draft(pool.HeaderItem(new(*bundle.Header())))
+}
 
 // unheardOf returns a bundle that nobody will be given. It expires about now, to hold the horizon back, or follows another.
 func (l *liar) unheardOf(other protocol.ID) protocol.Bundle {

@@ -287,7 +287,7 @@ func TestField19AnOperatorThatDivergesStops(t *testing.T) {
 		body[len(body)-20] ^= 1
 		// Operator 1 lists it as an earlier release could, and forgets its verdict in a restart.
 		// Operator 2 sees the body first at its own door, which takes it for valid.
-		forged := w.newItem(body.Tx())
+		forged := w.newItem(body.Tx(), false)
 		w.network.loses = func(_, to int, message []byte) bool { return to == 2 && bytes.Contains(message, body) }
 		w.admit(forged, 1)
 		w.runUntil(3500 * ms)
