@@ -152,6 +152,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | Entry | Subject |
 |---|---|
 | [The simulator](simulator.md) | Making a seed cheap, the bugs that seeds found, and proof that it can fail. |
+| [Simulating bundles](simulating-bundles.md) | Liars that stay in, judges that can fail, and a restart that lost positions. |
 | [What more seeds found](simulator-findings.md) | Two halts, and the causes of slow resumption. |
 | [Three seeds](three-seeds.md) | Four causes of late resumption, and a halt that liars could cause. |
 | [The lab's load and links](lab-load-and-links.md) | Delay in user space, and one schedule for many generators. |
