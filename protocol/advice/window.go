@@ -29,6 +29,7 @@ type Window struct {
 	usual time.Duration // the shortest recent wait
 	// least and most are the shortest and the longest wait since sampled.
 	least, most, sampled time.Duration
+	receipted            time.Duration // when the last receipt came
 
 	offer         offer
 	rate, refused float64       // receipts a second, and refusals as busy
@@ -45,7 +46,7 @@ type Window struct {
 // NewWindow returns a window for a network with the given tick.
 func NewWindow(now, tick time.Duration) Window {
 	lag := lagLimit + 2*tick
-	return Window{lag: lag, usual: 2 * lag, least: math.MaxInt64, sampled: now, answered: now, roomy: now, offer: offer{at: now}}
+	return Window{lag: lag, usual: 2 * lag, least: math.MaxInt64, sampled: now, receipted: now, answered: now, roomy: now, offer: offer{at: now}}
 }
 
 // horizon is the wait beyond which a call is late.
@@ -56,12 +57,13 @@ func (w *Window) horizon() time.Duration { return w.usual + w.lag }
 // Once it has, the calls may be no more than lately got receipts in that time.
 func (w *Window) Behind(now time.Duration, open int, first, slack time.Duration) bool {
 	limit := w.usual + max(w.lag, slack)
-	if first > w.usual+w.lag/2 {
+	queued := first > w.usual+w.lag/2
+	if queued {
 		w.wary = now + w.horizon()
 	}
 	// A standing queue must not pass for a longer way. So it is shortened in the second half of each sample: a way would not be.
 	target := limit
-	if w.held && now-w.sampled > 2*w.horizon() {
+	if w.held && (queued || w.offer.surging()) && now-w.sampled > 2*w.horizon() {
 		target -= w.lag
 	}
 	behind := first > limit || now < w.wary && float64(open) >= max(w.rate*target.Seconds(), WindowFloor)
@@ -110,6 +112,11 @@ func (w *Window) Admit(now time.Duration, calls, open int, oldest time.Duration)
 
 // Receipts notes that count calls got their receipts, the quickest after wait.
 func (w *Window) Receipts(now time.Duration, count int, wait time.Duration) {
+	// The first receipts after an outage are all late, and say nothing of the way. So they begin a sample, and end none.
+	if now-w.receipted > 4*w.horizon() {
+		w.sampled = now
+	}
+	w.receipted = now
 	w.count(now, count, 0)
 	w.least, w.most, w.usual = min(w.least, wait), max(w.most, wait), min(w.usual, wait)
 	if now-w.sampled < 4*w.horizon() {

@@ -183,3 +183,11 @@ func TestTrapAChainStopsBeingWaryOnceItsQueueIsGone(t *testing.T) {
 		}
 	}
 }
+
+func TestTrapAnOutageDoesNotPassForALongerWay(t *testing.T) {
+	w := NewWindow(0, 100*time.Millisecond)
+	w.Receipts(15*time.Second, 10, 11*time.Second)
+	if !w.Behind(19*time.Second, 10, 4*time.Second, time.Second) {
+		t.Error("a chain goes on signing behind a bundle that has waited 4 s")
+	}
+}

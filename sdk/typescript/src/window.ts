@@ -44,6 +44,7 @@ export class CallWindow {
   #leastMs = Infinity;
   #mostMs = 0;
   #sampledAt: number;
+  #receiptAt = -Infinity;
   /** Receipts a millisecond, and refusals as busy. */
   #rate = 0;
   #refused = 0;
@@ -109,9 +110,10 @@ export class CallWindow {
    */
   behind(now: number, open: number, firstMs: number, slackMs: number): boolean {
     const limitMs = this.#usualMs + Math.max(this.#lagMs, slackMs), horizon = this.#horizonMs;
-    if (firstMs > this.#usualMs + this.#lagMs / 2) this.#waryUntil = now + horizon;
+    const queued = firstMs > this.#usualMs + this.#lagMs / 2;
+    if (queued) this.#waryUntil = now + horizon;
     // A standing queue must not pass for a longer way. So it is shortened in the second half of each sample: a way would not be.
-    const targetMs = this.#held && now - this.#sampledAt > 2 * horizon ? limitMs - this.#lagMs : limitMs;
+    const targetMs = this.#held && (queued || this.#offer.surging) && now - this.#sampledAt > 2 * horizon ? limitMs - this.#lagMs : limitMs;
     const behind = firstMs > limitMs || (now < this.#waryUntil && open >= Math.max(this.#rate * targetMs, WINDOW_FLOOR));
     this.#held ||= behind;
     // Holding back hides the queue of a client that surges. Any other must not stay wary of its own chance bursts.
@@ -121,6 +123,9 @@ export class CallWindow {
 
   /** Notes that calls got their receipts. */
   receipt(now: number, waitMs: number, calls = 1): void {
+    // The first receipts after an outage are all late, and say nothing of the way. So they begin a sample, and end none.
+    if (now - Math.max(this.#receiptAt, this.#sampledAt) > 4 * this.#horizonMs) this.#sampledAt = now;
+    this.#receiptAt = now;
     this.#count(now, calls, 0);
     [this.#leastMs, this.#mostMs, this.#usualMs] = [Math.min(this.#leastMs, waitMs), Math.max(this.#mostMs, waitMs), Math.min(this.#usualMs, waitMs)];
     if (now - this.#sampledAt < 4 * this.#horizonMs) return;
