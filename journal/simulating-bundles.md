@@ -35,7 +35,8 @@ The ledger's gate matters only in a ring, so it has a story too. The twins of th
 | All five operators lost ten positions for good, after an orderly restart. | Their logs had two copies of a bundle, with different signatures. The scan kept the body of the first and the place of the second, so each archive's checksum failed. |
 | A new network refused bundles as `not_enabled`. | Its doors had seen no block yet. They now say `behind`. |
 | A call ended as unknown in an outage. | The watermark had passed its expiry and the horizon had not, and the client's patience ran while no block came. |
-| A `Stream` shed calls 5 s after a surge. | Each call that it held back kept it wary for four more horizons. Now only a queue or a surge does, for one. In `TestAChainThatIsPacedKeepsMostOfItsPace` at 50 times the pace, that takes the calls that end as never from 13,200 to 20,600. The share of the pace used stays at 95%. With a queue alone as the reason, it fell to 90%. |
+| A `Stream` shed calls 5 s after a surge. | Each call that it held back kept it wary for four more horizons. Now only a queue or a surge does, for one, and only they shorten its target. In `TestAChainThatIsPacedKeepsMostOfItsPace` at 50 times the pace, that takes the calls that end as never from 13,200 to 14,600. The share of the pace used stays at 95%. With a queue alone as the reason, it fell to 90%. |
+| After an outage, a `Stream` signed for seconds behind a dead bundle. | Its first receipts had waited 11 s, and it took that for its usual wait. |
 | A bundle that expired in a connection's queue got no answer. | Only the replica answered for what expires. |
 
 A review, and not a seed, found that bare references could put bundles into a longer run. The liars had listed only one at a time.
@@ -51,5 +52,8 @@ A review, and not a seed, found that bare references could put bundles into a lo
 If the quorum needs an operator that is seconds behind in a surge, receipts can take over 5 s to resume. Seeds 3436 and 3505 did so before bundles too.
 The laggard's processor is full, so answers wait in its queue and it asks again: in one run it sent over 13,000 wants in about 6 s.
 The budgets of `fetch` are sized for a real core, and here one is 40 times slower, so the simulator overstates this. Copying certified blocks in bulk would remove it.
+
+A `Stream` that loses a bundle sends nothing until that is proved never, which can take its lifetime and 3 s. A surge's judge gives it 3 s from when all are back.
+In format 1, a frame that few operators admit can hold up its stream for seconds, and so also miss that.
 
 The surge story carries 1,040 to 1,280 a second over four seeds, of about 2,500, and demands 1,200. So it misses at `-story-seed 5`. Why so much of the capacity goes was not found.
