@@ -50,6 +50,7 @@ type Arrival struct {
 	Late bool
 
 	run      *pool.Run // a draft
+	after    pool.Key  // of a bundle's predecessor, or zero
 	forward  bool
 	confirm  bool
 	refused  []bool
@@ -83,6 +84,9 @@ func (ls *listing) draft(frames []Frame) []Arrival {
 			a := Arrival{Stamp: f.Stamp, run: slab.Draft(f.Items[from:to]), forward: f.Forward, accounts: f.Accounts, confirm: f.Confirm, recalled: f.Recalled, client: f.Client}
 			if a.run.IsBundle() {
 				a.recalled = nil
+				if after, linked := a.run.Txs[0].After(); linked {
+					a.after = pool.KeyOf(protocol.Ref(after))
+				}
 			} else if f.Waiting != nil {
 				a.waiting = f.Waiting[from:to]
 			}
@@ -105,11 +109,16 @@ func (ls *listing) draft(frames []Frame) []Arrival {
 // arrive lists a pass's arrivals.
 func (ls *listing) arrive(arrivals []Arrival) {
 	var drafts [expectSpan]*pool.Run
+	var room [expectSpan]pool.Key
 	for part := range slices.Chunk(arrivals, len(drafts)) {
+		predecessors := room[:0]
 		for i := range part {
-			drafts[i] = part[i].run
+			if drafts[i] = part[i].run; part[i].after != 0 {
+				predecessors = append(predecessors, part[i].after)
+			}
 		}
 		ls.pool.Expect(drafts[:len(part)]...)
+		ls.pool.ExpectKnown(predecessors)
 		for i := range part {
 			ls.admit(&part[i])
 			ls.listReady(part[i].Stamp)

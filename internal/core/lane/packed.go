@@ -52,12 +52,12 @@ func (s *Segment) Pack(b []byte, form func(entry int) pool.Form) []byte {
 	for i, e := range s.Entries {
 		// The low bit marks the cheapest case: one transaction, by its short name.
 		gap := uint64(e.Stamp-next) << 1
-		if f := form(i); f == pool.Short && len(e.Run.Txs) == 1 {
+		if f := form(i); f == pool.Short && e.Run.Len() == 1 {
 			b = e.Run.Key().AppendShort(binary.AppendUvarint(b, gap|1))
 		} else {
 			b = e.Run.Append(binary.AppendUvarint(b, gap), f)
 		}
-		next = e.Stamp + protocol.Stamp(len(e.Run.Txs))
+		next = e.Stamp + protocol.Stamp(e.Run.Len())
 	}
 	return b
 }
@@ -238,6 +238,9 @@ func (p *Packed) Lookup(find func(pool.Name) *pool.Run) bool {
 // run that is still missing. When frames are late, every entry of every lane comes this way.
 func (p *Packed) Search(in *pool.Pool, all bool) bool {
 	const ahead = 32
+	if len(p.missing) > 1 && (all || p.Arriving(in)) {
+		p.guessMissing(in) // which takes its cache misses together
+	}
 	left, warmed := p.missing[:0], 1 // most searches end at the first
 	for at, i := range p.missing {
 		for ; at > 0 && warmed < min(at+ahead, len(p.missing)); warmed++ {

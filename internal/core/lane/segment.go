@@ -195,7 +195,7 @@ func (h *Header) sumEntries(entries []Entry, survey *Survey) (hash protocol.Hash
 		b = binary.BigEndian.AppendUint16(b, uint16(e.Run.Len()))
 		b = append(b, e.Run.Digest[:]...)
 		if entries[i].Number = e.Run.Number(); survey != nil {
-			survey.take(i, e.Run)
+			survey.take(i, e)
 		}
 		txs, calls = txs+e.Run.Len(), calls+h.callsOf(e.Run)
 	}

@@ -47,6 +47,9 @@ func (k Key) Count() int { return int(k >> (8 * ShortSize)) }
 // Key returns r's key.
 func (r *Run) Key() Key { return keyOf(r.Len(), &r.Digest) }
 
+// KeyOf returns the key of the run that has only the transaction with ref.
+func KeyOf(ref protocol.Ref) Key { return keyOf(1, (*protocol.Hash)(&ref)) }
+
 func (t *Tx) name() *protocol.Hash { return (*protocol.Hash)(&t.Ref) }
 func (t *Tx) key() Key             { return keyOf(1, t.name()) }
 

@@ -19,8 +19,6 @@ const (
 	usualLingerBytes = 512 << 20
 	// unitBytes is about what a usual format 1 transaction takes, with its records and entries.
 	unitBytes = 512
-	// warmSpan is how many cache misses are started together.
-	warmSpan = 64
 )
 
 // Pool finds transactions and runs by name, for as long as they are held.
@@ -39,6 +37,7 @@ type Pool struct {
 	lingerBytes     int
 	bundleBytes     int // of the bodies held
 	changes, bodies uint64
+	unpinning       []*Tx // Release's scratch space
 }
 
 type aging struct {
@@ -87,21 +86,9 @@ func (p *Pool) Tick(now time.Duration) {
 // it gives any. Unlike every other method it is safe from any goroutine, so each link can
 // look up its own peer's entries.
 func (p *Pool) Guess(keys []Key, runs []*Run) {
-	// Each loop follows the addresses that the one before has begun to load.
-	var places [warmSpan]uint32
 	for part := range slices.Chunk(keys, warmSpan) {
-		for _, key := range part {
-			p.runs.warm(key)
-		}
-		for i, key := range part {
-			places[i] = p.runs.place(key)
-			simd.Touch(p.runs.at(places[i]))
-		}
-		for i := range part {
-			if runs[i] = p.runs.at(places[i]).Load(); runs[i] != nil {
-				simd.Touch(&runs[i].Digest)
-			}
-		}
+		p.runs.findEach(part, runs)
+		simd.TouchPointed(runs[:len(part)], 0, unsafe.Offsetof(Run{}.Digest))
 		for i, key := range part {
 			if runs[i] != nil && runs[i].Key() != key {
 				runs[i] = nil
@@ -144,57 +131,6 @@ func (p *Pool) run(name Name) *Run {
 // Clashes reports whether a short name may mean several runs here.
 func (p *Pool) Clashes(key Key) bool {
 	return p.runs.clashed(key) || p.bare.clashed(key) || key.Count() == 1 && p.txs.clashed(key)
-}
-
-// Warm starts the cache misses of a Find.
-func (p *Pool) Warm(key Key) {
-	if p.runs.warm(key); key.Count() == 1 {
-		p.txs.warm(key)
-	}
-}
-
-// WarmBodies takes together the cache misses of finding a few runs and sizing their bodies.
-func (p *Pool) WarmBodies(names []Name) {
-	var keys [warmSpan]Key
-	var runs [warmSpan]*Run
-	count := min(len(names), warmSpan)
-	for i := range count {
-		keys[i] = names[i].Key
-	}
-	p.Guess(keys[:count], runs[:])
-	found := slices.DeleteFunc(runs[:count], func(r *Run) bool { return r == nil })
-	for _, r := range found {
-		simd.Touch(&r.Txs[0])
-	}
-	for _, r := range found {
-		for _, tx := range r.Txs[:min(len(r.Txs), warmSpan/8)] {
-			simd.Touch(&tx.Body)
-		}
-	}
-}
-
-// Expect starts the cache misses of adopting some drafts. Another processor made them, so each
-// step from a run to a transaction's slot is a miss, and each loop follows those of the one before.
-func (p *Pool) Expect(drafts ...*Run) {
-	for _, draft := range drafts {
-		draft.WarmName()
-		draft.Warm()
-	}
-	for _, draft := range drafts {
-		simd.Touch(&draft.Txs[0])
-		p.runs.warm(draft.Key())
-	}
-	for _, draft := range drafts {
-		simd.Touch(draft.Source)
-		first := draft.Txs[:min(len(draft.Txs), warmSpan)]
-		simd.TouchPointed(first, 0, unsafe.Offsetof(Tx{}.Ref))
-		simd.TouchPointed(first, 0, unsafe.Offsetof(Tx{}.Body))
-	}
-	for _, draft := range drafts {
-		for _, tx := range draft.Txs[:min(len(draft.Txs), warmSpan)] {
-			p.txs.warm(tx.key())
-		}
-	}
 }
 
 // Adopt takes in a draft, which the caller gives up. It returns the pool's run of that
@@ -290,30 +226,6 @@ func (p *Pool) Single(tx *Tx) *Run {
 	return p.Adopt(single.fill(single.list[:], *tx.name()))
 }
 
-// Warm starts to load what holding, logging or listing r will need.
-func (r *Run) Warm() {
-	if r != nil { // or the compiler's own check would load the run, and wait for it
-		simd.Touch(&r.holds)
-	}
-}
-
-// WarmName starts to load r's digest and length.
-func (r *Run) WarmName() {
-	if r != nil {
-		simd.Touch(&r.Digest)
-	}
-}
-
-// WarmAhead starts to load a transaction that a pass over txs will soon reach.
-func WarmAhead(txs []*Tx, at int) {
-	if at += warmSpan / 4; at < len(txs) {
-		if tx := txs[at]; tx != nil {
-			simd.Touch(&tx.Record)
-			simd.Touch(&tx.Body)
-		}
-	}
-}
-
 // Revive returns r if it is held. Otherwise it was let go after it was found, and the pool may have
 // a namesake by now. The run that stands for it has all that r had.
 func (p *Pool) Revive(r *Run) *Run {
@@ -341,29 +253,31 @@ func (p *Pool) Hold(r *Run) {
 
 // Release undoes one Hold of each run.
 func (p *Pool) Release(runs ...*Run) {
-	var freed []*Run
-	for i, r := range runs {
-		if ahead := i + warmSpan/4; ahead < len(runs) {
-			runs[ahead].Warm()
-		}
-		if r.holds--; r.holds == 0 {
-			simd.Touch(&r.Txs)
-			freed = append(freed, r)
-		} else if r.holds < 0 {
-			panic("pool: a run is released more often than it was held")
-		}
-	}
-	var txs []*Tx
-	for part := range slices.Chunk(freed, warmSpan) {
+	var freed [warmSpan]*Run
+	var keys [warmSpan]Key
+	for part := range slices.Chunk(runs, warmSpan) {
+		simd.TouchPointed(part, 0, unsafe.Offsetof(Run{}.holds))
+		count := 0
 		for _, r := range part {
-			p.runs.warm(r.Key())
-			txs = append(txs, r.Txs...)
+			if r.holds--; r.holds == 0 {
+				r.WarmName()
+				simd.Touch(&r.Txs[0])
+				freed[count], count = r, count+1
+			} else if r.holds < 0 {
+				panic("pool: a run is released more often than it was held")
+			}
+		}
+		txs := p.unpinning[:0]
+		for i, r := range freed[:count] {
+			keys[i], txs = r.Key(), append(txs, r.Txs...)
 		}
 		p.Unpin(txs)
-		for _, r := range part {
+		p.runs.warmPlaces(keys[:count])
+		for _, r := range freed[:count] {
 			p.tableOf(r).remove(r)
 		}
-		txs = txs[:0]
+		clear(txs)
+		p.unpinning = txs
 	}
 }
 
@@ -386,15 +300,13 @@ func (p *Pool) hold(tx *Tx) {
 
 // Unpin undoes one Pin.
 func (p *Pool) Unpin(txs []*Tx) {
+	var keys [warmSpan]Key
 	for part := range slices.Chunk(txs, warmSpan) {
-		for _, tx := range part {
-			if tx != nil {
-				simd.Touch(&tx.Ref)
-			}
+		warmTxs(part)
+		for i, tx := range part {
+			keys[i] = tx.key()
 		}
-		for _, tx := range part {
-			p.txs.warm(tx.key())
-		}
+		p.txs.warmPlaces(keys[:len(part)])
 		for _, tx := range part {
 			if tx.holds--; tx.holds == 0 {
 				p.txs.remove(tx)

@@ -21,7 +21,7 @@ const (
 // most of the cost of a table of millions. A value whose slot is taken goes to a map, so
 // that ground clashes cost no more than other entries.
 //
-// It has one writer. Any goroutine may call warm, place and at without a lock. Such a reader
+// It has one writer. Any goroutine may call warm and findEach without a lock. Such a reader
 // can miss a value or get another, which does no harm where a signed hash will tell.
 //
 // The values lie apart, roughly in the order in which they came. Were pointers
@@ -83,6 +83,34 @@ func (t *table[T]) warm(key Key) {
 	m := t.mix(key)
 	s := *t.shards[m.shard()].Load()
 	simd.Touch(&s[s.home(m.tag())])
+}
+
+// warmPlaces takes together the cache misses of the slots of up to warmSpan keys, and starts those of their places.
+func (t *table[T]) warmPlaces(keys []Key) (places [warmSpan]uint32) {
+	var slots [warmSpan]*atomic.Uint64
+	var shards [warmSpan]shard
+	var tags [warmSpan]uint32
+	for i, key := range keys {
+		m := t.mix(key)
+		shards[i], tags[i] = *t.shards[m.shard()].Load(), m.tag()
+		slots[i] = &shards[i][shards[i].home(tags[i])]
+	}
+	simd.TouchPointed(slots[:len(keys)], 0, 0)
+	var values [warmSpan]*atomic.Pointer[T]
+	for i := range keys {
+		_, places[i] = shards[i].seek(tags[i])
+		values[i] = t.at(places[i])
+	}
+	simd.TouchPointed(values[:len(keys)], 0, 0)
+	return places
+}
+
+// findEach sets values[i] to the value in the slot of keys[i], which may have another key, or to nil. It takes up to warmSpan.
+func (t *table[T]) findEach(keys []Key, values []*T) {
+	places := t.warmPlaces(keys)
+	for i := range keys {
+		values[i] = t.at(places[i]).Load()
+	}
 }
 
 // place returns where the first value with a key is, or a place that holds nil.

@@ -9,7 +9,6 @@ package history
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
@@ -41,7 +40,6 @@ type Recorder struct {
 	floor   wal.Loc // a restart may read nothing below
 	buffer  []byte
 	offsets []int
-	locs    []wal.Loc
 }
 
 // NewRecorder returns a Recorder of log.
@@ -59,30 +57,19 @@ func (r *Recorder) Floor() wal.Loc { return r.floor }
 // Segment logs s after any of its runs that are not logged, and sets s.Oldest. Its Survey must stand.
 // With bodies set, every body held is logged too, even if it came after its run.
 func (r *Recorder) Segment(s *lane.Segment, bodies bool) {
-	s.Oldest = r.log.End()
-	r.locs = slices.Grow(r.locs[:0], len(s.Entries))
-	locs := r.locs[:len(s.Entries)]
-	if s.Survey != nil {
-		locs, s.Oldest = s.Survey.Locs, min(s.Oldest, s.Survey.Oldest)
+	if s.Oldest = r.log.End(); s.Survey != nil {
+		s.Oldest = min(s.Oldest, s.Survey.Oldest)
 	}
-	for i, e := range s.Unusual() {
+	for _, e := range s.Unusual() {
 		if e.Run.Oldest() < r.floor {
 			r.Run(e.Run)
 		} else if bodies {
 			s.Oldest = min(s.Oldest, r.Bodies(e.Run.Txs))
 		}
-		locs[i], s.Oldest = e.Run.Loc(), min(s.Oldest, e.Run.Oldest())
+		s.Oldest = min(s.Oldest, e.Run.Oldest())
 	}
-	b := s.Append(append(r.buffer[:0], Version))
-	b = binary.AppendUvarint(b, uint64(len(s.Entries)))
-	var stamp protocol.Stamp
-	var loc wal.Loc
-	for i, e := range s.Entries {
-		b = binary.AppendVarint(binary.AppendUvarint(b, uint64(e.Stamp-stamp)), int64(locs[i]-loc))
-		stamp, loc = e.Stamp, locs[i]
-	}
-	r.log.Append(wal.KindSegment, b)
-	r.buffer = b
+	r.buffer = s.AppendLogged(append(r.buffer[:0], Version))
+	r.log.Append(wal.KindSegment, r.buffer)
 }
 
 // Run logs a run.

@@ -1,0 +1,54 @@
+package lane
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"tidewater/internal/core/pool"
+	"tidewater/internal/logaddr"
+	"tidewater/protocol"
+)
+
+func TestASurveyNamesWhatIsUnusualAndChangesNothingInTheLog(t *testing.T) {
+	random, w := rand.New(rand.NewPCG(5, 6)), newWorld(t)
+	for round := range 300 {
+		var want []int
+		oldest := ^logaddr.Loc(0)
+		for i := range random.IntN(40) {
+			run, loc, flaw := w.run(1+random.IntN(3)), logaddr.Loc(2+random.IntN(1<<30)), random.IntN(5+round%30)
+			if run.SetRecord(loc, loc); flaw == 0 {
+				run.SetRecord(loc, loc-1)
+			}
+			if run.SetListed(flaw != 1); flaw == 2 {
+				run.Watch()
+			}
+			if flaw != 3 {
+				w.pool.Keep(run)
+			}
+			if w.writers[1].List(run, start+protocol.Stamp(random.IntN(1<<20))); flaw <= 3 {
+				want = append(want, i)
+			} else {
+				oldest = min(oldest, loc)
+			}
+		}
+		p := ReadPacked(protocol.NewReader(w.writers[1].Seal(start, nothing).Pack(nil, func(int) pool.Form { return pool.Short })), w.g)
+		p.Guess(w.pool, nil)
+		s, err := p.Unpack(w.pool.Adopt)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var got []int
+		for i := range s.Unusual() {
+			got = append(got, i)
+		}
+		if !slices.Equal(got, want) || s.Survey.Oldest != oldest {
+			t.Fatalf("round %d: %v are unusual and the oldest is %d, want %v and %d", round, got, s.Survey.Oldest, want, oldest)
+		}
+		surveyed := s.AppendLogged(nil)
+		if s.Survey = nil; !bytes.Equal(surveyed, s.AppendLogged(nil)) {
+			t.Fatalf("round %d: the survey changes the record", round)
+		}
+	}
+}

@@ -1,0 +1,108 @@
+package pool
+
+import (
+	"slices"
+	"unsafe"
+
+	"tidewater/internal/core/order/simd"
+	"tidewater/protocol"
+)
+
+// A cache miss that must be waited for costs as much as twenty that are started together. Nothing in this file changes a result.
+
+// warmSpan is how many cache misses are started together.
+const warmSpan = 64
+
+// Warm starts the cache misses of a Find.
+func (p *Pool) Warm(key Key) {
+	if p.runs.warm(key); key.Count() == 1 {
+		p.txs.warm(key)
+	}
+}
+
+// WarmBodies takes together the cache misses of finding a few runs and sizing their bodies.
+func (p *Pool) WarmBodies(names []Name) {
+	var keys [warmSpan]Key
+	var runs [warmSpan]*Run
+	count := min(len(names), warmSpan)
+	for i := range count {
+		keys[i] = names[i].Key
+	}
+	p.Guess(keys[:count], runs[:])
+	found := slices.DeleteFunc(runs[:count], func(r *Run) bool { return r == nil })
+	for _, r := range found {
+		simd.Touch(&r.Txs[0])
+	}
+	for _, r := range found {
+		for _, tx := range r.Txs[:min(len(r.Txs), warmSpan/8)] {
+			simd.Touch(&tx.Body)
+		}
+	}
+}
+
+// Expect starts the cache misses of adopting some drafts. Another processor made them, so each
+// step from a run to a transaction's slot is a miss, and each loop follows those of the one before.
+func (p *Pool) Expect(drafts ...*Run) {
+	for _, draft := range drafts {
+		draft.WarmName()
+		draft.Warm()
+	}
+	for _, draft := range drafts {
+		simd.Touch(&draft.Txs[0])
+		p.runs.warm(draft.Key())
+	}
+	for _, draft := range drafts {
+		simd.Touch(draft.Source)
+		warmTxs(draft.Txs[:min(len(draft.Txs), warmSpan)])
+	}
+	for _, draft := range drafts {
+		for _, tx := range draft.Txs[:min(len(draft.Txs), warmSpan)] {
+			p.txs.warm(tx.key())
+		}
+		if tx := draft.Txs[0]; draft.IsBundle() && tx.Body != nil {
+			simd.Touch(&tx.Body[0])
+			simd.Touch(&tx.Body[protocol.BundleHeaderSize-len(protocol.ID{})])
+			simd.Touch(&tx.Body[protocol.BundleHeaderSize-1])
+		}
+	}
+}
+
+// warmTxs starts to load all of each transaction, which lies in up to three cache lines.
+func warmTxs(txs []*Tx) {
+	for _, offset := range [...]uintptr{0, unsafe.Sizeof(Tx{}) / 2, unsafe.Sizeof(Tx{}) - 1} {
+		simd.TouchPointed(txs, 0, offset)
+	}
+}
+
+// ExpectKnown takes together the cache misses of calling Known for the transactions with some keys.
+func (p *Pool) ExpectKnown(keys []Key) {
+	var txs [warmSpan]*Tx
+	for part := range slices.Chunk(keys, warmSpan) {
+		p.txs.findEach(part, txs[:])
+		warmTxs(txs[:len(part)])
+	}
+}
+
+// Warm starts to load what holding, logging or listing r will need.
+func (r *Run) Warm() {
+	if r != nil { // or the compiler's own check would load the run, and wait for it
+		simd.Touch(&r.holds)
+	}
+}
+
+// WarmName starts to load r's digest and length.
+func (r *Run) WarmName() {
+	if r != nil {
+		simd.Touch(&r.Digest)
+	}
+}
+
+// WarmAhead starts to load a transaction that a pass over txs will soon reach.
+func WarmAhead(txs []*Tx, at int) {
+	if at += warmSpan / 4; at < len(txs) {
+		if tx := txs[at]; tx != nil {
+			simd.Touch(&tx.Record)
+			simd.Touch(&tx.Body)
+		}
+	}
+}
