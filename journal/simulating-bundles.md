@@ -43,7 +43,7 @@ A review, and not a seed, found that bare references could put bundles into a lo
 
 ## Wrong guesses
 
-- Seed 338 recovered late from a surge, and the governor was suspected. It had stopped shedding. The simulator's own traders waited for a dead operator's refusal before they released a frame, so all behind it was refused every 2 s.
+- Seed 338 recovered late from a surge, and the governor was suspected. It had stopped shedding. The simulator's own traders waited for a dead or lying operator's refusal before they released a frame, so all behind it was refused every 2 s.
 - Calls that ended as not sent were ordered. The liars knew each bundle once it was signed, and had sent them.
 - A forged body in a liar's own lane went into its own archive. It now forges on the way out.
 
@@ -54,6 +54,6 @@ The laggard's processor is full, so answers wait in its queue and it asks again:
 The budgets of `fetch` are sized for a real core, and here one is 40 times slower, so the simulator overstates this. Copying certified blocks in bulk would remove it.
 
 A `Stream` that loses a bundle sends nothing until that is proved never, which can take its lifetime and 3 s. A surge's judge gives it 3 s from when all are back.
-In format 1, a frame that few operators admit can hold up its stream for seconds, and so also miss that.
+Operators that were paused through a surge miss that too, while they work through what their sockets hold.
 
 The surge story carries 1,040 to 1,280 a second over four seeds, of about 2,500, and demands 1,200. So it misses at `-story-seed 5`. Why so much of the capacity goes was not found.

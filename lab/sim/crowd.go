@@ -151,11 +151,14 @@ func (t *trader) refused(o *order, operator int) {
 }
 
 // settle ends the orders that have a position, or that all have refused but those that are down.
+// Like the real client, it waits only a second for a faulty one.
 func (t *trader) settle() {
-	var down set.Set
+	var down, faulty set.Set
 	for operator, m := range t.machines[:t.Operators] {
 		if m.process == nil {
 			down.Add(operator)
+		} else if m.twin {
+			faulty.Add(operator)
 		}
 	}
 	t.open = slices.DeleteFunc(t.open, func(o *order) bool {
@@ -163,7 +166,11 @@ func (t *trader) settle() {
 		if placed {
 			o.wait = t.now - o.sent
 		}
-		o.ended = placed || o.refusers.Or(down).Len() == t.Operators || t.now > o.sent+t.MaxExpiry
+		done := o.refusers.Or(down)
+		if t.now > o.sent+second {
+			done = done.Or(faulty)
+		}
+		o.ended = placed || done.Len() == t.Operators || t.now > o.sent+t.MaxExpiry
 		if o.ended {
 			for operator := range o.refusers.All() {
 				t.release(o, operator)
