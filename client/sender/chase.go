@@ -74,6 +74,9 @@ func (s *Sender) chase(f *Flight, now time.Time) {
 	case !f.watchers.has(s.source.number) && !f.watcher.healthy(now, s.view) && s.source.healthy(now, s.view):
 		s.askAnother(f, s.source, now)
 		return
+	case f.inLine() && !f.leads():
+		// It cannot be ordered before its chain's first, which will show up a node that withholds receipts.
+		return
 	}
 	// Frames are ordered as they were sent, so a receipt for a later one tells sooner than the heartbeats.
 	skipped := !f.roaming && !f.awaiting && !f.inLine() && f.doubts == 0 && f.sent.Before(f.watcher.answered)

@@ -111,6 +111,7 @@ func (s *Sender) giveUpProof(f *Flight, before protocol.Stamp) {
 
 // onNever takes a verified statement. For a transaction that was sent in format 1, it stands for the refusal that it replaces.
 func (s *Sender) onNever(from *link, statement *protocol.Never, now time.Time) {
+	from.watchPaid -= watchCost * time.Duration(len(statement.IDs))
 	var refusals []protocol.Refusal
 	for _, id := range statement.IDs {
 		s.state(s.awaited[id], statement, now)

@@ -8,9 +8,11 @@ import (
 )
 
 // A loaded door stops reading a stream that watches too many IDs, and then no receipt comes at all. So each connection
-// has an allowance of half what such a door gives an address: 5,000 IDs a second, and 25,000 at once. A receipt earns one back.
+// has an allowance of half what such a door gives an address: 5,000 IDs a second, and 25,000 at once. A receipt or a
+// statement earns one back. A frame costs a door as much as leastWatch IDs, and so counts as no fewer.
 const (
 	watchCost  = time.Second / 5000
+	leastWatch = 10
 	watchBurst = 5 * time.Second
 )
 
@@ -57,6 +59,7 @@ func (l *link) takeWatches(w *Load, now time.Time) {
 	}
 	for part := range slices.Chunk(ids, protocol.MaxFrameItems) {
 		w.add((&protocol.Watch{IDs: part}).AppendFrame(nil))
+		l.watchPaid += watchCost * time.Duration(max(leastWatch-len(part), 0))
 	}
 	if len(l.watches) > 0 {
 		l.sender.watching.add(l.number)
