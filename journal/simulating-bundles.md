@@ -53,6 +53,8 @@ If the quorum needs an operator that is seconds behind in a surge, receipts can 
 The laggard's processor is full, so answers wait in its queue and it asks again: in one run it sent over 13,000 wants in about 6 s.
 The budgets of `fetch` are sized for a real core, and here one is 40 times slower, so the simulator overstates this. Copying certified blocks in bulk would remove it.
 
+Seed 500797 with `--seams` has no surge, but nine slow operators, dense traffic and a tick of 10 ms. Two newcomers never catch up. Full processors are the likely cause, which was not measured.
+
 A `Stream` that loses a bundle sends nothing until that is proved never, which can take its lifetime and 3 s. A surge's judge gives it 3 s from when all are back.
 Operators that were paused through a surge miss that too, while they work through what their sockets hold.
 
