@@ -105,8 +105,7 @@ func (id ID) InBundle() bool { return id[0]&formatBit != 0 }
 // UnitExpiry returns the expiry in an ID of either format. Expiry reads one that is InBundle
 // by the rules of format 1, under which it is thousands of years too far ahead.
 func (id ID) UnitExpiry() Stamp {
-	id[0] &^= formatBit
-	return id.Expiry()
+	return id.Expiry() - Stamp(id[0]&formatBit)<<(8*(expirySize-1))*Millisecond
 }
 
 // Call returns the ID of a call of the bundle that id names. The index must be below MaxBundleCalls.

@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"encoding/binary"
 	"encoding/hex"
 	"fmt"
 )
@@ -20,11 +21,7 @@ type Ref [32]byte
 const expirySize = 6
 
 func readExpiry(b []byte) Stamp {
-	var milliseconds Stamp
-	for _, digit := range b[:expirySize] {
-		milliseconds = milliseconds<<8 | Stamp(digit)
-	}
-	return milliseconds * Millisecond
+	return (Stamp(binary.BigEndian.Uint16(b))<<32 | Stamp(binary.BigEndian.Uint32(b[2:expirySize]))) * Millisecond
 }
 
 // Expiry returns the expiry of the transaction that id names.

@@ -36,7 +36,9 @@ func (o *Orderer) admit(lane int, tx *pool.Tx, at protocol.Stamp, l *lookup, cap
 	}
 	slot, pending := o.pending.find(l)
 	skip := func(why Reason) admission {
-		out.Skipped = append(out.Skipped, Skip{lane, tx, why})
+		if !o.config.Unheeded.Has(lane) {
+			out.Skipped = append(out.Skipped, Skip{lane, tx, why})
+		}
 		return admission{slot: order.NoSlot}
 	}
 	expiry := tx.Expiry()
@@ -56,6 +58,7 @@ func (o *Orderer) admit(lane int, tx *pool.Tx, at protocol.Stamp, l *lookup, cap
 	link, inTurn := o.inTurn(lane, tx)
 	switch {
 	case !inTurn:
+		out.OutOfTurn[lane]++
 		return skip(OutOfTurn)
 	case !pending:
 		slot = o.rule.Add(*l.name)

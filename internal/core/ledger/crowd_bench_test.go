@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tidewater/internal/core/rules"
+	"tidewater/internal/set"
 )
 
 var crowds = []crowd{
@@ -70,6 +71,7 @@ func benchmarkCrowd(b *testing.B, c crowd) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	config := testConfig(b, c.lanes, 30*second)
+	config.Unheeded = set.Of(c.faultyLanes()...) // an operator heeds only its own
 	blocks, frames := c.blocks(config.Genesis.Network(), length)
 	runtime.GC()
 	var ordering, sealing, orderPause, sealPause time.Duration
@@ -89,7 +91,10 @@ func benchmarkCrowd(b *testing.B, c crowd) {
 				orderPause = spend(b, "checkpoint", func() { orderer.beginCheckpoint(ordered) })
 			}
 			seal := spend(b, "seal", func() { sealed = sealer.Seal(ordered) })
-			if skipped += len(ordered.Skipped); ordered.Watermark > start+warmUp {
+			for _, count := range ordered.OutOfTurn {
+				skipped += count
+			}
+			if ordered.Watermark > start+warmUp {
 				ordering, sealing, outputs = ordering+order, sealing+seal, outputs+float64(len(sealed.Entries))
 				if sealed.Checkpoint != nil {
 					sealPause = spend(b, "checkpoint", func() { sealer.finishCheckpoint(*ordered.checkpoint).Hash() })

@@ -22,6 +22,7 @@ package ledger
 import (
 	"tidewater/internal/core/order"
 	"tidewater/internal/core/rules"
+	"tidewater/internal/set"
 	"tidewater/protocol"
 )
 
@@ -55,6 +56,8 @@ type Config struct {
 	Genesis *protocol.Genesis
 	// Rules is nil outside tests. Every block must have passed its Check.
 	Rules rules.Book
+	// Ordered.Skipped may leave out the reports of the Unheeded lanes. A liar's can be as many as the units.
+	Unheeded set.Set
 	// Trace, if set, is told of each cycle that the rule breaks. It may only read.
 	Trace func(*order.Order, order.Cycle)
 

@@ -32,8 +32,5 @@ func (o *Orderer) inTurn(lane int, tx *pool.Tx) (link, bool) {
 	if !pending {
 		return link{}, o.ordered.has(&l.place)
 	}
-	if !o.rule.Reported(lane, slot) {
-		o.report(lane) // it may be earlier in this batch
-	}
 	return link{o.rule.Name(slot), true}, o.rule.Reported(lane, slot)
 }

@@ -86,6 +86,9 @@ func (n *notes) tendNotes(height uint64) {
 
 func countOf(note *note) int { return int(note.names>>1&(1<<countBits-1)) + 1 }
 
+// isSingle reports whether a note is taken, and of one transaction.
+func (n *note) isSingle() bool { return n.names&(1<<(1+countBits)-1) == whole }
+
 func (n *notes) namesOf(note *note) []order.Name {
 	return n.names[note.names>>(1+countBits):][:countOf(note)]
 }

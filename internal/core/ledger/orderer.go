@@ -45,6 +45,8 @@ type Ordered struct {
 	// Skipped holds the reports that did not count although their ID may
 	// yet be ordered. The lane may list it again. Their order differs between operators.
 	Skipped []Skip
+	// OutOfTurn counts each lane's reports that were skipped for that reason, heeded or not.
+	OutOfTurn []int
 	// Room is, for each lane, how many entries later blocks are sure to count. It
 	// is negative if the lane is barred, or will be by its next entry.
 	Room []int
@@ -121,6 +123,7 @@ func (o *Orderer) Order(in Input) *Ordered {
 	}
 	o.head = in.Block.Hash()
 	out := &Ordered{Block: in.Block, Rules: o.config.Rules.Of(in.Block, o.naming != 0 || in.hasStubs())}
+	out.OutOfTurn = make([]int, len(o.frontiers))
 	before := o.rule.Watermark()
 	o.tendNotes(in.Block.Height)
 	o.ignored = map[*pool.Tx]bool{}

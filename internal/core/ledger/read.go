@@ -17,26 +17,25 @@ import (
 // readSpan is the most entries in a batch.
 const readSpan = 256
 
+// batchWork is about the most transactions in a batch that are looked at one by one.
+const batchWork = 8 * readSpan
+
 // reading is the scratch space of read.
 type reading struct {
 	notes
-	kept        [readSpan]*note // where each entry's note is
-	copies      [readSpan]note
-	guesses     []order.Name              // of the slots that those lookups will find
-	admitted    []order.Name              // of the run that is being admitted
-	ignored     map[*pool.Tx]bool         // in this block
-	strange     []lane.Entry              // the batch's entries that have no note
-	lookups     []lookup                  // of their transactions that have no word, in order
-	firsts      [readSpan + 24]order.Name // of the copies, to be loaded ahead
-	batch       []lane.Entry
-	predecessor protocol.Ref    // that is being looked up; a local would be allocated
-	listings    []order.Listing // that the order has yet to be given
-	sources     []source
-	early       []*pool.Run // whose listings were out of turn
-}
+	kept     [readSpan]*note         // where the note of each of the batch's entries is
+	listings [readSpan]order.Listing // one for each, which holds a place if its note does not stand for it
+	strange  []int                   // the entries that have no note
+	several  []int                   // those whose notes are of several transactions
+	lookups  []lookup                // of the strangers' transactions, in order
+	guesses  []order.Name            // of the slots that those lookups will find
 
-// source ties a listing that the order may refuse to the batch's entry that it came from.
-type source struct{ listing, entry int32 }
+	admitted    []order.Name      // of the run that is being admitted
+	singles     []order.Listing   // of the run that is being listed one by one
+	ignored     map[*pool.Tx]bool // in this block
+	predecessor protocol.Ref      // that is being looked up; a local would be allocated
+	early       []*pool.Run       // whose listings were out of turn
+}
 
 // cursor is a place in one lane's new segments.
 type cursor struct {
@@ -93,43 +92,34 @@ func (o *Orderer) advance(lane int, c *cursor) protocol.Stamp {
 
 // readBatch reports some of the first entries, and returns how many.
 func (o *Orderer) readBatch(lane int, all []lane.Entry, out *Ordered) int {
-	entries := all[:o.copyNotes(all[:min(len(all), readSpan)])]
-	o.warmStrangers()
-
-	o.batch = entries
-	lookups, frontier := o.lookups, o.frontiers[lane]
-	for i, entry := range entries {
-		if i%8 == 0 { // a few at a time, so that they load while this loop works
-			o.rule.Warm(o.firsts[i+16:][:8])
+	entries := all[:o.drawListings(all[:min(len(all), readSpan)], o.frontiers[lane])]
+	o.warmStrangers(entries)
+	for _, i := range o.several {
+		if i >= len(entries) {
+			break
 		}
-		switch note := &o.copies[i]; {
-		case !note.taken:
-			lookups = o.admitRun(lane, entry, lookups, out)
-		case note.first == noName:
-		case entry.Stamp <= frontier || entry.Stamp < note.earliest:
-			o.admitRun(lane, entry, nil, out)
-		case countOf(note) == 1:
-			if note.follows {
-				o.sources = append(o.sources, source{int32(len(o.listings)), int32(i)})
-			}
-			o.listings = append(o.listings, order.Listing{At: entry.Stamp, Name: note.first, Count: 1, Follows: note.follows, After: note.after})
-		case note.names&whole == 0:
-			o.listEach(entry.Stamp, note)
-		case o.rule.Holds(note.first):
-			o.sample(note)
-			o.sources = append(o.sources, source{int32(len(o.listings)), int32(i)})
-			o.listings = append(o.listings, order.Listing{At: entry.Stamp, Name: note.first, Count: int32(countOf(note))})
-		case slices.ContainsFunc(o.namesOf(note), o.rule.Holds):
-			o.kept[i].names &^= whole
-			o.listEach(entry.Stamp, note)
-		default:
-			o.kept[i].first = noName
+		if o.sample(o.kept[i]); o.listings[i].Count == 0 {
+			o.rule.Warm(o.namesOf(o.kept[i]))
 		}
 	}
-	o.report(lane)
+
+	listings, strange, lookups := o.listings[:len(entries)], o.strange, o.lookups
+	for i := o.rule.ReportAll(lane, listings, 0); i < len(listings); i = o.rule.ReportAll(lane, listings, i+1) {
+		switch entry, note := entries[i], o.kept[i]; {
+		case listings[i].Count == 1:
+			o.early = append(o.early, entry.Run)
+		case len(strange) > 0 && strange[0] == i:
+			strange, lookups = strange[1:], o.admitRun(lane, entry, lookups, out)
+		case note.first == noName:
+		case entry.Stamp <= o.frontiers[lane] || entry.Stamp < note.earliest:
+			o.admitRun(lane, entry, nil, out)
+		default:
+			o.listEach(lane, entry.Stamp, note)
+		}
+	}
 	o.skipEarly(lane, out)
-	for _, entry := range o.strange {
-		if note := o.noteOf(entry.Number); note.taken && countOf(note) > 1 {
+	for _, i := range o.strange {
+		if note := o.kept[i]; note.taken && countOf(note) > 1 {
 			if names := o.namesOf(note); !slices.Contains(names, noName) && o.rule.Chained(names) {
 				note.names |= whole
 			}
@@ -138,55 +128,64 @@ func (o *Orderer) readBatch(lane int, all []lane.Entry, out *Ordered) int {
 	return len(entries)
 }
 
-// copyNotes copies the entries' notes, and collects the runs that have none. It returns the number
-// of entries that make a batch of a size to fit the cache.
-func (o *Orderer) copyNotes(entries []lane.Entry) (taken int) {
-	for i, entry := range entries {
-		o.kept[i] = o.noteOf(entry.Number)
-	}
-	for i, kept := range o.kept[:len(entries)] {
-		o.copies[i], o.firsts[i] = *kept, kept.first
-	}
+// drawListings makes the entries' listings from their notes, and collects those that need more. It returns
+// the number of entries that make a batch of a size to fit the cache.
+func (o *Orderer) drawListings(entries []lane.Entry, frontier protocol.Stamp) int {
+	kept, listings := o.kept[:len(entries)], o.listings[:len(entries)]
 	for i := range entries {
-		if !o.copies[i].taken {
-			entries[i].Run.WarmName()
-		}
+		kept[i] = o.noteOf(entries[i].Number)
 	}
-	o.rule.Warm(o.firsts[:16])
-	o.strange = o.strange[:0]
-	for work := 0; taken < len(entries) && work < 8*readSpan; taken++ {
-		if note := &o.copies[taken]; !note.taken {
-			o.strange = append(o.strange, entries[taken])
-			work += len(entries[taken].Run.Txs)
-		} else if note.names&whole == 0 {
+	simd.TouchPointed(kept, 0, 0)
+	o.strange, o.several = o.strange[:0], o.several[:0]
+	work := 0
+	for i := 0; i < len(kept); i++ {
+		l, at, note := &listings[i], entries[i].Stamp, kept[i]
+		l.At, l.Name, l.Count, l.Follows, l.After = at, note.first, 1, note.follows, note.after
+		switch timely := at > frontier && at >= note.earliest && note.first != noName; {
+		case timely && note.isSingle():
+		case !note.taken:
+			l.Count, o.strange = 0, append(o.strange, i)
+			entries[i].Run.Warm()
+		case !timely:
+			l.Count = 0
+		case note.names&whole != 0:
+			l.Count, o.several = int32(countOf(note)), append(o.several, i)
+		default:
+			l.Count, o.several = 0, append(o.several, i)
 			simd.Touch(&o.namesOf(note)[0])
-			work += countOf(note)
+			if work += countOf(note); work >= batchWork {
+				kept = kept[:i+1]
+			}
 		}
 	}
-	return taken
+	for at, i := range o.strange {
+		if work += len(entries[i].Run.Txs); work >= batchWork {
+			o.strange = o.strange[:at+1]
+			return i + 1
+		}
+	}
+	return len(kept)
 }
 
 // warmStrangers loads the transactions of runs that have no note, and where their searches begin.
-func (o *Orderer) warmStrangers() {
+func (o *Orderer) warmStrangers(entries []lane.Entry) {
 	o.lookups = o.lookups[:0]
-	for _, entry := range o.strange {
-		simd.Touch(unsafe.SliceData(entry.Run.Txs))
+	for _, i := range o.strange {
+		simd.Touch(unsafe.SliceData(entries[i].Run.Txs))
 	}
-	for _, entry := range o.strange {
-		simd.TouchPointed(entry.Run.Txs, 0, unsafe.Offsetof(pool.Tx{}.Ref))
-		simd.TouchPointed(entry.Run.Txs, 0, unsafe.Offsetof(pool.Tx{}.ID))
+	for _, i := range o.strange {
+		txs := entries[i].Run.Txs
+		simd.TouchPointed(txs, 0, unsafe.Offsetof(pool.Tx{}.Ref))
+		simd.TouchPointed(txs, 0, unsafe.Offsetof(pool.Tx{}.ID))
+		simd.TouchPointed(txs, 0, unsafe.Sizeof(pool.Tx{})-1)
 	}
-	for _, entry := range o.strange {
-		for _, tx := range entry.Run.Txs {
+	for _, i := range o.strange {
+		for _, tx := range entries[i].Run.Txs {
 			o.lookups = append(o.lookups, lookup{})
 			l := &o.lookups[len(o.lookups)-1]
 			l.set(o.naming.Of(tx))
 			o.pending.warm(l.hash)
-			if header := tx.Header(); header != nil {
-				simd.Touch(&header[0])
-				simd.Touch(&header[len(header)/2])
-				simd.Touch(&header[len(header)-1])
-			}
+			warmHeader(tx)
 		}
 	}
 	o.guesses = o.guesses[:0]
@@ -200,7 +199,15 @@ func (o *Orderer) warmStrangers() {
 	o.rule.Warm(o.guesses)
 }
 
-// admitRun lists a run's transactions one by one. It takes their lookups, if any are given, from
+func warmHeader(tx *pool.Tx) {
+	if header := tx.Header(); header != nil {
+		simd.Touch(&header[0])
+		simd.Touch(&header[len(header)/2])
+		simd.Touch(&header[len(header)-1])
+	}
+}
+
+// admitRun reports a run's transactions one by one. It takes their lookups, if any are given, from
 // the front, and returns the rest.
 func (o *Orderer) admitRun(lane int, entry lane.Entry, lookups []lookup, out *Ordered) []lookup {
 	names, lasts := o.admitted[:0], entry.Number != 0 && !o.config.plain
@@ -214,7 +221,7 @@ func (o *Orderer) admitRun(lane int, entry lane.Entry, lookups []lookup, out *Or
 		got, name := o.admit(lane, tx, at, l, false, out), noName
 		if got.slot != order.NoSlot {
 			name = o.rule.Name(got.slot)
-			o.listings = append(o.listings, order.Listing{At: at, Name: name, Count: 1})
+			o.rule.Report(lane, got.slot, at)
 		}
 		names, lasts, link = append(names, name), lasts && got.lasts, got.link
 	}
@@ -225,42 +232,32 @@ func (o *Orderer) admitRun(lane int, entry lane.Entry, lookups []lookup, out *Or
 	return lookups
 }
 
-// listEach lists the transactions of a noted run that is not one chain.
-func (o *Orderer) listEach(at protocol.Stamp, note *note) {
-	o.sample(note)
-	listings := o.listings
+// listEach reports the transactions of a noted run that is not one chain, or is so no longer.
+func (o *Orderer) listEach(lane int, at protocol.Stamp, note *note) {
+	note.names &^= whole
+	singles := o.singles[:0]
 	for i, name := range o.namesOf(note) {
-		if name != noName {
-			listings = append(listings, order.Listing{At: at + protocol.Stamp(i), Name: name, Count: 1})
+		if name != noName && o.rule.Holds(name) {
+			singles = append(singles, order.Listing{})
+			l := &singles[len(singles)-1]
+			l.At, l.Name, l.Count = at+protocol.Stamp(i), name, 1
 		}
 	}
-	o.listings = listings
-}
-
-// report hands the order the listings so far. It sets aside those that are out of turn, and takes apart those whose chain is cut.
-func (o *Orderer) report(lane int) {
-	sources := o.sources
-	for next := o.rule.ReportAll(lane, o.listings); next < len(o.listings); next += 1 + o.rule.ReportAll(lane, o.listings[next+1:]) {
-		for int(sources[0].listing) != next {
-			sources = sources[1:]
-		}
-		entry, note := o.batch[sources[0].entry], o.kept[sources[0].entry]
-		if o.listings[next].Follows {
-			entry.Run.WarmName()
-			o.early = append(o.early, entry.Run)
-			continue
-		}
-		note.names &^= whole
-		for i, name := range o.namesOf(note) {
-			if o.rule.Holds(name) {
-				o.rule.Report(lane, name.Slot(), entry.Stamp+protocol.Stamp(i))
-			}
-		}
+	if o.singles = singles; len(singles) == 0 {
+		note.first = noName
 	}
-	o.listings, o.sources = o.listings[:0], o.sources[:0]
+	o.rule.ReportAll(lane, singles, 0)
 }
 
 func (o *Orderer) skipEarly(lane int, out *Ordered) {
+	out.OutOfTurn[lane] += len(o.early)
+	if o.config.Unheeded.Has(lane) {
+		clear(o.early)
+		o.early = o.early[:0]
+	}
+	for _, run := range o.early {
+		run.Warm()
+	}
 	for _, run := range o.early {
 		simd.Touch(unsafe.SliceData(run.Txs))
 	}

@@ -32,7 +32,7 @@ func (o *Order) Chained(names []Name) bool {
 }
 
 // A Listing is a lane's report of Count transactions at consecutive stamps: the one named, and those
-// that Chained has found after it.
+// that Chained has found after it. One whose Count is zero only holds a place for the caller's own work.
 type Listing struct {
 	At    Stamp
 	Name  Name
@@ -48,14 +48,19 @@ const touchAhead = 24
 // Warm starts to load what Holds, or a report, will need of some transactions.
 func (o *Order) Warm(names []Name) { simd.TouchNumbered(o.entries, names, 0) }
 
-// ReportAll has the effect of Report on each transaction listed that is still pending, and a chain
-// costs as much as one. It stops before a chain that has been cut or has lost its first member, or a listing
-// that is out of turn, and returns how many listings it took.
-func (o *Order) ReportAll(lane int, listings []Listing) int {
-	for i := o.reportPlain(lane, listings, 0); i < len(listings); i = o.reportPlain(lane, listings, i+1) {
-		switch l := listings[i]; {
+// ReportAll has the effect of Report on each transaction listed that is still pending, from one listing on, and a
+// chain costs as much as one. It stops at a chain that has been cut or has lost its first member, a listing
+// that is out of turn, or one that holds a place. It returns where it stopped, or how many listings there are.
+func (o *Order) ReportAll(lane int, listings []Listing, from int) int {
+	if from == 0 {
+		o.warmListings(listings[:min(touchAhead, len(listings))])
+	}
+	for i := o.reportPlain(lane, listings, from); i < len(listings); i = o.reportPlain(lane, listings, i+1) {
+		switch l := &listings[i]; {
+		case l.Count == 0:
+			return i
 		case l.Count > 1:
-			if !o.Holds(l.Name) || !o.reportChain(lane, l) {
+			if !o.Holds(l.Name) || !o.reportChain(lane, *l) {
 				return i
 			}
 		case !o.Holds(l.Name):
@@ -68,30 +73,49 @@ func (o *Order) ReportAll(lane int, listings []Listing) int {
 	return len(listings)
 }
 
+func (o *Order) warmListings(listings []Listing) {
+	simd.TouchNumbered(o.entries, listings, unsafe.Offsetof(Listing{}.Name))
+	simd.TouchNumbered(o.entries, listings, unsafe.Offsetof(Listing{}.After))
+}
+
 // reportPlain takes listings, from one on, for as long as each is of a whole entry that another lane
 // has listed, as nearly all are. It returns the first that is not.
 func (o *Order) reportPlain(lane int, listings []Listing, i int) int {
 	entries, frontier := o.entries, o.frontiers[lane]
+	half, bit := lane>>6&1, uint64(1)<<(lane&63)
 	for ; i < len(listings); i++ {
 		if i%8 == 0 && i+touchAhead < len(listings) {
-			ahead := listings[i+touchAhead : min(i+touchAhead+8, len(listings))]
-			simd.TouchNumbered(entries, ahead, unsafe.Offsetof(ahead[0].Name))
-			simd.TouchNumbered(entries, ahead, unsafe.Offsetof(ahead[0].After))
+			o.warmListings(listings[i+touchAhead : min(i+touchAhead+8, len(listings))])
 		}
 		l := &listings[i]
-		s := l.Name.Slot()
-		e := &entries[s]
-		if e.life != uint32(l.Name>>32) && l.Count == 1 {
-			continue
-		}
-		if e.life != uint32(l.Name>>32) || int32(e.length) != l.Count || e.lanes.has(lane) || o.open.count > 0 ||
-			l.At <= frontier || l.At >= Missing-maxRun {
+		if l.Count == 0 {
 			break
 		}
-		if l.Follows && o.Holds(l.After) {
-			if id := entries[l.After.Slot()].entry; id < 0 || !entries[id].lanes.has(lane) {
-				break
+		s := l.Name.Slot()
+		e := &entries[s]
+		if e.life != uint32(l.Name>>32) {
+			if l.Count == 1 {
+				continue
 			}
+			break
+		}
+		if int32(e.length) != l.Count || e.lanes[half]&bit != 0 || o.open.count > 0 || l.At <= frontier || l.At >= Missing-maxRun {
+			break
+		}
+		// Whether a bundle follows another is as good as random, so one that does not takes the same path.
+		after, unmet := &entries[l.After.Slot()], uint64(0)
+		if l.Follows {
+			unmet = bit
+		}
+		if after.life != uint32(l.After>>32) {
+			unmet = 0
+		}
+		listers := after.lanes[half]
+		if after.length == 0 { // it is not the first of its entry
+			listers = 0
+		}
+		if unmet&^listers != 0 {
+			break
 		}
 		o.list(entryID(s), lane, l.At)
 		frontier = l.At + Stamp(l.Count-1)

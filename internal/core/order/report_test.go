@@ -14,11 +14,11 @@ func TestAListingMeansOnlyWhatWasChained(t *testing.T) {
 	if o.Chained([]Name{o.Name(a), o.Name(b)}) || !o.Chained([]Name{o.Name(a), o.Name(c)}) {
 		t.Fatal("the third follows the first, and the second does not")
 	}
-	if o.ReportAll(1, []Listing{{At: 20, Name: o.Name(a), Count: 2}}) != 1 || !o.Reported(1, c) || o.Reported(1, b) {
+	if o.ReportAll(1, []Listing{{At: 20, Name: o.Name(a), Count: 2}}, 0) != 1 || !o.Reported(1, c) || o.Reported(1, b) {
 		t.Fatal("a chain of two was not reported as one")
 	}
 	o.Report(2, c, 30)
-	if o.ReportAll(3, []Listing{{At: 40, Name: o.Name(b), Count: 1}, {At: 50, Name: o.Name(a), Count: 2}}) != 1 || o.Reported(3, a) {
+	if o.ReportAll(3, []Listing{{At: 40, Name: o.Name(b), Count: 1}, {At: 50, Name: o.Name(a), Count: 2}}, 0) != 1 || o.Reported(3, a) {
 		t.Fatal("a chain was reported after it was cut")
 	}
 }

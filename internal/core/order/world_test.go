@@ -263,7 +263,7 @@ func (x *indexed) reportHeld() {
 				listings = append(listings, Listing{At: r.at, Name: x.Name(r.slot), Count: 1})
 			}
 		}
-		if taken := x.ReportAll(lane, listings); taken < len(listings) {
+		if taken := x.ReportAll(lane, listings, 0); taken < len(listings) {
 			count = slices.IndexFunc(held, func(r heldReport) bool { return r.at == listings[taken].At }) + 1
 			x.Report(lane, listings[taken].Name.Slot(), listings[taken].At)
 		}

@@ -33,7 +33,7 @@ func (t *Tx) Header() *protocol.BundleHeader {
 	case t.stub != nil:
 		return (*protocol.BundleHeader)(t.stub)
 	}
-	return t.Body.Bundle().Header()
+	return protocol.Bundle(t.Body).Header() // which loads nothing, unlike Unit.Bundle
 }
 
 // Calls returns how many positions t takes.
