@@ -9,7 +9,12 @@ import (
 
 // lookup is what it takes to find a name among the pending and the ordered.
 type lookup struct {
-	name  *protocol.Ref
+	name *protocol.Ref
+	key
+}
+
+// key says where a name is in each of those.
+type key struct {
 	place place
 	hash  uint32
 }
@@ -62,7 +67,7 @@ func (o *Orderer) admit(lane int, tx *pool.Tx, at protocol.Stamp, l *lookup, cap
 		return skip(OutOfTurn)
 	case !pending:
 		slot = o.rule.Add(*l.name)
-		o.pending.add(slot, held{tx, int32(lane), int32(tx.Calls()), *l})
+		o.pending.add(slot, tx, lane, &l.key)
 		if tx.IsBundle() {
 			o.noteDue(slot, expiry)
 		}

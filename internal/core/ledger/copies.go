@@ -101,7 +101,7 @@ func (o *Orderer) emitCopies(output order.Output, out *Ordered) {
 	contenders, calls := Contenders(copies, o.config.Genesis.F()), o.pending.held[output.Slot].calls
 	for i, c := range copies {
 		if i < len(contenders) {
-			out.Txs, out.marks = append(out.Txs, c.Tx), append(out.marks, mark{uint16(calls), output.Closes && i == len(contenders)-1})
+			out.Txs, out.marks = append(out.Txs, c.Tx), append(out.marks, mark{calls, output.Closes && i == len(contenders)-1})
 			out.Calls += int(calls)
 		} else if out.Ignored = append(out.Ignored, c.Tx); c.lane != unknownLane {
 			out.Losers = append(out.Losers, Loser{c.lane, c.Tx, copies[0].Tx})

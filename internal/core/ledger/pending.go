@@ -11,16 +11,17 @@ import (
 // pendingSet finds pending transactions by slot and by name. Its index is a
 // quarter the size of a map's, and so mostly stays in the cache.
 type pendingSet struct {
-	held  []held // by slot
+	rule  *order.Order // which has the names
+	held  []held       // by slot
 	cells []pendingCell
 	count int
 }
 
 type held struct {
 	tx    *pool.Tx // nil where a slot is free
-	lane  int32    // that made it pending, or unknownLane
-	calls int32    // saves loading a header again
-	lookup
+	lane  int16    // that made it pending, or unknownLane
+	calls uint16   // saves loading a header again
+	key
 }
 
 type pendingCell struct {
@@ -28,8 +29,8 @@ type pendingCell struct {
 	place uint32 // the slot plus one; zero in an empty cell
 }
 
-func newPendingSet() *pendingSet {
-	return &pendingSet{cells: make([]pendingCell, firstCells)}
+func newPendingSet(rule *order.Order) *pendingSet {
+	return &pendingSet{rule: rule, cells: make([]pendingCell, firstCells)}
 }
 
 // slots lists those that are in use.
@@ -47,11 +48,10 @@ func (p *pendingSet) mask() uint32 { return uint32(len(p.cells) - 1) }
 
 func (p *pendingSet) warm(hash uint32) { simd.Touch(&p.cells[hash&p.mask()]) }
 
-// guess returns the slot that find is likely to, and starts to load what that compares.
+// guess returns the slot that find is likely to.
 func (p *pendingSet) guess(hash uint32) (order.Slot, bool) {
 	for i := hash & p.mask(); p.cells[i].place != 0; i = (i + 1) & p.mask() {
 		if cell := p.cells[i]; cell.hash == hash {
-			simd.Touch(&p.held[cell.place-1])
 			return order.Slot(cell.place - 1), true
 		}
 	}
@@ -61,14 +61,14 @@ func (p *pendingSet) guess(hash uint32) (order.Slot, bool) {
 func (p *pendingSet) find(l *lookup) (order.Slot, bool) {
 	mask, hash := p.mask(), l.hash
 	for i := hash & mask; p.cells[i].place != 0; i = (i + 1) & mask {
-		if cell := p.cells[i]; cell.hash == hash && *p.held[cell.place-1].name == *l.name {
+		if cell := p.cells[i]; cell.hash == hash && p.rule.Has(order.Slot(cell.place-1), l.name) {
 			return order.Slot(cell.place - 1), true
 		}
 	}
 	return 0, false
 }
 
-func (p *pendingSet) add(slot order.Slot, h held) {
+func (p *pendingSet) add(slot order.Slot, tx *pool.Tx, lane int, key *key) {
 	for int(slot) >= len(p.held) {
 		p.held = append(p.held, held{})
 	}
@@ -81,7 +81,8 @@ func (p *pendingSet) add(slot order.Slot, h held) {
 			}
 		}
 	}
-	p.held[slot] = h
+	h := &p.held[slot]
+	h.tx, h.lane, h.calls, h.key = tx, int16(lane), uint16(tx.Calls()), *key
 	p.insert(pendingCell{h.hash, uint32(slot) + 1})
 }
 

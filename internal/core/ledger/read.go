@@ -94,6 +94,7 @@ func (o *Orderer) advance(lane int, c *cursor) protocol.Stamp {
 func (o *Orderer) readBatch(lane int, all []lane.Entry, out *Ordered) int {
 	entries := all[:o.drawListings(all[:min(len(all), readSpan)], o.frontiers[lane])]
 	o.warmStrangers(entries)
+	simd.TouchAll(all[len(entries):min(len(all), len(entries)+readSpan)])
 	for _, i := range o.several {
 		if i >= len(entries) {
 			break
@@ -192,11 +193,13 @@ func (o *Orderer) warmStrangers(entries []lane.Entry) {
 	for i := range o.lookups {
 		if slot, found := o.pending.guess(o.lookups[i].hash); found {
 			o.guesses = append(o.guesses, order.Name(slot))
+			simd.Touch(&o.pending.held[slot])
 		} else {
 			o.ordered.warm(&o.lookups[i].place)
 		}
 	}
 	o.rule.Warm(o.guesses)
+	o.rule.WarmRefs(o.guesses)
 }
 
 func warmHeader(tx *pool.Tx) {

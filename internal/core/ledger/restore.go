@@ -176,13 +176,13 @@ func (o *Orderer) load(c *Checkpoint, resolve Resolver) error {
 	}
 	o.rule, o.head, o.orderState = rule, c.Block.Hash(), c.clone()
 	o.horizon, o.due = c.Horizon, dueSet{}
-	o.pending, o.others, o.yielded = newPendingSet(), others, 0
+	o.pending, o.others, o.yielded = newPendingSet(rule), others, 0
 	o.dropNotes()
 	o.breaks = breakWatch{}
 	for _, p := range pending {
-		h := held{tx: p.tx, lane: unknownLane, calls: int32(p.tx.Calls())}
-		h.set(o.naming.Of(p.tx))
-		o.pending.add(p.slot, h)
+		var l lookup
+		l.set(o.naming.Of(p.tx))
+		o.pending.add(p.slot, p.tx, unknownLane, &l.key)
 	}
 	return nil
 }

@@ -71,9 +71,6 @@ func (x *index) lower(depth, column, lane int, code int32) {
 // write records new stamps of entries that have a column.
 func (x *index) write(writes []write) {
 	for _, w := range writes {
-		if w.column < 0 {
-			continue
-		}
 		column, lane, code := int(w.column), w.lane, x.code(w.at)
 		origin := &x.origins[column>>8*x.stride+lane]
 		if *origin == noOrigin { // the first stamp in each lane of a group becomes the origin

@@ -48,6 +48,9 @@ const touchAhead = 24
 // Warm starts to load what Holds, or a report, will need of some transactions.
 func (o *Order) Warm(names []Name) { simd.TouchNumbered(o.entries, names, 0) }
 
+// WarmRefs does the same for Ref and Has.
+func (o *Order) WarmRefs(names []Name) { simd.TouchNumbered(o.refs, names, 0) }
+
 // ReportAll has the effect of Report on each transaction listed that is still pending, from one listing on, and a
 // chain costs as much as one. It stops at a chain that has been cut or has lost its first member, a listing
 // that is out of turn, or one that holds a place. It returns where it stopped, or how many listings there are.

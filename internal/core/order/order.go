@@ -159,6 +159,9 @@ func (o *Order) Pending() int { return o.pending }
 // Ref is the reference in a slot. It stays readable after output, until the next Add.
 func (o *Order) Ref(s Slot) protocol.Ref { return o.refs[s] }
 
+// Has reports whether a slot holds a reference.
+func (o *Order) Has(s Slot, ref *protocol.Ref) bool { return o.refs[s] == *ref }
+
 // Stamps appends to into one stamp for each lane, or Missing, for a pending transaction.
 func (o *Order) Stamps(s Slot, into []Stamp) []Stamp {
 	o.catchUp()

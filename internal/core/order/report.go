@@ -109,21 +109,30 @@ func (o *Order) list(id entryID, lane int, at Stamp) {
 		o.row(e.row)[e.lanes.lowest()], e.key = e.key, Missing
 	}
 	e.listings++
-	switch listings := int(e.listings); {
-	case listings <= o.f:
-		o.lonely[lane] += int(e.length)
-	case listings == o.f+1:
+	listings := int(e.listings)
+	if listings == o.f+1 {
 		// With fewer listings it could block nothing that has a key.
 		e.lanes.count(o.lonely, -int(e.length))
 		o.fresh = append(o.fresh, id)
-	case listings > 2*o.f && !e.dirty && at < e.key:
-		e.dirty = true
-		o.dirty = append(o.dirty, id)
 	}
 	e.lanes.add(lane)
-	if o.writes = append(o.writes, write{at, e.row, e.column, lane}); len(o.writes) == maxWrites {
+	// Neighbours in a lane come from different sites, so a branch on how many list each would often be mispredicted.
+	o.lonely[lane] += int(e.length) * oneIf(listings <= o.f)
+	lowers := oneIf(listings > 2*o.f) & oneIf(at < e.key)
+	o.dirty = append(o.dirty, id)[:len(o.dirty)+lowers&^oneIf(e.dirty)]
+	e.dirty = lowers|oneIf(e.dirty) != 0
+	o.writes[o.written%maxWrites] = write{at, e.row, e.column, lane}
+	if o.written++; o.written == maxWrites {
 		o.flush()
 	}
+}
+
+// oneIf compiles to no branch.
+func oneIf(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
 }
 
 // A write is a stamp on its way to a row and a column. Nearly every one misses the cache, and in
@@ -137,12 +146,13 @@ type write struct {
 const maxWrites = 256
 
 func (o *Order) flush() {
-	rows, stride := o.rows, o.stride
-	for _, w := range o.writes {
-		rows[int(w.row)*stride+w.lane] = w.at
+	rows, stride, indexed := o.rows, o.stride, uint(0)
+	for _, w := range o.writes[:o.written] {
+		rows[int(w.row)*stride+w.lane], o.writes[indexed%maxWrites] = w.at, w
+		indexed += uint(oneIf(w.column != nowhere))
 	}
-	o.index.write(o.writes)
-	o.writes = o.writes[:0]
+	o.index.write(o.writes[:indexed])
+	o.written = 0
 }
 
 // catchUp brings the rows up to date with every report so far.

@@ -87,7 +87,9 @@ type store struct {
 	lonely []int
 	newest Slot // the last to get its first listing in this block
 	open   openRun
-	writes []write // stamps that have yet to reach their rows and the index
+	// The first written of writes have yet to reach their rows and the index.
+	writes  [maxWrites]write
+	written uint
 }
 
 func (s *store) initStore(lanes int) {

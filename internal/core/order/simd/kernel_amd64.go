@@ -85,6 +85,15 @@ func Prefetch(row []protocol.Stamp) { prefetch(&row[0], len(row)) }
 //go:nocheckptr
 func Touch[T any](p *T) { prefetch((*protocol.Stamp)(unsafe.Pointer(p)), 1) }
 
+// TouchAll starts loading a slice.
+//
+//go:nocheckptr
+func TouchAll[T any](items []T) {
+	if len(items) > 0 {
+		prefetch((*protocol.Stamp)(unsafe.Pointer(&items[0])), (len(items)*int(unsafe.Sizeof(items[0]))+7)/8)
+	}
+}
+
 // TouchNumbered starts loading an element of table for each item. It has that element's number in
 // the 32 bits at offset. A number may be out of range.
 func TouchNumbered[T, I any](table []T, items []I, offset uintptr) {

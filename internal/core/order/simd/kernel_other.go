@@ -25,6 +25,8 @@ func Prefetch([]protocol.Stamp) {}
 
 func Touch[T any](*T) {}
 
+func TouchAll[T any]([]T) {}
+
 func TouchNumbered[T, I any]([]T, []I, uintptr) {}
 
 func TouchPointed[I any]([]I, uintptr, uintptr) {}
