@@ -31,6 +31,17 @@ func (q *Queue[T]) First() *T {
 	return &q.blocks[0][0]
 }
 
+// At returns the value that has so many before it, or nil if there is none.
+func (q *Queue[T]) At(before int) *T {
+	for _, block := range q.blocks {
+		if before < len(block) {
+			return &block[before]
+		}
+		before -= len(block)
+	}
+	return nil
+}
+
 // Pop removes the oldest value, and returns it. There must be one.
 func (q *Queue[T]) Pop() (value T) {
 	q.count--

@@ -20,6 +20,9 @@ func TestValuesComeBackInOrder(t *testing.T) {
 			}
 			popped++
 		}
+		if before := random.IntN(2 * blockSize); (q.At(before) != nil) != (popped+before < pushed) || q.At(before) != nil && *q.At(before) != popped+before {
+			t.Fatalf("with values %d to %d left, At(%d) is wrong", popped, pushed, before)
+		}
 		if (q.First() == nil) != (pushed == popped) {
 			t.Fatalf("First is %v with %d values left", q.First(), pushed-popped)
 		}

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"tidewater/internal/core/order/simd"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/fifo"
 	"tidewater/protocol"
@@ -43,6 +44,16 @@ type overdue struct {
 // fits reports whether there is room to follow an arrival.
 func (w *awaited) fits(a *Arrival) bool { return a.client == nil || w.txs+a.Len() <= maxAwaited }
 
+// warmAhead starts to load what answer will soon look at: a frame's list of transactions, and later the first of them.
+func (w *awaited) warmAhead() {
+	if a := w.recent.At(2 * warmAhead); a != nil {
+		simd.Touch(&a.txs[0])
+	}
+	if a := w.recent.At(warmAhead); a != nil {
+		simd.Touch(&a.txs[0].Output)
+	}
+}
+
 func (ls *listing) await(a *Arrival, frame *pool.Run) {
 	if a.client == nil || a.refused != nil && !slices.Contains(a.refused, false) {
 		return
@@ -67,6 +78,7 @@ func (ls *listing) answer() {
 	w, now := &ls.awaited, ls.execution.result().Time
 	for w.recent.First() != nil && w.recent.First().stamp+overdueAfter < now {
 		a := w.recent.Pop()
+		w.warmAhead()
 		late := overdue{client: a.client}
 		for i, tx := range a.txs {
 			if (a.refused == nil || !a.refused[i]) && !tx.Output {

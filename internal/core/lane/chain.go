@@ -36,8 +36,19 @@ type chain struct {
 	mend  fetch // times the requests for a gap while fetch serves a block
 }
 
+// from returns the segments at a height and above.
 func from(segments []*Segment, height uint64) []*Segment {
-	return segments[sort.Search(len(segments), func(i int) bool { return segments[i].Height >= height }):]
+	count := len(segments)
+	if count == 0 || segments[count-1].Height < height {
+		return segments[count:]
+	}
+	// Each step of a search misses the cache, and the last heights nearly always come once each.
+	if back := segments[count-1].Height - height; back < uint64(count-1) {
+		if at := count - 1 - int(back); segments[at].Height >= height && segments[at-1].Height < height {
+			return segments[at:]
+		}
+	}
+	return segments[sort.Search(count, func(i int) bool { return segments[i].Height >= height }):]
 }
 
 // at returns the versions held of one height.

@@ -2,7 +2,6 @@ package lane
 
 import (
 	"iter"
-	"slices"
 	"time"
 
 	"tidewater/internal/core/consensus"
@@ -299,17 +298,6 @@ func (l *Lanes) ackOf(operator, lane int) uint64 {
 		return acks[lane]
 	}
 	return 0
-}
-
-// highest returns the rank-th highest of n values.
-func highest[T uint64 | protocol.Stamp](rank, n int, value func(int) T) T {
-	var room [protocol.MaxOperators]T
-	values := room[:n]
-	for i := range values {
-		values[i] = value(i)
-	}
-	slices.Sort(values)
-	return values[n-rank]
 }
 
 // Supported returns the watermark that a leader with these copies should reach.

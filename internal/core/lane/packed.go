@@ -198,15 +198,19 @@ func (p *Packed) guessMissing(in *pool.Pool) {
 	var keys [guessSpan]pool.Key
 	var runs [guessSpan]*pool.Run
 	for part := range slices.Chunk(p.missing, guessSpan) {
-		for i, entry := range part {
-			keys[i] = p.keys[entry]
-		}
-		in.Guess(keys[:len(part)], runs[:])
+		in.Guess(p.keysOf(part, keys[:]), runs[:])
 		for i, entry := range part {
 			p.offer(entry, runs[i])
 		}
 	}
 	p.missing = slices.DeleteFunc(p.missing, p.found)
+}
+
+func (p *Packed) keysOf(entries []int, room []pool.Key) []pool.Key {
+	for i, entry := range entries {
+		room[i] = p.keys[entry]
+	}
+	return room[:len(entries)]
 }
 
 // GuessAgain is Guess for the entries that still lack a run. It too is safe away from the pool's goroutine.
@@ -237,14 +241,14 @@ func (p *Packed) Lookup(find func(pool.Name) *pool.Run) bool {
 // Search is Lookup in a pool, after Guess. Unless it is to look for all, it gives up at the first
 // run that is still missing. When frames are late, every entry of every lane comes this way.
 func (p *Packed) Search(in *pool.Pool, all bool) bool {
-	const ahead = 32
+	var keys [32]pool.Key
 	if len(p.missing) > 1 && (all || p.Arriving(in)) {
 		p.guessMissing(in) // which takes its cache misses together
 	}
-	left, warmed := p.missing[:0], 1 // most searches end at the first
+	left := p.missing[:0]
 	for at, i := range p.missing {
-		for ; at > 0 && warmed < min(at+ahead, len(p.missing)); warmed++ {
-			in.Warm(p.keys[p.missing[warmed]])
+		if at%len(keys) == 1 { // most searches end at the first
+			in.Warm(p.keysOf(p.missing[at:min(at+len(keys), len(p.missing))], keys[:]))
 		}
 		if p.entries[i].Run = p.Usable(in.Find(p.name(i))); p.entries[i].Run != nil {
 			continue

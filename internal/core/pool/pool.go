@@ -37,7 +37,11 @@ type Pool struct {
 	lingerBytes     int
 	bundleBytes     int // of the bodies held
 	changes, bodies uint64
-	unpinning       []*Tx // Release's scratch space
+
+	// Scratch space.
+	keys      []Key
+	releasing []*Run
+	unpinning []*Tx
 }
 
 type aging struct {
@@ -74,19 +78,22 @@ func (p *Pool) Tick(now time.Duration) {
 	elapsed := now - p.now
 	p.now = now
 	p.tickGenerations(elapsed)
-	var old []*Run
+	old := p.releasing[:0]
 	for p.lingering.First() != nil && (now-p.lingering.First().since > linger || p.lingerBytes > cmp.Or(p.MaxLingerBytes, usualLingerBytes)) {
 		aged := p.lingering.Pop()
 		old, p.lingerBytes = append(old, aged.run), p.lingerBytes-aged.bytes
 	}
 	p.Release(old...)
+	clear(old)
+	p.releasing = old
 }
 
 // Guess sets runs[i] to a run that has keys[i], or to nil. It may miss one, and of several
 // it gives any. Unlike every other method it is safe from any goroutine, so each link can
 // look up its own peer's entries.
 func (p *Pool) Guess(keys []Key, runs []*Run) {
-	for part := range slices.Chunk(keys, warmSpan) {
+	for from := 0; from < len(keys); from += warmSpan {
+		part := span(keys, from)
 		p.runs.findEach(part, runs)
 		simd.TouchPointed(runs[:len(part)], 0, unsafe.Offsetof(Run{}.Digest))
 		for i, key := range part {
@@ -147,8 +154,9 @@ func (p *Pool) Adopt(draft *Run) *Run {
 	}
 	size := RecordBytes
 	for i, tx := range draft.Txs {
-		if ahead := i + warmSpan; ahead < len(draft.Txs) {
-			p.txs.warm(draft.Txs[ahead].key())
+		if ahead := i + warmSpan; i%warmSpan == 0 && ahead < len(draft.Txs) {
+			p.keys = appendKeys(p.keys[:0], draft.Txs[ahead:min(ahead+warmSpan, len(draft.Txs))])
+			p.txs.warm(p.keys)
 		}
 		size += RecordBytes + len(tx.Body)
 		if len(draft.Txs) > 1 && protocol.ID(tx.Ref).InBundle() {
@@ -303,10 +311,7 @@ func (p *Pool) Unpin(txs []*Tx) {
 	var keys [warmSpan]Key
 	for part := range slices.Chunk(txs, warmSpan) {
 		warmTxs(part)
-		for i, tx := range part {
-			keys[i] = tx.key()
-		}
-		p.txs.warmPlaces(keys[:len(part)])
+		p.txs.warmPlaces(appendKeys(keys[:0], part))
 		for _, tx := range part {
 			if tx.holds--; tx.holds == 0 {
 				p.txs.remove(tx)

@@ -21,7 +21,7 @@ const (
 // most of the cost of a table of millions. A value whose slot is taken goes to a map, so
 // that ground clashes cost no more than other entries.
 //
-// It has one writer. Any goroutine may call warm and findEach without a lock. Such a reader
+// It has one writer. Any goroutine may call findEach without a lock. Such a reader
 // can miss a value or get another, which does no harm where a signed hash will tell.
 //
 // The values lie apart, roughly in the order in which they came. Were pointers
@@ -78,30 +78,42 @@ func (s shard) seek(tag uint32) (i int, place uint32) {
 	}
 }
 
-// warm brings a key's slot into the cache without waiting for it.
-func (t *table[T]) warm(key Key) {
-	m := t.mix(key)
-	s := *t.shards[m.shard()].Load()
-	simd.Touch(&s[s.home(m.tag())])
+// search is where the search for a key begins.
+type search struct {
+	home  *atomic.Uint64
+	shard *shard
+	tag   uint32
+}
+
+// warmSlots starts to load the slots of up to warmSpan keys. A search that goes on a little may need the next cache line too.
+func (t *table[T]) warmSlots(keys []Key, searches *[warmSpan]search) {
+	for i, key := range keys {
+		m := t.mix(key)
+		s := t.shards[m.shard()].Load()
+		searches[i] = search{&(*s)[s.home(m.tag())], s, m.tag()}
+	}
+	for _, further := range [...]uintptr{0, 5 * unsafe.Sizeof(atomic.Uint64{})} {
+		simd.TouchPointed(searches[:len(keys)], unsafe.Offsetof(search{}.home), further)
+	}
+}
+
+// warm starts the cache misses of adding values with some keys, or of finding that there are none.
+func (t *table[T]) warm(keys []Key) {
+	var searches [warmSpan]search
+	for from := 0; from < len(keys); from += warmSpan {
+		t.warmSlots(span(keys, from), &searches)
+	}
 }
 
 // warmPlaces takes together the cache misses of the slots of up to warmSpan keys, and starts those of their places.
-func (t *table[T]) warmPlaces(keys []Key) (places [warmSpan]uint32) {
-	var slots [warmSpan]*atomic.Uint64
-	var shards [warmSpan]shard
-	var tags [warmSpan]uint32
-	for i, key := range keys {
-		m := t.mix(key)
-		shards[i], tags[i] = *t.shards[m.shard()].Load(), m.tag()
-		slots[i] = &shards[i][shards[i].home(tags[i])]
+func (t *table[T]) warmPlaces(keys []Key) (places [warmSpan]*atomic.Pointer[T]) {
+	var searches [warmSpan]search
+	t.warmSlots(keys, &searches)
+	for i, s := range searches[:len(keys)] {
+		_, place := s.shard.seek(s.tag)
+		places[i] = t.at(place)
 	}
-	simd.TouchPointed(slots[:len(keys)], 0, 0)
-	var values [warmSpan]*atomic.Pointer[T]
-	for i := range keys {
-		_, places[i] = shards[i].seek(tags[i])
-		values[i] = t.at(places[i])
-	}
-	simd.TouchPointed(values[:len(keys)], 0, 0)
+	simd.TouchPointed(places[:len(keys)], 0, 0)
 	return places
 }
 
@@ -109,7 +121,7 @@ func (t *table[T]) warmPlaces(keys []Key) (places [warmSpan]uint32) {
 func (t *table[T]) findEach(keys []Key, values []*T) {
 	places := t.warmPlaces(keys)
 	for i := range keys {
-		values[i] = t.at(places[i]).Load()
+		values[i] = places[i].Load()
 	}
 }
 
@@ -150,8 +162,10 @@ func (t *table[T]) clashed(key Key) bool {
 	return count > 1
 }
 
-func (t *table[T]) find(name Name) *T {
-	if value := t.at(t.place(name.Key)).Load(); value != nil && t.name(value) == name {
+func (t *table[T]) find(name Name) *T { return t.findAt(t.place(name.Key), name) }
+
+func (t *table[T]) findAt(place uint32, name Name) *T {
+	if value := t.at(place).Load(); value != nil && t.name(value) == name {
 		return value
 	}
 	return t.others[name.Key][name.Digest]
@@ -160,14 +174,13 @@ func (t *table[T]) find(name Name) *T {
 // add stores a value, unless one of its name is there. It returns the one that is there now.
 func (t *table[T]) add(value *T) *T {
 	name := t.name(value)
-	if known := t.find(name); known != nil {
-		return known
-	}
-	t.count++
 	m := t.mix(name.Key)
 	s := *t.shards[m.shard()].Load()
 	i, place := s.seek(m.tag())
-	if place != 0 {
+	if known := t.findAt(place, name); known != nil {
+		return known
+	}
+	if t.count++; place != 0 {
 		if t.others[name.Key] == nil {
 			t.others[name.Key] = map[protocol.Hash]*T{}
 		}

@@ -13,11 +13,13 @@ import (
 // warmSpan is how many cache misses are started together.
 const warmSpan = 64
 
-// Warm starts the cache misses of a Find.
-func (p *Pool) Warm(key Key) {
-	if p.runs.warm(key); key.Count() == 1 {
-		p.txs.warm(key)
-	}
+// span returns up to warmSpan keys. With slices.Chunk, every caller's keys would move to the heap.
+func span(keys []Key, from int) []Key { return keys[from:min(from+warmSpan, len(keys))] }
+
+// Warm starts the cache misses of calling Find for some keys that Guess has missed.
+func (p *Pool) Warm(keys []Key) {
+	p.runs.warm(keys)
+	p.txs.warm(keys)
 }
 
 // WarmBodies takes together the cache misses of finding a few runs and sizing their bodies.
@@ -43,28 +45,36 @@ func (p *Pool) WarmBodies(names []Name) {
 // Expect starts the cache misses of adopting some drafts. Another processor made them, so each
 // step from a run to a transaction's slot is a miss, and each loop follows those of the one before.
 func (p *Pool) Expect(drafts ...*Run) {
-	for _, draft := range drafts {
-		draft.WarmName()
-		draft.Warm()
-	}
+	simd.TouchPointed(drafts, 0, unsafe.Offsetof(Run{}.Digest))
+	simd.TouchPointed(drafts, 0, unsafe.Offsetof(Run{}.Txs))
+	keys := p.keys[:0]
 	for _, draft := range drafts {
 		simd.Touch(&draft.Txs[0])
-		p.runs.warm(draft.Key())
+		keys = append(keys, draft.Key())
 	}
+	p.runs.warm(keys)
 	for _, draft := range drafts {
 		simd.Touch(draft.Source)
 		warmTxs(draft.Txs[:min(len(draft.Txs), warmSpan)])
 	}
+	keys = keys[:0]
 	for _, draft := range drafts {
-		for _, tx := range draft.Txs[:min(len(draft.Txs), warmSpan)] {
-			p.txs.warm(tx.key())
-		}
+		keys = appendKeys(keys, draft.Txs[:min(len(draft.Txs), warmSpan)])
 		if tx := draft.Txs[0]; draft.IsBundle() && tx.Body != nil {
 			simd.Touch(&tx.Body[0])
 			simd.Touch(&tx.Body[protocol.BundleHeaderSize-len(protocol.ID{})])
 			simd.Touch(&tx.Body[protocol.BundleHeaderSize-1])
 		}
 	}
+	p.txs.warm(keys)
+	p.keys = keys
+}
+
+func appendKeys(keys []Key, txs []*Tx) []Key {
+	for _, tx := range txs {
+		keys = append(keys, tx.key())
+	}
+	return keys
 }
 
 // warmTxs starts to load all of each transaction, which lies in up to three cache lines.
@@ -77,7 +87,8 @@ func warmTxs(txs []*Tx) {
 // ExpectKnown takes together the cache misses of calling Known for the transactions with some keys.
 func (p *Pool) ExpectKnown(keys []Key) {
 	var txs [warmSpan]*Tx
-	for part := range slices.Chunk(keys, warmSpan) {
+	for from := 0; from < len(keys); from += warmSpan {
+		part := span(keys, from)
 		p.txs.findEach(part, txs[:])
 		warmTxs(txs[:len(part)])
 	}
