@@ -26,6 +26,10 @@ type inquiries struct {
 	// held counts an address's places, and spent those of them that the next refresh frees.
 	held, spent map[uint32]int
 	total       int
+	// Each refresh sets places aside for the addresses that found none since the last, so that those who ask first starve nobody.
+	refused  map[uint32]bool
+	reserved map[uint32]int
+	setAside int
 }
 
 // asker is one call of gather.
@@ -35,14 +39,21 @@ type asker struct {
 }
 
 func newInquiries() *inquiries {
-	return &inquiries{open: map[protocol.ID][]*asker{}, held: map[uint32]int{}, spent: map[uint32]int{}}
+	return &inquiries{open: map[protocol.ID][]*asker{}, held: map[uint32]int{}, spent: map[uint32]int{},
+		refused: map[uint32]bool{}, reserved: map[uint32]int{}}
 }
 
 // add reports whether there was room, and whether the ID is new. An address may hold as many places as are left.
 func (q *inquiries) add(id protocol.ID, a *asker) (added, first bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.held[a.address] >= maxInquiries-q.total {
+	if q.reserved[a.address] > 0 {
+		q.reserved[a.address]--
+		q.setAside--
+	} else if q.held[a.address] >= maxInquiries-q.total-q.setAside {
+		if len(q.refused) < maxInquiries/2 {
+			q.refused[a.address] = true
+		}
 		return false, false
 	}
 	q.held[a.address]++
@@ -78,6 +89,14 @@ func (q *inquiries) refresh() error {
 		}
 	}
 	clear(q.spent)
+	clear(q.reserved)
+	q.setAside = 0
+	for address := range q.refused {
+		lacking := maxInquiries/2/len(q.refused) - q.held[address]
+		q.reserved[address] = max(0, min(lacking, maxInquiries-q.total-q.setAside))
+		q.setAside += q.reserved[address]
+	}
+	clear(q.refused)
 	return nil
 }
 

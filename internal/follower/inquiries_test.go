@@ -61,3 +61,30 @@ func TestOneAddressCannotTakeAllOfAFollowersInquiries(t *testing.T) {
 		t.Errorf("%d places are still held", q.total)
 	}
 }
+
+func TestAFewAddressesCannotStarveAnothersInquiries(t *testing.T) {
+	const strangers = 20
+	q, made := newInquiries(), 0
+	ask := func(address uint32) (fates []desk.Fate) {
+		for a := (&asker{address, func([]desk.Fate) {}}); ; {
+			made++
+			id := protocol.ID{byte(made >> 8), byte(made)}
+			if added, _ := q.add(id, a); !added {
+				return fates
+			}
+			fates = append(fates, desk.Fate{ID: id})
+		}
+	}
+	for second := range 4 {
+		var fates []desk.Fate
+		for address := range uint32(strangers) { // they always come first
+			fates = append(fates, ask(address)...)
+		}
+		own := ask(strangers)
+		if second > 0 && len(own) < maxInquiries/2/(strangers+1) || len(fates)+len(own) > maxInquiries {
+			t.Fatalf("in second %d the trader has %d places, and the strangers %d", second, len(own), len(fates))
+		}
+		q.end(append(fates, own...))
+		_ = q.refresh()
+	}
+}
