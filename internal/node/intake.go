@@ -43,7 +43,7 @@ func (in *Intake) Draft(frames []desk.Frame) desk.Draft {
 			s.items = append(s.items, pool.Item{Body: item.Body, ID: item.ID, Ref: item.Ref})
 		}
 		if f.Source.Attachment == nil {
-			f.Source.Attachment = new(pool.Source)
+			f.Source.Attachment = &pool.Source{Address: f.Source.Address}
 		}
 		s.frames = append(s.frames, replica.Frame{Source: f.Source.Attachment.(*pool.Source), Forward: f.Forward, Confirm: f.Confirm,
 			Items: s.items[from:], Refused: f.Refused, Waiting: f.Waiting, Accounts: uint64(f.Accounts), Recalled: f.Recalled, Checked: true, Client: f.Client})

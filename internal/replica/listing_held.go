@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// maxHeldBytes bounds the bundles that wait for their turn. Past it, the source that
-	// has the most loses its newest. So each source can always keep an equal share.
+	// maxHeldBytes bounds the bundles that wait for their turn. Past it, the owner that has the most
+	// loses the newest of its largest source. So each owner can always keep an equal share, whatever connections others open.
 	maxHeldBytes = 64 << 20
 	// heldOverhead is about what one takes besides its body.
 	heldOverhead = 1 << 10
@@ -25,9 +25,16 @@ const (
 type held struct {
 	entries  map[heldKey]bool
 	bytes    int
-	byAfter  groups[protocol.ID]     // the soonest to expire first
-	bySource groups[*pool.Source]    // the most bytes first
-	ready    fifo.Queue[protocol.ID] // the keys in byAfter that have been opened
+	byAfter  groups[protocol.ID]             // the soonest to expire first
+	byOwner  groups[owner]                   // the most bytes first
+	bySource map[owner]*groups[*pool.Source] // likewise
+	ready    fifo.Queue[protocol.ID]         // the keys in byAfter that have been opened
+}
+
+// owner is a lane, or the address of some connections.
+type owner struct {
+	word    *pool.Source
+	address uint32
 }
 
 type heldKey struct {
@@ -41,10 +48,17 @@ type heldBundle struct {
 	run     *pool.Run
 	arrival *Arrival // nil if it is held on a peer's word
 
-	inAfter, inSource *list.Element
+	inAfter, inOwner, inSource *list.Element
 }
 
 func (b *heldBundle) bytes() int { return b.run.BodyBytes() + heldOverhead }
+
+func (b *heldBundle) owner() owner {
+	if b.arrival == nil {
+		return owner{word: b.source}
+	}
+	return owner{address: b.source.Address}
+}
 
 // add takes a bundle with its body, and reports whether its source did not have it here already.
 func (h *held) add(run *pool.Run, source *pool.Source, arrival *Arrival) bool {
@@ -53,26 +67,37 @@ func (h *held) add(run *pool.Run, source *pool.Source, arrival *Arrival) bool {
 		return false
 	}
 	if h.entries == nil {
-		h.entries = map[heldKey]bool{}
+		h.entries, h.bySource = map[heldKey]bool{}, map[owner]*groups[*pool.Source]{}
 	}
 	b := &heldBundle{heldKey: key, run: run, arrival: arrival}
 	b.after, _ = run.Txs[0].After()
 	h.entries[key], h.bytes = true, h.bytes+b.bytes()
-	waiters, sent := h.byAfter.of(b.after), h.bySource.of(source)
-	b.inAfter, b.inSource = waiters.PushBack(b), sent.PushBack(b)
+	sources := h.bySource[b.owner()]
+	if sources == nil {
+		sources = new(groups[*pool.Source])
+		h.bySource[b.owner()] = sources
+	}
+	waiters, owned, sent := h.byAfter.of(b.after), h.byOwner.of(b.owner()), sources.of(source)
+	b.inAfter, b.inOwner, b.inSource = waiters.PushBack(b), owned.PushBack(b), sent.PushBack(b)
 	h.byAfter.setRank(waiters, int64(b.after.UnitExpiry()))
-	h.bySource.setRank(sent, sent.rank-int64(b.bytes()))
+	h.byOwner.setRank(owned, owned.rank-int64(b.bytes()))
+	sources.setRank(sent, sent.rank-int64(b.bytes()))
 	return true
 }
 
 func (h *held) remove(b *heldBundle) *heldBundle {
 	delete(h.entries, b.heldKey)
 	h.bytes -= b.bytes()
-	waiters, sent := h.byAfter.of(b.after), h.bySource.of(b.source)
+	sources := h.bySource[b.owner()]
+	waiters, owned, sent := h.byAfter.of(b.after), h.byOwner.of(b.owner()), sources.of(b.source)
 	waiters.Remove(b.inAfter)
+	owned.Remove(b.inOwner)
 	sent.Remove(b.inSource)
 	h.byAfter.setRank(waiters, waiters.rank)
-	h.bySource.setRank(sent, sent.rank+int64(b.bytes()))
+	h.byOwner.setRank(owned, owned.rank+int64(b.bytes()))
+	if sources.setRank(sent, sent.rank+int64(b.bytes())); owned.Len() == 0 {
+		delete(h.bySource, b.owner())
+	}
 	return b
 }
 
@@ -81,7 +106,7 @@ func (h *held) takeExcess() *heldBundle {
 	if h.bytes <= maxHeldBytes {
 		return nil
 	}
-	return h.remove(h.bySource.ranking[0].Back().Value.(*heldBundle))
+	return h.remove(h.bySource[h.byOwner.ranking[0].key].ranking[0].Back().Value.(*heldBundle))
 }
 
 // open gives their turn to the bundles that wait for an ID.

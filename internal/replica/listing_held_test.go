@@ -12,12 +12,16 @@ import (
 
 // flood has a connection send more than can be held, all after bundles that never come.
 func (c *chainBench) flood(source *pool.Source, client Client) {
+	c.floodFrom(func() *pool.Source { return source }, client)
+}
+
+func (c *chainBench) floodFrom(connection func() *pool.Source, client Client) {
 	never := c.chain("N")[0].ID
 	long := c.bundle("F", never, 10*time.Second, protocol.MaxBundleCalls)
 	for i := range uint32(maxHeldBytes/len(long.Body) + 1) {
 		body := slices.Clone(long.Body) // as if a door had verified it
 		binary.BigEndian.PutUint32(body[protocol.BundleHeaderSize-4:], i)
-		c.read(Frame{Stamp: c.now.Clock, Source: source, Items: []pool.Item{pool.VerifiedBundle(body.Bundle())}, Client: client})
+		c.read(Frame{Stamp: c.now.Clock, Source: connection(), Items: []pool.Item{pool.VerifiedBundle(body.Bundle())}, Client: client})
 	}
 }
 
@@ -33,7 +37,7 @@ func TestNoSourceCrowdsAnotherOutOfTheGate(t *testing.T) {
 	if held.bytes > maxHeldBytes || len(*honest) > 0 || len(*hog) == 0 || (*hog)[0].Code != protocol.CodeBusy {
 		t.Errorf("%d bytes are held; %d honest bundles are refused, and %d of the floods'", held.bytes, len(*honest), len(*hog))
 	}
-	if most := -held.bySource.ranking[0].rank; most > maxHeldBytes/2+protocol.MaxBundleSize {
+	if most := -held.bySource[owner{}].ranking[0].rank; most > maxHeldBytes/2+protocol.MaxBundleSize {
 		t.Errorf("one of two floods keeps %d bytes", most)
 	}
 	c.send(chain[0])
@@ -90,4 +94,19 @@ func TestAHeldBundleThatTheLaneCannotTakeIsRefused(t *testing.T) {
 	if c.expectLane("A"); !slices.Equal(*client, refusals{{ID: chain[1].ID, Code: protocol.CodeBehind}}) {
 		t.Errorf("the client is told %v", *client)
 	}
+}
+
+func TestManyConnectionsOfOneAddressCrowdNoOtherOutOfTheGate(t *testing.T) {
+	c, honest := newBench(t).onChain(), new(refusals)
+	head, source := c.chain("H")[0], &pool.Source{Address: 1}
+	first := c.bundle("A", head.ID, 10*time.Second, protocol.MaxBundleCalls)
+	second := c.bundle("B", first.ID, 10*time.Second, protocol.MaxBundleCalls)
+	for _, item := range []pool.Item{first, second} {
+		c.read(Frame{Stamp: c.now.Clock, Source: source, Items: []pool.Item{item}, Client: honest})
+	}
+	c.floodFrom(func() *pool.Source { return &pool.Source{Address: 2} }, nil)
+	if c.send(head); len(*honest) > 0 {
+		t.Errorf("the honest client is told %v", *honest)
+	}
+	c.expectLane("HAB")
 }

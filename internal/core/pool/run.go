@@ -47,6 +47,7 @@ const (
 type Source struct {
 	Credit       int           // grows with what it sends, and shrinks when others lack that
 	PartialUntil time.Duration // until then, others are assumed to lack what it sends
+	Address      uint32        // stands for where it comes from, and never changes
 }
 
 var lastNumber atomic.Uint64

@@ -112,6 +112,8 @@ func (f *Frame) Admitted(i int) bool { return f.Refused == nil || !f.Refused[i] 
 
 // Source is one client connection. All the HTTP calls at a door share one.
 type Source struct {
+	// Address stands for where it comes from.
+	Address uint32
 	// Attachment is the backend's own, and only Draft may use it.
 	Attachment any
 }

@@ -110,6 +110,7 @@ func (l *Line) client(event *deskapi.Event) *Client {
 	c := l.clients[event.Stream]
 	if c == nil {
 		c = &Client{line: l, stream: event.Stream, address: event.Address, never: event.Flags&deskapi.Never != 0, gone: l.closed}
+		c.source.Address = event.Address
 		if c.ordered = event.Flags&deskapi.Ordered != 0; c.ordered {
 			c.openQueue()
 		}
