@@ -36,7 +36,7 @@ func (ls *listing) startChecks() {
 	ls.Env.Go(Check, func() Event {
 		ls.checker.Settle(batch.txs)
 		return func() {
-			ls.checks.waiting, ls.relay.stirred = ls.checks.waiting-len(batch.txs), true
+			ls.checks.waiting, ls.relay.lines.stirred = ls.checks.waiting-len(batch.txs), true
 			for _, run := range batch.runs {
 				ls.blameForgers(run)
 			}

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"sort"
 	"time"
 
 	"tidewater/internal/core/lane"
@@ -46,21 +45,11 @@ func (ls *listing) relayRate() budget.Rate {
 // relay gets into the own lane whatever another lane lists: one honest receiver
 // is then enough for a transaction to be ordered.
 //
-// Bodies are fetched and checked side by side, but a run is listed only at the head of a line. If
-// every lane that has a cancel has its order before it, then so does this one. A liar that
-// lists the cancel alone still brings it forward: to wait for every lister would let it delay any relay.
+// Bodies are fetched and checked side by side, but a run is listed only at the head of a line: see lines.
 type relay struct {
-	lines [protocol.MaxOperators][]inLine // by lane, in its order
-	// owed has the runs that f+1 lanes list, as they came to that, which an order does before
-	// its cancel. It takes them past the lonely runs that a flood can put at the head of every line.
-	owed []inLine
-	// uncounted has each lane's listings that do not count towards that yet, since an earlier segment is missing.
-	uncounted    [protocol.MaxOperators][]inLine
-	early        map[*pool.Run]int // how many of those each run has
-	stirred      bool              // a line may be able to move
-	first, again []retry           // each in order of due time
-	queued       [protocol.MaxOperators]int
-	allowed      [protocol.MaxOperators]budget.Meter
+	lines   lines
+	retries retries
+	allowed [protocol.MaxOperators]budget.Meter
 	// resumeUntil is the certified height up to which the node is resuming.
 	resumeUntil uint64
 }
@@ -72,34 +61,17 @@ type sighting struct {
 	stamp protocol.Stamp
 }
 
-type inLine struct {
-	sighting
-	heard protocol.Stamp
-}
-
-type retry struct {
-	sighting
-	tries int
-	due   time.Duration
-}
-
 // forget empties the queues.
 func (q *relay) forget() {
-	for _, waiting := range slices.Concat(q.first, q.again) {
-		waiting.run.Relay &^= queued
-	}
-	q.first, q.again, q.owed = nil, nil, nil
-	clear(q.queued[:])
-	clear(q.lines[:])
-	clear(q.uncounted[:])
-	clear(q.early)
+	q.lines = lines{}
+	q.retries.forget()
 }
 
 // noteEntries takes another lane's listing, in one segment, of runs that the own lane may lack. An operator
 // that hears no client comes here n times for each frame, so only the run's first listers look inside it.
 func (ls *listing) noteEntries(lister int, entries []lane.Entry) {
 	q, f, heard := &ls.relay, ls.Genesis.F(), ls.now.trueClock()
-	line, uncounted, frontier := q.lines[lister], q.uncounted[lister], ls.lanes.Frontier(lister)
+	segment := q.lines.begin(lister, ls.lanes.Frontier(lister), f)
 	for _, e := range entries {
 		run := e.Run
 		if run.Listed() {
@@ -112,19 +84,8 @@ func (ls *listing) noteEntries(lister int, entries []lane.Entry) {
 		if run.Listers.Add(lister); before < f && run.Relay&paid == 0 && ls.prepare(run, e.Stamp) == done {
 			continue
 		}
-		next := inLine{sighting{run, lister, e.Stamp}, heard}
-		line = append(line, next)
-		switch {
-		case run.Listers.Len() == before || before-q.early[run] > f:
-		case e.Stamp > frontier || len(uncounted) > 0:
-			if q.early == nil {
-				q.early = map[*pool.Run]int{}
-			}
-			q.early[run]++
-			uncounted = append(uncounted, next)
-		default:
-			q.count(next, f)
-		}
+		seen := sighting{run, lister, e.Stamp}
+		q.lines.add(segment, inLine{seen, heard}, before)
 		// A liar may have listed it long before, to use up its tries and to have it wait on the liar's own budgets.
 		if before <= f && run.Listers.Len() > before && run.Relay&queued != 0 {
 			run.Relay |= renewed
@@ -132,62 +93,16 @@ func (ls *listing) noteEntries(lister int, entries []lane.Entry) {
 		if run.Relay&sought != 0 {
 			ls.seek(run, lister, set.Of(lister))
 		}
-		if run.Relay&queued == 0 && q.queued[lister] < maxRelays && !ls.execution.isJoining() {
-			run.Relay |= queued
-			q.queued[lister]++
-			q.first = append(q.first, retry{sighting: next.sighting, due: ls.now.Since + grace})
+		if run.Relay&queued == 0 && !ls.execution.isJoining() {
+			q.retries.add(seen, ls.now.Since+grace)
 		}
 	}
-	q.stirred = q.stirred || len(line) > len(q.lines[lister])
-	q.lines[lister] = newest(inStampOrder(line, len(q.lines[lister])))
-	q.uncounted[lister] = inStampOrder(uncounted, len(q.uncounted[lister]))
-	ls.countListings(lister)
-}
-
-// inStampOrder moves what one segment has added to a line, from old on, to its place. Segments may be stored out of order.
-func inStampOrder(line []inLine, old int) []inLine {
-	if len(line) == old {
-		return line
-	}
-	if at := sort.Search(old, func(i int) bool { return line[i].stamp > line[old].stamp }); at < old {
-		line = slices.Insert(line[:old], at, slices.Clone(line[old:])...)
-	}
-	return line
-}
-
-// countListings counts a lane's listings as far as none of its segments is missing, and any past maxRelays.
-func (ls *listing) countListings(lister int) {
-	q, frontier := &ls.relay, ls.lanes.Frontier(lister)
-	waiting, counted := q.uncounted[lister], 0
-	for ; counted < len(waiting) && (waiting[counted].stamp <= frontier || len(waiting)-counted > maxRelays); counted++ {
-		next := waiting[counted]
-		q.early[next.run]--
-		if q.early[next.run] == 0 {
-			delete(q.early, next.run)
-		}
-		q.count(next, ls.Genesis.F())
-	}
-	clear(waiting[:counted])
-	q.uncounted[lister], q.owed = waiting[counted:], newest(q.owed)
-}
-
-// count makes a run owed if this listing is the (f+1)-th to count.
-func (q *relay) count(next inLine, f int) {
-	if next.run.Listers.Len()-q.early[next.run] == f+1 {
-		q.owed, q.stirred = append(q.owed, next), true
-	}
-}
-
-// newest cuts a line to maxRelays. The oldest are the likeliest to have been ordered or swept.
-func newest(line []inLine) []inLine {
-	over := max(len(line)-maxRelays, 0)
-	clear(line[:over])
-	return line[over:]
+	q.lines.end(segment)
 }
 
 // moveLines relays the runs whose turn has come.
 func (ls *listing) moveLines() {
-	q := &ls.relay
+	q := &ls.relay.lines
 	if !q.stirred || !ls.reporting() {
 		return
 	}
@@ -195,7 +110,7 @@ func (ls *listing) moveLines() {
 	// A run's own lanes go first, since they keep a client's order even if they frame it differently.
 	patience := protocol.SpanOf(maxTurnWait)
 	for l := range ls.Genesis.N() {
-		if ls.move(&q.lines[l], 0) == refused {
+		if ls.move(&q.byLane[l], 0) == refused {
 			patience = 0
 		}
 	}
@@ -203,16 +118,18 @@ func (ls *listing) moveLines() {
 }
 
 // move lists runs from the head of a line, each no sooner than wait after it was heard of. It returns what stopped it.
-func (ls *listing) move(line *[]inLine, wait protocol.Stamp) progress {
-	for ; len(*line) > 0; (*line)[0], *line = (inLine{}), (*line)[1:] {
+func (ls *listing) move(line *line, wait protocol.Stamp) progress {
+	for ; len(*line) > 0; line.drop(1) {
 		head := (*line)[0]
-		(*line)[min(warmAhead, len(*line)-1)].run.Warm()
-		run, patient := head.run, head.run.Relay&queued != 0
-		switch {
-		case run.Listed():
+		(*line)[min(warmAhead, len(*line)-1)].run.WarmName()
+		run := head.run
+		if run.Listed() {
 			continue
+		}
+		patient := run.Relay&queued != 0
+		switch {
 		case ls.now.Clock < head.heard+wait: // the doors may still hold frames that were read before then
-			ls.relay.stirred = ls.relay.stirred || wait == 0
+			ls.relay.lines.stirred = ls.relay.lines.stirred || wait == 0
 			return underway
 		case patient && head.stamp > ls.lanes.Frontier(head.lane): // an earlier segment is missing
 			return underway
@@ -363,38 +280,30 @@ func (ls *listing) seek(run *pool.Run, word int, holders set.Set) bool {
 func (ls *listing) noteSupplied(run *pool.Run) {
 	if run.Listers.Len() > 0 {
 		ls.prepare(run, ls.now.Clock)
-		ls.relay.stirred = true
+		ls.relay.lines.stirred = true
 	}
 }
 
 func (ls *listing) chaseRelays() {
-	if ls.relay.stirred = true; !ls.execution.current() && !ls.resuming() || !ls.reporting() {
+	q := &ls.relay
+	if q.lines.stirred = true; !ls.execution.current() && !ls.resuming() || !ls.reporting() {
 		return
 	}
 	for l := range ls.Genesis.N() {
-		ls.countListings(l)
+		q.lines.countUpTo(l, ls.lanes.Frontier(l), ls.Genesis.F())
 	}
-	for _, queue := range []*[]retry{&ls.relay.first, &ls.relay.again} {
-		for len(*queue) > 0 && (*queue)[0].due <= ls.now.Since {
-			next := (*queue)[0]
-			(*queue)[0], *queue = retry{}, (*queue)[1:]
-			run := next.run
-			if run.Relay&renewed != 0 {
-				run.Relay, next.tries = run.Relay&^renewed, 0
-			}
-			if ls.prepare(run, next.stamp) == done || next.tries == relayTries {
-				run.Relay &^= queued
-				ls.relay.queued[next.lane]--
-				continue
-			}
-			next.due = ls.now.Since + relayRetry
-			if ls.following() || !run.Whole() { // or it awaits only the first block after an outage
-				next.tries++
-			}
-			if ls.seek(run, next.lane, run.Listers) && next.tries%withheldAfter == 0 {
-				ls.blameWithholders(run, next.stamp)
-			}
-			ls.relay.again = append(ls.relay.again, next)
+	for next, due := q.retries.takeDue(ls.now.Since); due; next, due = q.retries.takeDue(ls.now.Since) {
+		run := next.run
+		if ls.prepare(run, next.stamp) == done || next.tries == relayTries {
+			q.retries.end(next)
+			continue
 		}
+		if ls.following() || !run.Whole() { // or it awaits only the first block after an outage
+			next.tries++
+		}
+		if ls.seek(run, next.lane, run.Listers) && next.tries%withheldAfter == 0 {
+			ls.blameWithholders(run, next.stamp)
+		}
+		q.retries.repeat(next, ls.now.Since+relayRetry)
 	}
 }

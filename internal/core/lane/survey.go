@@ -3,6 +3,7 @@ package lane
 import (
 	"encoding/binary"
 	"iter"
+	"unsafe"
 
 	"tidewater/internal/core/pool"
 	"tidewater/internal/logaddr"
@@ -16,9 +17,8 @@ type Survey struct {
 	Oldest     logaddr.Loc
 	Generation pool.Generation
 
-	unusual []int32 // the other entries, in order
-	spans   []span
-	logged  []byte // each span's entries but its first, as the log has them
+	spans  []span
+	logged []byte // each span's entries but its first, as the log has them
 }
 
 // span is routine entries in a row.
@@ -49,7 +49,6 @@ func newSurvey(entries int) *Survey {
 func (v *Survey) take(entry int, e Entry) {
 	loc, generation, routine := e.Run.Routine()
 	if !routine {
-		v.unusual = append(v.unusual, int32(entry))
 		return
 	}
 	v.Oldest, v.Generation = min(v.Oldest, loc), min(v.Generation, generation)
@@ -68,25 +67,39 @@ func (v *Survey) Stands(p *pool.Pool, floor logaddr.Loc) bool {
 	return v != nil && v.Oldest >= floor && p.Open(v.Generation)
 }
 
-// Unusual yields the entries that s's Survey does not vouch for, and loads their runs ahead.
+// Unusual yields the entries that s's Survey does not vouch for. It first starts to load all their runs.
 func (s *Segment) Unusual() iter.Seq2[int, *Entry] {
-	const ahead = 16
 	return func(yield func(int, *Entry) bool) {
-		count, entry := len(s.Entries), func(nth int) int { return nth }
-		if v := s.Survey; v != nil {
-			count, entry = len(v.unusual), func(nth int) int { return int(v.unusual[nth]) }
+		for from, to := range s.gaps {
+			pool.WarmRuns(s.Entries[from:to], unsafe.Offsetof(Entry{}.Run))
 		}
-		for nth := -ahead; nth < count; nth++ {
-			if nth+ahead < count {
-				run := s.Entries[entry(nth+ahead)].Run
-				run.WarmName()
-				run.Warm()
-			}
-			if nth >= 0 && !yield(entry(nth), &s.Entries[entry(nth)]) {
-				return
+		for from, to := range s.gaps {
+			for i := from; i < to; i++ {
+				if !yield(i, &s.Entries[i]) {
+					return
+				}
 			}
 		}
 	}
+}
+
+// gaps yields the bounds of the entries round the spans.
+func (s *Segment) gaps(yield func(from, to int) bool) {
+	next := 0
+	for _, span := range s.Survey.routine() {
+		if !yield(next, span.from) {
+			return
+		}
+		next = span.to
+	}
+	yield(next, len(s.Entries))
+}
+
+func (v *Survey) routine() []span {
+	if v == nil {
+		return nil
+	}
+	return v.spans
 }
 
 // AppendLogged appends s as the log has it: its header and a count, then each entry's stamp and the
@@ -101,12 +114,10 @@ func (s *Segment) AppendLogged(b []byte) []byte {
 			b, last = at.appendAfter(b, last), at
 		}
 	}
-	if v := s.Survey; v != nil {
-		for _, span := range v.spans {
-			appendUnusual(span.from)
-			b = append(span.first.appendAfter(b, last), v.logged[start:span.end]...)
-			last, next, start = span.last, span.to, span.end
-		}
+	for _, span := range s.Survey.routine() {
+		appendUnusual(span.from)
+		b = append(span.first.appendAfter(b, last), s.Survey.logged[start:span.end]...)
+		last, next, start = span.last, span.to, span.end
 	}
 	appendUnusual(len(s.Entries))
 	return b

@@ -45,8 +45,7 @@ func (p *Pool) WarmBodies(names []Name) {
 // Expect starts the cache misses of adopting some drafts. Another processor made them, so each
 // step from a run to a transaction's slot is a miss, and each loop follows those of the one before.
 func (p *Pool) Expect(drafts ...*Run) {
-	simd.TouchPointed(drafts, 0, unsafe.Offsetof(Run{}.Digest))
-	simd.TouchPointed(drafts, 0, unsafe.Offsetof(Run{}.Txs))
+	WarmRuns(drafts, 0)
 	keys := p.keys[:0]
 	for _, draft := range drafts {
 		simd.Touch(&draft.Txs[0])
@@ -75,6 +74,12 @@ func appendKeys(keys []Key, txs []*Tx) []Key {
 		keys = append(keys, tx.key())
 	}
 	return keys
+}
+
+// WarmRuns starts to load the run that each item points to, from that offset in it.
+func WarmRuns[I any](items []I, offset uintptr) {
+	simd.TouchPointed(items, offset, unsafe.Offsetof(Run{}.Digest))
+	simd.TouchPointed(items, offset, unsafe.Offsetof(Run{}.Txs))
 }
 
 // warmTxs starts to load all of each transaction, which lies in up to three cache lines.

@@ -58,6 +58,9 @@ func (r *Recorder) Floor() wal.Loc { return r.floor }
 // With bodies set, every body held is logged too, even if it came after its run.
 func (r *Recorder) Segment(s *lane.Segment, bodies bool) {
 	if s.Oldest = r.log.End(); s.Survey != nil {
+		if s.Survey.Oldest < r.floor {
+			panic("history: a segment would name a record that a restart does not read")
+		}
 		s.Oldest = min(s.Oldest, s.Survey.Oldest)
 	}
 	for _, e := range s.Unusual() {
