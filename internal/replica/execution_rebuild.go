@@ -21,7 +21,13 @@ type ledgerState struct {
 // rebuild touches no state, so it may run on any goroutine.
 func (ex *execution) rebuild(checkpoint *ledger.Checkpoint, window ledger.Window) (state ledgerState, err error) {
 	state.checkpoint = checkpoint
-	state.orderer, state.sealer, err = ledger.Restore(ledger.Config{Genesis: ex.Genesis, Rules: ex.Rules}, checkpoint, window, detached)
+	config := ledger.Config{Genesis: ex.Genesis, Rules: ex.Rules}
+	for lane := range ex.Genesis.N() {
+		if lane != ex.Self && ex.Published == nil {
+			config.Unheeded.Add(lane)
+		}
+	}
+	state.orderer, state.sealer, err = ledger.Restore(config, checkpoint, window, detached)
 	if err == nil {
 		state.pending, _ = ex.pendingOf(state.orderer)
 	}

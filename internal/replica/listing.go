@@ -51,7 +51,7 @@ func (ls *listing) status() ownStatus {
 
 func (ls *listing) noteOrdered(o *ledger.Ordered, own []*lane.Segment, lonely int) {
 	ls.own.lonely = lonely
-	ls.chargeBreaks(o.Breaks, o.Watermark)
+	ls.chargeBreaks(breaksOf(o), o.Watermark)
 	ls.examine(o.Losers)
 	ls.forgetSkipped(o.Skipped, own)
 }

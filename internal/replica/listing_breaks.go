@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/core/standing"
 	"tidewater/internal/net/budget"
@@ -15,6 +16,9 @@ import (
 // own lane at it refuses the connections whose frames its peers lacked, and if that fails, all.
 // A lane is put out only if it goes on for longer than that takes.
 //
+// A bundle has no frame to break. But a lane that reverses or scatters bundles parts them from their predecessors,
+// so its reports are out of turn, and cycles wait for them in vain. Those count as breaks too.
+//
 // All times here are watermarks, or an operator that catches up would find every rate too high.
 
 const (
@@ -22,6 +26,9 @@ const (
 	breakQuiet = maxLag
 	// breakTrial is how long an operator tries to end a spell by refusing only the suspects.
 	breakTrial = maxLag / 2
+	// turnWeight is how many breaks a report that is out of turn counts as. No client or load can cause one,
+	// so few are allowed. An honest lane makes them only until it learns that a predecessor's was skipped.
+	turnWeight = 64
 )
 
 // The ledger only estimates breaks, and each operator's differently. So each step
@@ -71,6 +78,19 @@ func (ls *listing) breakers(step int, now protocol.Stamp) (count int) {
 	return count
 }
 
+// breaksOf returns each lane's breaks in a block.
+func breaksOf(o *ledger.Ordered) []int {
+	if len(o.OutOfTurn) == 0 || slices.Max(o.OutOfTurn) == 0 {
+		return o.Breaks
+	}
+	counts := make([]int, len(o.OutOfTurn))
+	copy(counts, o.Breaks)
+	for lane, skipped := range o.OutOfTurn {
+		counts[lane] += turnWeight * skipped
+	}
+	return counts
+}
+
 // chargeBreaks takes the ledger's count for a block. What more than f lanes do is a client's doing.
 func (ls *listing) chargeBreaks(counts []int, watermark protocol.Stamp) {
 	if counts == nil {
@@ -92,7 +112,7 @@ func (ls *listing) chargeBreaks(counts []int, watermark protocol.Stamp) {
 		case ls.breakers(noticed, watermark) > ls.Genesis.F():
 			spell.first = watermark
 		case lane != ls.Self && spell.last == watermark && watermark-spell.first > patience:
-			ls.putOut(lane, standing.Burdened, "it goes on breaking up frames")
+			ls.putOut(lane, standing.Burdened, "it goes on breaking up frames, or listing bundles out of turn")
 		}
 	}
 }

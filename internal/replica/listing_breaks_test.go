@@ -3,7 +3,9 @@ package replica
 import (
 	"errors"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"tidewater/internal/core/pool"
 	"tidewater/internal/knownbug"
@@ -31,6 +33,27 @@ func TestOnlyLanesThatGoOnBreakingUpFramesArePutOut(t *testing.T) {
 		b.orderBreaks(c.length, func(int) []int { return c.breaks })
 		if out := b.lanesOut(); !slices.Equal(out, c.out) || b.listing.breaking() != c.refusing {
 			t.Errorf("%s: out %v, and refusing %v; want %v and %v", name, out, b.listing.breaking(), c.out, c.refusing)
+		}
+	}
+}
+
+func TestALaneThatGoesOnListingBundlesOutOfTurnIsPutOut(t *testing.T) {
+	for length, out := range map[time.Duration][]int{maxLag.Duration(): nil, 5 * time.Second: {3}} {
+		c := newBench(t).onChain()
+		for range length / (100 * time.Millisecond) {
+			chain := c.chain(strings.Repeat("A", 81))
+			c.send(chain...)
+			for author := 1; author < c.Genesis.N(); author++ {
+				listed := slices.Clone(chain)
+				if author == 3 {
+					slices.Reverse(listed)
+				}
+				c.take(author, c.report(author, pool.Named, listed...))
+			}
+			c.commitFor(100 * time.Millisecond)
+		}
+		if got := c.lanesOut(); !slices.Equal(got, out) {
+			t.Errorf("after %v lanes %v are out, want %v", length, got, out)
 		}
 	}
 }

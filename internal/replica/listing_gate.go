@@ -24,6 +24,8 @@ type gate struct {
 	enabled bool
 	held    held
 	woken   int // held bundles, in this pass
+	// shutAt is the height of the own lane up to which forgetSuccessors has looked.
+	shutAt uint64
 	// words are the sources of what is held on each lane's word. The own lane's has what the order needs.
 	words [protocol.MaxOperators]pool.Source
 }

@@ -364,6 +364,25 @@ func TestNoWayToListPassesTheGate(t *testing.T) {
 	c.expectLane("")
 }
 
+// Each bundle is listed before the ledger has read the last, so one skipped report could silence the lane on that chain for good.
+func TestTrapOneSkippedReportDoesNotKeepABusyChainOutOfTurn(t *testing.T) {
+	c := newBench(t).onChain()
+	c.Published = nil
+	chain := c.chain("ABCD")
+	c.refuse(chain[0])
+	markListed(c.pool.Single(c.pool.Known(chain[0].Ref)), true) // in a block that a join has passed over
+	c.send(chain[1])
+	c.sealOwn()
+	taken := c.latestTip(c.Self)
+	c.advance(time.Millisecond)
+	c.send(chain[2])
+	c.certifyPeers(taken)
+	c.send(chain[3])
+	c.expectLane("BC")
+	c.send(chain[:3]...)
+	c.expectLane("BCABCD")
+}
+
 func TestASkippedReportShutsTheGateBehindItsPredecessorToo(t *testing.T) {
 	c := newBench(t).onChain()
 	chain := c.chain("AB")

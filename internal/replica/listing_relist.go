@@ -104,12 +104,13 @@ func (ls *listing) relistOtherSignatures(runs []*pool.Run, placed []*pool.Tx) {
 
 // forgetSkipped lets a resend, a relay or the sweep list again what the ledger skipped in a block's own segments.
 func (ls *listing) forgetSkipped(skipped []ledger.Skip, own []*lane.Segment) {
-	found := false
+	found, outOfTurn := false, false
 	for _, skip := range skipped {
 		if skip.Lane != ls.Self {
 			continue
 		}
 		if skip.Tx.Listed, found = false, true; skip.Why == ledger.OutOfTurn {
+			outOfTurn = true
 			// Its predecessor's report was skipped too, perhaps in a block that a join has passed over.
 			if earlier := ls.predecessor(ls.pool.Single(skip.Tx)); earlier != nil {
 				markListed(earlier, false)
@@ -124,4 +125,19 @@ func (ls *listing) forgetSkipped(skipped []ledger.Skip, own []*lane.Segment) {
 			e.Run.SetListed(!slices.ContainsFunc(e.Run.Txs, unlisted))
 		}
 	}
+	if outOfTurn && len(own) > 0 && own[len(own)-1].Height > ls.gate.shutAt {
+		ls.forgetSuccessors()
+	}
+}
+
+// forgetSuccessors shuts the gate behind each own report that is on its way to being out of turn. A busy
+// chain's next bundle comes before the ledger has read the last, so it would otherwise never count again.
+func (ls *listing) forgetSuccessors() {
+	open, _ := ls.lanes.Open()
+	for _, e := range ls.own.writer.Chain(open) {
+		if after, linked := e.Run.Txs[0].After(); linked && !ls.mayFollow(after) {
+			markListed(e.Run, false)
+		}
+	}
+	ls.gate.shutAt = ls.own.writer.Height() + 1
 }
