@@ -1,23 +1,22 @@
 package replica
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
 	"tidewater/internal/core/consensus"
-	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
-	"tidewater/internal/core/pool"
-	"tidewater/internal/set"
 	"tidewater/protocol"
 )
 
 // maxInFlight bounds the blocks handed to a stage and not yet back.
 const maxInFlight = 8
 
-// chain is the blocks since the last final checkpoint, on their way through the
-// ledger. Each cursor counts the steps that have reached its point.
+// chain is the blocks since the last final checkpoint, on their way through the ledger. It only decides:
+// events come in as values, and the step that is next for each stage goes out. execution does the work.
+//
+// Each cursor counts the steps that have reached its point, and none is ahead of the one
+// before it. Only published may be, after a rewind, until those steps are sealed again.
 type chain struct {
 	orderer *ledger.Orderer // used on its stage only, like the sealer
 	base    *ledger.Checkpoint
@@ -53,85 +52,115 @@ type step struct {
 type work struct {
 	ordered *ledger.Ordered
 	sealed  *ledger.Sealed
-	// At a checkpoint: what is pending, and of that what the own lane lacks.
-	pending    []*pool.Tx
-	unreported []swept
 
 	whole  int // how many of the output's transactions are known to have a body
 	wantAt time.Duration
 	calls  int // in the rest of the output, when that was last wanted
 }
 
-// detached stands for a pending transaction away from the pool's goroutine.
-// pool.Best later trades it for the one with the body.
-func detached(item pool.Item) *pool.Tx { return item.Tx() }
+func (c *chain) indexOf(b *consensus.Block) int { return int(b.Height - c.base.Block.Height - 1) }
 
-func (ex *execution) certified(b *consensus.Block) {
-	ex.requireRules(b)
-	c := &ex.chain
-	if keep := int(b.Height - c.base.Block.Height - 1); keep < len(c.steps) {
-		if c.steps = slices.Delete(c.steps, keep, len(c.steps)); keep < c.ordering {
-			ex.rewind()
-		}
-	}
-	c.steps = append(c.steps, &step{block: b, hash: b.Hash(), certifiedAt: ex.now.Clock})
+// certify adds a block, in place of any of its height and above. It reports whether one of those had gone to the ledger.
+func (c *chain) certify(b *consensus.Block, now protocol.Stamp) (mustStartOver bool) {
+	keep := min(c.indexOf(b), len(c.steps))
+	c.steps = append(slices.Delete(c.steps, keep, len(c.steps)), &step{block: b, hash: b.Hash(), certifiedAt: now})
+	return keep < c.ordering
 }
 
-// rewind orders the steps again from the checkpoint, after one of them lost.
-func (ex *execution) rewind() {
-	c := &ex.chain
-	orderer, sealer, base := c.orderer, ex.sealer.Load(), c.base
-	ex.Env.Go(Order, func() Event { return ex.failOn(orderer.Rewind(base, detached)) })
-	ex.Env.Go(Seal, func() Event { return ex.failOn(sealer.Rewind(base)) })
+// startOver voids all work since the base.
+func (c *chain) startOver() {
 	c.epoch++
 	c.ordering, c.ordered, c.sealing, c.sealed = 0, 0, 0, 0
 	for _, s := range c.steps {
 		s.work = work{}
 	}
-	ex.counts.Rewinds++
 }
 
-func (ex *execution) finalized(blocks []*consensus.Block, certificate *protocol.Certificate) {
-	c := &ex.chain
+// finalize takes certified blocks, and the certificate of the last.
+func (c *chain) finalize(blocks []*consensus.Block, certificate *protocol.Certificate, now time.Duration) {
 	for i, b := range blocks {
-		s := c.steps[b.Height-c.base.Block.Height-1]
-		if s.final, s.finalAt = true, ex.now.Since; i == len(blocks)-1 {
+		s := c.steps[c.indexOf(b)]
+		if s.final, s.finalAt = true, now; i == len(blocks)-1 {
 			s.certificate = certificate
 		}
-		ex.takeFinal(b)
 	}
-	ex.handOver(blocks[len(blocks)-1], certificate)
 }
 
-func (ex *execution) takeFinal(b *consensus.Block) {
-	ex.lanes.Finalize(b)
-	ex.listing.noteFinal(b)
+// toOrder returns the step that is to be ordered next and its parent, or nil.
+func (c *chain) toOrder() (s *step, parent *consensus.Block) {
+	switch {
+	case c.ordering == len(c.steps) || c.ordering-c.ordered == maxInFlight:
+		return nil, nil
+	case c.ordering == 0:
+		return c.steps[0], c.base.Block
+	}
+	return c.steps[c.ordering], c.steps[c.ordering-1].block
 }
 
-// execute moves every step as far as it can go.
-func (ex *execution) execute() {
-	if ex.isJoining() || ex.edition.outdated {
-		return
+// toSeal returns the step that is to be sealed next, or nil.
+func (c *chain) toSeal() *step {
+	if c.sealing >= c.ordered || c.sealing-c.sealed == maxInFlight {
+		return nil
 	}
-	c := &ex.chain
-	for c.ordering < len(c.steps) && c.ordering-c.ordered < maxInFlight && ex.order(c.steps[c.ordering]) {
-		c.ordering++
-	}
-	for c.sealing < c.ordered && c.sealing-c.sealed < maxInFlight && ex.seal(c.steps[c.sealing]) {
-		c.sealing++
-	}
+	return c.steps[c.sealing]
+}
+
+// toPublish returns the next steps that are sealed and final, up to the first that has a certificate, or nil.
+func (c *chain) toPublish() []*step {
 	for i := c.published; i < c.sealed && c.steps[i].final; i++ {
-		if s := c.steps[i]; s.certificate != nil {
-			if s.certificate.Result != s.sealed.Result {
-				ex.Env.Fail(fmt.Errorf("this operator's result for block %d differs from the quorum's", s.block.Height))
-				return
-			}
-			ex.publish(c.steps[c.published : i+1])
-			ex.guardCheckpoint()
-			i = c.published - 1 // a checkpoint has renumbered the steps
+		if c.steps[i].certificate != nil {
+			return slices.Clone(c.steps[c.published : i+1])
 		}
 	}
-	c.notePace(ex.now.Since)
+	return nil
+}
+
+func (c *chain) takeOrdered(ordered *ledger.Ordered) {
+	c.advance(&c.ordered, c.ordering, ordered.Block).ordered = ordered
+}
+
+func (c *chain) takeSealed(sealed *ledger.Sealed, now protocol.Stamp) {
+	s := c.advance(&c.sealed, c.sealing, sealed.Block)
+	s.sealed, s.executedAt = sealed, now
+}
+
+// advance moves a cursor past the step that a stage has given back.
+func (c *chain) advance(cursor *int, handed int, b *consensus.Block) *step {
+	if *cursor >= handed || c.steps[*cursor].block != b {
+		panic("replica: a stage has given back a block out of turn")
+	}
+	*cursor++
+	return c.steps[*cursor-1]
+}
+
+// publish takes what toPublish gave.
+func (c *chain) publish(steps []*step) {
+	last := steps[len(steps)-1].sealed
+	c.published, c.result, c.horizon = c.published+len(steps), last.Result, last.Horizon
+}
+
+// rebase drops the steps up to a final checkpoint.
+func (c *chain) rebase(checkpoint *ledger.Checkpoint) {
+	passed := min(c.indexOf(checkpoint.Block)+1, len(c.steps))
+	c.steps, c.base = slices.Delete(c.steps, 0, passed), checkpoint
+	for _, cursor := range []*int{&c.ordering, &c.ordered, &c.sealing, &c.sealed, &c.published} {
+		*cursor -= passed
+	}
+}
+
+// uncertified counts the checkpoints, retained or sealed, since the last that has a certificate of its own.
+func (c *chain) uncertified() (count int) {
+	for _, kept := range c.retained {
+		if count++; kept.certified {
+			count = 0
+		}
+	}
+	for _, s := range c.steps[min(c.published, c.sealed):c.sealed] {
+		if s.sealed.Checkpoint != nil {
+			count++
+		}
+	}
+	return count
 }
 
 // notePace adds up the time for which a final block waits while both stages are
@@ -146,115 +175,4 @@ func (c *chain) notePace(now time.Duration) {
 		c.moved = min(c.moved+2*(now-c.looked), now)
 	}
 	c.looked, c.starved = now, waiting && c.ordering == c.ordered && c.sealing == c.sealed
-}
-
-// inEpoch returns an Event that does f unless the steps were started over.
-func (ex *execution) inEpoch(epoch int, f func()) Event {
-	return func() {
-		if ex.chain.epoch == epoch {
-			f()
-		}
-	}
-}
-
-func (ex *execution) order(s *step) bool {
-	c := &ex.chain
-	parent := c.base.Block
-	if c.ordering > 0 {
-		parent = c.steps[c.ordering-1].block
-	}
-	if protocol.TermOfView(s.block.View) > ex.seat.committee.Term() {
-		return false // the disk has lost the handover, and with it the parameters
-	}
-	segments, verdict := ex.lanes.Between(parent.Cut, s.block.Cut, consensus.Leader(ex.Genesis, s.block.View))
-	if verdict != consensus.Valid {
-		return false
-	}
-	lane.Keep(segments, s.block.Cut)
-	orderer, epoch := c.orderer, c.epoch
-	ex.Env.Go(Order, func() Event {
-		done := work{ordered: orderer.Order(ledger.Input{Block: s.block, Segments: segments})}
-		if done.ordered.TakesCheckpoint() {
-			done.pending, done.unreported = ex.pendingOf(orderer)
-		}
-		lonely := orderer.Lonely(ex.Self)
-		return ex.inEpoch(epoch, func() {
-			s.work = done
-			c.ordered++
-			ex.listing.noteOrdered(done.ordered, segments[ex.Self], lonely)
-		})
-	})
-	return true
-}
-
-// seal passes a step on once the bodies of its output are in the log.
-func (ex *execution) seal(s *step) bool {
-	txs := s.ordered.Txs
-	for s.whole < len(txs) {
-		pool.WarmAhead(txs, s.whole)
-		contenders := s.ordered.Contenders(s.whole)
-		if !ex.pool.Share(contenders) {
-			ex.chaseBodies()
-			return false
-		}
-		s.whole += len(contenders)
-	}
-	ex.recorder.Bodies(txs)
-	sealer, epoch, ordered := ex.sealer.Load(), ex.chain.epoch, s.ordered
-	ex.Env.Go(Seal, func() Event {
-		ex.checker.Settle(txs)
-		sealed := sealer.Seal(ordered)
-		return ex.inEpoch(epoch, func() {
-			s.sealed, s.executedAt = sealed, ex.now.Clock
-			if ex.chain.sealed++; ex.chain.sealed == ex.chain.published { // the sealer has made up for a rewind
-				ex.listing.reviewHeld()
-			}
-			ex.guardCheckpoint()
-			ex.machine.Executed(ex.now.Since, s.hash, sealed.Result)
-		})
-	})
-	return true
-}
-
-// guardCheckpoint keeps the last checkpoint that peers can join from among those
-// retained. A liar whom the quorum needs could otherwise commit all blocks but the
-// checkpoints until it is gone, and whoever was away could never come back.
-func (ex *execution) guardCheckpoint() {
-	c, uncertified := &ex.chain, 0
-	for _, kept := range c.retained {
-		if uncertified++; kept.certified {
-			uncertified = 0
-		}
-	}
-	for _, s := range c.steps[min(c.published, c.sealed):c.sealed] { // a rewind seals published steps again
-		if s.sealed.Checkpoint != nil {
-			uncertified++
-		}
-	}
-	ex.machine.CommitOnlyCheckpoints(uncertified >= maxRetained)
-}
-
-// chaseBodies wants what the oldest outputs that are not sealed still lack. At least f+1
-// honest operators hold a copy of each.
-func (ex *execution) chaseBodies() {
-	c, txs := &ex.chain, 0
-	for _, s := range c.steps[c.sealing:c.ordered] {
-		if txs >= windowTxs {
-			return
-		}
-		if ex.now.Since < s.wantAt {
-			txs += s.calls
-			continue
-		}
-		s.wantAt, s.calls = ex.now.Since+waitAgain, 0
-		for i := s.whole; i < len(s.ordered.Txs); i++ {
-			pool.WarmAhead(s.ordered.Txs, i)
-			tx := ex.pool.Best(s.ordered.Txs[i])
-			if s.calls += tx.Calls(); tx.Body == nil && !ex.exchange.wantBodies(tx.Name(), tx.Calls(), ex.Self, set.Set{}) {
-				s.wantAt = ex.now.Since + grace // the table is full
-				return
-			}
-		}
-		txs += s.calls
-	}
 }

@@ -174,7 +174,7 @@ func (ex *execution) unpublished(joined *protocol.Certificate) (pages []archive.
 			certificate = joined
 		}
 		if certificate != nil && certificate.Result == s.sealed.Result && s.block.Height <= joined.Result.Height {
-			pages, from = append(pages, pageOf(c.steps[from:i+1], certificate)), i+1
+			pages, from = append(pages, finalsOf(c.steps[from:i+1], certificate).page()), i+1
 		}
 	}
 	return pages

@@ -10,36 +10,46 @@ import (
 	"tidewater/protocol"
 )
 
-// pendingOf returns all that is pending, and what the own lane lacks of that. It runs on the orderer's stage.
-func (ex *execution) pendingOf(orderer *ledger.Orderer) (pending []*pool.Tx, unreported []swept) {
-	var stamps []order.Stamp
-	for tx, reported := range orderer.Pending(ex.Self) {
-		copies, f := orderer.Copies(tx), ex.Genesis.F()
-		for _, c := range copies {
-			pending = append(pending, c.Tx)
+// sweepUp has the own lane list what it lacks of all that is pending at a final checkpoint, unless another has come by then.
+func (ex *execution) sweepUp(checkpoint *ledger.Checkpoint, pending *ledger.Frozen) {
+	ex.Env.Go(Check, func() Event {
+		unreported := ex.unreported(pending)
+		return func() {
+			if ex.chain.base == checkpoint {
+				ex.listing.beginSweep(unreported)
+			}
 		}
-		if reported {
+	})
+}
+
+// unreported returns what the own lane lacks. It touches no state, so it may run on any goroutine.
+func (ex *execution) unreported(pending *ledger.Frozen) (unreported []swept) {
+	var stamps []order.Stamp
+	var copies []ledger.Copy
+	f := ex.Genesis.F()
+	for i := range pending.Slots {
+		if pending.Reported(ex.Self, i) {
 			continue
 		}
-		stamps = orderer.Stamps(tx, stamps[:0])
-		s := ex.sweptOf(tx, stamps)
+		stamps, copies = pending.Stamps(i, stamps[:0]), pending.Copies(i, copies)
+		s := ex.sweptOf(stamps)
 		for _, c := range ledger.Contenders(copies, f) {
 			s.tx, s.lonely = c.Tx, c.Listers <= f // an ID's listers vouch for no signature but their own
 			unreported = append(unreported, s)
 		}
 	}
 	sortSwept(unreported)
-	return pending, unreported
+	return unreported
 }
 
 // sweptOf takes each lane's stamp of a transaction, which it reorders.
-func (ex *execution) sweptOf(tx *pool.Tx, stamps []order.Stamp) swept {
+func (ex *execution) sweptOf(stamps []order.Stamp) swept {
 	first := slices.Index(stamps, slices.Min(stamps))
 	slices.Sort(stamps)
 	if stamp := stamps[ex.Genesis.F()]; stamp != order.Missing {
-		return swept{tx: tx, stamp: stamp, share: ex.Self}
+		return swept{stamp: stamp, share: ex.Self}
 	}
-	return swept{tx: tx, stamp: stamps[0], share: first, lonely: true}
+	return swept{stamp: stamps[0], share: first, lonely: true}
 }
 
 // sortSwept puts A before B if every lane that lists B lists A earlier.

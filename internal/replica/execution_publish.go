@@ -7,7 +7,6 @@ import (
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
-	"tidewater/internal/store/archive"
 	"tidewater/internal/store/history"
 	"tidewater/internal/store/wal"
 	"tidewater/protocol"
@@ -35,39 +34,10 @@ type retained struct {
 	logEnd     wal.Loc // when it became final
 }
 
-// pageOf joins sealed steps under the last one's certificate.
-func pageOf(steps []*step, certificate *protocol.Certificate) archive.Page {
-	page := archive.Page{Certificate: certificate, Before: steps[0].sealed.Before}
-	if len(steps) == 1 {
-		page.Entries, page.Span = steps[0].sealed.Entries, steps[0].sealed.Span
-	}
-	var bodies protocol.Bodies
-	for _, s := range steps {
-		if len(steps) > 1 {
-			page.Entries = append(page.Entries, s.sealed.Entries...)
-		}
-		bodies.Txs, page.Locs = slices.Grow(bodies.Txs, len(s.sealed.Txs)), slices.Grow(page.Locs, len(s.sealed.Txs))
-		for i, tx := range s.sealed.Txs {
-			pool.WarmAhead(s.sealed.Txs, i)
-			if !tx.IsBundle() {
-				bodies.AddTx(protocol.Tx(tx.Body))
-				page.Locs = append(page.Locs, tx.Loc)
-				continue
-			}
-			for call := range tx.Calls() {
-				bodies.AddCall(tx.Body.Bundle(), call)
-				page.Locs = append(page.Locs, tx.Loc)
-			}
-		}
-	}
-	page.Txs, page.Calls = bodies.Txs, bodies.Calls
-	return page
-}
-
 // publish puts final steps, of which the last has a certificate, in the archive.
 func (ex *execution) publish(steps []*step) {
-	c, last := &ex.chain, steps[len(steps)-1]
-	page := pageOf(steps, last.certificate)
+	last := steps[len(steps)-1]
+	final := finalsOf(steps, last.certificate)
 	for _, s := range steps {
 		markDone(s.ordered.Txs, true)
 		markDone(s.ordered.Ignored, false)
@@ -78,15 +48,14 @@ func (ex *execution) publish(steps []*step) {
 		}
 	}
 	// The page goes first, so that no checkpoint in the log lacks its window.
-	ex.store(func() { ex.failOn(ex.Archive.Append(page)) })
-	c.published += len(steps)
-	c.result, c.horizon = last.sealed.Result, last.sealed.Horizon
+	ex.store(func() { ex.failOn(ex.Archive.Append(final.page())) })
+	ex.chain.publish(steps)
 	ex.listing.noteRoom(last.block, last.ordered.Room)
 	ex.listing.awaitRelays(last.block)
-	for _, s := range slices.Clone(steps) {
+	for _, s := range steps {
 		if s.sealed.Checkpoint != nil {
-			ex.rebase(s.sealed.Checkpoint, s.certificate, s.pending)
-			ex.listing.beginSweep(s.unreported)
+			ex.rebase(s.sealed.Checkpoint, s.certificate, s.ordered.Pending.Txs())
+			ex.sweepUp(s.sealed.Checkpoint, s.ordered.Pending)
 		}
 		ex.storeFinal(s.block, s.certificate)
 		s.work = work{}
@@ -119,11 +88,7 @@ func markDone(txs []*pool.Tx, output bool) {
 // back, and lets go of what is older than any peer can need.
 func (ex *execution) rebase(checkpoint *ledger.Checkpoint, certificate *protocol.Certificate, pending []*pool.Tx) {
 	c := &ex.chain
-	passed := min(int(checkpoint.Block.Height-c.base.Block.Height), len(c.steps))
-	c.steps, c.base = slices.Delete(c.steps, 0, passed), checkpoint
-	for _, cursor := range []*int{&c.ordering, &c.ordered, &c.sealing, &c.sealed, &c.published} {
-		*cursor -= passed
-	}
+	c.rebase(checkpoint)
 	orderer, sealer := c.orderer, ex.sealer.Load()
 	ex.Env.Go(Order, func() Event { orderer.Forget(checkpoint); return nil })
 	ex.Env.Go(Seal, func() Event { sealer.Forget(checkpoint); return nil })
@@ -160,10 +125,15 @@ func (ex *execution) rebase(checkpoint *ledger.Checkpoint, certificate *protocol
 
 // pin trades each transaction for the pool's, and keeps it there.
 func (ex *execution) pin(txs []*pool.Tx) {
-	for i, tx := range txs {
-		txs[i] = ex.pool.Best(tx)
+	const span = 512 // that stays in the cache
+	for from := 0; from < len(txs); from += span {
+		to := min(from+span, len(txs))
+		for i := from; i < to; i++ {
+			pool.WarmAhead(txs, i)
+			txs[i] = ex.pool.Best(txs[i])
+		}
+		ex.pool.Pin(txs[from:to])
 	}
-	ex.pool.Pin(txs)
 }
 
 func (ex *execution) retain(checkpoint *ledger.Checkpoint, certified bool, pending []*pool.Tx) {

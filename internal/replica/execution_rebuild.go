@@ -29,7 +29,7 @@ func (ex *execution) rebuild(checkpoint *ledger.Checkpoint, window ledger.Window
 	}
 	state.orderer, state.sealer, err = ledger.Restore(config, checkpoint, window, detached)
 	if err == nil {
-		state.pending, _ = ex.pendingOf(state.orderer)
+		state.pending = state.orderer.Freeze().Txs()
 	}
 	return state, err
 }

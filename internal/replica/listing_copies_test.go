@@ -70,8 +70,9 @@ func TestASweepListsNoForgeryOfAnIDThatManyList(t *testing.T) {
 		in.Segments[lister] = []*lane.Segment{{Header: lane.Header{ByID: true, Frontier: 1}, Entries: entries}}
 	}
 	b.execution.chain.orderer.Order(in)
-	pending, unreported := b.execution.pendingOf(b.execution.chain.orderer)
-	b.sweepUp(unreported...)
+	frozen := b.execution.chain.orderer.Freeze()
+	pending := frozen.Txs()
+	b.sweepUp(b.execution.unreported(frozen)...)
 	if b.pass(maxTurnWait + 2*relayRetry); len(pending) != 2 || !slices.Equal(b.listed(), []protocol.Ref{b.frame.Ref}) {
 		t.Errorf("%d copies are pending, or the lane lists other than the valid one", len(pending))
 	}

@@ -16,7 +16,9 @@ func (b *bench) pendingIn(tx *pool.Tx, stamp protocol.Stamp, lanes ...int) swept
 	for _, l := range lanes {
 		stamps[l] = stamp
 	}
-	return b.execution.sweptOf(tx, stamps)
+	s := b.execution.sweptOf(stamps)
+	s.tx = tx
+	return s
 }
 
 func (b *bench) sweepUp(pending ...swept) {

@@ -46,8 +46,8 @@ func GenesisCheckpoint(g *protocol.Genesis) *Checkpoint {
 	c := &Checkpoint{
 		Block:      consensus.GenesisBlock(g.N()),
 		orderState: orderState{frontiers: make([]protocol.Stamp, g.N())},
-		snapshot:   order.New(Config{Genesis: g}.ruleParams()).AppendSnapshot(nil, nil),
 	}
+	c.snapshot, _ = order.New(Config{Genesis: g}.ruleParams()).Freeze().AppendSnapshot(nil)
 	c.encode()
 	return c
 }

@@ -66,23 +66,26 @@ func (o *Orderer) settleClaims() {
 	o.claims = o.claims[:0]
 }
 
-// Copies returns those of a transaction that Pending gave: the most listed first, and then by
-// reference. The next call overwrites them.
-func (o *Orderer) Copies(tx *pool.Tx) []Copy {
-	slot := o.slotOf(tx)
-	return o.copiesOf(slot, o.rule.Listers(slot))
-}
-
+// copiesOf returns those of a pending transaction. The next call overwrites them.
 func (o *Orderer) copiesOf(slot order.Slot, listers int) []Copy {
 	held := &o.pending.held[slot]
-	copies := append(append(o.gathered[:0], Copy{held.tx, listers, int(held.lane)}), o.others[slot]...)
-	for _, other := range copies[1:] {
+	o.gathered = rankCopies(o.gathered, Copy{held.tx, listers, int(held.lane)}, o.others[slot])
+	return o.gathered
+}
+
+// rankCopies puts the most listed first, and then goes by reference. The held one comes with all the ID's listers.
+func rankCopies(room []Copy, held Copy, others []Copy) []Copy {
+	copies := append(room[:0], held)
+	if len(others) == 0 {
+		return copies
+	}
+	for _, other := range others {
 		copies[0].Listers -= other.Listers
+		copies = append(copies, other)
 	}
 	slices.SortFunc(copies, func(a, b Copy) int {
 		return cmp.Or(b.Listers-a.Listers, bytes.Compare(a.Tx.Ref[:], b.Tx.Ref[:]))
 	})
-	o.gathered = copies
 	return copies
 }
 
@@ -101,7 +104,8 @@ func (o *Orderer) emitCopies(output order.Output, out *Ordered) {
 	contenders, calls := Contenders(copies, o.config.Genesis.F()), o.pending.held[output.Slot].calls
 	for i, c := range copies {
 		if i < len(contenders) {
-			out.Txs, out.marks = append(out.Txs, c.Tx), append(out.marks, mark{calls, output.Closes && i == len(contenders)-1})
+			last := i == len(contenders)-1
+			out.Txs, out.marks = append(out.Txs, c.Tx), append(out.marks, mark{calls, output.Closes && last, !last})
 			out.Calls += int(calls)
 		} else if out.Ignored = append(out.Ignored, c.Tx); c.lane != unknownLane {
 			out.Losers = append(out.Losers, Loser{c.lane, c.Tx, copies[0].Tx})
@@ -113,36 +117,13 @@ func (o *Orderer) emitCopies(output order.Output, out *Ordered) {
 // Contenders returns Txs[i] and the copies of it that follow.
 func (o *Ordered) Contenders(i int) []*pool.Tx {
 	end := i + 1
-	for end < len(o.Txs) && *o.Naming.Of(o.Txs[end]) == *o.Naming.Of(o.Txs[i]) {
+	for end < len(o.Txs) && o.marks[end-1].contested {
 		end++
 	}
 	return o.Txs[i:end]
 }
 
-// noCopies, in place of the number of an ID's copies, says that a bundle's header follows.
-const noCopies = 0
-
-// snapshot returns the rule's snapshot, and the copies of each ID in it.
-func (o *Orderer) snapshot() (snapshot, signatures []byte) {
-	snapshot = o.rule.AppendSnapshot(nil, func(slot order.Slot) {
-		if !o.naming.ByID(o.rule.Ref(slot)) {
-			return
-		}
-		if tx := o.pending.held[slot].tx; tx.IsBundle() {
-			signatures = tx.AppendStub(append(signatures, noCopies))
-			return
-		}
-		copies := o.copiesOf(slot, o.rule.Listers(slot))
-		signatures = append(signatures, byte(len(copies)))
-		for _, c := range copies {
-			signature := c.Tx.Signature()
-			signatures = append(append(signatures, byte(c.Listers)), signature[:]...)
-		}
-	})
-	return snapshot, signatures
-}
-
-// restoreRule reads what snapshot wrote, and gives visit the copies of each pending transaction.
+// restoreRule reads what Frozen.encode wrote, and gives visit the copies of each pending transaction.
 func (c *Checkpoint) restoreRule(config Config, resolve Resolver, visit func(order.Slot, []Copy)) (*order.Order, error) {
 	r := protocol.NewReader(c.signatures)
 	var copies []Copy

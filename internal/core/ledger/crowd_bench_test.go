@@ -97,7 +97,7 @@ func benchmarkCrowd(b *testing.B, c crowd) {
 			if ordered.Watermark > start+warmUp {
 				ordering, sealing, outputs = ordering+order, sealing+seal, outputs+float64(len(sealed.Entries))
 				if sealed.Checkpoint != nil {
-					sealPause = spend(b, "checkpoint", func() { sealer.finishCheckpoint(*ordered.checkpoint).Hash() })
+					sealPause = spend(b, "checkpoint", func() { sealer.finishCheckpoint(*ordered.checkpoint, ordered.Pending).Hash() })
 					b.Logf("checkpoint of %d bytes: %s", len(sealed.Checkpoint.Bytes()), sealed.Result.Checkpoint)
 				}
 			}

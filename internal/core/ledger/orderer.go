@@ -53,6 +53,8 @@ type Ordered struct {
 	// Breaks estimates, for each lane, how often it has lately parted two neighbours in a frame. It
 	// may be nil, and differs between operators.
 	Breaks []int
+	// Pending is nil unless the block takes a checkpoint.
+	Pending *Frozen
 	// Survey is for monitoring only.
 	Survey order.Survey
 
@@ -66,8 +68,9 @@ type Ordered struct {
 
 // mark is what the Sealer needs of a unit that is output, and would have to load or cannot know.
 type mark struct {
-	calls  uint16
-	closes bool // the batch closes after it
+	calls     uint16
+	closes    bool // the batch closes after it
+	contested bool // the next is another copy of it
 }
 
 // TakesCheckpoint reports whether sealing the block will yield a checkpoint.
@@ -86,7 +89,6 @@ type Orderer struct {
 	horizon protocol.Stamp
 	due     dueSet
 	copySet
-	yielded order.Slot // by Pending, last
 
 	reading
 	breaks breakWatch
@@ -246,8 +248,8 @@ func (o *Orderer) beginCheckpoint(out *Ordered) *Checkpoint {
 		Block: out.Block, Time: out.Watermark, Horizon: out.Horizon, floor: out.floor, oldest: out.Watermark,
 		orderState: o.clone(),
 	}
-	c.snapshot, c.signatures = o.snapshot()
-	for slot := range o.pending.slots() {
+	out.Pending = o.Freeze()
+	for _, slot := range out.Pending.Slots {
 		c.oldest = min(c.oldest, o.expiryOf(slot))
 	}
 	o.bars = o.bars.lift(c.oldest)
@@ -256,32 +258,15 @@ func (o *Orderer) beginCheckpoint(out *Ordered) *Checkpoint {
 	return c
 }
 
-// Pending lists the pending transactions, each by one of its Copies, and whether a lane has reported each.
+// Pending lists the pending transactions, each by one of its copies, and whether a lane has reported each.
 func (o *Orderer) Pending(lane int) iter.Seq2[*pool.Tx, bool] {
 	return func(yield func(*pool.Tx, bool) bool) {
 		for slot := range o.pending.held {
-			o.yielded = order.Slot(slot)
 			if tx := o.pending.held[slot].tx; tx != nil && !yield(tx, o.rule.Reported(lane, order.Slot(slot))) {
 				return
 			}
 		}
 	}
-}
-
-// slotOf finds a transaction that Pending gave, which is usually the last.
-func (o *Orderer) slotOf(tx *pool.Tx) order.Slot {
-	if o.pending.held[o.yielded].tx == tx {
-		return o.yielded
-	}
-	var l lookup
-	l.set(o.naming.Of(tx))
-	slot, _ := o.pending.find(&l)
-	return slot
-}
-
-// Stamps appends each lane's stamp, or order.Missing, for a transaction that Pending gave.
-func (o *Orderer) Stamps(tx *pool.Tx, into []order.Stamp) []order.Stamp {
-	return o.rule.Stamps(o.slotOf(tx), into)
 }
 
 // Lonely counts a lane's pending IDs that f or fewer lanes list.

@@ -219,7 +219,7 @@ func TestNotesOnRunsChangeNothing(t *testing.T) {
 			finish(gotDone, got)
 			finish(wantDone, want)
 			if !maps.EqualFunc(skips(got), skips(want), slices.Equal) || !maps.Equal(gotDone, wantDone) ||
-				!bytes.Equal(noting.orderer.rule.AppendSnapshot(nil, nil), plain.orderer.rule.AppendSnapshot(nil, nil)) {
+				!bytes.Equal(snapshotOf(noting.orderer), snapshotOf(plain.orderer)) {
 				t.Fatalf("seed %d, block %d: the states differ", seed, i+1)
 			}
 		}
@@ -320,5 +320,44 @@ func TestTheLedgerChangesNothingInItsInput(t *testing.T) {
 	}
 	if len(n.feed) == 0 || !reflect.DeepEqual(contents(), before) {
 		t.Errorf("ordering %d transactions changed a run or a transaction", len(n.feed))
+	}
+}
+
+func snapshotOf(o *Orderer) []byte {
+	snapshot, _ := o.rule.Freeze().AppendSnapshot(nil)
+	return snapshot
+}
+
+// The Sealer encodes a checkpoint while the Orderer goes on.
+func TestWhatIsFrozenIsWhatWasPendingAndStaysSo(t *testing.T) {
+	for _, format1 := range []bool{false, true} {
+		c := crowd{lanes: 21, rate: 10e3, retail: 0.14, faulty: 5, lie: scattered, format1: format1}
+		config := testConfig(t, c.lanes, 30*second)
+		o, _, err := Restore(config, GenesisCheckpoint(config.Genesis), nil, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		blocks, _ := c.blocks(config.Genesis.Network(), 600*ms)
+		for _, in := range blocks[:len(blocks)/2] {
+			o.Order(in)
+		}
+		frozen := o.Freeze()
+		if len(frozen.Slots) != o.pending.count || o.pending.count < 100 {
+			t.Fatalf("%d are frozen, of %d", len(frozen.Slots), o.pending.count)
+		}
+		for i, slot := range frozen.Slots {
+			lane := i % c.lanes
+			if !slices.Equal(frozen.Stamps(i, nil), o.rule.Stamps(slot, nil)) || frozen.Reported(lane, i) != o.rule.Reported(lane, slot) ||
+				frozen.Listers(i) != o.rule.Listers(slot) || frozen.Copies(i, nil)[0].Tx != o.pending.held[slot].tx {
+				t.Fatalf("slot %d is frozen otherwise than it is", slot)
+			}
+		}
+		snapshot, signatures := frozen.encode(o.naming)
+		for _, in := range blocks[len(blocks)/2:] {
+			o.Order(in)
+		}
+		if later, signed := frozen.encode(o.naming); !bytes.Equal(later, snapshot) || !bytes.Equal(signed, signatures) {
+			t.Error("later blocks have changed it")
+		}
 	}
 }

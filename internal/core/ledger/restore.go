@@ -176,7 +176,7 @@ func (o *Orderer) load(c *Checkpoint, resolve Resolver) error {
 	}
 	o.rule, o.head, o.orderState = rule, c.Block.Hash(), c.clone()
 	o.horizon, o.due = c.Horizon, dueSet{}
-	o.pending, o.others, o.yielded = newPendingSet(rule), others, 0
+	o.pending, o.others = newPendingSet(rule), others
 	o.dropNotes()
 	o.breaks = breakWatch{}
 	for _, p := range pending {

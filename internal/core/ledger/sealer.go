@@ -6,7 +6,6 @@ import (
 	"sync"
 
 	"tidewater/internal/core/consensus"
-	"tidewater/internal/core/order/simd"
 	"tidewater/internal/core/pool"
 	"tidewater/protocol"
 )
@@ -78,9 +77,7 @@ func (s *Sealer) Seal(in *Ordered) *Sealed {
 	for from := 0; from < len(in.Txs); {
 		to := s.nameCalls(in, from)
 		// The next span's units arrive while this one is numbered and hashed.
-		for _, tx := range in.Txs[to:min(to+warmSpan, len(in.Txs))] {
-			warmTx(tx)
-		}
+		warmTxs(in.Txs[to:min(to+warmSpan, len(in.Txs))])
 		units += s.number(in, from, to, out)
 		s.leaves, from = protocol.AppendLeaves(s.leaves, out.Entries[len(s.leaves):]), to
 	}
@@ -94,21 +91,12 @@ func (s *Sealer) Seal(in *Ordered) *Sealed {
 		Batches: s.batches, Time: in.Watermark, Floor: in.floor,
 	}
 	if in.checkpoint != nil {
-		out.Checkpoint = s.finishCheckpoint(*in.checkpoint)
+		out.Checkpoint = s.finishCheckpoint(*in.checkpoint, in.Pending)
 		out.Result.Checkpoint = out.Checkpoint.Hash()
 	} else {
 		out.Result.SetSettled(in.settled)
 	}
 	return out
-}
-
-func warmTx(tx *pool.Tx) {
-	if tx == nil { // or the compiler's own check would load it, and wait
-		return
-	}
-	simd.Touch(&tx.Ref)
-	simd.Touch(&tx.Check)
-	simd.Touch(&tx.ID[len(tx.ID)-1])
 }
 
 // placed picks the transactions that have entries. No reference is output twice.
@@ -191,7 +179,8 @@ func (s *Sealed) endsWith(naming Naming, name protocol.Ref) bool {
 	return len(s.Entries) > 0 && *naming.OfEntry(&s.Entries[len(s.Entries)-1]) == name
 }
 
-func (s *Sealer) finishCheckpoint(c Checkpoint) *Checkpoint {
+func (s *Sealer) finishCheckpoint(c Checkpoint, pending *Frozen) *Checkpoint {
+	c.snapshot, c.signatures = pending.encode(c.naming)
 	s.unplaced = slices.DeleteFunc(s.unplaced, func(ref protocol.Ref) bool {
 		return ref.Expiry() < c.Time || c.lags != nil && protocol.ID(ref).UnitExpiry() < c.Horizon
 	})

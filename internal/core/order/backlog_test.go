@@ -43,7 +43,7 @@ func BenchmarkLonely(b *testing.B) {
 			now := Stamp(2 * each)
 			o.Advance(slices.Repeat([]Stamp{now}, 21), nil)
 			heap, began := liveHeap()-before, time.Now()
-			size, took := len(o.AppendSnapshot(nil, nil)), time.Since(began)
+			size, took := len(o.snapshot()), time.Since(began)
 			var out []Output
 			for b.Loop() {
 				for i := range 1000 {

@@ -402,7 +402,7 @@ func TestDropFromTheMiddleOfARunLeavesNoTrace(t *testing.T) {
 	with.advance(slices.Repeat([]Stamp{9}, 9))
 	without.advance(slices.Repeat([]Stamp{9}, 9))
 	with.Drop(with.slotOf[protocol.Ref{2}])
-	if !slices.Equal(with.AppendSnapshot(nil, nil), without.AppendSnapshot(nil, nil)) || with.Lonely(1) != 4 {
+	if !slices.Equal(with.snapshot(), without.snapshot()) || with.Lonely(1) != 4 {
 		t.Error("the states differ")
 	}
 }

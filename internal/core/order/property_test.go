@@ -92,7 +92,7 @@ func matchReference(w *world) error {
 			for lane := range w.Lanes {
 				got.lonely = append(got.lonely, x.Lonely(lane))
 			}
-			snapshot := x.AppendSnapshot(nil, nil)
+			snapshot := x.snapshot()
 			if play == 0 {
 				snapshots = append(snapshots, snapshot)
 			}

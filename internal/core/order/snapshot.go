@@ -31,28 +31,29 @@ const (
 	flagFollows // the same lanes list it as the one before, each one stamp later
 )
 
-// AppendSnapshot appends the state after the last Advance to b. The same blocks give the same
-// bytes, whatever the slots, and whether or not the Order was itself restored.
-// It calls visit, unless that is nil, for each transaction that a lane lists, in the order in which Restore will.
-func (o *Order) AppendSnapshot(b []byte, visit func(Slot)) []byte {
-	o.catchUp()
+// AppendSnapshot appends the state to b. The same blocks give the same bytes, whatever the slots,
+// and whether or not the Order was itself restored. It also returns the transactions that a lane lists,
+// in the order in which Restore will visit them.
+func (z *Frozen) AppendSnapshot(b []byte) (_ []byte, listed []int32) {
+	n := len(z.frontiers)
 	// A stamp takes about three bytes.
-	b = slices.Grow(b, o.Pending()*(1+len(protocol.Ref{}))+(o.rowCount-o.freeRows.count)*o.n*3+4096)
-	b = append(b, snapshotVersion, byte(o.n))
-	b = binary.AppendVarint(b, int64(o.valve.debt))
-	for _, frontier := range o.frontiers {
+	b = slices.Grow(b, len(z.Refs)*(1+len(protocol.Ref{}))+len(z.rows)*3+4096)
+	b = append(b, snapshotVersion, byte(n))
+	b = binary.AppendVarint(b, int64(z.debt))
+	for _, frontier := range z.frontiers {
 		b = binary.AppendVarint(b, int64(frontier))
 	}
-	b = binary.AppendVarint(b, int64(o.Pending()))
+	b = binary.AppendVarint(b, int64(len(z.Refs)))
 
-	written := make([]Stamp, o.n)
+	written, listed := make([]Stamp, n), make([]int32, 0, len(z.Refs))
 	var row, last []Stamp
 	var lastLength Stamp
-	for _, lane := range o.entriesByLowestLane() {
-		for i, first := range lane {
-			o.warmSnapshot(lane[i:])
-			e := &o.entries[first.id]
-			row = o.appendStamps(row[:0], first.id)
+	lanes, unlisted := z.sorted()
+	for _, lane := range lanes {
+		for i, next := range lane {
+			z.warm(lane[i:])
+			e := &z.entries[next.id]
+			row = z.Stamps(int(e.head), row[:0])
 			var flags byte
 			if e.owed {
 				flags = flagOwed
@@ -60,22 +61,20 @@ func (o *Order) AppendSnapshot(b []byte, visit func(Slot)) []byte {
 			if follows(row, last, lastLength) {
 				flags |= flagFollows
 			}
-			for s := e.head; s != NoSlot; s = o.entries[s].next {
-				b = append(append(b, flags), o.refs[s][:]...)
+			for member := e.head; member < e.head+int32(e.length); member++ {
+				b = append(append(b, flags), z.Refs[member][:]...)
 				if flags&flagFollows == 0 {
 					b = appendRow(b, row, written)
 				}
-				if flags |= flagFollows; visit != nil {
-					visit(s)
-				}
+				flags, listed = flags|flagFollows, append(listed, member)
 			}
 			row, last, lastLength = last, row, Stamp(e.length)
 		}
 	}
-	for _, ref := range o.unlisted() {
-		b = appendRow(append(append(b, 0), ref[:]...), o.blank[:o.n], written)
+	for _, ref := range unlisted {
+		b = appendRow(append(append(b, 0), ref[:]...), slices.Repeat([]Stamp{Missing}, n), written)
 	}
-	return b
+	return b, listed
 }
 
 // follows reports whether row is last, moved on by so many ticks.
@@ -88,50 +87,34 @@ func follows(row, last []Stamp, by Stamp) bool {
 	return last != nil
 }
 
-// warmSnapshot starts to load what the entries after the first will need.
-func (o *Order) warmSnapshot(next []keyed) {
+// warm starts to load what the entries after the first will need.
+func (z *Frozen) warm(next []keyed) {
 	if len(next) > 2*lookahead {
-		simd.Touch(&o.entries[next[2*lookahead].id])
-		e := &o.entries[next[lookahead].id]
-		simd.Touch(&o.refs[e.head])
+		simd.Touch(&z.entries[next[2*lookahead].id])
+		e := &z.entries[next[lookahead].id]
+		simd.Touch(&z.Refs[e.head])
+		simd.Touch(&z.entryOf[e.head])
 		if e.row != nowhere {
-			simd.Prefetch(o.row(e.row))
+			simd.Prefetch(z.row(e))
 		}
 	}
 }
 
-func (o *Order) entriesByLowestLane() [][]keyed {
-	lanes := make([][]keyed, o.n)
-	for id := range o.entries {
-		if e := &o.entries[id]; e.length > 0 {
-			// The key holds the row, inverted, for now: in a loop of their own, the rows' misses overlap.
-			lane := e.lanes.lowest()
-			lanes[lane] = append(lanes[lane], keyed{e.key, entryID(id)})
-			if e.row != nowhere {
-				lanes[lane][len(lanes[lane])-1].key = ^Stamp(e.row)
-			}
+// sorted returns the entries by the lowest lane that lists them, and the transactions that none lists.
+func (z *Frozen) sorted() (lanes [][]keyed, unlisted []protocol.Ref) {
+	lanes = make([][]keyed, len(z.frontiers))
+	for id := range z.entries {
+		if e := &z.entries[id]; e.listings > 0 {
+			lanes[e.lane] = append(lanes[e.lane], keyed{e.first, entryID(id)})
+		} else {
+			unlisted = append(unlisted, z.Refs[e.head])
 		}
 	}
 	for lane, records := range lanes {
-		for i, r := range records {
-			if r.key < 0 {
-				records[i].key = o.rows[int(^r.key)*o.stride+lane]
-			}
-		}
 		lanes[lane], _ = sortByKey(records, nil)
 	}
-	return lanes
-}
-
-func (o *Order) unlisted() []protocol.Ref {
-	var refs []protocol.Ref
-	for s := range o.entries {
-		if o.entries[s].entry == noEntry {
-			refs = append(refs, o.refs[s])
-		}
-	}
-	slices.SortFunc(refs, func(a, b protocol.Ref) int { return bytes.Compare(a[:], b[:]) })
-	return refs
+	slices.SortFunc(unlisted, func(a, b protocol.Ref) int { return bytes.Compare(a[:], b[:]) })
+	return lanes, unlisted
 }
 
 func appendRow(b []byte, row, written []Stamp) []byte {

@@ -17,7 +17,7 @@ func busySnapshots() (snapshots [][]byte) {
 			x := newIndexed(w.Params)
 			var fullest []byte
 			w.play(x, func([]placed) {
-				if snapshot := x.AppendSnapshot(nil, nil); len(snapshot) > len(fullest) {
+				if snapshot := x.snapshot(); len(snapshot) > len(fullest) {
 					fullest = snapshot
 				}
 			})
@@ -56,8 +56,8 @@ func TestSnapshotKeepsWhatNoLaneLists(t *testing.T) {
 		one.Add(protocol.Ref{i})
 		other.Add(protocol.Ref{2 - i})
 	}
-	restored, err := Restore(defaults(5), one.AppendSnapshot(nil, nil), nil)
-	if err != nil || restored.Pending() != 3 || !bytes.Equal(restored.AppendSnapshot(nil, nil), other.AppendSnapshot(nil, nil)) {
+	restored, err := Restore(defaults(5), one.snapshot(), nil)
+	if err != nil || restored.Pending() != 3 || !bytes.Equal(restored.snapshot(), other.snapshot()) {
 		t.Errorf("the states differ: %v", err)
 	}
 }
@@ -72,7 +72,7 @@ func FuzzRestore(f *testing.F) {
 		if err != nil {
 			return
 		}
-		again, err := Restore(defaults(5), o.AppendSnapshot(nil, nil), nil)
+		again, err := Restore(defaults(5), o.snapshot(), nil)
 		if err != nil || again.Pending() != visited {
 			t.Fatalf("its own snapshot does not restore: %v", err)
 		}
@@ -92,4 +92,9 @@ func TestARowIsWrittenInVarintsOfEveryLength(t *testing.T) {
 			}
 		}
 	}
+}
+
+func (o *Order) snapshot() []byte {
+	b, _ := o.Freeze().AppendSnapshot(nil)
+	return b
 }

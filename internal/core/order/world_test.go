@@ -315,7 +315,7 @@ func (x *indexed) advance(frontiers []Stamp) (out []placed) {
 // reload replaces the Order by one restored from its snapshot.
 func (x *indexed) reload() error {
 	clear(x.slotOf)
-	o, err := Restore(x.params, x.AppendSnapshot(nil, nil), func(ref protocol.Ref, s Slot) { x.slotOf[ref] = s })
+	o, err := Restore(x.params, x.snapshot(), func(ref protocol.Ref, s Slot) { x.slotOf[ref] = s })
 	if err == nil {
 		o.kernel, o.tuning, x.Order = x.kernel, x.tuning, o
 	}
