@@ -32,6 +32,7 @@ type Chain struct {
 	expiry protocol.Stamp // the last bundle's
 	// The bundles from first to last are not known to be settled.
 	first, last *Flight
+	calls       int       // in those
 	broken      bool      // one has died, and those may follow it
 	disabled    time.Time // until when operators are taken to refuse all bundles
 }
@@ -48,7 +49,7 @@ func (s *Sender) Admit(c *Chain, calls []protocol.UnsignedCall, now time.Time) e
 	}
 	life := s.lifetime(c)
 	g := s.gate(len(calls), life, now)
-	if c.broken || c.first != nil && !s.config.IgnoreAdvice && s.window.Behind(g.at, s.open-s.aside, now.Sub(c.first.created), life/2) {
+	if c.broken || c.first != nil && !s.config.IgnoreAdvice && s.window.Behind(g.at, s.open-s.aside, c.calls, now.Sub(c.first.created), life/2) {
 		return errBehind
 	}
 	var space [8]advice.Share
@@ -107,6 +108,7 @@ func (c *Chain) extend(f *Flight) {
 		c.last.bundle.next = f
 	}
 	c.first, c.last = cmp.Or(c.first, f), f
+	c.calls += f.bundle.calls
 }
 
 // end notes how one of its bundles has ended. A receipt or a proof shows that all before it are settled too.
@@ -121,6 +123,7 @@ func (c *Chain) end(f *Flight, err error) {
 	for c.first != nil && (c.first.open == 0 || settled && c.first.call < f.call) {
 		b := c.first.bundle
 		c.first, b.next = b.next, nil
+		c.calls -= b.calls
 	}
 	if c.broken = err != nil && c.first != nil; c.first == nil {
 		c.last = nil

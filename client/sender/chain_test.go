@@ -141,6 +141,25 @@ func TestAChainThatIsPacedKeepsMostOfItsPace(t *testing.T) {
 	}
 }
 
+func TestAChainThatIsBehindHoldsBackNoLightChainOfItsClient(t *testing.T) {
+	v := newVenue(t, 5, near)
+	v.run(2*time.Second, 2)
+	v.treat(0, always)
+	v.run(1500*time.Millisecond, 20)
+	if v.notSent == 0 {
+		t.Fatal("the heavy chain is not behind")
+	}
+	var light Chain
+	for sent := range 10 {
+		calls := v.order(1)
+		if err := v.Admit(&light, calls, v.now); err != nil {
+			t.Fatalf("after %d calls, of which none is late: %v", sent, err)
+		}
+		f, _ := v.PrepareBundle(Bundle{Chain: &light, Calls: calls})
+		v.Link(f, v.now)
+	}
+}
+
 func TestAChainGetsUsedToAWayThatHasGrownLonger(t *testing.T) {
 	for _, longer := range []time.Duration{700 * time.Millisecond, 1100 * time.Millisecond, 1300 * time.Millisecond, 3 * time.Second} {
 		v := newVenue(t, 5, near)

@@ -52,10 +52,10 @@ func NewWindow(now, tick time.Duration) Window {
 // horizon is the wait beyond which a call is late.
 func (w *Window) horizon() time.Duration { return w.usual + w.lag }
 
-// Behind reports whether a new call of a chain would wait longer than usual by over slack, while open calls await an
-// outcome and the chain's first has waited so long. Operators pace a chain in silence, so a queue shows only in the waits.
-// Once it has, the calls may be no more than lately got receipts in that time.
-func (w *Window) Behind(now time.Duration, open int, first, slack time.Duration) bool {
+// Behind reports whether a new call of a chain would wait longer than usual by over slack, while open calls await an outcome,
+// own of them are the chain's, and its first has waited so long. Operators pace a chain in silence, so a queue shows only in the waits.
+// Once it has, the calls may be no more than lately got receipts in that time. A short chain that is on time is in no queue.
+func (w *Window) Behind(now time.Duration, open, own int, first, slack time.Duration) bool {
 	limit := w.usual + max(w.lag, slack)
 	queued := first > w.usual+w.lag/2
 	if queued {
@@ -66,7 +66,7 @@ func (w *Window) Behind(now time.Duration, open int, first, slack time.Duration)
 	if w.held && (queued || w.offer.surging()) && now-w.sampled > 2*w.horizon() {
 		target -= w.lag
 	}
-	behind := first > limit || now < w.wary && float64(open) >= max(w.rate*target.Seconds(), WindowFloor)
+	behind := first > limit || now < w.wary && (queued || own >= WindowFloor) && float64(open) >= max(w.rate*target.Seconds(), WindowFloor)
 	// Holding back hides the queue of a client that surges. Any other must not stay wary of its own chance bursts.
 	if w.held = w.held || behind; behind && w.offer.surging() {
 		w.wary = now + w.horizon()

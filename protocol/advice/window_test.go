@@ -178,7 +178,7 @@ func TestTrapAChainStopsBeingWaryOnceItsQueueIsGone(t *testing.T) {
 		if now == 20*time.Second {
 			first = 2 * time.Second
 		}
-		if w.Behind(now, 2*WindowFloor, first, time.Second) && now > 22*time.Second {
+		if w.Behind(now, 2*WindowFloor, 2*WindowFloor, first, time.Second) && now > 22*time.Second {
 			t.Fatalf("%v after the last queue, a burst is held back", now-20*time.Second)
 		}
 	}
@@ -187,7 +187,7 @@ func TestTrapAChainStopsBeingWaryOnceItsQueueIsGone(t *testing.T) {
 func TestTrapAnOutageDoesNotPassForALongerWay(t *testing.T) {
 	w := NewWindow(0, 100*time.Millisecond)
 	w.Receipts(15*time.Second, 10, 11*time.Second)
-	if !w.Behind(19*time.Second, 10, 4*time.Second, time.Second) {
+	if !w.Behind(19*time.Second, 10, 10, 4*time.Second, time.Second) {
 		t.Error("a chain goes on signing behind a bundle that has waited 4 s")
 	}
 }

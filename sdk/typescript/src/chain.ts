@@ -21,6 +21,8 @@ const LOOK_MS = 1;
 export class Chain {
   /** The bundles that are not known to be settled, in order. */
   readonly #open = new Set<Parcel>();
+  /** The calls in those. */
+  #calls = 0;
   #last: Parcel | undefined;
   /** One has died, and those that are open may follow it. */
   #broken = false;
@@ -45,7 +47,7 @@ export class Chain {
     }
     if (!urgent) {
       const [first] = this.#open, { restraint, open } = sender;
-      if (this.#broken || (first && restraint.behind(outlook, open, now - first.linkedAt, this.lifetimeMs / 2))) {
+      if (this.#broken || (first && restraint.behind(outlook, open, this.#calls, now - first.linkedAt, this.lifetimeMs / 2))) {
         throw notSent("busy", "earlier calls of the stream are overdue, and new ones would expire behind them");
       }
       if (!restraint.admits(outlook, open, shares)) throw notSent("busy", "the network is overloaded or stalled; try again later");
@@ -89,7 +91,11 @@ export class Chain {
     this.sender.reserve(-parcel.count, -parcel.size);
     parcel.before = parcel.unsent ? awaitedOf(parcel.before) : undefined;
     if (!this.#open.has(parcel)) return;
-    for (const other of parcel.decided ? this.#open : [parcel]) if (this.#open.delete(other) && other === parcel) break;
+    for (const other of parcel.decided ? this.#open : [parcel]) {
+      this.#open.delete(other);
+      this.#calls -= other.count;
+      if (other === parcel) break;
+    }
     this.#broken = outcome instanceof Error && this.#open.size > 0;
   }
 
@@ -109,7 +115,10 @@ export class Chain {
     const draft = new Draft(nodes.genesis, calls), header = draft.link(Math.max(Math.floor(nodes.now() + lifeMs), before?.expiry ?? 0), before?.id);
     Object.assign(parcel, { id: toHex(header.id), expiry: header.expiry, linkedAt: performance.now(), before, calls: [] });
     if (alone) alone.order = undefined;
-    else this.#open.add((this.#last = parcel));
+    else {
+      this.#open.add((this.#last = parcel));
+      this.#calls += parcel.count;
+    }
     // A wallet may never answer.
     const signing = calls.every(({ signer }) => signer instanceof Key) ? draft.sign(header) : nodes.atMost(lifeMs, draft.sign(header));
     parcel.left = this.#leave(parcel, signing.catch((cause: unknown) => signingFailure(cause)));

@@ -60,8 +60,8 @@ export class Restraint {
   }
 
   /** See `CallWindow.behind`. */
-  behind({ aside }: Outlook, open: number, firstMs: number, slackMs: number): boolean {
-    return !this.ignoreAdvice && this.#window.behind(performance.now(), open - aside, firstMs, slackMs);
+  behind({ aside }: Outlook, open: number, own: number, firstMs: number, slackMs: number): boolean {
+    return !this.ignoreAdvice && this.#window.behind(performance.now(), open - aside, own, firstMs, slackMs);
   }
 
   /**

@@ -104,17 +104,17 @@ export class CallWindow {
   }
 
   /**
-   * Reports whether a new call of a chain would wait longer than usual by over `slackMs`, while `open` calls await an outcome and
-   * the chain's first has waited so long. Operators pace a chain in silence, so a queue shows only in the waits.
-   * Once it has, the calls may be no more than lately got receipts in that time.
+   * Reports whether a new call of a chain would wait longer than usual by over `slackMs`, while `open` calls await an outcome,
+   * `own` of them are the chain's, and its first has waited so long. Operators pace a chain in silence, so a queue shows only in the waits.
+   * Once it has, the calls may be no more than lately got receipts in that time. A short chain that is on time is in no queue.
    */
-  behind(now: number, open: number, firstMs: number, slackMs: number): boolean {
+  behind(now: number, open: number, own: number, firstMs: number, slackMs: number): boolean {
     const limitMs = this.#usualMs + Math.max(this.#lagMs, slackMs), horizon = this.#horizonMs;
     const queued = firstMs > this.#usualMs + this.#lagMs / 2;
     if (queued) this.#waryUntil = now + horizon;
     // A standing queue must not pass for a longer way. So it is shortened in the second half of each sample: a way would not be.
     const targetMs = this.#held && (queued || this.#offer.surging) && now - this.#sampledAt > 2 * horizon ? limitMs - this.#lagMs : limitMs;
-    const behind = firstMs > limitMs || (now < this.#waryUntil && open >= Math.max(this.#rate * targetMs, WINDOW_FLOOR));
+    const behind = firstMs > limitMs || (now < this.#waryUntil && (queued || own >= WINDOW_FLOOR) && open >= Math.max(this.#rate * targetMs, WINDOW_FLOOR));
     this.#held ||= behind;
     // Holding back hides the queue of a client that surges. Any other must not stay wary of its own chance bursts.
     if (behind && this.#offer.surging) this.#waryUntil = now + horizon;

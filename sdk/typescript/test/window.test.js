@@ -49,9 +49,19 @@ test("trap: a chain is held to its rate once it has shown a queue, and stops bei
   for (let now = 0; now < 30_000; now += 250) {
     window.admit(now, 10, 0, 0);
     window.receipt(now, 300, 10);
-    if (window.behind(now, 2 * WINDOW_FLOOR, now === 20_000 ? 2000 : 300, 1000)) heldAt.push(now);
+    if (window.behind(now, 2 * WINDOW_FLOOR, 2 * WINDOW_FLOOR, now === 20_000 ? 2000 : 300, 1000)) heldAt.push(now);
   }
   assert.deepEqual(heldAt, [20_000, 20_250, 20_500, 20_750]);
+});
+
+test("a chain that is behind holds back no light chain of its client", () => {
+  const window = new CallWindow(0, 100), open = 2 * WINDOW_FLOOR;
+  for (let now = 0; now < 20_000; now += 250) {
+    window.admit(now, 10, 0, 0);
+    window.receipt(now, 300, 10);
+  }
+  const behind = (own, firstMs) => window.behind(20_000, open, own, firstMs, 1000);
+  assert.deepEqual([behind(open, 2000), behind(open, 300), behind(3, 900), behind(3, 300)], [true, true, true, false]);
 });
 
 for (const { name, seconds, receipts, cost, credit, spent } of budgets) {
