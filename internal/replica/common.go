@@ -98,8 +98,8 @@ func (c *common) leastHeight() uint64 { return lane.LeastHeight(c.seat.committee
 // keep logs a segment and adds it to its lane. See history.Recorder.Segment for bodies.
 // It returns the entries that were not routine, which are valid until the next call.
 func (c *common) keep(s *lane.Segment, bodies bool) []lane.Entry {
-	if !s.Survey.Stands(c.pool, c.recorder.Floor()) {
-		s.Survey = nil
+	if !s.Triage.Stands(c.pool, c.recorder.Floor()) {
+		s.Triage = nil
 	}
 	clear(c.unusual)
 	c.unusual = c.unusual[:0]
@@ -117,7 +117,7 @@ func (c *common) keep(s *lane.Segment, bodies bool) []lane.Entry {
 	}
 	c.recorder.Segment(s, bodies)
 	c.lanes.Add(s)
-	s.Survey, c.grown = nil, true
+	s.Triage, c.grown = nil, true
 	return c.unusual
 }
 

@@ -124,7 +124,7 @@ func (l *Lanes) Add(s *Segment) {
 	if c.find(s.Height, s.Hash) != nil {
 		return
 	}
-	if l.lease(s); s.Lane == l.self {
+	if l.rent(s); s.Lane == l.self {
 		l.earn(3*s.Txs, 3*s.Calls)
 	}
 	// The log is read before the node knows the time, and peers judge what is listed again by its stamps.
@@ -162,7 +162,7 @@ func (l *Lanes) Prune(b *consensus.Block) {
 		}, l.release)
 		l.advance(lane)
 	}
-	l.renewLeases()
+	l.renewRentals()
 }
 
 // PruneArrivals forgets the other operators' segments that arrived before limit.
@@ -172,7 +172,7 @@ func (l *Lanes) PruneArrivals(limit protocol.Stamp) {
 			l.chains[lane].drop(func(s *Segment) bool { return s.arrived < limit }, l.release)
 		}
 	}
-	l.renewLeases()
+	l.renewRentals()
 }
 
 // Abandon forgets the own segments that no final cut has reached, before a restart.
@@ -181,29 +181,29 @@ func (l *Lanes) Abandon() {
 	c.drop(func(s *Segment) bool { return s.Height > c.final.Height }, l.release)
 }
 
-// lease keeps a segment's runs in the pool. Its Survey must stand.
-func (l *Lanes) lease(s *Segment) {
+// rent keeps a segment's runs in the pool. Its Triage must stand.
+func (l *Lanes) rent(s *Segment) {
 	first := noGeneration
-	if s.Survey != nil {
-		first = s.Survey.Generation
+	if s.Triage != nil {
+		first = s.Triage.Generation
 	}
 	for _, e := range s.Unusual() {
 		first = min(first, l.pool.Keep(e.Run))
 	}
-	s.lease = l.pool.Lease(first, len(s.Entries))
+	s.rental = l.pool.Rent(first, len(s.Entries))
 }
 
 func (l *Lanes) release(s *Segment) {
-	l.pool.End(s.lease)
-	s.lease = pool.Lease{}
+	l.pool.End(s.rental)
+	s.rental = pool.Rental{}
 }
 
-// renewLeases keeps the few segments that outlive their time from keeping all its runs.
-func (l *Lanes) renewLeases() {
+// renewRentals keeps the few segments that outlive their time from keeping all its runs.
+func (l *Lanes) renewRentals() {
 	for s := range l.All() {
-		if old := s.lease; l.pool.Wasteful(old) {
-			s.Survey = nil
-			l.lease(s)
+		if old := s.rental; l.pool.Wasteful(old) {
+			s.Triage = nil
+			l.rent(s)
 			l.pool.End(old)
 		}
 	}

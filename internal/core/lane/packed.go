@@ -31,10 +31,10 @@ type Packed struct {
 	shorts  int
 	missing []int // the entries that lack a run, once looked
 	looked  bool
-	guessed bool // in a pool, so there will be a survey
+	guessed bool // in a pool, so there will be a triage
 	bytes   int
 	calls   int // once confirmed
-	survey  *Survey
+	triage  *Triage
 	// The signed hash has confirmed the runs found, or has refuted them.
 	confirmed, refuted bool
 }
@@ -290,9 +290,9 @@ func (p *Packed) Drafts() iter.Seq[*pool.Run] {
 func (p *Packed) Check() bool {
 	if len(p.missing) == 0 && !p.confirmed && !p.refuted {
 		if p.guessed {
-			p.survey = newSurvey(len(p.entries))
+			p.triage = newTriage(len(p.entries))
 		}
-		hash, _, calls := p.sumEntries(p.entries, p.survey)
+		hash, _, calls := p.sumEntries(p.entries, p.triage)
 		p.confirmed = hash == p.Entries && calls <= MaxSegmentTxs
 		p.refuted, p.calls = !p.confirmed, calls
 	}
@@ -309,5 +309,5 @@ func (p *Packed) Unpack(adopt func(draft *pool.Run) *pool.Run) (*Segment, error)
 		p.entries[i].Run = adopt(p.entries[i].Run)
 		p.entries[i].Number = p.entries[i].Run.Number()
 	}
-	return &Segment{Header: p.Header, Hash: p.Hash, Entries: p.entries, Txs: p.Txs, Calls: p.calls, Survey: p.survey}, nil
+	return &Segment{Header: p.Header, Hash: p.Hash, Entries: p.entries, Txs: p.Txs, Calls: p.calls, Triage: p.triage}, nil
 }

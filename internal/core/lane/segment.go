@@ -70,11 +70,11 @@ type Segment struct {
 	Txs     int         // how many units the entries list
 	Calls   int         // how many calls those have, which is what the limits count
 	Oldest  logaddr.Loc // where a scan of this node's log must start to rebuild it
-	// Survey is dropped once the segment is stored.
-	Survey *Survey
+	// Triage is dropped once the segment is stored.
+	Triage *Triage
 
 	arrived protocol.Stamp
-	lease   pool.Lease
+	rental  pool.Rental
 }
 
 // Restarts reports whether the segment starts its lane afresh.
@@ -178,8 +178,8 @@ func (h *Header) callsOf(run *pool.Run) int {
 	return run.Len()
 }
 
-// sumEntries also sets each entry's Number and fills a survey, unless that is nil, while the run is in the cache.
-func (h *Header) sumEntries(entries []Entry, survey *Survey) (hash protocol.Hash, txs, calls int) {
+// sumEntries also sets each entry's Number and fills a triage, unless that is nil, while the run is in the cache.
+func (h *Header) sumEntries(entries []Entry, triage *Triage) (hash protocol.Hash, txs, calls int) {
 	const size = 8 + 2 + len(protocol.Hash{})
 	var buffer [32 * size]byte
 	digest, b := sha256.New(), append(buffer[:0], "tidewater/entries/1"...)
@@ -194,8 +194,8 @@ func (h *Header) sumEntries(entries []Entry, survey *Survey) (hash protocol.Hash
 		b = binary.BigEndian.AppendUint64(b, uint64(e.Stamp))
 		b = binary.BigEndian.AppendUint16(b, uint16(e.Run.Len()))
 		b = append(b, e.Run.Digest[:]...)
-		if entries[i].Number = e.Run.Number(); survey != nil {
-			survey.take(i, e)
+		if entries[i].Number = e.Run.Number(); triage != nil {
+			triage.take(i, e)
 		}
 		txs, calls = txs+e.Run.Len(), calls+h.callsOf(e.Run)
 	}

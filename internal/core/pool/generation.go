@@ -6,14 +6,14 @@ import (
 )
 
 // Every lane lists every run. To hold and release a run for each of those entries would miss the cache twice in each
-// lane. So a generation holds each run that is listed in its time once, and a segment leases whole generations.
+// lane. So a generation holds each run that is listed in its time once, and a segment rents whole generations.
 // journal/generations.md has the reasons.
 
 const (
 	// A generation takes runs for generationSpan, or until it has maxGenerationRuns.
 	generationSpan    = 250 * time.Millisecond
 	maxGenerationRuns = 1 << 17
-	// Only the newest openGenerations can be leased, which is long enough for a run to go round the world.
+	// Only the newest openGenerations can be rented, which is long enough for a run to go round the world.
 	// A run of an older one is held again, so that a late entry keeps no other run alive.
 	openGenerations = 4
 	// Seconds of traffic end at once, and to release them at once would stall votes. So a tick releases
@@ -25,15 +25,15 @@ const (
 // Generation numbers the spans of time in which runs are listed, from 1.
 type Generation uint32
 
-// Lease keeps the runs of one segment findable. The zero value keeps none.
-type Lease struct {
+// Rental keeps the runs of one segment findable. The zero value keeps none.
+type Rental struct {
 	first, last Generation
 	entries     int
 }
 
 type generation struct {
 	runs    []*Run
-	entries int // of the leases that include it
+	entries int // of the rentals that include it
 }
 
 type generations struct {
@@ -55,14 +55,14 @@ func (p *Pool) beginGeneration() {
 	gs.newest++
 	gs.all[gs.newest], gs.taking, gs.began = next, next, p.now
 	if gs.newest > openGenerations {
-		p.endIfUnleased(gs.newest - openGenerations)
+		p.endIfUnrented(gs.newest - openGenerations)
 	}
 }
 
-// Open reports whether a generation can still be leased.
+// Open reports whether a generation can still be rented.
 func (p *Pool) Open(g Generation) bool { return g != 0 && p.generations.newest-g < openGenerations }
 
-func (p *Pool) endIfUnleased(number Generation) {
+func (p *Pool) endIfUnrented(number Generation) {
 	gs := &p.generations
 	if g := gs.all[number]; g.entries == 0 && !p.Open(number) {
 		gs.ended = append(gs.ended, g.runs)
@@ -104,41 +104,41 @@ func (p *Pool) Keep(r *Run) Generation {
 	return gs.newest
 }
 
-// Lease keeps what an open generation holds, and all later ones, on behalf of so many entries.
-func (p *Pool) Lease(first Generation, entries int) Lease {
+// Rent keeps what an open generation holds, and all later ones, on behalf of so many entries.
+func (p *Pool) Rent(first Generation, entries int) Rental {
 	if entries == 0 {
-		return Lease{}
+		return Rental{}
 	}
 	if !p.Open(first) {
-		panic("pool: a generation is leased after it has closed")
+		panic("pool: a generation is rented after it has closed")
 	}
 	gs := &p.generations
-	lease := Lease{first, gs.newest, entries}
-	for g := first; g <= lease.last; g++ {
+	rental := Rental{first, gs.newest, entries}
+	for g := first; g <= rental.last; g++ {
 		gs.all[g].entries += entries
 	}
 	if len(gs.taking.runs) >= maxGenerationRuns { // as when the log is read, and no time passes
 		p.beginGeneration()
 	}
-	return lease
+	return rental
 }
 
-// End ends a lease.
-func (p *Pool) End(lease Lease) {
-	for number := lease.first; lease.entries > 0 && number <= lease.last; number++ {
+// End ends a rental.
+func (p *Pool) End(rental Rental) {
+	for number := rental.first; rental.entries > 0 && number <= rental.last; number++ {
 		g := p.generations.all[number]
-		if g == nil || g.entries < lease.entries {
-			panic("pool: a lease is ended twice")
+		if g == nil || g.entries < rental.entries {
+			panic("pool: a rental is ended twice")
 		}
-		g.entries -= lease.entries
-		p.endIfUnleased(number)
+		g.entries -= rental.entries
+		p.endIfUnrented(number)
 	}
 }
 
-// Wasteful reports whether a lease keeps a closed generation that has more runs than all its leases have entries.
-// It then costs less to Keep the segment's own runs under a new lease than to leave the rest in memory.
-func (p *Pool) Wasteful(lease Lease) bool {
-	for number := lease.first; lease.entries > 0 && number <= lease.last && !p.Open(number); number++ {
+// Wasteful reports whether a rental keeps a closed generation that has more runs than all its rentals have entries.
+// It then costs less to Keep the segment's own runs under a new rental than to leave the rest in memory.
+func (p *Pool) Wasteful(rental Rental) bool {
+	for number := rental.first; rental.entries > 0 && number <= rental.last && !p.Open(number); number++ {
 		if g := p.generations.all[number]; g.entries < len(g.runs) {
 			return true
 		}

@@ -7,18 +7,18 @@ import (
 	"time"
 )
 
-// leased is a segment, as far as the pool knows.
-type leased struct {
-	runs  []*Run
-	lease Lease
+// rented is a segment, as far as the pool knows.
+type rented struct {
+	runs   []*Run
+	rental Rental
 }
 
-func leaseOf(p *Pool, runs ...*Run) leased {
+func rentalOf(p *Pool, runs ...*Run) rented {
 	first := ^Generation(0)
 	for _, run := range runs {
 		first = min(first, p.Keep(run))
 	}
-	return leased{runs, p.Lease(first, len(runs))}
+	return rented{runs, p.Rent(first, len(runs))}
 }
 
 func passTime(p *Pool, length time.Duration) {
@@ -27,34 +27,34 @@ func passTime(p *Pool, length time.Duration) {
 	}
 }
 
-func TestALeasedRunIsFoundInWhateverOrderLeasesEnd(t *testing.T) {
+func TestARentedRunIsFoundInWhateverOrderRentalsEnd(t *testing.T) {
 	random, p := rand.New(rand.NewPCG(3, 4)), New()
 	p.MaxLingerBytes = 1
 	var all []*Run
-	var live []leased
+	var live []rented
 	for step := range uint64(4000) {
 		all = append(all, p.Adopt(Draft(item(step, step))))
 		// Most entries are timely, and some are far later than a generation stays open.
 		late := len(all) - 1 - random.IntN(min(len(all), []int{5, 200}[random.IntN(2)]))
 		all[late] = p.Revive(all[late])
-		live = append(live, leaseOf(p, all[step], all[late]))
+		live = append(live, rentalOf(p, all[step], all[late]))
 		for len(live) > 1+random.IntN(300) {
 			at := random.IntN(len(live))
-			p.End(live[at].lease)
+			p.End(live[at].rental)
 			live = slices.Delete(live, at, at+1)
 		}
 		passTime(p, 1)
 		for _, l := range live {
 			if p.Find(l.runs[0].Name()) != l.runs[0] || p.Find(l.runs[1].Name()) != l.runs[1] {
-				t.Fatalf("step %d: a leased run is lost", step)
+				t.Fatalf("step %d: a rented run is lost", step)
 			}
 		}
 	}
 	for _, l := range live {
-		p.End(l.lease)
+		p.End(l.rental)
 	}
 	if passTime(p, 2*openGenerations*generationSpan); p.Len() != 0 || len(p.generations.all) != openGenerations {
-		t.Errorf("%d transactions and %d generations outlive their leases", p.Len(), len(p.generations.all))
+		t.Errorf("%d transactions and %d generations outlive their rentals", p.Len(), len(p.generations.all))
 	}
 }
 
@@ -62,10 +62,10 @@ func TestALeasedRunIsFoundInWhateverOrderLeasesEnd(t *testing.T) {
 func TestALateEntryKeepsNoOtherRunOfItsTime(t *testing.T) {
 	p := New()
 	old, other := p.Adopt(Draft(item(1, 1))), p.Adopt(Draft(item(2, 2)))
-	timely := leaseOf(p, old, other)
+	timely := rentalOf(p, old, other)
 	passTime(p, openGenerations*generationSpan)
-	leaseOf(p, old)
-	p.End(timely.lease)
+	rentalOf(p, old)
+	p.End(timely.rental)
 	if passTime(p, 2*linger); p.Find(old.Name()) != old || p.Find(other.Name()) != nil {
 		t.Error("the pool must have the run that is listed again, and no other")
 	}
@@ -78,9 +78,9 @@ func TestATickReleasesOnlyAPartOfWhatHasEnded(t *testing.T) {
 	for i := range runs {
 		runs[i] = p.Adopt(Draft(item(uint64(i), uint64(i))))
 	}
-	l := leaseOf(p, runs...)
+	l := rentalOf(p, runs...)
 	passTime(p, 2*linger)
-	p.End(l.lease)
+	p.End(l.rental)
 	if p.Tick(p.now + 10*time.Millisecond); p.Len() < count*9/10 {
 		t.Errorf("one tick left %d of %d", p.Len(), count)
 	}

@@ -73,7 +73,7 @@ func (p *Pool) Changes() uint64 { return p.changes }
 // Bodies counts the bodies that it has learnt.
 func (p *Pool) Bodies() uint64 { return p.bodies }
 
-// Tick moves the pool's time on, and lets go of runs that have lingered, or whose leases have ended.
+// Tick moves the pool's time on, and lets go of runs that have lingered, or whose rentals have ended.
 func (p *Pool) Tick(now time.Duration) {
 	elapsed := now - p.now
 	p.now = now

@@ -54,14 +54,14 @@ func (r *Recorder) Raise(floor wal.Loc) { r.floor = max(r.floor, floor) }
 // Floor returns the address below which a restart may read nothing.
 func (r *Recorder) Floor() wal.Loc { return r.floor }
 
-// Segment logs s after any of its runs that are not logged, and sets s.Oldest. Its Survey must stand.
+// Segment logs s after any of its runs that are not logged, and sets s.Oldest. Its Triage must stand.
 // With bodies set, every body held is logged too, even if it came after its run.
 func (r *Recorder) Segment(s *lane.Segment, bodies bool) {
-	if s.Oldest = r.log.End(); s.Survey != nil {
-		if s.Survey.Oldest < r.floor {
+	if s.Oldest = r.log.End(); s.Triage != nil {
+		if s.Triage.Oldest < r.floor {
 			panic("history: a segment would name a record that a restart does not read")
 		}
-		s.Oldest = min(s.Oldest, s.Survey.Oldest)
+		s.Oldest = min(s.Oldest, s.Triage.Oldest)
 	}
 	for _, e := range s.Unusual() {
 		if e.Run.Oldest() < r.floor {

@@ -7,8 +7,8 @@ import (
 	"tidewater/internal/core/pool"
 )
 
-// surveyed has a link read lane 1's report of a bundle that the own lane lists, and returns the rest of its arrival.
-func (c *chainBench) surveyed() (pool.Item, Event) {
+// triaged has a link read lane 1's report of a bundle that the own lane lists, and returns the rest of its arrival.
+func (c *chainBench) triaged() (pool.Item, Event) {
 	item := c.chain("a")[0]
 	c.send(item)
 	event, err := c.Decode(1, c.report(1, pool.Short, item))
@@ -38,7 +38,7 @@ func TestTheVoterLoadsNoRunThatTheOwnLaneLists(t *testing.T) {
 
 func TestASegmentKeepsARunThatWasLetGoAfterItsLinkLooked(t *testing.T) {
 	c := newBench(t).onChain()
-	item, arrive := c.surveyed()
+	item, arrive := c.triaged()
 	if c.tickPool(time.Minute); c.pool.Known(item.Ref) != nil {
 		t.Fatal("the run was meant to be let go")
 	}
@@ -50,7 +50,7 @@ func TestASegmentKeepsARunThatWasLetGoAfterItsLinkLooked(t *testing.T) {
 
 func TestASegmentNamesNoRecordThatWasGivenUpAfterItsLinkLooked(t *testing.T) {
 	c := newBench(t).onChain()
-	_, arrive := c.surveyed()
+	_, arrive := c.triaged()
 	floor := c.Log.End()
 	c.recorder.Raise(floor)
 	arrive()

@@ -11,7 +11,7 @@ import (
 	"tidewater/protocol"
 )
 
-func TestASurveyNamesWhatIsUnusualAndChangesNothingInTheLog(t *testing.T) {
+func TestATriageNamesWhatIsUnusualAndChangesNothingInTheLog(t *testing.T) {
 	random, w := rand.New(rand.NewPCG(5, 6)), newWorld(t)
 	for round := range 300 {
 		var want []int
@@ -43,12 +43,12 @@ func TestASurveyNamesWhatIsUnusualAndChangesNothingInTheLog(t *testing.T) {
 		for i := range s.Unusual() {
 			got = append(got, i)
 		}
-		if !slices.Equal(got, want) || s.Survey.Oldest != oldest {
-			t.Fatalf("round %d: %v are unusual and the oldest is %d, want %v and %d", round, got, s.Survey.Oldest, want, oldest)
+		if !slices.Equal(got, want) || s.Triage.Oldest != oldest {
+			t.Fatalf("round %d: %v are unusual and the oldest is %d, want %v and %d", round, got, s.Triage.Oldest, want, oldest)
 		}
-		surveyed := s.AppendLogged(nil)
-		if s.Survey = nil; !bytes.Equal(surveyed, s.AppendLogged(nil)) {
-			t.Fatalf("round %d: the survey changes the record", round)
+		triaged := s.AppendLogged(nil)
+		if s.Triage = nil; !bytes.Equal(triaged, s.AppendLogged(nil)) {
+			t.Fatalf("round %d: the triage changes the record", round)
 		}
 	}
 }

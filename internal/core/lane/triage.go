@@ -10,9 +10,9 @@ import (
 	"tidewater/protocol"
 )
 
-// Survey is what a link has learnt of a segment's runs, while it had each in its cache to hash it. Nearly all are
-// routine (see pool.Run.Routine), and the pool's goroutine then never loads them. A nil Survey vouches for no entry.
-type Survey struct {
+// Triage is what a link has learnt of a segment's runs, while it had each in its cache to hash it. Nearly all are
+// routine (see pool.Run.Routine), and the pool's goroutine then never loads them. A nil Triage vouches for no entry.
+type Triage struct {
 	// Oldest is the lowest address of a routine run's record, and Generation the oldest that holds one.
 	Oldest     logaddr.Loc
 	Generation pool.Generation
@@ -40,34 +40,34 @@ func (p place) appendAfter(b []byte, last place) []byte {
 
 const noGeneration = ^pool.Generation(0)
 
-func newSurvey(entries int) *Survey {
+func newTriage(entries int) *Triage {
 	const usualBytes = 6
-	return &Survey{Oldest: ^logaddr.Loc(0), Generation: noGeneration, logged: make([]byte, 0, usualBytes*entries)}
+	return &Triage{Oldest: ^logaddr.Loc(0), Generation: noGeneration, logged: make([]byte, 0, usualBytes*entries)}
 }
 
 // take must be given each entry in turn.
-func (v *Survey) take(entry int, e Entry) {
+func (t *Triage) take(entry int, e Entry) {
 	loc, generation, routine := e.Run.Routine()
 	if !routine {
 		return
 	}
-	v.Oldest, v.Generation = min(v.Oldest, loc), min(v.Generation, generation)
+	t.Oldest, t.Generation = min(t.Oldest, loc), min(t.Generation, generation)
 	at := place{e.Stamp, loc}
-	if last := len(v.spans) - 1; last >= 0 && v.spans[last].to == entry {
-		s := &v.spans[last]
-		v.logged = at.appendAfter(v.logged, s.last)
-		s.last, s.to, s.end = at, entry+1, len(v.logged)
+	if last := len(t.spans) - 1; last >= 0 && t.spans[last].to == entry {
+		s := &t.spans[last]
+		t.logged = at.appendAfter(t.logged, s.last)
+		s.last, s.to, s.end = at, entry+1, len(t.logged)
 	} else {
-		v.spans = append(v.spans, span{first: at, last: at, from: entry, to: entry + 1, end: len(v.logged)})
+		t.spans = append(t.spans, span{first: at, last: at, from: entry, to: entry + 1, end: len(t.logged)})
 	}
 }
 
 // Stands reports whether the routine runs are still held, and logged at floor or above.
-func (v *Survey) Stands(p *pool.Pool, floor logaddr.Loc) bool {
-	return v != nil && v.Oldest >= floor && p.Open(v.Generation)
+func (t *Triage) Stands(p *pool.Pool, floor logaddr.Loc) bool {
+	return t != nil && t.Oldest >= floor && p.Open(t.Generation)
 }
 
-// Unusual yields the entries that s's Survey does not vouch for. It first starts to load all their runs.
+// Unusual yields the entries that s's Triage does not vouch for. It first starts to load all their runs.
 func (s *Segment) Unusual() iter.Seq2[int, *Entry] {
 	return func(yield func(int, *Entry) bool) {
 		for from, to := range s.gaps {
@@ -86,7 +86,7 @@ func (s *Segment) Unusual() iter.Seq2[int, *Entry] {
 // gaps yields the bounds of the entries round the spans.
 func (s *Segment) gaps(yield func(from, to int) bool) {
 	next := 0
-	for _, span := range s.Survey.routine() {
+	for _, span := range s.Triage.routine() {
 		if !yield(next, span.from) {
 			return
 		}
@@ -95,11 +95,11 @@ func (s *Segment) gaps(yield func(from, to int) bool) {
 	yield(next, len(s.Entries))
 }
 
-func (v *Survey) routine() []span {
-	if v == nil {
+func (t *Triage) routine() []span {
+	if t == nil {
 		return nil
 	}
-	return v.spans
+	return t.spans
 }
 
 // AppendLogged appends s as the log has it: its header and a count, then each entry's stamp and the
@@ -114,9 +114,9 @@ func (s *Segment) AppendLogged(b []byte) []byte {
 			b, last = at.appendAfter(b, last), at
 		}
 	}
-	for _, span := range s.Survey.routine() {
+	for _, span := range s.Triage.routine() {
 		appendUnusual(span.from)
-		b = append(span.first.appendAfter(b, last), s.Survey.logged[start:span.end]...)
+		b = append(span.first.appendAfter(b, last), s.Triage.logged[start:span.end]...)
 		last, next, start = span.last, span.to, span.end
 	}
 	appendUnusual(len(s.Entries))
