@@ -24,6 +24,7 @@ type link struct {
 	roamed      uint64        // the roaming flights up to this call are for this connection
 	errands     []*Flight     // to be sent again
 	watches     []*Flight     // to be watched
+	watched     time.Time     // when some last were
 	watchPaid   time.Duration // by when its allowance will have paid for those that were
 	released    []protocol.ID // that it is yet to be told of
 	withdrawing bool          // one of those may be waiting in its queue

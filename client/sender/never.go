@@ -70,7 +70,7 @@ func (s *Sender) seekProof(f *Flight, now time.Time) {
 	}
 	q.asked = now
 	for _, number := range s.Ranked(now)[:min(nodes, len(s.links))] {
-		s.links[number].watch(f)
+		s.links[number].watchSoon(f, now)
 	}
 }
 

@@ -65,11 +65,12 @@ type Sender struct {
 	transport Transport
 	began     time.Time
 
-	links    []*link
-	up       set   // the links that have a connection
-	watching set   // those whose watches wait for their allowance
-	source   *link // where receipts are asked for; nil with no link up
-	view     view
+	links     []*link
+	up        set   // the links that have a connection
+	watching  set   // those whose watches wait for their allowance
+	gathering set   // and those whose watches wait for others
+	source    *link // where receipts are asked for; nil with no link up
+	view      view
 
 	queue    queue
 	pending  map[protocol.ID]*item // the newest open item of each ID

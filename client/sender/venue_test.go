@@ -33,6 +33,7 @@ type venue struct {
 	watches [][]protocol.ID // by node
 	copies  [][]protocol.ID // by node, as they were written
 	asked   int             // IDs in Watch frames
+	askings int             // and those frames
 
 	nonce    uint64
 	outcomes []timedOutcome
@@ -183,7 +184,7 @@ func (v *venue) write(node int) {
 				v.copies[node] = append(v.copies[node], frame.Bundle.Header().ID())
 				v.cross(node, func() { v.receive(node, frame) })
 			case *protocol.Watch:
-				v.asked += len(frame.IDs)
+				v.asked, v.askings = v.asked+len(frame.IDs), v.askings+min(len(frame.IDs), 1)
 				v.cross(node, func() {
 					if v.watches[node] = append(v.watches[node], frame.IDs...); len(frame.IDs) == 0 {
 						v.beat(node)

@@ -18,8 +18,18 @@ const (
 
 // watch asks l's node for the outcomes of f, when the allowance permits.
 func (l *link) watch(f *Flight) {
-	if l.queueWatch(f) && !l.sender.watching.has(l.number) {
+	if (l.queueWatch(f) || l.sender.gathering.has(l.number)) && !l.sender.watching.has(l.number) {
 		l.wake()
+	}
+}
+
+// watchSoon is watch for a flight that has expired. A dead chain has hundreds a second, and a frame and a
+// statement for each few would cost both ends more than the bundles did. So they gather for a heartbeat.
+func (l *link) watchSoon(f *Flight, now time.Time) {
+	if now.Sub(l.watched) >= protocol.Heartbeat {
+		l.watch(f)
+	} else if l.queueWatch(f) {
+		l.sender.gathering.add(l.number)
 	}
 }
 
@@ -59,6 +69,7 @@ func (l *link) takeWatches(w *Load, now time.Time) {
 	}
 	for part := range slices.Chunk(ids, protocol.MaxFrameItems) {
 		w.add((&protocol.Watch{IDs: part}).AppendFrame(nil))
+		l.watched = now
 		l.watchPaid += watchCost * time.Duration(max(leastWatch-len(part), 0))
 	}
 	if len(l.watches) > 0 {
@@ -74,17 +85,18 @@ func (l *link) dropWatches() {
 	}
 	l.watches = nil
 	l.sender.watching.remove(l.number)
+	l.sender.gathering.remove(l.number)
 }
 
-// resumeWatches wakes the links whose allowance has grown.
+// resumeWatches wakes the links whose allowance has grown, or whose watches have gathered.
 func (s *Sender) resumeWatches(now time.Time) {
-	if s.watching == (set{}) {
+	if s.watching == (set{}) && s.gathering == (set{}) {
 		return
 	}
 	for _, l := range s.links {
 		if s.open == 0 {
 			l.dropWatches()
-		} else if s.watching.has(l.number) && l.mayWatch(now) {
+		} else if l.mayWatch(now) && (s.watching.has(l.number) || s.gathering.has(l.number) && now.Sub(l.watched) >= protocol.Heartbeat) {
 			l.wake()
 		}
 	}

@@ -32,3 +32,15 @@ func TestWatchesThatComeOneAtATimeAreGatheredOnceThereAreMany(t *testing.T) {
 		t.Errorf("%d frames were written at once, where a loaded door reads %d", frames, most)
 	}
 }
+
+func TestTheProofsOfADeadChainAreSoughtTogether(t *testing.T) {
+	v := newVenue(t, 5, 20*time.Millisecond)
+	v.config.IgnoreAdvice = true
+	v.judge = func(int, protocol.Bundle) (protocol.Code, bool) { return 0, false }
+	v.run(DefaultLifetime, 1)
+	sent, seeking := v.Pending(), DefaultLifetime+time.Second
+	v.askings = 0
+	if v.run(seeking, 0); v.Pending() > 0 || v.askings > len(v.links)*int(seeking/protocol.Heartbeat) {
+		t.Errorf("%d of %d bundles are open, after %d Watch frames", v.Pending(), sent, v.askings)
+	}
+}
