@@ -59,7 +59,7 @@ Traces on a machine with IFMA, which holds about 140,000, showed this:
 3. A dead chain is still sent for 2.5 s, and then needs a proof for each bundle. Those kept the operators' cores full with no trading at all.
 
 One early run of sessions broke promise 4 for 132 bundles, while the watermark trailed by only 2.3 s. The guess is that operators had listed them at very different times, and their batch stayed open. The governor does not see that wait.
-In a traced run of the crowd, the feed trailed by 1 s at most, but the generator fell 6 s behind.
+In a traced run of the crowd, the feed trailed by 1 s at most, but the generator fell 6 s behind. In another it was 2 s behind, with 38% of its time in writes to sockets. So the rows of crowds with no window partly measure the generator.
 
 ## What each change gained
 
