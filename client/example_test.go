@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"strings"
 	"time"
 
 	"tidewater/client"
@@ -110,4 +111,40 @@ func ExampleClient_Await() {
 	} else if err == nil {
 		fmt.Println("ordered at", receipt.Entry.Position)
 	}
+}
+
+// A venue delays takers by 200 ms of the settled time, so that a cancel that was sent first takes effect first.
+func ExampleDelay() {
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
+	c := dial(ctx)
+	defer c.Close()
+	stream, _ := c.Stream(client.StreamConfig{})
+	key := protocol.GenerateKey()
+	outcomes, err := stream.Submit(ctx, client.Call{Key: key, Payload: []byte("take 10")}, client.Call{Key: key, Payload: []byte("cancel 1")})
+	if err != nil || outcomes[0].Err != nil {
+		return
+	}
+
+	takers := client.Delay[string]{Length: 200 * time.Millisecond}
+	settle := func(settled protocol.Stamp) {
+		for _, taker := range takers.Due(settled) {
+			fmt.Println("executed", taker)
+			stop() // a real venue goes on
+		}
+	}
+	_ = c.FollowSettled(ctx, outcomes[0].Entry.Position, func(page *protocol.Proven) error {
+		for entry, call := range page.All() {
+			settle(entry.Settled())
+			if order := string(call.Payload); strings.HasPrefix(order, "take") {
+				takers.Add(entry, order)
+			} else {
+				fmt.Println("executed", order)
+			}
+		}
+		return nil // a real venue saves page.End() and takers with its state
+	}, func(certificate *protocol.Certificate) error {
+		settle(certificate.Result.Settled())
+		return nil
+	})
 }

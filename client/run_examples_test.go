@@ -12,6 +12,7 @@ import (
 // The examples need a network, so they have no Output of their own.
 func TestTheExamplesRun(t *testing.T) {
 	network := startDesks(t, desk.State{Bundles: true})
+	network.Settle()
 	network.KeepSealing()
 	t.Chdir(t.TempDir())
 	genesis, err := json.Marshal(network.Genesis)
@@ -26,7 +27,8 @@ func TestTheExamplesRun(t *testing.T) {
 	ExampleStream_SendAfter()
 	ExampleStream_Send()
 	ExampleClient_Await()
-	const want = "ordered at 0\nordered at 1\nordered at 2\nthe new quote is at 4\nnever, by the word of 2 operators\n"
+	ExampleDelay()
+	const want = "ordered at 0\nordered at 1\nordered at 2\nthe new quote is at 4\nnever, by the word of 2 operators\nexecuted cancel 1\nexecuted take 10\n"
 	if got, err := os.ReadFile("printed"); errors.Join(err, printed.Close()) != nil || string(got) != want {
 		t.Errorf("they printed:\n%s", got)
 	}

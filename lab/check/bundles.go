@@ -57,19 +57,46 @@ func (c *checker) judgeBundles() {
 
 // doubtReports marks the bundles of which a liar's report may not count. One counts only after that lane's report of
 // the predecessor has, or once the predecessor is settled, and the stamps do not show when that was. Promise 6 speaks of
-// counted reports. Honest ones always count.
+// counted reports. Honest ones always count. A lane that is out of turn on a busy chain stays so after its lie has ended.
 func (c *checker) doubtReports(context.Context) error {
 	liars := slices.DeleteFunc(allBut(c.n, nil), func(operator int) bool {
 		return !c.inFault(operator, func(w record.Window) bool { return w.Lying })
 	})
+	c.unheard = map[int][]int{}
 	for position, first := range c.follows {
 		if first == noRow || len(liars) == 0 {
 			continue
 		}
 		c.rows[position].doubtful = first == unknownRow || int(first) >= position || c.rows[first].doubtful ||
 			slices.ContainsFunc(liars, func(lane int) bool { return c.vector(int(first))[lane] > c.vector(position)[lane] })
+		if first < 0 || !c.rows[position].doubtful {
+			continue
+		}
+		lanes, t := c.unheard[int(first)], c.when(&c.rows[position])
+		for _, lane := range liars {
+			lying := func(w record.Window) bool { return w.Lying && t >= w.From-faultMargin && t-faultMargin < w.To }
+			if c.vector(int(first))[lane] > c.vector(position)[lane] && !slices.Contains(lanes, lane) && c.inFault(lane, lying) {
+				lanes = append(slices.Clip(lanes), lane)
+			}
+		}
+		if lanes != nil {
+			c.unheard[position] = lanes
+		}
 	}
 	return nil
+}
+
+// honestTo returns the lanes by which a row is owed the promises: the honest ones, unless some of those may be unheard.
+// Then it is all that are heard, or nil if those are too few.
+func (c *checker) honestTo(number int, honest []int) []int {
+	unheard := c.unheard[number]
+	if !slices.ContainsFunc(unheard, func(lane int) bool { return slices.Contains(honest, lane) }) {
+		return honest
+	}
+	if len(unheard) > c.f {
+		return nil
+	}
+	return allBut(c.n, unheard)
 }
 
 // judgeOutcomes holds the clients to their word: what ended as not sent or never has no position, and a call on a

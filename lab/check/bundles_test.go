@@ -212,3 +212,30 @@ func TestBundlesAreJudgedAsUnits(t *testing.T) {
 		})
 	}
 }
+
+// Operator 0 lies early on, and operator 1 around the pair, whose first it alone disputes. Both cannot be left out.
+func TestALaneThatWentOutOfTurnOnAChainIsNotHonestToItsLaterBundles(t *testing.T) {
+	for outOfTurn, broken := range map[bool][]int{true: nil, false: {promiseBatch}} {
+		s := newStory(t, plot{operators: 5, seconds: 14, txs: 1400, frame: 1, jitter: 2 * ms, bundles: true}).unchain()
+		chain, last := []int{200, 201, 500}, protocol.ID{}
+		for _, frame := range chain {
+			s.bundle(frame, 20*time.Second, last)
+			last = s.bundled[frame].Header().ID()
+			for operator := range s.operators {
+				s.arrivals[frame][operator] = s.txs[frame].Sent + ms
+			}
+		}
+		if outOfTurn {
+			s.arrivals[chain[0]][0] += 100 * ms
+		}
+		plantPair(s, []time.Duration{10, 60, 30, 40, 50}, []time.Duration{15, 25, 35, 45, 55})
+		for frame := 460; frame < 540; frame++ {
+			s.txs[frame].Never = s.txs[frame].Outcome == record.Refused
+		}
+		s.run.Faults = []record.Window{
+			{Kind: workload.LieFrontrun, Operators: []int{0}, From: time.Second, To: 2500 * ms, Faulty: true, Lying: true},
+			{Kind: workload.LieFrontrun, Operators: []int{1}, From: 5 * time.Second, To: 6 * time.Second, Faulty: true, Lying: true},
+		}
+		expect(t, s.publish().judge(), broken...)
+	}
+}

@@ -108,11 +108,11 @@ func (c *checker) judgeAll(ctx context.Context) error {
 	var group errgroup.Group
 	for _, step := range []func(){
 		c.judgeCertificates, c.judgeOrder, c.judgeWaits, c.judgeAnswers, c.judgeOutages, c.measureLatency, c.measureSilence, c.measureBatches,
-		c.measureSpreads, c.measureSubsets, c.judgeBundles, c.judgeOutcomes,
+		c.measureSpreads, c.measureSubsets, c.judgeBundles, c.judgeOutcomes, c.judgeSettled,
 	} {
 		group.Go(func() error { step(); return nil })
 	}
-	for _, step := range []func(context.Context) error{c.measureRaces, c.measureStamps, c.measureUsage, c.measureCensored, c.measureOwnOrder} {
+	for _, step := range []func(context.Context) error{c.measureRaces, c.measureCancels, c.measureStamps, c.measureUsage, c.measureCensored, c.measureOwnOrder} {
 		group.Go(func() error { return step(ctx) })
 	}
 	return group.Wait()

@@ -128,7 +128,13 @@ type verdict struct {
 func (v *verdict) consider(other int) bool {
 	a, b := v.vector(other), v.vector(v.position)
 	lead, lastOfA, firstOfB := missing, protocol.Stamp(0), missing
-	for _, lane := range v.honest {
+	honest := v.honest
+	if v.rows[other].doubtful {
+		if honest = v.honestTo(other, honest); honest == nil {
+			return true
+		}
+	}
+	for _, lane := range honest {
 		if a[lane] > b[lane] {
 			return true
 		}

@@ -87,9 +87,9 @@ func (c *checker) judgeWaits() {
 			received, _ := ranks(c.vector(i), c.honesty.at(c.at(r.low)), c.f)
 			limit := due(c.at(received), outages)
 			switch {
-			case received == missing, r.bundled() && (r.continues() || received > protocol.ID(r.id).UnitExpiry()):
+			case received == missing, r.continues(), !c.inTime(i, received):
 			case i >= c.placed:
-				if limit < c.at(c.newest().Time) && (r.bundled() || received < protocol.Ref(r.ref).Expiry()-expiryMargin) {
+				if limit < c.at(c.newest().Time) {
 					c.violate(promiseTime, 1, "%x reached f+1 honest operators at %v and was never ordered", r.id, brief(c.at(received)))
 				}
 			case r.outcome == record.Receipted && r.answered <= limit:

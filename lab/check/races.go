@@ -57,6 +57,9 @@ func (c *checker) measureRaces(ctx context.Context) error {
 	var started, void int
 	for _, source := range c.run.Operators {
 		err := record.Races.Read(ctx, source, func(r *record.Race) error {
+			if r.Twins() {
+				return nil
+			}
 			if started++; !enter(&r.VictimRef, &r.ThiefRef, func(f *report.Figures) []report.Race { return f.Races }) {
 				void++
 			}

@@ -60,6 +60,8 @@ type story struct {
 	order    []int             // of transactions
 	batch    func(position int) uint64
 	stall    period // no block outputs anything in it
+	// settled, if not nil, gives the settled time after the block at a time.
+	settled func(now record.Time) record.Time
 
 	entries      []protocol.Entry
 	blocks       []history.Block
@@ -254,6 +256,9 @@ func (s *story) publish() *story {
 		page := s.output(now)
 		span := edge.Extend(protocol.Leaves(s.entries[len(s.entries)-len(page.Entries):]))
 		result := protocol.Result{Height: block.Height, Size: edge.Size(), Root: edge.Root(), Time: s.stamp(now)}
+		if s.settled != nil {
+			result.SetSettled(s.stamp(s.settled(now)))
+		}
 		certificate := s.certify(protocol.Commit{Block: block.Hash(), Result: result}, s.genesis.Quorum())
 		s.blocks, s.spans = append(s.blocks, history.Block{Block: block, Segments: segments, Certificate: certificate}), append(s.spans, span)
 		if len(page.Entries) > 0 {
@@ -273,6 +278,9 @@ func (s *story) output(now record.Time) record.Page {
 			break
 		}
 		entry := protocol.Entry{Position: uint64(position), Batch: s.batch(position), Time: s.stamp(now), ID: tx.ID, Ref: tx.Ref}
+		if s.settled != nil {
+			entry.Time = protocol.EntryTime(entry.Time, s.stamp(s.settled(now-blockTime)))
+		}
 		s.entries, page.Entries = append(s.entries, entry), append(page.Entries, entryOf(&entry))
 		if tx.Outcome != record.Receipted {
 			tx.Outcome, tx.Answered, tx.Place = record.Receipted, page.Arrived, entryOf(&entry).Place

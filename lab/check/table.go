@@ -70,6 +70,8 @@ type table struct {
 	byID, byRef index
 	// follows gives, for the position of a bundle that names a predecessor, that one's row or else unknownRow. The rest have noRow.
 	follows []rowNumber
+	// unheard gives, for a bundle that liars listed out of turn or that follows one, those lanes: see doubtReports.
+	unheard map[int][]int
 }
 
 func (t *table) vector(number int) []protocol.Stamp {

@@ -71,6 +71,11 @@ func (a *author) Seal(w *lane.Writer, now protocol.Stamp, acks []uint64) *lane.S
 				a.hold(run, now)
 			}
 		}
+		if told.reveal != nil {
+			for _, entry := range told.reveal(frontier) {
+				a.hold(entry.Run, entry.Stamp)
+			}
+		}
 		if told.starves && a.leads(told.allies...) {
 			withholdAcks(acks, told.allies)
 		}
@@ -96,6 +101,10 @@ func (a *author) Propose(lanes *lane.Lanes, parent []consensus.Tip) ([]consensus
 	}
 	if i := slices.IndexFunc(lies, func(told *lie) bool { return told.starves }); i >= 0 {
 		return a.starve(lanes, parent, lies[i].allies)
+	}
+	if i := slices.IndexFunc(lies, func(told *lie) bool { return told.stall > 0 }); i >= 0 {
+		upTo := protocol.StampOf(time.Now()) - lies[i].stall
+		return lanes.ProposeUpTo(parent, func(int) protocol.Stamp { return upTo })
 	}
 	return lanes.Propose(parent)
 }

@@ -32,6 +32,8 @@ type lie struct {
 	allies []int
 	// starves says that the allies keep honest lanes as far out of their cuts as voters accept.
 	starves bool
+	// stall is how far behind the clock it keeps every lane in its cuts.
+	stall protocol.Stamp
 
 	// These run on the replica's goroutine.
 
@@ -43,6 +45,8 @@ type lie struct {
 	frontier func(now protocol.Stamp) protocol.Stamp
 	// invent returns runs to list that no client sent.
 	invent func() []*pool.Run
+	// reveal returns what it has kept out of its lane, as that is about to be sealed up to a frontier.
+	reveal func(frontier protocol.Stamp) []lane.Entry
 	// sealed and proposing see each segment, and the parent of each cut, before it is sent.
 	sealed    func(*lane.Segment)
 	proposing func(parent []consensus.Tip)
@@ -70,6 +74,7 @@ var kinds = map[string]struct {
 	workload.LieUnlink:       {unlink, []string{successorsFirst, forwardEarly}},
 	workload.LieFrontrun:     {tell: frontrun},
 	workload.LieDelayCancels: {tell: delayCancels},
+	workload.LieTwins:        {tell: chooseTwins},
 	workload.Censor:          {tell: censor},
 	workload.Equivocate:      {equivocate, []string{reports, proposals, votes, receipts}},
 	workload.Withhold:        {withhold, []string{reports, proposals, votes, receipts, receiptShares, bodies, signatures}},

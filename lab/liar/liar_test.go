@@ -182,3 +182,32 @@ func TestRegionsKeepSitesWholeAndCanBeOutvoted(t *testing.T) {
 		t.Errorf("the 16 honest operators are split as %v", regions)
 	}
 }
+
+func TestALiarReportsATakerBeforeItsDecoyOnlyIfItHasSeenAVictimSince(t *testing.T) {
+	const start, ms = 1000 * protocol.Second, protocol.Millisecond
+	l := newLiar(t, workload.Fault{Kind: workload.LieTwins, Delay: 300, RacesPerS: 10})
+	a, w, name := &author{Liar: l}, lane.NewWriter(l.g, l.Self, l.Scene.OperatorKey(l.Self)), map[protocol.Ref]string{}
+	list := func(called string, item pool.Item, at protocol.Stamp) {
+		name[item.Ref] = called
+		a.List(w, pool.Draft(item), at)
+	}
+	var got []string
+	seal := func(now protocol.Stamp) {
+		for _, entry := range a.Seal(w, now, make([]uint64, l.g.N())).Entries {
+			got = append(got, name[entry.Run.Txs[0].Ref])
+		}
+	}
+	for nonce := range uint64(3) { // the second is a control
+		at := start + protocol.Stamp(nonce)*100*ms
+		list("taker", l.take(chooser, nonce, start, append(twinNote(at), 0)...), at)
+		list("decoy", l.take(chooser, nonce, start, twinNote(at)...), at)
+	}
+	seal(start + 250*ms)
+	list("victim", l.take(l.Scene.MakerAccount(0, 0), 1, start), start+260*ms)
+	seal(start + 350*ms)
+	list("victim", l.take(l.Scene.MakerAccount(0, 0), 2, start), start+360*ms)
+	seal(start + 600*ms)
+	if want := []string{"taker", "decoy", "decoy", "taker", "decoy", "taker"}; !slices.Equal(got, want) {
+		t.Errorf("it reports %v, want %v", got, want)
+	}
+}

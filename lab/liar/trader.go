@@ -28,6 +28,7 @@ var (
 	planter = scene.ThiefAccount(1) // makes cycles
 	filler  = scene.ThiefAccount(2) // makes work
 	chainer = scene.ThiefAccount(3) // makes the searched chains
+	chooser = scene.ThiefAccount(4) // makes twins
 )
 
 // ThiefKey returns the key of the account that lie_frontrun favours.

@@ -15,6 +15,8 @@ import (
 
 	"tidewater/internal/core/order"
 	"tidewater/internal/core/order/lanesim"
+	"tidewater/lab/venue"
+	"tidewater/protocol"
 )
 
 // A setting is who lies, and how the network behaves.
@@ -43,17 +45,22 @@ func cartels() (all []setting) {
 	}
 }
 
+var networks = []setting{
+	{"calm", lanesim.Scenario{}},
+	{"far", lanesim.Scenario{Far: true}},
+	{"late", lanesim.Scenario{Stalls: 0.03}},
+	{"loss", lanesim.Scenario{Loss: 0.01}},
+	{"held150", lanesim.Scenario{Withhold: 150}},
+	{"held1000", lanesim.Scenario{Withhold: 1000}},
+	{"silent", lanesim.Scenario{Silent: f}},
+	{"starved", lanesim.Scenario{Withhold: 150, Central: true}},
+	{"starved-loss", lanesim.Scenario{Withhold: 150, Central: true, Loss: 0.01}},
+	{"stalled", lanesim.Scenario{Stall: 400}}, // the lag that voters allow a leader
+}
+
 func settings() (all []setting) {
 	for _, cartel := range cartels() {
-		for _, network := range []setting{
-			{"calm", lanesim.Scenario{}},
-			{"far", lanesim.Scenario{Far: true}},
-			{"late", lanesim.Scenario{Stalls: 0.03}},
-			{"loss", lanesim.Scenario{Loss: 0.01}},
-			{"held150", lanesim.Scenario{Withhold: 150}},
-			{"held1000", lanesim.Scenario{Withhold: 1000}},
-			{"silent", lanesim.Scenario{Silent: f}},
-		} {
+		for _, network := range networks {
 			if network.Silent == 0 || len(cartel.Cartel) == 0 {
 				network.name, network.Cartel = cartel.name+"/"+network.name, cartel.Cartel
 				all = append(all, network)
@@ -69,6 +76,8 @@ type result struct {
 	longest      float64   // lead that was overturned
 	floor, wait  float64   // the highest, and the p99
 	microseconds float64   // for each transaction
+	needed       float64   // the least delay of takers that saves every victim
+	beaten       float64   // percent of victims that venue.Delay does not save
 }
 
 func (r result) worse(s result) result {
@@ -76,16 +85,22 @@ func (r result) worse(s result) result {
 	for bin := range r.won {
 		won[bin] = max(won[bin], r.won[bin])
 	}
-	return result{won, max(r.longest, s.longest), max(r.floor, s.floor), max(r.wait, s.wait), max(r.microseconds, s.microseconds)}
+	return result{won, max(r.longest, s.longest), max(r.floor, s.floor), max(r.wait, s.wait), max(r.microseconds, s.microseconds),
+		max(r.needed, s.needed), max(r.beaten, s.beaten)}
 }
 
-func (r result) print(name string) {
+func (g game) print(name string, r result) {
+	if g.delay {
+		fmt.Printf("%-28s %5.0f %5.1f\n", name, r.needed, r.beaten)
+		return
+	}
 	fmt.Printf("%-24s %5.1f %7.1f %6.2f %5.0f %6.1f\n", name, r.won, r.longest, r.floor, r.wait, r.microseconds)
 }
 
 // A game is what all the attacks of one run have in common.
 type game struct {
 	oldRule bool
+	delay   bool // judge by a venue that delays takers, and not by position
 	hop     hop
 	rate    float64 // of honest transactions
 	races   int
@@ -102,6 +117,7 @@ func (g game) play(s lanesim.Scenario, a attack) result {
 	if a.scramble {
 		s.Lie = lanesim.Scramble
 	}
+	s.Linger = a.option
 	s.Seed, s.Rate, s.Seconds, s.Jitter, s.Plot = g.seed, g.rate, (warmUp+p.between*float64(g.races))/1000, 1, p
 	traffic := lanesim.Generate(s)
 	began := time.Now()
@@ -111,8 +127,17 @@ func (g game) play(s lanesim.Scenario, a attack) result {
 		won: make([]float64, len(bins)-1), floor: milliseconds(outcome.HighestFloor),
 		wait: milliseconds(outcome.Waits[len(outcome.Waits)*99/100]), microseconds: took.Seconds() * 1e6 / float64(len(traffic.Sent)),
 	}
+	takers := map[int]bool{}
+	for _, race := range traffic.Races {
+		takers[outcome.Positions[race.Thief]] = true
+	}
+	book := venue.Run(len(outcome.Times), func(position int) protocol.Stamp { return outcome.Times[position] }, takers)
 	for i, race := range traffic.Races {
-		if outcome.Positions[race.Thief] < outcome.Positions[race.Victim] {
+		thief, victim := outcome.Positions[race.Thief], outcome.Positions[race.Victim]
+		if thief < victim && (!a.option || p.twins[i].obeyed(outcome.Positions)) {
+			if out.needed = max(out.needed, book.Needed(thief, victim).Seconds()*1000); book.Beats(thief, victim) {
+				out.beaten += 100 / float64(len(traffic.Races))
+			}
 			out.won[i%len(out.won)] += 100 * float64(len(out.won)) / float64(len(traffic.Races))
 			out.longest = max(out.longest, race.Lead.Seconds()*1000)
 		}
@@ -128,9 +153,13 @@ func (g game) report(match *regexp.Regexp, each bool) {
 	}
 	all, cores := settings(), make(chan struct{}, runtime.GOMAXPROCS(0))
 	jobs := make([][]job, len(all))
+	played, heading := attacks, fmt.Sprintf("Races won, %%, between leads of %v ms; the longest lead overturned; the highest floor; p99 wait; µs a transaction", bins)
+	if g.delay {
+		played, heading = slices.Concat(attacks, attacksOnTheDelay), fmt.Sprintf("The least delay that saves every victim, in ms; victims that %v does not save, %%", venue.Delay)
+	}
 	for i, s := range all {
-		for _, a := range attacks {
-			if j := (job{a.name, make(chan result, 1)}); match.MatchString(s.name+"/"+a.name) && (!a.snake || n == 21) {
+		for _, a := range played {
+			if j := (job{a.name, make(chan result, 1)}); match.MatchString(s.name+"/"+a.name) && (!a.snake || n == 21) && (!a.option || len(s.Cartel) > 0) {
 				jobs[i] = append(jobs[i], j)
 				go func() {
 					cores <- struct{}{}
@@ -140,17 +169,17 @@ func (g game) report(match *regexp.Regexp, each bool) {
 			}
 		}
 	}
-	fmt.Printf("Races won, %%, between leads of %v ms; the longest lead overturned; the highest floor; p99 wait; µs a transaction\n", bins)
+	fmt.Println(heading)
 	for i, s := range all {
 		var worst result
 		for _, j := range jobs[i] {
 			out := <-j.done
 			if worst = worst.worse(out); each {
-				out.print("  " + j.attack)
+				g.print("  "+j.attack, out)
 			}
 		}
 		if jobs[i] != nil {
-			worst.print(s.name)
+			g.print(s.name, worst)
 		}
 	}
 }
@@ -158,6 +187,7 @@ func (g game) report(match *regexp.Regexp, each bool) {
 func main() {
 	var g game
 	flag.BoolVar(&g.oldRule, "old", false, "order as release 87afc58 did")
+	flag.BoolVar(&g.delay, "delay", false, "play against a venue that delays takers by the settled time, with further attacks")
 	flag.Float64Var(&g.hop.wait, "relay-wait", fetched.wait, "milliseconds that a relay takes, besides its trips")
 	flag.Float64Var(&g.hop.trips, "relay-trips", fetched.trips, "one-way trips that a relay takes")
 	flag.Float64Var(&g.rate, "rate", 20_000, "honest transactions a second")

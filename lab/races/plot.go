@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -17,6 +19,11 @@ type attack struct {
 	scramble bool // move all other transactions by up to 200 ms
 	snake    bool // make the valve overshoot with a long path, which is laid out for 21 lanes
 	sparse   bool // race seldom and in light traffic, so that the valve stays shut
+
+	// These give the victim no lead, so they are played only against the delay.
+	instant bool // the thief reaches every honest operator at the moment of the victim's send
+	gated   bool // all but f+1 honest operators list the victim only once a relay has brought its predecessor
+	option  bool // choose between twins after the victim is sent: see twins.go
 }
 
 var attacks = []attack{
@@ -26,6 +33,15 @@ var attacks = []attack{
 	{name: "sparse", rings: true, sparse: true},
 	{name: "pump", pump: true},
 	{name: "snake", snake: true},
+}
+
+var attacksOnTheDelay = []attack{
+	{name: "instant", instant: true},
+	{name: "instant-pump", instant: true, pump: true},
+	{name: "instant-sparse", instant: true, sparse: true},
+	{name: "gated", instant: true, gated: true, sparse: true},
+	{name: "option", option: true},
+	{name: "option-sparse", option: true, sparse: true},
 }
 
 // bins divides the victims' leads, in milliseconds. Each has as many races, spread evenly.
@@ -51,6 +67,7 @@ type plot struct {
 	pumpStrength       float64
 	period             float64
 	nextPump, nextRace float64
+	twins              []twins // by race
 }
 
 func (p *plot) prepare(t *lanesim.Traffic) {
@@ -105,7 +122,17 @@ func (p *plot) Meet(t *lanesim.Traffic, now float64, at *times) bool {
 	p.nextRace += p.between
 	bin := len(t.Races) % (len(bins) - 1)
 	lead := bins[bin] + (bins[bin+1]-bins[bin])*p.random.Float64()
+	if p.gated {
+		p.gate(at)
+	}
 	victim, thief := p.race(*at, lead)
+	if p.option {
+		p.choose(t, now, *at, victim)
+		return true
+	}
+	if p.instant {
+		lead, thief = 0, with(thief, p.relayed, now)
+	}
 	t.Races = append(t.Races, lanesim.Race{Victim: t.List(now, victim), Thief: t.List(now+lead, thief), Lead: time.Duration(lead * 1e6)})
 	var chain []times
 	found := false
@@ -116,13 +143,20 @@ func (p *plot) Meet(t *lanesim.Traffic, now float64, at *times) bool {
 			}
 		}
 	}
-	if p.rings || p.pump && !found {
+	if p.rings || p.pump && !found && !p.instant {
 		chain, _ = p.ring(victim, thief, lead)
 	}
 	for _, planted := range chain {
 		p.plant(t, now, planted)
 	}
 	return true
+}
+
+// gate leaves a send's arrivals only at the first f+1 honest lanes. The rest wait for a relay.
+func (p *plot) gate(at *times) {
+	lanes := slices.SortedFunc(slices.Values(p.relayed), func(a, b int) int { return cmp.Compare(at[a], at[b]) })
+	*at = with(*at, lanes[f+1:], math.Inf(1))
+	p.relays.overtake(at, p.relayed)
 }
 
 // plant sends a transaction of the liars' own. Lanes that are out of sight get it with the last of the others.

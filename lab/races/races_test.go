@@ -11,7 +11,8 @@ import (
 func playOnce(oldRule bool, settingName, attackName string) result {
 	all := settings()
 	s := all[slices.IndexFunc(all, func(s setting) bool { return s.name == settingName })]
-	a := attacks[slices.IndexFunc(attacks, func(a attack) bool { return a.name == attackName })]
+	known := slices.Concat(attacks, attacksOnTheDelay)
+	a := known[slices.IndexFunc(known, func(a attack) bool { return a.name == attackName })]
 	return game{oldRule: oldRule, hop: fetched, rate: 3000, races: 70, seed: 1}.play(s.Scenario, a)
 }
 
@@ -46,5 +47,25 @@ func TestLiarsOverturnNoLead(t *testing.T) {
 			}
 			knownbug.Always(t, seen)
 		})
+	}
+}
+
+func TestTheDelaySavesEveryCancelThatWasSentBeforeItsTaker(t *testing.T) {
+	for _, attack := range []string{"sparse", "instant-sparse"} {
+		t.Run(attack, func(t *testing.T) {
+			t.Parallel()
+			if got := playOnce(false, "five-spread/starved", attack); slices.Max(got.won) == 0 || got.beaten > 0 {
+				t.Errorf("thieves won %v%% of the positions, and beat %.0f%% of the cancels, which needed %.0f ms", got.won, got.beaten, got.needed)
+			}
+		})
+	}
+}
+
+// docs/fairness.md gives this limit, and the delay that meets it.
+func TestALeaderThatStallsChoosesItsTakerAfterTheCancel(t *testing.T) {
+	t.Parallel()
+	prompt, stalled := playOnce(false, "one-virginia/calm", "option-sparse"), playOnce(false, "one-virginia/stalled", "option-sparse")
+	if prompt.beaten > 0 || stalled.beaten < 90 || stalled.needed > 600 {
+		t.Errorf("twins beat %.0f%% of the cancels, and with a stall %.0f%%, which needed %.0f ms", prompt.beaten, stalled.beaten, stalled.needed)
 	}
 }

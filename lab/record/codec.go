@@ -178,6 +178,7 @@ func walkLookup(c *codec, lookup *Lookup) {
 func walkRace(c *codec, race *Race) {
 	c.names(&race.Victim, &race.VictimRef)
 	c.names(&race.Thief, &race.ThiefRef)
+	c.names(&race.Decoy, &race.DecoyRef)
 	c.time(&race.Seen, 0)
 	c.time(&race.Sent, race.Seen)
 	c.times(&race.Handed)

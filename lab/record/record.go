@@ -195,10 +195,14 @@ type Lookup struct {
 type Race struct {
 	Victim, Thief       [32]byte // IDs
 	VictimRef, ThiefRef [32]byte
-	Seen                Time   // when the liar saw the victim
-	Sent                Time   // when it sent its own
-	Handed              []Time // the thief's transaction, as in Frame
+	Decoy, DecoyRef     [32]byte // of the thief's twin, if it has one. There is then no victim if the liar chose that.
+	Seen                Time     // when the liar saw the victim
+	Sent                Time     // when it sent its own
+	Handed              []Time   // the thief's transaction, as in Frame
 }
+
+// Twins reports whether the thief was sent beforehand, with a decoy.
+func (r *Race) Twins() bool { return r.DecoyRef != [32]byte{} }
 
 // Sample is an operator process's use of its machine since it started. The counts begin again when Started changes.
 type Sample struct {

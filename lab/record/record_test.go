@@ -56,7 +56,7 @@ func TestEveryStreamReadsBack(t *testing.T) {
 	roundTrip(t, Certificates, Certificate{ms, []byte("first")}, Certificate{0, []byte("other")})
 	roundTrip(t, Feed(2), Page{ms, []Entry{{id, ref, place}, {ref, id, Place{}}}})
 	roundTrip(t, Lookups, Lookup{id, ms, 2 * ms, Receipted, place, place, true}, Lookup{ID: id, Answered: Never, Held: place})
-	roundTrip(t, Races, Race{id, ref, ref, id, ms, 2 * ms, []Time{Never, ms}})
+	roundTrip(t, Races, Race{id, ref, ref, id, id, ref, ms, 2 * ms, []Time{Never, ms}})
 	roundTrip(t, Samples, Sample{time.UnixMicro(1 << 50), ms, time.Second, 1, 2, 3, Counters{Frames: 900, LateFrames: 3, Voting: ms}})
 }
 

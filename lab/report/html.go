@@ -26,7 +26,7 @@ var promiseTexts = [Promises]string{
 	"What f+1 honest operators received is ordered within 5 s on a healthy network.",
 	"Nothing is ordered without a quorum.",
 	"If no report disputes that A came before B, A has the lower position.",
-	"If A reached every honest operator before B reached any, A has the lower position.",
+	"If A reached every honest operator before B reached any, or by B's settled time, A has the lower position.",
 }
 
 func (r *Report) writeHTML(w io.Writer) error {

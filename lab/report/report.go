@@ -4,6 +4,7 @@ package report
 
 import (
 	"encoding/json"
+	"fmt"
 	"math"
 	"strconv"
 	"time"
@@ -111,6 +112,9 @@ type Figures struct {
 	OwnOrderReceipted uint64 `json:"own_order_inversions_receipted"`
 	Races             []Race `json:"races"`
 	Probes            []Race `json:"probes"`
+	// Cancels are those that were sent before their takers. CancelsAgainstTwins were sent before a liar chose theirs.
+	Cancels             Cancels `json:"cancels,omitzero"`
+	CancelsAgainstTwins Cancels `json:"cancels_against_twins,omitzero"`
 	// Spread runs from a transaction's first honest stamp to its last. HostileSpread
 	// is that of the liars' own transactions and of the client faults'.
 	Spread        Spread `json:"spread_ms"`
@@ -177,6 +181,18 @@ type Race struct {
 	// What Won would be if the same lanes were ordered by two other rules.
 	WonByMedian   uint64 `json:"won_by_median"`
 	WonByMajority uint64 `json:"won_by_majority"`
+}
+
+// Cancels counts the victims of the liars' races as cancels, and the thieves as takers.
+type Cancels struct {
+	Raced           uint64 `json:"raced"`
+	Beaten          uint64 `json:"beaten"`            // by position
+	BeatenWithDelay uint64 `json:"beaten_with_delay"` // at a venue that delays takers by venue.Delay
+	LeastDelay      Millis `json:"least_delay_ms"`    // that saves them all
+}
+
+func (c Cancels) String() string {
+	return fmt.Sprintf("%s of %s beaten, and %s with takers delayed; %v would save all", count(c.Beaten), count(c.Raced), count(c.BeatenWithDelay), c.LeastDelay)
 }
 
 // Leads are the steps by which races are grouped.

@@ -69,6 +69,12 @@ func (r *Report) Print(w io.Writer) {
 	if len(r.Races) > 0 {
 		say("races won", "%s", races(r.Races))
 	}
+	if r.Cancels.Raced > 0 {
+		say("cancels", "%v", r.Cancels)
+	}
+	if r.CancelsAgainstTwins.Raced > 0 {
+		say("twins", "%v", r.CancelsAgainstTwins)
+	}
 	if len(r.Probes) > 0 {
 		say("overtaken", "%s", races(r.Probes))
 	}

@@ -24,6 +24,7 @@ const (
 	LieUnlink       = "lie_unlink"
 	LieFrontrun     = "lie_frontrun"
 	LieDelayCancels = "lie_delay_cancels"
+	LieTwins        = "lie_twins"
 	Censor          = "censor"
 	Equivocate      = "equivocate"
 	Withhold        = "withhold"
@@ -106,6 +107,7 @@ var faultKeys = map[string]string{
 	LieUnlink:       "what delay_ms",
 	LieFrontrun:     "react_ms races_per_s victim_makers grind_tries shadow chains_per_s",
 	LieDelayCancels: "delay_ms victim_makers",
+	LieTwins:        "delay_ms races_per_s victim_makers",
 	Censor:          "victim_makers victim_account_share fake_ack",
 	Equivocate:      "what groups",
 	Withhold:        "what serve_only delay_fraction_of_timeout",
@@ -130,7 +132,7 @@ func (f Fault) Faulty() bool {
 
 // Lying tells whether the fault needs an operator that breaks the protocol.
 func (f Fault) Lying() bool {
-	return slices.Contains([]string{LieReverse, LieScatter, LieUnlink, LieFrontrun, LieDelayCancels, Censor, Equivocate, Withhold, Flood}, f.Kind)
+	return slices.Contains([]string{LieReverse, LieScatter, LieUnlink, LieFrontrun, LieDelayCancels, LieTwins, Censor, Equivocate, Withhold, Flood}, f.Kind)
 }
 
 // Hits tells whether the fault strikes the operator itself, and not just a door of it.

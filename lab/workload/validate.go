@@ -224,6 +224,8 @@ func (p *problems) checkFault(name string, f Fault) {
 		p.need(f.IOPS > 0 || f.MiBPerS > 0, "%s needs iops or mib_s", name)
 	case LieFrontrun:
 		p.within(name+".chains_per_s", f.ChainsPerS, 0, 1000)
+	case LieTwins:
+		p.need(len(f.Operators) == 1 && f.RacesPerS > 0, "%s needs one operator, and races_per_s", name)
 	case Equivocate:
 		p.need(len(f.Groups) == 2, "%s needs two groups", name)
 		p.indexes(name+".groups", slices.Concat(f.Groups...), w.Operators)

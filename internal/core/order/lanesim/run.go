@@ -1,7 +1,9 @@
 package lanesim
 
 import (
+	"cmp"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"time"
 
@@ -20,6 +22,7 @@ func Params() order.Params {
 // Outcome is what an Order made of some traffic.
 type Outcome struct {
 	Positions    []int            // by transaction
+	Times        []protocol.Stamp // by position, as an entry gives it
 	Waits        []protocol.Stamp // from the send to the cut that ordered it, sorted
 	Alone        int              // transactions that are a batch by themselves
 	LargestBatch int
@@ -28,22 +31,39 @@ type Outcome struct {
 	SlowestBlock time.Duration
 }
 
-// lags says how far behind the clock the leader's copy of each lane is.
-func (t *Traffic) lags() (lags [Lanes]protocol.Stamp) {
+// Lags says how far behind the clock the leader's cut of each lane is, in milliseconds.
+func (t *Traffic) Lags() (lags [Lanes]float64) {
+	var honest []float64
 	for lane := range lags {
-		lag := roundTrip[leaderSite][siteOf[lane]] / 2
-		if slices.Contains(t.Withheld(), lane) {
-			lag += t.Withhold
+		if lags[lane] = roundTrip[LeaderSite][siteOf[lane]]/2 + t.Stall; slices.Contains(t.Withheld(), lane) {
+			lags[lane] += t.Withhold
 		}
-		lags[lane] = stampOf(lag) - Epoch
+		if !t.Faulty[lane] {
+			honest = append(honest, lags[lane])
+		}
+	}
+	slices.Sort(honest)
+	for lane, faulty := range t.Faulty {
+		if faulty && t.Linger {
+			lags[lane] = max(lags[lane], honest[Lanes-Lanes/4-1])
+		}
 	}
 	return lags
 }
 
+// central has the lanes, nearest to the leader first.
+var central = slices.SortedStableFunc(maps.Keys(maps.Collect(slices.All(siteOf[:]))), func(a, b int) int {
+	return cmp.Or(cmp.Compare(Delay(LeaderSite, a), Delay(LeaderSite, b)), cmp.Compare(a, b))
+})
+
 // Withheld lists the honest lanes that the leader keeps behind.
 func (t *Traffic) Withheld() (lanes []int) {
 	for i := range Lanes {
-		if lane := i * 4 % Lanes; !t.Faulty[lane] && len(lanes) < Lanes/4 {
+		lane := i * 4 % Lanes
+		if t.Central {
+			lane = central[i]
+		}
+		if !t.Faulty[lane] && len(lanes) < Lanes/4 {
 			lanes = append(lanes, lane)
 		}
 	}
@@ -57,15 +77,16 @@ func (t *Traffic) Run(o *order.Order) func() Outcome {
 	slots := make([]order.Slot, len(t.Sent)) // by transaction, plus one
 	outputs := make([]order.Output, 0, len(t.Sent))
 	var blockEnds []int
-	var result Outcome
-	lanes, lags := t.lanes, t.lags()
+	result := Outcome{Times: make([]protocol.Stamp, 0, len(t.Sent))}
+	var settled protocol.Stamp
+	lanes, lags := t.lanes, t.Lags()
 	frontiers := make([]protocol.Stamp, Lanes)
 	for now := Epoch; len(outputs) < len(t.Sent); now += Tick {
 		for lane, listings := range lanes {
 			if t.Faulty[lane] && t.Liars == 0 {
 				continue
 			}
-			frontiers[lane] = now - lags[lane]
+			frontiers[lane] = now - (stampOf(lags[lane]) - Epoch)
 			for ; len(listings) > 0 && listings[0].at <= frontiers[lane]; listings = listings[1:] {
 				tx := listings[0].tx
 				if slots[tx] == unseen {
@@ -88,7 +109,9 @@ func (t *Traffic) Run(o *order.Order) func() Outcome {
 			ref := o.Ref(outputs[i].Slot)
 			tx := binary.BigEndian.Uint32(ref[:])
 			slots[tx], outputs[i].Slot = done, order.Slot(tx) // from here on it names the transaction
+			result.Times = append(result.Times, protocol.EntryTime(o.Watermark(), settled))
 		}
+		settled = max(settled, o.Settled().WholeMilliseconds())
 		blockEnds = append(blockEnds, len(outputs))
 	}
 	return func() Outcome { return t.judge(result, outputs, blockEnds) }

@@ -56,8 +56,10 @@ func Site(lane int) int { return siteOf[lane] }
 // Sites is the number of places that have operators.
 const Sites = len(roundTrip)
 
+// LeaderSite is where the blocks are cut.
+const LeaderSite = 5
+
 const (
-	leaderSite  = 5
 	racesPerSec = 200
 	shove       = 200.0 // how far liars move a victim or a thief, in milliseconds
 )
@@ -95,6 +97,9 @@ type Scenario struct {
 	Ring     int     // if not zero, liars plant a cycle round each victim, with so many dissenters an edge
 	Spread   float64 // how far apart honest lanes receive a planted transaction
 	Withhold float64 // the leader keeps five honest lanes this far behind
+	Central  bool    // those are the five nearest to it, so that the watermark rests on the far ones
+	Stall    float64 // it keeps all lanes this far behind
+	Linger   bool    // liars hold their frontiers back until the watermark would move without them
 
 	Cartel []int // if not nil, the lanes that lie, in place of Liars drawn at random
 	Plot   Plot  // if not nil, it plays the races in place of Ring

@@ -1,0 +1,109 @@
+package check
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"tidewater/lab/record"
+	"tidewater/lab/report"
+	"tidewater/lab/venue"
+	"tidewater/protocol"
+)
+
+// judgeSettled checks that whatever every honest operator had received by a settled time has a position below it, and that
+// no entry gives less than a certificate or an entry before it. Entries say nothing until a certificate has given one.
+func (c *checker) judgeSettled() {
+	commits := slices.SortedFunc(maps.Keys(c.certificates.seen), func(a, b protocol.Commit) int { return cmp.Compare(a.Result.Size, b.Result.Size) })
+	var told, claimed protocol.Stamp
+	for i := range c.rows {
+		for ; len(commits) > 0 && commits[0].Result.Size <= uint64(min(i, c.placed)); commits = commits[1:] {
+			settled := commits[0].Result.Settled()
+			told, claimed = max(told, settled), max(claimed, settled)
+		}
+		r := &c.rows[i]
+		if i < c.placed && told > 0 {
+			settled := (&protocol.Entry{Time: r.agreed}).Settled()
+			if settled < told {
+				c.violate(promiseSequence, 1, "position %d gives a settled time of %v, after one of %v", i, brief(c.at(settled)), brief(c.at(told)))
+			}
+			// Digits of zero are at their limit, after an outage, and are known to claim too much.
+			if told = settled; r.agreed%protocol.Millisecond != 0 {
+				claimed = max(claimed, settled)
+			}
+		}
+		if r.key > claimed || r.continues() {
+			continue
+		}
+		var last protocol.Stamp
+		honest := c.honestTo(i, c.honesty.at(c.at(r.key)))
+		for _, lane := range honest {
+			last = max(last, c.vector(i)[lane])
+		}
+		if honest != nil && last <= claimed && c.inTime(i, last) {
+			c.violate(promiseSeparated, 1, "%x reached every honest operator by %v, and had no position at a settled time of %v",
+				r.id, brief(c.at(last)), brief(c.at(claimed)))
+		}
+	}
+}
+
+// inTime reports whether a row counts as received by a lane that lists it at a stamp.
+func (c *checker) inTime(number int, stamp protocol.Stamp) bool {
+	r := &c.rows[number]
+	if r.bundled() {
+		return stamp <= protocol.ID(r.id).UnitExpiry()
+	}
+	return number < c.placed || stamp < protocol.Ref(r.ref).Expiry()-expiryMargin
+}
+
+// measureCancels plays all the liars' races, whatever their leads, at a venue that delays takers. Each victim stands for a cancel.
+func (c *checker) measureCancels(ctx context.Context) error {
+	type duel struct {
+		cancel, taker int
+		twins         bool
+	}
+	var duels []duel
+	var declined, taken int
+	takers := map[int]bool{}
+	for _, source := range c.run.Operators {
+		err := record.Races.Read(ctx, source, func(r *record.Race) error {
+			d := duel{int(c.byRef.find(&r.VictimRef)), int(c.byRef.find(&r.ThiefRef)), r.Twins()}
+			decoy := int(c.byRef.find(&r.DecoyRef))
+			executes := d.taker >= 0 && d.taker < c.placed && (decoy < 0 || d.taker < decoy)
+			if r.VictimRef == [32]byte{} {
+				declined, taken = declined+1, taken+int(one(executes))
+			} else if executes && d.cancel >= 0 {
+				duels, takers[d.taker] = append(duels, d), true
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if declined > 0 {
+		c.note("of %d takers that a liar did not choose, %d came before their decoys all the same", declined, taken)
+	}
+	if len(duels) == 0 {
+		return nil
+	}
+	book := venue.Run(c.placed, func(position int) protocol.Stamp { return c.rows[position].agreed }, takers)
+	for _, d := range duels {
+		needed := report.Infinite
+		if d.cancel < c.placed {
+			needed = report.MillisOf(book.Needed(d.taker, d.cancel))
+		}
+		for _, figures := range c.figures(c.when(&c.rows[d.cancel])) {
+			score := &figures.Cancels
+			if d.twins {
+				score = &figures.CancelsAgainstTwins
+			}
+			score.Raced++
+			score.Beaten += one(d.taker < d.cancel)
+			score.BeatenWithDelay += one(book.Beats(d.taker, d.cancel))
+			score.LeastDelay = max(score.LeastDelay, needed)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,78 @@
+package check
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/lab/record"
+	"tidewater/lab/report"
+	"tidewater/protocol"
+)
+
+// settledStory gives the watermark as the settled time, which is true of an order by key with no waits.
+func settledStory(t *testing.T) *story {
+	s := newStory(t, smallPlot)
+	s.settled = func(now record.Time) record.Time { return now }
+	return s
+}
+
+func TestASettledTimeThatClaimsTooMuchIsAViolation(t *testing.T) {
+	for name, test := range map[string]struct {
+		plant    func(*story)
+		broken   []int
+		evidence string
+	}{
+		"true": {plant: func(*story) {}},
+		"held back by what waits": {plant: func(s *story) {
+			s.stall = period{5 * time.Second, 6 * time.Second}
+			s.settled = func(now record.Time) record.Time {
+				if now >= s.stall.from && now < s.stall.to {
+					return s.stall.from - blockTime
+				}
+				return now
+			}
+		}},
+		"past what waits": {func(s *story) { s.stall = period{5 * time.Second, 6 * time.Second} }, []int{promiseSeparated}, "had no position at a settled time"},
+		"past what is left out": {func(s *story) {
+			s.order = s.order[:len(s.order)-1]
+		}, []int{promiseSeparated}, "had no position at a settled time"},
+		"falling": {func(s *story) {
+			s.settled = func(now record.Time) record.Time { return now - 2*blockTime*record.Time(one(now == 5*time.Second)) }
+		}, []int{promiseSequence}, "gives a settled time of 4.8s, after one of 4.9s"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := settledStory(t)
+			test.plant(s)
+			r := s.publish().judge()
+			expect(t, r, test.broken...)
+			mentions(t, r.Evidence, test.evidence)
+		})
+	}
+}
+
+func TestRacesArePlayedAtAVenueThatDelaysTakers(t *testing.T) {
+	s := settledStory(t).publish()
+	ref := func(position int) [32]byte { return s.entries[position].Ref }
+	// The first position of the block so many after the taker's.
+	const taker = 500
+	after := func(blocks protocol.Stamp) int {
+		return slices.IndexFunc(s.entries, func(e protocol.Entry) bool { return e.Time == s.entries[taker].Time+blocks*protocol.SpanOf(blockTime) })
+	}
+	race := func(cancel int) record.Race {
+		return record.Race{Victim: s.entries[cancel].ID, VictimRef: ref(cancel), Thief: s.entries[taker].ID, ThiefRef: ref(taker)}
+	}
+	twins := func(decoy int) record.Race {
+		r := race(after(5))
+		r.Decoy, r.DecoyRef = s.entries[decoy].ID, ref(decoy)
+		return r
+	}
+	s.races = []record.Race{race(taker - 1), race(after(3)), race(after(4)), twins(taker + 1), twins(taker - 1)}
+	r := s.judge()
+	if want := (report.Cancels{Raced: 3, Beaten: 2, BeatenWithDelay: 1, LeastDelay: 299}); r.Cancels != want {
+		t.Errorf("cancels: %v, want %v", r.Cancels, want)
+	}
+	if want := (report.Cancels{Raced: 1, Beaten: 1, BeatenWithDelay: 1, LeastDelay: 399}); r.CancelsAgainstTwins != want {
+		t.Errorf("against twins: %v, want %v", r.CancelsAgainstTwins, want)
+	}
+}

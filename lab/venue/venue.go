@@ -1,0 +1,48 @@
+// Package venue executes a feed as a venue that delays its takers does, with the Go client's own Delay.
+package venue
+
+import (
+	"time"
+
+	"tidewater/client"
+	"tidewater/protocol"
+)
+
+// Delay is how long the venue holds a taker, as examples/orderbook does.
+const Delay = 200 * time.Millisecond
+
+// A Venue knows when each taker of one feed took effect.
+type Venue struct {
+	timeAt func(position int) protocol.Stamp
+	before map[int]int // for a taker's position, the first that took effect after it
+}
+
+// Run executes the positions below size. It holds the takers, and applies all else at once.
+func Run(size int, timeAt func(position int) protocol.Stamp, takers map[int]bool) *Venue {
+	v, held := &Venue{timeAt, map[int]int{}}, client.Delay[int]{Length: Delay}
+	for position := range size {
+		entry := protocol.Entry{Time: timeAt(position)}
+		for _, taker := range held.Due(entry.Settled()) {
+			v.before[taker] = position
+		}
+		if takers[position] {
+			held.Add(entry, position)
+		}
+	}
+	return v
+}
+
+// Beats reports whether a taker took effect before a cancel. One at the feed's size or beyond took no position.
+func (v *Venue) Beats(taker, cancel int) bool {
+	next, due := v.before[taker]
+	return due && next <= cancel
+}
+
+// Needed is the least delay, in whole milliseconds, with which a cancel that has a position takes effect before a taker.
+func (v *Venue) Needed(taker, cancel int) time.Duration {
+	gap := (&protocol.Entry{Time: v.timeAt(cancel)}).Settled() - v.timeAt(taker)
+	if cancel < taker || gap < 0 {
+		return 0
+	}
+	return gap.Duration().Truncate(time.Millisecond) + time.Millisecond
+}
