@@ -34,3 +34,46 @@ A time counts 100 ns, and no clock here is good to better than a millisecond. So
 ## On an idle feed
 
 A stream that asks with `settled=1` gets each new certificate. That is about 1.2 kB a block among 21, so plain readers do not. A client leaves a node whose certificates fall behind the time that f+1 nodes give.
+
+
+## Attacks on the delay
+
+[Fairness](../docs/fairness.md#delaying-takers) has the figures. The simulation and the lab's checker both execute the feed with `client.Delay`, through `lab/venue`.
+
+A taker's time is at least its key, and a cancel is out before the settled time passes its own key. So the delay that is needed is at most the difference of the keys: from the taker's (f+1)-th honest stamp to the cancel's last. That ruled out most ideas before they were run.
+
+| Idea | Result |
+|---|---|
+| Liars hold their frontiers back, or backdate, so that a taker gets an early time | The simulation's liars always backdate by 150 ms. It gives the taker its (f+1)-th honest stamp, and nothing lower. |
+| Pull the thief ahead of an old root | The old root holds the settled time back too. The six attacks of tilt need no delay at all. |
+| Open the valve, so that a thief with no travel time waits for nothing | A wrong guess: at most 69 ms. The planted rings make the thief wait as well. |
+| The same thief in light traffic | Worse than in heavy traffic, where it has blockers: 119 ms against 99. |
+| The leader rests the watermark on the far lanes | 149 ms, and 159 if it keeps five a second behind. The longest broadcast is 163. |
+| 1% loss | It adds 4 ms. A key needs only 2f+1 stamps, and a relay mends a lost one. |
+| A leader stalls | Nothing by itself, since all times are the lanes' own. |
+| Only f+1 honest operators got the cancel's predecessor | Wins, even with no liar: 299 ms. The rest hold the cancel until a relay, so they have not received it. This is modelled as the relay of the cancel itself. |
+| Reach the 10 s limit of the digits | Not run. Five lying leaders in a row stop the feed for [4.6 s](../internal/core/consensus/README.md#lying-leaders-in-a-row), so it takes an outage. |
+| Twins | Wins, with one liar that leads. |
+
+### Twins
+
+The bound is on when a taker was *sent*. A liar that sends takers in advance, and chooses among them later, is outside it. It has as long as the watermark trails the clock.
+
+- Five liars that do not lead make that the lag of the slowest honest lane, and need 159 ms. With five honest lanes a second behind, they need 1,159.
+- A leader adds its allowance of 400 ms. On real processes it kept its seat at 350.
+- Every second pair is a control, which the liar never chooses. Of those, 35 of 157 fired with the twins 10 ms apart. At 20 ms it was 0, 40 and 28 of about as many, so that was not the cause, which is not traced.
+
+None of these cures was built:
+
+| Cure | Why not |
+|---|---|
+| The book voids both twins, or executes both | Voiding lets any trader take a held order back. Executing both leaves the same choice in a balance, or in an expiry that the leader's cut may or may not pass. |
+| Voters refuse a block whose watermark is stale | The allowance exists because honest leaders under load are that late. |
+| A block carries the leader's clock, which voters check, and takers count from that | The real cure, but a change to agreement. Its tolerance must cover the way to a quorum and a busy voter, and the liar keeps that much. |
+| A delay of 600 ms | A venue can choose it. Every taker then waits 400 ms more. |
+
+### A false alarm
+
+The first run of `workloads/delay.json` broke promise 3, by the checker, 1.4 s after five liars had stopped. The transaction that was passed was on the chain of their victim.
+They had listed that chain late, and then its next bundles on time, and so out of turn. On a chain that always has a bundle pending, no later report of theirs counts either.
+The checker took them for honest again, and left out the next liar in their place. It now keeps such lanes out for the rest of that chain. The run's record was not judged again, so this cause is inferred from the chain and the times. The three later runs passed.

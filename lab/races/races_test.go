@@ -61,11 +61,16 @@ func TestTheDelaySavesEveryCancelThatWasSentBeforeItsTaker(t *testing.T) {
 	}
 }
 
-// docs/fairness.md gives this limit, and the delay that meets it.
-func TestALeaderThatStallsChoosesItsTakerAfterTheCancel(t *testing.T) {
+// A taker's delay counts from its entry's time, which trails the clock by as much as the leader does.
+func TestNoLeaderChoosesItsTakerAfterTheCancel(t *testing.T) {
 	t.Parallel()
 	prompt, stalled := playOnce(false, "one-virginia/calm", "option-sparse"), playOnce(false, "one-virginia/stalled", "option-sparse")
-	if prompt.beaten > 0 || stalled.beaten < 90 || stalled.needed > 600 {
-		t.Errorf("twins beat %.0f%% of the cancels, and with a stall %.0f%%, which needed %.0f ms", prompt.beaten, stalled.beaten, stalled.needed)
+	if prompt.needed == 0 || prompt.beaten > 0 || stalled.needed > 600 {
+		t.Errorf("twins call for a delay of %.0f ms, and with a stall %.0f ms", prompt.needed, stalled.needed)
 	}
+	var seen error
+	if stalled.beaten > 0 {
+		seen = fmt.Errorf("with a stall, twins beat %.0f%% of the cancels", stalled.beaten)
+	}
+	knownbug.Always(t, seen)
 }
