@@ -24,6 +24,10 @@ const (
 type feed struct {
 	before  tree
 	entries []entry
+
+	mutex   sync.Mutex
+	headers map[hash]header
+	traded  map[uint64][]uint64 // the positions of the Stream's calls, by nonce
 }
 
 func (f *feed) at(position uint64) entry {
@@ -47,7 +51,7 @@ func (r *record) readFeeds(ctx context.Context, from, to uint64) (*feed, error) 
 	if to <= from || to-from > maxPositions {
 		return nil, fmt.Errorf("cannot check the positions from %d to %d: there must be 1 to %d", from, to, maxPositions)
 	}
-	f, honest := &feed{entries: make([]entry, to-from)}, r.honestOperators()
+	f, honest := &feed{entries: make([]entry, to-from), headers: map[hash]header{}, traded: map[uint64][]uint64{}}, r.honestOperators()
 	copies := min(len(honest), max(1, feedBudget/len(f.entries)))
 	stride := uint64(len(f.entries)/signatureBudget + 1)
 	r.verdict.note("feed: positions %d to %d, each from %d of %d honest operators; 1 signature in %d checked", from, to, copies, len(honest), stride)
@@ -71,13 +75,14 @@ func (r *record) readFeeds(ctx context.Context, from, to uint64) (*feed, error) 
 					count := min(uint64(len(page.Entries)), end-next)
 					for i, e := range page.Entries[:count] {
 						if kept := &f.entries[e.Position-from]; *kept == (entry{}) {
-							if *kept = e; e.Position%stride == 0 {
+							if *kept = e; e.Position%stride == 0 && !e.ID.inBundle() {
 								r.verdict.require(checkValid, r.g.wellSigned(page.Transactions[i]), "position %d is badly signed", e.Position)
 							}
 						} else if *kept != e {
 							r.verdict.breach(checkSame, "operator %d has %v, and another has %v", operator, e, *kept)
 						}
 					}
+					r.noteBundles(f, page, end, stride)
 					r.verdict.count(checkSame, int(count))
 					next += count
 					return next < end
@@ -100,9 +105,14 @@ func (r *record) readFeeds(ctx context.Context, from, to uint64) (*feed, error) 
 	return f, ctx.Err()
 }
 
-// lookUpReceipts asks for every receipt again at some honest operator, and for a sample at each.
-func (r *record) lookUpReceipts(ctx context.Context, seed uint64) {
-	receipted, honest := slices.Clone(r.receipted), r.honestOperators()
+func (r *record) receiptedSince(count int) (txs []*sent) {
+	r.with(func() { txs = slices.Clone(r.receipted[count:]) })
+	return txs
+}
+
+// lookUpReceipts asks for each receipt again at some honest operator, and for a sample at each.
+func (r *record) lookUpReceipts(ctx context.Context, seed uint64, receipted []*sent) {
+	honest := r.honestOperators()
 	const callers = 4
 	var group sync.WaitGroup
 	for shift, operator := range honest {

@@ -77,15 +77,16 @@ const (
 )
 
 func (w way) String() string {
-	return [...]string{"/v1/receipts", "/v1/transactions", "/v1/positions", "/v1/feed", "POST /v1/transactions"}[w]
+	return [...]string{"/v1/receipts", "/v1/transactions", "/v1/positions", "/v1/feed", "POST"}[w]
 }
 
 // ask returns the verified entry that an operator gives for tx, which it holds at position.
 func (r *record) ask(ctx context.Context, operator int, w way, tx *sent, position uint64) (entry, error) {
 	url := r.g.Operators[operator].ClientURL
 	var found struct {
-		Transaction hexBytes
-		Receipt     receipt
+		Transaction, Call hexBytes
+		Receipt           receipt
+		Receipts          []receipt
 	}
 	var err error
 	p := new(proven)
@@ -98,7 +99,13 @@ func (r *record) ask(ctx context.Context, operator int, w way, tx *sent, positio
 		err = call(ctx, fmt.Sprintf("%s/v1/positions/%d", url, position), nil, &found)
 	case byFeed:
 		err = call(ctx, fmt.Sprintf("%s/v1/feed?from=%d&limit=3", url, position), nil, p)
-	default:
+	case bySubmitting:
+		if tx.id.inBundle() {
+			if err = call(ctx, url+"/v1/bundles", fmt.Appendf(nil, `{"bundle":"%x"}`, tx.body), &found); tx.call < len(found.Receipts) {
+				found.Receipt = found.Receipts[tx.call]
+			}
+			break
+		}
 		err = call(ctx, url+"/v1/transactions", fmt.Appendf(nil, `{"transaction":"%x"}`, tx.body), &found.Receipt)
 	}
 	if err != nil {
@@ -107,7 +114,10 @@ func (r *record) ask(ctx context.Context, operator int, w way, tx *sent, positio
 	if w != byFeed {
 		p = found.Receipt.proven()
 	}
-	if w == byID || w == byPosition {
+	if found.Call != nil {
+		err := r.g.verifyCall(found.Call, found.Receipt.Entry)
+		r.require(checkProofs, operator, err == nil, "%v", err)
+	} else if w == byID || w == byPosition {
 		p.Transactions = []hexBytes{found.Transaction}
 	}
 	if !r.proved(operator, p) || !r.certified(operator, p.Certificate) {

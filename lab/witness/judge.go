@@ -41,6 +41,9 @@ func (e *evidence) judge(v *verdict) {
 	e.judgeAnswers(v, placed)
 	e.judgeBursts(v, placed)
 	e.judgeRequests(v, placed)
+	e.judgeBundles(v)
+	e.judgeTrades(v)
+	e.judgeDenials(v)
 	if e.stamps != nil {
 		e.stamps.judge(v, e.g)
 	}

@@ -134,6 +134,9 @@ func (o options) watch(ctx context.Context) error {
 		checks = append(slices.Clone(checks), checkQuorum)
 	}
 	e, err := s.observe(ctx, func(ctx context.Context) { sleep(ctx, o.duration) })
+	if s.takesBundles.Load() {
+		checks = slices.Concat(checks, watchBundleChecks)
+	}
 	return conclude(os.Stdout, v, e, err, checks)
 }
 
@@ -256,6 +259,8 @@ func (t trial) run(ctx context.Context) error {
 	checks := slices.Concat(watchChecks, playChecks)
 	if t.old != "" {
 		checks = append(checks, checkOldClients)
+	} else {
+		checks = slices.Concat(checks, watchBundleChecks, playBundleChecks)
 	}
 	checks = slices.DeleteFunc(checks, func(c check) bool {
 		return c == checkQuiet && t.old != "" || c == checkQuorum && e != nil && len(e.blackouts) == 0

@@ -44,6 +44,8 @@ func (t *traffic) trade(ctx context.Context, d *rand.Rand) error {
 		return err
 	}
 	defer c.Close()
+	streamed, streamDice := make(chan error, 1), dice(d.Uint64(), 0)
+	go func() { streamed <- t.tradeOnStream(ctx, streamDice, c) }()
 	// Most calls are close enough together for a slip in the order to show.
 	for sleep(ctx, pick[time.Duration](d, 0, 0, 1, 40)*time.Millisecond) {
 		r := &request{sent: t.many(d, "traded", 1)[0]}
@@ -54,17 +56,26 @@ func (t *traffic) trade(ctx context.Context, d *rand.Rand) error {
 				r.outcomes, r.position, r.err = r.outcomes+len(outcomes), outcomes[0].Entry.Position, outcomes[0].Err
 			})
 			if outcomes[0].Err == nil {
-				t.claim([]entry{(&cursor{rest: outcomes[0].Entry.Append(nil)}).entry()}, true)
+				t.claimOutcome(outcomes[0])
 			}
 		}}); err != nil {
 			return err
 		}
 	}
+	t.awaitOutcomes(ctx, func() bool { return !slices.ContainsFunc(t.requests, func(r *request) bool { return r.outcomes == 0 }) })
+	return <-streamed
+}
+
+func (r *record) claimOutcome(o client.Outcome) {
+	r.claim([]entry{(&cursor{rest: o.Entry.Append(nil)}).entry()}, true)
+}
+
+// awaitOutcomes calls all with the record locked.
+func (r *record) awaitOutcomes(ctx context.Context, all func() bool) {
 	await(context.WithoutCancel(ctx), outcomeLimit, 50*time.Millisecond, func() (ended bool) {
-		t.with(func() { ended = !slices.ContainsFunc(t.requests, func(r *request) bool { return r.outcomes == 0 }) })
+		r.with(func() { ended = all() })
 		return ended
 	})
-	return nil
 }
 
 // judgeBursts requires that a stream's transactions keep their order, if n-f operators admitted both from it
@@ -119,8 +130,8 @@ func (e *evidence) slip(earlier, later *request) string {
 	var parts []string
 	for _, r := range []*request{earlier, later} {
 		var listed []time.Duration
-		if e.stamps != nil && r.position < uint64(len(e.stamps.rows)) && e.stamps.entries[r.position].ID == r.id {
-			for _, stamp := range e.stamps.rows[r.position] {
+		if e.stamps != nil {
+			for _, stamp := range e.stamps.rowAt(r.position) {
 				if listed = append(listed, 0); stamp != missing {
 					listed[len(listed)-1] = time.Unix(0, stamp*100).Sub(e.start).Round(10 * time.Microsecond)
 				}

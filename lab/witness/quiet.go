@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-var probeFrame = []byte{kindWatch, 0, 0, 0, 0}
+var probeFrame = watchFrame(nil)
 
 // hush is what a quiet stream that only probes may still be sent.
 type hush struct {
@@ -31,7 +31,7 @@ func (h *hush) allows(kind byte, ready bool) bool {
 // stayQuiet keeps a quiet stream that sends only a probe now and then.
 func (r *record) stayQuiet(ctx context.Context, at door, d *rand.Rand) {
 	for sleep(ctx, 100*time.Millisecond) {
-		s, err := r.dial(ctx, at, true)
+		s, err := r.dial(ctx, at, quietQuery)
 		if err != nil {
 			continue
 		}

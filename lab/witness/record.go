@@ -8,10 +8,11 @@ import (
 	"time"
 )
 
-// sent is one transaction that the witness made, and what became of it.
+// sent is one transaction or call that the witness made, and what became of it.
 type sent struct {
 	kind    string
-	body    []byte
+	body    []byte // for a call, its bundle
+	call    int    // its index there
 	id, ref hash
 	valid   bool
 	frame   *frame // the first that carried it, if a stream did
@@ -60,6 +61,8 @@ type record struct {
 	start   time.Time
 	// rewatches rises when the streams should ask again for all that is pending.
 	rewatches atomic.Int64
+	// takesBundles becomes true with the first certificate that shows it.
+	takesBundles atomic.Bool
 
 	mutex     sync.Mutex
 	sent      []*sent
@@ -75,15 +78,21 @@ type record struct {
 	advisers  int                  // the operators that are advising a rate
 	drops     map[door][]time.Time // when each door's stream ended
 	stalls    []stall
-	bursts    [][]*sent  // each in the order sent
-	requests  []*request // in the order sent
-	outages   []interval // more than f operators were out
-	blackouts []interval // no quorum could talk
+	bursts    [][]*sent        // each in the order sent
+	requests  []*request       // in the order sent
+	trades    []*trade         // in the order sent
+	traders   []hash           // their accounts
+	links     map[hash]hash    // what each of the witness's bundles follows
+	callsOf   map[hash][]*sent // by bundle
+	denials   map[hash]int     // an operator that signed never for the ID
+	outages   []interval       // more than f operators were out
+	blackouts []interval       // no quorum could talk
 	load      interval
 }
 
 func newRecord(g *network, liars []int, v *verdict) *record {
 	return &record{g: g, verdict: v, liars: liars, start: time.Now(), byID: map[hash][]*sent{}, barriers: map[hash]*frame{},
+		links: map[hash]hash{}, callsOf: map[hash][]*sent{}, denials: map[hash]int{},
 		claims: map[uint64]entry{}, commits: map[commit]bool{}, heads: make([]head, g.n), drops: map[door][]time.Time{}, sizes: []sizeAt{{}}}
 }
 
@@ -137,6 +146,9 @@ func (r *record) certified(operator int, c *certificate) bool {
 	if !r.require(checkProofs, operator, err == nil, "%v", err) {
 		return false
 	}
+	if c.Result.settles() {
+		r.takesBundles.Store(true)
+	}
 	r.with(func() {
 		r.commits[c.commit], r.view = true, max(r.view, c.View)
 		if c.Result.Size > r.sizes[len(r.sizes)-1].size {
@@ -175,7 +187,7 @@ func (r *record) claim(entries []entry, receipts bool) {
 }
 
 var codeNames = []string{1: "malformed", "unsupported_version", "too_large", "wrong_network", "bad_signature", "expired", "expiry_too_far",
-	"busy", "rate_limited", "behind", "not_found", "pruned", "not_held", "limit", "timeout", "internal"}
+	"busy", "rate_limited", "behind", "not_found", "pruned", "not_held", "limit", "timeout", "internal", "not_enabled"}
 
 func codeName(code byte) string {
 	if int(code) < len(codeNames) {
@@ -194,6 +206,9 @@ func (r *record) refused(at door, id hash, code string) {
 			return
 		}
 		txs := r.byID[id]
+		if calls := r.callsOf[id]; calls != nil {
+			txs = calls
+		}
 		if isFinal(code) {
 			r.require(checkRefusals, operator, slices.ContainsFunc(txs, func(tx *sent) bool { return !tx.valid }),
 				"the final refusal %s of %v, which is valid", code, id)

@@ -28,7 +28,7 @@ func (p *player) sendBallast(ctx context.Context) error {
 	defer cancel()
 	var streams []*stream
 	for operator := range p.g.n {
-		s, err := p.record.dial(ctx, door{operator, 0}, false)
+		s, err := p.record.dial(ctx, door{operator, 0}, "")
 		if err != nil {
 			return err
 		}

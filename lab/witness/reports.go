@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/sha256"
@@ -30,6 +31,13 @@ type stamps struct {
 	naming  int64     // see reportReader
 }
 
+func (s *stamps) rowAt(position uint64) []int64 {
+	if i, found := slices.BinarySearchFunc(s.entries, position, func(e entry, position uint64) int { return cmp.Compare(e.Position, position) }); found {
+		return s.rows[i]
+	}
+	return nil
+}
+
 type reportReader struct {
 	*record
 	genesis   *protocol.Genesis
@@ -41,6 +49,10 @@ type reportReader struct {
 	next      uint64
 	naming    int64 // the expiry from which transactions count by ID, as a stamp, or zero until a block sets it
 	forks     map[int]bool
+	feed      *feed
+	placed    map[hash]uint64 // the position of each bundle that has a row
+	doubtful  map[hash]bool   // bundles of which a liar's report may or may not have counted
+	final     result          // by the last block that had a certificate
 }
 
 type trackedRef struct {
@@ -58,17 +70,23 @@ func (r *record) readReports(ctx context.Context, f *feed, from, to uint64) (*st
 		return nil, err
 	}
 	reader := &reportReader{record: r, genesis: genesis, rows: map[hash][]int64{}, tracked: map[*pool.Run][]trackedRef{},
-		frontiers: make([]int64, r.g.n), tips: make([]protocol.Hash, r.g.n), next: from, forks: map[int]bool{}}
+		frontiers: make([]int64, r.g.n), tips: make([]protocol.Hash, r.g.n), next: from, forks: map[int]bool{},
+		feed: f, placed: map[hash]uint64{}, doubtful: map[hash]bool{}}
 	s, every := new(stamps), uint64(len(f.entries)/stampBudget+1)
 	for _, e := range f.entries {
+		if e.ID.inBundle() && e.ID != e.Ref {
+			continue // its bundle's first call stands for it
+		}
 		whole := from == 1 || e.ID.expiry()-r.g.maxExpiryMs() > r.load.from.Add(2*time.Second).UnixMilli()
 		if r.byID[e.ID] != nil || whole && e.Position/stretch%every == 0 {
 			row := make([]int64, r.g.n)
 			for i := range row {
 				row[i] = missing
 			}
-			s.entries, s.rows = append(s.entries, e), append(s.rows, row)
-			reader.rows[e.ID], reader.rows[e.Ref] = row, row
+			s.entries = append(s.entries, e)
+			if reader.rows[e.ID], reader.rows[e.Ref] = row, row; e.ID.inBundle() {
+				reader.placed[e.ID] = e.Position
+			}
 		}
 	}
 	honest := r.honestOperators()
@@ -82,8 +100,11 @@ func (r *record) readReports(ctx context.Context, f *feed, from, to uint64) (*st
 			return nil, fmt.Errorf("no honest operator serves the reports of block %d: %w", began, errors.Join(failures...))
 		}
 	}
-	s.naming = reader.naming
-	r.verdict.note("reports: blocks %d to %d, with the stamps of %d of %d positions; forked lanes: %d", from, to, len(s.entries), len(f.entries), len(reader.forks))
+	s.entries, s.naming = slices.DeleteFunc(s.entries, func(e entry) bool { return reader.doubtful[e.ID] }), reader.naming
+	for _, e := range s.entries {
+		s.rows = append(s.rows, reader.rows[e.ID])
+	}
+	r.verdict.note("reports: blocks %d to %d, with the stamps of %d units in %d positions; forked lanes: %d", from, to, len(s.entries), len(f.entries), len(reader.forks))
 	return s, nil
 }
 
@@ -113,6 +134,7 @@ func (r *reportReader) block(b history.Block) error {
 		cert := c.certificate()
 		if r.verdict.require(checkReports, r.g.verifyCertificate(cert) == nil, "block %d has a false certificate", r.next) {
 			r.commits[cert.commit] = true
+			defer func() { r.final = cert.Result }()
 		}
 	}
 	if r.naming == 0 && slices.ContainsFunc(slices.Concat(b.Segments...), func(s *lane.Segment) bool { return s.ByID }) {
@@ -180,10 +202,26 @@ func (r *reportReader) segment(s *lane.Segment) {
 		}
 		for _, t := range refs {
 			stamp := int64(e.Stamp) + t.offset
-			if t.row[s.Lane] == missing && stamp > r.frontiers[s.Lane] && (t.ref.expiry()-r.g.maxExpiryMs())*stampsPerMs <= stamp {
+			if t.row[s.Lane] == missing && stamp > r.frontiers[s.Lane] && (t.ref.expiry()-r.g.maxExpiryMs())*stampsPerMs <= stamp && r.inTurn(t.ref, s.Lane) {
 				t.row[s.Lane] = stamp
 			}
 		}
 	}
 	r.frontiers[s.Lane] = max(r.frontiers[s.Lane], int64(s.Frontier))
+}
+
+// inTurn reports whether a lane may list a unit now. Reports show neither the horizon nor what a block with
+// no certificate has output. Where that matters an honest lane is believed, and a liar's report leaves the bundle unjudged.
+func (r *reportReader) inTurn(id hash, lane int) bool {
+	after := r.feed.headers[id].after
+	position, placed := r.placed[after]
+	switch {
+	case after == hash{} || placed && (r.rows[after][lane] != missing || position < r.final.Size):
+		return true
+	case placed && r.final.Height == r.next-1:
+		return false
+	case !r.honest(lane):
+		r.doubtful[id] = true
+	}
+	return true
 }

@@ -13,18 +13,25 @@ import (
 )
 
 const (
-	kindSubmit      = 1
-	kindWatch       = 2
-	kindFollow      = 3
-	kindHello       = 128
-	kindCertificate = 129
-	kindReceipts    = 130
-	kindPage        = 131
-	kindRefusals    = 132
-	kindHead        = 133
-	kindError       = 134
-	kindAdvice      = 135
-	kindDoors       = 136
+	kindSubmit         = 1
+	kindWatch          = 2
+	kindFollow         = 3
+	kindBundle         = 5
+	kindHello          = 128
+	kindCertificate    = 129
+	kindReceipts       = 130
+	kindPage           = 131
+	kindRefusals       = 132
+	kindHead           = 133
+	kindError          = 134
+	kindAdvice         = 135
+	kindDoors          = 136
+	kindBundleReceipts = 138
+	kindBundlePage     = 139
+	kindNever          = 140
+
+	quietQuery = "?quiet=1"
+	neverQuery = "?never=1"
 
 	flagReceipts = 1
 	flagForward  = 2
@@ -36,10 +43,22 @@ const (
 	linkQueue      = 1024
 )
 
+// submitFrame takes format 1 transactions, or the calls of one bundle.
 func submitFrame(flags byte, txs ...*sent) []byte {
+	if txs[0].id.inBundle() {
+		return append([]byte{kindBundle, flags}, txs[0].body...)
+	}
 	b := big.AppendUint32([]byte{kindSubmit, flags}, uint32(len(txs)))
 	for _, tx := range txs {
 		b = append(b, tx.body...)
+	}
+	return b
+}
+
+func watchFrame(ids []hash) []byte {
+	b := big.AppendUint32([]byte{kindWatch}, uint32(len(ids)))
+	for _, id := range ids {
+		b = append(b, id[:]...)
 	}
 	return b
 }
@@ -49,6 +68,7 @@ type stream struct {
 	*record
 	door
 	quiet       bool
+	inquiring   bool // it takes statements, and its refusals are of no submission
 	kind        byte // of the last frame
 	ready       bool // by the last Head
 	socket      *websocket.Conn
@@ -61,19 +81,16 @@ type errorFrame struct{ code, message string }
 
 func (e *errorFrame) Error() string { return e.code + ": " + e.message }
 
-func (r *record) dial(ctx context.Context, at door, quiet bool) (*stream, error) {
+func (r *record) dial(ctx context.Context, at door, query string) (*stream, error) {
 	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
 	defer cancel()
-	url, operator := r.g.url(at)+"/v1/stream", at.operator
-	if quiet {
-		url += "?quiet=1"
-	}
+	url, operator := r.g.url(at)+"/v1/stream"+query, at.operator
 	socket, _, err := websocket.Dial(ctx, url, nil) //nolint:bodyclose // the library closes it
 	if err != nil {
 		return nil, err
 	}
 	socket.SetReadLimit(maxServerFrame)
-	s := &stream{record: r, door: at, quiet: quiet, socket: socket}
+	s := &stream{record: r, door: at, quiet: query == quietQuery, inquiring: query == neverQuery, socket: socket}
 	_, hello, err := socket.Read(ctx)
 	if err == nil && !r.require(checkProofs, operator, string(hello) == string(append([]byte{kindHello, 1}, r.g.id[:]...)), "a wrong Hello, %x", hello) {
 		err = errors.New("wrong Hello")
@@ -112,18 +129,23 @@ func (s *stream) next(ctx context.Context) (*proven, error) {
 	case kindCertificate:
 		s.certificate = c.certificate()
 		held = s.certified(s.operator, s.certificate)
-	case kindReceipts, kindPage:
-		p := c.proven()
+	case kindReceipts, kindPage, kindBundleReceipts, kindBundlePage:
+		p := s.g.proven(kind, c)
 		p.Certificate = s.certificate
-		if held = s.proved(s.operator, p); kind == kindPage {
+		if held = s.proved(s.operator, p); kind == kindPage || kind == kindBundlePage {
 			page = p
 		} else if held {
 			s.claim(p.Entries, true)
 		}
 	case kindRefusals:
 		for range c.count(33) {
-			s.refused(s.door, c.hash(), codeName(c.u8()))
+			if id, code := c.hash(), codeName(c.u8()); !s.inquiring {
+				s.refused(s.door, id, code)
+			}
 		}
+	case kindNever:
+		s.require(checkNever, s.operator, s.inquiring, "a statement came unasked")
+		s.denied(s.operator, c.statement())
 	case kindHead:
 		height, size, _, clock := c.u64(), c.u64(), c.u64(), c.u64()
 		s.ready = c.u8()&flagReady != 0
@@ -147,9 +169,19 @@ func (s *stream) next(ctx context.Context) (*proven, error) {
 	return page, nil
 }
 
+func (g *network) proven(kind byte, c *cursor) *proven {
+	switch kind {
+	case kindBundleReceipts:
+		return c.bundleReceipts()
+	case kindBundlePage:
+		return g.bundlePage(c)
+	}
+	return c.proven()
+}
+
 // follow gives visit the feed's pages from a position, until it returns false.
 func (r *record) follow(ctx context.Context, operator int, from uint64, visit func(*proven) bool) error {
-	s, err := r.dial(ctx, door{operator, int(from % doorsEach)}, false)
+	s, err := r.dial(ctx, door{operator, int(from % doorsEach)}, "")
 	if err != nil {
 		return err
 	}
@@ -196,7 +228,7 @@ func (l *link) send(frames ...[]byte) {
 
 func (l *link) run(ctx context.Context, r *record) {
 	for sleep(ctx, 100*time.Millisecond) {
-		s, err := r.dial(ctx, l.door, false)
+		s, err := r.dial(ctx, l.door, "")
 		if err != nil {
 			continue
 		}
@@ -241,18 +273,16 @@ func (l *link) run(ctx context.Context, r *record) {
 
 // watchFrames asks for the receipts of all that is pending.
 func (r *record) watchFrames() (frames [][]byte) {
-	var ids []byte
+	var ids []hash
 	r.with(func() {
 		for _, tx := range r.sent {
 			if tx.valid && tx.receipted.IsZero() && time.Since(tx.at) < time.Minute {
-				ids = append(ids, tx.id[:]...)
+				ids = append(ids, tx.id)
 			}
 		}
 	})
-	for len(ids) > 0 {
-		size := min(len(ids), 32*maxFrameItems)
-		frames = append(frames, append(big.AppendUint32([]byte{kindWatch}, uint32(size/32)), ids[:size]...))
-		ids = ids[size:]
+	for part := range slices.Chunk(ids, maxFrameItems) {
+		frames = append(frames, watchFrame(part))
 	}
 	return frames
 }

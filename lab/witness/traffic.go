@@ -78,6 +78,11 @@ func (t *traffic) run(ctx context.Context, rate int) {
 	every(100*time.Millisecond, t.sendRepeat)
 	every(100*time.Millisecond, t.post)
 	every(500*time.Millisecond, t.sendForgery)
+	every(200*time.Millisecond, t.sendChain)
+	every(500*time.Millisecond, t.inquire)
+	every(100*time.Millisecond, func(_ context.Context, d *rand.Rand) {
+		t.submit(d, t.main, pick(d, nil, nil, d.Perm(t.g.n)[:t.g.f+1]), flagReceipts, t.either(d, "single")...)
+	})
 	for operator := range t.g.n {
 		every(50*time.Millisecond, func(ctx context.Context, d *rand.Rand) { t.lookUp(ctx, d, operator) })
 	}
@@ -86,10 +91,14 @@ func (t *traffic) run(ctx context.Context, rate int) {
 	group.Wait()
 }
 
+// capped shortens a life to what the network allows.
+func (t *traffic) capped(life time.Duration) time.Duration {
+	return min(life, time.Duration(t.g.maxExpiryMs())*time.Millisecond*9/10)
+}
+
 // sign makes a transaction with a key. spoil, if set, edits it before it is signed.
 func (t *traffic) sign(d *rand.Rand, key ed25519.PrivateKey, kind string, life time.Duration, size int, spoil func([]byte)) *sent {
-	life = min(life, time.Duration(t.g.maxExpiryMs())*time.Millisecond*9/10)
-	body := t.g.unsigned(key.Public().(ed25519.PublicKey), d.Uint64(), time.Now().Add(life), noise(d, size))
+	body := t.g.unsigned(key.Public().(ed25519.PublicKey), d.Uint64(), time.Now().Add(t.capped(life)), noise(d, size))
 	if spoil != nil {
 		spoil(body)
 	}
@@ -161,20 +170,20 @@ func (t *traffic) sendOddity(_ context.Context, d *rand.Rand) {
 }
 
 func (t *traffic) sendPair(ctx context.Context, d *rand.Rand) {
-	txs := t.many(d, "pair", 2)
+	earlier, later := t.either(d, "pair"), t.either(d, "pair")
 	lead := pick[time.Duration](d, 0, 0, 1, 5, 20, 60, 100) * time.Millisecond
 	first, second := t.main, t.other
 	if d.IntN(2) == 0 {
 		first, second = second, first
 	}
-	f := t.submit(d, first, nil, flagReceipts, txs[0])
+	f := t.submit(d, first, nil, flagReceipts, earlier...)
 	await(ctx, 400*time.Millisecond, time.Millisecond, func() (all bool) {
 		t.with(func() { all = !slices.Contains(f.read, time.Time{}) })
 		return all
 	})
 	if sleep(ctx, lead) {
-		t.submit(d, second, nil, flagReceipts, txs[1])
-		t.with(func() { t.pairs = append(t.pairs, pair{txs[0], txs[1], lead}) })
+		t.submit(d, second, nil, flagReceipts, later...)
+		t.with(func() { t.pairs = append(t.pairs, pair{earlier[0], later[0], lead}) })
 	}
 }
 
@@ -186,8 +195,8 @@ func (t *traffic) sendRepeat(_ context.Context, d *rand.Rand) {
 			tx = t.sent[count-1-d.IntN(min(count, pick(d, 2_000, 20_000, count)))]
 		}
 	})
-	// Only plain transactions are repeated, so that the rest show what one sending does.
-	if tx != nil && tx.kind == "plain" {
+	// Only these kinds are repeated, so that the rest show what one sending does.
+	if tx != nil && (tx.kind == "plain" || tx.kind == "single") {
 		frame := submitFrame(flagReceipts, tx.frame.txs...)
 		for _, l := range t.other {
 			l.send(frame)
@@ -196,11 +205,17 @@ func (t *traffic) sendRepeat(_ context.Context, d *rand.Rand) {
 }
 
 func (t *traffic) post(ctx context.Context, d *rand.Rand) {
-	tx, operator := t.many(d, "posted", 1)[0], d.IntN(t.g.n)
+	txs, operator := t.either(d, "posted"), d.IntN(t.g.n)
 	if d.IntN(4) == 0 {
-		tx = t.withSignature("badly signed", tx.body, signatureOf(t.many(d, "", 1)[0].body), false)
+		copy(signatureOf(txs[0].body), signatureOf(t.many(d, "", 1)[0].body))
+		for _, tx := range txs {
+			if tx.kind, tx.valid = "badly signed", false; !tx.id.inBundle() {
+				_, tx.ref = t.g.names(tx.body)
+			}
+		}
 	}
-	t.leaving([]*sent{tx}, nil)
+	t.leaving(txs, nil)
+	tx := txs[0]
 	if e, err := t.ask(ctx, operator, bySubmitting, tx, 0); err == nil {
 		t.require(checkLookups, operator, e.ID == tx.id, "a submission got another's receipt")
 	} else if code := codeOf(err); code != "" {
@@ -220,7 +235,7 @@ func (t *traffic) sendForgery(ctx context.Context, d *rand.Rand) {
 	}
 	t.leaving(slices.Concat(cover, forgeries), nil)
 	for _, operator := range d.Perm(t.g.n)[:1+d.IntN(t.g.f+1)] {
-		if s, err := t.dial(ctx, door{operator, d.IntN(doorsEach)}, false); err == nil {
+		if s, err := t.dial(ctx, door{operator, d.IntN(doorsEach)}, ""); err == nil {
 			defer s.close()
 			_ = s.write(ctx, submitFrame(0, cover...), submitFrame(0, forgeries...))
 		}

@@ -22,12 +22,27 @@ func inner(left, right hash) hash {
 // split is where the leaves [low, high) divide.
 func split(low, high uint64) uint64 { return low + 1<<(bits.Len64(high-low-1)-1) }
 
+// climb returns the root to which an audit path leads from a leaf, and whether the path fits the tree.
+func climb(leaf hash, index, size uint64, path []hash) (hash, bool) {
+	if size <= 1 || len(path) == 0 {
+		return leaf, size == 1 && index == 0 && len(path) == 0
+	}
+	middle, last := split(0, size), len(path)-1
+	if index < middle {
+		left, fits := climb(leaf, index, middle, path[:last])
+		return inner(left, path[last]), fits
+	}
+	right, fits := climb(leaf, index-middle, size-middle, path[:last])
+	return inner(path[last], right), fits
+}
+
 // proven is a frame of receipts or a page of the feed.
 type proven struct {
-	Certificate  *certificate `json:"certificate"`
-	Entries      []entry      `json:"entries"`
-	Transactions []hexBytes   `json:"transactions"`
-	Proof        []hash       `json:"proof"`
+	Certificate  *certificate   `json:"certificate"`
+	Entries      []entry        `json:"entries"`
+	Transactions []hexBytes     `json:"transactions"`
+	Bundles      []placedBundle `json:"bundles"`
+	Proof        []hash         `json:"proof"`
 }
 
 // verify checks all but the certificate's votes.
@@ -64,9 +79,16 @@ func (p *proven) verify(g *network) error {
 	if len(p.Transactions) != 0 && len(p.Transactions) != len(p.Entries) {
 		return errors.New("a proof has transactions for only some entries")
 	}
+	if err := p.parseBundles(g); err != nil {
+		return err
+	}
 	for i, tx := range p.Transactions {
-		if err := g.verifyBody(tx, p.Entries[i]); err != nil {
-			return err
+		if e := p.Entries[i]; len(tx) > 0 {
+			if err := g.verifyBody(tx, e); err != nil {
+				return err
+			}
+		} else if b, index := p.bundleAt(e.Position); b == nil || e.Ref != b.id || e.ID != b.id.callID(index) {
+			return fmt.Errorf("the page lacks the bundle of position %d", e.Position)
 		}
 	}
 	return nil

@@ -40,6 +40,11 @@ const (
 	checkClientOrder check = "client-order"
 	checkOutcomes    check = "client-outcomes"
 	checkOldClients  check = "old-clients"
+	checkConsecutive check = "consecutive"
+	checkFollows     check = "follows"
+	checkNever       check = "never"
+	checkOwnOrder    check = "own-order"
+	checkEnds        check = "calls-end"
 )
 
 // watchChecks need only a client's view, and playChecks control of the operators.
@@ -48,6 +53,9 @@ var (
 		checkBatches, checkDispute, checkAhead, checkPairs, checkCausal, checkBounded, checkProgress, checkReports, checkAdvice}
 	playChecks = []check{checkQuorum, checkRecovery, checkAudit, checkDoor, checkNoAdvice, checkAnswered,
 		checkQuiet, checkStreamOrder, checkClientOrder, checkOutcomes}
+	// These are added to each where the network takes bundles.
+	watchBundleChecks = []check{checkConsecutive, checkFollows, checkNever}
+	playBundleChecks  = []check{checkOwnOrder, checkEnds}
 )
 
 const maxExamples = 5

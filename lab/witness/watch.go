@@ -58,7 +58,9 @@ func (s session) observe(ctx context.Context, during func(context.Context)) (*ev
 
 	e := &evidence{record: s.record, limits: s.limits}
 	slices.SortFunc(s.outages, func(a, b interval) int { return a.from.Compare(b.from) })
-	sleep(ctx, durableAfter)
+	early, outlived := s.receiptedSince(0), time.After(durableAfter)
+	s.lookUpReceipts(ctx, s.seed, early)
+	<-outlived
 	await(ctx, time.Until(e.due(s.load.to)), 100*time.Millisecond, s.drained)
 	lastHeight, _ := s.vouchedHead()
 	disconnect()
@@ -73,7 +75,7 @@ func (s session) observe(ctx context.Context, during func(context.Context)) (*ev
 	if e.feed, err = s.readFeeds(ctx, firstPosition, end); err != nil {
 		return nil, err
 	}
-	s.lookUpReceipts(ctx, s.seed)
+	s.lookUpReceipts(ctx, s.seed, s.receiptedSince(len(early)))
 	e.stamps, err = s.readReports(ctx, e.feed, firstHeight, lastHeight)
 	s.verdict.require(checkReports, err == nil, "%v", err)
 	return e, ctx.Err()

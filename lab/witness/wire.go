@@ -37,7 +37,7 @@ func (h *hash) UnmarshalText(text []byte) error {
 }
 
 // expiry is the Unix time in milliseconds with which an ID or a ref starts.
-func (h hash) expiry() int64 { return int64(big.Uint64(h[:]) >> 16) }
+func (h hash) expiry() int64 { return int64(big.Uint64(h[:])>>16) &^ formatBit }
 
 type hexBytes []byte
 
@@ -112,7 +112,7 @@ func parseNetwork(text []byte) (*network, error) {
 		}
 		b = append(b, byte(g.Leaders[i]))
 	}
-	defaults := []uint32{10, 200, 300, 30000, 4096}
+	defaults := []uint32{20, 200, 300, 30000, 4096}
 	for i, name := range paramNames {
 		if g.Params[name] == 0 {
 			g.Params[name] = defaults[i]
@@ -153,7 +153,7 @@ func (g *network) signedText(tx []byte) []byte {
 }
 
 func (g *network) wellFormed(tx []byte) bool {
-	return len(tx) >= txHeaderBytes+ed25519.SignatureSize && tx[0] == 1 && tx[1] == 1 &&
+	return len(tx) >= txHeaderBytes+ed25519.SignatureSize && tx[0] == 1 && tx[1] == 1 && tx[50]&0x80 == 0 &&
 		bytes.Equal(tx[2:10], g.id[:8]) && big.Uint32(tx[56:]) <= g.Params["max_payload"]
 }
 
@@ -177,6 +177,11 @@ type result struct {
 	Time       uint64 `json:"time,string"`
 	Floor      uint64 `json:"floor,string"`
 	Checkpoint hash   `json:"checkpoint"`
+}
+
+// settles reports whether a result has a settled time, as it does only once the network takes bundles.
+func (r result) settles() bool {
+	return big.Uint64(r.Checkpoint[:]) != 0 && [24]byte(r.Checkpoint[8:]) == [24]byte{}
 }
 
 type commit struct {
@@ -257,6 +262,7 @@ func (c *cursor) take(n int) []byte {
 }
 
 func (c *cursor) u8() byte    { return c.take(1)[0] }
+func (c *cursor) u16() int    { return int(big.Uint16(c.take(2))) }
 func (c *cursor) u64() uint64 { return big.Uint64(c.take(8)) }
 func (c *cursor) hash() hash  { return hash(c.take(32)) }
 
@@ -292,15 +298,24 @@ func (c *cursor) proven() *proven {
 	for i := range p.Entries {
 		p.Entries[i] = c.entry()
 	}
-	for range c.count(32) {
-		p.Proof = append(p.Proof, c.hash())
-	}
+	p.Proof = c.hashes()
 	for range c.count(txHeaderBytes) {
-		size := txHeaderBytes + ed25519.SignatureSize
-		if len(c.rest) >= txHeaderBytes {
-			size += int(big.Uint32(c.rest[56:]))
-		}
-		p.Transactions = append(p.Transactions, c.take(size))
+		p.Transactions = append(p.Transactions, c.transaction())
 	}
 	return p
+}
+
+func (c *cursor) hashes() (list []hash) {
+	for range c.count(32) {
+		list = append(list, c.hash())
+	}
+	return list
+}
+
+func (c *cursor) transaction() []byte {
+	size := txHeaderBytes + ed25519.SignatureSize
+	if len(c.rest) >= txHeaderBytes {
+		size += int(big.Uint32(c.rest[56:]))
+	}
+	return c.take(size)
 }

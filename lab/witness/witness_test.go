@@ -12,6 +12,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tidewater/client"
+	"tidewater/protocol"
 )
 
 // gather records a short run of five real operators with no fault.
@@ -37,8 +40,9 @@ func spoilable(e *evidence) *evidence {
 	r := newRecord(e.g, nil, newVerdict())
 	r.sent, r.byID, r.barriers, r.pairs, r.drops, r.load = e.sent, e.byID, e.barriers, e.pairs, e.drops, e.load
 	r.bursts, r.requests = e.bursts, slices.Clone(e.requests)
+	r.trades, r.links, r.denials = slices.Clone(e.trades), maps.Clone(e.links), maps.Clone(e.denials)
 	r.claims, r.commits = maps.Clone(e.claims), maps.Clone(e.commits)
-	return &evidence{r, e.limits, &feed{e.feed.before, slices.Clone(e.feed.entries)},
+	return &evidence{r, e.limits, &feed{before: e.feed.before, entries: slices.Clone(e.feed.entries), headers: maps.Clone(e.feed.headers), traded: maps.Clone(e.feed.traded)},
 		&stamps{entries: slices.Clone(e.stamps.entries), rows: slices.Clone(e.stamps.rows)}}
 }
 
@@ -57,13 +61,34 @@ func swap(entries []entry, a, b uint64) {
 }
 
 func TestEveryCheckNoticesASpoiledRecord(t *testing.T) {
+	t.Parallel()
 	clean, v := gather(t)
 	var text strings.Builder
-	if clean.judge(v); !v.print(&text, append(slices.Clone(watchChecks), checkAnswered, checkQuiet, checkStreamOrder, checkClientOrder, checkOutcomes)) {
+	if clean.judge(v); !v.print(&text, append(slices.Concat(watchChecks, watchBundleChecks, playBundleChecks), checkAnswered, checkQuiet, checkStreamOrder, checkClientOrder, checkOutcomes)) {
 		t.Fatalf("the unspoiled record fails:\n%s", text.String())
 	}
 	plain := first(t, clean, func(tx *sent) bool { return tx.kind == "plain" && !tx.receipted.IsZero() })
 	invalid := first(t, clean, func(tx *sent) bool { return !tx.valid })
+	second := first(t, clean, func(tx *sent) bool { return tx.call == 1 && !tx.receipted.IsZero() })
+	bundled := first(t, clean, func(tx *sent) bool { return tx.id.inBundle() && !tx.receipted.IsZero() && tx.ref != second.ref })
+	earlier, later := bundled.ref, second.ref
+	if bundled.entry.Position > second.entry.Position {
+		earlier, later = later, earlier
+	}
+	follow := func(e *evidence, id, after hash) {
+		h := e.feed.headers[id]
+		h.after = after
+		e.feed.headers[id] = h
+	}
+	// trades stands in for the Stream's calls, with the feed holding the first at 7 and the second at 5.
+	trades := func(calls ...trade) func(*evidence) {
+		return func(e *evidence) {
+			e.trades, e.feed.traded = nil, map[uint64][]uint64{1: {7}, 2: {5}}
+			for _, c := range calls {
+				e.trades = append(e.trades, &c)
+			}
+		}
+	}
 	last := uint64(len(clean.feed.entries) - 1)
 	for _, test := range []struct {
 		name   string
@@ -121,6 +146,33 @@ func TestEveryCheckNoticesASpoiledRecord(t *testing.T) {
 		{"the client answers twice", checkOutcomes, func(e *evidence) { e.requests[0] = &request{plain, 2, plain.entry.Position, nil} }},
 		{"the client gives a wrong position", checkOutcomes, func(e *evidence) { e.requests[0] = &request{plain, 1, plain.entry.Position + 1, nil} }},
 		{"the client gives up on a well network", checkOutcomes, func(e *evidence) { e.requests[0] = &request{plain, 1, 0, io.EOF} }},
+		{"a bundle's calls change places", checkConsecutive, func(e *evidence) { swap(e.feed.entries, second.entry.Position-1, second.entry.Position) }},
+		{"a stranger parts a bundle", checkConsecutive, func(e *evidence) { swap(e.feed.entries, plain.entry.Position, second.entry.Position) }},
+		{"a bundle spans two batches", checkConsecutive, func(e *evidence) { e.feed.entries[second.entry.Position].Batch++ }},
+		{"a bundle loses its last call", checkConsecutive, func(e *evidence) {
+			h := e.feed.headers[earlier]
+			h.calls++
+			e.feed.headers[earlier] = h
+		}},
+		{"half of a Send is ordered", checkConsecutive, trades(trade{nonce: 1}, trade{nonce: 3, joined: true})},
+		{"a bundle passes its predecessor", checkFollows, func(e *evidence) { follow(e, earlier, later) }},
+		{"a bundle passes the predecessor of a dead one", checkFollows, func(e *evidence) {
+			follow(e, earlier, hash{0x80})
+			e.links[hash{0x80}] = later
+		}},
+		{"a Stream's calls change places", checkOwnOrder, trades(trade{nonce: 1}, trade{nonce: 2})},
+		{"a call never ends", checkEnds, trades(trade{nonce: 3})},
+		{"a call ends twice", checkEnds, trades(trade{nonce: 1, outcomes: 2, position: 7})},
+		{"a call ends at a wrong position", checkEnds, trades(trade{nonce: 1, outcomes: 1, position: 5})},
+		{"a call ends as unknown", checkEnds, trades(trade{nonce: 3, outcomes: 1, err: client.ErrUnknown})},
+		{"what was not sent is ordered", checkEnds, trades(trade{nonce: 1, outcomes: 1, err: client.ErrNotSent})},
+		{"what ended as never is ordered", checkEnds, trades(trade{nonce: 1, outcomes: 1, err: client.ErrNever})},
+		{"never has no proof", checkEnds, func(e *evidence) {
+			trades(trade{nonce: 3})(e)
+			e.ended(e.trades[0], client.Outcome{Err: &client.NeverError{Proof: new(protocol.NeverProof)}})
+		}},
+		{"an operator denies a call that has a position", checkNever, func(e *evidence) { e.denials[second.id] = 0 }},
+		{"a statement is forged", checkNever, func(e *evidence) { e.denied(0, statement{Epoch: e.g.Epoch, IDs: []hash{{1}}, Lists: 1}) }},
 		{"a door lists a stranger", checkQuiet, func(e *evidence) {
 			g := *e.g
 			g.secondDoors, e.g = []string{"http://second"}, &g
