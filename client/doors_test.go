@@ -2,16 +2,20 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
 	"os/exec"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater/client"
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -51,6 +55,29 @@ func TestClientsSpreadOverTheListedDoors(t *testing.T) {
 			t.Fatalf("a client left its relay for %s", door)
 		}
 	}
+}
+
+func TestADoorThatComesBackGetsClients(t *testing.T) {
+	t.Parallel()
+	f, doors := newFakeNetwork(t, 5), make([]string, 2)
+	away := f.serve(t, "127.0.0.1:0", &doors)
+	doors[0], doors[1] = f.serve(t, "127.0.0.1:0", &doors).URL+"/tw", away.URL+"/tw"
+	f.genesis.Operators[0].ClientURL = doors[0]
+	away.Close()
+	clients := make([]*client.Client, 8)
+	for i := range clients {
+		clients[i] = f.dial(t, client.Config{})
+	}
+	at := func(door string) bool {
+		return slices.ContainsFunc(clients, func(c *client.Client) bool { return c.Status()[0].Door == door })
+	}
+	eventually(t, "all are at the live door", func() bool { return !at(doors[1]) })
+	f.serve(t, away.Listener.Addr().String(), &doors)
+	var seen error
+	if time.Sleep(time.Second); !at(doors[1]) {
+		seen = errors.New("one door has all eight clients, and the other none")
+	}
+	knownbug.Sometimes(t, seen)
 }
 
 func TestAFullDoorLeadsToTheOthers(t *testing.T) {

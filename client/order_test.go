@@ -396,9 +396,8 @@ func TestARefusedCallIsReleasedOnceItHasItsOutcomeAndNoSooner(t *testing.T) {
 	}
 }
 
-// The silent operator may only be keeping it waiting, and would list it after the others have gone on.
-func TestACallThatEndsAsRefusedIsLeftWaitingAtNoOperator(t *testing.T) {
-	t.Parallel()
+// refusedByAllButOne ends a call as refused, while operator 4 stays silent.
+func refusedByAllButOne(t *testing.T) (*fakeNetwork, *client.Client, protocol.ID) {
 	f := newFakeNetwork(t, 5)
 	c, order := f.dial(t, client.Config{}), f.tx(t)
 	id := order.ID(f.genesis.Network())
@@ -407,6 +406,13 @@ func TestACallThatEndsAsRefusedIsLeftWaitingAtNoOperator(t *testing.T) {
 	if err := send(t, c, client.Batch{Txs: []protocol.Tx{order}})()[0].Err; protocol.CodeOf(err) != protocol.CodeBusy {
 		t.Fatalf("it ended with %v", err)
 	}
+	return f, c, id
+}
+
+// The silent operator may only be keeping it waiting, and would list it after the others have gone on.
+func TestACallThatEndsAsRefusedIsLeftWaitingAtNoOperator(t *testing.T) {
+	t.Parallel()
+	f, c, id := refusedByAllButOne(t)
 	cancel := f.tx(t)
 	send(t, c, client.Batch{Txs: []protocol.Tx{cancel}})
 	eventually(t, "the cancel arrives", func() bool { return slices.Contains(f.nonces(4), cancel.Nonce()) })
@@ -419,14 +425,7 @@ func TestACallThatEndsAsRefusedIsLeftWaitingAtNoOperator(t *testing.T) {
 
 func TestTheLastCallIsWithdrawnThoughNoneFollows(t *testing.T) {
 	t.Parallel()
-	f := newFakeNetwork(t, 5)
-	c, order := f.dial(t, client.Config{}), f.tx(t)
-	id := order.ID(f.genesis.Network())
-	f.set(conduct{swallow: true})
-	f.set(conduct{spurn: id, swallow: true}, 0, 1, 2, 3)
-	if err := send(t, c, client.Batch{Txs: []protocol.Tx{order}})()[0].Err; protocol.CodeOf(err) != protocol.CodeBusy {
-		t.Fatalf("it ended with %v", err)
-	}
+	f, _, id := refusedByAllButOne(t)
 	eventually(t, "the operator that did not refuse it is told", func() bool {
 		f.mu.Lock()
 		defer f.mu.Unlock()

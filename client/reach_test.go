@@ -1,10 +1,12 @@
 package client_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
 	"tidewater/client"
+	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -110,4 +112,17 @@ func TestOperatorsThatAnswerNoProbeAreNotReached(t *testing.T) {
 	if !reachedTooFew(t, c, f.tx(t)) {
 		t.Error("the caller is not told")
 	}
+}
+
+func TestACallerIsToldAtOnceOfLinesThatHaveDiedSilently(t *testing.T) {
+	t.Parallel()
+	f := newFakeNetwork(t, 5)
+	c := f.dial(t, client.Config{})
+	source := client.HoldSource(c)
+	f.set(conduct{frozen: true}, (source+1)%5, (source+2)%5)
+	var seen error
+	if !reachedTooFew(t, c, f.tx(t)) {
+		seen = errors.New("two of five operators read nothing, and the receipt has no mark")
+	}
+	knownbug.Sometimes(t, seen)
 }

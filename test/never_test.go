@@ -61,7 +61,7 @@ func TestOperatorsDenyWhatWasNeverOrderedAndNothingElse(t *testing.T) {
 	bundle := outcomes[0].ID
 	placed, dead := []protocol.ID{bundle, bundle.Call(2)}, []protocol.ID{bundle.Call(3), n.unsent(t, true, bundle.UnitExpiry()), n.unsent(t, false, bundle.UnitExpiry())}
 
-	// Operators are asked all along, while they forget the IDs in a restart, and lose a disk.
+	// Operators are asked all along, while they restart, lose a disk and forget the IDs.
 	deniesAll := func(operator int, ids ...protocol.ID) bool {
 		for _, id := range placed {
 			if n.denies(t, operator, id) {
@@ -103,6 +103,9 @@ func TestOperatorsDenyWhatWasNeverOrderedAndNothingElse(t *testing.T) {
 			t.Errorf("the last call is at %v, not %v", receipt.Entry, outcomes[2].Entry)
 		}
 	}
+	// Those that have run all along forget the IDs 10 s after their expiry.
+	allDeny(n.unsent(t, false, bundle.UnitExpiry()+10*protocol.Second))
+	allDeny(dead...)
 }
 
 // BenchmarkNever times verified proofs from their expiries, which are spread over two checkpoints.

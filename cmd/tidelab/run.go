@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -182,15 +183,15 @@ func (c *runCommand) playAndJudge(ctx context.Context, s *scene.Scene, operators
 	}
 	// One that was restarted just before the end must first catch up. One that was caught
 	// lying is left out of blocks for 15 s or more, and rightly says that it is not ready.
-	var caught []int
-	for _, fault := range s.Workload.Faults {
-		if fault.Lying() && fault.Kind != workload.Withhold {
-			caught = append(caught, fault.Operators...)
-		}
+	caught := func(operator int, answer string) bool {
+		return slices.ContainsFunc(s.Workload.Faults, func(fault workload.Fault) bool {
+			leftOut := fault.Lying() && fault.Kind != workload.Withhold && strings.Contains(answer, "its reports")
+			return slices.Contains(fault.Operators, operator) && (leftOut || fault.Kind == workload.Equivocate || fault.Kind == workload.Flood)
+		})
 	}
 	recovering, cancel := context.WithTimeout(ctx, c.Generator.Options.Drain)
 	defer cancel()
-	if err := operators.AwaitReady(recovering, caught...); err != nil && len(operators.Failures()) == 0 {
+	if err := operators.AwaitReady(recovering, caught); err != nil && len(operators.Failures()) == 0 {
 		run.Failures = append(run.Failures, "after the run, "+err.Error())
 	}
 	run.Failures = append(run.Failures, operators.Failures()...)
@@ -223,7 +224,7 @@ func (c *runCommand) audit(ctx context.Context, s *scene.Scene) error {
 func (c *runCommand) play(ctx context.Context, s *scene.Scene, operators *fleet.Fleet) (_ []record.Source, summary string, err error) {
 	starting, cancel := context.WithTimeout(ctx, readyWithin)
 	defer cancel()
-	if err := operators.AwaitReady(starting); err != nil {
+	if err := operators.AwaitReady(starting, nil); err != nil {
 		return nil, "", err
 	}
 	count, err := countGenerators(s.Workload, s.Workload.Operators, c.Generators)

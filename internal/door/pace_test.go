@@ -34,6 +34,12 @@ func TestHeldFramesGoOldestFirstAsTheLaneHasRoom(t *testing.T) {
 	r.idle(time.Second)
 	r.desk.SetRoom(100)
 	r.expectAdmitted(calls[3:]...)
+	r.wait(protocol.Heartbeat)
+	for _, w := range wires {
+		if w.refused(protocol.CodeBusy) > 0 {
+			t.Errorf("a client heard %v", w.heard)
+		}
+	}
 }
 
 func TestAReleaseLetsNoMoreGoThanTheLaneHasRoomFor(t *testing.T) {

@@ -8,9 +8,36 @@ import (
 	"strings"
 	"testing"
 
+	"tidewater/internal/knownbug"
 	"tidewater/internal/store/disk"
 	"tidewater/internal/store/wal"
 )
+
+// ageFolder gives operator 0's folder the first version. What it returns tells of any change to that.
+func (n *network) ageFolder() (marked func() error) {
+	config := n.configs[0]
+	name, earlier := filepath.Join(config.DataDir, wal.OwnerFile), fmt.Sprintf("version 1\nnetwork %s\noperator 0\n", config.Genesis.Network())
+	n.must(disk.Replace(config.FS, name, func(w io.Writer) error { _, err := io.WriteString(w, earlier); return err }))
+	return func() error {
+		text, err := disk.ReadFile(config.FS, name, 1024)
+		if n.must(err); string(text) != earlier {
+			return fmt.Errorf("it marked the folder: %q", text)
+		}
+		return nil
+	}
+}
+
+func TestAStartThatMeetsNoPeerLeavesTheFolderToTheEarlierRelease(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	for operator := range n.configs {
+		n.must(n.stop(operator))
+	}
+	marked := n.ageFolder()
+	n.start(0)
+	n.await(0, "/health/live")
+	knownbug.Always(t, marked())
+}
 
 func TestAStartThatCannotListenLeavesTheFolderToTheEarlierRelease(t *testing.T) {
 	t.Parallel()
@@ -20,8 +47,7 @@ func TestAStartThatCannotListenLeavesTheFolderToTheEarlierRelease(t *testing.T) 
 	n.must(err)
 	defer taken.Close()
 	config := n.configs[0]
-	name, earlier := filepath.Join(config.DataDir, wal.OwnerFile), fmt.Sprintf("version 1\nnetwork %s\noperator 0\n", config.Genesis.Network())
-	n.must(disk.Replace(config.FS, name, func(w io.Writer) error { _, err := io.WriteString(w, earlier); return err }))
+	marked := n.ageFolder()
 
 	for purpose, address := range map[string]*string{"peers": &config.PeerListen, "clients": &config.ClientListen, "doors": &config.DoorListen, "monitoring": &config.AdminListen} {
 		config = n.configs[0]
@@ -29,10 +55,8 @@ func TestAStartThatCannotListenLeavesTheFolderToTheEarlierRelease(t *testing.T) 
 		if err := Run(n.ctx, config); err == nil || !strings.Contains(err.Error(), "cannot listen for "+purpose) {
 			t.Fatalf("with the port for %s taken, it ended with %v", purpose, err)
 		}
-		text, err := disk.ReadFile(config.FS, name, 1024)
-		n.must(err)
-		if string(text) != earlier {
-			t.Fatalf("with the port for %s taken, it marked the folder: %q", purpose, text)
+		if err := marked(); err != nil {
+			t.Fatalf("with the port for %s taken, %v", purpose, err)
 		}
 	}
 }

@@ -59,21 +59,21 @@ func (c *checker) judgeBundles() {
 // the predecessor has, or once the predecessor is settled, and the stamps do not show when that was. Promise 6 speaks of
 // counted reports. Honest ones always count. A lane that is out of turn on a busy chain stays so after its lie has ended.
 func (c *checker) doubtReports(context.Context) error {
-	liars := slices.DeleteFunc(allBut(c.n, nil), func(operator int) bool {
+	c.liars = slices.DeleteFunc(allBut(c.n, nil), func(operator int) bool {
 		return !c.inFault(operator, func(w record.Window) bool { return w.Lying })
 	})
 	c.unheard = map[int][]int{}
 	for position, first := range c.follows {
-		if first == noRow || len(liars) == 0 {
+		if first == noRow || len(c.liars) == 0 {
 			continue
 		}
 		c.rows[position].doubtful = first == unknownRow || int(first) >= position || c.rows[first].doubtful ||
-			slices.ContainsFunc(liars, func(lane int) bool { return c.vector(int(first))[lane] > c.vector(position)[lane] })
+			slices.ContainsFunc(c.liars, func(lane int) bool { return c.vector(int(first))[lane] > c.vector(position)[lane] })
 		if first < 0 || !c.rows[position].doubtful {
 			continue
 		}
 		lanes, t := c.unheard[int(first)], c.when(&c.rows[position])
-		for _, lane := range liars {
+		for _, lane := range c.liars {
 			lying := func(w record.Window) bool { return w.Lying && t >= w.From-faultMargin && t-faultMargin < w.To }
 			if c.vector(int(first))[lane] > c.vector(position)[lane] && !slices.Contains(lanes, lane) && c.inFault(lane, lying) {
 				lanes = append(slices.Clip(lanes), lane)

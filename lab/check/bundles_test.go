@@ -133,16 +133,7 @@ func TestPlantedBreachesOfBundles(t *testing.T) {
 		{"badly signed in the feed", nil, func(s *story) { s.bundled[lone][len(s.bundled[lone])-32]++ }, []int{1, 2}, "badly signed"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
-			s := newStory(t, bundlePlot).unchain()
-			if test.before != nil {
-				test.before(s)
-			}
-			if s.publish(); test.after != nil {
-				test.after(s)
-			}
-			r := s.judge()
-			expect(t, r, test.promises...)
-			mentions(t, r.Evidence, test.evidence)
+			newStory(t, bundlePlot).unchain().plant(t, test.before, test.after, test.promises, test.evidence)
 		})
 	}
 }
@@ -174,11 +165,13 @@ func TestBundlesAreJudgedAsUnits(t *testing.T) {
 		second    time.Duration // after the first, at every operator
 		sameBatch bool
 		skipped   bool // the liar lists the first ahead of its predecessor
+		omitted   bool // the liar does not list the second
 		promises  []int
 	}{
-		{"wholly later", 50 * ms, false, false, []int{3, 6, 7}},
-		{"later everywhere, in one batch", 3 * ms, true, false, []int{6}},
-		{"the same, but the liar's report of the first does not count", 3 * ms, true, true, nil},
+		{"wholly later", 50 * ms, false, false, false, []int{3, 6, 7}},
+		{"later everywhere, in one batch", 3 * ms, true, false, false, []int{6}},
+		{"the same, but the liar's report of the first does not count", 3 * ms, true, true, false, nil},
+		{"the same, and it has none of the second", 3 * ms, true, true, true, []int{6}},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			s := newStory(t, bundlePlot).unchain()
@@ -198,6 +191,9 @@ func TestBundlesAreJudgedAsUnits(t *testing.T) {
 			s.bundle(lone, s.callsOf(lone)[0].Sent+2*time.Second, s.bundled[lone-20].Header().ID())
 			if test.skipped {
 				s.arrivals[lone-20][0] = record.Never
+			}
+			if test.omitted {
+				s.arrivals[lone+1][0] = record.Never
 			}
 			s.sort()
 			at := slices.Index(s.order, lone*s.frame)

@@ -210,18 +210,23 @@ func TestPlantedFaults(t *testing.T) {
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			t.Parallel()
-			s := newStory(t, smallPlot)
-			if test.before != nil {
-				test.before(s)
-			}
-			if s.publish(); test.after != nil {
-				test.after(s)
-			}
-			r := s.judge()
-			expect(t, r, test.promises...)
-			mentions(t, r.Evidence, test.evidence)
+			newStory(t, smallPlot).plant(t, test.before, test.after, test.promises, test.evidence)
 		})
 	}
+}
+
+// plant edits a story before and after it is published, and expects just those promises to break.
+func (s *story) plant(t *testing.T, before, after func(*story), promises []int, evidence string) {
+	t.Helper()
+	if before != nil {
+		before(s)
+	}
+	if s.publish(); after != nil {
+		after(s)
+	}
+	r := s.judge()
+	expect(t, r, promises...)
+	mentions(t, r.Evidence, evidence)
 }
 
 func TestSilenceFailsARunUnlessAFaultExplainsIt(t *testing.T) {

@@ -147,7 +147,8 @@ func (v *verdict) consider(other int) bool {
 	if v.rows[other].batch > v.rows[v.position].batch {
 		v.broken[promiseBatch] = other
 	}
-	if noneAbove(a, b) && !v.rows[other].doubtful {
+	// A report of A that did not count disputes nothing unless that lane lists B.
+	if noneAbove(a, b) && !(v.rows[other].doubtful && slices.ContainsFunc(v.liars, func(lane int) bool { return b[lane] != missing })) {
 		v.broken[promiseUndisputed] = other
 	}
 	if lastOfA < firstOfB {

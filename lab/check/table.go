@@ -72,6 +72,8 @@ type table struct {
 	follows []rowNumber
 	// unheard gives, for a bundle that liars listed out of turn or that follows one, those lanes: see doubtReports.
 	unheard map[int][]int
+	// liars are the operators that lie at any time.
+	liars []int
 }
 
 func (t *table) vector(number int) []protocol.Stamp {

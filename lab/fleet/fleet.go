@@ -9,9 +9,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"os/exec"
-	"slices"
 	"sync"
 	"time"
 
@@ -60,11 +60,14 @@ func Start(config Config) (*Fleet, error) {
 }
 
 // AwaitReady returns when every operator but those excused says that it is ready, or as soon as one has failed.
-func (f *Fleet) AwaitReady(ctx context.Context, excused ...int) error {
+func (f *Fleet) AwaitReady(ctx context.Context, excused func(operator int, answer string) bool) error {
 	s := f.config.Scene
 	asker := &http.Client{Transport: &http.Transport{TLSClientConfig: scene.ClientTLS(s.Workload), DisableKeepAlives: true}}
 	for _, p := range f.processes {
-		for !slices.Contains(excused, p.operator) && !ready(ctx, asker, s.URL(p.address())) {
+		for {
+			if answer, is := ready(ctx, asker, s.URL(p.address())); is || excused != nil && excused(p.operator, answer) {
+				break
+			}
 			if failures := f.Failures(); len(failures) > 0 {
 				return errors.New(failures[0])
 			}
@@ -78,17 +81,18 @@ func (f *Fleet) AwaitReady(ctx context.Context, excused ...int) error {
 	return nil
 }
 
-func ready(ctx context.Context, asker *http.Client, url string) bool {
+func ready(ctx context.Context, asker *http.Client, url string) (answer string, is bool) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/health/ready", nil)
 	if err != nil {
-		return false
+		return "", false
 	}
 	response, err := asker.Do(request)
 	if err != nil {
-		return false
+		return "", false
 	}
-	response.Body.Close()
-	return response.StatusCode == http.StatusOK
+	defer response.Body.Close()
+	text, _ := io.ReadAll(io.LimitReader(response.Body, 4096))
+	return string(text), response.StatusCode == http.StatusOK
 }
 
 // Play tells the operators the start, which the scene's clock must know already, and plays the faults.

@@ -33,11 +33,7 @@ func (b *bundlers) trade() {
 	if b.clients.stopped {
 		return
 	}
-	if b.oneIn(2) {
-		b.after(b.upTo(b.Delay/4), b.trade)
-	} else {
-		b.after(b.upTo(4*b.Gap), b.trade)
-	}
+	b.after(b.untilNextTrade(), b.trade)
 	pick(dice{b.random}, b.extend, b.extend, b.extend, b.extend, b.extend, b.alone, b.cancel, b.cancel, b.withhold, b.outrun,
 		b.followACall, b.plantRing, b.replay, b.forge)()
 }

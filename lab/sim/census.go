@@ -22,6 +22,7 @@ type census struct {
 	visited map[uintptr]bool
 	// objects counts what pointers reach, and items what slices and maps hold.
 	objects, items map[reflect.Type]int
+	segments       []*lane.Segment
 }
 
 // outside is what a replica points to and does not own.
@@ -39,7 +40,9 @@ func (c *census) walk(v reflect.Value) {
 	case reflect.Pointer:
 		if !v.IsNil() && !outside[v.Type()] && !c.visited[v.Pointer()] {
 			c.visited[v.Pointer()] = true
-			c.objects[v.Type()]++
+			if c.objects[v.Type()]++; v.Type() == reflect.TypeFor[*lane.Segment]() {
+				c.segments = append(c.segments, (*lane.Segment)(v.UnsafePointer()))
+			}
 			c.walk(v.Elem())
 		}
 	case reflect.Interface:
@@ -70,12 +73,31 @@ func plain(t reflect.Type) bool {
 	return t.Kind() <= reflect.Complex128 || t.Kind() == reflect.Array && plain(t.Elem())
 }
 
+// untaken counts the units that liars' segments keep in memory until a block takes them, but for those that may stay pending anyway.
+func (j *judge) untaken(stored []*lane.Segment) int {
+	units := map[*pool.Tx]bool{}
+	for _, s := range stored {
+		if j.machines[s.Lane].liar == nil || s.Height <= j.blocks[j.head.Block].Cut[s.Lane].Height {
+			continue
+		}
+		for _, e := range s.Entries {
+			for _, tx := range e.Run.Txs {
+				if known := j.txs[tx.Ref]; known == nil || !j.mayStayPending(known.ID) {
+					units[tx] = true
+				}
+			}
+		}
+	}
+	return len(units)
+}
+
 // hoard says what a quiet operator holds and should not.
 func (j *judge) hoard(m *machine) string {
-	if held, excused := m.process.replica.Status().Held, j.unfinished(); held > excused {
+	c := takeCensus(m.process.replica)
+	if held, excused := m.process.replica.Status().Held, j.unfinished()+j.untaken(c.segments); held > excused {
 		return fmt.Sprintf("holds %d transactions, where %d may be pending", held, excused)
 	}
-	held := takeCensus(m.process.replica).objects[reflect.TypeFor[*lane.Segment]()]
+	held := len(c.segments)
 	if limit := len(j.machines) * int(segmentLife/j.Tick); held > limit {
 		return fmt.Sprintf("holds %d segments, over %d", held, limit)
 	}

@@ -47,16 +47,19 @@ func (w *world) openClients() {
 	}
 }
 
+// untilNextTrade is often short, since frames that race are the ones whose order is in doubt.
+func (w *world) untilNextTrade() time.Duration {
+	if w.oneIn(2) {
+		return w.upTo(w.Delay / 4)
+	}
+	return w.upTo(4 * w.Gap)
+}
+
 func (w *world) trade() {
 	if w.clients.stopped {
 		return
 	}
-	// Frames that race are the ones whose order is in doubt.
-	if w.oneIn(2) {
-		w.after(w.upTo(w.Delay/4), w.trade)
-	} else {
-		w.after(w.upTo(4*w.Gap), w.trade)
-	}
+	w.after(w.untilNextTrade(), w.trade)
 	frame := make([]pool.Item, 0, 3)
 	for range 1 + w.random.IntN(3)*w.random.IntN(2) {
 		frame = append(frame, w.nextItem())

@@ -51,7 +51,6 @@ type judge struct {
 	txs      map[protocol.Ref]*transaction
 	runs     *pool.Pool // every frame, for good
 	phantoms int
-	lies     []lie
 	bundles  []protocol.Bundle // the true ones
 
 	signers []signer // by operator
@@ -73,13 +72,6 @@ type judge struct {
 	head      *protocol.Certificate // the highest published
 	sequence  map[uint64]protocol.Entry
 	positions map[protocol.ID]uint64
-}
-
-// lie is a liar's segment.
-type lie struct {
-	lane   int
-	height uint64
-	units  int
 }
 
 type transaction struct {
@@ -222,16 +214,11 @@ func (j *judge) finalFrontier(lane int) protocol.Stamp {
 	return j.blocks[j.head.Block].Cut[lane].Frontier
 }
 
-// unfinished counts the transactions that may stay pending, and the units in liars' segments that no block has taken.
+// unfinished counts the transactions that may stay pending.
 func (j *judge) unfinished() (count int) {
 	for _, tx := range j.txs {
 		if j.mayStayPending(tx.ID) {
 			count++
-		}
-	}
-	for _, l := range j.lies {
-		if l.height > j.blocks[j.head.Block].Cut[l.lane].Height {
-			count += l.units
 		}
 	}
 	return count + j.phantoms

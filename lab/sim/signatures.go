@@ -114,7 +114,6 @@ func (j *judge) segment(p *lane.Packed) {
 	j.segments[p.Hash] = nil
 	reports := j.reports[p.Lane]
 	if j.machines[p.Lane].liar != nil {
-		j.lies = append(j.lies, lie{p.Lane, p.Height, p.Txs})
 		return
 	}
 	spelled := slices.Collect(p.Drafts())

@@ -104,7 +104,7 @@ func TestField06BodilessReferenceCannotPinMemory(t *testing.T) {
 		_, sealed := n.final(s.cut(now + 2*second))
 		pending, refs := n.orderer.pending.count, n.orderer.ordered.len()
 		const inAfterlife = 10 * int(afterlife/(2*second)) // kept whether or not anything is pinned
-		if c := sealed.Checkpoint; c.Size-c.Window > 110 || n.sealer.ids.len()-inAfterlife > 110 || pending > 11 || refs > 10 {
+		if c := sealed.Checkpoint; c.Size-c.Window > 110 || n.sealer.ids.len() > int(c.Size-c.Window)+inAfterlife || pending > 11 || refs > 10 {
 			t.Fatalf("window of %d, %d IDs, %d pending, %d references", c.Size-c.Window, n.sealer.ids.len(), pending, refs)
 		}
 	}
