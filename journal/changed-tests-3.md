@@ -41,6 +41,21 @@ These came after 2dccacf, and are compared with that commit. The verdicts rest o
 | The simulator | Some seeds have a surge, and a paused stream's backlog counts as unread. | Stricter. |
 | `BenchmarkRefusal` | Sorts frames by their lots, and leaves out those near the level. | It asserts nothing, but no longer times a frame that is checked and then refused. |
 
+## The looser ones again
+
+A model that had written none of them went through the looser tests above, and four that changed with bundles.
+
+| Test or judge | Verdict |
+|---|---|
+| `TestHeldFramesGoOldestFirstAsTheLaneHasRoom` | Restored: no client may hear `busy`. |
+| A lab run's last wait for `ready` | Restored as far as the product allows. A liar that 5c5849b waited for is excused only while it says that its reports are left out. |
+| The flood's 80%, the 55 checked in vain, the later shedding, and the backward liar's 5 s | The product is looser, each by a design for overload. Not changed. The README's known issues now say so. |
+| The stream that is closed, and a reference that is named as ignored again | Left. The first is in the wire format and the changelog, and no client can see the second. |
+| `TestField06BodilessReferenceCannotPinMemory` | Allowed 160 IDs, where at most 140 are kept. It now allows just the checkpoint's window and those of the last 10 s. |
+| The simulator's excuse for liars' untaken segments | Was far too loose. It summed every listing in every such segment, stored or not: 1,145 units in one seed that needed 31. It now counts the distinct units in those that the operator holds. Live liars need it too. |
+| The lab's promise 6 for a bundle that a liar lists out of turn | Was excused against every other unit, and now only against those that a liar lists. One doubt still covers the rest of its chain, since stamps do not show when a predecessor was decided. |
+| `TestOperatorsDenyWhatWasNeverOrderedAndNothingElse` | Had stopped waiting for running operators to forget the IDs, once that took 10 s. It waits again. |
+
 ## Promises and limits
 
 No promise was reworded to say less. These changed beside them.

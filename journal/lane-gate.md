@@ -15,7 +15,8 @@ All five now pass `listing.list`, which refuses a bundle that is out of turn. Th
 | A relay waits at the head of its lane's line | Lines are tried at every pass, so each would walk its chain again, and hold up the lane's other entries. Not built. |
 | One table for doors, relays and the sweep, by predecessor | Chosen. A listing, an output or the horizon wakes it. It has no timer: a bundle expires no sooner than its predecessor, so the horizon always frees it. |
 
-- **Fair shares.** A cap for each source does not bound the sum. A share of the free space lets twenty connections in a row take nearly all. So the largest source loses its newest.
+- **Fair shares.** A cap for each source does not bound the sum. A share of the free space lets twenty connections in a row take nearly all. So the largest loses its newest.
+  That first went by connection, and 64 MiB over short connections evicted an honest chain of two. It now goes by address, and then by connection. Many addresses can still do it.
 - **One entry for each source.** With one for each bundle, a liar who sent a victim's bundle first would own it, and could then have it evicted.
 - **The stamp is the predecessor's,** plus one. The pass's clock would push every later arrival of that pass forward. An old stamp, as in a restart of the lane, would be a reserved place, so nothing wakes until that is over.
 - **Expired bundles are listed.** If they were dropped, each would keep its successor waiting until that had expired too, and a chain that lost one bundle would never recover.

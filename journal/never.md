@@ -52,6 +52,9 @@ In a second such run, watches, lookups and the sweep took 19% of an operator. Fi
 
 A follower asks with the public client, on the connections that forward trades. So it asks after at most 2,048 IDs a second, and each once however many wait. Two that name each other would pass an unanswerable ID back and forth for ever, so those stop 10 minutes after its expiry.
 
+An address may take as many of those places as it leaves. So twelve that asked first took them all, every second: a test gave a trader none. Half are now set aside for those who found none in the second before.
+IDs that no operator answers for still keep their places until the client gives up, about 10 s.
+
 `/v1/expiries` stays. Released followers need it, also from a follower above them, and it says `expired` to any number of released clients with no such limit.
 
 ## Receipts

@@ -259,7 +259,8 @@ func (t trial) run(ctx context.Context) error {
 	checks := slices.Concat(watchChecks, playChecks)
 	if t.old != "" {
 		checks = append(checks, checkOldClients)
-	} else {
+	}
+	if t.old == "" || e != nil && e.takesBundles.Load() {
 		checks = slices.Concat(checks, watchBundleChecks, playBundleChecks)
 	}
 	checks = slices.DeleteFunc(checks, func(c check) bool {

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -20,7 +21,25 @@ import (
 func upgrading(signal syscall.Signal, faults []episode) []episode {
 	upgrade := episode{"upgrade", func(p *player, ctx context.Context) { p.upgrade(ctx, signal) }}
 	clients := episode{"old-clients", (*player).useOldClients}
-	return slices.Concat(named(deck, "kill", "pause"), []episode{upgrade, clients}, faults, []episode{clients})
+	return slices.Concat(named(deck, "kill", "pause"), []episode{upgrade, clients}, faults, []episode{clients, {"change-rules", (*player).changeRules}})
+}
+
+// changeRules lets bundles in, by docs/epochs.md. After a release before 5c5849b that would take minutes, and is left out.
+func (p *player) changeRules(ctx context.Context) {
+	if version, _ := p.runOld(ctx, readyLimit, "version"); !strings.Contains(string(version), "ledger 5") {
+		return
+	}
+	p.runOld(ctx, time.Hour, "audit", "--skip-signatures")
+	submit := []string{"rules", "submit"}
+	for _, i := range p.all[p.g.f:] {
+		approval, err := p.run(ctx, "rules", "approve", "--key", p.file(i, "operator.key"))
+		p.must(errors.Join(err, os.WriteFile(p.file(i, "approval.json"), approval, 0o600)))
+		submit = append(submit, p.file(i, "approval.json"))
+	}
+	_, err := p.run(ctx, submit...)
+	p.verdict.require(checkRecovery, err == nil && await(ctx, readyLimit, 50*time.Millisecond, p.record.takesBundles.Load), "the rules did not change: %v", err)
+	sleep(ctx, 2*time.Second)
+	p.killAll(ctx, nil)
 }
 
 // upgrade follows the runbook: stop all, replace, start. A follower of the old release runs through it.
@@ -64,8 +83,15 @@ func (p *player) runOld(ctx context.Context, limit time.Duration, arguments ...s
 // auditOld requires that the old release can still audit its own blocks. It cannot know the rule of later ones, and must not pass them.
 func (p *player) auditOld(ctx context.Context) {
 	p.runOld(ctx, time.Hour, "audit", "--skip-signatures", "--to", fmt.Sprint(p.oldTop))
+	cause, limit := "unknown segment version", time.Hour
+	bundles := p.record.takesBundles.Load()
+	if bundles {
+		cause, limit = "malformed reports", readyLimit // it may wait for ever at the first page with a bundle
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
 	_, err := p.runProgram(ctx, p.old, "audit", "--skip-signatures")
-	p.verdict.require(checkOldClients, err != nil && strings.Contains(err.Error(), "unknown segment version"), "its audit of the new blocks did not name their version: %v", err)
+	p.verdict.require(checkOldClients, err != nil && (strings.Contains(err.Error(), cause) || bundles && ctx.Err() != nil), "its audit of the new blocks did not say %q: %v", cause, err)
 }
 
 // submitOld submits and reads back with the old release. Its receipt is later held against the feed.
