@@ -77,7 +77,7 @@ func (q *inquiry) noteDelays(s *sighting) {
 }
 
 // waited reports whether a lane may have held a bundle for its predecessor, as the rule demands. It then lists
-// the two closer together than most do, or only once the predecessor is settled. The delay is the predecessor's.
+// the two closer together than most do, or only once the predecessor is decided. The delay is the predecessor's.
 func (s *sighting) waited(seat int) bool {
 	p := s.predecessor
 	if p == nil || p.median == 0 || p.stamps[seat] == order.Missing {

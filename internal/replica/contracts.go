@@ -62,9 +62,9 @@ type listingForExecution interface {
 	noteFinal(*consensus.Block)
 	// noteRoom takes each lane's room after a block that has been published, or installed as a checkpoint.
 	noteRoom(block *consensus.Block, room []int)
-	// noteSettled takes each block as it is published, before executionForListing tells of it.
-	noteSettled(*ledger.Ordered)
-	// reviewHeld says that settled may now hold of IDs that noteSettled was not told of, or was told of before a rewind.
+	// noteDecided takes each block as it is published, before executionForListing tells of it.
+	noteDecided(*ledger.Ordered)
+	// reviewHeld says that decided may now hold of IDs that noteDecided was not told of, or was told of before a rewind.
 	reviewHeld()
 	// awaitRelays takes the last of the blocks that have just been published.
 	awaitRelays(*consensus.Block)
@@ -80,8 +80,8 @@ type executionForListing interface {
 	result() protocol.Result
 	// horizon is that block's too.
 	horizon() protocol.Stamp
-	// settled is ledger.Sealer.Settled as of that block.
-	settled(protocol.ID) bool
+	// decided is ledger.Sealer.Decided as of that block.
+	decided(protocol.ID) bool
 	// current reports whether that block is within maxLag of the clock.
 	current() bool
 	// checkpointHeight is that of the last final checkpoint. What is dead in format 1 changes only with it.

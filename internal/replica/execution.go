@@ -43,7 +43,7 @@ func (ex *execution) horizon() protocol.Stamp { return ex.chain.horizon }
 
 func (ex *execution) storedHorizon() protocol.Stamp { return protocol.Stamp(ex.stored.Load()) }
 
-func (ex *execution) settled(id protocol.ID) bool {
+func (ex *execution) decided(id protocol.ID) bool {
 	return ex.sealer.Load().Decided(id, ex.chain.result.Size, ex.chain.horizon)
 }
 

@@ -41,7 +41,7 @@ func (ex *execution) publish(steps []*step) {
 	for _, s := range steps {
 		markDone(s.ordered.Txs, true)
 		markDone(s.ordered.Ignored, false)
-		ex.listing.noteSettled(s.ordered)
+		ex.listing.noteDecided(s.ordered)
 		ex.trace(s)
 		if ex.Published != nil {
 			ex.Published(s.ordered)

@@ -9,7 +9,7 @@ import (
 )
 
 // The ledger counts a lane's report of a bundle only after that lane's report of its predecessor, or once the
-// predecessor is settled. So list takes a bundle only in its turn, and no honest report is skipped.
+// predecessor is decided. So list takes a bundle only in its turn, and no honest report is skipped.
 //
 // A bundle's Listed flag opens the gate for those after it, and so must be true only of a report that will
 // count. To clear it is always safe: at worst the bundle is listed twice, or its successor waits for a block.
@@ -39,10 +39,10 @@ func (ls *listing) outOfTurn(run *pool.Run) bool {
 	return !ls.gate.enabled || linked && !ls.mayFollow(after)
 }
 
-// mayFollow reports whether the own lane lists a bundle, or a final block has settled it.
+// mayFollow reports whether the own lane lists a bundle, or a final block has decided it.
 func (ls *listing) mayFollow(id protocol.ID) bool {
 	tx := ls.pool.Known(protocol.Ref(id))
-	return tx != nil && (tx.Output || tx.Listed && tx.IsBundle()) || ls.execution.settled(id)
+	return tx != nil && (tx.Output || tx.Listed && tx.IsBundle()) || ls.execution.decided(id)
 }
 
 // noteDeath marks a run as done if it is a bundle that has expired below the final horizon.
@@ -76,8 +76,8 @@ func (ls *listing) unhold(b *heldBundle) {
 	ls.pool.Release(b.run)
 }
 
-// noteSettled takes each block as it is published.
-func (ls *listing) noteSettled(o *ledger.Ordered) {
+// noteDecided takes each block as it is published.
+func (ls *listing) noteDecided(o *ledger.Ordered) {
 	g := &ls.gate
 	for i := 0; i < len(o.Txs) && g.held.bytes > 0; i++ {
 		if tx := o.Txs[i]; tx.IsBundle() {
@@ -87,7 +87,7 @@ func (ls *listing) noteSettled(o *ledger.Ordered) {
 	g.held.openDead(o.Horizon)
 }
 
-// reviewHeld looks at all that waits, when bundles have been listed or settled with no word of each.
+// reviewHeld looks at all that waits, when bundles have been listed or decided with no word of each.
 func (ls *listing) reviewHeld() {
 	for _, id := range ls.gate.held.awaited() {
 		if ls.mayFollow(id) {

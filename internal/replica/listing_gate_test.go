@@ -450,15 +450,15 @@ func TestARestartRemembersNoVerdictWithoutABody(t *testing.T) {
 	again.expectLane("B")
 }
 
-// askCounter counts the questions about settled IDs.
+// askCounter counts the questions about decided IDs.
 type askCounter struct {
 	executionForListing
 	asked int
 }
 
-func (a *askCounter) settled(id protocol.ID) bool {
+func (a *askCounter) decided(id protocol.ID) bool {
 	a.asked++
-	return a.executionForListing.settled(id)
+	return a.executionForListing.decided(id)
 }
 
 func TestALongChainWithNoHeadIsWalkedOnce(t *testing.T) {

@@ -56,7 +56,7 @@ func (c *checker) judgeBundles() {
 }
 
 // doubtReports marks the bundles of which a liar's report may not count. One counts only after that lane's report of
-// the predecessor has, or once the predecessor is settled, and the stamps do not show when that was. Promise 6 speaks of
+// the predecessor has, or once the predecessor is decided, and the stamps do not show when that was. Promise 6 speaks of
 // counted reports. Honest ones always count. A lane that is out of turn on a busy chain stays so after its lie has ended.
 func (c *checker) doubtReports(context.Context) error {
 	c.liars = slices.DeleteFunc(allBut(c.n, nil), func(operator int) bool {

@@ -157,15 +157,15 @@ func (j *judge) readReports() (final []stamps, whole bool) {
 	return final, len(blocks) > 0 && height > uint64(len(blocks))
 }
 
-// inTurn is the ledger's gate: a lane's report of a bundle counts only after its report of the predecessor, or once that is settled.
+// inTurn is the ledger's gate: a lane's report of a bundle counts only after its report of the predecessor, or once that is decided.
 func (j *judge) inTurn(tx *pool.Tx, lane int, counted stamps, height uint64) bool {
 	if !tx.IsBundle() {
 		return true
 	}
 	after, linked := tx.Header().After()
 	_, reported := counted[after]
-	passes := j.firstBundles > 0 && height >= j.firstBundles && (!linked || reported || j.settled(after, height))
-	if !passes && !j.everFaulty(lane) && !j.settled(tx.ID, height) {
+	passes := j.firstBundles > 0 && height >= j.firstBundles && (!linked || reported || j.decided(after, height))
+	if !passes && !j.everFaulty(lane) && !j.decided(tx.ID, height) {
 		j.violate(RuleCounted, "in block %d lane %d lists %s\nahead of %s", height, lane, j.describe(tx.ID, j.reports), j.describe(after, j.reports))
 	}
 	return passes

@@ -53,8 +53,8 @@ func (j *judge) ordered(o *ledger.Ordered) {
 	j.skipped(o.Block, o.Skipped)
 }
 
-// settled reports whether the blocks below a height output a bundle, or have a horizon past its expiry.
-func (j *judge) settled(id protocol.ID, height uint64) bool {
+// decided reports whether the blocks below a height output a bundle, or have a horizon past its expiry.
+func (j *judge) decided(id protocol.ID, height uint64) bool {
 	at, output := j.outputAt[id]
 	return output && at < height || id.UnitExpiry() < j.horizon[height-1]
 }
