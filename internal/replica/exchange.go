@@ -35,7 +35,8 @@ func (xc *exchange) open(c *common, listing listingForExchange, execution execut
 
 // connected starts afresh with a peer whose link for lanes has come up.
 func (xc *exchange) connected(operator int) {
-	xc.outlets[operator], xc.inbox.senders[operator].answered = outlet{}, 0
+	in := &xc.inbox.senders[operator]
+	xc.outlets[operator], in.answered, in.reading = outlet{}, 0, reading{opened: xc.now.Since}
 	for _, f := range xc.lanes.Forks() {
 		xc.Env.Send(operator, peer.Lane, f.Append([]byte{tagFork}))
 	}

@@ -19,6 +19,7 @@ var pushedRate = budget.Rate{PerSecond: 2 * (pushRate.PerSecond + forwardRate.Pe
 type sender struct {
 	waiting, bytes int
 	futile, pushed budget.Meter
+	reading        reading
 	unread         atomic.Int32 // segments that its link has decoded, and Pass has not taken
 	answered       uint64       // the number of its last answer that has been read
 	ignored        atomic.Bool  // its lane is out, and its last segment was not wanted
@@ -29,7 +30,9 @@ func (xc *exchange) receive(from int, p *lane.Packed, guessed bool) {
 	if fork := xc.lanes.Conflict(&p.Header, p.Hash); fork != nil {
 		xc.accuse(fork)
 	}
-	xc.lanes.Note(&p.Header)
+	if xc.lanes.Note(&p.Header); from == p.Lane {
+		xc.noteRead(from, p.Frontier)
+	}
 	in := &xc.inbox.senders[from]
 	wanted := xc.lanes.Wanted(&p.Header, p.Hash)
 	ignored := !wanted && from == p.Lane && xc.out(from)
@@ -124,7 +127,7 @@ func (xc *exchange) chaseSegments() {
 			late++
 		}
 	}
-	for _, request := range xc.lanes.Requests() {
+	for _, request := range xc.lanes.Requests(xc.unread()) {
 		l := request.Lane
 		// Another copy would lack the same runs. Yet its sender may be lying about them, and a block must not wait for that.
 		if waited[l] > 0 && waited[l] < waitAgain && !request.Blocking {

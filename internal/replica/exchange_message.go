@@ -45,8 +45,8 @@ func (xc *exchange) decode(from int, message []byte) (Event, error) {
 	case tagUnclear:
 		event = func() { xc.namedUntil[from] = xc.now.Since + suspicion }
 	case tagPulse:
-		pulse := lane.Pulse{Height: in.Uint64(), Hash: in.Hash()}
-		event = func() { xc.lanes.Hear(from, pulse) }
+		pulse, at := lane.Pulse{Height: in.Uint64(), Hash: in.Hash()}, protocol.Stamp(in.Uint64())
+		event = func() { xc.lanes.Hear(from, pulse); xc.noteRead(from, at) }
 	case tagFork:
 		fork := lane.ReadFork(in, xc.Genesis)
 		if in.Err() == nil {

@@ -180,7 +180,7 @@ func (xc *exchange) chaseWaiting() {
 		rank[from] = i
 	}
 	slices.SortStableFunc(in.queues, func(a, b *queue) int { return cmp.Compare(rank[a.from], rank[b.from]) })
-	stated := 0
+	stated, read := 0, xc.now.Since-xc.unread()
 	for _, q := range in.queues {
 		spared := q.lane == in.ticks%xc.Genesis.N()
 		in.sift(q, maxWaiting, func(w *waiting) bool {
@@ -193,7 +193,7 @@ func (xc *exchange) chaseWaiting() {
 				return false
 			case xc.superseded(q.from, w):
 				return true
-			case w.dropAt != 0 && xc.now.Since > w.dropAt:
+			case w.dropAt != 0 && read > w.dropAt:
 				xc.charge(q.from, w.Len()+w.wanted)
 				return true
 			case xc.execution.fetchingCheckpoint():

@@ -60,7 +60,7 @@ func (xc *exchange) lacks(l lack) bool {
 
 // ask sends the requests that are due.
 func (xc *exchange) ask() {
-	for to, lacks := range xc.wants.Tick(xc.now.Since, xc.lacks) {
+	for to, lacks := range xc.wants.Tick(xc.now.Since, xc.unread(), xc.lacks) {
 		need := preferBodies
 		if !xc.wants.waste[to].Left(xc.now.Since) {
 			need = needRefs

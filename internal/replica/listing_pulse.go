@@ -11,6 +11,7 @@ import (
 func (ls *listing) pulse() {
 	if last := ls.lanes.Latest(ls.Self); last != nil {
 		hash := last.Sum()
-		ls.sendSynced(Everyone, peer.Lane, append(binary.BigEndian.AppendUint64([]byte{tagPulse}, last.Height), hash[:]...))
+		message := append(binary.BigEndian.AppendUint64([]byte{tagPulse}, last.Height), hash[:]...)
+		ls.sendSynced(Everyone, peer.Lane, binary.BigEndian.AppendUint64(message, uint64(ls.now.Clock)))
 	}
 }

@@ -42,7 +42,7 @@ func TestABlockGetsItsBranchAmongManyOthers(t *testing.T) {
 		if asker.pass(10 * time.Millisecond); asker.now.Since > time.Second {
 			t.Fatal("the branch never came")
 		}
-		for _, request := range asker.lanes.Requests() {
+		for _, request := range asker.lanes.Requests(0) {
 			answer := slices.Collect(holder.lanes.Answer(request))
 			for _, s := range answer[:min(len(answer), maxCutSegments)] {
 				if asker.lanes.Wanted(&s.Header, s.Hash) {
@@ -110,7 +110,7 @@ func TestOneFetchServesAllTheBlocksOnAnotherBranch(t *testing.T) {
 		return asker.lanes.Check(genesis, cut, 2)
 	}
 	var requests []Request
-	for ; len(requests) == 0 && asker.now.Since < time.Second; requests = asker.lanes.Requests() {
+	for ; len(requests) == 0 && asker.now.Since < time.Second; requests = asker.lanes.Requests(0) {
 		check(tips[0])
 		asker.pass(10 * time.Millisecond)
 	}
@@ -136,7 +136,7 @@ func TestOneFetchServesAllTheBlocksOfALaneThatKeepsRestarting(t *testing.T) {
 		cuts[i+1][1] = s.after(consensus.Tip{})
 	}
 	var requests []Request
-	for ; len(requests) == 0 && asker.now.Since < time.Second; requests = asker.lanes.Requests() {
+	for ; len(requests) == 0 && asker.now.Since < time.Second; requests = asker.lanes.Requests(0) {
 		asker.lanes.Check(cuts[0], cuts[1], 2)
 		asker.pass(10 * time.Millisecond)
 	}

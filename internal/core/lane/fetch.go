@@ -97,8 +97,8 @@ func (l *Lanes) blocked(lane int) bool {
 	return c.find(c.fetch.needed, c.fetch.missing) == nil
 }
 
-// Requests returns what to ask for now. Call it every few milliseconds.
-func (l *Lanes) Requests() (requests []Request) {
+// Requests returns what to ask for now, if the last unread of what peers have sent is still to come. Call it every few milliseconds.
+func (l *Lanes) Requests(unread time.Duration) (requests []Request) {
 	for lane := range l.chains {
 		c := &l.chains[lane]
 		gap := l.gap(lane)
@@ -114,12 +114,12 @@ func (l *Lanes) Requests() (requests []Request) {
 		// lane from growing, its author would seem silent, and with no quorum heard
 		// nobody would blame that leader.
 		covered := want.From == gap.From && want.To >= gap.To
-		if l.due(&c.mend, gap) && c.mend.tries > blockFirst && !covered {
+		if l.due(&c.mend, gap, unread) && c.mend.tries > blockFirst && !covered {
 			for _, gap.Peer = range l.holders(gap, &c.mend) {
 				requests = append(requests, gap)
 			}
 		}
-		if l.due(&c.fetch, want) {
+		if l.due(&c.fetch, want, unread) {
 			peers, ahead := l.holders(want, &c.fetch), want
 			// Heights do not tell branches apart, and those of other branches can fill an answer.
 			if f := &c.fetch; want.Blocking && f.missing != (protocol.Hash{}) && (c.forked() || l.attempt(want, f)%2 == 1) {
@@ -156,7 +156,7 @@ func (l *Lanes) gap(lane int) Request {
 	return gap
 }
 
-func (l *Lanes) due(f *fetch, want Request) bool {
+func (l *Lanes) due(f *fetch, want Request, unread time.Duration) bool {
 	if want.From > want.To {
 		f.from, f.tries = 0, 0
 		return false
@@ -168,7 +168,7 @@ func (l *Lanes) due(f *fetch, want Request) bool {
 		}
 		f.from, f.tries = want.From, 0
 	}
-	if l.now.Since < f.due {
+	if l.now.Since-unread < f.due {
 		return false
 	}
 	f.due = l.now.Since + min(firstRetry<<min(f.tries/2, 8), lastRetry)

@@ -20,7 +20,7 @@ func TestATipThatDoesNotExistLeavesAGapToBeMended(t *testing.T) {
 	for asker.now.Since < time.Second {
 		asker.lanes.Check(genesis, cut, 2)
 		asker.pass(10 * time.Millisecond)
-		for _, request := range asker.lanes.Requests() {
+		for _, request := range asker.lanes.Requests(0) {
 			for s := range holder.lanes.Answer(request) {
 				asker.lanes.Add(s)
 			}
@@ -120,7 +120,7 @@ func TestEveryPeerAskedForABlocksSegmentsIsAskedForWhatFollows(t *testing.T) {
 	for range 40 {
 		w.lanes.Between(parent, cut, 2)
 		w.pass(5 * time.Millisecond)
-		for _, q := range w.lanes.Requests() {
+		for _, q := range w.lanes.Requests(0) {
 			if q.Lane == 2 {
 				asked[q.Peer], askedAhead[q.Peer] = true, askedAhead[q.Peer] || q.To > cut[2].Height
 			}
@@ -144,7 +144,7 @@ func TestALaneThatGrowsOnAnotherBranchDoesNotPutOffWhatABlockNeeds(t *testing.T)
 			t.Fatal("the lane's restart was never fetched")
 		}
 		asker.round(nothing, all...)
-		for _, request := range asker.lanes.Requests() {
+		for _, request := range asker.lanes.Requests(0) {
 			for s := range holder.lanes.Answer(request) {
 				asker.lanes.Add(s)
 			}
@@ -165,7 +165,7 @@ func TestALaneThatOnlyTrailsTheBlocksIsNotFetched(t *testing.T) {
 		if w.lanes.Check(tips(rounds[i-trails]), tips(rounds[i-trails+1]), 2) != consensus.Wait {
 			t.Fatal("the block was meant to wait")
 		}
-		if requests := w.lanes.Requests(); len(requests) > 0 {
+		if requests := w.lanes.Requests(0); len(requests) > 0 {
 			t.Fatalf("round %d asks %+v", i, requests)
 		}
 	}
@@ -185,7 +185,7 @@ func TestALaneThatGrowsOnAnotherBranchDoesNotKeepTheSearchWithTheSamePeers(t *te
 			} else if asker.now.Since > 3*time.Second {
 				t.Fatalf("operator %d was never asked", honest)
 			}
-			for _, request := range asker.lanes.Requests() {
+			for _, request := range asker.lanes.Requests(0) {
 				for s := range holder.lanes.Answer(request) {
 					if request.Peer == honest {
 						asker.lanes.Add(s)

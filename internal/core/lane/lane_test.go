@@ -189,9 +189,9 @@ func TestALeaderFetchesWhatItOwes(t *testing.T) {
 	if cut, ok := w.lanes.Propose(genesis); !ok || !slices.Equal(cut, older) || w.lanes.Check(genesis, cut, 0) != consensus.Valid {
 		t.Fatalf("the leader proposed %v, and not the last tips that owe nothing", cut)
 	}
-	w.lanes.Requests()
+	w.lanes.Requests(0)
 	w.pass(patience)
-	if requests := w.lanes.Requests(); len(requests) < 2 || requests[0].Lane != 4 || requests[0].To < first[4].Height {
+	if requests := w.lanes.Requests(0); len(requests) < 2 || requests[0].Lane != 4 || requests[0].To < first[4].Height {
 		t.Fatalf("it asked for %+v", requests)
 	}
 	w.lanes.Add(first[4])

@@ -209,7 +209,8 @@ func (f *Fetcher[Name]) remove(w *want[Name]) {
 }
 
 // Tick returns, for each peer, the names to ask it for now. lacks says whether one is still wanted.
-func (f *Fetcher[Name]) Tick(now time.Duration, lacks func(Name) bool) [][]Name {
+// The last unread of what peers have sent is still to come, so no answer is overdue for that long.
+func (f *Fetcher[Name]) Tick(now, unread time.Duration, lacks func(Name) bool) [][]Name {
 	for peer := range f.late { // a peer that is not asked must get another chance
 		f.late[peer] -= time.Duration(float64(f.late[peer]) * min((now-f.ticked).Seconds()/Patience.Seconds(), 1))
 	}
@@ -222,6 +223,10 @@ func (f *Fetcher[Name]) Tick(now time.Duration, lacks func(Name) bool) [][]Name 
 	for _, w := range due {
 		if now > w.until || !lacks(w.name) {
 			f.remove(w)
+			continue
+		}
+		if len(w.requests) > 0 && now >= w.overdue && now-unread < w.overdue {
+			f.queue.put(w, w.overdue+unread)
 			continue
 		}
 		ask := func(peer int) {

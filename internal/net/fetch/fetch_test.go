@@ -24,7 +24,7 @@ func newWorld() *world {
 // next moves time on to the next requests, and returns their peers, one for each name.
 func (w *world) next() (peers []int) {
 	for limit := w.now + 2*Patience; peers == nil && w.now < limit; w.now += ms {
-		for peer, names := range w.Tick(w.now, func(int) bool { return true }) {
+		for peer, names := range w.Tick(w.now, 0, func(int) bool { return true }) {
 			for range names {
 				peers = append(peers, peer)
 			}
@@ -120,7 +120,7 @@ func TestAFloodIsBoundedAndLeavesOthersTheirHedges(t *testing.T) {
 func TestWhatCameByItselfIsNotAskedFor(t *testing.T) {
 	w := newWorld()
 	w.Want(0, 1, 1, 3, set.Of(3))
-	if asks := w.Tick(0, func(int) bool { return false }); len(slices.Concat(asks...)) != 0 || w.Len() != 0 {
+	if asks := w.Tick(0, 0, func(int) bool { return false }); len(slices.Concat(asks...)) != 0 || w.Len() != 0 {
 		t.Fatalf("asked for %v", asks)
 	}
 }
@@ -142,7 +142,7 @@ func TestWantsThatAreDueTogetherAreAskedForInTheirOrder(t *testing.T) {
 		w.Want(0, name, 1, 2, set.Of(2))
 		names = append(names, name)
 	}
-	if asked := w.Tick(0, func(int) bool { return true })[2]; !slices.Equal(asked, names) {
+	if asked := w.Tick(0, 0, func(int) bool { return true })[2]; !slices.Equal(asked, names) {
 		t.Errorf("asked for %v", asked)
 	}
 }
@@ -188,7 +188,7 @@ func TestASilentHolderDoesNotDelayAnother(t *testing.T) {
 				if w.now == at {
 					w.Want(w.now, 1, 1, honest, set.Of(honest))
 				}
-				if w.Tick(w.now, func(int) bool { return true }); w.now > limit {
+				if w.Tick(w.now, 0, func(int) bool { return true }); w.now > limit {
 					t.Fatalf("%+v: a holder that is known from %v on is not asked at %v", c, at, limit)
 				}
 			}

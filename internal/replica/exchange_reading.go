@@ -1,0 +1,49 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/net/fetch"
+	"tidewater/protocol"
+)
+
+// Answers share the links with segments. An operator whose processor is full reads both late, and if it asked
+// again for whatever is late, the copies would keep it so. So it asks only once it has read its links up to when
+// the answer was due. Each peer's segments and pulses tell it how far that is. See journal/reading-before-asking.md.
+
+// reading is how far the link from one peer has been read.
+type reading struct {
+	opened time.Duration
+	// until is the peer's clock in the latest that it has sent on this connection, or zero.
+	until protocol.Stamp
+}
+
+// noteRead takes the time in a peer's own segment or pulse.
+func (xc *exchange) noteRead(from int, at protocol.Stamp) {
+	// A peer that may not sign yet still serves its old segments.
+	if r := &xc.inbox.senders[from].reading; xc.now.InStep && (xc.now.trueClock()-at).Duration() <= xc.now.Since-r.opened {
+		r.until = max(r.until, at)
+	}
+}
+
+// unread returns how long messages wait on the links of all peers but f, so that no liar can lengthen it.
+// A silent network looks the same, so it stops at the time for which a want stands.
+func (xc *exchange) unread() time.Duration {
+	var room [protocol.MaxOperators]time.Duration
+	waits, interval := room[:0], max(xc.seat.committee.Params.Tick.Duration(), idleTick)
+	for from := range xc.inbox.senders {
+		switch until := xc.inbox.senders[from].reading.until; {
+		case from == xc.Self:
+		case until == 0:
+			waits = append(waits, 0)
+		default:
+			waits = append(waits, (xc.now.trueClock()-until).Duration()-interval-xc.RoundTrip(from)/2)
+		}
+	}
+	if len(waits) == 0 {
+		return 0
+	}
+	slices.Sort(waits)
+	return min(max(waits[xc.Genesis.F()], 0), fetch.Patience)
+}
