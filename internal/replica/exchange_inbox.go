@@ -138,6 +138,7 @@ func (xc *exchange) chaseSegments() {
 		if coming && late > 2*xc.Genesis.F() && (xc.lanes.Supported()-xc.lanes.Frontier(l)).Duration() < waitAgain {
 			continue
 		}
+		request = xc.inbox.beforeWaiting(request)
 		xc.counts.Requested++
 		xc.Env.Send(request.Peer, peer.Lane, encodeRequest(request, xc.inbox.senders[request.Peer].answered))
 	}

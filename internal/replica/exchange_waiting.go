@@ -72,10 +72,27 @@ func (in *inbox) queueOf(lane, from int) *queue {
 	return in.queues[at]
 }
 
+// beforeWaiting cuts a request at the first segment that is here, and only waits.
+func (in *inbox) beforeWaiting(request lane.Request) lane.Request {
+	for _, q := range in.queues {
+		if q.lane != request.Lane {
+			continue
+		}
+		if at := q.above(request.From - 1); at < len(q.waiting) {
+			request = request.Before(q.waiting[at].Height)
+		}
+	}
+	return request
+}
+
+// above returns where the segments above a height begin.
+func (q *queue) above(height uint64) int {
+	return sort.Search(len(q.waiting), func(i int) bool { return q.waiting[i].Height > height })
+}
+
 // hold makes a segment wait.
 func (xc *exchange) hold(from int, w *waiting) {
 	in, q := &xc.inbox.senders[from], xc.inbox.queueOf(w.Lane, from)
-	at := sort.Search(len(q.waiting), func(i int) bool { return q.waiting[i].Height > w.Height })
 	if in.waiting >= maxWaiting || in.bytes >= maxWaitingBytes {
 		xc.charge(from, w.Len())
 		return
@@ -83,7 +100,7 @@ func (xc *exchange) hold(from int, w *waiting) {
 	if w.wantAt = xc.now.Since; from == w.Lane { // or else it was fetched, and is late already
 		w.wantAt += grace
 	}
-	q.waiting, in.waiting, in.bytes = slices.Insert(q.waiting, at, w), in.waiting+1, in.bytes+w.Bytes()
+	q.waiting, in.waiting, in.bytes = slices.Insert(q.waiting, q.above(w.Height), w), in.waiting+1, in.bytes+w.Bytes()
 	xc.counts.Missed++
 	xc.inbox.resumed -= w.Len() // so segments can leave as fast as they come
 	if w.Unchecked() {

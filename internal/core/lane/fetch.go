@@ -23,6 +23,8 @@ const (
 	needLasts = time.Second
 	// blockFirst is how many attempts a lane's gap yields to what a block needs.
 	blockFirst = 4
+	// spareSpan is how many heights are asked for that may well come twice.
+	spareSpan = 16
 )
 
 // Request asks a peer for the segments of a lane with heights in [From, To].
@@ -33,6 +35,14 @@ type Request struct {
 	Blocking bool
 	// Tip, unless zero, is the hash of the one at To. Only it and its ancestors are wanted.
 	Tip protocol.Hash
+}
+
+// Before cuts a request for a range where its answer would turn to copies, but leaves it spareSpan heights.
+func (q Request) Before(height uint64) Request {
+	if q.Tip == (protocol.Hash{}) {
+		q.To = min(q.To, max(height, q.From+spareSpan)-1)
+	}
+	return q
 }
 
 // fetch is the search for one lane's missing segments.
@@ -48,6 +58,8 @@ type fetch struct {
 	from  uint64        // the first height that was missing at the last look
 	due   time.Duration // when to ask for it
 	tries int
+	// rounds counts all its requests, whether or not they helped.
+	rounds int
 }
 
 func (l *Lanes) need(lane int, base, height uint64, hash protocol.Hash, holder int) {
@@ -125,18 +137,32 @@ func (l *Lanes) Requests(unread time.Duration) (requests []Request) {
 			if f := &c.fetch; want.Blocking && f.missing != (protocol.Hash{}) && (c.forked() || l.attempt(want, f)%2 == 1) {
 				want.From, want.To, want.Tip = f.base+1, f.needed, f.missing
 			}
-			for _, peer := range peers {
+			for i, peer := range peers {
+				// One holder sends a long range, and they take turns, so that none can hold it back.
+				end := ahead.From
+				if i == c.fetch.rounds%len(peers) {
+					end = c.heldFrom(ahead.From)
+				}
 				want.Peer, ahead.Peer = peer, peer
-				requests = append(requests, want)
+				requests = append(requests, want.Before(end))
 				// The blocks behind this one take the same branch, and cannot each wait a round trip.
 				// At the end of the lane held here, what follows comes by itself.
 				if want != ahead && (c.forked() || ahead.From != gap.From) {
-					requests = append(requests, ahead)
+					requests = append(requests, ahead.Before(end))
 				}
 			}
+			c.fetch.rounds++
 		}
 	}
 	return requests
+}
+
+// heldFrom returns the first height from one on that need not be fetched, as far as heights can tell.
+func (c *chain) heldFrom(height uint64) uint64 {
+	if held := from(c.segments, height+1); len(held) > 0 && !c.forked() {
+		return held[0].Height
+	}
+	return maxHeight + 1
 }
 
 // gap returns the heights that a lane lacks here, whatever blocks need.
