@@ -149,6 +149,8 @@ const (
 	grace = 15 * time.Millisecond
 	// A want is stated again every waitAgain. A segment is dropped if none of its wants is met for fetch.Patience.
 	waitAgain = fetch.Patience / 4
+	// fewWants are cheap enough to be stated one by one.
+	fewWants = 64
 	// windowTxs is how much of a queue has its runs fetched at once: about what a peer serves in one burst.
 	windowTxs = 1 << 16
 	// A supply is long past shortSupply bytes, and is ended once it is long and fills a quarter of the link's room.

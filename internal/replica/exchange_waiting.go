@@ -26,7 +26,6 @@ const (
 	// would fill the goroutine. So a segment that lacks more than fewWants is passed over if they seem to
 	// be wanted already, or the tick has stated maxStated. That spares one lane, another at each tick.
 	maxStated = 4096
-	fewWants  = 64
 	// A pass accepts waiting segments until they have had maxResumed entries, which take about 10 ms.
 	// One that took a whole backlog would keep out the frames that the next segments name.
 	maxResumed = 1 << 16

@@ -29,6 +29,7 @@ type chain struct {
 	result   protocol.Result // of the last block published
 	horizon  protocol.Stamp  // likewise
 	retained []retained
+	frames   frames // of the steps
 
 	// moved trails the clock by the time lost in waiting for peers: see notePace.
 	moved, looked time.Duration
@@ -70,7 +71,7 @@ func (c *chain) certify(b *consensus.Block, now protocol.Stamp) (mustStartOver b
 // startOver voids all work since the base.
 func (c *chain) startOver() {
 	c.epoch++
-	c.ordering, c.ordered, c.sealing, c.sealed = 0, 0, 0, 0
+	c.ordering, c.ordered, c.sealing, c.sealed, c.frames = 0, 0, 0, 0, frames{}
 	for _, s := range c.steps {
 		s.work = work{}
 	}
@@ -88,13 +89,17 @@ func (c *chain) finalize(blocks []*consensus.Block, certificate *protocol.Certif
 
 // toOrder returns the step that is to be ordered next and its parent, or nil.
 func (c *chain) toOrder() (s *step, parent *consensus.Block) {
-	switch {
-	case c.ordering == len(c.steps) || c.ordering-c.ordered == maxInFlight:
+	if c.ordering == len(c.steps) || c.ordering-c.ordered == maxInFlight {
 		return nil, nil
-	case c.ordering == 0:
-		return c.steps[0], c.base.Block
 	}
-	return c.steps[c.ordering], c.steps[c.ordering-1].block
+	return c.steps[c.ordering], c.parentOf(c.ordering)
+}
+
+func (c *chain) parentOf(i int) *consensus.Block {
+	if i == 0 {
+		return c.base.Block
+	}
+	return c.steps[i-1].block
 }
 
 // toSeal returns the step that is to be sealed next, or nil.
@@ -142,7 +147,7 @@ func (c *chain) publish(steps []*step) {
 // rebase drops the steps up to a final checkpoint.
 func (c *chain) rebase(checkpoint *ledger.Checkpoint) {
 	passed := min(c.indexOf(checkpoint.Block)+1, len(c.steps))
-	c.steps, c.base = slices.Delete(c.steps, 0, passed), checkpoint
+	c.steps, c.base, c.frames = slices.Delete(c.steps, 0, passed), checkpoint, frames{}
 	for _, cursor := range []*int{&c.ordering, &c.ordered, &c.sealing, &c.sealed, &c.published} {
 		*cursor -= passed
 	}

@@ -7,7 +7,6 @@ import (
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
-	"tidewater/internal/set"
 	"tidewater/protocol"
 )
 
@@ -130,29 +129,4 @@ func (ex *execution) seal(s *step) bool {
 // checkpoints until it is gone, and whoever was away could never come back.
 func (ex *execution) guardCheckpoint() {
 	ex.machine.CommitOnlyCheckpoints(ex.chain.uncertified() >= maxRetained)
-}
-
-// chaseBodies wants what the oldest outputs that are not sealed still lack. At least f+1
-// honest operators hold a copy of each.
-func (ex *execution) chaseBodies() {
-	c, txs := &ex.chain, 0
-	for _, s := range c.steps[c.sealing:c.ordered] {
-		if txs >= windowTxs {
-			return
-		}
-		if ex.now.Since < s.wantAt {
-			txs += s.calls
-			continue
-		}
-		s.wantAt, s.calls = ex.now.Since+waitAgain, 0
-		for i := s.whole; i < len(s.ordered.Txs); i++ {
-			pool.WarmAhead(s.ordered.Txs, i)
-			tx := ex.pool.Best(s.ordered.Txs[i])
-			if s.calls += tx.Calls(); tx.Body == nil && !ex.exchange.wantBodies(tx.Name(), tx.Calls(), ex.Self, set.Set{}) {
-				s.wantAt = ex.now.Since + grace // the table is full
-				return
-			}
-		}
-		txs += s.calls
-	}
 }

@@ -3,15 +3,20 @@ package replica
 import (
 	"encoding/binary"
 
+	"tidewater/internal/core/lane"
 	"tidewater/internal/net/peer"
+	"tidewater/protocol"
 )
 
 // pulse stands in for a segment while the lane is full or resting, or the node is joining.
 // Peers would otherwise hear no quorum, and so not blame a leader that is away.
 func (ls *listing) pulse() {
 	if last := ls.lanes.Latest(ls.Self); last != nil {
-		hash := last.Sum()
-		message := append(binary.BigEndian.AppendUint64([]byte{tagPulse}, last.Height), hash[:]...)
-		ls.sendSynced(Everyone, peer.Lane, binary.BigEndian.AppendUint64(message, uint64(ls.now.Clock)))
+		ls.sendSynced(Everyone, peer.Lane, encodePulse(lane.Pulse{Height: last.Height, Hash: last.Sum()}, ls.now.Clock))
 	}
+}
+
+func encodePulse(p lane.Pulse, at protocol.Stamp) []byte {
+	b := append(binary.BigEndian.AppendUint64([]byte{tagPulse}, p.Height), p.Hash[:]...)
+	return binary.BigEndian.AppendUint64(b, uint64(at))
 }

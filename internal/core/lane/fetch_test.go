@@ -195,3 +195,55 @@ func TestALaneThatGrowsOnAnotherBranchDoesNotKeepTheSearchWithTheSamePeers(t *te
 		}
 	}
 }
+
+// behindBy returns an operator that has only the first and the last of so many segments of lane 1, and one that has all.
+func behindBy(t *testing.T, segments int) (asker, holder *world, first, last *Segment) {
+	holder, asker = newWorld(t), newWorld(t)
+	first = holder.round(nothing, 1)[1]
+	for range segments - 1 {
+		last = holder.round(nothing, 1)[1]
+	}
+	asker.lanes.Add(first)
+	asker.lanes.Add(last)
+	return asker, holder, first, last
+}
+
+func TestSegmentsAreNotAskedForAgainWhileTheAnswerMayBeUnread(t *testing.T) {
+	const unread = time.Second
+	asker, _, _, _ := behindBy(t, 3)
+	var askedAt []time.Duration
+	for asker.now.Since < 4*unread {
+		if asker.pass(10 * time.Millisecond); len(asker.lanes.Requests(unread)) > 0 {
+			askedAt = append(askedAt, asker.now.Since)
+		}
+	}
+	if len(askedAt) != 3 {
+		t.Errorf("it asked at %v", askedAt)
+	}
+}
+
+func TestHoldersTakeTurnsToSendALongGapAndNothingBeyondIt(t *testing.T) {
+	const segments, liar = 100, 1
+	asker, holder, first, last := behindBy(t, segments)
+	asker.now = holder.now
+	parent, cut := slices.Clone(genesis), slices.Clone(genesis)
+	parent[1], cut[1] = first.after(consensus.Tip{}), last.after(consensus.Tip{})
+	rounds, copies := 0, 0
+	for ; rounds < segments; asker.pass(10 * time.Millisecond) {
+		if _, verdict := asker.lanes.Between(parent, cut, 2); verdict == consensus.Valid {
+			break
+		}
+		requests := asker.lanes.Requests(0)
+		rounds += min(len(requests), 1)
+		for _, q := range requests {
+			for s := range holder.lanes.Answer(q) {
+				if copies++; q.Peer != liar {
+					asker.lanes.Add(s)
+				}
+			}
+		}
+	}
+	if lacking := segments - 2; rounds != 2 || copies != 2*lacking+spareSpan {
+		t.Errorf("it asked for %d segments in %d rounds, to get %d past one liar", copies, rounds, lacking)
+	}
+}

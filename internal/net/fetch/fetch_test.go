@@ -214,3 +214,17 @@ func TestAPeerIsNotTakenForSlowOrTriedBecauseItWasAskedTooEarly(t *testing.T) {
 		}
 	}
 }
+
+func TestAWantIsNotHedgedWhileItsAnswerMayBeUnread(t *testing.T) {
+	w, unread := newWorld(), 700*ms
+	w.Want(0, 1, 1, 9, set.Of(2, 3, 4))
+	var askedAt []time.Duration
+	for ; w.now < unread+100*ms; w.now += ms {
+		if asks := w.Tick(w.now, unread, func(int) bool { return true }); len(slices.Concat(asks...)) > 0 {
+			askedAt = append(askedAt, w.now)
+		}
+	}
+	if len(askedAt) != 2 || askedAt[0] != 0 || askedAt[1] < unread {
+		t.Errorf("it asked at %v", askedAt)
+	}
+}
