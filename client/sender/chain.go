@@ -37,8 +37,10 @@ type Chain struct {
 	disabled    time.Time // until when operators are taken to refuse all bundles
 }
 
+// lifetime keeps the default clear of the cap: a node whose clock trails, as a follower's does, refuses an expiry there.
 func (s *Sender) lifetime(c *Chain) time.Duration {
-	return min(cmp.Or(c.Lifetime, DefaultLifetime), s.genesis.Params.MaxExpiry.Duration())
+	params := s.genesis.Params
+	return min(cmp.Or(c.Lifetime, min(DefaultLifetime, params.UsualLifetime())), params.MaxExpiry.Duration())
 }
 
 // Admit says whether calls may be sent on a chain: all of them, or with ErrNotSent none. Ask it about

@@ -90,6 +90,15 @@ func TestAFarClientsCallsLiveLongEnoughToArrive(t *testing.T) {
 	}
 }
 
+func TestTheUsualLifetimeSuitsANodeWhoseClockTrailsUnderALowCap(t *testing.T) {
+	v := newVenue(t, 5, near)
+	v.genesis.Params.MaxExpiry = protocol.SpanOf(time.Second)
+	trailing := protocol.StampOf(v.now.Add(-200 * time.Millisecond))
+	if expiry := v.place(1).Header().Expiry(); v.genesis.Params.TooFar(expiry, trailing) {
+		t.Errorf("it expires %v after that node's time", (expiry - trailing).Duration())
+	}
+}
+
 func TestTrapAChainThatFallsBehindDoesNotKeepExpiring(t *testing.T) {
 	// The slow ones never fill a window, and the short-lived are never late.
 	for _, story := range []struct {

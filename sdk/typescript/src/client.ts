@@ -113,7 +113,7 @@ export class Client {
   /** Returns a new stream. Give each trader one: calls of different streams keep no order among themselves. */
   stream(options: StreamOptions = {}): Stream {
     const { maxExpiryMs } = this.genesis;
-    const lifetimeMs = json.whole(options.lifetimeMs ?? Math.min(STREAM_LIFETIME_MS, maxExpiryMs), "lifetimeMs", 1, maxExpiryMs);
+    const lifetimeMs = json.whole(options.lifetimeMs ?? Math.min(STREAM_LIFETIME_MS, maxExpiryMs >> 1), "lifetimeMs", 1, maxExpiryMs);
     return new Stream(this.genesis, new Chain(this.#nodes, this.#sender, this.#jumps, lifetimeMs), json.whole(options.gatherMs ?? 1, "gatherMs", 0, maxExpiryMs));
   }
 

@@ -24,7 +24,7 @@ export interface StreamCall {
 export interface StreamOptions {
   /**
    * How long after a call should reach the operators they may still take it, and so about how long it takes to learn that it
-   * never will be ordered. Signing counts against it. The default is 2 s, or the network's cap if that is less.
+   * never will be ordered. Signing counts against it. The default is 2 s, or half the network's cap if that is less.
    */
   lifetimeMs?: number;
   /** The least time between two bundles, unless the first is full. A call on an idle stream waits for no timer. The default is 1 ms. */

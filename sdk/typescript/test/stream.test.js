@@ -48,6 +48,12 @@ function keep(proxies, code, keeps = () => true) {
 
 // Most of their time is spent waiting for an expiry.
 describe("streams", { concurrency: 4 }, () => {
+  test("the usual lifetime keeps clear of a low cap, at which a node whose clock trails would refuse it", async (t) => {
+    const { client } = await connect(t);
+    client.genesis.maxExpiryMs = 1000;
+    assert.equal(client.stream().chain.lifetimeMs, 500);
+  });
+
   test("calls made together share a bundle, and each has a receipt that verifies in Go", async (t) => {
     const { client, proxies } = await connect(t), stream = client.stream(LONG), other = Key.generate(), payload = Uint8Array.of(1);
     const first = stream.submit({ signer: other, payload, nonce: 5 }), ticket = stream.send([call("a"), call("b")]);
