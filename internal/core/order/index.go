@@ -71,7 +71,7 @@ func (x *index) lower(depth, column, lane int, code int32) {
 // write records new stamps of entries that have a column.
 func (x *index) write(writes []write) {
 	for _, w := range writes {
-		column, lane, code := int(w.column), w.lane, x.code(w.at)
+		column, lane, code := int(w.column), int(w.lane), x.code(w.at)
 		origin := &x.origins[column>>8*x.stride+lane]
 		if *origin == noOrigin { // the first stamp in each lane of a group becomes the origin
 			*origin = code >> simd.LeafShift

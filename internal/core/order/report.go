@@ -1,5 +1,11 @@
 package order
 
+import (
+	"unsafe"
+
+	"tidewater/internal/core/order/simd"
+)
+
 // openRun is an entry whose first members a lane has just reported, back to back. The listing is
 // recorded once for all of them, when the run ends.
 type openRun struct {
@@ -121,8 +127,16 @@ func (o *Order) list(id entryID, lane int, at Stamp) {
 	lowers := oneIf(listings > 2*o.f) & oneIf(at < e.key)
 	o.dirty = append(o.dirty, id)[:len(o.dirty)+lowers&^oneIf(e.dirty)]
 	e.dirty = lowers|oneIf(e.dirty) != 0
-	o.writes[o.written%maxWrites] = write{at, e.row, e.column, lane}
-	if o.written++; o.written == maxWrites {
+	o.writes[o.written%maxWrites] = write{at, int(e.row)*o.stride + lane, e.column, int32(lane)}
+	if o.written++; o.written%warmWrites == 0 {
+		o.tendWrites()
+	}
+}
+
+// tendWrites starts to load the latest writes' rows, and makes room for more.
+func (o *Order) tendWrites() {
+	simd.TouchNumbered(o.rows, o.writes[o.written-warmWrites:o.written], unsafe.Offsetof(write{}.cell))
+	if o.written == maxWrites {
 		o.flush()
 	}
 }
@@ -138,17 +152,17 @@ func oneIf(condition bool) int {
 // A write is a stamp on its way to a row and a column. Nearly every one misses the cache, and in
 // a tight loop of their own the misses overlap.
 type write struct {
-	at          Stamp
-	row, column int32
-	lane        int
+	at           Stamp
+	cell         int // in the rows
+	column, lane int32
 }
 
-const maxWrites = 256
+const warmWrites, maxWrites = 16, 256
 
 func (o *Order) flush() {
-	rows, stride, indexed := o.rows, o.stride, uint(0)
+	rows, indexed := o.rows, uint(0)
 	for _, w := range o.writes[:o.written] {
-		rows[int(w.row)*stride+w.lane], o.writes[indexed%maxWrites] = w.at, w
+		rows[w.cell], o.writes[indexed%maxWrites] = w.at, w
 		indexed += uint(oneIf(w.column != nowhere))
 	}
 	o.index.write(o.writes[:indexed])
