@@ -25,6 +25,7 @@ var crowds = []crowd{
 	{name: "dead5-loss0.01", faulty: 5, loss: 0.0001},
 	{name: "dead5-loss0.1", faulty: 5, loss: 0.001},
 	{name: "n101-50k", lanes: 101, rate: 50e3},
+	{name: "n101-150k", lanes: 101, rate: 150e3},
 	{name: "singles", retail: 1},
 	{name: "backwards1", faulty: 1, lie: backwards, format1: true},
 	{name: "reverse1", faulty: 1, lie: reversing},
