@@ -65,11 +65,11 @@ func (o *Order) rebuild() {
 func (o *Order) insertFresh() {
 	x, c := &o.index, &o.index.cluster
 	c.lanes, c.kernel, c.doubted = o.n, o.kernel, o.trust.doubted
-	c.codes = extend(c.codes[:0], len(o.fresh)*o.n)
+	c.codes = extend(c.codes[:0], len(o.fresh)*o.n+o.stride) // the last item is padded too
 	c.items, c.guesses = c.items[:0], c.guesses[:0]
 	for item, id := range o.fresh {
 		o.prefetch(o.fresh, item)
-		x.encode(c.codesOf(int64(item)), o.stamps(id), 0)
+		x.encode(o.kernel, c.codesOf(int64(item)), o.stamps(id), 0)
 		c.items = append(c.items, int64(item))
 	}
 	for _, frontier := range o.frontiers {
@@ -183,9 +183,7 @@ func (c *cluster) gap(items []int64, lane int) (pivot int64, wide bool) {
 func splitBelow(values []int64, pivot int64) (below int) {
 	for i, v := range values {
 		values[i], values[below] = values[below], v
-		if v < pivot {
-			below++
-		}
+		below += oneIf(v < pivot)
 	}
 	return below
 }

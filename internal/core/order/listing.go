@@ -106,19 +106,10 @@ func (o *Order) reportPlain(lane int, listings []Listing, i int) int {
 			break
 		}
 		// Whether a bundle follows another is as good as random, so one that does not takes the same path.
-		after, unmet := &entries[l.After.Slot()], uint64(0)
-		if l.Follows {
-			unmet = bit
-		}
-		if after.life != uint32(l.After>>32) {
-			unmet = 0
-		}
-		listers := after.lanes[half]
-		if after.length == 0 { // it is not the first of its entry
-			listers = 0
-		}
-		if unmet&^listers != 0 {
-			break
+		after := &entries[l.After.Slot()]
+		awaits := oneIf(l.Follows) & oneIf(after.life == uint32(l.After>>32))
+		if awaits&^(oneIf(after.length > 0)&oneIf(after.lanes[half]&bit != 0)) != 0 {
+			break // also if it is not the first of its entry
 		}
 		o.list(entryID(s), lane, l.At)
 		frontier = l.At + Stamp(l.Count-1)

@@ -26,7 +26,7 @@ const (
 
 	// Missing stands for the stamp of a lane that does not list a transaction.
 	// It is above every real stamp.
-	Missing Stamp = 1 << 62
+	Missing Stamp = simd.Missing
 )
 
 // Params are the settings of an Order. They must be the same at every operator.

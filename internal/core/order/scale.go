@@ -1,8 +1,12 @@
 package order
 
-import "math/bits"
+import (
+	"math/bits"
 
-const exactRange = 1 << 30 // 107 s
+	"tidewater/internal/core/order/simd"
+)
+
+const exactRange = simd.OffsetRange // 107 s
 
 // scale maps stamps to 32-bit codes without ever reversing two: exactly near the base, and with
 // 24 bits of precision further off, where only liars and the far side of an outage are.
@@ -25,22 +29,9 @@ func farCode(offset Stamp) int32 {
 	return code
 }
 
-// encode fills codes from a row of stamps, each made earlier by back.
-func (s *scale) encode(codes []int32, stamps []Stamp, back Stamp) {
-	codes, base := codes[:len(stamps)], s.base+back
-	far := false
-	for lane, at := range stamps {
-		code, offset := int32(missingCode), Stamp(0)
-		if at != Missing { // compiles to no branch, which matters since lanes are missing at random
-			offset = at - base
-			code = int32(offset)
-		}
-		codes[lane] = code
-		if uint64(offset+exactRange) >= 2*exactRange {
-			far = true
-		}
-	}
-	if far {
+// encode fills codes from a row of stamps, each made earlier by back. It may write their padding too.
+func (s *scale) encode(k simd.Kernel, codes []int32, stamps []Stamp, back Stamp) {
+	if far := k.Offsets(codes, stamps, s.base+back); far {
 		for lane, at := range stamps {
 			if at != Missing {
 				codes[lane] = s.code(max(at-back, -1))

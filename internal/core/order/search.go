@@ -83,7 +83,7 @@ func (s *searcher) descend(depth, first int, which uint16, found func(entryID)) 
 func (s *searcher) scan(hits *[fan]uint16, depth, first int, which uint16) uint16 {
 	if !s.encoded {
 		s.encoded = true
-		s.o.index.encode(s.query, s.row, s.lead+1)
+		s.o.index.encode(s.o.kernel, s.query, s.row, s.lead+1)
 	}
 	if s.second == nil {
 		return s.scanWith(s.query, hits, depth, first, which)

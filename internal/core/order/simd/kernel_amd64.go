@@ -76,6 +76,15 @@ func (k Kernel) Leads(leads, target, row []protocol.Stamp, bar protocol.Stamp) i
 	return leadsPortable(leads, target, row, bar)
 }
 
+// Offsets sets codes to row less base, cut to 32 bits, and to the highest value where a stamp is Missing.
+// It reports whether any is out of OffsetRange. The codes are padded like a row.
+func (k Kernel) Offsets(codes []int32, row []protocol.Stamp, base protocol.Stamp) (far bool) {
+	if length := Padded(len(row)); k == AVX512 {
+		return offsetsAVX512(&codes[:length][0], &row[:length][0], length, base)
+	}
+	return offsetsPortable(codes, row, base)
+}
+
 // Prefetch starts loading a row into the cache.
 func Prefetch(row []protocol.Stamp) { prefetch(&row[0], len(row)) }
 
@@ -157,3 +166,6 @@ func leadsAVX512(leads, target, row *protocol.Stamp, length int, bar protocol.St
 
 //go:noescape
 func leadsAVX2(leads, target, row *protocol.Stamp, length int, bar protocol.Stamp) int
+
+//go:noescape
+func offsetsAVX512(codes *int32, row *protocol.Stamp, length int, base protocol.Stamp) bool

@@ -433,3 +433,36 @@ item:
 	DECQ       CX
 	JNZ        item
 	RET
+
+// func offsetsAVX512(codes *int32, row *protocol.Stamp, length int, base protocol.Stamp) bool
+TEXT ·offsetsAVX512(SB), NOSPLIT, $0-33
+	MOVQ         codes+0(FP), DI
+	MOVQ         row+8(FP), SI
+	MOVQ         length+16(FP), CX
+	VPBROADCASTQ base+24(FP), Z5
+	VPTERNLOGD   $0xff, Z4, Z4, Z4
+	VPSRLQ       $33, Z4, Z3       // the highest code
+	VPSRLQ       $63, Z4, Z4
+	VPSLLQ       $30, Z4, Z6       // OffsetRange
+	VPSLLQ       $62, Z4, Z4       // Missing
+	VPXORD       Z2, Z2, Z2
+
+group:
+	VMOVDQU64 (SI), Z0
+	VPCMPQ    $4, Z4, Z0, K1
+	VMOVDQA64 Z3, Z1
+	VPSUBQ    Z5, Z0, K1, Z1
+	VPMOVQD   Z1, Y0
+	VMOVDQU   Y0, (DI)
+	VPADDQ    Z6, Z1, Z1
+	VPORQ     Z1, Z2, K1, Z2
+	ADDQ      $64, SI
+	ADDQ      $32, DI
+	SUBQ      $8, CX
+	JG        group
+
+	VPCMPUQ  $6, Z3, Z2, K1
+	KORTESTW K1, K1
+	SETNE    ret+32(FP)
+	VZEROUPPER
+	RET

@@ -21,6 +21,10 @@ func (Kernel) Leads(leads, target, row []protocol.Stamp, bar protocol.Stamp) int
 	return leadsPortable(leads, target, row, bar)
 }
 
+func (Kernel) Offsets(codes []int32, row []protocol.Stamp, base protocol.Stamp) bool {
+	return offsetsPortable(codes, row, base)
+}
+
 func Prefetch([]protocol.Stamp) {}
 
 func Touch[T any](*T) {}

@@ -34,6 +34,13 @@ func Best() Kernel { return best }
 // Padded is the capacity that a row of so many lanes needs.
 func Padded(lanes int) int { return (lanes + 7) &^ 7 }
 
+const (
+	// Missing is the stamp of a lane that has none, and a row's padding.
+	Missing = 1 << 62
+	// OffsetRange bounds what Offsets gives exactly, on either side of the base.
+	OffsetRange = 1 << 30
+)
+
 // LeafShift is the number of low bits that a code loses in a leaf.
 const LeafShift = 7
 
@@ -144,4 +151,20 @@ func leadsPortable(leads, target, row []protocol.Stamp, bar protocol.Stamp) (cou
 		}
 	}
 	return count
+}
+
+func offsetsPortable(codes []int32, row []protocol.Stamp, base protocol.Stamp) (far bool) {
+	codes = codes[:len(row)]
+	for lane, at := range row {
+		code, offset := int32(math.MaxInt32), protocol.Stamp(0)
+		if at != Missing { // compiles to no branch, which matters since lanes are missing at random
+			offset = at - base
+			code = int32(offset)
+		}
+		codes[lane] = code
+		if uint64(offset+OffsetRange) >= 2*OffsetRange {
+			far = true
+		}
+	}
+	return far
 }

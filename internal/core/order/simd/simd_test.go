@@ -170,3 +170,24 @@ func BenchmarkNth(b *testing.B) {
 		})
 	}
 }
+
+func TestOffsets(t *testing.T) {
+	eachKernel(t, func(t *testing.T, k Kernel, r *rand.Rand, lanes int) {
+		base, row := protocol.Stamp(2*OffsetRange+r.Int64N(1<<60)), randomRow(r, lanes, Missing)
+		want, wantFar := make([]int32, lanes), r.IntN(2) == 0
+		for lane := range row {
+			want[lane] = [...]int32{-OffsetRange, OffsetRange - 1, r.Int32N(OffsetRange), math.MaxInt32}[r.IntN(4)]
+			if row[lane] = base + protocol.Stamp(want[lane]); want[lane] == math.MaxInt32 {
+				row[lane] = Missing
+			}
+		}
+		if lane := r.IntN(lanes); wantFar {
+			offset := [...]protocol.Stamp{-OffsetRange - 1, OffsetRange, 1 << 32}[r.IntN(3)]
+			row[lane], want[lane] = base+offset, int32(offset)
+		}
+		codes := make([]int32, lanes, Padded(lanes))
+		if far := k.Offsets(codes, row, base); far != wantFar || !slices.Equal(codes, want) {
+			t.Fatalf("%d lanes: got %v %v, want %v %v", lanes, codes, far, want, wantFar)
+		}
+	})
+}
