@@ -36,6 +36,9 @@ var crowds = []crowd{
 	{name: "reverse5-in-turn", faulty: 5, lie: reversing, inTurn: true},
 	{name: "scramble5-in-turn", faulty: 5, lie: scrambled, inTurn: true},
 	{name: "scatter5-in-turn", faulty: 5, lie: scattered, inTurn: true},
+	{name: "reverse5-1M", rate: 1e6, faulty: 5, lie: reversing},
+	{name: "scatter5-1M", rate: 1e6, faulty: 5, lie: scattered},
+	{name: "scatter5-in-turn-1M", rate: 1e6, faulty: 5, lie: scattered, inTurn: true},
 	{name: "scramble5-loss0.01", faulty: 5, lie: scrambled, loss: 0.0001},
 }
 
