@@ -14,7 +14,7 @@ import (
 func TestARestartedLaneKeepsItsOrderOfWhatExpiredWhilePending(t *testing.T) {
 	t.Parallel()
 	direct(t, story(10*second), func(w *world) {
-		w.clients.stopped = true
+		w.clients.stopped, w.shedsNothing = true, true
 		w.runUntil(second)
 		// Only lane 0 gets the two into a block, and nobody can relay them, so both stay pending.
 		w.network.loses = func(from, _ int, message []byte) bool {
