@@ -174,6 +174,10 @@ const (
 	SlowHeartbeat = time.Second
 )
 
+// MaxLag is how far the feed may trail the clock before operators stop relaying.
+// A bundle that few of them have then holds up the horizon, and every Never with it.
+const MaxLag = 2 * Second
+
 // Period returns the time until the next Head.
 func (h *Head) Period() time.Duration {
 	if h.Slow {

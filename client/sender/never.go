@@ -51,7 +51,7 @@ func (s *Sender) seekProof(f *Flight, now time.Time) {
 		return
 	}
 	q, passed := f.seeking(), s.view.time > expiry
-	if still := (clock - s.view.time).Duration() > s.config.Patience/2; !passed || q.reached <= expiry || still {
+	if trails := clock-s.view.time > protocol.MaxLag; !passed || q.reached <= expiry || trails {
 		q.reached, q.since = s.view.time, now
 	} else if now.Sub(q.since) > s.config.Patience {
 		s.giveUpProof(f, q.reached)

@@ -86,6 +86,20 @@ func TestACallStaysOpenWhileTheNetworkStandsStillAndAsksFew(t *testing.T) {
 	}
 }
 
+// Operators relay nothing meanwhile, so one lonely bundle keeps them from signing.
+func TestACallStaysOpenWhileTheFeedTrails(t *testing.T) {
+	v := newVenue(t, 5, near)
+	v.silent = set{1<<5 - 1}
+	v.place(1)
+	for range 100 {
+		v.frozen = v.now.Add(-protocol.MaxLag.Duration())
+		v.run(protocol.Heartbeat, 0)
+	}
+	if len(v.outcomes) > 0 {
+		t.Errorf("it ended with %v", v.outcomes[0].Err)
+	}
+}
+
 func TestNodesThatGiveNoAnswerLeaveTheOutcomeUnknownAndTheChainFree(t *testing.T) {
 	v := newVenue(t, 5, near)
 	v.silent = set{1<<5 - 1}

@@ -58,7 +58,7 @@ func newCommon(config Config) common {
 
 // maxLag is how far the final watermark may trail the clock before the node
 // stops listing what it does not have to.
-const maxLag = 2 * protocol.Second
+const maxLag = protocol.MaxLag
 
 // following reports whether the network is making blocks final and this node
 // hears of them, though its own ordering may trail.

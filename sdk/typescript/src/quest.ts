@@ -5,6 +5,8 @@ import type { Nodes } from "./nodes.js";
 
 /** Nodes are asked no more often than this. */
 const ASK_AGAIN_MS = 1000;
+/** While the feed trails the clock by more than this, operators may be unable to sign a statement. */
+const MAX_LAG_MS = 2000;
 
 export class Quest {
   /** For each ID, the latest statement of each operator. */
@@ -32,8 +34,8 @@ export class Quest {
    * before it will get no answer: the nodes have pruned that part of the feed, or are followers that pass on no statements.
    */
   hopelessBefore(nodes: Nodes, expiry: number, patienceMs: number): number {
-    const now = performance.now(), time = nodes.time(), still = nodes.now() - time > patienceMs / 2;
-    if (time <= expiry || this.#reached <= expiry || still) [this.#reached, this.#since] = [time, now];
+    const now = performance.now(), time = nodes.time(), trails = nodes.now() - time > MAX_LAG_MS;
+    if (time <= expiry || this.#reached <= expiry || trails) [this.#reached, this.#since] = [time, now];
     return now - this.#since > patienceMs ? this.#reached : 0;
   }
 

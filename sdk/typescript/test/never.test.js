@@ -56,6 +56,7 @@ test("trap: a proof is not given up while the network stands still, nor asked fo
   };
   assert.deepEqual(run(60_000, () => expiry - 1), [2]);
   assert.deepEqual(run(60_000, () => expiry + 1).slice(0, 3), [3, 5, 5]);
+  assert.equal(run(60_000, (clock) => clock - 3000).length, 60);
   assert.equal(run(9000, (clock) => clock).length, 9);
   assert.equal(run(2000, (clock) => clock), "given up");
 });
