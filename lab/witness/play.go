@@ -111,23 +111,17 @@ var planted = []struct {
 		sleep(ctx, 7*time.Second)
 		hold(false)
 	}}, checkBounded},
-	{episode{"late-doors", func(p *player, ctx context.Context) { p.cutDoors(ctx, p.doorsOf(p.all, 1), 3*time.Second, true, true) }}, checkPairs},
-	{episode{"swallowing-doors", func(p *player, ctx context.Context) {
-		// The doors go on reading, and what they read never comes out.
-		doors := p.doorsOf(p.all, 1)
-		for _, d := range doors {
-			p.doors[d].out.held.Store(true)
-		}
-		sleep(ctx, 4*time.Second)
-		for _, d := range doors {
-			p.doors[d].out.broken.Store(true)
-			p.doors[d].out.held.Store(false)
-		}
-		sleep(ctx, time.Second)
-		for _, d := range doors {
-			p.doors[d].out.broken.Store(false)
-		}
-	}}, checkAnswered},
+	{episode{"late-doors", func(p *player, ctx context.Context) { p.holdBehindDoors(ctx, time.Second) }}, checkPairs},
+	{episode{"swallowing-doors", func(p *player, ctx context.Context) { p.holdBehindDoors(ctx, time.Hour) }}, checkAnswered},
+}
+
+// holdBehindDoors has every second door seem to read frames, and pass them on late. A real door would refuse
+// what it cannot pass on, so the witness sends the barrier and holds the frame back itself.
+func (p *player) holdBehindDoors(ctx context.Context, delay time.Duration) {
+	p.record.plantedDelay.Store(int64(delay))
+	sleep(ctx, 4*time.Second)
+	p.record.plantedDelay.Store(0)
+	sleep(ctx, 2*time.Second)
 }
 
 // named picks faults that are known to exist.

@@ -63,6 +63,8 @@ type record struct {
 	rewatches atomic.Int64
 	// takesBundles becomes true with the first certificate that shows it.
 	takesBundles atomic.Bool
+	// plantedDelay is how long after its barrier a frame for a second door leaves: see holdBehindDoors.
+	plantedDelay atomic.Int64
 
 	mutex     sync.Mutex
 	sent      []*sent

@@ -129,7 +129,12 @@ func (t *traffic) submit(d *rand.Rand, links []*link, to []int, flags byte, txs 
 	t.leaving(txs, f)
 	frames := [][]byte{submitFrame(flags, txs...), submitFrame(0, barrier)}
 	for operator, l := range links {
-		if to == nil || slices.Contains(to, operator) {
+		switch delay := time.Duration(t.plantedDelay.Load()); {
+		case to != nil && !slices.Contains(to, operator):
+		case delay > 0 && f.door == 1:
+			l.send(frames[1])
+			time.AfterFunc(delay, func() { l.send(frames[0]) })
+		default:
 			l.send(frames...)
 		}
 	}
