@@ -26,6 +26,9 @@ type batches struct {
 	limits Limits
 	kept   bool // the desk keeps the bodies that it is handed
 	wake   chan struct{}
+	// hurry is like wake, but ends a linger. What was read by hurried does not linger.
+	hurry   chan struct{}
+	hurried atomic.Int64
 	// watching is held by the one idle checker that waits for frames.
 	watching sync.Mutex
 	// handing is held across every call to the desk.
@@ -67,6 +70,8 @@ type queue struct {
 
 func (b *batches) init(limits Limits) {
 	b.limits, b.wake, b.cuts = limits, make(chan struct{}, 1), 1
+	b.hurry = make(chan struct{}, 1)
+	b.hurried.Store(-1)
 	b.proof.Store(1)
 	b.classes[proven].checkers, b.classes[proven].size = limits.Checkers, limits.Batch
 	b.classes[unproven].checkers, b.classes[unproven].size = max(1, limits.Checkers/2), limits.SmallBatch
@@ -136,6 +141,7 @@ func (d *Door) await(ctx context.Context, timer *time.Timer) *Batch {
 		select {
 		case <-ctx.Done():
 		case <-wake:
+		case <-b.hurry:
 		case <-due:
 		}
 	}
@@ -150,7 +156,7 @@ func (d *Door) Next() (batch *Batch, linger time.Duration) {
 	defer b.mu.Unlock()
 	// While the checkers are behind, frames stay on the trays and make fuller batches.
 	if q, oldest := &b.classes[proven], d.oldestOnTrays(); oldest != never && q.claimed == len(q.batches) {
-		if linger = oldest + b.linger(now) - now; linger <= 0 {
+		if linger = oldest + b.linger(now, d.maxLinger()) - now; linger <= 0 || b.lastCut <= time.Duration(b.hurried.Load()) {
 			b.cut(d.trays, now)
 		}
 	}
@@ -193,8 +199,21 @@ func (b *batches) rateAt(now time.Duration) float64 {
 	return b.rate * float64(rateSpan) / float64(rateSpan+now-b.lastCut)
 }
 
+// Hurry says that the lane waits for the frames that were read over age ago, so the next batch is cut at once.
+func (d *Door) Hurry(age time.Duration) {
+	b := &d.batches
+	if b.hurried.Store(int64(d.config.Now() - age)); d.oldestOnTrays() != never {
+		wait.Wake(b.hurry)
+	}
+}
+
+// maxLinger leaves a door that nobody hurries time to check its batch in the half tick that the lane waits.
+func (d *Door) maxLinger() time.Duration {
+	return min(d.config.Genesis.Latest().Params.Tick, protocol.DefaultParams().Tick).Duration() * 3 / 10
+}
+
 // linger is how long a frame waits for company. At a trickle none would come.
-func (b *batches) linger(now time.Duration) time.Duration {
+func (b *batches) linger(now, maxLinger time.Duration) time.Duration {
 	rate := b.rateAt(now)
 	if rate < lingerRate/20 {
 		return 0

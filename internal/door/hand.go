@@ -76,7 +76,7 @@ func (b *batches) takeReady() *Batch {
 
 // Pulse tells the desk how far the door has read, unless a batch is about to. It waits for nothing.
 func (d *Door) Pulse() {
-	if oldest := d.oldestOnTrays(); oldest != never && oldest-time.Duration(d.batches.told.Load()) < passedLittle && d.config.Now()-oldest < maxLinger {
+	if oldest := d.oldestOnTrays(); oldest != never && oldest-time.Duration(d.batches.told.Load()) < passedLittle && d.config.Now()-oldest < d.maxLinger() {
 		return // the frames that linger hold the time where the desk has it
 	}
 	if b := &d.batches; b.handing.TryLock() {

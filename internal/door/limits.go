@@ -62,7 +62,6 @@ const (
 	trickleWeight = 2048
 	// Frames wait up to maxLinger for a fuller batch, in proportion to the rate up to lingerRate a second.
 	// They wait only for fullBatch transactions, past which a check gets little cheaper.
-	maxLinger  = 6 * time.Millisecond
 	lingerRate = 20_000
 	fullBatch  = 768
 	// No pulse is worth sending that would move the desk's time by under passedLittle.

@@ -25,7 +25,7 @@ func (e env) Send(to int, class peer.Class, message []byte) {
 	agreeing := message[0] == replica.TagConsensus
 	send := e.mesh.Send
 	if agreeing || to == replica.Everyone && class == peer.Lane {
-		hold := replica.TickInterval(e.Genesis)
+		hold := e.Genesis.Latest().Params.Tick.Duration() / 2
 		if agreeing && consensus.IsProposal(message[1:]) {
 			hold = 0 // every vote waits for it
 		} else if agreeing {

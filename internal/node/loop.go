@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"tidewater/internal/core/lane"
+	"tidewater/internal/door"
+	"tidewater/internal/door/desk"
 	"tidewater/internal/door/deskapi"
 	"tidewater/internal/net/clock"
 	"tidewater/internal/net/peer"
@@ -22,11 +24,10 @@ const maxEvents = 4096
 // and have a queue of their own: behind it, votes and the stages' results would hold up every block.
 const lanesPerPass = 64
 
-// runReplica is the replica's goroutine. Client frames do not wake it: they are
-// stamped already, and every pass takes those that are ready.
+// runReplica is the replica's goroutine. Client frames wake it only as AwaitDoors
+// says: they are stamped already, and every pass takes those that are ready.
 func (n *node) runReplica(ctx context.Context) {
-	interval := replica.TickInterval(n.Genesis)
-	ticker := time.NewTicker(interval)
+	ticker, due := time.NewTimer(0), protocol.Stamp(0)
 	defer ticker.Stop()
 	defer n.taken.reach(protocol.MaxStamp)
 	// A pass's first event follows its frames, and lets the links go on while the others run.
@@ -34,6 +35,7 @@ func (n *node) runReplica(ctx context.Context) {
 	// Votes do not wait as long as the lane may, or a burst at one door would unseat a leader.
 	taken := func() { n.taken.reach(now.Clock + max(now.Trail-protocol.SpanOf(deskapi.MaxTrail), 0)) }
 	began, events := time.Now(), []replica.Event{taken, n.replica.Start}
+	var handed <-chan struct{}
 	for {
 		tick := false
 		select {
@@ -41,6 +43,7 @@ func (n *node) runReplica(ctx context.Context) {
 			return
 		case <-ticker.C:
 			tick = true
+		case <-handed:
 		case event := <-n.events:
 			events = append(events, event)
 		case event := <-n.laneEvents:
@@ -67,17 +70,37 @@ func (n *node) runReplica(ctx context.Context) {
 		now.Trail = n.clock.Now() - now.Clock
 		arrivals := n.intake.Arrivals
 		n.replica.Pass(now, arrivals, events)
+		if next := n.replica.NextTick(); tick || next < due {
+			due = next
+			ticker.Reset(Until(due, now) - (time.Since(began) - now.Since))
+		}
+		handed = AwaitDoors(n.replica, n.door, n.desk)
 		n.metrics.passTime.Observe((time.Since(began) - now.Since).Seconds())
 		clear(arrivals)
 		clear(events)
 		if n.intake.Arrivals, events = arrivals[:0], append(events[:0], taken); tick {
 			n.report(n.replica.Status())
-			if agreed := replica.TickInterval(n.Genesis); agreed != interval {
-				interval = agreed
-				ticker.Reset(interval)
-			}
 		}
 	}
+}
+
+// Until returns how long after a pass began the steered clock, which may run 1% slow, will surely have reached due.
+func Until(due protocol.Stamp, pass replica.Moment) time.Duration {
+	left := (due - pass.Clock - pass.Trail).Duration()
+	return left + left/64
+}
+
+// AwaitDoors follows a pass. It hurries the frames that the lane waits for, and
+// returns what should bring on the next pass besides events, or nil.
+func AwaitDoors(r *replica.Replica, own *door.Door, d *desk.Desk) <-chan struct{} {
+	if age, awaits := r.AwaitsDoors(); awaits {
+		own.Hurry(age)
+		return d.Handed()
+	}
+	if r.Dozing() {
+		return d.Framed()
+	}
+	return nil
 }
 
 // fewHeld transactions take under 10 MB at the default limit on payloads.

@@ -5,6 +5,7 @@ import (
 
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/core/rules"
 	"tidewater/internal/core/standing"
 	"tidewater/internal/net/peer"
 	"tidewater/internal/store/history"
@@ -26,10 +27,11 @@ type common struct {
 	recorder *history.Recorder
 	unusual  []lane.Entry // keep's
 
-	edition  editionState
-	counts   Counts
-	grown    bool          // the lanes have changed since agreement last looked
-	lastWork time.Duration // when any lane last listed something
+	edition    editionState
+	counts     Counts
+	grown      bool          // the lanes have changed since agreement last looked
+	finalRules rules.Rules   // of the last final block, as far as it names them
+	lastWork   time.Duration // when any lane last listed something
 }
 
 // seat is this operator's place in the committee that the replica has moved to.
@@ -63,14 +65,6 @@ const maxLag = protocol.MaxLag
 // following reports whether the network is making blocks final and this node
 // hears of them, though its own ordering may trail.
 func (c *common) following() bool { return c.now.Clock-c.lanes.Watermark() <= maxLag }
-
-// An idle network reports and proposes at idleTick, to spare disks and processors.
-const (
-	idleTick  = 100 * time.Millisecond
-	idleAfter = 2 * time.Second
-)
-
-func (c *common) idle() bool { return c.now.Since-c.lastWork > idleAfter }
 
 // sendSynced sends something signed, which must not be forgotten once it is out.
 func (c *common) sendSynced(to int, class peer.Class, message []byte) {

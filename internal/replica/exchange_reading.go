@@ -31,7 +31,7 @@ func (xc *exchange) noteRead(from int, at protocol.Stamp) {
 // A silent network looks the same, so it stops at the time for which a want stands.
 func (xc *exchange) unread() time.Duration {
 	var room [protocol.MaxOperators]time.Duration
-	waits, interval := room[:0], max(xc.seat.committee.Params.Tick.Duration(), idleTick)
+	waits, interval := room[:0], max(xc.period(), xc.idlePeriod()/2).Duration() // some peers may still be idle
 	for from := range xc.inbox.senders {
 		switch until := xc.inbox.senders[from].reading.until; {
 		case from == xc.Self:

@@ -32,7 +32,7 @@ func TestLinksCountAsUnreadOnlyIfAllButFAre(t *testing.T) {
 	for liar := 1; liar <= f; liar++ {
 		pulse(liar, -protocol.Second)
 	}
-	expect("with f links that claim to be fresh", time.Second-idleTick-b.RoundTrip(n-1)/2)
+	expect("with f links that claim to be fresh", time.Second-b.idlePeriod().Duration()-b.RoundTrip(n-1)/2)
 	pulse(f+1, 0)
 	expect("with one more that is", 0)
 	b.now.Since, b.now.Clock = b.now.Since+time.Minute, b.now.Clock+60*protocol.Second

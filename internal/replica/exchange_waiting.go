@@ -89,6 +89,8 @@ func (q *queue) above(height uint64) int {
 	return sort.Search(len(q.waiting), func(i int) bool { return q.waiting[i].Height > height })
 }
 
+func (xc *exchange) hasWaiting() bool { return len(xc.inbox.queues) > 0 }
+
 // hold makes a segment wait.
 func (xc *exchange) hold(from int, w *waiting) {
 	in, q := &xc.inbox.senders[from], xc.inbox.queueOf(w.Lane, from)

@@ -17,16 +17,17 @@ func (h host) Propose(parent *consensus.Block) ([]consensus.Tip, bool) {
 	if !h.requireRules(parent) {
 		return nil, false
 	}
-	backlog := h.lanes.Supported()-parent.Watermark() > 2*protocol.SpanOf(idleTick)
-	if h.execution.isJoining() || h.futile(parent, h.view) || h.idle() && !backlog && h.now.Since-h.proposed < idleTick {
+	due := func(watermark protocol.Stamp) bool { return h.blockDue(parent.Watermark(), watermark) }
+	if h.execution.isJoining() || h.futile(parent, h.view) || !due(h.lanes.Supported()) {
 		return nil, false
 	}
 	h.lanes.Synced(h.listing.syncedHeight())
 	cut, ok := h.Author.Propose(h.lanes, parent.Cut)
-	if ok {
-		h.proposed = h.now.Since
+	if b := (&consensus.Block{Cut: cut}); !ok || !due(b.Watermark()) || h.awaitsLanes(b) {
+		return nil, false
 	}
-	return slices.Clip(cut), ok
+	h.lead = lead{proposed: h.now.Since}
+	return slices.Clip(cut), true
 }
 
 // futile reports whether too few lanes are growing for a block to move the watermark. A
@@ -94,6 +95,9 @@ func (h host) Broadcast(m consensus.Message) {
 func (h host) Certified(b *consensus.Block) { h.execution.certified(b) }
 
 func (h host) Final(blocks []*consensus.Block, c *protocol.Certificate) {
+	if last := blocks[len(blocks)-1]; last.Edition != 0 && h.Rules.Check(last) == nil {
+		h.finalRules = h.Rules.Of(last, true)
+	}
 	h.execution.finalized(blocks, c)
 }
 

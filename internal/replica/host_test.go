@@ -25,7 +25,7 @@ func TestALeaderProposesItsOwnSegmentOnlyOnceItsLogIsSynced(t *testing.T) {
 	segment := b.listing.own.writer.Seal(b.now.Clock, b.lanes.Acks())
 	b.listing.publishSegment(segment)
 	proposed := func() uint64 {
-		b.now.Since += idleTick
+		b.now.Since += b.idlePeriod().Duration()
 		cut, ok := host{b.Replica}.Propose(consensus.GenesisBlock(b.Genesis.N()))
 		if !ok {
 			t.Fatal("it proposes nothing")

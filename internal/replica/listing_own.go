@@ -3,7 +3,6 @@ package replica
 import (
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
@@ -14,15 +13,15 @@ import (
 // ownLane is the state of this operator's reports.
 type ownLane struct {
 	writer      *lane.Writer
-	mustRestart bool          // before the next segment
-	strandedAt  uint64        // the last height of a stranded chain, until the next begins
-	rejoined    bool          // the peers have confirmed that it is safe to sign
-	stale       bool          // they proved the disk stale, and it has no vote yet
-	lonely      int           // its pending IDs that f or fewer lanes list, as of the last block
-	room        int           // how many more transactions it may list: see noteRoom
-	granted     int           // the room that the last final block left it
-	sealed      time.Duration // when the last segment was due
-	synced      atomic.Uint64 // the height of the last that is durable, and so has been sent
+	mustRestart bool           // before the next segment
+	strandedAt  uint64         // the last height of a stranded chain, until the next begins
+	rejoined    bool           // the peers have confirmed that it is safe to sign
+	stale       bool           // they proved the disk stale, and it has no vote yet
+	lonely      int            // its pending IDs that f or fewer lanes list, as of the last block
+	room        int            // how many more transactions it may list: see noteRoom
+	granted     int            // the room that the last final block left it
+	sealed      protocol.Stamp // the sealTime of the last segment
+	synced      atomic.Uint64  // the height of the last that is durable, and so has been sent
 	// rekey holds until the lane has moved to the seat's key. If unbroken, this process was writing it at the seam.
 	rekey, unbroken bool
 }
@@ -111,16 +110,11 @@ func (ls *listing) enter(run *pool.Run, stamp protocol.Stamp, form pool.Form) {
 }
 
 func (ls *listing) sealLane() {
-	interval := ls.seat.committee.Params.Tick.Duration()
-	if ls.idle() {
-		interval = max(interval, idleTick)
-	}
-	// Ticks come twice as often as segments, and each a little early or late.
-	slack := TickInterval(ls.Genesis) / 2
-	if ls.now.Since+slack < ls.own.sealed+interval || !ls.execution.isJoining() && (!ls.maySign() || !ls.rekeyLane()) {
+	now := ls.sealTime()
+	if ls.sameTick(ls.own.sealed, now) || !ls.execution.isJoining() && (!ls.maySign() || !ls.rekeyLane()) {
 		return
 	}
-	if ls.own.sealed = max(ls.own.sealed+interval, ls.now.Since-slack); ls.execution.isJoining() {
+	if ls.own.sealed = now; ls.execution.isJoining() {
 		ls.pulse()
 		return
 	}

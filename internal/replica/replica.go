@@ -140,7 +140,8 @@ type Replica struct {
 	unsent     atomic.Pointer[consensus.Block] // the last proposed, while it waits for the disk
 	pastDamage wal.Loc                         // a restart that reads the log from below here finds it damaged
 	started    bool
-	proposed   time.Duration
+	lead       lead
+	restUntil  time.Duration
 	polled     time.Duration
 	view       uint64 // as of the last tick
 	halt       halt
@@ -163,6 +164,9 @@ func (r *Replica) Pass(now Moment, arrivals []Arrival, events []Event) {
 	r.exchange.retryWaiting()
 	r.listing.moveSweep()
 	r.listing.moveLines()
+	if r.started {
+		r.listing.sealLane()
+	}
 	if r.grown {
 		r.grown = false
 		r.machine.Retry(now.Since)
@@ -172,10 +176,7 @@ func (r *Replica) Pass(now Moment, arrivals []Arrival, events []Event) {
 	r.listing.startChecks()
 }
 
-// TickInterval is how often a network's replicas need Tick.
-func TickInterval(g *protocol.Genesis) time.Duration { return g.Latest().Params.Tick.Duration() / 2 }
-
-// Tick is the Event of time passing.
+// Tick is the Event of time passing: see NextTick.
 func (r *Replica) Tick() {
 	r.pool.Tick(r.now.Since)
 	r.listing.forgetOldTurns()
@@ -186,8 +187,8 @@ func (r *Replica) Tick() {
 	r.listing.noteRelayed()
 	r.exchange.ask()
 	r.exchange.supplyAll()
-	r.listing.sealLane()
 	r.exchange.chaseSegments()
+	r.machine.SetRest(r.rest())
 	r.machine.Tick(r.now.Since)
 	r.poll()
 	r.execution.tickJoining()

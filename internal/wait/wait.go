@@ -52,3 +52,11 @@ func Wake(c chan<- struct{}) {
 	default:
 	}
 }
+
+// Clear takes the token that Wake left in c, if there is one. It never blocks.
+func Clear(c <-chan struct{}) {
+	select {
+	case <-c:
+	default:
+	}
+}

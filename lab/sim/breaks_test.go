@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/replica"
@@ -36,6 +37,23 @@ func backwardsOf[T any](frame []T) []T {
 type breaker struct {
 	replica.Faithful
 	singly bool
+	self   int
+	tick   protocol.Stamp
+}
+
+// Propose keeps the other lanes a tick behind its own. Its replica soon refuses the frames
+// and only relays them, a tick later, and reports of what is out already break nothing.
+func (b breaker) Propose(lanes *lane.Lanes, parent []consensus.Tip) ([]consensus.Tip, bool) {
+	freshest, ok := lanes.Propose(parent)
+	if !ok {
+		return nil, false
+	}
+	return lanes.ProposeUpTo(parent, func(lane int) protocol.Stamp {
+		if lane == b.self {
+			return protocol.MaxStamp
+		}
+		return freshest[b.self].Frontier - b.tick*3/2
+	})
 }
 
 func (b breaker) List(w *lane.Writer, run *pool.Run, stamp protocol.Stamp) {
@@ -75,7 +93,7 @@ func (w *world) breakFrames(liar int, singly bool) {
 	if singly {
 		length = 1200 * ms
 	}
-	r.Author = breaker{singly: singly}
+	r.Author = breaker{singly: singly, self: liar, tick: protocol.SpanOf(w.Tick)}
 	w.flood(length, func(_ int, frame []pool.Item) [][]pool.Item {
 		w.judge.framed(backwardsOf(frame))
 		return [][]pool.Item{frame}

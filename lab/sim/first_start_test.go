@@ -225,9 +225,9 @@ func TestTheLastHolderOfAHistoryDoesNotJoinASecond(t *testing.T) {
 		for i, snapshot := range snapshots {
 			w.machines[i].startAgain(snapshot)
 		}
-		w.runUntil(150 * second) // by when they no longer hold the blocks that would show it
+		w.runUntil(300 * second) // by when they no longer hold the blocks that would show it
 		w.machines[4].startAgain(holder)
-		w.runUntil(160 * second)
+		w.runUntil(310 * second)
 	})
 	if v := outcome.Violation; v == nil || v.Rule != RuleHalt || !strings.Contains(v.Detail, "operator 4 stops: the other operators' block") {
 		t.Errorf("the run ended with %v", v)

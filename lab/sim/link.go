@@ -32,7 +32,9 @@ func (l *doorLink) Hand(batch *deskapi.Batch) {
 		l.line.Hand(held)
 	}
 	l.onTheWay = nil
-	l.line.Hand(batch)
+	if l.line.Hand(batch); len(l.process.handed) > 0 {
+		l.process.post(func() {})
+	}
 }
 
 // holdLink now and then keeps a storm's frames on their way to the desk, mostly for a moment.

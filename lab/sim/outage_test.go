@@ -63,7 +63,9 @@ func TestALeaderThatIsAwayIsBlamedThoughALaneIsFull(t *testing.T) {
 		w.network.loses = func(_, _ int, message []byte) bool { return message[0] == replica.TagConsensus }
 		// No door would admit these, so they go round it.
 		p := w.machines[w.genesis.Leaders[2]].process
-		for ; p.replica.Status().Behind == ""; w.runUntil(w.now + s.Tick) {
+		// One comes in the middle of each tick, since a lane rests in a tick that has none.
+		untilNext := func() time.Duration { return s.Tick*3/2 - p.clock.Now().Duration()%s.Tick }
+		for ; p.replica.Status().Behind == ""; w.runUntil(w.now + untilNext()) {
 			if w.now > w.Storm-10*second {
 				t.Fatal("the lane never filled")
 			}

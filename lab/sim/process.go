@@ -7,6 +7,7 @@ import (
 	"tidewater/internal/core/pool"
 	"tidewater/internal/net/clock"
 	"tidewater/internal/net/peer"
+	"tidewater/internal/node"
 	"tidewater/internal/replica"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/wal"
@@ -32,6 +33,8 @@ type process struct {
 
 	events  []replica.Event
 	passDue bool
+	tickDue protocol.Stamp  // or zero if no timer is set
+	handed  <-chan struct{} // see node.AwaitDoors
 	// passAsked is when the voter was last woken, and passWait how long it took to run before that.
 	passAsked, passWait time.Duration
 
@@ -60,23 +63,18 @@ func (p *process) since() time.Duration {
 func (p *process) after(delay time.Duration, do func()) { p.agenda.Add(p.now+delay, task{p, do}) }
 
 func (p *process) every(interval time.Duration, do func()) {
-	p.repeat(func() time.Duration { return interval }, do)
-}
-
-func (p *process) repeat(interval func() time.Duration, do func()) {
 	var again func()
 	again = func() {
 		do()
-		p.after(interval()+p.upTo(interval()/50), again)
+		p.after(interval+p.upTo(interval/50), again)
 	}
-	p.after(interval(), again)
+	p.after(interval, again)
 }
 
 func (p *process) start() {
 	p.rejoining = p.stale
 	p.openDoor()
 	p.post(p.replica.Start)
-	p.repeat(func() time.Duration { return replica.TickInterval(p.genesis) }, func() { p.post(p.replica.Tick) })
 	if len(p.Changes) > 0 {
 		p.every(200*time.Millisecond, p.askCommittees)
 	}
@@ -89,6 +87,22 @@ func (p *process) start() {
 		p.judge.alarmed(p)
 		if err := p.archive.Maintain(); err != nil {
 			p.Fail(err)
+		}
+	})
+}
+
+// setTimer has the replica ticked when it next needs that, unless it is to be sooner.
+func (p *process) setTimer(now replica.Moment) {
+	due := p.replica.NextTick()
+	if p.tickDue != 0 && p.tickDue <= due {
+		return
+	}
+	p.tickDue = due
+	wait := node.Until(due, now)
+	p.after(wait+p.upTo(wait/50), func() {
+		if p.tickDue == due {
+			p.tickDue = 0
+			p.post(p.replica.Tick)
 		}
 	})
 }
@@ -106,12 +120,18 @@ func (p *process) post(event replica.Event) {
 func (p *process) pass() {
 	p.noteCommittee()
 	p.desk.SetRoom(p.replica.RoomLeft())
+	p.handed = nil
 	horizon := p.take()
 	events, arrivals := p.events, p.intake.Arrivals
 	p.events, p.intake.Arrivals, p.passDue = nil, nil, false
 	p.passWait = p.now - p.passAsked
 	before := p.replica.Counts()
-	p.replica.Pass(replica.Moment{Time: lane.Time{Since: p.since(), Clock: horizon}, Trail: p.clock.Now() - horizon, InStep: p.clock.InStep()}, arrivals, events)
+	now := replica.Moment{Time: lane.Time{Since: p.since(), Clock: horizon}, Trail: p.clock.Now() - horizon, InStep: p.clock.InStep()}
+	p.replica.Pass(now, arrivals, events)
+	p.setTimer(now)
+	if p.handed = node.AwaitDoors(p.replica, p.door, p.desk); p.handed != nil {
+		p.check()
+	}
 	p.spend(costOfPass(arrivals, before, p.replica.Counts()))
 	p.door.Flush()
 	if p.rejoining && !p.dead {

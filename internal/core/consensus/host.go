@@ -22,8 +22,8 @@ const (
 // Host is everything outside agreement. Its methods must not block, and must
 // not call the Machine back before they return.
 type Host interface {
-	// Propose is asked for a cut while this operator leads, until it has given one
-	// for this tick. The cut must be one that Check would find Valid, and the
+	// Propose is asked for a cut at each Tick and Retry while this operator leads,
+	// and should give one a tick. The cut must be one that Check would find Valid, and the
 	// machine keeps it.
 	Propose(parent *Block) (cut []Tip, ok bool)
 	// Check judges a block of the right shape. Its parent is Valid or certified.

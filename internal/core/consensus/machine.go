@@ -238,9 +238,9 @@ func (m *Machine) Tick(now time.Duration) {
 	m.resendIfStalled()
 }
 
-// Retry says that a Check which returned Wait may now have an answer.
+// Retry says that a Check which returned Wait, or a Propose that failed, may now have an answer.
 func (m *Machine) Retry(now time.Duration) {
-	m.now, m.changed = now, true
+	m.now, m.changed, m.view.mayPropose = now, true, true
 	m.advance()
 }
 

@@ -185,7 +185,7 @@ func (m *Machine) resendInterval() time.Duration { return baseSilence + patience
 // final. The latest are enough: a vote for a block stands for its ancestors.
 func (m *Machine) resendIfStalled() {
 	r := &m.repair
-	if m.now-max(r.finalAt, r.resentAt) < m.resendInterval() {
+	if m.now-max(r.finalAt, r.resentAt) < m.resendInterval()+m.pace.rest {
 		return
 	}
 	r.resentAt = m.now

@@ -196,7 +196,11 @@ func (m *Machine) propose() {
 		e := m.chain.insert(b, b.Hash())
 		e.verdict = Valid
 		m.signPrepare(e)
-		m.view.proposing.spend(m.now, m.tick)
+		cost := m.tick
+		if tick := m.committee.Params.Tick; b.Watermark()/tick > parent.Watermark()/tick {
+			cost -= cost / 4 // the lanes pace such blocks, and one that is late must not make all the next ones late
+		}
+		m.view.proposing.spend(m.now, cost)
 	}
 }
 

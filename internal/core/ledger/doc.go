@@ -35,10 +35,9 @@ const (
 	// abandoned. It bounds the memory that an ID with no body can pin.
 	patience = 3 << 20
 	// Such an ID also pins the disk, and is in every checkpoint. So patienceTime of agreed time counts
-	// for as many outputs. A block counts for at most a tick or longestStep, so that no outage uses it up.
+	// for as many outputs. A block counts for at most its rules' LongestStep.
 	// A lane that is as far behind keeps no bundle viable.
 	patienceTime = 120 * protocol.Second
-	longestStep  = 100 * protocol.Millisecond
 )
 
 // warmSpan is how many transactions are fetched into the cache, and then worked

@@ -158,7 +158,7 @@ func (o *Orderer) Order(in Input) *Ordered {
 	for outputs := range slices.Chunk(o.output, warmSpan) {
 		o.emit(outputs, out)
 	}
-	counted := min(out.Watermark-before, max(params.Tick, longestStep))
+	counted := min(out.Watermark-before, out.Rules.LongestStep(params.Tick))
 	if out.Rules.CountsTime {
 		o.outputs += o.config.patience * uint64(counted) / uint64(patienceTime)
 	}

@@ -173,6 +173,7 @@ func TestALonelyIDIsAbandonedInMinutesOnAQuietNetwork(t *testing.T) {
 		s.list(lonely, start+ms, 0)
 		s.list(s.newTx(start+2*second), start+2*ms)
 		var last *Checkpoint
+		const longestStep = 100 * ms
 		for now := start + longestStep; now < start+2*patienceTime+10*second; now += longestStep {
 			if _, sealed := n.final(s.cut(now)); sealed.Checkpoint != nil {
 				last = sealed.Checkpoint

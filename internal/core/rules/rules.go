@@ -26,9 +26,20 @@ type Rules struct {
 	Bundles bool
 	// SettledTime has each block that takes no checkpoint certify its settled time.
 	SettledTime bool
+	// LongSteps doubles LongestStep.
+	LongSteps bool
 
 	// DataVersion is the least version of a data folder that holds a block which names the edition.
 	DataVersion int
+}
+
+// LongestStep returns the most agreed time that one block counts for, so that no outage uses up the
+// ledger's patience. An idle network makes a block this often, and so loses none of that time.
+func (r Rules) LongestStep(tick protocol.Stamp) protocol.Stamp {
+	if r.LongSteps {
+		return max(tick, 200*protocol.Millisecond)
+	}
+	return max(tick, 100*protocol.Millisecond)
 }
 
 // Book holds the rules of each edition, from the first. A nil Book stands for Known.
@@ -41,7 +52,7 @@ var Known = Book{
 	{Bars: true, WeighsSites: true},
 	{Bars: true, WeighsSites: true, ByID: true},
 	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, DataVersion: 5},
-	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, Bundles: true, SettledTime: true, DataVersion: 5},
+	{Bars: true, WeighsSites: true, ByID: true, CountsTime: true, Bundles: true, SettledTime: true, LongSteps: true, DataVersion: 5},
 }
 
 func (k Book) rows() Book {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/internal/door/deskapi"
+	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
 
@@ -37,6 +38,8 @@ type merge struct {
 	frontier protocol.Stamp // the last given
 	taken    time.Duration  // when that was
 	awake    time.Duration  // when the core has caught up with its last stall
+
+	handed, framed chan struct{} // see Handed and Framed
 
 	room   room
 	grants []grant // belongs to Take
@@ -115,7 +118,23 @@ func (m *merge) add(q *queue, offset time.Duration, batch *deskapi.Batch, entrie
 	sortEntries(entries)
 	lease, credit, late := m.enqueue(q, offset, batch, entries, spent)
 	q.door.Renew(lease)
+	wait.Wake(m.handed)
+	if m.holdsFrames() {
+		wait.Wake(m.framed)
+	}
 	return credit, late
+}
+
+// Handed is ready once a door has been heard since the last Take.
+func (d *Desk) Handed() <-chan struct{} { return d.merge.handed }
+
+// Framed is Handed, but only while frames wait for Take.
+func (d *Desk) Framed() <-chan struct{} { return d.merge.framed }
+
+func (m *merge) holdsFrames() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return slices.ContainsFunc(m.queues, func(q *queue) bool { return len(q.entries) > 0 })
 }
 
 func (m *merge) enqueue(q *queue, offset time.Duration, batch *deskapi.Batch, entries []entry, spent deskapi.Credit) (lease deskapi.Lease, credit deskapi.Credit, late int) {
@@ -161,8 +180,10 @@ func sortEntries(entries []entry) {
 // turn: a frame that came after the lane had stopped waiting for it is turned away, as is one that is still in doubt then.
 // It returns the time up to which nothing more will be listed. One goroutine calls it.
 func (d *Desk) Take(clock func() protocol.Stamp) protocol.Stamp {
-	now, stamp := paired(d.config.Now, clock)
 	m := &d.merge
+	wait.Clear(m.handed)
+	wait.Clear(m.framed)
+	now, stamp := paired(d.config.Now, clock)
 	frontier := m.take(now, stamp)
 	for _, g := range m.grants {
 		g.door.Deliver(&deskapi.Delivery{Credit: g.credit})
