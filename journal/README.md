@@ -173,6 +173,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [The sixth independent check](independent-check-6.md) | Ten fresh seeds, and both clients at 5, 9 and 21 operators. |
 | [The seventh independent check](independent-check-7.md) | The same sizes, after the fifth edition and the fixes to stalled doors. |
 | [The eighth independent check](independent-check-8.md) | Faults, proxies and upgraded folders, and a crowd that breaks promise 4. |
+| [The ninth independent check](independent-check-9.md) | Streams, proofs of never and the settled time, under faults and lies. |
 | [A review of own order](review-of-own-order.md) | The rule, the gates, never and the settled time against the promises: two faults, and what is in doubt. |
 | [Promises of doors and epochs](promises-of-doors-and-epochs.md) | The lists that their first outside tests went by. |
 | [Tests that failed by chance](chance-failures.md) | Premises that tests never made sure of. |
