@@ -1,0 +1,144 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/ethereum/go-ethereum/accounts/abi"
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/state"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/eth/gasestimator"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/holiman/uint256"
+)
+
+type stateAPI struct{ g *Gateway }
+
+// read runs get on a private copy of the state after a block, by default the latest.
+func read[T any](a stateAPI, at *rpc.BlockNumberOrHash, get func(*state.StateDB, *types.Header) (T, error)) (none T, err error) {
+	header := a.g.chain.CurrentHeader()
+	if at != nil {
+		if hash, ok := at.Hash(); ok {
+			header = a.g.chain.GetHeaderByHash(hash)
+		} else {
+			header = headerAt(a.g.chain, *at.BlockNumber)
+		}
+	}
+	if header == nil {
+		return none, errors.New("header not found")
+	}
+	db, err := a.g.chain.State(header)
+	if err != nil {
+		return none, err
+	}
+	value, err := get(db, header)
+	return value, cmp.Or(db.Error(), err)
+}
+
+func (a stateAPI) GetBalance(address common.Address, at *rpc.BlockNumberOrHash) (*hexutil.U256, error) {
+	return read(a, at, func(db *state.StateDB, _ *types.Header) (*hexutil.U256, error) {
+		return (*hexutil.U256)(db.GetBalance(address)), nil
+	})
+}
+
+func (a stateAPI) GetCode(address common.Address, at *rpc.BlockNumberOrHash) (hexutil.Bytes, error) {
+	return read(a, at, func(db *state.StateDB, _ *types.Header) (hexutil.Bytes, error) { return db.GetCode(address), nil })
+}
+
+func (a stateAPI) GetStorageAt(address common.Address, slot string, at *rpc.BlockNumberOrHash) (common.Hash, error) {
+	var key common.Hash
+	if err := key.UnmarshalText(fmt.Appendf(nil, "0x%064s", strings.TrimPrefix(slot, "0x"))); err != nil {
+		return key, fmt.Errorf("invalid storage slot: %w", err)
+	}
+	return read(a, at, func(db *state.StateDB, _ *types.Header) (common.Hash, error) { return db.GetState(address, key), nil })
+}
+
+func (a stateAPI) GetTransactionCount(address common.Address, at *rpc.BlockNumberOrHash) (hexutil.Uint64, error) {
+	if at != nil && at.BlockNumber != nil && *at.BlockNumber == rpc.PendingBlockNumber {
+		nonce, err := a.g.pendingNonce(address)
+		return hexutil.Uint64(nonce), err
+	}
+	return read(a, at, func(db *state.StateDB, _ *types.Header) (hexutil.Uint64, error) {
+		return hexutil.Uint64(db.GetNonce(address)), nil
+	})
+}
+
+// callArgs is a call to simulate. Its gas is free, so its prices are not read.
+type callArgs struct {
+	From              common.Address
+	To                *common.Address
+	Gas               hexutil.Uint64
+	Value             hexutil.U256
+	Data, Input       hexutil.Bytes
+	AccessList        types.AccessList
+	AuthorizationList []types.SetCodeAuthorization
+}
+
+func (c callArgs) message() *core.Message {
+	if c.Input != nil {
+		c.Data = c.Input
+	}
+	message := &core.Message{
+		From: c.From, To: c.To, Value: (*uint256.Int)(&c.Value), Data: c.Data, GasLimit: min(cmp.Or(uint64(c.Gas), params.MaxTxGas), params.MaxTxGas),
+		GasPrice: new(uint256.Int), GasFeeCap: new(uint256.Int), GasTipCap: new(uint256.Int),
+		AccessList: c.AccessList, SetCodeAuthorizations: c.AuthorizationList,
+	}
+	return message.SkipNonceCheck().SkipEOACheck()
+}
+
+// upcoming returns the header to simulate on. An idle chain makes no blocks, so the latest one's time may be long past.
+func upcoming(header *types.Header, at *rpc.BlockNumberOrHash) *types.Header {
+	if at == nil || at.BlockNumber != nil && isLatest(*at.BlockNumber) {
+		header = types.CopyHeader(header)
+		header.Time = max(header.Time, uint64(time.Now().Unix()))
+	}
+	return header
+}
+
+func (a stateAPI) Call(args callArgs, at *rpc.BlockNumberOrHash) (hexutil.Bytes, error) {
+	return read(a, at, func(db *state.StateDB, header *types.Header) (hexutil.Bytes, error) {
+		evm := vm.NewEVM(core.NewEVMBlockContext(upcoming(header, at), a.g.chain, nil), db, a.g.chain.Config(), vm.Config{NoBaseFee: true})
+		defer evm.Release()
+		result, err := core.ApplyMessage(evm, args.message(), core.NewGasPool(params.MaxTxGas))
+		if err != nil {
+			return nil, err
+		}
+		return result.Return(), explain(result.Err, result.Revert())
+	})
+}
+
+func (a stateAPI) EstimateGas(ctx context.Context, args callArgs, at *rpc.BlockNumberOrHash) (hexutil.Uint64, error) {
+	return read(a, at, func(db *state.StateDB, header *types.Header) (hexutil.Uint64, error) {
+		options := &gasestimator.Options{Config: a.g.chain.Config(), Chain: a.g.chain, Header: upcoming(header, at), State: db, ErrorRatio: 0.015}
+		gas, revert, err := gasestimator.Estimate(ctx, args.message(), options, params.MaxTxGas)
+		return hexutil.Uint64(gas), explain(err, revert)
+	})
+}
+
+// revertError carries a contract's reason in the form that wallets decode.
+type revertError struct {
+	error
+	data hexutil.Bytes
+}
+
+func (revertError) ErrorCode() int   { return 3 }
+func (e revertError) ErrorData() any { return e.data }
+
+func explain(err error, revert []byte) error {
+	if !errors.Is(err, vm.ErrExecutionReverted) {
+		return err
+	}
+	if reason, unpackErr := abi.UnpackRevert(revert); unpackErr == nil {
+		err = fmt.Errorf("%w: %s", err, reason)
+	}
+	return revertError{err, revert}
+}

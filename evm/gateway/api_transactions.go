@@ -1,0 +1,142 @@
+package gateway
+
+import (
+	"context"
+	"encoding/json"
+	"maps"
+	"math"
+	"math/big"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/hexutil"
+	"github.com/ethereum/go-ethereum/core/rawdb"
+	"github.com/ethereum/go-ethereum/core/txpool"
+	"github.com/ethereum/go-ethereum/core/types"
+
+	"tidewater/evm/rollup"
+)
+
+const (
+	// longestSend is under viem's timeout of 10 s.
+	longestSend = 8 * time.Second
+	// shortestSend is how long ethers caches an account's nonce. After a quicker answer it would use the same one again.
+	shortestSend = 250 * time.Millisecond
+)
+
+type object = map[string]any
+
+// extend returns the JSON fields of one of go-ethereum's types, and more.
+func extend(value any, more object) (fields object, err error) {
+	text, err := json.Marshal(value)
+	if err != nil {
+		return nil, err
+	}
+	if err := json.Unmarshal(text, &fields); err != nil {
+		return nil, err
+	}
+	maps.Copy(fields, more)
+	return fields, nil
+}
+
+// validate makes go-ethereum's checks that need no state. rollup.Decode has checked the type.
+func validate(tx *types.Transaction, head *types.Header, chain *rollup.Chain) error {
+	return txpool.ValidateTransaction(tx, head, chain.Signer, &txpool.ValidationOptions{
+		Config: chain.Config(), Accept: math.MaxUint8, MaxSize: rollup.MaxTxSize, MinTip: new(big.Int),
+	})
+}
+
+type transactionAPI struct{ g *Gateway }
+
+// SendRawTransaction waits for the outcome, since its answer is the one place where every wallet shows an error.
+func (a transactionAPI) SendRawTransaction(ctx context.Context, raw hexutil.Bytes) (common.Hash, error) {
+	soonest := time.Now().Add(shortestSend)
+	ctx, cancel := context.WithTimeout(ctx, longestSend)
+	defer cancel()
+	tx, err := rollup.Decode(raw)
+	if err != nil {
+		return common.Hash{}, err
+	}
+	s, err := a.g.submit(ctx, tx)
+	if err == nil {
+		select {
+		case <-s.done:
+			err = s.err
+		case <-ctx.Done(): // still pending
+		}
+	}
+	if err != nil && !a.g.executed(tx.Hash()) { // as another copy may have been
+		return common.Hash{}, err
+	}
+	time.Sleep(time.Until(soonest))
+	return tx.Hash(), nil
+}
+
+func (a transactionAPI) GetTransactionByHash(hash common.Hash) (object, error) {
+	pending := a.g.Known(hash) // first, as it may be executed meanwhile
+	if tx, block, number, index := rawdb.ReadCanonicalTransaction(a.g.chain.DB, hash); tx != nil {
+		return describe(a.g.chain, tx, a.g.chain.GetHeader(block, number), index)
+	}
+	if pending == nil {
+		return nil, nil
+	}
+	return describe(a.g.chain, pending, nil, 0)
+}
+
+// GetTransactionReceipt fails for a transaction that this gateway took and could not get executed, so that no wallet waits for ever.
+func (a transactionAPI) GetTransactionReceipt(hash common.Hash) (object, error) {
+	chain, pending := a.g.chain, a.g.Known(hash)
+	tx, _, _, _ := rawdb.ReadCanonicalTransaction(chain.DB, hash)
+	if tx == nil {
+		if why, ok := a.g.failures.Peek(hash); ok && why.ours && pending == nil {
+			return nil, why
+		}
+		return nil, nil
+	}
+	from, err := types.Sender(chain.Signer, tx)
+	if err != nil {
+		return nil, err
+	}
+	receipt, _, _, _ := rawdb.ReadCanonicalReceipt(chain.DB, hash, chain.Config())
+	more := object{"from": from, "to": tx.To(), "type": hexutil.Uint(tx.Type())}
+	if tx.To() != nil {
+		more["contractAddress"] = nil
+	}
+	if len(receipt.Logs) == 0 {
+		more["logs"] = []any{}
+	}
+	fields, err := extend(receipt, more)
+	delete(fields, "root")
+	return fields, err
+}
+
+// describe gives a transaction as wallets expect it. header is nil while it is pending.
+func describe(chain *rollup.Chain, tx *types.Transaction, header *types.Header, index uint64) (object, error) {
+	from, err := types.Sender(chain.Signer, tx)
+	if err != nil {
+		return nil, err
+	}
+	more := object{"from": from, "gasPrice": (*hexutil.Big)(tx.GasPrice()), "blockHash": nil, "blockNumber": nil, "transactionIndex": nil}
+	if header != nil {
+		more["blockHash"], more["blockNumber"], more["transactionIndex"] = header.Hash(), (*hexutil.Big)(header.Number), hexutil.Uint64(index)
+		more["gasPrice"] = (*hexutil.Big)(new(big.Int).Add(header.BaseFee, tx.EffectiveGasTipValue(header.BaseFee)))
+	}
+	return extend(tx, more)
+}
+
+type statusAPI struct{ g *Gateway }
+
+// GetTransactionStatus says what became of a transaction, and why.
+func (a statusAPI) GetTransactionStatus(hash common.Hash) any {
+	pending := a.g.Known(hash)
+	if a.g.executed(hash) {
+		return object{"status": "executed"}
+	}
+	if pending != nil {
+		return object{"status": "pending"}
+	}
+	if why, ok := a.g.failures.Peek(hash); ok {
+		return why
+	}
+	return object{"status": "unknown"}
+}

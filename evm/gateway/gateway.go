@@ -1,0 +1,327 @@
+// Package gateway serves a rollup to Ethereum wallets, and carries their transactions to the operators.
+package gateway
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/common/lru"
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/rawdb"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/crypto"
+
+	"tidewater/client"
+	"tidewater/evm/rollup"
+	"tidewater/protocol"
+)
+
+const (
+	maxOpen, maxOpenBytes             = 65536, 256 << 20
+	maxOpenOfUser, maxOpenBytesOfUser = 1024, 512 << 10
+	maxFailures                       = 65536 // remembered, at about 400 bytes each
+
+	// gapWait is how long a transaction waits for lower nonces, which a wallet may have sent on other connections.
+	gapWait = 2 * time.Second
+)
+
+// Stream is what a gateway needs of a client.Stream.
+type Stream interface {
+	Send(done func([]client.Outcome), calls ...client.Call) (*client.Ticket, error)
+}
+
+// Gateway gives each user a Stream and a Tidewater account. So a user's transactions keep their order,
+// and one that is lost, or over an account's limit, holds up nobody else's. It is a rollup.Observer.
+type Gateway struct {
+	chain      *rollup.Chain
+	newStream  func() (Stream, error)
+	maxPayload int
+	secret     string // makes the users' Tidewater keys, which own nothing
+	failures   *lru.Cache[common.Hash, *failure]
+
+	mu        sync.Mutex // taken after a user's
+	users     map[common.Address]*user
+	open      map[common.Hash]*submission
+	openBytes uint64
+}
+
+// user is an Ethereum account with open submissions.
+type user struct {
+	open, openBytes uint64 // under the gateway's lock
+
+	mu      sync.Mutex
+	key     *protocol.PrivateKey
+	stream  Stream
+	sent    map[uint64]*submission // by nonce, until the outcome
+	changed chan struct{}          // closed and replaced when sent grows
+}
+
+// submission is a transaction that has no outcome yet.
+type submission struct {
+	tx   *types.Transaction
+	from common.Address
+	user *user
+	done chan struct{}
+	err  error // set before done closes
+}
+
+// failure is why a transaction was not executed.
+type failure struct {
+	Status   string  `json:"status"`
+	Reason   string  `json:"reason"`
+	Position *uint64 `json:"position,omitempty"`
+	ours     bool    // it ended a submission. Other copies prove nothing, since anybody can send one out of turn.
+}
+
+func (f *failure) Error() string { return f.Status + ": " + f.Reason }
+
+// New returns a gateway for a network with the given max_payload.
+func New(chain *rollup.Chain, maxPayload int, newStream func() (Stream, error)) *Gateway {
+	return &Gateway{
+		chain: chain, newStream: newStream, maxPayload: maxPayload, secret: rand.Text(),
+		failures: lru.NewCache[common.Hash, *failure](maxFailures),
+		users:    map[common.Address]*user{}, open: map[common.Hash]*submission{},
+	}
+}
+
+// submit checks a transaction, and sends it in its turn. The same one again joins the first.
+func (g *Gateway) submit(ctx context.Context, tx *types.Transaction) (*submission, error) {
+	from, err := types.Sender(g.chain.Signer, tx)
+	if err != nil {
+		return nil, fmt.Errorf("invalid sender: %w", err)
+	}
+	if err := g.check(tx, from); err != nil {
+		return nil, err
+	}
+	s, fresh, err := g.admit(tx, from)
+	if fresh {
+		if err := g.sendInTurn(ctx, s); err != nil {
+			g.end(s, &failure{Status: "not sent", Reason: err.Error()})
+		}
+	}
+	return s, err
+}
+
+// check refuses what the latest state would skip, so that those who cannot pay take no room and no position.
+func (g *Gateway) check(tx *types.Transaction, from common.Address) error {
+	head := g.chain.CurrentHeader()
+	if tx.GasFeeCapIntCmp(head.BaseFee) < 0 {
+		return fmt.Errorf("%w: maxFeePerGas %v, baseFee %v", core.ErrFeeCapTooLow, tx.GasFeeCap(), head.BaseFee)
+	}
+	if err := validate(tx, head, g.chain); err != nil {
+		return err
+	}
+	state, err := g.chain.State(head)
+	if err != nil {
+		return err
+	}
+	if next := state.GetNonce(from); tx.Nonce() < next {
+		return fmt.Errorf("%w: next nonce %d, tx nonce %d", core.ErrNonceTooLow, next, tx.Nonce())
+	}
+	if balance := state.GetBalance(from).ToBig(); balance.Cmp(tx.Cost()) < 0 {
+		return errors.Join(state.Error(), fmt.Errorf("%w: balance %v, tx cost %v", core.ErrInsufficientFunds, balance, tx.Cost()))
+	}
+	return nil
+}
+
+func (g *Gateway) admit(tx *types.Transaction, from common.Address) (s *submission, fresh bool, err error) {
+	hash, size := tx.Hash(), tx.Size()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if s := g.open[hash]; s != nil {
+		return s, false, nil
+	}
+	if len(g.open) >= maxOpen || g.openBytes+size > maxOpenBytes {
+		return nil, false, errors.New("not sent: the gateway is full; try again later")
+	}
+	u := g.users[from]
+	if u == nil {
+		u = &user{sent: map[uint64]*submission{}, changed: make(chan struct{})}
+		g.users[from] = u
+	}
+	if u.open >= maxOpenOfUser || u.openBytes+size > maxOpenBytesOfUser {
+		return nil, false, fmt.Errorf("not sent: an account may have %d transactions pending, in %d bytes", maxOpenOfUser, maxOpenBytesOfUser)
+	}
+	s = &submission{tx: tx, from: from, user: u, done: make(chan struct{})}
+	g.open[hash] = s
+	g.openBytes, u.openBytes, u.open = g.openBytes+size, u.openBytes+size, u.open+1
+	return s, true, nil
+}
+
+func (g *Gateway) sendInTurn(ctx context.Context, s *submission) error {
+	ctx, cancel := context.WithTimeout(ctx, gapWait)
+	defer cancel()
+	u, nonce := s.user, s.tx.Nonce()
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for {
+		next, err := g.nextNonce(s.from, u.sent)
+		switch {
+		case err != nil || s.ended():
+			return err
+		case nonce == next:
+			return g.send(s)
+		case nonce < next:
+			return fmt.Errorf("%w: next nonce %d, tx nonce %d, and what is pending cannot be replaced", core.ErrNonceTooLow, next, nonce)
+		case ctx.Err() != nil:
+			return fmt.Errorf("%w: next nonce %d, tx nonce %d", core.ErrNonceTooHigh, next, nonce)
+		}
+		changed := u.changed
+		u.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+		u.mu.Lock()
+	}
+}
+
+// send needs the user's lock, which makes the Stream's order that of the nonces.
+func (g *Gateway) send(s *submission) error {
+	u := s.user
+	raw, err := s.tx.MarshalBinary()
+	if err != nil {
+		return err
+	}
+	payloads, err := rollup.Payloads(raw, g.maxPayload)
+	if err != nil {
+		return err
+	}
+	if u.stream == nil {
+		stream, err := g.newStream()
+		if err != nil {
+			return err
+		}
+		u.stream, u.key = stream, protocol.KeyFromSeed(crypto.Keccak256Hash([]byte(g.secret), s.from[:]))
+	}
+	calls := make([]client.Call, len(payloads))
+	for i, payload := range payloads {
+		calls[i] = client.Call{Key: u.key, Payload: payload}
+	}
+	if _, err := u.stream.Send(func(outcomes []client.Outcome) {
+		if err := outcomes[0].Err; err != nil { // they share a bundle, and so its fate
+			go g.end(s, unordered(err))
+		}
+	}, calls...); err != nil {
+		return err
+	}
+	u.sent[s.tx.Nonce()] = s
+	close(u.changed)
+	u.changed = make(chan struct{})
+	return nil
+}
+
+func unordered(err error) *failure {
+	status := "unknown"
+	if errors.Is(err, client.ErrNever) {
+		status = "never"
+	} else if errors.Is(err, client.ErrNotSent) {
+		status = "not sent"
+	}
+	return &failure{Status: status, Reason: err.Error() + "; it is safe to send the same transaction again"}
+}
+
+// nextNonce returns the first nonce that is neither used nor on its way. It needs the lock of sent.
+func (g *Gateway) nextNonce(from common.Address, sent map[uint64]*submission) (uint64, error) {
+	state, err := g.chain.State(g.chain.CurrentHeader())
+	if err != nil {
+		return 0, err
+	}
+	next := state.GetNonce(from)
+	for sent[next] != nil {
+		next++
+	}
+	return next, state.Error()
+}
+
+func (g *Gateway) pendingNonce(from common.Address) (uint64, error) {
+	g.mu.Lock()
+	u := g.users[from]
+	g.mu.Unlock()
+	if u == nil {
+		return g.nextNonce(from, nil)
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return g.nextNonce(from, u.sent)
+}
+
+// end gives a submission its outcome, unless it has one, and frees its nonce.
+func (g *Gateway) end(s *submission, why *failure) {
+	u, hash := s.user, s.tx.Hash()
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if s.ended() {
+		return
+	}
+	if why != nil {
+		why.ours, s.err = true, why
+		g.failures.Add(hash, why)
+	}
+	if u.sent[s.tx.Nonce()] == s {
+		delete(u.sent, s.tx.Nonce())
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	delete(g.open, hash)
+	g.openBytes, u.openBytes, u.open = g.openBytes-s.tx.Size(), u.openBytes-s.tx.Size(), u.open-1
+	if u.open == 0 {
+		delete(g.users, s.from)
+	}
+	close(s.done)
+}
+
+func (s *submission) ended() bool {
+	select {
+	case <-s.done:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *submission) carriedBy(account protocol.PublicKey) bool {
+	s.user.mu.Lock()
+	defer s.user.mu.Unlock()
+	return s.user.sent[s.tx.Nonce()] == s && s.user.key.Public() == account
+}
+
+func (g *Gateway) find(hash common.Hash) *submission {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.open[hash]
+}
+
+func (g *Gateway) executed(hash common.Hash) bool {
+	return rawdb.ReadTxLookupEntry(g.chain.DB, hash) != nil
+}
+
+// Known returns a pending transaction, or nil.
+func (g *Gateway) Known(hash common.Hash) *types.Transaction {
+	if s := g.find(hash); s != nil {
+		return s.tx
+	}
+	return nil
+}
+
+// Saved ends the submissions that were executed, or whose own copy was skipped.
+func (g *Gateway) Saved(_ uint64, outcomes []rollup.Outcome) {
+	for _, outcome := range outcomes {
+		var why *failure
+		if outcome.Skipped != nil {
+			why = &failure{Status: "skipped", Reason: outcome.Skipped.Error(), Position: new(outcome.Position)}
+		}
+		if s := g.find(outcome.Hash); s != nil && (why == nil || s.carriedBy(outcome.Account)) {
+			g.end(s, why)
+		} else if why != nil {
+			if known, ok := g.failures.Peek(outcome.Hash); !ok || !known.ours {
+				g.failures.Add(outcome.Hash, why)
+			}
+		}
+	}
+}

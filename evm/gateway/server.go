@@ -1,0 +1,40 @@
+package gateway
+
+import (
+	"errors"
+	"net/http"
+	"strings"
+
+	"github.com/ethereum/go-ethereum/rpc"
+	"github.com/rs/cors"
+
+	"tidewater/evm/rollup"
+)
+
+const (
+	maxRequestBytes            = 8 * rollup.MaxTxSize
+	maxBatch, maxResponseBytes = 100, 25 << 20
+)
+
+// Handler serves JSON-RPC over HTTP and WebSocket. It holds no user's key, so pages of any origin may call it.
+func (g *Gateway) Handler() (http.Handler, error) {
+	server := rpc.NewServer()
+	server.SetBatchLimits(maxBatch, maxResponseBytes)
+	server.SetHTTPBodyLimit(maxRequestBytes)
+	server.SetWebsocketReadLimit(maxRequestBytes)
+	err := errors.Join(
+		server.RegisterName("eth", transactionAPI{g}), server.RegisterName("eth", stateAPI{g}), server.RegisterName("eth", blockAPI{g.chain}),
+		server.RegisterName("net", netAPI{g.chain}), server.RegisterName("tidewater", statusAPI{g}))
+	plain, sockets := cors.AllowAll().Handler(server), server.WebsocketHandler([]string{"*"})
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.EqualFold(r.Header.Get("Upgrade"), "websocket") {
+			sockets.ServeHTTP(w, r)
+		} else {
+			plain.ServeHTTP(w, r)
+		}
+	}), err
+}
+
+type netAPI struct{ chain *rollup.Chain }
+
+func (a netAPI) Version() string { return a.chain.Config().ChainID.String() }

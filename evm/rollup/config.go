@@ -1,0 +1,72 @@
+// Package rollup executes a Tidewater feed as an Ethereum chain. Its blocks are a function of the
+// Config and the feed's entries, so all copies reach the same hashes. docs/evm.md has the rules.
+package rollup
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/params"
+
+	"tidewater/protocol"
+)
+
+// GasLimit is that of every block. A full block is followed by another at once, so it limits no rate.
+const GasLimit = 100_000_000
+
+// Config defines a rollup. All of it counts in the hash of block 0.
+type Config struct {
+	ChainID uint64 `json:"chainId"`
+	// From is the first position of the feed that is executed.
+	From uint64 `json:"from"`
+	// BaseFee is the price of gas in wei. It is burnt, and tips go to FeeRecipient.
+	BaseFee      uint64             `json:"baseFee"`
+	FeeRecipient common.Address     `json:"feeRecipient"`
+	Alloc        types.GenesisAlloc `json:"alloc"`
+}
+
+// ParseConfig reads a Config from JSON.
+func ParseConfig(text []byte) (config Config, err error) {
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&config); err != nil {
+		return config, err
+	}
+	if config.ChainID == 0 || config.BaseFee == 0 {
+		return config, errors.New("chainId and baseFee must be above 0")
+	}
+	for address, account := range config.Alloc {
+		if account.Balance.Sign() < 0 {
+			return config, fmt.Errorf("the balance of %v is negative", address)
+		}
+	}
+	return config, nil
+}
+
+// genesis pins the rules to Osaka, so that a newer go-ethereum changes no hash.
+func (c Config) genesis(network protocol.Hash) *core.Genesis {
+	block, time := new(big.Int), new(uint64)
+	return &core.Genesis{
+		Config: &params.ChainConfig{
+			ChainID:        new(big.Int).SetUint64(c.ChainID),
+			HomesteadBlock: block, EIP150Block: block, EIP155Block: block, EIP158Block: block,
+			ByzantiumBlock: block, ConstantinopleBlock: block, PetersburgBlock: block, IstanbulBlock: block,
+			BerlinBlock: block, LondonBlock: block, TerminalTotalDifficulty: block,
+			ShanghaiTime: time, CancunTime: time, PragueTime: time, OsakaTime: time,
+			BlobScheduleConfig: &params.BlobScheduleConfig{Cancun: params.DefaultCancunBlobConfig, Prague: params.DefaultPragueBlobConfig},
+		},
+		ExtraData:  binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(network[:], c.ChainID), c.From),
+		GasLimit:   GasLimit,
+		BaseFee:    new(big.Int).SetUint64(c.BaseFee),
+		Difficulty: new(big.Int),
+		Coinbase:   c.FeeRecipient,
+		Alloc:      c.Alloc,
+	}
+}

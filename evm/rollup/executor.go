@@ -1,0 +1,132 @@
+package rollup
+
+import (
+	"context"
+	"encoding/binary"
+	"math/big"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core"
+	"github.com/ethereum/go-ethereum/core/state"
+	"github.com/ethereum/go-ethereum/core/types"
+	"github.com/ethereum/go-ethereum/core/vm"
+	"github.com/ethereum/go-ethereum/params"
+	"github.com/ethereum/go-ethereum/trie"
+
+	"tidewater/protocol"
+)
+
+// slotLength is the span of entries' times that share a block.
+const slotLength = 100 * protocol.Millisecond
+
+// executor cuts the feed into blocks. Only entries decide where: a certificate just tells it sooner.
+type executor struct {
+	chain    *Chain
+	observer Observer
+
+	slotEnd  protocol.Stamp // zero if nothing has come since the last cut
+	next     uint64
+	outcomes []Outcome
+	draft    *draft // nil until the slot has a transaction
+}
+
+// draft is the block that is being filled.
+type draft struct {
+	header   *types.Header
+	state    *state.StateDB
+	evm      *vm.EVM
+	gas      *core.GasPool
+	txs      types.Transactions
+	receipts types.Receipts
+}
+
+func (e *executor) apply(items []item) error {
+	for _, it := range items {
+		if err := e.settle(it.entry.Time); err != nil {
+			return err
+		}
+		e.slotEnd, e.next = (it.entry.Time/slotLength+1)*slotLength, it.entry.Position+1
+		if it.tx == nil {
+			continue
+		}
+		if e.draft == nil {
+			if err := e.begin(it.entry.Time); err != nil {
+				return err
+			}
+		}
+		if it.err == nil {
+			it.err = e.draft.execute(it.tx, e.chain.Signer)
+		}
+		e.outcomes = append(e.outcomes, Outcome{it.tx.Hash(), it.entry.Position, it.account, it.err})
+		if e.draft.gas.Used() > GasLimit-params.MaxTxGas { // the next one might not fit
+			if err := e.cut(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// settle takes a time that no entry to come is before.
+func (e *executor) settle(time protocol.Stamp) error {
+	if e.slotEnd == 0 || time < e.slotEnd {
+		return nil
+	}
+	return e.cut()
+}
+
+func (e *executor) begin(time protocol.Stamp) error {
+	parent := e.chain.CurrentHeader()
+	db, err := e.chain.State(parent)
+	if err != nil {
+		return err
+	}
+	header := types.CopyHeader(parent)
+	header.ParentHash, header.Number, header.Time = parent.Hash(), new(big.Int).Add(parent.Number, common.Big1), uint64(time.Time().Unix())
+	evm := vm.NewEVM(core.NewEVMBlockContext(header, e.chain, nil), db, e.chain.Config(), vm.Config{})
+	e.draft = &draft{header: header, state: db, evm: evm, gas: core.NewGasPool(GasLimit)}
+	return nil
+}
+
+// execute adds a transaction, or says why it is invalid and leaves no trace. One that reverts is valid.
+func (d *draft) execute(tx *types.Transaction, signer types.Signer) error {
+	message, err := core.TransactionToMessage(tx, signer, d.header.BaseFee)
+	if err != nil {
+		return err
+	}
+	before, gas := d.state.Snapshot(), d.gas.Snapshot()
+	d.state.SetTxContext(tx.Hash(), len(d.txs), uint32(len(d.txs)+1))
+	receipt, _, err := core.ApplyTransactionWithEVM(context.Background(), message, d.gas, d.state, d.header.Number, common.Hash{}, d.header.Time, tx, d.evm)
+	if err != nil {
+		d.state.RevertToSnapshot(before)
+		d.gas.Set(gas)
+		return err
+	}
+	d.txs, d.receipts = append(d.txs, tx), append(d.receipts, receipt)
+	return nil
+}
+
+// cut saves all that has come, with a block if anything was executed.
+func (e *executor) cut() (err error) {
+	var block *types.Block
+	var receipts types.Receipts
+	if d := e.draft; d != nil {
+		defer d.evm.Release()
+		if err := d.state.Error(); err != nil { // a failed read must not pass for an empty account
+			return err
+		}
+		if receipts = d.receipts; len(receipts) > 0 {
+			if d.header.Root, err = d.state.Commit(d.evm.GetRules(), d.header.Number.Uint64()); err != nil {
+				return err
+			}
+			d.header.GasUsed, d.header.Extra = d.gas.Used(), binary.BigEndian.AppendUint64(nil, e.next)
+			block = types.NewBlock(d.header, &types.Body{Transactions: d.txs, Withdrawals: types.Withdrawals{}}, receipts, trie.NewStackTrie(nil))
+		}
+	}
+	if err := e.chain.save(e.next, block, receipts); err != nil {
+		return err
+	}
+	e.observer.Saved(e.next, e.outcomes)
+	e.slotEnd, e.outcomes, e.draft = 0, nil, nil
+	return nil
+}

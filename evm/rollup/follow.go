@@ -1,0 +1,119 @@
+package rollup
+
+import (
+	"context"
+	"iter"
+	"runtime"
+	"sync"
+
+	"github.com/ethereum/go-ethereum/common"
+	"github.com/ethereum/go-ethereum/core/types"
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/client"
+	"tidewater/protocol"
+)
+
+// pagesAhead is how many decoded pages, of 256 KiB each, may wait for the executor.
+const pagesAhead = 16
+
+// Outcome is what became of one copy of a transaction in the feed.
+type Outcome struct {
+	Hash     common.Hash
+	Position uint64
+	// Account is the Tidewater account that carried it, which may be anybody's.
+	Account protocol.PublicKey
+	// Skipped is why it was not executed, or nil.
+	Skipped error
+}
+
+// Observer is the gateway's side of an executor. Nothing that it does changes a block.
+type Observer interface {
+	// Known may return a transaction whose sender is recovered already, or else nil. It is called concurrently.
+	Known(hash common.Hash) *types.Transaction
+	// Saved is told the outcomes up to a new cursor, once they can be read from the chain.
+	Saved(cursor uint64, outcomes []Outcome)
+}
+
+// Follow executes the feed from the chain's cursor, until ctx ends or something fails.
+func (c *Chain) Follow(ctx context.Context, feed *client.Client, observer Observer) error {
+	from, err := c.Cursor()
+	if err != nil {
+		return err
+	}
+	e := &executor{chain: c, observer: observer}
+	steps := make(chan func() error, pagesAhead)
+	group, ctx := errgroup.WithContext(ctx)
+	queue := func(step func() error) error {
+		select {
+		case steps <- step:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	group.Go(func() error {
+		defer close(steps)
+		d := &decoder{signer: c.Signer, observer: observer}
+		return feed.FollowSettled(ctx, from, func(page *protocol.Proven) error {
+			items := d.decode(page.All())
+			return queue(func() error { return e.apply(items) })
+		}, func(certificate *protocol.Certificate) error {
+			return queue(func() error { return e.settle(certificate.Result.Settled()) })
+		})
+	})
+	group.Go(func() error {
+		for step := range steps {
+			if err := step(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// item is one position, made ready for the executor. Its tx is nil unless it completes a transaction for this chain.
+type item struct {
+	entry   protocol.Entry
+	account protocol.PublicKey
+	raw     []byte
+	tx      *types.Transaction
+	err     error // of the signature
+}
+
+// decoder does the work that needs no state, on every core. Recovering senders is most of a transfer's cost.
+type decoder struct {
+	signer   types.Signer
+	observer Observer
+	parts    joiner
+}
+
+func (d *decoder) decode(page iter.Seq2[protocol.Entry, protocol.Call]) (items []item) {
+	for entry, call := range page {
+		items = append(items, item{entry: entry, account: call.Account, raw: d.parts.add(entry, call)})
+	}
+	var group sync.WaitGroup
+	workers := min(runtime.GOMAXPROCS(0), len(items))
+	for worker := range workers {
+		group.Go(func() {
+			for i := worker; i < len(items); i += workers {
+				d.recover(&items[i])
+			}
+		})
+	}
+	group.Wait()
+	return items
+}
+
+func (d *decoder) recover(it *item) {
+	tx, err := Decode(it.raw)
+	if err != nil || tx.ChainId().Cmp(d.signer.ChainID()) != 0 {
+		return
+	}
+	if known := d.observer.Known(tx.Hash()); known != nil {
+		tx = known
+	}
+	it.tx = tx
+	_, it.err = types.Sender(d.signer, tx) // which tx remembers
+}

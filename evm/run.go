@@ -1,0 +1,114 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tidewater/client"
+	"tidewater/evm/gateway"
+	"tidewater/evm/rollup"
+	"tidewater/protocol"
+)
+
+// requestTimeout bounds reading a request, and writing its answer.
+const requestTimeout = 30 * time.Second
+
+type runCommand struct {
+	Genesis string `required:"" env:"TIDEWATER_GENESIS" placeholder:"FILE" help:"The network's genesis file."`
+	Rollup  string `required:"" placeholder:"FILE" help:"The rollup's file, the same for every executor."`
+	DataDir string `required:"" placeholder:"DIR" help:"Where blocks and state are kept."`
+	Listen  string `default:"127.0.0.1:8545" help:"Where wallets connect, by HTTP or WebSocket."`
+}
+
+func load[T any](path string, parse func([]byte) (T, error)) (value T, err error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return value, err
+	}
+	if value, err = parse(text); err != nil {
+		return value, fmt.Errorf("%s: %w", path, err)
+	}
+	return value, nil
+}
+
+func (c *runCommand) Run(ctx context.Context) error {
+	genesis, err := load(c.Genesis, protocol.ParseGenesis)
+	if err != nil {
+		return err
+	}
+	config, err := load(c.Rollup, rollup.ParseConfig)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return fmt.Errorf("%w; choose another address with --listen", err)
+	}
+	defer listener.Close()
+	chain, err := rollup.Open(c.DataDir, config, genesis.Network())
+	if err != nil {
+		return err
+	}
+	defer chain.Close()
+	cursor, err := chain.Cursor()
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "Connecting to %d operators, to go on from block %v and position %d.\n", genesis.N(), chain.CurrentHeader().Number, cursor)
+	network, err := client.Dial(ctx, client.Config{Genesis: genesis, ForStrangers: true, SkipSignatures: true})
+	if err != nil {
+		return err
+	}
+	defer network.Close()
+	latest, err := network.Certificate(ctx, 0)
+	if err != nil {
+		return err
+	}
+	node := &node{
+		Gateway: gateway.New(chain, genesis.Params.MaxPayload, func() (gateway.Stream, error) { return network.Stream(client.StreamConfig{}) }),
+		target:  latest.Result.Size,
+		banner:  fmt.Sprintf("Ready: chain %d at http://%v", config.ChainID, listener.Addr()),
+	}
+	if node.rpc, err = node.Handler(); err != nil {
+		return err
+	}
+	node.Saved(cursor, nil)
+
+	server := &http.Server{Handler: node, ReadTimeout: requestTimeout, WriteTimeout: requestTimeout}
+	group, ctx := errgroup.WithContext(ctx)
+	context.AfterFunc(ctx, func() { server.Close() })
+	group.Go(func() error { return server.Serve(listener) })
+	group.Go(func() error { return chain.Follow(ctx, network, node) })
+	return group.Wait()
+}
+
+// node keeps wallets from a gateway until its executor has all that was final at the start.
+type node struct {
+	*gateway.Gateway
+	rpc    http.Handler
+	target uint64
+	banner string
+	ready  atomic.Bool
+}
+
+func (n *node) Saved(cursor uint64, outcomes []rollup.Outcome) {
+	n.Gateway.Saved(cursor, outcomes)
+	if cursor >= n.target && !n.ready.Swap(true) {
+		fmt.Println(n.banner)
+	}
+}
+
+func (n *node) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if !n.ready.Load() {
+		http.Error(w, "the executor is catching up", http.StatusServiceUnavailable)
+		return
+	}
+	n.rpc.ServeHTTP(w, r)
+}
