@@ -149,3 +149,20 @@ func TestAColdStartsLowCapacityIsSoonForgotten(t *testing.T) {
 		t.Errorf("%d were refused by an idle operator", d.refused)
 	}
 }
+
+func TestDoorsThatAreTooLateToReadASurgeDoNotOpenTheLevel(t *testing.T) {
+	t.Parallel()
+	d := newSlowDoor()
+	d.run(5*time.Second, 0.95)
+	d.run(3*time.Second, 3)
+	d.speed = 0.02
+	for end := d.now + 3*time.Second; d.now < end; {
+		before := d.admitting
+		if d.run(Interval, 3); d.DoorWait() > doorWait && d.admitting > before {
+			t.Fatalf("frames wait %v, and the share that is admitted rises from %.2f to %.2f", d.DoorWait(), before, d.admitting)
+		}
+	}
+	if d.DoorWait() <= doorWait {
+		t.Errorf("frames wait only %v", d.DoorWait())
+	}
+}
