@@ -64,6 +64,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [Lossy links](lossy-links.md) | Second routes for lost packets. |
 | [Long links](long-links.md) | Keeping a maker's rate under loss: Cubic, BBR and the rest. |
 | [The cost of a tick](cost-of-a-tick.md) | What an idle operator spends on each peer. |
+| [Aligned ticks](aligned-ticks.md) | Sealing and proposing at the same moments, and what an idle network costs. |
 
 ## Storage
 
