@@ -97,7 +97,7 @@ func ExampleStream_Send() {
 	fmt.Println(<-results)
 }
 
-// Await settles what became of a transaction that was signed elsewhere, and maybe never sent.
+// Await finds out what became of a transaction that was signed elsewhere, and maybe never sent.
 func ExampleClient_Await() {
 	ctx := context.Background()
 	c := dial(ctx)

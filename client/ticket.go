@@ -103,8 +103,8 @@ func (t *Ticket) Wait(ctx context.Context) ([]Outcome, error) {
 	return outcomes, first
 }
 
-// unsettled returns the bundle that a call must name to come after all of t's, or zero if they are known to be settled.
-func (t *Ticket) unsettled() protocol.ID {
+// undecided returns the bundle that a call must name to come after all of t's, or zero if they are known to be decided.
+func (t *Ticket) undecided() protocol.ID {
 	if t == nil {
 		return protocol.ID{}
 	}

@@ -11,7 +11,7 @@ import (
 	"tidewater/protocol/advice"
 )
 
-// A bundle is listed only once the one before it is listed or settled. If that one dies, it is settled a little
+// A bundle is listed only once the one before it is listed or decided. If that one dies, it is decided a little
 // after its expiry, when the next has expired too. So one loss would kill a busy chain for ever. A chain therefore
 // signs nothing that would wait for half its life, nor after one has died, until the rest have ended.
 
@@ -28,9 +28,9 @@ type Chain struct {
 	// Lifetime is how long after a bundle should reach the operators they may still take it.
 	Lifetime time.Duration
 
-	after  protocol.ID    // the last bundle, unless that is known to be settled
+	after  protocol.ID    // the last bundle, unless that is known to be decided
 	expiry protocol.Stamp // the last bundle's
-	// The bundles from first to last are not known to be settled.
+	// The bundles from first to last are not known to be decided.
 	first, last *Flight
 	calls       int       // in those
 	broken      bool      // one has died, and those may follow it
@@ -113,16 +113,16 @@ func (c *Chain) extend(f *Flight) {
 	c.calls += f.bundle.calls
 }
 
-// end notes how one of its bundles has ended. A receipt or a proof shows that all before it are settled too.
+// end notes how one of its bundles has ended. A receipt or a proof shows that all before it are decided too.
 func (c *Chain) end(f *Flight, err error) {
-	settled := err == nil || errors.Is(err, ErrNever)
-	if settled && c.after == f.items[0].id {
+	decided := err == nil || errors.Is(err, ErrNever)
+	if decided && c.after == f.items[0].id {
 		c.after = protocol.ID{}
 	}
 	if c.first == nil || f.call < c.first.call {
 		return
 	}
-	for c.first != nil && (c.first.open == 0 || settled && c.first.call < f.call) {
+	for c.first != nil && (c.first.open == 0 || decided && c.first.call < f.call) {
 		b := c.first.bundle
 		c.first, b.next = b.next, nil
 		c.calls -= b.calls

@@ -59,7 +59,7 @@ func (z *Frozen) encode(naming Naming) (snapshot, signatures []byte) {
 			txs[at] = z.txs[i]
 			simd.Touch(&z.Refs[i])
 		}
-		warmTxs(txs[:len(part)])
+		pool.WarmTxs(txs[:len(part)])
 		for at, i := range part {
 			if naming.ByID(z.Refs[i]) {
 				warmHeader(txs[at])

@@ -175,7 +175,7 @@ func (o *Orderer) warmStrangers(entries []lane.Entry) {
 		simd.Touch(unsafe.SliceData(entries[i].Run.Txs))
 	}
 	for _, i := range o.strange {
-		warmTxs(entries[i].Run.Txs)
+		pool.WarmTxs(entries[i].Run.Txs)
 	}
 	for _, i := range o.strange {
 		for _, tx := range entries[i].Run.Txs {
@@ -197,14 +197,6 @@ func (o *Orderer) warmStrangers(entries []lane.Entry) {
 	}
 	o.rule.Warm(o.guesses)
 	o.rule.WarmRefs(o.guesses)
-}
-
-// warmTxs starts to load transactions, wherever their cache lines begin.
-func warmTxs(txs []*pool.Tx) {
-	const size = unsafe.Sizeof(pool.Tx{})
-	for _, field := range [...]uintptr{0, size / 2, size - 1} {
-		simd.TouchPointed(txs, 0, field)
-	}
 }
 
 func warmHeader(tx *pool.Tx) {

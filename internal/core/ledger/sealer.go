@@ -77,7 +77,7 @@ func (s *Sealer) Seal(in *Ordered) *Sealed {
 	for from := 0; from < len(in.Txs); {
 		to := s.nameCalls(in, from)
 		// The next span's units arrive while this one is numbered and hashed.
-		warmTxs(in.Txs[to:min(to+warmSpan, len(in.Txs))])
+		pool.WarmTxs(in.Txs[to:min(to+warmSpan, len(in.Txs))])
 		units += s.number(in, from, to, out)
 		s.leaves, from = protocol.AppendLeaves(s.leaves, out.Entries[len(s.leaves):]), to
 	}

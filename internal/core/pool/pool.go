@@ -310,7 +310,7 @@ func (p *Pool) hold(tx *Tx) {
 func (p *Pool) Unpin(txs []*Tx) {
 	var keys [warmSpan]Key
 	for part := range slices.Chunk(txs, warmSpan) {
-		warmTxs(part)
+		WarmTxs(part)
 		p.txs.warmPlaces(appendKeys(keys[:0], part))
 		for _, tx := range part {
 			if tx.holds--; tx.holds == 0 {

@@ -54,7 +54,7 @@ func (p *Pool) Expect(drafts ...*Run) {
 	p.runs.warm(keys)
 	for _, draft := range drafts {
 		simd.Touch(draft.Source)
-		warmTxs(draft.Txs[:min(len(draft.Txs), warmSpan)])
+		WarmTxs(draft.Txs[:min(len(draft.Txs), warmSpan)])
 	}
 	keys = keys[:0]
 	for _, draft := range drafts {
@@ -82,8 +82,8 @@ func WarmRuns[I any](items []I, offset uintptr) {
 	simd.TouchPointed(items, offset, unsafe.Offsetof(Run{}.Txs))
 }
 
-// warmTxs starts to load all of each transaction, which lies in up to three cache lines.
-func warmTxs(txs []*Tx) {
+// WarmTxs starts to load all of each transaction, which lies in up to three cache lines.
+func WarmTxs(txs []*Tx) {
 	for _, offset := range [...]uintptr{0, unsafe.Sizeof(Tx{}) / 2, unsafe.Sizeof(Tx{}) - 1} {
 		simd.TouchPointed(txs, 0, offset)
 	}
@@ -95,7 +95,7 @@ func (p *Pool) ExpectKnown(keys []Key) {
 	for from := 0; from < len(keys); from += warmSpan {
 		part := span(keys, from)
 		p.txs.findEach(part, txs[:])
-		warmTxs(txs[:len(part)])
+		WarmTxs(txs[:len(part)])
 	}
 }
 

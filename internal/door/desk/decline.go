@@ -52,7 +52,7 @@ func (j *judge) answerFinal(c *Client, event *deskapi.Event, ids []protocol.ID) 
 	stamp, positions := j.stamp(event), make([]uint64, len(ids))
 	j.desk.config.Backend.Positions(ids, positions)
 	for i, id := range ids {
-		if fate := j.fateOf(id.Expiry(), positions[i], stamp); fate == settled || fate == expired {
+		if fate := j.fateOf(id.Expiry(), positions[i], stamp); fate == placed || fate == expired {
 			j.turnDown(c, id, positions[i], fate, stamp, event.Flags&deskapi.Receipts != 0)
 		} else {
 			rest = append(rest, id)

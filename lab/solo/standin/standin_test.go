@@ -201,9 +201,9 @@ func TestASegmentCountsTheCallsOfItsBundles(t *testing.T) {
 func TestAStandInThatComesBackListsTheBundlesThatAreNotSettled(t *testing.T) {
 	n := smokeNetwork(t)
 	now := n.clock.Now()
-	bundleOf(t, n, now-3*settledWithin, 1)
-	open := bundleOf(t, n, now-settledWithin, 1)
-	n.agreement.time.Store(int64(now - settledWithin))
+	bundleOf(t, n, now-3*decidedWithin, 1)
+	open := bundleOf(t, n, now-decidedWithin, 1)
+	n.agreement.time.Store(int64(now - decidedWithin))
 	n.standIns[1].miss(now)
 	n.standIns[1].seal(now + n.tick)
 	if listed := n.chains.lanes[1][0].entries; len(listed) != 1 || listed[0].frame != open || listed[0].stamp <= now {

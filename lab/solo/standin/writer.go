@@ -15,8 +15,8 @@ const (
 	maxSegmentTxs = 16384
 	// grace is how long an operator waits for a frame that a segment has named, before it asks.
 	grace = 15 * protocol.Millisecond
-	// settledWithin is how long before a final block's time a bundle must have been sent for that block to have settled it.
-	settledWithin = protocol.Second
+	// decidedWithin is how long before a final block's time a bundle must have been sent for that block to have decided it.
+	decidedWithin = protocol.Second
 	// maxWanted is the most runs in one want.
 	maxWanted = 8192
 )
@@ -51,13 +51,13 @@ func newWriter(n *Network, self int) writer {
 	return w
 }
 
-// miss drops what comes while the stand-in is dead. It keeps the bundles that may not be settled yet, as a real operator
+// miss drops what comes while the stand-in is dead. It keeps the bundles that may not be decided yet, as a real operator
 // would relay those on its return: otherwise no report of their successors would ever count.
 func (s *standIn) miss(now protocol.Stamp) {
 	w := &s.writer
 	frames, next := s.traffic.since(w.next)
-	unsettled := s.agreement.agreedTime() - settledWithin
-	for len(frames) > 0 && (!frames[0].bundle || frames[0].sent < unsettled) {
+	undecided := s.agreement.agreedTime() - decidedWithin
+	for len(frames) > 0 && (!frames[0].bundle || frames[0].sent < undecided) {
 		frames = frames[1:]
 	}
 	w.next, w.stamp = next-len(frames), now

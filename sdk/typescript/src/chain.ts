@@ -1,5 +1,5 @@
 // Bundles that each come after the one before. The twin of client/sender/chain.go.
-// A bundle is listed only once the one before it is listed or settled. If that one dies, it is settled a little
+// A bundle is listed only once the one before it is listed or decided. If that one dies, it is decided a little
 // after its expiry, when the next has expired too. So one loss would kill a busy chain for ever. A chain therefore
 // signs nothing that would wait for half its life, nor after one has died, until the rest have ended.
 import { Draft } from "./bundle/draft.js";
@@ -19,7 +19,7 @@ const MAX_SKEW_MS = 1000;
 const LOOK_MS = 1;
 
 export class Chain {
-  /** The bundles that are not known to be settled, in order. */
+  /** The bundles that are not known to be decided, in order. */
   readonly #open = new Set<Parcel>();
   /** The calls in those. */
   #calls = 0;
@@ -85,7 +85,7 @@ export class Chain {
     if (code === "not_enabled") this.#disabledUntil = performance.now() + ADVICE_LIFE_MS;
   }
 
-  /** A receipt or a proof shows that all before the bundle are settled too. */
+  /** A receipt or a proof shows that all before the bundle are decided too. */
   end(parcel: Parcel, outcome: Outcome): void {
     parcel.end(outcome);
     this.sender.reserve(-parcel.count, -parcel.size);
