@@ -89,7 +89,7 @@ func (m *model) run(step step) {
 		}
 	}
 	if m.horizon = m.rule.Watermark(); bundles {
-		m.holdHorizon(min(m.horizon-before, 100*ms))
+		m.holdHorizon(min(m.horizon-before, 200*ms))
 	}
 }
 
