@@ -76,19 +76,18 @@ func (a stateAPI) GetTransactionCount(address common.Address, at *rpc.BlockNumbe
 type callArgs struct {
 	From              common.Address
 	To                *common.Address
-	Gas               hexutil.Uint64
-	Value             hexutil.U256
-	Data, Input       hexutil.Bytes
+	Gas               *hexutil.Uint64
+	Value             *hexutil.U256
+	Data, Input       *hexutil.Bytes
 	AccessList        types.AccessList
 	AuthorizationList []types.SetCodeAuthorization
 }
 
 func (c callArgs) message() *core.Message {
-	if c.Input != nil {
-		c.Data = c.Input
-	}
+	gas := uint64(*cmp.Or(c.Gas, new(hexutil.Uint64)))
 	message := &core.Message{
-		From: c.From, To: c.To, Value: (*uint256.Int)(&c.Value), Data: c.Data, GasLimit: min(cmp.Or(uint64(c.Gas), params.MaxTxGas), params.MaxTxGas),
+		From: c.From, To: c.To, GasLimit: min(cmp.Or(gas, params.MaxTxGas), params.MaxTxGas),
+		Value: (*uint256.Int)(cmp.Or(c.Value, new(hexutil.U256))), Data: *cmp.Or(c.Input, c.Data, new(hexutil.Bytes)),
 		GasPrice: new(uint256.Int), GasFeeCap: new(uint256.Int), GasTipCap: new(uint256.Int),
 		AccessList: c.AccessList, SetCodeAuthorizations: c.AuthorizationList,
 	}

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"runtime"
 	"sync"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/ethereum/go-ethereum/core/rawdb"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
+	"golang.org/x/sync/semaphore"
 
 	"tidewater/client"
 	"tidewater/evm/rollup"
@@ -43,6 +45,8 @@ type Gateway struct {
 	maxPayload int
 	secret     string // makes the users' Tidewater keys, which own nothing
 	failures   *lru.Cache[common.Hash, *failure]
+	// checking keeps a crowd of calls from the run queue, where bundles would wait behind them until they expired.
+	checking *semaphore.Weighted
 
 	mu        sync.Mutex // taken after a user's
 	users     map[common.Address]*user
@@ -85,17 +89,22 @@ func New(chain *rollup.Chain, maxPayload int, newStream func() (Stream, error)) 
 	return &Gateway{
 		chain: chain, newStream: newStream, maxPayload: maxPayload, secret: rand.Text(),
 		failures: lru.NewCache[common.Hash, *failure](maxFailures),
+		checking: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)*3/4))),
 		users:    map[common.Address]*user{}, open: map[common.Hash]*submission{},
 	}
 }
 
 // submit checks a transaction, and sends it in its turn. The same one again joins the first.
 func (g *Gateway) submit(ctx context.Context, tx *types.Transaction) (*submission, error) {
-	from, err := types.Sender(g.chain.Signer, tx)
-	if err != nil {
-		return nil, fmt.Errorf("invalid sender: %w", err)
+	if err := g.checking.Acquire(ctx, 1); err != nil {
+		return nil, errors.New("not sent: the gateway is too busy; try again later")
 	}
-	if err := g.check(tx, from); err != nil {
+	from, err := types.Sender(g.chain.Signer, tx)
+	if err == nil {
+		err = g.check(tx, from)
+	}
+	g.checking.Release(1)
+	if err != nil {
 		return nil, err
 	}
 	s, fresh, err := g.admit(tx, from)

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"crypto/ecdsa"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math/big"
@@ -166,5 +167,15 @@ func TestWhatCannotBeSentIsRefusedWithItsCause(t *testing.T) {
 	r.wantError(<-r.call(replacement), "cannot be replaced")
 	if len(r.sent) != maxOpenOfUser+1 {
 		t.Fatalf("%d were sent", len(r.sent))
+	}
+}
+
+func TestACallMayGiveNullForWhatItLeavesOut(t *testing.T) {
+	var args callArgs
+	if err := json.Unmarshal([]byte(`{"to": null, "gas": null, "value": null, "input": null, "data": "0x60015ff3"}`), &args); err != nil {
+		t.Fatal(err)
+	}
+	if code, err := (stateAPI{newRig(t).Gateway}).Call(args, nil); err != nil || len(code) != 1 {
+		t.Fatalf("got %v, %v", code, err)
 	}
 }
