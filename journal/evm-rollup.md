@@ -33,6 +33,21 @@ Anybody can copy a transaction into the feed ahead of its turn, where it is skip
 
 go-ethereum's path scheme prunes, but after a kill it falls back by 128 blocks or more, which the feed may no longer have. The hash scheme, committed at each block, loses only what the database had not logged. It grows for ever.
 
+## Speed
+
+[The target is missed](../docs/evm.md#tests-and-speed). A replayed transfer costs 393 µs of processor time, so 8 cores could do twice as many. But about 100 µs of it is in one goroutine:
+
+| Part, in blocks of 700 among 10,000 accounts | µs a transfer |
+|---|---|
+| Executing, of which 22 is reading accounts from the trie | 33 |
+| Updating the trie | 35 |
+| Writing its nodes and the block | 27 |
+
+Not tried: go-ethereum's trie prefetcher, and writing a block while the next executes.
+
+On four starved cores, 10,000 senders at once did not finish in 70 s. In a profile, their calls had 80% of the time and the executor 2%. The guess is that bundles waited in the run queue until they expired, so checks now take at most three quarters of the threads.
+Its gain by itself is not known: a run without it was cut off at 35 s, but one with it needs about 30. A run with everything on 8 cores was cut off likewise.
+
 ## What failed
 
 The first test told its own binary to act as the program through a `TIDEWATER_` variable. A localnet hides those from its operators, so each ran the tests, and started five more.
