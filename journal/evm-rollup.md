@@ -46,7 +46,7 @@ go-ethereum's path scheme prunes, but after a kill it falls back by 128 blocks o
 Not tried: go-ethereum's trie prefetcher, and writing a block while the next executes.
 
 On four starved cores, 10,000 senders at once did not finish in 70 s. In a profile, their calls had 80% of the time and the executor 2%. The guess is that bundles waited in the run queue until they expired, so checks now take at most three quarters of the threads.
-Its gain by itself is not known: a run without it was cut off at 35 s, but one with it needs about 30. A run with everything on 8 cores was cut off likewise.
+Its gain by itself is not known: a run without it was cut off at 35 s, but one with it needs about 30. With operators and senders on the same 8 cores there is no figure: that run lost its folder by mistake.
 
 ## What failed
 
