@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"unsafe"
 
 	"tidewater/internal/core/order/simd"
 	"tidewater/internal/core/pool"
@@ -44,13 +45,13 @@ type overdue struct {
 // fits reports whether there is room to follow an arrival.
 func (w *awaited) fits(a *Arrival) bool { return a.client == nil || w.txs+a.Len() <= maxAwaited }
 
-// warmAhead starts to load what answer will soon look at: a frame's list of transactions, and later the first of them.
+// warmAhead starts to load what answer will soon look at: a frame's list of transactions, and later the first few of them.
 func (w *awaited) warmAhead() {
 	if a := w.recent.At(2 * warmAhead); a != nil {
 		simd.Touch(&a.txs[0])
 	}
 	if a := w.recent.At(warmAhead); a != nil {
-		simd.Touch(&a.txs[0].Output)
+		simd.TouchPointed(a.txs[:min(len(a.txs), warmAhead)], 0, unsafe.Offsetof(pool.Tx{}.Output))
 	}
 }
 
