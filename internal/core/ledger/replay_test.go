@@ -237,6 +237,41 @@ func TestNotesOnRunsChangeNothing(t *testing.T) {
 	}
 }
 
+// Each operator has other notes and heeds another lane, yet all must reach one state and charge lanes alike.
+func TestNotesAndUnheededLanesChangeNothingForBundles(t *testing.T) {
+	t.Parallel()
+	outOfTurn := 0
+	for seed := range uint64(12) {
+		config, s := bundleRiot(t, seed, 200)
+		config.plain = true
+		plain, self := newNode(t, config, s), int(seed)%config.Genesis.N()
+		config.plain = false
+		for lane := range config.Genesis.N() {
+			if lane != self {
+				config.Unheeded.Add(lane)
+			}
+		}
+		operator := newNode(t, config, s)
+		for _, step := range s.steps {
+			got, gotSealed := operator.final(step)
+			want, wantSealed := plain.final(step)
+			counts := make([]int, config.Genesis.N())
+			for _, skip := range want.Skipped {
+				if skip.Why == OutOfTurn {
+					counts[skip.Lane]++
+					outOfTurn++
+				}
+			}
+			if gotSealed.Result != wantSealed.Result || !sameRefs(skips(got)[self], skips(want)[self]) || !slices.Equal(got.OutOfTurn, counts) {
+				t.Fatalf("seed %d, block %d: the results or the skips differ, with %v out of turn against %v", seed, step.block.Height, got.OutOfTurn, counts)
+			}
+		}
+	}
+	if outOfTurn < 500 {
+		t.Errorf("only %d reports were out of turn", outOfTurn)
+	}
+}
+
 func TestRewindRefusesWhatItCannotReach(t *testing.T) {
 	config := testConfig(t, 5, 3*second)
 	s := newScript(config, 1)
