@@ -178,6 +178,9 @@ const (
 // A bundle that few of them have then holds up the horizon, and every Never with it.
 const MaxLag = 2 * Second
 
+// LanePatience is how long a dead lane can hold up the horizon, together with a liar's.
+const LanePatience = 120 * Second
+
 // Period returns the time until the next Head.
 func (h *Head) Period() time.Duration {
 	if h.Slow {

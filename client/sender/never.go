@@ -53,7 +53,7 @@ func (s *Sender) seekProof(f *Flight, now time.Time) {
 	q, passed := f.seeking(), s.view.time > expiry
 	if trails := clock-s.view.time > protocol.MaxLag; !passed || q.reached <= expiry || trails {
 		q.reached, q.since = s.view.time, now
-	} else if now.Sub(q.since) > s.config.Patience {
+	} else if now.Sub(q.since) > s.patienceForProof(f) {
 		s.giveUpProof(f, q.reached)
 		return
 	}
@@ -72,6 +72,14 @@ func (s *Sender) seekProof(f *Flight, now time.Time) {
 	for _, number := range s.Ranked(now)[:min(nodes, len(s.links))] {
 		s.links[number].watchSoon(f, now)
 	}
+}
+
+// patienceForProof outlasts a held horizon if f is a bundle of which operators may yet sign a statement.
+func (s *Sender) patienceForProof(f *Flight) time.Duration {
+	if f.bundle == nil || s.config.Relayed || f.items[0].unsure == protocol.CodePruned {
+		return s.config.Patience
+	}
+	return s.config.Patience + protocol.LanePatience.Duration()
 }
 
 // nextExpiry returns the first expiry of its open items.

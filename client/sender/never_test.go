@@ -104,7 +104,7 @@ func TestNodesThatGiveNoAnswerLeaveTheOutcomeUnknownAndTheChainFree(t *testing.T
 	v := newVenue(t, 5, near)
 	v.silent = set{1<<5 - 1}
 	id := idOf(v.place(1))
-	if v.run(defaultPatience, 0); len(v.outcomes) > 0 {
+	if v.run(defaultPatience+protocol.LanePatience.Duration(), 0); len(v.outcomes) > 0 {
 		t.Fatalf("it ended early, with %v", v.outcomes[0].Err)
 	}
 	v.run(4*time.Second, 0)
@@ -193,5 +193,20 @@ func TestAStallJustPastTheExpiryIsNoReasonToGiveUp(t *testing.T) {
 	v.run(3*time.Second, 0)
 	if _, never := v.tally(); never != 1 {
 		t.Errorf("it ended as %+v", v.outcomes)
+	}
+}
+
+func TestAHeldHorizonIsNoReasonToGiveUp(t *testing.T) {
+	for answer, want := range map[protocol.Code]error{protocol.CodeTimeout: ErrNever, protocol.CodePruned: ErrUnknown} {
+		v := newVenue(t, 5, near)
+		v.silent = set{1<<5 - 1}
+		v.place(1)
+		v.run(DefaultLifetime+time.Second, 0)
+		v.Hear(0, &protocol.Refusals{Items: []protocol.Refusal{{ID: v.queue.oldest.items[0].id, Code: answer}}}, v.now)
+		v.run(protocol.LanePatience.Duration(), 0)
+		v.silent = set{}
+		if v.run(3*time.Second, 0); len(v.outcomes) != 1 || !errors.Is(v.outcomes[0].Err, want) {
+			t.Errorf("after %v it ended as %+v", answer, v.outcomes)
+		}
 	}
 }

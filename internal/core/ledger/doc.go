@@ -37,7 +37,7 @@ const (
 	// Such an ID also pins the disk, and is in every checkpoint. So patienceTime of agreed time counts
 	// for as many outputs. A block counts for at most its rules' LongestStep.
 	// A lane that is as far behind keeps no bundle viable.
-	patienceTime = 120 * protocol.Second
+	patienceTime = protocol.LanePatience
 )
 
 // warmSpan is how many transactions are fetched into the cache, and then worked

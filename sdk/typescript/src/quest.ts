@@ -1,4 +1,5 @@
 // The search for the proofs of a flight that has expired. The twin of client/sender/never.go.
+import type { Flight } from "./flight.js";
 import type { Genesis } from "./genesis.js";
 import { type NeverProof, type NeverStatement, shortfall } from "./never.js";
 import type { Nodes } from "./nodes.js";
@@ -54,4 +55,12 @@ export class Quest {
     if (count > 0) [this.#askedAt, this.#rounds] = [now, this.#rounds + (sign ? 1 : 0)];
     return count;
   }
+}
+
+/** How long a dead lane can hold up the horizon, together with a liar's. */
+const LANE_PATIENCE_MS = 120_000;
+
+/** Outlasts a held horizon if the flight is a bundle of which operators may yet sign a statement. */
+export function patienceForProof(nodes: Nodes, { bundle, pending: [pending] }: Flight, patienceMs: number): number {
+  return bundle && !nodes.relayed && pending?.unsure !== "pruned" ? patienceMs + LANE_PATIENCE_MS : patienceMs;
 }

@@ -4,7 +4,7 @@ import type { Flight, Pending, SignedBundle } from "./flight.js";
 import type { Link, Nodes } from "./nodes.js";
 import { overtaken } from "./order.js";
 import { type Outbox, WATCHERS } from "./outbox.js";
-import { Quest } from "./quest.js";
+import { patienceForProof, Quest } from "./quest.js";
 import { type Releases, stalled, widelyRefused } from "./releases.js";
 import { SWEEP_MS } from "./replay.js";
 import type { Restraint } from "./restraint.js";
@@ -121,7 +121,7 @@ export class Sweep {
       return;
     }
     this.#seeking = true;
-    const quest = (flight.quest ??= new Quest()), hopeless = quest.hopelessBefore(nodes, expiry, this.patienceMs);
+    const quest = (flight.quest ??= new Quest()), hopeless = quest.hopelessBefore(nodes, expiry, patienceForProof(nodes, flight, this.patienceMs));
     for (const pending of open) if (pending.expiry < hopeless) sender.fail(pending, unanswered(pending));
     if (hopeless === 0) for (const link of this.#writable.slice(0, quest.nodesToAsk(nodes, expiry))) sender.outbox.ask(flight, link);
   }

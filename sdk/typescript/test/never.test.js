@@ -5,7 +5,7 @@ import { fromHex } from "../dist/bytes.js";
 import { Decoder } from "../dist/frames.js";
 import { Genesis, TidewaterError, verifyNever } from "../dist/index.js";
 import { shortfall, verifyStatement } from "../dist/never.js";
-import { Quest } from "../dist/quest.js";
+import { patienceForProof, Quest } from "../dist/quest.js";
 import { neverVectors, vectors } from "./support/vectors.js";
 
 const genesis = Genesis.parse(vectors.genesis), { frames, proofs, ...unknown } = neverVectors, [{ proof }] = proofs;
@@ -59,4 +59,9 @@ test("trap: a proof is not given up while the network stands still, nor asked fo
   assert.equal(run(60_000, (clock) => clock - 3000).length, 60);
   assert.equal(run(9000, (clock) => clock).length, 9);
   assert.equal(run(2000, (clock) => clock), "given up");
+});
+
+test("a bundle that was sent to operators outwaits a held horizon, unless they have pruned its time", () => {
+  const patience = (relayed, unsure) => patienceForProof({ relayed }, { bundle: {}, pending: new Set([{ unsure }]) }, 10_000);
+  assert.deepEqual([patience(false, "timeout"), patience(false, "pruned"), patience(true)], [130_000, 10_000, 10_000]);
 });
