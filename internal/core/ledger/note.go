@@ -52,7 +52,7 @@ type notes struct {
 	// recent saves the map lookup.
 	recent [8192]struct {
 		number uint64
-		page   *notePage
+		page   []note // a pointer would be checked by a load, which misses the cache
 	}
 	names []order.Name
 }
@@ -63,7 +63,7 @@ func (n *notes) noteOf(run uint64) *note {
 	number := run / size
 	recent := &n.recent[number%uint64(len(n.recent))]
 	if recent.number != number || recent.page == nil {
-		recent.number, recent.page = number, n.page(number)
+		recent.number, recent.page = number, n.page(number)[:]
 	}
 	return &recent.page[run%size]
 }
