@@ -73,9 +73,9 @@ func (o *Orderer) copiesOf(slot order.Slot, listers int) []Copy {
 	return o.gathered
 }
 
-// rankCopies puts the most listed first, and then goes by reference. The held one comes with all the ID's listers.
-func rankCopies(room []Copy, held Copy, others []Copy) []Copy {
-	copies := append(room[:0], held)
+// rankCopies overwrites copies with the most listed first, and then by reference. The held one comes with all the ID's listers.
+func rankCopies(copies []Copy, held Copy, others []Copy) []Copy {
+	copies = append(copies[:0], held)
 	if len(others) == 0 {
 		return copies
 	}
