@@ -30,7 +30,9 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [Own order by the agreed rule](own-order-rule.md) | The gate and the horizon, the rules that failed, and what liars cost bundles. |
 | [Reading a frame once](ledger-runs.md) | Making all lanes but the first pay for a frame, not for its transactions. |
 | [The order's cost on the crowd](order-cost.md) | Fewer waits for memory for each report. |
+| [The ledger's speed with bundles](ledger-speed.md) | Hashing in lanes, cheaper reports, and a checkpoint that only copies. |
 | [Liars who break up frames](broken-frames.md) | Making single transactions cheaper, and putting out the lane that causes them. |
+| [Liars who reverse or scatter bundles](liars-with-bundles.md) | What they cost, and charging for reports that are out of turn. |
 | [Tilt under planted cycles](tilt.md) | The rules that were run against searching liars, and why five gain as much as before. |
 | [Naming the planters](naming-the-planters.md) | An audit that says who makes cycles, and that clients cannot turn on an honest operator. |
 | [Steering the clock](clock-steering.md) | Keeping stamps close together and near UTC, against liars. |

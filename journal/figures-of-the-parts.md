@@ -7,6 +7,7 @@ Benchmarks and single runs of one part at a time, each with its command and mach
 
     go test ./internal/core/ledger -run - -bench Crowd -benchtime 1x
 
+These are for format 1. [Bundles' figures](ledger-speed.md) are later.
 The traffic is the crowd's burst on the world map, with 21 operators: 400,000 tx/s in 126,000 frames a second, and a block every 20 ms.
 Figures are processor time, the median of three runs, on a 32-core AMD EPYC (Zen 5) virtual machine with a load average of 60 to 150 from other work.
 Each stage has one core, which at this rate allows 2.5 µs a transaction.

@@ -61,7 +61,7 @@ They are medians of 6 runs for bundles and 3 for format 1, on a busy machine whe
 | scattering, but keeping each chain in turn | 1,395 + 728 | |
 
 The target was that reversing liars add under 25%. They add 22% here, and 30% to ordering alone. In 13 more alternating runs they added 17%, and 23% to ordering.
-Scattering adds 29%. Nothing puts such a lane out, since it breaks no frame. Sealing a bundle costs more than a frame, since each later call's ID is a hash.
+Scattering adds 29%. Nothing put such a lane out [at first](liars-with-bundles.md), since it breaks no frame. Sealing a bundle costs more than a frame, since each later call's ID is a hash.
 
 | Step | Gain in ordering |
 |---|---|
