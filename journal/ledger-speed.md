@@ -10,7 +10,7 @@ With bundles the crowd took about 1,050 ns a transaction to order and 670 to sea
     go test ./internal/core/ledger -run - -bench Crowd/bundles -benchtime 4x
 
 These are ns of processor for each transaction, the medians of three runs beside the old build, on a shared Zen 5 virtual machine.
-It was never idle. The first figure is from a calmer period, before the last two steps below. The second is the final build at `-benchtime 2x`, when the old build too was 35 to 45% slower.
+It was never idle. The first figure is from a calmer period, before two small steps: the vector pass and the notes' pages. The second is the final build at `-benchtime 2x`, when the old build too was 34 to 45% slower.
 
 | Case | Ordering before | After | Sealing before | After |
 |---|---|---|---|---|
@@ -53,7 +53,7 @@ In one run of `tidelab solo --cores 6` on the crowd at 300,000 tx/s, with 3,000 
 | A checkpoint copies the order's tables, and the Sealer sorts and encodes the copy. The sweep's list is made from it on another stage | The pause, from 24 ms to 1.5 |
 | The Store stage makes the archive's page. The replica only copies one address for each unit | Execution's share of the replica's goroutine, from 130 ns a transaction to about 30, in one profile each |
 
-Format 1 is ordered no more slowly: 985 against 1,114 when healthy, and 2,974 against 3,149 with five reversing. The benchmark's checkpoints have the same hashes as before.
+Format 1 was ordered no more slowly after the first four steps: 985 against 1,114 when healthy, and 2,974 against 3,149 with five reversing. Four of the benchmark's checkpoints were compared, and had the same hashes as before.
 
 ## What failed, and wrong guesses
 
