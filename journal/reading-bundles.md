@@ -46,7 +46,7 @@ The framing was argued and modelled, and not seen on processes. One run of five,
 ## Which format the command sends
 
 Trying a bundle first costs its whole lifetime on a network before the seam, since a refusal is only advice. A node's status is unsigned, so one liar could switch a follower's bundles off.
-Only blocks of edition 6 have a settled time, so `submit` and followers read it from a certificate. An old certificate makes `submit` use format 1, which always works.
+Only blocks of edition 6 have a settled time, so followers read it from a certificate. `submit` did too, until [the outside checks](outside-checks.md#after-bundles-2b60848) showed what its bundles cost. It now always uses format 1.
 
 `verify` passes a proof of never only with `--never`, and `submit` does not print one. Scripts take success, or output, to mean a position.
 

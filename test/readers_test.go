@@ -62,11 +62,10 @@ func TestCommandsReadBundlesThatAFollowerForwarded(t *testing.T) {
 	defer c.Close()
 	eventually(t, "the follower is ready", func() bool { return c.Status()[0].Healthy })
 	traded := trade(t, c)
-	var own protocol.Entry
-	eventually(t, "the command sends a bundle", func() bool {
-		own = submitted(t, n, "--via", via, "--nonce", "7", "from the command")
-		return own.ID.InBundle()
-	})
+	own := submitted(t, n, "--via", via, "--nonce", "7", "from the command")
+	if own.ID.InBundle() {
+		t.Error("the command sent a bundle, which stops readers of earlier releases")
+	}
 	if line := succeed(t, n.dir, "feed", "--via", via, "--text", "--count", "1", "--from", fmt.Sprint(traded[1].Position)); !strings.Contains(line, traded[1].ID.String()) || !strings.Contains(line, `"payload":"b"`) {
 		t.Errorf("the feed, from inside a bundle, is %s", line)
 	}

@@ -20,7 +20,7 @@ type submitCommand struct {
 	Payload  string         `arg:"" help:"The payload as text, or - for the bytes of standard input."`
 	Hex      bool           `xor:"form" help:"The payload is written in hex."`
 	Signed   bool           `xor:"form" help:"The argument is a whole signed transaction in hex. Sending one again is safe."`
-	NoWait   bool           `help:"Fail at once if operators refuse a format 1 transaction, although it may yet be ordered. The default waits for its receipt, or for the proof that it never will be."`
+	NoWait   bool           `help:"Fail at once if operators refuse the transaction, although it may yet be ordered. The default waits for its receipt, or for the proof that it never will be."`
 	SignOnly bool           `help:"Print the signed transaction in hex and send nothing."`
 	Key      string         `short:"k" env:"TIDEWATER_ACCOUNT_KEY" placeholder:"FILE" help:"The account's private key (default: a new, throwaway account)."`
 	Nonce    *uint64        `help:"The nonce (default: the time in microseconds, so that nonces rise)."`
@@ -60,17 +60,17 @@ func (c *submitCommand) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	defer session.Close()
-	// A Stream would take a nonce of zero as leave to pick one.
-	send := c.sendAlone
-	if key != nil && tx.Nonce() != 0 && takesBundles(ctx, session, g) {
-		send = c.sendOnStream
+	if key != nil { // anew, by the operators' clocks
+		if tx, err = session.Sign(key, tx.Nonce(), tx.Payload()); err != nil {
+			return err
+		}
 	}
-	began := time.Now()
-	id, receipt, err := send(ctx, submission{session, g, out, key, tx})
+	began, id := time.Now(), tx.ID(g.Network())
+	receipt, err := c.send(ctx, session, out, tx, id)
 	switch {
 	case errors.Is(err, client.ErrNever):
 		return fmt.Errorf("%w\nfor the proof, run: tidewater receipt --never %s", err, id)
-	case client.Final(err), errors.Is(err, client.ErrNotSent) && key != nil, err != nil && id == protocol.ID{}:
+	case client.Final(err), errors.Is(err, client.ErrNotSent) && key != nil:
 		return err
 	case err != nil:
 		return fmt.Errorf("%w\nto learn the outcome later, run: tidewater receipt --wait %s", err, id)
@@ -80,6 +80,22 @@ func (c *submitCommand) Run(ctx context.Context, out *console) error {
 		out.warn(tooFewWarning(g, session.Status()))
 	}
 	return out.printJSON(receipt)
+}
+
+// send uses format 1, which readers of every release can follow. One call has no order for a bundle to keep.
+// A refusal ends it although one operator may have admitted it.
+func (c *submitCommand) send(ctx context.Context, session *client.Client, out *console, tx protocol.Tx, id protocol.ID) (*protocol.Receipt, error) {
+	receipt, err := session.Submit(ctx, tx)
+	refused, _ := errors.AsType[*client.RefusedError](err)
+	if c.NoWait || refused == nil || refused.Count == 0 || client.Final(err) || refused.Code == protocol.CodeExpiryTooFar {
+		return receipt, err
+	}
+	fmt.Fprintf(out.err, "%v\nIt may yet be ordered. Waiting for its receipt, or for the proof that it never will be.\n", err)
+	receipt, outcome := session.Await(ctx, id)
+	if outcome != nil {
+		return nil, fmt.Errorf("%w\n%w", err, outcome)
+	}
+	return receipt, nil
 }
 
 // tooFewWarning is no error, since a caller who saw one might sign the ordered transaction again.
