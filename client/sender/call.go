@@ -95,6 +95,7 @@ func (s *Sender) Start(f *Flight, now time.Time) (heldBack bool, err error) {
 	f.begin(now, s.Clock(now))
 	s.attend(now)
 	s.holdBack(f, now)
+	s.heldBack += len(f.items) - f.open
 	if f.open > 0 {
 		s.takeOff(f, now)
 	}

@@ -249,3 +249,17 @@ func BenchmarkSweep(b *testing.B) {
 		s.Sweep(s.now)
 	}
 }
+
+// A caller that paces itself by Pending would otherwise spin, until outcomes that it is slow to take filled MaxPending.
+func TestWhatIsHeldBackIsPendingUntilItsOutcomeIsHandedOver(t *testing.T) {
+	s := newStage(t, 5, Config{})
+	s.cutOff()
+	s.trade(9*time.Second, 200, func() {})
+	s.Ended()
+	before := s.Pending()
+	s.start(s.calls(1, 200)...)
+	during := s.Pending()
+	if notSent := len(s.Ended().outcomes); notSent != 200 || during != before+200 || s.Pending() != before {
+		t.Errorf("%d were not sent; %d were pending before, %d then, and %d once they were handed over", notSent, before, during, s.Pending())
+	}
+}

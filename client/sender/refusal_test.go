@@ -87,7 +87,7 @@ func TestAReplayThatAnOverloadKeepsRefusingEndsUnlessANodeWithTheLostCopyIsGone(
 			t.Errorf("with %d nodes refusing, %d calls are open", nodes, s.Pending())
 		}
 		s.start(s.calls(1, 1)...)
-		if s.Pending() != 1 {
+		if s.Ended(); s.Pending() != 1 {
 			t.Errorf("with %d nodes refusing, a new call leaves %d open", nodes, s.Pending())
 		}
 	}

@@ -80,6 +80,7 @@ type Sender struct {
 	jammer   *Flight               // a flight that jammed when it was last swept
 	backlog  backlog
 	ended    Reports
+	heldBack int       // of the outcomes in ended, those that Start gave
 	upset    time.Time // when something last happened that any open flight may have to act on
 	answered time.Time // when the newest flight with a receipt was made
 	rushed   uint64    // the calls up to this are replayed with no pause
@@ -125,13 +126,13 @@ func New(config Config, transport Transport, now time.Time) *Sender {
 	return s
 }
 
-// Pending returns how many transactions await an outcome.
-func (s *Sender) Pending() int { return s.open }
+// Pending returns how many transactions await an outcome. Those held back do until Ended hands theirs over.
+func (s *Sender) Pending() int { return s.open + s.heldBack }
 
 // Ended hands over the outcomes that have come about since it was last called.
 func (s *Sender) Ended() Reports {
 	ended := s.ended
-	s.ended = Reports{}
+	s.ended, s.heldBack = Reports{}, 0
 	return ended
 }
 
