@@ -48,3 +48,17 @@ All 110 ran unchanged, at load averages of 130 to 280 on 32 cores, and 104 held.
 | `cut-off-operator-drops-admitted`, `operator-takes-other-networks-folder` | Failed in set-up, as before. Their adapted copies were not run. |
 | `leaderless-halt` | Broke `bounded-time` and `answered`, while the checker itself stalled for up to 288 ms. It held in one more run, on cores of its own. |
 | `handover`, `standard-faults` (seed 948983458) | Broke `bounded-time` and `progress`, while the checker stalled for up to 632 and 321 ms. `handover` held in one more run, on less busy cores. |
+
+## After bundles (2b60848)
+
+132 of the 133 ran unchanged, six at a time on 18 shared cores, at load averages of 100 and more. `overload-collapses-goodput` was left out, and 123 held.
+
+| Check | Cause |
+|---|---|
+| `survivor-drops-admitted`, `restarted-lane-drops-backlog` | `tidewater submit` sent a bundle, and their reader skips a page that holds one. The first lacked exactly 1,235 transactions after each outage. I suspected the new fetching, until that proved to be one page. |
+| `follower-quits-before-far-operators-answer`, `retaining-follower-never-mends-damage`, `resend-says-expired` | Their set-up ended with `ErrFull`. It sends while `Pending` is under 1,000, and sleeps in its callback for each failure. Calls that the client held back counted against `MaxPending` but not in `Pending`, so it could spin. They now count in both. c31c116 counted in the same way. |
+| `restarted-door-stays-empty`, `refilled-disk-is-a-third-larger` | Show bugs that are open. |
+
+**`submit` sends format 1 again.** The upgrade steps warn that a bundle stops a released reader, so the two checks could have been adapted.
+But a new network takes bundles from its start, and so a command that scripts already use stopped readers where nobody had chosen a `Stream`. One call has no order to keep, and format 1 has proofs of never too.
+The price is that a refused call is not sent again until its expiry, as a bundle is. A second path and a request for a certificate went, and `--no-wait` now applies to every call.
