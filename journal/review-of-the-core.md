@@ -11,7 +11,7 @@ It found no way to lose data, fork, halt or answer wrongly.
 |---|---|
 | **Three of the ledger's tests failed from ae0e5ab on,** the hostile worlds among them. A block's counted time had doubled in the rule and the manual, but not in the tests' model. So nothing had held the new rule to the promises. | The model counts 200 ms. The worlds then break no promise. |
 | An operator's ledger leaves out other lanes' skipped reports, but no test ran it so: the simulator's judge needs them all. Nothing checked the counts for which a lane is put out against the skips. | `TestNotesAndUnheededLanesChangeNothingForBundles`. It passed at once. |
-| The clients and the desk said "settled" of an ID, and two packages each had a `warmTxs`. | Renamed, and written once. |
+| The clients and the desk said "settled" of an ID, two packages each had a `warmTxs`, and `Orderer.Pending` took a lane that only a test used. | Renamed, written once, and removed. |
 
 ## Run
 
@@ -51,4 +51,3 @@ None of these is shown by a test, and each would cost only time.
 - A liar can pass on a true header with entries that never resolve. While that waits, a laggard asks for that lane only 16 heights at a time.
 - An operator whose clock is out of step stops noting how far its links are read. So it puts off each request for as long as a want stands.
 - A laggard asks for a frame that f+1 lanes list, and never falls back on its transactions. Peers that have pruned the frame but keep those cannot help, so it joins.
-- `Orderer.Pending` takes a lane that only a test uses, and `pool.ReadMention` has no caller but tests.

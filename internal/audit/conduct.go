@@ -179,7 +179,7 @@ func (c *conduct) noteOutput(sealed *ledger.Sealed, origins []origin) {
 
 func pendingNames(orderer *ledger.Orderer) map[protocol.Ref]bool {
 	pending := map[protocol.Ref]bool{}
-	for tx := range orderer.Pending(0) {
+	for tx := range orderer.Pending() {
 		pending[*orderer.Naming().Of(tx)] = true
 	}
 	return pending

@@ -103,7 +103,7 @@ func (n *narrator) holds(tx *pool.Tx) bool {
 }
 
 func (n *narrator) pendingIn(orderer *ledger.Orderer) bool {
-	for tx := range orderer.Pending(0) {
+	for tx := range orderer.Pending() {
 		if n.holds(tx) {
 			return true
 		}

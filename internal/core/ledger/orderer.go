@@ -258,11 +258,11 @@ func (o *Orderer) beginCheckpoint(out *Ordered) *Checkpoint {
 	return c
 }
 
-// Pending lists the pending transactions, each by one of its copies, and whether a lane has reported each.
-func (o *Orderer) Pending(lane int) iter.Seq2[*pool.Tx, bool] {
-	return func(yield func(*pool.Tx, bool) bool) {
-		for slot := range o.pending.held {
-			if tx := o.pending.held[slot].tx; tx != nil && !yield(tx, o.rule.Reported(lane, order.Slot(slot))) {
+// Pending lists the pending transactions, each by one of its copies.
+func (o *Orderer) Pending() iter.Seq[*pool.Tx] {
+	return func(yield func(*pool.Tx) bool) {
+		for slot := range o.pending.slots() {
+			if !yield(o.pending.held[slot].tx) {
 				return
 			}
 		}

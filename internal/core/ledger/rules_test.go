@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"maps"
 	"testing"
 
 	"tidewater/internal/core/lane"
@@ -142,12 +141,13 @@ func TestField09LonelyReferencesAreCapped(t *testing.T) {
 	if n.orderer.Lonely(4) != 3 || len(ordered.Skipped) != 7 || ordered.Skipped[0].Lane != 4 {
 		t.Errorf("%d lonely and %d skipped, want 3 and 7", n.orderer.Lonely(4), len(ordered.Skipped))
 	}
-	for lane, want := range map[int]bool{0: false, 4: true} {
-		pending := maps.Collect(n.orderer.Pending(lane))
-		for _, reported := range pending {
-			if reported != want || len(pending) != 3 {
-				t.Errorf("lane %d: pending is %v", lane, pending)
-			}
+	pending := n.orderer.Freeze()
+	if len(pending.Slots) != 3 {
+		t.Errorf("%d are pending", len(pending.Slots))
+	}
+	for i := range pending.Slots {
+		if pending.Reported(0, i) || !pending.Reported(4, i) {
+			t.Errorf("%s is not lane 4's alone", pending.Refs[i])
 		}
 	}
 }
