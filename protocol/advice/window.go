@@ -13,6 +13,8 @@ const (
 	lagLimit = 500 * time.Millisecond
 	// A client is to blame if it offers more than usual, or gets over manyRefusals for each receipt.
 	manyRefusals = 0.25
+	// It floods if it offers more than usual, and so many times what gets receipts.
+	floodFactor = 2
 )
 
 // Window bounds a client's open calls in an overload, to as many as lately got receipts in one
@@ -62,13 +64,13 @@ func (w *Window) Behind(now time.Duration, open, own int, first, slack time.Dura
 		w.wary = now + w.horizon()
 	}
 	// A standing queue must not pass for a longer way. So it is shortened in the second half of each sample: a way would not be.
-	target := limit
-	if w.held && (queued || w.offer.surging()) && now-w.sampled > 2*w.horizon() {
+	target, flooding := limit, w.offer.surging() && w.offer.lately > floodFactor*w.rate
+	if w.held && (queued || flooding) && now-w.sampled > 2*w.horizon() {
 		target -= w.lag
 	}
 	behind := first > limit || now < w.wary && (queued || own >= WindowFloor) && float64(open) >= max(w.rate*target.Seconds(), WindowFloor)
-	// Holding back hides the queue of a client that surges. Any other must not stay wary of its own chance bursts.
-	if w.held = w.held || behind; behind && w.offer.surging() {
+	// Holding back hides the queue of a client that floods. Any other must not stay wary of its own chance bursts.
+	if w.held = w.held || behind; behind && flooding {
 		w.wary = now + w.horizon()
 	}
 	return behind

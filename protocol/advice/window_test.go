@@ -184,6 +184,25 @@ func TestTrapAChainStopsBeingWaryOnceItsQueueIsGone(t *testing.T) {
 	}
 }
 
+func TestTrapAChainWhoseRateHasOnlyRisenStopsBeingWaryToo(t *testing.T) {
+	const wait = 300 * time.Millisecond
+	w := NewWindow(0, 100*time.Millisecond)
+	for now := time.Duration(0); now < 26*time.Second; now += 250 * time.Millisecond {
+		calls, first := 10, wait
+		if now >= 18*time.Second {
+			calls = 30
+		}
+		if now == 20*time.Second {
+			first = 2 * time.Second
+		}
+		w.Admit(now, calls, 0, 0)
+		w.Receipts(now, calls, wait)
+		if w.Behind(now, 4*WindowFloor, 4*WindowFloor, first, time.Second) && now > 22*time.Second {
+			t.Fatalf("%v after the last queue, a burst is held back", now-20*time.Second)
+		}
+	}
+}
+
 func TestTrapAnOutageDoesNotPassForALongerWay(t *testing.T) {
 	w := NewWindow(0, 100*time.Millisecond)
 	w.Receipts(15*time.Second, 10, 11*time.Second)

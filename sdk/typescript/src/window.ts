@@ -7,6 +7,8 @@ export const WINDOW_FLOOR = 64;
 const LAG_LIMIT_MS = 500;
 /** A client is to blame for an overload if it offers more than usual, or gets more refusals than this for each receipt. */
 const MANY_REFUSALS = 0.25;
+/** It floods if it offers more than usual, and so many times what gets receipts. */
+const FLOOD_FACTOR = 2;
 
 /** Measures the rate of a client's calls, sent or not. */
 class Offer {
@@ -27,6 +29,11 @@ class Offer {
   /** Whether the client offers more than its usual rate. A new one that starts with a flood does. */
   get surging(): boolean {
     return this.#lately > HEADROOM * 1000 * this.#calm / Math.max(this.#coveredMs, MEMORY_MS / 4);
+  }
+
+  /** Whether it is surging, and offers more than so many calls a second. */
+  exceeds(perSecond: number): boolean {
+    return this.surging && this.#lately > perSecond;
   }
 }
 
@@ -113,11 +120,12 @@ export class CallWindow {
     const queued = firstMs > this.#usualMs + this.#lagMs / 2;
     if (queued) this.#waryUntil = now + horizon;
     // A standing queue must not pass for a longer way. So it is shortened in the second half of each sample: a way would not be.
-    const targetMs = this.#held && (queued || this.#offer.surging) && now - this.#sampledAt > 2 * horizon ? limitMs - this.#lagMs : limitMs;
+    const flooding = this.#offer.exceeds(FLOOD_FACTOR * this.#rate * 1000);
+    const targetMs = this.#held && (queued || flooding) && now - this.#sampledAt > 2 * horizon ? limitMs - this.#lagMs : limitMs;
     const behind = firstMs > limitMs || (now < this.#waryUntil && (queued || own >= WINDOW_FLOOR) && open >= Math.max(this.#rate * targetMs, WINDOW_FLOOR));
     this.#held ||= behind;
-    // Holding back hides the queue of a client that surges. Any other must not stay wary of its own chance bursts.
-    if (behind && this.#offer.surging) this.#waryUntil = now + horizon;
+    // Holding back hides the queue of a client that floods. Any other must not stay wary of its own chance bursts.
+    if (behind && flooding) this.#waryUntil = now + horizon;
     return behind;
   }
 

@@ -54,6 +54,17 @@ test("trap: a chain is held to its rate once it has shown a queue, and stops bei
   assert.deepEqual(heldAt, [20_000, 20_250, 20_500, 20_750]);
 });
 
+test("trap: a chain whose rate has only risen stops being wary too", () => {
+  const window = new CallWindow(0, 100), heldAt = [];
+  for (let now = 0; now < 26_000; now += 250) {
+    const calls = now < 18_000 ? 10 : 30;
+    window.admit(now, calls, 0, 0);
+    window.receipt(now, 300, calls);
+    if (window.behind(now, 4 * WINDOW_FLOOR, 4 * WINDOW_FLOOR, now === 20_000 ? 2000 : 300, 1000)) heldAt.push(now);
+  }
+  assert.deepEqual(heldAt, [20_000, 20_250, 20_500, 20_750]);
+});
+
 test("a chain that is behind holds back no light chain of its client", () => {
   const window = new CallWindow(0, 100), open = 2 * WINDOW_FLOOR;
   for (let now = 0; now < 20_000; now += 250) {
