@@ -34,6 +34,8 @@ const (
 	// maxUnnoted bounds the blocks that are recomputed and not yet in the operators'
 	// conduct. Beyond it the recomputation waits.
 	maxUnnoted = 64
+	// maxAhead bounds the blocks that are decoded and not yet recomputed.
+	maxAhead = 8
 )
 
 // ErrViolation marks a failure that the network is to blame for: a quorum signed
@@ -203,7 +205,7 @@ func (a *auditor) read() error {
 		}
 	}
 	for reports, lacking := a.Reports, uint64(0); ; {
-		err := history.Read(reports, a.Genesis, a.take)
+		err := a.readAhead(reports)
 		if errors.Is(err, errCovered) {
 			return nil
 		}
@@ -219,6 +221,30 @@ func (a *auditor) read() error {
 			return err
 		}
 	}
+}
+
+// readAhead takes the blocks of some reports, while the next are decoded. It does not wait for a source that has more to give.
+func (a *auditor) readAhead(reports io.Reader) error {
+	blocks, done := make(chan history.Block, maxAhead), make(chan struct{})
+	defer close(done)
+	var failure error
+	go func() {
+		defer close(blocks)
+		failure = history.Read(reports, a.Genesis, func(b history.Block) error {
+			select {
+			case blocks <- b:
+				return nil
+			case <-done:
+				return errCovered
+			}
+		})
+	}()
+	for b := range blocks {
+		if err := a.take(b); err != nil {
+			return err
+		}
+	}
+	return failure
 }
 
 // takeLead leaves the saved blocks to the saved reports. It starts at no uncertified

@@ -36,7 +36,19 @@ func (b Block) lacksCheckpoint() bool {
 type reader struct {
 	g    *protocol.Genesis
 	runs map[pool.Name]*pool.Run
-	next Block
+	// recent is in front of runs. All lanes name a run at about the same time, and the map is far too large for the caches.
+	recent [1 << 16]*pool.Run
+	next   Block
+}
+
+func (d *reader) slot(name pool.Name) **pool.Run { return &d.recent[uint16(name.Key)] }
+
+func (d *reader) find(name pool.Name) *pool.Run {
+	slot := d.slot(name)
+	if *slot == nil || (*slot).Name() != name {
+		*slot = d.runs[name]
+	}
+	return *slot
 }
 
 // Read decodes what one Writer or several in turn wrote, and calls visit for each block in order. It
@@ -59,7 +71,7 @@ func readOne(in io.Reader, g *protocol.Genesis, visit func(Block) error) error {
 	if _, err := io.ReadFull(in, start); err != nil || string(start) != magic+string(rune(Version)) {
 		return errors.Join(fmt.Errorf("not an export of reports of version %d", Version), err)
 	}
-	d := reader{g: g, runs: map[pool.Name]*pool.Run{}, next: Block{Segments: make([][]*lane.Segment, g.N())}}
+	d := &reader{g: g, runs: map[pool.Name]*pool.Run{}, next: Block{Segments: make([][]*lane.Segment, g.N())}}
 	for {
 		kind, data, err := readFrame(in)
 		if err != nil {
@@ -117,6 +129,7 @@ func (d *reader) frame(kind byte, r *protocol.Reader) {
 		d.next.Forks = append(d.next.Forks, lane.ReadFork(r, d.g))
 	case frameForget:
 		clear(d.runs)
+		clear(d.recent[:])
 	default:
 		r.Fail(fmt.Errorf("unknown frame %d", kind))
 	}
@@ -129,14 +142,14 @@ func (d *reader) segment(r *protocol.Reader) {
 	}
 	for draft := range packed.Drafts() {
 		if known := d.runs[draft.Name()]; known == nil || known.Bare {
-			d.runs[draft.Name()] = detach(draft)
+			d.runs[draft.Name()], *d.slot(draft.Name()) = detach(draft), draft
 		}
 	}
-	if !packed.Lookup(func(name pool.Name) *pool.Run { return d.runs[name] }) {
+	if !packed.Lookup(d.find) {
 		r.Fail(errors.New("a segment names a run that was not sent"))
 		return
 	}
-	s, err := packed.Unpack(func(draft *pool.Run) *pool.Run { return d.runs[draft.Name()] })
+	s, err := packed.Unpack(func(draft *pool.Run) *pool.Run { return d.find(draft.Name()) })
 	if r.Fail(err); err == nil {
 		d.next.Segments[s.Lane] = append(d.next.Segments[s.Lane], s)
 	}
