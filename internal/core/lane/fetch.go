@@ -35,12 +35,14 @@ type Request struct {
 	Blocking bool
 	// Tip, unless zero, is the hash of the one at To. Only it and its ancestors are wanted.
 	Tip protocol.Hash
+
+	least uint64 // Before leaves it this height
 }
 
 // Before cuts a request for a range where its answer would turn to copies, but leaves it spareSpan heights.
 func (q Request) Before(height uint64) Request {
 	if q.Tip == (protocol.Hash{}) {
-		q.To = min(q.To, max(height, q.From+spareSpan)-1)
+		q.To = min(q.To, max(height-1, q.From+spareSpan-1, q.least))
 	}
 	return q
 }
@@ -132,6 +134,12 @@ func (l *Lanes) Requests(unread time.Duration) (requests []Request) {
 			}
 		}
 		if l.due(&c.fetch, want, unread) {
+			// If the last round did not help, what is here may be of a chain that a restart has left.
+			if c.fetch.tries > 1 {
+				if want.least = want.To; want.Blocking {
+					want.least = c.fetch.needed
+				}
+			}
 			peers, ahead := l.holders(want, &c.fetch), want
 			// Heights do not tell branches apart, and those of other branches can fill an answer.
 			if f := &c.fetch; want.Blocking && f.missing != (protocol.Hash{}) && (c.forked() || l.attempt(want, f)%2 == 1) {

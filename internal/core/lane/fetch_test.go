@@ -247,3 +247,19 @@ func TestHoldersTakeTurnsToSendALongGapAndNothingBeyondIt(t *testing.T) {
 		t.Errorf("it asked for %d segments in %d rounds, to get %d past one liar", copies, rounds, lacking)
 	}
 }
+
+// A dead lane's first segments once waited for their runs for ever, and no request reached the restart that a block took.
+func TestARequestThatIsRepeatedReachesWhatABlockNeeds(t *testing.T) {
+	asker, _, first, last := behindBy(t, 100)
+	parent, cut := slices.Clone(genesis), slices.Clone(genesis)
+	parent[1], cut[1] = first.after(consensus.Tip{}), last.after(consensus.Tip{})
+	for ; asker.now.Since < 4*firstRetry; asker.pass(10 * time.Millisecond) {
+		asker.lanes.Between(parent, cut, 2)
+		for _, q := range asker.lanes.Requests(0) {
+			if q = q.Before(q.From); q.Tip == (protocol.Hash{}) && q.To == last.Height-1 {
+				return
+			}
+		}
+	}
+	t.Error("no request reaches it")
+}
