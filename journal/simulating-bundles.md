@@ -49,13 +49,9 @@ A review, and not a seed, found that bare references could put bundles into a lo
 
 ## Left
 
-If the quorum needs an operator that is seconds behind in a surge, receipts can take over 5 s to resume. Seeds 3436 and 3505 did so before bundles too.
-The laggard's processor is full, so answers wait in its queue and it asks again: in one run it sent over 13,000 wants in about 6 s.
-The budgets of `fetch` are sized for a real core, and here one is 40 times slower, so the simulator overstates this. Copying certified blocks in bulk would remove it.
-
-Seed 500797 with `--seams` has no surge, but nine slow operators, dense traffic and a tick of 10 ms. Two newcomers never catch up. Full processors are the likely cause, which was not measured.
+[Operators that are behind](reading-before-asking.md) have their own entry.
 
 A `Stream` that loses a bundle sends nothing until that is proved never, which can take its lifetime and 3 s. A surge's judge gives it 3 s from when all are back.
 Operators that were paused through a surge miss that too, while they work through what their sockets hold.
 
-The surge story carries 1,040 to 1,280 a second over four seeds, of about 2,500, and demands 1,200. So it misses at `-story-seed 5`. Why so much of the capacity goes was not found.
+The surge story carries 1,040 to 1,280 a second over four seeds, of about 2,500, and demands 1,200. So it misses at `-story-seed 5`.

@@ -1,0 +1,74 @@
+# An operator that is behind reads before it asks
+
+**Problem.** About one simulator seed in 1,000 missed a time limit. Most were surges in which the quorum needed an operator that had just come back.
+A scratch trace printed each worker's time and queue, and the messages by kind, once a second.
+
+| Seen at the laggard | Cause |
+|---|---|
+| Up to 7,900 messages waited to be decoded, nearly all copies of segments (seed 500797, with `--seams`). | Its timers ran while the answers sat in its own queue. A holder sends nothing twice at once, but each retry went to other holders. |
+| One round of requests filled the processor for over a second. | Two or three holders of each lane were each asked for all from a height on, even past what had come by the lane's own link. |
+| Half its processor went to 6,800 wants (seed 11000692). | A block's missing bodies were wanted one transaction at a time, though they came in frames of ten. That is why most failing surges were in format 1. |
+
+## Choices
+
+| Question | Chosen | Instead of | Why |
+|---|---|---|---|
+| How to tell that the fault is its own | The times in peers' segments and pulses, on all links but f | An echo on each link | An echo costs messages whenever anything is wanted, and a round trip before each hedge. |
+| | | The length of its own queue | The backlog is in sockets, where it cannot be seen. |
+| Copies of a long range | One holder sends it, in turns, and the others 16 heights | Asking only one | A liar would then hold up a block. |
+| What to copy in bulk | Frames that f+1 lanes list | Certified blocks with their bodies | When the quorum needs the laggard, the blocks have no certificate yet. When it does not, a checkpoint and the archive are copied in bulk already. |
+
+## What each gained
+
+Seconds until receipts resumed, and until all were back. The limits are 5 and 60. Each row adds to the one above, and a seed's run changes with any change of timing.
+
+| Change | 3436 | 11000692 | 11000936 | 500797 |
+|---|---|---|---|---|
+| None | Failed | Failed | Failed | Failed |
+| Asking only once the links are read | 4.2, 7.4 | 4.0, 4.4 |  | 0.4, 2.4 |
+| One holder for a long range | 2.6, 5.2 | 4.0, 4.8 | 3.0, 5.6 | |
+| Bodies by the frame | 1.6, 5.4 | 1.8, 2.4 | 1.8, 3.4 | |
+
+Of seeds with a surge, 3 of 64 failed before, all because receipts did not resume. Afterwards none of 597 failed so, and six missed the limit below.
+
+**A wrong guess.** Cutting each request at the first segment that waits seemed safe. In seed 15000071, with `--seams`, those were of a dead lane's old chain, and no request reached the restart that a block took.
+A request that is repeated now reaches what the block needs. That took 11000936 back to 4.0 and 5.2 s, together with other changes of that hour.
+
+## On processes
+
+`collapse-die.json` with no retries, at a steady 180,000 tx/s, and one operator killed for 30 s. Five operators had two cores each (`--cores 2 --retain-mb 600 --no-check`), on a busy machine. One run each, so the noise is unknown.
+
+| | From its start to "in step" | Refused after its return | Refused before it |
+|---|---|---|---|
+| Before | 7.8 s | 68,221 | 5,491 |
+| After | 4.1 s | 0 | 178,825, most as the cold burst began; the cause was not found |
+
+At 120,000 tx/s it was in step in 3.1 s before these changes.
+
+## Readers
+
+The history was `tidelab solo` with `crowd.json` at 200,000 tx/s for 10 s, with the tick and the makers' gathering doubled so that bundles are as at 400,000. It had 2.18 million positions, in 705,000 units of 21 lanes. Each reader had eight cores.
+
+| Reader | Seconds | Positions a second |
+|---|---|---|
+| A new follower | 2.8 | 780,000 |
+| The audit | 17.0 and 22.6 | 128,000 at best |
+| The audit, decoding ahead and with a small table of recent runs | 13.1 | 166,000 |
+| Only downloading the reports, 555 MB | 6.4 | 340,000 |
+
+So an audit **misses** the burst. Decoding and the operators' conduct each take 7.5 s of one goroutine, mostly in cache misses for each lane's entry.
+An export names a run by 32 bytes in every lane. Naming it by its number in the export would shrink that, and let both index arrays.
+
+## Other seeds
+
+Seed 9300159 had a call that ended as unknown. Slow links kept the feed 2.8 s behind, so operators relayed nothing. One lane had listed a bundle and another was dead, which kept it viable, and so the horizon stood still.
+The client's patience stopped only at 5 s of lag. It now stops where relays do, at `protocol.MaxLag`. To relay through any lag would make work in an overload.
+
+In seed 14000310 a `Stream` shed 8% of its calls with no queue. Its rate had only risen, which counted as a surge, so each chance burst that it held back kept it wary. Now it must also offer twice what gets receipts.
+
+## Left
+
+About one surge in a hundred still loses some of the usual load 3 s after all are back. In seed 14001706 operators were paused through the surge, and its backlog holds the `Stream`s back.
+In 14004817 a slow leader and its change seem to pass for a queue, and operators say busy. Seed 13014525 also had refusals 4 s after its surge, which were not explained, and it has moved since.
+
+In the surge story, reading and refusing 5,000 a second takes about 40% of each simulated core. So its capacity in a surge is near 1,600, and not 2,500.
