@@ -44,6 +44,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [Lanes and cuts](lanes-and-cuts.md) | Acks without hashes, lanes that restart, and validity after the order. |
 | [Report encodings](report-encodings.md) | Naming frames instead of transactions, by bytes and by CPU. |
 | [Lanes on the links](lanes-on-the-links.md) | Taking peers' entries off the voting goroutine. |
+| [Generations](generations.md) | Holding a run once for all lanes, so that the voter loads no routine entry. |
 | [Splitting the replica](splitting-the-replica.md) | Three parts behind interfaces, imports that run one way, and one meaning for a word. |
 | [Outages and stand-ins](outages-and-stand-ins.md) | Three faults of a lane that no block was taking. |
 | [Agreement and its quorum](agreement-and-quorum.md) | A pipelined stable leader; 15 against 14, and one round against two. |
