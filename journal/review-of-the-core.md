@@ -10,6 +10,7 @@ It found no way to lose data, fork, halt or answer wrongly.
 | Fault | Cure |
 |---|---|
 | **Three of the ledger's tests failed from ae0e5ab on,** the hostile worlds among them. A block's counted time had doubled in the rule and the manual, but not in the tests' model. So nothing had held the new rule to the promises. | The model counts 200 ms. The worlds then break no promise. |
+| **One liar could still have a client call a bundle's outcome unknown after 10 s,** and not outwait the horizon that it holds (8939f23). Its answer of `pruned` was believed. | It takes f+1, in both clients. `TestAHeldHorizonIsNoReasonToGiveUp` fails without that. |
 | An operator's ledger leaves out other lanes' skipped reports, but no test ran it so: the simulator's judge needs them all. Nothing checked the counts for which a lane is put out against the skips. | `TestNotesAndUnheededLanesChangeNothingForBundles`. It passed at once. |
 | The clients and the desk said "settled" of an ID, two packages each had a `warmTxs`, and `Orderer.Pending` took a lane that only a test used. | Renamed, written once, and removed. |
 
@@ -47,6 +48,7 @@ Each test that changed was compared with its old form. None was reseeded, and no
 
 None of these is shown by a test, and each would cost only time.
 
+- `Await` of a bundle's ID still gives up after 10 s of a held horizon, and must be called again.
 - A liar can keep some operators from idling, by sending only them segments that list what is done. They then take the idle lanes' gaps for load, which may earn a leader about 320 ms of slack there.
 - A liar can pass on a true header with entries that never resolve. While that waits, a laggard asks for that lane only 16 heights at a time.
 - An operator whose clock is out of step stops noting how far its links are read. So it puts off each request for as long as a want stands.

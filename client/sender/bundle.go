@@ -46,6 +46,7 @@ type bundle struct {
 
 	resends int
 	refusal protocol.Code // the last that more nodes gave than can lie
+	pruned  set           // the nodes that say that they have pruned its time
 }
 
 // Size returns the most that calls add to a bundle, which is if each has an account of its own.

@@ -76,7 +76,7 @@ func (s *Sender) seekProof(f *Flight, now time.Time) {
 
 // patienceForProof outlasts a held horizon if f is a bundle of which operators may yet sign a statement.
 func (s *Sender) patienceForProof(f *Flight) time.Duration {
-	if f.bundle == nil || s.config.Relayed || f.items[0].unsure == protocol.CodePruned {
+	if f.bundle == nil || s.config.Relayed || f.bundle.pruned.count() >= s.Vouchers() {
 		return s.config.Patience
 	}
 	return s.config.Patience + protocol.LanePatience.Duration()

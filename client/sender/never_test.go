@@ -197,16 +197,22 @@ func TestAStallJustPastTheExpiryIsNoReasonToGiveUp(t *testing.T) {
 }
 
 func TestAHeldHorizonIsNoReasonToGiveUp(t *testing.T) {
-	for answer, want := range map[protocol.Code]error{protocol.CodeTimeout: ErrNever, protocol.CodePruned: ErrUnknown} {
+	for _, c := range []struct {
+		answer protocol.Code
+		nodes  int
+		want   error
+	}{{protocol.CodeTimeout, 5, ErrNever}, {protocol.CodePruned, 1, ErrNever}, {protocol.CodePruned, 2, ErrUnknown}} {
 		v := newVenue(t, 5, near)
 		v.silent = set{1<<5 - 1}
 		v.place(1)
 		v.run(DefaultLifetime+time.Second, 0)
-		v.Hear(0, &protocol.Refusals{Items: []protocol.Refusal{{ID: v.queue.oldest.items[0].id, Code: answer}}}, v.now)
+		for node := range c.nodes {
+			v.Hear(node, &protocol.Refusals{Items: []protocol.Refusal{{ID: v.queue.oldest.items[0].id, Code: c.answer}}}, v.now)
+		}
 		v.run(protocol.LanePatience.Duration(), 0)
 		v.silent = set{}
-		if v.run(3*time.Second, 0); len(v.outcomes) != 1 || !errors.Is(v.outcomes[0].Err, want) {
-			t.Errorf("after %v it ended as %+v", answer, v.outcomes)
+		if v.run(3*time.Second, 0); len(v.outcomes) != 1 || !errors.Is(v.outcomes[0].Err, c.want) {
+			t.Errorf("after %v from %d nodes it ended as %+v", c.answer, c.nodes, v.outcomes)
 		}
 	}
 }

@@ -68,7 +68,9 @@ func (s *Sender) onRefusal(it *item, from *link, code protocol.Code, now time.Ti
 		return
 	case code == protocol.CodeExpired:
 	case cannotKnow(code) || it.question():
-		it.unsure = code
+		if it.unsure = code; code == protocol.CodePruned && f.bundle != nil {
+			f.bundle.pruned.add(from.number)
+		}
 	default:
 		s.noteRefuser(it, from, now)
 		if f.roaming && (code == protocol.CodeBusy || code == protocol.CodeBehind) {

@@ -62,5 +62,6 @@ const LANE_PATIENCE_MS = 120_000;
 
 /** Outlasts a held horizon if the flight is a bundle of which operators may yet sign a statement. */
 export function patienceForProof(nodes: Nodes, { bundle, pending: [pending] }: Flight, patienceMs: number): number {
-  return bundle && !nodes.relayed && pending?.unsure !== "pruned" ? patienceMs + LANE_PATIENCE_MS : patienceMs;
+  const pruned = [...pending?.refusals?.values() ?? []].filter((code) => code === "pruned").length > nodes.faulty;
+  return bundle && !nodes.relayed && !pruned ? patienceMs + LANE_PATIENCE_MS : patienceMs;
 }

@@ -61,7 +61,7 @@ test("trap: a proof is not given up while the network stands still, nor asked fo
   assert.equal(run(2000, (clock) => clock), "given up");
 });
 
-test("a bundle that was sent to operators outwaits a held horizon, unless they have pruned its time", () => {
-  const patience = (relayed, unsure) => patienceForProof({ relayed }, { bundle: {}, pending: new Set([{ unsure }]) }, 10_000);
-  assert.deepEqual([patience(false, "timeout"), patience(false, "pruned"), patience(true)], [130_000, 10_000, 10_000]);
+test("a bundle that was sent to operators outwaits a held horizon, unless f+1 have pruned its time", () => {
+  const patience = (relayed, ...codes) => patienceForProof({ relayed, faulty: 1 }, { bundle: {}, pending: new Set([{ refusals: new Map(codes.entries()) }]) }, 10_000);
+  assert.deepEqual([patience(false, "timeout", "pruned"), patience(false, "pruned", "pruned"), patience(true)], [130_000, 10_000, 10_000]);
 });
