@@ -181,6 +181,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [The eighth independent check](independent-check-8.md) | Faults, proxies and upgraded folders, and a crowd that breaks promise 4. |
 | [The ninth independent check](independent-check-9.md) | Streams, proofs of never and the settled time, under faults and lies. |
 | [A review of own order](review-of-own-order.md) | The rule, the gates, never and the settled time against the promises: two faults, and what is in doubt. |
+| [A review of the core](review-of-the-core.md) | A second reading of the rework for speed: what was run, argued and left. |
 | [Promises of doors and epochs](promises-of-doors-and-epochs.md) | The lists that their first outside tests went by. |
 | [Tests that failed by chance](chance-failures.md) | Premises that tests never made sure of. |
 | [Every fault in one run](fault-runs-on-real-machines.md) | Real power cuts at load, and eleven runs, good and bad. |
