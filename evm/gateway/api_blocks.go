@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,7 +15,7 @@ import (
 	"tidewater/evm/rollup"
 )
 
-const maxLogBlocks, maxLogs, maxFeeBlocks, maxFeePercentiles = 10_000, 10_000, 1024, 100
+const maxFeeBlocks, maxFeePercentiles = 1024, 100
 
 // isLatest is true of every tag but "earliest", since each block is final.
 func isLatest(number rpc.BlockNumber) bool { return number < 0 && number != rpc.EarliestBlockNumber }
@@ -82,74 +81,4 @@ func (a blockAPI) block(header *types.Header, full bool) (_ object, err error) {
 		}
 	}
 	return extend(header, object{"transactions": txs, "size": hexutil.Uint64(block.Size()), "uncles": []any{}, "withdrawals": []any{}})
-}
-
-// anyOf is one value or a list of them. An empty one matches all.
-type anyOf[T interface {
-	comparable
-	Bytes() []byte
-}] []T
-
-func (a *anyOf[T]) UnmarshalJSON(text []byte) error {
-	if text[0] == '"' {
-		text = slices.Concat([]byte("["), text, []byte("]"))
-	}
-	return json.Unmarshal(text, (*[]T)(a))
-}
-
-func (a anyOf[T]) has(value T) bool { return len(a) == 0 || slices.Contains(a, value) }
-
-func (a anyOf[T]) mayBeIn(bloom types.Bloom) bool {
-	return len(a) == 0 || slices.ContainsFunc(a, func(value T) bool { return bloom.Test(value.Bytes()) })
-}
-
-type logFilter struct {
-	BlockHash          *common.Hash
-	FromBlock, ToBlock *rpc.BlockNumber
-	Address            anyOf[common.Address]
-	Topics             []anyOf[common.Hash]
-}
-
-func (f *logFilter) matches(log *types.Log) bool {
-	return f.Address.has(log.Address) && len(log.Topics) >= len(f.Topics) &&
-		slices.EqualFunc(f.Topics, log.Topics[:len(f.Topics)], anyOf[common.Hash].has)
-}
-
-func (a blockAPI) GetLogs(filter logFilter) ([]*types.Log, error) {
-	head := a.chain.CurrentHeader().Number.Uint64()
-	resolve := func(number *rpc.BlockNumber) uint64 {
-		if number == nil || isLatest(*number) {
-			return head
-		}
-		return uint64(max(*number, 0))
-	}
-	first, last := resolve(filter.FromBlock), min(resolve(filter.ToBlock), head)
-	if filter.BlockHash != nil {
-		header := a.chain.GetHeaderByHash(*filter.BlockHash)
-		if header == nil {
-			return nil, errors.New("header not found")
-		}
-		first, last = header.Number.Uint64(), header.Number.Uint64()
-	}
-	if last >= first+maxLogBlocks {
-		return nil, fmt.Errorf("ask for at most %d blocks", maxLogBlocks)
-	}
-	logs, size := []*types.Log{}, 0
-	for number := first; number <= last; number++ {
-		header := a.chain.GetHeaderByNumber(number)
-		if header.Bloom == (types.Bloom{}) || !filter.Address.mayBeIn(header.Bloom) {
-			continue
-		}
-		for _, receipt := range rawdb.ReadReceipts(a.chain.DB, header.Hash(), number, header.Time, a.chain.Config()) {
-			for _, log := range receipt.Logs {
-				if filter.matches(log) {
-					logs, size = append(logs, log), size+2*len(log.Data)
-				}
-			}
-		}
-		if len(logs) > maxLogs || size > maxResponseBytes {
-			return nil, fmt.Errorf("over %d logs or %d bytes match: ask for fewer blocks", maxLogs, maxResponseBytes)
-		}
-	}
-	return logs, nil
 }

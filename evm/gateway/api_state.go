@@ -103,8 +103,19 @@ func upcoming(header *types.Header, at *rpc.BlockNumberOrHash) *types.Header {
 	return header
 }
 
-func (a stateAPI) Call(args callArgs, at *rpc.BlockNumberOrHash) (hexutil.Bytes, error) {
-	return read(a, at, func(db *state.StateDB, header *types.Header) (hexutil.Bytes, error) {
+// simulate is read for what runs the EVM, which only so many may do at once.
+func simulate[T any](ctx context.Context, a stateAPI, at *rpc.BlockNumberOrHash, run func(*state.StateDB, *types.Header) (T, error)) (none T, err error) {
+	ctx, cancel := context.WithTimeout(ctx, longestWait)
+	defer cancel()
+	if err := a.g.simulating.Acquire(ctx, 1); err != nil {
+		return none, errors.New("the gateway is too busy with other calls; try again later")
+	}
+	defer a.g.simulating.Release(1)
+	return read(a, at, run)
+}
+
+func (a stateAPI) Call(ctx context.Context, args callArgs, at *rpc.BlockNumberOrHash) (hexutil.Bytes, error) {
+	return simulate(ctx, a, at, func(db *state.StateDB, header *types.Header) (hexutil.Bytes, error) {
 		evm := vm.NewEVM(core.NewEVMBlockContext(upcoming(header, at), a.g.chain, nil), db, a.g.chain.Config(), vm.Config{NoBaseFee: true})
 		defer evm.Release()
 		result, err := core.ApplyMessage(evm, args.message(), core.NewGasPool(params.MaxTxGas))
@@ -116,7 +127,7 @@ func (a stateAPI) Call(args callArgs, at *rpc.BlockNumberOrHash) (hexutil.Bytes,
 }
 
 func (a stateAPI) EstimateGas(ctx context.Context, args callArgs, at *rpc.BlockNumberOrHash) (hexutil.Uint64, error) {
-	return read(a, at, func(db *state.StateDB, header *types.Header) (hexutil.Uint64, error) {
+	return simulate(ctx, a, at, func(db *state.StateDB, header *types.Header) (hexutil.Uint64, error) {
 		options := &gasestimator.Options{Config: a.g.chain.Config(), Chain: a.g.chain, Header: upcoming(header, at), State: db, ErrorRatio: 0.015}
 		gas, revert, err := gasestimator.Estimate(ctx, args.message(), options, params.MaxTxGas)
 		return hexutil.Uint64(gas), explain(err, revert)

@@ -18,8 +18,8 @@ import (
 )
 
 const (
-	// longestSend is under viem's timeout of 10 s.
-	longestSend = 8 * time.Second
+	// longestWait is under viem's timeout of 10 s.
+	longestWait = 8 * time.Second
 	// shortestSend is how long ethers caches an account's nonce. After a quicker answer it would use the same one again.
 	shortestSend = 250 * time.Millisecond
 )
@@ -51,7 +51,7 @@ type transactionAPI struct{ g *Gateway }
 // SendRawTransaction waits for the outcome, since its answer is the one place where every wallet shows an error.
 func (a transactionAPI) SendRawTransaction(ctx context.Context, raw hexutil.Bytes) (common.Hash, error) {
 	soonest := time.Now().Add(shortestSend)
-	ctx, cancel := context.WithTimeout(ctx, longestSend)
+	ctx, cancel := context.WithTimeout(ctx, longestWait)
 	defer cancel()
 	tx, err := rollup.Decode(raw)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"strings"
 	"sync"
 	"time"
 
@@ -47,6 +48,8 @@ type Gateway struct {
 	failures   *lru.Cache[common.Hash, *failure]
 	// checking keeps a crowd of calls from the run queue, where bundles would wait behind them until they expired.
 	checking *semaphore.Weighted
+	// simulating does the same for eth_call and eth_estimateGas. It is apart, so that no send waits behind them.
+	simulating *semaphore.Weighted
 
 	mu        sync.Mutex // taken after a user's
 	users     map[common.Address]*user
@@ -61,8 +64,8 @@ type user struct {
 	mu      sync.Mutex
 	key     *protocol.PrivateKey
 	stream  Stream
-	sent    map[uint64]*submission // by nonce, until the outcome
-	changed chan struct{}          // closed and replaced when sent grows
+	sent    map[uint64]*submission        // by nonce, until the outcome
+	waiting map[*submission]chan struct{} // for lower nonces; each is closed when its turn may have come
 }
 
 // submission is a transaction that has no outcome yet.
@@ -88,9 +91,10 @@ func (f *failure) Error() string { return f.Status + ": " + f.Reason }
 func New(chain *rollup.Chain, maxPayload int, newStream func() (Stream, error)) *Gateway {
 	return &Gateway{
 		chain: chain, newStream: newStream, maxPayload: maxPayload, secret: rand.Text(),
-		failures: lru.NewCache[common.Hash, *failure](maxFailures),
-		checking: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)*3/4))),
-		users:    map[common.Address]*user{}, open: map[common.Hash]*submission{},
+		failures:   lru.NewCache[common.Hash, *failure](maxFailures),
+		checking:   semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)*3/4))),
+		simulating: semaphore.NewWeighted(int64(max(1, runtime.GOMAXPROCS(0)/2))),
+		users:      map[common.Address]*user{}, open: map[common.Hash]*submission{},
 	}
 }
 
@@ -109,7 +113,7 @@ func (g *Gateway) submit(ctx context.Context, tx *types.Transaction) (*submissio
 	}
 	s, fresh, err := g.admit(tx, from)
 	if fresh {
-		if err := g.sendInTurn(ctx, s); err != nil {
+		if err := g.sendInTurn(s); err != nil {
 			g.end(s, &failure{Status: "not sent", Reason: err.Error()})
 		}
 	}
@@ -150,7 +154,7 @@ func (g *Gateway) admit(tx *types.Transaction, from common.Address) (s *submissi
 	}
 	u := g.users[from]
 	if u == nil {
-		u = &user{sent: map[uint64]*submission{}, changed: make(chan struct{})}
+		u = &user{sent: map[uint64]*submission{}, waiting: map[*submission]chan struct{}{}}
 		g.users[from] = u
 	}
 	if u.open >= maxOpenOfUser || u.openBytes+size > maxOpenBytesOfUser {
@@ -162,8 +166,8 @@ func (g *Gateway) admit(tx *types.Transaction, from common.Address) (s *submissi
 	return s, true, nil
 }
 
-func (g *Gateway) sendInTurn(ctx context.Context, s *submission) error {
-	ctx, cancel := context.WithTimeout(ctx, gapWait)
+func (g *Gateway) sendInTurn(s *submission) error {
+	ctx, cancel := context.WithTimeout(context.Background(), gapWait) // not the caller's, as others may have joined it
 	defer cancel()
 	u, nonce := s.user, s.tx.Nonce()
 	u.mu.Lock()
@@ -180,13 +184,15 @@ func (g *Gateway) sendInTurn(ctx context.Context, s *submission) error {
 		case ctx.Err() != nil:
 			return fmt.Errorf("%w: next nonce %d, tx nonce %d", core.ErrNonceTooHigh, next, nonce)
 		}
-		changed := u.changed
+		turn := make(chan struct{})
+		u.waiting[s] = turn
 		u.mu.Unlock()
 		select {
-		case <-changed:
+		case <-turn:
 		case <-ctx.Done():
 		}
 		u.mu.Lock()
+		delete(u.waiting, s)
 	}
 }
 
@@ -220,9 +226,22 @@ func (g *Gateway) send(s *submission) error {
 		return err
 	}
 	u.sent[s.tx.Nonce()] = s
-	close(u.changed)
-	u.changed = make(chan struct{})
+	u.wake(s.tx.Nonce())
 	return nil
+}
+
+// wake wakes those who waited for a nonce to leave, and no others: the executor needs the lock that they all take.
+func (u *user) wake(left uint64) {
+	next := left + 1
+	for u.sent[next] != nil {
+		next++
+	}
+	for s, turn := range u.waiting {
+		if s.tx.Nonce() <= next {
+			close(turn)
+			delete(u.waiting, s)
+		}
+	}
 }
 
 func unordered(err error) *failure {
@@ -269,6 +288,7 @@ func (g *Gateway) end(s *submission, why *failure) {
 		return
 	}
 	if why != nil {
+		why.Reason = strings.TrimPrefix(why.Reason, why.Status+": ") // a Stream's errors may say it too
 		why.ours, s.err = true, why
 		g.failures.Add(hash, why)
 	}

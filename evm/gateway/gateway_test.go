@@ -1,19 +1,23 @@
 package gateway
 
 import (
+	"context"
 	"crypto/ecdsa"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"math/big"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/ethereum/go-ethereum/common"
 	"github.com/ethereum/go-ethereum/core"
 	"github.com/ethereum/go-ethereum/core/types"
 	"github.com/ethereum/go-ethereum/crypto"
+	"golang.org/x/sync/semaphore"
 
 	"tidewater/client"
 	"tidewater/evm/rollup"
@@ -98,7 +102,7 @@ func TestAUsersTransactionsLeaveOnOneStreamInTheOrderOfTheirNonces(t *testing.T)
 	for nonce := 4; nonce >= 0; nonce-- {
 		s, _, err := r.admit(r.transfer(alice, uint64(nonce)), address(alice))
 		group.Go(func() {
-			if err := errors.Join(err, r.sendInTurn(t.Context(), s)); err != nil {
+			if err := errors.Join(err, r.sendInTurn(s)); err != nil {
 				t.Error(err)
 			}
 		})
@@ -154,8 +158,10 @@ func TestWhatCannotBeSentIsRefusedWithItsCause(t *testing.T) {
 	r := newRig(t)
 	r.wantError(<-r.call(r.transfer(must(crypto.GenerateKey()), 0)), "insufficient funds")
 	r.wantError(<-r.call(r.transfer(alice, 1)), "nonce too high")
-	r.refusal = client.ErrNotSent
-	r.wantError(<-r.call(r.transfer(alice, 0)), "not sent")
+	r.refusal = errors.New("not sent: busy") // as a Stream words it
+	if err := <-r.call(r.transfer(alice, 0)); err == nil || err.Error() != "not sent: busy" {
+		t.Fatalf("got %v", err)
+	}
 	r.refusal = nil
 	for nonce := range uint64(maxOpenOfUser) {
 		must(r.submit(t.Context(), r.transfer(alice, nonce)))
@@ -175,7 +181,104 @@ func TestACallMayGiveNullForWhatItLeavesOut(t *testing.T) {
 	if err := json.Unmarshal([]byte(`{"to": null, "gas": null, "value": null, "input": null, "data": "0x60015ff3"}`), &args); err != nil {
 		t.Fatal(err)
 	}
-	if code, err := (stateAPI{newRig(t).Gateway}).Call(args, nil); err != nil || len(code) != 1 {
+	if code, err := (stateAPI{newRig(t).Gateway}).Call(t.Context(), args, nil); err != nil || len(code) != 1 {
 		t.Fatalf("got %v, %v", code, err)
 	}
+}
+
+// waitInTurn submits a transaction whose nonce is early, and returns once it waits for its turn.
+func (r *rig) waitInTurn(ctx context.Context, tx *types.Transaction) (turn chan struct{}) {
+	go func() { _, _ = r.submit(ctx, tx) }()
+	for start := time.Now(); turn == nil; runtime.Gosched() {
+		if s := r.find(tx.Hash()); s != nil {
+			s.user.mu.Lock()
+			turn = s.user.waiting[s]
+			s.user.mu.Unlock()
+		} else if time.Since(start) > longestWait {
+			r.t.Fatal("it does not wait")
+		}
+	}
+	return turn
+}
+
+func TestASendWakesOnlyTheNextNonce(t *testing.T) {
+	r := newRig(t)
+	turn := r.waitInTurn(t.Context(), r.transfer(alice, 2))
+	must(r.submit(t.Context(), r.transfer(alice, 0)))
+	select {
+	case <-turn:
+		t.Error("nonce 0 woke nonce 2")
+	default:
+	}
+	must(r.submit(t.Context(), r.transfer(alice, 1)))
+	<-turn
+	for range 3 {
+		<-r.sent
+	}
+}
+
+func TestACallerWhoHangsUpSpoilsNothingForOneWhoJoined(t *testing.T) {
+	r := newRig(t)
+	ctx, hangUp := context.WithCancel(t.Context())
+	r.waitInTurn(ctx, r.transfer(alice, 1))
+	joined := must(r.submit(t.Context(), r.transfer(alice, 1)))
+	hangUp()
+	select {
+	case <-joined.done:
+		t.Fatal(joined.err)
+	case <-time.After(gapWait / 40):
+	}
+	must(r.submit(t.Context(), r.transfer(alice, 0)))
+	<-r.sent
+	<-r.sent
+}
+
+func TestChecksAndSimulationsEachHaveACapOfTheirOwn(t *testing.T) {
+	r := newRig(t)
+	fill := func(slots *semaphore.Weighted) (taken int64) {
+		for ; slots.TryAcquire(1); taken++ {
+			if taken >= int64(runtime.GOMAXPROCS(0)) {
+				t.Fatal("it has more slots than there are threads")
+			}
+		}
+		return taken
+	}
+	soon := func() context.Context {
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+		t.Cleanup(cancel)
+		return ctx
+	}
+	api, slots := stateAPI{r.Gateway}, fill(r.checking)
+	_, err := r.submit(soon(), r.transfer(alice, 0))
+	r.wantError(err, "not sent: the gateway is too busy")
+	must(api.Call(t.Context(), callArgs{}, nil))
+	r.checking.Release(slots)
+
+	fill(r.simulating)
+	_, err = api.Call(soon(), callArgs{}, nil)
+	r.wantError(err, "too busy")
+	_, err = api.EstimateGas(soon(), callArgs{}, nil)
+	r.wantError(err, "too busy")
+	must(r.submit(t.Context(), r.transfer(alice, 0)))
+	_, err = r.submit(t.Context(), r.transfer(must(crypto.GenerateKey()), 0))
+	r.wantError(err, "insufficient funds")
+	if fill(r.checking) != slots {
+		t.Fatal("a check kept its slot")
+	}
+}
+
+func TestFiltersHaveLimits(t *testing.T) {
+	r := newRig(t)
+	api, wide := newLogAPI(r.chain), logFilter{Address: make([]common.Address, maxValues+1)}
+	_, err := api.GetLogs(wide)
+	r.wantError(err, "1000 values")
+	_, err = api.NewFilter(wide)
+	r.wantError(err, "1000 values")
+	polled, idle := must(api.NewFilter(logFilter{})), must(api.NewFilter(logFilter{}))
+	for range maxWatches {
+		must(api.NewFilter(logFilter{}))
+		must(api.GetFilterChanges(polled))
+	}
+	_, err = api.GetFilterChanges(idle)
+	r.wantError(err, "filter not found")
 }

@@ -24,7 +24,7 @@ func (g *Gateway) Handler() (http.Handler, error) {
 	server.SetWebsocketReadLimit(maxRequestBytes)
 	err := errors.Join(
 		server.RegisterName("eth", transactionAPI{g}), server.RegisterName("eth", stateAPI{g}), server.RegisterName("eth", blockAPI{g.chain}),
-		server.RegisterName("net", netAPI{g.chain}), server.RegisterName("tidewater", statusAPI{g}))
+		server.RegisterName("eth", newLogAPI(g.chain)), server.RegisterName("net", netAPI{g.chain}), server.RegisterName("tidewater", statusAPI{g}))
 	plain, sockets := cors.AllowAll().Handler(server), server.WebsocketHandler([]string{"*"})
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if strings.EqualFold(r.Header.Get("Upgrade"), "websocket") {

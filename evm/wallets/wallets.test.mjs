@@ -1,6 +1,7 @@
 // Unchanged viem and ethers against the gateway at $RPC_URL. TestWallets starts one and runs this.
 import assert from "node:assert/strict";
 import { describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Contract, ContractFactory, JsonRpcProvider, Wallet } from "ethers";
 import { createWalletClient, http, parseAbi, publicActions, toEventSelector } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
@@ -65,6 +66,19 @@ describe("wallets", { concurrency: true }, () => {
     assert.equal((await (await contract.set(42n)).wait()).logs[0].args.value, 42n);
     assert.equal(await contract.get(), 42n);
     assert.equal((await contract.queryFilter("Set")).length, 1);
+
+    // Each event comes once, also when one poll finds several blocks.
+    const heard = [];
+    provider.pollingInterval = 1000;
+    await contract.on("Set", (value) => heard.push(value));
+    const hear = async (value) => {
+      while (!heard.includes(value)) await contract.set(value).then(() => sleep(300));
+    };
+    await hear(0n);
+    for (const value of [1n, 2n, 3n, 4n]) await contract.set(value);
+    await hear(5n);
+    assert.deepEqual(heard.filter((value) => value > 0n && value < 5n), [1n, 2n, 3n, 4n]);
+    await contract.off("Set");
 
     await assert.rejects(wallet.sendTransaction({ to, nonce: 0, value: 1n }), { code: "NONCE_EXPIRED" });
     await assert.rejects(wallet.sendTransaction({ data: reverts }), { code: "CALL_EXCEPTION" });
