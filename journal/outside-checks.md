@@ -57,8 +57,23 @@ All 110 ran unchanged, at load averages of 130 to 280 on 32 cores, and 104 held.
 |---|---|
 | `survivor-drops-admitted`, `restarted-lane-drops-backlog` | `tidewater submit` sent a bundle, and their reader skips a page that holds one. The first lacked exactly 1,235 transactions after each outage. I suspected the new fetching, until that proved to be one page. |
 | `follower-quits-before-far-operators-answer`, `retaining-follower-never-mends-damage`, `resend-says-expired` | Their set-up ended with `ErrFull`. It sends while `Pending` is under 1,000, and sleeps in its callback for each failure. Calls that the client held back counted against `MaxPending` but not in `Pending`, so it could spin. They now count in both. c31c116 counted in the same way. |
+| `fresh-key-flood` | The maker lost 1.7%, where 1% is allowed. It lost nothing in two more runs, nor did c31c116 beside them. Not traced. |
+| `ts-follow-held-by-one-liar` | Failed in set-up, which catches no refusal. It sends from one account as fast as receipts come, and so can pass that account's limit. A copy whose only change is to sign with eight keys in turn held once, and met `busy` once, as c31c116 did. Nobody else has read the copy. |
 | `restarted-door-stays-empty`, `refilled-disk-is-a-third-larger` | Show bugs that are open. |
 
 **`submit` sends format 1 again.** The upgrade steps warn that a bundle stops a released reader, so the two checks could have been adapted.
 But a new network takes bundles from its start, and so a command that scripts already use stopped readers where nobody had chosen a `Stream`. One call has no order to keep, and format 1 has proofs of never too.
 The price is that a refused call is not sent again until its expiry, as a bundle is. A second path and a request for a certificate went, and `--no-wait` now applies to every call.
+
+## After those two fixes (on c76ad4d)
+
+131 ran again, without `small-machine-crashes-start`, beside CI and at load averages of 100 to 215. 122 held, the five above among them. `standard-faults` and `leaderless-halt` first met a taken port, and ran again.
+Besides the two open bugs and `ts-follow-held-by-one-liar`, these did not hold. Each had held at 2b60848.
+
+| Check | Result |
+|---|---|
+| `byte-flood`, `slow-leader-kept-after-congestion` | Failed again, and so did c31c116 at the same time on the same cores. |
+| `unread-memory` | The honest client lost 5 to 12% in 3 of 7 runs at the two commits, as `behind` where that was looked at. c31c116 did in 3 of 6, which were three side by side. |
+| `handover` | Broke `answered` twice, and c31c116 did beside the second: what one operator had read just before it was paused was never ordered. That run also had 6.5 s with no receipt, against 4.7 s. |
+| `restart-swaps-own-order` | 208 calls were placed behind a later one, and the client marked the receipts. That fits the README's slow relay in format 1, but was not traced. It held once more, as did c31c116. |
+| `leaderless-halt` | Broke `answered` for 61 transactions. Those shown were received by one restarting operator, and refused by most others. Not traced, and not compared with c31c116. |
