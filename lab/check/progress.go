@@ -97,8 +97,8 @@ func (c *checker) judgeWaits() {
 				// Once the clients have gone, only the block's own time tells.
 				final := max(min(finalAt(i), c.ended), c.at(r.agreed))
 				if final > limit {
-					c.violate(promiseTime, 1, "position %d reached f+1 honest operators at %v and was not final before %v",
-						i, brief(c.at(received)), brief(final))
+					c.violate(promiseTime, 1, "position %d reached f+1 honest operators at %v and was not final before %v, in a block of time %v",
+						i, brief(c.at(received)), brief(final), brief(c.at(r.agreed)))
 				}
 			}
 		}
