@@ -179,7 +179,7 @@ func (s *Sender) heed(it *item, from *link, now time.Time) {
 	// A refused copy leaves no watch. Only the answer to a copy may cause one, or a node could make work at will.
 	if f.looked.has(from.number) && !f.roaming {
 		f.looked.remove(from.number)
-		from.watch(f)
+		from.watchSoon(f, now)
 	}
 	if f.refusals == nil || it.answers.count() < s.quorum(f) {
 		return

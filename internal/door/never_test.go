@@ -338,3 +338,22 @@ func BenchmarkNever(b *testing.B) {
 		}
 	}
 }
+
+func TestADeadChainIsDeniedWithNoReaderOfTheArchive(t *testing.T) {
+	n, readers := &notary{remembers: true}, 0
+	n.rig = newRig(t, func(_ *door.Config, c *desk.Config) {
+		n.rig, c.Backend, c.Go = c.Backend.(*rig), n, func(func()) { readers++ }
+	})
+	var ids []protocol.ID
+	for nonce := range uint64(200) {
+		_, id := n.expiring(nonce, -time.Second)
+		ids = append(ids, id)
+	}
+	n.horizon = n.clock()
+	w := n.dialNever(1)
+	w.watch(ids...)
+	n.ticks(1)
+	if w.expectDenied(len(ids)); readers > 0 || len(heard[*protocol.Never](w)) != 1 {
+		t.Errorf("%d readers began, and the client heard %v", readers, w.heard)
+	}
+}

@@ -90,7 +90,7 @@ func (c *Client) promptDue() *soonest {
 
 // lookupsDue needs the desk's lock.
 func (c *Client) lookupsDue() bool {
-	return (len(c.lookups) > 0 || c.promptDue() != nil) && c.roomForDenials()
+	return (len(c.lookups) > 0 || !c.screened() && c.promptDue() != nil) && c.roomForDenials()
 }
 
 // takeLookups returns one permit's. It needs the desk's lock.
@@ -98,12 +98,21 @@ func (c *Client) takeLookups() (lookups []lookup) {
 	if !c.lookupsDue() {
 		return nil
 	}
-	for h := c.promptDue(); h != nil && len(lookups) < lookupsPerPermit; h = c.promptDue() {
+	if !c.screened() {
+		lookups = c.takePrompt(lookupsPerPermit)
+	}
+	return slices.DeleteFunc(append(lookups, cut(&c.lookups, lookupsPerPermit-len(lookups))...), c.needless)
+}
+
+// takePrompt returns up to so many that need wait no longer. It needs the desk's lock.
+func (c *Client) takePrompt(most int) (lookups []lookup) {
+	for h := c.promptDue(); h != nil && len(lookups) < most; h = c.promptDue() {
 		lookups = append(lookups, heap.Pop(h).(lookup))
 	}
-	lookups = append(lookups, cut(&c.lookups, lookupsPerPermit-len(lookups))...)
-	return slices.DeleteFunc(lookups, func(l lookup) bool { return l.beside && !c.line.desk.watches.has(c, l.id) })
+	return lookups
 }
+
+func (c *Client) needless(l lookup) bool { return l.beside && !c.line.desk.watches.has(c, l.id) }
 
 // decidedBy returns the expiries below which an ID with no position is no longer on its way to one, unless it lingers.
 // A node that is not ready has nothing to wait for, since it will say only that. Mere lag leaves a horizon worth the wait.
@@ -129,15 +138,22 @@ func (d *Desk) passedBy(state State) protocol.Stamp {
 
 // wakeDecided starts the lookups that were waiting for the feed to pass their expiry.
 func (d *Desk) wakeDecided() {
-	decided := d.decidedBy(d.state())
+	state := d.state()
+	decided := d.decidedBy(state)
 	d.mu.Lock()
-	defer d.mu.Unlock()
 	d.decided = decided
+	var due []*Client
 	d.undecided = slices.DeleteFunc(d.undecided, func(c *Client) bool {
-		c.wake()
+		if c.wake(); c.screened() && c.promptDue() != nil {
+			due = append(due, c)
+		}
 		c.undecided = c.prompted() > 0
 		return !c.undecided
 	})
+	d.mu.Unlock()
+	for _, c := range due {
+		c.denyAbsent(state)
+	}
 }
 
 // resolve carries out a lookup, for a client that may take statements. It returns

@@ -9,7 +9,7 @@ import (
 )
 
 // An operator denies an ID, by a protocol.Never, once the ID is closed and is surely not in the feed. Both stay
-// true for good. Lookups establish them, on what trading leaves, and each tick signs once for all that they have found.
+// true for good. The ledger shows most, and lookups the rest, on what trading leaves. Each tick signs once for all that is found.
 
 // Notary is an operator's ledger and key. Any goroutine may use it.
 type Notary interface {
@@ -78,6 +78,51 @@ func (d *Desk) findClosed(notary Notary, id protocol.ID, sure bool) (*protocol.P
 		return d.config.Archive.LookupFrom(id, position)
 	}
 	return d.find(id, NoPosition)
+}
+
+// screened reports whether the client's prompt lookups go to denyAbsent first.
+func (c *Client) screened() bool { return c.never && c.line.desk.config.Gather == nil }
+
+// denyAbsent takes a tick's part of the lookups that are due. It denies the IDs that the ledger rules out, which is nearly all of
+// a dead chain. That costs less than their Watch did, so it needs no permit, and waits behind no read of the archive.
+func (c *Client) denyAbsent(state State) {
+	d := c.line.desk
+	var due, doubtful []lookup
+	d.mu.Lock()
+	if c.roomForPages() {
+		due = slices.DeleteFunc(c.takePrompt(min(max(tickDenials-d.denials.ids, lookupsPerPermit), streamDenials)), c.needless)
+	}
+	d.mu.Unlock()
+	var absent []protocol.ID
+	size := d.config.Archive.Size()
+	for _, l := range due {
+		if d.rulesOut(state, l.id, size) {
+			absent = append(absent, l.id)
+		} else {
+			doubtful = append(doubtful, l)
+		}
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if c.gone {
+		return
+	}
+	for _, id := range absent {
+		d.watches.remove(c, id)
+	}
+	c.deny(absent)
+	c.lookups = append(c.lookups, doubtful...)
+	c.weighMail()
+	c.wake()
+}
+
+// rulesOut reports whether the ledger alone shows that an ID gets a statement. Take the archive's size after the state.
+func (d *Desk) rulesOut(state State, id protocol.ID, size uint64) bool {
+	if !d.deniable(state, id) || d.config.Delivers != nil && !d.config.Delivers(id) {
+		return false
+	}
+	position, placed := state.Notary.Seek(id, size)
+	return !placed && position == size
 }
 
 // deny has the next tick tell the client of IDs. It needs the desk's lock.
