@@ -2,7 +2,7 @@
 // only after every earlier one that is still pending. So a connection that is new or slow starts from the oldest.
 import { Budget } from "./budget.js";
 import type { Flight } from "./flight.js";
-import { type ClientFrame, submitBundleFrame, submitFrame, watchFrame } from "./frames.js";
+import { type ClientFrame, MAX_FRAME_ITEMS, submitBundleFrame, submitFrame, watchFrame } from "./frames.js";
 import type { Link, Nodes } from "./nodes.js";
 import { Order } from "./order.js";
 import { isModest, lastPressed, LEAST_REPLAY_BYTES, pauseAfter, REPLAY_MS, SWEEP_MS } from "./replay.js";
@@ -11,9 +11,10 @@ import { isModest, lastPressed, LEAST_REPLAY_BYTES, pauseAfter, REPLAY_MS, SWEEP
 export const WATCHERS = 2;
 /**
  * A loaded door stops reading a connection that watches too many IDs, and then no receipt comes at all. So each has an
- * allowance of half what such a door gives an address: so many IDs a millisecond, and so many at once. A receipt earns one back.
+ * allowance of half what such a door gives an address: so many IDs a millisecond, and so many at once. A receipt or a statement
+ * earns one back. A frame costs a door as much as `LEAST_WATCH` IDs, and so counts as no fewer.
  */
-const WATCH_RATE = 5, WATCH_BURST = 25_000;
+const WATCH_RATE = 5, WATCH_BURST = 25_000, LEAST_WATCH = 10;
 
 export class Outbox {
   /** In the order of the calls. */
@@ -26,6 +27,8 @@ export class Outbox {
   /** What `isModest` said of the flights, since a backlog was last worked out. */
   #modest: boolean | undefined;
   readonly #allowances = new Map<Link, Budget>();
+  /** The IDs that each node is to be asked after, at the end of the next sweep. */
+  readonly #gathered = new Map<Link, Set<string>>();
   /** All goes through one relay at a time, since two would race each other. */
   #relay: Link | undefined;
 
@@ -53,6 +56,7 @@ export class Outbox {
   }
 
   lost(link: Link): void {
+    this.#gathered.delete(link);
     for (const flight of this.flights) {
       flight.cutOff ||= flight.carriers.has(link);
       this.#recall(flight, link);
@@ -129,16 +133,30 @@ export class Outbox {
     for (const link of asked) if (this.ask(flight, link)) flight.watchers.add(link);
   }
 
-  /** Sends a node a Watch of all that is open in a flight, and reports whether its allowance permitted that. */
-  ask(flight: Flight, link: Link): boolean {
+  /**
+   * Sends a node a Watch of all that is open in a flight, and reports whether its allowance permitted that.
+   * A dead chain has hundreds of bundles a second, so those that can wait `gather` for one frame.
+   */
+  ask(flight: Flight, link: Link, gather = flight.bundle !== undefined && flight.rewatched): boolean {
     const allowance = this.#allowances.get(link) ?? new Budget(WATCH_RATE);
     this.#allowances.set(link, allowance);
-    if (!allowance.take(performance.now(), flight.pending.size, WATCH_BURST)) return false;
-    link.send(watchFrame(Array.from(flight.pending, ({ id }) => id)));
+    const ids = Array.from(flight.pending, ({ id }) => id), gathered = this.#gathered.get(link);
+    if (!allowance.take(performance.now(), Math.max(ids.length, gather && gathered ? 0 : LEAST_WATCH), WATCH_BURST)) return false;
+    if (!gather) link.send(watchFrame(ids));
+    else if (gathered) for (const id of ids) gathered.add(id);
+    else this.#gathered.set(link, new Set(ids));
     return true;
   }
 
-  /** Notes that a node has given receipts. */
+  /** Sends the Watches that have gathered. */
+  askGathered(): void {
+    for (const [link, [...ids]] of this.#gathered) {
+      while (ids.length > 0) link.send(watchFrame(ids.splice(0, MAX_FRAME_ITEMS)));
+    }
+    this.#gathered.clear();
+  }
+
+  /** Notes that a node has given receipts or statements. */
   answered(link: Link, receipts: number): void {
     this.#allowances.get(link)?.repay(receipts);
   }

@@ -186,6 +186,7 @@ export class Sender implements Listener, Swept {
     }
     this.nodes.attend();
     new Sweep(this.nodes, this, this.limits.patienceMs).run();
+    this.outbox.askGathered();
   }
 
   #wants(id: string): boolean {
@@ -229,6 +230,7 @@ export class Sender implements Listener, Swept {
   /** For a format 1 transaction, a statement stands for the refusal that it replaces. */
   async #never(link: Link, statement: NeverStatement): Promise<void> {
     const { genesis, seats } = this.nodes;
+    this.outbox.answered(link, statement.ids.length);
     const seekers = () => statement.ids.flatMap((id) => [this.#awaited.get(id), this.#pending.get(id)]).filter((pending) => pending !== undefined).filter(({ transaction }) => !transaction);
     for (const id of statement.ids) if (this.#pending.get(id)?.transaction) this.#refused(link, id, "expired");
     if (seekers().length === 0) return;
@@ -272,7 +274,7 @@ export class Sender implements Listener, Swept {
   /** The refusal of a bundle is only advice. */
   #heed(link: Link, { flight, refusals }: Pending, { chain, parcel }: SignedBundle, code: ErrorCode): void {
     // A refused copy leaves no watch. Only the answer to a copy may cause one, or a node could make work at will.
-    if (flight.looked.delete(link) && !this.outbox.ask(flight, link)) flight.watchers.delete(link);
+    if (flight.looked.delete(link) && !this.outbox.ask(flight, link, flight.bundle !== undefined)) flight.watchers.delete(link);
     const vouched = [...refusals?.values() ?? []].filter((other) => other === code).length > this.nodes.faulty;
     if (vouched && !isFinal(code) && !cannotKnow(code)) chain.refused(parcel, code);
   }

@@ -77,7 +77,9 @@ export class Sweep {
     if (lapsed && !flight.rewatched) [flight.rewatched, flight.watchers] = [true, new Set()];
     outbox.reroute(flight);
     this.#raiseAlarm(flight, age);
-    const watchers = age > RESEND_MS && !flight.awaiting ? links.length : flight.late ? WATCHERS + faulty : 1;
+    // A bundle cannot be ordered before its chain's first, which will show up a node that withholds receipts.
+    const { bundle } = flight, follows = bundle?.chain.inLine(bundle.parcel) === true && !bundle.chain.leads(bundle.parcel);
+    const watchers = follows ? 1 : age > RESEND_MS && !flight.awaiting ? links.length : flight.late ? WATCHERS + faulty : 1;
     outbox.watch(flight, this.#writable, watchers, (more) => restraint.payWatches(flight, more, this.sender.open));
   }
 
@@ -123,7 +125,7 @@ export class Sweep {
     this.#seeking = true;
     const quest = (flight.quest ??= new Quest()), hopeless = quest.hopelessBefore(nodes, expiry, patienceForProof(nodes, flight, this.patienceMs));
     for (const pending of open) if (pending.expiry < hopeless) sender.fail(pending, unanswered(pending));
-    if (hopeless === 0) for (const link of this.#writable.slice(0, quest.nodesToAsk(nodes, expiry))) sender.outbox.ask(flight, link);
+    if (hopeless === 0) for (const link of this.#writable.slice(0, quest.nodesToAsk(nodes, expiry))) sender.outbox.ask(flight, link, true);
   }
 
   #resendDue(flight: Flight, age: number): boolean {

@@ -43,3 +43,24 @@ test("trap: a connection watches no more than a loaded door would read", (t) => 
   outbox.answered(link, 2000);
   assert.equal(askAll(), 2);
 });
+
+test("the Watches of a dead chain gather for one frame, and a short frame counts as ten IDs", (t) => {
+  let frames = 0;
+  t.mock.method(performance, "now", () => 0);
+  const outbox = new Outbox({}), link = { send: () => frames++ };
+  for (let bundle = 0; bundle < 991; bundle++) assert.ok(outbox.ask(flightOf(1), link, true));
+  outbox.askGathered();
+  assert.equal(frames, 1);
+  for (frames = 0; outbox.ask(flightOf(1), link););
+  assert.equal(frames, 2400);
+});
+
+test("other nodes are asked only about a chain's first bundle", (t) => {
+  t.mock.method(performance, "now", () => 1500);
+  const flights = [flightOf(1), flightOf(1)], nothing = () => {}, asked = [];
+  const chain = { inLine: () => true, leads: ({ first }) => first, needs: () => false };
+  flights.forEach((flight, index) => (flight.bundle = { chain, parcel: { first: index === 0, refusal: "not_enabled" } }));
+  const outbox = { flights, reroute: nothing, watch: (_flight, _links, count) => asked.push(count), flush: nothing };
+  new Sweep({ faulty: 1, links: [], now: () => 1500, writable: () => [] }, { outbox, releases: { flush: nothing } }, 10_000).run();
+  assert.deepEqual(asked, [3, 1]);
+});
