@@ -117,7 +117,8 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [The cure, on one machine](the-cure-on-one-machine.md) | Surges, deaths and liars at five and nine operators, beside release 5c5849b. |
 | [A door's lease](door-lease.md) | Why a door refuses by itself, and how its refusals kept clients from leaving. |
 | [One stamp, and the 202](one-stamp-and-the-202.md) | Answering by the same facts that the promises count. |
-| [Admitting bundles](admitting-bundles.md) | Lots for some and an allowance for chains, and why chains with no window still collapse. |
+| [Admitting bundles](admitting-bundles.md) | Lots for some and an allowance for chains, and why chains with no window collapsed. |
+| [Cutting chains](cutting-chains.md) | Doors serve some chains whole and refuse the rest, and what still falls short. |
 | [Late doors](late-doors.md) | Doors that are late, hung or flooded, and a lab that hid the worst fault. |
 | [The cure at full size](the-cure-at-full-size.md) | A surge, five deaths and five liars on 21 machines, and what only they showed. |
 | [A client that falls behind](a-client-that-falls-behind.md) | Why a busy client with no window may never recover, and a cure that failed. |

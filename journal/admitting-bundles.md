@@ -5,7 +5,7 @@
 Admission refused frames by lot, the same at every operator. A lot punches holes in a chain of bundles, and all behind a hole is stuck until the horizon passes it. By then those have expired too.
 A bundle also costs less than its calls would in format 1, or more if it has only one. And its ID does not bind its signatures, so no verdict may rest on the ID.
 
-**The targets are met, or nearly, for clients with a window. They are missed widely for chains with none.**
+**The targets are met, or nearly, for clients with a window. They are missed widely for chains with none.** [Cutting chains](cutting-chains.md) has what came next.
 
 ## Choices
 

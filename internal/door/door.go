@@ -25,6 +25,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/semaphore"
 
+	"tidewater/internal/door/admit"
 	"tidewater/internal/door/answer"
 	"tidewater/internal/door/deskapi"
 	"tidewater/internal/door/socket"
@@ -111,7 +112,7 @@ func New(config Config) *Door {
 	}
 	d.sightings, d.meters = newSightings(config.Limits.Sightings, secret), newMeters(secret)
 	for range loops + 1 {
-		d.trays = append(d.trays, new(tray))
+		d.trays = append(d.trays, &tray{chains: admit.NewChains(max(config.Limits.Sightings/sightingsPerChain, leastChains), secret)})
 	}
 	for range outlets {
 		d.outlets = append(d.outlets, newOutlet(d))

@@ -37,11 +37,13 @@ func (d *Door) flow() deskapi.Flow {
 	var all deskapi.Flow
 	for _, t := range d.trays {
 		all.Missed += t.missed.Load()
-		all.Read += t.received.Load()
+		cut := t.cut.Load()
+		all.Read, all.Cut = all.Read+t.received.Load()-cut, all.Cut+cut
 	}
 	last := d.batches.flow
+	all.Read = max(all.Read, last.Read) // a bundle is received before it is cut
 	d.batches.flow = all
-	return deskapi.Flow{Read: all.Read - last.Read, Missed: all.Missed - last.Missed}
+	return deskapi.Flow{Read: all.Read - last.Read, Missed: all.Missed - last.Missed, Cut: all.Cut - last.Cut}
 }
 
 // readUpTo returns a time before which all that was read has reached a tray.

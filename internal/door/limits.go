@@ -57,6 +57,9 @@ const (
 	lateAll  = maxWork * 3 / 5
 	// A socket's backlog counts as lateAll once it has lasted maxBacklog. All doors have a short one at a surge's onset.
 	maxBacklog = deskapi.MaxHold + deskapi.MaxTrail
+	// A loop remembers a chain for every sightingsPerChain sightings, which takes 4 MiB, and at least leastChains.
+	sightingsPerChain = 32
+	leastChains       = 256
 	// A trickle is a transaction every trickleGap, with up to trickleWeight at once.
 	trickleGap    = time.Millisecond
 	trickleWeight = 2048

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tidewater/internal/door/admit"
 	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
@@ -36,8 +37,10 @@ type frame struct {
 // tray holds what one loop has read since the last cut. Its lock is shared with nothing but the cut.
 type tray struct {
 	count, bytes, received, sifted, shed, uncredited atomic.Uint64 // for the metrics
-	missed                                           atomic.Uint64 // see deskapi.Flow
+	missed, cut                                      atomic.Uint64 // see deskapi.Flow
 	first                                            atomic.Int64  // one more than when the oldest frame was read, or zero
+
+	chains *admit.Chains
 
 	mu     sync.Mutex
 	filled load

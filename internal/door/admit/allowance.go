@@ -9,7 +9,7 @@ import (
 
 // A lot would punch holes in a chain of bundles, and all that follows a hole is stuck. So a bundle that names a
 // predecessor draws none. It earns its chance of its cost for its connection, which spends that on its oldest bundles.
-// A chain thus gets what lots would have given it, in order.
+// A chain thus gets what lots would have given it, in order. That needs a client with a window: see chains.go.
 
 const (
 	// allowanceSpan is how long an Allowance remembers, and about the longest wait that is worth its while.
@@ -36,7 +36,7 @@ type Allowance struct {
 	ahead       float64
 	waiting     float64 // the cost of what has earned, and neither paid nor left
 	at, limited time.Duration
-	open        bool // nothing need wait
+	open        bool // nothing need wait for load
 }
 
 // Advance moves the time on. A client that stops to wait for its queue earns no more, so its usual rate goes on for a while.
@@ -47,7 +47,7 @@ func (a *Allowance) Advance(now time.Duration, level Level) {
 		a.credit, a.ahead = min(a.credit-min(a.ahead, 0), max(a.credit, a.waiting)), max(a.ahead, 0)
 		a.at, a.earned, a.usual = now, a.earned*(1-faded), a.usual*(1-faded)
 	}
-	a.open = level.Rest >= 1 && a.at >= a.limited
+	a.open = level.Rest >= 1
 }
 
 func (a *Allowance) usualIn(span time.Duration) float64 {
@@ -59,7 +59,7 @@ func (a *Allowance) Earn(s Share) {
 	a.credit, a.waiting, a.earned, a.usual = a.credit+s.earned, a.waiting+s.cost, a.earned+s.earned, a.usual+s.usual
 	a.ahead = min(a.ahead, a.usualIn(Interval)) + s.usual
 	if s.limited {
-		a.limited, a.open = a.at+burst, false
+		a.limited = a.at + burst
 	}
 }
 
@@ -71,8 +71,9 @@ func (a *Allowance) Pay(s Share, passing bool) bool {
 		slack *= 2
 	}
 	switch {
-	case a.open:
+	case a.open && a.at >= a.limited:
 		a.credit = s.cost
+	case a.open && !s.limited: // it has earned its cost, and another account's debt is not its own
 	case a.credit+slack < s.cost-min(s.cost, a.usualIn(time.Second)):
 		return false
 	}
@@ -120,6 +121,7 @@ func (c *Controller) shareOut(id *protocol.ID, claims []claim, code *protocol.Co
 	}
 	if s.fresh {
 		c.sums.check(float32(s.cost), f.Age)
+		c.sums.paced += s.cost
 	}
 	if c.shut && *code == 0 {
 		*code = protocol.CodeBusy

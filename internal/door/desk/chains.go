@@ -18,7 +18,7 @@ func paced(event *deskapi.Event, items []deskapi.Item) bool {
 		return false
 	}
 	_, linked := items[0].Body.Bundle().Header().After()
-	return linked
+	return linked || event.Flags&deskapi.Chosen != 0
 }
 
 // chain returns the fate of a paced bundle that nothing else has refused.
