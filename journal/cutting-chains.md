@@ -58,5 +58,6 @@ These are single unchecked runs of sessions with no window, at twice the peak. S
 - A cut chain is sent for 2.3 s, and is then silent for as long. Those that were cut together begin again together, so the load comes in waves, and no such client is back within 3 s.
 - Before the cut begins, full queues punch holes in chains. Those still win lots.
 - Chains of accounts at their usual rates are cut too, once most others are over theirs.
-- A door that reads a chain from its middle, as after a reconnection, gives it another lot than its peers do.
+- During a cut, a door refuses a bundle whose predecessor it does not remember on that stream. That hits a chain after a reconnection, a cancel that names an older bundle, and quiet chains that a flood has pushed out of the table.
+- A door that began to read a chain from its middle gives it another lot than its peers do.
 - After the singles' surge the doors read next to nothing. The guess is that the lab's one address was in debt for its Watches.

@@ -46,7 +46,7 @@ func NewChains(tips int, secret uint64) *Chains {
 	return &Chains{secret: secret, tips: make([]tip, max(tips, ways))}
 }
 
-// Cuts notes a bundle as the last of its chain, and reports whether to refuse it unchecked. What one stream sends changes no other's answer.
+// Cuts notes a bundle as the last of its chain, and reports whether to refuse it unchecked.
 func (c *Chains) Cuts(sieve *deskapi.Sieve, stream deskapi.Stream, bundle protocol.Bundle, id *protocol.ID) bool {
 	after, linked := bundle.Header().After()
 	c.mu.Lock()
