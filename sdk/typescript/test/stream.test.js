@@ -10,7 +10,7 @@ import { Client, Genesis, Key, NeverError, UnknownOutcomeError, verifyNever, ver
 import { WINDOW_FLOOR } from "../dist/window.js";
 import { eventually, HANG_MS, Localnet, refusal } from "./support/network.js";
 
-const SUBMIT = 1, WATCH = 2, RELEASE = 4, SUBMIT_BUNDLE = 5, BUNDLE_RECEIPTS = 138, NEVER = 140, BUSY = 8, NOT_ENABLED = 17;
+const SUBMIT = 1, WATCH = 2, RELEASE = 4, SUBMIT_BUNDLE = 5, BUNDLE_RECEIPTS = 138, NEVER = 140, BUSY = 8, PRUNED = 12, NOT_ENABLED = 17;
 const LONG = { lifetimeMs: 25_000 }, SHORT = { lifetimeMs: 1000 };
 
 const test = (name, body) => nodeTest(name, { timeout: HANG_MS }, body);
@@ -171,9 +171,10 @@ describe("streams", { concurrency: 4 }, () => {
       statements++;
       return [frame, frame, Uint8Array.from(frame).with(9, 1)];
     };
-    for (const proxy of proxies.slice(1)) proxy.toClient = (frame) => (frame[0] === NEVER ? [] : [frame]);
     const ticket = client.stream(SHORT).send([call(), call()]), waiting = failure(ticket.wait());
     const [id] = await ticket.ids();
+    // Were they only silent, the client would outwait a held horizon.
+    for (const proxy of proxies.slice(1)) proxy.toClient = (frame) => [frame[0] === NEVER ? refusal(id, PRUNED) : frame];
     await network.command("receipt", "--never", id);
     const error = await waiting;
     assert.ok(error instanceof UnknownOutcomeError, error);
