@@ -46,3 +46,49 @@ Use from the manual alone, with bad IDs, proofs, expiries and bodies, gave clear
 
 **Not run:** 21 operators; several liars; tilt, and promises 3, 6 and 7 between traders; wrong clocks; power cuts; full disks; browsers; many machines.
 This check closes none of the [known issues](../README.md#known-issues).
+
+## After the core's rework
+
+A second model, which also wrote none of the code, took over the harness. It added kills timed to checkpoints, idle spells, wrong clocks, two liars, and a check that what is sent after a receipt comes after it.
+Its eight cores were shared and mostly saturated, at load averages of 80 to 230 on 32 cores.
+
+**No run lost or moved a receipt, let a call pass one that it follows, or ordered a call that had ended as not sent or never. Bounds on time were missed, and the witness failed.**
+
+Eleven runs judged 1.7 million positions, from Go Streams and format 1. All honest nodes served one feed, every audit passed, and the order books agreed.
+
+| Build | Faults | Bounds on time |
+|---|---|---|
+| 0353c63 | A pause and a cut of 35 s, empty and old disks, all killed at once | Missed: receipts took up to 9.8 s |
+| 0353c63 | Clocks off by 150 ms each way and by 10 minutes, idle spells, kills at checkpoints and while joining | Missed: receipts 6.9 s, proofs 3.7 s |
+| 0353c63 | A network that 5c5849b began, taken across the seam, then kills at checkpoints and lost disks | Held. Some bundles sent to 5c5849b ended as not known yet. |
+| 0353c63 | One liar of five, with pauses, cuts and kills of others | Missed: three proofs, up to 3.6 s |
+| 0353c63 | 4,000 more calls a second, with a pause and a cut of 20 s, and kills at checkpoints | Missed: receipts 7.0 s, and format 1 proofs 10.5 s after an outage |
+| 0353c63 | Overloads with a kill, a pause and all killed | Held |
+| e502eb5 | 4,000 more calls a second, with four pauses | Held |
+| e502eb5 | Two liars of nine, with a pause, a cut, an empty disk and a kill of others | Held |
+| f04a32c | Kills of one and of all at checkpoints, a pause, idle spells, empty and old disks | Held |
+| 7c31345 | Overloads with a kill and with all killed, then kills at checkpoints, a pause and an empty disk | Held |
+| 7c31345 | One account over its limit | Held |
+
+One more run was given up when `rules submit` refused, since every operator was behind.
+
+### The witness, with nine operators and seed 623654950
+
+| Build | Load average at the end | Broken |
+|---|---|---|
+| 0353c63 | 174 | `client-outcomes`, `bounded-time`, `recovery`. It never got to its faults. |
+| 0353c63 | 94, and 218 at the long waits | `client-outcomes`, `bounded-time`, `progress` |
+| f04a32c | 187 | `client-outcomes`, and `recovery`, which ended the run: a new disk was still fetching reports after 30 s |
+| 7c31345 | 176 | None, but it played only four faults, among them the three that had failed, and refused nothing |
+
+Every check of safety held in all four. In the second run, the threads of eight sampled processes waited for a processor 25 to 40 times as long as they ran. The tester's other runs were part of that load.
+At the first `busy` that it lists, the four operators whose logs were read all had the feed over 2 s behind, where operators refuse by rule. Through the long waits blocks went on at about 20 a second.
+That points to the known issue of saturated processors, but no run had idle cores to prove it. Two idle networks side by side trailed the clock alike: a median of 0.36 s at 0353c63, and 0.46 s at 5c5849b.
+
+### Leads
+
+- In one run seven direct calls, and in another one, were passed by a call sent over 1 s later. The record does not say whether operators had refused or held them. A second try, with the first run's seed and load, had none.
+- Format 1 calls made in an outage again ended 10 s after their expiry.
+- One account over its limit still cost a light stream of its client 6 of about 4,000 sends at 7c31345, and 131 in a more starved run, where other clients lost some too.
+
+**Not run:** TypeScript, pruning, new keys outside the witness, and all else that the first tester left out but liars and clocks.
