@@ -157,7 +157,7 @@ func (t *trader) settle() {
 	for operator, m := range t.machines[:t.Operators] {
 		if m.process == nil {
 			down.Add(operator)
-		} else if m.twin {
+		} else if m.faulty() {
 			faulty.Add(operator)
 		}
 	}
