@@ -59,13 +59,17 @@ func (w *Window) horizon() time.Duration { return w.usual + w.lag }
 // Once it has, the calls may be no more than lately got receipts in that time. A short chain that is on time is in no queue.
 func (w *Window) Behind(now time.Duration, open, own int, first, slack time.Duration) bool {
 	limit := w.usual + max(w.lag, slack)
+	if first > max(limit, 4*w.horizon()) { // that is an outage, which says nothing of a queue after it
+		return true
+	}
 	queued := first > w.usual+w.lag/2
 	if queued {
 		w.wary = now + w.horizon()
 	}
 	// A standing queue must not pass for a longer way. So it is shortened in the second half of each sample: a way would not be.
+	// A sample that has met the usual wait needs no such test, unless its client floods.
 	target, flooding := limit, w.offer.surging() && w.offer.lately > floodFactor*w.rate
-	if w.held && (queued || flooding) && now-w.sampled > 2*w.horizon() {
+	if w.held && (flooding || queued && w.least > w.usual) && now-w.sampled > 2*w.horizon() {
 		target -= w.lag
 	}
 	behind := first > limit || now < w.wary && (queued || own >= WindowFloor) && float64(open) >= max(w.rate*target.Seconds(), WindowFloor)

@@ -210,3 +210,27 @@ func TestTrapAnOutageDoesNotPassForALongerWay(t *testing.T) {
 		t.Error("a chain goes on signing behind a bundle that has waited 4 s")
 	}
 }
+
+func TestTrapASampleThatHasMetTheUsualWaitShortensNoQueue(t *testing.T) {
+	const wait = 300 * time.Millisecond
+	w := NewWindow(0, 100*time.Millisecond)
+	for now := time.Duration(0); now <= 3*time.Second; now += 250 * time.Millisecond {
+		w.Receipts(now, 100, wait)
+	}
+	if !w.Behind(3*time.Second, WindowFloor, WindowFloor, 2*time.Second, 0) {
+		t.Fatal("a chain that is late is not held back")
+	}
+	if w.Behind(3*time.Second, 300, 300, 800*time.Millisecond, 0) {
+		t.Error("a chain is held back with fewer calls than get receipts within its limit")
+	}
+}
+
+func TestTrapAnOutageDoesNotPassForAQueue(t *testing.T) {
+	w := NewWindow(0, 100*time.Millisecond)
+	if !w.Behind(14*time.Second, 0, 10, 13*time.Second, time.Second) {
+		t.Fatal("a chain is not held back in an outage")
+	}
+	if w.Behind(15*time.Second, 2*WindowFloor, 2*WindowFloor, 500*time.Millisecond, time.Second) {
+		t.Error("a chain that is on time is held back after it")
+	}
+}

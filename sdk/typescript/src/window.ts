@@ -117,11 +117,13 @@ export class CallWindow {
    */
   behind(now: number, open: number, own: number, firstMs: number, slackMs: number): boolean {
     const limitMs = this.#usualMs + Math.max(this.#lagMs, slackMs), horizon = this.#horizonMs;
+    if (firstMs > Math.max(limitMs, 4 * horizon)) return true; // That is an outage, which says nothing of a queue after it.
     const queued = firstMs > this.#usualMs + this.#lagMs / 2;
     if (queued) this.#waryUntil = now + horizon;
     // A standing queue must not pass for a longer way. So it is shortened in the second half of each sample: a way would not be.
+    // A sample that has met the usual wait needs no such test, unless its client floods.
     const flooding = this.#offer.exceeds(FLOOD_FACTOR * this.#rate * 1000);
-    const targetMs = this.#held && (queued || flooding) && now - this.#sampledAt > 2 * horizon ? limitMs - this.#lagMs : limitMs;
+    const targetMs = this.#held && (flooding || (queued && this.#leastMs > this.#usualMs)) && now - this.#sampledAt > 2 * horizon ? limitMs - this.#lagMs : limitMs;
     const behind = firstMs > limitMs || (now < this.#waryUntil && (queued || own >= WINDOW_FLOOR) && open >= Math.max(this.#rate * targetMs, WINDOW_FLOOR));
     this.#held ||= behind;
     // Holding back hides the queue of a client that floods. Any other must not stay wary of its own chance bursts.

@@ -86,3 +86,16 @@ for (const { name, seconds, receipts, cost, credit, spent } of budgets) {
     assert.equal(paid, spent);
   });
 }
+
+test("trap: a sample that has met the usual wait shortens no queue", () => {
+  const window = new CallWindow(0, 100);
+  for (let now = 0; now <= 3000; now += 250) window.receipt(now, 300, 100);
+  assert.ok(window.behind(3000, WINDOW_FLOOR, WINDOW_FLOOR, 2000, 0));
+  assert.ok(!window.behind(3000, 300, 300, 800, 0));
+});
+
+test("trap: an outage does not pass for a queue", () => {
+  const window = new CallWindow(0, 100);
+  assert.ok(window.behind(14_000, 0, 10, 13_000, 1000));
+  assert.ok(!window.behind(15_000, 2 * WINDOW_FLOOR, 2 * WINDOW_FLOOR, 500, 1000));
+});
