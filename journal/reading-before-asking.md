@@ -66,9 +66,26 @@ The client's patience stopped only at 5 s of lag. It now stops where relays do, 
 
 In seed 14000310 a `Stream` shed 8% of its calls with no queue. Its rate had only risen, which counted as a surge, so each chance burst that it held back kept it wary. Now it must also offer twice what gets receipts.
 
+## The usual load after a surge
+
+About one surge in a hundred still lost some of the usual load 3 s after all were back. A trace of each governor and window showed four causes.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 21000497 | Steering had left capacities at 1,060 to 1,700. The feed carried over 2,300 with no queue, and an offer of 1,500 was still shed. | A capacity under the offer yields to a feed that carries the whole offer with no queue. |
+| 14001706 | A `Stream` halved its window to learn its usual wait, which it had just measured. | It does so only if the sample has not met that wait, or it floods. Without the second case, a chain at 50 times its pace used 88% of it, and not 93%. |
+| 23005729 | An outage of 13 s left a `Stream` wary. Its rate of receipts was still climbing, so its usual offer passed for a flood. | A wait of over four horizons holds calls back, and leaves no wariness. |
+| 14004817 | The simulator's traders released nothing until a suspended operator had refused too, so their streams stayed blocked. | They wait only a second for any faulty operator, as they did for twins. |
+
+**A wrong guess.** In 14004817 a slow leader seemed to pass for a queue. The level was open all the while.
+
 ## Left
 
-About one surge in a hundred still loses some of the usual load 3 s after all are back. In seed 14001706 operators were paused through the surge, and its backlog holds the `Stream`s back.
-In 14004817 a slow leader and its change seem to pass for a queue, and operators say busy. Seed 13014525 also had refusals 4 s after its surge, which were not explained, and it has moved since.
+In seed 21001139 receipts took over 5 s to resume. Six of nine operators restarted as a surge ended, two with empty disks, and four needed a checkpoint.
+Blocks had certificates again after 4 s, but too few had executed them.
+
+The client waits only a second for the last f operators, faulty or not. With traders that do so too, one run of the surge story carried 1,086 a second, under its 1,200. Whether that is chance is not known.
+
+Seed 13014525 had refusals 4 s after its surge, which were not explained, and it has moved since. So has 9580357.
 
 In the surge story, reading and refusing 5,000 a second takes about 40% of each simulated core. So its capacity in a surge is near 1,600, and not 2,500.
