@@ -15,6 +15,7 @@ import (
 	"tidewater/client"
 	"tidewater/internal/audit"
 	"tidewater/internal/core/ledger"
+	"tidewater/internal/core/rules"
 	"tidewater/protocol"
 )
 
@@ -116,9 +117,7 @@ func (r *auditRun) auditRange(ctx context.Context) (*audit.Report, error) {
 		return nil, fmt.Errorf("there is no block %d yet; the latest is %d", beyond, head.Height)
 	}
 	if to = max(from, to); r.Last > 0 {
-		span := protocol.SpanOf(r.Last)
-		from, r.options.FromTime = head.Height-min(head.Height, r.blocks(span)), max(head.Time-span, 1)
-		from = min(from, to)
+		from, r.options.FromTime = min(head.Height, to), max(head.Time-protocol.SpanOf(r.Last), 1)
 	} else {
 		r.options.FromHeight = from // an operator with a new disk starts later
 	}
@@ -177,11 +176,22 @@ func (r *auditRun) auditFrom(ctx context.Context, sources []string, from, to uin
 // auditSource asks for ever earlier reports until they start at a checkpoint that
 // is early enough.
 func (r *auditRun) auditSource(ctx context.Context, source string, from uint64) (*audit.Report, error) {
-	for margin := r.blocks(ledger.CheckpointInterval * 5 / 4); ; margin *= 2 {
+	span := protocol.SpanOf(r.Last) + ledger.CheckpointInterval*5/4
+	enough := r.blocks(span)
+	margin := enough
+	if r.Last > 0 { // an idle network has made fewer blocks, and older ones may be lost
+		margin = uint64(span/rules.Known[len(rules.Known)-1].LongestStep(r.options.Genesis.Latest().Params.Tick)) + 1
+	}
+	for {
 		start := max(from-min(from, margin), 1)
 		report, err := r.auditOnce(ctx, source, start)
-		if !errors.Is(err, audit.ErrOutOfRange) || start == 1 || margin > r.blocks(maxLookBack) {
+		if !errors.Is(err, audit.ErrOutOfRange) || start == 1 || margin > enough+r.blocks(maxLookBack) {
 			return report, err
+		}
+		if margin < enough {
+			margin = min(2*margin, enough)
+		} else {
+			margin *= 2
 		}
 	}
 }

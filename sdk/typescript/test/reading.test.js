@@ -1,4 +1,4 @@
-// Reading bundles and the settled time from real operators. The bundles are the Go client's.
+// Reading bundles and the settled time from real operators.
 import assert from "node:assert/strict";
 import { after, before, test as nodeTest } from "node:test";
 import { Client, Delay, Genesis, Key, settledBefore, Transaction } from "../dist/index.js";
@@ -10,8 +10,12 @@ const text = ({ transaction }) => new TextDecoder().decode(transaction.payload);
 let network, call;
 before(async () => {
   network = await Localnet.start();
-  await network.command("keygen", "account.key");
-  call = JSON.parse(await network.command("submit", "--key", "account.key", "--nonce", "7", "from Go")).entry;
+  const client = await Client.connect(Genesis.parse(network.file));
+  try {
+    call = (await client.stream().submit({ signer: Key.generate(), nonce: 7, payload: "from me" })).entry;
+  } finally {
+    client.close();
+  }
   assert.equal(call.ref, call.id, "it is a bundle");
 });
 after(() => network.remove());
@@ -36,7 +40,7 @@ function lie(proxies, count, kind, change) {
 
 /** The first bundle's one signature follows its payload. */
 function forge(frame) {
-  const at = frame.indexOf("from Go") + "from Go".length;
+  const at = frame.indexOf("from me") + "from me".length;
   return [Uint8Array.from(frame).with(at, frame[at] ^ 1)];
 }
 
@@ -45,7 +49,7 @@ test("the feed and lookups give a bundle's call as they give a transaction", asy
   const { entry } = await client.submit(await client.sign(key, "format 1", { nonce: 8 }));
   for await (const page of client.follow()) if (feed.push(...page.entries) > entry.position) break;
   assert.deepEqual(feed.map((each) => [each.id, each.transaction.nonce, text(each), each.transaction instanceof Transaction]),
-    [[call.id, 7n, "from Go", false], [entry.id, 8n, "format 1", true]]);
+    [[call.id, 7n, "from me", false], [entry.id, 8n, "format 1", true]]);
   const found = await client.transaction(call.id);
   assert.deepEqual([found.transaction, found.receipt.entry], [feed[0].transaction, call]);
   assert.deepEqual((await client.receipt(call.id)).entry, call);
@@ -55,17 +59,17 @@ test("a lookup passes over a call that is not the one ordered", async (t) => {
   const { client, proxies } = await connect(t);
   await eventually("all have it", () => client.status().every(({ size }) => size > call.position));
   for (const proxy of proxies.slice(1)) proxy.answer = (status, answer) => [status, { ...answer, call: answer.call.replace("66726f6d", "66726f67") }];
-  assert.equal(text(await client.transaction(call.id)), "from Go");
+  assert.equal(text(await client.transaction(call.id)), "from me");
 });
 
 test("trap: a badly signed copy of a bundle costs its node the reader, and ends the feed only if all give one", async (t) => {
   const { client, proxies } = await connect(t), first = async (options) => text((await client.follow(0, options).next()).value.entries[0]);
   const liars = lie(proxies, 1, BUNDLE_PAGE, forge);
-  assert.equal(await first(), "from Go");
+  assert.equal(await first(), "from me");
   assert.deepEqual(client.status().filter(({ avoided }) => avoided).map(({ url }) => url), [...liars].map(({ url }) => url));
   lie(proxies, 5, BUNDLE_PAGE, forge);
   await assert.rejects(first(), { code: "bad_signature", final: false });
-  assert.equal(await first({ skipSignatures: true }), "from Go");
+  assert.equal(await first({ skipSignatures: true }), "from me");
 });
 
 for (const liars of [0, 1]) {
