@@ -72,3 +72,30 @@ func TestACopyIsKnownAsOneWhileAnEarlierCopyWaitsInPlaceOfItsMark(t *testing.T) 
 		r.expectAdmitted()
 	}
 }
+
+// A replay after an outage brings a call whose mark has lapsed, and a peer that read it in time may still list it.
+// With a turn, its relay would take the waiting call into the lane, past the refused one.
+func TestACopyWhoseMarkHasLapsedTakesNoTurnBehindLaterCalls(t *testing.T) {
+	r := newRig(t, nil)
+	w, old := r.dialOrdered(), r.SignUntil(251, 8, r.clock()+100*protocol.Millisecond)
+	w.submitInVain(old)
+	r.wait(time.Second)
+	w.submitInVain(r.call(2))
+	w.submit(r.call(3))
+	r.expectAdmitted()
+	for _, c := range []struct {
+		name string
+		tx   protocol.Tx
+		turn bool
+	}{
+		{"the lapsed copy", old, false},
+		{"a new call that has expired, but can still be ordered", r.SignUntil(4*251, 8, r.clock()-protocol.Millisecond), true},
+	} {
+		w.submit(c.tx)
+		r.run()
+		if len(r.drafted) != 1 || (r.drafted[0].Accounts != 0) != c.turn {
+			t.Fatalf("%s: want one frame with turn %v, got %+v", c.name, c.turn, r.drafted)
+		}
+		r.expectAdmitted()
+	}
+}

@@ -138,7 +138,7 @@ func (j *judge) keepTurn(frame *Frame, items []deskapi.Item, fates []fate) {
 	}
 	frame.Recalled = q.recalled
 	resent := q.firstMarked(items)
-	if resent != nil || q.hasWaitingCopy(items) {
+	if resent != nil || q.hasWaitingCopy(items) || j.allLapsed(items) {
 		frame.Accounts = 0
 	}
 	room := 4
@@ -206,6 +206,12 @@ func (q *streamQueue) firstMarked(items []deskapi.Item) *protocol.ID {
 
 func (q *streamQueue) hasWaitingCopy(items []deskapi.Item) bool {
 	return len(q.waiting) > 0 && slices.ContainsFunc(items, func(item deskapi.Item) bool { return q.waiting[item.ID] != nil })
+}
+
+// allLapsed reports whether it is too late for a frame to be ordered. It may be a copy whose mark has lapsed,
+// and a peer may still list it. With a turn, it would then bring later calls forward, past refused ones.
+func (j *judge) allLapsed(items []deskapi.Item) bool {
+	return !slices.ContainsFunc(items, func(item deskapi.Item) bool { return item.ID.Expiry() >= j.state.lapsed() })
 }
 
 // resume gives w the place of its refused copy, and reports whether it has nothing new that rules that out.
