@@ -75,5 +75,5 @@ Besides the two open bugs and `ts-follow-held-by-one-liar`, these did not hold. 
 | `byte-flood`, `slow-leader-kept-after-congestion` | Failed again, and so did c31c116 at the same time on the same cores. |
 | `unread-memory` | The honest client lost 5 to 12% in 3 of 7 runs at the two commits, as `behind` where that was looked at. c31c116 did in 3 of 6, which were three side by side. |
 | `handover` | Broke `answered` twice, and c31c116 did beside the second: what one operator had read just before it was paused was never ordered. That run also had 6.5 s with no receipt, against 4.7 s. |
-| `restart-swaps-own-order` | 208 calls were placed behind a later one, and the client marked the receipts. That fits the README's slow relay in format 1, but was not traced. It held once more, as did c31c116. |
+| `restart-swaps-own-order` | 208 calls were placed behind a later one, and the client marked the receipts. Later runs showed [a cause that c31c116 has too](own-order-through-a-restart.md#a-seventh-cause), which is fixed. |
 | `leaderless-halt` | Broke `answered` for 61 transactions. Those shown were received by one restarting operator, and refused by most others. Not traced, and not compared with c31c116. |

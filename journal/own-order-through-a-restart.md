@@ -37,6 +37,21 @@ The machine was busy, and other changes to overloads came in between.
 | 3 for a copy with no mark too | 0 in five runs; 116 |
 | Fix 5 | 0 in all nine runs |
 
+## A seventh cause
+
+The check later failed now and then. In each failing run that was traced, the relay of one call that had expired about 2 s before brought later calls into the lane, past refused ones.
+That is cause 3 again. The desk had no mark left for the replayed copy, and the replica had not seen the first one. So the copy got a turn behind the waiting frames.
+
+Now a frame that can no longer be ordered takes no turn, and a liar gains nothing by listing such a frame. The test is `TestACopyWhoseMarkHasLapsedTakesNoTurnBehindLaterCalls`.
+
+| Build, with tracing | Runs | Failed | Runs in which a relay brought later calls forward |
+|---|---|---|---|
+| c31c116 | 12 | 1 | 1 |
+| 0330ebe | 12 | 2 | 5 |
+| 0330ebe with the fix | 18 | 0 | 0 |
+
+Each run had two cores of a busy machine, whose load varied. So the runs do not show whether the changes after c31c116 made it more likely. I had suspected a slow relay, and no trace showed one as the cause.
+
 ## Cost
 
 I compared e998424 with a copy that had most of the fixes taken out, on the first 9 s of a surge to 100,000 tx/s. Five operators had a core each, and the checker was on. These are nine runs each.
