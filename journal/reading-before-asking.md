@@ -89,3 +89,5 @@ The client waits only a second for the last f operators, faulty or not. With tra
 Seed 13014525 had refusals 4 s after its surge, which were not explained, and it has moved since. So has 9580357.
 
 In the surge story, reading and refusing 5,000 a second takes about 40% of each simulated core. So its capacity in a surge is near 1,600, and not 2,500.
+
+Once [chains were cut](cutting-chains.md), 14001706 failed again, as did 2 of 71 fresh seeds with a surge. It and 28000902 still fail with the cut or the brake left out, so the cause is open.
