@@ -53,7 +53,9 @@ func (r release) crossesTheSeam(t *testing.T) {
 
 	c := dial(t, n.Genesis)
 	traded := trade(t, c)
-	eventually(t, "the command asks an operator that is past the seam, and sends a bundle", func() bool { return submitted(t, n, "after").ID.InBundle() })
+	if !traded[len(traded)-1].ID.InBundle() || submitted(t, n, "after").ID.InBundle() {
+		t.Error("after the seam a stream must send bundles, and the command format 1")
+	}
 	if after := readText(t, n.data(0), "owner"); r.sameVersion && (!strings.HasPrefix(before, "version 4") || after == before) {
 		t.Errorf("the folder said %q before the seam, and says %q after it", before, after)
 	}
