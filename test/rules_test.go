@@ -46,10 +46,10 @@ func (l laterRelease) mustFail(cause string, arguments ...string) {
 	}
 }
 
-// approveRules has four operators approve, and returns the command that submits.
+// approveRules has n-f operators approve, and returns the command that submits.
 func (l laterRelease) approveRules() []string {
 	submit := []string{"rules", "submit"}
-	for operator := range 4 {
+	for operator := range l.Genesis.N() - l.Genesis.F() {
 		approval, err := runProgram(l.t, l.program, l.network.dir, "rules", "approve", "--key", l.key(operator))
 		must(l.t, err)
 		submit = append(submit, l.save(fmt.Sprint(operator, ".rules"), approval))

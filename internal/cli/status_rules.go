@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dustin/go-humanize/english"
+
 	"tidewater/internal/core/rules"
 	"tidewater/protocol"
 )
@@ -29,6 +31,8 @@ func unreadyForRules(rows []operatorStatus) (reasons []string) {
 			reasons = append(reasons, fmt.Sprintf("%s is %s", row.Name, row.State))
 		case rules.Known.Newer(row.Status.Node.NewestEdition):
 			reasons = append(reasons, row.Name+" runs an earlier release")
+		case row.Status.Node.EarlierDoors > 0:
+			reasons = append(reasons, fmt.Sprintf("%s has %s of an earlier release", row.Name, english.Plural(row.Status.Node.EarlierDoors, "door", "")))
 		case row.Status.Node.AwaitsReferences:
 			reasons = append(reasons, row.Name+" waits until no transactions count by reference, which takes up to 5 minutes after an upgrade")
 		}

@@ -21,8 +21,8 @@ type versionCommand struct{}
 
 func (*versionCommand) Run(out *console) error {
 	commit := strings.NewReplacer("unknown", "unknown (build in a git checkout, with -buildvcs=true)", "+changes", " with uncommitted changes").Replace(release.Commit())
-	fmt.Fprintf(out.out, "commit   %s\nbuilt    %s %s/%s\n", commit, runtime.Version(), runtime.GOOS, runtime.GOARCH)
-	fmt.Fprintf(out.out, "formats  protocol %d, peer %d, ledger %d, log %d, archive %d, reports %d, card %d, door link %d, data %d\n",
-		protocol.Version, peer.Version, rules.Known.Newest(), wal.FormatVersion, archive.FormatVersion, history.Version, config.CardVersion, doorlink.Version, owner.Version)
+	fmt.Fprintf(out.out, "release  %s\ncommit   %s\nbuilt    %s %s/%s\n", release.Version, commit, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+	fmt.Fprintf(out.out, "formats  protocol %d, peer %v, ledger %d, log %d, archive %d, reports %d, card %d, door link %v, data %d\n",
+		protocol.Version, peer.Versions, rules.Known.Newest(), wal.FormatVersion, archive.FormatVersion, history.Version, config.CardVersion, doorlink.Versions, owner.Version)
 	return nil
 }

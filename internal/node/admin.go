@@ -22,8 +22,9 @@ type Summary struct {
 	AwaitsReferences bool `json:"awaits_references,omitempty"`
 	// Peers counts the operators connected.
 	Peers int `json:"peers"`
-	// Doors counts its live doors in other processes.
-	Doors int `json:"doors"`
+	// Doors counts its live doors in other processes, and EarlierDoors those of them that lack its newest version of the link.
+	Doors        int `json:"doors"`
+	EarlierDoors int `json:"earlier_doors,omitempty"`
 	// LaneLagMs says how far each operator's reports trail the clock here.
 	LaneLagMs []int64 `json:"lane_lag_ms"`
 	// Forked lists the operators that signed two versions of their lane.
@@ -44,7 +45,8 @@ func (n *node) summary() Summary {
 	status, now := n.status.Load(), n.clock.Now()
 	s := Summary{Operator: n.self, View: status.Consensus.View, Leader: status.Consensus.Leader, Voting: status.Consensus.Voting,
 		Edition: rules.Reached(status.Consensus.Edition), NewestEdition: rules.Known.Newest(),
-		NextKey: n.nextKey.Load(), Forked: status.Forked, Doors: n.liveDoors()}
+		NextKey: n.nextKey.Load(), Forked: status.Forked}
+	s.Doors, s.EarlierDoors = n.liveDoors()
 	s.AwaitsReferences = s.Edition < s.NewestEdition && n.replica.CheckChange(&protocol.Change{Edition: s.NewestEdition}) != nil
 	for operator, frontier := range status.Frontiers {
 		s.LaneLagMs = append(s.LaneLagMs, (now - frontier).Duration().Milliseconds())

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"slices"
 	"strings"
 	"sync/atomic"
 
@@ -52,8 +51,15 @@ func (n *node) offerDoors(urls []string) {
 	n.desk.SetDoors(urls)
 }
 
-func (n *node) liveDoors() int {
-	return len(slices.DeleteFunc(n.doors.Doors(), func(d doorlink.DoorStatus) bool { return !d.Live }))
+func (n *node) liveDoors() (all, earlier int) {
+	for _, door := range n.doors.Doors() {
+		if door.Live {
+			if all++; door.Version < doorlink.Versions.Newest {
+				earlier++
+			}
+		}
+	}
+	return all, earlier
 }
 
 // countTraffic is for both ends of a link.

@@ -4,7 +4,12 @@ package release
 import (
 	"runtime/debug"
 	"sync"
+
+	"tidewater/protocol"
 )
+
+// Version is the release's. Only a program that stands in for another release changes it.
+var Version = protocol.ReleaseVersion
 
 // Commit is the commit that the program was built from, with "+changes" if the
 // checkout had any, or "unknown".

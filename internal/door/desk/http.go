@@ -43,8 +43,9 @@ type Status struct {
 	Network protocol.Hash `json:"network"`
 	// Epoch is that of the latest committee that the node knows.
 	Epoch uint64 `json:"epoch"`
-	// Commit is what the node was built from.
-	Commit string `json:"commit"`
+	// Release is the node's version, and Commit what it was built from.
+	Release string `json:"release"`
+	Commit  string `json:"commit"`
 	// Serving says that the node is in step and admits transactions, and Ready
 	// that it also holds all the history that it ought to.
 	Serving bool `json:"serving"`
@@ -74,7 +75,7 @@ func (d *Desk) getStatus(r *http.Request) (any, error) {
 	serving, reason := d.readiness(state)
 	status := Status{
 		Version: protocol.Version, Network: d.config.Genesis.Network(), Epoch: d.config.Genesis.Latest().Epoch,
-		Commit: release.Commit(), Serving: serving, Ready: reason == "", Reason: reason, Clock: state.Clock,
+		Release: release.Version, Commit: release.Commit(), Serving: serving, Ready: reason == "", Reason: reason, Clock: state.Clock,
 		Height: head.Height, Size: head.Size, Time: head.Time, First: d.config.Archive.First(),
 		LagMilliseconds: state.Lag.Milliseconds(), Streams: deskapi.StreamsOf(r),
 		AccountAllowance: d.allowance(), AccountAdvice: d.advice(),

@@ -25,8 +25,7 @@ func (c *Core) SetKey(key *protocol.PrivateKey) error {
 	if err != nil {
 		return err
 	}
-	g := c.config.Genesis
-	c.tls.Store(mutual.Config(certificate, []string{protocolName(g, forHandovers), protocolName(g, forCalls), protocolName(g, forLink)}, c.accepts))
+	c.tls.Store(mutual.Config(certificate, protocols(c.config.Versions, c.config.Genesis, forHandovers, forCalls, forLink), c.accepts))
 	return nil
 }
 

@@ -49,6 +49,8 @@ type CoreConfig struct {
 	// Calls answers the HTTP calls that doors pass on.
 	Calls  http.Handler
 	Logger *slog.Logger
+	// Versions, unless zero, replaces the release's.
+	Versions mutual.Versions
 }
 
 // Core is the core's end of the links to its doors.
@@ -71,6 +73,7 @@ type Core struct {
 type guest struct {
 	key     protocol.PublicKey
 	address string
+	version uint8
 	dismiss func(reason error)
 	// The rest is for a link, and not for calls.
 	link *link
@@ -84,6 +87,8 @@ type DoorStatus struct {
 	Address  string             `json:"address"`
 	Key      protocol.PublicKey `json:"key"`
 	Reserved bool               `json:"reserved"`
+	// Version is that of its link.
+	Version uint8 `json:"version"`
 	// Live is false for a door that has a link, and has said nothing for a second.
 	Live         bool    `json:"live"`
 	RoundTripMs  float64 `json:"round_trip_ms"`
@@ -134,16 +139,17 @@ func (c *Core) answer(ctx, attempt context.Context, conn net.Conn, calls *callSe
 	if err != nil {
 		return nil, err
 	}
-	if secure.ConnectionState().NegotiatedProtocol == protocolName(c.config.Genesis, forHandovers) {
+	version, purpose := agreed(secure)
+	if purpose == forHandovers {
 		defer context.AfterFunc(attempt, func() { conn.Close() })()
 		handover.Answer(secure, c.config.Genesis)
 		conn.Close()
 		return nil, nil
 	}
-	g := &guest{address: conn.RemoteAddr().String(), dismiss: func(error) { conn.Close() }}
+	g := &guest{version: version, address: conn.RemoteAddr().String(), dismiss: func(error) { conn.Close() }}
 	g.key, _ = mutual.Key(secure.ConnectionState())
 	var serve func()
-	if secure.ConnectionState().NegotiatedProtocol == protocolName(c.config.Genesis, forCalls) {
+	if purpose == forCalls {
 		serve = func() { calls.serve(ctx, secure) }
 	} else {
 		var linked context.Context
@@ -282,7 +288,7 @@ func (c *Core) Doors() []DoorStatus {
 	defer c.mutex.Unlock()
 	var doors []DoorStatus
 	for _, g := range c.links() {
-		doors = append(doors, DoorStatus{URL: g.url, Address: g.address, Key: g.key, Reserved: g.reserved, Live: g.live(),
+		doors = append(doors, DoorStatus{URL: g.url, Address: g.address, Key: g.key, Reserved: g.reserved, Version: g.version, Live: g.live(),
 			RoundTripMs: float64(g.trip.Load()) / float64(time.Millisecond), BacklogBytes: g.link.Backlog()})
 	}
 	slices.SortFunc(doors, func(a, b DoorStatus) int { return cmp.Or(cmp.Compare(a.URL, b.URL), cmp.Compare(a.Address, b.Address)) })

@@ -43,6 +43,8 @@ type DialerConfig struct {
 	URL      string
 	Reserved bool
 	Logger   *slog.Logger
+	// Versions, unless zero, replaces the release's.
+	Versions mutual.Versions
 	// Dial may be nil.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
@@ -88,10 +90,15 @@ func (d *Dialer) Run(ctx context.Context, door Door) {
 	var learning sync.WaitGroup
 	defer learning.Wait()
 	learning.Go(func() { wait.Every(ctx, learnEvery, func() { d.learn(ctx) }) })
-	for live := true; live; live = wait.Sleep(ctx, redialAfter) {
+	backoff := wait.Backoff{Least: redialAfter, Most: maxRedialGap}
+	for live := true; live; live = backoff.Sleep(ctx) {
+		began := time.Now()
 		joined, err := d.session(ctx, door)
 		err = explain(err)
 		d.cause.Store(&err)
+		if joined && time.Since(began) > quietAfter {
+			backoff.Reset()
+		}
 		switch {
 		case ctx.Err() != nil:
 		case joined:
@@ -108,7 +115,7 @@ func explain(err error) error {
 	case strings.Contains(text, "remote error: tls: bad certificate"):
 		return errors.New("the core refuses this door's key; add its public key to the core's door_keys")
 	case strings.Contains(text, "tls: no application protocol"):
-		return errors.New("the core has another genesis file, or is of another release")
+		return errors.New("the core has another genesis file, or shares no version of the door link with this door; compare tidewater version")
 	}
 	return err
 }
@@ -132,7 +139,7 @@ func (d *Dialer) dialOnce(ctx context.Context, purpose string) (*tcp.Corked, *tl
 	}
 	_ = tcp.Tune(conn, tcp.Congestion) // only speed depends on it
 	operator := d.config.Genesis.Latest().Operators[d.config.Operator]
-	return handshake(ctx, conn, mutual.Config(d.certificate, []string{protocolName(d.config.Genesis, purpose)}, func(key protocol.PublicKey) error {
+	return handshake(ctx, conn, mutual.Config(d.certificate, protocols(d.config.Versions, d.config.Genesis, purpose), func(key protocol.PublicKey) error {
 		if key != operator.Key && purpose != forHandovers {
 			return fmt.Errorf("%w %s", errOtherKey, operator.Name)
 		}

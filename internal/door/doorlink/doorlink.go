@@ -11,15 +11,19 @@
 package doorlink
 
 import (
-	"fmt"
+	"cmp"
+	"crypto/tls"
+	"path"
 	"time"
 
 	"tidewater/internal/door/deskapi"
+	"tidewater/internal/net/mutual"
 	"tidewater/protocol"
 )
 
-// Version is the version of the link's protocol. Both ends must speak the same.
-const Version = 5
+// Versions are those of the link's protocol that this release speaks. They must include the newest
+// of the release before, so that a core and its doors can be upgraded one at a time.
+var Versions = mutual.Versions{Oldest: 5, Newest: 5}
 
 // Limits.
 const (
@@ -37,6 +41,8 @@ const (
 	// each of them holds at the door for a client that does not read.
 	maxCalls   = 512
 	callWindow = 128 << 10
+	// maxOptional is the length of a message that may be skipped, in bytes.
+	maxOptional = 64 << 10
 )
 
 // Times.
@@ -48,8 +54,9 @@ const (
 	deadAfter  = 5 * time.Second
 	// reviewEvery is how often a core looks over its doors and their keys.
 	reviewEvery = 250 * time.Millisecond
-	// A door that has no link tries again after redialAfter.
-	redialAfter = 100 * time.Millisecond
+	// A door that has no link tries again after redialAfter, and backs off to maxRedialGap.
+	redialAfter  = 100 * time.Millisecond
+	maxRedialGap = quietAfter / 2
 )
 
 // pace is the least time between two writes on a link. Up to 16 doors it keeps the
@@ -70,7 +77,16 @@ const (
 	forCalls = "calls"
 )
 
-// protocolName is what TLS negotiates, and so vouches for.
-func protocolName(genesis *protocol.Genesis, purpose string) string {
-	return fmt.Sprintf("tidewater-door/%d/%s/%s", Version, genesis.Network(), purpose)
+// protocols are the names that TLS negotiates, and so vouches for.
+func protocols(versions mutual.Versions, genesis *protocol.Genesis, purposes ...string) (names []string) {
+	for _, purpose := range purposes {
+		names = append(names, cmp.Or(versions, Versions).Protocols("tidewater-door", path.Join(genesis.Network().String(), purpose))...)
+	}
+	return names
+}
+
+// agreed returns what a finished handshake chose.
+func agreed(secure *tls.Conn) (version uint8, purpose string) {
+	version, purpose = mutual.Agreed(secure.ConnectionState())
+	return version, path.Base(purpose)
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tidewater/internal/door/deskapi"
+	"tidewater/internal/net/mutual"
 	"tidewater/protocol"
 )
 
@@ -175,10 +176,10 @@ type decoder struct {
 
 // next reads the fields of a message of one of the kinds allowed.
 func (d *decoder) next(allowed ...kind) (kind, error) {
-	if _, err := io.ReadFull(d.input, d.header[:]); err != nil {
+	k, size, err := d.nextHeader()
+	if err != nil {
 		return 0, err
 	}
-	k, size := kind(d.header[0]), wire.Uint32(d.header[1:])
 	if !slices.Contains(allowed, k) {
 		return 0, fmt.Errorf("a message of kind %d is out of place", k)
 	}
@@ -186,8 +187,27 @@ func (d *decoder) next(allowed ...kind) (kind, error) {
 		return 0, fmt.Errorf("a message of kind %d has %d bytes, and the limit is %d", k, size, maxFields[k])
 	}
 	d.fields = resize(d.fields, int(size))
-	_, err := io.ReadFull(d.input, d.fields)
+	_, err = io.ReadFull(d.input, d.fields)
 	return k, err
+}
+
+// nextHeader skips the optional messages of later releases. Nothing follows their fields.
+func (d *decoder) nextHeader() (kind, uint32, error) {
+	for {
+		if _, err := io.ReadFull(d.input, d.header[:]); err != nil {
+			return 0, 0, err
+		}
+		k, size := kind(d.header[0]), wire.Uint32(d.header[1:])
+		if k < mutual.FirstOptional {
+			return k, size, nil
+		}
+		if size > maxOptional {
+			return 0, 0, fmt.Errorf("an optional message has %d bytes, and the limit is %d", size, maxOptional)
+		}
+		if _, err := io.CopyN(io.Discard, d.input, int64(size)); err != nil {
+			return 0, 0, err
+		}
+	}
 }
 
 func resize[T any](list []T, size int) []T { return slices.Grow(list[:0], size)[:size] }

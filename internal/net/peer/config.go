@@ -13,11 +13,13 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net"
 	"time"
 
+	"tidewater/internal/net/mutual"
 	"tidewater/protocol"
 	"tidewater/protocol/tcp"
 )
@@ -92,7 +94,9 @@ type Config struct {
 	PongDelay time.Duration
 	// Limits replaces DefaultLimits for each class whose entry is not zero.
 	Limits [Classes]Limits
-	Logger *slog.Logger
+	// Versions, unless zero, replaces the release's.
+	Versions mutual.Versions
+	Logger   *slog.Logger
 }
 
 func (c Config) withDefaults() Config {
@@ -124,5 +128,6 @@ func (c Config) withDefaults() Config {
 	if c.Logger == nil {
 		c.Logger = slog.New(slog.DiscardHandler)
 	}
+	c.Versions = cmp.Or(c.Versions, Versions)
 	return c
 }

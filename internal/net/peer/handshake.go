@@ -14,40 +14,51 @@ import (
 	"tidewater/protocol/tcp"
 )
 
-// Version is the version of the peer protocol. Both ends must speak the same.
-const Version = 5
+// Versions are those of the peer protocol that this release speaks. They must include the newest
+// of the release before, so that operators can upgrade one at a time. See Stats.Version.
+var Versions = mutual.Versions{Oldest: 5, Newest: 5}
 
 const (
 	greetingMagic = "TWPR"
-	greetingSize  = len(greetingMagic) + 1 + len(protocol.Hash{}) + 2
+	greetingHead  = len(greetingMagic) + 1
+	greetingSize  = greetingHead + len(protocol.Hash{}) + 3
 )
 
 // A greeting is the first thing that each end sends, in the clear, so that a
 // mismatch gets a clear error and costs no cryptography. TLS then vouches for
 // it: the operator by its key, and the rest as the negotiated protocol name.
+// No later version may change its layout.
 type greeting struct {
+	versions mutual.Versions
 	network  protocol.Hash
 	operator int
 	class    Class
 }
 
 func (g greeting) encode() []byte {
-	b := append([]byte(greetingMagic), Version)
-	return append(append(b, g.network[:]...), byte(g.operator), byte(g.class))
+	b := append([]byte(greetingMagic), g.versions.Newest)
+	return append(append(b, g.network[:]...), byte(g.operator), byte(g.class), g.versions.Oldest)
 }
 
-// readGreeting reads a greeting and checks it against the genesis file.
-func readGreeting(r io.Reader, genesis *protocol.Genesis) (greeting, error) {
+// readGreeting reads a greeting and checks it against the genesis file and this end's versions.
+func readGreeting(r io.Reader, genesis *protocol.Genesis, own mutual.Versions) (greeting, error) {
 	var b [greetingSize]byte
-	if _, err := io.ReadFull(r, b[:]); err != nil {
+	// The head is judged first, since greetings before version 5 are shorter.
+	switch _, err := io.ReadFull(r, b[:greetingHead]); {
+	case err != nil:
 		return greeting{}, fmt.Errorf("read greeting: %w", err)
-	}
-	g := greeting{network: protocol.Hash(b[5:37]), operator: int(b[37]), class: Class(b[38])}
-	switch {
 	case string(b[:4]) != greetingMagic:
 		return greeting{}, errors.New("the other end is not a Tidewater operator")
-	case b[4] != Version:
-		return greeting{}, fmt.Errorf("the other end speaks peer protocol version %d, this one %d", b[4], Version)
+	case b[4] < own.Oldest:
+		return greeting{}, fmt.Errorf("the other end needs an upgrade: it speaks the peer protocol up to version %d, and this one %v", b[4], own)
+	}
+	if _, err := io.ReadFull(r, b[greetingHead:]); err != nil {
+		return greeting{}, fmt.Errorf("read greeting: %w", err)
+	}
+	g := greeting{versions: mutual.Versions{Oldest: b[39], Newest: b[4]}, network: protocol.Hash(b[5:37]), operator: int(b[37]), class: Class(b[38])}
+	switch {
+	case g.versions.Oldest > own.Newest:
+		return greeting{}, fmt.Errorf("this end needs an upgrade: it speaks the peer protocol up to version %d, and the other %v", own.Newest, g.versions)
 	case g.network != genesis.Network():
 		return greeting{}, fmt.Errorf("the other end has another genesis file: its network is %x, this one %x", b[5:37], [32]byte(genesis.Network()))
 	case g.operator >= genesis.N():
@@ -59,7 +70,7 @@ func readGreeting(r io.Reader, genesis *protocol.Genesis) (greeting, error) {
 }
 
 func (m *Mesh) greet(conn net.Conn, class Class) error {
-	_, err := conn.Write(greeting{m.config.Genesis.Network(), m.self, class}.encode())
+	_, err := conn.Write(greeting{m.config.Versions, m.config.Genesis.Network(), m.self, class}.encode())
 	return err
 }
 
@@ -75,7 +86,7 @@ func (l *link) dial(ctx context.Context) (*session, error) {
 	// The answering greeting is read only once the TLS hello is on its way,
 	// which saves a round trip.
 	w.beforeRead = func() error {
-		g, err := readGreeting(w.input, m.config.Genesis)
+		g, err := readGreeting(w.input, m.config.Genesis, m.config.Versions)
 		if err == nil && g.operator != l.peer {
 			err = fmt.Errorf("operator %d answers at this address", g.operator)
 		}
@@ -109,7 +120,7 @@ func (m *Mesh) accept(ctx context.Context) {
 func (m *Mesh) answer(ctx context.Context, conn net.Conn) (*session, error) {
 	stop := context.AfterFunc(ctx, func() { conn.Close() })
 	defer stop()
-	g, err := readGreeting(conn, m.config.Genesis)
+	g, err := readGreeting(conn, m.config.Genesis, m.config.Versions)
 	if err == nil && g.operator == m.self {
 		err = fmt.Errorf("the caller claims to be this operator, %d", m.self)
 	}
@@ -158,8 +169,8 @@ func (l *link) handshake(ctx context.Context, w *wire, role func(net.Conn, *tls.
 func (l *link) tlsConfig(certificate *tls.Certificate) *tls.Config {
 	genesis := l.mesh.config.Genesis
 	pinned := l.mesh.member(l.peer).Key
-	name := fmt.Sprintf("tidewater/%d/%x/%s", Version, [32]byte(genesis.Network()), l.class)
-	return mutual.Config(*certificate, []string{name}, func(key protocol.PublicKey) error {
+	names := l.mesh.config.Versions.Protocols("tidewater", fmt.Sprintf("%x/%s", [32]byte(genesis.Network()), l.class))
+	return mutual.Config(*certificate, names, func(key protocol.PublicKey) error {
 		if key != pinned {
 			return errors.New("its key is not the one in the genesis file")
 		}

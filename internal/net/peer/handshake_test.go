@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/net/mutual"
 	"tidewater/protocol"
 )
 
@@ -71,20 +72,54 @@ func TestIdleStrangersCannotLockOperatorsOut(t *testing.T) {
 
 func TestBadGreetingsNameTheirCause(t *testing.T) {
 	genesis := newNetwork(t).genesis
-	for cause, at := range map[string]int{"not a Tidewater": 0, "version": 4, "another genesis": 9, "no operator": 37, "class": 38} {
-		b := greeting{genesis.Network(), 1, Lane}.encode()
+	for cause, at := range map[string]int{"not a Tidewater": 0, "this end needs an upgrade": 39, "another genesis": 9, "no operator": 37, "class": 38} {
+		b := greeting{Versions, genesis.Network(), 1, Lane}.encode()
 		b[at] ^= 0x40
-		if _, err := readGreeting(bytes.NewReader(b), genesis); err == nil || !strings.Contains(err.Error(), cause) {
+		if _, err := readGreeting(bytes.NewReader(b), genesis, Versions); err == nil || !strings.Contains(err.Error(), cause) {
 			t.Errorf("want %q, got %v", cause, err)
 		}
 	}
 }
 
+func TestTheShorterGreetingOfVersion4IsRefusedByName(t *testing.T) {
+	genesis := newNetwork(t).genesis
+	b := greeting{mutual.Versions{Newest: 4}, genesis.Network(), 1, Lane}.encode()[:greetingSize-1]
+	if _, err := readGreeting(bytes.NewReader(b), genesis, Versions); err == nil || !strings.Contains(err.Error(), "up to version 4") {
+		t.Error(err)
+	}
+}
+
+func speaking(oldest, newest uint8) func(*Config) {
+	return func(c *Config) { c.Versions = mutual.Versions{Oldest: oldest, Newest: newest} }
+}
+
+func TestLinksHaveTheNewestVersionThatBothEndsSpeak(t *testing.T) {
+	n := newNetwork(t)
+	a, b, c := n.start(0, speaking(5, 6)), n.start(1, speaking(5, 5)), n.start(2, speaking(5, 7))
+	eventually(t, "each pair has its version", func() bool {
+		return [...]uint8{5, 5, 5, 5, 6, 6} == [...]uint8{
+			a.Stats(1, Lane).Version, b.Stats(0, Lane).Version,
+			b.Stats(2, Lane).Version, c.Stats(1, Lane).Version,
+			a.Stats(2, Lane).Version, c.Stats(0, Lane).Version}
+	})
+}
+
+func TestEndsWithNoVersionInCommonBothSayWhichMustUpgrade(t *testing.T) {
+	n := newNetwork(t)
+	quick := func(c *Config) { c.DeadAfter = 500 * time.Millisecond }
+	a, b := n.start(0, quick, speaking(5, 5)), n.start(1, quick, speaking(6, 7))
+	eventually(t, "the older names the cause", a.logged("this end needs an upgrade"))
+	eventually(t, "the newer names the cause", b.logged("the other end needs an upgrade"))
+	if a.connected.Load()+b.connected.Load() != 0 {
+		t.Error("they connected")
+	}
+}
+
 func FuzzGreeting(f *testing.F) {
 	genesis := newNetwork(f).genesis
-	f.Add(greeting{genesis.Network(), 1, Lane}.encode())
+	f.Add(greeting{Versions, genesis.Network(), 1, Lane}.encode())
 	f.Fuzz(func(t *testing.T, b []byte) {
-		g, err := readGreeting(bytes.NewReader(b), genesis)
+		g, err := readGreeting(bytes.NewReader(b), genesis, Versions)
 		if err == nil && (!bytes.HasPrefix(b, g.encode()) || g.operator >= operators || g.class >= Classes) {
 			t.Errorf("accepted %x as %+v", b, g)
 		}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -100,12 +99,12 @@ func (l *link) redial(ctx context.Context) *session {
 	}
 	warning := rate.Sometimes{Interval: 30 * time.Second}
 	began := time.Now()
-	for gap := reconnectGap; ; gap = min(2*gap, maxRedialGap) {
+	for backoff := (wait.Backoff{Least: reconnectGap, Most: maxRedialGap}); ; {
 		s, err := l.dial(ctx)
 		if err == nil {
 			return s
 		}
-		if !wait.Sleep(ctx, gap/2+rand.N(gap/2)) {
+		if !backoff.Sleep(ctx) {
 			return nil
 		}
 		// Operators never start at the same instant, so a brief absence is no news.

@@ -142,6 +142,7 @@ func (m *Mesh) link(peer int, class Class) *link {
 // start of the mesh, and bytes include TLS framing.
 type Stats struct {
 	Connected               bool
+	Version                 uint8         // of the protocol, in which the peer must be spoken to
 	RTT                     time.Duration // smoothed, queueing included; zero until measured
 	Queued                  int           // bytes waiting to be written
 	BytesIn, BytesOut       uint64
@@ -167,7 +168,7 @@ func (m *Mesh) Stats(peer int, class Class) Stats {
 		Overflows:   l.overflows.Load(),
 	}
 	if s := l.session.Load(); s != nil {
-		stats.Connected, stats.Queued = true, int(s.queued.Load())
+		stats.Connected, stats.Version, stats.Queued = true, s.version, int(s.queued.Load())
 	}
 	return stats
 }

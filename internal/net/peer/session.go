@@ -8,6 +8,8 @@ import (
 	"io"
 	"sync"
 	"time"
+
+	"tidewater/internal/net/mutual"
 )
 
 var (
@@ -17,9 +19,10 @@ var (
 
 // session is one authenticated connection, with a reader and a writer goroutine.
 type session struct {
-	link   *link
-	wire   *wire
-	secure *tls.Conn
+	link    *link
+	wire    *wire
+	secure  *tls.Conn
+	version uint8
 
 	ended context.Context
 	fail  context.CancelCauseFunc // never blocks; the first cause is kept
@@ -44,6 +47,7 @@ func newSession(l *link, w *wire, secure *tls.Conn, certificate *tls.Certificate
 	}
 	s := &session{link: l, wire: w, secure: secure, certificate: certificate}
 	s.wake, s.numbered = make(chan struct{}, 1), binary.BigEndian.Uint64(first)
+	s.version, _ = mutual.Agreed(state)
 	s.inlet.next = s.numbered
 	s.ended, s.fail = context.WithCancelCause(context.Background())
 	s.renewal, s.startRenewal = context.WithCancel(s.ended)
