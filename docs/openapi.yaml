@@ -487,6 +487,7 @@ components:
         version: {type: integer, const: 1}
         network: {$ref: "#/components/schemas/Bytes32"}
         epoch: {$ref: "#/components/schemas/Count"}
+        release: {type: string, description: The version of the program.}
         commit: {type: string, description: What the node was built from.}
         serving: {type: boolean, description: As /health/serving.}
         ready: {type: boolean, description: As /health/ready.}
