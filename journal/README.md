@@ -93,6 +93,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [The Go client](client.md) | One frame to all, receipts from one, and which errors are final. |
 | [The TypeScript client](typescript-client.md) | Web Crypto's speed under the network's signature rule. |
 | [Its Stream](typescript-stream.md) | Wallets in a chain, one outcome for a send, and what it costs against format 1. |
+| [The Python client](python-client.md) | What it leaves out, the signature rule on libsodium, and its speed. |
 | [Quiet clients](quiet-clients.md) | Finding a dead connection with no heartbeats. |
 | [Too few operators](too-few-operators.md) | Telling a caller that its position may not be fair, with no acknowledgements and no false alarms. |
 | [The bytes of a bundle](bundle-bytes.md) | Transaction format 2: each choice, and its bytes, hash blocks and signatures for a call. |

@@ -1,0 +1,66 @@
+from struct import Struct
+from typing import NamedTuple
+
+from ._bytes import STAMPS_PER_MS, Reader
+from ._json import Value
+
+MAX_OPERATORS = 125
+_COMMIT = Struct(">Q32sQQ32sQQQ32s")
+
+
+class Certificate(NamedTuple):
+    """A quorum's signatures on the state of the feed after a block. Times count 100 ns."""
+
+    view: int
+    block: bytes
+    height: int
+    size: int
+    root: bytes
+    batches: int
+    time: int
+    floor: int
+    checkpoint: bytes
+    votes: tuple[tuple[int, bytes], ...]
+
+    @property
+    def term(self) -> int:
+        """Counts the handovers before the committee that signed."""
+        return self.view >> 40
+
+    @property
+    def commit(self) -> bytes:
+        return _COMMIT.pack(*self[:-1])
+
+    @property
+    def settled_ms(self) -> int:
+        """The settled time after the block, in Unix milliseconds. It is 0 if the block takes a checkpoint."""
+        return 0 if any(self.checkpoint[8:]) else int.from_bytes(self.checkpoint[:8]) // STAMPS_PER_MS
+
+
+def read_certificate(reader: Reader) -> Certificate:
+    commit = _COMMIT.unpack(reader.take(_COMMIT.size))
+    return Certificate._make((*commit, tuple(reader.items(lambda: (reader.number(1), reader.take(64)), 1))))
+
+
+def parse_certificate(value: Value) -> Certificate:
+    result = value["result"]
+    return Certificate(
+        value["view"].whole(),
+        value["block"].hex(),
+        result["height"].whole(),
+        result["size"].whole(),
+        result["root"].hex(),
+        result["batches"].whole(),
+        result["time"].stamp(),
+        result["floor"].stamp(),
+        result["checkpoint"].hex(),
+        tuple((vote["operator"].whole(), vote["signature"].hex(64)) for vote in value["votes"].items(MAX_OPERATORS)),
+    )
+
+
+def certificate_fields(certificate: Certificate) -> dict[str, object]:
+    """Lays a certificate out as its JSON does, but for the hex."""
+    result = certificate._asdict() | {"time": str(certificate.time), "floor": str(certificate.floor)}
+    votes = [{"operator": operator, "signature": signature} for operator, signature in certificate.votes]
+    del result["votes"]
+    return {"view": result.pop("view"), "block": result.pop("block"), "result": result, "votes": votes}

@@ -1,0 +1,93 @@
+import asyncio
+from collections.abc import AsyncGenerator, AsyncIterator, Sequence
+from contextlib import asynccontextmanager
+from ssl import SSLContext
+
+from ._bundle import expiry_of
+from ._clock import stopwatch
+from ._doors import new_session
+from ._errors import TidewaterError, UnknownOutcomeError, malformed
+from ._feed import Feed
+from ._flight import Flight
+from ._genesis import Genesis
+from ._nodes import Nodes
+from ._page import Page
+from ._receipt import Receipt
+from ._restraint import MAX_OPEN_CALLS
+from ._sender import Sender
+from ._stream import Stream
+
+
+class Client:
+    """Talks to a network, and verifies all that it hears against the genesis. Keep one for a process, and use it from one event loop."""
+
+    def __init__(self, sender: Sender) -> None:
+        self._sender, self._nodes = sender, sender.nodes
+
+    @staticmethod
+    @asynccontextmanager
+    async def connect(
+        genesis: Genesis, *, via: Sequence[str] = (), tls: SSLContext | None = None, timeout_ms: float = 10_000
+    ) -> AsyncIterator["Client"]:
+        """Use it with `async with`. It waits until all but f operators are ready, and reconnects by itself afterwards.
+
+        A client with `via` talks only to those nodes, such as followers, and only reads.
+        """
+        if isinstance(via, str):
+            raise malformed("via must be a list of URLs")
+        async with new_session(tls) as session:
+            nodes = Nodes(genesis, session, via)
+            sender, deadline = Sender(nodes), stopwatch() + timeout_ms
+            tasks = [asyncio.create_task(link.keep(sender)) for link in nodes.links]
+            try:
+                while sum(link.ready for link in nodes.links) < (1 if via else len(nodes.links) - nodes.faulty):
+                    if stopwatch() > deadline:
+                        if not nodes.open():
+                            raise TidewaterError("unreachable", nodes.outage())
+                        break
+                    nodes.refresh()
+                    await asyncio.sleep(0.005)
+                yield Client(sender)
+            finally:
+                sender.close()
+                for task in tasks:
+                    task.cancel()
+                await asyncio.wait(tasks)
+
+    def stream(self, *, lifetime_ms: float | None = None, gather_ms: float = 1) -> Stream:
+        """Makes a stream for one trader.
+
+        Operators may take a call for `lifetime_ms` after it should reach them: by default 2 s, or half the network's cap if that is less.
+        `gather_ms` is the least time between two bundles, unless the first is full. A call on an idle stream waits for no timer.
+        """
+        cap = self._nodes.genesis.max_expiry_ms
+        lifetime_ms = min(2000, cap / 2) if lifetime_ms is None else lifetime_ms
+        if self._nodes.named:
+            raise malformed("a client with via only reads; connect to the operators to send")
+        if not (0 < lifetime_ms <= cap and 0 <= gather_ms <= 1000):
+            raise malformed(f"lifetime_ms must be from 1 to {cap}, and gather_ms from 0 to 1000")
+        return Stream(self._sender, lifetime_ms, gather_ms)
+
+    async def outcome(self, id: bytes) -> Receipt:
+        """Waits for the final outcome of any ID: its receipt, or `NeverError`."""
+        if not isinstance(id, bytes) or len(id) != 32:
+            raise malformed("an ID must be 32 bytes")
+        if len(self._sender.outbox.flights) >= MAX_OPEN_CALLS:
+            raise TidewaterError("full", f"{MAX_OPEN_CALLS} IDs await an outcome")
+        flight = Flight()
+        flight.id, flight.expiry = id, expiry_of(id)
+        self._sender.launch(flight)
+        try:
+            return (await flight.wait())[0]
+        finally:
+            self._sender.end(flight, UnknownOutcomeError("closed", "the wait was cancelled"))
+
+    def follow(self, start: int, *, settled: bool = False, skip_signatures: bool = False) -> AsyncGenerator[Page, None]:
+        """Reads the feed from a position, with no gap or repeat, through failures and outages.
+
+        With `settled`, a block that adds nothing comes as an empty page, so that `settled_ms` goes on rising while nobody trades.
+        `skip_signatures` leaves bundles' signatures unchecked. The proof binds all else, which is enough for a reader that only executes.
+        """
+        if not isinstance(start, int) or not 0 <= start < 2**63:
+            raise malformed("a position must be a whole number, and not negative")
+        return Feed(self._nodes, start, settled, not skip_signatures).pages()

@@ -1,0 +1,181 @@
+"""The ways to one node, and a connection through one of them."""
+
+import asyncio
+import re
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
+from ipaddress import ip_address
+from random import random
+from socket import inet_aton
+from ssl import SSLContext
+
+import aiohttp
+from yarl import URL
+
+from ._clock import stopwatch
+from ._errors import TidewaterError, malformed
+from ._frames import MAX_NODE_FRAME, Decoder, DoorList, Frame, Head, Hello
+from ._json import Value, parse
+
+_CONNECT_S = 5
+_MAX_DOORS = 256
+_MAX_ANSWER = 1 << 20
+
+
+def new_session(tls: SSLContext | None) -> aiohttp.ClientSession:
+    async def refuse_redirect(*_: object) -> None:
+        raise aiohttp.ClientError("it answers with a redirect")
+
+    trace = aiohttp.TraceConfig()
+    trace.on_request_redirect.append(refuse_redirect)
+    return aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, ssl=tls or True), trace_configs=[trace], auto_decompress=False)
+
+
+def parse_url(text: str, name: str) -> URL:
+    """The error has `name` and not the text, which may hold a password."""
+    with suppress(ValueError):
+        if re.fullmatch(r"https?://([^/@?#]*@)?[^/@?#]+[^@?#]*", text) and URL(text).host:
+            return URL(text)
+    raise malformed(f"{name} must be an http or https URL with no query, in which any password is percent-encoded")
+
+
+def _reach(url: URL) -> int:
+    """Grades a host from 0, which is this machine or its link, to 2, which is public."""
+    host = (url.host or "").rstrip(".")
+    try:
+        address = ip_address(host if ":" in host else inet_aton(host))
+    except (OSError, ValueError):
+        return 0 if f".{host}".endswith(".localhost") else 2
+    address = getattr(address, "ipv4_mapped", None) or address
+    return 0 if address.is_loopback or address.is_link_local or address.is_unspecified else 2 if address.is_global else 1
+
+
+def sibling(home: URL, text: str) -> URL | None:
+    """Reads a door's URL. It refuses what a liar could use to have its clients call places that they would not."""
+    with suppress(TidewaterError):
+        door = parse_url(text, "a door")
+        if "@" not in text and (door.scheme == "https" or home.scheme == "http") and _reach(door) >= _reach(home):
+            return door
+    return None
+
+
+@asynccontextmanager
+async def _reaching(limit_s: float | None) -> AsyncIterator[None]:
+    """Turns every failure of the transport into `unreachable`."""
+    try:
+        async with asyncio.timeout(limit_s):
+            yield
+    except aiohttp.ClientResponseError as error:  # its text has the URL
+        raise TidewaterError("unreachable", f"it answers with status {error.status}") from None
+    except (aiohttp.ClientError, OSError, UnicodeError) as error:
+        raise TidewaterError("unreachable", str(error) or "no answer in time") from None
+
+
+class Connection:
+    """One stream. `head` is the first that came."""
+
+    head: Head
+
+    def __init__(self, socket: aiohttp.ClientWebSocketResponse) -> None:
+        self._socket, self._decoder = socket, Decoder()
+        self.doors: list[str] = []
+
+    async def greet(self, network: bytes) -> None:
+        hello = await self.next()
+        if isinstance(hello, TidewaterError):
+            raise hello
+        if hello != Hello(1, network):
+            raise TidewaterError("wrong_network", "the node is on another network, or speaks another version")
+        while not isinstance(frame := await self.next(), Head):
+            if isinstance(frame, DoorList):
+                self.doors = frame.urls
+        self.head = frame
+
+    async def next(self) -> Frame:
+        message = await self._socket.receive()
+        if message.type != aiohttp.WSMsgType.BINARY:
+            raise TidewaterError("unreachable", "the connection has ended")
+        return self._decoder.decode(message.data)
+
+    async def send(self, frame: bytes) -> None:
+        """Waits while the socket is full. A failure shows in `next`."""
+        with suppress(aiohttp.ClientError, OSError):
+            await self._socket.send_bytes(frame)
+
+    async def close(self) -> None:
+        with suppress(TimeoutError):
+            async with asyncio.timeout(0):  # a node that hangs reads no farewell
+                await self._socket.close()
+
+
+class Doors:
+    """Each client ranks a node's doors by lot, so clients spread evenly. A node that the user named is `fixed` to its one URL."""
+
+    def __init__(self, session: aiohttp.ClientSession, network: bytes, home: URL, fixed: bool) -> None:
+        self._session, self._network, self._fixed = session, network, fixed
+        self.connect_ms = 0.0  # stands in for distance
+        self.move(home)
+
+    def move(self, home: URL) -> None:
+        self.home = self._current = home
+        # Lower is better: a lot below 0, or the time of the last failure. A home that is never listed was chosen on purpose.
+        self._ranks: dict[URL, float] = {}
+
+    @property
+    def several(self) -> bool:
+        return len(self._ranks) > 1
+
+    def fail(self) -> None:
+        if self._current in self._ranks:
+            self._ranks[self._current] = stopwatch()
+
+    async def connect(self, settled: bool = False) -> Connection:
+        """Opens a stream at the best door that answers."""
+        failures: dict[URL, TidewaterError] = {}
+        learning = not self._ranks
+        while len(failures) <= _MAX_DOORS and (door := next((door for door in self._ranked() if door not in failures), None)):
+            self._current = door
+            try:
+                connection = await self._dial(door, settled)
+            except TidewaterError as error:
+                failures[door] = error
+                self.fail()
+                if learning and (error.code == "limit" or "status 503" in str(error)):  # a full door still lists the others
+                    with suppress(TidewaterError):
+                        self.learn([url.text() for url in (await self.get("v1/doors"))["doors"].items(_MAX_DOORS)])
+                continue
+            self.learn(connection.doors)
+            if not learning or self._ranked()[0] == door:
+                return connection
+            learning = False  # nothing has been written yet, so moving to a better door is safe
+            await connection.close()
+        raise next(iter(failures.values()))
+
+    def learn(self, urls: list[str]) -> None:
+        if urls and not self._fixed:
+            doors = [door for text in urls[:_MAX_DOORS] if (door := sibling(self.home, text))]
+            self._ranks = {door: self._ranks.get(door, -random()) for door in [*doors, *(self._ranks.keys() & {self.home})]}
+
+    async def get(self, path: str) -> Value:
+        async with _reaching(_CONNECT_S), self._session.get(self._current / path, headers={"Accept-Encoding": "identity"}) as response:
+            response.raise_for_status()
+            try:
+                body = await response.content.readexactly(_MAX_ANSWER + 1)
+            except asyncio.IncompleteReadError as whole:
+                body = whole.partial
+        return parse(body, "the answer", _MAX_ANSWER)
+
+    def _ranked(self) -> list[URL]:
+        return sorted({self.home, *self._ranks}, key=lambda door: self._ranks.get(door, -1))
+
+    async def _dial(self, door: URL, settled: bool) -> Connection:
+        began, query = stopwatch(), {"quiet": 1, "never": 1, "settled": int(settled)}
+        async with _reaching(_CONNECT_S):
+            connection = Connection(await self._session.ws_connect(door / "v1/stream", params=query, max_msg_size=MAX_NODE_FRAME + 1))
+            try:
+                await connection.greet(self._network)
+            except BaseException:
+                await connection.close()
+                raise
+        self.connect_ms = stopwatch() - began
+        return connection

@@ -1,0 +1,33 @@
+# The codes of docs/errors.md, by number.
+CODES = (
+    "unknown", "malformed", "unsupported_version", "too_large", "wrong_network", "bad_signature", "expired", "expiry_too_far", "busy",
+    "rate_limited", "behind", "not_found", "pruned", "not_held", "limit", "timeout", "internal", "not_enabled",
+)  # fmt: skip
+
+
+def code_of(number: int) -> str:
+    return CODES[number if number < len(CODES) else 0]
+
+
+class TidewaterError(Exception):
+    """`code` is one of docs/errors.md, or bad_proof, unknown_committee, unreachable, full or closed."""
+
+    def __init__(self, code: str, message: str) -> None:
+        super().__init__(f"{code}: {message}")
+        self.code = code
+
+
+class NotSentError(TidewaterError):
+    """No byte of the calls has left, and none will. A later try may succeed."""
+
+
+class UnknownOutcomeError(TidewaterError):
+    """The wait has ended, and the calls have not. Give their IDs to `Client.outcome`, and do not place them again first."""
+
+
+def malformed(message: str) -> TidewaterError:
+    return TidewaterError("malformed", message)
+
+
+def bad_proof(message: str) -> TidewaterError:
+    return TidewaterError("bad_proof", message)

@@ -1,0 +1,136 @@
+"""Reads the feed, and moves between nodes as they fail. The cursor only moves past what was verified."""
+
+import asyncio
+from collections.abc import AsyncGenerator
+from contextlib import aclosing
+from functools import partial
+from math import inf
+
+from ._bytes import STAMPS_PER_MS
+from ._clock import stopwatch
+from ._doors import Connection
+from ._errors import TidewaterError
+from ._frames import Kind, Proof, follow_frame
+from ._link import HEARTBEAT_MS, Link
+from ._nodes import Nodes
+from ._page import Page, open_page
+
+_TRIAL_MS = 1500  # a node is judged each time that the reader has waited for it so long
+# The trial doubles with each node that runs out of time: up to the first of these, or the second once an honest one has fallen silent.
+_LONG_TRIAL_MS, _SLOW_LINE_TRIAL_MS = 2 * _TRIAL_MS, 128 * _TRIAL_MS
+_LEAST_PROGRESS = 500  # entries that a node must give in a trial, if it is still behind after it
+_TRIALS_A_STINT = 4  # one that gains slowly on purpose looks like any other, so after so many trials behind, another has a stint
+_PRUNED_PATIENCE_MS = 30_000  # the one node that keeps a position may be restarting
+
+
+class Feed:
+    def __init__(self, nodes: Nodes, cursor: int, settled: bool, check_signatures: bool) -> None:
+        self._nodes, self._cursor, self._settled, self._check_signatures = nodes, cursor, settled, check_signatures
+        self._trial_ms = _TRIAL_MS
+        self._height, self._time_ms = -1, 0.0 if settled else inf  # of the last block that the reader has had whole
+        self._tried: set[Link] = set()  # those that have had their stint since the feed was last current
+        # Of the next position: those that fell silent, and those that have pruned it or have no true copy.
+        self._silent: set[Link] = set()
+        self._lacking: dict[Link, str] = {}
+        self._doomed_at = inf
+
+    async def pages(self) -> AsyncGenerator[Page, None]:
+        while True:
+            self._nodes.check_open()
+            self._check_hope()
+            link = next((link for link in self._nodes.ranked() if link not in self._tried), None)
+            if link is None:
+                self._tried.clear()
+                await asyncio.sleep(HEARTBEAT_MS / 1000)
+                continue
+            try:
+                async with aclosing(self._stint(link)) as stint:
+                    async for page in stint:
+                        yield page
+            except TimeoutError:  # a page on a slow line is silence until all of it has come
+                self._silent.add(link)
+                self._allow_more(_SLOW_LINE_TRIAL_MS if len(self._silent) > self._nodes.faulty else _LONG_TRIAL_MS)
+                self._blame(link, "timeout")
+            except TidewaterError as error:
+                self._blame(link, error.code)
+
+    def _check_hope(self) -> None:
+        count, faulty, codes = len(self._nodes.links), self._nodes.faulty, list(self._lacking.values())
+        if len(codes) >= count - faulty:
+            self._doomed_at = min(self._doomed_at, stopwatch())
+        if len(codes) == count or stopwatch() - self._doomed_at > _PRUNED_PATIENCE_MS:
+            code = "bad_signature" if codes.count("bad_signature") > faulty else "pruned"
+            raise TidewaterError(code, f"no node that answers has a valid copy of position {self._cursor}")
+
+    def _blame(self, link: Link, code: str) -> None:
+        self._tried.add(link)
+        if code in ("pruned", "bad_signature"):
+            self._lacking[link] = code
+        if code != "pruned":
+            link.avoid()
+
+    def _allow_more(self, limit_ms: int) -> None:
+        self._trial_ms = min(2 * self._trial_ms, max(self._trial_ms, limit_ms))
+
+    async def _stint(self, link: Link) -> AsyncGenerator[Page, None]:
+        """The feed has a stream of its own, so that pages never hold up receipts. A slow reader only leaves it unread."""
+        nodes = self._nodes
+        async with asyncio.timeout(2 * self._trial_ms / 1000):
+            connection = await link.doors.connect(self._settled)
+        try:
+            await connection.send(follow_frame(self._cursor))
+            trials_behind = 0
+            while trials_behind < _TRIALS_A_STINT or len(nodes.links) == 1:
+                trial = _Trial(nodes, self._cursor, self._time_ms)
+                while trial.waited_ms < self._trial_ms:
+                    began = stopwatch()
+                    page = await self._next_page(link, connection)
+                    trial.waited_ms += stopwatch() - began  # the reader's own time is not the node's
+                    if page:
+                        yield page
+                    if trial.waited_ms > self._trial_ms / 2:
+                        nodes.refresh()  # an idle client hears no Heads unasked
+                trials_behind = trials_behind + 1 if self._judge(trial) else 0
+            self._tried.add(link)
+            if len(self._tried) > max(nodes.faulty, 1):  # the nearest that include an honest one take turns
+                self._tried.clear()
+        finally:
+            await connection.close()
+
+    def _judge(self, trial: "_Trial") -> bool:
+        """Reports whether the feed is behind, and raises if the node holds pages back or trickles them."""
+        size, short = self._nodes.size(), self._cursor < trial.size
+        if not short and (self._cursor != size or self._time_ms >= trial.final_ms):
+            self._tried.clear()
+            self._silent.clear()
+            self._trial_ms = max(self._trial_ms // 2, _TRIAL_MS)
+            return False
+        # Where no position is missing, only blocks that add nothing can be. They must then gain on the clock.
+        if self._cursor - trial.cursor >= max(_LEAST_PROGRESS, size - trial.size) if short else self._time_ms - trial.time_ms > trial.waited_ms:
+            return True
+        self._allow_more(_LONG_TRIAL_MS)
+        raise TidewaterError("behind", f"the node gave the feed up to {self._cursor} of {size}")
+
+    async def _next_page(self, link: Link, connection: Connection) -> Page | None:
+        self._nodes.check_open()
+        async with asyncio.timeout(2 * self._trial_ms / 1000):
+            frame = await connection.next()
+            if isinstance(frame, TidewaterError):
+                raise frame
+            if not isinstance(frame, Proof) or (frame.kind == Kind.CAUGHT_UP and (not self._settled or frame.certificate.height <= self._height)):
+                return None
+            page = await self._nodes.verified(link, partial(open_page, self._nodes.genesis, frame, self._cursor, self._check_signatures))
+        self._cursor, self._doomed_at = page.next, inf
+        self._silent.clear()
+        self._lacking.clear()
+        if self._settled and page.next == page.certificate.size:
+            self._height, self._time_ms = page.certificate.height, page.certificate.time / STAMPS_PER_MS
+        return page
+
+
+class _Trial:
+    """Where the reader was as a trial began, and what an honest node could give then."""
+
+    def __init__(self, nodes: Nodes, cursor: int, time_ms: float) -> None:
+        self.cursor, self.time_ms, self.size, self.final_ms = cursor, time_ms, nodes.size(), nodes.final_ms()
+        self.waited_ms = 0.0

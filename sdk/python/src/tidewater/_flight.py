@@ -1,0 +1,99 @@
+"""A bundle or an awaited ID on its way to an outcome, and the chain that a stream's bundles form."""
+
+import asyncio
+from collections import OrderedDict
+from math import inf
+
+from ._errors import NotSentError, TidewaterError
+from ._link import Link
+from ._never import NeverError, Statement
+from ._receipt import Receipt
+
+Outcome = list[Receipt] | TidewaterError
+
+
+class Flight:
+    def __init__(self, chain: "Chain | None" = None) -> None:
+        self.chain = chain  # none if it is only awaited
+        self.calls = self.size = 0  # the size is the most bytes that the calls can take
+        self.id = self.data = b""
+        self.expiry = self.turn = 0
+        self.before: Flight | None = None  # kept for as long as another may have to name that in its place
+        self.made_at = self.tried_at = 0.0
+        self.tries = 0
+        self.wrote: set[Link] = set()
+        self.queued: set[Link] = set()
+        self.watchers: set[Link] = set()  # those that owe the receipts
+        self.first_asked: list[Link] = []
+        self.late = False  # others have been asked since
+        self.refusals: dict[Link, str] = {}  # of the last copy
+        self.refusal: str | None = None  # the last that more nodes gave than can lie
+        self.statements: dict[int, Statement] = {}  # the latest of each operator
+        self.sought_at, self.seekings = -inf, 0  # when nodes were last asked for statements, and how often
+        self.passed_at = inf  # since when a running network is known to be past the expiry
+        self.outcome: Outcome | None = None
+        self.ended = asyncio.Event()
+
+    @property
+    def unsent(self) -> bool:
+        return isinstance(self.outcome, NotSentError)
+
+    @property
+    def decided(self) -> bool:
+        return isinstance(self.outcome, list | NeverError)
+
+    @property
+    def follows(self) -> bool:
+        """It cannot be ordered before its chain's first."""
+        return self.chain is not None and self in self.chain.open and self is not self.chain.first
+
+    @property
+    def needed(self) -> bool:
+        """Others wait behind it, or it is a cancel. Only then is another copy worth its cost in an overload."""
+        return self.chain is not None and self is not self.chain.last
+
+    async def wait(self) -> list[Receipt]:
+        await self.ended.wait()
+        if isinstance(self.outcome, TidewaterError):
+            raise self.outcome.with_traceback(None)  # its calls share it
+        assert self.outcome is not None
+        return self.outcome
+
+
+def awaited_of(flight: Flight | None) -> Flight | None:
+    """Returns the bundle to name in order to come after a flight, if one is needed."""
+    while flight and flight.unsent:
+        flight = flight.before
+    return None if flight is None or flight.decided else flight
+
+
+class Chain:
+    """Bundles that each come after the one before. The twin of client/sender/chain.go.
+
+    A bundle that dies is decided a little after its expiry, when the next has expired too. So one loss would kill a busy chain for ever,
+    and a chain that is `broken` signs nothing until the rest have ended.
+    """
+
+    def __init__(self, lifetime_ms: float) -> None:
+        self.lifetime_ms = lifetime_ms
+        self.open: OrderedDict[Flight, None] = OrderedDict()  # those that are not known to be decided
+        self.calls = 0
+        self.last: Flight | None = None
+        self.broken = False
+
+    @property
+    def first(self) -> Flight | None:
+        return next(iter(self.open), None)
+
+    def add(self, flight: Flight) -> None:
+        self.open[flight], self.last = None, flight
+        self.calls += flight.calls
+
+    def end(self, flight: Flight) -> None:
+        """A receipt or a proof shows that all before the bundle are decided too."""
+        flight.before = awaited_of(flight.before) if flight.unsent else None
+        while flight in self.open:
+            ended = (flight.decided and self.first) or flight
+            del self.open[ended]
+            self.calls -= ended.calls
+            self.broken = isinstance(flight.outcome, TidewaterError) and bool(self.open)

@@ -1,0 +1,192 @@
+"""What the client knows of one node, and what it has yet to write to it."""
+
+import asyncio
+from contextlib import suppress
+from itertools import islice
+from math import inf
+from random import uniform
+from typing import Protocol
+
+from ._clock import stopwatch
+from ._doors import Connection, Doors
+from ._errors import TidewaterError
+from ._frames import MAX_ITEMS, Advice, DoorList, Frame, Head, watch_frame
+
+_FIRST_REDIAL_MS, _BUSY_REDIAL_MS, _IDLE_REDIAL_MS = 20, 400, 10_000
+HEARTBEAT_MS, _LATE_MS = 250, 100
+# A probe goes with a write after so many with no word from the node, or so long.
+_PROBE_FRAMES, _PROBE_AFTER_MS = 16, 30_000
+# How long its answer may take if the node has another door, and if not.
+_MOVE_MS, _DEAD_MS = 300, 3000
+# Silence is counted in beats and not read off a clock, so that a program that blocks its loop does not blame the node.
+BEAT_MS = 50
+ADVICE_LIFE_MS = 3000
+_FIRST_PENALTY_MS, _LAST_PENALTY_MS = 5000, 300_000
+# Heads that put a node's clock back by over the first must go on doing so for the second. They may have waited out a pause of this program.
+_SET_BACK_MS, _CLOCK_DOUBT_MS = 1000, 2000
+
+
+class Listener(Protocol):
+    def next_frame(self, link: "Link") -> bytes | None:
+        """Returns what to write now."""
+
+    async def take(self, link: "Link", frame: Frame) -> None:
+        """An error ends the connection, and counts against the node."""
+
+    def lost(self, link: "Link") -> None: ...
+
+
+class Link:
+    def __init__(self, doors: Doors) -> None:
+        self.doors = doors
+        self.head: Head | None = None  # set while it is connected
+        self.lead_ms = 0.0  # the node's clock less the stopwatch
+        self.ready_at = self.avoided_until = self.rest_until = 0.0
+        self.problem = "no answer"  # why the last connection ended
+        self.asks: dict[bytes, None] = {}  # the IDs of the next Watch
+        self.wake = asyncio.Event()  # there may be something to write
+        self._advice = inf
+        self._heard_at = self._probed_at = self._paused_at = 0.0
+        self._doubted_at: float | None = None
+        self._penalty_ms = _FIRST_PENALTY_MS
+        self._unanswered = self._overdue_ms = self._misses = 0
+        self._probe_due = False
+        self._beat: asyncio.TimerHandle | None = None
+        self._cut: asyncio.Timeout | None = None
+        self._hurry = asyncio.Event()
+
+    @property
+    def ready(self) -> bool:
+        return self.head is not None and self.head.ready
+
+    @property
+    def speaking(self) -> bool:
+        """It answers when it should."""
+        return self.head is not None and self._overdue_ms <= _LATE_MS + self.doors.connect_ms
+
+    def silent_since(self, time: float) -> bool:
+        return self.head is not None and not self.speaking and self._probed_at - time < _LATE_MS
+
+    def advice(self, now: float) -> float:
+        """Advice lapses, or one that was lifted unheard could hold a client back for ever."""
+        return self._advice if self._advice < inf and self.speaking and now - self._heard_at < ADVICE_LIFE_MS else inf
+
+    def refresh(self) -> None:
+        """Has a Head come soon, or a connection be tried soon."""
+        now = stopwatch()
+        if self.head is None:
+            if now - self._paused_at >= _BUSY_REDIAL_MS:
+                self._hurry.set()
+        elif now - self._heard_at > HEARTBEAT_MS + _LATE_MS and not self._beat:
+            self._probe_due, self._probed_at, self._overdue_ms = True, now, -BEAT_MS
+            self._count_silence()
+            self.wake.set()
+
+    def avoid(self) -> None:
+        """Puts the node last among those asked for proofs, for longer each time. It still gets every bundle."""
+        now = stopwatch()
+        if now > self.avoided_until + _LAST_PENALTY_MS:
+            self._penalty_ms = _FIRST_PENALTY_MS
+        if now >= self.avoided_until:
+            self.avoided_until, self._penalty_ms = now + self._penalty_ms, min(2 * self._penalty_ms, _LAST_PENALTY_MS)
+
+    def redial(self) -> None:
+        self._hurry.set()
+        if self._cut and not self._cut.expired():
+            self._cut.reschedule(0)
+
+    async def keep(self, listener: Listener) -> None:
+        """Keeps a connection up."""
+        pause_ms = _FIRST_REDIAL_MS
+        while True:
+            try:
+                connection = await self.doors.connect()
+            except TidewaterError as error:
+                self.problem = str(error)
+            else:
+                if await self._serve(connection, listener) > _DEAD_MS:
+                    pause_ms = _FIRST_REDIAL_MS
+                listener.lost(self)
+            self._paused_at = stopwatch()
+            self._hurry.clear()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(uniform(0.5, 1) * pause_ms / 1000):
+                    await self._hurry.wait()
+            pause_ms = min(2 * pause_ms, _IDLE_REDIAL_MS)
+
+    @property
+    def _patience_ms(self) -> float:
+        """A probe waits behind large frames on a thin line, so each miss doubles this."""
+        return ((_MOVE_MS if self.doors.several else _DEAD_MS) + self.doors.connect_ms) * (1 << min(self._misses, 6))
+
+    def _count_silence(self) -> None:
+        self._overdue_ms += BEAT_MS
+        if self._overdue_ms >= self._patience_ms:
+            self.redial()
+        self._beat = asyncio.get_running_loop().call_later(BEAT_MS / 1000, self._count_silence)
+
+    def _end_silence(self) -> None:
+        if self._beat:
+            self._beat.cancel()
+        self._beat, self._unanswered, self._overdue_ms = None, 0, 0
+
+    async def _serve(self, connection: Connection, listener: Listener) -> float:
+        """Returns how long the connection lived."""
+        began, writer = stopwatch(), asyncio.create_task(self._write(connection, listener))
+        try:
+            async with asyncio.timeout(None) as self._cut:
+                frame: Frame = connection.head
+                while True:
+                    self._hear(frame)
+                    await listener.take(self, frame)
+                    frame = await connection.next()
+        except (TidewaterError, TimeoutError) as error:
+            self.problem = str(error) or "it left a probe unanswered, or has moved"
+        finally:
+            lived_ms, patience_ms = stopwatch() - began, self._patience_ms
+            self._misses = self._misses + 1 if self._overdue_ms >= patience_ms and lived_ms < 4 * patience_ms else 0
+            self.head, self._cut, self._advice = None, None, inf
+            self.asks.clear()
+            self._end_silence()
+            self.doors.fail()
+            self.avoid()
+            writer.cancel()
+            await connection.close()
+        return lived_ms
+
+    def _hear(self, frame: Frame) -> None:
+        self._end_silence()
+        now = stopwatch()
+        match frame:
+            case Head():
+                lead_ms = frame.clock_ms - now
+                if not self.ready:
+                    self.ready_at = now
+                self._doubted_at = (self._doubted_at or now) if self.ready and lead_ms < self.lead_ms - _SET_BACK_MS else None
+                if self._doubted_at is None or now - self._doubted_at >= _CLOCK_DOUBT_MS:
+                    self.lead_ms = lead_ms
+                self.head, self._heard_at = frame, now
+            case Advice(rate):
+                self._advice, self._heard_at = rate, now
+            case DoorList(urls):
+                self.doors.learn(urls)
+
+    async def _write(self, connection: Connection, listener: Listener) -> None:
+        """What the socket has no room for stays with the listener, which skips what has ended meanwhile."""
+        while True:
+            if self.asks:
+                ids = list(islice(self.asks, MAX_ITEMS))
+                for id in ids:
+                    del self.asks[id]
+                await connection.send(watch_frame(ids))
+            elif self._probe_due:
+                self._probe_due = False
+                await connection.send(watch_frame([]))
+            elif frame := listener.next_frame(self):
+                self._unanswered += 1
+                if self._unanswered >= _PROBE_FRAMES or stopwatch() - self._heard_at > _PROBE_AFTER_MS:
+                    self.refresh()
+                await connection.send(frame)
+            else:
+                self.wake.clear()
+                await self.wake.wait()

@@ -1,0 +1,119 @@
+"""A link to each node, what they say together, and the choice of whom to ask."""
+
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from math import inf
+from statistics import median_high
+from time import time
+
+import aiohttp
+
+from ._bytes import T
+from ._clock import stopwatch
+from ._doors import Doors, parse_url
+from ._errors import TidewaterError, bad_proof
+from ._genesis import Genesis
+from ._link import Link
+
+_REGROUP_MS = 1500  # time for every node that is up to be dialled again and answer
+
+
+class Nodes:
+    def __init__(self, genesis: Genesis, session: aiohttp.ClientSession, via: Sequence[str]) -> None:
+        self.genesis, self.named = genesis, bool(via)
+        self.faulty = 0 if via else genesis.faulty  # nothing is known of named nodes, so each one's word counts
+        self._urls = via or genesis.committees[-1].urls
+        homes = [parse_url(url, f"via[{index}]" if via else f"operators[{index}].client_url") for index, url in enumerate(self._urls)]
+        self.links = [Link(Doors(session, genesis.network, home, self.named)) for home in homes]
+        self.closed = False
+
+    def check_open(self) -> None:
+        if self.closed:
+            raise TidewaterError("closed", "the client was closed")
+
+    def ranked(self) -> list[Link]:
+        """Returns them all, with the best to ask first."""
+        now = stopwatch()
+        return sorted(self.links, key=lambda it: (not it.head, not it.ready, it.avoided_until > now or not it.speaking, it.doors.connect_ms))
+
+    def open(self) -> list[Link]:
+        """Returns those to send to, with the best first. After an outage it waits for all but f, so that they read the calls for themselves."""
+        now, ready = stopwatch(), [link for link in self.ranked() if link.ready]
+        if len(ready) < len(self.links) - self.faulty and sum(link.ready_at < now - _REGROUP_MS for link in ready) <= self.faulty:
+            return []
+        rested = [link for link in ready if link.rest_until <= now]
+        return rested if len(rested) > self.faulty else []
+
+    def refresh(self) -> None:
+        for link in self.links:
+            link.refresh()
+
+    def size(self) -> int:
+        """Returns a size of the feed that an honest node has reached."""
+        return sorted(link.head.size if link.head else 0 for link in self.links)[-1 - self.faulty]
+
+    def final_ms(self) -> float:
+        """Returns a final time that an honest node has reached."""
+        return sorted(link.head.time_ms if link.head else 0 for link in self.links)[-1 - self.faulty]
+
+    def advice(self) -> float:
+        """Returns the calls a second to keep each account to. It takes f+1 to advise, and few speak unasked, so one's advice has all asked."""
+        now = stopwatch()
+        rates = sorted(link.advice(now) for link in self.links)
+        if rates[0] < inf:
+            self.refresh()
+        return rates[self.faulty]
+
+    def clock_ms(self) -> float:
+        """Returns Unix milliseconds by the operators' median clock, or by this machine's while liars could hold the median."""
+        leads = [link.lead_ms for link in self.links if link.ready]
+        return stopwatch() + median_high(leads) if not self.named and len(leads) > 2 * self.faulty else time() * 1000
+
+    def round_trip_ms(self) -> float:
+        """Returns the median, at most. Connecting takes two or more."""
+        return median_high([link.doors.connect_ms for link in self.links if link.head] or [0.0]) / 2
+
+    def outage(self) -> str:
+        down = [link for link in self.links if not link.ready]
+        causes = [f"{link.doors.home.with_user(None)}: {'behind' if link.head else link.problem}" for link in down[:1]]
+        return "; ".join([f"{len(down)} of {len(self.links)} nodes are not ready", *causes])
+
+    async def verified(self, link: Link, verify: Callable[[], T]) -> T:
+        """Verifies what a node sent, after getting from that node any handovers that it needs."""
+        try:
+            while True:
+                try:
+                    return verify()
+                except TidewaterError as error:
+                    if error.code != "unknown_committee":
+                        raise
+                await self._learn(link)
+        finally:
+            self._follow_seats()
+
+    async def moved(self, link: Link, epoch: int) -> None:
+        """Gets handovers from a node that says that operators have moved. If it fails, the others say so too."""
+        try:
+            while self.genesis.latest_epoch < epoch:
+                await self._learn(link)
+        except TidewaterError:
+            link.avoid()
+        self._follow_seats()
+
+    async def _learn(self, link: Link) -> None:
+        epoch = self.genesis.latest_epoch + 1
+        self.genesis.learn(await link.doors.get(f"v1/committees/{epoch}"))
+        if self.genesis.latest_epoch < epoch:
+            raise bad_proof(f"the node does not prove the handover to epoch {epoch}")
+
+    def _follow_seats(self) -> None:
+        """Links move only after the last handover, since the addresses of the committees in between may be gone."""
+        urls = self.genesis.committees[-1].urls
+        if self.named or urls is self._urls:
+            return
+        for link, old, new in zip(self.links, self._urls, urls, strict=True):
+            if new != old:
+                with suppress(TidewaterError):
+                    link.doors.move(parse_url(new, "a client URL"))
+                    link.redial()
+        self._urls = urls

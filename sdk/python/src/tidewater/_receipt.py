@@ -1,0 +1,80 @@
+import json
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from struct import Struct
+from typing import NamedTuple
+
+from ._bytes import STAMPS_PER_MS, Reader, digest
+from ._certificate import Certificate, certificate_fields, parse_certificate
+from ._errors import bad_proof
+from ._genesis import Genesis
+from ._json import parse
+from ._tree import fold_path, fold_proof
+
+_ENTRY = Struct(">QQQ32s32s")
+
+
+class Entry(NamedTuple):
+    """One position of the feed. `time` counts 100 ns since 1970."""
+
+    position: int
+    batch: int
+    time: int
+    id: bytes
+    ref: bytes
+
+    @property
+    def settled_ms(self) -> int:
+        """The settled time before the entry's block, in Unix milliseconds."""
+        return sum(divmod(self.time, STAMPS_PER_MS)) - 10_000
+
+
+def read_entry(reader: Reader) -> Entry:
+    return Entry._make(_ENTRY.unpack(reader.take(_ENTRY.size)))
+
+
+def _leaf(entry: Entry) -> bytes:
+    return digest(b"\0", _ENTRY.pack(*entry))
+
+
+@dataclass(slots=True)
+class Receipt:
+    """The proof of a final position."""
+
+    entry: Entry
+    path: list[bytes] = field(repr=False)
+    certificate: Certificate = field(repr=False)
+    reached_too_few: bool = field(default=False, compare=False)
+    """More than f operators did not get the call from this client, so the others could have delayed it. The position is final all the same."""
+
+    def to_json(self) -> str:
+        """Gives the text that `verify_receipt` and `tidewater verify` read."""
+        entry = self.entry._asdict() | {"time": str(self.entry.time)}
+        return json.dumps({"version": 1, "entry": entry, "path": self.path, "certificate": certificate_fields(self.certificate)}, default=bytes.hex)
+
+
+def _check_root(genesis: Genesis, certificate: Certificate, root: bytes) -> None:
+    if root != certificate.root:
+        raise bad_proof("the proof does not lead to the certificate's root")
+    genesis.check_certificate(certificate)
+
+
+def prove(genesis: Genesis, certificate: Certificate, entries: Sequence[Entry], proof: Sequence[bytes]) -> list[Receipt]:
+    """Verifies one proof of many entries, and returns the receipt of each."""
+    positions = [entry.position for entry in entries]
+    if max(positions, default=0) >= certificate.size:
+        raise bad_proof("a position is past the certificate's size")
+    root, paths = fold_proof(positions, [_leaf(entry) for entry in entries], certificate.size, proof)
+    _check_root(genesis, certificate, root)
+    return [Receipt(entry, path, certificate) for entry, path in zip(entries, paths, strict=True)]
+
+
+def verify_receipt(genesis: Genesis, text: str | bytes, id: bytes | None = None) -> Receipt:
+    """Checks a receipt's JSON without the network. Pass the ID that you expect: without it, any call's receipt will do."""
+    file = parse(text, "the receipt").versioned()
+    fields, path, certificate = file["entry"], file["path"].hashes(64), parse_certificate(file["certificate"])
+    entry = Entry(fields["position"].whole(), fields["batch"].whole(), fields["time"].stamp(), fields["id"].hex(), fields["ref"].hex())
+    if id not in (None, entry.id):
+        raise bad_proof("the receipt is for another transaction")
+    _check_root(genesis, certificate, fold_path(entry.position, _leaf(entry), certificate.size, path))
+    return Receipt(entry, path, certificate)

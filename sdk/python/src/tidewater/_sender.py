@@ -1,0 +1,142 @@
+"""Sees bundles and awaited IDs through to their outcomes. A resend always carries the same bytes, so it can never take a second position."""
+
+import asyncio
+
+from ._clock import stopwatch
+from ._errors import NotSentError, UnknownOutcomeError
+from ._flight import Flight, Outcome
+from ._frames import Frame, Kind, Moved, Proof, Refusals
+from ._link import BEAT_MS, HEARTBEAT_MS, Link
+from ._never import NeverError, NeverProof, Statement, shortfall
+from ._nodes import Nodes
+from ._outbox import Outbox
+from ._page import open_receipts
+from ._receipt import Receipt
+from ._restraint import Restraint
+from ._sweep import Sweep
+
+
+class Sender:
+    def __init__(self, nodes: Nodes) -> None:
+        self.nodes, self.outbox = nodes, Outbox(nodes)
+        self.restraint = Restraint(nodes, self.outbox.flights)
+        self._by_id: dict[bytes, list[Flight]] = {}
+        self._timer: asyncio.TimerHandle | None = None  # runs only while something is open
+
+    def launch(self, flight: Flight) -> None:
+        flight.made_at = flight.tried_at = stopwatch()
+        twins = self._by_id.setdefault(flight.id, [])
+        if twins:  # two streams can make the very same bundle, and then neither is unsent if the other has left
+            flight.wrote = twins[0].wrote
+        twins.append(flight)
+        self.outbox.add(flight)
+        if self.nodes.closed:
+            self.close()
+        elif not self._timer:
+            self._sweep_later()
+
+    def end(self, flight: Flight, outcome: Outcome) -> None:
+        if flight.outcome is not None:
+            return
+        flight.outcome, flight.data = outcome, b""
+        del self.outbox.flights[flight.turn]
+        self._by_id[flight.id].remove(flight)
+        if not self._by_id[flight.id]:
+            del self._by_id[flight.id]
+        self.restraint.calls -= flight.calls
+        self.restraint.size -= flight.size
+        if flight.chain:
+            flight.chain.end(flight)
+        flight.ended.set()
+
+    def close(self) -> None:
+        self.nodes.closed = True
+        if self._timer:
+            self._timer.cancel()
+        for flight in list(self.outbox.flights.values()):
+            self.end(flight, (NotSentError if flight.chain and not flight.wrote else UnknownOutcomeError)("closed", "the client was closed"))
+
+    def next_frame(self, link: Link) -> bytes | None:
+        return self.outbox.next_frame(link)
+
+    def lost(self, link: Link) -> None:
+        self.outbox.lost(link)
+
+    async def take(self, link: Link, frame: Frame) -> None:
+        nodes = self.nodes
+        match frame:
+            case Proof(Kind.BUNDLE_RECEIPTS | Kind.RECEIPTS) as proof:
+                self._take_receipts(link, await nodes.verified(link, lambda: open_receipts(nodes.genesis, proof, self._by_id)))
+            case Statement() as statement if any(id in self._by_id for id in statement.ids):
+                await nodes.verified(link, lambda: statement.check(nodes.genesis))
+                self._take_statement(link, statement)
+            case Refusals(items):
+                for id, code in items:
+                    for flight in self._by_id.get(id, ()):
+                        self._take_refusal(link, flight, code)
+            case Moved(epoch):
+                await nodes.moved(link, epoch)
+
+    def _take_receipts(self, link: Link, receipts: list[Receipt]) -> None:
+        self.outbox.answered(link, len(receipts))
+        for index, receipt in enumerate(receipts):
+            for flight in tuple(self._by_id.get(receipt.entry.id, ())):
+                own = receipts[index : index + flight.calls]
+                if not flight.chain:
+                    self.end(flight, [receipt])
+                elif len(own) == flight.calls and own[-1].entry.ref == flight.id:  # a node may prove only some of the calls
+                    self._deliver(link, flight, own)
+
+    def _deliver(self, source: Link, flight: Flight, receipts: list[Receipt]) -> None:
+        links = self.nodes.links
+        if sum(it not in flight.wrote or it in flight.refusals or it.silent_since(flight.made_at) for it in links) > self.nodes.faulty:
+            for receipt in receipts:
+                receipt.reached_too_few = True
+        self.restraint.receipt(flight)
+        self.end(flight, receipts)
+        # A node that was asked later has beaten the first. They may only have lost a race, but then it is as good a choice.
+        if source in flight.watchers and source not in flight.first_asked and flight.late:
+            for slow in flight.first_asked:
+                slow.avoid()
+            for other in self.outbox.flights.values():
+                if other.tries and source not in other.watchers and self.restraint.pay_watches(1):
+                    self.outbox.ask(other, [source])
+
+    def _take_statement(self, link: Link, statement: Statement) -> None:
+        self.outbox.answered(link, len(statement.ids))
+        for flight in [flight for id in statement.ids for flight in self._by_id.get(id, ())]:
+            if flight.statements.setdefault(statement.operator, statement).epoch < statement.epoch:
+                flight.statements[statement.operator] = statement
+            proof = NeverProof(flight.id, [other for other in flight.statements.values() if other.epoch == statement.epoch])
+            if not shortfall(self.nodes.genesis, proof):
+                self.end(flight, NeverError(proof, flight.refusal))
+
+    def _take_refusal(self, link: Link, flight: Flight, code: str) -> None:
+        """A refusal is only advice, since another operator may have taken the bundle."""
+        if code == "limit":  # that refuses only to watch, and other nodes are asked in time
+            return
+        # Only the first answer to a copy may make work, or a node could make it at will.
+        if link not in flight.refusals and link in flight.wrote:
+            if link in flight.watchers:  # a refused copy leaves no watch
+                self.outbox.ask(flight, [link])
+            if code == "behind":
+                link.rest_until = stopwatch() + HEARTBEAT_MS
+                self.outbox.queue(flight, [link])
+        flight.refusals[link] = code
+        if code not in (flight.refusal, "timeout") and sum(other == code for other in flight.refusals.values()) > self.nodes.faulty:
+            flight.refusal = code
+            self.restraint.refused(flight, code)
+
+    def _sweep_later(self) -> None:
+        self._timer = asyncio.get_running_loop().call_later(BEAT_MS / 1000, self._sweep) if self.outbox.flights else None
+
+    def _sweep(self) -> None:
+        sweep = Sweep(self.nodes, self.outbox, self.restraint)
+        for flight in list(self.outbox.flights.values()):
+            if error := sweep.visit(flight):
+                self.end(flight, error)
+        for link in self.nodes.links:
+            if sweep.wants_heads or not link.ready:
+                link.refresh()
+        self.outbox.flush()
+        self._sweep_later()

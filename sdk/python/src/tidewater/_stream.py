@@ -1,0 +1,110 @@
+import asyncio
+from collections.abc import Generator
+from math import inf
+from types import EllipsisType
+
+from . import _bundle as bundle
+from ._clock import stopwatch
+from ._errors import NotSentError, malformed
+from ._flight import Chain, Flight, awaited_of
+from ._receipt import Receipt
+from ._sender import Sender
+
+_MAX_TRIP_MS = 1000
+_UNIT_BYTES = 256  # the longest call that counts as one in a rate
+
+
+class Stream:
+    """Sends one trader's calls, of any of its accounts. No call takes a position before an earlier one, whatever faulty operators do.
+
+    A call ends with a verified receipt, with `NotSentError` or with `NeverError`. After `UnknownOutcomeError` only the wait has ended.
+    If a call fails, a later one may still be ordered. A stream costs nothing while it is idle, and needs no closing.
+    """
+
+    def __init__(self, sender: Sender, lifetime_ms: float, gather_ms: float) -> None:
+        self._sender, self._chain, self._gather_ms = sender, Chain(lifetime_ms), gather_ms
+        self._gathering: Flight | None = None
+        self._calls: list[bundle.Checked] = []
+        self._timer: asyncio.Handle | None = None
+        self._left_at = -inf
+
+    async def submit(self, *calls: bundle.Call, after: "Ticket | EllipsisType | None" = ...) -> list[Receipt]:
+        """`send`, and then wait for the receipts."""
+        try:
+            ticket = self.send(*calls, after=after)
+        except NotSentError:
+            await asyncio.sleep(0)  # a caller that retries at once would starve the loop, and never hear that there is room
+            raise
+        return await ticket
+
+    def send(self, *calls: bundle.Call, after: "Ticket | EllipsisType | None" = ...) -> "Ticket":
+        """Sends calls after all earlier ones, and returns at once. They take consecutive positions or none. If it raises, none was sent.
+
+        For a cancel, `after` is the order's ticket, or None if the order has its position. The calls then wait for nothing else, are not
+        held back in an overload, and stand outside the stream's order.
+        """
+        sender, loop = self._sender, asyncio.get_running_loop()
+        checked = [bundle.check_call(sender.nodes.genesis, call) for call in calls]
+        size = sum(bundle.ACCOUNT_BYTES + bundle.CALL.size + len(payload) for *_, payload in checked)
+        if not checked or not isinstance(after, Ticket | EllipsisType | None):
+            raise malformed("send takes one call or more, and a ticket or None as after")
+        if not bundle.fits(len(checked), size):
+            raise bundle.too_large()
+        if sender.nodes.closed:
+            raise NotSentError("closed", "the client was closed")
+        shares = [(key.public, max((bundle.CALL.size + len(payload)) / _UNIT_BYTES, 1)) for key, _, payload in checked]
+        sender.restraint.admit(self._chain, shares, size, urgent=after is not ...)
+        if (last := self._gathering) and (after is not ... or not bundle.fits(last.calls + len(checked), last.size + size)):
+            self.flush()
+        flight = self._gathering or Flight(self._chain)
+        ticket = Ticket(self, flight, range(flight.calls, flight.calls + len(checked)))
+        flight.calls += len(checked)
+        flight.size += size
+        if not isinstance(after, EllipsisType):
+            order = after._seal() if after else None
+            self._launch(flight, checked, None if order is None or order.unsent else order)
+            return ticket
+        if not self._gathering:
+            wait_ms = self._left_at + self._gather_ms - stopwatch()
+            self._gathering, self._timer = flight, loop.call_later(wait_ms / 1000, self.flush) if wait_ms > 0 else loop.call_soon(self.flush)
+        self._calls += checked
+        return ticket
+
+    def flush(self) -> None:
+        """Sends the gathered calls now."""
+        flight, calls, last = self._gathering, self._calls, self._chain.last
+        if flight and self._timer:
+            self._timer.cancel()
+            self._gathering, self._calls, self._left_at = None, [], stopwatch()
+            self._chain.add(flight)
+            self._launch(flight, calls, last)
+
+    def _launch(self, flight: Flight, calls: list[bundle.Checked], after: Flight | None) -> None:
+        nodes, before = self._sender.nodes, awaited_of(after)
+        # The client's reading of the operators' clocks is half a round trip old, and the bundle takes the other half to reach them.
+        life_ms = min(self._chain.lifetime_ms + min(nodes.round_trip_ms(), _MAX_TRIP_MS), nodes.genesis.max_expiry_ms)
+        flight.before, flight.expiry = before, max(int(nodes.clock_ms() + life_ms), before.expiry if before else 0)
+        flight.id, flight.data = bundle.sign_bundle(nodes.genesis, calls, flight.expiry, before.id if before else bundle.NO_ID)
+        self._sender.launch(flight)
+
+
+class Ticket:
+    """Stands for the calls of one `send`. Await it for their receipts, any number of times or not at all. Cancelling the wait recalls nothing."""
+
+    __slots__ = ("_flight", "_indexes", "_stream")
+
+    def __init__(self, stream: Stream, flight: Flight, indexes: range) -> None:
+        self._stream, self._flight, self._indexes = stream, flight, indexes
+
+    def ids(self) -> list[bytes]:
+        """Gives the ID of each call. An ID depends on the whole bundle, so calls that are still gathering leave now."""
+        return [bundle.call_id(self._seal().id, index) for index in self._indexes]
+
+    def __await__(self) -> Generator[object, None, list[Receipt]]:
+        receipts = yield from self._flight.wait().__await__()
+        return receipts[self._indexes.start : self._indexes.stop]
+
+    def _seal(self) -> Flight:
+        if not self._flight.id:
+            self._stream.flush()
+        return self._flight

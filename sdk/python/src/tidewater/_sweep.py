@@ -1,0 +1,87 @@
+"""Looks after open flights: asks other nodes for missing receipts and proofs, sends again what may be lost, and gives up on the rest."""
+
+from math import inf
+
+from ._clock import stopwatch
+from ._errors import NotSentError, TidewaterError, UnknownOutcomeError
+from ._flight import Chain, Flight
+from ._link import BEAT_MS, Link
+from ._nodes import Nodes
+from ._outbox import WATCHERS, Outbox
+from ._restraint import Restraint
+
+_OVERDUE_MS = 300  # a node that was asked owes a Head after so long, and the receipt once the agreed time is so far past the bundle
+_DOUBT_MS = 1000  # after so long, enough more are asked that one must be honest
+_RESEND_MS = 3000  # TCP loses nothing silently, and resending sooner would only load a slow network
+_MAX_LAG_MS = 2000  # while the feed trails the clock by more, operators may be unable to sign a statement
+_PATIENCE_MS = 10_000
+_LANE_PATIENCE_MS = 120_000  # how long a dead lane can hold up the horizon
+
+
+class Sweep:
+    """One pass over the flights."""
+
+    def __init__(self, nodes: Nodes, outbox: Outbox, restraint: Restraint) -> None:
+        self._nodes, self._outbox, self._restraint = nodes, outbox, restraint
+        self._now, self._clock, self._final = stopwatch(), nodes.clock_ms(), nodes.final_ms()
+        self._connected = [link for link in nodes.ranked() if link.head]
+        self.wants_heads = False
+
+    def visit(self, flight: Flight) -> TidewaterError | None:
+        """Returns the error with which a flight ends now, if it does."""
+        age = self._now - flight.tried_at
+        if flight.expiry < self._clock:
+            if flight.chain and not flight.wrote:
+                return NotSentError("unreachable", f"it expired before it could be sent: {self._nodes.outage()}")
+            if error := self._seek_proof(flight):
+                return error
+        elif flight.chain and flight.tries == 0:
+            self.wants_heads = True
+            return None
+        elif flight.chain and (flight.refusals or age > _OVERDUE_MS):
+            self._resend(flight, flight.chain, age)
+        if not flight.watchers or (age > _OVERDUE_MS and not flight.follows):  # a chain's first will show up a node that withholds receipts
+            self._watch(flight, age)
+        return None
+
+    def _watch(self, flight: Flight, age: float) -> None:
+        count = 1
+        if age > _OVERDUE_MS and not flight.follows:
+            for link in flight.watchers:
+                link.refresh()
+            if age > _DOUBT_MS or not any(self._in_time(link, flight) for link in flight.watchers):
+                flight.late = True
+                count = len(self._connected) if flight.chain and age > _RESEND_MS else WATCHERS + self._nodes.faulty
+        if len(flight.watchers) < count:
+            self.wants_heads = True  # the client has no word that the others read the bundle
+            more = [link for link in self._connected if link not in flight.watchers][: count - len(flight.watchers)]
+            self._outbox.ask(flight, more if self._restraint.pay_watches(len(more)) else more[: not flight.watchers])
+
+    def _in_time(self, link: Link, flight: Flight) -> bool:
+        return link.head is not None and link.speaking and link.head.time_ms - link.lead_ms <= flight.tried_at + link.doors.connect_ms + _OVERDUE_MS
+
+    def _resend(self, flight: Flight, chain: Chain, age: float) -> None:
+        """A bundle that some operator has admitted is relayed, and one that none has holds up its chain."""
+        if len(flight.refusals) >= max(len(self._connected) - self._nodes.faulty, self._nodes.faulty + 1):
+            due = (flight.needed or flight.refusal not in ("busy", "rate_limited")) and age > BEAT_MS << flight.tries - 1
+        else:
+            due = flight.needed and not flight.follows and age > chain.lifetime_ms / 2
+        if flight.refusal != "not_enabled" and (due or age > _RESEND_MS) and self._restraint.pay_resend(flight):
+            flight.tries, flight.tried_at = flight.tries + 1, self._now
+            self._outbox.queue(flight, self._connected)
+
+    def _seek_proof(self, flight: Flight) -> TidewaterError | None:
+        """While the network stands still nobody can sign a statement. Once there is a sign that it has moved on, 2f+1 are asked, and then all."""
+        self.wants_heads = True  # only they show that
+        nodes, passed = self._nodes, self._final > flight.expiry
+        flight.passed_at = min(flight.passed_at, self._now) if passed and self._clock - self._final <= _MAX_LAG_MS else inf
+        if (waited := self._now - flight.passed_at) > _PATIENCE_MS:
+            may_be_held = flight.chain is not None and flight.refusal != "pruned"
+            if not may_be_held or waited > _PATIENCE_MS + _LANE_PATIENCE_MS:
+                why = f"; they say {flight.refusal}" if flight.refusal else ""
+                return UnknownOutcomeError("timeout", f"its expiry is past, but the nodes give neither a receipt nor a proof that it has none{why}")
+        # A statement may be a liar's, so it is worth two rounds.
+        if (passed or (flight.statements and flight.seekings < 2)) and self._now - flight.sought_at >= _DOUBT_MS:
+            self._outbox.ask(flight, self._connected if flight.seekings else self._connected[: 2 * nodes.faulty + 1])
+            flight.sought_at, flight.seekings = self._now, flight.seekings + 1
+        return None

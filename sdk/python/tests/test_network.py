@@ -1,0 +1,271 @@
+"""The client against real operators. Calls that must be ordered live long, so that no pause of the machine fails a test."""
+
+import asyncio
+import re
+import subprocess
+import sys
+from collections.abc import AsyncIterator
+from contextlib import aclosing, suppress
+from unittest import IsolatedAsyncioTestCase
+
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+from yarl import URL
+
+from tidewater import Call, Client, Genesis, Key, NeverError, NotSentError, Page, Receipt, Stream, Ticket, TidewaterError, UnknownOutcomeError
+from tidewater._bundle import bundle_id
+from tidewater._doors import sibling
+from tidewater._frames import Kind
+
+from .support import HANG_S, ROOT, Filter, Localnet, eventually, localnet
+
+KEY = Key.generate()
+LONG_MS = 25_000
+BUSY = 8
+
+
+def id_of(frame: bytes) -> bytes:
+    return bundle_id(int.from_bytes(frame[12:18]), frame[2:90])
+
+
+def without(*kinds: int) -> Filter:
+    return lambda frame: [] if frame[0] in kinds else [frame]
+
+
+def refusing(frame: bytes) -> list[bytes]:
+    return [bytes([Kind.REFUSALS, 0, 0, 0, 1, *id_of(frame), BUSY])] if frame[0] == 5 else []
+
+
+def damaging(kind: int) -> Filter:
+    return lambda frame: [frame[:-1] + bytes([frame[-1] ^ 1]) if frame[0] == kind else frame]
+
+
+def sent(stream: Stream, payload: str = "x") -> Ticket:
+    ticket = stream.send(Call(KEY, payload))
+    stream.flush()
+    return ticket
+
+
+async def read_up_to(pages: AsyncIterator[Page], position: int) -> list[int]:
+    positions = [-1]
+    while positions[-1] < position:
+        positions += [entry.position for entry, _ in (await anext(pages)).entries]
+    return positions[1:]
+
+
+class NetworkCase(IsolatedAsyncioTestCase):
+    flags: tuple[str, ...] = ()
+    network: Localnet
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        cls.network = cls.enterClassContext(localnet(*cls.flags))
+
+    async def asyncSetUp(self) -> None:
+        loop = asyncio.get_running_loop()
+        loop.set_debug(False)
+        self.addCleanup(loop.call_later(HANG_S, lambda: [task.cancel() for task in asyncio.all_tasks()]).cancel)
+
+    async def connect(self, genesis: Genesis) -> Client:
+        client = await self.enterAsyncContext(Client.connect(genesis, timeout_ms=HANG_S * 1000))
+        await eventually(lambda: all(link.ready for link in client._nodes.links))
+        return client
+
+
+class ProxiedTest(NetworkCase):
+    async def asyncSetUp(self) -> None:
+        await super().asyncSetUp()
+        self.genesis, self.proxies = await self.enterAsyncContext(self.network.proxied())
+        self.client = await self.connect(self.genesis)
+        self.stream, nodes = self.client.stream(lifetime_ms=LONG_MS), self.client._nodes
+        self.nearest = [self.proxies[nodes.links.index(link)] for link in nodes.ranked()]
+
+    def refuse_all(self) -> None:
+        for proxy in self.proxies:
+            proxy.to_node, proxy.reply = without(5), refusing
+
+    def heal(self) -> None:
+        for proxy in self.proxies:
+            proxy.heal()
+
+    async def in_order(self, tickets: list[Ticket]) -> list[Receipt]:
+        receipts = [receipt for ticket in tickets for receipt in await ticket]
+        self.assertEqual([receipt.entry.id for receipt in receipts], [id for ticket in tickets for id in ticket.ids()])
+        self.assertEqual(receipts, sorted(receipts, key=lambda receipt: receipt.entry.position))
+        return receipts
+
+    async def test_calls_keep_their_order_and_the_feed_and_the_command_agree(self) -> None:
+        self.network.run("keygen", "account.key")
+        keys = [KEY, Key.from_pem((self.network.folder / "account.key").read_text())]
+        calls = [Call(keys[nonce % 2], b"%d" % nonce, nonce) for nonce in range(3000)]
+        receipts = await self.in_order([self.stream.send(call) for call in calls])
+        self.assertEqual(len({receipt.entry.ref for receipt in receipts}), 3)
+        self.network.run("verify", "-", input=receipts[1500].to_json())
+        for receipt in (receipts[0], receipts[1500]):
+            self.assertEqual((await self.client.outcome(receipt.entry.id)).entry, receipt.entry)
+        async with aclosing(self.client.follow(receipts[1].entry.position)) as pages:
+            rows = (await anext(pages)).entries
+            while len(rows) < 2999:
+                rows += (await anext(pages)).entries
+        want = [(receipt.entry, (call.key.public, call.nonce, call.payload)) for receipt, call in zip(receipts, calls, strict=True)]
+        self.assertEqual([(entry, call[:3]) for entry, call in rows[:2999]], want[1:])
+
+    async def test_each_bundle_names_the_last_and_a_cancel_its_order(self) -> None:
+        order, other = sent(self.stream), sent(self.stream)
+        cancel, free, last = self.stream.send(Call(KEY, "cancel"), after=order), self.stream.send(Call(KEY, "cancel"), after=None), sent(self.stream)
+        await self.in_order([order, cancel])
+        await eventually(lambda: last.ids()[0] in map(id_of, self.proxies[0].received))
+        after = {id_of(frame): [frame[58:90]] for frame in self.proxies[0].received}
+        self.assertEqual([after[it.ids()[0]] for it in (other, cancel, free, last)], [order.ids(), order.ids(), [bytes(32)], other.ids()])
+
+    async def test_bad_input_is_refused_by_name(self) -> None:
+        for calls, message in (
+            ([], "one call or more"),
+            ([Call(KEY, bytes(4097))], "4097 bytes"),
+            ([Call(KEY, "", -1)], "nonce"),
+            ([Call(KEY, "")] * 1025, "at most 1024 calls"),
+            ([Call(KEY, bytes(4096))] * 64, "262144 bytes"),
+        ):
+            self.assertRaisesRegex(TidewaterError, message, self.stream.send, *calls)
+        self.assertEqual(len(await self.stream.submit(*[Call(KEY, "")] * 1024)), 1024)
+
+    async def test_a_call_that_all_refuse_ends_with_a_proof_and_the_stream_goes_on(self) -> None:
+        self.refuse_all()
+        ticket = sent(self.client.stream())
+        with self.assertRaises(NeverError) as caught:
+            await ticket
+        self.assertEqual(([caught.exception.proof.id], caught.exception.refusal), (ticket.ids(), "busy"))
+        self.network.run("verify", "--never", "-", input=caught.exception.proof.to_json())
+        self.assertEqual([sum(frame[0] == 5 for frame in proxy.received) for proxy in self.proxies], [1] * 5, "trouble made work")
+        with self.assertRaises(NeverError):
+            await self.client.outcome(ticket.ids()[0])
+        self.heal()
+        await self.in_order([self.stream.send(Call(KEY, "cancel"), after=ticket)])
+
+    async def test_trap_a_refusal_ends_no_call_that_one_operator_took(self) -> None:
+        self.refuse_all()
+        self.nearest[-1].heal()
+        for proxy in self.proxies:
+            proxy.to_client = without(Kind.BUNDLE_RECEIPTS)
+        ticket = sent(self.stream)
+        await eventually(lambda: len(ticket._flight.refusals) == 4)
+        for proxy in self.proxies:
+            proxy.to_client = without()
+        self.assertTrue((await ticket)[0].reached_too_few)
+
+    async def test_a_refused_chain_is_sent_again_and_the_window_shuts(self) -> None:
+        self.refuse_all()
+        tickets = [sent(self.stream), sent(self.stream)]
+        await eventually(lambda: all(len(it._flight.refusals) == 5 for it in tickets))
+        with self.assertRaises(NotSentError) as caught:
+            while True:
+                tickets.append(self.stream.send(Call(KEY, "x")))
+        self.assertEqual(caught.exception.code, "busy")
+        self.assertLessEqual(len(tickets), 65)
+        self.heal()
+        await self.in_order(tickets)
+
+    async def test_nodes_that_withhold_or_forge_receipts_only_cost_time(self) -> None:
+        self.nearest[0].to_client, self.nearest[1].to_client = without(Kind.BUNDLE_RECEIPTS), damaging(Kind.CERTIFICATE)
+        for receipt in (await self.in_order([sent(self.stream) for _ in range(50)]))[::25]:
+            self.network.run("verify", "-", input=receipt.to_json())
+
+    async def test_open_calls_go_out_again_in_order_after_an_outage(self) -> None:
+        for proxy in self.proxies:
+            proxy.to_node = without(5)
+        tickets = [sent(self.stream) for _ in range(20)]
+        await eventually(lambda: all(len(proxy.received) >= 20 for proxy in self.proxies))
+        await asyncio.gather(*(proxy.cut() for proxy in self.proxies))
+        await eventually(lambda: not any(link.head for link in self.client._nodes.links))
+        self.assertRaisesRegex(NotSentError, "5 of 5 nodes", sent, self.stream)
+        self.heal()
+        await self.in_order(tickets)
+
+    async def test_closing_tells_what_has_left_from_what_has_not(self) -> None:
+        self.refuse_all()
+        async with Client.connect(self.genesis) as client:
+            stream = client.stream(lifetime_ms=LONG_MS)
+            left = sent(stream)
+            await eventually(lambda: any(proxy.received for proxy in self.proxies))
+            with suppress(TimeoutError):
+                await asyncio.wait_for(left, 0.01)
+            gathering = stream.send(Call(KEY, "x"))
+        for ticket, outcome in ((left, UnknownOutcomeError), (gathering, NotSentError)):
+            with self.assertRaises(outcome):
+                await ticket
+        with self.assertRaisesRegex(TidewaterError, "closed"):
+            await anext(client.follow(0))
+
+    async def test_the_feed_has_no_gap_or_repeat_whatever_nodes_do(self) -> None:
+        last = (await self.stream.submit(*[Call(KEY, "x")] * 10))[-1].entry.position
+        lies: list[Filter] = [without(Kind.BUNDLE_PAGE), damaging(Kind.CERTIFICATE), lambda frame: [frame, frame] if frame[0] > 133 else [frame]]
+        for proxy, lie in zip(self.nearest, lies, strict=False):
+            proxy.to_client = lie
+        async with aclosing(self.client.follow(last - 5)) as pages:
+            positions = await read_up_to(pages, last)
+            positions += await read_up_to(pages, (await sent(self.stream))[0].entry.position)
+        self.assertEqual(positions, list(range(last - 5, positions[-1] + 1)))
+
+    async def test_a_pruned_position_ends_the_feed(self) -> None:
+        for proxy in self.proxies:
+            proxy.to_node, proxy.reply = without(3), lambda _: [bytes([Kind.ERROR, 12])]
+        with self.assertRaisesRegex(TidewaterError, "pruned"):
+            await anext(self.client.follow(0))
+
+    async def test_a_reader_of_one_node_sees_the_settled_time_rise_while_nobody_trades(self) -> None:
+        (receipt,) = await sent(self.stream)
+        async with Client.connect(self.genesis, via=self.genesis.committees[0].urls[:1]) as reader:
+            self.assertRaisesRegex(TidewaterError, "only reads", reader.stream)
+            async with aclosing(reader.follow(receipt.entry.position, settled=True)) as pages:
+                self.assertEqual((await anext(pages)).entries[0][0], receipt.entry)
+                while (await anext(pages)).settled_ms < receipt.entry.time // 10_000 + 200:
+                    pass
+
+    async def test_no_redirect_is_followed_and_no_password_shown(self) -> None:
+        async def redirect(request: web.BaseRequest) -> web.Response:
+            logins.add(request.headers["Authorization"])
+            return web.Response(status=307, headers={"Location": self.genesis.committees[0].urls[0] + request.path_qs})
+
+        logins: set[str] = set()
+        async with RawTestServer(redirect) as server:
+            for timeout_ms in (250 << doubling for doubling in range(8)):  # it reports only what it has heard by then
+                with self.assertRaises(TidewaterError) as caught:
+                    await self.enterAsyncContext(
+                        Client.connect(self.genesis, via=[f"http://a:secret@{server.host}:{server.port}"], timeout_ms=timeout_ms)
+                    )
+                if "redirect" in str(caught.exception):
+                    break
+        self.assertRegex(str(caught.exception), "^(?!.*secret).*redirect")
+        self.assertEqual(logins, {"Basic YTpzZWNyZXQ="})
+
+    def test_trap_a_liars_list_of_doors_leads_nowhere_private(self) -> None:
+        doors = ["https://b.example", "http://b.example", "https://10.0.0.1", "https://0x7f.1", "https://[::ffff:7f00:1]", "https://localhost.", "x"]
+        self.assertEqual([door for door in doors if sibling(URL("https://a.example"), door)], doors[:1])
+
+
+class DoorsTest(NetworkCase):
+    flags = ("--doors", "1")
+
+    async def test_a_client_changes_doors_and_learns_a_new_committee(self) -> None:
+        genesis, network = Genesis(self.network.genesis.read_bytes()), self.network
+        client = await self.connect(genesis)
+        stream, link = client.stream(lifetime_ms=LONG_MS), client._nodes.links[0]
+        while not link.doors.several:
+            link.refresh()
+            await asyncio.sleep(0.05)
+        door = link.doors._current
+        link.redial()
+        await eventually(lambda: link.ready and link.doors._current != door)
+
+        network.run("committee", "propose", "--hold", "210ms")
+        for seat, key in enumerate(sorted(network.folder.glob("net/*/operator.key"))):
+            (network.folder / f"{seat}.json").write_text(network.run("committee", "approve", "--key", str(key), "proposal.json"))
+        await asyncio.to_thread(network.run, "committee", "submit", "proposal.json", *(f"{seat}.json" for seat in range(5)))
+        (receipt,) = await sent(stream)
+        self.assertEqual((receipt.certificate.term, genesis.latest_epoch), (1, genesis.epoch + 1))
+
+    def test_the_manuals_program_runs(self) -> None:
+        (program,) = re.findall(r"```python\n(.*?)```", (ROOT / "docs/clients.md").read_text(encoding="utf-8"), re.DOTALL)
+        program = program.replace("localnet/", "net/").replace("stream()", f"stream(lifetime_ms={LONG_MS})")
+        output = subprocess.run([sys.executable, "-c", program], cwd=self.network.folder, check=True, capture_output=True, text=True, timeout=HANG_S)
+        self.assertEqual((output.stderr, "buy 10 at 99" in output.stdout), ("", True))
