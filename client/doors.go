@@ -81,12 +81,22 @@ func (d *doors) fail(r route) {
 	d.failed[r], d.failed[route{door: r.door}] = time.Now(), time.Now()
 }
 
+func (d *doors) forgive() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	clear(d.failed)
+}
+
+func (d *doors) byLot(a, b route) int {
+	return cmp.Compare(maphash.Comparable(d.seed, a), maphash.Comparable(d.seed, b))
+}
+
 // rank sorts in place, and puts the routes that never failed first, and the latest to fail last.
 func (d *doors) rank(routes []route) []route {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	slices.SortFunc(routes, func(a, b route) int {
-		return cmp.Or(d.failed[a].Compare(d.failed[b]), cmp.Compare(maphash.Comparable(d.seed, a), maphash.Comparable(d.seed, b)))
+		return cmp.Or(d.failed[a].Compare(d.failed[b]), d.byLot(a, b))
 	})
 	return routes
 }
@@ -234,6 +244,9 @@ func (l *link) race(ctx context.Context, doors []route, options string, timeout 
 	}
 	if attempts.Wait(); winner != nil {
 		return winner, nil
+	}
+	if len(doors) > 1 && ctx.Err() == nil {
+		l.doors.forgive() // all have failed, so the fault is the core's
 	}
 	return nil, failure
 }

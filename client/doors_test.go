@@ -2,20 +2,18 @@ package client_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
 	"os/exec"
-	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"tidewater/client"
-	"tidewater/internal/knownbug"
 	"tidewater/protocol"
 )
 
@@ -64,20 +62,41 @@ func TestADoorThatComesBackGetsClients(t *testing.T) {
 	doors[0], doors[1] = f.serve(t, "127.0.0.1:0", &doors).URL+"/tw", away.URL+"/tw"
 	f.genesis.Operators[0].ClientURL = doors[0]
 	away.Close()
-	clients := make([]*client.Client, 8)
-	for i := range clients {
-		clients[i] = f.dial(t, client.Config{})
-	}
-	at := func(door string) bool {
-		return slices.ContainsFunc(clients, func(c *client.Client) bool { return c.Status()[0].Door == door })
-	}
-	eventually(t, "all are at the live door", func() bool { return !at(doors[1]) })
+	var clients []*client.Client
+	eventually(t, "a client's lot falls on the door that is away", func() bool {
+		c := f.dial(t, client.Returning(client.Config{}, 20*time.Millisecond))
+		eventually(t, "it is at the live door", func() bool { return c.Status()[0].Healthy })
+		clients = append(clients, c)
+		return len(clients) >= 8 && client.OwnDoor(c, 0) == doors[1]
+	})
 	f.serve(t, away.Listener.Addr().String(), &doors)
-	var seen error
-	if time.Sleep(time.Second); !at(doors[1]) {
-		seen = errors.New("one door has all eight clients, and the other none")
+	for _, c := range clients {
+		eventually(t, "each trades on, and comes to its own door", func() bool {
+			f.mustSubmit(t, c, f.tx(t))
+			return c.Status()[0].Door == client.OwnDoor(c, 0)
+		})
 	}
-	knownbug.Sometimes(t, seen)
+}
+
+func TestAClientBacksOffFromItsOwnDoorWhileThatFails(t *testing.T) {
+	t.Parallel()
+	f, doors := newFakeNetwork(t, 5), make([]string, 2)
+	var tries atomic.Int64
+	broken := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { tries.Add(1) }))
+	t.Cleanup(broken.Close)
+	doors[0], doors[1] = f.serve(t, "127.0.0.1:0", &doors).URL+"/tw", broken.URL
+	f.genesis.Operators[0].ClientURL = doors[0]
+	began := time.Now()
+	eventually(t, "a client's lot falls on the broken door", func() bool {
+		began = time.Now()
+		c := f.dial(t, client.Returning(client.Config{}, time.Millisecond))
+		eventually(t, "it is at the live door", func() bool { return c.Status()[0].Healthy })
+		return client.OwnDoor(c, 0) == broken.URL
+	})
+	eventually(t, "it keeps trying", func() bool { return tries.Load() > 70 })
+	if took := time.Since(began); took < 400*time.Millisecond { // eight standard deviations below the mean
+		t.Errorf("70 tries took %v", took)
+	}
 }
 
 func TestAFullDoorLeadsToTheOthers(t *testing.T) {

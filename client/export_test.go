@@ -72,3 +72,12 @@ func SpendLookups(c *Client) {
 	defer c.mu.Unlock()
 	c.lookups.Take(time.Since(c.began), 3600*advice.BudgetRate, math.MaxInt)
 }
+
+// Returning returns config, with a shorter time for going back to a door.
+func Returning(config Config, within time.Duration) Config {
+	config.returnWithin = within
+	return config
+}
+
+// OwnDoor returns the door of a node that c's lot fell on.
+func OwnDoor(c *Client, number int) string { return c.links[number].doors.own() }

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"os"
 	"path/filepath"
 	"slices"
@@ -190,4 +191,31 @@ func TestADoorIsAddedReservedAndRevokedWithNoRestart(t *testing.T) {
 	must(t, os.WriteFile(keys, []byte(before), 0o644))
 	eventually(t, "the door is refused again", refused)
 	door.interrupt(t)
+}
+
+func TestAStoppingDoorAnswersTheCallsThatItHas(t *testing.T) {
+	n := startNetworkWith(t, localnet.Options{Operators: 5, Doors: 1}, func(*localnet.Network) {})
+	url, tx := doorSettings(t, n.Network, 0, 0).URL, sign(t, dial(t, n.Genesis), 0, "buy")
+	body, rest := io.Pipe()
+	ended := make(chan error, 1)
+	// The door asks for the body once it has the call, and gets it only after it has closed its port.
+	request, err := http.NewRequestWithContext(httptrace.WithClientTrace(within(t), &httptrace.ClientTrace{Got100Continue: func() {
+		go func() { ended <- n.EndDoor(0, 0, syscall.SIGTERM) }()
+		go func() {
+			for status := 1; status != 0; {
+				status, _ = fetch(url + "/health/live")
+			}
+			fmt.Fprintf(rest, `{"transaction": "%x"}`, []byte(tx))
+			rest.Close()
+		}()
+	}}), http.MethodPost, url+"/v1/transactions", body)
+	must(t, err)
+	request.Header.Set("Expect", "100-continue")
+	response, err := http.DefaultClient.Do(request)
+	must(t, err)
+	defer response.Body.Close()
+	var receipt protocol.Receipt
+	must(t, json.NewDecoder(response.Body).Decode(&receipt))
+	must(t, receipt.Verify(n.Genesis))
+	must(t, <-ended)
 }

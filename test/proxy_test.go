@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 
 	"tidewater/internal/config"
@@ -61,6 +62,14 @@ func TestProxiesWithTheirDefaultsGetTrueAnswers(t *testing.T) {
 			}
 		}
 	}
+
+	// Such a proxy names no host, or the backend's.
+	must(t, n.EndDoor(1, 0, syscall.SIGTERM))
+	public := n.Genesis.Operators[1].ClientURL
+	eventually(t, "a lone door gives its public URL", func() bool {
+		_, _, body := askAsAProxy(t, http.MethodGet, public, "/v1/doors")
+		return strings.Contains(body, fmt.Sprintf("[%q]", public))
+	})
 
 	must(t, n.Stop(3))
 	must(t, n.Stop(4))

@@ -50,6 +50,10 @@ type Config struct {
 	AlwaysForwards bool
 	// DeskCopies says that no desk keeps the bodies that it is handed, as a link does not.
 	DeskCopies bool
+	// URL, if set, gives the door to list if the desk knows of none.
+	URL func() string
+	// Drain is how long it goes on serving the clients that it has, once Serve's context has ended. Its desk must outlast that.
+	Drain time.Duration
 	// Memory is how many bytes the process may use. Zero stands for 4 GiB.
 	Memory int64
 	// MaxStreams, unless zero, replaces the limit that follows from Memory.
@@ -129,7 +133,11 @@ func New(config Config) *Door {
 // makes no more calls to the desk. Call it once.
 func (d *Door) Serve(ctx context.Context, listener net.Listener) error {
 	d.served.Store(true)
-	working, stop := context.WithCancel(ctx)
+	working, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer context.AfterFunc(ctx, func() {
+		wait.Sleep(working, d.config.Drain)
+		stop()
+	})()
 	d.stopping = working.Done()
 	var workers sync.WaitGroup
 	for range d.config.Limits.Checkers {

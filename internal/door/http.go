@@ -94,19 +94,15 @@ func (d *Door) passToDesk(w http.ResponseWriter, r *http.Request) {
 	d.config.Calls.ServeHTTP(w, r)
 }
 
-// getDoors gives the URL that the caller used if the desk knows of no doors.
+// getDoors never echoes the request's host, which behind a proxy may be the backend's address.
 func (d *Door) getDoors(r *http.Request) (any, error) {
 	session := d.live()
 	if session == nil {
 		return nil, errNoDesk
 	}
-	doors := session.state.Load().doors
-	if len(doors) == 0 {
-		scheme := "http://"
-		if d.config.TLS != nil {
-			scheme = "https://"
-		}
-		doors = []string{scheme + r.Host}
+	doors := append([]string{}, session.state.Load().doors...)
+	if len(doors) == 0 && d.config.URL != nil {
+		doors = append(doors, strings.TrimSuffix(d.config.URL(), "/"))
 	}
 	return map[string][]string{"doors": doors}, nil
 }

@@ -37,7 +37,7 @@ func socketLimits(config Config) socket.Config {
 	memory := int(cmp.Or(config.Memory, 4<<30))
 	return socket.Config{TLS: config.TLS, Log: config.Logger, OwnFiles: ownFiles, MaxMessage: protocol.MaxClientFrame, MaxBacklog: 16 << 20, Room: memory / streamBytes,
 		MaxStreams: cmp.Or(config.MaxStreams, min(memory/streamBytes, 1<<17)), MaxBacklogTotal: min(memory/8, 256<<20), MaxUnfinishedTotal: min(memory/8, 256<<20),
-		TrustedProxies: config.TrustedProxies}
+		TrustedProxies: config.TrustedProxies, Drain: config.Drain}
 }
 
 // Limits on frames in hand.

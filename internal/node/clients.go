@@ -24,7 +24,8 @@ func (n *node) openDoor() {
 		Incomplete: n.incomplete, Status: func() any { return n.summary() },
 		Change:  answer.Call(n.postChange),
 		Exports: map[string]http.Handler{"GET /v1/reports": http.HandlerFunc(n.serveReports)}}
-	outer := door.Config{Genesis: n.Genesis, TLS: n.TLS, TrustedProxies: n.TrustedProxies, Memory: n.Memory, Logger: n.Logger, Metrics: n.metrics.registry}
+	outer := door.Config{Genesis: n.Genesis, TLS: n.TLS, TrustedProxies: n.TrustedProxies, Memory: n.Memory, Logger: n.Logger, Metrics: n.metrics.registry,
+		URL: clientURL(n.Genesis, n.self)}
 	if n.Outbox != nil {
 		inner.Delivers, outer.Outbox = n.Outbox().Delivers, func() door.Outbox { return n.Outbox() }
 	}
@@ -34,4 +35,8 @@ func (n *node) openDoor() {
 	if n.ClientListen != "" {
 		door.Beside(n.door, n.desk.Attach)
 	}
+}
+
+func clientURL(g *protocol.Genesis, operator int) func() string {
+	return func() string { return g.Latest().Operators[operator].ClientURL }
 }

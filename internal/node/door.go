@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -17,6 +18,9 @@ import (
 	"tidewater/internal/release"
 	"tidewater/protocol"
 )
+
+// drainTime is the most that a stopping door gives its clients. It is half of what Docker allows a stop.
+const drainTime = 5 * time.Second
 
 // DoorConfig describes a door in a process of its own.
 type DoorConfig struct {
@@ -73,7 +77,8 @@ func RunDoor(ctx context.Context, config DoorConfig) error {
 	registry, calls := monitor.NewRegistry(), link.Calls()
 	defer calls.Close()
 	d := door.New(door.Config{Genesis: config.Genesis, Calls: calls, DeskCopies: true, TLS: config.TLS, Reserved: config.ReservedFor, Memory: config.Memory,
-		TrustedProxies: config.TrustedProxies, Logger: config.Logger, Metrics: registry, Outbox: config.Outbox})
+		TrustedProxies: config.TrustedProxies, Logger: config.Logger, Metrics: registry, Outbox: config.Outbox,
+		URL: clientURL(config.Genesis, config.Operator), Drain: drainTime})
 	countTraffic(registry, &link.Traffic)
 	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: "tidewater_door_linked", Help: "1 while this door has a working link to its core."},
 		func() float64 { return monitor.One(link.Down() == nil) })

@@ -52,6 +52,8 @@ type Config struct {
 	MaxUnfinishedTotal int
 	// Loops is how many streams can be read at once.
 	Loops int
+	// Drain is how long a stopping server goes on serving the streams and calls that it has.
+	Drain time.Duration
 	Log   *slog.Logger
 }
 
@@ -90,6 +92,7 @@ type Server struct {
 	loops      []*loop
 	poller     poller
 	writers    atomic.Int64 // goroutines that drain a backlog
+	answering  atomic.Int64 // HTTP calls under way
 	nextLoop   atomic.Uint32
 	backlog    quota
 	unfinished quota
@@ -131,16 +134,17 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, web *http.Ser
 		return context.WithValue(ctx, callerKey{}, transportOf(conn))
 	}
 	web.ConnState = func(conn net.Conn, _ http.ConnState) { s.table.touch(transportOf(conn)) }
-	web.Handler = s.byOrigin(web.Handler)
+	web.Handler = s.counted(s.byOrigin(web.Handler))
 
-	serving, stop := context.WithCancel(ctx)
+	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
-	context.AfterFunc(serving, func() { _ = listener.Close() })
+	defer context.AfterFunc(ctx, func() { _ = listener.Close() })()
 	callers := &handover{address: listener.Addr(), conns: make(chan net.Conn), done: serving.Done()}
 	var workers sync.WaitGroup
 	workers.Go(func() { _ = web.Serve(callers) }) // ends only when callers does
 	workers.Go(func() { s.sweep(serving) })
-	err := s.accept(serving, listener, callers, &workers)
+	err := s.accept(ctx, listener, callers, &workers)
+	s.drain(web)
 	stop()
 	s.closeAll()
 	_ = web.Close()

@@ -13,6 +13,8 @@ import { onAbort, sleep } from "./wait.js";
 const HEDGE_MS = 300;
 const CONNECT_MS = 5000;
 const MAX_ROUTES = 1024, MAX_FORMER = 8;
+/** Each try to go back to its own door doubles the wait for the next, so many times. */
+const MAX_DOUBLINGS = 5;
 /** How a refusal for want of room begins. */
 const FULL = "limit: ";
 
@@ -28,6 +30,8 @@ const nameOf = ({ door, ip }: Route) => (ip ? `${door.url} ${ip}` : door.url);
 
 /** The ways to one node. Each client ranks them by lot, so clients spread evenly. */
 export class Doors {
+  /** A client that is away from its own door tries that at a random time within this, so that a crowd's handshakes are spread out. */
+  static returnMs = 20_000;
   /** The door that is in use, or was last. */
   current: Address;
   /** How long connecting took, which stands in for distance. */
@@ -38,8 +42,12 @@ export class Doors {
   /** Home has been listed, so it is a door like the others. */
   #common = false;
   #homeAddresses = 1;
-  /** Lower is better: a lot below 0, or the time of the last failure. */
-  readonly #ranks = new Map<string, number>();
+  /** Lower is better. Lots are below 0, and the time of a route's last failure takes the place of its lot. */
+  readonly #lots = new Map<string, number>();
+  readonly #failures = new Map<string, number>();
+  /** The tries of late to go back to its own door, and the wait for the next. */
+  #returns = 0;
+  #staying: AbortController | undefined;
 
   /** A relay is `fixed`, since the user named it. */
   constructor(private readonly genesis: Genesis, public home: Address, private readonly fixed: boolean) {
@@ -63,8 +71,44 @@ export class Doors {
     this.#common ||= this.#listed.some(({ url }) => url === this.home.url);
   }
 
+  /** Takes a list that has changed while a stream was open. */
+  relist(urls: string[]): void {
+    this.learn(urls);
+    this.#returns = 0;
+    this.#staying?.abort();
+  }
+
+  /** Waits until `from` is not at the client's own door, and returns a stream that is, or nothing once `signal` aborts. */
+  async comeBack(from: Connection, allowed: () => boolean, signal: AbortSignal): Promise<Connection | undefined> {
+    const began = performance.now(), { home } = this, release = onAbort(signal, () => this.#staying?.abort());
+    let next: Connection | undefined;
+    while (!next && !signal.aborted) {
+      const staying = (this.#staying = new AbortController()).signal, withinMs = Doors.returnMs * 2 ** Math.min(this.#returns, MAX_DOUBLINGS);
+      if (this.#own().url === from.route.door.url) {
+        await new Promise<void>((resolve) => onAbort(staying, resolve));
+        if (performance.now() - began > withinMs) this.#returns = 0; // its door was steady
+        continue;
+      }
+      await sleep(Math.random() * withinMs, staying);
+      if (staying.aborted || !allowed()) continue;
+      this.#returns++;
+      next = await this.#race([{ door: this.#own() }], CONNECT_MS, signal, false).then((opened) => {
+        this.#dropIfMoved(opened, home);
+        this.learn(opened.doors);
+        return this.#use(opened);
+      }).catch(() => undefined);
+    }
+    release();
+    return next;
+  }
+
+  /** The door that the client would use if none had ever failed. */
+  #own(): Address {
+    return (this.#common ? this.#listed.toSorted((a, b) => this.#lot(a.url) - this.#lot(b.url))[0] : undefined) ?? this.home;
+  }
+
   fail(route: Route): void {
-    for (const name of [nameOf(route), route.door.url]) this.#ranks.set(name, performance.now());
+    for (const name of [nameOf(route), route.door.url]) this.#failures.set(name, performance.now());
   }
 
   /** Opens a stream at the best door that answers. `signal` ends only the opening. */
@@ -86,6 +130,10 @@ export class Doors {
       this.#dropIfMoved(connection, home);
     }
     if (signal.aborted) connection.close();
+    return this.#use(connection);
+  }
+
+  #use(connection: Connection): Connection {
     [this.current, this.connectMs] = [connection.route.door, connection.connectMs];
     return connection;
   }
@@ -113,10 +161,14 @@ export class Doors {
     return this.#ranked().some((route) => !known.includes(nameOf(route)));
   }
 
+  #lot(name: string): number {
+    const lot = this.#lots.get(name) ?? -Math.random();
+    this.#lots.set(name, lot);
+    return lot;
+  }
+
   #rank(route: Route): number {
-    const rank = this.#ranks.get(nameOf(route)) ?? -Math.random();
-    this.#ranks.set(nameOf(route), rank);
-    return rank;
+    return this.#failures.get(nameOf(route)) ?? this.#lot(nameOf(route));
   }
 
   #sorted(routes: Route[]): Route[] {
@@ -125,7 +177,7 @@ export class Doors {
 
   /** A home that has never been listed, such as a balancer or a reserved door, was chosen on purpose, and always comes first. */
   #ranked(): Route[] {
-    if (this.#ranks.size > MAX_ROUTES) this.#ranks.clear();
+    for (const table of [this.#lots, this.#failures]) if (table.size > MAX_ROUTES) table.clear();
     const home = { door: this.home }, others = this.#listed.filter(({ url }) => url !== this.home.url).map((door) => ({ door }));
     return this.#common ? this.#sorted([home, ...others]) : [home, ...this.#sorted(others)];
   }
@@ -172,6 +224,7 @@ export class Doors {
     await Promise.all(attempts);
     release();
     if (winner) return winner;
+    if (doors.length > 1) this.#failures.clear(); // all have failed, so the fault is the core's
     throw new TidewaterError("unreachable", [...causes].slice(0, 3).join("; "));
   }
 }

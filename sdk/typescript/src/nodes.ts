@@ -161,6 +161,12 @@ export interface Listener {
   lost(link: Link): void;
 }
 
+function forget(link: Link, listener: Listener): void {
+  link.connection = link.head = undefined;
+  link.advice = Infinity;
+  listener.lost(link);
+}
+
 /** A connection to each node, kept up until `closing` aborts, and the choice of whom to ask. */
 export class Nodes {
   readonly links: readonly Link[];
@@ -310,21 +316,35 @@ export class Nodes {
           throw error;
         });
         const began = performance.now();
-        const release = onAbort(signal, () => { connection.close(); });
         if (this.links.every((other) => !other.connection)) for (const other of this.links) other.hurry(0);
-        await this.#read(link, connection, listener).finally(() => {
-          release();
-          connection.close();
-          link.lose(connection, performance.now() - began);
+        await this.#serve(link, connection, listener).finally(() => {
           if (performance.now() - began > DEAD_MS) pause = FIRST_REDIAL_MS;
         });
       } catch (error) {
         link.problem = messageOf(error);
       }
-      link.connection = link.head = undefined;
-      link.advice = Infinity;
-      listener.lost(link);
+      forget(link, listener);
       await link.pause(pause * (0.5 + Math.random() / 2), signal);
+    }
+  }
+
+  /** Reads a connection, and then each that takes its place at the client's own door, until one fails. */
+  async #serve(link: Link, first: Connection, listener: Listener): Promise<never> {
+    // All but f nodes must still get new calls at once, while this one gets the open calls again.
+    const canSpare = () => this.links.filter((other) => !other.connection).length < this.faulty;
+    for (let next = first; ;) {
+      const connection = next, began = performance.now(), { signal, release } = this.scope();
+      onAbort(signal, () => { connection.close(); });
+      const returning = link.doors.comeBack(connection, canSpare, signal).finally(release);
+      const cause = await this.#read(link, connection, listener).catch((error: unknown) => error).finally(release);
+      const successor = await returning;
+      if (!successor) {
+        link.lose(connection, performance.now() - began);
+        throw cause;
+      }
+      if (link.doors.current !== successor.route.door) successor.close("its seat has moved");
+      next = successor;
+      forget(link, listener);
     }
   }
 
@@ -340,7 +360,7 @@ export class Nodes {
       } else if (frame.kind === "moved") {
         await this.seats.moved(link, frame.epoch);
       } else if (frame.kind === "doors") {
-        link.doors.learn(frame.urls);
+        link.doors.relist(frame.urls);
       } else if (frame.kind === "advice") {
         [link.advice, link.heardAt] = [frame.rate || Infinity, performance.now()];
       } else {

@@ -55,6 +55,33 @@ for (const runtime of ["Node", "Chromium"]) {
   }
 }
 
+test("clients come back to a door that was away, and keep their order", { timeout: HANG_MS }, async (t) => {
+  const network = await Localnet.start(5, 1), [door] = await network.doorProcesses(), { returnMs } = Doors;
+  t.after(() => {
+    Doors.returnMs = returnMs;
+    globalThis.traders?.forEach(({ client, timer }) => (clearInterval(timer), client.close()));
+    process.kill(door, "SIGCONT");
+    return network.remove();
+  });
+  [globalThis.app, Doors.returnMs] = [app, 100];
+  await Promise.all(network.file.operators.map(({ client_url }) => otherDoor(client_url)));
+  // Of 32 clients, some draw the door that will hang.
+  globalThis.traders = await Promise.all(Array.from({ length: 32 }, async () =>
+    ({ everyMs: 200, client: await app.Client.connect(app.Genesis.parse(network.file), { connectTimeoutMs: HANG_MS }), ids: [], receipts: [], longestMs: 0 })));
+  const url = await network.urlOfDoor(door), there = () => globalThis.traders.filter(({ client }) => client.status().some((node) => node.door === url));
+  await eventually("some are at the door", () => there().length > 0);
+  const own = there();
+  start();
+  process.kill(door, "SIGSTOP");
+  await eventually("all have left", () => there().length === 0);
+  process.kill(door, "SIGCONT");
+  await eventually("they are back, but for any that were only passing", () => there().filter((trader) => own.includes(trader)).length >= own.length / 2);
+  for (const { receipts } of await finish()) {
+    const positions = receipts.map(({ entry }) => entry.position);
+    assert.deepEqual(positions, positions.toSorted((a, b) => a - b));
+  }
+});
+
 test("a stream that opens at an address which its seat has left is dropped", { timeout: HANG_MS }, async (t) => {
   const network = await Localnet.start(), { signal } = new AbortController();
   t.after(() => network.remove());

@@ -86,6 +86,12 @@ export class Localnet {
       .filter(([, parent, , command]) => Number(parent) === this.#process.pid && command === "door").map(([id]) => Number(id));
   }
 
+  /** Returns the client URL of one of those. */
+  async urlOfDoor(id) {
+    const { stdout } = await run("ps", ["-ww", "-o", "args=", "-p", String(id)]);
+    return /^url = .(.*).$/m.exec(await readFile(/--config (.*\.toml)/.exec(stdout)[1], "utf8"))[1];
+  }
+
   /** Starts a follower for the length of a test, and returns its URL once it serves. */
   async follower(t) {
     const probe = createServer();
