@@ -199,7 +199,7 @@ paths:
       summary: Get the client URLs of this operator's live doors
       responses:
         "200":
-          description: The URLs.
+          description: The URLs. A follower lists none.
           content:
             application/json:
               schema: {type: object, required: [doors], properties: {doors: {type: array, items: {type: string}}}}
