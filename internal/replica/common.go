@@ -25,7 +25,6 @@ type common struct {
 	lanes    *lane.Lanes
 	standing *standing.Table
 	recorder *history.Recorder
-	unusual  []lane.Entry // keep's
 
 	edition    editionState
 	counts     Counts
@@ -90,13 +89,13 @@ func (c *common) failOn(err error) Event {
 func (c *common) leastHeight() uint64 { return lane.LeastHeight(c.seat.committee, c.Self) }
 
 // keep logs a segment and adds it to its lane. See history.Recorder.Segment for bodies.
-// It returns the entries that were not routine, which are valid until the next call.
+// It returns the entries that the relay should see, which must not be changed.
 func (c *common) keep(s *lane.Segment, bodies bool) []lane.Entry {
-	if !s.Triage.Stands(c.pool, c.recorder.Floor()) {
+	triage := s.Triage
+	if !triage.Stands(c.pool, c.recorder.Floor()) {
 		s.Triage = nil
 	}
-	clear(c.unusual)
-	c.unusual = c.unusual[:0]
+	s.WarmUnusual()
 	for _, e := range s.Unusual() {
 		if run := c.pool.Revive(e.Run); run != e.Run {
 			e.Run = run
@@ -104,15 +103,15 @@ func (c *common) keep(s *lane.Segment, bodies bool) []lane.Entry {
 		if c.edition.marked < bundlesVersion && e.Run.IsBundle() {
 			c.markVersion(bundlesVersion)
 		}
-		if s.ByID { // the own lane may list a run that an earlier release left bare
+		if s.ByID && e.Run.Bare { // the own lane may list a run that an earlier release left bare
 			c.pool.Identify(e.Run)
 		}
-		c.unusual = append(c.unusual, *e)
+		c.counts.Loaded++
 	}
 	c.recorder.Segment(s, bodies)
 	c.lanes.Add(s)
 	s.Triage, c.grown = nil, true
-	return c.unusual
+	return triage.Unsated(s.Entries)
 }
 
 func (c *common) out(lane int) bool { return c.standing.Grade(lane) == standing.Out }

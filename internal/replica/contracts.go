@@ -44,7 +44,7 @@ type bodyFetcher interface {
 type listingForExchange interface {
 	// chargeEntries takes the size of each segment once, and may put its lane out.
 	chargeEntries(h *lane.Header, entries, txs int)
-	// noteEntries queues for relay the entries of a peer's stored segment that are not routine. It may call wantBodies.
+	// noteEntries queues for relay entries of a peer's stored segment, which it keeps and does not change. It may call wantBodies.
 	noteEntries(lister int, entries []lane.Entry)
 	// asked says that a peer lacked a run.
 	asked(run *pool.Run, by int)

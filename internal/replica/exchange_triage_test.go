@@ -29,9 +29,11 @@ func TestTheVoterLoadsNoRunThatTheOwnLaneLists(t *testing.T) {
 		items := c.chain("abc")
 		c.send(items[:2]...)
 		c.refuse(items[2])
+		before := c.counts.Loaded
 		c.deliver(1, c.report(1, form, items...))
-		if len(c.unusual) != 1 || c.names[c.unusual[0].Run.Txs[0].ID] != "c" {
-			t.Errorf("in form %d it loaded %d runs, want only the refused one", form, len(c.unusual))
+		line := c.listing.relay.lines.byLane[1]
+		if loaded := c.counts.Loaded - before; loaded != 1 || line.length != 1 || c.names[line.parts[0].entries[0].Run.Txs[0].ID] != "c" {
+			t.Errorf("in form %d it loaded %d runs and would relay %d, want only the refused one", form, loaded, line.length)
 		}
 	}
 }

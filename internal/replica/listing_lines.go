@@ -4,11 +4,11 @@ import (
 	"slices"
 	"sort"
 
-	"tidewater/internal/core/pool"
+	"tidewater/internal/core/lane"
 	"tidewater/protocol"
 )
 
-// lines is the order in which runs are relayed. It takes sightings and frontiers, and reads only a run's Listers.
+// lines is the order in which runs are relayed. It takes peers' entries and frontiers, and uses only a run's Listers and Uncounted.
 //
 // If every lane that has a cancel has its order before it, then so does the own lane. A liar that
 // lists the cancel alone still brings it forward: to wait for every lister would let it delay any relay.
@@ -19,92 +19,134 @@ type lines struct {
 	owed line
 	// uncounted has each lane's listings that do not count towards that yet, since an earlier segment is missing.
 	uncounted [protocol.MaxOperators]line
-	early     map[*pool.Run]int // how many of those each run has
-	stirred   bool              // a line may be able to move
+	stirred   bool // a line may be able to move
 }
 
-type line []inLine
+// line is a queue of entries. It shares them with their segments, so that to join it costs nothing for each.
+type line struct {
+	parts  []sightings // none is empty
+	length int
+}
 
-type inLine struct {
-	sighting
-	heard protocol.Stamp
+// sightings are entries of one segment.
+type sightings struct {
+	lane    int
+	heard   protocol.Stamp
+	entries []lane.Entry
 }
 
 // joiner is one segment on its way into the lines.
 type joiner struct {
-	lane, f  int
+	sightings
+	f        int
 	frontier protocol.Stamp // up to which no segment of the lane is missing
-	// What the lane had in byLane and uncounted before.
-	inLine, uncounted int
+	early    bool           // its listings cannot count yet
+	counted  []lane.Entry   // those that wait to count if it is early, and otherwise those that make a run owed
 }
 
-// begin must be followed by add for each of a segment's listings, and then by end.
-func (q *lines) begin(lane int, frontier protocol.Stamp, f int) joiner {
-	return joiner{lane, f, frontier, len(q.byLane[lane]), len(q.uncounted[lane])}
+// begin must be followed by add for each entry that gives its run a new lister, and then by end.
+func (q *lines) begin(seen sightings, frontier protocol.Stamp, f int) joiner {
+	early := seen.entries[len(seen.entries)-1].Stamp > frontier || q.uncounted[seen.lane].length > 0
+	return joiner{sightings: seen, f: f, frontier: frontier, early: early}
 }
 
-// add takes a listing of a run that had so many Listers before it.
-func (q *lines) add(s joiner, next inLine, before int) {
-	q.byLane[s.lane], q.stirred = append(q.byLane[s.lane], next), true
-	switch run := next.run; {
-	case run.Listers.Len() == before || before-q.early[run] > s.f:
-	case next.stamp > s.frontier || len(q.uncounted[s.lane]) > 0:
-		if q.early == nil {
-			q.early = map[*pool.Run]int{}
-		}
-		q.early[run]++
-		q.uncounted[s.lane] = append(q.uncounted[s.lane], next)
-	default:
-		q.count(next, s.f)
+func (s *joiner) add(e lane.Entry) {
+	switch counted := countedListers(e); {
+	case counted > s.f+1:
+	case s.early:
+		e.Run.Uncounted++
+		s.counted = append(s.counted, e)
+	case counted == s.f+1:
+		s.counted = append(s.counted, e)
 	}
 }
 
+func countedListers(e lane.Entry) int { return e.Run.Listers.Len() - int(e.Run.Uncounted) }
+
 func (q *lines) end(s joiner) {
-	q.byLane[s.lane].restoreOrder(s.inLine)
+	q.byLane[s.lane].insert(s.sightings)
 	q.byLane[s.lane].cut()
-	q.uncounted[s.lane].restoreOrder(s.uncounted)
+	if s.entries, q.stirred = s.counted, true; s.early {
+		q.uncounted[s.lane].insert(s.sightings)
+	} else {
+		q.owed.push(s.sightings)
+	}
 	q.countUpTo(s.lane, s.frontier, s.f)
 }
 
-// countUpTo counts a lane's listings up to a frontier, and any past maxRelays.
+// countUpTo counts a lane's listings up to a frontier, and any past maxRelays. A run is owed once f+1 count.
 func (q *lines) countUpTo(lane int, frontier protocol.Stamp, f int) {
-	for waiting := &q.uncounted[lane]; len(*waiting) > 0 && ((*waiting)[0].stamp <= frontier || len(*waiting) > maxRelays); waiting.drop(1) {
-		next := (*waiting)[0]
-		switch q.early[next.run] {
-		case 0:
-			panic("replica: a listing is counted twice")
-		case 1:
-			delete(q.early, next.run)
-		default:
-			q.early[next.run]--
+	for waiting := &q.uncounted[lane]; waiting.length > 0; {
+		first := waiting.parts[0]
+		owed, count := sightings{lane: lane, heard: first.heard}, 0
+		for _, e := range first.entries {
+			if e.Stamp > frontier && waiting.length-count <= maxRelays {
+				break
+			}
+			if warmAfter(first.entries, count); e.Run.Uncounted == 0 {
+				panic("replica: a listing is counted twice")
+			}
+			if e.Run.Uncounted, count = e.Run.Uncounted-1, count+1; countedListers(e) == f+1 {
+				owed.entries, q.stirred = append(owed.entries, e), true
+			}
 		}
-		q.count(next, f)
+		if count == 0 {
+			break
+		}
+		waiting.drop(count)
+		q.owed.push(owed)
 	}
 	q.owed.cut()
 }
 
-// count makes a run owed if this listing is the (f+1)-th to count.
-func (q *lines) count(next inLine, f int) {
-	if next.run.Listers.Len()-q.early[next.run] == f+1 {
-		q.owed, q.stirred = append(q.owed, next), true
+// forget empties the lines.
+func (q *lines) forget() {
+	for lane := range q.uncounted {
+		q.countUpTo(lane, protocol.MaxStamp, 0)
+	}
+	*q = lines{}
+}
+
+// warmAfter starts to load the run that a pass over entries will soon reach.
+func warmAfter(entries []lane.Entry, at int) {
+	if at += 2 * warmAhead; at < len(entries) {
+		entries[at].Run.WarmName()
+		entries[at].Run.Warm()
 	}
 }
 
+// reaches reports whether the line begins with a stamp of at most frontier.
+func (l *line) reaches(frontier protocol.Stamp) bool {
+	return l.length > 0 && l.parts[0].entries[0].Stamp <= frontier
+}
+
+func (l *line) push(part sightings) { l.insertAt(len(l.parts), part) }
+
+// insert goes by stamps, since segments may be stored out of order.
+func (l *line) insert(part sightings) {
+	if len(part.entries) > 0 {
+		l.insertAt(sort.Search(len(l.parts), func(i int) bool { return l.parts[i].entries[0].Stamp > part.entries[0].Stamp }), part)
+	}
+}
+
+func (l *line) insertAt(at int, part sightings) {
+	if len(part.entries) > 0 {
+		l.parts, l.length = slices.Insert(l.parts, at, part), l.length+len(part.entries)
+	}
+}
+
+// drop takes the first entries out.
 func (l *line) drop(count int) {
-	clear((*l)[:count])
-	*l = (*l)[count:]
+	for l.length -= count; count > 0; {
+		first := &l.parts[0]
+		if count < len(first.entries) {
+			first.entries = first.entries[count:]
+			return
+		}
+		count -= len(first.entries)
+		*first, l.parts = sightings{}, l.parts[1:]
+	}
 }
 
 // cut keeps the newest maxRelays. The oldest are the likeliest to have been ordered or swept.
-func (l *line) cut() { l.drop(max(len(*l)-maxRelays, 0)) }
-
-// restoreOrder moves what one segment has added, from old on, to its place. Segments may be stored out of order.
-func (l *line) restoreOrder(old int) {
-	all := *l
-	if len(all) == old {
-		return
-	}
-	if at := sort.Search(old, func(i int) bool { return all[i].stamp > all[old].stamp }); at < old {
-		*l = slices.Insert(all[:old], at, slices.Clone(all[old:])...)
-	}
-}
+func (l *line) cut() { l.drop(max(l.length-maxRelays, 0)) }

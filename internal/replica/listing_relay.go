@@ -63,16 +63,21 @@ type sighting struct {
 
 // forget empties the queues.
 func (q *relay) forget() {
-	q.lines = lines{}
+	q.lines.forget()
 	q.retries.forget()
 }
 
-// noteEntries takes another lane's listing, in one segment, of runs that the own lane may lack. An operator
-// that hears no client comes here n times for each frame, so only the run's first listers look inside it.
+// noteEntries takes another lane's listing, in one segment, of runs that the own lane may lack. An operator that
+// hears no client comes here n times for each frame, so only a run's first lister, or one that can pay for it, looks inside it.
 func (ls *listing) noteEntries(lister int, entries []lane.Entry) {
-	q, f, heard := &ls.relay, ls.Genesis.F(), ls.now.trueClock()
-	segment := q.lines.begin(lister, ls.lanes.Frontier(lister), f)
-	for _, e := range entries {
+	if len(entries) == 0 {
+		return
+	}
+	q, f, joining := &ls.relay, ls.Genesis.F(), ls.execution.isJoining()
+	segment := q.lines.begin(sightings{lister, ls.now.trueClock(), entries}, ls.lanes.Frontier(lister), f)
+	solvent := q.allowed[lister].Left(ls.now.Since)
+	for i, e := range entries {
+		warmAfter(entries, i)
 		run := e.Run
 		if run.Listed() {
 			if run.Watched() {
@@ -81,20 +86,23 @@ func (ls *listing) noteEntries(lister int, entries []lane.Entry) {
 			continue
 		}
 		before := run.Listers.Len()
-		if run.Listers.Add(lister); before < f && run.Relay&paid == 0 && ls.prepare(run, e.Stamp) == done {
-			continue
+		if run.Listers.Add(lister); before < f && run.Relay&paid == 0 && (before == 0 || solvent) {
+			state := ls.prepare(run, e.Stamp)
+			if solvent = solvent && q.allowed[lister].Left(ls.now.Since); state == done {
+				continue
+			}
 		}
-		seen := sighting{run, lister, e.Stamp}
-		q.lines.add(segment, inLine{seen, heard}, before)
-		// A liar may have listed it long before, to use up its tries and to have it wait on the liar's own budgets.
-		if before <= f && run.Listers.Len() > before && run.Relay&queued != 0 {
-			run.Relay |= renewed
+		if run.Listers.Len() > before {
+			// A liar may have listed it long before, to use up its tries and to have it wait on the liar's own budgets.
+			if segment.add(e); before <= f && run.Relay&queued != 0 {
+				run.Relay |= renewed
+			}
 		}
 		if run.Relay&sought != 0 {
 			ls.seek(run, lister, set.Of(lister))
 		}
-		if run.Relay&queued == 0 && !ls.execution.isJoining() {
-			q.retries.add(seen, ls.now.Since+grace)
+		if run.Relay&queued == 0 && !joining {
+			q.retries.add(sighting{run, lister, e.Stamp}, ls.now.Since+grace)
 		}
 	}
 	q.lines.end(segment)
@@ -119,30 +127,40 @@ func (ls *listing) moveLines() {
 
 // move lists runs from the head of a line, each no sooner than wait after it was heard of. It returns what stopped it.
 func (ls *listing) move(line *line, wait protocol.Stamp) progress {
-	for ; len(*line) > 0; line.drop(1) {
-		head := (*line)[0]
-		(*line)[min(warmAhead, len(*line)-1)].run.WarmName()
-		run := head.run
-		if run.Listed() {
-			continue
+	for line.length > 0 {
+		head := line.parts[0]
+		for i, e := range head.entries {
+			if warmAfter(head.entries, i); e.Run.Listed() {
+				continue
+			}
+			if state := ls.takeTurn(e, head, wait); state != done {
+				line.drop(i)
+				return state
+			}
 		}
-		patient := run.Relay&queued != 0
-		switch {
-		case ls.now.Clock < head.heard+wait: // the doors may still hold frames that were read before then
-			ls.relay.lines.stirred = ls.relay.lines.stirred || wait == 0
-			return underway
-		case patient && head.stamp > ls.lanes.Frontier(head.lane): // an earlier segment is missing
-			return underway
-		}
-		state := ls.prepare(run, head.stamp)
-		if state == prepared {
-			state = ls.listRelayed(run, head.lane)
-		}
-		if state != done && patient {
-			return state
-		}
+		line.drop(len(head.entries))
 	}
 	return done
+}
+
+// takeTurn relays the entry at the head of a line. One that has had all its tries is done, whether or not it is listed.
+func (ls *listing) takeTurn(e lane.Entry, of sightings, wait protocol.Stamp) progress {
+	patient := e.Run.Relay&queued != 0
+	switch {
+	case ls.now.Clock < of.heard+wait: // the doors may still hold frames that were read before then
+		ls.relay.lines.stirred = ls.relay.lines.stirred || wait == 0
+		return underway
+	case patient && e.Stamp > ls.lanes.Frontier(of.lane): // an earlier segment is missing
+		return underway
+	}
+	state := ls.prepare(e.Run, e.Stamp)
+	if state == prepared {
+		state = ls.listRelayed(e.Run, of.lane)
+	}
+	if !patient {
+		return done
+	}
+	return state
 }
 
 // progress is how far the relay of a run has come.

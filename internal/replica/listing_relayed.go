@@ -42,7 +42,7 @@ func (ls *listing) noteRelayed() {
 // workedThrough reports whether nothing in a block's cut still waits to be relayed.
 func (ls *listing) workedThrough(block *consensus.Block) bool {
 	for l, tip := range block.Cut {
-		if line := ls.relay.lines.byLane[l]; len(line) > 0 && line[0].stamp <= tip.Frontier {
+		if ls.relay.lines.byLane[l].reaches(tip.Frontier) {
 			return false
 		}
 	}

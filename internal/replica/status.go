@@ -17,6 +17,7 @@ type Counts struct {
 	// OutOfTurn counts the bundles that have had to wait for a predecessor.
 	OutOfTurn uint64
 
+	Loaded    uint64 // entries, of any lane, that were stored by loading their runs
 	Missed    uint64 // segments that had to wait for a run
 	Misled    uint64 // segments in which a short name led to the wrong run
 	Wanted    uint64 // runs asked for

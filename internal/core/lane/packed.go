@@ -31,7 +31,7 @@ type Packed struct {
 	shorts  int
 	missing []int // the entries that lack a run, once looked
 	looked  bool
-	guessed bool // in a pool, so there will be a triage
+	guessed *pool.Pool // in which Guess has looked, so there will be a triage
 	bytes   int
 	calls   int // once confirmed
 	triage  *Triage
@@ -180,7 +180,7 @@ func (p *Packed) Guess(in *pool.Pool, await func()) {
 	}
 	p.draftSpelled()
 	p.missing = slices.DeleteFunc(p.missing, p.found)
-	p.looked, p.guessed = true, true
+	p.looked, p.guessed = true, in
 	p.Check()
 }
 
@@ -289,8 +289,8 @@ func (p *Packed) Drafts() iter.Seq[*pool.Run] {
 // Check reports whether every run is found, the signed hash confirms them, and their calls fit a segment.
 func (p *Packed) Check() bool {
 	if len(p.missing) == 0 && !p.confirmed && !p.refuted {
-		if p.guessed {
-			p.triage = newTriage(len(p.entries))
+		if p.guessed != nil {
+			p.triage = newTriage(len(p.entries), p.guessed.OldestOpen())
 		}
 		hash, _, calls := p.sumEntries(p.entries, p.triage)
 		p.confirmed = hash == p.Entries && calls <= MaxSegmentTxs

@@ -17,8 +17,10 @@ type Triage struct {
 	Oldest     logaddr.Loc
 	Generation pool.Generation
 
-	spans  []span
-	logged []byte // each span's entries but its first, as the log has them
+	open    pool.Generation // a run of an older one must be held again
+	unsated []uint16        // the entries that the relay must see
+	spans   []span
+	logged  []byte // each span's entries but its first, as the log has them
 }
 
 // span is routine entries in a row.
@@ -40,15 +42,18 @@ func (p place) appendAfter(b []byte, last place) []byte {
 
 const noGeneration = ^pool.Generation(0)
 
-func newTriage(entries int) *Triage {
+func newTriage(entries int, open pool.Generation) *Triage {
 	const usualBytes = 6
-	return &Triage{Oldest: ^logaddr.Loc(0), Generation: noGeneration, logged: make([]byte, 0, usualBytes*entries)}
+	return &Triage{Oldest: ^logaddr.Loc(0), Generation: noGeneration, open: open, logged: make([]byte, 0, usualBytes*entries)}
 }
 
 // take must be given each entry in turn.
 func (t *Triage) take(entry int, e Entry) {
+	if !e.Run.Sated() {
+		t.unsated = append(t.unsated, uint16(entry))
+	}
 	loc, generation, routine := e.Run.Routine()
-	if !routine {
+	if !routine || generation < t.open {
 		return
 	}
 	t.Oldest, t.Generation = min(t.Oldest, loc), min(t.Generation, generation)
@@ -67,12 +72,21 @@ func (t *Triage) Stands(p *pool.Pool, floor logaddr.Loc) bool {
 	return t != nil && t.Oldest >= floor && p.Open(t.Generation)
 }
 
-// Unusual yields the entries that s's Triage does not vouch for. It first starts to load all their runs.
+// Unsated returns entries that include all those whose runs were not pool.Run.Sated at the triage. They must not be changed.
+func (t *Triage) Unsated(all []Entry) []Entry {
+	if t == nil || 2*len(t.unsated) > len(all) {
+		return all
+	}
+	entries := make([]Entry, len(t.unsated))
+	for i, entry := range t.unsated {
+		entries[i] = all[entry]
+	}
+	return entries
+}
+
+// Unusual yields the entries that s's Triage does not vouch for.
 func (s *Segment) Unusual() iter.Seq2[int, *Entry] {
 	return func(yield func(int, *Entry) bool) {
-		for from, to := range s.gaps {
-			pool.WarmRuns(s.Entries[from:to], unsafe.Offsetof(Entry{}.Run))
-		}
 		for from, to := range s.gaps {
 			for i := from; i < to; i++ {
 				if !yield(i, &s.Entries[i]) {
@@ -80,6 +94,13 @@ func (s *Segment) Unusual() iter.Seq2[int, *Entry] {
 				}
 			}
 		}
+	}
+}
+
+// WarmUnusual starts to load their runs.
+func (s *Segment) WarmUnusual() {
+	for from, to := range s.gaps {
+		pool.WarmRuns(s.Entries[from:to], unsafe.Offsetof(Entry{}.Run))
 	}
 }
 

@@ -2,6 +2,7 @@ package pool
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 )
 
@@ -39,7 +40,8 @@ type generation struct {
 type generations struct {
 	all    map[Generation]*generation
 	newest Generation
-	taking *generation // the newest
+	open   atomic.Uint32 // the oldest Generation that is
+	taking *generation   // the newest
 	began  time.Duration
 	ended  [][]*Run // that are yet to be released, oldest first
 }
@@ -55,12 +57,16 @@ func (p *Pool) beginGeneration() {
 	gs.newest++
 	gs.all[gs.newest], gs.taking, gs.began = next, next, p.now
 	if gs.newest > openGenerations {
+		gs.open.Store(uint32(gs.newest - openGenerations + 1))
 		p.endIfUnrented(gs.newest - openGenerations)
 	}
 }
 
 // Open reports whether a generation can still be rented.
 func (p *Pool) Open(g Generation) bool { return g != 0 && p.generations.newest-g < openGenerations }
+
+// OldestOpen returns a generation below which none is open. It is safe from any goroutine.
+func (p *Pool) OldestOpen() Generation { return Generation(p.generations.open.Load()) }
 
 func (p *Pool) endIfUnrented(number Generation) {
 	gs := &p.generations

@@ -24,14 +24,16 @@ type Run struct {
 	// unverified is the body that a peer sent with a draft of a bundle, until Checker.TakeBundles.
 	unverified *protocol.Bundle
 
-	Txs     []*Tx
-	holds   int32
-	Relay   uint8 // how far relaying it has come, in the relay's own flags
-	Form    Form  // how this operator's lane mentions it
-	Bare    bool  // it may have a bare transaction, and its record too
-	oldest  logaddr.Loc
-	Source  *Source // the connection that brought it, if a client did
-	Listers set.Set // the other lanes that list it, while this operator's does not
+	Txs   []*Tx
+	holds int32
+	Relay uint8 // how far relaying it has come, in the relay's own flags
+	Form  Form  // how this operator's lane mentions it
+	Bare  bool  // it may have a bare transaction, and its record too
+	// Uncounted is how many of its Listers the relay has heard from ahead of a missing segment.
+	Uncounted uint8
+	oldest    logaddr.Loc
+	Source    *Source // the connection that brought it, if a client did
+	Listers   set.Set // the other lanes that list it, while this operator's does not
 }
 
 const (
@@ -155,12 +157,16 @@ func (r *Run) Watched() bool { return r.state.Load()&watched != 0 }
 // Watch makes r Watched.
 func (r *Run) Watch() { r.state.Or(watched) }
 
-// Routine reports whether one more lane's entry for r needs nothing of the pool's goroutine: r is Listed and not
-// Watched, the generation g has held it, and the record at loc is all that rebuilds it. It is safe from any goroutine.
+// Sated reports whether one more lane's entry for r is of no interest to the relay: r is Listed and not Watched.
+// Like Routine, it is safe from any goroutine.
+func (r *Run) Sated() bool { return r.state.Load()&(listed|watched) == listed }
+
+// Routine reports whether one more lane's entry for r can be stored without the pool's goroutine loading r:
+// the generation g has held it, and the record at loc is all that rebuilds it.
 func (r *Run) Routine() (loc logaddr.Loc, g Generation, routine bool) {
-	state, record := r.state.Load(), r.record.Load()
-	g = Generation(state >> stateBits)
-	return logaddr.Loc(record >> 1), g, state&(listed|watched) == listed && g != 0 && record&selfContained != 0
+	record := r.record.Load()
+	g = Generation(r.state.Load() >> stateBits)
+	return logaddr.Loc(record >> 1), g, g != 0 && record&selfContained != 0
 }
 
 func digestOf(txs []*Tx) protocol.Hash {
