@@ -3,6 +3,7 @@ package protocol
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 )
 
 // BundlePage is a Page that can hold bundles, and format 1 transactions among them. It carries no entries, since
@@ -95,6 +96,13 @@ func (p *BundlePage) VerifyProof(network Hash) (*Proven, error) {
 func (p *Proven) BundlePage() *BundlePage {
 	bodies := p.Bodies()
 	page := &BundlePage{Certificate: p.Certificate, Start: p.Start(), Count: len(p.Entries), Skip: bodies.Call(0).Index, Proof: p.Proof}
+	units := 0
+	for i := range p.Entries {
+		if i == 0 || bodies.Call(i).Index == 0 {
+			units++
+		}
+	}
+	page.Units = slices.Grow(page.Units, units)
 	for i := range p.Entries {
 		if call := bodies.Call(i); i == 0 || call.Index == 0 {
 			page.Units = append(page.Units, PagedUnit{Batch: p.Entries[i].Batch, Time: p.Entries[i].Time, Bundle: call.Bundle, Tx: p.Txs[i]})
@@ -110,7 +118,7 @@ func (p *BundlePage) checkExtent() error {
 	spare, size := -p.Skip-p.Count, 0
 	for _, unit := range p.Units {
 		spare += unit.positions()
-		size += PagedUnitOverhead + len(unit.Bundle) + len(unit.Tx)
+		size += unit.size()
 	}
 	if spare < 0 || spare >= p.Units[len(p.Units)-1].positions() {
 		return errPageExtent
@@ -120,6 +128,8 @@ func (p *BundlePage) checkExtent() error {
 	}
 	return nil
 }
+
+func (u *PagedUnit) size() int { return PagedUnitOverhead + len(u.Bundle) + len(u.Tx) }
 
 func (u *PagedUnit) positions() int {
 	if u.Bundle == nil {
@@ -153,7 +163,11 @@ func (p *BundlePage) Append(b []byte) []byte { return p.appendBody(p.Certificate
 func (r *Reader) BundlePage() *BundlePage { return r.bundlePageBody(r.Certificate()) }
 
 func (p *BundlePage) appendBody(b []byte) []byte {
-	b = binary.BigEndian.AppendUint64(b, p.Start)
+	size := 8 + 4 + 2 + 4 + 4 + len(p.Proof)*len(Hash{})
+	for i := range p.Units {
+		size += p.Units[i].size()
+	}
+	b = binary.BigEndian.AppendUint64(slices.Grow(b, size), p.Start)
 	b = binary.BigEndian.AppendUint32(b, uint32(p.Count))
 	b = binary.BigEndian.AppendUint16(b, uint16(p.Skip))
 	b = binary.BigEndian.AppendUint32(b, uint32(len(p.Units)))

@@ -3,6 +3,7 @@ package protocol
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 )
 
 // Result is the state of the feed after a block.
@@ -77,7 +78,7 @@ func (c Commit) Message() []byte { return c.Append(make([]byte, 0, CommitSize)) 
 
 // AppendVotes appends a count and at most MaxOperators votes to b.
 func AppendVotes(b []byte, votes []Vote) []byte {
-	b = append(b, byte(len(votes)))
+	b = append(slices.Grow(b, 1+len(votes)*voteSize), byte(len(votes)))
 	for i := range votes {
 		b = append(append(b, byte(votes[i].Operator)), votes[i].Signature[:]...)
 	}

@@ -97,6 +97,7 @@ func (r *Reader) Edge() Edge {
 }
 
 func appendHashes(b []byte, hashes []Hash) []byte {
+	b = slices.Grow(b, len(hashes)*len(Hash{}))
 	for i := range hashes {
 		b = append(b, hashes[i][:]...)
 	}

@@ -34,7 +34,7 @@ func (c *doorCommand) Run(ctx context.Context) error {
 		return err
 	}
 	listen.Host = cmp.Or(c.Process.Listen, listen.Host)
-	tune.Limit(c.Memory << 20)
+	tune.DoorHeap(c.Memory << 20)
 	return c.Process.run(ctx, s, listen, func(ctx context.Context, config operator.Config) error {
 		config.Memory = c.Memory << 20
 		return operator.RunDoor(ctx, config, c.Number)

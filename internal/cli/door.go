@@ -37,7 +37,7 @@ func (c *doorCommand) Run(ctx context.Context, out *console) error {
 		d.Logger.Info("configured", "commit", release.Commit(), "operator", settings.Operator, "genesis_hash", config.GenesisHash(d.Genesis), "key", d.Key.Public(),
 			"core", settings.Core, "url", d.URL, "client_listen", d.ClientListen, "admin_listen", settings.AdminListen,
 			"tls", d.TLS != nil, "reserved_for", len(d.ReservedFor), "memory", settings.Memory)
-		tune.Limit(d.Memory)
+		tune.DoorHeap(d.Memory)
 		return node.RunDoor(ctx, node.DoorConfig{
 			Genesis: d.Genesis, Key: d.Key, Operator: d.Operator, Core: settings.Core, URL: d.URL, ClientListen: d.ClientListen,
 			AdminListen: settings.AdminListen, TLS: d.TLS.Config(), ReservedFor: d.ReservedFor, Memory: d.Memory, Logger: d.Logger,

@@ -31,37 +31,50 @@ type lease struct {
 
 	mu sync.Mutex
 	deskapi.Lease
-	unheard fifo.Queue[unheard] // in the order of handing over
-	txs     int                 // in those
-	lost    time.Duration       // what was read before it and is not acknowledged may have lost its place
+	unheard fifo.Queue[unheard]     // in the order of handing over
+	ids     fifo.Queue[protocol.ID] // of those, in turn
+	lost    time.Duration           // what was read before it and is not acknowledged may have lost its place
 	ticked  time.Duration
 	awake   time.Duration // when the door has had time to hear from its desk, after a stall of its own
 	refused bool          // since the last tick
+	scratch []protocol.ID
 }
 
 // unheard is a frame that has been handed over, and neither acknowledged nor refused.
 type unheard struct {
-	ids    []protocol.ID
 	stream deskapi.Stream
 	read   time.Duration
+	count  int // of its IDs
 }
 
-func (l *lease) push(u unheard) {
+// lostFrame is one that may have lost its place.
+type lostFrame struct {
+	stream deskapi.Stream
+	ids    []protocol.ID
+}
+
+func (l *lease) push(u unheard, ids []protocol.ID) {
 	l.unheard.Push(u)
-	l.txs += len(u.ids)
+	for i := range ids {
+		l.ids.Push(ids[i])
+	}
 }
 
-func (l *lease) pop() unheard {
+// pop returns IDs that are good until scratch is next used.
+func (l *lease) pop() (unheard, []protocol.ID) {
 	u := l.unheard.Pop()
-	l.txs -= len(u.ids)
-	return u
+	l.scratch = l.scratch[:0]
+	for range u.count {
+		l.scratch = append(l.scratch, l.ids.Pop())
+	}
+	return u, l.scratch
 }
 
 // Renew implements deskapi.Door.
 func (s *session) Renew(next deskapi.Lease) {
 	l := &s.lease
 	l.mu.Lock()
-	var lost []unheard
+	var lost []lostFrame
 	if next.Passed > l.lost { // the door was in no state to notice
 		lost = l.lose(next.Passed)
 	}
@@ -78,56 +91,58 @@ func (s *session) Renew(next deskapi.Lease) {
 }
 
 // lose gives up what was read before a time and is not acknowledged, and returns it.
-func (l *lease) lose(before time.Duration) (lost []unheard) {
+func (l *lease) lose(before time.Duration) (lost []lostFrame) {
 	l.lost, l.refused = before, true
 	for range l.unheard.Len() {
-		switch u := l.pop(); {
+		switch u, ids := l.pop(); {
 		case u.read >= before:
-			l.push(u)
+			l.push(u, ids)
 		case u.read >= l.Heard:
-			lost = append(lost, u)
+			lost = append(lost, lostFrame{u.stream, slices.Clone(ids)})
 		}
 	}
 	return lost
 }
 
 // note takes a batch that is about to be handed over. It returns what has lost its place while it was being checked.
-func (l *lease) note(batch *deskapi.Batch) (lost []unheard) {
-	submitted, others := make([]protocol.ID, len(batch.Items)), slices.Clone(batch.IDs)
-	for i := range batch.Items {
-		submitted[i] = batch.Items[i].ID
-	}
+func (l *lease) note(batch *deskapi.Batch) (lost []lostFrame) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.scratch = l.scratch[:0]
+	for i := range batch.Items {
+		l.scratch = append(l.scratch, batch.Items[i].ID)
+	}
+	submitted, others := l.scratch, batch.IDs
 	for i := range batch.Events {
 		event := &batch.Events[i]
-		u := unheard{stream: event.Stream, read: batch.Sent - event.Age}
+		u := unheard{stream: event.Stream, read: batch.Sent - event.Age, count: int(event.Count)}
+		var ids []protocol.ID
 		if event.Kind == deskapi.Submit {
-			u.ids, submitted = submitted[:event.Count], submitted[event.Count:]
+			ids, submitted = submitted[:event.Count], submitted[event.Count:]
 		} else {
-			u.ids, others = others[:event.Count], others[event.Count:]
+			ids, others = others[:event.Count], others[event.Count:]
 		}
 		switch {
 		case event.Kind != deskapi.Submit && event.Kind != deskapi.Decline, event.Flags&deskapi.Answered != 0:
 		case u.read < l.lost || l.lapsed.Load():
-			lost, l.refused = append(lost, u), true
+			lost, l.refused = append(lost, lostFrame{u.stream, slices.Clone(ids)}), true
 		default:
-			l.push(u)
+			l.push(u, ids)
 		}
 	}
-	if l.txs > maxUnheard {
+	if l.ids.Len() > maxUnheard {
 		lost = append(lost, l.lapse(batch.Sent)...)
 	}
 	return lost
 }
 
-func (l *lease) lapse(now time.Duration) (lost []unheard) {
+func (l *lease) lapse(now time.Duration) (lost []lostFrame) {
 	l.lapsed.Store(true)
 	return l.lose(now)
 }
 
 // tick lets the lease lapse if it is due. It returns what that loses, and whether anything has been refused of late.
-func (l *lease) tick(now time.Duration) (lost []unheard, refused bool) {
+func (l *lease) tick(now time.Duration) (lost []lostFrame, refused bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if now-l.ticked >= ownStall {
@@ -180,7 +195,7 @@ func (o *outlet) finishRefusals(cutOff bool) {
 }
 
 // refuseLost answers behind. The desk still gets these frames, and lists those whose places it has kept.
-func (d *Door) refuseLost(lost []unheard) {
+func (d *Door) refuseLost(lost []lostFrame) {
 	letters := make([]letter, len(lost))
 	for i, u := range lost {
 		letters[i] = letter{to: u.stream, frame: d.refusalFrame(refusalsOf(u.ids, protocol.CodeBehind))}

@@ -30,3 +30,15 @@ func BenchmarkLease(b *testing.B) {
 		s.Renew(deskapi.Lease{Heard: batch.Sent})
 	}
 }
+
+// Each collection costs a door a walk over all its connections.
+func TestALeaseMakesNoGarbage(t *testing.T) {
+	s, batch := &session{door: new(Door)}, declined(1000)
+	batch.Items, batch.Events = make([]deskapi.Item, 1000), append(batch.Events, deskapi.Event{Kind: deskapi.Submit, Age: 1, Count: 1000})
+	if allocations := testing.AllocsPerRun(100, func() {
+		s.lease.note(batch)
+		s.Renew(deskapi.Lease{Heard: batch.Sent})
+	}); allocations > 0 {
+		t.Errorf("a batch takes %v allocations", allocations)
+	}
+}

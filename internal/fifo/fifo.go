@@ -2,12 +2,20 @@
 // frames would be copied whole each time that it grew, while votes wait.
 package fifo
 
-const blockSize = 512
+import "slices"
+
+const (
+	blockSize = 512
+	// spareBlocks that have been emptied are kept, so that a steady flow makes no garbage.
+	spareBlocks = 16
+)
 
 // Queue gives values back in the order in which they came. The zero value is empty.
 type Queue[T any] struct {
-	blocks [][]T // none is empty
+	blocks [][]T // each has a value that has not been popped
+	popped int   // of the first block
 	count  int
+	spare  [][]T
 }
 
 // Len returns the number of values.
@@ -18,9 +26,18 @@ func (q *Queue[T]) Push(value T) {
 	q.count++
 	last := len(q.blocks) - 1
 	if last < 0 || len(q.blocks[last]) == cap(q.blocks[last]) {
-		q.blocks, last = append(q.blocks, make([]T, 0, blockSize)), last+1
+		q.blocks, last = append(q.blocks, q.emptyBlock()), last+1
 	}
 	q.blocks[last] = append(q.blocks[last], value)
+}
+
+func (q *Queue[T]) emptyBlock() (block []T) {
+	last := len(q.spare) - 1
+	if last < 0 {
+		return make([]T, 0, blockSize)
+	}
+	block, q.spare[last], q.spare = q.spare[last], nil, q.spare[:last]
+	return block
 }
 
 // First returns the oldest value, or nil if there is none.
@@ -28,11 +45,12 @@ func (q *Queue[T]) First() *T {
 	if len(q.blocks) == 0 {
 		return nil
 	}
-	return &q.blocks[0][0]
+	return &q.blocks[0][q.popped]
 }
 
 // At returns the value that has so many before it, or nil if there is none.
 func (q *Queue[T]) At(before int) *T {
+	before += q.popped
 	for _, block := range q.blocks {
 		if before < len(block) {
 			return &block[before]
@@ -46,9 +64,12 @@ func (q *Queue[T]) At(before int) *T {
 func (q *Queue[T]) Pop() (value T) {
 	q.count--
 	block := q.blocks[0]
-	value, block[0] = block[0], value
-	if q.blocks[0] = block[1:]; len(block) == 1 {
-		q.blocks[0], q.blocks = nil, q.blocks[1:]
+	value, block[q.popped] = block[q.popped], value
+	if q.popped++; q.popped == len(block) {
+		q.blocks, q.popped = slices.Delete(q.blocks, 0, 1), 0
+		if len(q.spare) < spareBlocks {
+			q.spare = append(q.spare, block[:0])
+		}
 	}
 	return value
 }

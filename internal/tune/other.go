@@ -5,6 +5,7 @@ package tune
 import "math"
 
 func makeRoomy(_, _, _ int64) {}
+func useHugePages(int64)      {}
 
 // Available knows of no limit on this system.
 func Available() int64 { return math.MaxInt64 }

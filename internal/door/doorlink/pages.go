@@ -54,7 +54,9 @@ func (b *buffers) get(size int) []byte {
 	}
 	at := slices.IndexFunc(b.free, func(old []byte) bool { return size <= cap(old) && cap(old) <= 2*size })
 	if at < 0 {
-		b.free = slices.Delete(b.free, 0, min(len(b.free), 1)) // so that misfits do not stay
+		if len(b.free) > pageSlots/2 { // so that misfits do not stay
+			b.free = slices.Delete(b.free, 0, 1)
+		}
 		return make([]byte, size, size+size/8)
 	}
 	frame := b.free[at][:size]
