@@ -7,3 +7,25 @@ It collapsed in the crowd's burst once that operator's doors ran late. It cannot
 
 So: with bundles on merged sessions, do 21 operators hold 400,000 tx/s, five deaths and five liars, and which stage fills first above that?
 It needs 21 operators of 8 cores. The 16 generators of [the last such runs](the-cure-at-full-size.md) are kept, since a bundle costs its generator more than format 1 did.
+
+### The answer: no
+
+One run each of e555d1c, with 32 sessions that gather for 1 ms. Only the liars' run was checked, and it passed. The hosts took up to 49% of some machines' time.
+
+| Case | Offered, tx/s | Ordered | Format 1 had |
+|---|---|---|---|
+| Healthy, after a step from 100,000 | 400,000 | 381,000 to 392,000 | All |
+| Healthy | 550,000 | All, at a p99 of about 850 ms | |
+| A surge | 700,000 | 635,000 | 529,000 |
+| Five dead | 400,000 | 323,000 | All |
+| The five started again | 400,000 | 303,000 | |
+| Five front-run and plant cycles | 400,000 | 153,000 | All |
+| Five reverse | 400,000 | 193,000 | |
+
+The median operator used four of its eight cores at most. Two causes explain the losses.
+
+- **An operator that fell behind stayed behind.** One to three did in each run, on the slowest hosts, and so did all five that were restarted. Each refused its clients, then wanted 150,000 runs a second from its peers with a full voter, and joined from a checkpoint every 5 s. So five faults were really six to eight.
+- **Clients took a longer wait for an overload.** Their windows held back calls at a cold start, at each step in the rate, and whenever waits passed about 1 s, though operators were a third busy. On one machine, planted cycles did that to 45% of only 12,000 tx/s.
+
+At 570,000 tx/s the order and the voter were each about 57% busy, so they would fill together near a million.
+Planted cycles add the whole `deadline` of 300 ms to every wait, since the walk always reaches something that is not ready. A shorter one would buy that time with tilt, so it stays.

@@ -60,6 +60,7 @@ Format 1 was ordered no more slowly after the first four steps: 985 against 1,11
 - Batches of 768 entries in place of 256 gained nothing. Nor did rebuilding the index three times as often, or half as often.
 - I took the waits for headers to be walks of the page table, since the benchmark has no huge pages. With an operator's heap it gained 4%.
 - I expected cache misses to be all of a report's cost. A twentieth of the stage was one struct of five fields, which Go builds on the stack and then copies with wider loads than it stored.
+- An open valve takes up to five searches for each output. I guessed that most outputs have no blocker at all, and put one search for that first. In `dead5-loss0.1` most have a weak one, so searches rose from 0.88 to 0.95 a transaction.
 - Sealing needs no shards, and the archive's write path no change: it takes 250 ns a transaction, on its own stage.
 
 ## What is left
