@@ -15,7 +15,7 @@ func Stopwatch() func() time.Duration {
 
 func uptime() time.Duration {
 	var now unix.Timespec
-	if err := unix.ClockGettime(sinceBoot, &now); err != nil {
+	if err := readSinceBoot(&now); err != nil {
 		panic(err) // every system that Go runs on has this clock
 	}
 	return time.Duration(now.Nano())

@@ -4,4 +4,4 @@ package clock
 
 import "golang.org/x/sys/unix"
 
-const sinceBoot = unix.CLOCK_MONOTONIC
+func readSinceBoot(now *unix.Timespec) error { return unix.ClockGettime(unix.CLOCK_MONOTONIC, now) }
