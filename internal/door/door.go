@@ -103,7 +103,7 @@ type Door struct {
 
 // New returns a Door, which refuses all until Join.
 func New(config Config) *Door {
-	config.Logger, config.Limits = cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), cmp.Or(config.Limits, defaultLimits())
+	config.Logger, config.Limits = cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), cmp.Or(config.Limits, defaultLimits(config))
 	d := &Door{config: config, network: config.Genesis.Network(), began: time.Now(), sockets: socket.New(socketLimits(config)),
 		reserved: map[protocol.PublicKey]bool{}, refusals: answer.NewRefusals(config.Metrics), longBodies: semaphore.NewWeighted(maxLongBodies)}
 	for _, account := range config.Reserved {

@@ -45,6 +45,9 @@ type Network struct {
 	failures  chan error
 }
 
+// More than five operators share sharedMemory, but each gets leastMemory. Their tables follow it.
+const sharedMemory, leastMemory = 10 << 30, 512 << 20
+
 // Create writes a new network into dir. It starts nothing. binary is the path of
 // the tidewater program.
 func Create(binary, dir string, options Options) (*Network, error) {
@@ -86,6 +89,9 @@ func Create(binary, dir string, options Options) (*Network, error) {
 	network := newNetwork(binary, dir, g, options.Doors)
 	for i, key := range keys {
 		settings := config.Settings{Genesis: "../genesis.json", AdminListen: loopback(port + 2*n + i)}
+		if n > protocol.MinOperators {
+			settings.Memory = config.FormatSize(max(sharedMemory/int64(n), leastMemory))
+		}
 		if options.Doors > 0 {
 			settings.DoorListen = loopback(port + 3*n + i)
 		}
