@@ -27,8 +27,8 @@ const lanesPerPass = 64
 // runReplica is the replica's goroutine. Client frames wake it only as AwaitDoors
 // says: they are stamped already, and every pass takes those that are ready.
 func (n *node) runReplica(ctx context.Context) {
-	ticker, due := time.NewTimer(0), protocol.Stamp(0)
-	defer ticker.Stop()
+	ticker, due := wait.NewTimer(), protocol.Stamp(0)
+	defer ticker.Close()
 	defer n.taken.reach(protocol.MaxStamp)
 	// A pass's first event follows its frames, and lets the links go on while the others run.
 	var now replica.Moment
@@ -72,7 +72,7 @@ func (n *node) runReplica(ctx context.Context) {
 		n.replica.Pass(now, arrivals, events)
 		if next := n.replica.NextTick(); tick || next < due {
 			due = next
-			ticker.Reset(Until(due, now) - (time.Since(began) - now.Since))
+			ticker.Reset(Until(due, now)-(time.Since(began)-now.Since), n.Genesis.Latest().Params.Tick.Duration()/20)
 		}
 		handed = AwaitDoors(n.replica, n.door, n.desk)
 		n.metrics.passTime.Observe((time.Since(began) - now.Since).Seconds())

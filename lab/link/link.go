@@ -41,8 +41,14 @@ type Network struct {
 func NewNetwork(s *scene.Scene, pacers int) *Network {
 	n := &Network{scene: s, dials: make([]atomic.Uint64, len(s.Doors))}
 	if s.Shaped {
+		var longest time.Duration
+		for from := range s.Workload.Sites {
+			for to := range s.Workload.Sites {
+				longest = max(longest, s.Workload.RoundTrip(from, to))
+			}
+		}
 		for range max(pacers, 1) {
-			n.pacers = append(n.pacers, startPacer())
+			n.pacers = append(n.pacers, startPacer(longest))
 		}
 	}
 	return n

@@ -5,11 +5,11 @@ import (
 	"sync"
 	"time"
 
+	"tidewater/internal/wait"
 	"tidewater/lab/agenda"
 )
 
-// quantum is the grid on which a pacer wakes. Wake-ups are most of what shaping costs, and a finer grid would
-// be lost in the runtime's timers, which are good to about a millisecond. Bytes are never early.
+// quantum is the coarsest grid on which a pacer wakes. Wake-ups are most of what shaping costs. Bytes are never early.
 const quantum = 500 * time.Microsecond
 
 // The pacers' clock differs from the run's in that it never jumps when the start becomes known.
@@ -21,14 +21,16 @@ func pacerNow() time.Duration { return time.Since(pacerEpoch) }
 type pacer struct {
 	mu      sync.Mutex
 	waiting agenda.Agenda[*Conn]
-	timer   *time.Timer
+	timer   *wait.Timer
+	grid    time.Duration
 	wakeAt  time.Duration // 0 while awake
 	quit    chan struct{}
 	done    chan struct{}
 }
 
-func startPacer() *pacer {
-	p := &pacer{timer: time.NewTimer(0), quit: make(chan struct{}), done: make(chan struct{})}
+// startPacer takes the map's longest round trip, beside which its own lateness must be small.
+func startPacer(longest time.Duration) *pacer {
+	p := &pacer{timer: wait.NewTimer(), grid: min(max(longest/20, quantum/5), quantum), quit: make(chan struct{}), done: make(chan struct{})}
 	go p.run()
 	return p
 }
@@ -36,20 +38,21 @@ func startPacer() *pacer {
 func (p *pacer) stop() {
 	close(p.quit)
 	<-p.done
+	p.timer.Close()
 }
 
 func (p *pacer) schedule(c *Conn, due time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.waiting.Add(due, c)
-	if due < p.wakeAt-quantum {
+	if due < p.wakeAt-p.grid {
 		p.setTimer(due)
 	}
 }
 
 func (p *pacer) setTimer(due time.Duration) {
-	p.wakeAt = due.Truncate(quantum) + quantum
-	p.timer.Reset(p.wakeAt - pacerNow())
+	p.wakeAt = due.Truncate(p.grid) + p.grid
+	p.timer.Reset(p.wakeAt-pacerNow(), 2*p.grid)
 }
 
 func (p *pacer) run() {
