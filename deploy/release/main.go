@@ -7,6 +7,7 @@ package main
 
 import (
 	"crypto/sha256"
+	"debug/buildinfo"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -15,6 +16,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"time"
 )
@@ -90,8 +93,14 @@ func (r release) path(arch, suffix string) string {
 }
 
 func (r release) writeProgram(arch string) error {
-	_, err := output(root, []string{"CGO_ENABLED=0", "GOOS=linux", "GOARCH=" + arch},
-		"go", "build", "-trimpath", "-buildvcs=true", "-o", r.path(arch, ""), "./cmd/tidewater")
+	if _, err := output(root, []string{"CGO_ENABLED=0", "GOOS=linux", "GOARCH=" + arch},
+		"go", "build", "-trimpath", "-buildvcs=true", "-o", r.path(arch, ""), "./cmd/tidewater"); err != nil {
+		return err
+	}
+	built, err := buildinfo.ReadFile(r.path(arch, ""))
+	if err == nil && !slices.Contains(built.Settings, debug.BuildSetting{Key: "vcs.modified", Value: "false"}) {
+		return errors.New("the program would not name its commit; build in a clone with no uncommitted changes, and not in a git worktree")
+	}
 	return err
 }
 
