@@ -73,20 +73,27 @@ func (c *Client) FollowSettled(ctx context.Context, from uint64, handle func(*pr
 			}
 		}
 	}
+	pause, began, first := roundPause, time.Now(), f.next
 	for ctx.Err() == nil {
 		if f.gone() {
 			return f.whyGone()
 		}
 		l := f.choose()
 		if l == nil {
-			f.tried = nodeSet{}
-			sleep(ctx, 100*time.Millisecond)
+			if len(f.tried) == 0 || f.next != first || time.Since(began) > maxRoundPause {
+				pause = roundPause
+			}
+			sleep(ctx, pause)
+			f.tried, pause, began, first = nodeSet{}, min(2*pause, maxRoundPause), time.Now(), f.next
 			continue
 		}
 		f.blame(l, f.read(ctx, l))
 	}
 	return context.Cause(ctx)
 }
+
+// A reader pauses once every node has had its stint. The pause doubles while they all fail at once.
+const roundPause, maxRoundPause = 100 * time.Millisecond, time.Second
 
 type nodeSet map[int]bool
 

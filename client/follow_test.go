@@ -3,8 +3,11 @@ package client_test
 import (
 	"context"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -176,4 +179,25 @@ func TestAClientThatFindsOnlyLeaversAsksThemForHandovers(t *testing.T) {
 		_, _ = c.Submit(ctx, network.Sign(nonce, 8))
 		return genesis.Latest().Epoch == 1
 	})
+}
+
+func TestAReaderThatIsRefusedBacksOff(t *testing.T) {
+	t.Parallel()
+	f := newFakeNetwork(t, 5)
+	ctx, cancel := context.WithCancel(within(t))
+	defer cancel()
+	var dials atomic.Int64
+	full := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !r.URL.Query().Has(protocol.SettledParameter) {
+			f.stream(t.Context(), 0, w, r)
+		} else if dials.Add(1) == 5 {
+			cancel()
+		}
+	}))
+	t.Cleanup(full.Close)
+	c, began := f.dial(t, client.Config{Relays: []string{full.URL}}), time.Now()
+	err := c.FollowSettled(ctx, 0, func(*protocol.Proven) error { return nil }, func(*protocol.Certificate) error { return nil })
+	if took := time.Since(began); !errors.Is(err, context.Canceled) || took < time.Second {
+		t.Errorf("five dials took %v, and ended with %v", took, err)
+	}
 }

@@ -186,9 +186,9 @@ func NewLogger(to io.Writer, level, format string) (*slog.Logger, error) {
 	options := &slog.HandlerOptions{Level: least}
 	switch format {
 	case "json":
-		return slog.New(slog.NewJSONHandler(to, options)), nil
+		return slog.New(limitLog(slog.NewJSONHandler(to, options))), nil
 	case "text":
-		return slog.New(slog.NewTextHandler(to, options)), nil
+		return slog.New(limitLog(slog.NewTextHandler(to, options))), nil
 	}
 	return nil, fmt.Errorf("log_format: %q is not json or text", format)
 }

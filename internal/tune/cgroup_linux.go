@@ -9,6 +9,10 @@ import (
 	"strings"
 )
 
+// groupRoom returns what a control group leaves the process. The group also pays for its sockets,
+// which take about 4 KiB for each 16 KiB that it spends on a stream, and their buffers.
+func groupRoom(root fs.FS) uint64 { return groupLimit(root) / 4 * 3 }
+
 // groupLimit returns the lowest memory limit of this process's control group and those
 // above it, which is how containers and systemd limit it. Sysinfo knows only the machine.
 func groupLimit(root fs.FS) uint64 {

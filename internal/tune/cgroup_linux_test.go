@@ -27,3 +27,10 @@ func TestTheLowestLimitOfAControlGroupCounts(t *testing.T) {
 		}
 	}
 }
+
+func TestAContainerKeepsRoomForSockets(t *testing.T) {
+	root := fstest.MapFS{"proc/self/cgroup": {Data: []byte("0::/\n")}, "sys/fs/cgroup/memory.max": {Data: []byte("4000\n")}}
+	if room := groupRoom(root); room != 3000 {
+		t.Errorf("the process may take %d of 4000", room)
+	}
+}

@@ -32,6 +32,9 @@ func (d *Desk) Unready() string { return d.unready(d.state()) }
 // the state before reading the archive: a node may catch up in between.
 func (d *Desk) unready(state State) string {
 	if state.Behind == "" && d.lateness(state) > readyLag {
+		if state.lag() == state.Clock.Duration() {
+			return "waiting for its first final block"
+		}
 		return fmt.Sprintf("the feed trails the clock by %s", state.lag().Round(100*time.Millisecond))
 	}
 	// Admission sees the lag up to admit.Interval late.

@@ -16,7 +16,8 @@ import (
 const (
 	// forHandovers, in place of a class, greets for package handover. No TLS follows.
 	forHandovers Class = 255
-	askEvery           = 400 * time.Millisecond
+	// A peer that is not connected is asked within askEvery, and then ever less often.
+	askEvery, maxAskGap = 400 * time.Millisecond, 2 * time.Second
 	// A rotation of keys replaces the connections that the old ones made, one class after another.
 	// Each takes spreadPerKey for every new key, so that a quorum stays connected throughout.
 	spreadPerKey = 250 * time.Millisecond
@@ -46,16 +47,21 @@ func (m *Mesh) AskHandovers(ctx context.Context) {
 	defer group.Wait()
 	m.eachLink(func(l *link) {
 		if l.class == Urgent {
-			group.Go(func() { wait.Every(ctx, askEvery, func() { l.askHandovers(ctx) }) })
+			group.Go(func() {
+				for backoff := (wait.Backoff{Least: askEvery, Most: maxAskGap}); backoff.Sleep(ctx); {
+					if l.session.Load() != nil {
+						backoff.Reset()
+					} else {
+						l.askHandovers(ctx)
+					}
+				}
+			})
 		}
 	})
 }
 
 // askHandovers leaves it to the link to say why a peer cannot be reached.
 func (l *link) askHandovers(ctx context.Context) {
-	if l.session.Load() != nil {
-		return
-	}
 	m := l.mesh
 	ctx, cancel := mutual.Attempt(ctx, m.config.DeadAfter)
 	defer cancel()

@@ -10,7 +10,6 @@ import (
 	"io/fs"
 	"path/filepath"
 	"strings"
-	"syscall"
 
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/disk"
@@ -97,7 +96,7 @@ func (o Owner) Mark(fsys disk.FS, dir string, least int) error {
 		_, err := fmt.Fprintf(w, header+remark, least, o.Network, o.Operator)
 		return err
 	})
-	if version == 0 || !errors.Is(err, syscall.ENOSPC) {
+	if version == 0 || !disk.IsFull(err) {
 		return err
 	}
 	// Retention cannot free a full disk before the claim. In place only the version's digit changes, which no crash can tear.

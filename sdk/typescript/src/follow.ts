@@ -19,6 +19,8 @@ const LEAST_PROGRESS = 500;
 const TRIALS_A_STINT = 4;
 /** How long the other nodes have to give a position that all but f say is pruned. The one that keeps it may be restarting. */
 const PRUNED_PATIENCE_MS = 30_000;
+/** The pause between two rounds of the nodes doubles up to this, while they all fail at once. */
+const MAX_ROUND_PAUSE_MS = 1000;
 /** How often a reader counts the operators. */
 const COUNT_EVERY_MS = 1000;
 
@@ -35,11 +37,18 @@ export async function* follow(nodes: Nodes, cursor: number, options: FollowOptio
   const { signal, release } = nodes.scope(options.signal), feed = new Feed(nodes, cursor, signal, options);
   if (!nodes.relayed) void seekHandovers(nodes, signal);
   try {
-    for (;;) {
-      signal.throwIfAborted();
-      const link = feed.choose();
-      if (link) yield* feed.read(link);
-      else await sleep(ROUND_PAUSE_MS, signal);
+    for (let pauseMs = ROUND_PAUSE_MS; ; pauseMs = Math.min(2 * pauseMs, MAX_ROUND_PAUSE_MS)) {
+      const began = performance.now();
+      let dialled = false;
+      for (;;) {
+        signal.throwIfAborted();
+        const link = feed.choose();
+        if (!link) break;
+        dialled = true;
+        yield* feed.read(link);
+      }
+      if (!dialled || performance.now() - began > MAX_ROUND_PAUSE_MS) pauseMs = ROUND_PAUSE_MS;
+      await sleep(pauseMs, signal);
     }
   } finally {
     release();
