@@ -189,4 +189,6 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [Every fault in one run](fault-runs-on-real-machines.md) | Real power cuts at load, and eleven runs, good and bad. |
 | [Dissent](dissent-metric.md) | Which number shows a lying peer without an audit. |
 | [What the code relies on](dependency-review.md) | Syncs, TLS, WebSocket and signatures, read against their sources. |
+| [Rolling upgrades](rolling-upgrades.md) | Links that agree on a version, and doors that drain and fill again. |
+| [One command for a release](one-command-release.md) | The tools, and what was run. |
 | [Whose word names a caller](trusted-proxies.md) | Forwarding headers and the PROXY protocol. |
