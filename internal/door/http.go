@@ -95,7 +95,7 @@ func (d *Door) passToDesk(w http.ResponseWriter, r *http.Request) {
 }
 
 // getDoors never echoes the request's host, which behind a proxy may be the backend's address.
-func (d *Door) getDoors(r *http.Request) (any, error) {
+func (d *Door) getDoors(*http.Request) (any, error) {
 	session := d.live()
 	if session == nil {
 		return nil, errNoDesk
