@@ -117,11 +117,11 @@ func (n *node) report(status replica.Status) {
 	tune.Quiet.Store(status.Load < fewHeld)
 	old := n.status.Swap(&status)
 	// The desk has the last word, as in the health calls: a replica that is cut off has no complaint of its own.
-	reason, served := n.desk.Unready(), n.served
-	switch n.served = reason == ""; {
-	case n.served && !served:
+	switch reason := n.desk.Unready(); {
+	case !n.readiness.isNews(reason == "", status.Behind, time.Now()):
+	case reason == "":
 		n.Logger.Info("in step with the network", "height", status.Result.Height, "size", status.Result.Size)
-	case !n.served && (served || status.Behind != old.Behind):
+	default:
 		n.Logger.Info("not ready", "reason", reason)
 	}
 	if now, was := status.Consensus, old.Consensus; now.View != was.View {

@@ -99,7 +99,7 @@ type node struct {
 	doors              *doorlink.Core
 	intake             Intake
 	taken              progress // of the replica through the clients' frames
-	served             bool     // at the replica's last tick
+	readiness          readiness
 	queues             queues
 	lobby              *lobby
 	events, laneEvents chan replica.Event
