@@ -8,7 +8,7 @@ import (
 )
 
 // Delay holds what a venue defers, such as orders that take liquidity, until the settled time is Length past
-// their entries' times. A cancel that every honest operator had received by then has an earlier place, unless an outage of over 10 s intervenes.
+// their entries' times. A cancel that every honest operator had received by then has an earlier place.
 //
 // For each entry of the feed, first apply Due(entry.Settled()), and then apply or Add the entry's own call. Apply
 // Due for each certificate of FollowSettled too. Every copy then applies the same things in the same order.

@@ -29,7 +29,22 @@ A time counts 100 ns, and no clock here is good to better than a millisecond. So
 
 - The time is rounded up, by under 2 ms. It then stays above every key in its block and every earlier certificate's time, and does not fall at the seam.
 - The ledger keeps the highest settled time so far, since a slow lane can lower a key later. So an entry never says less than a certificate before it, and a certificate only tells a live reader sooner what the next entry will.
-- The digits reach 10 s. After a longer stall an entry claims too much, and takers that were held go before a cancel that was pending all through it.
+
+## After a long stall
+
+The digits reach 10 s. At first an entry after a longer stall claimed too much, and held takers went before a cancel that had been pending all through it.
+An entry must claim no more than was settled, no less than an earlier certificate, and have a time no earlier than its key. All but the last option were only argued.
+
+| Option | Verdict |
+|---|---|
+| A code for "unknown", or coarser steps for long lags | Says less than an idle certificate before it, so a live reader and a replay disagree. |
+| Hold the block's time at 10 s past the settled time | A taker sent late in the stall would have served its delay before it was sent. |
+| Limit how far a block's watermark may move | A change to agreement, and a day's outage takes 8,640 blocks. |
+| Keep the order, and time each entry by its key | A late blocker can go ahead of an old root, and then no time fits it. |
+| Run the rule in stages within the block | Chosen. No reader, checkpoint or page changes, since each already has a time for every unit. |
+
+The settled time leaps to the next pending key, so a year's stall with five calls takes at most six stages.
+The price is that a root waits for no blocker whose key lies beyond its stage, just as if the blocks had come on time. The blocker is then owed in the same batch.
 
 ## On an idle feed
 

@@ -10,17 +10,19 @@ const (
 	stampSize = 8
 	// maxSettledLag is the most milliseconds that the digits of a time below one millisecond can count.
 	maxSettledLag = Millisecond - 1
+	// LongestStage is as far past the settled time as entries that share a time can be ordered.
+	LongestStage = maxSettledLag * Millisecond
 )
 
 // EntryTime returns the time of a block's entries: under 2 ms after its watermark, with last digits that
-// give the settled time before the block.
+// give the settled time before them. A block that goes further than LongestStage has a time for each stage.
 func EntryTime(watermark, settled Stamp) Stamp {
 	watermark = watermark.WholeMilliseconds()
 	return watermark + Millisecond + maxSettledLag - min((watermark-settled)/Millisecond, maxSettledLag)
 }
 
-// Settled returns the settled time before e's block, or 10 s before e's time if that is later, which after an outage is too much.
-// For an entry from before the network took bundles, it is some time in those 10 s and promises nothing.
+// Settled returns the settled time before e's block, or before its stage of that.
+// For an entry from before the network took bundles, it is some time in the 10 s before e's, and promises nothing.
 func (e *Entry) Settled() Stamp {
 	return e.Time.WholeMilliseconds() - Millisecond - (maxSettledLag-e.Time%Millisecond)*Millisecond
 }

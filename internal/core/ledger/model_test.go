@@ -78,14 +78,21 @@ func (m *model) run(step step) {
 		m.frontiers[lane] = max(m.frontiers[lane], step.block.Cut[lane].Frontier)
 	}
 	before := m.rule.Watermark()
-	outputs := m.rule.Advance(m.frontiers, nil)
-	if m.time = m.rule.Watermark(); bundles {
-		m.time = protocol.EntryTime(m.time, m.settledTime)
-		m.settledTime = max(m.settledTime, m.rule.Settled()/ms*ms)
-	}
-	for _, output := range outputs {
-		if m.place(m.rule.Ref(output.Slot)); output.Closes {
-			m.closeBatch()
+	for ended := false; !ended; {
+		limit := order.Missing
+		if bundles {
+			limit = m.settledTime + 9999*ms
+		}
+		var outputs []order.Output
+		outputs, ended = m.rule.AdvanceTo(limit, m.frontiers, nil)
+		if m.time = m.rule.Watermark(); bundles {
+			m.time = protocol.EntryTime(m.time, m.settledTime)
+			m.settledTime = max(m.settledTime, m.rule.Settled()/ms*ms)
+		}
+		for _, output := range outputs {
+			if m.place(m.rule.Ref(output.Slot)); output.Closes {
+				m.closeBatch()
+			}
 		}
 	}
 	if m.horizon = m.rule.Watermark(); bundles {

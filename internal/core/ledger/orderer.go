@@ -61,7 +61,7 @@ type Ordered struct {
 	marks      []mark // of each of Txs
 	endsBatch  bool   // the batch is closed after the block, if only because what it owed has died
 	floor      protocol.Stamp
-	time       protocol.Stamp // of its entries
+	stages     []stage
 	settled    protocol.Stamp // after it, or zero
 	checkpoint *Checkpoint    // the Orderer's part of one
 }
@@ -71,6 +71,21 @@ type mark struct {
 	calls     uint16
 	closes    bool // the batch closes after it
 	contested bool // the next is another copy of it
+}
+
+// stage is a part of a block's output whose entries share a time. Only a block after a long stall has several.
+type stage struct {
+	end  int // in Txs
+	time protocol.Stamp
+}
+
+// timeOf returns the time of the entries of Txs[i].
+func (o *Ordered) timeOf(i int) protocol.Stamp {
+	stages := o.stages
+	for i >= stages[0].end {
+		stages = stages[1:]
+	}
+	return stages[0].time
 }
 
 // TakesCheckpoint reports whether sealing the block will yield a checkpoint.
@@ -144,20 +159,16 @@ func (o *Orderer) Order(in Input) *Ordered {
 	out.Naming, out.Breaks = o.naming, o.countBreaks()
 
 	params := o.paramsOf(in.Block)
+	if out.Rules.SettledTime {
+		params.Deadline = min(params.Deadline, maxDeadline)
+	}
 	o.rule.SetWaits(params.Hold, params.Deadline)
 	o.rule.SetOldRule(!out.Rules.WeighsSites)
 	o.rule.SetOwesAll(!out.Rules.ByID)
-	o.output = o.rule.Advance(o.frontiers, o.output[:0])
+	for ended := false; !ended; {
+		ended = o.runStage(out)
+	}
 	out.Watermark, out.floor, out.Survey = o.rule.Watermark(), o.rule.Floor(), o.rule.Survey()
-	if out.time = out.Watermark; out.Rules.SettledTime {
-		out.time = protocol.EntryTime(out.Watermark, o.settled)
-		o.settled = max(o.settled, o.rule.Settled().WholeMilliseconds())
-		out.settled = o.settled
-	}
-	out.Txs, out.marks = make([]*pool.Tx, 0, len(o.output)), make([]mark, 0, len(o.output))
-	for outputs := range slices.Chunk(o.output, warmSpan) {
-		o.emit(outputs, out)
-	}
 	counted := min(out.Watermark-before, out.Rules.LongestStep(params.Tick))
 	if out.Rules.CountsTime {
 		o.outputs += o.config.patience * uint64(counted) / uint64(patienceTime)
@@ -176,6 +187,30 @@ func (o *Orderer) Order(in Input) *Ordered {
 	}
 	out.Room = o.Room()
 	return out
+}
+
+// maxDeadline is under protocol.LongestStage, so that each stage moves the settled time.
+const maxDeadline = 9 * protocol.Second
+
+// runStage runs the rule as far as an entry's time can be from the settled time, and reports whether that ended the block.
+func (o *Orderer) runStage(out *Ordered) (ended bool) {
+	limit := order.Missing
+	if out.Rules.SettledTime {
+		limit = o.settled + protocol.LongestStage
+	}
+	o.output, ended = o.rule.AdvanceTo(limit, o.frontiers, o.output[:0])
+	time := o.rule.Watermark()
+	if out.Rules.SettledTime {
+		time = protocol.EntryTime(time, o.settled)
+		o.settled = max(o.settled, o.rule.Settled().WholeMilliseconds())
+		out.settled = o.settled
+	}
+	out.Txs, out.marks = slices.Grow(out.Txs, len(o.output)), slices.Grow(out.marks, len(o.output))
+	for outputs := range slices.Chunk(o.output, warmSpan) {
+		o.emit(outputs, out)
+	}
+	out.stages = append(out.stages, stage{len(out.Txs), time})
+	return ended
 }
 
 // emit moves names from pending to ordered.

@@ -126,27 +126,42 @@ func New(p Params) *Order {
 // Advance ends a block. It takes each lane's frontier, appends to out the transactions that take
 // the next positions, and returns it. A frontier never falls, nor trails a stamp of its lane.
 func (o *Order) Advance(frontiers []Stamp, out []Output) []Output {
+	out, _ = o.AdvanceTo(Missing, frontiers, out)
+	return out
+}
+
+// AdvanceTo is one stage of Advance, which takes the watermark no further than limit. Unless
+// that ended the block, the next call on o must be another stage, with the same frontiers.
+func (o *Order) AdvanceTo(limit Stamp, frontiers []Stamp, out []Output) (_ []Output, ended bool) {
 	o.catchUp()
 	o.newest = NoSlot
 	for lane := range o.frontiers {
 		o.frontiers[lane] = max(o.frontiers[lane], min(frontiers[lane], Missing-1), 0)
 	}
-	before := o.watermark
-	o.watermark = o.searcher.nth(o.frontiers, o.f)
+	before, end := o.watermark, o.searcher.nth(o.frontiers, o.f)
+	o.watermark = min(end, max(before, limit))
 	o.valve.drain(o.watermark - before)
 	o.refreshKeys(o.watermark > before)
 	o.trust.review(o.f)
 	o.refreshIndex()
 	o.surveyor.beginBlock(o.stats.Output, o.Pending())
 	out = o.run(out)
-	o.settled = min(o.watermark, o.root.key-1)
-	return out
+	o.settled = min(end, o.root.key-1)
+	if o.watermark == end {
+		return out, true
+	}
+	for _, id := range o.unready {
+		if e := &o.entries[id]; e.unready {
+			o.settled = min(o.settled, e.key-1)
+		}
+	}
+	return out, false
 }
 
 // Watermark is the (n-f)-th highest frontier at the last Advance.
 func (o *Order) Watermark() Stamp { return o.watermark }
 
-// Settled is the watermark of the last Advance, or just under the lowest key that it left pending if that is earlier.
+// Settled is the watermark at the end of the block, or just under the lowest key that is pending if that is earlier.
 func (o *Order) Settled() Stamp { return o.settled }
 
 // Floor is the valve's setting in the last block: edges no stronger than this

@@ -52,7 +52,7 @@ func (a blockResult) String() string {
 }
 
 func referenceResults(w *world) (results []blockResult) {
-	r := &reference{Params: w.Params, f: w.Lanes / 4}
+	r := &reference{Params: w.Params, f: w.Lanes / 4, stage: w.stage}
 	w.play(r, func(out []placed) {
 		lonely := make([]int, w.Lanes)
 		for _, x := range r.pending {
@@ -81,7 +81,7 @@ func matchReference(w *world) error {
 			x.tuning = sifting(x.tuning, variant+len(w.refs))
 		}
 		x.kernel, x.breakRuns = simd.Kernel(variant/4), variant%4 == 1
-		x.chains = variant%3 == 2
+		x.chains, x.stage = variant%3 == 2, w.stage
 		block := 0
 		var err error
 		w.play(x, func(out []placed) {
@@ -129,6 +129,15 @@ func (x *indexed) sieveHoldsFinished() bool {
 
 func TestField18SameInputSameBytes(t *testing.T) {
 	eachWorld(t, func(w *world, _ uint64) error { return matchReference(w) })
+}
+
+func TestStagesMatchTheReference(t *testing.T) {
+	eachWorld(t, func(w *world, seed uint64) error {
+		if w.stage = w.Deadline + 2; seed%5 != 0 {
+			return nil
+		}
+		return matchReference(w)
+	})
 }
 
 func TestDropsMatchTheReference(t *testing.T) {

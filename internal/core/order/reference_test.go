@@ -21,6 +21,7 @@ type reference struct {
 	frontiers []Stamp
 	watermark Stamp
 	settled   Stamp
+	stage     Stamp // how far one may go past the settled time, if not zero
 	valve     valve
 	out       []placed
 }
@@ -171,7 +172,14 @@ func (r *reference) awaitsReport(e referenceEdge) bool {
 
 func (r *reference) advance(frontiers []Stamp) []placed {
 	r.frontiers, r.out = frontiers, nil
-	watermark := nthLowest(frontiers, r.f+1)
+	end := nthLowest(frontiers, r.f+1)
+	for ended := false; !ended; ended = r.watermark == end {
+		r.runStage(min(end, max(r.watermark, r.settled+cmp.Or(r.stage, Missing))), end)
+	}
+	return r.out
+}
+
+func (r *reference) runStage(watermark, end Stamp) {
 	r.valve.drain(watermark - r.watermark)
 	r.watermark = watermark
 	for len(r.pending) > 0 {
@@ -180,11 +188,10 @@ func (r *reference) advance(frontiers []Stamp) []placed {
 			break
 		}
 	}
-	r.settled = watermark
+	r.settled = end
 	for _, x := range r.pending {
 		r.settled = min(r.settled, r.key(x)-1)
 	}
-	return r.out
 }
 
 func (r *reference) release(root *referenceTx) bool {

@@ -24,7 +24,8 @@ type world struct {
 
 	drops map[int][]int // by block: the transactions that are dropped after it, if they are pending
 
-	oldBlocks int // follow the old rule
+	oldBlocks int   // follow the old rule
+	stage     Stamp // how far one may go past the settled time, if not zero
 }
 
 func newWorld(p Params, stamps [][]Stamp) *world {
@@ -238,10 +239,11 @@ func (r *reference) report(lane int, ref protocol.Ref, at Stamp) {
 // indexed drives the real thing.
 type indexed struct {
 	*Order
-	slotOf    map[protocol.Ref]Slot
-	breakRuns bool
-	chains    bool // hold a block's reports back, and give them to ReportAll
-	held      []heldReport
+	slotOf         map[protocol.Ref]Slot
+	breakRuns      bool
+	chains         bool // hold a block's reports back, and give them to ReportAll
+	held           []heldReport
+	stage, settled Stamp
 }
 
 type heldReport struct {
@@ -305,7 +307,11 @@ func (x *indexed) report(lane int, ref protocol.Ref, at Stamp) {
 
 func (x *indexed) advance(frontiers []Stamp) (out []placed) {
 	x.reportHeld()
-	for _, o := range x.Advance(frontiers, nil) {
+	var outputs []Output
+	for ended := false; !ended; x.settled = x.Settled() {
+		outputs, ended = x.AdvanceTo(x.settled+cmp.Or(x.stage, Missing), frontiers, outputs)
+	}
+	for _, o := range outputs {
 		out = append(out, placed{x.Ref(o.Slot), o.Closes})
 		delete(x.slotOf, x.Ref(o.Slot))
 	}

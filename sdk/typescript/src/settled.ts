@@ -8,7 +8,7 @@ const STAMPS_PER_MS = 10_000n;
 const MAX_LAG_MS = 10_000n;
 
 /**
- * The settled time before an entry's block, in Unix milliseconds, or 10 s before its time if that is later.
+ * The settled time before an entry's block, in Unix milliseconds.
  * For an entry from before the network took bundles it promises nothing.
  */
 export function settledBefore({ time }: Pick<Entry, "time">): number {
@@ -28,8 +28,7 @@ export interface Delayed<T> {
 
 /**
  * Holds what a venue defers, such as orders that take liquidity, until the settled time is `lengthMs` past their
- * entries' times. A cancel that every honest operator had received by then has an earlier place,
- * unless an outage of over 10 s intervenes.
+ * entries' times. A cancel that every honest operator had received by then has an earlier place.
  *
  * For each entry of the feed, first apply `due(settledBefore(entry))`, and then apply or `add` the entry's own call.
  * After each page apply `due(page.settled)`. Every copy then applies the same things in the same order.
