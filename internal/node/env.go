@@ -3,7 +3,10 @@ package node
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/net/peer"
@@ -74,17 +77,27 @@ func (n *node) runSyncs(ctx context.Context) {
 const maxStoreWork = 64
 
 func (n *node) runStage(ctx context.Context, stage replica.Stage) {
+	// Find does again what each link does for its own peer, so one goroutine would not be enough.
+	var finders errgroup.Group
+	finders.SetLimit(runtime.GOMAXPROCS(0) / 2)
+	defer func() { _ = finders.Wait() }() // none fails
 	n.stages[stage].drain(ctx, func(works []func() replica.Event) {
 		for _, work := range works {
 			if stage == replica.Seal && !n.stages[replica.Store].awaitRoom(ctx, maxStoreWork) {
 				return
 			}
-			began := time.Now()
-			event := work()
-			n.metrics.stageTime[stage].Observe(time.Since(began).Seconds())
-			n.post(ctx, event)
+			if stage != replica.Find || !finders.TryGo(func() error { n.runWork(ctx, stage, work); return nil }) {
+				n.runWork(ctx, stage, work)
+			}
 		}
 	})
+}
+
+func (n *node) runWork(ctx context.Context, stage replica.Stage, work func() replica.Event) {
+	began := time.Now()
+	event := work()
+	n.metrics.stageTime[stage].Observe(time.Since(began).Seconds())
+	n.post(ctx, event)
 }
 
 // post hands an event to the replica. It blocks while maxEvents are waiting.

@@ -25,6 +25,7 @@ type common struct {
 	lanes    *lane.Lanes
 	standing *standing.Table
 	recorder *history.Recorder
+	forecast *forecast
 
 	edition    editionState
 	counts     Counts
@@ -50,6 +51,7 @@ func newCommon(config Config) common {
 	if c.Key.Public() == c.Genesis.Operators[c.Self].Key {
 		c.seat.key = c.Key
 	}
+	c.forecast = &forecast{log: c.Log}
 	c.pool.MaxLingerBytes = c.LingerBytes
 	c.checker = pool.NewChecker(c.Genesis, c.Workers)
 	c.standing = standing.New(c.Genesis.N())
@@ -110,7 +112,9 @@ func (c *common) keep(s *lane.Segment, bodies bool) []lane.Entry {
 	}
 	c.recorder.Segment(s, bodies)
 	c.lanes.Add(s)
-	s.Triage, c.grown = nil, true
+	if s.Triage, c.grown = nil, true; c.finalRules.Bundles {
+		c.forecast.earn(s.Txs, c.Genesis.N())
+	}
 	return triage.Unsated(s.Entries)
 }
 

@@ -17,13 +17,17 @@ import (
 // Peer i's segments are i ticks late, and its answers take its round trip.
 type deaf struct {
 	*bench
-	frames  int // in a tick
-	ticks   [][]*pool.Run
-	held    map[pool.Key]*pool.Run
-	mail    map[int][]letter // by the tick in which it arrives
-	voter   time.Duration
-	answers int // runs
-	served  [protocol.MaxOperators]budget.Meter
+	frames int // in a tick
+	// makers, unless nil, sends bundles in place of format 1.
+	makers *makers
+	// door, unless nil, gives what the operator does get from clients after all, at the end of a tick.
+	door          func() []Frame
+	ticks         [][]*pool.Run
+	held          map[pool.Key]*pool.Run
+	mail          map[int][]letter // by the tick in which it arrives
+	voter, stages time.Duration
+	answers       int // runs
+	served        [protocol.MaxOperators]budget.Meter
 }
 
 type letter struct {
@@ -44,6 +48,9 @@ func newDeaf(t testing.TB, frames int) *deaf {
 func (d *deaf) step(until int) {
 	now, runs := len(d.ticks), []*pool.Run(nil)
 	for frame := range slices.Chunk(d.forgeries(now, 3*d.frames), 3) {
+		if d.makers != nil {
+			frame = []pool.Item{d.makers.bundle(d.bench, len(frame))}
+		}
 		run := pool.Draft(frame...)
 		runs, d.held[run.Key()] = append(runs, run), run
 	}
@@ -64,7 +71,12 @@ func (d *deaf) step(until int) {
 	delete(d.mail, now)
 	d.listing.own.room = math.MaxInt32
 	d.passAfter(deafTick, append(events, func() { d.pool.Tick(d.now.Since); d.fetchAndRelay() }))
-	d.answer(now)
+	if d.answer(now); d.door != nil {
+		arrivals := d.Draft(d.door())
+		began := time.Now()
+		d.listing.arrive(arrivals)
+		d.voter += time.Since(began)
+	}
 }
 
 func (d *deaf) passAfter(pause time.Duration, events []Event) {
@@ -73,10 +85,11 @@ func (d *deaf) passAfter(pause time.Duration, events []Event) {
 		began := time.Now()
 		d.Pass(now, nil, events)
 		d.voter, events = d.voter+time.Since(began), nil
+		began = time.Now()
 		for _, do := range d.sent.work {
 			events = append(events, do())
 		}
-		d.sent.work = nil
+		d.stages, d.sent.work = d.stages+time.Since(began), nil
 	}
 }
 
@@ -111,16 +124,54 @@ func TestAnOperatorThatHearsNoClientCatchesUpAndAsksForEachFrameOnce(t *testing.
 // BenchmarkDeaf times the voting goroutine at 57,000 frames a second. One iteration is a tick: give it -benchtime 300x.
 func BenchmarkDeaf(b *testing.B) {
 	for _, behind := range []time.Duration{0, 2 * time.Second} {
-		b.Run(fmt.Sprint("behind=", behind), func(b *testing.B) {
-			d := newDeaf(b, 570)
-			for range b.N {
-				d.step(int(behind / deafTick))
+		b.Run(fmt.Sprint("behind=", behind), func(b *testing.B) { newDeaf(b, 570).measure(b, behind) })
+	}
+}
+
+// BenchmarkLate is BenchmarkDeaf for 127,000 bundles a second, which doors hand over in time, late, as refused or not at all.
+func BenchmarkLate(b *testing.B) {
+	const never = time.Hour
+	for _, c := range []struct {
+		name         string
+		late, behind time.Duration
+		trailing     bool
+	}{
+		{name: "timely"}, {name: "late", late: 100 * time.Millisecond}, {name: "deaf", late: never},
+		{name: "deaf-backlog", late: never, behind: time.Second},
+		{name: "trailing", trailing: true}, {name: "trailing-deaf", late: never, behind: time.Second, trailing: true},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			d, source := newDeaf(b, 1270), &pool.Source{Credit: maxCredit}
+			d.makers, d.listing.gate.enabled, d.finalRules.Bundles, d.listing.own.lonely = &makers{key: keyOf(0)}, true, true, 0
+			d.execution.joining.restoring = c.trailing
+			d.forecast.behind.Store(c.trailing)
+			d.door = func() (frames []Frame) {
+				if tick := len(d.ticks) - 1 - int(c.late/deafTick); tick >= 0 {
+					for _, run := range d.ticks[tick] {
+						item := pool.VerifiedBundle(run.Txs[0].Body.Bundle())
+						frames = append(frames, Frame{Source: source, Items: []pool.Item{item}, Refused: []bool{c.trailing}})
+					}
+				}
+				return frames
 			}
-			frames := float64(b.N * d.frames)
-			b.ReportMetric(float64(d.voter.Microseconds())/frames, "voter-us/frame")
-			b.ReportMetric(float64(d.answers)/frames, "answers/frame")
-			b.ReportMetric(float64(d.counts.Relayed)/3/frames, "relays/frame")
+			d.measure(b, c.behind)
 		})
+	}
+}
+
+func (d *deaf) measure(b *testing.B, behind time.Duration) {
+	for range b.N {
+		d.step(int(behind / deafTick))
+		_, err := d.Log.Sync()
+		must(b, err)
+	}
+	stored := 0
+	for s := range d.lanes.All() {
+		stored += len(s.Entries)
+	}
+	for unit, total := range map[string]int{"voter-us": int(d.voter.Microseconds()), "stages-us": int(d.stages.Microseconds()),
+		"answers": d.answers, "stored": stored} {
+		b.ReportMetric(float64(total)/float64(b.N*d.frames), unit+"/frame")
 	}
 }
 

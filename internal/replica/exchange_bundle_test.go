@@ -18,7 +18,7 @@ func forged(item pool.Item) pool.Item {
 }
 
 func (c *chainBench) supply(from int, item pool.Item) {
-	c.exchange.wants.owed[from].Add(1)
+	c.exchange.wants.suppliers[from].owed.Add(1)
 	c.take(from, pool.Draft(item).Append([]byte{TagSupply}, pool.Bodies))
 }
 

@@ -53,10 +53,11 @@ func (xc *exchange) receive(from int, p *lane.Packed, guessed bool) {
 	if pushed := p.BodyBytes(); pushed > 0 && !in.pushed.Take(pushedRate, xc.now.Since, pushed) {
 		return // it is fetched again, without them
 	}
-	if w := (&waiting{Packed: p, since: xc.now.Since}); p.Search(xc.pool, false) && !p.Unchecked() {
+	w := &waiting{Packed: p, since: xc.now.Since}
+	if finding := p.Search(xc.pool); finding == lane.Complete {
 		xc.accept(from, w)
-	} else {
-		xc.hold(from, w)
+	} else if xc.hold(from, w) && finding == lane.Laborious {
+		xc.guessOn(w)
 	}
 }
 

@@ -36,6 +36,9 @@ func (xc *exchange) decode(from int, message []byte) (Event, error) {
 		bytes := in.Len()
 		if drafts := xc.readSupplied(from, in); drafts != nil {
 			forged := in.Err() == nil && xc.checker.TakeBundles(xc.pool, slices.Values(drafts))
+			if in.Err() == nil && bytes > shortSupply {
+				xc.forecast.logSupplied(drafts)
+			}
 			event = func() { xc.blameForger(from, forged); xc.supplied(from, drafts); xc.confirm(from, bytes) }
 		} else {
 			xc.confirm(from, bytes)
@@ -120,7 +123,7 @@ func (xc *exchange) readWanted(in *protocol.Reader) (names []pool.Name) {
 // readSupplied reads no more transactions than the peer was asked for. An honest
 // one has more only if this process did not ask, but the one before it.
 func (xc *exchange) readSupplied(from int, in *protocol.Reader) (drafts []*pool.Run) {
-	for owed := &xc.wants.owed[from]; in.Len() > 0 && len(drafts) < maxMentions; {
+	for owed := &xc.wants.suppliers[from].owed; in.Len() > 0 && len(drafts) < maxMentions; {
 		switch count, form := pool.ReadTag(in); {
 		case form < pool.Refs:
 			in.Fail(errors.New("a supply must have only references, stubs or bodies"))

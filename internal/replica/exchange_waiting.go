@@ -2,11 +2,13 @@ package replica
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 	"time"
 
 	"tidewater/internal/core/lane"
+	"tidewater/internal/core/pool"
 	"tidewater/internal/net/fetch"
 	"tidewater/internal/set"
 	"tidewater/protocol"
@@ -22,10 +24,6 @@ const (
 	maxWaitingBytes = 32 << 20
 	// Between ticks, a queue is tried again only until this many segments have failed.
 	retryDepth = 2
-	// When this operator's frames are late, every lane lacks the same runs, and to want each n times
-	// would fill the goroutine. So a segment that lacks more than fewWants is passed over if they seem to
-	// be wanted already, or the tick has stated maxStated. That spares one lane, another at each tick.
-	maxStated = 4096
 	// A pass accepts waiting segments until they have had maxResumed entries, which take about 10 ms.
 	// One that took a whole backlog would keep out the frames that the next segments name.
 	maxResumed = 1 << 16
@@ -36,6 +34,7 @@ type inbox struct {
 	senders []sender // by peer
 	queues  []*queue
 	changes uint64 // of the pool, at the last retry
+	stirred bool   // a segment may be able to go on, though the pool has not changed
 	ticks   int
 	resumed int // entries, in this pass
 	stalls  [protocol.MaxOperators]stall
@@ -57,10 +56,10 @@ type queue struct {
 type waiting struct {
 	*lane.Packed
 	since, wantAt, dropAt time.Duration
-	wanted                int // transactions
-	lacked                int // runs, when dropAt was set
-	// While it is away, Packed belongs to the Find stage. It is back until the next retry.
-	away, back bool
+	wanted                int  // transactions
+	lacked                int  // runs, when dropAt was set
+	bulk                  bool // it lacks too much to state wants
+	away                  bool // Packed belongs to a stage
 }
 
 func (in *inbox) queueOf(lane, from int) *queue {
@@ -91,12 +90,12 @@ func (q *queue) above(height uint64) int {
 
 func (xc *exchange) hasWaiting() bool { return len(xc.inbox.queues) > 0 }
 
-// hold makes a segment wait.
-func (xc *exchange) hold(from int, w *waiting) {
+// hold makes a segment wait, and reports whether there was room.
+func (xc *exchange) hold(from int, w *waiting) bool {
 	in, q := &xc.inbox.senders[from], xc.inbox.queueOf(w.Lane, from)
 	if in.waiting >= maxWaiting || in.bytes >= maxWaitingBytes {
 		xc.charge(from, w.Len())
-		return
+		return false
 	}
 	if w.wantAt = xc.now.Since; from == w.Lane { // or else it was fetched, and is late already
 		w.wantAt += grace
@@ -104,9 +103,7 @@ func (xc *exchange) hold(from int, w *waiting) {
 	q.waiting, in.waiting, in.bytes = slices.Insert(q.waiting, q.above(w.Height), w), in.waiting+1, in.bytes+w.Bytes()
 	xc.counts.Missed++
 	xc.inbox.resumed -= w.Len() // so segments can leave as fast as they come
-	if w.Unchecked() {
-		xc.sendAway(w)
-	}
+	return true
 }
 
 // sift drops the segments of q for which done holds, until it has kept depth of them or a window.
@@ -138,7 +135,7 @@ func (in *inbox) spent() bool { return in.resumed >= maxResumed }
 
 func (xc *exchange) retryWaiting() {
 	in := &xc.inbox
-	if in.changes == xc.pool.Changes() {
+	if in.changes == xc.pool.Changes() && !in.stirred {
 		return
 	}
 	in.changes = xc.pool.Changes()
@@ -146,9 +143,7 @@ func (xc *exchange) retryWaiting() {
 		q := in.queues[(i+in.ticks)%len(in.queues)] // no lane is always last
 		in.sift(q, retryDepth, func(w *waiting) bool { return !in.spent() && xc.retry(q.from, w) })
 	}
-	if in.spent() {
-		in.changes-- // so the next pass goes on
-	}
+	in.stirred = in.spent()
 }
 
 // retry reports whether a segment need wait no longer.
@@ -159,95 +154,155 @@ func (xc *exchange) retry(from int, w *waiting) bool {
 	if xc.out(w.Lane) && xc.superseded(from, w) {
 		return true
 	}
-	// A node that has missed frames lacks them in every lane, which is too much for this goroutine to look up.
-	if !w.back && w.Lacks() > fewWants && w.Arriving(xc.pool) {
-		xc.sendAway(w)
-		return false
-	}
-	w.back = false
-	found := w.Search(xc.pool, false)
-	if found && w.Unchecked() {
-		xc.sendAway(w)
-		return false
-	}
-	if found && !xc.superseded(from, w) {
+	finding := w.Search(xc.pool)
+	switch {
+	case finding == lane.Laborious:
+		xc.guessOn(w)
+	case finding == lane.Complete && !xc.superseded(from, w):
 		xc.inbox.resumed += w.Len()
 		xc.accept(from, w)
 	}
-	return found
+	return finding == lane.Complete
 }
 
-// sendAway has the Find stage look up and hash a segment.
-func (xc *exchange) sendAway(w *waiting) {
+// guessOn has the Find stage look up and hash a segment.
+func (xc *exchange) guessOn(w *waiting) {
+	xc.lend(w, Find, func() { w.GuessOn(xc.pool) }, func() {})
+}
+
+// lend gives a segment to a stage for some work. The pass that takes it back tries it again.
+func (xc *exchange) lend(w *waiting, stage Stage, work, back func()) {
 	w.away = true
-	xc.Env.Go(Find, func() Event {
-		w.GuessAgain(xc.pool)
+	xc.Env.Go(stage, func() Event {
+		work()
 		return func() {
-			w.away, w.back = false, true
-			xc.inbox.changes-- // so this pass retries
+			w.away, xc.inbox.stirred = false, true
+			back()
 		}
 	})
 }
 
+// chaseWaiting asks for what the waiting segments lack, of the nearest peers first.
 func (xc *exchange) chaseWaiting() {
 	in := &xc.inbox
 	in.ticks++
 	xc.retryWaiting() // first, since it favours no lane
+	if in.queues = slices.DeleteFunc(in.queues, (*queue).empty); len(in.queues) == 0 {
+		xc.wants.bulk = nil
+		return
+	}
 	var rank [protocol.MaxOperators]int
 	for i, from := range xc.wants.Nearest() {
 		rank[from] = i
 	}
 	slices.SortStableFunc(in.queues, func(a, b *queue) int { return cmp.Compare(rank[a.from], rank[b.from]) })
-	stated, read := 0, xc.now.Since-xc.unread()
+	c := chase{unread: xc.unread(), soonest: math.MaxInt64}
 	for _, q := range in.queues {
-		spared := q.lane == in.ticks%xc.Genesis.N()
-		in.sift(q, maxWaiting, func(w *waiting) bool {
-			switch {
-			case !w.away && in.spent() && w.Arriving(xc.pool):
-				return false // the next pass goes on with it
-			case xc.retry(q.from, w):
-				return true
-			case w.away, xc.now.Since < w.wantAt:
-				return false
-			case xc.superseded(q.from, w):
-				return true
-			case w.dropAt != 0 && read > w.dropAt:
-				xc.charge(q.from, w.Len()+w.wanted)
-				return true
-			case xc.execution.fetchingCheckpoint():
-				return false // the checkpoint needs the link, and will cover most of them
-			case w.Lacks() > fewWants && (!xc.wants.asked[q.from].Left(xc.now.Since) || !spared && (stated >= maxStated || xc.seemsWanted(w))):
-				return false
-			}
-			stated, spared = stated+w.Lacks(), false
-			return !xc.wantRuns(q.from, w)
-		})
+		in.sift(q, maxWaiting, func(w *waiting) bool { return xc.chase(&c, q.from, w) })
 	}
-	in.queues = slices.DeleteFunc(in.queues, func(q *queue) bool { return len(q.waiting) == 0 })
+	in.queues = slices.DeleteFunc(in.queues, (*queue).empty)
 }
 
-func (xc *exchange) seemsWanted(w *waiting) bool {
-	return xc.wants.Covered(xc.now.Since, lack{Name: w.Lacking(0)}) || xc.wants.Covered(xc.now.Since, lack{Name: w.Lacking(w.Lacks() / 2)})
+func (q *queue) empty() bool { return len(q.waiting) == 0 }
+
+// chase is what one tick knows as it goes over the queues.
+type chase struct {
+	unread  time.Duration
+	soonest time.Duration // the least delay of a peer that can be asked in bulk
+}
+
+// chase reports whether a segment need wait no longer.
+func (xc *exchange) chase(c *chase, from int, w *waiting) bool {
+	askable := w.bulk && xc.wants.askable(from, xc.now.Since)
+	if askable {
+		c.soonest = min(c.soonest, xc.wants.Delay(from))
+	}
+	switch due := xc.now.Since >= w.wantAt; {
+	case w.away, w.bulk && !due: // those come in order, so retryWaiting will do
+		return false
+	case xc.inbox.spent() && w.Lacks() == 0:
+		return false // the next pass goes on with it
+	case !xc.inbox.spent() && xc.retry(from, w):
+		return true
+	case w.away, !due:
+		return false
+	case xc.superseded(from, w):
+		return true
+	case w.dropAt != 0 && xc.now.Since-c.unread > w.dropAt:
+		xc.charge(from, w.Len()+w.wanted)
+		return true
+	case xc.execution.fetchingCheckpoint():
+		return false // the checkpoint needs the link, and will cover most of them
+	case !w.bulk && xc.wants.mayState(from, xc.now.Since, w.Lacks()):
+		return !xc.wantRuns(from, w)
+	case !w.bulk:
+		w.bulk = true
+		return xc.chase(c, from, w)
+	case xc.unclear(from, w, w.Lacking(w.Lacks()-1)):
+		return true
+	// A nearer peer is likely to name the same runs soon.
+	case askable && xc.now.Since >= w.since+grace+(xc.wants.Delay(from)-c.soonest)/2:
+		xc.askInBulk(from, w, c.unread)
+	}
+	return false
+}
+
+// unclear drops a segment if one of its short names may mean several runs, and reports whether it did.
+func (xc *exchange) unclear(from int, w *waiting, name pool.Name) bool {
+	clashes := name.Short() && xc.pool.Clashes(name.Key)
+	if clashes {
+		xc.misled(from, w)
+	}
+	return clashes
+}
+
+// sought notes that all that a segment lacks has been looked for, and so many transactions wanted.
+func (w *waiting) sought(now, again time.Duration, txs int) {
+	if w.wantAt, w.wanted = again, max(w.wanted, txs); w.dropAt == 0 || w.Lacks() < w.lacked {
+		w.dropAt, w.lacked = now+fetch.Patience, w.Lacks()
+	}
 }
 
 // wantRuns states what a segment lacks, and reports whether it is worth waiting for.
 func (xc *exchange) wantRuns(from int, w *waiting) bool {
-	w.Search(xc.pool, true)
-	if w.wantAt = xc.now.Since + waitAgain; w.dropAt == 0 || w.Lacks() < w.lacked {
-		w.dropAt, w.lacked = xc.now.Since+fetch.Patience, w.Lacks()
+	if w.Lookup(xc.pool.Find) {
+		xc.inbox.stirred = true
 	}
-	wanted := 0
+	txs := 0
 	for i := range w.Lacks() {
 		name := w.Lacking(i)
-		if name.Short() && xc.pool.Clashes(name.Key) {
-			xc.misled(from, w)
+		if xc.unclear(from, w, name) {
 			return false
 		}
 		xc.wants.Want(xc.now.Since, lack{Name: name}, name.Key.Count(), from, set.Of(from))
-		wanted += name.Key.Count()
+		txs += name.Key.Count()
 	}
-	w.wanted = max(w.wanted, wanted)
+	w.sought(xc.now.Since, xc.now.Since+waitAgain, txs)
 	return true
+}
+
+// askInBulk has the Serve stage ask a segment's sender for what it lacks, but for what others have been asked for.
+func (xc *exchange) askInBulk(from int, w *waiting, unread time.Duration) {
+	if xc.wants.bulk == nil {
+		xc.wants.bulk = new(fetch.Bulk)
+	}
+	s, bulk, round := &xc.wants.suppliers[from], xc.wants.bulk, xc.wants.Begin(xc.now.Since, unread, from)
+	need, lacks := s.need(xc.now.Since), w.Lacks()
+	s.looking, s.bulkUntil = s.looking+lacks, xc.now.Since+unread+fetch.Patience
+	var names []pool.Name
+	var txs int
+	xc.lend(w, Serve, func() {
+		w.GuessAll(xc.pool)
+		for i := range bulk.Claim(round, w.LackingKeys()) {
+			names = append(slices.Grow(names, w.Lacks()-i), w.Lacking(i))
+		}
+		txs = xc.sendWants(from, names, need)
+	}, func() {
+		s.looking -= lacks
+		xc.noteAsked(from, len(names), txs)
+		xc.wants.End(round)
+		w.sought(xc.now.Since, round.Next, txs)
+	})
 }
 
 // waitedFor returns how long each lane's next segment has waited, or zero if none does.

@@ -33,13 +33,41 @@ const usualBytes = 256
 // maxOwed bounds the transactions that a peer may supply without being asked for more.
 const maxOwed = 1 << 20
 
+// statedRate bounds the runs that one peer's segments may want one by one. The rest are asked for in bulk.
+var statedRate = budget.Rate{PerSecond: 1 << 10, Burst: 1 << 9}
+
 // wants is all that the node is asking its peers for, but for segments and blocks.
 type wants struct {
 	*fetch.Fetcher[lack]
-	waste, asked [protocol.MaxOperators]budget.Meter
-	// owed counts the transactions that each peer was asked for and has not sent. Its
+	bulk      *fetch.Bulk // belongs to the Serve stage, and lasts while any segment waits
+	suppliers [protocol.MaxOperators]supplier
+}
+
+// supplier is what one peer has been asked for.
+type supplier struct {
+	waste, asked budget.Meter
+	stated       budget.Ration
+	looking      int           // runs, that the Serve stage may be about to ask it for
+	bulkUntil    time.Duration // its answers need no wants until then
+	// owed counts the transactions that it was asked for and has not sent. Its
 	// link drops any more unread, so answers cannot cost more than was asked for.
-	owed [protocol.MaxOperators]atomic.Int64
+	owed atomic.Int64
+}
+
+func (s *supplier) need(now time.Duration) need {
+	if s.waste.Left(now) {
+		return preferBodies
+	}
+	return needRefs
+}
+
+func (w *wants) mayState(from int, now time.Duration, runs int) bool {
+	return runs <= statedRate.Burst && w.suppliers[from].stated.Take(statedRate, now, runs)
+}
+
+// askable reports whether a peer may be asked for more in bulk.
+func (w *wants) askable(from int, now time.Duration) bool {
+	return w.suppliers[from].looking < maxMentions && w.suppliers[from].asked.Left(now)
 }
 
 func (xc *exchange) wantBodies(name pool.Name, txs, word int, holders set.Set) bool {
@@ -61,31 +89,44 @@ func (xc *exchange) lacks(l lack) bool {
 // ask sends the requests that are due.
 func (xc *exchange) ask() {
 	for to, lacks := range xc.wants.Tick(xc.now.Since, xc.unread(), xc.lacks) {
-		need := preferBodies
-		if !xc.wants.waste[to].Left(xc.now.Since) {
-			need = needRefs
+		var runs, bodies []pool.Name
+		for _, l := range lacks {
+			if l.bodies {
+				bodies = append(bodies, l.Name)
+			} else {
+				runs = append(runs, l.Name)
+			}
 		}
-		xc.sendWants(to, slices.DeleteFunc(slices.Clone(lacks), func(l lack) bool { return l.bodies }), need)
-		xc.sendWants(to, slices.DeleteFunc(lacks, func(l lack) bool { return !l.bodies }), needBodies)
+		txs := xc.sendWants(to, runs, xc.wants.suppliers[to].need(xc.now.Since))
+		xc.noteAsked(to, len(lacks), txs+xc.sendWants(to, bodies, needBodies))
 	}
 }
 
-func (xc *exchange) sendWants(to int, lacks []lack, need need) {
-	xc.counts.Wanted += uint64(len(lacks))
-	for part := range slices.Chunk(lacks, maxMentions) {
-		message, txs := []byte{tagWant, byte(need)}, int64(0)
-		for _, l := range part {
-			message, txs = l.Append(message), txs+int64(l.Key.Count())
+// sendWants returns how many transactions it has asked for. It is safe from any goroutine.
+func (xc *exchange) sendWants(to int, names []pool.Name, need need) (all int) {
+	for part := range slices.Chunk(names, maxMentions) {
+		message, txs := []byte{tagWant, byte(need)}, 0
+		for _, name := range part {
+			message, txs = name.Append(message), txs+name.Key.Count()
 		}
-		xc.wants.asked[to].Fine(askRate, xc.now.Since, lookupCost*len(part)+usualBytes*int(txs))
-		owed := &xc.wants.owed[to]
-		owed.Add(min(txs, maxOwed-owed.Load()))
+		owed := &xc.wants.suppliers[to].owed
+		owed.Add(min(int64(txs), maxOwed-owed.Load()))
 		xc.Env.Send(to, peer.Lane, message)
+		all += txs
+	}
+	return all
+}
+
+func (xc *exchange) noteAsked(to, runs, txs int) {
+	if runs > 0 {
+		xc.counts.Wanted += uint64(runs)
+		xc.wants.suppliers[to].asked.Fine(askRate, xc.now.Since, lookupCost*runs+usualBytes*txs)
 	}
 }
 
 // supplied takes in a peer's answer.
 func (xc *exchange) supplied(from int, drafts []*pool.Run) {
+	s := &xc.wants.suppliers[from]
 	offered, bytes, long, known := 0, 0, 0, xc.pool.Bodies()
 	for i, draft := range drafts {
 		if i%expectSpan == 0 {
@@ -95,8 +136,9 @@ func (xc *exchange) supplied(from int, drafts []*pool.Run) {
 		// A bare run ends no want, since most segments cannot use it.
 		if xc.wants.Answered(xc.now.Since, lack{Name: pool.Name{Key: name.Key}}, from, !draft.Bare) ||
 			xc.wants.Answered(xc.now.Since, lack{Name: name}, from, !draft.Bare) ||
-			xc.wants.Answered(xc.now.Since, lack{name, true}, from, bodies) || bodies && xc.lacks(lack{name, true}) {
-			xc.listing.noteSupplied(xc.pool.Adopt(draft))
+			xc.wants.Answered(xc.now.Since, lack{name, true}, from, bodies) ||
+			xc.now.Since < s.bulkUntil || bodies && xc.lacks(lack{name, true}) {
+			xc.listing.noteSupplied(xc.adopt(draft))
 		}
 		if bodies {
 			offered, bytes = offered+len(draft.Txs), bytes+draft.MentionBytes(pool.Bodies)
@@ -106,9 +148,9 @@ func (xc *exchange) supplied(from int, drafts []*pool.Run) {
 		}
 	}
 	if long > 0 { // a bundle was asked for as one transaction
-		xc.wants.asked[from].Fine(askRate, xc.now.Since, long)
+		s.asked.Fine(askRate, xc.now.Since, long)
 	}
 	learnt := int(xc.pool.Bodies() - known)
-	xc.wants.waste[from].Fine(wasteRate, xc.now.Since, max(offered-2*learnt, 0))
+	s.waste.Fine(wasteRate, xc.now.Since, max(offered-2*learnt, 0))
 	xc.listing.creditBodies(from, learnt, bytes)
 }

@@ -206,34 +206,6 @@ func TestANodeThatTrailsStillChargesForFalseSegments(t *testing.T) {
 	}
 }
 
-func TestLateFramesAreNotWantedOnceForEveryLane(t *testing.T) {
-	b := newBench(t)
-	var singles []*pool.Run
-	for nth := range maxStated / pool.MaxRun {
-		for _, tx := range madeUp(nth).Txs {
-			singles = append(singles, pool.NewRun([]*pool.Tx{tx}))
-		}
-	}
-	for author := 1; author < b.Genesis.N(); author++ {
-		b.hear(author, pool.Short, singles...)
-	}
-	stated := func() (lanes int) {
-		for _, q := range b.exchange.inbox.queues {
-			if q.waiting[0].wantAt > waitAgain {
-				lanes++
-			}
-		}
-		return lanes
-	}
-	b.pass(grace)
-	if paired := int(b.counts.Wanted) - len(singles); stated() > 2 || b.exchange.wants.Len() != len(singles) || b.sent.to[0] != 1 || paired > len(singles)/2 {
-		t.Errorf("%d lanes stated %d wants in one tick, and %v were asked for %d", stated(), b.exchange.wants.Len(), b.sent.to, b.counts.Wanted)
-	}
-	if b.pass(50 * time.Millisecond); stated() != b.Genesis.N()-1 {
-		t.Errorf("only %d lanes have been spared", stated())
-	}
-}
-
 func TestALiarThatNamesARunFirstDoesNotKeepALongSegmentWaiting(t *testing.T) {
 	const liar, honest = 1, 2
 	b := benchOf(t, 21)

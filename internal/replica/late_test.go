@@ -96,7 +96,8 @@ func TestASpentPassLeavesAloneWhatTheFindStageHas(t *testing.T) {
 	w := b.exchange.inbox.queueOf(1, 1).waiting[0]
 	b.exchange.retry(1, w)
 	b.exchange.inbox.resumed = maxResumed
-	if b.exchange.chaseWaiting(); !w.away || w.Lacks() != len(runs) {
+	lacks := w.Lacks()
+	if b.exchange.chaseWaiting(); !w.away || w.Lacks() != lacks || lacks < len(runs)-1 {
 		t.Errorf("Pass looked up %d entries of a segment that was away", len(runs)-w.Lacks())
 	}
 }

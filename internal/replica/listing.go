@@ -1,12 +1,9 @@
 package replica
 
 import (
-	"sync/atomic"
-
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
-	"tidewater/internal/store/history"
 )
 
 // listing decides what goes into the own lane, and signs it: clients' frames, relays of what
@@ -16,9 +13,6 @@ type listing struct {
 	exchange  exchangeForListing
 	execution executionForListing
 	machine   agreementForListing
-
-	// drafter is draft's spare. A sync.Pool would keep a finished simulation's replica alive.
-	drafter atomic.Pointer[history.Recorder]
 
 	own   ownLane
 	rival rival

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 
 	"tidewater/internal/core/pool"
-	"tidewater/internal/store/history"
 	"tidewater/protocol"
 )
 
@@ -72,11 +71,8 @@ func (ls *listing) draft(frames []Frame) []Arrival {
 		runs, txs = runs+(len(frames[i].Items)+pool.MaxRun-1)/pool.MaxRun, txs+len(frames[i].Items)
 	}
 	slab, arrivals := pool.NewSlab(runs, txs), make([]Arrival, 0, runs)
-	recorder := ls.drafter.Swap(nil)
-	if recorder == nil {
-		recorder = history.NewRecorder(ls.Log)
-	}
-	defer ls.drafter.Store(recorder)
+	recorder, behind := ls.forecast.borrow(), ls.forecast.behind.Load()
+	defer ls.forecast.giveBack(recorder)
 	for i := range frames {
 		f := &frames[i]
 		for from := 0; from < len(f.Items); from += pool.MaxRun {
@@ -92,7 +88,8 @@ func (ls *listing) draft(frames []Frame) []Arrival {
 			}
 			if a.run.Source = f.Source; f.Refused != nil && slices.Contains(f.Refused[from:to], true) {
 				a.refused = f.Refused[from:to]
-			} else {
+			}
+			if a.refused == nil || behind && ls.forecast.affords(a.run) {
 				recorder.Run(a.run)
 			}
 			for i, tx := range a.run.Txs {
@@ -127,7 +124,7 @@ func (ls *listing) arrive(arrivals []Arrival) {
 }
 
 func (ls *listing) admit(a *Arrival) {
-	source, run := a.run.Source, ls.pool.Adopt(a.run)
+	source, run := a.run.Source, ls.adopt(a.run)
 	ordered := a.recalled != nil
 	if ordered {
 		ls.turns.note(a, source, run, ls.now.Since)

@@ -107,14 +107,6 @@ func (q *lines) forget() {
 	*q = lines{}
 }
 
-// warmAfter starts to load the run that a pass over entries will soon reach.
-func warmAfter(entries []lane.Entry, at int) {
-	if at += 2 * warmAhead; at < len(entries) {
-		entries[at].Run.WarmName()
-		entries[at].Run.Warm()
-	}
-}
-
 // reaches reports whether the line begins with a stamp of at most frontier.
 func (l *line) reaches(frontier protocol.Stamp) bool {
 	return l.length > 0 && l.parts[0].entries[0].Stamp <= frontier

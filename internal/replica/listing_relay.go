@@ -22,8 +22,6 @@ const (
 	relayBytes = 512
 	// maxRelays bounds the runs that wait on account of one lane. The sweep takes the rest.
 	maxRelays = 1 << 16
-	// warmAhead is how far ahead of a pass over runs their loading begins.
-	warmAhead = 8
 )
 
 // The flags in a run's Relay.
@@ -68,7 +66,7 @@ func (q *relay) forget() {
 }
 
 // noteEntries takes another lane's listing, in one segment, of runs that the own lane may lack. An operator that
-// hears no client comes here n times for each frame, so only a run's first lister, or one that can pay for it, looks inside it.
+// hears no client comes here n times for each frame, so only a first lister that can pay for a run looks inside it.
 func (ls *listing) noteEntries(lister int, entries []lane.Entry) {
 	if len(entries) == 0 {
 		return
@@ -77,7 +75,9 @@ func (ls *listing) noteEntries(lister int, entries []lane.Entry) {
 	segment := q.lines.begin(sightings{lister, ls.now.trueClock(), entries}, ls.lanes.Frontier(lister), f)
 	solvent := q.allowed[lister].Left(ls.now.Since)
 	for i, e := range entries {
-		warmAfter(entries, i)
+		if warmAfter(entries, i); solvent && i%warmAhead == 0 {
+			warmUnheard(entries[i:min(i+warmAhead, len(entries))])
+		}
 		run := e.Run
 		if run.Listed() {
 			if run.Watched() {
@@ -86,9 +86,9 @@ func (ls *listing) noteEntries(lister int, entries []lane.Entry) {
 			continue
 		}
 		before := run.Listers.Len()
-		if run.Listers.Add(lister); before < f && run.Relay&paid == 0 && (before == 0 || solvent) {
+		if run.Listers.Add(lister); before < f && run.Relay&paid == 0 && solvent {
 			state := ls.prepare(run, e.Stamp)
-			if solvent = solvent && q.allowed[lister].Left(ls.now.Since); state == done {
+			if solvent = q.allowed[lister].Left(ls.now.Since); state == done {
 				continue
 			}
 		}
@@ -128,7 +128,7 @@ func (ls *listing) moveLines() {
 // move lists runs from the head of a line, each no sooner than wait after it was heard of. It returns what stopped it.
 func (ls *listing) move(line *line, wait protocol.Stamp) progress {
 	for line.length > 0 {
-		head := line.parts[0]
+		head, expected := line.parts[0], 0
 		for i, e := range head.entries {
 			if warmAfter(head.entries, i); e.Run.Listed() {
 				continue
@@ -136,6 +136,10 @@ func (ls *listing) move(line *line, wait protocol.Stamp) progress {
 			if state := ls.takeTurn(e, head, wait); state != done {
 				line.drop(i)
 				return state
+			}
+			if i >= expected { // not before, since most tries end at the first
+				expected = min(i+expectSpan, len(head.entries)-1)
+				ls.expectRelays(head.entries[i+1 : expected+1])
 			}
 		}
 		line.drop(len(head.entries))

@@ -257,7 +257,7 @@ func TestAPeerThatOnlyHandsOnForgeriesIsNotChargedForThem(t *testing.T) {
 	b := newBench(t).ready()
 	for nth := range 18 {
 		b.hear(liar, pool.Stubs, pool.Draft(b.forgeries(nth, pool.MaxRun)...))
-		b.exchange.wants.owed[honest].Add(pool.MaxRun)
+		b.exchange.wants.suppliers[honest].owed.Add(pool.MaxRun)
 		b.take(honest, pool.Draft(b.forgeries(nth, pool.MaxRun)...).Append([]byte{TagSupply}, pool.Bodies))
 	}
 	if b.standing.Caught(honest) || !b.standing.Caught(liar) {

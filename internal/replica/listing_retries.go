@@ -33,6 +33,10 @@ func (q *retries) add(seen sighting, due time.Duration) {
 func (q *retries) takeDue(now time.Duration) (next retry, due bool) {
 	for _, queue := range [...]*fifo.Queue[retry]{&q.first, &q.again} {
 		if queue.First() != nil && queue.First().due <= now {
+			if later := queue.At(warmAhead); later != nil {
+				later.run.WarmName()
+				later.run.Warm()
+			}
 			if next = queue.Pop(); next.run.Relay&renewed != 0 {
 				next.run.Relay, next.tries = next.run.Relay&^renewed, 0
 			}

@@ -46,8 +46,8 @@ const (
 	Seal
 	Store
 	Check // of signatures that came from peers
-	Serve // of answers to peers
-	Find  // of the runs that came after their segments
+	Serve // of answers to peers, and long requests
+	Find  // of the runs that came after their segments; its work may run in any order, and side by side
 
 	Stages = 6 // how many there are
 )
@@ -198,6 +198,7 @@ func (r *Replica) Tick() {
 	r.view = status.View
 	r.listing.noteStale(status.Stale)
 	r.noteHalt(status)
+	r.forecast.behind.Store(r.following() && (!r.execution.current() || r.behind() != ""))
 	r.Author.Observe(status)
 	r.failOn(status.Err)
 }

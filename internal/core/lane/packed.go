@@ -156,11 +156,6 @@ func (p *Packed) name(entry int) pool.Name {
 	return pool.Name{Key: p.keys[entry]}
 }
 
-// Unchecked reports whether every run is found, and too many remain to be hashed on the pool's goroutine.
-func (p *Packed) Unchecked() bool {
-	return len(p.missing) == 0 && len(p.entries) > fewEntries && !p.confirmed && !p.refuted
-}
-
 // Guess does nearly all the work of unpacking, and is safe away from the pool's goroutine.
 // If it misses a run of a long segment, it calls await, unless that is nil, and looks again.
 func (p *Packed) Guess(in *pool.Pool, await func()) {
@@ -176,7 +171,7 @@ func (p *Packed) Guess(in *pool.Pool, await func()) {
 	}
 	if len(p.missing) > 0 && len(p.entries) > fewEntries && await != nil {
 		await()
-		p.guessMissing(in)
+		p.guessFrom(in, 0)
 	}
 	p.draftSpelled()
 	p.missing = slices.DeleteFunc(p.missing, p.found)
@@ -194,16 +189,20 @@ func (p *Packed) offer(entry int, run *pool.Run) bool {
 
 func (p *Packed) found(entry int) bool { return p.entries[entry].Run != nil }
 
-func (p *Packed) guessMissing(in *pool.Pool) {
+// guessFrom looks for the missing runs from the nth on.
+func (p *Packed) guessFrom(in *pool.Pool, nth int) {
 	var keys [guessSpan]pool.Key
 	var runs [guessSpan]*pool.Run
-	for part := range slices.Chunk(p.missing, guessSpan) {
+	left := p.missing[:nth]
+	for part := range slices.Chunk(p.missing[nth:], guessSpan) {
 		in.Guess(p.keysOf(part, keys[:]), runs[:])
 		for i, entry := range part {
-			p.offer(entry, runs[i])
+			if !p.offer(entry, runs[i]) {
+				left = append(left, entry)
+			}
 		}
 	}
-	p.missing = slices.DeleteFunc(p.missing, p.found)
+	p.missing = left
 }
 
 func (p *Packed) keysOf(entries []int, room []pool.Key) []pool.Key {
@@ -213,9 +212,16 @@ func (p *Packed) keysOf(entries []int, room []pool.Key) []pool.Key {
 	return room[:len(entries)]
 }
 
-// GuessAgain is Guess for the entries that still lack a run. It too is safe away from the pool's goroutine.
-func (p *Packed) GuessAgain(in *pool.Pool) {
-	p.guessMissing(in)
+// GuessAll looks for every run that is still lacking. Like Guess, it is safe away from the pool's goroutine.
+func (p *Packed) GuessAll(in *pool.Pool) { p.guessFrom(in, 0) }
+
+// GuessOn does what Search has found Laborious, away from the pool's goroutine. It too stops at a run that is lacking,
+// so however often they are called, they look up each entry about once.
+func (p *Packed) GuessOn(in *pool.Pool) {
+	for nth := len(p.missing); nth > 0 && nth == len(p.missing); {
+		nth = max(nth-guessSpan, 0)
+		p.guessFrom(in, nth)
+	}
 	p.Check()
 }
 
@@ -238,41 +244,51 @@ func (p *Packed) Lookup(find func(pool.Name) *pool.Run) bool {
 	return len(p.missing) == 0
 }
 
-// Search is Lookup in a pool, after Guess. Unless it is to look for all, it gives up at the first
-// run that is still missing. When frames are late, every entry of every lane comes this way.
-func (p *Packed) Search(in *pool.Pool, all bool) bool {
+// Finding is how a Search ends.
+type Finding int
+
+// The findings.
+const (
+	Complete  Finding = iota // the segment is ready for Unpack
+	Lacking                  // a run has not arrived
+	Laborious                // what is left is for GuessOn
+)
+
+// Search is Lookup in a pool, after Guess. It goes back from the last run that is lacking, which is the likeliest
+// to be so still, and stops at one that is. Unlike Guess, it finds a transaction that came within a longer frame.
+func (p *Packed) Search(in *pool.Pool) Finding {
 	var keys [32]pool.Key
-	if len(p.missing) > 1 && (all || p.Arriving(in)) {
-		p.guessMissing(in) // which takes its cache misses together
+	for step := 0; len(p.missing) > 0; step++ {
+		rest, last := p.missing[:len(p.missing)-1], p.missing[len(p.missing)-1]
+		switch {
+		case step%len(keys) == 0 && len(rest) > fewEntries:
+			if p.guessFrom(in, len(rest)); p.found(last) {
+				return Laborious
+			}
+		case step%len(keys) == 1: // most searches end at the first
+			in.Warm(p.keysOf(p.missing[max(len(p.missing)-len(keys), 0):], keys[:]))
+		}
+		if p.entries[last].Run = p.Usable(in.Find(p.name(last))); !p.found(last) {
+			return Lacking
+		}
+		p.missing = rest
 	}
-	left := p.missing[:0]
-	for at, i := range p.missing {
-		if at%len(keys) == 1 { // most searches end at the first
-			in.Warm(p.keysOf(p.missing[at:min(at+len(keys), len(p.missing))], keys[:]))
-		}
-		if p.entries[i].Run = p.Usable(in.Find(p.name(i))); p.entries[i].Run != nil {
-			continue
-		}
-		if !all {
-			p.missing = p.missing[at:]
-			return false
-		}
-		left = append(left, i)
+	if len(p.entries) > fewEntries && !p.confirmed && !p.refuted {
+		return Laborious
 	}
-	p.missing = left
-	return len(left) == 0
+	return Complete
 }
 
-// Lacks counts the runs that the last look did not find.
+// Lacks counts the runs that are yet to be found.
 func (p *Packed) Lacks() int { return len(p.missing) }
-
-// Arriving reports whether the pool now has the first of them, if there is any.
-func (p *Packed) Arriving(in *pool.Pool) bool {
-	return len(p.missing) == 0 || p.Usable(in.Find(p.Lacking(0))) != nil
-}
 
 // Lacking returns the name of the nth of them.
 func (p *Packed) Lacking(nth int) pool.Name { return p.name(p.missing[nth]) }
+
+// LackingKeys returns the keys of them all.
+func (p *Packed) LackingKeys() []pool.Key {
+	return p.keysOf(p.missing, make([]pool.Key, len(p.missing)))
+}
 
 // Drafts yields the runs that the segment spells out, but for those that Guess has found.
 func (p *Packed) Drafts() iter.Seq[*pool.Run] {

@@ -100,9 +100,12 @@ func (s *Segment) Unusual() iter.Seq2[int, *Entry] {
 // WarmUnusual starts to load their runs.
 func (s *Segment) WarmUnusual() {
 	for from, to := range s.gaps {
-		pool.WarmRuns(s.Entries[from:to], unsafe.Offsetof(Entry{}.Run))
+		Warm(s.Entries[from:to])
 	}
 }
+
+// Warm starts to load the runs of some entries.
+func Warm(entries []Entry) { pool.WarmRuns(entries, unsafe.Offsetof(Entry{}.Run)) }
 
 // gaps yields the bounds of the entries round the spans.
 func (s *Segment) gaps(yield func(from, to int) bool) {

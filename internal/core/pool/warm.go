@@ -42,31 +42,42 @@ func (p *Pool) WarmBodies(names []Name) {
 	}
 }
 
-// Expect starts the cache misses of adopting some drafts. Another processor made them, so each
-// step from a run to a transaction's slot is a miss, and each loop follows those of the one before.
+// Expect starts the cache misses of adopting some drafts, which another processor made.
 func (p *Pool) Expect(drafts ...*Run) {
 	WarmRuns(drafts, 0)
 	keys := p.keys[:0]
 	for _, draft := range drafts {
-		simd.Touch(&draft.Txs[0])
+		simd.Touch(draft.Source)
 		keys = append(keys, draft.Key())
 	}
 	p.runs.warm(keys)
-	for _, draft := range drafts {
-		simd.Touch(draft.Source)
-		WarmTxs(draft.Txs[:min(len(draft.Txs), warmSpan)])
-	}
+	WarmUnits(drafts)
 	keys = keys[:0]
 	for _, draft := range drafts {
 		keys = appendKeys(keys, draft.Txs[:min(len(draft.Txs), warmSpan)])
-		if tx := draft.Txs[0]; draft.IsBundle() && tx.Body != nil {
-			simd.Touch(&tx.Body[0])
-			simd.Touch(&tx.Body[protocol.BundleHeaderSize-len(protocol.ID{})])
-			simd.Touch(&tx.Body[protocol.BundleHeaderSize-1])
-		}
+		draft.WarmHeader()
 	}
 	p.txs.warm(keys)
 	p.keys = keys
+}
+
+// WarmUnits starts to load the transactions of a few runs. Each step to those is a miss, so each loop follows those of the one before.
+func WarmUnits(runs []*Run) {
+	for _, r := range runs {
+		simd.Touch(&r.Txs[0])
+	}
+	for _, r := range runs {
+		WarmTxs(r.Txs[:min(len(r.Txs), warmSpan)])
+	}
+}
+
+// WarmHeader starts to load the header in a bundle's body.
+func (r *Run) WarmHeader() {
+	if tx := r.Txs[0]; r.IsBundle() && tx.Body != nil {
+		simd.Touch(&tx.Body[0])
+		simd.Touch(&tx.Body[protocol.BundleHeaderSize-len(protocol.ID{})])
+		simd.Touch(&tx.Body[protocol.BundleHeaderSize-1])
+	}
 }
 
 func appendKeys(keys []Key, txs []*Tx) []Key {

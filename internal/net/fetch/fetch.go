@@ -7,6 +7,8 @@
 // make them later. So lateness lengthens the expected round trips, and both pairs and hedges have budgets,
 // past which a want goes to one holder at a time, slowly.
 //
+// What is lacking in bulk gets no want: see Bulk.
+//
 // A Fetcher is pure, and belongs to one goroutine.
 package fetch
 
@@ -106,11 +108,6 @@ func (f *Fetcher[Name]) Len() int { return len(f.wants) }
 
 // Stands reports whether a name is wanted.
 func (f *Fetcher[Name]) Stands(name Name) bool { return f.wants[name] != nil }
-
-// Covered reports whether a name is wanted of more than one holder, or there is no budget to ask a second.
-func (f *Fetcher[Name]) Covered(now time.Duration, name Name) bool {
-	return f.Stands(name) && (f.wants[name].holders.Len() > 1 || !f.pairs.Take(pairing, now, 0))
-}
 
 // Delay returns how long a peer is expected to take.
 func (f *Fetcher[Name]) Delay(peer int) time.Duration { return f.RoundTrip(peer) + f.late[peer] }

@@ -1,0 +1,69 @@
+package replica
+
+import (
+	"sync/atomic"
+
+	"tidewater/internal/core/pool"
+	"tidewater/internal/store/history"
+	"tidewater/internal/store/wal"
+)
+
+// A run that is logged and held before any segment names it is routine in every lane, so the replica's goroutine
+// loads it only once. That is done for what the doors admit. An operator that is behind must do no more than
+// one in step, so it does the same for what it refuses or fetches, which the other lanes are likely to list.
+
+const (
+	// Junk could fill the disk in that way. So each unit that all lanes list earns creditPerUnit bytes of it.
+	creditPerUnit     = 4 << 10
+	maxForecastCredit = 64 << 20
+)
+
+// forecast logs drafts ahead of their segments. It is safe from any goroutine.
+type forecast struct {
+	log *wal.Log
+	// spare is not in a sync.Pool, which would keep a finished simulation's replica alive.
+	spare  atomic.Pointer[history.Recorder]
+	credit atomic.Int64
+	// behind says that the network goes on, and this operator refuses clients.
+	behind atomic.Bool
+}
+
+// earn takes a stored segment's units, in one of n lanes.
+func (f *forecast) earn(units, n int) {
+	f.credit.Add(min(int64(units*creditPerUnit/n), maxForecastCredit-f.credit.Load()))
+}
+
+// affords charges for a draft that no door has admitted, and reports whether it may be logged.
+func (f *forecast) affords(draft *pool.Run) bool {
+	return f.credit.Load() > 0 && draft.Whole() && f.credit.Add(-int64(draft.BodyBytes()+pool.RecordBytes)) >= 0
+}
+
+// borrow returns a recorder for drafts, until giveBack.
+func (f *forecast) borrow() *history.Recorder {
+	if recorder := f.spare.Swap(nil); recorder != nil {
+		return recorder
+	}
+	return history.NewRecorder(f.log)
+}
+
+func (f *forecast) giveBack(recorder *history.Recorder) { f.spare.Store(recorder) }
+
+// logSupplied logs a peer's answer, as far as there is credit.
+func (f *forecast) logSupplied(drafts []*pool.Run) {
+	recorder := f.borrow()
+	defer f.giveBack(recorder)
+	for _, draft := range drafts {
+		if f.affords(draft) {
+			recorder.Run(draft)
+		}
+	}
+}
+
+// adopt is pool.Pool.Adopt, and holds a run whose draft was logged.
+func (c *common) adopt(draft *pool.Run) *pool.Run {
+	run := c.pool.Adopt(draft)
+	if run == draft && run.Loc() != 0 && c.finalRules.Bundles { // before that, keep may have to mark the folder
+		c.pool.Keep(run)
+	}
+	return run
+}

@@ -1,0 +1,53 @@
+package replica
+
+import (
+	"tidewater/internal/core/lane"
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+// Nothing in this file changes a result. It starts cache misses together: see the pool's warm.go.
+
+// warmAhead is how far ahead of a pass over runs their loading begins.
+const warmAhead = 16
+
+// warmAfter starts to load the run that a pass over entries will soon reach.
+func warmAfter(entries []lane.Entry, at int) {
+	if at%warmAhead == 0 {
+		lane.Warm(entries[min(at+warmAhead, len(entries)):min(at+2*warmAhead, len(entries))])
+	}
+}
+
+// warmUnheard takes up to warmAhead entries, and starts to load the units of those that no lane listed before.
+func warmUnheard(entries []lane.Entry) {
+	var room [warmAhead]*pool.Run
+	runs := room[:0]
+	for _, e := range entries {
+		if !e.Run.Listed() && e.Run.Listers.Len() == 0 {
+			runs = append(runs, e.Run)
+		}
+	}
+	pool.WarmUnits(runs)
+}
+
+// expectRelays takes up to expectSpan entries, and loads what it takes to list them.
+func (ls *listing) expectRelays(entries []lane.Entry) {
+	var room [expectSpan]*pool.Run
+	var keys [expectSpan]pool.Key
+	runs, predecessors := room[:0], keys[:0]
+	for _, e := range entries {
+		if !e.Run.Listed() {
+			runs = append(runs, e.Run)
+		}
+	}
+	pool.WarmUnits(runs)
+	for _, run := range runs {
+		run.WarmHeader()
+	}
+	for _, run := range runs {
+		if after, linked := run.Txs[0].After(); linked {
+			predecessors = append(predecessors, pool.KeyOf(protocol.Ref(after)))
+		}
+	}
+	ls.pool.ExpectKnown(predecessors)
+}
