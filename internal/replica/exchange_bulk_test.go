@@ -1,0 +1,85 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"tidewater/internal/core/pool"
+	"tidewater/internal/net/fetch"
+	"tidewater/protocol"
+)
+
+// answerWants has the honest peers supply at once what they have been asked for. It returns how many runs each peer was asked for.
+func (b *bench) answerWants(runs []*pool.Run, honest func(peer int) bool) map[int]int {
+	held, asked := map[pool.Key]*pool.Run{}, map[int]int{}
+	for _, run := range runs {
+		held[run.Key()] = run
+	}
+	messages, peers := b.sent.all, b.sent.to
+	b.sent.all, b.sent.to = nil, nil
+	for i, message := range messages {
+		if message[0] != tagWant {
+			continue
+		}
+		supply := []byte{TagSupply}
+		for _, name := range b.exchange.readWanted(protocol.NewReader(message[2:])) {
+			supply = held[name.Key].Append(supply, pool.Stubs)
+			asked[peers[i]]++
+		}
+		if honest(peers[i]) {
+			b.take(peers[i], supply)
+		}
+	}
+	return asked
+}
+
+func (b *bench) allHear(runs []*pool.Run) {
+	for author := b.Genesis.N() - 1; author > 0; author-- {
+		b.hear(author, pool.Short, runs...)
+	}
+}
+
+func TestLateFramesAreNotWantedOnceForEveryLane(t *testing.T) {
+	b, runs := newBench(t), singles(4096)
+	b.allHear(runs)
+	b.pass(grace + b.RoundTrip(1))
+	if b.exchange.wants.Len() > 0 {
+		t.Errorf("%d wants were stated one by one", b.exchange.wants.Len())
+	}
+	if asked := b.answerWants(runs, func(int) bool { return true }); len(asked) != 1 || asked[1] != len(runs) || len(slices.Collect(b.lanes.All())) != 8 {
+		t.Errorf("it asked %v, or the answer did not serve every lane", asked)
+	}
+}
+
+func TestAFloodThatNobodyAnswersIsAskedForSlowly(t *testing.T) {
+	b, runs := benchOf(t, 21), singles(1000)
+	b.allHear(runs)
+	if b.pass(time.Second); int(b.counts.Wanted) != 3*len(runs) {
+		t.Errorf("%d runs were asked for %d times", len(runs), b.counts.Wanted)
+	}
+}
+
+func TestTheOnlyHolderOfAFloodIsAskedAgain(t *testing.T) {
+	b, runs := newBench(t), singles(1000)
+	b.hear(1, pool.Short, runs...)
+	if b.pass(fetch.Patience - time.Millisecond); int(b.counts.Wanted) != 2*len(runs) {
+		t.Errorf("%d runs were asked for %d times", len(runs), b.counts.Wanted)
+	}
+}
+
+func TestNearLiarsWhoNameAllAndGiveNothingSoonDelayNoFlood(t *testing.T) {
+	const each, interval, rounds = 600, 100 * time.Millisecond, 80
+	b, runs := benchOf(t, 21), singles(each*rounds)
+	honest := b.Genesis.F() + 1
+	for round, part := range slices.Collect(slices.Chunk(runs, each)) {
+		b.allHear(part)
+		for range interval / (10 * time.Millisecond) {
+			b.pass(10 * time.Millisecond)
+			b.answerWants(runs[max(round-40, 0)*each:(round+1)*each], func(peer int) bool { return peer >= honest })
+		}
+		if waiting := b.exchange.inbox.senders[honest].waiting; round >= rounds/2 && time.Duration(waiting)*interval > time.Second {
+			t.Fatalf("in round %d, %d segments of an honest lane wait", round, waiting)
+		}
+	}
+}

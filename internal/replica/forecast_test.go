@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+// forecasting returns an operator that has seen every lane list a thousand bundles, and so many that it has not seen.
+func forecasting(t *testing.T, count int) (c *chainBench, items []pool.Item) {
+	c = newBench(t).onChain()
+	c.finalRules.Bundles = true
+	c.forecast.earn(1000, 1)
+	for range count {
+		items = append(items, c.bundle("", protocol.ID{}, 10*time.Second, 3))
+	}
+	return c, items
+}
+
+// loadsFor has every link read its lane's report of some items, and returns how many runs the voter then loads to store those.
+func (c *chainBench) loadsFor(items []pool.Item) uint64 {
+	var events []Event
+	for author := 1; author < c.Genesis.N(); author++ {
+		event, err := c.Decode(author, c.report(author, pool.Short, items...))
+		must(c.t, err)
+		events = append(events, event)
+	}
+	before := c.counts.Loaded
+	for _, event := range events {
+		event()
+	}
+	return c.counts.Loaded - before
+}
+
+func TestWhatAnOperatorRefusesIsRoutineOnlyIfItIsBehind(t *testing.T) {
+	for _, behind := range []bool{true, false} {
+		c, items := forecasting(t, 10)
+		c.forecast.behind.Store(behind)
+		end := c.Log.End()
+		c.refuse(items...)
+		if logged, loads := c.Log.End() > end, c.loadsFor(items); logged != behind || (loads == 0) != behind {
+			t.Errorf("behind %v: logged %v, and %d runs loaded", behind, logged, loads)
+		}
+	}
+}
+
+func TestWhatIsFetchedInBulkIsRoutineAndOutlivesARestart(t *testing.T) {
+	c, items := forecasting(t, 100)
+	s, supply := &c.exchange.wants.suppliers[1], []byte{TagSupply}
+	for _, item := range items {
+		supply = pool.Draft(item).Append(supply, pool.Bodies)
+	}
+	s.bulkUntil = time.Hour
+	s.owed.Add(100)
+	c.deliver(1, supply)
+	if loads := c.loadsFor(items); loads > 0 {
+		t.Errorf("%d runs were loaded", loads)
+	}
+	c.sync()
+	if c.restart(false); c.pool.Tx(items[99].Ref).Body == nil || len(c.lanes.From(2, c.lanes.Latest(2).Height)[0].Entries) != 100 {
+		t.Error("the log lacks a body or a segment")
+	}
+}
+
+func TestJunkIsLoggedAheadOnlyInProportionToWhatLanesList(t *testing.T) {
+	c, items := forecasting(t, 100)
+	c.forecast.behind.Store(true)
+	c.forecast.credit.Store(0)
+	c.unheard(items[0])
+	end := c.Log.End()
+	if c.refuse(items[1:]...); c.Log.End() == end || c.Log.End()-end > creditPerUnit {
+		t.Errorf("one listed unit let %d bytes be logged", c.Log.End()-end)
+	}
+}
