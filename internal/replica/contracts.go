@@ -18,7 +18,9 @@ import (
 
 // exchangeForListing carries the own lane's segments, and fetches what it is to relay.
 type exchangeForListing interface {
-	bodyFetcher
+	// wantBodies has a run's bodies fetched into the pool, and reports whether there was room for the want.
+	// The caller must repeat it while they are lacking. The other arguments are those of fetch.Fetcher.Want.
+	wantBodies(name pool.Name, txs, word int, holders set.Set) bool
 	// broadcast sends every peer an own segment, once the log holds it durably.
 	broadcast(*lane.Segment)
 	// askedForBodies returns the peers that were first asked for a run's bodies before a time, in vain.
@@ -29,15 +31,10 @@ type exchangeForListing interface {
 
 // exchangeForExecution fetches what a block outputs.
 type exchangeForExecution interface {
-	bodyFetcher
+	// wantOutput has the bodies of some runs fetched from anybody. It returns when to repeat it for those that are still lacking.
+	wantOutput(names []pool.Name) (again time.Duration)
 	// dropWaitingBefore gives up the waiting segments that a checkpoint of that time covers.
 	dropWaitingBefore(frontier protocol.Stamp)
-}
-
-type bodyFetcher interface {
-	// wantBodies has a run's bodies fetched into the pool, and reports whether there was room for the want.
-	// The caller must repeat it while they are lacking. The other arguments are those of fetch.Fetcher.Want.
-	wantBodies(name pool.Name, txs, word int, holders set.Set) bool
 }
 
 // listingForExchange is told what peers list, lack and give.

@@ -83,3 +83,48 @@ func TestNearLiarsWhoNameAllAndGiveNothingSoonDelayNoFlood(t *testing.T) {
 		}
 	}
 }
+
+// One peer drops what is past its serveRate, which is less than a burst.
+func TestAFloodOfOutputsIsAskedOnceOfSeveralPeers(t *testing.T) {
+	b, runs := newBench(t), singles(60_000)
+	for part := range slices.Chunk(runs, 2000) {
+		var names []pool.Name
+		for _, run := range part {
+			names = append(names, run.Name())
+		}
+		b.exchange.wantOutput(names)
+	}
+	asked, all := b.answerWants(runs, func(int) bool { return false }), 0
+	for _, count := range asked {
+		all += count
+	}
+	if all != len(runs) || asked[1]*(lookupCost+usualBytes) > serveRate.Burst || b.exchange.wants.Len() > 0 {
+		t.Errorf("it asked %v, and stated %d wants", asked, b.exchange.wants.Len())
+	}
+}
+
+func TestARequestInBulkGetsBodiesUnlessTheLinkIsTooSlow(t *testing.T) {
+	for confirmAfter, allBodies := range map[time.Duration]bool{time.Millisecond: true, bulkPatience: false} {
+		b := newBench(t)
+		var names []pool.Name
+		for _, item := range b.forgeries(0, 1000) {
+			names = append(names, b.pool.Adopt(pool.Draft(item)).Name())
+		}
+		b.exchange.serveRuns(1, names, needBulk)
+		for b.now.Since += confirmAfter; b.exchange.outlets[1].unconfirmed.Len() > 0; {
+			b.exchange.confirmed(1)
+		}
+		b.settleDown()
+		runs, whole := 0, 0
+		for _, message := range b.sent.all {
+			for in := protocol.NewReader(message[1:]); in.Len() > 0; runs++ {
+				if pool.ReadMention(in, b.Genesis).Draft.Whole() {
+					whole++
+				}
+			}
+		}
+		if runs != len(names) || whole == 0 || (whole == runs) != allBodies {
+			t.Errorf("confirmed after %v, %d runs are supplied, %d with bodies", confirmAfter, runs, whole)
+		}
+	}
+}

@@ -30,7 +30,7 @@ func (xc *exchange) decode(from int, message []byte) (Event, error) {
 		number := in.Uint64()
 		event = func() { xc.inbox.senders[from].answered = number }
 	case tagWant:
-		need, wanted := min(need(in.Uint8()), needBodies), xc.readWanted(in)
+		need, wanted := min(need(in.Uint8()), needBulk), xc.readWanted(in)
 		event = func() { xc.serveRuns(from, wanted, need) }
 	case TagSupply:
 		bytes := in.Len()

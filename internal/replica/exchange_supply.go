@@ -23,6 +23,8 @@ const (
 	roomTime            = 125 * time.Millisecond
 	// A supply that is not confirmed in confirmWithin is taken for lost.
 	confirmWithin = 10 * time.Second
+	// A link that is too slow for the bodies of a flood must not keep segments waiting for their stubs.
+	bulkPatience = fetch.Remembered / 2
 	// maxOrdered bounds the runs that wait for one peer's window.
 	maxOrdered = 2 * fetch.MaxWants
 
@@ -38,6 +40,7 @@ const (
 	needRefs     need = iota
 	preferBodies      // but stubs will do, if the bodies would have to wait
 	needBodies
+	needBulk // bodies, or stubs if those are not held or have waited for bulkPatience
 )
 
 // parcel is a run in the form in which it is to be supplied.
@@ -57,10 +60,18 @@ func (s *shipment) add(p parcel) {
 	s.parcels, s.bytes = append(s.parcels, p), s.bytes+p.run.MentionBytes(p.form)
 }
 
+// lot is what is left of a request in bulk. Its asker repeats none of it for fetch.Remembered, so it needs no table.
+type lot struct {
+	names []pool.Name
+	asked time.Duration
+}
+
 // outlet is the answers and supplies to one peer.
 type outlet struct {
 	answers      answers
 	refs, bodies fifo.Queue[parcel]
+	lots         fifo.Queue[lot]
+	inLots       int // names
 	// asked has when the peer last asked for each parcel that is queued or unconfirmed.
 	asked       map[parcel]time.Duration
 	unconfirmed fifo.Queue[shipment]
@@ -95,6 +106,14 @@ func (xc *exchange) windowLeft(to int) int {
 
 func (xc *exchange) serveRuns(to int, wanted []pool.Name, need need) {
 	o := &xc.outlets[to]
+	if need == needBulk {
+		if len(wanted) > 0 && o.inLots+len(wanted) <= maxOrdered && xc.chargeAnswer(to, lookupCost*len(wanted)) {
+			o.lots.Push(lot{wanted, xc.now.Since})
+			o.inLots += len(wanted)
+			xc.supply(to)
+		}
+		return
+	}
 	var answer shipment
 	for part := range slices.Chunk(wanted, lookupSpan) {
 		if !xc.chargeAnswer(to, lookupCost*len(part)) {
@@ -157,22 +176,57 @@ func (xc *exchange) supply(to int) {
 	for o.unconfirmed.First() != nil && xc.now.Since-o.unconfirmed.First().sent > confirmWithin {
 		o.forgetOldest()
 	}
-	for _, queue := range []*fifo.Queue[parcel]{&o.refs, &o.bodies} {
-		for queue.First() != nil && xc.windowLeft(to) > 0 && xc.served[to].Left(xc.now.Since) {
-			next := shipment{sent: xc.now.Since}
-			for queue.First() != nil && next.bytes <= max(o.room()/4, shortSupply) {
-				if p := queue.Pop(); xc.now.Since-o.asked[p] <= fetch.Remembered {
-					next.add(p)
-				} else {
-					delete(o.asked, p)
-				}
+	for o.refs.Len()+o.bodies.Len()+o.lots.Len() > 0 && xc.windowLeft(to) > 0 && xc.served[to].Left(xc.now.Since) {
+		next, size := shipment{sent: xc.now.Since}, max(o.room()/4, shortSupply)
+		switch {
+		case o.refs.Len() > 0:
+			o.load(&next, &o.refs, size)
+		case o.bodies.Len() > 0:
+			o.load(&next, &o.bodies, size)
+		default:
+			xc.loadLots(to, &next, size)
+		}
+		if xc.ship(to, next); next.bytes <= shortSupply {
+			o.forget(next)
+		} else {
+			o.unconfirmed.Push(next)
+			o.bytes += next.bytes
+		}
+	}
+}
+
+// load fills a shipment from a queue, until it is over a size.
+func (o *outlet) load(s *shipment, queue *fifo.Queue[parcel], size int) {
+	for queue.Len() > 0 && s.bytes <= size {
+		if p := queue.Pop(); s.sent-o.asked[p] <= fetch.Remembered {
+			s.add(p)
+		} else {
+			delete(o.asked, p)
+		}
+	}
+}
+
+// loadLots is load for what was asked in bulk.
+func (xc *exchange) loadLots(to int, s *shipment, size int) {
+	o := &xc.outlets[to]
+	for step := 0; o.lots.Len() > 0 && s.bytes <= size; step++ {
+		l := o.lots.First()
+		if s.sent-l.asked > fetch.Remembered {
+			o.inLots -= len(o.lots.Pop().names)
+			continue
+		}
+		if step%lookupSpan == 0 {
+			xc.pool.WarmBodies(l.names)
+		}
+		if run := xc.pool.Find(l.names[0]); run != nil {
+			p := parcel{run, run.Spelling()}
+			if xc.listing.asked(run, to); s.sent-l.asked < bulkPatience && run.Whole() {
+				p.form = pool.Bodies
 			}
-			if xc.ship(to, next); next.bytes <= shortSupply {
-				o.forget(next)
-			} else {
-				o.unconfirmed.Push(next)
-				o.bytes += next.bytes
-			}
+			s.add(p)
+		}
+		if l.names, o.inLots = l.names[1:], o.inLots-1; len(l.names) == 0 {
+			o.lots.Pop()
 		}
 	}
 }

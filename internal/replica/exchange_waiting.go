@@ -287,7 +287,7 @@ func (xc *exchange) askInBulk(from int, w *waiting, unread time.Duration) {
 		xc.wants.bulk = new(fetch.Bulk)
 	}
 	s, bulk, round := &xc.wants.suppliers[from], xc.wants.bulk, xc.wants.Begin(xc.now.Since, unread, from)
-	need, lacks := s.need(xc.now.Since), w.Lacks()
+	need, lacks := s.need(xc.now.Since, needBulk), w.Lacks()
 	s.looking, s.bulkUntil = s.looking+lacks, xc.now.Since+unread+fetch.Patience
 	var names []pool.Name
 	var txs int

@@ -33,14 +33,16 @@ const usualBytes = 256
 // maxOwed bounds the transactions that a peer may supply without being asked for more.
 const maxOwed = 1 << 20
 
-// statedRate bounds the runs that one peer's segments may want one by one. The rest are asked for in bulk.
+// statedRate bounds the runs that one peer's segments, or the blocks' outputs, may want one by one. The rest are asked for in bulk.
 var statedRate = budget.Rate{PerSecond: 1 << 10, Burst: 1 << 9}
 
 // wants is all that the node is asking its peers for, but for segments and blocks.
 type wants struct {
 	*fetch.Fetcher[lack]
-	bulk      *fetch.Bulk // belongs to the Serve stage, and lasts while any segment waits
-	suppliers [protocol.MaxOperators]supplier
+	bulk         *fetch.Bulk   // belongs to the Serve stage, and lasts while any segment waits
+	outputs      fetch.Bulk    // of bodies that blocks output
+	outputsUntil time.Duration // when it has nothing left to remember
+	suppliers    [protocol.MaxOperators]supplier
 }
 
 // supplier is what one peer has been asked for.
@@ -54,9 +56,10 @@ type supplier struct {
 	owed atomic.Int64
 }
 
-func (s *supplier) need(now time.Duration) need {
+// need returns what to ask it for with a segment's runs, at most.
+func (s *supplier) need(now time.Duration, most need) need {
 	if s.waste.Left(now) {
-		return preferBodies
+		return most
 	}
 	return needRefs
 }
@@ -74,6 +77,48 @@ func (xc *exchange) wantBodies(name pool.Name, txs, word int, holders set.Set) b
 	return xc.wants.Want(xc.now.Since, lack{name, true}, txs, word, holders)
 }
 
+func (xc *exchange) wantOutput(names []pool.Name) (again time.Duration) {
+	now := xc.now.Since
+	if !xc.wants.mayState(xc.Self, now, len(names)) {
+		return xc.askAnybody(names)
+	}
+	for _, name := range names {
+		calls := name.Key.Count()
+		if run := xc.pool.Find(name); run != nil {
+			calls = run.Calls()
+		}
+		if !xc.wantBodies(name, calls, xc.Self, set.Set{}) {
+			return now + grace // the table is full
+		}
+	}
+	return now + waitAgain
+}
+
+// askAnybody asks for bodies in bulk, of the nearest peers that have budget left. It returns when to ask again.
+func (xc *exchange) askAnybody(names []pool.Name) (again time.Duration) {
+	now, unread, keys := xc.now.Since, xc.unread(), make([]pool.Key, len(names))
+	for i, name := range names {
+		keys[i] = name.Key
+	}
+	again, xc.wants.outputsUntil = now+grace, now+unread+fetch.Patience
+	for _, to := range xc.wants.Nearest() {
+		if !xc.wants.askable(to, now) {
+			continue
+		}
+		var claimed []pool.Name
+		round := xc.wants.Begin(now, unread, to)
+		for i := range xc.wants.outputs.Claim(round, keys) {
+			claimed = append(claimed, names[i])
+		}
+		xc.wants.End(round)
+		xc.noteAsked(to, len(claimed), xc.sendWants(to, claimed, needBulk))
+		if again = now + waitAgain; len(claimed) == len(names) {
+			break
+		}
+	}
+	return again
+}
+
 func (xc *exchange) askedForBodies(name pool.Name, before time.Duration) set.Set {
 	return xc.wants.AskedBefore(lack{name, true}, before)
 }
@@ -88,6 +133,9 @@ func (xc *exchange) lacks(l lack) bool {
 
 // ask sends the requests that are due.
 func (xc *exchange) ask() {
+	if xc.now.Since > xc.wants.outputsUntil {
+		xc.wants.outputs = fetch.Bulk{}
+	}
 	for to, lacks := range xc.wants.Tick(xc.now.Since, xc.unread(), xc.lacks) {
 		var runs, bodies []pool.Name
 		for _, l := range lacks {
@@ -97,7 +145,7 @@ func (xc *exchange) ask() {
 				runs = append(runs, l.Name)
 			}
 		}
-		txs := xc.sendWants(to, runs, xc.wants.suppliers[to].need(xc.now.Since))
+		txs := xc.sendWants(to, runs, xc.wants.suppliers[to].need(xc.now.Since, preferBodies))
 		xc.noteAsked(to, len(lacks), txs+xc.sendWants(to, bodies, needBodies))
 	}
 }

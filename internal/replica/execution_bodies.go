@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/set"
@@ -29,25 +31,22 @@ func (ex *execution) chaseBodies() {
 			txs += s.calls
 			continue
 		}
-		s.wantAt, s.calls = ex.now.Since+waitAgain, 0
+		var names []pool.Name
+		s.calls = 0
 		for i := s.whole; i < len(s.ordered.Txs); i++ {
 			pool.WarmAhead(s.ordered.Txs, i)
 			tx := ex.pool.Best(s.ordered.Txs[i])
-			if s.calls += tx.Calls(); tx.Body == nil && !ex.wantBody(tx) {
-				s.wantAt = ex.now.Since + grace // the table is full
-				return
+			if s.calls += tx.Calls(); tx.Body != nil {
+				continue
+			}
+			if run := ex.frameOf(tx); run != nil {
+				names = append(names, run.Name())
+			} else {
+				names = append(names, tx.Name())
 			}
 		}
-		txs += s.calls
+		s.wantAt, txs = ex.exchange.wantOutput(slices.Compact(names)), txs+s.calls
 	}
-}
-
-func (ex *execution) wantBody(tx *pool.Tx) bool {
-	name, calls := tx.Name(), tx.Calls()
-	if run := ex.frameOf(tx); run != nil {
-		name, calls = run.Name(), run.Len()
-	}
-	return ex.exchange.wantBodies(name, calls, ex.Self, set.Set{})
 }
 
 // frameOf returns the run to ask for in place of a transaction, or nil.

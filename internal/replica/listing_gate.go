@@ -47,7 +47,7 @@ func (ls *listing) mayFollow(id protocol.ID) bool {
 
 // noteDeath marks a run as done if it is a bundle that has expired below the final horizon.
 func (ls *listing) noteDeath(run *pool.Run) {
-	if run.IsBundle() && run.Txs[0].Expiry() < ls.execution.horizon() {
+	if run.IsBundle() && protocol.ID(run.Digest).UnitExpiry() < ls.execution.horizon() {
 		run.Txs[0].Done = true
 	}
 }

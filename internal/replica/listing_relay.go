@@ -98,7 +98,7 @@ func (ls *listing) noteEntries(lister int, entries []lane.Entry) {
 				run.Relay |= renewed
 			}
 		}
-		if run.Relay&sought != 0 {
+		if run.Relay&sought != 0 && before <= 2*f { // its next try tells of any more holders
 			ls.seek(run, lister, set.Of(lister))
 		}
 		if run.Relay&queued == 0 && !joining {
@@ -193,12 +193,12 @@ func (ls *listing) prepare(run *pool.Run, stamp protocol.Stamp) progress {
 	if !timely || !needed {
 		return refused
 	}
-	open, unchecked := 0, false
+	open, unchecked, calls := 0, false, run.Calls()/run.Len()
 	for _, tx := range run.Txs {
 		if tx.Listed || tx.Done {
 			continue
 		}
-		if open, unchecked = open+tx.Calls()+len(tx.Body)/relayBytes, unchecked || tx.Check.Verdict() == pool.Unknown; tx.Body == nil {
+		if open, unchecked = open+calls+len(tx.Body)/relayBytes, unchecked || tx.Check.Verdict() == pool.Unknown; tx.Body == nil {
 			return underway
 		}
 	}

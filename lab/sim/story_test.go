@@ -158,8 +158,8 @@ func TestField05AllLosePowerAtEveryStep(t *testing.T) {
 	}
 }
 
+// It runs alone, since other tests would draw runs' numbers, and so spread the ledger's notes over more pages.
 func TestField06NothingGrowsInALongRun(t *testing.T) {
-	t.Parallel()
 	s := story(6 * time.Minute)
 	s.Tick, s.Gap, s.RetainBytes = 100*ms, 100*ms, 1<<20
 	direct(t, s, func(w *world) {

@@ -2,24 +2,26 @@
 // callers give the time since any fixed moment.
 package budget
 
-import (
-	"time"
-
-	"golang.org/x/time/rate"
-)
+import "time"
 
 // Rate is how much may be spent, and how much may be saved up.
 type Rate struct{ PerSecond, Burst int }
 
 // Meter is one account of spending at a Rate, which must be the same in every call.
 // The zero value is full. It belongs to one goroutine.
-type Meter struct{ limiter *rate.Limiter }
+type Meter struct {
+	rate  Rate
+	spent float64 // and not yet earned back, as of at
+	at    time.Duration
+}
 
-func moment(since time.Duration) time.Time { return time.Unix(0, 0).Add(since) }
+func (m *Meter) spentAt(now time.Duration) float64 {
+	return max(m.spent-max(now-m.at, 0).Seconds()*float64(m.rate.PerSecond), 0)
+}
 
 // Left reports whether anything is left.
 func (m *Meter) Left(now time.Duration) bool {
-	return m.limiter == nil || m.limiter.TokensAt(moment(now)) >= 1
+	return m.rate == Rate{} || m.spentAt(now)+1 <= float64(m.rate.Burst)
 }
 
 // Take spends cost if anything is left, so no single cost is too large.
@@ -33,11 +35,7 @@ func (m *Meter) Take(r Rate, now time.Duration, cost int) bool {
 
 // Fine spends cost even if nothing is left, up to a debt of one burst.
 func (m *Meter) Fine(r Rate, now time.Duration, cost int) {
-	if m.limiter == nil {
-		m.limiter = rate.NewLimiter(rate.Limit(r.PerSecond), r.Burst)
-	}
-	at := moment(now)
-	m.limiter.ReserveN(at, min(cost, r.Burst, r.Burst+int(m.limiter.TokensAt(at))))
+	*m = Meter{r, min(m.spentAt(now)+float64(min(cost, r.Burst)), float64(2*r.Burst)), now}
 }
 
 // Ration is a Meter for a remedy that suits a trickle and worsens a flood. Once
