@@ -14,6 +14,7 @@
 //   - CARRY takes any limbs. It leaves 51 bits, plus at most 19 * 2^13, so tight.
 
 #include "textflag.h"
+#include "curve_amd64.h"
 #include "transpose_amd64.h"
 
 #define CONSTANTS \
@@ -85,10 +86,9 @@
 	FOLD
 
 #define NEXT(loop) ADDQ $320, DI; ADDQ $320, SI; ADDQ $320, DX; DECQ CX; JNZ loop
-#define RETURN VZEROUPPER; RET
 
-// func mul(out, a, b []field8)
-TEXT ·mul(SB), NOSPLIT, $0-72
+// func mulIFMA(out, a, b []field8)
+TEXT ·mulIFMA(SB), NOSPLIT, $0-72
 	MOVQ out_base+0(FP), DI
 	MOVQ out_len+8(FP), CX
 	MOVQ a_base+24(FP), SI
@@ -99,8 +99,8 @@ loop:
 	NEXT(loop)
 	RETURN
 
-// func add(out, a, b []field8)
-TEXT ·add(SB), NOSPLIT, $0-72
+// func addIFMA(out, a, b []field8)
+TEXT ·addIFMA(SB), NOSPLIT, $0-72
 	MOVQ out_base+0(FP), DI
 	MOVQ out_len+8(FP), CX
 	MOVQ a_base+24(FP), SI
@@ -111,8 +111,8 @@ loop:
 	NEXT(loop)
 	RETURN
 
-// func sub(out, a, b []field8)
-TEXT ·sub(SB), NOSPLIT, $0-72
+// func subIFMA(out, a, b []field8)
+TEXT ·subIFMA(SB), NOSPLIT, $0-72
 	MOVQ out_base+0(FP), DI
 	MOVQ out_len+8(FP), CX
 	MOVQ a_base+24(FP), SI
@@ -123,8 +123,8 @@ loop:
 	NEXT(loop)
 	RETURN
 
-// func square(out, a []field8, times int)
-TEXT ·square(SB), NOSPLIT, $0-56
+// func squareIFMA(out, a []field8, times int)
+TEXT ·squareIFMA(SB), NOSPLIT, $0-56
 	MOVQ a_base+24(FP), SI
 	MOVQ times+48(FP), BX
 	CONSTANTS
@@ -144,8 +144,8 @@ loop:
 #define PROBE(x) VPADDQ x, Z15, Z15; VPSRLQ $51, Z15, Z15
 #define RIPPLE(x, next) SPLIT(x, Z15); VPADDQ Z15, next, next
 
-// func normalize(out, a []field8)
-TEXT ·normalize(SB), NOSPLIT, $0-48
+// func normalizeIFMA(out, a []field8)
+TEXT ·normalizeIFMA(SB), NOSPLIT, $0-48
 	MOVQ out_base+0(FP), DI
 	MOVQ out_len+8(FP), CX
 	MOVQ a_base+24(FP), SI
@@ -163,74 +163,29 @@ loop:
 
 #define MASKED(OP, m, a, b, c, d, e) OP m, K1, a; OP 64+m, K1, b; OP 128+m, K1, c; OP 192+m, K1, d; OP 256+m, K1, e
 
-// func choose(f, other *field8, which uint8)
-TEXT ·choose(SB), NOSPLIT, $0-17
+// func chooseIFMA(f, other *field8, which uint8)
+TEXT ·chooseIFMA(SB), NOSPLIT, $0-17
 	MOVQ  f+0(FP), DI
 	MOVQ  other+8(FP), SI
 	KMOVB which+16(FP), K1
 	GET(0(DI)); MASKED(VMOVDQU64, 0(SI), Z10, Z11, Z12, Z13, Z14); PUT(0(DI))
 	RETURN
 
-// The points p and q, and the temporaries, which have the names that RFC 8032 gives them.
-#define PX 0(DI)
-#define PY 320(DI)
-#define PZ 640(DI)
-#define PT 960(DI)
-#define QX 0(SI)
-#define QY 320(SI)
-#define QZ 640(SI)
-#define QT 960(SI)
-#define A 0(BX)
-#define B 320(BX)
-#define C 640(BX)
-#define D 960(BX)
-#define E 1280(BX)
-#define F 1600(BX)
-#define G 1920(BX)
-#define H 2240(BX)
-#define TEMPORARIES MOVQ SP, BX; ADDQ $63, BX; ANDQ $~63, BX
-
-// FINISH_SUM takes A, B and C loose, and D up to twice that. Here and below, the steps
-// are ordered so that none needs the one just before it, where that can be helped.
-#define FINISH_SUM \
-	GET(D); MINUS(C); CARRY; PUT(F); \
-	GET(D); PLUS(C); CARRY; PUT(G); \
-	GET(B); MINUS(A); CARRY; PUT(E); \
-	GET(B); PLUS(A); CARRY; PUT(H); \
-	PRODUCT(F, G); CARRY; PUT(PZ); \
-	PRODUCT(E, F); CARRY; PUT(PX); \
-	PRODUCT(G, H); CARRY; PUT(PY); \
-	PRODUCT(E, H); CARRY; PUT(PT)
-
-// func addPoints(p, q *point8, twoD *field8)
-TEXT ·addPoints(SB), 0, $2624-24
+// func addPointsIFMA(p, q *point8, twoD *field8)
+TEXT ·addPointsIFMA(SB), 0, $2624-24
 	MOVQ p+0(FP), DI
 	MOVQ q+8(FP), SI
 	MOVQ twoD+16(FP), DX
 	CONSTANTS
 	TEMPORARIES
-	PRODUCT(QT, 0(DX)); CARRY; PUT(C)
-	GET(PY); MINUS(PX); CARRY; PUT(E)
-	GET(QY); MINUS(QX); CARRY; PUT(F)
-	GET(PY); PLUS(PX); CARRY; PUT(G)
-	GET(QY); PLUS(QX); CARRY; PUT(H)
-	PRODUCT(PZ, QZ); TWICE; PUT(D)
-	PRODUCT(PT, C); PUT(C)
-	PRODUCT(E, F); PUT(A)
-	PRODUCT(G, H); PUT(B)
-	FINISH_SUM
+	ADD_POINTS
 	RETURN
 
-// The fields of an affine8, moved on to one lane. SIGNED puts the first in every lane
-// of the right factor, but the second in the lanes that subtract.
-#define Y_MINUS_X 0(SI)
-#define Y_PLUS_X 320(SI)
-#define XY2D 640(SI)
-#define MINUS_XY2D 960(SI)
 #define SIGNED(m, negated) LOAD(VPBROADCASTQ, m, Z5, Z6, Z7, Z8, Z9); MASKED(VPBROADCASTQ, negated, Z5, Z6, Z7, Z8, Z9)
+#define SIGNED_PRODUCT(a, m, negated) LEFT(a); SIGNED(m, negated); MULTIPLY
 
-// func addAffine(p *point8, q *affine8, lane int, negative uint8)
-TEXT ·addAffine(SB), 0, $2624-25
+// func addAffineIFMA(p *point8, q *affine8, lane int, negative uint8)
+TEXT ·addAffineIFMA(SB), 0, $2624-25
 	MOVQ  p+0(FP), DI
 	MOVQ  q+8(FP), SI
 	MOVQ  lane+16(FP), AX
@@ -238,37 +193,20 @@ TEXT ·addAffine(SB), 0, $2624-25
 	KMOVB negative+24(FP), K1
 	CONSTANTS
 	TEMPORARIES
-	GET(PY); MINUS(PX); CARRY; PUT(E)
-	GET(PY); PLUS(PX); CARRY; PUT(G)
-	GET(PZ); TWICE; PUT(D)
-	LEFT(PT); SIGNED(XY2D, MINUS_XY2D); MULTIPLY; PUT(C)
-	LEFT(E); SIGNED(Y_MINUS_X, Y_PLUS_X); MULTIPLY; PUT(A)
-	LEFT(G); SIGNED(Y_PLUS_X, Y_MINUS_X); MULTIPLY; PUT(B)
-	FINISH_SUM
+	ADD_AFFINE
 	RETURN
 
-// func double(p *point8, times int)
-TEXT ·double(SB), 0, $2624-16
+// func doubleIFMA(p *point8, times int)
+TEXT ·doubleIFMA(SB), 0, $2624-16
 	MOVQ p+0(FP), DI
 	MOVQ times+8(FP), CX
 	CONSTANTS
 	TEMPORARIES
 loop:
-	SQUARE(PY); PUT(B)
-	SQUARE(PX); PUT(A)
-	GET(PX); PLUS(PY); CARRY; PUT(D)
-	SQUARE(PZ); TWICE; PUT(C)
-	SQUARE(D); PUT(D)
-	GET(A); MINUS(B); CARRY; PUT(G)
-	GET(A); PLUS(B); CARRY; PUT(H)
-	GET(A); MINUS(B); PLUS(C); CARRY; PUT(F)
-	GET(A); PLUS(B); MINUS(D); CARRY; PUT(E)
-	PRODUCT(G, H); CARRY; PUT(PY)
-	PRODUCT(E, F); CARRY; PUT(PX)
-	PRODUCT(F, G); CARRY; PUT(PZ)
+	DOUBLE
 	DECQ CX
 	JNZ  loop
-	PRODUCT(E, H); CARRY; PUT(PT) // doubling reads no T, so only the last round needs one
+	FINISH_DOUBLING
 	RETURN
 
 #define ROWS \
@@ -283,16 +221,16 @@ loop:
 	VMOVDQU64 Z8, at(AX); VMOVDQU64 Z9, at(BX); VMOVDQU64 Z10, at(CX); VMOVDQU64 Z11, at(DX); \
 	VMOVDQU64 Z12, at(R8); VMOVDQU64 Z13, at(R9); VMOVDQU64 Z14, at(R10); VMOVDQU64 Z15, at(R11)
 
-// func gather(p *point8, rows *[8]*row)
-TEXT ·gather(SB), NOSPLIT, $0-16
+// func gatherIFMA(p *point8, rows *[8]*row)
+TEXT ·gatherIFMA(SB), NOSPLIT, $0-16
 	MOVQ p+0(FP), DI
 	MOVQ rows+8(FP), SI
 	ROWS
 	GATHER(0); GATHER(64); GATHER(128)
 	RETURN
 
-// func scatter(p *point8, rows *[8]*row)
-TEXT ·scatter(SB), NOSPLIT, $0-16
+// func scatterIFMA(p *point8, rows *[8]*row)
+TEXT ·scatterIFMA(SB), NOSPLIT, $0-16
 	MOVQ p+0(FP), DI
 	MOVQ rows+8(FP), SI
 	ROWS

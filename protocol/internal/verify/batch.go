@@ -30,8 +30,8 @@
 //
 // A Key uses no weights: it checks the three conditions as they stand.
 //
-// The arithmetic is done by an engine: eight AVX-512 IFMA lanes where the processor
-// has them, and otherwise curve25519-voi. GODEBUG=cpu.avx512dq=off selects the latter.
+// The arithmetic is done by an engine: eight lanes of AVX-512 IFMA or of AVX2, or else
+// curve25519-voi. GODEBUG=cpu.avx512dq=off rules out the first, and cpu.avx2=off the second.
 package verify
 
 import (

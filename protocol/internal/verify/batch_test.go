@@ -38,6 +38,9 @@ func engines() map[string]engine {
 	if _, same := newEngine().(*library); !same {
 		all["lanes"] = newEngine()
 	}
+	if mixed, ok := newEngine().(interface{ lanesAlone() engine }); ok {
+		all["lanes"], all["by size"] = mixed.lanesAlone(), all["lanes"]
+	}
 	return all
 }
 

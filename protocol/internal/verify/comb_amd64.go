@@ -44,7 +44,7 @@ type combTables struct {
 }
 
 func newTables(encoding *[32]byte) tables {
-	if !hasLanes {
+	if !hasIFMA {
 		return newLibraryTables(encoding)
 	}
 	if !wellFormedKey(encoding) {

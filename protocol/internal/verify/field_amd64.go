@@ -17,24 +17,47 @@ type field8 [5][8]uint64
 // These work on len(out) values, which must be at least one. The inputs must be as
 // long, and out may be one of them.
 
-//go:noescape
-func mul(out, a, b []field8)
+func mul(out, a, b []field8) {
+	if hasIFMA {
+		mulIFMA(out, a, b)
+	} else {
+		mulAVX2(out, a, b)
+	}
+}
 
-//go:noescape
-func add(out, a, b []field8)
+func add(out, a, b []field8) {
+	if hasIFMA {
+		addIFMA(out, a, b)
+	} else {
+		addAVX2(out, a, b)
+	}
+}
 
-//go:noescape
-func sub(out, a, b []field8)
+func sub(out, a, b []field8) {
+	if hasIFMA {
+		subIFMA(out, a, b)
+	} else {
+		subAVX2(out, a, b)
+	}
+}
 
 // square squares a the given number of times, which must be at least one.
-//
-//go:noescape
-func square(out, a []field8, times int)
+func square(out, a []field8, times int) {
+	if hasIFMA {
+		squareIFMA(out, a, times)
+	} else {
+		squareAVX2(out, a, times)
+	}
+}
 
 // normalize gives the one form whose limbs are below 2^51 and whose value is below p.
-//
-//go:noescape
-func normalize(out, a []field8)
+func normalize(out, a []field8) {
+	if hasIFMA {
+		normalizeIFMA(out, a)
+	} else {
+		normalizeAVX2(out, a)
+	}
+}
 
 func (f *field8) set(lane int, l limbs) {
 	f[0][lane], f[1][lane], f[2][lane], f[3][lane], f[4][lane] = l[0], l[1], l[2], l[3], l[4]
@@ -50,9 +73,13 @@ func (f *field8) isZero(lane int) bool {
 }
 
 // choose copies the lanes of other whose bits are set in which.
-//
-//go:noescape
-func choose(f, other *field8, which uint8)
+func choose(f, other *field8, which uint8) {
+	if hasIFMA {
+		chooseIFMA(f, other, which)
+	} else {
+		chooseAVX2(f, other, which)
+	}
+}
 
 // limbsOf reads 255 bits, and ignores the top one.
 func limbsOf(b *[32]byte) limbs {

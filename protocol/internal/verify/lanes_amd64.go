@@ -3,20 +3,38 @@ package verify
 import (
 	"slices"
 	"sync"
-
-	"golang.org/x/sys/cpu"
 )
 
 // scalarBits is the length of L.
 const scalarBits = 253
 
-var hasLanes = cpu.X86.HasAVX512F && cpu.X86.HasAVX512DQ && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512IFMA
-
 func newEngine() engine {
-	if hasLanes {
+	switch {
+	case hasIFMA:
 		return &lanes{scratch: new(scratch)}
+	case hasLanes:
+		few := new(library)
+		return &bySize{engine: few, few: few, many: &lanes{scratch: new(scratch)}}
 	}
 	return new(library)
+}
+
+// bySize is the engine for AVX2, whose lanes cost too much to be left empty.
+type bySize struct {
+	engine    // that of the last decode
+	few, many engine
+}
+
+// leastForLanes is the number of signatures from which AVX2 is quicker than the library.
+const leastForLanes = 24
+
+func (b *bySize) hash(inputs [][]byte, digests [][64]byte) { hashEach(inputs, digests) }
+
+func (b *bySize) decode(encodings [][32]byte, firstR int, onCurve []bool) {
+	if b.engine = b.few; len(encodings)-firstR >= leastForLanes {
+		b.engine = b.many
+	}
+	b.engine.decode(encodings, firstR, onCurve)
 }
 
 // lanes is the engine that works on eight values at once.

@@ -18,9 +18,40 @@ const tight = 1 << 52
 
 func newLanes(t testing.TB) *lanes {
 	if !hasLanes {
-		t.Skip("this processor has no AVX-512 IFMA")
+		t.Skip("this processor has no AVX2")
 	}
-	return newEngine().(*lanes)
+	return &lanes{scratch: new(scratch)}
+}
+
+func (b *bySize) lanesAlone() engine { return b.many }
+
+// A processor with IFMA would otherwise never run the other machine.
+func TestAVX2GivesTheSameAnswers(t *testing.T) {
+	if !hasIFMA {
+		t.Skip("the other tests have shown it")
+	}
+	hasIFMA = false
+	t.Cleanup(func() { hasIFMA = true })
+	for name, test := range map[string]func(*testing.T){
+		"ArithmeticHoldsAtTheBoundsOfItsLimbs":     TestArithmeticHoldsAtTheBoundsOfItsLimbs,
+		"DecodingMatchesTheLibrary":                TestDecodingMatchesTheLibrary,
+		"PointOperationsMatchTheLibrary":           TestPointOperationsMatchTheLibrary,
+		"SumsMatchTheLibraryAtEveryWidth":          TestSumsMatchTheLibraryAtEveryWidth,
+		"LanesDoNotAllocate":                       TestLanesDoNotAllocate,
+		"CraftedSignaturesGetTheLibrarysVerdicts":  TestCraftedSignaturesGetTheLibrarysVerdicts,
+		"RandomBatchesGetTheLibrarysVerdicts":      TestRandomBatchesGetTheLibrarysVerdicts,
+		"ErrorsThatCancelAreFound":                 TestErrorsThatCancelAreFound,
+		"WeightsAreFreshAndUseEveryBit":            TestWeightsAreFreshAndUseEveryBit,
+		"TheWorkIsBounded":                         TestTheWorkIsBounded,
+		"ALongBatchIsCheckedInPieces":              TestALongBatchIsCheckedInPieces,
+		"SignaturesOnMessagesOfEveryLength":        TestSignaturesOnMessagesOfEveryLength,
+		"OneBadSignatureIsFoundInEveryPlace":       TestOneBadSignatureIsFoundInEveryPlace,
+		"TheExactCheckHoldsForExtremeScalars":      TestTheExactCheckHoldsForExtremeScalars,
+		"ErrorsUnderRelatedKeysDoNotCancel":        TestErrorsUnderRelatedKeysDoNotCancel,
+		"VerdictsSurvivePreemptionAndMovingStacks": TestVerdictsSurvivePreemptionAndMovingStacks,
+	} {
+		t.Run(name, test)
+	}
 }
 
 func (l limbs) value() *big.Int {

@@ -29,7 +29,9 @@ type cachedKey struct {
 
 func (*library) overhead() int { return 1 }
 
-func (*library) hash(inputs [][]byte, digests [][64]byte) {
+func (*library) hash(inputs [][]byte, digests [][64]byte) { hashEach(inputs, digests) }
+
+func hashEach(inputs [][]byte, digests [][64]byte) {
 	for i, input := range inputs {
 		digests[i] = sha512.Sum512(input)
 	}

@@ -20,30 +20,50 @@ var (
 )
 
 // gather loads each lane of p from its row.
-//
-//go:noescape
-func gather(p *point8, rows *[8]*row)
+func gather(p *point8, rows *[8]*row) {
+	if hasIFMA {
+		gatherIFMA(p, rows)
+	} else {
+		gatherAVX2(p, rows)
+	}
+}
 
 // scatter stores each lane of p in its row.
-//
-//go:noescape
-func scatter(p *point8, rows *[8]*row)
+func scatter(p *point8, rows *[8]*row) {
+	if hasIFMA {
+		scatterIFMA(p, rows)
+	} else {
+		scatterAVX2(p, rows)
+	}
+}
 
 // addPoints adds q to p, lane by lane. twoD must hold 2d.
-//
-//go:noescape
-func addPoints(p, q *point8, twoD *field8)
+func addPoints(p, q *point8, twoD *field8) {
+	if hasIFMA {
+		addPointsIFMA(p, q, twoD)
+	} else {
+		addPointsAVX2(p, q, twoD)
+	}
+}
 
 // addAffine adds one lane of q to every lane of p, but subtracts it from those
 // whose bits are set in negative.
-//
-//go:noescape
-func addAffine(p *point8, q *affine8, lane int, negative uint8)
+func addAffine(p *point8, q *affine8, lane int, negative uint8) {
+	if hasIFMA {
+		addAffineIFMA(p, q, lane, negative)
+	} else {
+		addAffineAVX2(p, q, lane, negative)
+	}
+}
 
 // double doubles p the given number of times, which must be at least one.
-//
-//go:noescape
-func double(p *point8, times int)
+func double(p *point8, times int) {
+	if hasIFMA {
+		doubleIFMA(p, times)
+	} else {
+		doubleAVX2(p, times)
+	}
+}
 
 func (p *point8) add(q *point8) { addPoints(p, q, &twoD[0]) }
 

@@ -17,6 +17,10 @@ type hasher struct {
 func compress(state *[8][8]uint64, blocks *[8][128]byte, constants *[80]uint64, active uint8)
 
 func (h *hasher) hash(inputs [][]byte, digests [][64]byte) {
+	if !hasIFMA {
+		hashEach(inputs, digests)
+		return
+	}
 	for eight := range slices.Chunk(inputs, 8) {
 		for i, word := range firstState {
 			h.state[i] = [8]uint64{word, word, word, word, word, word, word, word}
