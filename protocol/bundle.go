@@ -81,6 +81,17 @@ func (b Bundle) Validate(network Hash) error { return b.validate(network, MaxPay
 func (g *Genesis) ValidateBundle(b Bundle) error { return b.validate(g.network, g.Params.MaxPayload) }
 
 func (b Bundle) validate(network Hash, maxPayload int) error {
+	if err := b.validateShape(network, maxPayload); err != nil {
+		return err
+	}
+	if root, _ := b.subtree(b.packedCalls(), uint64(b.Header().CallCount())); root != b.Header().root() {
+		return errBundleRoot
+	}
+	return nil
+}
+
+// validateShape is all of validate but the root.
+func (b Bundle) validateShape(network Hash, maxPayload int) error {
 	_, rest, err := CutBundle(b)
 	if err != nil {
 		return err
@@ -88,17 +99,10 @@ func (b Bundle) validate(network Hash, maxPayload int) error {
 	if len(rest) > 0 {
 		return errBundleTrailer
 	}
-	header := b.Header()
-	if err := header.Validate(network); err != nil {
+	if err := b.Header().Validate(network); err != nil {
 		return err
 	}
-	if err := b.checkLayout(maxPayload); err != nil {
-		return err
-	}
-	if root, _ := b.subtree(b.packedCalls(), uint64(header.CallCount())); root != header.root() {
-		return errBundleRoot
-	}
-	return nil
+	return b.checkLayout(maxPayload)
 }
 
 // checkLayout accepts only one encoding of any list of calls, so that the root binds every byte but the signatures.
@@ -149,8 +153,12 @@ func (b Bundle) subtree(packed []byte, count uint64) (root Hash, rest []byte) {
 // leaf has the account's key in place of its number, so that a call can be checked without the list of accounts.
 func (c *Call) leaf() Hash {
 	var scratch [256]byte
-	head := append(append(scratch[:0], callLeafPrefix), c.Account[:]...)
-	return hashJoined(binary.BigEndian.AppendUint64(head, c.Nonce), c.Payload)
+	return hashJoined(c.appendLeafHead(scratch[:0]), c.Payload)
+}
+
+// appendLeafHead appends what a leaf hashes before the payload.
+func (c *Call) appendLeafHead(b []byte) []byte {
+	return binary.BigEndian.AppendUint64(append(append(b, callLeafPrefix), c.Account[:]...), c.Nonce)
 }
 
 // Calls yields each call with its index, without copying the payloads.

@@ -56,6 +56,16 @@ func benchmarkBundles(b *testing.B, size int) {
 			must(unit.Bundle.Header().ID(), g.ValidateBundle(unit.Bundle))
 		}
 	})
+	var validator BundleValidator
+	var bundles []Bundle
+	timeCalls(b, "validate together", len(calls), nil, func() {
+		bundles = bundles[:0]
+		for _, unit := range units {
+			unit.Bundle.Header().ID()
+			bundles = append(bundles, unit.Bundle)
+		}
+		validator.Validate(g, bundles)
+	})
 	verifier := NewTxVerifier(g.Network())
 	timeCalls(b, "signatures", len(calls), nil, func() {
 		for i, unit := range units {

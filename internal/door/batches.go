@@ -51,7 +51,7 @@ type batches struct {
 	lastCut   time.Duration
 	cuts      uint64
 	busy      []*Stream
-	verifiers []*protocol.TxVerifier
+	verifiers []*verifier
 }
 
 // queue is one class's batches. They are checked side by side, and handed over in order.
@@ -171,7 +171,7 @@ func (d *Door) Next() (batch *Batch, linger time.Duration) {
 	q := &b.classes[batch.class]
 	q.claimed, q.checking, batch.claimed = q.claimed+1, q.checking+1, now
 	if batch.verifier = pop(&b.verifiers); batch.verifier == nil {
-		batch.verifier = protocol.NewTxVerifier(d.network)
+		batch.verifier = &verifier{TxVerifier: protocol.NewTxVerifier(d.network)}
 	}
 	return batch, 0
 }

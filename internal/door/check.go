@@ -22,7 +22,8 @@ type Batch struct {
 	checks, bytes, ids int
 	bodies             []byte // used again and again, unless the desk keeps them
 
-	verifier  *protocol.TxVerifier
+	verifier  *verifier
+	bundles   []protocol.Bundle
 	items     []deskapi.Item
 	codes     []protocol.Code // each item's refusal, or zero
 	prints    []protocol.Ref  // of each item's bytes, which a bundle's Ref is not
@@ -33,6 +34,12 @@ type Batch struct {
 
 	out     deskapi.Batch
 	replies []letter
+}
+
+// verifier is the memory that a check needs.
+type verifier struct {
+	*protocol.TxVerifier
+	bundles protocol.BundleValidator
 }
 
 // unchecked is the code of an item that follows a forgery. It gets no answer.
@@ -81,9 +88,16 @@ func (b *Batch) seal(kept bool) {
 // check names the batch's units, and gives each its code.
 func (d *Door) check(b *Batch) {
 	for i := range b.frames {
+		if f := &b.frames[i]; f.bundled {
+			b.bundles = append(b.bundles, f.txs[:f.size:f.size])
+		}
+	}
+	bundles, failures := b.bundles, b.verifier.bundles.Validate(d.config.Genesis, b.bundles)
+	for i := range b.frames {
 		f := &b.frames[i]
 		if f.bundled {
-			d.nameBundle(b, f)
+			b.nameBundle(f, bundles[0], failures[0])
+			bundles, failures = bundles[1:], failures[1:]
 			continue
 		}
 		for rest := f.txs; len(rest) > 0; {
@@ -99,10 +113,9 @@ func (d *Door) check(b *Batch) {
 }
 
 // nameBundle lets no verdict rest on the ID, since anyone can put a true header before false calls or signatures.
-func (d *Door) nameBundle(b *Batch, f *frame) {
-	bundle := protocol.Bundle(f.txs[:f.size:f.size])
+func (b *Batch) nameBundle(f *frame, bundle protocol.Bundle, failure error) {
 	id := f.id
-	b.name(f, deskapi.Item{Body: protocol.Unit(bundle), ID: id, Ref: protocol.Ref(id)}, bundle.Fingerprint(id), d.config.Genesis.ValidateBundle(bundle))
+	b.name(f, deskapi.Item{Body: protocol.Unit(bundle), ID: id, Ref: protocol.Ref(id)}, bundle.Fingerprint(id), failure)
 }
 
 func (b *Batch) name(f *frame, item deskapi.Item, fingerprint protocol.Ref, failure error) {
@@ -191,7 +204,7 @@ func (d *Door) settle(b *Batch) {
 }
 
 func (b *Batch) reset() {
-	*b = Batch{bodies: b.bodies, frames: empty(b.frames), items: empty(b.items), codes: b.codes[:0], prints: b.prints[:0], owners: empty(b.owners), waiting: b.waiting,
+	*b = Batch{bodies: b.bodies, bundles: empty(b.bundles), frames: empty(b.frames), items: empty(b.items), codes: b.codes[:0], prints: b.prints[:0], owners: empty(b.owners), waiting: b.waiting,
 		out: deskapi.Batch{Events: b.out.Events[:0], IDs: b.out.IDs[:0]}, replies: empty(b.replies)}
 }
 

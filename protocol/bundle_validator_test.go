@@ -1,0 +1,44 @@
+package protocol
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func TestBundlesGetTheSameVerdictsTogetherAsAlone(t *testing.T) {
+	g, random := sampleGenesis(5), rand.New(rand.NewPCG(3, 4))
+	var good []Bundle
+	for _, count := range []int{1, 2, 3, 4, 5, 6, 7, 8, 9, 31, 100, 513, 1024} {
+		good = append(good, sampleBundle(g, count, min(count, 3), 0, 14, 15, 718, 719, 1, 2, random.IntN(100)))
+	}
+	var v BundleValidator
+	wrongRoots := 0
+	for range 200 {
+		bundles := make([]Bundle, random.IntN(20))
+		for i := range bundles {
+			b := slices.Clone(good[random.IntN(len(good))])
+			switch random.IntN(4) {
+			case 0:
+				b[random.IntN(len(b))] ^= 1 << random.IntN(8)
+			case 1:
+				b = b[:random.IntN(len(b))]
+			}
+			bundles[i] = b
+		}
+		got := v.Validate(g, bundles)
+		for i, b := range bundles {
+			want := g.ValidateBundle(b)
+			if (got[i] == nil) != (want == nil) || want != nil && got[i].Error() != want.Error() {
+				t.Fatalf("bundle %d of %d gets %v, and alone %v", i, len(bundles), got[i], want)
+			}
+			if errors.Is(want, errBundleRoot) {
+				wrongRoots++
+			}
+		}
+	}
+	if wrongRoots == 0 {
+		t.Error("no bundle had a wrong root")
+	}
+}
