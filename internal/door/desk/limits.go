@@ -2,7 +2,6 @@ package desk
 
 import (
 	"cmp"
-	"math"
 	"time"
 
 	"tidewater/internal/door/deskapi"
@@ -25,10 +24,10 @@ type Limits struct {
 	PageBytes int
 }
 
-// limitsFor returns the limits of a process that may use memory bytes. From 4 GiB on,
-// the window holds two thirds of a second of a burst.
+// limitsFor returns the limits of a process that may use memory bytes. With 4 GiB
+// the window holds two thirds of a second of a burst, and from 16 GiB on a million transactions.
 func limitsFor(memory int64) Limits {
-	bytes := uint64(min(cmp.Or(memory, math.MaxInt64), 4<<30))
+	bytes := uint64(min(cmp.Or(memory, 4<<30), 16<<30))
 	return Limits{
 		FirstWindow: deskapi.Credit{Items: 1 << 15, Bytes: 16 << 20},
 		Window:      deskapi.Credit{Items: bytes >> 14, Bytes: bytes >> 6},
