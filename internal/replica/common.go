@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"sync/atomic"
 	"time"
 
 	"tidewater/internal/core/lane"
@@ -9,6 +10,7 @@ import (
 	"tidewater/internal/core/standing"
 	"tidewater/internal/net/peer"
 	"tidewater/internal/store/history"
+	"tidewater/internal/store/wal"
 	"tidewater/protocol"
 )
 
@@ -26,6 +28,7 @@ type common struct {
 	standing *standing.Table
 	recorder *history.Recorder
 	forecast *forecast
+	unstored *atomic.Int32 // the calls of storeAfter that wait for the disk
 
 	edition    editionState
 	counts     Counts
@@ -41,7 +44,7 @@ type seat struct {
 }
 
 func newCommon(config Config) common {
-	c := common{Config: config, seat: seat{committee: config.Genesis}, pool: pool.New(), recorder: history.NewRecorder(config.Log)}
+	c := common{Config: config, seat: seat{committee: config.Genesis}, pool: pool.New(), recorder: history.NewRecorder(config.Log), unstored: new(atomic.Int32)}
 	if c.Author == nil {
 		c.Author = Faithful{}
 	}
@@ -77,7 +80,20 @@ func (c *common) sendSynced(to int, class peer.Class, message []byte) {
 // store runs f on the Store stage once the log is durable as it now stands. A
 // certificate may hold this operator's vote, which must not get out before that.
 func (c *common) store(f func()) {
-	c.Env.Synced(func() { c.Env.Go(Store, func() Event { f(); return nil }) })
+	c.storeAfter(c.Log.End(), f)
+}
+
+// storeAfter is store for what needs the log to be durable only up to end. It passes no earlier call.
+func (c *common) storeAfter(end wal.Loc, f func()) {
+	start := func() {
+		c.Env.Go(Store, func() Event { f(); return nil })
+		c.unstored.Add(-1)
+	}
+	if c.unstored.Add(1) == 1 && c.Log.Synced() >= end {
+		start()
+	} else {
+		c.Env.Synced(start)
+	}
 }
 
 func (c *common) failOn(err error) Event {

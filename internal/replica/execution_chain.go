@@ -6,6 +6,7 @@ import (
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/ledger"
+	"tidewater/internal/store/wal"
 	"tidewater/protocol"
 )
 
@@ -41,6 +42,7 @@ type step struct {
 	hash  protocol.Hash
 
 	certifiedAt, executedAt protocol.Stamp
+	committed               wal.Loc // the log's end at this operator's last commit for it, or zero
 
 	final       bool
 	finalAt     time.Duration

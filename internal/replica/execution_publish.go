@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -34,6 +35,15 @@ type retained struct {
 	logEnd     wal.Loc // when it became final
 }
 
+// committed notes this operator's commit. The sync that lets it out is all that the block's page needs.
+func (ex *execution) committed(block protocol.Hash) {
+	for _, s := range ex.chain.steps[ex.chain.published:] {
+		if s.hash == block {
+			s.committed = ex.Log.End()
+		}
+	}
+}
+
 // publish puts final steps, of which the last has a certificate, in the archive.
 func (ex *execution) publish(steps []*step) {
 	last := steps[len(steps)-1]
@@ -48,7 +58,7 @@ func (ex *execution) publish(steps []*step) {
 		}
 	}
 	// The page goes first, so that no checkpoint in the log lacks its window.
-	ex.store(func() { ex.failOn(ex.Archive.Append(final.page())) })
+	ex.storeAfter(cmp.Or(last.committed, ex.Log.End()), func() { ex.failOn(ex.Archive.Append(final.page())) })
 	ex.chain.publish(steps)
 	ex.listing.noteRoom(last.block, last.ordered.Room)
 	ex.listing.awaitRelays(last.block)

@@ -82,12 +82,14 @@ func (h host) Send(to int, m consensus.Message) {
 
 func (h host) Broadcast(m consensus.Message) {
 	// All voters wait for the leader's block, but a quorum can do without its vote.
-	// So a block that still waits for the disk when the next is proposed goes without it.
-	if p, ok := m.(*consensus.Proposal); ok {
-		if late := h.unsent.Swap(p.Block); late != nil {
-			h.Env.Send(Everyone, peer.Urgent, consensus.Encode([]byte{TagConsensus}, &consensus.Blocks{Chain: []*consensus.Block{late}}))
+	// So the block goes ahead, while the vote waits for the disk.
+	switch m := m.(type) {
+	case *consensus.Proposal:
+		if !h.edition.outdated {
+			h.Env.Send(Everyone, peer.Urgent, consensus.Encode([]byte{TagConsensus}, &consensus.Blocks{Chain: []*consensus.Block{m.Block}}))
 		}
-		h.Env.Synced(func() { h.unsent.CompareAndSwap(p.Block, nil) })
+	case *consensus.Commit:
+		h.execution.committed(m.Block)
 	}
 	h.Send(Everyone, m)
 }

@@ -19,7 +19,6 @@ package replica
 
 import (
 	"log/slog"
-	"sync/atomic"
 	"time"
 
 	"tidewater/internal/core/consensus"
@@ -137,8 +136,7 @@ type Replica struct {
 	// down says which links to each peer have ended, and not come back.
 	down [protocol.MaxOperators][peer.Classes]bool
 
-	unsent     atomic.Pointer[consensus.Block] // the last proposed, while it waits for the disk
-	pastDamage wal.Loc                         // a restart that reads the log from below here finds it damaged
+	pastDamage wal.Loc // a restart that reads the log from below here finds it damaged
 	started    bool
 	lead       lead
 	restUntil  time.Duration
