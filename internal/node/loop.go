@@ -131,7 +131,9 @@ func (n *node) report(status replica.Status) {
 
 func (n *node) runClock(ctx context.Context) {
 	wait.Every(ctx, clock.Interval, func() {
-		n.probe(replica.Everyone, n.clock.Tick())
+		if status := n.status.Load(); status == nil || status.Load > 0 || !n.clock.MayRest() {
+			n.probe(replica.Everyone, n.clock.Tick())
+		}
 		env{n}.Synced(func() {}) // a node that signs nothing must still empty its log's buffer
 	})
 }

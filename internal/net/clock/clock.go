@@ -33,6 +33,10 @@ const (
 	// No probe from before a longer one counts any more.
 	maxGap = maxAge
 
+	// A clock within restingError of its peers' may leave out Ticks for longestRest, which is two in three.
+	restingError = 2 * protocol.Millisecond
+	longestRest  = maxAge / 5
+
 	// startPatience is how long a start waits for more peers while its time is disputed.
 	startPatience = 2 * protocol.Second
 
@@ -73,6 +77,7 @@ type Clock struct {
 	estimator    *estimator
 	patientUntil protocol.Stamp // zero before the first estimate
 	last         estimate
+	ticked       protocol.Stamp
 }
 
 // course is the clock's offset from monotonic time: it leaves from at the
@@ -122,8 +127,17 @@ func (c *Clock) InStep() bool { return c.read().inStep }
 func (c *Clock) Tick() []byte {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.ticked = c.monotonic()
 	c.steer()
 	return c.Ping()
+}
+
+// MayRest reports whether a node with nothing to stamp may leave out this Tick.
+func (c *Clock) MayRest() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	r := c.read()
+	return r.inStep && distance(r.offset, c.last.median) < restingError && r.monotonic-c.ticked < longestRest
 }
 
 // Ping returns a probe. Sending one to a peer as it connects speeds start-up.

@@ -29,6 +29,7 @@ type session struct {
 
 	outbox
 	inlet inlet
+	beats int
 
 	// For retire and renew. The certificate is this end's.
 	certificate       *tls.Certificate
@@ -87,9 +88,12 @@ func (s *session) beat() {
 		s.fail(errSilent)
 		return
 	}
+	if s.beats++; s.link.class == Bulk && s.beats%bulkBeats != 0 {
+		return
+	}
 	// On a connection in use, the ping shares the next message's packet.
 	hold := forever
-	if !s.used.Swap(false) {
+	if !s.used.Swap(false) || s.link.class == Bulk {
 		hold = 0
 	}
 	s.enqueue(frame{kind: kindPing}, hold)
