@@ -9,7 +9,7 @@ const mib = 1 << 20
 
 func TestTheHeapGetsRoomOnlyWhenBusyAndNeverThrashes(t *testing.T) {
 	for _, c := range []struct{ live, most, goal uint64 }{
-		{50, 3400, 100}, {400, 3400, 1600}, {900, 3400, 3400}, {3000, 3400, 4500}, {250, 100, 375}, {900, 500, 1350},
+		{50, 3400, 100}, {400, 3400, 1600}, {900, 3400, 3400}, {3000, 3400, 4500}, {250, 100, 375}, {900, 500, 1350}, {3000, 12288, 12000},
 	} {
 		r := room{most: c.most * mib}
 		r.look(c.live*mib, 0)
@@ -62,5 +62,19 @@ func TestAFloodOfOtherFramesThanTransactionsDoesNotMakeTheHeapBusy(t *testing.T)
 	r.look(400*mib, 0)
 	if r.wanted != 0 || r.goal() != 800*mib {
 		t.Errorf("it takes %d MiB, for a goal of %d", r.wanted/mib, r.goal()/mib)
+	}
+}
+
+func TestSpareRoomCostsNoMoreThanHalfOfWhatCollectionsDo(t *testing.T) {
+	// A collection takes 200 ms. A GiB takes 0.05 s to touch on one host, and 5 s on another.
+	for step, want := range map[time.Duration]uint64{100 * time.Microsecond: 1800, 10 * time.Millisecond: 696} {
+		r := room{most: 3400 * mib}
+		r.look(400*mib, 0)
+		for r.earn(200 * time.Millisecond); r.mayTouch(); {
+			r.touch(step)
+		}
+		if r.touched != want*mib {
+			t.Errorf("at %v a step it touched %d MiB, not %d", step, r.touched/mib, want)
+		}
 	}
 }
