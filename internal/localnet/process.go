@@ -17,6 +17,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"tidewater/protocol"
 )
 
 // stopTimeout is how long an operator gets to shut down before it is killed.
@@ -82,8 +84,7 @@ func (n *Network) start(m member) error {
 	command.Env = slices.DeleteFunc(os.Environ(), func(entry string) bool {
 		return strings.HasPrefix(entry, "TIDEWATER_") && !strings.HasPrefix(entry, "TIDEWATER_LOG_")
 	})
-	// Schedulers that each believe they own the machine waste it in spinning.
-	command.Env = append(command.Env, "GOMAXPROCS="+strconv.Itoa(max(2, 2*runtime.GOMAXPROCS(0)/len(n.members()))))
+	command.Env = append(command.Env, "GOMAXPROCS="+strconv.Itoa(n.processors()))
 	// And each would take gigabytes of memory early. The last of two settings counts.
 	command.Env = append([]string{"GOGC=100"}, command.Env...)
 	// In a group of its own, it gets Ctrl-C from us alone.
@@ -98,6 +99,15 @@ func (n *Network) start(m member) error {
 	n.processes[m] = p
 	go n.await(m, p)
 	return nil
+}
+
+// processors returns each process's GOMAXPROCS. Schedulers that each believe they own the machine waste it
+// in spinning. In a large network even a second processor does, since every message wakes its thread.
+func (n *Network) processors() int {
+	if n.Genesis.N() > protocol.MinOperators {
+		return max(1, runtime.GOMAXPROCS(0)/len(n.members()))
+	}
+	return max(2, 2*runtime.GOMAXPROCS(0)/len(n.members()))
 }
 
 func (n *Network) await(m member, p *process) {

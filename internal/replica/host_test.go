@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"testing"
 
 	"tidewater/internal/core/consensus"
@@ -41,4 +42,43 @@ func TestALeaderProposesItsOwnSegmentOnlyOnceItsLogIsSynced(t *testing.T) {
 	if proposed() != segment.Height {
 		t.Error("the block leaves out a segment that is synced")
 	}
+}
+
+func TestALeadersBlockGoesAheadOfItsSyncAndItsVoteDoesNot(t *testing.T) {
+	b := newBench(t)
+	proposal := &consensus.Proposal{Block: &consensus.Block{Height: 1, Cut: consensus.GenesisBlock(b.Genesis.N()).Cut}}
+	expect := func(count int, last consensus.Message) {
+		t.Helper()
+		if len(b.sent.all) != count || !bytes.Equal(b.sent.last[1:], consensus.Encode(nil, last)) {
+			t.Fatalf("it sent %d messages; want %d, and %T last", len(b.sent.all), count, last)
+		}
+	}
+	host{b.Replica}.Broadcast(proposal)
+	expect(1, &consensus.Blocks{Chain: []*consensus.Block{proposal.Block}})
+	for _, release := range b.sent.unsynced {
+		release()
+	}
+	expect(2, proposal)
+}
+
+func TestAPageWaitsOnlyForItsOwnSyncAndForEarlierWork(t *testing.T) {
+	b := newBench(t)
+	b.sent.work, b.sent.unsynced = nil, nil
+	b.recorder.Consensus([]byte("its commit"))
+	committed := b.Log.End()
+	expect := func(started int, complaint string) {
+		t.Helper()
+		if b.storeAfter(committed, func() {}); len(b.sent.work) != started {
+			t.Fatal(complaint)
+		}
+	}
+	expect(0, "it was stored before its commit was durable")
+	_, err := b.Log.Sync()
+	must(t, err)
+	expect(0, "it passed earlier work")
+	for _, release := range b.sent.unsynced {
+		release()
+	}
+	b.recorder.Consensus([]byte("a later vote"))
+	expect(3, "it waits for a later record's sync")
 }
