@@ -64,7 +64,7 @@ func (c *checker) doubtReports(context.Context) error {
 	})
 	c.unheard = map[int][]int{}
 	for position, first := range c.follows {
-		if first == noRow || len(c.liars) == 0 {
+		if first == noRow || len(c.liars) == 0 || first >= 0 && c.rows[first].receiptedBefore(&c.rows[position]) {
 			continue
 		}
 		c.rows[position].doubtful = first == unknownRow || int(first) >= position || c.rows[first].doubtful ||
@@ -86,11 +86,19 @@ func (c *checker) doubtReports(context.Context) error {
 	return nil
 }
 
-// honestTo returns the lanes by which a row is owed the promises: the honest ones, unless some of those may be unheard.
-// Then it is all that are heard, or nil if those are too few.
+// receiptedBefore reports whether r had its receipt before next was sent, and so was decided before any report of that.
+func (r *row) receiptedBefore(next *row) bool {
+	return r.recorded && next.recorded && r.outcome == record.Receipted && r.answered+earlyMargin < min(next.scheduled, next.sent)
+}
+
+// honestTo returns the lanes by which a row is owed the promises: the honest ones that are heard.
+// If those are too few it is all that are heard, or else nil.
 func (c *checker) honestTo(number int, honest []int) []int {
 	unheard := c.unheard[number]
-	if !slices.ContainsFunc(unheard, func(lane int) bool { return slices.Contains(honest, lane) }) {
+	if len(unheard) > 0 {
+		honest = slices.DeleteFunc(slices.Clone(honest), func(lane int) bool { return slices.Contains(unheard, lane) })
+	}
+	if len(honest) >= c.n-c.f {
 		return honest
 	}
 	if len(unheard) > c.f {

@@ -201,7 +201,11 @@ func TestBundlesAreJudgedAsUnits(t *testing.T) {
 			if test.sameBatch {
 				s.batch = func(p int) uint64 { return uint64(p/s.frame - min(max(p-at, 0)/s.frame, 1)) }
 			}
-			r := s.publish().judge()
+			s.publish()
+			for i := range s.frame { // or the predecessor was decided, and every report counts
+				s.callsOf(lone - 20)[i].Answered = s.callsOf(lone)[0].Sent + ms
+			}
+			r := s.judge()
 			if expect(t, r, test.promises...); r.Inversions.Count != 4 {
 				t.Errorf("inversions %+v", r.Inversions)
 			}
@@ -211,7 +215,10 @@ func TestBundlesAreJudgedAsUnits(t *testing.T) {
 
 // Operator 0 lies early on, and operator 1 around the pair, whose first it alone disputes. Both cannot be left out.
 func TestALaneThatWentOutOfTurnOnAChainIsNotHonestToItsLaterBundles(t *testing.T) {
-	for outOfTurn, broken := range map[bool][]int{true: nil, false: {promiseBatch}} {
+	for _, test := range []struct {
+		outOfTurn, pending bool // the second: the chain's last was sent before its predecessor had a receipt
+		broken             []int
+	}{{true, true, nil}, {true, false, []int{promiseBatch}}, {false, true, []int{promiseBatch}}, {false, false, []int{promiseBatch}}} {
 		s := newStory(t, plot{operators: 5, seconds: 14, txs: 1400, frame: 1, jitter: 2 * ms, bundles: true}).unchain()
 		chain, last := []int{200, 201, 500}, protocol.ID{}
 		for _, frame := range chain {
@@ -221,7 +228,7 @@ func TestALaneThatWentOutOfTurnOnAChainIsNotHonestToItsLaterBundles(t *testing.T
 				s.arrivals[frame][operator] = s.txs[frame].Sent + ms
 			}
 		}
-		if outOfTurn {
+		if test.outOfTurn {
 			s.arrivals[chain[0]][0] += 100 * ms
 		}
 		plantPair(s, []time.Duration{10, 60, 30, 40, 50}, []time.Duration{15, 25, 35, 45, 55})
@@ -232,6 +239,17 @@ func TestALaneThatWentOutOfTurnOnAChainIsNotHonestToItsLaterBundles(t *testing.T
 			{Kind: workload.LieFrontrun, Operators: []int{0}, From: time.Second, To: 2500 * ms, Faulty: true, Lying: true},
 			{Kind: workload.LieFrontrun, Operators: []int{1}, From: 5 * time.Second, To: 6 * time.Second, Faulty: true, Lying: true},
 		}
-		expect(t, s.publish().judge(), broken...)
+		if s.publish(); test.pending {
+			s.txs[chain[1]].Answered = s.txs[chain[2]].Sent + ms
+		}
+		expect(t, s.judge(), test.broken...)
+	}
+}
+
+func TestALiarDisputesNothingThoughAnotherLaneIsUnheard(t *testing.T) {
+	c := &checker{n: 9, f: 2}
+	c.unheard = map[int][]int{7: {0}}
+	if got := c.honestTo(7, allBut(9, []int{1})); !slices.Equal(got, allBut(9, []int{0, 1})) {
+		t.Errorf("the bundle is judged by lanes %v", got)
 	}
 }
