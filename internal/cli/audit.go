@@ -62,9 +62,10 @@ type auditRun struct {
 	session   *client.Client
 	console   *console
 	options   audit.Options
-	doublings int       // of the time for which a source is read before the next is
-	shown     time.Time // when progress was last printed
-	advanced  bool      // a block has matched its certificate, and not just one that leads up to a saved file
+	reach     protocol.Stamp // how long before its first named block the range begins
+	doublings int            // of the time for which a source is read before the next is
+	shown     time.Time      // when progress was last printed
+	advanced  bool           // a block has matched its certificate, and not just one that leads up to a saved file
 }
 
 func (c *auditCommand) Run(ctx context.Context, out *console) error {
@@ -117,7 +118,7 @@ func (r *auditRun) auditRange(ctx context.Context) (*audit.Report, error) {
 		return nil, fmt.Errorf("there is no block %d yet; the latest is %d", beyond, head.Height)
 	}
 	if to = max(from, to); r.Last > 0 {
-		from, r.options.FromTime = min(head.Height, to), max(head.Time-protocol.SpanOf(r.Last), 1)
+		from = min(r.reachBack(head, head.Time-protocol.SpanOf(r.Last)), to)
 	} else {
 		r.options.FromHeight = from // an operator with a new disk starts later
 	}
@@ -173,27 +174,37 @@ func (r *auditRun) auditFrom(ctx context.Context, sources []string, from, to uin
 	return nil, failure
 }
 
-// auditSource asks for ever earlier reports until they start at a checkpoint that
-// is early enough.
-func (r *auditRun) auditSource(ctx context.Context, source string, from uint64) (*audit.Report, error) {
-	span := protocol.SpanOf(r.Last) + ledger.CheckpointInterval*5/4
-	enough := r.blocks(span)
-	margin := enough
-	if r.Last > 0 { // an idle network has made fewer blocks, and older ones may be lost
-		margin = uint64(span/rules.Known[len(rules.Known)-1].LongestStep(r.options.Genesis.Latest().Params.Tick)) + 1
-	}
-	for {
-		start := max(from-min(from, margin), 1)
-		report, err := r.auditOnce(ctx, source, start)
-		if !errors.Is(err, audit.ErrOutOfRange) || start == 1 || margin > enough+r.blocks(maxLookBack) {
-			return report, err
-		}
-		if margin < enough {
-			margin = min(2*margin, enough)
-		} else {
-			margin *= 2
+// auditSource asks for ever earlier reports until they start at a checkpoint that is early enough.
+func (r *auditRun) auditSource(ctx context.Context, source string, from uint64) (report *audit.Report, err error) {
+	for _, start := range r.starts(from) {
+		if report, err = r.auditOnce(ctx, source, start); !errors.Is(err, audit.ErrOutOfRange) {
+			break
 		}
 	}
+	return report, err
+}
+
+// starts returns the heights to try for a checkpoint that is r.reach before a block. The first suits an idle network,
+// which makes the fewest blocks. None goes beyond what a busy one needs until that has failed, since older blocks may be lost.
+func (r *auditRun) starts(from uint64) (heights []uint64) {
+	span := r.reach + ledger.CheckpointInterval*5/4
+	idle := uint64(span/rules.Known[len(rules.Known)-1].LongestStep(r.options.Genesis.Latest().Params.Tick)) + 1
+	margins := []uint64{r.blocks(span), r.blocks(span + maxLookBack)}
+	for margin := idle; margin < margins[1]; margin *= 2 {
+		margins = append(margins, margin)
+	}
+	slices.Sort(margins)
+	for _, margin := range margins {
+		heights = append(heights, max(from-min(from, margin), 1))
+	}
+	return slices.Compact(heights)
+}
+
+// reachBack has the audit cover all from a time on, and returns the block from which to look for that.
+func (r *auditRun) reachBack(head protocol.Head, to protocol.Stamp) uint64 {
+	r.options.FromTime = max(min(to, head.Time), 1)
+	r.reach = max(head.Time-r.options.FromTime, 0)
+	return head.Height
 }
 
 // auditOnce reads a source from a height on. With a saved file, any other source only leads up to that.

@@ -49,6 +49,5 @@ func (r *auditRun) explainUnplaced(ctx context.Context, id protocol.ID) (*audit.
 		return r.auditFrom(ctx, r.sources(), 0, 0)
 	}
 	head := r.head()
-	r.options.FromTime = min(audit.LifeBegins(r.options.Genesis, id), head.Time)
-	return r.auditFrom(ctx, r.sources(), head.Height-min(head.Height, r.blocks(head.Time-r.options.FromTime)), head.Height)
+	return r.auditFrom(ctx, r.sources(), r.reachBack(head, audit.LifeBegins(r.options.Genesis, id)), head.Height)
 }

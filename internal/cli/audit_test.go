@@ -11,6 +11,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -225,6 +226,25 @@ func auditPastABadSource(t *testing.T, g *protocol.Genesis, to, cause string, re
 	for _, says := range []string{cause, "Blocks 1 to", "from position 0"} {
 		if status != 0 || !strings.Contains(output, says) {
 			t.Fatalf("want status 0 and %q, got %d and:\n%s", says, status, output)
+		}
+	}
+}
+
+func TestAnAuditLooksBackLittleFurtherThanItMust(t *testing.T) {
+	const head = 1_000_000
+	g := &protocol.Genesis{Params: protocol.DefaultParams()}
+	for _, reach := range []protocol.Stamp{0, protocol.Second, 40 * protocol.Second} {
+		for _, step := range []protocol.Stamp{20, 35, 100, 200} { // the milliseconds between blocks
+			run := &auditRun{options: audit.Options{Genesis: g}, reach: reach}
+			needed := uint64((reach + 2*protocol.Second) / (step * protocol.Millisecond))
+			starts := run.starts(head)
+			first := slices.IndexFunc(starts, func(start uint64) bool { return start <= head-needed })
+			if first < 0 || first > 4 || head-starts[first] > 2*needed {
+				t.Errorf("%d blocks are needed, and the starts are %v", needed, starts)
+			}
+			if young := run.starts(5); !slices.Equal(young, []uint64{1}) {
+				t.Errorf("the starts before block 5 are %v", young)
+			}
 		}
 	}
 }
