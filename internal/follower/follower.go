@@ -123,6 +123,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err = f.openArchive(ctx, fsys); err != nil {
 		return err
 	}
+	defer func() { _ = f.archive.Seal() }() // or else the next start fetches that again
 	if f.client, err = client.New(client.Config{Genesis: f.config.Genesis, Relays: config.Upstreams, ByBlock: true, ForStrangers: true}); err != nil {
 		return err
 	}

@@ -54,6 +54,8 @@ func (f *follower) sortHoles() (holes []archive.Range, pruned uint64) {
 func (f *follower) incomplete() string {
 	if holes := f.holes(); len(holes) > 0 {
 		return fmt.Sprintf("fetching positions %d to %d again", holes[0].From, holes[0].To-1)
+	} else if count := f.archive.Unsealed(); count > 0 {
+		return fmt.Sprintf("saving %d positions that it has fetched again", count)
 	}
 	return ""
 }

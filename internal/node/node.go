@@ -205,21 +205,21 @@ func (n *node) run(ctx context.Context) error {
 	if err := n.open(); err != nil {
 		return err
 	}
+	defer func() { _ = n.archive.Seal() }() // or else the next start fetches that again
 	return n.serve(ctx)
 }
 
 func (n *node) open() (err error) {
 	elapsed := func() time.Duration { return time.Since(n.began).Round(time.Millisecond) }
 	logOpen := elapsed()
-	if err := n.openReports(); err != nil {
-		return err
-	}
-	n.archive, err = archive.Open(n.log, n.Genesis, archive.Options{RetainBytes: n.RetainBytes, RecentBytes: n.recentBytes(), Reserve: true,
-		Claims: n.reports.Claims, Survey: n.reports.SurveyAll, Logger: n.Logger,
+	n.archive, err = archive.Open(n.log, n.Genesis, archive.Options{RetainBytes: n.RetainBytes, RecentBytes: n.recentBytes(), Reserve: true, Logger: n.Logger,
 		OnDamage: func(err error) {
 			n.Logger.Error("stored data is damaged, and will be fetched from peers", "error", err)
 		}})
 	if err != nil {
+		return err
+	}
+	if err := n.openReports(); err != nil {
 		return err
 	}
 	n.scrubber, err = scrub.Open(scrub.Config{FS: n.FS, Dir: n.DataDir, Log: n.log, Archive: n.archive, Logger: n.Logger, OnDamage: n.scrubbed})

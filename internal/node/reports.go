@@ -27,7 +27,7 @@ const (
 )
 
 func (n *node) openReports() (err error) {
-	n.reports, err = catchup.OpenReports(n.log, n.Genesis, n.RetainBytes, func(from, to uint64) {
+	n.reports, err = catchup.OpenReports(n.log, n.archive, n.Genesis, func(from, to uint64) {
 		n.Logger.Error("stored reports are damaged, and will be fetched from peers", "first_block", from, "last_block", to)
 	})
 	return err

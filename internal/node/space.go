@@ -23,7 +23,7 @@ func (n *node) watchSpace(ctx context.Context) {
 		if err != nil {
 			return // the log's own writes will tell
 		}
-		spare := min(spareBytes, free/spareParts+int64(n.log.End()-n.log.First())/spareParts)
+		spare := min(spareBytes, free/spareParts+n.log.Size()/spareParts)
 		switch full := free < spare; {
 		case n.diskFull.Swap(full) == full:
 		case full:

@@ -34,7 +34,7 @@ func (s Scrape) Feed(f Feed) {
 	s.Gauge("scrub_stuck", "1 while the scrub cannot read a file.", One(scrubbed.Stuck))
 	s.Counter("scrub_bytes", "Bytes that the scrub has read.", scrubbed.ReadBytes)
 	s.Counter("damaged_stretches", "Damaged stretches that the scrub has found in this data folder.", scrubbed.Found)
-	s.Counter("log_bytes", "Bytes ever written to the log.", uint64(f.Log.End()))
+	s.Counter("log_bytes", "Bytes written to the log and to volumes.", f.Log.Written())
 	if free, err := f.Log.Free(); err == nil {
 		s.Gauge("disk_free_bytes", "Room left on the data folder's disk.", float64(free))
 	}

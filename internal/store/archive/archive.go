@@ -7,9 +7,12 @@
 // its certificate first; what fails becomes a hole, which Missing lists for
 // refetching.
 //
-// Only a start and Maintain sync. The archive is a function of a prefix of the log, so it is
-// consistent after any crash, and what its owner's next Sync covers is
-// durable. It starts no goroutine of its own that outlives a call. All methods
+// What extends the feed goes into the log, and is durable after its owner's next Sync. What fills
+// a hole goes into a volume, and is durable once that is sealed. So the log is in order, and
+// retention unlinks whole files. The archive is a function of a prefix of the log and of whole
+// volumes, so it is consistent after any crash.
+//
+// It starts no goroutine of its own that outlives a call. All methods
 // are safe for concurrent use, and no lock is held across a disk read. Values
 // passed in or returned are shared, and must not be changed.
 //
@@ -56,10 +59,9 @@ type Options struct {
 	TableEntries int
 	// CachedTables is how many tables' directories are kept once read. The default is 64.
 	CachedTables int
-	// Claims, if set, lists the other records that a retained size must keep, as far as they begin below an address.
-	Claims func(retain int64, below wal.Loc) ([]Claim, error)
-	// Survey, if set, reads all that Claims would go on to read. Parts of files are freed only after it.
-	Survey func() error
+	// Keep, if set, returns the lowest position and the lowest block that retention must not delete,
+	// such as those that wait for an upload. It must not block.
+	Keep func() (position, height uint64)
 	// OnDamage, if set, is told of each damage found. It must not block.
 	OnDamage func(error)
 	// Logger, if set, is told when retention stops for lack of space.
@@ -103,6 +105,7 @@ type Archive struct {
 	options   Options
 	tableSpan wal.Loc // How far the log may grow before a table is sealed.
 	seed      uint64
+	foreign   bool // It is a Volume's.
 
 	directories  cache[wal.Loc, *directory]
 	certificates cache[protocol.Hash, struct{}] // Those that verified.
@@ -110,43 +113,59 @@ type Archive struct {
 
 	// maintaining orders calls of Maintain, and guards the fields below.
 	maintaining sync.Mutex
+	reports     Reports
+	announced   bool // The log has said what room pruning will take.
 	reserve     reserve
 	lacking     int64 // The free space for want of which retention last stopped, or 0.
 
-	// writing orders the writers, and guards the fields below.
-	writing     sync.Mutex
-	resume      wal.Loc // Where the open table's records start.
-	nextHeight  uint64  // Checkpoints below it are noted.
-	cut         wal.Loc // The log below it is pruned, or about to be.
-	accounted   wal.Loc // The tables that began below it are gone, and first and leftOut say so.
-	upgrading   bool    // The mark stays on an earlier release's catalog, so that a start which fails is made again whole.
-	anticipated wal.Loc // The files below it are due, whatever the log's size.
-	floor       floors
-	scratch     []byte
+	// drafting orders the writers of the draft, and is held while they wait for the disk.
+	drafting sync.Mutex
 
-	// mu guards the fields below, briefly. Changing open or shelves takes both locks.
-	mu        sync.Mutex
-	head      atomic.Pointer[protocol.Certificate] // Written under mu. Every stream reads it, so they take no lock.
-	held      holdings
-	open      *table
-	shelves   []*shelf       // Replaced, never changed.
-	first     uint64         // Retention deleted all below it.
-	leftOut   extents        // Holes that retention made, here or at peers.
-	unlogged  bool           // The last catalog lacks some of those.
-	forgone   []Range        // See Forgo.
-	damaged   extents        // See Damaged.
-	afterHole protocol.Entry // The entry that follows the last hole, as Maintain last found it.
-	needed    uint64         // The position of the newest floor.
-	recent    recent
-	due       uint64 // From here on the feed fills half the retained size. It only rises.
-	spared    uint64 // Retention deletes no position from here on. It is at most due.
-	unweighed uint64 // The bytes added since those were worked out.
-	changed   chan struct{}
+	// writing orders the writers of the log, and guards the fields below.
+	writing    sync.Mutex
+	resume     wal.Loc // Where the open table's records start.
+	nextHeight uint64  // Checkpoints below it are noted.
+	cut        wal.Loc // The log below it is pruned, or about to be.
+	accounted  wal.Loc // The tables that began below it are gone, and first and leftOut say so.
+	upgrading  bool    // The mark stays on an earlier release's catalog, so that a start which fails is made again whole.
+	need       needs
+	scratch    []byte
+
+	// mu guards the fields below, briefly. Changing open or shelves takes writing too, and changing draft takes drafting.
+	mu          sync.Mutex
+	head        atomic.Pointer[protocol.Certificate] // Written under mu. Every stream reads it, so they take no lock.
+	held        holdings
+	open        *table
+	shelves     []*shelf  // Replaced, never changed.
+	volumes     []*volume // In the order in which they were made. Replaced or appended to.
+	inVolumes   bounds
+	draft       *draft
+	firstHeight uint64         // See Floor.
+	first       uint64         // Retention deleted all below it.
+	leftOut     extents        // Holes that retention made, here or at peers.
+	unlogged    bool           // The last catalog lacks some of those.
+	forgone     []Range        // See Forgo.
+	damaged     extents        // See Damaged.
+	afterHole   protocol.Entry // The entry that follows the last hole, as Maintain last found it.
+	needed      uint64         // The position of the newest need.
+	recent      recent
+	due         uint64 // From here on the feed fills half the retained size. It only rises.
+	spared      uint64 // Retention deletes no position from here on. It is at most due.
+	unweighed   uint64 // The bytes added since those were worked out.
+	changed     chan struct{}
 }
 
 // Open loads the archive in a log. It reads the catalog and the records since
-// the last sealed table, however long the log is. Damage does not fail it.
+// the last sealed table, however long the log is, and each volume's summary. Damage does not fail it.
 func Open(log *wal.Log, genesis *protocol.Genesis, options Options) (*Archive, error) {
+	a := newArchive(log, genesis, options)
+	if err := a.recover(); err != nil {
+		return nil, err
+	}
+	return a, nil
+}
+
+func newArchive(log *wal.Log, genesis *protocol.Genesis, options Options) *Archive {
 	options.RecentBytes = cmp.Or(options.RecentBytes, defaultRecentBytes)
 	options.TableEntries = min(cmp.Or(options.TableEntries, maxTableEntries), maxTableEntries)
 	options.leastRetain = cmp.Or(options.leastRetain, LeastRetainBytes)
@@ -154,23 +173,23 @@ func Open(log *wal.Log, genesis *protocol.Genesis, options Options) (*Archive, e
 	if options.OnDamage == nil {
 		options.OnDamage = func(error) {}
 	}
-	if options.Claims == nil {
-		options.Claims = func(int64, wal.Loc) ([]Claim, error) { return nil, nil }
+	if options.Keep == nil {
+		options.Keep = func() (uint64, uint64) { return math.MaxUint64, math.MaxUint64 }
 	}
 	a := &Archive{log: log, genesis: genesis, options: options, tableSpan: defaultTableSpan, needed: math.MaxUint64}
 	if options.RetainBytes > 0 {
 		a.tableSpan = min(a.tableSpan, wal.Loc(options.RetainBytes/8))
 	}
-	a.seed = rand.Uint64() | 1 // It only spreads IDs over buckets, out of a client's sight.
+	a.seed = newSeed()
 	a.directories.limit, a.certificates.limit = cmp.Or(options.CachedTables, 64), 1024
 	a.verifiers.New = func() any { return protocol.NewTxVerifier(genesis.Network()) }
 	a.open = newTable(a.seed)
-	a.cut = log.First()
-	if err := a.recover(); err != nil {
-		return nil, err
-	}
-	return a, nil
+	a.cut, a.reports = log.First(), noReports{}
+	return a
 }
+
+// newSeed returns a number that only spreads IDs over buckets, out of a client's sight.
+func newSeed() uint64 { return rand.Uint64() | 1 }
 
 // Head returns the newest certificate, or nil if there is none. After a
 // restart it may lack the last empty pages.

@@ -61,7 +61,7 @@ func (r *rig) start(options Options) error {
 
 func (r *rig) restart() {
 	r.Helper()
-	check(r, r.log.Close())
+	check(r, errors.Join(r.Seal(), r.log.Close()))
 	check(r, r.start(r.options))
 }
 

@@ -116,11 +116,11 @@ func TestTrapTheFormatBitDoesNotRuleACallOutOfAHole(t *testing.T) {
 	expectCode(t, err, protocol.CodeNotHeld)
 }
 
-func TestRetentionMovesBundlesWhole(t *testing.T) {
+func TestCompactionKeepsBundlesWhole(t *testing.T) {
 	r := newBundleRig(t, disk.NewMemory(1), Options{RetainBytes: LeastRetainBytes})
 	r.grow(3000)
 	end := r.log.End()
-	check(t, r.movePositions(Range{100, 2900}))
+	check(t, r.copyPositions([]Range{{100, 2900}}))
 	r.restart()
 	r.expectFeed(0, 3000)
 	if moved, err := r.locate(100); err != nil || moved.piece.slots[0].loc < end {

@@ -57,18 +57,23 @@ func (c *catalog) append(b []byte) []byte {
 	}
 	b = binary.BigEndian.AppendUint32(b, uint32(len(c.shelf.tables)))
 	for _, t := range c.shelf.tables {
-		b = appendUint64s(appendBounds(b, t.bounds), uint64(t.latest), uint64(t.oldest), t.firstHeight, t.seed, uint64(t.directoryLoc), uint64(t.indexLoc))
-		b = binary.BigEndian.AppendUint32(b, uint32(len(t.expiries)))
-		for _, p := range t.expiries {
-			b = appendUint64s(b, uint64(p.first), uint64(p.last))
-		}
-		b = binary.BigEndian.AppendUint32(b, uint32(len(t.runs)))
-		for _, u := range t.runs {
-			b = appendUint64s(b, u.From, u.To, u.bytes)
-		}
+		b = t.appendSummary(b)
 	}
 	if c.head != nil {
 		b = c.head.Append(b)
+	}
+	return b
+}
+
+func (t *table) appendSummary(b []byte) []byte {
+	b = appendUint64s(appendBounds(b, t.bounds), uint64(t.latest), uint64(t.oldest), t.firstHeight, t.seed, uint64(t.directoryLoc), uint64(t.indexLoc))
+	b = binary.BigEndian.AppendUint32(b, uint32(len(t.expiries)))
+	for _, p := range t.expiries {
+		b = appendUint64s(b, uint64(p.first), uint64(p.last))
+	}
+	b = binary.BigEndian.AppendUint32(b, uint32(len(t.runs)))
+	for _, u := range t.runs {
+		b = appendUint64s(b, u.From, u.To, u.bytes)
 	}
 	return b
 }
@@ -133,8 +138,7 @@ func readTable(r *protocol.Reader, weighed bool) *table {
 // sealIfFull makes room in the open table for this many entries, of at most so many, and one item.
 // Resume is where its successor's records start, or 0 for the log's end.
 func (a *Archive) sealIfFull(entries, most int, resume wal.Loc) {
-	t := a.open
-	if int(t.entries)+entries > most || len(t.directory.pieces) >= fullPieces || len(t.directory.notes) >= maxTableItems {
+	if a.open.lacksRoom(entries, most) {
 		a.seal(resume)
 	}
 }
@@ -152,10 +156,7 @@ func (a *Archive) seal(resume wal.Loc) {
 	t := a.open
 	shelves, last := a.shelvesWithRoom()
 	if len(t.directory.pieces)+len(t.directory.notes) > 0 {
-		a.scratch = t.directory.append(a.scratch[:0])
-		t.directoryLoc = a.log.Append(wal.KindDirectory, a.scratch)
-		a.scratch = t.keys.appendIndex(a.scratch[:0])
-		t.indexLoc = a.log.Append(wal.KindIndex, a.scratch)
+		a.scratch = t.log(a.log, a.scratch)
 		last.tables = append(slices.Clip(last.tables), t)
 		last.include(t.bounds)
 	}

@@ -85,7 +85,7 @@ type holdings struct {
 	// merged gives all that is held to anyTable, so that listing the holes takes
 	// no longer in a long feed.
 	merged extents
-	losses int // Counts the calls of forget.
+	losses int // Counts the calls of forget and forgetBelow.
 }
 
 var anyTable = &table{}
@@ -112,6 +112,7 @@ func (h *holdings) forget(r Range, t *table) []Range {
 
 // forgetBelow makes a hole of all below a position.
 func (h *holdings) forgetBelow(position uint64) {
+	h.losses++
 	h.tables.set(Range{To: position}, nil)
 	h.merged.set(Range{To: position}, nil)
 }

@@ -15,6 +15,12 @@ func (a *Archive) Inspect(from, to wal.Loc) error {
 	a.replaceCatalogs(from, to)
 	within := func(loc wal.Loc, length uint32) bool { return from < loc+wal.Loc(length) && loc < to }
 	var tables []*table
+	if v := a.volumeAt(from); v != nil {
+		if err := a.inspectVolume(v); err != nil {
+			return err
+		}
+		tables = slices.DeleteFunc(slices.Clone(v.tables), func(t *table) bool { return t.gone.Load() })
+	}
 	a.mu.Lock()
 	for _, s := range a.shelves {
 		for _, t := range s.tables {
@@ -24,7 +30,7 @@ func (a *Archive) Inspect(from, to wal.Loc) error {
 		}
 	}
 	sealed := len(tables)
-	if a.open.oldest < to {
+	if a.open.oldest < to && from < wal.FirstVolume {
 		tables = append(tables, a.open)
 	}
 	a.mu.Unlock()
@@ -118,7 +124,7 @@ func (a *Archive) Recheck(r Range) error {
 	var sealed []*table
 	a.mu.Lock()
 	for _, e := range a.held.tables[a.held.tables.after(r.From):] {
-		if e.From < r.To && e.table != a.open && !slices.Contains(sealed, e.table) {
+		if e.From < r.To && e.table.directory == nil && !slices.Contains(sealed, e.table) {
 			sealed = append(sealed, e.table)
 		}
 	}

@@ -31,30 +31,30 @@ func (a *Archive) LookupFrom(id protocol.ID, from uint64) (*protocol.Proven, err
 func (a *Archive) lookup(id protocol.ID, unknown func() error) (*protocol.Proven, error) {
 	a.mu.Lock()
 	positions := a.open.positions(a.open.keys.find(keyOf(&id, a.open.seed)))
-	shelves, losses := a.shelves, a.held.losses
+	if d := a.draft; d != nil {
+		positions = append(positions, d.open.positions(d.open.keys.find(keyOf(&id, d.open.seed)))...)
+	}
+	// An ID starts with its expiry, which rules out nearly every table unread.
+	expiry := id.UnitExpiry()
+	tables, shelves, losses := a.tablesFor(expiry), a.shelves, a.held.losses
 	earlier := unknown() // A hole may be filled after its index is searched.
 	a.mu.Unlock()
 	found, doubt := a.confirm(id, positions, nil)
 
-	// An ID starts with its expiry, which rules out nearly every table unread.
-	expiry := id.UnitExpiry()
-	for _, s := range slices.Backward(shelves) {
-		if !s.mayHold(expiry) {
+	for _, s := range shelves {
+		if found == nil && s.mayHold(expiry) {
+			tables = append(tables, s.tables...)
+		}
+	}
+	for _, t := range slices.Backward(tables) {
+		if found != nil || !t.expiries.contain(expiry) || t.gone.Load() {
 			continue
 		}
-		for _, t := range slices.Backward(s.tables) {
-			if found != nil {
-				return found, nil
-			}
-			if !t.expiries.contain(expiry) || t.gone.Load() {
-				continue
-			}
-			ordinals, err := searchIndex(a.log.ReadAt, t.indexLoc, t.entries, keyOf(&id, t.seed))
-			if err != nil && !errors.Is(err, wal.ErrPruned) { // What it still held is in a later table.
-				doubt = a.lose(t, everything, err)
-			}
-			found, doubt = a.confirm(id, t.positions(ordinals), doubt)
+		ordinals, err := searchIndex(a.log.ReadAt, t.indexLoc, t.entries, keyOf(&id, t.seed))
+		if err != nil && !errors.Is(err, wal.ErrPruned) { // That counts as a loss, below.
+			doubt = a.lose(t, everything, err)
 		}
+		found, doubt = a.confirm(id, t.positions(ordinals), doubt)
 	}
 	switch {
 	case found != nil:
@@ -151,3 +151,14 @@ func (a *Archive) unknown(id protocol.ID) error {
 	}
 	return nil
 }
+
+// Find returns the position of an ID if this node's own disk has it, and says nothing of an absence.
+func (a *Archive) Find(id protocol.ID) (position uint64, found bool) {
+	p, err := a.lookup(id, func() error { return errUnknown })
+	if err != nil {
+		return 0, false
+	}
+	return p.Start(), true
+}
+
+var errUnknown = errors.New("the ID is in no index")

@@ -248,6 +248,9 @@ func (a *Archive) load(parts []part, room *[]byte) (*protocol.Proven, *protocol.
 		return nil, nil, err
 	}
 	span, err := a.verifyEntries(p)
+	if err == nil && a.foreign {
+		err = a.verifyBundles(p)
+	}
 	if err != nil {
 		return nil, nil, damagef("positions %d to %d: %w", p.Start(), p.End()-1, err)
 	}

@@ -20,19 +20,23 @@ func (a *Archive) recover() error {
 		a.restore(catalogs)
 		err = a.scan(a.resume, wal.KindPiece, wal.KindNote, a.replay)
 	}
+	if err == nil {
+		err = a.loadVolumes()
+	}
+	if err == nil {
+		err = a.recallPruning()
+	}
 	if err != nil {
 		return fmt.Errorf("open the archive: %w", err)
 	}
 	if first := a.log.First(); a.log.PrunedBelow() < first {
 		a.options.OnDamage(damagef("the log's files from address %d up to %d are missing, and retention did not delete them", a.log.PrunedBelow(), first))
 	}
-	a.weigh()
-	a.dropPruned()
 	// Some of what was left out is back, from peers or because more is retained now.
 	for _, e := range a.held.merged {
 		a.leftOut.set(e.Range, nil)
 	}
-	if !a.upgrading {
+	if a.findVanished(); !a.upgrading {
 		return nil
 	}
 	if err := a.upgrade(); err != nil {
@@ -91,7 +95,7 @@ func (a *Archive) restore(catalogs []*catalog) {
 	for _, c := range catalogs {
 		a.shelves = append(a.shelves, c.shelf)
 		for _, t := range c.shelf.tables {
-			if t.oldest < min(a.accounted, a.log.First()) {
+			if t.directoryLoc < min(a.accounted, a.log.First()) {
 				t.gone.Store(true)
 				continue
 			}

@@ -3,7 +3,6 @@ package archive
 import (
 	"cmp"
 	"math"
-	"slices"
 
 	"tidewater/internal/store/wal"
 )
@@ -22,13 +21,14 @@ type reserve struct {
 	settled    bool // So much is set aside.
 }
 
-// keepReserve sets aside the room that moving would take if the disk filled and the setting was lowered.
+// keepReserve sets aside the room that compacting would take if the disk filled and the setting was lowered.
 func (a *Archive) keepReserve() error {
 	r, first, end := &a.reserve, a.log.First(), a.log.End()
 	if first != r.first || end-r.end > (end-first)/64 {
-		bytes, known, err := a.roomToPrune()
-		if err != nil || !known {
-			return err
+		bytes := a.roomToPrune()
+		if bytes > 0 && !a.announced {
+			a.announced = true
+			a.options.Logger.Info("before retention deletes the oldest files it will copy their newest history into volumes, which takes this much room; it is being set aside", "bytes", bytes)
 		}
 		*r = reserve{bytes: bytes, first: first, end: end}
 	}
@@ -39,13 +39,13 @@ func (a *Archive) keepReserve() error {
 	if err != nil {
 		return err
 	}
-	size, err := a.log.Reserve(r.bytes, min(maxMovedBytes, free-min(maxUnreserved, int64(end-first)/4)))
+	size, err := a.log.Reserve(r.bytes, min(maxCompactedBytes, free-min(maxUnreserved, int64(end-first)/4)))
 	r.settled = size == r.bytes
 	return err
 }
 
 // roomToPrune returns the most free space that deleting the oldest files takes, under this setting or any lower.
-func (a *Archive) roomToPrune() (room int64, known bool, err error) {
+func (a *Archive) roomToPrune() (room int64) {
 	first, end := a.log.First(), a.log.End()
 	for base, files := first, 0; files < reserveFiles; files++ {
 		next, _ := a.log.Limit(base)
@@ -54,40 +54,27 @@ func (a *Archive) roomToPrune() (room int64, known bool, err error) {
 		if next == 0 || retain < a.options.leastRetain {
 			break
 		}
-		claims, err := a.options.Claims(retain, next)
-		if err != nil || slices.ContainsFunc(claims, func(c Claim) bool { return c.Settle != nil }) {
-			return 0, false, err
-		}
+		bytes := a.reports.Claim(retain, next).Bytes
 		a.mu.Lock()
-		claims = append(claims, a.claims(a.sparedBy(retain), next)...)
+		spared := a.sparedBy(retain)
+		for _, e := range a.held.tables[a.held.tables.after(spared):] {
+			if e.table.oldest < next {
+				bytes += int64(e.table.weigh(Range{max(e.From, spared), e.To}))
+			}
+		}
 		a.mu.Unlock()
-		room, base = max(room, roomFor(claims)-int64(base-first)), next
+		room, base = max(room, roomFor(bytes)-int64(base-first)), next
 	}
 	if room > 0 {
 		room += a.headroom()
 	}
-	return room, true, nil
+	return room
 }
 
-// makeRoom is retain, repeated for as long as it gets further, and the disk is short of space or has hollow files.
-func (a *Archive) makeRoom() (done bool, err error) {
-	for h := (hollower{Archive: a}); ; {
-		first, end, searched := a.log.First(), a.log.End(), h.searched
-		if done, err = a.retain(); err == nil && a.lacking > 0 {
-			err = h.step()
-		} else if done && h.press() {
-			continue
-		}
-		if done || err != nil || first == a.log.First() && end == a.log.End() && searched == h.searched {
-			return done, err
-		}
-		if free, err := a.log.Free(); err != nil || free > maxUnreserved && h.searched <= a.log.First() {
-			return false, err
-		}
-	}
-}
+// roomFor returns the free space that it takes to copy about so many bytes.
+func roomFor(bytes int64) int64 { return bytes + bytes/4 }
 
-// headroom is for the catalogs that a move writes, and for all else that is logged meanwhile.
+// headroom is for all that is logged during a compaction.
 func (a *Archive) headroom() int64 { return a.options.leastRetain / 8 }
 
 // hasRoom reports whether so many bytes are free beyond what waits for a sync, if need be by giving up the reserve.

@@ -175,8 +175,8 @@ func TestAWhollyFullDiskIsPrunedAndKeepsItsWindow(t *testing.T) {
 			r.sync()
 		}
 		r.restart()
-		if r.expectFeed(due, r.total()); r.log.End()-r.log.First() > 2*fullRetain || r.damages > 0 {
-			t.Errorf("quiet: %v; the log has %d bytes, and %d damages", quiet, r.log.End()-r.log.First(), r.damages)
+		if r.expectFeed(due, r.total()); r.log.Size() > 2*fullRetain || r.damages > 0 {
+			t.Errorf("quiet: %v; the log has %d bytes, and %d damages", quiet, r.log.Size(), r.damages)
 		}
 	}
 }
@@ -186,8 +186,8 @@ func TestAStartOnAFullDiskFinishesPruningBeforeAllElse(t *testing.T) {
 	r := fillDisk(t, false)
 	due := r.due
 	check(t, r.MakeRoom())
-	if r.expectFeed(due, r.total()); r.log.End()-r.log.First() > 2*fullRetain {
-		t.Errorf("the log has %d bytes", r.log.End()-r.log.First())
+	if r.expectFeed(due, r.total()); r.log.Size() > 2*fullRetain {
+		t.Errorf("the log has %d bytes", r.log.Size())
 	}
 }
 
@@ -199,16 +199,29 @@ func (r *rig) dropReserve() *disk.Memory {
 	return fsys
 }
 
+// makeRoomAsTold starts on a disk with no reserve. That may lose nothing, and it must be enough to free what the log then asks for.
+func (r *rig) makeRoomAsTold() {
+	r.Helper()
+	fsys, due := r.fsys.(*disk.Memory), r.due
+	check(r, r.MakeRoom())
+	if r.expectFeed(due, r.total()); r.lacking > 2*r.files.FileBytes+2*r.headroom() {
+		r.Fatalf("it asks for %d bytes", r.lacking)
+	} else if r.lacking > 0 {
+		fsys.SetCapacity(fsys.Used() + r.lacking)
+		check(r, r.MakeRoom())
+	}
+}
+
 // On a quiet network every file holds part of the window, and after a backfill the oldest hold nothing else.
-func TestADiskThatFilledWithoutAReserveIsPruned(t *testing.T) {
+func TestADiskThatFilledWithoutAReserveIsPrunedWithTheRoomThatItAsksFor(t *testing.T) {
 	for _, quiet := range []bool{false, true} {
 		r := fillDisk(t, quiet)
 		r.dropReserve()
 		due := r.due
-		check(t, r.MakeRoom())
+		r.makeRoomAsTold()
 		r.restart()
-		if r.expectFeed(due, r.total()); r.log.End()-r.log.First() > 2*fullRetain || r.damages > 0 {
-			t.Errorf("quiet: %v; the log has %d bytes, and %d damages", quiet, r.log.End()-r.log.First(), r.damages)
+		if r.expectFeed(due, r.total()); r.log.Size() > 2*fullRetain || r.damages > 0 {
+			t.Errorf("quiet: %v; the log has %d bytes, and %d damages", quiet, r.log.Size(), r.damages)
 		}
 	}
 }
@@ -220,9 +233,9 @@ func TestADiskIsPrunedThoughTheFilesThatAreDueHoldOnlyItsWindow(t *testing.T) {
 	r.restart()
 	r.dropReserve()
 	due := r.due
-	check(t, r.MakeRoom())
+	r.makeRoomAsTold()
 	r.restart()
-	if size := int64(r.log.End() - r.log.First()); !r.log.Pruned() || size < retain*7/8 || size > retain*9/8 || r.damages > 0 {
+	if size := r.log.Size(); !r.log.Pruned() || size < retain*7/8 || size > retain*9/8 || r.damages > 0 {
 		t.Errorf("the log has %d bytes from %d on, for a setting of %d, and %d damages", size, r.log.First(), retain, r.damages)
 	}
 	r.expectFeed(due, r.total())
@@ -264,10 +277,10 @@ func TestADiskIsPrunedWhereverItsTablesBegin(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := fillWithTwoTables(t, c.blocks, c.inFirstTable, c.floor)
 			due := r.due
-			check(t, r.MakeRoom())
+			r.makeRoomAsTold()
 			r.restart()
-			if r.expectFeed(due, r.total()); !r.log.Pruned() || r.log.End()-r.log.First() > 2*fullRetain || r.damages > 0 {
-				t.Errorf("the log has %d bytes from %d on, and %d damages", r.log.End()-r.log.First(), r.log.First(), r.damages)
+			if r.expectFeed(due, r.total()); !r.log.Pruned() || r.log.Size() > 2*fullRetain || r.damages > 0 {
+				t.Errorf("the log has %d bytes from %d on, and %d damages", r.log.Size(), r.log.First(), r.damages)
 			}
 		})
 	}
@@ -291,26 +304,26 @@ func TestAPowerCutWhileAFullDiskIsPrunedCostsNothingThatIsDue(t *testing.T) {
 		truth := fillDisk(t, c.quiet)
 		if !c.reserve {
 			truth.dropReserve()
+			check(t, truth.MakeRoom())
 		}
 		options, original := truth.options, truth.fsys.(*disk.Memory)
 		for step, failed := 1, true; failed; step += 17 {
 			r, fsys := *truth, original.Copy()
 			r.fsys = fsys
-			fsys.SetCapacity(fsys.Used())
+			fsys.SetCapacity(fsys.Used() + truth.lacking)
 			check(t, r.start(options))
 			fsys.FailAt(step)
 			failed = r.MakeRoom() != nil
 			fsys.Crash()
 			check(t, r.start(options))
-			if check(t, r.MakeRoom()); r.log.End()-r.log.First() > 2*fullRetain {
-				t.Fatalf("%+v: after a cut at step %d the log keeps %d bytes", c, step, r.log.End()-r.log.First())
+			if check(t, r.MakeRoom()); r.log.Size() > 2*fullRetain {
+				t.Fatalf("%+v: after a cut at step %d the log keeps %d bytes", c, step, r.log.Size())
 			}
 			r.expectFeed(truth.due, r.total())
 		}
 	}
 }
 
-// Only a start frees parts of files.
 func TestARunningNodeSaysHowMuchRoomRetentionLacks(t *testing.T) {
 	for _, quiet := range []bool{false, true} {
 		r := fillDisk(t, quiet)

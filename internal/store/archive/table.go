@@ -168,6 +168,25 @@ func (t *table) addPiece(loc wal.Loc, entries []protocol.Entry, oldest wal.Loc, 
 	return r
 }
 
+// lacksRoom reports whether an open table cannot take this many entries, of at most so many, and one item.
+func (t *table) lacksRoom(entries, most int) bool {
+	return int(t.entries)+entries > most || len(t.directory.pieces) >= fullPieces || len(t.directory.notes) >= maxTableItems
+}
+
+// appender is the log, or the draft of a volume.
+type appender interface {
+	Append(kind wal.Kind, parts ...[]byte) wal.Loc
+}
+
+// log writes an open table's directory and index, and returns the buffer.
+func (t *table) log(out appender, buffer []byte) []byte {
+	buffer = t.directory.append(buffer[:0])
+	t.directoryLoc = out.Append(wal.KindDirectory, buffer)
+	buffer = t.keys.appendIndex(buffer[:0])
+	t.indexLoc = out.Append(wal.KindIndex, buffer)
+	return buffer
+}
+
 func (t *table) addNote(n note, loc wal.Loc) {
 	t.firstHeight, t.oldest = min(t.firstHeight, n.height), min(t.oldest, loc)
 	t.directory.notes = append(t.directory.notes, n)

@@ -8,6 +8,9 @@ import (
 	"tidewater/internal/store/wal"
 )
 
+// salvageBacklog is how much of what a salvage logs may wait for a sync.
+const salvageBacklog = 4 << 20
+
 var errBeyond = errors.New("the scan has passed its end")
 
 // upgrade makes up for what catalogs of FormatVersion do not say, or say wrongly.
@@ -76,9 +79,9 @@ func (s *salvager) search(from, to wal.Loc) error {
 // take indexes one piece. Nothing else syncs during a start, so it does, unless the disk is
 // short of space: retention, which comes next, frees that.
 func (s *salvager) take(loc wal.Loc, put func(makeRoom func(entries int)) error) error {
-	if backlog := s.Backlog(); backlog > moveBacklog {
+	if backlog := s.Backlog(); backlog > salvageBacklog {
 		free, err := s.log.Free()
-		if err == nil && (free > maxUnreserved || backlog > wal.MaxBacklogBytes-maxMovedBytes) {
+		if err == nil && (free > maxUnreserved || backlog > wal.MaxBacklogBytes-fullBytes) {
 			_, err = s.log.Sync()
 		}
 		if err != nil {

@@ -24,7 +24,7 @@ func (r *rig) logOldCatalog(head *protocol.Certificate) {
 // upgradeWithoutTheStart upgrades a disk that lacks the first ten positions, under a size that has room for them.
 // A loss leaves such a disk, and so does a backfill under a smaller size.
 func upgradeWithoutTheStart(t *testing.T) *rig {
-	r := newRig(t, disk.NewMemory(1), Options{RetainBytes: 1 << 20, leastRetain: 64 << 10})
+	r := newRig(t, disk.NewMemory(1), Options{RetainBytes: 1 << 20})
 	r.logOldCatalog(r.next(10).Certificate)
 	r.grow(slices.Repeat([]int{10}, 20)...)
 	r.restart()
@@ -40,7 +40,7 @@ func TestAnUpgradeCallsNoLossPruned(t *testing.T) {
 
 func TestOneStartWithTheOldSizeRecordsWhatItLeftOut(t *testing.T) {
 	r := upgradeWithoutTheStart(t)
-	for _, retain := range []int64{r.options.leastRetain, r.options.RetainBytes} {
+	for _, retain := range []int64{64 << 10, r.options.RetainBytes} {
 		r.options.RetainBytes = retain
 		r.restart()
 		check(t, r.MakeRoom())
@@ -98,9 +98,9 @@ func TestTheSearchForThosePositionsSyncsAsItGoes(t *testing.T) {
 	r.grow(10, 10, 10)
 	r.logOldCatalog(nil)
 	r.sync()
-	r.log.Append(wal.KindSegment, make([]byte, moveBacklog))
+	r.log.Append(wal.KindSegment, make([]byte, salvageBacklog))
 	reopened, err := Open(r.log, r.feed.Genesis, r.options)
-	if check(t, err); reopened.Backlog() > moveBacklog {
+	if check(t, err); reopened.Backlog() > salvageBacklog {
 		t.Errorf("%d bytes wait for a sync", reopened.Backlog())
 	}
 }
@@ -110,7 +110,7 @@ func TestALongSearchForThosePositionsNeedsNoFreeSpace(t *testing.T) {
 	fsys := disk.NewMemory(1)
 	r := newRig(t, fsys, Options{TableEntries: 25, RecentBytes: 1})
 	r.grow(slices.Repeat([]int{10}, 100)...)
-	for range 2 * moveBacklog >> 20 {
+	for range 2 * salvageBacklog >> 20 {
 		r.log.Append(wal.KindSegment, make([]byte, 1<<20))
 	}
 	r.feed.PayloadBytes = 4000
@@ -118,7 +118,7 @@ func TestALongSearchForThosePositionsNeedsNoFreeSpace(t *testing.T) {
 	r.logOldCatalog(nil)
 	r.sync()
 	fsys.SetCapacity(fsys.Used())
-	r.log.Append(wal.KindSegment, make([]byte, moveBacklog)) // As the tables of a million positions would be.
+	r.log.Append(wal.KindSegment, make([]byte, salvageBacklog)) // As the tables of a million positions would be.
 	r.options.RetainBytes = 6 << 20
 	var err error
 	r.Archive, err = Open(r.log, r.feed.Genesis, r.options)

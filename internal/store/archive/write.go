@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"tidewater/internal/store/wal"
@@ -22,7 +23,7 @@ func (a *Archive) Append(page Page) error {
 	page.detach()
 	a.writing.Lock()
 	defer a.writing.Unlock()
-	a.store(&page, a.wanted(&page), a.options.TableEntries)
+	a.store(&page, a.undurable(&page))
 	a.mu.Lock()
 	a.recent.add(&page, a.options.RecentBytes)
 	a.advance(page.Certificate)
@@ -54,8 +55,8 @@ func (p *Page) complete() error {
 
 // Import verifies a run of entries with their bodies, from anywhere in the
 // feed and from any source, and stores the part that is neither held nor
-// pruned. It keeps p. It hashes for about a microsecond an entry, and never
-// waits for the disk. It also checks the signatures of bundles. Any error is the
+// pruned. It keeps p. It hashes for about a microsecond an entry, and
+// waits for the disk if it fills a hole. It also checks the signatures of bundles. Any error is the
 // source's fault, and leaves no trace, so another source may give the same positions.
 func (a *Archive) Import(p *protocol.Proven) error {
 	if err := a.verifyBodies(p); err != nil {
@@ -82,17 +83,30 @@ func (a *Archive) ImportVerified(p *protocol.Proven) error {
 
 func (a *Archive) keep(p *protocol.Proven, span *protocol.Span) {
 	page := unloggedPage(p, span)
-	for _, hole := range a.wanted(&page) {
-		a.logBodies(&page, int(hole.From-p.Start()), int(hole.To-p.Start()))
+	if later := (Range{p.End() - 1, math.MaxUint64}); a.Holes(later)[0] == later {
+		a.extend(&page)
+	} else {
+		a.fill(&page)
 	}
-	a.writing.Lock()
-	defer a.writing.Unlock()
-	a.store(&page, a.wanted(&page), a.options.TableEntries)
 	a.mu.Lock()
+	defer a.mu.Unlock()
 	if p.End() >= a.Size() {
 		a.recent.add(&page, a.options.RecentBytes)
 	}
 	a.advance(p.Certificate)
+}
+
+// extend logs a page that ends above all that is held.
+func (a *Archive) extend(page *Page) {
+	start := page.Entries[0].Position
+	for _, hole := range a.wanted(page) {
+		logBodies(a.log, page, int(hole.From-start), int(hole.To-start))
+	}
+	a.writing.Lock()
+	defer a.writing.Unlock()
+	a.store(page, a.wanted(page))
+	a.mu.Lock()
+	a.advance(page.Certificate)
 	a.mu.Unlock()
 	a.sealIfOld()
 }
@@ -129,7 +143,7 @@ func (a *Archive) verifyEntries(p *protocol.Proven) (*protocol.Span, error) {
 }
 
 // logBodies logs the units of entries [low, high), each whole and once.
-func (a *Archive) logBodies(page *Page, low, high int) {
+func logBodies(out appender, page *Page, low, high int) {
 	// Short records keep each hold on the log's lock short.
 	const recordBodies = 256
 	bodies, locs := page.bodies().Slice(low, high), page.Locs[low:high]
@@ -145,7 +159,7 @@ func (a *Archive) logBodies(page *Page, low, high int) {
 		for _, i := range record {
 			parts = append(parts, bodies.Unit(i))
 		}
-		loc := a.log.Append(wal.KindImported, parts...)
+		loc := out.Append(wal.KindImported, parts...)
 		for k, i := range record {
 			locs[i], loc = loc, loc+wal.Loc(len(parts[k]))
 		}
@@ -168,7 +182,25 @@ func (a *Archive) wanted(page *Page) []Range {
 	return a.held.holes(Range{max(from, a.first), from + uint64(len(page.Entries))})
 }
 
-func (a *Archive) store(page *Page, parts []Range, tableEntries int) {
+// undurable is wanted, with what only the draft has. The owner's next sync must cover all of a page that it made.
+func (a *Archive) undurable(page *Page) []Range {
+	if len(page.Entries) == 0 {
+		return nil
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	r := Range{max(page.Entries[0].Position, a.first), page.Certificate.Result.Size}
+	var durable extents
+	for _, e := range a.held.tables[a.held.tables.after(r.From):] {
+		if e.From < r.To && (a.draft == nil || e.table.oldest < a.draft.file.From) {
+			durable = append(durable, e)
+		}
+	}
+	return durable.holes(r)
+}
+
+func (a *Archive) store(page *Page, parts []Range) {
+	tableEntries := a.options.TableEntries
 	for _, hole := range parts {
 		start := page.Entries[0].Position
 		for low, end := int(hole.From-start), int(hole.To-start); low < end; {
@@ -186,17 +218,28 @@ func (a *Archive) store(page *Page, parts []Range, tableEntries int) {
 
 // index makes a logged piece visible.
 func (a *Archive) index(loc wal.Loc, length int, entries []protocol.Entry, bodies protocol.Bodies, oldest wal.Loc) {
-	bytes := uint64(length + bodies.Size() + len(entries)*cellBytes)
+	bytes := weighPiece(length, bodies)
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	r := a.open.addPiece(loc, entries, oldest, bytes, uint64(a.tableSpan/tableRuns))
-	a.held.add(r, a.open)
+	a.hold(a.open.addPiece(loc, entries, oldest, bytes, a.runBytes()), a.open)
+}
+
+// weighPiece returns the bytes of a piece with its bodies and its share of the index.
+func weighPiece(length int, bodies protocol.Bodies) uint64 {
+	return uint64(length + bodies.Size() + len(bodies.Txs)*cellBytes)
+}
+
+func (a *Archive) runBytes() uint64 { return uint64(a.tableSpan / tableRuns) }
+
+// hold notes that a table has some positions, which are in its last run. The caller holds mu.
+func (a *Archive) hold(r Range, t *table) {
+	a.held.add(r, t)
 	a.leftOut.set(r, nil)
 	a.damaged.set(r, nil)
-	if a.unweighed += bytes; a.unweighed > uint64(a.options.RetainBytes/64) {
+	if a.unweighed += t.runs[len(t.runs)-1].within(r).bytes; a.unweighed > uint64(a.options.RetainBytes/64) {
 		a.weigh()
 	}
-	if entries[0].Position < a.Size() {
+	if r.From < a.Size() {
 		a.announce()
 	}
 }

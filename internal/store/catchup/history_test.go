@@ -33,6 +33,7 @@ type keeper struct {
 	archive  *archive.Archive
 	reports  *Reports
 	retain   int64
+	keep     func() (position, height uint64)
 	height   uint64 // Of the last block whose reports it logged.
 }
 
@@ -73,14 +74,13 @@ func (w *keepers) open(k *keeper, fsys disk.FS) (err error) {
 	if k.log, err = wal.Open(fsys, "log", wal.Options{FileBytes: keeperFile}); err != nil {
 		return err
 	}
-	options := archive.Options{RetainBytes: k.retain, RecentBytes: 1, TableEntries: 100}
-	if w.reporting {
-		if k.reports, err = OpenReports(k.log, w.feed.Genesis, k.retain, func(_, _ uint64) {}); err != nil {
-			return err
-		}
-		k.reports.spacing, options.Claims, options.Survey = leastRetain/64, k.reports.Claims, k.reports.SurveyAll
+	k.archive, err = archive.Open(k.log, w.feed.Genesis, archive.Options{RetainBytes: k.retain, RecentBytes: 1, TableEntries: 100, Keep: k.keep})
+	if err != nil || !w.reporting {
+		return err
 	}
-	k.archive, err = archive.Open(k.log, w.feed.Genesis, options)
+	if k.reports, err = OpenReports(k.log, k.archive, w.feed.Genesis, func(_, _ uint64) {}); err == nil {
+		k.reports.spacing = leastRetain / 64
+	}
 	return err
 }
 
@@ -106,9 +106,15 @@ func (w *keepers) up() []*keeper {
 }
 
 func (w *keepers) scrub(k *keeper) {
-	for at := wal.Loc(0); at < k.log.Synced(); {
+	for _, s := range append(k.log.Volumes(), wal.Span{To: k.log.Synced()}) {
+		w.scrubSpan(k, s)
+	}
+}
+
+func (w *keepers) scrubSpan(k *keeper, s wal.Span) {
+	for at := s.From; at < s.To; {
 		var err error
-		at, err = k.log.Scrub(at, k.log.Synced(), func(int) error { return nil })
+		at, err = k.log.Scrub(at, s.To, func(int) error { return nil })
 		if damage, ok := errors.AsType[*wal.DamageError](err); ok {
 			if err = k.archive.Inspect(damage.At, damage.Resume); k.reports != nil {
 				k.reports.Damaged(damage.At, damage.Resume)
@@ -254,7 +260,7 @@ func (w *keepers) judge(event string) {
 }
 
 func (k *keeper) files() []string {
-	return slices.DeleteFunc(k.fsys.Names(), func(name string) bool { return !strings.HasSuffix(name, ".log") })
+	return slices.DeleteFunc(k.fsys.Names(), func(name string) bool { return !strings.HasSuffix(name, ".log") && !strings.HasSuffix(name, ".volume") })
 }
 
 func TestEveryReadyOperatorServesItsWindow(t *testing.T) {
@@ -328,8 +334,8 @@ func TestANewDiskTakesHalfTheRetainedSizeWhateverThePayloads(t *testing.T) {
 		w.order(leastRetain/8, payloads[1], 0)
 		w.replace(0, 6*leastRetain)
 		// An answer from each peer may be on its way when it has enough.
-		if w.judge("a new disk"); w.all[0].archive.First() == 0 || w.all[0].log.End() > 3*leastRetain+4*answerBytes {
-			t.Errorf("with payloads of %v it keeps the feed from %d, and wrote %d bytes", payloads, w.all[0].archive.First(), w.all[0].log.End())
+		if w.judge("a new disk"); w.all[0].archive.First() == 0 || w.all[0].log.Written() > 3*leastRetain+4*answerBytes {
+			t.Errorf("with payloads of %v it keeps the feed from %d, and wrote %d bytes", payloads, w.all[0].archive.First(), w.all[0].log.Written())
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -16,7 +17,7 @@ const (
 // Holes counts the positions that the archive's retention would keep, and that
 // it lacks.
 type Holes struct {
-	// Fetching counts those that a peer may yet supply.
+	// Fetching counts those that a peer may yet supply, or if there are none, those that are not durable yet.
 	Fetching uint64
 	// Pruned counts those that no peer offers, and that f+1 deleted on purpose.
 	// PrunedWithin spans them.
@@ -79,7 +80,9 @@ func (s *Service) Holes() Holes {
 	s.mu.Lock()
 	v := s.backfill.verdicts
 	s.mu.Unlock()
-	return v.sort(s.config.Archive.Missing())
+	holes := v.sort(s.config.Archive.Missing())
+	holes.Fetching = cmp.Or(holes.Fetching, s.config.Archive.Unsealed())
+	return holes
 }
 
 func (v *verdicts) sort(missing []span) Holes {

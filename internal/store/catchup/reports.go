@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"tidewater/internal/set"
+	"tidewater/internal/store/archive"
 	"tidewater/internal/store/history"
 	"tidewater/internal/store/wal"
 	"tidewater/protocol"
@@ -32,17 +33,19 @@ type place struct {
 	span
 	loc, end wal.Loc // Of a start: the mark, and the checkpoint's record.
 	bytes    int64   // Of a start: the weight of the replica's records since the start before.
+	needs    uint64  // Of a bundle in a volume: see archive.Bundle.
 	sparse   bool    // Of a bundle: it lacks a checkpoint that some peer may have.
 }
 
 // Reports knows which blocks' reports a log holds, and reads them. They are in the
-// replica's records if this operator ordered the block, and otherwise in a bundle
-// that came from a peer or that retention made. Whatever a read fails to find becomes a hole.
+// replica's records if this operator ordered the block, and otherwise in a bundle,
+// which is in a volume unless an earlier release logged it. Whatever a read fails to find becomes a hole.
 //
-// Like the archive it is a function of a prefix of the log, and never syncs. It is
+// Like the archive it is a function of a prefix of the log and of whole volumes. It is
 // safe for concurrent use.
 type Reports struct {
 	log     *wal.Log
+	feed    *archive.Archive
 	genesis *protocol.Genesis
 	retain  int64
 	onLoss  func(blocks span)
@@ -53,21 +56,24 @@ type Reports struct {
 	walker    *history.Walker
 	surveyed  wal.Loc // Where the survey goes on.
 	opened    wal.Loc // The log's end when this process began to write.
-	first     wal.Loc // The log's, when last seen.
+	deletions int64   // The log's, when last seen.
 	index     reportsIndex
 	newest    int64   // The weight of the replica's records since the last start.
 	weighed   wal.Loc // The last of those.
-	dueAt     wal.Loc // How far the log was surveyed when due was worked out.
+	dueAt     int64   // The progress when due was worked out.
 
 	// mu guards the fields below, and is never held across a disk read.
 	mu       sync.Mutex
-	current  bool   // The survey has reached the end of the log once.
-	top      uint64 // The last final block in the log.
-	floor    uint64 // The holes below it were made on purpose, here or by peers.
-	due      uint64 // Where the window begins. It only rises.
-	held     []span // Replaced, never changed.
-	forgone  []span // Holes that peers have pruned.
-	lost     bool   // held has shrunk, or floor risen, since the index was saved.
+	current  bool    // The survey has reached the end of the log once.
+	top      uint64  // The last final block in the log.
+	floor    uint64  // The holes below it were made on purpose, here or by peers.
+	held     []span  // Replaced, never changed.
+	apart    []span  // What volumes have, and the index so leaves out.
+	unsealed []place // Bundles that may still be in the draft.
+	stored   int64   // The weight of the bundles stored since the start.
+	due      uint64  // Where the window begins. It only rises.
+	forgone  []span  // Holes that peers have pruned.
+	lost     bool    // held has shrunk, or floor risen, since the index was saved.
 	starts   []place
 	bundles  []place           // Sorted and disjoint.
 	sparse   map[place]set.Set // The sparse bundles, each with the peers that have answered for it.
@@ -76,14 +82,16 @@ type Reports struct {
 
 // OpenReports loads the index. If that is absent, damaged or of version 1, the survey starts at
 // the beginning of the log. onLoss is told of blocks that were held and are not.
-func OpenReports(log *wal.Log, g *protocol.Genesis, retainBytes int64, onLoss func(from, to uint64)) (*Reports, error) {
-	r := &Reports{log: log, genesis: g, retain: retainBytes, floor: 1, spacing: startEvery, sparse: map[place]set.Set{},
+func OpenReports(log *wal.Log, feed *archive.Archive, g *protocol.Genesis, onLoss func(from, to uint64)) (*Reports, error) {
+	settled := map[wal.Loc]bool{}
+	r := &Reports{log: log, feed: feed, genesis: g, retain: feed.RetainBytes(), floor: 1, deletions: -1, spacing: startEvery, sparse: map[place]set.Set{},
 		onLoss: func(s span) { onLoss(s.From, s.To-1) }}
-	if err := r.load(); errors.Is(err, wal.ErrDamaged) || errors.Is(err, wal.ErrPruned) || errors.Is(err, errUnweighed) {
+	if err := r.load(settled); errors.Is(err, wal.ErrDamaged) || errors.Is(err, wal.ErrPruned) || errors.Is(err, errUnweighed) {
 		r.index.spoilt = true
 	} else if err != nil {
 		return nil, fmt.Errorf("read the index of reports: %w", err)
 	}
+	r.loadVolumes(settled)
 	if r.surveyed = log.First(); len(r.starts) > 0 {
 		last := r.starts[len(r.starts)-1]
 		r.surveyed, r.weighed = max(r.surveyed, last.loc), last.end
@@ -104,28 +112,11 @@ func OpenReports(log *wal.Log, g *protocol.Genesis, retainBytes int64, onLoss fu
 			r.starts, r.index.unsaved, r.newest = append(r.starts, start), append(r.index.unsaved, start), 0
 		}
 	}
+	feed.SetReports(r)
 	return r, nil
 }
 
 func (r *Reports) hold(s span) { r.held = add(r.held, s) }
-
-// shelve notes a bundle. Any that it overlaps was damaged, or has been moved.
-func (r *Reports) shelve(p place) {
-	i := r.bundleAbove(p.From)
-	j := i
-	for j < len(r.bundles) && r.bundles[j].From < p.To {
-		j++
-	}
-	r.bundles = slices.Replace(r.bundles, i, j, p)
-	if p.sparse {
-		r.sparse[p] = set.Set{}
-	}
-}
-
-// bundleAbove returns the index of the first bundle that ends above a height.
-func (r *Reports) bundleAbove(height uint64) int {
-	return sort.Search(len(r.bundles), func(i int) bool { return r.bundles[i].To > height })
-}
 
 // Survey reads on in the log, without hashing transactions, and reports whether it
 // reached the end. Call it several times a second.
@@ -150,7 +141,7 @@ func (r *Reports) Survey() (done bool, err error) {
 		if err == nil {
 			r.mu.Lock()
 			defer r.mu.Unlock()
-			bundle := place{span{From: from, To: to + 1}, record.Loc, record.Loc + wal.Loc(len(record.Data)), int64(len(record.Data)), history.Sparse(record.Data)}
+			bundle := place{span{From: from, To: to + 1}, record.Loc, record.Loc + wal.Loc(len(record.Data)), int64(len(record.Data)), 0, history.Sparse(record.Data)}
 			r.shelve(bundle)
 			r.hold(bundle.span)
 			r.index.unsaved = append(r.index.unsaved, bundle)
@@ -166,9 +157,10 @@ func (r *Reports) Survey() (done bool, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.top, r.current = max(r.top, r.walker.Height()), r.current || done
-	if r.dropPruned(); r.dueAt == 0 || int64(r.surveyed-r.dueAt) > r.retain/64 {
+	if r.dueAt == 0 || r.progress()-r.dueAt > r.retain/64 {
 		r.weigh()
 	}
+	r.dropPruned()
 	// After a restart, an index without bundles would say that the rest of the log has none either.
 	misleading := r.index.spoilt && !r.current && len(r.bundles) == 0
 	if !misleading && (r.lost || r.surveyed >= r.index.covered+indexEvery*r.spacing) {
@@ -226,10 +218,12 @@ func (r *Reports) Recheck() error {
 				own.To = min(own.To, p.From)
 			}
 		}
-		doubted = append(doubted, []span{own})
+		if damage.loc < wal.FirstVolume {
+			doubted = append(doubted, []span{own})
+		}
 		for _, p := range r.bundles {
 			// A damaged header lies just before its record.
-			if p.loc <= damage.end && damage.loc < p.end {
+			if p.loc <= damage.end && damage.loc < p.end || r.feed.Spoilt(p.loc) {
 				doubted = append(doubted, []span{p.span})
 			}
 		}
@@ -323,6 +317,7 @@ func (r *Reports) walk(rest span, outline bool, visit func(history.Block) error)
 		rest.From = b.Block.Height + 1
 		return visit(b)
 	}
+	stubs := stubsOf(r.feed, 0)
 	for rest.From < rest.To {
 		part, source := r.locate(rest)
 		if part.From >= part.To {
@@ -330,7 +325,7 @@ func (r *Reports) walk(rest span, outline bool, visit func(history.Block) error)
 		}
 		var err error
 		if source.To != 0 {
-			err = r.walkBundle(part, source, advance)
+			err = r.walkBundle(part, source, stubs, outline, advance)
 		} else {
 			err = r.walkOwn(part, source.loc, outline, advance)
 		}
@@ -371,7 +366,7 @@ func (r *Reports) locate(s span) (part span, source place) {
 // readBundle makes a hole of a bundle that is damaged, and returns nil.
 func (r *Reports) readBundle(bundle place) ([]byte, error) {
 	record, err := r.log.Read(bundle.loc)
-	if errors.Is(err, wal.ErrDamaged) {
+	if errors.Is(err, wal.ErrDamaged) || r.feed.Spoilt(bundle.loc) {
 		r.mu.Lock()
 		r.bundles = slices.DeleteFunc(r.bundles, func(p place) bool { return p == bundle })
 		r.mu.Unlock()
@@ -383,12 +378,18 @@ func (r *Reports) readBundle(bundle place) ([]byte, error) {
 	return record.Data, nil
 }
 
-func (r *Reports) walkBundle(part span, bundle place, visit func(history.Block) error) error {
+// walkBundle in outline only checks the record. Otherwise it fails while the feed lacks a position that the bundle names.
+func (r *Reports) walkBundle(part span, bundle place, stubs *history.Stubs, outline bool, visit func(history.Block) error) error {
 	data, err := r.readBundle(bundle)
-	if data == nil {
+	if data == nil || outline {
 		return err
 	}
-	return history.ReadBundle(data, r.genesis, func(b history.Block) error {
+	return readPart(data, r.genesis, stubs, part, visit)
+}
+
+// readPart visits some of a bundle's blocks.
+func readPart(bundle []byte, g *protocol.Genesis, stubs *history.Stubs, part span, visit func(history.Block) error) error {
+	return history.ReadBundle(bundle, g, stubs, func(b history.Block) error {
 		if b.Block.Height < part.From || b.Block.Height >= part.To {
 			return nil
 		}

@@ -1,6 +1,7 @@
 package catchup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -8,7 +9,6 @@ import (
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/store/history"
-	"tidewater/internal/store/wal"
 	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
@@ -61,7 +61,8 @@ func (x *Exchange) fetch(ctx context.Context, peer int) {
 	for pause := time.Duration(0); wait.Sleep(ctx, pause) && take(ctx, x.fetching); <-x.fetching {
 		d := x.claim(peer)
 		if pause = 0; d == nil {
-			if pause = lookEvery; time.Since(rested) >= lacksFor {
+			// All fetchers wake together, which costs an idle machine less.
+			if pause = lookEvery - time.Since(time.Now().Truncate(lookEvery)); time.Since(rested) >= lacksFor {
 				x.mu.Lock()
 				x.partners[peer].asked, rested = nil, time.Now()
 				x.mu.Unlock()
@@ -90,7 +91,8 @@ func (x *Exchange) fetch(ctx context.Context, peer int) {
 }
 
 func (x *Exchange) claim(peer int) *download {
-	if x.Backfill.copiesYield.Load() {
+	// The feed comes first, since reports are stored without what it has.
+	if x.Backfill.copiesYield.Load() || x.Backfill.Holes().Fetching > 0 {
 		return nil
 	}
 	x.mu.Lock()
@@ -141,6 +143,7 @@ func (x *Exchange) download(ctx context.Context, peer int, d *download) (got spa
 	defer x.Send(peer, copyMessage(kindCopyStop, d.id))
 	in := &receiver{Exchange: x, ctx: ctx, peer: peer, d: d}
 	var storeErr error
+	store := x.Reports.storer(0)
 	importer := history.Importer{Genesis: x.Reports.genesis, From: d.blocks.From, To: d.blocks.To - 1, Final: x.Reports.precedesHeld, Strict: !d.lenient,
 		Store: func(bundle []byte) error {
 			d.due = d.due.Add(time.Duration(len(bundle)) * time.Second / slowRate)
@@ -148,7 +151,7 @@ func (x *Exchange) download(ctx context.Context, peer int, d *download) (got spa
 				storeErr = x.Reports.mend(bundle)
 				return storeErr
 			}
-			if storeErr = x.Reports.store(ctx, bundle); storeErr == nil {
+			if storeErr = store(bundle); storeErr == nil {
 				x.mu.Lock()
 				defer x.mu.Unlock()
 				x.served(time.Since(x.began), d.blocks)
@@ -165,6 +168,7 @@ func (x *Exchange) download(ctx context.Context, peer int, d *download) (got spa
 	} else if in.err == nil && storeErr == nil {
 		x.OnFault(peer, err)
 	}
+	_ = x.Reports.sealIfWhole() // The archive's Maintain reports a failure.
 	return span{From: d.blocks.From, To: importer.From}, in.piece
 }
 
@@ -271,17 +275,6 @@ func (r *receiver) yield() {
 	}
 }
 
-// store logs a bundle, and returns once its blocks are held.
-func (r *Reports) store(ctx context.Context, bundle []byte) error {
-	for synced := r.log.Synced(); r.log.End()-synced > maxBacklog; synced = r.log.Synced() {
-		if !wait.Sleep(ctx, lookEvery/10) {
-			return ctx.Err()
-		}
-	}
-	r.log.Append(wal.KindReports, bundle)
-	return r.SurveyAll()
-}
-
 // precedesHeld reports whether b is the parent of a block that is held.
 func (r *Reports) precedesHeld(b *consensus.Block) (is bool) {
 	// A failure to read it only leaves b unproven.
@@ -296,6 +289,7 @@ func (r *Reports) precedesHeld(b *consensus.Block) (is bool) {
 // but f of them. They are still asked for.
 func (x *Exchange) judge(ctx context.Context) {
 	wait.Every(ctx, judgeInterval, func() {
+		x.sealIfStalled()
 		x.mu.Lock()
 		defer x.mu.Unlock()
 		missing, now, f := x.Reports.missing(), time.Since(x.began), x.Reports.genesis.F()
@@ -321,9 +315,21 @@ func (x *Exchange) judge(ctx context.Context) {
 	})
 }
 
-// Holes sorts out the blocks whose reports are lacking.
+// sealIfStalled makes durable what has come, if the rest does not.
+func (x *Exchange) sealIfStalled() {
+	x.mu.Lock()
+	stalled := time.Since(x.began)-x.quietSince >= giveUpAfter-judgeInterval || x.sort(x.Reports.missing()).Fetching == 0
+	x.mu.Unlock()
+	if stalled && x.Reports.undurable() > 0 {
+		_ = x.Reports.feed.Seal() // The archive's Maintain reports a failure.
+	}
+}
+
+// Holes sorts out the blocks whose reports are lacking, or not durable yet.
 func (x *Exchange) Holes() Holes {
 	x.mu.Lock()
 	defer x.mu.Unlock()
-	return x.sort(x.Reports.missing())
+	holes := x.sort(x.Reports.missing())
+	holes.Fetching = cmp.Or(holes.Fetching, x.Reports.undurable())
+	return holes
 }

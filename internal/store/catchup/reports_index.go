@@ -34,8 +34,9 @@ type reportsIndex struct {
 func (r *Reports) save() {
 	x := &r.index
 	b := appendFields(nil, indexVersion, uint64(x.last), r.top, r.floor)
-	b = binary.BigEndian.AppendUint32(b, uint32(len(r.held)))
-	for _, s := range r.held {
+	logged := without(r.held, r.apart)
+	b = binary.BigEndian.AppendUint32(b, uint32(len(logged)))
+	for _, s := range logged {
 		b = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(b, s.From), s.To)
 	}
 	for _, p := range x.unsaved {
@@ -50,7 +51,8 @@ func (r *Reports) save() {
 }
 
 // load takes in the whole chain, or nothing. Of one that lacks weights it keeps the floor, which no survey could tell.
-func (r *Reports) load() error {
+// The volumes' bundles that it lists go into settled.
+func (r *Reports) load(settled map[wal.Loc]bool) error {
 	var places [][]place
 	var top, floor uint64
 	var held []span
@@ -76,7 +78,7 @@ func (r *Reports) load() error {
 		var added []place
 		for in.Len() > 0 && in.Err() == nil {
 			sparse := in.Uint8()&sparseFlag != 0
-			added = append(added, place{span{From: in.Uint64(), To: in.Uint64()}, wal.Loc(in.Uint64()), wal.Loc(in.Uint64()), int64(in.Uint64()), sparse})
+			added = append(added, place{span{From: in.Uint64(), To: in.Uint64()}, wal.Loc(in.Uint64()), wal.Loc(in.Uint64()), int64(in.Uint64()), 0, sparse})
 		}
 		if err := in.Finish(); err != nil {
 			return errors.Join(wal.ErrDamaged, err)
@@ -89,9 +91,12 @@ func (r *Reports) load() error {
 	r.top, r.floor, r.held, r.index = top, max(floor, 1), held, reportsIndex{last: newest}
 	slices.Reverse(places)
 	for _, p := range slices.Concat(places...) {
-		if p.To != 0 {
+		switch {
+		case p.loc >= wal.FirstVolume:
+			settled[p.loc] = true
+		case p.To != 0:
 			r.shelve(p)
-		} else {
+		default:
 			r.starts = append(r.starts, p)
 		}
 	}

@@ -1,89 +1,25 @@
 package catchup
 
 import (
-	"iter"
 	"slices"
 	"sort"
 
-	"tidewater/internal/store/archive"
-	"tidewater/internal/store/history"
 	"tidewater/internal/store/wal"
 )
-
-// The window of reports is the newest blocks that weigh one part in windowParts of the
-// retained size. The feed's takes a half.
-const windowParts = 4
-
-// weighRecord adds one of the replica's records to the newest stretch. A run is mostly bodies,
-// which the feed's window pays for. At half weight, both windows of a busy network reach equally far.
-func (r *Reports) weighRecord(kind wal.Kind, loc wal.Loc, length int) {
-	if kind == wal.KindRun {
-		length /= 2
-	}
-	if wal.KindRun <= kind && kind <= wal.KindFork && loc > r.weighed {
-		r.weighed, r.newest = loc, r.newest+int64(length)
-	}
-}
-
-// stretch returns the blocks between start i and the one before, as a place with no end.
-// The caller holds both locks.
-func (r *Reports) stretch(i int) place {
-	p := place{span: span{From: 1, To: r.top + 1}, loc: r.log.First(), bytes: r.newest}
-	if i < len(r.starts) {
-		p.To, p.bytes = r.starts[i].From, r.starts[i].bytes
-	}
-	if i > 0 {
-		p.From, p.loc = r.starts[i-1].From, r.starts[i-1].loc
-	}
-	if b := r.bundleAbove(p.To - 1); i == 0 && r.log.Pruned() || b < len(r.bundles) && r.bundles[b].From < p.To {
-		p.bytes = 0 // It is gone, or was moved.
-	}
-	return p
-}
-
-// newestFirst lists the stretches and the bundles by their first blocks. So a stretch in which the operator
-// was away comes after what it fetched of that time. The caller holds both locks.
-func (r *Reports) newestFirst() iter.Seq[place] {
-	return func(yield func(place) bool) {
-		bundles := r.bundles
-		for i := len(r.starts); i >= 0 || len(bundles) > 0; {
-			var p place
-			if i >= 0 {
-				p = r.stretch(i)
-			}
-			if n := len(bundles) - 1; n >= 0 && bundles[n].From >= p.From {
-				p, bundles = bundles[n], bundles[:n]
-			} else {
-				i--
-			}
-			if !yield(p) {
-				return
-			}
-		}
-	}
-}
-
-// reach returns where the blocks, from the newest back, come to so many bytes, or 0.
-// A hole weighs nothing. The caller holds both locks.
-func (r *Reports) reach(room int64) uint64 {
-	for p := range r.newestFirst() {
-		if room -= p.bytes; room <= 0 {
-			return p.From
-		}
-	}
-	return 0
-}
 
 // weigh raises due, and records as left out what no more bundles are fetched for. The caller holds both locks.
 func (r *Reports) weigh() {
 	if r.retain <= 0 {
 		return
 	}
-	r.due, r.dueAt = max(r.due, r.reach(r.retain/windowParts)), r.surveyed
+	r.due, r.dueAt = max(r.due, r.reach(r.retain/windowParts)), r.progress()
 	if enough := r.enoughFrom(); enough > r.floor {
 		r.floor, r.lost = enough, true
 	}
 }
+
+// progress rises with each byte that is surveyed or stored. The caller holds both locks.
+func (r *Reports) progress() int64 { return int64(r.surveyed) + r.stored }
 
 // enoughFrom returns where the newest bundles alone fill the window, or 0.
 func (r *Reports) enoughFrom() uint64 {
@@ -100,7 +36,7 @@ func (r *Reports) enoughFrom() uint64 {
 func (r *Reports) wantedFrom() uint64 {
 	floor := min(r.floor, r.due)
 	// Retention never leaves less than the retained size, so the setting has risen.
-	if int64(r.log.End()-r.log.First()) < r.retain {
+	if r.log.Size() < r.retain {
 		floor = 0
 	}
 	return max(floor, r.enoughFrom(), 1)
@@ -118,32 +54,51 @@ func (r *Reports) own(s span) []span {
 	return blocks
 }
 
-// dropPruned forgets what has left the log. If retention took it, all older blocks go too,
-// as far as they are not due. If not, it is damage.
+// needing returns the held blocks that cannot be read without the log below an address, or the
+// feed below a position. The caller holds mu.
+func (r *Reports) needing(cut wal.Loc, position uint64) []span {
+	var blocks []span
+	if i := sort.Search(len(r.starts), func(i int) bool { return r.starts[i].loc >= cut }); cut > 0 && i < len(r.starts) {
+		blocks = r.own(span{To: r.starts[i].From})
+	} else if cut > 0 {
+		blocks = r.own(span{To: r.top + 1})
+	}
+	for _, p := range r.bundles {
+		if p.loc < cut || p.loc >= wal.FirstVolume && p.needs < position {
+			blocks = append(blocks, p.span)
+		}
+	}
+	return intersect(common([][]span{blocks}, 1), r.held)
+}
+
+// dropPruned forgets what has left the disk. If retention took it, all older blocks go too, as far as
+// they are not due. If not, it is damage. The caller holds both locks.
 func (r *Reports) dropPruned() {
-	first := r.log.First()
-	if !r.log.Pruned() || first == r.first {
+	deletions := r.log.Deletions() // First, since the floor rises before a file goes.
+	if deletions == r.deletions {
 		return
+	}
+	var first wal.Loc
+	if r.log.Pruned() {
+		first = r.log.First()
 	}
 	r.weigh()
 	r.starts = slices.DeleteFunc(r.starts, func(p place) bool { return p.loc < first })
-	if len(r.starts) > 0 {
-		r.first = first
+	if first == 0 || len(r.starts) > 0 {
+		r.deletions = deletions
 	}
-	oldest := r.stretch(0)
-	gone := r.own(oldest.span)
-	for _, p := range r.bundles {
-		if p.loc < first {
-			gone = add(gone, p.span)
-		}
+	pruned := r.feed.Floor()
+	gone, floor := r.needing(first, pruned.Position), max(r.floor, pruned.Height)
+	if r.retain > 0 && 0 < first && first <= r.log.PrunedBelow() {
+		floor = max(floor, r.stretch(0).To, hull(gone).To)
 	}
-	if r.retain > 0 && first <= r.log.PrunedBelow() {
-		highest := hull(intersect(gone, r.held)).To
-		r.floor, gone = max(r.floor, oldest.To, highest), add(gone, span{To: min(highest, r.due)})
+	if r.log.Size() >= r.retain { // Or else the setting has risen.
+		gone = add(gone, span{To: min(pruned.Height, r.due)})
 	}
 	before := count(r.held)
 	r.held = without(r.held, gone)
-	r.lost = r.lost || count(r.held) < before
+	r.floor, r.lost = floor, r.lost || floor > r.floor || count(r.held) < before
+	r.apart = intersect(r.apart, r.held)
 	r.dropUnheldBundles()
 }
 
@@ -153,75 +108,31 @@ func (r *Reports) dropUnheldBundles() {
 	})
 }
 
-// Claims is for archive.Options. It claims the window of a retained size, and an eighth more.
-func (r *Reports) Claims(retain int64, below wal.Loc) (claims []archive.Claim, err error) {
-	if _, err := r.Survey(); err != nil {
-		return nil, err
+// Surveyed implements archive.Reports. A log without bundles lies in order, so its oldest file can go unread.
+func (r *Reports) Surveyed(exactly, wait bool) (bool, error) {
+	for {
+		if _, err := r.Survey(); err != nil {
+			return false, err
+		}
+		if _, current := r.Top(); current || !exactly && r.inOrder() {
+			return true, nil
+		} else if !wait {
+			return false, nil
+		}
 	}
+}
+
+func (r *Reports) inOrder() bool {
 	r.surveying.Lock()
 	defer r.surveying.Unlock()
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !r.current && len(r.bundles) == 0 && !r.index.spoilt {
-		return nil, nil // Without bundles, all lies in order.
-	} else if !r.current {
-		return []archive.Claim{{Oldest: r.log.First(), Settle: r.SurveyAll}}, nil
-	}
-	room := retain / windowParts
-	from := r.reach(room + room/8)
-	for p := range r.newestFirst() {
-		claim := archive.Claim{Oldest: p.loc, End: p.end, Bytes: p.bytes}
-		switch {
-		case p.To <= from || p.loc >= below || p.end == 0 && len(r.own(p.span)) == 0:
-			continue
-		case p.end != 0:
-			claim.Move = func() error { return r.moveBundle(p) }
-		case len(r.starts) > 0 && p.From < r.starts[len(r.starts)-1].From: // The newest stretch is still growing.
-			own := r.own(p.span)
-			claim.End, claim.Move = r.endOf(p), func() error { return r.moveOwn(own) }
-		}
-		claims = append(claims, claim)
-	}
-	return claims, nil
+	return !r.index.spoilt && len(r.bundles) == 0
 }
 
-// endOf returns an address after the checkpoint that ends a stretch. The caller holds mu.
-func (r *Reports) endOf(stretch place) wal.Loc {
-	if i := sort.Search(len(r.starts), func(i int) bool { return r.starts[i].From > stretch.To }); i < len(r.starts) {
-		return r.starts[i].end
-	}
-	return r.log.End()
-}
-
-func (r *Reports) moveBundle(p place) error {
-	bundle, err := r.readBundle(p)
-	if bundle == nil {
-		return err
-	}
-	return r.relog(bundle)
-}
-
-// moveOwn makes bundles of blocks that this operator ordered.
-func (r *Reports) moveOwn(blocks []span) error {
-	bundler := history.Bundler{Store: r.relog, TooLarge: func(from, to uint64) { r.lose(span{From: from, To: to + 1}) }}
-	for _, s := range blocks {
-		if err := r.walk(s, false, bundler.Write); err != nil {
-			return err
-		}
-	}
-	return bundler.Flush()
-}
-
-// relog logs a bundle, and an index by which a restart knows that it has replaced another copy.
-func (r *Reports) relog(bundle []byte) error {
-	r.log.Append(wal.KindReports, bundle)
-	if err := r.SurveyAll(); err != nil {
-		return err
-	}
-	r.surveying.Lock()
-	defer r.surveying.Unlock()
+// Reach implements archive.Reports.
+func (r *Reports) Reach(cut wal.Loc, position uint64) uint64 {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.save()
-	return nil
+	return hull(r.needing(cut, position)).To
 }

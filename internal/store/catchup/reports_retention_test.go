@@ -15,6 +15,7 @@ import (
 	"tidewater/internal/core/pool"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/archive/feedtest"
+	"tidewater/internal/store/disk"
 	"tidewater/internal/store/history"
 	"tidewater/internal/store/wal"
 	"tidewater/protocol"
@@ -126,51 +127,6 @@ func TestReportsAreDeletedOldestFirst(t *testing.T) {
 	}
 }
 
-// Starts free parts of the oldest files, which hold both windows, and are cut short until one gets through.
-func TestAFullDiskWithoutAReserveKeepsBothWindows(t *testing.T) {
-	w := newReportingKeepers(t, 1, 0)
-	w.order(2*leastRetain, 1000, 0)
-	w.replace(0, 0)
-	for i := range w.all {
-		w.stop(i) // It can fetch nothing back.
-	}
-	k := w.all[0]
-	for range 2 { // The second time, the reports lie in the bundles that the first made.
-		k.retain = 0
-		w.start(0)
-		for range 16 {
-			k.log.Append(wal.KindImported, make([]byte, leastRetain/8))
-		}
-		w.order(10*8<<10, 1000, 0) // up to a checkpoint
-		w.stop(0)
-		k.retain = leastRetain
-		k.fsys.SetCapacity(k.fsys.Used())
-		check(t, w.open(k, k.fsys))
-		first := k.log.First()
-		claims, err := k.reports.Claims(leastRetain, k.log.End())
-		if check(t, err); slices.ContainsFunc(claims, func(c archive.Claim) bool { return c.Move != nil && c.End <= c.Oldest }) {
-			t.Fatalf("one of the claims has no end: %v", claims)
-		}
-		for cut, failed := 1, true; failed; cut *= 2 {
-			k.archive.SetFloor(k.log.Mark(wal.OwnerReplica), math.MaxUint64)
-			k.fsys.FailAt(cut)
-			failed = k.archive.MakeRoom() != nil
-			k.fsys.Crash()
-			check(t, w.open(k, k.fsys))
-			if held := w.reported(k); len(without(w.reportsWindow(leastRetain), held)) > 0 || k.reports.index.spoilt {
-				t.Fatalf("it has the reports of %v of %d blocks; their index is spoilt: %v", held, len(w.blocks), k.reports.index.spoilt)
-			}
-			_, err := k.archive.Entries(uint64(w.promised(leastRetain)), uint64(len(w.entries)))
-			check(t, err)
-		}
-		if k.log.First() == first {
-			t.Fatal("it deleted nothing")
-		}
-		k.fsys.SetCapacity(0)
-		w.stop(0)
-	}
-}
-
 func TestReportsThatLieInOrderAreNotWrittenAgain(t *testing.T) {
 	for _, beside := range []int{4 << 10, 20 << 10} {
 		w := newReportingKeepers(t, 1, 4*leastRetain)
@@ -268,7 +224,9 @@ func TestAReadErrorCostsNoReports(t *testing.T) {
 		log, err := wal.Open(feedtest.Flaky{FS: h.disk, Fails: func() bool { return reads.Add(1) == bad }}, "log", wal.Options{})
 		check(t, err)
 		reads.Store(0)
-		r, err := OpenReports(log, g, 0, func(from, to uint64) { t.Errorf("it lost blocks %d to %d", from, to) })
+		var opened holder
+		err = opened.open(log, g, 0, func(from, to uint64) { t.Errorf("it lost blocks %d to %d", from, to) })
+		r := opened.Reports
 		if err == nil {
 			err = r.SurveyAll()
 		}
@@ -293,8 +251,8 @@ func TestRetentionDoesNotWaitForTheFirstSurveyOfALogWithoutBundles(t *testing.T)
 		h.log.Append(wal.KindConsensus, nil)
 	}
 	h.reopen(leastRetain)
-	if claims, err := h.Claims(leastRetain, h.log.End()); err != nil || len(claims) > 0 || h.current {
-		t.Errorf("it claims %+v: %v", claims, err)
+	if known, err := h.Surveyed(false, false); err != nil || !known || h.current {
+		t.Errorf("it waits for the survey, or has finished it: %v", err)
 	}
 }
 
@@ -347,8 +305,70 @@ func TestRetentionWaitsForANewSurveyThroughARestart(t *testing.T) {
 	h.log.SetMark(wal.OwnerReports, h.log.Append(wal.KindReportsIndex, nil)) // as good as damaged
 	for range 2 {
 		h.reopen(leastRetain)
-		if claims, err := h.Claims(leastRetain, h.log.End()); err != nil || len(claims) == 0 {
-			t.Fatalf("it claims nothing: %v", err)
+		if known, err := h.Surveyed(false, false); err != nil || known {
+			t.Fatalf("it does not wait: %v", err)
 		}
+	}
+}
+
+// backfillAsBefore gives operator 0 a new disk, and fills it as earlier releases did: all in the log, newest first.
+func (w *keepers) backfillAsBefore() *keeper {
+	w.stop(0)
+	w.all[0] = &keeper{fsys: disk.NewMemory(1)}
+	k, peer := w.all[0], w.all[1]
+	w.start(0)
+	for at := uint64(len(w.entries)); at > 0; {
+		p, err := peer.archive.At(at - 1)
+		check(w, err)
+		at = p.Certificate.Result.Size - uint64(len(w.entries)/len(w.blocks))
+		p, err = peer.archive.ReadAsStored(span{From: at, To: math.MaxUint64}, archive.FeedBytes)
+		check(w, err)
+		proofs, err := p.Span()
+		check(w, errors.Join(err, k.archive.Append(archive.Page{Certificate: p.Certificate, Entries: p.Entries, Txs: p.Txs, Locs: logRun(k.log, p.Txs), Span: proofs})))
+	}
+	bundler := history.Bundler{Store: func(bundle []byte) error { k.log.Append(wal.KindReports, bundle); return nil }}
+	for _, b := range slices.Backward(w.blocks) {
+		check(w, errors.Join(bundler.Write(b), bundler.Flush()))
+	}
+	return k
+}
+
+func TestAKillAtAnyPointOfAMigrationKeepsBothWindows(t *testing.T) {
+	t.Parallel()
+	w := newReportingKeepers(t, 1, 0)
+	w.order(2*leastRetain, 1000, 0)
+	k := w.backfillAsBefore()
+	w.order(20*8<<10, 1000, 0)
+	for i := range w.all {
+		w.stop(i) // It can fetch nothing back.
+	}
+	for range 2 { // The second time, its own reports lie in the oldest files.
+		k.retain = 0
+		w.start(0)
+		for range 16 {
+			k.log.Append(wal.KindImported, make([]byte, leastRetain/8))
+		}
+		w.order(20*8<<10, 1000, 0)
+		w.stop(0)
+		k.retain = leastRetain
+		k.fsys.SetCapacity(k.fsys.Used() + 3*keeperFile)
+		check(t, w.open(k, k.fsys))
+		for cut, failed := 1, true; failed; cut++ {
+			k.archive.SetFloor(k.log.Mark(wal.OwnerReplica), math.MaxUint64)
+			k.fsys.FailAt(cut)
+			failed = k.archive.MakeRoom() != nil
+			k.fsys.Crash()
+			check(t, w.open(k, k.fsys))
+			if held := w.reported(k); len(without(w.reportsWindow(leastRetain), held)) > 0 || k.reports.index.spoilt || cut > 1000 {
+				t.Fatalf("cut at step %d, it has the reports of %v of %d blocks; their index is spoilt: %v", cut, held, len(w.blocks), k.reports.index.spoilt)
+			}
+			_, err := k.archive.Entries(uint64(w.promised(leastRetain)), uint64(len(w.entries)))
+			check(t, err)
+		}
+		if used := k.fsys.Used(); used > leastRetain*9/8+2*keeperFile {
+			t.Fatalf("it has %d bytes", used)
+		}
+		k.fsys.SetCapacity(0)
+		w.stop(0)
 	}
 }

@@ -65,9 +65,9 @@ func (r *Reports) mend(donor []byte) error {
 	} else if bundle == nil {
 		return err
 	}
-	mended, err := history.Mend(bundle, donor, r.genesis)
+	mended, err := history.Mend(bundle, donor, r.genesis, stubsOf(r.feed, 0))
 	if mended == nil {
 		return err
 	}
-	return r.relog(mended)
+	return r.storer(0)(mended)
 }

@@ -17,6 +17,7 @@ import (
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/pool"
+	"tidewater/internal/store/archive"
 	"tidewater/internal/store/archive/feedtest"
 	"tidewater/internal/store/disk"
 	"tidewater/internal/store/history"
@@ -90,8 +91,8 @@ func copyReports(t testing.TB, from, to *Reports, blocks span) {
 	out := history.NewCopier(&data)
 	check(t, errors.Join(from.Walk(blocks.From, blocks.To-1, out.Write), out.Close()))
 	importer := history.Importer{Genesis: to.genesis, From: blocks.From, To: blocks.To - 1, Final: to.precedesHeld,
-		Store: func(bundle []byte) error { return to.store(t.Context(), bundle) }}
-	check(t, importer.Import(&data))
+		Store: to.storer(0)}
+	check(t, errors.Join(importer.Import(&data), to.feed.Seal()))
 }
 
 // holder is an operator's log and its reports.
@@ -100,7 +101,7 @@ type holder struct {
 	*Reports
 	disk     disk.FS
 	exchange *Exchange
-	backfill Service
+	backfill *Service
 	down     atomic.Bool
 	// tamper may change or drop what the holder sends.
 	tamper func([]byte) []byte
@@ -120,16 +121,22 @@ func newHolder(t testing.TB, g *protocol.Genesis, retain int64, blocks []history
 		last = b.Block.Height
 	}
 	h := &holder{TB: t, disk: fsys}
-	h.Reports, err = OpenReports(log, g, retain, func(_, _ uint64) {})
-	check(t, err)
+	check(t, h.open(log, g, retain, func(_, _ uint64) {}))
 	h.survey()
 	return h
 }
 
+func (h *holder) open(log *wal.Log, g *protocol.Genesis, retain int64, onLoss func(from, to uint64)) error {
+	feed, err := archive.Open(log, g, archive.Options{RetainBytes: retain})
+	if err == nil {
+		h.backfill = New(Config{Genesis: g, Archive: feed})
+		h.Reports, err = OpenReports(log, feed, g, onLoss)
+	}
+	return err
+}
+
 func (h *holder) reopen(retain int64) {
-	var err error
-	h.Reports, err = OpenReports(h.log, h.genesis, retain, func(_, _ uint64) {})
-	check(h, err)
+	check(h, h.open(h.log, h.genesis, retain, func(_, _ uint64) {}))
 }
 
 func (h *holder) survey() {
@@ -170,7 +177,7 @@ func exchangeAmong(t *testing.T, holders ...*holder) {
 	var group sync.WaitGroup
 	t.Cleanup(func() { cancel(); group.Wait() })
 	for i, h := range holders {
-		h.exchange = NewExchange(ExchangeConfig{Self: i, Reports: h.Reports, Backfill: &h.backfill, OnFault: func(peer int, _ error) { holders[peer].faults.Add(1) },
+		h.exchange = NewExchange(ExchangeConfig{Self: i, Reports: h.Reports, Backfill: h.backfill, OnFault: func(peer int, _ error) { holders[peer].faults.Add(1) },
 			Connected: func(peer int) bool { return !h.down.Load() && !holders[peer].down.Load() },
 			Send: func(to int, message []byte) {
 				if h.tamper != nil {
@@ -325,7 +332,7 @@ func TestACopyBringsNoFalseParentAndNoHeapOfForks(t *testing.T) {
 	}
 	forks := 0
 	importer := history.Importer{Genesis: g, From: 1, To: 60, Store: func(bundle []byte) error {
-		return history.ReadBundle(bundle, g, func(b history.Block) error {
+		return history.ReadBundle(bundle, g, nil, func(b history.Block) error {
 			forks += len(b.Forks)
 			return b.CheckChain(g, b.Parent)
 		})
@@ -419,7 +426,7 @@ func TestNoChangedByteOfACopyGetsAFalseBlockStored(t *testing.T) {
 			data[i] ^= 1
 		}
 		importer := history.Importer{Genesis: g, From: 7, To: 10, Final: func(*consensus.Block) bool { return false }, Store: func(bundle []byte) error {
-			check(t, history.ReadBundle(bundle, g, func(b history.Block) error {
+			check(t, history.ReadBundle(bundle, g, nil, func(b history.Block) error {
 				if !bytes.Equal(encode(b), encode(blocks[b.Block.Height-1])) {
 					t.Errorf("with byte %d changed, a false block %d was stored", i, b.Block.Height)
 				}

@@ -14,7 +14,7 @@ import (
 	"tidewater/protocol"
 )
 
-// A bundle is a record of blocks that came from a peer, or that retention moved: the version, the first and
+// A bundle is a record of blocks that came from elsewhere: the version, the first and
 // the last height, and a copy of those blocks.
 const (
 	bundleHeaderBytes = 1 + 8 + 8
@@ -37,13 +37,18 @@ func BundleRange(bundle []byte) (from, to uint64, err error) {
 	if version := r.Uint8(); version != Version {
 		r.Fail(fmt.Errorf("a bundle of reports has version %d, and this program reads version %d", version, Version))
 	}
-	from, to = r.Uint64(), r.Uint64()
+	if from, to = r.Uint64(), r.Uint64(); to < from {
+		r.Fail(errors.New("a bundle of reports ends before it starts"))
+	}
 	return from, to, r.Err()
 }
 
-// ReadBundle is Read for a bundle that BundleRange has accepted.
-func ReadBundle(bundle []byte, g *protocol.Genesis, visit func(Block) error) error {
-	return Read(bytes.NewReader(bundle[bundleHeaderBytes:]), g, visit)
+// ReadBundle is Read for a bundle. A condensed one needs stubs, and fails as they do.
+func ReadBundle(bundle []byte, g *protocol.Genesis, stubs *Stubs, visit func(Block) error) error {
+	if _, _, err := BundleRange(bundle); err != nil {
+		return err
+	}
+	return readOne(bytes.NewReader(bundle[bundleHeaderBytes:]), g, stubs, visit)
 }
 
 // newBundle takes a copy that has not been closed.
@@ -115,7 +120,12 @@ type Importer struct {
 
 // Import stores all that the copy proves, even if the rest is false or cut short.
 func (m *Importer) Import(source io.Reader) error {
-	err := Read(io.LimitReader(source, MaxCopyBytes), m.Genesis, m.take)
+	return m.ImportBlocks(func(take func(Block) error) error { return Read(io.LimitReader(source, MaxCopyBytes), m.Genesis, take) })
+}
+
+// ImportBlocks is Import for a copy that walk decodes.
+func (m *Importer) ImportBlocks(walk func(take func(Block) error) error) error {
+	err := walk(m.take)
 	if errors.Is(err, errDone) {
 		err = nil
 	} else if err == nil && m.writer != nil && m.proven < m.last.Height && m.Final(m.last) {

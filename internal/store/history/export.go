@@ -26,6 +26,9 @@ const (
 	frameForget     = 5 // no later segment names a run that came before
 	frameEnd        = 6
 	frameParent     = 7 // only in a copy
+	// These two are only in a condensed bundle, in place of frameSegment.
+	frameRuns      = 8
+	frameCondensed = 9
 
 	// forgetAfter bounds the transactions in the runs that both ends remember.
 	forgetAfter = 1 << 20
@@ -35,8 +38,9 @@ var errDone = errors.New("the export is complete")
 
 // Writer encodes blocks as an export.
 type Writer struct {
-	w    *bufio.Writer
-	copy bool
+	w         *bufio.Writer
+	copy      bool
+	condenser *condenser
 
 	next    uint64 // the height that would follow with no hole
 	started bool   // a checkpoint has been sent since the last hole
@@ -76,6 +80,10 @@ func (e *Writer) Write(b Block) error {
 	}
 	for _, segments := range b.Segments {
 		for _, s := range segments {
+			if e.condenser != nil {
+				e.condense(s, b.Block.Watermark())
+				continue
+			}
 			e.buffer = s.Pack(e.buffer[:0], func(i int) pool.Form { return e.form(s.Entries[i].Run, s.Spelling()) })
 			_ = e.frame(frameSegment, e.buffer)
 		}

@@ -39,6 +39,13 @@ type reader struct {
 	// recent is in front of runs. All lanes name a run at about the same time, and the map is far too large for the caches.
 	recent [1 << 16]*pool.Run
 	next   Block
+
+	// These are for condensed frames, which are refused if stubs is nil.
+	stubs    *Stubs
+	numbered []*pool.Run
+	position uint64
+	expanded int
+	feedErr  error
 }
 
 func (d *reader) slot(name pool.Name) **pool.Run { return &d.recent[uint16(name.Key)] }
@@ -57,7 +64,7 @@ func (d *reader) find(name pool.Name) *pool.Run {
 func Read(source io.Reader, g *protocol.Genesis, visit func(Block) error) error {
 	in := bufio.NewReaderSize(source, 1<<16)
 	for {
-		if err := readOne(in, g, visit); err != nil {
+		if err := readOne(in, g, nil, visit); err != nil {
 			return err
 		}
 		if _, err := in.Peek(1); err != nil {
@@ -66,12 +73,12 @@ func Read(source io.Reader, g *protocol.Genesis, visit func(Block) error) error 
 	}
 }
 
-func readOne(in io.Reader, g *protocol.Genesis, visit func(Block) error) error {
+func readOne(in io.Reader, g *protocol.Genesis, stubs *Stubs, visit func(Block) error) error {
 	start := make([]byte, len(magic)+1)
 	if _, err := io.ReadFull(in, start); err != nil || string(start) != magic+string(rune(Version)) {
 		return errors.Join(fmt.Errorf("not an export of reports of version %d", Version), err)
 	}
-	d := &reader{g: g, runs: map[pool.Name]*pool.Run{}, next: Block{Segments: make([][]*lane.Segment, g.N())}}
+	d := &reader{g: g, stubs: stubs, runs: map[pool.Name]*pool.Run{}, next: Block{Segments: make([][]*lane.Segment, g.N())}}
 	for {
 		kind, data, err := readFrame(in)
 		if err != nil {
@@ -81,7 +88,9 @@ func readOne(in io.Reader, g *protocol.Genesis, visit func(Block) error) error {
 			return nil
 		}
 		r := protocol.NewReader(data)
-		if d.frame(kind, r); r.Finish() != nil {
+		if d.frame(kind, r); d.feedErr != nil {
+			return d.feedErr
+		} else if r.Finish() != nil {
 			return fmt.Errorf("malformed reports: %w", r.Finish())
 		}
 		if kind == frameBlock {
@@ -112,7 +121,15 @@ func readFrame(in io.Reader) (kind byte, data []byte, err error) {
 }
 
 func (d *reader) frame(kind byte, r *protocol.Reader) {
+	if kind >= frameRuns && d.stubs == nil {
+		r.Fail(fmt.Errorf("unknown frame %d", kind))
+		return
+	}
 	switch kind {
+	case frameRuns:
+		d.condensedRuns(r)
+	case frameCondensed:
+		d.condensedSegment(r)
 	case frameSegment:
 		d.segment(r)
 	case frameBlock:

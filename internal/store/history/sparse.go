@@ -40,9 +40,9 @@ func Sparse(bundle []byte) bool {
 
 // Mend returns a bundle with the certificates and checkpoints that only donor has, or nil if there are none. It takes
 // nothing else from donor, which an Importer has checked, so a liar can only add to what is held.
-func Mend(bundle, donor []byte, g *protocol.Genesis) ([]byte, error) {
+func Mend(bundle, donor []byte, g *protocol.Genesis, stubs *Stubs) ([]byte, error) {
 	given := map[protocol.Hash]Block{}
-	err := ReadBundle(donor, g, func(b Block) error {
+	err := ReadBundle(donor, g, nil, func(b Block) error {
 		if b.Certificate != nil {
 			given[b.Block.Hash()] = Block{Certificate: b.Certificate, Checkpoint: b.Checkpoint}
 		}
@@ -53,7 +53,7 @@ func Mend(bundle, donor []byte, g *protocol.Genesis) ([]byte, error) {
 	}
 	var frames bytes.Buffer
 	out, gained := NewCopier(&frames), false
-	err = ReadBundle(bundle, g, func(b Block) error {
+	err = ReadBundle(bundle, g, stubs, func(b Block) error {
 		if gift, found := given[b.Block.Hash()]; found && b.Certificate == nil {
 			b.Certificate, b.Checkpoint, gained = gift.Certificate, gift.Checkpoint, true
 		}

@@ -92,7 +92,7 @@ func Open(config Config) (*Scrubber, error) {
 	} else if damage != nil {
 		config.Logger.Warn("the scrub starts over, as the record of its progress is damaged", "error", damage)
 	}
-	if s.saved = s.state; s.state.Covered.IsZero() || s.state.Goal > config.Log.Synced() {
+	if s.saved = s.state; s.state.Covered.IsZero() || s.state.Goal > config.Log.Synced() && s.state.Goal < wal.FirstVolume {
 		s.state.Covered = time.Now()
 		s.beginPass()
 	}
@@ -130,7 +130,7 @@ func (s *Scrubber) Run(ctx context.Context) {
 		if s.stuck.Store(err != nil && ctx.Err() == nil); s.stuck.Load() {
 			s.notices.Do(func() { s.config.Logger.Error("the scrub cannot read the log, and will try again", "error", err) })
 		}
-		finished := s.state.Next >= s.state.Goal
+		finished := s.state.Next >= s.state.Goal && !s.turnToVolumes()
 		if finished {
 			s.endPass()
 		}
@@ -154,7 +154,7 @@ func (s *Scrubber) step(ctx context.Context) error {
 		return err
 	}
 	first := log.First()
-	s.limiter.SetLimit(rateFor(log.Synced() - first))
+	s.limiter.SetLimit(rateFor(wal.Loc(log.Size())))
 	from := max(s.state.Next, first)
 	next, err := log.Scrub(from, min(from+stepBytes, s.state.Goal), func(bytes int) error {
 		s.read.Add(uint64(bytes))
@@ -190,12 +190,28 @@ func (s *Scrubber) beginPass() {
 	s.state.Next, s.state.Goal, s.state.Began = 0, s.config.Log.Synced(), time.Now()
 }
 
+// turnToVolumes makes a pass that has read the log go on to the volumes, and reports whether there are any.
+func (s *Scrubber) turnToVolumes() bool {
+	volumes := s.config.Log.Volumes()
+	if s.state.Goal >= wal.FirstVolume || len(volumes) == 0 {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.state.Next, s.state.Goal = wal.FirstVolume, volumes[len(volumes)-1].To
+	return true
+}
+
 func (s *Scrubber) endPass() {
-	first := s.config.Log.First()
+	pruned := func(d Stretch) bool {
+		_, from := s.config.Log.Limit(d.From)
+		_, to := s.config.Log.Limit(d.To - 1)
+		return errors.Is(from, wal.ErrPruned) && errors.Is(to, wal.ErrPruned)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.state.Covered = s.state.Began
-	s.state.Damage = slices.DeleteFunc(slices.Clone(s.state.Damage), func(d Stretch) bool { return d.To <= first })
+	s.state.Damage = slices.DeleteFunc(slices.Clone(s.state.Damage), pruned)
 	s.beginPass()
 }
 

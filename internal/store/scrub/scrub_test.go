@@ -196,3 +196,24 @@ func TestTrapDamageToABundlesSignatureBecomesAHole(t *testing.T) {
 		})
 	})
 }
+
+func TestVolumesAreScrubbedAndTheirDamageIsRemembered(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t)
+		older, newer := r.feed.Next(10), r.feed.Next(10)
+		r.grow(0)
+		r.check(errors.Join(r.Archive.Import(newer.Proven()), r.Archive.Seal(), r.Archive.Import(older.Proven())))
+		if !r.memory.Corrupt("data/0100000040000000.volume", 100) {
+			t.Fatalf("the files are %v", r.memory.Names())
+		}
+		r.run(5*time.Second, r.memory.Crash)
+		if r.start(); !slices.Equal(r.Archive.Missing(), []archive.Range{{To: 10}}) {
+			t.Fatalf("after a crash the holes are %v", r.Archive.Missing())
+		}
+		r.check(r.Archive.Import(older.Proven()))
+		r.run(time.Minute, r.memory.Crash)
+		if r.start(); r.Status().Found != 1 || len(r.Archive.Missing()) > 0 || time.Since(r.Status().Covered) > saveInterval+5*time.Second {
+			t.Fatalf("%+v, holes %v", r.Status(), r.Archive.Missing())
+		}
+	})
+}

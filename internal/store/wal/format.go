@@ -1,10 +1,12 @@
 package wal
 
 import (
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"path/filepath"
 	"strconv"
 	"strings"
 )
@@ -40,10 +42,21 @@ func endsInChecksum(b []byte) bool {
 	return checksum(b[:len(b)-4]) == binary.BigEndian.Uint32(b[len(b)-4:])
 }
 
-func fileName(base Loc) string { return fmt.Sprintf("%016x%s", uint64(base), fileSuffix) }
+func fileName(base Loc) string {
+	if base >= FirstVolume {
+		return fmt.Sprintf("%016x%s", uint64(base), volumeSuffix)
+	}
+	return fmt.Sprintf("%016x%s", uint64(base), fileSuffix)
+}
+
+func newSalt() uint32 {
+	var salt [4]byte
+	_, _ = rand.Read(salt[:]) // It never fails.
+	return binary.BigEndian.Uint32(salt[:])
+}
 
 func parseFileName(name string) (Loc, bool) {
-	base, err := strconv.ParseUint(strings.TrimSuffix(name, fileSuffix), 16, 62)
+	base, err := strconv.ParseUint(strings.TrimSuffix(name, filepath.Ext(name)), 16, 62)
 	return Loc(base), err == nil && name == fileName(Loc(base))
 }
 

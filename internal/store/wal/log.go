@@ -1,8 +1,6 @@
 package wal
 
 import (
-	"crypto/rand"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -26,10 +24,14 @@ type Log struct {
 	fsys      disk.FS
 	dir       string
 	fileBytes Loc
+	opened    Loc // The end at Open.
 	lock      io.Closer
 	readers   handles
 
 	failedRead atomic.Pointer[failedRead]
+	draft      atomic.Pointer[Draft]
+	drafted    atomic.Uint64 // Bytes.
+	foreign    bool          // See OpenVolume.
 
 	// mu guards the fields below, and is never held across a disk operation.
 	mu          sync.Mutex
@@ -44,6 +46,10 @@ type Log struct {
 	marks       marks
 	syncedMarks marks
 	scratch     [headerBytes]byte
+	volumes     []Span // The sealed ones, rising.
+	volumeBytes int64
+	deletions   int64
+	nextVolume  Loc
 
 	// writing guards the fields below, and orders Sync and Close.
 	writing    sync.Mutex
@@ -51,9 +57,10 @@ type Log struct {
 	syncMarker disk.File
 	evictor    evictor
 
-	// pruning guards cutSlot, and orders calls of Prune, Hollow and Reserve.
+	// pruning guards the fields below, and orders calls of Prune and Reserve.
 	pruning sync.Mutex
 	cutSlot int64 // Where the next cut is recorded.
+	floor   floorRecord
 }
 
 // chunk is a run of unsynced bytes within one file.
@@ -140,9 +147,7 @@ func (l *Log) rollIfFull() {
 
 // roll starts a file. It opens with the marks, so Open reads no earlier one.
 func (l *Log) roll() {
-	var salt [4]byte
-	_, _ = rand.Read(salt[:]) // It never fails.
-	l.salt = binary.BigEndian.Uint32(salt[:])
+	l.salt = newSalt()
 	l.files = append(l.files, l.end)
 	l.buffer(encodeFileHeader(l.end, l.salt))
 	l.putMarks()
@@ -204,6 +209,10 @@ func (l *Log) extent(loc Loc) (base, limit Loc, err error) {
 	switch {
 	case errors.Is(l.failure, ErrClosed):
 		return 0, 0, ErrClosed
+	case l.foreign && (loc < l.volumes[0].From || loc >= l.volumes[0].To):
+		return 0, 0, fmt.Errorf("%w: address %d is outside its volume", ErrDamaged, loc)
+	case loc >= FirstVolume:
+		return l.volumeExtent(loc)
 	case loc >= l.end:
 		return 0, 0, fmt.Errorf("log address %d is past the end, %d: %w", loc, l.end, io.ErrUnexpectedEOF)
 	case next == 0:
@@ -216,3 +225,6 @@ func (l *Log) extent(loc Loc) (base, limit Loc, err error) {
 
 // Free returns how many more bytes the log's disk has room for.
 func (l *Log) Free() (int64, error) { return l.fsys.Free(l.dir) }
+
+// FileBytes returns the size at which a new file starts.
+func (l *Log) FileBytes() int64 { return int64(l.fileBytes) }

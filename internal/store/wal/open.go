@@ -28,7 +28,7 @@ func Open(fsys disk.FS, dir string, options Options) (*Log, error) {
 	l := &Log{fsys: fsys, dir: dir, lock: lock}
 	l.fileBytes = Loc(max(cmp.Or(options.FileBytes, DefaultFileBytes), minimumFileSize))
 	l.readers.byBase = map[Loc]*handle{}
-	l.readers.open = func(base Loc) (disk.File, error) { return fsys.Open(l.path(base)) }
+	l.readers.open = l.openFile
 	if err := l.recover(); err != nil {
 		return nil, errors.Join(fmt.Errorf("open the log in %s: %w", dir, err), l.release())
 	}
@@ -44,8 +44,11 @@ func (l *Log) recover() error {
 	if err != nil {
 		return err
 	}
+	if err := cmp.Or(l.findVolumes(names), l.loadFloor()); err != nil {
+		return err
+	}
 	for _, name := range names {
-		if base, ok := parseFileName(name); ok {
+		if base, ok := parseFileName(name); ok && base < FirstVolume {
 			l.files = append(l.files, base)
 		}
 	}
@@ -63,7 +66,7 @@ func (l *Log) recover() error {
 			return err
 		}
 	}
-	l.synced, l.syncedMarks = l.end, l.marks
+	l.opened, l.synced, l.syncedMarks = l.end, l.end, l.marks
 	if !usable {
 		l.roll()
 	}

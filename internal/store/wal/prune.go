@@ -18,37 +18,30 @@ func (l *Log) Prune(before Loc) error {
 	l.pruning.Lock()
 	defer l.pruning.Unlock()
 	for {
-		base, next, ok := l.prunable(0, l.belowMarks(before))
+		file, ok := l.FirstFile(before)
 		if !ok {
 			return nil
 		}
-		if err := l.remove(base, next); err != nil {
+		if err := l.remove(file.From, file.To); err != nil {
 			return fmt.Errorf("prune the log: %w", err)
 		}
 	}
 }
 
-// belowMarks returns the lowest of an address and the durable marks.
-func (l *Log) belowMarks(before Loc) Loc {
+// FirstFile returns the log's oldest file, and whether Prune would delete it if given an address.
+func (l *Log) FirstFile(before Loc) (file Span, prunable bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	if len(l.files) < 2 {
+		return Span{l.files[0], l.end}, false
+	}
 	for _, mark := range l.syncedMarks {
 		if mark != 0 {
 			before = min(before, mark)
 		}
 	}
-	return before
-}
-
-// prunable returns the bounds of the file that has so many older ones, if it lies below an address and a later one is synced.
-func (l *Log) prunable(older int, before Loc) (base, next Loc, ok bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	files := l.files[older:]
-	if len(files) < 2 || files[1] > before || files[1] >= l.synced || errors.Is(l.failure, ErrClosed) {
-		return 0, 0, false
-	}
-	return files[0], files[1], true
+	file = Span{l.files[0], l.files[1]}
+	return file, file.To <= before && file.To < l.synced && !errors.Is(l.failure, ErrClosed)
 }
 
 func (l *Log) remove(base, next Loc) error {
@@ -56,8 +49,12 @@ func (l *Log) remove(base, next Loc) error {
 		return err
 	}
 	l.mu.Lock()
-	l.files, l.cut = l.files[1:], next
+	l.files, l.cut, l.deletions = l.files[1:], next, l.deletions+1
 	l.mu.Unlock()
+	return l.unlink(base)
+}
+
+func (l *Log) unlink(base Loc) error {
 	l.readers.forget(base)
 	err := l.fsys.Remove(l.path(base))
 	if errors.Is(err, fs.ErrNotExist) {
@@ -113,3 +110,10 @@ func (l *Log) Pruned() bool { return l.First() > firstBase }
 // PrunedBelow returns the address below which Prune deleted. If that is below First,
 // something else took the files between them.
 func (l *Log) PrunedBelow() Loc { return l.locked(&l.cut) }
+
+// Deletions counts the files and volumes that have been deleted since Open.
+func (l *Log) Deletions() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.deletions
+}

@@ -58,8 +58,10 @@ func (l *Log) Reread() error {
 // readError says what the outcome of a read at loc means, in the file from base to limit.
 // Only bytes that are absent are damage: any other failure may pass, and leave them whole.
 func (l *Log) readError(err error, base, loc, limit Loc) error {
-	if errors.Is(err, fs.ErrNotExist) && loc < l.First() {
-		return ErrPruned
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, _, now := l.extent(loc); errors.Is(now, ErrPruned) {
+			return ErrPruned
+		}
 	}
 	if errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist) {
 		return &DamageError{File: l.path(base), At: loc, Resume: limit, Cause: err}
@@ -77,6 +79,9 @@ func (l *Log) Limit(loc Loc) (Loc, error) {
 // readMemory fills the part of p that is buffered, and returns the length of
 // the part before it.
 func (l *Log) readMemory(p []byte, loc Loc) (onDisk int, err error) {
+	if loc >= FirstVolume {
+		return len(p), nil
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	end, from, to := loc+Loc(len(p)), l.synced, l.synced

@@ -5,7 +5,8 @@ import (
 	"errors"
 	"io/fs"
 	"path/filepath"
-	"syscall"
+
+	"tidewater/internal/store/disk"
 )
 
 const (
@@ -54,7 +55,7 @@ func (l *Log) Reserve(bytes, growth int64) (size int64, err error) {
 }
 
 func unlessFull(err error) error {
-	if errors.Is(err, syscall.ENOSPC) {
+	if disk.IsFull(err) {
 		return nil
 	}
 	return err

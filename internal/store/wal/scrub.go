@@ -13,7 +13,7 @@ import (
 
 // Scrub checks synced records as the disk itself holds them: it opens their file
 // by name, and passes by the page cache. It starts at from, which is 0, a value
-// of Synced or what it last returned. It ends after the record that reaches to,
+// of Synced, FirstVolume or what it last returned. It ends after the record that reaches to,
 // or sooner at the end of a file, and returns where to go on.
 //
 // It calls pace before each read, and stops with any error from that. Damage ends
@@ -21,6 +21,17 @@ import (
 // ReadAt see that stretch as the disk has it, and not as it was cached.
 func (l *Log) Scrub(from, to Loc, pace func(bytes int) error) (next Loc, err error) {
 	from, synced := max(from, l.First()), l.Synced()
+	if from >= FirstVolume {
+		l.mu.Lock()
+		v, ok := l.volumeAbove(from)
+		l.mu.Unlock()
+		if !ok {
+			return max(from, to), nil
+		} else if from < v.From {
+			return v.From, nil
+		}
+		synced = v.To
+	}
 	if from >= synced {
 		return from, nil
 	}
@@ -29,7 +40,7 @@ func (l *Log) Scrub(from, to Loc, pace func(bytes int) error) (next Loc, err err
 		from, err = l.scrubFile(base, from, to, min(limit, synced), pace)
 	}
 	if errors.Is(err, ErrPruned) {
-		return l.First(), nil
+		return max(from, l.First()), nil
 	}
 	if damage, ok := errors.AsType[*DamageError](err); ok {
 		l.readers.forget(base)
@@ -102,12 +113,8 @@ func (l *Log) Gaps() (gaps []*DamageError, err error) {
 	files, synced := slices.Clone(l.files), l.synced
 	l.mu.Unlock()
 	for i := 1; i < len(files) && files[i] <= synced; i++ {
-		var size int64
 		base, limit := files[i-1], files[i]
-		err := l.readers.use(base, func(file disk.File) (err error) {
-			size, err = file.Size()
-			return err
-		})
+		size, err := l.fileSize(base)
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
@@ -116,4 +123,12 @@ func (l *Log) Gaps() (gaps []*DamageError, err error) {
 		}
 	}
 	return gaps, nil
+}
+
+func (l *Log) fileSize(base Loc) (size int64, err error) {
+	err = l.readers.use(base, func(file disk.File) (err error) {
+		size, err = file.Size()
+		return err
+	})
+	return size, err
 }

@@ -154,5 +154,5 @@ func (l *Log) release() (err error) {
 			err = errors.Join(err, file.Close())
 		}
 	}
-	return errors.Join(err, l.lock.Close())
+	return errors.Join(l.dropDraft(err), l.lock.Close())
 }

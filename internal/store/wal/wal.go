@@ -12,6 +12,8 @@
 // as stale, refetch, and move its mark past the damage. A read that fails is
 // never damage: its error is returned as it is.
 //
+// What a node fetches of the past goes into volumes, which are immutable files of the same records.
+//
 // The package starts no goroutine that outlives a call, and every method is safe
 // for concurrent use.
 package wal
@@ -53,6 +55,10 @@ const (
 	KindDirectory Kind = 19
 	KindIndex     Kind = 20
 	KindCatalog   Kind = 21
+
+	// The last two records of a volume.
+	KindSummary Kind = 22
+	kindTrailer Kind = 23
 )
 
 // Owner names one of the log's marks.

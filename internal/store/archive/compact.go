@@ -1,0 +1,74 @@
+package archive
+
+import (
+	"fmt"
+	"slices"
+
+	"tidewater/internal/store/wal"
+)
+
+// The oldest file of the log may have a part of a window. So it is on a quiet network, whose log is mostly agreement, and
+// where an earlier release logged what it fetched, newest first. That part goes into volumes before the file is deleted,
+// and is never written again. A kill at any point leaves one copy of it or two.
+
+// maxCompactedBytes is after how much of that one call of Maintain stops.
+const maxCompactedBytes = 64 << 20
+
+// compact copies into volumes what the windows need of the log below an address. It
+// returns about the bytes that it wrote, and whether nothing is left.
+func (a *Archive) compact(cut wal.Loc, dependent extents) (bytes int64, done bool, err error) {
+	a.mu.Lock()
+	spared := a.spared
+	a.mu.Unlock()
+	dependent = slices.Clone(dependent)
+	dependent.set(Range{To: spared}, nil)
+	claim := a.reports.Claim(a.options.RetainBytes, cut)
+	if claim.Growing || len(dependent) == 0 && claim.Copy == nil {
+		return 0, !claim.Growing, nil
+	}
+	bytes = claim.Bytes
+	for _, e := range dependent {
+		bytes += int64(a.Weigh(e.Range))
+	}
+	if ok, err := a.hasRoom(roomFor(bytes)); !ok {
+		return 0, false, err // Peers' disks fill at the same time, so no other copy can be counted on.
+	}
+	if err = a.copyPositions(dependent.ranges()); err == nil && claim.Copy != nil {
+		err = claim.Copy(spared)
+	}
+	if err == nil {
+		_, err = a.log.Sync() // At a start nothing else syncs, and the marks hold back later files.
+	}
+	if err != nil {
+		return 0, false, fmt.Errorf("keep what is in a file due for deletion: %w", err)
+	}
+	return max(bytes, 1), true, nil
+}
+
+// copyPositions gives ranges that lie far apart volumes of their own, since a volume is as young as its newest position.
+func (a *Archive) copyPositions(ranges []Range) error {
+	a.drafting.Lock()
+	defer a.drafting.Unlock()
+	for i, r := range ranges {
+		if i == 0 || int64(a.Weigh(Range{ranges[i-1].To, r.From})) > a.volumeBytes() {
+			if err := a.sealDraft(); err != nil {
+				return err
+			}
+		}
+		for r.From < r.To {
+			page, err := a.storedPage(r)
+			if holes := a.Holes(r); err != nil && !undecided(err) && len(holes) > 0 && holes[0].From == r.From {
+				r.From = holes[0].To // It was damaged, and will be fetched.
+				continue
+			} else if err != nil {
+				return err
+			}
+			part := Range{r.From, r.From + uint64(len(page.Entries))}
+			if err := a.write(true, func(d *draft) { d.add(&page, part, a.held.add) }); err != nil {
+				return err
+			}
+			r.From = part.To
+		}
+	}
+	return a.sealDraft()
+}

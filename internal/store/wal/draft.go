@@ -1,0 +1,142 @@
+package wal
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync/atomic"
+
+	"tidewater/internal/store/disk"
+)
+
+// draftStep is how much of a draft is written between two syncs, as votes wait behind that.
+const draftStep = 4 << 20
+
+// Draft is a volume that is being written. It belongs to one goroutine at a time. Its first failure is sticky.
+type Draft struct {
+	base   Loc
+	size   atomic.Int64
+	salt   uint32
+	out    io.Writer
+	buffer []byte
+	err    error
+
+	// These are set if it lies in a log's folder.
+	log    *Log
+	file   disk.File
+	synced int64
+}
+
+// NewDraft begins a volume that goes elsewhere.
+func NewDraft(out io.Writer) *Draft { return (&Draft{base: FirstVolume, out: out}).begin() }
+
+// NewDraft begins a volume in the log's folder, which may have one draft at a time. Its records can
+// be read at once, and are durable after Seal. A crash before that leaves no trace of them.
+func (l *Log) NewDraft() *Draft {
+	l.mu.Lock()
+	d := &Draft{log: l, base: l.nextVolume, err: l.failure}
+	l.nextVolume += volumeSpacing
+	l.mu.Unlock()
+	if d.err == nil {
+		d.file, d.err = l.fsys.Create(l.path(d.base) + draftSuffix)
+	}
+	if d.err == nil {
+		d.out = io.NewOffsetWriter(d.file, 0)
+		l.draft.Store(d)
+	}
+	return d.begin()
+}
+
+func (d *Draft) begin() *Draft {
+	d.salt = newSalt()
+	d.write(encodeFileHeader(d.base, d.salt))
+	return d
+}
+
+// Span returns the addresses that it has so far.
+func (d *Draft) Span() Span { return Span{d.base, d.base + Loc(d.size.Load())} }
+
+// Err returns the failure, if there was one.
+func (d *Draft) Err() error {
+	if d.err != nil {
+		return fmt.Errorf("write a volume: %w", d.err)
+	}
+	return nil
+}
+
+// Append is like the log's, but waits for the disk.
+func (d *Draft) Append(kind Kind, parts ...[]byte) Loc {
+	at, b := d.Span().To, slices.Grow(d.buffer[:0], headerBytes)[:headerBytes]
+	for _, part := range parts {
+		b = append(b, part...)
+	}
+	payload := b[headerBytes:]
+	header{length: uint32(len(payload)), kind: kind, lag: unknownLag, sum: checksum(payload)}.encode(b, at, d.salt)
+	if len(payload) == 0 {
+		b = append(b, 0)
+	} else if len(payload) > MaxRecordBytes {
+		d.err = cmp.Or(d.err, fmt.Errorf("a record of %d bytes is over the limit of %d", len(payload), MaxRecordBytes))
+	}
+	d.buffer = b
+	d.write(b)
+	return at + headerBytes
+}
+
+func (d *Draft) write(b []byte) {
+	if d.err == nil {
+		_, d.err = d.out.Write(b)
+	}
+	size := d.size.Add(int64(len(b)))
+	if d.err != nil || d.log == nil {
+		return
+	}
+	if d.log.drafted.Add(uint64(len(b))); size-d.synced >= draftStep {
+		d.synced, d.err = size, d.file.Sync()
+	}
+}
+
+// Seal ends the volume with its summary.
+func (d *Draft) Seal(summary []byte) error {
+	loc := d.Append(KindSummary, summary)
+	d.Append(kindTrailer, binary.BigEndian.AppendUint64(nil, uint64(loc)))
+	if d.err == nil && d.log != nil {
+		d.err = d.shelve()
+	}
+	return d.Err()
+}
+
+// shelve gives the file its lasting name, once all of it is durable.
+func (d *Draft) shelve() error {
+	l, name := d.log, d.log.path(d.base)
+	if err := cmp.Or(d.file.Sync(), d.file.CheckName(), l.Err()); err != nil {
+		return err
+	}
+	if err := l.fsys.Rename(name+draftSuffix, name); err != nil {
+		return err
+	}
+	if err := l.fsys.SyncDir(l.dir); err != nil {
+		return err
+	}
+	if l.drafted.Load() > cachedBytes {
+		_ = d.file.Evict(d.size.Load()) // only speed depends on it
+	}
+	l.mu.Lock()
+	l.volumes, l.volumeBytes = append(l.volumes, d.Span()), l.volumeBytes+d.size.Load()
+	open := l.draft.CompareAndSwap(d, nil)
+	l.mu.Unlock()
+	if !open {
+		return ErrClosed
+	}
+	return d.file.Close()
+}
+
+// dropDraft closes the draft's file. The next Open deletes it.
+func (l *Log) dropDraft(err error) error {
+	if d := l.draft.Swap(nil); d != nil {
+		return errors.Join(err, d.file.Close())
+	}
+	return err
+}

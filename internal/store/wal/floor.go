@@ -1,0 +1,70 @@
+package wal
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+)
+
+// The sync marker has two slots for the floor too, which are written as those of the cut are.
+const floorSlotBytes = 64
+
+// Floor says what retention has deleted: the positions and the blocks below these.
+type Floor struct {
+	Position, Height uint64
+}
+
+// floorRecord is a slot, but for its checksum. The higher turn counts.
+type floorRecord struct {
+	Turn uint64
+	Floor
+}
+
+// Floor returns the last that was recorded, or the zero value.
+func (l *Log) Floor() Floor {
+	l.pruning.Lock()
+	defer l.pruning.Unlock()
+	return l.floor.Floor
+}
+
+// RecordFloor makes a floor durable, and then calls remove. Where even that takes
+// free space, as on a file system that copies on write, it records the floor afterwards.
+func (l *Log) RecordFloor(floor Floor, remove func() error) error {
+	err := l.writeFloor(floor)
+	if unlessFull(err) != nil {
+		return err
+	}
+	if removeErr := remove(); removeErr != nil || err == nil {
+		return removeErr
+	}
+	return unlessFull(l.writeFloor(floor))
+}
+
+func (l *Log) writeFloor(floor Floor) error {
+	l.pruning.Lock()
+	defer l.pruning.Unlock()
+	if floor == l.floor.Floor || errors.Is(l.Err(), ErrClosed) {
+		return nil
+	}
+	next := floorRecord{l.floor.Turn + 1, floor}
+	b, _ := binary.Append(nil, binary.BigEndian, next) // Its size is fixed.
+	_, err := l.syncMarker.WriteAt(appendChecksum(b), floorSlotBytes*int64(1+next.Turn%2))
+	if err = errors.Join(err, l.syncMarker.Sync()); err == nil {
+		l.floor = next
+	}
+	return err
+}
+
+func (l *Log) loadFloor() error {
+	for slot := range int64(2) {
+		var found floorRecord
+		b := make([]byte, binary.Size(found)+4)
+		if _, err := l.syncMarker.ReadAt(b, floorSlotBytes*(1+slot)); err != nil && !errors.Is(err, io.EOF) {
+			return err
+		}
+		if _, err := binary.Decode(b, binary.BigEndian, &found); err == nil && endsInChecksum(b) && found.Turn > l.floor.Turn {
+			l.floor = found
+		}
+	}
+	return nil
+}
