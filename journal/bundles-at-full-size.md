@@ -29,3 +29,10 @@ The median operator used four of its eight cores at most. Two causes explain the
 
 At 570,000 tx/s the order and the voter were each about 57% busy, so they would fill together near a million.
 Planted cycles add the whole `deadline` of 300 ms to every wait, since the walk always reaches something that is not ready. A shorter one would buy that time with tilt, so it stays.
+
+## The second question
+
+An operator that is late now fetches in bulk, off its voter, and doors cost less. `solo` cannot show whether one that is behind returns, since its stand-ins cannot help it to join.
+Nor can 32 cores offer one operator a million a second in 21 lanes. So: do slow and restarted operators now return during a burst, and what fills first at 1,000,000 tx/s?
+
+The first runs suggest six cores for an operator at that rate, and its machine's network takes one or two more. So each operator gets one more machine, of six cores, for a door. There are 18 generators.
