@@ -12,6 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"tidewater/lab/check"
 	"tidewater/lab/operator"
 	"tidewater/lab/record"
@@ -111,14 +113,22 @@ func distinct(list []string) []string {
 	return slices.Compact(list)
 }
 
-// judge checks a run while its operators are still up, and writes the report.
-func judge(ctx context.Context, run *record.Run, folder string) error {
+// judge checks a run while its operators are still up, and writes the report. Any audits run beside the check.
+func judge(ctx context.Context, run *record.Run, folder string, audits ...func() error) error {
 	if err := os.MkdirAll(folder, 0o755); err != nil {
 		return err
 	}
+	var auditing errgroup.Group
+	for _, audit := range audits {
+		auditing.Go(audit)
+	}
 	report, err := check.Run(ctx, run)
+	audited := auditing.Wait()
 	if err != nil {
 		return fmt.Errorf("checking: %w", err)
+	}
+	if audited != nil {
+		report.Failures = append(report.Failures, "the audit: "+audited.Error())
 	}
 	if err := report.Save(folder); err != nil {
 		return err

@@ -196,9 +196,7 @@ func (c *runCommand) playAndJudge(ctx context.Context, s *scene.Scene, operators
 	}
 	run.Failures = append(run.Failures, operators.Failures()...)
 	if c.Audit {
-		if err := c.audit(ctx, s); err != nil {
-			run.Failures = append(run.Failures, "the audit: "+err.Error())
-		}
+		return judge(ctx, run, c.Out, func() error { return c.audit(ctx, s) })
 	}
 	return judge(ctx, run, c.Out)
 }
