@@ -53,8 +53,16 @@ A model that had written none of them went through the looser tests above, and f
 | The stream that is closed, and a reference that is named as ignored again | Left. The first is in the wire format and the changelog, and no client can see the second. |
 | `TestField06BodilessReferenceCannotPinMemory` | Allowed 160 IDs, where at most 140 are kept. It now allows just the checkpoint's window and those of the last 10 s. |
 | The simulator's excuse for liars' untaken segments | Was far too loose. It summed every listing in every such segment, stored or not: 1,145 units in one seed that needed 31. It now counts the distinct units in those that the operator holds. Live liars need it too. |
-| The lab's promise 6 for a bundle that a liar lists out of turn | Was excused against every other unit, and now only against those that a liar lists. One doubt still covers the rest of its chain, since stamps do not show when a predecessor was decided. |
+| The lab's promise 6 for a bundle that a liar lists out of turn | Was excused against every other unit, and now only against those that a liar lists. One doubt still covered the rest of its chain, since stamps do not show when a predecessor was decided. |
 | `TestOperatorsDenyWhatWasNeverOrderedAndNothingElse` | Had stopped waiting for running operators to forget the IDs, once that took 10 s. It waits again. |
+
+## Three that had no second reader
+
+| Change | Verdict |
+|---|---|
+| The seam's test expects format 1 of the command (e555d1c) | As strict. The command went back to format 1 on purpose in 315edde. A stream's bundles are still demanded, and the command now has one try. |
+| The checker excuses promises 3 and 7 where a liar was out of turn | Looser than it had to be, in two ways, both mended. The excuse covered the rest of a chain, and now ends at a bundle that was sent after its predecessor's receipt. And it took a present liar for honest even where f allowed leaving out both. Two tests had excused a bundle whose predecessor was long decided, and now keep that one pending. |
+| The simulator's crowd releases a frame without a faulty operator's refusal (9830e28, 43c2e27) | Fair. No judge or limit changed. The real client gives any last f operators a second from sending, and the crowd does so only for the faulty. So the simulator cannot show a slow honest operator ordering a released frame, which is a known issue. |
 
 ## Promises and limits
 

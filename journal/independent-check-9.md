@@ -85,6 +85,8 @@ Every check of safety held in all four. In the second run, the threads of eight 
 At the first `busy` that it lists, the four operators whose logs were read all had the feed over 2 s behind, where operators refuse by rule. Through the long waits blocks went on at about 20 a second.
 That points to the known issue of saturated processors, but no run had idle cores to prove it. Two idle networks side by side trailed the clock alike: a median of 0.36 s at 0353c63, and 0.46 s at 5c5849b.
 
+The seed was later run on 16 cores of its own, with all 17 faults of the plain deck, split by `-faults` into runs of 6 and 11. Every check held in both, and in the first, which had the new disks, the longest wait was 493 ms. That is not the same draw of faults as one whole run.
+
 ### Leads
 
 - In one run seven direct calls, and in another one, were passed by a call sent over 1 s later. The record does not say whether operators had refused or held them. A second try, with the first run's seed and load, had none.

@@ -39,3 +39,20 @@ open valve as five.
 
 **Its limit.** The valve bounds steps, not the cost of a step. With independent skew for every transaction and lane, one
 search costs about 500 tiles with no cycle in sight, and the valve must stay shut there to keep batches small. [The sieve](order-sieve.md) makes those searches cheap.
+
+## Bystanders under an open valve
+
+After the burst of `collapse-liars.json`, 17% of bundled calls were ahead of one that led them at every honest operator, by up to 24 ms. Format 1 had none, so the burst and bundles were suspected. Both guesses were wrong.
+One run of each format (`--cores 1 --tick 8ms --sessions 2 --liars-lead`) printed every block's floor and the stamps of inverted pairs.
+
+| Seconds | Format | The liar's lane | Highest floor in each second | Calls inverted |
+|---|---|---|---|---|
+| 10 to 22 | Bundles | Put out | 15 to 31 ms | 0 |
+| 24 to 31 | Bundles | Back | 10 to 26 ms | 13%, by up to 20 ms |
+| 10 to 31 | 1 | Put out to the end | Up to 41 ms | 0 |
+
+The hostile client's chained cycles hold the valve open from 10 s on, in either format. With five operators one dissenter weighs one, so every edge under the floor that the liar disputes or omits is ignored, and keys decide. The liar moves a key between two honest stamps.
+Over 98% of the printed pairs had a lead under the floor. In nearly all, the liar dissented or had listed the leader's chain out of turn. So the measure is right, and this is the tilt that the rule allows, met by bystanders.
+
+It is not cured. A lower floor is more work, which the valve exists to bound. A longer time out would only move the inversions past this workload's end, and a liar that keeps its turn is not put out for it.
+Next to try is a floor only for units near the cycles that ran up the debt. That changes the rule, and needs the search for tilt again.

@@ -43,6 +43,8 @@ Every removed or changed line of a test since c31c116 was compared with its old 
 
 - **After an outage of over 10 s,** the first block's entries claim a settled time that is too late. Copies agree, but a held taker can beat a cancel. It has since been [cured](settled-time.md#after-a-long-stall).
 - **f+1 reports with no body hold the horizon for good,** as when f liars list a bundle and its one honest lister loses its disk. That is f+1 faults. Ordering goes on, but no bundle gets a never, and a chain that loses its head stays stuck.
+  No rule on stamps alone cures it: the blocks are the same as when f+1 honest operators list a bundle and their relays are slow, and promise 4 forbids killing that one. A time limit would give up a promise within f faults for progress beyond them.
+  A sound cure lets an operator that lost its disk withdraw its earlier reports from viability. That needs a signed mark in its lane, and a stamp for each lane in the checkpoint. It is not built.
 - **Held bundles outlive their connection,** and each connection is a source. Many short ones can make an honest chain the largest, and have it evicted. It is then relayed or sent again. A test has since shown it, and [it is cured](lane-gate.md#where-a-bundle-waits).
 - **A liar can keep its own link busy with signatures,** since bundles in a segment are verified before the segment is known to be wanted. Empty segments already allowed about as much.
 - Real processes, the TypeScript client and the audit were not tried.

@@ -87,6 +87,9 @@ None of these cures was built:
 | A block carries the leader's clock, which voters check, and takers count from that | The real cure, but a change to agreement. Its tolerance must cover the way to a quorum and a busy voter, and the liar keeps that much. |
 | A delay of 600 ms | A venue can choose it. Every taker then waits 400 ms more. |
 
+No rule of the order or the ledger can cure it. The blocks of a leader that waits and then chooses are the same as those of an honest leader that was slow, with a lane that was late. A function of the blocks must treat both alike.
+Only evidence of when the block was made tells a venue how long to wait, and that is the third cure.
+
 ### A false alarm
 
 The first run of `workloads/delay.json` broke promise 3, by the checker, 1.4 s after five liars had stopped. The transaction that was passed was on the chain of their victim.
