@@ -54,5 +54,7 @@ One run of each format (`--cores 1 --tick 8ms --sessions 2 --liars-lead`) printe
 The hostile client's chained cycles hold the valve open from 10 s on, in either format. With five operators one dissenter weighs one, so every edge under the floor that the liar disputes or omits is ignored, and keys decide. The liar moves a key between two honest stamps.
 Over 98% of the printed pairs had a lead under the floor. In nearly all, the liar dissented or had listed the leader's chain out of turn. So the measure is right, and this is the tilt that the rule allows, met by bystanders.
 
+Why the lane stayed out longer in format 1 is not traced. Both offences begin at 15 s.
+
 It is not cured. A lower floor is more work, which the valve exists to bound. A longer time out would only move the inversions past this workload's end, and a liar that keeps its turn is not put out for it.
 Next to try is a floor only for units near the cycles that ran up the debt. That changes the rule, and needs the search for tilt again.
