@@ -27,10 +27,11 @@ type Limits struct {
 // limitsFor returns the limits of a process that may use memory bytes. With 4 GiB
 // the window holds two thirds of a second of a burst, and from 16 GiB on a million transactions.
 func limitsFor(memory int64) Limits {
-	bytes := uint64(min(cmp.Or(memory, 4<<30), 16<<30))
+	memory = cmp.Or(memory, 4<<30)
+	bytes, window := min(memory, 4<<30), uint64(min(memory, 16<<30))
 	return Limits{
 		FirstWindow: deskapi.Credit{Items: 1 << 15, Bytes: 16 << 20},
-		Window:      deskapi.Credit{Items: bytes >> 14, Bytes: bytes >> 6},
+		Window:      deskapi.Credit{Items: window >> 14, Bytes: window >> 6},
 		Watches:     int(bytes >> 12),
 		MailBytes:   int(bytes >> 5),
 		QueueBytes:  int(bytes >> 5),
