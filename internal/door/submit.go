@@ -63,14 +63,8 @@ func (sub *submission) answerWith(proven *protocol.Proven) (any, error) {
 	if sub.bundle == nil {
 		return proven.Receipt(0)
 	}
-	receipts := make([]*protocol.Receipt, len(proven.Entries))
-	for i := range receipts {
-		var err error
-		if receipts[i], err = proven.Receipt(i); err != nil {
-			return nil, err
-		}
-	}
-	return map[string][]*protocol.Receipt{"receipts": receipts}, nil
+	receipts, err := proven.Receipts()
+	return map[string][]protocol.Receipt{"receipts": receipts}, err
 }
 
 // serveSubmission says in the answer what a forwarded transaction gives up. No default could

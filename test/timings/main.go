@@ -27,6 +27,7 @@ type commands struct {
 
 	Fill    fillCommand    `cmd:"" help:"Send a steady load in frames, to lengthen the log."`
 	Post    postCommand    `cmd:"" help:"Submit over HTTP, one at a time."`
+	Stream  streamCommand  `cmd:"" help:"Send calls on one Stream."`
 	Crowd   crowdCommand   `cmd:"" help:"Run many clients that each send one transaction at a time."`
 	Lookup  lookupCommand  `cmd:"" help:"Look up receipts from all over the log."`
 	Replay  replayCommand  `cmd:"" help:"Read the feed from the start."`

@@ -69,6 +69,7 @@ func (f *fillCommand) Run(t *target) error {
 type postCommand struct {
 	Count   int `default:"200"`
 	Payload int `default:"87" help:"Bytes."`
+	Calls   int `help:"Post bundles of this many calls, in place of format 1."`
 }
 
 func (p *postCommand) Run(t *target) error {
@@ -77,20 +78,34 @@ func (p *postCommand) Run(t *target) error {
 	for range p.Count {
 		time.Sleep(rand.N(t.config.Genesis.Params.Tick.Duration())) // or each call would start just after a tick
 		expiry := protocol.StampOf(time.Now().Add(10 * time.Second))
-		tx, err := protocol.SignTx(t.config.Genesis.Network(), key, rand.Uint64(), expiry, make([]byte, p.Payload))
+		field, unit, err := p.sign(t.config.Genesis.Network(), key, expiry)
 		if err != nil {
 			return err
 		}
 		sent := time.Now()
-		w.add(sent, t.post(tx))
+		w.add(sent, t.post(field, unit))
 	}
 	w.print("receipts", time.Since(began))
 	return nil
 }
 
-func (t *target) post(tx protocol.Tx) error {
-	body := strings.NewReader(fmt.Sprintf(`{"transaction": "%x"}`, []byte(tx)))
-	request, err := http.NewRequestWithContext(context.Background(), http.MethodPost, t.url()+"/v1/transactions", body)
+func (p *postCommand) sign(network protocol.Hash, key *protocol.PrivateKey, expiry protocol.Stamp) (field string, unit []byte, err error) {
+	if p.Calls == 0 {
+		unit, err = protocol.SignTx(network, key, rand.Uint64(), expiry, make([]byte, p.Payload))
+		return "transaction", unit, err
+	}
+	calls := make([]client.Call, p.Calls)
+	for i := range calls {
+		calls[i] = client.Call{Key: key, Nonce: rand.Uint64(), Payload: make([]byte, p.Payload)}
+	}
+	unit, err = protocol.SignBundle(network, expiry, protocol.ID{}, calls)
+	return "bundle", unit, err
+}
+
+// post verifies the last receipt of the answer.
+func (t *target) post(field string, unit []byte) error {
+	body := strings.NewReader(fmt.Sprintf(`{"%s": "%x"}`, field, unit))
+	request, err := http.NewRequestWithContext(context.Background(), http.MethodPost, t.url()+"/v1/"+field+"s", body)
 	if err != nil {
 		return err
 	}
@@ -104,6 +119,10 @@ func (t *target) post(tx protocol.Tx) error {
 		return err
 	}
 	var receipt protocol.Receipt
+	var bundle struct{ Receipts []json.RawMessage }
+	if field == "bundle" && json.Unmarshal(text, &bundle) == nil && len(bundle.Receipts) > 0 {
+		text = bundle.Receipts[len(bundle.Receipts)-1]
+	}
 	if json.Unmarshal(text, &receipt) != nil {
 		return fmt.Errorf("%s: %s", response.Status, text)
 	}
