@@ -8,6 +8,9 @@ const (
 	// faultStep is how much memory is touched at a time: one huge page, since the kernel holds a lock meanwhile.
 	faultStep = 2 << 20
 	roomTick  = 50 * time.Millisecond
+	// A process that uses under calmShare of its cores touches up to mostAhead at once, so that a burst finds it ready.
+	calmShare = 0.6
+	mostAhead = 3825 << 20
 	// maxCredit keeps a long calm from saving up time that a burst would then spend.
 	maxCredit = 250 * time.Millisecond
 )
@@ -16,7 +19,7 @@ const (
 //
 // The first touch of a page can cost far more than the collections that it saves. So garbage
 // gets only memory that has been touched, and touching gets only time that trading leaves.
-// Beyond what the heap needs in any case, it gets half the time that collections have taken.
+// Beyond what the heap needs in any case, and what a calm process takes ahead, it gets half the time that collections have taken.
 type room struct {
 	most            uint64 // for the heap
 	touched, wanted uint64
@@ -26,6 +29,7 @@ type room struct {
 	live   uint64
 	unread uint64 // the most since live was found
 	quiet  bool   // see Quiet
+	calm   bool   // see calmShare
 	busy   bool
 }
 
@@ -41,7 +45,7 @@ func (r *room) look(live, unread uint64) {
 	// The runtime's own tables and the gaps in the heap take about an eighth more.
 	r.wanted = 0
 	if r.busy {
-		r.wanted = r.ample() + r.ample()/8
+		r.wanted = max(r.ample()+r.ample()/8, min(3*r.ample(), r.most+r.most/8, mostAhead))
 	}
 	// The runtime gives back what a shrunken heap does not need.
 	r.touched = min(r.touched, r.wanted) / faultStep * faultStep
@@ -66,14 +70,16 @@ func (r *room) earn(collected time.Duration) {
 	r.credit, r.collected = min(r.credit+(collected-r.collected)/2, maxCredit), collected
 }
 
-func (r *room) hasSpare() bool { return r.touched >= r.least()+r.least()/8 }
+func (r *room) onCredit() bool {
+	return r.touched >= r.least()+r.least()/8 && (!r.calm || r.touched >= mostAhead)
+}
 
 // mayTouch reports whether another faultStep is wanted, and worth its time.
-func (r *room) mayTouch() bool { return r.touched < r.wanted && (!r.hasSpare() || r.credit > 0) }
+func (r *room) mayTouch() bool { return r.touched < r.wanted && (!r.onCredit() || r.credit > 0) }
 
 // touch notes a faultStep, and the time that it took.
 func (r *room) touch(took time.Duration) {
-	if r.hasSpare() {
+	if r.onCredit() {
 		r.credit -= took
 	}
 	r.touched += faultStep

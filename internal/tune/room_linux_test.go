@@ -67,7 +67,7 @@ func TestAFloodOfOtherFramesThanTransactionsDoesNotMakeTheHeapBusy(t *testing.T)
 
 func TestSpareRoomCostsNoMoreThanHalfOfWhatCollectionsDo(t *testing.T) {
 	// A collection takes 200 ms. A GiB takes 0.05 s to touch on one host, and 5 s on another.
-	for step, want := range map[time.Duration]uint64{100 * time.Microsecond: 1800, 10 * time.Millisecond: 696} {
+	for step, want := range map[time.Duration]uint64{100 * time.Microsecond: 2676, 10 * time.Millisecond: 696} {
 		r := room{most: 3400 * mib}
 		r.look(400*mib, 0)
 		for r.earn(200 * time.Millisecond); r.mayTouch(); {
@@ -76,5 +76,15 @@ func TestSpareRoomCostsNoMoreThanHalfOfWhatCollectionsDo(t *testing.T) {
 		if r.touched != want*mib {
 			t.Errorf("at %v a step it touched %d MiB, not %d", step, r.touched/mib, want)
 		}
+	}
+}
+
+func TestACalmOperatorTakesABurstsRoomAhead(t *testing.T) {
+	r := room{most: 12288 * mib, calm: true}
+	for r.look(400*mib, 0); r.mayTouch(); {
+		r.touch(10 * time.Millisecond)
+	}
+	if r.look(1000*mib, 0); r.goal()/mib < 3300 || r.touched/mib > 3900 {
+		t.Errorf("a burst finds %d MiB touched, and a goal of %d", r.touched/mib, r.goal()/mib)
 	}
 }
