@@ -125,6 +125,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [The cure at full size](the-cure-at-full-size.md) | A surge, five deaths and five liars on 21 machines, and what only they showed. |
 | [A client that falls behind](a-client-that-falls-behind.md) | Why a busy client with no window may never recover, and a cure that failed. |
 | [The Go client's Stream](the-go-stream.md) | Signing a chain in parallel, keeping it from expiring, and gathering proofs. |
+| [Fixed costs](fixed-costs.md) | Two syncs fewer, an idle network's wake-ups, and when to take the heap's room. |
 | [Touching memory](touching-memory.md) | Taking a burst's memory in the time that trading leaves. |
 | [A simulator that can collapse](finite-processors.md) | Charging for work, and three mistakes in the model. |
 | [Late doors lower one level](one-level-for-late-doors.md) | All refuse the same frames, and feedback finds the capacity of full processors. |
