@@ -153,7 +153,7 @@ func (c *Core) answer(ctx, attempt context.Context, conn net.Conn, calls *callSe
 		serve = func() { calls.serve(ctx, secure) }
 	} else {
 		var linked context.Context
-		linked, g.link = newLink(ctx, socket, secure, c.config.Genesis, &c.Traffic)
+		linked, g.link = newLink(ctx, socket, secure, c.config.Genesis, &c.Traffic, maxBacklog)
 		g.dismiss, serve = g.link.end, func() { c.session(linked, g) }
 		stop := context.AfterFunc(attempt, func() { conn.Close() })
 		g.hello, err = readHello(g.link)

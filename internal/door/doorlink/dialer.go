@@ -153,7 +153,7 @@ func (d *Dialer) session(ctx context.Context, door Door) (joined bool, _ error) 
 	if err != nil {
 		return false, err
 	}
-	linked, l := newLink(context.WithoutCancel(ctx), socket, secure, d.config.Genesis, &d.Traffic)
+	linked, l := newLink(context.WithoutCancel(ctx), socket, secure, d.config.Genesis, &d.Traffic, maxDoorBacklog)
 	defer l.end(nil)
 	defer context.AfterFunc(ctx, func() { l.finish(linked) })()
 	if err := d.greet(l); err != nil {
@@ -168,6 +168,7 @@ func (d *Dialer) session(ctx context.Context, door Door) (joined bool, _ error) 
 	writing.Go(func() {
 		l.write(linked, func() time.Duration { return pulse(d.config.Genesis, time.Duration(l.pace.Load())) }, door.Pulse)
 	})
+	var granted uint64 // bytes
 	l.read(kindDelivery, func(t times) {
 		l.pace.Store(int64(min(t.pace, pace(MaxDoors))))
 		if t.lease != (deskapi.Lease{}) {
@@ -176,6 +177,8 @@ func (d *Dialer) session(ctx context.Context, door Door) (joined bool, _ error) 
 	}, func() error {
 		delivery, err := l.decoder.readDelivery()
 		if err == nil {
+			granted = max(granted, delivery.Credit.Bytes)
+			delivery.Credit.Bytes = min(granted, l.written.Load()+maxUnwritten)
 			side.Deliver(delivery)
 		}
 		return err

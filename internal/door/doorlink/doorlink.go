@@ -33,10 +33,15 @@ const (
 	MaxURL = 300
 	// maxHandshakes bounds the connections that have yet to prove themselves.
 	maxHandshakes = 2 * MaxDoors
-	// A link with maxBacklog bytes waiting to be written is ended. So is one that has
+	// A core ends a link with maxBacklog bytes waiting to be written. It also ends one that has
 	// more than its share when a core's links have maxBacklogs together.
 	maxBacklog  = 32 << 20
 	maxBacklogs = 128 << 20
+	// A door's credit ends maxUnwritten past the bodies that it has written, so a slow link
+	// makes it refuse frames. Names and events are shorter than their bodies, so only
+	// frames that need no credit can take it to maxDoorBacklog, where it ends the link.
+	maxUnwritten   = 32 << 20
+	maxDoorBacklog = 2 * maxUnwritten
 	// maxCalls bounds the HTTP calls that a door has at its core, and callWindow what
 	// each of them holds at the door for a client that does not read.
 	maxCalls   = 512

@@ -66,9 +66,12 @@ type testLine struct {
 	items, delay atomic.Int64
 	streams      []deskapi.Stream // of all events; valid once closed
 	closed       atomic.Bool
+	stalled      sync.Mutex // held to stand for a slow desk
 }
 
 func (l *testLine) Hand(b *deskapi.Batch) {
+	l.stalled.Lock()
+	defer l.stalled.Unlock()
 	if len(b.Events) == 1 {
 		l.streams = append(l.streams, b.Events[0].Stream)
 	}
@@ -121,6 +124,7 @@ type testDoor struct {
 	frames   [][]byte
 	unheard  atomic.Int64 // by the last State
 	lease    atomic.Value
+	credit   atomic.Uint64 // bytes
 	// frozen is held to stand for a process that is stopped.
 	frozen sync.RWMutex
 }
@@ -163,6 +167,7 @@ func (d *testDoor) Deliver(delivery *deskapi.Delivery) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.frames = append(d.frames, delivery.Frames...)
+	d.credit.Store(max(d.credit.Load(), delivery.Credit.Bytes))
 	if delivery.State != nil {
 		d.unheard.Store(int64(delivery.State.Unheard))
 	}
@@ -361,6 +366,38 @@ func TestADoorThatTakesNothingLosesItsLinkAndHoldsNobodyUp(t *testing.T) {
 	}
 	eventually(t, "the session is closed", line.closed.Load)
 	eventually(t, "nobody waits for room on the dead link", func() bool { return line.door.Backlog() == 0 })
+}
+
+// Ending the link would drop all the door's clients, who would then send everything again.
+func TestADoorThatKeepsToItsCreditOutlastsASlowCore(t *testing.T) {
+	const granted = 3 * maxUnwritten
+	core := startCore(t, nil)
+	door, line := startDoor(t, core), <-core.lines
+	g := core.config.Genesis
+	tx, err := protocol.SignTx(g.Network(), keyOf(9), 1, protocol.Second, make([]byte, g.Params.MaxPayload))
+	if err != nil {
+		t.Fatal(err)
+	}
+	batch := &deskapi.Batch{Events: []deskapi.Event{{Kind: deskapi.Submit, Count: 100}}, Items: slices.Repeat([]deskapi.Item{{Body: protocol.Unit(tx)}}, 100)}
+	handed := 0
+	spendAll := func() {
+		for ; uint64(handed*len(tx)) < door.credit.Load(); handed += len(batch.Items) {
+			door.hand(batch)
+		}
+	}
+	line.door.Deliver(&deskapi.Delivery{Credit: deskapi.Credit{Items: granted, Bytes: granted}})
+	eventually(t, "the door has credit", func() bool { return door.credit.Load() > 0 })
+	line.stalled.Lock()
+	spendAll()
+	line.stalled.Unlock()
+	eventually(t, "all the credit is spent and has arrived", func() bool {
+		if door.Ended.Load() > 0 {
+			t.Fatal("the link has ended")
+		}
+		line.door.Deliver(new(deskapi.Delivery))
+		spendAll()
+		return line.items.Load()*int64(len(tx)) >= granted
+	})
 }
 
 // slow delays what is written.

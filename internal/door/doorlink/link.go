@@ -42,7 +42,9 @@ type link struct {
 	heard, last, offset atomic.Int64
 
 	wake    chan struct{}
-	backlog atomic.Int64 // bytes queued or being written
+	backlog atomic.Int64  // bytes queued or being written
+	limit   int64         // of those
+	written atomic.Uint64 // bytes of bodies
 	mutex   sync.Mutex
 	queued  queue
 	sent    pages
@@ -52,9 +54,10 @@ type link struct {
 
 // queue is bytes, with kept frames to go in between.
 type queue struct {
-	bytes []byte
-	kept  []kept
-	size  int
+	bytes  []byte
+	kept   []kept
+	size   int
+	bodies int // bytes
 }
 
 type kept struct {
@@ -64,8 +67,8 @@ type kept struct {
 
 // newLink makes a link of a connection whose handshake is done. The context that it
 // returns ends with ctx or the link.
-func newLink(ctx context.Context, socket *tcp.Corked, secure *tls.Conn, genesis *protocol.Genesis, traffic *Traffic) (context.Context, *link) {
-	l := &link{socket: socket, secure: secure, traffic: traffic, began: time.Now(), wake: make(chan struct{}, 1)}
+func newLink(ctx context.Context, socket *tcp.Corked, secure *tls.Conn, genesis *protocol.Genesis, traffic *Traffic, limit int64) (context.Context, *link) {
+	l := &link{socket: socket, secure: secure, traffic: traffic, limit: limit, began: time.Now(), wake: make(chan struct{}, 1)}
 	l.decoder = decoder{input: l, genesis: genesis}
 	l.pace.Store(int64(pace(1)))
 	ctx, l.end = context.WithCancelCause(ctx)
@@ -122,12 +125,12 @@ func (l *link) readTimes() (times, error) {
 	return t, errors.Join(err, l.socket.SetReadDeadline(l.began.Add(now+deadAfter)))
 }
 
-// put queues what add appends, and then the frames that it returns. Past maxBacklog it ends the link.
+// put queues what add appends, and then the frames that it returns. Past the limit it ends the link.
 func (l *link) put(add func([]byte) ([]byte, [][]byte)) {
 	if l.ended.Load() {
 		return
 	}
-	if l.backlog.Load() > maxBacklog {
+	if l.backlog.Load() > l.limit {
 		l.end(errBacklog)
 		return
 	}
@@ -215,6 +218,7 @@ func (l *link) flush(head []byte, q *queue) (err error) {
 	write(q.bytes[done:])
 	err = errors.Join(err, l.socket.Uncork())
 	l.backlog.Add(int64(-q.size))
+	l.written.Add(uint64(q.bodies))
 	l.traffic.Sent.Add(uint64(len(head) + q.size))
 	l.traffic.Writes.Add(1)
 	return err
@@ -231,7 +235,12 @@ func (q *queue) emptied() queue {
 
 // Hand makes a link a deskapi.Desk.
 func (l *link) Hand(batch *deskapi.Batch) {
-	l.put(func(b []byte) ([]byte, [][]byte) { return appendBatch(b, batch), nil })
+	l.put(func(b []byte) ([]byte, [][]byte) {
+		for i := range batch.Items {
+			l.queued.bodies += len(batch.Items[i].Body)
+		}
+		return appendBatch(b, batch), nil
+	})
 }
 
 // Deliver makes a link a deskapi.Door.
