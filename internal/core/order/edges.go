@@ -50,19 +50,35 @@ func (s *searcher) aboveFloor(from entryID, slack Stamp) (above bool) {
 
 // searchAboveFloor may call found more than once for an entry.
 func (s *searcher) searchAboveFloor(slack Stamp, found func(entryID)) {
+	tried := false
 	s.rungs(slack, func(dissenters int, lead Stamp) bool {
-		// The last rungs find so little that one wider search for them all is quicker.
-		both := dissenters < s.o.f && dissenters/2 == 1
-		if both {
-			lead = max(0, s.o.bar(1)-slack)
+		if !tried && dissenters < s.o.f && dissenters/2 == 1 {
+			if tried = true; s.searchLastRungs(dissenters, slack, found) {
+				return false
+			}
 		}
 		s.aim(lead)
 		s.search(pending, dissenters, found)
-		return !s.stopped && !both
+		return !s.stopped
 	})
 	if s.o.valve.floor > 0 && !s.stopped {
 		s.searchInfinite(slack, found)
 	}
+}
+
+// searchLastRungs makes one wider search for all the rungs that are left, since they mostly find little. It reports
+// whether that was enough. It gives up on many finds, which may be weak edges that every later search would meet again.
+func (s *searcher) searchLastRungs(dissenters int, slack Stamp, found func(entryID)) bool {
+	left := s.o.tuning.wideFinds
+	s.aim(max(0, s.o.bar(1)-slack))
+	s.search(pending, dissenters, func(from entryID) {
+		if left--; left < 0 {
+			s.stopped = true
+		} else {
+			found(from)
+		}
+	})
+	return left >= 0
 }
 
 // earlyStamp is the target's (f+1)-th lowest stamp.

@@ -69,6 +69,7 @@ type Stats struct {
 	Searches uint64 // of the index or the sieve
 	Tiles    uint64 // index tiles compared
 	Sheets   uint64 // sieve sheets compared
+	Passed   uint64 // entries that passed the index
 	Rebuilds uint64 // times the index was built anew
 }
 
@@ -196,6 +197,7 @@ func (o *Order) Stamps(s Slot, into []Stamp) []Stamp {
 func (o *Order) Stats() Stats {
 	stats := o.stats
 	stats.Tiles, stats.Sheets, stats.Searches = o.searcher.tiles, o.searcher.sheets, o.searcher.searches
+	stats.Passed = o.searcher.passed
 	return stats
 }
 

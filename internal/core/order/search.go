@@ -16,6 +16,7 @@ type searcher struct {
 	encoded bool
 	second  []int32 // if not nil, another query that an entry must pass
 	ceiling Stamp   // with second: no entry that passes it has a higher key
+	highest Stamp   // if not Missing, entries with a higher key may be left out
 	aims    int
 	most    int
 	among   maskKind
@@ -26,15 +27,16 @@ type searcher struct {
 	hasTarget     bool    // target has been made from row
 	target, leads []Stamp
 	secondQuery   []int32
+	keyQuery      []int32 // highest, in every lane
 
 	suspects []keyed // backs the lists in visits
 
-	searches, tiles, sheets uint64
+	searches, tiles, sheets, passed uint64
 }
 
 func newSearcher(o *Order) *searcher {
 	newQuery := func() []int32 { return slices.Repeat([]int32{missingCode}, o.stride)[:o.n] }
-	s := &searcher{o: o, query: newQuery(), secondQuery: newQuery()}
+	s := &searcher{o: o, query: newQuery(), secondQuery: newQuery(), keyQuery: newQuery(), highest: Missing}
 	s.target, s.leads = make([]Stamp, o.n, o.stride), make([]Stamp, o.n, o.stride)
 	for lane := range o.stride {
 		s.target[:o.stride][lane] = math.MaxInt64
@@ -75,6 +77,7 @@ func (s *searcher) descend(depth, first int, which uint16, found func(entryID)) 
 			continue
 		}
 		for ; columns != 0 && !s.stopped; columns &= columns - 1 {
+			s.passed++
 			found(x.entries[(first+i)*fan+bits.TrailingZeros16(columns)])
 		}
 	}
@@ -85,13 +88,37 @@ func (s *searcher) scan(hits *[fan]uint16, depth, first int, which uint16) uint1
 		s.encoded = true
 		s.o.index.encode(s.o.kernel, s.query, s.row, s.lead+1)
 	}
-	if s.second == nil {
-		return s.scanWith(s.query, hits, depth, first, which)
+	query := s.query
+	if s.second != nil {
+		query = s.second // which passes fewer
+	}
+	which = s.scanWith(query, s.most, hits, depth, first, which)
+	if s.second != nil {
+		which = s.narrow(s.query, s.most, hits, depth, first, which)
+	}
+	if s.highest != Missing {
+		which = s.narrow(s.keyQuery, 2*s.o.f, hits, depth, first, which)
+	}
+	return which
+}
+
+// skipKeysAbove lets this and later searches leave out entries with a higher key. Missing ends that.
+func (s *searcher) skipKeysAbove(key Stamp) {
+	if s.highest = key; key != Missing {
+		s.aims++
+		for lane := range s.keyQuery {
+			s.keyQuery[lane] = s.o.index.code(key)
+		}
+	}
+}
+
+// narrow keeps the hits that pass a further query.
+func (s *searcher) narrow(query []int32, most int, hits *[fan]uint16, depth, first int, which uint16) uint16 {
+	if which == 0 {
+		return 0
 	}
 	var passed [fan]uint16
-	if which = s.scanWith(s.second, &passed, depth, first, which); which != 0 {
-		which = s.scanWith(s.query, hits, depth, first, which)
-	}
+	which = s.scanWith(query, most, &passed, depth, first, which)
 	for left := which; left != 0; left &= left - 1 {
 		i := bits.TrailingZeros16(left)
 		hits[i] &= passed[i]
@@ -99,11 +126,11 @@ func (s *searcher) scan(hits *[fan]uint16, depth, first int, which uint16) uint1
 	return which
 }
 
-func (s *searcher) scanWith(query []int32, hits *[fan]uint16, depth, first int, which uint16) uint16 {
+func (s *searcher) scanWith(query []int32, most int, hits *[fan]uint16, depth, first int, which uint16) uint16 {
 	x := &s.o.index
 	s.tiles += uint64(bits.OnesCount16(which))
 	if depth == 0 {
-		return s.o.kernel.ScanLeaves(hits, x.leaves[first*x.leafCells:], which, query, x.origins[first/fan*x.stride:], s.most)
+		return s.o.kernel.ScanLeaves(hits, x.leaves[first*x.leafCells:], which, query, x.origins[first/fan*x.stride:], most)
 	}
-	return s.o.kernel.Scan(hits, x.levels[depth].codes[first*x.lanes*fan:], which, query, s.most)
+	return s.o.kernel.Scan(hits, x.levels[depth].codes[first*x.lanes*fan:], which, query, most)
 }

@@ -11,13 +11,14 @@ import (
 type tuning struct {
 	firstSuspects int32 // kept from a first search; four times more from each further one
 	mostVisits    int   // kept from one root to the next
+	wideFinds     int   // after which searchLastRungs gives up
 
 	trialTiles uint64 // compared in a block before a sieve is considered; at zero there always is one
 	sieveLife  uint64 // in outputs
 	cellShift  uint   // a cell of the sieve is 2^cellShift ticks
 }
 
-var defaultTuning = tuning{firstSuspects: 64, mostVisits: 1 << 16, trialTiles: 4000, sieveLife: 8192, cellShift: 12}
+var defaultTuning = tuning{firstSuspects: 64, mostVisits: 1 << 16, wideFinds: 8, trialTiles: 4000, sieveLife: 8192, cellShift: 12}
 
 // A visit is what this block has learned about an entry. No report arrives within a block, so
 // blockers only ever leave, and one search serves every return to the entry and all its members.
@@ -30,7 +31,7 @@ type visit struct {
 	suspects []keyed
 	cutoff   Stamp
 	limit    int32 // on the suspects kept; zero before the first search
-	unready  bool  // a blocker may be not ready
+	unready  bool  // with no cutoff: a blocker may be not ready
 }
 
 func (o *Order) visited(id entryID) *visit {
@@ -72,6 +73,7 @@ func (s *searcher) findSuspects(v *visit) {
 		found = slices.Compact(found)
 		if len(found) > int(v.limit) {
 			v.cutoff, found = found[v.limit].key, found[:v.limit]
+			s.skipKeysAbove(v.cutoff)
 		}
 		s.suspects = s.suspects[:start+len(found)]
 	}
@@ -80,7 +82,9 @@ func (s *searcher) findSuspects(v *visit) {
 	s.searchAboveFloor(Stamp(o.entries[v.id].length-1), func(from entryID) {
 		switch key := o.entries[from].key; {
 		case key > o.watermark:
-			v.unready = true
+			if v.unready = true; s.highest == Missing {
+				s.skipKeysAbove(o.watermark)
+			}
 		case key < v.cutoff && from != v.id:
 			if len(s.suspects)-start < lookahead {
 				simd.Prefetch(o.stamps(from))
@@ -93,5 +97,6 @@ func (s *searcher) findSuspects(v *visit) {
 	if len(s.suspects)-start > 1 {
 		trim()
 	}
+	s.skipKeysAbove(Missing)
 	v.suspects = s.suspects[start:]
 }

@@ -1,0 +1,100 @@
+package order
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+// queued is traffic on a few busy connections, each of which waits in its own queue at each operator.
+// The queues stop and rush, each at its own times, so lanes disagree by up to most. Some stop for good.
+type queued struct {
+	rate         int
+	dead         int     // lanes that list nothing
+	lost         float64 // the share of queues that stop for good
+	length, most Stamp
+	block        Stamp
+}
+
+// lanes returns what each lists: stamps, and units in place of entries.
+func (q queued) lanes() (listed [21][]keyed, count int) {
+	const connections = 36
+	r := rand.New(rand.NewPCG(1, 1))
+	var delays, periods, ends [connections][]Stamp
+	for c := range connections {
+		delays[c] = row(len(listed), func(int) Stamp { return below(r, 150*ms) })
+		periods[c] = row(len(listed), func(int) Stamp { return 1 + below(r, q.most) })
+		ends[c] = row(len(listed), func(int) Stamp { return below(r, Stamp(float64(q.length)/q.lost)) })
+	}
+	count = q.rate * int(q.length/ms) / 1000
+	for unit := range count {
+		c, sent := r.IntN(connections), q.length*Stamp(unit)/Stamp(count)
+		for lane := q.dead; lane < len(listed); lane++ {
+			if period := periods[c][lane]; sent < ends[c][lane] {
+				wait := (period - sent%period) * 9 / 10
+				listed[lane] = append(listed[lane], keyed{sent + delays[c][lane] + wait, entryID(unit)})
+			}
+		}
+	}
+	for _, lane := range listed {
+		slices.SortFunc(lane, func(a, b keyed) int { return cmp.Compare(a.key, b.key) })
+		for i := 1; i < len(lane); i++ {
+			lane[i].key = max(lane[i].key, lane[i-1].key+1)
+		}
+	}
+	return listed, count
+}
+
+func (q queued) play(listed [21][]keyed, count int) *Order {
+	o := New(defaults(len(listed)))
+	names, added := make([]Name, count), make([]bool, count)
+	var out []Output
+	for now := q.block; now < q.length+q.most+1000*ms; now += q.block {
+		for lane, rest := range listed {
+			for ; len(rest) > 0 && rest[0].key <= now; rest = rest[1:] {
+				unit := rest[0].id
+				if !added[unit] {
+					added[unit], names[unit] = true, o.Name(o.Add(refOf(int(unit))))
+				}
+				if o.Holds(names[unit]) {
+					o.Report(lane, names[unit].Slot(), rest[0].key)
+				}
+			}
+			listed[lane] = rest
+		}
+		frontiers := slices.Repeat([]Stamp{now}, len(listed))
+		clear(frontiers[:min(q.dead, o.f)])
+		out = o.Advance(frontiers, out[:0])
+	}
+	return o
+}
+
+// Units that too few lanes list stay pending, and block thousands of later ones weakly. Each search used to meet them all.
+func TestASearchMeetsFewEntriesThoughLanesDisagreeBySeconds(t *testing.T) {
+	for _, most := range []Stamp{300 * ms, 2000 * ms} {
+		q := queued{rate: 40_000, dead: 8, lost: 0.3, length: 1000 * ms, most: most, block: 500 * ms}
+		stats := q.play(q.lanes()).Stats()
+		if stats.Output < 10_000 || stats.Passed > 60*stats.Output {
+			t.Errorf("with queues of %v, searches met %d entries for %d outputs", most.Duration(), stats.Passed, stats.Output)
+		}
+	}
+}
+
+func BenchmarkQueued(b *testing.B) {
+	for _, most := range []Stamp{300, 2000} {
+		for _, dead := range []int{0, 3, 6, 8} {
+			b.Run(fmt.Sprintf("most%d-dead%d", most, dead), func(b *testing.B) {
+				q := queued{rate: 100_000, dead: dead, lost: 0.3, length: 1000 * ms, most: most * ms, block: 500 * ms}
+				listed, count := q.lanes()
+				for b.Loop() {
+					stats := q.play(listed, count).Stats()
+					b.ReportMetric(float64(stats.Searches)/float64(count), "searches/unit")
+					b.ReportMetric(float64(stats.Tiles)/float64(count), "tiles/unit")
+					b.ReportMetric(float64(stats.Passed)/float64(count), "passed/unit")
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,31 @@
+# Searches in a backlog
+
+## The problem
+
+In two runs of [21 operators](bundles-at-full-size.md#the-second-question), an overload ended with no block for 8 and for 17 s. The order was full all that time, in its search for each unit's lowest blocker.
+Desks had queued and dropped different chains, so lanes disagreed by seconds, and tens of thousands of units had too few reports for a key. The valve bounds the steps of the rule, but each step met all those units again.
+
+## Finding it
+
+Lanes that only drift apart, by up to 2 s, cost at most 8 µs a unit. I had blamed the leaves' range of 420 ms, which was wrong.
+It took queues that stop for good, and more than f silent lanes. A count of what the searches then met, for each unit, showed two causes.
+
+| Met | Why | Change |
+|---|---|---|
+| Up to 890 weak edges | One wide search stood for the last three rungs, and a weak edge is never waited for, so it stays | It gives up after eight finds, and each rung gets its own |
+| Up to 180 blockers with no key, and 30 with one | The search listed every blocker, to keep the lowest 64 | It leaves out keys above the watermark once it has met one, and above its cutoff once it has that |
+
+The index needs nothing new for the second. A key is at most k just when no more than 2f stamps are above k, which is one more query of the same tiles.
+
+## Figures
+
+`BenchmarkQueued`, with 100,000 units in a second. Each is one run on a busy machine, with both changes. The outputs had the same checksums.
+
+| Lanes disagree by | Silent | Entries met for each unit | µs for each unit |
+|---|---|---|---|
+| 300 ms | 3 | 23, then 8 | 5.0, then 3.5 |
+| 300 ms | 6 | 411, then 14 | 21, then 5.0 |
+| 2 s | 3 | 12, then 9 | 2.2, then 3.2 |
+| 2 s | 8 | 1,110, then 17 | 39, then 3.0 |
+
+The worst of 48 drawn cases then took 8 µs. The lanes of the real runs were not kept, so this model is all that shows the cure.
