@@ -31,6 +31,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [Reading a frame once](ledger-runs.md) | Making all lanes but the first pay for a frame, not for its transactions. |
 | [The order's cost on the crowd](order-cost.md) | Fewer waits for memory for each report. |
 | [The ledger's speed with bundles](ledger-speed.md) | Hashing in lanes, cheaper reports, and a checkpoint that only copies. |
+| [Searches in a backlog](searches-in-a-backlog.md) | Why the order stalled when lanes disagreed by seconds, and two narrower searches. |
 | [Liars who break up frames](broken-frames.md) | Making single transactions cheaper, and putting out the lane that causes them. |
 | [Liars who reverse or scatter bundles](liars-with-bundles.md) | What they cost, and charging for reports that are out of turn. |
 | [Tilt under planted cycles](tilt.md) | The rules that were run against searching liars, and why five gain as much as before. |
@@ -123,6 +124,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [Cutting chains](cutting-chains.md) | Doors serve some chains whole and refuse the rest, and what still falls short. |
 | [Late doors](late-doors.md) | Doors that are late, hung or flooded, and a lab that hid the worst fault. |
 | [The cure at full size](the-cure-at-full-size.md) | A surge, five deaths and five liars on 21 machines, and what only they showed. |
+| [Bundles at full size](bundles-at-full-size.md) | What 21 real operators did with bundles, and each collapse that they showed. |
 | [A client that falls behind](a-client-that-falls-behind.md) | Why a busy client with no window may never recover, and a cure that failed. |
 | [The Go client's Stream](the-go-stream.md) | Signing a chain in parallel, keeping it from expiring, and gathering proofs. |
 | [Fixed costs](fixed-costs.md) | Two syncs fewer, an idle network's wake-ups, and when to take the heap's room. |

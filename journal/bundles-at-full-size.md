@@ -36,3 +36,13 @@ An operator that is late now fetches in bulk, off its voter, and doors cost less
 Nor can 32 cores offer one operator a million a second in 21 lanes. So: do slow and restarted operators now return during a burst, and what fills first at 1,000,000 tx/s?
 
 The first runs suggest six cores for an operator at that rate, and its machine's network takes one or two more. So each operator gets one more machine, of six cores, for a door. There are 18 generators.
+
+### The answer: a collapse
+
+Two unchecked runs of 4612820, on hosts of an older generation, both collapsed at the step to 400,000 tx/s. One had doors and windows, and the other neither. Neither had recovered 6 s after its burst, so the million was never asked.
+
+1. The step raised the lag to 0.8 s. A change had just put off touching the heap's room until it was needed, which was then.
+2. The governor shed most of the new load, though no stage was full. Desks queued chains, and let them go at different times.
+3. On lanes that disagreed by seconds, [the order stalled](searches-in-a-backlog.md).
+4. Links to doors broke every second while a core was slow, since a door's credit was more than its link would hold. Each break cut all its clients.
+5. Shared lag deposed six leaders in 8 s, and four slow operators still did not return.
