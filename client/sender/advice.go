@@ -31,3 +31,14 @@ func (s *Sender) advice(now time.Time) float64 {
 	slices.Sort(rates)
 	return rates[needed-1]
 }
+
+// shedding reports whether more nodes than can lie have lately said that they shed load. They advise for as long as they do.
+func (s *Sender) shedding(now time.Time) bool {
+	advisers := 0
+	for _, l := range s.links {
+		if l.up && l.advising(now) {
+			advisers++
+		}
+	}
+	return advisers >= s.Vouchers()
+}

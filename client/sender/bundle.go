@@ -3,7 +3,6 @@ package sender
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"tidewater/protocol"
@@ -45,8 +44,13 @@ type bundle struct {
 	frame   submitFrame
 
 	resends int
+	missing bool          // see Chain.noteHole
 	refusal protocol.Code // the last that more nodes gave than can lie
 	pruned  set           // the nodes that say that they have pruned its time
+}
+
+func (b *bundle) shed() bool {
+	return b.refusal == protocol.CodeBusy || b.refusal == protocol.CodeRateLimited
 }
 
 // Size returns the most that calls add to a bundle, which is if each has an account of its own.
@@ -178,8 +182,11 @@ func (s *Sender) heed(it *item, from *link, now time.Time) {
 	f := it.flight
 	// A refused copy leaves no watch. Only the answer to a copy may cause one, or a node could make work at will.
 	if f.looked.has(from.number) && !f.roaming {
-		f.looked.remove(from.number)
-		from.watchSoon(f, now)
+		if f.looked.remove(from.number); !from.advising(now) {
+			from.watchSoon(f, now)
+		} else if f.watcher == from {
+			f.watcher = nil // the sweep asks, unless it is spurned
+		}
 	}
 	if f.refusals == nil || it.answers.count() < s.quorum(f) {
 		return
@@ -192,21 +199,32 @@ func (s *Sender) heed(it *item, from *link, now time.Time) {
 	if f.bundle.refusal = code; code == protocol.CodeNotEnabled && f.bundle.chain != nil {
 		f.bundle.chain.disabled = now.Add(adviceLife)
 	}
+	if f.bundle.shed() && s.shedding(now) && f.inLine() && s.widely(f, it.refusers) {
+		f.bundle.chain.noteHole(f)
+	}
+}
+
+// spurned reports whether f is a bundle that every node has shed, or seems about to. No receipt is then worth asking for.
+func (s *Sender) spurned(f *Flight, now time.Time) bool {
+	if f.bundle == nil || f.roaming {
+		return false
+	}
+	shedders := f.items[0].shedders
+	return shedders != (set{}) && s.shedding(now) && (!s.awaits(f, shedders) || now.Sub(f.sent) < 2*protocol.Heartbeat)
 }
 
 // resendDue reports whether a bundle that was sent to all needs another copy. One that some node has admitted
-// is relayed. In an overload, a copy is only worth its cost if others wait behind the bundle, or if it is urgent.
-func (s *Sender) resendDue(f *Flight, waited time.Duration) bool {
-	b := f.bundle
+// is relayed. In an overload, a copy is only worth its cost if the bundle is urgent, or by Sender.mend.
+func (s *Sender) resendDue(f *Flight, now time.Time) bool {
+	b, waited := f.bundle, now.Sub(f.sent)
 	needed := b.next != nil || b.alone
 	switch {
 	case b.refusal == protocol.CodeNotEnabled:
 		return false
 	case s.widely(f, f.items[0].refusers):
-		shed := slices.Contains([]protocol.Code{protocol.CodeBusy, protocol.CodeRateLimited}, b.refusal)
-		return (needed || !shed) && waited > quickRetry<<min(b.resends, maxDoublings)
+		return (!b.shed() || b.alone || needed && !s.shedding(now)) && waited > quickRetry<<min(b.resends, maxDoublings)
 	}
-	return needed && (b.alone || f.leads()) && waited > (f.lastExpiry-f.born).Duration()/2
+	return needed && (b.alone || f.leads() && !s.shedding(now)) && waited > (f.lastExpiry-f.born).Duration()/2
 }
 
 // spares reports whether l needs no further copy of a bundle, since others refused it and l's node did not.

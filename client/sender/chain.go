@@ -34,6 +34,7 @@ type Chain struct {
 	first, last *Flight
 	calls       int       // in those
 	broken      bool      // one has died, and those may follow it
+	hole        *Flight   // the first that is missing, or nil
 	disabled    time.Time // until when operators are taken to refuse all bundles
 }
 
@@ -51,8 +52,13 @@ func (s *Sender) Admit(c *Chain, calls []protocol.UnsignedCall, now time.Time) e
 	}
 	life := s.lifetime(c)
 	g := s.gate(len(calls), life, now)
-	if c.broken || c.first != nil && !s.config.IgnoreAdvice && s.window.Behind(g.at, s.open-s.aside, c.calls, now.Sub(c.first.created), life/2) {
-		return errBehind
+	// Liars and a change of leader make calls wait too, but then they are listed, and holding back would help nobody.
+	overloaded := s.window.Overloaded() || s.shedding(now)
+	if g.room = g.room || !overloaded; c.first != nil && !s.config.IgnoreAdvice {
+		waited := now.Sub(c.first.created)
+		if overloaded && s.window.Behind(g.at, s.open-s.aside, c.calls, waited, life/2) || s.blocked(c, life, waited) {
+			return errBehind
+		}
 	}
 	var space [8]advice.Share
 	shares := space[:0]
@@ -63,6 +69,14 @@ func (s *Sender) Admit(c *Chain, calls []protocol.UnsignedCall, now time.Time) e
 		return ErrNotSent
 	}
 	return nil
+}
+
+// blocked reports whether a chain waits for a bundle that is not listed: it has died or is refused, or the agreed
+// time has passed it by more than any cycle explains, or has stood still for longer than operators admit anything.
+func (s *Sender) blocked(c *Chain, life, waited time.Duration) bool {
+	passed := s.view.time - s.view.reach - protocol.StampOf(c.first.created)
+	return c.broken || c.hole != nil && s.queue.busy() || passed > max(protocol.SpanOf(life/3), 3*s.genesis.Params.Deadline) ||
+		waited > life+protocol.MaxLag.Duration()
 }
 
 // AdmitUrgent is Admit for calls that are to go Alone. They pass the window, the advice and a chain that is behind.
@@ -129,6 +143,16 @@ func (c *Chain) end(f *Flight, err error) {
 	}
 	if c.broken = err != nil && c.first != nil; c.first == nil {
 		c.last = nil
+	} else {
+		c.first.due = time.Time{}
+	}
+	if c.hole != nil && !c.hole.inLine() {
+		c.hole = nil
+		for next := c.first; next != nil && c.hole == nil; next = next.bundle.next {
+			if next.bundle.missing {
+				c.hole = next
+			}
+		}
 	}
 }
 
@@ -141,4 +165,29 @@ func (f *Flight) inLine() bool {
 // leads reports whether f is the first of its chain, and so holds up the rest.
 func (f *Flight) leads() bool {
 	return f.bundle != nil && f.bundle.chained && f.bundle.chain.first == f
+}
+
+// noteHole notes that nearly all nodes have refused the last copy of one of its bundles for load.
+func (c *Chain) noteHole(f *Flight) {
+	if f.bundle.missing = true; c.hole == nil || f.call < c.hole.call {
+		c.hole = f
+	}
+}
+
+// mend sends a chain again if f is its hole, once its last bundle has had time to be refused too. Each such try draws a new lot.
+// A chain that goes on growing would be sent many times over, and so would a crowd's.
+func (s *Sender) mend(f *Flight, now time.Time) {
+	if !f.inLine() || f.bundle.chain.hole != f || s.source == nil || !s.queue.busy() || s.config.IgnoreAdvice {
+		return
+	}
+	c := f.bundle.chain
+	if !c.last.bundle.missing && now.Sub(c.last.sent) < 2*protocol.Heartbeat || now.Sub(f.sent) < quickRetry<<min(f.bundle.resends, maxDoublings) {
+		return
+	}
+	for c.hole = nil; f != nil; f = f.bundle.next {
+		if f.bundle.missing && f.open > 0 && !f.lapsed(s.Clock(now)) {
+			s.retry(f, now)
+		}
+		f.bundle.missing = false
+	}
 }

@@ -131,8 +131,8 @@ func TestTrapAChainThatFallsBehindDoesNotKeepExpiring(t *testing.T) {
 	}
 }
 
-// Operators pace a chain without a word.
-func TestAChainThatIsPacedKeepsMostOfItsPace(t *testing.T) {
+// Operators that shed have queues, in which a chain that has won its lot hears no refusal.
+func TestAChainInAQueueKeepsMostOfItsPace(t *testing.T) {
 	const capacity, seconds = 4, 20
 	for _, times := range []int{2, 4, 10, 50} {
 		v := newVenue(t, 5, near)

@@ -104,9 +104,7 @@ func (s *Sender) Hear(node int, frame protocol.Frame, now time.Time) {
 	case *protocol.Head:
 		s.onHead(l, frame, now)
 	case *protocol.Advice:
-		if !s.config.IgnoreAdvice {
-			l.advice = frame.Rate
-		}
+		l.advice = frame.Rate
 	case *protocol.Receipts:
 		s.onReceipts(l, &frame.Proven, now)
 	case *protocol.Refusals:

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tidewater/protocol"
+	"tidewater/protocol/advice"
 )
 
 const step = 10 * time.Millisecond
@@ -20,6 +21,7 @@ type venue struct {
 	delay time.Duration // from being listed to being final
 	// capacity is how many calls are listed in a step, or zero for any number.
 	capacity, room int
+	advising       bool // the nodes say that they shed, as they do with a capacity
 	// judge returns a node's refusal of a copy, and whether it keeps it.
 	judge  func(node int, b protocol.Bundle) (code protocol.Code, kept bool)
 	silent set       // these nodes send only Heads
@@ -172,6 +174,9 @@ func (v *venue) agreed() time.Time {
 
 func (v *venue) beat(node int) {
 	v.say(node, &protocol.Head{Ready: true, Time: protocol.StampOf(v.agreed()), Clock: protocol.StampOf(v.now)})
+	if v.advising || v.capacity > 0 {
+		v.say(node, &protocol.Advice{Rate: advice.AccountLimit})
+	}
 }
 
 func (v *venue) write(node int) {

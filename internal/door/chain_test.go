@@ -89,74 +89,6 @@ func (s *shedder) maker() (*wire, protocol.Bundle) {
 	return w, last
 }
 
-// jam returns a stream with a queue of strangers' bundles. It also returns the last that was admitted, and those that wait.
-func (s *shedder) jam() (w *wire, admitted protocol.Bundle, waiting []protocol.Bundle) {
-	w, bundles := s.dial(1), s.chain(0, 11, 1, s.sign(0, 1, nil))
-	w.send(bundles...)
-	passed, held := s.taken()
-	if len(passed) == 0 || len(passed) == len(bundles) || len(held) == 0 || len(heard[*protocol.Refusals](w)) > 0 {
-		s.Fatalf("%d are admitted and %d held, and the client heard %v", len(passed), len(held), w.heard)
-	}
-	return w, bundles[len(passed)-1], bundles[len(passed):]
-}
-
-func TestChainsOfFreshKeysGainNothing(t *testing.T) {
-	const rounds, each, calls = 60, 20, 10
-	for name, after := range map[string]func(root, last protocol.Bundle) protocol.Bundle{
-		"a chain": func(_, last protocol.Bundle) protocol.Bundle { return last },
-		"a star":  func(root, _ protocol.Bundle) protocol.Bundle { return root },
-	} {
-		for _, connections := range []int{1, rounds} {
-			s := newShedder(t, flooded)
-			root := s.sign(0, 1, nil)
-			var w *wire
-			last := root
-			for round := range rounds {
-				if round < connections {
-					w = s.dial(1)
-				}
-				for range each {
-					last = s.sign(0, calls, after(root, last))
-					w.send(last)
-				}
-				s.pass(admit.Interval)
-			}
-			s.pass(3 * time.Second)
-			// Each connection may owe about one such bundle.
-			admitted, held := s.taken()
-			if most := int(flooded.Rest*rounds*each) + 3*connections; len(admitted) > most || len(admitted) == 0 {
-				t.Errorf("%s on %d connections: %d bundles are admitted, where lots would admit %d", name, connections, len(admitted), most)
-			}
-			if connections == 1 && len(held) > rounds*each/4 {
-				t.Errorf("%s: the door checked %d bundles that then waited", name, len(held))
-			}
-		}
-	}
-}
-
-func TestASurgingChainIsPacedInOrderAndLosesNothing(t *testing.T) {
-	s := newShedder(t, calm)
-	w, last := s.maker()
-	s.level = flooded
-	var sent []protocol.Bundle
-	for range 16 {
-		sent = append(sent, s.chain(1, 40, 10, last)...)
-		last = sent[len(sent)-1]
-		w.send(sent[len(sent)-40:]...)
-		s.pass(admit.Interval)
-	}
-	// The client now waits for its receipts, and so earns nothing.
-	admitted, _ := s.taken()
-	if len(admitted) == len(sent) {
-		t.Fatal("nothing waits")
-	}
-	s.pass(1500 * time.Millisecond)
-	s.expectTaken(sent[len(admitted):]...)
-	if len(heard[*protocol.Refusals](w)) > 0 {
-		t.Errorf("the client heard %v", heard[*protocol.Refusals](w))
-	}
-}
-
 func TestAChainAtItsUsualRateNeverWaitsInAFlood(t *testing.T) {
 	s := newShedder(t, calm)
 	w, last := s.maker()
@@ -170,48 +102,13 @@ func TestAChainAtItsUsualRateNeverWaitsInAFlood(t *testing.T) {
 	}
 }
 
-func TestACancelThatFollowsItsOrderAlonePassesTheQueue(t *testing.T) {
-	s := newShedder(t, flooded)
-	w, order, waiting := s.jam()
-	cancel, behind := s.sign(0, 1, order), s.sign(0, 1, waiting[len(waiting)-1])
-	w.send(cancel, behind)
-	if admitted, _ := s.taken(); !slices.Contains(admitted, idOf(cancel)) || slices.Contains(admitted, idOf(behind)) {
-		t.Errorf("%v are admitted; the cancel is %v", admitted, idOf(cancel))
-	}
-}
-
-func TestWhatWaitsGoesOnOnceWhenTheOverloadEnds(t *testing.T) {
-	s := newShedder(t, flooded)
-	w, _, waiting := s.jam()
-	w.send(waiting...)
-	s.level = calm
-	s.pass(500 * time.Millisecond)
-	s.expectTaken(waiting...)
-}
-
-func TestABundleLeavesTheQueueWhenItIsRelayedOrExpires(t *testing.T) {
-	s := newShedder(t, flooded)
-	_, _, waiting := s.jam()
-	s.desk.Relayed(idOf(waiting[0]))
-	s.level = calm
-	s.pass(500 * time.Millisecond)
-	s.expectTaken(waiting[1:]...)
-
-	s = newShedder(t, flooded)
-	s.jam()
-	s.pass(2100 * time.Millisecond)
-	s.level = calm
-	s.pass(500 * time.Millisecond)
-	s.expectTaken()
-}
-
 // The others admit all, and each relay takes as long as ten bundles do.
 func TestTrapOneRefusalDoesNotLeaveAChainToBeFetchedForEver(t *testing.T) {
 	s := newShedder(t, calm)
 	w, bundles := s.dial(1), []protocol.Bundle{s.sign(1, 1, nil)}
 	s.behind = "for a moment"
 	w.send(bundles[0])
-	s.behind, s.level = "", flooded
+	s.behind = ""
 	for number := 1; number < 100; number++ {
 		bundles = append(bundles, s.sign(1, 1, bundles[number-1]))
 		w.send(bundles[number])
@@ -289,7 +186,7 @@ func TestABundleThatLosesItsLotIsRefusedOnceAndLeavesNothing(t *testing.T) {
 }
 
 func lotOf(b protocol.Bundle) float32 {
-	lot, _ := admit.SiftBundle(&deskapi.Sieve{Salt: 7}, b, new(idOf(b)), false)
+	lot, _ := admit.NewChains(1, 1).Sift(&deskapi.Sieve{Salt: 7}, 0, b, new(idOf(b)), true)
 	return lot
 }
 
@@ -331,15 +228,6 @@ func BenchmarkBundleRefusal(b *testing.B) {
 			b.ReportMetric(refusals.each(), "ns/refusal")
 			b.ReportMetric(refusals.each()/admissions.each(), "refusal/admission")
 		})
-	}
-}
-
-func TestABundleThatWaitsUntilItsExpiryIsRefused(t *testing.T) {
-	s := newShedder(t, flooded)
-	w, _, waiting := s.jam()
-	s.pass(2500 * time.Millisecond)
-	if admitted, _ := s.taken(); w.refused(protocol.CodeBusy) != len(waiting)-len(admitted) || len(admitted) == len(waiting) {
-		t.Fatalf("of %d that waited, %d are admitted, and the client heard %v", len(waiting), len(admitted), w.heard)
 	}
 }
 

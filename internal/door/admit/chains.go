@@ -10,21 +10,20 @@ import (
 	"tidewater/protocol"
 )
 
-// A chain that is offered more than its share only ages in a queue, until all of it expires. So while the level has a Cut, doors
-// serve some chains whole and refuse the others from their headers. All doors must pick the same, since every operator fetches
-// what one admits. So a chain's lot follows from its first bundle and its expiries alone: see journal/cutting-chains.md.
+// All that follows a hole in a chain of bundles is stuck until the hole is sent again or has expired. So a chain stands or
+// falls as a frame does: it has one chance, and one lot. Every door must find the same, whenever it began to read
+// the chain, since all operators fetch what one admits. journal/lots-for-chains.md has the reasons.
 
 const (
-	// A chain's lot rises by 1 in lotTurn, so that chains take turns.
-	lotTurn = 32 * protocol.Second
-	// A cut lasts until cutGrace after the expiry of the first bundle that it refused. Its client has the proof by then,
-	// so a chain that goes on is alive at other operators.
-	cutGrace = 8 * protocol.Second
-	// A chain with no usual rate must win strangerDraws lots in one. Many short ones would otherwise take all the room.
-	strangerDraws = 8
+	// A chain draws a new lot after meanTurn, on average, so that chains take turns.
+	meanTurn = 16 * protocol.Second
+	// Its rates and its chance are averaged over about chainSpan of its expiries. That keeps
+	// within a factor of chainBand of the level, and rides out the ripples, each of which would cost it seconds.
+	chainSpan = protocol.Second
+	chainBand = 1.2
 )
 
-// Chains is what a door remembers of the chains that it reads, in 64 bytes each. It is safe for concurrent use.
+// Chains is what a door remembers of the chains that it reads, in 40 bytes each. It is safe for concurrent use.
 type Chains struct {
 	secret uint64
 	mu     sync.Mutex
@@ -35,10 +34,11 @@ type Chains struct {
 // tip is the last bundle of a chain on one stream.
 type tip struct {
 	key   uint64
-	root  protocol.ID    // the chain's first bundle, as far as the stream has shown
-	cut   protocol.Stamp // the expiry below which it is refused
+	root  uint64 // what it draws its lot by
 	visit uint32
-	known bool // a bundle of it has begun with an account that has a usual rate
+	// These are kept only in an overload. rate is its calls a second, and usual how many of those are within usual rates.
+	rate, usual, chance float32
+	lost                bool
 }
 
 // NewChains remembers up to so many, which is a power of two. The one that was seen longest ago gives way.
@@ -46,60 +46,100 @@ func NewChains(tips int, secret uint64) *Chains {
 	return &Chains{secret: secret, tips: make([]tip, max(tips, ways))}
 }
 
-// Cuts notes a bundle as the last of its chain, and reports whether to refuse it unchecked.
-func (c *Chains) Cuts(sieve *deskapi.Sieve, stream deskapi.Stream, bundle protocol.Bundle, id *protocol.ID) bool {
-	after, linked := bundle.Header().After()
+// Sift is the package's Sift for a bundle, which it notes as the last of its chain. It reads only the header and
+// the accounts, and unless the door is pressed it passes all. What one stream sends changes no other's answer.
+func (c *Chains) Sift(sieve *deskapi.Sieve, stream deskapi.Stream, bundle protocol.Bundle, id *protocol.ID, pressed bool) (lot, mesh float32) {
+	header := bundle.Header()
+	after, linked := header.After()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	own, key := c.place(stream, id)
-	chain, stray := tip{root: *id}, false
-	if own.key == key { // it is sent again
-		chain = *own
-	} else if linked {
-		last, lastKey := c.place(stream, &after)
-		if stray = last.key != lastKey; stray { // most likely an old one of a dead chain, which must not draw again
-			chain.root = after
-		} else {
-			chain, last.visit = *last, c.visits-uint32(len(c.tips))
+	chain, known, gap := tip{}, false, id.UnitExpiry()-after.UnitExpiry()
+	if linked {
+		chain, known = c.take(c.keyOf(stream, &after))
+	}
+	if !known || mix(sieve.Salt, 0, id)%uint64(meanTurn) < uint64(gap) {
+		chain.root = rootOf(id)
+	}
+	part, spared, key := float32(1), !pressed, c.keyOf(stream, id)
+	if pressed {
+		part, spared = usualOf(sieve, accountsOf(bundle))
+	}
+	if spared {
+		c.put(key, tip{root: chain.root})
+		return 0, 1
+	}
+	// A chain that is sent again from a hole begins there. Each such try draws anew, as a new chain would.
+	tries := key ^ 1<<62
+	if !known {
+		if last, tried := c.take(tries); tried {
+			chain.root = last.root + 1
 		}
 	}
-	expiry := id.UnitExpiry()
-	if expiry >= chain.cut && sieve.Cut > 0 && chain.loses(sieve, bundle, expiry, stray) {
-		chain.cut = expiry + cutGrace
+	lot, mesh = drawRoot(sieve.Salt, chain.root), chain.follow(sieve, float32(header.CallCount()), part, gap)
+	if chain.lost = lot >= mesh; chain.lost && !known {
+		c.put(tries, chain)
+	}
+	c.put(key, chain)
+	return lot, mesh
+}
+
+// follow adds a bundle to the rates, and returns the chain's chance.
+func (t *tip) follow(sieve *deskapi.Sieve, calls, usualPart float32, gap protocol.Stamp) float32 {
+	kept := float32(math.Exp(-float64(gap) / float64(chainSpan)))
+	// The desk sees nothing of a chain that has lost, and so would soon take all of it for usual.
+	if t.rate = t.rate*kept + calls; !t.lost {
+		t.usual = t.usual*kept + calls*usualPart
+	}
+	chance := meshFor(sieve, min((1+margin)*t.usual/t.rate, 1))
+	if chance < 1 && t.chance > 0 {
+		chance = min(max(chance+(t.chance-chance)*kept, chance/chainBand), chance*chainBand)
+	}
+	t.chance = chance
+	return chance
+}
+
+func rootOf(id *protocol.ID) uint64 { return binary.LittleEndian.Uint64(id[24:]) }
+
+func drawRoot(salt, root uint64) float32 {
+	var id protocol.ID
+	binary.LittleEndian.PutUint64(id[:], root)
+	return draw(salt, &id)
+}
+
+func mix(secret, more uint64, id *protocol.ID) uint64 {
+	return fold(binary.LittleEndian.Uint64(id[8:])^secret, (binary.LittleEndian.Uint64(id[16:])+more)^bits.RotateLeft64(secret, 32))
+}
+
+func (c *Chains) keyOf(stream deskapi.Stream, id *protocol.ID) uint64 {
+	return mix(c.secret, uint64(stream), id) | 1
+}
+
+func (c *Chains) bucket(key uint64) []tip { return c.tips[int(key>>40)*ways&(len(c.tips)-1):][:ways] }
+
+// take removes a tip. So whether a door knows a bundle's predecessor never depends on the room in its table.
+func (c *Chains) take(key uint64) (t tip, found bool) {
+	bucket := c.bucket(key)
+	for i := range bucket {
+		if bucket[i].key == key {
+			t, bucket[i] = bucket[i], t
+			return t, true
+		}
+	}
+	return t, false
+}
+
+func (c *Chains) put(key uint64, t tip) {
+	bucket := c.bucket(key)
+	oldest := &bucket[0]
+	for i := range bucket {
+		if other := &bucket[i]; other.key == key {
+			oldest = other
+			break
+		} else if oldest.key != 0 && (other.key == 0 || c.visits-other.visit > c.visits-oldest.visit) {
+			oldest = other
+		}
 	}
 	c.visits++
-	chain.key, chain.visit = key, c.visits
-	*own = chain
-	return expiry < chain.cut
-}
-
-// place returns a bundle's tip, or else the one that would give way to it.
-func (c *Chains) place(stream deskapi.Stream, id *protocol.ID) (oldest *tip, key uint64) {
-	key = fold(binary.LittleEndian.Uint64(id[8:])^c.secret, (binary.LittleEndian.Uint64(id[16:])+uint64(stream))^bits.RotateLeft64(c.secret, 32)) | 1
-	bucket := c.tips[int(key>>40)*ways&(len(c.tips)-1):][:ways]
-	oldest = &bucket[0]
-	for i := range bucket {
-		if t := &bucket[i]; t.key == key {
-			return t, key
-		} else if oldest.key != 0 && (t.key == 0 || c.visits-t.visit > c.visits-oldest.visit) {
-			oldest = t
-		}
-	}
-	return oldest, key
-}
-
-func (t *tip) loses(sieve *deskapi.Sieve, bundle protocol.Bundle, expiry protocol.Stamp, stray bool) bool {
-	first := true
-	for account := range bundle.Accounts() {
-		if spares(sieve, account) {
-			return false
-		}
-		t.known, first = t.known || first && filter(sieve.Known).usualPart(account) > 0, false
-	}
-	kept := float64(1 - sieve.Cut)
-	if !t.known {
-		kept = math.Pow(kept, strangerDraws)
-	}
-	_, lot := math.Modf(float64(draw(sieve.Salt, &t.root)) + float64(expiry-t.root.UnitExpiry())/float64(lotTurn))
-	return stray || lot >= kept
+	t.key, t.visit = key, c.visits
+	*oldest = t
 }

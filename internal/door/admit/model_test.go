@@ -282,11 +282,15 @@ func catches(sieve *deskapi.Sieve, items []deskapi.Item) (caught bool, sifted fl
 	if len(items) == 0 {
 		return false, 0
 	}
-	mesh, _ := meshFor(sieve, func(yield func(protocol.PublicKey, float32) bool) {
+	usual, spared := usualOf(sieve, func(yield func(protocol.PublicKey, float32) bool) {
 		for i := 0; i < len(items) && yield(items[i].Body.Tx().Account(), advice.Weigh(items[i].Body.Tx())); i++ {
 			continue
 		}
 	})
+	mesh := meshFor(sieve, usual)
+	if spared {
+		mesh = 1
+	}
 	return draw(sieve.Salt, &items[0].ID) >= mesh, 1 - mesh
 }
 

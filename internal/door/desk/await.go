@@ -31,6 +31,8 @@ func (j *judge) watch(c *Client, ids []protocol.ID) {
 			j.refuseTooFar(id)
 		case lapsed(id, j.head.Time):
 			j.lookUp(c, lookup{id: id, hint: NoPosition, orElse: protocol.CodeExpired}, false)
+		case c.screened() && j.desk.deniable(j.state, id): // it can get no new position, so it needs no watch
+			j.lookUp(c, lookup{id: id, hint: NoPosition, orElse: protocol.CodeExpired}, true)
 		case c.never && id.UnitExpiry() < j.state.Clock+neverLead && (j.state.Notary != nil || j.desk.config.Gather != nil):
 			j.await(c, id, asked, j.state.Behind != "")
 			j.lookUp(c, lookup{id: id, hint: NoPosition, orElse: protocol.CodeExpired, beside: true}, true)

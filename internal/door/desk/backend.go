@@ -103,8 +103,6 @@ type Frame struct {
 	// Recalled is nil unless the stream is ordered. It becomes true if the frame must not be listed after all:
 	// the backend has refused an earlier one, or its wait has ended in vain.
 	Recalled *atomic.Bool
-
-	share admit.Share // of a bundle that waits
 }
 
 // Admitted reports whether the frame's i-th transaction was.

@@ -28,13 +28,11 @@ type Line struct {
 	queueing  []*Client // all whose queues are not empty, and some that have emptied
 	stirred   []*Client // those whose queues may be able to move
 	due       due
-	full      []deskapi.Stream // see deskapi.State
 
-	reviewing atomic.Bool // queueing is not empty
-	stirring  atomic.Bool // nor is stirred
-	pacing    atomic.Bool // nor is due
-	// These belong to Hand.
-	reviewed, paced time.Duration
+	reviewing atomic.Bool   // queueing is not empty
+	stirring  atomic.Bool   // nor is stirred
+	pacing    atomic.Bool   // nor is due
+	reviewed  time.Duration // belongs to Hand
 }
 
 // Attach begins a session with a door.
@@ -73,12 +71,14 @@ func (l *Line) Close() {
 // Hand implements deskapi.Desk.
 func (l *Line) Hand(batch *deskapi.Batch) {
 	d, j := l.desk, &l.judge
+	if batch.Flow != (deskapi.Flow{}) {
+		d.admission.Count(batch.Flow)
+	}
 	if now := d.config.Now(); len(batch.Events) == 0 && !l.reviewDue(now) {
 		d.merge.add(&l.queue, l.measure(now, batch), batch, nil, deskapi.Credit{})
 		return
 	}
 	now, state := paired(d.config.Now, d.state)
-	d.admission.Count(batch.Flow)
 	j.judge(now, state, batch)
 	var draft Draft
 	if len(j.frames) > 0 {

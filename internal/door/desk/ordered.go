@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tidewater/internal/door/admit"
 	"tidewater/internal/door/deskapi"
 	"tidewater/internal/door/inorder"
 	"tidewater/protocol"
@@ -15,10 +14,9 @@ import (
 // On an ordered stream, frames wait behind a refused one until that is relayed, is sent again and admitted,
 // is released by its client, or can no longer be ordered: see package inorder. All of this needs the desk's lock.
 
-// streamQueue is what waits of one stream. Its bundles are the business of chains.go.
+// streamQueue is what waits of one stream.
 type streamQueue struct {
 	*inorder.Queue[*Frame]
-	allowance            admit.Allowance
 	broken               bool          // it was dropped with a refusal standing, so nothing more is admitted
 	listed, stirred, due bool          // among its line's queueing, stirred and due
 	read                 time.Duration // of the stream's last frame
@@ -44,7 +42,7 @@ func (c *Client) stir() {
 // fits reports whether the queue would be within so many eighths of its limits with more bytes.
 func (c *Client) fits(more, eighths int) bool {
 	q, d := c.queue, c.line.desk
-	return q.Len()+q.Bundles.Len() < maxPlaces*eighths/8 && q.Bytes()+more <= share(d.config.Limits.QueueBytes, d.queues.Bytes()-q.Bytes())*eighths/8
+	return q.Len() < maxPlaces*eighths/8 && q.Bytes()+more <= share(d.config.Limits.QueueBytes, d.queues.Bytes()-q.Bytes())*eighths/8
 }
 
 // marked sees to a queue that has gained a mark.
@@ -109,7 +107,7 @@ func (c *Client) dropQueue() {
 	if q == nil {
 		return
 	}
-	if q.Bundles.Sweep(protocol.MaxStamp, q.drop); q.Len() > 0 {
+	if q.Len() > 0 {
 		q.broken, q.waiting = true, nil
 		q.Empty(func(f *Frame) { f.Recalled.Store(true) })
 	}
@@ -295,7 +293,7 @@ func (j *judge) refuseWaiting(f *Frame) inorder.Refusal {
 
 // reviewDue may be called without the desk's lock, by Hand.
 func (l *Line) reviewDue(now time.Duration) bool {
-	return l.stirring.Load() || l.pacing.Load() && l.desk.merge.room.left() > 0 || l.reviewing.Load() && now >= l.paced+admit.Interval
+	return l.stirring.Load() || l.pacing.Load() && l.desk.merge.room.left() > 0 || l.reviewing.Load() && now >= l.reviewed+protocol.Heartbeat
 }
 
 // review sees to what relays and time have changed in a line's queues. The door has handed over all that it read before complete.
@@ -305,16 +303,11 @@ func (j *judge) review(complete time.Duration) {
 		l.reviewed = j.now
 		l.queueing = slices.DeleteFunc(l.queueing, func(c *Client) bool {
 			j.reviewQueue(c, complete)
-			c.queue.Bundles.Sweep(j.state.Clock, j.dropBundle)
 			j.sendRefusals(c)
-			c.queue.listed = c.queue.Len()+c.queue.Bundles.Len() > 0
+			c.queue.listed = c.queue.Len() > 0
 			return !c.queue.listed
 		})
 		l.reviewing.Store(len(l.queueing) > 0)
-	}
-	if j.now >= l.paced+admit.Interval {
-		l.paced = j.now
-		j.paceChains(complete)
 	}
 	for _, c := range l.stirred {
 		c.queue.stirred = false

@@ -54,8 +54,6 @@ const (
 	MaxFrameBytes = 8 << 20
 	// MaxWaiting bounds State.Waiting.
 	MaxWaiting = 1 << 20
-	// MaxFull bounds State.Full.
-	MaxFull = 1 << 14
 	// MaxSpared bounds Sieve.Spared, and MaxKnown Sieve.Known.
 	MaxSpared = 1 << 14
 	MaxKnown  = 1 << 17
@@ -122,8 +120,6 @@ const (
 	Never
 	// Settled is the same for protocol.SettledParameter.
 	Settled
-	// Chosen is on a bundle whose chain has won its lot at the door, and so must draw no other.
-	Chosen
 )
 
 // Event is a client's frame, or news of its stream.
@@ -145,20 +141,16 @@ type Event struct {
 type Flow struct {
 	// Read is all of them, and Missed about how many no Submit stands for, since time or credit had run out.
 	Read, Missed uint64
-	// Cut is those of chains that are refused whole. They are no part of Read.
-	Cut uint64
 }
 
 // LeastMesh is the share of frames that is checked even when none is admitted. The
 // offer is measured from them, and they find forgers out.
 const LeastMesh = 1.0 / 32
 
-// Sieve tells a door which frames are not worth checking: see admit.Sift. One whose Rest and Cut are zero passes all.
+// Sieve tells a door which frames are not worth checking: see admit.Sift. One whose Rest is zero passes all.
 type Sieve struct {
 	// Usual is the lot from which the frames of Known accounts are caught, and Rest the same for the others.
 	Usual, Rest float32
-	// Cut is the share of chains that are refused whole, whatever Rest is.
-	Cut float32
 	// Salt keys the lots.
 	Salt uint64
 	// These two are large, so only a State with Beat has them, and the door keeps the last. Nobody changes them.
@@ -229,8 +221,6 @@ type State struct {
 	Sieve  Sieve
 	// Bundles says that the network takes them.
 	Bundles bool
-	// Full lists, in rising order, this door's streams whose queues have all the bundles that are worth keeping. Nobody changes it.
-	Full []Stream
 	// Doors are the client URLs of the operator's live doors, if it has several. Doors may share one.
 	Doors []string
 	// Moved is protocol.Moved's epoch, or zero.

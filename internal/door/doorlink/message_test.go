@@ -34,7 +34,7 @@ func genesisOf(t testing.TB, name string) *protocol.Genesis {
 // batchOf has one event of each kind, and then frames of three transactions of the usual size.
 func batchOf(t testing.TB, genesis *protocol.Genesis, frames int) *deskapi.Batch {
 	t.Helper()
-	b := &deskapi.Batch{Sent: time.Hour, Pending: 7, Flow: deskapi.Flow{Read: 9, Missed: 2, Cut: 4}, IDs: []protocol.ID{{1}, {2}}, Events: []deskapi.Event{
+	b := &deskapi.Batch{Sent: time.Hour, Pending: 7, Flow: deskapi.Flow{Read: 9, Missed: 2}, IDs: []protocol.ID{{1}, {2}}, Events: []deskapi.Event{
 		{Stream: 1, Kind: deskapi.Watch, Count: 1, Address: 9}, {Stream: 2, Kind: deskapi.Follow, From: 1 << 40}, {Stream: 3, Kind: deskapi.Drained}, {Stream: 4, Kind: deskapi.Closed},
 	}}
 	for i := range 3 * frames {
@@ -69,8 +69,8 @@ func bundled(t testing.TB, genesis *protocol.Genesis, b *deskapi.Batch) *deskapi
 func deliveryOf(sizes ...int) *deskapi.Delivery {
 	d := &deskapi.Delivery{Credit: deskapi.Credit{Items: 5, Bytes: 1 << 50}, State: &deskapi.State{
 		Head: protocol.Head{Height: 1, Size: 2, Time: 3, Clock: 4, Ready: true}, Advice: 1.5, Moved: 6, Unheard: 7, Doors: []string{"https://a", "https://b"}, Beat: true,
-		Bundles: true, Full: []deskapi.Stream{3, 4}, Waiting: []deskapi.Stream{8, 9},
-		Sieve: deskapi.Sieve{Usual: 0.5, Rest: 0.25, Cut: 0.125, Known: []byte{1, 2, 3}, Salt: 1 << 60, Spared: []uint32{3, 1 << 31}},
+		Bundles: true, Waiting: []deskapi.Stream{8, 9},
+		Sieve: deskapi.Sieve{Usual: 0.5, Rest: 0.25, Known: []byte{1, 2, 3}, Salt: 1 << 60, Spared: []uint32{3, 1 << 31}},
 	}, Sends: []deskapi.Send{{Stream: 7, Frame: deskapi.NoFrame, Certificate: deskapi.NoFrame, Close: true}}}
 	for i, size := range sizes {
 		frame := make([]byte, size)

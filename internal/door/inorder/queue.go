@@ -48,9 +48,6 @@ type Queue[F any] struct {
 	barred    Accounts // those of outwaited
 	left      uint64   // how many frames have gone on
 	bounds
-
-	// Bundles shares its limit on bytes.
-	Bundles Bundles[F]
 }
 
 // place has a mark, or else a frame.
@@ -70,14 +67,14 @@ type Waiter[F any] struct {
 
 // New returns an empty queue. stir is called whenever a mark has been lifted, so that Advance may be due.
 func New[F any](group *Group, stir func()) *Queue[F] {
-	return &Queue[F]{marks: marks{group: group, stir: stir}, bounds: noBounds, Bundles: Bundles[F]{marks: marks{group: group, stir: func() {}}}}
+	return &Queue[F]{marks: marks{group: group, stir: stir}, bounds: noBounds}
 }
 
-// Len returns the number of its marks and frames, apart from Bundles.
+// Len returns the number of its marks and frames.
 func (q *Queue[F]) Len() int { return len(q.places) + len(q.outwaited) }
 
 // Bytes returns the memory that it holds. Its owner sets the limit.
-func (q *Queue[F]) Bytes() int { return q.bytes + q.Bundles.bytes }
+func (q *Queue[F]) Bytes() int { return q.bytes }
 
 // Holds reports whether a new frame of these accounts would have to wait.
 func (q *Queue[F]) Holds(accounts Accounts) bool { return len(q.places) > 0 || accounts&q.barred != 0 }

@@ -293,3 +293,22 @@ func TestCallersShareTheMemoryWithStreams(t *testing.T) {
 	expectEnd(t, first)
 	f.checkHealth(f.web(1))
 }
+
+func TestACrowdedServerRestsBetweenHandshakesAndDropsThoseThatWaitedTooLong(t *testing.T) {
+	f := serve(t, kind{secure: true}, Config{}, func(f *fixture) {
+		f.permits, f.patience.handshake = newPermits(1), time.Second
+		f.permits.rest = float64(time.Second / longStep)
+		f.config.TLS.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			time.Sleep(longStep)
+			return nil, nil
+		}
+	})
+	f.SetCrowded(true)
+	shake := func() error {
+		return tls.Client(f.connect(1), &tls.Config{InsecureSkipVerify: true}).HandshakeContext(t.Context())
+	}
+	if first, second := shake(), shake(); first != nil || second == nil {
+		t.Errorf("the first handshake got %v, and the second %v", first, second)
+	}
+	f.SetCrowded(false)
+}

@@ -1,0 +1,91 @@
+package sender
+
+import (
+	"testing"
+	"time"
+
+	"tidewater/protocol"
+)
+
+// deadlines is a Transport with other doors. It keeps the last deadline of each node.
+type deadlines struct {
+	nowhere
+	set map[int]time.Time
+}
+
+func (deadlines) HasOtherDoor(int) bool           { return true }
+func (d deadlines) Expect(node int, at time.Time) { d.set[node] = at }
+
+func TestOnlyABusyClientLeavesASilentDoorAtOnceAndNotOneThatSheds(t *testing.T) {
+	for _, c := range []struct {
+		gap, least, most time.Duration
+		advising         bool
+	}{{step, moveAfter, time.Second, false}, {step, deadAfter, 2 * deadAfter, true}, {time.Second, deadAfter, 2 * deadAfter, false}, {time.Second, 2 * deadAfter, time.Minute, true}} {
+		v, transport := newVenue(t, 5, near), deadlines{set: map[int]time.Time{}}
+		v.advising, v.transport = c.advising, transport
+		for range 40 {
+			v.place(1)
+			v.run(c.gap, 0)
+		}
+		v.links[4].probe(v.now)
+		if patience := transport.set[4].Sub(v.now); patience < c.least || patience > c.most {
+			t.Errorf("%+v: it waits %v", c, patience)
+		}
+	}
+}
+
+func shedAll(int, protocol.Bundle) (protocol.Code, bool) { return protocol.CodeBusy, false }
+
+func TestTrapACrowdsRefusedCallsCostOnlyTheirProofs(t *testing.T) {
+	v := newVenue(t, 21, near)
+	v.advising, v.judge = true, shedAll
+	v.run(time.Second, 0)
+	for range 3 {
+		v.place(1)
+		v.run(time.Second/2, 0)
+	}
+	v.run(3*time.Second, 0)
+	if _, never := v.tally(); never != 3 || len(v.copies[0]) != 3 || v.asked > 3*v.Vouchers() {
+		t.Errorf("%d calls ended as never, after %d copies and %d questions", never, len(v.copies[0]), v.asked)
+	}
+}
+
+func TestABusyChainThatIsRefusedStopsAndIsMendedFromItsHole(t *testing.T) {
+	v := newVenue(t, 5, near)
+	v.advising = true
+	v.run(time.Second, 1)
+	sent := len(v.copies[0])
+	v.judge = shedAll
+	if v.run(time.Second/2, 1); v.notSent < 40 || len(v.copies[0])-sent > 25 {
+		t.Errorf("in 50 steps of refusals it held back %d calls, and wrote %d bundles", v.notSent, len(v.copies[0])-sent)
+	}
+	v.judge = nil
+	v.run(2*time.Second, 1)
+	held := v.notSent
+	v.run(time.Second, 1)
+	v.run(time.Second, 0)
+	if ordered, never := v.tally(); never > 0 || ordered+held != int(v.nonce) {
+		t.Errorf("of %d calls, %d are ordered, %d never and %d not sent", v.nonce, ordered, never, v.notSent)
+	}
+}
+
+func TestTrapALongerWaitOrAStallIsNoOverload(t *testing.T) {
+	for _, longer := range []time.Duration{800 * time.Millisecond, 1700 * time.Millisecond} {
+		v := newVenue(t, 5, near)
+		v.run(2*time.Second, 5)
+		v.delay += longer
+		v.run(5*time.Second, 20)
+		v.run(3*time.Second, 0)
+		if ordered, never := v.tally(); ordered != int(v.nonce) {
+			t.Errorf("%v longer: of %d calls, %d are ordered, %d never and %d not sent", longer, v.nonce, ordered, never, v.notSent)
+		}
+	}
+}
+
+func TestAChainWithNoWindowHoldsNothingBack(t *testing.T) {
+	v := newVenue(t, 5, near)
+	v.config.IgnoreAdvice, v.advising, v.judge = true, true, shedAll
+	if v.run(5*time.Second, 1); v.notSent > 0 || len(v.copies[0]) != int(v.nonce) {
+		t.Errorf("of %d calls it held back %d, and wrote %d", v.nonce, v.notSent, len(v.copies[0]))
+	}
+}

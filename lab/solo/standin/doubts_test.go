@@ -1,0 +1,37 @@
+package standin
+
+import (
+	"slices"
+	"testing"
+
+	"tidewater/protocol"
+)
+
+func TestStandInsRefuseWhatTheSubjectDoesAndKeepAChainsOrder(t *testing.T) {
+	traffic := newTraffic()
+	send := func(nonce uint64, after *frame) *frame {
+		var last protocol.ID
+		if after != nil {
+			last = protocol.ID(after.digest)
+		}
+		b, err := protocol.SignBundle(protocol.Hash{}, protocol.Second, last, []protocol.UnsignedCall{{Key: protocol.KeyFromSeed([32]byte{}), Nonce: nonce}})
+		if err != nil {
+			t.Fatal(err)
+		}
+		id := b.Header().ID()
+		f := &frame{count: 1, data: slices.Concat(id[:], b), client: traffic.newClient()}
+		traffic.add(f)
+		return f
+	}
+	traffic.doubts.shedding.Store(true)
+	refused, admitted := send(1, nil), send(2, nil)
+	traffic.doubts.shedding.Store(false)
+	next, other := send(3, admitted), send(4, nil)
+	traffic.listed(0, mention{key: run{admitted, whole}.key()})
+	if frames, _ := traffic.since(0); !slices.Equal(frames, []*frame{other, admitted, next}) {
+		t.Errorf("%d frames are to be listed, or out of order", len(frames))
+	}
+	if forgotten := traffic.doubts.forget(1); !slices.Equal(forgotten, []*frame{refused}) {
+		t.Errorf("%d frames are forgotten", len(forgotten))
+	}
+}
