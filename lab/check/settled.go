@@ -28,10 +28,7 @@ func (c *checker) judgeSettled() {
 			if settled < told {
 				c.violate(promiseSequence, 1, "position %d gives a settled time of %v, after one of %v", i, brief(c.at(settled)), brief(c.at(told)))
 			}
-			// Digits of zero are at their limit, after an outage, and are known to claim too much.
-			if told = settled; r.agreed%protocol.Millisecond != 0 {
-				claimed = max(claimed, settled)
-			}
+			told, claimed = settled, max(claimed, settled)
 		}
 		if r.key > claimed || r.continues() {
 			continue

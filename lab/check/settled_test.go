@@ -7,6 +7,7 @@ import (
 
 	"tidewater/lab/record"
 	"tidewater/lab/report"
+	"tidewater/lab/workload"
 	"tidewater/protocol"
 )
 
@@ -15,6 +16,13 @@ func settledStory(t *testing.T) *story {
 	s := newStory(t, smallPlot)
 	s.settled = func(now record.Time) record.Time { return now }
 	return s
+}
+
+func (s *story) heldByStall(now record.Time) record.Time {
+	if now >= s.stall.from && now < s.stall.to {
+		return s.stall.from - blockTime
+	}
+	return now
 }
 
 func TestASettledTimeThatClaimsTooMuchIsAViolation(t *testing.T) {
@@ -26,12 +34,7 @@ func TestASettledTimeThatClaimsTooMuchIsAViolation(t *testing.T) {
 		"true": {plant: func(*story) {}},
 		"held back by what waits": {plant: func(s *story) {
 			s.stall = period{5 * time.Second, 6 * time.Second}
-			s.settled = func(now record.Time) record.Time {
-				if now >= s.stall.from && now < s.stall.to {
-					return s.stall.from - blockTime
-				}
-				return now
-			}
+			s.settled = s.heldByStall
 		}},
 		"past what waits": {func(s *story) { s.stall = period{5 * time.Second, 6 * time.Second} }, []int{promiseSeparated}, "had no position at a settled time"},
 		"past what is left out": {func(s *story) {
@@ -75,4 +78,15 @@ func TestRacesArePlayedAtAVenueThatDelaysTakers(t *testing.T) {
 	if want := (report.Cancels{Raced: 1, Beaten: 1, BeatenWithDelay: 1, LeastDelay: 399}); r.CancelsAgainstTwins != want {
 		t.Errorf("against twins: %v, want %v", r.CancelsAgainstTwins, want)
 	}
+}
+
+// Its certificates are all true, but its entries' digits reach back only 10 s.
+func TestOneTimeForAllThatALongStallHeldIsAViolation(t *testing.T) {
+	s := newStory(t, plot{operators: 5, seconds: 14, txs: 1400, frame: 1, jitter: 2 * ms})
+	s.stall = period{time.Second, 13 * time.Second}
+	s.settled = s.heldByStall
+	s.run.Faults = []record.Window{{Kind: workload.Pause, Operators: []int{4}, From: s.stall.from, To: s.stall.to, Faulty: true, BeyondF: true}}
+	r := s.publish().judge()
+	expect(t, r, promiseSeparated)
+	mentions(t, r.Evidence, "had no position at a settled time")
 }
