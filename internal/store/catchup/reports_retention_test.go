@@ -301,7 +301,11 @@ func TestRetentionWaitsForANewSurveyThroughARestart(t *testing.T) {
 		h.log.Append(wal.KindConsensus, nil)
 	}
 	h.survey()
-	copyReports(t, newHolder(t, g, 0, blocks).Reports, h.Reports, span{From: 1, To: 21})
+	bundler := history.Bundler{Store: func(bundle []byte) error { h.log.Append(wal.KindReports, bundle); return nil }} // as an earlier release did
+	for _, b := range blocks {
+		check(t, bundler.Write(b))
+	}
+	check(t, bundler.Flush())
 	h.log.SetMark(wal.OwnerReports, h.log.Append(wal.KindReportsIndex, nil)) // as good as damaged
 	for range 2 {
 		h.reopen(leastRetain)
