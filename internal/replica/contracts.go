@@ -81,6 +81,8 @@ type executionForListing interface {
 	decided(protocol.ID) bool
 	// current reports whether that block is within maxLag of the clock.
 	current() bool
+	// trailing reports whether the network goes on without it.
+	trailing() bool
 	// checkpointHeight is that of the last final checkpoint. What is dead in format 1 changes only with it.
 	checkpointHeight() uint64
 	// isJoining reports whether a peer's checkpoint is being fetched or restored. The lane must not grow meanwhile.
@@ -146,12 +148,14 @@ const (
 	grace = 15 * time.Millisecond
 	// A want is stated again every waitAgain. A segment is dropped if none of its wants is met for fetch.Patience.
 	waitAgain = fetch.Patience / 4
-	// fewWants are cheap enough to be stated one by one.
-	fewWants = 64
+	// An operator trails once a final block has waited for nearHead to be published.
+	nearHead = 400 * time.Millisecond
 	// windowTxs is how much of a queue has its runs fetched at once: about what a peer serves in one burst.
 	windowTxs = 1 << 16
 	// A supply is long past shortSupply bytes, and is ended once it is long and fills a quarter of the link's room.
 	shortSupply = 16 << 10
+	// bodyRooms times a link's room is the most that bodies may hold up its segments: about a second.
+	bodyRooms = 8
 	// suspicion is how long names are spelt out after a short one has failed.
 	suspicion = 5 * time.Second
 	// expectSpan is how many drafts the pool is told of at a time.

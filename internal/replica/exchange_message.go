@@ -39,10 +39,9 @@ func (xc *exchange) decode(from int, message []byte) (Event, error) {
 			if in.Err() == nil && bytes > shortSupply {
 				xc.forecast.logSupplied(drafts)
 			}
-			event = func() { xc.blameForger(from, forged); xc.supplied(from, drafts); xc.confirm(from, bytes) }
-		} else {
-			xc.confirm(from, bytes)
+			event = func() { xc.blameForger(from, forged); xc.supplied(from, drafts) }
 		}
+		xc.confirm(from, bytes)
 	case tagConfirm:
 		event = func() { xc.confirmed(from) }
 	case tagUnclear:

@@ -40,7 +40,7 @@ const (
 	needRefs     need = iota
 	preferBodies      // but stubs will do, if the bodies would have to wait
 	needBodies
-	needBulk // bodies, or stubs if those are not held or have waited for bulkPatience
+	needBulk // bodies, or stubs if those are not held or have waited for bulkPatience on a slow link
 )
 
 // parcel is a run in the form in which it is to be supplied.
@@ -85,6 +85,10 @@ type outlet struct {
 }
 
 func (o *outlet) room() int { return min(max(o.proven, leastRoom), mostRoom) }
+
+// bulkRoom widens the window while the peer asks in bulk. Its segments wait for those runs in any case,
+// and the window alone would take ten round trips to open.
+func (o *outlet) bulkRoom() int { return min(o.lots.Len(), 1) * (bodyRooms - 1) * o.room() }
 
 func (xc *exchange) linkRoom(peer int) int { return xc.outlets[peer].room() }
 
@@ -176,9 +180,11 @@ func (xc *exchange) supply(to int) {
 	for o.unconfirmed.First() != nil && xc.now.Since-o.unconfirmed.First().sent > confirmWithin {
 		o.forgetOldest()
 	}
-	for o.refs.Len()+o.bodies.Len()+o.lots.Len() > 0 && xc.windowLeft(to) > 0 && xc.served[to].Left(xc.now.Since) {
+	for o.refs.Len()+o.bodies.Len()+o.lots.Len() > 0 && xc.served[to].Left(xc.now.Since) {
 		next, size := shipment{sent: xc.now.Since}, max(o.room()/4, shortSupply)
 		switch {
+		case xc.windowLeft(to)+o.bulkRoom() <= 0:
+			return
 		case o.refs.Len() > 0:
 			o.load(&next, &o.refs, size)
 		case o.bodies.Len() > 0:
@@ -220,7 +226,7 @@ func (xc *exchange) loadLots(to int, s *shipment, size int) {
 		}
 		if run := xc.pool.Find(l.names[0]); run != nil {
 			p := parcel{run, run.Spelling()}
-			if xc.listing.asked(run, to); s.sent-l.asked < bulkPatience && run.Whole() {
+			if xc.listing.asked(run, to); (s.sent-l.asked < bulkPatience || o.room() == mostRoom) && run.Whole() {
 				p.form = pool.Bodies
 			}
 			s.add(p)

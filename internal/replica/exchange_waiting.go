@@ -228,11 +228,11 @@ func (xc *exchange) chase(c *chase, from int, w *waiting) bool {
 		return false
 	case xc.superseded(from, w):
 		return true
+	case xc.execution.fetchingCheckpoint():
+		w.dropAt = 0 // the checkpoint needs the link, and will cover most of them
 	case w.dropAt != 0 && xc.now.Since-c.unread > w.dropAt:
 		xc.charge(from, w.Len()+w.wanted)
 		return true
-	case xc.execution.fetchingCheckpoint():
-		return false // the checkpoint needs the link, and will cover most of them
 	case !w.bulk && xc.wants.mayState(from, xc.now.Since, w.Lacks()):
 		return !xc.wantRuns(from, w)
 	case !w.bulk:
@@ -240,8 +240,8 @@ func (xc *exchange) chase(c *chase, from int, w *waiting) bool {
 		return xc.chase(c, from, w)
 	case xc.unclear(from, w, w.Lacking(w.Lacks()-1)):
 		return true
-	// A nearer peer is likely to name the same runs soon.
-	case askable && xc.now.Since >= w.since+grace+(xc.wants.Delay(from)-c.soonest)/2:
+	// The doors may have read the runs already, and a nearer peer is likely to name them soon.
+	case askable && xc.now.Since >= w.since+grace+min(xc.now.Trail.Duration(), nearHead/2)+(xc.wants.Delay(from)-c.soonest)/2:
 		xc.askInBulk(from, w, c.unread)
 	}
 	return false

@@ -9,6 +9,9 @@ import (
 	"tidewater/protocol"
 )
 
+// fewWants are cheap enough to be asked for one by one.
+const fewWants = 64
+
 // frames finds the runs in which a format 1 output's transactions came. A want costs
 // about as much as a frame does, so an operator that lacks many asks for whole frames.
 type frames struct {

@@ -21,7 +21,6 @@ const (
 	joinBuffer = 8 * protocol.Second
 	// After a join, old data waits until no final block has been nearHead old for
 	// settleFor, but for no more than maxYield.
-	nearHead  = 400 * time.Millisecond
 	settleFor = time.Second
 	maxYield  = 20 * time.Second
 	// After a start, old data waits until the node is current, for up to startYield. After

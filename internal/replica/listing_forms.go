@@ -23,10 +23,9 @@ const (
 	maxCredit = 1 << 20
 	// maxAskedRuns bounds the runs whose askers are counted, at about 60 bytes each. Past it the count starts again.
 	maxAskedRuns = 1 << 14
-	// maxPushed bounds the bodies in own segments that are not yet acknowledged, and so does pushRooms times a link's
+	// maxPushed bounds the bodies in own segments that are not yet acknowledged, and so does bodyRooms times a link's
 	// room. More would hold the lane up on a slow link, or at a long tick make a segment too large to send.
 	maxPushed = 2 << 20
-	pushRooms = 8
 )
 
 // refsRate is what stubs may cost, in bytes to each peer.
@@ -80,7 +79,7 @@ func (ls *listing) mayPush(run *pool.Run) bool {
 	limit := maxPushed
 	for to := range ls.Genesis.N() {
 		if to != ls.Self && ls.lanes.Silent(to) < maxLag.Duration() {
-			limit = min(limit, pushRooms*ls.exchange.linkRoom(to))
+			limit = min(limit, bodyRooms*ls.exchange.linkRoom(to))
 		}
 	}
 	return f.pushed+run.BodyBytes() <= limit

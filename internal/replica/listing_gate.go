@@ -54,6 +54,12 @@ func (ls *listing) noteDeath(run *pool.Run) {
 
 // hold makes a bundle wait for its predecessor. The arrival is nil for one on a peer's word.
 func (ls *listing) hold(run *pool.Run, source *pool.Source, arrival *Arrival) {
+	// An operator that trails relays nothing, so every chain waits for as long as it trails. To pass
+	// them all through a full table would cost several times as much as to list them.
+	if arrival != nil && ls.gate.held.bytes > maxHeldBytes/8 && ls.execution.trailing() {
+		ls.turnAway(arrival, run, protocol.CodeBusy)
+		return
+	}
 	if run = ls.pool.Revive(run); !ls.gate.held.add(run, source, arrival) {
 		return
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"iter"
 	"slices"
+	"unsafe"
 
 	"tidewater/internal/core/pool"
 	"tidewater/protocol"
@@ -86,10 +87,10 @@ func ReadPacked(r *protocol.Reader, g *protocol.Genesis) *Packed {
 		case pool.Short:
 			p.keys[i], p.shorts = pool.ReadShort(r, length), p.shorts+1
 		case pool.Named:
-			p.setName(i, pool.ReadAfterTag(r, g, length, form).Name, nil, r.Len())
+			p.setName(i, pool.ReadAfterTag(r, g, length, form).Name, nil)
 		case pool.Stubs, pool.BundleStub:
 			if name, stubs := pool.ReadStubs(r, g, length, form); stubs != nil {
-				p.setName(i, name, stubs, r.Len())
+				p.setName(i, name, stubs)
 				p.bytes += (1 + length) * pool.RecordBytes
 			}
 		case pool.Refs, pool.Bodies, pool.BundleBody:
@@ -104,13 +105,10 @@ func ReadPacked(r *protocol.Reader, g *protocol.Genesis) *Packed {
 	return p
 }
 
-// setName gives an entry its whole name. The message has so many bytes left after it.
-func (p *Packed) setName(entry int, name pool.Name, stubs []byte, left int) {
-	if p.namedAt == nil {
-		later := len(p.entries) - entry - 1
-		most := min(max(left-later*(1+pool.ShortSize), 0)/(len(name.Digest)-pool.ShortSize), later)
-		p.namedAt, p.named = make([]uint16, len(p.entries)), make([]named, 0, 1+most)
-		p.bytes += 2*len(p.entries) + 2*len(name.Digest)*cap(p.named)
+// setName gives an entry its whole name.
+func (p *Packed) setName(entry int, name pool.Name, stubs []byte) {
+	if p.bytes += 2 * int(unsafe.Sizeof(named{})); p.namedAt == nil {
+		p.namedAt, p.bytes = make([]uint16, len(p.entries)), p.bytes+2*len(p.entries)
 	}
 	p.named, p.keys[entry] = append(p.named, named{name.Digest, entry, stubs}), name.Key
 	p.namedAt[entry] = uint16(len(p.named))

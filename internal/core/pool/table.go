@@ -78,11 +78,10 @@ func (s shard) seek(tag uint32) (i int, place uint32) {
 	}
 }
 
-// search is where the search for a key begins.
+// search is where the search for a key begins. It has no pointer, since to store one is slow while the collector runs.
 type search struct {
-	home  *atomic.Uint64
-	shard *shard
-	tag   uint32
+	home uintptr // only to be touched
+	mixed
 }
 
 // warmSlots starts to load the slots of up to warmSpan keys. A search that goes on a little may need the next cache line too.
@@ -90,7 +89,7 @@ func (t *table[T]) warmSlots(keys []Key, searches *[warmSpan]search) {
 	for i, key := range keys {
 		m := t.mix(key)
 		s := t.shards[m.shard()].Load()
-		searches[i] = search{&(*s)[s.home(m.tag())], s, m.tag()}
+		searches[i] = search{uintptr(unsafe.Pointer(&(*s)[s.home(m.tag())])), m}
 	}
 	for _, further := range [...]uintptr{0, 5 * unsafe.Sizeof(atomic.Uint64{})} {
 		simd.TouchPointed(searches[:len(keys)], unsafe.Offsetof(search{}.home), further)
@@ -110,7 +109,7 @@ func (t *table[T]) warmPlaces(keys []Key) (places [warmSpan]*atomic.Pointer[T]) 
 	var searches [warmSpan]search
 	t.warmSlots(keys, &searches)
 	for i, s := range searches[:len(keys)] {
-		_, place := s.shard.seek(s.tag)
+		_, place := t.shards[s.shard()].Load().seek(s.tag())
 		places[i] = t.at(place)
 	}
 	simd.TouchPointed(places[:len(keys)], 0, 0)
