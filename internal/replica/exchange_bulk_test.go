@@ -104,14 +104,15 @@ func TestAFloodOfOutputsIsAskedOnceOfSeveralPeers(t *testing.T) {
 }
 
 func TestARequestInBulkGetsBodiesUnlessTheLinkIsTooSlow(t *testing.T) {
-	for confirmAfter, allBodies := range map[time.Duration]bool{time.Millisecond: true, bulkPatience: false} {
+	for confirmAfter, allBodies := range map[time.Duration]bool{time.Millisecond: true, 100 * time.Millisecond: false} {
 		b := newBench(t)
 		var names []pool.Name
-		for _, item := range b.forgeries(0, 1000) {
+		for _, item := range b.forgeries(0, 5000) {
 			names = append(names, b.pool.Adopt(pool.Draft(item)).Name())
 		}
 		b.exchange.serveRuns(1, names, needBulk)
-		for b.now.Since += confirmAfter; b.exchange.outlets[1].unconfirmed.Len() > 0; {
+		for b.exchange.outlets[1].unconfirmed.Len() > 0 {
+			b.now.Since += confirmAfter
 			b.exchange.confirmed(1)
 		}
 		b.settleDown()
@@ -123,8 +124,33 @@ func TestARequestInBulkGetsBodiesUnlessTheLinkIsTooSlow(t *testing.T) {
 				}
 			}
 		}
-		if runs != len(names) || whole == 0 || (whole == runs) != allBodies {
+		if whole == 0 || allBodies && whole != len(names) || !allBodies && whole == runs {
 			t.Errorf("confirmed after %v, %d runs are supplied, %d with bodies", confirmAfter, runs, whole)
+		}
+	}
+}
+
+func TestAFreshLinkCarriesSeveralRoomsInBulkBeforeItsFirstConfirmation(t *testing.T) {
+	b := newBench(t)
+	var names []pool.Name
+	for _, item := range b.forgeries(0, 5000) {
+		names = append(names, b.pool.Adopt(pool.Draft(item)).Name())
+	}
+	b.exchange.serveRuns(1, names, needBulk)
+	if sent := b.exchange.outlets[1].bytes; sent/leastRoom != bodyRooms {
+		t.Errorf("%d bytes are on their way", sent)
+	}
+}
+
+func TestAFloodIsNotAskedForWhileTheDoorsMayStillHoldIt(t *testing.T) {
+	for trail, wait := range map[time.Duration]time.Duration{80 * time.Millisecond: 80 * time.Millisecond, time.Second: nearHead / 2} {
+		b := newBench(t)
+		b.now.Trail = protocol.SpanOf(trail)
+		b.allHear(singles(1000))
+		b.pass(grace + wait - 1)
+		early := b.counts.Wanted
+		if b.pass(1); early > 0 || b.counts.Wanted != 1000 {
+			t.Errorf("with doors %v late, it asked for %d early and %d in all", trail, early, b.counts.Wanted)
 		}
 	}
 }

@@ -1,146 +1,131 @@
 package replica
 
 import (
-	"sync/atomic"
+	"cmp"
+	"slices"
+	"sort"
+	"time"
 
 	"tidewater/internal/core/lane"
-	"tidewater/internal/net/budget"
-	"tidewater/internal/net/peer"
+	"tidewater/internal/net/fetch"
+	"tidewater/protocol"
 )
 
-// futileRate bounds the entries that a peer has this node look up, and the transactions that it has it
-// fetch, for segments that come to nothing. Those that are stored are bounded by the limits on lanes.
-var futileRate = budget.Rate{PerSecond: 1 << 17, Burst: 1 << 18}
+// What may wait from each peer. Past it a segment is dropped, and fetched again.
+const (
+	maxWaiting      = 1024
+	maxWaitingBytes = 32 << 20
+)
 
-// pushedRate bounds the bytes of the bodies that come in a peer's segments, at twice what an honest one may send.
-var pushedRate = budget.Rate{PerSecond: 2 * (pushRate.PerSecond + forwardRate.PerSecond), Burst: 32 << 20}
-
-// sender is what one peer's segments cost.
-type sender struct {
-	waiting, bytes int
-	futile, pushed budget.Meter
-	reading        reading
-	unread         atomic.Int32 // segments that its link has decoded, and Pass has not taken
-	answered       uint64       // the number of its last answer that has been read
-	ignored        atomic.Bool  // its lane is out, and its last segment was not wanted
+// inbox holds the segments that wait. It only keeps their order and their count: exchange_waiting.go works on them.
+type inbox struct {
+	senders []sender // by peer
+	queues  []*queue
+	changes uint64 // of the pool, at the last retry
+	stirred bool   // a segment may be able to go on, though the pool has not changed
+	ticks   int
+	resumed int // entries, in this pass
+	stalls  [protocol.MaxOperators]stall
 }
 
-// receive takes a segment in which the link has found what it could, if it has guessed at all.
-func (xc *exchange) receive(from int, p *lane.Packed, guessed bool) {
-	if fork := xc.lanes.Conflict(&p.Header, p.Hash); fork != nil {
-		xc.accuse(fork)
-	}
-	if xc.lanes.Note(&p.Header); from == p.Lane {
-		xc.noteRead(from, p.Frontier)
-	}
-	in := &xc.inbox.senders[from]
-	wanted := xc.lanes.Wanted(&p.Header, p.Hash)
-	ignored := !wanted && from == p.Lane && xc.out(from)
-	in.ignored.Store(ignored)
-	if ignored {
-		// So a lane stays out while it goes on. Only its author's link vouches for entries that are not checked.
-		xc.listing.chargeEntries(&p.Header, p.Len(), p.Txs)
-	}
-	if !wanted {
-		return
-	}
-	if !guessed {
-		p.Guess(xc.pool, nil)
-	}
-	if !p.Confirmed() && !in.futile.Left(xc.now.Since) {
-		return
-	}
-	if pushed := p.BodyBytes(); pushed > 0 && !in.pushed.Take(pushedRate, xc.now.Since, pushed) {
-		return // it is fetched again, without them
-	}
-	w := &waiting{Packed: p, since: xc.now.Since}
-	if finding := p.Search(xc.pool); finding == lane.Complete {
-		xc.accept(from, w)
-	} else if xc.hold(from, w) && finding == lane.Laborious {
-		xc.guessOn(w)
-	}
+// stall is when a lane's next segment first waited, while the lane was held up to frontier.
+type stall struct {
+	frontier protocol.Stamp
+	since    time.Duration
+	begun    bool
 }
 
-// charge blames a peer for work that came to nothing, unless this node is the one that cannot keep up.
-func (xc *exchange) charge(from, futile int) {
-	if !xc.execution.trailing() {
-		xc.inbox.senders[from].futile.Fine(futileRate, xc.now.Since, futile)
-	}
+// queue is the segments of one lane that one peer sent, lowest first.
+type queue struct {
+	lane, from int
+	waiting    []*waiting
 }
 
-// superseded reports whether a segment has come by another route, or is no longer of use.
-func (xc *exchange) superseded(from int, w *waiting) bool {
-	if xc.lanes.Wanted(&w.Header, w.Hash) {
+type waiting struct {
+	*lane.Packed
+	since, wantAt, dropAt time.Duration
+	wanted                int  // transactions
+	lacked                int  // runs, when dropAt was set
+	bulk                  bool // it lacks too much to state wants
+	away                  bool // Packed belongs to a stage
+}
+
+func (in *inbox) queueOf(lane, from int) *queue {
+	at := slices.IndexFunc(in.queues, func(q *queue) bool { return q.lane == lane && q.from == from })
+	if at < 0 {
+		at, in.queues = len(in.queues), append(in.queues, &queue{lane: lane, from: from})
+	}
+	return in.queues[at]
+}
+
+// beforeWaiting cuts a request at the first segment that is here, and only waits.
+func (in *inbox) beforeWaiting(request lane.Request) lane.Request {
+	for _, q := range in.queues {
+		if q.lane != request.Lane {
+			continue
+		}
+		if at := q.above(request.From - 1); at < len(q.waiting) {
+			request = request.Before(q.waiting[at].Height)
+		}
+	}
+	return request
+}
+
+// above returns where the segments above a height begin.
+func (q *queue) above(height uint64) int {
+	return sort.Search(len(q.waiting), func(i int) bool { return q.waiting[i].Height > height })
+}
+
+func (q *queue) empty() bool { return len(q.waiting) == 0 }
+
+// add reports whether there was room for a segment.
+func (in *inbox) add(from int, w *waiting) bool {
+	s, q := &in.senders[from], in.queueOf(w.Lane, from)
+	if s.waiting >= maxWaiting || s.bytes >= maxWaitingBytes {
 		return false
 	}
-	if !w.Check() {
-		xc.charge(from, w.wanted)
+	if w.wantAt = w.since; from == w.Lane { // or else it was fetched, and is late already
+		w.wantAt += grace
 	}
+	q.waiting = slices.Insert(q.waiting, q.above(w.Height), w)
+	s.count(1, w)
+	in.resumed -= w.Len() // so segments can leave as fast as they come
 	return true
 }
 
-// misled drops a segment, and tells its sender to use whole names for a while.
-// This node's lag is never the cause, so the sender is fined even while it trails.
-func (xc *exchange) misled(from int, w *waiting) {
-	xc.inbox.senders[from].futile.Fine(futileRate, xc.now.Since, w.Len()+w.wanted)
-	xc.counts.Misled++
-	xc.Env.Send(from, peer.Lane, []byte{tagUnclear})
-}
-
-func (xc *exchange) accept(from int, w *waiting) {
-	s, err := w.Unpack(xc.pool.Adopt)
-	if err != nil {
-		xc.misled(from, w)
-		return
-	}
-	if fork := xc.lanes.Conflict(&s.Header, s.Hash); fork != nil {
-		xc.accuse(fork)
-	}
-	unusual := xc.keep(s, false)
-	xc.listing.chargeEntries(&s.Header, len(s.Entries), s.Txs)
-	if s.Txs > 0 {
-		xc.lastWork = xc.now.Since
-	}
-	// What the others make final without this node needs no relay. The sweep takes what is left.
-	if s.Lane != xc.Self && !xc.execution.trailing() {
-		xc.listing.noteEntries(s.Lane, unusual)
+func (s *sender) count(sign int, w *waiting) {
+	if s.waiting, s.bytes = s.waiting+sign, s.bytes+sign*w.Bytes(); s.waiting < 0 || s.bytes < 0 {
+		panic("replica: a segment leaves the inbox twice")
 	}
 }
 
-func (xc *exchange) accuse(f *lane.Fork) {
-	if !xc.lanes.Accuse(f) {
-		return
+// rank puts the queues in the order of their senders.
+func (in *inbox) rank(peers []int) {
+	var rank [protocol.MaxOperators]int
+	for i, from := range peers {
+		rank[from] = i
 	}
-	xc.Logger.Warn("an operator signed two versions of its lane", "operator", f.Low.Lane, "height", f.Low.Height)
-	xc.recorder.Fork(f)
-	xc.Env.Send(Everyone, peer.Lane, f.Append([]byte{tagFork}))
-	xc.grown = true
+	slices.SortStableFunc(in.queues, func(a, b *queue) int { return cmp.Compare(rank[a.from], rank[b.from]) })
 }
 
-// chaseSegments asks for the segments that the lanes lack, unless they are here and only wait to be worked on.
-func (xc *exchange) chaseSegments() {
-	if xc.execution.isJoining() {
-		return
-	}
-	waited, late := xc.waitedFor(), 0
-	for l := range xc.Genesis.N() {
-		if waited[l] > grace || xc.inbox.senders[l].unread.Load() > 1 {
-			late++
+// sift drops the segments of q for which done holds, until it has kept depth of them or a window.
+func (in *inbox) sift(q *queue, depth int, done func(*waiting) bool) {
+	kept, seen, txs := 0, 0, 0
+	for ; seen < len(q.waiting) && kept < depth && txs < windowTxs; seen++ {
+		if w := q.waiting[seen]; done(w) {
+			in.senders[q.from].count(-1, w)
+		} else {
+			q.waiting[kept], kept, txs = w, kept+1, txs+w.Txs
 		}
 	}
-	for _, request := range xc.lanes.Requests(xc.unread()) {
-		l := request.Lane
-		// Another copy would lack the same runs. Yet its sender may be lying about them, and a block must not wait for that.
-		if waited[l] > 0 && waited[l] < waitAgain && !request.Blocking {
-			continue
-		}
-		// If most lanes are late, so is this operator, and more copies would keep it so. Liars' lanes would fall behind the rest.
-		coming := waited[l] > 0 || xc.inbox.senders[l].unread.Load() > 0 && xc.lanes.Unbroken(l)
-		if coming && late > 2*xc.Genesis.F() && (xc.lanes.Supported()-xc.lanes.Frontier(l)).Duration() < waitAgain {
-			continue
-		}
-		request = xc.inbox.beforeWaiting(request)
-		xc.counts.Requested++
-		xc.Env.Send(request.Peer, peer.Lane, encodeRequest(request, xc.inbox.senders[request.Peer].answered))
+	q.waiting = slices.Delete(q.waiting, kept, seen)
+}
+
+func (in *inbox) spent() bool { return in.resumed >= maxResumed }
+
+// sought notes that all that a segment lacks has been looked for, and so many transactions wanted.
+func (w *waiting) sought(now, again time.Duration, txs int) {
+	if w.wantAt, w.wanted = again, max(w.wanted, txs); w.dropAt == 0 || w.Lacks() < w.lacked {
+		w.dropAt, w.lacked = now+fetch.Patience, w.Lacks()
 	}
 }

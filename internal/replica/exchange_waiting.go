@@ -1,15 +1,12 @@
 package replica
 
 import (
-	"cmp"
 	"math"
 	"slices"
-	"sort"
 	"time"
 
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
-	"tidewater/internal/net/fetch"
 	"tidewater/internal/set"
 	"tidewater/protocol"
 )
@@ -19,9 +16,6 @@ import (
 // So it works on the oldest of each lane, and leaves the rest untouched.
 
 const (
-	// What may wait from each peer. Past it a segment is dropped, and fetched again.
-	maxWaiting      = 1024
-	maxWaitingBytes = 32 << 20
 	// Between ticks, a queue is tried again only until this many segments have failed.
 	retryDepth = 2
 	// A pass accepts waiting segments until they have had maxResumed entries, which take about 10 ms.
@@ -29,95 +23,16 @@ const (
 	maxResumed = 1 << 16
 )
 
-// inbox holds the segments that wait.
-type inbox struct {
-	senders []sender // by peer
-	queues  []*queue
-	changes uint64 // of the pool, at the last retry
-	stirred bool   // a segment may be able to go on, though the pool has not changed
-	ticks   int
-	resumed int // entries, in this pass
-	stalls  [protocol.MaxOperators]stall
-}
-
-// stall is when a lane's next segment first waited, while the lane was held up to frontier.
-type stall struct {
-	frontier protocol.Stamp
-	since    time.Duration
-	begun    bool
-}
-
-// queue is the segments of one lane that one peer sent, lowest first.
-type queue struct {
-	lane, from int
-	waiting    []*waiting
-}
-
-type waiting struct {
-	*lane.Packed
-	since, wantAt, dropAt time.Duration
-	wanted                int  // transactions
-	lacked                int  // runs, when dropAt was set
-	bulk                  bool // it lacks too much to state wants
-	away                  bool // Packed belongs to a stage
-}
-
-func (in *inbox) queueOf(lane, from int) *queue {
-	at := slices.IndexFunc(in.queues, func(q *queue) bool { return q.lane == lane && q.from == from })
-	if at < 0 {
-		at, in.queues = len(in.queues), append(in.queues, &queue{lane: lane, from: from})
-	}
-	return in.queues[at]
-}
-
-// beforeWaiting cuts a request at the first segment that is here, and only waits.
-func (in *inbox) beforeWaiting(request lane.Request) lane.Request {
-	for _, q := range in.queues {
-		if q.lane != request.Lane {
-			continue
-		}
-		if at := q.above(request.From - 1); at < len(q.waiting) {
-			request = request.Before(q.waiting[at].Height)
-		}
-	}
-	return request
-}
-
-// above returns where the segments above a height begin.
-func (q *queue) above(height uint64) int {
-	return sort.Search(len(q.waiting), func(i int) bool { return q.waiting[i].Height > height })
-}
-
 func (xc *exchange) hasWaiting() bool { return len(xc.inbox.queues) > 0 }
 
 // hold makes a segment wait, and reports whether there was room.
 func (xc *exchange) hold(from int, w *waiting) bool {
-	in, q := &xc.inbox.senders[from], xc.inbox.queueOf(w.Lane, from)
-	if in.waiting >= maxWaiting || in.bytes >= maxWaitingBytes {
+	if !xc.inbox.add(from, w) {
 		xc.charge(from, w.Len())
 		return false
 	}
-	if w.wantAt = xc.now.Since; from == w.Lane { // or else it was fetched, and is late already
-		w.wantAt += grace
-	}
-	q.waiting, in.waiting, in.bytes = slices.Insert(q.waiting, q.above(w.Height), w), in.waiting+1, in.bytes+w.Bytes()
 	xc.counts.Missed++
-	xc.inbox.resumed -= w.Len() // so segments can leave as fast as they come
 	return true
-}
-
-// sift drops the segments of q for which done holds, until it has kept depth of them or a window.
-func (in *inbox) sift(q *queue, depth int, done func(*waiting) bool) {
-	kept, seen, txs := 0, 0, 0
-	for ; seen < len(q.waiting) && kept < depth && txs < windowTxs; seen++ {
-		if w := q.waiting[seen]; done(w) {
-			in.senders[q.from].waiting--
-			in.senders[q.from].bytes -= w.Bytes()
-		} else {
-			q.waiting[kept], kept, txs = w, kept+1, txs+w.Txs
-		}
-	}
-	q.waiting = slices.Delete(q.waiting, kept, seen)
 }
 
 // dropWaitingBefore drops the oldest segments of each queue, up to a frontier.
@@ -130,8 +45,6 @@ func (xc *exchange) dropWaitingBefore(frontier protocol.Stamp) {
 
 // beginPass allows another maxResumed entries.
 func (xc *exchange) beginPass() { xc.inbox.resumed = 0 }
-
-func (in *inbox) spent() bool { return in.resumed >= maxResumed }
 
 func (xc *exchange) retryWaiting() {
 	in := &xc.inbox
@@ -172,6 +85,9 @@ func (xc *exchange) guessOn(w *waiting) {
 
 // lend gives a segment to a stage for some work. The pass that takes it back tries it again.
 func (xc *exchange) lend(w *waiting, stage Stage, work, back func()) {
+	if w.away {
+		panic("replica: a segment is lent to two stages")
+	}
 	w.away = true
 	xc.Env.Go(stage, func() Event {
 		work()
@@ -191,19 +107,13 @@ func (xc *exchange) chaseWaiting() {
 		xc.wants.bulk = nil
 		return
 	}
-	var rank [protocol.MaxOperators]int
-	for i, from := range xc.wants.Nearest() {
-		rank[from] = i
-	}
-	slices.SortStableFunc(in.queues, func(a, b *queue) int { return cmp.Compare(rank[a.from], rank[b.from]) })
+	in.rank(xc.wants.Nearest())
 	c := chase{unread: xc.unread(), soonest: math.MaxInt64}
 	for _, q := range in.queues {
 		in.sift(q, maxWaiting, func(w *waiting) bool { return xc.chase(&c, q.from, w) })
 	}
 	in.queues = slices.DeleteFunc(in.queues, (*queue).empty)
 }
-
-func (q *queue) empty() bool { return len(q.waiting) == 0 }
 
 // chase is what one tick knows as it goes over the queues.
 type chase struct {
@@ -256,13 +166,6 @@ func (xc *exchange) unclear(from int, w *waiting, name pool.Name) bool {
 	return clashes
 }
 
-// sought notes that all that a segment lacks has been looked for, and so many transactions wanted.
-func (w *waiting) sought(now, again time.Duration, txs int) {
-	if w.wantAt, w.wanted = again, max(w.wanted, txs); w.dropAt == 0 || w.Lacks() < w.lacked {
-		w.dropAt, w.lacked = now+fetch.Patience, w.Lacks()
-	}
-}
-
 // wantRuns states what a segment lacks, and reports whether it is worth waiting for.
 func (xc *exchange) wantRuns(from int, w *waiting) bool {
 	if w.Lookup(xc.pool.Find) {
@@ -279,30 +182,6 @@ func (xc *exchange) wantRuns(from int, w *waiting) bool {
 	}
 	w.sought(xc.now.Since, xc.now.Since+waitAgain, txs)
 	return true
-}
-
-// askInBulk has the Serve stage ask a segment's sender for what it lacks, but for what others have been asked for.
-func (xc *exchange) askInBulk(from int, w *waiting, unread time.Duration) {
-	if xc.wants.bulk == nil {
-		xc.wants.bulk = new(fetch.Bulk)
-	}
-	s, bulk, round := &xc.wants.suppliers[from], xc.wants.bulk, xc.wants.Begin(xc.now.Since, unread, from)
-	need, lacks := s.need(xc.now.Since, needBulk), w.Lacks()
-	s.looking, s.bulkUntil = s.looking+lacks, xc.now.Since+unread+fetch.Patience
-	var names []pool.Name
-	var txs int
-	xc.lend(w, Serve, func() {
-		w.GuessAll(xc.pool)
-		for i := range bulk.Claim(round, w.LackingKeys()) {
-			names = append(slices.Grow(names, w.Lacks()-i), w.Lacking(i))
-		}
-		txs = xc.sendWants(from, names, need)
-	}, func() {
-		s.looking -= lacks
-		xc.noteAsked(from, len(names), txs)
-		xc.wants.End(round)
-		w.sought(xc.now.Since, round.Next, txs)
-	})
 }
 
 // waitedFor returns how long each lane's next segment has waited, or zero if none does.

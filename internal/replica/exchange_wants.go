@@ -24,7 +24,7 @@ type lack struct {
 // sends each operator the same transactions in other frames.
 var wasteRate = budget.Rate{PerSecond: 1 << 11, Burst: 1 << 13}
 
-// A peer drops what is asked past its serveRate, and a backlog would then stall. So long segments
+// A peer drops what is asked past its serveRate, and a backlog would then stall. So requests in bulk
 // turn to other peers at half of that, reckoning usualBytes for a transaction.
 var askRate = budget.Rate{PerSecond: serveRate.PerSecond / 2, Burst: serveRate.Burst / 2}
 
@@ -32,9 +32,6 @@ const usualBytes = 256
 
 // maxOwed bounds the transactions that a peer may supply without being asked for more.
 const maxOwed = 1 << 20
-
-// statedRate bounds the runs that one peer's segments, or the blocks' outputs, may want one by one. The rest are asked for in bulk.
-var statedRate = budget.Rate{PerSecond: 1 << 10, Burst: 1 << 9}
 
 // wants is all that the node is asking its peers for, but for segments and blocks.
 type wants struct {
@@ -64,15 +61,6 @@ func (s *supplier) need(now time.Duration, most need) need {
 	return needRefs
 }
 
-func (w *wants) mayState(from int, now time.Duration, runs int) bool {
-	return runs <= statedRate.Burst && w.suppliers[from].stated.Take(statedRate, now, runs)
-}
-
-// askable reports whether a peer may be asked for more in bulk.
-func (w *wants) askable(from int, now time.Duration) bool {
-	return w.suppliers[from].looking < maxMentions && w.suppliers[from].asked.Left(now)
-}
-
 func (xc *exchange) wantBodies(name pool.Name, txs, word int, holders set.Set) bool {
 	return xc.wants.Want(xc.now.Since, lack{name, true}, txs, word, holders)
 }
@@ -92,31 +80,6 @@ func (xc *exchange) wantOutput(names []pool.Name) (again time.Duration) {
 		}
 	}
 	return now + waitAgain
-}
-
-// askAnybody asks for bodies in bulk, of the nearest peers that have budget left. It returns when to ask again.
-func (xc *exchange) askAnybody(names []pool.Name) (again time.Duration) {
-	now, unread, keys := xc.now.Since, xc.unread(), make([]pool.Key, len(names))
-	for i, name := range names {
-		keys[i] = name.Key
-	}
-	again, xc.wants.outputsUntil = now+grace, now+unread+fetch.Patience
-	for _, to := range xc.wants.Nearest() {
-		if !xc.wants.askable(to, now) {
-			continue
-		}
-		var claimed []pool.Name
-		round := xc.wants.Begin(now, unread, to)
-		for i := range xc.wants.outputs.Claim(round, keys) {
-			claimed = append(claimed, names[i])
-		}
-		xc.wants.End(round)
-		xc.noteAsked(to, len(claimed), xc.sendWants(to, claimed, needBulk))
-		if again = now + waitAgain; len(claimed) == len(names) {
-			break
-		}
-	}
-	return again
 }
 
 func (xc *exchange) askedForBodies(name pool.Name, before time.Duration) set.Set {

@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"tidewater/internal/core/pool"
+	"tidewater/internal/net/budget"
+	"tidewater/internal/net/fetch"
+)
+
+// A want of its own gets a run soonest, whatever a liar does, but costs more than all else that is done for a frame.
+// So past a ration, runs are asked for in bulk: see fetch.Bulk, and journal/late-frames.md.
+
+// statedRate bounds the runs that one peer's segments, or the blocks' outputs, may want one by one. The rest are asked for in bulk.
+var statedRate = budget.Rate{PerSecond: 1 << 10, Burst: 1 << 9}
+
+func (w *wants) mayState(from int, now time.Duration, runs int) bool {
+	return runs <= statedRate.Burst && w.suppliers[from].stated.Take(statedRate, now, runs)
+}
+
+// askable reports whether a peer may be asked for more in bulk.
+func (w *wants) askable(from int, now time.Duration) bool {
+	return w.suppliers[from].looking < maxMentions && w.suppliers[from].asked.Left(now)
+}
+
+// askInBulk has the Serve stage ask a segment's sender for what it lacks, but for what others have been asked for.
+func (xc *exchange) askInBulk(from int, w *waiting, unread time.Duration) {
+	if xc.wants.bulk == nil {
+		xc.wants.bulk = new(fetch.Bulk)
+	}
+	s, bulk, round := &xc.wants.suppliers[from], xc.wants.bulk, xc.wants.Begin(xc.now.Since, unread, from)
+	need, lacks := s.need(xc.now.Since, needBulk), w.Lacks()
+	s.looking, s.bulkUntil = s.looking+lacks, xc.now.Since+unread+fetch.Patience
+	var names []pool.Name
+	var txs int
+	xc.lend(w, Serve, func() {
+		w.GuessAll(xc.pool)
+		for i := range bulk.Claim(round, w.LackingKeys()) {
+			names = append(slices.Grow(names, w.Lacks()-i), w.Lacking(i))
+		}
+		txs = xc.sendWants(from, names, need)
+	}, func() {
+		s.looking -= lacks
+		xc.noteAsked(from, len(names), txs)
+		xc.wants.End(round)
+		w.sought(xc.now.Since, round.Next, txs)
+	})
+}
+
+// askAnybody asks for bodies in bulk, of the nearest peers that have budget left. It returns when to ask again.
+func (xc *exchange) askAnybody(names []pool.Name) (again time.Duration) {
+	now, unread, keys := xc.now.Since, xc.unread(), make([]pool.Key, len(names))
+	for i, name := range names {
+		keys[i] = name.Key
+	}
+	again, xc.wants.outputsUntil = now+grace, now+unread+fetch.Patience
+	for _, to := range xc.wants.Nearest() {
+		if !xc.wants.askable(to, now) {
+			continue
+		}
+		var claimed []pool.Name
+		round := xc.wants.Begin(now, unread, to)
+		for i := range xc.wants.outputs.Claim(round, keys) {
+			claimed = append(claimed, names[i])
+		}
+		xc.wants.End(round)
+		xc.noteAsked(to, len(claimed), xc.sendWants(to, claimed, needBulk))
+		if again = now + waitAgain; len(claimed) == len(names) {
+			break
+		}
+	}
+	return again
+}

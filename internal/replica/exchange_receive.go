@@ -1,0 +1,146 @@
+package replica
+
+import (
+	"sync/atomic"
+
+	"tidewater/internal/core/lane"
+	"tidewater/internal/net/budget"
+	"tidewater/internal/net/peer"
+)
+
+// futileRate bounds the entries that a peer has this node look up, and the transactions that it has it
+// fetch, for segments that come to nothing. Those that are stored are bounded by the limits on lanes.
+var futileRate = budget.Rate{PerSecond: 1 << 17, Burst: 1 << 18}
+
+// pushedRate bounds the bytes of the bodies that come in a peer's segments, at twice what an honest one may send.
+var pushedRate = budget.Rate{PerSecond: 2 * (pushRate.PerSecond + forwardRate.PerSecond), Burst: 32 << 20}
+
+// sender is what one peer's segments cost.
+type sender struct {
+	waiting, bytes int
+	futile, pushed budget.Meter
+	reading        reading
+	unread         atomic.Int32 // segments that its link has decoded, and Pass has not taken
+	answered       uint64       // the number of its last answer that has been read
+	ignored        atomic.Bool  // its lane is out, and its last segment was not wanted
+}
+
+// receive takes a segment in which the link has found what it could, if it has guessed at all.
+func (xc *exchange) receive(from int, p *lane.Packed, guessed bool) {
+	if fork := xc.lanes.Conflict(&p.Header, p.Hash); fork != nil {
+		xc.accuse(fork)
+	}
+	if xc.lanes.Note(&p.Header); from == p.Lane {
+		xc.noteRead(from, p.Frontier)
+	}
+	in := &xc.inbox.senders[from]
+	wanted := xc.lanes.Wanted(&p.Header, p.Hash)
+	ignored := !wanted && from == p.Lane && xc.out(from)
+	in.ignored.Store(ignored)
+	if ignored {
+		// So a lane stays out while it goes on. Only its author's link vouches for entries that are not checked.
+		xc.listing.chargeEntries(&p.Header, p.Len(), p.Txs)
+	}
+	if !wanted {
+		return
+	}
+	if !guessed {
+		p.Guess(xc.pool, nil)
+	}
+	if !p.Confirmed() && !in.futile.Left(xc.now.Since) {
+		return
+	}
+	if pushed := p.BodyBytes(); pushed > 0 && !in.pushed.Take(pushedRate, xc.now.Since, pushed) {
+		return // it is fetched again, without them
+	}
+	w := &waiting{Packed: p, since: xc.now.Since}
+	if finding := p.Search(xc.pool); finding == lane.Complete {
+		xc.accept(from, w)
+	} else if xc.hold(from, w) && finding == lane.Laborious {
+		xc.guessOn(w)
+	}
+}
+
+// charge blames a peer for work that came to nothing, unless this node is the one that cannot keep up.
+func (xc *exchange) charge(from, futile int) {
+	if !xc.execution.trailing() {
+		xc.inbox.senders[from].futile.Fine(futileRate, xc.now.Since, futile)
+	}
+}
+
+// superseded reports whether a segment has come by another route, or is no longer of use.
+func (xc *exchange) superseded(from int, w *waiting) bool {
+	if xc.lanes.Wanted(&w.Header, w.Hash) {
+		return false
+	}
+	if !w.Check() {
+		xc.charge(from, w.wanted)
+	}
+	return true
+}
+
+// misled drops a segment, and tells its sender to use whole names for a while.
+// This node's lag is never the cause, so the sender is fined even while it trails.
+func (xc *exchange) misled(from int, w *waiting) {
+	xc.inbox.senders[from].futile.Fine(futileRate, xc.now.Since, w.Len()+w.wanted)
+	xc.counts.Misled++
+	xc.Env.Send(from, peer.Lane, []byte{tagUnclear})
+}
+
+func (xc *exchange) accept(from int, w *waiting) {
+	s, err := w.Unpack(xc.pool.Adopt)
+	if err != nil {
+		xc.misled(from, w)
+		return
+	}
+	if fork := xc.lanes.Conflict(&s.Header, s.Hash); fork != nil {
+		xc.accuse(fork)
+	}
+	unusual := xc.keep(s, false)
+	xc.listing.chargeEntries(&s.Header, len(s.Entries), s.Txs)
+	if s.Txs > 0 {
+		xc.lastWork = xc.now.Since
+	}
+	// What the others make final without this node needs no relay. The sweep takes what is left.
+	if s.Lane != xc.Self && !xc.execution.trailing() {
+		xc.listing.noteEntries(s.Lane, unusual)
+	}
+}
+
+func (xc *exchange) accuse(f *lane.Fork) {
+	if !xc.lanes.Accuse(f) {
+		return
+	}
+	xc.Logger.Warn("an operator signed two versions of its lane", "operator", f.Low.Lane, "height", f.Low.Height)
+	xc.recorder.Fork(f)
+	xc.Env.Send(Everyone, peer.Lane, f.Append([]byte{tagFork}))
+	xc.grown = true
+}
+
+// chaseSegments asks for the segments that the lanes lack, unless they are here and only wait to be worked on.
+func (xc *exchange) chaseSegments() {
+	if xc.execution.isJoining() {
+		return
+	}
+	waited, late := xc.waitedFor(), 0
+	for l := range xc.Genesis.N() {
+		if waited[l] > grace || xc.inbox.senders[l].unread.Load() > 1 {
+			late++
+		}
+	}
+	for _, request := range xc.lanes.Requests(xc.unread()) {
+		l := request.Lane
+		// Another copy would lack the same runs. Yet its sender may be lying about them, and a block must not wait for that.
+		if waited[l] > 0 && waited[l] < waitAgain && !request.Blocking {
+			continue
+		}
+		// If most lanes are late, so is this operator, and more copies would keep it so. Liars' lanes would fall behind the rest.
+		coming := waited[l] > 0 || xc.inbox.senders[l].unread.Load() > 0 && xc.lanes.Unbroken(l)
+		if coming && late > 2*xc.Genesis.F() && (xc.lanes.Supported()-xc.lanes.Frontier(l)).Duration() < waitAgain {
+			continue
+		}
+		request = xc.inbox.beforeWaiting(request)
+		xc.counts.Requested++
+		xc.Env.Send(request.Peer, peer.Lane, encodeRequest(request, xc.inbox.senders[request.Peer].answered))
+	}
+}
