@@ -15,6 +15,9 @@ import (
 // statedRate bounds the runs that one peer's segments, or the blocks' outputs, may want one by one. The rest are asked for in bulk.
 var statedRate = budget.Rate{PerSecond: 1 << 10, Burst: 1 << 9}
 
+// sampled is how many of the runs that a segment lacks stand for the rest.
+const sampled = 32
+
 func (w *wants) mayState(from int, now time.Duration, runs int) bool {
 	return runs <= statedRate.Burst && w.suppliers[from].stated.Take(statedRate, now, runs)
 }
@@ -22,6 +25,17 @@ func (w *wants) mayState(from int, now time.Duration, runs int) bool {
 // askable reports whether a peer may be asked for more in bulk.
 func (w *wants) askable(from int, now time.Duration) bool {
 	return w.suppliers[from].looking < maxMentions && w.suppliers[from].asked.Left(now)
+}
+
+// ripe reports whether a segment's sender may be asked in bulk now. It takes the nearest senders first.
+func (xc *exchange) ripe(c *chase, from int, w *waiting) bool {
+	if !xc.wants.askable(from, xc.now.Since) {
+		return false
+	}
+	delay := xc.wants.Delay(from)
+	c.soonest = min(c.soonest, delay)
+	// The doors may have read the runs already, and a nearer peer is likely to name them soon.
+	return xc.now.Since >= w.since+grace+min(xc.now.Trail.Duration(), nearHead/2)+(delay-c.soonest)/2
 }
 
 // askInBulk has the Serve stage ask a segment's sender for what it lacks, but for what others have been asked for.
@@ -35,6 +49,10 @@ func (xc *exchange) askInBulk(from int, w *waiting, unread time.Duration) {
 	var names []pool.Name
 	var txs int
 	xc.lend(w, Serve, func() {
+		// All but one lane lack only what is on its way. Anything else of theirs can wait until that is due.
+		if sample := w.Sample(xc.pool, sampled); len(sample) > sampled/2 && bulk.Covers(round, sample) {
+			return
+		}
 		w.GuessAll(xc.pool)
 		for i := range bulk.Claim(round, w.LackingKeys()) {
 			names = append(slices.Grow(names, w.Lacks()-i), w.Lacking(i))
@@ -64,7 +82,9 @@ func (xc *exchange) askAnybody(names []pool.Name) (again time.Duration) {
 		for i := range xc.wants.outputs.Claim(round, keys) {
 			claimed = append(claimed, names[i])
 		}
-		xc.wants.End(round)
+		if xc.wants.End(round); len(claimed) > 0 {
+			xc.wants.suppliers[to].bulkUntil = xc.wants.outputsUntil
+		}
 		xc.noteAsked(to, len(claimed), xc.sendWants(to, claimed, needBulk))
 		if again = now + waitAgain; len(claimed) == len(names) {
 			break

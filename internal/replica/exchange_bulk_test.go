@@ -154,3 +154,15 @@ func TestAFloodIsNotAskedForWhileTheDoorsMayStillHoldIt(t *testing.T) {
 		}
 	}
 }
+
+func TestWhatOneLaneAddsToAFloodIsFetchedThoughItsSampleMissesIt(t *testing.T) {
+	b, runs := newBench(t), singles(4096)
+	b.hear(1, pool.Short, runs[1:]...)
+	b.hear(2, pool.Short, runs...)
+	b.pass(grace + b.RoundTrip(1))
+	first := b.answerWants(runs, func(int) bool { return true })
+	b.pass(2 * b.RoundTrip(2))
+	if then := b.answerWants(runs, func(int) bool { return true }); first[2] != 0 || then[2] != 1 || b.lanes.Latest(2) == nil {
+		t.Errorf("it asked %v and then %v", first, then)
+	}
+}

@@ -123,11 +123,7 @@ type chase struct {
 
 // chase reports whether a segment need wait no longer.
 func (xc *exchange) chase(c *chase, from int, w *waiting) bool {
-	askable := w.bulk && xc.wants.askable(from, xc.now.Since)
-	if askable {
-		c.soonest = min(c.soonest, xc.wants.Delay(from))
-	}
-	switch due := xc.now.Since >= w.wantAt; {
+	switch due := (!w.bulk || xc.ripe(c, from, w)) && xc.now.Since >= w.wantAt; {
 	case w.away, w.bulk && !due: // those come in order, so retryWaiting will do
 		return false
 	case xc.inbox.spent() && w.Lacks() == 0:
@@ -150,8 +146,7 @@ func (xc *exchange) chase(c *chase, from int, w *waiting) bool {
 		return xc.chase(c, from, w)
 	case xc.unclear(from, w, w.Lacking(w.Lacks()-1)):
 		return true
-	// The doors may have read the runs already, and a nearer peer is likely to name them soon.
-	case askable && xc.now.Since >= w.since+grace+min(xc.now.Trail.Duration(), nearHead/2)+(xc.wants.Delay(from)-c.soonest)/2:
+	default:
 		xc.askInBulk(from, w, c.unread)
 	}
 	return false

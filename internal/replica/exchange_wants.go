@@ -145,10 +145,10 @@ func (xc *exchange) supplied(from int, drafts []*pool.Run) {
 		}
 		name, bodies := draft.Name(), draft.Whole()
 		// A bare run ends no want, since most segments cannot use it.
-		if xc.wants.Answered(xc.now.Since, lack{Name: pool.Name{Key: name.Key}}, from, !draft.Bare) ||
+		if xc.now.Since < s.bulkUntil ||
+			xc.wants.Answered(xc.now.Since, lack{Name: pool.Name{Key: name.Key}}, from, !draft.Bare) ||
 			xc.wants.Answered(xc.now.Since, lack{Name: name}, from, !draft.Bare) ||
-			xc.wants.Answered(xc.now.Since, lack{name, true}, from, bodies) ||
-			xc.now.Since < s.bulkUntil || bodies && xc.lacks(lack{name, true}) {
+			xc.wants.Answered(xc.now.Since, lack{name, true}, from, bodies) || bodies && xc.lacks(lack{name, true}) {
 			xc.listing.noteSupplied(xc.adopt(draft))
 		}
 		if bodies {

@@ -61,7 +61,11 @@ func (ls *listing) resume(base *consensus.Block, wasPending []*pool.Tx) {
 
 // resuming reports whether the network is still about where this node left it.
 func (ls *listing) resuming() bool {
-	return ls.machine.Status().Certified.Height < ls.relay.resumeUntil
+	// It is asked for each run, and the status is dear.
+	if q := &ls.relay; q.resumeUntil > 0 && ls.machine.Status().Certified.Height >= q.resumeUntil {
+		q.resumeUntil = 0
+	}
+	return ls.relay.resumeUntil > 0
 }
 
 // precheck verifies what the own lane lists and the feed lacks. The verdicts on

@@ -213,6 +213,22 @@ func (p *Packed) keysOf(entries []int, room []pool.Key) []pool.Key {
 // GuessAll looks for every run that is still lacking. Like Guess, it is safe away from the pool's goroutine.
 func (p *Packed) GuessAll(in *pool.Pool) { p.guessFrom(in, 0) }
 
+// Sample looks for up to so many of them, evenly spread, and returns the keys of those that the pool lacks.
+func (p *Packed) Sample(in *pool.Pool, count int) (lacking []pool.Key) {
+	count = min(count, len(p.missing))
+	keys, runs := make([]pool.Key, count), make([]*pool.Run, count)
+	for i := range keys {
+		keys[i] = p.keys[p.missing[(i+1)*len(p.missing)/count-1]]
+	}
+	in.Guess(keys, runs)
+	for i, run := range runs {
+		if run == nil {
+			lacking = append(lacking, keys[i])
+		}
+	}
+	return lacking
+}
+
 // GuessOn does what Search has found Laborious, away from the pool's goroutine. It too stops at a run that is lacking,
 // so however often they are called, they look up each entry about once.
 func (p *Packed) GuessOn(in *pool.Pool) {

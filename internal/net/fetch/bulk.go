@@ -90,6 +90,14 @@ func (b *Bulk) Claim(r *Round, keys []pool.Key) iter.Seq[int] {
 	}
 }
 
+// Covers reports whether Claim would yield none of some keys.
+func (b *Bulk) Covers(r *Round, keys []pool.Key) bool {
+	return b.filled > 0 && !slices.ContainsFunc(keys, func(key pool.Key) bool {
+		m := b.seek(key)
+		return r.forgets(m) || r.mayRepeat(m)
+	})
+}
+
 func (r *Round) forgets(m *mark) bool { return m.key == 0 || r.now-r.unread-m.at > Patience }
 
 // mayRepeat lets the second holder be asked once the first is overdue, and later ones at a slow pace.
