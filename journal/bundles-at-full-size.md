@@ -46,3 +46,8 @@ Two unchecked runs of 4612820, on hosts of an older generation, both collapsed a
 3. On lanes that disagreed by seconds, [the order stalled](searches-in-a-backlog.md).
 4. Links to doors broke every second while a core was slow, since a door's credit was more than its link would hold. Each break cut all its clients.
 5. Shared lag deposed six leaders in 8 s, and four slow operators still did not return.
+
+## The third question
+
+Each of those causes has had a fix, tested on a model or on one machine, where none of them had shown. Clients also no longer take a long wait for an overload.
+The second question stands, on the same set-up.
