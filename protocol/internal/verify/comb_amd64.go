@@ -1,6 +1,9 @@
 package verify
 
-import "sync"
+import (
+	"crypto/sha512"
+	"sync"
+)
 
 // comb holds multiples of a point P, so that a product takes almost no doubling. Lane j
 // serves bytes 4j to 4j+3 of a scalar: comb[i][8+m][j] is [m * 256^(4j+i)]P.
@@ -61,7 +64,8 @@ func (t *combTables) verify(message []byte, sig *[64]byte) bool {
 	if !wellFormed(sig) || !l.decodeOne((*[32]byte)(sig[:32])) {
 		return false
 	}
-	challenge := challengeOf(&t.encoding, message, sig)
+	digest := sha512.Sum512(appendSigned(make([]byte, 0, 512), &t.encoding, message, sig))
+	challenge := reduce(&digest)
 	var k, s digits
 	k.set(&challenge, 4)
 	s.set((*[32]byte)(sig[32:]), 4)

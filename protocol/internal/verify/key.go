@@ -30,3 +30,17 @@ func (k *Key) Verify(message []byte, sig *[64]byte) bool {
 	k.once.Do(func() { k.tables = newTables(&k.encoding) })
 	return k.tables != nil && k.tables.verify(message, sig)
 }
+
+type libraryTables struct{ key *ed25519.ExpandedPublicKey }
+
+func newLibraryTables(encoding *[32]byte) tables {
+	key, err := ed25519.NewExpandedPublicKey(encoding[:])
+	if err != nil {
+		return nil
+	}
+	return libraryTables{key}
+}
+
+func (t libraryTables) verify(message []byte, sig *[64]byte) bool {
+	return ed25519.VerifyExpandedWithOptions(t.key, message, sig[:], Rule)
+}

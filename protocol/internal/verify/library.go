@@ -45,7 +45,8 @@ func (l *library) decode(encodings [][32]byte, firstR int, onCurve []bool) {
 			l.points[i], onCurve[i] = (*slot).point, true
 			continue
 		}
-		if onCurve[i] = decodePoint(&l.points[i], &encodings[i]); onCurve[i] && i < firstR {
+		_, err := l.points[i].SetCompressedY((*curve.CompressedEdwardsY)(&encodings[i]))
+		if onCurve[i] = err == nil; onCurve[i] && i < firstR {
 			*slot = &cachedKey{encodings[i], l.points[i]}
 		}
 	}
