@@ -151,6 +151,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [The pool's garbage](pool-garbage.md) | Holding millions of transactions cheaply for the collector. |
 | [The burst](the-burst.md) | Why one operator collapsed at 400,000 tx/s, cause by cause. |
 | [The burst with doors](the-burst-with-doors.md) | 100,000 clients, and two machines that disagreed. |
+| [The cost of a frame](cost-of-a-frame.md) | Doors at their memory limit, signatures in AVX2, and the timings of `POST` and `Stream`. |
 | [Reading first](reading-first.md) | Makers that starved in their sockets, doors that interrupted the core, and why the machines disagreed. |
 | [The crowd on real machines](the-crowd-on-real-machines.md) | Eight runs, and why an operator that trails stays behind. |
 | [An operator that is behind](trailing.md) | Five ways in which a frame cost more the later it was. |
