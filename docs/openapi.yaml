@@ -182,11 +182,12 @@ paths:
     get:
       operationId: getReports
       summary: Get final blocks with the operators' signed reports
-      description: Only operators serve this. It is what `tidewater audit` reads. An operator that lacks a block of the range refuses with `not_held`, `pruned` or `not_found`. If it meets damage after it has begun, it breaks the connection.
+      description: Operators serve this, and followers with `--keep-reports`. It is what `tidewater audit` reads. An operator that lacks a block of the range refuses with `not_held`, `pruned` or `not_found`. If it meets damage after it has begun, it breaks the connection.
       parameters:
         - {name: from, in: query, description: The first height., schema: {$ref: "#/components/schemas/Count"}}
         - {name: to, in: query, description: The last height. The default is the latest. The operator waits up to 2 s for it., schema: {$ref: "#/components/schemas/Count"}}
         - {name: partial, in: query, description: With 1 the operator passes over the blocks that it lacks., schema: {$ref: "#/components/schemas/Count"}}
+        - {name: copy, in: query, description: "With 1 it passes over pruned blocks too, and adds every checkpoint, as a follower needs.", schema: {$ref: "#/components/schemas/Count"}}
       responses:
         "200":
           description: A binary stream of blocks.

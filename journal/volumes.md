@@ -18,6 +18,25 @@ Only the last was built. The others were judged on paper.
 A volume has the log's records and addresses of its own, so one reader, one index and one scrub serve both. For a bucket, the same writer streams a
 volume of any range with its feed and reports, and makes no local copy.
 
+## Figures
+
+All are for five operators on one machine, with format 1 traffic. The first three are single runs.
+
+| What | Before | After | Target |
+|---|---|---|---|
+| A refilled disk over the original, at 20,000 and 60,000 tx/s | 1.3 to 1.4 | 0.91 and 0.99 | 1.1 |
+| From an empty disk to `ready`, with 319 MiB of history and 16 cores for all five | Not run | 10 s, or 33 MB/s | 400 MB/s: **missed** |
+| The same, with the limits on rates taken out | Not run | 5.9 s, or 57 MB/s | |
+| From a kill to `ready`, idle, with 1.3 GB of log (median of six) | 0.22 s | 0.25 s | |
+| The same with 10.7 GB | 0.24 s | 0.27 s | No growth |
+| The archive's bytes for each transaction, in `BenchmarkLongLog` | 9.747 | 9.747 | No rise |
+
+A refill from peers is bound by its limits: 80 MiB/s in all, and 24 from each peer, of which 88 bytes a transaction are entries. Reports now wait for the feed, which adds their time.
+The limits stay, since they protect trading on real links and that was not measured. No profile was taken. Next would be to send format 1 pages without entries, as bundles are, and to verify off the link's own goroutine.
+A start also reads each volume's summary. That was not timed on a large refilled disk.
+
+A disk that 5c5849b had refilled was started with `retain = 256MiB` and killed twelve times. It kept its window, passed an audit, and was `ready` under 5c5849b again.
+
 ## Wrong guesses
 
 **That all copying could go.** The first version only unlinked. The property test of retention then failed in all three seeds: the last release promises to keep the newest transactions
@@ -35,6 +54,11 @@ The same step migrates an earlier release's backfill, so there is no other migra
 - A volume is as young as its newest position, so compaction gives distant ranges volumes of their own.
 - The index of reports leaves out what volumes have. Release 5c5849b then sees holes, and not blocks that it cannot read.
 - A table no longer goes whole with its first file. Only the pieces that need that file do.
+
+## Followers
+
+With `--keep-reports` a follower asks `/v1/reports` for a copy, which ends in the same importer and volumes as a peer's. It asks every 5 s, since for each request an operator
+reads its log from the last checkpoint's mark. That cost is why it is off by default. It keeps no index in its log: a mark left there would stop retention once the flag was dropped.
 
 ## Not done
 

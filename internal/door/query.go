@@ -18,7 +18,7 @@ var parameters = map[string][]string{
 	transactionsPath:    {"wait", "timeout_ms", "forward"},
 	bundlesPath:         {"wait", "timeout_ms", "forward"},
 	"/v1/feed":          {"from", "limit"},
-	"/v1/reports":       {"from", "to", "partial"},
+	"/v1/reports":       {"from", "to", "partial", "copy"},
 }
 
 // checkQuery refuses a query of which the call would ignore a part.

@@ -25,8 +25,10 @@ import (
 	"tidewater/internal/door"
 	"tidewater/internal/door/desk"
 	"tidewater/internal/door/monitor"
+	"tidewater/internal/door/reports"
 	"tidewater/internal/net/clock"
 	"tidewater/internal/store/archive"
+	"tidewater/internal/store/catchup"
 	"tidewater/internal/store/committees"
 	"tidewater/internal/store/disk"
 	"tidewater/internal/store/scrub"
@@ -60,7 +62,10 @@ type Config struct {
 	From uint64
 	// RetainBytes, unless zero, is the size beyond which the oldest pages are deleted.
 	RetainBytes int64
-	Logger      *slog.Logger
+	// Reports makes it keep and serve the operators' reports too, so that it can be audited. It is off since
+	// an operator hashes its traffic again for each such follower. Turn it on at archives. See journal/volumes.md.
+	Reports bool
+	Logger  *slog.Logger
 	// Admin, if set, is where monitoring is served. The caller closes it.
 	Admin net.Listener
 	// FS replaces the real disk.
@@ -76,6 +81,7 @@ type follower struct {
 	client  *client.Client
 
 	scrubber *scrub.Scrubber
+	reports  *catchup.Followed // or nil
 
 	next      atomic.Uint64 // the next position to keep
 	now       func() time.Duration
@@ -139,10 +145,14 @@ func Run(ctx context.Context, config Config) (err error) {
 
 func (f *follower) run(ctx context.Context, listener net.Listener) error {
 	c, registry := f.config, monitor.NewRegistry()
-	inner := desk.New(desk.Config{
+	settings := desk.Config{
 		Genesis: c.Genesis, Backend: f, Archive: f.archive, Logger: c.Logger, Metrics: registry, Status: f.status, Incomplete: f.incomplete,
 		Gather: f.gather,
-	})
+	}
+	if f.reports != nil {
+		settings.Exports = (&reports.Handler{Reports: f.reports.Reports, Archive: f.archive, Logger: c.Logger}).Exports()
+	}
+	inner := desk.New(settings)
 	server := door.New(door.Config{Genesis: c.Genesis, Calls: inner.Handler(), TLS: c.TLS, AlwaysForwards: true, Logger: c.Logger, Metrics: registry,
 		TrustedProxies: c.TrustedProxies})
 	door.Beside(server, inner.Attach)
@@ -158,6 +168,9 @@ func (f *follower) run(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { inner.Run(ctx); return nil })
 	group.Go(func() error { return f.follow(ctx) })
 	group.Go(func() error { f.scrubber.Run(ctx); return nil })
+	if f.reports != nil {
+		group.Go(func() error { return f.keepReports(ctx) })
+	}
 	for upstream := range f.closed {
 		group.Go(func() error { f.hearExpiries(ctx, upstream); return nil })
 	}

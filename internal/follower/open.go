@@ -65,6 +65,7 @@ func (f *follower) openArchive(ctx context.Context, fsys disk.FS) error {
 			return err
 		}
 	}
+	f.openReports()
 	if err := f.archive.MakeRoom(); err != nil {
 		return err
 	}
@@ -80,7 +81,7 @@ func (f *follower) openArchive(ctx context.Context, fsys disk.FS) error {
 		next = holes[len(holes)-1].From
 	}
 	f.next.Store(max(next, from))
-	f.scrubber, err = scrub.Open(scrub.Config{FS: fsys, Dir: c.DataDir, Log: f.log, Archive: f.archive, Logger: c.Logger})
+	f.scrubber, err = scrub.Open(scrub.Config{FS: fsys, Dir: c.DataDir, Log: f.log, Archive: f.archive, Logger: c.Logger, OnDamage: f.scrubbed})
 	return err
 }
 

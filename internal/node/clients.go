@@ -1,12 +1,11 @@
 package node
 
 import (
-	"net/http"
-
 	"tidewater/internal/door"
 	"tidewater/internal/door/admit"
 	"tidewater/internal/door/answer"
 	"tidewater/internal/door/desk"
+	"tidewater/internal/door/reports"
 	"tidewater/protocol"
 )
 
@@ -23,7 +22,7 @@ func (n *node) openDoor() {
 		Memory: n.Memory, Admission: admit.Config{Reserved: n.ReservedRates, Agree: n.agree},
 		Incomplete: n.incomplete, Status: func() any { return n.summary() },
 		Change:  answer.Call(n.postChange),
-		Exports: map[string]http.Handler{"GET /v1/reports": http.HandlerFunc(n.serveReports)}}
+		Exports: (&reports.Handler{Reports: n.reports, Archive: n.archive, Logger: n.Logger}).Exports()}
 	outer := door.Config{Genesis: n.Genesis, TLS: n.TLS, TrustedProxies: n.TrustedProxies, Memory: n.Memory, Logger: n.Logger, Metrics: n.metrics.registry,
 		URL: clientURL(n.Genesis, n.self)}
 	if n.Outbox != nil {

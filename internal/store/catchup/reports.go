@@ -80,12 +80,16 @@ type Reports struct {
 	suspects []place           // Damaged stretches of the log.
 }
 
+func newReports(log *wal.Log, feed *archive.Archive, g *protocol.Genesis, onLoss func(from, to uint64)) *Reports {
+	return &Reports{log: log, feed: feed, genesis: g, retain: feed.RetainBytes(), floor: 1, deletions: -1, spacing: startEvery, sparse: map[place]set.Set{},
+		onLoss: func(s span) { onLoss(s.From, s.To-1) }}
+}
+
 // OpenReports loads the index. If that is absent, damaged or of version 1, the survey starts at
 // the beginning of the log. onLoss is told of blocks that were held and are not.
 func OpenReports(log *wal.Log, feed *archive.Archive, g *protocol.Genesis, onLoss func(from, to uint64)) (*Reports, error) {
 	settled := map[wal.Loc]bool{}
-	r := &Reports{log: log, feed: feed, genesis: g, retain: feed.RetainBytes(), floor: 1, deletions: -1, spacing: startEvery, sparse: map[place]set.Set{},
-		onLoss: func(s span) { onLoss(s.From, s.To-1) }}
+	r := newReports(log, feed, g, onLoss)
 	if err := r.load(settled); errors.Is(err, wal.ErrDamaged) || errors.Is(err, wal.ErrPruned) || errors.Is(err, errUnweighed) {
 		r.index.spoilt = true
 	} else if err != nil {
@@ -123,6 +127,12 @@ func (r *Reports) hold(s span) { r.held = add(r.held, s) }
 func (r *Reports) Survey() (done bool, err error) {
 	r.surveying.Lock()
 	defer r.surveying.Unlock()
+	if r.walker == nil { // See Followed.
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.applyRetention()
+		return true, nil
+	}
 	end := r.log.End()
 	limit := min(end, r.surveyed+surveyBytes)
 	done = limit == end
@@ -157,10 +167,7 @@ func (r *Reports) Survey() (done bool, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.top, r.current = max(r.top, r.walker.Height()), r.current || done
-	if r.dueAt == 0 || r.progress()-r.dueAt > r.retain/64 {
-		r.weigh()
-	}
-	r.dropPruned()
+	r.applyRetention()
 	// After a restart, an index without bundles would say that the rest of the log has none either.
 	misleading := r.index.spoilt && !r.current && len(r.bundles) == 0
 	if !misleading && (r.lost || r.surveyed >= r.index.covered+indexEvery*r.spacing) {

@@ -136,3 +136,11 @@ func (r *Reports) Reach(cut wal.Loc, position uint64) uint64 {
 	defer r.mu.Unlock()
 	return hull(r.needing(cut, position)).To
 }
+
+// applyRetention moves the window on, and forgets what has been deleted. The caller holds both locks.
+func (r *Reports) applyRetention() {
+	if r.dueAt == 0 || r.progress()-r.dueAt > r.retain/64 {
+		r.weigh()
+	}
+	r.dropPruned()
+}

@@ -291,3 +291,46 @@ func FuzzVolume(f *testing.F) {
 	f.Add(p.volume(f))
 	f.Fuzz(func(t *testing.T, file []byte) { _, _ = p.fill(t, file) })
 }
+
+func TestAFollowerTakesWhatACopyWithGapsProves(t *testing.T) {
+	g, blocks := certifiedChain(t, 40, 3)
+	h := newHolder(t, g, 0, nil)
+	f, wanted := OpenFollowed(h.log, h.feed, g, func(_, _ uint64) {}), span{From: 1, To: 31}
+	f.Want(wanted)
+	var data bytes.Buffer
+	out := history.NewCopier(&data)
+	for _, b := range slices.Concat(blocks[4:13], blocks[20:]) { // Block 13 has no certificate.
+		check(t, out.Write(b))
+	}
+	check(t, out.Close())
+	end := h.log.End()
+	stored, err := f.Import(&data, wanted, true)
+	if check(t, err); !stored || h.log.End() != end || !slices.Equal(f.Want(wanted), []span{{From: 1, To: 5}, {From: 13, To: 21}}) {
+		t.Errorf("it lacks %v, and has logged %d bytes", f.Want(wanted), h.log.End()-end)
+	}
+	h.Reports = f.Reports
+	h.holds(slices.Concat(blocks[4:12], blocks[20:30]))
+}
+
+func TestAFollowersReportsArePrunedWithItsFeed(t *testing.T) {
+	const retain = 256 << 10
+	p := newPast(60, 60)
+	log, err := wal.Open(disk.NewMemory(1), "log", wal.Options{FileBytes: 16 << 10})
+	check(t, err)
+	feed, err := archive.Open(log, p.Genesis, archive.Options{RetainBytes: retain, RecentBytes: 1})
+	check(t, err)
+	f := OpenFollowed(log, feed, p.Genesis, func(from, to uint64) { t.Errorf("it lost blocks %d to %d", from, to) })
+	bundler := history.Bundler{Store: f.store}
+	for i, b := range p.blocks {
+		check(t, errors.Join(feed.ImportVerified(p.pages[i].Proven()), bundler.Write(b), bundler.Flush()))
+		_, err := log.Sync()
+		check(t, errors.Join(err, feed.Maintain(), f.SurveyAll()))
+		if lacking := f.Want(span{From: 1, To: b.Block.Height + 1}); len(lacking) > 0 || log.Size() > retain*5/4 {
+			t.Fatalf("at block %d it wants %v, and has %d bytes", i+1, lacking, log.Size())
+		}
+	}
+	if p.blocks = p.blocks[f.held[0].From-1:]; len(p.blocks) < 8 || protocol.CodeOf(f.Lacks(1, 1)) != protocol.CodePruned {
+		t.Errorf("it holds %v, and says %v", f.held, f.Lacks(1, 1))
+	}
+	p.expectIn(t, f.Walk)
+}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -107,6 +108,8 @@ type Importer struct {
 	Final func(*consensus.Block) bool
 	// Strict makes Import stop with ErrSparse.
 	Strict bool
+	// Gaps is how many times the copy may pass over blocks.
+	Gaps int
 
 	last   *consensus.Block
 	buffer bytes.Buffer
@@ -135,6 +138,13 @@ func (m *Importer) ImportBlocks(walk func(take func(Block) error) error) error {
 }
 
 func (m *Importer) take(b Block) error {
+	if m.Gaps > 0 && b.Block.Height > m.From && (m.last == nil || b.Block.Height > m.last.Height+1) {
+		if err := m.store(); err != nil || b.Block.Height > m.To {
+			return cmp.Or(err, errDone)
+		}
+		m.buffer.Reset()
+		m.From, m.last, m.writer, m.Gaps = b.Block.Height, nil, nil, m.Gaps-1
+	}
 	if m.last == nil {
 		// The parent needs no proof of its own, since the block names it.
 		if m.last = b.Parent; b.Parent == nil || b.Block.Height != m.From {

@@ -1,0 +1,50 @@
+package catchup
+
+import (
+	"io"
+
+	"tidewater/internal/store/archive"
+	"tidewater/internal/store/history"
+	"tidewater/internal/store/wal"
+	"tidewater/protocol"
+)
+
+// maxGaps bounds the holes that one copy leaves, since each costs another request.
+const maxGaps = 4
+
+// Followed is a follower's Reports. All of them are in volumes, so it neither reads the log nor writes to it.
+type Followed struct {
+	*Reports
+	store func(bundle []byte) error
+}
+
+// OpenFollowed is OpenReports for a follower.
+func OpenFollowed(log *wal.Log, feed *archive.Archive, g *protocol.Genesis, onLoss func(from, to uint64)) *Followed {
+	r := newReports(log, feed, g, onLoss)
+	r.current = true
+	r.loadVolumes(nil)
+	r.top = max(hull(r.held).To, 1) - 1
+	feed.SetReports(r)
+	return &Followed{r, r.storer(0)}
+}
+
+// Want says that the follower has the feed of some blocks, and returns the holes that are worth filling.
+func (f *Followed) Want(blocks archive.Range) []archive.Range {
+	f.mu.Lock()
+	f.top, f.floor = max(f.top, blocks.To-1), max(f.floor, blocks.From)
+	f.mu.Unlock()
+	return intersect(f.missing(), []span{blocks})
+}
+
+// Import stores what a copy proves of some blocks. The copy may have gaps. See history.Importer for strict.
+// Calls must not overlap.
+func (f *Followed) Import(source io.Reader, blocks archive.Range, strict bool) (stored bool, err error) {
+	importer := history.Importer{Genesis: f.genesis, From: blocks.From, To: blocks.To - 1, Final: f.precedesHeld, Strict: strict, Gaps: maxGaps,
+		Store: func(bundle []byte) error {
+			err := f.store(bundle)
+			stored = stored || err == nil
+			return err
+		}}
+	err = importer.Import(source)
+	return stored, err
+}
