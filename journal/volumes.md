@@ -46,6 +46,9 @@ The same step migrates an earlier release's backfill, so there is no other migra
 
 **That a passing check of the size meant much.** It passed while no condensed bundle with a position in it could be read back. The tests' chains listed only bare references. A test with a real feed found it.
 
+**That a floor only rises.** A model tester had an operator prune, fetch everything again under `all`, and then start with a size and a bucket that was away. The old floor made it
+delete what no bucket had. A volume now lowers the floor before it is sealed, and no floor excuses a file from waiting for its upload.
+
 ## Traps
 
 - A lane can list a transaction of any age. A bundle that named its position would go when that is pruned, so only positions from 2 s before the block on are named.

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"math"
 	"slices"
 	"sync"
 
@@ -153,6 +154,9 @@ func (a *Archive) sealDraft() error {
 	if d == nil {
 		return nil
 	}
+	if err := a.lowerFloor(d); err != nil {
+		return err
+	}
 	if err := d.seal(); err != nil {
 		return err
 	}
@@ -198,4 +202,21 @@ func (a *Archive) Unsealed() (count uint64) {
 		count += uint64(t.entries)
 	}
 	return count
+}
+
+// lowerFloor keeps the next start from taking what a draft has for pruned, as it once was.
+func (a *Archive) lowerFloor(d *draft) error {
+	lowest := wal.Floor{Position: math.MaxUint64, Height: math.MaxUint64}
+	for _, b := range d.bundles {
+		lowest.Height = min(lowest.Height, b.Blocks.From)
+	}
+	a.mu.Lock()
+	for _, t := range append(slices.Clip(d.tables), d.open) {
+		for _, u := range t.runs {
+			lowest.Position = min(lowest.Position, max(u.From, a.first))
+		}
+	}
+	a.firstHeight = min(a.firstHeight, lowest.Height)
+	a.mu.Unlock()
+	return a.log.LowerFloor(lowest)
 }

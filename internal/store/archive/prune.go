@@ -46,8 +46,7 @@ func (a *Archive) SetReports(reports Reports) {
 	a.reports = reports
 }
 
-// Floor returns the position below which retention has deleted all, and the highest that it has
-// reached among blocks. If the setting has risen since, some of those may be held again.
+// Floor returns the position and the height below which retention has deleted all, and nothing has been fetched again.
 func (a *Archive) Floor() wal.Floor {
 	a.mu.Lock()
 	defer a.mu.Unlock()
@@ -125,7 +124,7 @@ func (a *Archive) pruneOne() (deleted bool, written int64, err error) {
 			v, _ = a.logVictim(file)
 		}
 	}
-	if floor := a.Floor(); v == nil || !free || v.position > max(keep.Position, floor.Position) || v.height > max(keep.Height, floor.Height) {
+	if v == nil || !free || v.position > keep.Position || v.height > keep.Height {
 		return false, written, err
 	}
 	return true, written, a.remove(v)
@@ -174,11 +173,11 @@ func (a *Archive) oldestVolume() *victim {
 		} else if top > blocks || v.top > positions {
 			continue
 		}
-		if top > floor.Height {
-			next.height, next.age = top, top
+		if next.position, next.height = v.top, top; top > floor.Height {
+			next.age = top
 		}
 		if v.top > floor.Position {
-			next.position, next.age = v.top, max(next.age, v.head.Result.Height+1)
+			next.age = max(next.age, v.head.Result.Height+1)
 		}
 		if oldest == nil || cmp.Or(cmp.Compare(next.age, oldest.age), cmp.Compare(next.position, oldest.position)) < 0 {
 			oldest = new(next)
@@ -303,14 +302,18 @@ func (a *Archive) dropTables() {
 // recallPruning is for a start. It forgets what has left the log since the last catalog. If retention
 // took that, all older positions go too, as far as they are not due. If not, it is damage.
 func (a *Archive) recallPruning() error {
-	first, meant, floor := a.log.First(), a.log.PrunedBelow(), a.log.Floor()
+	first, meant := a.log.First(), a.log.PrunedBelow()
+	floor, recorded := a.log.Floor()
+	if recorded { // The catalog may be from before some was fetched again.
+		a.first = min(a.first, floor.Position)
+	}
 	gone, _, err := a.dependents(first)
 	if err != nil {
 		return err
 	}
 	for _, e := range gone {
 		a.held.forget(e.Range, e.table)
-		if e.table.oldest >= meant || meant < first && floor != (wal.Floor{}) {
+		if e.table.oldest >= meant || meant < first && recorded {
 			a.damaged.set(Range{max(e.From, floor.Position), e.To}, anyTable)
 		} else {
 			a.first = max(a.first, e.To)

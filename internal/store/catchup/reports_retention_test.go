@@ -376,3 +376,24 @@ func TestAKillAtAnyPointOfAMigrationKeepsBothWindows(t *testing.T) {
 		w.stop(0)
 	}
 }
+
+func TestWhatWasPrunedAndFetchedAgainWaitsForItsUpload(t *testing.T) {
+	w := newReportingKeepers(t, 1, 0)
+	k := w.all[0]
+	restart := func(retain int64) {
+		w.stop(0)
+		k.retain = retain
+		w.start(0)
+		w.settle()
+	}
+	restart(leastRetain)
+	if w.order(3*leastRetain, 1000, 0); k.archive.First() == 0 {
+		t.Fatal("nothing is pruned")
+	}
+	restart(0)
+	k.keep = func() (position, height uint64) { return 0, 0 }
+	restart(leastRetain)
+	if held := w.reported(k); slices.Contains(w.served(k), false) || count(held) != uint64(len(w.blocks)) {
+		t.Errorf("it has the feed from %d, and the reports of %v", k.archive.First(), held)
+	}
+}

@@ -20,11 +20,11 @@ type floorRecord struct {
 	Floor
 }
 
-// Floor returns the last that was recorded, or the zero value.
-func (l *Log) Floor() Floor {
+// Floor returns the last that was recorded, if any was.
+func (l *Log) Floor() (floor Floor, recorded bool) {
 	l.pruning.Lock()
 	defer l.pruning.Unlock()
-	return l.floor.Floor
+	return l.floor.Floor, l.floor.Turn > 0
 }
 
 // RecordFloor makes a floor durable, and then calls remove. Where even that takes
@@ -43,6 +43,17 @@ func (l *Log) RecordFloor(floor Floor, remove func() error) error {
 func (l *Log) writeFloor(floor Floor) error {
 	l.pruning.Lock()
 	defer l.pruning.Unlock()
+	return l.putFloor(floor)
+}
+
+// LowerFloor durably lowers the record, if it is higher. It is for history that has been fetched again.
+func (l *Log) LowerFloor(to Floor) error {
+	l.pruning.Lock()
+	defer l.pruning.Unlock()
+	return l.putFloor(Floor{min(l.floor.Position, to.Position), min(l.floor.Height, to.Height)})
+}
+
+func (l *Log) putFloor(floor Floor) error {
 	if floor == l.floor.Floor || errors.Is(l.Err(), ErrClosed) {
 		return nil
 	}
