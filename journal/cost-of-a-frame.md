@@ -34,8 +34,7 @@ Of those 20 µs, reading and writing sockets take 4.2, sleeping in epoll 2.9, si
 The [lanes](vector-verifier.md) got a second machine, for AVX2 (24b7a1f). It keeps the same five limbs, and splits each in two only inside a product. So the curve's formulas, their bounds and all the Go are shared, and the same tests run on both.
 By count a product takes about 230 instructions with Karatsuba's method and 250 without. Fused multiplies of doubles would take about 180, but need the rounding mode changed, so I did not build that.
 
-The chain of 250 doublings costs about 125 µs there, so batches of under 24 stay with the library. [The manual](../docs/performance.md#signatures) has the times. I had guessed a gain of three, and got under two.
-Nobody else has yet worked through the new product's bounds.
+The chain of 250 doublings costs about 125 µs there, so batches of under 24 stay with the library. [The manual](../docs/performance.md#signatures) has the times. I had guessed a gain of three, and got 1.3 to 2.
 
 - **A comb for operators' keys did not pay.** In AVX2 lanes it took 31 µs against 34, since seven lanes idle through the square root. On the library's points (5047113) it took 30 to 36 against 32 to 47, for 82 kB a key that a real operator would not have in its cache. Removed.
 - **Format 1 had cost 0.3 cores more than on 5c5849b.** I did not trace that. It now [costs less](../docs/performance.md#with-bundles), and signatures explain 0.7 cores of the difference.
@@ -44,6 +43,17 @@ Nobody else has yet worked through the new product's bounds.
 
 On 21 machines, doors ended their links every second while a core or a tunnel was slow, and so dropped all their clients. The desk gave up to 64 MiB of credit, and the link ended at a backlog of 32.
 A door's credit now also ends 32 MiB past what it has written (55174ea). Making the hand-over wait instead would have kept frames from the lease, which must answer them within a second.
+
+## A million a second: missed
+
+The desk's window now follows `memory` up to 16 GiB. But no run here carried 1,000,000 tx/s of merged sessions, and none of these was checked.
+
+| Operator | Result |
+|---|---|
+| 8 cores with IFMA, and the lab on 8 | It held 400,000, and calls were refused at 700,000, with generators up to 0.6 s late. It used 3.6 cores then: 0.7 for checks and the hand-over, and 0.6 to touch new memory. |
+| 14 cores without IFMA, and the lab on 18 | The one generator that I read saw no refusal up to 800,000 in one run, and up to 600,000 in another. A third reached my time limit after only 8 s of load, and I do not know why. |
+
+Next I would split the hand-over, which is serial for each door. It was 30% busy near the peak of 21 machines.
 
 ## Interfaces
 
