@@ -236,6 +236,7 @@ func (l *link) race(ctx context.Context, doors []route, options string, timeout 
 			select {
 			case <-ended:
 			case <-time.After(hedge):
+				hedge += hedgeAfter // all doors may be slow, and each try costs a handshake
 			}
 			if ctx.Err() != nil {
 				break

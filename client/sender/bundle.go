@@ -209,8 +209,10 @@ func (s *Sender) spurned(f *Flight, now time.Time) bool {
 	if f.bundle == nil || f.roaming {
 		return false
 	}
-	shedders := f.items[0].shedders
-	return shedders != (set{}) && s.shedding(now) && (!s.awaits(f, shedders) || now.Sub(f.sent) < 2*protocol.Heartbeat)
+	shedders, waited := f.items[0].shedders, now.Sub(f.sent)
+	// A crowd gets its refusals only with the slow heartbeat.
+	early := waited < 2*protocol.Heartbeat && shedders != (set{}) || waited < protocol.SlowHeartbeat+protocol.Heartbeat && !s.queue.busy()
+	return (early || !s.awaits(f, shedders)) && s.shedding(now)
 }
 
 // resendDue reports whether a bundle that was sent to all needs another copy. One that some node has admitted

@@ -11,9 +11,8 @@ import (
 	"tidewater/protocol/advice"
 )
 
-// A bundle is listed only once the one before it is listed or decided. If that one dies, it is decided a little
-// after its expiry, when the next has expired too. So one loss would kill a busy chain for ever. A chain therefore
-// signs nothing that would wait for half its life, nor after one has died, until the rest have ended.
+// A bundle is listed only once the one before it is listed or decided. So all that follows a hole waits until that
+// has expired, and much of it expires too. A chain therefore signs nothing behind one that it knows of.
 
 // DefaultLifetime is how long a bundle lives unless its Chain says otherwise.
 const DefaultLifetime = 2 * time.Second

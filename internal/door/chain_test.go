@@ -105,10 +105,11 @@ func TestAChainAtItsUsualRateNeverWaitsInAFlood(t *testing.T) {
 // The others admit all, and each relay takes as long as ten bundles do.
 func TestTrapOneRefusalDoesNotLeaveAChainToBeFetchedForEver(t *testing.T) {
 	s := newShedder(t, calm)
-	w, bundles := s.dial(1), []protocol.Bundle{s.sign(1, 1, nil)}
+	w, last := s.maker()
+	bundles := []protocol.Bundle{s.sign(1, 1, last)}
 	s.behind = "for a moment"
 	w.send(bundles[0])
-	s.behind = ""
+	s.behind, s.level = "", flooded
 	for number := 1; number < 100; number++ {
 		bundles = append(bundles, s.sign(1, 1, bundles[number-1]))
 		w.send(bundles[number])

@@ -112,7 +112,7 @@ func New(config Config) *Door {
 	loops, outlets, secret := 1, 1, uint64(0x9e3779b97f4a7c15) // a simulation must not depend on the machine, or on chance
 	if config.Now == nil {
 		d.config.Now = func() time.Duration { return time.Since(d.began) }
-		loops, outlets, secret = d.sockets.Loops(), min((tune.Cores()+3)/4, 8), rand.Uint64() //nolint:gosec // The runtime seeds it from the system.
+		loops, outlets, secret = d.sockets.Loops(), min((tune.Cores()+3)/4, maxOutlets), rand.Uint64() //nolint:gosec // The runtime seeds it from the system.
 	}
 	d.sightings, d.meters = newSightings(config.Limits.Sightings, secret), newMeters(secret)
 	for range loops + 1 {

@@ -186,7 +186,7 @@ func (o *outlet) finishRefusals(cutOff bool) {
 	o.writing.Lock()
 	defer o.writing.Unlock()
 	refused := slices.Clone(o.refused)
-	o.beatRefused()
+	o.beatRefused(func(*Stream) bool { return true })
 	if cutOff {
 		for _, s := range refused {
 			s.conn.Close(socket.TryLater, errNoDesk.Message)

@@ -115,6 +115,7 @@ func doorRate() budget.Rate {
 
 // Limits on answers.
 const (
+	maxOutlets = 8
 	// maxPosted bounds the bytes that wait for one outlet. Past it, whoever adds more does the writing.
 	maxPosted = 4 << 20
 	// drainedBelow is the backlog at which a client counts as having taken what it was sent.

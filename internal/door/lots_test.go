@@ -76,7 +76,7 @@ func TestAChainThatIsSentAgainFromItsHoleDrawsAnewAndAlikeAtAllDoors(t *testing.
 }
 
 func TestChainsOfFreshKeysGainNothing(t *testing.T) {
-	const chains, each = 400, 3
+	const chains, each = 2000, 2
 	for name, star := range map[string]bool{"chains": false, "a star": true} {
 		s := newShedder(t, flooded)
 		w, root := s.dial(1), protocol.Bundle(nil)
@@ -87,25 +87,52 @@ func TestChainsOfFreshKeysGainNothing(t *testing.T) {
 			w.send(s.chain(0, each, 1, root)...)
 			s.take()
 		}
-		if admitted, held := s.taken(); len(admitted) > chains*each/3 || len(admitted) < chains*each/12 || len(held) > 0 {
+		if admitted, held := s.taken(); len(admitted) > chains*each*26/100 || len(admitted) < chains*each*16/100 || len(held) > 0 {
 			t.Errorf("%s: %d bundles of %d are admitted at a chance of a fifth, and %d were checked in vain", name, len(admitted), chains*each, len(held))
 		}
 	}
 }
 
 func TestTrapAFloodThatSeeksOutAWinningChainIsStillHeldByTheLevel(t *testing.T) {
-	const rest, count = 0.004, 1000
-	s := newShedder(t, admit.Level{Usual: 1, Rest: rest, Advice: admit.AccountLimit, Salt: 7})
-	w, root := s.dial(1), s.sign(1, 1, nil)
-	for lotOf(root) >= rest {
-		root = s.sign(1, 1, nil)
+	const count = 1000
+	for _, rest := range []float32{0.03, 0.004} {
+		s := newShedder(t, admit.Level{Usual: 1, Rest: rest, Advice: admit.AccountLimit, Salt: 7})
+		w, root := s.dial(1), s.sign(0, 1, nil)
+		for lotOf(root) >= rest {
+			root = s.sign(0, 1, nil)
+		}
+		for _, b := range append([]protocol.Bundle{root}, s.chain(0, count, 1, root)...) {
+			w.send(b)
+			s.take()
+		}
+		// It may get four times its share.
+		if admitted, held := s.taken(); len(admitted) > int(5*rest*count)+40 || len(admitted)+len(held) > count/5 {
+			t.Errorf("at a chance of %v, %d bundles of %d are admitted, and %d more checked", rest, len(admitted), count, len(held))
+		}
 	}
-	for _, b := range append([]protocol.Bundle{root}, s.chain(1, count, 1, root)...) {
-		w.send(b)
-		s.take()
+}
+
+func TestACrowdThatIsShedGetsOneWriteASecond(t *testing.T) {
+	s := newShedder(t, halved)
+	for i := range 1100 {
+		s.dial(byte(i))
 	}
-	if admitted, _ := s.taken(); len(admitted) == 0 || len(admitted) > count/4 {
-		t.Errorf("%d bundles of %d are admitted", len(admitted), count)
+	w, last := s.dial(1), s.sign(1, 1, nil)
+	for lotOf(last) < 0.6 {
+		last = s.sign(1, 1, nil)
+	}
+	w.say(&protocol.Watch{IDs: []protocol.ID{idOf(last)}})
+	s.pass(2100 * time.Millisecond) // it is then refused whatever its lot
+	writes := 0
+	for range 16 {
+		before := len(w.heard)
+		w.send(last)
+		if s.pass(protocol.Heartbeat); len(w.heard) > before {
+			writes++
+		}
+	}
+	if s.pass(time.Second); writes > 5 || w.refused(protocol.CodeBusy) != 16 {
+		t.Errorf("in 4 s it got %d writes, and in the end %d refusals", writes, w.refused(protocol.CodeBusy))
 	}
 }
 

@@ -24,6 +24,7 @@ type letter struct {
 	beat                     int64
 	wasted                   uint32 // see deskapi.Send
 	all, mark, last, confirm bool
+	slow                     bool // the beat is
 	probed                   bool // a Head is due at once
 }
 
@@ -223,7 +224,7 @@ func (o *outlet) flush() {
 				continue
 			} else if l.all {
 				o.beatIdlers(l.beat)
-				o.beatRefused()
+				o.beatRefused(func(s *Stream) bool { return !l.slow || slowTurn(s.id, l.beat) })
 				continue
 			}
 			o.mu.Lock()
@@ -244,7 +245,7 @@ func (o *outlet) carryOut(s *Stream, l *letter) {
 	}
 	if l.beat > s.told.beat {
 		s.told.beat, s.told.due = l.beat, 0
-		o.queueHead(s, false)
+		o.queueHead(s, l.slow)
 	} else if l.probed {
 		o.answerProbe(s)
 	}
@@ -296,9 +297,14 @@ func (o *outlet) refuse(s *Stream, frame []byte) {
 	o.queue(s, frame)
 }
 
-// beatRefused sends what is held. A stream that had nothing held gets its next refusal at once.
-func (o *outlet) beatRefused() {
+// beatRefused sends what is held for the streams that are due. One that had nothing held gets its next refusal at once.
+func (o *outlet) beatRefused(due func(*Stream) bool) {
+	o.heldBytes = 0
 	o.refused = slices.DeleteFunc(o.refused, func(s *Stream) bool {
+		if !due(s) {
+			o.heldBytes += s.told.heldBytes + letterBytes*len(s.told.held)
+			return false
+		}
 		if s.told.refused = s.told.held != nil; s.told.refused {
 			o.release(s)
 			o.write(s)
@@ -306,7 +312,6 @@ func (o *outlet) beatRefused() {
 		}
 		return !s.told.refused
 	})
-	o.heldBytes = 0
 }
 
 // release queues a stream's held refusals.

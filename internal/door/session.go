@@ -149,8 +149,21 @@ func (s *session) Deliver(delivery *deskapi.Delivery) {
 // beat sends Heads to the streams that expect one, and reads again from those that have paid their debts.
 func (s *session) beat(waiting []deskapi.Stream) {
 	d, beat, now := s.door, s.beats.Add(1), s.door.config.Now()
-	hearers := append(d.batches.busyStreams(now), waiting...)
-	d.post(len(hearers), func(i int) letter { return letter{to: hearers[i], beat: beat} })
-	d.post(len(d.outlets), func(i int) letter { return letter{to: deskapi.Stream(i), beat: beat, all: true} })
+	// A write costs about as much as an admission, and in an overload a whole crowd waits or is refused.
+	slow := s.state.Load().advice > 0 && d.open.Load() > crowdedStreams
+	hearers := d.batches.busyStreams(now)
+	busy := len(hearers)
+	for _, stream := range waiting {
+		if !slow || slowTurn(stream, beat) {
+			hearers = append(hearers, stream)
+		}
+	}
+	d.post(len(hearers), func(i int) letter { return letter{to: hearers[i], beat: beat, slow: slow && i >= busy} })
+	d.post(len(d.outlets), func(i int) letter { return letter{to: deskapi.Stream(i), beat: beat, all: true, slow: slow} })
 	d.meters.forgive(now)
+}
+
+// slowTurn spreads the streams over the beats of a protocol.SlowHeartbeat.
+func slowTurn(stream deskapi.Stream, beat int64) bool {
+	return (int64(stream/maxOutlets)+beat)%int64(protocol.SlowHeartbeat/protocol.Heartbeat) == 0
 }

@@ -165,7 +165,8 @@ func (s *streamer) send(count int, order *ticket) *ticket {
 		s.clients.nonce++
 		b.Calls = append(b.Calls, protocol.UnsignedCall{Key: pick(dice{s.random}, s.accounts...), Nonce: s.clients.nonce, Payload: make([]byte, 64)})
 	}
-	if admit(&s.chain, b.Calls, s.clock()) != nil {
+	if err := admit(&s.chain, b.Calls, s.clock()); err != nil {
+		s.say("a stream holds back: %v", err)
 		s.see("outcomes: held back")
 		return nil
 	}

@@ -21,6 +21,8 @@ const (
 	// within a factor of chainBand of the level, and rides out the ripples, each of which would cost it seconds.
 	chainSpan = protocol.Second
 	chainBand = 1.2
+	// A chain is a flood if it sends floodTimes what is usual for its accounts.
+	floodTimes = 16
 )
 
 // Chains is what a door remembers of the chains that it reads, in 40 bytes each. It is safe for concurrent use.
@@ -80,6 +82,10 @@ func (c *Chains) Sift(sieve *deskapi.Sieve, stream deskapi.Stream, bundle protoc
 		c.put(tries, chain)
 	}
 	c.put(key, chain)
+	// Anyone can find a winning chain by trying. So one that is far over its usual rates must win for each bundle too.
+	if known && chain.rate > floodTimes*(chain.usual+1) {
+		lot = max(lot, drawRoot(sieve.Salt, ^rootOf(id))/doorError)
+	}
 	return lot, mesh
 }
 

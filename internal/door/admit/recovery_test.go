@@ -54,7 +54,7 @@ func TestAStallOfTheDoorsAtAStepOfTheLoadIsSoonForgotten(t *testing.T) {
 		if now >= stall {
 			in.offer.all = offered
 		}
-		if now >= stall && now < stall+3*Interval {
+		if now >= stall && now < stall+smoothing+Interval {
 			in.door = doorWait + Interval
 		}
 		in.admitted = min(rate, in.offer.all) * Interval.Seconds()

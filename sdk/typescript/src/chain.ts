@@ -1,7 +1,6 @@
 // Bundles that each come after the one before. The twin of client/sender/chain.go.
-// A bundle is listed only once the one before it is listed or decided. If that one dies, it is decided a little
-// after its expiry, when the next has expired too. So one loss would kill a busy chain for ever. A chain therefore
-// signs nothing that would wait for half its life, nor after one has died, until the rest have ended.
+// A bundle is listed only once the one before it is listed or decided. So all that follows a hole waits until that
+// has expired, and much of it expires too. A chain therefore signs nothing behind one that it knows of.
 import { Draft } from "./bundle/draft.js";
 import { toHex } from "./bytes.js";
 import { type ErrorCode, messageOf, notSent, type TidewaterError } from "./errors.js";
@@ -17,6 +16,10 @@ import type { Share } from "./throttle.js";
 const MAX_SKEW_MS = 1000;
 /** Calls that are made together share one look at the nodes, which costs more than all else in a call, for up to so long. */
 const LOOK_MS = 1;
+/** The agreed time passes a listed bundle by less than the first of these, and operators admit nothing once it trails by about the second. */
+const CYCLES_MS = 900, MAX_LAG_MS = 2000;
+/** The time in which a bundle's refusals have come. */
+export const REFUSALS_MS = 500;
 
 export class Chain {
   /** The bundles that are not known to be decided, in order. */
@@ -26,10 +29,12 @@ export class Chain {
   #last: Parcel | undefined;
   /** One has died, and those that are open may follow it. */
   #broken = false;
+  /** Those whose last copy nearly all nodes have refused for load. */
+  readonly #missing = new Set<Parcel>();
   /** Until when operators are taken to refuse all bundles. */
   #disabledUntil = 0;
   #linking: Promise<void> = Promise.resolve();
-  #look: { at: number; outlook: Outlook; connected: boolean; skewMs: number } | undefined;
+  #look: { at: number; outlook: Outlook; connected: boolean; skewMs: number; lagMs: number } | undefined;
 
   constructor(private readonly nodes: Nodes, private readonly sender: Sender, private readonly jumps: Jumps, readonly lifetimeMs: number) {}
 
@@ -37,7 +42,7 @@ export class Chain {
   admit(shares: readonly Share[], size: number, urgent: boolean): void {
     const { nodes, sender } = this, now = performance.now();
     if (nodes.closed) throw notSent("closed", "the client was closed");
-    const { outlook, connected, skewMs } = this.#lookAround(now);
+    const { outlook, connected, skewMs, lagMs } = this.#lookAround(now);
     if (sender.full(shares.length, size)) throw notSent("full", "too many calls await an outcome");
     if (!connected) throw notSent("unreachable", `no node can be reached${nodes.outage()}`);
     if (now < this.#disabledUntil) throw notSent("not_enabled", "the network does not take bundles yet");
@@ -47,7 +52,8 @@ export class Chain {
     }
     if (!urgent) {
       const [first] = this.#open, { restraint, open } = sender;
-      if (this.#broken || (first && restraint.behind(outlook, open, this.#calls, now - first.linkedAt, this.lifetimeMs / 2))) {
+      const waitedMs = now - (first?.linkedAt ?? now);
+      if (first && !restraint.ignoreAdvice && (restraint.behind(outlook, open, this.#calls, waitedMs, this.lifetimeMs / 2) || this.#blocked(waitedMs, lagMs))) {
         throw notSent("busy", "earlier calls of the stream are overdue, and new ones would expire behind them");
       }
       if (!restraint.admits(outlook, open, shares)) throw notSent("busy", "the network is overloaded or stalled; try again later");
@@ -85,6 +91,24 @@ export class Chain {
     if (code === "not_enabled") this.#disabledUntil = performance.now() + ADVICE_LIFE_MS;
   }
 
+  /** Notes that nearly all nodes have refused the last copy of a bundle for load. */
+  noteHole(parcel: Parcel): void {
+    if (this.#open.has(parcel)) this.#missing.add(parcel);
+  }
+
+  /**
+   * Returns the bundles to send again, if this is the first that is missing and the last has had time to be refused too. Each such try draws a new lot.
+   * A chain that goes on growing would be sent many times over, and so would a crowd's.
+   */
+  mend(parcel: Parcel): Parcel[] {
+    const missing = this.#missing, last = this.#last;
+    if (!missing.has(parcel) || (parcel.before && missing.has(parcel.before)) || !this.nodes.pace.busy || this.sender.restraint.ignoreAdvice) return [];
+    if (last && !missing.has(last) && performance.now() - last.linkedAt < REFUSALS_MS) return [];
+    const again = [...missing];
+    missing.clear();
+    return again;
+  }
+
   /** A receipt or a proof shows that all before the bundle are decided too. */
   end(parcel: Parcel, outcome: Outcome): void {
     parcel.end(outcome);
@@ -93,6 +117,7 @@ export class Chain {
     if (!this.#open.has(parcel)) return;
     for (const other of parcel.decided ? this.#open : [parcel]) {
       this.#open.delete(other);
+      this.#missing.delete(other);
       this.#calls -= other.count;
       if (other === parcel) break;
     }
@@ -104,7 +129,14 @@ export class Chain {
     const { nodes } = this;
     nodes.attend();
     queueMicrotask(() => (this.#look = undefined));
-    return (this.#look = { at: now, outlook: this.sender.restraint.outlook(), connected: nodes.links.some(({ connection }) => connection), skewMs: nodes.skewMs() });
+    const connected = nodes.links.some(({ connection }) => connection), lagMs = nodes.now() + nodes.roundTripMs() - nodes.time();
+    return (this.#look = { at: now, outlook: this.sender.restraint.outlook(), connected, skewMs: nodes.skewMs(), lagMs });
+  }
+
+  /** It waits for a bundle that is not listed: that has died or is refused, or the agreed time has long passed it, or stands still. */
+  #blocked(waitedMs: number, lagMs: number): boolean {
+    const { lifetimeMs, nodes } = this;
+    return this.#broken || (this.#missing.size > 0 && nodes.pace.busy) || waitedMs - lagMs > Math.max(lifetimeMs / 3, CYCLES_MS) || waitedMs > lifetimeMs + MAX_LAG_MS;
   }
 
   #link(parcel: Parcel): void {

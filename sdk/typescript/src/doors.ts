@@ -218,7 +218,7 @@ export class Doors {
         if (over.signal.aborted) break;
         const next = new AbortController();
         attempts.push(attempt(route).finally(() => { next.abort(); }));
-        await sleep(HEDGE_MS + this.connectMs, next.signal);
+        await sleep((HEDGE_MS + this.connectMs) * attempts.length, next.signal); // All doors may be slow, and each try costs a handshake.
       }
     }
     await Promise.all(attempts);

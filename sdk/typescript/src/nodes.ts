@@ -13,7 +13,9 @@ const FIRST_REDIAL_MS = 20, BUSY_REDIAL_MS = 400, IDLE_REDIAL_MS = 10_000;
 const HEARTBEAT_MS = 250, LATE_MS = 100;
 /** A probe goes with a write after so many with no word from the node, or so long, in which a laptop may have slept. */
 const PROBE_FRAMES = 16, PROBE_AFTER_MS = 30_000;
-/** How long a probe's answer may take if the node has another door, and if not. */
+/** A client is busy if it sends more often than every so long. No gap counts as more than the idle one. */
+const BUSY_GAP_MS = 125, IDLE_GAP_MS = 1000;
+/** How long a probe's answer may take if a busy client has another door, and if not. A handshake costs a door as much as dozens of calls. */
 const MOVE_MS = 300, DEAD_MS = 3000;
 /** Advice lapses, or one that was lifted unheard could hold a client back for ever. */
 export const ADVICE_LIFE_MS = 3000;
@@ -25,6 +27,22 @@ const REGROUP_MS = 1500;
 /** Heads that put a node's clock back by over the first of these must go on doing so for the second, before they are believed. */
 const SET_BACK_MS = 1000, CLOCK_DOUBT_MS = 2000;
 export const STAMPS_PER_MS = 10_000;
+
+/** Tells a maker from one of a crowd. Whatever one of those does about a late call, tens of thousands do at once. */
+export class Pace {
+  #gapMs = IDLE_GAP_MS;
+  #sentAt = -Infinity;
+
+  note(): void {
+    const now = performance.now();
+    this.#gapMs += (Math.min(now - this.#sentAt, IDLE_GAP_MS) - this.#gapMs) / 4;
+    this.#sentAt = now;
+  }
+
+  get busy(): boolean {
+    return this.#gapMs < BUSY_GAP_MS;
+  }
+}
 
 /** What the client knows of one node. */
 export class Link {
@@ -39,6 +57,8 @@ export class Link {
   clockOffsetMs = 0;
   /** When its Heads last began to say that it is ready. */
   readyAt = 0;
+  /** When it last said `busy`. */
+  shedAt = -Infinity;
   avoidedUntil = 0;
   /** Why the last connection ended. */
   problem: string | undefined;
@@ -51,11 +71,22 @@ export class Link {
   #misses = 0;
   #pause: { since: number; over: AbortController } | undefined;
 
-  constructor(readonly doors: Doors) {}
+  constructor(readonly doors: Doors, private readonly pace = new Pace()) {}
+
+  /** It has lately said that it sheds load. */
+  get advising(): boolean {
+    return this.advice < Infinity && performance.now() - this.heardAt < ADVICE_LIFE_MS;
+  }
+
+  /** It has lately said that it is overloaded, which would explain a delay. */
+  get strained(): boolean {
+    return this.advising || performance.now() - this.shedAt < ADVICE_LIFE_MS;
+  }
 
   /** How long the answer to a probe may take. It waits behind large frames on a thin line, so each miss doubles that. */
   get patienceMs(): number {
-    return ((this.doors.several ? MOVE_MS : DEAD_MS) + this.doors.connectMs) * 2 ** Math.min(this.#misses, 6);
+    const quick = this.pace.busy && this.doors.several, limitMs = quick === this.strained ? DEAD_MS : quick ? MOVE_MS : 3 * DEAD_MS;
+    return (limitMs + this.doors.connectMs) * 2 ** Math.min(this.#misses, 6);
   }
 
   /** It answers when it should. */
@@ -75,7 +106,7 @@ export class Link {
 
   /** The advice that is in force, or infinity. */
   get advised(): number {
-    return this.speaking && performance.now() - this.heardAt < ADVICE_LIFE_MS ? this.advice : Infinity;
+    return this.speaking && this.advising ? this.advice : Infinity;
   }
 
   /**
@@ -93,7 +124,7 @@ export class Link {
 
   /** Has a Head come soon, or a connection be tried soon. */
   refresh(): void {
-    if (!this.connection) this.hurry(BUSY_REDIAL_MS);
+    if (!this.connection) this.hurry(BUSY_REDIAL_MS * 2 ** Math.min(this.#misses, 3));
     else if (this.stale) this.connection.probe(this.patienceMs);
   }
 
@@ -175,6 +206,7 @@ export class Nodes {
   /** How many of them may lie. Nothing is known of relays, so each one's word counts. */
   readonly faulty: number;
   readonly seats: Seats;
+  readonly pace = new Pace();
   readonly #closing = new AbortController();
 
   constructor(readonly genesis: Genesis, relays: readonly string[] = []) {
@@ -184,7 +216,7 @@ export class Nodes {
       ? relays.map((url, index) => new Address(url, `relays[${index}]`))
       : genesis.latest.operators.map(({ clientUrl }, index) => new Address(clientUrl, `operators[${index}].client_url`));
     this.seats = new Seats(this);
-    this.links = homes.map((home) => new Link(new Doors(genesis, home, this.relayed)));
+    this.links = homes.map((home) => new Link(new Doors(genesis, home, this.relayed), this.pace));
   }
 
   start(listener: Listener): void {
@@ -237,10 +269,15 @@ export class Nodes {
 
   /** Renews whatever old word of a node's stands in a transaction's way. */
   attend(): void {
-    for (const link of this.links) if (!link.head?.ready) link.refresh();
-    if (this.links.every(({ advised }) => advised === Infinity)) return;
+    for (const link of this.links) if (!link.connection || (!link.head?.ready && !link.strained)) link.refresh();
+    if (!this.pace.busy || this.links.every(({ advised }) => advised === Infinity)) return;
     // It takes f+1 to advise, and only two speak unasked.
     for (const [index, link] of this.ranked().entries()) if (this.relayed || index <= 2 * this.faulty || link.advised < Infinity) link.refresh();
+  }
+
+  /** More nodes than can lie have lately said that they shed load. They advise for as long as they do. */
+  shedding(): boolean {
+    return this.links.filter(({ advising }) => advising).length > this.faulty;
   }
 
   /** The nodes that can take a frame now, with the best first. */

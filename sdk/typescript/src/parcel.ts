@@ -49,6 +49,11 @@ export class Parcel {
     return this.outcome instanceof Error ? this.outcome.code === "never" : this.outcome !== undefined;
   }
 
+  /** It is refused for load. */
+  get shed(): boolean {
+    return this.refusal === "busy" || this.refusal === "rate_limited";
+  }
+
   end(outcome: Outcome): void {
     this.#resolve((this.outcome = outcome));
   }

@@ -21,6 +21,8 @@ export interface Outlook {
   jammed: boolean;
   cutOff: boolean;
   advice: number;
+  /** Operators say that they are. Liars and a change of leader make calls wait too, but holding back would then help nobody. */
+  overloaded: boolean;
   /** The open calls that the window does not count, and the wait of the oldest that it does. */
   aside: number;
   waitedMs: number;
@@ -37,13 +39,14 @@ export class Restraint {
   readonly #stalls = new Map<Flight, number>();
 
   /** `flights` are in the order of the calls. */
-  constructor(private readonly nodes: Nodes, private readonly flights: ReadonlySet<Flight>, private readonly ignoreAdvice: boolean) {
+  constructor(private readonly nodes: Nodes, private readonly flights: ReadonlySet<Flight>, readonly ignoreAdvice: boolean) {
     this.#window = new CallWindow(performance.now(), nodes.genesis.tickMs);
   }
 
   outlook(): Outlook {
     const { nodes } = this;
-    return { jammed: this.#jammed(), cutOff: nodes.regrouping() || nodes.links.every(({ connection }) => !connection), advice: nodes.advice(), ...this.#queue() };
+    const cutOff = nodes.regrouping() || nodes.links.every(({ connection }) => !connection);
+    return { jammed: this.#jammed(), cutOff, advice: nodes.advice(), overloaded: this.#window.overloaded || nodes.shedding(), ...this.#queue() };
   }
 
   /** Returns what is not to be sent of a new flight of transactions, while `open` other calls await an outcome. */
@@ -56,12 +59,13 @@ export class Restraint {
   /** Reports whether to send a stream's calls, all or none. */
   admits(outlook: Outlook, open: number, shares: readonly Share[]): boolean {
     if (this.ignoreAdvice) return true;
-    return this.#passes(outlook, !outlook.jammed && this.#withinWindow(outlook, open, shares.length), Math.floor(performance.now()), Math.random(), shares);
+    const room = !outlook.jammed && (this.#withinWindow(outlook, open, shares.length) || !outlook.overloaded);
+    return this.#passes(outlook, room, Math.floor(performance.now()), Math.random(), shares);
   }
 
   /** See `CallWindow.behind`. */
-  behind({ aside }: Outlook, open: number, own: number, firstMs: number, slackMs: number): boolean {
-    return !this.ignoreAdvice && this.#window.behind(performance.now(), open - aside, own, firstMs, slackMs);
+  behind({ aside, overloaded }: Outlook, open: number, own: number, firstMs: number, slackMs: number): boolean {
+    return overloaded && this.#window.behind(performance.now(), open - aside, own, firstMs, slackMs);
   }
 
   /**

@@ -9,7 +9,7 @@ import { Outbox } from "./outbox.js";
 import { marked, openReceipts, type Proven, type Receipt } from "./proof.js";
 import { Quest } from "./quest.js";
 import { reachedTooFew } from "./reach.js";
-import { Releases } from "./releases.js";
+import { Releases, widelyRefused } from "./releases.js";
 import { SWEEP_MS } from "./replay.js";
 import { Restraint } from "./restraint.js";
 import { Sweep, type Swept } from "./sweep.js";
@@ -160,6 +160,7 @@ export class Sender implements Listener, Swept {
   }
 
   #launch(flight: Flight): void {
+    this.nodes.pace.note();
     this.#timer ??= setInterval(() => { this.#sweep(); }, SWEEP_MS);
     this.releases.flush();
     this.outbox.add(flight);
@@ -262,6 +263,7 @@ export class Sender implements Listener, Swept {
     if (code === "busy" && this.nodes.relayed) pending.takers?.delete(link);
     if (code !== "expired" && (cannotKnow(code) || pending.question)) pending.unsure = code;
     else if (code !== "expired") this.outbox.order.refused(pending, link);
+    if (code === "busy") link.shedAt = performance.now();
     if (code === "behind") {
       // It will take transactions again soon, and this one must then be the first.
       link.rest();
@@ -272,11 +274,13 @@ export class Sender implements Listener, Swept {
   }
 
   /** The refusal of a bundle is only advice. */
-  #heed(link: Link, { flight, refusals }: Pending, { chain, parcel }: SignedBundle, code: ErrorCode): void {
+  #heed(link: Link, pending: Pending, { chain, parcel }: SignedBundle, code: ErrorCode): void {
+    const { flight, refusals } = pending;
     // A refused copy leaves no watch. Only the answer to a copy may cause one, or a node could make work at will.
-    if (flight.looked.delete(link) && !this.outbox.ask(flight, link, flight.bundle !== undefined)) flight.watchers.delete(link);
+    if (flight.looked.delete(link) && (link.advising || !this.outbox.ask(flight, link, flight.bundle !== undefined))) flight.watchers.delete(link);
     const vouched = [...refusals?.values() ?? []].filter((other) => other === code).length > this.nodes.faulty;
     if (vouched && !isFinal(code) && !cannotKnow(code)) chain.refused(parcel, code);
+    if (parcel.shed && this.nodes.shedding() && widelyRefused(this.nodes, pending)) chain.noteHole(parcel);
   }
 
   #forget(pending: Pending): void {

@@ -1,9 +1,11 @@
 // Looks after open flights: asks other nodes for missing receipts and proofs, sends again what may be lost, and gives up on the rest.
+import { REFUSALS_MS } from "./chain.js";
 import { notSent, TidewaterError, UnknownOutcomeError } from "./errors.js";
 import type { Flight, Pending, SignedBundle } from "./flight.js";
 import type { Link, Nodes } from "./nodes.js";
 import { overtaken } from "./order.js";
 import { type Outbox, WATCHERS } from "./outbox.js";
+import type { Parcel } from "./parcel.js";
 import { patienceForProof, Quest } from "./quest.js";
 import { type Releases, stalled, widelyRefused } from "./releases.js";
 import { SWEEP_MS } from "./replay.js";
@@ -39,10 +41,13 @@ export class Sweep {
   readonly #behind: Link[];
   readonly #resendMs: number;
   readonly #blocking = new Set<Flight>();
+  readonly #mended = new Set<Parcel>();
+  readonly #shedding: boolean;
   #seeking = false;
 
   constructor(private readonly nodes: Nodes, private readonly sender: Swept, private readonly patienceMs: number) {
     this.#clock = nodes.now();
+    this.#shedding = nodes.shedding();
     this.#writable = nodes.writable();
     this.#behind = nodes.links.filter((link) => link.refusing);
     this.#resendMs = nodes.relayed ? RELAY_RESEND_MS : RESEND_MS;
@@ -57,7 +62,7 @@ export class Sweep {
       if (flight.resendable && flight.attempts > 0 && flight.pending.size > 0 && this.#resendDue(flight, age)) due.push(flight);
     }
     // Only Heads show that the network has passed an expiry.
-    if (this.#seeking) this.nodes.refresh();
+    if (this.#seeking && !this.#shedding) this.nodes.refresh();
     for (const flight of blocking) restraint.stalled(flight);
     if (blocking.size > 0) outbox.retry([...blocking], () => true);
     if (due.length > 0) outbox.retry(due, (flight) => restraint.payResend(flight));
@@ -72,7 +77,7 @@ export class Sweep {
     if (flight.bundle ?? flight.awaiting) this.#seekProofs(flight);
     else if (flight.refused || flight.passed > 0 || this.#behind.length > faulty || this.#now > flight.firstDeadline) this.#review(flight, age);
     else if (flight.firstExpiry <= this.#clock) flight.resendable = [...flight.pending].some(({ expiry }) => expiry > this.#clock);
-    if (flight.pending.size === 0 || (flight.attempts === 0 && !lapsed)) return;
+    if (flight.pending.size === 0 || (flight.attempts === 0 && !lapsed) || this.#spurned(flight, age)) return;
     // No more copies will ask, and a node that refused the last one watches only for a while.
     if (lapsed && !flight.rewatched) [flight.rewatched, flight.watchers] = [true, new Set()];
     outbox.reroute(flight);
@@ -81,6 +86,15 @@ export class Sweep {
     const { bundle } = flight, follows = bundle?.chain.inLine(bundle.parcel) === true && !bundle.chain.leads(bundle.parcel);
     const watchers = follows ? 1 : age > RESEND_MS && !flight.awaiting ? links.length : flight.late ? WATCHERS + faulty : 1;
     outbox.watch(flight, this.#writable, watchers, (more) => restraint.payWatches(flight, more, this.sender.open));
+  }
+
+  /** Every node has shed the bundle, or seems about to. No receipt is then worth asking for. */
+  #spurned({ bundle, pending: [pending] }: Flight, age: number): boolean {
+    if (!bundle || !this.#shedding || this.nodes.relayed) return false;
+    const shed = (link: Link) => pending?.refusals?.get(link) === "busy";
+    // A crowd gets its refusals only with the slow heartbeat.
+    if (age < DOUBT_MS + OVERDUE_MS && !this.nodes.pace.busy) return true;
+    return age < REFUSALS_MS ? this.#writable.some(shed) : this.#writable.every(shed);
   }
 
   /** Ends the format 1 transactions that are long expired, widely refused or overtaken. */
@@ -134,19 +148,22 @@ export class Sweep {
 
   /** One that some operator has admitted is relayed, and one that none has holds up its chain. */
   #bundleDue({ pending: [pending], attempts }: Flight, { chain, parcel }: SignedBundle, age: number): boolean {
-    const needed = chain.needs(parcel), shed = parcel.refusal === "busy" || parcel.refusal === "rate_limited";
+    const needed = chain.needs(parcel), rested = age > SWEEP_MS * 2 ** (attempts - 1);
+    if (rested) for (const missing of chain.mend(parcel)) this.#mended.add(missing);
+    if (this.#mended.has(parcel)) return true;
     if (parcel.refusal === "not_enabled") return false;
-    if (pending && widelyRefused(this.nodes, pending)) return (needed || !shed) && age > SWEEP_MS * 2 ** (attempts - 1);
-    return needed && (parcel.alone !== undefined || chain.leads(parcel)) && age > chain.lifetimeMs / 2;
+    if (pending && widelyRefused(this.nodes, pending)) return rested && (!parcel.shed || parcel.alone !== undefined || (needed && !this.#shedding));
+    return needed && (parcel.alone !== undefined || (chain.leads(parcel) && !this.#shedding)) && age > chain.lifetimeMs / 2;
   }
 
   /** Only the nodes that were asked speak, and they may lie. Nor has the client any word that the others read the frame. */
   #raiseAlarm(flight: Flight, ageMs: number): void {
-    const watchers = [...flight.watchers];
+    const watchers = [...flight.watchers], strained = watchers.some((link) => link.strained);
+    if (strained && ageMs < INQUIRY_MS) return;
     for (const link of watchers) if (ageMs > OVERDUE_MS + link.doors.connectMs) link.refresh();
     if (flight.late || (ageMs <= DOUBT_MS && watchers.some((link) => link.speaking && !link.passed(ageMs, OVERDUE_MS)))) return;
     flight.late = true;
-    this.nodes.refresh();
+    if (!strained) this.nodes.refresh();
   }
 }
 
