@@ -1,5 +1,7 @@
 # Cutting chains
 
+[Lots for chains](lots-for-chains.md) has replaced both the cut and pacing.
+
 ## The problem
 
 [Pacing](admitting-bundles.md) spares no check. A chain that is offered twice its share ages in its queue until all of it expires, and its proofs then waited behind reads of the archive.

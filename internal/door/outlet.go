@@ -5,6 +5,7 @@ import (
 	"context"
 	"hash/maphash"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -207,6 +208,17 @@ func (o *outlet) busy() bool {
 	return len(o.posted) > 0
 }
 
+// An outlet that is behind by manyLetters gives each stream all of its own in one write. So the further behind, the faster it is.
+const manyLetters = 4096
+
+// place puts those for all streams last.
+func (l *letter) place() deskapi.Stream {
+	if l.all {
+		return math.MaxUint64
+	}
+	return l.to
+}
+
 func (o *outlet) flush() {
 	o.writing.Lock()
 	defer o.writing.Unlock()
@@ -214,6 +226,9 @@ func (o *outlet) flush() {
 	letters := o.posted
 	o.posted, o.bytes = o.spare, 0
 	o.mu.Unlock()
+	if len(letters) > manyLetters {
+		slices.SortStableFunc(letters, func(a, b letter) int { return cmp.Compare(a.place(), b.place()) })
+	}
 	var s *Stream
 	for i := range letters {
 		l := &letters[i]
