@@ -190,3 +190,18 @@ func TestAnAccountOverItsLimitHoldsUpNoOtherChainOfItsStream(t *testing.T) {
 		t.Error("the heavy chain was never refused")
 	}
 }
+
+func TestAnOutletThatIsBehindWritesToEachStreamOnce(t *testing.T) {
+	r := newRig(t, nil)
+	wires := []*wire{r.dial(1), r.dial(2), r.dial(3)}
+	r.run()
+	before := wires[0].writes
+	for range 1500 {
+		for _, w := range wires {
+			w.stream.Read(new(protocol.Watch).AppendFrame(nil), r.now)
+		}
+	}
+	if r.run(); wires[0].writes != before+1 || len(heard[*protocol.Head](wires[0])) < 1500 {
+		t.Errorf("%d writes brought %d frames", wires[0].writes-before, len(wires[0].heard))
+	}
+}
