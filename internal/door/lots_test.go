@@ -198,7 +198,7 @@ func TestAnOutletThatIsBehindWritesToEachStreamOnce(t *testing.T) {
 	before := wires[0].writes
 	for range 1500 {
 		for _, w := range wires {
-			w.stream.Read(new(protocol.Watch).AppendFrame(nil), r.now)
+			w.Read(new(protocol.Watch).AppendFrame(nil), r.now)
 		}
 	}
 	if r.run(); wires[0].writes != before+1 || len(heard[*protocol.Head](wires[0])) < 1500 {

@@ -19,7 +19,7 @@ test("trap: in a stall a sweep reads only refused flights, rests even those, and
   t.mock.method(performance, "now", () => now);
   const flights = [flightOf(100), flightOf(100), flightOf(100)], nothing = () => {};
   flights[1].refused = true;
-  const nodes = { faulty: 1, links: [], now: () => now, writable: () => [] };
+  const nodes = { faulty: 1, links: [], now: () => now, writable: () => [], shedding: () => false };
   const outbox = { flights, reroute: nothing, watch: nothing, flush: nothing, retry: (due) => resent.push(due) };
   const sender = { outbox, releases: { flush: nothing }, judge: ({ flight }) => void judged.push(flight) };
   for (now = 4000; now < 5000; now += 50) {
@@ -58,9 +58,9 @@ test("the Watches of a dead chain gather for one frame, and a short frame counts
 test("other nodes are asked only about a chain's first bundle", (t) => {
   t.mock.method(performance, "now", () => 1500);
   const flights = [flightOf(1), flightOf(1)], nothing = () => {}, asked = [];
-  const chain = { inLine: () => true, leads: ({ first }) => first, needs: () => false };
+  const chain = { inLine: () => true, leads: ({ first }) => first, needs: () => false, mend: () => [] };
   flights.forEach((flight, index) => (flight.bundle = { chain, parcel: { first: index === 0, refusal: "not_enabled" } }));
   const outbox = { flights, reroute: nothing, watch: (_flight, _links, count) => asked.push(count), flush: nothing };
-  new Sweep({ faulty: 1, links: [], now: () => 1500, writable: () => [] }, { outbox, releases: { flush: nothing } }, 10_000).run();
+  new Sweep({ faulty: 1, links: [], now: () => 1500, writable: () => [], shedding: () => false }, { outbox, releases: { flush: nothing } }, 10_000).run();
   assert.deepEqual(asked, [3, 1]);
 });
