@@ -48,7 +48,9 @@ func (xc *exchange) askInBulk(from int, w *waiting, unread time.Duration) {
 	s.looking, s.bulkUntil = s.looking+lacks, xc.now.Since+unread+fetch.Patience
 	var names []pool.Name
 	var txs int
+	var fair bool
 	xc.lend(w, Serve, func() {
+		fair = !w.LacksNamed() // a false name with a true key would make whoever gave that run seem late
 		// All but one lane lack only what is on its way. Anything else of theirs can wait until that is due.
 		if sample := w.Sample(xc.pool, sampled); len(sample) > sampled/2 && bulk.Covers(round, sample) {
 			return
@@ -61,7 +63,9 @@ func (xc *exchange) askInBulk(from int, w *waiting, unread time.Duration) {
 	}, func() {
 		s.looking -= lacks
 		xc.noteAsked(from, len(names), txs)
-		xc.wants.End(round)
+		if fair {
+			xc.wants.End(round)
+		}
 		w.sought(xc.now.Since, round.Next, txs)
 	})
 }

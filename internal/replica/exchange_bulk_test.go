@@ -166,3 +166,24 @@ func TestWhatOneLaneAddsToAFloodIsFetchedThoughItsSampleMissesIt(t *testing.T) {
 		t.Errorf("it asked %v and then %v", first, then)
 	}
 }
+
+// Its false names have the keys of runs that an honest peer gave at once, and so seem to be lacking still.
+func TestALiarCannotMakeAnHonestHolderSeemLate(t *testing.T) {
+	const honest, liar = 1, 2
+	b, runs := newBench(t), singles(1000)
+	b.hear(liar, pool.Short, madeUp(9)) // so that a segment waits throughout
+	b.hear(honest, pool.Short, runs...)
+	b.pass(grace)
+	b.answerWants(append(runs, madeUp(9)), func(peer int) bool { return peer == honest })
+	b.pass(time.Second)
+	var twins []*pool.Run
+	for _, run := range runs {
+		ref := run.Txs[0].Ref
+		ref[20]++
+		twins = append(twins, pool.NewRun([]*pool.Tx{{Ref: ref}}))
+	}
+	b.hear(liar, pool.Named, twins...)
+	if b.pass(waitAgain); b.exchange.wants.Delay(honest) != b.RoundTrip(honest) {
+		t.Errorf("it is expected to take %v", b.exchange.wants.Delay(honest))
+	}
+}

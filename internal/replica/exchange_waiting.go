@@ -130,7 +130,7 @@ func (xc *exchange) chase(c *chase, from int, w *waiting) bool {
 		return false // the next pass goes on with it
 	case !xc.inbox.spent() && xc.retry(from, w):
 		return true
-	case w.away, !due:
+	case !due || w.away: // since that try
 		return false
 	case xc.superseded(from, w):
 		return true

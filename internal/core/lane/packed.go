@@ -299,6 +299,11 @@ func (p *Packed) Lacks() int { return len(p.missing) }
 // Lacking returns the name of the nth of them.
 func (p *Packed) Lacking(nth int) pool.Name { return p.name(p.missing[nth]) }
 
+// LacksNamed reports whether any of them has a whole name.
+func (p *Packed) LacksNamed() bool {
+	return slices.ContainsFunc(p.named, func(n named) bool { return !p.found(n.entry) })
+}
+
 // LackingKeys returns the keys of them all.
 func (p *Packed) LackingKeys() []pool.Key {
 	return p.keysOf(p.missing, make([]pool.Key, len(p.missing)))
