@@ -184,6 +184,19 @@ func TestAFrameGoesToAllAndOneIsAskedOverTheMapsDelays(t *testing.T) {
 	}
 }
 
+// A Head that waited for the start would set the client's clock back by as long.
+func TestFramesCrossTheMapBeforeTheStart(t *testing.T) {
+	s := newStage(t, true, ws.Upgrader{})
+	s.scene.Clock.SetStart(time.Now().Add(time.Hour))
+	member, streams := s.join(0)
+	batch := s.send(member, 1, 10)
+	s.hearSubmit(streams[0])
+	streams[0].say(s.receipt(batch.IDs[0], 7))
+	if outcome := take(s, s.outcomes); outcome.Err != nil {
+		t.Fatal(outcome.Err)
+	}
+}
+
 func TestAnIdleClientSendsNothingAndExpectsNothing(t *testing.T) {
 	t.Parallel()
 	s := newStage(t, false, ws.Upgrader{})

@@ -118,6 +118,7 @@ func (k *operatorLink) adopt(c *conn, greeting sender.Greeting) {
 		return
 	}
 	c.link, c.loop, c.opened, k.conn, l.conns[c.fd] = k, l, l.now, c, c
+	c.lastOut, c.lastIn = l.now, l.now // which is negative before the start
 	l.down.Add(-1)
 	k.client.up.Add(1)
 	greeting.RoundTrip = k.client.site.roundTrips[k.operator]
