@@ -29,3 +29,9 @@ The index needs nothing new for the second. A key is at most k just when no more
 | 2 s | 8 | 1,110, then 17 | 39, then 3.0 |
 
 The worst of 48 drawn cases then took 8 µs. The lanes of the real runs were not kept, so this model is all that shows the cure.
+
+## One search under an open valve
+
+With a few slow operators the valve was open for a third of the output, and searches were half of the order's time. Each output then took one for each rung, one for infinite edges and one for what it owes.
+A unit with at most 16 blockers of any strength now gets them all from one search. In the ledger's `dead5-loss0.1` that took the tiles from 27 to 20 a transaction, and one run's time from 1,730 ns to 1,420.
+Where most units have more blockers, as in `BenchmarkQueued`, the tiles are level and up to two thirds more entries are met.

@@ -115,6 +115,14 @@ func (s *searcher) lowestInfinite() entryID {
 // eachUnowedBlocker calls found, which may make it owed, for each blocker that is not owed yet.
 func (s *searcher) eachUnowedBlocker(id entryID, found func(entryID)) {
 	s.setTarget(id)
+	if v := s.o.visited(id); v != nil && v.listed {
+		for _, from := range v.blockers {
+			if e := &s.o.entries[from]; e.length > 0 && !e.owed && s.dissent(from, 0) <= s.o.f {
+				found(from)
+			}
+		}
+		return
+	}
 	s.aim(0)
 	s.search(unowed, s.o.f, func(from entryID) {
 		if s.dissent(from, 0) <= s.o.f {

@@ -29,7 +29,10 @@ type searcher struct {
 	secondQuery   []int32
 	keyQuery      []int32 // highest, in every lane
 
-	suspects []keyed // backs the lists in visits
+	// These back the lists in visits.
+	suspects []keyed
+	blockers []entryID
+	resting  int // visits to go without a list of blockers
 
 	searches, tiles, sheets, passed uint64
 }
