@@ -386,12 +386,22 @@ func (r *Reports) readBundle(bundle place) ([]byte, error) {
 }
 
 // walkBundle in outline only checks the record. Otherwise it fails while the feed lacks a position that the bundle names.
+// If peers have pruned that position, the blocks from there on become a hole.
 func (r *Reports) walkBundle(part span, bundle place, stubs *history.Stubs, outline bool, visit func(history.Block) error) error {
 	data, err := r.readBundle(bundle)
 	if data == nil || outline {
 		return err
 	}
-	return readPart(data, r.genesis, stubs, part, visit)
+	var refusal error
+	err = readPart(data, r.genesis, stubs, part, func(b history.Block) error {
+		part.From, refusal = b.Block.Height+1, visit(b)
+		return refusal
+	})
+	if refusal == nil && protocol.CodeOf(err) == protocol.CodePruned && bundle.needs >= r.feed.Floor().Position {
+		r.lose(span{From: part.From, To: bundle.To})
+		return nil
+	}
+	return err
 }
 
 // readPart visits some of a bundle's blocks.

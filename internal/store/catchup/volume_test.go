@@ -334,3 +334,13 @@ func TestAFollowersReportsArePrunedWithItsFeed(t *testing.T) {
 	}
 	p.expectIn(t, f.Walk)
 }
+
+func TestReportsWhoseFeedCannotBeMendedBecomeAHole(t *testing.T) {
+	h := newPast(3, 10).refilled(t)
+	h.disk.(*disk.Memory).Corrupt("log/0100000000000000.volume", 100)
+	_, _ = h.feed.At(10)
+	h.feed.Forgo(h.feed.Missing())
+	if _, err := copyOf(t, h.Walk); err != nil || !slices.Equal(h.missing(), []span{{From: 2, To: 3}}) {
+		t.Errorf("it lacks %v, and the walk gives %v", h.missing(), err)
+	}
+}
