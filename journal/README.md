@@ -77,6 +77,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [The log](log-sync.md) | Plain appends, and telling damage from a torn tail. |
 | [The page cache](page-cache.md) | The limit at 400,000 tx/s was writing to pages never touched before. |
 | [The archive](archive-layout.md) | A feed and an index by ID in ten bytes a transaction. |
+| [History in a bucket](history-in-a-bucket.md) | What counts as confirmed, and how a volume is found among millions. |
 | [Volumes](volumes.md) | Fetched history in immutable files, and why some copying stays. |
 | [Catching up](catch-up.md) | A checkpoint first and the history later; what "ready" means. |
 | [Reading before asking](reading-before-asking.md) | Why an operator that was behind stayed so; the speed of followers and audits. |

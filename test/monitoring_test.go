@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,6 +20,7 @@ import (
 
 	"tidewater/client"
 	"tidewater/internal/config"
+	"tidewater/internal/store/bucket/buckettest"
 	"tidewater/protocol"
 )
 
@@ -82,8 +84,14 @@ func hasLabel(family *dto.MetricFamily, name, value string) bool {
 }
 
 func TestMonitoringNamesOnlyWhatANodeServes(t *testing.T) {
+	absent := httptest.NewServer(http.NotFoundHandler())
+	t.Cleanup(absent.Close)
 	network := startDoors(t, 1)
+	setBucket(t, network.Network, 4, absent.URL+"/history", buckettest.KeyFile)
+	must(t, network.Stop(4))
+	network.restart(t, 4)
 	served := scrape(t, doorSettings(t, network.Network, 0, 0).AdminListen)
+	maps.Copy(served, network.scrape(t, 4))
 	maps.Copy(served, network.scrape(t, 0))
 
 	manual := readText(t, "../docs/monitoring.md")

@@ -179,6 +179,36 @@ groups:
           summary: "The scrub found damaged data within the last day."
           description: "The node fetches it again, and its log names the file. Check the disk, and replace it if this recurs."
 
+      - alert: TidewaterBucketBehind
+        expr: tidewater_bucket_lag_seconds > 900
+        labels: {severity: warn}
+        annotations:
+          summary: "History has waited over 15 minutes to be uploaded."
+          description: "That is usual while a new bucket or a new disk is filled. Otherwise the bucket is away, full or too slow: read the log."
+
+      - alert: TidewaterBucketHoldsPruning
+        expr: tidewater_bucket_overdue_bytes > 2^30
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk has 1 GiB more than retain, since the bucket has not confirmed its oldest history."
+          description: "Mend the bucket before the disk fills. Removing the setting frees the disk, but gives that history up."
+
+      - alert: TidewaterBucketFailing
+        expr: increase(tidewater_bucket_failures_total[3m]) > 0
+        for: 5m
+        labels: {severity: warn}
+        annotations:
+          summary: "Requests to the bucket keep failing."
+          description: "The log gives the cause. Readers of pruned history are told not_held meanwhile."
+
+      - alert: TidewaterBucketFalse
+        expr: tidewater_bucket_false_volumes_total > 0 unless tidewater_bucket_false_volumes_total == tidewater_bucket_false_volumes_total offset 1d
+        labels: {severity: page}
+        annotations:
+          summary: "A volume in the bucket proved damaged or false within the last day."
+          description: "Nothing false was served. If the disk has pruned that part, restore the volume that the log names, or copy in another node's."
+
       - alert: TidewaterScrubLate
         expr: tidewater_scrub_age_seconds > 30 * 86400 or tidewater_scrub_stuck == 1
         for: 10m

@@ -376,3 +376,43 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="TidewaterCertificateExpired",alertstate="firing"})
         eval_time: 10m
         exp_samples: [{labels: '{instance="ill"}', value: 1}]
+
+  - name: BucketBehind
+    interval: 30s
+    input_series:
+      - {series: 'tidewater_bucket_lag_seconds{instance="ill"}', values: '400+30x20'}
+      - {series: 'tidewater_bucket_lag_seconds{instance="well"}', values: '200+30x20'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidewaterBucketBehind",alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="ill"}', value: 1}]
+
+  - name: BucketHoldsPruning
+    interval: 30s
+    input_series:
+      - {series: 'tidewater_bucket_overdue_bytes{instance="ill"}', values: '2e9x20'}
+      - {series: 'tidewater_bucket_overdue_bytes{instance="well"}', values: '0x15 2e9x4'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidewaterBucketHoldsPruning",alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="ill"}', value: 1}]
+
+  - name: BucketFailing
+    interval: 30s
+    input_series:
+      - {series: 'tidewater_bucket_failures_total{instance="ill"}', values: '0+1x20'}
+      - {series: 'tidewater_bucket_failures_total{instance="well"}', values: '0x10 3x9'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidewaterBucketFailing",alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="ill"}', value: 1}]
+
+  - name: BucketFalse
+    interval: 30s
+    input_series:
+      - {series: 'tidewater_bucket_false_volumes_total{instance="ill"}', values: '1x20'}
+      - {series: 'tidewater_bucket_false_volumes_total{instance="well"}', values: '0x20'}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="TidewaterBucketFalse",alertstate="firing"})
+        eval_time: 10m
+        exp_samples: [{labels: '{instance="ill"}', value: 1}]

@@ -25,6 +25,8 @@ type followCommand struct {
 	LogFormat   string `default:"json" env:"TIDEWATER_LOG_FORMAT" help:"json or text."`
 
 	TrustedProxies string `env:"TIDEWATER_TRUSTED_PROXIES" placeholder:"CIDR,..." help:"Your proxies, which are believed when they name a caller (default: none)."`
+
+	config.BucketSettings
 }
 
 func (*followCommand) Help() string {
@@ -35,18 +37,19 @@ func (c *followCommand) Run(ctx context.Context, out *console) error {
 	g, genesisErr := c.load()
 	certificate, tlsErr := config.ReadCertificate(c.TLSCert, c.TLSKey)
 	retain, retainErr := config.ParseRetain(c.Retain)
+	place, bucketErr := c.Place()
 	proxies, proxiesErr := config.ParseProxies(c.TrustedProxies)
 	logger, logErr := config.NewLogger(out.err, c.LogLevel, c.LogFormat)
-	if err := errors.Join(genesisErr, tlsErr, retainErr, proxiesErr, logErr); err != nil {
+	if err := errors.Join(genesisErr, tlsErr, retainErr, bucketErr, proxiesErr, logErr); err != nil {
 		return err
 	}
 	settings := func() ([]byte, error) {
-		return fmt.Appendf(nil, "genesis = %q\ndata_dir = %q\nlisten = %q\nretain = %q\n", c.Genesis, c.DataDir, c.Listen, c.Retain), nil
+		return fmt.Appendf(nil, "genesis = %q\ndata_dir = %q\nlisten = %q\nretain = %q\nbucket = %q\n", c.Genesis, c.DataDir, c.Listen, c.Retain, c.Bucket), nil
 	}
 	return c.run(ctx, out, setup{settings: settings, logger: logger, certificate: certificate}, func(ctx context.Context) error {
 		return c.serve(ctx, follower.Config{
 			Genesis: g, DataDir: c.DataDir, Listen: c.Listen, TLS: certificate.Config(), Upstreams: c.Via, From: c.From, RetainBytes: retain, Logger: logger,
-			TrustedProxies: proxies, Reports: c.KeepReports,
+			TrustedProxies: proxies, Bucket: place, Reports: c.KeepReports,
 		})
 	})
 }

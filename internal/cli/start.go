@@ -68,7 +68,7 @@ func (c *startCommand) Run(ctx context.Context, out *console) error {
 	return c.run(ctx, out, setup, func(ctx context.Context) error {
 		o.Logger.Info("configured", "commit", release.Commit(), "name", o.Self.Name, "genesis_hash", config.GenesisHash(o.Genesis), "data_dir", o.DataDir,
 			"peer_listen", o.PeerListen, "client_listen", settings.ClientListen, "door_listen", o.DoorListen, "admin_listen", o.AdminListen,
-			"tls", o.TLS != nil, "retain", settings.Retain, "memory", settings.Memory)
+			"tls", o.TLS != nil, "retain", settings.Retain, "bucket", settings.Bucket, "memory", settings.Memory)
 		claimed := func() {
 			if err := volume.Note(); err != nil {
 				o.Logger.Warn("the key's folder cannot be written, so a later start will not notice if data_dir is mistyped or its volume is not mounted", "error", err)
@@ -82,8 +82,8 @@ func (c *startCommand) Run(ctx context.Context, out *console) error {
 		tune.Heap(o.Memory)
 		return node.Run(ctx, node.Config{
 			Genesis: o.Genesis, Key: o.Key, NextKey: config.KeyFile(settings.Key), DataDir: o.DataDir, TLS: o.TLS.Config(), RetainBytes: o.RetainBytes, Memory: o.Memory, Logger: o.Logger,
-			TrustedProxies: o.TrustedProxies,
-			PeerListen:     o.PeerListen, ClientListen: o.ClientListen, DoorListen: o.DoorListen, AdminListen: o.AdminListen,
+			TrustedProxies: o.TrustedProxies, Bucket: o.Bucket,
+			PeerListen: o.PeerListen, ClientListen: o.ClientListen, DoorListen: o.DoorListen, AdminListen: o.AdminListen,
 			ReservedRates: o.ReservedRates, KeyNote: keyNote, Claimed: claimed,
 			DoorKeys: func() ([]protocol.PublicKey, error) { return config.ReadPublicKeys(o.DoorKeys) },
 		})

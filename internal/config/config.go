@@ -40,6 +40,8 @@ type Settings struct {
 	LogFormat     string `toml:"log_format,omitempty" env:"TIDEWATER_LOG_FORMAT" placeholder:"FORMAT" help:"json or text (default json)."`
 
 	TrustedProxies string `toml:"trusted_proxies,omitempty" env:"TIDEWATER_TRUSTED_PROXIES" placeholder:"CIDR,..." help:"Your proxies, which are believed when they name a caller (default: none)."`
+
+	BucketSettings
 }
 
 // Load reads the settings in path, if it is not empty, lays overrides on top
@@ -74,6 +76,11 @@ func Load(path string, overrides Settings) (Settings, error) {
 		LogFormat:     cmp.Or(overrides.LogFormat, file.LogFormat, "json"),
 
 		TrustedProxies: cmp.Or(overrides.TrustedProxies, file.TrustedProxies),
+		BucketSettings: BucketSettings{
+			Bucket:       cmp.Or(overrides.Bucket, file.Bucket),
+			BucketKey:    cmp.Or(overrides.BucketKey, beside(file.BucketKey)),
+			BucketRegion: cmp.Or(overrides.BucketRegion, file.BucketRegion),
+		},
 	}
 	return settings, home.err
 }

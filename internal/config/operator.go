@@ -15,6 +15,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"tidewater/internal/store/archive"
+	"tidewater/internal/store/bucket"
 	"tidewater/protocol"
 )
 
@@ -38,7 +39,8 @@ type Operator struct {
 	AdminListen   string
 	TLS           *Certificate // nil for plain HTTP
 	ReservedRates map[protocol.PublicKey]float32
-	RetainBytes   int64 // zero keeps everything
+	RetainBytes   int64        // zero keeps everything
+	Bucket        bucket.Place // nil if it has none
 	Memory        int64
 	Logger        *slog.Logger
 
@@ -50,7 +52,7 @@ type Operator struct {
 func (s Settings) Resolve(logs io.Writer) (*Operator, error) {
 	o := &Operator{DataDir: s.DataDir, PeerListen: s.PeerListen, ClientListen: s.ClientListen, AdminListen: s.AdminListen,
 		DoorListen: s.DoorListen, DoorKeys: s.DoorKeys}
-	var genesisErr, keyErr, tlsErr, retainErr, ratesErr, memoryErr, logErr, proxiesErr error
+	var genesisErr, keyErr, tlsErr, retainErr, bucketErr, ratesErr, memoryErr, logErr, proxiesErr error
 	o.Genesis, genesisErr = ReadGenesis(s.Genesis)
 	if o.Key, keyErr = ReadKey(s.Key); keyErr != nil {
 		keyErr = fmt.Errorf("key: %w", keyErr)
@@ -59,13 +61,14 @@ func (s Settings) Resolve(logs io.Writer) (*Operator, error) {
 	o.TrustedProxies, proxiesErr = ParseProxies(s.TrustedProxies)
 	o.ReservedRates, ratesErr = readRates(s.ReservedRates)
 	o.RetainBytes, retainErr = ParseRetain(s.Retain)
+	o.Bucket, bucketErr = s.Place()
 	o.Logger, logErr = NewLogger(logs, s.LogLevel, s.LogFormat)
 	usual := int64(operatorMemory)
 	if s.DoorListen != "" {
 		usual = coreMemory
 	}
 	o.Memory, memoryErr = parseMemory(s.Memory, usual, minOperatorMemory)
-	if err := errors.Join(genesisErr, keyErr, tlsErr, retainErr, ratesErr, memoryErr, logErr, proxiesErr, s.checkDoors()); err != nil {
+	if err := errors.Join(genesisErr, keyErr, tlsErr, retainErr, bucketErr, ratesErr, memoryErr, logErr, proxiesErr, s.checkDoors()); err != nil {
 		return nil, err
 	}
 

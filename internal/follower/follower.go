@@ -28,6 +28,7 @@ import (
 	"tidewater/internal/door/reports"
 	"tidewater/internal/net/clock"
 	"tidewater/internal/store/archive"
+	"tidewater/internal/store/bucket"
 	"tidewater/internal/store/catchup"
 	"tidewater/internal/store/committees"
 	"tidewater/internal/store/disk"
@@ -65,7 +66,9 @@ type Config struct {
 	// Reports makes it keep and serve the operators' reports too, so that it can be audited. It is off since
 	// an operator hashes its traffic again for each such follower. Turn it on at archives. See journal/volumes.md.
 	Reports bool
-	Logger  *slog.Logger
+	// Bucket, if set, gets a copy of the history before any is deleted.
+	Bucket bucket.Place
+	Logger *slog.Logger
 	// Admin, if set, is where monitoring is served. The caller closes it.
 	Admin net.Listener
 	// FS replaces the real disk.
@@ -82,6 +85,7 @@ type follower struct {
 
 	scrubber *scrub.Scrubber
 	reports  *catchup.Followed // or nil
+	bucket   *bucket.Bucket
 
 	next      atomic.Uint64 // the next position to keep
 	now       func() time.Duration
@@ -126,6 +130,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if f.config.Genesis, err = committees.Open(fsys, config.DataDir, config.Genesis, config.Logger, stop); err != nil {
 		return err
 	}
+	f.bucket = bucket.New(bucket.Config{Place: config.Bucket, Genesis: f.config.Genesis, Log: f.log, FS: fsys, Dir: config.DataDir, Logger: config.Logger})
 	if err = f.openArchive(ctx, fsys); err != nil {
 		return err
 	}
@@ -149,8 +154,11 @@ func (f *follower) run(ctx context.Context, listener net.Listener) error {
 		Genesis: c.Genesis, Backend: f, Archive: f.archive, Logger: c.Logger, Metrics: registry, Status: f.status, Incomplete: f.incomplete,
 		Gather: f.gather,
 	}
+	if f.bucket != nil {
+		settings.Bucket = f.bucket
+	}
 	if f.reports != nil {
-		settings.Exports = (&reports.Handler{Reports: f.reports.Reports, Archive: f.archive, Logger: c.Logger}).Exports()
+		settings.Exports = (&reports.Handler{Bucket: f.bucket, Reports: f.reports.Reports, Archive: f.archive, Logger: c.Logger}).Exports()
 	}
 	inner := desk.New(settings)
 	server := door.New(door.Config{Genesis: c.Genesis, Calls: inner.Handler(), TLS: c.TLS, AlwaysForwards: true, Logger: c.Logger, Metrics: registry,
@@ -168,6 +176,10 @@ func (f *follower) run(ctx context.Context, listener net.Listener) error {
 	group.Go(func() error { inner.Run(ctx); return nil })
 	group.Go(func() error { return f.follow(ctx) })
 	group.Go(func() error { f.scrubber.Run(ctx); return nil })
+	group.Go(func() error {
+		f.bucket.Run(ctx, bucket.Node{Crowded: inner.Crowded, Fetching: func() bool { return len(f.holes()) > 0 }})
+		return nil
+	})
 	if f.reports != nil {
 		group.Go(func() error { return f.keepReports(ctx) })
 	}
@@ -206,21 +218,41 @@ func (f *follower) store(page *protocol.Proven) error {
 	return nil
 }
 
+// follow takes the feed from upstream nodes, and from the bucket where they have pruned it.
 func (f *follower) follow(ctx context.Context) error {
-	err := f.approach(ctx)
-	if err == nil {
-		err = f.client.FollowSettled(ctx, f.next.Load(), func(page *protocol.Proven) error {
-			if err := f.store(page); err != nil {
-				return err
-			}
-			f.next.Store(page.End())
-			return nil
-		}, func(c *protocol.Certificate) error { return f.archive.Append(archive.Page{Certificate: c}) })
+	if err := f.approach(ctx); err != nil {
+		return err
 	}
-	if protocol.CodeOf(err) == protocol.CodePruned {
-		return fmt.Errorf("follow a node that keeps more, or start a new archive from a later position: %w", err)
+	for {
+		err := f.client.FollowSettled(ctx, f.next.Load(), f.advance, func(c *protocol.Certificate) error { return f.archive.Append(archive.Page{Certificate: c}) })
+		if protocol.CodeOf(err) != protocol.CodePruned {
+			return err
+		}
+		if again, failure := f.followBucket(ctx); !again {
+			return cmp.Or(failure, fmt.Errorf("follow a node that keeps more, or start a new archive from a later position: %w", err))
+		}
 	}
-	return err
+}
+
+// followBucket goes on for as long as the bucket has the feed. It reports whether there is hope of more.
+func (f *follower) followBucket(ctx context.Context) (again bool, err error) {
+	for from := f.next.Load(); f.bucket != nil && err == nil; {
+		switch err = f.bucket.Follow(ctx, f.next.Load(), f.advance); protocol.CodeOf(err) {
+		case protocol.CodePruned:
+			return f.next.Load() > from, nil
+		case protocol.CodeNotHeld:
+			return wait.Sleep(ctx, time.Second), context.Cause(ctx)
+		}
+	}
+	return false, err
+}
+
+func (f *follower) advance(page *protocol.Proven) error {
+	if err := f.store(page); err != nil {
+		return err
+	}
+	f.next.Store(page.End())
+	return nil
 }
 
 // approach keeps the feed's latest certificate, until the feed has a position that the archive is to keep.

@@ -21,6 +21,7 @@ func (f *follower) collector(inner *desk.Desk) monitor.Collector {
 			feed.Lost = feed.PrunedByPeers
 		}
 		out.Feed(feed)
+		out.Bucket(f.bucket)
 	}
 }
 

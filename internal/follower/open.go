@@ -13,6 +13,7 @@ import (
 
 	"tidewater/client"
 	"tidewater/internal/store/archive"
+	"tidewater/internal/store/catchup"
 	"tidewater/internal/store/disk"
 	"tidewater/internal/store/scrub"
 	"tidewater/protocol"
@@ -29,6 +30,7 @@ func (f *follower) openArchive(ctx context.Context, fsys disk.FS) error {
 			RetainBytes: c.RetainBytes,
 			From:        from,
 			Reserve:     true,
+			Keep:        f.bucket.Keep,
 			Logger:      c.Logger,
 			OnDamage:    func(err error) { c.Logger.Error("archive is damaged; fetching that part again", "cause", err) },
 		})
@@ -66,6 +68,11 @@ func (f *follower) openArchive(ctx context.Context, fsys disk.FS) error {
 		}
 	}
 	f.openReports()
+	var reports *catchup.Reports
+	if f.reports != nil {
+		reports = f.reports.Reports
+	}
+	f.bucket.Attach(ctx, f.archive, reports)
 	if err := f.archive.MakeRoom(); err != nil {
 		return err
 	}

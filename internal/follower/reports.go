@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"strings"
 	"time"
@@ -40,6 +41,7 @@ type reportKeeper struct {
 
 func (f *follower) openReports() {
 	if f.config.Reports {
+		f.bucket.StartAt(math.MaxUint64) // until findFirst knows
 		f.reports = catchup.OpenFollowed(f.log, f.archive, f.config.Genesis, func(from, to uint64) {
 			f.config.Logger.Error("stored reports are damaged; fetching them again", "first_block", from, "last_block", to)
 		})
@@ -85,6 +87,7 @@ func (k *reportKeeper) findFirst() bool {
 			k.first = page.Certificate.Result.Height
 		}
 	}
+	k.bucket.StartAt(cmp.Or(k.first, math.MaxUint64))
 	return k.first != 0
 }
 

@@ -22,11 +22,14 @@ func (n *node) openDoor() {
 		Memory: n.Memory, Admission: admit.Config{Reserved: n.ReservedRates, Agree: n.agree},
 		Incomplete: n.incomplete, Status: func() any { return n.summary() },
 		Change:  answer.Call(n.postChange),
-		Exports: (&reports.Handler{Reports: n.reports, Archive: n.archive, Logger: n.Logger}).Exports()}
+		Exports: (&reports.Handler{Reports: n.reports, Archive: n.archive, Bucket: n.bucket, Logger: n.Logger}).Exports()}
 	outer := door.Config{Genesis: n.Genesis, TLS: n.TLS, TrustedProxies: n.TrustedProxies, Memory: n.Memory, Logger: n.Logger, Metrics: n.metrics.registry,
 		URL: clientURL(n.Genesis, n.self)}
 	if n.Outbox != nil {
 		inner.Delivers, outer.Outbox = n.Outbox().Delivers, func() door.Outbox { return n.Outbox() }
+	}
+	if n.bucket != nil {
+		inner.Bucket = n.bucket
 	}
 	n.desk = desk.New(inner)
 	outer.Calls = n.desk.Handler()

@@ -109,6 +109,7 @@ func (g gauges) collect(out monitor.Scrape) {
 
 	out.Feed(monitor.Feed{InStep: g.desk.Unready() == "", Lag: (now - s.Result.Time).Duration(), Epoch: g.Genesis.Latest().Epoch, Positions: s.Result.Size,
 		Missing: summary.Missing, Lost: summary.Lost, PrunedByPeers: summary.PrunedByPeers, Log: g.log, Scrubber: g.scrubber})
+	out.Bucket(g.bucket)
 	gauge("voting", "1 if the node may vote in the current view.", monitor.One(s.Consensus.Voting))
 	gauge("leading", "1 if the node leads the current view.", monitor.One(s.Consensus.Leader == g.self))
 	gauge("final_height", "Height of the last final block.", float64(s.Result.Height))

@@ -24,6 +24,7 @@ import (
 	"tidewater/internal/net/peer"
 	"tidewater/internal/replica"
 	"tidewater/internal/store/archive"
+	"tidewater/internal/store/bucket"
 	"tidewater/internal/store/catchup"
 	"tidewater/internal/store/committees"
 	"tidewater/internal/store/disk"
@@ -57,6 +58,8 @@ type Config struct {
 	TrustedProxies []net.IPNet
 	// RetainBytes, unless zero, is the size beyond which old data is deleted.
 	RetainBytes int64
+	// Bucket, if set, gets a copy of the history before any is deleted.
+	Bucket bucket.Place
 	// ReservedRates are what named accounts keep in an overload.
 	ReservedRates map[protocol.PublicKey]float32
 	// Congestion names the TCP congestion controller for peers: see peer.Config.
@@ -64,10 +67,11 @@ type Config struct {
 	Logger     *slog.Logger
 
 	// The rest stands in for the machine in tests, and may be left zero.
-	LaterKeys []*protocol.PrivateKey
-	FS        disk.FS
-	Wall      func() time.Time
-	Dial      func(ctx context.Context, peer int, address string) (net.Conn, error)
+	LaterKeys    []*protocol.PrivateKey
+	FS           disk.FS
+	LogFileBytes int64
+	Wall         func() time.Time
+	Dial         func(ctx context.Context, peer int, address string) (net.Conn, error)
 	// Wrap may replace a connection to a peer, and WrapListener the clients' listener.
 	Wrap         func(conn net.Conn, peer int) net.Conn
 	WrapListener func(net.Listener) net.Listener
@@ -93,6 +97,7 @@ type node struct {
 	began    time.Time
 
 	scrubber *scrub.Scrubber
+	bucket   *bucket.Bucket
 
 	door               *door.Door
 	desk               *desk.Desk
@@ -148,7 +153,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err != nil {
 		return err
 	}
-	if n.log, err = wal.Open(n.FS, n.DataDir, wal.Options{}); err != nil {
+	if n.log, err = wal.Open(n.FS, n.DataDir, wal.Options{FileBytes: n.LogFileBytes}); err != nil {
 		return err
 	}
 	defer func() {
@@ -202,17 +207,18 @@ func (n *node) run(ctx context.Context) error {
 	group.Go(func() { n.mesh.Run(ctx) })
 	group.Go(func() { n.mesh.AskHandovers(ctx) })
 	group.Go(func() { n.runClock(ctx) })
-	if err := n.open(); err != nil {
+	if err := n.open(ctx); err != nil {
 		return err
 	}
 	defer func() { _ = n.archive.Seal() }() // or else the next start fetches that again
 	return n.serve(ctx)
 }
 
-func (n *node) open() (err error) {
+func (n *node) open(ctx context.Context) (err error) {
 	elapsed := func() time.Duration { return time.Since(n.began).Round(time.Millisecond) }
 	logOpen := elapsed()
-	n.archive, err = archive.Open(n.log, n.Genesis, archive.Options{RetainBytes: n.RetainBytes, RecentBytes: n.recentBytes(), Reserve: true, Logger: n.Logger,
+	n.bucket = bucket.New(bucket.Config{Place: n.Bucket, Genesis: n.Genesis, Log: n.log, FS: n.FS, Dir: n.DataDir, Logger: n.Logger})
+	n.archive, err = archive.Open(n.log, n.Genesis, archive.Options{RetainBytes: n.RetainBytes, Keep: n.bucket.Keep, RecentBytes: n.recentBytes(), Reserve: true, Logger: n.Logger,
 		OnDamage: func(err error) {
 			n.Logger.Error("stored data is damaged, and will be fetched from peers", "error", err)
 		}})
@@ -229,6 +235,7 @@ func (n *node) open() (err error) {
 	if err := n.recheckReports(); err != nil {
 		return err
 	}
+	n.bucket.Attach(ctx, n.archive, n.reports)
 	archiveOpen := elapsed()
 	var world replica.Env = env{n}
 	if n.WrapEnv != nil {
@@ -267,7 +274,7 @@ func (n *node) serve(ctx context.Context) error {
 	}
 
 	var group sync.WaitGroup
-	for _, run := range []func(context.Context){n.runReplica, n.desk.Run, n.runSyncs, n.runRetention, n.runReports, n.exchange.Run, n.watchReports, n.scrubber.Run, n.watchHoles, n.watchSpace, n.watchNextKey, n.watchHandovers} {
+	for _, run := range []func(context.Context){n.runReplica, n.desk.Run, n.runSyncs, n.runRetention, n.runBucket, n.runReports, n.exchange.Run, n.watchReports, n.scrubber.Run, n.watchHoles, n.watchSpace, n.watchNextKey, n.watchHandovers} {
 		group.Go(func() { run(ctx) })
 	}
 	for stage := range n.stages {

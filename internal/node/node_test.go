@@ -46,10 +46,14 @@ func (n *network) must(err error) {
 }
 
 func newNetwork(t *testing.T) *network {
+	return newNetworkWith(t, protocol.Params{}, func(int, *Config) {})
+}
+
+func newNetworkWith(t *testing.T, params protocol.Params, configure func(operator int, c *Config)) *network {
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 	t.Cleanup(cancel)
 	n := &network{T: t, ctx: ctx}
-	var draft protocol.Genesis
+	draft := protocol.Genesis{Params: params}
 	address := func() string {
 		port, err := localnet.FreePorts(1)
 		n.must(err)
@@ -59,6 +63,7 @@ func newNetwork(t *testing.T) *network {
 		n.disks = append(n.disks, disk.NewMemory(uint64(i)))
 		c := Config{Key: protocol.KeyFromSeed([32]byte{byte(i)}), DataDir: "data", FS: n.disks[i], PeerListen: address(), ClientListen: address(),
 			Logger: slog.New(slog.DiscardHandler)}
+		configure(i, &c)
 		n.configs = append(n.configs, c)
 		draft.Operators = append(draft.Operators, protocol.Operator{Name: fmt.Sprint("o", i), Key: c.Key.Public(),
 			PeerAddress: c.PeerListen, ClientURL: "http://" + c.ClientListen})
@@ -80,17 +85,22 @@ func newNetwork(t *testing.T) *network {
 }
 
 func (n *network) start(operator int) {
-	ctx, stop := context.WithCancel(n.ctx)
-	r := &running{stop: stop, done: make(chan struct{})}
-	n.operators[operator] = r
-	go func() {
-		defer close(r.done)
-		r.err = Run(ctx, n.configs[operator])
-	}()
+	n.operators[operator] = n.run(func(ctx context.Context) error { return Run(ctx, n.configs[operator]) })
 }
 
-func (n *network) stop(operator int) error {
-	r := n.operators[operator]
+func (n *network) run(node func(context.Context) error) *running {
+	ctx, stop := context.WithCancel(n.ctx)
+	r := &running{stop: stop, done: make(chan struct{})}
+	go func() {
+		defer close(r.done)
+		r.err = node(ctx)
+	}()
+	return r
+}
+
+func (n *network) stop(operator int) error { return n.operators[operator].end() }
+
+func (r *running) end() error {
 	r.stop()
 	<-r.done
 	return r.err
@@ -98,7 +108,11 @@ func (n *network) stop(operator int) error {
 
 // get returns the status of an operator's answer, or 0 if there is none.
 func (n *network) get(operator int, path string) int {
-	request, err := http.NewRequestWithContext(n.ctx, http.MethodGet, "http://"+n.configs[operator].ClientListen+path, nil)
+	return n.getURL("http://" + n.configs[operator].ClientListen + path)
+}
+
+func (n *network) getURL(url string) int {
+	request, err := http.NewRequestWithContext(n.ctx, http.MethodGet, url, nil)
 	n.must(err)
 	request.Close = true
 	response, err := http.DefaultClient.Do(request)

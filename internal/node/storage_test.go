@@ -53,13 +53,18 @@ func (e slowStart) Go(stage replica.Stage, work func() replica.Event) {
 	})
 }
 
-// firstStatus asks operator 0.
-func (n *network) firstStatus() (status struct {
+type status struct {
 	Height uint64
+	First  uint64
 	Time   protocol.Stamp
 	Node   Summary
-}) {
-	response, err := http.Get("http://" + n.configs[0].ClientListen + "/v1/status")
+}
+
+// firstStatus asks operator 0.
+func (n *network) firstStatus() status { return n.statusOf(0) }
+
+func (n *network) statusOf(operator int) (status status) {
+	response, err := http.Get("http://" + n.configs[operator].ClientListen + "/v1/status")
 	n.must(err)
 	defer http.DefaultClient.CloseIdleConnections()
 	defer response.Body.Close()

@@ -1,6 +1,7 @@
 package desk
 
 import (
+	"context"
 	"net/http"
 
 	"tidewater/internal/door/answer"
@@ -133,8 +134,12 @@ func (d *Desk) findInPath(r *http.Request) (*protocol.Proven, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer permit.end()
 	found, err := d.find(id, NoPosition)
+	if permit.end(); d.inBucket(protocol.CodeOf(err)) {
+		found, err = d.readBucket(r.Context(), deskapi.AddressOf(r), func(ctx context.Context) (*protocol.Proven, error) {
+			return d.config.Bucket.Lookup(ctx, id)
+		})
+	}
 	if err != nil {
 		return nil, d.readFailure(before, err)
 	}

@@ -84,17 +84,21 @@ func (c *Client) sendOld(out *outgoing, positions []uint64, lookups []lookup) {
 		positions = positions[count:]
 	}
 	var refusals []protocol.Refusal
+	var pruned []Fate
 	var ended, unplaced []protocol.ID
 	for _, l := range lookups {
 		if d.config.Delivers != nil && !d.config.Delivers(l.id) {
 			continue
 		}
-		if found, code := d.resolve(l, c.never); found != nil {
+		switch found, code := d.resolve(l, c.never); {
+		case found != nil:
 			out.receipt(c, found)
 			ended = append(ended, l.id)
-		} else if code == denied {
+		case code == denied:
 			ended, unplaced = append(ended, l.id), append(unplaced, l.id)
-		} else if code != 0 {
+		case d.inBucket(code):
+			pruned = append(pruned, Fate{ID: l.id, Code: code})
+		case code != 0:
 			refusals = append(refusals, protocol.Refusal{ID: l.id, Code: code})
 		}
 	}
@@ -112,8 +116,9 @@ func (c *Client) sendOld(out *outgoing, positions []uint64, lookups []lookup) {
 	out.mark(c, out.bytes)
 	d.mu.Unlock()
 	out.flushInTurn()
+	c.tellOrSeek(pruned)
 	if d.config.Gather != nil && len(unplaced) > 0 {
-		d.config.Gather(c.address, unplaced, c.Tell)
+		d.config.Gather(c.address, unplaced, c.tellOrSeek)
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"tidewater/internal/door/answer"
 	"tidewater/internal/store/archive"
+	"tidewater/internal/store/bucket"
 	"tidewater/internal/store/catchup"
 	"tidewater/internal/store/history"
 	"tidewater/protocol"
@@ -24,10 +25,11 @@ const (
 	lookEvery  = 10 * time.Millisecond
 )
 
-// Handler exports a node's reports.
+// Handler exports a node's reports. Bucket may be nil.
 type Handler struct {
 	Reports *catchup.Reports
 	Archive *archive.Archive
+	Bucket  *bucket.Bucket
 	Logger  *slog.Logger
 }
 
@@ -62,7 +64,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	passOver := func(lack protocol.Code) bool {
 		return partial != 0 && lack == protocol.CodeNotHeld || copied != 0 && lack == protocol.CodePruned
 	}
-	if err := h.Reports.Lacks(from, needed); err != nil && !passOver(protocol.CodeOf(err)) {
+	if err := h.Reports.Lacks(from, needed); err != nil && !h.inBucket(err) && !passOver(protocol.CodeOf(err)) {
 		answer.Error(w, err)
 		return
 	}
@@ -70,7 +72,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if copied != 0 {
 		newWriter = history.NewCopier
 	}
-	export := func(body io.Writer) error { return h.export(newWriter(body), from, to, partial != 0) }
+	export := func(body io.Writer) error { return h.export(r.Context(), newWriter(body), from, to, partial != 0) }
 	if err := answer.StateLength(w, r, export); err != nil {
 		answer.Error(w, err)
 		return
@@ -102,7 +104,7 @@ func (h *Handler) awaitBlock(ctx context.Context, height uint64) {
 	}
 }
 
-func (h *Handler) export(out *history.Writer, from, to uint64, partial bool) error {
+func (h *Handler) export(ctx context.Context, out *history.Writer, from, to uint64, partial bool) error {
 	next := from
 	reach := func(height uint64) error {
 		if height == next || partial {
@@ -110,7 +112,7 @@ func (h *Handler) export(out *history.Writer, from, to uint64, partial bool) err
 		}
 		return protocol.Errorf(protocol.CodeNotHeld, "this operator lacks the reports of blocks %d to %d", next, height-1)
 	}
-	err := h.Reports.Walk(from, to, func(b history.Block) error {
+	err := h.walk(ctx, from, to, func(b history.Block) error {
 		if err := reach(b.Block.Height); err != nil {
 			return err
 		}
@@ -121,6 +123,30 @@ func (h *Handler) export(out *history.Writer, from, to uint64, partial bool) err
 		return err
 	}
 	return out.Close()
+}
+
+// inBucket reports whether the bucket may have what the disk lacks for some reason.
+func (h *Handler) inBucket(lack error) bool {
+	return h.Bucket != nil && protocol.CodeOf(lack) == protocol.CodePruned
+}
+
+// walk visits, in order, the blocks in [from, to]: those that are pruned from the bucket, and then those that are held.
+func (h *Handler) walk(ctx context.Context, from, to uint64, visit func(history.Block) error) error {
+	advance := func(b history.Block) error {
+		from = b.Block.Height + 1
+		return visit(b)
+	}
+	for from <= to {
+		if !h.inBucket(h.Reports.Lacks(from, from)) {
+			if err := h.Reports.Walk(from, to, advance); !h.inBucket(err) { // Retention may overtake the walk.
+				return err
+			}
+		}
+		if err := h.Bucket.Walk(ctx, from, to, advance); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // output notes whether an answer has begun.

@@ -123,10 +123,15 @@ func (a *Archive) dateLastHole() {
 	}
 }
 
+// Earliest returns a time that an ID's entry cannot precede. An entry expires at most
+// MaxExpiry after its stamps, which may run a little ahead of its time.
+func Earliest(g *protocol.Genesis, id protocol.ID) protocol.Stamp {
+	return id.UnitExpiry() - g.Params.MaxExpiry - 2*protocol.Second
+}
+
 // unknown says why no table has an ID, if a hole may be the reason. The caller holds mu.
 func (a *Archive) unknown(id protocol.ID) error {
-	// An entry expires at most MaxExpiry after its stamps, which may run a little ahead of its time.
-	earliest := id.UnitExpiry() - a.genesis.Params.MaxExpiry - 2*protocol.Second
+	earliest := Earliest(a.genesis, id)
 	mayLieBelow := func(position uint64) bool {
 		if a.afterHole.Position == position {
 			return earliest <= a.afterHole.Time

@@ -68,10 +68,15 @@ func (a *Archive) ReadAsStored(r Range, maxBytes int) (*protocol.Proven, error) 
 
 // ReadWhole returns all the entries of r under one certificate, without their bodies, or fails. It is for a bundle's calls.
 func (a *Archive) ReadWhole(r Range) (*protocol.Proven, error) {
-	p, err := a.Read(r, FeedBytes, false)
+	return Whole(r, func(r Range) (*protocol.Proven, error) { return a.Read(r, FeedBytes, false) })
+}
+
+// Whole is ReadWhole for any reader of first parts.
+func Whole(r Range, read func(Range) (*protocol.Proven, error)) (*protocol.Proven, error) {
+	p, err := read(r)
 	for err == nil && p.End() < r.To {
 		var more *protocol.Proven
-		if more, err = a.Read(Range{p.End(), r.To}, FeedBytes, false); err != nil {
+		if more, err = read(Range{p.End(), r.To}); err != nil {
 			return nil, err
 		}
 		p = &protocol.Proven{Certificate: more.Certificate, Entries: slices.Concat(p.Entries, more.Entries),

@@ -34,6 +34,7 @@ type keeper struct {
 	reports  *Reports
 	retain   int64
 	keep     func() (position, height uint64)
+	maintain func() error
 	height   uint64 // Of the last block whose reports it logged.
 }
 
@@ -50,6 +51,8 @@ type keepers struct {
 	reporting   bool
 	blocks      []history.Block
 	reportCosts []int64
+	// The first operators may each have one.
+	companions []Companion
 }
 
 func newKeepers(t *testing.T, retain int64) *keepers {
@@ -86,7 +89,14 @@ func (w *keepers) open(k *keeper, fsys disk.FS) (err error) {
 
 func (w *keepers) start(i int) {
 	k := w.all[i]
+	if i < len(w.companions) {
+		k.keep = w.companions[i].Keep
+	}
 	check(w, w.open(k, k.fsys))
+	if k.maintain = k.archive.Maintain; i < len(w.companions) {
+		w.companions[i].Start(Storage{w.feed.Genesis, k.fsys, k.log, k.archive, k.reports})
+		k.maintain = w.companions[i].Maintain
+	}
 	k.Service = New(Config{Genesis: w.feed.Genesis, Self: i, Archive: k.archive, BackfillRate: 2 << 20, Send: func(to int, data []byte) {
 		w.queue = append(w.queue, delivery{from: i, to: to, data: data})
 	}})
@@ -168,7 +178,7 @@ func (w *keepers) tick() {
 	for _, k := range w.up() {
 		w.fetchReports(k)
 		_, err := k.log.Sync()
-		check(w, errors.Join(err, k.archive.Maintain()))
+		check(w, errors.Join(err, k.maintain()))
 		_, err = k.log.Sync()
 		check(w, err)
 	}
@@ -270,12 +280,17 @@ func TestEveryReadyOperatorServesItsWindow(t *testing.T) {
 	}
 }
 
-func mistreat(t *testing.T, seed uint64) {
+func mistreat(t *testing.T, seed uint64, companions ...Companion) {
 	random := rand.New(rand.NewPCG(seed, 3))
 	traffic := func(w *keepers) {
 		w.order(random.IntN(leastRetain), []int{40, 300, 4000}[random.IntN(3)], random.IntN(2)*20<<10)
 	}
 	w := newReportingKeepers(t, seed, leastRetain)
+	w.companions = companions
+	for i := range companions {
+		w.stop(i)
+		w.start(i)
+	}
 	for round := range 25 {
 		i, retain := random.IntN(5), []int64{0, leastRetain, leastRetain, 2 * leastRetain}[random.IntN(4)]
 		k, event := w.all[i], []string{"a new disk", "a new setting", "an outage", "rot", "a missing file", "read errors", "a blackout"}[random.IntN(7)]
@@ -314,6 +329,9 @@ func mistreat(t *testing.T, seed uint64) {
 		t.Logf("round %d: %s at operator %d", round, event, i)
 		w.settle()
 		w.judge(event)
+	}
+	for _, c := range companions {
+		c.Judge(w.entries, w.blocks)
 	}
 }
 

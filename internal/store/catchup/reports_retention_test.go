@@ -35,6 +35,12 @@ func (w *keepers) report(beside int, bodies []protocol.Tx) {
 		parent = w.blocks[n-1].Block
 	}
 	b := certifiedBlock(w.feed.Genesis, func(i int) *protocol.PrivateKey { return w.feed.Keys[i] }, parent, txs)
+	if c := b.Certificate; c != nil {
+		c.Result.Size, c.Result.Time = uint64(len(w.entries)), w.entries[len(w.entries)-1].Time
+		for i := range c.Votes {
+			c.Votes[i].Signature = w.feed.Genesis.Sign(w.feed.Keys[i], protocol.PurposeCommit, c.Message())
+		}
+	}
 	w.blocks, w.reportCosts = append(w.blocks, b), append(w.reportCosts, int64(beside+txs*33+2000))
 	for _, k := range w.up() {
 		logBlock(k.log, b, k.height != parent.Height)

@@ -1,0 +1,151 @@
+// Package bucket copies a node's history to a place that is not trusted, such as an S3 bucket, and reads
+// back what the disk no longer has. ../README.md has the names and the limits.
+//
+// History is uploaded as it grows. It is confirmed only when retention is about to delete it, by reading
+// every byte back, so whatever the place has lost by then is uploaded again. The node keeps no list of
+// either: the names are the index, and a volume's seal shows who wrote it.
+package bucket
+
+import (
+	"cmp"
+	"context"
+	"io"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"tidewater/internal/store/archive"
+	"tidewater/internal/store/catchup"
+	"tidewater/internal/store/disk"
+	"tidewater/internal/store/wal"
+	"tidewater/internal/wait"
+	"tidewater/protocol"
+)
+
+// Place stores objects by name. Its methods are safe for concurrent use, and each ends in a bounded time.
+type Place interface {
+	// List returns, in order, the first so many objects whose names have a prefix and sort after a name that has it too.
+	List(ctx context.Context, prefix, after string, most int) ([]Object, error)
+	// ReadAt fills p, or fails.
+	ReadAt(ctx context.Context, name string, p []byte, offset int64) error
+	// Put stores all that write gives it, or nothing.
+	Put(ctx context.Context, name string, write func(io.Writer) error) error
+}
+
+// Object is one item of a listing.
+type Object struct {
+	Name string
+	Size int64
+}
+
+// Config describes a node's bucket.
+type Config struct {
+	Place   Place
+	Genesis *protocol.Genesis
+	// Log is in the data folder, which is Dir of FS.
+	Log    *wal.Log
+	FS     disk.FS
+	Dir    string
+	Logger *slog.Logger
+}
+
+// Node is what a running node tells its bucket.
+type Node struct {
+	// Fetching reports whether holes in the feed or the reports are still being filled.
+	Fetching func() bool
+	// Crowded reports whether work that can wait would take processors from traders.
+	Crowded func() bool
+}
+
+// Bucket is one node's use of a Place. Attach, Keep, Run and StartAt take a nil Bucket to mean that there is none.
+type Bucket struct {
+	Config
+	feed       *archive.Archive
+	reports    *catchup.Reports // Nil at a follower that keeps none.
+	firstBlock atomic.Uint64
+	secret     secret
+	index      *index
+	chunks     *chunks
+
+	// uploading lets one volume be written at a time, and guards listed. That has all that
+	// is confirmed, or about to be, so Upload never writes over such a volume.
+	uploading sync.Mutex
+	listed    cover
+
+	mu         sync.Mutex
+	confirmed  cover
+	forgone    cover
+	spare      []volume // The confirmed volumes of which retention has deleted nothing.
+	caughtUpAt time.Time
+
+	sent, failures, falsehoods atomic.Uint64
+	complaints                 rate.Sometimes
+}
+
+// New returns nil if there is no Place. Until Attach, the bucket lets nothing be pruned.
+func New(config Config) *Bucket {
+	if config.Place == nil {
+		return nil
+	}
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	return &Bucket{Config: config, index: newIndex(config.Place, config.Genesis.Network()), chunks: newChunks(config.Place),
+		caughtUpAt: time.Now(), complaints: rate.Sometimes{Interval: time.Second}}
+}
+
+// Attach gives the bucket the node's history. Call it before the archive's MakeRoom: on a full
+// disk it waits until enough is confirmed for that, or the place has failed.
+func (b *Bucket) Attach(ctx context.Context, feed *archive.Archive, reports *catchup.Reports) {
+	if b == nil {
+		return
+	}
+	var err error
+	if b.secret, err = loadSecret(b.FS, b.Dir); err != nil {
+		b.Logger.Warn("the bucket's seal cannot be saved, so the next start will upload some volumes again", "error", err)
+	}
+	b.feed, b.reports = feed, reports
+	if err := b.relieve(ctx); err != nil {
+		b.failed(ctx, "make room on a full disk", err)
+	}
+}
+
+// Run uploads, confirms and refills until ctx ends. No failure of the place stops it.
+func (b *Bucket) Run(ctx context.Context, node Node) {
+	if b == nil {
+		return
+	}
+	var group sync.WaitGroup
+	defer group.Wait()
+	for job, step := range map[string]func() (more bool, err error){
+		"upload": func() (bool, error) {
+			if node.Fetching() { // Volumes would be as small as the parts that come.
+				return false, nil
+			}
+			return b.Upload(ctx)
+		},
+		"confirm": func() (bool, error) {
+			b.Forgo(node.Fetching)
+			return b.Confirm(ctx)
+		},
+		"refill": func() (bool, error) { return false, b.Refill(ctx, node.Crowded) },
+	} {
+		group.Go(func() { b.repeat(ctx, job, step) })
+	}
+}
+
+func (b *Bucket) repeat(ctx context.Context, job string, step func() (more bool, err error)) {
+	pause := wait.Backoff{Least: time.Second, Most: time.Minute}
+	for ctx.Err() == nil {
+		more, err := step()
+		if err != nil {
+			b.failed(ctx, job, err)
+		} else {
+			pause.Reset()
+		}
+		if err != nil || !more {
+			pause.Sleep(ctx)
+		}
+	}
+}

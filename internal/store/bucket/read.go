@@ -1,0 +1,134 @@
+package bucket
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"tidewater/internal/store/archive"
+	"tidewater/internal/store/catchup"
+	"tidewater/internal/store/history"
+	"tidewater/protocol"
+)
+
+// lateVolumes is how many volumes that end after an ID's expiry are searched for it. One that was pending can be ordered later still.
+const lateVolumes = 3
+
+// These are all that a reader is told. The log has the rest.
+var (
+	errAbsent     = protocol.Errorf(protocol.CodePruned, "that part of the history was pruned here, and was not found in this node's bucket")
+	errUnreadable = protocol.Errorf(protocol.CodeNotHeld, "that part of the history was pruned here, and this node cannot read it from its bucket now")
+	errShort      = errors.New("it lacks what its name claims")
+)
+
+// refusal is an error of whoever takes what a volume gives. It says nothing of the volume.
+type refusal struct{ error }
+
+func refuse(err error) error {
+	if err != nil {
+		return refusal{err}
+	}
+	return nil
+}
+
+// try gives one volume after another to read, until one serves. Read returns CodePruned to pass on one that is sound.
+func (b *Bucket) try(ctx context.Context, volumes []volume, chunk int64, read func(volume, *catchup.Volume) error) error {
+	var outcome error = errAbsent
+	for _, v := range volumes {
+		from := &source{ctx: ctx, chunks: b.chunks, name: b.index.nameOf(v), size: v.bytes - sealBytes, chunk: chunk}
+		opened, err := catchup.OpenVolume(from, from.size, b.Genesis)
+		if err == nil {
+			err = read(v, opened)
+		}
+		refused, isRefusal := errors.AsType[refusal](err)
+		switch {
+		case err == nil || isRefusal:
+			return refused.error
+		case from.failure != nil:
+			outcome = b.unreadable(ctx, from.failure)
+		case protocol.CodeOf(err) != protocol.CodePruned:
+			b.foundFalse(v, err)
+			outcome = errUnreadable
+		}
+	}
+	return outcome
+}
+
+func (b *Bucket) unreadable(ctx context.Context, err error) error {
+	b.failed(ctx, "read", err)
+	return errUnreadable
+}
+
+// tryHolding is try for the volumes that claim a position or a block.
+func (b *Bucket) tryHolding(ctx context.Context, by axis, n uint64, chunk int64, read func(volume, *catchup.Volume) error) error {
+	volumes, err := b.index.holding(ctx, by, n)
+	if err != nil {
+		return b.unreadable(ctx, err)
+	}
+	return b.try(ctx, volumes, chunk, read)
+}
+
+// Read is the archive's Read with bodies, or its ReadAsStored. Like every read here it returns only what it has verified. It fails
+// with CodePruned if no volume has that part, and with CodeNotHeld if the place fails or lies.
+func (b *Bucket) Read(ctx context.Context, r archive.Range, maxBytes int, asStored bool) (page *protocol.Proven, err error) {
+	chunk := int64(largeChunk)
+	if r.To == r.From+1 {
+		chunk = smallChunk
+	}
+	err = b.tryHolding(ctx, byPosition, r.From, chunk, func(v volume, opened *catchup.Volume) (err error) {
+		if asStored {
+			page, err = opened.ReadAsStored(below(r, v.positions.To), maxBytes)
+		} else {
+			page, err = opened.Read(below(r, v.positions.To), maxBytes, true)
+		}
+		return err
+	})
+	return page, err
+}
+
+// Lookup returns the entry that has an ID, with its body. It never says that there is none.
+func (b *Bucket) Lookup(ctx context.Context, id protocol.ID) (found *protocol.Proven, err error) {
+	expiry, earliest := id.UnitExpiry(), archive.Earliest(b.Genesis, id)
+	_, rest, err := b.index.seek(ctx, func(v volume) bool { return v.time >= earliest })
+	if err != nil {
+		return nil, b.unreadable(ctx, err)
+	}
+	var likely []volume
+	for late := 0; len(rest) > 0 && late < lateVolumes; rest = rest[1:] {
+		if rest[0].time > expiry {
+			late++
+		}
+		if !empty(rest[0].positions) {
+			likely = append(likely, rest[0])
+		}
+	}
+	distance := func(v volume) protocol.Stamp { return max(v.time-expiry, expiry-v.time) }
+	slices.SortFunc(likely, func(x, y volume) int { return cmp.Compare(distance(x), distance(y)) })
+	err = b.try(ctx, likely, smallChunk, func(_ volume, opened *catchup.Volume) (err error) {
+		found, err = opened.Lookup(id)
+		return err
+	})
+	return found, err
+}
+
+// Walk visits a first part of the blocks in [from, to], with no gap: at least one, unless it fails.
+func (b *Bucket) Walk(ctx context.Context, from, to uint64, visit func(history.Block) error) error {
+	return b.tryHolding(ctx, byBlock, from, largeChunk, func(v volume, opened *catchup.Volume) error {
+		last := min(to, v.blocks.To-1)
+		if from > last {
+			return nil // A longer volume gave these before it failed.
+		}
+		err := opened.Walk(from, last, func(block history.Block) error {
+			if block.Block.Height != from {
+				return errShort
+			}
+			from++
+			return refuse(visit(block))
+		})
+		if err == nil && from <= last {
+			return errShort
+		}
+		return err
+	})
+}

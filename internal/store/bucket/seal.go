@@ -1,0 +1,40 @@
+package bucket
+
+import (
+	"crypto/hmac"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"hash"
+	"io"
+	"path/filepath"
+
+	"tidewater/internal/store/disk"
+)
+
+// An object is a volume and then its seal: an HMAC of its name and bytes, under a secret that never leaves the data folder.
+// So a node knows its own volumes after a restart, at the cost of a hash, and the place cannot make one up.
+const (
+	secretFile = "seal"
+	sealBytes  = sha256.Size
+)
+
+type secret []byte
+
+// loadSecret makes a new secret if the folder has none. With an error, that one could not be saved.
+func loadSecret(fsys disk.FS, dir string) (secret, error) {
+	path, made := filepath.Join(dir, secretFile), []byte(rand.Text())
+	if stored, err := disk.ReadFile(fsys, path, 1024); err == nil && len(stored) >= len(made) {
+		return stored, nil
+	}
+	return made, disk.Replace(fsys, path, func(w io.Writer) error { _, err := w.Write(made); return err })
+}
+
+func (s secret) sealer(name string) hash.Hash {
+	sealer := hmac.New(sha256.New, s)
+	sealer.Write([]byte(name))
+	return sealer
+}
+
+// writer keeps apart the names of different folders' volumes, so that none replaces another's.
+func (s secret) writer() uint32 { return binary.BigEndian.Uint32(s.sealer("").Sum(nil)) }

@@ -1,0 +1,104 @@
+package bucket
+
+import (
+	"context"
+	"crypto/hmac"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"tidewater/internal/store/catchup"
+)
+
+var errChanged = errors.New("it is not what this node uploaded")
+
+// Upload takes one step towards the place listing all that the node holds, and reports whether there may be another.
+// It believes the listing, since nothing is deleted on that ground.
+func (b *Bucket) Upload(ctx context.Context) (more bool, err error) {
+	if !b.surveyed() {
+		return false, nil
+	}
+	b.uploading.Lock()
+	defer b.uploading.Unlock()
+	positions, blocks := b.uncovered(b.listed)
+	found, err := b.startingWith(ctx, positions, blocks)
+	if err == nil && len(found) == 0 {
+		_, err = b.upload(ctx, positions, blocks, false)
+	}
+	if errors.Is(err, errNotFull) {
+		b.mu.Lock()
+		defer b.mu.Unlock()
+		b.caughtUpAt = time.Now()
+		return false, nil
+	} else if err != nil && !errors.Is(err, errUnproven) {
+		return false, err
+	}
+	return true, nil
+}
+
+// startingWith returns the listed volumes that have the start of either run. The caller holds uploading.
+func (b *Bucket) startingWith(ctx context.Context, positions, blocks run) (found []volume, err error) {
+	if !empty(positions.Range) {
+		found, err = b.index.holding(ctx, byPosition, positions.From)
+	}
+	if err == nil && !empty(blocks.Range) {
+		var more []volume
+		more, err = b.index.holding(ctx, byBlock, blocks.From)
+		found = append(found, more...)
+	}
+	for _, v := range found {
+		b.listed = b.listed.with(v)
+	}
+	return found, err
+}
+
+// upload writes the next volume of two runs. It reads only the seal back, which shows at once a place that keeps nothing.
+// The caller holds uploading.
+func (b *Bucket) upload(ctx context.Context, positions, blocks run, hurry bool) (volume, error) {
+	v, err := b.plan(positions, blocks, hurry)
+	if errors.Is(err, errUnproven) {
+		b.listed = b.listed.with(v)
+	}
+	if err != nil {
+		return v, err
+	}
+	name := b.index.nameOf(v)
+	sealer := b.secret.sealer(name)
+	err = b.Place.Put(ctx, name, func(w io.Writer) error {
+		out := io.MultiWriter(w, (*counter)(&v.bytes))
+		if err := catchup.WriteVolume(io.MultiWriter(out, sealer), b.feed, v.positions, b.reports, v.blocks); err != nil {
+			return err
+		}
+		_, err := out.Write(sealer.Sum(nil))
+		return err
+	})
+	b.sent.Add(uint64(v.bytes))
+	b.index.changed(v)
+	b.chunks.forget(name)
+	if err == nil {
+		err = b.checkSeal(ctx, v, sealer.Sum(nil))
+	}
+	if err != nil {
+		return v, fmt.Errorf("upload %s: %w", name, err)
+	}
+	b.listed = b.listed.with(v)
+	b.Logger.Debug("uploaded a volume", "name", name, "bytes", v.bytes)
+	return v, nil
+}
+
+func (b *Bucket) checkSeal(ctx context.Context, v volume, want []byte) error {
+	seal, err := b.chunks.fetch(ctx, chunk{b.index.nameOf(v), v.bytes - sealBytes, sealBytes})
+	if err == nil && !hmac.Equal(seal, want) {
+		b.foundFalse(v, errChanged)
+		return errChanged
+	}
+	return err
+}
+
+type counter int64
+
+func (c *counter) Write(p []byte) (int, error) {
+	*c += counter(len(p))
+	return len(p), nil
+}

@@ -1,0 +1,54 @@
+# History in a bucket
+
+## The problem
+
+At the target load an operator writes 3.3 TB a day, so it had to fill its disk or delete history. A bucket can keep it, but it belongs to someone else, and may be slow, full, away or lying.
+
+## What counts as confirmed
+
+| Option | Why not, or why |
+|---|---|
+| The upload's answer, or a listing | A bucket that lies or forgets then costs history. |
+| Read each volume back as it is uploaded, and keep a list | It shows nothing of the days until the volume is pruned. The list needs a write, just when a long outage has filled the disk. |
+| Verify each volume before pruning, as a refill does | It needs no list, but a core verifies about 85 MB a second, and that checks no index. |
+| **Read it back before pruning, and check an HMAC at its end** | A core does about 440 MB a second. The only state is a secret in the data folder, and what the bucket lost meanwhile is uploaded again. |
+
+The price is that a new disk trusts none of its predecessor's volumes, and uploads again what it fetched, as it comes to prune that. A node that never prunes reads back only each volume's last 32 bytes.
+
+## Finding a volume
+
+The first plan listed the bucket at each start. A year at the target is 9 million volumes: 9,000 requests, and over 400 MB of memory.
+So a name begins with the height, size and time of one final block, which rise together whoever wrote it, and the node searches the listing itself.
+Among 30 million names a cold search takes at most 40 requests, and a repeated one none. A small bucket takes one.
+
+An ID gives only a span of time. So a lookup reads the indexes of all volumes from `max_expiry_ms` before its expiry to the third after it. One that was ordered later still is answered `pruned`, which promises nothing.
+
+## Reading without slowing trading
+
+The plan had a hook in the archive, where it answers `pruned`. But its readers hold the desk's permits, which live receipts and pages need too, so a bucket that hung would have stopped those.
+The desk now gives the permit back first, and asks the bucket under permits of its own. Exports of reports still share theirs.
+
+## What went wrong
+
+- The uploader and the confirmer kept separate accounts. After a listing that left a name out, the uploader wrote that volume again, over one that was confirmed. Both now share the uploader's.
+- Blocks with no certificate before a hole can go in no volume, and were counted as confirmed for good. They now count only while the hole lasts.
+- Both came from reading the code after one seed in 40 of the property test failed. Neither was its cause. That was retention's floor, which stayed above history that had been fetched again, and which a tester found at the same time.
+- That tester let two bytes rot in a file that was not yet uploaded. Pruning stepped over the hole before peers had mended it, and left the bucket a gap. It now waits for their verdict.
+- minio-go takes a reader's `io.ErrUnexpectedEOF` for the end of the object, and would complete half an upload. It ends a listing in silence when its context ends, and limits no answer's size.
+
+## Against S3's documents
+
+These were read in Amazon's page on multipart limits, and in the API's own descriptions.
+
+| They say | Here |
+|---|---|
+| Up to 10,000 parts of 5 MiB to 5 GiB | Parts of 8 MiB, each with its MD5 |
+| Joining parts can take minutes, and fail after status 200 | It gets 5 minutes, and a test sends such a failure |
+| A page has up to 1,000 names, and may have fewer than asked | It follows the token until it has 256 |
+| Directory buckets list in no order | Such a listing is refused |
+| Parts cost money until an upload is aborted | A failed one is aborted. The manual asks for a lifecycle rule, for kills. |
+
+## Missed
+
+[A refill](../docs/bucket.md#cost) runs at about 190 MB/s, against a target of 400. In its profile, rebuilding and verifying took 9.2 s over all cores, of which signatures were 2.3. Storing took 2.7 s on one goroutine, in 5.7 s of wall time.
+Next would be to store from each worker, and to fetch the next volume while the last is synced. It also reads 15% more than it stores, which is not traced.
