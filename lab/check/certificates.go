@@ -51,9 +51,9 @@ func (c *checker) admit(certificate *protocol.Certificate, source string, seen r
 }
 
 func (c *checker) readCertificates(ctx context.Context) error {
-	for _, source := range c.run.Generators {
+	return together(len(c.run.Generators), func(g int) error {
 		var list []record.Certificate
-		err := record.Certificates.Read(ctx, source, func(item *record.Certificate) error {
+		err := record.Certificates.Read(ctx, c.run.Generators[g], func(item *record.Certificate) error {
 			list = append(list, *item)
 			return nil
 		})
@@ -66,11 +66,8 @@ func (c *checker) readCertificates(ctx context.Context) error {
 				return err
 			})
 		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+		return err
+	})
 }
 
 // judgeCertificates checks that all certificates tell one story, and that it is

@@ -72,6 +72,7 @@ type checker struct {
 	sources    []int // the operators that answer and never lied
 
 	table
+	readers      []feedReader
 	feeds        [][]arrival // the pages of each feed reader
 	frames       [][]rowNumber
 	pairs        map[uint64]*pair
@@ -90,17 +91,29 @@ func judge(ctx context.Context, run *record.Run, genesis *protocol.Genesis, oper
 		return nil, errors.New("the run's workload and genesis differ in their number of operators")
 	}
 	c := &checker{run: run, genesis: genesis, network: operators, n: genesis.N(), f: (genesis.N() - 1) / 4, report: newReport(run, genesis)}
-	for _, step := range []func(context.Context) error{
-		c.readGenerators, c.readCommittees, c.readHeads, c.readSequence, c.readTxs, c.readCertificates, c.readLookups,
-		c.readBodies, c.readLanes, c.doubtReports, c.findHonest, c.judgeAll,
+	c.report.CheckSeconds = map[string]float64{}
+	for _, step := range []struct {
+		name string
+		run  func(context.Context) error
+	}{
+		{"generators", c.readGenerators}, {"committees", c.readCommittees}, {"heads", c.readHeads}, {"sequence", c.readSequence},
+		{"transactions", c.readTxs}, {"evidence", c.readEvidence}, {"doubts", c.doubtReports}, {"honesty", c.findHonest}, {"judging", c.judgeAll},
 	} {
-		if err := errors.Join(step(ctx), ctx.Err()); err != nil {
+		start := time.Now()
+		if err := errors.Join(step.run(ctx), ctx.Err()); err != nil {
 			return nil, err
 		}
+		c.report.CheckSeconds[step.name] = brief(time.Since(start)).Seconds()
 	}
 	slices.Sort(c.report.Evidence)
 	c.report.Checked.Seconds = time.Since(began).Round(time.Millisecond).Seconds()
 	return c.report, nil
+}
+
+// readEvidence runs the steps that mostly wait for other machines, side by side.
+func (c *checker) readEvidence(ctx context.Context) error {
+	steps := []func(context.Context) error{c.readOtherFeeds, c.readCertificates, c.readLookups, c.readBodies, c.readLanes}
+	return together(len(steps), func(i int) error { return steps[i](ctx) })
 }
 
 // judgeAll runs the steps that only read the tables.
@@ -196,8 +209,15 @@ func brief(t record.Time) time.Duration { return t.Round(time.Millisecond) }
 
 // each calls visit for 0..count-1 on all cores, and returns the first error.
 func each(count int, visit func(i int) error) error {
+	return atOnce(runtime.GOMAXPROCS(0), count, visit)
+}
+
+// together is each for calls that wait for other machines, so none waits for a turn as well.
+func together(count int, visit func(i int) error) error { return atOnce(count, count, visit) }
+
+func atOnce(limit, count int, visit func(i int) error) error {
 	var group errgroup.Group
-	group.SetLimit(runtime.GOMAXPROCS(0))
+	group.SetLimit(limit)
 	for i := range count {
 		group.Go(func() error { return visit(i) })
 	}

@@ -24,7 +24,7 @@ func (c *checker) readTxs(ctx context.Context) error {
 	c.frames, c.pairs = make([][]rowNumber, len(c.generators)), map[uint64]*pair{}
 	c.replayed = map[rowNumber]bool{}
 	rest := make([][]unplaced, len(c.generators))
-	err := each(len(c.generators), func(g int) error {
+	err := together(len(c.generators), func(g int) error {
 		c.frames[g] = slices.Repeat([]rowNumber{noRow}, int(min(c.generators[g].Frames, maxRows)))
 		var count uint64
 		err := record.Txs.Read(ctx, c.run.Generators[g], func(tx *record.Tx) error {

@@ -91,20 +91,29 @@ func (c *checker) candidates(s stretch, lows []protocol.Stamp) (_ []candidate, o
 	return candidates, own
 }
 
+// nextLower gives, for each candidate, the next with a lower key, or else their count.
+func nextLower(candidates []candidate) []int {
+	lower := make([]int, len(candidates))
+	for i, r := range slices.Backward(candidates) {
+		for lower[i] = i + 1; lower[i] < len(lower) && candidates[lower[i]].key >= r.key; {
+			lower[i] = lower[lower[i]]
+		}
+	}
+	return lower
+}
+
 func (c *checker) judgeStretch(s stretch, lows []protocol.Stamp) {
 	candidates, own := c.candidates(s, lows)
-	floors := make([]protocol.Stamp, len(candidates)+1) // the lowest key from each candidate on
-	floors[len(candidates)] = missing
-	for i, r := range slices.Backward(candidates) {
-		floors[i] = min(floors[i+1], r.key)
-	}
+	lower := nextLower(candidates)
 	for i, b := range candidates[:own] {
-		if floors[i+1] > b.key || c.rows[b.position].key == missing {
+		if c.rows[b.position].key == missing {
 			continue
 		}
 		v := verdict{checker: c, honest: s.honest, position: b.position}
-		for j := i + 1; j < len(candidates) && floors[j] <= b.key; j++ {
-			if a := &candidates[j]; a.key <= b.key && a.low <= b.low && !v.consider(a.position) {
+		for j := i + 1; j < len(candidates); j++ {
+			if a := &candidates[j]; a.key > b.key {
+				j = lower[j] - 1
+			} else if a.low <= b.low && !v.consider(a.position) {
 				break
 			}
 		}

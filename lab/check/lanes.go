@@ -13,9 +13,6 @@ import (
 	"tidewater/protocol"
 )
 
-// maxKnownRuns bounds a laneReader's memory of lookups.
-const maxKnownRuns = 1 << 17
-
 type blockNote struct {
 	read         bool
 	hash, parent protocol.Hash
@@ -35,7 +32,7 @@ func (c *checker) readLanes(ctx context.Context) error {
 	c.blocks[0] = blockNote{read: true, hash: consensus.GenesisBlock(c.n).Hash()}
 	c.share(1, end, func(first int, from, to uint64) {
 		reached, err := c.gather(ctx, first, from, to, func(operator int, from uint64) (uint64, error) {
-			reader := laneReader{checker: c, operator: operator, next: from, end: to, known: map[*pool.Run][]rowNumber{}}
+			reader := laneReader{checker: c, operator: operator, next: from, end: to}
 			return reader.read(ctx)
 		})
 		if err != nil {
@@ -53,12 +50,18 @@ func (c *checker) readLanes(ctx context.Context) error {
 	inParts(len(c.rows), func(from, to int) {
 		for i := from; i < to; i++ {
 			r := &c.rows[i]
+			first := i
 			if r.bundled() { // its calls share its stamps
-				if first := int(c.byRef.find(&r.ref)); first != i {
+				if first = int(c.byRef.find(&r.ref)); first != i {
 					copy(c.vector(i), c.vector(first))
 				}
 			}
-			if r.low, r.key = ranks(c.vector(i), all, c.f); r.key == missing && i < c.placed {
+			if from <= first && first < i {
+				r.low, r.key = c.rows[first].low, c.rows[first].key
+			} else {
+				r.low, r.key = ranks(c.vector(i), all, c.f)
+			}
+			if r.key == missing && i < c.placed {
 				unreported.Add(1)
 			}
 		}
@@ -75,7 +78,7 @@ type laneReader struct {
 	operator  int
 	next, end uint64
 	parent    *consensus.Block
-	known     map[*pool.Run][]rowNumber // every lane lists the same runs
+	known     pool.Memo[listedRun] // every lane lists the same runs
 	count     uint64
 }
 
@@ -141,30 +144,46 @@ func (l *laneReader) chained(number int, from consensus.Tip, segments []*lane.Se
 	return hash == to.Hash && (len(segments) == 0 || segments[len(segments)-1].Verify(l.genesis))
 }
 
+// listedRun is what the checker needs of a run.
+type listedRun struct {
+	units []listedUnit
+	calls int
+}
+
+type listedUnit struct {
+	row    rowNumber
+	expiry protocol.Stamp
+}
+
+func (l *laneReader) lookUp(entry lane.Entry) listedRun {
+	run, known := l.known.Get(entry.Number)
+	if known {
+		return run
+	}
+	run = listedRun{make([]listedUnit, len(entry.Run.Txs)), entry.Run.Calls()}
+	for i, tx := range entry.Run.Txs {
+		found := l.byRef.find((*[32]byte)(&tx.Ref))
+		if found == noRow && !tx.Bare() {
+			found = l.byID.find((*[32]byte)(&tx.ID)) // any signature reports it
+		}
+		run.units[i] = listedUnit{found, tx.Expiry()}
+	}
+	l.known.Put(entry.Number, run)
+	return run
+}
+
 // stamp records an entry, less what the protocol says does not count: stamps
 // that a restarted lane has passed before, and expiries beyond the cap.
 func (l *laneReader) stamp(number int, entry lane.Entry, frontier protocol.Stamp) {
-	rows, ok := l.known[entry.Run]
-	if !ok {
-		if len(l.known) >= maxKnownRuns {
-			clear(l.known)
-		}
-		rows = make([]rowNumber, len(entry.Run.Txs))
-		for i, tx := range entry.Run.Txs {
-			if rows[i] = l.byRef.find((*[32]byte)(&tx.Ref)); rows[i] == noRow && !tx.Bare() {
-				rows[i] = l.byID.find((*[32]byte)(&tx.ID)) // any signature reports it
-			}
-		}
-		l.known[entry.Run] = rows
-	}
-	l.count += uint64(entry.Run.Calls())
-	for i, found := range rows {
+	run := l.lookUp(entry)
+	l.count += uint64(run.calls)
+	for i, unit := range run.units {
 		stamp := entry.Stamp + protocol.Stamp(i)
-		if found == noRow || stamp <= frontier || entry.Run.Txs[i].Expiry() > stamp+l.genesis.Params.MaxExpiry {
+		if unit.row == noRow || stamp <= frontier || unit.expiry > stamp+l.genesis.Params.MaxExpiry {
 			continue
 		}
 		// The first stamp counts. It is the lowest, whichever reader meets it.
-		cell := (*int64)(&l.stamps[int(found)*l.n+number])
+		cell := (*int64)(&l.stamps[int(unit.row)*l.n+number])
 		for held := atomic.LoadInt64(cell); int64(stamp) < held && !atomic.CompareAndSwapInt64(cell, held, int64(stamp)); {
 			held = atomic.LoadInt64(cell)
 		}

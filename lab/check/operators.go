@@ -91,10 +91,11 @@ func (c *checker) gather(ctx context.Context, first int, from, to uint64, ask fu
 // judged and none has to serve it all. A lone source serves several parts at once.
 func (c *checker) share(from, to uint64, take func(first int, from, to uint64)) {
 	parts := uint64(max(len(c.sources), leastParts))
-	_ = each(int(parts), func(i int) error {
-		take(i, from+(to-from)*uint64(i)/parts, from+(to-from)*uint64(i+1)/parts)
-		return nil
-	})
+	var group sync.WaitGroup
+	for i := range parts { // all at once, since a source takes longer over a part than the checker does
+		group.Go(func() { take(int(i), from+(to-from)*i/parts, from+(to-from)*(i+1)/parts) })
+	}
+	group.Wait()
 }
 
 // follow passes one operator's verified entries and bodies from..to-1 to visit,
@@ -158,7 +159,7 @@ func (c *checker) readBodies(ctx context.Context) error {
 	})
 	c.report.Checked.Bodies = bodies.Load()
 
-	return each(len(c.sources), func(i int) error {
+	return together(len(c.sources), func(i int) error {
 		operator := c.sources[i]
 		size := min(c.heads[operator].Size, uint64(c.placed))
 		if size < uint64(c.placed) {

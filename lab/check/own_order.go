@@ -12,7 +12,7 @@ import (
 // earlier. One that took no position is ahead of nothing, and nothing is ahead of it. Each Stream is a
 // client by itself, and is promised its order.
 func (c *checker) measureOwnOrder(ctx context.Context) error {
-	return each(len(c.generators), func(g int) error {
+	return together(len(c.generators), func(g int) error {
 		type sender struct {
 			client int
 			stream uint64

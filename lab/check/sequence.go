@@ -22,14 +22,13 @@ type feedReader struct {
 }
 
 // readSequence takes the sequence from the first feed reader and whatever the
-// operators have after that, and compares all other readers with it.
+// operators have after that.
 func (c *checker) readSequence(ctx context.Context) error {
-	var readers []feedReader
 	var sent uint64
 	for i, generator := range c.generators {
 		sent += generator.Txs
 		for _, reader := range generator.Readers {
-			readers = append(readers, feedReader{c.run.Generators[i], reader.Number})
+			c.readers = append(c.readers, feedReader{c.run.Generators[i], reader.Number})
 		}
 	}
 	size := c.newest().Size
@@ -38,10 +37,10 @@ func (c *checker) readSequence(ctx context.Context) error {
 	}
 	// Pages that are never touched cost nothing, and growing would need two copies.
 	c.rows = make([]row, 0, max(sent, size)+size/8)
-	c.feeds, c.report.Checked.Feeds = make([][]arrival, len(readers)), len(readers)
+	c.feeds, c.report.Checked.Feeds = make([][]arrival, len(c.readers)), len(c.readers)
 
-	if len(readers) > 0 {
-		if err := c.readFeed(ctx, readers, 0, func(entry record.Entry, _ string) { c.extend(entry) }); err != nil {
+	if len(c.readers) > 0 {
+		if err := c.readFeed(ctx, 0, func(entry record.Entry, _ string) { c.extend(entry) }); err != nil {
 			return err
 		}
 	}
@@ -55,13 +54,19 @@ func (c *checker) readSequence(ctx context.Context) error {
 	c.byID = newIndex(c.placed, func(i rowNumber) *[32]byte { return &c.rows[i].id }, func(first, again rowNumber) {
 		c.violate(promiseSequence, 1, "positions %d and %d hold the same transaction", first, again)
 	})
-	return each(max(len(readers)-1, 0), func(i int) error { return c.readFeed(ctx, readers, i+1, c.compare) })
+	return nil
 }
 
-func (c *checker) readFeed(ctx context.Context, readers []feedReader, i int, take func(record.Entry, string)) error {
-	name := fmt.Sprintf("feed reader %d of %s", readers[i].number, readers[i].source)
+// readOtherFeeds compares all other readers with the sequence.
+func (c *checker) readOtherFeeds(ctx context.Context) error {
+	return together(max(len(c.readers)-1, 0), func(i int) error { return c.readFeed(ctx, i+1, c.compare) })
+}
+
+func (c *checker) readFeed(ctx context.Context, i int, take func(record.Entry, string)) error {
+	reader := c.readers[i]
+	name := fmt.Sprintf("feed reader %d of %s", reader.number, reader.source)
 	var next uint64
-	return record.Feed(readers[i].number).Read(ctx, readers[i].source, func(page *record.Page) error {
+	return record.Feed(reader.number).Read(ctx, reader.source, func(page *record.Page) error {
 		for _, entry := range page.Entries {
 			if next > 0 && entry.Position != next {
 				c.violate(promiseSequence, 1, "%s got position %d after %d", name, entry.Position, next-1)

@@ -35,7 +35,7 @@ func (c *checker) measureStamps(ctx context.Context) error {
 		}
 	}
 	paths := c.paths()
-	err := each(len(c.generators), func(g int) error {
+	err := together(len(c.generators), func(g int) error {
 		results[g] = make([]stampLags, c.n)
 		return record.Frames.Read(ctx, c.run.Generators[g], func(frame *record.Frame) error {
 			if frame.Number >= uint64(len(c.frames[g])) || len(frame.Handed) != c.n {

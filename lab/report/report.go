@@ -83,7 +83,9 @@ type Report struct {
 	Faults      []Fault    `json:"faults"`
 	PerOperator []Operator `json:"per_operator"`
 	Checked     Checked    `json:"checked"`
-	Timeline    []Second   `json:"timeline"`
+	// CheckSeconds is how long each of the checker's steps took.
+	CheckSeconds map[string]float64 `json:"check_seconds,omitempty"`
+	Timeline     []Second           `json:"timeline"`
 }
 
 // Figures describe the whole run or one phase. A transaction belongs to the
