@@ -89,3 +89,18 @@ func TestAChainWithNoWindowHoldsNothingBack(t *testing.T) {
 		t.Errorf("of %d calls it held back %d, and wrote %d", v.nonce, v.notSent, len(v.copies[0]))
 	}
 }
+
+func TestTrapAFewSlowOperatorsAndALittleSheddingPinNoWindow(t *testing.T) {
+	v := newVenue(t, 5, near)
+	v.run(2*time.Second, 5)
+	v.advising, v.delay = true, v.delay+400*time.Millisecond
+	v.judge = func(node int, _ protocol.Bundle) (protocol.Code, bool) {
+		if node < v.Vouchers() {
+			return protocol.CodeBusy, true
+		}
+		return 0, true
+	}
+	if v.run(4*time.Second, 50); v.notSent > 0 {
+		t.Errorf("it held back %d calls of %d", v.notSent, v.nonce)
+	}
+}

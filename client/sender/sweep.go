@@ -83,7 +83,7 @@ func (s *Sender) visit(f *Flight, now time.Time) (work int) {
 		s.failAll(f, ErrUnasked)
 	}
 	f.swept, f.due = now, now.Add(min(now.Sub(f.sent)/restParts, protocol.Heartbeat))
-	if f.inLine() && !f.leads() && f.refusals == nil { // the first stands for it
+	if f.inLine() && !f.leads() && (f.refusals == nil || f.bundle.missing && f.bundle.chain.hole != f && !s.awaits(f, f.items[0].shedders)) { // the first stands for it
 		f.due = f.due.Add(max((f.lastExpiry - s.Clock(f.due)).Duration(), 0))
 	}
 	return work

@@ -18,6 +18,8 @@ const MAX_SKEW_MS = 1000;
 const LOOK_MS = 1;
 /** The agreed time passes a listed bundle by less than the first of these, and operators admit nothing once it trails by about the second. */
 const CYCLES_MS = 900, MAX_LAG_MS = 2000;
+/** Advice of under half an account's limit shows that operators shed much. */
+const DEEP_ADVICE = 10_000;
 /** The time in which a bundle's refusals have come. */
 export const REFUSALS_MS = 500;
 
@@ -33,6 +35,8 @@ export class Chain {
   readonly #missing = new Set<Parcel>();
   /** Until when operators are taken to refuse all bundles. */
   #disabledUntil = 0;
+  /** When it last waited for half its life in an overload. */
+  #queuedAt = -Infinity;
   #linking: Promise<void> = Promise.resolve();
   #look: { at: number; outlook: Outlook; connected: boolean; skewMs: number; lagMs: number } | undefined;
 
@@ -53,10 +57,13 @@ export class Chain {
     if (!urgent) {
       const [first] = this.#open, { restraint, open } = sender;
       const waitedMs = now - (first?.linkedAt ?? now);
-      if (first && !restraint.ignoreAdvice && (restraint.behind(outlook, open, this.#calls, waitedMs, this.lifetimeMs / 2) || this.#blocked(waitedMs, lagMs))) {
+      // While operators shed a little and answer promptly, a refusal stops its own chain, and that is enough.
+      if (outlook.overloaded && waitedMs > this.lifetimeMs / 2) this.#queuedAt = now;
+      const queued = now - this.#queuedAt < this.lifetimeMs || outlook.advice < DEEP_ADVICE || first?.shed === true;
+      if (first && !restraint.ignoreAdvice && ((queued && restraint.behind(outlook, open, this.#calls, waitedMs, this.lifetimeMs / 2)) || this.#blocked(waitedMs, lagMs))) {
         throw notSent("busy", "earlier calls of the stream are overdue, and new ones would expire behind them");
       }
-      if (!restraint.admits(outlook, open, shares)) throw notSent("busy", "the network is overloaded or stalled; try again later");
+      if (!restraint.admits(outlook, open, shares, queued)) throw notSent("busy", "the network is overloaded or stalled; try again later");
     }
     sender.reserve(shares.length, size);
   }

@@ -56,16 +56,16 @@ export class Restraint {
     return [...flight.pending].filter(({ id, transaction }) => transaction && !this.#passes(outlook, room, now, lotOf(id), [shareOf(transaction)]));
   }
 
-  /** Reports whether to send a stream's calls, all or none. */
-  admits(outlook: Outlook, open: number, shares: readonly Share[]): boolean {
+  /** Reports whether to send a stream's calls, all or none. The window holds only a `queued` one. */
+  admits(outlook: Outlook, open: number, shares: readonly Share[], queued: boolean): boolean {
     if (this.ignoreAdvice) return true;
-    const room = !outlook.jammed && (this.#withinWindow(outlook, open, shares.length) || !outlook.overloaded);
+    const room = !outlook.jammed && (this.#withinWindow(outlook, open, shares.length) || !queued);
     return this.#passes(outlook, room, Math.floor(performance.now()), Math.random(), shares);
   }
 
   /** See `CallWindow.behind`. */
-  behind({ aside, overloaded }: Outlook, open: number, own: number, firstMs: number, slackMs: number): boolean {
-    return overloaded && this.#window.behind(performance.now(), open - aside, own, firstMs, slackMs);
+  behind({ aside }: Outlook, open: number, own: number, firstMs: number, slackMs: number): boolean {
+    return this.#window.behind(performance.now(), open - aside, own, firstMs, slackMs);
   }
 
   /**
