@@ -18,7 +18,7 @@ A chain is one long frame. It has the chance that the level gives its accounts, 
 | A loser's accounts | Its usual part stands still | The desk sees nothing of it, would take it for innocent, and let it back at once. |
 | A client with a window | It stops at the refusal, and sends all again from the hole. Each try draws anew. | The queue is then in the client, and all operators get its bundles at one time. |
 | A flood that finds a winning chain by trying | Over 16 times its usual rates, each bundle must also win a lot, at four times the chance | A model reviewer got 957 of 1,000 in at a chance of 3% before that. It still gets 8 times its share by leaving each chain at its first refusal, and 16 by spacing its expiries. |
-| When a Stream holds back | Only in a deep overload, or if its first bundle is not listed | On 21 machines windows held back 20 to 60% from operators that were a third busy, since liars made the waits long. Any advice or `busy` from f+1 was the first test, and held back 60% while operators refused 1%. Long waits alone came too late: at five times the peak, a quarter of the first 3 s expired. |
+| When a Stream holds back | Only in a deep overload, or if its first bundle is not listed | On 21 machines windows held back 20 to 60% from operators that were a third busy, since liars made the waits long. Any advice or `busy` from f+1 was the first test, and held back 60% while operators refused 1%. The price is a later start: in the simulator at five times the peak, a quarter of the first 3 s now expires, where none did. |
 
 A client with no window used to pause after a death. It now holds nothing back, so those rows are harder than in the earlier entries.
 
