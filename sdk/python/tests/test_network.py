@@ -2,6 +2,7 @@
 
 import asyncio
 import re
+import struct
 import subprocess
 import sys
 from collections.abc import AsyncIterator
@@ -162,6 +163,16 @@ class ProxiedTest(NetworkCase):
                 tickets.append(self.stream.send(Call(KEY, "x")))
         self.assertEqual(caught.exception.code, "busy")
         self.assertLessEqual(len(tickets), 65)
+        self.heal()
+        await self.in_order(tickets)
+
+    async def test_a_chain_that_operators_shed_signs_nothing_behind_its_hole_and_is_mended(self) -> None:
+        self.refuse_all()
+        for proxy in self.proxies:
+            proxy.reply = lambda frame: [bytes([Kind.ADVICE]) + struct.pack(">f", 20_000), *refusing(frame)]
+        tickets = [sent(self.stream) for _ in range(20)]
+        await eventually(lambda: tickets[-1]._flight.tries > 1 and self.stream._chain.missing)
+        self.assertRaisesRegex(NotSentError, "overdue", sent, self.stream)
         self.heal()
         await self.in_order(tickets)
 

@@ -20,6 +20,7 @@ _TRIAL_MS = 1500  # a node is judged each time that the reader has waited for it
 _LONG_TRIAL_MS, _SLOW_LINE_TRIAL_MS = 2 * _TRIAL_MS, 128 * _TRIAL_MS
 _LEAST_PROGRESS = 500  # entries that a node must give in a trial, if it is still behind after it
 _TRIALS_A_STINT = 4  # one that gains slowly on purpose looks like any other, so after so many trials behind, another has a stint
+_MAX_PAUSE_MS = 1000  # the pause between two rounds of the nodes doubles up to this, while they all fail at once
 _PRUNED_PATIENCE_MS = 30_000  # the one node that keeps a position may be restarting
 
 
@@ -35,13 +36,16 @@ class Feed:
         self._doomed_at = inf
 
     async def pages(self) -> AsyncGenerator[Page, None]:
+        pause_ms, began = HEARTBEAT_MS / 2, stopwatch()
         while True:
             self._nodes.check_open()
             self._check_hope()
             link = next((link for link in self._nodes.ranked() if link not in self._tried), None)
             if link is None:
                 self._tried.clear()
-                await asyncio.sleep(HEARTBEAT_MS / 1000)
+                pause_ms = HEARTBEAT_MS if stopwatch() - began > _MAX_PAUSE_MS else min(2 * pause_ms, _MAX_PAUSE_MS)
+                await asyncio.sleep(pause_ms / 1000)
+                began = stopwatch()
                 continue
             try:
                 async with aclosing(self._stint(link)) as stint:

@@ -43,6 +43,10 @@ class Flight:
         return isinstance(self.outcome, list | NeverError)
 
     @property
+    def shed(self) -> bool:
+        return self.refusal in ("busy", "rate_limited")
+
+    @property
     def follows(self) -> bool:
         """It cannot be ordered before its chain's first."""
         return self.chain is not None and self in self.chain.open and self is not self.chain.first
@@ -80,6 +84,7 @@ class Chain:
         self.calls = 0
         self.last: Flight | None = None
         self.broken = False
+        self.missing: set[Flight] = set()  # those whose last copy nearly all nodes have refused for load
 
     @property
     def first(self) -> Flight | None:
@@ -95,5 +100,6 @@ class Chain:
         while flight in self.open:
             ended = (flight.decided and self.first) or flight
             del self.open[ended]
+            self.missing.discard(ended)
             self.calls -= ended.calls
             self.broken = isinstance(flight.outcome, TidewaterError) and bool(self.open)

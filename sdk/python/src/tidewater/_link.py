@@ -16,7 +16,8 @@ _FIRST_REDIAL_MS, _BUSY_REDIAL_MS, _IDLE_REDIAL_MS = 20, 400, 10_000
 HEARTBEAT_MS, _LATE_MS = 250, 100
 # A probe goes with a write after so many with no word from the node, or so long.
 _PROBE_FRAMES, _PROBE_AFTER_MS = 16, 30_000
-# How long its answer may take if the node has another door, and if not.
+_BUSY_GAP_MS, _IDLE_GAP_MS = 125, 1000
+# How long a probe's answer may take if a busy client has another door, and if not.
 _MOVE_MS, _DEAD_MS = 300, 3000
 # Silence is counted in beats and not read off a clock, so that a program that blocks its loop does not blame the node.
 BEAT_MS = 50
@@ -36,9 +37,25 @@ class Listener(Protocol):
     def lost(self, link: "Link") -> None: ...
 
 
+class Pace:
+    """Tells a maker from one of a crowd. Whatever one of those does about a late call, tens of thousands do at once."""
+
+    _gap_ms, _sent_at = float(_IDLE_GAP_MS), -inf
+
+    def note(self) -> None:
+        now = stopwatch()
+        self._gap_ms += (min(now - self._sent_at, _IDLE_GAP_MS) - self._gap_ms) / 4
+        self._sent_at = now
+
+    @property
+    def busy(self) -> bool:
+        return self._gap_ms < _BUSY_GAP_MS
+
+
 class Link:
-    def __init__(self, doors: Doors) -> None:
-        self.doors = doors
+    def __init__(self, doors: Doors, pace: Pace) -> None:
+        self.doors, self._pace = doors, pace
+        self.shed_at = -inf  # when it last said busy
         self.head: Head | None = None  # set while it is connected
         self.lead_ms = 0.0  # the node's clock less the stopwatch
         self.ready_at = self.avoided_until = self.rest_until = 0.0
@@ -71,11 +88,16 @@ class Link:
         """Advice lapses, or one that was lifted unheard could hold a client back for ever."""
         return self._advice if self._advice < inf and self.speaking and now - self._heard_at < ADVICE_LIFE_MS else inf
 
+    @property
+    def strained(self) -> bool:
+        """It has lately said that it is overloaded, which would explain a delay."""
+        return stopwatch() - max(self.shed_at, self._heard_at if self._advice < inf else -inf) < ADVICE_LIFE_MS
+
     def refresh(self) -> None:
         """Has a Head come soon, or a connection be tried soon."""
         now = stopwatch()
         if self.head is None:
-            if now - self._paused_at >= _BUSY_REDIAL_MS:
+            if now - self._paused_at >= _BUSY_REDIAL_MS << min(self._misses, 3):
                 self._hurry.set()
         elif now - self._heard_at > HEARTBEAT_MS + _LATE_MS and not self._beat:
             self._probe_due, self._probed_at, self._overdue_ms = True, now, -BEAT_MS
@@ -117,7 +139,9 @@ class Link:
     @property
     def _patience_ms(self) -> float:
         """A probe waits behind large frames on a thin line, so each miss doubles this."""
-        return ((_MOVE_MS if self.doors.several else _DEAD_MS) + self.doors.connect_ms) * (1 << min(self._misses, 6))
+        quick = self._pace.busy and self.doors.several
+        limit_ms = _DEAD_MS if quick == self.strained else _MOVE_MS if quick else 3 * _DEAD_MS
+        return (limit_ms + self.doors.connect_ms) * (1 << min(self._misses, 6))
 
     def _count_silence(self) -> None:
         self._overdue_ms += BEAT_MS

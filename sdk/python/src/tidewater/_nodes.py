@@ -13,7 +13,7 @@ from ._clock import stopwatch
 from ._doors import Doors, parse_url
 from ._errors import TidewaterError, bad_proof
 from ._genesis import Genesis
-from ._link import Link
+from ._link import Link, Pace
 
 _REGROUP_MS = 1500  # time for every node that is up to be dialled again and answer
 
@@ -24,7 +24,8 @@ class Nodes:
         self.faulty = 0 if via else genesis.faulty  # nothing is known of named nodes, so each one's word counts
         self._urls = via or genesis.committees[-1].urls
         homes = [parse_url(url, f"via[{index}]" if via else f"operators[{index}].client_url") for index, url in enumerate(self._urls)]
-        self.links = [Link(Doors(session, genesis.network, home, self.named)) for home in homes]
+        self.pace = Pace()
+        self.links = [Link(Doors(session, genesis.network, home, self.named), self.pace) for home in homes]
         self.closed = False
 
     def check_open(self) -> None:
@@ -57,10 +58,10 @@ class Nodes:
         return sorted(link.head.time_ms if link.head else 0 for link in self.links)[-1 - self.faulty]
 
     def advice(self) -> float:
-        """Returns the calls a second to keep each account to. It takes f+1 to advise, and few speak unasked, so one's advice has all asked."""
+        """Returns the calls a second to keep each account to, which is finite while f+1 shed load. Few speak unasked, so a busy client asks."""
         now = stopwatch()
         rates = sorted(link.advice(now) for link in self.links)
-        if rates[0] < inf:
+        if rates[0] < inf and self.pace.busy:
             self.refresh()
         return rates[self.faulty]
 

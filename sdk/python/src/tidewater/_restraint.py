@@ -16,6 +16,8 @@ MAX_OPEN_CALLS, _MAX_OPEN_BYTES = 100_000, 256 << 20
 _RESEND_CREDIT = 100  # small, so that a stalled network is not sent its whole backlog twice
 _SCOUT_MS = 1000  # a full window still lets a call out so often, and its receipt shows that the older ones are in no queue
 _STANDSTILL_MS = 3000  # once the oldest call has waited so long, steady accounts are held back too
+# The agreed time passes a listed bundle by less than the first of these, and operators admit nothing once it trails by about the second.
+_CYCLES_MS, MAX_LAG_MS = 900, 2000
 _LOOK_MS = 1  # calls that are made together share one look at the nodes
 
 
@@ -25,7 +27,7 @@ class Restraint:
         self._window, self._throttle = Window(stopwatch(), nodes.genesis.tick_ms), Throttle(stopwatch())
         self._resends, self._watches = Budget(), Budget()
         self.calls = self.size = 0  # of all that is admitted and has no outcome
-        self._answered_at = self._admitted_at = self._disabled_until = 0.0
+        self._answered_at = self._admitted_at = self._disabled_until = self._lag_ms = 0.0
         self._looked_at, self._connected, self._advice, self._aside, self._waited_ms = -inf, False, inf, 0, 0.0
 
     def admit(self, chain: Chain, shares: Sequence[Share], size: int, urgent: bool) -> None:
@@ -41,7 +43,7 @@ class Restraint:
             raise NotSentError("not_enabled", "the network does not take bundles yet")
         if not urgent:
             first, open = chain.first, self.calls - self._aside
-            if chain.broken or (first and self._window.behind(now, open, chain.calls, now - first.made_at, chain.lifetime_ms / 2)):
+            if first and self._behind(now, open, chain, now - first.made_at):
                 raise NotSentError("busy", "earlier calls of the stream are overdue, and new ones would expire behind them")
             if not self._passes(now, open, shares):
                 raise NotSentError("busy", "the network is overloaded or stalled; try again later")
@@ -69,12 +71,25 @@ class Restraint:
         elif code == "not_enabled":
             self._disabled_until = stopwatch() + ADVICE_LIFE_MS
 
+    @property
+    def _overloaded(self) -> bool:
+        """Operators say that they are. Liars and a change of leader make calls wait too, but holding back would then help nobody."""
+        return self._window.overloaded or self._advice < inf
+
+    def _behind(self, now: float, open: int, chain: Chain, waited_ms: float) -> bool:
+        """It is in a queue, or waits for a bundle that is not listed, or for a network that stands still."""
+        if self._overloaded and self._window.behind(now, open, chain.calls, waited_ms, chain.lifetime_ms / 2):
+            return True
+        unlisted = waited_ms - self._lag_ms > max(chain.lifetime_ms / 3, _CYCLES_MS) or waited_ms > chain.lifetime_ms + MAX_LAG_MS
+        return unlisted or chain.broken or (bool(chain.missing) and self._nodes.pace.busy)
+
     def _look(self, now: float) -> None:
         nodes, clock = self._nodes, self._nodes.clock_ms()
         for link in nodes.links:
-            if not link.ready:
+            if not link.ready and not (link.head and link.strained):
                 link.refresh()
         self._looked_at, self._connected, self._advice = now, any(link.head for link in nodes.links), nodes.advice()
+        self._lag_ms = clock + nodes.round_trip_ms() - nodes.final_ms()
         # The oldest flights do not count if they show no queue: they have expired, or a later one has its receipt.
         self._aside, self._waited_ms = 0, 0.0
         for flight in self._flights.values():
@@ -90,4 +105,4 @@ class Restraint:
             self._admitted_at = now
         overloaded = self._window.overloaded
         steady = overloaded and sum(self._throttle.steady(now, *share) for share in shares) == len(shares) and self._waited_ms < _STANDSTILL_MS
-        return (room or steady) and self._throttle.passes(now, self._advice, overloaded, random(), shares)
+        return (room or steady or not self._overloaded) and self._throttle.passes(now, self._advice, overloaded, random(), shares)

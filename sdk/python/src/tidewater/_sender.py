@@ -1,6 +1,7 @@
 """Sees bundles and awaited IDs through to their outcomes. A resend always carries the same bytes, so it can never take a second position."""
 
 import asyncio
+from math import inf
 
 from ._clock import stopwatch
 from ._errors import NotSentError, UnknownOutcomeError
@@ -25,6 +26,7 @@ class Sender:
 
     def launch(self, flight: Flight) -> None:
         flight.made_at = flight.tried_at = stopwatch()
+        self.nodes.pace.note()
         twins = self._by_id.setdefault(flight.id, [])
         if twins:  # two streams can make the very same bundle, and then neither is unsent if the other has left
             flight.wrote = twins[0].wrote
@@ -117,12 +119,16 @@ class Sender:
             return
         # Only the first answer to a copy may make work, or a node could make it at will.
         if link not in flight.refusals and link in flight.wrote:
-            if link in flight.watchers:  # a refused copy leaves no watch
+            if link.advice(stopwatch()) < inf:  # a refused copy leaves no watch
+                flight.watchers.discard(link)
+            elif link in flight.watchers:
                 self.outbox.ask(flight, [link])
             if code == "behind":
                 link.rest_until = stopwatch() + HEARTBEAT_MS
                 self.outbox.queue(flight, [link])
         flight.refusals[link] = code
+        if code == "busy":
+            link.shed_at = stopwatch()
         if code not in (flight.refusal, "timeout") and sum(other == code for other in flight.refusals.values()) > self.nodes.faulty:
             flight.refusal = code
             self.restraint.refused(flight, code)
@@ -136,7 +142,7 @@ class Sender:
             if error := sweep.visit(flight):
                 self.end(flight, error)
         for link in self.nodes.links:
-            if sweep.wants_heads or not link.ready:
+            if not link.head or ((sweep.wants_heads or not link.ready) and not link.strained):
                 link.refresh()
         self.outbox.flush()
         self._sweep_later()

@@ -8,12 +8,12 @@ from ._flight import Chain, Flight
 from ._link import BEAT_MS, Link
 from ._nodes import Nodes
 from ._outbox import WATCHERS, Outbox
-from ._restraint import Restraint
+from ._restraint import MAX_LAG_MS, Restraint
 
 _OVERDUE_MS = 300  # a node that was asked owes a Head after so long, and the receipt once the agreed time is so far past the bundle
 _DOUBT_MS = 1000  # after so long, enough more are asked that one must be honest
 _RESEND_MS = 3000  # TCP loses nothing silently, and resending sooner would only load a slow network
-_MAX_LAG_MS = 2000  # while the feed trails the clock by more, operators may be unable to sign a statement
+_REFUSALS_MS = 500  # a bundle's refusals have come by then
 _PATIENCE_MS = 10_000
 _LANE_PATIENCE_MS = 120_000  # how long a dead lane can hold up the horizon
 
@@ -25,6 +25,8 @@ class Sweep:
         self._nodes, self._outbox, self._restraint = nodes, outbox, restraint
         self._now, self._clock, self._final = stopwatch(), nodes.clock_ms(), nodes.final_ms()
         self._connected = [link for link in nodes.ranked() if link.head]
+        self._shedding = nodes.advice() < inf
+        self._mended: set[Flight] = set()
         self.wants_heads = False
 
     def visit(self, flight: Flight) -> TidewaterError | None:
@@ -40,13 +42,14 @@ class Sweep:
             return None
         elif flight.chain and (flight.refusals or age > _OVERDUE_MS):
             self._resend(flight, flight.chain, age)
-        if not flight.watchers or (age > _OVERDUE_MS and not flight.follows):  # a chain's first will show up a node that withholds receipts
+        # A chain's first will show up a node that withholds receipts.
+        if (not flight.watchers or (age > _OVERDUE_MS and not flight.follows)) and not self._spurned(flight, age):
             self._watch(flight, age)
         return None
 
     def _watch(self, flight: Flight, age: float) -> None:
         count = 1
-        if age > _OVERDUE_MS and not flight.follows:
+        if age > (2 * _DOUBT_MS if any(link.strained for link in flight.watchers) else _OVERDUE_MS) and not flight.follows:
             for link in flight.watchers:
                 link.refresh()
             if age > _DOUBT_MS or not any(self._in_time(link, flight) for link in flight.watchers):
@@ -62,19 +65,40 @@ class Sweep:
 
     def _resend(self, flight: Flight, chain: Chain, age: float) -> None:
         """A bundle that some operator has admitted is relayed, and one that none has holds up its chain."""
-        if len(flight.refusals) >= max(len(self._connected) - self._nodes.faulty, self._nodes.faulty + 1):
-            due = (flight.needed or flight.refusal not in ("busy", "rate_limited")) and age > BEAT_MS << flight.tries - 1
+        rested, cancel = age > BEAT_MS << flight.tries - 1, flight not in chain.open
+        if len(flight.refusals) < max(len(self._connected) - self._nodes.faulty, self._nodes.faulty + 1):
+            due = (cancel or (flight.needed and not flight.follows and not self._shedding)) and age > chain.lifetime_ms / 2
+        elif flight.shed and self._shedding and not cancel:
+            due = self._mend(flight, chain, rested)
         else:
-            due = flight.needed and not flight.follows and age > chain.lifetime_ms / 2
+            due = rested and (flight.needed or not flight.shed)
         if flight.refusal != "not_enabled" and (due or age > _RESEND_MS) and self._restraint.pay_resend(flight):
             flight.tries, flight.tried_at = flight.tries + 1, self._now
             self._outbox.queue(flight, self._connected)
+
+    def _mend(self, flight: Flight, chain: Chain, rested: bool) -> bool:
+        """A busy client sends a refused chain again from its hole, once its last bundle has had time to be refused too. That draws a new lot."""
+        missing, last = chain.missing, chain.last
+        if flight not in self._mended:
+            missing.add(flight)
+            whole = last is None or last in missing or self._now - last.made_at >= _REFUSALS_MS
+            if rested and whole and flight.before not in missing and self._nodes.pace.busy:
+                self._mended |= missing
+                missing.clear()
+        return flight in self._mended
+
+    def _spurned(self, flight: Flight, age: float) -> bool:
+        """Every node has shed the bundle, or seems about to. No receipt is then worth asking for."""
+        if not self._shedding or not flight.chain:
+            return False
+        shed = [flight.refusals.get(link) == "busy" for link in self._connected]
+        return (age < _DOUBT_MS + _OVERDUE_MS and not self._nodes.pace.busy) or (any(shed) if age < _REFUSALS_MS else all(shed))
 
     def _seek_proof(self, flight: Flight) -> TidewaterError | None:
         """While the network stands still nobody can sign a statement. Once there is a sign that it has moved on, 2f+1 are asked, and then all."""
         self.wants_heads = True  # only they show that
         nodes, passed = self._nodes, self._final > flight.expiry
-        flight.passed_at = min(flight.passed_at, self._now) if passed and self._clock - self._final <= _MAX_LAG_MS else inf
+        flight.passed_at = min(flight.passed_at, self._now) if passed and self._clock - self._final <= MAX_LAG_MS else inf
         if (waited := self._now - flight.passed_at) > _PATIENCE_MS:
             may_be_held = flight.chain is not None and flight.refusal != "pruned"
             if not may_be_held or waited > _PATIENCE_MS + _LANE_PATIENCE_MS:
