@@ -49,6 +49,8 @@ That plays 127,000 bundles a second. These are the voter's µs a bundle, with bo
 
 So an operator that trails now has less serial work than one in step. Some of the work has only moved: the stages took 1.7 to 4.8 µs of a late bundle, where they had taken 1.0 to 2.4.
 
+In format 1 `BenchmarkLanes` is level, within its noise of about 10%.
+
 These have no figure by themselves:
 
 - Supplies, and frames that are refused by an operator that is behind, are logged by the link or the door. They are held at once, so all 20 lanes' entries are routine.
@@ -64,6 +66,7 @@ One run each, on a busy machine.
 |---|---|
 | `solo` at 250,000 tx/s on seven cores, with its only door hung for 4 s | The voter was 92% busy at e555d1c, and 48% after the first two changes. Both had collapsed before the fault. |
 | The same at 200,000 on eight cores, in two later builds | The voter was 38 and 39% busy, against 21 and 20% before the fault. The feed's lag was 390 and 383 ms just after. Neither passed: clients had no door, and held back a quarter of that phase's calls. |
+| `solo` at 250,000 on eight cores, with five reversing | The voter was 24 to 32% busy, nothing was refused and p99 was at most 866 ms. It passed the checker. At 400,000 the generators ran a second late on an overloaded machine, and the run collapsed. |
 | `solo` with 101 operators at 150,000, on eight cores | The voter was 39 to 46% busy, where it had been [59 to 85%](generations.md). It passed the checker, with 156 calls refused and a p99 of 0.8 to 1.2 s before that. Generators were 50 ms late. |
 | Five operators of two cores at 180,000, one killed for 30 s, unchecked | Nothing was refused. It was in step 7.8 s after it had opened its log, at its second join. |
 | The same, killed for 8, 22 and 8 s | In step after 3.4, 4.0 and 4.7 s, each at its first join. The last trailed by about 2 s for a second more. |
