@@ -51,3 +51,27 @@ Two unchecked runs of 4612820, on hosts of an older generation, both collapsed a
 
 Each of those causes has had a fix, tested on a model or on one machine, where none of them had shown. Clients also no longer take a long wait for an overload.
 The second question stands, on the same set-up.
+
+### The answer: no collapse, and a lower peak
+
+One unchecked run each of 3291253. Each was back within about 2 s of its trouble's end.
+
+| Case | Offered, tx/s | Ordered |
+|---|---|---|
+| Healthy, with no door machines | 400,000 | All in two runs, at a p99 of 750 and 1,260 ms; 377,000 in a third |
+| Five dead | 400,000 | 385,000, and all from 6 s on, at about 1 s |
+| Five plant cycles; five reverse | 400,000 | 286,000; 275,000 |
+| With doors; without | 1,000,000 | 326,000; 393,000 |
+
+Clients held back 60% while operators refused 1%. With doors no operator shed at all: six slow ones that said `busy` were enough to pin every window.
+Operators whose hosts took over a quarter of their time still did not return, and the five that were restarted were not in step after 12 s.
+
+The loss at each cold start was the lab's. It held every frame until the start, so a Head that was 20 s old set the clients' clocks back. I had blamed the window.
+
+## The fourth question
+
+The crowd's burst has never run at 21 operators. In `solo` each client has one connection, and nothing that it sends reaches the other twenty late or not at all.
+So: what do 21 operators order of 400,000 tx/s from 100,000 clients on 2.1 million TLS connections, and do they keep every promise?
+
+A process may open 20,000 files, so that takes eight doors for each operator and 120 generators. The machines' tunnels take about a core for 35,000 packets a second, and an operator's doors get and send about 220,000.
+So each operator has four door machines of four cores, and each generator has four cores.
