@@ -25,6 +25,22 @@ func TestVotersThatLagDeposeNoLeader(t *testing.T) {
 	w.wantViewChanges(0)
 }
 
+func TestSuccessorsThatAreBehindArePassedOver(t *testing.T) {
+	w := runningWorld(t)
+	w.lagIntake(w.nodes[1:3])
+	died := w.now
+	w.nodes[0].crash()
+	w.run(4 * time.Second)
+	for _, node := range w.nodes[1:3] {
+		node.crash() // their own output is late whoever leads
+	}
+	pause := w.longestPause(died)
+	t.Logf("pause %v", pause)
+	if w.wantViewChanges(1); w.leader().operator != 3 || pause > time.Second {
+		t.Errorf("operator %d leads, after a pause of %v", w.leader().operator, pause)
+	}
+}
+
 // A voter needs every lane of a block, so its vote can be far later than its acks of most lanes.
 func TestVotesThatLagBehindAcksDeposeNoLeader(t *testing.T) {
 	w := running(t, 1, 9)

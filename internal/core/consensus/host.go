@@ -35,6 +35,8 @@ type Host interface {
 	Supported() protocol.Stamp
 	// Certifiable returns the watermark of the lanes as far as a quorum says that it holds them.
 	Certifiable() protocol.Stamp
+	// SupportedBy returns the watermark of the lanes as far as another operator says that it holds them.
+	SupportedBy(operator int) protocol.Stamp
 	// Delay returns how far Supported trails the clock.
 	Delay() time.Duration
 	// Nearest returns the round trip to the nearest peer.

@@ -249,6 +249,8 @@ func (n *node) Certifiable() protocol.Stamp {
 	return slices.Sorted(slices.Values(n.acked[:n.genesis.N()]))[n.genesis.N()-n.genesis.Quorum()]
 }
 
+func (n *node) SupportedBy(operator int) protocol.Stamp { return n.acked[operator] }
+
 func (n *node) Nearest() time.Duration {
 	nearest := time.Hour
 	for peer := range n.genesis.N() {

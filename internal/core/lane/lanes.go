@@ -320,8 +320,17 @@ func (l *Lanes) reach() protocol.Stamp {
 
 // Certifiable returns the watermark of the lanes as far as a quorum acknowledges each.
 func (l *Lanes) Certifiable() protocol.Stamp {
+	return l.watermarkAt(func(lane int) uint64 { return l.ackedBy(lane, l.g.Quorum()) })
+}
+
+// SupportedBy returns the watermark of the lanes as far as one operator acknowledges them.
+func (l *Lanes) SupportedBy(operator int) protocol.Stamp {
+	return l.watermarkAt(func(lane int) uint64 { return l.ackOf(operator, lane) })
+}
+
+func (l *Lanes) watermarkAt(height func(lane int) uint64) protocol.Stamp {
 	return highest(l.g.N()-l.g.F(), l.g.N(), func(lane int) protocol.Stamp {
-		return l.frontierAt(lane, min(l.ackedBy(lane, l.g.Quorum()), l.chains[lane].have.Height))
+		return l.frontierAt(lane, min(height(lane), l.chains[lane].have.Height))
 	})
 }
 

@@ -163,3 +163,16 @@ func TestWhatIsCertifiableIsWhatAQuorumAcknowledges(t *testing.T) {
 		w.lanes.Add(writer.Seal(w.now.Clock, heights(second)))
 	}
 }
+
+func TestWhatAnOperatorSupportsIsWhatItAcknowledges(t *testing.T) {
+	w := newWorld(t)
+	first := w.round(nothing, all...)
+	second := w.round(heights(first), all...)
+	w.pass(time.Second)
+	w.lanes.Add(w.writers[1].Seal(w.now.Clock, heights(second)))
+	for operator, want := range map[int]*Segment{1: second[0], 2: first[0]} {
+		if got := w.lanes.SupportedBy(operator); got != want.Frontier {
+			t.Errorf("operator %d supports %v, want %v", operator, got, want.Frontier)
+		}
+	}
+}
