@@ -52,6 +52,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [A commit in one round](one-round-commit.md) | Built, 60 ms faster, and dropped because it is safe with 5 faulty instead of 8. |
 | [Leaders and timeouts](leaders-and-timeouts.md) | Replacing a dead or slow leader quickly, and no other. |
 | [Lag that all share](shared-lag.md) | Why a surge deposed leader after leader, and how a liar is kept from the seat. |
+| [Waits under liars](waits-under-liars.md) | Where the time goes, what a shorter deadline buys, and why a successor must keep up. |
 | [Charging for entries](charging-for-entries.md) | Putting liars out before a backlog forms, and sparing honest lanes. |
 | [One standing](standing.md) | One table of offences in place of six penalty clocks. |
 | [Rejoining](rejoin.md) | Voting again safely from an old or empty disk. |
