@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"maps"
 	"slices"
 
 	"tidewater/internal/core/lane"
@@ -58,6 +57,7 @@ type sighting struct {
 	stamps    []protocol.Stamp // order.Missing where a lane has none
 	partial   bool             // it was pending at the start, so some stamps are unknown
 	placed    bool
+	forgotten bool           // it is in sightings no longer
 	outOfTurn set.Set        // the lanes that reported it too soon
 	time      protocol.Stamp // the watermark when it was placed
 
@@ -103,7 +103,8 @@ type conduct struct {
 	leavers   []Conduct
 	frontiers []protocol.Stamp
 	sightings map[protocol.Ref]*sighting
-	placed    []*sighting // in order of position, not yet judged
+	recent    pool.Memo[*sighting] // of each run's first unit, in front of sightings
+	placed    []*sighting          // in order of position, not yet judged
 	previous  *sighting
 	sorted    []protocol.Stamp
 	inquiry   *inquiry
@@ -126,6 +127,26 @@ func (c *conduct) sighting(ref protocol.Ref) *sighting {
 	return s
 }
 
+// reported returns the sighting of a report's unit.
+func (c *conduct) reported(r laneReport) *sighting {
+	if r.index > 0 {
+		return c.sighting(*c.naming.Of(r.tx()))
+	}
+	s, known := c.recent.Get(r.run.Number())
+	if !known || s.forgotten {
+		s = c.sighting(*c.naming.Of(r.tx()))
+		c.recent.Put(r.run.Number(), s)
+	}
+	return s
+}
+
+func (c *conduct) forget(ref protocol.Ref) {
+	if s := c.sightings[ref]; s != nil {
+		s.forgotten = true
+		delete(c.sightings, ref)
+	}
+}
+
 func (c *conduct) markPartial(ref protocol.Ref) { c.sighting(ref).partial = true }
 
 func (c *conduct) noteForks(forks []*lane.Fork) {
@@ -138,7 +159,10 @@ func (c *conduct) noteForks(forks []*lane.Fork) {
 
 // noteReports records a block's stamps, but for those that the ledger skipped.
 func (c *conduct) noteReports(lanes [][]*lane.Segment, skipped []ledger.Skip, naming ledger.Naming) {
-	c.naming = naming
+	if naming != c.naming {
+		c.naming = naming
+		c.recent.Clear()
+	}
 	for i, segments := range lanes {
 		for _, segment := range segments {
 			c.frontiers[i] = max(c.frontiers[i], segment.Frontier)
@@ -148,10 +172,10 @@ func (c *conduct) noteReports(lanes [][]*lane.Segment, skipped []ledger.Skip, na
 	for r := range reportsOf(lanes, skipped) {
 		if r.skipped == ledger.OutOfTurn {
 			c.operators[r.lane].OutOfTurn++
-			c.sighting(*naming.Of(r.tx)).outOfTurn.Add(r.lane)
+			c.reported(r).outOfTurn.Add(r.lane)
 		} else if r.skipped != 0 {
 			continue
-		} else if s := c.sighting(*naming.Of(r.tx)); s.stamps[r.lane] == order.Missing {
+		} else if s := c.reported(r); s.stamps[r.lane] == order.Missing {
 			s.stamps[r.lane] = r.stamp
 		}
 	}
@@ -172,7 +196,7 @@ func (c *conduct) noteOutput(sealed *ledger.Sealed, origins []origin) {
 	}
 	for len(c.placed) > 0 && c.placed[0].time+grace < sealed.Result.Time {
 		c.judge(c.placed[0], true)
-		delete(c.sightings, c.placed[0].ref)
+		c.forget(c.placed[0].ref)
 		c.placed = c.placed[1:]
 	}
 }
@@ -187,7 +211,11 @@ func pendingNames(orderer *ledger.Orderer) map[protocol.Ref]bool {
 
 // sweep forgets the references that will never take a position.
 func (c *conduct) sweep(pending map[protocol.Ref]bool) {
-	maps.DeleteFunc(c.sightings, func(ref protocol.Ref, s *sighting) bool { return !s.placed && !pending[ref] })
+	for ref, s := range c.sightings {
+		if !s.placed && !pending[ref] {
+			c.forget(ref)
+		}
+	}
 }
 
 // judge counts one transaction. Unless its grace is over, a missing report

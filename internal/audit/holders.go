@@ -20,7 +20,7 @@ func (c *conduct) noteHolders(b *consensus.Block) {
 		if c.committee != nil {
 			for _, s := range c.placed {
 				c.judge(s, false)
-				delete(c.sightings, s.ref)
+				c.forget(s.ref)
 			}
 			c.placed, c.leavers = nil, append(c.leavers, c.operators[seat])
 		}

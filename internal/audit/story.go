@@ -125,7 +125,7 @@ func (n *narrator) note(lanes [][]*lane.Segment, orderer *ledger.Orderer, ordere
 	n.unnamed = !ordered.Naming.ByID(protocol.Ref(n.ID))
 	for r := range reportsOf(lanes, ordered.Skipped) {
 		switch listed := &n.Reports[r.lane]; {
-		case !n.holds(r.tx):
+		case !n.holds(r.tx()):
 		case r.skipped == 0 && listed.Stamp == 0:
 			listed.Stamp, listed.Late = r.stamp, n.Fate != Open
 		case r.skipped != 0 && listed.Skipped == "":

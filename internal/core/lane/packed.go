@@ -46,6 +46,14 @@ type named struct {
 	stubs  []byte // of the message, if it spells them out, until the first look
 }
 
+// WarmAhead starts to load a run that a pass over entries will soon reach.
+func WarmAhead(entries []Entry, at int) {
+	if at += 16; at < len(entries) {
+		entries[at].Run.WarmName()
+		entries[at].Run.Warm()
+	}
+}
+
 // Pack appends s to b, mentioning each run in the form that the caller picks.
 func (s *Segment) Pack(b []byte, form func(entry int) pool.Form) []byte {
 	b = binary.AppendUvarint(s.Append(b), uint64(len(s.Entries)))
@@ -66,7 +74,14 @@ func (s *Segment) Pack(b []byte, form func(entry int) pool.Form) []byte {
 // ReadPacked reads what Pack wrote, and checks that the stamps rise to at most
 // the frontier. It does not check the signature.
 func ReadPacked(r *protocol.Reader, g *protocol.Genesis) *Packed {
-	p := &Packed{bytes: r.Len()}
+	p := new(Packed)
+	p.Read(r, g)
+	return p
+}
+
+// Read is ReadPacked in the room of an earlier Packed, whose Segment is not harmed.
+func (p *Packed) Read(r *protocol.Reader, g *protocol.Genesis) {
+	*p = Packed{bytes: r.Len(), named: p.named[:0], missing: p.missing[:0]}
 	p.Header = ReadHeader(r, g)
 	count := r.Fit(r.Uvarint(), 1+pool.ShortSize, MaxSegmentTxs)
 	p.entries, p.keys = make([]Entry, count), make([]pool.Key, count)
@@ -102,7 +117,6 @@ func ReadPacked(r *protocol.Reader, g *protocol.Genesis) *Packed {
 		}
 	}
 	p.Hash = p.Sum()
-	return p
 }
 
 // setName gives an entry its whole name.
@@ -242,6 +256,15 @@ func (p *Packed) GuessOn(in *pool.Pool) {
 // Lookup offers every entry that lacks its run to find, which returns the run
 // or nil. It reports whether all are now found.
 func (p *Packed) Lookup(find func(pool.Name) *pool.Run) bool {
+	p.listMissing()
+	p.missing = slices.DeleteFunc(p.missing, func(i int) bool {
+		p.entries[i].Run = p.Usable(find(p.name(i)))
+		return p.entries[i].Run != nil
+	})
+	return len(p.missing) == 0
+}
+
+func (p *Packed) listMissing() {
 	if !p.looked {
 		p.draftSpelled()
 		for i := range p.entries {
@@ -251,10 +274,23 @@ func (p *Packed) Lookup(find func(pool.Name) *pool.Run) bool {
 		}
 		p.looked = true
 	}
-	p.missing = slices.DeleteFunc(p.missing, func(i int) bool {
-		p.entries[i].Run = p.Usable(find(p.name(i)))
-		return p.entries[i].Run != nil
-	})
+}
+
+// LookupIn is Lookup in an index, which finds many at once far sooner.
+func (p *Packed) LookupIn(index *pool.Index) bool {
+	p.listMissing()
+	var names [guessSpan / 4]pool.Name
+	var runs [len(names)]*pool.Run
+	for part := range slices.Chunk(p.missing, len(names)) {
+		for i, entry := range part {
+			names[i] = p.name(entry)
+		}
+		index.FindEach(names[:len(part)], runs[:])
+		for i, entry := range part {
+			p.entries[entry].Run = p.Usable(runs[i])
+		}
+	}
+	p.missing = slices.DeleteFunc(p.missing, p.found)
 	return len(p.missing) == 0
 }
 

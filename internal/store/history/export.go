@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 
+	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/store/wal"
 	"tidewater/protocol"
@@ -30,8 +31,9 @@ const (
 	frameRuns      = 8
 	frameCondensed = 9
 
-	// forgetAfter bounds the transactions in the runs that both ends remember.
-	forgetAfter = 1 << 20
+	// These bound the runs that both ends remember, and their transactions.
+	maxRememberedRuns = 1 << 18
+	maxRememberedTxs  = 1 << 20
 )
 
 var errDone = errors.New("the export is complete")
@@ -46,6 +48,7 @@ type Writer struct {
 	started bool   // a checkpoint has been sent since the last hole
 	forks   map[[2]uint64]bool
 	sent    map[*pool.Run]pool.Form
+	recent  pool.Memo[pool.Form] // in front of sent
 	sentTxs int
 	buffer  []byte
 }
@@ -73,7 +76,8 @@ func (e *Writer) Write(b Block) error {
 			_ = e.frame(frameParent, b.Parent.Append(nil))
 		}
 	}
-	if e.next = b.Block.Height + 1; e.sentTxs > forgetAfter {
+	if e.next = b.Block.Height + 1; e.sentTxs > maxRememberedTxs || len(e.sent) > maxRememberedRuns {
+		e.recent.Clear()
 		clear(e.sent)
 		e.sentTxs = 0
 		_ = e.frame(frameForget, nil)
@@ -84,7 +88,10 @@ func (e *Writer) Write(b Block) error {
 				e.condense(s, b.Block.Watermark())
 				continue
 			}
-			e.buffer = s.Pack(e.buffer[:0], func(i int) pool.Form { return e.form(s.Entries[i].Run, s.Spelling()) })
+			e.buffer = s.Pack(e.buffer[:0], func(i int) pool.Form {
+				lane.WarmAhead(s.Entries, i)
+				return e.form(s.Entries[i].Run, s.Spelling())
+			})
 			_ = e.frame(frameSegment, e.buffer)
 		}
 	}
@@ -117,7 +124,10 @@ func (e *Writer) frame(kind byte, data []byte) error {
 }
 
 func (e *Writer) form(run *pool.Run, spelling pool.Form) pool.Form {
-	if e.sent[run] >= spelling {
+	if form, _ := e.recent.Get(run.Number()); form >= spelling {
+		return pool.Named
+	}
+	if e.recent.Put(run.Number(), spelling); e.sent[run] >= spelling {
 		return pool.Named
 	}
 	e.sent[run] = spelling

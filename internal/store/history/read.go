@@ -35,10 +35,11 @@ func (b Block) lacksCheckpoint() bool {
 
 type reader struct {
 	g    *protocol.Genesis
-	runs map[pool.Name]*pool.Run
-	// recent is in front of runs. All lanes name a run at about the same time, and the map is far too large for the caches.
-	recent [1 << 16]*pool.Run
-	next   Block
+	runs *pool.Index
+	next Block
+	// A segment keeps no part of these, so each uses the same room.
+	packed       lane.Packed
+	segmentFrame bytes.Buffer
 
 	// These are for condensed frames, which are refused if stubs is nil.
 	stubs    *Stubs
@@ -46,16 +47,6 @@ type reader struct {
 	position uint64
 	expanded int
 	feedErr  error
-}
-
-func (d *reader) slot(name pool.Name) **pool.Run { return &d.recent[uint16(name.Key)] }
-
-func (d *reader) find(name pool.Name) *pool.Run {
-	slot := d.slot(name)
-	if *slot == nil || (*slot).Name() != name {
-		*slot = d.runs[name]
-	}
-	return *slot
 }
 
 // Read decodes what one Writer or several in turn wrote, and calls visit for each block in order. It
@@ -78,9 +69,9 @@ func readOne(in io.Reader, g *protocol.Genesis, stubs *Stubs, visit func(Block) 
 	if _, err := io.ReadFull(in, start); err != nil || string(start) != magic+string(rune(Version)) {
 		return errors.Join(fmt.Errorf("not an export of reports of version %d", Version), err)
 	}
-	d := &reader{g: g, stubs: stubs, runs: map[pool.Name]*pool.Run{}, next: Block{Segments: make([][]*lane.Segment, g.N())}}
+	d := &reader{g: g, stubs: stubs, runs: pool.NewIndex(), next: Block{Segments: make([][]*lane.Segment, g.N())}}
 	for {
-		kind, data, err := readFrame(in)
+		kind, data, err := d.readFrame(in)
 		if err != nil {
 			return err
 		}
@@ -102,14 +93,17 @@ func readOne(in io.Reader, g *protocol.Genesis, stubs *Stubs, visit func(Block) 
 	}
 }
 
-func readFrame(in io.Reader) (kind byte, data []byte, err error) {
+func (d *reader) readFrame(in io.Reader) (kind byte, data []byte, err error) {
 	var head [5]byte
 	if _, err = io.ReadFull(in, head[:]); err == nil {
 		size := int64(binary.BigEndian.Uint32(head[1:]))
 		if size > maxFrameBytes {
 			return 0, nil, fmt.Errorf("a frame of the reports has %d bytes, over the limit of %d", size, maxFrameBytes)
 		}
-		buffer := bytes.NewBuffer(make([]byte, 0, min(size, 1<<16)+bytes.MinRead))
+		buffer := &d.segmentFrame
+		if buffer.Reset(); head[0] != frameSegment {
+			buffer = bytes.NewBuffer(make([]byte, 0, min(size, 1<<16)+bytes.MinRead))
+		}
 		if _, err = io.CopyN(buffer, in, size); err == nil {
 			return head[0], buffer.Bytes(), nil
 		}
@@ -145,28 +139,25 @@ func (d *reader) frame(kind byte, r *protocol.Reader) {
 	case frameFork:
 		d.next.Forks = append(d.next.Forks, lane.ReadFork(r, d.g))
 	case frameForget:
-		clear(d.runs)
-		clear(d.recent[:])
+		d.runs = pool.NewIndex()
 	default:
 		r.Fail(fmt.Errorf("unknown frame %d", kind))
 	}
 }
 
 func (d *reader) segment(r *protocol.Reader) {
-	packed := lane.ReadPacked(r, d.g)
-	if r.Err() != nil {
+	packed := &d.packed
+	if packed.Read(r, d.g); r.Err() != nil {
 		return
 	}
 	for draft := range packed.Drafts() {
-		if known := d.runs[draft.Name()]; known == nil || known.Bare {
-			d.runs[draft.Name()], *d.slot(draft.Name()) = detach(draft), draft
-		}
+		d.runs.Add(detach(draft))
 	}
-	if !packed.Lookup(d.find) {
+	if !packed.LookupIn(d.runs) {
 		r.Fail(errors.New("a segment names a run that was not sent"))
 		return
 	}
-	s, err := packed.Unpack(func(draft *pool.Run) *pool.Run { return d.find(draft.Name()) })
+	s, err := packed.Unpack(func(draft *pool.Run) *pool.Run { return d.runs.Find(draft.Name()) })
 	if r.Fail(err); err == nil {
 		d.next.Segments[s.Lane] = append(d.next.Segments[s.Lane], s)
 	}

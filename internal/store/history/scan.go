@@ -3,7 +3,6 @@ package history
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync"
 
@@ -28,9 +27,10 @@ type Scanner struct {
 	Final      func(*consensus.Block, *protocol.Certificate) error
 	Checkpoint func(*Checkpoint)
 
-	runs    map[wal.Loc]*pool.Run
+	runs    runsByAddress
 	parts   []wal.Record // of the checkpoint that comes next
 	outline bool         // runs are left empty, and segments without entries
+	stubs   bool         // only the header of a bundle is read, which is all that segments sign
 	trusted wal.Loc      // unless zero, an outline takes the segments from here on to have their runs
 }
 
@@ -38,7 +38,7 @@ type Scanner struct {
 // runs lie before that address: no mark passes the runs of one still needed.
 func (s *Scanner) Scan(log *wal.Log, from wal.Loc) error {
 	if s.runs == nil {
-		s.runs = map[wal.Loc]*pool.Run{}
+		s.runs = runsByAddress{}
 	}
 	if s.Hurry {
 		return log.ScanAhead(from, wal.KindRun, wal.KindFork, s.prepare)
@@ -102,7 +102,7 @@ func (s *Scanner) checkpoint(record wal.Record) error {
 		return nil
 	}
 	if err == nil {
-		maps.DeleteFunc(s.runs, func(loc wal.Loc, _ *pool.Run) bool { return loc < c.Mark })
+		s.runs.forgetBelow(c.Mark)
 		s.Checkpoint(c)
 	}
 	return err
@@ -156,11 +156,16 @@ var itemBuffers = sync.Pool{New: func() any { return new([pool.MaxRun]pool.Item)
 func (s *Scanner) readRun(record wal.Record) (run loggedRun, err error) {
 	buffer := itemBuffers.Get().(*[pool.MaxRun]pool.Item)
 	defer itemBuffers.Put(buffer)
-	var offsets [pool.MaxRun]uint32
 	var earlier wal.Loc
 	r, count := open(record), 0
 	for ; r.Len() > 0 && r.Err() == nil && count < pool.MaxRun; count++ {
 		tag := r.Uint8()
+		if !s.stubs {
+			run.offsets = append(run.offsets, 0)
+			if tag == tagBody || tag == tagBundleBody {
+				run.offsets[count] = uint32(len(record.Data) - r.Len())
+			}
+		}
 		if tag == tagLogged {
 			earlier += wal.Loc(r.Varint())
 			run.borrowed, buffer[count] = append(run.borrowed, borrowedItem{count, earlier, r.Uvarint()}), pool.Item{}
@@ -170,12 +175,14 @@ func (s *Scanner) readRun(record wal.Record) (run loggedRun, err error) {
 		case tag == tagBody && s.outline:
 			r.Tx()
 		case tag == tagBody:
-			offsets[count] = uint32(len(record.Data) - r.Len())
 			buffer[count] = pool.ReadItem(r, s.Genesis, pool.Bodies)
 		case tag == tagBundleBody && s.outline:
 			r.Bundle()
+		case tag == tagBundleBody && s.stubs:
+			if bundle := r.Bundle(); r.Err() == nil {
+				buffer[count] = pool.HeaderItem(bundle.Header())
+			}
 		case tag == tagBundleBody:
-			offsets[count] = uint32(len(record.Data) - r.Len())
 			buffer[count] = pool.ReadLoggedBundle(r, s.Genesis)
 		case tag == tagBundleStub:
 			buffer[count] = pool.ReadItem(r, s.Genesis, pool.BundleStub)
@@ -192,7 +199,7 @@ func (s *Scanner) readRun(record wal.Record) (run loggedRun, err error) {
 	if s.outline {
 		return run, nil
 	}
-	if run.offsets = slices.Clone(offsets[:count]); run.borrowed == nil {
+	if run.borrowed == nil {
 		run.draft = pool.Draft(buffer[:count]...)
 	} else {
 		run.items = slices.Clone(buffer[:count])
@@ -203,7 +210,7 @@ func (s *Scanner) readRun(record wal.Record) (run loggedRun, err error) {
 func (s *Scanner) run(logged loggedRun, loc wal.Loc) {
 	oldest := loc
 	for _, b := range logged.borrowed {
-		if run := s.runs[b.record]; run != nil && s.outline {
+		if run := s.runs.get(b.record); run != nil && s.outline {
 			oldest = min(oldest, b.record)
 		} else if run != nil && b.place < uint64(len(run.Txs)) {
 			logged.items[b.index], oldest = run.Txs[b.place].Stub(), min(oldest, b.record)
@@ -212,8 +219,9 @@ func (s *Scanner) run(logged loggedRun, loc wal.Loc) {
 		}
 	}
 	if s.outline {
-		s.runs[loc] = new(pool.Run)
-		s.runs[loc].SetRecord(loc, oldest)
+		run := new(pool.Run)
+		run.SetRecord(loc, oldest)
+		s.runs.set(loc, run)
 		return
 	}
 	if logged.items != nil {
@@ -227,12 +235,12 @@ func (s *Scanner) run(logged loggedRun, loc wal.Loc) {
 	if run.Bare == logged.draft.Bare { // or else later segments must go on naming the record that has its stubs
 		run.SetRecord(loc, oldest)
 	}
-	for i, tx := range run.Txs {
-		if offset := logged.offsets[i]; offset != 0 {
+	for i, offset := range logged.offsets {
+		if tx := run.Txs[i]; offset != 0 {
 			tx.Loc, tx.Record, tx.Place = loc+wal.Loc(offset), loc, uint16(i)
 		}
 	}
-	s.runs[loc] = run
+	s.runs.set(loc, run)
 }
 
 func (s *Scanner) segment(r *protocol.Reader, at wal.Loc) {
@@ -247,11 +255,16 @@ func (s *Scanner) segment(r *protocol.Reader, at wal.Loc) {
 	for i := range entries {
 		stamp += protocol.Stamp(r.Uvarint())
 		loc += wal.Loc(r.Varint())
-		if entries[i] = (lane.Entry{Stamp: stamp, Run: s.runs[loc]}); entries[i].Run == nil || entries[i].Run.Oldest() == 0 {
+		if entries[i] = (lane.Entry{Stamp: stamp, Run: s.runs.get(loc)}); entries[i].Run == nil {
 			return
 		}
-		// The run may have been logged again since, with its bodies, but the entry names this record.
-		at = min(at, loc, entries[i].Run.Oldest())
+		at = min(at, loc) // the run may have been logged again since, with its bodies, but the entry names this record
+	}
+	for i, entry := range entries {
+		lane.WarmAhead(entries, i)
+		if at = min(at, entry.Run.Oldest()); at == 0 {
+			return
+		}
 	}
 	if s.outline {
 		s.Segment(&lane.Segment{Header: h, Hash: h.Sum(), Oldest: at})

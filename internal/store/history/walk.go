@@ -35,7 +35,7 @@ type Walker struct {
 // order. In outline it hashes no transaction, and its segments have no entries.
 func NewWalker(g *protocol.Genesis, from uint64, outline bool, visit func(Block) error) *Walker {
 	w := &Walker{from: from, visit: visit, last: consensus.GenesisBlock(g.N()), segments: map[protocol.Hash]*lane.Segment{}}
-	w.scanner = Scanner{Genesis: g, Resolve: detach, Final: w.final, Checkpoint: w.pass, outline: outline, runs: map[wal.Loc]*pool.Run{},
+	w.scanner = Scanner{Genesis: g, Resolve: detach, Final: w.final, Checkpoint: w.pass, outline: outline, stubs: true, runs: runsByAddress{},
 		Segment: func(s *lane.Segment) { w.segments[s.Hash] = s },
 		Fork:    func(f *lane.Fork) { w.forks = append(w.forks, f) }}
 	return w
