@@ -40,7 +40,7 @@ func (s *Sender) PrepareAwait(ids []protocol.ID, done func([]Outcome)) (*Flight,
 
 // seekProof asks for statements once f has expired. While the network stands still nobody can sign one, and each node
 // that is asked will send the receipts too. So it asks f+1, of whom one will tell, until there is a sign that it has moved on.
-// Then it asks 2f+1, of whom f+1 will answer, and after that all, each second that the network is past it. In an overload it always tries f+1 first.
+// Then it asks 2f+1, of whom f+1 will answer, and after that all, each second that the network is past it. In an overload it always tries f+1 first, and backs off.
 func (s *Sender) seekProof(f *Flight, now time.Time) {
 	clock, expiry := s.Clock(now), f.nextExpiry()
 	switch {
@@ -59,8 +59,8 @@ func (s *Sender) seekProof(f *Flight, now time.Time) {
 	}
 	nodes, again, upset := len(s.links), now.Sub(q.asked) >= alarmAfter, s.upset.After(q.asked)
 	switch sign := passed || len(q.statements) > 0; {
-	case now.Sub(q.asked) < 2*protocol.Heartbeat: // the answers may be on their way
-		return
+	case now.Sub(q.asked) < 2*protocol.Heartbeat, now.Sub(q.asked) < blindWait<<min(q.rounds, 2) && s.shedding(now):
+		return // the answers may be on their way
 	case passed && q.asked.IsZero() && s.shedding(now):
 		nodes = s.Vouchers()
 	case sign && q.rounds == 0:

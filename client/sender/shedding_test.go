@@ -104,3 +104,18 @@ func TestTrapAFewSlowOperatorsAndALittleSheddingPinNoWindow(t *testing.T) {
 		t.Errorf("it held back %d calls of %d", v.notSent, v.nonce)
 	}
 }
+
+func TestLateProofsAreAskedForEverMoreSlowlyInAnOverload(t *testing.T) {
+	v := newVenue(t, 5, near)
+	v.advising, v.judge = true, shedAll
+	v.run(time.Second, 0)
+	v.place(1)
+	for range 10 * time.Second / step {
+		v.frozen = v.began // no node can sign a statement, and yet the client has seen the expiry pass
+		v.view.time = protocol.StampOf(v.now)
+		v.run(step, 0)
+	}
+	if v.asked == 0 || v.asked > 2+3+5 {
+		t.Errorf("it asked %d times", v.asked)
+	}
+}

@@ -49,7 +49,8 @@ export class Quest {
     const now = performance.now(), { faulty, links } = nodes, passed = nodes.time() > expiry, sign = passed || this.#statements.size > 0;
     const again = now - this.#askedAt >= ASK_AGAIN_MS, newcomer = links.some(({ readyAt }) => readyAt > this.#askedAt);
     let count = 0;
-    if (now - this.#askedAt < ASK_AGAIN_MS / 2) return 0; // The answers may be on their way.
+    // The answers may be on their way.
+    if (now - this.#askedAt < ASK_AGAIN_MS * (nodes.shedding() ? 2 << Math.min(this.#rounds, 2) : 0.5)) return 0;
     if (passed && this.#askedAt === -Infinity && nodes.shedding()) count = faulty + 1;
     else if (sign && this.#rounds === 0) count = 2 * faulty + 1;
     else if (sign && again && (passed || newcomer || this.#rounds === 1)) count = links.length; // A statement may be a liar's.

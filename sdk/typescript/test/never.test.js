@@ -44,7 +44,7 @@ test("trap: one operator, however often it says so, and operators of two committ
 test("trap: a proof is not given up while the network stands still, nor asked for again", (t) => {
   let now = 0, time = 0;
   t.mock.method(performance, "now", () => now);
-  const nodes = { faulty: 1, links: Array(5).fill({ readyAt: 0 }), now: () => now, time: () => time }, quest = new Quest(), expiry = 2000;
+  const nodes = { faulty: 1, shedding: () => false, links: Array(5).fill({ readyAt: 0 }), now: () => now, time: () => time }, quest = new Quest(), expiry = 2000;
   const run = (ms, timeOf) => {
     const asked = [];
     for (const end = now + ms; now < end; now += 50) {
