@@ -28,6 +28,18 @@ An ID gives only a span of time. So a lookup reads the indexes of all volumes fr
 The plan had a hook in the archive, where it answers `pruned`. But its readers hold the desk's permits, which live receipts and pages need too, so a bucket that hung would have stopped those.
 The desk now gives the permit back first, and asks the bucket under permits of its own. Exports of reports still share theirs.
 
+### Under load
+
+Five operators and ten streams shared 16 cores, at 150,000 tx/s in bundles of 30 calls of 76 bytes. One operator uploaded to SeaweedFS on other cores, which was then paused. Each row is one run, in windows of 10 s, and no call was missed.
+
+| Bucket | Its operator's cores | Another's | p50 | p99 |
+|---|---|---|---|---|
+| Taking uploads | 1.09 to 1.19 | 0.61 | 28 ms | 50 to 52 ms |
+| Paused, in the same run | 0.73 | 0.62 | 28 ms | 49 ms |
+| None | 0.50 to 0.56 | 0.48 to 0.55 | 22 to 23 ms | 37 to 39 ms |
+
+Pausing changed no wait. The two runs differ by 5 ms, and so do their operators with no bucket, by a fifth of their processor time. The rest of the machine was busy, so that gap is not shown to be the bucket's, nor shown not to be.
+
 ## What went wrong
 
 - The uploader and the confirmer kept separate accounts. After a listing that left a name out, the uploader wrote that volume again, over one that was confirmed. Both now share the uploader's.
