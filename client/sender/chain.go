@@ -34,7 +34,7 @@ type Chain struct {
 	calls       int       // in those
 	broken      bool      // one has died, and those may follow it
 	hole        *Flight   // the first that is missing, or nil
-	queued      time.Time // when it last waited for half its life in an overload
+	queued      time.Time // when the overload last showed itself to be deep
 	disabled    time.Time // until when operators are taken to refuse all bundles
 }
 
@@ -54,11 +54,10 @@ func (s *Sender) Admit(c *Chain, calls []protocol.UnsignedCall, now time.Time) e
 	g := s.gate(len(calls), life, now)
 	// Liars and a change of leader make calls wait too, but then they are listed, and holding back would help nobody.
 	// Nor would it while operators shed a little and answer promptly: a refusal stops its own chain, and that is enough.
-	if c.first != nil && now.Sub(c.first.created) > life/2 && (s.window.Overloaded() || s.shedding(now)) {
+	if s.window.Refusing() || c.first != nil && now.Sub(c.first.created) > life/2 && (s.window.Overloaded() || s.shedding(now)) {
 		c.queued = now
 	}
-	overloaded := now.Sub(c.queued) < life || g.advice < advice.AccountLimit/2 ||
-		c.first != nil && c.first.bundle.shed() && s.widely(c.first, c.first.items[0].shedders)
+	overloaded := now.Sub(c.queued) < life || g.advice < advice.AccountLimit/2
 	if g.room = g.room || !overloaded; c.first != nil && !s.config.IgnoreAdvice {
 		waited := now.Sub(c.first.created)
 		if overloaded && s.window.Behind(g.at, s.open-s.aside, c.calls, waited, life/2) || s.blocked(c, life, waited) {

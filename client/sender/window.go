@@ -69,6 +69,9 @@ func (s *Sender) passes(g *gate, lot uint32, shares []advice.Share) bool {
 // noteBusy tells the window of an item, once, when more nodes than can lie have said busy.
 func (s *Sender) noteBusy(it *item, now time.Time) {
 	f := it.flight
+	if f.bundle != nil && !s.widely(f, it.shedders) {
+		return // the others will have it ordered
+	}
 	if !it.busy && !s.config.ForStrangers && f.refusals != nil && occurrences(s.refusalsOf(it), protocol.CodeBusy) >= s.enough(f) {
 		it.busy = true
 		for range f.width() {

@@ -83,6 +83,9 @@ func (w *Window) Behind(now time.Duration, open, own int, first, slack time.Dura
 // Overloaded reports whether operators have lately said busy, and the window has been full since.
 func (w *Window) Overloaded() bool { return w.overloaded }
 
+// Refusing reports whether operators have lately refused over one call for ten receipts.
+func (w *Window) Refusing() bool { return w.overloaded && 10*w.refused > w.rate }
+
 func (w *Window) blamed() bool {
 	return w.overloaded && (w.offer.surging() || w.refused > manyRefusals*w.rate)
 }

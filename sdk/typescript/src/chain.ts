@@ -35,7 +35,7 @@ export class Chain {
   readonly #missing = new Set<Parcel>();
   /** Until when operators are taken to refuse all bundles. */
   #disabledUntil = 0;
-  /** When it last waited for half its life in an overload. */
+  /** When the overload last showed itself to be deep. */
   #queuedAt = -Infinity;
   #linking: Promise<void> = Promise.resolve();
   #look: { at: number; outlook: Outlook; connected: boolean; skewMs: number; lagMs: number } | undefined;
@@ -58,8 +58,8 @@ export class Chain {
       const [first] = this.#open, { restraint, open } = sender;
       const waitedMs = now - (first?.linkedAt ?? now);
       // While operators shed a little and answer promptly, a refusal stops its own chain, and that is enough.
-      if (outlook.overloaded && waitedMs > this.lifetimeMs / 2) this.#queuedAt = now;
-      const queued = now - this.#queuedAt < this.lifetimeMs || outlook.advice < DEEP_ADVICE || first?.shed === true;
+      if (outlook.refusing || (outlook.overloaded && waitedMs > this.lifetimeMs / 2)) this.#queuedAt = now;
+      const queued = now - this.#queuedAt < this.lifetimeMs || outlook.advice < DEEP_ADVICE;
       if (first && !restraint.ignoreAdvice && ((queued && restraint.behind(outlook, open, this.#calls, waitedMs, this.lifetimeMs / 2)) || this.#blocked(waitedMs, lagMs))) {
         throw notSent("busy", "earlier calls of the stream are overdue, and new ones would expire behind them");
       }

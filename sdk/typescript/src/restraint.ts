@@ -2,6 +2,7 @@
 import { Budget } from "./budget.js";
 import type { Flight, Pending } from "./flight.js";
 import type { Link, Nodes } from "./nodes.js";
+import { widelyRefused } from "./releases.js";
 import { lotOf, type Share, shareOf, Throttle } from "./throttle.js";
 import { CallWindow, WINDOW_FLOOR } from "./window.js";
 
@@ -23,6 +24,7 @@ export interface Outlook {
   advice: number;
   /** Operators say that they are. Liars and a change of leader make calls wait too, but holding back would then help nobody. */
   overloaded: boolean;
+  refusing: boolean;
   /** The open calls that the window does not count, and the wait of the oldest that it does. */
   aside: number;
   waitedMs: number;
@@ -46,7 +48,8 @@ export class Restraint {
   outlook(): Outlook {
     const { nodes } = this;
     const cutOff = nodes.regrouping() || nodes.links.every(({ connection }) => !connection);
-    return { jammed: this.#jammed(), cutOff, advice: nodes.advice(), overloaded: this.#window.overloaded || nodes.shedding(), ...this.#queue() };
+    const { overloaded, refusing } = this.#window;
+    return { jammed: this.#jammed(), cutOff, advice: nodes.advice(), refusing, overloaded: overloaded || nodes.shedding(), ...this.#queue() };
   }
 
   /** Returns what is not to be sent of a new flight of transactions, while `open` other calls await an outcome. */
@@ -109,6 +112,7 @@ export class Restraint {
   busy(pending: Pending): void {
     const { genesis, links } = this.nodes, codes = [...pending.refusals?.values() ?? []];
     if (pending.busy || codes.filter((code) => code === "busy").length < Math.min(genesis.faulty + 1, links.length)) return;
+    if (pending.flight.bundle && !widelyRefused(this.nodes, pending)) return; // The others will have it ordered.
     pending.busy = true;
     this.#window.busy(performance.now(), pending.flight.bundle?.parcel.count);
   }

@@ -86,6 +86,11 @@ export class CallWindow {
     return this.#overloaded;
   }
 
+  /** Operators have lately refused over one call for ten receipts. */
+  get refusing(): boolean {
+    return this.overloaded && 10 * this.#refused > this.#rate;
+  }
+
   get #blamed(): boolean {
     return this.#overloaded && (this.#offer.surging || this.#refused > MANY_REFUSALS * this.#rate);
   }
