@@ -124,9 +124,10 @@ func (a *Archive) findVanished() {
 		e, held := a.held.find(position)
 		return held && e.table.oldest >= wal.FirstVolume
 	}
+	spoilt := slices.ContainsFunc(a.volumes, func(v *volume) bool { return v.spoilt.Load() })
 	for _, hole := range a.held.holes(Range{a.first, a.Size()}) {
-		// With no volume below it, the hole may be where a backfill has got to.
-		if inVolume(hole.From - 1) {
+		// With no volume below it, the hole may be where a backfill has got to. But a spoilt volume may have had any.
+		if spoilt || inVolume(hole.From-1) {
 			for _, part := range a.leftOut.holes(Range{hole.From, min(hole.To, a.due)}) {
 				a.damaged.set(part, anyTable)
 			}

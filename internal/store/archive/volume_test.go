@@ -184,6 +184,19 @@ func TestAMissingVolumeIsNotCalledPruned(t *testing.T) {
 	}
 }
 
+func TestTheOldestVolumeIsMendedIfItsSummaryIsDamaged(t *testing.T) {
+	r, fsys := backfilled(t, 100, Options{})
+	last := len(r.volumes) - 1
+	oldest := r.volumes[last]
+	check(t, errors.Join(r.Maintain(), r.log.Close()))
+	fsys.Corrupt(volumeNames(fsys)[last], int64(oldest.file.To-oldest.file.From)-1)
+	r.options.RetainBytes = 300 << 10 // It has room for all, and a window of less.
+	check(t, r.start(r.options))
+	if check(t, r.Maintain()); len(r.LeftOut()) > 0 || !slices.Equal(r.Missing(), []Range{{0, oldest.top}}) {
+		t.Errorf("it wants %v, and calls %v pruned", r.Missing(), r.LeftOut())
+	}
+}
+
 func TestRetentionWaitsForWhatItIsToKeep(t *testing.T) {
 	var kept uint64
 	r, _ := backfilled(t, 100, Options{TableEntries: 20, Keep: func() (uint64, uint64) { return kept, math.MaxUint64 }})
