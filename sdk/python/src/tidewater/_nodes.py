@@ -45,6 +45,9 @@ class Nodes:
         rested = [link for link in ready if link.rest_until <= now]
         return rested if len(rested) > self.faulty else []
 
+    def nearly_all(self, count: int) -> bool:
+        return count >= max(sum(link.head is not None for link in self.links) - self.faulty, self.faulty + 1)
+
     def refresh(self) -> None:
         for link in self.links:
             link.refresh()

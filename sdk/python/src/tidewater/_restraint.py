@@ -18,6 +18,7 @@ _SCOUT_MS = 1000  # a full window still lets a call out so often, and its receip
 _STANDSTILL_MS = 3000  # once the oldest call has waited so long, steady accounts are held back too
 # The agreed time passes a listed bundle by less than the first of these, and operators admit nothing once it trails by about the second.
 _CYCLES_MS, MAX_LAG_MS = 900, 2000
+_DEEP_ADVICE = 10_000  # advice of under half an account's limit shows that operators shed much
 _LOOK_MS = 1  # calls that are made together share one look at the nodes
 
 
@@ -43,9 +44,12 @@ class Restraint:
             raise NotSentError("not_enabled", "the network does not take bundles yet")
         if not urgent:
             first, open = chain.first, self.calls - self._aside
-            if first and self._behind(now, open, chain, now - first.made_at):
+            waited_ms = now - first.made_at if first else 0
+            queued = self._queued(now, chain, waited_ms)
+            behind = first and queued and self._window.behind(now, open, chain.calls, waited_ms, chain.lifetime_ms / 2)
+            if behind or (first and self._blocked(chain, waited_ms)):
                 raise NotSentError("busy", "earlier calls of the stream are overdue, and new ones would expire behind them")
-            if not self._passes(now, open, shares):
+            if not self._passes(now, open, shares, queued):
                 raise NotSentError("busy", "the network is overloaded or stalled; try again later")
         self.calls += len(shares)
         self.size += size
@@ -64,22 +68,20 @@ class Restraint:
         self._resends.earn(flight.calls)
         self._watches.earn(flight.calls)
 
-    def refused(self, flight: Flight, code: str) -> None:
-        """Notes why more nodes than can lie refuse a bundle."""
-        if code == "busy":
-            self._window.busy(stopwatch(), flight.calls)
-        elif code == "not_enabled":
-            self._disabled_until = stopwatch() + ADVICE_LIFE_MS
+    def busy(self, flight: Flight) -> None:
+        self._window.busy(stopwatch(), flight.calls)
 
-    @property
-    def _overloaded(self) -> bool:
-        """Operators say that they are. Liars and a change of leader make calls wait too, but holding back would then help nobody."""
-        return self._window.overloaded or self._advice < inf
+    def disable(self) -> None:
+        self._disabled_until = stopwatch() + ADVICE_LIFE_MS
 
-    def _behind(self, now: float, open: int, chain: Chain, waited_ms: float) -> bool:
-        """It is in a queue, or waits for a bundle that is not listed, or for a network that stands still."""
-        if self._overloaded and self._window.behind(now, open, chain.calls, waited_ms, chain.lifetime_ms / 2):
-            return True
+    def _queued(self, now: float, chain: Chain, waited_ms: float) -> bool:
+        """The overload is deep. In a slight one a refusal stops its own chain, and that is enough. Without one, holding back helps nobody."""
+        if self._window.refusing or ((self._window.overloaded or self._advice < inf) and waited_ms > chain.lifetime_ms / 2):
+            chain.queued_at = now
+        return now - chain.queued_at < chain.lifetime_ms or self._advice < _DEEP_ADVICE
+
+    def _blocked(self, chain: Chain, waited_ms: float) -> bool:
+        """It waits for a bundle that is not listed, or for a network that stands still."""
         unlisted = waited_ms - self._lag_ms > max(chain.lifetime_ms / 3, _CYCLES_MS) or waited_ms > chain.lifetime_ms + MAX_LAG_MS
         return unlisted or chain.broken or (bool(chain.missing) and self._nodes.pace.busy)
 
@@ -98,11 +100,11 @@ class Restraint:
                 break
             self._aside += flight.calls
 
-    def _passes(self, now: float, open: int, shares: Sequence[Share]) -> bool:
+    def _passes(self, now: float, open: int, shares: Sequence[Share], queued: bool) -> bool:
         """Steady accounts pass a window that others have filled, since operators keep their rates."""
         room = self._window.admit(now, len(shares), open, self._waited_ms) or now - self._admitted_at > _SCOUT_MS
         if room:
             self._admitted_at = now
         overloaded = self._window.overloaded
         steady = overloaded and sum(self._throttle.steady(now, *share) for share in shares) == len(shares) and self._waited_ms < _STANDSTILL_MS
-        return (room or steady or not self._overloaded) and self._throttle.passes(now, self._advice, overloaded, random(), shares)
+        return (room or steady or not queued) and self._throttle.passes(now, self._advice, overloaded, random(), shares)

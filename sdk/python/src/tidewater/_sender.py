@@ -131,7 +131,11 @@ class Sender:
             link.shed_at = stopwatch()
         if code not in (flight.refusal, "timeout") and sum(other == code for other in flight.refusals.values()) > self.nodes.faulty:
             flight.refusal = code
-            self.restraint.refused(flight, code)
+            if code == "not_enabled":
+                self.restraint.disable()
+        if flight.refusal == "busy" and not flight.counted_busy and self.nodes.nearly_all(len(flight.refusals)):
+            flight.counted_busy = True
+            self.restraint.busy(flight)
 
     def _sweep_later(self) -> None:
         self._timer = asyncio.get_running_loop().call_later(BEAT_MS / 1000, self._sweep) if self.outbox.flights else None

@@ -48,6 +48,11 @@ class Window:
         return self._usual + self._lag
 
     @property
+    def refusing(self) -> bool:
+        """Operators have lately refused over one call for ten receipts."""
+        return self.overloaded and 10 * self._refused > self._rate
+
+    @property
     def _blamed(self) -> bool:
         return self.overloaded and (self._offer.exceeds(0) or self._refused > _MANY_REFUSALS * self._rate)
 
