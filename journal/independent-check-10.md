@@ -5,12 +5,12 @@ It ran five operators as processes on one busy machine, with a `retain` of 256 M
 The load mixed bundles and format 1, and recorded every receipt. After each fault it read verified pages at about 150 evenly spread positions, looked their IDs up, and audited that one node without the transactions' signatures.
 The builds ran from the bucket's unlanded branch to 86cec32 with the fix below.
 
-**No node served a false entry, or denied one that had a receipt. But in three ways a node pruned history that its bucket lacked, and in one it stopped pruning for good.**
-All four came from reading the code, and none from random faults.
+**No node served a false entry, or denied one that had a receipt. But in four ways a node pruned history that its bucket lacked, and in one it stopped pruning for good.**
+All five came from reading the code, and none from random faults.
 
 ## What it found
 
-Each of the first four showed twice, passed without its trigger, and passed after its fix.
+Each of the first five showed twice, and passed without its trigger. The four fixes passed the same runs.
 
 | What happens | Cause | State |
 |---|---|---|
@@ -18,6 +18,7 @@ Each of the first four showed twice, passed without its trigger, and passed afte
 | Two bytes rot in a refilled feed that peers have pruned. Every upload then fails, and the disk grows without end. | Condensed reports that named the lost position still counted as held. | Fixed in e627bfc |
 | The oldest log file is damaged before its upload, and the operator starts 20 s before its peers. The bucket lacks a block for good, though all peers have it. | The floor passed a hole that was still to be fetched. | Fixed in 86cec32 |
 | The end of the oldest volume is damaged. Under `retain`, its 30,000 positions are called pruned, and no peer is asked. | Only a hole above another volume counted as damage. | Fixed: `TestTheOldestVolumeIsMendedIfItsSummaryIsDamaged` |
+| The first row again, if today's program pruned and 5c5849b fetched all again. | That release does not lower the floor. | **Open**, and a known issue |
 | All five compact their windows, and go back to 5c5849b. It calls that history lost. All of it returns with the next upgrade. Seen once. | That release reads no volumes. | In the changelog |
 | A node logs reports as lost, and is ready, while its bucket is still refilling them. Seen once. | The verdict asks only peers. | A known issue |
 
@@ -26,7 +27,7 @@ Each of the first four showed twice, passed without its trigger, and passed afte
 | Run | Faults |
 |---|---|
 | No retention, 19 rounds; retention, 34 | New disks, kills during a refill, outages, and volumes, log files and markers that were changed, cut, emptied or deleted |
-| A bucket, 12 rounds | It was away, changed or cut its answers, forgot uploads, or listed nothing. Kills and damage came between. The whole history then passed the audit. |
+| A bucket, 15 rounds | It was slow or away, changed or cut its answers, forgot uploads, or listed nothing. Kills and damage came between. The whole history then passed the audit. |
 | Full disks | Under load, under a refill, and while the bucket was away. A lower `retain`, or the bucket's return, was enough. |
 | Ten new disks in turn | Each operator was killed the moment that it was ready. Volumes were then spoilt under running nodes, which mended them unasked. |
 | A folder that 5c5849b refilled | Six kills during its compaction, and then back and forward twice |
@@ -48,7 +49,6 @@ Bad settings of the bucket got clear errors with no secret in them. So did bad i
 
 ## Not tried
 
-- Real power cuts, and a real disk: the tester's own folders were on tmpfs. A slow bucket was never drawn. No bucket had over 256 objects, or several live writers.
+- Real power cuts, and a real disk: the tester's own folders were on tmpfs. No bucket had over 256 objects, or several live writers.
 - Retention deletes a spoilt volume first. A restart before its positions are back may forget that they were damage, if it was the oldest.
-- 5c5849b does not lower the floor when it fetches pruned history again, so the first find may return after going back.
 - The bucket loses an object between its confirmation and the pruning, which on a quiet network can be hours apart.
