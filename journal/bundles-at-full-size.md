@@ -75,3 +75,21 @@ So: what do 21 operators order of 400,000 tx/s from 100,000 clients on 2.1 milli
 
 A process may open 20,000 files, so that takes eight doors for each operator and 120 generators. The machines' tunnels take about a core for 35,000 packets a second, and an operator's doors get and send about 220,000.
 So each operator has four door machines of four cores, and each generator has four cores.
+
+### The answer: a collapse, with a promise broken
+
+One checked run of 115e19c, with 90,000 clients so that no generator would run out of files.
+
+| Offered, tx/s | Ordered | p50 and p99, ms |
+|---|---|---|
+| 75,000 | All | 518, 745 |
+| 150,000 | 138,000 | 1,143, and 8% refused |
+| 400,000 for 30 s | 48,000 | |
+| 150,000 for 6 s after it | 58,000 | |
+
+Promise 4 was broken 54,617 times. No other was, and every call had an outcome.
+
+**The test network filled first.** At 150,000, the doors' machines were 50 to 90% busy, mostly with tunnels and with what their hosts took, which was up to 57%. I had sized them from merged traffic's packets, which cost less.
+Frames then reached each operator seconds apart, and two faults of the product made a collapse of it. [The order](searches-in-a-backlog.md#the-crowd) took 60 µs a unit on such lanes. And the governor swung between all and nothing every few seconds, since it sees a slow network only as lag.
+
+It was not run again: the doors would need about twice the machines. All the runs of this entry took about 230 core-hours, and this one 100.

@@ -7,7 +7,7 @@ Desks had queued and dropped different chains, so lanes disagreed by seconds, an
 
 ## Finding it
 
-Lanes that only drift apart, by up to 2 s, cost at most 8 µs a unit. I had blamed the leaves' range of 420 ms, which was wrong.
+Lanes that only drift apart, by up to 2 s, cost at most 8 µs a unit. I had blamed the leaves' range of 420 ms, which mattered only [with the crowd](#the-crowd).
 It took queues that stop for good, and more than f silent lanes. A count of what the searches then met, for each unit, showed two causes.
 
 | Met | Why | Change |
@@ -35,3 +35,12 @@ The worst of 48 drawn cases then took 8 µs. The lanes of the real runs were not
 With a few slow operators the valve was open for a third of the output, and searches were half of the order's time. Each output then took one for each rung, one for infinite edges and one for what it owes.
 A unit with at most 16 blockers of any strength now gets them all from one search. In the ledger's `dead5-loss0.1` that took the tiles from 27 to 20 a transaction, and one run's time from 1,730 ns to 1,420.
 Where most units have more blockers, as in `BenchmarkQueued`, the tiles are level and up to two thirds more entries are met.
+
+## The crowd
+
+With both changes, the crowd's overload still took 60 µs of the order for each unit. There no two units wait alike, so a leaf holds stamps that are seconds apart. Its 16 bits spanned 420 ms each way, and all beyond that passed.
+They now span 3.3 s, in steps of 0.1 ms. In `BenchmarkQueuedCrowd`, with waits of up to 3 s, single runs fell from 73 to 31 µs a unit, and from 129 to 36 where half the queues stop. The entries met fell from 1,460 to 15.
+On the world's map a healthy search compares at most 1% more tiles. One region, where more units fall within a step, was not measured.
+
+**That is still over ten times a healthy unit.** What is left is about 1,000 tiles, since the tree prunes little. The sieve is for that, but it takes no search for what is owed, nor one whose target lacks many reports.
+Wider cells, a shorter rest and more passes changed nothing. Next would be to put entries with no key in the sieve, and to give it a bitmap of what is owed.

@@ -8,10 +8,11 @@ import (
 	"testing"
 )
 
-// queued is traffic on a few busy connections, each of which waits in its own queue at each operator.
+// queued is traffic on some connections, each of which waits in its own queue at each operator.
 // The queues stop and rush, each at its own times, so lanes disagree by up to most. Some stop for good.
 type queued struct {
 	rate         int
+	connections  int     // or 36
 	dead         int     // lanes that list nothing
 	lost         float64 // the share of queues that stop for good
 	length, most Stamp
@@ -20,9 +21,9 @@ type queued struct {
 
 // lanes returns what each lists: stamps, and units in place of entries.
 func (q queued) lanes() (listed [21][]keyed, count int) {
-	const connections = 36
+	connections := cmp.Or(q.connections, 36)
 	r := rand.New(rand.NewPCG(1, 1))
-	var delays, periods, ends [connections][]Stamp
+	delays, periods, ends := make([][]Stamp, connections), make([][]Stamp, connections), make([][]Stamp, connections)
 	for c := range connections {
 		delays[c] = row(len(listed), func(int) Stamp { return below(r, 150*ms) })
 		periods[c] = row(len(listed), func(int) Stamp { return 1 + below(r, q.most) })
@@ -82,19 +83,42 @@ func TestASearchMeetsFewEntriesThoughLanesDisagreeBySeconds(t *testing.T) {
 	}
 }
 
+// A leaf holds stamps in 16 bits. If those span too little, every entry that is seconds late in a lane passes as on time.
+func TestASearchMeetsFewEntriesThoughNoTwoWaitAlike(t *testing.T) {
+	q := queued{rate: 4000, connections: 4000, lost: 0.5, length: 3000 * ms, most: 3000 * ms, block: 100 * ms}
+	if stats := q.play(q.lanes()).Stats(); stats.Output < 10_000 || stats.Passed > 60*stats.Output {
+		t.Errorf("searches met %d entries for %d outputs", stats.Passed, stats.Output)
+	}
+}
+
 func BenchmarkQueued(b *testing.B) {
 	for _, most := range []Stamp{300, 2000} {
 		for _, dead := range []int{0, 3, 6, 8} {
 			b.Run(fmt.Sprintf("most%d-dead%d", most, dead), func(b *testing.B) {
-				q := queued{rate: 100_000, dead: dead, lost: 0.3, length: 1000 * ms, most: most * ms, block: 500 * ms}
-				listed, count := q.lanes()
-				for b.Loop() {
-					stats := q.play(listed, count).Stats()
-					b.ReportMetric(float64(stats.Searches)/float64(count), "searches/unit")
-					b.ReportMetric(float64(stats.Tiles)/float64(count), "tiles/unit")
-					b.ReportMetric(float64(stats.Passed)/float64(count), "passed/unit")
-				}
+				queued{rate: 100_000, dead: dead, lost: 0.3, length: 1000 * ms, most: most * ms, block: 500 * ms}.benchmark(b)
 			})
 		}
+	}
+}
+
+// BenchmarkQueuedCrowd has a connection for nearly every unit, so that no two wait alike.
+func BenchmarkQueuedCrowd(b *testing.B) {
+	for _, most := range []Stamp{500, 3000} {
+		for _, lost := range []float64{0.01, 0.5} {
+			b.Run(fmt.Sprintf("most%d-lost%v", most, lost), func(b *testing.B) {
+				queued{rate: 25_000, connections: 20_000, lost: lost, length: 3000 * ms, most: most * ms, block: 100 * ms}.benchmark(b)
+			})
+		}
+	}
+}
+
+func (q queued) benchmark(b *testing.B) {
+	listed, count := q.lanes()
+	for b.Loop() {
+		stats := q.play(listed, count).Stats()
+		b.ReportMetric(float64(stats.Searches)/float64(count), "searches/unit")
+		b.ReportMetric(float64(stats.Tiles)/float64(count), "tiles/unit")
+		b.ReportMetric(float64(stats.Sheets)/float64(count), "sheets/unit")
+		b.ReportMetric(float64(stats.Passed)/float64(count), "passed/unit")
 	}
 }

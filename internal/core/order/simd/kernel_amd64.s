@@ -128,7 +128,7 @@ lanes:
 	MOVQ         SP, AX       \
 narrow:                           \
 	VMOVDQU      (R8), Y0     \
-	VPSRAD       $7, Y0, Y0   \
+	VPSRAD       $10, Y0, Y0  \
 	VPSUBD       (BX), Y0, Y0 \
 	VEXTRACTI128 $1, Y0, X1   \
 	VPACKSSDW    X1, X0, X0   \

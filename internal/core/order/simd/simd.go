@@ -42,7 +42,7 @@ const (
 )
 
 // LeafShift is the number of low bits that a code loses in a leaf.
-const LeafShift = 7
+const LeafShift = 10
 
 // LeafCell is where a lane's column is in a leaf tile. Lanes are interleaved in pairs, so a leaf of
 // 4f+1 lanes has LeafCell(4f+2, 0) cells.
