@@ -92,4 +92,9 @@ Promise 4 was broken 54,617 times. No other was, and every call had an outcome.
 **The test network filled first.** At 150,000, the doors' machines were 50 to 90% busy, mostly with tunnels and with what their hosts took, which was up to 57%. I had sized them from merged traffic's packets, which cost less.
 Frames then reached each operator seconds apart, and two faults of the product made a collapse of it. [The order](searches-in-a-backlog.md#the-crowd) took 60 µs a unit on such lanes. And the governor swung between all and nothing every few seconds, since it sees a slow network only as lag.
 
-It was not run again: the doors would need about twice the machines. All the runs of this entry took about 230 core-hours, and this one 100.
+It was not run again: the doors would need about twice the machines. This run took about 100 core-hours.
+
+## The fifth question
+
+A client's window now acts only in a deep overload, and the order's searches are cheaper. On one machine no operator is slower than the rest, which is what had lowered the peak.
+So the first question is asked again, on its set-up and with the checker: is the peak back, and does a looser window still keep a surge from collapsing it?
