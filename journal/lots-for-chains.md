@@ -41,7 +41,7 @@ Reading a refused bundle costs it so much that about 80 is the most at twice the
 
 | Variant | Twice, no window | Twice, windows | Five times, windows |
 |---|---|---|---|
-| Pace until the connection's queue is full, and then draw lots (branch `w/overload-paced`) | 21, 17 | 95, 97 | 88, 87 |
+| Pace until the connection's queue is full, and then draw lots | 21, 17 | 95, 97 | 88, 87 |
 | The same, with a queue under half as long | 38, 58 | | |
 | Lots alone, with a chance within a factor of 1.5 of the level | 61, 60 | | |
 | **Within 1.2** | 79, 61 | 98, 99 | 83, 83 |
@@ -53,3 +53,36 @@ With windows, at most about 1% of calls ended as never. A bonus for chains that 
 
 My wrong guess was that clients with windows need pacing. They gain 5 points at most by it, and it checks every bundle of those who have none. A gentler governor lost more in the onset's backlog than it saved in holes.
 An agreed way to withdraw a refused bundle would remove the wait itself, but promise 4 would then have an exception. It was not built.
+
+## On real operators
+
+**The targets are missed.** Operators had one core each: `tidelab run --cores 1 --tick 8ms --sessions 2`, with the traffic of `collapse-surge.json`. Rates are thousands of calls a second, without the surge's first 3 s.
+Sessions ran without IFMA. No peak was searched for, and equal runs differ by a factor of two: touching new memory took up to a third of a core.
+
+These are three alternating, unchecked runs on a machine that held about 80, with three networks side by side. "After" is 2ee1adf, whose window came sooner than today's. In most runs with no window the generator was 2 to 8 s late. The last at 500 left 160,000 calls with no outcome 4 s after its end.
+
+| Clients | Offered | Before | After | Of 40, from 3 s later: before; after |
+|---|---|---|---|---|
+| Sessions | 200 | 42, 62, 65 | 44, 67, 72 | 40, 40, 40; the same |
+| No window | 200 | Timed out, 17, 34 | 13, 34, 39 | Timed out, 21, 16; 12, 27, 40 |
+| No window | 500 | Timed out, 3, 22 | 11, 22, 32 | Timed out, 12, 14; 13, 40, 34 |
+
+These are runs of 6b3bc2f on a shared, busy machine. "Peak" is what the load was scaled to.
+
+| Clients | Peak | Ordered at twice that | From 3 s later | Checker |
+|---|---|---|---|---|
+| Sessions | 90 | 47, 54 | All; 88% | Not run |
+| Sessions, no window | 90 | 41 | 84% | Passed |
+| The same, nine operators | 60 | 35 | All, at a p99 of 2.3 s | Passed |
+| Crowd, no window | 40 | 22 | All, at 1.6 s | Passed |
+| Singles, no window | 16 | 0.7 | 5% | **5,224 broke promise 4.** The generator was 2 s late, and other work shared the cores. |
+
+An earlier run of the singles ordered 10, with the generator on time. It broke no promise, but 10,924 calls had no outcome 4 s after the load ended.
+The sooner window ordered 58, 73, 55 and 59 beside those sessions, and one that ignored refusals 43 and 49. So the later window costs starved operators about a tenth, for the sake of those with cores to spare.
+
+## What is left
+
+- **The level swings.** A deep dip holes nearly every chain. What is then admitted waits at the gate for 2.7 s, where the governor sees no load, and comes out at once. Next I would count what the gate holds as backlog, and wake it gradually.
+- **A loaded operator lags by about 1 s with no queue of its own,** and steers its capacity ever lower. A tenth to a half of what it lists is then relayed. The guess is that a late door makes holes by itself, and fetching keeps it late.
+- **Singles cost nearly as much to refuse as to admit,** in reads, writes and proofs. Cores stayed full with next to nothing admitted. A stalled desk's wish also lapses, which counts as a wish to admit all.
+- A flood that finds a winning chain is bounded only loosely. Its rate should fade by the door's clock, and not by expiries that it picks.
