@@ -6,6 +6,7 @@ import (
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/ledger"
 	"tidewater/internal/core/order"
+	"tidewater/internal/core/order/simd"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/set"
 	"tidewater/protocol"
@@ -169,7 +170,30 @@ func (c *conduct) noteReports(lanes [][]*lane.Segment, skipped []ledger.Skip, na
 			c.inquiry.headers.note(i, segment)
 		}
 	}
+	few := make([]laneReport, 0, 64)
 	for r := range reportsOf(lanes, skipped) {
+		if few = append(few, r); len(few) == cap(few) {
+			c.noteFew(few)
+			few = few[:0]
+		}
+	}
+	c.noteFew(few)
+}
+
+// noteFew first takes the cache misses of some reports together.
+func (c *conduct) noteFew(reports []laneReport) {
+	for _, r := range reports {
+		if s, known := c.recent.Get(r.run.Number()); known {
+			simd.Touch(&s.stamps)
+			simd.Touch(&s.forgotten)
+		}
+	}
+	for _, r := range reports {
+		if s, known := c.recent.Get(r.run.Number()); known {
+			simd.Touch(&s.stamps[r.lane])
+		}
+	}
+	for _, r := range reports {
 		if r.skipped == ledger.OutOfTurn {
 			c.operators[r.lane].OutOfTurn++
 			c.reported(r).outOfTurn.Add(r.lane)
