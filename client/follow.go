@@ -26,8 +26,9 @@ const (
 // The one that keeps it may be restarting.
 const prunedPatience = 30 * time.Second
 
-// pagesAhead is how many pages are verified side by side, ahead of the handler.
-const pagesAhead = 4
+// pagesAhead is how many pages are verified side by side, ahead of the handler. That is a few blocks
+// of a burst, so the cores stay busy while a handler works on one.
+const pagesAhead = 16
 
 var (
 	errFeedLags  = errors.New("the feed lags behind the network")
