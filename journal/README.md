@@ -81,6 +81,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [History in a bucket](history-in-a-bucket.md) | What counts as confirmed, and how a volume is found among millions. |
 | [Volumes](volumes.md) | Fetched history in immutable files, and why some copying stays. |
 | [Catching up](catch-up.md) | A checkpoint first and the history later; what "ready" means. |
+| [The speed of an audit](audit-speed.md) | Serving, decoding and judging reports; the lab's checker; the TypeScript `Stream`. |
 | [Reading before asking](reading-before-asking.md) | Why an operator that was behind stayed so; the speed of followers and audits. |
 | [Restarting after a blackout](restart-after-a-blackout.md) | Relays, more than start-up, made the backlog late. |
 | [Fetching reports](fetching-reports.md) | Keeping history auditable while disks are replaced. |

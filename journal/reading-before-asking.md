@@ -56,8 +56,8 @@ The history was `tidelab solo` with `crowd.json` at 200,000 tx/s for 10 s, with 
 | The audit, decoding ahead and with a small table of recent runs | 13.1 | 166,000 |
 | Only downloading the reports, 555 MB | 6.4 | 340,000 |
 
-So an audit **misses** the burst. Decoding and the operators' conduct each take 7.5 s of one goroutine, mostly in cache misses for each lane's entry.
-An export names a run by 32 bytes in every lane. Naming it by its number in the export would shrink that, and let both index arrays.
+So an audit **missed** the burst. Decoding and the operators' conduct each took 7.5 s of one goroutine, mostly in cache misses for each lane's entry.
+[A later entry](audit-speed.md) takes that up.
 
 ## Other seeds
 
