@@ -60,6 +60,18 @@ func (p *BundlePage) Verify(g *Genesis, verifier *TxVerifier) (*Proven, error) {
 // The caller must also verify the certificate. That is enough to execute the page, but not to store
 // it, since no hash vouches for a bundle's signatures.
 func (p *BundlePage) VerifyProof(network Hash) (*Proven, error) {
+	proven, err := p.Unpack(network)
+	if err == nil {
+		err = proven.fold(nil)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return proven, nil
+}
+
+// Unpack works out the entries from the bodies, so VerifyBodies would pass. Nothing shows yet that they are in the feed.
+func (p *BundlePage) Unpack(network Hash) (*Proven, error) {
 	for i, unit := range p.Units {
 		if err := unit.validate(network); err != nil {
 			return nil, fmt.Errorf("unit %d of the page at position %d: %w", i, p.Start, err)
@@ -85,11 +97,7 @@ func (p *BundlePage) VerifyProof(network Hash) (*Proven, error) {
 		}
 		skip = 0
 	}
-	proven, err := foldEntries(p.Certificate, entries, p.Proof)
-	if err == nil {
-		proven.Txs, proven.Calls = bodies.Txs, bodies.Calls
-	}
-	return proven, err
+	return &Proven{Certificate: p.Certificate, Entries: entries, Proof: p.Proof, Txs: bodies.Txs, Calls: bodies.Calls}, nil
 }
 
 // BundlePage returns p in the form that can carry bundles. p must be contiguous, and have its bodies.

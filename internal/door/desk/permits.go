@@ -17,6 +17,7 @@ type crowding struct {
 	trading    atomic.Bool // a frame has come since the last look
 	crowded    atomic.Bool
 	overloaded atomic.Bool // traders are being refused, too
+	halfIdle   atomic.Bool
 
 	busy         float64 // the share of the processors in use, lately
 	last, traded time.Duration
@@ -34,7 +35,11 @@ func (c *crowding) observe(now time.Duration, busy float64, shedding bool) {
 	trading := c.real && c.traded > 0 && now-c.traded < time.Second
 	c.crowded.Store(trading && (shedding || c.lateness > late || c.busy > full))
 	c.overloaded.Store(trading && shedding)
+	c.halfIdle.Store(c.real && !shedding && c.lateness <= late && c.busy < 0.5)
 }
+
+// HalfIdle reports whether half the processors are to spare.
+func (d *Desk) HalfIdle() bool { return d.crowding.halfIdle.Load() }
 
 // Crowded reports whether work that can wait would take processors from traders.
 func (d *Desk) Crowded() bool { return d.crowding.crowded.Load() }

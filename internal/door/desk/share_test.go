@@ -64,6 +64,22 @@ func TestReadingRestsOnlyWhileTradersAreShortOfProcessors(t *testing.T) {
 	}
 }
 
+func TestProcessorsAreToSpareOnlyWhileHalfAreIdleAndNobodyWaits(t *testing.T) {
+	for _, c := range []struct {
+		busy           float64
+		late           time.Duration
+		shedding, want bool
+	}{{0.4, 0, false, true}, {0.6, 0, false, false}, {0.1, 5 * time.Millisecond, false, false}, {0.1, 0, true, false}} {
+		crowd := &crowding{real: true}
+		for look := range time.Duration(20) {
+			crowd.observe((look+1)*(admit.Interval+c.late), c.busy, c.shedding)
+		}
+		if crowd.halfIdle.Load() != c.want {
+			t.Errorf("%+v is misjudged", c)
+		}
+	}
+}
+
 // reader takes an answer only if it is quick. Otherwise a write waits for its deadline.
 type reader struct {
 	*httptest.ResponseRecorder

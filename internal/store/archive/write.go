@@ -62,6 +62,11 @@ func (a *Archive) Import(p *protocol.Proven) error {
 	if err := a.verifyBodies(p); err != nil {
 		return err
 	}
+	return a.ImportUnpacked(p)
+}
+
+// ImportUnpacked is Import for what BundlePage.Unpack returned, whose bodies need no second hashing.
+func (a *Archive) ImportUnpacked(p *protocol.Proven) error {
 	span, err := a.verifyEntries(p)
 	if err == nil {
 		err = a.verifyBundles(p) // last, since it costs the most

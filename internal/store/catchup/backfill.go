@@ -20,14 +20,13 @@ const smallHoles = 1 << 16
 // readers resume near the head, and a restart needs the newest entries.
 type backfill struct {
 	archive    *archive.Archive
-	rate       int
-	budget     bucket
+	budget     pace
 	entryBytes int // The weight of an entry with its body and its share of a certificate, lately.
 	verdicts
 }
 
 func newBackfill(config Config) *backfill {
-	return &backfill{archive: config.Archive, rate: config.BackfillRate, entryBytes: 400}
+	return &backfill{archive: config.Archive, budget: pace{base: config.BackfillRate, boost: 1}, entryBytes: 400}
 }
 
 func (b *backfill) wanted() []span { return b.archive.Missing() }
@@ -35,7 +34,7 @@ func (b *backfill) wanted() []span { return b.archive.Missing() }
 func (b *backfill) offeredBy(int) bool { return true }
 
 func (b *backfill) request(now time.Duration, id uint64, free span) (message, span) {
-	if !b.budget.open(now, b.rate) || b.archive.Backlog() > maxBacklog {
+	if b.archive.Backlog() > maxBacklog || !b.budget.allows(now) {
 		return nil, span{}
 	}
 	// Asking for less than fits keeps an answer from leaving a sliver behind.
@@ -53,8 +52,12 @@ func (b *backfill) check(asked span, answer message) (uint64, error) {
 	if err != nil {
 		return 0, err
 	}
+	store := b.archive.Import
+	if m.unpacked {
+		store = b.archive.ImportUnpacked
+	}
 	for _, p := range m.pages {
-		if err := b.archive.Import(p); err != nil {
+		if err := store(p); err != nil {
 			return 0, err
 		}
 	}

@@ -26,11 +26,11 @@ func (m *entries) pack() *bundlePages {
 	return packed
 }
 
-// unpack works out the entries, which hashes every body. Certificates and signatures are left for the archive to verify.
+// unpack works out the entries, which hashes every body. Proofs, certificates and signatures are left for the job to verify.
 func (m *bundlePages) unpack(network protocol.Hash) (*entries, error) {
-	unpacked := &entries{id: m.id}
+	unpacked := &entries{id: m.id, unpacked: true}
 	for _, page := range m.pages {
-		p, err := page.VerifyProof(network)
+		p, err := page.Unpack(network)
 		if err != nil {
 			return nil, err
 		}

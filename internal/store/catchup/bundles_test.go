@@ -11,16 +11,36 @@ import (
 )
 
 func TestTrapAPeerThatSpoilsABundlesSignatureIsBlamedAndAnotherIsAsked(t *testing.T) {
+	backfillPastALiar(t, func(page *protocol.BundlePage) {
+		for _, unit := range page.Units {
+			if unit.Bundle != nil {
+				unit.Bundle[len(unit.Bundle)-40] ^= 1
+			}
+		}
+	})
+}
+
+func TestAPageOfBundlesThatIsNotInTheFeedIsRefused(t *testing.T) {
+	for name, lie := range map[string]func(*protocol.BundlePage){
+		"a false time": func(p *protocol.BundlePage) { p.Units[0].Time++ },
+		"another order": func(p *protocol.BundlePage) {
+			if u := p.Units; len(u) > 3 {
+				u[1], u[2] = u[2], u[1]
+			}
+		},
+		"a false vote": func(p *protocol.BundlePage) { p.Certificate.Votes[0].Signature[3] ^= 1 },
+	} {
+		t.Run(name, func(t *testing.T) { backfillPastALiar(t, lie) })
+	}
+}
+
+func backfillPastALiar(t *testing.T, lie func(*protocol.BundlePage)) {
 	w := newNetwork(t, small, 1, archive.Options{})
 	w.feed.BundleCalls = 7
 	const liar = 1
 	w.nodes[liar].tamper = func(_ int, m message) (message, time.Duration) {
 		if answer, ok := m.(*bundlePages); ok {
-			for _, unit := range answer.pages[len(answer.pages)/2].Units {
-				if unit.Bundle != nil {
-					unit.Bundle[len(unit.Bundle)-40] ^= 1
-				}
-			}
+			lie(answer.pages[len(answer.pages)/2])
 		}
 		return m, 0
 	}
@@ -49,7 +69,7 @@ func TestAJoinFetchesAWindowOfBundles(t *testing.T) {
 func FuzzBundlePages(f *testing.F) {
 	feed := feedtest.New(5, 1)
 	feed.BundleCalls = 3
-	f.Add(encode(&entries{1, []*protocol.Proven{feed.Next(9).Proven(), feed.Next(1).Proven()}}))
+	f.Add(encode(&entries{id: 1, pages: []*protocol.Proven{feed.Next(9).Proven(), feed.Next(1).Proven()}}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		decoded, _ := decode(data)
 		if m, ok := decoded.(*bundlePages); ok {

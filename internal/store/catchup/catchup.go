@@ -40,7 +40,7 @@ type Config struct {
 	// ServeRate caps the bytes a second served to all peers, who get equal
 	// shares and at most half each. The default is 48 MiB.
 	ServeRate int
-	// BackfillRate caps the bytes a second that backfill fetches. The default,
+	// BackfillRate caps the bytes a second that backfill fetches with SomeRoom. The default,
 	// 80 MiB, is about 260,000 transactions and leaves the disk room for votes.
 	BackfillRate int
 
@@ -69,6 +69,7 @@ type Service struct {
 	server *server
 	// Backfill waits while yielding is set, and copies of reports while copiesYield is.
 	yielding, copiesYield atomic.Bool
+	ample                 atomic.Bool
 
 	mu        sync.Mutex
 	scheduler *scheduler
@@ -149,6 +150,8 @@ func (s *Service) Joined() *Joined {
 func (s *Service) Tick(now time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	// Clients may await receipts in small holes.
+	s.backfill.budget.steer(now, s.server.crowded.Load() && count(s.backfill.wanted()) > smallHoles, s.ample.Load())
 	s.advance(now)
 	s.judge(now)
 }

@@ -83,6 +83,8 @@ type getEntries struct {
 type entries struct {
 	id    uint64
 	pages []*protocol.Proven
+	// unpacked says that the entries were worked out here, from their bodies. It is not sent.
+	unpacked bool
 }
 
 func (m *entries) span() span {
@@ -199,7 +201,7 @@ func decode(b []byte) (m message, err error) {
 }
 
 func readEntries(r *protocol.Reader) *entries {
-	m := &entries{r.Uint64(), make([]*protocol.Proven, r.Count(protocol.CommitSize, maxPages))}
+	m := &entries{id: r.Uint64(), pages: make([]*protocol.Proven, r.Count(protocol.CommitSize, maxPages))}
 	if len(m.pages) == 0 {
 		r.Fail(errors.New("an answer has no entries"))
 	}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"tidewater/internal/store/history"
 	"tidewater/protocol"
 )
 
@@ -54,7 +55,10 @@ type Exchange struct {
 	began    time.Time
 	copying  chan struct{} // Slots. A channel hands them out in turn.
 	fetching chan struct{}
-	limiter  *rate.Limiter
+	limiter  *rate.Limiter // Of what is sent.
+	reading  *rate.Limiter
+	// copyBytes is the most that is read of one copy.
+	copyBytes int64
 
 	mu       sync.Mutex
 	partners []partner
@@ -81,7 +85,8 @@ type partner struct {
 func NewExchange(config ExchangeConfig) *Exchange {
 	x := &Exchange{ExchangeConfig: config, began: time.Now(), partners: make([]partner, config.Reports.genesis.N()),
 		copying: make(chan struct{}, maxCopies), fetching: make(chan struct{}, max(runtime.GOMAXPROCS(0)/2, 2)),
-		limiter: rate.NewLimiter(copyRate, copyWindow*chunkBytes)}
+		limiter: rate.NewLimiter(copyRate, copyWindow*chunkBytes),
+		reading: rate.NewLimiter(maxBoost*copyRate, copyWindow*chunkBytes), copyBytes: history.MaxCopyBytes}
 	x.lastID = uint64(x.began.UnixNano()) // A peer may still be answering a request from before a restart.
 	for peer := range x.partners {
 		x.partners[peer].requests = make(chan *upload, 1)

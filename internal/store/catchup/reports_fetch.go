@@ -158,13 +158,16 @@ func (x *Exchange) download(ctx context.Context, peer int, d *download) (got spa
 			}
 			return storeErr
 		}}
-	if err := importer.Import(in); err == nil {
+	limited := &io.LimitedReader{R: in, N: x.copyBytes}
+	if err := importer.Import(limited); err == nil {
 		// A copy that ends early is followed by the reason.
 		for in.err == nil && importer.From < d.blocks.To {
 			in.next()
 		}
 	} else if errors.Is(err, history.ErrSparse) {
 		d.poor = true
+	} else if limited.N == 0 && importer.From > d.blocks.From && errors.Is(err, io.ErrUnexpectedEOF) {
+		in.piece = piece{last: true} // A busy network's blocks fill every copy, which is not the peer's fault.
 	} else if in.err == nil && storeErr == nil {
 		x.OnFault(peer, err)
 	}
@@ -268,8 +271,11 @@ func (r *receiver) next() {
 	r.d.heard, r.d.silence = true, copyPatience
 }
 
-// yield slows a copy that began before the node fell behind, but never so that it fails.
+// yield slows a copy that began before the node fell behind, or that crowds traders, but never so that it fails.
 func (r *receiver) yield() {
+	if delay := r.reading.ReserveN(time.Now(), len(r.data)).Delay(); delay > 0 && wait.Sleep(r.ctx, delay) {
+		r.d.due = r.d.due.Add(delay)
+	}
 	for end := min(r.yielded+yieldPause, copyStint); r.yielded < end && r.Backfill.copiesYield.Load() && wait.Sleep(r.ctx, lookEvery); {
 		r.yielded, r.d.due = r.yielded+lookEvery, r.d.due.Add(lookEvery)
 	}

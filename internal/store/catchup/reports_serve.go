@@ -107,12 +107,14 @@ func (x *Exchange) copy(peer int, u *upload) error {
 	return out.Close()
 }
 
-// SetCrowded says whether traders need the processors. Copies are then sent slowly.
+// SetCrowded says whether traders need the processors. Copies are then sent and read slowly.
 func (x *Exchange) SetCrowded(crowded bool) {
 	if crowded {
 		x.limiter.SetLimit(copyRate / crowdedCost)
+		x.reading.SetLimit(copyRate / crowdedCost)
 	} else {
 		x.limiter.SetLimit(copyRate)
+		x.reading.SetLimit(maxBoost * copyRate)
 	}
 }
 

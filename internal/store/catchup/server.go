@@ -130,10 +130,6 @@ func (s *server) answer(now time.Duration, from int, request message) []byte {
 	return data
 }
 
-// SetCrowded says whether traders need the processors. Old transactions are then
-// served slowly. What a peer needs in order to vote again is not.
-func (s *Service) SetCrowded(crowded bool) { s.server.crowded.Store(crowded) }
-
 // admit gives each active peer an equal share, so that none can starve another.
 func (s *server) admit(now time.Duration, from int) bool {
 	s.mu.Lock()
@@ -192,7 +188,7 @@ func (s *server) pages(m *getEntries) (pages []*protocol.Proven) {
 
 func (s *server) entries(m *getEntries) message {
 	if pages := s.pages(m); len(pages) > 0 {
-		return &entries{m.id, pages}
+		return &entries{id: m.id, pages: pages}
 	}
 	// Naming the whole hole saves the peer from asking for the rest of it.
 	asked := func(hole span) bool { return hole.From <= m.From && m.From < hole.To }
