@@ -38,7 +38,7 @@ type Config struct {
 	Fail func(error)
 
 	// ServeRate caps the bytes a second served to all peers, who get equal
-	// shares and at most half each. The default is 48 MiB.
+	// shares, and without AmpleRoom at most half each. The default is 48 MiB.
 	ServeRate int
 	// BackfillRate caps the bytes a second that backfill fetches with SomeRoom. The default,
 	// 80 MiB, is about 260,000 transactions and leaves the disk room for votes.
@@ -69,7 +69,6 @@ type Service struct {
 	server *server
 	// Backfill waits while yielding is set, and copies of reports while copiesYield is.
 	yielding, copiesYield atomic.Bool
-	ample                 atomic.Bool
 
 	mu        sync.Mutex
 	scheduler *scheduler
@@ -151,7 +150,7 @@ func (s *Service) Tick(now time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// Clients may await receipts in small holes.
-	s.backfill.budget.steer(now, s.server.crowded.Load() && count(s.backfill.wanted()) > smallHoles, s.ample.Load())
+	s.backfill.budget.steer(now, s.server.crowded.Load() && count(s.backfill.wanted()) > smallHoles, s.server.ample.Load())
 	s.advance(now)
 	s.judge(now)
 }

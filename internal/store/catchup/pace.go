@@ -21,14 +21,14 @@ const (
 	// NoRoom means that traders need the processors. Old data is then served and fetched slowly.
 	// What a node needs in order to vote again is not.
 	NoRoom
-	// AmpleRoom means that processors and links are to spare, so backfill may go faster.
+	// AmpleRoom means that processors and links are to spare, so old data may go faster.
 	AmpleRoom
 )
 
 // SetRoom says how much room there is now. It takes no lock.
 func (s *Service) SetRoom(room Room) {
 	s.server.crowded.Store(room == NoRoom)
-	s.ample.Store(room == AmpleRoom)
+	s.server.ample.Store(room == AmpleRoom)
 }
 
 // pace is the rate of backfill.

@@ -60,6 +60,28 @@ func TestBackfillTakesTheRoomThatTradingLeaves(t *testing.T) {
 	}
 }
 
+func TestAmpleRoomGivesOnePeerTheWholeRateAndAllPeersNoMore(t *testing.T) {
+	feed := feedtest.New(5, 1)
+	n := newStore(t, feed.Genesis, archive.Options{})
+	for _, c := range []struct {
+		ample       bool
+		peers, want int
+	}{{false, 1, 500}, {true, 1, 1000}, {true, 4, 1000}} {
+		s, served := newServer(Config{Genesis: feed.Genesis, Archive: n.archive, ServeRate: 100 * requestCost}), 0
+		s.ample.Store(c.ample)
+		for now := time.Duration(0); now < 10*time.Second; now += 5 * time.Millisecond {
+			for peer := range c.peers {
+				if s.answer(now, 1+peer, &ask{}) != nil {
+					served++
+				}
+			}
+		}
+		if served < c.want-10 || served > c.want+10 {
+			t.Errorf("%+v: it served %d requests", c, served)
+		}
+	}
+}
+
 // joinerAndHolder runs an exchange in which one peer has what the joiner lacks, and the others are down.
 func joinerAndHolder(t *testing.T, g *protocol.Genesis, blocks []history.Block, prepare func(*Exchange)) (joiner, peer *holder) {
 	holders := []*holder{newHolder(t, g, 0, blocks[len(blocks)-1:]), newHolder(t, g, 0, blocks)}

@@ -159,16 +159,17 @@ func (x *Exchange) download(ctx context.Context, peer int, d *download) (got spa
 			return storeErr
 		}}
 	limited := &io.LimitedReader{R: in, N: x.copyBytes}
-	if err := importer.Import(limited); err == nil {
+	switch err := importer.Import(limited); {
+	case err == nil:
 		// A copy that ends early is followed by the reason.
 		for in.err == nil && importer.From < d.blocks.To {
 			in.next()
 		}
-	} else if errors.Is(err, history.ErrSparse) {
+	case errors.Is(err, history.ErrSparse):
 		d.poor = true
-	} else if limited.N == 0 && importer.From > d.blocks.From && errors.Is(err, io.ErrUnexpectedEOF) {
+	case limited.N == 0 && importer.From > d.blocks.From && errors.Is(err, io.ErrUnexpectedEOF):
 		in.piece = piece{last: true} // A busy network's blocks fill every copy, which is not the peer's fault.
-	} else if in.err == nil && storeErr == nil {
+	case in.err == nil && storeErr == nil:
 		x.OnFault(peer, err)
 	}
 	_ = x.Reports.sealIfWhole() // The archive's Maintain reports a failure.

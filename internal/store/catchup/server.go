@@ -46,6 +46,7 @@ type server struct {
 	rate    int
 	served  atomic.Uint64
 	crowded atomic.Bool
+	ample   atomic.Bool
 
 	mu      sync.Mutex
 	clients []client
@@ -141,7 +142,10 @@ func (s *server) admit(now time.Duration, from int) bool {
 			active++
 		}
 	}
-	return s.clients[from].open(now, s.rate/max(active, 2))
+	if !s.ample.Load() {
+		active = max(active, 2)
+	}
+	return s.clients[from].open(now, s.rate/active)
 }
 
 func (s *server) offers() message {
