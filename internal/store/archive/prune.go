@@ -322,6 +322,11 @@ func (a *Archive) recallPruning() error {
 	}
 	a.dropTables()
 	a.weigh()
+	// The position just below a floor went with its file. If it is here, 5c5849b has fetched
+	// it again, which lowers no floor, or a crash has spared the file.
+	if back, held := a.held.merged.find(floor.Position - 1); held {
+		floor, a.first = wal.Floor{Position: back.From}, min(a.first, back.From)
+	}
 	a.leaveOut(Range{To: floor.Position})
 	if a.excess() >= 0 { // Or else the setting has risen.
 		a.first = max(a.first, floor.Position)

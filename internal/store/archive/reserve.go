@@ -26,7 +26,7 @@ func (a *Archive) keepReserve() error {
 	r, first, end := &a.reserve, a.log.First(), a.log.End()
 	if first != r.first || end-r.end > (end-first)/64 {
 		bytes := a.roomToPrune()
-		if bytes > 0 && !a.announced {
+		if bytes > 0 && a.options.RetainBytes > 0 && !a.announced {
 			a.announced = true
 			a.options.Logger.Info("before retention deletes the oldest files it will copy their newest history into volumes, which takes this much room; it is being set aside", "bytes", bytes)
 		}

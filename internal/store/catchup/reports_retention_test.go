@@ -403,3 +403,17 @@ func TestWhatWasPrunedAndFetchedAgainWaitsForItsUpload(t *testing.T) {
 		t.Errorf("it has the feed from %d, and the reports of %v", k.archive.First(), held)
 	}
 }
+
+func TestAFloorThatAnEarlierReleaseFetchedPastExcusesNoUpload(t *testing.T) {
+	w := newReportingKeepers(t, 1, 0)
+	k := w.all[0]
+	w.order(3*leastRetain, 1000, 0)
+	check(t, k.log.RecordFloor(wal.Floor{Position: k.archive.Size() / 2, Height: uint64(len(w.blocks)) / 2}, func() error { return nil }))
+	w.stop(0)
+	k.retain, k.keep = leastRetain, func() (position, height uint64) { return 0, 0 }
+	w.start(0)
+	w.settle()
+	if held := w.reported(k); slices.Contains(w.served(k), false) || count(held) != uint64(len(w.blocks)) {
+		t.Errorf("it has the feed from %d, and the reports of %v", k.archive.First(), held)
+	}
+}
