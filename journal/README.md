@@ -80,6 +80,7 @@ Each `bug-*.md` is one bug: who found it, how it showed, its cause, fix, test an
 | [The archive](archive-layout.md) | A feed and an index by ID in ten bytes a transaction. |
 | [History in a bucket](history-in-a-bucket.md) | What counts as confirmed, and how a volume is found among millions. |
 | [Volumes](volumes.md) | Fetched history in immutable files, and why some copying stays. |
+| [The speed of a refill](refill-speed.md) | Its profile, and a rate that follows what trading leaves. |
 | [Catching up](catch-up.md) | A checkpoint first and the history later; what "ready" means. |
 | [The speed of an audit](audit-speed.md) | Serving, decoding and judging reports; the lab's checker; the TypeScript `Stream`. |
 | [Reading before asking](reading-before-asking.md) | Why an operator that was behind stayed so; the speed of followers and audits. |

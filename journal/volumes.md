@@ -31,8 +31,7 @@ All are for five operators on one machine, with format 1 traffic. The first thre
 | The same with 10.7 GB | 0.24 s | 0.27 s | No growth |
 | The archive's bytes for each transaction, in `BenchmarkLongLog` | 9.747 | 9.747 | No rise |
 
-A refill from peers is bound by its limits: 80 MiB/s in all, and 24 from each peer, of which 88 bytes a transaction are entries. Reports now wait for the feed, which adds their time.
-The limits stay, since they protect trading on real links and that was not measured. No profile was taken. Next would be to send format 1 pages without entries, as bundles are, and to verify off the link's own goroutine.
+[The speed of a refill](refill-speed.md) has its profile, and later figures.
 A start also reads each volume's summary. That was not timed on a large refilled disk.
 
 A disk that 5c5849b had refilled was started with `retain = 256MiB` and killed twelve times. It kept its window, passed an audit, and was `ready` under 5c5849b again.
