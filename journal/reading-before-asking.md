@@ -82,7 +82,17 @@ About one surge in a hundred still lost some of the usual load 3 s after all wer
 ## Left
 
 In seed 21001139 receipts took over 5 s to resume. Six of nine operators restarted as a surge ended, two with empty disks, and four needed a checkpoint.
-Blocks had certificates again after 4 s, but too few had executed them.
+Blocks had certificates again after 3 s, but too few had executed them. The leader is not the cause: it never stopped, and kept its seat.
+The three joiners that were profiled had full cores, and up to 60% went to reading peers. Of the segments that joiners read, 39 to 52% were copies. They also found each lane's gap only in its block's turn.
+
+Two cures were tried on that scenario, with ten draws of its randomness each. Neither gained clearly or passed the seed, so neither was kept.
+
+| Change | Runs over 5 s | Median, s |
+|---|---|---|
+| None | 3 | 4.4 |
+| Want later blocks' segments while one block waits | 4 | 4.6 |
+| Only one holder sends a long range, also by hash or when asked again | 2 | 4.8 |
+| Both | 3 | 4.8 |
 
 The client waits only a second for the last f operators, faulty or not. With traders that do so too, one run of the surge story carried 1,086 a second, under its 1,200. Whether that is chance is not known.
 
@@ -90,4 +100,5 @@ Seed 13014525 had refusals 4 s after its surge, which were not explained, and it
 
 In the surge story, reading and refusing 5,000 a second takes about 40% of each simulated core. So its capacity in a surge is near 1,600, and not 2,500.
 
-Once [chains were cut](cutting-chains.md), 14001706 failed again, as did 2 of 71 fresh seeds with a surge. It and 28000902 still fail with the cut or the brake left out, so the cause is open.
+Once [chains were cut](cutting-chains.md), 14001706 failed again, as did 2 of 71 fresh seeds with a surge. It and 28000902 failed with the cut or the brake left out too. Both pass at 376ca9fa, but the cause is open: of 140 fresh seeds with a surge, 48002370 fails there.
+It, 71006409 and 89003647 all have five operators and a tick of 100 ms.
