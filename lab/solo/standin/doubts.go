@@ -1,6 +1,7 @@
 package standin
 
 import (
+	"slices"
 	"sync/atomic"
 
 	"tidewater/internal/fifo"
@@ -25,9 +26,8 @@ type doubt struct {
 func (d *doubts) hold(f *frame) bool {
 	refusing := d.shedding.Load() || d.shut.Load()
 	var before *doubt
-	if !refusing && f.bundle && len(d.byKey) > 0 {
-		after, _ := protocol.Bundle(f.data[refSize:]).Header().After()
-		before = d.byKey[keyOf(1, (*protocol.Hash)(&after))]
+	if !refusing {
+		before = d.predecessor(f)
 	}
 	if !refusing && before == nil {
 		return false
@@ -44,8 +44,25 @@ func (d *doubts) hold(f *frame) bool {
 	return true
 }
 
-// release appends the frames that waited for the subject to list a run.
+// predecessor returns the bundle that a frame comes after, if that waits.
+func (d *doubts) predecessor(f *frame) *doubt {
+	if !f.bundle || len(d.byKey) == 0 {
+		return nil
+	}
+	after, _ := protocol.Bundle(f.data[refSize:]).Header().After()
+	return d.byKey[keyOf(1, (*protocol.Hash)(&after))]
+}
+
+// release appends the frames that waited for the subject to list a run. Its predecessors
+// go first, since the subject may have listed those before they were tapped.
 func (d *doubts) release(frames []*frame, listed key) []*frame {
+	if held := d.byKey[listed]; held != nil {
+		start := len(frames)
+		for before := d.predecessor(held.frame); before != nil; before = d.predecessor(frames[len(frames)-1]) {
+			frames = append(frames, d.take(before))
+		}
+		slices.Reverse(frames[start:])
+	}
 	for held := d.byKey[listed]; held != nil && held.frame != nil; held = held.next {
 		frames = append(frames, d.take(held))
 	}

@@ -34,4 +34,13 @@ func TestStandInsRefuseWhatTheSubjectDoesAndKeepAChainsOrder(t *testing.T) {
 	if forgotten := traffic.doubts.forget(1); !slices.Equal(forgotten, []*frame{refused}) {
 		t.Errorf("%d frames are forgotten", len(forgotten))
 	}
+
+	// The subject's listing of the first came before the tap, and so released nothing.
+	traffic.doubts.shedding.Store(true)
+	first := send(5, nil)
+	second := send(6, first)
+	traffic.listed(0, mention{key: run{second, whole}.key()})
+	if frames, _ := traffic.since(3); !slices.Equal(frames, []*frame{first, second}) {
+		t.Errorf("%d frames of a chain of two are to be listed, or out of turn", len(frames))
+	}
 }
