@@ -98,3 +98,15 @@ It was not run again: the doors would need about twice the machines. This run to
 
 A client's window now acts only in a deep overload, and the order's searches are cheaper. On one machine no operator is slower than the rest, which is what had lowered the peak.
 So the first question is asked again, on its set-up and with the checker: is the peak back, and does a looser window still keep a surge from collapsing it?
+
+### The answer: the peak is back, and faults still cost half
+
+[The manual](../docs/performance.md#bundles-at-full-size) has the figures. One run ordered all of 700,000 tx/s, with the order 61% busy and the voter 54%. Another on the same machines tipped over at that rate, and then ordered about 200,000.
+
+- **The looser window probably costs goodput once something has gone wrong.** Offered a million, 3291253 ordered 393,000, and with five dead 385,000. Those were other machines, so this is no clean comparison.
+- **Past the peak the order is what fills.** The level swung every 2 s, up to 117,000 units were pending, and the order was 65% busy at a third of the peak's rate. Four of eight cores were idle.
+- **A sixth operator was behind before any fault,** on a host that took a quarter of its time.
+- **Views jumped by 20** in two runs, and four or five more leaders fell within seconds. Wishes that outlive their view are the guess.
+
+Next, in order: count what the lane gate holds as backlog, so that the level stops swinging; run the order's first searches on the idle cores; and let an operator that is behind shed its doors' checks.
+A profile-guided build made the ledger's benchmark 5 and 13% faster in two runs. It was left out, since its profile would go stale and every test would build twice.

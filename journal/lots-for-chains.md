@@ -34,6 +34,9 @@ A client with no window used to pause after a death. It now holds nothing back, 
 | Solo's stand-ins listed all that clients sent, so the operator fetched whatever it refused. | They list what it does while it sheds. |
 | The governor did not count pages that had left memory, and read 55% of the simulator's feed. A stall of 100 ms at the doors began shedding that lasted 4 s on a core that was 40% busy. | It counts them. With processors to spare it waits 300 ms, and it tries more at once if no queue stands. |
 
+That change to the stand-ins had a fault. In two overloads after a cold start, the checker found 560 and 7,565 breaches of promise 7, and about as many of promise 4: bundles that every lane listed got no position.
+The stand-ins had missed a predecessor that the operator listed before it was tapped, and so listed its successors out of turn. That was found by reading. They now list it first, and two more such overloads broke no promise.
+
 ## What was tried
 
 These are runs of the simulator with 50 real Streams, a peak of 7,800 calls a second, and 11 s of surge, of which the first 3 are left out. Each cell has two seeds, in percent of the peak.
