@@ -53,6 +53,16 @@ func (a *Archive) Floor() wal.Floor {
 	return wal.Floor{Position: a.first, Height: a.firstHeight}
 }
 
+// NoteLogged says that the log has a bundle of these blocks. The block just below the floor went
+// with its file, so if it is one of them, 5c5849b has fetched past the floor.
+func (a *Archive) NoteLogged(blocks Range) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if blocks.From < a.firstHeight && a.firstHeight <= blocks.To {
+		a.firstHeight = 0
+	}
+}
+
 // victim is a file that retention might delete.
 type victim struct {
 	file   wal.Span

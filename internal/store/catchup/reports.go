@@ -152,7 +152,7 @@ func (r *Reports) Survey() (done bool, err error) {
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			bundle := place{span{From: from, To: to + 1}, record.Loc, record.Loc + wal.Loc(len(record.Data)), int64(len(record.Data)), 0, history.Sparse(record.Data)}
-			r.shelve(bundle)
+			r.shelveLogged(bundle)
 			r.hold(bundle.span)
 			r.index.unsaved = append(r.index.unsaved, bundle)
 		}

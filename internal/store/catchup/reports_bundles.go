@@ -50,6 +50,13 @@ func (r *Reports) shelve(p place) {
 	}
 }
 
+// shelveLogged is shelve for a bundle that an earlier release put in the log.
+func (r *Reports) shelveLogged(p place) {
+	if r.shelve(p); p.loc >= r.log.First() {
+		r.feed.NoteLogged(p.span)
+	}
+}
+
 func byFirstBlock(a, b place) int { return cmp.Compare(a.From, b.From) }
 
 // bundleAbove returns the index of the first bundle that ends above a height.

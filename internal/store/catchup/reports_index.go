@@ -95,7 +95,7 @@ func (r *Reports) load(settled map[wal.Loc]bool) error {
 		case p.loc >= wal.FirstVolume:
 			settled[p.loc] = true
 		case p.To != 0:
-			r.shelve(p)
+			r.shelveLogged(p)
 		default:
 			r.starts = append(r.starts, p)
 		}

@@ -417,3 +417,18 @@ func TestAFloorThatAnEarlierReleaseFetchedPastExcusesNoUpload(t *testing.T) {
 		t.Errorf("it has the feed from %d, and the reports of %v", k.archive.First(), held)
 	}
 }
+
+func TestAFloorOfReportsAloneThatAnEarlierReleaseFetchedPastExcusesNoUpload(t *testing.T) {
+	w := newReportingKeepers(t, 1, 0)
+	w.order(3*leastRetain, 1000, 0)
+	k := w.backfillAsBefore()
+	w.order(20*8<<10, 1000, 0)
+	check(t, k.log.RecordFloor(wal.Floor{Height: uint64(len(w.blocks)) / 2}, func() error { return nil }))
+	w.stop(0)
+	k.retain, k.keep = leastRetain, func() (position, height uint64) { return 0, 0 }
+	w.start(0)
+	w.settle()
+	if held := w.reported(k); count(held) != uint64(len(w.blocks)) {
+		t.Errorf("it has the reports of %v, of %d blocks", held, len(w.blocks))
+	}
+}
