@@ -57,3 +57,29 @@ A model that wrote none of the code read the changes outside storage from e555d1
 - One node that says busy puts off a light client's search for a late receipt from 1 s to 2 s.
 - In one of those four pairs, the new code carried a quarter to a half of a step to 80,000 a second for 6 s. The load average was 86, and it did not repeat.
 - The TypeScript and Python clients, and the release's tools, were neither read nor run.
+
+## Again, on the final code
+
+Another model read the nine commits that nobody had reviewed, and ran 0ca06da with the fix below. **No run lost or moved a receipt, or gave a wrong answer.**
+
+The fix closes the case that [the tenth check](independent-check-10.md) left open, in which only reports were pruned and 5c5849b fetched them again.
+A start now drops the floor's height if a bundle in the log has the block just below it. Without that, its test forgets 105 of 215 blocks. That case was not run with real processes.
+
+| Commit | Verdict |
+|---|---|
+| 1f1321f | Sound. Dropping the floor's height only keeps more: reports whose files are gone are still forgotten, and the index has a floor of its own. After a crash in mid-deletion, a node with no index may call a pruned hole `not_held` until it next prunes. That was only argued. |
+| 370e5cd, e627bfc | Sound. Each turns unreadable history into a hole to be fetched. |
+| 01caa88 | Sound. The backfill and the window each still verify the proof and the certificate. |
+| 19bdceb, 5387210 | Sound. Runs' numbers are never reused, and no memo outlives what it stands for. |
+| 232e305 | No check is weaker. The search skips only keys that the old one rejected. The checker's tests pass with the race detector. |
+| eeb8413, 7b0e0f1 | Sound. A coarser leaf is still a lower bound, and finds are checked exactly. The worlds above match the reference again. |
+
+| Runs | Faults | Result |
+|---|---|---|
+| Two with Streams, format 1, followers and order books: 242,000 positions | Kills, pauses, cuts, a split, a restart of all, old and empty disks, and an overload | Held |
+| The outside checker, on five and on nine operators: 152,000 positions | Most of those, with hunted leaders and twins | All 15 checks held. The longest wait was 1.8 s. |
+| Retention and a bucket: 229,000 positions | Five rounds of kills, while the bucket was slow, changed or cut its answers, or listed nothing | The whole history then passed the audit, without transactions' signatures. |
+| Pruning, a refill by 5c5849b, and an upgrade with the bucket away | | Nothing was pruned until the bucket was back, and all 145,100 positions passed the same audit. |
+
+Each ran once, at a few thousand a second or less outside the overload. Only the twins lied.
+As in the runs above, a few dozen calls of forwarded Streams were refused unsent, as `busy`, between faults.
