@@ -18,7 +18,7 @@ Each of the first five showed twice, and passed without its trigger. The four fi
 | Two bytes rot in a refilled feed that peers have pruned. Every upload then fails, and the disk grows without end. | Condensed reports that named the lost position still counted as held. | Fixed in e627bfc |
 | The oldest log file is damaged before its upload, and the operator starts 20 s before its peers. The bucket lacks a block for good, though all peers have it. | The floor passed a hole that was still to be fetched. | Fixed in 86cec32 |
 | The end of the oldest volume is damaged. Under `retain`, its 30,000 positions are called pruned, and no peer is asked. | Only a hole above another volume counted as damage. | Fixed: `TestTheOldestVolumeIsMendedIfItsSummaryIsDamaged` |
-| The first row again, if today's program pruned and 5c5849b fetched all again. | That release does not lower the floor. | A start lowers it if the position below is back. **Open** if only reports were pruned. |
+| The first row again, if today's program pruned and 5c5849b fetched all again. | That release does not lower the floor. | Fixed: a start lowers it if the position or the block below is back. |
 | All five compact their windows, and go back to 5c5849b. It calls that history lost. All of it returns with the next upgrade. Seen once. | That release reads no volumes. | In the changelog |
 | A node logs reports as lost, and is ready, while its bucket is still refilling them. Seen once. | The verdict asks only peers. | A known issue |
 
