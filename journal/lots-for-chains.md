@@ -44,7 +44,7 @@ Reading a refused bundle costs it so much that about 80 is the most at twice the
 
 | Variant | Twice, no window | Twice, windows | Five times, windows |
 |---|---|---|---|
-| Pace until the connection's queue is full, and then draw lots | 21, 17 | 95, 97 | 88, 87 |
+| Pace until the connection's queue is full, and then draw lots (e9e63de) | 21, 17 | 95, 97 | 88, 87 |
 | The same, with a queue under half as long | 38, 58 | | |
 | Lots alone, with a chance within a factor of 1.5 of the level | 61, 60 | | |
 | **Within 1.2** | 79, 61 | 98, 99 | 83, 83 |
