@@ -3,7 +3,6 @@ package sender
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"tidewater/protocol"
@@ -178,8 +177,9 @@ func (s *Sender) heed(it *item, from *link, now time.Time) {
 	f := it.flight
 	// A refused copy leaves no watch. Only the answer to a copy may cause one, or a node could make work at will.
 	if f.looked.has(from.number) && !f.roaming {
-		f.looked.remove(from.number)
-		from.watchSoon(f, now)
+		if f.looked.remove(from.number); f.watcher == from {
+			f.watcher = nil
+		}
 	}
 	if f.refusals == nil || it.answers.count() < s.quorum(f) {
 		return
@@ -194,8 +194,17 @@ func (s *Sender) heed(it *item, from *link, now time.Time) {
 	}
 }
 
+// spurned reports whether f is a bundle that every node has shed, or seems about to. No receipt is then worth asking for.
+func (s *Sender) spurned(f *Flight, now time.Time) bool {
+	if f.bundle == nil || f.roaming {
+		return false
+	}
+	shedders := f.items[0].shedders
+	return shedders != (set{}) && (!s.awaits(f, shedders) || now.Sub(f.sent) < 2*protocol.Heartbeat)
+}
+
 // resendDue reports whether a bundle that was sent to all needs another copy. One that some node has admitted
-// is relayed. In an overload, a copy is only worth its cost if others wait behind the bundle, or if it is urgent.
+// is relayed. In an overload, a copy is only worth its cost if the bundle is urgent or holds up its chain, or the last such copy got in.
 func (s *Sender) resendDue(f *Flight, waited time.Duration) bool {
 	b := f.bundle
 	needed := b.next != nil || b.alone
@@ -203,10 +212,12 @@ func (s *Sender) resendDue(f *Flight, waited time.Duration) bool {
 	case b.refusal == protocol.CodeNotEnabled:
 		return false
 	case s.widely(f, f.items[0].refusers):
-		shed := slices.Contains([]protocol.Code{protocol.CodeBusy, protocol.CodeRateLimited}, b.refusal)
-		return (needed || !shed) && waited > quickRetry<<min(b.resends, maxDoublings)
+		if b.refusal != protocol.CodeBusy && b.refusal != protocol.CodeRateLimited || b.alone || f.inLine() && b.chain.mending && b.resends == 0 {
+			return waited > quickRetry<<min(b.resends, maxDoublings)
+		}
+		return needed && f.leads() && s.queue.busy() && waited > quickRetry<<min(b.resends, maxDoublings)
 	}
-	return needed && (b.alone || f.leads()) && waited > (f.lastExpiry-f.born).Duration()/2
+	return needed && (b.alone || f.leads() && !s.source.strained(now)) && waited > (f.lastExpiry-f.born).Duration()/2
 }
 
 // spares reports whether l needs no further copy of a bundle, since others refused it and l's node did not.

@@ -34,6 +34,7 @@ type Chain struct {
 	first, last *Flight
 	calls       int       // in those
 	broken      bool      // one has died, and those may follow it
+	mending     bool      // the last to end was ordered after another copy
 	disabled    time.Time // until when operators are taken to refuse all bundles
 }
 
@@ -51,7 +52,7 @@ func (s *Sender) Admit(c *Chain, calls []protocol.UnsignedCall, now time.Time) e
 	}
 	life := s.lifetime(c)
 	g := s.gate(len(calls), life, now)
-	if c.broken || c.first != nil && !s.config.IgnoreAdvice && s.window.Behind(g.at, s.open-s.aside, c.calls, now.Sub(c.first.created), life/2) {
+	if c.first != nil && !s.config.IgnoreAdvice && (c.broken || s.window.Behind(g.at, s.open-s.aside, c.calls, now.Sub(c.first.created), life/2)) {
 		return errBehind
 	}
 	var space [8]advice.Share
@@ -129,7 +130,10 @@ func (c *Chain) end(f *Flight, err error) {
 	}
 	if c.broken = err != nil && c.first != nil; c.first == nil {
 		c.last = nil
+	} else {
+		c.first.due = time.Time{}
 	}
+	c.mending = err == nil && f.bundle.resends > 0
 }
 
 // inLine reports whether f is a bundle that no later one of its chain has passed. The receipts of other flights say nothing of it.

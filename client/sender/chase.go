@@ -35,7 +35,7 @@ func (s *Sender) askAnother(f *Flight, l *link, now time.Time) bool {
 // the others read the frame. So it probes them, once, and asks enough that one is honest.
 func (s *Sender) raiseAlarm(f *Flight, now time.Time) {
 	w := f.watcher
-	if w == nil || !w.carried(f.asked) {
+	if w == nil || !w.carried(f.asked) || w.strained(now) && now.Sub(f.sent) < blindWait {
 		return
 	}
 	if min(now.Sub(w.spoke), now.Sub(f.asked)-w.roundTrip) > w.head.Period()+lateAfter {
@@ -45,8 +45,9 @@ func (s *Sender) raiseAlarm(f *Flight, now time.Time) {
 	if f.late || w.speaking(now) && !passed && now.Sub(f.sent) < alarmAfter {
 		return
 	}
-	f.late = true
-	s.Refresh(now)
+	if f.late = true; !w.strained(now) {
+		s.Refresh(now)
+	}
 	// The oldest stands for all, or a stall would have a busy client ask for everything f+1 times.
 	if f != s.queue.oldest {
 		return

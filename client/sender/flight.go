@@ -116,7 +116,7 @@ func (f *Flight) watchAt(l *link, now time.Time) {
 
 // ask asks l for the receipts that are still missing.
 func (f *Flight) ask(l *link, now time.Time) {
-	if f.bundle != nil && f.lapsed(l.sender.Clock(now)) {
+	if f.bundle != nil && (f.refusals != nil || f.lapsed(l.sender.Clock(now))) {
 		l.watchSoon(f, now)
 	} else {
 		l.watch(f)

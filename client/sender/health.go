@@ -51,6 +51,7 @@ type health struct {
 	strikes  int
 	shunned  time.Time // until when
 	rested   time.Time // from when it is asked to forward again, after a refusal
+	shed     time.Time // when it last said busy
 	accused  time.Time // when the node last complained of a bad signature
 }
 

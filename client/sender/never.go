@@ -59,6 +59,8 @@ func (s *Sender) seekProof(f *Flight, now time.Time) {
 	}
 	nodes, again, upset := len(s.links), now.Sub(q.asked) >= alarmAfter, s.upset.After(q.asked)
 	switch sign := passed || len(q.statements) > 0; {
+	case now.Sub(q.asked) < 2*protocol.Heartbeat: // the answers may be on their way
+		return
 	case sign && q.rounds == 0:
 		nodes, q.rounds = 2*s.Vouchers()-1, 1
 	case sign && again && (passed || upset || q.rounds == 1): // a statement may be a liar's

@@ -18,8 +18,8 @@ const (
 	probeAfter  = 30 * time.Second
 	// A node that is lateAfter and a round trip late with a Head is not relied on.
 	lateAfter = 100 * time.Millisecond
-	// A connection is given up if a probe has no answer in moveAfter and two round
-	// trips, or in deadAfter if the node has no other door.
+	// A connection is given up if a probe has no answer in deadAfter and two round trips. A busy client
+	// moves to another door after moveAfter. A handshake costs a door as much as dozens of calls, so no other does.
 	moveAfter = 300 * time.Millisecond
 	deadAfter = 3 * time.Second
 	// Advice holds for adviceLife after the node last spoke, or one that was lifted
@@ -39,14 +39,20 @@ func (h *health) silence(now time.Time) time.Duration {
 
 func (h *health) advising(now time.Time) bool { return h.advice > 0 && h.silence(now) < adviceLife }
 
+// strained reports whether the node has lately said that it is overloaded, which would explain a delay.
+func (h *health) strained(now time.Time) bool { return h.advising(now) || now.Sub(h.shed) < adviceLife }
+
 // probe asks for a Head, unless one is on its way.
 func (l *link) probe(now time.Time) {
 	if !l.up || !l.probed.IsZero() {
 		return
 	}
 	limit := deadAfter
-	if l.sender.transport.HasOtherDoor(l.number) {
+	switch quick, strained := l.sender.queue.busy() && l.sender.transport.HasOtherDoor(l.number), l.strained(now); {
+	case quick && !strained:
 		limit = moveAfter
+	case !quick && strained:
+		limit = 3 * deadAfter
 	}
 	l.probed, l.mustProbe = now, true
 	// A probe waits behind large frames on a thin line, so each miss in a row doubles its time.
@@ -66,7 +72,7 @@ func (l *link) refresh(now time.Time) {
 
 // hurry ends the long pause that an idle client makes between two dials.
 func (l *link) hurry(now time.Time) {
-	if now.Sub(l.lost) > busyBackoff {
+	if now.Sub(l.lost) > busyBackoff<<min(l.misses, censorDoublings) {
 		l.sender.transport.Redial(l.number)
 	}
 }
@@ -90,13 +96,13 @@ func (s *Sender) attend(now time.Time) {
 	s.noteDesertion(now)
 	advised := false
 	for _, l := range s.links {
-		if !l.up || l.turnedAway || !l.head.Ready {
+		if !l.up || l.turnedAway || !l.head.Ready && !l.strained(now) {
 			l.refresh(now)
 		}
 		advised = advised || l.up && l.advising(now)
 	}
-	// It takes f+1 to advise, and only one or two speak unasked.
-	if advised && now.Sub(s.polled) > protocol.Heartbeat {
+	// It takes f+1 to advise, and only one or two speak unasked. No advice holds back a client that is not busy.
+	if advised && s.queue.busy() && now.Sub(s.polled) > protocol.Heartbeat {
 		s.polled = now
 		for i, number := range s.Ranked(now) {
 			if l := s.links[number]; i <= 2*s.genesis.F() || l.advising(now) {

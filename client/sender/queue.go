@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"tidewater/protocol"
+	"tidewater/protocol/advice"
 )
 
 // The open flights form one queue, in the order of the calls, and each connection
@@ -20,18 +21,25 @@ const (
 	writeBytes = 256 << 10
 	// A connection with maxErrands waiting is not being read, and is replaced.
 	maxErrands = 1 << 16
+	// A client is busy if it sends more often than every busyGap. No gap counts as more than idleGap.
+	busyGap = time.Second / advice.LightRate
+	idleGap = time.Second
 )
 
 // queue is a list, because flights end in any order.
 type queue struct {
 	oldest, newest *Flight
-	calls          uint64    // how many flights have joined
-	bytes          int       // of those that are open
-	total          int64     // the bytes of all that have joined
-	joined         time.Time // when the last did
-	counted        *Flight   // the oldest that the window may count
-	unswept        *Flight   // where the last sweep stopped short, or nil
+	calls          uint64        // how many flights have joined
+	bytes          int           // of those that are open
+	total          int64         // the bytes of all that have joined
+	joined         time.Time     // when the last did
+	gap            time.Duration // between two, lately, less that of an idle client
+	counted        *Flight       // the oldest that the window may count
+	unswept        *Flight       // where the last sweep stopped short, or nil
 }
+
+// busy tells a maker from one of a crowd. Whatever one of those does about a late call, tens of thousands do at once.
+func (q *queue) busy() bool { return idleGap+q.gap < busyGap }
 
 // join puts f at the end of the queue.
 func (s *Sender) join(f *Flight) {
@@ -44,6 +52,7 @@ func (s *Sender) join(f *Flight) {
 	} else {
 		f.older.newer = f
 	}
+	q.gap += (min(f.created.Sub(q.joined), idleGap) - idleGap - q.gap) / 4
 	q.newest, q.joined, q.counted = f, f.created, cmp.Or(q.counted, f)
 	f.place = q.total
 	q.total += int64(f.bytes)

@@ -84,6 +84,7 @@ func (s *Sender) onRefusal(it *item, from *link, code protocol.Code, now time.Ti
 		s.turnAway(it, from)
 	case protocol.CodeBusy:
 		it.shedders.add(from.number)
+		from.shed = now
 		s.noteBusy(it, now)
 	}
 }

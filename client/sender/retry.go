@@ -72,7 +72,7 @@ func (s *Sender) retry(f *Flight, now time.Time) {
 	}
 	s.noteTaken(f)
 	if f.bundle != nil {
-		f.bundle.resends++
+		f.bundle.resends, f.items[0].shedders = f.bundle.resends+1, set{}
 	} else {
 		s.inquire(f, now)
 	}

@@ -83,6 +83,9 @@ func (s *Sender) visit(f *Flight, now time.Time) (work int) {
 		s.failAll(f, ErrUnasked)
 	}
 	f.swept, f.due = now, now.Add(min(now.Sub(f.sent)/restParts, protocol.Heartbeat))
+	if f.inLine() && !f.leads() && f.refusals == nil { // the first stands for it
+		f.due = f.due.Add(max((f.lastExpiry - s.Clock(f.due)).Duration(), 0))
+	}
 	return work
 }
 
@@ -99,8 +102,10 @@ func (s *Sender) pursue(f *Flight, now time.Time) {
 	case s.retryDue(f, now) && s.mayResend(f, now):
 		s.retry(f, now)
 	}
-	s.raiseAlarm(f, now)
-	s.chase(f, now)
+	if !s.spurned(f, now) {
+		s.raiseAlarm(f, now)
+		s.chase(f, now)
+	}
 }
 
 // untroubled reports whether f is too new to need anything, and so all newer flights are too.

@@ -36,14 +36,11 @@ func (d *Door) handNext() bool {
 func (d *Door) flow() deskapi.Flow {
 	var all deskapi.Flow
 	for _, t := range d.trays {
-		all.Missed += t.missed.Load()
-		cut := t.cut.Load()
-		all.Read, all.Cut = all.Read+t.received.Load()-cut, all.Cut+cut
+		all.Read, all.Missed = all.Read+t.received.Load(), all.Missed+t.missed.Load()
 	}
 	last := d.batches.flow
-	all.Read = max(all.Read, last.Read) // a bundle is received before it is cut
 	d.batches.flow = all
-	return deskapi.Flow{Read: all.Read - last.Read, Missed: all.Missed - last.Missed, Cut: all.Cut - last.Cut}
+	return deskapi.Flow{Read: all.Read - last.Read, Missed: all.Missed - last.Missed}
 }
 
 // readUpTo returns a time before which all that was read has reached a tray.
@@ -85,7 +82,7 @@ func (d *Door) Pulse() {
 		defer b.handing.Unlock()
 		readUpTo := d.readUpTo()
 		if s := d.live(); s != nil && b.mu.TryLock() {
-			b.pulse.Events = nil
+			b.pulse.Events, b.pulse.Flow = nil, d.flow()
 			b.pulse.Sent, b.pulse.Pending = d.ages(readUpTo)
 			b.mu.Unlock()
 			s.desk.Hand(&b.pulse)
@@ -101,7 +98,7 @@ func (d *Door) handEvents(s *session, events []deskapi.Event) {
 	for part := range slices.Chunk(events, deskapi.MaxEvents) {
 		readUpTo := d.readUpTo()
 		b.mu.Lock()
-		b.pulse.Events = part
+		b.pulse.Events, b.pulse.Flow = part, d.flow()
 		b.pulse.Sent, b.pulse.Pending = d.ages(readUpTo)
 		b.mu.Unlock()
 		if !s.over.Load() {

@@ -37,7 +37,7 @@ type frame struct {
 // tray holds what one loop has read since the last cut. Its lock is shared with nothing but the cut.
 type tray struct {
 	count, bytes, received, sifted, shed, uncredited atomic.Uint64 // for the metrics
-	missed, cut                                      atomic.Uint64 // see deskapi.Flow
+	missed                                           atomic.Uint64 // see deskapi.Flow
 	first                                            atomic.Int64  // one more than when the oldest frame was read, or zero
 
 	chains *admit.Chains

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
 )
 
@@ -89,7 +90,9 @@ func (a *Allowance) Drop(s Share) {
 }
 
 // Full reports whether more waits than could go on before it is stale.
-func (a *Allowance) Full() bool { return a.waiting > lightRate+a.earned }
+func (a *Allowance) Full() bool { return a.waiting > lightRate+a.earned*fullAt }
+
+var drain, fullAt = float32(Knob("DRAIN", 1.2)), Knob("FULL", 0.7)
 
 // Passed takes the shares that have been paid for, which only now count as admitted.
 func (c *Controller) Passed(shares []Share) {
@@ -116,22 +119,21 @@ func (c *Controller) shareOut(id *protocol.ID, claims []claim, code *protocol.Co
 		}
 		within := min(limit/rate, 1)
 		chance, usual := c.meter(claim, min(rate, limit), within/mesh)
+		if f.Chosen {
+			chance = min(chance/deskapi.LeastMesh, 1) * drain
+		}
 		earning := claim.cost * max(within, 1/hardLimit)
 		s.cost, s.earned, s.usual, s.limited = s.cost+float64(claim.cost), s.earned+float64(earning*chance), s.usual+float64(earning*usual), s.limited || within < 1
 	}
 	if s.fresh {
 		c.sums.check(float32(s.cost), f.Age)
-		c.sums.paced += s.cost
 	}
 	if c.shut && *code == 0 {
 		*code = protocol.CodeBusy
 	}
 	for i := range claims {
-		if claim := &claims[i]; claim.owed {
-			claim.tally.offered += claim.weight * sending.unit * (1/mesh - 1)
-			if *code == 0 {
-				claim.tally.admitted += claim.weight * sending.unit
-			}
+		if claim := &claims[i]; claim.owed && *code == 0 {
+			claim.tally.admitted += claim.weight * sending.unit
 		}
 	}
 	f.Share = s

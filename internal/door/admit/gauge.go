@@ -12,12 +12,10 @@ const largeSurge = 3
 type sums struct {
 	// offer is estimated from the frames that were checked, and backlogged is its part from sockets that hold more.
 	offer, backlogged offer
-	// read, missed and cut are those of deskapi.Flow.
-	read, missed, cut float64
+	// read and missed are those of deskapi.Flow.
+	read, missed float64
 	// checked is a weight, and waited the seconds that each part of it spent at its door.
 	checked, waited float64
-	// paced is the part of checked that is in chains.
-	paced float64
 }
 
 func (s *sums) check(cost float32, age time.Duration) {
@@ -34,8 +32,6 @@ func (s *sums) blend(latest sums, elapsed, span time.Duration) {
 	move := func(rate *float64, sum float64) { *rate += sum*gain - *rate*step }
 	move(&s.read, latest.read)
 	move(&s.missed, latest.missed)
-	move(&s.cut, latest.cut)
-	move(&s.paced, latest.paced)
 	move(&s.checked, latest.checked)
 	move(&s.waited, latest.waited)
 }
@@ -51,9 +47,6 @@ func (g *gauge) add(latest sums, elapsed time.Duration) {
 	g.recent.blend(latest, elapsed, smoothing)
 	g.long.blend(latest, elapsed, patience)
 }
-
-// chains reports whether they are a tenth of the load, so that cutting them would help.
-func (g *gauge) chains() bool { return g.long.paced+g.long.cut > g.long.checked/10 }
 
 // wait counts a light load's wait for less, since that has some other cause.
 func (g *gauge) wait() time.Duration {

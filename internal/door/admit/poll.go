@@ -49,7 +49,6 @@ func (p *Poll) Agree(now time.Duration, clock protocol.Stamp, level Level) (Leve
 		Usual:  p.median(now, func(l Level) float32 { return l.Usual }),
 		Rest:   p.median(now, func(l Level) float32 { return l.Rest }),
 		Advice: p.median(now, func(l Level) float32 { return l.Advice }),
-		Cut:    p.median(now, func(l Level) float32 { return l.Cut }),
 		Salt:   own.Salt,
 	}
 	if own.Level == p.told.Level && now < p.told.until-wishLasts/2 {
@@ -60,10 +59,7 @@ func (p *Poll) Agree(now time.Duration, clock protocol.Stamp, level Level) (Leve
 	for _, part := range []float32{own.Usual, own.Rest, own.Advice} {
 		message = binary.BigEndian.AppendUint32(message, math.Float32bits(part))
 	}
-	if message = binary.BigEndian.AppendUint64(message, own.Salt); own.Cut > 0 {
-		message = binary.BigEndian.AppendUint32(message, math.Float32bits(own.Cut))
-	}
-	return agreed, message
+	return agreed, binary.BigEndian.AppendUint64(message, own.Salt)
 }
 
 func (p *Poll) median(now time.Duration, part func(Level) float32) float32 {
@@ -99,15 +95,12 @@ func (p *Poll) salt(now time.Duration, clock protocol.Stamp) uint64 {
 
 // Hear records a peer's message.
 func (p *Poll) Hear(now time.Duration, from int, message []byte) error {
-	if len(message) != 20 && len(message) != 24 {
-		return errors.New("a level must have 20 bytes, or 24 with a cut")
+	if len(message) != 20 {
+		return errors.New("a level must have 20 bytes")
 	}
 	part := func(i int) float32 { return math.Float32frombits(binary.BigEndian.Uint32(message[4*i:])) }
 	l := Level{Usual: part(0), Rest: part(1), Advice: part(2), Salt: binary.BigEndian.Uint64(message[12:])}
-	if len(message) > 20 {
-		l.Cut = part(5)
-	}
-	if !(min(l.Usual, l.Rest, l.Cut) >= 0 && max(l.Usual, l.Rest, l.Cut) <= 1 && l.Advice >= lightRate && l.Advice <= AccountLimit) { // also if one is not a number
+	if !(min(l.Usual, l.Rest) >= 0 && max(l.Usual, l.Rest) <= 1 && l.Advice >= lightRate && l.Advice <= AccountLimit) { // also if one is not a number
 		return errors.New("a level is out of range")
 	}
 	p.mu.Lock()

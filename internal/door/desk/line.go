@@ -73,12 +73,14 @@ func (l *Line) Close() {
 // Hand implements deskapi.Desk.
 func (l *Line) Hand(batch *deskapi.Batch) {
 	d, j := l.desk, &l.judge
+	if batch.Flow != (deskapi.Flow{}) {
+		d.admission.Count(batch.Flow)
+	}
 	if now := d.config.Now(); len(batch.Events) == 0 && !l.reviewDue(now) {
 		d.merge.add(&l.queue, l.measure(now, batch), batch, nil, deskapi.Credit{})
 		return
 	}
 	now, state := paired(d.config.Now, d.state)
-	d.admission.Count(batch.Flow)
 	j.judge(now, state, batch)
 	var draft Draft
 	if len(j.frames) > 0 {

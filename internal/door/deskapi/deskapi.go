@@ -145,20 +145,16 @@ type Event struct {
 type Flow struct {
 	// Read is all of them, and Missed about how many no Submit stands for, since time or credit had run out.
 	Read, Missed uint64
-	// Cut is those of chains that are refused whole. They are no part of Read.
-	Cut uint64
 }
 
 // LeastMesh is the share of frames that is checked even when none is admitted. The
 // offer is measured from them, and they find forgers out.
 const LeastMesh = 1.0 / 32
 
-// Sieve tells a door which frames are not worth checking: see admit.Sift. One whose Rest and Cut are zero passes all.
+// Sieve tells a door which frames are not worth checking: see admit.Sift. One whose Rest is zero passes all.
 type Sieve struct {
 	// Usual is the lot from which the frames of Known accounts are caught, and Rest the same for the others.
 	Usual, Rest float32
-	// Cut is the share of chains that are refused whole, whatever Rest is.
-	Cut float32
 	// Salt keys the lots.
 	Salt uint64
 	// These two are large, so only a State with Beat has them, and the door keeps the last. Nobody changes them.

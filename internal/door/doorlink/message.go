@@ -94,7 +94,7 @@ func (t times) append(b []byte) []byte {
 
 func appendBatch(b []byte, batch *deskapi.Batch) []byte {
 	b, start := begin(b, kindBatch)
-	b = appendNumbers(b, batch.Flow.Read, batch.Flow.Missed, batch.Flow.Cut)
+	b = appendNumbers(b, batch.Flow.Read, batch.Flow.Missed)
 	b = appendCount(appendNumbers(b, batch.Sent, batch.Pending), len(batch.Events))
 	for i := range batch.Events {
 		e := &batch.Events[i]
@@ -143,7 +143,7 @@ func appendDelivery(b []byte, follow [][]byte, d *deskapi.Delivery, sent *pages)
 		b = appendNumbers(appendNumbers(appendNumbers(b, s.Unheard), s.Moved, s.Head.Height, s.Head.Size), s.Head.Time, s.Head.Clock)
 		b = protocol.AppendFlag(protocol.AppendFlag(protocol.AppendFlag(b, s.Head.Ready), s.Head.Slow), s.Beat)
 		b = protocol.AppendFlag(b, s.Bundles)
-		b = appendNumbers(appendFloat(appendFloat(appendFloat(b, s.Sieve.Usual), s.Sieve.Rest), s.Sieve.Cut), s.Sieve.Salt)
+		b = appendNumbers(appendFloat(appendFloat(b, s.Sieve.Usual), s.Sieve.Rest), s.Sieve.Salt)
 		b = appendCount(append(appendCount(b, len(s.Sieve.Known)), s.Sieve.Known...), len(s.Sieve.Spared))
 		for _, prefix := range s.Sieve.Spared {
 			b = wire.AppendUint32(b, prefix)
@@ -245,7 +245,7 @@ func (d *decoder) readTimes() (times, error) {
 func (d *decoder) readBatch() (*deskapi.Batch, error) {
 	r, b := protocol.NewReader(d.fields), &d.batch
 	before := b.Sent
-	b.Flow = deskapi.Flow{Read: r.Uint64(), Missed: r.Uint64(), Cut: r.Uint64()}
+	b.Flow = deskapi.Flow{Read: r.Uint64(), Missed: r.Uint64()}
 	if b.Sent, b.Pending = readTime(r), readTime(r); b.Sent < before {
 		r.Fail(errors.New("the door's stopwatch ran backwards"))
 	}
@@ -371,7 +371,7 @@ func (d *decoder) readState(r *protocol.Reader) *deskapi.State {
 	s.Unheard, s.Moved = readTime(r), r.Uint64()
 	s.Head = protocol.Head{Height: r.Uint64(), Size: r.Uint64(), Time: protocol.Stamp(r.Uint64()), Clock: protocol.Stamp(r.Uint64()),
 		Ready: r.Flag(), Slow: r.Flag()}
-	s.Beat, s.Bundles, s.Sieve = r.Flag(), r.Flag(), deskapi.Sieve{Usual: readFloat(r, 1), Rest: readFloat(r, 1), Cut: readFloat(r, 1), Salt: r.Uint64()}
+	s.Beat, s.Bundles, s.Sieve = r.Flag(), r.Flag(), deskapi.Sieve{Usual: readFloat(r, 1), Rest: readFloat(r, 1), Salt: r.Uint64()}
 	s.Sieve.Known = append(s.Sieve.Known, r.Bytes(r.Count(1, deskapi.MaxKnown))...)
 	for range r.Count(4, deskapi.MaxSpared) {
 		s.Sieve.Spared = append(s.Sieve.Spared, r.Uint32())
