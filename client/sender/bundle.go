@@ -205,8 +205,8 @@ func (s *Sender) spurned(f *Flight, now time.Time) bool {
 
 // resendDue reports whether a bundle that was sent to all needs another copy. One that some node has admitted
 // is relayed. In an overload, a copy is only worth its cost if the bundle is urgent or holds up its chain, or the last such copy got in.
-func (s *Sender) resendDue(f *Flight, waited time.Duration) bool {
-	b := f.bundle
+func (s *Sender) resendDue(f *Flight, now time.Time) bool {
+	b, waited := f.bundle, now.Sub(f.sent)
 	needed := b.next != nil || b.alone
 	switch {
 	case b.refusal == protocol.CodeNotEnabled:

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -52,8 +53,13 @@ func (s *Sender) Admit(c *Chain, calls []protocol.UnsignedCall, now time.Time) e
 	}
 	life := s.lifetime(c)
 	g := s.gate(len(calls), life, now)
-	if c.first != nil && !s.config.IgnoreAdvice && (c.broken || s.window.Behind(g.at, s.open-s.aside, c.calls, now.Sub(c.first.created), life/2)) {
-		return errBehind
+	// Liars and a change of leader make calls wait too, but then they are listed, and holding back would help nobody.
+	overloaded := s.window.Overloaded() || !math.IsInf(g.advice, 1)
+	if g.room = g.room || !overloaded; c.first != nil && !s.config.IgnoreAdvice {
+		waited := now.Sub(c.first.created)
+		if c.broken || waited > life+protocol.MaxLag.Duration() || overloaded && s.window.Behind(g.at, s.open-s.aside, c.calls, waited, life/2) {
+			return errBehind
+		}
 	}
 	var space [8]advice.Share
 	shares := space[:0]

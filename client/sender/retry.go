@@ -37,7 +37,7 @@ func (s *Sender) retryDue(f *Flight, now time.Time) bool {
 	if f.roaming {
 		return f.stranded() || waited > relayRetry || s.refusedBy(f, f.carrier)
 	}
-	return f.bundle != nil && s.resendDue(f, waited) || waited > slowRetry || waited > refusalGrace && s.stalled(f)
+	return f.bundle != nil && s.resendDue(f, now) || waited > slowRetry || waited > refusalGrace && s.stalled(f)
 }
 
 // stranded reports whether f is to be forwarded, and is on no connection.

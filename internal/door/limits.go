@@ -59,7 +59,7 @@ const (
 	maxBacklog = deskapi.MaxHold + deskapi.MaxTrail
 	// A loop remembers a chain for every sightingsPerChain sightings, which takes 4 MiB, and at least leastChains.
 	sightingsPerChain = 32
-	leastChains       = 256
+	leastChains       = 4096
 	// A trickle is a transaction every trickleGap, with up to trickleWeight at once.
 	trickleGap    = time.Millisecond
 	trickleWeight = 2048

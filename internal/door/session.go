@@ -58,8 +58,13 @@ func (s *state) headAt(now time.Duration) protocol.Head {
 }
 
 // cutOff reports whether the desk has fallen silent or does not hear the door, and clients would do better at another of its doors.
+// One that is shedding may be as slow to all of them.
 func (s *state) cutOff(now time.Duration) bool {
-	return s.several && now-s.came+s.unheard >= protocol.Heartbeat
+	patience := protocol.Heartbeat
+	if s.sieve.Rest > 0 {
+		patience = deskPatience
+	}
+	return s.several && now-s.came+s.unheard >= patience
 }
 
 // live returns the session, if there is one and its desk has spoken.
@@ -116,6 +121,7 @@ func (s *session) Deliver(delivery *deskapi.Delivery) {
 	if news := delivery.State; news != nil {
 		next := &state{head: news.Head, advice: news.Advice, sieve: news.Sieve, moved: news.Moved, bundles: news.Bundles, full: news.Full, several: len(news.Doors) > 1,
 			came: d.config.Now(), unheard: news.Unheard}
+		d.sockets.SetCrowded(news.Sieve.Rest > 0)
 		next.head.Ready = next.head.Ready && !s.lease.lapsed.Load()
 		if last := s.state.Load(); last != nil {
 			next.doors, next.changes, next.floor = last.doors, last.changes, last.headAt(next.came).Clock

@@ -95,16 +95,25 @@ func (p *Poll) salt(now time.Duration, clock protocol.Stamp) uint64 {
 
 // Hear records a peer's message.
 func (p *Poll) Hear(now time.Duration, from int, message []byte) error {
+	level, err := ParseLevel(message)
+	if err != nil {
+		return err
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.wishes[from] = wish{level, now + wishLasts}
+	return nil
+}
+
+// ParseLevel reads a message of Agree's.
+func ParseLevel(message []byte) (Level, error) {
 	if len(message) != 20 {
-		return errors.New("a level must have 20 bytes")
+		return open, errors.New("a level must have 20 bytes")
 	}
 	part := func(i int) float32 { return math.Float32frombits(binary.BigEndian.Uint32(message[4*i:])) }
 	l := Level{Usual: part(0), Rest: part(1), Advice: part(2), Salt: binary.BigEndian.Uint64(message[12:])}
 	if !(min(l.Usual, l.Rest) >= 0 && max(l.Usual, l.Rest) <= 1 && l.Advice >= lightRate && l.Advice <= AccountLimit) { // also if one is not a number
-		return errors.New("a level is out of range")
+		return open, errors.New("a level is out of range")
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.wishes[from] = wish{l, now + wishLasts}
-	return nil
+	return l, nil
 }

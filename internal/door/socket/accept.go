@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -92,10 +93,16 @@ type permits struct {
 	all   chan struct{}
 	lines [256]chan struct{}
 	seed  maphash.Seed
+	// While crowded is set, a permit rests after each use, for so many times as long.
+	crowded atomic.Bool
+	rest    float64
 }
 
+// SetCrowded says whether the clients that are in are being refused for load. Handshakes then keep to one part in crowdedShare of the processors.
+func (s *Server) SetCrowded(crowded bool) { s.permits.crowded.Store(crowded) }
+
 func newPermits(n int) *permits {
-	t := &permits{all: make(chan struct{}, n), seed: maphash.MakeSeed()}
+	t := &permits{all: make(chan struct{}, n), seed: maphash.MakeSeed(), rest: float64(crowdedShare*n)/float64(tune.Cores()) - 1}
 	for i := range t.lines {
 		t.lines[i] = make(chan struct{}, n)
 	}
@@ -113,10 +120,13 @@ type handshake struct {
 	present   context.Context // ends when the connection is closed
 	deadline  time.Time
 	bytes     int
-	hasPermit bool
+	permitted time.Time // zero while it has no permit
 }
 
-var errLongHandshake = errors.New("the TLS handshake is too long")
+var (
+	errLongHandshake = errors.New("the TLS handshake is too long")
+	errLongLine      = errors.New("too many TLS handshakes wait")
+)
 
 // read waits for the client, and then for a permit.
 func (h *handshake) read(c *caller, p []byte) (int, error) {
@@ -136,18 +146,31 @@ func (h *handshake) read(c *caller, p []byte) (int, error) {
 		return 0, net.ErrClosed
 	}
 	h.permits.all <- struct{}{}
-	h.hasPermit = true
+	// Its client has most likely given up. Were such handshakes made, a long line would never let anybody in.
+	if h.bytes == n && h.permits.crowded.Load() && time.Since(queued) > h.deadline.Sub(queued)/4 {
+		h.permits.free(h.line)
+		return 0, errLongLine
+	}
+	h.permitted = time.Now()
 	// Our own delay is not the client's fault. Counting it would waste half-done work just when time is short.
 	h.deadline = h.deadline.Add(time.Since(queued))
 	return n, c.socket.SetDeadline(h.deadline)
 }
 
 func (h *handshake) yield() {
-	if h.hasPermit {
-		h.hasPermit = false
-		<-h.permits.all
-		<-h.line
+	switch t, line := h.permits, h.line; {
+	case h.permitted.IsZero():
+	case t.crowded.Load():
+		time.AfterFunc(time.Duration(float64(min(time.Since(h.permitted), longStep))*t.rest), func() { t.free(line) })
+	default:
+		t.free(line)
 	}
+	h.permitted = time.Time{}
+}
+
+func (t *permits) free(line chan struct{}) {
+	<-t.all
+	<-line
 }
 
 // handover is the listener that net/http accepts callers from.

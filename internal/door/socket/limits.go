@@ -32,8 +32,11 @@ const (
 	maxHandshakeBytes = 16 << 10
 	// coresPerHandshake keeps most processors for the clients that are already in.
 	coresPerHandshake = 3
-	idleCaller        = time.Minute
-	acceptPause       = 20 * time.Millisecond
+	crowdedShare      = 16
+	// A step of a handshake that takes over longStep has waited for a processor.
+	longStep    = time.Millisecond
+	idleCaller  = time.Minute
+	acceptPause = 20 * time.Millisecond
 )
 
 // Sizes of the work done at a time.

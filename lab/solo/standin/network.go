@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tidewater/internal/core/consensus"
+	"tidewater/internal/door/admit"
 	"tidewater/internal/net/clock"
 	"tidewater/internal/net/peer"
 	"tidewater/internal/wait"
@@ -98,6 +99,7 @@ func (n *Network) Run(ctx context.Context) error {
 	group.Go(func() error {
 		wait.Every(ctx, n.tick.Duration(), func() {
 			horizon := max(n.agreement.agreedTime()-keepFor, n.clock.Now()-keepAtMost)
+			n.traffic.doubts.shut.Store((n.clock.Now() - n.agreement.agreedTime()).Duration() > admit.MaxLag)
 			n.traffic.forget(horizon)
 			n.chains.forget(horizon)
 		})
@@ -167,6 +169,10 @@ func (n *Network) hear(message []byte) error {
 	switch message[0] {
 	case tagSegment:
 		return n.hearSegment(message[1:])
+	case tagLevel:
+		level, err := admit.ParseLevel(message[1:])
+		n.traffic.doubts.shedding.Store(level.Rest < 1)
+		return err
 	case tagConsensus:
 		m, err := consensus.Decode(message[1:])
 		switch m := m.(type) {

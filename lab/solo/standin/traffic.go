@@ -1,6 +1,7 @@
 package standin
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -119,6 +120,8 @@ type traffic struct {
 	// awaited has the runs whose listing by the subject matters: forgeries, and what it was supplied with.
 	awaited map[key]awaited
 	fetched map[protocol.Ref]Fetch // by first reference
+
+	doubts doubts
 }
 
 type awaited struct {
@@ -160,8 +163,9 @@ func (t *traffic) add(f *frame) {
 			t.dryUntil = f.sent + drySpell
 		}
 	}
-	t.sentBy[f.client] += f.count
-	t.frames = append(t.frames, f)
+	if t.sentBy[f.client] += f.count; !t.doubts.hold(f) {
+		t.frames = append(t.frames, f)
+	}
 }
 
 // since returns the frames from a number on, and the number of the next.
@@ -179,7 +183,7 @@ func (t *traffic) forget(horizon protocol.Stamp) {
 			delete(t.awaited, r.key())
 		}
 	}
-	old = old[:len(old)-len(t.frames)]
+	old = append(slices.Clip(old[:len(old)-len(t.frames)]), t.doubts.forget(horizon)...)
 	t.mu.Unlock()
 	for _, f := range old {
 		t.names.remove(f)
@@ -201,6 +205,7 @@ func (t *traffic) supplied(runs []run, asked, arrival protocol.Stamp) {
 
 // listed takes an entry of the subject's lane. The caller holds mu.
 func (t *traffic) listed(stamp protocol.Stamp, m mention) {
+	t.frames = t.doubts.release(t.frames, m.key)
 	a, ok := t.awaited[m.key]
 	if !ok {
 		return

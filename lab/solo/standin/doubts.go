@@ -1,0 +1,69 @@
+package standin
+
+import (
+	"sync/atomic"
+
+	"tidewater/internal/fifo"
+	"tidewater/protocol"
+)
+
+// doubts is the frames that the subject may refuse. Real peers would refuse the same, so the stand-ins list one only once
+// the subject has. That spares it the few fetches that real disagreements cost. All but the flags is under traffic's lock.
+type doubts struct {
+	shedding, shut atomic.Bool
+
+	byKey map[key]*doubt
+	all   fifo.Queue[*doubt] // in the order of tapping
+}
+
+type doubt struct {
+	*frame        // nil once it is released
+	next   *doubt // a bundle that waits only because it comes after this one
+}
+
+// hold reports whether a frame must wait for the subject.
+func (d *doubts) hold(f *frame) bool {
+	refusing := d.shedding.Load() || d.shut.Load()
+	var before *doubt
+	if !refusing && f.bundle && len(d.byKey) > 0 {
+		after, _ := protocol.Bundle(f.data[refSize:]).Header().After()
+		before = d.byKey[keyOf(1, (*protocol.Hash)(&after))]
+	}
+	if !refusing && before == nil {
+		return false
+	}
+	held := &doubt{frame: f}
+	if before != nil {
+		before.next = held
+	}
+	if d.byKey == nil {
+		d.byKey = map[key]*doubt{}
+	}
+	d.byKey[run{f, whole}.key()] = held
+	d.all.Push(held)
+	return true
+}
+
+// release appends the frames that waited for the subject to list a run.
+func (d *doubts) release(frames []*frame, listed key) []*frame {
+	for held := d.byKey[listed]; held != nil && held.frame != nil; held = held.next {
+		frames = append(frames, d.take(held))
+	}
+	return frames
+}
+
+func (d *doubts) take(held *doubt) (f *frame) {
+	delete(d.byKey, run{held.frame, whole}.key())
+	f, held.frame = held.frame, nil
+	return f
+}
+
+// forget returns the frames from before a time that were never listed.
+func (d *doubts) forget(horizon protocol.Stamp) (refused []*frame) {
+	for first := d.all.First(); first != nil && ((*first).frame == nil || (*first).sent < horizon); first = d.all.First() {
+		if held := d.all.Pop(); held.frame != nil {
+			refused = append(refused, d.take(held))
+		}
+	}
+	return refused
+}
