@@ -18,7 +18,7 @@ func TestAFollowerThatKeepsReportsCanBeAudited(t *testing.T) {
 	port, err := localnet.FreePorts(2)
 	must(t, err)
 	first, second := fmt.Sprint("127.0.0.1:", port), fmt.Sprint("127.0.0.1:", port+1)
-	height, _ := n.reportOf(t, 0, 2)
+	height, _ := n.reportOf(t, 2)
 	last := fmt.Sprint(height + 20)
 	await := func(address string) {
 		eventually(t, address+" has the reports", func() bool {

@@ -161,12 +161,12 @@ func (n *network) wipe(t *testing.T, operator int) {
 	n.restart(t, operator)
 }
 
-// reportOf returns the first block in an operator's reports that lists the
+// reportOf returns the first block in operator 0's reports that lists the
 // transaction at a position, and the header of a segment there that does.
-func (n *network) reportOf(t *testing.T, operator int, position uint64) (height uint64, header []byte) {
+func (n *network) reportOf(t *testing.T, position uint64) (height uint64, header []byte) {
 	t.Helper()
 	ref := readFeed(t, dial(t, n.Genesis), position+1)[position].Ref
-	_, reports := n.get(operator, "/v1/reports")
+	_, reports := n.get(0, "/v1/reports")
 	err := history.Read(strings.NewReader(reports), n.Genesis, func(b history.Block) error {
 		for _, segment := range slices.Concat(b.Segments...) {
 			for _, entry := range segment.Entries {
@@ -179,7 +179,7 @@ func (n *network) reportOf(t *testing.T, operator int, position uint64) (height 
 		return nil
 	})
 	if !errors.Is(err, errEnough) {
-		t.Fatalf("the reports of operator %d do not list position %d: %v", operator, position, err)
+		t.Fatalf("the reports of operator 0 do not list position %d: %v", position, err)
 	}
 	return height, header
 }
@@ -224,7 +224,7 @@ func TestDamagedReportsAreFetchedAgain(t *testing.T) {
 	succeed(t, n.dir, "submit", "past the damage")
 	// Reports need only references. A body that came after its reference has a
 	// record of its own, and damage to that makes no hole. So damage a report too.
-	_, header := n.reportOf(t, 0, 0)
+	_, header := n.reportOf(t, 0)
 	must(t, n.Stop(0))
 	n.rewrite(t, 0, whole, damaged)
 	// The second time, the damage is to the copy that was fetched.
@@ -245,7 +245,7 @@ func TestAnExportThatMeetsDamageDoesNotPassForWhole(t *testing.T) {
 	n := startNetwork(t)
 	n.age(t, 8*time.Second) // so that the answer has begun by then
 	n.submitOld(t, "an old transaction")
-	height, header := n.reportOf(t, 0, 0)
+	height, header := n.reportOf(t, 0)
 	file, err := os.OpenFile(filepath.Join(n.data(0), "0000000000000001.log"), os.O_RDWR, 0)
 	must(t, err)
 	defer file.Close()
@@ -268,7 +268,7 @@ func TestReportsThatNoOperatorHoldsAreShownAsLost(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t)
 	n.submitOld(t, "an old transaction")
-	height, header := n.reportOf(t, 0, 0)
+	height, header := n.reportOf(t, 0)
 	must(t, n.StopAll())
 	for operator := range n.Genesis.N() {
 		n.rewriteFirst(t, operator, header, flipped(header), 1) // a later block's checkpoint may hold it too
