@@ -4,7 +4,7 @@
 |---|---|
 | Found by | A model's run of the witness with `-old`, from 87afc58. |
 | How it showed | Hundreds of breaches of `batch-order`, `undisputed` and `ahead-everywhere` in each of four networks, and one of `old-clients`. |
-| Cause | In a second run, in all 686 breaches the transaction that was passed had two signatures, each sent to half the operators. The ledger counts those apart until [the naming](../docs/protocol.md#earlier-editions), as 87afc58 did, and the witness took them for one. It also had the old `audit` read blocks of a rule that it cannot know. The changelog's upgrade steps said both. |
+| Cause | In a second run, in all 686 breaches the transaction that was passed had two signatures, each sent to half the operators. The ledger counts those apart until [the naming](../internal/core/ledger/naming.go), as 87afc58 did, and the witness took them for one. It also had the old `audit` read blocks of a rule that it cannot know. The changelog's upgrade steps said both. |
 | Fix | The witness works out the naming from the reports. The old `audit` must pass its own blocks, and refuse the rest by their version. The first stays a known issue, since promise 3 has no such exception. |
 | Test | `go run ./lab/witness -seed 3692016680 -old PATH`, which now passes. |
 | Cost | None. |

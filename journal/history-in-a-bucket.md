@@ -60,7 +60,21 @@ These were read in Amazon's page on multipart limits, and in the API's own descr
 | Directory buckets list in no order | Such a listing is refused |
 | Parts cost money until an upload is aborted | A failed one is aborted. The manual asks for a lifecycle rule, for kills. |
 
+## Cost
+
+The table is one run for each of two sizes of bundle, with 540 MB of feed and no reports, on 8 cores of an AMD EPYC that SeaweedFS shared. A refill counts what it stores: the benchmark's rate over its `read/stored`.
+
+| Job | MB/s | MB for a second of a core |
+|---|---|---|
+| Upload | 100 to 130 | 83 to 109 |
+| Confirm | 261 to 374 | 423 to 465 |
+| Refill | 174 to 207 | 78 to 93 |
+
+    go test ./internal/store/bucket -run '^$' -bench SeaweedFS -benchtime 1x
+
+One goroutine uploads, so expect it to fall behind in a burst of over about 300,000 tx/s, and to catch up afterwards.
+
 ## Missed
 
-[A refill](../docs/bucket.md#cost) runs at about 190 MB/s, against a target of 400. In its profile, rebuilding and verifying took 9.2 s over all cores, of which signatures were 2.3. Storing took 2.7 s on one goroutine, in 5.7 s of wall time.
+[A refill](#cost) runs at about 190 MB/s, against a target of 400. In its profile, rebuilding and verifying took 9.2 s over all cores, of which signatures were 2.3. Storing took 2.7 s on one goroutine, in 5.7 s of wall time.
 Next would be to store from each worker, and to fetch the next volume while the last is synced. It also reads 15% more than it stores, which is not traced.

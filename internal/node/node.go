@@ -1,5 +1,9 @@
 // Package node runs one operator. It gives a replica its goroutines, sockets,
 // clock and disk, and serves clients and monitoring. It decides nothing.
+//
+// Each link to a peer has a goroutine, which decodes and checks its messages. The replica has one,
+// which never waits for a disk or a socket. Ordering, sealing and storing are a pipeline behind it.
+// Another goroutine syncs the log, and then releases the signed messages that waited for that.
 package node
 
 import (

@@ -14,7 +14,7 @@ type hush struct {
 	unwell bool // the last Head said not ready
 }
 
-// allows reports whether the table of Heads in docs/wire-format.md allows a frame.
+// allows reports whether "Heads" in docs/wire-format.md allows a frame.
 func (h *hush) allows(kind byte, ready bool) bool {
 	if kind != kindHead {
 		return kind == kindDoors || kind == kindAdvice

@@ -159,7 +159,7 @@ func (r *reportReader) block(b history.Block) error {
 	return nil
 }
 
-// beginNaming follows "Earlier editions" in docs/protocol.md. What the last release may have listed counts by reference.
+// beginNaming follows the rule of ledger.Naming. What the last release may have listed counts by reference.
 func (r *reportReader) beginNaming() {
 	const slackMs = 10_000
 	r.naming = 1
@@ -181,7 +181,7 @@ func (r *reportReader) signed(s *lane.Segment) bool {
 	return err == nil && ed25519.Verify(members[s.Lane].Key[:], append(text, sum[:]...), s.Signature[:])
 }
 
-// segment keeps the first stamps that count, by the table in docs/protocol.md.
+// segment keeps the first stamps that count, by "Which reports count" in docs/protocol.md.
 func (r *reportReader) segment(s *lane.Segment) {
 	if len(r.tracked) > 100_000 {
 		clear(r.tracked)

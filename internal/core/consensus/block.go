@@ -82,7 +82,8 @@ func (b *Block) size() int {
 	return size
 }
 
-// Append appends the block's binary form to out.
+// Append appends the block's binary form to out: view and height (8 bytes each), parent (32), the byte 128
+// and the edition if it names one, n (1), each tip's height (8), hash (32) and frontier (8), and any change.
 func (b *Block) Append(out []byte) []byte {
 	out = append(b.Edition.Append(append(b.Rank().append(out), b.Parent[:]...)), byte(len(b.Cut)))
 	count := len(out) - 1

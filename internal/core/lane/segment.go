@@ -112,7 +112,8 @@ func (h *Header) appendSigned(b []byte) []byte {
 	return append(b, h.Entries[:]...)
 }
 
-// Append appends h's binary form to b.
+// Append appends h's binary form to b: version and lane (1 byte each), height (8), parent (32),
+// frontier (8), each ack less the height as a signed varint, the entries' hash (32) and the signature (64).
 func (h *Header) Append(b []byte) []byte { return append(h.appendSigned(b), h.Signature[:]...) }
 
 // ReadHeader reads what Append wrote. It does not check the signature.

@@ -81,6 +81,19 @@ func (c *Checkpoint) Result() protocol.Result {
 	}
 }
 
+// encode writes these fields, which all operators must agree on. Numbers are big-endian.
+//
+//	version                                         1 byte
+//	the block, and the tree's size and right edge
+//	window, time, floor, oldest expiry              8 bytes each
+//	batches, whether the last is open, outputs      8 each
+//	the mark's time and outputs                     8 each
+//	frontiers, and with hasBars the bars            8 for each lane
+//	unexpired names that took no position           4, and 32 each
+//	with hasHorizon: settled time, horizon, grace,
+//	next grace, time since, and each lane's lag     8 each
+//	with hasNaming: the naming, and the copies      8; 4 and that many
+//	the order's snapshot                            the rest
 func (c *Checkpoint) encode() {
 	const headroom = 16 << 10
 	b := make([]byte, 0, headroom+len(c.unplaced)*len(protocol.Ref{})+len(c.signatures)+len(c.snapshot))

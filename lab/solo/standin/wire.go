@@ -8,7 +8,7 @@ import (
 	"tidewater/protocol"
 )
 
-// The formats here are written from docs/protocol.md and internal/core/lane/README.md.
+// The formats here follow lane.Header, consensus.Block and internal/core/lane/README.md.
 // They share no code with the product's, so that the yardstick
 // stays the same while the product changes.
 
