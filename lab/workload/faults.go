@@ -59,6 +59,8 @@ const (
 )
 
 // Fault is something that befalls operators. Each kind uses only the fields that faultKeys gives it.
+// An operator that has a PowerLoss or a SlowDisk anywhere in the file loses unsynced writes in a Crash too.
+// Liars send their own trades and cycles in format 1, which wins ties.
 type Fault struct {
 	Period
 	Kind           string `json:"kind"`
@@ -78,19 +80,19 @@ type Fault struct {
 	Offset     Millis  `json:"offset_ms,omitempty"`
 
 	Window                 Millis        `json:"window_ms,omitempty"`
-	React                  Range[Millis] `json:"react_ms,omitzero"`
+	React                  Range[Millis] `json:"react_ms,omitzero"` // from seeing a victim's call to sending the taker
 	RacesPerS              float64       `json:"races_per_s,omitempty"`
 	VictimMakers           []int         `json:"victim_makers,omitempty"`
 	GrindTries             int           `json:"grind_tries,omitempty"`
-	Shadow                 bool          `json:"shadow,omitempty"`
-	ChainsPerS             float64       `json:"chains_per_s,omitempty"`
+	Shadow                 bool          `json:"shadow,omitempty"`       // a client beside each operator hands it the taker, React after the victim's call arrives there
+	ChainsPerS             float64       `json:"chains_per_s,omitempty"` // planted chains of up to 20 links for each victim's site, whatever the rate scale
 	Delay                  Millis        `json:"delay_ms,omitempty"`
 	VictimAccountShare     float64       `json:"victim_account_share,omitempty"`
-	FakeAck                bool          `json:"fake_ack,omitempty"`
+	FakeAck                bool          `json:"fake_ack,omitempty"` // takes requests for victims' receipts, and never answers
 	What                   []string      `json:"what,omitempty"`
 	Groups                 [][]int       `json:"groups,omitempty"`
 	ServeOnly              []int         `json:"serve_only,omitempty"`
-	DelayFractionOfTimeout float64       `json:"delay_fraction_of_timeout,omitempty"`
+	DelayFractionOfTimeout float64       `json:"delay_fraction_of_timeout,omitempty"` // sends late, by this share of the leader's allowance, instead of never
 	TxPerS                 float64       `json:"tx_per_s,omitempty"`
 }
 
@@ -172,32 +174,32 @@ type ClientFault struct {
 	Share              float64        `json:"share,omitempty"`
 	After              Millis         `json:"after_ms,omitempty"`
 	MaxTries           int            `json:"max_tries,omitempty"`
-	SameBytes          *bool          `json:"same_bytes,omitempty"`
-	Every              Seconds        `json:"every_s,omitempty"`
-	NewSessions        int            `json:"new_sessions,omitempty"`
+	SameBytes          *bool          `json:"same_bytes,omitempty"`   // false: each try has new signatures
+	Every              Seconds        `json:"every_s,omitempty"`      // how often each session is dropped, with the chance Share
+	NewSessions        int            `json:"new_sessions,omitempty"` // they open evenly, and carry a tenth of the retail orders
 	PerS               float64        `json:"per_s,omitempty"`
 	SubmittedBetween   Range[Seconds] `json:"submitted_between_s,omitzero"`
-	Role               string         `json:"role,omitempty"`
+	Role               string         `json:"role,omitempty"` // trader asks for receipts, and any other for the feed
 	Count              int            `json:"count,omitempty"`
 	ReadBytesPerS      float64        `json:"read_bytes_per_s,omitempty"`
 	HonestTargets      int            `json:"honest_targets,omitempty"`
-	Pick               string         `json:"pick,omitempty"`
+	Pick               string         `json:"pick,omitempty"` // random or farthest
 	AlsoTo             []int          `json:"also_to,omitempty"`
-	FirstTargets       int            `json:"first_targets,omitempty"`
+	FirstTargets       int            `json:"first_targets,omitempty"` // how many random operators get it first
 	LateTo             []int          `json:"late_to,omitempty"`
-	RestAfter          Range[Millis]  `json:"rest_after_ms,omitzero"`
+	RestAfter          Range[Millis]  `json:"rest_after_ms,omitzero"` // log-uniform
 	CycleLen           int            `json:"cycle_len,omitempty"`
-	Gap                Millis         `json:"gap_ms,omitempty"`
-	Chained            bool           `json:"chained,omitempty"`
-	PlantedFrom        []int          `json:"planted_from,omitempty"`
-	AlliedWith         []int          `json:"allied_with,omitempty"`
-	Split              []int          `json:"split,omitempty"`
+	Gap                Millis         `json:"gap_ms,omitempty"`       // between a set's members. Operator i gets member i mod CycleLen first
+	Chained            bool           `json:"chained,omitempty"`      // the sets overlap in time
+	PlantedFrom        []int          `json:"planted_from,omitempty"` // a client beside each plants the same, and nobody lies
+	AlliedWith         []int          `json:"allied_with,omitempty"`  // liars that report the sets 1 s late. While they front-run, they also plant 200 × CycleLen a second
+	Split              []int          `json:"split,omitempty"`        // the sizes of the groups that get each payload
 	Accounts           int            `json:"accounts,omitempty"`
 	Age                Range[Seconds] `json:"age_s,omitzero"`
 	ResignFraction     float64        `json:"resign_fraction,omitempty"`
-	ClaimMakerIdentity float64        `json:"claim_maker_identity,omitempty"`
+	ClaimMakerIdentity float64        `json:"claim_maker_identity,omitempty"` // the share that copy a maker's next call, 20 ms ahead of it
 	Payload            uint16         `json:"payload,omitempty"`
-	Forms              []string       `json:"forms,omitempty"`
+	Forms              []string       `json:"forms,omitempty"` // truncated, wrong_network, expired, expiry_too_far, one_byte_over_limit, wrong_version, wrong_scheme or garbage
 }
 
 var clientFaultKeys = map[string]string{

@@ -48,7 +48,7 @@ type Workload struct {
 	LossPercent       float64            `json:"loss_percent,omitempty"`
 	ClientSites       map[string]float64 `json:"client_sites,omitempty"`
 	Pulses            Pulses             `json:"pulses,omitzero"`
-	SignatureMix      map[string]float64 `json:"signature_mix,omitempty"`
+	SignatureMix      map[string]float64 `json:"signature_mix,omitempty"` // any scheme but ed25519 is replaced by it
 	Submit            Submit             `json:"submit,omitzero"`
 	FeedReaders       int                `json:"feed_readers,omitempty"`
 	Probes            Probes             `json:"probes,omitzero"`
@@ -71,10 +71,10 @@ type Workload struct {
 type Makers struct {
 	Count          int                `json:"count"`
 	Share          float64            `json:"share"`
-	ReplaceAfter   Range[Millis]      `json:"replace_after_ms"`
+	ReplaceAfter   Range[Millis]      `json:"replace_after_ms"` // log-uniform
 	AccountsEach   int                `json:"accounts_each"`
 	ZipfS          float64            `json:"zipf_s"`
-	CancelFraction float64            `json:"cancel_fraction"`
+	CancelFraction float64            `json:"cancel_fraction"` // of the quotes, which are cancelled and replaced
 	Sites          map[string]float64 `json:"sites,omitempty"`
 }
 
@@ -96,7 +96,7 @@ type Phase struct {
 	Scored       *bool    `json:"scored,omitempty"`
 	MakerShare   *float64 `json:"maker_share,omitempty"`
 	CancelOnly   bool     `json:"cancel_only,omitempty"`
-	ColdAccounts int      `json:"cold_accounts,omitempty"`
+	ColdAccounts int      `json:"cold_accounts,omitempty"` // accounts that were silent so far, and each send once
 }
 
 // IsScored tells whether the phase counts towards the run's latency figures.
