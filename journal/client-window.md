@@ -7,7 +7,7 @@ That trial had a floor of 2,000 calls, which exempts nearly every real client, a
 
 ## The rule
 
-The horizon is the client's shortest recent wait, plus 500 ms and two ticks. The window is the receipts of one horizon, and at least 64 calls. [The clients' page](../client/README.md#overload) has the whole rule.
+The horizon is the client's shortest recent wait, plus 500 ms and two ticks. The window is the receipts of one horizon, and at least 64 calls. [Package sender](../client/sender) has the whole rule.
 A window that is always in force fails a burst and a cold client, since neither has receipts yet. So it holds nothing back until there is evidence of trouble.
 
 ## What was tried

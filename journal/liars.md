@@ -42,6 +42,14 @@ Pushing halves the usual spread for 12-15% more bytes while under attack, and co
 case, and a client can exhaust any allowance or use new connections. Pushing for every new connection, or from every relayer, would
 multiply honest bytes and could be exhausted the same way, so neither was built. The allowance stays at 1 MiB/s.
 
+## The runs in the manual
+
+The chart in [fairness](../docs/fairness.md#against-other-rules) is one run at d8010ec, in which a lying leader kept five honest lanes as far out of its cuts as voters accept. The run at full load came before operators had doors.
+The run of `tilt.json` was at 1860ea0, on a busy machine of 32 cores. The three of `delay.json` had 21 operators on 14 cores, at 2,000 tx/s.
+
+A liar slows relays by using up the ration for second requests, which takes some 500 transactions a second. `lab/races` models that with `-relay-wait 45 -relay-trips 5.5`.
+Below 21 operators, the worst tilt found for k liars is about spread × k/(n-k-1), where the spread is the time from a transaction's first honest stamp to its last. `BenchmarkWorstTilt` in `internal/core/order` searches for it.
+
 ## With the first release
 
 These were run on one shared machine at 3,000 tx/s, once each, and not again. Runs in which other work saturated the machine are left out; their waits were far longer.

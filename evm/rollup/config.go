@@ -1,5 +1,26 @@
 // Package rollup executes a Tidewater feed as an Ethereum chain. Its blocks are a function of the
-// Config and the feed's entries, so all copies reach the same hashes. docs/evm.md has the rules.
+// Config and the feed's entries, so all copies reach the same hashes.
+//
+// # Payloads
+//
+// A payload is a signed Ethereum transaction, from any Tidewater account. The rollup ignores everything but
+// transactions of types 0, 1, 2 and 4 that have its chain's ID and at most [MaxTxSize] bytes.
+// It ignores the deposit type 0x7e because that is unsigned, and anyone can write to the feed.
+//
+// A transaction that exceeds the network's max_payload goes in parts, which [Payloads] makes. A part is the byte 0x80,
+// its index from 0, the number of parts, and its bytes. Parts count only at consecutive positions, with one account
+// and one time, so put them in one Send. The rollup ignores an incomplete set.
+//
+// # Blocks
+//
+// The EVM of Osaka executes transactions in the feed's order. An invalid one is skipped, and changes nothing.
+// That includes a repeat, and a nonce that comes too early. One that reverts is in the block, and pays.
+//
+// A block holds the entries whose times lie in one tenth of a second. The settled time tells a live executor that
+// the tenth is over. A block ends early once under 2^24 of its [GasLimit] is left. If nothing was executed, there is no block.
+//
+// A header's timestamp is its entries' time in whole seconds. Its extraData is the position after its last entry,
+// in 8 bytes, big-endian. PREVRANDAO is zero, and no system contract is called.
 package rollup
 
 import (
@@ -23,8 +44,9 @@ const GasLimit = 100_000_000
 
 // Config defines a rollup. All of it counts in the hash of block 0.
 type Config struct {
+	// ChainID tells apart the rollups that share a network.
 	ChainID uint64 `json:"chainId"`
-	// From is the first position of the feed that is executed.
+	// From is the first position of the feed that is executed. A transaction with an earlier one stays pending.
 	From uint64 `json:"from"`
 	// BaseFee is the price of gas in wei. It is burnt, and tips go to FeeRecipient.
 	BaseFee      uint64             `json:"baseFee"`

@@ -12,7 +12,7 @@ import (
 	"tidewater/protocol"
 )
 
-// outcomeLimit is how long the Go client may take to end a transaction, by docs/clients.md.
+// outcomeLimit is how long the Go client may take to end a transaction: max_expiry_ms plus Config.Patience.
 const outcomeLimit = 40 * time.Second
 
 // request is a transaction that went through the product's Go client, and what the client said of it.

@@ -7,44 +7,44 @@ import (
 	"text/tabwriter"
 )
 
-// check names one row of the verdict. docs/promises.md says what each covers.
+// check names one row of the verdict. Each covers a promise of docs/promises.md, given here by its number if it has one.
 type check string
 
 const (
-	checkProofs      check = "proofs"
-	checkSaved       check = "saved"
-	checkLookups     check = "lookups"
-	checkSame        check = "same-sequence"
-	checkRoots       check = "roots"
-	checkOnce        check = "once"
-	checkValid       check = "valid-only"
-	checkRefusals    check = "final-refusals"
-	checkCurrent     check = "current"
-	checkBatches     check = "batch-order"
-	checkDispute     check = "undisputed"
-	checkAhead       check = "ahead-everywhere"
-	checkPairs       check = "pairs"
-	checkCausal      check = "real-time"
-	checkBounded     check = "bounded-time"
-	checkProgress    check = "progress"
-	checkReports     check = "reports"
-	checkQuorum      check = "no-quorum"
-	checkRecovery    check = "recovery"
-	checkAudit       check = "audit"
-	checkDoor        check = "open-door"
-	checkAdvice      check = "advice"
-	checkNoAdvice    check = "no-advice"
-	checkAnswered    check = "answered"
-	checkQuiet       check = "quiet"
-	checkStreamOrder check = "stream-order"
-	checkClientOrder check = "client-order"
-	checkOutcomes    check = "client-outcomes"
-	checkOldClients  check = "old-clients"
-	checkConsecutive check = "consecutive"
-	checkFollows     check = "follows"
-	checkNever       check = "never"
-	checkOwnOrder    check = "own-order"
-	checkEnds        check = "calls-end"
+	checkProofs      check = "proofs"           // 1: receipts and pages verify
+	checkSaved       check = "saved"            // 1
+	checkLookups     check = "lookups"          // 1
+	checkSame        check = "same-sequence"    // 2
+	checkRoots       check = "roots"            // 2 and 5
+	checkOnce        check = "once"             // an ID takes at most one position
+	checkValid       check = "valid-only"       // a badly signed copy takes none
+	checkRefusals    check = "final-refusals"   // what gets a final refusal is invalid, and never ordered
+	checkCurrent     check = "current"          // a node that is behind does not answer as if current
+	checkBatches     check = "batch-order"      // 3
+	checkDispute     check = "undisputed"       // 6
+	checkAhead       check = "ahead-everywhere" // 7
+	checkPairs       check = "pairs"            // 3, 6 and 7
+	checkCausal      check = "real-time"        // what is sent after a position is final comes after it
+	checkBounded     check = "bounded-time"     // 4
+	checkProgress    check = "progress"         // 4
+	checkReports     check = "reports"          // the order can be recomputed from the reports
+	checkQuorum      check = "no-quorum"        // 5
+	checkRecovery    check = "recovery"         // crashes and cuts mend unaided
+	checkAudit       check = "audit"            // the product's audit recomputes the order
+	checkDoor        check = "open-door"        // a light load is admitted 3 s after a recovery
+	checkAdvice      check = "advice"           // advice follows the wire format
+	checkNoAdvice    check = "no-advice"        // a light load is not told to hold back
+	checkAnswered    check = "answered"         // what an honest operator reads is ordered or refused
+	checkQuiet       check = "quiet"            // Heads follow the wire format
+	checkStreamOrder check = "stream-order"     // one connection's format 1 transactions keep their order
+	checkClientOrder check = "client-order"     // so do the Go client's
+	checkOutcomes    check = "client-outcomes"  // the Go client ends each of those once, and truly
+	checkOldClients  check = "old-clients"      // the last release's commands and follower work after an upgrade
+	checkConsecutive check = "consecutive"      // a bundle's calls take consecutive positions, or none
+	checkFollows     check = "follows"          // no bundle precedes one that it follows
+	checkNever       check = "never"            // an ID with a proof of never gets no position
+	checkOwnOrder    check = "own-order"        // a Stream's calls keep their order
+	checkEnds        check = "calls-end"        // a Stream's call ends once, and truly
 )
 
 // watchChecks need only a client's view, and playChecks control of the operators.
