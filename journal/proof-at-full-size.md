@@ -6,3 +6,12 @@ The crowd's [one run](bundles-at-full-size.md#the-fourth-question) filled the te
 Loopback has no such limit, so one machine cannot size the next run. How many small packets a second does a machine of 2, 4 or 8 cores take before they queue?
 
 It needs one receiver of each size and six senders of 2 cores, for about three minutes, and no Tidewater.
+
+| Packets of 400 bytes a second | 2 cores: idle, and p99 of an echo | 4 cores | 8 cores |
+|---|---|---|---|
+| 15,000 | 60%, 10 ms | 67%, 6 ms | 61%, 10 ms |
+| 48,000 | 21%, 30 ms | 50%, 10 ms | 42%, 18 ms |
+| 72,000 | 13%, 53 ms | 43%, 13 ms | 25%, 109 ms |
+
+The first packets cost most, since each wakes a core. A larger machine carries no more: its host took 18 to 47% of its time, and more as packets rose.
+So the crowd needs more door machines, not larger ones. Eight of 4 cores for each operator would each take 16,000 frames a second in the burst.
