@@ -103,7 +103,7 @@ func (p *plan) written(operator int) { p.Handed[operator].Set(p.client.loop.now)
 
 func (p *plan) done(outcomes []client.Outcome) {
 	c := p.client
-	if p.stream != nil {
+	if p.stream != nil && !p.Unasked { // an unasked bundle ends while it may still be ordered
 		if p.stream.open--; p.stream.open == 0 && c.shared {
 			delete(c.streams, p.Stream)
 		}

@@ -14,11 +14,15 @@ import (
 
 // offer gives two calls to one of a client's streams.
 func (s *stage) offer(member *Client, stream uint64, nonce uint64) {
+	check(s.T, member.Send(s.twoCalls(stream, nonce)))
+}
+
+func (s *stage) twoCalls(stream uint64, nonce uint64) Batch {
 	call := protocol.UnsignedCall{Key: s.scene.Key(0), Nonce: nonce}
-	check(s.T, member.Send(Batch{
+	return Batch{
 		At: s.scene.Clock.Now(), Calls: []protocol.UnsignedCall{call, call}, Stream: stream, Handed: make([]link.Moment, 5),
 		Sent: func(time.Duration) {}, Signed: func(protocol.Bundle) {}, Done: func(outcomes []client.Outcome) { s.outcomes <- outcomes[1] },
-	}))
+	}
 }
 
 func (s *stage) hearBundle(c *stream) protocol.Bundle {
@@ -47,6 +51,23 @@ func TestTradersShareAConnectionButNoBundleAndNoChain(t *testing.T) {
 			t.Fatalf("a bundle of stream %d has %d calls and follows %v, or is badly signed", stream, header.CallCount(), after)
 		}
 		last[stream] = header.ID()
+	}
+}
+
+func TestAStreamFollowsABundleWhoseOutcomeItNeverLearned(t *testing.T) {
+	s := newStage(t, false, ws.Upgrader{})
+	s.crowd.Lifetime = 25 * time.Second
+	member := s.crowd.AddShared(0, 0)
+	check(t, s.crowd.Connect(s.Context()))
+	door := take(s, s.streams[3])
+	unasked := s.twoCalls(1, 0)
+	unasked.Unasked = true
+	check(t, member.Send(unasked))
+	first := s.hearBundle(door).Header().ID()
+	take(s, s.outcomes)
+	s.offer(member, 1, 1)
+	if after, _ := s.hearBundle(door).Header().After(); after != first {
+		t.Fatalf("the next bundle follows %v, and so may pass %v", after, first)
 	}
 }
 
