@@ -17,19 +17,12 @@ const maxCompactedBytes = 64 << 20
 // compact copies into volumes what the windows need of the log below an address. It
 // returns about the bytes that it wrote, and whether nothing is left.
 func (a *Archive) compact(cut wal.Loc, dependent extents) (bytes int64, done bool, err error) {
-	a.mu.Lock()
-	spared := a.spared
-	a.mu.Unlock()
-	dependent = slices.Clone(dependent)
-	dependent.set(Range{To: spared}, nil)
+	dependent, spared := a.sparedOf(dependent)
 	claim := a.reports.Claim(a.options.RetainBytes, cut)
 	if claim.Growing || len(dependent) == 0 && claim.Copy == nil {
 		return 0, !claim.Growing, nil
 	}
-	bytes = claim.Bytes
-	for _, e := range dependent {
-		bytes += int64(a.Weigh(e.Range))
-	}
+	bytes = a.copyBytes(dependent, claim)
 	if ok, err := a.hasRoom(roomFor(bytes)); !ok {
 		return 0, false, err // Peers' disks fill at the same time, so no other copy can be counted on.
 	}
@@ -43,6 +36,24 @@ func (a *Archive) compact(cut wal.Loc, dependent extents) (bytes int64, done boo
 		return 0, false, fmt.Errorf("keep what is in a file due for deletion: %w", err)
 	}
 	return max(bytes, 1), true, nil
+}
+
+// sparedOf returns those of some positions that retention must keep, and where it begins to keep them.
+func (a *Archive) sparedOf(positions extents) (spared extents, from uint64) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	spared = slices.Clone(positions)
+	spared.set(Range{To: a.spared}, nil)
+	return spared, a.spared
+}
+
+// copyBytes returns about the size of a copy of some positions and reports.
+func (a *Archive) copyBytes(positions extents, reports Claim) int64 {
+	bytes := reports.Bytes
+	for _, e := range positions {
+		bytes += int64(a.Weigh(e.Range))
+	}
+	return bytes
 }
 
 // copyPositions gives ranges that lie far apart volumes of their own, since a volume is as young as its newest position.

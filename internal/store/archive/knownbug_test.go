@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"tidewater/internal/knownbug"
+	"tidewater/internal/store/disk"
 )
 
 func TestWhatAnEarlierReleaseLeftOutStaysSoIfRetentionRisesAtTheUpgrade(t *testing.T) {
@@ -15,13 +16,39 @@ func TestWhatAnEarlierReleaseLeftOutStaysSoIfRetentionRisesAtTheUpgrade(t *testi
 	knownbug.Always(t, seen)
 }
 
-func TestADiskThatFilledWithoutAReserveIsPruned(t *testing.T) {
+// solid is a file system that has no holes.
+type solid struct{ disk.FS }
+
+type solidFile struct{ disk.File }
+
+func (s solid) Open(name string) (disk.File, error) {
+	file, err := s.FS.Open(name)
+	return solidFile{file}, err
+}
+
+func (solidFile) Punch(_, _ int64) error { return nil }
+
+func TestADiskThatFilledWithoutAReserveOrHolesIsPruned(t *testing.T) {
 	r := fillDisk(t, false)
 	fsys, due := r.dropReserve(), r.due
+	r.fsys = solid{fsys}
+	r.restart()
 	check(t, r.MakeRoom())
 	var seen error
 	if r.expectFeed(due, r.total()); !r.log.Pruned() {
 		seen = fmt.Errorf("it still takes %d bytes", fsys.Used())
+	}
+	knownbug.Always(t, seen)
+}
+
+// The first file is all window, and a restart reads the second from its last catalog on.
+func TestAFullDiskIsPrunedThoughLittleLiesBetweenItsWindowAndItsLastCatalog(t *testing.T) {
+	r := fillWithTwoTables(t, 35, 13, 10)
+	due := r.due
+	check(t, r.MakeRoom())
+	var seen error
+	if r.expectFeed(due, r.total()); !r.log.Pruned() {
+		seen = fmt.Errorf("it lacks %d bytes", r.lacking)
 	}
 	knownbug.Always(t, seen)
 }

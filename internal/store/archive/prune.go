@@ -30,6 +30,8 @@ type Claim struct {
 	Copy func(position uint64) error
 	// Growing says that blocks which are not final yet will need that part of the log too.
 	Growing bool
+	// Copy reads the records of Bundles, and the replica's records that start within Stretches or at their ends.
+	Bundles, Stretches []wal.Span
 }
 
 type noReports struct{}
@@ -119,8 +121,11 @@ func (a *Archive) excess() int64 {
 func (a *Archive) pruneOne() (deleted bool, written int64, err error) {
 	file, free, keep := a.firstFile()
 	fits := func(file wal.Span) bool { return int64(file.To-file.From) <= a.excess() }
-	oldest := a.oldestVolume()
-	if free = free && fits(file); !free && (oldest == nil || !fits(oldest.file)) {
+	var oldest *victim
+	if file.To > a.hollowed {
+		oldest, free = a.oldestVolume(), free && fits(file)
+	}
+	if !free && (oldest == nil || !fits(oldest.file)) {
 		return false, 0, nil
 	}
 	v, dependent := a.logVictim(file)
@@ -145,12 +150,18 @@ func (a *Archive) firstFile() (file wal.Span, free bool, keep wal.Floor) {
 	keep.Position, keep.Height = a.options.Keep()
 	a.writing.Lock()
 	defer a.writing.Unlock()
-	need := a.currentNeed()
-	keep.Position = min(keep.Position, need.position)
-	if file, free = a.log.FirstFile(min(need.loc, a.open.oldest, a.resume)); free {
-		a.cut = file.To // No piece may come to depend on it from here on.
+	needed, position := a.restartNeeds()
+	keep.Position = min(keep.Position, position)
+	if file, free = a.log.FirstFile(needed); free {
+		a.cut = max(a.cut, file.To) // No piece may come to depend on it from here on.
 	}
 	return file, free, keep
+}
+
+// restartNeeds returns the address and the position from which a restart reads. The caller holds writing.
+func (a *Archive) restartNeeds() (wal.Loc, uint64) {
+	need := a.currentNeed()
+	return min(need.loc, a.open.oldest, a.resume), need.position
 }
 
 // logVictim also returns the positions that need the file. It returns nil if a read fails, which the scrub then repeats and reports.

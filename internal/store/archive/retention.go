@@ -54,23 +54,37 @@ func (a *Archive) currentNeed() need {
 
 // Maintain applies retention, if it is on, records what is left out, and keeps restarts
 // quick. Call it about once a second. It may wait for the disk, but holds up no Append and no read.
-func (a *Archive) Maintain() error { return a.maintain(false) }
+func (a *Archive) Maintain() error {
+	return a.maintain(func() error {
+		_, err := a.retain(false)
+		return err
+	})
+}
 
 // MakeRoom is the Maintain of a start. It goes on while the disk is short of space. Call it
 // before anything else writes: that would take the room which the reserve gives up.
-func (a *Archive) MakeRoom() error { return a.maintain(true) }
+func (a *Archive) MakeRoom() error { return a.maintain(a.makeRoom) }
 
-func (a *Archive) maintain(starting bool) error {
+func (a *Archive) makeRoom() error {
+	for h := (hollower{Archive: a}); ; {
+		more, err := a.retain(true)
+		if err == nil && a.lacking > 0 {
+			more, err = h.step()
+		}
+		if !more {
+			return err
+		}
+		if free, err := a.log.Free(); (err != nil || free > maxUnreserved) && a.hollowed <= a.log.First() {
+			return nil
+		}
+	}
+}
+
+func (a *Archive) maintain(retain func() error) error {
 	a.maintaining.Lock()
 	defer a.maintaining.Unlock()
 	lacked := a.lacking > 0
-	more, err := a.retain(starting)
-	for more && starting {
-		if free, err := a.log.Free(); err != nil || free > maxUnreserved {
-			break
-		}
-		more, err = a.retain(starting)
-	}
+	err := retain()
 	if a.lacking > 0 && !lacked {
 		a.options.Logger.Error("retention has no room to copy what it must keep of the oldest file; free this much more on the disk", "bytes", a.lacking)
 	}

@@ -199,26 +199,13 @@ func (r *rig) dropReserve() *disk.Memory {
 	return fsys
 }
 
-// makeRoomAsTold starts on a disk with no reserve. That may lose nothing, and it must be enough to free what the log then asks for.
-func (r *rig) makeRoomAsTold() {
-	r.Helper()
-	fsys, due := r.fsys.(*disk.Memory), r.due
-	check(r, r.MakeRoom())
-	if r.expectFeed(due, r.total()); r.lacking > 2*r.files.FileBytes+2*r.headroom() {
-		r.Fatalf("it asks for %d bytes", r.lacking)
-	} else if r.lacking > 0 {
-		fsys.SetCapacity(fsys.Used() + r.lacking)
-		check(r, r.MakeRoom())
-	}
-}
-
 // On a quiet network every file holds part of the window, and after a backfill the oldest hold nothing else.
-func TestADiskThatFilledWithoutAReserveIsPrunedWithTheRoomThatItAsksFor(t *testing.T) {
+func TestADiskThatFilledWithoutAReserveIsPruned(t *testing.T) {
 	for _, quiet := range []bool{false, true} {
 		r := fillDisk(t, quiet)
 		r.dropReserve()
 		due := r.due
-		r.makeRoomAsTold()
+		check(t, r.MakeRoom())
 		r.restart()
 		if r.expectFeed(due, r.total()); r.log.Size() > 2*fullRetain || r.damages > 0 {
 			t.Errorf("quiet: %v; the log has %d bytes, and %d damages", quiet, r.log.Size(), r.damages)
@@ -233,7 +220,7 @@ func TestADiskIsPrunedThoughTheFilesThatAreDueHoldOnlyItsWindow(t *testing.T) {
 	r.restart()
 	r.dropReserve()
 	due := r.due
-	r.makeRoomAsTold()
+	check(t, r.MakeRoom())
 	r.restart()
 	if size := r.log.Size(); !r.log.Pruned() || size < retain*7/8 || size > retain*9/8 || r.damages > 0 {
 		t.Errorf("the log has %d bytes from %d on, for a setting of %d, and %d damages", size, r.log.First(), retain, r.damages)
@@ -277,7 +264,7 @@ func TestADiskIsPrunedWhereverItsTablesBegin(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := fillWithTwoTables(t, c.blocks, c.inFirstTable, c.floor)
 			due := r.due
-			r.makeRoomAsTold()
+			check(t, r.MakeRoom())
 			r.restart()
 			if r.expectFeed(due, r.total()); !r.log.Pruned() || r.log.Size() > 2*fullRetain || r.damages > 0 {
 				t.Errorf("the log has %d bytes from %d on, and %d damages", r.log.Size(), r.log.First(), r.damages)
@@ -304,13 +291,12 @@ func TestAPowerCutWhileAFullDiskIsPrunedCostsNothingThatIsDue(t *testing.T) {
 		truth := fillDisk(t, c.quiet)
 		if !c.reserve {
 			truth.dropReserve()
-			check(t, truth.MakeRoom())
 		}
 		options, original := truth.options, truth.fsys.(*disk.Memory)
 		for step, failed := 1, true; failed; step += 17 {
 			r, fsys := *truth, original.Copy()
 			r.fsys = fsys
-			fsys.SetCapacity(fsys.Used() + truth.lacking)
+			fsys.SetCapacity(fsys.Used())
 			check(t, r.start(options))
 			fsys.FailAt(step)
 			failed = r.MakeRoom() != nil
@@ -324,6 +310,7 @@ func TestAPowerCutWhileAFullDiskIsPrunedCostsNothingThatIsDue(t *testing.T) {
 	}
 }
 
+// Only a start frees parts of files.
 func TestARunningNodeSaysHowMuchRoomRetentionLacks(t *testing.T) {
 	for _, quiet := range []bool{false, true} {
 		r := fillDisk(t, quiet)

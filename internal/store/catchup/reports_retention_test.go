@@ -344,6 +344,14 @@ func (w *keepers) backfillAsBefore() *keeper {
 }
 
 func TestAKillAtAnyPointOfAMigrationKeepsBothWindows(t *testing.T) {
+	migrateWithKills(t, 3*keeperFile, 20)
+}
+
+// Starts free parts of the oldest files, which hold both windows.
+func TestAFullDiskWithoutAReserveKeepsBothWindows(t *testing.T) { migrateWithKills(t, 0, 10) }
+
+// migrateWithKills cuts starts short, each a step later, until one gets through. So many blocks follow the old files.
+func migrateWithKills(t *testing.T, room int64, blocks int) {
 	t.Parallel()
 	w := newReportingKeepers(t, 1, 0)
 	w.order(2*leastRetain, 1000, 0)
@@ -358,10 +366,10 @@ func TestAKillAtAnyPointOfAMigrationKeepsBothWindows(t *testing.T) {
 		for range 16 {
 			k.log.Append(wal.KindImported, make([]byte, leastRetain/8))
 		}
-		w.order(20*8<<10, 1000, 0)
+		w.order(blocks*8<<10, 1000, 0) // up to a checkpoint
 		w.stop(0)
 		k.retain = leastRetain
-		k.fsys.SetCapacity(k.fsys.Used() + 3*keeperFile)
+		k.fsys.SetCapacity(k.fsys.Used() + room)
 		check(t, w.open(k, k.fsys))
 		for cut, failed := 1, true; failed; cut++ {
 			k.archive.SetFloor(k.log.Mark(wal.OwnerReplica), math.MaxUint64)

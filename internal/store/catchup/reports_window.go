@@ -3,6 +3,7 @@ package catchup
 import (
 	"cmp"
 	"iter"
+	"math"
 
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/history"
@@ -24,12 +25,12 @@ func (r *Reports) weighRecord(kind wal.Kind, loc wal.Loc, length int) {
 	}
 }
 
-// stretch returns the blocks between start i and the one before, as a place with no end.
+// stretch returns the blocks between start i and the one before. Its end is the checkpoint of start i, if there is one.
 // The caller holds both locks.
 func (r *Reports) stretch(i int) place {
-	p := place{span: span{From: 1, To: r.top + 1}, loc: r.log.First(), bytes: r.newest}
+	p := place{span: span{From: 1, To: r.top + 1}, loc: r.log.First(), end: math.MaxUint64, bytes: r.newest}
 	if i < len(r.starts) {
-		p.To, p.bytes = r.starts[i].From, r.starts[i].bytes
+		p.To, p.end, p.bytes = r.starts[i].From, r.starts[i].end, r.starts[i].bytes
 	}
 	if i > 0 {
 		p.From, p.loc = r.starts[i-1].From, r.starts[i-1].loc
@@ -40,22 +41,24 @@ func (r *Reports) stretch(i int) place {
 	return p
 }
 
-// newestFirst lists the stretches and the bundles by their first blocks. So a stretch in which the operator
-// was away comes after what it fetched of that time. The caller holds both locks.
-func (r *Reports) newestFirst() iter.Seq[place] {
-	return func(yield func(place) bool) {
+// newestFirst lists the stretches and the bundles by their first blocks, and says which are bundles. So a stretch in which
+// the operator was away comes after what it fetched of that time. The caller holds both locks.
+func (r *Reports) newestFirst() iter.Seq2[place, bool] {
+	return func(yield func(place, bool) bool) {
 		bundles := r.bundles
 		for i := len(r.starts); i >= 0 || len(bundles) > 0; {
 			var p place
 			if i >= 0 {
 				p = r.stretch(i)
 			}
-			if n := len(bundles) - 1; n >= 0 && bundles[n].From >= p.From {
+			n := len(bundles) - 1
+			bundled := n >= 0 && bundles[n].From >= p.From
+			if bundled {
 				p, bundles = bundles[n], bundles[:n]
 			} else {
 				i--
 			}
-			if !yield(p) {
+			if !yield(p, bundled) {
 				return
 			}
 		}
@@ -95,9 +98,15 @@ func (r *Reports) Claim(retain int64, cut wal.Loc) (claim archive.Claim) {
 	if len(blocks) == 0 || !r.current { // See Surveyed.
 		return claim
 	}
-	for p := range r.newestFirst() {
-		if p.loc < cut && len(intersect(blocks, []span{p.span})) > 0 {
-			claim.Bytes += p.bytes
+	for p, bundled := range r.newestFirst() {
+		if p.loc >= cut || len(intersect(blocks, []span{p.span})) == 0 {
+			continue
+		}
+		claim.Bytes += p.bytes
+		if bundled {
+			claim.Bundles = append(claim.Bundles, wal.Span{From: p.loc, To: p.end})
+		} else {
+			claim.Stretches = append(claim.Stretches, wal.Span{From: p.loc, To: p.end})
 		}
 	}
 	newest := r.stretch(len(r.starts))

@@ -94,7 +94,7 @@ func (m *Memory) Used() int64 {
 
 func (m *Memory) used() (total int64) {
 	for _, file := range m.names {
-		total += int64(len(file.data))
+		total += int64(len(file.data) - len(file.holes)*sectorBytes)
 	}
 	return total
 }
@@ -139,7 +139,7 @@ func (m *Memory) Copy() *Memory {
 	defer m.mu.Unlock()
 	other := NewMemory(m.random.Uint64())
 	for name, file := range m.names {
-		other.names[name] = &inode{data: slices.Clone(file.data)}
+		other.names[name] = &inode{data: slices.Clone(file.data), holes: maps.Clone(file.holes)}
 	}
 	other.durable = maps.Clone(other.names)
 	return other

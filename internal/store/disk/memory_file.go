@@ -16,6 +16,7 @@ const sectorBytes = 64
 type inode struct {
 	data     []byte
 	unsynced []edit
+	holes    map[int]bool // The sectors that were punched. Nothing writes such a file again.
 }
 
 // edit is a write, or a truncation to offset.
@@ -165,6 +166,21 @@ func (h *handle) Sync() error {
 		takesEffect, err := h.memory.step("sync", h.name)
 		if takesEffect {
 			h.file.unsynced = nil
+		}
+		return err
+	})
+}
+
+// Punch is durable at once, which is the worst for what it frees.
+func (h *handle) Punch(from, to int64) error {
+	return h.use(func() error {
+		takesEffect, err := h.memory.step("punch", h.name)
+		if h.file.holes == nil {
+			h.file.holes = map[int]bool{}
+		}
+		for sector := int(from+sectorBytes-1) / sectorBytes; takesEffect && sector < min(int(to), len(h.file.data))/sectorBytes; sector++ {
+			clear(h.file.data[sector*sectorBytes:][:sectorBytes])
+			h.file.holes[sector] = true
 		}
 		return err
 	})

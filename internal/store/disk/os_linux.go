@@ -27,6 +27,25 @@ func (f osFile) Sync() error {
 	return err
 }
 
+func (f osFile) Punch(from, to int64) error {
+	// A part of a block would be overwritten with zeros, which frees nothing.
+	const block = 4096
+	if from, to = (from+block-1)&^(block-1), to&^(block-1); from >= to {
+		return nil
+	}
+	var name unix.Stat_t
+	err := unix.Lstat(f.Name(), &name)
+	if err == nil && name.Mode&unix.S_IFMT == unix.S_IFREG && name.Nlink == 1 {
+		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+			err = unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, from, to-from)
+		}
+	}
+	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
+		return &fs.PathError{Op: "fallocate", Path: f.Name(), Err: err}
+	}
+	return nil
+}
+
 func (f osFile) Evict(below int64) error {
 	return unix.Fadvise(int(f.Fd()), 0, below, unix.FADV_DONTNEED)
 }

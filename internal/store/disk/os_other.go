@@ -10,6 +10,8 @@ import (
 
 func bypassCache(*os.File) {}
 
+func (osFile) Punch(_, _ int64) error { return nil }
+
 func (osFile) Evict(int64) error { return nil }
 
 func blockSize(stat *unix.Statfs_t) int64 { return int64(stat.Bsize) }

@@ -32,15 +32,27 @@ func (l *Log) Prune(before Loc) error {
 func (l *Log) FirstFile(before Loc) (file Span, prunable bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.files) < 2 {
-		return Span{l.files[0], l.end}, false
-	}
+	return l.prunable(0, l.belowMarks(before))
+}
+
+// belowMarks returns the lowest of an address and the durable marks. The caller holds mu.
+func (l *Log) belowMarks(before Loc) Loc {
 	for _, mark := range l.syncedMarks {
 		if mark != 0 {
 			before = min(before, mark)
 		}
 	}
-	file = Span{l.files[0], l.files[1]}
+	return before
+}
+
+// prunable returns the file that has so many older ones, and whether it lies below an address and a later one is synced.
+// The caller holds mu.
+func (l *Log) prunable(older int, before Loc) (file Span, ok bool) {
+	files := l.files[older:]
+	if len(files) < 2 {
+		return Span{files[0], l.end}, false
+	}
+	file = Span{files[0], files[1]}
 	return file, file.To <= before && file.To < l.synced && !errors.Is(l.failure, ErrClosed)
 }
 

@@ -1,0 +1,67 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"slices"
+)
+
+// Extend appends a span, or joins it to the last if no more than a record's header lies between them.
+func Extend(spans []Span, s Span) []Span {
+	if n := len(spans) - 1; n >= 0 && spans[n].From <= s.From && s.From <= spans[n].To+headerBytes {
+		spans[n].To = max(spans[n].To, s.To)
+		return spans
+	}
+	return append(spans, s)
+}
+
+// Hollow gives back the space of the whole files that lie below before. It spares some spans, the header of any record
+// with which one begins, and all from the lowest durable mark on. All else in those files may read as damage from then on.
+// Like Prune it needs no free space. It frees nothing on a file system that has no holes.
+func (l *Log) Hollow(before Loc, keep []Span) error {
+	l.pruning.Lock()
+	defer l.pruning.Unlock()
+	l.mu.Lock()
+	marked := []Span{{l.belowMarks(math.MaxUint64), math.MaxUint64}}
+	l.mu.Unlock()
+	keep = slices.SortedFunc(slices.Values(slices.Concat(keep, marked)), func(a, b Span) int { return cmp.Compare(a.From, b.From) })
+	for i, kept := 0, Loc(0); ; i++ {
+		l.mu.Lock()
+		file, ok := l.prunable(i, before)
+		l.mu.Unlock()
+		if !ok {
+			return nil
+		}
+		base, next := file.From, file.To
+		var unwanted []Span
+		for kept = max(kept, base+fileHeaderBytes); len(keep) > 0 && keep[0].From < next+headerBytes; keep = keep[1:] {
+			unwanted = append(unwanted, Span{kept, max(keep[0].From, headerBytes) - headerBytes})
+			kept = max(kept, keep[0].To)
+		}
+		if err := l.punch(base, append(unwanted, Span{kept, next})); err != nil {
+			return fmt.Errorf("free a part of the log: %w", err)
+		}
+	}
+}
+
+func (l *Log) punch(base Loc, spans []Span) error {
+	file, err := l.fsys.Open(l.path(base))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	defer file.Close()
+	for _, s := range spans {
+		if s.From >= s.To {
+			continue
+		}
+		if err := unlessFull(file.Punch(int64(s.From-base), int64(s.To-base))); err != nil {
+			return err
+		}
+	}
+	return unlessFull(file.Sync()) // Until then the space may not count as free.
+}
