@@ -119,13 +119,13 @@ func (OS) SyncDir(dir string) error {
 	return errors.Join(file.Sync(), file.Close())
 }
 
-// Free implements FS. It leaves out what is reserved for the superuser.
+// Free implements FS. It leaves out what is reserved for the superuser, and what a quota forbids.
 func (OS) Free(dir string) (int64, error) {
 	var stat unix.Statfs_t
 	if err := unix.Statfs(dir, &stat); err != nil {
 		return 0, &fs.PathError{Op: "statfs", Path: dir, Err: err}
 	}
-	return int64(stat.Bavail) * blockSize(&stat), nil
+	return min(int64(stat.Bavail)*blockSize(&stat), quotaRoom(dir)), nil
 }
 
 // Lock implements FS.

@@ -3,12 +3,15 @@
 package disk
 
 import (
+	"math"
 	"os"
 
 	"golang.org/x/sys/unix"
 )
 
 func bypassCache(*os.File) {}
+
+func quotaRoom(string) int64 { return math.MaxInt64 }
 
 func (osFile) Punch(_, _ int64) error { return nil }
 
