@@ -41,9 +41,12 @@ func (l *Log) Reserve(bytes, growth int64) (size int64, err error) {
 	} else if size > bytes {
 		return bytes, errors.Join(file.Truncate(bytes), file.Sync())
 	}
-	for goal := min(bytes, size+growth); size < goal; {
-		filling := make([]byte, min(goal-size, reserveStep))
-		_, _ = rand.Read(filling) // It never fails. A file system may compress zeros away.
+	goal := min(bytes, size+max(growth, 0))
+	// A file system may compress zeros away, or share equal blocks. So each step starts a byte further into some noise.
+	noise := make([]byte, min(goal-size, reserveStep)+(goal-size)/reserveStep)
+	_, _ = rand.Read(noise) // It never fails.
+	for ; size < goal; noise = noise[1:] {
+		filling := noise[:min(goal-size, reserveStep)]
 		if _, err := file.WriteAt(filling, size); err != nil {
 			return size, unlessFull(err)
 		} else if err := file.Sync(); err != nil {
