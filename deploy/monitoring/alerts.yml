@@ -206,8 +206,8 @@ groups:
         expr: tidewater_bucket_false_volumes_total > 0 unless tidewater_bucket_false_volumes_total == tidewater_bucket_false_volumes_total offset 1d
         labels: {severity: page}
         annotations:
-          summary: "A volume in the bucket proved damaged or false within the last day."
-          description: "Nothing false was served. If the disk has pruned that part, restore the volume that the log names, or copy in another node's."
+          summary: "A volume in the bucket proved lost, damaged or false within the last day."
+          description: "Nothing false was served. If the disk has pruned that part, restore what the log names, or copy in another node's volumes."
 
       - alert: TidewaterScrubLate
         expr: tidewater_scrub_age_seconds > 30 * 86400 or tidewater_scrub_stuck == 1

@@ -48,6 +48,22 @@ func (n *network) expectHistory(c *client.Client, entries []protocol.Entry) {
 	}
 }
 
+// heldBack is a place from which only clients can read, until it is opened.
+type heldBack struct {
+	*buckettest.Memory
+	open chan struct{}
+}
+
+func (h heldBack) ReadAt(ctx context.Context, name string, p []byte, offset int64) error {
+	if ctx.Value(http.ServerContextKey) == nil {
+		select {
+		case <-h.open:
+		case <-ctx.Done():
+		}
+	}
+	return h.Memory.ReadAt(ctx, name, p, offset)
+}
+
 func TestHistoryThatEveryDiskHasPrunedComesFromABucket(t *testing.T) {
 	place := new(buckettest.Memory)
 	n := newNetworkWith(t, protocol.Params{MaxExpiry: 4 * protocol.Second}, func(operator int, c *Config) {
@@ -98,9 +114,13 @@ func TestHistoryThatEveryDiskHasPrunedComesFromABucket(t *testing.T) {
 		path := []string{"/v1/feed", "/v1/receipts/" + entries[0].ID.String()}[i%2]
 		go func() { answers <- n.get(0, path) }()
 	}
-	n.until(func() bool { return place.Requests() >= asked+4 })
+	for range 8 { // as many as there are places for exports
+		go n.get(0, "/v1/reports")
+	}
+	n.until(func() bool { return place.Requests() >= asked+4+8 })
 	n.until(trade)
 	n.await(0, "/v1/receipts/"+entries[len(entries)-1].ID.String())
+	n.await(0, fmt.Sprint("/v1/reports?from=", n.statusOf(0).Height))
 	if n.await(0, fmt.Sprint("/v1/feed?from=", len(entries)-1)); len(answers) == cap(answers) {
 		t.Error("they were answered first")
 	}
@@ -122,11 +142,19 @@ func TestHistoryThatEveryDiskHasPrunedComesFromABucket(t *testing.T) {
 
 	t.Log("So does a new disk, which then needs no bucket.")
 	n.must(n.stop(0))
-	first.FS, first.RetainBytes = disk.NewMemory(9), 0
+	slow := heldBack{place, make(chan struct{})}
+	first.FS, first.RetainBytes, first.Bucket = disk.NewMemory(9), 0, slow
 	n.start(0)
 	n.until(func() bool {
-		return n.get(0, "/health/ready") == http.StatusOK && n.firstStatus().Node.LostReports == 0
-	})
+		return n.get(0, "/v1/reports?to=1") == http.StatusOK && n.get(0, "/v1/feed") == http.StatusOK
+	}) // Its peers have said that they pruned both.
+	if status := n.firstStatus().Node; status.LostReports > 0 || status.Lost > 0 || n.get(0, "/health/ready") == http.StatusOK {
+		t.Errorf("while it waits for the bucket, it has %+v", status)
+	}
+	close(slow.open)
+	if n.awaitReady(0); n.firstStatus().Node.LostReports > 0 {
+		t.Error("it is ready before it has the reports")
+	}
 	n.must(n.stop(0))
 	first.Bucket = nil
 	n.start(0)

@@ -17,7 +17,11 @@ const holeReminder = time.Minute
 func (n *node) holes() catchup.Holes {
 	// The archive hears of a join a moment after the replica is in step.
 	joined, size := n.joinedSize.Load(), n.archive.Size()
+	refilling, _ := n.bucket.Refilling()
 	holes := n.replica.Catchup().Holes()
+	if refilling {
+		holes = holes.Hopeful()
+	}
 	holes.Fetching += joined - min(joined, size)
 	if n.RetainBytes == 0 {
 		return holes.KeepingAll()

@@ -44,7 +44,11 @@ func (n *node) reportHoles() catchup.Holes {
 	// The log hears of a join a moment after the replica is in step.
 	joined := n.joinedHeight.Load()
 	top, _ := n.reports.Top()
+	_, refilling := n.bucket.Refilling()
 	holes := n.exchange.Holes()
+	if refilling {
+		holes = holes.Hopeful()
+	}
 	holes.Fetching += joined - min(joined, top)
 	if n.RetainBytes == 0 {
 		return holes.KeepingAll()

@@ -2,6 +2,7 @@ package desk
 
 import (
 	"context"
+	"net/http"
 	"slices"
 	"time"
 
@@ -25,6 +26,24 @@ const (
 )
 
 var errBucketBusy = protocol.Errorf(protocol.CodeNotHeld, "that part of the history was pruned here, and too many readers wait for this node's bucket")
+
+// Export is a handler with long answers.
+type Export interface {
+	http.Handler
+	// NeedsBucket reports whether the answer to a request would begin in the bucket.
+	NeedsBucket(*http.Request) bool
+}
+
+func (d *Desk) guardExport(export Export) http.HandlerFunc {
+	fromDisk, fromBucket := d.exports.Guard(export), d.bucketExports.Guard(export)
+	return func(w http.ResponseWriter, r *http.Request) {
+		if export.NeedsBucket(r) {
+			fromBucket.ServeHTTP(w, r)
+		} else {
+			fromDisk.ServeHTTP(w, r)
+		}
+	}
+}
 
 func (d *Desk) inBucket(code protocol.Code) bool {
 	return code == protocol.CodePruned && d.config.Bucket != nil

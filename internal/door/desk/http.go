@@ -33,7 +33,7 @@ func (d *Desk) Handler() http.Handler {
 		mux.Handle("POST "+protocol.CommitteesPath, (&answer.Places{Limit: maxChanges, What: "changes of committee"}).Guard(d.config.Change))
 	}
 	for pattern, handler := range d.config.Exports {
-		mux.Handle(pattern, d.exports.Guard(handler))
+		mux.Handle(pattern, d.guardExport(handler))
 	}
 	return mux
 }

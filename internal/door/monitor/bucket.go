@@ -13,5 +13,5 @@ func (s Scrape) Bucket(b *bucket.Bucket) {
 	s.Counter("bucket_sent_bytes", "Bytes of volumes written to the bucket.", status.SentBytes)
 	s.Counter("bucket_received_bytes", "Bytes read from the bucket.", status.ReceivedBytes)
 	s.Counter("bucket_failures", "Uploads, confirmations, refills and reads that failed.", status.Failures)
-	s.Counter("bucket_false_volumes", "Times that a volume in the bucket proved damaged or false.", status.Falsehoods)
+	s.Counter("bucket_false_volumes", "Times that a volume in the bucket proved lost, damaged or false.", status.Falsehoods)
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tidewater/internal/door/answer"
+	"tidewater/internal/door/desk"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/bucket"
 	"tidewater/internal/store/catchup"
@@ -34,8 +35,15 @@ type Handler struct {
 }
 
 // Exports is for desk.Config.
-func (h *Handler) Exports() map[string]http.Handler {
-	return map[string]http.Handler{"GET /v1/reports": h}
+func (h *Handler) Exports() map[string]desk.Export {
+	return map[string]desk.Export{"GET /v1/reports": h}
+}
+
+// NeedsBucket implements desk.Export. Until the survey is done, any block that is not known to be held may.
+func (h *Handler) NeedsBucket(r *http.Request) bool {
+	from, _ := answer.Number(r, "from", 1)
+	lack := h.Reports.Lacks(max(from, 1), max(from, 1))
+	return h.inBucket(lack) || h.Bucket != nil && protocol.CodeOf(lack) == protocol.CodeBehind
 }
 
 // ServeHTTP exports the signed reports of a range of blocks, for audits. Unless

@@ -3,7 +3,7 @@
 //
 // History is uploaded as it grows. It is confirmed only when retention is about to delete it, by reading
 // every byte back, so whatever the place has lost by then is uploaded again. The node keeps no list of
-// either: the names are the index, and a volume's seal shows who wrote it.
+// volumes: the names are the index, and a volume's seal shows who wrote it.
 package bucket
 
 import (
@@ -60,7 +60,7 @@ type Node struct {
 	Crowded func() bool
 }
 
-// Bucket is one node's use of a Place. Attach, Keep, Run and StartAt take a nil Bucket to mean that there is none.
+// Bucket is one node's use of a Place. Attach, Keep, Refilling, Run and StartAt take a nil Bucket to mean that there is none.
 type Bucket struct {
 	Config
 	feed       *archive.Archive
@@ -80,6 +80,11 @@ type Bucket struct {
 	forgone    cover
 	spare      []volume // The confirmed volumes of which retention has deleted nothing.
 	caughtUpAt time.Time
+	entrusted  entrusted // Only Confirm changes it, and so reads it without the lock.
+	unfilled   cover     // The holes for which the last refill found nothing more.
+
+	unsaved   bool              // The file lacks some of entrusted. It belongs to Confirm.
+	patrolled [len(axes)]uint64 // Where Patrol goes on.
 
 	sent, failures, falsehoods atomic.Uint64
 	complaints                 rate.Sometimes
@@ -105,13 +110,16 @@ func (b *Bucket) Attach(ctx context.Context, feed *archive.Archive, reports *cat
 	if b.secret, err = loadSecret(b.FS, b.Dir); err != nil {
 		b.Logger.Warn("the bucket's seal cannot be saved, so the next start will upload some volumes again", "error", err)
 	}
+	if b.entrusted, err = loadEntrusted(b.FS, b.Dir); err != nil {
+		b.Logger.Warn("cannot read what the bucket was given, so a loss of that will go unnoticed", "error", err)
+	}
 	b.feed, b.reports = feed, reports
 	if err := b.relieve(ctx); err != nil {
 		b.failed(ctx, "make room on a full disk", err)
 	}
 }
 
-// Run uploads, confirms and refills until ctx ends. No failure of the place stops it.
+// Run uploads, confirms, refills and patrols until ctx ends. No failure of the place stops it.
 func (b *Bucket) Run(ctx context.Context, node Node) {
 	if b == nil {
 		return
@@ -130,6 +138,7 @@ func (b *Bucket) Run(ctx context.Context, node Node) {
 			return b.Confirm(ctx)
 		},
 		"refill": func() (bool, error) { return false, b.Refill(ctx, node.Crowded) },
+		"patrol": func() (bool, error) { return false, b.Patrol(ctx) },
 	} {
 		group.Go(func() { b.repeat(ctx, job, step) })
 	}

@@ -259,3 +259,71 @@ func TestTrapRetentionWaitsForDamageThatMayYetBeMended(t *testing.T) {
 		t.Error("what no peer has stops retention for good")
 	}
 }
+
+func TestWhatThePlaceLosesAfterItIsPrunedIsNoticedAndNotCalledPruned(t *testing.T) {
+	for _, gone := range [][]int{{0}, {3, 4}, nil} { // Nil stands for all.
+		n := newNode(t)
+		n.order(3 * retain)
+		n.check(n.prune())
+		patrol := func() uint64 {
+			n.start(retain)
+			for range 5 {
+				n.check(n.Patrol(t.Context()))
+			}
+			return n.Status().Falsehoods
+		}
+		if patrol() > 0 {
+			t.Fatal("a sound place is blamed")
+		}
+		for i, name := range n.place.Names() {
+			if gone == nil || slices.Contains(gone, i) {
+				n.place.Store(name, nil)
+			}
+		}
+		if patrol() == 0 {
+			t.Errorf("the loss of %v goes unnoticed", gone)
+		}
+		refused := 0
+		for at := uint64(0); at < n.archive.First(); at += 19 {
+			_, readErr := n.Read(t.Context(), archive.Range{From: at, To: at + 1}, 1, false)
+			_, err := n.Lookup(t.Context(), n.entries[at].ID)
+			if protocol.CodeOf(readErr) == protocol.CodeNotHeld && protocol.CodeOf(err) == protocol.CodeNotHeld {
+				refused++
+			} else if readErr != nil || err != nil {
+				t.Fatalf("without %v, position %d gives %v, and its ID %v", gone, at, readErr, err)
+			}
+		}
+		if refused == 0 {
+			t.Errorf("without %v, all is served", gone)
+		}
+		n.check(n.disk.Remove("data/entrusted")) // as the manual says, to accept a loss
+		if patrol() > 0 {
+			t.Error("the alert cannot be ended")
+		}
+	}
+}
+
+func TestARefillIsHopedForUntilThePlaceHasBeenTried(t *testing.T) {
+	n := newNode(t)
+	n.order(2 * retain)
+	n.check(n.upload())
+	head := n.archive.Head()
+	n.disk = disk.NewMemory(2)
+	n.start(0)
+	n.check(n.archive.Append(archive.Page{Certificate: head}))
+	var hopes []bool
+	note := func() bool {
+		hope, _ := n.Refilling()
+		hopes = slices.Compact(append(hopes, hope))
+		return false
+	}
+	note()
+	for _, fault := range []buckettest.Fault{buckettest.Away, buckettest.None} {
+		n.place.Set(fault)
+		_ = n.Refill(t.Context(), note)
+		note()
+	}
+	if !slices.Equal(hopes, []bool{true, false, true, false}) {
+		t.Errorf("its hopes were %v", hopes)
+	}
+}

@@ -83,7 +83,10 @@ func (b *Bucket) unconfirmedExcess() int64 {
 
 // Confirm makes sure of one more volume if retention will soon want it gone, and reports whether it did.
 // Only one goroutine may call it.
-func (b *Bucket) Confirm(ctx context.Context) (more bool, err error) { return b.confirm(ctx, false) }
+func (b *Bucket) Confirm(ctx context.Context) (more bool, err error) {
+	defer b.saveEntrusted()
+	return b.confirm(ctx, false)
+}
 
 func (b *Bucket) confirm(ctx context.Context, hurry bool) (more bool, err error) {
 	if b.unconfirmedExcess() < -spareFiles*b.Log.FileBytes() || !b.surveyed() {
@@ -98,6 +101,12 @@ func (b *Bucket) confirm(ctx context.Context, hurry bool) (more bool, err error)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.confirmed, b.spare = b.confirmed.with(v), append(b.spare, v)
+	if err == nil {
+		for _, by := range axes {
+			b.entrusted[by.name] = b.entrusted[by.name].With(by.of(v))
+		}
+		b.unsaved = true
+	}
 	return true, nil
 }
 

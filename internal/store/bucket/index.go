@@ -13,6 +13,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"tidewater/internal/store/archive"
+	"tidewater/internal/store/catchup"
 	"tidewater/protocol"
 )
 
@@ -138,14 +139,28 @@ func (x *index) changed(v volume) {
 
 // axis is one of the two things by which a volume is sought: positions or blocks.
 type axis struct {
-	of  func(volume) archive.Range
-	end func(volume) uint64
+	name string
+	of   func(volume) archive.Range
+	end  func(volume) uint64
+	in   func(cover) catchup.Ranges
 }
 
 var (
-	byPosition = axis{func(v volume) archive.Range { return v.positions }, func(v volume) uint64 { return v.size }}
-	byBlock    = axis{func(v volume) archive.Range { return v.blocks }, func(v volume) uint64 { return v.height + 1 }}
+	byPosition = axis{"positions", func(v volume) archive.Range { return v.positions }, func(v volume) uint64 { return v.size },
+		func(c cover) catchup.Ranges { return c.positions }}
+	byBlock = axis{"blocks", func(v volume) archive.Range { return v.blocks }, func(v volume) uint64 { return v.height + 1 },
+		func(c cover) catchup.Ranges { return c.blocks }}
+	axes = [...]axis{byPosition, byBlock}
 )
+
+// claimed returns what some volumes' names say that they have.
+func (by axis) claimed(volumes []volume) catchup.Ranges {
+	var ranges []archive.Range
+	for _, v := range volumes {
+		ranges = append(ranges, by.of(v))
+	}
+	return catchup.Union(ranges)
+}
 
 // holding returns the volumes that claim to have a position or a block.
 func (x *index) holding(ctx context.Context, by axis, n uint64) ([]volume, error) {

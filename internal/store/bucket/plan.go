@@ -47,14 +47,22 @@ func firstRun(held, covered catchup.Ranges, end uint64) run {
 	return run{archive.Range{From: end, To: end}, true}
 }
 
+// held returns what the node's disk has.
+func (b *Bucket) held() (c cover) {
+	all := archive.Range{To: b.feed.Size()}
+	if c.positions = (catchup.Ranges{}).With(all).Without(b.feed.Holes(all)); b.reports != nil {
+		c.blocks = b.reports.Held()
+	}
+	return c
+}
+
 // uncovered returns the oldest positions and blocks that the node holds and a cover lacks.
 func (b *Bucket) uncovered(c cover) (positions, blocks run) {
-	all := archive.Range{To: b.feed.Size()}
-	held := catchup.Ranges{}.With(all).Without(b.feed.Holes(all))
+	end, held := b.feed.Size(), b.held().positions
 	if len(held) > 0 { // A follower's last certificate may reach past its last page.
-		all.To = held[len(held)-1].To
+		end = held[len(held)-1].To
 	}
-	positions = firstRun(held, c.positions, all.To)
+	positions = firstRun(held, c.positions, end)
 	if b.reports != nil {
 		top, _ := b.reports.Top()
 		held = b.reports.Held()

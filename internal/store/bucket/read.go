@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"slices"
 
 	"tidewater/internal/store/archive"
@@ -19,6 +20,7 @@ const lateVolumes = 3
 var (
 	errAbsent     = protocol.Errorf(protocol.CodePruned, "that part of the history was pruned here, and was not found in this node's bucket")
 	errUnreadable = protocol.Errorf(protocol.CodeNotHeld, "that part of the history was pruned here, and this node cannot read it from its bucket now")
+	errLost       = protocol.Errorf(protocol.CodeNotHeld, "that part of the history was pruned here, and this node's bucket has lost it")
 	errShort      = errors.New("it lacks what its name claims")
 )
 
@@ -69,14 +71,20 @@ func (b *Bucket) tryHolding(ctx context.Context, by axis, n uint64, chunk int64,
 	return b.try(ctx, volumes, chunk, read)
 }
 
+// serve is tryHolding for a client.
+func (b *Bucket) serve(ctx context.Context, by axis, n uint64, chunk int64, read func(volume, *catchup.Volume) error) error {
+	owed := func() catchup.Ranges { return b.owed(by, archive.Range{From: n, To: n + 1}) }
+	return b.explain(ctx, b.tryHolding(ctx, by, n, chunk, read), by, owed)
+}
+
 // Read is the archive's Read with bodies, or its ReadAsStored. Like every read here it returns only what it has verified. It fails
-// with CodePruned if no volume has that part, and with CodeNotHeld if the place fails or lies.
+// with CodePruned if the place never had that part, and with CodeNotHeld if it fails, lies or has lost it.
 func (b *Bucket) Read(ctx context.Context, r archive.Range, maxBytes int, asStored bool) (page *protocol.Proven, err error) {
 	chunk := int64(largeChunk)
 	if r.To == r.From+1 {
 		chunk = smallChunk
 	}
-	err = b.tryHolding(ctx, byPosition, r.From, chunk, func(v volume, opened *catchup.Volume) (err error) {
+	err = b.serve(ctx, byPosition, r.From, chunk, func(v volume, opened *catchup.Volume) (err error) {
 		if asStored {
 			page, err = opened.ReadAsStored(below(r, v.positions.To), maxBytes)
 		} else {
@@ -90,14 +98,21 @@ func (b *Bucket) Read(ctx context.Context, r archive.Range, maxBytes int, asStor
 // Lookup returns the entry that has an ID, with its body. It never says that there is none.
 func (b *Bucket) Lookup(ctx context.Context, id protocol.ID) (found *protocol.Proven, err error) {
 	expiry, earliest := id.UnitExpiry(), archive.Earliest(b.Genesis, id)
-	_, rest, err := b.index.seek(ctx, func(v volume) bool { return v.time >= earliest })
+	before, rest, err := b.index.seek(ctx, func(v volume) bool { return v.time >= earliest })
 	if err != nil {
 		return nil, b.unreadable(ctx, err)
 	}
 	var likely []volume
+	possible := archive.Range{To: math.MaxUint64} // The positions that the ID may have.
+	if len(before) > 0 {
+		possible.From = before[len(before)-1].size
+	}
 	for late := 0; len(rest) > 0 && late < lateVolumes; rest = rest[1:] {
 		if rest[0].time > expiry {
 			late++
+		}
+		if late == lateVolumes {
+			possible.To = rest[0].size
 		}
 		if !empty(rest[0].positions) {
 			likely = append(likely, rest[0])
@@ -109,12 +124,12 @@ func (b *Bucket) Lookup(ctx context.Context, id protocol.ID) (found *protocol.Pr
 		found, err = opened.Lookup(id)
 		return err
 	})
-	return found, err
+	return found, b.explain(ctx, err, byPosition, func() catchup.Ranges { return b.owed(byPosition, possible).Without(byPosition.claimed(likely)) })
 }
 
 // Walk visits a first part of the blocks in [from, to], with no gap: at least one, unless it fails.
 func (b *Bucket) Walk(ctx context.Context, from, to uint64, visit func(history.Block) error) error {
-	return b.tryHolding(ctx, byBlock, from, largeChunk, func(v volume, opened *catchup.Volume) error {
+	return b.serve(ctx, byBlock, from, largeChunk, func(v volume, opened *catchup.Volume) error {
 		last := min(to, v.blocks.To-1)
 		if from > last {
 			return nil // A longer volume gave these before it failed.

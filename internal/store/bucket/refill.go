@@ -23,6 +23,7 @@ const (
 
 // Refill stores what the place has of the node's holes, newest first. Peers are asked for them meanwhile, as if there were no bucket.
 func (b *Bucket) Refill(ctx context.Context, crowded func() bool) error {
+	defer b.setUnfilled(b.holes())
 	began := time.Now()
 	rest := func() {
 		if crowded() {
@@ -47,6 +48,23 @@ func (b *Bucket) Refill(ctx context.Context, crowded func() bool) error {
 		}
 		return err
 	}))
+}
+
+func (b *Bucket) setUnfilled(holes cover) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.unfilled = holes
+}
+
+// Refilling reports whether the place may yet fill some holes in the feed, and in the reports. One that fails counts as having none of them.
+func (b *Bucket) Refilling() (positions, blocks bool) {
+	if b == nil {
+		return false, false
+	}
+	holes := b.holes()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return len(holes.positions.Without(b.unfilled.positions)) > 0, len(holes.blocks.Without(b.unfilled.blocks)) > 0
 }
 
 // missingBlocks leaves out those before a follower's start.
@@ -74,7 +92,9 @@ func (b *Bucket) fillHoles(ctx context.Context, by axis, missing func() []archiv
 			return err
 		}
 		err = b.tryHolding(ctx, by, hole.To-1, largeChunk, func(v volume, opened *catchup.Volume) error { return fill(hole, v, opened) })
-		if !errors.Is(err, errAbsent) {
+		if err == nil {
+			b.setUnfilled(cover{})
+		} else if !errors.Is(err, errAbsent) {
 			failure = cmp.Or(failure, err)
 		}
 		if end = hole.From; len(before) > 0 {

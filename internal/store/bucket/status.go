@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"time"
+
+	"tidewater/internal/store/archive"
 )
 
 // Status is what a bucket has done since the start, and what waits for it.
@@ -13,7 +15,7 @@ type Status struct {
 	// OverdueBytes are beyond the retained size, and wait to be confirmed.
 	OverdueBytes             int64
 	SentBytes, ReceivedBytes uint64
-	// Failures counts jobs and reads that failed. Falsehoods counts the times that a volume proved damaged or false.
+	// Failures counts jobs and reads that failed. Falsehoods counts the times that a volume proved lost, damaged or false.
 	Failures, Falsehoods uint64
 }
 
@@ -31,6 +33,13 @@ func (b *Bucket) failed(ctx context.Context, job string, err error) {
 		b.failures.Add(1)
 		b.complaints.Do(func() { b.Logger.Warn("the bucket failed", "job", job, "error", err) })
 	}
+}
+
+func (b *Bucket) foundLost(by axis, r archive.Range) {
+	b.falsehoods.Add(1)
+	b.complaints.Do(func() {
+		b.Logger.Error("the bucket has lost history that this disk has pruned", "of", by.name, "first", r.From, "last", r.To-1)
+	})
 }
 
 func (b *Bucket) foundFalse(v volume, err error) {

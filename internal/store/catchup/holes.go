@@ -91,6 +91,9 @@ func (v *verdicts) sort(missing []span) Holes {
 		Pruned: count(pruned), PrunedWithin: hull(pruned), Lost: count(lost), LostWithin: hull(lost)}
 }
 
+// Hopeful returns the holes as they are while something other than the peers may yet fill them.
+func (h Holes) Hopeful() Holes { return Holes{Fetching: h.Fetching + h.Pruned + h.Lost} }
+
 // KeepingAll returns the holes as they are to an operator with no retention. Nobody
 // asked it to do without what its peers pruned, so that is lost too.
 func (h Holes) KeepingAll() Holes {

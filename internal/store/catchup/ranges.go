@@ -1,9 +1,18 @@
 package catchup
 
-import "tidewater/internal/store/archive"
+import (
+	"slices"
+
+	"tidewater/internal/store/archive"
+)
 
 // Ranges are sorted and disjoint. No method changes them.
 type Ranges []archive.Range
+
+// Union returns all that is in any of some ranges, which may overlap, be empty, or be in any order.
+func Union(ranges []archive.Range) Ranges {
+	return common([][]span{slices.DeleteFunc(slices.Clone(ranges), func(r span) bool { return r.From >= r.To })}, 1)
+}
 
 // With returns these and one more.
 func (r Ranges) With(more archive.Range) Ranges { return add(r, more) }

@@ -72,6 +72,7 @@ type Reports struct {
 	unsealed []place // Bundles that may still be in the draft.
 	stored   int64   // The weight of the bundles stored since the start.
 	due      uint64  // Where the window begins. It only rises.
+	damaged  []span  // Holes that were held. They are mended though they be older than the window.
 	forgone  []span  // Holes that peers have pruned.
 	lost     bool    // held has shrunk, or floor risen, since the index was saved.
 	starts   []place
@@ -251,7 +252,7 @@ func (r *Reports) lose(s span) {
 		return
 	}
 	r.mu.Lock()
-	r.held, r.lost = subtract(r.held, s), true
+	r.held, r.damaged, r.lost = subtract(r.held, s), add(r.damaged, s), true
 	r.mu.Unlock()
 	r.onLoss(s)
 }
@@ -267,10 +268,18 @@ func (r *Reports) Top() (height uint64, current bool) {
 func (r *Reports) missing() []span {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if floor := r.wantedFrom(); r.current && floor <= r.top {
-		return without([]span{{From: floor, To: r.top + 1}}, r.held)
+	if !r.current {
+		return nil
 	}
-	return nil
+	return without(add(r.mending(), span{From: min(r.wantedFrom(), r.top+1), To: r.top + 1}), r.held)
+}
+
+// mending returns the damaged blocks that are still holes, and that retention has not passed. The caller holds mu.
+func (r *Reports) mending() []span {
+	if len(r.damaged) > 0 {
+		r.damaged = without(subtract(r.damaged, span{To: r.feed.Floor().Height}), r.held)
+	}
+	return r.damaged
 }
 
 // Lacks returns why the first block in [from, to] that is not held is not, or nil if all are.
@@ -296,7 +305,8 @@ func (r *Reports) lacks(from, to uint64) (span, error) {
 		return span{From: r.top + 1, To: math.MaxUint64}, protocol.Errorf(protocol.CodeNotFound, "block %d is not final here yet: the last is %d", from, r.top)
 	}
 	around := func(s span) bool { return s.From <= from && from < s.To }
-	absent, deleted := without([]span{{To: r.top + 1}}, r.held), add(r.forgone, span{To: max(r.floor, r.wantedFrom())})
+	leftOut := without([]span{{To: max(r.floor, r.wantedFrom())}}, r.mending())
+	absent, deleted := without([]span{{To: r.top + 1}}, r.held), Union(slices.Concat(r.forgone, leftOut))
 	if pruned := intersect(absent, deleted); slices.ContainsFunc(pruned, around) {
 		s := pruned[slices.IndexFunc(pruned, around)]
 		return s, protocol.Errorf(protocol.CodePruned, "the reports of blocks %d to %d were pruned, here or by this operator's peers", max(s.From, 1), s.To-1)
@@ -309,8 +319,11 @@ func (r *Reports) lacks(from, to uint64) (span, error) {
 func (r *Reports) forgo(holes []span) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.forgone = holes; len(holes) > 0 && holes[0].From <= r.floor && r.floor < holes[0].To {
-		r.floor, r.lost = holes[0].To, true
+	r.forgone = holes
+	for _, hole := range holes {
+		if hole.From <= r.floor && r.floor < hole.To {
+			r.floor, r.lost = hole.To, true
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package catchup
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"sync/atomic"
@@ -438,5 +439,31 @@ func TestAFloorOfReportsAloneThatAnEarlierReleaseFetchedPastExcusesNoUpload(t *t
 	w.settle()
 	if held := w.reported(k); count(held) != uint64(len(w.blocks)) {
 		t.Errorf("it has the reports of %v, of %d blocks", held, len(w.blocks))
+	}
+}
+
+// They may be waiting for an upload, and the bucket would have a gap.
+func TestDamagedReportsOlderThanTheWindowAreFetchedAgain(t *testing.T) {
+	g, blocks := certifiedChain(t, 60, 100)
+	peer, h := newHolder(t, g, 0, blocks), newHolder(t, g, 0, blocks[59:])
+	for missing := h.missing(); len(missing) > 0; missing = h.missing() {
+		copyReports(t, peer.Reports, h.Reports, lastPart(missing[0], 6))
+	}
+	h.reopen(leastRetain)
+	h.survey()
+	rotten := h.bundles[1]
+	for _, v := range h.log.Volumes() {
+		if v.From < rotten.loc && rotten.loc < v.To {
+			h.disk.(*disk.Memory).Corrupt(fmt.Sprintf("log/%016x.volume", uint64(v.From)), int64(rotten.loc-v.From))
+		}
+	}
+	h.Damaged(rotten.loc, rotten.loc+1)
+	check(t, h.Recheck())
+	if err := h.Lacks(rotten.From, rotten.From); h.wantedFrom() < rotten.To || !slices.Equal(h.missing(), []span{rotten.span}) || protocol.CodeOf(err) != protocol.CodeNotHeld {
+		t.Fatalf("with a window from %d it wants %v, and says %v", h.wantedFrom(), h.missing(), err)
+	}
+	copyReports(t, peer.Reports, h.Reports, rotten.span)
+	if h.holds(blocks); len(h.missing()) > 0 {
+		t.Errorf("it still wants %v", h.missing())
 	}
 }
