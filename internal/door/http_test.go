@@ -137,14 +137,9 @@ func TestHTTPFailuresNameTheirCause(t *testing.T) {
 	expectFailure(t, http.MethodPost, url+"/v1/transactions", bodyOf(tx), protocol.CodeBehind)
 }
 
-type emptyExport struct{}
-
-func (emptyExport) ServeHTTP(http.ResponseWriter, *http.Request) {}
-func (emptyExport) NeedsBucket(*http.Request) bool               { return false }
-
 func TestBrowsersMayCallEveryRoute(t *testing.T) {
 	network := doortest.Start(t, func(_ *door.Config, c *desk.Config) {
-		c.Exports = map[string]desk.Export{"GET /v1/extra": emptyExport{}}
+		c.Exports = map[string]desk.Export{"GET /v1/extra": doortest.Export(func(http.ResponseWriter, *http.Request) {})}
 	})
 	for method, path := range map[string]string{http.MethodOptions: "/v1/transactions", http.MethodGet: "/v1/extra"} {
 		if status, header := do(t, method, network.URL()+path, "", nil); status >= 300 || header.Get("Access-Control-Allow-Origin") != "*" {

@@ -70,7 +70,7 @@ func TestWithNoWordFromTheOperatorsNothingIsCalledExpired(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			network := doortest.Start(t, func(_ *door.Config, inner *desk.Config) {
-				inner.Exports = map[string]http.Handler{"GET 127.0.0.1" + protocol.ExpiriesPath: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				inner.Exports = map[string]desk.Export{"GET 127.0.0.1" + protocol.ExpiriesPath: doortest.Export(func(w http.ResponseWriter, _ *http.Request) {
 					_, _ = w.Write([]byte(word))
 				})}
 			})
