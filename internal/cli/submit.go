@@ -20,7 +20,7 @@ type submitCommand struct {
 	Payload  string         `arg:"" help:"The payload as text, or - for the bytes of standard input."`
 	Hex      bool           `xor:"form" help:"The payload is written in hex."`
 	Signed   bool           `xor:"form" help:"The argument is a whole signed transaction in hex. Sending one again is safe."`
-	NoWait   bool           `help:"Fail at once if operators refuse the transaction, although it may yet be ordered. The default waits for its receipt, or for the proof that it never will be."`
+	NoWait   bool           `help:"Fail at once if operators refuse the transaction, although it may yet be ordered. The default sends it again each second, and waits for its receipt or for the proof that it never will be."`
 	SignOnly bool           `help:"Print the signed transaction in hex and send nothing."`
 	Key      string         `short:"k" env:"TIDEWATER_ACCOUNT_KEY" placeholder:"FILE" help:"The account's private key (default: a new, throwaway account)."`
 	Nonce    *uint64        `help:"The nonce (default: the time in microseconds, so that nonces rise)."`
@@ -91,11 +91,32 @@ func (c *submitCommand) send(ctx context.Context, session *client.Client, out *c
 		return receipt, err
 	}
 	fmt.Fprintf(out.err, "%v\nIt may yet be ordered. Waiting for its receipt, or for the proof that it never will be.\n", err)
-	receipt, outcome := session.Await(ctx, id)
+	receipt, outcome := awaitResending(ctx, session, tx, id)
 	if outcome != nil {
 		return nil, fmt.Errorf("%w\n%w", err, outcome)
 	}
 	return receipt, nil
+}
+
+// resendEvery is how often a refused transaction is sent again.
+const resendEvery = time.Second
+
+// awaitResending is Await, but sends tx again while operators refuse it as busy or behind.
+// Otherwise it would wait for the expiry, however soon they recovered.
+func awaitResending(ctx context.Context, session *client.Client, tx protocol.Tx, id protocol.ID) (*protocol.Receipt, error) {
+	for {
+		pause, cancel := context.WithTimeout(ctx, resendEvery)
+		receipt, err := session.Await(pause, id)
+		if cancel(); !errors.Is(err, context.DeadlineExceeded) {
+			return receipt, err
+		}
+		if receipt, err = session.Submit(ctx, tx); err == nil {
+			return receipt, nil
+		}
+		if !protocol.CodeOf(err).HoldsBack() {
+			return session.Await(ctx, id)
+		}
+	}
 }
 
 // tooFewWarning is no error, since a caller who saw one might sign the ordered transaction again.

@@ -9,6 +9,7 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"tidewater/internal/config"
 	"tidewater/internal/door"
@@ -138,5 +139,19 @@ func TestSubmitWarnsIfItReachedTooFewOperatorsUnlessItChoseARelay(t *testing.T) 
 		if status != 0 || strings.Contains(output, "may not be fair") != test.warned || strings.Contains(output, g.Operators[0].ClientURL) != test.warned {
 			t.Errorf("%+v gave status %d and: %s", test, status, output)
 		}
+	}
+}
+
+func TestSubmitGetsItsReceiptOnceOperatorsThatRefusedItHaveRecovered(t *testing.T) {
+	operators := doortest.Start(t, nil)
+	operators.KeepSealing()
+	t.Chdir(t.TempDir())
+	if err := config.WriteJSON("genesis.json", operators.Genesis); err != nil {
+		t.Fatal(err)
+	}
+	operators.SetState(desk.State{Behind: "the links are slow"})
+	defer time.AfterFunc(resendEvery*3/2, func() { operators.SetState(desk.State{}) }).Stop()
+	if status, output := runCommand(t, "submit", "cancel 1"); status != 0 {
+		t.Errorf("got status %d and: %s", status, output)
 	}
 }
