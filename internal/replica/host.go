@@ -55,6 +55,10 @@ func (h host) Supported() protocol.Stamp { return h.lanes.Supported() }
 
 func (h host) Certifiable() protocol.Stamp { return h.lanes.Certifiable() }
 
+func (h host) Proposable() protocol.Stamp { return h.lanes.Proposable() }
+
+func (h host) Acknowledged(b *consensus.Block) bool { return h.lanes.Acknowledged(b.Cut) }
+
 func (h host) SupportedBy(operator int) protocol.Stamp { return h.lanes.SupportedBy(operator) }
 
 func (h host) Delay() time.Duration { return (h.now.Clock - h.lanes.Supported()).Duration() }

@@ -89,12 +89,13 @@ func (m *Machine) badBlocks() Blame {
 // and the first that is not certified waits for voters that have no complaint. A vote needs every lane, so it is later than most acks.
 func (m *Machine) votersLag() bool {
 	next, last := m.nextProposal(m.chain.tip().Height), m.chain.find(m.promises.prepared.Block)
-	if next == nil || last == nil || next.Rank().Above(last.Rank()) || m.attainable() >= m.host.Supported() {
+	if next == nil || last == nil || next.Rank().Above(last.Rank()) {
 		return false
 	}
+	lateAcks := m.attainable() < m.host.Supported() || m.now-m.pace.lackedAt <= m.leastAllowance()/2
 	timely := (m.pace.due - last.Watermark()).Duration() <= m.allowance()/2
 	stuck := (m.host.Supported() - next.Watermark()).Duration() > stuckFinality*m.leastAllowance()
-	return timely && !stuck && m.stillWorking(next, (*peerState).prepared)
+	return lateAcks && timely && !stuck && m.stillWorking(next, (*peerState).prepared)
 }
 
 // lateFinality judges the wait of the blocks that this node has committed. A leader that starves a few honest
@@ -107,7 +108,7 @@ func (m *Machine) lateFinality() Blame {
 	}
 	oldest := m.chain.ordered[i]
 	switch waited := m.now - max(oldest.committedAt, m.pace.excusedUntil, m.pace.graceUntil); {
-	case m.pace.lag+waited > m.allowance()+baseSilence && m.othersWantOut() && !m.stillWorking(oldest, (*peerState).committed):
+	case min(m.pace.lag, m.allowance())+waited > m.allowance()+baseSilence && m.othersWantOut() && !m.stillWorking(oldest, (*peerState).committed):
 		return blameStarving
 	case min(waited, m.now-m.repair.finalAt) > stuckFinality*m.allowance():
 		return blameStuck

@@ -144,3 +144,37 @@ func TestDifferentOpinionsOfThePastDoNotStopFinality(t *testing.T) {
 		t.Errorf("nothing became final for %v", pause)
 	}
 }
+
+// Slack keeps a wish alive for seconds, since its repeats may be as late as anything else.
+func TestWishesThatHaveEndedDoNotAddUpUnderSlack(t *testing.T) {
+	w := running(t, 1, 9)
+	for _, wisher := range w.nodes[1:4] {
+		for step := range 30 {
+			for _, node := range w.nodes {
+				node.machine.pace.slack = maxSlack
+			}
+			switch step {
+			case 0:
+				wisher.machine.Disconnected(w.now, 0)
+			case 5:
+				wisher.machine.Connected(0)
+			}
+			w.run(20 * ms)
+		}
+	}
+	if w.wantViewChanges(0); w.judge.counts[kindWish] < 3 {
+		t.Error("not all three wished")
+	}
+}
+
+func TestALiarThatWasPutOutIsNotNamedThoughItAloneIsHeardInTime(t *testing.T) {
+	w := running(t, 1, 5)
+	w.convict(1)
+	node := w.nodes[0]
+	for operator := 2; operator < 5; operator++ {
+		node.heardAt[operator] -= time.Second
+	}
+	if next := Leader(w.genesis, node.machine.successor()); next != 2 {
+		t.Errorf("it names operator %d", next)
+	}
+}

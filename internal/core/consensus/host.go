@@ -35,6 +35,10 @@ type Host interface {
 	Supported() protocol.Stamp
 	// Certifiable returns the watermark of the lanes as far as a quorum says that it holds them.
 	Certifiable() protocol.Stamp
+	// Proposable returns the watermark that this node could reach as leader, for which it needs every lane that a cut owes.
+	Proposable() protocol.Stamp
+	// Acknowledged reports whether a quorum says that it holds every lane of a block.
+	Acknowledged(b *Block) bool
 	// SupportedBy returns the watermark of the lanes as far as another operator says that it holds them.
 	SupportedBy(operator int) protocol.Stamp
 	// Delay returns how far Supported trails the clock.

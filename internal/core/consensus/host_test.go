@@ -249,6 +249,9 @@ func (n *node) Certifiable() protocol.Stamp {
 	return slices.Sorted(slices.Values(n.acked[:n.genesis.N()]))[n.genesis.N()-n.genesis.Quorum()]
 }
 
+func (n *node) Proposable() protocol.Stamp { return n.Supported() }
+func (n *node) Acknowledged(b *Block) bool { return n.Certifiable() >= b.Watermark() }
+
 func (n *node) SupportedBy(operator int) protocol.Stamp { return n.acked[operator] }
 
 func (n *node) Nearest() time.Duration {

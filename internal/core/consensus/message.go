@@ -50,7 +50,7 @@ type Prepared struct {
 type Finalized struct{ Certificate *protocol.Certificate }
 
 // Wish says that the sender would like to move to view Next. It binds nobody,
-// and lapses unless repeated.
+// and lapses unless repeated. One for view 0 withdraws the last.
 type Wish struct{ Next uint64 }
 
 // Renew is a wish to move from View to its leader's next view. Unlike a Wish it counts for no

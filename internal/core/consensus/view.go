@@ -134,9 +134,14 @@ func (m *Machine) othersWantOut() bool {
 // then, whatever liars tell it, and a node that was cut off comes back to a view that it may vote in.
 func (m *Machine) timeOutIfWanted() {
 	f, own, left := m.genesis.F(), &m.peers[m.self], max(m.view.number, m.promises.timedOut)
-	if next := max(m.view.wish, m.wantedBy(f+1)); next > left && (next != own.wish || m.now-own.wishedAt >= wishInterval) {
+	switch next := max(m.view.wish, m.wantedBy(f+1)); {
+	case next > left && (next != own.wish || m.now-own.wishedAt >= wishInterval):
 		own.wish, own.wishedAt = next, m.now
 		m.host.Broadcast(&Wish{next})
+	case own.wish > left && m.now-own.wishedAt > m.resendInterval():
+		// Peers with slack would keep it for seconds, and add it to the next operator's.
+		own.wish = 0
+		m.host.Broadcast(&Wish{})
 	}
 	granted := m.now < m.view.renewUntil && m.pace.blame == blameNone && left == m.view.number
 	if next := m.renewal(); (granted || m.renewers() > f) && next > left && (next != own.renewal || m.now-own.renewalAt >= wishInterval) {

@@ -79,6 +79,30 @@ func (c *chain) next(tip consensus.Tip) *Segment {
 	return nil
 }
 
+// lastRestart returns the highest restart in (above, upTo], or nil. Its author has abandoned all below it that no block has taken.
+// Heights do not show that in a forked lane.
+func (c *chain) lastRestart(above, upTo uint64) *Segment {
+	for _, restart := range slices.Backward(from(c.restarts, max(above+1, c.least))) {
+		if restart.Height <= upTo && !c.forked() {
+			return restart
+		}
+	}
+	return nil
+}
+
+// frontierUntil returns how far the lane goes before it acknowledges more than a height of another.
+func (c *chain) frontierUntil(lane int, height uint64) protocol.Stamp {
+	open := from(c.segments, c.final.Height+1)
+	switch i := sort.Search(len(open), func(i int) bool { return open[i].Acks[lane] > height }); i {
+	case len(open):
+		return protocol.MaxStamp
+	case 0:
+		return c.final.Frontier
+	default:
+		return open[i-1].Frontier
+	}
+}
+
 func (c *chain) insert(s *Segment) {
 	c.segments = slices.Insert(c.segments, len(c.segments)-len(from(c.segments, s.Height+1)), s)
 	if s.Restarts() {

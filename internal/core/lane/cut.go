@@ -104,7 +104,7 @@ func (l *Lanes) meetDebts(cut []stretch) (short int, met bool) {
 		for lane := range cut {
 			height, owed := l.owed(cut, lane, unknown, l.chains[lane].told()) // voters may know of no other
 			for ; owed && cut[lane].tip.Height < height && !cut[lane].full(); grown = true {
-				s := l.proposable(lane, cut[lane].tip)
+				s := l.proposable(lane, cut[lane].tip, height)
 				if s == nil {
 					l.need(lane, cut[lane].tip.Height, height, protocol.Hash{}, l.self)
 					return lane, false
@@ -145,7 +145,7 @@ func (l *Lanes) extend(parent []consensus.Tip, upTo func(lane int) protocol.Stam
 		cut[lane] = l.stretchAt(lane, parent[lane])
 		t, limit := &cut[lane], l.offered(lane)
 		for !t.full() && t.tip.Frontier < upTo(lane) {
-			s := l.proposable(lane, t.tip)
+			s := l.proposable(lane, t.tip, limit)
 			if s == nil || s.Height > limit || s.Frontier > ceiling || acknowledgesMore(s, held) {
 				break
 			}
@@ -155,10 +155,14 @@ func (l *Lanes) extend(parent []consensus.Tip, upTo func(lane int) protocol.Stam
 	return cut
 }
 
-// proposable returns the segment that a leader may put after tip. A lying leader's block can have made it
-// fetch some from the future, for which no voter would vote. It passes over those, to a restart.
-func (l *Lanes) proposable(lane int, tip consensus.Tip) *Segment {
+// proposable returns the segment that a leader may put after tip, on its way to a height. A lying leader's block
+// can have made it fetch some from the future, for which no voter would vote. It passes over those, to a restart.
+func (l *Lanes) proposable(lane int, tip consensus.Tip, height uint64) *Segment {
 	c, ceiling := &l.chains[lane], max(tip.Frontier, l.now.Clock+staleAfter-maxAhead)
+	// Voters that acknowledge a restart may never have held what lies before it, and its author no longer does.
+	if restart := c.lastRestart(tip.Height, height); restart != nil && restart.Frontier <= ceiling {
+		return restart
+	}
 	s := c.next(tip)
 	if s == nil || lane == l.self || s.Frontier <= ceiling {
 		return s

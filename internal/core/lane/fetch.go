@@ -82,18 +82,20 @@ func (f *fetch) found(s *Segment) {
 }
 
 // Answer yields the segments held of those that a peer asks for: rising, or
-// from its Tip down.
+// from its Tip down. Abandoned ones go only to a peer that a block holds up.
 func (l *Lanes) Answer(q Request) iter.Seq[*Segment] {
 	return func(yield func(*Segment) bool) {
+		c := &l.chains[q.Lane]
 		if q.Tip == (protocol.Hash{}) {
+			restart := c.lastRestart(c.final.Height, c.have.Height)
 			for _, s := range l.From(q.Lane, q.From) {
-				if s.Height > q.To || !yield(s) {
+				abandoned := restart != nil && s.Height > c.final.Height && s.Height < restart.Height
+				if s.Height > q.To || (q.Blocking || !abandoned) && !yield(s) {
 					return
 				}
 			}
 			return
 		}
-		c := &l.chains[q.Lane]
 		for s := c.find(q.To, q.Tip); s != nil && s.Height >= q.From && yield(s); {
 			s = c.find(s.Height-1, s.Parent)
 		}

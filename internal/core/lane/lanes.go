@@ -1,12 +1,14 @@
 package lane
 
 import (
+	"cmp"
 	"iter"
 	"time"
 
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/core/standing"
+	"tidewater/internal/set"
 	"tidewater/protocol"
 )
 
@@ -244,9 +246,11 @@ func (l *Lanes) Open() ([]*Segment, int) {
 // Stranded reports whether the own lane must restart: it has waited for a cut since
 // before limit, or it is not Upgraded and there is little to list again.
 func (l *Lanes) Stranded(limit protocol.Stamp) bool {
-	top := l.chains[l.self].final.Height
+	c := &l.chains[l.self]
+	top := c.final.Height
 	if open, _ := l.Open(); len(open) > 0 {
-		if open[0].arrived < limit {
+		// A block may have made this node fetch an abandoned chain, which another restart would drop again.
+		if cmp.Or(c.lastRestart(top, maxHeight), open[0]).arrived < limit {
 			return true
 		}
 		top = open[len(open)-1].Height
@@ -321,6 +325,39 @@ func (l *Lanes) reach() protocol.Stamp {
 // Certifiable returns the watermark of the lanes as far as a quorum acknowledges each.
 func (l *Lanes) Certifiable() protocol.Stamp {
 	return l.watermarkAt(func(lane int) uint64 { return l.ackedBy(lane, l.g.Quorum()) })
+}
+
+// Proposable returns the watermark that this node could reach as leader. That is less
+// than Supported while later tips would owe segments that it lacks.
+func (l *Lanes) Proposable() protocol.Stamp {
+	reach, binding := l.Supported(), 2*l.g.F()+1
+	for lane := range l.chains {
+		c := &l.chains[lane]
+		held := max(c.have.Height, c.least)
+		if lane == l.self || c.forked() || l.ackedBy(lane, binding-1) <= held {
+			continue
+		}
+		reach = min(reach, highest(binding, l.g.N(), func(other int) protocol.Stamp {
+			if other == lane {
+				return c.have.Frontier // what it lacks of the author's acknowledges all before
+			}
+			return l.chains[other].frontierUntil(lane, held)
+		}))
+	}
+	return reach
+}
+
+// Acknowledged reports whether a quorum says that it holds every lane of a cut.
+func (l *Lanes) Acknowledged(cut []consensus.Tip) bool {
+	var lacking set.Set
+	for lane, tip := range cut {
+		for operator := range l.chains {
+			if operator != lane && l.ackOf(operator, lane) < tip.Height {
+				lacking.Add(operator)
+			}
+		}
+	}
+	return l.g.N()-lacking.Len() >= l.g.Quorum()
 }
 
 // SupportedBy returns the watermark of the lanes as far as one operator acknowledges them.
