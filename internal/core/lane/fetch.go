@@ -67,7 +67,8 @@ type fetch struct {
 func (l *Lanes) need(lane int, base, height uint64, hash protocol.Hash, holder int) {
 	f := &l.chains[lane].fetch
 	if !l.blocked(lane) {
-		f.blockedAt = l.now.Since
+		// Nobody may have had the segments while it backed off, and now somebody does.
+		f.blockedAt, f.due, f.tries = l.now.Since, min(f.due, l.now.Since+firstRetry), min(f.tries, 1)
 	} else if f.needed < height && l.now.Since-f.neededAt < firstRetry {
 		return // an earlier block's need comes first
 	}

@@ -263,3 +263,21 @@ func TestARequestThatIsRepeatedReachesWhatABlockNeeds(t *testing.T) {
 	}
 	t.Error("no request reaches it")
 }
+
+// In simulator seed 48002370 a leader waited 1.3 s for two such requests, and the watermark with it.
+func TestABlockDoesNotWaitOutTheBackoffOfAnOldGap(t *testing.T) {
+	w := newWorld(t)
+	w.round(nothing)
+	cut := slices.Clone(genesis)
+	cut[1] = tips(w.round(nothing, 1))[1]
+	for w.now.Since < 5*time.Second || len(w.lanes.Requests(0)) == 0 {
+		w.lanes.Requests(0)
+		w.pass(10 * time.Millisecond)
+	}
+	w.lanes.Check(genesis, cut, 2)
+	for round := range 2 {
+		if w.pass(firstRetry); len(w.lanes.Requests(0)) == 0 {
+			t.Fatalf("request %d is not made after %v", round+1, firstRetry)
+		}
+	}
+}
