@@ -46,3 +46,36 @@ So a lane that returns is now proposed only as far as a quorum has it. **That cu
 - That content voters are excuse enough. Lost prepares look the same, and a test of those saw no change of view. The excuse now needs late acks too.
 
 **What is left.** f liars that wish to leave, beside n-q-f+1 honest operators that are 750 ms slow, look like a leader that starves them. They can still depose it.
+
+## One slow lane
+
+**Problem.** With bundles on 21 machines, one run lost five leaders in 3.2 s, and its view jumped from 5 to 25, which a liar led. [The guess](bundles-at-full-size.md#the-answer-the-peak-is-back-and-faults-still-cost-half) was wishes that outlive their view.
+All 21 logs, side by side, show something else.
+
+- **The jump is the schedule.** A wish names the first entry in `leaders` that is fit. That was entry 4, which had been behind and had just caught up, and its next view after 5 is 25. No operator had put that liar out.
+- **The load had ended.** The feed had not grown for 2.6 s. The leaders began to fall 1.5 s after three liars' terms of Out ended, as two did in an earlier run, and two in the section above.
+- **Those three restarted their lanes up to 16 times a second.** An author does that when a block makes it fetch a chain that it has abandoned.
+
+A lane that is Out restarts every 3 s, and operators that lag, and so have not put it out, keep all its chains. An ack names only a height, so a quorum that holds the last chain seems to hold them all.
+Leaders began at the oldest, and voters had to fetch it with bodies that they had forgotten. That is inferred from the logs and the code. A unit test shows each step, but one try in the simulator, with no operator lagging, changed no view.
+
+The excuses above missed it, because they look at the watermark, which can do without f lanes. A vote cannot.
+
+| Change | Test, before and after |
+|---|---|
+| A leader begins at a lane's last restart, and peers fill a gap from there. | A voter that holds only the last chain waits; it votes. |
+| An author judges only its last chain to be stranded. | It restarts for each segment that it fetches back; it does not. |
+| A voter demands no more than it could propose itself. Voters that hold the block excuse the wait while a quorum's acks fall short of any lane. | Three of nine take in one lane 1 s late, for 7 s: 7 changes of view; 1. |
+| That excuse outlasts the acks by half the lag limit, since votes follow them. Excused lag does not count against finality. An ended wish is withdrawn. | The same: 1; 0. |
+| The withdrawal by itself. Slack had kept each wish alive at the peers for up to 2.35 s. | Three operators blame in turn, 0.6 s apart: 1 change; 0. |
+| No wish names a disqualified operator, even if it alone seems fit. | It is named; it is not. |
+
+Each voter speaks only for its own lanes. The simpler rule, to excuse whatever a quorum's acks lack, was not built: a lane that is Out at two honest operators gets no acks from them, so liars could have bought their leader 2 s.
+A cut owes only what f+1 honest operators hold, and they still depose a leader that stalls, within 1.2 s in that test.
+
+**Left.** A leader that lacks a lane which most operators hold is still deposed, and so is any leader once voters are over 2 s late.
+
+## A slow leader after congestion
+
+A check slowed all links by 1.2 s, restored all but the leader's, and saw no receipt for 11.3 s. The backoff was suspected, but the logs show a new leader after 2.2 s.
+The check's first `tidewater submit` had been refused as `behind`, and had then waited out its expiry for a proof of never. It now sends the transaction again each second, and the same check sees 2.4 s.
