@@ -77,7 +77,8 @@ class Proxy:
 
     def __init__(self, session: aiohttp.ClientSession, target: str) -> None:
         self._session, self._target = session, target
-        self._clients: set[web.WebSocketResponse] = set()
+        self._clients: dict[web.WebSocketResponse, web.BaseRequest] = {}
+        self.cookies: set[str] = set()
         self.received: list[bytes] = []
         self.heal()
 
@@ -92,6 +93,13 @@ class Proxy:
         for client in list(self._clients):
             await client.close()
 
+    async def ping_and_hang_up(self) -> None:
+        self.down = True
+        for client, request in list(self._clients.items()):
+            if request.transport and not request.transport.is_closing():
+                await client.ping()
+                request.transport.close()
+
     async def serve(self, request: web.BaseRequest) -> web.StreamResponse:
         if self.down:
             return web.Response(status=502)
@@ -99,16 +107,18 @@ class Proxy:
             async with self._session.get(self._target + request.path_qs) as answer:
                 return web.Response(status=answer.status, body=await answer.read())
         client = web.WebSocketResponse(timeout=0.1)
+        client.set_cookie("from", self._target)
+        self.cookies.update(request.cookies.values())
         async with self._session.ws_connect(self._target + request.path_qs, max_msg_size=0) as node:
             with suppress(ConnectionError):
                 await client.prepare(request)
-                self._clients.add(client)
+                self._clients[client] = request
                 answering = asyncio.create_task(self._answer(client, node))
                 try:
                     await self._pass_on(client, node)
                 finally:
                     answering.cancel()
-                    self._clients.remove(client)
+                    del self._clients[client]
         return client
 
     async def _pass_on(self, client: web.WebSocketResponse, node: aiohttp.ClientWebSocketResponse) -> None:

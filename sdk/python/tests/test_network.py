@@ -5,9 +5,10 @@ import re
 import struct
 import subprocess
 import sys
-from collections.abc import AsyncIterator
+import time
+from collections.abc import AsyncIterator, Awaitable
 from contextlib import aclosing, suppress
-from unittest import IsolatedAsyncioTestCase
+from unittest import IsolatedAsyncioTestCase, mock
 
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
@@ -15,8 +16,10 @@ from yarl import URL
 
 from tidewater import Call, Client, Genesis, Key, NeverError, NotSentError, Page, Receipt, Stream, Ticket, TidewaterError, UnknownOutcomeError
 from tidewater._bundle import bundle_id
-from tidewater._doors import sibling
+from tidewater._bytes import counted
+from tidewater._doors import Doors, new_session, sibling
 from tidewater._frames import Kind
+from tidewater._receipt import verify_receipt
 
 from .support import HANG_S, ROOT, Filter, Localnet, eventually, localnet
 
@@ -98,6 +101,7 @@ class ProxiedTest(NetworkCase):
     async def test_calls_keep_their_order_and_the_feed_and_the_command_agree(self) -> None:
         self.network.run("keygen", "account.key")
         keys = [KEY, Key.from_pem((self.network.folder / "account.key").read_text())]
+        self.assertEqual(Key.from_pem((self.network.folder / "account.key").read_bytes()).public, keys[1].public)
         calls = [Call(keys[nonce % 2], b"%d" % nonce, nonce) for nonce in range(3000)]
         receipts = await self.in_order([self.stream.send(call) for call in calls])
         self.assertEqual(len({receipt.entry.ref for receipt in receipts}), 3)
@@ -128,7 +132,9 @@ class ProxiedTest(NetworkCase):
             ([Call(KEY, bytes(4096))] * 64, "262144 bytes"),
         ):
             self.assertRaisesRegex(TidewaterError, message, self.stream.send, *calls)
-        self.assertEqual(len(await self.stream.submit(*[Call(KEY, "")] * 1024)), 1024)
+        receipts = await self.stream.submit(*[Call(KEY, "")] * 1024)
+        self.assertEqual(len(receipts), 1024)
+        self.assertRaisesRegex(TidewaterError, "fromhex", verify_receipt, self.genesis, receipts[0].to_json(), receipts[0].entry.id.hex())
 
     async def test_a_call_that_all_refuse_ends_with_a_proof_and_the_stream_goes_on(self) -> None:
         self.refuse_all()
@@ -217,6 +223,72 @@ class ProxiedTest(NetworkCase):
             positions += await read_up_to(pages, (await sent(self.stream))[0].entry.position)
         self.assertEqual(positions, list(range(last - 5, positions[-1] + 1)))
 
+    async def test_an_unknown_outcome_gives_the_ids_to_ask_for(self) -> None:
+        self.refuse_all()
+        async with Client.connect(self.genesis, timeout_ms=HANG_S * 1000) as client:
+            stream = client.stream(lifetime_ms=LONG_MS)
+            tickets = [stream.send(Call(KEY, "x"), Call(KEY, "y")) for _ in range(2)]
+            lookup = asyncio.create_task(client.outcome(tickets[0].ids()[1]))
+            await eventually(lambda: any(proxy.received for proxy in self.proxies))
+        waits: list[tuple[Awaitable[object], list[bytes]]] = [*((it, it.ids()) for it in tickets), (lookup, tickets[0].ids()[1:])]
+        for wait, ids in waits:
+            with self.assertRaises(UnknownOutcomeError) as caught:
+                await wait
+            self.assertEqual((caught.exception.ids, caught.exception.code), (ids, "closed"))
+
+    async def test_trap_a_wrong_clock_does_not_stretch_a_calls_life_in_an_outage(self) -> None:
+        await asyncio.gather(*(proxy.cut() for proxy in self.proxies[:3]))
+        await eventually(lambda: [link.ready for link in self.client._nodes.links] == [False] * 3 + [True] * 2)
+        with mock.patch("tidewater._nodes.time", lambda: time.time() + 3600):
+            ticket = sent(self.stream)
+        self.assertIsInstance(ticket._flight.outcome, NotSentError)
+        self.heal()
+        await eventually(lambda: all(link.ready for link in self.client._nodes.links))
+        await self.in_order([sent(self.stream)])
+        self.assertNotIn(ticket.ids()[0], [id_of(frame) for proxy in self.proxies for frame in proxy.received if frame[0] == 5])
+
+    async def test_trap_no_ids_pile_up_for_a_node_that_has_stopped_reading(self) -> None:
+        with mock.patch("tidewater._doors.Connection.send", lambda *_: asyncio.Future()):
+            for number in range(100):
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(0):
+                        await self.client.outcome(number.to_bytes(32))
+        self.assertEqual([len(link.asks) for link in self.client._nodes.links], [0] * 5)
+
+    async def test_trap_a_ping_before_a_hang_up_does_not_end_the_feed(self) -> None:
+        first = (await sent(self.stream))[0].entry.position
+        async with aclosing(self.client.follow(first)) as pages:
+            await anext(pages)
+            await asyncio.gather(*(proxy.ping_and_hang_up() for proxy in self.proxies))
+            await eventually(lambda: not any(link.head for link in self.client._nodes.links))
+            self.heal()
+            await eventually(lambda: all(link.ready for link in self.client._nodes.links))
+            last = (await sent(self.stream))[0].entry.position
+            self.assertIn(last, await read_up_to(pages, last))
+
+    async def test_trap_a_door_whose_url_trips_the_parser_does_not_end_the_feed(self) -> None:
+        (receipt,) = await sent(self.stream)
+        doors = bytes([Kind.DOORS, 0, 0, 0, 1]) + counted("http://[]@\n")
+        for proxy in self.proxies:
+            proxy.to_client = lambda frame: [doors, frame] if frame[0] == Kind.HEAD else [frame]
+        async with aclosing(self.client.follow(receipt.entry.position)) as pages:
+            self.assertEqual((await anext(pages)).entries[0][0], receipt.entry)
+
+    async def test_trap_one_operators_cookie_reaches_no_other(self) -> None:
+        async with new_session(None) as session:
+            for url in self.genesis.committees[0].urls:
+                await (await Doors(session, self.genesis.network, URL(url).with_host("localhost"), True).connect()).close()
+        self.assertEqual([proxy.cookies for proxy in self.proxies], [set()] * 5)
+
+    async def test_trap_a_stream_that_opens_after_its_operator_has_moved_is_dropped(self) -> None:
+        old, new = map(URL, self.genesis.committees[0].urls[:2])
+        doors = Doors(await self.enterAsyncContext(new_session(None)), self.genesis.network, old, False)
+        opening = asyncio.create_task(doors.connect())
+        await asyncio.sleep(0)
+        doors.move(new)
+        with self.assertRaisesRegex(TidewaterError, "moved"):
+            await opening
+
     async def test_a_pruned_position_ends_the_feed(self) -> None:
         for proxy in self.proxies:
             proxy.to_node, proxy.reply = without(3), lambda _: [bytes([Kind.ERROR, 12])]
@@ -252,6 +324,7 @@ class ProxiedTest(NetworkCase):
     def test_trap_a_liars_list_of_doors_leads_nowhere_private(self) -> None:
         doors = ["https://b.example", "http://b.example", "https://10.0.0.1", "https://0x7f.1", "https://[::ffff:7f00:1]", "https://localhost.", "x"]
         self.assertEqual([door for door in doors if sibling(URL("https://a.example"), door)], doors[:1])
+        self.assertIsNone(sibling(URL("https://a.example"), "https://[a:99999]"))
 
 
 class DoorsTest(NetworkCase):

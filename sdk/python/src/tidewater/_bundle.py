@@ -68,6 +68,12 @@ def too_large() -> TidewaterError:
     return TidewaterError("too_large", f"a bundle has at most {MAX_CALLS} calls and {MAX_BYTES} bytes")
 
 
+def check_id(id: bytes) -> bytes:
+    if not isinstance(id, bytes) or len(id) != 32:
+        raise malformed("an ID must be 32 bytes, which bytes.fromhex makes of its hex")
+    return id
+
+
 def expiry_of(id: bytes) -> int:
     """In Unix milliseconds, for an ID of either format."""
     return int.from_bytes(id[:6]) % FORMAT_BIT

@@ -3,7 +3,7 @@ from collections.abc import AsyncGenerator, AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 from ssl import SSLContext
 
-from ._bundle import expiry_of
+from ._bundle import check_id, expiry_of
 from ._clock import stopwatch
 from ._doors import new_session
 from ._errors import TidewaterError, UnknownOutcomeError, malformed
@@ -70,8 +70,7 @@ class Client:
 
     async def outcome(self, id: bytes) -> Receipt:
         """Waits for the final outcome of any ID: its receipt, or `NeverError`."""
-        if not isinstance(id, bytes) or len(id) != 32:
-            raise malformed("an ID must be 32 bytes")
+        check_id(id)
         if len(self._sender.outbox.flights) >= MAX_OPEN_CALLS:
             raise TidewaterError("full", f"{MAX_OPEN_CALLS} IDs await an outcome")
         flight = Flight()
@@ -79,6 +78,9 @@ class Client:
         self._sender.launch(flight)
         try:
             return (await flight.wait())[0]
+        except UnknownOutcomeError as error:
+            error.ids = [id]
+            raise
         finally:
             self._sender.end(flight, UnknownOutcomeError("closed", "the wait was cancelled"))
 

@@ -28,13 +28,15 @@ def new_session(tls: SSLContext | None) -> aiohttp.ClientSession:
 
     trace = aiohttp.TraceConfig()
     trace.on_request_redirect.append(refuse_redirect)
-    return aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0, ssl=tls or True), trace_configs=[trace], auto_decompress=False)
+    connector = aiohttp.TCPConnector(limit=0, ssl=tls or True)
+    # A liar's cookies would go to the other operators of its domain, and could make every handshake too large for them.
+    return aiohttp.ClientSession(connector=connector, cookie_jar=aiohttp.DummyCookieJar(), trace_configs=[trace], auto_decompress=False)
 
 
 def parse_url(text: str, name: str) -> URL:
     """The error has `name` and not the text, which may hold a password."""
-    with suppress(ValueError):
-        if re.fullmatch(r"https?://([^/@?#]*@)?[^/@?#]+[^@?#]*", text) and URL(text).host:
+    with suppress(ValueError, IndexError):  # yarl raises both, and finds some bad ports only when it is asked for them
+        if re.fullmatch(r"https?://([^/@?#]*@)?[^/@?#]+[^@?#]*", text) and URL(text).host and URL(text).origin().port:
             return URL(text)
     raise malformed(f"{name} must be an http or https URL with no query, in which any password is percent-encoded")
 
@@ -67,7 +69,7 @@ async def _reaching(limit_s: float | None) -> AsyncIterator[None]:
             yield
     except aiohttp.ClientResponseError as error:  # its text has the URL
         raise TidewaterError("unreachable", f"it answers with status {error.status}") from None
-    except (aiohttp.ClientError, OSError, UnicodeError) as error:
+    except (aiohttp.ClientError, OSError, ValueError) as error:
         raise TidewaterError("unreachable", str(error) or "no answer in time") from None
 
 
@@ -92,10 +94,11 @@ class Connection:
         self.head = frame
 
     async def next(self) -> Frame:
-        message = await self._socket.receive()
-        if message.type != aiohttp.WSMsgType.BINARY:
-            raise TidewaterError("unreachable", "the connection has ended")
-        return self._decoder.decode(message.data)
+        with suppress(aiohttp.ClientError, OSError):  # receive answers pings, which can fail
+            message = await self._socket.receive()
+            if message.type == aiohttp.WSMsgType.BINARY:
+                return self._decoder.decode(message.data)
+        raise TidewaterError("unreachable", "the connection has ended")
 
     async def send(self, frame: bytes) -> None:
         """Waits while the socket is full. A failure shows in `next`."""
@@ -132,7 +135,7 @@ class Doors:
     async def connect(self, settled: bool = False) -> Connection:
         """Opens a stream at the best door that answers."""
         failures: dict[URL, TidewaterError] = {}
-        learning = not self._ranks
+        home, learning = self.home, not self._ranks
         while len(failures) <= _MAX_DOORS and (door := next((door for door in self._ranked() if door not in failures), None)):
             self._current = door
             try:
@@ -144,6 +147,9 @@ class Doors:
                     with suppress(TidewaterError):
                         self.learn([url.text() for url in (await self.get("v1/doors"))["doors"].items(_MAX_DOORS)])
                 continue
+            if self.home != home:  # a move closes only a stream that is open already
+                await connection.close()
+                raise TidewaterError("unreachable", "the operator has moved")
             self.learn(connection.doors)
             if not learning or self._ranked()[0] == door:
                 return connection

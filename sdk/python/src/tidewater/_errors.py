@@ -1,3 +1,5 @@
+from collections.abc import Sequence
+
 # The codes of docs/errors.md, by number.
 CODES = (
     "unknown", "malformed", "unsupported_version", "too_large", "wrong_network", "bad_signature", "expired", "expiry_too_far", "busy",
@@ -14,7 +16,7 @@ class TidewaterError(Exception):
 
     def __init__(self, code: str, message: str) -> None:
         super().__init__(f"{code}: {message}")
-        self.code = code
+        self.code, self.message = code, message
 
 
 class NotSentError(TidewaterError):
@@ -22,7 +24,11 @@ class NotSentError(TidewaterError):
 
 
 class UnknownOutcomeError(TidewaterError):
-    """The wait has ended, and the calls have not. Give their IDs to `Client.outcome`, and do not place them again first."""
+    """The wait has ended, and the calls have not. Give their `ids` to `Client.outcome`, and do not place them again first."""
+
+    def __init__(self, code: str, message: str, ids: Sequence[bytes] = ()) -> None:
+        super().__init__(code, message)
+        self.ids = list(ids)
 
 
 def malformed(message: str) -> TidewaterError:

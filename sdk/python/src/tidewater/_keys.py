@@ -28,8 +28,9 @@ class Key:
         return Key(token_bytes(32))
 
     @staticmethod
-    def from_pem(text: str) -> "Key":
+    def from_pem(text: str | bytes) -> "Key":
         """Reads a file that `tidewater keygen` wrote."""
+        text = text.decode(errors="replace") if isinstance(text, bytes) else text
         found = re.search(r"-----BEGIN PRIVATE KEY-----\s+([A-Za-z0-9+/]{64})\s+-----END", text)
         data = b64decode(found[1]) if found else b""
         if not data.startswith(_PKCS8_PREFIX):

@@ -3,7 +3,7 @@
 import json
 from dataclasses import asdict, dataclass
 
-from ._bundle import expiry_of
+from ._bundle import check_id, expiry_of
 from ._bytes import STAMPS_PER_MS, Reader, digest, tag
 from ._certificate import MAX_OPERATORS
 from ._errors import TidewaterError, bad_proof, malformed
@@ -82,7 +82,7 @@ def verify_never(genesis: Genesis, text: str | bytes, id: bytes | None = None) -
     """Checks a proof's JSON without the network. Pass the ID that you expect: without it, any ID's proof will do."""
     file = parse(text, "the proof", 4 << 20)
     proof = NeverProof(file["id"].hex(), [_parse_statement(item) for item in file["statements"].items(MAX_OPERATORS)])
-    if id not in (None, proof.id):
+    if id is not None and check_id(id) != proof.id:
         raise bad_proof("the proof is for another ID")
     for statement in proof.statements:
         statement.check(genesis)

@@ -73,6 +73,11 @@ class Nodes:
         leads = [link.lead_ms for link in self.links if link.ready]
         return stopwatch() + median_high(leads) if not self.named and len(leads) > 2 * self.faulty else time() * 1000
 
+    def skew_ms(self) -> float | None:
+        """Returns how far `clock_ms` is ahead of what the connected nodes say, if there are any."""
+        leads = [link.lead_ms for link in self.links if link.head]
+        return self.clock_ms() - stopwatch() - median_high(leads) if leads else None
+
     def round_trip_ms(self) -> float:
         """Returns the median, at most. Connecting takes two or more."""
         return median_high([link.doors.connect_ms for link in self.links if link.head] or [0.0]) / 2

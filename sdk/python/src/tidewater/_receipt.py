@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 from struct import Struct
 from typing import NamedTuple
 
+from ._bundle import check_id
 from ._bytes import STAMPS_PER_MS, Reader, digest
 from ._certificate import Certificate, certificate_fields, parse_certificate
 from ._errors import bad_proof
@@ -74,7 +75,7 @@ def verify_receipt(genesis: Genesis, text: str | bytes, id: bytes | None = None)
     file = parse(text, "the receipt").versioned()
     fields, path, certificate = file["entry"], file["path"].hashes(64), parse_certificate(file["certificate"])
     entry = Entry(fields["position"].whole(), fields["batch"].whole(), fields["time"].stamp(), fields["id"].hex(), fields["ref"].hex())
-    if id not in (None, entry.id):
+    if id is not None and check_id(id) != entry.id:
         raise bad_proof("the receipt is for another transaction")
     _check_root(genesis, certificate, fold_path(entry.position, _leaf(entry), certificate.size, path))
     return Receipt(entry, path, certificate)

@@ -45,6 +45,8 @@ class Sender:
         self._by_id[flight.id].remove(flight)
         if not self._by_id[flight.id]:
             del self._by_id[flight.id]
+            for link in self.nodes.links:  # one that has stopped reading would keep it for ever
+                link.asks.pop(flight.id, None)
         self.restraint.calls -= flight.calls
         self.restraint.size -= flight.size
         if flight.chain:

@@ -5,12 +5,13 @@ from types import EllipsisType
 
 from . import _bundle as bundle
 from ._clock import stopwatch
-from ._errors import NotSentError, malformed
+from ._errors import NotSentError, UnknownOutcomeError, malformed
 from ._flight import Chain, Flight, awaited_of
 from ._receipt import Receipt
 from ._sender import Sender
 
 _MAX_TRIP_MS = 1000
+_MAX_SKEW_MS = 1000  # with a clock that is further off, calls would expire on the way, or live longer than their owner meant
 _UNIT_BYTES = 256  # the longest call that counts as one in a rate
 
 
@@ -86,6 +87,18 @@ class Stream:
         flight.before, flight.expiry = before, max(int(nodes.clock_ms() + life_ms), before.expiry if before else 0)
         flight.id, flight.data = bundle.sign_bundle(nodes.genesis, calls, flight.expiry, before.id if before else bundle.NO_ID)
         self._sender.launch(flight)
+        if not flight.wrote and (error := self._doubt_clock()):  # no connection writes before the loop turns
+            self._sender.end(flight, error)
+
+    def _doubt_clock(self) -> NotSentError | None:
+        """In an outage an expiry goes by this machine's clock, which the nodes that are left must confirm."""
+        nodes = self._sender.nodes
+        if (skew_ms := nodes.skew_ms()) is None:
+            return NotSentError("unreachable", nodes.outage())
+        if abs(skew_ms) <= _MAX_SKEW_MS:
+            return None
+        nodes.refresh()
+        return NotSentError("unreachable", f"this machine's clock is off by {skew_ms / 1000:.0f} s from the nodes', and {nodes.outage()}")
 
 
 class Ticket:
@@ -101,7 +114,10 @@ class Ticket:
         return [bundle.call_id(self._seal().id, index) for index in self._indexes]
 
     def __await__(self) -> Generator[object, None, list[Receipt]]:
-        receipts = yield from self._flight.wait().__await__()
+        try:
+            receipts = yield from self._flight.wait().__await__()
+        except UnknownOutcomeError as error:
+            raise UnknownOutcomeError(error.code, error.message, self.ids()) from None
         return receipts[self._indexes.start : self._indexes.stop]
 
     def _seal(self) -> Flight:
