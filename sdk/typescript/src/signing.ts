@@ -37,7 +37,7 @@ export function checkUnsigned(genesis: Genesis, { signer, nonce, payload }: Unsi
   if (!(payload instanceof Uint8Array)) json.refuse("the payload", "a Uint8Array");
   if (typeof nonce !== "bigint") json.whole(nonce, "the nonce");
   else if (BigInt.asUintN(64, nonce) !== nonce) json.refuse("the nonce", "from 0 to 2^64-1");
-  if (signer.publicKey.length !== KEY_SIZE) json.refuse("the public key", "32 bytes");
+  if ((signer as Partial<Signer> | undefined)?.publicKey?.length !== KEY_SIZE) json.refuse("the signer", "a Key, or have a public key of 32 bytes");
   checkSize(genesis, payload.length);
 }
 

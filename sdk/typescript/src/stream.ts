@@ -85,7 +85,9 @@ export class Stream {
    * If it throws, none was sent. With `notSent` a later try may succeed: it holds calls back in an overload,
    * while earlier ones are overdue, and while no operator can be reached.
    */
-  send(given: StreamCall | readonly StreamCall[], { after }: SendOptions = {}): Ticket {
+  send(given: StreamCall | readonly StreamCall[], options: SendOptions = {}): Ticket {
+    if ((options as Partial<StreamCall>).payload !== undefined) json.refuse("several calls", "given as one array");
+    const { after } = options;
     const calls = [given].flat().map(({ signer, payload, nonce = nextNonce() }) => checkCall(this.genesis, { signer, nonce, payload: copyOf(payload) }));
     const size = mostBytes(calls), shares = calls.map(shareOfCall), alone = after !== undefined;
     if (calls.length === 0) json.refuse("what is sent", "one call or more");

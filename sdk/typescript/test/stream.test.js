@@ -85,7 +85,8 @@ describe("streams", { concurrency: 4 }, () => {
 
   test("bad input is refused at once, and holds nothing up", async (t) => {
     const { client } = await connect(t, { maxPending: 2 }), stream = client.stream(LONG);
-    for (const calls of [[], call(7), { ...call(), nonce: -1 }]) assert.throws(() => stream.send(calls), { code: "malformed", notSent: false });
+    for (const calls of [[], call(7), { ...call(), nonce: -1 }, { payload: "x" }]) assert.throws(() => stream.send(calls), { code: "malformed", notSent: false });
+    await assert.rejects(stream.submit(call(), call()), { code: "malformed", message: /one array/ });
     for (const calls of [call(new Uint8Array(4097)), Array(1025).fill(call())]) await assert.rejects(stream.submit(calls), { code: "too_large" });
     assert.throws(() => client.stream({ lifetimeMs: 600_001 }), { code: "malformed" });
     await assert.rejects(client.outcome("00"), { code: "malformed" });
