@@ -190,7 +190,7 @@ func (s *Story) print(w io.Writer) {
 		fmt.Fprintf(w, "Block %d gave it position %d, in batch %d.\n", s.Height, s.Entry.Position, s.Entry.Batch)
 	case Dead:
 		fmt.Fprintf(w, "It has no position, and since block %d it can take none.\n", s.Height)
-		fmt.Fprintf(w, "%d of %d operators had a report that counted by its expiry. With %d, it could not have died.\n", timely, len(s.Reports), s.Needed)
+		fmt.Fprintf(w, "%d of %d operators had a report that counted by its expiry. It needed %d to be sure of a position.\n", timely, len(s.Reports), s.Needed)
 	case Open:
 		fmt.Fprintln(w, "It has no position in these blocks, and may yet take one.")
 	}

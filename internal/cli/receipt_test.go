@@ -33,12 +33,16 @@ func TestVerifyCannotTellOfACommitteeThatItDoesNotKnow(t *testing.T) {
 	save("true.json", receipt)
 	receipt.Entry.Batch++
 	save("forged.json", receipt)
+	save("error.json", map[string]any{"error": map[string]string{"code": "not_found", "message": "it has no position"}})
+	save("page.json", map[string]any{"entries": []any{receipt.Entry}})
 	for _, c := range []struct {
 		genesis, receipt, says string
 		status                 int
 	}{
 		{"first.json", "true.json", "cannot tell", 1},
 		{"first.json", "forged.json", "NOT a valid receipt", 1},
+		{"first.json", "error.json", "it has no position", 1},
+		{"first.json", "page.json", "has no version", 1},
 		{"fetched.json", "true.json", "valid: ", 0},
 	} {
 		if status, output := runCommand(t, "verify", "--genesis", c.genesis, c.receipt); status != c.status || !strings.Contains(output, c.says) {

@@ -74,14 +74,18 @@ func (c *verifyCommand) judge(g *protocol.Genesis, err error) error {
 }
 
 func (c *verifyCommand) verifyReceipt(g *protocol.Genesis, text []byte) (id protocol.ID, summary string, err error) {
-	var shape struct{ Version, Receipt, Statements json.RawMessage }
-	_ = json.Unmarshal(text, &shape) // what is wrong with the text is said below
-	found, withBody := protocol.Found{Receipt: new(protocol.Receipt)}, shape.Version == nil && shape.Receipt != nil
+	var shape struct{ Version, Receipt, Statements, Error json.RawMessage }
+	unversioned := json.Unmarshal(text, &shape) == nil && shape.Version == nil // what is wrong with the text is said below
+	found, withBody := protocol.Found{Receipt: new(protocol.Receipt)}, unversioned && shape.Receipt != nil
 	switch {
-	case shape.Version == nil && shape.Statements != nil:
+	case unversioned && shape.Statements != nil:
 		return id, "", fmt.Errorf("%s is no receipt, and may be a proof that there will never be one: check it with --never", c.File)
 	case withBody:
 		err = protocol.DecodeStrictly(text, &found)
+	case unversioned && shape.Error != nil:
+		err = fmt.Errorf("it is a node's error: %#.300q", shape.Error)
+	case unversioned:
+		err = errors.New("it has no version")
 	default:
 		err = json.Unmarshal(text, found.Receipt)
 	}
