@@ -35,8 +35,8 @@ def new_session(tls: SSLContext | None) -> aiohttp.ClientSession:
 
 def parse_url(text: str, name: str) -> URL:
     """The error has `name` and not the text, which may hold a password."""
-    with suppress(ValueError, IndexError):  # yarl raises both, and finds some bad ports only when it is asked for them
-        if re.fullmatch(r"https?://([^/@?#]*@)?[^/@?#]+[^@?#]*", text) and URL(text).host and URL(text).origin().port:
+    with suppress(ValueError, IndexError):  # yarl raises both, and finds some bad ports only when it reads its own output
+        if re.fullmatch(r"https?://([^/@?#]*@)?[^/@?#]+[^@?#]*", text) and URL(text).host and URL(str(URL(text))).port:
             return URL(text)
     raise malformed(f"{name} must be an http or https URL with no query, in which any password is percent-encoded")
 
