@@ -8,11 +8,13 @@ import (
 	"tidewater/protocol"
 )
 
-// Await waits for the final outcome of any ID, of either format and whoever sent it: its verified receipt, or a
-// *NeverError soon after its expiry. It sends no transaction. Use it after an error that leaves the outcome open.
+// Await waits for the final outcome of an ID of either format, whoever sent it.
+// It returns the verified receipt, or a *NeverError soon after the ID's expiry.
+// It sends no transaction. Use it after an error that leaves the outcome open.
 //
-// It fails with an *UnknownError if ctx ends, or if the nodes have given neither answer Config.Patience after the
-// network passed the expiry, as when they have pruned that part of the feed.
+// Await fails with an *UnknownError if ctx ends, or if there is still no
+// outcome Config.Patience after the network passed the expiry. That can happen
+// when the nodes have pruned that part of the feed.
 func (c *Client) Await(ctx context.Context, id protocol.ID) (*protocol.Receipt, error) {
 	ended := make(chan Outcome, 1)
 	stop, err := c.Watch([]protocol.ID{id}, func(outcomes []Outcome) { ended <- outcomes[0] })
@@ -28,8 +30,10 @@ func (c *Client) Await(ctx context.Context, id protocol.ID) (*protocol.Receipt, 
 	}
 }
 
-// Watch is Await for up to protocol.MaxFrameItems IDs, and does not block. done is like a Batch's. The IDs count
-// against Config.MaxPending. stop ends those that are still open with an *UnknownError.
+// Watch is Await for up to protocol.MaxFrameItems IDs, and does not block. It
+// calls done under the rules of Batch.Done. The IDs count against
+// Config.MaxPending. Calling stop gives an *UnknownError to each ID that has no
+// outcome yet.
 func (c *Client) Watch(ids []protocol.ID, done func([]Outcome)) (stop func(), err error) {
 	f, err := c.sender.PrepareAwait(ids, done)
 	if err == nil {

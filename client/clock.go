@@ -10,9 +10,12 @@ import (
 // jumpPatience is how long a call waits to hear the operators' clocks after this machine's has jumped.
 const jumpPatience = time.Second
 
-// settleJump asks the operators for the time if the wall clock has jumped against the monotonic one. If the
-// machine has slept, the wall clock is right, and if it was set, the other is. Only they can tell which, and an idle
-// client hears nothing from them. If too few answer, the connections have most likely died in a sleep, and the wall clock stands.
+// settleJump asks the operators for the time if the wall clock has jumped
+// against the monotonic clock. After a sleep the wall clock is right. After the
+// wall clock was set, the monotonic clock is right. Only the operators can tell
+// which happened, and they send an idle client nothing. If too few answer, the
+// client trusts the wall clock, because a sleep has probably killed the
+// connections.
 func (c *Client) settleJump() {
 	began := time.Now()
 	jumps := began.Round(0).Sub(c.began) - began.Sub(c.began)
@@ -33,8 +36,9 @@ func (c *Client) askTheTime(since time.Time) int {
 	return c.sender.AskTheTime(since, time.Now())
 }
 
-// SetClock tells a client with relays the operators' time, by which it signs and gives up from
-// then on, in place of this machine's.
+// SetClock gives the operators' time to a client that uses relays. The client
+// then sets expiries and times out by that clock instead of this machine's.
+// Without relays it does nothing.
 func (c *Client) SetClock(now protocol.Stamp) {
 	if len(c.config.Relays) > 0 {
 		c.sender.SetClock(now, time.Now())

@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// A client that is away from its own door tries that at a random time within returnWithin,
-	// so that a crowd's handshakes are spread out. Each try doubles the time, up to maxReturnDoublings times.
+	// A client that has left its own door tries to return at a random time within
+	// returnWithin, which spreads out many clients' handshakes. Each try doubles
+	// that time, up to maxReturnDoublings times.
 	returnWithin       = 20 * time.Second
 	maxReturnDoublings = 5
 )
@@ -24,7 +25,9 @@ func (d *doors) own() string {
 	return slices.MinFunc(d.listed, func(a, b string) int { return d.byLot(route{door: a}, route{door: b}) })
 }
 
-// comeBack waits until s is not at the client's own door, and returns a stream that is. It returns nil if ctx ends first.
+// comeBack returns a new connection to the client's own door, to replace s. It
+// waits while s is at that door or the door is down. It returns nil if ctx ends
+// first.
 func (l *link) comeBack(ctx context.Context, s *connection) *connection {
 	for {
 		within := l.client.config.returnWithin << min(l.returns, maxReturnDoublings)
@@ -56,7 +59,9 @@ func (l *link) comeBack(ctx context.Context, s *connection) *connection {
 	}
 }
 
-// canSpareALink reports whether all but f nodes would still get new calls at once, while one gets the open calls again.
+// canSpareALink reports whether fewer than f links are down. A link that
+// changes doors must first resend the open calls, and n-f other links should
+// carry new calls meanwhile.
 func (c *Client) canSpareALink() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -17,14 +17,16 @@ import (
 // seekEvery is how often a client with too few operators asks for handovers.
 const seekEvery = 5 * time.Second
 
-// maxFormer bounds the addresses that a seat has left and that are remembered.
+// maxFormer is how many former addresses the client remembers for each seat.
 const maxFormer = 8
 
-// changeGrace is how long the other operators get to take a change that an honest one has, and will pass on.
+// changeGrace is how long SubmitChange waits for the rest once f+1 operators
+// have the change. One of those is honest, and passes the change on.
 const changeGrace = 500 * time.Millisecond
 
-// LearnCommittees has Config.Genesis learn every committee that the nodes can prove. A client
-// does that by itself as soon as a certificate needs it, so this is for saving a genesis.
+// LearnCommittees adds to Config.Genesis every committee that the nodes can
+// prove. Call it before saving the genesis. Otherwise it is not needed, because
+// the client learns a committee as soon as a certificate requires it.
 func (c *Client) LearnCommittees(ctx context.Context) error {
 	for {
 		epoch := c.genesis.Latest().Epoch + 1
@@ -42,8 +44,9 @@ func (c *Client) LearnCommittees(ctx context.Context) error {
 	}
 }
 
-// askFormerDoors gets what handovers it can from the addresses that seats have left. The latest committee
-// that is known may be long past, and they may be back there. Handovers prove themselves, so anyone may give them.
+// askFormerDoors asks the seats' former addresses for handovers. The client's
+// latest committee may be long out of date, and operators may have moved back
+// since. Handovers prove themselves, so any source is safe.
 func (c *Client) askFormerDoors(ctx context.Context) {
 	var asking sync.WaitGroup
 	c.mu.Lock()
@@ -56,8 +59,9 @@ func (c *Client) askFormerDoors(ctx context.Context) {
 	asking.Wait()
 }
 
-// seekHandovers asks for them if more than f operators are gone or behind. They may have moved or left, and those
-// that answer may send no certificate that says so. It needs c.mu.
+// seekHandovers asks for handovers if more than f operators are down or behind.
+// They may have moved or been replaced, and no certificate need arrive to say
+// so. The caller holds c.mu.
 func (c *Client) seekHandovers(now time.Time) {
 	if len(c.config.Relays) > 0 || c.closed || now.Sub(c.sought) < seekEvery {
 		return
@@ -72,12 +76,13 @@ func (c *Client) seekHandovers(now time.Time) {
 	}
 	if anyToAsk && gone > c.genesis.F() {
 		c.sought = now
-		c.running.Go(func() { _ = c.LearnCommittees(c.ctx) }) // it fails at the first epoch that too few can deny
+		c.running.Go(func() { _ = c.LearnCommittees(c.ctx) }) // it keeps what it learned even if it then fails
 	}
 }
 
-// SubmitChange hands an approved change to every operator, and fails if none says that it took it.
-// It does not wait for the change to take effect, nor long for the rest once more than f have taken it.
+// SubmitChange sends an approved change to every operator, and fails if none
+// accepts it. Once f+1 have accepted, it waits only briefly for the rest. It
+// does not wait for the change to take effect.
 func (c *Client) SubmitChange(ctx context.Context, change *protocol.Change) error {
 	body, err := json.Marshal(change)
 	if err != nil {
@@ -109,7 +114,7 @@ func (c *Client) SubmitChange(ctx context.Context, change *protocol.Change) erro
 
 func handoverPath(epoch uint64) string { return fmt.Sprintf("%s/%d", protocol.CommitteesPath, epoch) }
 
-// learn takes a node's answer for an epoch.
+// learn adds h to the genesis, if h is a valid handover to the given epoch.
 func (c *Client) learn(epoch uint64, h *protocol.Handover) error {
 	if h.Committee.Epoch != epoch {
 		return errors.New("it is the handover of another epoch")
@@ -117,7 +122,8 @@ func (c *Client) learn(epoch uint64, h *protocol.Handover) error {
 	return c.genesis.Learn(h)
 }
 
-// verifyCertificate first gets from the node that sent a certificate any handovers that it needs.
+// verifyCertificate verifies a certificate that l's node sent. It first fetches
+// from that node any handovers that the certificate needs.
 func (l *link) verifyCertificate(certificate *protocol.Certificate) error {
 	c := l.client
 	if err := l.fetchCommitteeOf(c.ctx, certificate); err != nil {
@@ -152,15 +158,17 @@ func (l *link) fetchCommitteeOf(ctx context.Context, certificate *protocol.Certi
 	return nil
 }
 
-// onMoved gets handovers from a node that says that operators have moved. If it fails, the others say so too.
+// onMoved fetches handovers from a node that says that operators have moved. It
+// ignores a failure, because the other nodes send the same notice.
 func (l *link) onMoved(door string, moved *protocol.Moved) {
 	if c := l.client; len(c.config.Relays) == 0 {
 		_ = l.fetchHandovers(c.ctx, door, func(latest *protocol.Genesis) bool { return latest.Epoch < moved.Epoch })
 	}
 }
 
-// fetchHandovers learns one after another from a door, while more are wanted. The links move only
-// afterwards, since the addresses of the committees in between may be gone.
+// fetchHandovers fetches and learns handovers from a door while wanted returns
+// true. It moves the links only at the end, because the addresses of the
+// committees in between may be gone.
 func (l *link) fetchHandovers(ctx context.Context, door string, wanted func(latest *protocol.Genesis) bool) error {
 	c := l.client
 	defer c.catchUp() //nolint:errcheck // The next certificate tries again.
@@ -178,7 +186,8 @@ func (l *link) fetchHandovers(ctx context.Context, door string, wanted func(late
 	return nil
 }
 
-// catchUp brings the cache and the links to the latest committee, whoever taught it to the genesis.
+// catchUp updates the certificate cache and the links to the latest committee
+// in the genesis, which another client may have added.
 func (c *Client) catchUp() error {
 	latest := c.genesis.Latest()
 	if c.committee.Load() == latest {

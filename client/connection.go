@@ -42,11 +42,12 @@ type connection struct {
 	heard time.Time
 
 	decoder  protocol.StreamDecoder
-	amid     atomic.Bool // a frame has begun to arrive, and not ended
+	amid     atomic.Bool // set while a frame is partly read
 	verified atomic.Pointer[protocol.Certificate]
 }
 
-// open returns a stream whose first Head has come. ctx bounds only the opening. options ends its query.
+// open dials a route, and returns once the node has sent its first Head. ctx
+// bounds only the opening. options is appended to the URL's query.
 func (l *link) open(ctx context.Context, r route, options string) (*connection, error) {
 	s := &connection{route: r, dialled: time.Now(), network: l.client.genesis.Network(), link: l}
 	transport := l.transport(r.address)
@@ -74,8 +75,8 @@ func (l *link) open(ctx context.Context, r route, options string) (*connection, 
 	return s, nil
 }
 
-// upgrader times a stream's request, and corks its connection above TLS, so that the
-// frames of one write share a record too.
+// upgrader measures the round trip of the WebSocket upgrade. It also corks the
+// connection above TLS, so that the frames of one write share a TLS record.
 type upgrader struct {
 	*http.Transport
 	connection *connection
@@ -95,7 +96,8 @@ func (u upgrader) RoundTrip(request *http.Request) (*http.Response, error) {
 	return response, err
 }
 
-// upgraded is a connection of which the HTTP library may have read ahead.
+// upgraded is a connection that reads through the HTTP library's buffer, which
+// may already hold some of its bytes.
 type upgraded struct {
 	net.Conn
 	reader io.Reader
@@ -169,7 +171,8 @@ func (s *connection) readUnverified(ctx context.Context) (protocol.Frame, error)
 	return frame, nil
 }
 
-// read returns the next frame, verified if it holds receipts or a statement. The receipts of bundles come as Receipts.
+// read returns the next frame, and verifies it if it is receipts or a Never. It
+// converts BundleReceipts to Receipts.
 func (s *connection) read(ctx context.Context) (protocol.Frame, error) {
 	frame, err := s.readUnverified(ctx)
 	switch frame := frame.(type) {

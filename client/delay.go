@@ -7,13 +7,15 @@ import (
 	"tidewater/protocol"
 )
 
-// Delay holds what a venue defers, such as orders that take liquidity, until the settled time is Length past
-// their entries' times. A cancel that every honest operator had received by then has an earlier place.
+// Delay holds calls that a venue defers, such as orders that take liquidity. It
+// releases each once the settled time is Length past its entry's time. Any
+// cancel that every honest operator had received by then is applied first.
 //
 // For each entry of the feed, first apply Due(entry.Settled()), and then apply or Add the entry's own call. Apply
 // Due for each certificate of FollowSettled too. Every copy then applies the same things in the same order.
 //
-// It holds what the feed brings in about Length. Its fields are its whole state, so save it with the cursor.
+// A Delay holds about Length's worth of the feed. Its fields are its whole
+// state, so save it with the cursor.
 type Delay[T any] struct {
 	Length time.Duration `json:"length"`
 	// Held is oldest first.

@@ -17,14 +17,15 @@ import (
 )
 
 const (
-	// A route that has not answered in hedgeAfter and four round trips is raced by the next.
+	// If a route has not answered within hedgeAfter plus four round trips, the
+	// client dials the next route too.
 	hedgeAfter = 300 * time.Millisecond
 	// maxFailures bounds the failures that are remembered for one node.
 	maxFailures = 1024
 )
 
-// route is one way to a node: a door's URL and, unless it is zero, the address to
-// take its host name for.
+// route is one way to a node: a door's URL, and the IP address to dial. If the
+// address is zero, the dialer resolves the URL's host.
 type route struct {
 	door    string
 	address netip.Addr
@@ -38,13 +39,14 @@ type doors struct {
 
 	mu     sync.Mutex
 	listed []string
-	common bool                // home has been listed, so it is a door like the others
+	common bool                // the node has listed home, so home ranks like any other door
 	named  int                 // how many addresses home's name has
-	failed map[route]time.Time // with and without the address
+	failed map[route]time.Time // the last failure of each route, and of each door as a whole
 }
 
-// learn keeps a node's list, less what a liar could use to have its clients call
-// places that they would not: plain HTTP from HTTPS, or their own networks.
+// learn stores a node's list of doors. It drops the URLs that a liar could
+// abuse: plain HTTP if home is HTTPS, and hosts that are more private than
+// home.
 func (d *doors) learn(urls []string) {
 	home, _ := url.Parse(d.homeURL())
 	var listed []string
@@ -101,8 +103,9 @@ func (d *doors) rank(routes []route) []route {
 	return routes
 }
 
-// ranked returns every door. A home that has never been listed, such as a balancer or
-// a reserved door, was chosen on purpose, and always comes first.
+// ranked returns every door, best first. If the node has never listed home,
+// home comes first: the user chose it on purpose, as with a balancer or a
+// reserved door.
 func (d *doors) ranked() []route {
 	d.mu.Lock()
 	routes, common := []route{{door: d.home}}, d.common
@@ -126,8 +129,9 @@ func (d *doors) several() bool {
 	return len(d.listed) > 1 || d.named > 1
 }
 
-// resolve returns a route for each address of a door. The dialer would try them all
-// itself, but it stops at the first that accepts, as a paused door does.
+// resolve returns a route for each IP address of a door. The dialer alone would
+// stop at the first address that accepts a connection, and even a paused door
+// accepts.
 func (l *link) resolve(ctx context.Context, door route) []route {
 	parsed, _ := url.Parse(door.door)
 	if proxy, _ := http.ProxyFromEnvironment(&http.Request{URL: parsed}); proxy != nil || l.client.config.Dial != nil {
@@ -149,14 +153,16 @@ func (l *link) resolve(ctx context.Context, door route) []route {
 	return l.doors.rank(routes)
 }
 
-// learn ignores a relay's list, since the user named the relay.
+// learn stores the node's list of doors. It ignores a relay's list, because the
+// user chose the relay's URL.
 func (l *link) learn(urls []string) {
 	if len(urls) > 0 && len(l.client.config.Relays) == 0 {
 		l.doors.learn(urls)
 	}
 }
 
-// askForDoors reports whether a door that has no room for a stream lists any that are new.
+// askForDoors fetches the list of doors over HTTP, from a door that has no room
+// for a stream. It reports whether any door is new.
 func (l *link) askForDoors(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
@@ -247,12 +253,12 @@ func (l *link) race(ctx context.Context, doors []route, options string, timeout 
 		return winner, nil
 	}
 	if len(doors) > 1 && ctx.Err() == nil {
-		l.doors.forgive() // all have failed, so the fault is the core's
+		l.doors.forgive() // every door failed, so no door is worse than another
 	}
 	return nil, failure
 }
 
-// doorError is the failure of another door than the one that the client was given.
+// doorError is a failure at a door other than home.
 type doorError struct {
 	door  string
 	cause error

@@ -22,7 +22,8 @@ func (c *Client) locked(step func(now time.Time)) {
 	step(time.Now())
 }
 
-// sweep keeps the sender's time while flights are open, and delivers what it holds back.
+// sweep calls the sender's Sweep regularly while flights are open. It also
+// delivers the outcomes of calls that the sender held back.
 func (c *Client) sweep() {
 	var due <-chan time.Time // nil while no flight is open
 	for {

@@ -18,14 +18,17 @@ var (
 	// its expiry. If an operator reported it in time it is still ordered once
 	// the network recovers, so look it up before signing a replacement. Test for it with errors.Is.
 	ErrNoReceipt = sender.ErrNoReceipt
-	// ErrOvertaken ends a transaction that has no receipt though a later call of its account
-	// has one. It was not sent again, since it could only come after that one. It wraps ErrNoReceipt.
+	// ErrOvertaken ends a transaction that has no receipt although a later one of
+	// the same account has a receipt. The client does not resend it, because it
+	// would be ordered out of turn. It wraps ErrNoReceipt.
 	ErrOvertaken = sender.ErrOvertaken
-	// ErrNotSent ends a call at once that the client held back: too many of its calls were open in an overload,
-	// its connections were too slow, or the account was over the operators' advice. This call sent nothing, though an
-	// earlier one may have sent the same bytes. It is a *RefusedError with the code busy and a Count of zero.
-	// The error of a call that expired unsent in an outage wraps both this and ErrNoReceipt.
-	// On a Stream it is an outcome: no byte of the call has left, and none will. Test for it with errors.Is.
+	// ErrNotSent means that the client held a call back: too many calls were open
+	// in an overload, the connections were too slow, or the account was over the
+	// operators' advice. Test for it with errors.Is. On a Stream it is final: no
+	// byte of the call has left, and none will. In format 1, an earlier Send or
+	// Submit may still have sent the same bytes. It is a *RefusedError with the
+	// code busy and a Count of zero. If a call expires unsent in an outage, its
+	// error wraps both ErrNotSent and ErrNoReceipt.
 	ErrNotSent = sender.ErrNotSent
 
 	// ErrNever matches every *NeverError.
@@ -44,8 +47,10 @@ type RefusedError = sender.RefusedError
 // has the genesis. Its Refusal is the operators' reason, if they gave one.
 type NeverError = sender.NeverError
 
-// UnknownError says that the wait for a call has ended, and the call has not: it may be ordered, or may yet be.
-// Give its ID to Await. It wraps its Cause, such as a context's error or ErrClosed.
+// UnknownError means that the client stopped waiting before it knew a call's
+// outcome. The call may have been ordered, or may still be. Pass its ID to
+// Await to find out. It wraps its Cause, such as a context's error or
+// ErrClosed.
 type UnknownError = sender.UnknownError
 
 // Final reports whether err, from Submit, Send, Await or an Outcome, proves that those

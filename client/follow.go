@@ -13,17 +13,19 @@ import (
 	"tidewater/protocol"
 )
 
-// A feed is judged after each window of waiting for it. The window doubles with every node that
-// fails in a row, up to maxFeedWindow, or up to slowLineWindow once an honest one has run out of
-// time in the middle of a page.
+// The reader judges a node's progress each time it has spent one window waiting
+// for pages. The window doubles with each node that fails in a row, up to
+// maxFeedWindow. It may grow to slowLineWindow once so many nodes have timed
+// out in mid-page that one must be honest, so the reader's own line is slow.
 const (
 	minFeedWindow  = 400 * time.Millisecond
 	maxFeedWindow  = 16 * minFeedWindow
 	slowLineWindow = 64 * maxFeedWindow
 )
 
-// prunedPatience is how long the other nodes have to give a position that enough say is pruned.
-// The one that keeps it may be restarting.
+// prunedPatience is how long the reader keeps trying the remaining nodes once
+// enough say that a position is pruned. A node that still has it may be
+// restarting.
 const prunedPatience = 30 * time.Second
 
 // pagesAhead is how many pages are verified side by side, ahead of the handler. That is a few blocks
@@ -37,20 +39,24 @@ var (
 	errStintOver = errors.New("another node may be quicker")
 )
 
-// Follow calls handle with every position from the given one on, in order and
-// once each, in verified pages. A page's All gives each position's account, nonce and
-// payload. handle may keep a page, and may take its time. Follow changes nodes as needed and waits out
-// outages. It returns when ctx ends, handle fails, the client closes, or the next position
-// is pruned: every node says so, or all but f operators (or any relay) do and
-// the rest have not given it in 30 s. A node that gives only a badly signed copy of a bundle counts
-// likewise, and the code is then CodeBadSignature.
+// Follow calls handle with verified pages that hold every position from the
+// given one on, in order and once each. A page's All gives each position's
+// account, nonce and payload. handle may keep a page, and may take its time.
+// Follow changes nodes as needed and waits out outages. It returns when ctx
+// ends, handle fails, the client closes, or the next position is pruned. A
+// position counts as pruned at once if every node says so, or after 30 s if n-f
+// operators or any relay say so. A node with only a badly signed copy of a
+// bundle counts in the same way, and the code is then CodeBadSignature.
 func (c *Client) Follow(ctx context.Context, from uint64, handle func(*protocol.Proven) error) error {
 	return c.FollowSettled(ctx, from, handle, nil)
 }
 
-// FollowSettled is Follow that also delivers the settled time, on an idle network too. It calls settled, between pages,
-// with verified certificates of rising height, each once handle has had all its positions and no more. Copies of a reader
-// get different ones, but the next entry's Settled is never earlier than their Result.Settled: see [Delay].
+// FollowSettled is like Follow, but also delivers the settled time, even on an
+// idle network. Between pages it calls settled with verified certificates of
+// rising height. At each call, handle has had exactly the positions that the
+// certificate covers. Two readers may get different certificates, but the next
+// entry's Settled is never earlier than a certificate's Result.Settled: see
+// [Delay].
 func (c *Client) FollowSettled(ctx context.Context, from uint64, handle func(*protocol.Proven) error, settled func(*protocol.Certificate) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -93,7 +99,8 @@ func (c *Client) FollowSettled(ctx context.Context, from uint64, handle func(*pr
 	return context.Cause(ctx)
 }
 
-// A reader pauses once every node has had its stint. The pause doubles while they all fail at once.
+// A stint is the time that a reader spends on one node. The reader pauses once
+// every node has had a stint. The pause doubles while all nodes fail at once.
 const roundPause, maxRoundPause = 100 * time.Millisecond, time.Second
 
 type nodeSet map[int]bool
@@ -103,13 +110,15 @@ type feed struct {
 	client  *Client
 	handle  func(*protocol.Proven)
 	settled func(*protocol.Certificate) // or nil
-	options string                      // of its streams
+	options string                      // appended to the query of each stream
 	next    uint64
 	time    protocol.Stamp // of the last entry handled, or of the last block that ends there
 	window  time.Duration
 	tried   nodeSet // nodes that have had their stint since the feed was last seen to be current
-	// Of the next position: the nodes that ran out of time with it, those that have
-	// pruned it or have no true copy, those of the second kind, and since when pruned are enough.
+	// These describe the next position. slow is the nodes that timed out while
+	// sending it. pruned is the nodes that cannot supply it, and includes forged,
+	// the nodes that sent a badly signed copy. doomed is when pruned became large
+	// enough to start prunedPatience.
 	slow, pruned, forged nodeSet
 	doomed               time.Time
 }
@@ -146,7 +155,7 @@ func (f *feed) blame(l *link, err error) {
 	case errors.Is(err, errFeedLags):
 		f.window = min(2*f.window, maxFeedWindow)
 	case errors.Is(err, errStintOver) && len(f.tried) >= max(f.client.sender.Vouchers(), 2):
-		f.tried = nodeSet{} // the nearest that include an honest one take turns
+		f.tried = nodeSet{} // take turns among the nearest few, one of which is honest
 	}
 }
 
@@ -214,7 +223,8 @@ func (f *feed) read(ctx context.Context, l *link) error {
 		} else if errors.Is(err, io.EOF) {
 			err = failure
 		}
-		// A feed that is behind must gain on the clock, or a node could drip it.
+		// A reader that is behind must gain on the clock. Otherwise a node could
+		// keep it behind by sending pages slowly.
 		if errors.Is(err, os.ErrDeadlineExceeded) || err == nil && (f.next < target || f.time < due) && (f.time-before).Duration() <= window {
 			if s.amid.Load() {
 				return errSlowPage
@@ -226,16 +236,18 @@ func (f *feed) read(ctx context.Context, l *link) error {
 		if f.next >= target {
 			behind, f.tried = 0, nodeSet{}
 		} else if behind += window; behind >= max(4*window, maxFeedWindow) && len(f.client.links) > 1 {
-			return errStintOver // there is no telling a node that gains slowly on purpose
+			return errStintOver // the node may be slow on purpose, so try another
 		}
-		// A line that carries few pages in a window would carry none in less.
+		// Shrink the window only if the reader is current or got several pages. On
+		// a slow line, a shorter window might carry no page.
 		if target > 0 && f.next >= target || count >= 4 {
 			f.window = max(f.window/2, minFeedWindow)
 		}
 	}
 }
 
-// await handles pages until it has waited so long for them, and counts them. It returns io.EOF if they end.
+// await handles pages until its waits for them add up to left, and returns how
+// many it handled. It returns io.EOF if pages is closed.
 func (f *feed) await(ctx context.Context, l *link, pages <-chan pendingPage, left time.Duration) (count int, err error) {
 	timer := time.NewTimer(left)
 	defer timer.Stop()
@@ -266,7 +278,8 @@ func (f *feed) await(ctx context.Context, l *link, pages <-chan pendingPage, lef
 	return count, ctx.Err()
 }
 
-// deliver takes a page, which has no entries if it stands for a CaughtUp.
+// deliver passes a page to the callbacks. A page with no entries stands for a
+// CaughtUp frame.
 func (f *feed) deliver(page *protocol.Proven) {
 	if len(page.Entries) > 0 {
 		f.handle(page)
@@ -278,7 +291,9 @@ func (f *feed) deliver(page *protocol.Proven) {
 	}
 }
 
-// due returns a time that an honest node could give now, if the reader wants to hear of blocks that add nothing.
+// due returns a block time that an honest node can deliver by now. It is zero
+// if the reader does not follow the settled time, or starts past the feed's
+// end.
 func (f *feed) due() protocol.Stamp {
 	f.client.mu.Lock()
 	defer f.client.mu.Unlock()
@@ -290,8 +305,9 @@ func (f *feed) due() protocol.Stamp {
 
 var errLineEased = errors.New("the line is no longer so slow")
 
-// ease shortens a window that a slow line stretched, if the last page shows that it is not needed.
-// To wait it out would let a node that hangs stall the reader for as long.
+// ease shortens a window that a slow line stretched, once the last page shows
+// that the line has recovered, and reports whether it did. Otherwise a node
+// that hangs could stall the reader for the whole long window.
 func (f *feed) ease(l *link, waited time.Duration) bool {
 	stretched := f.window
 	if stretched <= maxFeedWindow {
@@ -305,8 +321,9 @@ func (f *feed) ease(l *link, waited time.Duration) bool {
 	return f.window < stretched
 }
 
-// target returns a size that the feed has surely reached, and the round trip to allow l.
-// A node can make its own as long as it likes, so it gets no more than the median.
+// target returns a size that the feed has surely reached, and the round trip to
+// allow l. That is at most the median round trip, because a node can inflate
+// its own.
 func (f *feed) target(l *link) (uint64, time.Duration) {
 	c := f.client
 	c.mu.Lock()
@@ -378,8 +395,9 @@ func readPages(ctx context.Context, s *connection, next uint64, silence time.Dur
 	}
 }
 
-// verifyBundlePage is safe for concurrent use. No hash vouches for a bundle's signatures, so
-// a bad one is the fault of this node alone, and the next is asked for the same positions.
+// verifyBundlePage is safe for concurrent use. No hash covers a bundle's
+// signatures, so a bad signature is only this node's fault. The reader then
+// asks the next node for the same positions.
 func (s *connection) verifyBundlePage(frame *protocol.BundlePage) pageVerdict {
 	page, err := frame.VerifyProof(s.network)
 	if err != nil {

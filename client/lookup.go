@@ -20,14 +20,15 @@ const (
 	// fails or takes lookupHedge longer than its round trips should.
 	lookupHedge   = 200 * time.Millisecond
 	lookupTimeout = 5 * time.Second
-	// Asking them all draws on a budget, in which a lookup counts as lookupCost transactions.
-	// Once that is spent, each failure or wait only doubles the nodes that are asked.
+	// Asking all nodes draws on a budget, in which each request costs as much as
+	// lookupCost transactions. When the budget is spent, each slow, down or busy
+	// node only doubles the number of nodes asked.
 	lookupCost = 10
 	maxAnswer  = 1 << 20
 )
 
 // Receipt looks up the verified receipt of a transaction. CodeNotFound means
-// that more nodes than can lie know of none yet; it does not prove that the
+// that at least one honest node has no receipt yet. It does not prove that the
 // transaction will never be ordered.
 func (c *Client) Receipt(ctx context.Context, id protocol.ID) (*protocol.Receipt, error) {
 	return lookup(ctx, c, "/v1/receipts/"+id.String(), func(l *link, receipt *protocol.Receipt) error {
@@ -147,7 +148,8 @@ func lookup[T any](ctx context.Context, c *Client, path string, verify func(*lin
 			counts[code]++
 			codes, failures[code] = append(codes, code), cmp.Or(failures[code], a.err)
 		case <-hedge.C:
-			// An idle client finds out only by a probe that its door hangs, and moves.
+			// Probe the nodes, so that an idle client notices a hung door and leaves
+			// it.
 			c.mu.Lock()
 			c.sender.Refresh(time.Now())
 			c.mu.Unlock()
@@ -162,7 +164,8 @@ func lookup[T any](ctx context.Context, c *Client, path string, verify func(*lin
 			askUpTo(min(2*asked, len(nodes)))
 		}
 	}
-	// A code is taken only from an honest node, but for a node's word that it is itself behind.
+	// Return a code only if so many nodes gave it that one is honest. CodeBehind
+	// is exempt, because a node says that about itself.
 	if code := sender.Commonest(codes); code != 0 && code != protocol.CodeBehind && counts[code] < c.sender.Vouchers() {
 		return nil, fmt.Errorf("too few of %d nodes could answer: %v", len(nodes), cmp.Or(failures[0], failures[code])) //nolint:errorlint // The code is unproven.
 	} else if code != 0 {
@@ -171,7 +174,8 @@ func lookup[T any](ctx context.Context, c *Client, path string, verify func(*lin
 	return nil, fmt.Errorf("none of %d nodes answered: %w", len(nodes), failures[0])
 }
 
-// maySpread draws on the budget, for asking so many more nodes because one is slow, down or busy.
+// maySpread reports whether the budget allows asking this many more nodes, and
+// if so charges it.
 func (c *Client) maySpread(nodes int) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()

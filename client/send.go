@@ -13,8 +13,9 @@ type Batch struct {
 	// Txs holds at most protocol.MaxFrameItems transactions, which must fit in
 	// protocol.MaxClientFrame bytes. Send copies them.
 	Txs []protocol.Tx
-	// Bundle, in place of Txs, is one that was signed already. Its calls end as those of a Stream do, but
-	// ErrNotSent speaks only of this batch. Most programs want a Stream.
+	// Bundle is an already signed bundle, to send in place of Txs. Its calls have
+	// the same outcomes as a Stream's, except that ErrNotSent means only that
+	// this batch did not send them. Most programs want a Stream.
 	Bundle protocol.Bundle
 	// Done gets each transaction's outcome exactly once, several at a time. It
 	// runs on the client's goroutines, maybe on two at once, and holds up later
@@ -35,8 +36,10 @@ type Batch struct {
 type Outcome = sender.Outcome
 
 // Send sends a batch at once and returns without waiting. If it fails, nothing
-// was sent and Done is never called. In an overload, a batch beyond the client's window ends with
-// ErrNotSent. So does what an account sends beyond the operators' advice, and the rest of its batch is sent.
+// was sent and Done is never called. In an overload, a whole batch ends with
+// ErrNotSent if the client has too many calls open. If an account is over the
+// operators' advice, only its excess ends with ErrNotSent, and the rest of the
+// batch is sent.
 //
 // The batch follows those of earlier Send and Submit calls on every connection. While no
 // node can be reached it waits, until it expires, unless over 10,000 transactions wait already.

@@ -21,7 +21,8 @@ type NodeStatus struct {
 	// Head is the last heartbeat, which came at Heard. Heard is zero if none has.
 	Head  protocol.Head
 	Heard time.Time
-	// Asked is a round trip earlier. What Head says is no older, if the node's word was current.
+	// Asked is one round trip before Heard. An honest node made Head no earlier
+	// than Asked.
 	Asked time.Time
 	// Healthy means connected, ready, in step with the others and not avoided.
 	Healthy bool
@@ -32,9 +33,9 @@ type NodeStatus struct {
 // Connecting reports whether the first attempt to reach the node is still under way.
 func (s NodeStatus) Connecting() bool { return errors.Is(s.Err, errConnecting) }
 
-// Status returns the state of each node, in the order of the genesis. An idle
-// client hears nothing unasked, so a call also asks for the Heads that are old, and a
-// later call has the answers.
+// Status returns the state of each node, in the order of the genesis. Nodes
+// send an idle client no heartbeats, so Status also asks for new ones where
+// they are old. Call it again to see the answers.
 func (c *Client) Status() []NodeStatus {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -74,7 +74,8 @@ func (c *Client) flushGathered() {
 	c.sendGroup()
 }
 
-// sendGroup needs c.gatherer.mu.
+// sendGroup sends the gathered Submit calls as one batch. The caller holds
+// c.gatherer.mu.
 func (c *Client) sendGroup() {
 	g := &c.gatherer
 	group := g.group

@@ -21,7 +21,8 @@ type Ticket struct {
 	open     int
 }
 
-// part is the calls of a Ticket, from first, that are in one bundle, from offset.
+// part is the count calls of a Ticket that share one bundle. They start at
+// index first in the ticket, and at index offset in the bundle.
 type part struct {
 	ticket               *Ticket
 	first, count, offset int
@@ -38,7 +39,8 @@ func (t *Ticket) addPart(first, count, offset int) *part {
 	return p
 }
 
-// end takes the outcomes of all of the bundle.
+// end picks p's outcomes out of the whole bundle's. The last part to end also
+// ends the ticket.
 func (p *part) end(outcomes []Outcome) {
 	t := p.ticket
 	t.mu.Lock()
@@ -57,7 +59,7 @@ func (p *part) end(outcomes []Outcome) {
 	}
 }
 
-// link ends the gathering of t's calls, which then have their IDs.
+// link sends any of t's calls that are still gathering, so that all have IDs.
 func (t *Ticket) link() {
 	s := t.stream
 	if s.mu.Lock(); t.parts[len(t.parts)-1].bundle == (protocol.ID{}) {
@@ -103,7 +105,8 @@ func (t *Ticket) Wait(ctx context.Context) ([]Outcome, error) {
 	return outcomes, first
 }
 
-// undecided returns the bundle that a call must name to come after all of t's, or zero if they are known to be decided.
+// undecided returns the predecessor that a bundle must name to come after all
+// of t's calls. It returns zero if their outcomes are already final.
 func (t *Ticket) undecided() protocol.ID {
 	if t == nil {
 		return protocol.ID{}

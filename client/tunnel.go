@@ -58,7 +58,8 @@ func askForTunnel(conn net.Conn, user *url.Userinfo, address string) error {
 	if err := request.Write(conn); err != nil {
 		return err
 	}
-	// A door never speaks first, so the buffer takes nothing of its own.
+	// A door never speaks first, so this buffer cannot swallow any of the door's
+	// bytes.
 	//nolint:bodyclose // The body is the tunnel, and closing it would read it to the end.
 	response, err := http.ReadResponse(bufio.NewReader(io.LimitReader(conn, maxProxyAnswer)), request)
 	if err != nil {

@@ -89,7 +89,8 @@ func (c *runCommand) Run(ctx context.Context) error {
 	return group.Wait()
 }
 
-// node keeps wallets from a gateway until its executor has all that was final at the start.
+// node serves the gateway, but refuses wallets until the executor has caught up
+// with the feed as it was at the start.
 type node struct {
 	*gateway.Gateway
 	rpc    http.Handler

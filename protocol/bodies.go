@@ -5,17 +5,19 @@ import (
 	"fmt"
 )
 
-// BundledCall is one call, given by its whole bundle.
+// BundledCall names one call by its whole bundle and its index there.
 type BundledCall struct {
 	Bundle Bundle
 	Index  int
 }
 
-// Bodies holds the body of each of some entries. The calls of one bundle share its memory.
+// Bodies holds the body of each entry in a list: a format 1 transaction, or a
+// call of a bundle. The calls of one bundle share its memory.
 type Bodies struct {
 	// Txs has an element for each entry, which is nil for a call of a bundle.
 	Txs []Tx
-	// Calls may be nil if no entry is such a call. Otherwise it too has an element for each entry.
+	// Calls has an element for each entry. It may be nil if all entries are in
+	// format 1.
 	Calls []BundledCall
 }
 
@@ -62,8 +64,8 @@ func (b *Bodies) Unit(i int) Unit {
 	return Unit(b.Txs[i])
 }
 
-// Continues reports whether entry i is the next call of the very copy of a bundle that holds entry i-1.
-// Another copy may have other signatures.
+// Continues reports whether entries i-1 and i are consecutive calls in the same
+// copy of a bundle. Copies matter because their signatures can differ.
 func (b *Bodies) Continues(i int) bool {
 	if b.Calls == nil || i == 0 {
 		return false
@@ -93,8 +95,9 @@ func (b *Bodies) Size() (size int) {
 	return size
 }
 
-// Name validates the bodies, hashing each unit once, and gives visit the names of each entry in turn.
-// If either fails, it returns that entry's index with the error. It checks no signature.
+// Name validates the bodies, and calls visit with each entry's ID and Ref in
+// order. It hashes each unit once, and checks no signature. If a body is
+// invalid or visit fails, Name returns that entry's index with the error.
 func (b *Bodies) Name(network Hash, visit func(i int, id ID, ref Ref) error) (failed int, err error) {
 	var id ID
 	var ref Ref
@@ -124,8 +127,9 @@ func (p *Proven) Bodies() *Bodies { return &Bodies{p.Txs, p.Calls} }
 
 var errOtherBody = errors.New("it is not the one that its entry names")
 
-// VerifyBodies checks that each entry has the body that it names. That binds
-// the signature of a format 1 transaction, but not those of a bundle.
+// VerifyBodies checks that each body matches its entry's ID and Ref. A Ref
+// covers the signature of a format 1 transaction, but not the signatures of a
+// bundle: see VerifyBundles.
 func (p *Proven) VerifyBodies(network Hash) error {
 	if len(p.Txs) != len(p.Entries) || p.Calls != nil && len(p.Calls) != len(p.Entries) {
 		return fmt.Errorf("%d transactions for %d entries", len(p.Txs), len(p.Entries))
@@ -142,9 +146,10 @@ func (p *Proven) VerifyBodies(network Hash) error {
 	return nil
 }
 
-// VerifyBundles checks the signatures of p's bundles, once VerifyBodies has passed. Whoever stores p must.
-// A bad one is the fault of p's source, and says nothing against the bundle or the quorum.
-// verifier must be empty, and is left so.
+// VerifyBundles checks the signatures of p's bundles. Call it after
+// VerifyBodies and before storing p. A bad signature is the fault of the node
+// that sent p, and another node may have a good copy. verifier must be empty,
+// and is left empty.
 func (p *Proven) VerifyBundles(verifier *TxVerifier) error {
 	for i, call := range p.Calls {
 		if call.Bundle != nil && !p.Bodies().Continues(i) {

@@ -9,11 +9,13 @@ import (
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 )
 
-// Bundle is calls that were signed together, in their wire form. Header may be used once CutBundle has
-// accepted it, and the other accessors once Validate has.
+// Bundle is the wire form of calls that were signed together. Header is safe to
+// call once CutBundle has accepted the bundle. The other accessors need
+// Validate to have passed.
 //
-// Anyone can put a true header before false calls or signatures. So a failure of Validate or Verify
-// blames whoever supplied that copy, and must never be remembered against the ID.
+// Anyone can put a true header before false calls or signatures. So if Validate
+// or Verify fails, blame only the sender of that copy, and never record the ID
+// as bad.
 type Bundle []byte
 
 // Call is one transaction of a bundle.
@@ -90,7 +92,7 @@ func (b Bundle) validate(network Hash, maxPayload int) error {
 	return nil
 }
 
-// validateShape is all of validate but the root.
+// validateShape makes every check of validate except that of the Merkle root.
 func (b Bundle) validateShape(network Hash, maxPayload int) error {
 	_, rest, err := CutBundle(b)
 	if err != nil {
@@ -150,7 +152,8 @@ func (b Bundle) subtree(packed []byte, count uint64) (root Hash, rest []byte) {
 	return join(&left, &right), rest
 }
 
-// leaf has the account's key in place of its number, so that a call can be checked without the list of accounts.
+// leaf returns the call's Merkle leaf. It hashes the account's key instead of
+// its index, so that a call can be checked without the list of accounts.
 func (c *Call) leaf() Hash {
 	var scratch [256]byte
 	return hashJoined(c.appendLeafHead(scratch[:0]), c.Payload)
@@ -184,7 +187,8 @@ func (b Bundle) cutCall(packed []byte) (call Call, rest []byte) {
 	}, packed[end:]
 }
 
-// Verify reports whether every account signed id, which must be the header's. TxVerifier checks many faster.
+// Verify reports whether every account signed id, which must be
+// b.Header().ID(). TxVerifier is faster for many bundles.
 func (b Bundle) Verify(network Hash, id ID) bool {
 	for i := range b.Header().AccountCount() {
 		if !signedBundle(network, id, b.account(i), b.signature(i)) {

@@ -42,10 +42,13 @@ var (
 	errAfterExpiry  = Errorf(CodeMalformed, "a bundle may not expire before the one that it comes after")
 )
 
-// BundleHeader is the start of a bundle, and its stub: all that ordering needs, and all that its ID depends on.
+// BundleHeader is the start of a bundle. The bundle's ID depends only on its
+// header, and ordering needs nothing else, so lanes list the header as the
+// bundle's stub.
 type BundleHeader [BundleHeaderSize]byte
 
-// Validate checks all that a header shows without its calls. It hashes nothing. Its errors are *Error.
+// Validate makes the checks that need only the header. It hashes nothing. Its
+// errors are *Error.
 func (h *BundleHeader) Validate(network Hash) error {
 	after, linked := h.After()
 	switch {
@@ -89,7 +92,7 @@ func (h *BundleHeader) BundleSize() int64 {
 	return int64(BundleHeaderSize+h.AccountCount()*AccountOverhead) + h.length()
 }
 
-// After returns the ID of the bundle that this one comes after, if it names one.
+// After returns the ID of the bundle's predecessor, and whether it has one.
 func (h *BundleHeader) After() (after ID, linked bool) {
 	after = ID(h[headerAfter:])
 	return after, after != ID{}
@@ -98,12 +101,14 @@ func (h *BundleHeader) After() (after ID, linked bool) {
 func (h *BundleHeader) length() int64 { return int64(binary.BigEndian.Uint32(h[headerLength:])) }
 func (h *BundleHeader) root() Hash    { return Hash(h[headerRoot:]) }
 
-// InBundle reports whether id has the format bit, and so names a bundle or one of its calls.
-// A format 1 stub with such an ID must not count, since it would hide the header.
+// InBundle reports whether id has the format bit, and so names a bundle or one
+// of its calls. Operators must ignore a format 1 report with such an ID, or it
+// could take the real bundle's place.
 func (id ID) InBundle() bool { return id[0]&formatBit != 0 }
 
-// UnitExpiry returns the expiry in an ID of either format. Expiry reads one that is InBundle
-// by the rules of format 1, under which it is thousands of years too far ahead.
+// UnitExpiry returns the expiry in an ID of either format. Use it instead of
+// Expiry wherever id may be InBundle: Expiry reads the format bit as part of
+// the time, and is then thousands of years too late.
 func (id ID) UnitExpiry() Stamp {
 	return id.Expiry() - Stamp(id[0]&formatBit)<<(8*(expirySize-1))*Millisecond
 }

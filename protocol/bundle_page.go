@@ -9,19 +9,23 @@ import (
 // BundlePage is a Page that can hold bundles, and format 1 transactions among them. It carries no entries, since
 // a reader must work them out from the bodies anyway. Its certificate is the last one sent on the stream.
 //
-// It may begin and end inside a bundle, but carries each one whole, so that whoever stores it can serve it.
+// A page may begin and end inside a bundle. It still carries each bundle whole,
+// so that a node that stores the page can serve it again.
 type BundlePage struct {
 	Certificate *Certificate
-	// It proves Count positions from Start, which is that of call number Skip of the first unit.
+	// The page proves Count positions from Start. The first Skip calls of the
+	// first unit lie before Start.
 	Start       uint64
 	Count, Skip int
-	// Units each have at least one of those positions. With PagedUnitOverhead for each, they fit in MaxProvenBytes.
+	// Units holds the bodies of those positions, and no others. Their sizes, plus
+	// PagedUnitOverhead each, add up to at most MaxProvenBytes.
 	Units []PagedUnit
 	// Proof is what Span.ProveRange gives for the positions.
 	Proof []Hash
 }
 
-// PagedUnit is a bundle or a format 1 transaction, with what its entries share.
+// PagedUnit is a bundle or a format 1 transaction, with the batch and time of
+// its entries.
 type PagedUnit struct {
 	Batch uint64
 	Time  Stamp
@@ -39,9 +43,10 @@ var (
 	errFormatBit  = Errorf(CodeMalformed, "a format 1 transaction may not have a bundle's format bit in its ID")
 )
 
-// Verify returns the page's entries, having checked all that is needed to store the page or to pass it on.
-// A bad signature is the fault of the page's source, and says nothing against the bundle or the quorum.
-// verifier must be empty, and is left so.
+// Verify checks the proof, the certificate and the bundles' signatures, and
+// returns the page's entries. The page is then safe to store or pass on. A bad
+// signature is the fault of the node that sent the page, and another node may
+// have a good copy. verifier must be empty, and is left empty.
 func (p *BundlePage) Verify(g *Genesis, verifier *TxVerifier) (*Proven, error) {
 	proven, err := p.VerifyProof(g.Network())
 	if err != nil {
@@ -70,7 +75,8 @@ func (p *BundlePage) VerifyProof(network Hash) (*Proven, error) {
 	return proven, nil
 }
 
-// Unpack works out the entries from the bodies, so VerifyBodies would pass. Nothing shows yet that they are in the feed.
+// Unpack computes the entries from the bodies, so the result needs no
+// VerifyBodies. It does not check that the entries are in the feed.
 func (p *BundlePage) Unpack(network Hash) (*Proven, error) {
 	for i, unit := range p.Units {
 		if err := unit.validate(network); err != nil {

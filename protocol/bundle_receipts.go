@@ -9,7 +9,8 @@ type Placement struct {
 	Batch    uint64
 	Time     Stamp
 	Bundle   ID
-	// Calls is how many calls are proven, from the first. Only the header says whether those are all.
+	// Calls is how many calls are proven, counting from the first. The bundle may
+	// have more: see BundleHeader.CallCount.
 	Calls int
 }
 
@@ -24,7 +25,8 @@ func (p *Placement) Entry(index int) Entry {
 // Its certificate is the last one sent on the stream.
 type BundleReceipts struct {
 	Certificate *Certificate
-	// Placements has at least one. Their positions rise, and they have at most MaxProvenEntries calls.
+	// Placements is not empty, and is sorted by position. It covers at most
+	// MaxProvenEntries calls.
 	Placements []Placement
 	// Proof is what Span.Prove gives for the positions of all the calls.
 	Proof []Hash

@@ -16,7 +16,8 @@ type UnsignedCall struct {
 // SignBundle builds a bundle, and signs it once with each account. It rounds expiry down to a millisecond.
 // after is the ID of the bundle that this one comes after, or zero. Its errors are *Error.
 //
-// It takes every key at once, because the last account to sign could hold the others' calls back as an option.
+// SignBundle needs all the keys at once. If accounts signed separately, the
+// last signer could hold the bundle back, and send it only if that paid.
 func SignBundle(network Hash, expiry Stamp, after ID, calls []UnsignedCall) (Bundle, error) {
 	u, err := PackBundle(network, calls)
 	if err != nil {
@@ -28,8 +29,9 @@ func SignBundle(network Hash, expiry Stamp, after ID, calls []UnsignedCall) (Bun
 	return u.Sign(), nil
 }
 
-// UnsignedBundle is SignBundle in three steps: PackBundle, Link and Sign. Only Link needs the bundle
-// before, and it is quick, so the bundles of one chain can be packed and signed in parallel.
+// UnsignedBundle splits SignBundle into three steps: PackBundle, Link and Sign.
+// Only Link needs the predecessor's ID, and Link is quick. So the bundles of
+// one chain can be packed and signed in parallel.
 type UnsignedBundle struct {
 	network Hash
 	packed  Bundle // all but the signatures
@@ -66,7 +68,7 @@ func PackBundle(network Hash, calls []UnsignedCall) (*UnsignedBundle, error) {
 // Size returns the size that the bundle will have.
 func (u *UnsignedBundle) Size() int { return int(u.packed.Header().BundleSize()) }
 
-// Link sets the expiry and the bundle that this one comes after, and returns the ID.
+// Link sets the bundle's expiry and predecessor, and returns its ID.
 func (u *UnsignedBundle) Link(expiry Stamp, after ID) (ID, error) {
 	header, milliseconds := u.packed.Header(), uint64(expiry/Millisecond)
 	if expiry < 0 || milliseconds >= 1<<(8*expirySize) {
@@ -92,7 +94,8 @@ func (u *UnsignedBundle) Sign() Bundle {
 	return b
 }
 
-// packCalls returns all of a bundle but its signatures, given all of its header but the root.
+// packCalls returns the bundle without its signatures. header must be complete
+// except for the Merkle root, which packCalls computes.
 func packCalls(header *BundleHeader, keys []*PrivateKey, calls []UnsignedCall) Bundle {
 	b := append(make(Bundle, 0, header.BundleSize()), header[:]...)
 	for _, key := range keys {

@@ -15,7 +15,8 @@ type BundleValidator struct {
 // callTree is the nodes of one bundle.
 type callTree struct{ bundle, first, count int }
 
-// Validate returns an error or nil for each bundle. The next call overwrites them.
+// Validate returns an error or nil for each bundle. The slice is valid until
+// the next call.
 func (v *BundleValidator) Validate(g *Genesis, bundles []Bundle) []error {
 	v.failures, v.calls, v.trees = v.failures[:0], v.calls[:0], v.trees[:0]
 	for i, b := range bundles {

@@ -16,10 +16,11 @@ type Result struct {
 	Batches uint64 `json:"batches"`
 	// Time is the block's agreed time.
 	Time Stamp `json:"time"`
-	// Floor is the least lead that the ordering rule heeded against one dissenter in this
-	// block. It is zero unless the rule's valve was on.
+	// Floor is zero unless the ordering rule's valve was open in this block. It
+	// is then the smallest lead that the rule respected when one lane disagreed.
 	Floor Stamp `json:"floor"`
-	// Checkpoint is the hash of the one that the block takes. Any other block has its settled time and 24 zero bytes here.
+	// Checkpoint is the hash of the block's checkpoint. In a block that takes no
+	// checkpoint, it holds the settled time and 24 zero bytes: see Settled.
 	Checkpoint Hash `json:"checkpoint"`
 }
 
@@ -121,7 +122,8 @@ func (c *Certificate) verify(g *Genesis) error {
 	if err != nil {
 		return err
 	}
-	// Whoever comes by a committee's keys later cannot lengthen the feed with them.
+	// Refuse anything past the committee's last block, so that stolen old keys
+	// cannot extend the feed.
 	if next, err := g.At(committee.Term() + 1); err == nil {
 		if seam := next.Seam().Result; c.Result.Height > seam.Height || c.Result.Size > seam.Size {
 			return fmt.Errorf("the committee of epoch %d ended at height %d and size %d", committee.Epoch, seam.Height, seam.Size)

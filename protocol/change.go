@@ -5,23 +5,26 @@ import "fmt"
 // Edition numbers a set of the rules by which blocks are ordered.
 type Edition uint8
 
-// BaseEdition is the last that a running network reaches with no approval.
+// BaseEdition is the latest edition that a running network adopts by itself.
+// Later editions need the operators' approval.
 const BaseEdition Edition = 5
 
-// editionMark comes before an edition, where there would be a count of approvals or tips. No such count is 128.
+// editionMark is the byte before an optional edition. Without an edition, that
+// byte is a count of approvals or tips, which is never 128.
 const editionMark = 128
 
-// Change is a committee with the approvals of the one before it.
+// Change is a proposed committee, with the outgoing committee's approvals.
 type Change struct {
 	Committee Committee `json:"committee"`
-	// Edition, unless zero, orders the blocks after the seam, if it is later than the one in force.
-	// It is no part of the committee or the handover, so readers need not know it.
+	// Edition, if later than the edition in force, orders the blocks after the
+	// seam. Zero changes nothing. It is not part of the committee or the
+	// handover, so readers need not know it.
 	Edition   Edition `json:"edition,omitempty"`
 	Approvals []Vote  `json:"approvals"`
 }
 
-// statement returns what an approval signs. Those of an edition have
-// a purpose of their own, so that they cannot enact the committee without it.
+// statement returns what an approval signs. A change with an edition has its
+// own purpose, so that nobody can strip the edition and reuse the approvals.
 func (c *Change) statement() (Purpose, []byte) {
 	hash := c.Committee.Hash()
 	if c.Edition == 0 {
@@ -30,7 +33,8 @@ func (c *Change) statement() (Purpose, []byte) {
 	return PurposeEdition, append(hash[:], byte(c.Edition))
 }
 
-// Needs returns how many approvals c must have. Ordering needs n-f lanes, so an edition needs as many.
+// Needs returns how many approvals c must have: a quorum, or n-f if c changes
+// the edition, because ordering needs n-f working lanes.
 func (c *Change) Needs(g *Genesis) int {
 	if c.Edition == 0 {
 		return g.Quorum()
@@ -38,7 +42,7 @@ func (c *Change) Needs(g *Genesis) int {
 	return g.N() - g.F()
 }
 
-// Approve signs c with a key of the committee before it.
+// Approve signs c with the key of an operator in the outgoing committee.
 func (c *Change) Approve(g *Genesis, key *PrivateKey) (Vote, error) {
 	if err := c.Committee.Validate(g); err != nil {
 		return Vote{}, err
@@ -96,7 +100,8 @@ func (c *Change) Append(b []byte) []byte {
 // Change reads what Change.Append wrote. It does not verify it.
 func (r *Reader) Change() *Change { return &Change{r.Committee(), r.Edition(), r.Votes()} }
 
-// Append appends a mark and e to b, or nothing if e is zero. The next byte must never be that mark.
+// Append appends editionMark and e to b, or nothing if e is zero. Whatever the
+// caller appends next must not begin with editionMark.
 func (e Edition) Append(b []byte) []byte {
 	if e == 0 {
 		return b

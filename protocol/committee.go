@@ -20,8 +20,9 @@ const (
 )
 
 // Committee is the operators and parameters of one epoch after the genesis. An
-// operator's number is its seat, which outlasts its key. An empty address means the
-// one that the seat had, which each reader may have edited in its genesis file.
+// operator's index is its seat, and stays the same when its key changes. An
+// empty address keeps the seat's previous address, which a reader may have
+// edited in its own genesis file.
 type Committee struct {
 	Network   Hash       `json:"network"`
 	Epoch     uint64     `json:"epoch"`
@@ -70,7 +71,8 @@ func (r *Reader) Committee() Committee {
 // Hash names c. Unlike the network ID it covers the addresses, since a reader gets them from a node.
 func (c *Committee) Hash() Hash { return sha256.Sum256(c.Append(slices.Clone(tagCommittee[:]))) }
 
-// Members returns c's operators, with the addresses that they keep from the committee before it.
+// Members returns c's operators, with empty addresses filled in from the
+// previous committee.
 func (c *Committee) Members(last *Genesis) []Operator {
 	members := slices.Clone(c.Operators)
 	for seat, was := range last.Operators {
@@ -98,7 +100,7 @@ func (c *Committee) Validate(g *Genesis) error {
 	return err
 }
 
-// seat validates c, and returns it in the form that signs and verifies.
+// seat validates c, and returns it as a Genesis, which can sign and verify.
 func (c *Committee) seat(g *Genesis) (*Genesis, error) {
 	last, err := c.before(g)
 	if err != nil {
@@ -119,7 +121,8 @@ func (c *Committee) seat(g *Genesis) (*Genesis, error) {
 	return next, nil
 }
 
-// checkSeats compares each seat with its last holder, and notes since when it has had its key.
+// checkSeats checks each proposed operator against the seat's previous holder.
+// It records in g.keyTerms the term in which each key began.
 func (g *Genesis) checkSeats(proposed []Operator, last *Genesis) error {
 	replaced := 0
 	for seat, o := range proposed {

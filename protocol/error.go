@@ -69,8 +69,9 @@ func (c Code) String() string {
 // Retry reports whether the same request to the same node may succeed later.
 func (c Code) Retry() bool { return c.known() && codes[c].retry }
 
-// HoldsBack reports whether a refusal with c, on an ordered stream, keeps the later
-// transactions waiting until it is released. Other nodes may have admitted what gets one of these.
+// HoldsBack reports whether, on an ordered stream, a refusal with c makes the
+// node hold the later transactions until the client releases them. Other nodes
+// may have admitted the refused transaction.
 func (c Code) HoldsBack() bool {
 	return c == CodeBusy || c == CodeRateLimited || c == CodeBehind || c == CodeExpiryTooFar
 }
@@ -91,7 +92,7 @@ func (c Code) Err() *Error {
 // MarshalText writes the code's name.
 func (c Code) MarshalText() ([]byte, error) { return []byte(c.String()), nil }
 
-// UnmarshalText reads a name. One that this version does not know becomes zero.
+// UnmarshalText reads a code's name. An unknown name gives zero.
 func (c *Code) UnmarshalText(text []byte) error {
 	*c = 0
 	for code := range codes {

@@ -24,10 +24,11 @@ type Signature [64]byte
 
 // PrivateKey is an Ed25519 private key. It is safe for concurrent use.
 type PrivateKey struct {
-	// key is a function because fmt prints the unexported fields of a caller's struct
-	// without calling their methods, and cannot look into one.
+	// key is a function so that fmt cannot print the secret. fmt prints
+	// unexported fields without calling their methods, but cannot see inside a
+	// function.
 	key    func() ed25519.PrivateKey
-	signer func(message []byte) Signature // nil for RFC 8032's own
+	signer func(message []byte) Signature // nil means standard Ed25519 signing
 }
 
 // GenerateKey returns a new random key.
@@ -57,15 +58,16 @@ func (k *PrivateKey) Std() standard.PrivateKey {
 // String shows only the public half, so that logging a key leaks nothing.
 func (k *PrivateKey) String() string { return "private key of " + k.Public().String() }
 
-// WithSigner returns a copy of k whose signatures come from signer. That must give valid Ed25519
-// signatures by k, and be safe for concurrent use. It is for load tests, which need cheaper ones.
+// WithSigner returns a copy of k that signs by calling signer, for load tests
+// that need cheaper signatures. signer must return valid Ed25519 signatures by
+// k, and be safe for concurrent use.
 func (k *PrivateKey) WithSigner(signer func(message []byte) Signature) *PrivateKey {
 	return &PrivateKey{key: k.key, signer: signer}
 }
 
 func (k *PrivateKey) sign(message []byte) Signature {
 	if k.signer != nil {
-		return k.signer(slices.Clone(message)) // or every caller's message would move to the heap
+		return k.signer(slices.Clone(message)) // the copy keeps callers' messages off the heap
 	}
 	return Signature(ed25519.Sign(k.key(), message))
 }

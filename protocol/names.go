@@ -14,8 +14,9 @@ func appendSums(sums []Hash, count int, input hashes.Input) []Hash {
 	return sums
 }
 
-// AppendLaterCalls appends the IDs of all calls but the first of each bundle in turn, where bundles[i] has
-// calls[i]. It gives what ID.Call does, in much less time if they are many.
+// AppendLaterCalls appends to ids the ID of every call of each bundle, except
+// its first call. bundles[i] has calls[i] calls. For many calls it is much
+// faster than ID.Call.
 func AppendLaterCalls(ids, bundles []ID, calls []int) []ID {
 	from := len(ids)
 	for i, count := range calls {
@@ -33,7 +34,8 @@ func AppendLaterCalls(ids, bundles []ID, calls []int) []ID {
 	return ids
 }
 
-// IDs returns what Tx.ID does for each of its transactions, in much less time if they are many. A bundle has one ID.
+// IDs returns the ID of each transaction in s, or the single ID of its bundle.
+// For many transactions it is much faster than Tx.ID.
 func (s PackedSubmit) IDs(network Hash) []ID {
 	if s.Bundle != nil {
 		return []ID{s.Bundle.Header().ID()}

@@ -16,20 +16,23 @@ const (
 	maxNeverPath = 32
 )
 
-// Never is one operator's signed statement that some IDs have no position, and can get none.
-// An operator signs many lists of IDs at once, as the leaves of a tree. A Never has one of them.
+// Never is one operator's signed statement that a list of IDs have no position,
+// and can get none. The operator signs many lists at once, as the leaves of a
+// Merkle tree. A Never carries one list and its path in that tree.
 type Never struct {
 	Epoch uint64 `json:"epoch"`
 	Vote
 	IDs []ID `json:"ids"`
-	// The list is leaf Index of Lists, and Path is its audit path, from the leaf up.
+	// The tree has Lists leaves, and IDs is leaf number Index. Path is its audit
+	// path, from the leaf up.
 	Index uint32 `json:"index"`
 	Lists uint32 `json:"lists"`
 	Path  []Hash `json:"path"`
 }
 
-// SignNevers returns a statement for each list, with one signature for all. There must be a list, and each
-// must have 1 to MaxNeverIDs. The key is that of the operator in g's own committee.
+// SignNevers returns a statement for each list, all under one signature. lists
+// must not be empty, and each list must have 1 to MaxNeverIDs IDs. key must be
+// the operator's key in g's epoch.
 func (g *Genesis) SignNevers(operator int, key *PrivateKey, lists [][]ID) []Never {
 	leaves := make([]Hash, len(lists))
 	for i, ids := range lists {
@@ -87,7 +90,8 @@ type NeverProof struct {
 	Statements []*Never `json:"statements"`
 }
 
-// Verify checks each statement, and that together they prove it.
+// Verify checks each statement's signature, and that the statements are enough
+// to prove that p.ID will never be ordered.
 func (p *NeverProof) Verify(g *Genesis) error {
 	if err := p.VerifyCount(g); err != nil {
 		return err
@@ -119,7 +123,8 @@ func (p *NeverProof) VerifyCount(g *Genesis) error {
 	if len(operators) <= committee.F() {
 		return fmt.Errorf("statements of %d operators, where a proof needs %d", len(operators), committee.F()+1)
 	}
-	// Whoever comes by a committee's keys later cannot deny later calls with them.
+	// A committee may deny only IDs that expired before its end, so that stolen
+	// old keys cannot deny later calls.
 	if next, err := g.At(committee.Term() + 1); err == nil && p.ID.UnitExpiry() >= next.Seam().Result.Time {
 		return fmt.Errorf("the committee of epoch %d ended before the ID expired", committee.Epoch)
 	}

@@ -10,8 +10,9 @@ func (tx Tx) Call() Call {
 	return Call{Account: tx.Account(), Nonce: tx.Nonce(), Payload: tx.Payload()}
 }
 
-// All yields each entry of a page with its account, nonce and payload, in either format. It copies
-// no payload. The page must have passed VerifyBodies, as those of the client's Follow have.
+// All yields each entry of a page with its account, nonce and payload, in
+// either format. It copies no payload. The page must have passed VerifyBodies.
+// Pages from the client's Follow have.
 func (p *Proven) All() iter.Seq2[Entry, Call] {
 	return func(yield func(Entry, Call) bool) {
 		var packed []byte // the calls that follow the last one
@@ -33,7 +34,7 @@ func (p *Proven) All() iter.Seq2[Entry, Call] {
 	}
 }
 
-// callsFrom returns b's packed calls from the one with that index on.
+// callsFrom returns b's packed calls, starting at index.
 func (b Bundle) callsFrom(index int) []byte {
 	packed := b.packedCalls()
 	for range index {

@@ -36,7 +36,8 @@ func (p Proven) MarshalJSON() ([]byte, error) {
 	return json.Marshal(file)
 }
 
-// UnmarshalJSON gives each entry with an empty transaction its call. It verifies nothing.
+// UnmarshalJSON reads a page of the JSON feed, and matches the bundles' calls
+// to their entries. It verifies nothing.
 func (p *Proven) UnmarshalJSON(data []byte) error {
 	var file provenFile
 	if err := json.Unmarshal(data, &file); err != nil {

@@ -31,7 +31,7 @@ func DefaultParams() Params {
 	}
 }
 
-// UsualLifetime is how far ahead a signer that names no expiry sets it.
+// UsualLifetime is the default time from signing a transaction to its expiry.
 func (p Params) UsualLifetime() time.Duration { return min(10*time.Second, p.MaxExpiry.Duration()/2) }
 
 // EarliestStamp returns the lowest stamp at which a report of a transaction with this expiry counts.

@@ -26,9 +26,11 @@ type Proven struct {
 	Certificate *Certificate `json:"certificate"`
 	// Entries has at least one entry, and their positions rise.
 	Entries []Entry `json:"entries"`
-	// Txs is nil, or has the transaction of each entry, which is nil for a call of a bundle. All reads both formats.
+	// Txs is nil, or has each entry's transaction, with nil for a call of a
+	// bundle. Use [Proven.All] to read both formats.
 	Txs []Tx `json:"transactions,omitempty"`
-	// Calls is nil unless some of those are calls of bundles: see Bodies. In binary, only a BundlePage can carry them.
+	// Calls is nil unless some entries are calls of bundles: see Bodies. Append
+	// leaves Calls out, so encode such a page as a BundlePage.
 	Calls []BundledCall `json:"-"`
 	// Proof is what Span.Prove gives for the entries' positions.
 	Proof []Hash `json:"proof"`
@@ -127,8 +129,8 @@ func (p *Proven) Before() (Edge, error) {
 	return Edge{size: p.Start(), peaks: slices.Clone(p.Proof[:bits.OnesCount64(p.Start())])}, nil
 }
 
-// Span returns what proves any part of a contiguous p against the same
-// certificate, even if p ends before the certified tree does.
+// Span returns a Span that can prove any part of p against p's certificate. p
+// must be contiguous, but may end before the certified tree does.
 func (p *Proven) Span() (*Span, error) {
 	if p.Certificate == nil || !p.Contiguous() {
 		return nil, errors.New("only a certified run of positions has a span")

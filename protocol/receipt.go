@@ -14,8 +14,9 @@ type Receipt struct {
 	Path []Hash `json:"path"`
 	// Certificate is of the block that gave the position, or of any later one.
 	Certificate *Certificate `json:"certificate"`
-	// ReachedTooFew is the submitting client's own note, and no part of the proof or its JSON: more than f
-	// operators did not get the transaction from it, so the position is final but may not be fair.
+	// ReachedTooFew is set by the submitting client if it failed to get the
+	// transaction to more than f operators. The position is then final, but may
+	// not be fair. The field is not part of the proof or its JSON.
 	ReachedTooFew bool `json:"-"`
 }
 
@@ -45,7 +46,8 @@ func (r *Receipt) Proven() (*Proven, error) {
 	if position >= size {
 		return nil, fmt.Errorf("position %d is outside the certified %d", position, size)
 	}
-	// Going down from the root meets the proof's hashes from both ends inward.
+	// A proof lists its hashes from left to right, so a walk down from the root
+	// fills it from both ends inward.
 	proof, path := make([]Hash, len(r.Path)), r.Path
 	gap := proof
 	for low, high := uint64(0), size; high-low > 1; path = path[:len(path)-1] {
@@ -74,7 +76,8 @@ func (p *Proven) Receipt(i int) (*Receipt, error) {
 	return &receipts[0], nil
 }
 
-// Part returns the proof of p.Entries[first:end] alone, without bodies. They must have no gap. It hashes all of p.
+// Part returns a proof of only p.Entries[first:end], without bodies. Those
+// entries must have consecutive positions. Part hashes all of p.
 func (p *Proven) Part(first, end int) (*Proven, error) {
 	var before, after []Hash
 	err := p.fold(func(from, middle, to int, left, right Hash) {
@@ -129,7 +132,8 @@ func (s *Span) Path(position uint64) []Hash {
 	return path
 }
 
-// climb returns the root to which an audit path leads from one of count leaves, and whether the path has the length for that.
+// climb follows an audit path from leaf number index, in a tree of count
+// leaves. It returns the root, and whether the path has the right length.
 func climb(leaf Hash, index, count uint64, path []Hash) (root Hash, fits bool) {
 	if count <= 1 || len(path) == 0 {
 		return leaf, index == 0 && count == 1 && len(path) == 0

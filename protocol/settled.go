@@ -2,27 +2,35 @@ package protocol
 
 import "encoding/binary"
 
-// The settled time is one by which all that every honest operator had received has a position. It is a whole
-// number of milliseconds, and never falls. An entry has the one before its block, and a result the one after.
-// So a reader of the entries alone learns it at the same positions as one that sees every certificate.
+// Whatever every honest operator had received by the settled time has a
+// position. The settled time is a whole number of milliseconds, and never
+// falls. An Entry carries the settled time before its block, and a Result
+// carries the settled time after its block. So a reader of entries alone learns
+// it at the same positions as a reader of every certificate.
 
 const (
 	stampSize = 8
-	// maxSettledLag is the most milliseconds that the digits of a time below one millisecond can count.
+	// maxSettledLag is the most milliseconds by which the settled time can trail
+	// an entry's watermark. EntryTime stores that lag in the digits below one
+	// millisecond.
 	maxSettledLag = Millisecond - 1
-	// LongestStage is as far past the settled time as entries that share a time can be ordered.
+	// LongestStage is how far past the settled time one stage of a block may
+	// order. The entries of a stage share a time.
 	LongestStage = maxSettledLag * Millisecond
 )
 
-// EntryTime returns the time of a block's entries: under 2 ms after its watermark, with last digits that
-// give the settled time before them. A block that goes further than LongestStage has a time for each stage.
+// EntryTime returns the time of a block's entries, which is under 2 ms after
+// its watermark. The digits below one millisecond encode the settled time
+// before those entries. A block that spans more than LongestStage has one such
+// time for each stage.
 func EntryTime(watermark, settled Stamp) Stamp {
 	watermark = watermark.WholeMilliseconds()
 	return watermark + Millisecond + maxSettledLag - min((watermark-settled)/Millisecond, maxSettledLag)
 }
 
-// Settled returns the settled time before e's block, or before its stage of that.
-// For an entry from before the network took bundles, it is some time in the 10 s before e's, and promises nothing.
+// Settled returns the settled time before e's block, or before e's stage of the
+// block. For an entry from before the network enabled bundles, the result
+// promises nothing: it is an arbitrary time in the 10 s before e.Time.
 func (e *Entry) Settled() Stamp {
 	return e.Time.WholeMilliseconds() - Millisecond - (maxSettledLag-e.Time%Millisecond)*Millisecond
 }
@@ -41,5 +49,5 @@ func (r *Result) SetSettled(settled Stamp) {
 	binary.BigEndian.PutUint64(r.Checkpoint[:], uint64(settled))
 }
 
-// HasCheckpoint reports whether the block takes one.
+// HasCheckpoint reports whether the block takes a checkpoint.
 func (r *Result) HasCheckpoint() bool { return [24]byte(r.Checkpoint[stampSize:]) != [24]byte{} }

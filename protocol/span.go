@@ -14,7 +14,7 @@ type Span struct {
 	// from the one numbered first(k).
 	levels [][]Hash
 	// rim holds the other subtrees that a proof can need: the few that are not
-	// full or that reach past end. The whole tree, if it is one, is last.
+	// full or that reach past end. If the whole tree is among them, it is last.
 	rim []rimNode
 }
 
@@ -29,8 +29,9 @@ func NewSpan(before Edge, leaves []Hash) *Span {
 	return newSpan(before, leaves, before.size+uint64(len(leaves)), nil)
 }
 
-// newSpan takes in after the largest subtrees to the right of the leaves, from
-// left to right.
+// newSpan returns the Span of leaves in a tree of the given size. after holds
+// the hashes of the largest subtrees to the right of the leaves, from left to
+// right.
 func newSpan(before Edge, leaves []Hash, size uint64, after []Hash) *Span {
 	s := &Span{start: before.size, end: before.size + uint64(len(leaves)), size: size}
 	s.levels = make([][]Hash, bits.Len64(s.end))

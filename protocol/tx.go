@@ -112,7 +112,7 @@ func (tx Tx) Names(network Hash) (ID, Ref) {
 // Ref returns the reference of the transaction with this ID and that signature.
 func (id ID) Ref(signature *Signature) Ref { return name(&tagRef, id, signature[:], id[:]) }
 
-// ID returns the first of its Names, at about half the cost of both.
+// ID returns the transaction's ID, at about half the cost of Names.
 func (tx Tx) ID(network Hash) ID {
 	return name(&tagID, network, tx[:len(tx)-len(Signature{})], tx[txExpiry:])
 }

@@ -21,7 +21,7 @@ func (u Unit) Tx() Tx {
 	return Tx(u)
 }
 
-// Validate is that of u's format.
+// Validate calls Bundle.Validate or Tx.Validate, by u's format.
 func (u Unit) Validate(network Hash) error {
 	if b := u.Bundle(); b != nil {
 		return b.Validate(network)

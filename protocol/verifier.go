@@ -12,7 +12,7 @@ import (
 type TxVerifier struct {
 	network Hash
 	batch   *verify.Batch
-	counts  []int // of the signatures of each transaction or bundle in the batch
+	counts  []int // how many signatures each transaction or bundle in the batch has
 }
 
 // NewTxVerifier returns an empty batch.

@@ -92,7 +92,8 @@ func numberOr(number *rpc.BlockNumber, latest uint64) uint64 {
 
 func (a logAPI) head() uint64 { return a.chain.CurrentHeader().Number.Uint64() }
 
-// scan returns the logs of the blocks from first to next-1. It is full if it stopped because they are too many.
+// scan returns the matching logs of blocks first to next-1. full reports that
+// the logs passed a limit, at which scan stops.
 func (a logAPI) scan(filter *logFilter, first, last uint64) (logs []*types.Log, next uint64, full bool) {
 	logs, size := []*types.Log{}, 0
 	for next = first; next <= last && !full; next++ {

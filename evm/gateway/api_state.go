@@ -103,7 +103,7 @@ func upcoming(header *types.Header, at *rpc.BlockNumberOrHash) *types.Header {
 	return header
 }
 
-// simulate is read for what runs the EVM, which only so many may do at once.
+// simulate is like read, but limits how many callers run the EVM at once.
 func simulate[T any](ctx context.Context, a stateAPI, at *rpc.BlockNumberOrHash, run func(*state.StateDB, *types.Header) (T, error)) (none T, err error) {
 	ctx, cancel := context.WithTimeout(ctx, longestWait)
 	defer cancel()

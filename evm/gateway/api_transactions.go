@@ -65,7 +65,7 @@ func (a transactionAPI) SendRawTransaction(ctx context.Context, raw hexutil.Byte
 		case <-ctx.Done(): // still pending
 		}
 	}
-	if err != nil && !a.g.executed(tx.Hash()) { // as another copy may have been
+	if err != nil && !a.g.executed(tx.Hash()) { // another copy may have been executed
 		return common.Hash{}, err
 	}
 	time.Sleep(time.Until(soonest))

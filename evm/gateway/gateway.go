@@ -46,9 +46,11 @@ type Gateway struct {
 	maxPayload int
 	secret     string // makes the users' Tidewater keys, which own nothing
 	failures   *lru.Cache[common.Hash, *failure]
-	// checking keeps a crowd of calls from the run queue, where bundles would wait behind them until they expired.
+	// checking limits how many transactions are checked at once. Without it,
+	// checks could fill Go's run queue and delay bundles until they expired.
 	checking *semaphore.Weighted
-	// simulating does the same for eth_call and eth_estimateGas. It is apart, so that no send waits behind them.
+	// simulating does the same for eth_call and eth_estimateGas. It is separate,
+	// so that sends never wait behind those calls.
 	simulating *semaphore.Weighted
 
 	mu        sync.Mutex // taken after a user's
@@ -82,7 +84,7 @@ type failure struct {
 	Status   string  `json:"status"`
 	Reason   string  `json:"reason"`
 	Position *uint64 `json:"position,omitempty"`
-	ours     bool    // it ended a submission. Other copies prove nothing, since anybody can send one out of turn.
+	ours     bool    // this gateway's own copy failed. Another copy's failure proves nothing, since anybody can send one out of turn.
 }
 
 func (f *failure) Error() string { return f.Status + ": " + f.Reason }
@@ -98,7 +100,8 @@ func New(chain *rollup.Chain, maxPayload int, newStream func() (Stream, error)) 
 	}
 }
 
-// submit checks a transaction, and sends it in its turn. The same one again joins the first.
+// submit checks a transaction, and sends it after the sender's lower nonces. If
+// the transaction is already pending, submit returns the existing submission.
 func (g *Gateway) submit(ctx context.Context, tx *types.Transaction) (*submission, error) {
 	if err := g.checking.Acquire(ctx, 1); err != nil {
 		return nil, errors.New("not sent: the gateway is too busy; try again later")
@@ -196,7 +199,8 @@ func (g *Gateway) sendInTurn(s *submission) error {
 	}
 }
 
-// send needs the user's lock, which makes the Stream's order that of the nonces.
+// send puts a transaction on the user's Stream. The caller holds the user's
+// lock, so that transactions enter the Stream in the order of their nonces.
 func (g *Gateway) send(s *submission) error {
 	u := s.user
 	raw, err := s.tx.MarshalBinary()
@@ -230,7 +234,9 @@ func (g *Gateway) send(s *submission) error {
 	return nil
 }
 
-// wake wakes those who waited for a nonce to leave, and no others: the executor needs the lock that they all take.
+// wake is called when the nonce left has been sent. It wakes only the
+// submissions whose turn has come, because each takes the user's lock, which
+// the executor needs too.
 func (u *user) wake(left uint64) {
 	next := left + 1
 	for u.sent[next] != nil {
@@ -254,7 +260,8 @@ func unordered(err error) *failure {
 	return &failure{Status: status, Reason: err.Error() + "; it is safe to send the same transaction again"}
 }
 
-// nextNonce returns the first nonce that is neither used nor on its way. It needs the lock of sent.
+// nextNonce returns the first nonce that is neither used nor on its way. The
+// caller holds the lock of the user that owns sent.
 func (g *Gateway) nextNonce(from common.Address, sent map[uint64]*submission) (uint64, error) {
 	state, err := g.chain.State(g.chain.CurrentHeader())
 	if err != nil {

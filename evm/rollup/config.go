@@ -16,8 +16,10 @@
 // The EVM of Osaka executes transactions in the feed's order. An invalid one is skipped, and changes nothing.
 // That includes a repeat, and a nonce that comes too early. One that reverts is in the block, and pays.
 //
-// A block holds the entries whose times lie in one tenth of a second. The settled time tells a live executor that
-// the tenth is over. A block ends early once under 2^24 of its [GasLimit] is left. If nothing was executed, there is no block.
+// A block holds the entries whose times lie in one tenth of a second. The
+// settled time tells a live executor that the tenth is over. A block ends early
+// when less than 2^24 gas of its [GasLimit] is left. If nothing was executed,
+// there is no block.
 //
 // A header's timestamp is its entries' time in whole seconds. Its extraData is the position after its last entry,
 // in 8 bytes, big-endian. PREVRANDAO is zero, and no system contract is called.
@@ -39,14 +41,16 @@ import (
 	"tidewater/protocol"
 )
 
-// GasLimit is that of every block. A full block is followed by another at once, so it limits no rate.
+// GasLimit is every block's gas limit. It does not limit the rate, because a
+// new block follows a full block at once.
 const GasLimit = 100_000_000
 
 // Config defines a rollup. All of it counts in the hash of block 0.
 type Config struct {
 	// ChainID tells apart the rollups that share a network.
 	ChainID uint64 `json:"chainId"`
-	// From is the first position of the feed that is executed. A transaction with an earlier one stays pending.
+	// From is the first position of the feed that is executed. The rollup ignores
+	// earlier positions.
 	From uint64 `json:"from"`
 	// BaseFee is the price of gas in wei. It is burnt, and tips go to FeeRecipient.
 	BaseFee      uint64             `json:"baseFee"`

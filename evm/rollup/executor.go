@@ -19,7 +19,8 @@ import (
 // slotLength is the span of entries' times that share a block.
 const slotLength = 100 * protocol.Millisecond
 
-// executor cuts the feed into blocks. Only entries decide where: a certificate just tells it sooner.
+// executor cuts the feed into blocks. The entries alone decide where a block
+// ends. A certificate only lets the executor end it sooner.
 type executor struct {
 	chain    *Chain
 	observer Observer
@@ -67,7 +68,8 @@ func (e *executor) apply(items []item) error {
 	return nil
 }
 
-// settle takes a time that no entry to come is before.
+// settle ends the open slot if time is past it. The caller guarantees that no
+// later entry has an earlier time.
 func (e *executor) settle(time protocol.Stamp) error {
 	if e.slotEnd == 0 || time < e.slotEnd {
 		return nil
@@ -106,7 +108,8 @@ func (d *draft) execute(tx *types.Transaction, signer types.Signer) error {
 	return nil
 }
 
-// cut saves all that has come, with a block if anything was executed.
+// cut saves the cursor, with a block if anything was executed, and tells the
+// observer.
 func (e *executor) cut() (err error) {
 	var block *types.Block
 	var receipts types.Receipts

@@ -115,5 +115,5 @@ func (d *decoder) recover(it *item) {
 		tx = known
 	}
 	it.tx = tx
-	_, it.err = types.Sender(d.signer, tx) // which tx remembers
+	_, it.err = types.Sender(d.signer, tx) // tx caches the sender
 }

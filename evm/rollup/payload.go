@@ -40,7 +40,8 @@ func Decode(raw []byte) (*types.Transaction, error) {
 	return tx, nil
 }
 
-// Payloads cuts a transaction to a network's max_payload. Give them to one Send, of one account.
+// Payloads splits a transaction into payloads of at most maxPayload bytes. Pass
+// them all to one Send, with the same account.
 func Payloads(raw []byte, maxPayload int) (payloads [][]byte, err error) {
 	if len(raw) <= maxPayload {
 		return [][]byte{raw}, nil

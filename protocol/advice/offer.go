@@ -5,14 +5,16 @@ import (
 	"time"
 )
 
-// A new client's usual rate is a mean over no less than leastHistory, so that one that starts with a flood is surging.
+// leastHistory is the shortest time over which a client's usual rate is
+// averaged. A new client that starts with a flood therefore counts as surging.
 const leastHistory = Memory / 4
 
 // offer measures the rate of a client's calls, sent or not.
 type offer struct {
 	at     time.Duration
 	lately float64 // calls a second, over about a second
-	// calm is the calls made outside overloads, and covered the seconds in which they were. Both fade over Memory.
+	// calm counts the calls made outside overloads, and covered counts the
+	// seconds spent outside overloads. Both fade over Memory.
 	calm, covered float64
 }
 
