@@ -104,6 +104,31 @@ func TestTheExampleProxiesNameTheTrueCaller(t *testing.T) {
 	})
 }
 
+// When ordering pauses no door is serving, and the status and the feed are needed most.
+func TestTheExampleProxiesReachANodeThatIsBehind(t *testing.T) {
+	eachBalancer(t, func(t *testing.T, program string) {
+		var behind atomic.Bool
+		var failedChecks atomic.Int32
+		door := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/health/serving" && behind.Load() {
+				failedChecks.Add(1)
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+		}))
+		defer door.Close()
+		broken := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }))
+		defer broken.Close()
+		b := startBalancer(t, program, broken.URL, door.URL)
+		behind.Store(true)
+		// HAProxy gives up on a door after three checks, and nginx makes none.
+		eventually(t, "the door has failed its checks", func() bool { return program == "nginx" || failedChecks.Load() > 3 })
+		for range 4 {
+			_, err := b.call(t, http.MethodGet, "/v1/status", "")
+			must(t, err)
+		}
+	})
+}
+
 func TestNoCallFailsWhileDoorsRestartBehindTheExampleProxies(t *testing.T) {
 	n := startDoors(t, 2)
 	signer, doors := dial(t, n.Genesis, n.Genesis.Operators[1].ClientURL), []string{doorSettings(t, n.Network, 0, 0).URL, doorSettings(t, n.Network, 0, 1).URL}
