@@ -177,9 +177,12 @@ func TermOfView(view uint64) int { return int(view >> termViewBits) }
 func (g *Genesis) Term() int { return int(g.Epoch - g.first().Epoch) }
 
 // FirstView returns the view in which g's own committee begins, under the first of its leaders.
-func (g *Genesis) FirstView() uint64 {
-	n := uint64(g.N())
-	return (uint64(g.Term())<<termViewBits + n - 1) / n * n
+func (g *Genesis) FirstView() uint64 { return FirstViewOfTerm(g.Term(), g.N()) }
+
+// FirstViewOfTerm is FirstView for any term of a network with that many operators.
+func FirstViewOfTerm(term, operators int) uint64 {
+	n := uint64(operators)
+	return (uint64(term)<<termViewBits + n - 1) / n * n
 }
 
 // Seam returns the certificate with which g's own committee took over, or nil if it is the first.

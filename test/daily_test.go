@@ -138,6 +138,10 @@ func TestStatusGivesEachOperatorsCause(t *testing.T) {
 		func(w http.ResponseWriter, _ *http.Request) { http.Error(w, "no upstream", http.StatusBadGateway) },
 		func(w http.ResponseWriter, r *http.Request) { http.Redirect(w, r, "/moved", http.StatusFound) },
 		func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<html>") },
+		func(w http.ResponseWriter, _ *http.Request) {
+			w.WriteHeader(http.StatusGatewayTimeout)
+			fmt.Fprint(w, "<html><body><h1>504 Gateway Time-out</h1></body></html>")
+		},
 	} {
 		server := httptest.NewServer(handler)
 		defer server.Close()
@@ -145,7 +149,7 @@ func TestStatusGivesEachOperatorsCause(t *testing.T) {
 	}
 	must(t, os.WriteFile(localnet.GenesisPath(dir), []byte(genesis), 0o644))
 	out, _ := run(t, dir, "status", "--timeout", hang.String())
-	for _, cause := range []string{"behind: this door has no core", "502 Bad Gateway: no upstream", "redirects to /moved", "is not a Tidewater node's"} {
+	for _, cause := range []string{"behind: this door has no core", "502 Bad Gateway: no upstream", "redirects to /moved", "is not a Tidewater node's", "504 Gateway Timeout\n"} {
 		if !strings.Contains(out, cause) {
 			t.Errorf("status does not say %q:\n%s", cause, out)
 		}

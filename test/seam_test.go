@@ -90,8 +90,8 @@ func TestNoBundleIsTakenBeforeTheSeam(t *testing.T) {
 	l, release := startLoad(t, n), n.thisRelease(t)
 	// That folder has pending references, which take minutes to be abandoned.
 	submit := release.approveRules()
-	release.mustFail("count by reference", submit...)
-	release.mustFail("count by reference", append(submit, "--force")...)
+	release.mustFail("from before the upgrade", submit...)
+	release.mustFail("from before the upgrade", append(submit, "--force")...)
 	stream, err := dial(t, n.Genesis).Stream(client.StreamConfig{})
 	must(t, err)
 	eventually(t, "a call on a stream ends with the cause", func() bool {

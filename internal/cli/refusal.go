@@ -2,6 +2,7 @@ package cli
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -15,6 +16,9 @@ func refuseRedirect(*http.Request, []*http.Request) error { return http.ErrUseLa
 func refusal(response *http.Response) error {
 	if to := response.Header.Get("Location"); to != "" {
 		return fmt.Errorf("it redirects to %s, and no redirect is followed", printable(to))
+	}
+	if strings.HasPrefix(response.Header.Get("Content-Type"), "text/html") { // a proxy's page, which repeats the status
+		return errors.New(printable(response.Status))
 	}
 	text, _ := io.ReadAll(io.LimitReader(response.Body, 4<<10)) // the status alone says something
 	var answer struct {

@@ -172,15 +172,20 @@ func getJSON(ctx context.Context, web *http.Client, address string, into any) er
 
 func printStatus(to io.Writer, g *protocol.Genesis, rows []operatorStatus, ready int) error {
 	table := tabwriter.NewWriter(to, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "#\tNAME\tSTATE\tVIEW\tHEIGHT\tPOSITIONS\tLAG\tPEERS\tCLOCK\tPING\tRELEASE\tCOMMIT\tNOTES")
+	fmt.Fprintln(table, "#\tNAME\tSTATE\tEPOCH\tVIEW\tHEIGHT\tPOSITIONS\tLAG\tPEERS\tCLOCK\tPING\tRELEASE\tCOMMIT\tNOTES")
 	for i, row := range rows {
 		s := row.Status
 		if s == nil {
-			fmt.Fprintf(table, "%d\t%s\t%s\t\t\t\t\t\t\t\t\t\t%s\n", i, row.Name, row.State, printable(row.Error))
+			fmt.Fprintf(table, "%d\t%s\t%s\t\t\t\t\t\t\t\t\t\t\t%s\n", i, row.Name, row.State, printable(row.Error))
 			continue
 		}
-		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%d\t%d ms\t%d/%d\t%+d ms\t%d ms\t%.20s\t%.7s\t%s\n", i, row.Name, row.State, s.Node.View,
-			s.Height, s.Size, s.LagMilliseconds, s.Node.Peers, g.N()-1, row.ClockAhead, row.RoundTrip,
+		viewInEpoch := s.Node.View - protocol.FirstViewOfTerm(protocol.TermOfView(s.Node.View), g.N())
+		lag := "-" // there is no final time before the first block
+		if s.Height > 0 {
+			lag = fmt.Sprintf("%d ms", s.LagMilliseconds)
+		}
+		fmt.Fprintf(table, "%d\t%s\t%s\t%d\t%d\t%d\t%d\t%s\t%d/%d\t%+d ms\t%d ms\t%.20s\t%.7s\t%s\n", i, row.Name, row.State, s.Epoch, viewInEpoch,
+			s.Height, s.Size, lag, s.Node.Peers, g.N()-1, row.ClockAhead, row.RoundTrip,
 			printable(cmp.Or(s.Release, "-")), printable(s.Commit), cmp.Or(printable(row.Error), s.notes(i)))
 	}
 	fmt.Fprintf(table, "\n%s: %d of %d operators are ready; ordering needs %d.\n", g.Name, ready, g.N(), g.N()-g.F())
@@ -210,8 +215,8 @@ func (a *operatorAnswer) notes(operator int) string {
 	}, func(note string) bool { return note == "" }), "; ")
 }
 
-// printable keeps a node's words from steering the terminal or flooding it.
+// printable keeps a node's words from steering the terminal or flooding it. An honest node's longest reason fits.
 func printable(text string) string {
-	quoted := strconv.Quote(text[:min(len(text), 200)])
+	quoted := strconv.Quote(text[:min(len(text), 500)])
 	return quoted[1 : len(quoted)-1]
 }

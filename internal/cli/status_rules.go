@@ -34,7 +34,7 @@ func unreadyForRules(rows []operatorStatus) (reasons []string) {
 		case row.Status.Node.EarlierDoors > 0:
 			reasons = append(reasons, fmt.Sprintf("%s has %s of an earlier release", row.Name, english.Plural(row.Status.Node.EarlierDoors, "door", "")))
 		case row.Status.Node.AwaitsReferences:
-			reasons = append(reasons, row.Name+" waits until no transactions count by reference, which takes up to 5 minutes after an upgrade")
+			reasons = append(reasons, row.Name+" waits for transactions from before the upgrade to expire, which takes up to 5 minutes")
 		}
 	}
 	return reasons

@@ -6,13 +6,16 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"tidewater/internal/config"
+	"tidewater/internal/door/desk"
 	"tidewater/internal/door/doortest"
+	"tidewater/internal/node"
 	"tidewater/protocol"
 )
 
@@ -32,6 +35,37 @@ func TestStatusTakesNoOtherNodeForAnOperator(t *testing.T) {
 	}
 	if want := []string{"down", "ready", "ready", "ready", "down"}; !slices.Equal(states, want) {
 		t.Errorf("the states are %v, not %v", states, want)
+	}
+}
+
+// statusCells returns what status prints for one answer, by column.
+func statusCells(t *testing.T, g *protocol.Genesis, answer operatorAnswer) map[string]string {
+	var out strings.Builder
+	answer.Commit = "abc"
+	if err := printStatus(&out, g, []operatorStatus{{Name: "alpha", State: "behind", Status: &answer}}, 0); err != nil {
+		t.Fatal(err)
+	}
+	lines, cells := strings.Split(out.String(), "\n"), map[string]string{}
+	for i, cell := range regexp.MustCompile(`  +`).Split(lines[1], -1) {
+		cells[strings.Fields(lines[0])[i]] = cell
+	}
+	return cells
+}
+
+func TestStatusShowsTheEpochAndCountsViewsFromItsStart(t *testing.T) {
+	g := enterNetwork(t).Genesis
+	first := protocol.FirstViewOfTerm(2, g.N())
+	cells := statusCells(t, g, operatorAnswer{desk.Status{Epoch: 2, Height: 9, LagMilliseconds: 40}, node.Summary{View: first + 3}})
+	if cells["EPOCH"] != "2" || cells["VIEW"] != "3" || cells["LAG"] != "40 ms" {
+		t.Errorf("the row is %v", cells)
+	}
+}
+
+func TestStatusBeforeTheFirstBlockGivesNoLagAndTheWholeReason(t *testing.T) {
+	reason := strings.Repeat("It waits. ", 30) + "Do this."
+	cells := statusCells(t, enterNetwork(t).Genesis, operatorAnswer{Status: desk.Status{LagMilliseconds: time.Now().UnixMilli(), Reason: reason}})
+	if cells["LAG"] != "-" || !strings.Contains(cells["NOTES"], reason) {
+		t.Errorf("the row is %v", cells)
 	}
 }
 

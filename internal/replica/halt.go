@@ -44,7 +44,7 @@ func (r *Replica) noteHalt(status consensus.Status) {
 		r.awaitFirstBlock(slog.LevelWarn, keyNotNew)
 	case status.Awaited != nil:
 		r.awaitFirstBlock(slog.LevelInfo, fmt.Sprintf(
-			"waiting for operators %v: it has no history, and a new one begins only once every operator has answered that it has none and that its key is new", status.Awaited))
+			"waiting for operators %v: a new network begins only once every operator is up, with no history and a new key", status.Awaited))
 	}
 	h.deadlock = deadlock
 }

@@ -122,7 +122,7 @@ func (r *Replica) CheckChange(change *protocol.Change) error {
 		return protocol.Errorf(protocol.CodeUnsupportedVersion, "%v", err)
 	}
 	if change.Edition != 0 && !r.execution.mayChangeRules() {
-		return protocol.Errorf(protocol.CodeBehind, "new rules cannot begin while transactions that count by reference may be pending or unexpired; try again in a few minutes")
+		return protocol.Errorf(protocol.CodeBehind, "new rules cannot begin while transactions from before the upgrade may be pending or unexpired; try again in a few minutes")
 	}
 	return nil
 }
