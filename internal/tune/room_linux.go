@@ -85,10 +85,16 @@ func (r *room) touch(took time.Duration) {
 	r.touched += faultStep
 }
 
+// tradingShare takes the time spent touching out of the share of the cores that the process used over a span.
+// After a slow step that span is many ticks.
+func tradingShare(share float64, spent, span time.Duration, cores int) float64 {
+	return share - spent.Seconds()/max(span, roomTick).Seconds()/float64(cores)
+}
+
 // timeToTouch returns how much of the next tick may go to touching memory: what leaves a quarter of the
-// cores idle, or else a twentieth of them. In the last tick the process used a share of them, and spent so long touching.
-func timeToTouch(share float64, spent time.Duration, cores int) time.Duration {
+// cores idle beside trading's share, or else a twentieth of them.
+func timeToTouch(share float64, cores int) time.Duration {
 	all := roomTick * time.Duration(cores)
-	spare := time.Duration((0.75-share)*float64(all)) + spent
+	spare := time.Duration((0.75 - share) * float64(all))
 	return min(max(spare, all/20), roomTick)
 }

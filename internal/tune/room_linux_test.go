@@ -38,9 +38,15 @@ func TestTouchingMemoryTakesOnlyWhatTradingLeaves(t *testing.T) {
 		cores       int
 		spent, want time.Duration
 	}{{1, 1, 0, 5 * ms / 2}, {0.25, 1, 0, 25 * ms}, {0.75, 1, 25 * ms, 25 * ms}, {0.5, 8, 0, 50 * ms}, {1, 8, 20 * ms, 20 * ms}} {
-		if got := timeToTouch(c.share, c.spent, c.cores); got != c.want {
+		if got := timeToTouch(tradingShare(c.share, c.spent, roomTick, c.cores), c.cores); got != c.want {
 			t.Errorf("%+v: it may take %v of a tick", c, got)
 		}
+	}
+}
+
+func TestOneSlowTouchEarnsAFullCoreNoMoreOfThem(t *testing.T) {
+	if got := timeToTouch(tradingShare(1, 2*roomTick, 40*roomTick, 1), 1); got != roomTick/20 {
+		t.Errorf("it may take %v of a tick", got)
 	}
 }
 
