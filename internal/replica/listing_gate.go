@@ -23,6 +23,7 @@ type gate struct {
 	// enabled says that a final block's rules take bundles.
 	enabled bool
 	held    held
+	window  window
 	woken   int // held bundles, in this pass
 	// shutAt is the height of the own lane up to which forgetSuccessors has looked.
 	shutAt uint64
@@ -91,6 +92,7 @@ func (ls *listing) noteDecided(o *ledger.Ordered) {
 		}
 	}
 	g.held.openDead(o.Horizon)
+	g.window.pass(o.Watermark, ls.now.Clock)
 }
 
 // reviewHeld looks at all that waits, when bundles have been listed or decided with no word of each.
@@ -106,7 +108,10 @@ func (ls *listing) reviewHeld() {
 // stamp must be the present. One that has expired is listed too, or a chain that had fallen behind would go on expiring.
 func (ls *listing) listReady(stamp protocol.Stamp) {
 	for g := &ls.gate; g.woken < maxWoken; g.woken++ {
-		b := g.held.takeReady()
+		b := g.held.takeReady(&g.held.ready)
+		if b == nil && g.window.hasRoom() {
+			b = g.held.takeReady(&g.held.stale)
+		}
 		if b == nil {
 			return
 		}
@@ -114,7 +119,9 @@ func (ls *listing) listReady(stamp protocol.Stamp) {
 			ls.bringIn(b.run, stamp, b.source)
 		} else {
 			b.arrival.Stamp = stamp
+			before := g.window.all.listed
 			ls.place(b.arrival, ls.pool.Revive(b.run), b.source)
+			g.window.all.woken += g.window.all.listed - before
 		}
 	}
 }
@@ -122,7 +129,8 @@ func (ls *listing) listReady(stamp protocol.Stamp) {
 // endPass lists what has had its turn since the pass's arrivals.
 func (ls *listing) endPass() {
 	ls.listReady(ls.now.Clock)
-	ls.gate.woken = 0
+	ls.gate.woken, ls.gate.held.fresh = 0, ls.now.Clock-protocol.SpanOf(staleAfter)
+	ls.gate.window.mark(ls.now.Clock)
 }
 
 // makeWay reports whether a run that another lane lists is in turn, once its unlisted predecessors have been brought in.

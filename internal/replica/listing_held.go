@@ -25,10 +25,18 @@ const (
 type held struct {
 	entries  map[heldKey]bool
 	bytes    int
-	byAfter  groups[protocol.ID]             // the soonest to expire first
+	byAfter  groups[wait]                    // the soonest to expire first
 	byOwner  groups[owner]                   // the most bytes first
 	bySource map[owner]*groups[*pool.Source] // likewise
-	ready    fifo.Queue[protocol.ID]         // the keys in byAfter that have been opened
+	// These are the keys in byAfter that have been opened. One is stale if a client's bundle has waited for it since before fresh.
+	ready, stale fifo.Queue[wait]
+	fresh        protocol.Stamp
+}
+
+// wait is what bundles wait for. Those on a peer's word wait apart from clients', since they need no room in the window.
+type wait struct {
+	id     protocol.ID
+	onWord bool
 }
 
 // owner is a lane, or the address of some connections.
@@ -44,7 +52,7 @@ type heldKey struct {
 
 type heldBundle struct {
 	heldKey
-	after   protocol.ID
+	after   wait
 	run     *pool.Run
 	arrival *Arrival // nil if it is held on a peer's word
 
@@ -69,8 +77,8 @@ func (h *held) add(run *pool.Run, source *pool.Source, arrival *Arrival) bool {
 	if h.entries == nil {
 		h.entries, h.bySource = map[heldKey]bool{}, map[owner]*groups[*pool.Source]{}
 	}
-	b := &heldBundle{heldKey: key, run: run, arrival: arrival}
-	b.after, _ = run.Txs[0].After()
+	b := &heldBundle{heldKey: key, after: wait{onWord: arrival == nil}, run: run, arrival: arrival}
+	b.after.id, _ = run.Txs[0].After()
 	h.entries[key], h.bytes = true, h.bytes+b.bytes()
 	sources := h.bySource[b.owner()]
 	if sources == nil {
@@ -79,7 +87,7 @@ func (h *held) add(run *pool.Run, source *pool.Source, arrival *Arrival) bool {
 	}
 	waiters, owned, sent := h.byAfter.of(b.after), h.byOwner.of(b.owner()), sources.of(source)
 	b.inAfter, b.inOwner, b.inSource = waiters.PushBack(b), owned.PushBack(b), sent.PushBack(b)
-	h.byAfter.setRank(waiters, int64(b.after.UnitExpiry()))
+	h.byAfter.setRank(waiters, int64(b.after.id.UnitExpiry()))
 	h.byOwner.setRank(owned, owned.rank-int64(b.bytes()))
 	sources.setRank(sent, sent.rank-int64(b.bytes()))
 	return true
@@ -111,26 +119,34 @@ func (h *held) takeExcess() *heldBundle {
 
 // open gives their turn to the bundles that wait for an ID.
 func (h *held) open(id protocol.ID) {
-	if waiters := h.byAfter.all[id]; waiters != nil && waiters.rank != opened {
-		h.byAfter.setRank(waiters, opened)
-		h.ready.Push(id)
+	for _, onWord := range []bool{true, false} {
+		waiters := h.byAfter.all[wait{id, onWord}]
+		if waiters == nil || waiters.rank == opened {
+			continue
+		}
+		if h.byAfter.setRank(waiters, opened); onWord || waiters.Front().Value.(*heldBundle).arrival.Stamp >= h.fresh {
+			h.ready.Push(waiters.key)
+		} else {
+			h.stale.Push(waiters.key)
+		}
 	}
 }
 
 // openDead is open for every ID that expires below a horizon.
 func (h *held) openDead(horizon protocol.Stamp) {
 	for len(h.byAfter.ranking) > 0 && h.byAfter.ranking[0].rank < int64(horizon) {
-		h.open(h.byAfter.ranking[0].key)
+		h.open(h.byAfter.ranking[0].key.id)
 	}
 }
 
-// takeReady removes a bundle whose turn has come, or returns nil. It goes round the IDs, so no crowd behind one delays the others.
-func (h *held) takeReady() *heldBundle {
-	for h.ready.Len() > 0 {
-		id := h.ready.Pop()
-		if waiters := h.byAfter.all[id]; waiters != nil && waiters.rank == opened {
+// takeReady removes a bundle whose turn has come from one of its queues, or returns nil. It goes
+// round the IDs, so no crowd behind one delays the others.
+func (h *held) takeReady(ready *fifo.Queue[wait]) *heldBundle {
+	for ready.Len() > 0 {
+		key := ready.Pop()
+		if waiters := h.byAfter.all[key]; waiters != nil && waiters.rank == opened {
 			if waiters.Len() > 1 {
-				h.ready.Push(id)
+				ready.Push(key)
 			}
 			return h.remove(waiters.Front().Value.(*heldBundle))
 		}
@@ -141,7 +157,7 @@ func (h *held) takeReady() *heldBundle {
 // awaited returns the IDs that bundles wait for.
 func (h *held) awaited() (ids []protocol.ID) {
 	for _, waiters := range h.byAfter.ranking {
-		ids = append(ids, waiters.key)
+		ids = append(ids, waiters.key.id)
 	}
 	return ids
 }

@@ -1,0 +1,57 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"tidewater/internal/core/pool"
+	"tidewater/protocol"
+)
+
+// backlog has a door admit a long chain whose head is lost, and returns it with that head once it has waited.
+func (c *chainBench) backlog(wait time.Duration) (items []pool.Item) {
+	items = append(items, c.bundle("", protocol.ID{}, 10*time.Second, 1))
+	for range 100 {
+		items = append(items, c.bundle("", items[len(items)-1].ID, 10*time.Second, leastWindow/8))
+	}
+	c.send(items[1:]...)
+	c.commitFor(wait)
+	c.listing.endPass()
+	return items
+}
+
+func TestWhatWaitedBehindAHoleIsListedNoFasterThanItBecomesFinal(t *testing.T) {
+	c := newBench(t).onChain()
+	items := c.backlog(time.Second)
+	c.send(items[0])
+	for round, final := 0, 0; final < len(items); round++ {
+		for range 3 {
+			c.advance(50 * time.Millisecond)
+			c.listing.endPass()
+		}
+		if waiting := int(c.counts.Listed) - final; waiting > max(final, 9) || round == 6 {
+			t.Fatalf("after %d blocks, %d bundles are final and %d more are listed", round, final, waiting)
+		}
+		final = int(c.counts.Listed)
+		c.commit()
+	}
+}
+
+func TestAFullWindowHoldsUpNoRelayAndNoShortWait(t *testing.T) {
+	c := newBench(t).onChain()
+	c.send(c.backlog(time.Second)[0])
+	c.listing.endPass()
+	before, relayed, brief := int(c.counts.Listed), c.chain("AB"), c.backlog(0)
+	c.send(relayed[1], brief[0])
+	c.advance(time.Second)
+	c.listing.endPass()
+	for author := 1; author <= c.Genesis.F()+1; author++ {
+		c.peerLists(author, relayed[1])
+	}
+	c.advance(time.Millisecond)
+	c.listing.moveLines()
+	c.send(relayed[0])
+	if listed := int(c.counts.Listed) - before; listed != len(brief)+len(relayed) {
+		t.Errorf("%d of %d are listed", listed, len(brief)+len(relayed))
+	}
+}
