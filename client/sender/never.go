@@ -59,7 +59,7 @@ func (s *Sender) seekProof(f *Flight, now time.Time) {
 	}
 	nodes, again, upset := len(s.links), now.Sub(q.asked) >= alarmAfter, s.upset.After(q.asked)
 	switch sign := passed || len(q.statements) > 0; {
-	case now.Sub(q.asked) < 2*protocol.Heartbeat, now.Sub(q.asked) < blindWait<<min(q.rounds, 2) && s.shedding(now):
+	case now.Sub(q.asked) < 2*protocol.Heartbeat, now.Sub(q.asked) < 2*blindWait<<min(q.rounds, 1) && s.shedding(now):
 		return // the answers may be on their way
 	case passed && q.asked.IsZero() && s.shedding(now):
 		nodes = s.Vouchers()

@@ -119,3 +119,18 @@ func TestLateProofsAreAskedForEverMoreSlowlyInAnOverload(t *testing.T) {
 		t.Errorf("it asked %d times", v.asked)
 	}
 }
+
+// In an overload the horizon trails by seconds, and a crowd's statements wait for the slow heartbeat.
+func TestAnOverloadedNetworkGetsTimeToSignBeforeMoreNodesAreAsked(t *testing.T) {
+	v := newVenue(t, 5, near)
+	v.advising, v.judge = true, shedAll
+	v.run(time.Second, 0)
+	v.place(1)
+	for range (DefaultLifetime + 3500*time.Millisecond) / step {
+		v.frozen, v.view.time = v.began, protocol.StampOf(v.now)
+		v.run(step, 0)
+	}
+	if v.asked != v.Vouchers() {
+		t.Errorf("it asked %d times", v.asked)
+	}
+}
