@@ -19,9 +19,15 @@ func (b Bundle) Accounts() iter.Seq[PublicKey] {
 }
 
 // CountCalls adds the calls of each account to counts, which has an element for each, in the order of Accounts.
+// Only the header need be validated. It stops at a malformed call.
 func (b Bundle) CountCalls(counts []uint16) {
-	for packed := b.packedCalls(); len(packed) > 0; packed = packed[CallOverhead+binary.BigEndian.Uint32(packed[callLength:]):] {
-		counts[binary.BigEndian.Uint16(packed[callAccount:])]++
+	for packed := b.packedCalls(); len(packed) >= CallOverhead; {
+		account, end := int(binary.BigEndian.Uint16(packed[callAccount:])), CallOverhead+int64(binary.BigEndian.Uint32(packed[callLength:]))
+		if account >= len(counts) || end > int64(len(packed)) {
+			return
+		}
+		counts[account]++
+		packed = packed[end:]
 	}
 }
 

@@ -18,6 +18,9 @@ func FuzzBundle(f *testing.F) {
 		f.Add([]byte(c.Bytes))
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
+		if b, _, err := CutBundle(input); err == nil && b.Header().Validate(g.Network()) == nil {
+			b.CountCalls(make([]uint16, b.Header().AccountCount())) // as a door does, before any other check
+		}
 		b := Bundle(input)
 		if err := g.ValidateBundle(b); err != nil {
 			if !CodeOf(err).Final() {

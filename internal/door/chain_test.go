@@ -187,7 +187,7 @@ func TestABundleThatLosesItsLotIsRefusedOnceAndLeavesNothing(t *testing.T) {
 }
 
 func lotOf(b protocol.Bundle) float32 {
-	lot, _ := admit.NewChains(1, 1).Sift(&deskapi.Sieve{Salt: 7}, 0, b, new(idOf(b)), true)
+	lot, _ := admit.NewChains(1, 1).Sift(&deskapi.Sieve{Salt: 7}, new(admit.Purse), b, new(idOf(b)), true)
 	return lot
 }
 

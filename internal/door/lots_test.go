@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"tidewater/internal/door"
 	"tidewater/internal/door/admit"
+	"tidewater/internal/door/desk"
 	"tidewater/protocol"
 )
 
@@ -204,4 +206,66 @@ func TestAnOutletThatIsBehindWritesToEachStreamOnce(t *testing.T) {
 	if r.run(); wires[0].writes != before+1 || len(heard[*protocol.Head](wires[0])) < 1500 {
 		t.Errorf("%d writes brought %d frames", wires[0].writes-before, len(wires[0].heard))
 	}
+}
+
+func TestACrowdBehindALateFeedGetsOneHeadASecond(t *testing.T) {
+	s := newShedder(t, calm)
+	var w *wire
+	watch := &protocol.Watch{IDs: []protocol.ID{idOf(s.sign(1, 1, nil))}}
+	for i := range 1100 {
+		w = s.dial(byte(i))
+		w.say(watch)
+	}
+	s.pass(time.Second)
+	before := len(heard[*protocol.Head](w))
+	s.pass(3 * time.Second)
+	w.say(new(protocol.Watch)) // a probe, whose answer must not promise a quick heartbeat
+	s.run()
+	if heads := heard[*protocol.Head](w)[before:]; len(heads) != 3+1 || !heads[3].Slow {
+		t.Errorf("in 3 s it got %v", heads)
+	}
+}
+
+func TestACrowdThatIsShedGetsItsStatementsWithItsRefusals(t *testing.T) {
+	n := &notary{remembers: true}
+	n.rig = newRig(t, func(outer *door.Config, c *desk.Config) {
+		halving(outer, c)
+		n.rig, c.Backend = c.Backend.(*rig), n
+	})
+	for i := range 1100 {
+		n.dial(byte(i))
+	}
+	n.wait(time.Second)
+	w := n.dialNever(1)
+	before := w.writes
+	for nonce := range uint64(16) {
+		b, id := n.expiring(nonce, -time.Second)
+		n.horizon = n.clock()
+		w.send(b.Bundle())
+		w.say(&protocol.Watch{IDs: []protocol.ID{id}})
+		n.wait(protocol.Heartbeat)
+	}
+	n.wait(time.Second)
+	if w.expectDenied(16); w.writes-before > 6 {
+		t.Errorf("in 5 s it got %d writes", w.writes-before)
+	}
+}
+
+func TestAStrangersCallMakesNoHoleInAChainThatHasWon(t *testing.T) {
+	s := newShedder(t, calm)
+	w, _ := s.maker()
+	s.level.Rest = 0.01
+	s.pass(2 * protocol.Heartbeat)
+	last := s.sign(1, 10, nil)
+	for lotOf(last) > 0.5 {
+		last = s.sign(1, 10, nil)
+	}
+	bundles := []protocol.Bundle{last}
+	for account := range uint64(20) {
+		stranger := s.sign(2+account, 1, last)
+		last = s.sign(1, 10, stranger)
+		bundles = append(bundles, stranger, last)
+	}
+	w.send(bundles...)
+	s.expectTaken(bundles...)
 }

@@ -65,6 +65,7 @@ type outlet struct {
 	frames    [][]byte // for the next write
 	refused   []*Stream
 	heldBytes int
+	slow      bool // the last beat was
 }
 
 func newOutlet(d *Door) *outlet {
@@ -238,6 +239,7 @@ func (o *outlet) flush() {
 				o.tellMoved()
 				continue
 			} else if l.all {
+				o.slow = l.slow
 				o.beatIdlers(l.beat)
 				o.beatRefused(func(s *Stream) bool { return !l.slow || slowTurn(s.id, l.beat) })
 				continue
@@ -271,9 +273,12 @@ func (o *outlet) carryOut(s *Stream, l *letter) {
 			o.queue(s, l.certificate)
 		}
 	}
-	if len(l.frame) > 0 && protocol.FrameKind(l.frame[0]) == protocol.KindRefusals {
+	switch {
+	case len(l.frame) == 0:
+	case protocol.FrameKind(l.frame[0]) == protocol.KindRefusals:
 		o.refuse(s, l.frame)
-	} else if len(l.frame) > 0 {
+	case protocol.FrameKind(l.frame[0]) == protocol.KindNever && o.slow && o.hold(s, l.frame):
+	default:
 		o.queue(s, l.frame)
 	}
 	if l.mark {
@@ -297,10 +302,7 @@ const worthAWrite = 4 << 10
 func (o *outlet) refuse(s *Stream, frame []byte) {
 	code := protocol.Code(frame[len(frame)-1]) // of the last item
 	load := code == protocol.CodeBusy || code == protocol.CodeRateLimited || code == protocol.CodeBehind
-	if load && s.told.refused && s.told.heldBytes+len(frame) < worthAWrite && o.heldBytes < maxPosted {
-		s.told.heldBytes += len(frame)
-		// Spent does not wait for what is held, so a link may use the frame's room again.
-		s.told.held, o.heldBytes = append(s.told.held, slices.Clone(frame)), o.heldBytes+len(frame)+letterBytes
+	if load && o.hold(s, frame) {
 		return
 	}
 	if load && !s.told.refused {
@@ -310,6 +312,17 @@ func (o *outlet) refuse(s *Stream, frame []byte) {
 		o.explain(s)
 	}
 	o.queue(s, frame)
+}
+
+// hold keeps a frame for the next write to a stream that is being refused, if there is room.
+func (o *outlet) hold(s *Stream, frame []byte) bool {
+	if !s.told.refused || s.told.heldBytes+len(frame) >= worthAWrite || o.heldBytes >= maxPosted {
+		return false
+	}
+	s.told.heldBytes += len(frame)
+	// Spent does not wait for what is held, so a link may use the frame's room again.
+	s.told.held, o.heldBytes = append(s.told.held, slices.Clone(frame)), o.heldBytes+len(frame)+letterBytes
+	return true
 }
 
 // beatRefused sends what is held for the streams that are due. One that had nothing held gets its next refusal at once.
@@ -349,7 +362,7 @@ func (o *outlet) release(s *Stream) {
 // a client that its frames get through, and one that has none moves to another door.
 func (o *outlet) answerProbe(s *Stream) {
 	if !s.session.state.Load().cutOff(o.door.config.Now()) {
-		o.queueHead(s, false)
+		o.queueHead(s, o.slow)
 		return
 	}
 	s.told.probing = true

@@ -150,7 +150,10 @@ func (s *session) Deliver(delivery *deskapi.Delivery) {
 func (s *session) beat(waiting []deskapi.Stream) {
 	d, beat, now := s.door, s.beats.Add(1), s.door.config.Now()
 	// A write costs about as much as an admission, and in an overload a whole crowd waits or is refused.
-	slow := s.state.Load().advice > 0 && d.open.Load() > crowdedStreams
+	// So it does behind a late feed, which its Heads would make later.
+	state := s.state.Load()
+	late := (state.head.Clock - state.head.Time).Duration() > protocol.SlowHeartbeat-protocol.Heartbeat
+	slow := state.advice > 0 && d.open.Load() > crowdedStreams || late && len(waiting) > crowdedStreams
 	hearers := d.batches.busyStreams(now)
 	busy := len(hearers)
 	for _, stream := range waiting {

@@ -2,12 +2,13 @@ package admit
 
 import (
 	"encoding/binary"
-	"math"
 	"math/bits"
 	"sync"
+	"time"
 
 	"tidewater/internal/door/deskapi"
 	"tidewater/protocol"
+	"tidewater/protocol/advice"
 )
 
 // All that follows a hole in a chain of bundles is stuck until the hole is sent again or has expired. So a chain stands or
@@ -19,13 +20,13 @@ const (
 	meanTurn = 16 * protocol.Second
 	// Its rates and its chance are averaged over about chainSpan of its expiries. That keeps
 	// within a factor of chainBand of the level, and rides out the ripples, each of which would cost it seconds.
-	chainSpan = protocol.Second
+	chainSpan = time.Second
 	chainBand = 1.2
-	// A chain is a flood if it sends floodTimes what is usual for its accounts.
-	floodTimes = 16
+	// Its usual part is averaged over at least steadyCalls. A light chain would otherwise lose whenever a stranger's call came.
+	steadyCalls = 32
 )
 
-// Chains is what a door remembers of the chains that it reads, in 40 bytes each. It is safe for concurrent use.
+// Chains is what a door remembers of the chains that it reads, in 48 bytes each. It is safe for concurrent use.
 type Chains struct {
 	secret uint64
 	mu     sync.Mutex
@@ -38,9 +39,12 @@ type tip struct {
 	key   uint64
 	root  uint64 // what it draws its lot by
 	visit uint32
-	// These are kept only in an overload. rate is its calls a second, and usual how many of those are within usual rates.
-	rate, usual, chance float32
-	lost                bool
+	// rate is its calls a second. It sent history calls within usual rates in its last age seconds of being served.
+	rate, history, age float32
+	// These are kept only in an overload. part is how much was usual of its last calls, which number seen.
+	part, seen, chance float32
+	// lost is of the last bundle. A chain that is broke has outspent its Purse, and loses until it draws again.
+	lost, broke bool
 }
 
 // NewChains remembers up to so many, which is a power of two. The one that was seen longest ago gives way.
@@ -50,24 +54,30 @@ func NewChains(tips int, secret uint64) *Chains {
 
 // Sift is the package's Sift for a bundle, which it notes as the last of its chain. It reads only the header and
 // the accounts, and unless the door is pressed it passes all. What one stream sends changes no other's answer.
-func (c *Chains) Sift(sieve *deskapi.Sieve, stream deskapi.Stream, bundle protocol.Bundle, id *protocol.ID, pressed bool) (lot, mesh float32) {
+func (c *Chains) Sift(sieve *deskapi.Sieve, purse *Purse, bundle protocol.Bundle, id *protocol.ID, pressed bool) (lot, mesh float32) {
 	header := bundle.Header()
 	after, linked := header.After()
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	chain, known, gap := tip{}, false, id.UnitExpiry()-after.UnitExpiry()
+	chain, known, gap := tip{}, false, protocol.Stamp(0)
 	if linked {
-		chain, known = c.take(c.keyOf(stream, &after))
+		chain, known = c.take(c.keyOf(purse.Stream, &after))
+	}
+	if known {
+		gap = min(id.UnitExpiry()-after.UnitExpiry(), meanTurn)
 	}
 	if !known || mix(sieve.Salt, 0, id)%uint64(meanTurn) < uint64(gap) {
-		chain.root = rootOf(id)
+		chain.root, chain.broke = rootOf(id), false
 	}
-	part, spared, key := float32(1), !pressed, c.keyOf(stream, id)
+	part, spared, key := float32(1), !pressed, c.keyOf(purse.Stream, id)
 	if pressed {
 		part, spared = usualOf(sieve, accountsOf(bundle))
+	} else {
+		purse.credit, purse.usual = 0, 0
 	}
-	if spared {
-		c.put(key, tip{root: chain.root})
+	calls := float32(header.CallCount())
+	if part = chain.count(calls, part, gap); spared {
+		c.put(key, tip{root: chain.root, rate: chain.rate, history: chain.history, age: chain.age})
 		return 0, 1
 	}
 	// A chain that is sent again from a hole begins there. Each such try draws anew, as a new chain would.
@@ -77,28 +87,42 @@ func (c *Chains) Sift(sieve *deskapi.Sieve, stream deskapi.Stream, bundle protoc
 			chain.root = last.root + 1
 		}
 	}
-	lot, mesh = drawRoot(sieve.Salt, chain.root), chain.follow(sieve, float32(header.CallCount()), part, gap)
+	lot, mesh = drawRoot(sieve.Salt, chain.root), chain.follow(sieve, calls, part, gap)
+	if purse.earn(calls, part, mesh); lot < mesh && mesh < 1.0/doorError {
+		if chain.broke = chain.broke || !purse.pay(calls); chain.broke {
+			lot = 1
+		}
+	}
 	if chain.lost = lot >= mesh; chain.lost && !known {
 		c.put(tries, chain)
 	}
 	c.put(key, chain)
-	// Anyone can find a winning chain by trying. So one that is far over its usual rates must win for each bundle too.
-	if known && chain.rate > floodTimes*(chain.usual+1) {
-		lot = max(lot, drawRoot(sieve.Salt, ^rootOf(id))/doorError)
-	}
 	return lot, mesh
 }
 
-// follow adds a bundle to the rates, and returns the chain's chance.
-func (t *tip) follow(sieve *deskapi.Sieve, calls, usualPart float32, gap protocol.Stamp) float32 {
-	kept := float32(math.Exp(-float64(gap) / float64(chainSpan)))
-	// The desk sees nothing of a chain that has lost, and so would soon take all of it for usual.
-	if t.rate = t.rate*kept + calls; !t.lost {
-		t.usual = t.usual*kept + calls*usualPart
+// kept returns how much a mean over a span remembers after a gap.
+func kept(gap protocol.Stamp, span time.Duration) float32 {
+	return float32(span) / (float32(span) + float32(gap.Duration()))
+}
+
+// count adds a bundle to the rates, and returns its usual part. The desk sees nothing of a chain that has lost,
+// and so soon takes all of it for usual. Its own history then says better, and the same at every door.
+func (t *tip) count(calls, usualPart float32, gap protocol.Stamp) float32 {
+	if t.rate = t.rate*kept(gap, chainSpan) + calls; t.lost {
+		return min(usualPart, (lightRate+t.history/max(t.age, 1))/t.rate)
 	}
-	chance := meshFor(sieve, min((1+margin)*t.usual/t.rate, 1))
+	left := kept(gap, advice.Memory)
+	t.history, t.age = t.history*left+calls*usualPart, (t.age+float32(gap.Duration().Seconds()))*left
+	return usualPart
+}
+
+// follow returns the chain's chance as of a bundle.
+func (t *tip) follow(sieve *deskapi.Sieve, calls, usualPart float32, gap protocol.Stamp) float32 {
+	t.seen = min(t.seen, max(t.rate, steadyCalls)) + calls
+	t.part += (usualPart - t.part) * calls / t.seen
+	chance := meshFor(sieve, min((1+margin)*t.part, 1))
 	if chance < 1 && t.chance > 0 {
-		chance = min(max(chance+(t.chance-chance)*kept, chance/chainBand), chance*chainBand)
+		chance = min(max(chance+(t.chance-chance)*kept(gap, chainSpan), chance/chainBand), chance*chainBand)
 	}
 	t.chance = chance
 	return chance

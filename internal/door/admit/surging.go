@@ -26,7 +26,10 @@ type surging struct {
 	began, last time.Duration // of the overload, and of the last update
 }
 
-func surges(rate, usual float32) bool { return usual > 0 && rate > max(usual, lightRate) }
+// surges is also true of a stranger whom the filter lets through, or a flood would seek one out.
+func (f filter) surges(hash uint64, rate, usual float32) bool {
+	return rate > max(usual, lightRate) && (usual > 0 || !f.absent() && f.has(hash))
+}
 
 // steady returns the rate to judge an account by, given that of the last second.
 func (s *surging) steady(hash uint64, rate float32) float32 {
@@ -62,7 +65,7 @@ func (s *surging) update(now time.Duration, old filter, a *accounts) filter {
 			a.refresh(one.hash)
 			t := a.find(one.hash)
 			rate, usual := t.offered*a.sending.perUnit, a.usual(t)
-			if !surges(rate, usual) {
+			if !old.surges(one.hash, rate, usual) {
 				*one = surge{}
 				continue
 			}
