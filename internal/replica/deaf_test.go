@@ -141,21 +141,43 @@ func BenchmarkLate(b *testing.B) {
 		{name: "trailing", trailing: true}, {name: "trailing-deaf", late: never, behind: time.Second, trailing: true},
 	} {
 		b.Run(c.name, func(b *testing.B) {
-			d, source := newDeaf(b, 1270), &pool.Source{Credit: maxCredit}
-			d.makers, d.listing.gate.enabled, d.finalRules.Bundles, d.listing.own.lonely = &makers{key: keyOf(0)}, true, true, 0
+			d := newBurst(b, c.late, c.trailing)
 			d.execution.joining.restoring = c.trailing
 			d.forecast.behind.Store(c.trailing)
-			d.door = func() (frames []Frame) {
-				if tick := len(d.ticks) - 1 - int(c.late/deafTick); tick >= 0 {
-					for _, run := range d.ticks[tick] {
-						item := pool.VerifiedBundle(run.Txs[0].Body.Bundle())
-						frames = append(frames, Frame{Source: source, Items: []pool.Item{item}, Refused: []bool{c.trailing}})
-					}
-				}
-				return frames
-			}
 			d.measure(b, c.behind)
 		})
+	}
+}
+
+// newBurst plays 127,000 bundles a second.
+func newBurst(t testing.TB, late time.Duration, refused bool) *deaf {
+	d, source := newDeaf(t, 1270), &pool.Source{Credit: maxCredit}
+	d.makers, d.listing.gate.enabled, d.finalRules.Bundles, d.listing.own.lonely = &makers{key: keyOf(0)}, true, true, 0
+	d.door = func() (frames []Frame) {
+		if tick := len(d.ticks) - 1 - int(late/deafTick); tick >= 0 {
+			for _, run := range d.ticks[tick] {
+				item := pool.VerifiedBundle(run.Txs[0].Body.Bundle())
+				frames = append(frames, Frame{Source: source, Items: []pool.Item{item}, Refused: []bool{refused}})
+			}
+		}
+		return frames
+	}
+	return d
+}
+
+// BenchmarkStart times a start on the log of five seconds of a burst.
+func BenchmarkStart(b *testing.B) {
+	d := newBurst(b, 0, false)
+	for range 5 * time.Second / deafTick {
+		d.step(0)
+		_, err := d.Log.Sync()
+		must(b, err)
+	}
+	for config := d.Config; b.Loop(); {
+		config.Env, config.Workers = new(outbox), 1
+		r, err := Open(config)
+		must(b, err)
+		r.Start()
 	}
 }
 

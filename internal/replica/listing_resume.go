@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"slices"
 
 	"tidewater/internal/core/consensus"
@@ -48,13 +49,28 @@ func (ls *listing) resume(base *consensus.Block, wasPending []*pool.Tx) {
 			pending[tx.Ref] = true
 		}
 	}
-	unlisted := func(tx *pool.Tx) bool { return !tx.Listed && pending[tx.Ref] }
-	for s := range ls.lanes.All() {
+	var verdicts pool.Memo[bool] // so that only one lane's entry costs a lookup
+	stillOpen := func(e lane.Entry) bool {
+		open, known := verdicts.Get(e.Number)
+		if !known {
+			open = slices.ContainsFunc(e.Run.Txs, func(tx *pool.Tx) bool { return !tx.Listed && pending[tx.Ref] })
+			verdicts.Put(e.Number, open)
+		}
+		return open
+	}
+	var open []lane.Entry
+	// Segments of one time list the same runs, which are then in the cache.
+	for _, s := range slices.SortedStableFunc(ls.lanes.All(), func(a, b *lane.Segment) int { return cmp.Compare(a.Frontier, b.Frontier) }) {
 		// Of what the checkpoint's cut took, all that is not pending is done with.
 		beyond := s.Height > base.Cut[s.Lane].Height
-		ls.noteEntries(s.Lane, slices.DeleteFunc(slices.Clone(s.Entries), func(e lane.Entry) bool {
-			return s.Lane == ls.Self || e.Run.Listed() || !beyond && !slices.ContainsFunc(e.Run.Txs, unlisted)
-		}))
+		open = slices.DeleteFunc(append(open[:0], s.Entries...), func(e lane.Entry) bool {
+			return s.Lane == ls.Self || !beyond && !stillOpen(e) || e.Run.Listed()
+		})
+		if len(open) == len(s.Entries) {
+			ls.noteEntries(s.Lane, s.Entries)
+		} else {
+			ls.noteEntries(s.Lane, slices.Clone(open))
+		}
 	}
 	ls.precheck(own)
 }

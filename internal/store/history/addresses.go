@@ -25,7 +25,9 @@ type stretch struct {
 
 type addressedRun struct {
 	loc wal.Loc
-	run *pool.Run
+	// oldest is where a scan must start to rebuild this record. The run's own is that of its latest.
+	oldest wal.Loc
+	run    *pool.Run
 }
 
 func stepOf(loc wal.Loc) int { return int(loc / stepBytes & (stretchSteps - 1)) }
@@ -39,16 +41,16 @@ func (s *stretch) seek(loc wal.Loc) (i int, found bool) {
 	return i, false
 }
 
-func (t runsByAddress) get(loc wal.Loc) *pool.Run {
+func (t runsByAddress) get(loc wal.Loc) addressedRun {
 	if s := t[loc/stretchBytes]; s != nil {
 		if i, found := s.seek(loc); found {
-			return s.runs[i].run
+			return s.runs[i]
 		}
 	}
-	return nil
+	return addressedRun{}
 }
 
-func (t runsByAddress) set(loc wal.Loc, run *pool.Run) {
+func (t runsByAddress) set(loc, oldest wal.Loc, run *pool.Run) {
 	s := t[loc/stretchBytes]
 	if s == nil {
 		s = new(stretch)
@@ -56,10 +58,10 @@ func (t runsByAddress) set(loc wal.Loc, run *pool.Run) {
 	}
 	i, found := s.seek(loc)
 	if found {
-		s.runs[i].run = run
+		s.runs[i] = addressedRun{loc, oldest, run}
 		return
 	}
-	s.runs = slices.Insert(s.runs, i, addressedRun{loc, run})
+	s.runs = slices.Insert(s.runs, i, addressedRun{loc, oldest, run})
 	for step := stepOf(loc) + 1; step < stretchSteps; step++ {
 		s.before[step]++
 	}

@@ -16,14 +16,14 @@ func TestRunsByAddressAgreeWithAMap(t *testing.T) {
 	for range 10 {
 		for range 2000 {
 			loc, run := wal.Loc(random.IntN(end)), new(pool.Run)
-			table.set(loc, run)
+			table.set(loc, loc, run)
 			model[loc] = run
 		}
 		mark := wal.Loc(random.IntN(end))
 		table.forgetBelow(mark)
 		maps.DeleteFunc(model, func(loc wal.Loc, _ *pool.Run) bool { return loc < mark })
 		for loc := range wal.Loc(end + stretchBytes) {
-			if table.get(loc) != model[loc] {
+			if table.get(loc).run != model[loc] {
 				t.Fatalf("they differ at %d, with a mark at %d", loc, mark)
 			}
 		}

@@ -2,8 +2,10 @@ package history
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
+	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/core/pool/pooltest"
 	"tidewater/protocol"
@@ -39,5 +41,37 @@ func TestAScanKeepsABundlesBodyWithItsPlaceWhenTwoCopiesDifferInSignature(t *tes
 	s.must(s.log.ReadAt(stored, tx.Loc))
 	if !bytes.Equal(tx.Body, stored) {
 		t.Error("the body is one copy, and its place that of the other")
+	}
+}
+
+func TestASegmentKeepsWhatItsRunBorrowsThoughTheRunIsLoggedAgainWhole(t *testing.T) {
+	s := newStory(t)
+	items := s.items(3)
+	first := s.seal(items[:2])
+	s.Segment(first, true)
+	second := s.seal(items)
+	s.Run(second.Entries[0].Run)
+	s.Run(pool.Draft(items...))
+	s.Segment(second, true)
+	s.sync()
+	if read, bodies := s.scan(0)[1], first.Entries[0].Run.Loc(); read.Oldest != bodies {
+		t.Errorf("it needs the log from %d, and has bodies at %d", read.Oldest, bodies)
+	}
+}
+
+func TestAScanThatHurriesGivesSegmentsAndCheckpointsInTheirOrder(t *testing.T) {
+	s := newStory(t)
+	var want, got []uint64
+	for i := range 20 {
+		segment, _ := s.block(true, i%7 == 6)
+		if want = append(want, segment.Height); i%7 == 6 {
+			want = append(want, s.last.Height)
+		}
+	}
+	scanner := Scanner{Genesis: s.g, Resolve: pool.New().Adopt, Hurry: true,
+		Checkpoint: func(c *Checkpoint) { got = append(got, c.Block.Height) },
+		Segment:    func(segment *lane.Segment) { got = append(got, segment.Height) }}
+	if s.must(scanner.Scan(s.log, 0)); !slices.Equal(got, want) {
+		t.Errorf("the heights are %v, want %v", got, want)
 	}
 }

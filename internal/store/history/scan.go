@@ -1,11 +1,13 @@
 package history
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
 
+	"tidewater/internal/ahead"
 	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
@@ -18,7 +20,7 @@ type Scanner struct {
 	Genesis *protocol.Genesis
 	// Resolve takes a draft, and returns the run that stands for it.
 	Resolve func(draft *pool.Run) *pool.Run
-	// Hurry spreads the hashing over every core.
+	// Hurry spreads the hashing over every core. A call of Segment may then follow later calls of Resolve and Consensus.
 	Hurry bool
 
 	Segment    func(*lane.Segment)
@@ -32,7 +34,13 @@ type Scanner struct {
 	outline bool         // runs are left empty, and segments without entries
 	stubs   bool         // only the header of a bundle is read, which is all that segments sign
 	trusted wal.Loc      // unless zero, an outline takes the segments from here on to have their runs
+	// A scan that hurries puts segments off, and rebuilds many side by side.
+	putOff      []wal.Record
+	putOffBytes int
 }
+
+// maxPutOff is about a tenth of a second of a burst's segments, whose runs are still in the cache.
+const maxPutOff = 1 << 20
 
 // Scan reads the log from an address to its end. It leaves out segments whose
 // runs lie before that address: no mark passes the runs of one still needed.
@@ -41,7 +49,8 @@ func (s *Scanner) Scan(log *wal.Log, from wal.Loc) error {
 		s.runs = runsByAddress{}
 	}
 	if s.Hurry {
-		return log.ScanAhead(from, wal.KindRun, wal.KindFork, s.prepare)
+		err := log.ScanAhead(from, wal.KindRun, wal.KindFork, s.prepare)
+		return cmp.Or(s.rebuildPutOff(), err)
 	}
 	return log.ScanKinds(from, wal.KindRun, wal.KindFork, func(record wal.Record) error { return s.prepare(record)() })
 }
@@ -108,25 +117,58 @@ func (s *Scanner) checkpoint(record wal.Record) error {
 	return err
 }
 
+// rebuildPutOff must come before anything that depends on the segments so far, or forgets their runs.
+func (s *Scanner) rebuildPutOff() error {
+	records := s.putOff
+	s.putOff, s.putOffBytes = nil, 0
+	// The callback may change the runs, so it waits for all.
+	for _, deliver := range slices.Collect(ahead.Map(slices.Values(records), s.prepareSegment)) {
+		if err := deliver(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Scanner) prepareSegment(record wal.Record) func() error {
+	r := open(record)
+	segment := s.segment(r, record.Loc)
+	return func() error {
+		if segment != nil {
+			s.Segment(segment)
+		}
+		return unreadable(record, r.Err())
+	}
+}
+
 func (s *Scanner) visit(record wal.Record) error {
-	if record.Kind == wal.KindConsensus {
-		if s.Consensus == nil {
+	switch {
+	case record.Kind == wal.KindConsensus && s.Consensus != nil:
+		return s.Consensus(record.Data)
+	case record.Kind == wal.KindConsensus, record.Kind == wal.KindFinal && s.Final == nil:
+		return nil
+	case record.Kind == wal.KindSegment && !s.Hurry:
+		return s.prepareSegment(record)()
+	case record.Kind == wal.KindSegment:
+		if s.putOff, s.putOffBytes = append(s.putOff, record), s.putOffBytes+len(record.Data); s.putOffBytes < maxPutOff {
 			return nil
 		}
-		return s.Consensus(record.Data)
+	}
+	if len(s.putOff) > 0 {
+		if err := s.rebuildPutOff(); err != nil {
+			return err
+		}
 	}
 	if record.Kind == wal.KindCheckpoint {
 		return unreadable(record, s.checkpoint(record))
 	}
 	r := open(record)
 	switch {
-	case record.Kind == wal.KindSegment:
-		s.segment(r, record.Loc)
 	case record.Kind == wal.KindFork && s.Fork != nil:
 		if f := lane.ReadFork(r, s.Genesis); r.Err() == nil {
 			s.Fork(f)
 		}
-	case record.Kind == wal.KindFinal && s.Final != nil:
+	case record.Kind == wal.KindFinal:
 		if b, c := readFinal(r); r.Err() == nil {
 			return s.Final(b, c)
 		}
@@ -210,7 +252,7 @@ func (s *Scanner) readRun(record wal.Record) (run loggedRun, err error) {
 func (s *Scanner) run(logged loggedRun, loc wal.Loc) {
 	oldest := loc
 	for _, b := range logged.borrowed {
-		if run := s.runs.get(b.record); run != nil && s.outline {
+		if run := s.runs.get(b.record).run; run != nil && s.outline {
 			oldest = min(oldest, b.record)
 		} else if run != nil && b.place < uint64(len(run.Txs)) {
 			logged.items[b.index], oldest = run.Txs[b.place].Stub(), min(oldest, b.record)
@@ -221,7 +263,7 @@ func (s *Scanner) run(logged loggedRun, loc wal.Loc) {
 	if s.outline {
 		run := new(pool.Run)
 		run.SetRecord(loc, oldest)
-		s.runs.set(loc, run)
+		s.runs.set(loc, oldest, run)
 		return
 	}
 	if logged.items != nil {
@@ -240,14 +282,14 @@ func (s *Scanner) run(logged loggedRun, loc wal.Loc) {
 			tx.Loc, tx.Record, tx.Place = loc+wal.Loc(offset), loc, uint16(i)
 		}
 	}
-	s.runs.set(loc, run)
+	s.runs.set(loc, oldest, run)
 }
 
-func (s *Scanner) segment(r *protocol.Reader, at wal.Loc) {
+// segment changes nothing. It returns nil if a run lies before the scan.
+func (s *Scanner) segment(r *protocol.Reader, at wal.Loc) *lane.Segment {
 	h := lane.ReadHeader(r, s.Genesis)
 	if s.trusted != 0 && at >= s.trusted {
-		s.Segment(&lane.Segment{Header: h, Hash: h.Sum(), Oldest: at})
-		return
+		return &lane.Segment{Header: h, Hash: h.Sum(), Oldest: at}
 	}
 	entries := make([]lane.Entry, r.Fit(r.Uvarint(), 2, lane.MaxSegmentTxs))
 	var stamp protocol.Stamp
@@ -255,24 +297,18 @@ func (s *Scanner) segment(r *protocol.Reader, at wal.Loc) {
 	for i := range entries {
 		stamp += protocol.Stamp(r.Uvarint())
 		loc += wal.Loc(r.Varint())
-		if entries[i] = (lane.Entry{Stamp: stamp, Run: s.runs.get(loc)}); entries[i].Run == nil {
-			return
-		}
-		at = min(at, loc) // the run may have been logged again since, with its bodies, but the entry names this record
-	}
-	for i, entry := range entries {
-		lane.WarmAhead(entries, i)
-		if at = min(at, entry.Run.Oldest()); at == 0 {
-			return
+		named := s.runs.get(loc)
+		if entries[i], at = (lane.Entry{Stamp: stamp, Run: named.run}), min(at, named.oldest); named.run == nil || at == 0 {
+			return nil
 		}
 	}
 	if s.outline {
-		s.Segment(&lane.Segment{Header: h, Hash: h.Sum(), Oldest: at})
-		return
+		return &lane.Segment{Header: h, Hash: h.Sum(), Oldest: at}
 	}
 	segment, err := lane.Assemble(h, entries)
-	if r.Fail(err); r.Err() == nil {
-		segment.Oldest = at
-		s.Segment(segment)
+	if r.Fail(err); r.Err() != nil {
+		return nil
 	}
+	segment.Oldest = at
+	return segment
 }
