@@ -109,7 +109,8 @@ type Archive struct {
 
 	directories  cache[wal.Loc, *directory]
 	certificates cache[protocol.Hash, struct{}] // Those that verified.
-	verifiers    sync.Pool                      // Of *protocol.TxVerifier.
+	pieces       cache[pieceRef, *piece]
+	verifiers    sync.Pool // Of *protocol.TxVerifier.
 
 	// maintaining orders calls of Maintain, and guards the fields below.
 	maintaining sync.Mutex
@@ -182,7 +183,7 @@ func newArchive(log *wal.Log, genesis *protocol.Genesis, options Options) *Archi
 		a.tableSpan = min(a.tableSpan, wal.Loc(options.RetainBytes/8))
 	}
 	a.seed = newSeed()
-	a.directories.limit, a.certificates.limit = cmp.Or(options.CachedTables, 64), 1024
+	a.directories.limit, a.certificates.limit, a.pieces.limit = cmp.Or(options.CachedTables, 64), 1024, cachedPieces
 	a.verifiers.New = func() any { return protocol.NewTxVerifier(genesis.Network()) }
 	a.open = newTable(a.seed)
 	a.cut, a.reports = log.First(), noReports{}

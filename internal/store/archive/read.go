@@ -18,6 +18,8 @@ const (
 	FeedBytes = 1 << 20
 	// maxReadPieces bounds the records that one read visits.
 	maxReadPieces = 1024
+	// cachedPieces stay decoded, in about 16 MiB at most. After a fault clients look up whole seconds of the feed, one bundle at a time.
+	cachedPieces = 64
 )
 
 // budget is the room left in an answer. The first entry always fits.
@@ -236,7 +238,10 @@ func (a *Archive) locate(position uint64) (part, error) {
 	if !ok {
 		return part{}, a.lose(e.table, e.Range, damagef("no piece is listed for position %d", position))
 	}
-	p, err := readRecord(a.log, ref.loc, wal.KindPiece, decodePiece)
+	// The record is read every time, so that no damage is hidden.
+	p, err := readRecord(a.log, ref.loc, wal.KindPiece, func(data []byte) (*piece, error) {
+		return a.pieces.get(ref, func() (*piece, error) { return decodePiece(data) })
+	})
 	if err == nil && p.Range != ref.Range {
 		err = damagef("the piece at log address %d holds other positions than its listing says", ref.loc)
 	}

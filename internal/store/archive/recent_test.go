@@ -24,3 +24,15 @@ func TestTheRecentFeedKeepsNoFrameAlive(t *testing.T) {
 		t.Errorf("the page is in memory: %v, and its frame: %v", ok, frame.Value() != nil)
 	}
 }
+
+func TestLookupsOfNeighboursDecodeTheirPieceOnce(t *testing.T) {
+	r := newRig(t, disk.NewMemory(1), Options{})
+	b := r.next(100)
+	check(t, r.Append(pageOf(b, b.Log(r.log))))
+	first, err := r.locate(0)
+	check(t, err)
+	last, err := r.locate(99)
+	if check(t, err); first.piece != last.piece {
+		t.Error("it was decoded twice")
+	}
+}
