@@ -17,28 +17,40 @@ type reading struct {
 	opened time.Duration
 	// until is the peer's clock in the latest that it has sent on this connection, or zero.
 	until protocol.Stamp
+	moved time.Duration // when until last did
 }
 
 // noteRead takes the time in a peer's own segment or pulse.
 func (xc *exchange) noteRead(from int, at protocol.Stamp) {
 	// A peer that may not sign yet still serves its old segments.
-	if r := &xc.inbox.senders[from].reading; xc.now.InStep && (xc.now.trueClock()-at).Duration() <= xc.now.Since-r.opened {
-		r.until = max(r.until, at)
+	if r := &xc.inbox.senders[from].reading; xc.now.InStep && (xc.now.trueClock()-at).Duration() <= xc.now.Since-r.opened && at > r.until {
+		r.until, r.moved = at, xc.now.Since
 	}
+}
+
+// linkWait returns how long messages wait on the link from a peer, or zero if that is not known.
+func (xc *exchange) linkWait(from int) time.Duration {
+	until := xc.inbox.senders[from].reading.until
+	if until == 0 {
+		return 0
+	}
+	interval := max(xc.period(), xc.idlePeriod()/2) // some peers may still be idle
+	return (xc.now.trueClock() - until - interval).Duration() - xc.RoundTrip(from)/2
+}
+
+// backedUp reports whether a link is late and not silent, so that more is on its way.
+func (xc *exchange) backedUp(from int) bool {
+	return xc.now.Since-xc.inbox.senders[from].reading.moved < min(waitAgain, xc.linkWait(from)-windowSlack)
 }
 
 // unread returns how long messages wait on the links of all peers but f, so that no liar can lengthen it.
 // A silent network looks the same, so it stops at the time for which a want stands.
 func (xc *exchange) unread() time.Duration {
 	var room [protocol.MaxOperators]time.Duration
-	waits, interval := room[:0], max(xc.period(), xc.idlePeriod()/2).Duration() // some peers may still be idle
+	waits := room[:0]
 	for from := range xc.inbox.senders {
-		switch until := xc.inbox.senders[from].reading.until; {
-		case from == xc.Self:
-		case until == 0:
-			waits = append(waits, 0)
-		default:
-			waits = append(waits, (xc.now.trueClock()-until).Duration()-interval-xc.RoundTrip(from)/2)
+		if from != xc.Self {
+			waits = append(waits, xc.linkWait(from))
 		}
 	}
 	if len(waits) == 0 {

@@ -1,10 +1,12 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 	"testing"
 	"time"
 
+	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/net/fetch"
@@ -49,5 +51,31 @@ func TestARequestEndsWhereSegmentsWait(t *testing.T) {
 	first := b.exchange.inbox.queues[0].waiting[0].Height - waiting + 1
 	if q := b.exchange.inbox.beforeWaiting(lane.Request{Lane: 1, From: first, To: math.MaxUint64}); q.To != first+waiting-2 {
 		t.Errorf("it asks for %d segments, of which %d are lacking", q.To-q.From+1, waiting-1)
+	}
+}
+
+func TestNoCopyIsAskedOfWhatIsStillOnLateLinks(t *testing.T) {
+	for late, want := range map[int]bool{8: false, 4: true} {
+		b := newBench(t).ready()
+		parent, cut := make([]consensus.Tip, b.Genesis.N()), make([]consensus.Tip, b.Genesis.N())
+		b.now.Since, b.now.Clock = 5*time.Second, 100*protocol.Second
+		for range 100 {
+			b.now.Since, b.now.Clock = b.now.Since+20*time.Millisecond, b.now.Clock+20*protocol.Millisecond
+			b.lanes.SetTime(b.now.Time)
+			for from := 1; from < b.Genesis.N(); from++ {
+				frontier := b.now.Clock
+				if from <= late {
+					frontier -= 450 * protocol.Millisecond
+				}
+				b.writers[from] = cmp.Or(b.writers[from], lane.NewWriter(b.Genesis, from, keyOf(from)))
+				b.take(from, b.writers[from].Seal(frontier, make([]uint64, b.Genesis.N())).Pack([]byte{TagSegment}, nil))
+			}
+			cut[1] = consensus.Tip{Height: b.writers[1].Height() + 20, Hash: protocol.Hash{1}, Frontier: b.now.Clock}
+			b.lanes.Between(parent, cut, 2)
+			b.exchange.chaseSegments()
+		}
+		if asked := b.counts.Requested > 0; asked != want {
+			t.Errorf("with %d late links it made %d requests", late, b.counts.Requested)
+		}
 	}
 }

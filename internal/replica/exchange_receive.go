@@ -124,7 +124,7 @@ func (xc *exchange) chaseSegments() {
 	}
 	waited, late := xc.waitedFor(), 0
 	for l := range xc.Genesis.N() {
-		if waited[l] > grace || xc.inbox.senders[l].unread.Load() > 1 {
+		if waited[l] > grace || xc.inbox.senders[l].unread.Load() > 1 || xc.backedUp(l) {
 			late++
 		}
 	}
@@ -135,7 +135,7 @@ func (xc *exchange) chaseSegments() {
 			continue
 		}
 		// If most lanes are late, so is this operator, and more copies would keep it so. Liars' lanes would fall behind the rest.
-		coming := waited[l] > 0 || xc.inbox.senders[l].unread.Load() > 0 && xc.lanes.Unbroken(l)
+		coming := waited[l] > 0 || (xc.inbox.senders[l].unread.Load() > 0 || xc.backedUp(l)) && xc.lanes.Unbroken(l)
 		if coming && late > 2*xc.Genesis.F() && (xc.lanes.Supported()-xc.lanes.Frontier(l)).Duration() < waitAgain {
 			continue
 		}

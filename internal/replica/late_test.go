@@ -3,9 +3,11 @@ package replica
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"testing"
 	"time"
 
+	"tidewater/internal/core/consensus"
 	"tidewater/internal/core/lane"
 	"tidewater/internal/core/pool"
 	"tidewater/internal/net/fetch"
@@ -120,5 +122,31 @@ func TestAJoinLeavesTheLinkToTheCheckpointAndThenFetchesOnlyWhatFollowsIt(t *tes
 	b.execution.restoreJoined(&catchup.Joined{Checkpoint: b.execution.chain.base, Certificate: certificate})
 	if b.fetchAndRelay(); b.counts.Wanted != 1 || !bytes.Contains(b.sent.last, madeUp(2).Key().AppendShort(nil)) {
 		t.Errorf("%d runs were wanted, the last by %x", b.counts.Wanted, b.sent.last)
+	}
+}
+
+func TestNoCopyIsAskedOfSegmentsThatWaitBelowAFinalCut(t *testing.T) {
+	for lost, want := range []bool{false, true} {
+		b := newBench(t).ready()
+		none := make([]consensus.Tip, b.Genesis.N())
+		first, last := slices.Clone(none), slices.Clone(none)
+		for from := 1; from < b.Genesis.N(); from++ {
+			for nth, cut := range [][]consensus.Tip{first, last} {
+				message := b.sealed(from, pool.Short, madeUp(nth))
+				p := lane.ReadPacked(protocol.NewReader(message[1:]), b.Genesis)
+				if cut[from] = (consensus.Tip{Height: p.Height, Hash: p.Hash, Frontier: p.Frontier}); nth >= lost {
+					b.take(from, message)
+				}
+			}
+		}
+		b.lanes.Finalize(&consensus.Block{Cut: last})
+		for ; b.now.Since < time.Second; b.now.Since += 10 * time.Millisecond {
+			b.lanes.SetTime(b.now.Time)
+			b.lanes.Between(none, first, 1)
+			b.exchange.chaseSegments()
+		}
+		if asked := b.counts.Requested > 0; asked != want {
+			t.Errorf("with %d of each lane lost it made %d requests", lost, b.counts.Requested)
+		}
 	}
 }

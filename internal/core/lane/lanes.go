@@ -380,10 +380,17 @@ func (l *Lanes) Taken() consensus.Tip { return l.chains[l.self].final }
 // Frontier returns how far this node holds a lane, in time.
 func (l *Lanes) Frontier(lane int) protocol.Stamp { return l.chains[lane].have.Frontier }
 
-// Follows reports whether a header is the next of its lane here.
+// Follows reports whether a header is the next of its lane here. Final blocks may have passed
+// it, and it then is unless a block lacks a lower one.
 func (l *Lanes) Follows(h *Header) bool {
 	c := &l.chains[h.Lane]
-	return !c.forked() && h.Height > c.have.Height && (h.Restarts() || h.Parent == c.have.Hash)
+	switch {
+	case c.forked():
+		return false
+	case h.Height > c.have.Height:
+		return h.Restarts() || h.Parent == c.have.Hash
+	}
+	return h.Height > c.floor && len(c.at(h.Height)) == 0 && (!l.blocked(h.Lane) || h.Height <= c.fetch.needed)
 }
 
 // Unbroken reports whether nothing is held of a lane beyond a gap.
