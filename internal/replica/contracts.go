@@ -35,6 +35,8 @@ type exchangeForExecution interface {
 	wantOutput(names []pool.Name) (again time.Duration)
 	// dropWaitingBefore gives up the waiting segments that a checkpoint of that time covers.
 	dropWaitingBefore(frontier protocol.Stamp)
+	// lacksMuch reports whether a good part of a second of a burst waits for its runs.
+	lacksMuch() bool
 }
 
 // listingForExchange is told what peers list, lack and give.
@@ -103,6 +105,8 @@ type executionForExchange interface {
 	isJoining() bool
 	// fetchingCheckpoint reports whether that checkpoint still needs the links.
 	fetchingCheckpoint() bool
+	// yielding reports whether its backlog waits for its doors.
+	yielding() bool
 }
 
 // agreementForListing is the part of consensus.Machine that decides whether the lane may be signed.

@@ -43,6 +43,23 @@ func (xc *exchange) dropWaitingBefore(frontier protocol.Stamp) {
 	}
 }
 
+// lacksMuch needs f+1 senders, so that no liar's junk counts.
+func (xc *exchange) lacksMuch() bool {
+	var senders set.Set
+	for _, q := range xc.inbox.queues {
+		txs := 0
+		for _, w := range q.waiting {
+			if xc.now.Since-w.since > nearHead {
+				txs += w.Txs
+			}
+		}
+		if txs > windowTxs/4 {
+			senders.Add(q.from)
+		}
+	}
+	return senders.Len() > xc.Genesis.F()
+}
+
 // beginPass allows another maxResumed entries.
 func (xc *exchange) beginPass() { xc.inbox.resumed = 0 }
 
@@ -134,8 +151,8 @@ func (xc *exchange) chase(c *chase, from int, w *waiting) bool {
 		return false
 	case xc.superseded(from, w):
 		return true
-	case xc.execution.fetchingCheckpoint():
-		w.dropAt = 0 // the checkpoint needs the link, and will cover most of them
+	case xc.execution.fetchingCheckpoint(), xc.execution.yielding():
+		w.dropAt = 0 // the checkpoint will cover most of them, or the doors bring them
 	case w.dropAt != 0 && xc.now.Since-c.unread > w.dropAt:
 		xc.charge(from, w.Len()+w.wanted)
 		return true

@@ -21,6 +21,7 @@ type execution struct {
 
 	chain   chain
 	joining joining
+	yield   yield
 
 	// Other goroutines use these.
 	sealer    atomic.Pointer[ledger.Sealer]

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tidewater/internal/core/consensus"
+	"tidewater/internal/core/ledger"
 	"tidewater/internal/net/peer"
 	"tidewater/internal/store/archive"
 	"tidewater/internal/store/catchup"
@@ -134,9 +135,16 @@ func (ex *execution) tickJoining() {
 	if joined := j.service.Joined(); joined != nil {
 		j.searching, j.fetching = false, false
 		ex.restoreJoined(joined)
-	} else if j.fetching = j.service.Status().Vouched; j.fetching {
-		ex.lanes.PruneArrivals(ex.now.Clock - joinBuffer)
+		return
 	}
+	chosen := j.service.Status()
+	if j.fetching = chosen.Vouched; j.fetching {
+		ex.lanes.PruneArrivals(ex.now.Clock - joinBuffer)
+		ex.exchange.dropWaitingBefore(chosen.Time)
+	}
+	// The next checkpoint costs far less than the frames up to it, if the doors have missed those. But it must be on its way.
+	coming := (ex.following() || status.Behind) && ex.now.Clock-chosen.Time < ledger.CheckpointInterval+maxLag
+	j.service.AwaitNext(j.fetching && coming && ex.exchange.lacksMuch())
 }
 
 func (ex *execution) restoreJoined(joined *catchup.Joined) {

@@ -111,7 +111,7 @@ func (ls *listing) noteEntries(lister int, entries []lane.Entry) {
 // moveLines relays the runs whose turn has come.
 func (ls *listing) moveLines() {
 	q := &ls.relay.lines
-	if !q.stirred || !ls.reporting() {
+	if !q.stirred || !ls.reporting() || ls.execution.trailing() {
 		return
 	}
 	q.stirred = false
@@ -308,7 +308,7 @@ func (ls *listing) noteSupplied(run *pool.Run) {
 
 func (ls *listing) chaseRelays() {
 	q := &ls.relay
-	if q.lines.stirred = true; !ls.execution.current() && !ls.resuming() || !ls.reporting() {
+	if q.lines.stirred = true; !ls.execution.current() && !ls.resuming() || !ls.reporting() || ls.execution.trailing() {
 		return
 	}
 	for l := range ls.Genesis.N() {

@@ -150,6 +150,7 @@ type Replica struct {
 func (r *Replica) Pass(now Moment, arrivals []Arrival, events []Event) {
 	r.now = now
 	r.exchange.beginPass()
+	r.execution.beginPass()
 	r.lanes.SetTime(now.Time)
 	if r.started {
 		r.succeed()
@@ -196,7 +197,7 @@ func (r *Replica) Tick() {
 	r.view = status.View
 	r.listing.noteStale(status.Stale)
 	r.noteHalt(status)
-	r.forecast.behind.Store(r.following() && (!r.execution.current() || r.behind() != ""))
+	r.forecast.behind.Store(r.execution.isJoining() || r.following() && (!r.execution.current() || r.behind() != ""))
 	r.Author.Observe(status)
 	r.failOn(status.Err)
 }

@@ -53,6 +53,7 @@ type Status struct {
 	Joining bool
 	// Height is that of the checkpoint being fetched, or 0 if none is chosen.
 	Height uint64
+	Time   protocol.Stamp
 	// Vouched says that f+1 peers offer it. Otherwise it is certified, but only
 	// liars may hold it.
 	Vouched bool
@@ -103,6 +104,15 @@ func (s *Service) Join(now time.Duration, lowest uint64) {
 	}
 	s.join.lowest = max(s.join.lowest, lowest)
 	s.advance(now)
+}
+
+// AwaitNext says whether a join that has its checkpoint should wait for a newer one, if it has a round left.
+func (s *Service) AwaitNext(await bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.join != nil {
+		s.join.awaitsNext = await
+	}
 }
 
 // Pause says how much of the fetching of old data waits.
@@ -172,6 +182,7 @@ func (s *Service) Status() Status {
 		status.Joining, status.Wanted = true, count(j.window.wanted())
 		if j.checkpoint != nil {
 			status.Height, status.Vouched = j.checkpoint.height(), j.checkpoint.makers() > s.config.Genesis.F()
+			status.Time = j.checkpoint.certificate.Result.Time
 		}
 	}
 	return status

@@ -72,6 +72,7 @@ type join struct {
 	decoded    *ledger.Checkpoint
 	started    time.Duration // Of the round, or of the wait for one.
 	rounds     int           // Finished.
+	awaitsNext bool
 	finished   bool
 
 	verifiedMu sync.Mutex
@@ -236,7 +237,7 @@ func (j *join) review(now time.Duration, s *scheduler, best *offer, trusted bool
 	case newer && j.rounds+1 < maxRounds:
 		j.rounds++
 		j.endRound()
-	default:
+	case !j.awaitsNext || j.rounds+1 == maxRounds:
 		j.finished = true
 	}
 }

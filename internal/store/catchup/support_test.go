@@ -62,3 +62,22 @@ func TestCopiesYieldHoweverFewPositionsAreLacking(t *testing.T) {
 		t.Errorf("copies yield: %t, and the backfill of small holes: %t", s.copiesYield.Load(), s.yielding.Load())
 	}
 }
+
+func TestAJoinAwaitsTheNextCheckpointOnlyWhileItIsToldToAndHasRoundsLeft(t *testing.T) {
+	for _, rounds := range []int{1, maxRounds} {
+		w := newNetwork(t, small, 1, archive.Options{})
+		w.pass(7 * time.Second)
+		joiner, tried := w.nodes[0], map[uint64]bool{}
+		joiner.Join(w.now, 1)
+		w.run(time.Minute, func() bool {
+			if height := joiner.Status().Height; height > 0 {
+				tried[height] = true
+			}
+			joiner.AwaitNext(len(tried) <= rounds)
+			return joiner.Joined() != nil
+		})
+		if want := min(rounds+1, maxRounds); len(tried) != want {
+			t.Errorf("it fetched %d checkpoints, want %d", len(tried), want)
+		}
+	}
+}
