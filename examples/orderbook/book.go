@@ -27,10 +27,12 @@ func (o order) String() string { return fmt.Sprintf("%x/%d", o.Account[:4], o.No
 
 func (o order) is(other order) bool { return other.Account == o.Account && other.Nonce == o.Nonce }
 
-// takerDelay outlasts a broadcast round the world, so a cancel that is sent before a taker is applied before it.
+// takerDelay is longer than a broadcast takes round the world. So a cancel that
+// is sent before a taker is also applied before that taker.
 const takerDelay = 200 * time.Millisecond
 
-// action is a call that makes sense. A cancel has only its order's name.
+// action is a parsed call. In a cancel, Order has only the account and nonce of
+// the order to cancel.
 type action struct {
 	Verb  string `json:"verb"`
 	Order order  `json:"order"`
@@ -71,11 +73,11 @@ func (b *book) apply(entry protocol.Entry, call protocol.Call, events io.Writer)
 	say, o := sayer(entry, events), order{Account: call.Account, Nonce: call.Nonce}
 	switch words := strings.Fields(string(call.Payload)); {
 	case len(words) == 2 && words[0] == "cancel" && parse(words[1], &o.Nonce):
-		b.take(entry, action{words[0], o}, say) // however late it comes, its sender still wants it
+		b.take(entry, action{words[0], o}, say) // a cancel applies even after its expiry
 	case len(words) == 4 && (words[0] == "buy" || words[0] == "sell") && words[2] == "at" &&
 		parse(words[1], &o.Quantity) && parse(words[3], &o.Price) && o.Quantity > 0:
-		// What an operator reported in time is ordered however long an outage lasts, so a
-		// position does not show that an order is fresh. Its nonce stays free for a replacement.
+		// After an outage, an order can get its position long after its expiry.
+		// Ignore it then, and leave its nonce free for a replacement.
 		if entry.Time > entry.ID.UnitExpiry() {
 			say("ignored %v: it has expired", o)
 		} else if err := b.Spent.add(o.Account, o.Nonce); err != nil {
@@ -88,7 +90,8 @@ func (b *book) apply(entry protocol.Entry, call protocol.Call, events io.Writer)
 	}
 }
 
-// take executes an action at once, unless it takes liquidity. A taker cannot back out while it waits.
+// take executes an action at once, unless it takes liquidity. The cancel of a
+// waiting taker waits behind it, so that a taker cannot back out.
 func (b *book) take(entry protocol.Entry, a action, say func(string, ...any)) {
 	var waits bool
 	switch a.Verb {
@@ -129,7 +132,8 @@ func (b *book) find(o order) (*[]order, int) {
 	return &b.Asks, slices.IndexFunc(b.Asks, o.is)
 }
 
-// cancel spends the nonce of an order that has not come, since a cancel can overtake it.
+// cancel removes a resting order. A cancel can overtake its order, so if the
+// order has not come yet, cancel spends its nonce instead.
 func (b *book) cancel(o order, say func(string, ...any)) {
 	if side, i := b.find(o); i >= 0 {
 		*side = slices.Delete(*side, i, i+1)

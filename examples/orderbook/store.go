@@ -57,9 +57,9 @@ func openStore(dir string, network protocol.Hash) (_ *store, err error) {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, fmt.Errorf("the state in %s: %w", dir, err)
 	}
-	if s.Version == 1 { // which knew no nonces but those of its resting orders
+	if s.Version == 1 { // version 1 saved no spent nonces
 		for _, o := range slices.Concat(s.Book.Bids, s.Book.Asks) {
-			_ = s.Book.Spent.add(o.Account, o.Nonce) // a nonce that it refuses now, it always will
+			_ = s.Book.Spent.add(o.Account, o.Nonce) // a refused nonce is as good as spent
 		}
 		s.Version = stateVersion
 	}

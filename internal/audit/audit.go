@@ -2,10 +2,11 @@
 // reports, and checks it against the certificates.
 //
 // It trusts only the genesis. The reports may come from anyone: each block must
-// chain to a certified one, and each segment to its block. The feed supplies the
-// transactions behind the references. Every ID that the order outputs must have
-// a position. Earlier editions ordered references, and of one that the feed leaves out
-// nothing else is known, so the report lists those as unchecked.
+// chain to a certified one, and each segment to its block. The feed supplies
+// the transactions' bodies. Every ID that the order outputs must have a
+// position. Earlier editions ordered only hashes, called references. The audit
+// cannot tell why the feed leaves a reference out, so the report lists those as
+// unchecked.
 package audit
 
 import (
@@ -48,7 +49,8 @@ var ErrOutOfRange = errors.New("the reports do not cover enough")
 
 var errCovered = errors.New("the range is covered")
 
-// FirstHeight returns that of the first block in some reports, or 0 if they have none.
+// FirstHeight returns the height of the first block in reports, or 0 if there
+// is none.
 func FirstHeight(reports io.Reader, g *protocol.Genesis) (height uint64, err error) {
 	err = history.Read(reports, g, func(b history.Block) error {
 		height = b.Block.Height
@@ -70,17 +72,19 @@ type Options struct {
 	// Reports is one answer of /v1/reports, or several in order, which may overlap. The audit
 	// starts at block 1, or else after the first checkpoint.
 	Reports io.Reader
-	// Saved is the first block of Reports, if they were saved to be audited. The report then names
-	// those of their blocks, from FromHeight on, that could not be recomputed.
+	// Saved is the first block of Reports, if Reports is a saved file. The report
+	// then lists the saved blocks, from FromHeight on, that could not be
+	// recomputed.
 	Saved uint64
 	// Lead, if set, supplies the blocks below Saved, and a certified checkpoint among them to start from.
 	Lead io.Reader
 	// ToHeight, if set, must be covered, and the audit ends at the first certificate
 	// that does. Otherwise it ends at the last.
 	ToHeight uint64
-	// Resume, if set, is asked for other reports, from a height on, when those in
-	// hand fail or end before ToHeight. No source so far has given the block lacking,
-	// which is later if those before it have no certificate. Its error ends the audit.
+	// Resume, if set, supplies other reports from height on, when the current
+	// ones fail or end before ToHeight. lacking is the first block that no source
+	// has given. It is above height if the blocks between have no certificate
+	// yet. An error from Resume ends the audit.
 	Resume func(height, lacking uint64, cause error) (io.Reader, error)
 	Feed   Feed
 	// FeedSize, if set, is a size that the feed is known to have reached. A checkpoint
@@ -98,7 +102,8 @@ type Options struct {
 	FeedChecksBundles bool
 	// Explain, if set, names two ordered transactions to compare.
 	Explain *[2]protocol.Entry
-	// Tell, if set, names a call whose story is wanted. The audit ends when that does.
+	// Tell, if set, names a call whose Story is wanted. The audit ends once the
+	// story is complete.
 	Tell *protocol.ID
 	// Progress, if set, is called often.
 	Progress func(Progress)
@@ -117,9 +122,9 @@ type auditor struct {
 	report    Report
 	waiting   []history.Block
 	unchecked []claim
-	checking  errgroup.Group // the batch before those
-	// Conduct costs nearly as much as all the rest but signatures, so it is kept on a
-	// goroutine of its own, which runs these in order.
+	checking  errgroup.Group // checks the previous batch of signatures
+	// notes queues the updates to conduct. They are costly, so a separate
+	// goroutine runs them, in order.
 	notes chan func()
 
 	last      *consensus.Block // the block last read
@@ -247,8 +252,8 @@ func (a *auditor) readAhead(reports io.Reader) error {
 	return failure
 }
 
-// takeLead leaves the saved blocks to the saved reports. It starts at no uncertified
-// checkpoint, by which its source could make those fail.
+// takeLead takes the blocks before Saved. It ignores uncertified checkpoints,
+// with which a source could make the saved reports fail.
 func (a *auditor) takeLead(b history.Block) error {
 	if b.Block.Height >= a.Saved {
 		return errCovered

@@ -19,27 +19,30 @@ const grace = 2 * protocol.Second
 type Conduct struct {
 	Operator int    `json:"operator"`
 	Name     string `json:"name"`
-	// Listed counts the ordered transactions that it reported. Omitted counts those
-	// that it did not although its lane went on, and Absent those that it did not
-	// while its lane stood still.
+	// Listed counts the ordered transactions that the operator reported. The
+	// others count as Omitted if its lane was advancing, and as Absent if its
+	// lane had stopped.
 	Listed  uint64 `json:"listed"`
 	Omitted uint64 `json:"omitted"`
 	Absent  uint64 `json:"absent"`
-	// Pairs counts the neighbours in the sequence of which it reported both, and
-	// Dissents those that it reported the other way round. Minority counts the
-	// dissents that at most f operators shared, as those of liars are.
+	// Pairs counts the adjacent pairs in the sequence that the operator reported
+	// in full. Dissents counts the pairs that it reported in the opposite order.
+	// Minority counts the dissents that at most f operators shared, which is
+	// typical of liars.
 	Pairs    uint64 `json:"pairs"`
 	Dissents uint64 `json:"dissents"`
 	Minority uint64 `json:"minority"`
 	// MeanDissent and MaxDissent are the gaps between its two stamps in dissents.
 	MeanDissent Milliseconds `json:"mean_dissent_ms"`
 	MaxDissent  Milliseconds `json:"max_dissent_ms"`
-	// Earliest and Latest are the extremes of its stamps less the median stamp.
+	// Earliest and Latest are the extremes of the operator's stamp minus the
+	// median stamp.
 	Earliest Milliseconds `json:"earliest_ms"`
 	Latest   Milliseconds `json:"latest_ms"`
 	// Lonely counts its references that, at the end, at most f operators list.
 	Lonely int `json:"lonely"`
-	// OutOfTurn counts its reports of bundles that were skipped for coming before its report of the one that they follow.
+	// OutOfTurn counts the operator's reports of bundles that were skipped
+	// because it had not yet reported the predecessor.
 	OutOfTurn uint64 `json:"out_of_turn"`
 	// Forks holds the heights at which it provably signed two histories.
 	Forks []uint64 `json:"forks,omitempty"`
@@ -68,7 +71,7 @@ type sighting struct {
 	position, batch uint64
 	median          protocol.Stamp
 	shape           shape
-	predecessor     *sighting // of after, if it is recent, until this one is judged
+	predecessor     *sighting // the sighting of after, if recent; cleared once this unit is judged
 }
 
 // origin is what the inquiry needs of a unit's body. A bundle's accounts trust each other, so its first call's stands for all.
@@ -104,7 +107,7 @@ type conduct struct {
 	leavers   []Conduct
 	frontiers []protocol.Stamp
 	sightings map[protocol.Ref]*sighting
-	recent    pool.Memo[*sighting] // of each run's first unit, in front of sightings
+	recent    pool.Memo[*sighting] // caches the sighting of each run's first unit
 	placed    []*sighting          // in order of position, not yet judged
 	previous  *sighting
 	sorted    []protocol.Stamp
@@ -158,7 +161,8 @@ func (c *conduct) noteForks(forks []*lane.Fork) {
 	}
 }
 
-// noteReports records a block's stamps, but for those that the ledger skipped.
+// noteReports records the stamps of a block's reports, except those that the
+// ledger skipped.
 func (c *conduct) noteReports(lanes [][]*lane.Segment, skipped []ledger.Skip, naming ledger.Naming) {
 	if naming != c.naming {
 		c.naming = naming
@@ -180,7 +184,8 @@ func (c *conduct) noteReports(lanes [][]*lane.Segment, skipped []ledger.Skip, na
 	c.noteFew(few)
 }
 
-// noteFew first takes the cache misses of some reports together.
+// noteFew records some reports. It prefetches their sightings first, so that
+// the cache misses overlap.
 func (c *conduct) noteFew(reports []laneReport) {
 	for _, r := range reports {
 		if s, known := c.recent.Get(r.run.Number()); known {
@@ -205,7 +210,8 @@ func (c *conduct) noteFew(reports []laneReport) {
 	}
 }
 
-// noteOutput takes the origin of each unit that a block placed.
+// noteOutput records the units that a block placed, given their origins, and
+// judges those whose grace is over.
 func (c *conduct) noteOutput(sealed *ledger.Sealed, origins []origin) {
 	entries := sealed.Entries
 	for _, origin := range origins {

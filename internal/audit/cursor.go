@@ -29,7 +29,7 @@ func newCursor(ctx context.Context, feed Feed, from uint64, verifier *protocol.T
 		c.err = feed(ctx, from, func(page *protocol.Proven) error {
 			if c.verifier != nil {
 				if err := page.VerifyBundles(c.verifier); err != nil {
-					return err // no certificate vouches for those, so it is no violation
+					return err // no certificate covers bundles' signatures, so this is no violation
 				}
 			}
 			if !yield(page) {

@@ -9,8 +9,8 @@ import (
 // would sign, with one exception: it cannot hold a transaction back, because operators relay what their peers list.
 // Only a report that is later than any relay counts against an operator, and only if nothing else explains it.
 const (
-	// overdue is how long after the median stamp, and a tick, a report is later than a relay. A segment and a fetch half way
-	// round the world take 500 ms.
+	// A report that is overdue plus a tick after the median stamp is later than
+	// any relay. A segment and a fetch half way round the world take 500 ms.
 	overdue = 800 * protocol.Millisecond
 	// fetchTime is more than it takes to get a body from the nearest of 2f+1 holders.
 	fetchTime = 500 * protocol.Millisecond
@@ -19,12 +19,15 @@ const (
 	// sameTurn is how far apart a lane stamps what it lists in one go.
 	sameTurn = protocol.Millisecond / 4
 
-	// Clients can make an honest lane late by giving it more to relay than it can fetch. So a lane
-	// that had over swampedLoad to relay in a window is excused for swampedFor. Each loadBytes count as one more.
+	// Clients can make an honest lane late by giving it more to relay than it can
+	// fetch. So a lane that had over swampedLoad calls to relay in a window is
+	// excused for swampedFor. Every loadBytes of their bodies count as one more
+	// call.
 	swampedLoad = 5000
 	swampedFor  = 10 * protocol.Second
 	loadBytes   = 512
-	// Lost packets make a few relays overdue. They explain up to one in lostShare of a window's.
+	// Lost packets make a few relays overdue. They excuse up to one in lostShare
+	// of a window's relays.
 	lostShare = 10
 
 	// One incident, or a few transactions, are not enough for a verdict.
@@ -76,8 +79,10 @@ func (q *inquiry) noteDelays(s *sighting) {
 	}
 }
 
-// waited reports whether a lane may have held a bundle for its predecessor, as the rule demands. It then lists
-// the two closer together than most do, or only once the predecessor is decided. The delay is the predecessor's.
+// waited reports whether a lane may have held a bundle until its predecessor,
+// as the rule demands. Such a lane lists the two closer together than most
+// lanes do, or lists the bundle only once the predecessor is decided. That
+// delay does not count against the lane.
 func (s *sighting) waited(seat int) bool {
 	p := s.predecessor
 	if p == nil || p.median == 0 || p.stamps[seat] == order.Missing {
@@ -102,7 +107,8 @@ func (d *docket) closeWindow(end protocol.Stamp) {
 	d.now.load, d.now.slow, d.now.overdue, d.now.held = 0, 0, 0, 0
 }
 
-// verdict is empty if there is nothing to say. Of the lanes that gained, only those near the most are worth a look.
+// verdict returns the finding about the operator, or "". Gains count only if
+// they are at least a quarter of mostGained, the most of any lane.
 func (d *docket) verdict(mostGained uint64) Verdict {
 	switch sure := d.windows >= leastWindows && d.unexplained >= leastCases; {
 	case sure && d.held*2 > d.unexplained:

@@ -19,7 +19,8 @@ type Reason string
 const (
 	// SameBundle: they are calls of one bundle, in the order that their accounts signed.
 	SameBundle Reason = "same_bundle"
-	// Follows: the second's bundle comes after the first's, or after one that does, so no report that had it ahead counted.
+	// Follows: the second's bundle follows the first's in a chain, so no report
+	// that had the second ahead counted.
 	Follows Reason = "follows"
 	// Blocked: at most f operators had the second ahead, so it had to wait.
 	Blocked Reason = "blocked"
@@ -39,9 +40,9 @@ type Explanation struct {
 	First  protocol.Entry `json:"first"`
 	Second protocol.Entry `json:"second"`
 	Reason Reason         `json:"reason"`
-	// Height is the block that placed First. ForFirst and ForSecond count the
-	// operators that by then had reported the one ahead of the other, and Floor is
-	// the valve's setting there.
+	// Height is the block that placed First. By then, ForFirst operators had
+	// reported First ahead, and ForSecond had reported Second ahead. Floor is the
+	// valve's floor in that block.
 	Height    uint64       `json:"height"`
 	ForFirst  int          `json:"for_first"`
 	ForSecond int          `json:"for_second"`
@@ -51,15 +52,16 @@ type Explanation struct {
 	Cycles []Cycle `json:"cycles,omitempty"`
 }
 
-// View is when one operator says that it received the two. A stamp is zero if
-// it reported none.
+// View is one operator's stamps for the two transactions. A stamp is zero if
+// the operator reported none.
 type View struct {
 	Name   string         `json:"name"`
 	First  protocol.Stamp `json:"first,omitempty"`
 	Second protocol.Stamp `json:"second,omitempty"`
 	// Late means that a stamp came after First was placed, and so did not count.
 	Late bool `json:"late,omitempty"`
-	// OutOfTurn means that a report of either was skipped, since it came before that of the bundle which it follows.
+	// OutOfTurn means that the operator reported one of the two before its
+	// predecessor, so that report was skipped.
 	OutOfTurn bool `json:"out_of_turn,omitempty"`
 }
 

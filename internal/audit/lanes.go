@@ -21,7 +21,8 @@ type laneReport struct {
 
 func (r laneReport) tx() *pool.Tx { return r.run.Txs[r.index] }
 
-// reportsOf yields a block's reports, lane by lane. Of a lane's reports of one unit, the skipped ones are the first.
+// reportsOf yields a block's reports, lane by lane. If a lane reported a unit
+// several times, the earliest reports are the ones marked as skipped.
 func reportsOf(lanes [][]*lane.Segment, skipped []ledger.Skip) iter.Seq[laneReport] {
 	return func(yield func(laneReport) bool) {
 		skips := map[ledger.Skip][]ledger.Reason{}

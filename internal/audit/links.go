@@ -8,11 +8,13 @@ import (
 	"tidewater/protocol"
 )
 
-// links holds the sequence to what bundles are promised. It reads only the positions and the
-// headers, so it does not rest on the ledger's gate being right.
+// links checks that bundles keep their order and respect the horizon. It reads
+// only the positions and the headers, so it does not depend on the ledger being
+// right.
 type links struct {
 	horizon protocol.Stamp // of the block before
-	// followed has each ID that a placed bundle comes after, with that bundle's, until the horizon passes it.
+	// followed maps each predecessor's ID to the placed bundle that names it,
+	// until the horizon passes the predecessor.
 	followed map[protocol.ID]protocol.ID
 }
 

@@ -59,8 +59,8 @@ func (a *auditor) replay(b history.Block, size uint64) error {
 	return nil
 }
 
-// note queues work on the conduct. An explainer reads both that and the orderer's
-// trace, so with one the work is done at once.
+// note queues an update to conduct. With an explainer it runs the update at
+// once, because the explainer reads both conduct and the orderer's trace.
 func (a *auditor) note(work func()) {
 	if a.explainer != nil {
 		work()
@@ -96,7 +96,7 @@ func (a *auditor) judge(ordered *ledger.Ordered, size uint64) (unplaced []*pool.
 
 // accept takes the feed's word that the winner is validly signed and the copies before it are not, and queues the checks.
 func (a *auditor) accept(passed []*pool.Tx, winner *pool.Tx, id protocol.ID, body protocol.Unit) {
-	if winner.Bare() { // or else the conduct may be reading its ID
+	if winner.Bare() { // the conduct's goroutine may be reading any other ID
 		winner.ID = id
 	}
 	winner.Body = body

@@ -76,7 +76,7 @@ func (r *Report) limits() (limits []string) {
 	for _, h := range r.PassedOver {
 		why := "no certificate follows them. Join the next export to the file"
 		if h.Last < r.FirstHeight {
-			why = "no checkpoint before them was to be had. Join the export before to the file"
+			why = "no checkpoint before them was available. Put the previous export at the start of the file"
 		}
 		limits = append(limits, fmt.Sprintf("the saved blocks %d to %d, since %s.", h.First, h.Last, why))
 	}

@@ -38,7 +38,8 @@ type Story struct {
 	Reports []Listed `json:"reports"`
 }
 
-// BundleStory says which of a bundle's calls one is, and what that bundle follows.
+// BundleStory gives a call's bundle, its index there, and the bundle's
+// predecessor.
 type BundleStory struct {
 	ID    protocol.ID `json:"id"`
 	Index int         `json:"index"`
@@ -46,8 +47,9 @@ type BundleStory struct {
 	After protocol.ID `json:"after,omitzero"`
 }
 
-// Listed is what one operator reported of a call. Stamp is its first report's that counted, or zero.
-// Skipped says why its first one that did not count did not.
+// Listed is what one operator reported of a call. Stamp is from the first
+// report that counted, or zero. Skipped is the reason for the first report that
+// did not count.
 type Listed struct {
 	Name    string         `json:"name"`
 	Stamp   protocol.Stamp `json:"stamp,omitempty"`
@@ -159,7 +161,8 @@ func (n *narrator) note(lanes [][]*lane.Segment, orderer *ledger.Orderer, ordere
 	}
 }
 
-// finish needs the time at which the audit began, since only a call's whole life shows that it has no position.
+// finish returns the story. began is the time from which the audit ran, which
+// must precede the call's whole life to show that it has no position.
 func (n *narrator) finish(began protocol.Stamp) (*Story, error) {
 	if n == nil {
 		return nil, nil
@@ -197,7 +200,7 @@ func (s *Story) print(w io.Writer) {
 	if b := s.Bundle; b != nil {
 		fmt.Fprintf(w, "It is call %d of %d in bundle %s, whose calls are reported and placed as one.\n", b.Index+1, b.Calls, b.ID)
 		if b.After != (protocol.ID{}) {
-			fmt.Fprintf(w, "That follows bundle %s.\nAn operator's report of it counts only after its report of that one, or once that one has a position or can take none.\n", b.After)
+			fmt.Fprintf(w, "That bundle follows bundle %s.\nAn operator's report of a bundle counts only after its report of the predecessor, or once the predecessor has a position or can take none.\n", b.After)
 		}
 	}
 	fmt.Fprintln(w, "\nOPERATOR\tSAW IT (UTC)\tNOTES")

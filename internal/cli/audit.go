@@ -26,7 +26,7 @@ const (
 
 type auditCommand struct {
 	networkFlags
-	IDs            []string      `arg:"" optional:"" name:"id" help:"With --explain, the IDs of two ordered calls, or of any one."`
+	IDs            []string      `arg:"" optional:"" name:"id" help:"With --explain, the IDs of two ordered calls, or the ID of any single call."`
 	Explain        bool          `xor:"start,end" help:"Say why one of two calls came before the other, or what became of one."`
 	From           uint64        `xor:"start" placeholder:"HEIGHT" help:"Audit from this block or a little before (default: the first)."`
 	Last           time.Duration `xor:"start" placeholder:"TIME" help:"Audit at least this much of the latest history, such as 30s."`
@@ -63,9 +63,9 @@ type auditRun struct {
 	console   *console
 	options   audit.Options
 	reach     protocol.Stamp // how long before its first named block the range begins
-	doublings int            // of the time for which a source is read before the next is
+	doublings int            // how often firstStint has been doubled
 	shown     time.Time      // when progress was last printed
-	advanced  bool           // a block has matched its certificate, and not just one that leads up to a saved file
+	advanced  bool           // a block has matched its certificate; blocks before a saved file do not count
 }
 
 func (c *auditCommand) Run(ctx context.Context, out *console) error {
@@ -144,8 +144,9 @@ func (r *auditRun) head() protocol.Head {
 	return heads[len(heads)/2]
 }
 
-// auditFrom tries every source for a start, since each may lack any block. It passes only if it
-// has checked block to, unless the reports are saved.
+// auditFrom audits from each source in turn until one succeeds, since any
+// source may lack any block. Unless the reports are a saved file, success means
+// that every block up to to was checked.
 func (r *auditRun) auditFrom(ctx context.Context, sources []string, from, to uint64) (report *audit.Report, err error) {
 	r.options.Progress = func(p audit.Progress) { r.progress(p, to) }
 	r.options.FeedSize = new(r.head().Size)
@@ -165,7 +166,8 @@ func (r *auditRun) auditFrom(ctx context.Context, sources []string, from, to uin
 		r.advanced = false
 		report, err = r.auditSource(ctx, starts.source(), from)
 		later.close()
-		// A gap at the very start may follow from a false checkpoint. No other source mends a saved file.
+		// Try another source after a gap at the very start, which a false
+		// checkpoint can cause. No other source can mend a fault in a saved file.
 		if err == nil || errors.Is(err, audit.ErrViolation) || r.advanced && (errors.Is(err, errGap) || r.saved()) || ctx.Err() != nil {
 			return report, err
 		}
@@ -184,8 +186,10 @@ func (r *auditRun) auditSource(ctx context.Context, source string, from uint64) 
 	return report, err
 }
 
-// starts returns the heights to try for a checkpoint that is r.reach before a block. The first suits an idle network,
-// which makes the fewest blocks. None goes beyond what a busy one needs until that has failed, since older blocks may be lost.
+// starts returns ever earlier heights at which to look for a checkpoint r.reach
+// before block from. The first suits an idle network, which makes the fewest
+// blocks. The list includes the height that a busy network needs, so that the
+// audit tries it before older blocks, which may be lost.
 func (r *auditRun) starts(from uint64) (heights []uint64) {
 	span := r.reach + ledger.CheckpointInterval*5/4
 	idle := uint64(span/rules.Known[len(rules.Known)-1].LongestStep(r.options.Genesis.Latest().Params.Tick)) + 1
@@ -200,14 +204,16 @@ func (r *auditRun) starts(from uint64) (heights []uint64) {
 	return slices.Compact(heights)
 }
 
-// reachBack has the audit cover all from a time on, and returns the block from which to look for that.
+// reachBack makes the audit cover everything since the time to. It returns the
+// block from which to search backward for a checkpoint.
 func (r *auditRun) reachBack(head protocol.Head, to protocol.Stamp) uint64 {
 	r.options.FromTime = max(min(to, head.Time), 1)
 	r.reach = max(head.Time-r.options.FromTime, 0)
 	return head.Height
 }
 
-// auditOnce reads a source from a height on. With a saved file, any other source only leads up to that.
+// auditOnce audits a source's reports from the height start. With a saved file,
+// any other source supplies only the blocks before the file.
 func (r *auditRun) auditOnce(ctx context.Context, source string, start uint64) (*audit.Report, error) {
 	options := r.options
 	if !r.saved() || source != r.Reports {

@@ -18,8 +18,9 @@ import (
 // reportsPatience is how long a source of reports may send nothing.
 const reportsPatience = time.Minute
 
-// Sources are read in stints, so that none can hold up an audit by sending slowly or without end.
-// Stints double, up to maxStintDoublings times, when a round was too short for any to give a block.
+// The audit reads each source for a limited time, its stint, so that no source
+// can stall it by sending slowly or without end. If no source gives a block in
+// a whole round, the stint doubles, up to maxStintDoublings times.
 var firstStint = time.Minute // a test shortens it
 
 const maxStintDoublings = 4
@@ -41,7 +42,8 @@ type rotation struct {
 
 func (t *rotation) source() string { return t.sources[t.at] }
 
-// next moves on from a source that has failed so, and reports whether any is left.
+// next moves on from a source that ended with failure, and reports whether any
+// source is left.
 func (t *rotation) next(failure error) bool {
 	if t.hurried = t.hurried || errors.Is(failure, errStintOver); t.asked == len(t.sources) {
 		if !t.hurried || t.run.doublings == maxStintDoublings {
@@ -66,7 +68,7 @@ func (t *resumer) resume(ctx context.Context, height, lacking uint64, cause erro
 		t.run.learn(ctx)
 	}
 	failure := cause
-	if height != t.height { // A new round begins, and that source has done its part.
+	if height != t.height { // the last source made progress, so start a new round
 		t.height, t.asked, t.hurried, failure = height, 0, false, nil
 	}
 	for failed := t.source(); ctx.Err() == nil && t.next(failure); failed, failure = t.source(), cause {
@@ -88,7 +90,8 @@ func (t *resumer) close() {
 	}
 }
 
-// learn fetches the committees. If one is missed, the first block that needs it says so.
+// learn fetches the committees. It ignores a failure, because the first block
+// that needs a missing committee reports it.
 func (r *auditRun) learn(ctx context.Context) { _ = r.session.LearnCommittees(ctx) }
 
 func (r *auditRun) sources() []string {
@@ -129,7 +132,7 @@ func (r *auditRun) open(ctx context.Context, source string, from uint64) (io.Rea
 	// The audit finds any hole by itself, and stops at the first certificate that covers its range.
 	url := fmt.Sprintf("%s/v1/reports?from=%d&partial=1", strings.TrimSuffix(source, "/"), from)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil { // which may quote a part of a password
+	if err != nil { // err may quote part of a password
 		return nil, errors.Join(errors.New("it is not a valid URL"), download.Close())
 	}
 	response, err := (&http.Client{CheckRedirect: refuseRedirect}).Do(request) //nolint:bodyclose // download.Close ends the request.
@@ -143,7 +146,8 @@ func (r *auditRun) open(ctx context.Context, source string, from uint64) (io.Rea
 	return download, nil
 }
 
-// download is an answer that fails if its sender stalls, however slowly it is read.
+// download is an HTTP body that fails if the sender stalls. Time between two
+// reads does not count.
 type download struct {
 	body   io.Reader
 	timer  *time.Timer

@@ -25,7 +25,7 @@ func (c *keygenCommand) Run(out *console) error {
 	if err := config.WriteKey(c.File, key); err != nil {
 		return err
 	}
-	fmt.Fprintf(out.err, "Wrote the private key to %[1]s, and %[1]s.new, which only an operator's first start needs and no backup may hold. The public key is:\n", c.File)
+	fmt.Fprintf(out.err, "Wrote the private key to %[1]s, and %[1]s.new to mark it as unused. Only an operator's first start needs that marker: never back it up. The public key is:\n", c.File)
 	fmt.Fprintln(out.out, key.Public())
 	return nil
 }

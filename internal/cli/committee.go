@@ -127,7 +127,7 @@ func (c *inspectCommand) Run(out *console) error {
 }
 
 type approverFlag struct {
-	Key string `default:"operator.key" env:"TIDEWATER_OPERATOR_KEY" placeholder:"FILE" help:"The operator's key in the committee of today (default ${default})."`
+	Key string `default:"operator.key" env:"TIDEWATER_OPERATOR_KEY" placeholder:"FILE" help:"The operator's key in the current committee (default ${default})."`
 }
 
 // approve prints the operator's approval of a change.
@@ -208,7 +208,7 @@ type fetchCommand struct {
 }
 
 func (*fetchCommand) Help() string {
-	return "Every handover is verified. The file then checks receipts of all epochs offline, and no retired key can mislead its reader about a later one.\n\n" +
+	return "Every handover is verified. The file then checks receipts of all epochs offline, and retired keys cannot forge receipts for later epochs.\n\n" +
 		examples("tidewater committee fetch", "tidewater committee fetch --await proposal.json && tidewater start")
 }
 
@@ -223,7 +223,8 @@ func (c *fetchCommand) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	defer session.Close()
-	// What has been verified is kept in any case: an operator may need it to end the outage.
+	// Save the verified committees even after a failure: an operator may need
+	// them to end an outage.
 	if err = c.learn(ctx, out, session, g); err != nil && g.Latest() == known {
 		return err
 	}
@@ -245,18 +246,19 @@ func (c *fetchCommand) learn(ctx context.Context, out *console, session *client.
 		return err
 	}
 	if err := session.Wait(ctx); err != nil {
-		fmt.Fprintf(out.err, "Waiting on, although %v\n", err)
+		fmt.Fprintf(out.err, "Still waiting, although %v\n", err)
 	}
 	return awaitCommittee(ctx, session, g, &next)
 }
 
-// pin saves a genesis that has learned more than it knew, and prints its latest committee.
+// pin saves g if it has a later committee than known, and prints its latest
+// committee.
 func pin(out *console, path string, g, known *protocol.Genesis) error {
 	if g.Latest() != known {
 		if err := config.ReplaceGenesis(path, g); err != nil {
 			return fmt.Errorf("epoch %d has begun, but the genesis file cannot record it: %w", g.Latest().Epoch, err)
 		}
-		fmt.Fprintf(out.err, "Epoch %d began after position %d. %s now has its committee.\n", g.Latest().Epoch, g.Latest().Seam().Result.Size, path)
+		fmt.Fprintf(out.err, "Epoch %d began at position %d. %s now has its committee.\n", g.Latest().Epoch, g.Latest().Seam().Result.Size, path)
 	}
 	return describe(out.out, g)
 }

@@ -14,7 +14,8 @@ import (
 
 // forecast is what a change would do if it took effect now.
 type forecast struct {
-	// absent says of each seat that would be empty why, and spare is how many may be.
+	// absent has the reason for each seat that would be empty. spare is how many
+	// seats may be empty.
 	absent           []error
 	spare            int
 	leavers, stayers []operatorStatus
@@ -86,10 +87,12 @@ func checkMove(ctx context.Context, g *protocol.Genesis, seat int, now protocol.
 	return conn.Close()
 }
 
-// checkHistory fails if a leaver may be the last to hold some. Its peers can fetch nothing from it after the seam.
+// checkHistory fails if a leaving operator may hold the only copy of some
+// history. Its peers cannot fetch from it after the seam.
 func checkHistory(leavers, stayers []operatorStatus) error {
 	for _, leaver := range leavers {
-		// Operators that prune differ a little in what they hold, and mean to lose it.
+		// If the leaver prunes, any ready operator will do. Operators that prune
+		// differ a little, but mean to drop that history anyway.
 		prunes := leaver.Status != nil && leaver.Status.First > 0
 		holds := func(row operatorStatus) bool { return row.State == "ready" && (row.Status.First == 0 || prunes) }
 		if slices.ContainsFunc(stayers, holds) {

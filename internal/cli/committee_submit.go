@@ -27,7 +27,7 @@ type enactCommand struct {
 }
 
 func (*enactCommand) Help() string {
-	return "Anyone may run it. It first checks that at most f seats would be empty, the new operators' included, and that no leaver takes history away. It names each such seat.\n\n" +
+	return "Anyone may run it. It first checks that at most f seats would be empty, counting each new operator's seat as empty, and names those seats. It also checks that no leaving operator holds the only copy of some history.\n\n" +
 		examples("tidewater committee submit --check proposal.json", "tidewater committee submit proposal.json approvals/*.json")
 }
 
@@ -64,7 +64,7 @@ func (c *enactCommand) Run(ctx context.Context, out *console) error {
 		forecast.warn(out)
 		if err := session.SubmitChange(ctx, change); err != nil {
 			// An operator may have taken it and not answered, or have refused it for being in that epoch already.
-			fmt.Fprintf(out.err, "Waiting on, although %v\n", err)
+			fmt.Fprintf(out.err, "Still waiting, although %v\n", err)
 		}
 	}
 	ctx, cancel := handoverTimeout(ctx, c.Timeout)
@@ -94,13 +94,14 @@ func rehearse(ctx context.Context, out *console, g *protocol.Genesis, next *prot
 	return nil
 }
 
-// dialLatest returns a client that has taught g every committee.
+// dialLatest connects a client, and adds every later committee to g.
 func dialLatest(ctx context.Context, g *protocol.Genesis) (*client.Client, error) {
 	session, err := client.Dial(ctx, client.Config{Genesis: g})
 	if err != nil {
 		return nil, err
 	}
-	// While ordering has stopped no node can say that there is no later committee. One that knows any refuses a change.
+	// While ordering has stopped, no node can confirm that g is up to date. Going
+	// on is safe, because a node that knows a later committee refuses the change.
 	if err := session.LearnCommittees(ctx); err != nil && protocol.CodeOf(err) != protocol.CodeBehind {
 		session.Close()
 		return nil, err
@@ -112,7 +113,8 @@ func handoverTimeout(ctx context.Context, timeout time.Duration) (context.Contex
 	return context.WithTimeoutCause(ctx, timeout, fmt.Errorf("no handover was seen within %v; the change may have taken effect, or may yet: see tidewater status", timeout))
 }
 
-// gather adds the approvals in some files to a change, whose committee has a name for messages, and verifies it.
+// gather adds the approvals in the files at paths to change, and verifies it.
+// name describes the committee in errors.
 func gather(g *protocol.Genesis, change *protocol.Change, name string, paths []string) error {
 	for _, path := range paths {
 		var approval config.Approval

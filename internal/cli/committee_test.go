@@ -129,7 +129,7 @@ func TestANewcomerWaitsOnWhileNoNodeAnswers(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	errs := &interrupter{cancel: cancel}
 	Run(ctx, []string{"committee", "fetch", "--await", "proposal.json", "--via", "http://" + nowhere}, nil, io.Discard, errs)
-	if !strings.HasPrefix(errs.said.String(), "Waiting on") {
+	if !strings.HasPrefix(errs.said.String(), "Still waiting") {
 		t.Errorf("it said: %s", &errs.said)
 	}
 }

@@ -14,7 +14,7 @@ type receiptCommand struct {
 	networkFlags
 	ID    string `arg:"" help:"The transaction's ID, in hex."`
 	Wait  bool   `xor:"outcome" help:"If it has no receipt yet, wait for one, or for the proof that there will be none."`
-	Never bool   `xor:"outcome" help:"Wait likewise, but print that proof, and fail if it has a position."`
+	Never bool   `xor:"outcome" help:"Wait for the proof that it will never be ordered, and print that proof. Fail if it has a position."`
 }
 
 func (*receiptCommand) Help() string {

@@ -66,7 +66,7 @@ type enactRulesCommand struct {
 	genesisFlag
 	Approvals []string      `arg:"" name:"approval" help:"The approvals of at least n-f operators."`
 	Timeout   time.Duration `default:"30s" help:"How long to wait for the rules to take effect, once they are handed in."`
-	Force     bool          `help:"Go on although an operator is not serving, or runs an earlier release. Such a release stops when the rules change."`
+	Force     bool          `help:"Go on although an operator is not serving, or runs an earlier release. An earlier release stops when the rules change."`
 }
 
 func (*enactRulesCommand) Help() string {
@@ -85,7 +85,7 @@ func (c *enactRulesCommand) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	defer session.Close()
-	if err := gather(g, change, "the present one's successor", c.Approvals); err != nil {
+	if err := gather(g, change, "the next committee", c.Approvals); err != nil {
 		return err
 	}
 	if err := checkUpgraded(ctx, g); err != nil && !c.Force {
@@ -109,7 +109,8 @@ func (c *enactRulesCommand) Run(ctx context.Context, out *console) error {
 	return pin(out, c.Genesis, g, known)
 }
 
-// checkUpgraded wants all operators, since f of those that approved may be liars who then fall silent.
+// checkUpgraded fails unless every operator is ready for the new rules. n-f are
+// not enough, because f of them may be liars who then fall silent.
 func checkUpgraded(ctx context.Context, g *protocol.Genesis) error {
 	if reasons := unreadyForRules(askAll(ctx, g, statusTimeout)); reasons != nil {
 		return fmt.Errorf("nothing was submitted: not every operator is ready for the new rules\n%s", strings.Join(reasons, "\n"))

@@ -28,13 +28,13 @@ func configFile(named, usual string) string {
 	return named
 }
 
-// setup is what a node's settings come to.
+// setup is a node's resolved settings.
 type setup struct {
 	settings    func() ([]byte, error)
 	logger      *slog.Logger
 	clientURL   string // empty if it is not known
 	certificate *config.Certificate
-	// warnings, but for empty ones, are those that only this kind of node has.
+	// warnings are specific to this kind of node. Empty strings are skipped.
 	warnings []string
 }
 
@@ -51,8 +51,9 @@ func (s setup) check(out *console) error {
 	return err
 }
 
-// run only checks the setup if it is asked to, and otherwise calls serve. An expired
-// certificate fails the check but not a start, since an operator's votes do not need it.
+// run checks the setup if --check is given, and otherwise calls serve. An
+// expired certificate fails the check but does not prevent a start, because an
+// operator can vote without it.
 func (s service) run(ctx context.Context, out *console, setup setup, serve func(context.Context) error) error {
 	for _, name := range out.unread {
 		setup.warnings = append(setup.warnings, name+" is set, but is not a setting of this command")

@@ -16,8 +16,9 @@ import (
 type startCommand struct {
 	Config string `short:"c" env:"TIDEWATER_CONFIG" placeholder:"FILE" help:"The config file (default: tidewater.toml, if there is one)."`
 	config.Settings
-	// It starts nothing and is no setting, so that it cannot stay in a unit or a config file.
-	MarkNewKey bool `help:"Declare that the key has never run, and exit. A new network needs this once, by hand, from each operator whose key has no KEY.new that the node can remove. Never use it for a restore."`
+	// MarkNewKey exits, and is not a setting, so that nobody can leave it in a
+	// service unit or a config file.
+	MarkNewKey bool `help:"Declare that the key has never run, and exit. On a new network, run it once by hand if KEY.new is missing or the node cannot remove that file. Never use it for a restore."`
 	service
 }
 

@@ -60,7 +60,7 @@ func (c *submitCommand) Run(ctx context.Context, out *console) error {
 		return err
 	}
 	defer session.Close()
-	if key != nil { // anew, by the operators' clocks
+	if key != nil { // sign again, by the operators' clocks
 		if tx, err = session.Sign(key, tx.Nonce(), tx.Payload()); err != nil {
 			return err
 		}
@@ -82,8 +82,9 @@ func (c *submitCommand) Run(ctx context.Context, out *console) error {
 	return out.printJSON(receipt)
 }
 
-// send uses format 1, which readers of every release can follow. One call has no order for a bundle to keep.
-// A refusal ends it although one operator may have admitted it.
+// send submits tx in format 1, which readers of every release can follow. After
+// a refusal it waits for the final outcome, because one operator may still have
+// admitted tx.
 func (c *submitCommand) send(ctx context.Context, session *client.Client, out *console, tx protocol.Tx, id protocol.ID) (*protocol.Receipt, error) {
 	receipt, err := session.Submit(ctx, tx)
 	refused, _ := errors.AsType[*client.RefusedError](err)
@@ -119,7 +120,8 @@ func awaitResending(ctx context.Context, session *client.Client, tx protocol.Tx,
 	}
 }
 
-// tooFewWarning is no error, since a caller who saw one might sign the ordered transaction again.
+// tooFewWarning words the warning for ReachedTooFew. That is not an error,
+// because an error might lead the caller to sign the ordered transaction again.
 func tooFewWarning(g *protocol.Genesis, nodes []client.NodeStatus) string {
 	lines := []string{fmt.Sprintf("the position is final, but may not be fair: fewer than %d of the %d operators took the transaction "+
 		"from this machine, so those saw it first and could delay it", g.N()-g.F(), g.N())}

@@ -12,7 +12,7 @@ import (
 type verifyCommand struct {
 	genesisFlag
 	File        string  `arg:"" help:"The receipt, alone or as /v1/transactions gives it with its call, or - for standard input."`
-	Transaction *string `placeholder:"HEX" help:"Fail unless it is about this signed transaction, or a call of this bundle."`
+	Transaction *string `placeholder:"HEX" help:"Fail unless the file is about this signed transaction, or a call of this bundle."`
 	Never       bool    `help:"The file is a proof that an ID will never have a position, as from receipt --never."`
 }
 
@@ -62,7 +62,7 @@ func (c *verifyCommand) subject() string {
 	return "receipt"
 }
 
-// judge words the failure of a proof's own check.
+// judge explains why a proof failed to verify.
 func (c *verifyCommand) judge(g *protocol.Genesis, err error) error {
 	switch {
 	case errors.Is(err, protocol.ErrUnknownCommittee):

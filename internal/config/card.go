@@ -122,8 +122,9 @@ func checkName(name string) error {
 	return nil
 }
 
-// OddName says why no ceremony could have given g its name, and is empty otherwise.
-// It is no error, since a network that runs cannot change its name.
+// OddName returns a warning if the key ceremony could not have produced g's
+// name, or else "". It is only a warning because a running network cannot
+// change its name.
 func OddName(g *protocol.Genesis) string {
 	const advice = "; the file was edited or made by hand, so do not start a new network from it"
 	if g.Name == "" {

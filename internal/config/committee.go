@@ -35,8 +35,9 @@ func (k KeyFile) Note(handovers []*protocol.Handover) error {
 	return committees.Write(disk.OS{}, behindLinks(k.handovers()), handovers)
 }
 
-// Promote moves the next key over the last, and so erases that. If either path is a link, it is the
-// file behind it that moves or is replaced. Other hard links to the last key are left empty.
+// Promote moves the next key over the old key, which erases the old key. It
+// follows symbolic links in both paths, and empties any other hard links to the
+// old key.
 func (k KeyFile) Promote() error {
 	last, next := behindLinks(string(k)), behindLinks(k.next())
 	lastKey, _ := ReadKey(last) // nil if it has been removed
@@ -83,7 +84,8 @@ func (s Settings) seat(o *Operator) (err error) {
 	if wanted == o.Key.Public() || next != nil && wanted == next.Public() {
 		return nil
 	}
-	// A leaver may be the only one that holds the last handover. Any earlier one has reached a quorum.
+	// Let an operator that has just left start, because it may hold the only copy
+	// of the last handover.
 	last, _ := o.Genesis.At(latest.Term() - 1)
 	if was := last.Operators[o.Number]; was.Key == o.Key.Public() && was.Name != o.Self.Name {
 		o.Self = was

@@ -82,7 +82,8 @@ func ReadGenesis(path string) (*protocol.Genesis, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, ExplainJSON(text, err))
 	}
-	// Whoever assembled the file could otherwise redraw the screen on which it is checked.
+	// Control characters would let the file's author fake the screen on which the
+	// file is checked.
 	texts := []string{g.Name}
 	for _, operator := range g.Operators {
 		texts = append(texts, operator.Name, operator.PeerAddress, operator.ClientURL)

@@ -75,7 +75,8 @@ func checkMarker(path string, key protocol.PublicKey) error {
 	if named != nil && *named != key {
 		return fmt.Errorf("%s is the marker of another key", path)
 	}
-	// One that stayed would call the key new at every restore.
+	// A marker that cannot be removed would declare the key new after every
+	// restore.
 	if err := unix.Access(filepath.Dir(path), unix.W_OK); err != nil {
 		return fmt.Errorf("the node could not remove the marker %s (%w)", path, err)
 	}

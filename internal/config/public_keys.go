@@ -20,8 +20,9 @@ var (
 // ReadPublicKeys reads a file with a public key on each line, as tidewater keygen
 // prints it. The rest of a line is a remark, as is a line that starts with #.
 //
-// A bad line or a missing file is an error, but the keys that are left come with it:
-// a slip must not keep a stolen key in force. They are nil only if the read failed.
+// A bad line or a missing file gives an error together with the remaining keys,
+// so that a typo cannot keep a removed key in force. The keys are nil only if
+// the read failed.
 func ReadPublicKeys(path string) ([]protocol.PublicKey, error) {
 	text, err := ReadText(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

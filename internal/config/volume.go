@@ -10,9 +10,9 @@ import (
 	"syscall"
 )
 
-// Volume is where the disk that holds an operator's data is mounted. The folder under
-// a volume that is not mounted looks like a lost or an old disk. So each start notes
-// the folder and its volume beside the key, where the next finds them whatever is mounted.
+// Volume is the mount point of an operator's data folder. If the volume is not
+// mounted, the folder looks like a lost or old disk. So each start records the
+// folder and its mount point beside the key, and the next start checks them.
 type Volume struct {
 	note, dir, mount string
 }

@@ -37,7 +37,7 @@ func (f *follower) forward(frame *desk.Frame) {
 			continue
 		}
 		way := toNearest
-		if len(f.config.Upstreams) > 1 { // a ring that gets the feed has a member with several
+		if len(f.config.Upstreams) > 1 { // a ring of followers that gets the feed has a member with several upstreams
 			way = f.copies.add(item.Ref, frame.Client)
 		}
 		switch way {

@@ -40,7 +40,8 @@ import (
 
 const (
 	syncInterval = 250 * time.Millisecond
-	// committeeInterval is how often it asks for handovers, of which an idle feed would tell it nothing.
+	// committeeInterval is how often the follower asks for handovers while the
+	// feed is idle.
 	committeeInterval = 500 * time.Millisecond
 	// maxUnsynced makes a replay wait for a disk that is slower than the network.
 	maxUnsynced = 64 << 20
@@ -59,7 +60,8 @@ type Config struct {
 	TrustedProxies []net.IPNet
 	// Upstreams are URLs of nodes to use in place of the operators in the genesis.
 	Upstreams []string
-	// From is the first position to keep. An archive that has any keeps the start that it had.
+	// From is the first position to keep. An archive that already holds positions
+	// keeps its own start.
 	From uint64
 	// RetainBytes, unless zero, is the size beyond which the oldest pages are deleted.
 	RetainBytes int64
@@ -95,7 +97,7 @@ type follower struct {
 	bundles   atomic.Bool                        // see takesBundles
 	closed    []atomic.Pointer[protocol.Periods] // by upstream: see hearExpiries
 	forgone   atomic.Pointer[[]archive.Range]    // the holes that upstream nodes have pruned
-	// reconsidered is when refill last asked for those.
+	// reconsidered is when refill last asked for the forgone holes.
 	reconsidered time.Duration
 }
 
@@ -134,7 +136,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err = f.openArchive(ctx, fsys); err != nil {
 		return err
 	}
-	defer func() { _ = f.archive.Seal() }() // or else the next start fetches that again
+	defer func() { _ = f.archive.Seal() }() // on failure, the next start fetches the unsealed part again
 	if f.client, err = client.New(client.Config{Genesis: f.config.Genesis, Relays: config.Upstreams, ByBlock: true, ForStrangers: true}); err != nil {
 		return err
 	}
@@ -234,7 +236,8 @@ func (f *follower) follow(ctx context.Context) error {
 	}
 }
 
-// followBucket goes on for as long as the bucket has the feed. It reports whether there is hope of more.
+// followBucket reads the feed from the bucket as far as it goes. It reports
+// whether to try the upstream nodes again.
 func (f *follower) followBucket(ctx context.Context) (again bool, err error) {
 	for from := f.next.Load(); f.bucket != nil && err == nil; {
 		switch err = f.bucket.Follow(ctx, f.next.Load(), f.advance); protocol.CodeOf(err) {
@@ -255,8 +258,9 @@ func (f *follower) advance(page *protocol.Proven) error {
 	return nil
 }
 
-// approach keeps the feed's latest certificate, until the feed has a position that the archive is to keep.
-// An archive without one would take what it has left out for something that is not final yet.
+// approach stores the latest certificate until the feed reaches config.From.
+// Without a certificate, the archive would treat the positions that it skips as
+// not final yet.
 func (f *follower) approach(ctx context.Context) error {
 	for from := f.config.From; f.archive.Size() < from; {
 		v := f.verdict.Load()

@@ -11,22 +11,27 @@ import (
 )
 
 const (
-	// maxInquiries bounds the IDs that are being asked after, with those answered since the last refresh.
-	// That is under half of what the client may watch in a second, so strangers' questions hold up no trader's.
+	// maxInquiries bounds the open inquiries, plus those answered since the last
+	// refresh. It is under half of what the client may watch in a second, so that
+	// inquiries never delay traders' receipts.
 	maxInquiries = 2048
-	// Followers in a ring would keep asking each other after an ID for which no operator
-	// answers. So one with several upstreams asks only until ringMemory after the expiry.
+	// Followers in a ring could ask each other for ever about an ID that no
+	// operator answers for. So a follower with several upstreams asks only until
+	// ringMemory after the expiry.
 	ringMemory = 600 * protocol.Second
 )
 
-// inquiries are the expired IDs that clients want proofs of. Each is asked after once, however many wait for it.
+// inquiries are the expired IDs that clients want proofs of. The follower asks
+// upstream once for each, however many clients wait.
 type inquiries struct {
 	mu   sync.Mutex
 	open map[protocol.ID][]*asker
-	// held counts an address's places, and spent those of them that the next refresh frees.
+	// held counts each address's places. spent counts those that the next refresh
+	// will free.
 	held, spent map[uint32]int
 	total       int
-	// Each refresh sets places aside for the addresses that found none since the last, so that those who ask first starve nobody.
+	// Each refresh reserves places for the addresses that were refused since the
+	// last refresh, so that early askers cannot starve the others.
 	refused  map[uint32]bool
 	reserved map[uint32]int
 	setAside int
@@ -43,7 +48,8 @@ func newInquiries() *inquiries {
 		refused: map[uint32]bool{}, reserved: map[uint32]int{}}
 }
 
-// add reports whether there was room, and whether the ID is new. An address may hold as many places as are left.
+// add reports whether there was room, and whether the ID is new. An address
+// gets another place only while it holds fewer than remain free.
 func (q *inquiries) add(id protocol.ID, a *asker) (added, first bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()

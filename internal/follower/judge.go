@@ -24,7 +24,8 @@ type verdict struct {
 	final protocol.Stamp
 	// reason is why the follower is behind, once that claim is too old.
 	reason string
-	// size is one that the feed has reached. current says that ready nodes give it as the present one.
+	// size is a size that the feed has reached. current says that ready nodes
+	// report it as the present size.
 	size    uint64
 	current bool
 	// closed has the expiries of what can no longer be ordered. Questions about those from decided on wait.
@@ -32,15 +33,17 @@ type verdict struct {
 	decided desk.Lingering
 }
 
-// State implements desk.Backend. It gives no lag: shedding is the operators' to do.
-// It reads the stopwatch at every call, since the process may just have woken.
+// State implements desk.Backend. It reports no lag, because only operators shed
+// load. It reads the stopwatch at every call, since the process may just have
+// woken.
 func (f *follower) State() desk.State {
 	state := f.verdict.Load().state(f.now())
 	state.Bundles = f.takesBundles()
 	return state
 }
 
-// takesBundles reports whether the network is known to. Only blocks whose rules take them have a settled time.
+// takesBundles reports whether the network is known to take bundles. Only then
+// do its blocks have a settled time.
 func (f *follower) takesBundles() bool {
 	if f.bundles.Load() {
 		return true
@@ -48,12 +51,13 @@ func (f *follower) takesBundles() bool {
 	if head := f.archive.Head(); head == nil || head.Result.Settled() == 0 {
 		return false
 	}
-	f.bundles.Store(true) // a block that takes a checkpoint has none
+	f.bundles.Store(true) // remember it: a block with a checkpoint has no settled time
 	return true
 }
 
-// meeting starts the next verdict. Claims are dated by readings of a clock that differ a little, and
-// the final time does not fall for that. It does if the clock has been set back to before it.
+// meeting starts the next verdict from the claim met. Claims' times jitter a
+// little, so the final time never falls, unless the clock has been set back to
+// before it.
 func (v *verdict) meeting(met *claim, now time.Duration) verdict {
 	next := verdict{met: met}
 	if met == nil {
@@ -112,7 +116,8 @@ func (j *judge) judge() error {
 	next := min(j.next.Load(), j.archive.Size())
 	v := j.verdict.Load().meeting(j.pace.reach(next), now)
 	v.closed = j.vouchedClosed()
-	// At the start, the first words are still on their way.
+	// Just after a start, the upstreams' first answers about expiries are still
+	// on their way.
 	if v.decided.Time = v.closed.End(); v.met != nil && now > wordPatience {
 		v.decided.Time = max(v.decided.Time, v.final-protocol.SpanOf(wordPatience))
 	}

@@ -100,8 +100,9 @@ func (f *follower) firstHeld() uint64 {
 	return 0
 }
 
-// checkHead makes sure that the stored feed is this network's. If the folder has lost the handovers
-// that it takes to tell, they are fetched, and stored only once the folder has proved to be the right one.
+// checkHead checks that the stored feed is this network's. If the folder lacks
+// the handovers needed for that, checkHead fetches them, and stores them only
+// after the check passes.
 func (f *follower) checkHead(ctx context.Context, head *protocol.Certificate) error {
 	known := f.config.Genesis.Keeping(nil)
 	if _, err := known.AtView(head.View); err != nil {

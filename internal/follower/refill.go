@@ -16,8 +16,9 @@ import (
 const (
 	// holesAtOnce is how many holes are fetched side by side.
 	holesAtOnce = 4
-	// A hole of which nothing comes in holePatience gives way to the others. That is longer than
-	// a client takes to conclude that a position is pruned.
+	// The fetch of a hole gives way to the others after holePatience without
+	// progress. That is longer than a client takes to conclude that a position is
+	// pruned.
 	holePatience = time.Minute
 	// stepPositions is how much of a hole a follower with retention fetches before it looks whether it has enough.
 	stepPositions = 4096
@@ -28,7 +29,8 @@ var (
 	errReached = errors.New("the position is reached")
 )
 
-// holes returns what damage took from behind the cursor, but for what upstream nodes have pruned.
+// holes returns the positions before the cursor that the archive lacks, except
+// those that upstream nodes have pruned.
 func (f *follower) holes() []archive.Range {
 	holes, _ := f.sortHoles()
 	return holes

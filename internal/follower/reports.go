@@ -20,7 +20,8 @@ import (
 const (
 	// reportsInterval is the pause between rounds. For each request an operator reads some seconds of its log again.
 	reportsInterval = 5 * time.Second
-	// reportsLag lets the feed get most of what a block lists, since reports are stored without that.
+	// reportsLag lets the feed catch up first, because stored reports leave out
+	// what the feed already has.
 	reportsLag = time.Second
 	// sealReportsEvery bounds what a crash makes the follower fetch again.
 	sealReportsEvery = 10 * time.Minute
@@ -130,12 +131,12 @@ func (k *reportKeeper) ask(ctx context.Context, blocks archive.Range) (stored bo
 
 func (k *reportKeeper) download(ctx context.Context, node string, blocks archive.Range, strict bool) (stored bool, err error) {
 	last := blocks.To - 1
-	if k.reports.Lacks(blocks.To, blocks.To) != nil { // or else that block proves them
+	if k.reports.Lacks(blocks.To, blocks.To) != nil { // otherwise the stored block at blocks.To proves them
 		last += provingBlocks
 	}
 	url := fmt.Sprintf("%s/v1/reports?from=%d&to=%d&copy=1", strings.TrimSuffix(node, "/"), blocks.From, last)
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil { // which may quote a part of a password
+	if err != nil { // err may quote part of a password
 		return false, errors.New("a node's URL is not valid")
 	}
 	response, err := k.web.Do(request)

@@ -13,25 +13,30 @@ type Summary struct {
 	View     uint64 `json:"view"`
 	Leader   int    `json:"leader"`
 	Voting   bool   `json:"voting"`
-	// NextKey is the key that it is ready to take in a new committee.
+	// NextKey is the key that the operator is ready to use in a new committee.
 	NextKey *protocol.PublicKey `json:"next_key,omitempty"`
-	// Edition is that of the network's rules, and NewestEdition the last that this release knows.
+	// Edition is the edition of the rules in force, and NewestEdition the latest
+	// that this release knows.
 	Edition       protocol.Edition `json:"edition"`
 	NewestEdition protocol.Edition `json:"newest_edition"`
-	// AwaitsReferences says that it would refuse new rules for now, since transactions may still count by reference.
+	// AwaitsReferences says that the operator would refuse new rules for now,
+	// because transactions that an earlier edition named by Ref may still be
+	// pending.
 	AwaitsReferences bool `json:"awaits_references,omitempty"`
 	// Peers counts the operators connected.
 	Peers int `json:"peers"`
-	// Doors counts its live doors in other processes, and EarlierDoors those of them that lack its newest version of the link.
+	// Doors counts the live doors in other processes. EarlierDoors counts those
+	// among them that speak an older version of the link.
 	Doors        int `json:"doors"`
 	EarlierDoors int `json:"earlier_doors,omitempty"`
 	// LaneLagMs says how far each operator's reports trail the clock here.
 	LaneLagMs []int64 `json:"lane_lag_ms"`
 	// Forked lists the operators that signed two versions of their lane.
 	Forked []int `json:"forked,omitempty"`
-	// Missing counts the final positions that are still being fetched, and Lost those
-	// that no peer offers. PrunedByPeers are not offered either, but by their design.
-	// They count in Lost too if this operator is to keep everything.
+	// These count the final positions that the operator lacks. It is still
+	// fetching the Missing ones, and no peer offers the Lost ones. Peers have
+	// deleted PrunedByPeers on purpose; those also count as Lost if this operator
+	// is set to keep everything.
 	Missing       uint64 `json:"missing"`
 	Lost          uint64 `json:"lost"`
 	PrunedByPeers uint64 `json:"pruned_by_peers"`

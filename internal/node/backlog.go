@@ -13,7 +13,8 @@ import (
 // A longer message waits alone.
 const maxLinkBacklog = 4 << 20
 
-// linkBacklogs makes a link wait for the replica, and no other link wait for it.
+// linkBacklogs limits each link's messages that wait for the replica. Each link
+// has its own limit, so a full link blocks no other.
 type linkBacklogs [][peer.Classes]*semaphore.Weighted // by operator
 
 func newLinkBacklogs(operators int) linkBacklogs {
@@ -26,8 +27,9 @@ func newLinkBacklogs(operators int) linkBacklogs {
 	return b
 }
 
-// admit decodes a message once its link has room, which it takes until the event has
-// run. It returns nil if there is no event, or if ctx ends.
+// admit waits until the link has room, and then decodes a message. The message
+// holds that room until its event has run. admit returns nil if there is no
+// event, or if ctx ends.
 func (b linkBacklogs) admit(ctx context.Context, from int, class peer.Class, size int, decode func() replica.Event) replica.Event {
 	room, weight := b[from][class], int64(min(size, maxLinkBacklog))
 	if room.Acquire(ctx, weight) != nil {

@@ -16,7 +16,8 @@ type Outbox interface {
 	Delivers(id protocol.ID) bool
 }
 
-// openDoor makes the desk, and the door that shares its process. If that is off it joins no desk, and its metrics stay at zero.
+// openDoor makes the desk, and the door in the same process. If that door is
+// off, it is not attached to the desk, and its metrics stay at zero.
 func (n *node) openDoor() {
 	inner := desk.Config{Genesis: n.Genesis, Backend: backend{n}, Archive: n.archive, Logger: n.Logger, Metrics: n.metrics.registry,
 		Memory: n.Memory, Admission: admit.Config{Reserved: n.ReservedRates, Agree: n.agree},

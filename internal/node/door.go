@@ -26,7 +26,8 @@ const drainTime = 5 * time.Second
 type DoorConfig struct {
 	Genesis *protocol.Genesis
 	Key     *protocol.PrivateKey
-	// Operator is the number of its operator, and Core where that listens for doors.
+	// Operator is the number of the door's operator, and Core is that operator's
+	// door_listen address.
 	Operator int
 	Core     string
 	// URL is where clients reach it. An empty AdminListen serves no monitoring.
@@ -83,7 +84,8 @@ func RunDoor(ctx context.Context, config DoorConfig) error {
 	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: "tidewater_door_linked", Help: "1 while this door has a working link to its core."},
 		func() float64 { return monitor.One(link.Down() == nil) })
 
-	// The link outlives the clients' port, so that what the door has handed over still leaves.
+	// Close the link after the clients' port, so that frames already handed over
+	// still reach the core.
 	linked, unlink := context.WithCancel(context.WithoutCancel(ctx))
 	var linking sync.WaitGroup
 	defer linking.Wait()

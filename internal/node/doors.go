@@ -36,7 +36,7 @@ func (n *node) openDoorLinks() (err error) {
 	}
 	gauge("doors", "Live doors, this process's own included.",
 		func(d doorlink.DoorStatus, sum float64) float64 { return sum + monitor.One(d.Live) }, monitor.One(n.ClientListen != ""))
-	gauge("door_link_rtt_seconds", "The least round trip of late to the farthest door.",
+	gauge("door_link_rtt_seconds", "The shortest recent round trip to the farthest door.",
 		func(d doorlink.DoorStatus, most float64) float64 { return max(most, d.RoundTripMs/1000) }, 0)
 	gauge("door_link_backlog_bytes", "What waits to be written to doors.",
 		func(d doorlink.DoorStatus, sum float64) float64 { return sum + float64(d.BacklogBytes) }, 0)
@@ -65,9 +65,9 @@ func (n *node) liveDoors() (all, earlier int) {
 // countTraffic is for both ends of a link.
 func countTraffic(registry prometheus.Registerer, traffic *doorlink.Traffic) {
 	count(registry, "door_link_sent_bytes", "Bytes written to links between a door and its core.", &traffic.Sent)
-	count(registry, "door_link_received_bytes", "Bytes read from them.", &traffic.Received)
-	count(registry, "door_link_writes", "Writes to them.", &traffic.Writes)
-	count(registry, "door_links_ended", "Such links that have ended.", &traffic.Ended)
+	count(registry, "door_link_received_bytes", "Bytes read from links between a door and its core.", &traffic.Received)
+	count(registry, "door_link_writes", "Writes to links between a door and its core.", &traffic.Writes)
+	count(registry, "door_links_ended", "Links between a door and its core that have ended.", &traffic.Ended)
 }
 
 func count(registry prometheus.Registerer, name, help string, value *atomic.Uint64) {

@@ -24,15 +24,16 @@ type durable struct {
 }
 
 func (e env) Send(to int, class peer.Class, message []byte) {
-	// All of agreement's messages take one way, since they count on their order.
+	// Every consensus message goes by SendTwice, because mixing it with Send
+	// could reorder them.
 	agreeing := message[0] == replica.TagConsensus
 	send := e.mesh.Send
 	if agreeing || to == replica.Everyone && class == peer.Lane {
 		hold := e.Genesis.Latest().Params.Tick.Duration() / 2
 		if agreeing && consensus.IsProposal(message[1:]) {
-			hold = 0 // every vote waits for it
+			hold = 0 // send the copy at once: every vote waits for the proposal
 		} else if agreeing {
-			hold *= 3 // a quorum can do without it, so it waits for the next segment
+			hold *= 3 // a quorum can do without one vote, so the copy waits for the next segment
 		}
 		send = func(to int, class peer.Class, message []byte) bool { return e.mesh.SendTwice(to, class, message, hold) }
 	}
@@ -63,7 +64,7 @@ func (n *node) runSyncs(ctx context.Context) {
 				}
 				n.metrics.syncTime.Observe(time.Since(began).Seconds())
 			}
-			if ctx.Err() != nil { // an earlier call may have failed, and later ones count on it
+			if ctx.Err() != nil { // an earlier call may have failed, and later calls depend on it
 				return
 			}
 			d.call()
@@ -71,13 +72,15 @@ func (n *node) runSyncs(ctx context.Context) {
 	})
 }
 
-// maxStoreWork is how much may wait for the Store stage, about two for each block,
-// before sealing waits. The replica bounds the other stages, but hears nothing back
-// from this one. A wait counts in its Backlog, and so admission sheds load.
+// maxStoreWork is how many jobs may wait for the Store stage before sealing
+// pauses. A block makes about two. The replica bounds the other stages itself,
+// but gets no results from Store. A pause counts in the replica's Backlog, so
+// admission sheds load.
 const maxStoreWork = 64
 
 func (n *node) runStage(ctx context.Context, stage replica.Stage) {
-	// Find does again what each link does for its own peer, so one goroutine would not be enough.
+	// Find repeats work that is otherwise spread over all links' goroutines, so
+	// it needs several goroutines too.
 	var finders errgroup.Group
 	finders.SetLimit(runtime.GOMAXPROCS(0) / 2)
 	defer func() { _ = finders.Wait() }() // none fails
@@ -104,7 +107,8 @@ func (n *node) runWork(ctx context.Context, stage replica.Stage, work func() rep
 func (n *node) post(ctx context.Context, event replica.Event) { postTo(ctx, n.events, event) }
 
 func postTo(ctx context.Context, events chan<- replica.Event, event replica.Event) {
-	// Once a stop has dropped one event, none may follow it: a stage's results count on their order.
+	// Once a stop has dropped one event, drop all later ones, because the replica
+	// needs a stage's results without gaps.
 	if event == nil || ctx.Err() != nil {
 		return
 	}

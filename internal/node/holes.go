@@ -51,7 +51,8 @@ func (n *node) incomplete() string {
 	return n.reportsIncomplete()
 }
 
-// watchHoles logs what the archive lacks when that changes in kind, and now and then.
+// watchHoles logs when positions begin to be lost, pruned or fetched, and
+// repeats that each holeReminder.
 func (n *node) watchHoles(ctx context.Context) {
 	var old catchup.Holes
 	var logged time.Time

@@ -13,12 +13,14 @@ import (
 // Intake turns a desk's frames into a replica's arrivals.
 type Intake struct {
 	Replica *replica.Replica
-	// Arrivals gains what Desk.Take lists. It belongs to the goroutine that calls that.
+	// Desk.Take appends to Arrivals. Only the goroutine that calls Take may use
+	// it.
 	Arrivals []replica.Arrival
 }
 
-// scratches is not a field: the runtime keeps a pool that was used lately alive, with all
-// that encloses it, and a simulation would then keep its finished runs.
+// scratches is global because the runtime keeps a recently used pool alive,
+// with any struct that contains it. As a field it would keep finished
+// simulations in memory.
 var scratches = sync.Pool{New: func() any { return new(scratch) }}
 
 type scratch struct {
@@ -33,7 +35,7 @@ type draft struct {
 	starts   []int32
 }
 
-// Draft is desk.Backend's.
+// Draft implements desk.Backend.
 func (in *Intake) Draft(frames []desk.Frame) desk.Draft {
 	s := scratches.Get().(*scratch)
 	d := &draft{intake: in, starts: make([]int32, len(frames)+1)}

@@ -6,7 +6,7 @@ import (
 	"net"
 )
 
-// listeners opens several, and keeps the first failure.
+// listeners opens several listeners, and keeps the first failure.
 type listeners struct {
 	open []net.Listener
 	err  error
@@ -30,8 +30,9 @@ func (l *listeners) close() {
 	}
 }
 
-// tryPorts fails if the node cannot listen at all its addresses. It holds none of them:
-// while the disk is read, a caller should be refused at once and go elsewhere, not wait.
+// tryPorts fails if the node cannot listen at all its addresses. It closes them
+// again, so that while the node reads its disk, callers are refused at once and
+// go elsewhere.
 func (n *node) tryPorts(ctx context.Context) error {
 	var trial listeners
 	defer trial.close()

@@ -20,8 +20,9 @@ import (
 // maxLinkBacklog bounds their bytes.
 const maxEvents = 4096
 
-// lanesPerPass bounds the messages from the lanes' links that one pass takes. They are most of the work,
-// and have a queue of their own: behind it, votes and the stages' results would hold up every block.
+// lanesPerPass bounds the lane messages that one pass takes. They are most of
+// the work, so they have their own queue. If votes and the stages' results
+// waited behind them, every block would be late.
 const lanesPerPass = 64
 
 // runReplica is the replica's goroutine. Client frames wake it only as AwaitDoors
@@ -30,9 +31,11 @@ func (n *node) runReplica(ctx context.Context) {
 	ticker, due := wait.NewTimer(), protocol.Stamp(0)
 	defer ticker.Close()
 	defer n.taken.reach(protocol.MaxStamp)
-	// A pass's first event follows its frames, and lets the links go on while the others run.
+	// taken is each pass's first event. It runs after the clients' frames, and
+	// unblocks the links that were waiting for those.
 	var now replica.Moment
-	// Votes do not wait as long as the lane may, or a burst at one door would unseat a leader.
+	// Votes wait for the doors for at most MaxTrail, which is less than the lane
+	// may wait. Otherwise a burst at one door could unseat a leader.
 	taken := func() { n.taken.reach(now.Clock + max(now.Trail-protocol.SpanOf(deskapi.MaxTrail), 0)) }
 	began, events := time.Now(), []replica.Event{taken, n.replica.Start}
 	var handed <-chan struct{}
@@ -90,8 +93,9 @@ func Until(due protocol.Stamp, pass replica.Moment) time.Duration {
 	return left + left/64
 }
 
-// AwaitDoors follows a pass. It hurries the frames that the lane waits for, and
-// returns what should bring on the next pass besides events, or nil.
+// AwaitDoors is called after each pass. It hurries the frames that the lane is
+// waiting for. It returns a channel that should start the next pass even
+// without an event, or nil.
 func AwaitDoors(r *replica.Replica, own *door.Door, d *desk.Desk) <-chan struct{} {
 	if age, awaits := r.AwaitsDoors(); awaits {
 		own.Hurry(age)
@@ -103,7 +107,8 @@ func AwaitDoors(r *replica.Replica, own *door.Door, d *desk.Desk) <-chan struct{
 	return nil
 }
 
-// fewHeld transactions take under 10 MB at the default limit on payloads.
+// With under fewHeld transactions in memory, the node counts as quiet. They
+// take under 10 MB at the default limit on payloads.
 const fewHeld = 2000
 
 func (n *node) report(status replica.Status) {
@@ -116,7 +121,8 @@ func (n *node) report(status replica.Status) {
 	n.exchange.SetCrowded(n.desk.Crowded())
 	tune.Quiet.Store(status.Load < fewHeld)
 	old := n.status.Swap(&status)
-	// The desk has the last word, as in the health calls: a replica that is cut off has no complaint of its own.
+	// Ask the desk, as the health calls do: a replica that is cut off does not
+	// know that it is behind.
 	switch reason := n.desk.Unready(); {
 	case !n.readiness.isNews(reason == "", status.Behind, time.Now()):
 	case reason == "":

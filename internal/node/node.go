@@ -107,7 +107,7 @@ type node struct {
 	desk               *desk.Desk
 	doors              *doorlink.Core
 	intake             Intake
-	taken              progress // of the replica through the clients' frames
+	taken              progress // how far the replica has got through the clients' frames
 	readiness          readiness
 	queues             queues
 	lobby              *lobby
@@ -151,7 +151,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	for stage := range n.stages {
 		n.stages[stage] = newQueue[func() replica.Event]()
 	}
-	// Opening the log repairs it, which only a release that understands it may do.
+	// Check the folder's version first, because opening the log also repairs it.
 	claimant := n.owner()
 	version, err := claimant.Check(n.FS, n.DataDir)
 	if err != nil {
@@ -189,8 +189,8 @@ func Run(ctx context.Context, config Config) (err error) {
 	return context.Cause(running)
 }
 
-// run meets the peers and sets the clock while it reads the disk, since each of
-// these takes about as long, and then serves until ctx ends.
+// run connects to the peers and sets the clock while it reads the disk, to
+// shorten the start. It then serves until ctx ends.
 func (n *node) run(ctx context.Context) error {
 	peers, err := listen(ctx, "peers", n.PeerListen)
 	if err != nil {
@@ -214,7 +214,7 @@ func (n *node) run(ctx context.Context) error {
 	if err := n.open(ctx); err != nil {
 		return err
 	}
-	defer func() { _ = n.archive.Seal() }() // or else the next start fetches that again
+	defer func() { _ = n.archive.Seal() }() // on failure, the next start fetches the unsealed part again
 	return n.serve(ctx)
 }
 

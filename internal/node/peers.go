@@ -12,8 +12,8 @@ import (
 	"tidewater/internal/replica"
 )
 
-// handle runs on a link's own goroutine, which so does that peer's hashing and
-// signature checks.
+// handle takes a peer's message. It runs on the link's own goroutine, so each
+// peer's hashing and signature checks run in parallel.
 func (n *node) handle(ctx context.Context, from int, class peer.Class, message []byte) {
 	var err error
 	switch {

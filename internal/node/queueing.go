@@ -12,7 +12,7 @@ const (
 	// passes is how often a transaction waits for the replica and for the disk: for
 	// its segment, its prepare and its commit.
 	passes = 3
-	// plainSync is how long a disk may take without being thought full.
+	// plainSync is how long a sync may take before the rest counts as queueing.
 	plainSync = 50 * time.Millisecond
 )
 
@@ -26,12 +26,12 @@ type queues struct {
 // probe times one queue, with at most one call in it.
 type probe struct {
 	sent time.Time
-	took atomic.Int64 // by the last call, or -1 while that waits
+	took atomic.Int64 // how long the last call waited, or -1 while it still waits
 	last time.Duration
 }
 
-// wait returns how long the queue takes, and has send put another call in it if
-// the last is through. send reports whether there was room.
+// wait returns the queue's delay. If the last probe has come through, wait uses
+// send to queue another. send reports whether there was room.
 func (p *probe) wait(send func(call func()) bool) time.Duration {
 	took := time.Duration(p.took.Load())
 	if took < 0 {

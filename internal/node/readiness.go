@@ -9,7 +9,8 @@ type readiness struct {
 	logged time.Time
 }
 
-// isNews reports a change. While the node stays unready, as when peers arrive one by one, it reports one a second at most.
+// isNews reports whether the state has changed and should be logged. While the
+// node stays unready, a new cause is logged at most once a second.
 func (r *readiness) isNews(serves bool, cause string, now time.Time) bool {
 	if serves == r.served && (serves || cause == r.cause || now.Sub(r.logged) < time.Second) {
 		return false

@@ -22,8 +22,9 @@ func (n *node) openReports() (err error) {
 	return err
 }
 
-// recheckReports makes holes of the reports in known damage, before the operator can say that it is ready.
-// A crash may have come between the scrub's finding and the index's record of it.
+// recheckReports marks the reports in known damage as missing, before the
+// operator can say that it is ready. The node may have crashed after the
+// scrubber found the damage and before the index recorded it.
 func (n *node) recheckReports() error {
 	for _, damage := range n.scrubber.Damage() {
 		n.reports.Damaged(damage.From, damage.To)
@@ -56,8 +57,9 @@ func (n *node) reportHoles() catchup.Holes {
 	return holes
 }
 
-// reportsIncomplete says why taking another operator's disk away may lose reports.
-// Those that are lost already are no reason: nothing would ever make the operator ready.
+// reportsIncomplete says why removing another operator's disk could lose
+// reports, or returns "". It ignores reports that are already lost, or the
+// operator would never become ready.
 func (n *node) reportsIncomplete() string {
 	if _, current := n.reports.Top(); !current {
 		return "finding out which reports it holds"
@@ -69,7 +71,7 @@ func (n *node) reportsIncomplete() string {
 	return ""
 }
 
-// watchReports logs which reports are lacking when that changes in kind.
+// watchReports logs when reports begin to be lost, pruned or fetched.
 func (n *node) watchReports(ctx context.Context) {
 	var old catchup.Holes
 	wait.Every(ctx, time.Second, func() {

@@ -25,7 +25,8 @@ func (n *node) queueing(operator int) (delay time.Duration, known bool) {
 	return link.RTT - n.clock.RoundTrip(operator), link.Connected && link.RTT > 0
 }
 
-// linksFree reports whether votes meet no queue on the way to most operators. A queue at this node's own end delays all.
+// linksFree reports whether the links to most operators have no queue. A queue
+// at this node's own end would delay them all.
 func linksFree(operators int, queueing func(operator int) (time.Duration, bool)) bool {
 	free := 0
 	for operator := range operators {

@@ -7,16 +7,18 @@ import (
 	"tidewater/internal/wait"
 )
 
-// Clients are refused while less is free than spareBytes, or than a spareParts-th
-// of what the log could use on a small disk. That holds what was admitted already
-// and a checkpoint, or two hours of agreement with no traffic.
+// The node refuses clients while the disk has less than spareBytes free. On a
+// small disk the limit is 1/spareParts of the space that the log could use. The
+// spare room holds the admitted transactions and a checkpoint, or two hours of
+// idle consensus.
 const (
 	spareBytes = 1 << 30
 	spareParts = 8
 )
 
-// watchSpace turns clients away before the disk is full. Operators store the same,
-// so equal disks would otherwise stop them all at once, with their history.
+// watchSpace turns clients away before the disk is full. All operators store
+// the same data, so equal disks would otherwise fill, and stop every operator,
+// at the same moment.
 func (n *node) watchSpace(ctx context.Context) {
 	wait.Every(ctx, 250*time.Millisecond, func() {
 		free, err := n.FS.Free(n.DataDir)

@@ -38,8 +38,9 @@ func (m *Meter) Fine(r Rate, now time.Duration, cost int) {
 	*m = Meter{r, min(m.spentAt(now)+float64(min(cost, r.Burst)), float64(2*r.Burst)), now}
 }
 
-// Ration is a Meter for a remedy that suits a trickle and worsens a flood. Once
-// it runs dry it gives nothing for a while.
+// Ration is a Meter that, once it runs dry, refuses everything for drySpell.
+// Use it for remedies that help with a little trouble but make a lot of trouble
+// worse.
 type Ration struct {
 	meter    Meter
 	dryUntil time.Duration

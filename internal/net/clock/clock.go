@@ -29,11 +29,13 @@ const (
 	// Tolerance is how far from the peers' median a clock is still in step.
 	Tolerance = protocol.Second
 
-	// maxGap is the longest time between two readings that is believed at once.
-	// No probe from before a longer one counts any more.
+	// maxGap is the longest gap between two readings that the clock accepts
+	// without its peers' confirmation. After a longer gap, every earlier probe is
+	// too old to count.
 	maxGap = maxAge
 
-	// A clock within restingError of its peers' may leave out Ticks for longestRest, which is two in three.
+	// A clock within restingError of its peers' may skip Ticks for up to
+	// longestRest, which skips two in three.
 	restingError = 2 * protocol.Millisecond
 	longestRest  = maxAge / 5
 
@@ -80,8 +82,8 @@ type Clock struct {
 	ticked       protocol.Stamp
 }
 
-// course is the clock's offset from monotonic time: it leaves from at the
-// given moment, slews until it reaches to, and stays there. So a process that
+// course is the clock's offset from monotonic time. The offset equals from at
+// the time since, slews until it equals to, and stays there. So a process that
 // is frozen in mid-correction does not overshoot.
 type course struct {
 	since, from, to protocol.Stamp
@@ -219,8 +221,9 @@ func (c *Clock) steer() {
 	if offset+r.unproven <= e.reached+Tolerance {
 		offset += r.unproven
 	}
-	// A machine that was stopped with all its clocks has lost time. It catches up with an honest
-	// peer if its own wall clock has too, and with f+1 of them in any case.
+	// A machine that was suspended with all its clocks has lost time. Step
+	// forward to a time that f+1 honest peers have reached, or that one honest
+	// peer and this machine's wall clock have reached.
 	if proven := max(min(e.provenBySome, c.wall()-r.monotonic), e.provenByMost); proven-offset > Tolerance {
 		offset = proven
 	}

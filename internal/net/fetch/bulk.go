@@ -12,13 +12,17 @@ import (
 	"tidewater/internal/set"
 )
 
-// An operator whose frames are late lacks the same hundred thousand a second in every lane. No pair or hedge has a budget
-// for those, so they need no wants: each holder is asked for what it named, unless another has been asked lately.
+// An operator whose clients' frames are late lacks the same runs in every lane,
+// up to 100,000 a second. That is beyond the budgets for pairs and hedges, so
+// such runs get no wants. The node asks each holder for the runs that it named,
+// unless it has just asked another holder.
 
-// Bulk remembers who has been asked for each run in that way, until Patience after the answer should have been read.
-// The zero value is ready. It belongs to one goroutine, which need not be its Fetcher's.
+// Bulk remembers which holders were asked for each such run, until Patience
+// after the answer should have been read. The zero value is ready. It belongs
+// to one goroutine, which need not be its Fetcher's.
 //
-// It is an open table, since a map's cache misses cannot be started together, and would cost more than all else here.
+// It is an open-addressed table so that slots can be prefetched. With a map,
+// cache misses would be most of the cost.
 type Bulk struct {
 	marks  []mark
 	filled int
@@ -34,14 +38,16 @@ type mark struct {
 
 const claimSpan = 32
 
-// Round is one look at what a holder has named. Fetcher.Begin makes it, Bulk.Claim takes each name, and Fetcher.End learns from it.
+// Round is one pass over the runs that a holder has named. Start it with
+// Fetcher.Begin, pass it to Bulk.Claim, and finish it with Fetcher.End.
 type Round struct {
 	// Next is when the holder may be asked for more of those names.
 	Next time.Duration
 
 	peer        int
 	now, unread time.Duration
-	// By peer: how long it is waited for, and the longest that it has kept any of the names waiting.
+	// By peer: how long to wait for its answer, and the longest that it has kept
+	// one of these runs waiting.
 	patience, waited []time.Duration
 }
 
@@ -50,13 +56,14 @@ func (f *Fetcher[Name]) Begin(now, unread time.Duration, peer int) *Round {
 	r := &Round{Next: now + pace, peer: peer, now: now, unread: unread,
 		patience: make([]time.Duration, f.Operators), waited: make([]time.Duration, f.Operators)}
 	for other := range r.patience {
-		// Those who have been asked choose how late they seem, so that must not be what another waits for.
+		// A peer can fake its own lateness, so use the lateness of this round's
+		// holder instead.
 		r.patience[other] = overdueAt(0, max(min(f.RoundTrip(other), pace), f.RoundTrip(peer))+f.late[peer])
 	}
 	return r
 }
 
-// End expects less of the holders that a round has found late.
+// End raises the expected delay of the holders that a round found late.
 func (f *Fetcher[Name]) End(r *Round) {
 	for peer, waited := range r.waited {
 		if waited > 0 {
@@ -65,7 +72,8 @@ func (f *Fetcher[Name]) End(r *Round) {
 	}
 }
 
-// Claim takes the keys of runs that are still lacking, and yields the place of each that the round's holder is to be asked for.
+// Claim takes the keys of runs that are still lacking. It yields the index of
+// each key to request from the round's holder, and records the request.
 func (b *Bulk) Claim(r *Round, keys []pool.Key) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		b.makeRoom(r, len(keys))
@@ -100,8 +108,9 @@ func (b *Bulk) Covers(r *Round, keys []pool.Key) bool {
 
 func (r *Round) forgets(m *mark) bool { return m.key == 0 || r.now-r.unread-m.at > Patience }
 
-// mayRepeat lets the second holder be asked once the first is overdue, and later ones at a slow pace.
-// One that has been asked yields to all that have not.
+// mayRepeat reports whether the round's holder may be asked for a run that was
+// already requested. The second holder is asked once the first is overdue, and
+// later holders after pace. A holder that was asked before waits longest.
 func (r *Round) mayRepeat(m *mark) bool {
 	waited, patience := r.now-r.unread-m.at, r.patience[m.last]
 	if m.asked.Has(r.peer) {
@@ -132,7 +141,8 @@ func (b *Bulk) seek(key pool.Key) *mark {
 	}
 }
 
-// makeRoom keeps the table at most two thirds full with so many more keys.
+// makeRoom grows the table if this many more keys would fill over two thirds of
+// it.
 func (b *Bulk) makeRoom(r *Round, keys int) {
 	if 3*(b.filled+keys) <= 2*len(b.marks) {
 		return

@@ -1,11 +1,13 @@
 // Package fetch decides whom to ask for what a node lacks, and when to ask again.
 //
-// There is one table of wants. A want goes at once to the two holders that are expected to answer
-// soonest, by measured round trips, whenever they come to light. So no one peer delays it, whatever
-// it claims or withholds. When the answer is overdue, the want is hedged to f+1 holders,
-// of whom one is honest. In a flood answers are late because links are full, and more requests would
-// make them later. So lateness lengthens the expected round trips, and both pairs and hedges have budgets,
-// past which a want goes to one holder at a time, slowly.
+// A want is something that the node lacks, and a holder is a peer that says it
+// has it. The node at once asks a pair: the two holders that should answer
+// soonest, by measured round trips. So no single peer can delay a want. When
+// the answer is overdue, the node hedges: it asks f+1 holders, of whom one is
+// honest. In a flood, answers are late because links are full, and more
+// requests would make them later. So lateness raises the expected round trips,
+// and pairs and hedges have budgets. Past those, the node asks one holder at a
+// time, slowly.
 //
 // What is lacking in bulk gets no want: see Bulk.
 //
@@ -28,8 +30,8 @@ const (
 	Patience = 2 * time.Second
 	// Remembered is how long a holder keeps a request that it has had no room to answer.
 	Remembered = Patience / 2
-	// MaxWants bounds the wants that stand on one operator's word, at about 200 bytes each.
-	// Past it a new one is not taken, and its caller states it again later.
+	// MaxWants bounds the wants that one operator can cause, at about 200 bytes
+	// each. Past it, Want refuses, and the caller tries again later.
 	MaxWants = 1 << 15
 	// slack is how late an answer may be on a link with no delay.
 	slack = 20 * time.Millisecond
@@ -40,9 +42,10 @@ const (
 )
 
 var (
-	// pairing bounds the cost of the further requests that are made before a want is overdue.
+	// pairing is the budget for extra requests before a want is overdue.
 	pairing = budget.Rate{PerSecond: 1 << 10, Burst: 1 << 11}
-	// hedging bounds the cost, to each peer, of those that are made afterwards, but for one at each pace.
+	// hedging is the budget, for each peer, for requests after a want is overdue.
+	// One request in each pace is free.
 	hedging = budget.Rate{PerSecond: 1 << 11, Burst: 1 << 12}
 )
 
@@ -60,7 +63,7 @@ type Fetcher[Name comparable] struct {
 	Config
 	wants  map[Name]*want[Name]
 	queue  queue[Name]
-	counts []int           // of wants, by the operator on whose word they stand
+	counts []int           // the number of wants that each operator caused
 	late   []time.Duration // by peer: how much longer than its round trip it takes lately
 	pairs  budget.Ration
 	hedges []budget.Meter // by peer; those of wants with no known holder count as the node's own
@@ -74,20 +77,21 @@ type want[Name comparable] struct {
 	cost       int
 	word       int
 	holders    set.Set
-	anybody    bool    // may have it, whoever else says so
+	anybody    bool    // any peer may have it, not only the holders
 	asked      set.Set // in this pass over the holders
 	requests   []request
 	first      [1]request // room for requests, since one is nearly always enough
 	due, until time.Duration
-	// At overdue it goes to further holders. From freeAt on, one of those needs no budget.
+	// At overdue, more holders are asked. From freeAt on, one such request needs
+	// no budget.
 	overdue, freeAt time.Duration
 }
 
 type request struct {
 	peer     int
-	at       time.Duration // of the first to that peer, or when the peer then said that it has it
+	at       time.Duration // when the peer was first asked, or when it later became a holder
 	answered bool
-	blind    bool // repeated to a peer that may not have had it before, so the answer times nothing
+	blind    bool // repeated to a peer that is no known holder, so the answer gives no measure of its delay
 }
 
 func (w *want[Name]) requestTo(peer int) *request {
@@ -112,9 +116,9 @@ func (f *Fetcher[Name]) Stands(name Name) bool { return f.wants[name] != nil }
 // Delay returns how long a peer is expected to take.
 func (f *Fetcher[Name]) Delay(peer int) time.Duration { return f.RoundTrip(peer) + f.late[peer] }
 
-// Want states that something is lacking, on an operator's word, and that holders say they
-// have it. With no holders, any peer may. Its cost is in transactions. It reports whether
-// there was room.
+// Want records that name is lacking, and that holders say they have it. With no
+// holders, any peer may have it. word is the operator that caused the want, and
+// cost is its size in transactions. Want reports whether there was room.
 func (f *Fetcher[Name]) Want(now time.Duration, name Name, cost, word int, holders set.Set) bool {
 	w := f.wants[name]
 	if w == nil {
@@ -132,10 +136,11 @@ func (f *Fetcher[Name]) Want(now time.Duration, name Name, cost, word int, holde
 
 func (f *Fetcher[Name]) state(now time.Duration, w *want[Name], holders set.Set) {
 	for peer := range holders.Without(w.holders).Without(set.Of(f.Self)).All() {
-		if q := w.requestTo(peer); q != nil { // it was asked before it had it
+		if q := w.requestTo(peer); q != nil { // the peer was asked before it became a holder
 			q.at, q.blind, w.asked = now, false, w.asked.Without(set.Of(peer))
 		}
-		// Those who have been asked choose how slow they seem, so that must not be what another waits for.
+		// The peers already asked can fake their own delays, so wait no longer than
+		// the new holder would take.
 		w.overdue = min(w.overdue, overdueAt(now, f.Delay(peer)))
 		due := w.overdue
 		if !f.paired(w, peer) {
@@ -162,8 +167,9 @@ func (f *Fetcher[Name]) paired(w *want[Name], peer int) bool {
 	return count >= 2
 }
 
-// Answered reports whether a peer owed an answer for a name, which it then no longer does.
-// If that satisfies the want, the want ends and the peer's delay is measured.
+// Answered records a peer's answer for a name, and reports whether the peer
+// owed one. If so, and satisfied is set, it ends the want and measures the
+// peer's delay.
 func (f *Fetcher[Name]) Answered(now time.Duration, name Name, peer int, satisfied bool) bool {
 	w := f.wants[name]
 	if w == nil {
@@ -205,8 +211,9 @@ func (f *Fetcher[Name]) remove(w *want[Name]) {
 	f.counts[w.word]--
 }
 
-// Tick returns, for each peer, the names to ask it for now. lacks says whether one is still wanted.
-// The last unread of what peers have sent is still to come, so no answer is overdue for that long.
+// Tick returns, for each peer, the names to request now. lacks reports whether
+// a name is still wanted. unread is how far the node is behind in reading its
+// peers, and is added to each answer's deadline.
 func (f *Fetcher[Name]) Tick(now, unread time.Duration, lacks func(Name) bool) [][]Name {
 	for peer := range f.late { // a peer that is not asked must get another chance
 		f.late[peer] -= time.Duration(float64(f.late[peer]) * min((now-f.ticked).Seconds()/Patience.Seconds(), 1))
@@ -274,7 +281,8 @@ func (f *Fetcher[Name]) round(now time.Duration, w *want[Name], peers []int, ask
 			continue
 		case free || f.mayHedge(now, w, peer):
 		case len(w.requests) == 1 && w.requests[0].peer != peer && f.late[peer] <= slack:
-			// A liar can use up the budgets. If the second holder is prompt, links are not full, and it is asked early.
+			// A liar can use up the budgets. So ask a second holder for free if it
+			// has been prompt, which shows that links are not full.
 			w.freeAt += pace
 		default:
 			continue
@@ -300,7 +308,9 @@ func (f *Fetcher[Name]) pair(now time.Duration, w *want[Name], peers []int, ask 
 	}
 }
 
-// mayHedge charges a hedge. What liars name and keep back thus uses up no honest holder's budget.
+// mayHedge charges a hedge to the peer's budget if the peer is a holder, and
+// otherwise to this node's. So a liar that names things and withholds them
+// cannot use up an honest holder's budget.
 func (f *Fetcher[Name]) mayHedge(now time.Duration, w *want[Name], peer int) bool {
 	if !w.holders.Has(peer) {
 		peer = f.Self
@@ -308,7 +318,8 @@ func (f *Fetcher[Name]) mayHedge(now time.Duration, w *want[Name], peer int) boo
 	return f.hedges[peer].Take(hedging, now, w.cost)
 }
 
-// noteOverdue expects less of the holders that have let a want down.
+// noteOverdue raises the expected delay of the holders that have not answered
+// w.
 func (f *Fetcher[Name]) noteOverdue(now time.Duration, w *want[Name]) {
 	for _, q := range w.requests {
 		if w.holders.Has(q.peer) {
@@ -320,7 +331,8 @@ func (f *Fetcher[Name]) noteOverdue(now time.Duration, w *want[Name]) {
 func (f *Fetcher[Name]) ask(now time.Duration, w *want[Name], peer int) {
 	delay := f.Delay(peer)
 	if q := w.requestTo(peer); q != nil {
-		// The link is reliable, so a repeat is seldom of use. It waits as long again as the want has.
+		// The link is reliable, so a repeat seldom helps. Back off by the time
+		// since the first request.
 		q.answered, q.blind, delay = false, !w.holders.Has(peer), max(delay, min(now-q.at, pace))
 	} else {
 		w.requests = append(w.requests, request{peer: peer, at: now})

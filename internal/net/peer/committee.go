@@ -14,15 +14,17 @@ import (
 )
 
 const (
-	// forHandovers, in place of a class, greets for package handover. No TLS follows.
+	// forHandovers, in place of a greeting's class, opens an exchange of package
+	// handover. No TLS follows.
 	forHandovers Class = 255
 	// A peer that is not connected is asked within askEvery, and then ever less often.
 	askEvery, maxAskGap = 400 * time.Millisecond, 2 * time.Second
-	// A rotation of keys replaces the connections that the old ones made, one class after another.
-	// Each takes spreadPerKey for every new key, so that a quorum stays connected throughout.
+	// After a rotation of keys, the mesh replaces the old keys' connections, one
+	// class at a time. It spreads each class over spreadPerKey for every new key,
+	// so that a quorum stays connected throughout.
 	spreadPerKey = 250 * time.Millisecond
 	leastSpread  = time.Second
-	// renewalTime is what the last to be replaced have for their handshakes.
+	// renewalTime is how long the last replacements get for their handshakes.
 	renewalTime = 2 * time.Second
 )
 
@@ -40,8 +42,9 @@ func (m *Mesh) SetKey(key *protocol.PrivateKey) error {
 	return err
 }
 
-// AskHandovers swaps handovers with every peer that is not connected, until ctx ends.
-// An operator that missed a seam may pin no key that is still in use.
+// AskHandovers swaps handovers with every peer that is not connected, until ctx
+// ends. An operator that missed a seam may know none of the current keys, and
+// so be unable to connect.
 func (m *Mesh) AskHandovers(ctx context.Context) {
 	var group sync.WaitGroup
 	defer group.Wait()
@@ -60,7 +63,8 @@ func (m *Mesh) AskHandovers(ctx context.Context) {
 	})
 }
 
-// askHandovers leaves it to the link to say why a peer cannot be reached.
+// askHandovers ignores errors, because the link already logs why a peer is
+// unreachable.
 func (l *link) askHandovers(ctx context.Context) {
 	m := l.mesh
 	ctx, cancel := mutual.Attempt(ctx, m.config.DeadAfter)
@@ -76,9 +80,10 @@ func (l *link) askHandovers(ctx context.Context) {
 	}
 }
 
-// retire has a session replaced, when that is due, if either end has a new key, and ends it if
-// that fails and the retired key is the other end's. Meanwhile a thief could still answer
-// for the seat, but not vote or report.
+// retire replaces a session, at the time that grace gives, if either end has a
+// new key. If the peer's key is retired and no replacement comes in time,
+// retire ends the session. Until then a thief of the old key could answer for
+// the seat, but could not vote or report.
 func (s *session) retire() {
 	m, seat := s.link.mesh, s.link.peer
 	latest := m.config.Genesis.Latest()
@@ -102,8 +107,9 @@ func (s *session) retire() {
 	}
 }
 
-// renew makes the next connection while this one still works. Were it ended first, the link
-// would be down for a handshake's round trips, and a few such links at once depose a leader.
+// renew makes the next connection while this one still works. Ending this one
+// first would take the link down for a handshake, and a few such links at once
+// can depose a leader.
 func (s *session) renew() (began bool) {
 	if <-s.renewal.Done(); s.ended.Err() != nil {
 		return false
@@ -113,8 +119,8 @@ func (s *session) renew() (began bool) {
 	return true
 }
 
-// grace returns when to replace a connection and when to end it. Both are zero for a
-// leaver, whose successor waits for the link.
+// grace returns when to replace a connection and when to end it. Both are zero
+// if the operator was replaced, because its successor is waiting for the link.
 func grace(committee *protocol.Genesis, seat int, class Class) (renew, limit time.Duration) {
 	if last, _ := committee.At(committee.Term() - 1); last.Operators[seat].Name != committee.Operators[seat].Name {
 		return 0, 0

@@ -13,8 +13,9 @@ import (
 const (
 	// MaxCopied is the longest message that is copied.
 	MaxCopied = 32 << 10
-	// maxCopyBacklog is how much may wait on a connection that is given a copy. Behind
-	// more, the copy would come too late to help, and would hold up that connection's own messages.
+	// maxCopyBacklog is the longest queue, in bytes, to which a copy is added.
+	// Behind a longer queue, the copy would come too late to help, and would
+	// delay that connection's own messages.
 	maxCopyBacklog = 64 << 10
 	// maxEarly bounds the copies that have come first and wait for Handle.
 	maxEarly = 256 << 10
@@ -26,9 +27,11 @@ const (
 	MaxCopyLag = 600 * time.Millisecond
 )
 
-// SendTwice is Send for a message that one lost packet should not hold up. Such messages keep their
-// order within a class, but may overtake those given to Send. The copy waits for a packet to share,
-// and goes without one when it or a later copy finds that hold has passed.
+// SendTwice is Send for a message that one lost packet should not hold up. Such
+// messages keep their order within a class, but may overtake those given to
+// Send. The copy waits to share a packet with another message. It has no timer:
+// it leaves alone only if hold is zero, or a later copy finds that hold has
+// passed.
 func (m *Mesh) SendTwice(to int, class Class, message []byte, hold time.Duration) bool {
 	s := m.route(to, class, message)
 	if s == nil {
@@ -57,8 +60,9 @@ func (l *link) otherRoute() *session {
 	return l.mesh.links[l.peer][Urgent+Lane-l.class].session.Load()
 }
 
-// readCopy takes a copy only if its original is the very next. If an earlier
-// one is missing too, this one's original is right behind it.
+// readCopy keeps a copy only if its original is the next one due. If an earlier
+// original is missing too, both originals will arrive together, so the copy is
+// useless.
 func (s *session) readCopy(size int, number uint64) error {
 	owner := s.link.otherRoute()
 	if owner == nil || size > owner.link.limits.Message || !owner.inlet.awaits(number) {
@@ -77,7 +81,8 @@ func (s *session) readCopy(size int, number uint64) error {
 	return nil
 }
 
-// deliverEarly charges each copy to its original's allowance, which it would otherwise get round.
+// deliverEarly delivers copies. It charges each to its original's link, so that
+// a peer cannot use copies to exceed that link's rate.
 func (s *session) deliverEarly(copies [][]byte) {
 	for _, message := range copies {
 		s.link.throttle(s.ended, len(message))
@@ -95,7 +100,7 @@ type inlet struct {
 	next       uint64 // the first original that has come by neither route
 	early      [][]byte
 	earlyBytes int
-	helped     bool // a goroutine is on its way for early
+	helped     bool // a goroutine has been started to deliver early
 }
 
 // open lets copies in, and returns the number of the first original.
@@ -120,7 +125,8 @@ func (in *inlet) awaits(number uint64) bool {
 	return number == in.next
 }
 
-// offer keeps a copy if it is the next, and sees that deliver will run with delivery held.
+// offer keeps a copy if it is the next message due, and arranges for deliver to
+// run with delivery held.
 func (in *inlet) offer(number uint64, message []byte, deliver func()) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -142,8 +148,9 @@ func (in *inlet) offer(number uint64, message []byte, deliver func()) {
 	}
 }
 
-// take returns the copies that wait, and whether a message that follows them is
-// new. Only an original has a number. The caller holds delivery.
+// take returns the waiting copies, and whether the message just read is new.
+// number is that message's number if it is an original, and otherwise nil. The
+// caller holds delivery.
 func (in *inlet) take(number *uint64) (early [][]byte, fresh bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()

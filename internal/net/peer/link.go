@@ -60,7 +60,7 @@ func (l *link) run(ctx context.Context) {
 		l.session.Store(nil)
 		if s = s.successor; s != nil {
 			l.log(slog.LevelInfo, "peer disconnected", "cause", err)
-			continue // which ends at once if ctx has
+			continue // s.run ends at once if ctx has ended
 		}
 		if !wait.Sleep(ctx, reconnectGap-time.Since(began)) {
 			return
@@ -114,9 +114,9 @@ func (l *link) redial(ctx context.Context) *session {
 	}
 }
 
-// adopt hands an accepted connection to the link. The peer would not have
-// dialled if its last connection still worked, so that one is ended. But both
-// ends may have dialled at once, so the end that leads keeps what it has.
+// adopt hands an accepted connection to the link, and ends the old connection,
+// since the peer would not have dialled if that still worked. But both ends may
+// dial at once, so the end that leads keeps its old connection instead.
 func (l *link) adopt(ctx context.Context, s *session) {
 	for ctx.Err() == nil {
 		if old := l.session.Load(); old != nil {

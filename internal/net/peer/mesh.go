@@ -17,7 +17,8 @@ import (
 // beatsToDeath is how many heartbeats in a row a connection may miss.
 const beatsToDeath = 12
 
-// bulkBeats is how many heartbeats go by for each that a bulk connection sends. It is mostly idle.
+// A bulk connection, which is mostly idle, sends only one heartbeat in
+// bulkBeats.
 const bulkBeats = 4
 
 // Mesh is one operator's connections to all the others. Its methods are safe

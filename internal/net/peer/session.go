@@ -40,7 +40,8 @@ type session struct {
 }
 
 func newSession(l *link, w *wire, secure *tls.Conn, certificate *tls.Certificate) (*session, error) {
-	// Both ends count from a number of this connection's own, so no copy is taken for another connection's message.
+	// Both ends derive the first message number from the TLS session, so that a
+	// copy cannot be mistaken for another connection's message.
 	state := secure.ConnectionState()
 	first, err := state.ExportKeyingMaterial("EXPERIMENTAL tidewater numbers", nil, numberSize)
 	if err != nil {

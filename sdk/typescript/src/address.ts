@@ -5,7 +5,7 @@ export class Address {
   readonly url: string;
   readonly #login: string = "";
 
-  /** `name` stands for the text in an error, since there is no telling which part of a bad URL is the password. */
+  /** An error shows `name` instead of `text`, because any part of a bad URL could be the password. */
   constructor(text: string, name: string) {
     if (!/^https?:\/\/[^/]/i.test(text) || !URL.canParse(text)) json.refuse(name, "an http or https URL");
     const url = new URL(text);
@@ -21,8 +21,8 @@ export class Address {
   }
 
   /**
-   * Reads the URL of another door of this node. It refuses what a liar could use to have its clients call places
-   * that they would not: plain HTTP from HTTPS, or their own networks.
+   * Reads the URL of another door of this node. Returns undefined for URLs that a liar could abuse: plain HTTP if this
+   * address is HTTPS, or a host that is more private than this one.
    */
   sibling(text: string): Address | undefined {
     if (!/^https?:\/\/[^/@?#][^@?#]*$/.test(text) || !URL.canParse(text)) return undefined;
@@ -42,7 +42,10 @@ export class Address {
   }
 }
 
-/** Grades a host from 0, which is this machine or its link, to 2, which is public. URL has put an IP address in its one form. */
+/**
+ * Grades a host from 0, which is this machine or its link, to 2, which is public. `URL` has already normalised any IP
+ * address.
+ */
 export function reach({ hostname }: URL): number {
   if (/^(localhost\.?|(0|127|169\.254)(\.\d+)+|\[(::|fe[89ab].:).*)$/.test(hostname)) return 0;
   return /^((10|192\.168|172\.(1[6-9]|2\d|3[01]))(\.\d+)+|\[f[cd]..:.*)$/.test(hostname) ? 1 : 2;

@@ -1,6 +1,6 @@
 // The twin of protocol/advice/budget.go.
 
-/** How many transactions a budget earns in each millisecond unless it says otherwise, and with each receipt. */
+/** By default a budget earns `RATE` transactions each millisecond. Each receipt earns it `SHARE`. */
 const RATE = 1, SHARE = 0.1;
 
 /** Keeps the work that trouble causes, such as resends, to a small share of the work that succeeds. It counts transactions. */

@@ -97,7 +97,7 @@ export class Reader {
     return bigintAt(this.bytes(8), 0);
   }
 
-  /** Nothing is allocated for a count: a false one runs out of bytes. */
+  /** Reads a counted list. It allocates nothing in advance, so a false count just runs out of bytes. */
   list<T>(item: () => T, countSize = 4): T[] {
     const items: T[] = [];
     for (let count = this.number(countSize); count > 0; count--) items.push(item());

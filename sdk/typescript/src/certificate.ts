@@ -89,7 +89,7 @@ export function statement(genesis: Genesis, { view, block, result }: Certificate
 // pass a certificate whose own votes are bad, and whoever is shown that receipt later would refuse it.
 const juries = new WeakMap<Committee, { verifiers: Verifier[]; verdicts: Map<string, Promise<boolean>> }>();
 
-/** @internal Reports whether an operator signed a message. `subject` is that in hex. */
+/** @internal Reports whether an operator signed a message. `subject` is the message in hex. */
 export function signedBy(committee: Committee, operator: number, signature: string, message: Uint8Array, subject = toHex(message)): Promise<boolean> {
   const jury = juries.get(committee) ?? {
     verifiers: committee.operators.map(({ key }) => new Verifier(fromHex(key))),

@@ -40,7 +40,9 @@ export interface ClientOptions extends CallOptions {
   patienceMs?: number;
   /** How many calls may await an outcome at once. The default is 100,000. */
   maxPending?: number;
-  /** Sends everything through an overload, with no window. It is for accounts with a reserved rate, which the client cannot know of. */
+  /**
+   * Sends everything, even in an overload. Use it for accounts with a reserved rate, which the client cannot detect.
+   */
   ignoreAdvice?: boolean;
 }
 
@@ -188,7 +190,10 @@ export class Client {
     return follow(this.#nodes, json.whole(from, "the position"), options);
   }
 
-  /** An idle client hears nothing unasked, so a call also asks for the Heads that are old, and a later call has the answers. */
+  /**
+   * Returns each node's state. Nodes send an idle client no heartbeats, so this also asks for new ones. Call it again
+   * to see the answers.
+   */
   status(): NodeStatus[] {
     this.#nodes.refresh();
     return this.#nodes.links.map(({ doors, head, advised, avoidedUntil, problem }) => ({

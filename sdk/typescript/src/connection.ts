@@ -9,7 +9,10 @@ import { MAX_NODE_FRAME, type Socket } from "./platform/socket.js";
 const BEAT_MS = 50;
 // A browser cannot stop reading a WebSocket. Past this much unread, the connection is closed and what came is kept.
 const MAX_UNREAD_BYTES = 16 << 20, MAX_UNREAD_FRAMES = 16_384;
-/** What waits in a socket cannot be taken back. The rest stays with the sender, which skips what has ended meanwhile. */
+/**
+ * The most that may wait in a socket, where it cannot be taken back. The sender keeps the rest, and skips calls that
+ * end meanwhile.
+ */
 const MAX_UNSENT_BYTES = 1 << 20;
 
 /** One connection to a node. */
@@ -29,7 +32,7 @@ export class Connection {
   #unreadBytes = 0;
   /** The first Head, until it has been read. */
   #head: Head | undefined;
-  /** Runs only while the node owes a word. */
+  /** Runs only while the node owes an answer. */
   #timer: ReturnType<typeof setInterval> | undefined;
   #silentBeats = 0;
   #spokeAt = performance.now();
@@ -79,7 +82,9 @@ export class Connection {
     }
   }
 
-  /** Asks for a Head, unless a word is owed already. The answer shows that the door has read all that was sent before. */
+  /**
+   * Asks for a Head, unless the node already owes an answer. The Head shows that the door has read all earlier frames.
+   */
   probe(limitMs: number): void {
     if (this.#timer !== undefined) return;
     this.probedAt = performance.now();
@@ -94,12 +99,15 @@ export class Connection {
     }, BEAT_MS);
   }
 
-  /** How long it has owed a word. */
+  /** How long the node has owed an answer. */
   get overdueMs(): number {
     return this.#silentBeats * BEAT_MS;
   }
 
-  /** The monotonic clock may stop while the machine sleeps, and the wall clock can be set, so this takes the one that says more. */
+  /**
+   * The time since the node last spoke. It takes the longer of two readings, because the monotonic clock may stop in a
+   * sleep and the wall clock can be set.
+   */
   get silenceMs(): number {
     return Math.max(performance.now() - this.#spokeAt, Math.abs(Date.now() - this.#spokeOn));
   }

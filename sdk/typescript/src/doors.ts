@@ -9,16 +9,16 @@ import { UNEXPLAINED } from "./platform/socket.js";
 import { Connection } from "./connection.js";
 import { onAbort, sleep } from "./wait.js";
 
-/** A route that has not answered in this long, and the time that connecting last took, is raced by the next. */
+/** If a route has not answered within this plus the last `connectMs`, the client dials the next route too. */
 const HEDGE_MS = 300;
 const CONNECT_MS = 5000;
 const MAX_ROUTES = 1024, MAX_FORMER = 8;
-/** Each try to go back to its own door doubles the wait for the next, so many times. */
+/** Each try to return to the client's own door doubles the wait for the next, up to this many times. */
 const MAX_DOUBLINGS = 5;
-/** How a refusal for want of room begins. */
+/** The start of a door's error message when it has no room for a stream. */
 const FULL = "limit: ";
 
-/** One way to a node: a door, and perhaps the IP address to take its host name for. */
+/** One way to a node: a door, and optionally the IP address to dial. */
 export interface Route {
   door: Address;
   ip?: string;
@@ -28,9 +28,12 @@ export interface Route {
 
 const nameOf = ({ door, ip }: Route) => (ip ? `${door.url} ${ip}` : door.url);
 
-/** The ways to one node. Each client ranks them by lot, so clients spread evenly. */
+/** The ways to one node. Each client ranks them at random, so clients spread evenly. */
 export class Doors {
-  /** A client that is away from its own door tries that at a random time within this, so that a crowd's handshakes are spread out. */
+  /**
+   * A client that has left its own door tries to return at a random time within this, which spreads out many clients'
+   * handshakes.
+   */
   static returnMs = 20_000;
   /** The door that is in use, or was last. */
   current: Address;
@@ -39,17 +42,17 @@ export class Doors {
   /** The doors that the seat has left, which are asked only for handovers. */
   former: Address[] = [];
   #listed: Address[] = [];
-  /** Home has been listed, so it is a door like the others. */
+  /** The node has listed `home`, so `home` ranks like any other door. */
   #common = false;
   #homeAddresses = 1;
-  /** Lower is better. Lots are below 0, and the time of a route's last failure takes the place of its lot. */
+  /** Lower ranks are better. A route's rank is its lot, a random number below 0, or the time of its last failure. */
   readonly #lots = new Map<string, number>();
   readonly #failures = new Map<string, number>();
-  /** The tries of late to go back to its own door, and the wait for the next. */
+  /** Counts recent tries to return to the client's own door. */
   #returns = 0;
   #staying: AbortController | undefined;
 
-  /** A relay is `fixed`, since the user named it. */
+  /** With `fixed`, only `home` is used. Relays are fixed, because the user chose their URLs. */
   constructor(private readonly genesis: Genesis, public home: Address, private readonly fixed: boolean) {
     this.current = home;
   }
@@ -78,7 +81,10 @@ export class Doors {
     this.#staying?.abort();
   }
 
-  /** Waits until `from` is not at the client's own door, and returns a stream that is, or nothing once `signal` aborts. */
+  /**
+   * Returns a new connection to the client's own door, to replace `from`. It waits while `from` is at that door or the
+   * door is down, until `signal` aborts.
+   */
   async comeBack(from: Connection, allowed: () => boolean, signal: AbortSignal): Promise<Connection | undefined> {
     const began = performance.now(), { home } = this, release = onAbort(signal, () => this.#staying?.abort());
     let next: Connection | undefined;
@@ -138,14 +144,16 @@ export class Doors {
     return connection;
   }
 
-  /** A move closes only a stream that is open already. */
+  /** Closes a connection and throws if the seat moved while it was opening. */
   #dropIfMoved(connection: Connection, home: Address): void {
     if (this.home === home) return;
     connection.close();
     throw new Error("its seat has moved");
   }
 
-  /** Reports whether a door that has no room for a stream lists any that are new. */
+  /**
+   * Fetches the list of doors over HTTP, from a door that has no room for a stream. Reports whether any door is new.
+   */
   async #askForDoors(signal: AbortSignal): Promise<boolean> {
     const known = this.#ranked().map(nameOf), over = new AbortController();
     const end = () => { over.abort(); }, timer = setTimeout(end, CONNECT_MS), release = onAbort(signal, end);
@@ -182,7 +190,10 @@ export class Doors {
     return this.#common ? this.#sorted([home, ...others]) : [home, ...this.#sorted(others)];
   }
 
-  /** The runtime would try every address itself, but it stops at the first that accepts, as a paused door does. */
+  /**
+   * Returns a route for each IP address. The runtime alone would stop at the first that accepts a connection, and even
+   * a paused door accepts.
+   */
   async #resolve(route: Route): Promise<Route[]> {
     const ips = await resolve(route.door.url);
     if (route.door === this.home) this.#homeAddresses = ips.length;
@@ -224,7 +235,7 @@ export class Doors {
     await Promise.all(attempts);
     release();
     if (winner) return winner;
-    if (doors.length > 1) this.#failures.clear(); // all have failed, so the fault is the core's
+    if (doors.length > 1) this.#failures.clear(); // every door failed, so no door is worse than another
     throw new TidewaterError("unreachable", [...causes].slice(0, 3).join("; "));
   }
 }

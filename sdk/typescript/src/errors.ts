@@ -29,7 +29,10 @@ export type ErrorCode =
 const FINAL: readonly ErrorCode[] = ["malformed", "unsupported_version", "too_large", "wrong_network", "bad_signature", "never"];
 const NO_RETRY: readonly ErrorCode[] = [...FINAL, "expired", "pruned", "unknown", "bad_proof", "closed"];
 
-/** Every failure of this package, except that an aborted call rejects with its signal's reason, unless it is a stream's or waits for an outcome. */
+/**
+ * The error of every failure in this package. An aborted call rejects with its signal's reason instead, except on a
+ * stream or in `Client.outcome`.
+ */
 export class TidewaterError extends Error {
   override readonly name: string = "TidewaterError";
   /** The same call may succeed later. */
@@ -38,7 +41,7 @@ export class TidewaterError extends Error {
   readonly final: boolean;
   /** With `no_receipt`: a later call of its account has a position, so the transaction was not sent again. */
   readonly overtaken: boolean;
-  /** The client held the call back, and it sent nothing. In format 1, an earlier call may have sent the same bytes. */
+  /** The client held the call back, and sent nothing. In format 1, an earlier `submit` may have sent the same bytes. */
   readonly notSent: boolean;
 
   constructor(readonly code: ErrorCode, message: string, options: { hearsay?: boolean; overtaken?: boolean; notSent?: boolean; cause?: unknown } = {}) {
@@ -55,18 +58,21 @@ export class NeverError extends TidewaterError {
   override readonly name = "NeverError";
 
   /**
-   * `proof` is verified. For a call on a stream, its ID is the bundle's.
-   * `refusal` is what more operators than can lie gave as their reason, if they gave one.
+   * `proof` is verified. For a call on a stream, its ID is the bundle's. `refusal` is the operators' reason, if more
+   * than f gave the same one.
    */
   constructor(readonly proof: NeverProof, readonly refusal?: ErrorCode) {
     super("never", `it was not ordered, and never will be: ${refusal ? `operators refused it as ${refusal}` : "it expired first"}`);
   }
 }
 
-/** The wait for some calls has ended, and the calls have not. They may be ordered, or may yet be: give their `ids` to `Client.outcome`. */
+/**
+ * The client stopped waiting before it knew the calls' outcome. They may have been ordered, or may still be: pass each
+ * of `ids` to `Client.outcome`.
+ */
 export class UnknownOutcomeError extends TidewaterError {
   override readonly name = "UnknownOutcomeError";
-  /** A stream would make another call of it. */
+  /** Sending again on a stream would make a second call, and both could be ordered. */
   override readonly retry = false;
 
   constructor(readonly ids: readonly string[], cause: unknown) {
@@ -91,7 +97,7 @@ export function nodeCode(code: unknown): ErrorCode {
 
 /** @internal */
 export function messageOf(error: unknown): string {
-  // Node's has no message of its own when every address of a name has failed.
+  // When every address of a name fails, Node throws an AggregateError with no message.
   if (error instanceof AggregateError) return error.errors.map(messageOf).join(", ");
   return error instanceof Error ? error.message : String(error);
 }

@@ -22,7 +22,10 @@ export interface SignedBundle {
   readonly bytes: Uint8Array;
 }
 
-/** A format 1 transaction, a bundle, or an ID that is only awaited. A refusal can end the first, and only a receipt or a proof the others. */
+/**
+ * A format 1 transaction, a bundle, or an ID that is only awaited. Refusals can end a format 1 transaction. The other
+ * two need a receipt or a proof.
+ */
 export interface Pending {
   readonly id: string;
   readonly expiry: number;
@@ -32,7 +35,7 @@ export interface Pending {
   readonly deadline: number;
   /** Its place in the order of all calls. */
   readonly turn: number;
-  /** It had expired before the call, which only asks what became of it. */
+  /** It had expired before it was submitted, so the caller is only asking what became of it. */
   readonly question: boolean;
   /** What each node said of the last copy that it was sent. */
   refusals?: Map<Link, ErrorCode>;
@@ -44,24 +47,24 @@ export interface Pending {
   unsure?: ErrorCode;
   /** The nodes at which its refusal may keep later calls waiting. */
   holders?: Set<Link>;
-  /** Unset if it keeps no turn. */
+  /** Set only if `Order` tracks it: see `Order.join`. */
   account?: Account;
   /** The nodes that refused to admit their last copy. */
   refusers?: Set<Link>;
-  /** A relay among those seems to have admitted a later call of its account. */
+  /** A relay that refused it seems to have admitted a later call of its account. */
   contested?: boolean;
-  /** Set once it has lost its turn and is sent no more, to the nodes that have had a copy. */
+  /** Set once a later call has passed it, so that it is not sent again. Lists the nodes that have had a copy. */
   passed?: Link[];
 }
 
 /** What one frame carries or asks for, and its latest attempt. */
 export class Flight {
-  /** Set if it is a bundle, which is its one `pending`. */
+  /** Set if the flight is a bundle. `pending` then holds only that bundle. */
   bundle: SignedBundle | undefined;
   /** It only asks for the outcomes of its IDs. */
   awaiting = false;
   quest: Quest | undefined;
-  /** How many sweeps may pass it by. */
+  /** How many more sweeps may skip this flight. */
   rest = 0;
   /** At its last visit, another copy could still be of use. */
   resendable = false;
@@ -73,7 +76,7 @@ export class Flight {
   bytes = 0;
   firstExpiry = Infinity;
   firstDeadline = Infinity;
-  /** Once this has passed, no copy is of any use. A question is always worth asking. */
+  /** After this time no copy is worth sending. It is Infinity if any transaction is a `question`. */
   lapsesAt = -Infinity;
   /** It has been watched anew since it lapsed. */
   rewatched = false;
@@ -83,7 +86,7 @@ export class Flight {
   /** Some node has refused some of it. */
   refused = false;
   attemptAt = this.madeAt;
-  /** This attempt has had every node probed. */
+  /** This attempt is overdue, so more nodes are asked for the receipts. */
   late = false;
   /** The nodes that were sent it in this attempt, on a connection that still stands. */
   readonly carriers = new Set<Link>();
@@ -94,15 +97,17 @@ export class Flight {
   paidWatches = 0;
   /** A node may say that a transaction has expired without looking for it, unless it is asked for the receipt. These must be. */
   readonly asking = new Set<Link>();
-  /** These were, with their last copy. */
+  /** The nodes that were asked for the receipts with their last copy. */
   readonly looked = new Set<Link>();
   /** When all nodes were last asked for the receipts, and those whose connections still stand. */
   inquiry: { at: number; links: Set<Link> } | undefined;
-  /** For each node that has had a copy, the number of the last among all copies. */
+  /**
+   * For each node that has had a copy, the serial number of its last copy. `Order` counts copies across all flights.
+   */
   readonly wrote = new Map<Link, number>();
   /** When a relay was last the first to refuse one of its transactions. */
   disputedAt: number | undefined;
-  /** How many of them have been passed. */
+  /** How many of its transactions have `passed` set. */
   passed = 0;
 
   /** How many calls it has open, as the window counts them. */

@@ -9,15 +9,27 @@ import { onAbort, sleep } from "./wait.js";
 
 /** The pause after every node has been tried in vain. */
 const ROUND_PAUSE_MS = 250;
-/** A node is judged each time that the reader has spent a trial waiting for it. It has two to connect or to give handovers, and as many to say anything unless it has another door. */
+/**
+ * The reader judges a node after each trial, which is this much waiting. A node gets two trials to connect or to give
+ * handovers. It may be silent for two, or for one if it has another door.
+ */
 const TRIAL_MS = 1500;
-/** The trial doubles with each node that runs out of time: up to the first of these, or the second once an honest one has fallen silent. */
+/**
+ * The trial doubles with each node that times out, up to the first limit. The second applies once more than f nodes
+ * have fallen silent: one of them is honest, so the reader's own line is slow.
+ */
 const LONG_TRIAL_MS = 2 * TRIAL_MS, SLOW_LINE_TRIAL_MS = 128 * TRIAL_MS;
 /** A node that is still behind after a trial must have given this many entries, and be gaining. */
 const LEAST_PROGRESS = 500;
-/** One that gains slowly on purpose looks like any other, so after so many trials behind, another node has a stint. */
+/**
+ * A stint is the time spent on one node. It ends after this many trials behind, because the node may be slow on
+ * purpose.
+ */
 const TRIALS_A_STINT = 4;
-/** How long the other nodes have to give a position that all but f say is pruned. The one that keeps it may be restarting. */
+/**
+ * How long to keep trying the remaining nodes once all but f say that a position is pruned. A node that still has it
+ * may be restarting.
+ */
 const PRUNED_PATIENCE_MS = 30_000;
 /** The pause between two rounds of the nodes doubles up to this, while they all fail at once. */
 const MAX_ROUND_PAUSE_MS = 1000;
@@ -28,7 +40,10 @@ export interface FollowOptions {
   signal?: AbortSignal;
   /** Also yields a page with no entries for each block that adds none, so that `page.settled` goes on rising while nobody trades. */
   settled?: boolean;
-  /** Leaves the signatures of bundles unchecked. The proof binds all else, so it is enough for a reader that only executes the feed. */
+  /**
+   * Leaves the signatures of bundles unchecked. Accounts, nonces and payloads are still proven, which is enough for a
+   * reader that only executes the feed.
+   */
   skipSignatures?: boolean;
 }
 
@@ -76,12 +91,15 @@ class Feed {
   #trialMs = TRIAL_MS;
   /** The nodes that have had their stint since the feed was last seen to be current. */
   readonly #tried = new Set<Link>();
-  /** Of the next position: the nodes that fell silent, those that have pruned it or have no true copy, those of the second kind, and since when `#pruned` are enough. */
+  /**
+   * These describe the next position. `#silent` nodes timed out on it. `#pruned` nodes cannot supply it, and include
+   * the `#forged` nodes, which sent a badly signed copy. `#doomedAt` is when `#pruned` reached n-f.
+   */
   readonly #silent = new Set<Link>();
   readonly #pruned = new Set<Link>();
   readonly #forged = new Set<Link>();
   #doomedAt: number | undefined;
-  /** Of the last block that the reader has had whole. The time is in Unix milliseconds. */
+  /** The last block that the reader has had whole. The time is in Unix milliseconds. */
   #block = { height: -1, time: 0 };
 
   constructor(private readonly nodes: Nodes, private cursor: number, private readonly signal: AbortSignal, private readonly options: FollowOptions) {}
@@ -126,7 +144,10 @@ class Feed {
     this.#trialMs = Math.min(2 * this.#trialMs, Math.max(this.#trialMs, limitMs));
   }
 
-  /** The feed has a stream of its own, so that pages never hold up receipts. One pace covers all of a stint's streams, and their opening. */
+  /**
+   * Reads on a separate connection, so that pages never hold up receipts. One `Pace` covers the whole stint,
+   * reconnections included.
+   */
   async* #pages(link: Link): AsyncGenerator<Page, void, undefined> {
     const { nodes, signal } = this, pace = new Pace(nodes, this.cursor, this.#settledUpTo);
     for (;;) {
@@ -153,7 +174,7 @@ class Feed {
           if (this.#stintIsOver(link, pace)) return;
         }
       } catch (error) {
-        // A page on a slow line is silence until all of it has come.
+        // On a slow line, a long page looks like silence.
         if (connection.overdueMs >= silenceMs) this.#allowMore(this.#silent.add(link).size > nodes.faulty ? SLOW_LINE_TRIAL_MS : LONG_TRIAL_MS);
         const slowReader = connection.overflowed && this.cursor > from && error instanceof TidewaterError && error.code === "unreachable";
         if (!slowReader) throw error;
@@ -169,7 +190,7 @@ class Feed {
     return this.options.settled ? this.#block.time : Infinity;
   }
 
-  /** Returns what verifies a frame, if that has something new for the reader. */
+  /** Returns a function that verifies the frame, or undefined if the frame has nothing new for the reader. */
   #opener(frame: NodeFrame): (() => Promise<Page>) | undefined {
     const { nodes: { genesis }, cursor, options } = this;
     switch (frame.kind) {
@@ -226,7 +247,7 @@ class Feed {
         throw new TidewaterError("behind", `the node gave the feed up to ${this.cursor} of ${this.nodes.size()}`);
       case "gaining":
         if (pace.trialsBehind < TRIALS_A_STINT || links.length === 1) return false;
-        // The nearest that include an honest one take turns.
+        // Take turns among the nearest f+1 nodes, one of which is honest.
         if (this.#tried.add(link).size > Math.max(faulty, 1)) this.#tried.clear();
         return true;
       default:
@@ -235,7 +256,10 @@ class Feed {
   }
 }
 
-/** Catches a node that holds pages back or trickles them, by the other nodes' heartbeats. Only the reader's own time is not counted. */
+/**
+ * Catches a node that withholds or trickles pages, by comparing with the other nodes' heartbeats. The time that the
+ * caller spends on a page does not count.
+ */
 class Pace {
   trialsBehind = 0;
   #waitedMs = 0;
@@ -265,7 +289,7 @@ class Pace {
     // An idle client hears no Heads unasked.
     if (this.#waitedMs > trialMs / 2) this.nodes.refresh();
     if (this.#waitedMs < trialMs) return undefined;
-    // Where no position is missing, only blocks that add nothing can be. They must then gain on the clock.
+    // If no position is missing, only empty blocks are. The reader must then gain on the clock.
     const size = this.nodes.size(), short = cursor < this.#size, behind = short || (cursor === size && time < this.#due);
     const gained = short ? cursor - this.cursor >= Math.max(LEAST_PROGRESS, size - this.#size) : time - this.time > this.#waitedMs;
     [this.#waitedMs, this.#size, this.#due, this.cursor, this.time] = [0, size, this.nodes.time(), cursor, time];

@@ -17,8 +17,8 @@ export const MAX_OPERATORS = 125;
 export const PARAMS = ["tick_ms", "hold_ms", "deadline_ms", "max_expiry_ms", "max_payload"];
 
 /**
- * A network's definition: the only thing that a client trusts. Its fields are the first committee's. It learns
- * each later one that a client meets, and `JSON.stringify` gives a genesis file that pins them.
+ * A network's definition: the only thing that a client trusts. Its fields describe the first committee. The client adds
+ * later committees to it, and `JSON.stringify` gives a genesis file that includes them.
  */
 export class Genesis {
   readonly name: string;

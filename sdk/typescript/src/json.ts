@@ -9,7 +9,10 @@ export function refuse(name: string, wanted: string): never {
 const TOKEN = /[{}[\]]|(-?\d[\d.eE+-]*)|("[^"\\]*(?:\\.[^"\\]*)*")(\s*:)?/g;
 const MAX_DEPTH = 10_000;
 
-/** Refuses keys and numbers that JSON libraries differ on, or another program could read a value that was not the one checked. */
+/**
+ * Refuses keys and numbers on which JSON libraries differ, so that no other program can read an unchecked value from
+ * the same text.
+ */
 function parse(source: string, name: string): unknown {
   let value: unknown;
   try {
@@ -21,7 +24,7 @@ function parse(source: string, name: string): unknown {
   const plain = source.replace(TOKEN, (token, number?: string, quoted?: string, colon?: string) => {
     if ((token === "{" || token === "[") && open.push(new Set()) > MAX_DEPTH) refuse(name, `nested at most ${MAX_DEPTH} deep`);
     if (token === "}" || token === "]") open.pop();
-    // It could round to a whole number. No field that is read takes a half, and the others are ignored.
+    // Such a number could round to a whole one. Replace it with 0.5, which every field that we read refuses.
     if (number && /\D/.test(number)) return "0.5";
     const seen = open.at(-1);
     if (!quoted || !colon || !seen) return token;

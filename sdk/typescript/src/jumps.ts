@@ -1,14 +1,15 @@
 import type { Nodes } from "./nodes.js";
 import { sleep } from "./wait.js";
 
-/** A jump is over the first of these, and the operators have the second to say what time it is. */
+/** A change of over `JUMP_MS` is a jump. The operators then have `PATIENCE_MS` to give their time. */
 const JUMP_MS = 1000, PATIENCE_MS = 1000;
 
 const wallLeadMs = () => Date.now() - performance.now();
 
 /**
- * Notices that the wall clock has jumped against the stopwatch. If the machine has slept, the wall clock is
- * right, and if it was set, the stopwatch is. Only the operators can tell which, and an idle client hears nothing from them.
+ * Notices that the wall clock has jumped against the monotonic clock. After a sleep the wall clock is right. After the
+ * wall clock was set, the monotonic clock is right. Only the operators can tell which happened, and they send an idle
+ * client nothing.
  */
 export class Jumps {
   #leadMs = wallLeadMs();
@@ -25,7 +26,10 @@ export class Jumps {
     return this.#asking;
   }
 
-  /** If too few answer, the connections have most likely died in a sleep, and the wall clock stands. */
+  /**
+   * Asks the operators for the time. If too few answer, the client trusts the wall clock, because a sleep has probably
+   * killed the connections.
+   */
   async #ask(): Promise<void> {
     const { links, faulty } = this.nodes, began = performance.now();
     for (const link of links) link.connection?.probe(link.patienceMs);

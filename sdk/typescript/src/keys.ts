@@ -1,4 +1,5 @@
-// Ed25519. The runtime's Web Crypto does the work where it can, being many times faster, and @noble/curves is the judge where it cannot.
+// Ed25519. This uses the runtime's Web Crypto where possible, because it is many times faster, and otherwise
+// @noble/curves.
 import { ed25519, ED25519_TORSION_SUBGROUP } from "@noble/curves/ed25519.js";
 import { bytesToNumberLE } from "@noble/curves/utils.js";
 import { concat, fromHex, holds, toHex } from "./bytes.js";
@@ -74,7 +75,8 @@ export class Verifier {
   }
 
   async verify(signature: Uint8Array, message: Uint8Array): Promise<boolean> {
-    // Runtimes differ on odd encodings and on the cofactor. So they see no odd encoding, and only their yes counts.
+    // Runtimes differ on odd encodings and on the cofactor. So Web Crypto gets only ordinary encodings, and
+    // @noble/curves checks again whatever it refuses.
     const plain = ordinary(signature.subarray(0, 32)) && bytesToNumberLE(signature.subarray(32)) < ed25519.Point.Fn.ORDER;
     const native = plain ? await this.#native : undefined;
     if (native && (await crypto.subtle.verify(ALGORITHM, native, source(signature), source(message)))) return true;

@@ -8,7 +8,9 @@ import { type Genesis, MAX_OPERATORS } from "./genesis.js";
 import * as json from "./json.js";
 import { foldPath } from "./tree.js";
 
-/** One operator's statement. It signs many lists of IDs at once, and `ids` is leaf `index` of `lists`. */
+/**
+ * One operator's statement. The operator signs a Merkle tree of `lists` lists of IDs, and `ids` is leaf number `index`.
+ */
 export interface NeverStatement {
   readonly epoch: number;
   readonly operator: number;
@@ -69,12 +71,12 @@ export async function verifyStatement(genesis: Genesis, { epoch, operator, signa
   }
 }
 
-/** @internal Says what keeps verified statements from proving it, or nothing. */
+/** @internal Returns why these verified statements are not enough for a proof, or undefined if they are. */
 export function shortfall(genesis: Genesis, { id, statements }: NeverProof): string | undefined {
   const epoch = statements[0]?.epoch ?? genesis.epoch, operators = new Set(statements.map(({ operator }) => operator)).size;
   if (operators <= genesis.faulty) return `statements of ${operators} operators, where a proof needs ${genesis.faulty + 1}`;
   if (statements.some((statement) => statement.epoch !== epoch || !statement.ids.includes(id))) return `not all statements are of this ID in epoch ${epoch}`;
-  // Whoever comes by a committee's keys later cannot deny later calls with them.
+  // A committee may deny only IDs that expired before its end, so that stolen old keys cannot deny later calls.
   const end = genesis.committees[epoch - genesis.epoch + 1]?.seam?.result.time;
   return end !== undefined && BigInt(expiryOf(id)) * STAMPS_PER_MS >= BigInt(end) ? `the committee of epoch ${epoch} ended before the ID expired` : undefined;
 }

@@ -1,6 +1,7 @@
-// Order on every connection is not yet order in the feed: a relay may pass a transaction on before it knows that the last is
-// refused, and nodes may lie. Another copy of the first could then only put an order behind its own cancel, so none is sent, and the caller is told.
-// Another account's call stops no copy, since one client may speak for many, but any swap is marked.
+// Tracks the order of the client's format 1 calls. Writing them in order is not enough: a relay may forward a call
+// before it knows that the previous one was refused, and nodes may lie. Resending the earlier call could then put an
+// order behind its own cancel, so the client tells the caller instead. Only a later call of the same account stops a
+// resend, because one client may serve many traders. Every swap is marked on the receipt.
 import { toHex } from "./bytes.js";
 import type { Flight, Pending } from "./flight.js";
 import type { Link } from "./nodes.js";
@@ -25,7 +26,10 @@ export function overtaken({ account, turn }: Pending): boolean {
 
 export class Order {
   readonly #accounts = new Map<string, Account>();
-  /** The calls that have positions, rising in both. Of those before all that is pending it keeps the last. */
+  /**
+   * The calls that have positions, sorted by both turn and position. Of those older than every pending call, only the
+   * last is kept.
+   */
   readonly #placed: { turn: number; position: number }[] = [];
   /** The newest call to have had a receipt. */
   #lastPlaced = 0;
@@ -73,7 +77,10 @@ export class Order {
     for (const { passed, refusals, refusers } of flight.pending) if (!passed) for (const answers of [refusals, refusers]) answers?.delete(link);
   }
 
-  /** Passes what has lost its turn. Reports whether the rest may be sent now: it may not while the refusals of later calls may yet come. */
+  /**
+   * Marks as `passed` the transactions that have lost their turn. Reports whether the rest may be sent now, which is
+   * false while refusals of later calls may still come.
+   */
   sift(flight: Flight): boolean {
     const now = performance.now(), { disputedAt } = flight;
     if (disputedAt === undefined && flight.firstTurn > this.#lastPlaced) return true;

@@ -10,9 +10,9 @@ import { isModest, lastPressed, LEAST_REPLAY_BYTES, pauseAfter, REPLAY_MS, SWEEP
 /** How many operators are asked for the receipts at first. */
 export const WATCHERS = 2;
 /**
- * A loaded door stops reading a connection that watches too many IDs, and then no receipt comes at all. So each has an
- * allowance of half what such a door gives an address: so many IDs a millisecond, and so many at once. A receipt or a statement
- * earns one back. A frame costs a door as much as `LEAST_WATCH` IDs, and so counts as no fewer.
+ * A loaded door stops reading a connection that watches too many IDs, and then no receipt comes at all. So each
+ * connection keeps to half of such a door's limit: `WATCH_RATE` IDs a millisecond, and `WATCH_BURST` at once. A receipt
+ * or a statement earns one ID back. A frame counts as at least `LEAST_WATCH` IDs, which is what it costs a door.
  */
 const WATCH_RATE = 5, WATCH_BURST = 25_000, LEAST_WATCH = 10;
 
@@ -20,14 +20,14 @@ export class Outbox {
   /** In the order of the calls. */
   readonly flights = new Set<Flight>();
   readonly order: Order;
-  /** The flights that each node does not carry, in that order. One that is missing is worked out again. */
+  /** For each node, the flights that it has yet to be sent, in order. `#backlog` rebuilds a deleted entry. */
   readonly #backlogs = new Map<Link, Set<Flight>>();
-  /** How long each node has to wait for more of its backlog. What is less than a sweep is added to its next wait. */
+  /** How long each node must wait for more of its backlog. A wait shorter than a sweep is added to the next wait. */
   readonly #pauses = new Map<Link, number>();
   /** What `isModest` said of the flights, since a backlog was last worked out. */
   #modest: boolean | undefined;
   readonly #allowances = new Map<Link, Budget>();
-  /** The IDs that each node is to be asked after, at the end of the next sweep. */
+  /** The IDs to ask each node about, at the end of the next sweep. */
   readonly #gathered = new Map<Link, Set<string>>();
   /** All goes through one relay at a time, since two would race each other. */
   #relay: Link | undefined;
@@ -99,7 +99,8 @@ export class Outbox {
       if (pause >= SWEEP_MS) continue;
       let rushed: number | undefined, bytes = 0;
       for (const flight of backlog) {
-        // An operator that read it in time may yet have it ordered, and the others keep later calls waiting only if they have seen it.
+        // Send it even if it has expired. An operator that read it in time may still get it ordered, and the others
+        // hold back later calls only if they have seen it.
         const keepsPlace = !relayed && !flight.bundle && flight.wrote.size > 0;
         const made = flight.madeAt - (sent[0] ?? flight).madeAt, lapsed = flight.lapsesAt < clock && !keepsPlace;
         if (bytes >= LEAST_REPLAY_BYTES && made >= REPLAY_MS && flight.madeAt > (rushed ??= lastPressed(backlog, flight, clock))) {
@@ -115,7 +116,7 @@ export class Outbox {
         if (relayed) flight.watchers.add(link);
         backlog.delete(flight);
         flight.carriers.add(link);
-        // What gets no copy may have been ordered through an earlier one.
+        // Ask for the receipts of transactions that are not resent, because an earlier copy may have been ordered.
         if ((lapsed || flight.passed > 0) && flight.watchers.has(link) && !this.ask(flight, link)) flight.watchers.delete(link);
         if (lapsed) continue;
         sent.push(flight);
@@ -125,7 +126,10 @@ export class Outbox {
     }
   }
 
-  /** Asks more of `links` for the receipts, until `count` owe them. Unless `pay` takes their number, it asks only enough that one does. */
+  /**
+   * Asks more of `links` for the receipts, until `count` nodes are watching. The first watcher is free, and `pay` must
+   * allow the others.
+   */
   watch(flight: Flight, links: Link[], count: number, pay: (nodes: number) => boolean): void {
     const more = links.filter((link) => !flight.watchers.has(link)).slice(0, Math.max(count - flight.watchers.size, 0));
     const free = flight.watchers.size === 0 ? 1 : 0;
@@ -134,8 +138,8 @@ export class Outbox {
   }
 
   /**
-   * Sends a node a Watch of all that is open in a flight, and reports whether its allowance permitted that.
-   * A dead chain has hundreds of bundles a second, so those that can wait `gather` for one frame.
+   * Sends a node a Watch for a flight's open IDs, and reports whether its allowance permitted that. With `gather`, the
+   * IDs wait for a shared frame, because a failed chain can have hundreds of bundles a second.
    */
   ask(flight: Flight, link: Link, gather = flight.bundle !== undefined && flight.rewatched): boolean {
     const allowance = this.#allowances.get(link) ?? new Budget(WATCH_RATE);
@@ -178,7 +182,10 @@ export class Outbox {
     this.order.copied(flight, link);
   }
 
-  /** The nodes to send to, with the best first. None if they are so few that all could be liars, or more are on their way. */
+  /**
+   * Returns the nodes to send to, best first. Returns none if they are so few that all could be liars, or if more are
+   * about to connect.
+   */
   #open(): Link[] {
     const open = this.nodes.writable().filter(({ behind }) => !behind);
     return open.length > this.nodes.faulty && !this.nodes.regrouping() ? open : [];
@@ -209,7 +216,10 @@ export class Outbox {
   }
 }
 
-/** The two differ in the flags alone, so every operator gets the same run of transactions. They leave out so many `passed`. */
+/**
+ * A flight's frame with and without a request for receipts. Both carry the same transactions. `passed` counts those
+ * left out.
+ */
 interface Frames {
   asking: ClientFrame;
   plain: ClientFrame;

@@ -19,19 +19,19 @@ export class Parcel {
   expiry = 0;
   linkedAt = 0;
   linked: Promise<void> | undefined;
-  /** The bundle that it comes after, for as long as another may have to name that in its place. */
+  /** The predecessor. It is kept while a later bundle may have to name it instead of this bundle. */
   before: Parcel | undefined;
   /** Resolves once the sender has it, or with false if it could not be signed. */
   left: Promise<boolean> | undefined;
 
-  /** The last refusal that more nodes gave than can lie. */
+  /** The last refusal that more than f nodes gave. */
   refusal: ErrorCode | undefined;
   outcome: Outcome | undefined;
   /** It never rejects, since nobody need wait for it. */
   readonly ended: Promise<Outcome>;
   #resolve!: (outcome: Outcome) => void;
 
-  /** One that goes `alone` comes after that order if it names one, and none comes after it. */
+  /** With `alone`, the bundle is outside the stream's order: it comes only after `order`, if that is set. */
   constructor(readonly alone?: { order: Parcel | undefined }) {
     this.ended = new Promise((resolve) => (this.#resolve = resolve));
   }

@@ -13,7 +13,7 @@ export class Quest {
   /** For each ID, the latest statement of each operator. */
   readonly #statements = new Map<string, Map<number, NeverStatement>>();
   #askedAt = -Infinity;
-  /** Of asking, since there was a sign that nodes can answer. */
+  /** The rounds of asking since the first sign that nodes can answer. */
   #rounds = 0;
   /** The network has been seen at this time, or further, since `#since`. */
   #reached = 0;
@@ -31,8 +31,9 @@ export class Quest {
   }
 
   /**
-   * Returns a time that a running network passed `patienceMs` ago, if that is after `expiry`, and otherwise 0. What expired
-   * before it will get no answer: the nodes have pruned that part of the feed, or are followers that pass on no statements.
+   * Returns the expiry below which the client should stop waiting, or 0. That is a time after `expiry` which a running
+   * network passed `patienceMs` ago. Older IDs will get no answer: the nodes have pruned them, or are followers that
+   * pass on no statements.
    */
   hopelessBefore(nodes: Nodes, expiry: number, patienceMs: number): number {
     const now = performance.now(), time = nodes.time(), trails = nodes.now() - time > MAX_LAG_MS;
@@ -41,9 +42,10 @@ export class Quest {
   }
 
   /**
-   * Returns how many nodes to ask now. While the network stands still nobody can sign a statement, and each node that is
-   * asked will send the receipts too. So it asks f+1, of whom one will tell, until there is a sign that the network has moved on.
-   * Then it asks 2f+1, of whom f+1 will answer, and after that all, each second that the network is past the expiry.
+   * Returns how many nodes to ask now. While the network is stalled nobody can sign a statement, so it asks only f+1,
+   * one of which is honest. At the first sign that the network has moved on it asks 2f+1, of which f+1 will answer.
+   * After that it asks all nodes, once a second. It starts small because every node that is asked also sends the
+   * receipts.
    */
   nodesToAsk(nodes: Nodes, expiry: number): number {
     const now = performance.now(), { faulty, links } = nodes, passed = nodes.time() > expiry, sign = passed || this.#statements.size > 0;
@@ -63,7 +65,10 @@ export class Quest {
 /** How long a dead lane can hold up the horizon, together with a liar's. */
 const LANE_PATIENCE_MS = 120_000;
 
-/** Outlasts a held horizon if the flight is a bundle of which operators may yet sign a statement. */
+/**
+ * Returns how long to wait for a proof. For a bundle, it adds the time for which a dead lane can hold up the horizon,
+ * unless no statement can come.
+ */
 export function patienceForProof(nodes: Nodes, { bundle, pending: [pending] }: Flight, patienceMs: number): number {
   const pruned = [...pending?.refusals?.values() ?? []].filter((code) => code === "pruned").length > nodes.faulty;
   return bundle && !nodes.relayed && !pruned ? patienceMs + LANE_PATIENCE_MS : patienceMs;

@@ -4,8 +4,9 @@ import type { Pending } from "./flight.js";
 import type { Link, Nodes } from "./nodes.js";
 
 /**
- * Reports whether, as `from` proves its position, more than f operators had no copy, refused it or have left a probe unanswered
- * since the call. A later probe proves nothing: after a stall of the client's own line, its answer races the receipt.
+ * Reports whether more than f operators missed a transaction by the time its receipt came from `from`. An operator
+ * missed it if it got no copy, refused it, or has left a probe unanswered since the call. Later probes do not count:
+ * after a stall of the client's own line, their answers race the receipt.
  */
 export function reachedTooFew({ relayed, links, faulty }: Nodes, { flight, refusers, takers }: Pending, from: Link): boolean {
   if (relayed) return false;

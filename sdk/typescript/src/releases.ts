@@ -1,6 +1,6 @@
-// A node that has refused a transaction keeps the later ones waiting, since other nodes may have admitted it.
-// Only the client hears from them all, so it releases the transaction once that has its outcome or has lost its turn.
-// Any sooner, and a node that has it could still have it ordered behind the later ones.
+// A node that has refused a transaction holds back the later ones, because other nodes may have admitted it. Only the
+// client hears from all nodes. So the client sends a Release once the transaction has its outcome or has lost its turn.
+// An earlier Release could let the transaction be ordered behind the later ones.
 import { inBundle } from "./bundle/header.js";
 import { fromHex } from "./bytes.js";
 import type { ErrorCode } from "./errors.js";
@@ -16,16 +16,19 @@ export function widelyRefused({ links, faulty }: Nodes, { refusers }: Pending): 
   return refusers.size >= links.length - faulty || links.every((link) => !link.connection || refusers.has(link));
 }
 
-/** Only another copy can end the wait behind it. Its replay is widely refused, and nobody can say what became of the copy on the connections that ended. */
+/**
+ * Reports whether only another copy can unblock the later calls. That is so when the replay was widely refused, but a
+ * copy on a lost connection may have been admitted.
+ */
 export function stalled(nodes: Nodes, pending: Pending): boolean {
   const { flight, passed, takers } = pending;
   return !nodes.relayed && !passed && flight.cutOff && (takers?.size ?? 0) > nodes.faulty && widelyRefused(nodes, pending);
 }
 
 export class Releases {
-  /** One that has ended may be waiting in a node's queue. */
+  /** A transaction that has ended may still be in a node's queue, so `flush` must run soon. */
   urgent = false;
-  /** What each node is yet to be told of. */
+  /** The IDs that have yet to be released at each node. */
   readonly #due = new Map<Link, string[]>();
 
   /** `pending` is unset if the transaction has its outcome already. */
@@ -41,7 +44,10 @@ export class Releases {
     holders?.clear();
   }
 
-  /** For one that ends as refused or overtaken. A node that is silent may be keeping it waiting, and would admit it behind later calls. */
+  /**
+   * Withdraws a transaction that ends as refused or overtaken. A node that has not answered may still have it queued,
+   * and would admit it behind later calls.
+   */
   withdraw(pending: Pending): void {
     for (const link of pending.flight.carriers) {
       if (pending.refusals?.has(link)) continue;

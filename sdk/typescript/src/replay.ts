@@ -3,16 +3,22 @@ import type { Flight } from "./flight.js";
 
 /** How often the outbox is flushed while anything is pending. */
 export const SWEEP_MS = 50;
-/** A backlog goes at twice the speed at which it was made, but at least so many bytes in a sweep. */
+/** A backlog is replayed at twice the speed at which it was made, and at least `LEAST_REPLAY_BYTES` in each sweep. */
 export const REPLAY_MS = 2 * SWEEP_MS, LEAST_REPLAY_BYTES = 8 << 10;
-/** It slows, down to `LEAST_REPLAY_SPEED`, to keep each account to so many transactions a millisecond: three quarters of its limit. */
+/**
+ * A replay slows, as far as `LEAST_REPLAY_SPEED`, to keep each account to `REPLAY_RATE` transactions a millisecond.
+ * That is three quarters of an account's limit.
+ */
 const REPLAY_RATE = 15, LEAST_REPLAY_SPEED = 1.5;
-/** It slows further, to nine tenths, if no account of the backlog was made faster. One that was may have a larger reserved rate, and would never catch up. */
+/**
+ * A replay slows further to keep to this rate, nine tenths of the limit, unless an account made its calls faster. Such
+ * an account may have a larger reserved rate, and would never catch up.
+ */
 const MOST_REPLAY_RATE = 18;
-/** The pace gives way where it would leave a transaction less than this to live. */
+/** A replay does not pause if that would leave a transaction less than this before its expiry. */
 const REPLAY_MARGIN_MS = 1000;
 
-/** Returns how long a replay waits after some flights, which were made over so many milliseconds. */
+/** Returns how long a replay waits after sending `flights`, which were made over `made` milliseconds. */
 export function pauseAfter(flights: Flight[], made: number, modest: boolean): number {
   const weight = heaviestWeight(flights);
   const pause = Math.max(Math.min(weight / REPLAY_RATE, made / LEAST_REPLAY_SPEED), modest ? weight / MOST_REPLAY_RATE : 0);
@@ -35,7 +41,10 @@ function heaviestWeight(flights: Flight[]): number {
   return heaviest;
 }
 
-/** Returns when the last flight was made that would expire for the pace, in a backlog that goes on with `next`. */
+/**
+ * Returns the `madeAt` of the last flight that pacing would bring too close to its expiry. `next` is the first flight
+ * still to be sent.
+ */
 export function lastPressed(backlog: Iterable<Flight>, next: Flight, clock: number): number {
   let last = -Infinity;
   for (const { firstExpiry, madeAt } of backlog) {

@@ -10,7 +10,7 @@ export const SEEK_EVERY_MS = 5000;
 
 /** Gets handovers from nodes, and keeps each link pointed at its seat's address in the latest committee. */
 export class Seats {
-  /** The one that the links are for. */
+  /** The committee that the links connect to. */
   #committee: Committee;
   #soughtAt = -Infinity;
 
@@ -18,7 +18,10 @@ export class Seats {
     this.#committee = nodes.genesis.latest;
   }
 
-  /** Verifies what a node sent, after getting from that node any handovers that it needs. `signal` ends only the getting. */
+  /**
+   * Verifies what a node sent, after fetching from that node any handovers that it needs. `signal` aborts only the
+   * fetching.
+   */
   async verified<T>(link: Link, verify: () => Promise<T>, signal?: AbortSignal): Promise<T> {
     try {
       for (const door = link.doors.current; ;) {
@@ -35,14 +38,18 @@ export class Seats {
     }
   }
 
-  /** Gets handovers from a node that says that operators have moved. If it fails, the others say so too. */
+  /**
+   * Fetches handovers from a node that says that operators have moved. A failure is harmless, because the other nodes
+   * send the same notice.
+   */
   async moved(link: Link, epoch: number): Promise<void> {
     if (!this.nodes.relayed) await this.#learnUpTo(link.doors.current, epoch).catch(() => { link.avoid(); });
   }
 
   /**
-   * Gets what handovers it can from the addresses that seats have left, if more than f operators are gone. The latest
-   * committee that is known may be long past, and they may be back there. Handovers prove themselves, so anyone may give them.
+   * Asks the seats' former addresses for handovers, if more than f operators are down. The client's latest committee
+   * may be long out of date, and operators may have moved back since. Handovers prove themselves, so any source is
+   * safe.
    */
   askFormerDoors(): void {
     const { links, faulty } = this.nodes, former = links.flatMap(({ doors }) => doors.former), now = performance.now();

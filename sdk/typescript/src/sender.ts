@@ -19,7 +19,7 @@ import { onAbort } from "./wait.js";
 
 /** Frames leave this far apart, so that a busy client shares them and an idle one does not wait. */
 const FRAME_GAP_MS = 1;
-/** A position whose time is this long before the call was given for an earlier call. */
+/** If a receipt's time is this long before the call, an earlier call sent the same transaction. */
 const REPEAT_SLACK_MS = 100;
 /** The most that the open calls of all streams may hold. */
 const MAX_RESERVED_BYTES = 256 << 20;
@@ -32,7 +32,7 @@ export class Sender implements Listener, Swept {
   open = 0;
   #reservedBytes = 0;
   readonly #pending = new Map<string, Pending>();
-  /** These are kept apart, since they outlast the refusal of a transaction with the same ID. */
+  /** Awaited IDs are kept apart from `#pending`, because a refusal of the same ID must not end the wait. */
   readonly #awaited = new Map<string, Pending>();
   #boarding: Flight | undefined;
   #lastFrameAt = -Infinity;
@@ -67,7 +67,7 @@ export class Sender implements Listener, Swept {
   /** Sends a bundle whose calls are reserved, and tells its chain the outcome. */
   submitBundle(bundle: SignedBundle): void {
     const { chain, parcel } = bundle, { id, expiry } = parcel, end = chain.end.bind(chain, parcel), caller = { resolve: end, reject: end };
-    // Another stream may have made the very same.
+    // Another stream may have made an identical bundle.
     if (this.#pending.get(id)?.callers.add(caller)) return;
     const flight = Object.assign(new Flight(), { bundle });
     const pending = { id, expiry, callers: new Set<Caller>([caller]), flight, deadline: Infinity, turn: ++this.#turns, question: false };
@@ -172,7 +172,8 @@ export class Sender implements Listener, Swept {
     const held = this.restraint.holdBack(flight, this.open - flight.pending.size);
     if (held.length === 0) return;
     for (const pending of held) this.#forget(pending);
-    // The event loop turns first. A caller that retries at once would otherwise starve it, and never hear the advice lifted.
+    // Reject in a later turn of the event loop. Otherwise a caller that retries at once would starve the loop, and
+    // never hear that the overload is over.
     setTimeout(() => {
       const error = notSent("busy", "the network is overloaded or stalled; try again later");
       for (const { callers } of held) for (const caller of callers) caller.reject(error);
@@ -199,7 +200,8 @@ export class Sender implements Listener, Swept {
     const wanted = (id: string, ref: string) => this.#pending.has(ref) || this.#wants(id);
     const receipts = await this.nodes.seats.verified(link, () => openReceipts(this.nodes.genesis, proven, wanted));
     this.outbox.answered(link, receipts.length);
-    // A relay's clock may only make repeats rarer, or it could switch the marks off.
+    // Ignore a relay's clock if it is ahead. Otherwise the relay could make every receipt look like a repeat, which is
+    // never marked `outOfOrder`.
     const lead = this.nodes.now() - Math.max(this.nodes.skewMs(), 0) - performance.now();
     for (const [index, receipt] of receipts.entries()) {
       const { id, position } = receipt.entry, awaited = this.#awaited.get(id), pending = this.#pending.get(id);
@@ -214,7 +216,7 @@ export class Sender implements Listener, Swept {
   #deliver(link: Link, pending: Pending, receipts: [Receipt, ...Receipt[]], leadMs: number): void {
     const { flight } = pending, { firstAsked, watchers } = flight, [{ entry }] = receipts;
     const mark = (name: "outOfOrder" | "reachedTooFew") => { for (const [index, receipt] of receipts.entries()) receipts[index] = marked(receipt, name); };
-    // A node that was asked later has beaten them. They may only have lost a race, but then it is as good a choice.
+    // A node that was asked later answered first, so prefer it to the nodes that were asked first.
     if (!firstAsked.includes(link) && watchers.has(link)) for (const slow of firstAsked) slow.avoid();
     const repeat = Number(entry.time) / STAMPS_PER_MS < flight.madeAt + leadMs - REPEAT_SLACK_MS;
     if (!repeat) this.restraint.receipt(flight, link, receipts.length);
@@ -276,7 +278,8 @@ export class Sender implements Listener, Swept {
   /** The refusal of a bundle is only advice. */
   #heed(link: Link, pending: Pending, { chain, parcel }: SignedBundle, code: ErrorCode): void {
     const { flight, refusals } = pending;
-    // A refused copy leaves no watch. Only the answer to a copy may cause one, or a node could make work at will.
+    // A node does not watch a copy that it refused, so ask again. Do that once for each copy, or a node could make work
+    // at will.
     if (flight.looked.delete(link) && (link.advising || !this.outbox.ask(flight, link, flight.bundle !== undefined))) flight.watchers.delete(link);
     const vouched = [...refusals?.values() ?? []].filter((other) => other === code).length > this.nodes.faulty;
     if (vouched && !isFinal(code) && !cannotKnow(code)) chain.refused(parcel, code);

@@ -1,10 +1,13 @@
-// The settled time is one by which all that every honest operator had received has a position. It never falls.
+// Whatever every honest operator had received by the settled time has a position. The settled time never falls.
 import type { Certificate } from "./certificate.js";
 import * as json from "./json.js";
 import type { Entry } from "./proof.js";
 
 const STAMPS_PER_MS = 10_000n;
-/** The most milliseconds that the digits of a time below one millisecond can count. */
+/**
+ * The most by which the settled time can trail an entry's time. The entry stores that lag in the digits below one
+ * millisecond.
+ */
 const MAX_LAG_MS = 10_000n;
 
 /**
@@ -27,18 +30,18 @@ export interface Delayed<T> {
 }
 
 /**
- * Holds what a venue defers, such as orders that take liquidity, until the settled time is `lengthMs` past their
- * entries' times. A cancel that every honest operator had received by then has an earlier place.
+ * Holds calls that a venue defers, such as orders that take liquidity. It releases each once the settled time is
+ * `lengthMs` past its entry's time. Any cancel that every honest operator had received by then is applied first.
  *
  * For each entry of the feed, first apply `due(settledBefore(entry))`, and then apply or `add` the entry's own call.
  * After each page apply `due(page.settled)`. Every copy then applies the same things in the same order.
  */
 export class Delay<T> {
-  /** Oldest first, from `#first`. It has what the feed brings in about `lengthMs`. */
+  /** The items from `#first` on are held, oldest first. They are about `lengthMs` of the feed. */
   #held: Delayed<T>[];
   #first = 0;
 
-  /** `held` is what an earlier one's gave. */
+  /** To resume after a restart, pass the saved value of `held`. */
   constructor(readonly lengthMs: number, held: readonly Delayed<T>[] = []) {
     json.whole(lengthMs, "the delay");
     this.#held = [...held];

@@ -23,18 +23,23 @@ export interface StreamCall {
 
 export interface StreamOptions {
   /**
-   * How long after a call should reach the operators they may still take it, and so about how long it takes to learn that it
-   * never will be ordered. Signing counts against it. The default is 2 s, or half the network's cap if that is less.
+   * How long operators may still admit a call, counted from when it should reach them. Signing uses up part of it.
+   * Learning that a call will never be ordered takes about this long. The default is 2 s, or half the network's cap if
+   * that is less.
    */
   lifetimeMs?: number;
-  /** The least time between two bundles, unless the first is full. A call on an idle stream waits for no timer. The default is 1 ms. */
+  /**
+   * The least time between two bundles, unless a bundle fills up. A call on an idle stream waits for no timer. The
+   * default is 1 ms.
+   */
   gatherMs?: number;
 }
 
 export interface SendOptions {
   /**
-   * For a cancel: the calls come after those of this ticket, or of none if it is null, and wait for nothing else. They leave at once,
-   * and are not held back in an overload. They stand outside the stream's order: any other call may be on either side of them.
+   * For a cancel: the order's ticket, or null if the order already has its position. The calls leave at once, even in
+   * an overload, and are ordered after the ticket's calls. They are not part of the stream's order, so any other call
+   * may be ordered before or after them.
    */
   after?: Ticket | null;
 }
@@ -48,10 +53,11 @@ export interface SendOptions {
  * - not sent: the error has `notSent`, and no byte of the call has left;
  * - never: the error is a `NeverError`, with the operators' proof that it has no position and can get none.
  *
- * Any other error of a valid call is an `UnknownOutcomeError`: the wait has ended, and the call has not.
+ * Any other error of a valid call is an `UnknownOutcomeError`: the client stopped waiting, and the call may still be
+ * ordered.
  *
- * Order is not dependence. If a call ends as never or as not sent, a later one may still be ordered.
- * Calls that must stand or fall together go in one `send`. A stream costs nothing while it is idle, and needs no closing.
+ * A call does not depend on earlier calls: it may be ordered even if they end as never or as not sent. Put calls that
+ * must stand or fall together in one `send`. A stream costs nothing while it is idle, and needs no closing.
  */
 export class Stream {
   #gathering: Parcel | undefined;
@@ -70,7 +76,8 @@ export class Stream {
       if (options.signal?.aborted) throw notSent("not_sent", messageOf(options.signal.reason), options.signal.reason);
       ticket = this.send(calls, options);
     } catch (error) {
-      // The event loop turns first. A caller that retries at once would otherwise starve it, and never hear that there is room.
+      // Reject in a later turn of the event loop. Otherwise a caller that retries at once would starve the loop, and
+      // never hear that there is room.
       await (this.#nextTurn ??= sleep(0).then(() => (this.#nextTurn = undefined)));
       throw error;
     }
@@ -79,11 +86,11 @@ export class Stream {
   }
 
   /**
-   * Copies calls, sends them after all earlier ones, and returns at once. They take consecutive positions or none, so they must fit in
-   * a bundle: 1,024 calls in 256 KiB, counting 110 bytes more than each payload.
+   * Copies calls, sends them after all earlier ones, and returns at once. They take consecutive positions or none, so
+   * they must fit in one bundle. That holds 1,024 calls and 256 KiB, counting each call as its payload plus 110 bytes.
    *
-   * If it throws, none was sent. With `notSent` a later try may succeed: it holds calls back in an overload,
-   * while earlier ones are overdue, and while no operator can be reached.
+   * If it throws, no call was sent. If the error has `notSent`, a later try may succeed. That happens in an overload,
+   * while earlier calls are overdue, and while no operator can be reached.
    */
   send(given: StreamCall | readonly StreamCall[], options: SendOptions = {}): Ticket {
     if ((options as Partial<StreamCall>).payload !== undefined) json.refuse("several calls", "given as one array");
@@ -141,8 +148,8 @@ export class Ticket {
   }
 
   /**
-   * Resolves with the verified receipt of each call, or rejects with their one outcome. Aborting recalls nothing:
-   * it rejects with an `UnknownOutcomeError`, and a later wait may know more.
+   * Resolves with the verified receipt of each call, or rejects with one error for all. Aborting does not recall the
+   * calls: it rejects with an `UnknownOutcomeError`, and you may wait again.
    */
   async wait({ signal }: CallOptions = {}): Promise<Receipt[]> {
     const outcome = this.parcel.outcome ?? await (signal ? this.#until(signal) : this.parcel.ended);

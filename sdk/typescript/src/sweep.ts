@@ -11,15 +11,15 @@ import { type Releases, stalled, widelyRefused } from "./releases.js";
 import { SWEEP_MS } from "./replay.js";
 import type { Restraint } from "./restraint.js";
 
-/** After this long, enough more are asked that one must be honest. */
+/** After this long without a receipt, the client asks f more nodes, so that at least one is honest. */
 const DOUBT_MS = 1000;
 /** A node that was asked for a receipt owes a Head after this long, and the receipt once the agreed time is this far past the frame. */
 const OVERDUE_MS = 300;
 /** TCP loses nothing silently, and resending sooner would only load a slow network. */
 const RESEND_MS = 3000, RELAY_RESEND_MS = 1500;
-/** How long all nodes get to find a receipt, before a transaction ends that they were not sent. */
+/** How long all nodes get to find a receipt before the client gives up on a transaction that it did not send them. */
 const INQUIRY_MS = 2000;
-/** A flight rests between two visits for one part in so many of the time since it was sent, up to so many sweeps. */
+/** Between two visits, a flight rests for its age divided by `REST_PARTS`, but for at most `MAX_REST` sweeps. */
 const REST_PARTS = 16, MAX_REST = 4;
 
 /** What a sweep needs of the sender. */
@@ -58,7 +58,7 @@ export class Sweep {
     for (const flight of outbox.flights) {
       const age = this.#now - flight.attemptAt;
       if (flight.rest-- <= 0) this.#visit(flight, age);
-      // A flight that rests is sent again in its turn all the same, or a later one would pass it.
+      // Check resting flights too, or a later flight could be resent before them.
       if (flight.resendable && flight.attempts > 0 && flight.pending.size > 0 && this.#resendDue(flight, age)) due.push(flight);
     }
     // Only Heads show that the network has passed an expiry.
@@ -78,7 +78,8 @@ export class Sweep {
     else if (flight.refused || flight.passed > 0 || this.#behind.length > faulty || this.#now > flight.firstDeadline) this.#review(flight, age);
     else if (flight.firstExpiry <= this.#clock) flight.resendable = [...flight.pending].some(({ expiry }) => expiry > this.#clock);
     if (flight.pending.size === 0 || (flight.attempts === 0 && !lapsed) || this.#spurned(flight, age)) return;
-    // No more copies will ask, and a node that refused the last one watches only for a while.
+    // Watch anew after the expiry. No more copies will ask for the receipts, and a node that refused the last copy
+    // watches only for a while.
     if (lapsed && !flight.rewatched) [flight.rewatched, flight.watchers] = [true, new Set()];
     outbox.reroute(flight);
     this.#raiseAlarm(flight, age);
@@ -108,7 +109,7 @@ export class Sweep {
       if (pending.passed || (relayed && age > DOUBT_MS)) sender.releases.release(pending);
       // Nodes that were not sent it may have its receipt.
       const unsent = (pending.refusals?.size ?? 0) > faulty || (shunned && sought()) ? this.#behind : [];
-      // What too few refused was most likely admitted, and its receipt is only late.
+      // If few nodes refused the transaction, it was probably admitted, and its receipt is only late.
       const doubtful = now - flight.madeAt > this.#resendMs && (pending.refusers?.size ?? 0) > (relayed ? 0 : faulty);
       if (now > pending.deadline) this.#giveUp(pending);
       else if (sender.judge(pending, unsent, age > DOUBT_MS)) continue;
@@ -146,7 +147,10 @@ export class Sweep {
     return age > this.#resendMs || (flight.bundle !== undefined && !this.nodes.relayed && this.#bundleDue(flight, flight.bundle, age));
   }
 
-  /** One that some operator has admitted is relayed, and one that none has holds up its chain. */
+  /**
+   * Reports whether to resend a bundle early. If any operator admitted it, the others get it by relay. If none did, it
+   * holds up its chain.
+   */
   #bundleDue({ pending: [pending], attempts }: Flight, { chain, parcel }: SignedBundle, age: number): boolean {
     const needed = chain.needs(parcel), rested = age > SWEEP_MS * 2 ** (attempts - 1);
     if (rested) for (const missing of chain.mend(parcel)) this.#mended.add(missing);
@@ -156,7 +160,10 @@ export class Sweep {
     return needed && (parcel.alone !== undefined || (chain.leads(parcel) && !this.#shedding)) && age > chain.lifetimeMs / 2;
   }
 
-  /** Only the nodes that were asked speak, and they may lie. Nor has the client any word that the others read the frame. */
+  /**
+   * Marks an overdue flight as late, and probes the nodes. Its watchers may be lying, and the other nodes have not
+   * confirmed reading the frame.
+   */
   #raiseAlarm(flight: Flight, ageMs: number): void {
     const watchers = [...flight.watchers], strained = watchers.some((link) => link.strained);
     if (strained && ageMs < INQUIRY_MS) return;

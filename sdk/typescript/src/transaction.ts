@@ -24,7 +24,7 @@ export interface BundledCall {
   readonly account: Uint8Array;
   readonly nonce: bigint;
   readonly payload: Uint8Array;
-  /** Its bundle's, in Unix milliseconds. */
+  /** The bundle's expiry, in Unix milliseconds. */
   readonly expiry: number;
 }
 
@@ -69,7 +69,10 @@ export class Transaction {
     return new Transaction(genesis, bytes);
   }
 
-  /** Rejects with `bad_signature` unless the signature is valid by the network's rule. The feed's need no check. */
+  /**
+   * Rejects with `bad_signature` unless the signature is valid by the network's rule. Transactions from the feed need
+   * no check.
+   */
   async verify(): Promise<void> {
     if (!this.#signatureHolds) await checkSignature(this.account, this.signature, this.#statement());
     this.#signatureHolds = true;

@@ -1,5 +1,5 @@
-// When refusals end a transaction. A caller who is told that one has expired signs another, so that answer must
-// come from nodes that have looked for it and would know.
+// Decides when refusals end a transaction. A caller who hears "expired" will sign a replacement, so that answer must
+// come from nodes that have looked for the receipt.
 import type { ErrorCode } from "./errors.js";
 import type { Pending } from "./flight.js";
 import type { Link, Nodes } from "./nodes.js";
@@ -16,7 +16,7 @@ export function verdict(nodes: Nodes, pending: Pending, behind: Link[], late: bo
   if ((refusals?.size ?? 0) + behind.length <= faulty) return undefined;
   const answer = (link: Link) => refusals?.get(link) ?? (behind.includes(link) && !flight.carriers.has(link) ? "behind" : undefined);
   const codes = links.map(answer).filter((code) => code !== undefined);
-  // What has lost its turn goes to no other relay.
+  // A transaction that has lost its turn goes to no other relay, so wait only for those that had it.
   const awaited = relayed && pending.passed ? pending.passed : links.filter(({ connection }) => connection);
   const all = codes.length > faulty && awaited.every(answer);
   if (!all && !(late && codes.length >= links.length - faulty)) return undefined;

@@ -36,7 +36,8 @@ _last_nonce = 0
 
 
 def _next_nonce() -> int:
-    """It is the time in milliseconds and then random bits, which keep apart two processes that share an account."""
+    """Returns a rising nonce: the time in milliseconds, then random bits that keep two processes with one account
+    apart."""
     global _last_nonce
     least = time_ns() // 1_000_000 << 22
     _last_nonce = least + getrandbits(22) if _last_nonce < least else _last_nonce + 1
@@ -60,7 +61,7 @@ def check_payload(genesis: Genesis, length: int) -> None:
 
 
 def fits(calls: int, size: int) -> bool:
-    """Reports whether a bundle can have so many calls, in so many bytes after its header."""
+    """Reports whether a bundle can hold this many calls, taking `size` bytes after its header."""
     return calls <= MAX_CALLS and HEADER.size + size <= MAX_BYTES
 
 
@@ -75,7 +76,7 @@ def check_id(id: bytes) -> bytes:
 
 
 def expiry_of(id: bytes) -> int:
-    """In Unix milliseconds, for an ID of either format."""
+    """Returns the expiry of an ID of either format, in Unix milliseconds."""
     return int.from_bytes(id[:6]) % FORMAT_BIT
 
 

@@ -59,7 +59,7 @@ def parse_certificate(value: Value) -> Certificate:
 
 
 def certificate_fields(certificate: Certificate) -> dict[str, object]:
-    """Lays a certificate out as its JSON does, but for the hex."""
+    """Returns the fields of a certificate's JSON. The caller must still encode the bytes as hex."""
     result = certificate._asdict() | {"time": str(certificate.time), "floor": str(certificate.floor)}
     votes = [{"operator": operator, "signature": signature} for operator, signature in certificate.votes]
     del result["votes"]

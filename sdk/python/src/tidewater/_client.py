@@ -57,8 +57,9 @@ class Client:
     def stream(self, *, lifetime_ms: float | None = None, gather_ms: float = 1) -> Stream:
         """Makes a stream for one trader.
 
-        Operators may take a call for `lifetime_ms` after it should reach them: by default 2 s, or half the network's cap if that is less.
-        `gather_ms` is the least time between two bundles, unless the first is full. A call on an idle stream waits for no timer.
+        `lifetime_ms` is how long operators may still admit a call, counted from when it should reach them. The default
+        is 2 s, or half the network's cap if that is less. `gather_ms` is the least time between two bundles, unless a
+        bundle fills up. A call on an idle stream waits for no timer.
         """
         cap = self._nodes.genesis.max_expiry_ms
         lifetime_ms = min(2000, cap / 2) if lifetime_ms is None else lifetime_ms
@@ -87,8 +88,9 @@ class Client:
     def follow(self, start: int, *, settled: bool = False, skip_signatures: bool = False) -> AsyncGenerator[Page, None]:
         """Reads the feed from a position, with no gap or repeat, through failures and outages.
 
-        With `settled`, a block that adds nothing comes as an empty page, so that `settled_ms` goes on rising while nobody trades.
-        `skip_signatures` leaves bundles' signatures unchecked. The proof binds all else, which is enough for a reader that only executes.
+        With `settled`, a block that adds nothing comes as an empty page, so that `settled_ms` goes on rising while
+        nobody trades. `skip_signatures` leaves bundles' signatures unchecked. Accounts, nonces and payloads are still
+        proven, which is enough for a reader that only executes the feed.
         """
         if not isinstance(start, int) or not 0 <= start < 2**63:
             raise malformed("a position must be a whole number, and not negative")

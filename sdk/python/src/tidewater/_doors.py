@@ -34,7 +34,7 @@ def new_session(tls: SSLContext | None) -> aiohttp.ClientSession:
 
 
 def parse_url(text: str, name: str) -> URL:
-    """The error has `name` and not the text, which may hold a password."""
+    """Parses a node's URL. An error shows `name` instead of `text`, which may hold a password."""
     with suppress(ValueError, IndexError):  # yarl raises both, and finds some bad ports only when it reads its own output
         if re.fullmatch(r"https?://([^/@?#]*@)?[^/@?#]+[^@?#]*", text) and URL(text).host and URL(str(URL(text))).port:
             return URL(text)
@@ -53,7 +53,8 @@ def _reach(url: URL) -> int:
 
 
 def sibling(home: URL, text: str) -> URL | None:
-    """Reads a door's URL. It refuses what a liar could use to have its clients call places that they would not."""
+    """Parses a door's URL. Returns None for URLs that a liar could abuse: plain HTTP if `home` is HTTPS, or a host more
+    private than `home`."""
     with suppress(TidewaterError):
         door = parse_url(text, "a door")
         if "@" not in text and (door.scheme == "https" or home.scheme == "http") and _reach(door) >= _reach(home):
@@ -74,7 +75,7 @@ async def _reaching(limit_s: float | None) -> AsyncIterator[None]:
 
 
 class Connection:
-    """One stream. `head` is the first that came."""
+    """One WebSocket to a node. `head` is the first Head that the node sent."""
 
     head: Head
 
@@ -107,12 +108,13 @@ class Connection:
 
     async def close(self) -> None:
         with suppress(TimeoutError):
-            async with asyncio.timeout(0):  # a node that hangs reads no farewell
+            async with asyncio.timeout(0):  # do not wait for a reply, since the node may hang
                 await self._socket.close()
 
 
 class Doors:
-    """Each client ranks a node's doors by lot, so clients spread evenly. A node that the user named is `fixed` to its one URL."""
+    """A node's doors. Each client ranks them at random, so clients spread evenly. With `fixed`, only `home` is used,
+    because the user named it."""
 
     def __init__(self, session: aiohttp.ClientSession, network: bytes, home: URL, fixed: bool) -> None:
         self._session, self._network, self._fixed = session, network, fixed
@@ -121,7 +123,8 @@ class Doors:
 
     def move(self, home: URL) -> None:
         self.home = self._current = home
-        # Lower is better: a lot below 0, or the time of the last failure. A home that is never listed was chosen on purpose.
+        # Lower is better. A rank is a random number below 0 until the door fails, and then the time of that failure. If
+        # the node never lists `home`, the user chose it on purpose, so it ranks first.
         self._ranks: dict[URL, float] = {}
 
     @property
@@ -147,7 +150,7 @@ class Doors:
                     with suppress(TidewaterError):
                         self.learn([url.text() for url in (await self.get("v1/doors"))["doors"].items(_MAX_DOORS)])
                 continue
-            if self.home != home:  # a move closes only a stream that is open already
+            if self.home != home:  # the operator moved while this connection was opening
                 await connection.close()
                 raise TidewaterError("unreachable", "the operator has moved")
             self.learn(connection.doors)

@@ -24,7 +24,8 @@ class NotSentError(TidewaterError):
 
 
 class UnknownOutcomeError(TidewaterError):
-    """The wait has ended, and the calls have not. Give their `ids` to `Client.outcome`, and do not place them again first."""
+    """The client stopped waiting, and the calls may still be ordered. Pass each of `ids` to `Client.outcome` before you
+    place the calls again."""
 
     def __init__(self, code: str, message: str, ids: Sequence[bytes] = ()) -> None:
         super().__init__(code, message)

@@ -15,13 +15,14 @@ from ._link import HEARTBEAT_MS, Link
 from ._nodes import Nodes
 from ._page import Page, open_page
 
-_TRIAL_MS = 1500  # a node is judged each time that the reader has waited for it so long
-# The trial doubles with each node that runs out of time: up to the first of these, or the second once an honest one has fallen silent.
+_TRIAL_MS = 1500  # the reader judges a node after each trial, which is this much waiting
+# The trial doubles with each node that times out, up to the first limit. The second applies once more than f nodes have
+# fallen silent: one of them is honest, so the reader's own line is slow.
 _LONG_TRIAL_MS, _SLOW_LINE_TRIAL_MS = 2 * _TRIAL_MS, 128 * _TRIAL_MS
 _LEAST_PROGRESS = 500  # entries that a node must give in a trial, if it is still behind after it
-_TRIALS_A_STINT = 4  # one that gains slowly on purpose looks like any other, so after so many trials behind, another has a stint
+_TRIALS_A_STINT = 4  # after this many trials behind, try another node, since this one may be slow on purpose
 _MAX_PAUSE_MS = 1000  # the pause between two rounds of the nodes doubles up to this, while they all fail at once
-_PRUNED_PATIENCE_MS = 30_000  # the one node that keeps a position may be restarting
+_PRUNED_PATIENCE_MS = 30_000  # a node that still has a pruned position may be restarting
 
 
 class Feed:
@@ -29,8 +30,8 @@ class Feed:
         self._nodes, self._cursor, self._settled, self._check_signatures = nodes, cursor, settled, check_signatures
         self._trial_ms = _TRIAL_MS
         self._height, self._time_ms = -1, 0.0 if settled else inf  # of the last block that the reader has had whole
-        self._tried: set[Link] = set()  # those that have had their stint since the feed was last current
-        # Of the next position: those that fell silent, and those that have pruned it or have no true copy.
+        self._tried: set[Link] = set()  # nodes that were read since the feed was last current
+        # The nodes that fell silent at the next position, and those that have pruned it or sent a badly signed copy.
         self._silent: set[Link] = set()
         self._lacking: dict[Link, str] = {}
         self._doomed_at = inf
@@ -51,7 +52,7 @@ class Feed:
                 async with aclosing(self._stint(link)) as stint:
                     async for page in stint:
                         yield page
-            except TimeoutError:  # a page on a slow line is silence until all of it has come
+            except TimeoutError:  # on a slow line, a long page looks like silence
                 self._silent.add(link)
                 self._allow_more(_SLOW_LINE_TRIAL_MS if len(self._silent) > self._nodes.faulty else _LONG_TRIAL_MS)
                 self._blame(link, "timeout")
@@ -77,7 +78,7 @@ class Feed:
         self._trial_ms = min(2 * self._trial_ms, max(self._trial_ms, limit_ms))
 
     async def _stint(self, link: Link) -> AsyncGenerator[Page, None]:
-        """The feed has a stream of its own, so that pages never hold up receipts. A slow reader only leaves it unread."""
+        """Reads from one node, on a separate connection so that pages never hold up receipts."""
         nodes = self._nodes
         async with asyncio.timeout(2 * self._trial_ms / 1000):
             connection = await link.doors.connect(self._settled)
@@ -89,14 +90,14 @@ class Feed:
                 while trial.waited_ms < self._trial_ms:
                     began = stopwatch()
                     page = await self._next_page(link, connection)
-                    trial.waited_ms += stopwatch() - began  # the reader's own time is not the node's
+                    trial.waited_ms += stopwatch() - began  # leaves out the time that the caller spends on a page
                     if page:
                         yield page
                     if trial.waited_ms > self._trial_ms / 2:
                         nodes.refresh()  # an idle client hears no Heads unasked
                 trials_behind = trials_behind + 1 if self._judge(trial) else 0
             self._tried.add(link)
-            if len(self._tried) > max(nodes.faulty, 1):  # the nearest that include an honest one take turns
+            if len(self._tried) > max(nodes.faulty, 1):  # take turns among the nearest f+1, one of which is honest
                 self._tried.clear()
         finally:
             await connection.close()
@@ -109,7 +110,7 @@ class Feed:
             self._silent.clear()
             self._trial_ms = max(self._trial_ms // 2, _TRIAL_MS)
             return False
-        # Where no position is missing, only blocks that add nothing can be. They must then gain on the clock.
+        # If no position is missing, only empty blocks are. The reader must then gain on the clock.
         if self._cursor - trial.cursor >= max(_LEAST_PROGRESS, size - trial.size) if short else self._time_ms - trial.time_ms > trial.waited_ms:
             return True
         self._allow_more(_LONG_TRIAL_MS)

@@ -26,7 +26,7 @@ _remembered_verdict = lru_cache(4096)(signed_by)
 class Committee:
     keys: list[bytes]
     urls: list[str]
-    seam: Certificate | None = None  # with which it took over
+    seam: Certificate | None = None  # the previous committee's last certificate
 
 
 class Genesis:

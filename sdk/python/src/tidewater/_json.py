@@ -1,4 +1,5 @@
-"""Checks of JSON that came from outside. It refuses what libraries differ on, or another program could read a value that was not checked."""
+"""Checks untrusted JSON. It refuses input on which JSON libraries differ, so that no other program can read an
+unchecked value from the same text."""
 
 import json
 import re
@@ -76,7 +77,8 @@ def parse(text: str | bytes, name: str, max_bytes: int = 1 << 20) -> Value:
 
 
 def _flatten(text: str) -> str:
-    """Checks what lies too deep for Python's stack piece by piece, and leaves it out. No field that is read lies so deep."""
+    """Removes the parts that are nested too deep for Python's stack, after checking each separately. The client reads
+    no field that deep."""
     pieces: list[list[str]] = [[]]
     depth = 0
     for token in _TOKEN.findall(text):

@@ -45,7 +45,8 @@ class Key:
 
 
 def signed_by(key: bytes, signature: bytes, message: bytes) -> bool:
-    """Applies the signature rule. libsodium's is stricter, so what that refuses is tried again with the cofactor."""
+    """Checks a signature by the network's rule. libsodium is stricter, so a signature that it refuses is checked again
+    with the cofactor."""
     try:
         sodium.crypto_sign_open(signature + message, key)
     except CryptoError:

@@ -17,7 +17,8 @@ _MAX_IDS, _MAX_PATH = 256, 32
 
 @dataclass(frozen=True)
 class Statement:
-    """One operator's word. It signs many lists of IDs at once, and `ids` is leaf `index` of `lists`."""
+    """One operator's statement. The operator signs a Merkle tree of `lists` lists of IDs, and `ids` is leaf number
+    `index`."""
 
     epoch: int
     operator: int
@@ -66,13 +67,13 @@ def _parse_statement(value: Value) -> Statement:
 
 
 def shortfall(genesis: Genesis, proof: NeverProof) -> str | None:
-    """Says what keeps verified statements from being a proof."""
+    """Returns why these verified statements are not enough for a proof, or None if they are."""
     if len({statement.operator for statement in proof.statements}) <= genesis.faulty:
         return f"a proof needs the statements of {genesis.faulty + 1} operators"
     epoch = proof.statements[0].epoch
     if any(statement.epoch != epoch or proof.id not in statement.ids for statement in proof.statements):
         return f"not all statements are of this ID in epoch {epoch}"
-    # Whoever comes by a committee's keys later cannot deny later calls with them.
+    # A committee may deny only IDs that expired before its end, so that stolen old keys cannot deny later calls.
     if (end := genesis.end_of(epoch)) and expiry_of(proof.id) * STAMPS_PER_MS >= end.time:
         return f"the committee of epoch {epoch} ended before the ID expired"
     return None

@@ -46,7 +46,7 @@ class Receipt:
     path: list[bytes] = field(repr=False)
     certificate: Certificate = field(repr=False)
     reached_too_few: bool = field(default=False, compare=False)
-    """More than f operators did not get the call from this client, so the others could have delayed it. The position is final all the same."""
+    """This client failed to get the call to more than f operators. The position is final, but may not be fair."""
 
     def to_json(self) -> str:
         """Gives the text that `verify_receipt` and `tidewater verify` read."""

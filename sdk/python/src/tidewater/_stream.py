@@ -18,8 +18,9 @@ _UNIT_BYTES = 256  # the longest call that counts as one in a rate
 class Stream:
     """Sends one trader's calls, of any of its accounts. No call takes a position before an earlier one, whatever faulty operators do.
 
-    A call ends with a verified receipt, with `NotSentError` or with `NeverError`. After `UnknownOutcomeError` only the wait has ended.
-    If a call fails, a later one may still be ordered. A stream costs nothing while it is idle, and needs no closing.
+    A call ends with a verified receipt, with `NotSentError` or with `NeverError`. After `UnknownOutcomeError` the call
+    may still be ordered. If a call fails, a later one may still be ordered. A stream costs nothing while it is idle,
+    and needs no closing.
     """
 
     def __init__(self, sender: Sender, lifetime_ms: float, gather_ms: float) -> None:
@@ -41,8 +42,8 @@ class Stream:
     def send(self, *calls: bundle.Call, after: "Ticket | EllipsisType | None" = ...) -> "Ticket":
         """Sends calls after all earlier ones, and returns at once. They take consecutive positions or none. If it raises, none was sent.
 
-        For a cancel, `after` is the order's ticket, or None if the order has its position. The calls then wait for nothing else, are not
-        held back in an overload, and stand outside the stream's order.
+        For a cancel, pass the order's ticket as `after`, or None if the order already has its position. The calls then
+        leave at once, even in an overload. They come after that order, but are not part of the stream's order.
         """
         sender, loop = self._sender, asyncio.get_running_loop()
         checked = [bundle.check_call(sender.nodes.genesis, call) for call in calls]
@@ -91,7 +92,8 @@ class Stream:
             self._sender.end(flight, error)
 
     def _doubt_clock(self) -> NotSentError | None:
-        """In an outage an expiry goes by this machine's clock, which the nodes that are left must confirm."""
+        """Returns an error unless the reachable nodes confirm this machine's clock, which sets expiries in an
+        outage."""
         nodes = self._sender.nodes
         if (skew_ms := nodes.skew_ms()) is None:
             return NotSentError("unreachable", nodes.outage())

@@ -51,7 +51,8 @@ def read_transaction(genesis: Genesis, reader: Reader) -> Unit:
 
 
 def read_bundle(genesis: Genesis, reader: Reader) -> Unit:
-    """It accepts only one encoding of any list of calls, so that the ID binds every byte but the signatures."""
+    """Reads a bundle. It accepts only one encoding of any list of calls, so that the ID binds every byte but the
+    signatures."""
     header = reader.take(bundle.HEADER.size)
     _check_preamble(genesis, 2, header)
     *_, count, account_count, length, root, after = bundle.HEADER.unpack(header)

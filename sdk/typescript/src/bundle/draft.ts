@@ -27,7 +27,10 @@ export function mostBytes(calls: readonly CheckedCall[]): number {
   return calls.reduce((size, { payload }) => size + KEY_SIZE + SIGNATURE_SIZE + CALL_OVERHEAD + payload.length, 0);
 }
 
-/** It takes every signer at once, because the last account to sign could hold the others' calls back as an option. */
+/**
+ * An unsigned bundle. It needs all the signers at once. If accounts signed separately, the last could hold the bundle
+ * back, and send it only if that paid.
+ */
 export class Draft {
   readonly #bytes: Uint8Array;
   readonly #accounts: { signer: Signer; key: Uint8Array }[];

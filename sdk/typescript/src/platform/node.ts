@@ -52,7 +52,7 @@ function lookupFor(pinned?: string): LookupFunction {
   };
 }
 
-/** Returns the IP addresses of a URL's host, or none if that is for a proxy or the connection to find. */
+/** Returns the IP addresses of a URL's host. Returns none if a proxy or the connection itself should resolve it. */
 export async function resolve(url: string): Promise<string[]> {
   const { hostname } = new URL(url);
   if (hostname.startsWith("[") || proxyFor(new URL(url))) return [];

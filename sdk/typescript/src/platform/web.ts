@@ -19,12 +19,17 @@ export async function request(url: string, headers: Record<string, string>, sign
   return { status: response.status, location: response.type === "opaqueredirect" ? "a URL that the browser hides" : undefined, body: body() };
 }
 
-// Chromium delays a new WebSocket by a time that doubles with each that the page has opening, and with each failure for one
-// success, up to 5 s. So few open at once, and a door that failed must first answer a plain call, which is not counted.
+// Chromium delays a new WebSocket by up to 5 s. The delay doubles with each socket that the page is opening, and with
+// the ratio of failures to successes. So we open few at once, and a door that failed must first answer a plain HTTP
+// request, which Chromium does not count.
 const MAX_OPENING = 8;
-/** One that takes longer than this gives up its place, or a few silent doors would hold up all the rest. */
+/**
+ * A socket that takes longer than this to open gives up its place, so that a few silent doors cannot hold up the rest.
+ */
 const PLACE_MS = 1000;
-/** A page's policy may forbid the plain call, so a door is tried this often whatever comes of that. */
+/**
+ * A page's policy may forbid the plain request, so a failed door is dialled this often even without an answer to it.
+ */
 const DOUBT_MS = 60_000;
 const doubted = new Set<string>(), waiting: (() => void)[] = [];
 let opening = 0;
@@ -42,7 +47,7 @@ async function takePlace(over: AbortSignal): Promise<void> {
 
 /** Fails unless a door is up and has its core. /health/live passes without a core, and /health/serving fails where a stream would open. */
 async function probe({ url, headers }: Address, signal: AbortSignal): Promise<void> {
-  // What guards a relay with a password may allow no call whose status a page can read, so there any answer will do.
+  // A relay's password guard may not let a page read any status, so with a password any answer will do.
   const mode = headers.authorization ? "no-cors" : "cors";
   const { status } = await fetch(`${url}/v1/doors`, { method: "HEAD", mode, cache: "no-store", signal });
   if (status >= 500) throw new Error(`HTTP ${String(status)}`);
