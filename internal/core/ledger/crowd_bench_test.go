@@ -19,6 +19,9 @@ import (
 var crowds = []crowd{
 	{name: "healthy"},
 	{name: "healthy-1M", rate: 1e6},
+	{name: "sessions-1M", rate: 1e6, sessions: 4},
+	{name: "sessions-dead5-loss0.1", sessions: 4, faulty: 5, loss: 0.001},
+	{name: "sessions-reverse5", sessions: 4, faulty: 5, lie: reversing},
 	{name: "loss0.01", loss: 0.0001},
 	{name: "loss0.1", loss: 0.001},
 	{name: "dead5", faulty: 5},

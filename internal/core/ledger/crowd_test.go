@@ -38,8 +38,9 @@ type crowd struct {
 	lie    lie
 	retail float64 // share of the transactions
 	// Unless format1, each frame is a bundle, and a maker's come after one another.
-	format1 bool
-	inTurn  bool // liars keep each maker's bundles in order, so that all their reports count
+	format1  bool
+	sessions int  // at each site, which send their clients' bundles together every millisecond; or none
+	inTurn   bool // liars keep each maker's bundles in order, so that all their reports count
 }
 
 const (
@@ -100,6 +101,13 @@ func (c crowd) frames(length protocol.Stamp) (frames []crowdFrame) {
 			latest[maker], frames = len(frames), append(frames, crowdFrame{sent: now, site: sites[maker], maker: maker})
 		}
 		frames[latest[maker]].size += 2
+	}
+	for i := 0; i < len(frames) && c.sessions > 0; i++ {
+		frame, session := &frames[i], random.IntN(c.sessions)
+		if frame.maker >= 0 {
+			session = frame.maker % c.sessions
+		}
+		frame.sent += ms - frame.sent%ms + ms*protocol.Stamp(session)/protocol.Stamp(c.sessions)
 	}
 	slices.SortStableFunc(frames, func(a, b crowdFrame) int {
 		return cmp.Compare(a.sent+lanesim.Delay(a.site, 0), b.sent+lanesim.Delay(b.site, 0))
@@ -185,12 +193,16 @@ func (c crowd) entries(number int, lying bool, frames []crowdFrame, singles [][]
 		shoves = random
 	}
 	var last [240]protocol.Stamp
+	var arrived protocol.Stamp
 	for i, frame := range frames {
-		delay := lanesim.Delay(frame.site, number)
-		at := frame.sent + delay + protocol.Stamp(random.Int64N(int64(crowdJitter)))
-		if random.Float64() < c.loss {
-			at += 2 * delay
+		if c.sessions == 0 || i == 0 || frame.sent != frames[i-1].sent || frame.site != frames[i-1].site {
+			delay := lanesim.Delay(frame.site, number)
+			arrived = frame.sent + delay + protocol.Stamp(random.Int64N(int64(crowdJitter)))
+			if random.Float64() < c.loss {
+				arrived += 2 * delay
+			}
 		}
+		at := arrived
 		if frame.maker >= 0 {
 			at = max(at, last[frame.maker]+1)
 			last[frame.maker] = at

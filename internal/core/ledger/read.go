@@ -23,8 +23,7 @@ const batchWork = 8 * readSpan
 // reading is the scratch space of read.
 type reading struct {
 	notes
-	kept     [readSpan]*note         // where the note of each of the batch's entries is
-	listings [readSpan]order.Listing // one for each, which holds a place if its note does not stand for it
+	listings [readSpan]order.Listing // one for each of the batch's entries, which holds a place if its note does not stand for it
 	strange  []int                   // the entries that have no note
 	several  []int                   // those whose notes are of several transactions
 	lookups  []lookup                // of the strangers' transactions, in order
@@ -99,14 +98,15 @@ func (o *Orderer) readBatch(lane int, all []lane.Entry, out *Ordered) int {
 		if i >= len(entries) {
 			break
 		}
-		if o.sample(o.kept[i]); o.listings[i].Count == 0 {
-			o.rule.Warm(o.namesOf(o.kept[i]))
+		note := o.noteOf(entries[i].Number)
+		if o.sample(note); o.listings[i].Count == 0 {
+			o.rule.Warm(o.namesOf(note))
 		}
 	}
 
 	listings, strange, lookups := o.listings[:len(entries)], o.strange, o.lookups
 	for i := o.rule.ReportAll(lane, listings, 0); i < len(listings); i = o.rule.ReportAll(lane, listings, i+1) {
-		switch entry, note := entries[i], o.kept[i]; {
+		switch entry, note := entries[i], o.noteOf(entries[i].Number); {
 		case listings[i].Count == 1:
 			o.early = append(o.early, entry.Run)
 		case len(strange) > 0 && strange[0] == i:
@@ -120,7 +120,7 @@ func (o *Orderer) readBatch(lane int, all []lane.Entry, out *Ordered) int {
 	}
 	o.skipEarly(lane, out)
 	for _, i := range o.strange {
-		if note := o.kept[i]; note.taken && countOf(note) > 1 {
+		if note := o.noteOf(entries[i].Number); note.taken && countOf(note) > 1 {
 			if names := o.namesOf(note); !slices.Contains(names, noName) && o.rule.Chained(names) {
 				note.names |= whole
 			}
@@ -132,10 +132,11 @@ func (o *Orderer) readBatch(lane int, all []lane.Entry, out *Ordered) int {
 // drawListings makes the entries' listings from their notes, and collects those that need more. It returns
 // the number of entries that make a batch of a size to fit the cache.
 func (o *Orderer) drawListings(entries []lane.Entry, frontier protocol.Stamp) int {
-	kept, listings := o.kept[:len(entries)], o.listings[:len(entries)]
+	var places [readSpan]*note // on the stack, where the collector need not watch each pointer that is stored
 	for i := range entries {
-		kept[i] = o.noteOf(entries[i].Number)
+		places[i] = o.noteOf(entries[i].Number)
 	}
+	kept, listings := places[:len(entries)], o.listings[:len(entries)]
 	simd.TouchPointed(kept, 0, 0)
 	o.strange, o.several = o.strange[:0], o.several[:0]
 	work := 0

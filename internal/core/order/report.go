@@ -95,11 +95,9 @@ func (o *Order) listFirst(lane int, s Slot, at Stamp) {
 	last := o.newest
 	o.newest = s
 	if last != NoSlot {
-		id := o.entries[last].entry
-		e := &o.entries[id]
+		e := &o.entries[o.entries[last].entry]
 		if e.listings == 1 && e.lanes.has(lane) && at == e.key+Stamp(e.length) && e.length < maxRun {
-			o.entries[last].next, o.entries[s].entry = s, id
-			e.length++
+			o.join(last, s)
 			return
 		}
 	}
@@ -125,7 +123,8 @@ func (o *Order) list(id entryID, lane int, at Stamp) {
 	// Neighbours in a lane come from different sites, so a branch on how many list each would often be mispredicted.
 	o.lonely[lane] += int(e.length) * oneIf(listings <= o.f)
 	lowers := oneIf(listings > 2*o.f) & oneIf(at < e.key)
-	o.dirty = append(o.dirty, id)[:len(o.dirty)+lowers&^oneIf(e.dirty)]
+	o.dirty = append(o.dirty, id) // in two steps, so that no pointer is stored
+	o.dirty = o.dirty[:len(o.dirty)-1+lowers&^oneIf(e.dirty)]
 	e.dirty = lowers|oneIf(e.dirty) != 0
 	o.writes[o.written%maxWrites] = write{at, int(e.row)*o.stride + lane, e.column, int32(lane)}
 	if o.written++; o.written%warmWrites == 0 {
@@ -217,9 +216,11 @@ func (o *Order) Listers(s Slot) int {
 	return 0
 }
 
-// Reported tells whether a lane lists a pending transaction.
+// Reported tells whether a lane lists a pending transaction. It leaves a run open, since to end one splits its entry.
 func (o *Order) Reported(lane int, s Slot) bool {
-	o.endRun()
 	id := o.entries[s].entry
+	if run := &o.open; run.count > 0 && id == run.entry && lane == run.lane {
+		return o.offset(s) < run.count
+	}
 	return id >= 0 && o.entries[id].lanes.has(lane)
 }

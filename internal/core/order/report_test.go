@@ -32,3 +32,22 @@ func TestANameOutlivesItsSlot(t *testing.T) {
 		t.Fatalf("names %x and %x: held %t and %t", first, second, o.Holds(first), o.Holds(second))
 	}
 }
+
+// The lane gate asks about each bundle's predecessor. That used to split the bundles that had travelled together.
+func TestAskingWhatALaneHasReportedSplitsNoRun(t *testing.T) {
+	o := New(Params{Lanes: 5})
+	slots := []Slot{o.Add(protocol.Ref{1}), o.Add(protocol.Ref{2}), o.Add(protocol.Ref{3})}
+	for lane := range 2 {
+		for i, s := range slots {
+			o.Report(lane, s, Stamp(10+i))
+			for j, other := range slots {
+				if o.Reported(lane, other) != (j <= i) {
+					t.Errorf("lane %d has reported %d, and is wrong about number %d", lane, i+1, j+1)
+				}
+			}
+		}
+	}
+	if !o.Chained([]Name{o.Name(slots[0]), o.Name(slots[1]), o.Name(slots[2])}) {
+		t.Error("the run was split")
+	}
+}

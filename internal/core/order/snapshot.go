@@ -212,8 +212,7 @@ func (o *Order) restoreTransaction(ref protocol.Ref, flags byte, row []Stamp) er
 	if flags&flagFollows != 0 && listings > 0 {
 		id := o.entries[s-1].entry
 		if e := &o.entries[id]; e.owed == owed && e.length < maxRun && int(e.listings) == listings {
-			o.entries[s-1].next, o.entries[s].entry = s, id
-			e.length++
+			o.join(s-1, s)
 			if listings <= o.f {
 				e.lanes.count(o.lonely, 1)
 			}

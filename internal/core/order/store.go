@@ -69,6 +69,7 @@ type slot struct {
 	entry entryID
 	next  Slot   // in its entry
 	life  uint32 // how many transactions it has held and lost
+	rank  uint8  // one more than that of the member before it, round and round
 }
 
 // store keeps slots, entries and rows of stamps in flat slices that hold no pointers.
@@ -121,6 +122,13 @@ func (s *store) newEntry(e entry) entryID {
 	return id
 }
 
+// join puts a transaction after the last member of an entry.
+func (s *store) join(last, member Slot) {
+	before, m := &s.entries[last], &s.entries[member]
+	before.next, m.entry, m.rank = member, before.entry, before.rank+1
+	s.entries[m.entry].length++
+}
+
 // newRow returns a new row that starts as a copy of from.
 func (s *store) newRow(from []Stamp) int32 {
 	row := int32(s.freeRows.take(s.rowCount))
@@ -165,11 +173,8 @@ func (s *store) appendStamps(into []Stamp, id entryID) []Stamp {
 
 // offset is the number of transactions ahead of member in its entry.
 func (s *store) offset(member Slot) int {
-	ahead := 0
-	for at := s.entries[s.entries[member].entry].head; at != member; at = s.entries[at].next {
-		ahead++
-	}
-	return ahead
+	m := &s.entries[member]
+	return int(m.rank - s.entries[s.entries[m.entry].head].rank)
 }
 
 // lowerRef breaks every tie in the rule.
