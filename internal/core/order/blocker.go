@@ -11,12 +11,30 @@ func (o *Order) blocker(id entryID, weighed bool) edge {
 	if !weighed {
 		return edge{from: o.lowestBlocker(id)}
 	}
-	s := o.searcher
-	s.setTarget(id)
-	if from := s.lowestInfinite(); from != noEntry {
-		return edge{from, infinite}
+	s, v, key := o.searcher, o.visitOf(id), o.entries[id].key
+	if w := v.weighing; w != nil && w.floor == o.valve.floor && w.key == key && o.current(keyed{w.fromKey, w.from}) {
+		return w.edge
 	}
-	return s.strongest()
+	s.listBlockers(v)
+	best := edge{s.lowestInfinite(), infinite}
+	if best.from == noEntry {
+		if best = s.strongest(); best.from == noEntry {
+			return best
+		}
+	}
+	if v.weighing == nil {
+		s.weighings = append(s.weighings, weighing{})
+		v.weighing = &s.weighings[len(s.weighings)-1]
+	}
+	*v.weighing = weighing{best, o.valve.floor, key, o.entries[best.from].key}
+	return best
+}
+
+// A weighing is the edge that the weighed walk last followed from an entry. Within a block the other edges
+// only weaken, so it stays the strongest until the floor or either head changes.
+type weighing struct {
+	edge
+	floor, key, fromKey Stamp
 }
 
 // lowestBlocker finds the blocker above the floor that has the lowest key. If that one is not
@@ -115,14 +133,6 @@ func (s *searcher) lowestInfinite() entryID {
 // eachUnowedBlocker calls found, which may make it owed, for each blocker that is not owed yet.
 func (s *searcher) eachUnowedBlocker(id entryID, found func(entryID)) {
 	s.setTarget(id)
-	if v := s.o.visited(id); v != nil && v.listed {
-		for _, from := range v.blockers {
-			if e := &s.o.entries[from]; e.length > 0 && !e.owed && s.dissent(from, 0) <= s.o.f {
-				found(from)
-			}
-		}
-		return
-	}
 	s.aim(0)
 	s.search(unowed, s.o.f, func(from entryID) {
 		if s.dissent(from, 0) <= s.o.f {
@@ -132,4 +142,7 @@ func (s *searcher) eachUnowedBlocker(id entryID, found func(entryID)) {
 }
 
 // eachUnowed does the same for every indexed entry.
-func (s *searcher) eachUnowed(found func(entryID)) { s.search(unowed, s.o.n, found) }
+func (s *searcher) eachUnowed(found func(entryID)) {
+	s.within = nil
+	s.search(unowed, s.o.n, found)
+}

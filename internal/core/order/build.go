@@ -12,9 +12,8 @@ import (
 // These only trade time and memory. None can affect the output.
 const (
 	// rebuildTiles is the tile comparisons for each live entry after which a rebuild, which costs
-	// about a third of that, is worth trying: it packs thinned leaves and tightens their minima.
-	// It is due sooner while lanes are doubted, since most entries then got their place by few true stamps.
-	rebuildTiles, doubtedRebuildTiles = 120, 30
+	// about a third of that, is worth trying: it packs thinned leaves, and groups entries by all their stamps.
+	rebuildTiles = 120
 
 	// ownGroup is how many entries on each side of a gap are worth an inner tile of their own.
 	// The padding stops short of what would make a rebuild due at once.
@@ -44,11 +43,7 @@ func (o *Order) refreshIndex() {
 func (o *Order) tendIndex() {
 	x := &o.index
 	distance := o.root.key - x.base
-	allowance := rebuildTiles * uint64(x.live+256)
-	if len(o.trust.doubted) > 0 {
-		allowance = doubtedRebuildTiles * uint64(x.live+256)
-	}
-	if max(distance, -distance) > exactRange/2 || o.searcher.tiles-x.tilesAtBuild > allowance {
+	if max(distance, -distance) > exactRange/2 || o.searcher.tiles-x.tilesAtBuild > rebuildTiles*uint64(x.live+256) {
 		o.rebuild()
 	}
 }
@@ -56,6 +51,7 @@ func (o *Order) tendIndex() {
 func (o *Order) rebuild() {
 	x := &o.index
 	o.stats.Rebuilds++
+	o.forgetVisits() // their shortlists name columns
 	o.fresh = x.empty(o.fresh)
 	o.findRoot()
 	x.base, x.tilesAtBuild = min(o.watermark, o.root.key), o.searcher.tiles

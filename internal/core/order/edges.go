@@ -8,6 +8,10 @@ import "math"
 // setTarget names the ready entry whose blockers the searcher looks for.
 func (s *searcher) setTarget(id entryID) {
 	s.row, s.hasTarget, s.early = s.o.stamps(id), false, -1
+	s.within = nil
+	if v := s.o.visited(id); v != nil {
+		s.within = v.shortlist
+	}
 }
 
 // aim makes a lane a dissenter against an entry unless it leads the target there by more than lead.

@@ -34,7 +34,7 @@ type level struct {
 // most of their time loading leaves. They count from origins that fan leaves share.
 //
 // It is only a filter. Every code is a lower bound, and whatever a search finds is checked against
-// the exact stamps. That lets removal be the clearing of a bit, and lets the shape of the tree
+// the exact stamps. That lets minima lag behind removals, and lets the shape of the tree
 // differ between operators. Columns are handed out in order and reclaimed by rebuilding.
 type index struct {
 	lanes, stride, leafCells int
@@ -47,6 +47,8 @@ type index struct {
 	live    int
 
 	tilesAtBuild uint64
+	minima       [MaxLanes]int32 // the scratch space of tighten
+	leafMinima   [MaxLanes + 1]int16
 	cluster      cluster
 }
 
@@ -152,19 +154,26 @@ func (x *index) clear(kind maskKind, column int) {
 	}
 }
 
-func (x *index) remove(column int) {
+func (x *index) remove(k simd.Kernel, column int) {
 	x.live--
 	x.clear(pending, column)
 	x.clear(unowed, column)
+	x.tighten(k, column/fan)
 }
 
-// empty removes every entry, and appends them to ids.
-func (x *index) empty(ids []entryID) []entryID {
+// appendLive appends every entry to ids.
+func (x *index) appendLive(ids []entryID) []entryID {
 	for tile, masks := range x.levels[0].masks {
 		for columns := masks[pending]; columns != 0; columns &= columns - 1 {
 			ids = append(ids, x.entries[tile*fan+bits.TrailingZeros16(columns)])
 		}
 	}
+	return ids
+}
+
+// empty removes every entry, and appends them to ids.
+func (x *index) empty(ids []entryID) []entryID {
+	ids = x.appendLive(ids)
 	for depth := range x.levels {
 		level := &x.levels[depth]
 		level.codes, level.masks = level.codes[:0], level.masks[:0]

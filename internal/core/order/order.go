@@ -67,6 +67,7 @@ type Stats struct {
 	Overdue  uint64 // of those forced, because the deadline had passed
 	Floored  uint64 // transactions output while the valve was open
 	Searches uint64 // of the index or the sieve
+	Rescans  uint64 // of the leaves in a shortlist
 	Tiles    uint64 // index tiles compared
 	Sheets   uint64 // sieve sheets compared
 	Passed   uint64 // entries that passed the index
@@ -197,7 +198,7 @@ func (o *Order) Stamps(s Slot, into []Stamp) []Stamp {
 func (o *Order) Stats() Stats {
 	stats := o.stats
 	stats.Tiles, stats.Sheets, stats.Searches = o.searcher.tiles, o.searcher.sheets, o.searcher.searches
-	stats.Passed = o.searcher.passed
+	stats.Passed, stats.Rescans = o.searcher.passed, o.searcher.rescans
 	return stats
 }
 

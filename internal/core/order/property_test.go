@@ -101,6 +101,8 @@ func matchReference(w *world) error {
 				err = fmt.Errorf("block %d:\n got %v\nwant %v", block, got, want[block])
 			case !bytes.Equal(snapshot, snapshots[block]):
 				err = fmt.Errorf("block %d: the snapshot differs", block)
+			case x.checkMinima() != nil:
+				err = fmt.Errorf("block %d: %w", block, x.checkMinima())
 			case x.sieveHoldsFinished():
 				err = fmt.Errorf("block %d: the sieve holds an entry that is out", block)
 			case variant%4 == 2 || variant%4 == 3 && block%4 == 0:
@@ -165,7 +167,11 @@ func TestSieveMatchesIndexInCrowdedWorlds(t *testing.T) {
 		w := crowdedWorld(seed, 160)
 		plain := newIndexed(w.Params)
 		plain.tuning.trialTiles = math.MaxInt32
-		want := w.play(plain, nil)
+		want := w.play(plain, func([]placed) {
+			if err := plain.checkMinima(); err != nil {
+				t.Fatalf("seed %d: %v", seed, err)
+			}
+		})
 		for kernel := range simd.Best() + 1 {
 			x := newIndexed(w.Params)
 			x.kernel, x.tuning = kernel, sifting(x.tuning, int(seed)+int(kernel))

@@ -199,7 +199,7 @@ func (o *Order) retire(id entryID) {
 		o.owed--
 	}
 	if e.column != nowhere {
-		o.index.remove(int(e.column))
+		o.index.remove(o.kernel, int(e.column))
 		o.sieve.remove(id)
 	}
 	o.freeEntry(id)

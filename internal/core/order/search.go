@@ -21,20 +21,22 @@ type searcher struct {
 	most    int
 	among   maskKind
 	stopped bool
+	listing bool // it is making a shortlist
 
-	row           []Stamp // the target's
-	early         Stamp   // for earlyStamp, or negative
-	hasTarget     bool    // target has been made from row
+	row           []Stamp    // the target's
+	within        *shortlist // the target's, or nil
+	early         Stamp      // for earlyStamp, or negative
+	hasTarget     bool       // target has been made from row
 	target, leads []Stamp
 	secondQuery   []int32
 	keyQuery      []int32 // highest, in every lane
 
-	// These back the lists in visits.
-	suspects []keyed
-	blockers []entryID
-	resting  int // visits to go without a list of blockers
+	// These back what visits point to.
+	suspects  []keyed
+	weighings []weighing
+	lister
 
-	searches, tiles, sheets, passed uint64
+	searches, rescans, tiles, sheets, passed uint64
 }
 
 func newSearcher(o *Order) *searcher {
@@ -56,28 +58,47 @@ func (s *searcher) nth(stamps []Stamp, k int) Stamp {
 
 // search calls found for every entry with at most most dissenters against it, and perhaps for others.
 func (s *searcher) search(among maskKind, most int, found func(entryID)) {
-	s.searches++
 	s.among, s.most, s.stopped = among, most, false
-	if among != pending || !s.o.tendSieve() || !s.sift(found) {
+	if s.within != nil {
+		s.searchShortlist(found)
+		return
+	}
+	if s.searches++; among != pending || !s.o.tendSieve() || !s.sift(found) {
 		s.descend(s.o.index.top(), 0, 1, found)
 	}
 }
 
 // descend searches the tiles first+i of a level, for each bit i of which.
 func (s *searcher) descend(depth, first int, which uint16, found func(entryID)) {
-	x := &s.o.index
-	masks := x.levels[depth].masks
 	var hits [fan]uint16
-	aims := s.aims
-	for which = s.scan(&hits, depth, first, which); which != 0 && !s.stopped; which &= which - 1 {
+	if which = s.scan(&hits, depth, first, which); depth == 0 {
+		if which != 0 && !(s.listing && s.listPatch(first, which, &hits)) {
+			s.yield(first, which, &hits, found)
+		}
+		return
+	}
+	masks, aims := s.o.index.levels[depth].masks, s.aims
+	for ; which != 0 && !s.stopped; which &= which - 1 {
 		i := bits.TrailingZeros16(which)
 		if s.aims != aims {
 			s.scan(&hits, depth, first, 1<<i)
 		}
-		columns := hits[i] & masks[first+i][s.among]
-		if depth > 0 && columns != 0 {
+		if columns := hits[i] & masks[first+i][s.among]; columns != 0 {
 			s.descend(depth-1, (first+i)*fan, columns, found)
-			continue
+		}
+	}
+}
+
+// yield calls found for the hits in some leaves.
+func (s *searcher) yield(first int, which uint16, hits *[fan]uint16, found func(entryID)) {
+	x, aims := &s.o.index, s.aims
+	for ; which != 0 && !s.stopped; which &= which - 1 {
+		i := bits.TrailingZeros16(which)
+		columns := hits[i] & x.levels[0].masks[first+i][s.among]
+		if s.aims != aims && columns != 0 {
+			var again [fan]uint16
+			s.scan(&again, 0, first, 1<<i)
+			columns &= again[i]
 		}
 		for ; columns != 0 && !s.stopped; columns &= columns - 1 {
 			s.passed++

@@ -15,16 +15,17 @@ const (
 	gradeSamples = 255
 	gradeWindow  = 2048
 
-	costlyTiles = 80 // for each search of the index, above which a sieve is started
-	sheetTiles  = 3  // what comparing a sheet costs, with its share of the filling
-	restLives   = 32 // without a sieve, after one that most searches could not use
+	costlyTiles = 80  // for each search of the index, above which a sieve is started
+	sheetTiles  = 3   // what comparing a sheet costs, with its share of the filling
+	fillTiles   = 128 // compared in a block, for each sheet that may be filled in it
+	restLives   = 32  // without a sieve, after one that most searches could not use
 
 	maxSheets = 128 // of 2 kB for each lane
 	maxPasses = 16  // for each sheet compared and a few more, before a search is left to the index
 )
 
 // A sieve stands in for the index while that is costly, as it is when lanes disagree so widely that
-// no tile has tight minima. It holds the entries that have a key, in key order, as sheets of bitmaps.
+// no tile has tight minima. It holds the same entries, in key order, as sheets of bitmaps.
 // A sheet has a row for each lane and grade of stamp, with a bit for each entry of a later grade.
 // A search adds up one row for each lane, and so reads a bit where the index reads 16.
 //
@@ -76,12 +77,12 @@ func (o *Order) tendSieve() bool {
 	if o.stats.Output-v.since.Output > o.tuning.sieveLife {
 		o.dropSieve()
 	}
-	tiles, searches := s.tiles-v.since.Tiles, max(1, s.searches-v.since.Searches)
+	tiles, searches := s.tiles-v.since.Tiles, max(1, s.searches-v.since.Searches+s.rescans-v.since.Rescans)
 	switch {
 	case v.started:
 	case o.tuning.trialTiles == 0:
 		o.startSieve(maxSheets)
-	case v.rest == 0 && tiles > costlyTiles*searches && tiles > o.tuning.trialTiles+uint64(len(o.roots.waiting())+len(o.unready))/16:
+	case v.rest == 0 && tiles > costlyTiles*searches && tiles > o.tuning.trialTiles+uint64(o.index.live)/16:
 		o.startSieve(int(min(tiles/searches/sheetTiles, maxSheets)))
 	}
 	return v.started
@@ -90,7 +91,10 @@ func (o *Order) tendSieve() bool {
 func (o *Order) startSieve(reach int) {
 	v := &o.sieve
 	v.started, v.reach, v.live, v.rows = true, reach, v.live[:0], v.rows[:0]
-	v.cutter = cutter{o.root.key - cells/2<<o.tuning.cellShift, o.tuning.cellShift}
+	// The cells widen with the disagreement about the root.
+	spread := o.root.key - o.kernel.Nth(o.stamps(o.root.id), o.f)
+	shift := max(o.tuning.cellShift, uint(bits.Len64(uint64(min(spread, exactRange)/(cells/6)))))
+	v.cutter = cutter{o.root.key - cells/2<<shift, shift}
 	if v.grades == nil {
 		v.grades, v.words, v.picks = make([][cells]uint8, o.n), make([][simd.Grades]uint64, o.n), make([]uint8, o.n)
 	}
@@ -98,35 +102,24 @@ func (o *Order) startSieve(reach int) {
 	o.chooseGrades()
 }
 
-// eachKeyed yields every entry that has a key, and some of them twice.
-func (o *Order) eachKeyed(yield func(keyed)) {
-	for _, r := range o.roots.waiting() {
-		if e := &o.entries[r.id]; o.current(r) || e.risen && e.length > 0 {
-			yield(keyed{e.key, r.id})
-		}
-	}
-	for _, id := range o.unready {
-		if e := &o.entries[id]; e.unready {
-			yield(keyed{e.key, id})
-		}
-	}
-}
-
 // sortMembers is a counting sort by the cell of the key.
 func (o *Order) sortMembers() {
 	v := &o.sieve
 	clear(v.ends[:])
-	o.eachKeyed(func(r keyed) { v.ends[v.cell(r.key)]++ })
+	v.passed = o.index.appendLive(v.passed[:0])
+	for _, id := range v.passed {
+		v.ends[v.cell(o.entries[id].key)]++
+	}
 	var total int32
 	for cell, count := range &v.ends {
 		v.ends[cell], total = total, total+count
 	}
 	v.members, v.columns = extend(v.members[:0], int(total)), extend(v.columns[:0], len(o.entries))
-	o.eachKeyed(func(r keyed) {
-		end := &v.ends[v.cell(r.key)]
-		v.members[*end], v.columns[r.id] = r.id, *end
+	for _, id := range v.passed {
+		end := &v.ends[v.cell(o.entries[id].key)]
+		v.members[*end], v.columns[id] = id, *end
 		*end++
-	})
+	}
 }
 
 func (o *Order) chooseGrades() {
@@ -156,7 +149,7 @@ func (o *Order) addSheet() {
 		first := sheet*simd.SheetColumns + 64*word
 		for column := first; column < min(first+64, len(v.members)); column++ {
 			o.prefetch(v.members, column)
-			if id := v.members[column]; o.entries[id].length > 0 && int(v.columns[id]) == column {
+			if id := v.members[column]; o.entries[id].length > 0 {
 				bit := uint64(1) << (column & 63)
 				v.live[sheet][word] |= bit
 				v.mark(o.stamps(id), bit)
@@ -200,13 +193,16 @@ func (s *searcher) sift(found func(entryID)) bool {
 	if s.second != nil {
 		ceiling = min(ceiling, s.ceiling)
 	}
-	if ceiling == Missing {
-		return false
+	if ceiling != Missing {
+		ceiling = max(ceiling-s.lead, -1)
 	}
-	sheets := (int(v.ends[v.cell(max(ceiling-s.lead, -1))]) + simd.SheetColumns - 1) / simd.SheetColumns
+	sheets := (int(v.ends[v.cell(ceiling)]) + simd.SheetColumns - 1) / simd.SheetColumns
 	if sheets > v.reach {
 		v.declined++
 		return false
+	}
+	if o.tuning.trialTiles > 0 && uint64(sheets*fillTiles) > s.tiles-v.since.Tiles {
+		return false // this block may end before they would pay
 	}
 	v.served++
 	for len(v.live) < sheets {

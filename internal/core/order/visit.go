@@ -12,14 +12,15 @@ type tuning struct {
 	firstSuspects int32 // kept from a first search; four times more from each further one
 	mostVisits    int   // kept from one root to the next
 	wideFinds     int   // after which searchLastRungs gives up
-	mostListed    int   // after which listBlockers does
+	mostNamed     int   // entries that a shortlist names one by one, however thick they lie
+	longestList   int   // after which listBlockers gives up
 
 	trialTiles uint64 // compared in a block before a sieve is considered; at zero there always is one
 	sieveLife  uint64 // in outputs
-	cellShift  uint   // a cell of the sieve is 2^cellShift ticks
+	cellShift  uint   // a cell of the sieve is at least 2^cellShift ticks
 }
 
-var defaultTuning = tuning{firstSuspects: 64, mostVisits: 1 << 16, wideFinds: 8, mostListed: 16, trialTiles: 4000, sieveLife: 8192, cellShift: 12}
+var defaultTuning = tuning{firstSuspects: 64, mostVisits: 1 << 16, wideFinds: 8, mostNamed: 16, longestList: 256, trialTiles: 4000, sieveLife: 8192, cellShift: 12}
 
 // A visit is what this block has learned about an entry. No report arrives within a block, so
 // blockers only ever leave, and one search serves every return to the entry and all its members.
@@ -34,9 +35,9 @@ type visit struct {
 	limit    int32 // on the suspects kept; zero before the first search
 	unready  bool  // with no cutoff: a blocker may be not ready
 
-	// If listed, blockers holds every one, however weak, and no further search is needed.
-	blockers []entryID
-	listed   bool
+	crowded   bool       // it has too many blockers for a shortlist
+	shortlist *shortlist // or nil
+	weighing  *weighing  // or nil
 }
 
 func (o *Order) visited(id entryID) *visit {
@@ -59,7 +60,9 @@ func (o *Order) visitOf(id entryID) *visit {
 // forgetVisits may be called whenever the path is empty.
 func (o *Order) forgetVisits() {
 	o.visits = o.visits[:0]
-	o.searcher.suspects, o.searcher.blockers = o.searcher.suspects[:0], o.searcher.blockers[:0]
+	s := o.searcher
+	s.suspects, s.weighings, s.lists = s.suspects[:0], s.weighings[:0], s.lists[:0]
+	s.backing = shortlist{s.backing.named[:0], s.backing.patches[:0]}
 }
 
 // findSuspects searches for the blockers of a visit's entry.
@@ -82,8 +85,12 @@ func (s *searcher) findSuspects(v *visit) {
 		}
 		s.suspects = s.suspects[:start+len(found)]
 	}
+	if o.valve.floor > 0 {
+		s.listBlockers(v)
+	} else {
+		s.setTarget(v.id)
+	}
 	// The last member of a run trails its blockers by more than the head does.
-	s.setTarget(v.id)
 	slack := Stamp(o.entries[v.id].length - 1)
 	found := func(from entryID) {
 		switch key := o.entries[from].key; {
@@ -100,39 +107,10 @@ func (s *searcher) findSuspects(v *visit) {
 			}
 		}
 	}
-	if o.valve.floor == 0 || !s.listBlockers(v) {
-		s.searchAboveFloor(slack, found)
-	}
-	for _, from := range v.blockers {
-		if o.entries[from].length > 0 && s.aboveFloor(from, slack) {
-			found(from)
-		}
-	}
+	s.searchAboveFloor(slack, found)
 	if len(s.suspects)-start > 1 {
 		trim()
 	}
 	s.skipKeysAbove(Missing)
 	v.suspects = s.suspects[start:]
-}
-
-// listRest is how many visits go without a list, after one had too many blockers.
-const listRest = 2
-
-// listBlockers reports whether v has all the target's blockers. While the valve is open, that one search saves about four.
-func (s *searcher) listBlockers(v *visit) bool {
-	if v.listed || s.resting > 0 {
-		s.resting = max(0, s.resting-1)
-		return v.listed
-	}
-	start := len(s.blockers)
-	s.aim(0)
-	s.search(pending, s.o.f, func(from entryID) {
-		s.blockers = append(s.blockers, from)
-		s.stopped = len(s.blockers)-start > s.o.tuning.mostListed
-	})
-	if s.stopped {
-		s.blockers, s.resting = s.blockers[:start], listRest
-	}
-	v.blockers, v.listed = s.blockers[start:], !s.stopped
-	return v.listed
 }

@@ -37,6 +37,24 @@ func (k Kernel) ScanLeaves(hits *[Columns]uint16, leaves []int16, which uint16, 
 	return scanLeavesAVX512(hits, &leaves[0], which, &query[0], len(query), most, &origins[0])
 }
 
+// Minima sets each lane's lowest code among the live columns of a tile, or the highest value if there are none.
+func (k Kernel) Minima(minima, tile []int32, live uint16) {
+	if _ = tile[len(minima)*Columns-1]; k == Portable {
+		minimaPortable(minima, tile, live)
+		return
+	}
+	minimaAVX2(&minima[0], &tile[0], len(minima), live)
+}
+
+// LeafMinima is Minima for a leaf, and takes room for an even number of lanes.
+func (k Kernel) LeafMinima(minima, leaf []int16, live uint16) {
+	if _ = leaf[len(minima)*Columns-1]; k == Portable {
+		leafMinimaPortable(minima, leaf, live)
+		return
+	}
+	leafMinimaAVX2(&minima[0], &leaf[0], len(minima)/2, live)
+}
+
 // Sift picks a grade for each of 4f+1 lanes, in one sheet for each of live. It sets in passed the
 // live columns that are set in at most most of the rows picked, and returns the words that have any.
 // Grades are below Grades, and most is below 32.
@@ -148,6 +166,12 @@ func scanLeavesAVX512(hits *[Columns]uint16, tiles *int16, which uint16, query *
 
 //go:noescape
 func scanLeavesAVX2(hits *[Columns]uint16, tiles *int16, which uint16, query *int32, lanes, most int, origins *int32) uint16
+
+//go:noescape
+func minimaAVX2(minima, tile *int32, rows int, live uint16)
+
+//go:noescape
+func leafMinimaAVX2(minima, leaf *int16, rows int, live uint16)
 
 //go:noescape
 func siftAVX512(passed *[SiftSheets]Bits, rows *Bits, picks *uint8, lanes int, live *Bits, sheets, most int) uint64

@@ -11,6 +11,10 @@ func (Kernel) Scan(hits *[Columns]uint16, tiles []int32, which uint16, query []i
 	return scanPortable(hits, tiles, which, query, most)
 }
 
+func (Kernel) Minima(minima, tile []int32, live uint16) { minimaPortable(minima, tile, live) }
+
+func (Kernel) LeafMinima(minima, leaf []int16, live uint16) { leafMinimaPortable(minima, leaf, live) }
+
 func (Kernel) Sift(passed *[SiftSheets]Bits, rows []Bits, picks []uint8, live []Bits, most int) uint64 {
 	return siftPortable(passed, rows, picks, live, most)
 }

@@ -136,6 +136,26 @@ func scanPortable(hits *[Columns]uint16, tiles []int32, which uint16, query []in
 	return found
 }
 
+func minimaPortable(minima, tile []int32, live uint16) {
+	for lane := range minima {
+		least := int32(math.MaxInt32)
+		for left := live; left != 0; left &= left - 1 {
+			least = min(least, tile[lane*Columns+bits.TrailingZeros16(left)])
+		}
+		minima[lane] = least
+	}
+}
+
+func leafMinimaPortable(minima, leaf []int16, live uint16) {
+	for lane := range minima {
+		least := int16(math.MaxInt16)
+		for left := live; left != 0; left &= left - 1 {
+			least = min(least, leaf[LeafCell(lane, bits.TrailingZeros16(left))])
+		}
+		minima[lane] = least
+	}
+}
+
 func nthPortable(row []protocol.Stamp, k int) protocol.Stamp {
 	var buffer [32]protocol.Stamp
 	sorted := append(buffer[:0], row...)

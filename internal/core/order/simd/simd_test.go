@@ -85,6 +85,25 @@ func TestScanLeavesAgreesWithScan(t *testing.T) {
 	})
 }
 
+func TestMinima(t *testing.T) {
+	eachKernel(t, func(t *testing.T, k Kernel, r *rand.Rand, lanes int) {
+		tile, leaf := randomCodes(r, (lanes+1)*Columns), make([]int16, (lanes+1)*Columns)
+		live := uint16(r.Uint32()) >> r.IntN(Columns+1) << r.IntN(Columns/2)
+		want, wantLeaf := slices.Repeat([]int32{math.MaxInt32}, lanes+1), slices.Repeat([]int16{math.MaxInt16}, lanes+1)
+		for i, code := range tile {
+			lane, column := i/Columns, i%Columns
+			if leaf[LeafCell(lane, column)] = int16(code >> 16); live>>column&1 != 0 {
+				want[lane], wantLeaf[lane] = min(want[lane], code), min(wantLeaf[lane], int16(code>>16))
+			}
+		}
+		got, gotLeaf := make([]int32, lanes), make([]int16, lanes+1)
+		k.Minima(got, tile, live)
+		if k.LeafMinima(gotLeaf, leaf, live); !slices.Equal(got, want[:lanes]) || !slices.Equal(gotLeaf, wantLeaf) {
+			t.Fatalf("columns %x: got %v and %v, want %v and %v", live, got, gotLeaf, want[:lanes], wantLeaf)
+		}
+	})
+}
+
 func TestSift(t *testing.T) {
 	eachKernel(t, func(t *testing.T, k Kernel, r *rand.Rand, lanes int) {
 		live, picks, most := make([]Bits, 1+r.IntN(SiftSheets)), make([]uint8, lanes), r.IntN(lanes/4+1)
