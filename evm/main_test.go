@@ -56,6 +56,17 @@ type process struct {
 
 func start(t testing.TB, arguments ...string) process {
 	t.Helper()
+	command, nextLine := launch(t, arguments...)
+	return connect(command, nextLine())
+}
+
+func connect(command *exec.Cmd, banner string) process {
+	_, url, _ := strings.Cut(banner, " at ")
+	return process{command, must(ethclient.Dial(url)), url}
+}
+
+func launch(t testing.TB, arguments ...string) (_ *exec.Cmd, nextLine func() string) {
+	t.Helper()
 	command := exec.Command(must(os.Executable()), append(arguments, "--listen", "127.0.0.1:0")...)
 	command.Stderr = t.Output()
 	out := must(command.StdoutPipe())
@@ -63,12 +74,13 @@ func start(t testing.TB, arguments ...string) process {
 		t.Fatal(err)
 	}
 	t.Cleanup(process{Cmd: command}.stop)
-	line, err := bufio.NewReader(out).ReadString('\n')
-	if err != nil {
-		t.Fatal("it ended before it was ready:", err)
+	lines := bufio.NewScanner(out)
+	return command, func() string {
+		if !lines.Scan() {
+			t.Fatal("it ended before it was ready:", lines.Err())
+		}
+		return lines.Text()
 	}
-	_, url, _ := strings.Cut(strings.TrimSpace(line), " at ")
-	return process{command, must(ethclient.Dial(url)), url}
 }
 
 func (p process) stop() {
@@ -144,6 +156,32 @@ func TestNoWalletIsAnsweredUntilTheExecutorHasCaughtUp(t *testing.T) {
 		if n.ServeHTTP(answer, httptest.NewRequest(http.MethodPost, "/", nil)); answer.Code != want {
 			t.Errorf("at position %d of 2 the status is %d", cursor, answer.Code)
 		}
+	}
+}
+
+func TestAnExecutorIsNotReadyUntilTheFeedReachesItsFirstPosition(t *testing.T) {
+	dir := t.TempDir()
+	first := startLocalnet(t, dir)
+	config := must(rollup.ParseConfig(localRollup))
+	config.From = 1
+	if err := os.WriteFile(dir+"/later.json", must(json.Marshal(config)), 0o644); err != nil {
+		t.Fatal(err)
+	}
+	command, nextLine := launch(t, "run", "--genesis", dir+"/genesis.json", "--rollup", dir+"/later.json", "--data-dir", t.TempDir())
+	if line := nextLine(); !strings.HasPrefix(line, "Waiting for the feed to reach position 1") {
+		t.Fatalf("on an empty feed it said: %s", line)
+	}
+
+	key, payee := must(crypto.HexToECDSA(testKeys[0][2:])), common.Address{2}
+	if err := first.SendTransaction(t.Context(), transfer(key, 0, common.Address{1})); err != nil {
+		t.Fatal(err)
+	}
+	later := connect(command, nextLine())
+	if err := later.SendTransaction(t.Context(), transfer(key, 0, payee)); err != nil {
+		t.Fatal(err)
+	}
+	for must(later.BalanceAt(t.Context(), payee, nil)).Sign() == 0 {
+		time.Sleep(10 * time.Millisecond)
 	}
 }
 

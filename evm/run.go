@@ -14,6 +14,7 @@ import (
 	"tidewater/client"
 	"tidewater/evm/gateway"
 	"tidewater/evm/rollup"
+	"tidewater/internal/wait"
 	"tidewater/protocol"
 )
 
@@ -79,14 +80,32 @@ func (c *runCommand) Run(ctx context.Context) error {
 	if node.rpc, err = node.Handler(); err != nil {
 		return err
 	}
-	node.Saved(cursor, nil)
 
 	server := &http.Server{Handler: node, ReadTimeout: requestTimeout, WriteTimeout: requestTimeout}
 	group, ctx := errgroup.WithContext(ctx)
 	context.AfterFunc(ctx, func() { server.Close() })
 	group.Go(func() error { return server.Serve(listener) })
-	group.Go(func() error { return chain.Follow(ctx, network, node) })
+	group.Go(func() error {
+		if latest.Result.Size < config.From {
+			fmt.Printf("Waiting for the feed to reach position %d, the rollup's \"from\". It has %d positions.\n", config.From, latest.Result.Size)
+			if err := awaitSize(ctx, network, config.From); err != nil {
+				return err
+			}
+		}
+		node.Saved(cursor, nil)
+		return chain.Follow(ctx, network, node)
+	})
 	return group.Wait()
+}
+
+// awaitSize returns once the feed has size positions, or ctx ends.
+func awaitSize(ctx context.Context, network *client.Client, size uint64) error {
+	for wait.Sleep(ctx, time.Second) {
+		if _, err := network.Certificate(ctx, size); err == nil {
+			return nil
+		}
+	}
+	return ctx.Err()
 }
 
 // node serves the gateway, but refuses wallets until the executor has caught up
