@@ -83,6 +83,10 @@ class Connection:
         self._socket, self._decoder = socket, Decoder()
         self.doors: list[str] = []
 
+    @staticmethod
+    async def open(session: aiohttp.ClientSession, url: URL) -> "Connection":
+        return Connection(await session.ws_connect(url, max_msg_size=MAX_NODE_FRAME + 1, autoping=False, autoclose=False))
+
     async def greet(self, network: bytes) -> None:
         hello = await self.next()
         if isinstance(hello, TidewaterError):
@@ -95,11 +99,24 @@ class Connection:
         self.head = frame
 
     async def next(self) -> Frame:
-        with suppress(aiohttp.ClientError, OSError):  # receive answers pings, which can fail
-            message = await self._socket.receive()
+        with suppress(aiohttp.ClientError, OSError):
+            while (message := await self._receive()).type in (aiohttp.WSMsgType.PING, aiohttp.WSMsgType.PONG):
+                if message.type == aiohttp.WSMsgType.PING:  # aiohttp's autoping would keep reading while a pong is blocked
+                    await self._socket.pong(message.data)
             if message.type == aiohttp.WSMsgType.BINARY:
                 return self._decoder.decode(message.data)
         raise TidewaterError("unreachable", "the connection has ended")
+
+    async def _receive(self) -> aiohttp.WSMessage:
+        """Reads the socket only while it waits. Otherwise aiohttp would store empty frames, or all that follows a bad one, without limit."""
+        transport = self._socket._writer.transport  # aiohttp has no public way to pause a WebSocket
+        if not transport.is_closing():
+            transport.resume_reading()
+        try:
+            return await self._socket.receive()
+        finally:
+            if not transport.is_closing():
+                transport.pause_reading()
 
     async def send(self, frame: bytes) -> None:
         """Waits while the socket is full. A failure shows in `next`."""
@@ -180,7 +197,7 @@ class Doors:
     async def _dial(self, door: URL, settled: bool) -> Connection:
         began, query = stopwatch(), {"quiet": 1, "never": 1, "settled": int(settled)}
         async with _reaching(_CONNECT_S):
-            connection = Connection(await self._session.ws_connect(door / "v1/stream", params=query, max_msg_size=MAX_NODE_FRAME + 1))
+            connection = await Connection.open(self._session, (door / "v1/stream").with_query(query))
             try:
                 await connection.greet(self._network)
             except BaseException:
